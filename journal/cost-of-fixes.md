@@ -59,6 +59,7 @@ The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+i
 | A node that is cut off takes no write, and answers 503 to a token that it does not know | A-4, A-5 |
 | A second that an outage passed over has no revision 0 | S-7 |
 | After a long outage, a site can be left unread for 30 s, a replica can rest for 90 s, and history can be five minutes late | P-2 |
+| After a restart while history is over 30 s behind, exports and trails of that time get 503 until one replica has computed it again | P-9 |
 | One token holds at most 96 MiB of a node, which is about 1,200 consoles, or far fewer that read whole pictures slowly | A-22 |
 | A node with no replica of the credentials answers 503 while its bus is cut | A-23 |
 | One merge or split beyond 256 that are in use is refused | W-26 |
@@ -87,5 +88,6 @@ The rules are now number 92, so a cluster of bd2a8d3 goes through [an upgrade](.
 | a node's folder | verdicts and alerts are written before they are served. New is `given-up-history/` |
 | the last fixes | `RoundTrip` in beats, `followed` in notices, `station` and `every_ms` in rulings, a position in a note's act, `lateness` in lessons, and `cells` in seals. A bus message asks for a sector's divisions. New files are `log/admit-spent`, `history/*/cluster` and `history/*/pages`, which is synced once a second |
 | checkpoints | each vessel's last fix, and one entry for each vessel that has gone (S-32) |
+| bookmarks | `openings` |
 | the ledger of reports | fingerprints of 64 bits, which take about 60 MB more |
 | the interface | the flag `unconfirmed`; `dropped` and `witness` in alerts; 409 for an `Idempotency-Key` that is used again; a signature in evidence |

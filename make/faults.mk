@@ -1,4 +1,4 @@
-.PHONY: faults faults-five faults-sectors faults-repeats outages
+.PHONY: faults faults-five faults-sectors faults-repeats outages outages-ten
 
 faults: build ## Strike six small clusters with 240 faults, and check the promises (FAULTS_FLAGS="--seed 7")
 	bin/coastpic faults --dir out/faults $(FAULTS_FLAGS)
@@ -20,3 +20,8 @@ outages: build ## Take a busy cluster away twice, and see it come back under the
 	@mkdir -p out && rm -rf out/outages out/outages-apart
 	make/outages out/outages
 	make/outages out/outages-apart --own-addresses
+
+outages-ten: build ## Take a cluster under the hard load away ten times, for 4 to 8 s (seven minutes, and 18 cores)
+	@mkdir -p out && rm -rf out/outages-ten
+	CORES_PER_NODE=$${CORES_PER_NODE:-4} OUTAGES="25:6:n1,n2,n3 50:5:n2,n3 75:5:n1,n2 100:8:n1,n2 125:4:n1,n2,n3 150:7:n1,n2,n3 175:6:n1,n2 200:4:n1,n3 225:7:n1,n2,n3 250:6:n1,n2,n3" \
+		make/outages out/outages-ten --hard

@@ -13,6 +13,7 @@ The collector did prove wasteful on the full coast, and now has more room. On a 
 **Ten short outages** of 4 to 8 s, 25 s apart, struck half the coast under `--hard`, on 3 cores a node of a busy machine. After the last, pictures were late for 32 s and acknowledgements for 17 s, and the largest node took 3,358 MiB.
 That is within the limits, but the nodes had no cores for history between the last seven. No stretch was closed for 150 s, and each restart read the log from further back: 25 s at first, and 148 s at last.
 A stretch whose steps were leapt over must be computed again, which costs as much as the present does. So history that is five minutes behind now goes before steps that are a little late. We did not run outages for that long.
+On the full coast the same outages later kept reports out for minutes. Restarts no longer wait for history: see [P-9](P-9-restarts-wait-for-history.md).
 
 **One node at a time** was killed four times, for 6 to 15 s, under half the coast from plain sites, on 3 cores a node of that machine. The worst picture took 969 ms and the worst final 11.4 s. No second lacked its revision 0, and no timely report was refused.
 In an earlier try the restarted nodes never came back. We had replaced the program in the middle of it with a build of the same rules' number and another form of checkpoint, so it says nothing.

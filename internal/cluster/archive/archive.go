@@ -76,8 +76,6 @@ type Config struct {
 	Recovering func(index int) bool           // some replica has yet to read the log up to the present; optional
 	// HasTurn shares out some work among the replicas, by its number. Turn 0 is to write the stretches. It is optional.
 	HasTurn func(index, turn int) bool
-	// FarAhead reports whether another replica of a sector is away, or has far more steps left than this one. It is optional.
-	FarAhead func(index int) bool
 	// Overwhelmed reports whether this node's replica has lately been unable to catch up by its own steps. It is optional.
 	Overwhelmed func(index int) bool
 	// StartAgain is called when only a new process can go on. It is optional.
@@ -122,17 +120,18 @@ type Archive struct {
 	owed        owedProofs
 	opening     opening
 	bookmarks   chan dueBookmark
-	forPeers    *rate.Limiter // of the bookmarks that it saves while it is behind
+	whileBehind *rate.Limiter // of the bookmarks that it saves while it is behind
 	writingMs   atomic.Int64  // the stamp of the entry that the writer is at, or 0 if it has none
 	run         atomic.Uint64 // counts the replica's recoveries
 	distrusted  atomic.Bool
-	applied     atomic.Uint64                 // the last sequence that the replica has added
-	clockMs     atomic.Int64                  // the log's clock there
-	firstMs     atomic.Int64                  // the first stamp that it added
-	lastRestart atomic.Pointer[table.Entry]   // the newest change to this program's rules that it has seen
-	uncut       atomic.Pointer[[]*sector.Cut] // the finals that the rules before left, until the writer takes them
-	mostApplied atomic.Uint64                 // applied, but a recovery does not take it back
-	wholeBefore atomic.Uint64                 // the sequence before which this disk has all that there is to have; 0 while that is in doubt
+	aheadAt     atomic.Pointer[shelf.Bookmark] // the one that this run began at, if that was ahead of history
+	applied     atomic.Uint64                  // the last sequence that the replica has added
+	clockMs     atomic.Int64                   // the log's clock there
+	firstMs     atomic.Int64                   // the first stamp that it added
+	lastRestart atomic.Pointer[table.Entry]    // the newest change to this program's rules that it has seen
+	uncut       atomic.Pointer[[]*sector.Cut]  // the finals that the rules before left, until the writer takes them
+	mostApplied atomic.Uint64                  // applied, but a recovery does not take it back
+	wholeBefore atomic.Uint64                  // the sequence before which this disk has all that there is to have; 0 while that is in doubt
 	finals      finals
 	given       given
 	unsealed    unsealed
@@ -184,7 +183,7 @@ func Open(config Config) *History {
 func (h *History) newArchive(index int, id string) *Archive {
 	a := &Archive{
 		History: h, index: index, id: id, shelf: shelf.At(filepath.Join(h.config.Dir, id)),
-		logger: h.config.Logger.With("sector", id), bookmarks: make(chan dueBookmark, 1), forPeers: rate.NewLimiter(rate.Every(bookmarkForPeersEvery), 1),
+		logger: h.config.Logger.With("sector", id), bookmarks: make(chan dueBookmark, 1), whileBehind: rate.NewLimiter(rate.Every(bookmarkBehindEvery), 1),
 		queue: queue{make(chan *queued, maxQueuedEntries), &h.queuedReports}, pages: pages{due: make(chan *shown.Picture, mostRecent)},
 	}
 	if h.config.VerdictsDir != "" {

@@ -27,16 +27,17 @@ const (
 	bookmarkEveryMs = sector.RoundMs
 	// A replica that is further behind than this has no core to spare for a bookmark.
 	bookmarkWithinMs = 5000
-	// But now and then it saves one for a peer that is far behind it, or away, and would otherwise repeat all its steps.
-	bookmarkForPeersEvery = 8 * time.Second
+	// But now and then it saves one, or its peers and its own next restart would repeat all its steps.
+	bookmarkBehindEvery = 8 * time.Second
 	// To take a bookmark costs as much as a second or two of steps.
 	leastLeapMs = 3000
 )
 
 // opening is the open stretch, as the replica has added it. It belongs to the replica's goroutine.
 type opening struct {
-	after  uint64   // the last sequence of the stretch before; 0 if this one can have no bookmark
-	proofs []*proof // of all its cuts so far
+	after  uint64          // the last sequence of the stretch before; 0 if this one can have no bookmark
+	proofs []*proof        // of all its cuts so far
+	all    []shelf.Opening // a bookmark's Openings
 	// spared are the proofs that came with a bookmark, and whose records have yet to be added.
 	spared []*proof
 }
@@ -47,6 +48,12 @@ type dueBookmark struct {
 	turn   int // of the replicas at saving one
 	proofs []*proof
 	cut    *sector.Cut
+}
+
+// begin starts another stretch. It forgets those that were closed long ago: a peer that restarts may have an older seal than this node.
+func (o *opening) begin(at shelf.Opening, sealedMs int64) {
+	longClosed := func(old shelf.Opening) bool { return old.StartMs < sealedMs-farBehind.Milliseconds() }
+	o.after, o.proofs, o.all = at.After, nil, append(slices.DeleteFunc(slices.Clone(o.all), longClosed), at)
 }
 
 // takeSpared returns the proofs of the cuts that a record would have made, but for the bookmark.
@@ -66,7 +73,7 @@ func (a *Archive) owe(cut *sector.Cut, item *queued) *proof {
 	o.proofs = append(o.proofs, p)
 	if sinceClosingMs := (cut.TimeMs - closingFinalMs) % stretchMs; o.after != 0 && cut.Resumable() && sinceClosingMs%bookmarkEveryMs == 0 {
 		if turn := int(sinceClosingMs / bookmarkEveryMs); turn > 0 {
-			mark := shelf.Bookmark{Rules: a.rules, After: o.after, TimeMs: cut.TimeMs, Sequence: item.sequence, StampMs: item.stampMs}
+			mark := shelf.Bookmark{Rules: a.rules, After: o.after, Openings: o.all, TimeMs: cut.TimeMs, Sequence: item.sequence, StampMs: item.stampMs}
 			p.bookmark = &dueBookmark{Bookmark: mark, turn: turn, proofs: slices.Clip(o.proofs)}
 		}
 	}
@@ -78,7 +85,7 @@ func (a *Archive) offerBookmark(due dueBookmark, cut *sector.Cut) {
 	if !a.config.HasTurn(a.index, due.turn) {
 		return
 	}
-	if a.config.Log.NowMs()-cut.DueMs() >= bookmarkWithinMs && (a.config.FarAhead == nil || !a.config.FarAhead(a.index) || !a.forPeers.Allow()) {
+	if a.config.Log.NowMs()-cut.DueMs() >= bookmarkWithinMs && !a.whileBehind.Allow() {
 		return
 	}
 	due.cut = cut
@@ -127,7 +134,7 @@ func (a *Archive) saveBookmark(ctx context.Context, due dueBookmark) error {
 }
 
 // Leap spares the replica the steps up to a bookmark, if a peer has one that is well ahead of them.
-// It returns when the last of those was due, or 0.
+// It returns when the last of those was due. Otherwise that is 0, unless the run began with a leap ahead of history.
 func (a *Archive) Leap(ctx context.Context) (throughMs int64) {
 	var last *sector.Cut
 	state, proofs := a.resumeAtBookmark(ctx, func(b *shelf.Bookmark) bool {
@@ -135,7 +142,9 @@ func (a *Archive) Leap(ctx context.Context) (throughMs int64) {
 		last = a.owed.suppliable(throughMs)
 		return last != nil
 	})
-	if state == nil {
+	if b := a.aheadAt.Load(); state == nil && b != nil {
+		return sector.CutMs(b.TimeMs, sector.FinalRevision)
+	} else if state == nil {
 		return 0
 	}
 	last.Supply(state)

@@ -43,7 +43,8 @@ type memoryLog struct {
 	first   uint64
 	entries []log.Entry
 	nowMs   int64
-	moved   atomic.Bool // to other nodes
+	moved   atomic.Bool  // to other nodes
+	read    atomic.Int64 // entries, by anyone
 }
 
 func (l *memoryLog) Holds(string) bool { return true }
@@ -72,6 +73,7 @@ func (l *memoryLog) Follow(_ context.Context, _ string, from uint64, each func(l
 		return log.ErrTrimmed
 	}
 	for _, entry := range entries[from-first:] {
+		l.read.Add(1)
 		if err := each(entry); err != nil {
 			return err
 		}
@@ -226,15 +228,16 @@ func (w *world) trim() uint64 {
 
 // testReplica does what a node does with its archive, but only when the test says so.
 type testReplica struct {
-	*Archive // nil while it is stopped
-	world    *world
-	name     string
-	dir      string
-	halt     func()
-	state    *sector.Sector
-	next     uint64
-	blocked  bool                               // its disk refuses writes
-	onApply  func(sector.Record, []*sector.Cut) // optional
+	*Archive  // nil while it is stopped
+	world     *world
+	name      string
+	dir       string
+	halt      func()
+	state     *sector.Sector
+	next      uint64
+	blocked   bool                               // its disk refuses writes
+	unwritten bool                               // it starts without a writer
+	onApply   func(sector.Record, []*sector.Cut) // optional
 }
 
 func (r *testReplica) start() {
@@ -258,7 +261,9 @@ func (r *testReplica) start() {
 	r.Archive = history.Sector(0)
 	ctx, cancel := context.WithCancel(context.Background())
 	var writing sync.WaitGroup
-	writing.Go(func() { history.Sector(0).keepWriting(ctx) })
+	if !r.unwritten {
+		writing.Go(func() { history.Sector(0).keepWriting(ctx) })
+	}
 	writing.Go(func() { history.Sector(0).keepPages(ctx) })
 	r.halt = func() {
 		cancel()
@@ -300,7 +305,7 @@ func (r *testReplica) follow() {
 		r.next++
 		return err
 	}))
-	if closedMs := stretchOf(r.state.ClockMs()) - stretchMs; !r.blocked && closedMs >= beginMs {
+	if closedMs := stretchOf(r.state.ClockMs()) - stretchMs; !r.blocked && !r.unwritten && closedMs >= beginMs {
 		w.eventually(r.name+" closes its stretches", func() bool { return r.shelf.Has(closedMs) })
 	}
 }

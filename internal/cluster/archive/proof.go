@@ -141,7 +141,7 @@ func (o *owedProofs) suppliable(cutMs int64) *sector.Cut {
 // Computed takes each final and each revision 0 that was given to Add, once the replica has computed it.
 func (a *Archive) Computed(cut *sector.Cut) {
 	dueMs := cut.DueMs()
-	if p := a.owed.take(dueMs); p == nil { // the queue had no room, so the writer will replay it
+	if p := a.owed.take(dueMs); p == nil { // its run has been set aside
 		a.keepTracks(cut)
 	} else if a.fill(p, cut); p.bookmark != nil {
 		a.offerBookmark(*p.bookmark, cut)
@@ -155,4 +155,5 @@ func (a *Archive) beginRun() {
 		close(p.done)
 	}
 	a.opening = opening{}
+	a.aheadAt.Store(nil)
 }

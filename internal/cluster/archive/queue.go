@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/packed"
@@ -49,21 +50,20 @@ func (a *Archive) Add(sequence uint64, stampMs int64, record sector.Record, outc
 	a.mostApplied.Store(max(a.mostApplied.Load(), sequence))
 	a.firstMs.CompareAndSwap(0, stampMs)
 	if stretchOf(stampMs) > stretchOf(a.clockMs.Load()) {
-		a.opening.after, a.opening.proofs = sequence-1, nil
+		a.opening.begin(shelf.Opening{StartMs: stretchOf(stampMs), After: sequence - 1}, a.recent.sealedThroughMs())
 	}
 	a.clockMs.Store(max(a.clockMs.Load(), stampMs))
 	item.proofs = a.opening.takeSpared(stampMs)
-	full := len(a.queue.items) == cap(a.queue.items) // only this goroutine adds to it
-	if full || record.Rules != "" || record.Handover != nil {
-		a.opening.after = 0
-	}
-	if full {
-		return
+	if record.Rules != "" || record.Handover != nil {
+		a.opening.after, a.opening.all = 0, nil
 	}
 	for _, cut := range outcome.Cuts {
 		if cut.Eager() {
 			item.proofs = append(item.proofs, a.owe(cut, item))
 		}
+	}
+	if len(a.queue.items) == cap(a.queue.items) { // only this goroutine adds to it
+		return // but the bookmarks go on, which are now needed most
 	}
 	if reports := weightOf(record); a.queue.reports.Load()+reports <= maxQueuedReports {
 		item.record, item.reports = &record, reports

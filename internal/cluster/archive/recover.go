@@ -16,6 +16,7 @@ import (
 // next. It reads the newest checkpoint with the records and ledgers around it, however long the
 // history, and takes from the peers what this disk lacks. If the history is empty, was made
 // under other rules, or ends before the log names any, it returns a new sector and 1.
+// If history is far behind, the sector has applied some stretches that are not closed too: see ahead.go.
 func (a *Archive) Recover(ctx context.Context) (state *sector.Sector, next uint64, err error) {
 	if !a.config.Log.Holds(a.id) {
 		return nil, 0, log.ErrNotHeld
@@ -50,7 +51,10 @@ func (a *Archive) Recover(ctx context.Context) (state *sector.Sector, next uint6
 		_, _ = a.ledgersTo(ctx, newest) // fetched now, so that a Restart need not wait for them
 		return sector.New(a.Layout(), a.index), 1, nil
 	}
-	r, err := a.recallAtBookmark(ctx, newest)
+	r, err := a.recallAhead(ctx, newest)
+	if r == nil && err == nil {
+		r, err = a.recallAtBookmark(ctx, newest)
+	}
 	if err != nil {
 		return nil, 0, err
 	}
@@ -60,7 +64,7 @@ func (a *Archive) Recover(ctx context.Context) (state *sector.Sector, next uint6
 	if err := a.learnForks(ctx, r.state); err != nil {
 		return nil, 0, err
 	}
-	a.unsealed.forgetBefore(r.next)
+	a.unsealed.forgetBefore(lastSequenceOf(newest) + 1)
 	a.applied.Store(r.next - 1)
 	a.clockMs.Store(r.state.ClockMs())
 	return r.state, r.next, nil
@@ -81,16 +85,21 @@ func (a *Archive) recallAtBookmark(ctx context.Context, seal *shelf.Seal) (*repl
 	if recalling.Wait() != nil || state == nil {
 		return a.recallAfter(ctx, seal)
 	}
+	a.opening.spared = spared
+	return a.recallThrough(ctx, state, seal, lines)
+}
+
+// recallThrough makes a sector that has been resumed at a bookmark fit to give verdicts from the end of an earlier stretch on.
+func (a *Archive) recallThrough(ctx context.Context, state *sector.Sector, seal *shelf.Seal, ledgers [][]byte) (*replay, error) {
 	entries, err := a.entriesFrom(ctx, sector.OpenFromMs(seal.ClockMs))
 	if err != nil {
 		return nil, err
 	}
 	r := &replay{entries: entries, state: state, checkpointCutMs: endOfTime}
-	if err := r.finish(ctx, seal); err != nil {
+	if err := r.finish(ctx, seal.LastSequence); err != nil {
 		return nil, err
 	}
-	a.opening.spared = spared
-	return r, state.Recall(lines)
+	return r, state.Recall(ledgers)
 }
 
 // Restart returns a sector that begins anew at a record, and is ready for it. It has only what was handed

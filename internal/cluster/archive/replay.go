@@ -141,16 +141,16 @@ func (a *Archive) resumeAfter(ctx context.Context, seal *shelf.Seal, d depth) (*
 	if err != nil || seal == nil {
 		return r, err
 	}
-	return r, r.finish(ctx, seal)
+	return r, r.finish(ctx, seal.LastSequence)
 }
 
-// finish applies the records up to the end of a stretch.
-func (r *replay) finish(ctx context.Context, seal *shelf.Seal) (err error) {
+// finish applies the records up to the last of a stretch.
+func (r *replay) finish(ctx context.Context, sequence uint64) (err error) {
 	if r.config.Log != nil {
 		_, last, _ := r.config.Log.Span(r.id) // 0 if it has moved to other nodes
-		r.fromLog, r.logged = last >= seal.LastSequence, min(last, seal.LastSequence)
+		r.fromLog, r.logged = last >= sequence, min(last, sequence)
 	}
-	for err == nil && r.next <= seal.LastSequence {
+	for err == nil && r.next <= sequence {
 		_, err = r.step(ctx)
 	}
 	r.fromLog = false // whoever goes on may want the verdicts that were kept

@@ -12,7 +12,7 @@ import (
 type unsealed struct {
 	mutex sync.Mutex
 	// The verdicts are known of the records from from up to, but not including, next. Those that the replica has lately
-	// added join them once the writer has replayed any that lie between, which the replica passed over under other rules.
+	// added join them once the writer has replayed any that lie between, which the replica passed over.
 	from, next           uint64
 	addedFrom, addedNext uint64
 	refusals             map[uint64]verdictRuns // of the records that were not accepted whole
@@ -59,6 +59,13 @@ func (u *unsealed) verdicts(sequence uint64, reports int) []api.Verdict {
 		return verdicts.list()
 	}
 	return slices.Repeat([]api.Verdict{api.Accepted}, reports)
+}
+
+// forgetAll is for a replica that will not judge these records again: its last run may have stood down.
+func (u *unsealed) forgetAll() {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.next, u.addedFrom, u.addedNext, u.refusals = u.from, 0, 0, nil
 }
 
 func (u *unsealed) forgetBefore(sequence uint64) {

@@ -113,7 +113,8 @@ func (w *writer) reach(ctx context.Context, sequence uint64) error {
 	if err != nil {
 		return err
 	}
-	if w.follow(newest); w.next >= sequence {
+	w.follow(newest)
+	if newest = w.leaveGap(ctx, newest); w.next >= sequence {
 		return nil
 	}
 	replay, err := w.recallAfter(ctx, newest)

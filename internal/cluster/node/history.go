@@ -25,7 +25,6 @@ func (n *node) historyConfig(ctx context.Context) archive.Config {
 		Recovering:  func(index int) bool { return n.replicas.AnyRecovering(index) },
 		HasTurn:     func(index, turn int) bool { return n.replicas.HasTurn(index, turn) },
 		Overwhelmed: func(index int) bool { return n.replicas.Overwhelmed(index) },
-		FarAhead:    func(index int) bool { return n.replicas.FarAhead(index) },
 	}
 }
 

@@ -136,17 +136,6 @@ func (s *Set) AnyRecovering(index int) bool {
 	})
 }
 
-// FarAhead reports whether another replica of a sector is away, or has far more steps left than this node's.
-func (s *Set) FarAhead(index int) bool {
-	const farMs = 10_000
-	own, statuses := s.local(index), s.Statuses(index)
-	if own == nil {
-		return false
-	}
-	finalMs, _ := own.finals.read()
-	return len(statuses) < len(s.placement(index).Replicas) || slices.ContainsFunc(statuses, func(other Status) bool { return other.FinalMs < finalMs-farMs })
-}
-
 // HasTurn shares out numbered work among the replicas of a sector that are furthest ahead. Turn 0 is to write history,
 // and is the leader's, if that is one of them and has not leapt lately.
 func (s *Set) HasTurn(index, turn int) bool {

@@ -23,10 +23,18 @@ type Bookmark struct {
 	Sequence uint64   `json:"sequence"`
 	StampMs  int64    `json:"stamp_ms"`
 	Digests  []Digest `json:"digests"`
+	// Openings are those of the stretches that may not be closed yet, and last its own. The rules have not changed since the first.
+	Openings []Opening `json:"openings,omitempty"`
 
 	StateBytes int    `json:"state_bytes"`
 	State      []byte `json:"-"` // not compressed, which would take longer than all the rest
 	Tracks     []byte `json:"-"`
+}
+
+// Opening is where in the log a stretch begins.
+type Opening struct {
+	StartMs int64  `json:"start_ms"`
+	After   uint64 `json:"after"` // the last sequence of the stretch before
 }
 
 // PutBookmark replaces the BookmarkFile.
