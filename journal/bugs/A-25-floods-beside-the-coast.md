@@ -1,6 +1,6 @@
 # A-25 Beside the full coast, one client's flood makes the pictures late
 
-**This bug is open in part:** for a viewer's streams, and its requests for past pictures.
+**This bug is open in part:** for a viewer's streams, and the memory of its requests for past pictures.
 
 **How it showed.** One secured node on six cores carried the full coast and its 400 consoles (4ad2467). A stranger's, a viewer's and a site's floods then came in turn, with no pause, on a busy machine.
 Pictures became 47 s late, and the node grew from 2,006 to 5,557 MiB. No timely report was refused, and no version went back.
@@ -38,9 +38,21 @@ Each flood then ran for 10 s beside the full coast, on six cores of a busy machi
 The program without the fix ran the first five floods later, when the machine was quieter and a calm node used 3.1 cores. Each then raised that to between 5.1 and 5.9, but only the pings made pictures late, to an age of 4.7 s.
 With the fix, the node was still 10 s behind 25 s after the last flood.
 
+That table is from before streams and replays gave way, and has not been made again. These floods were of a seventh or a fifth of the coast, on one core that the node shared with all its clients:
+
+| for 24 to 45 s | the age before they gave way, s | and after |
+| --- | --- | --- |
+| 2,000 streams of JSON | 19, and rising | up to 6.6 in the first 10 s, and then 1.5 |
+| 400 streams of every revision | 9, and rising | 3.4 to 5 |
+| 100 at a time for whole past pictures | up to 2.2 | up to 1.8 |
+
+In one more run of the 400 streams, beside other work on that core, the node fell 44 s behind, and had not caught up when the run ended.
+
 **What remains, and what was tried.**
 
-- The table is from before streams and replays gave way. Nothing is bounded until a step has been late, so a flood's first seconds still cost pictures.
+- Nothing is bounded until a step has been late, so a flood's first seconds still cost pictures.
+- Up to 1,000 streams cannot be told from a coast's consoles. They give way only while a step is over a second late, which bounds the delay, but not to 2 s.
+- Two replays keep their memory while they wait. The flood of past pictures grew those small nodes by 600 to 850 MiB, as it did before.
 - What a node asks of another over the bus is not charged there, so a flood at a node without replicas is bounded only by that node's own lateness.
 - At first requests that had waited went on together, `/metrics` was not timed, and the fixed charges were under half as large. Pictures were then 21 s old by the seventh flood.
 
@@ -49,10 +61,12 @@ With the fix, the node was still 10 s behind 25 s after the last flood.
 **Cost.** For 30 s after a step that lacked cores, a token that is over its budgets has its reads at that route answered one by one, each after up to 5 s. One that has stood in that line for 20 s gets 503.
 In a crowd of over 1,000 new connections each then waits up to 0.5 s.
 
-**Tests.** Those in `node/effort_test.go` and `throttle/chatter_test.go`, `TestAStreamSkipsPicturesWhileItsHolderIsOverdrawn` and `TestAReplayWaitsWhileItsHolderIsOverdrawn`.
+**Tests.** Those in `node/effort_test.go` and `throttle/chatter_test.go`, `TestAStreamSkipsPicturesWhileItsHolderIsOverdrawn` and `TestAReplayWaitsWhileItsHolderIsOverdrawn`. `TestHundredsOfStreamsGiveWayBeforePicturesAreLate` is marked as failing.
 
 **Attacked.** The first budgets held honest use back after every outage, since any late step put them in force. In simulated time, 400 consoles with one token waited over half a second for thousands of requests:
 polls that another node passed on, a chosen vessel, names, and views that were opened again. A watch that loaded the page waited 11 s. What a checker had read before the outage was a debt of 5 s.
 Now a step counts only if it was itself slow, or steps have been late for 5 s. Nothing is charged at other times, polls have their own budget, and each budget can save up 4 s.
 That lets a flood of reads have half a core where it had a fifth, and a flood of polls one.
 A stream that could afford one picture a second spent it on its first region each time, and sent none of the others. Its regions now take turns (`TestAStreamThatCanAffordOnePictureASecondStarvesNoRegion`).
+With two nodes of three paused for 12 s under a small coast, 400 consoles of JSON were on time again 1 to 6 s later, and 1 to 4 s with the first budgets, in four runs of each.
+All the tests of floods then passed on four cores (7a8cd47e), except E-9's, which is marked. The most that a client of `TestNoClientGrowsANodeByMoreThanTheAim` grew a node was 197 MiB.

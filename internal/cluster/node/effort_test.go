@@ -18,6 +18,7 @@ import (
 	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/cluster/share"
 	"coastpic/internal/cluster/throttle"
+	"coastpic/internal/known"
 )
 
 // smallShare stands for a holder's budget, whatever the cores of this machine.
@@ -192,39 +193,52 @@ func TestAFloodOfPingsIsReadOnlyAsFastAsItsBudgetAllows(t *testing.T) {
 
 // Each of a token's streams is as cheap as a console's, and it may have thousands. A coast's consoles give way only once pictures are late anyway.
 func TestOneTokensStreamsGiveWayWhileStepsAreLate(t *testing.T) {
-	for _, want := range []struct {
-		streams         int
-		behind, giveWay bool
-	}{{2000, false, true}, {400, true, true}, {400, false, false}} {
-		synctest.Test(t, func(t *testing.T) {
-			const seconds = 20
-			c, g, picture, began := newConnections(Limits{}), new(guard), make([]byte, 5<<20), time.Now()
-			c.pressed, c.behind = func() bool { return true }, func() bool { return want.behind }
-			g.streamed.of(credential.Credential{ID: "greedy"}.Holder(), newSmallBudget)
-			var begun, sent atomic.Int64
-			watch := readRoute(g, func(w http.ResponseWriter, r *http.Request) {
-				_ = http.NewResponseController(w).Flush()
-				time.Sleep(time.Duration(begun.Add(1)) * time.Microsecond) // one after another
-				for range seconds {
-					if time.Sleep(time.Second); share.Overdrawn(r.Context()) == 0 { // as a follower asks
-						_, _ = w.Write(picture)
-						sent.Add(1)
-					}
+	checkStreams(t, streamsCase{streams: 2000, giveWay: true})
+	checkStreams(t, streamsCase{streams: 400, behind: true, giveWay: true})
+	checkStreams(t, streamsCase{streams: 400})
+}
+
+// So many might be a coast's consoles, and those that they left in an outage.
+func TestHundredsOfStreamsGiveWayBeforePicturesAreLate(t *testing.T) {
+	known.Bug(t, "A-25")
+	checkStreams(t, streamsCase{streams: 900, giveWay: true})
+}
+
+type streamsCase struct {
+	streams         int
+	behind, giveWay bool
+}
+
+// checkStreams sends a token's streams a long picture each second, on a node that is pressed.
+func checkStreams(t *testing.T, want streamsCase) {
+	synctest.Test(t, func(t *testing.T) {
+		const seconds = 20
+		c, g, picture, began := newConnections(Limits{}), new(guard), make([]byte, 5<<20), time.Now()
+		c.pressed, c.behind = func() bool { return true }, func() bool { return want.behind }
+		g.streamed.of(credential.Credential{ID: "greedy"}.Holder(), newSmallBudget)
+		var begun, sent atomic.Int64
+		watch := readRoute(g, func(w http.ResponseWriter, r *http.Request) {
+			_ = http.NewResponseController(w).Flush()
+			time.Sleep(time.Duration(begun.Add(1)) * time.Microsecond) // one after another
+			for range seconds {
+				if time.Sleep(time.Second); share.Overdrawn(r.Context()) == 0 { // as a follower asks
+					_, _ = w.Write(picture)
+					sent.Add(1)
 				}
-				time.Sleep(time.Second) // so that none ends before the last picture
-			})
-			var all sync.WaitGroup
-			for range want.streams {
-				console := newCaller(t, c, "greedy")
-				all.Go(func() { console.get(watch, "GET /v1/watch") })
 			}
-			all.Wait()
-			cores := float64(sent.Load()) * float64(len(picture)) * float64(answerByteWork) / float64(time.Since(began))
-			if want.giveWay && cores > 1.5*smallShare || !want.giveWay && int(sent.Load()) < want.streams*seconds {
-				t.Errorf("%+v: the streams had %d pictures, and %.2f cores", want, sent.Load(), cores)
-			}
+			time.Sleep(time.Second) // so that none ends before the last picture
 		})
-	}
+		var all sync.WaitGroup
+		for range want.streams {
+			console := newCaller(t, c, "greedy")
+			all.Go(func() { console.get(watch, "GET /v1/watch") })
+		}
+		all.Wait()
+		cores := float64(sent.Load()) * float64(len(picture)) * float64(answerByteWork) / float64(time.Since(began))
+		if want.giveWay && cores > 1.5*smallShare || !want.giveWay && int(sent.Load()) < want.streams*seconds {
+			t.Errorf("%+v: the streams had %d pictures, and %.2f cores", want, sent.Load(), cores)
+		}
+	})
 }
 
 // Steps are late after every outage, which is when a whole watch comes back. The works are those of the full coast.
