@@ -196,7 +196,7 @@ func turnedAbout(g int32, seen *echoes, particulars *api.Particulars, vessels []
 	const possible, ruledOut = 6, 16                    // squared distances
 	h, group := &vessels[g].shape, &s.Groups[g]
 	east, north, _ := hull.Centre(particulars, h.hull.Axis)
-	way, spread := gaussian.Vector{E: -2 * east, N: -2 * north}, gaussian.Plane{}
+	way, spread := gaussian.Vector{E: float64(-2 * east), N: float64(-2 * north)}, gaussian.Plane{}
 	if way.LengthM2() == 0 {
 		return spread
 	}
