@@ -6,3 +6,4 @@ One node ran a bad build that raised no alerts, and answered with an empty list 
 
 **Attacked.** The digest had only an alert's id, rank and times. A node that gave it another place, reason or track, or a note another text, would have gone on serving.
 It now has those too (`TestBooksThatWouldTellAnOperatorDifferentThingsDiffer`). A zone's corners are left out for their size, and show only by the alerts that they raise.
+Seeds 51000 to 51006 of the stormy logs were then restored at 2,692 points, and no digest differed.
