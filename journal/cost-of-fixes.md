@@ -68,8 +68,9 @@ The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+i
 | A revocation waits for every node in reach, which takes up to 2 s, and gets 503 while any sector lacks a majority | A-23 |
 | On a node that is short of cores, a token's heavy reads and replays wait, and its streams skip pictures that are late anyway | A-25 |
 | With one node down, another that restarts recomputes about a minute before it answers | H-12 |
-| The upgrade from bd2a8d3 waits while up to six minutes of history are searched: about 5 s on the full coast, by estimate | S-10 |
+| The upgrade from bd2a8d3 waits while up to six minutes of history are searched: about 6 s on the full coast, by estimate | S-10 |
 | After an outage, a vessel that cannot be told from a neighbour gets a new id | S-32 |
+| While a site keeps a heap of new tracks beside 25,000 that have gone, each second takes up to 0.6 s of two cores | S-32 |
 | After `admit`, an empty log is founded 2 s later | L-23 |
 | There are about an eighth more collision alerts, since a caution that turns dangerous is raised again | W-2 |
 | If two of a moving log's three or four voters are lost, `admit` waits until one of them is started on an empty disk | L-25 |
@@ -87,7 +88,7 @@ The rules are now number 92, so a cluster of bd2a8d3 goes through [an upgrade](.
 | the log's records and the bus, later | labels' whereabouts in handovers; noted ships and renamings in notices; `heir` in a division's act; `resting`, `leapt_ms` and `passed` in statuses. A sector's id can be like `s2-2` |
 | a node's folder | verdicts and alerts are written before they are served. New is `given-up-history/` |
 | the last fixes | `RoundTrip` in beats, `followed` in notices, `station` and `every_ms` in rulings, a position in a note's act, `lateness` in lessons, and `cells` in seals. A bus message asks for a sector's divisions. New files are `log/admit-spent`, `history/*/cluster` and `history/*/pages`, which is synced once a second |
-| checkpoints | each vessel's last fix, and one entry for each vessel that has gone (S-32) |
+| checkpoints | each vessel's last fix, and one entry for each vessel that has gone (S-32). In the watch, the last vessel that each has swallowed (S-33) |
 | bookmarks | `openings` |
 | the ledger of reports | fingerprints of 64 bits, which take about 60 MB more |
 | the interface | the flag `unconfirmed`; `dropped` and `witness` in alerts; 409 for an `Idempotency-Key` that is used again; a signature in evidence |

@@ -37,6 +37,7 @@ func followVessels(before *Memory, second Second, sensors *sensors) *fleet {
 	}
 	vanished := f.matchIDs(before.Vessels)
 	f.indexMMSIs()
+	f.restoreSwallowed()
 	f.lost = f.recognise(slices.Concat(before.Lost, vanished))
 	f.recogniseInherited(second.Inherited)
 	f.lost = slices.DeleteFunc(f.lost, func(l *lost) bool { return l.Vessel.Foreign })
@@ -162,9 +163,28 @@ func (f *fleet) heirByMMSI(l *lost) (heir int, found bool) {
 }
 
 func (f *fleet) join(heir int, former *vessel) {
-	f.swallowed[former.ID] = f.timeMs-f.vessels[heir].BornMs > oldestMs
-	f.vessels[heir].absorb(former, f.timeMs)
+	v := &f.vessels[heir]
+	if f.swallowed[former.ID] = f.timeMs-v.BornMs > oldestMs; f.swallowed[former.ID] {
+		v.Swallowed = new(*former)
+		v.Swallowed.Swallowed = nil
+	}
+	v.absorb(former, f.timeMs)
 	f.renamed[former.ID] = f.tracks[heir].ID
+}
+
+// restoreSwallowed gives its past back to each vessel that had ended in a neighbour's track, and is shown again under its own id.
+func (f *fleet) restoreSwallowed() {
+	for i := range f.vessels {
+		v := &f.vessels[i]
+		if v.Swallowed == nil {
+			continue
+		}
+		if back, shown := f.place(v.Swallowed.ID); shown && f.vessels[back].BornMs == f.timeMs {
+			f.vessels[back].absorb(v.giveBack(), f.timeMs)
+		} else if f.timeMs-v.Swallowed.SeenMs > searchMs {
+			v.Swallowed = nil
+		}
+	}
 }
 
 // place returns the index of the track with an id.

@@ -19,3 +19,21 @@ func TestAFormerIdLeadsToThePresentOneUnlessItIsInUse(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+// The ship has switched off, and is then hidden for some seconds, in which a dark boat beside it lists its id.
+func TestAVesselThatIsShownAgainTakesItsPastBackFromTheNeighbourThatListedIt(t *testing.T) {
+	s := newStage(t)
+	ship, boat := s.add("A", 235_000_001, vector{}, vector{4, 0}), s.add("B", 0, vector{0, 15}, vector{4, 0})
+	s.run(30)
+	s.write("A", "boarded")
+	switchOff(ship)
+	s.run(30)
+	delete(s.tracks, "A")
+	boat.Was = []string{"A"}
+	s.run(6)
+	s.tracks["A"] = ship
+	s.run(90)
+	s.expectNote("A", Now, "A", "boarded")
+	s.expectNote("B", Now, "", "")
+	s.expect("ais_off [A]")
+}

@@ -21,6 +21,8 @@ type vessel struct {
 	Was     []string // oldest first
 	BornMs  int64
 	Foreign bool // a neighbouring sector shows it
+	// Swallowed is the last vessel that ended in this one's track, as it then was. It may only be hidden.
+	Swallowed *vessel
 
 	Fix    api.State // as it was shown when a sensor last measured it
 	SeenMs int64
@@ -104,6 +106,17 @@ func (v *vessel) absorb(other *vessel, timeMs int64) {
 	was = slices.DeleteFunc(was, func(former string) bool { return former == id })
 	v.ID, v.BornMs = id, min(v.BornMs, other.BornMs)
 	v.Was = append([]string(nil), was[max(0, len(was)-mostFormerIDs):]...) // nil if empty, as it is after a checkpoint
+}
+
+// giveBack undoes the absorbing of the vessel that it has swallowed, and returns that.
+func (v *vessel) giveBack() (other *vessel) {
+	other, v.Swallowed = v.Swallowed, nil
+	v.Was = append([]string(nil), slices.DeleteFunc(slices.Clone(v.Was), other.answersTo)...)
+	if v.MMSI == other.MMSI && v.BroadcastMs == other.BroadcastMs { // it has never broadcast that itself
+		v.MMSI, v.Particulars, v.NamedMs, v.BroadcastMs, v.ArrivedMs = 0, nil, 0, 0, 0
+		v.Heard, v.Direct = witness{}, witness{}
+	}
+	return other
 }
 
 // expected is where it would be, had it held its course and speed since it was measured.

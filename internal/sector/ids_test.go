@@ -131,7 +131,6 @@ func TestAVesselKeepsItsIDOrListsItAfterAnOutageOfTwoMinutes(t *testing.T) {
 // The handover of bd2a8d3 is this one's, without the reports.
 // Ship 1 is moored, and ship 2 has missed a broadcast too. Ship 3 was reported every second, until it fell silent.
 func TestAMooredShipIsShownThroughAnUpgradeFromAVersionThatHandsOverNoReports(t *testing.T) {
-	const beginsAgainS = 300.7
 	late := scanEntry("ais", 200, "1,mmsi=235000001,n=900")
 	late.stampMs += 20_000
 	entries := []logEntry{
@@ -141,6 +140,28 @@ func TestAMooredShipIsShownThroughAnUpgradeFromAVersionThatHandsOverNoReports(t 
 	for second := 260; second <= 289; second++ {
 		entries = append(entries, scanEntry("ais", float64(second), "3,mmsi=235000003,n=4000"))
 	}
+	requireShownThroughTheUpgrade(t, entries, 2, 306, 340)
+}
+
+// Its receiver reports another ship every second.
+func TestAMooredShipIsShownThroughAnUpgradeWheneverItBroadcasts(t *testing.T) {
+	for name, times := range map[string][]int{"in the open seconds": {118, 298}, "twice in a second": {20, 200, 201}} {
+		t.Run(name, func(t *testing.T) {
+			var entries []logEntry
+			for second := range 360 {
+				tracks := []string{"3,mmsi=235000003,n=4000"}
+				if slices.Contains(times, second) {
+					tracks = append(tracks, "1,mmsi=235000001")
+				}
+				entries = append(entries, scanEntry("ais", float64(second), tracks...))
+			}
+			requireShownThroughTheUpgrade(t, entries, 2, 293, 306, 340)
+		})
+	}
+}
+
+func requireShownThroughTheUpgrade(t *testing.T, entries []logEntry, ships int, seconds ...float64) {
+	const beginsAgainS = 300.7
 	entries = withEveryTick(entries, 360)
 	split := slices.IndexFunc(entries, func(e logEntry) bool { return e.stampMs > milliseconds(beginsAgainS) })
 	unbroken := replay(sector.New(smallCoast(), 0), entries, 0)
@@ -161,9 +182,12 @@ func TestAMooredShipIsShownThroughAnUpgradeFromAVersionThatHandsOverNoReports(t 
 		return a.ID == b.ID && a.Sources[0].TimeMs == b.Sources[0].TimeMs && math.Abs(a.Lat-b.Lat) < 1e-4
 	}
 	for _, revision := range []int{0, sector.FinalRevision} {
-		for _, second := range []float64{306, 340} {
+		for _, second := range seconds {
+			if revision == 0 && second < beginsAgainS {
+				continue
+			}
 			got, want := cutAt(cuts, second, revision).Tiles[0].Tracks(), cutAt(unbroken, second, revision).Tiles[0].Tracks()
-			if len(want) != 2 || !slices.EqualFunc(got, want, same) {
+			if len(want) != ships || !slices.EqualFunc(got, want, same) {
 				t.Errorf("revision %d of second %g has %+v, want %+v", revision, second, got, want)
 			}
 		}

@@ -52,8 +52,23 @@ type slowSearch struct {
 
 type lastReport struct {
 	api.Report
-	timeMs, previousMs int64
-	open               bool // it has a report in the seconds that are not yet final
+	closed, open newestTimes // of its reports up to the last final, and after that
+}
+
+// newestTimes are the times of a label's last few reports, newest first.
+type newestTimes [4]int64
+
+func (t *newestTimes) add(timeMs int64) {
+	if k := slices.IndexFunc(t[:], func(ms int64) bool { return ms <= timeMs }); k >= 0 && t[k] != timeMs {
+		copy(t[k+1:], t[k:])
+		t[k] = timeMs
+	}
+}
+
+// areSteady reports whether they came every second. A message that is only repeated does not look so.
+func (t *newestTimes) areSteady() bool {
+	const steadyGapMs = 1500
+	return t[0] != 0 && t[0]-t[len(t)-1] <= steadyGapMs*int64(len(t)-1)
 }
 
 func (h handover) newSlowSearch() *slowSearch {
@@ -68,21 +83,12 @@ func (h handover) newSlowSearch() *slowSearch {
 	return s
 }
 
-func (r *lastReport) isSteady() bool {
-	const steadyGapMs = 1500
-	return r.timeMs != 0 && r.timeMs-r.previousMs <= steadyGapMs
-}
-
-// wantUnfound chooses the sites that have a label of which no report has been found. At a receiver that reports every second,
-// one that begins in the open seconds is new.
+// wantUnfound chooses the sites that have a label of which no report has been found. One that begins in the open seconds,
+// and comes in each of them, is new.
 func (s *slowSearch) wantUnfound() {
-	steady := map[string]bool{}
-	for label, last := range s.labels {
-		steady[label[0]] = steady[label[0]] || last.isSteady()
-	}
 	s.wanted = map[string]bool{}
 	for label, last := range s.labels {
-		if isNew := last.open && steady[label[0]]; last.timeMs == 0 && !isNew {
+		if last.closed[0] == 0 && !last.open.areSteady() {
 			s.wanted[label[0]] = true
 		}
 	}
@@ -116,11 +122,12 @@ func (s *slowSearch) note(scan *api.Scan, k int) {
 	switch last := s.labels[[2]string{scan.Site, report.Label}]; {
 	case last == nil, scan.TimeMs < s.fromMs:
 	case scan.TimeMs > s.finalMs: // the new rules read this one for themselves
-		last.open = true
-	case scan.TimeMs > last.timeMs:
-		last.Report, last.timeMs, last.previousMs = *report, scan.TimeMs, last.timeMs
-	case scan.TimeMs < last.timeMs:
-		last.previousMs = max(last.previousMs, scan.TimeMs)
+		last.open.add(scan.TimeMs)
+	default:
+		if scan.TimeMs > last.closed[0] {
+			last.Report = *report
+		}
+		last.closed.add(scan.TimeMs)
 	}
 }
 
@@ -128,15 +135,15 @@ func (s *slowSearch) note(scan *api.Scan, k int) {
 // have stopped, they have ended.
 func (s *slowSearch) slow() (scans []api.Scan) {
 	labels := slices.SortedFunc(maps.Keys(s.labels), func(a, b [2]string) int {
-		return cmp.Or(cmp.Compare(a[0], b[0]), cmp.Compare(s.labels[a].timeMs, s.labels[b].timeMs), cmp.Compare(a[1], b[1]))
+		return cmp.Or(cmp.Compare(a[0], b[0]), cmp.Compare(s.labels[a].closed[0], s.labels[b].closed[0]), cmp.Compare(a[1], b[1]))
 	})
 	for _, label := range labels {
 		last := s.labels[label]
-		if last.MMSI == 0 || last.isSteady() {
+		if last.MMSI == 0 || last.closed.areSteady() {
 			continue
 		}
-		if end := len(scans) - 1; end < 0 || scans[end].Site != label[0] || scans[end].TimeMs != last.timeMs {
-			scans = append(scans, api.Scan{Site: label[0], TimeMs: last.timeMs})
+		if end := len(scans) - 1; end < 0 || scans[end].Site != label[0] || scans[end].TimeMs != last.closed[0] {
+			scans = append(scans, api.Scan{Site: label[0], TimeMs: last.closed[0]})
 		}
 		scans[len(scans)-1].Tracks = append(scans[len(scans)-1].Tracks, last.Report)
 	}

@@ -54,3 +54,16 @@ func TestAVesselListsAHiddenNeighbourWhoseStrandsItHasTaken(t *testing.T) {
 		t.Errorf("it is %d and was %v, and the hidden one is %d", vessels[1].id, vessels[1].was, vessels[0].id)
 	}
 }
+
+// Or else, if it vanished within a minute, it would be taken to have merged with that neighbour, and not be missed.
+func TestAVesselThatIsShownAgainIsNoLongerListedByItsNeighbour(t *testing.T) {
+	before := []vessel{{naming: naming{id: 1}, host: none}, {naming: naming{id: 2, was: [3]ID{1, 7}}, host: none, verdict: verdict{shown: true}}}
+	vessels := slices.Clone(before)
+	if unlistShownAgain(before, vessels); vessels[1].was != before[1].was {
+		t.Errorf("while it is hidden, the neighbour was %v", vessels[1].was)
+	}
+	vessels[0].shown = true
+	if unlistShownAgain(before, vessels); vessels[1].was != [3]ID{7} {
+		t.Errorf("the neighbour was %v", vessels[1].was)
+	}
+}

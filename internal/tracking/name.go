@@ -182,6 +182,19 @@ func noteAbsorbed(vessels []vessel, s *scene.Scene, nowMs int64) {
 	}
 }
 
+// unlistShownAgain takes the id of each vessel that was hidden, and is shown again, out of the others' former ones.
+func unlistShownAgain(before, vessels []vessel) {
+	back := map[ID]bool{}
+	for g := range before {
+		if before[g].isHidden() && vessels[g].shown && vessels[g].id == before[g].id {
+			back[before[g].id] = true
+		}
+	}
+	for g := 0; g < len(vessels) && len(back) > 0; g++ {
+		_ = slices.DeleteFunc(vessels[g].was[:], func(id ID) bool { return back[id] }) // which clears the end
+	}
+}
+
 // isHidden reports whether a vessel has an id, and is neither shown nor listed with another.
 func (v *vessel) isHidden() bool { return v.id != 0 && !v.shown && v.host == none }
 

@@ -31,6 +31,7 @@ type returner struct {
 type match struct {
 	gone, returner int
 	odds           float64
+	intact         bool // it has all its labels still
 }
 
 // claimForgotten claims an earlier id for each returner that is plainly its vessel, if that id is free.
@@ -59,6 +60,28 @@ func claimForgotten(claims []claim, vessels []vessel, forgotten []gone, s *scene
 			}
 		}
 	}
+}
+
+// listBySender has a ship list the id that it had before it went, once it broadcasts again, and returns the rest of the list.
+// A moored one can take three minutes to do so, and by then its radar track has long had another id.
+func listBySender(list []gone, vessels []vessel, nowMs int64) []gone {
+	senders, listed := map[uint32]*gone{}, map[ID]bool{}
+	for k := range list {
+		senders[list[k].mmsi] = &list[k]
+	}
+	delete(senders, 0)
+	for k := 0; k < len(vessels) && len(senders) > 0; k++ {
+		v := &vessels[k]
+		g := senders[v.mmsi]
+		if g == nil || !v.shown || v.dark || v.conflict || !v.holdsID(nowMs) || v.namedMs <= g.timeMs {
+			continue
+		}
+		if g.oddsOf(&returner{fix: &v.fix, sent: []uint32{v.mmsi}}) >= plainOdds {
+			v.noteFormer(g.id, nowMs)
+			listed[g.id] = true
+		}
+	}
+	return slices.DeleteFunc(list, func(g gone) bool { return listed[g.id] })
 }
 
 func returnersOf(vessels []vessel, s *scene.Scene, sites siteList, now *moment) (returners []returner) {
@@ -120,9 +143,10 @@ func (r *returner) awaitedID(awaited map[mark]*Name, held map[ID]bool) ID {
 
 // matchesOf pairs each vessel that has gone with the returners that have its MMSI or one of its labels, or lie near its course.
 func matchesOf(forgotten []gone, returners []returner, now *moment) []match {
-	x := indexReturners(returners)
+	const mostTries = 1_000_000 // by place, for all together, so that no crowd can hold up the step
+	x, tries := indexReturners(returners), mostTries/max(1, len(forgotten))
 	byGone := make([][]match, len(forgotten))
-	parallel.Each(len(forgotten), 64, func(at int) { byGone[at] = x.matchesOf(&forgotten[at], at, now) })
+	parallel.Each(len(forgotten), 64, func(at int) { byGone[at] = x.matchesOf(&forgotten[at], at, tries, now) })
 	return slices.Concat(byGone...)
 }
 
@@ -152,18 +176,18 @@ func indexReturners(returners []returner) *returnerIndex {
 	return x
 }
 
-// matchesOf looks far from a vessel's course only if nothing near fits so well that no distant rival could matter.
-func (x *returnerIndex) matchesOf(g *gone, at int, now *moment) (matches []match) {
-	const nearM, furthestM, beyondRivals = 200, 1000, 1000 * plainOdds
-	var tried []int
-	best := 0.0
+// matchesOf returns a vessel's best few matches, best first. It searches outwards from its course while it has tries left,
+// and far off only if nothing near fits so well that no distant rival could matter.
+func (x *returnerIndex) matchesOf(g *gone, at, tries int, now *moment) (matches []match) {
+	const nearestM, nearM, furthestM, beyondRivals, mostMatches = 50, 200, 1000, 1000 * plainOdds, 16
 	try := func(k int) {
-		if slices.Contains(tried, k) {
-			return
+		r := &x.returners[k]
+		m, place := match{at, k, g.oddsOf(r), g.marks != nil && g.labelsShared(r) == len(g.marks)}, len(matches)
+		for place > 0 && matches[place-1].odds < m.odds {
+			place--
 		}
-		tried = append(tried, k)
-		if odds := g.oddsOf(&x.returners[k]); odds > 0 {
-			matches, best = append(matches, match{at, k, odds}), max(best, odds)
+		if m.odds > 0 && place < mostMatches && !slices.Contains(matches, m) {
+			matches = slices.Insert(matches[:min(len(matches), mostMatches-1)], place, m)
 		}
 	}
 	for _, k := range x.byMMSI[g.mmsi] {
@@ -179,11 +203,14 @@ func (x *returnerIndex) matchesOf(g *gone, at int, now *moment) (matches []match
 	}
 	point := now.pointOf(&Reading{State: api.State{Lat: g.lat, Lon: g.lon, Ve: g.ve, Vn: g.vn}}, g.timeMs, now.TimeMs)
 	sailedM := g.speed() * float64(now.TimeMs-g.timeMs) / 1000
-	for _, reachM := range []float64{nearM, min(nearM+sailedM, furthestM)} {
+	for _, reachM := range []float64{nearestM, nearM, min(nearM+sailedM, furthestM)} {
 		for k := range x.byPlace.Within(&point, geo.ScaleAt(g.lat), reachM, reachM) {
+			if tries--; tries < 0 {
+				return matches
+			}
 			try(int(k))
 		}
-		if best >= beyondRivals {
+		if reachM >= nearM && len(matches) > 0 && matches[0].odds >= beyondRivals {
 			break
 		}
 	}
@@ -198,21 +225,65 @@ func (g *gone) isKnownByPlace(nowMs int64) bool {
 }
 
 // plainMatches returns the matches that are far likelier than their rivals. Each one that is settled takes rivals from others.
+// They are in the order of the vessels that have gone.
 func plainMatches(matches []match, gones, returners int) (plain []match) {
 	const rounds = 6
 	for range rounds {
-		ofGone, ofReturner := make([]float64, gones), make([]float64, returners)
-		for _, m := range matches {
-			ofGone[m.gone] += m.odds
-			ofReturner[m.returner] += m.odds
-		}
-		settledGone, settledReturner := make([]bool, gones), make([]bool, returners)
-		for _, m := range matches {
-			if rivals := 1 + (ofGone[m.gone] - m.odds) + (ofReturner[m.returner] - m.odds); m.odds >= plainOdds*rivals {
-				plain, settledGone[m.gone], settledReturner[m.returner] = append(plain, m), true, true
+		settledGone, settledReturner, before := make([]bool, gones), make([]bool, returners), len(plain)
+		for _, c := range couplesOf(matches, gones, returners) {
+			if c.odds >= plainOdds*c.rivals {
+				plain, settledGone[c.gone], settledReturner[c.returner] = append(plain, c.match), true, true
 			}
+		}
+		if len(plain) == before {
+			break
 		}
 		matches = slices.DeleteFunc(matches, func(m match) bool { return settledGone[m.gone] || settledReturner[m.returner] })
 	}
 	return plain
+}
+
+// couple is a match that is the best of both its sides, with the odds of all else that they could be.
+type couple struct {
+	match
+	rivals float64
+}
+
+// couplesOf weighs each couple's rivals. A match between two intact couples counts only as far as it could make up for parting both,
+// or else every boat in a marina would be outvoted by its neighbours. Where labels have changed, trackers have been confused, and it counts in full.
+func couplesOf(matches []match, gones, returners int) []couple {
+	ofGone, ofReturner := make([]couple, gones), make([]match, returners)
+	for _, m := range matches {
+		if m.odds > ofGone[m.gone].odds {
+			ofGone[m.gone] = couple{m, 1} // a newcomer is the first rival
+		}
+		if m.odds > ofReturner[m.returner].odds {
+			ofReturner[m.returner] = m
+		}
+	}
+	isCouple := func(c *couple) bool { return c.odds > 0 && ofReturner[c.returner] == c.match }
+	for _, m := range matches {
+		one, other := &ofGone[m.gone], &ofGone[ofReturner[m.returner].gone]
+		switch taken := other.returner == m.returner; {
+		case taken && one == other: // the couple itself
+		case taken && isCouple(one) && one.intact && other.intact:
+			one.rivals += m.odds * (1 + oddsIn(matches, other.gone, one.returner)) / other.odds
+			other.rivals += m.odds / one.odds
+		case taken:
+			one.rivals, other.rivals = one.rivals+m.odds, other.rivals+m.odds
+		default:
+			one.rivals += m.odds
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(ofGone), func(c couple) bool { return !isCouple(&c) })
+}
+
+func oddsIn(matches []match, gone, returner int) float64 {
+	k, _ := slices.BinarySearchFunc(matches, gone, func(m match, gone int) int { return m.gone - gone })
+	for ; k < len(matches) && matches[k].gone == gone; k++ {
+		if matches[k].returner == returner {
+			return matches[k].odds
+		}
+	}
+	return 0
 }

@@ -197,3 +197,44 @@ func TestTwoBoatsThatChangeBerthsAndLabelsInAnOutageKeepTheirIDs(t *testing.T) {
 	s.steadily(30, radars, one, other)
 	s.wantID(one, id)
 }
+
+// One radar watches them, and nothing changes while its link is down.
+func TestBoatsInAMarinaKeepTheirIDsThroughAnOutage(t *testing.T) {
+	for _, c := range []struct {
+		boats         int
+		apartM, sigma float64
+	}{{2, 20, 5}, {25, 15, 3}, {25, 60, 25}} {
+		for _, outageS := range []int{16, 60, 120} {
+			s := newSea(t)
+			var boats []ship
+			for k := range c.boats {
+				boats = append(boats, ship{label: strconv.Itoa(k), e: c.apartM * float64(k%5), n: c.apartM * float64(k/5), sigma: c.sigma})
+			}
+			s.steadily(30, radarA, boats...)
+			before := s.tracks
+			s.run(outageS, nil)
+			s.steadily(30, radarA, boats...)
+			same := func(a, b api.Track) bool { return a.ID == b.ID && a.Sources[0].Label == b.Sources[0].Label }
+			if !slices.EqualFunc(before, s.tracks, same) || !slices.EqualFunc(before, s.finals[s.nowS-1-finalLagS], same) {
+				t.Errorf("%+v have other ids after %d s", c, outageS)
+			}
+		}
+	}
+}
+
+// The radars have had to give it a new id by then.
+func TestAMooredShipListsItsIDOnceItBroadcastsAgainAfterALongOutage(t *testing.T) {
+	s, v := newSea(t), ship{}
+	s.report(receiver, v.sending(mmsi1))
+	s.steadily(30, radars, v)
+	id := s.trackOf(v).ID
+	s.run(400, nil)
+	s.steadily(60, radars, v)
+	s.report(receiver, v.sending(mmsi1))
+	s.steadily(30, radars, v)
+	for _, track := range []api.Track{s.trackOf(v), s.finals[s.nowS-1-finalLagS][0]} {
+		if track.ID != id && !slices.Contains(track.Was, id) {
+			t.Errorf("%s has become %s, and was %v", id, track.ID, track.Was)
+		}
+	}
+}

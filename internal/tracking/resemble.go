@@ -28,12 +28,7 @@ func (g *gone) oddsOf(r *returner) float64 {
 	if seconds < 0 || seconds > goneKeptMs/1000 || !within(slackM, fastestMps) {
 		return 0
 	}
-	odds, shared := g.oddsByMotion(then, seconds), 0
-	for _, label := range g.marks {
-		if slices.Contains(r.marks, label) {
-			shared++
-		}
-	}
+	odds, shared := g.oddsByMotion(then, seconds), g.labelsShared(r)
 	for range min(shared, mostLabels) {
 		odds = float64(odds * perLabel)
 	}
@@ -49,6 +44,15 @@ func (g *gone) oddsOf(r *returner) float64 {
 		return oneIsDark * odds
 	}
 	return odds
+}
+
+func (g *gone) labelsShared(r *returner) (shared int) {
+	for _, label := range g.marks {
+		if slices.Contains(r.marks, label) {
+			shared++
+		}
+	}
+	return shared
 }
 
 func (f *fix) speed() float64 { return math.Sqrt(float64(f.ve*f.ve) + float64(f.vn*f.vn)) }

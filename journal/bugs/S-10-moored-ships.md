@@ -14,9 +14,12 @@ It reads the last 20 s of the receivers' scans, and goes back for up to six minu
 All replicas read the same records, and so does a later replay. Stored tracks would not do: they have no sources, and killed nodes keep different ones.
 
 **Cost.** New fields in the handover, with up to two reports for each vessel. The upgrade from bd2a8d3 waits for the search: on the full coast and two cores, each minute of history took 0.3 s to pass over, and 2.3 s with every receiver wanted.
-Five of its receivers were wanted beyond the first 20 s, so we expect about 5 s there. We have not timed such an upgrade.
+Twelve of its 47 receivers were wanted beyond the first 20 s, so we expect about 6 s there. We have not timed such an upgrade.
 It also waits if only a silent node may have a part of those minutes. What every node has lost is passed over, and its ships are missing until they broadcast.
-A receiver that reports other ships every second is not searched for one that broadcasts in the handover's ten open seconds, so the finals before that broadcast can lack it.
 
 **Test.** `TestAMooredShipOutlastsAnUpgradeAndKeepsItsIDThroughASkip`, `TestAnOverdueBroadcastIsShownThroughAnUpgrade`, `TestAMooredShipIsShownThroughAnUpgradeFromAVersionThatHandsOverNoReports`
 and `TestNewRulesFindAMooredShipsLastReportInHistory`. `TestAMooredShipIsShownThroughARollingUpgrade` runs the old program itself, given `-earlier`.
+
+**Attacked.** At a receiver that reports others every second, a ship that broadcast in the handover's open seconds was missing before that. One whose last message came twice, a second apart, was missing until its next.
+Now a label counts as steady only by four reports of its own (`TestAMooredShipIsShownThroughAnUpgradeWheneverItBroadcasts`). A replica with an empty disk, a hole, or a damaged seal or table finds the same as its peer with
+the third node dead, and nothing else while it is alone (`TestEveryReplicaFindsTheSameMooredShipsOrWaits`). We did not try a restore, or a replay once those minutes have expired.

@@ -25,3 +25,11 @@ So the outage added 57 wrong ids to the tracker's own, and now adds 6. In revisi
 so no rule is right about both, and the only one that is never wrong gives no dark vessel its id back. To ask for odds of 25, and count up to six labels, saved 6 of 47 wrong ids on seven recordings, and cost 49 more new ones.
 
 **Test.** Those of `renumbering_test.go`, of which `TestTwoBoatsThatChangeBerthsAndLabelsInAnOutageKeepTheirIDs` is expected to fail.
+
+**Attacked.** We found three things that the fix had made worse, and mended them.
+- After an outage of only 16 s, all 25 boats of a marina under one radar got new ids, though nothing had changed: each was outvoted by its neighbours. Between two vessels that have all their labels still, a rival now counts only as the exchange of both (`TestBoatsInAMarinaKeepTheirIDsThroughAnOutage`).
+  On five other recordings, with 2,900 vessels, that changed nothing after 45 or 115 s. After 20 s, 21 had another's id, against 19.
+- A moored ship whose radars came back well before its next broadcast lost its id without `was`, after an outage of three minutes or more. It now lists it from that broadcast on (`TestAMooredShipListsItsIDOnceItBroadcastsAgainAfterALongOutage`).
+- One site could make 25,000 tracks go, and keep a heap of new ones beside them. A second then took 0.5 to 1.1 s of two cores, against 0.07 s. The search now has a million tries in all, and it takes 0.2 to 0.6 s.
+
+Ships that broadcast every three minutes kept their ids through outages of 16 to 100 s, and through those of the radars or the receiver alone. We did not try a division.

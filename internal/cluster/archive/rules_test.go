@@ -157,16 +157,22 @@ func (w *world) asFirstVersion(packed []byte) []byte {
 	return b.Bytes()
 }
 
-func TestNewRulesFindAMooredShipsLastReportInHistory(t *testing.T) {
-	withReceiver := testLayout.Coast
+// worldWithAMooredShip has heard it once, 150 s ago.
+func worldWithAMooredShip(t *testing.T, replicas int) (w *world, withReceiver coast.Coast, ship api.Report) {
+	withReceiver = testLayout.Coast
 	withReceiver.Sites = append(slices.Clone(withReceiver.Sites), coast.Site{ID: "ais", Kind: coast.AIS, Lat: 50.6, Lon: -1.3, RangeM: 60000})
-	w := newWorldOn(t, coast.NewLayout(withReceiver), 1)
-	r := w.replicas[0]
+	w = newWorldOn(t, coast.NewLayout(withReceiver), replicas)
 	w.run(20)
-	ship := api.Report{Label: "moored", Existence: 0.99, MMSI: firstMMSI + 9, State: api.State{Lat: 50.2, Lon: -1.1, Cov: [10]float64{0: 100, 4: 100, 7: 0.1, 9: 0.1}}}
+	ship = api.Report{Label: "moored", Existence: 0.99, MMSI: firstMMSI + 9, State: api.State{Lat: 50.2, Lon: -1.1, Cov: [10]float64{0: 100, 4: 100, 7: 0.1, 9: 0.1}}}
 	w.append(w.nowMs, sector.Record{Scan: &api.Scan{Site: "ais", TimeMs: w.nowMs, Tracks: []api.Report{ship}}})
 	w.run(150)
 	w.trim()
+	return w, withReceiver, ship
+}
+
+func TestNewRulesFindAMooredShipsLastReportInHistory(t *testing.T) {
+	w, withReceiver, ship := worldWithAMooredShip(t, 1)
+	r := w.replicas[0]
 	r.stop()
 	withReceiver.Bounds.North++
 	w.layout = coast.NewLayout(withReceiver)
@@ -182,5 +188,40 @@ func TestNewRulesFindAMooredShipsLastReportInHistory(t *testing.T) {
 	w.requireServed(cut)
 	if !slices.ContainsFunc(cut.Tiles[0].Tracks(), func(track api.Track) bool { return track.MMSI == ship.MMSI }) {
 		t.Error("the ship is missing until its next broadcast")
+	}
+}
+
+func TestEveryReplicaFindsTheSameMooredShipsOrWaits(t *testing.T) {
+	for name, harm := range map[string]func(r *testReplica, startMs int64){
+		"an empty disk":   func(r *testReplica, _ int64) { r.world.must(os.RemoveAll(r.dir)) },
+		"a hole":          func(r *testReplica, ms int64) { r.world.must(os.Remove(r.shelf.Path(ms, shelf.SealFile))) },
+		"a damaged seal":  func(r *testReplica, ms int64) { r.world.flipBit(r.shelf.Path(ms, shelf.SealFile), 0.01) },
+		"a damaged table": func(r *testReplica, ms int64) { r.world.flipBit(r.shelf.Path(ms, shelf.TableFile), 0.5) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, _, _ := worldWithAMooredShip(t, 3)
+			sound, harmed := w.replicas[0], w.replicas[1]
+			w.replicas[2].stop()
+			restart := sector.Record{Handover: w.asFirstVersion(w.served[revisionOf{w.nowMs - 11_000, sector.FinalRevision}].Handover())}
+			search := func(r *testReplica) ([]byte, error) {
+				whole, err := r.completed(t.Context(), r.next, w.nowMs, restart)
+				return whole.Handover, err
+			}
+			want, err := search(sound)
+			w.must(err)
+			sound.stop()
+			harm(harmed, stretchOf(beginMs+20_000))
+			if got, err := search(harmed); err == nil && !bytes.Equal(got, want) {
+				t.Error("alone, it goes on with another handover")
+			}
+			sound.start()
+			w.eventually("it finds the same with one node dead", func() bool {
+				got, err := search(harmed)
+				if err == nil && !bytes.Equal(got, want) {
+					t.Fatal("it goes on with another handover")
+				}
+				return err == nil
+			})
+		})
 	}
 }

@@ -1,0 +1,26 @@
+package tracking
+
+import (
+	"testing"
+
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking/gaussian"
+)
+
+// A site can make a heap of tracks go, and then keep another heap young for five minutes.
+func TestTheWorkOfKnowingVesselsAgainIsBoundedInAHeap(t *testing.T) {
+	const nowMs = 100_000
+	var forgotten []gone
+	var returners []returner
+	for k := range 1000 {
+		forgotten = append(forgotten, gone{fix: fix{timeMs: nowMs - 20_000, lat: 50}, marks: []mark{{}}})
+		returners = append(returners, returner{group: k, point: &gaussian.Point{Lat: 50}, fix: &fix{timeMs: nowMs, lat: 50}})
+	}
+	now := &moment{Second: Second{TimeMs: nowMs, Sites: []coast.Site{{Lat: 50}}}}
+	if got := len(matchesOf(forgotten, returners, now)); got == 0 || got > 16*len(forgotten) {
+		t.Errorf("%d vessels have %d matches", len(forgotten), got)
+	}
+	if got := indexReturners(returners).matchesOf(&forgotten[0], 0, 5, now); len(got) != 5 {
+		t.Errorf("five tries have found %d matches", len(got))
+	}
+}
