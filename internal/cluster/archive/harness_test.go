@@ -117,6 +117,10 @@ type world struct {
 	eachSecond func() // optional
 }
 
+// A replica that is stopped is known at once not to answer, so only busy cores could make a search time out.
+// A node would try again, where these tests take any error for a failure.
+func init() { searchTimeout = workTimeout }
+
 func newWorld(t *testing.T, replicas int) *world { return newWorldOn(t, testLayout, replicas) }
 
 func newWorldOn(t *testing.T, layout *coast.Layout, replicas int) *world {

@@ -24,12 +24,14 @@ const (
 	// Only so much of a file crosses the bus at a time, so that live pictures never wait long behind it.
 	chunkBytes, chunksAhead = 512 << 10, 12
 
-	// A frozen peer costs a search this long, and a transfer or a count of holders the longer time.
-	searchTimeout = 500 * time.Millisecond
-	workTimeout   = 5 * time.Second
+	// A frozen peer costs a transfer or a count of holders this long.
+	workTimeout = 5 * time.Second
 
 	concurrentAnswers = 64
 )
+
+// searchTimeout is what a frozen peer costs a search.
+var searchTimeout = 500 * time.Millisecond
 
 // The questions that a peer answers, always from its own disk alone.
 const (
