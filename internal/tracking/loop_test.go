@@ -154,6 +154,18 @@ func TestASlowRingIsNotBelievedBesideItsShipsBroadcasts(t *testing.T) {
 	}
 }
 
+func TestASlowRingIsNotBelievedForNamingItsShips(t *testing.T) {
+	for _, l := range []loop{{}, {fixEveryS: 3}, {receiver: true}} {
+		l.radars, l.members, l.ships, l.power, l.filtered, l.feedsBack, l.fromS = 3, 3, 8, 1, true, true, -60
+		l.delayS, l.noise, l.sigmaM, l.named = 7, 1, 50, true
+		y := newVoyage(newSea(t), l, 0)
+		y.watch(20)
+		if h := y.watch(130); !h.keepsPromiseFive() {
+			t.Errorf("%+v: %+v", l, h)
+		}
+	}
+}
+
 func TestClaimsThatShrinkAreNotBelievedForASecond(t *testing.T) {
 	for _, factor := range []float64{2, 10, 1000} {
 		y := newVoyage(newSea(t), loop{radars: 1, ships: 10, sigmaM: 40, filtered: true, fromS: 60, understates: factor}, 1)
@@ -208,6 +220,8 @@ type loop struct {
 	fromS                  int     // before 1, it is at work when the picture begins
 	understates            float64 // a factor on the first radar's variances from then on, or 0
 	fixEveryS              int64   // at which a receiver outside the loop hears each ship, or 0
+	named                  bool    // its tracks bear their ships' MMSIs
+	receiver               bool    // its first site is a receiver, whose tracks then pass for broadcasts
 }
 
 // voyage is a loop at work on a sea.
@@ -218,6 +232,8 @@ type voyage struct {
 	truth  []belief
 	own    [][]belief           // by radar and ship
 	said   map[int64][][]belief // by second too
+	// distort changes what a radar reports, unless it is nil.
+	distort func(radar int, b *belief)
 }
 
 func newVoyage(s *sea, l loop, seed uint64) *voyage {
@@ -313,11 +329,20 @@ func (y *voyage) scan() {
 }
 
 func (y *voyage) say(radar int, said []belief) {
+	site := radar
+	if y.receiver && radar == 0 {
+		site = y.number("ais")
+	}
 	var reports []api.Report
 	for k, b := range said {
-		reports = append(reports, b.report(k, 0))
+		if y.distort != nil {
+			y.distort(radar, &b)
+		}
+		if reports = append(reports, b.report(k, 0)); y.named {
+			reports[k].MMSI = mmsi1 + uint32(k)
+		}
 	}
-	y.batches = append(y.batches, batchOf(radar, msAt(y.nowS), reports, &y.directory))
+	y.batches = append(y.batches, batchOf(site, msAt(y.nowS), reports, &y.directory))
 }
 
 func (y *voyage) hearFixes() {

@@ -196,6 +196,27 @@ func TestAHostileRadarCannotMoveItsOnlyPeerOffItsVessels(t *testing.T) {
 	}
 }
 
+// On so many vessels b is registered. But it was a's tracks that moved, at once or by degrees.
+func TestARadarThatBeginsToFrameItsOnlyPeerIsNotBelieved(t *testing.T) {
+	scale := geo.ScaleAt(seaLat)
+	for _, overS := range []float64{1, 40} {
+		y := newVoyage(newSea(t), loop{radars: 2, ships: 25, filtered: true, sigmaM: 20}, 4)
+		y.sites[1].Lat, y.sites[1].Lon = seaLat, seaLon+0.2
+		y.watch(20)
+		y.distort = func(radar int, b *belief) {
+			if radar == 0 {
+				east, north := distortions["bearing"](b.x[0]-0.2*scale.EastM, b.x[1], nil, 0)
+				degrees := -0.4 * min(1, float64(y.nowS-20)/overS)
+				b.x = [2]float64{b.x[0] + degrees*east, b.x[1] + degrees*north}
+			}
+		}
+		y.watch(70)
+		if h := y.watch(40); !h.keepsPromiseFive() {
+			t.Errorf("over %v s: %+v", overS, h)
+		}
+	}
+}
+
 // Its errors last, as a tracker's or a fix's do, so one step of two or three seconds' run stands out.
 func TestALoneSiteWhoseClockIsResetIsItsOwnWitness(t *testing.T) {
 	for _, lateS := range []float64{-3, 2} {

@@ -123,6 +123,36 @@ func TestStuckTracksAreNoWitnessesAgainstAnotherSite(t *testing.T) {
 	}
 }
 
+// The receiver repeats each fix until the next, so most of its tracks are stuck in any second. The radar is 1.5° out.
+func TestAReceiverThatRepeatsItsFixesIsStillAWitness(t *testing.T) {
+	const everyS = 3
+	s, scale := newWideSurvey(t, 25), geo.ScaleAt(seaLat)
+	whole := s.fleet
+	sail := func(seconds int, degrees float64) {
+		s.run(seconds, func() {
+			s.scan("a", func(k int, v *ship) {
+				nowS := float64(s.nowS)
+				east, north := distortions["bearing"](whole[k].e+v.ve*nowS-0.01*scale.EastM, whole[k].n+v.vn*nowS+0.1*scale.NorthM, v, nowS)
+				v.e, v.n = v.e+degrees*east, v.n+degrees*north
+			})
+			var reports []api.Report
+			for k, v := range whole {
+				fixS := float64(s.nowS - (s.nowS+int64(k))%everyS)
+				fix := belief{x: [2]float64{v.e + v.ve*fixS, v.n + v.vn*fixS}, v: [2]float64{v.ve, v.vn}, pp: 16, vv: 0.04}
+				reports = append(reports, fix.report(k, mmsi1+uint32(k)))
+			}
+			s.batches = append(s.batches, batchOf(s.number("ais"), msAt(s.nowS), reports, &s.directory))
+		})
+	}
+	sail(30, 0)
+	sail(70, 1.5)
+	s.wantCovered()
+	s.wantTracks(len(whole))
+	if wide := slices.DeleteFunc(s.tracks, func(track api.Track) bool { return sigmaM(track) < 100 }); len(wide) > 0 {
+		t.Errorf("%d tracks have sigmas of over 100 m", len(wide))
+	}
+}
+
 // The radar looks every 5 s, and repeats what it saw in the scans between.
 func TestATrackerThatRepeatsItselfBetweenLooksKeepsItsVessels(t *testing.T) {
 	s, ships := newSea(t), shipsAbreast(5, 0)

@@ -12,6 +12,6 @@ and every track was far outside its ellipse: an ANEES of 347, with nothing dispu
 
 **Cost.** Two radars that share few vessels, of which one is out of line, have a sigma along the offset of about its size, until it is mended or a third feed agrees.
 
-**Still so.** From a dozen shared vessels the offset is registered, and two feeds cannot tell this lie from a misaligned radar. The guide lists that among what cannot be detected.
+**Still so.** From a dozen shared vessels the offset is registered, and two feeds cannot tell this lie from a misaligned radar, unless the liar's tracks were seen to move ([T-41](T-41-sound-site-moved-for-a-wrong-one.md)). The guide lists that among what cannot be detected.
 
 **Test.** `TestAHostileRadarCannotMoveItsOnlyPeerOffItsVessels`.

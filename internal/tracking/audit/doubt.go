@@ -121,8 +121,8 @@ func (c *Correction) Doubted(p *gaussian.Point, shift gaussian.Vector, scale geo
 // IsContested reports whether the site plainly disagrees with another feed, and nothing says which is wrong.
 func (c *Correction) IsContested() bool { return c.Own.isPlain() && c.Own.Contested }
 
-// MayBeFramed reports whether the site is realigned on one feed's word.
-func (c *Correction) MayBeFramed() bool { return c.IsRealigned() && c.Own.OnOneWord }
+// MayBeFramed reports whether the site is moved on one feed's word.
+func (c *Correction) MayBeFramed() bool { return c.Own.isPlain() && c.Own.OnOneWord }
 
 // IsRealigned reports whether the site's tracks are moved on a doubt alone.
 func (c *Correction) IsRealigned() bool { return c.Own.isPlain() && !c.registered() }

@@ -55,7 +55,7 @@ type Source struct {
 	Discredited bool
 	// Mixed means that its site has many vessels twice, at one offset, and that it may be either of two such tracks.
 	Mixed bool
-	// Stuck means that it is under way, and just where it was. It falls behind as if by its clock, so it is no witness against another site.
+	// Stuck means that it is under way, and just where it was for longer than its site takes between looks. It falls behind as if by its clock, so it is no witness against another site.
 	Stuck bool
 	// Beacon means a distress beacon, which is never taken for the ship beside it.
 	Beacon bool
