@@ -190,6 +190,8 @@ type suspicions struct {
 	// listens means that its site is a Kalman filter that follows its echoes more than it claims to. It understates, and does not lag.
 	listens      bool
 	sluggishness *sluggishness // of its site
+	// kinLagM2 is the lag of the tracks that it may be made from.
+	kinLagM2 float64
 }
 
 // deafInertiaS returns the inertia of a strand that is some share deaf.
@@ -216,7 +218,7 @@ func (t *strand) widenForLagging(cov *gaussian.Matrix, held suspicions, witnesse
 	const longestM, fastestMps = 3000, 20
 	lagM2 := t.sharpLagM2(held)
 	if held.echoed && !held.listens {
-		slowM2 := held.sluggishness.lagM2(t, max(held.filtering, held.distrust))
+		slowM2 := max(held.kinLagM2, held.sluggishness.lagM2(t, max(held.filtering, held.distrust)))
 		if slowM2 > lagM2 && t.mayRestOnFixes(held) {
 			slowM2 = min(slowM2, witnessedLagM2())
 		}

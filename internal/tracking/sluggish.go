@@ -57,11 +57,17 @@ const lively = 0.8
 
 func (u *sluggishness) isLively() bool { return u.tracks > 0 && u.corrections >= lively*u.tracks }
 
+const honestSlips, plainSlips = 0.32, 0.42
+
+// slipping returns how surely, from 0 to 1, the site has been seen to slip more than an honest relay does.
+func (u *sluggishness) slipping() float64 {
+	return ramp(u.slips/max(1, u.tracks), honestSlips, plainSlips)
+}
+
 // lagM2 returns the variance by which a strand of the site may lag. A new site has had no time to slip, so smoothness alone counts against it.
 // Errors that only wander are smooth and slip too, so the site must be some share a filter, or distrusted, or else claim much.
 func (u *sluggishness) lagM2(t *strand, filtering float64) float64 {
 	const smooth, smoothest = 0.6, 0.02
-	const honest, plain = 0.32, 0.42
 	const ownHonest, ownPlain = 0.6, 1.5
 	const usualM2, sharpM2 = 40, 20 // few honest relays claim so much, so then it need not have slipped
 	const worstSensorM = 60         // a gain is at least the claimed variance over the sensor's
@@ -71,7 +77,7 @@ func (u *sluggishness) lagM2(t *strand, filtering float64) float64 {
 	}
 	corrections := max(smoothest, u.corrections/u.tracks)
 	slips := max(u.slips/u.tracks, ramp(float64(u.scans), provenInScans, 0)*ramp(corrections, smooth, smooth/2))
-	slipping := max(ramp(slips, honest, plain), ramp(t.slip.ratio(t.report, 1), ownHonest, ownPlain))
+	slipping := max(ramp(slips, honestSlips, plainSlips), ramp(t.slip.ratio(t.report, 1), ownHonest, ownPlain))
 	share := ramp(corrections, lively, smooth) * max(filtering*slipping, ramp(t.report.claimedM2(), usualM2, sharpM2))
 	if share == 0 {
 		return 0

@@ -11,6 +11,8 @@ Seed 1 of `coast` had an error of 0.829, where bd2a8d3 had 0.816. Both were too 
 **Attacked.** The first fix spared every such track of a vessel that broadcasts. That let slow rings through: beside an honest receiver, 11 of 72 missed promise 5, with ANEES of up to 3.5 and as little as 80% inside.
 With the bound, one did, with 97.4% inside, as it does when nothing is spared. Of 72 rings beside honest radars none misses; three did while an echo was allowed as much as a fix.
 
+**Attacked** with 12 slow rings beside further sites of many makes. Honest, understating and blending radars did no harm. A receiver in the ring passed for a witness: see [T-44](T-44-slow-loop-with-names.md).
+
 **Still open.** Neither case is overconfident.
 - `wrong-strait` can have 1.7 times the oracle's area, where the limit is 1.3. On the seed that was traced, one receiver is in the loop and the other understates. The oracle is told the factor, and keeps a fix of 4 m.
   The service adds an inflation and two floors, so the weight goes to radars of 6 m. Cutting the audit's floor to a sixth took that seed from 1.54 only to 1.53, and was not kept.

@@ -20,4 +20,6 @@
 - One loses a craft that turns at 14 m/s, and its track runs on for over 500 m (18582).
 - A bearing outweighs each of two radars' echoes, which are of two further vessels (11676).
 
+**Attacked** only for its new state. On three scripted coasts with long ships, a loop, and a repeating and a hung site, the finals were the same with a checkpoint in every second, and with scans up to 8 s late in any order.
+
 **Tests.** `TestABearingDoesNotOutweighTheEchoThatPlacesItsVessel`, `TestATrackReachesTheVagueFixThatItIsNamedAfter`, and seeds 10235, 17075 and 31074 in `TestSmallHonestCoastsOfHullsAreConsistent`.
