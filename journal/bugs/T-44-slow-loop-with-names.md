@@ -9,7 +9,7 @@ A second filter smooths away the slip that shows a lag.
 **Fix.** A named track is a filter's if its covariance says so. A broadcast is a witness only if no filter has been at it (`isBareFix`).
 A smooth filter takes on the lag of a related site that slips (`kinLagM2`).
 
-**Cost.** `bay`, `echo` and `patchy` change by 0.0001 at most in area and error. Such a ring is as wide as a nameless one.
+**Cost.** `bay`, `echo` and `patchy` change by 0.0001 at most in area and error. With the cover for a framed radar (T-41), `patchy+mixed` has 3% more area. Such a ring is as wide as a nameless one.
 
 **Still open.** A follower that corrects as much as an honest filter, because its gain is high or it adds noise of its own, is still believed: the ANEES is 1 to 2.3 for the first, and up to 570 for the second.
 It looks like an honest radar that feeds the ring, and bears the ring out. To widen every such site would widen the honest radars of any relay.

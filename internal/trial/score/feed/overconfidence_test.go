@@ -361,7 +361,7 @@ func TestAFaultThatFewOrNoVesselsWitnessIsCovered(t *testing.T) {
 		"a site in a loop understates":                          {30897, 30170},
 		"a relay passes on a hung track of a boat at rest":      {31218},
 		"a receiver with few vessels understates":               {32044, 32316, 32566},
-		"a wrong clock keeps two radars' echoes apart at first": {32198},
+		"a wrong clock keeps two radars' echoes apart at first": {32198, 32260},
 		"a relay passes on a hung broadcast of a slow boat":     {33938},
 		"a radar that has just hung accuses its only peer":      {37624},
 		"a misaligned radar's only peer is shifted onto it":     {34407},
