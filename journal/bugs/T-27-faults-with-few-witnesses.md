@@ -33,6 +33,7 @@ A clock that has always been off by under about two sigmas of the pooled compari
 
 **Still open.** Two faults at once can leave 95 to 98% inside, and an ANEES of up to 2.6. Two wrong radars outvote a sound one (35993), or both are in one loop (33936).
 A loop that multiplies on under ten vessels can trail their turns (34295). No fix has been tried for these three.
+The largest errors of 33936 are in the picture's first second, when two relays agree on copies that are 250 m out, and no site has been judged yet. That of 34295 is a craft that weaves at 19 m/s.
 
 **Tests.** `TestAFaultThatFewOrNoVesselsWitnessIsCovered`, `TestAClockThatNoOneLookShowsIsCoveredAndOutlastsTheMemory`, `TestALoneSiteWhoseClockIsResetIsItsOwnWitness`,
 `TestALoneRadarThatGoesOutOfLineIsItsOwnWitness` and `TestARadarThatNothingOverlapsIsCoveredOnceItTurns`. `TestTwoFaultsOnAQuietCoastAreCovered` is marked as expected to fail.
