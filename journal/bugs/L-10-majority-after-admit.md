@@ -11,6 +11,6 @@ The leader clears the mark in an entry of its own: with seed 3159 the simulation
 
 **Test.** `TestAfterAnAdmitTwoOfFiveReplicasAcknowledgeNothing` and `TestAfterAnAdmitARecordNeedsThreeOfFiveAndAnyThreeWillDo`. The simulation counts the copies of all that is confirmed or shown, in every epoch.
 With this fix and that of L-9 it ran 5,208,779 faults, with 4,645 admissions, and found no loss and no stall: 4,160 storms from seed 1000, and 17,384 from seed 10000.
-At e41d8c7, the last change to the consensus, it ran 5,004,978 more from seed 700000, with 4,446 admissions, and again found none.
+At 213722e, after the last change to the consensus, it ran 5,005,468 more from seed 800000, with 4,465 admissions, and again found none.
 
 **Attacked.** `make operations` struck five replicas with three kinds of `admit`, an old disk, a frozen peer and a dead node, from seed 32. Every acknowledged report was kept.
