@@ -22,11 +22,14 @@ A restart still reads from the last closed stretch if a later one is disputed, i
 | --- | --- | --- | --- | --- |
 | before | **69 s** | 32 s | 19% | **5,439** |
 | after | 14 s | 5 s | 2.5% | 4,088 |
+| after, with the writers held still for four minutes | 30 s | 9 s | 8.7% | 3,886 |
+| after, with pictures late before any outage | **the 94 s that were left** | 23 s | 14% | **4,541** |
 
-In that run history mostly kept up, and only the last restart began ahead of it. So we also held the writers still, for four minutes. Each restart then took 5 to 8 s to recover, with history 45 to 225 s behind.
-That run's other figures say nothing, since its load shared its cores and sent up to 35 s late.
+In the first run after the fix, history mostly kept up, and only the last restart began ahead of it. With the writers held, a restart took 6 to 13 s to recover, and the last no longer than those before.
+In one more such run it took 5 to 8 s. That run's other figures say nothing, since its load shared its cores and sent up to 35 s late.
+The checker watched `bay` through ten faults with the writers held, and found all 18 promises of safety kept. No run had 4 cores a node.
 
 **What is left** is [P-5](P-5-deadlines-need-cores.md). Steps that no replica has run cannot be passed over. A third of the coast, on one core a node, was killed 14 times with only 7 to 10 s between, too little to reach any bookmark.
-Reports were accepted again 20 s after the last, but pictures did not come back in the 115 s of load that were left. And the memory has no slack: a writer's queue grows by about 4 MB a second, until it is full.
+Reports were accepted again 20 s after the last, but pictures did not come back in the 115 s of load that were left. And a node whose steps stay late can pass 4 GiB, as in the last row. We did not trace that. By arithmetic, a writer's queue grows by about 4 MB a second until it is full, beside its replay.
 
 **Tests.** `TestARestartCostsNoMoreHoweverFarBehindHistoryIs`, and the others in `archive/ahead_test.go`.
