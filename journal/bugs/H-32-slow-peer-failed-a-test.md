@@ -8,3 +8,5 @@ So each of them that asks a peer needed the machine never to stall for that long
 **Fix.** In those tests a search waits 5 s. None of them has a frozen peer: a stopped one is known at once not to answer. No assertion changed, and nodes wait as before.
 
 **Cost.** None.
+
+**Second read.** The tests are as strict as before: none freezes a peer, or sets a limit on how long a search takes.

@@ -33,3 +33,9 @@ The checker watched `bay` through ten faults with the writers held, and found al
 Reports were accepted again 20 s after the last, but pictures did not come back in the 115 s of load that were left. And a node whose steps stay late can pass 4 GiB, as in the last row. We did not trace that. By arithmetic, a writer's queue grows by about 4 MB a second until it is full, beside its replay.
 
 **Tests.** `TestARestartCostsNoMoreHoweverFarBehindHistoryIs`, and the others in `archive/ahead_test.go`.
+
+**Attacked.** Two faults were found and mended, each with a test in the same file.
+After an outage of over two minutes, a restart at the first bookmarks found no record recent enough to read, and failed every time: with all replicas down, for good. It now reads at least the stretch before.
+And where the newest stretches were lost on every node, it rebuilt its ledger across the loss, and called repeats late. It now begins ahead only if the log has all that follows the seal.
+Twelve random runs of three replicas, with 30 restarts of one or all, outages of up to 200 s, acts, hurries and trims, then gave the witness's verdicts, pictures and exports, and a sound chain.
+Divisions, upgrades, `admit` and restores were only read, not run.

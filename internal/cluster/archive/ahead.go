@@ -49,11 +49,12 @@ func (a *Archive) recallAhead(ctx context.Context, seal *shelf.Seal) (*replay, e
 	return r, nil
 }
 
-// logIsFarAhead spares an ordinary restart the questions to its peers.
+// logIsFarAhead spares an ordinary restart the questions to its peers. The log must have all that follows the seal:
+// if some of that is lost, no ledger can be rebuilt across it.
 func (a *Archive) logIsFarAhead(ctx context.Context, seal *shelf.Seal) bool {
-	_, last, _ := a.config.Log.Span(a.id) // the recovery has just seen that it is held
+	first, last, _ := a.config.Log.Span(a.id) // the recovery has just seen that it is held
 	stampMs, _ := a.stampOf(ctx, last, searchTimeout)
-	return last > seal.LastSequence && stampMs > seal.ClockMs+leastAheadMs
+	return first <= seal.LastSequence+1 && last > seal.LastSequence && stampMs > seal.ClockMs+leastAheadMs
 }
 
 func isFarAhead(b *shelf.Bookmark, seal *shelf.Seal) bool {
@@ -63,9 +64,10 @@ func isFarAhead(b *shelf.Bookmark, seal *shelf.Seal) bool {
 
 // readToOpening feeds a resumed sector what it needs to give verdicts from the last of some openings on. It returns nil if a ledger is not to be had.
 func (a *Archive) readToOpening(ctx context.Context, state *sector.Sector, seal *shelf.Seal, openings []shelf.Opening) (r *replay, err error) {
-	last := openings[len(openings)-1]
+	previous, last := openings[len(openings)-2], openings[len(openings)-1]
 	picturesFromMs, _ := state.ReplayFromMs()
-	fromMs := min(picturesFromMs, sector.LedgerFromMs(last.StartMs))
+	// After a long outage no record is recent enough to matter, but the sector still needs the log's clock.
+	fromMs := min(picturesFromMs, sector.LedgerFromMs(last.StartMs), previous.StartMs)
 	if fromMs <= seal.ClockMs {
 		lines, err := a.ledgersTo(ctx, seal)
 		if err != nil {

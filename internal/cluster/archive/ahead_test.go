@@ -2,10 +2,12 @@ package archive
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/sector"
 	"coastpic/internal/trail"
@@ -140,4 +142,42 @@ func TestARestartDoesNotBeginAheadOfHistoryAtADisputedBookmark(t *testing.T) {
 	w.replicas = all
 	all[1].start()
 	all[1].follow() // which holds its pictures against those of the log
+}
+
+func TestARestartBeginsAheadOfHistoryJustAfterALongOutage(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.stopHistory(20)
+	w.runWithBookmarks(5)
+	w.nowMs += 400_000
+	w.runWithBookmarks(4)
+	for range 20 {
+		w.runWithBookmarks(1)
+		r.restart()
+		r.requireGivenVerdicts()
+	}
+	if r.aheadAt.Load() == nil {
+		t.Error("it did not begin ahead")
+	}
+	r.unwritten = false
+	r.restart()
+	r.requireExport(0, endOfTime)
+	r.requireSameLedger()
+}
+
+func TestARestartDoesNotPassOverRecordsThatAreLost(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.runWithBookmarks(130)
+	w.trim()
+	lost := r.shelf
+	r.stop()
+	for startMs := int64(beginMs + 2*stretchMs); startMs < w.nowMs; startMs += stretchMs {
+		for _, file := range []shelf.File{shelf.SealFile, shelf.TableFile, shelf.TracksFile} {
+			w.must(os.RemoveAll(lost.Path(startMs, file)))
+		}
+	}
+	if r.start(); r.next >= w.log.first { // or else its replica waits for the sector to begin anew
+		r.requireSameLedger()
+	}
 }
