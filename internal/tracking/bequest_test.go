@@ -55,6 +55,16 @@ func TestAVesselListsAHiddenNeighbourWhoseStrandsItHasTaken(t *testing.T) {
 	}
 }
 
+func TestAVesselIsAmbiguousWhileANeighbourThatItListsIsHiddenAndReported(t *testing.T) {
+	for _, standing := range []scene.Standing{scene.Current, scene.Ended} {
+		vessels := []vessel{{naming: naming{id: 1}, host: none}, {naming: naming{id: 2, was: [3]ID{1}}, host: none, verdict: verdict{shown: true}}}
+		vessels[0].everShown = true
+		if flagAbsorbers(vessels, regrouped(2, standing, [2]int32{0, 0}, [2]int32{1, 1})); vessels[1].ambiguous != (standing == scene.Current) {
+			t.Errorf("beside a neighbour of the standing %v, ambiguous is %v", standing, vessels[1].ambiguous)
+		}
+	}
+}
+
 // Or else, if it vanished within a minute, it would be taken to have merged with that neighbour, and not be missed.
 func TestAVesselThatIsShownAgainIsNoLongerListedByItsNeighbour(t *testing.T) {
 	before := []vessel{{naming: naming{id: 1}, host: none}, {naming: naming{id: 2, was: [3]ID{1, 7}}, host: none, verdict: verdict{shown: true}}}

@@ -1,6 +1,8 @@
 package tracking
 
 import (
+	"slices"
+
 	"coastpic/internal/tracking/hull"
 	"coastpic/internal/tracking/scene"
 )
@@ -23,6 +25,21 @@ func flagHiders(vessels []vessel, s *scene.Scene, now *moment) {
 		}
 		if v.shown && v.dark && v.feeds < corroborated && isUnderWay(&s.Groups[g]) {
 			flagAlongside(int32(g), vessels, s)
+		}
+	}
+}
+
+// flagAbsorbers marks the vessels that list the id of a hidden one which is still reported.
+func flagAbsorbers(vessels []vessel, s *scene.Scene) {
+	hidden := map[ID]bool{}
+	for g := range vessels {
+		if v := &vessels[g]; v.isHidden() && v.everShown && s.Groups[g].Standing == scene.Current {
+			hidden[v.id] = true
+		}
+	}
+	for g := range vessels {
+		if v := &vessels[g]; slices.ContainsFunc(v.was[:], func(id ID) bool { return id != 0 && hidden[id] }) {
+			v.ambiguous = true
 		}
 	}
 }

@@ -5,13 +5,13 @@
 **Cause.** All its strands went to the neighbour in one step, and some of the neighbour's came the other way. So its group was not empty, and handed on nothing, but was too doubtful to show.
 
 **Fix.** A vessel lists the id of a hidden one whose strands it has mostly taken (`noteAbsorbed`). The hidden one keeps the id, and has it when it is shown again.
-The two are still one track for those seconds, which is not flagged `ambiguous`: the tracker cannot always part boats so close.
+The tracker cannot always part boats so close, so the two are still one track for those seconds. That is flagged `ambiguous` (`flagAbsorbers`).
 
-**Cost.** One more pass over the sources in each step.
+**Cost.** One more pass over the sources in each step, and two over the vessels. That run has 2,164 flags where it had 2,151.
 
 On `harbour`, seed 11, we then found 42 established ids that vanished while their labels were in another track. All were listed but one, a coasting track with a single label.
 
-**Test.** `TestAVesselListsAHiddenNeighbourWhoseStrandsItHasTaken`.
+**Tests.** `TestAVesselListsAHiddenNeighbourWhoseStrandsItHasTaken` and `TestAVesselIsAmbiguousWhileANeighbourThatItListsIsHiddenAndReported`.
 
 **Attacked.** The watch took the listing for a merge. A ship that had switched off came back with no past, and its MMSI and its note stayed with the dark boat beside it. The watch now keeps the last vessel that each has swallowed,
 for ten minutes, and gives it back when its id is shown again (`TestAVesselThatIsShownAgainTakesItsPastBackFromTheNeighbourThatListedIt`). The neighbour also went on listing the id for a minute, in which a real loss would
