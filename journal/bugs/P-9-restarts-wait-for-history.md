@@ -38,4 +38,4 @@ Reports were accepted again 20 s after the last, but pictures did not come back 
 After an outage of over two minutes, a restart at the first bookmarks found no record recent enough to read, and failed every time: with all replicas down, for good. It now reads at least the stretch before.
 And where the newest stretches were lost on every node, it rebuilt its ledger across the loss, and called repeats late. It now begins ahead only if the log has all that follows the seal.
 Twelve random runs of three replicas, with 30 restarts of one or all, outages of up to 200 s, acts, hurries and trims, then gave the witness's verdicts, pictures and exports, and a sound chain.
-Divisions, upgrades, `admit` and restores were only read, not run.
+A bookmark of records that an `admit` had given up was refused. An upgrade kept every verdict, but see [H-33](H-33-upgrade-while-history-is-behind.md). Divisions and restores were only read, not run.

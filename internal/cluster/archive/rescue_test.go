@@ -227,3 +227,16 @@ func TestAnEarlierProgramsSoundFileIsBelievedWhateverItsSize(t *testing.T) {
 		}
 	}
 }
+
+func TestTracksThatWereShownOutlastAnUpgradeWhileHistoryIsMinutesBehind(t *testing.T) {
+	known.Bug(t, "H-33")
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.stopHistory(20)
+	w.runWithBookmarks(200)
+	lastMs := w.nowMs - 11_000
+	r.stop()
+	r.unwritten = false
+	w.requireVerdictsAfterAnUpgrade()
+	r.requireStored(beginMs, lastMs)
+}
