@@ -28,6 +28,8 @@ const (
 	comparedEvery = 10
 	// earlyMs covers the scans that were made before the start, and delivered after it.
 	earlyMs = 60_000
+	// aheadMs covers the last scans of a site whose clock is ahead.
+	aheadMs = sector.FutureMs + clockSlackMs
 	// closedAfterMs after the end, nothing more is logged for the times before it, and so exports can be
 	// compared.
 	closedAfterMs = 12_000
@@ -147,7 +149,7 @@ func (a audit) readSector(ctx context.Context, index int) *recomputation {
 	answering := slices.Repeat([][]string{slices.Sorted(maps.Keys(a.nodes))}, len(regions))
 	var recomputing sync.WaitGroup
 	defer recomputing.Wait()
-	for fromMs := (a.startMs - earlyMs) / stretchMs * stretchMs; fromMs <= a.endMs+clockSlackMs; fromMs += stretchMs {
+	for fromMs := (a.startMs - earlyMs) / stretchMs * stretchMs; fromMs <= a.endMs+aheadMs; fromMs += stretchMs {
 		runs := make([][]*run, len(regions))
 		var readers errgroup.Group
 		readers.SetLimit(readersOfANode * len(a.nodes))
@@ -193,7 +195,7 @@ func (a audit) exportStretch(ctx context.Context, id string, fromMs int64, names
 		}
 		var hash uint64
 		asking, cancel := context.WithTimeout(ctx, RecoverWithin)
-		err := a.nodes[name].Export(asking, id, fromMs, min(fromMs+stretchMs-1, a.endMs+clockSlackMs), func(body io.Reader) (err error) {
+		err := a.nodes[name].Export(asking, id, fromMs, min(fromMs+stretchMs-1, a.endMs+aheadMs), func(body io.Reader) (err error) {
 			if first != "" {
 				hash, err = hashExport(body)
 			} else {

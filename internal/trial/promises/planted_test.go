@@ -205,6 +205,23 @@ func TestEachMissedDeadlineIsShownApartFromSafety(t *testing.T) {
 	}
 }
 
+func TestAReportFromAClockThatIsAheadIsSoughtBeyondTheEnd(t *testing.T) {
+	s := perfectStory(t)
+	scan := *s.post(func(p *post) bool { return p.ack.Counts.Accepted > 0 }).scan
+	scan.TimeMs, scan.Tracks = s.run.EndMs+sector.FutureMs, scan.Tracks[:1]
+	last := post{scan: &scan, atMs: s.run.EndMs}
+	last.ack.Add(scan.Tracks[0].Label, api.Accepted, "")
+	s.posts = append(s.posts, last)
+	if s.check(t).finding(NoneLost).Kept() {
+		t.Error("no export has it, and it was not missed")
+	}
+	region := s.layout.Locate(scan.Tracks[0].Lat, scan.Tracks[0].Lon)
+	s.lines[region] = append(s.lines[region], api.LoggedReport{Site: scan.Site, TimeMs: scan.TimeMs, Report: scan.Tracks[0], LoggedMs: last.atMs, Verdict: api.Accepted})
+	if row := s.check(t).finding(NoneLost); !row.Kept() {
+		t.Errorf("history has it, but: %q", row.Examples)
+	}
+}
+
 func TestARunInWhichNothingHappensFails(t *testing.T) {
 	perfect := perfectStory(t)
 	silent := &story{layout: perfect.layout, run: perfect.run, lines: make([][]api.LoggedReport, len(perfect.lines))}
