@@ -33,3 +33,5 @@ so no rule is right about both, and the only one that is never wrong gives no da
 - One site could make 25,000 tracks go, and keep a heap of new ones beside them. A second then took 0.5 to 1.1 s of two cores, against 0.07 s. The search now has a million tries in all, and it takes 0.2 to 0.6 s.
 
 Ships that broadcast every three minutes kept their ids through outages of 16 to 100 s, and through those of the radars or the receiver alone. We did not try a division.
+
+On the cluster, seed 3181 of `faults --outages --scenario bay+attacked` now counts 15 ids of revision 0 that change without `was`, where it counted 2 before these fixes. Its finals have none. We have not traced that.

@@ -6,6 +6,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -68,6 +69,16 @@ func TestWhatThePromisesAllowRaisesNoAlarm(t *testing.T) {
 func TestNoRevisionLeavesOutALabelOfRealShips(t *testing.T) {
 	if row := storyIn(t, "small+real", 24).check(t).finding(NoLabelLeftOut); row.Broken > 0 || row.Examined == 0 {
 		t.Errorf("%d of %d were left out, such as %q", row.Broken, row.Examined, row.Examples)
+	}
+}
+
+func TestIDsInAHarbourLastThroughAShortOutage(t *testing.T) {
+	known.Bug(t, "S-34")
+	for _, from := range []int64{25, 30, 35} {
+		s := storyWithOutages(t, "harbour", 70, func(second int64) bool { return from <= second && second < from+16 })
+		if row := s.check(t).finding(IDsLast); !row.Kept() {
+			t.Fatalf("with an outage from second %d: %q", from, row.Examples)
+		}
 	}
 }
 

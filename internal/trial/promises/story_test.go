@@ -53,6 +53,11 @@ type plannedAct struct {
 }
 
 func storyIn(t *testing.T, name string, seconds int, acts ...plannedAct) *story {
+	return storyWithOutages(t, name, seconds, func(int64) bool { return false }, acts...)
+}
+
+// storyWithOutages leaves out the scans that arrive in some seconds of the story.
+func storyWithOutages(t *testing.T, name string, seconds int, isOut func(second int64) bool, acts ...plannedAct) *story {
 	small, err := scenario.Load(name)
 	if err != nil {
 		t.Fatal(err)
@@ -79,7 +84,9 @@ func storyIn(t *testing.T, name string, seconds int, acts ...plannedAct) *story 
 		s.truths = append(s.truths, &step.Truth)
 		for i := range step.Arrivals {
 			p := post{scan: &step.Arrivals[i].Scan, atMs: step.Arrivals[i].ReceivedMs}
-			tickUntil(p.atMs)
+			if tickUntil(p.atMs); isOut((p.atMs - s.run.StartMs) / 1000) {
+				continue
+			}
 			sound, _ := sector.Screen(s.layout.Coast.Bounds, p.scan, &p.ack)
 			for k, verdict := range s.apply(state, p.atMs, sound) {
 				p.ack.Add(sound.Tracks[k].Label, verdict, "")

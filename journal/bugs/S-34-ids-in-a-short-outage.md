@@ -1,0 +1,10 @@
+# S-34 In a harbour, a short outage changes an id without `was` (open)
+
+**How it shows.** `faults --clusters 1 --seed 4305 --faults 5 --outages --scenario harbour` broke *an id stays, or is listed in was* 4 times in 91,760, in five outages of 16 to 30 s. Three were during an outage, and one 16 s after.
+Without a network, an outage of 16 s in seed 1 of `harbour` did so once at three of six starting times, and the same run with no outage never did.
+
+**Cause.** Not traced. It lies in the tracker, since it needs no cluster. [S-26](S-26-ids-in-an-outage.md), [S-28](S-28-no-coasting-as-sites-fall-silent.md) and [S-32](S-32-ids-after-a-long-outage.md) mended other such cases.
+
+**Tried.** Nothing yet.
+
+**Test.** `TestIDsInAHarbourLastThroughAShortOutage` is expected to fail.
