@@ -41,6 +41,7 @@ Areas are over the oracle's. These were measured as each change was made, and no
 | area on a coast of dark points that one, two, or three and four radars see | 1.0, 1.07, 1.15 | **10 to 19**, 2.0 to 2.7, 1.20 to 1.28 | the same |
 | area on `bay`, `patchy` and `echo`'s dark vessels, seed 1 | 1.159, 1.149, 1.200 | 1.160, 1.150, 1.200 | loops with slow links (T-25) |
 | area on small coasts of hulls, and of points where hulls are not ruled out | | 7% and 2% more | sources that follow different points (T-8, T-43) |
+| area on `bay` and `patchy`, seeds 1 to 4 | 1.162, 1.166 | 1.164, 1.167 | doubtful lone tracks, and far bearings with the most weight (T-43) |
 | area on a crowded coast of points that a radar and a camera watch (seed 10354) | 2.2 | 4.3 | hulls are ruled out less readily (T-42) |
 | area on `wrong-strait`, seed 8013 | 1.12 | 1.7 | receivers that understate (T-7); see [T-36](bugs/T-36-honest-fixes-widened.md) |
 | area on two random coasts with misaligned radars in a loop | 28, 580 | 37, 920 | widening across what a relay carries (T-41) |

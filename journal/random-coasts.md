@@ -47,8 +47,18 @@ A coast's size is here its sites times its vessels. All these are of `random-hon
 | part of the way; used for tracing | 250 crowded ones from seed 14000, and 159 of a size under 40,000 from seed 17000 | 3, which were then mended |
 | 34461202; nothing was tuned on them | all 1,334 of a size under 15,000 from seeds 18000 to 19499, and the first 53 of the 166 larger ones | **1** |
 
-That one is 18582, with 3 gross errors among 2,966 vessels: a radar's lost track of a turning craft. Of the coasts that were traced, 2486, 3954, 12357 and 31215 still miss for T-8, and 10367 and 11676 for T-43.
+That one is 18582, with 3 gross errors among 2,966 vessels: a radar's lost track of a turning craft. Of the coasts that were traced, 2486, 3954, 12357 and 31215 still miss for T-8, and 10367 for T-43. 18582 and 11676 were mended later.
 So does 10294, with 98.4% inside: among 11 vessels, one honest fix stays just outside its own ellipse for a quarter of a minute, and no radar is sharp enough to tell.
+
+**Five misses among seeds from 50001** were traced afterwards.
+
+| seed | what happens | could a tracker do better? |
+| --- | --- | --- |
+| 50146 | one gross error: a radar's lost track of a slow boat runs off at about 35 m/s, and is shown with an existence of 0.6 | yes. [T-43](bugs/T-43-sources-of-different-vessels.md) now widens it, and 18582's too |
+| 50171 | one gross error: a camera's bearing has the most weight in a track that lies on two other vessels' echoes | yes. T-43 now widens it, and 11676's too |
+| 50277 | 98.4% inside, among six vessels: most radars hold one end of a dark ship | only with wider ellipses for all such ships ([T-8](bugs/T-8-long-ships-taken-for-points.md)) |
+| 50227 | an ANEES of 2.1 with velocity, from one track of 15 s that a lone radar starts too slow | not from these reports: the oracle reads about 3 |
+| 50198 | an ANEES of 1.26 with velocity, from 6 samples of a radar's new track, whose velocity is about 5 m/s out | no: the oracle reads 3.2, and so few samples are no average |
 
 **Faulty coasts.** After [T-17](bugs/T-17-misaligned-radar-on-a-quiet-coast.md) and [T-3](bugs/T-3-misaligned-radar-in-a-loop.md) were mended, we ran 280 faulty coasts with seeds from 20001, on which nothing had been tuned.
 They are the smaller ones: their sites times their vessels are under 6,000. **28 missed,** and none of those misses with its faults taken out. The fix of [T-26](bugs/T-26-lone-radar-whose-tracks-jump.md) came after, from one of them.

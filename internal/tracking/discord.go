@@ -92,3 +92,23 @@ func wayToShip(g int32, vessels []vessel, s *scene.Scene) (spread gaussian.Plane
 	}
 	return spread
 }
+
+// wayToHeaviest returns what to add for the chance that a bearing with the most weight is of another vessel than the rest.
+// It is vague enough in range to be joined to echoes that lie far from its own vessel, and which then place the track.
+func wayToHeaviest(estimates []fuse.Estimate, weights []float64, mean gaussian.Vector) gaussian.Plane {
+	const chance, usualM, farM = 0.12, 100, 160
+	const closeFit, looseFit = 1, 3 // squared distances, in the source's own covariance
+	heaviest := 0
+	for k, weight := range weights {
+		if weight > weights[heaviest] {
+			heaviest = k
+		}
+	}
+	e := &estimates[heaviest]
+	if !e.IsSlender() {
+		return gaussian.Plane{}
+	}
+	way := e.Mean.Plus(-1, mean)
+	share := ramp(way.LengthM2(), usualM*usualM, farM*farM) * ramp(e.Info.Quadratic(way), closeFit, looseFit)
+	return gaussian.Plane{}.Plus(chance*share, gaussian.Outer(way.E, way.N))
+}

@@ -196,3 +196,21 @@ func (v ship) turned(degrees float64, second int64) ship {
 	v.e, v.n, v.ve, v.vn = v.e+at*(v.ve-ve), v.n+at*(v.vn-vn), ve, vn
 	return v
 }
+
+// A radar has lost a craft in a turn. Its track runs on while its existence fades, and the craft is 150 m abeam by then.
+func TestADoubtfulLoneTrackReachesTheCraftThatItMayHaveLost(t *testing.T) {
+	squaredSigmasAt := func(existence float64) float64 {
+		s, lost := newSea(t), ship{ve: 14}
+		s.sites = s.sites[:1]
+		s.steadily(90, radarA, lost)
+		lost.existence = existence
+		s.steadily(3, radarA, lost)
+		return squaredSigmasOff(s.trackOf(lost), lost.moved(0, 150), s.nowS-1)
+	}
+	if got := squaredSigmasAt(0.55); got > 9.21 {
+		t.Errorf("the craft is at a squared distance of %.1f from a doubtful track", got)
+	}
+	if got := squaredSigmasAt(0.98); got < 9.21 {
+		t.Errorf("a sure track is so wide that 150 m is a squared distance of %.1f", got)
+	}
+}

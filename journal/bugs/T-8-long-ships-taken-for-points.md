@@ -26,9 +26,11 @@ Two radars need about a minute and 35 shared vessels to rule hulls out. Small co
 - A relay's nameless copy of a fix was shown sharply at the antenna, 140 m from the centre (17075, ANEES 1.4). A dark track on a broadcasting ship's hull now reaches its centre (`wayToShip`).
 - Busy coasts ruled hulls out wrongly: see [T-42](T-42-crowd-rules-hulls-out.md).
 
-**Still open.** `TestEveryHonestCoastOfHullsIsConsistent` has four coasts, of 4 to 7 vessels, with 98.0 to 98.4% inside. On each, one vessel is outside for 5 to 15 s in all.
+**Still open.** `TestEveryHonestCoastOfHullsIsConsistent` has six coasts. Four, of 4 to 7 vessels, have 98.0 to 98.4% inside. On each, one vessel is outside for 5 to 15 s in all.
 A lone radar holds a turning ship's end (31215), a lone camera trails a weaving craft by five of its own sigmas (2486), most radars hold one end of a ship at anchor (12357), and a small ship misstates its antenna (3954).
 In the first two, a vessel that really was where the one sensor says would give the same reports. Only a wider ellipse for every such track would cover them, and those are already 15 to 25 times the oracle's.
+On 50277, with 98.4% inside, the sharpest radar holds a point 17 m from the centre of a dark ship of 139 m, and is 13 m out besides. Most of the others lean the same way, so little shows it.
+On 50227 the only track lasts 15 s, with an ANEES of 1.4, and 2.1 with velocity. A lone radar starts it 5 to 8 m/s too slow, on a ship of 357 m. It is always inside its ellipse, and the oracle does worse.
 
 **Tried, and dropped.** Taking a lack of split echoes for a lack of long ships: vessels that follow each other in a lane look the same, and it saved nothing on `patchy+dark`.
 Ruling hulls out after 15 s with two feeds halved the area on points, but three busy coasts of hulls then missed: their signs take longer to show.

@@ -183,7 +183,7 @@ func normalise(shares []float64, total float64) []float64 {
 // radar's echo, but fits every vessel for hundreds of metres along its bearing. Any weights give a valid bound, and the mean stays as it is.
 func (f *Fuser) anchor() {
 	const mostOnBearings = 0.45
-	const slender, vague = 10, 2 // trace² over determinant, for axes of nearly 3 to 1; and times the least variance of position
+	const vague = 2 // times the least variance of position
 	least := math.Inf(1)
 	for i := range f.estimates {
 		info := f.estimates[i].Info.Position()
@@ -192,7 +192,7 @@ func (f *Fuser) anchor() {
 	isBearing := func(i int) bool {
 		info := f.estimates[i].Info.Position()
 		trace, det := info.EE+info.NN, info.Det()
-		return trace*trace > slender*det && trace > vague*least*det
+		return f.estimates[i].IsSlender() && trace > vague*least*det
 	}
 	var bearings, rest float64
 	for i, share := range f.shares {
@@ -212,6 +212,14 @@ func (f *Fuser) anchor() {
 			f.roots[i] *= (1 - mostOnBearings) * f.rootSum / rest
 		}
 	}
+}
+
+// IsSlender reports whether an estimate is far vaguer one way than the other, as a bearing is.
+func (e *Estimate) IsSlender() bool {
+	const slender = 10 // trace² over determinant, for axes of nearly 3 to 1
+	info := e.Info.Position()
+	trace := info.EE + info.NN
+	return trace*trace > slender*info.Det()
 }
 
 // weigh returns the weights that make the bound least, wᵢ ∝ aᵢ√gᵢ. They are whole millionths, which are short to write, and none is 0.

@@ -265,10 +265,10 @@ func TestABusyCoastOfHullsIsNotTakenForPointsAtFirst(t *testing.T) {
 	wantPromiseFive(t, "extends: random-honest\n", 31273)
 }
 
-// A misdescribed ship's broadcast lies on a neighbour's echoes (31109), or near its own (3777). A lone radar has a ship's near end (31215).
+// On each coast one vessel is much of the traffic. T-8's page in the journal says what is wrong with it.
 func TestEveryHonestCoastOfHullsIsConsistent(t *testing.T) {
 	known.Bug(t, "T-8")
-	wantPromiseFive(t, "extends: random-honest\n", 2486, 3954, 12357, 31215)
+	wantPromiseFive(t, "extends: random-honest\n", 2486, 3954, 12357, 31215, 50227, 50277)
 }
 
 // A radar's tracker loses a moored boat in a crowd, and runs off on its neighbours' echoes.
@@ -300,6 +300,7 @@ func TestSmallHonestCoastsOfHullsAreConsistent(t *testing.T) {
 		"loops hand on nameless fixes and lost tracks":    {17075},
 		"two vessels' bearings cross":                     {10235},
 		"a camera is joined to a neighbour's echo":        {31074},
+		"a bearing outweighs two other vessels' echoes":   {11676},
 		"two cameras see no hull on many vessels":         {11751},
 	} {
 		t.Run(reason, func(t *testing.T) { wantPromiseFive(t, "extends: random-honest\n", seeds...) })
