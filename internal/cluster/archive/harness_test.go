@@ -114,7 +114,8 @@ type world struct {
 	witness    *sector.Sector
 	served     map[revisionOf]*sector.Cut
 	logged     []api.LoggedReport
-	eachSecond func() // optional
+	eachSecond func()   // optional
+	bystanders []string // nodes that only answer
 }
 
 // A replica that is stopped is known at once not to answer, so only busy cores could make a search time out.
@@ -248,7 +249,7 @@ func (r *testReplica) start() {
 	w := r.world
 	conn, err := nats.Connect("", nats.InProcessServer(w.bus))
 	w.must(err)
-	var names []string
+	names := slices.Clone(w.bystanders)
 	for _, other := range w.replicas {
 		names = append(names, other.name)
 	}

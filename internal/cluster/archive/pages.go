@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -16,8 +18,12 @@ import (
 // A process that is killed saves no unsealed tracks, and the next may have rules that cannot compute them. So each picture also
 // goes on a page at once. No picture waits for that, and if the disk is slow or full, it does without.
 
-// mostPages hold more than the recent pictures, even while the writer has stopped.
-const mostPages = 12
+const (
+	// A page stays until its stretch is sealed, but a writer that has stopped must not fill the disk. These hold an hour.
+	mostPages = 240
+	// recentPages hold more than the recent pictures. The older ones are read only as their stretches close.
+	recentPages = 12
+)
 
 // pages are the files of the pictures that have yet to be sealed: one for each stretch and process, named by its first cut.
 type pages struct {
@@ -97,7 +103,7 @@ func (a *Archive) beginPage(atMs int64) (err error) {
 	for slices.Contains(names, strconv.FormatInt(atMs, 10)) { // an earlier process's, which may have got further than this one will
 		atMs++
 	}
-	a.pages.file, err = os.Create(filepath.Join(a.pagesDir(), strconv.FormatInt(atMs, 10)))
+	a.pages.file, err = os.Create(a.shelf.Path(atMs, shelf.PageFile))
 	return err
 }
 
@@ -111,10 +117,40 @@ func (a *Archive) pageNames() (names []string) {
 }
 
 func (a *Archive) takePages() {
-	for _, name := range a.pageNames() {
+	names := a.pageNames()
+	for _, name := range names[max(0, len(names)-recentPages):] {
 		page, _ := os.ReadFile(filepath.Join(a.pagesDir(), name)) // it may just have been sealed
 		a.recent.putNew(shown.ReadPage(page))
 	}
+}
+
+// pagesWithin returns the first cuts of the pages that may have a cut from one time to another.
+func (a *Archive) pagesWithin(fromMs, toMs int64) (firsts []int64) {
+	a.claimShelf()
+	for _, name := range a.pageNames() {
+		if firstMs, _ := strconv.ParseInt(name, 10, 64); stretchOf(fromMs) <= firstMs && stretchOf(firstMs) <= toMs {
+			firsts = append(firsts, firstMs)
+		}
+	}
+	return firsts
+}
+
+// pagedWithin returns the pictures of a stretch that are on any node's pages. It reads one page at a time.
+func (a *Archive) pagedWithin(ctx context.Context, afterMs, throughMs int64) (pictures []*shown.Picture) {
+	for _, firstMs := range a.pagesWithin(afterMs, throughMs) {
+		page, _ := os.ReadFile(a.shelf.Path(firstMs, shelf.PageFile)) // the peers may have it
+		pictures = complete(pictures, shown.ReadPage(page), afterMs, throughMs)
+	}
+	for node, answer := range a.askAll(ctx, a.config.Peers(), request{Ask: askPages, FromMs: afterMs, Ms: throughMs}, workTimeout) {
+		var firsts []int64
+		_ = json.Unmarshal(answer, &firsts) // then it offers none
+		for _, firstMs := range firsts {
+			var page bytes.Buffer
+			_ = a.download(ctx, node, request{Ask: askChunk, Ms: firstMs, File: shelf.PageFile}, &page) // each frame has its checksum
+			pictures = complete(pictures, shown.ReadPage(page.Bytes()), afterMs, throughMs)
+		}
+	}
+	return pictures
 }
 
 func (a *Archive) dropPages() {

@@ -63,6 +63,18 @@ func TestARestartLeavesThePagesOfTheProcessBefore(t *testing.T) {
 	}
 }
 
+func TestAWriterThatHasStoppedDoesNotFillTheDiskWithPages(t *testing.T) {
+	a := pagesOf(t, t.TempDir(), nil)
+	for i := range int64(mostPages + 5) {
+		if err := a.beginPage(beginMs + i*stretchMs); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if kept := len(a.pageNames()); kept != mostPages {
+		t.Errorf("it keeps %d pages", kept)
+	}
+}
+
 func TestNoPictureWaitsForAPageOnADiskThatHangs(t *testing.T) {
 	w := newWorld(t, 1)
 	r := w.replicas[0]

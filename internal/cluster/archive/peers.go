@@ -45,10 +45,11 @@ const (
 	askExpired    = "expired"      // the time before which it would let history go, if it is a replica
 	askToSave     = "save"         // that it write its UnsealedFile and VerdictsFile
 	askBookmark   = "bookmark"     // the first line of its BookmarkFile
+	askPages      = "pages"        // the first cuts of its pages that may have a cut from FromMs to Ms
 	askChunk      = "chunk"        // a part of a file of the stretch at Ms
 )
 
-var sharedFiles = []shelf.File{shelf.TableFile, shelf.TracksFile, shelf.SealFile, shelf.LedgerFile, shelf.UnsealedFile, shelf.VerdictsFile, shelf.BookmarkFile}
+var sharedFiles = []shelf.File{shelf.TableFile, shelf.TracksFile, shelf.SealFile, shelf.LedgerFile, shelf.UnsealedFile, shelf.VerdictsFile, shelf.BookmarkFile, shelf.PageFile}
 
 type request struct {
 	Ask      string     `json:"ask"`
@@ -127,6 +128,8 @@ func (a *Archive) answerFor(r request) ([]byte, error) {
 		return nil, a.saveUnsealed()
 	case r.Ask == askBookmark:
 		return a.shelf.PeekBookmark()
+	case r.Ask == askPages:
+		return json.Marshal(a.pagesWithin(r.FromMs, r.Ms))
 	case r.Ask == askHolds:
 		return nil, a.holds(r)
 	case r.Ask == askChunk && slices.Contains(sharedFiles, r.File):

@@ -103,10 +103,9 @@ func (r *recent) forgetThrough(sealedMs int64) {
 	maps.DeleteFunc(r.pictures, func(m shown.Moment, _ *shown.Picture) bool { return cutMs(m) <= sealedMs })
 }
 
-// complete adds to a stretch's pictures any others that were cut in it.
-func (r *recent) complete(pictures []*shown.Picture, afterMs, throughMs int64) []*shown.Picture {
-	all, _ := r.list()
-	for _, p := range all {
+// complete adds to a stretch's pictures those of some others that were cut in it.
+func complete(pictures, others []*shown.Picture, afterMs, throughMs int64) []*shown.Picture {
+	for _, p := range others {
 		within := afterMs < cutMs(p.Moment) && cutMs(p.Moment) <= throughMs
 		if within && !slices.ContainsFunc(pictures, func(own *shown.Picture) bool { return own.Moment == p.Moment }) {
 			pictures = append(pictures, p)

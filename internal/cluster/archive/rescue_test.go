@@ -228,15 +228,57 @@ func TestAnEarlierProgramsSoundFileIsBelievedWhateverItsSize(t *testing.T) {
 	}
 }
 
+// runOntoPages waits for the pages now and then, since the test's seconds pass faster than any disk is synced.
+func (w *world) runOntoPages(seconds int) {
+	for ; seconds > 0; seconds -= 50 {
+		w.runWithBookmarks(min(seconds, 50))
+		for _, r := range w.replicas {
+			w.eventually("the pages are written", func() bool { return r.Archive == nil || len(r.pages.due) == 0 })
+		}
+	}
+}
+
 func TestTracksThatWereShownOutlastAnUpgradeWhileHistoryIsMinutesBehind(t *testing.T) {
-	known.Bug(t, "H-33")
 	w := newWorld(t, 1)
 	r := w.replicas[0]
 	w.stopHistory(20)
-	w.runWithBookmarks(200)
+	w.runOntoPages(200)
 	lastMs := w.nowMs - 11_000
 	r.stop()
 	r.unwritten = false
+	w.requireVerdictsAfterAnUpgrade()
+	r.requireStored(beginMs, lastMs)
+}
+
+// Each restart begins ahead of history, so no later process computes those pictures again.
+func TestTracksThatWereShownOutlastRestartsAKillAndAnUpgradeWhileHistoryIsMinutesBehind(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.stopHistory(20)
+	for range 3 {
+		w.runOntoPages(110)
+		r.restart()
+	}
+	w.runOntoPages(20)
+	saved, lastMs := r.shelf.Path(0, shelf.UnsealedFile), w.nowMs-11_000
+	r.stop()
+	w.must(os.Remove(saved))
+	r.unwritten = false
+	w.requireVerdictsAfterAnUpgrade()
+	r.requireStored(beginMs, lastMs)
+}
+
+func TestAWriterThatIsMinutesBehindAtAnUpgradeTakesThePagesThatOnlyAPeerHas(t *testing.T) {
+	w := newWorld(t, 2)
+	r, peer := w.replicas[0], w.replicas[1]
+	w.stopHistory(20)
+	w.runOntoPages(200)
+	pages, lastMs := r.pagesDir(), w.nowMs-11_000
+	r.stop()
+	w.must(os.RemoveAll(pages))
+	r.unwritten = false
+	w.replicas = w.replicas[:1] // the peer answers, but follows the log no further
+	w.bystanders = []string{peer.name}
 	w.requireVerdictsAfterAnUpgrade()
 	r.requireStored(beginMs, lastMs)
 }

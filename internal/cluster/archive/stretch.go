@@ -174,10 +174,12 @@ func (w *writer) close(ctx context.Context) error {
 	open := w.open
 	if open.foreign {
 		w.rescue(ctx)
+		rescued, _ := w.recent.list()
+		rescued = append(rescued, w.pagedWithin(ctx, w.previous.ClockMs, open.seal.ClockMs)...)
 		if w.adopt(ctx, open.seal.ClockMs); w.open == nil { // a peer that has sealed its pictures no longer offers them
 			return nil
 		}
-		open.pictures = w.recent.complete(open.pictures, w.previous.ClockMs, open.seal.ClockMs)
+		open.pictures = complete(open.pictures, rescued, w.previous.ClockMs, open.seal.ClockMs)
 	}
 	tracks, err := w.shelf.NewDraft()
 	if err != nil {

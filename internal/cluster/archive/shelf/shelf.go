@@ -34,6 +34,7 @@ const (
 	BookmarkFile File = "bookmark"
 	// PagesDir has the unsealed tracks too, for a program that is killed.
 	PagesDir File = "pages"
+	PageFile File = "page" // one of those, named by its first cut
 	// BeginningFile says from when the shelf should have every stretch.
 	BeginningFile File = "beginning"
 	clusterFile   File = "cluster"
@@ -60,6 +61,8 @@ func (s *Shelf) Path(startMs int64, file File) string {
 	switch file {
 	case UnsealedFile, VerdictsFile, BookmarkFile, PagesDir, BeginningFile, clusterFile:
 		return filepath.Join(s.dir, string(file))
+	case PageFile:
+		return filepath.Join(s.dir, string(PagesDir), name)
 	case LedgerFile:
 		return filepath.Join(dir, ledgerDir, name+string(file))
 	case TracksFile:
