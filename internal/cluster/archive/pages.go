@@ -107,6 +107,31 @@ func (a *Archive) beginPage(atMs int64) (err error) {
 	return err
 }
 
+// putOnPages gives each unsealed stretch of some pictures a whole page, unless an earlier call has.
+func (a *Archive) putOnPages(pictures []*shown.Picture) {
+	a.pages.mutex.Lock()
+	defer a.pages.mutex.Unlock()
+	stretches := map[int64][]*shown.Picture{}
+	for _, p := range slices.SortedFunc(slices.Values(pictures), inOrderOfCut) {
+		startMs := stretchOf(cutMs(p.Moment))
+		stretches[startMs] = append(stretches[startMs], p)
+	}
+	for startMs, within := range stretches {
+		path := a.shelf.Path(cutMs(within[0].Moment), shelf.PageFile)
+		if _, err := os.Stat(path); err == nil || startMs+stretchMs <= a.recent.sealedThroughMs() || a.checkRoom() != nil {
+			continue
+		}
+		var page shown.Page
+		var content []byte
+		for _, p := range within {
+			content = page.Append(content, p)
+		}
+		if os.MkdirAll(a.pagesDir(), 0o750) != nil || os.WriteFile(path, content, 0o600) != nil {
+			_ = os.Remove(path) // so that the next call tries again
+		}
+	}
+}
+
 // pageNames are oldest first.
 func (a *Archive) pageNames() (names []string) {
 	files, _ := os.ReadDir(a.pagesDir()) // it may have none

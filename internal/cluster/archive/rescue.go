@@ -155,5 +155,8 @@ func (a *Archive) takeUnsealed(node string, content []byte) {
 		a.logger.Warn("could not read the tracks that a node saved before it sealed them", "of", node, "error", err)
 		return
 	}
+	if _, err := shelf.CutSum(content); errors.Is(err, shelf.ErrNoSum) && node == a.config.Node {
+		a.putOnPages(pictures) // an earlier program kept none, and its file will be replaced
+	}
 	a.recent.putNew(pictures)
 }

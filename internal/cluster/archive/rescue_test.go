@@ -2,10 +2,12 @@ package archive
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 
 	"coastpic/api"
@@ -280,5 +282,34 @@ func TestAWriterThatIsMinutesBehindAtAnUpgradeTakesThePagesThatOnlyAPeerHas(t *t
 	w.replicas = w.replicas[:1] // the peer answers, but follows the log no further
 	w.bystanders = []string{peer.name}
 	w.requireVerdictsAfterAnUpgrade()
+	r.requireStored(beginMs, lastMs)
+}
+
+// That program kept no pages. The new one's own pictures push these out of memory, and it then saves its file over theirs.
+func TestAnEarlierProgramsUnsealedTracksOutlastAWriterThatStaysBehindAfterTheUpgrade(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.stopHistory(20)
+	w.runWithBookmarks(60)
+	saved, pages, lastMs := r.shelf.Path(0, shelf.UnsealedFile), r.pagesDir(), w.nowMs-11_000
+	r.stop()
+	content, err := os.ReadFile(saved)
+	w.must(err)
+	content, err = shelf.CutSum(content)
+	w.must(errors.Join(err, os.WriteFile(saved, content, 0o600), os.RemoveAll(pages)))
+	changed := testLayout.Coast
+	changed.Bounds.North++
+	w.layout = coast.NewLayout(changed)
+	r.start()
+	w.restartUnder(w.layout)
+	w.runOntoPages(160)
+	w.must(r.saveUnsealed())
+	ctx, cancel := context.WithCancel(t.Context())
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	defer cancel()
+	writing.Go(func() { r.keepWriting(ctx) })
+	r.unwritten = false
+	w.run(20)
 	r.requireStored(beginMs, lastMs)
 }
