@@ -101,7 +101,7 @@ Ten of them missed before the fixes of T-25 and T-27 too. 32198 and 32682 did no
 Seeds 40001 to 42000 hold 236 such faulty coasts, on which nothing was tuned. **7 missed,** where 8 did at 06d0ced. Each of the seven drew two faults. The worst, 40232, is a lone radar among dark vessels and reads 7.8; the rest read 2.4 or less.
 230 small honest coasts from seeds 38001 to 38500 had the same area as before, and the same one miss.
 
-**The last sweep** was of seeds 50001 to 50500, at 45ea5e4, of every size. Nothing had been tuned on them.
-**Of the 500 honest coasts, 5 missed:** 50146 and 50171 by one gross error each, 50277 with 98.4% inside, and 50198 and 50227, of four and three vessels, with ANEES of 1.3 and 2.1.
+**A later sweep** was of seeds 50001 to 50500, at 45ea5e4, of every size. Nothing had been tuned on them.
+**Of the 500 honest coasts, 5 missed:** 50146 and 50171 by one gross error each, 50277 with 98.4% inside, and 50198 and 50227, of four and three vessels, with ANEES of 1.3 and 2.1. The first two were then [mended](bugs/T-43-sources-of-different-vessels.md).
 With their faults, which 315 of them have, **13 of those missed.** The worst are lone radars with an offset: 50240 (ANEES 16, with 28% inside), 50051 (5.4) and 50193 (2.9).
 Seed 50453 has 37 gross errors, from a tracker that hangs in a loop. The others are 50166, 50198, 50317, 50336, 50346, 50392, 50397, 50423 and 50463, and were not traced.
