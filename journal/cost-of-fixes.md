@@ -81,7 +81,7 @@ The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+i
 | A collision warning that follows a caution can come 15 s later, and the alert for a false broadcast beside another vessel later still | W-34, W-35 |
 
 ## Formats and protocols
-The rules are now number 92, so a cluster of bd2a8d3 goes through [an upgrade](../docs/administration.md#upgrading-and-changing-the-coast-file). Its disks and backups are still read.
+The rules are now number 93, so a cluster of bd2a8d3 goes through [an upgrade](../docs/administration.md#upgrading-and-changing-the-coast-file). Its disks and backups are still read.
 
 | where | what changed |
 | --- | --- |
