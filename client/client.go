@@ -37,8 +37,11 @@ type Config struct {
 	First  int      // the node to start with, modulo their number; vary it to spread clients out
 	Token  string   // a site's or a console's
 	CAFile string   // the cluster's certificate authority, in PEM; empty for the system's
-	JSON   bool     // send scans and fetch pictures as JSON, in place of Protocol Buffers
-	// Compress packs scans with zstd, which is worth it on a thin link.
+	// JSON makes the traffic readable, and gains no speed. It is off since it is dearer for the nodes (journal/speed-results.md). Turn it on to
+	// debug, or to try the contract's form.
+	JSON bool // send scans and fetch pictures as JSON, in place of Protocol Buffers
+	// Compress packs scans with zstd; the saving was not measured. It is off since it takes processor time, and a busy node cannot
+	// read a packed scan's head (journal/bugs/P-2-repeats.md). Turn it on for a thin link, as the site agent does.
 	Compress bool
 	// Patience is how long a node may be silent before the next is tried. A dead machine sends no
 	// reset, so only this finds it out. The default, 1.5 s, is just over the time between pictures.

@@ -38,6 +38,8 @@ func init() {
 		},
 	}
 	command.Flags().StringVar(&dir, "cluster", "", "the folder that init or up wrote")
+	// A gateway takes connections off the replicas. The gain was not measured, but that work was 3% of a node's (journal/scale.md). Off, since it
+	// holds no copy of anything. Turn it on to serve sites or consoles from a machine that must keep no log.
 	command.Flags().BoolVar(&gateway, "gateway", false, "the node only serves sites and consoles")
 	cobra.CheckErr(command.MarkFlagRequired("cluster"))
 	root.AddCommand(command)

@@ -40,6 +40,8 @@ func init() {
 		},
 	}
 	command.Flags().StringVar(&configFile, "config", "node.yaml", "the node's configuration")
+	// It gains a sector that would wait for ever; there is nothing to measure. Off, since saved reports can be lost. Give it only when the absent
+	// replicas are gone for good (journal/raft.md).
 	command.Flags().BoolVar(&acceptLoss, "accept-loss", false, "accept that acknowledged reports may be lost")
 	root.AddCommand(command)
 }

@@ -55,6 +55,8 @@ faults you like meanwhile, and bring every node back before the end. An interrup
 	f.addTo(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&clusterFile, "cluster", "", "the cluster.json `file` that up or init wrote")
+	// It reads a tenth of the other nodes' exports. The time saved was not measured; exports are most of an audit of 6 to 9 minutes. Off, since a
+	// replica that differs can go unseen. Turn it on when a run is too large to read from each node (journal/fault-checking.md).
 	flags.BoolVar(&options.OneExport, "one-export", false, "read each stretch of reports from one node in turn, and only a sample from the others")
 	flags.Int64Var(&f.options.Simulation.StartMs, "start-ms", 0, "when the sites start, in Unix milliseconds (default: as soon as possible)")
 	cobra.CheckErr(cmd.MarkFlagRequired("cluster"))

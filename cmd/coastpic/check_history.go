@@ -57,6 +57,8 @@ Give the scenario, seed, seconds and start that its load had. This is how a run 
 	flags.StringVar(&faultsFile, "faults", "", "a `file` that lists what struck the run, as for explain; without one, a second with no revision 0 fails")
 	flags.Uint64Var(&run.Seed, "seed", 1, "the run's seed")
 	flags.Int64Var(&run.StartMs, "start-ms", 0, "when the run started, in Unix milliseconds")
+	// It rebuilds the hard load's truth, and gains nothing else. Off, as it is for load. Give it exactly when the run had it
+	// (journal/speed-steady.md).
 	flags.BoolVar(&hard, "hard", false, "the run was the hard load")
 	flags.Int64Var(&warmUpS, "warm-up", 15, "how many of the first `seconds` are not scored")
 	flags.StringSliceVar(&sample.Regions, "regions", nil, "the regions to score (default: the strait's)")

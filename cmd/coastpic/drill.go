@@ -42,6 +42,8 @@ func init() {
 	d.scenario.addTo(cmd, "")
 	cmd.Flags().StringVar(&d.recording, "recording", "", "the `name` of a real recording of AIS: "+strings.Join(recorded.Names[1:], ", "))
 	cmd.Flags().UintSliceVar(&d.seeds, "seeds", []uint{1}, "one run for each of these `seeds`")
+	// It shows which alerts were needless; no gain was measured. Off, as the count is enough to judge by. Turn it on to tune a threshold
+	// (journal/alert-thresholds.md).
 	cmd.Flags().BoolVar(&d.list, "list", false, "list the needless alerts")
 	cmd.MarkFlagsOneRequired("scenario", "recording")
 	cmd.MarkFlagsMutuallyExclusive("scenario", "recording")

@@ -55,11 +55,19 @@ Power loss and slow or full disks need the right to mount a loop device, and are
 	flags.IntVar(&o.Nodes, "nodes", 3, "in each cluster; with more than replicas, single sectors fail too, and replicas move")
 	flags.IntVar(&o.Replicas, "replicas", 3, "of each sector; with five, two nodes also fail at once, disks included")
 	flags.StringToIntVar(&o.Settings, "set", nil, "numbers for every node's configuration, such as move_above_bytes_per_second=50000")
+	// It tries clients that never back off; no gain was measured. Off, since our own client does. Turn it on after a change to admission
+	// (journal/overload.md).
 	flags.DurationVar(&o.PlainTimeout, "plain-clients", 0, "sites and consoles use only JSON, and sites resend a scan at once after this `timeout`, such as 2s")
+	// The next five each give up the mix of faults for one kind. They are off, since only the mix tries every kind; how much sooner they find a
+	// bug was not measured. journal/fault-checking.md has the runs. This one is for changes to recovery or to ids.
 	flags.BoolVar(&o.Outages, "outages", false, "make every fault a loss of the majority for 8 to 35 s")
+	// This one is for changes to elections or to finals: it hits an instant that the mix seldom does.
 	flags.BoolVar(&o.Leaders, "leaders", false, "make every fault strike a leader just as it cuts a final")
+	// This one is for changes to mail or to borders, and needs several sectors (journal/bugs/P-8-timeouts-shorter-than-the-links.md).
 	flags.BoolVar(&o.Sectors, "sectors", false, "make every fault a loss of all one sector's nodes; try --scenario borders --nodes 9")
+	// This one is for changes to division.
 	flags.BoolVar(&o.Divide, "divide", false, "divide a sector, and then others while nodes fail; each division counts as a fault")
+	// This one tells what the checking costs from what the faults do: half a core and 1.5 GiB a node, under the hard load.
 	flags.BoolVar(&o.Calm, "calm", false, "wait 30 s in place of each fault, for the figures without any")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	root.AddCommand(cmd)

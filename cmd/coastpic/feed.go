@@ -54,6 +54,7 @@ func init() {
 	flags.StringVar(&config.GeoJSONAt, "geojson", "", "serve GeoJSON over HTTP at `HOST:PORT`")
 	flags.StringVar(&config.CoTAt, "cot", "", "serve Cursor-on-Target over TCP at `HOST:PORT`")
 	flags.StringSliceVar(&config.CoTTo, "cot-to", nil, "send Cursor-on-Target over UDP to `HOST:PORT`, which may be a multicast group")
+	// It lets a monitor see a stale feed; no gain was measured. Off, since it opens a port. Set it on a trusted network (journal/feeds.md).
 	flags.StringVar(&config.MetricsAt, "metrics", "", "serve Prometheus metrics at `HOST:PORT`")
 	root.AddCommand(command)
 }

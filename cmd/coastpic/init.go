@@ -47,6 +47,8 @@ func init() {
 	flags.StringSliceVar(&nodes, "node", nil, "a node that holds logs, as NAME=HOST[:PORT]; give it once for each")
 	flags.StringSliceVar(&gatewayNodes, "gateway-node", nil, "a node that only serves sites and consoles, in the same form")
 	flags.IntVar(&plan.Replicas, "replicas", 0, "replicas of each sector: 1, 3 or 5 (default 3, or all the nodes if there are fewer)")
+	// It lets a locked-out administrator back in; there is nothing to measure. Off, so that running init again replaces no token that is in use.
+	// Turn it on only when none works (journal/bugs/A-18-locked-out-administrator.md).
 	flags.BoolVar(&newAdminToken, "new-admin-token", false, "replace the administrator's token, if it has been revoked and no other works")
 	flags.StringVar(&plan.LandFile, "land", "", "GeoJSON of the land, for consoles to draw")
 	flags.StringVar(&plan.SettingsFile, "settings", "", settingsHelp)

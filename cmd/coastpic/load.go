@@ -36,11 +36,23 @@ func (f *loadFlags) addTo(cmd *cobra.Command) {
 	flags.IntVar(&f.options.WarmUpS, "warm-up", 15, "how many of the first `seconds` are not measured")
 	flags.IntSliceVar(&f.consoles, "consoles", []int{10, 100, 290}, "how many consoles watch 12,000 vessels, the strait, and about 500 vessels")
 	flags.IntVar(&f.options.Consoles.Revisions, "revision-consoles", 0, "how many more consoles read every revision of the strait, as whole pictures")
+	// It measures sites that do not use our client. Off, since JSON is dearer: both ways, a node took 1.9 to 2.0 cores, and 1.5 without. Turn it
+	// on to size a cluster for such sites (journal/speed-results.md).
 	flags.BoolVar(&f.options.JSONSites, "json-sites", false, "sites send JSON in place of Protocol Buffers")
+	// It shows whether repeats can keep a cluster down; no gain was measured. Off, since our own client backs off. Turn it on to try recovery
+	// (journal/overload.md).
 	flags.DurationVar(&f.options.PlainTimeout, "plain-sites", 0, "sites are plain JSON clients with this `timeout`, such as 2s, that resend every failed scan at once")
+	// It meets the limits for each address as real sites do: with it and without, recovery took 26 to 39 s and 29 to 64 s. Off, since it works
+	// only over loopback. Turn it on for outages on one machine (journal/bugs/P-2-repeats.md).
 	flags.BoolVar(&f.options.OwnAddresses, "own-addresses", false, "each plain site sends from a loopback address of its own, to nodes on this machine")
+	// It measures the contract's stream. Off, since 400 such consoles read 1,255 MB a second, and compact ones 20. Turn it on to size a cluster
+	// for other people's consoles (journal/pictures-to-consoles.md).
 	flags.BoolVar(&f.options.JSONViews, "json-consoles", false, "consoles watch whole pictures in JSON in place of the compact stream")
+	// It shows how much slack there is: three nodes took 6.8 to 7.8 cores, and 4.7 to 5.6 without. Off, since it is over the rated load. Turn it
+	// on to try overload and recovery (journal/speed-steady.md).
 	flags.BoolVar(&f.hard, "hard", false, "the hard load: a tenth more vessels, plain sites of which a tenth are far, and six more consoles that read JSON")
+	// It checks a live cluster's honesty. Off, since the truth and a whole picture take cores from the run, by an amount not measured. Turn it on
+	// when accuracy matters more than the delays (journal/scoring.md).
 	flags.BoolVar(&f.options.Score, "score", false, "score the pictures received against the truth, with one more console that reads them whole")
 	flags.StringVar(&f.out, "out", "", "also write the result, as JSON, to this `file`, and a long run's plots beside it")
 }
@@ -127,6 +139,8 @@ docs/load.md defines each figure.`,
 	flags.StringVar(&site, "site", "", "be the share of the site with this `id`, where each site is a share")
 	flags.Int64Var(&share.StartMs, "start-ms", 0, "when all shares start, in Unix milliseconds (default: as soon as possible)")
 	flags.StringVar(&tallyFile, "tally", "", "sum up what the sites were told is saved in this `file`, for coastpic tally")
+	// It keeps the consoles' work from delaying the sites; the gain was not measured. Off, since one process runs both on one machine. Turn it on
+	// when the load is spread over machines (journal/scale.md).
 	flags.BoolVar(&f.options.NoSites, "no-sites", false, "run only the consoles, while other processes run the sites with --consoles 0")
 	cmd.MarkFlagsMutuallyExclusive("site", "no-sites")
 	cmd.MarkFlagsMutuallyExclusive("site", "shares")

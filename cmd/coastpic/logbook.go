@@ -49,6 +49,7 @@ func init() {
 	flags.StringVar(&who, "who", "", "a holder's name, or a credential's id")
 	flags.StringVar(&kind, "kind", "", "sign-in, refusal, export or change")
 	flags.IntVar(&limit, "limit", 100, "how many of the newest to list")
+	// It gains a form for programs, and nothing to measure. Off, since people read tables. Turn it on in scripts (journal/logbook.md).
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
 	root.AddCommand(command)
 }

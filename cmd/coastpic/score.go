@@ -44,7 +44,10 @@ func (f *scoreFlags) addTo(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.UintSliceVar(&f.seeds, "seeds", []uint{1}, "one run for each of these `seeds`")
 	flags.StringVar(&f.program, "program", "", "score the fuse command of this other build's `file`")
+	// It makes a miss the exit status, and gains nothing to measure. Off, so that a sweep's misses are results and not errors. Turn it on to gate
+	// a change (journal/scoring.md).
 	flags.BoolVar(&f.check, "check", false, "fail if any run misses a limit")
+	// It gains a form for programs, and nothing to measure. Off, since people read tables. Turn it on for sweeps (journal/random-coasts.md).
 	flags.BoolVar(&f.json, "json", false, "print each run as a line of JSON, not tables")
 	flags.IntVar(&f.examples, "explain", 0, "describe `N` cases of each defect")
 	flags.StringVar(&f.only, "only", "", "describe only the cases whose heading holds these `words`")
@@ -86,6 +89,8 @@ what "simulate" wrote there.`,
 	flags.StringVar(&s.pictures, "pictures", "", "with --dir: the `file` of pictures that fuse wrote")
 	flags.StringVar(&s.verdicts, "verdicts", "", "with --dir: the `file` of verdicts that fuse wrote")
 	flags.Int32SliceVar(&s.options.Follow, "follow", nil, "describe these `vessels` at every second")
+	// This and --brief only shorten the output, and no gain was measured. They are off, since what they leave out explains a miss
+	// (journal/what-averages-hid.md). Turn this on to compare seeds, and --brief to see only whether they pass.
 	flags.BoolVar(&s.terse, "terse", false, "print one line for each seed and revision")
 	flags.Float64Var(&s.options.OracleNoise, "oracle-noise", score.OracleNoise, "the references' process noise, in m²/s³")
 	flags.BoolVar(&s.brief, "brief", false, "print only the limits; with --json, only the checks")

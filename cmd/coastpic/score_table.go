@@ -30,6 +30,8 @@ func newScoreTableCommand() *cobra.Command {
 			return flags.verdict(sheets[0])
 		},
 	}
+	// As for score: it makes a miss the exit status, and gains nothing to measure. Off, so that a table with misses is no error. Turn it on to
+	// gate a change (journal/scoring.md).
 	cmd.Flags().BoolVar(&flags.check, "check", false, "fail if any run of SCORES misses a limit")
 	return cmd
 }

@@ -49,9 +49,13 @@ func init() {
 	flags.StringVar(&f.From, "from", "", "tcp://HOST:PORT, udp://[ADDRESS]:PORT, a serial device, - for standard input, or a recording")
 	flags.StringVar(&f.Dir, "dir", "", "the folder in which scans wait for their verdicts")
 	flags.Int64Var(&f.spoolMiB, "spool-mib", 1024, "the most that they may take; beyond it the oldest are dropped")
+	// It saves a feed whose reports would be refused or misplaced; the gain was not measured. Off, since it adds 3 s of doubt to each time of
+	// radar and ASTERIX. Turn it on until the sensor's clock is mended (journal/bugs/E-12-agents-clock.md).
 	flags.BoolVar(&f.OwnClock, "own-clock", false, "time a live feed by its arrival, because its own clock is wrong")
 	flags.TimeVar(&f.Start, "start", time.Time{}, []string{time.RFC3339}, "when a recording begins, as 2027-01-31T12:00:00Z, so that agents agree (default now)")
 	flags.DurationVar(&f.patience, "patience", 2*time.Second, "how long a node may take over a scan before the next is tried")
+	// It lets a monitor see the backlog; no gain was measured. Off, since it opens a port that asks for no credential. Set it on a trusted network
+	// (journal/agent-outages.md).
 	flags.StringVar(&f.metricsAddress, "metrics", "", "HOST:PORT at which to serve /metrics, without a credential")
 	f.cluster.addTo(flags)
 	f.sensor.addTo(flags)
@@ -99,6 +103,8 @@ type sensorFlags struct {
 
 func (s *sensorFlags) addTo(flags *pflag.FlagSet) {
 	flags.StringVar(&s.name, "format", "", "ais, radar (TTM and TLL) or asterix (CAT062)")
+	// It spares dark tracks on buoys; how many was not measured, and no journal entry is about it. Off, since each aid is then a track in the
+	// picture. Turn it on where radars see buoys that broadcast.
 	flags.BoolVar(&s.aids, "aids", false, "ais: report buoys and other real aids to navigation, so that their echoes are not taken for dark vessels")
 	flags.Float64SliceVar(&s.antenna, "antenna", nil, "radar: its LAT,LON")
 	flags.Float64Var(&s.radar.Heading, "heading", radar.Typical.Heading, "radar: the true bearing from which relative ones count")

@@ -51,6 +51,8 @@ func init() {
 		},
 	}
 	cluster.addTo(command.Flags())
+	// This and --json only change the output: no gain was measured, and no journal entry is about them. They are off to keep the answer short and
+	// readable. Turn this on to look over healthy sites too, and --json in scripts.
 	command.Flags().BoolVar(&allSites, "sites", false, "list every site")
 	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	root.AddCommand(command)

@@ -17,6 +17,8 @@ import (
 // Sector applies a log's records. It is for one goroutine; its cuts are for any.
 type Sector struct {
 	// FinalsOnly leaves out the live memory and all its cuts. It must be set before the first record.
+	// A replayed final then took 47 ms, where a revision 0 took 72 (journal/history-replay.md). It is off since a replica
+	// must draw every revision. Turn it on to replay or check finals alone.
 	FinalsOnly bool
 
 	lineage

@@ -16,6 +16,8 @@ import (
 	"coastpic/internal/tracking/geo"
 )
 
+// It saves rewriting answers by hand; that was not measured, and no journal entry is about it. Off, since any answer then passes. Turn it on
+// after a change that is meant to alter them.
 var update = flag.Bool("update", false, "rewrite the transcripts' answers, to be reviewed as a diff")
 
 const (

@@ -15,6 +15,8 @@ import (
 )
 
 var (
+	// A storm tries real logs under random faults; its gain was not measured. Off, for the time that it takes. Turn it on after a change to the
+	// log (journal/raft.md).
 	stormFaults = flag.Int("faults", 0, "how many rounds of faults TestStorm strikes; it is skipped without")
 	stormSeed   = flag.Uint64("seed", 1, "chooses TestStorm's faults")
 	stormNodes  = flag.Int("nodes", 3, "how many nodes TestStorm runs")

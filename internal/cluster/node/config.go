@@ -32,10 +32,12 @@ type Config struct {
 	RetentionDays float64 `json:"retention_days,omitempty"`              // of history; 30 if zero
 	MoveAbove     int     `json:"move_above_bytes_per_second,omitempty"` // defaultMoveAbove if zero; never if negative
 
-	Nodes  []Member       `json:"nodes"` // every node of the cluster, this one too
-	Listen Listen         `json:"listen,omitzero"`
-	TLS    TLS            `json:"tls"`
-	Limits Limits         `json:"limits,omitzero"`
+	Nodes  []Member `json:"nodes"` // every node of the cluster, this one too
+	Listen Listen   `json:"listen,omitzero"`
+	TLS    TLS      `json:"tls"`
+	Limits Limits   `json:"limits,omitzero"`
+	// Sign-in gives each person a credential that expires, with no token to hand out; no gain was measured. It is off since it needs the
+	// authority's own provider. Set it wherever there is one (journal/sign-in.md).
 	SignIn *signin.Config `json:"sign_in,omitempty"` // without it, people use tokens
 }
 

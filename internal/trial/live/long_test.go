@@ -5,6 +5,8 @@ import (
 	"testing"
 )
 
+// These tests cover expiry and floods; the gain was not measured. They are off since make test has no time or cores for them. Turn them on
+// before a release, and after a change to limits or to tokens (journal/busy-machines.md).
 var long = flag.Bool("long", false, "run the tests that take long, or that flood a node")
 
 // A test that `make test` has no time for begins with one of these calls. make/long-tests finds it by that line.

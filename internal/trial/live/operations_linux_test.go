@@ -25,6 +25,8 @@ import (
 )
 
 var (
+	// This mixes operations with faults; its gain was not measured. Off, for the time that it takes. Turn it on after a change to history or to an
+	// administrator's command (journal/bugs/H-26-export-at-a-division.md).
 	operationCount    = flag.Int("operations", 0, "how many operations TestOperationsAndFaultsLoseNoReport strikes; it is skipped without")
 	operationSeed     = flag.Uint64("operations-seed", 1, "chooses them")
 	operationReplicas = flag.Int("operations-replicas", 3, "of the cluster that it strikes")

@@ -12,6 +12,8 @@ import (
 	"coastpic/internal/trial/rig"
 )
 
+// Only these tests show a collapse under the full coast: bd2a8d3 never recovered. They are off since they fail on a small or busy machine.
+// Turn them on after a change to admission or recovery (journal/bugs/P-2-repeats.md).
 var fullLoad = flag.Bool("full-load", false, "run the tests that need twelve quiet cores and 40 GiB")
 
 func needsFullLoad(t *testing.T) {

@@ -8,7 +8,8 @@ import (
 	"path/filepath"
 )
 
-// Setting is the environment variable that names their folder.
+// Setting is the environment variable that names their folder. It adds tests on data that we did not make; that gain has
+// no figure. It is unset since the recordings are not ours to ship. Set it after a change to the tracker (journal/accuracy.md).
 const Setting = "COASTPIC_RECORDINGS"
 
 // The recordings, by their places in that folder.
