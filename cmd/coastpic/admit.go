@@ -19,7 +19,8 @@ func init() {
 		Long: "A node whose disk may be empty, old or damaged does not vote until the other replicas have answered it.\n" +
 			"If one of those is lost for good, run this on the machine of a node that waits. It acts on each of that\n" +
 			"node's logs that has had no leader for 3 s, as soon as a majority of the log's nodes are running, with\n" +
-			"whatever disks. The best of their copies goes on. It lapses when the node is ready, or after ten minutes.\n\n" +
+			"whatever disks. The best of their copies goes on. It lapses for each log once that is seen to go on,\n" +
+			"or after ten minutes.\n\n" +
 			"Acknowledged reports that only the absent nodes hold are lost. An absent node that returns sets its logs\n" +
 			"aside and copies the others'. After a power cut that one machine did not survive, with the others' disks\n" +
 			"untouched, nothing is lost.",

@@ -47,7 +47,7 @@ type spending struct {
 
 func (l *Log) awaitAdmission(ctx context.Context) {
 	var word spending
-	probes := map[string]probe{} // by log, for this word alone
+	probes := map[string]*probe{} // by log, for this word alone
 	path := filepath.Join(l.config.Dir, spentFile)
 	kept, _ := os.ReadFile(path)
 	_ = json.Unmarshal(kept, &word) // most often there is none
@@ -76,14 +76,17 @@ func (l *Log) awaitAdmission(ctx context.Context) {
 }
 
 // admit acts on the logs for which the word is not yet spent, and reports whether it is for all.
-func (l *Log) admit(spent map[string]bool, probes map[string]probe) (done bool) {
+func (l *Log) admit(spent map[string]bool, probes map[string]*probe) (done bool) {
 	checking := func(b heardBeat) bool { return b.fresh() && b.HoldsLogs && !b.Storing && !b.Failed } // and so would seem absent
-	if slices.ContainsFunc(l.peers.beats(), checking) || !l.endsKnown() {
-		return false
-	}
-	done = true
+	waits := slices.ContainsFunc(l.peers.beats(), checking) || !l.endsKnown()
+	done = !waits
 	for _, s := range l.allLogs() {
-		if spent[s.ID] = spent[s.ID] || l.goesOn(s, probes); spent[s.ID] {
+		if slices.Contains(s.Replicas, l.config.Name) {
+			spent[s.ID] = spent[s.ID] || l.goesOn(s, probes)
+		} else if len(s.Replicas) > 0 && !waits {
+			spent[s.ID] = true
+		}
+		if spent[s.ID] || waits {
 			continue
 		}
 		done = false
@@ -102,15 +105,24 @@ func (l *Log) admit(spent map[string]bool, probes map[string]probe) (done bool) 
 type probe struct {
 	id       uint64
 	outcomes <-chan outcomeBody
+	madeAt   time.Time
+	seen     State // the log at the last look, once the beats from before the word have had their time
 }
 
-// goesOn reports whether a log has no use for an administrator's word on this node. It does not wait, so ask again.
-func (l *Log) goesOn(s State, probes map[string]probe) bool {
-	if !slices.Contains(s.Replicas, l.config.Name) {
-		return len(s.Replicas) > 0
+// seesCommits is for a node whose probe cannot get to the leader, or that is not current. Others' records show as much.
+func (p *probe) seesCommits(s State) bool {
+	before := p.seen
+	if time.Since(p.madeAt) > silentAfter {
+		p.seen = s
 	}
+	return s.Leader != "" && s.Leader == before.Leader && s.Last > before.Last
+}
+
+// goesOn reports whether one of this node's logs has no use for an administrator's word. It does not wait, so ask again.
+func (l *Log) goesOn(s State, probes map[string]*probe) bool {
 	p, made := probes[s.ID]
 	if !made {
+		p = &probe{madeAt: time.Now()}
 		p.id, p.outcomes = l.proposals.await()
 		probes[s.ID] = p
 	}
@@ -122,5 +134,5 @@ func (l *Log) goesOn(s State, probes map[string]probe) bool {
 	if s.Leader != "" && l.Holds(s.ID) {
 		l.send(s.Leader, proposalKind, s.ID, consensus.NewTrim(p.id, 0))
 	}
-	return false
+	return p.seesCommits(s)
 }

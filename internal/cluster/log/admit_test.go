@@ -202,18 +202,39 @@ func TestAnOverrideStaysSpentThroughARestart(t *testing.T) {
 		return nil
 	})
 	must(t, Admit(admitted.spec.Dir))
-	eventually(t, func() error {
-		if text, _ := os.ReadFile(filepath.Join(admitted.spec.Dir, spentFile)); !bytes.Contains(text, []byte(`"r01":true`)) {
-			return errors.New("the word is not spent for the first log")
-		}
-		return nil
-	})
+	eventually(t, admitted.hasSpentTheWord)
 	kill(cl.nodes[:3]...)
 	doubted.restoreDisk(old)
 	start(admitted, doubted, cl.nodes[3], cl.nodes[4])
 	if within(15*time.Second, func() error { return admitted.send("Append", "r01", time.Second) }) == nil {
 		t.Error("a later fault has been overridden too")
 	}
+}
+
+func (p *process) hasSpentTheWord() error {
+	if text, _ := os.ReadFile(filepath.Join(p.spec.Dir, spentFile)); !bytes.Contains(text, []byte(`"r01":true`)) {
+		return errors.New("the word is not spent for the first log")
+	}
+	return nil
+}
+
+// The node hears the others' beats, but nothing that it proposes gets to them. They go on, and later both fail.
+func TestAnOverrideIsSpentOnANodeThatCannotReachItsLeader(t *testing.T) {
+	cl, admitted, absent, emptied := lagging(t)
+	admitted.cutStoreOff(true)
+	absent.write(1)
+	must(t, Admit(admitted.spec.Dir))
+	stop := writeMeanwhile(absent)
+	_ = within(patience, admitted.hasSpentTheWord) // or else the check shows what that loses
+	stop()
+	kill(absent, emptied)
+	must(t, os.RemoveAll(emptied.spec.Dir))
+	admitted.cutStoreOff(false)
+	start(emptied)
+	tempt(admitted)
+	tempt(admitted)
+	start(absent)
+	cl.check(cl.nodes...)
 }
 
 // A leader that has just died is still in the last beats, and the word must not be spent on it.
