@@ -63,7 +63,7 @@ The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+i
 | A second that an outage passed over has no revision 0 | S-7 |
 | After a long outage, a site can be left unread for 30 s, a replica can rest for 90 s, and history can be five minutes late | P-2 |
 | After a restart while history is over 30 s behind, exports and trails of that time get 503 until one replica has computed it again | P-9 |
-| While history is behind, up to an hour of tracks wait on disk: about 3 GB a node on the full coast, by arithmetic. After an upgrade, a frozen peer delays each stretch of the old rules by 5 s more | H-33 |
+| While history is behind, all its tracks wait on disk and all its verdicts in memory: by arithmetic, 3 GB and 130 MB an hour on a node of the full coast. The tracks share a full disk's last 64 MiB with the log. After an upgrade, a stretch of the old rules waits for most replicas, and 5 s more for a frozen one | H-33 |
 | One token holds at most 96 MiB of a node, which is about 1,200 consoles, or far fewer that read whole pictures slowly | A-22 |
 | A node with no replica of the credentials answers 503 while its bus is cut | A-23 |
 | One merge or split beyond 256 that are in use is refused | W-26 |
@@ -94,6 +94,7 @@ The rules are now number 93, so a cluster of bd2a8d3 goes through [an upgrade](.
 | the last fixes | `RoundTrip` in beats, `followed` in notices, `station` and `every_ms` in rulings, a position in a note's act, `lateness` in lessons, and `cells` in seals. A bus message asks for a sector's divisions. New files are `log/admit-spent`, `history/*/cluster` and `history/*/pages`, which is synced once a second |
 | checkpoints | each vessel's last fix, and one entry for each vessel that has gone (S-32). In the watch, the last vessel that each has swallowed (S-33) |
 | bookmarks | `openings` |
+| `unsealed.tracks`, pages, bookmarks and rolls | a mark of the cluster, of 8 to 80 bytes, where 46b7790 passes over it. Files without one are still read (H-28) |
 | the bus, for history | a peer can be asked for its pages (H-33) |
 | the ledger of reports | fingerprints of 64 bits, which take about 60 MB more |
 | the interface | the flag `unconfirmed`; `dropped` and `witness` in alerts; 409 for an `Idempotency-Key` that is used again; a signature in evidence |

@@ -9,8 +9,11 @@ At an upgrade just then, the other cluster's tracks would have been sealed as sh
 
 **Cost.** One small file. A cluster that is founded anew on its old history makes its rolls again.
 
-**Still open.** A folder that an earlier program left, or a single file that is copied into one by hand, is still taken for the node's own (`TestAFileOfAnotherClustersUnsealedTracksIsNotBelieved`, marked).
-The earlier program's files name no cluster, and to refuse them would lose every cluster's own last seconds at its upgrade. Today's files could each name theirs, in a new format. That has not been tried.
+**A single file** that was copied in by hand was still believed. Now `unsealed.tracks`, each page, the bookmark's tracks and each roll have their cluster's mark (`shown/mark.go`), and one with another's is passed over, also if a peer offers it.
+That changes four formats. Each mark is put where 46b7790 passes over it: its code read the new pages, bookmark and `unsealed.tracks` whole (`TestAFileOfAnotherClustersUnsealedTracksIsNotBelieved`, `TestARollOfAnotherClusterIsNotBelieved`, `TestAnEarlierProgramsFilesAreBelievedWithoutAMark`).
+
+**Still open.** An earlier program's files name no cluster, and all the clusters that bd2a8d3 founded have the same empty id. Nothing in such a file tells it from the node's own,
+and to refuse them all would lose every cluster's last seconds at its upgrade (`TestAFileThatAnEarlierProgramMadeInAnotherClusterIsNotBelieved`, marked).
 
 **Test.** `TestTheUnsealedTracksOfAnotherClusterAreNotBelieved`.
 

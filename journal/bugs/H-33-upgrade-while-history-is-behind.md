@@ -8,11 +8,21 @@ Reports and their verdicts were all kept. It was the same whether or not a resta
 **Fix.** A page stays until its stretch is sealed, also across restarts. A writer that closes a stretch of other rules reads that stretch's pages, its own and then its peers', one at a time (`pagedWithin`).
 They only add pictures that it lacks. A stop still reads only the newest twelve, and a restart none. bd2a8d3 kept no pages, so the tracks that it saved are put on pages before its file is replaced.
 
-**Cost.** While history is behind, a sector keeps up to 240 pages, which is an hour. By arithmetic that is about 3 GB on a node of the full coast. None is begun on a disk that is nearly full.
-The bus has a new question, `pages`, which earlier programs refuse. A frozen peer delays each stretch of the old rules by 5 s more.
-
-**What is left.** Beyond 240 pages the oldest go, so that a writer that has stopped cannot fill the disk. Each restart takes a few of them.
-And bd2a8d3 itself keeps only its newest 300 pictures, so if it is over 150 s behind, no later program can have the rest.
+**Cost.** While history is behind, pages take about 3 GB an hour on a node of the full coast, and verdicts 130 MB of memory, both by arithmetic. The log grows many times faster meanwhile.
+The bus has a new question, `pages`, which earlier programs refuse. A stretch of the old rules waits for most replicas, and 5 s more for a frozen one.
 
 **Tests.** The three `…MinutesBehind…` and `TestAnEarlierProgramsUnsealedTracksOutlast…` in `archive/rescue_test.go` failed before the fix. They include restarts, a kill, and pages that only a peer has.
-`TestAWriterThatHasStoppedDoesNotFillTheDiskWithPages` shows the limit. No live cluster has been upgraded while it was minutes behind.
+No live cluster has been upgraded while it was minutes behind.
+
+**Attacked** by a developer of history who had not written it. Four ways round it were found. Each is fixed, and its test failed before.
+- Beyond 240 pages the oldest went. That spared little disk, since the log is not trimmed either. Now none goes before its seal, and a restart adds no picture that is on a page already (`TestPagesStayWhileHistoryIsHoursBehind`, `TestAProcessThatKeepsRestarting…`, in place of the test of that limit).
+- No page was begun on a nearly full disk, which is just when history stops and the pictures go on (`TestPagesGoOnWhileTheDiskIsTooFullForHistory`).
+- A writer whose peers were silent for a moment sealed a stretch without the pictures that only they had (`TestAStretchOfOldRulesIsNotSealedUntil…`).
+- Only 65,536 records' verdicts were kept, which can be under five minutes. The new rules judged the rest again (`TestVerdictsAreKeptHoweverFarHistoryIsBehind`).
+
+The same reader checked the fix's change to `TestTracksThatWereShownOutlastAnUpgradeWhileHistoryIsMinutesBehind`. It requires the same of the same 200 s, and only waits for the disk, since its seconds pass in milliseconds.
+Without that wait it passed 10 runs of 10. What the wait leaves out is a disk that hangs, which now has the test below.
+
+**What is left.** If no replica's disk takes anything for over 150 s, the older pictures are nowhere (`TestTracksThatWereShownOutlastAnUpgradeAfterTheDiskHasHungForMinutes`, marked).
+A log on the same disk stops then too, and so do the pictures, so that takes a disk of history's own. To keep them, no picture could be shown until that had taken it, and the present must not depend on history's disk.
+And bd2a8d3 itself keeps only its newest 300 pictures, so if it is over 150 s behind, no later program can have the rest.

@@ -124,7 +124,7 @@ func (a *Archive) saveBookmark(ctx context.Context, due dueBookmark) error {
 	var writeErr error
 	release := a.packing.await()
 	err := a.config.Queue.Do(ctx, deadline.In(deadline.Digest), func() {
-		due.State, writeErr = due.cut.Checkpoint(), shown.Write(&tracks, pictures, func() {})
+		due.State, writeErr = due.cut.Checkpoint(), shown.WriteMarked(&tracks, a.mark(), pictures, func() {})
 	})
 	if release(); cmp.Or(err, writeErr) != nil || a.distrusted.Load() {
 		return cmp.Or(err, writeErr)

@@ -12,7 +12,8 @@ import (
 // New rules may judge a record otherwise than it was acknowledged. So the verdicts of unsealed records are rescued like their tracks.
 // A node may be killed too, so each is jotted down before it is given.
 
-// given are the verdicts that replicas have given to records which are in no file yet.
+// given are the verdicts that replicas have given to records which are in no file yet. None is dropped for want of room:
+// each takes about 150 bytes, for as long as the log keeps its whole record.
 type given struct {
 	mutex    sync.Mutex
 	verdicts map[uint64]givenVerdicts // by sequence
@@ -54,7 +55,7 @@ func (g *given) note(sequence uint64, verdicts givenVerdicts) (noted bool) {
 	if g.verdicts == nil {
 		g.verdicts = map[uint64]givenVerdicts{}
 	}
-	if len(verdicts.Runs) == 0 || len(g.verdicts) >= maxQueuedEntries || verdicts.StampMs < g.verdicts[sequence].StampMs {
+	if len(verdicts.Runs) == 0 || verdicts.StampMs < g.verdicts[sequence].StampMs {
 		return false
 	}
 	g.verdicts[sequence], g.highest = verdicts, max(g.highest, sequence)
@@ -84,11 +85,12 @@ func (g *given) forgetBefore(sequence uint64) {
 // encode returns nil if there are none.
 func (g *given) encode() []byte {
 	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if len(g.verdicts) == 0 {
+	verdicts := maps.Clone(g.verdicts) // acknowledgements wait for the mutex
+	g.mutex.Unlock()
+	if len(verdicts) == 0 {
 		return nil
 	}
-	text, _ := json.Marshal(g.verdicts) // it cannot fail
+	text, _ := json.Marshal(verdicts) // it cannot fail
 	return text
 }
 

@@ -5,35 +5,41 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
+	"coastpic/internal/sleep"
 )
 
 // A process that is killed saves no unsealed tracks, and the next may have rules that cannot compute them. So each picture also
-// goes on a page at once. No picture waits for that, and if the disk is slow or full, it does without.
+// goes on a page at once. No picture waits for that, and if the disk hangs or has no byte left, it does without.
+// A page stays until its stretch is sealed, however long that takes: so do the stretch's records in the log, which are far larger.
 
-const (
-	// A page stays until its stretch is sealed, but a writer that has stopped must not fill the disk. These hold an hour.
-	mostPages = 240
-	// recentPages hold more than the recent pictures. The older ones are read only as their stretches close.
-	recentPages = 12
-)
+// recentPages hold more than the recent pictures. The older ones are read only as their stretches close.
+const recentPages = 12
 
-// pages are the files of the pictures that have yet to be sealed: one for each stretch and process, named by its first cut.
+// pages are the files of the pictures that have yet to be sealed. Each has some of one stretch, and is named by its first cut.
 type pages struct {
 	due chan *shown.Picture
 
-	mutex     sync.Mutex
-	file      *os.File // nil unless a page is open
-	open      shown.Page
+	mutex sync.Mutex
+	openPage
+	lastMs int64 // the newest cut that this process has put on a page
+}
+
+// openPage is where the pictures of one stretch go.
+type openPage struct {
 	stretchMs int64
-	lastMs    int64 // the newest cut that this process has put on a page
+	paged     map[shown.Moment]bool // on any page of the stretch, so that a process that keeps restarting adds nothing
+	file      *os.File              // nil until it has a picture
+	page      shown.Page
 	frame     []byte
 }
 
@@ -44,11 +50,17 @@ func (p *pages) offer(picture *shown.Picture) {
 	}
 }
 
-func (p *pages) close() {
+func (p *openPage) close() {
 	if p.file != nil {
 		_ = p.file.Close() // what it has lost is not read
 	}
-	p.file, p.open = nil, shown.Page{}
+	p.file, p.page = nil, shown.Page{}
+}
+
+func (p *openPage) sync() {
+	if p.file != nil {
+		_ = p.file.Sync() // it outlasts a kill in any case
+	}
 }
 
 func (a *Archive) pagesDir() string { return a.shelf.Path(0, shelf.PagesDir) }
@@ -77,59 +89,93 @@ func (a *Archive) addToPage(picture *shown.Picture) {
 	if a.recent.find(picture.Moment) != picture { // it has been sealed or distrusted meanwhile
 		return
 	}
-	if (p.file == nil || p.stretchMs != stretchOf(atMs)) && a.beginPage(atMs) != nil {
+	if a.putOnPage(&p.openPage, picture) != nil {
 		return
 	}
-	p.frame = p.open.Append(p.frame[:0], picture)
-	if _, err := p.file.Write(p.frame); err != nil {
-		p.close()
-	} else if p.lastMs = atMs; picture.Final && len(p.due) == 0 {
-		_ = p.file.Sync() // it outlasts a kill in any case
+	if p.lastMs = atMs; picture.Final && len(p.due) == 0 {
+		p.sync()
 	}
 }
 
-func (a *Archive) beginPage(atMs int64) (err error) {
-	a.pages.close()
-	names, sealedMs := a.pageNames(), a.recent.sealedThroughMs()
-	for i, name := range names {
-		if firstMs, _ := strconv.ParseInt(name, 10, 64); i <= len(names)-mostPages || stretchOf(firstMs)+stretchMs <= sealedMs {
-			_ = os.Remove(filepath.Join(a.pagesDir(), name)) // or else the next page does
-		}
+func (a *Archive) putOnPage(p *openPage, picture *shown.Picture) (err error) {
+	atMs := cutMs(picture.Moment)
+	if p.paged == nil || p.stretchMs != stretchOf(atMs) {
+		a.turnPage(p, stretchOf(atMs))
 	}
-	if err := errors.Join(a.checkRoom(), os.MkdirAll(a.pagesDir(), 0o750)); err != nil {
+	if p.paged[picture.Moment] {
+		return nil
+	}
+	first := p.file == nil
+	if p.frame = p.frame[:0]; first {
+		if p.file, err = a.createPage(atMs); err != nil {
+			return err
+		}
+		p.frame = p.page.Begin(p.frame, a.mark())
+	}
+	p.frame = p.page.Append(p.frame, picture)
+	if _, err := p.file.Write(p.frame); err != nil {
+		if first {
+			_ = os.Remove(p.file.Name()) // or a full disk would get an empty file for each picture
+		}
+		p.close()
 		return err
 	}
-	a.pages.stretchMs = stretchOf(atMs)
-	for slices.Contains(names, strconv.FormatInt(atMs, 10)) { // an earlier process's, which may have got further than this one will
-		atMs++
-	}
-	a.pages.file, err = os.Create(a.shelf.Path(atMs, shelf.PageFile))
-	return err
+	p.paged[picture.Moment] = true
+	return nil
 }
 
-// putOnPages gives each unsealed stretch of some pictures a whole page, unless an earlier call has.
+func (a *Archive) turnPage(p *openPage, startMs int64) {
+	p.sync()
+	p.close()
+	sealedMs := a.recent.sealedThroughMs()
+	p.stretchMs, p.paged = startMs, map[shown.Moment]bool{}
+	for _, name := range a.pageNames() {
+		switch firstMs, _ := strconv.ParseInt(name, 10, 64); {
+		case stretchOf(firstMs)+stretchMs <= sealedMs:
+			_ = os.Remove(filepath.Join(a.pagesDir(), name)) // or else the next page does
+		case stretchOf(firstMs) == startMs:
+			for _, picture := range a.ownPage(name) {
+				p.paged[picture.Moment] = true
+			}
+		}
+	}
+}
+
+func (a *Archive) createPage(atMs int64) (*os.File, error) {
+	if err := os.MkdirAll(a.pagesDir(), 0o750); err != nil {
+		return nil, err
+	}
+	for ; ; atMs++ {
+		if file, err := os.OpenFile(a.shelf.Path(atMs, shelf.PageFile), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); !errors.Is(err, fs.ErrExist) {
+			return file, err
+		}
+	}
+}
+
+// putOnPages adds those of some pictures that are neither sealed nor on a page.
 func (a *Archive) putOnPages(pictures []*shown.Picture) {
 	a.pages.mutex.Lock()
 	defer a.pages.mutex.Unlock()
-	stretches := map[int64][]*shown.Picture{}
-	for _, p := range slices.SortedFunc(slices.Values(pictures), inOrderOfCut) {
-		startMs := stretchOf(cutMs(p.Moment))
-		stretches[startMs] = append(stretches[startMs], p)
-	}
-	for startMs, within := range stretches {
-		path := a.shelf.Path(cutMs(within[0].Moment), shelf.PageFile)
-		if _, err := os.Stat(path); err == nil || startMs+stretchMs <= a.recent.sealedThroughMs() || a.checkRoom() != nil {
-			continue
-		}
-		var page shown.Page
-		var content []byte
-		for _, p := range within {
-			content = page.Append(content, p)
-		}
-		if os.MkdirAll(a.pagesDir(), 0o750) != nil || os.WriteFile(path, content, 0o600) != nil {
-			_ = os.Remove(path) // so that the next call tries again
+	var p openPage
+	for _, picture := range slices.SortedFunc(slices.Values(pictures), inOrderOfCut) {
+		if cutMs(picture.Moment) > a.recent.sealedThroughMs() {
+			_ = a.putOnPage(&p, picture) // the next call tries again
 		}
 	}
+	p.sync()
+	p.close()
+}
+
+func (a *Archive) ownPage(name string) []*shown.Picture {
+	page, _ := os.ReadFile(filepath.Join(a.pagesDir(), name)) // it may just have been sealed
+	return a.readPage(page)
+}
+
+func (a *Archive) readPage(page []byte) []*shown.Picture {
+	if !a.believes(shown.MarkOfPage(page)) {
+		return nil
+	}
+	return shown.ReadPage(page)
 }
 
 // pageNames are oldest first.
@@ -144,8 +190,7 @@ func (a *Archive) pageNames() (names []string) {
 func (a *Archive) takePages() {
 	names := a.pageNames()
 	for _, name := range names[max(0, len(names)-recentPages):] {
-		page, _ := os.ReadFile(filepath.Join(a.pagesDir(), name)) // it may just have been sealed
-		a.recent.putNew(shown.ReadPage(page))
+		a.recent.putNew(a.ownPage(name))
 	}
 }
 
@@ -160,29 +205,57 @@ func (a *Archive) pagesWithin(fromMs, toMs int64) (firsts []int64) {
 	return firsts
 }
 
-// pagedWithin returns the pictures of a stretch that are on any node's pages. It reads one page at a time.
-func (a *Archive) pagedWithin(ctx context.Context, afterMs, throughMs int64) (pictures []*shown.Picture) {
+// pagedWithin returns the pictures of a stretch that are on this node's pages. It reads one page at a time.
+func (a *Archive) pagedWithin(afterMs, throughMs int64) (pictures []*shown.Picture) {
 	for _, firstMs := range a.pagesWithin(afterMs, throughMs) {
-		page, _ := os.ReadFile(a.shelf.Path(firstMs, shelf.PageFile)) // the peers may have it
-		pictures = complete(pictures, shown.ReadPage(page), afterMs, throughMs)
-	}
-	for node, answer := range a.askAll(ctx, a.config.Peers(), request{Ask: askPages, FromMs: afterMs, Ms: throughMs}, workTimeout) {
-		var firsts []int64
-		_ = json.Unmarshal(answer, &firsts) // then it offers none
-		for _, firstMs := range firsts {
-			var page bytes.Buffer
-			_ = a.download(ctx, node, request{Ask: askChunk, Ms: firstMs, File: shelf.PageFile}, &page) // each frame has its checksum
-			pictures = complete(pictures, shown.ReadPage(page.Bytes()), afterMs, throughMs)
-		}
+		pictures = complete(pictures, a.ownPage(strconv.FormatInt(firstMs, 10)), afterMs, throughMs)
 	}
 	return pictures
+}
+
+// pagedByPeers is the same for the other nodes' pages.
+// This node may have been down while they were shown, and a seal is for good, so it waits until most replicas have given theirs.
+func (a *Archive) pagedByPeers(ctx context.Context, afterMs, throughMs int64) (pictures []*shown.Picture, err error) {
+	take := func(more []*shown.Picture) { pictures = complete(pictures, more, afterMs, throughMs) }
+	given := map[string]bool{a.config.Node: true}
+	lacking := func(nodes []string) []string {
+		return slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return given[node] })
+	}
+	for {
+		for offer := range a.replies(ctx, lacking(a.config.Peers()), request{Ask: askPages, FromMs: afterMs, Ms: throughMs}, workTimeout) {
+			given[offer.node] = a.takeOffered(ctx, offer, take)
+		}
+		if replicas := a.config.Replicas(a.index); len(lacking(replicas)) <= (len(replicas)-1)/2 {
+			return pictures, nil
+		}
+		if !sleep.For(ctx, askPeersEvery) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// takeOffered reports whether a peer has given all the pages that it can.
+func (a *Archive) takeOffered(ctx context.Context, offer reply, take func([]*shown.Picture)) bool {
+	if offer.err != nil {
+		return strings.Contains(offer.err.Error(), unknownQuestion) // an earlier program has none
+	}
+	var firsts []int64
+	_ = json.Unmarshal(offer.data, &firsts) // then it offers none
+	for _, firstMs := range firsts {
+		var page bytes.Buffer
+		err := a.download(ctx, offer.node, request{Ask: askChunk, Ms: firstMs, File: shelf.PageFile}, &page)
+		if take(a.readPage(page.Bytes())); errors.Is(err, errSilent) { // each frame has its checksum
+			return false
+		}
+	}
+	return true
 }
 
 func (a *Archive) dropPages() {
 	a.pages.mutex.Lock()
 	defer a.pages.mutex.Unlock()
 	a.pages.close()
-	a.pages.lastMs = 0
+	a.pages.lastMs, a.pages.paged = 0, nil
 	if err := os.RemoveAll(a.pagesDir()); err != nil {
 		a.logger.Error("could not drop the tracks that it may have computed wrongly", "error", err)
 	}

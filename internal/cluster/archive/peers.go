@@ -71,6 +71,11 @@ type request struct {
 // errLacks is the only refusal that says anything about what a peer has.
 var errLacks = errors.New("it has no such file")
 
+var errSilent = errors.New("did not answer")
+
+// unknownQuestion is how every program refuses one that is newer than itself.
+const unknownQuestion = "unknown question"
+
 // refusalHeader marks an answer that is an error's text.
 const refusalHeader = "Refusal"
 
@@ -135,7 +140,7 @@ func (a *Archive) answerFor(r request) ([]byte, error) {
 	case r.Ask == askChunk && slices.Contains(sharedFiles, r.File):
 		return readChunk(a.shelf.Path(r.Ms, r.File), r.Offset, min(max(cmp.Or(r.Bytes, chunkBytes), 0), chunkBytes))
 	}
-	return nil, fmt.Errorf("unknown question %q", r.Ask)
+	return nil, fmt.Errorf("%s %q", unknownQuestion, r.Ask)
 }
 
 // answerSearch gives a list of one start, or of none.
@@ -172,7 +177,7 @@ func (a *Archive) ask(ctx context.Context, node string, r request, timeout time.
 	defer cancel()
 	reply, err := a.config.Bus.RequestWithContext(ctx, subjectOf(node), question)
 	if err != nil {
-		return nil, fmt.Errorf("%s did not answer: %w", node, err)
+		return nil, fmt.Errorf("%s %w: %w", node, errSilent, err)
 	}
 	switch refusal := reply.Header.Get(refusalHeader); {
 	case strings.HasSuffix(refusal, syscall.ENOENT.Error()): // the text is all that earlier programs give

@@ -22,6 +22,9 @@ import (
 func (a *Archive) saveUnsealed() error {
 	a.rescuing.Lock()
 	defer a.rescuing.Unlock()
+	if a.mark() == 0 && a.mostApplied.Load() == 0 { // it has nothing to add, and cannot tell which files are its own
+		return nil
+	}
 	a.takeOwnUnsealed()
 	var err error
 	if text := a.given.encode(); text != nil {
@@ -31,7 +34,9 @@ func (a *Archive) saveUnsealed() error {
 		})
 	}
 	if pictures, _ := a.recent.list(); len(pictures) > 0 {
-		err = errors.Join(err, a.shelf.PutSummed(shelf.UnsealedFile, func(to io.Writer) error { return shown.Write(to, pictures, func() {}) }))
+		err = errors.Join(err, a.shelf.PutSummed(shelf.UnsealedFile, func(to io.Writer) error {
+			return shown.WriteMarked(to, a.mark(), pictures, func() {})
+		}))
 	}
 	return err
 }
@@ -93,7 +98,7 @@ func (a *Archive) takeBookmarked(ctx context.Context) {
 	for _, node := range a.bookmarkHolders(ctx, wanted) {
 		content, _ := a.bookmarkOf(ctx, node) // then it fails its checksum
 		b, err := shelf.ParseBookmark(content)
-		if err != nil || !wanted(b) {
+		if err != nil || !wanted(b) || !a.believes(shown.MarkOfFile(b.Tracks)) {
 			continue
 		}
 		if pictures, err := shown.Read(bytes.NewReader(b.Tracks), int64(len(b.Tracks)), func() {}); err == nil {
@@ -129,6 +134,17 @@ func (a *Archive) claimShelf() {
 	}
 }
 
+// mark is put in each of those files too, since one may be copied by itself. It is zero until the cluster is known.
+func (h *History) mark() shown.Mark {
+	if cluster, known := h.config.Cluster(); known {
+		return shown.MarkOf(cluster)
+	}
+	return 0
+}
+
+// believes a file without a mark, or every cluster would lose its last seconds in the upgrade from an earlier program.
+func (h *History) believes(mark shown.Mark) bool { return mark == 0 || mark == h.mark() }
+
 func (a *Archive) takeOwnUnsealed() {
 	a.claimShelf()
 	for file, take := range a.takers() {
@@ -155,7 +171,12 @@ func (a *Archive) takeUnsealed(node string, content []byte) {
 		a.logger.Warn("could not read the tracks that a node saved before it sealed them", "of", node, "error", err)
 		return
 	}
-	if _, err := shelf.CutSum(content); errors.Is(err, shelf.ErrNoSum) && node == a.config.Node {
+	content, err = shelf.CutSum(content)
+	if !a.believes(shown.MarkOfFile(content)) {
+		a.logger.Warn("passed over a file of unsealed tracks, which is not known to be this cluster's", "of", node)
+		return
+	}
+	if errors.Is(err, shelf.ErrNoSum) && node == a.config.Node {
 		a.putOnPages(pictures) // an earlier program kept none, and its file will be replaced
 	}
 	a.recent.putNew(pictures)

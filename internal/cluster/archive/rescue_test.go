@@ -54,6 +54,14 @@ func TestADamagedFileOfUnsealedTracksIsNeitherBelievedNorFatal(t *testing.T) {
 	}
 }
 
+// inEarliestForm returns a file of unsealed tracks without its checksum and its mark.
+func (w *world) inEarliestForm(content []byte) []byte {
+	pictures, err := readUnsealed(content)
+	var file bytes.Buffer
+	w.must(errors.Join(err, shown.Write(&file, pictures, func() {})))
+	return file.Bytes()
+}
+
 func TestUnsealedTracksWithoutAChecksumAreReadAndNeverFatal(t *testing.T) {
 	w := newWorld(t, 1)
 	w.run(14)
@@ -61,8 +69,7 @@ func TestUnsealedTracksWithoutAChecksumAreReadAndNeverFatal(t *testing.T) {
 	w.must(r.saveUnsealed())
 	content, err := os.ReadFile(r.shelf.Path(0, shelf.UnsealedFile))
 	w.must(err)
-	content, err = shelf.CutSum(content)
-	w.must(err)
+	content = w.inEarliestForm(content)
 	if pictures, err := readUnsealed(content); len(pictures) == 0 {
 		t.Fatal("an earlier program's file is not read: ", err)
 	}
@@ -295,8 +302,7 @@ func TestAnEarlierProgramsUnsealedTracksOutlastAWriterThatStaysBehindAfterTheUpg
 	r.stop()
 	content, err := os.ReadFile(saved)
 	w.must(err)
-	content, err = shelf.CutSum(content)
-	w.must(errors.Join(err, os.WriteFile(saved, content, 0o600), os.RemoveAll(pages)))
+	w.must(errors.Join(os.WriteFile(saved, w.inEarliestForm(content), 0o600), os.RemoveAll(pages)))
 	changed := testLayout.Coast
 	changed.Bounds.North++
 	w.layout = coast.NewLayout(changed)

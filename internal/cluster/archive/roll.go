@@ -62,10 +62,10 @@ func (a *Archive) makeRoll(ctx context.Context, beginsMs int64) error {
 			return err
 		}
 	}
-	return a.shelf.PutRoll(beginsMs, roll.Roll())
+	return a.shelf.PutRoll(beginsMs, roll.Roll().Marked(a.mark()))
 }
 
 func (a *Archive) rollOf(beginsMs int64) (_ shown.Roll, found bool) {
 	roll, err := a.shelf.Roll(beginsMs)
-	return roll, err == nil
+	return roll, err == nil && a.believes(shown.Roll(roll).Mark())
 }

@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"hash"
+	"slices"
 	"strings"
 	"time"
 
@@ -173,9 +174,14 @@ func (w *writer) begin(ctx context.Context, clockMs int64) error {
 func (w *writer) close(ctx context.Context) error {
 	open := w.open
 	if open.foreign {
+		w.stopEncoding() // the other sectors must not wait for this one's peers
+		ofPeers, err := w.pagedByPeers(ctx, w.previous.ClockMs, open.seal.ClockMs)
+		if err != nil {
+			return err
+		}
 		w.rescue(ctx)
 		rescued, _ := w.recent.list()
-		rescued = append(rescued, w.pagedWithin(ctx, w.previous.ClockMs, open.seal.ClockMs)...)
+		rescued = slices.Concat(rescued, w.pagedWithin(w.previous.ClockMs, open.seal.ClockMs), ofPeers)
 		if w.adopt(ctx, open.seal.ClockMs); w.open == nil { // a peer that has sealed its pictures no longer offers them
 			return nil
 		}

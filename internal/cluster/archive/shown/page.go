@@ -3,6 +3,7 @@ package shown
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 )
 
 // A page holds pictures in a form that is far cheaper to write than a file, and can be added to. Each is a frame: its length, its
@@ -48,7 +49,11 @@ func (g *Page) appendVessel(to []byte, v *vessel) []byte {
 }
 
 // ReadPage returns a page's pictures, up to the first frame that is torn or damaged.
-func ReadPage(page []byte) (pictures []*Picture) {
+func ReadPage(page []byte) []*Picture {
+	return slices.DeleteFunc(readFrames(page), (*Picture).isMark)
+}
+
+func readFrames(page []byte) (pictures []*Picture) {
 	var r frameReader
 	for len(page) > frameHeadBytes {
 		size, sum := int(binary.BigEndian.Uint32(page)), binary.BigEndian.Uint32(page[4:])
