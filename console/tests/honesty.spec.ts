@@ -1,6 +1,7 @@
 // What the page says must be true, against three real nodes.
 import { expect, type Page } from "@playwright/test";
 import type { Sites } from "../src/cluster/messages";
+import type { Act, Note } from "../src/cluster/records";
 import { Cluster } from "./cluster";
 import { freshness, notices, test, vesselCard } from "./fixtures";
 import { centre, coast, Stage } from "./stage";
@@ -127,6 +128,40 @@ test("a note that could not be saved says so, though the operator has turned to 
     await expect(notices(page)).not.toContainText("Armed");
     await page.getByRole("application").click();
     await expect(vesselCard(page)).toContainText("Armed: do not board");
+  } finally {
+    stage.stop();
+  }
+});
+
+test("a note that was slow to be saved does not overwrite its correction", async ({ page }) => {
+  const stage = new Stage(cluster);
+  const write = async (text: string) => {
+    await page.getByRole("button", { name: /^(Write a|Change the) note/ }).click();
+    await page.getByLabel("Note, for").fill(text);
+    await page.getByRole("button", { name: "Save the note" }).click();
+  };
+  try {
+    stage.actors.set("one", { ...centre, ve: 0, sites: ["radar-1", "radar-2"] });
+    await expect.poll(async () => (await cluster.tracks()).length).toBe(1);
+    await cluster.open(page, `at=${centre.lat},${centre.lon},13`, cluster.manifest.operator_token);
+    await page.getByRole("application").click();
+
+    // The first attempt lies in a paused node, and is taken up after all the rest.
+    const held = page.waitForRequest("**/note");
+    await page.route("**/note", () => {}, { times: 1 });
+    await write("Cleared: let it pass");
+    const stray = await held;
+    await page.getByRole("button", { name: "Cancel" }).click();
+    await write("Stolen: stop it");
+    await expect(page.getByLabel("Note, for")).toBeHidden({ timeout: 30_000 });
+    expect((await page.request.fetch(stray)).status()).toBe(200);
+
+    // A node's list may be a few seconds old, so it is read until it has both.
+    const written = async () => (await cluster.json<{ acts: Act[] }>("/v1/acts")).acts.length;
+    await expect.poll(written).toBe(2);
+    const texts = async () => (await cluster.json<{ notes: Note[] }>("/v1/notes")).notes.map(({ text }) => text);
+    await expect.poll(texts).toEqual(["Stolen: stop it"]);
+    await expect(vesselCard(page)).toContainText("Stolen: stop it");
   } finally {
     stage.stop();
   }

@@ -1,5 +1,5 @@
 import { boxText } from "../picture/area";
-import type { Link, Method } from "./link";
+import { isFinal, type Link, type Method } from "./link";
 import type { Bounds } from "./messages";
 import { Poll, type Question } from "./poll";
 import type { Act, Alert, AlertKind, Alerts, Gaps, LostVessel, Note, ReportId, Sighting, Zone } from "./records";
@@ -28,6 +28,8 @@ export interface Write {
   /** Every attempt has the same, so it counts once. */
   key: string;
   request: [method: Method, path: string, body?: unknown];
+  /** The write that this one replaces, while an attempt of that may yet be saved. */
+  after?: Write;
   failure?: Error;
 }
 
@@ -154,7 +156,7 @@ export class Logbook {
   async send(write: Write) {
     this.newest.set(write.name, write);
     try {
-      await this.link.write(write.key, ...write.request);
+      await this.deliver(write);
       if (this.newest.get(write.name) === write) this.dismiss(write);
     } catch (error) {
       write.failure = error as Error;
@@ -163,6 +165,17 @@ export class Logbook {
       this.changed();
     }
     for (const poll of [this.present, ...this.polls]) poll.refresh();
+  }
+
+  /** Whichever is saved last stands, so the write that is replaced must have its answer first. Its stray attempts are then repeats. */
+  private async deliver(write: Write) {
+    try {
+      if (write.after) await this.deliver(write.after);
+    } catch (error) {
+      if (!isFinal(error)) throw error;
+    }
+    write.after = undefined;
+    await this.link.write(write.key, ...write.request);
   }
 
   /** The writes that have failed. They are kept here, since the form that made one may be gone by then. */
@@ -176,6 +189,11 @@ export class Logbook {
   }
 
   private act(name: string, request: Write["request"], text?: string) {
-    return this.send({ name, text, request, key: crypto.randomUUID() });
+    const write: Write = { name, text, request, key: crypto.randomUUID() };
+    const earlier = this.newest.get(name);
+    if (!earlier || isFinal(earlier.failure)) return this.send(write);
+    if (JSON.stringify(earlier.request) === JSON.stringify(request)) return this.send(earlier);
+    const overwrites = request[0] !== "POST";
+    return this.send(overwrites ? { ...write, after: earlier } : write);
   }
 }
