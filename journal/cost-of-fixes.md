@@ -74,6 +74,7 @@ The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+i
 | With one node down, another that restarts recomputes about a minute before it answers | H-12 |
 | The upgrade from bd2a8d3 waits while up to six minutes of history are searched: about 6 s on the full coast, by estimate | S-10 |
 | After an outage, a vessel that cannot be told from a neighbour gets a new id | S-32 |
+| The search for earlier ids follows every outage of over 3 s, and no longer only those of 15 s | S-34 |
 | While a site keeps a heap of new tracks beside 25,000 that have gone, each second takes up to 0.6 s of two cores | S-32 |
 | After `admit`, an empty log is founded 2 s later | L-23 |
 | There are about an eighth more collision alerts, since a caution that turns dangerous is raised again | W-2 |
@@ -92,7 +93,7 @@ The rules are now number 93, so a cluster of bd2a8d3 goes through [an upgrade](.
 | the log's records and the bus, later | labels' whereabouts in handovers; noted ships and renamings in notices; `heir` in a division's act; `resting`, `leapt_ms` and `passed` in statuses. A sector's id can be like `s2-2` |
 | a node's folder | verdicts and alerts are written before they are served. New is `given-up-history/` |
 | the last fixes | `RoundTrip` in beats, `followed` in notices, `station` and `every_ms` in rulings, a position in a note's act, `lateness` in lessons, and `cells` in seals. A bus message asks for a sector's divisions. New files are `log/admit-spent`, `history/*/cluster` and `history/*/pages`, which is synced once a second |
-| checkpoints | each vessel's last fix, and one entry for each vessel that has gone (S-32). In the watch, the last vessel that each has swallowed (S-33) |
+| checkpoints | each vessel's last fix, and one entry for each vessel that has gone (S-32), and when each came back (S-34). In the watch, the last vessel that each has swallowed (S-33) |
 | bookmarks | `openings` |
 | `unsealed.tracks`, pages, bookmarks and rolls | a mark of the cluster, of 8 to 80 bytes, where 46b7790 passes over it. Files without one are still read (H-28) |
 | the bus, for history | a peer can be asked for its pages (H-33) |

@@ -3,6 +3,7 @@ package tracking
 import (
 	"iter"
 	"maps"
+	"math"
 	"slices"
 
 	"coastpic/internal/tracking/gaussian"
@@ -10,12 +11,16 @@ import (
 )
 
 // In an outage vessels turn, and trackers exchange and reuse their labels, so the first report that continues a strand may be a
-// neighbour's. A vessel that has gone unreported therefore gives up its id. The memory keeps that on a list, with what the vessel
-// can be known by, and recognise.go gives it back.
+// neighbour's. And the sites come back one by one, so that for some seconds a single poor one can lead an id astray. The memory
+// therefore lists each vessel that is cut off, with what it can be known by, and recognise.go gives its id to whichever vessel
+// is plainly that one. Where none is, the id stays with its strands after a short outage, and is given up after a long one.
 
 const (
-	// goneAfterMs is how long a vessel goes unreported before it gives up its id. Until then it cannot have got far.
-	goneAfterMs = 15_000
+	// cutOffAfterMs is how long a vessel goes unreported before it can count as cut off.
+	cutOffAfterMs = 3000
+	// goneAfterMs is how long it goes unreported before it gives up its id. After that its strands mislead too often.
+	goneAfterMs = 30_000
+	notBack     = math.MaxInt64
 	// goneKeptMs is less than a sector remembers which of its ids it has given to a neighbour.
 	goneKeptMs = 30 * 60_000
 	mostGone   = 25_000
@@ -47,7 +52,7 @@ func (f *fix) follow(g *scene.Group, s *scene.Scene, now *moment) {
 	}
 }
 
-// gone is a vessel that has given up its id.
+// gone is a vessel as it was when it was cut off, or lost its last strand.
 type gone struct {
 	id ID
 	fix
@@ -64,27 +69,52 @@ type mark struct {
 	key  Key
 }
 
-// unreported says of each of a memory's vessels whether it has an id, and had long gone unreported before this step.
-func (m *Memory) unreported(now *moment) []bool {
+// listCutOff returns the vessels that had just been cut off before this step, and those that give up their ids in it. One is cut off
+// once most of its strands have ended, and until its next report.
+func (m *Memory) listCutOff(vessels []vessel, now *moment) []gone {
+	unheardMs := func(g int32) int64 { return now.TimeMs - m.vessels[g].fix.timeMs }
 	chosen := make([]bool, len(m.vessels))
-	for g := range m.vessels {
-		chosen[g] = m.vessels[g].id != 0 && now.TimeMs-m.vessels[g].fix.timeMs > goneAfterMs
+	for g := range int32(len(chosen)) {
+		chosen[g] = m.vessels[g].id != 0 && unheardMs(g) > cutOffAfterMs
 	}
+	ended, going := make([]int32, len(chosen)), make([]int32, len(chosen))
 	for number, t := range m.strandsOf(chosen) {
-		if site := &m.sites[number]; site.standing(t, &now.Sites[number], now.heardMs(site.newestMs)) != scene.Ended {
-			chosen[t.vessel] = false
+		if site := &m.sites[number]; site.standing(t, &now.Sites[number], now.heardMs(site.newestMs)) == scene.Ended {
+			ended[t.vessel]++
+		} else {
+			going[t.vessel]++
 		}
 	}
-	return chosen
+	givesUp := func(g int32) bool { return going[g] == 0 && unheardMs(g) > goneAfterMs }
+	for g := range int32(len(chosen)) {
+		chosen[g] = ended[g] > going[g] && (vessels[g].backMs != notBack || givesUp(g))
+	}
+	var list []gone
+	for place, g := range m.describe(chosen, now) {
+		if list = append(list, g); givesUp(place) {
+			vessels[place].naming = naming{}
+		}
+		vessels[place].backMs = notBack
+	}
+	for g := range m.vessels {
+		if v := &vessels[g]; v.backMs == notBack && v.fix.timeMs > m.vessels[g].fix.timeMs {
+			v.backMs = now.TimeMs
+		}
+	}
+	return list
 }
 
-// emptied says of each of a memory's vessels whether it still has its id, though this step has left it no strands.
-func (m *Memory) emptied(vessels []vessel, s *scene.Scene) []bool {
+// listEmptied takes the ids from the vessels that this step has left no strands, and returns them as they were in the memory.
+func (m *Memory) listEmptied(vessels []vessel, s *scene.Scene, now *moment) (list []gone) {
 	chosen := make([]bool, len(m.vessels))
 	for g := range chosen {
 		chosen[g] = vessels[g].id != 0 && len(s.Groups[g].Members) == 0
 	}
-	return chosen
+	for place, g := range m.describe(chosen, now) {
+		g.id, vessels[place].naming = vessels[place].id, naming{}
+		list = append(list, g)
+	}
+	return list
 }
 
 // strandsOf yields the strands of the chosen vessels, each with its site's number.
@@ -103,8 +133,8 @@ func (m *Memory) strandsOf(chosen []bool) iter.Seq2[int, *strand] {
 	}
 }
 
-// takeIDs takes the ids from those of the chosen vessels that could be known again, and returns them as they were in the memory.
-func (m *Memory) takeIDs(chosen []bool, vessels []vessel, now *moment) (list []gone) {
+// describe yields those of the chosen vessels that could be known again, each with its place.
+func (m *Memory) describe(chosen []bool, now *moment) iter.Seq2[int32, gone] {
 	found := map[int32]gone{}
 	for number, t := range m.strandsOf(chosen) {
 		if t.superseded {
@@ -119,17 +149,22 @@ func (m *Memory) takeIDs(chosen []bool, vessels []vessel, now *moment) (list []g
 		}
 		found[t.vessel] = g
 	}
-	for _, place := range slices.Sorted(maps.Keys(found)) {
-		if g := found[place]; g.mmsi != 0 || g.marks != nil {
-			g.id, g.fix, vessels[place].naming = vessels[place].id, m.vessels[place].fix, naming{}
-			list = append(list, g)
+	return func(yield func(int32, gone) bool) {
+		for _, place := range slices.Sorted(maps.Keys(found)) {
+			g := found[place]
+			g.id, g.fix = m.vessels[place].id, m.vessels[place].fix
+			if (g.mmsi != 0 || g.marks != nil) && !yield(place, g) {
+				return
+			}
 		}
 	}
-	return list
 }
 
-// holdsID reports whether a vessel's id is no longer open to one that returns. A young one's is: its first report may have misled.
-func (v *vessel) holdsID(nowMs int64) bool { return v.id != 0 && nowMs-v.namedMs >= youngMs }
+// holdsID reports whether a vessel's id is no longer open to one that returns. It is while either is young, the id or the return:
+// the first reports may have misled.
+func (v *vessel) holdsID(nowMs int64) bool {
+	return v.id != 0 && nowMs-max(v.namedMs, v.backMs) >= youngMs
+}
 
 // stillGone returns a list without the vessels that are back, or have been gone too long.
 func stillGone(list []gone, vessels []vessel, nowMs int64) []gone {
@@ -151,16 +186,22 @@ func heldIDs(vessels []vessel, nowMs int64) map[ID]bool {
 	return held
 }
 
-// newestOfEach returns a list in which no id comes twice. A vessel can go again before it has held its id.
+// newestOfEach returns a list in which no id comes twice. A vessel can go again before it has held its id. Of two entries
+// with one fix it keeps the first, which was made before any label was forgotten.
 func newestOfEach(list []gone) []gone {
-	left := make(map[ID]int, len(list))
+	newest := make(map[ID]int, len(list))
 	for k := range list {
-		left[list[k].id]++
+		if other, listed := newest[list[k].id]; !listed || list[k].timeMs != list[other].timeMs {
+			newest[list[k].id] = k
+		}
 	}
-	return slices.DeleteFunc(list, func(g gone) bool {
-		left[g.id]--
-		return left[g.id] > 0
-	})
+	kept := list[:0]
+	for k, g := range list {
+		if newest[g.id] == k {
+			kept = append(kept, g)
+		}
+	}
+	return kept
 }
 
 func (f *fix) code(c *codec) {

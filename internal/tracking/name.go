@@ -14,6 +14,7 @@ type naming struct {
 	namedMs   int64 // since when some vessel has been shown under the id
 	was       [3]ID // former ids, newest first
 	renamedMs int64 // when the last of those was added
+	backMs    int64 // when it was first reported again after it was last cut off; notBack until then
 	// provisional means that the live memory has made the id up, and the final has not yet confirmed it.
 	provisional bool
 	disownedS   int32 // for how long the final has not given it this id
@@ -48,12 +49,13 @@ type claim struct {
 // The strengths of claims. The weakest is the number of strands that bear one out.
 const (
 	byHolding = 1 << (12 + 4*iota) // is added where the vessel has the id already
+	byMatch                        // it is plainly the vessel that had it before an outage
 	byName                         // it is given from outside
 )
 
 // name gives every shown vessel an id of its own. A group keeps its id for as long as it lives, so this has only to
-// give back the ids of vessels that have returned, take up those that are given from outside, and make new ones.
-func name(vessels []vessel, forgotten []gone, s *scene.Scene, sites siteList, final *Memory, now *moment) {
+// give back the ids of vessels that have returned, take up those that are given from outside, and make new ones. It returns those that it has given back.
+func name(vessels []vessel, forgotten []gone, s *scene.Scene, sites siteList, final *Memory, now *moment) (matched []ID) {
 	live := now.closedMs < now.TimeMs
 	claims := make([]claim, len(vessels))
 	if live {
@@ -64,7 +66,7 @@ func name(vessels []vessel, forgotten []gone, s *scene.Scene, sites siteList, fi
 		})
 	}
 	claimGiven(claims, vessels, s, sites, now)
-	claimForgotten(claims, vessels, forgotten, s, sites, now)
+	matched = claimForgotten(claims, vessels, forgotten, s, sites, now)
 	claimForLapsed(claims, vessels, s, now)
 	believeGiven(claims, vessels, s)
 	taken := grant(claims, vessels, now.TimeMs)
@@ -102,6 +104,7 @@ func name(vessels []vessel, forgotten []gone, s *scene.Scene, sites siteList, fi
 		taken[id] = true
 		v.rename(id, v.namedMs, now.TimeMs)
 	}
+	return matched
 }
 
 func noteRenamings(vessels []vessel, now *moment) {
@@ -182,9 +185,22 @@ func noteAbsorbed(vessels []vessel, s *scene.Scene, nowMs int64) {
 	}
 }
 
-// unlistShownAgain takes the id of each vessel that was hidden, and is shown again, out of the others' former ones.
-func unlistShownAgain(before, vessels []vessel) {
+// noteReleased has a guest that is shown for itself list the id that it was listed under, if its host is no longer shown.
+func noteReleased(before, vessels []vessel, nowMs int64) {
+	for g := range before {
+		if host := before[g].host; host != none && vessels[g].shown && vessels[host].isHidden() {
+			vessels[g].noteFormer(vessels[host].id, nowMs)
+		}
+	}
+}
+
+// unlistShownAgain takes the id of each vessel that was hidden, and is shown again, out of the others' former ones. So it does with
+// those that have been matched to their vessels.
+func unlistShownAgain(before, vessels []vessel, matched []ID) {
 	back := map[ID]bool{}
+	for _, id := range matched {
+		back[id] = true
+	}
 	for g := range before {
 		if before[g].isHidden() && vessels[g].shown && vessels[g].id == before[g].id {
 			back[before[g].id] = true
@@ -251,7 +267,7 @@ func noteOrigins(vessels []vessel, s *scene.Scene, nowMs int64) {
 func (v *vessel) inherit(from *vessel, nowMs int64) {
 	if v.id == 0 || from.namedMs < v.namedMs && nowMs-v.namedMs < youngMs {
 		v.rename(from.id, from.namedMs, nowMs)
-		v.provisional, v.renamedMs = from.provisional, nowMs
+		v.provisional, v.renamedMs, v.backMs = from.provisional, nowMs, max(v.backMs, min(from.backMs, nowMs))
 		v.foundedMs, v.mostFeeds = min(v.foundedMs, from.foundedMs), max(v.mostFeeds, from.mostFeeds)
 		v.shown, v.everShown = v.shown || from.existence >= showAbove && v.host == none, true
 	} else {

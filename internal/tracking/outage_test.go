@@ -2,6 +2,7 @@ package tracking_test
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 
 	"coastpic/api"
@@ -108,6 +109,62 @@ func TestACraftBesideAShipCoastsThoughItsSitesFallSilentOneByOne(t *testing.T) {
 			}
 		}); !slices.ContainsFunc(s.finals[s.nowS-1-finalLagS], func(track api.Track) bool { return track.ID == id }) {
 			t.Fatalf("the final of second %d lacks it", s.nowS-1-finalLagS)
+		}
+	}
+}
+
+// For some seconds one poor site alone is back, and its tracks of two ships wander past each other.
+func TestASiteThatReturnsFirstFromAShortOutageExchangesNoIDs(t *testing.T) {
+	for _, outageS := range []int{6, 10} {
+		s, one, other := newSea(t), ship{label: "1", sigma: 5}, ship{label: "2", e: 40, sigma: 5}
+		all := func() {
+			s.report(radars, one, other)
+			s.report(receiver, one.sending(mmsi1), other.sending(mmsi1+1))
+		}
+		s.run(30, all)
+		ids := map[uint32]string{mmsi1: s.trackOf(one).ID, mmsi1 + 1: s.trackOf(other).ID}
+		s.run(outageS, nil)
+		for _, eastM := range []float64{0, 8, 16, 24, 32, 40} {
+			s.steadily(1, []string{"copy"}, ship{label: "1", e: eastM, n: -10, sigma: 20}, ship{label: "2", e: 40 - eastM, n: -30, sigma: 20})
+		}
+		s.run(30, all)
+		s.wantOwnIDs(ids)
+	}
+}
+
+// They sail too close for any to be plainly itself, and their radar has new labels for them.
+func TestVesselsAbreastKeepTheirIDsInTheFirstPictureAfterAShortOutage(t *testing.T) {
+	s := newSea(t)
+	var ships, relabelled []ship
+	var ids []string
+	for k := range 4 {
+		ships = append(ships, ship{label: strconv.Itoa(k), n: 32 * float64(k), ve: 15, sigma: 5})
+		relabelled = append(relabelled, ships[k].called(strconv.Itoa(k+10)))
+	}
+	s.steadily(30, radarA, ships...)
+	for _, v := range ships {
+		ids = append(ids, s.trackOf(v).ID)
+	}
+	s.run(27, nil)
+	for range 30 {
+		s.steadily(1, radarA, relabelled...)
+		for k, v := range ships {
+			s.wantID(v, ids[k])
+		}
+	}
+}
+
+// Its broadcast outlasts its radar tracks by minutes, and it is known again by their labels all the same.
+func TestAMooredShipHasItsIDAtOnceThoughItsRadarsReturnBeforeItsBroadcast(t *testing.T) {
+	for _, outageS := range []int{200, 400, 900} {
+		s, v := newSea(t), ship{}
+		s.report(receiver, v.sending(mmsi1))
+		s.steadily(30, radars, v)
+		id := s.trackOf(v).ID
+		s.run(outageS, nil)
+		for range 30 {
+			s.steadily(1, radars, v)
+			s.wantID(v, id)
 		}
 	}
 }

@@ -18,7 +18,7 @@ import (
 // plainOdds is how many times likelier.
 const plainOdds = 10
 
-// returner is a vessel that is about to get its first id, or has just got it.
+// returner is a vessel that is about to get its first id, has just got it, or is just back from being cut off.
 type returner struct {
 	group int
 	point *gaussian.Point // where it is now
@@ -35,13 +35,14 @@ type match struct {
 }
 
 // claimForgotten claims an earlier id for each returner that is plainly its vessel, if that id is free.
-func claimForgotten(claims []claim, vessels []vessel, forgotten []gone, s *scene.Scene, sites siteList, now *moment) {
+// It returns those ids, but for the ones that their returners have already.
+func claimForgotten(claims []claim, vessels []vessel, forgotten []gone, s *scene.Scene, sites siteList, now *moment) (claimed []ID) {
 	if len(forgotten)+len(now.Awaited) == 0 {
-		return
+		return nil
 	}
 	returners := returnersOf(vessels, s, sites, now)
 	if len(returners) == 0 {
-		return
+		return nil
 	}
 	held := heldIDs(vessels, now.TimeMs)
 	sought, awaited := now.awaited()
@@ -54,12 +55,18 @@ func claimForgotten(claims []claim, vessels []vessel, forgotten []gone, s *scene
 		ids[m.returner] = forgotten[m.gone].id
 	}
 	for k, r := range returners {
-		if v := &vessels[r.group]; ids[k] != 0 && claims[r.group].id == 0 {
-			if claims[r.group] = (claim{ids[k], now.TimeMs, 1}); v.id != 0 {
-				claims[r.group].namedMs = v.namedMs
+		v, c := &vessels[r.group], &claims[r.group]
+		aheadOfFinal := v.backMs > now.closedMs && c.strength < byName // which has yet to see it return
+		if ids[k] != 0 && (c.id == 0 || aheadOfFinal) {
+			if *c = (claim{ids[k], now.TimeMs, byMatch}); v.id != 0 {
+				c.namedMs = v.namedMs
+			}
+			if c.id != v.id {
+				claimed = append(claimed, c.id)
 			}
 		}
 	}
+	return claimed
 }
 
 // listBySender has a ship list the id that it had before it went, once it broadcasts again, and returns the rest of the list.
@@ -86,7 +93,7 @@ func listBySender(list []gone, vessels []vessel, nowMs int64) []gone {
 
 func returnersOf(vessels []vessel, s *scene.Scene, sites siteList, now *moment) (returners []returner) {
 	for g := range vessels {
-		if v := &vessels[g]; !v.shown || v.holdsID(now.TimeMs) {
+		if v := &vessels[g]; !v.shown || v.holdsID(now.TimeMs) || v.id != 0 && s.Groups[g].Standing == scene.Ended {
 			continue
 		}
 		r := returner{group: g, point: &s.Groups[g].Point, fix: &vessels[g].fix}

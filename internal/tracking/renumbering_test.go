@@ -222,13 +222,14 @@ func TestBoatsInAMarinaKeepTheirIDsThroughAnOutage(t *testing.T) {
 	}
 }
 
-// The radars have had to give it a new id by then.
+// The radars have new labels for it, and have had to give it a new id by then.
 func TestAMooredShipListsItsIDOnceItBroadcastsAgainAfterALongOutage(t *testing.T) {
 	s, v := newSea(t), ship{}
 	s.report(receiver, v.sending(mmsi1))
 	s.steadily(30, radars, v)
 	id := s.trackOf(v).ID
 	s.run(400, nil)
+	v.label = "9"
 	s.steadily(60, radars, v)
 	s.report(receiver, v.sending(mmsi1))
 	s.steadily(30, radars, v)

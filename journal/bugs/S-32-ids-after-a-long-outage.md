@@ -5,7 +5,7 @@
 **Cause.** A vessel was known again by its labels, and its place only had to be within some hundred metres. But trackers exchange and reuse labels meanwhile, so two labels could outvote a berth, or even an MMSI.
 After a shorter outage, the first report that continued a strand brought the id with no check at all.
 
-**Fix.** A vessel that has gone unreported for 15 s gives up its id (`gone.go`). Each pair of such a vessel and one that appears is given odds, mostly by motion and MMSI, and a little by labels (`resemble.go`).
+**Fix.** A vessel that has gone unreported for 15 s gives up its id (`gone.go`; 30 s since [S-34](S-34-ids-in-a-short-outage.md)). Each pair of such a vessel and one that appears is given odds, mostly by motion and MMSI, and a little by labels (`resemble.go`).
 An id goes back only if its pair is ten times likelier than all the rivals of both, a newcomer included (`recognise.go`). For five minutes that needs no label. The polls of sites' labels are gone.
 
 We cut 115 s out of six recordings, and asked of the truth whose id each vessel had in the finals, 20 to 25 s after the reports resumed. They were `harbour` (seeds 11 and 12), `bay+mixed+labels+real` (13), `borders` (14),
@@ -34,4 +34,8 @@ so no rule is right about both, and the only one that is never wrong gives no da
 
 Ships that broadcast every three minutes kept their ids through outages of 16 to 100 s, and through those of the radars or the receiver alone. We did not try a division.
 
-On the cluster, seed 3181 of `faults --outages --scenario bay+attacked` now counts 15 ids of revision 0 that change without `was`, where it counted 2 before these fixes. Its finals have none. We have not traced that.
+On the cluster, seed 3181 of `faults --outages --scenario bay+attacked` now counts 15 ids of revision 0 that change without `was`, where it counted 2 before these fixes. Its finals have none. A second run counted 12.
+The examples were all in the first picture after a gap of 28 s: vessels in a lane had given up their ids, and none was plainly itself. The fix of S-34 leaves them their ids.
+
+A moored ship whose radars returned first had a new id until its next broadcast, since their labels had been forgotten while it coasted on the last one. It is now listed as soon as its radars fall silent
+(`TestAMooredShipHasItsIDAtOnceThoughItsRadarsReturnBeforeItsBroadcast`). If they have new labels for it after five minutes, it still waits for the broadcast: another boat may have taken the berth.

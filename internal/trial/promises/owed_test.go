@@ -73,12 +73,22 @@ func TestNoRevisionLeavesOutALabelOfRealShips(t *testing.T) {
 }
 
 func TestIDsInAHarbourLastThroughAShortOutage(t *testing.T) {
-	known.Bug(t, "S-34")
 	for _, from := range []int64{25, 30, 35} {
-		s := storyWithOutages(t, "harbour", 70, func(second int64) bool { return from <= second && second < from+16 })
-		if row := s.check(t).finding(IDsLast); !row.Kept() {
-			t.Fatalf("with an outage from second %d: %q", from, row.Examples)
-		}
+		wantIDsToLast(t, from, 16)
+	}
+}
+
+func TestIDsInAHarbourLastWhileOnePoorSiteAloneIsBack(t *testing.T) {
+	known.Bug(t, "S-34")
+	wantIDsToLast(t, 22, 10)
+	wantIDsToLast(t, 27, 22)
+	wantIDsToLast(t, 24, 30)
+}
+
+func wantIDsToLast(t *testing.T, from, outageS int64) {
+	s := storyWithOutages(t, "harbour", 70, func(second int64) bool { return from <= second && second < from+outageS })
+	if row := s.check(t).finding(IDsLast); !row.Kept() {
+		t.Fatalf("with an outage of %d s from second %d: %q", outageS, from, row.Examples)
 	}
 }
 
