@@ -42,6 +42,9 @@ Areas are over the oracle's. These were measured as each change was made, and no
 | area on `bay`, `patchy` and `echo`'s dark vessels, seed 1 | 1.159, 1.149, 1.200 | 1.160, 1.150, 1.200 | loops with slow links (T-25) |
 | area on small coasts of hulls, and of points where hulls are not ruled out | | 7% and 2% more | sources that follow different points (T-8, T-43) |
 | area on `bay` and `patchy`, seeds 1 to 4 | 1.162, 1.166 | 1.164, 1.167 | doubtful lone tracks, and far bearings with the most weight (T-43) |
+| area on small honest random coasts, whose sites times their vessels are under 250 | | **45% more** | a margin for quiet coasts, and lost tracks (T-8, T-43) |
+| sigma of a lone fix that claims 4 m, among six vessels or fewer | 4 m | 6 m | the same |
+| area and error on `patchy`, seeds 1 to 4 | 1.167, 0.981 | 1.163, 0.983 | the same, paid for with a little accuracy (T-43) |
 | area on a crowded coast of points that a radar and a camera watch (seed 10354) | 2.2 | 4.3 | hulls are ruled out less readily (T-42) |
 | area on `wrong-strait`, seed 8013 | 1.12 | 1.7 | receivers that understate (T-7); see [T-36](bugs/T-36-honest-fixes-widened.md) |
 | area on two random coasts with misaligned radars in a loop | 28, 580 | 37, 920 | widening across what a relay carries (T-41) |

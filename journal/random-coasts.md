@@ -105,3 +105,14 @@ Seeds 40001 to 42000 hold 236 such faulty coasts, on which nothing was tuned. **
 **Of the 500 honest coasts, 5 missed:** 50146 and 50171 by one gross error each, 50277 with 98.4% inside, and 50198 and 50227, of four and three vessels, with ANEES of 1.3 and 2.1. The first two were then [mended](bugs/T-43-sources-of-different-vessels.md).
 With their faults, which 315 of them have, **13 of those missed.** The worst are lone radars with an offset: 50240 (ANEES 16, with 28% inside), 50051 (5.4) and 50193 (2.9).
 Seed 50453 has 37 gross errors, from a tracker that hangs in a loop. The others are 50166, 50198, 50317, 50336, 50346, 50392, 50397, 50423 and 50463, and were not traced.
+
+**The next sweep** was of seeds 60001 to 60500 of `random-honest`, at 46b7790, of every size. **2 of the 500 missed,** both with at most five vessels. A third, 60473, had one gross error in a revision in between.
+
+| seed | what happened | now |
+| --- | --- | --- |
+| 60286 | an ANEES of 1.07 with velocity: loops hand on a weaving craft's lost track | mended ([T-8](bugs/T-8-long-ships-taken-for-points.md)) |
+| 60323 | 98.1% inside: a weaving craft turns while its reports are 7 s on their way | mended (T-8) |
+| 60473 | a radar's track has passed to another ship | open ([T-43](bugs/T-43-sources-of-different-vessels.md)) |
+
+**The margin for quiet coasts** was tuned on those, on the 3,860 honest coasts of a size under 250 from seeds 60501 to 72000, of which 18 missed at 46b7790, and on 7,000 of a size under 130 from seed 1.
+It also mends 2486, 3954, 10294, 10367, 12357, 31215, 50198, 50227 and 50277, though what is said above of their reports still holds.

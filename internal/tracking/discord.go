@@ -77,7 +77,8 @@ func (p *painter) wayToFix(v *vessel, mean gaussian.Vector) gaussian.Plane {
 // wayToShip returns what to add for a dark group that lies on the hull of a ship that broadcasts, and moves with it. The sites may
 // all vote it a vessel of its own, and it may still be the ship's end, or a relay's nameless copy of its fix, which lies at the antenna.
 func wayToShip(g int32, vessels []vessel, s *scene.Scene) (spread gaussian.Plane) {
-	const chance, reachM, asideGate = 0.15, hull.LongestM / 2, 12
+	const chance, reachM, asideGate = 0.15, 0.75 * hull.LongestM, 12
+	const misdescribed = 0.1 * 0.1 // of its squared length
 	group := &s.Groups[g]
 	for h := range s.Around(&group.Point, group.Scale, reachM, reachM) {
 		ship, other := &vessels[h].shape, &s.Groups[h]
@@ -86,7 +87,11 @@ func wayToShip(g int32, vessels []vessel, s *scene.Scene) (spread gaussian.Plane
 		}
 		d := group.From(&other.Point, group.Scale)
 		neededM, aside := ship.hull.Place(d.E, d.N, group.Cov.Position().Plus(1, other.Cov.Position()))
-		if neededM <= ship.hull.LengthM && aside <= asideGate && moveAlike(d, &group.Cov, &other.Cov) {
+		lengthM := ship.hull.LengthM
+		if ship.misplaced.EE+ship.misplaced.NN > misdescribed*lengthM*lengthM { // then its track may lie at the other end
+			lengthM *= 2
+		}
+		if neededM <= lengthM && aside <= asideGate && moveAlike(d, &group.Cov, &other.Cov) {
 			spread = spread.Plus(chance, gaussian.Outer(d.E, d.N))
 		}
 	}

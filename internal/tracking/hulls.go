@@ -69,11 +69,11 @@ func measureHulls(vessels []vessel, s *scene.Scene, sites siteList, now *moment)
 			v.compared = 0
 		}
 		v.hull = v.hull.AtLeast(v.excessM2)
-		if fix == nil {
-			v.checkedS, v.misplaced, v.turned = 0, gaussian.Plane{}, gaussian.Plane{}
+		if fix == nil { // a revision may still draw it from its last
+			v.checkedS, v.misplaced, v.turned = 0, faded(v.misplaced), faded(v.turned)
 		} else {
 			v.check(&seen, broadcastFrom(group, s), particulars, fix.report.Status.Given, now)
-			v.turned = turnedAbout(int32(g), &seen, particulars, vessels, s)
+			v.turned = turnedAbout(int32(g), &seen, particulars, vessels, s).Plus(now.known.solidity.share(), offCourse(group, fix.report, particulars))
 		}
 		group.Spread = now.echoOf(v)
 	})
@@ -192,17 +192,20 @@ func (h *shape) check(seen *echoes, centre gaussian.Vector, particulars *api.Par
 // turnedAbout returns what to allow for a ship whose centre lies on another side of its antenna than it says. Echoes rule that out
 // only if they are sharp enough, and surely its own: it may have been put on a neighbour's, while its own pass for a dark ship.
 func turnedAbout(g int32, seen *echoes, particulars *api.Particulars, vessels []vessel, s *scene.Scene) gaussian.Plane {
-	const reaching, unchecked, aside = 0.15, 0.05, 0.03 // the second is less, since misplaced then does most of it
-	const possible, ruledOut = 6, 16                    // squared distances
+	const reaching, unchecked = 0.15, 0.05        // the second is less, since misplaced then does most of it
+	const asideUnderWay, asideAtRest = 0.01, 0.03 // at rest no course shows that its compass is out
+	const possible, ruledOut = 6, 16              // squared distances
 	h, group := &vessels[g].shape, &s.Groups[g]
 	east, north, _ := hull.Centre(particulars, h.hull.Axis)
 	way, spread := gaussian.Vector{E: float64(-2 * east), N: float64(-2 * north)}, gaussian.Plane{}
 	if way.LengthM2() == 0 {
 		return spread
 	}
-	if !isUnderWay(group) { // no course shows that its compass is out
-		spread = spread.Plus(aside, gaussian.Outer(way.N, -way.E))
+	aside := asideAtRest
+	if isUnderWay(group) {
+		aside = asideUnderWay
 	}
+	spread = spread.Plus(aside, gaussian.Outer(way.N, -way.E))
 	if seen.feeds == 0 {
 		return spread.Plus(unchecked, gaussian.Outer(way.E, way.N))
 	}
@@ -219,6 +222,17 @@ func turnedAbout(g int32, seen *echoes, particulars *api.Particulars, vessels []
 		}
 	}
 	return gaussian.Plane{}.Plus(ramp(least, ruledOut, possible), spread.Plus(reaching, gaussian.Outer(way.E, way.N)))
+}
+
+// offCourse returns what to allow for a compass that is out by too little to be overruled: the centre may lie where the course would put it.
+func offCourse(g *scene.Group, fix *Reading, particulars *api.Particulars) gaussian.Plane {
+	course := hull.AxisOf(api.Optional[float64]{}, g.Ve, g.Vn)
+	if !isUnderWay(g) || !course.IsKnown() {
+		return gaussian.Plane{}
+	}
+	east, north, _ := hull.Centre(particulars, hull.AxisOf(fix.HeadingDeg, fix.Ve, fix.Vn))
+	byCourseEast, byCourseNorth, _ := hull.Centre(particulars, course)
+	return gaussian.Outer(byCourseEast-east, byCourseNorth-north)
 }
 
 // broadcastFrom returns the way from a group's consensus to its sharpest broadcast, which it must have.

@@ -83,26 +83,3 @@ func (v *vessel) lagInTurns() gaussian.Plane {
 func (v *vessel) swing() gaussian.Vector {
 	return gaussian.Vector{E: v.latest.ve - v.meanVe, N: v.latest.vn - v.meanVn}
 }
-
-// lostInTurn returns what to allow for a fast craft whose MMSI is on another track too. Trackers lose such a craft at each hard turn,
-// and relays hand the lost track on as news, so nothing says which of them it has left.
-func (v *vessel) lostInTurn() gaussian.Plane {
-	const shipMps, craftMps, lostS = 12, 18, 10
-	if !v.conflict {
-		return gaussian.Plane{}
-	}
-	speed2 := gaussian.Vector{E: v.meanVe, N: v.meanVn}.LengthM2()
-	speed2 = max(speed2, gaussian.Vector{E: v.latest.ve, N: v.latest.vn}.LengthM2())
-	return gaussian.Round(ramp(speed2, shipMps*shipMps, craftMps*craftMps) * lostS * lostS * speed2)
-}
-
-// runningOn returns what to allow for a dark track that one feed has, and whose existence is in doubt. If it is no vessel of its own,
-// it is most likely a track that has lost its vessel, and has run on since through clutter or other vessels' echoes.
-func (v *vessel) runningOn() gaussian.Plane {
-	const sure, doubtful, lostS = 0.85, 0.6, 4
-	if !v.dark || v.feeds >= corroborated {
-		return gaussian.Plane{}
-	}
-	speed2 := gaussian.Vector{E: v.latest.ve, N: v.latest.vn}.LengthM2()
-	return gaussian.Round(ramp(v.existence, sure, doubtful) * lostS * lostS * speed2)
-}

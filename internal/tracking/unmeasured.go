@@ -14,7 +14,7 @@ import (
 // This is added to the fused track. It is no reason to prefer one report to another, and it would blind association and the audit.
 
 // widenForUnmeasuredHull adds to a fused covariance what the reports cannot show of a hull, by the weight that its echoes have.
-func (m *moment) widenForUnmeasuredHull(cov *gaussian.Matrix, v *vessel, echoes float64) {
+func (m *moment) widenForUnmeasuredHull(cov *gaussian.Matrix, v *vessel, echoes, fewness float64) {
 	const wanderS = 60 // an echo that wanders along the hull passes for speed
 	solidity := &m.known.solidity
 	share := solidity.assumed()
@@ -22,6 +22,9 @@ func (m *moment) widenForUnmeasuredHull(cov *gaussian.Matrix, v *vessel, echoes 
 		return
 	}
 	suspected := solidity.suspected()
+	if v.gauged { // a few vessels may give no sign of their hulls
+		suspected = max(suspected, fewness*solidity.unrefuted())
+	}
 	anywhere := gaussian.Plane{}.Plus(share*echoes, v.trustedAxis(cov.Speed()).AnyUpTo(v.longestUnseenM(cov.Position(), suspected)))
 	const lasting = 0.35                // among hulls errors have long tails and last for minutes, so one vessel's can be a few percent of a small coast's
 	if !v.gauged || !v.hull.IsKnown() { // its echoes would not show one
@@ -29,7 +32,9 @@ func (m *moment) widenForUnmeasuredHull(cov *gaussian.Matrix, v *vessel, echoes 
 	}
 	cov.AddPosition(anywhere.Plus(lasting*suspected, cov.Position()))
 	cov.AddRound(0, (anywhere.EE+anywhere.NN)/(2*wanderS*wanderS))
-	cov.AddPosition(gaussian.Plane{}.Plus(share*(1-echoes), v.unplacedAntenna()))
+	const offKeel = 0.02 // an antenna may stand on a bridge wing
+	antenna := v.unplacedAntenna()
+	cov.AddPosition(gaussian.Plane{}.Plus(share*(1-echoes), antenna.Plus(offKeel, gaussian.Round(antenna.EE+antenna.NN))))
 	atAnEnd := 1.0
 	if !v.dark { // a broadcast is so only if it is misdescribed. Once hulls are proven the other end is fused with it, and shows that
 		atAnEnd = max(echoes, (1-solidity.proven())/2)

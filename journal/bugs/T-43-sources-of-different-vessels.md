@@ -22,9 +22,13 @@ The last two were fitted to those four seeds, and no fresh sweep has followed th
 
 **Cost.** The last two add 0.002 to the area on `bay`, and 0.001 on `patchy`, which is then 1.1669 against a limit of 1.1670. With the others, `bay`, `echo` and `patchy` change by 0.001 at most in area and error. Capping the bearings whatever the number of feeds cost `bay`'s dark vessels 1% of area, and was dropped.
 
-**Still open.** `TestAStrayTrackInAHarbourIsNoGrossError` shows the first.
-- A radar's tracker loses a moored boat and runs off at 11 m/s, as sure as ever (10367). A craft that left that mooring, and that only this radar sees, would give the same reports.
-- A lost track is not widened until its existence falls. On 18582 it is 250 to 400 m out for ten seconds before that, with a sigma of about 10 m across the beam.
+**Starved tracks.** A radar's tracker can lose a moored boat and run off at 11 m/s, as sure as ever that it exists (10367, 67971). But it gets few echoes, so its velocity stays vague in every direction.
+An old lone dark track of that kind is now widened by up to ten seconds' run (`starved`). `TestAStrayTrackInAHarbourIsNoGrossError` passes unmarked.
+That and the turns of fast craft cost `patchy` about 0.01 of area. A broadcasting vessel that under three feeds see now spends less area on accuracy, which more than wins that back, for 0.002 of error.
+
+**Still open.** A radar's track can pass from one vessel to another, and be fused there with the most weight. The track lies on the second vessel, and its weights say that it is the first's, 600 m away.
+On 60473 that is one gross error, in one revision, among 2,375 vessels. Nothing in the reports tells such a track from a sound one of the second vessel.
+`TestATrackThatHasPassedToAnotherShipIsNoGrossError` shows it, and is marked as expected to fail.
 
 **Attacked** only for its new state. On three scripted coasts with long ships, a loop, and a repeating and a hung site, the finals were the same with a checkpoint in every second, and with scans up to 8 s late in any order.
 

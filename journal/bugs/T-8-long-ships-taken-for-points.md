@@ -26,11 +26,19 @@ Two radars need about a minute and 35 shared vessels to rule hulls out. Small co
 - A relay's nameless copy of a fix was shown sharply at the antenna, 140 m from the centre (17075, ANEES 1.4). A dark track on a broadcasting ship's hull now reaches its centre (`wayToShip`).
 - Busy coasts ruled hulls out wrongly: see [T-42](T-42-crowd-rules-hulls-out.md).
 
-**Still open.** `TestEveryHonestCoastOfHullsIsConsistent` has six coasts. Four, of 4 to 7 vessels, have 98.0 to 98.4% inside. On each, one vessel is outside for 5 to 15 s in all.
-A lone radar holds a turning ship's end (31215), a lone camera trails a weaving craft by five of its own sigmas (2486), most radars hold one end of a ship at anchor (12357), and a small ship misstates its antenna (3954).
-In the first two, a vessel that really was where the one sensor says would give the same reports. Only a wider ellipse for every such track would cover them, and those are already 15 to 25 times the oracle's.
-On 50277, with 98.4% inside, the sharpest radar holds a point 17 m from the centre of a dark ship of 139 m, and is 13 m out besides. Most of the others lean the same way, so little shows it.
-On 50227 the only track lasts 15 s, with an ANEES of 1.4, and 2.1 with velocity. A lone radar starts it 5 to 8 m/s too slow, on a ship of 357 m. It is always inside its ellipse, and the oracle does worse.
+**Quiet coasts.** Of 3,860 small honest coasts, 18 still missed, and so did 2486, 3954, 10294, 12357, 31215, 50198, 50227, 50277, 60286 and 60323.
+**Found by** the developer of the tracker, in sweeps of [random coasts](../random-coasts.md). The vessels that were outside had little in common: a ship's end, a weaving craft, an honest fix.
+But nearly all were only just outside, and on a coast that showed under twenty vessels. Errors last, so there one vessel's bad half minute is over 1.5% of the run.
+- The fewer the vessels, the more margin a track gets, as far as it rests on one feed (`luck.go`). Clutter is not counted. Lost tracks' allowances get a margin too.
+- A quiet coast allows for hulls on well seen vessels without waiting for signs, which so few may never give (69725).
+- A new lone track's velocity is widened by 3 m/s (50198, 50227), and so is a lost one's, by its allowance (60286, 65810).
+- A fast craft is widened for a hard turn while its reports are on their way, by its fastest source's speed (60323).
+- A misdescribed ship reaches the centre that its course gives (8349), and further abeam (63823). Its far end reaches it (63901). Its doubt fades when its fix leaves, since a revision may still draw that (5300).
+
+That costs area on quiet coasts: see [the costs](../cost-of-fixes.md#accuracy). `TestEveryHonestCoastOfHullsIsConsistent` now passes unmarked.
+New are `TestOneVesselsBadLuckLeavesAQuietCoastConsistent` and `TestAFixGetsAMarginOnlyAmongFewVessels`.
+
+**Still open.** A margin makes a miss rare, and cannot rule one out: [the sweeps](../random-coasts.md) say how rare. And a lone radar that claims 4 m or less is believed about a long ship (see *Attacked*).
 
 **Tried, and dropped.** Taking a lack of split echoes for a lack of long ships: vessels that follow each other in a lane look the same, and it saved nothing on `patchy+dark`.
 Ruling hulls out after 15 s with two feeds halved the area on points, but three busy coasts of hulls then missed: their signs take longer to show.

@@ -30,9 +30,9 @@ func holdToPromiseFive(t *testing.T, text string, mostGross int, seeds ...uint64
 		simulator := must(simulate.New(must(scenario.Load(path)), simulate.Options{Seed: seed}))
 		for _, revision := range must(Simulated(t.Context(), simulator, score.Options{Between: true}, func() {})).Revisions {
 			tracks := &revision.Strata[score.All].Tracks
-			if tracks.PositionANEES() > 1 || tracks.Coverage() < 0.985 || tracks.Gross > mostGross {
+			if max(tracks.PositionANEES(), tracks.StateANEES()) > 1 || tracks.Coverage() < 0.985 || tracks.Gross > mostGross {
 				t.Errorf("seed %d, %s: ANEES %.2f, %.1f%% inside the 99%% ellipse, %d gross errors",
-					seed, revision.Name, tracks.PositionANEES(), 100*tracks.Coverage(), tracks.Gross)
+					seed, revision.Name, max(tracks.PositionANEES(), tracks.StateANEES()), 100*tracks.Coverage(), tracks.Gross)
 			}
 		}
 	}
@@ -267,14 +267,37 @@ func TestABusyCoastOfHullsIsNotTakenForPointsAtFirst(t *testing.T) {
 
 // On each coast one vessel is much of the traffic. T-8's page in the journal says what is wrong with it.
 func TestEveryHonestCoastOfHullsIsConsistent(t *testing.T) {
-	known.Bug(t, "T-8")
 	wantPromiseFive(t, "extends: random-honest\n", 2486, 3954, 12357, 31215, 50227, 50277)
+}
+
+// Each coast has under twenty vessels, and once missed for the reason that is given.
+func TestOneVesselsBadLuckLeavesAQuietCoastConsistent(t *testing.T) {
+	t.Parallel()
+	for reason, seeds := range map[string][]uint64{
+		"an honest fix stays outside its own ellipse":      {10294, 22276, 70134},
+		"so does the one sharp radar":                      {61811},
+		"too few vessels give a sign of their hulls":       {69725},
+		"a new track's velocity is far out":                {50198, 65810},
+		"trackers lose a weaving craft":                    {60286, 67971},
+		"a craft turns while its reports are on their way": {60323},
+		"a compass is out by too little to be overruled":   {8349},
+		"an antenna that is said to be amidships is aside": {63823},
+		"a misdescribed ship's far end is shown apart":     {63901},
+		"a revision draws a ship from a fix that has left": {5300},
+	} {
+		t.Run(reason, func(t *testing.T) { wantPromiseFive(t, "extends: random-honest\n", seeds...) })
+	}
 }
 
 // A radar's tracker loses a moored boat in a crowd, and runs off on its neighbours' echoes.
 func TestAStrayTrackInAHarbourIsNoGrossError(t *testing.T) {
-	known.Bug(t, "T-43")
 	wantPromiseFive(t, "extends: random-honest\n", 10367)
+}
+
+// A radar's track passes from one ship to another, and is fused there with the most weight.
+func TestATrackThatHasPassedToAnotherShipIsNoGrossError(t *testing.T) {
+	known.Bug(t, "T-43")
+	wantPromiseFive(t, "extends: random-honest\nduration_s: 80\n", 60473)
 }
 
 // Each coast once missed, for the reason that is given.
