@@ -9,7 +9,7 @@ import (
 
 // A memory that starts from nothing, as under new rules, would trust every site until it had caught the wrong ones again.
 
-// Lesson is what a memory has learned against one site. As with a finding, no field is ever renamed or given another meaning.
+// Lesson is what a memory has learned against one site, or one broadcast. As with a finding, no field is ever renamed or given another meaning.
 type Lesson struct {
 	Site string `json:"site"`
 	audit.Finding
@@ -18,9 +18,11 @@ type Lesson struct {
 	Understates float64 `json:"understates,omitzero"`
 	IdleMs      int32   `json:"idle_ms,omitzero"`
 	Hung        bool    `json:"hung,omitzero"`
+
+	Broadcast Distrust `json:"broadcast,omitzero"` // in place of a site
 }
 
-// Lessons returns what a final memory has learned against the sites, which may be none.
+// Lessons returns what a final memory has learned against the sites and the broadcasts, which may be none.
 func (m *Memory) Lessons(sites []coast.Site) (lessons []Lesson) {
 	for number := range m.sites {
 		s := &m.sites[number]
@@ -29,6 +31,9 @@ func (m *Memory) Lessons(sites []coast.Site) (lessons []Lesson) {
 			l.Site = sites[number].ID
 			lessons = append(lessons, l)
 		}
+	}
+	for _, d := range m.distrusted {
+		lessons = append(lessons, Lesson{Broadcast: d})
 	}
 	return lessons
 }
@@ -51,7 +56,7 @@ func (m *moment) begin(lessons []Lesson) siteList {
 			sites[number].motion = motion{stuck: hungFrom, hasMoved: true}
 		}
 	}
-	if len(m.known.sites) == 0 && len(lessons) > 0 {
+	if len(m.known.sites) == 0 && slices.ContainsFunc(lessons, func(l Lesson) bool { return l.Site != "" }) {
 		m.known.sites = known
 	}
 	return sites

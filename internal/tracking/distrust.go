@@ -1,0 +1,128 @@
+package tracking
+
+import (
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
+	"coastpic/internal/tracking/scene"
+)
+
+// The doubts of a broadcast are kept in its strands and its vessel, which a silence or new rules take away. A liar would then
+// come back with a clean record. So a memory also lists them by MMSI, and gives them to the broadcast when it is heard anew.
+
+const (
+	distrustKeptMs = 2 * 3_600_000
+	mostDistrusted = 4096
+)
+
+// Distrust is what stood against a broadcast when it was last heard. It is part of a Lesson, so its fields keep their meanings.
+type Distrust struct {
+	MMSI      uint32         `json:"mmsi"`
+	HeardMs   int64          `json:"heard_ms"`
+	Lat       float64        `json:"lat"`
+	Lon       float64        `json:"lon"`
+	LeapM     [2]float32     `json:"leap_m,omitzero"`
+	LeaptMs   int64          `json:"leapt_ms,omitzero"`
+	FromFirst bool           `json:"from_first,omitzero"`
+	Falseness float64        `json:"falseness,omitzero"`
+	Elsewhere gaussian.Plane `json:"elsewhere,omitzero"`
+	UnseenS   int32          `json:"unseen_s,omitzero"`
+}
+
+func (d *Distrust) leap() leap { return leap{d.LeapM, d.LeaptMs, d.FromFirst} }
+
+// mayBeAt reports whether a fix is near enough to be the same sender's, and not a namesake's.
+func (d *Distrust) mayBeAt(p *gaussian.Point, now *moment) bool {
+	const slackM, fastestMps = 2000, 25
+	lat, lon := now.place(p)
+	scale := geo.ScaleAt(lat)
+	reachM := slackM + float64(fastestMps*float64(now.TimeMs-d.HeardMs)/1000)
+	return gaussian.Vector{E: float64(geo.WrapLon(lon-d.Lon) * scale.EastM), N: float64((lat - d.Lat) * scale.NorthM)}.LengthM2() < reachM*reachM
+}
+
+// distrustIn returns the broadcasts that some lessons name, as if they had fallen silent by a time.
+func distrustIn(lessons []Lesson, nowMs int64) (list []Distrust) {
+	for _, l := range lessons {
+		if d := l.Broadcast; d.MMSI != 0 {
+			d.HeardMs = min(d.HeardMs, nowMs-goneAfterMs)
+			list = append(list, d)
+		}
+	}
+	return list
+}
+
+// recallDistrust gives its doubts back to each broadcast that returns from a silence with no past.
+func recallDistrust(list []Distrust, vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
+	silent := map[uint32]*Distrust{}
+	for k := range list {
+		if now.TimeMs-list[k].HeardMs >= goneAfterMs {
+			silent[list[k].MMSI] = &list[k]
+		}
+	}
+	for g := 0; g < len(vessels) && len(silent) > 0; g++ {
+		v, group := &vessels[g], &s.Groups[g]
+		fix := newestFix(group, s)
+		if fix == nil {
+			continue
+		}
+		d := silent[fix.MMSI]
+		if d == nil || sites.strandOf(fix).sinceMs <= d.HeardMs || !d.mayBeAt(&fix.Point, now) {
+			continue
+		}
+		for source := range s.Voices(group) {
+			if t := sites.strandOf(source); source.Broadcast && source.MMSI == d.MMSI && t.sinceMs > d.HeardMs && t.leap == (leap{}) {
+				t.leap = d.leap()
+			}
+		}
+		if d.Falseness > v.falseness {
+			v.falseness, v.elsewhere = d.Falseness, d.Elsewhere
+		}
+		if d.UnseenS > v.told.unseenS {
+			v.told.unseenS, v.told.unseenMs = d.UnseenS, d.HeardMs
+		}
+	}
+}
+
+// noteDistrust returns the list after a step, oldest first. What is heard now replaces what was listed.
+func noteDistrust(before []Distrust, vessels []vessel, s *scene.Scene, now *moment) []Distrust {
+	const worthKeeping = 0.1
+	var fresh []Distrust
+	listed, heard := map[uint32]bool{}, map[uint32]bool{}
+	for k := range before {
+		listed[before[k].MMSI] = true
+	}
+	for g := range vessels {
+		v := &vessels[g]
+		doubted := v.leap.isPlain() || v.falseness > worthKeeping
+		if !doubted && !listed[v.told.mmsi] {
+			continue
+		}
+		fix := newestFix(&s.Groups[g], s)
+		if fix == nil || fix.Standing != scene.Current {
+			continue
+		}
+		if heard[fix.MMSI] = true; doubted {
+			lat, lon := now.place(&fix.Point)
+			fresh = append(fresh, Distrust{
+				MMSI: fix.MMSI, HeardMs: now.TimeMs - int64(fix.AgeMs), Lat: lat, Lon: lon, LeapM: v.leap.wayM, LeaptMs: v.leap.afterMs, FromFirst: v.leap.fromFirst,
+				Falseness: v.falseness, Elsewhere: v.elsewhere, UnseenS: v.told.unseenS,
+			})
+		}
+	}
+	var list []Distrust
+	for _, d := range before {
+		if !heard[d.MMSI] && now.TimeMs-d.HeardMs <= distrustKeptMs {
+			list = append(list, d)
+		}
+	}
+	list = append(list, fresh...)
+	return list[max(0, len(list)-mostDistrusted):]
+}
+
+func (d *Distrust) code(c *codec) {
+	integers(c, &d.MMSI)
+	integers(c, &d.HeardMs, &d.LeaptMs)
+	integers(c, &d.UnseenS)
+	c.floats(&d.Lat, &d.Lon, &d.Falseness, &d.Elsewhere.EE, &d.Elsewhere.EN, &d.Elsewhere.NN)
+	c.smallFloats(&d.LeapM[0], &d.LeapM[1])
+	c.flags(&d.FromFirst)
+}

@@ -1,0 +1,51 @@
+package tracking_test
+
+import (
+	"encoding/json"
+	"testing"
+
+	"coastpic/api"
+)
+
+func TestALeapOutlastsASilenceOfAnyLength(t *testing.T) {
+	for _, silentS := range []int{20, 60, 120, 500, 3000} {
+		for _, label := range []string{"", "new"} {
+			s, v := newSea(t), ship{ve: 1 + 4*float64(min(1, 500/silentS)), sigma: 4, mmsi: mmsi1}
+			s.steadily(30, receiver, v)
+			s.steadily(30, receiver, v.movedNorth(1000))
+			s.run(silentS, nil)
+			for range 30 {
+				s.steadily(1, receiver, v.movedNorth(1000).called(label))
+				if s.shows(v.movedNorth(1000)) {
+					s.wantDoubted(v)
+				}
+			}
+			s.wantDoubted(v)
+			s.steadily(40, receiver, v.called(label))
+			if track := s.trackOf(v); track.Flags&api.Disputed != 0 {
+				t.Errorf("after %d s of silence and a leap back, the track is %+v", silentS, track)
+			}
+		}
+	}
+}
+
+func TestALeapOutlastsNewRules(t *testing.T) {
+	s, v := newSea(t), ship{ve: 5, sigma: 4, mmsi: mmsi1}
+	s.steadily(30, receiver, v)
+	s.steadily(30, receiver, v.movedNorth(1000))
+	must(0, json.Unmarshal(must(json.Marshal(s.final.Lessons(s.sites))), &s.lessons))
+	s.live, s.final = nil, nil
+	s.steadily(60, receiver, v.movedNorth(1000))
+	s.wantDoubted(v)
+}
+
+func TestAFarNamesakeTakesUpNoDoubtAfterASilence(t *testing.T) {
+	s, v := newSea(t), ship{ve: 5, sigma: 4, mmsi: mmsi1}
+	s.steadily(30, receiver, v)
+	s.steadily(30, receiver, v.movedNorth(1000))
+	s.run(120, nil)
+	s.steadily(30, receiver, v.movedNorth(20_000))
+	if track := s.trackOf(v.movedNorth(20_000)); track.Flags&api.Disputed != 0 {
+		t.Errorf("the namesake is %+v", track)
+	}
+}
