@@ -51,6 +51,7 @@ func followVessels(before *Memory, second Second, sensors *sensors) *fleet {
 	f.markAdrift(second.Adrift)
 	f.markSwitchedOff(second.SwitchedOff)
 	f.lostByID, f.newborn = sync.OnceValue(f.indexLost), sync.OnceValue(f.findNewborn)
+	f.restoreParted(before.partingSides(f.timeMs))
 	return f
 }
 
@@ -124,7 +125,7 @@ func (f *fleet) recognise(missing []*lost) []*lost {
 	}
 	return slices.DeleteFunc(missing, func(l *lost) bool {
 		heir, found := heirs[l.Vessel.ID]
-		if !found {
+		if !found || f.vessels[heir].hasOutlasted(l) {
 			heir, found = f.heirByMMSI(l)
 		}
 		if found {
@@ -173,10 +174,17 @@ func (f *fleet) join(heir int, former *vessel) {
 }
 
 // restoreSwallowed gives its past back to each vessel that had ended in a neighbour's track, and is shown again under its own id.
+// Only the last has its past kept, but any takes its id back.
 func (f *fleet) restoreSwallowed() {
+	appeared := map[string]bool{}
+	for i := range f.vessels {
+		if f.vessels[i].BornMs == f.timeMs {
+			appeared[f.vessels[i].ID] = true
+		}
+	}
 	for i := range f.vessels {
 		v := &f.vessels[i]
-		if v.Swallowed == nil {
+		if v.disown(func(id string) bool { return appeared[id] }); v.Swallowed == nil {
 			continue
 		}
 		if back, shown := f.place(v.Swallowed.ID); shown && f.vessels[back].BornMs == f.timeMs {
@@ -184,6 +192,36 @@ func (f *fleet) restoreSwallowed() {
 		} else if f.timeMs-v.Swallowed.SeenMs > searchMs {
 			v.Swallowed = nil
 		}
+	}
+}
+
+// restoreParted does the same for a vessel that an operator had merged away, and that has come back under a new id.
+func (f *fleet) restoreParted(sides []api.Sighting) {
+	holders := map[string]int{}
+	for i := 0; i < len(f.vessels) && len(sides) > 0; i++ {
+		for _, former := range f.vessels[i].Was {
+			holders[former] = i
+		}
+	}
+	for _, side := range sides {
+		merged, held := holders[side.ID]
+		if _, inUse := f.place(side.ID); inUse || !held {
+			continue
+		}
+		back, parted := f.partedFrom(merged, side.Reports)
+		if !parted {
+			continue
+		}
+		v := &f.vessels[merged]
+		if v.Swallowed != nil && v.Swallowed.answersTo(side.ID) {
+			f.vessels[back].absorb(v.giveBack(), f.timeMs)
+		} else {
+			v.disown(func(id string) bool { return id == side.ID })
+		}
+		if returned := &f.vessels[back]; !returned.answersTo(side.ID) {
+			returned.Was = append([]string{side.ID}, returned.Was...)
+		}
+		f.renamed[side.ID] = f.tracks[back].ID
 	}
 }
 

@@ -25,6 +25,8 @@ const (
 type holding struct {
 	ID     string `json:"id"`
 	FromMs int64  `json:"from_ms"`
+	// Foreign means that a neighbour showed the vessel then, perhaps under another id.
+	Foreign bool `json:"foreign,omitempty"`
 }
 
 // attach puts a new note on the vessel that the operator saw.
@@ -33,17 +35,17 @@ func (e *entry) attach(f *fleet) {
 	if f.timeMs-cmp.Or(e.Order, e.EffectMs) > labelsLastMs {
 		seen.Reports = nil
 	}
-	e.Holdings, e.Line, e.MMSI = []holding{{seen.ID, e.EffectMs}}, []string{seen.ID}, seen.MMSI
+	e.Holdings, e.Line, e.MMSI = []holding{{ID: seen.ID, FromMs: e.EffectMs}}, []string{seen.ID}, seen.MMSI
 	if i, inUse := f.place(seen.ID); inUse && f.vessels[i].BornMs <= seen.SeenMs && f.timeMs-seen.SeenMs > promptMs {
 		// The watch has followed that id while the note was on its way, so it goes where one that came in time would be by now.
 		e.MMSI = cmp.Or(e.MMSI, f.ownMMSI(i))
-		e.follow(f.lineOf(e), e.EffectMs)
+		e.follow(f, f.lineOf(e), e.EffectMs)
 	} else if i, found := f.findSighting(seen); found {
 		if _, inUse := f.place(seen.ID); inUse {
 			e.Line, e.MMSI = nil, 0
 		}
 		e.MMSI = cmp.Or(e.MMSI, f.ownMMSI(i))
-		e.follow(append(e.Line, f.vessels[i].ID), e.EffectMs)
+		e.follow(f, append(e.Line, f.vessels[i].ID), e.EffectMs)
 	} else if l := f.lostByID()[seen.ID]; l != nil {
 		e.MMSI = l.Vessel.MMSI
 	}
@@ -115,22 +117,39 @@ func (b *Book) rememberLabels(sides []api.Sighting) {
 	}
 }
 
+// partingSides returns the two tracks of each merge that has just been undone, or that a split has just followed.
+func (b *Book) partingSides(timeMs int64) (sides []api.Sighting) {
+	split := false
+	for e := range b.inForce(Now, api.Split) {
+		split = split || timeMs-e.EffectMs <= partedForMs
+	}
+	for i := range b.Entries {
+		if e := &b.Entries[i]; e.Kind == api.Merge && (e.UndoneMs == 0 && split || e.UndoneMs != 0 && timeMs-e.UndoneMs <= partedForMs) {
+			sides = append(sides, e.Tracks...)
+		}
+	}
+	return sides
+}
+
 // follow gives a note a new line, whose last id holds it.
-func (e *entry) follow(line []string, timeMs int64) {
+func (e *entry) follow(f *fleet, line []string, timeMs int64) {
 	e.Line = slices.Concat(line[:1], line[max(1, len(line)-longestLine+1):])
 	if id := line[len(line)-1]; id != e.holderAt(Now) {
 		newest := e.Holdings[max(1, len(e.Holdings)-mostHoldings+2):]
-		e.Holdings = slices.Concat(e.Holdings[:1], newest, []holding{{id, timeMs}})
+		i, shown := f.place(id)
+		e.Holdings = slices.Concat(e.Holdings[:1], newest, []holding{{id, timeMs, shown && f.vessels[i].Foreign}})
 	}
 }
 
-func (e *entry) holderAt(timeMs int64) string {
+func (e *entry) holderAt(timeMs int64) string { return e.holdingAt(timeMs).ID }
+
+func (e *entry) holdingAt(timeMs int64) holding {
 	for _, h := range slices.Backward(e.Holdings) {
 		if h.FromMs <= timeMs {
-			return h.ID
+			return h
 		}
 	}
-	return e.Holdings[0].ID
+	return e.Holdings[0]
 }
 
 // followingNotes moves each note with its vessel.
@@ -154,7 +173,7 @@ func (b Book) followingNotes(f *fleet) Book {
 		if len(line) > len(e.Line) && f.renamed[e.holderAt(Now)] != line[len(line)-1] {
 			e.FoundMs = f.timeMs
 		}
-		if e.follow(line, f.timeMs); stale {
+		if e.follow(f, line, f.timeMs); stale {
 			e.Labels = nil
 		}
 	}

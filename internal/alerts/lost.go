@@ -79,19 +79,18 @@ func (v *vessel) hasInName(query string) bool {
 
 // Identify finds the vessel that has an id, or once had it. A neighbour answers for its own.
 func (m *Memory) Identify(id string) (identity api.Identity, found bool) {
-	for _, has := range []func(*vessel, string) bool{(*vessel).isCalled, (*vessel).answersTo} {
+	for _, formerly := range []bool{false, true} {
+		has := func(v *vessel) bool { return v.ID == id || formerly && v.answersTo(id) }
 		for i := range m.Vessels {
-			if v := &m.Vessels[i]; has(v, id) && !v.Foreign {
+			if v := &m.Vessels[i]; has(v) && !v.Foreign {
 				return api.Identity{ID: v.ID, Was: append([]string{}, v.Was...)}, true
 			}
 		}
-	}
-	for _, l := range slices.Backward(m.Lost) {
-		if v := &l.Vessel; v.answersTo(id) {
-			return api.Identity{ID: v.ID, Was: append([]string{}, v.Was...), Lost: new(l.public())}, true
+		for _, l := range slices.Backward(m.Lost) {
+			if v := &l.Vessel; has(v) && (formerly || l.ReturnedAs == "") {
+				return api.Identity{ID: v.ID, Was: append([]string{}, v.Was...), Lost: new(l.public())}, true
+			}
 		}
 	}
 	return api.Identity{}, false
 }
-
-func (v *vessel) isCalled(id string) bool { return v.ID == id }

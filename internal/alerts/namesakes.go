@@ -58,7 +58,7 @@ func (b Book) withoutNamesakes(ships []NotedShip, f *fleet) Book {
 		b.Entries = slices.Clone(b.Entries)
 		e := &b.Entries[i]
 		e.FoundMs, e.SeenAbroadMs = ships[own].FoundMs, ships[own].SeenMs
-		e.follow([]string{ships[own].Track}, f.timeMs)
+		e.follow(f, []string{ships[own].Track}, f.timeMs)
 	}
 	return b
 }

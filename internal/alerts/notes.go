@@ -57,6 +57,17 @@ func (b *Book) NotesFoundMs() map[string]int64 {
 	return foundMs
 }
 
+// NotesAbroad returns the acts' ids of the notes that, at a time, had last gone to a vessel which a neighbour showed.
+func (b *Book) NotesAbroad(atMs int64) map[string]bool {
+	abroad := map[string]bool{}
+	for _, e := range b.standingNotes(atMs) {
+		if e.holdingAt(atMs).Foreign {
+			abroad[e.ID] = true
+		}
+	}
+	return abroad
+}
+
 // NoteActs returns the ids of the acts that make up a track's note.
 func (b *Book) NoteActs(track string) (ids []string) {
 	for _, e := range b.standingNotes(Now) {

@@ -19,6 +19,7 @@ const (
 type vessel struct {
 	ID      string
 	Was     []string // oldest first
+	Listed  []string // the former ids that its track listed in the last step
 	BornMs  int64
 	Foreign bool // a neighbouring sector shows it
 	// Swallowed is the last vessel that ended in this one's track, as it then was. It may only be hidden.
@@ -54,7 +55,7 @@ type vessel struct {
 
 // observe brings a vessel up to date with its track.
 func (v *vessel) observe(t *api.Track, said testimony, timeMs int64) {
-	v.ID, v.Dark = t.ID, !broadcasts(t)
+	v.ID, v.Dark, v.Listed = t.ID, !broadcasts(t), append([]string(nil), t.Was...)
 	if v.WakeMs == 0 {
 		v.Origin, v.Wake, v.WakeMs = positionOf(&t.State), positionOf(&t.State), timeMs
 	}
@@ -111,12 +112,26 @@ func (v *vessel) absorb(other *vessel, timeMs int64) {
 // giveBack undoes the absorbing of the vessel that it has swallowed, and returns that.
 func (v *vessel) giveBack() (other *vessel) {
 	other, v.Swallowed = v.Swallowed, nil
-	v.Was = append([]string(nil), slices.DeleteFunc(slices.Clone(v.Was), other.answersTo)...)
+	v.disown(other.answersTo)
 	if v.MMSI == other.MMSI && v.BroadcastMs == other.BroadcastMs { // it has never broadcast that itself
 		v.MMSI, v.Particulars, v.NamedMs, v.BroadcastMs, v.ArrivedMs = 0, nil, 0, 0, 0
 		v.Heard, v.Direct = witness{}, witness{}
 	}
 	return other
+}
+
+// hasOutlasted reports whether a vessel that lists a lost one's id did so before the loss, and so says nothing of it: the two were
+// measured side by side, as after a split, and the other has since faded.
+func (v *vessel) hasOutlasted(l *lost) bool {
+	const besideMs, fadedMs = 3000, 5000
+	return slices.Contains(v.Listed, l.Vessel.ID) && v.BornMs+besideMs <= l.Vessel.SeenMs && l.LostMs-l.Vessel.SeenMs >= fadedMs
+}
+
+// disown takes some ids from among the former ones.
+func (v *vessel) disown(isAnothers func(id string) bool) {
+	if slices.ContainsFunc(v.Was, isAnothers) {
+		v.Was = append([]string(nil), slices.DeleteFunc(slices.Clone(v.Was), isAnothers)...)
+	}
 }
 
 // expected is where it would be, had it held its course and speed since it was measured.

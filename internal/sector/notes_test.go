@@ -3,6 +3,7 @@ package sector_test
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 
 	"coastpic/api"
@@ -163,5 +164,66 @@ func TestALateNoteDoesNotGoToTheVesselThatHasTakenItsLabels(t *testing.T) {
 				t.Errorf("the note was on %s, another vessel is %s, and the notes are %s", seen.ID, f.trackOf("a", "1").ID, asJSON(notes))
 			}
 		})
+	}
+}
+
+// The radar that first saw them has lost them, so neither can make its id anew from its first label.
+func TestEachIDMeansItsOwnVesselAgainAfterAMergeIsUndone(t *testing.T) {
+	for _, mergedS := range []int{5, 60, 700} {
+		for _, order := range [][]string{{"1", "2"}, {"2", "1"}, {"7", "3"}, {"4", "9"}} {
+			f := newDuty(t)
+			f.reports = func(site string, second int) []api.Report {
+				if site == "a" && second < 20 || site == "b" && second > 8 {
+					return parseReports(second, order[0]+",ve=3", order[1]+",n=300,ve=3")
+				}
+				return nil
+			}
+			f.run(50)
+			sides := []api.Sighting{loggedSighting(f.trackOf("b", order[0])), loggedSighting(f.trackOf("b", order[1]))}
+			merge := f.act(api.Merge, api.Operation{Tracks: sides})
+			f.run(mergedS)
+			f.act(api.Undo, api.Operation{Undoes: merge})
+			f.run(40)
+			for k, side := range sides {
+				if found, _ := f.watch().Identify(side.ID); found.ID != f.trackOf("b", order[k]).ID {
+					t.Errorf("after %d s, with the labels %v, %s means %s, and the tracks are %v", mergedS, order, side.ID, found.ID, idsOf(f.live))
+				}
+			}
+		}
+	}
+}
+
+// Three boats lie 60 m apart. One or two are merged into the first, and that is undone. Then one of them is no longer reported.
+func TestAVesselThatIsLostAfterAMergeIsUndoneIsNotTakenForTheOther(t *testing.T) {
+	labels := []string{"1", "2", "3"}
+	for merges := 1; merges <= 2; merges++ {
+		for _, afterS := range []int{15, 80} {
+			for _, leaves := range labels[:merges+1] {
+				f, boats := newDuty(t), []string{"1", "2,n=60", "3,n=120"}
+				f.reports = func(site string, second int) []api.Report {
+					if isRadar(site) {
+						return parseReports(second, boats...)
+					}
+					return nil
+				}
+				f.run(30)
+				var acts []string
+				for _, other := range labels[1 : merges+1] {
+					sides := []api.Sighting{loggedSighting(f.trackOf("a", "1")), loggedSighting(f.trackOf("a", other))}
+					acts = append(acts, f.act(api.Merge, api.Operation{Tracks: sides}))
+					f.run(5)
+				}
+				for _, merge := range slices.Backward(acts) {
+					f.act(api.Undo, api.Operation{Undoes: merge})
+				}
+				f.run(afterS)
+				id := f.trackOf("a", leaves).ID
+				boats = slices.DeleteFunc(boats, func(boat string) bool { return boat[:1] == leaves })
+				f.run(30)
+				if found, _ := f.watch().Identify(id); found.ID != id || found.Lost == nil {
+					t.Errorf("after %d merges and %d s, boat %s was %s, and is %s", merges, afterS, leaves, id, asJSON(found))
+				}
+			}
+		}
 	}
 }

@@ -119,6 +119,7 @@ func (n *twoSectors) Act(_ http.ResponseWriter, r *http.Request, index int, act 
 
 // reply has the fields of every answer that the tests read.
 type reply struct {
+	ID      string
 	Dropped int
 	Alerts  []api.Alert
 	Zones   []api.Zone

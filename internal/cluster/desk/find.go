@@ -35,6 +35,7 @@ type findings struct {
 	// Settled means that no write of a zone can still be under way.
 	Settled bool             `json:",omitempty"`
 	FoundMs map[string]int64 `json:",omitempty"` // as NotesFoundMs gives
+	Abroad  map[string]bool  `json:",omitempty"` // as NotesAbroad gives
 	Stamps  []stamp          `json:",omitempty"`
 
 	// These are for a write.
@@ -95,7 +96,7 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	if q.Key != "" {
 		found.prepareWrite(cut, memory, q)
 	}
-	found.markShown(cut, memory)
+	found.markShown(cut, memory, q.AtMs)
 	found.Heirs = cut.Heirs()
 	return found, err
 }
@@ -115,7 +116,7 @@ func (f *findings) prepareWrite(cut *sector.Cut, memory *alerts.Memory, q questi
 		if err := checkUndo(&memory.Book, q.ID); err != nil {
 			f.Refusal = err.Error()
 		}
-	case q.Topic == oneTrack && f.Identity != nil:
+	case q.Topic == oneTrack && f.acquaintance() > 0:
 		f.NoteCount = len(memory.Notes(alerts.Now))
 		if len(f.Notes) > 0 {
 			f.NoteActs = memory.NoteActs(f.Notes[0].Track)
@@ -141,12 +142,12 @@ func (d *Desk) blinds(a *api.Alert, index int, box coast.Bounds) bool {
 	})
 }
 
-func (f *findings) markShown(cut *sector.Cut, memory *alerts.Memory) {
+func (f *findings) markShown(cut *sector.Cut, memory *alerts.Memory, atMs int64) {
 	if len(f.Notes) == 0 {
 		return
 	}
 	tracks := cut.LiveTracks()
-	f.Shown, f.FoundMs = map[string]bool{}, memory.NotesFoundMs()
+	f.Shown, f.FoundMs, f.Abroad = map[string]bool{}, memory.NotesFoundMs(), memory.NotesAbroad(atMs)
 	for _, note := range f.Notes {
 		_, f.Shown[note.Track] = slices.BinarySearchFunc(tracks, note.Track, compareID)
 	}
@@ -157,6 +158,9 @@ func compareID(t api.Track, id string) int { return strings.Compare(t.ID, id) }
 func (f *findings) describeTrack(memory *alerts.Memory, tracks []api.Track, q question) {
 	if note, written := memory.NoteOn(q.ID, q.AtMs); written {
 		f.Notes = []api.Note{note}
+		if act, listed := memory.Act(note.Act); listed { // in case the vessel is forgotten
+			f.MMSI, f.SeenMs = act.Tracks[0].MMSI, act.Tracks[0].SeenMs
+		}
 	}
 	identity, known := memory.Identify(q.ID)
 	if !known {

@@ -1,8 +1,10 @@
 package desk
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 
 	"coastpic/api"
@@ -120,5 +122,85 @@ func TestAShipKeepsItsNoteWhenAPausedSectorTellsWhereItWas(t *testing.T) {
 	n.run(5)
 	if _, got := n.ask("GET /v1/tracks/"+n.trackIn(1, 0)+"/note", ""); got.Text != "crew is armed" {
 		t.Errorf("the ship's note is %q: %s", got.Text, got.Error)
+	}
+}
+
+// The neighbouring sector follows both vessels, and has seen each note on the merged track.
+func TestAVesselAtABorderHasItsOwnNoteAfterAMergeIsUndone(t *testing.T) {
+	for first := range 2 {
+		n := newStageNode(t, 1, func(site string, _ int) []api.Report {
+			if site == "east" {
+				return nil
+			}
+			return []api.Report{stillShip("1", 0, 50.5, -0.007), stillShip("2", 0, 50.503, -0.007)}
+		})
+		n.mailed, n.posted = true, map[int]int64{}
+		n.run(30)
+		ids := []string{n.trackIn(0, first), n.trackIn(0, 1-first)}
+		for _, id := range ids {
+			n.must("PUT /v1/tracks/"+id+"/note", fmt.Sprintf(`{"text": %q}`, id))
+			n.run(2)
+		}
+		merge := n.must("POST /v1/tracks/merge", fmt.Sprintf(`{"tracks": [{"id": %q}, {"id": %q}]}`, ids[0], ids[1]))
+		n.run(5)
+		n.must("POST /v1/acts/"+merge.ID+"/undo", "")
+		n.run(40)
+		for _, id := range ids {
+			if note := n.must("GET /v1/tracks/"+id+"/note", ""); note.Text != id {
+				t.Errorf("%s has the note %q", id, note.Text)
+			}
+		}
+	}
+}
+
+// So far from the border the first sector follows the vessel, under an id of its own that nobody is shown.
+func TestTheNoteOfAVesselThatIsLostNearABorderIsListedUnderItsShownID(t *testing.T) {
+	n := newStageNode(t, 1, func(site string, second int) []api.Report {
+		if site == "west" || second > 30 {
+			return nil
+		}
+		return []api.Report{stillShip("1", 0, 50.5, 0.02)}
+	})
+	n.mailed, n.posted = true, map[int]int64{}
+	n.run(22)
+	id := n.trackIn(1, 0)
+	n.must("PUT /v1/tracks/"+id+"/note", `{"text": "armed"}`)
+	n.run(5)
+	shownMs := n.nowMs()
+	n.run(40)
+	for _, query := range []string{"", fmt.Sprint("?at_ms=", shownMs)} {
+		if notes := n.must("GET /v1/notes"+query, "").Notes; len(notes) != 1 || notes[0].Track != id {
+			t.Errorf("it was shown as %s, and /v1/notes%s has %+v", id, query, notes)
+		}
+	}
+}
+
+// More dark vessels come and go after it than the watch remembers.
+func TestTheNoteOfAForgottenVesselCanBeChangedAndRemoved(t *testing.T) {
+	n := newStageNode(t, 1, func(site string, second int) []api.Report {
+		if site == "east" {
+			return nil
+		}
+		reports := []api.Report{stillShip("stays", 0, 50.4, -0.5)}
+		for k := 0; second < 10 && k < 1 || second > 40 && second < 70 && k < 2100; k++ {
+			reports = append(reports, stillShip(fmt.Sprint(second/40, "-", k), 0, 50.5+0.1*float64(second/40)+0.002*float64(k/50), -0.7+0.003*float64(k%50)))
+		}
+		return reports
+	})
+	n.run(6)
+	tracks := n.cuts[0][n.nowMs()].LiveTracks()
+	route := "/v1/tracks/" + slices.MaxFunc(tracks, func(a, b api.Track) int { return cmp.Compare(a.Lat, b.Lat) }).ID
+	n.must("PUT "+route+"/note", `{"text": "first"}`)
+	n.run(120)
+	if status, _ := n.ask("GET "+route, ""); status != http.StatusNotFound {
+		t.Fatalf("the vessel is not forgotten: %d", status)
+	}
+	n.must("PUT "+route+"/note", `{"text": "second"}`)
+	if note := n.must("GET "+route+"/note", ""); note.Text != "second" {
+		t.Errorf("the note is %q", note.Text)
+	}
+	n.must("PUT "+route+"/note", `{"text": ""}`)
+	if notes := n.must("GET /v1/notes", "").Notes; len(notes) > 0 {
+		t.Errorf("the notes are %+v", notes)
 	}
 }

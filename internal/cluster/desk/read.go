@@ -125,10 +125,13 @@ func (d *Desk) getNotes(w http.ResponseWriter, r *http.Request) {
 // If two do, then the one that found it later by its MMSI shows only a namesake.
 func (s survey) notes() []api.Note {
 	all, places, shownMs := []api.Note{}, map[string]int{}, map[string]int64{}
+	unsure := map[string]bool{} // the listed copy is on a neighbour's vessel, under an id that may never have been shown
 	for _, f := range s.bySector {
 		for _, note := range f.Notes {
-			if _, listed := places[note.Act]; !listed {
-				places[note.Act], all = len(all), append(all, note)
+			if place, listed := places[note.Act]; !listed {
+				places[note.Act], all, unsure[note.Act] = len(all), append(all, note), f.Abroad[note.Act]
+			} else if _, shown := shownMs[note.Act]; !shown && unsure[note.Act] && !f.Abroad[note.Act] {
+				all[place], unsure[note.Act] = note, false
 			}
 			if firstMs, shown := shownMs[note.Act]; f.Shown[note.Track] && (!shown || f.FoundMs[note.Act] < firstMs) {
 				all[places[note.Act]], shownMs[note.Act] = note, f.FoundMs[note.Act]
@@ -184,28 +187,43 @@ func (d *Desk) getTrack(w http.ResponseWriter, r *http.Request) {
 
 // locate finds the vessel that was asked about, in the sector that shows it or else in one that has lost it. If none knows it, it answers the request.
 func (s *survey) locate(w http.ResponseWriter, id string) (index int, found findings, ok bool) {
-	for i, f := range s.bySector {
-		if f.acquaintance() >= found.acquaintance() {
-			index, found = i, f
-		}
-	}
-	if found.Identity == nil {
+	if index, found = s.bestAcquainted(); found.Identity == nil {
 		s.notFound(w, "no vessel has, or lately had, the id %.40q", id)
 	}
 	return index, found, found.Identity != nil
 }
 
+func (s *survey) bestAcquainted() (index int, found findings) {
+	for i, f := range s.bySector {
+		if f.acquaintance() >= found.acquaintance() {
+			index, found = i, f
+		}
+	}
+	return index, found
+}
+
 // acquaintance ranks how well a sector knows the vessel that it was asked about.
 func (f findings) acquaintance() int {
 	switch {
-	case f.Identity == nil:
+	case f.Identity == nil && len(f.Notes) == 0:
 		return 0
-	case f.Identity.Lost != nil:
+	case f.Identity == nil: // it has forgotten all but its note
 		return 1
-	case f.Reports == nil: // it sees it across a border
+	case f.Identity.Lost != nil:
 		return 2
+	case f.Reports == nil: // it sees it across a border
+		return 3
 	}
-	return 3
+	return 4
+}
+
+// disowns reports whether a sector that knows a vessel says that a note is not that one's. A sector that does not
+// know it can only tell that the note was once on a track with its id, as in a merge.
+func (f findings) disowns(note api.Note) bool {
+	if f.Identity == nil || note.Track == f.Identity.ID || slices.Contains(f.Identity.Was, note.Track) {
+		return false
+	}
+	return !slices.ContainsFunc(f.Notes, func(own api.Note) bool { return own.Act == note.Act })
 }
 
 func (d *Desk) getNote(w http.ResponseWriter, r *http.Request) {
@@ -217,7 +235,9 @@ func (d *Desk) getNote(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		return
 	}
-	if written := slices.DeleteFunc(s.notes(), func(note api.Note) bool { return d.isOnNamesake(r, s, note, q) }); len(written) > 0 {
+	_, best := s.bestAcquainted()
+	isAnothers := func(note api.Note) bool { return best.disowns(note) || d.isOnNamesake(r, s, note, q) }
+	if written := slices.DeleteFunc(s.notes(), isAnothers); len(written) > 0 {
 		answer.JSON(w, http.StatusOK, slices.MaxFunc(written, func(a, b api.Note) int { return cmp.Compare(a.TimeMs, b.TimeMs) }))
 	} else {
 		s.notFound(w, "there is no note on %.40q", q.ID)

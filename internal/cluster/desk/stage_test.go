@@ -37,6 +37,7 @@ type stageNode struct {
 	raised     map[string]api.Alert // every alert, as its step last gave it
 	recomputed int                  // seconds that history was asked for
 	refusing   int                  // the number, from 1, of a sector whose log takes no act
+	posted     map[int]int64        // unless it is nil, letters are carried too: the number of each sector's last
 	meanwhile  func()               // is called once, after the next act is logged
 	beforehand func()               // and this before
 }
@@ -79,6 +80,10 @@ func (n *stageNode) run(seconds int) {
 					s.Apply(n.nowMs(), sector.Record{Scan: &api.Scan{Site: site.ID, TimeMs: n.nowMs(), Tracks: n.reports(site.ID, n.second)}})
 				}
 			}
+			if letters := sector.LettersAfter(s.Letters(), n.posted[i]); n.posted != nil && len(letters) > 0 {
+				n.posted[i] = letters[len(letters)-1].Number
+				n.notify(i, sector.Mail{Letters: letters})
+			}
 			for _, cut := range slices.Concat(s.Apply(n.nowMs()+100, sector.Record{}).Cuts, s.Apply(n.nowMs()+500, sector.Record{}).Cuts) {
 				if cut.Prepare(); cut.Final && n.mailed {
 					n.notify(i, cut.Mail())
@@ -95,7 +100,7 @@ func (n *stageNode) run(seconds int) {
 	}
 }
 
-// notify gives one sector's notice to the others.
+// notify gives one sector's mail to the others.
 func (n *stageNode) notify(from int, mail sector.Mail) {
 	for to, s := range n.sectors {
 		if own := mail.For(n.layout, to); to != from && !own.Empty() {

@@ -120,6 +120,10 @@ func (x *write) putNote() {
 		return
 	}
 	act, done := x.saveEverywhere(api.PutNote, func() (api.Operation, bool) {
+		if _, found := x.before.bestAcquainted(); found.Identity == nil && len(found.Notes) > 0 { // its vessel is long gone
+			gone := api.Sighting{ID: found.Notes[0].Track, MMSI: found.MMSI, SeenMs: found.SeenMs}
+			return api.Operation{Text: *body.Text, Tracks: []api.Sighting{gone}, Replaces: found.NoteActs}, true
+		}
 		_, found, ok := x.before.locate(x.w, x.r.PathValue("id"))
 		if !ok || len(found.Notes) == 0 && *body.Text != "" && x.refuse(checkNotes(found.NoteCount+1)) {
 			return api.Operation{}, false
