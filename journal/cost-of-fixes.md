@@ -79,6 +79,9 @@ The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+i
 | After an outage, a vessel that cannot be told from a neighbour gets a new id | S-32 |
 | The search for earlier ids follows every outage of over 3 s, and no longer only those of 15 s | S-34 |
 | While a site keeps a heap of new tracks beside 25,000 that have gone, each second takes up to 0.6 s of two cores | S-32 |
+| A new site cannot be added while any sector is down | S-38 |
+| A node that waits in an upgrade reads a checkpoint and its sector's pictures every 5 s | S-36 |
+| A console's note that is replaced before it is answered is always saved first | W-37 |
 | After `admit`, an empty log is founded 2 s later | L-23 |
 | There are about an eighth more collision alerts, since a caution that turns dangerous is raised again | W-2 |
 | If two of a moving log's three or four voters are lost, `admit` waits until one of them is started on an empty disk | L-25 |

@@ -32,6 +32,8 @@ type handover struct {
 	// Lessons keep a site that has been found wrong from being trusted again.
 	Lessons []tracking.Lesson `json:"lessons,omitempty"`
 	Slow    []api.Scan        `json:"slow,omitempty"` // the last reports of the labels that are seldom reported
+	// LacksSlow asks the new rules to search history for those.
+	LacksSlow bool `json:"lacks_slow,omitempty"`
 
 	Divisions []coast.Division `json:"divisions"`
 	// The titles at the borders name regions, so they hold only while the layout has this fingerprint.

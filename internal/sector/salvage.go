@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/gob"
 	"fmt"
+	"slices"
 	"strings"
 
 	"coastpic/api"
@@ -72,4 +73,46 @@ func NameNoted(packed, checkpoint []byte, read func(fromMs, toMs int64, show fun
 		h.Sought = append(h.Sought, soughtVessel{namedVessel{ID: vessel.ID, Labels: vessel.Labels()}, vessel.Fix, vessel.SeenMs})
 	}
 	return h.pack(), err
+}
+
+// Renewed returns a handover, with its clock, for a replica that cannot run the rules in force. It is made of the one that it has,
+// if any, of one that was salvaged from their newest checkpoint, and of the tracks that they show now.
+func Renewed(own, salvaged []byte, shown []api.Track) (packed []byte, clockMs int64, err error) {
+	h, err := unpackHandover(salvaged)
+	if err != nil {
+		return nil, 0, err
+	}
+	h.LacksSlow = true
+	if older, err := unpackHandover(own); err == nil && older.ClockMs >= h.ClockMs {
+		h = older
+	} else if err == nil {
+		h.Vessels, h.Lessons, h.Claimed, h.Whereabouts = older.Vessels, older.Lessons, older.Claimed, older.Whereabouts
+	}
+	h.rename(shown)
+	return h.pack(), h.ClockMs, nil
+}
+
+// rename puts the names of some newer tracks in place of any that they contradict.
+func (h *handover) rename(shown []api.Track) {
+	older := h.Vessels
+	h.Vessels = make([]namedVessel, len(shown))
+	ids, labels := map[string]bool{}, map[[2]string]bool{}
+	for i := range shown {
+		t := &shown[i]
+		if h.Vessels[i], ids[t.ID] = nameOf(t), true; t.Flags&api.Dark != 0 {
+			h.Vessels[i].MMSI, h.Vessels[i].Particulars = t.MMSI, t.Particulars
+		}
+		for _, former := range t.Was {
+			ids[former] = true
+		}
+		for _, source := range t.Sources {
+			labels[[2]string{source.Site, source.Label}] = true
+		}
+	}
+	isReplaced := func(v namedVessel) bool {
+		return ids[v.ID] || slices.ContainsFunc(v.Labels, func(label [2]string) bool { return labels[label] })
+	}
+	h.Vessels = append(h.Vessels, slices.DeleteFunc(older, isReplaced)...)
+	slices.SortFunc(h.Vessels, func(a, b namedVessel) int { return strings.Compare(a.ID, b.ID) })
+	h.Sought = slices.DeleteFunc(h.Sought, func(v soughtVessel) bool { return isReplaced(v.namedVessel) })
 }

@@ -44,3 +44,36 @@ func TestWhatPeopleDidIsSalvagedFromACheckpointOfOlderRules(t *testing.T) {
 		t.Errorf("its past alerts cannot be listed: %v", err)
 	}
 }
+
+// The replica that has run the old rules alone for two minutes has failed. One label has meanwhile passed to another vessel.
+func TestARenewedHandoverHasTheIDsAndAlertsThatCameAfterTheNodesOwn(t *testing.T) {
+	f := newDuty(t)
+	f.reports = func(site string, second int) []api.Report {
+		switch {
+		case site == "ais" && second == 100:
+			return parseReports(second, "overboard,n=-3000,mmsi=972000001,status=14")
+		case site == "a" && second < 40:
+			return parseReports(second, "1,ve=5")
+		case site == "a" && second > 90:
+			return parseReports(second, "1,n=4000,ve=-3", "2,n=2000,ve=2")
+		}
+		return nil
+	}
+	f.run(20)
+	own := f.final.Handover()
+	f.run(110)
+	salvaged := must(sector.Salvage(f.final.Checkpoint()))
+	f.run(20)
+	shown, calls := []api.Track{f.trackOf("a", "1"), f.trackOf("a", "2")}, f.alerts(api.AlertDistress)
+	renewed, _, err := sector.Renewed(own, salvaged, shown)
+	f.takeOver(must(renewed, err))
+	f.run(5)
+	for _, before := range shown {
+		if id := f.trackOf("a", before.Sources[0].Label).ID; id != before.ID {
+			t.Errorf("%s is now %s", before.ID, id)
+		}
+	}
+	if kept := f.alerts(api.AlertDistress); len(kept) != 1 || kept[0].ID != calls[0].ID {
+		t.Errorf("the alerts were %s, and are %s", asJSON(calls), asJSON(kept))
+	}
+}

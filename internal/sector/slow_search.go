@@ -17,12 +17,12 @@ import (
 // It may give a bare tick in place of a scan whose site is not wanted.
 type ScanReader func(fromMs int64, wanted func(site string) bool, show func(stampMs int64, record Record) bool) error
 
-// WithSlowReports returns a handover that has the last reports of its slow broadcasts, though the first version wrote it.
+// WithSlowReports returns a handover that has the last reports of its slow broadcasts, though the first version wrote it, or it was Renewed.
 func WithSlowReports(layout *coast.Layout, index int, packed []byte, read ScanReader) ([]byte, error) {
 	// It goes back a minute at a time, and leaves out each receiver once it has all its labels. Most have sent them all lately.
 	const latelyMs, stepMs = 20_000, 60_000
 	h, err := unpackHandover(packed)
-	if err != nil || h.Watch.Linked || h.Slow != nil {
+	if err != nil || h.Watch.Linked && !h.LacksSlow || h.Slow != nil {
 		return packed, err
 	}
 	search := h.newSlowSearch()

@@ -238,6 +238,14 @@ func (a *Archive) checkInherited(newest *shelf.Seal) error {
 	return nil
 }
 
+// checkBegun keeps a new half from saying that a picture of the whole is not kept, while it does not know its own clock.
+func (a *Archive) checkBegun() error {
+	if a.origin.To != "" && a.clockMs.Load() == 0 {
+		return fmt.Errorf("sector %s has divided from %s, and is still reading their history: try again", a.id, a.origin.From)
+	}
+	return nil
+}
+
 // lookForInheritance finds out whether a new half without history will ever get any. It will not if the old half has gone on, and
 // no node has what they shared: that has expired, and the new half's own disks are lost.
 func (a *Archive) lookForInheritance(ctx context.Context) {

@@ -21,6 +21,9 @@ const recomputeWithin = time.Minute
 
 // Cut recomputes one revision of a kept second. Its picture has the bytes that were served live.
 func (a *Archive) Cut(ctx context.Context, timeMs int64, revision int) (*sector.Cut, error) {
+	if err := a.checkBegun(); err != nil {
+		return nil, err
+	}
 	want := wanted{timeMs, revision, revision}
 	if revision == Newest {
 		want.first, want.last = 0, sector.FinalRevision

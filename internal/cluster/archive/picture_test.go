@@ -178,3 +178,14 @@ func TestAReplayWaitsWhileItsHolderIsOverdrawn(t *testing.T) {
 	}
 	w.requireServed(cut)
 }
+
+func TestTheNewHalfOfASectorDeniesNoPictureBeforeItHasRecovered(t *testing.T) {
+	w := newWorld(t, 1)
+	w.runOnTime(50, func() {})
+	heir := w.dividedOnDisk()
+	_, recomputing := heir.Cut(t.Context(), beginMs+10_000, sector.FinalRevision)
+	_, reading := heir.Stored(t.Context(), beginMs+10_000, sector.FinalRevision)
+	if errors.Is(recomputing, ErrNotKept) || errors.Is(reading, ErrNotKept) {
+		t.Errorf("a final of the whole gets %v, and its stored tracks %v", recomputing, reading)
+	}
+}

@@ -162,9 +162,8 @@ func TestReportsOfAnyTimeAreExported(t *testing.T) {
 }
 
 // The request has passed its barrier in the whole, which then divides.
-func TestTheNewHalfOfASectorExportsWhatItInheritsBeforeItHasRecovered(t *testing.T) {
-	w := newWorld(t, 1)
-	w.runOnTime(50, func() {})
+// dividedOnDisk stops the only replica, and returns a new half of its history that has not recovered.
+func (w *world) dividedOnDisk() *Archive {
 	r := w.replicas[0]
 	r.stop()
 	layout := halvedLayout()
@@ -172,9 +171,14 @@ func TestTheNewHalfOfASectorExportsWhatItInheritsBeforeItHasRecovered(t *testing
 	last := h.Sector(0).ownNewest()
 	division := coast.Division{From: "s1", To: layout.Heir("s1"), AtMs: last.StartMs + stretchMs}
 	w.must(h.Divide(sector.Fork{Division: division, FirstSequence: last.LastSequence + 1}))
+	return h.Sector(1)
+}
 
+func TestTheNewHalfOfASectorExportsWhatItInheritsBeforeItHasRecovered(t *testing.T) {
+	w := newWorld(t, 1)
+	w.runOnTime(50, func() {})
 	listed, all := 0, table.Selection{ToMs: endOfTime, Within: func(_, _ float64) bool { return true }}
-	err := h.Sector(1).Reports(t.Context(), all, func(*api.LoggedReport) error { listed++; return nil })
+	err := w.dividedOnDisk().Reports(t.Context(), all, func(*api.LoggedReport) error { listed++; return nil })
 	if err != nil || listed == 0 {
 		t.Errorf("it lists %d reports: %v", listed, err)
 	}

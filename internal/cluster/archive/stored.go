@@ -15,6 +15,9 @@ import (
 
 // Stored returns the tracks of a second's revision 0 or final, whatever rules made them.
 func (a *Archive) Stored(ctx context.Context, timeMs int64, revision int) (*shown.Picture, error) {
+	if err := a.checkBegun(); err != nil {
+		return nil, err
+	}
 	moment := shown.Moment{TimeMs: timeMs, Final: revision != 0}
 	if revision != Newest && revision != RevisionOf(moment) || !a.hasCut(timeMs, RevisionOf(moment)) {
 		return nil, ErrNotKept

@@ -49,6 +49,9 @@ func (n *node) issueCredential(w http.ResponseWriter, r *http.Request) {
 		answer.Errorf(w, http.StatusBadRequest, "%v", err)
 		return
 	}
+	if wanted.Role == credential.Site && !n.hearOfSite(w, r, wanted.Site) {
+		return
+	}
 	if _, known := n.replicas.Home(wanted.Site); wanted.Role == credential.Site && !known {
 		answer.Errorf(w, http.StatusBadRequest, "site %q is unknown: add it with PUT /v1/sites/ID", wanted.Site)
 		return

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"golang.org/x/sync/errgroup"
 
+	"coastpic/api"
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/deadline"
@@ -156,6 +157,7 @@ func (n *node) assemble(ctx context.Context) (err error) {
 		HearForks: n.history.HearForks, InStorm: func() bool { return n.gateway.InStorm() },
 		Memory: func(index int) replica.Memory { return n.history.Sector(index) }, Shaped: n.shape.settled,
 		Salvage: func(ctx context.Context, index int) ([]byte, error) { return n.history.Sector(index).Salvage(ctx) },
+		Latest:  func(ctx context.Context, region int) (*api.Picture, error) { return n.hub.Latest(ctx, region) },
 	})
 	n.registry.MustRegister(n.suspectGauges())
 	n.gateway = gateway.New(n.replicas, n.layout().Coast.Bounds, n.config.Limits.Site, n.registry)

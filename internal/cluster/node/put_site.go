@@ -33,6 +33,9 @@ func (n *node) putSite(w http.ResponseWriter, r *http.Request) {
 		answer.Errorf(w, http.StatusBadRequest, "site %.80q: %v", site.ID, err)
 		return
 	}
+	if !n.hearOfSite(w, r, site.ID) {
+		return
+	}
 	home, known := n.replicas.Home(site.ID)
 	if !known {
 		home = n.layout().SectorAt(site.Lat, site.Lon)

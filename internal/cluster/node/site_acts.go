@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 
@@ -17,6 +18,9 @@ func (n *node) actOnSite(kind api.ActKind) http.HandlerFunc {
 }
 
 func (n *node) actAtHome(w http.ResponseWriter, r *http.Request, act api.Act) {
+	if !n.hearOfSite(w, r, act.SiteID) {
+		return
+	}
 	home, known := n.replicas.Home(act.SiteID)
 	if !known {
 		answer.Errorf(w, http.StatusNotFound, "there is no site %.80q: GET /v1/sites lists them", act.SiteID)
@@ -25,6 +29,22 @@ func (n *node) actAtHome(w http.ResponseWriter, r *http.Request, act api.Act) {
 	if act, done := n.act(w, r, home, act); done {
 		answer.JSON(w, http.StatusOK, act)
 	}
+}
+
+// hearOfSite makes sure that a site which this node does not know is in no sector. If it cannot, it answers the request.
+func (n *node) hearOfSite(w http.ResponseWriter, r *http.Request, id string) bool {
+	_, known := n.replicas.Home(id)
+	return known || n.hearAll(w, r)
+}
+
+func (n *node) hearAll(w http.ResponseWriter, r *http.Request) bool {
+	ctx, cancel := context.WithTimeout(r.Context(), actWithin)
+	defer cancel()
+	err := n.replicas.HearAll(ctx)
+	if err != nil {
+		answer.Errorf(w, http.StatusServiceUnavailable, "this needs every sector: send it again when all are up: %v", err)
+	}
+	return err == nil
 }
 
 // putLimits sets the limits of the site that the path names, or else of every site.
@@ -41,9 +61,12 @@ func (n *node) putLimits(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	var act api.Act
-	for index := range n.layout().Sectors {
+	for told := 0; told < len(n.layout().Sectors); {
 		var done bool
-		if act, done = n.act(w, r, index, asked); !done {
+		if act, done = n.act(w, r, told, asked); !done {
+			return
+		}
+		if told++; told == len(n.layout().Sectors) && !n.hearAll(w, r) { // one may have divided just before it was told
 			return
 		}
 	}

@@ -6,8 +6,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
+	"coastpic/api"
 	"coastpic/internal/cluster/wholefile"
 	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
@@ -17,7 +19,7 @@ import (
 // replica keeps a handover on its disk, from time to time and when it stops. An old one costs only the ids that
 // came after it: the acts are in the log, and the alerts are noted beside it.
 
-const keepHandoverEvery = 20 * time.Second
+const keepHandoverEvery, followOthersEvery = 20 * time.Second, 5 * time.Second
 
 func (r *replica) handoverFile() string { return filepath.Join(r.Dir, r.id+".json.gz") }
 
@@ -93,13 +95,64 @@ func (r *replica) keepHandovers(ctx context.Context) {
 	for pause, running := time.Second, true; running; {
 		running = sleep.For(ctx, pause)
 		if clockMs := r.handoverMs(); clockMs > r.keptMs.Load() {
-			if err := wholefile.Write(r.handoverFile(), r.handover()); err != nil {
+			if err := r.keepHandover(r.handover(), clockMs); err != nil {
 				r.logger.Error("could not keep a handover for the next upgrade", "error", err)
 			} else {
-				r.keptMs.Store(clockMs)
 				_ = r.news.Turn() // or else the next handover does
 			}
 			pause = keepHandoverEvery
 		}
 	}
+}
+
+// followOtherRules keeps a waiting replica's handover young. It votes, so the last replica of the old rules can run on for any time,
+// and if that one then fails, no other has what it showed.
+func (r *replica) followOtherRules(ctx context.Context) {
+	for r.Salvage != nil && sleep.For(ctx, followOthersEvery) {
+		if r.status().Phase != Waiting || !r.otherRulesRun() || !r.sharesLayout() {
+			continue
+		}
+		if err := r.renewHandover(ctx); err != nil && ctx.Err() == nil {
+			r.logger.Warn("could not keep up with the rules in force, so an upgrade may lose ids", "error", err)
+		}
+	}
+}
+
+// sharesLayout reports whether the rules in force have this node's regions.
+func (r *replica) sharesLayout() bool {
+	return strings.HasSuffix(r.InForce(r.index), r.Layout().Fingerprint())
+}
+
+func (r *replica) renewHandover(ctx context.Context) error {
+	salvaged, err := r.Salvage(ctx, r.index)
+	if err != nil || salvaged == nil {
+		return err
+	}
+	var shown []api.Track
+	for _, region := range r.Layout().Sectors[r.index].Regions {
+		picture, err := r.Latest(ctx, region)
+		if err != nil {
+			return err
+		}
+		shown = append(shown, picture.Tracks...)
+	}
+	packed, clockMs, err := sector.Renewed(r.handover(), salvaged, shown)
+	if err != nil || r.status().Phase != Waiting {
+		return err
+	}
+	return r.keepHandover(packed, clockMs)
+}
+
+// keepHandover replaces the one on disk, unless that is newer.
+func (r *replica) keepHandover(packed []byte, clockMs int64) error {
+	r.keeping.Lock()
+	defer r.keeping.Unlock()
+	if clockMs < r.keptMs.Load() {
+		return nil
+	}
+	err := wholefile.Write(r.handoverFile(), packed)
+	if err == nil {
+		r.keptMs.Store(clockMs)
+	}
+	return err
 }

@@ -89,6 +89,8 @@ type replica struct {
 	abort   context.CancelCauseFunc // ends the present run
 
 	othersReadMs int64 // see Status
+
+	keeping sync.Mutex // held while the handover is written
 }
 
 // run keeps the replica going until ctx ends. Whatever stops one run, the next recovers afresh.
@@ -97,6 +99,7 @@ func (r *replica) run(ctx context.Context) {
 	defer keeper.Wait()
 	r.recallHandover()
 	keeper.Go(func() { r.keepHandovers(ctx) })
+	keeper.Go(func() { r.followOtherRules(ctx) })
 	for ctx.Err() == nil {
 		err := r.runOnce(ctx)
 		r.answers.forget()

@@ -47,6 +47,8 @@ type Config struct {
 	Memory func(index int) Memory
 	// Salvage makes a handover from a sector's history, or returns nil if that has none. Optional.
 	Salvage func(ctx context.Context, index int) ([]byte, error)
+	// Latest returns the newest picture of a region that any replica has shown. It is needed if Salvage is given.
+	Latest  func(ctx context.Context, region int) (*api.Picture, error)
 	Metrics prometheus.Registerer
 	Logger  *slog.Logger
 }

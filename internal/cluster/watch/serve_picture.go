@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"coastpic/api"
 	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/cluster/share"
 	"coastpic/internal/sleep"
@@ -61,6 +62,22 @@ func (h *Hub) locateRequest(ctx context.Context, r *http.Request) (question, err
 		return question{}, err
 	}
 	return h.locate(ctx, region, m)
+}
+
+// Latest returns a region's newest picture, from whichever replica has it, under whatever rules.
+func (h *Hub) Latest(ctx context.Context, region int) (*api.Picture, error) {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	q, err := h.locate(ctx, region, moment{latest: true})
+	if err != nil {
+		return nil, err
+	}
+	binary, _, err := h.fetch(ctx, q, binaryForm)
+	if err != nil {
+		return nil, err
+	}
+	picture := new(api.Picture)
+	return picture, picture.UnmarshalBinary(binary)
 }
 
 // recent reports whether a question is about one of the feed's versions, whose encodings readers share.

@@ -2,6 +2,7 @@ package live_test
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -202,4 +203,36 @@ func checkLastSecondsOutlastAnUpgrade(t *testing.T, c *rig.Cluster, program stri
 	traffic.stop()
 	checkKept(t, c, 0, traffic.scans())
 	return lastMs
+}
+
+// One node has been upgraded, and the second is slow to come back. The third carries on alone, and fails just before it does.
+func TestAnUpgradeKeepsWhatTheLastOldNodeShowedBeforeItFailed(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	program, c := otherRules(t), rig.Start(t, sound, 3)
+	time.Sleep(15 * time.Second) // for a first handover
+	upgrade(c, program, syscall.SIGTERM, 0)
+	time.Sleep(3 * time.Second)
+	c.Signal(syscall.SIGTERM, 1)
+	c.AwaitGone(1)
+	time.Sleep(65 * time.Second)
+	traffic := startTraffic(t, c)
+	post(t, c.Client(c.SiteTokens["east"], 2), latticeScan("east", 0, 1, func(_ int, r *api.Report) { r.MMSI = 972_000_000 }))
+	traffic.awaitMore(t, 4*25)
+	before, calls := tracksAt(t, c, 2, thisSecondMs()-12_000), decode[lists](t, c.Get(2, "/v1/alerts?kind=distress")).Alerts
+	maps.DeleteFunc(before, func(_ string, track api.Track) bool { return track.MMSI == 972_000_000 })
+
+	c.Kill(2)
+	c.Nodes[1].Command[0] = program
+	c.Restart(1)
+	c.AwaitReady(0, 1)
+	traffic.awaitMore(t, 4*5)
+	after := tracksAt(t, c, 0, thisSecondMs())
+	if maps.DeleteFunc(before, func(id string, _ api.Track) bool { return after[id].ID == id }); len(before) > 0 || len(after) < vessels {
+		t.Errorf("of %d vessels, %d have lost their ids", len(after), len(before))
+	}
+	kept := decode[lists](t, c.Get(0, "/v1/alerts?kind=distress")).Alerts
+	if len(calls) != 1 || len(kept) != 1 || kept[0].ID != calls[0].ID {
+		t.Errorf("the alerts were %+v, and are %+v", calls, kept)
+	}
 }

@@ -91,3 +91,59 @@ func TestAnEditedCoastFileAddsItsNewSitesAndSaysWhichAreNotInForce(t *testing.T)
 		t.Errorf("status still says %s", said)
 	}
 }
+
+// A node that starts while a sector is down has only its coast file to go by, and an added site is not in that.
+func TestASiteGetsNoSecondHomeWhileItsSectorIsDown(t *testing.T) {
+	t.Parallel()
+	c := rig.Start(t, sitesInARow(2, 1), 6)
+	west, east := []byte(`{"kind": "ais", "lat": 50.1, "lon": 0.1, "range_m": 60000}`), []byte(`{"kind": "ais", "lat": 50.1, "lon": 0.7, "range_m": 60000}`)
+	awaitStatus(t, c, 0, http.MethodPut, "/v1/sites/van", c.AdminToken, east, http.StatusOK)
+	halves := regionsOfTheRow(t, c, 0)
+	var home, others []int
+	for i, n := range c.Nodes {
+		if slices.Contains(halves[1].Replicas, n.Name) {
+			home = append(home, i)
+		} else {
+			others = append(others, i)
+		}
+	}
+	c.Kill(home[0], home[1], others[0])
+	time.Sleep(5 * time.Second) // the third replica is then no longer current, and stops telling of its sites
+	c.Restart(others[0])
+	for until := time.Now().Add(10 * time.Second); time.Now().Before(until); time.Sleep(500 * time.Millisecond) {
+		if status, text := c.Request(others[0], http.MethodPut, "/v1/sites/van", c.AdminToken, west); status == http.StatusOK {
+			t.Fatalf("with its sector down, the site is put: %s", text)
+		}
+		if status, text := c.Request(others[0], http.MethodPost, "/v1/sites/van/quarantine", c.AdminToken, nil); status == http.StatusNotFound {
+			t.Fatalf("with its sector down, a quarantine gets %s", text)
+		}
+	}
+	c.Restart(home[0], home[1])
+	rig.Await(t, "the site to be moved", func() error {
+		status, text := c.Request(others[0], http.MethodPut, "/v1/sites/van", c.AdminToken, west)
+		if status != http.StatusOK {
+			return fmt.Errorf("%d %s", status, text)
+		}
+		if put := decode[node.PutSite](t, text); put.Sector != halves[1].Sector {
+			t.Errorf("its home was %s, and is %s", halves[1].Sector, put.Sector)
+		}
+		return nil
+	})
+}
+
+func TestLimitsThatAreSetInTheMomentOfADivisionHoldInBothHalves(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	c := rig.Start(t, sound, 3)
+	atMs := decode[struct {
+		AtMs int64 `json:"at_ms"`
+	}](t, administer(t, c, http.MethodPost, "/v1/sectors/s1/divide", "")).AtMs
+	time.Sleep(time.Until(time.UnixMilli(atMs + 1)))
+	awaitStatus(t, c, 2, http.MethodPut, "/v1/limits", c.AdminToken, []byte(`{"reports": 5432}`), http.StatusOK)
+	rig.Await(t, "every site to have the limit", func() error {
+		if listed := c.Get(0, "/v1/sites"); bytes.Count(listed, []byte(`"reports":5432`)) != len(sound.Sites) {
+			return fmt.Errorf("the sites are %s", listed)
+		}
+		return nil
+	})
+}

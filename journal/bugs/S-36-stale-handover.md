@@ -1,0 +1,14 @@
+# S-36 If the last old node failed in a slow upgrade, ids and alerts were lost
+
+**Found by** the tester of the operator's tools.
+
+**How it showed.** One node had been upgraded, and the second took 130 s to come back. The third, which had carried on alone, was killed just before that.
+Vessels of that time got new ids without `was`, a note was left behind, and four distress alerts came back under new ids.
+
+**Cause.** A waiting replica votes, so the old rules can run on for any time. But its handover stayed as old as its upgrade, and the new rules began from the second node's.
+
+**Fix.** Every 5 s a waiting replica renews its handover, from the newest checkpoint in history and the labels of the tracks that are being shown. It is then at most about 30 s old, like any after a kill.
+
+**Cost.** A waiting node reads a checkpoint and its sector's pictures every 5 s. The handover has a new field. With another coast file's regions it is not renewed, and what was learned against the sites since the node's own upgrade is not in it.
+
+**Tests.** `TestARenewedHandoverHasTheIDsAndAlertsThatCameAfterTheNodesOwn`, and the live `TestAnUpgradeKeepsWhatTheLastOldNodeShowedBeforeItFailed`, which needs `-long` and failed first.
