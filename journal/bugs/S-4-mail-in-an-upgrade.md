@@ -12,4 +12,6 @@ leave one for a sector that is new.
 
 **Test.** `TestReportsCrossABorderWhileOnlyOneOfItsSectorsHasBeenUpgraded`.
 
-What remains has no marked test. It is the old program's courier that holds the mail back, by a check that it makes before it sends anything, so nothing in this program runs that could be tested or mended. A stand-in for that courier would only fail by its own making.
+**Still open.** The old program's courier holds the mail back, by a check that it makes before it sends anything, and it has no way to be asked for its mail.
+`TestReportsLeaveASectorOfTheFirstProgramForOneThatHasBeenUpgraded` is marked. With `-earlier` it fails from bd2a8d3, and passes from 46b7790.
+CI has neither program, so there it builds this one with the old courier's line, which fails in the same way.

@@ -130,6 +130,11 @@ func TestReportsCrossABorderWhileOnlyOneOfItsSectorsHasBeenUpgraded(t *testing.T
 	takesLong(t)
 	t.Parallel()
 	program, c := otherRules(t), rig.Start(t, sitesInARow(2, 1), 6)
+	reportAcrossAnUpgradedBorder(t, c, program, "a")
+}
+
+// reportAcrossAnUpgradedBorder upgrades the western of two sectors, and has one site report a vessel in each.
+func reportAcrossAnUpgradedBorder(t *testing.T, c *rig.Cluster, program, siteID string) {
 	replicas := regionsOfTheRow(t, c, 0)[0].Replicas
 	var western, eastern []int
 	for node := range c.Nodes {
@@ -143,19 +148,21 @@ func TestReportsCrossABorderWhileOnlyOneOfItsSectorsHasBeenUpgraded(t *testing.T
 		upgrade(c, program, syscall.SIGTERM, node)
 		time.Sleep(5 * time.Second)
 	}
-	site := c.Client(c.SiteTokens["a"], western...)
-	post(t, site, mooredAlongTheRow("a", time.Now().UnixMilli(), 0.3)) // which waits for the new rules
+	post(t, c.Client(c.SiteTokens["a"], western...), mooredAlongTheRow("a", time.Now().UnixMilli(), 0.3)) // which waits for the new rules
+	site := c.Client(c.SiteTokens[siteID], map[string][]int{"a": western, "b": eastern}[siteID]...)
 	var lastMs int64
 	for range 8 {
 		time.Sleep(time.Second)
 		lastMs = time.Now().UnixMilli()
-		if counts := post(t, site, mooredAlongTheRow("a", lastMs, 0.3, 0.5)); counts.Accepted+counts.Duplicate != 2 {
+		if counts := post(t, site, mooredAlongTheRow(siteID, lastMs, 0.3, 0.5)); counts.Accepted+counts.Duplicate != 2 {
 			t.Fatalf("the scan got %+v", counts)
 		}
 	}
 	for region, node := range map[string]int{"r01": western[0], "r02": eastern[0]} {
 		if tracks := final(t, c, node, region, lastMs/1000*1000).Tracks; len(tracks) != 1 {
 			t.Errorf("a vessel in %s was accepted 8 times, and the final has %d tracks", region, len(tracks))
+		} else if !slices.ContainsFunc(tracks[0].Sources, func(s api.Source) bool { return s.Site == siteID }) {
+			t.Errorf("a vessel in %s was accepted 8 times from %s, and the final has it only from %+v", region, siteID, tracks[0].Sources)
 		}
 	}
 }
