@@ -15,7 +15,6 @@ import (
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
-	"coastpic/internal/sleep"
 )
 
 // A process that is killed saves no unsealed tracks, and the next may have rules that cannot compute them. So each picture also
@@ -211,27 +210,6 @@ func (a *Archive) pagedWithin(afterMs, throughMs int64) (pictures []*shown.Pictu
 		pictures = complete(pictures, a.ownPage(strconv.FormatInt(firstMs, 10)), afterMs, throughMs)
 	}
 	return pictures
-}
-
-// pagedByPeers is the same for the other nodes' pages.
-// This node may have been down while they were shown, and a seal is for good, so it waits until most replicas have given theirs.
-func (a *Archive) pagedByPeers(ctx context.Context, afterMs, throughMs int64) (pictures []*shown.Picture, err error) {
-	take := func(more []*shown.Picture) { pictures = complete(pictures, more, afterMs, throughMs) }
-	given := map[string]bool{a.config.Node: true}
-	lacking := func(nodes []string) []string {
-		return slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return given[node] })
-	}
-	for {
-		for offer := range a.replies(ctx, lacking(a.config.Peers()), request{Ask: askPages, FromMs: afterMs, Ms: throughMs}, workTimeout) {
-			given[offer.node] = a.takeOffered(ctx, offer, take)
-		}
-		if replicas := a.config.Replicas(a.index); len(lacking(replicas)) <= (len(replicas)-1)/2 {
-			return pictures, nil
-		}
-		if !sleep.For(ctx, askPeersEvery) {
-			return nil, ctx.Err()
-		}
-	}
 }
 
 // takeOffered reports whether a peer has given all the pages that it can.

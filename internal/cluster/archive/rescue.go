@@ -76,17 +76,33 @@ func readUnsummed(content []byte) ([]*shown.Picture, error) {
 
 // rescue adds to the recent pictures, and to the given verdicts, those that any node has saved.
 func (a *Archive) rescue(ctx context.Context) {
+	if silent, restart := a.rescueFrom(ctx, a.config.Peers()), a.lastRestart.Load(); len(silent) > 0 && restart != nil {
+		a.recent.lack(restart.StampMs) // until they are sealed, nobody can say that there was no such picture
+	}
+}
+
+// rescueFrom asks only some peers, and returns those that fell silent.
+func (a *Archive) rescueFrom(ctx context.Context, peers []string) (silent []string) {
 	a.takeOwnUnsealed()
-	for node := range a.askAll(ctx, a.config.Peers(), request{Ask: askToSave}, workTimeout) {
+	for saved := range a.replies(ctx, peers, request{Ask: askToSave}, workTimeout) {
+		failures := saved.err
 		for file, take := range a.takers() {
-			var content bytes.Buffer
-			if a.download(ctx, node, request{Ask: askChunk, File: file}, &content) == nil { // it may have none
-				take(node, content.Bytes())
+			if errors.Is(failures, errSilent) {
+				break
 			}
+			var content bytes.Buffer
+			err := a.download(ctx, saved.node, request{Ask: askChunk, File: file}, &content) // it may have none
+			if failures = errors.Join(failures, err); err == nil {
+				take(saved.node, content.Bytes())
+			}
+		}
+		if errors.Is(failures, errSilent) {
+			silent = append(silent, saved.node)
 		}
 	}
 	a.takeBookmarked(ctx)
 	a.cutLastFinals()
+	return silent
 }
 
 // takeBookmarked takes the tracks in the newest bookmark of other rules. They are all that a killed program leaves, if it kept no pages.
@@ -176,7 +192,7 @@ func (a *Archive) takeUnsealed(node string, content []byte) {
 		a.logger.Warn("passed over a file of unsealed tracks, which is not known to be this cluster's", "of", node)
 		return
 	}
-	if errors.Is(err, shelf.ErrNoSum) && node == a.config.Node {
+	if errors.Is(err, shelf.ErrNoSum) {
 		a.putOnPages(pictures) // an earlier program kept none, and its file will be replaced
 	}
 	a.recent.putNew(pictures)

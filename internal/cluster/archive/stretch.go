@@ -8,7 +8,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"hash"
-	"slices"
 	"strings"
 	"time"
 
@@ -51,7 +50,8 @@ type openStretch struct {
 	checkpoints []shelf.Checkpoint
 	pictures    []*shown.Picture
 	records     hash.Hash
-	foreign     bool // some of its pictures were made under other rules
+	foreign     bool  // some of its pictures were made under other rules
+	foreignToMs int64 // the stamp of the last record that shows a replica running those rules, or 0
 }
 
 // follow makes the writer go on from a closed stretch, or from the start of the log if that is nil.
@@ -174,18 +174,9 @@ func (w *writer) begin(ctx context.Context, clockMs int64) error {
 func (w *writer) close(ctx context.Context) error {
 	open := w.open
 	if open.foreign {
-		w.stopEncoding() // the other sectors must not wait for this one's peers
-		ofPeers, err := w.pagedByPeers(ctx, w.previous.ClockMs, open.seal.ClockMs)
-		if err != nil {
+		if err := w.gather(ctx); err != nil || w.open == nil {
 			return err
 		}
-		w.rescue(ctx)
-		rescued, _ := w.recent.list()
-		rescued = slices.Concat(rescued, w.pagedWithin(w.previous.ClockMs, open.seal.ClockMs), ofPeers)
-		if w.adopt(ctx, open.seal.ClockMs); w.open == nil { // a peer that has sealed its pictures no longer offers them
-			return nil
-		}
-		open.pictures = complete(open.pictures, rescued, w.previous.ClockMs, open.seal.ClockMs)
 	}
 	tracks, err := w.shelf.NewDraft()
 	if err != nil {

@@ -161,6 +161,9 @@ func (w *writer) addReplayed(ctx context.Context, item *applied) error {
 		return err
 	}
 	w.open.foreign = w.open.foreign || item.foreign
+	if item.foreign && item.Record.Rules == "" && item.Record.Handover == nil && item.Record.Mail == nil {
+		w.open.foreignToMs = w.open.seal.ClockMs
+	}
 	return nil
 }
 
