@@ -67,6 +67,7 @@ The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+i
 | After a long outage, a site can be left unread for 30 s, a replica can rest for 90 s, and history can be five minutes late | P-2 |
 | After a restart while history is over 30 s behind, exports and trails of that time get 503 until one replica has computed it again | P-9 |
 | While history is behind, all its tracks wait on disk and all its verdicts in memory: by arithmetic, 3 GB and 130 MB an hour on a node of the full coast. The tracks share a full disk's last 64 MiB with the log. After an upgrade, a stretch of the old rules waits for most replicas, and 5 s more for a frozen one | H-33 |
+| After an upgrade, history waits up to ten minutes for a replica that is down, if it lacks a picture. Trails across the upgrade get 503 until then, and otherwise for about a second | H-36, H-37 |
 | One token holds at most 96 MiB of a node, which is about 1,200 consoles, or far fewer that read whole pictures slowly | A-22 |
 | A node with no replica of the credentials answers 503 while its bus is cut | A-23 |
 | One merge or split beyond 256 that are in use is refused | W-26 |
@@ -93,7 +94,7 @@ The rules are now number 93, so a cluster of bd2a8d3 goes through [an upgrade](.
 | where | what changed |
 | --- | --- |
 | the log's folder | the cluster's id, the node's name, and the last agreed time. A mark of the disk's generation is kept under `/run/coastpic`, which a container needs mounted |
-| history and backups | each seal names its cluster and the stretch before it. New are `shape.json`, `beginning`, `rolls/`, `unsealed.verdicts` and `set-aside/`. bd2a8d3 cannot read the new `unsealed.tracks` |
+| history and backups | each seal names its cluster and the stretch before it. New are `shape.json`, `beginning`, `rolls/`, `unsealed.verdicts` and `set-aside/` |
 | the log's records | more fields in acts, mail and handovers. A handover of over 4 MiB is logged in parts, and that sector cannot go back to bd2a8d3 |
 | the bus | more fields in beats, statuses and announcements, and a signed poll of the credentials |
 | the log's records and the bus, later | labels' whereabouts in handovers; noted ships and renamings in notices; `heir` in a division's act; `resting`, `leapt_ms` and `passed` in statuses. A sector's id can be like `s2-2` |
@@ -102,7 +103,7 @@ The rules are now number 93, so a cluster of bd2a8d3 goes through [an upgrade](.
 | checkpoints | each vessel's last fix, and one entry for each vessel that has gone (S-32), and when each came back (S-34). In the watch, the last vessel that each has swallowed (S-33) |
 | checkpoints and handovers | the broadcasts that are in doubt (T-45); whether a note went to a neighbour's vessel (W-41) |
 | bookmarks | `openings` |
-| `unsealed.tracks`, pages, bookmarks and rolls | a mark of the cluster, of 8 to 80 bytes, where 46b7790 passes over it. Files without one are still read (H-28) |
+| `unsealed.tracks`, pages, bookmarks and rolls | a mark of the cluster, of 8 to 20 bytes, where earlier programs pass over it. Files without one are still read (H-28). The checksum of `unsealed.tracks` is in its Parquet footer (H-36) |
 | the bus, for history | a peer can be asked for its pages (H-33) |
 | the ledger of reports | fingerprints of 64 bits, which take about 60 MB more |
 | the interface | the flag `unconfirmed`; `dropped` and `witness` in alerts; 409 for an `Idempotency-Key` that is used again; a signature in evidence |

@@ -32,3 +32,8 @@ A machine that miscomputes in just those moments is not outvoted (`TestAnOverwhe
 
 **Attacked.** Beside a silent replica, a restart passed over even its own bookmark, and repeated 13 finals where 5 would do. With one node down and the other two killed together, the picture waited for that.
 It now takes its own (`TestARestartBesideASilentReplicaStillTakesItsOwnBookmark`). By reading, the search for a stretch to go on from ends at the first that the log no longer has, so it does not wait for the silent one.
+
+**A second attempt,** by a developer of history. To refuse one word even when overwhelmed makes the marked test pass, but the wrong picture still wins when both other replicas restart together
+(`TestTwoReplicasThatRestartBesideAFaultyOneDoNotTakeItsState`, marked). To refuse it always passed the archive's tests but that of P-2, and was not kept. No replica could then leap to a bookmark that only the foremost has computed,
+so all three would run the same steps, which is one cause of P-2: after long outages no picture came again, with no machine at fault. We did not run that load with it.
+Nor can the picture wait for the dispute, since none is seen until a second replica has computed the same second.

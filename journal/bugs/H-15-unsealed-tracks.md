@@ -8,7 +8,7 @@
 Its reader survives a panic, and checks the footer first: one bit there could name another codec, which asked for memory until there was none.
 It then writes the pictures again, and believes the file only if that gives the same bytes. The pages have checksums of their own, and all else in the file follows from them.
 
-**Cost.** Earlier programs cannot read the new file, which matters only for the last 15 s of tracks before a downgrade.
+**Cost.** Earlier programs could not read the new file, until its checksum was moved into the footer ([H-36](H-36-last-old-replica-away.md)).
 The check of an earlier file needs the Parquet writer to give the bytes that it gave in bd2a8d3. If a new library does not, such a file is passed over with a warning.
 
 **Tests.** Those in `archive/rescue_test.go`. Files that bd2a8d3 itself had left were also read, and believed.

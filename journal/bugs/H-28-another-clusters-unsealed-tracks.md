@@ -10,7 +10,7 @@ At an upgrade just then, the other cluster's tracks would have been sealed as sh
 **Cost.** One small file. A cluster that is founded anew on its old history makes its rolls again.
 
 **A single file** that was copied in by hand was still believed. Now `unsealed.tracks`, each page, the bookmark's tracks and each roll have their cluster's mark (`shown/mark.go`), and one with another's is passed over, also if a peer offers it.
-That changes four formats. Each mark is put where 46b7790 passes over it: its code read the new pages, bookmark and `unsealed.tracks` whole (`TestAFileOfAnotherClustersUnsealedTracksIsNotBelieved`, `TestARollOfAnotherClusterIsNotBelieved`, `TestAnEarlierProgramsFilesAreBelievedWithoutAMark`).
+That changes four formats. Each mark is put where 46b7790 passes over it, and real nodes have gone back to that program without losing a picture (`TestAFileOfAnotherClustersUnsealedTracksIsNotBelieved`, `TestARollOfAnotherClusterIsNotBelieved`, `TestAnEarlierProgramsFilesAreBelievedWithoutAMark`).
 
 **Still open.** An earlier program's files name no cluster, and all the clusters that bd2a8d3 founded have the same empty id. Nothing in such a file tells it from the node's own,
 and to refuse them all would lose every cluster's last seconds at its upgrade (`TestAFileThatAnEarlierProgramMadeInAnotherClusterIsNotBelieved`, marked).

@@ -120,16 +120,16 @@ func (a *Archive) saveBookmark(ctx context.Context, due dueBookmark) error {
 			pictures = append(pictures, p.tracks)
 		}
 	}
-	var tracks bytes.Buffer
 	var writeErr error
 	release := a.packing.await()
 	err := a.config.Queue.Do(ctx, deadline.In(deadline.Digest), func() {
-		due.State, writeErr = due.cut.Checkpoint(), shown.WriteMarked(&tracks, a.mark(), pictures, func() {})
+		due.State = due.cut.Checkpoint()
+		due.Tracks, writeErr = shown.MarkedFile(a.mark(), pictures)
 	})
 	if release(); cmp.Or(err, writeErr) != nil || a.distrusted.Load() {
 		return cmp.Or(err, writeErr)
 	}
-	due.Tracks, due.cut = tracks.Bytes(), nil
+	due.cut = nil
 	return a.shelf.PutBookmark(&due.Bookmark)
 }
 

@@ -165,6 +165,24 @@ func TestAnOverwhelmedReplicaBesideOnlyAFaultyOneDoesNotTakeItsState(t *testing.
 	w.run(1)
 }
 
+// Every replica answers, but only one has computed that far.
+func TestTwoReplicasThatRestartBesideAFaultyOneDoNotTakeItsState(t *testing.T) {
+	known.Bug(t, "H-12")
+	w := newWorld(t, 3)
+	all := w.replicas
+	w.run(20)
+	all[1].stop()
+	all[2].stop()
+	w.replicas = nil
+	w.runWithFaulty(all[0], 27)
+	w.eventually("it closes its stretch", func() bool { return all[0].shelf.Has(beginMs + 2*stretchMs) })
+	w.replicas, all[2].unwritten = all, true
+	all[2].start()
+	all[1].start()
+	w.replicas = all[1:2]
+	w.run(1)
+}
+
 // With one node down for good, the other two are killed together. No picture is served until one of them has caught up.
 func TestARestartBesideASilentReplicaStillTakesItsOwnBookmark(t *testing.T) {
 	w := newWorld(t, 3)

@@ -56,6 +56,30 @@ func TestTracksThatOnlyTheLastOldReplicaShowedOutlastItsRestart(t *testing.T) {
 	}
 }
 
+// The replica answers from the moment that it has caught up, and its writer comes later.
+func TestNoPictureOfTheOldRulesIsDeniedBeforeTheyHaveBeenRescued(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.run(55)
+	shownMs := w.nowMs - 3000
+	r.stop()
+	changed := testLayout.Coast
+	changed.Bounds.North++
+	w.layout, r.unwritten = coast.NewLayout(changed), true
+	r.start()
+	w.restartUnder(w.layout)
+	w.run(1)
+	if _, err := r.Stored(t.Context(), shownMs, 0); !errors.Is(err, errMissing) {
+		t.Errorf("before the rescue it says: %v", err)
+	}
+	r.rescue(t.Context())
+	_, err := r.Stored(t.Context(), shownMs, 0)
+	w.must(err)
+	if _, restMs := r.recent.list(); restMs >= shownMs {
+		t.Error("a trail would still have to wait for the seal")
+	}
+}
+
 func TestHistoryDoesNotWaitForAnAbsentReplicaIfItLacksNoPicture(t *testing.T) {
 	w, _, lastMs := upgradeWithoutTheLastOldReplica(t, 0)
 	w.replicas[0].blocked = false

@@ -20,6 +20,8 @@ type recent struct {
 	sealedMs int64 // those that were cut up to then are in files
 	// droppedMs is the newest cut that was dropped for want of room, or leapt over. Until it is sealed, some pictures are in neither place.
 	droppedMs int64
+	// awaitedMs is when other rules ended, until their pictures have been rescued from every node. Meanwhile some are in neither place too.
+	awaitedMs int64
 }
 
 // RevisionOf returns the revision that a moment stands for.
@@ -72,6 +74,12 @@ func (r *recent) lack(cutMs int64) {
 	r.droppedMs = max(r.droppedMs, cutMs)
 }
 
+func (r *recent) await(throughMs int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.awaitedMs = throughMs
+}
+
 // find returns nil if the picture is not here.
 func (r *recent) find(m shown.Moment) *shown.Picture {
 	r.mutex.Lock()
@@ -83,7 +91,7 @@ func (r *recent) find(m shown.Moment) *shown.Picture {
 func (r *recent) list() (pictures []*shown.Picture, restMs int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return slices.SortedFunc(maps.Values(r.pictures), inOrderOfCut), max(r.sealedMs, r.droppedMs)
+	return slices.SortedFunc(maps.Values(r.pictures), inOrderOfCut), max(r.sealedMs, r.droppedMs, r.awaitedMs)
 }
 
 // distrust drops all the pictures, since some may be wrong.

@@ -121,6 +121,7 @@ func (a *Archive) Restart(ctx context.Context, sequence uint64, stampMs int64, r
 		a.lastRestart.Store(&table.Entry{Sequence: sequence, StampMs: stampMs, Record: record})
 		if lastSequenceOf(a.ownNewest()) < sequence {
 			a.uncut.Store(&finals)
+			a.recent.await(stampMs)
 		}
 	}
 	return state, nil

@@ -34,14 +34,16 @@ func (a *Archive) saveUnsealed() error {
 		})
 	}
 	if pictures, _ := a.recent.list(); len(pictures) > 0 {
-		err = errors.Join(err, a.shelf.PutSummed(shelf.UnsealedFile, func(to io.Writer) error {
-			return shown.WriteMarked(to, a.mark(), pictures, func() {})
-		}))
+		file, writeErr := shown.MarkedFile(a.mark(), pictures)
+		if writeErr == nil {
+			writeErr = a.shelf.PutUnsealed(file)
+		}
+		err = errors.Join(err, writeErr)
 	}
 	return err
 }
 
-// readUnsealed also reads an earlier program's file, which has no checksum.
+// readUnsealed also reads earlier programs' files, which have a checksum at their end or none.
 func readUnsealed(content []byte) (pictures []*shown.Picture, err error) {
 	defer func() { // the library trusts its input
 		if why := recover(); why != nil {
@@ -49,9 +51,10 @@ func readUnsealed(content []byte) (pictures []*shown.Picture, err error) {
 		}
 	}()
 	content, err = shelf.CutSum(content)
-	if errors.Is(err, shelf.ErrNoSum) {
+	switch unsummed := errors.Is(err, shelf.ErrNoSum); {
+	case unsummed && shown.MarkOfFile(content) == 0:
 		return readUnsummed(content)
-	} else if err != nil {
+	case !unsummed && err != nil:
 		return nil, err
 	}
 	return shown.Read(bytes.NewReader(content), int64(len(content)), func() {})
@@ -76,8 +79,8 @@ func readUnsummed(content []byte) ([]*shown.Picture, error) {
 
 // rescue adds to the recent pictures, and to the given verdicts, those that any node has saved.
 func (a *Archive) rescue(ctx context.Context) {
-	if silent, restart := a.rescueFrom(ctx, a.config.Peers()), a.lastRestart.Load(); len(silent) > 0 && restart != nil {
-		a.recent.lack(restart.StampMs) // until they are sealed, nobody can say that there was no such picture
+	if silent := a.rescueFrom(ctx, a.config.Peers()); len(silent) == 0 {
+		a.recent.await(0)
 	}
 }
 
@@ -187,12 +190,12 @@ func (a *Archive) takeUnsealed(node string, content []byte) {
 		a.logger.Warn("could not read the tracks that a node saved before it sealed them", "of", node, "error", err)
 		return
 	}
-	content, err = shelf.CutSum(content)
-	if !a.believes(shown.MarkOfFile(content)) {
+	mark := shown.MarkOfFile(content)
+	if !a.believes(mark) {
 		a.logger.Warn("passed over a file of unsealed tracks, which is not known to be this cluster's", "of", node)
 		return
 	}
-	if errors.Is(err, shelf.ErrNoSum) {
+	if _, err := shelf.CutSum(content); mark == 0 && errors.Is(err, shelf.ErrNoSum) {
 		a.putOnPages(pictures) // an earlier program kept none, and its file will be replaced
 	}
 	a.recent.putNew(pictures)

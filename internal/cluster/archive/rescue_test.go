@@ -62,6 +62,20 @@ func (w *world) inEarliestForm(content []byte) []byte {
 	return file.Bytes()
 }
 
+// bd2a8d3 reads the file as it is, and 46b7790 as one without a checksum.
+func TestEarlierProgramsCanReadTheUnsealedTracksIfTheClusterGoesBack(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(14)
+	r := w.replicas[0]
+	w.must(r.saveUnsealed())
+	content, err := os.ReadFile(r.shelf.Path(0, shelf.UnsealedFile))
+	w.must(err)
+	shownBefore, _ := r.recent.list()
+	if taken, err := readUnsummed(content); len(taken) != len(shownBefore) || err != nil {
+		t.Errorf("of %d pictures it takes %d: %v", len(shownBefore), len(taken), err)
+	}
+}
+
 func TestUnsealedTracksWithoutAChecksumAreReadAndNeverFatal(t *testing.T) {
 	w := newWorld(t, 1)
 	w.run(14)

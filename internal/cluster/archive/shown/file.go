@@ -20,11 +20,6 @@ const (
 
 // Write writes some pictures, of which no two have one moment. See columnar.NewWriter for beforeStep.
 func Write(to io.Writer, pictures []*Picture, beforeStep func()) error {
-	return WriteMarked(to, 0, pictures, beforeStep)
-}
-
-// WriteMarked is Write for a file that no seal will vouch for.
-func WriteMarked(to io.Writer, mark Mark, pictures []*Picture, beforeStep func()) error {
 	pictures = slices.SortedFunc(slices.Values(pictures), func(a, b *Picture) int {
 		return cmp.Or(cmp.Compare(bit(a.Final), bit(b.Final)), cmp.Compare(a.TimeMs, b.TimeMs))
 	})
@@ -47,9 +42,6 @@ func WriteMarked(to io.Writer, mark Mark, pictures []*Picture, beforeStep func()
 	list, _ := json.Marshal(moments) // it cannot fail
 	file.Note(picturesKey, list)
 	file.Note(indexKey, vessels.finish(len(order)))
-	if mark != 0 {
-		file.Note(markKey, mark.appendTo(nil))
-	}
 	return file.Close()
 }
 

@@ -3,6 +3,7 @@ package shown
 import (
 	"bytes"
 	"encoding/binary"
+	"hash/crc32"
 
 	"coastpic/internal/cluster/archive/columnar"
 )
@@ -11,7 +12,7 @@ import (
 // reads as zero. Each is put where those programs pass over it, so they can still read the rest.
 type Mark int64
 
-const markKey, markBytes = "coastpic.cluster.v1", 8
+const markBytes = 8
 
 // MarkOf returns a cluster's. Read as milliseconds, it is longer than any age.
 func MarkOf(cluster string) Mark { return Mark(hashOf([]byte(cluster))>>3 | 1<<61) }
@@ -25,14 +26,27 @@ func markIn(text []byte) Mark {
 	return Mark(binary.BigEndian.Uint64(text))
 }
 
-// MarkOfFile returns what WriteMarked was given.
-func MarkOfFile(content []byte) Mark {
-	file, err := columnar.Open(bytes.NewReader(content), int64(len(content)), schema)
-	if err != nil {
-		return 0 // and it has no pictures either
+// MarkedFile returns a file of pictures that no seal will vouch for. Its annex has a mark, and a CRC of that and the rest.
+func MarkedFile(mark Mark, pictures []*Picture) ([]byte, error) {
+	var file bytes.Buffer
+	if err := Write(&file, pictures, func() {}); err != nil {
+		return nil, err
 	}
-	note, _ := file.Note(markKey)
-	return markIn(note)
+	return columnar.WithAnnex(file.Bytes(), annexOf(file.Bytes(), mark)), nil
+}
+
+func annexOf(file []byte, mark Mark) []byte {
+	annex := mark.appendTo(nil)
+	return binary.BigEndian.AppendUint32(annex, crc32.Update(crc32.ChecksumIEEE(file), crc32.IEEETable, annex))
+}
+
+// MarkOfFile returns what MarkedFile was given, or zero unless the file is whole.
+func MarkOfFile(content []byte) Mark {
+	file, annex := columnar.CutAnnex(content, markBytes+crc32.Size)
+	if mark := markIn(annex[:min(len(annex), markBytes)]); bytes.Equal(annex, annexOf(file, mark)) {
+		return mark
+	}
+	return 0
 }
 
 // Begin adds a page's first frame to some bytes. That is an empty picture from before all time, which stands for a mark.
