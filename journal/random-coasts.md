@@ -104,7 +104,28 @@ Seeds 40001 to 42000 hold 236 such faulty coasts, on which nothing was tuned. **
 **A later sweep** was of seeds 50001 to 50500, at 45ea5e4, of every size. Nothing had been tuned on them.
 **Of the 500 honest coasts, 5 missed:** 50146 and 50171 by one gross error each, 50277 with 98.4% inside, and 50198 and 50227, of four and three vessels, with ANEES of 1.3 and 2.1. The first two were then [mended](bugs/T-43-sources-of-different-vessels.md).
 With their faults, which 315 of them have, **13 of those missed.** The worst are lone radars with an offset: 50240 (ANEES 16, with 28% inside), 50051 (5.4) and 50193 (2.9).
-Seed 50453 has 37 gross errors, from a tracker that hangs in a loop. The others are 50166, 50198, 50317, 50336, 50346, 50392, 50397, 50423 and 50463, and were not traced.
+They were then traced. The simulator's own record of which vessel fed each report said which vessels each wrong site shared with another working sensor.
+
+| seeds | what is wrong | could a tracker tell? |
+| --- | --- | --- |
+| 50051, 50166, 50193, 50240, 50317, 50336, 50346, 50397, 50423 | A bearing, range or clock is off from the first second, and the site shares no vessel while that lasts. Where the offset ends or changes, the jump is covered. | no: an honest site, and vessels that lie elsewhere, give the same reports |
+| 50453 | Relays fuse a hung receiver's tracks with others, which gives 37 gross errors. | yes, and [T-47](bugs/T-47-blends-of-hung-tracks.md) mends it |
+| 50463 | The only receiver has always claimed 2.4 m for fixes of 4 m, and the radars claim 15 to 20 m. 98.4% are inside. | no: give it a `min_sigma_m` |
+| 50392 | Two sites on one radar are 0.26° out, about 50 m, and share three vessels with vaguer sensors. 97.6% are inside. | hardly: that is under three sigmas |
+| 50198 | It missed with no fault too; see above. | no |
+
+The last three now keep the promise, by the margin for quiet coasts.
+
+Seeds 71001 to 71700 hold 321 faulty coasts whose sites times their vessels are at most 2,500. **23 missed** at 46b7790, and 21 after the fixes of T-29, T-44 and T-47, with 3% more area.
+
+| seeds | what is wrong | could a tracker tell? |
+| --- | --- | --- |
+| 14 of them | an offset on a site that shares no vessel | no |
+| 71404, 71623 | the same, since the scans of a clock that is over 4 s fast are not heard | no |
+| 71552 | Two of three sites have clocks that are 3.3 s slow. | no: the third being fast gives the same reports |
+| 71302, 71354 | The only receivers have always hung. | yes, and T-47 mends them |
+| 71083, 71096 | A radar is out of line from its first scan, and has gross errors in its first seconds. | not at once |
+| 71058, 71324 | A loop that multiplies loses a weaving craft, or trails a turn just after it is mended. | probably; see [T-27](bugs/T-27-faults-with-few-witnesses.md) |
 
 **The next sweep** was of seeds 60001 to 60500 of `random-honest`, at 46b7790, of every size. **2 of the 500 missed,** both with at most five vessels. A third, 60473, had one gross error in a revision in between.
 

@@ -190,8 +190,6 @@ type suspicions struct {
 	// listens means that its site is a Kalman filter that follows its echoes more than it claims to. It understates, and does not lag.
 	listens      bool
 	sluggishness *sluggishness // of its site
-	// kinLagM2 is the lag of the tracks that it may be made from.
-	kinLagM2 float64
 }
 
 // deafInertiaS returns the inertia of a strand that is some share deaf.
@@ -213,23 +211,26 @@ func (t *strand) unseenLagM2(held suspicions) float64 {
 	return float64(lagM*lagM) + float64(wanderM2PerS*t.deafInertiaS(max(held.probation, t.deafness()), held.echoed))
 }
 
-// widenForLagging adds how far a strand may be behind its vessel. That may lie in any direction, since the vessel has moved on.
-func (t *strand) widenForLagging(cov *gaussian.Matrix, held suspicions, witnessedLagM2 func() float64) {
-	const longestM, fastestMps = 3000, 20
+// ownLagM2 returns the variance by which a strand may be behind its vessel.
+func (t *strand) ownLagM2(held suspicions, witnessedLagM2 func() float64) float64 {
+	const longestM = 3000
 	lagM2 := t.sharpLagM2(held)
 	if held.echoed && !held.listens {
-		slowM2 := max(held.kinLagM2, held.sluggishness.lagM2(t, max(held.filtering, held.distrust)))
+		slowM2 := held.sluggishness.lagM2(t, max(held.filtering, held.distrust))
 		if slowM2 > lagM2 && t.mayRestOnFixes(held) {
 			slowM2 = min(slowM2, witnessedLagM2())
 		}
 		lagM2 = max(lagM2, slowM2)
 	}
-	if lagM2 == 0 {
-		return
-	}
 	if !(lagM2 < longestM*longestM) {
-		lagM2 = longestM * longestM
+		return longestM * longestM
 	}
+	return lagM2
+}
+
+// addLag widens a covariance for a lag. That may lie in any direction, since the vessel has moved on.
+func addLag(cov *gaussian.Matrix, lagM2 float64) {
+	const fastestMps = 20
 	cov.AddRound(lagM2, min(lagM2/(slippedInS*slippedInS), fastestMps*fastestMps))
 }
 

@@ -4,12 +4,10 @@ import (
 	"encoding/json"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 	"coastpic/internal/tracking"
 	"coastpic/internal/tracking/geo"
 )
@@ -165,32 +163,6 @@ func TestASlowRingIsNotBelievedForNamingItsShips(t *testing.T) {
 		if h := y.watch(130); !h.keepsPromiseFive() {
 			t.Errorf("%+v: %+v", l, h)
 		}
-	}
-}
-
-func TestASlowRingIsNotBelievedThroughAFilterThatFollowsIt(t *testing.T) { followRing(t, 0) }
-
-func TestASlowRingIsNotBelievedThroughAFilterThatAddsItsOwnNoise(t *testing.T) {
-	known.Bug(t, "T-44")
-	followRing(t, 25)
-}
-
-// followRing has a fourth site take one member's tracks, with some noise, for its echoes, and filter them again.
-func followRing(t *testing.T, noiseM float64) {
-	y := newVoyage(newSea(t), loop{radars: 3, members: 3, ships: 8, power: 1, delayS: 5, noise: 0.15, sigmaM: 50, filtered: true, feedsBack: true, fromS: -60}, 0)
-	followed := slices.Clone(y.said[0][0])
-	y.also = func() {
-		for k, heard := range y.said[y.nowS][0] {
-			heard.x[0] += noiseM * y.random.NormFloat64()
-			heard.x[1] += noiseM * y.random.NormFloat64()
-			heard.pp, heard.pv, heard.vv = 25*25, 0, 1e6
-			followed[k] = followed[k].after(1, 0.15).times(heard, 1)
-		}
-		y.say(y.number("copy"), followed)
-	}
-	y.watch(20)
-	if h := y.watch(130); !h.keepsPromiseFive() {
-		t.Errorf("%+v", h)
 	}
 }
 

@@ -198,23 +198,37 @@ func TestAHostileRadarCannotMoveItsOnlyPeerOffItsVessels(t *testing.T) {
 
 // On so many vessels b is registered. But it was a's tracks that moved, at once or by degrees.
 func TestARadarThatBeginsToFrameItsOnlyPeerIsNotBelieved(t *testing.T) {
-	scale := geo.ScaleAt(seaLat)
 	for _, overS := range []float64{1, 40} {
-		y := newVoyage(newSea(t), loop{radars: 2, ships: 25, filtered: true, sigmaM: 20}, 4)
-		y.sites[1].Lat, y.sites[1].Lon = seaLat, seaLon+0.2
-		y.watch(20)
-		y.distort = func(radar int, b *belief) {
-			if radar == 0 {
-				east, north := distortions["bearing"](b.x[0]-0.2*scale.EastM, b.x[1], nil, 0)
-				degrees := -0.4 * min(1, float64(y.nowS-20)/overS)
-				b.x = [2]float64{b.x[0] + degrees*east, b.x[1] + degrees*north}
-			}
-		}
-		y.watch(70)
-		if h := y.watch(40); !h.keepsPromiseFive() {
+		if h := frame(t, 20, overS); !h.keepsPromiseFive() {
 			t.Errorf("over %v s: %+v", overS, h)
 		}
 	}
+}
+
+// No track is seen to move, so a misaligned b would give the same reports.
+func TestARadarThatFramesItsOnlyPeerFromTheStartOrSlowlyIsNotBelieved(t *testing.T) {
+	for _, overS := range []float64{1, 200} {
+		if h := frame(t, 0, overS); !h.keepsPromiseFive() {
+			t.Errorf("over %v s: %+v", overS, h)
+		}
+	}
+}
+
+// frame has radar a turn its picture about b's mast, from some second on and over some time.
+func frame(t *testing.T, fromS int, overS float64) honesty {
+	scale := geo.ScaleAt(seaLat)
+	y := newVoyage(newSea(t), loop{radars: 2, ships: 25, filtered: true, sigmaM: 20}, 4)
+	y.sites[1].Lat, y.sites[1].Lon = seaLat, seaLon+0.2
+	y.watch(fromS)
+	y.distort = func(radar int, b *belief) {
+		if radar == 0 {
+			east, north := distortions["bearing"](b.x[0]-0.2*scale.EastM, b.x[1], nil, 0)
+			degrees := -0.4 * min(1, float64(y.nowS-int64(fromS))/overS)
+			b.x = [2]float64{b.x[0] + degrees*east, b.x[1] + degrees*north}
+		}
+	}
+	y.watch(70)
+	return y.watch(40)
 }
 
 // Its errors last, as a tracker's or a fix's do, so one step of two or three seconds' run stands out.

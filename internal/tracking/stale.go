@@ -2,6 +2,7 @@ package tracking
 
 import (
 	"cmp"
+	"iter"
 	"math"
 
 	"coastpic/internal/tracking/gaussian"
@@ -115,16 +116,19 @@ func (t *strand) widenForIdling(cov *gaussian.Matrix) {
 // widenForSticking adds the way that a strand should have gone while it was stuck, at a velocity that was never exact.
 // A slow one may well stay in one place, unless its whole site does.
 func (t *strand) widenForSticking(cov *gaussian.Matrix, site *site) {
-	const turning, turnPerS = 0.1, 0.01
+	const turning, turnPerS = 0.15, 0.02
 	stuckS := float64(t.slip.stuckMs) / 1000
 	switch {
-	case site.hasAlwaysHung():
+	case site.hasNeverMoved():
 		stuckS = max(stuckS, float64(t.slip.steadyMs)/1000)
 	case t.slip.lostS <= 0 || !t.goesNowhere():
 	case t.slip.swayed: // something still measures its place, so only its speed is false
 		cov.AddOuter(1, &gaussian.Vector{U: t.report.Ve, V: t.report.Vn})
 	default:
 		stuckS = t.slip.allLostS()
+	}
+	if t.timeMs <= t.blendedUntilMs {
+		stuckS = max(stuckS, float64(t.blendedForMs)/1000)
 	}
 	if stuckS > 0 && (site.origin.tracker || t.slip.hasMoved()) {
 		_, sigmaMps := t.report.sigmas()
@@ -140,8 +144,11 @@ func (t *strand) widenForSticking(cov *gaussian.Matrix, site *site) {
 
 // hasAlwaysHung reports whether a tracker's vessels under way have stood still since its first scan. With no sign of life anywhere
 // on the coast, they are all that the operators have, so they are still shown.
-func (s *site) hasAlwaysHung() bool {
-	return s.origin.tracker && !s.motion.hasMoved && s.motion.stuck >= firstLook
+func (s *site) hasAlwaysHung() bool { return s.hasNeverMoved() && s.motion.stuck >= firstLook }
+
+// hasNeverMoved is hasAlwaysHung, from the first sign of it.
+func (s *site) hasNeverMoved() bool {
+	return s.origin.tracker && !s.motion.hasMoved && s.motion.stuck > 0
 }
 
 // treadsWater reports whether a strand has kept its velocity, and lately made little of that way. A relay moves a stuck
@@ -173,37 +180,86 @@ func (t *strand) isStale() bool { return t.timeMs <= t.staleUntilMs }
 
 // markCopiesOfHung finds the strands that only repeat those of a hung site. They may be new, and so have no past to show it.
 func (l siteList) markCopiesOfHung(now *moment) {
-	const reachM, mostTried = 200, 16
-	hung, index := l.hungStrands(now)
-	for number := 0; number < len(l) && len(hung) > 0; number++ {
-		for k := 0; k < len(l[number].strands) && !l[number].motion.frozen; k++ {
-			t := &l[number].strands[k]
-			if t.isStale() || t.slip.hasMoved() && !t.treadsWater() && !t.liesUnchanged() {
-				continue
-			}
-			point, tried := now.pointOf(t.report, 0, 0), 0
-			for h := range index.Within(&point, geo.ScaleAt(t.report.Lat), reachM, reachM) {
-				if tried++; tried > mostTried {
-					break
+	hung := l.hungStrands(now)
+	for number := 0; number < len(l) && len(hung.strands) > 0; number++ {
+		s, passesOn := &l[number], false
+		for k := 0; k < len(s.strands) && !s.motion.frozen; k++ {
+			t := &s.strands[k]
+			if !t.isStale() && (!t.slip.hasMoved() || t.treadsWater() || t.liesUnchanged()) {
+				for original := range hung.near(t, now) {
+					t.markIfCopyOf(original)
 				}
-				t.markIfCopyOf(hung[h])
+			}
+			passesOn = passesOn || t.isStale()
+		}
+		if passesOn {
+			s.markBlends(&hung, now)
+		}
+	}
+}
+
+// markBlends finds a relay's strands that may be partly made of a hung one. When a vessel passes the place of that, and moves alike,
+// the relay fuses the two. The copy then goes missing, and the vessel's track is held back.
+func (s *site) markBlends(hung *hungStrands, now *moment) {
+	const alikeMps = 3
+	copied := map[*strand]bool{}
+	for k := range s.strands {
+		if t := &s.strands[k]; t.isStale() && t.timeMs > s.newestMs-secondMs {
+			for original := range hung.near(t, now) {
+				copied[original] = copied[original] || t.report.changeMps(original.report) <= roundingMps
+			}
+		}
+	}
+	for k := range s.strands {
+		if t := &s.strands[k]; !t.isStale() {
+			for original := range hung.near(t, now) {
+				if !copied[original] && t.report.changeMps(original.report) < alikeMps && t.mayHaveMet(original, now) {
+					t.blendedUntilMs, t.blendedForMs = t.timeMs, max(t.blendedForMs, original.slip.stuckMs)
+				}
 			}
 		}
 	}
 }
 
-// hungStrands returns the strands of the hung sites, and an index of their places.
-func (l siteList) hungStrands(now *moment) (hung []*strand, index nearby.Index) {
+// mayHaveMet reports whether a strand lies where a relay has a hung one, which it moves on by the few seconds that passing it on takes.
+func (t *strand) mayHaveMet(hung *strand, now *moment) bool {
+	const onS, gate = 4, 16
+	own, other := now.pointOf(t.report, 0, 0), now.pointOf(hung.report, 0, onS*secondMs)
+	d := own.From(&other, geo.ScaleAt(t.report.Lat))
+	spread := (*gaussian.Matrix)(&t.report.Cov).Position().Plus(onS*onS/4, gaussian.Outer(other.Ve, other.Vn))
+	return spread.Distance(d.E, d.N) < gate
+}
+
+// hungStrands are those of the hung sites, with an index of their places.
+type hungStrands struct {
+	strands []*strand
+	index   nearby.Index
+}
+
+// near yields the first few that lie near a strand.
+func (h *hungStrands) near(t *strand, now *moment) iter.Seq[*strand] {
+	const reachM, mostTried = 200, 16
+	return func(yield func(*strand) bool) {
+		point, tried := now.pointOf(t.report, 0, 0), 0
+		for at := range h.index.Within(&point, geo.ScaleAt(t.report.Lat), reachM, reachM) {
+			if tried++; tried > mostTried || !yield(h.strands[at]) {
+				return
+			}
+		}
+	}
+}
+
+func (l siteList) hungStrands(now *moment) (hung hungStrands) {
 	for number := range l {
 		for k := 0; k < len(l[number].strands) && l[number].motion.frozen; k++ {
 			t := &l[number].strands[k]
 			point := now.pointOf(t.report, 0, 0)
-			index.Add(&point, int32(len(hung)))
-			hung = append(hung, t)
+			hung.index.Add(&point, int32(len(hung.strands)))
+			hung.strands = append(hung.strands, t)
 		}
 	}
-	index.Sort()
-	return hung, index
+	hung.index.Sort()
+	return hung
 }
 
 // A vessel that is slower than this may be at rest, and one at rest may creep away at about this speed.

@@ -282,6 +282,30 @@ func TestARelaysCopiesOfAHungTrackersTracksAreLeftOut(t *testing.T) {
 	}
 }
 
+// The relay fuses one hung track with something else, so that its copy's velocity keeps changing a little.
+func TestARelaysBlendOfAHungTrackIsWidened(t *testing.T) {
+	s, ships, own := newSea(t), shipsAbreast(5, 0), shipsAbreast(5, 9000)
+	s.steadily(30, radarA, ships...)
+	s.run(60, func() {
+		s.hungAt(30, ships)
+		copies := slices.Clone(own)
+		for k, v := range ships {
+			v.e -= v.ve * float64(s.nowS-30)
+			if change := 0.1 * float64(1+s.nowS%2); k == 2 {
+				v.vn, v.n = v.vn+change, v.n-change*float64(s.nowS-10)
+			}
+			copies = append(copies, v.called("a"+v.label))
+		}
+		s.report([]string{"copy"}, copies...)
+	})
+	s.wantTracks(len(own) + 1)
+	for _, track := range s.tracks {
+		if track.Sources[0].Label == "a"+ships[2].label && squaredSigmasOff(track, ships[2], s.nowS-1) > 2 {
+			t.Errorf("the track is %+v", track)
+		}
+	}
+}
+
 // A ship at anchor states the speed of the current. Its echoes are noisy, or its site's times are.
 func TestATrackThatStatesASpeedAndGoesNowhereIsShown(t *testing.T) {
 	for name, across := range map[string]float64{"noisy": 1, "noisy along its course alone": 0} {

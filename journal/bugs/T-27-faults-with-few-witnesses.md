@@ -31,9 +31,11 @@ A clock that has always been off by under about two sigmas of the pooled compari
 | 32682 | 0.8, 96% | The only two radars are both out, in much the same direction. | not what they have in common |
 | 31736 | 0.7, 98% | With one radar hung, the sharpest that is left has one end of a ship of 137 m. | in part; see [T-8](T-8-long-ships-taken-for-points.md) |
 
-**Still open.** Two faults at once can leave 95 to 98% inside, and an ANEES of up to 2.6. Two wrong radars outvote a sound one (35993), or both are in one loop (33936).
-A loop that multiplies on under ten vessels can trail their turns (34295). No fix has been tried for these three.
-The largest errors of 33936 are in the picture's first second, when two relays agree on copies that are 250 m out, and no site has been judged yet. That of 34295 is a craft that weaves at 19 m/s.
+**Still open.** Two faults at once can leave 96% inside (32682), or an ANEES of 2.2 (33936). The largest errors of the latter are in the picture's first second, when a whole loop agrees on copies that are 250 m out, and no site has been judged yet. So are those of 71096.
+On 71058 a loop that multiplies carries a weaving craft's lost track on, with 7 gross errors. No fix has been tried for that.
+Seeds 34295, 35993, 50392, 50463 and 71324 now keep the promise, by the margin for quiet coasts ([T-8](T-8-long-ships-taken-for-points.md)).
+Two other fixes were tried for two faults: to reach the places of accused sites where those are most of a vessel's, and to reach a source that such sites have outvoted. Neither mended a coast, so they were left out.
+[The later sweeps](../random-coasts.md) were traced too. Most of their misses cannot be detected, and the commonest that can was [T-47](T-47-blends-of-hung-tracks.md).
 
 **Tests.** `TestAFaultThatFewOrNoVesselsWitnessIsCovered`, `TestAClockThatNoOneLookShowsIsCoveredAndOutlastsTheMemory`, `TestALoneSiteWhoseClockIsResetIsItsOwnWitness`,
 `TestALoneRadarThatGoesOutOfLineIsItsOwnWitness` and `TestARadarThatNothingOverlapsIsCoveredOnceItTurns`. `TestTwoFaultsOnAQuietCoastAreCovered` is marked as expected to fail.

@@ -12,6 +12,8 @@ and every track was far outside its ellipse: an ANEES of 347, with nothing dispu
 
 **Cost.** Two radars that share few vessels, of which one is out of line, have a sigma along the offset of about its size, until it is mended or a third feed agrees.
 
-**Still so.** From a dozen shared vessels the offset is registered, and two feeds cannot tell this lie from a misaligned radar, unless the liar's tracks were seen to move ([T-41](T-41-sound-site-moved-for-a-wrong-one.md)). The guide lists that among what cannot be detected.
+**From a dozen shared vessels** the offset is registered, and two feeds cannot tell this lie from a misaligned radar, unless one's tracks were seen to move ([T-41](T-41-sound-site-moved-for-a-wrong-one.md)).
+A lie that was there from the start, or grew slowly, was still believed, with an ANEES of up to 450. Now the ellipses reach both places there too, unless the registered site has itself jumped or slipped (`IsRegisteredOnOneWord`).
+A radar that has always been out by 0.4° or 1°, beside one other on 25 ships, so has a sigma of 77 or 190 m where it had 10, with the same error. A third feed, or mending it, ends that. Broadcasts count as more than one word.
 
-**Test.** `TestAHostileRadarCannotMoveItsOnlyPeerOffItsVessels`.
+**Tests.** `TestAHostileRadarCannotMoveItsOnlyPeerOffItsVessels` and `TestARadarThatFramesItsOnlyPeerFromTheStartOrSlowlyIsNotBelieved`.

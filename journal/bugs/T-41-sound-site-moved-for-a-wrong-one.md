@@ -15,6 +15,6 @@ On the second, the cameras passed on the radar's tracks, and were fitted with a 
 **Attacked** with two scripted radars on 25 ships. One that turned its picture about the other's mast passed for the cleared one, and the sound one was registered: an ANEES of 20, where it had been 0.03.
 That is the limit of [T-29](T-29-hostile-radar-frames-its-peer.md), which the old order of registration had hidden at times, and had paid for with an ANEES of 5.8 beside a radar that really was out.
 Now the ellipses reach the registered site's own places if its accuser has jumped or slipped and it has not (`hasShakierPeer`, `TestARadarThatBeginsToFrameItsOnlyPeerIsNotBelieved`). A slip is held against a site for about twelve minutes, and a jump until an upgrade.
-A lie that is there from the start is still believed. To cover that too gave an honest pair, of which one is corrected, 3 to 10 times the sigma for good, and was dropped.
+A lie that is there from the start was covered later, under T-29.
 
 **Tests.** Both seeds are in `TestAFaultThatFewOrNoVesselsWitnessIsCovered`.

@@ -124,6 +124,9 @@ func (c *Correction) IsContested() bool { return c.Own.isPlain() && c.Own.Contes
 // MayBeFramed reports whether the site is moved on one feed's word.
 func (c *Correction) MayBeFramed() bool { return c.Own.isPlain() && c.Own.OnOneWord }
 
+// IsRegisteredOnOneWord reports whether the site's offsets rest on one other radar or camera, which may as well be the wrong one.
+func (r *Record) IsRegisteredOnOneWord() bool { return r.Unproven && r.registered() }
+
 // IsRealigned reports whether the site's tracks are moved on a doubt alone.
 func (c *Correction) IsRealigned() bool { return c.Own.isPlain() && !c.registered() }
 

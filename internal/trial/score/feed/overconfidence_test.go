@@ -387,6 +387,9 @@ func TestAFaultThatFewOrNoVesselsWitnessIsCovered(t *testing.T) {
 		"a receiver with few vessels understates":               {32044, 32316, 32566},
 		"a wrong clock keeps two radars' echoes apart at first": {32198, 32260},
 		"a relay passes on a hung broadcast of a slow boat":     {33938},
+		"a lone receiver has hung, on slow or turning boats":    {71302, 71354},
+		"two wrong radars outvote a sound one":                  {35993},
+		"a loop trails a craft that weaves":                     {34295},
 		"a radar that has just hung accuses its only peer":      {37624},
 		"a misaligned radar's only peer is shifted onto it":     {34407},
 		"a loop's cameras are blamed for its radar's ranges":    {33776},
@@ -397,7 +400,7 @@ func TestAFaultThatFewOrNoVesselsWitnessIsCovered(t *testing.T) {
 
 func TestTwoFaultsOnAQuietCoastAreCovered(t *testing.T) {
 	known.Bug(t, "T-27")
-	wantPromiseFive(t, "extends: random\n", 32682, 33936, 34295, 35993)
+	wantPromiseFive(t, "extends: random\n", 32682, 33936)
 }
 
 func TestARadarThatNothingOverlapsIsCoveredOnceItTurns(t *testing.T) {
