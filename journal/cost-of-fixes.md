@@ -81,6 +81,7 @@ The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+i
 | The upgrade from bd2a8d3 waits while up to six minutes of history are searched: about 6 s on the full coast, by estimate | S-10 |
 | After an outage, a vessel that cannot be told from a neighbour gets a new id | S-32 |
 | The search for earlier ids follows every outage of over 3 s, and no longer only those of 15 s | S-34 |
+| A call from beyond a border whose mail bd2a8d3 lost in its last seconds is raised 10 s after the upgrade. Notices have `alerted` | W-36 |
 | While a site keeps a heap of new tracks beside 25,000 that have gone, each second takes up to 0.6 s of two cores | S-32 |
 | A new site cannot be added while any sector is down | S-38 |
 | A node that waits in an upgrade reads a checkpoint and its sector's pictures every 5 s | S-36 |

@@ -36,6 +36,25 @@ func (m *Memory) Adrift() map[string]bool {
 	return ids
 }
 
+// AlertedCallers returns the callers that have an open emergency. In a flood it leaves some out, which only get a second alert.
+func (m *Memory) AlertedCallers() (callers []Caller) {
+	const most = 200
+	for _, c := range m.Conditions {
+		if c.Alert != nil && c.Alert.Rank == api.Emergency && c.Caller != (Caller{}) && len(callers) < most {
+			callers = append(callers, c.Caller)
+		}
+	}
+	return callers
+}
+
+// IsSameAs reports whether a caller is surely another one: by its label, or by its MMSI and position.
+func (c Caller) IsSameAs(other Caller) bool {
+	if c.Label != "" && c.voice() == other.voice() {
+		return true
+	}
+	return c.MMSI != 0 && c.MMSI == other.MMSI && c.at().distanceM(other.at()) <= oneCallerM
+}
+
 // markSwitchedOff is markAdrift for the vessels that this sector has never heard broadcast.
 func (f *fleet) markSwitchedOff(ids []string) {
 	for _, id := range ids {

@@ -26,6 +26,9 @@ func (s *Sector) hearOfAlerts(notice border.Notice) {
 	if len(notice.NotedShips) > 0 {
 		s.watch.NotedShips = slices.Concat(s.watch.NotedShips, notice.NotedShips)
 	}
+	if len(notice.Alerted) > 0 {
+		s.dropAlertedCalls(notice.Alerted)
+	}
 	for _, claim := range notice.Claims {
 		if claim.Adrift {
 			s.watch.Adrift = append(slices.Clip(s.watch.Adrift), claim.ID)

@@ -10,13 +10,18 @@ import (
 // Every accepted call for help goes to a watch, whatever the fusion makes of it. It is raised by the sector in whose waters
 // it lies, so that one call gives one alert. But mail may be lost. So a sector that is sent a call returns it, and
 // the sector that accepted the call raises it itself unless that receipt comes in time.
+//
+// The first version returned no calls. So those that it left in the log wait instead for the neighbour to say, after the upgrade,
+// that their callers have alerts. That takes longer, since the sectors do not start at once.
 
-const receiptWithinMs = 1500
+const receiptWithinMs, alertedWithinMs = 1500, 10_000
 
 // pendingCall is a call that no step has read.
 type pendingCall struct {
 	alerts.Call
 	DueMs int64 `json:"due_ms"` // the first second whose step reads it; 0 if one has, and failed
+	// Unreturnable means that the first version accepted it, in a neighbour's waters.
+	Unreturnable bool `json:"unreturnable,omitempty"`
 }
 
 // callsIn returns the calls among some of a scan's reports.
@@ -36,8 +41,12 @@ func (s *Sector) takeCalls(scan *api.Scan, calls []api.Report) {
 	}
 	pending := slices.Clip(s.watch.Calls)
 	for i := range calls {
-		call := pendingCall{callOf(scan, &calls[i]), scan.TimeMs}
-		if !s.side.Holds(call.Lat, call.Lon) {
+		call := pendingCall{Call: callOf(scan, &calls[i]), DueMs: scan.TimeMs}
+		switch {
+		case s.side.Holds(call.Lat, call.Lon):
+		case s.now.ClockMs < s.returnsFromMs:
+			call.DueMs, call.Unreturnable = s.returnsFromMs+alertedWithinMs, true
+		default:
 			call.DueMs = max(call.DueMs, s.now.ClockMs+receiptWithinMs)
 		}
 		pending = append(pending, call)
@@ -82,6 +91,11 @@ func (s *Sector) dropReturnedCalls(receipt *api.Scan) {
 		returned[callOf(receipt, &receipt.Tracks[i])] = true
 	}
 	s.watch.dropCalls(func(c pendingCall) bool { return c.DueMs != 0 && returned[c.Call] && !s.side.Holds(c.Lat, c.Lon) })
+}
+
+// dropAlertedCalls leaves the calls that could not be returned to the neighbour that has open alerts for their callers.
+func (s *Sector) dropAlertedCalls(alerted []alerts.Caller) {
+	s.watch.dropCalls(func(c pendingCall) bool { return c.Unreturnable && slices.ContainsFunc(alerted, c.IsSameAs) })
 }
 
 func (o *orders) dropCalls(drop func(pendingCall) bool) {

@@ -9,7 +9,6 @@ import (
 	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -352,17 +351,13 @@ func TestADistressCallIsRaisedThoughTheMailIsStopped(t *testing.T) {
 }
 
 // callAcrossAPowerCut has the western site hear a beacon in the eastern waters for the last 30 s before a power cut. Both sectors
-// then take over from older handovers, with logs that lack some letters. It returns their alerts of distress.
-func callAcrossAPowerCut(lacks func(sector.Letter) bool) (all []api.Alert) {
+// then take over from older handovers. It returns their alerts of distress.
+func callAcrossAPowerCut() (all []api.Alert) {
 	p := newPair(borderedCoast(), promptly)
 	for tenth := range 400 {
 		nowMs := milliseconds(float64(tenth) / 10)
 		if p.tick(nowMs); tenth%10 == 0 && tenth >= 100 {
 			p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: parseReports(tenth/10, "overboard,e=5000,mmsi=972000001,status=14")}})
-		}
-		for i := range p.underWay {
-			mail := &p.underWay[i].mail
-			mail.Letters = slices.DeleteFunc(mail.Letters, func(l sector.Letter) bool { return tenth >= 290 && lacks(l) })
 		}
 	}
 	for index := range p.sectors {
@@ -375,15 +370,57 @@ func callAcrossAPowerCut(lacks func(sector.Letter) bool) (all []api.Alert) {
 }
 
 func TestACallFromBeyondABorderKeepsOneAlertThroughAPowerCut(t *testing.T) {
-	if all := callAcrossAPowerCut(func(sector.Letter) bool { return false }); len(all) != 1 {
+	if all := callAcrossAPowerCut(); len(all) != 1 {
 		t.Errorf("the alerts are %s", asJSON(all))
 	}
 }
 
+// callAcrossAnUpgradeFromTheFirstVersion has the western site hear a beacon in the eastern waters in some seconds before a power cut, with
+// no receipts. The sectors take over in second 50, and run until some second. It returns each one's alerts of distress.
+func callAcrossAnUpgradeFromTheFirstVersion(fromS, untilS int, before, after func(int64) []int64, endS int) (all [2][]api.Alert) {
+	p := newPair(borderedCoast(), before)
+	for tenth := range 400 {
+		nowMs := milliseconds(float64(tenth) / 10)
+		if p.tick(nowMs); tenth%10 == 0 && 10*fromS <= tenth && tenth < 10*untilS {
+			p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: parseReports(tenth/10, "overboard,e=5000,mmsi=972000001,status=14")}})
+		}
+		for i := range p.underWay {
+			mail := &p.underWay[i].mail
+			mail.Letters = slices.DeleteFunc(mail.Letters, func(l sector.Letter) bool { return l.Returned && tenth >= 290 })
+		}
+	}
+	for index := range p.sectors {
+		handover := sector.AsFirstVersion(cutAt(p.cuts[index], 19, sector.FinalRevision).Handover())
+		s := must(sector.TakeOver(p.layout, index, milliseconds(50.7), sector.Record{Handover: handover}))
+		_, fromMs := s.ReplayFromMs()
+		replay(s, p.logs[index], fromMs)
+		p.sectors[index], p.cuts[index] = s, nil
+	}
+	p.underWay, p.delaysMs = nil, after
+	for tenth := 507; tenth < 10*(endS+1); tenth++ {
+		p.tick(milliseconds(float64(tenth) / 10))
+	}
+	for index, cuts := range p.cuts {
+		memory, _ := cutAt(cuts, float64(endS), 0).Watch()
+		all[index] = slices.DeleteFunc(memory.Alerts(alerts.Now), func(a api.Alert) bool { return a.Kind != api.AlertDistress })
+	}
+	return all
+}
+
 func TestACallKeepsOneAlertThroughAnUpgradeFromAProgramThatReturnsNoCalls(t *testing.T) {
-	known.Bug(t, "W-36")
-	if all := callAcrossAPowerCut(func(l sector.Letter) bool { return l.Returned }); len(all) != 1 {
-		t.Errorf("the alerts are %s", asJSON(all))
+	for _, seconds := range [][2]int{{10, 40}, {32, 33}, {39, 40}} {
+		if all := callAcrossAnUpgradeFromTheFirstVersion(seconds[0], seconds[1], promptly, promptly, 80); len(all[0]) != 0 || len(all[1]) != 1 {
+			t.Errorf("it called in the seconds %v, and the alerts are %s", seconds, asJSON(all))
+		}
+	}
+}
+
+func TestACallWhoseMailWasLostIsRaisedAfterAnUpgradeFromAProgramThatReturnsNoCalls(t *testing.T) {
+	never := func(int64) []int64 { return nil }
+	for _, after := range []func(int64) []int64{promptly, never} {
+		if all := callAcrossAnUpgradeFromTheFirstVersion(35, 36, never, after, 61); len(all[0]) != 1 || len(all[1]) != 0 {
+			t.Errorf("the alerts are %s", asJSON(all))
+		}
 	}
 }
 

@@ -50,3 +50,10 @@ func WithoutSlowReports(packed []byte) []byte {
 	h.Slow, h.Watch.Linked = nil, false
 	return h.pack()
 }
+
+// AsFirstVersion returns a handover that passes for the first version's.
+func AsFirstVersion(packed []byte) []byte {
+	h, _ := unpackHandover(packed)
+	h.Watch.Linked, h.Orders.Calls = false, nil
+	return h.pack()
+}

@@ -114,7 +114,10 @@ func (c *Cut) Mail() (m Mail) {
 	if endsRound(notice.TimeMs) {
 		notice.NotedShips = c.after.watch().memory.NotedShips()
 	}
-	if len(notice.Claims)+len(notice.Renamings)+len(notice.NotedShips) > 0 {
+	if notice.TimeMs <= c.after.inherited.untilMs {
+		notice.Alerted = c.after.watch().memory.AlertedCallers()
+	}
+	if len(notice.Claims)+len(notice.Renamings)+len(notice.NotedShips)+len(notice.Alerted) > 0 {
 		m.Notices = []border.Notice{notice}
 	}
 	return m

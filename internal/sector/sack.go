@@ -107,6 +107,9 @@ func partsOf(notice border.Notice) (parts []border.Notice) {
 	if len(notice.NotedShips) > 0 {
 		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), NotedShips: notice.NotedShips})
 	}
+	if len(notice.Alerted) > 0 {
+		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Alerted: notice.Alerted})
+	}
 	return parts
 }
 

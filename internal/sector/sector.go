@@ -28,6 +28,8 @@ type Sector struct {
 	nextCutMs int64    // every cut before this time has been made; 0 before the first record
 
 	hurryUntilMs int64
+	// Before this clock the log is the first version's, which returned no calls. Only a sector that has taken over can read that.
+	returnsFromMs int64
 
 	sites     Sites
 	receipts  receipts

@@ -1,6 +1,4 @@
-# W-36 An upgrade from bd2a8d3 can give a caller a second alert
-
-**This bug is open.** No call is missed.
+# W-36 An upgrade from bd2a8d3 could give a caller a second alert
 
 **How it showed.** Two sectors of bd2a8d3 were killed and upgraded while ten ships called for help. The six in the western waters, which the eastern sector's receiver heard, each got a second alert with no track.
 Those ended a minute after the upgrade. The first alerts stayed open, with their ids and acknowledgements. One upgrade with the nodes stopped in turn raised none.
@@ -9,9 +7,14 @@ Those ended a minute after the upgrade. The first alerts stayed open, with their
 New rules read the log again from the handover on, and bd2a8d3 returned no receipts. So each call of those last seconds looks as if its mail had been lost.
 An upgrade from a program that returns receipts raises no second alert (`TestACallFromBeyondABorderKeepsOneAlertThroughAPowerCut`).
 
-**Why it stays.** The accepting sector's log is the same whether that mail arrived or the power cut lost it. If it was lost, only this sector can raise the call.
-It could wait for a receipt for the caller's next report, but a beacon sends only once a minute, and a call that nobody has raised would wait as long. That was not tried.
+**Found by** the tester of the upgrade.
 
-**What to do.** Acknowledge both. The one without a track ends by itself.
+**Fix.** The accepting sector's log is the same whether that mail arrived or the power cut lost it, so it must be told. For 40 s after new rules take over, each notice lists the callers that have an open emergency (`AlertedCallers`).
+A call that bd2a8d3 accepted in a neighbour's waters waits 10 s for that word, and is dropped only if it names the same label, or the same MMSI within a kilometre. Otherwise it is raised as before.
+So a call is given up only for an alert that exists.
 
-**Test.** `TestACallKeepsOneAlertThroughAnUpgradeFromAProgramThatReturnsNoCalls` is expected to fail.
+**Cost.** If bd2a8d3 lost the mail of a call in its last seconds, and the caller is not heard again, that alert comes 10 s after the upgrade instead of at once. A new field in notices, and one in pending calls.
+A neighbour that takes over more than 10 s later, or 40 s earlier, still leaves a second alert, as any lost mail does.
+
+**Test.** `TestACallKeepsOneAlertThroughAnUpgradeFromAProgramThatReturnsNoCalls` and `TestACallWhoseMailWasLostIsRaisedAfterAnUpgradeFromAProgramThatReturnsNoCalls`.
+`TestAnUpgradeFromAnEarlierVersionKeepsWhatTheWatchHas` runs the old program itself, given `-earlier`.

@@ -208,5 +208,8 @@ func (w *fleetWatch) check(node int, open []api.Alert) {
 			w.t.Errorf("at node %d, %+v has become %+v", node, was, is)
 		}
 	}
+	if calls := decode[lists](w.t, w.Get(node, "/v1/alerts?kind=distress")).Alerts; len(calls) != kinds[api.AlertDistress] {
+		w.t.Errorf("at node %d, %d alerts of distress have become %+v", node, kinds[api.AlertDistress], calls)
+	}
 	w.t.Logf("node %d lists %d alerts. It was checked for %d notes, and the alerts %v", node, len(listed), len(w.notes), kinds)
 }
