@@ -21,6 +21,17 @@ type heard struct {
 
 func (h *heard) reading() *Reading { return &h.batch.readings[h.at] }
 
+// firstAfter returns the time of the oldest of those reports that is known to be after a time. The newest is.
+func (h *heard) firstAfter(timeMs int64) int64 {
+	switch {
+	case h.firstMs > timeMs:
+		return h.firstMs
+	case h.previousMs > timeMs:
+		return h.previousMs
+	}
+	return h.batch.TimeMs
+}
+
 // scanCount is how many reports of a scan there are, over all its parts.
 type scanCount struct {
 	timeMs  int64

@@ -126,3 +126,24 @@ func TestATrackCoastsOnItsLastSourcesAlone(t *testing.T) {
 		s.wantSources(s.finals[second][at], "a:1")
 	}
 }
+
+// The live step reads the scan in which the labels are exchanged together with a late one from before the last.
+func TestARedrawKeepsLabelsThatAreExchangedAsALateScanComes(t *testing.T) {
+	s, one, other := newSea(t), ship{label: "1"}, ship{label: "2", n: 200}
+	s.steadily(20, radars, one, other)
+	s.run(1, func() { s.report([]string{"b", "c"}, one, other) })
+	s.steadily(1, radars, one, other)
+	s.run(1, func() { s.report([]string{"b", "c"}, one, other) })
+	s.run(1, func() {
+		s.reportAt(21, "a", one, other)
+		s.report(radarA, one.called("2"), other.called("1"))
+		s.report([]string{"b", "c"}, one, other)
+	})
+	sources := 0
+	for track := range s.step.Redraw(msAt(23), everywhere) {
+		sources += len(track.Sources)
+	}
+	if sources != 6 {
+		t.Errorf("second 23 has %d sources, want 6", sources)
+	}
+}
