@@ -77,3 +77,14 @@ func TestAVesselThatIsShownAgainIsNoLongerListedByItsNeighbour(t *testing.T) {
 		t.Errorf("the neighbour was %v", vessels[1].was)
 	}
 }
+
+// The host has gone into a third vessel, or has been hidden.
+func TestAGuestThatOutlastsItsHostListsItIfItWasMostOfTheTrack(t *testing.T) {
+	before := []vessel{{naming: naming{id: 1}, host: none}, {host: 0}, {naming: naming{id: 2}, host: none}}
+	for want, moves := range map[ID][][2]int32{1: {{0, 2}, {1, 1}, {1, 1}}, 0: {{0, 2}, {0, 2}, {1, 1}}} {
+		vessels := []vessel{{host: none}, {host: none, verdict: verdict{shown: true}}, before[2]}
+		if noteReleased(before, vessels, regrouped(3, scene.Current, moves...), 100_000); vessels[1].was[0] != want {
+			t.Errorf("after the moves %v, it was %v", moves, vessels[1].was)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 
 	"coastpic/internal/tracking/scene"
 )
@@ -185,11 +186,18 @@ func noteAbsorbed(vessels []vessel, s *scene.Scene, nowMs int64) {
 	}
 }
 
-// noteReleased has a guest that is shown for itself list the id that it was listed under, if its host is no longer shown.
-func noteReleased(before, vessels []vessel, nowMs int64) {
-	for g := range before {
-		if host := before[g].host; host != none && vessels[g].shown && vessels[host].isHidden() {
-			vessels[g].noteFormer(vessels[host].id, nowMs)
+// noteReleased has a guest that comes to be shown list the id that it was listed under, if its host is no longer shown and had fewer strands.
+func noteReleased(before, vessels []vessel, s *scene.Scene, nowMs int64) {
+	strands := sync.OnceValue(func() []int32 { // by group, after one for none
+		counts := make([]int32, len(before)+1)
+		for i := range s.Sources {
+			counts[s.Sources[i].Former+1]++
+		}
+		return counts
+	})
+	for g := range int32(len(before)) {
+		if host := before[g].host; host != none && vessels[g].shown && !vessels[host].shown && strands()[g+1] > strands()[host+1] {
+			vessels[g].noteFormer(before[host].id, nowMs)
 		}
 	}
 }

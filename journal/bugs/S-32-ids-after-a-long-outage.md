@@ -35,7 +35,7 @@ so no rule is right about both, and the only one that is never wrong gives no da
 Ships that broadcast every three minutes kept their ids through outages of 16 to 100 s, and through those of the radars or the receiver alone. We did not try a division.
 
 On the cluster, seed 3181 of `faults --outages --scenario bay+attacked` now counts 15 ids of revision 0 that change without `was`, where it counted 2 before these fixes. Its finals have none. A second run counted 12.
-The examples were all in the first picture after a gap of 28 s: vessels in a lane had given up their ids, and none was plainly itself. The fix of S-34 leaves them their ids.
+The examples were all in the first picture after a gap of 28 s: vessels in a lane had given up their ids, and none was plainly itself. The fix of S-34 leaves them their ids, and that seed then counted 1.
 
 A moored ship whose radars returned first had a new id until its next broadcast, since their labels had been forgotten while it coasted on the last one. It is now listed as soon as its radars fall silent
 (`TestAMooredShipHasItsIDAtOnceThoughItsRadarsReturnBeforeItsBroadcast`). If they have new labels for it after five minutes, it still waits for the broadcast: another boat may have taken the berth.

@@ -12,10 +12,10 @@ The truth showed far more than the checker: an outage of 16 s gave one vessel in
 1. Only a vessel that had gone unreported for 15 s was checked when it returned. But sites come back one by one, and a slow link shortens the gap. So for some seconds one poor camera carried every id, and left some on a neighbour for good, even one with another MMSI.
 2. After 15 s an id was given up at once, and one report is seldom enough to get it back. The vessel had a new id until more sites returned.
 3. Strangers joined a returning vessel's vague group. Its own strands then left, and were taken to have drifted from the strangers, 1.3 km away.
-4. A guest whose host had been hidden came out under a new id, and did not list the one that it had been shown under.
+4. A guest whose host had been hidden, or had gone into a third vessel, came out under a new id, and did not list the one that it had been shown under.
 
 **Fix.** A vessel is listed as soon as most of its strands have ended, and keeps its id meanwhile (`listCutOff`). For 15 s after its return, the id goes to whichever vessel is plainly that one, by the odds of S-32, and no other lists it then.
-Where none is, it stays with its strands after a gap of up to 30 s. To allow 45 s gave more wrong ids. Strangers in a returning group are nobody's parent (`isUsurped`), and a guest that comes out lists its hidden host (`noteReleased`).
+Where none is, it stays with its strands after a gap of up to 30 s. To allow 45 s gave more wrong ids. Strangers in a returning group are nobody's parent (`isUsurped`), and a guest that comes out lists its vanished host, if it was most of that track (`noteReleased`).
 
 We asked the truth whose id each vessel had 24 s after the outage. The first row is of the runs that we tuned on, and all but one of the runs are of `harbour`.
 
@@ -25,10 +25,12 @@ We asked the truth whose id each vessel had 24 s after the outage. The first row
 | nine of 8 to 115 s, on fresh seeds | 3,962 | 74, now 50 | 33, now 24 | 43, now 39 | 25, now 16 |
 | four runs with no outage | 1,685 | 4 | 1 | 4 | 4 |
 
+Seed 4305 then broke the promise once, by a guest whose host had gone into a third vessel, which we mended next. It also showed [S-41](S-41-labels-exchanged-beside-a-late-scan.md).
+
 **Cost.** One more number for each vessel in memories and checkpoints. The search of S-32 now follows every outage of over 3 s.
 
 **Still open.** Three of ten outages of 10 to 30 s in seed 1 still break the promise, once each. A single poor site is then all that is back, and its tracks run between neighbours.
 We tried not to hand on or list an id in those 15 s. That changed more ids without `was`, and put no fewer on a neighbour.
 
-**Test.** `TestIDsInAHarbourLastThroughAShortOutage`, `TestASiteThatReturnsFirstFromAShortOutageExchangesNoIDs` and `TestVesselsAbreastKeepTheirIDsInTheFirstPictureAfterAShortOutage`.
+**Test.** `TestIDsInAHarbourLastThroughAShortOutage`, `TestAGuestThatOutlastsItsHostListsItIfItWasMostOfTheTrack`, `TestASiteThatReturnsFirstFromAShortOutageExchangesNoIDs` and `TestVesselsAbreastKeepTheirIDsInTheFirstPictureAfterAShortOutage`.
 `TestIDsInAHarbourLastWhileOnePoorSiteAloneIsBack` is expected to fail.
