@@ -26,6 +26,8 @@ type Second struct {
 	// Owns tells the sector's tracks from its neighbours', and Within its waters from theirs. If they are nil, all are its own.
 	Owns   func(*api.Track) bool
 	Within func(lat, lon float64) bool
+	// Precedes reports whether the sector comes before the one that owns a neighbour's track. It is needed with Owns.
+	Precedes func(*api.Track) bool
 	// Inherited tells the ids that earlier rules had shown, whose tracks are not as young as they seem. It may be nil.
 	Inherited func(id string) bool
 }

@@ -7,7 +7,8 @@ import (
 )
 
 // Near a border the watch also sees the neighbour's vessels, so that it misses no pair that lies across it.
-// But only the sector that owns an alert's first track, in order of id, raises it.
+// Of two sectors that own one vessel each, the first raises the alert. The ids cannot decide that: a neighbour's vessel has a
+// private one here, until a notice has brought its own.
 
 // markForeign notes which vessels are a neighbour's.
 func (f *fleet) markForeign(owns func(*api.Track) bool) {
@@ -74,6 +75,20 @@ func (m *Memory) SwitchedOff() map[uint32]bool {
 		}
 	}
 	return mmsis
+}
+
+// isNeighbours reports whether an alert is another sector's to raise.
+func (f *fleet) isNeighbours(about subject) bool {
+	first, second := f.isForeign(about.Tracks[0]), f.isForeign(about.Tracks[1])
+	if about.Tracks[1] == "" || first == second {
+		return first
+	}
+	foreign := about.Tracks[0]
+	if second {
+		foreign = about.Tracks[1]
+	}
+	i, _ := f.place(foreign)
+	return !f.precedes(&f.tracks[i])
 }
 
 func (f *fleet) isForeign(id string) bool {

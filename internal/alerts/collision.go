@@ -157,7 +157,7 @@ func (s *scene) checkPass(i, j int, l limits) bool {
 	}
 	// To worsen, it must be well past the threshold, so that a pass which wavers about that raises one alert. It need not
 	// have no gap at all: two small hulls are narrower than their tracks' errors, and would collide without ever showing that.
-	if alarming && gapM <= touchingM/2 && !s.isForeign(a.ID) {
+	if alarming && gapM <= touchingM/2 && !s.isNeighbours(pair) {
 		s.conditions.worsen(pair, rank, p.worseProofMs(l))
 	} else {
 		s.conditions.ease(pair)

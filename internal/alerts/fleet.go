@@ -15,6 +15,8 @@ type fleet struct {
 	vessels []vessel // one for each track
 	lost    []*lost
 	grid    *grid
+
+	precedes func(*api.Track) bool // as in Second
 	// renamed gives the present id for each that went out of use, or was found again, in this step.
 	renamed map[string]string
 	// swallowed has those of them that went to a vessel with a past of its own, which may well be another.
@@ -33,7 +35,7 @@ func followVessels(before *Memory, second Second, sensors *sensors) *fleet {
 	f := &fleet{
 		timeMs: second.TimeMs, tracks: second.Tracks, vessels: make([]vessel, len(second.Tracks)),
 		grid: newGrid(second.Tracks), renamed: map[string]string{}, byMMSI: make(map[uint32]int, len(second.Tracks)),
-		namesakes: map[uint32][]int{}, swallowed: map[string]bool{},
+		namesakes: map[uint32][]int{}, swallowed: map[string]bool{}, precedes: second.Precedes,
 	}
 	vanished := f.matchIDs(before.Vessels)
 	f.indexMMSIs()

@@ -39,7 +39,7 @@ func newScene(f *fleet, sensors *sensors, zones []api.Zone) *scene {
 
 // hold notes that a condition holds at a place, unless a zone mutes its kind there.
 func (s *scene) hold(subject subject, proofMs int64, at point, describe func() api.Alert) {
-	if s.isForeign(subject.Tracks[0]) {
+	if s.isNeighbours(subject) {
 		return
 	}
 	for i := range s.zones {

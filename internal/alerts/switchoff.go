@@ -14,7 +14,7 @@ func detectSwitchOffs(s *scene) {
 			continue
 		}
 		silence := subject{Kind: api.AlertAISOff, Place: formatMMSI(v.MMSI)}
-		if !s.conditions.raised(silence) && !v.CameDark && !s.sensors.wouldStillHold(v.Heard, s.position(i)) {
+		if v.SwitchedOff = v.SwitchedOff || s.conditions.raised(silence); !v.SwitchedOff && !v.CameDark && !s.sensors.wouldStillHold(v.Heard, s.position(i)) {
 			continue
 		}
 		proofMs := int64(20_000)

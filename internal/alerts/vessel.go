@@ -39,6 +39,7 @@ type vessel struct {
 	NamedMs, BroadcastMs int64
 	ArrivedMs            int64 // since when it has had that MMSI, without being away for long
 	CameDark             bool  // it has its MMSI only on a neighbour's word that it switched off
+	SwitchedOff          bool  // its silence has raised an alert, which an outage may have ended
 	Jump                 jump
 	ConfirmedS           int // the steps in which its broadcast was sighted and not disputed
 
@@ -69,7 +70,7 @@ func (v *vessel) observe(t *api.Track, said testimony, timeMs int64) {
 		if said.masts > 0 && t.Flags&api.Disputed == 0 {
 			v.ConfirmedS++
 		}
-		v.Particulars, v.BroadcastMs, v.CameDark = cmp.Or(t.Particulars, v.Particulars), timeMs, false
+		v.Particulars, v.BroadcastMs, v.CameDark, v.SwitchedOff = cmp.Or(t.Particulars, v.Particulars), timeMs, false, false
 		v.Heard, v.Direct = v.Heard.after(said.heard), v.Direct.after(said.direct)
 	}
 	v.Sighted = v.Sighted.after(said.sighted)

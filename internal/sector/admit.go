@@ -61,7 +61,7 @@ func (s *Sector) admit(scan *api.Scan) []Judgement {
 	}
 	counts := len(values) > 0 || len(scan.Tracks) == 0 && fresh == inTime
 	if counts && scan.TimeMs > s.final.timeMs { // replays differ in how much older they read
-		s.watch.hear(site, scan.TimeMs)
+		s.send(site, scan, judgements, news, s.watch.hear(site, scan.TimeMs))
 	}
 	if fresh == inTime && scan.TimeMs <= s.final.timeMs {
 		s.takeCallsAgain(scan, func(*api.Report) bool { return true })
@@ -70,7 +70,6 @@ func (s *Sector) admit(scan *api.Scan) []Judgement {
 		s.ledger.add(scanID{siteID, scan.TimeMs}, acceptedOf(news, values))
 		if scan.TimeMs > s.final.timeMs { // a replay passes over the seconds that its checkpoint holds
 			s.takeCalls(scan, callsIn(scan, news))
-			s.send(site, scan, judgements, news)
 			s.merge(site, scan, news)
 		}
 	}

@@ -175,9 +175,10 @@ func TestASiteThatHasNeverSpokenLeavesBlindWater(t *testing.T) {
 	}
 }
 
-func TestASwitchOffStaysOpenThroughAnUpgradeOrASkip(t *testing.T) {
+func TestASwitchOffStaysOpenThroughAnUpgradeASkipOrAnOutage(t *testing.T) {
 	for name, event := range map[string]func(*duty){
 		"nothing": func(*duty) {}, "an upgrade": (*duty).upgrade, "a skip": func(f *duty) { f.act(api.Skip, api.Operation{}) },
+		"an outage of two minutes": func(f *duty) { f.second += 120 },
 	} {
 		f := newDuty(t)
 		f.reports = func(site string, second int) []api.Report {

@@ -306,11 +306,20 @@ func TestOneSiteCannotHideADistressCallThatAnotherHears(t *testing.T) {
 }
 
 // alertsAcrossABorder has a receiver on each side of the border at the origin, and returns both sectors' alerts of a kind at the end.
-func alertsAcrossABorder(kind api.AlertKind, seconds int, delaysMs func(int64) []int64, reports func(site string, second int) []api.Report) (all []api.Alert) {
+func alertsAcrossABorder(kind api.AlertKind, seconds int, delaysMs func(int64) []int64, reports func(site string, second int) []api.Report) []api.Alert {
+	return alertsBesideAReceiver(coast.AIS, kind, seconds, delaysMs, reports)
+}
+
+// alertsBesideAReceiver is the same, with an eastern site of any kind.
+func alertsBesideAReceiver(
+	eastern coast.Kind, kind api.AlertKind, seconds int, delaysMs func(int64) []int64, reports func(site string, second int) []api.Report,
+) (all []api.Alert) {
 	c := borderedCoast().Coast
 	c.Sites = slices.Clone(c.Sites)
 	for i := range c.Sites {
-		c.Sites[i].Kind = coast.AIS
+		if c.Sites[i].Kind = coast.AIS; c.Sites[i].ID == "b" {
+			c.Sites[i].Kind = eastern
+		}
 	}
 	p := newPair(coast.NewLayout(c), delaysMs)
 	for tenth := range 10 * seconds {
@@ -462,5 +471,40 @@ func TestOnlyOneHalfRaisesACallThatWasOwedAtADivision(t *testing.T) {
 	}
 	if raised != 1 {
 		t.Errorf("the call raised %d alerts", raised)
+	}
+}
+
+// Each sector follows the other's ship under a private id, until that is near the border.
+func TestAHeadOnCourseAcrossABorderRaisesOneAlertInGoodTime(t *testing.T) {
+	const meetS = 80
+	for k := range 12 {
+		all := alertsAcrossABorder(api.AlertCollision, meetS-35, promptly, func(site string, second int) []api.Report {
+			if site != "a" {
+				return nil
+			}
+			return parseReports(second,
+				fmt.Sprintf("w%d,e=%d,ve=15,mmsi=235000001,status=0", k, -15*meetS), fmt.Sprintf("e%d,e=%d,ve=-15,mmsi=235000002,status=0", k, 15*meetS))
+		})
+		if len(all) != 1 {
+			t.Errorf("36 s before pair %d collides, the alerts are %s", k, asJSON(all))
+		}
+	}
+}
+
+// The western receiver hears one ship in the eastern waters, which sinks, and goes on hearing another at home.
+func TestAShipIsMissedThoughItWasItsReceiversLastInTheSector(t *testing.T) {
+	all := alertsBesideAReceiver(coast.Radar, api.AlertLost, 200, promptly, func(site string, second int) []api.Report {
+		switch {
+		case site == "b" && second < 90:
+			return parseReports(second, "1,e=3000,vn=5")
+		case site == "b":
+			return nil
+		case second < 90:
+			return parseReports(second, "home,e=-6000,ve=3,mmsi=235000002,status=0", "away,e=3000,vn=5,mmsi=235000001,status=0")
+		}
+		return parseReports(second, "home,e=-6000,ve=3,mmsi=235000002,status=0")
+	})
+	if len(all) != 1 {
+		t.Errorf("the alerts are %s", asJSON(all))
 	}
 }

@@ -86,15 +86,27 @@ func (c *Cut) Handover() []byte {
 	for _, claim := range c.after.border().notice.Claims {
 		h.Claimed = append(h.Claimed, claim.ID)
 	}
-	for _, name := range namesIn(orElse(c.after.live, c.after.sound)(), c.sites.At(maxTimeMs)) {
-		vessel := namedVessel{ID: name.ID, Sender: name.Sender, MMSI: name.MMSI, Particulars: name.Particulars}
-		for _, l := range name.Labels[:min(len(name.Labels), labelsHandedOver)] {
-			vessel.Labels = append(vessel.Labels, [2]string{l.Site, l.Label})
+	if memory, sites := orElse(c.after.live, c.after.sound)(), c.sites.At(maxTimeMs); memory != nil {
+		named := map[string]bool{}
+		for _, name := range memory.Names(sites) {
+			named[name.ID], h.Vessels = true, append(h.Vessels, handedOver(name))
 		}
-		h.Vessels = append(h.Vessels, vessel)
+		for _, name := range memory.Sought(sites) {
+			if !named[name.ID] {
+				h.Sought = append(h.Sought, soughtVessel{handedOver(name), *name.Fix, name.SeenMs})
+			}
+		}
 	}
 	h.Slow = slowReportsIn(c.after.sound(), c.sites)
 	return h.pack()
+}
+
+func handedOver(name tracking.Name) namedVessel {
+	vessel := namedVessel{ID: name.ID, Sender: name.Sender, MMSI: name.MMSI, Particulars: name.Particulars}
+	for _, l := range name.Labels[:min(len(name.Labels), labelsHandedOver)] {
+		vessel.Labels = append(vessel.Labels, [2]string{l.Site, l.Label})
+	}
+	return vessel
 }
 
 func everywhere(_, _ float64) bool { return true }
@@ -192,7 +204,7 @@ func (h handover) names(clockMs int64) (names []tracking.Name) {
 	}
 	for _, vessel := range h.Sought {
 		name := vessel.name()
-		name.Fix, name.SeenMs = &vessel.Fix, vessel.SeenMs
+		name.Fix, name.SeenMs, name.Former = &vessel.Fix, vessel.SeenMs, missedFinals && slices.Contains(h.Claimed, vessel.ID)
 		names = append(names, name)
 	}
 	return names

@@ -193,3 +193,24 @@ func requireShownThroughTheUpgrade(t *testing.T, entries []logEntry, ships int, 
 		}
 	}
 }
+
+// The nodes lose power just after an outage, so their handover is that of a final within it.
+func TestIDsOutlastAnUpgradeJustAfterAnOutage(t *testing.T) {
+	f := newDuty(t)
+	f.reports = func(site string, second int) []api.Report {
+		if isRadar(site) && (second < 40 || second > 75) {
+			return parseReports(second, "1,ve=5", "2,n=700,ve=-3")
+		}
+		return nil
+	}
+	f.run(39)
+	before := idsOf(f.live)
+	f.run(35)
+	within := f.final
+	f.run(12)
+	f.second, f.final = f.second+5, within
+	f.upgrade()
+	if f.run(15); !slices.Equal(idsOf(f.live), before) {
+		t.Errorf("the ids were %v, and are %v", before, idsOf(f.live))
+	}
+}

@@ -38,6 +38,10 @@ type Letter struct {
 	Moves  []Move     `json:"moves,omitempty"` // of the site's labels, for every sector
 	// Returned makes it the receipt for some calls for help, which goes back to the sector that sent them.
 	Returned bool `json:"returned,omitempty"`
+
+	// signOfLife has it go to every sector in the site's range, even with no reports. Their watches must know that the site
+	// works, or they would take its silence about its last vessel there for a failure.
+	signOfLife bool
 }
 
 // Logged is a line of a sector's export of what it was told, besides its own sites' reports.
@@ -63,7 +67,7 @@ func (m Mail) For(layout *coast.Layout, index int) (own Mail) {
 		if !letter.Returned { // a receipt goes whole: a site's home may not be where it stands, and other sectors ignore it
 			letter.Scan = partOf(letter.Scan, func(_ int, r *api.Report) bool { return border.CourseOf(&r.State).Meets(&reach) })
 		}
-		if !letter.empty() {
+		if !letter.empty() || letter.signOfLife && isInRange(layout, index, &letter.Site) {
 			own.Letters = append(own.Letters, letter)
 		}
 	}
@@ -73,6 +77,11 @@ func (m Mail) For(layout *coast.Layout, index int) (own Mail) {
 	}
 	own.Standings = m.Standings
 	return own
+}
+
+func isInRange(layout *coast.Layout, index int, site *coast.Site) bool {
+	waters := layout.Waters(index, site.RangeM)
+	return waters.Contains(site.Lat, site.Lon)
 }
 
 func (l Letter) empty() bool { return len(l.Scan.Tracks)+len(l.Moves) == 0 }
@@ -137,14 +146,15 @@ type inbox struct {
 	NewestMs map[string]int64 // by sender, and part
 }
 
-// send posts what other sectors need of a scan's newly accepted reports.
-func (s *Sector) send(site int, scan *api.Scan, judgements []Judgement, reports []keyed) {
+// send posts what other sectors need of a scan's newly accepted reports. Its site was last heard at heardMs.
+func (s *Sector) send(site int, scan *api.Scan, judgements []Judgement, reports []keyed, heardMs int64) {
+	const signEveryMs = 4000
 	if len(s.layout.Sectors) == 1 {
 		return
 	}
 	letter := Letter{Number: s.now.number(), Site: s.sites.during(site, scan.TimeMs), Moves: s.track(site, scan, reports)}
 	letter.Scan = partOf(scan, func(i int, r *api.Report) bool { return judgements[i] == inTime && s.side.Shares(&r.State) })
-	if !letter.empty() {
+	if letter.signOfLife = scan.TimeMs/signEveryMs > heardMs/signEveryMs; letter.signOfLife || !letter.empty() {
 		s.post.letters = append(s.post.letters, letter)
 	}
 }
@@ -187,6 +197,9 @@ func (s *Sector) read(letter Letter, tally *Tally) {
 	scan := letter.Scan
 	if lastFinalMs(s.now.ClockMs) < scan.TimeMs && scan.TimeMs <= s.final.timeMs {
 		s.takeCallsAgain(scan, func(r *api.Report) bool { return s.side.Holds(r.Lat, r.Lon) })
+	}
+	if site, known := s.sites.places[letter.Site.ID]; known && len(scan.Tracks) == 0 && s.isOpen(scan.TimeMs) {
+		s.watch.hear(site, scan.TimeMs)
 	}
 	if len(scan.Tracks) == 0 || !s.isOpen(scan.TimeMs) {
 		tally.Late += len(scan.Tracks)

@@ -95,9 +95,11 @@ func newWatch(o orders, memory *alerts.Memory) watch {
 	return watch{orders: o, step: func() watched { return watched{memory: memory} }}
 }
 
-func (w *watch) hear(site int, timeMs int64) {
+// hear returns the time of the site's newest scan before this one.
+func (w *watch) hear(site int, timeMs int64) (beforeMs int64) {
 	w.heardMs = append(w.heardMs, make([]int64, max(0, site+1-len(w.heardMs)))...)
-	w.heardMs[site] = max(w.heardMs[site], timeMs)
+	beforeMs, w.heardMs[site] = w.heardMs[site], max(w.heardMs[site], timeMs)
+	return beforeMs
 }
 
 // operate takes an operator's act.
@@ -137,6 +139,7 @@ func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 		if err := try(func() {
 			register := live.border().Register
 			second.Tracks, second.Owns = tracks(), func(t *api.Track) bool { return register.Owns(side, timeMs, t) }
+			second.Precedes = func(t *api.Track) bool { return register.Precedes(side, timeMs, t) }
 			if skipped {
 				second.Acts = setAside(before().memory, second)
 			}

@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"coastpic/api"
+	"coastpic/internal/coast"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/scene"
 )
@@ -57,6 +59,9 @@ type gone struct {
 	id ID
 	fix
 	mmsi uint32 // that it was broadcasting, or 0
+	// If it had stopped broadcasting, no report will say these again.
+	darkMMSI    uint32
+	particulars *api.Particulars
 	// marks are its labels at the sites that had fallen silent. A track that its site has dropped is over, and its label may be given to another.
 	marks []mark
 	// partial means that it comes from a list which lacks its neighbours, so that nothing shows whether one of them fits better.
@@ -153,11 +158,31 @@ func (m *Memory) describe(chosen []bool, now *moment) iter.Seq2[int32, gone] {
 		for _, place := range slices.Sorted(maps.Keys(found)) {
 			g := found[place]
 			g.id, g.fix = m.vessels[place].id, m.vessels[place].fix
+			if v := &m.vessels[place]; v.dark && v.isSteady() {
+				g.darkMMSI, g.particulars = v.mmsi, v.particulars
+			}
 			if (g.mmsi != 0 || g.marks != nil) && !yield(place, g) {
 				return
 			}
 		}
 	}
+}
+
+// Sought returns the vessels that an outage has taken and that may yet return, for a new memory to await.
+func (m *Memory) Sought(sites []coast.Site) (names []Name) {
+	for _, g := range m.gone {
+		name := Name{ID: g.id.String(), Sender: g.mmsi, MMSI: g.darkMMSI, Particulars: g.particulars, SeenMs: g.timeMs}
+		for _, label := range g.marks {
+			if !label.key.hashed() {
+				name.Labels = append(name.Labels, Label{sites[label.site].ID, label.key.label("")})
+			}
+		}
+		if name.Fix = (&api.State{Lat: g.lat, Lon: g.lon, Ve: g.ve, Vn: g.vn}); g.marks != nil {
+			(*gaussian.Matrix)(&name.Fix.Cov).AddRound(g.varianceM2, g.speedVariance)
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // holdsID reports whether a vessel's id is no longer open to one that returns. It is while either is young, the id or the return:
@@ -211,7 +236,8 @@ func (f *fix) code(c *codec) {
 
 func (g *gone) code(c *codec) {
 	integers(c, &g.id)
-	integers(c, &g.mmsi)
+	integers(c, &g.mmsi, &g.darkMMSI)
+	c.particulars(&g.particulars)
 	g.fix.code(c)
 	list(c, &g.marks, func(m *mark) {
 		integers(c, &m.site)

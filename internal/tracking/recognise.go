@@ -47,12 +47,13 @@ func claimForgotten(claims []claim, vessels []vessel, forgotten []gone, s *scene
 	held := heldIDs(vessels, now.TimeMs)
 	sought, awaited := now.awaited()
 	forgotten = slices.DeleteFunc(newestOfEach(slices.Concat(sought, forgotten)), func(g gone) bool { return held[g.id] })
-	ids := make([]ID, len(returners))
+	ids, formers := make([]ID, len(returners)), make([]Name, len(returners))
 	for k, r := range returners {
 		ids[k] = r.awaitedID(awaited, held)
 	}
 	for _, m := range plainMatches(matchesOf(forgotten, returners, now), len(forgotten), len(returners)) {
-		ids[m.returner] = forgotten[m.gone].id
+		g := &forgotten[m.gone]
+		ids[m.returner], formers[m.returner] = g.id, Name{MMSI: g.darkMMSI, Particulars: g.particulars}
 	}
 	for k, r := range returners {
 		v, c := &vessels[r.group], &claims[r.group]
@@ -61,7 +62,7 @@ func claimForgotten(claims []claim, vessels []vessel, forgotten []gone, s *scene
 			if *c = (claim{ids[k], now.TimeMs, byMatch}); v.id != 0 {
 				c.namedMs = v.namedMs
 			}
-			if c.id != v.id {
+			if v.remember(&formers[k], now.TimeMs); c.id != v.id {
 				claimed = append(claimed, c.id)
 			}
 		}
@@ -125,7 +126,9 @@ func (m *moment) awaited() (sought []gone, byLabel map[mark]*Name) {
 		}
 		if at := name.Fix; at != nil {
 			last := fix{name.SeenMs, at.Lat, at.Lon, at.Ve, at.Vn, at.Cov[gaussian.EE], at.Cov[gaussian.UU]}
-			sought = append(sought, gone{id: parseID(name.ID), fix: last, marks: marks, partial: true})
+			sought = append(sought, gone{
+				id: parseID(name.ID), fix: last, mmsi: name.Sender, darkMMSI: name.MMSI, particulars: name.Particulars, marks: marks, partial: true,
+			})
 			continue
 		}
 		for _, label := range marks {

@@ -40,6 +40,7 @@ type findings struct {
 
 	// These are for a write.
 	Earlier       *api.Act         `json:",omitempty"` // that has its key as its id
+	UnderWay      bool             `json:",omitempty"` // that act is logged, and not yet in the book
 	NewestOrder   int64            `json:",omitempty"`
 	MMSI          uint32           `json:",omitempty"` // of its track
 	SeenMs        int64            `json:",omitempty"`
@@ -106,7 +107,7 @@ func (f *findings) prepareWrite(cut *sector.Cut, memory *alerts.Memory, q questi
 	if act, listed := memory.Act(q.Key); listed {
 		f.Earlier = &act
 	} else if receipt, used := cut.Receipt(q.Key); used { // as by an administrator
-		f.Earlier = &api.Act{ID: q.Key, Request: receipt.Request}
+		f.Earlier, f.UnderWay = &api.Act{ID: q.Key, Request: receipt.Request}, receipt.EffectMs > memory.TimeMs
 	}
 	if q.Topic == oneTrack {
 		f.RulingsUsedMs, f.NowMs = cut.RulingsUsedMs(), memory.TimeMs

@@ -87,6 +87,10 @@ func (x *write) act(kind api.ActKind, compose func() (api.Operation, bool)) (act
 	act = api.Act{Kind: kind, Request: Digest(x.r, x.body)}
 	var earlier *api.Act
 	for _, found := range x.before.bySector {
+		if found.UnderWay && found.Earlier.Request == act.Request {
+			answer.Errorf(x.w, http.StatusServiceUnavailable, "an earlier try of this request is just being saved: send it again")
+			return act, false
+		}
 		if earlier = cmp.Or(earlier, found.Earlier); found.NewestOrder != 0 {
 			act.Order = max(act.Order, found.NewestOrder+1)
 		}

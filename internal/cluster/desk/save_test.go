@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -212,4 +213,17 @@ func TestAZoneThatIsListedIsInForce(t *testing.T) {
 	if len(zones.Zones) > 0 && len(zones.MissingSectors) == 0 && len(list.Alerts) == 0 {
 		t.Errorf("%d zone and %d act are listed with no sector missing, a ship has lain in the zone for a minute, and there is no alert", len(zones.Zones), len(acts.Acts))
 	}
+}
+
+// The first try is logged between a second and its cut, which then has its receipt but not the act.
+func TestARetryThatMeetsItsFirstTryIsNotRefused(t *testing.T) {
+	n := newStageNode(t, 0, shipsAtBothSites(1))
+	n.run(20)
+	n.key = "key"
+	first := api.Act{ID: n.key, Kind: api.RemoveZone, Request: Digest(httptest.NewRequest(http.MethodPut, "/v1/zones/all", nil), []byte(everywhere))}
+	first.Zone = &api.Zone{ID: "all"}
+	n.sectors[0].Apply(n.nowMs()+1050, sector.Record{Act: &first})
+	n.run(1)
+	n.wantStatus(http.StatusServiceUnavailable, "PUT /v1/zones/all", everywhere)
+	n.wantStatus(http.StatusConflict, "PUT /v1/zones/other", everywhere)
 }

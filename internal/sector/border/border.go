@@ -144,6 +144,17 @@ func (r Register) Owns(side *Side, timeMs int64, track *api.Track) bool {
 	return side.has(entry.regionAt(timeMs)) && (side.isTold(entry, timeMs) || side.Holds(track.Lat, track.Lon))
 }
 
+// Precedes reports whether a sector comes before the owner of a track that it does not own. Sectors go by their first regions,
+// since nodes may list them in different orders.
+func (r Register) Precedes(side *Side, timeMs int64, track *api.Track) bool {
+	region := side.layout.Locate(track.Lat, track.Lon)
+	if entry, titled := r.Titles[track.ID]; titled && !side.has(entry.regionAt(timeMs)) {
+		region = entry.regionAt(timeMs)
+	}
+	sectors := side.layout.Sectors
+	return sectors[side.index].Regions[0] <= sectors[side.layout.Regions[region].Sector].Regions[0]
+}
+
 // isTold reports whether the neighbour's step of a second knows a title: by a notice, or since they were one sector when it was made.
 func (s *Side) isTold(entry Entry, timeMs int64) bool {
 	dueMs, divisions := entry.SinceMs+NoticeDueAfterMs, s.layout.Divisions
