@@ -11,3 +11,5 @@
 **Cost.** The request takes up to a second longer.
 
 **Test.** `TestLimitsThatAreSetInTheMomentOfADivisionHoldInBothHalves`, which needs `-long` and failed first.
+
+**Besides,** the tester of the core found that a quarantine in that moment got 400, for a site that had just moved. It now gets 503.

@@ -12,7 +12,7 @@ A notice marks the vessels that have an open alert of distress. A silent site's 
 For alerts of other kinds in a power cut, and for their ids, see [W-24](W-24-last-alerts-before-a-power-cut.md).
 
 **Tests.** `TestAnUpgradeByAPowerCutKeepsEveryDistressAlert`, `TestACallThatCameAfterTheHandoverIsRaisedByTheNewRules`, `TestBlindWaterStaysOnTheListThroughAnUpgrade`,
-`TestASwitchOffStaysOpenThroughAnUpgradeOrASkip` and `TestAShipThatIsNotUnderCommandKeepsAnAlertAcrossABorder`.
+`TestASwitchOffStaysOpenThroughAnUpgradeASkipOrAnOutage` and `TestAShipThatIsNotUnderCommandKeepsAnAlertAcrossABorder`.
 
 **Attacked.** The seeded storms upgrade sectors from fresh and from old handovers, and lost no call. A ship that had switched off lost its MMSI and its alert at a border: [W-27](W-27-dark-ship-at-a-border.md).
 A real upgrade from bd2a8d3 ended the alerts of the dark vessels that it renamed near a border ([S-30](S-30-ids-at-a-border-in-an-upgrade.md)), raised them again unacknowledged, and left their notes on the old ids.

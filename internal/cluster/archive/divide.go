@@ -16,6 +16,7 @@ import (
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
+	"coastpic/internal/cluster/wholefile"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
@@ -155,11 +156,7 @@ func sumOf(forks []sector.Fork) uint32 { return crc32.ChecksumIEEE(fmt.Append(ni
 
 func writeForks(dir string, forks []sector.Fork, givenUp []coast.Division) error {
 	text, _ := json.Marshal(forkList{forks, sumOf(forks), givenUp}) // it cannot fail
-	draft := filepath.Join(dir, forksFile+".new")
-	if err := cmp.Or(os.MkdirAll(dir, 0o750), writeSynced(draft, text)); err != nil {
-		return err
-	}
-	return os.Rename(draft, filepath.Join(dir, forksFile))
+	return wholefile.Write(filepath.Join(dir, forksFile), text)
 }
 
 // copyForks gives a backup, or a restored history, the longest list that any of its sources has.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 
 	"coastpic/api"
@@ -171,4 +172,19 @@ func TestTheDivisionsOfAHalfThatWasGivenUpAreTakenBackWithIt(t *testing.T) {
 	if err != nil || !slices.Equal(h.GivenUp(), []coast.Division{first, second}) {
 		t.Errorf("of %+v, these are given up, so that nobody waits for their logs: %+v (%v)", h.Forks(), h.GivenUp(), err)
 	}
+}
+
+func TestSeveralBackupsListTheDivisionsAtOnce(t *testing.T) {
+	dir, forks := t.TempDir(), []sector.Fork{{Division: coast.Division{From: "s1", To: "s2", AtMs: beginMs}, FirstSequence: 9}}
+	var backups sync.WaitGroup
+	for range 4 {
+		backups.Go(func() {
+			for range 10 {
+				if err := writeForks(dir, forks, nil); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	backups.Wait()
 }

@@ -86,6 +86,13 @@ func (p *peers) bestRoundTrip(log string) (best time.Duration) {
 	return best
 }
 
+// RoundTrip is how long a log's best placed replica usually waits for a commit, or zero.
+func (l *Log) RoundTrip(log string) time.Duration {
+	l.peers.mu.Lock()
+	defer l.peers.mu.Unlock()
+	return l.peers.bestRoundTrip(log)
+}
+
 // linkSpeed is what a node has found of its links to the others.
 type linkSpeed int32
 

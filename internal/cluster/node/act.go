@@ -44,6 +44,10 @@ func (n *node) logAct(w http.ResponseWriter, r *http.Request, sector int, act ap
 		answer.Errorf(w, http.StatusConflict, "%s", receipt.Reason)
 		return act, false
 	}
+	if receipt.Verdict == api.Invalid && n.hasLeft(ctx, sector, &act) {
+		answer.Errorf(w, http.StatusServiceUnavailable, "the site has just gone to the new half of its sector: send it again")
+		return act, false
+	}
 	if receipt.Verdict == api.Invalid {
 		answer.Errorf(w, http.StatusBadRequest, "%s", receipt.Reason)
 		return act, false
@@ -51,4 +55,18 @@ func (n *node) logAct(w http.ResponseWriter, r *http.Request, sector int, act ap
 	act.EffectMs = receipt.EffectMs
 	n.logger.Info("logged an act", "id", credential.Redact(act.ID), "kind", act.Kind, "by", act.By, "effect_ms", act.EffectMs, "verdict", receipt.Verdict)
 	return act, true
+}
+
+// hasLeft reports whether an act is about a site that a division has taken from a sector.
+func (n *node) hasLeft(ctx context.Context, sector int, act *api.Act) bool {
+	site := act.SiteID
+	if act.Site != nil {
+		site = act.Site.ID
+	}
+	if site == "" {
+		return false
+	}
+	_ = n.replicas.HearAll(ctx) // or else it goes by what it has heard
+	home, known := n.replicas.Home(site)
+	return known && home != sector
 }

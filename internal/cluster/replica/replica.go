@@ -191,7 +191,7 @@ func (r *replica) supervise(ctx context.Context, abort context.CancelCauseFunc, 
 				abort(err)
 			}
 		case CatchingUp:
-			if len(f.steps) == 0 && !r.stepsBehind() && r.behind(caughtUpWithinMs) == nil {
+			if len(f.steps) == 0 && !r.stepsBehind() && r.behind(r.caughtUpMs()) == nil {
 				r.move(CatchingUp, Current, "")
 			}
 		case Current:
@@ -202,6 +202,14 @@ func (r *replica) supervise(ctx context.Context, abort context.CancelCauseFunc, 
 			}
 		}
 	}
+}
+
+// caughtUpMs is caughtUpWithinMs, unless the links are so slow that a follower never comes that near: it hears of a commit a
+// round trip and a half after the stamp.
+func (r *replica) caughtUpMs() int64 { return caughtUpMsOver(r.Log.RoundTrip(r.id)) }
+
+func caughtUpMsOver(roundTrip time.Duration) int64 {
+	return min(max(caughtUpWithinMs, 2*roundTrip.Milliseconds()+caughtUpWithinMs/2), staleAfterMs-caughtUpWithinMs)
 }
 
 // behind says why the replica is not within limitMs of the present, if it is not.

@@ -190,3 +190,12 @@ func TestHistoryIsWrittenByTheLeaderUnlessItIsBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowerCanCatchUpOverSlowLinks(t *testing.T) {
+	for roundTripMs := int64(0); roundTripMs <= 1000; roundTripMs += 50 {
+		leastLagMs, limitMs := 3*roundTripMs/2, caughtUpMsOver(time.Duration(roundTripMs)*time.Millisecond)
+		if limitMs <= leastLagMs || limitMs >= staleAfterMs || roundTripMs < 150 && limitMs != caughtUpWithinMs {
+			t.Errorf("with round trips of %d ms it lags by %d ms at least, and must come within %d", roundTripMs, leastLagMs, limitMs)
+		}
+	}
+}

@@ -133,11 +133,17 @@ func (s *Set) rulesOf(index int) (string, error) {
 		return rules, nil
 	}
 	// A sector that is still recovering from its division can log scans already, so that they do not become late.
-	if origin, divided := s.Layout().Origin(s.idOf(index)); divided {
+	// A process that has started since cannot tell that from an upgrade, in which the two have different rules.
+	if origin, divided := s.Layout().Origin(s.idOf(index)); divided && s.ranAt(origin.AtMs) {
 		whole, _ := s.Layout().SectorIndex(origin.From)
 		return s.rulesOf(whole)
 	}
 	return "", fmt.Errorf("no replica of sector %s can be heard from node %s", s.idOf(index), s.Node)
+}
+
+// ranAt reports whether this process was running at a time of the logs' clock.
+func (s *Set) ranAt(clockMs int64) bool {
+	return s.NowMs()-clockMs < time.Since(s.began).Milliseconds()
 }
 
 // startingFor is how long a node that has just started waits to hear of the sectors that it does not hold.

@@ -23,3 +23,12 @@ func TestMailIsCarriedWhileNoReplicaIsCurrent(t *testing.T) {
 		t.Errorf("the courier is %q, and not the one that has read its log", got)
 	}
 }
+
+// It may have been started for an upgrade, and the old half may be under the new rules already.
+func TestANodeThatStartsAfterADivisionDoesNotGuessTheNewHalfsRules(t *testing.T) {
+	set := startSets(t, bay, []*witness{{}})[0]
+	await(t, "the replica to serve", func() bool { return set.Current(0) })
+	if nowMs := set.NowMs(); !set.ranAt(nowMs) || set.ranAt(nowMs-3_600_000) {
+		t.Error("it cannot tell which divisions it has seen")
+	}
+}

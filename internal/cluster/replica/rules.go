@@ -86,7 +86,7 @@ func (r *ruling) advance(ctx context.Context, phase Phase) error {
 	if r.otherRulesRun() {
 		r.noteOthersRead(r.Log.NowMs() + unheardMs)
 	}
-	if r.behind(caughtUpWithinMs) != nil {
+	if r.behind(r.caughtUpMs()) != nil {
 		return nil // the answer may lie in the records still to be read
 	}
 	waited := time.Since(r.since)
@@ -180,7 +180,7 @@ func (r *replica) successor() string {
 	}
 	votes := map[string]int{}
 	for _, s := range r.Statuses(r.index) {
-		if s.Rules == r.rules || s.Phase != Waiting || s.LagMs > caughtUpWithinMs {
+		if s.Rules == r.rules || s.Phase != Waiting || s.LagMs > r.caughtUpMs() {
 			continue
 		}
 		if votes[s.Rules]++; votes[s.Rules] > len(r.placement(r.index).Replicas)/2 {

@@ -40,7 +40,11 @@ type siteNews struct {
 	GivenUp []coast.Division `json:"given_up,omitempty"`
 	// Applied is a sequence up to which it holds for its sector's log.
 	Applied uint64 `json:"applied,omitempty"`
+	Current bool   `json:"current,omitempty"` // its sender's replica is
 }
+
+// givenUpAfter is how long nobody must have spoken for an edition, while a current replica speaks for a lower one. An admit has then given it up.
+const givenUpAfter = 5 * repeatSitesEvery
 
 // siteDirectory is the newest news of each sector.
 type siteDirectory struct {
@@ -48,11 +52,13 @@ type siteDirectory struct {
 	layout   *coast.Layout
 	bySector []siteNews
 	homes    map[string]int
-	heardTo  sync.Map // by index: the Applied of the last news that came
+	doubted  map[int]time.Time // by index: since when only lower editions have been heard
+	heardTo  sync.Map          // by index: the Applied of the last news that came
 }
 
 func (d *siteDirectory) begin(layout *coast.Layout) {
 	layout = layout.Founding()
+	d.doubted = map[int]time.Time{}
 	d.layout, d.bySector = layout, make([]siteNews, len(layout.Sectors))
 	for index := range layout.Sectors {
 		d.enter(index, siteNews{Sites: layout.SitesOf(index)})
@@ -105,11 +111,24 @@ func (d *siteDirectory) homedIn(index int) []coast.Site {
 
 func (s *Set) learnSites(index int, news siteNews) {
 	_ = s.learnForks(nil) // a recovery may have found some
-	s.sites.mu.Lock()
-	defer s.sites.mu.Unlock()
-	if news.Edition > s.sites.bySector[index].Edition {
-		s.sites.enter(index, news)
+	s.sites.learn(index, news, time.Now())
+}
+
+func (d *siteDirectory) learn(index int, news siteNews, now time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	since, doubted := d.doubted[index]
+	switch own := d.bySector[index].Edition; {
+	case news.Edition == own:
+	case news.Edition > own, news.Current && doubted && now.Sub(since) > givenUpAfter:
+		d.enter(index, news)
+	default:
+		if news.Current && !doubted {
+			d.doubted[index] = now
+		}
+		return
 	}
+	delete(d.doubted, index)
 }
 
 func (s *Set) hearSites(message *nats.Msg) {
@@ -156,6 +175,7 @@ func (s *Set) tellSites(index int) {
 	applied := s.appliedHere(index)
 	news := s.sites.of(index)
 	news.Forks, news.GivenUp, news.Applied = s.Forks(), s.GivenUp(), applied
+	news.Current = s.Current(index)
 	text, _ := json.Marshal(news)                // checked sites are finite
 	_ = s.Log.Conn().Publish(sitesSubject, text) // it is repeated
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"path/filepath"
 
 	"coastpic/internal/cluster/jotter"
@@ -57,11 +58,11 @@ func (r *replica) stoppedMs() (stoppedMs int64) {
 		return 0
 	}
 	for _, s := range r.Statuses(r.index) {
-		if atTheEnd := s.Phase == Waiting && s.LagMs <= caughtUpWithinMs; atTheEnd && s.OthersReadMs != 0 && (stoppedMs == 0 || s.OthersReadMs < stoppedMs) {
+		if atTheEnd := s.Phase == Waiting && s.LagMs <= r.caughtUpMs(); atTheEnd && s.OthersReadMs != 0 && (stoppedMs == 0 || s.OthersReadMs < stoppedMs) {
 			stoppedMs = s.OthersReadMs
 		}
 	}
-	return stoppedMs
+	return cmp.Or(stoppedMs, r.beganMs) // if none has read an older record, as after a restore
 }
 
 // updatedHandover returns nil if the node has none.
