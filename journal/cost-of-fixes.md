@@ -77,6 +77,7 @@ The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+i
 | While all links are slow, a dead leader is replaced after up to 6 s, and a dead connection after 10 s | P-8 |
 | A revocation waits for every node in reach, which takes up to 2 s, and gets 503 while any sector lacks a majority | A-23 |
 | On a node that is short of cores, a token's heavy reads and replays wait, and its streams skip pictures that are late anyway | A-25 |
+| A new cluster of several nodes starts 2.5 s later. A node of a grown cluster writes `joined-NAME.json` beside its configuration | L-26 |
 | With one node down, another that restarts recomputes about a minute before it answers | H-12 |
 | The upgrade from bd2a8d3 waits while up to six minutes of history are searched: about 6 s on the full coast, by estimate | S-10 |
 | After an outage, a vessel that cannot be told from a neighbour gets a new id | S-32 |

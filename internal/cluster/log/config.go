@@ -42,6 +42,11 @@ type Config struct {
 	// History says how far this node keeps the records of each log elsewhere. It may be nil.
 	History func() map[string]End
 
+	// JoinersFile, which must not be on the data's disk, notes the voters that Peers lacks. DialledWithin is how soon
+	// any of those would find this node. Both keep empty nodes from founding a second cluster, and are optional.
+	JoinersFile   string
+	DialledWithin time.Duration
+
 	// TLS is mutual, for both ends of a connection. Its VerifyConnection is asked again about open ones, twice a second.
 	TLS *tls.Config
 

@@ -42,6 +42,7 @@ type Log struct {
 	peers  *peers
 	store  *store.Store // nil on a node that holds no logs
 	pace   pace
+	opened time.Time
 
 	groups    groups
 	proposals proposals
@@ -66,7 +67,7 @@ func Open(config Config) (*Log, error) {
 	if err := config.complete(); err != nil {
 		return nil, err
 	}
-	l := &Log{config: config, clock: clock.New(config.WallClock), peers: newPeers(&config), news: make(chan struct{}, 1)}
+	l := &Log{config: config, clock: clock.New(config.WallClock), peers: newPeers(&config), news: make(chan struct{}, 1), opened: time.Now()}
 	l.proposals.lastID.Store(rand.Uint64())
 	ctx, stop := context.WithCancel(context.Background())
 	l.closed, l.stop = ctx.Done(), stop

@@ -39,6 +39,8 @@ type Config struct {
 	// Sign-in gives each person a credential that expires, with no token to hand out; no gain was measured. It is off since it needs the
 	// authority's own provider. Set it wherever there is one (journal/sign-in.md).
 	SignIn *signin.Config `json:"sign_in,omitempty"` // without it, people use tokens
+
+	joinersFile string // beside the configuration
 }
 
 // Member is where one node can be reached.
@@ -89,6 +91,7 @@ func ReadConfig(path string) (Config, error) {
 	if err := c.Check(); err != nil {
 		return c, fmt.Errorf("%s: %w", path, err)
 	}
+	c.joinersFile = filepath.Join(filepath.Dir(path), "joined-"+c.Name+".json")
 	paths := []*string{
 		&c.DataDir, &c.Coast, &c.Land, &c.Chart, &c.Credentials,
 		&c.TLS.Authority, &c.TLS.Certificate, &c.TLS.Key, &c.TLS.PublicCertificate, &c.TLS.PublicKey,

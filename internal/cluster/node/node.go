@@ -97,6 +97,7 @@ func (n *node) logConfig(ctx context.Context) log.Config {
 		TLS:        n.identity.Mutual(n.ledger.CheckPeer),
 		StartAgain: func(why string) { n.startAgain(ctx, why) }, WallClock: wallClock(), Logger: n.logger,
 	}
+	c.JoinersFile, c.DialledWithin = n.config.joinersFile, 2500*time.Millisecond // the bus dials again each second
 	c.History = func() map[string]log.End { return archive.Ends(n.config.HistoryDir()) }
 	for _, s := range n.founding.Sectors {
 		c.Logs = append(c.Logs, s.ID)

@@ -174,6 +174,37 @@ func TestTheFirstNodeOfAGrownClusterFoundsNoOtherOnAnEmptyDisk(t *testing.T) {
 	}
 }
 
+// They keep the node.yaml that init wrote, and all the logs have moved on to nodes that it does not list.
+func TestTheFirstThreeNodesOfAGrownClusterFoundNoOtherOnEmptyDisks(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	c, first := rig.Start(t, sound, 3), map[string][]byte{}
+	for _, n := range c.Nodes {
+		path := filepath.Join(c.Dir, n.Name, "node.yaml")
+		first[path] = must(os.ReadFile(path))
+	}
+	for k := range 3 {
+		addNode(t, c, fmt.Sprint("n", k+4))
+		for _, log := range []string{"s1", "credentials", "directory"} {
+			coastpic(t, "move", "--cluster", c.Dir, log, fmt.Sprint("n", k+1), fmt.Sprint("n", k+4))
+		}
+	}
+	for path, text := range first {
+		must(0, os.WriteFile(path, text, 0o600))
+	}
+	c.Kill(0, 1, 2)
+	for _, n := range c.Nodes[:3] {
+		must(0, os.RemoveAll(n.DataDir))
+	}
+	c.Signal(syscall.SIGSTOP, 3, 4, 5)
+	c.Restart(0, 1, 2)
+	if holdsWithin(10*time.Second, func() error { return acceptsScanAged(c, 0, 0) }) == nil {
+		t.Error("n1 accepts scans in a cluster of its own")
+	}
+	c.Signal(syscall.SIGCONT, 3, 4, 5)
+	c.AwaitReady(0, 1, 2, 3, 4, 5)
+}
+
 // Promise 4: "whatever one node's clock says".
 func TestTheFirstNodeOfAGrownClusterDoesNotSetTheTimeAlone(t *testing.T) {
 	takesLong(t)

@@ -1,0 +1,15 @@
+# L-26 The first three nodes of a grown cluster, on empty disks, founded a second one
+
+**Found by** the tester of the operator's tools.
+
+**How it showed.** A cluster had grown from three nodes to six, and every log had moved to the new ones. The first three were emptied and started together. They founded a cluster of their own, in 3 runs of 3.
+All six replicas stood down. In one run nine acknowledged scans were in no export, and a revoked token was honoured.
+
+**Cause.** Their `node.yaml` listed only themselves, and all said that they were empty before the others had dialled them again. [L-12](L-12-grown-cluster.md) had mended this only for one voter.
+
+**Fix.** A node notes the voters that its configuration lacks, in `joined-NAME.json` beside `node.yaml`. On an empty disk it founds nothing until those have been heard too, or `admit` is run.
+In case that file is lost as well, or cannot be written, an empty cluster waits 2.5 s to be dialled.
+
+**Cost.** A new cluster of several nodes starts 2.5 s later. If the first nodes lose that file with their disks, and get an old `node.yaml` while all the others are out of reach, nothing can tell them.
+
+**Test.** `TestTheFirstThreeNodesOfAGrownClusterFoundNoOtherOnEmptyDisks`, which needs `-long` and failed first.
