@@ -106,7 +106,7 @@ The rules are now number 93, so a cluster of bd2a8d3 goes through [an upgrade](.
 | the last fixes | `RoundTrip` in beats, `followed` in notices, `station` and `every_ms` in rulings, a position in a note's act, `lateness` in lessons, and `cells` in seals. A bus message asks for a sector's divisions. New files are `log/admit-spent`, `history/*/cluster` and `history/*/pages`, which is synced once a second |
 | checkpoints | each vessel's last fix, and one entry for each vessel that has gone (S-32), and when each came back (S-34). In the watch, the last vessel that each has swallowed (S-33) |
 | checkpoints and handovers | the broadcasts that are in doubt (T-45); whether a note went to a neighbour's vessel (W-41) |
-| checkpoints and handovers | what a dark vessel that has gone last broadcast (T-46); the vessels that an outage has taken (S-40) |
+| checkpoints and handovers | what a dark vessel that has gone last broadcast (T-46); the vessels that an outage has taken (S-40); where each vessel was (S-41) |
 | mail | a letter every 4 s for each site that reaches another sector, even with no reports (W-45) |
 | the bus, for sites | `applied` and `current` (S-38, L-27) |
 | bookmarks | `openings` |

@@ -75,8 +75,7 @@ func (e *epilogue) finals() []*Cut {
 		return nil
 	}
 	e.FinalsOnly = true
-	lastMs := CutMs(secondOf(e.now.ClockMs+FutureMs), FinalRevision)
-	return e.Apply(min(lastMs, e.restartMs), Record{}).Cuts
+	return e.Apply(e.restartMs, Record{}).Cuts
 }
 
 // EndEpilogue returns the finals that the old rules have left uncut, once a sector that has taken over has read all the records

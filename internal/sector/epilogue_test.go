@@ -196,3 +196,23 @@ func TestASwitchOffOutlastsAKillOfAProgramThatNotesNoAlerts(t *testing.T) {
 		t.Errorf("the alert that was raised in second %d is gone", silentUntil-11)
 	}
 }
+
+func TestEverySecondOfAStopForNewRulesGetsItsFinal(t *testing.T) {
+	var entries []logEntry
+	for second := range 31 {
+		entries = append(entries, scanEntry("a", float64(second), "1,ve=2"))
+	}
+	entries = withEveryTick(entries, 30.7)
+	old := cutAt(replay(sector.New(smallCoast(), 0), entries, 0), 20, sector.FinalRevision)
+	s := must(sector.TakeOver(smallCoast(), 0, milliseconds(90.7), sector.Record{Handover: old.Handover()}))
+	_, fromMs := s.ReplayFromMs()
+	wantedMs := milliseconds(21)
+	for _, cut := range replay(s, append(slices.Clip(entries), logEntry{stampMs: milliseconds(92.6)}), fromMs) {
+		if cut.Final && cut.TimeMs == wantedMs {
+			wantedMs += 1000
+		}
+	}
+	if wantedMs != milliseconds(83) {
+		t.Errorf("second %d has no final", (wantedMs-epochMs)/1000)
+	}
+}

@@ -57,3 +57,12 @@ func AsFirstVersion(packed []byte) []byte {
 	h.Watch.Linked, h.Orders.Calls = false, nil
 	return h.pack()
 }
+
+// WithoutPlaces returns a handover as programs wrote it that did not say where its vessels were.
+func WithoutPlaces(packed []byte) []byte {
+	h, _ := unpackHandover(packed)
+	for i := range h.Vessels {
+		h.Vessels[i].Last = nil
+	}
+	return h.pack()
+}

@@ -51,9 +51,10 @@ type handover struct {
 }
 
 type namedVessel struct {
-	ID     string      `json:"id"`
-	Labels [][2]string `json:"labels"` // site and label
-	Sender uint32      `json:"sender,omitempty"`
+	ID     string          `json:"id"`
+	Labels [][2]string     `json:"labels"` // site and label
+	Sender uint32          `json:"sender,omitempty"`
+	Last   *tracking.Place `json:"last,omitempty"`
 	// If it has stopped broadcasting, no report says these any more.
 	MMSI        uint32           `json:"mmsi,omitempty"`
 	Particulars *api.Particulars `json:"particulars,omitempty"`
@@ -67,7 +68,7 @@ type soughtVessel struct {
 }
 
 func (v namedVessel) name() tracking.Name {
-	name := tracking.Name{ID: v.ID, Sender: v.Sender, MMSI: v.MMSI, Particulars: v.Particulars}
+	name := tracking.Name{ID: v.ID, Sender: v.Sender, Last: v.Last, MMSI: v.MMSI, Particulars: v.Particulars}
 	for _, l := range v.Labels {
 		name.Labels = append(name.Labels, tracking.Label{Site: l[0], Label: l[1]})
 	}
@@ -102,7 +103,7 @@ func (c *Cut) Handover() []byte {
 }
 
 func handedOver(name tracking.Name) namedVessel {
-	vessel := namedVessel{ID: name.ID, Sender: name.Sender, MMSI: name.MMSI, Particulars: name.Particulars}
+	vessel := namedVessel{ID: name.ID, Sender: name.Sender, Last: name.Last, MMSI: name.MMSI, Particulars: name.Particulars}
 	for _, l := range name.Labels[:min(len(name.Labels), labelsHandedOver)] {
 		vessel.Labels = append(vessel.Labels, [2]string{l.Site, l.Label})
 	}

@@ -1,6 +1,7 @@
 package sector_test
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -212,5 +213,41 @@ func TestIDsOutlastAnUpgradeJustAfterAnOutage(t *testing.T) {
 	f.upgrade()
 	if f.run(15); !slices.Equal(idsOf(f.live), before) {
 		t.Errorf("the ids were %v, and are %v", before, idsOf(f.live))
+	}
+}
+
+// The radar's tracker is restarted in the same 20 s as the nodes, and gives each vessel its neighbour's label.
+func TestIDsStayWithTheirVesselsThoughASiteIsRenumberedInAnUpgrade(t *testing.T) {
+	for _, earlier := range []bool{false, true} {
+		f, turn := newDuty(t), 0
+		f.reports = func(site string, second int) (reports []api.Report) {
+			for k := 0; k < 3 && site == "a"; k++ {
+				reports = append(reports, parseReports(second, fmt.Sprintf("%d,n=%d,ve=5", (k+turn)%3, 1500*k))...)
+			}
+			return reports
+		}
+		f.run(40)
+		before := []string{f.trackOf("a", "0").ID, f.trackOf("a", "1").ID, f.trackOf("a", "2").ID}
+		handover := f.final.Handover()
+		if earlier { // its program says nothing of places
+			handover = must(sector.WithPlaces(f.layout, 0, sector.WithoutPlaces(handover), func(_ int64, _ func(string) bool, show func(int64, sector.Record) bool) error {
+				for k := 0; k < len(f.log) && show(f.log[k].stampMs, f.log[k].record); {
+					k++
+				}
+				return nil
+			}))
+		}
+		f.second, turn = f.second+20, 1
+		f.takeOver(handover)
+		for range 25 {
+			if f.run(1); len(idsOf(f.live)) == 0 {
+				continue
+			}
+			for k, id := range before {
+				if track := f.trackOf("a", fmt.Sprint((k+turn)%3)); track.ID != id {
+					t.Fatalf("in second %d, vessel %d is %s, and was %s (from an earlier program: %v)", f.second, k, track.ID, id, earlier)
+				}
+			}
+		}
 	}
 }

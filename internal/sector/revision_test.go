@@ -168,3 +168,34 @@ func TestNoRevisionAfterAReleaseListsAReportFromBeforeTheQuarantine(t *testing.T
 		}
 	}
 }
+
+// A label has one report far away in the other sector, and is back with the next.
+func TestNoRevisionListsAReportFromBeforeItsLabelLeftTheSector(t *testing.T) {
+	const awayS = 27
+	for backS := awayS + 1; backS < awayS+4; backS++ {
+		p := newPair(borderedCoast(), promptly)
+		for tenth := range 400 {
+			nowMs, second := milliseconds(float64(tenth)/10), tenth/10
+			if p.tick(nowMs); tenth%10 != 0 {
+				continue
+			}
+			reports := map[string][]api.Report{"a": parseReports(second, "9,e=-9000"), "b": nil}
+			switch {
+			case second == awayS:
+				reports["a"] = parseReports(second, "9,e=-9000", "1,e=9000")
+			case second < awayS-2, second >= backS:
+				reports["a"] = parseReports(second, "9,e=-9000", "1,e=-6000,ve=2")
+			}
+			late := sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs - 5500, Tracks: parseReports(second-6, "8,e=-7000")}}
+			p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: reports["a"]}})
+			p.apply(0, nowMs, late)
+		}
+		for _, cut := range p.cuts[0] {
+			for _, track := range cut.Tiles[0].Tracks() {
+				if source := track.Sources[0]; cut.TimeMs == milliseconds(awayS) && source.Label == "1" && source.TimeMs < cut.TimeMs {
+					t.Errorf("if it is back in second %d, revision %d lists %+v", backS, cut.Revision, source)
+				}
+			}
+		}
+	}
+}

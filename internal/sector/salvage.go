@@ -77,7 +77,7 @@ func NameNoted(packed, checkpoint []byte, read func(fromMs, toMs int64, show fun
 
 // Renewed returns a handover, with its clock, for a replica that cannot run the rules in force. It is made of the one that it has,
 // if any, of one that was salvaged from their newest checkpoint, and of the tracks that they show now.
-func Renewed(own, salvaged []byte, shown []api.Track) (packed []byte, clockMs int64, err error) {
+func Renewed(own, salvaged []byte, shown []api.Track, shownMs int64) (packed []byte, clockMs int64, err error) {
 	h, err := unpackHandover(salvaged)
 	if err != nil {
 		return nil, 0, err
@@ -88,18 +88,18 @@ func Renewed(own, salvaged []byte, shown []api.Track) (packed []byte, clockMs in
 	} else if err == nil {
 		h.Vessels, h.Lessons, h.Claimed, h.Whereabouts = older.Vessels, older.Lessons, older.Claimed, older.Whereabouts
 	}
-	h.rename(shown)
+	h.rename(shown, shownMs)
 	return h.pack(), h.ClockMs, nil
 }
 
 // rename puts the names of some newer tracks in place of any that they contradict.
-func (h *handover) rename(shown []api.Track) {
+func (h *handover) rename(shown []api.Track, timeMs int64) {
 	older := h.Vessels
 	h.Vessels = make([]namedVessel, len(shown))
 	ids, labels := map[string]bool{}, map[[2]string]bool{}
 	for i := range shown {
 		t := &shown[i]
-		if h.Vessels[i], ids[t.ID] = nameOf(t), true; t.Flags&api.Dark != 0 {
+		if h.Vessels[i], ids[t.ID] = nameOf(t, timeMs), true; t.Flags&api.Dark != 0 {
 			h.Vessels[i].MMSI, h.Vessels[i].Particulars = t.MMSI, t.Particulars
 		}
 		for _, former := range t.Was {

@@ -65,7 +65,7 @@ func TestARenewedHandoverHasTheIDsAndAlertsThatCameAfterTheNodesOwn(t *testing.T
 	salvaged := must(sector.Salvage(f.final.Checkpoint()))
 	f.run(20)
 	shown, calls := []api.Track{f.trackOf("a", "1"), f.trackOf("a", "2")}, f.alerts(api.AlertDistress)
-	renewed, _, err := sector.Renewed(own, salvaged, shown)
+	renewed, _, err := sector.Renewed(own, salvaged, shown, f.live.TimeMs)
 	f.takeOver(must(renewed, err))
 	f.run(5)
 	for _, before := range shown {

@@ -65,7 +65,7 @@ func (i inheritance) has(timeMs int64) func(id string) bool {
 // offer gives a step all that is inherited, and the ids that the neighbours have given.
 func (i inheritance) offer(second *tracking.Second, given []tracking.Name) {
 	second.Names, second.Awaited = slices.Concat(given, i.fresh(second.TimeMs)), i.at(second.TimeMs)
-	second.Lessons = i.lessons()
+	second.Lessons, second.Inheriting = i.lessons(), second.TimeMs <= i.untilMs
 }
 
 // skip starts both memories from nothing, as new rules do, at the first second that is not final.

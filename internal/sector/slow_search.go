@@ -98,21 +98,10 @@ func (s *slowSearch) read(stampMs int64, record Record) (more bool) {
 	if stampMs >= s.untilMs {
 		return false
 	}
-	if record.Mail != nil {
-		for _, letter := range record.Mail.Letters {
-			for k := 0; letter.Scan != nil && !letter.Returned && k < len(letter.Scan.Tracks); k++ {
-				s.note(letter.Scan, k)
-			}
-		}
+	if record.Scan != nil && !s.wanted[record.Scan.Site] {
+		record.Scan = nil
 	}
-	if record.Scan == nil || !s.wanted[record.Scan.Site] {
-		record = Record{}
-	}
-	for k, verdict := range s.judge.Apply(stampMs, Record{Scan: record.Scan}).Verdicts {
-		if verdict == api.Accepted {
-			s.note(record.Scan, k)
-		}
-	}
+	s.judge.eachAccepted(stampMs, record, s.note)
 	return true
 }
 

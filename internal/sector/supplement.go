@@ -6,6 +6,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
+	"coastpic/internal/tracking"
 )
 
 // Supplement is what a handover lacks of some later seconds. It is small, so a replica can keep it for every second. Like the
@@ -26,15 +27,15 @@ func withVessels(told alerts.News, tracks []api.Track) Supplement {
 	for _, open := range told.Open {
 		for _, id := range open.Tracks {
 			if i, shown := slices.BinarySearchFunc(tracks, id, func(t api.Track, id string) int { return strings.Compare(t.ID, id) }); shown {
-				news.Vessels = append(news.Vessels, nameOf(&tracks[i]))
+				news.Vessels = append(news.Vessels, nameOf(&tracks[i], told.ThroughMs))
 			}
 		}
 	}
 	return news
 }
 
-func nameOf(t *api.Track) namedVessel {
-	vessel := namedVessel{ID: t.ID, Sender: t.MMSI}
+func nameOf(t *api.Track, timeMs int64) namedVessel {
+	vessel := namedVessel{ID: t.ID, Sender: t.MMSI, Last: tracking.PlaceOf(&t.State, timeMs)}
 	for _, source := range t.Sources[:min(len(t.Sources), labelsHandedOver)] {
 		vessel.Labels = append(vessel.Labels, [2]string{source.Site, source.Label})
 	}

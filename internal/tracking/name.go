@@ -341,7 +341,7 @@ func claimGiven(claims []claim, vessels []vessel, s *scene.Scene, sites siteList
 		var votes tally
 		for _, label := range name.Labels {
 			if number, known := numbers[label.Site]; known {
-				if k, found := sites[number].find(KeyOf(label.Label)); found {
+				if k, found := sites[number].find(KeyOf(label.Label)); found && name.mayBe(&s.Sources[s.Sites[number].Sources[k]], s, now) {
 					votes.add(s.Sources[s.Sites[number].Sources[k]].Group)
 				}
 			}

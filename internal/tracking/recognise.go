@@ -131,6 +131,9 @@ func (m *moment) awaited() (sought []gone, byLabel map[mark]*Name) {
 			})
 			continue
 		}
+		if name.Last != nil && m.Inheriting { // its sites may have numbered their tracks anew
+			sought = append(sought, gone{id: parseID(name.ID), fix: name.Last.fix(), mmsi: name.Sender, darkMMSI: name.MMSI, particulars: name.Particulars, marks: marks})
+		}
 		for _, label := range marks {
 			if m.Sites[label.site].Kind == coast.AIS {
 				byLabel[label] = name

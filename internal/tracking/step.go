@@ -193,10 +193,10 @@ func (s *instant) setBack(in *input, m member) bool {
 	in.key, in.superseded = in.keyAt(s.timeMs), false
 	if at := s.plainPlaces(m.site)[m.at]; at != none {
 		in.takeFrom(s.upTo[m.site][len(s.upTo[m.site])-1], int(at))
-		return true
+		return !s.hadLeft(in)
 	}
 	owns := in.sinceMs <= s.timeMs && s.lookUp(in) && s.ownerOf(m.site, &in.strand) == m.at
-	return owns && (!newest.superseded || !s.hadDeparted(in))
+	return owns && !s.hadLeft(in) && (!newest.superseded || !s.hadDeparted(in))
 }
 
 // adopt sets an input to the report that a member's present label had at the instant, if no vessel that is shown owns that,
@@ -217,6 +217,11 @@ func (s *instant) adopt(in *input, m member) bool {
 	ended := s.memory.sites[in.site].standing(&in.strand, &s.now.Sites[in.site], s.heardMs[in.site]) == scene.Ended
 	in.astray = true
 	return !ended && s.now.apartM2(newest, &in.strand) < redrawnWithinM*redrawnWithinM
+}
+
+// hadLeft reports whether a departure had superseded an input by the instant, though its label may have come back since.
+func (s *instant) hadLeft(in *input) bool {
+	return s.hadDeparted(in) && s.now.Reaches(&in.report.State)
 }
 
 // hadDeparted reports whether an input's label had a later report by the instant, in another fusion's waters.

@@ -12,4 +12,4 @@
 
 **Cost.** A node that starts just after a division takes no scan for the new half until that has recovered.
 
-**Test.** `TestANodeThatStartsAfterADivisionDoesNotGuessTheNewHalfsRules` checks only the first rule. Both were rerun on live clusters.
+**Test.** `TestANodeThatStartsAfterADivisionDoesNotGuessTheNewHalfsRules` checks only the first rule. Both were rerun on live clusters, once each, and no final was missing.

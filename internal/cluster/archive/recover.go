@@ -166,6 +166,12 @@ func (a *Archive) completed(ctx context.Context, sequence uint64, stampMs int64,
 	if nobodyHas(err) { // a moored ship is better missing for three minutes than the sector stopped for good
 		return restart, nil
 	}
+	if restart.Handover = packed; err != nil {
+		return restart, err
+	}
+	if packed, err = sector.WithPlaces(a.Layout(), a.index, packed, a.scansBefore(ctx, sequence)); nobodyHas(err) {
+		return restart, nil
+	}
 	restart.Handover = packed
 	return restart, err
 }

@@ -129,14 +129,15 @@ func (r *replica) renewHandover(ctx context.Context) error {
 		return err
 	}
 	var shown []api.Track
+	var shownMs int64
 	for _, region := range r.Layout().Sectors[r.index].Regions {
 		picture, err := r.Latest(ctx, region)
 		if err != nil {
 			return err
 		}
-		shown = append(shown, picture.Tracks...)
+		shown, shownMs = append(shown, picture.Tracks...), picture.TimeMs
 	}
-	packed, clockMs, err := sector.Renewed(r.handover(), salvaged, shown)
+	packed, clockMs, err := sector.Renewed(r.handover(), salvaged, shown, shownMs)
 	if err != nil || r.status().Phase != Waiting {
 		return err
 	}

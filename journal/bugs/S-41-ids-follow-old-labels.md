@@ -1,0 +1,14 @@
+# S-41 Under new rules, an id went to whichever vessel had its old label
+
+**Found by** the tester of the core.
+
+**How it showed.** A site numbered its tracks anew while the nodes were stopped for an upgrade. All four ids then went to other vessels, up to 17 km away, and a note with them. The same stop with the same rules moved none.
+
+**Cause.** A handover gave each id with its labels alone, and that claim was stronger than any other. A `skip` did the same.
+
+**Fix.** It also says where each vessel was. For an earlier program's handover, every replica finds that in the last 8 s of the log.
+A label counts only if its track lies about where the vessel was heading, and a broadcast's only with the same MMSI. For the first 30 s, any other vessel is known by its place, as [after an outage](S-32-ids-after-a-long-outage.md).
+
+**Cost.** A larger handover, and 8 s of the log are read once more in an upgrade from an earlier program. Vessels within some 300 m of each other whose labels are exchanged at just that time still exchange their ids.
+
+**Test.** `TestIDsStayWithTheirVesselsThoughASiteIsRenumberedInAnUpgrade`. It failed first.
