@@ -108,6 +108,7 @@ The rules are now number 93, so a cluster of bd2a8d3 goes through [an upgrade](.
 | checkpoints and handovers | the broadcasts that are in doubt (T-45); whether a note went to a neighbour's vessel (W-41) |
 | checkpoints and handovers | what a dark vessel that has gone last broadcast (T-46); the vessels that an outage has taken (S-40); where each vessel was (S-41) |
 | mail | a letter every 4 s for each site that reaches another sector, even with no reports (W-45) |
+| notices | a claim's former ids, and the lines of dark vessels' notes (W-46) |
 | the bus, for sites | `applied` and `current` (S-38, L-27) |
 | bookmarks | `openings` |
 | `unsealed.tracks`, pages, bookmarks and rolls | a mark of the cluster, of 8 to 20 bytes, where earlier programs pass over it. Files without one are still read (H-28). The checksum of `unsealed.tracks` is in its Parquet footer (H-36) |

@@ -23,6 +23,7 @@ type Second struct {
 	// SwitchedOff is the same for those that it has heard stop broadcasting.
 	SwitchedOff []string
 	NotedShips  []NotedShip // that other sectors show
+	Aliases     []Alias     // of the vessels that neighbours claim
 	// Owns tells the sector's tracks from its neighbours', and Within its waters from theirs. If they are nil, all are its own.
 	Owns   func(*api.Track) bool
 	Within func(lat, lon float64) bool
@@ -56,7 +57,7 @@ type Memory struct {
 func (m *Memory) Advance(second Second) (next *Memory, changed []api.Alert) {
 	sensors := watchSensors(m.Sensors, second)
 	fleet := followVessels(m, second, sensors)
-	book := m.followingNotes(fleet).withoutNamesakes(second.NotedShips, fleet)
+	book := m.followingNotes(fleet).withoutNamesakes(second.NotedShips, fleet).withToldLines(second.NotedShips, fleet)
 	book.CoastZones = second.Zones
 	book = book.withActs(second.Acts, fleet)
 

@@ -17,6 +17,39 @@ func (f *fleet) markForeign(owns func(*api.Track) bool) {
 	}
 }
 
+// Alias is a sector's word on all the former ids of a vessel that it shows.
+type Alias struct {
+	ID  string   `json:"id"`
+	Was []string `json:"was,omitempty"`
+}
+
+// FormerIDs returns those of a vessel that the watch follows, oldest first.
+func (m *Memory) FormerIDs(id string) []string {
+	if i, shown := placeOf(m.Vessels, id); shown {
+		return m.Vessels[i].Was
+	}
+	return nil
+}
+
+// takeAliases gives neighbours' vessels the ids that they had beyond this sector's sight, so that those still lead to
+// them once they have changed hands. Each word replaces the last, since an id goes back when a merge is undone.
+func (f *fleet) takeAliases(aliases []Alias) {
+	for _, alias := range aliases {
+		i, shown := f.place(alias.ID)
+		if !shown || !f.vessels[i].Foreign {
+			continue
+		}
+		v := &f.vessels[i]
+		v.disown(func(id string) bool { return slices.Contains(v.Told, id) && !slices.Contains(alias.Was, id) })
+		news := slices.DeleteFunc(slices.Clone(alias.Was), func(id string) bool {
+			_, inUse := f.place(id)
+			return inUse || v.answersTo(id)
+		})
+		was := slices.Concat(news, v.Was)
+		v.Was, v.Told = append([]string(nil), was[max(0, len(was)-mostFormerIDs):]...), append([]string(nil), alias.Was...)
+	}
+}
+
 // markAdrift takes a neighbour's word for what happened beyond this sector's sight, so that the alert is raised again when a vessel changes hands.
 func (f *fleet) markAdrift(ids []string) {
 	for _, id := range ids {

@@ -50,6 +50,7 @@ func followVessels(before *Memory, second Second, sensors *sensors) *fleet {
 		f.vessels[i].observe(&f.tracks[i], sensors.testify(&f.tracks[i]), f.timeMs)
 	}
 	f.markForeign(second.Owns)
+	f.takeAliases(second.Aliases)
 	f.markAdrift(second.Adrift)
 	f.markSwitchedOff(second.SwitchedOff)
 	f.lostByID, f.newborn = sync.OnceValue(f.indexLost), sync.OnceValue(f.findNewborn)

@@ -9,29 +9,72 @@ import (
 
 // Every sector has every note, and gives it to a ship that turns up with its MMSI. That ship is only a namesake if another
 // sector was still showing the note's own, far away. So sectors tell each other where their notes' ships are.
+// A note with no MMSI has only its line, and only the sector that shows its vessel sees that change. So they tell that too.
 
 // NotedShip is a sector's word that it shows a note's ship.
 type NotedShip struct {
-	Note    uint64  `json:"note"` // a hash of its act's id, which may be long
-	Track   string  `json:"track"`
-	Lat     float64 `json:"lat"`
-	Lon     float64 `json:"lon"`
-	SeenMs  int64   `json:"seen_ms"`
-	FoundMs int64   `json:"found_ms,omitempty"` // as the note's entry has it
+	Note    uint64   `json:"note"` // a hash of its act's id, which may be long
+	Track   string   `json:"track"`
+	Lat     float64  `json:"lat"`
+	Lon     float64  `json:"lon"`
+	SeenMs  int64    `json:"seen_ms"`
+	FoundMs int64    `json:"found_ms,omitempty"` // as the note's entry has it
+	Line    []string `json:"line,omitempty"`     // of a note that has no MMSI
 }
 
-// NotedShips returns the sector's own ships that have a note, and its MMSI.
+// NotedShips returns the sector's own ships that have a note and its MMSI, or a note with none that has moved.
 func (m *Memory) NotedShips() (ships []NotedShip) {
 	for _, e := range m.standingNotes(Now) {
 		i, shown := placeOf(m.Vessels, e.holderAt(Now))
-		if !shown || e.MMSI == 0 {
+		if !shown || m.Vessels[i].Foreign {
 			continue
 		}
-		if v := &m.Vessels[i]; v.MMSI == e.MMSI && !v.Foreign {
-			ships = append(ships, NotedShip{e.hash(), v.ID, v.Fix.Lat, v.Fix.Lon, v.SeenMs, e.FoundMs})
+		switch v := &m.Vessels[i]; {
+		case e.MMSI != 0 && v.MMSI == e.MMSI:
+			ships = append(ships, NotedShip{e.hash(), v.ID, v.Fix.Lat, v.Fix.Lon, v.SeenMs, e.FoundMs, nil})
+		case e.MMSI == 0 && len(e.Holdings) > 1:
+			ships = append(ships, NotedShip{Note: e.hash(), Track: v.ID, SeenMs: v.SeenMs, Line: e.Line})
 		}
 	}
 	return ships
+}
+
+// withToldLines moves each note as the sector that shows its vessel has moved it, unless this one knows better.
+func (b Book) withToldLines(ships []NotedShip, f *fleet) Book {
+	told := map[uint64]NotedShip{}
+	for _, ship := range ships {
+		if len(ship.Line) > 0 && ship.SeenMs >= told[ship.Note].SeenMs {
+			told[ship.Note] = ship
+		}
+	}
+	for i, shared := 0, true; i < len(b.Entries) && len(told) > 0; i++ {
+		e := &b.Entries[i]
+		if e.Kind != api.PutNote {
+			continue
+		}
+		ship, heard := told[e.hash()]
+		if !heard || slices.Equal(ship.Line, e.Line) || f.hasOwnedSince(e.holderAt(Now), ship.SeenMs) {
+			continue
+		}
+		if shared {
+			b.Entries, shared = slices.Clone(b.Entries), false
+		}
+		e = &b.Entries[i]
+		moves := ship.Track != e.holderAt(Now)
+		if e.follow(f, ship.Line, f.timeMs); moves {
+			e.Holdings[len(e.Holdings)-1].Foreign = true
+		}
+	}
+	return b
+}
+
+// hasOwnedSince reports whether the sector shows a vessel, or has lost it after seeing it at a time or later.
+func (f *fleet) hasOwnedSince(id string, timeMs int64) bool {
+	if i, shown := f.place(id); shown {
+		return !f.vessels[i].Foreign
+	}
+	l := f.lostByID()[id]
+	return l != nil && l.Vessel.SeenMs >= timeMs
 }
 
 func (e *entry) hash() uint64 {
@@ -51,7 +94,9 @@ func (b Book) withoutNamesakes(ships []NotedShip, f *fleet) Book {
 			continue
 		}
 		hash := entries[i].hash()
-		own := slices.IndexFunc(ships, func(ship NotedShip) bool { return ship.Note == hash && f.holdsNamesakeOf(ship, &entries[i]) })
+		own := slices.IndexFunc(ships, func(ship NotedShip) bool {
+			return ship.Note == hash && len(ship.Line) == 0 && f.holdsNamesakeOf(ship, &entries[i])
+		})
 		if own < 0 {
 			continue
 		}

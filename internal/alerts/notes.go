@@ -78,12 +78,21 @@ func (b *Book) NoteActs(track string) (ids []string) {
 	return ids
 }
 
-// Notes returns each vessel's note as it stood at a time. Where two tracks with notes have merged,
-// the note has both texts, and the newer one's signature.
-func (b *Book) Notes(atMs int64) []api.Note {
-	notes, places := []api.Note{}, map[string]int{}
+// Notes returns each vessel's note as it stood at a time.
+func (b *Book) Notes(atMs int64) []api.Note { return JoinNotes(b.NotesApart(atMs)) }
+
+// NotesApart returns one note for each act that stood at a time, oldest first.
+func (b *Book) NotesApart(atMs int64) (notes []api.Note) {
 	for _, e := range b.standingNotes(atMs) {
-		note := api.Note{Track: e.holderAt(atMs), Text: e.Text, Signature: e.Signature()}
+		notes = append(notes, api.Note{Track: e.holderAt(atMs), Text: e.Text, Signature: e.Signature()})
+	}
+	return notes
+}
+
+// JoinNotes leaves one note for each track. Where two tracks with notes have merged, it has both texts, and the newer one's signature.
+func JoinNotes(apart []api.Note) []api.Note {
+	notes, places := []api.Note{}, map[string]int{}
+	for _, note := range apart {
 		if i, merged := places[note.Track]; merged {
 			note.Text = notes[i].Text + "\n" + note.Text
 			notes[i] = note

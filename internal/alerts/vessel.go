@@ -20,6 +20,7 @@ type vessel struct {
 	ID      string
 	Was     []string // oldest first
 	Listed  []string // the former ids that its track listed in the last step
+	Told    []string // those that a neighbour last gave for it
 	BornMs  int64
 	Foreign bool // a neighbouring sector shows it
 	// Swallowed is the last vessel that ended in this one's track, as it then was. It may only be hidden.

@@ -10,11 +10,12 @@ import (
 // An alert ends when its vessel changes hands, and the other sector raises its own. Two kinds rest on a change that
 // may have come about beyond that sector's sight, so the vessel's claim tells of them.
 
-// markAlerts returns some claims, with marks on those of the vessels that have lost command or have switched off.
+// markAlerts returns some claims, with their vessels' former ids, and marks on those that have lost command or have switched off.
 func markAlerts(claims []border.Claim, memory *alerts.Memory) []border.Claim {
 	adrift, switchedOff, marked := memory.Adrift(), memory.SwitchedOff(), slices.Clone(claims)
 	for i := range marked {
 		marked[i].Adrift, marked[i].SwitchedOff = adrift[marked[i].ID], switchedOff[marked[i].MMSI]
+		marked[i].Was = memory.FormerIDs(marked[i].ID)
 	}
 	return marked
 }
@@ -29,7 +30,9 @@ func (s *Sector) hearOfAlerts(notice border.Notice) {
 	if len(notice.Alerted) > 0 {
 		s.dropAlertedCalls(notice.Alerted)
 	}
+	s.watch.Aliases = slices.Clip(s.watch.Aliases)
 	for _, claim := range notice.Claims {
+		s.watch.Aliases = append(s.watch.Aliases, alerts.Alias{ID: claim.ID, Was: claim.Was})
 		if claim.Adrift {
 			s.watch.Adrift = append(slices.Clip(s.watch.Adrift), claim.ID)
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/alerts"
 	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
 )
@@ -104,9 +105,9 @@ func partsOf(notice border.Notice) (parts []border.Notice) {
 	inParts(notice.Renamings, parcelBytes, func(r *tracking.Renaming) int { return jsonBytes(r) }, func(renamings []tracking.Renaming, _ int) {
 		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Renamings: renamings})
 	})
-	if len(notice.NotedShips) > 0 {
-		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), NotedShips: notice.NotedShips})
-	}
+	inParts(notice.NotedShips, parcelBytes, func(s *alerts.NotedShip) int { return jsonBytes(s) }, func(ships []alerts.NotedShip, _ int) {
+		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), NotedShips: ships})
+	})
 	if len(notice.Alerted) > 0 {
 		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Alerted: notice.Alerted})
 	}

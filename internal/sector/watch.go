@@ -30,6 +30,7 @@ type orders struct {
 	// SwitchedOff is the same for those that have stopped broadcasting.
 	SwitchedOff []string           `json:"switched_off,omitempty"`
 	NotedShips  []alerts.NotedShip `json:"noted_ships,omitempty"` // that other sectors show
+	Aliases     []alerts.Alias     `json:"aliases,omitempty"`     // of the vessels that they claim
 	// Skipped means that the next step follows a skip, and so sets aside any act that makes it panic.
 	Skipped bool `json:"skipped,omitempty"`
 }
@@ -65,6 +66,7 @@ func (o *orders) takeDue(second *alerts.Second) {
 	second.Adrift, o.Pending, o.Calls, o.Adrift = o.Adrift, nil, nil, nil
 	second.SwitchedOff, o.SwitchedOff = o.SwitchedOff, nil
 	second.NotedShips, o.NotedShips = o.NotedShips, nil
+	second.Aliases, o.Aliases = o.Aliases, nil
 	for _, act := range acts {
 		if act.EffectMs <= second.TimeMs {
 			second.Acts = append(second.Acts, act)

@@ -77,7 +77,7 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	case zones:
 		found.Zones, found.Settled = memory.Zones(q.AtMs), q.AtMs == alerts.Now && memory.ZonesChangedMs() <= memory.TimeMs-underWayMs
 	case notes:
-		found.Notes = memory.Notes(q.AtMs)
+		found.Notes = memory.NotesApart(q.AtMs) // sectors may differ on which are on one track
 	case acts:
 		found.Acts = slices.DeleteFunc(memory.Acts(), func(a api.Act) bool { return !q.spans(a.EffectMs) })
 	case oneAct:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"coastpic/api"
@@ -202,5 +203,65 @@ func TestTheNoteOfAForgottenVesselCanBeChangedAndRemoved(t *testing.T) {
 	n.must("PUT "+route+"/note", `{"text": ""}`)
 	if notes := n.must("GET /v1/notes", "").Notes; len(notes) > 0 {
 		t.Errorf("the notes are %+v", notes)
+	}
+}
+
+// A dark craft with notes gets another id 3 km from a border, beyond the neighbour's sight, and sails across.
+func TestNotesAndFormerIDsCrossABorder(t *testing.T) {
+	const speedMps, degreeM = 18, 70_900
+	for _, c := range []struct {
+		from   int
+		merged bool // or else it is hidden for a while
+	}{{0, true}, {1, true}, {0, false}, {1, false}} {
+		n := newStageNode(t, 1, func(site string, second int) (reports []api.Report) {
+			east := float64(1 - 2*c.from)
+			for k := range 2 {
+				craft := stillShip(fmt.Sprint(k), 0, 50.5+0.002*float64(k), east*float64(speedMps*second-4000)/degreeM)
+				if !c.merged {
+					craft.Lat = 50.5
+				}
+				if craft.Ve = east * speedMps; site == "west" && (c.merged || k == 0 && second < 30 || k == 1 && second > 55) {
+					reports = append(reports, craft)
+				}
+			}
+			return reports
+		})
+		n.mailed, n.posted = true, map[int]int64{}
+		n.run(20)
+		var ids []string
+		for _, track := range n.cuts[c.from][n.nowMs()].LiveTracks() {
+			ids = append(ids, track.ID)
+			n.must("PUT /v1/tracks/"+track.ID+"/note", fmt.Sprintf(`{"text": %q}`, track.ID))
+		}
+		want := func(sector int) {
+			id, text := n.trackIn(sector, 0), strings.Join(ids, "\n")
+			if notes := n.must("GET /v1/notes", "").Notes; len(notes) != 1 || notes[0].Track != id || notes[0].Text != text {
+				t.Errorf("%+v, second %d: %v are now %s, and the notes are %+v", c, n.second, ids, id, notes)
+			}
+			for _, former := range ids {
+				if _, got := n.ask("GET /v1/tracks/"+former, ""); got.ID != id {
+					t.Errorf("%+v, second %d: %s is now %s, and leads to %q", c, n.second, former, id, got.ID)
+				}
+			}
+		}
+		var merge reply
+		if c.merged {
+			merge = n.must("POST /v1/tracks/merge", fmt.Sprintf(`{"tracks": [{"id": %q}, {"id": %q}]}`, ids[0], ids[1]))
+			n.run(2)
+			want(c.from)
+		}
+		n.run(55)
+		want(c.from)
+		n.run(300)
+		want(1 - c.from)
+		if c.merged {
+			n.must("POST /v1/acts/"+merge.ID+"/undo", "")
+			n.run(40)
+			for _, id := range ids {
+				if _, note := n.ask("GET /v1/tracks/"+id+"/note", ""); note.Text != id {
+					t.Errorf("%+v: after the undo, %s has the note %q", c, id, note.Text)
+				}
+			}
+		}
 	}
 }

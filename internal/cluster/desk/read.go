@@ -117,7 +117,7 @@ func (d *Desk) getNotes(w http.ResponseWriter, r *http.Request) {
 		answerPoll(w, r, struct {
 			Notes []api.Note `json:"notes"`
 			gaps
-		}{s.notes(), s.gaps})
+		}{alerts.JoinNotes(s.notes()), s.gaps})
 	}
 }
 
@@ -209,12 +209,14 @@ func (f findings) acquaintance() int {
 		return 0
 	case f.Identity == nil: // it has forgotten all but its note
 		return 1
-	case f.Identity.Lost != nil:
+	case f.Identity.Lost != nil && f.Identity.Lost.ReturnedAs != "": // it came back, and has left the sector since
 		return 2
-	case f.Reports == nil: // it sees it across a border
+	case f.Identity.Lost != nil:
 		return 3
+	case f.Reports == nil: // it sees it across a border
+		return 4
 	}
-	return 4
+	return 5
 }
 
 // disowns reports whether a sector that knows a vessel says that a note is not that one's. A sector that does not
