@@ -17,4 +17,4 @@ So a call is given up only for an alert that exists.
 A neighbour that takes over more than 10 s later, or 40 s earlier, still leaves a second alert, as any lost mail does.
 
 **Test.** `TestACallKeepsOneAlertThroughAnUpgradeFromAProgramThatReturnsNoCalls` and `TestACallWhoseMailWasLostIsRaisedAfterAnUpgradeFromAProgramThatReturnsNoCalls`.
-`TestAnUpgradeFromAnEarlierVersionKeepsWhatTheWatchHas` runs the old program itself, given `-earlier`.
+`TestAnUpgradeFromAnEarlierVersionKeepsWhatTheWatchHas` runs the old program itself, given `-earlier`. By a power cut it raised six second alerts with the fix switched off, and none with it.
