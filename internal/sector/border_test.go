@@ -68,7 +68,8 @@ func (p *pair) apply(index int, nowMs int64, record sector.Record) sector.Outcom
 	}
 	if len(p.sectors) == 2 && !mail.Empty() {
 		for _, delayMs := range p.delaysMs(nowMs) {
-			p.underWay = append(p.underWay, parcel{nowMs + delayMs, 1 - index, mail.For(p.layout, 1-index)})
+			sacked, _ := sector.Sack{}.With(mail.For(p.layout, 1-index), nowMs).Next()
+			p.underWay = append(p.underWay, parcel{nowMs + delayMs, 1 - index, sacked})
 		}
 	}
 	return outcome

@@ -66,6 +66,9 @@ func (l Letter) pieces() (pieces []piece) {
 	inParts(l.Moves, letterBytes, func(m *Move) int { return plainBytes + escapedBytes*len(m.Label) }, func(moves []Move, bytes int) {
 		add(Letter{Number: l.Number, Site: l.Site, Scan: scanWith(l.Scan, nil), Moves: moves}, bytes)
 	})
+	if len(pieces) == 0 { // a sign of life
+		add(l, 0)
+	}
 	return pieces
 }
 

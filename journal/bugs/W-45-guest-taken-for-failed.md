@@ -11,3 +11,5 @@
 **Cost.** Those letters, on a coast of several sectors.
 
 **Test.** `TestAShipIsMissedThoughItWasItsReceiversLastInTheSector`. It failed first.
+
+**Attacked.** The first fix did nothing on a real cluster: the courier's sack dropped a letter with no reports. The test's mail now goes through the sack too.
