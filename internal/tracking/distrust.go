@@ -1,6 +1,8 @@
 package tracking
 
 import (
+	"slices"
+
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
 	"coastpic/internal/tracking/scene"
@@ -12,6 +14,10 @@ import (
 const (
 	distrustKeptMs = 2 * 3_600_000
 	mostDistrusted = 4096
+	// After a shorter silence a broadcast still has its strands.
+	shortestSilenceMs = 5000
+	// So many senders of one MMSI are told apart.
+	mostSenders = 8
 )
 
 // Distrust is what stood against a broadcast when it was last heard. It is part of a Lesson, so its fields keep their meanings.
@@ -30,20 +36,24 @@ type Distrust struct {
 
 func (d *Distrust) leap() leap { return leap{d.LeapM, d.LeaptMs, d.FromFirst} }
 
-// mayBeAt reports whether a fix is near enough to be the same sender's, and not a namesake's.
-func (d *Distrust) mayBeAt(p *gaussian.Point, now *moment) bool {
+// isWithin reports whether a fix is as near as the sender could have sailed in some time.
+func (d *Distrust) isWithin(spanMs int64, fix *scene.Source, now *moment) bool {
 	const slackM, fastestMps = 2000, 25
-	lat, lon := now.place(p)
-	scale := geo.ScaleAt(lat)
-	reachM := slackM + float64(fastestMps*float64(now.TimeMs-d.HeardMs)/1000)
+	lat, lon := now.place(&fix.Point)
+	scale, reachM := geo.ScaleAt(lat), slackM+float64(fastestMps*float64(spanMs)/1000)
 	return gaussian.Vector{E: float64(geo.WrapLon(lon-d.Lon) * scale.EastM), N: float64((lat - d.Lat) * scale.NorthM)}.LengthM2() < reachM*reachM
+}
+
+// returnsAs reports whether a fix of its MMSI may be the sender's, heard anew. One that was heard all along is a namesake's.
+func (d *Distrust) returnsAs(fix *scene.Source, sites siteList, now *moment) bool {
+	return sites.strandOf(fix).sinceMs > d.HeardMs && d.isWithin(now.TimeMs-d.HeardMs, fix, now)
 }
 
 // distrustIn returns the broadcasts that some lessons name, as if they had fallen silent by a time.
 func distrustIn(lessons []Lesson, nowMs int64) (list []Distrust) {
 	for _, l := range lessons {
 		if d := l.Broadcast; d.MMSI != 0 {
-			d.HeardMs = min(d.HeardMs, nowMs-goneAfterMs)
+			d.HeardMs = min(d.HeardMs, nowMs-shortestSilenceMs)
 			list = append(list, d)
 		}
 	}
@@ -52,10 +62,10 @@ func distrustIn(lessons []Lesson, nowMs int64) (list []Distrust) {
 
 // recallDistrust gives its doubts back to each broadcast that returns from a silence with no past.
 func recallDistrust(list []Distrust, vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
-	silent := map[uint32]*Distrust{}
-	for k := range list {
-		if now.TimeMs-list[k].HeardMs >= goneAfterMs {
-			silent[list[k].MMSI] = &list[k]
+	silent := map[uint32][]*Distrust{} // newest first
+	for k := range slices.Backward(list) {
+		if d := &list[k]; now.TimeMs-d.HeardMs >= shortestSilenceMs && len(silent[d.MMSI]) < mostSenders {
+			silent[d.MMSI] = append(silent[d.MMSI], d)
 		}
 	}
 	for g := 0; g < len(vessels) && len(silent) > 0; g++ {
@@ -64,10 +74,11 @@ func recallDistrust(list []Distrust, vessels []vessel, s *scene.Scene, sites sit
 		if fix == nil {
 			continue
 		}
-		d := silent[fix.MMSI]
-		if d == nil || sites.strandOf(fix).sinceMs <= d.HeardMs || !d.mayBeAt(&fix.Point, now) {
+		k := slices.IndexFunc(silent[fix.MMSI], func(d *Distrust) bool { return d.returnsAs(fix, sites, now) })
+		if k < 0 {
 			continue
 		}
+		d := silent[fix.MMSI][k]
 		for source := range s.Voices(group) {
 			if t := sites.strandOf(source); source.Broadcast && source.MMSI == d.MMSI && t.sinceMs > d.HeardMs && t.leap == (leap{}) {
 				t.leap = d.leap()
@@ -83,10 +94,10 @@ func recallDistrust(list []Distrust, vessels []vessel, s *scene.Scene, sites sit
 }
 
 // noteDistrust returns the list after a step, oldest first. What is heard now replaces what was listed.
-func noteDistrust(before []Distrust, vessels []vessel, s *scene.Scene, now *moment) []Distrust {
+func noteDistrust(before []Distrust, vessels []vessel, s *scene.Scene, sites siteList, now *moment) []Distrust {
 	const worthKeeping = 0.1
 	var fresh []Distrust
-	listed, heard := map[uint32]bool{}, map[uint32]bool{}
+	listed, heard := map[uint32]bool{}, map[uint32][]*scene.Source{}
 	for k := range before {
 		listed[before[k].MMSI] = true
 	}
@@ -97,10 +108,10 @@ func noteDistrust(before []Distrust, vessels []vessel, s *scene.Scene, now *mome
 			continue
 		}
 		fix := newestFix(&s.Groups[g], s)
-		if fix == nil || fix.Standing != scene.Current {
+		if fix == nil || fix.Standing != scene.Current || len(heard[fix.MMSI]) == mostSenders {
 			continue
 		}
-		if heard[fix.MMSI] = true; doubted {
+		if heard[fix.MMSI] = append(heard[fix.MMSI], fix); doubted {
 			lat, lon := now.place(&fix.Point)
 			fresh = append(fresh, Distrust{
 				MMSI: fix.MMSI, HeardMs: now.TimeMs - int64(fix.AgeMs), Lat: lat, Lon: lon, LeapM: v.leap.wayM, LeaptMs: v.leap.afterMs, FromFirst: v.leap.fromFirst,
@@ -110,7 +121,10 @@ func noteDistrust(before []Distrust, vessels []vessel, s *scene.Scene, now *mome
 	}
 	var list []Distrust
 	for _, d := range before {
-		if !heard[d.MMSI] && now.TimeMs-d.HeardMs <= distrustKeptMs {
+		isSame := func(fix *scene.Source) bool {
+			return d.isWithin(min(now.TimeMs-d.HeardMs, dormantMs), fix, now) || d.returnsAs(fix, sites, now)
+		}
+		if !slices.ContainsFunc(heard[d.MMSI], isSame) && now.TimeMs-d.HeardMs <= distrustKeptMs {
 			list = append(list, d)
 		}
 	}

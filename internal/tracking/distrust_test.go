@@ -49,3 +49,20 @@ func TestAFarNamesakeTakesUpNoDoubtAfterASilence(t *testing.T) {
 		t.Errorf("the namesake is %+v", track)
 	}
 }
+
+// The receiver works on, and goes on hearing an honest ship with the same MMSI.
+func TestALeapOutlastsTheSilenceOfOneSender(t *testing.T) {
+	for _, mmsi := range []uint32{mmsi1, mmsi1 + 1} {
+		for _, silentS := range []int{8, 14, 20, 28, 120, 900} {
+			s, v := newSea(t), ship{label: "liar", ve: 2, sigma: 4, mmsi: mmsi1}
+			honest := ship{label: "honest", n: -17_000, ve: 2, sigma: 4, mmsi: mmsi}
+			s.steadily(30, receiver, v, honest)
+			s.steadily(30, receiver, v.movedNorth(1000), honest)
+			s.steadily(silentS, receiver, honest)
+			s.steadily(30, receiver, v.movedNorth(1000), honest)
+			if !s.covers(s.trackOf(v.movedNorth(1000)), v) || sigmaM(s.trackOf(honest)) > 50 {
+				t.Errorf("after %d s, beside MMSI %d, the tracks are %+v", silentS, mmsi, s.tracks)
+			}
+		}
+	}
+}

@@ -13,3 +13,5 @@ In case that file is lost as well, or cannot be written, an empty cluster waits 
 **Cost.** A new cluster of several nodes starts 2.5 s later. If the first nodes lose that file with their disks, and get an old `node.yaml` while all the others are out of reach, nothing can tell them.
 
 **Test.** `TestTheFirstThreeNodesOfAGrownClusterFoundNoOtherOnEmptyDisks`, which needs `-long` and failed first.
+
+**Attacked.** A restore without a node that had joined now waits for it, until that file is deleted or `admit` is run. The guide's steps say so.

@@ -25,7 +25,7 @@ We asked the truth whose id each vessel had 24 s after the outage. The first row
 | nine of 8 to 115 s, on fresh seeds | 3,962 | 74, now 50 | 33, now 24 | 43, now 39 | 25, now 16 |
 | four runs with no outage | 1,685 | 4 | 1 | 4 | 4 |
 
-Seed 4305 then broke the promise once, by a guest whose host had gone into a third vessel, which we mended next. It also showed [S-41](S-41-labels-exchanged-beside-a-late-scan.md). With both mended, it kept every promise.
+Seed 4305 then broke the promise once, by a guest whose host had gone into a third vessel, which we mended next. It also showed [S-44](S-44-labels-exchanged-beside-a-late-scan.md). With both mended, it kept every promise.
 
 **Cost.** One more number for each vessel in memories and checkpoints. The search of S-32 now follows every outage of over 3 s.
 

@@ -11,3 +11,5 @@
 **Cost.** A larger handover, for half an hour after an outage. Labels too long for a key are left out, so a vessel that has only those is known by its MMSI alone.
 
 **Test.** `TestIDsOutlastAnUpgradeJustAfterAnOutage`. It failed first.
+
+**Attacked.** With this program on both sides, none of 24 ids changed on a live cluster. An earlier program writes its own handover, so the upgrade from that still loses them: stop its nodes, and do not kill them.

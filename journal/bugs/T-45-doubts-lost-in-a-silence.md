@@ -14,3 +14,5 @@ Offline, on four of the tester's coasts with outages of 150 and 400 s, the first
 **Cost.** A broadcast that stops lying during the silence stays disputed until radars bear it out. The checkpoint and the handover have a new list. Programs before this one hand none over.
 
 **Tests.** `TestALeapOutlastsASilenceOfAnyLength`, `TestALeapOutlastsNewRules` and `TestAFarNamesakeTakesUpNoDoubtAfterASilence`.
+
+**Attacked** on live clusters. A liar that was silent for 14 to 28 s came back trusted, and so did one whose MMSI was also an honest ship's. Both are mended (`TestALeapOutlastsTheSilenceOfOneSender`).

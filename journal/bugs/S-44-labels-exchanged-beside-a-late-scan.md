@@ -1,4 +1,4 @@
-# S-41 A revision left out two labels that a radar had just exchanged
+# S-44 A revision left out two labels that a radar had just exchanged
 
 **How it showed.** Just after an outage, `faults --clusters 1 --seed 4305 --faults 5 --outages --scenario harbour` broke *no revision leaves a label out*: revisions 3 to 6 of one second lacked one radar's labels of two neighbours.
 
