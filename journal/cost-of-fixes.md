@@ -50,7 +50,7 @@ Areas are over the oracle's. These were measured as each change was made, and no
 | area on two random coasts with misaligned radars in a loop | 28, 580 | 37, 920 | widening across what a relay carries (T-41) |
 | sigma beside a registered radar whose only accuser has jumped or slipped | about 20 m | about 0.7 of the offset | the accuser may be the one that is out (T-41) |
 | the same beside one that has been out from the start, and that only one other radar checks | 10 m | about 0.7 of the offset, for good | the same reports come from a hostile peer (T-29) |
-| sigma of an honest radar's track that a slow loop hardly leaves | 10 to 50 m | up to four times that | it may be following the loop (T-44) |
+| sigma of an honest radar's track, if it is a loop's only witness | 8 to 33 m | 20 to 90 m until vessels turn, and for good beside some slow loops | it may be following the loop (T-44) |
 | area on `patchy+mixed` | 1.39 | 1.44 | witnesses that may be wrong (T-41, T-44) |
 | area on `lively-late` | 1.36 | 2.2 | late links (T-11) |
 | honest vessels flagged in `harbour` | 0.5% | 1 to 1.5% | false broadcasts (T-6) |

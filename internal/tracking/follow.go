@@ -8,50 +8,50 @@ import (
 )
 
 // A site that takes a loop's tracks for its echoes lags with the loop. Its own past does not show that: its filter has smoothed the slip away,
-// and its noise can be just what it states. But it cannot both agree with a track that lags and be right. A sensor of the vessel itself
-// stands off from the loop by the lag, and on the side to which the loop slips, since the loop is slowly following its own echoes there.
-// So a site takes on the lag of any track of its vessel, until its tracks have shown either of those things.
+// and its noise can be just what it states. Nor does its lying apart from the loop, which any noise or delay brings about.
+// But the loop slowly follows its own echoes, so a sensor of the vessel itself lies on the side to which the loop slips, and a follower does not.
+// So a site takes on the lag of any track of its vessel, unless it leads so.
 
-// independence pools how a site's tracks lie beside those that lag.
-type independence struct {
-	count float64
-	apart float64 // sums the squared distances, where 1 is what the two claims allow
-	ahead float64 // sums the cosines between the way to its track and the other's slip
+// lead pools the cosines between the slips of lagging tracks, and the ways from those to a site's own.
+type lead struct {
+	count, cosines float64 // of some hundreds of comparisons, since a few vessels may mislead for a while
+	lately         float64 // their mean over some seconds, since a site may begin to follow at any time
 }
 
 // doubt returns how far, from 0 to 1, the site may only be following.
-func (i *independence) doubt() float64 {
-	const few = 5
-	const near, far, level, leading = 2, 3, 0.15, 0.3
-	count := i.count + few
-	return min(ramp(i.apart/count, far, near), ramp(i.ahead/count, leading, level))
+func (l *lead) doubt() float64 {
+	const few, level, leading = 5, 0.15, 0.3
+	return ramp(min(l.cosines/(l.count+few), l.lately), leading, level)
 }
 
-func (i *independence) add(own, lagging *scene.Source, claimed gaussian.Plane, slipM [2]float32) {
-	const mostApart, pooled = 8, 600
-	d := own.From(&lagging.Point, own.Scale)
-	apart, size := own.Cov.Position().Plus(1, claimed).Distance(d.E, d.N)/2, math.Sqrt(d.LengthM2()*length2(slipM))
-	if !(apart >= 0 && size > 0 && size < math.Inf(1)) {
-		return
+// add takes in one second's comparisons.
+func (l *lead) add(count, cosines float64) {
+	const pooled, gain = 600, 0.15
+	if count > 0 {
+		keep := pooled / (pooled + count)
+		l.count, l.cosines = float64(keep*l.count)+count, float64(keep*l.cosines)+cosines
+		l.lately += float64(gain * (cosines/count - l.lately))
 	}
-	const keep = 1 - 1.0/pooled
-	i.count, i.apart = float64(keep*i.count)+1, float64(keep*i.apart)+min(apart, mostApart)
-	i.ahead = float64(keep*i.ahead) + (float64(d.E*float64(slipM[0]))+float64(d.N*float64(slipM[1])))/size
 }
 
-// laggingOf returns how surely, from 0 to 1, a site's own past or other feeds have shown that its tracks lag.
-func (m *moment) laggingOf(number int, s *site) float64 {
+// lagging returns how surely, from 0 to 1, a site's own past has shown that its tracks lag.
+func (s *site) lagging() float64 {
 	// These are shares of an honest filter's corrections. An honest relay that slips has more than the first two, and any has more than the rest.
 	const smooth, smoother, deaf, deafer = 0.55, 0.45, 0.3, 0.2
 	const youngScans = 5 // in which corrections have had no time to add up
 	u := &s.sluggishness
-	corrections := u.corrections / max(1, u.tracks)
-	shown := max(u.slipping()*ramp(corrections, smooth, smoother), s.surprise.filtering()*ramp(corrections, deaf, deafer))
-	return max(shown*ramp(float64(u.scans), youngScans, 2*youngScans), m.distrustOf(number, s)*ramp(corrections, lively, smooth))
+	if u.corrections >= smooth*u.tracks {
+		return 0
+	}
+	corrections := u.corrections / u.tracks
+	filtering := max(s.surprise.filtering(), s.slippage.distrust) // the first goes only by tracks with no MMSI
+	shown := max(u.slipping()*ramp(corrections, smooth, smoother), filtering*ramp(corrections, deaf, deafer))
+	return shown * ramp(float64(u.scans), youngScans, 2*youngScans)
 }
 
 // compareWithLagging holds a site's tracks against the sharpest track of each of their vessels whose site lags.
-func (i *independence) compareWithLagging(number int, lagging []float64, s *scene.Scene, sites siteList) {
+func (l *lead) compareWithLagging(number int, lagging []float64, s *scene.Scene, sites siteList) {
+	var count, cosines float64
 	sources := s.Sites[number].Sources
 	for k := 0; k < len(sources); k += len(sources)/enoughToPool + 1 {
 		own := &s.Sources[sources[k]]
@@ -66,11 +66,15 @@ func (i *independence) compareWithLagging(number int, lagging []float64, s *scen
 				other = source
 			}
 		}
-		if other != nil {
-			t := sites.strandOf(other)
-			i.add(own, other, (*gaussian.Matrix)(&t.report.Cov).Position(), t.slip.sumM)
+		if other == nil {
+			continue
+		}
+		d, slipM := own.From(&other.Point, own.Scale), sites.strandOf(other).slip.sumM
+		if size := math.Sqrt(d.LengthM2() * length2(slipM)); size > 0 && size < math.Inf(1) {
+			count, cosines = count+1, cosines+(float64(d.E*float64(slipM[0]))+float64(d.N*float64(slipM[1])))/size
 		}
 	}
+	l.add(count, cosines)
 }
 
 // doubtOfFollowing returns how far, from 0 to 1, an input may be made from another site's track.
@@ -78,20 +82,50 @@ func (p *painter) doubtOfFollowing(in *input) float64 {
 	if in.isBareFix() {
 		return 0
 	}
-	return p.now.known.site(int(in.site), &p.now.Sites[in.site]).independence.doubt()
+	return p.now.known.site(int(in.site), &p.now.Sites[in.site]).lead.doubt()
 }
 
-// widenFollowers gives each input that may follow another the lag that it lacks.
-func (p *painter) widenFollowers() {
-	var lagM2 float64
+// loopAmongInputs is what a vessel's inputs say of a loop.
+type loopAmongInputs struct {
+	lagM2 float64
+	worst int32 // the site with that lag
+	// mayBeAll means that several sites lag, and that no two others seem to be separate sensors. Else one wrong site could blur what sound ones see.
+	mayBeAll bool
+}
+
+func (p *painter) findLoop() (l loopAmongInputs) {
 	for k := range p.inputs {
-		if in := &p.inputs[k]; in.lagM2 > lagM2 {
-			lagM2 = max(lagM2, in.lagM2*p.now.laggingOf(int(in.site), &p.memory.sites[in.site]))
+		if in := &p.inputs[k]; in.lagM2 > l.lagM2 {
+			if lagM2 := in.lagM2 * p.memory.sites[in.site].lagging(); lagM2 > l.lagM2 {
+				l.lagM2, l.worst = lagM2, in.site
+			}
 		}
 	}
-	for k := 0; k < len(p.inputs) && lagM2 > 0; k++ {
+	outsider := int32(none)
+	for k := 0; k < len(p.inputs) && l.lagM2 > 0; k++ {
+		switch in, site := &p.inputs[k], &p.memory.sites[p.inputs[k].site]; {
+		case in.guest:
+		case site.lagging() > 0:
+			l.mayBeAll = l.mayBeAll || in.site != l.worst
+		case in.astray, site.sluggishness.isSmooth():
+		case outsider == none:
+			outsider = in.site
+		case !p.now.known.likeness.Relate(outsider, in.site):
+			l.mayBeAll = false
+			return l
+		}
+	}
+	return l
+}
+
+// widenFollowers gives each input that may follow a loop the lag that it lacks. A smooth one that is much like the loop always may.
+func (p *painter) widenFollowers() {
+	l := p.findLoop()
+	for k := 0; k < len(p.inputs) && l.lagM2 > 0; k++ {
 		in := &p.inputs[k]
-		if lacksM2 := float64(p.doubtOfFollowing(in) * (lagM2 - in.lagM2 - float64(2*in.report.claimedM2()))); lacksM2 > 0 && in.fused != none {
+		isKin := p.memory.sites[in.site].sluggishness.isSmooth() && p.now.known.likeness.Relate(in.site, l.worst)
+		lacksM2 := float64(p.doubtOfFollowing(in) * (l.lagM2 - in.lagM2 - float64(2*in.report.claimedM2())))
+		if lacksM2 > 0 && in.fused != none && (l.mayBeAll || isKin) {
 			var cov gaussian.Matrix
 			cov.SetInverse(&in.info)
 			addLag(&cov, lacksM2)

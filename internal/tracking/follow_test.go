@@ -3,6 +3,8 @@ package tracking_test
 import (
 	"slices"
 	"testing"
+
+	"coastpic/internal/known"
 )
 
 var slowRing, fastRing = loop{ships: 8, power: 1, delayS: 5, noise: 0.15, sigmaM: 50}, loop{ships: 8, power: 1, delayS: 1, noise: 0.05, sigmaM: 15}
@@ -23,17 +25,50 @@ func TestARingIsNotBelievedThroughAFilterThatAddsItsOwnNoiseOrFollowsClosely(t *
 	}
 }
 
+// It then lies well apart from the ring, which on so many ships is blamed for that, and loses its weight.
+func TestARingIsNotBelievedThroughAFilterThatAddsMoreNoiseThanItStates(t *testing.T) {
+	for _, ships := range []int{3, 20} {
+		l := slowRing
+		l.ships = ships
+		if h := (fourthSite{addsM: 35, sigmaM: 15, noise: 0.15}).watchBeside(t, l); !h.keepsPromiseFive() {
+			t.Errorf("on %d ships: %+v", ships, h)
+		}
+	}
+}
+
+func TestARingIsNotBelievedThroughARadarThatHasJustBegunToFollowIt(t *testing.T) {
+	known.Bug(t, "T-44")
+	l := fastRing
+	l.ships = 3
+	if h := (fourthSite{honestUntilS: 60, addsM: 15, sigmaM: 15, noise: 0.15}).watchBeside(t, l); !h.keepsPromiseFive() {
+		t.Errorf("%+v", h)
+	}
+}
+
+func TestTwoHonestRadarsAreNotWidenedForALoopBesideThem(t *testing.T) {
+	for _, l := range []loop{{delayS: 1, noise: 0.05}, {delayS: 5, noise: 0.15}} {
+		l.radars, l.members, l.ships, l.power, l.sigmaM, l.filtered, l.feedsBack, l.fromS = 5, 3, 20, 1, 15, true, true, 40
+		s := newSea(t)
+		s.sites[4].Kind = s.sites[0].Kind
+		y := newVoyage(s, l, 1)
+		y.watch(40)
+		if h := y.watch(80); !h.keepsPromiseFive() || h.sigmaM > 20 {
+			t.Errorf("%+v: %+v", l, h)
+		}
+	}
+}
+
 func TestAnHonestRadarDoesNotTakeOnTheLagOfARing(t *testing.T) {
-	honest := fourthSite{honest: true, addsM: 25, sigmaM: 25, noise: 0.15}.watchBeside(t, fastRing)
+	honest := fourthSite{honestUntilS: 1000, addsM: 25, sigmaM: 25, noise: 0.15}.watchBeside(t, fastRing)
 	follower := fourthSite{addsM: 25, sigmaM: 25, noise: 0.15}.watchBeside(t, fastRing)
 	if !honest.keepsPromiseFive() || honest.sigmaM > follower.sigmaM/3 {
 		t.Errorf("with an honest radar %+v, and with a follower %+v", honest, follower)
 	}
 }
 
-// fourthSite is a Kalman filter beside a ring of three. It takes one member's tracks for its echoes, unless it is honest.
+// fourthSite is a Kalman filter beside a ring of three. It takes one member's tracks for its echoes, once it is no longer honest.
 type fourthSite struct {
-	honest        bool
+	honestUntilS  int64
 	addsM, sigmaM float64 // of the noise that an echo gains, and that it is said to have
 	noise         float64 // in m²/s³
 }
@@ -42,12 +77,12 @@ func (f fourthSite) watchBeside(t *testing.T, l loop) honesty {
 	l.radars, l.members, l.filtered, l.feedsBack, l.fromS = 3, 3, true, true, -60
 	y := newVoyage(newSea(t), l, 0)
 	tracks := slices.Clone(y.said[0][0])
-	for k := 0; k < len(tracks) && f.honest; k++ {
+	for k := 0; k < len(tracks) && f.honestUntilS > 0; k++ {
 		tracks[k].x, tracks[k].v = y.truth[k].x, y.truth[k].v
 	}
 	y.also = func() {
 		for k, echo := range y.said[y.nowS][0] {
-			if f.honest {
+			if y.nowS < f.honestUntilS {
 				echo = y.truth[k]
 			}
 			echo.x[0] += f.addsM * y.random.NormFloat64()

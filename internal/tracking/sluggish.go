@@ -57,6 +57,8 @@ const lively = 0.8
 
 func (u *sluggishness) isLively() bool { return u.tracks > 0 && u.corrections >= lively*u.tracks }
 
+func (u *sluggishness) isSmooth() bool { return u.corrections < lively*u.tracks }
+
 const honestSlips, plainSlips = 0.32, 0.42
 
 // slipping returns how surely, from 0 to 1, the site has been seen to slip more than an honest relay does.
