@@ -1,15 +1,18 @@
 package sector
 
 import (
+	"maps"
 	"sync"
 
+	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/tracking"
 )
 
 // When every node is down for an upgrade, the old rules leave work undone: their last seconds never became final, and a kill takes
 // the alerts that came after their handover. So a second sector takes over at the handover itself, and reads the log as far as the
-// old rules did. The sector that begins at the restart record takes only those two things from it. It could not read on by itself:
+// old rules did. The sector that begins at the restart record takes only those two things from it, and the slow
+// broadcasts of that time. It could not read on by itself:
 // in the outage it would lose every vessel, with its id.
 
 // longestEpilogueMs bounds that work. A running replica's handover is at most half as old.
@@ -20,7 +23,8 @@ type epilogue struct {
 	handed    handover
 	fromMs    int64 // it reads nothing older, since replays differ in where they begin
 	restartMs int64
-	overrun   bool // the old rules read on for longer than it does
+	slow      *slowSearch // of the seconds that have closed between the handover and the restart
+	overrun   bool        // the old rules read on for longer than it does
 
 	whole func() handover // with what it has added. It is set when the epilogue ends, which is before any step can run
 }
@@ -32,6 +36,7 @@ func newEpilogue(layout *coast.Layout, index int, h handover, restartMs int64) *
 	}
 	e := &epilogue{Sector: h.sector(layout, index, h.ClockMs), handed: h, restartMs: restartMs}
 	e.fromMs, _ = e.ReplayFromMs()
+	e.slow = &slowSearch{finalMs: lastFinalMs(restartMs), labels: map[[2]string]*lastReport{}}
 	return e
 }
 
@@ -50,8 +55,27 @@ func (e *epilogue) read(clockMs int64, record Record) {
 	case clockMs > e.handed.ClockMs+longestEpilogueMs:
 		e.overrun = true
 	default:
-		e.Apply(clockMs, record)
+		showAccepted(record, e.Apply(clockMs, record).Verdicts, e.noteBroadcast)
 	}
+}
+
+func (e *epilogue) noteBroadcast(scan *api.Scan, k int) {
+	site, known := e.sites.places[scan.Site]
+	if !known || scan.Tracks[k].MMSI == 0 || e.sites.at(site, maxTimeMs).Kind != coast.AIS {
+		return
+	}
+	if label := [2]string{scan.Site, scan.Tracks[k].Label}; e.slow.labels[label] == nil {
+		e.slow.labels[label] = new(lastReport)
+	}
+	e.slow.note(scan, k)
+}
+
+// slowReports returns those that are too new for the handover, and too old for the new rules to read, with none after them.
+func (e *epilogue) slowReports() []api.Scan {
+	maps.DeleteFunc(e.slow.labels, func(_ [2]string, last *lastReport) bool {
+		return last.open[0] != 0 || last.closed[0] <= lastFinalMs(e.handed.ClockMs)
+	})
+	return e.slow.slow()
 }
 
 // caughtUp returns the handover with the alerts that it lacks, unless its news reaches the old rules' last step.
@@ -86,6 +110,7 @@ func (s *Sector) EndEpilogue() []*Cut {
 		return nil
 	}
 	s.epilogue, e.whole = nil, e.caughtUp()
+	s.takeSlowReports(e.slowReports())
 	return e.finals()
 }
 

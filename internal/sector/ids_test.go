@@ -251,3 +251,25 @@ func TestIDsStayWithTheirVesselsThoughASiteIsRenumberedInAnUpgrade(t *testing.T)
 		}
 	}
 }
+
+// Each has broadcast once, and some after the final of which the handover is.
+func TestAMooredShipThatWasFirstHeardJustBeforeAStopIsShownUnderNewRules(t *testing.T) {
+	for _, handedS := range []int{25, 44} {
+		f := newDuty(t)
+		f.reports = func(site string, second int) []api.Report {
+			if site == "ais" && second%4 == 0 && second <= 44 {
+				return parseReports(second, fmt.Sprintf("%d,n=%d,mmsi=%d,status=5", second, 100*second, 235_000_000+second))
+			}
+			return nil
+		}
+		f.run(handedS)
+		handed := f.final
+		f.run(46 - handedS)
+		before := len(idsOf(f.live))
+		f.second, f.final = f.second+15, handed
+		f.upgrade()
+		if f.run(15); len(idsOf(f.live)) != before {
+			t.Errorf("with a handover of second %d, %d ships were shown, and %d are", handedS, before, len(idsOf(f.live)))
+		}
+	}
+}

@@ -54,6 +54,10 @@ func WithPlaces(layout *coast.Layout, index int, packed []byte, read ScanReader)
 
 // eachAccepted shows those of a record's reports that this sector accepts, or that another has.
 func (s *Sector) eachAccepted(stampMs int64, record Record, show func(scan *api.Scan, k int)) {
+	showAccepted(record, s.Apply(stampMs, Record{Scan: record.Scan}).Verdicts, show)
+}
+
+func showAccepted(record Record, verdicts []api.Verdict, show func(scan *api.Scan, k int)) {
 	if record.Mail != nil {
 		for _, letter := range record.Mail.Letters {
 			for k := 0; letter.Scan != nil && !letter.Returned && k < len(letter.Scan.Tracks); k++ {
@@ -61,7 +65,7 @@ func (s *Sector) eachAccepted(stampMs int64, record Record, show func(scan *api.
 			}
 		}
 	}
-	for k, verdict := range s.Apply(stampMs, Record{Scan: record.Scan}).Verdicts {
+	for k, verdict := range verdicts {
 		if verdict == api.Accepted {
 			show(record.Scan, k)
 		}

@@ -9,6 +9,8 @@ Vessels of that time got new ids without `was`, a note was left behind, and four
 
 **Fix.** Every 5 s a waiting replica renews its handover, from the newest checkpoint in history and the labels of the tracks that are being shown. It is then at most about 30 s old, like any after a kill.
 
-**Cost.** A waiting node reads a checkpoint and its sector's pictures every 5 s. The handover has a new field. With another coast file's regions it is not renewed, and what was learned against the sites since the node's own upgrade is not in it.
+**Cost.** A waiting node reads a checkpoint and its sector's pictures every 5 s. The handover has a new field. What was learned against the sites since the node's own upgrade is not in it.
+
+**Attacked.** It held on live clusters from both earlier programs, but did nothing when the change was of the coast file. Alerts, acts and the ids of vessels with notes are now renewed then too. Other ids of that time are not, since the node cannot ask for regions that it does not know.
 
 **Tests.** `TestARenewedHandoverHasTheIDsAndAlertsThatCameAfterTheNodesOwn`, and the live `TestAnUpgradeKeepsWhatTheLastOldNodeShowedBeforeItFailed`, which needs `-long` and failed first.

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"coastpic/api"
@@ -109,7 +108,7 @@ func (r *replica) keepHandovers(ctx context.Context) {
 // and if that one then fails, no other has what it showed.
 func (r *replica) followOtherRules(ctx context.Context) {
 	for r.Salvage != nil && sleep.For(ctx, followOthersEvery) {
-		if r.status().Phase != Waiting || !r.otherRulesRun() || !r.sharesLayout() {
+		if r.status().Phase != Waiting || !r.otherRulesRun() {
 			continue
 		}
 		if err := r.renewHandover(ctx); err != nil && ctx.Err() == nil {
@@ -118,9 +117,12 @@ func (r *replica) followOtherRules(ctx context.Context) {
 	}
 }
 
-// sharesLayout reports whether the rules in force have this node's regions.
-func (r *replica) sharesLayout() bool {
-	return strings.HasSuffix(r.InForce(r.index), r.Layout().Fingerprint())
+// regionsInForce returns the sector's regions, or none if the rules in force have another coast file's.
+func (r *replica) regionsInForce() []int {
+	if sector.LayoutOf(r.InForce(r.index)) != sector.LayoutOf(r.rules) {
+		return nil
+	}
+	return r.Layout().Sectors[r.index].Regions
 }
 
 func (r *replica) renewHandover(ctx context.Context) error {
@@ -130,7 +132,7 @@ func (r *replica) renewHandover(ctx context.Context) error {
 	}
 	var shown []api.Track
 	var shownMs int64
-	for _, region := range r.Layout().Sectors[r.index].Regions {
+	for _, region := range r.regionsInForce() {
 		picture, err := r.Latest(ctx, region)
 		if err != nil {
 			return err
