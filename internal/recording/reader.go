@@ -19,7 +19,7 @@ import (
 
 var (
 	errTooLong  = fmt.Errorf("it is longer than %d MiB", maxEntryBytes>>20)
-	errCutShort = errors.New("the file ends in the middle of it")
+	errCutShort = errors.New("it ends in the middle of the next, so it is cut short or damaged")
 )
 
 // Reader reads a file whose entries are of type T: api.Arrival, api.Picture or api.Acknowledgement.
@@ -123,7 +123,7 @@ func (r *Reader[T]) readAhead(results chan<- chan decoded[T], stop <-chan struct
 				result <- r.decode(number, *buffer)
 				buffers.Put(buffer)
 			}()
-		case errors.Is(err, errTooLong), errors.Is(err, errCutShort):
+		case errors.Is(err, errTooLong):
 			result <- decoded[T]{err: &BadEntryError{r.path, number, err}}
 		default:
 			result <- decoded[T]{err: fmt.Errorf("%s cannot be read beyond entry %d: %w", r.path, number-1, err)}

@@ -106,3 +106,12 @@ func FuzzReadingEnds(f *testing.F) {
 		}
 	})
 }
+
+// A message has no end of its own to resume at, and a wrong length looks just the same.
+func TestABinaryFileCutShortCannotBeReadToItsEnd(t *testing.T) {
+	path, _ := write(t, "a.pb", 10)
+	rewrite(t, path, func(data []byte) []byte { return data[:len(data)-5] })
+	if got, bad, err := read(t, path); len(got) != 9 || bad != nil || err == nil {
+		t.Errorf("read %d, bad %v: %v", len(got), bad, err)
+	}
+}
