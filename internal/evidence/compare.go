@@ -21,7 +21,13 @@ var ErrUpgraded = errors.New("the cluster has had an upgrade or new rules since"
 // Compare makes the export again from a cluster's own record, and holds every file against that.
 func (v Verified) Compare(ctx context.Context, source Source) error {
 	err := v.compare(ctx, &export{Request: v.Request, source: source})
-	if err == nil || errors.Is(err, ErrUpgraded) || v.signature != nil {
+	if err == nil || errors.Is(err, ErrUpgraded) {
+		return err
+	}
+	if again := v.compare(ctx, &export{Request: v.Request, source: source, recut: v.files}); errors.Is(again, ErrUpgraded) {
+		return fmt.Errorf("%w. Nor can its pictures' regions, which are not those that the cluster has now", again)
+	}
+	if v.signature != nil {
 		return err
 	}
 	// The programs that did not sign also left out what other sectors had of the area.

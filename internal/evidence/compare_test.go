@@ -5,13 +5,17 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/shown"
+	"coastpic/internal/coast"
 )
 
 // upgraded is oneVessel with only the stored tracks of its pictures, moved some way north.
@@ -75,5 +79,73 @@ func TestAfterAnUpgradeATrackAtASeamIsStillGenuine(t *testing.T) {
 	}
 	if !errors.Is(err, ErrUpgraded) {
 		t.Error(err)
+	}
+}
+
+// twoVessels is a cluster whose waters are cut into regions at some longitudes. One vessel lies at 0.2, and one at 0.7.
+func twoVessels(stored bool, change func([]api.Track) []api.Track, edges ...float64) Source {
+	return func(_ context.Context, path string) (*http.Response, error) {
+		answer, tracks := httptest.NewRecorder(), []api.Track{}
+		for id, lon := range []float64{0.2, 0.7} {
+			tracks = append(tracks, api.Track{ID: fmt.Sprint(id), Existence: 1, State: api.State{Lat: 50.25, Lon: lon, Cov: [10]float64{400, 0, 0, 0, 400, 0, 0, 4, 0, 4}}})
+		}
+		var r int
+		var picture api.Picture
+		fields, _ := fmt.Sscanf(path, "/v1/regions/r%d/pictures/%d", &r, &picture.TimeMs)
+		elsewhere := func(t api.Track) bool { return t.Lon > edges[r] || t.Lon < edges[r+1] }
+		switch fields {
+		case 2:
+			picture.Region, picture.Stored, picture.Tracks = fmt.Sprint("r", r), stored, slices.DeleteFunc(change(tracks), elsewhere)
+			if stored {
+				picture.Tracks = new(shown.Rounder).Round(shown.Moment{}, [][]api.Track{picture.Tracks}).Tracks(func(_, _ float64) bool { return true })
+			}
+			picture.Seal()
+			answer.Body.Write(picture.AppendJSON(nil))
+		case 1:
+			for _, track := range slices.DeleteFunc(tracks, elsewhere) {
+				fmt.Fprintf(answer, `{"site":"radar","label":%q,"lat":50.25,"lon":%g}`+"\n", track.ID, track.Lon)
+			}
+		default:
+			var regions []region
+			for r := range edges[1:] {
+				regions = append(regions, region{ID: fmt.Sprint("r", r), Bounds: coast.Bounds{West: edges[r+1], South: 50, East: edges[r], North: 51}})
+			}
+			_ = json.NewEncoder(answer).Encode(map[string]any{"regions": regions}) // it is all in memory
+		}
+		return answer.Result(), nil
+	}
+}
+
+func TestEvidenceIsComparedAfterTheRegionsAreCutAnew(t *testing.T) {
+	same := func(tracks []api.Track) []api.Track { return tracks }
+	for name, test := range map[string]struct {
+		forge          func([]api.Track) []api.Track
+		changed        string
+		whole, genuine bool
+	}{
+		"untouched":                   {forge: same, genuine: true},
+		"the pictures are not stored": {forge: same, whole: true},
+		"a track left out":            {forge: func(t []api.Track) []api.Track { return t[1:] }},
+		"a track doubled":             {forge: func(t []api.Track) []api.Track { return append(t[:1:1], t...) }},
+		"a track moved":               {forge: func(t []api.Track) []api.Track { t[1].Lat += 1e-5; return t }},
+		"a row moved":                 {forge: same, changed: tracksFile},
+		"a report moved":              {forge: same, changed: reportsFile},
+	} {
+		for _, east := range []float64{0.3, 1} {
+			request := Request{Box: coast.Bounds{West: 0, South: 50, East: east, North: 51}, FromMs: 1000, ToMs: 3000, AsOfMs: 9000}
+			files := exportedFrom(t, twoVessels(false, test.forge, 1, 0), request)
+			if file := files[test.changed]; file != nil {
+				file.Data = bytes.Replace(file.Data, []byte("50.25"), []byte("50.26"), 1)
+				sums, _ := sumsOf(files)
+				files[sumsFile].Data = []byte(sums.String())
+			}
+			v, err := Verify(files)
+			if err == nil {
+				err = v.Compare(t.Context(), twoVessels(!test.whole, same, 1, 0.5, 0))
+			}
+			if err == nil || errors.Is(err, ErrUpgraded) != test.genuine {
+				t.Errorf("%s, as far as %g: %v", name, east, err)
+			}
+		}
 	}
 }

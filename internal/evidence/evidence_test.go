@@ -37,12 +37,16 @@ func oneVessel(_ context.Context, path string) (*http.Response, error) {
 }
 
 func exported(t *testing.T, changes ...func(*Request)) fstest.MapFS {
-	var packed bytes.Buffer
 	request := Request{Box: coast.Bounds{West: 0, South: 50, East: 1, North: 51}, FromMs: 1000, ToMs: 3000, AsOfMs: 9000, By: "jsmith"}
 	for _, change := range changes {
 		change(&request)
 	}
-	if err := Write(t.Context(), &packed, oneVessel, request); err != nil {
+	return exportedFrom(t, oneVessel, request)
+}
+
+func exportedFrom(t *testing.T, source Source, request Request) fstest.MapFS {
+	var packed bytes.Buffer
+	if err := Write(t.Context(), &packed, source, request); err != nil {
 		t.Fatal(err)
 	}
 	archive, err := zip.NewReader(bytes.NewReader(packed.Bytes()), int64(packed.Len()))

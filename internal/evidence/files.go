@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 
 	"coastpic/api"
@@ -26,6 +27,7 @@ type export struct {
 	later  int // reports that are left out because they were logged after AsOfMs
 
 	claimed *claimed // nil unless it is made to be compared
+	recut   fs.FS    // the files of an export that is compared without regard to regions, or nil
 	narrow  bool     // as earlier programs did, it reads only the regions that overlap the area
 	// seeksLater means that it is made to count what was logged after AsOfMs, which may be in a sector that was not there yet.
 	seeksLater bool
@@ -37,14 +39,16 @@ func (e *export) writeRequest(_ context.Context, to io.Writer) error {
 
 // writePictures writes revision 0, which is what consoles showed. Each is whole, so that its digest holds.
 func (e *export) writePictures(ctx context.Context, to io.Writer) error {
+	if e.recut != nil {
+		return e.copyPictures(ctx, to)
+	}
 	regions, err := e.regions(ctx, e.showsTracks)
 	if err != nil {
 		return err
 	}
 	for timeMs := (e.FromMs + 999) / 1000 * 1000; timeMs <= e.ToMs; timeMs += 1000 {
 		for _, region := range regions {
-			var picture api.Picture
-			err := e.source.decode(ctx, fmt.Sprintf("/v1/regions/%s/pictures/%d?revision=0", region, timeMs), &picture)
+			picture, err := e.picture(ctx, region, timeMs)
 			if errors.Is(err, errNotKept) {
 				continue
 			} else if err != nil {
@@ -60,10 +64,22 @@ func (e *export) writePictures(ctx context.Context, to io.Writer) error {
 	return nil
 }
 
+func (e *export) picture(ctx context.Context, region string, timeMs int64) (picture api.Picture, err error) {
+	err = e.source.decode(ctx, fmt.Sprintf("/v1/regions/%s/pictures/%d?revision=0", region, timeMs), &picture)
+	return picture, err
+}
+
 func (e *export) writeTracks(_ context.Context, to io.Writer) error { return e.table.writeTo(to) }
 
 // writeReports writes those in the area, and those of every label that fed a track in it.
 func (e *export) writeReports(ctx context.Context, to io.Writer) error {
+	if e.recut != nil {
+		return e.copyReports(ctx, to)
+	}
+	return e.listReports(ctx, to)
+}
+
+func (e *export) listReports(ctx context.Context, to io.Writer) error {
 	regions, err := e.regions(ctx, e.listsReports)
 	for i := 0; i < len(regions) && err == nil; i++ {
 		path := fmt.Sprintf("/v1/regions/%s/reports?from_ms=%d&to_ms=%d", regions[i], e.FromMs-marginMs, e.ToMs)
