@@ -88,8 +88,21 @@ func (s *Sector) skipSilence() {
 		return
 	}
 	if s.now.ClockMs-s.nextCutMs > longGapMs {
+		lastMs := s.final.timeMs
 		s.skipTo(s.now.ClockMs - longGapMs/2)
+		s.skippedMs = [2]int64{lastMs, s.final.timeMs}
 	}
+}
+
+// SkippedFinal makes the empty final of a second that the last silence has passed over. It returns nil for any other second.
+func (s *Sector) SkippedFinal(timeMs int64) *Cut {
+	if timeMs <= s.skippedMs[0] || timeMs > s.skippedMs[1] {
+		return nil
+	}
+	c := s.newCut(timeMs, FinalRevision, nil)
+	c.tracks, c.border, c.after = tracksOf(nil), s.final.border, s.state()
+	c.tile(s.layout, s.index, c.sortedInto(s.layout, s.index))
+	return c
 }
 
 func (s *Sector) skipTo(clockMs int64) {

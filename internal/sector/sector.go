@@ -27,6 +27,9 @@ type Sector struct {
 	resumedMs int64    // the acts that were logged before this clock came with a checkpoint
 	nextCutMs int64    // every cut before this time has been made; 0 before the first record
 
+	// The last silence passed over the finals after the first of these seconds, up to the second.
+	skippedMs [2]int64
+
 	hurryUntilMs int64
 	// Before this clock the log is the first version's, which returned no calls. Only a sector that has taken over can read that.
 	returnsFromMs int64

@@ -72,5 +72,10 @@ func (c *cursor) advance(ctx context.Context, want wanted) (found *sector.Cut, c
 			}
 		}
 	}
+	if want.last == sector.FinalRevision && (found == nil || !found.Final) {
+		if skipped := c.state.SkippedFinal(want.timeMs); skipped != nil {
+			return skipped, c.reachedMs, nil
+		}
+	}
 	return found, clockMs, nil
 }

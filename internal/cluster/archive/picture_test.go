@@ -189,3 +189,25 @@ func TestTheNewHalfOfASectorDeniesNoPictureBeforeItHasRecovered(t *testing.T) {
 		t.Errorf("a final of the whole gets %v, and its stored tracks %v", recomputing, reading)
 	}
 }
+
+// The tracks die some minutes into the outage, and the sector then passes over most of the rest.
+func TestEverySecondOfALongOutageHasAFinal(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(20)
+	w.nowMs += 700_000
+	backMs := w.nowMs
+	w.run(45)
+	for _, agoS := range []int64{690, 200, 42, 41, 40, 39, 5} {
+		timeMs := backMs - 1000*agoS
+		cut, err := w.replicas[0].Cut(t.Context(), timeMs, Newest)
+		w.must(err)
+		if w.served[revisionOf{timeMs, sector.FinalRevision}] != nil {
+			w.requireServed(cut)
+		} else if picture, _ := cut.Tiles[0].Picture(); picture.TimeMs != timeMs || !picture.Final || len(picture.Tracks) > 0 {
+			t.Errorf("%d s before the end, the picture is %+v", agoS, picture)
+		}
+	}
+	if _, err := w.replicas[0].Cut(t.Context(), beginMs-60_000, sector.FinalRevision); !errors.Is(err, ErrNotKept) {
+		t.Errorf("a second before the log began gives %v", err)
+	}
+}

@@ -1,0 +1,13 @@
+# S-35 After a long outage, the seconds of an empty sector had no final
+
+**Found by** the tester of the core.
+
+**How it showed.** All nodes were down for 90 s, in a sector with no vessels. The finals of 62 seconds were then 404 for good. With vessels, the same happened once their tracks had died.
+
+**Cause.** A sector passes over most of a long gap once it is empty, and makes no cuts there.
+
+**Fix.** History makes such a final when it is asked for. The replay says which seconds it has passed over, so every node gives the same bytes.
+
+**Cost.** A replay for each. They are not streamed or stored, so after new rules they are gone.
+
+**Test.** `TestEverySecondOfALongOutageHasAFinal`. It failed first.
