@@ -198,7 +198,7 @@ func (f *fleet) restoreSwallowed() {
 	}
 }
 
-// restoreParted does the same for a vessel that an operator had merged away, and that has come back under a new id.
+// restoreParted does the same for a vessel that an operator had merged away, and that has come back under another id.
 func (f *fleet) restoreParted(sides []api.Sighting) {
 	holders := map[string]int{}
 	for i := 0; i < len(f.vessels) && len(sides) > 0; i++ {

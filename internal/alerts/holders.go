@@ -225,14 +225,24 @@ func (f *fleet) returned(note *entry) (place int, back bool) {
 	return i, !f.vessels[i].wasThereAt(note.MMSI, seenMs)
 }
 
-// partedFrom finds the new track that has taken some labels away from a merged one. It need not have got its old id back.
+// partedFrom finds the track that has taken some labels away from a merged one. It need not have got its old id back, nor
+// be new, if it was split off before the merge. But it must then be close by, since labels are used again.
 func (f *fleet) partedFrom(merged int, labels []api.ReportID) (place int, parted bool) {
 	if merged == noTrack || len(labels) == 0 || labelsShared(&f.tracks[merged], labels) > 0 {
 		return 0, false
 	}
-	const withinM = 5000
+	const withinM, closeM = 5000, 1000
+	from := positionOf(&f.tracks[merged].State)
+	takes := func(i int, radiusM float64) bool {
+		return labelsShared(&f.tracks[i], labels) > 0 && positionOf(&f.tracks[i].State).distanceM(from) < radiusM
+	}
 	for _, i := range f.newborn() {
-		if labelsShared(&f.tracks[i], labels) > 0 && positionOf(&f.tracks[i].State).distanceM(positionOf(&f.tracks[merged].State)) < withinM {
+		if takes(i, withinM) {
+			return i, true
+		}
+	}
+	for i := range f.grid.near(from, closeM) {
+		if takes(i, closeM) {
 			return i, true
 		}
 	}

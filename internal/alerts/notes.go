@@ -105,11 +105,11 @@ func JoinNotes(apart []api.Note) []api.Note {
 
 // NoteOn returns the note, as it stood at a time, on the vessel that has an id or once had it.
 func (m *Memory) NoteOn(id string, atMs int64) (api.Note, bool) {
-	identity, _ := m.Identify(id)
+	identity, known := m.Identify(id)
 	carried := func(h holding) bool { return h.ID == id || h.ID == identity.ID }
 	for _, e := range slices.Backward(m.standingNotes(atMs)) {
-		// An id that is in use means the vessel that has it now, whichever had it before.
-		if identity.ID == id && e.holderAt(Now) != id {
+		// An id that is in use, or that leads to a shown vessel, means that one, whichever had it before.
+		if holder := e.holderAt(Now); known && (identity.ID == id || identity.Lost == nil) && holder != id && holder != identity.ID {
 			continue
 		}
 		if slices.ContainsFunc(e.Holdings, carried) {

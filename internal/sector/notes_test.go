@@ -227,3 +227,76 @@ func TestAVesselThatIsLostAfterAMergeIsUndoneIsNotTakenForTheOther(t *testing.T)
 		}
 	}
 }
+
+// A vessel is split in two, and the half that keeps its id is merged with a neighbour. When both acts are undone, that half
+// goes back to the other, which is no new track.
+func TestANoteAndAnIDGoBackToATrackThatWasShownAllAlong(t *testing.T) {
+	for _, splitS := range []int{5, 40, 90} {
+		for _, labels := range [][]string{{"1", "2"}, {"2", "1"}, {"7", "3"}, {"4", "9"}} {
+			f := newDuty(t)
+			f.reports = func(site string, second int) []api.Report {
+				if isRadar(site) {
+					return parseReports(second, labels[0]+",ve=3", labels[1]+",n=300,ve=3")
+				}
+				return nil
+			}
+			f.run(30)
+			before := []api.Track{f.trackOf("a", labels[0]), f.trackOf("a", labels[1])}
+			for _, track := range before {
+				f.act(api.PutNote, api.Operation{Text: track.ID, Tracks: []api.Sighting{loggedSighting(track)}})
+			}
+			split := f.act(api.Split, api.Operation{Tracks: []api.Sighting{loggedSighting(before[0], "a"), loggedSighting(before[0], "b")}})
+			f.run(splitS)
+			half := f.trackOf("a", labels[0])
+			if half.ID != before[0].ID {
+				half = f.trackOf("b", labels[0])
+			}
+			merge := f.act(api.Merge, api.Operation{Tracks: []api.Sighting{loggedSighting(half), loggedSighting(f.trackOf("a", labels[1]))}})
+			f.run(16)
+			f.act(api.Undo, api.Operation{Undoes: split})
+			f.act(api.Undo, api.Operation{Undoes: merge})
+			f.run(40)
+			for k, track := range before {
+				now := f.trackOf("a", labels[k]).ID
+				found, _ := f.watch().Identify(track.ID)
+				if note, _ := f.watch().NoteOn(now, alerts.Now); note.Text != track.ID || found.ID != now {
+					t.Errorf("after %d s, with the labels %v, %s is now %s. It means %s, and the note is %q", splitS, labels, track.ID, now, found.ID, note.Text)
+				}
+			}
+		}
+	}
+}
+
+// The second vessel's note was on the first one's id while they were merged. Then the first gets another id.
+func TestAFormerIDDoesNotGiveANoteThatAMergeOncePutOnIt(t *testing.T) {
+	f, boats := newDuty(t), []string{"1,ve=3", "2,n=600,ve=3"}
+	f.reports = func(site string, second int) []api.Report {
+		if isRadar(site) {
+			return parseReports(second, boats...)
+		}
+		return nil
+	}
+	f.run(30)
+	sides := []api.Sighting{loggedSighting(f.trackOf("a", "1")), loggedSighting(f.trackOf("a", "2"))}
+	merge := f.act(api.Merge, api.Operation{Tracks: sides})
+	f.run(1)
+	kept := slices.IndexFunc(sides, func(s api.Sighting) bool { return s.ID == f.trackOf("a", "1").ID })
+	f.act(api.Undo, api.Operation{Undoes: merge})
+	f.run(20)
+	f.act(api.PutNote, api.Operation{Text: "the other's", Tracks: []api.Sighting{loggedSighting(f.trackOf("a", boats[1-kept][:1]))}})
+	merge = f.act(api.Merge, api.Operation{Tracks: sides})
+	f.run(5)
+	f.act(api.Undo, api.Operation{Undoes: merge})
+	f.run(70)
+	renamed := "9" + boats[kept][1:]
+	boats = slices.Delete(boats, kept, kept+1)
+	f.run(25)
+	boats = append(boats, renamed)
+	f.run(20)
+	if found, _ := f.watch().Identify(sides[kept].ID); found.ID != f.trackOf("a", "9").ID || found.ID == sides[kept].ID {
+		t.Fatalf("%s means %s, and the tracks are %v", sides[kept].ID, found.ID, idsOf(f.live))
+	}
+	if note, written := f.watch().NoteOn(sides[kept].ID, alerts.Now); written {
+		t.Errorf("%s has the note %+v", sides[kept].ID, note)
+	}
+}
