@@ -192,6 +192,7 @@ func (f *fleet) restoreSwallowed() {
 		}
 		if back, shown := f.place(v.Swallowed.ID); shown && f.vessels[back].BornMs == f.timeMs {
 			f.vessels[back].absorb(v.giveBack(), f.timeMs)
+			f.vessels[back].disown(func(id string) bool { _, inUse := f.place(id); return inUse })
 		} else if f.timeMs-v.Swallowed.SeenMs > searchMs {
 			v.Swallowed = nil
 		}

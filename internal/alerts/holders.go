@@ -194,7 +194,10 @@ func (f *fleet) lineOf(note *entry) []string {
 		line, holder = f.retrace(note.Line, func(*vessel) bool { return true })
 	}
 	if i, parted := f.partedFrom(holder, note.Labels); parted {
-		return []string{f.tracks[i].ID}
+		if _, inUse := f.place(note.Line[0]); inUse {
+			return []string{f.tracks[i].ID}
+		}
+		return []string{note.Line[0], f.tracks[i].ID} // its own id may yet come back
 	}
 	return line
 }

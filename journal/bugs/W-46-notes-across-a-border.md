@@ -15,3 +15,6 @@ and that id no longer led to the vessel, in 12 cases of 12. A merged track was l
 **Cost.** Notices have two new fields. Only the sector that showed a vessel knows of a change in the last 5 s.
 
 **Test.** `TestNotesAndFormerIDsCrossABorder`. All four cases failed first.
+
+**Attacked** with random merges and splits. After an undo, what the other sector had been told could outweigh the owner, and a vessel was answered with another's note.
+The desk now leaves such copies out when a sector knows the vessel (`TestWhatASectorWasToldOfANoteDoesNotOutweighTheOneThatShowsItsVessel`, which failed first).

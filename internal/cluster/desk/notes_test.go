@@ -265,3 +265,39 @@ func TestNotesAndFormerIDsCrossABorder(t *testing.T) {
 		}
 	}
 }
+
+// The other sector has only been told where the notes went, and hears of the undos late.
+func TestWhatASectorWasToldOfANoteDoesNotOutweighTheOneThatShowsItsVessel(t *testing.T) {
+	for first := range 3 {
+		n := newStageNode(t, 1, func(site string, _ int) []api.Report {
+			if site == "east" {
+				return nil
+			}
+			return []api.Report{stillShip("1", 0, 50.5, -0.3), stillShip("2", 0, 50.503, -0.3), stillShip("3", 0, 50.506, -0.3)}
+		})
+		n.mailed = true
+		n.run(20)
+		ids := []string{n.trackIn(0, first), n.trackIn(0, (first+1)%3), n.trackIn(0, (first+2)%3)}
+		for _, id := range ids {
+			n.must("PUT /v1/tracks/"+id+"/note", fmt.Sprintf(`{"text": %q}`, id))
+		}
+		var merges []string
+		for _, id := range ids[1:] {
+			merges = append(merges, n.must("POST /v1/tracks/merge", fmt.Sprintf(`{"tracks": [{"id": %q}, {"id": %q}]}`, ids[0], id)).ID)
+			n.run(12)
+		}
+		n.mailed = false
+		for _, merge := range merges {
+			n.must("POST /v1/acts/"+merge+"/undo", "")
+		}
+		for range 2 {
+			n.run(20)
+			for _, id := range ids {
+				if note, track := n.must("GET /v1/tracks/"+id+"/note", ""), n.must("GET /v1/tracks/"+id, ""); note.Text != id || track.ID != id {
+					t.Errorf("in second %d, %s means %s, and has the note %q", n.second, id, track.ID, note.Text)
+				}
+			}
+			n.mailed = true
+		}
+	}
+}

@@ -237,7 +237,12 @@ func (d *Desk) getNote(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		return
 	}
-	_, best := s.bestAcquainted()
+	index, best := s.bestAcquainted()
+	for i, f := range s.bySector {
+		if i != index && best.Identity != nil { // what the others have at second hand may be out of date
+			s.bySector[i].Notes = slices.DeleteFunc(f.Notes, func(note api.Note) bool { return f.Abroad[note.Act] })
+		}
+	}
 	isAnothers := func(note api.Note) bool { return best.disowns(note) || d.isOnNamesake(r, s, note, q) }
 	if written := slices.DeleteFunc(s.notes(), isAnothers); len(written) > 0 {
 		answer.JSON(w, http.StatusOK, slices.MaxFunc(written, func(a, b api.Note) int { return cmp.Compare(a.TimeMs, b.TimeMs) }))
