@@ -11,4 +11,4 @@ As after an upgrade, the file then passes only with the signature of a key that 
 
 **Cost.** Only that signature vouches for the regions' names, and that no track outside the area is missing. To refuse a forgery can take one more pass.
 
-**Test.** `TestEvidenceIsComparedAfterTheRegionsAreCutAnew`, with five kinds of forgery.
+**Test.** `TestEvidenceIsComparedAfterTheRegionsAreCutAnew`, with five kinds of forgery. It failed first.

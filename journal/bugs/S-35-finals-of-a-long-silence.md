@@ -10,4 +10,4 @@
 
 **Cost.** A replay for each. They are not streamed or stored, so after new rules they are gone.
 
-**Test.** `TestEverySecondOfALongOutageHasAFinal`. It failed first.
+**Test.** `TestEverySecondOfALongOutageHasAFinal`. It failed first. `TestHistoryGoesOnAcrossAnOutage` had required the 404, and now requires the empty final.

@@ -98,8 +98,11 @@ func TestHistoryGoesOnAcrossAnOutage(t *testing.T) {
 		w.must(err)
 		w.requireServed(cut)
 	}
-	if _, err := r.Cut(t.Context(), before+3_600_000, Newest); !errors.Is(err, ErrNotKept) {
-		t.Errorf("a second of the outage gives %v", err)
+	if _, err := r.Cut(t.Context(), before+3_600_000, 0); !errors.Is(err, ErrNotKept) {
+		t.Errorf("revision 0 of a second of the outage gives %v", err)
+	}
+	if cut, err := r.Cut(t.Context(), before+3_600_000, Newest); err != nil || !cut.Final || len(cut.LiveTracks()) > 0 {
+		t.Errorf("a second of the outage has no empty final: %v", err)
 	}
 	r.requireExport(0, endOfTime)
 }
