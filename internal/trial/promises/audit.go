@@ -136,7 +136,8 @@ func (a audit) run(ctx context.Context, g *grader) *Result {
 	a.addReports(timeline)
 	a.addRevisions(timeline)
 	firsts := a.takeCensus(ctx, timeline)
-	result := &Result{Findings: a.findings.all, Counted: counted, Notes: a.findings.notes, Timeline: timeline}
+	result := &Result{Findings: a.findings.all, Counted: counted, Notes: a.findings.notes, Timeline: timeline, Unshown: a.findings.unshown}
+	result.judgeUnshown()
 	firsts.addTo(result)
 	return result
 }

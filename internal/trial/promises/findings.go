@@ -94,6 +94,8 @@ type findings struct {
 	mutex sync.Mutex
 	all   []Finding // in the order of allPromises
 	notes []string
+	// unshown are judged once the faults are known.
+	unshown []*Unshown
 }
 
 func newFindings() *findings {

@@ -41,6 +41,33 @@ var owedBreaks = []planted{
 	{"a revoked token returns for a while", RevokedForGood, func(s *story) { s.admissions = []bool{true, false, true, false} }},
 }
 
+func TestOnlyStoppedMailExcusesABroadcastThatIsNeverShown(t *testing.T) {
+	down := func(region string, untilMs int64) Fault {
+		return Fault{FromMs: 9000, UntilMs: untilMs, NoMajorityIn: []string{region}}
+	}
+	for name, c := range map[string]struct {
+		abroad string
+		fault  Fault
+		broken int
+	}{
+		"its waters are down":           {"r02", down("r02", 20_000), 0},
+		"its home is down":              {"r02", down("r01", 20_000), 0},
+		"a third sector is down":        {"r02", down("r03", 20_000), 1},
+		"it lies at home":               {"", down("r01", 20_000), 1},
+		"one node is down":              {"r02", Fault{FromMs: 9000, UntilMs: 20_000}, 1},
+		"it goes on once they are back": {"r02", down("r02", 11_500), 1},
+	} {
+		u := &Unshown{Home: "r01"}
+		for timeMs := int64(10_000); timeMs < 15_000; timeMs += 1000 {
+			u.Seconds = append(u.Seconds, UnshownSecond{timeMs, c.abroad})
+		}
+		result := &Result{Findings: newFindings().all, Unshown: []*Unshown{u}}
+		if result.AddFaults([]Fault{c.fault}); result.finding(BroadcastsShown).Broken != c.broken {
+			t.Errorf("%s: %+v", name, result.finding(BroadcastsShown))
+		}
+	}
+}
+
 func TestEachPlantedOmissionIsCaught(t *testing.T) { plantEach(t, longStory(t), owedBreaks) }
 
 func TestWhatThePromisesAllowRaisesNoAlarm(t *testing.T) {

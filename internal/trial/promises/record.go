@@ -55,6 +55,8 @@ type scan struct {
 	calledAccepted int      // summed over the answers
 	soundRefusedMs int64    // when a sound report was first called invalid, or 0
 	wrongAnswer    string   // the last that could be seen to be wrong at once
+	// abroad gives, by label, the region of each broadcast that lies outside its site's sector.
+	abroad map[uint64]string
 }
 
 // report is one identity with one set of values. Its times run from its scan's.
@@ -191,6 +193,9 @@ func (r *record) sending(sent *api.Scan, atMs int64) {
 		one.sentMs, one.savedMs, one.refusedMs = int32(atMs-s.timeMs), never, never
 		one.sure = track.Existence >= sureExistence
 		one.broadcast = track.MMSI != 0 && r.layout.Coast.Sites[site].Kind == coast.AIS
+		if one.broadcast && len(r.layout.Sectors) > 1 {
+			s.noteWaters(one.label, r.layout.Regions[r.layout.Locate(track.Lat, track.Lon)], r.homeOf(site))
+		}
 		fresh = append(fresh, one)
 	}
 	s.reports = slices.Concat(s.reports, fresh)

@@ -16,6 +16,7 @@ type Result struct {
 	Notes    []string     `json:"notes"`
 	Faults   []Fault      `json:"faults"`
 	Gaps     []Gap        `json:"gaps,omitempty"`
+	Unshown  []*Unshown   `json:"unshown,omitempty"`
 	Timeline Timeline     `json:"timeline"`
 	Load     *load.Result `json:"load,omitempty"`
 }
@@ -40,6 +41,9 @@ func (r *Result) AddFaults(faults []Fault) {
 	r.addOutages(faults)
 	if r.Gaps != nil {
 		r.judgeGaps()
+	}
+	if r.Unshown != nil {
+		r.judgeUnshown()
 	}
 	finding := r.finding(NoneWithoutQuorum)
 	for _, fault := range faults {

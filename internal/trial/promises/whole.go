@@ -99,7 +99,7 @@ func (r *record) checkWholePictures(f *findings) (counted []Finding) {
 		f.add(c.row(EachIDOnce, c.idTwice), c.row(EachVesselOnce, c.vesselTwice), c.row(EachReportOnce, c.reportTwice))
 	}
 	f.add(final.row(IDsLast, final.lostIDs))
-	final.checkShown(f)
+	f.unshown = final.findUnshown(f)
 	counted = []Finding{first.row(firstRenamesOpenly, first.renamed), final.row(finalRenamesOpenly, final.renamed), final.row(finalLosesNone, final.missing)}
 	if len(r.layout.Sectors) > 1 {
 		counted = append(counted, first.row(firstOnOneSide, first.straddling), final.row(finalOnOneSide, final.straddling))
