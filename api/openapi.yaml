@@ -234,7 +234,7 @@ paths:
         - {$ref: "#/components/parameters/Limit"}
         - {name: kind, in: query, description: Only the alerts of this kind., schema: {$ref: "#/components/schemas/AlertKind"}}
       responses:
-        "200": {description: The alerts., content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Gaps"}], properties: {alerts: {type: array, items: {$ref: "#/components/schemas/Alert"}}, total: {type: integer, description: Before the limit.}, kinds: {type: object, description: "How many of each kind are outstanding, whatever `kind` and `limit` say."}, renamed: {type: object, description: "The present id of each listed track whose id has changed."}, dropped: {type: integer, description: "How many ended alerts, anywhere on the coast, have left the outstanding list unacknowledged for lack of room. `from_ms` still lists them."}}}}}}
+        "200": {description: The alerts., content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Gaps"}], properties: {alerts: {type: array, items: {$ref: "#/components/schemas/Alert"}}, total: {type: integer, description: Before the limit.}, kinds: {type: object, description: "How many of each kind are outstanding, whatever `kind` and `limit` say."}, renamed: {type: object, description: "The present id of each listed track whose id has changed. With `at_ms`, only of those that had their last change by then."}, dropped: {type: integer, description: "How many ended alerts, anywhere on the coast, have left the outstanding list unacknowledged for lack of room. `from_ms` still lists them."}}}}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/alerts/{id}/acknowledge:

@@ -51,6 +51,7 @@ Areas are over the oracle's. These were measured as each change was made, and no
 | sigma beside a registered radar whose only accuser has jumped or slipped | about 20 m | about 0.7 of the offset | the accuser may be the one that is out (T-41) |
 | the same beside one that has been out from the start, and that only one other radar checks | 10 m | about 0.7 of the offset, for good | the same reports come from a hostile peer (T-29) |
 | sigma of an honest radar's track, if it is a loop's only witness | 8 to 33 m | 20 to 90 m until vessels turn, and for good beside some slow loops | it may be following the loop (T-44) |
+| sigma of a lone echo, for 3 to 14 s after its site's long silence | its own | over 80 m | a fault may have begun meanwhile (T-50) |
 | area on `patchy+mixed` | 1.39 | 1.44 | witnesses that may be wrong (T-41, T-44) |
 | area on `lively-late` | 1.36 | 2.2 | late links (T-11) |
 | honest vessels flagged in `harbour` | 0.5% | 1 to 1.5% | false broadcasts (T-6) |
@@ -110,6 +111,7 @@ The rules are now number 93, so a cluster of bd2a8d3 goes through [an upgrade](.
 | mail | a letter every 4 s for each site that reaches another sector, even with no reports (W-45) |
 | notices | a claim's former ids, and the lines of dark vessels' notes (W-46) |
 | the bus, for sites | `applied` and `current` (S-38, L-27) |
+| checkpoints | when each site ended a long silence (T-50), and each vessel last took up an id (W-48) |
 | bookmarks | `openings` |
 | `unsealed.tracks`, pages, bookmarks and rolls | a mark of the cluster, of 8 to 20 bytes, where earlier programs pass over it. Files without one are still read (H-28). The checksum of `unsealed.tracks` is in its Parquet footer (H-36) |
 | the bus, for history | a peer can be asked for its pages (H-33) |

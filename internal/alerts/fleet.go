@@ -55,6 +55,10 @@ func followVessels(before *Memory, second Second, sensors *sensors) *fleet {
 	f.markSwitchedOff(second.SwitchedOff)
 	f.lostByID, f.newborn = sync.OnceValue(f.indexLost), sync.OnceValue(f.findNewborn)
 	f.restoreParted(before.partingSides(f.timeMs))
+	for _, present := range f.renamed {
+		i, _ := f.place(present)
+		f.vessels[i].RenamedMs = f.timeMs
+	}
 	return f
 }
 

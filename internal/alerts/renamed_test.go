@@ -15,8 +15,25 @@ func TestAFormerIdLeadsToThePresentOneUnlessItIsInUse(t *testing.T) {
 	}
 	s.add("B", 235_000_002, vector{5000, 0}, vector{4, 0})
 	s.run(1)
-	if got := s.memory.Renamed(); !maps.Equal(got, map[string]string{"A": "C"}) {
+	if got := s.memory.Renamed(Now); !maps.Equal(got, map[string]string{"A": "C"}) {
 		t.Errorf("got %v", got)
+	}
+}
+
+func TestAReplayDoesNotMarkTheNeighbourThatAVesselLaterMergedInto(t *testing.T) {
+	s := newStage(t)
+	s.add("A", 0, vector{}, vector{4, 0})
+	neighbour := s.add("B", 0, vector{0, 60}, vector{4, 0})
+	s.run(30)
+	apartMs := s.memory.TimeMs
+	delete(s.tracks, "A")
+	neighbour.Was = []string{"A"}
+	s.run(5)
+	if got := s.memory.Renamed(apartMs); len(got) > 0 {
+		t.Errorf("while both were shown: %v", got)
+	}
+	if got := s.memory.Renamed(apartMs + 1000); got["A"] != "B" {
+		t.Errorf("once they had merged: %v", got)
 	}
 }
 

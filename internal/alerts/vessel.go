@@ -23,6 +23,8 @@ type vessel struct {
 	Told    []string // those that a neighbour last gave for it
 	BornMs  int64
 	Foreign bool // a neighbouring sector shows it
+	// RenamedMs is when it last took up a former id.
+	RenamedMs int64
 	// Swallowed is the last vessel that ended in this one's track, as it then was. It may only be hidden.
 	Swallowed *vessel
 

@@ -9,6 +9,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -356,6 +357,19 @@ func TestADistressCallIsRaisedThoughTheMailIsStopped(t *testing.T) {
 		if len(all) == 0 {
 			t.Errorf("the mail was %s, 30 reports of a man overboard were accepted, and neither sector has an alert", name)
 		}
+	}
+}
+
+func TestACallHasOneAlertThoughTheMailIsSlow(t *testing.T) {
+	known.Bug(t, "W-49")
+	all := alertsAcrossABorder(api.AlertDistress, 60, func(int64) []int64 { return []int64{1200} }, func(site string, second int) []api.Report {
+		if site == "a" && 30 <= second && second < 40 {
+			return parseReports(second, "overboard,e=5000,mmsi=972000001,status=14")
+		}
+		return nil
+	})
+	if len(all) != 1 {
+		t.Errorf("the alerts are %s", asJSON(all))
 	}
 }
 

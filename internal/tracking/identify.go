@@ -80,7 +80,7 @@ func identify(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 			vessels[host].borrowParticulars(&s.Groups[g], s, sites)
 		}
 	}
-	dropOvertaken(fixes, vessels, s)
+	dropOvertaken(fixes, vessels, s, now)
 	offers := make([]offer, len(vessels))
 	s.Each(func(g int) { offers[g] = offerOf(&vessels[g], fixes[g], &s.Groups[g], s, sites) })
 	best := make(map[uint32]int, len(vessels))
@@ -114,7 +114,7 @@ func identify(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 
 // dropOvertaken lets no fix give a new name to a vessel that radars see, if its transponder has since been heard on another
 // that it can have sailed to. One receiver has then missed the newer fixes, and carried an old one on.
-func dropOvertaken(fixes []*strand, vessels []vessel, s *scene.Scene) {
+func dropOvertaken(fixes []*strand, vessels []vessel, s *scene.Scene, now *moment) {
 	const laterMs = 3000
 	namings := map[uint32]int{}
 	for g, fix := range fixes {
@@ -132,7 +132,8 @@ func dropOvertaken(fixes []*strand, vessels []vessel, s *scene.Scene) {
 		}
 		gapMs := fixes[h].seenMs() - fixes[g].seenMs()
 		reachM := mixedUpM + runM(&s.Groups[h], gapMs)
-		if gapMs > laterMs && s.Groups[g].From(&s.Groups[h].Point, s.Groups[g].Scale).LengthM2() < reachM*reachM {
+		old := now.asSent(fixes[g]) // a vague fix can be grouped with a vessel far from it
+		if gapMs > laterMs && old.From(&s.Groups[h].Point, s.Groups[g].Scale).LengthM2() < reachM*reachM {
 			fixes[g] = nil
 		}
 	}

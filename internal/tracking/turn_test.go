@@ -214,3 +214,22 @@ func TestADoubtfulLoneTrackReachesTheCraftThatItMayHaveLost(t *testing.T) {
 		t.Errorf("a sure track is so wide that 150 m is a squared distance of %.1f", got)
 	}
 }
+
+// A receiver has carried a fix on for a minute under a second label, and it has grown so vague that it fits a dark boat far away.
+func TestAVagueOldFixDoesNotNameAFarBoatWhileItsSenderIsHeardElsewhere(t *testing.T) {
+	const fromS = 62
+	s, craft, boat := newSea(t), ship{ve: 15, sigma: 4, mmsi: mmsi1}, ship{label: "2", e: 15 * fromS, n: -2400}
+	old := ship{label: "old", e: 8 * fromS, n: 500 - 12*fromS, ve: 7, vn: 12, sigma: 400, sigmaMps: 8, mmsi: mmsi1, seenS: 1}
+	for range 90 {
+		s.run(1, func() {
+			if s.report(radars, boat, craft.sending(0)); s.nowS > fromS {
+				s.report(receiver, craft, old)
+			} else {
+				s.report(receiver, craft)
+			}
+		})
+		if s.nowS > fromS && s.trackOf(boat).MMSI != 0 {
+			t.Fatalf("in second %d the boat is %+v", s.nowS-1, s.trackOf(boat))
+		}
+	}
+}

@@ -2,6 +2,7 @@ package tracking
 
 import (
 	"math"
+	"slices"
 
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/scene"
@@ -12,6 +13,53 @@ import (
 //
 // On a quiet coast it never has enough to look at. There the same is done for good, but only for two groups that
 // have no site in common, though each lies in the range of the other's.
+
+// noteSilence takes in a site's unread scans, in order of time.
+func (s *site) noteSilence(batches []*Batch) {
+	lastMs := s.newestMs
+	for _, b := range batches {
+		if lastMs != 0 && b.TimeMs-lastMs > patienceMs(int64(s.gapMs))+coastMs {
+			s.resumedMs = b.TimeMs
+		}
+		lastMs = max(lastMs, b.TimeMs)
+	}
+}
+
+// sinceSilences returns the knowledge without the looks at the sites that have since come back from a long silence. A fault
+// that began in it shows as no jump, so they start as wide as new ones, and are looked at as often.
+func (k knowledge) sinceSilences(sites siteList) knowledge {
+	shared := true
+	for number := range k.sites {
+		if sites[number].resumedMs <= k.timeMs {
+			continue
+		}
+		if shared {
+			k.sites, shared = slices.Clone(k.sites), false
+		}
+		k.sites[number].record.Looks = 0
+	}
+	return k
+}
+
+// doubtAfterSilence returns what is added to a track's covariance until the audit has looked again at its sites that were long silent.
+// A clock may have gone wrong, and an echo that nobody bears out may be out of line. So may a fix that has lost its name to another.
+func (p *painter) doubtAfterSilence(v *vessel, weights []float64) (spread gaussian.Plane) {
+	const enoughLooks, clockS, offsetM = 3, 1.5, 80
+	for k := range p.inputs {
+		in := &p.inputs[k]
+		if in.fused == none || p.memory.sites[in.site].resumedMs == 0 {
+			continue
+		}
+		if p.now.known.site(int(in.site), &p.now.Sites[in.site]).record.Looks >= enoughLooks {
+			continue
+		}
+		spread = spread.Plus(weights[in.fused]*clockS*clockS, gaussian.Outer(in.report.Ve, in.report.Vn))
+		if (!in.broadcast || v.dark) && v.feeds < corroborated {
+			spread = spread.Plus(weights[in.fused], gaussian.Round(offsetM*offsetM))
+		}
+	}
+	return spread
+}
 
 // auditOf reports whether a group rests only on sites that the audit has hardly looked at, or only on those that it has too little of.
 func (q *inquiry) auditOf(g *scene.Group) (young, sparse bool) {

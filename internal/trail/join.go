@@ -34,7 +34,13 @@ func (l leg) namesMs(id string) (timeMs int64, named bool) {
 func Join(q Question, sightings []Sighting) []api.TrailPoint {
 	byID := map[string]leg{}
 	for _, s := range slices.SortedStableFunc(slices.Values(sightings), byTime) {
-		byID[s.ID] = append(byID[s.ID], s)
+		// Just before a division, one sector has a second's revision 0, and another its final.
+		switch l := byID[s.ID]; {
+		case len(l) == 0 || l.lastMs() != s.TimeMs:
+			byID[s.ID] = append(l, s)
+		case s.Final:
+			l[len(l)-1] = s
+		}
 	}
 	// Where two tracks could be the vessel, such as two with one MMSI, the one that was shown for longer stands.
 	legs := slices.SortedFunc(maps.Values(byID), func(a, b leg) int { return cmp.Or(len(b)-len(a), cmp.Compare(a.id(), b.id())) })

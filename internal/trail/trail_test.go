@@ -59,6 +59,16 @@ func TestATrailFollowsItsVesselThroughChangesOfID(t *testing.T) {
 	}
 }
 
+// The old half showed revision 0 of the seconds just before a division, and the new half made their finals.
+func TestAFinalFromOneSectorReplacesRevision0FromAnother(t *testing.T) {
+	first, final := Sighting{TrailPoint: api.TrailPoint{ID: "A", Lat: 50}}, Sighting{TrailPoint: api.TrailPoint{ID: "A", Lat: 51}, Final: true}
+	for _, found := range [][]Sighting{{first, final}, {final, first}} {
+		if got := Join(Question{IDs: []string{"A"}}, found); len(got) != 1 || got[0].Lat != final.Lat {
+			t.Errorf("from %+v the trail is %+v", found, got)
+		}
+	}
+}
+
 func TestOnlyWhatIsOverAnHourOldIsThinned(t *testing.T) {
 	var points []api.TrailPoint
 	for timeMs := int64(0); timeMs <= 5*WholeMs; timeMs += 1000 {

@@ -190,7 +190,7 @@ func (d *Desk) outstanding(index int, memory *alerts.Memory, atMs int64) *outsta
 	if kept := d.listOf(index).Load(); atMs == alerts.Now && kept != nil && kept.memory == memory {
 		return kept
 	}
-	list := &outstanding{memory, slices.DeleteFunc(memory.Alerts(atMs), func(a api.Alert) bool { return a.EndedMs != 0 && a.Acknowledged != nil }), memory.Renamed()}
+	list := &outstanding{memory, slices.DeleteFunc(memory.Alerts(atMs), func(a api.Alert) bool { return a.EndedMs != 0 && a.Acknowledged != nil }), memory.Renamed(atMs)}
 	slices.SortFunc(list.alerts, byUrgency)
 	if atMs == alerts.Now {
 		d.listOf(index).Store(list)
