@@ -19,3 +19,6 @@ The rows for faults set no limit on area, and many are far wider than [the score
 On seed 1 of `echo`, dark vessels in the strait have an area of 1.2004, where the scorer's limit is 1.2. A budget of 1.165 in place of 1.17 for dark vessels met it, but adds 0.0015 to an error that has no room, so it was not taken.
 
 Earlier runs of parts of the table found three misses, which were mended: `patchy`'s area ([T-25](bugs/T-25-loop-with-slow-links.md)), seed 7102 of `hull-spoofers` ([T-6](bugs/T-6-broadcast-that-was-always-false.md)) and seed 18 of `attack-pair` ([T-35](bugs/T-35-first-seconds-of-a-pull.md)).
+
+**At 30a94a3,** with [the margin for quiet coasts](bugs/T-8-long-ships-taken-for-points.md), all 38 rows were run again, and all are met. The worst ANEES is 0.71, the least share inside 98.75%, and there is no gross error.
+`bay` then has an error of 0.8002 and an area of 1.1652, and `patchy` 0.983 and 1.163.

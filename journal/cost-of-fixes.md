@@ -43,6 +43,7 @@ Areas are over the oracle's. These were measured as each change was made, and no
 | area on small coasts of hulls, and of points where hulls are not ruled out | | 7% and 2% more | sources that follow different points (T-8, T-43) |
 | area on `bay` and `patchy`, seeds 1 to 4 | 1.162, 1.166 | 1.164, 1.167 | doubtful lone tracks, and far bearings with the most weight (T-43) |
 | area on small honest random coasts, whose sites times their vessels are under 250 | | **45% more** | a margin for quiet coasts, and lost tracks (T-8, T-43) |
+| area on `few` and `few+hulls`, seeds 1 to 4, and on `lively-late` | 2.1, 4.6, 2.2 | 2.8, 5.6, 2.6 | the same |
 | sigma of a lone fix that claims 4 m, among six vessels or fewer | 4 m | 6 m | the same |
 | area and error on `patchy`, seeds 1 to 4 | 1.167, 0.981 | 1.163, 0.983 | the same, paid for with a little accuracy (T-43) |
 | area on a crowded coast of points that a radar and a camera watch (seed 10354) | 2.2 | 4.3 | hulls are ruled out less readily (T-42) |

@@ -137,3 +137,16 @@ Seeds 71001 to 71700 hold 321 faulty coasts whose sites times their vessels are 
 
 **The margin for quiet coasts** was tuned on those, on the 3,860 honest coasts of a size under 250 from seeds 60501 to 72000, of which 18 missed at 46b7790, and on 7,000 of a size under 130 from seed 1.
 It also mends 2486, 3954, 10294, 10367, 12357, 31215, 50198, 50227 and 50277, though what is said above of their reports still holds.
+
+Two sweeps followed, at 30a94a3. Nothing was tuned on them.
+
+| honest coasts | finished | missed |
+| --- | --- | --- |
+| seeds 72001 to 72500, of every size, in order of seed | 482; the rest ran out of time | **0** |
+| those of a size under 250 from seeds 72501 to 79999 | all 2,543 | **3**, which miss by more at 46b7790 |
+
+| seed | what happens |
+| --- | --- |
+| 73689 | 96.5% inside: an echo of a ship of 202 m has the most weight in its neighbour's track, 70 m from the ship's centre |
+| 73855 | an ANEES of 1.2: for a few seconds a ship of 393 m is shown sharply at its antenna, 100 m from its centre. It seems that hulls are ruled out for that time; this was not traced to the end |
+| 78986 | 97.9% inside: ten loops hand on several lost tracks of one weaving craft |

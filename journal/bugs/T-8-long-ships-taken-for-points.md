@@ -38,7 +38,7 @@ But nearly all were only just outside, and on a coast that showed under twenty v
 That costs area on quiet coasts: see [the costs](../cost-of-fixes.md#accuracy). `TestEveryHonestCoastOfHullsIsConsistent` now passes unmarked.
 New are `TestOneVesselsBadLuckLeavesAQuietCoastConsistent` and `TestAFixGetsAMarginOnlyAmongFewVessels`.
 
-**Still open.** A margin makes a miss rare, and cannot rule one out: [the sweeps](../random-coasts.md) say how rare. And a lone radar that claims 4 m or less is believed about a long ship (see *Attacked*).
+**Still open.** A margin makes a miss rare, and cannot rule one out: [the sweeps](../random-coasts.md) say how rare, and `TestTheLastQuietCoastsThatMissAreConsistent` has three such coasts, marked as expected to fail. And a lone radar that claims 4 m or less is believed about a long ship (see *Attacked*).
 
 **Tried, and dropped.** Taking a lack of split echoes for a lack of long ships: vessels that follow each other in a lane look the same, and it saved nothing on `patchy+dark`.
 Ruling hulls out after 15 s with two feeds halved the area on points, but three busy coasts of hulls then missed: their signs take longer to show.

@@ -289,6 +289,12 @@ func TestOneVesselsBadLuckLeavesAQuietCoastConsistent(t *testing.T) {
 	}
 }
 
+// The margin for quiet coasts is not enough for these. The journal's page on random coasts says why.
+func TestTheLastQuietCoastsThatMissAreConsistent(t *testing.T) {
+	known.Bug(t, "T-8")
+	wantPromiseFive(t, "extends: random-honest\n", 73689, 73855, 78986)
+}
+
 // A radar's tracker loses a moored boat in a crowd, and runs off on its neighbours' echoes.
 func TestAStrayTrackInAHarbourIsNoGrossError(t *testing.T) {
 	wantPromiseFive(t, "extends: random-honest\n", 10367)
