@@ -326,3 +326,27 @@ func crossInTheDark(t *testing.T, ship string, hurried bool) {
 		}
 	}
 }
+
+func TestAShipThatHasSwitchedOffKeepsItsMMSIThroughAShadowOrAnOutage(t *testing.T) {
+	for name, c := range map[string]struct{ offS, hiddenS, downS int }{
+		"a short shadow": {40, 15, 0}, "a long one": {40, 45, 0}, "the outage in which it does": {100, 0, 120},
+	} {
+		f := newDuty(t)
+		f.reports = func(site string, second int) []api.Report {
+			switch {
+			case isRadar(site) && (second < 100 || second >= 100+c.hiddenS):
+				return parseReports(second, "1,ve=5", "2,n=5000")
+			case isRadar(site):
+				return parseReports(second, "2,n=5000")
+			case site == "ais" && second < c.offS:
+				return parseReports(second, "1,ve=5,mmsi=235000001,status=0")
+			}
+			return nil
+		}
+		f.run(99)
+		f.second += c.downS
+		if f.run(120); f.trackOf("a", "1").MMSI != 235_000_001 {
+			t.Errorf("after %s, the track is %+v", name, f.trackOf("a", "1"))
+		}
+	}
+}

@@ -415,3 +415,25 @@ func TestAnHeirHasItsUsualIDOrOneMadeAnewOfThat(t *testing.T) {
 		}
 	}
 }
+
+// It leaps 1 km to the north while it is 4 km short of the border, and lies on.
+func TestABroadcastThatHasLeaptIsStillDoubtedBeyondABorder(t *testing.T) {
+	for name, silent := range map[string][2]int{"heard throughout": {}, "silent as it crosses": {70, 330}} {
+		c := borderedCoast().Coast
+		c.Sites = slices.Clone(c.Sites)
+		c.Sites[0].Kind, c.Sites[1].Kind = coast.AIS, coast.AIS
+		p := newPair(coast.NewLayout(c), promptly)
+		for tenth := range 3600 {
+			nowMs, second := milliseconds(float64(tenth)/10), tenth/10
+			if p.tick(nowMs); tenth%10 == 0 && (second < silent[0] || second >= silent[1]) {
+				reports := parseReports(second, fmt.Sprintf("1,e=-4500,n=%d,ve=15,mmsi=235000001", 1000*min(1, second/30)))
+				p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: reports}})
+			}
+		}
+		for _, cut := range []*sector.Cut{cutAt(p.cuts[1], 358, 0), cutAt(p.cuts[1], 345, sector.FinalRevision)} {
+			if tracks := cut.Tiles[0].Tracks(); len(tracks) != 1 || tracks[0].Flags&api.Disputed == 0 || tracks[0].Cov[4] < 500*500 {
+				t.Errorf("if it is %s, revision %d beyond the border has %+v", name, cut.Revision, tracks)
+			}
+		}
+	}
+}

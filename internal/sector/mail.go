@@ -11,6 +11,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector/border"
+	"coastpic/internal/tracking"
 )
 
 // Sectors speak only by mail. Each is given the accepted reports that lie in or near its waters, and its neighbours'
@@ -62,7 +63,8 @@ type Tally struct {
 
 // For returns the part of some mail that concerns one of a layout's sectors.
 func (m Mail) For(layout *coast.Layout, index int) (own Mail) {
-	reach, claimed := layout.Waters(index, border.ReachM), layout.Waters(index, border.ClaimM)
+	const approachesM = 20_000 // from where a liar may cross in silence
+	reach, claimed, approaches := layout.Waters(index, border.ReachM), layout.Waters(index, border.ClaimM), layout.Waters(index, approachesM)
 	for _, letter := range m.Letters {
 		if !letter.Returned { // a receipt goes whole: a site's home may not be where it stands, and other sectors ignore it
 			letter.Scan = partOf(letter.Scan, func(_ int, r *api.Report) bool { return border.CourseOf(&r.State).Meets(&reach) })
@@ -73,6 +75,7 @@ func (m Mail) For(layout *coast.Layout, index int) (own Mail) {
 	}
 	for _, notice := range m.Notices {
 		notice.Claims = slices.DeleteFunc(slices.Clone(notice.Claims), func(c border.Claim) bool { return !claimed.Contains(c.Lat, c.Lon) })
+		notice.Leaps = slices.DeleteFunc(slices.Clone(notice.Leaps), func(d tracking.Distrust) bool { return !approaches.Contains(d.Lat, d.Lon) })
 		own.Notices = append(own.Notices, partsOf(notice)...)
 	}
 	own.Standings = m.Standings
@@ -126,7 +129,10 @@ func (c *Cut) Mail() (m Mail) {
 	if notice.TimeMs <= c.after.inherited.untilMs {
 		notice.Alerted = c.after.watch().memory.AlertedCallers()
 	}
-	if len(notice.Claims)+len(notice.Renamings)+len(notice.NotedShips)+len(notice.Alerted) > 0 {
+	if notice.From != "" { // it has a neighbour
+		notice.Leaps = c.after.sound().Leaps()
+	}
+	if len(notice.Claims)+len(notice.Renamings)+len(notice.Leaps)+len(notice.NotedShips)+len(notice.Alerted) > 0 {
 		m.Notices = []border.Notice{notice}
 	}
 	return m

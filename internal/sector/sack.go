@@ -111,6 +111,9 @@ func partsOf(notice border.Notice) (parts []border.Notice) {
 	inParts(notice.NotedShips, parcelBytes, func(s *alerts.NotedShip) int { return jsonBytes(s) }, func(ships []alerts.NotedShip, _ int) {
 		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), NotedShips: ships})
 	})
+	inParts(notice.Leaps, parcelBytes, func(d *tracking.Distrust) int { return jsonBytes(d) }, func(leaps []tracking.Distrust, _ int) {
+		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Leaps: leaps})
+	})
 	if len(notice.Alerted) > 0 {
 		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Alerted: notice.Alerted})
 	}

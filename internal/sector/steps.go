@@ -110,7 +110,7 @@ func (s *Sector) stepFinal(timeMs int64) {
 	if !s.final.silent() {
 		s.final.step = link(func() *tracking.Step {
 			inherited.offer(&second, borderBefore().Names)
-			second.Renamings = borderBefore().Renamings
+			second.Renamings, second.Leaps = borderBefore().Renamings, borderBefore().Leaps
 			return closeFinal(before(), second)
 		})
 		s.final.memory = memoryAfter(s.final.step)
@@ -157,6 +157,7 @@ func (s *Sector) liveLink(before func() *tracking.Memory, timeMs, standingsUntil
 	second, _ := s.second(timeMs, standingsUntilMs, batches)
 	return link(func() *tracking.Step {
 		inherited.offer(&second, reviewed().Names)
+		second.Leaps = reviewed().Leaps
 		second.Renamings, second.Lapsed, second.Holds = reviewed().Renamings, reviewed().Lapsed, side.Holds
 		return advanceLive(before(), final(), second)
 	})

@@ -32,6 +32,8 @@ type Distrust struct {
 	Falseness float64        `json:"falseness,omitzero"`
 	Elsewhere gaussian.Plane `json:"elsewhere,omitzero"`
 	UnseenS   int32          `json:"unseen_s,omitzero"`
+
+	told bool // by a neighbour
 }
 
 func (d *Distrust) leap() leap { return leap{d.LeapM, d.LeaptMs, d.FromFirst} }
@@ -46,7 +48,23 @@ func (d *Distrust) isWithin(spanMs int64, fix *scene.Source, now *moment) bool {
 
 // returnsAs reports whether a fix of its MMSI may be the sender's, heard anew. One that was heard all along is a namesake's.
 func (d *Distrust) returnsAs(fix *scene.Source, sites siteList, now *moment) bool {
-	return sites.strandOf(fix).sinceMs > d.HeardMs && d.isWithin(now.TimeMs-d.HeardMs, fix, now)
+	return d.isUnknownTo(sites.strandOf(fix)) && d.isWithin(now.TimeMs-d.HeardMs, fix, now)
+}
+
+// isUnknownTo reports whether a strand began too late to have the doubts already.
+func (d *Distrust) isUnknownTo(t *strand) bool {
+	return t.sinceMs > d.HeardMs || d.told && t.sinceMs > d.LeaptMs
+}
+
+// Leaps returns the broadcasts that a final memory has seen leap, for its neighbours. They hear a ship only from near
+// their border on, and can find all other doubts for themselves.
+func (m *Memory) Leaps() (leaps []Distrust) {
+	for _, d := range orEmpty(m).distrusted {
+		if leapt := d.leap(); leapt.isPlain() {
+			leaps = append(leaps, Distrust{MMSI: d.MMSI, HeardMs: d.HeardMs, Lat: d.Lat, Lon: d.Lon, LeapM: d.LeapM, LeaptMs: d.LeaptMs, FromFirst: d.FromFirst})
+		}
+	}
+	return leaps
 }
 
 // distrustIn returns the broadcasts that some lessons name, as if they had fallen silent by a time.
@@ -68,6 +86,11 @@ func recallDistrust(list []Distrust, vessels []vessel, s *scene.Scene, sites sit
 			silent[d.MMSI] = append(silent[d.MMSI], d)
 		}
 	}
+	for _, d := range now.Leaps {
+		if d.told = true; len(silent[d.MMSI]) < mostSenders {
+			silent[d.MMSI] = append(silent[d.MMSI], &d)
+		}
+	}
 	for g := 0; g < len(vessels) && len(silent) > 0; g++ {
 		v, group := &vessels[g], &s.Groups[g]
 		fix := newestFix(group, s)
@@ -79,17 +102,30 @@ func recallDistrust(list []Distrust, vessels []vessel, s *scene.Scene, sites sit
 			continue
 		}
 		d := silent[fix.MMSI][k]
-		for source := range s.Voices(group) {
-			if t := sites.strandOf(source); source.Broadcast && source.MMSI == d.MMSI && t.sinceMs > d.HeardMs && t.leap == (leap{}) {
-				t.leap = d.leap()
-			}
-		}
+		d.giveLeap(group, s, sites)
 		if d.Falseness > v.falseness {
 			v.falseness, v.elsewhere = d.Falseness, d.Elsewhere
 		}
 		if d.UnseenS > v.told.unseenS {
 			v.told.unseenS, v.told.unseenMs = d.UnseenS, d.HeardMs
 		}
+	}
+}
+
+// giveLeap gives the leap to a group's broadcasts, unless one of them knows better.
+func (d *Distrust) giveLeap(g *scene.Group, s *scene.Scene, sites siteList) {
+	var unaware []*strand
+	for source := range s.Voices(g) {
+		switch t := sites.strandOf(source); {
+		case !source.Broadcast || source.MMSI != d.MMSI:
+		case t.leap != leap{}:
+			return
+		case d.isUnknownTo(t):
+			unaware = append(unaware, t)
+		}
+	}
+	for _, t := range unaware {
+		t.leap = d.leap()
 	}
 }
 

@@ -59,7 +59,7 @@ type gone struct {
 	id ID
 	fix
 	mmsi uint32 // that it was broadcasting, or 0
-	// If it had stopped broadcasting, no report will say these again.
+	// If it has stopped broadcasting, no report will say these again.
 	darkMMSI    uint32
 	particulars *api.Particulars
 	// marks are its labels at the sites that had fallen silent. A track that its site has dropped is over, and its label may be given to another.
@@ -149,7 +149,9 @@ func (m *Memory) describe(chosen []bool, now *moment) iter.Seq2[int32, gone] {
 		if t.report.isBroadcast(described) && (g.mmsi == 0 || t.report.MMSI == m.vessels[t.vessel].mmsi) {
 			g.mmsi = t.report.MMSI
 		}
-		if site.newestMs <= site.endMs(t, described) && len(g.marks) < mostMarks {
+		// A ship that has switched off must not get rid of its name in a shadow.
+		v := &m.vessels[t.vessel]
+		if (site.newestMs <= site.endMs(t, described) || v.dark && v.isSteady()) && len(g.marks) < mostMarks {
 			g.marks = append(g.marks, mark{int32(number), t.key})
 		}
 		found[t.vessel] = g
@@ -158,7 +160,7 @@ func (m *Memory) describe(chosen []bool, now *moment) iter.Seq2[int32, gone] {
 		for _, place := range slices.Sorted(maps.Keys(found)) {
 			g := found[place]
 			g.id, g.fix = m.vessels[place].id, m.vessels[place].fix
-			if v := &m.vessels[place]; v.dark && v.isSteady() {
+			if v := &m.vessels[place]; v.isSteady() {
 				g.darkMMSI, g.particulars = v.mmsi, v.particulars
 			}
 			if (g.mmsi != 0 || g.marks != nil) && !yield(place, g) {

@@ -11,3 +11,6 @@
 **Cost.** The alert is raised anew, 20 s after the ship's return. The checkpoint has three more fields.
 
 **Test.** `TestASwitchOffStaysOpenThroughAnUpgradeASkipOrAnOutage`, whose new case failed first.
+
+**Attacked** on live clusters. The ship still lost its MMSI after 15 s in a radar shadow, or if it switched off during the outage. Both are mended (`TestAShipThatHasSwitchedOffKeepsItsMMSIThroughAShadowOrAnOutage`).
+One that switches off during an outage still raises no alert, as when its receiver fails.

@@ -84,6 +84,8 @@ type Notice struct {
 	Followed []string `json:"followed,omitempty"`
 	// Renamings are the sender's ids that have lately ended in other sectors' tracks.
 	Renamings []tracking.Renaming `json:"renamings,omitempty"`
+	// Leaps are of the broadcasts that the sender has lately heard.
+	Leaps []tracking.Distrust `json:"leaps,omitempty"`
 	// NotedShips are for every sector, and come with only some notices.
 	NotedShips []alerts.NotedShip `json:"noted_ships,omitempty"`
 	// Alerted are the callers for whom it has an open emergency. They too are for every sector, in the first notices of new rules.
@@ -125,6 +127,8 @@ type Register struct {
 	Names []tracking.Name `json:"-"`
 	// Renamings are for them to list.
 	Renamings []tracking.Renaming `json:"-"`
+	// Leaps are for them to allow for.
+	Leaps []tracking.Distrust `json:"-"`
 	// Lapsed has, for each id whose holder has fallen silent, the one that its vessel gets in this sector's waters.
 	Lapsed map[string]string `json:"-"`
 }

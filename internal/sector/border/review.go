@@ -31,6 +31,7 @@ func (r Register) Review(side *Side, timeMs int64, tracks []api.Track, notices [
 	var renamings []tracking.Renaming
 	for _, notice := range notices {
 		heard, renamings = append(heard, notice.Claims...), append(renamings, notice.Renamings...)
+		v.Leaps = append(v.Leaps, notice.Leaps...)
 	}
 	for i := range heard {
 		v.hear(&heard[i])
