@@ -71,7 +71,7 @@ The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+i
 | After a long outage, a site can be left unread for 30 s, a replica can rest for 90 s, and history can be five minutes late | P-2 |
 | After a restart while history is over 30 s behind, exports and trails of that time get 503 until one replica has computed it again | P-9 |
 | While history is behind, all its tracks wait on disk and all its verdicts in memory: by arithmetic, 3 GB and 130 MB an hour on a node of the full coast. The tracks share a full disk's last 64 MiB with the log. After an upgrade, a stretch of the old rules waits for most replicas, and 5 s more for a frozen one | H-33 |
-| After an upgrade, history waits up to ten minutes for a replica that is down, if it lacks a picture. Trails across the upgrade get 503 until then, and otherwise for about a second | H-36, H-37 |
+| After an upgrade, history waits up to ten minutes for a replica that is down, if it lacks a picture. Trails across the upgrade, and exports of the reports since, get 503 until then. Otherwise those trails do for about a second | H-36, H-37 |
 | One token holds at most 96 MiB of a node, which is about 1,200 consoles, or far fewer that read whole pictures slowly | A-22 |
 | A node with no replica of the credentials answers 503 while its bus is cut | A-23 |
 | One merge or split beyond 256 that are in use is refused | W-26 |

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -218,11 +219,20 @@ func TestIDsOutlastAnUpgradeJustAfterAnOutage(t *testing.T) {
 
 // The radar's tracker is restarted in the same 20 s as the nodes, and gives each vessel its neighbour's label.
 func TestIDsStayWithTheirVesselsThoughASiteIsRenumberedInAnUpgrade(t *testing.T) {
+	checkRenumberingInAnUpgrade(t, 1500)
+}
+
+func TestIDsStayWithCloseVesselsThoughASiteIsRenumberedInAnUpgrade(t *testing.T) {
+	known.Bug(t, "S-41")
+	checkRenumberingInAnUpgrade(t, 150)
+}
+
+func checkRenumberingInAnUpgrade(t *testing.T, apartM int) {
 	for _, earlier := range []bool{false, true} {
 		f, turn := newDuty(t), 0
 		f.reports = func(site string, second int) (reports []api.Report) {
 			for k := 0; k < 3 && site == "a"; k++ {
-				reports = append(reports, parseReports(second, fmt.Sprintf("%d,n=%d,ve=5", (k+turn)%3, 1500*k))...)
+				reports = append(reports, parseReports(second, fmt.Sprintf("%d,n=%d,ve=5", (k+turn)%3, apartM*k))...)
 			}
 			return reports
 		}

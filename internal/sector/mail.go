@@ -130,7 +130,7 @@ func (c *Cut) Mail() (m Mail) {
 		notice.Alerted = c.after.watch().memory.AlertedCallers()
 	}
 	if notice.From != "" { // it has a neighbour
-		notice.Leaps = c.after.sound().Leaps()
+		notice.Leaps = orElse(c.after.final, c.after.sound)().Leaps()
 	}
 	if len(notice.Claims)+len(notice.Renamings)+len(notice.Leaps)+len(notice.NotedShips)+len(notice.Alerted) > 0 {
 		m.Notices = []border.Notice{notice}

@@ -7,6 +7,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -47,6 +48,16 @@ func TestWhatPeopleDidIsSalvagedFromACheckpointOfOlderRules(t *testing.T) {
 
 // The replica that has run the old rules alone for two minutes has failed. One label has meanwhile passed to another vessel.
 func TestARenewedHandoverHasTheIDsAndAlertsThatCameAfterTheNodesOwn(t *testing.T) {
+	checkRenewedHandover(t, true)
+}
+
+// The waiting node has another coast file, and so cannot ask for the pictures.
+func TestAHandoverThatIsRenewedWithoutPicturesKeepsTheNewIDs(t *testing.T) {
+	known.Bug(t, "S-36")
+	checkRenewedHandover(t, false)
+}
+
+func checkRenewedHandover(t *testing.T, withPictures bool) {
 	f := newDuty(t)
 	f.reports = func(site string, second int) []api.Report {
 		switch {
@@ -65,7 +76,11 @@ func TestARenewedHandoverHasTheIDsAndAlertsThatCameAfterTheNodesOwn(t *testing.T
 	salvaged := must(sector.Salvage(f.final.Checkpoint()))
 	f.run(20)
 	shown, calls := []api.Track{f.trackOf("a", "1"), f.trackOf("a", "2")}, f.alerts(api.AlertDistress)
-	renewed, _, err := sector.Renewed(own, salvaged, shown, f.live.TimeMs)
+	var fetched []api.Track
+	if withPictures {
+		fetched = shown
+	}
+	renewed, _, err := sector.Renewed(own, salvaged, fetched, f.live.TimeMs)
 	f.takeOver(must(renewed, err))
 	f.run(5)
 	for _, before := range shown {

@@ -8,7 +8,7 @@
 
 **Fix.** Every second has a final, so the writer can tell that it lacks pictures. It then waits for every replica that has not given what it has, and `status` names those (`archive/gather.go`). Readers get 503 meanwhile.
 
-**Cost.** If a replica stays down through an upgrade and a picture is lacking, history and the trimming of the log stop for ten minutes, even if that replica never had it. Trails across the upgrade get 503 for as long, and a restart meanwhile takes longer.
+**Cost.** If a replica stays down through an upgrade and a picture is lacking, history and the trimming of the log stop for ten minutes, even if that replica never had it. Trails across the upgrade and exports of the reports since get 503 for as long, and a restart meanwhile takes longer.
 
 **Tests.** Those in `archive/gather_test.go`. The finder's three runs were repeated on real nodes, and none lost a picture that had been served.
 In the one with a kill, a final that the old replica had yet to compute was never made, as in [S-21](S-21-no-finals-before-a-full-stop.md).

@@ -11,6 +11,6 @@ Vessels of that time got new ids without `was`, a note was left behind, and four
 
 **Cost.** A waiting node reads a checkpoint and its sector's pictures every 5 s. The handover has a new field. What was learned against the sites since the node's own upgrade is not in it.
 
-**Attacked.** It held on live clusters from both earlier programs, but did nothing when the change was of the coast file. Alerts, acts and the ids of vessels with notes are now renewed then too. Other ids of that time are not, since the node cannot ask for regions that it does not know.
+**Attacked.** It held on live clusters from both earlier programs, but did nothing when the change was of the coast file. Alerts and acts are now renewed then too. **That case stays open:** the ids of that time are not, since the node cannot ask for regions that it does not know, and a dark vessel's note of the last half minute stays with its old id (`TestAHandoverThatIsRenewedWithoutPicturesKeepsTheNewIDs`).
 
 **Tests.** `TestARenewedHandoverHasTheIDsAndAlertsThatCameAfterTheNodesOwn`, and the live `TestAnUpgradeKeepsWhatTheLastOldNodeShowedBeforeItFailed`, which needs `-long` and failed first.

@@ -7,8 +7,10 @@
 **Cause.** Each write was retried by itself, and whichever was saved last won.
 
 **Fix.** A note or a change to a zone waits until the unanswered write that it replaces has its answer, sending that again if need be. Any stray attempt of the older one is then a repeat, by its key.
-The same request, made again, takes the older one's key. A write whose red notice has been dismissed is not sent again.
+The same merge or split, made again, takes the older one's key. A write whose red notice has been dismissed is not sent again.
 
 **Cost.** The replaced note is always saved, and stands for about a second. It is in the log of acts.
 
 **Test.** "a note that was slow to be saved does not overwrite its correction", in `console/tests/honesty.spec.ts`. It failed first.
+
+**Attacked.** At first a repeated note took the older one's key too, and so saved nothing if a colleague had changed it meanwhile. It now has its own.

@@ -192,8 +192,8 @@ export class Logbook {
     const write: Write = { name, text, request, key: crypto.randomUUID() };
     const earlier = this.newest.get(name);
     if (!earlier || isFinal(earlier.failure)) return this.send(write);
-    if (JSON.stringify(earlier.request) === JSON.stringify(request)) return this.send(earlier);
-    const overwrites = request[0] !== "POST";
-    return this.send(overwrites ? { ...write, after: earlier } : write);
+    // Even the same text must be written anew, since a colleague may have changed it meanwhile.
+    if (request[0] !== "POST") return this.send({ ...write, after: earlier });
+    return this.send(JSON.stringify(earlier.request) === JSON.stringify(request) ? earlier : write);
   }
 }
