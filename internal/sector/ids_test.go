@@ -220,11 +220,12 @@ func TestIDsOutlastAnUpgradeJustAfterAnOutage(t *testing.T) {
 // The radar's tracker is restarted in the same 20 s as the nodes, and gives each vessel its neighbour's label.
 func TestIDsStayWithTheirVesselsThoughASiteIsRenumberedInAnUpgrade(t *testing.T) {
 	checkRenumberingInAnUpgrade(t, 1500)
+	checkRenumberingInAnUpgrade(t, 150)
 }
 
 func TestIDsStayWithCloseVesselsThoughASiteIsRenumberedInAnUpgrade(t *testing.T) {
 	known.Bug(t, "S-41")
-	checkRenumberingInAnUpgrade(t, 150)
+	checkRenumberingInAnUpgrade(t, 50)
 }
 
 func checkRenumberingInAnUpgrade(t *testing.T, apartM int) {

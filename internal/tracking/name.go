@@ -336,12 +336,12 @@ func claimGiven(claims []claim, vessels []vessel, s *scene.Scene, sites siteList
 	if len(now.Names) == 0 {
 		return
 	}
-	numbers := now.numbers()
-	for _, name := range now.Names {
+	numbers, courses := now.numbers(), coursesOf(s, now)
+	for at, name := range now.Names {
 		var votes tally
 		for _, label := range name.Labels {
 			if number, known := numbers[label.Site]; known {
-				if k, found := sites[number].find(KeyOf(label.Label)); found && name.mayBe(&s.Sources[s.Sites[number].Sources[k]], s, now) {
+				if k, found := sites[number].find(KeyOf(label.Label)); found && courses.allow(at, &s.Sources[s.Sites[number].Sources[k]]) {
 					votes.add(s.Sources[s.Sites[number].Sources[k]].Group)
 				}
 			}

@@ -5,7 +5,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/tracking/gaussian"
-	"coastpic/internal/tracking/geo"
+	"coastpic/internal/tracking/nearby"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -39,21 +39,53 @@ func (p *Place) fix() fix {
 	return fix{p.TimeMs, p.Lat, p.Lon, p.Ve, p.Vn, p.SigmaM * p.SigmaM, p.SigmaMps * p.SigmaMps}
 }
 
-// leadsTo reports whether a group lies about where the vessel was heading.
-func (p *Place) leadsTo(g *scene.Group, now *moment) bool {
-	const slackM, slackMps, turning, sigmas = 200, 2, 0.5, 4
-	last := p.fix()
-	expected := now.pointOf(&Reading{State: api.State{Lat: p.Lat, Lon: p.Lon, Ve: p.Ve, Vn: p.Vn}}, p.TimeMs, now.TimeMs)
-	strayMps := slackMps + p.SigmaMps + float64(turning*last.speed())
-	sigmaM := p.SigmaM + math.Sqrt(g.Cov[gaussian.EE]+g.Cov[gaussian.NN])
-	reachM := slackM + float64(sigmas*sigmaM) + float64(strayMps*math.Abs(float64(now.TimeMs-p.TimeMs))/1000)
-	return g.From(&expected, geo.ScaleAt(p.Lat)).LengthM2() < reachM*reachM
+// courses are where the vessels of a moment's names should be by now.
+type courses struct {
+	*scene.Scene
+	now      *moment
+	expected []gaussian.Point // beside the names
+	byPlace  nearby.Index
 }
 
-// mayBe reports whether a source with one of a name's labels can be its vessel's. Sites use their labels again.
-func (n *Name) mayBe(source *scene.Source, s *scene.Scene, now *moment) bool {
-	if source.Broadcast && n.Sender != 0 && source.MMSI != n.Sender {
+func coursesOf(s *scene.Scene, now *moment) *courses {
+	c := &courses{Scene: s, now: now, expected: make([]gaussian.Point, len(now.Names))}
+	for k := range now.Names {
+		if p := now.Names[k].Last; p != nil {
+			c.expected[k] = now.pointOf(&Reading{State: api.State{Lat: p.Lat, Lon: p.Lon, Ve: p.Ve, Vn: p.Vn}}, p.TimeMs, now.TimeMs)
+			c.byPlace.Add(&c.expected[k], int32(k))
+		}
+	}
+	c.byPlace.Sort()
+	return c
+}
+
+// allow reports whether a source with one of a name's labels can be its vessel's. Sites use their labels again, so it must lie about
+// where that was heading, and not plainly where another was.
+func (c *courses) allow(k int, source *scene.Source) bool {
+	const slackM, slackMps, turning, sigmas = 200, 2, 0.5, 4
+	name, g := &c.now.Names[k], &c.Groups[source.Group]
+	named := source.Broadcast && name.Sender != 0
+	if named && source.MMSI != name.Sender {
 		return false
 	}
-	return n.Last == nil || n.Last.leadsTo(&s.Groups[source.Group], now)
+	p := name.Last
+	if p == nil {
+		return true
+	}
+	seconds, last := math.Abs(float64(c.now.TimeMs-p.TimeMs))/1000, p.fix()
+	sigmaM, offM := p.SigmaM+math.Sqrt(g.Cov[gaussian.EE]+g.Cov[gaussian.NN]), math.Sqrt(g.From(&c.expected[k], g.Scale).LengthM2())
+	if offM > slackM+float64(sigmas*sigmaM)+float64((slackMps+p.SigmaMps+float64(turning*last.speed()))*seconds) {
+		return false
+	}
+	return named || offM < 3*sigmaM || !c.leadsWithin(min(offM/4, sigmaM), g)
+}
+
+// leadsWithin reports whether any vessel was heading for a group's place.
+func (c *courses) leadsWithin(reachM float64, g *scene.Group) bool {
+	for k := range c.byPlace.Within(&g.Point, g.Scale, reachM, reachM) {
+		if g.From(&c.expected[k], g.Scale).LengthM2() < reachM*reachM {
+			return true
+		}
+	}
+	return false
 }
