@@ -51,6 +51,7 @@ func followVessels(before *Memory, second Second, sensors *sensors) *fleet {
 	}
 	f.markForeign(second.Owns)
 	f.takeAliases(second.Aliases)
+	f.trustInherited(second.Inherited, sensors)
 	f.markAdrift(second.Adrift)
 	f.markSwitchedOff(second.SwitchedOff)
 	f.lostByID, f.newborn = sync.OnceValue(f.indexLost), sync.OnceValue(f.findNewborn)

@@ -1,6 +1,9 @@
 package alerts
 
-import "coastpic/api"
+import (
+	"coastpic/api"
+	"coastpic/internal/coast"
+)
 
 // steadyMs is how long a vessel must have broadcast an MMSI for that to be taken as its own.
 const steadyMs = 10_000
@@ -30,6 +33,26 @@ func detectSwitchOffs(s *scene) {
 			alert.Tracks = []string{v.ID}
 			return alert
 		})
+	}
+}
+
+// trustInherited takes the MMSIs that earlier rules have handed over for their vessels' own. Nothing says which receiver heard
+// one that has fallen silent, so any that works and has it well in range stands for that.
+func (f *fleet) trustInherited(inherited func(id string) bool, sensors *sensors) {
+	for i := 0; i < len(f.tracks) && inherited != nil; i++ {
+		t, v := &f.tracks[i], &f.vessels[i]
+		if t.MMSI == 0 || v.MMSI != 0 && v.MMSI != t.MMSI || !inherited(t.ID) {
+			continue
+		}
+		if v.MMSI == 0 {
+			v.MMSI, v.Particulars, v.BroadcastMs, v.ArrivedMs = t.MMSI, t.Particulars, f.timeMs, f.timeMs
+		}
+		v.NamedMs = min(v.NamedMs, v.BroadcastMs-steadyMs)
+		for site := 0; site < len(sensors.sites) && v.Dark && !sensors.wouldStillHold(v.Heard, positionOf(&t.State)); site++ {
+			if w := (witness{Site: int32(site), TimeMs: f.timeMs}); sensors.sites[site].Kind == coast.AIS && sensors.wouldStillHold(w, positionOf(&t.State)) {
+				v.Heard = w
+			}
+		}
 	}
 }
 

@@ -350,3 +350,26 @@ func TestAShipThatHasSwitchedOffKeepsItsMMSIThroughAShadowOrAnOutage(t *testing.
 		}
 	}
 }
+
+func TestAShipThatSwitchesOffAroundAnUpgradeRaisesOneAlert(t *testing.T) {
+	const upgradeS = 80
+	for offS := upgradeS - 30; offS <= upgradeS+12; offS += 2 {
+		f := newDuty(t)
+		f.reports = func(site string, second int) []api.Report {
+			switch {
+			case isRadar(site):
+				return parseReports(second, "1,ve=5", "2,n=3000,ve=5")
+			case site == "ais" && second < offS:
+				return parseReports(second, "1,ve=5,mmsi=235000001,status=0", "2,n=3000,ve=5,mmsi=235000002,status=0")
+			case site == "ais":
+				return parseReports(second, "2,n=3000,ve=5,mmsi=235000002,status=0")
+			}
+			return nil
+		}
+		f.run(upgradeS)
+		f.upgrade()
+		if f.run(90); len(f.alerts(api.AlertAISOff)) != 1 {
+			t.Errorf("if it switches off in second %d, the alerts are %s", offS, asJSON(f.alerts(api.AlertAISOff)))
+		}
+	}
+}

@@ -11,7 +11,7 @@ import (
 // WithPlaces returns a handover that says where its vessels were, though an earlier program wrote it. It goes by their labels'
 // last reports, like WithSlowReports, which must come first.
 func WithPlaces(layout *coast.Layout, index int, packed []byte, read ScanReader) ([]byte, error) {
-	const searchedMs = 8000 // in which nearly every label has a report
+	const searchedMs = 15_000 // in which the slowest antenna turns
 	h, err := unpackHandover(packed)
 	if err != nil {
 		return nil, err

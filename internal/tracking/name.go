@@ -356,6 +356,7 @@ func claimGiven(claims []claim, vessels []vessel, s *scene.Scene, sites siteList
 		case byName+votes.most() > claims[g].strength:
 			if claims[g] = (claim{id, now.TimeMs - youngMs, byName + votes.most()}); vessels[g].id != id {
 				vessels[g].remember(&name, now.TimeMs)
+				vessels[g].rememberSender(&name, numbers, now)
 			}
 		}
 	}

@@ -77,7 +77,7 @@ func (c *courses) allow(k int, source *scene.Source) bool {
 	if offM > slackM+float64(sigmas*sigmaM)+float64((slackMps+p.SigmaMps+float64(turning*last.speed()))*seconds) {
 		return false
 	}
-	return named || offM < 3*sigmaM || !c.leadsWithin(min(offM/4, sigmaM), g)
+	return named || offM < 3*sigmaM || !c.leadsWithin(min(offM/3, 2*sigmaM), g)
 }
 
 // leadsWithin reports whether any vessel was heading for a group's place.

@@ -6,10 +6,13 @@
 
 **Cause.** A handover gave each id with its labels alone, and that claim was stronger than any other. A `skip` did the same.
 
-**Fix.** It also says where each vessel was. For an earlier program's handover, every replica finds that in the last 8 s of the log.
+**Fix.** It also says where each vessel was. For an earlier program's handover, every replica finds that in the last 15 s of the log.
 A label counts only if its track lies about where the vessel was heading, and not plainly where another was; and a broadcast's only with the same MMSI. For the first 30 s, any other vessel is known by its place, as [after an outage](S-32-ids-after-a-long-outage.md).
 
-**Cost.** A larger handover, and 8 s of the log are read once more in an upgrade from an earlier program.
+**Cost.** A larger handover, and 15 s of the log are read once more in an upgrade from an earlier program.
+
+**Attacked** on live clusters. At first ids still went to neighbours 450 and 600 m off, and anywhere for a radar that scans every 12 s. The test of the other vessels' places and the longer search came of that.
+A vessel that turns about or leaves its berth during a stop of a minute now gets a new id, as it does when the rules stay the same.
 
 **Still open:** vessels whose labels are exchanged at just that time still exchange their ids, if they lie within about seven sigmas of each other. A tighter test would part ordinary vessels from their ids. `TestIDsStayWithCloseVesselsThoughASiteIsRenumberedInAnUpgrade` is expected to fail.
 
