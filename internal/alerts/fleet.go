@@ -1,6 +1,7 @@
 package alerts
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync"
@@ -120,19 +121,19 @@ func (f *fleet) matchIDs(before []vessel) (vanished []*lost) {
 
 // recognise joins each missing vessel to the track that bears its id or its MMSI, and returns the rest.
 func (f *fleet) recognise(missing []*lost) []*lost {
-	heirs := map[string]int{}
+	heirs := map[string][]int{}
 	for i := range f.tracks {
 		for _, id := range f.tracks[i].Was {
-			heirs[id] = i
+			heirs[id] = append(heirs[id], i)
 		}
 	}
 	for i := range f.vessels {
 		if f.vessels[i].BornMs == f.timeMs {
-			heirs[f.vessels[i].ID] = i
+			heirs[f.vessels[i].ID] = []int{i}
 		}
 	}
 	return slices.DeleteFunc(missing, func(l *lost) bool {
-		heir, found := heirs[l.Vessel.ID]
+		heir, found := f.nearestOf(heirs[l.Vessel.ID], &l.Vessel)
 		if !found || f.vessels[heir].hasOutlasted(l) {
 			heir, found = f.heirByMMSI(l)
 		}
@@ -141,6 +142,15 @@ func (f *fleet) recognise(missing []*lost) []*lost {
 		}
 		return found
 	})
+}
+
+// nearestOf chooses among the tracks that list a vessel's id. After a split, both halves may.
+func (f *fleet) nearestOf(places []int, v *vessel) (place int, found bool) {
+	if len(places) == 0 {
+		return 0, false
+	}
+	awayM := func(i int) float64 { return positionOf(&f.tracks[i].State).distanceM(v.expected(f.timeMs)) }
+	return slices.MinFunc(places, func(a, b int) int { return cmp.Compare(awayM(a), awayM(b)) }), true
 }
 
 // recogniseInherited follows the ids that earlier rules showed and that tracks list as former ones. A handover has

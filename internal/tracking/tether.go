@@ -38,7 +38,11 @@ func tether(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 	tetherStale(hosts, vessels, s, sites)
 	tetherDisplaced(hosts, vessels, s)
 	for a, b := range ruledMerges(s, sites, now) {
-		if a, b = hostAtEnd(hosts, a), hostAtEnd(hosts, b); outranks(vessels, s, b, a) {
+		// Of two equals the one with the id stays the host, or the id would pass to the other, which would keep it after an undo.
+		if a, b = hostAtEnd(hosts, a), hostAtEnd(hosts, b); vessels[a].id == 0 && vessels[b].id != 0 {
+			a, b = b, a
+		}
+		if outranks(vessels, s, b, a) {
 			hosts[a] = b
 		} else if a != b {
 			hosts[b] = a
