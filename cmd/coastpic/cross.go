@@ -40,7 +40,10 @@ func init() {
 			reports, err := crossing.Rewrite(cmd.Context(), layout, archive.In(from), archive.In(to), func() { _ = bar.Add(1) })
 			bar.Finish()
 			cmd.Printf("rewrote %d reports\n", reports)
-			return err
+			if err != nil {
+				return err
+			}
+			return archive.WriteShape(archive.In(to), layout.Shape())
 		},
 	}
 	cmd.Flags().StringVar(&coastPath, "coast", "", "the coast `file` that the new cluster will run with")

@@ -75,6 +75,19 @@ func NewestRules(dir string) string {
 	return newest.Rules
 }
 
+// CrossedEnds returns the last sequence of each sector whose history ends with a stretch that crossed from the first
+// version. No others name no layout. The sector's own log is founded just after it.
+func CrossedEnds(dir string) map[string]uint64 {
+	ends := map[string]uint64{}
+	sectors, _ := sectorsIn([]string{dir}) // there may be no history yet
+	for _, id := range sectors {
+		if seal := newestOn(shelf.At(filepath.Join(dir, id))); seal != nil && sector.LayoutOf(seal.Rules) == "" {
+			ends[id] = seal.LastSequence
+		}
+	}
+	return ends
+}
+
 // TracesIn returns those in the newest checkpoint of each of a history's sectors. A history that has been restored has no others.
 func TracesIn(dir string) (traces sector.Traces) {
 	sectors, _ := sectorsIn([]string{dir}) // there may be no history yet

@@ -52,6 +52,9 @@ func (a *Archive) Salvage(ctx context.Context) ([]byte, error) {
 }
 
 func (a *Archive) salvageFrom(ctx context.Context, checkpoint []byte) ([]byte, error) {
+	if len(checkpoint) == 0 { // it crossed from the first version, whose tracks and acts do not
+		return nil, nil
+	}
 	packed, err := sector.Salvage(checkpoint)
 	if err != nil {
 		return nil, err

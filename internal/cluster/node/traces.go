@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 
 	"coastpic/internal/cluster/archive"
@@ -12,7 +13,8 @@ import (
 )
 
 // traces returns what there is of the layout of a cluster which has logged no shape, as one of an earlier version has
-// not. There are none if the cluster is new. It returns an error while this node cannot tell.
+// not. There are none if the cluster is new, or has only just crossed from the first version. It returns an error while
+// this node cannot tell.
 func (n *node) traces(ctx context.Context) (sector.Traces, error) {
 	t := replica.TracesIn(n.config.handoverDir())
 	if t.Layout == "" {
@@ -24,10 +26,14 @@ func (n *node) traces(ctx context.Context) (sector.Traces, error) {
 		return t, nil
 	}
 	first, last, err := n.log.Span(shapeLog)
-	if err != nil || first != 1 {
+	crossed := archive.CrossedEnds(n.config.HistoryDir())
+	if err != nil || first != crossed[shapeLog]+1 {
 		return t, errNoShape
 	}
-	if last == 0 {
+	if last < first {
+		if len(crossed) > 0 && len(crossed) != len(n.founding.Sectors) {
+			return t, fmt.Errorf("its history was crossed into %d sectors: start it with the coast file that cross was given", len(crossed))
+		}
 		return t, nil
 	}
 	// The cluster was stopped in its first moments, so the log still begins with its founding.
