@@ -1112,6 +1112,11 @@ components:
         seen_ms: {type: integer}
         lat: {type: number}
         lon: {type: number}
+        fixes:
+          type: array
+          readOnly: true
+          description: For a merge or a split, where the label of each report then was. The node fills it in.
+          items: {type: object, properties: {time_ms: {type: integer}, state: {type: object}, mmsi: {type: integer}}}
     Act:
       type: object
       properties:

@@ -21,6 +21,15 @@ type Sighting struct {
 	SeenMs int64   `json:"seen_ms,omitempty"`
 	Lat    float64 `json:"lat,omitempty"`
 	Lon    float64 `json:"lon,omitempty"`
+	// For a merge or a split: beside each report, where its label then was. Earlier versions gave none.
+	Fixes []Fix `json:"fixes,omitempty"`
+}
+
+// Fix is what a site's label said at a time. It tells the label's later reports from those of the next vessel to get it.
+type Fix struct {
+	TimeMs int64  `json:"time_ms"`
+	State  State  `json:"state"`
+	MMSI   uint32 `json:"mmsi,omitempty"`
 }
 
 // ReportID is a report's identity.

@@ -26,11 +26,12 @@ const (
 // fix is the newest report of a ruled label that is surely of the vessel that the operator saw.
 type fix struct {
 	TimeMs int64 `json:"time_ms"`
-	// State is zero while that is the operator's own report, of which an act has only the identity.
+	// State is zero while that is the operator's own report, if the act is an earlier version's and has only its identity.
 	State api.State `json:"state,omitzero"`
 	MMSI  uint32    `json:"mmsi,omitempty"`
-	// StrayMs is the time of the label's newest report, if that did not go on from this one.
-	StrayMs int64 `json:"stray_ms,omitempty"`
+	// StrayMs and Stray are the label's newest report, if that did not go on from this one.
+	StrayMs int64     `json:"stray_ms,omitempty"`
+	Stray   api.State `json:"stray,omitzero"`
 	// EveryMs is the longest that its site has lately taken to report it again.
 	EveryMs int64 `json:"every_ms,omitempty"`
 	// Missed counts the steps since in which its site spoke, and the other part was reported in the sector's waters.
@@ -82,11 +83,11 @@ func (r *ruling) follow(bySite map[string][]*tracking.Batch, within func(lat, lo
 			for _, next := range reports[part][k] {
 				switch {
 				case next.TimeMs <= last.TimeMs:
-				case last.goesOnAs(&next, slices.Concat(others, r.Fixes[1-part])):
+				case last.goesOnAs(&next, slices.Concat(others, r.Fixes[1-part], straysOf(r.Fixes[1-part]))):
 					next.Station, next.EveryMs = last.Station, last.everyMsAfter(&next)
 					*last = next
 				default:
-					last.StrayMs = next.TimeMs
+					last.StrayMs, last.Stray = next.TimeMs, next.State
 				}
 			}
 		}
@@ -94,6 +95,41 @@ func (r *ruling) follow(bySite map[string][]*tracking.Batch, within func(lat, lo
 	if !r.Split {
 		r.noteStations()
 	}
+}
+
+// straysOf lets two labels find each other after a gap, though their sites never report in the same second.
+func straysOf(fixes []fix) (strays []fix) {
+	for _, t := range fixes {
+		if stray := (fix{TimeMs: t.StrayMs, State: t.Stray}); t.StrayMs != 0 && t.mayReturnAs(&stray) {
+			strays = append(strays, stray)
+		}
+	}
+	return strays
+}
+
+// Fixes returns what some sources of a cut's tracks said, for a merge or a split to begin from. One that is not found is zero.
+func (c *Cut) Fixes(reports []api.ReportID) (fixes []api.Fix) {
+	fixes = make([]api.Fix, len(reports))
+	for k, id := range reports {
+		if report, found := c.Report(api.Source{Site: id.Site, Label: id.Label, TimeMs: id.TimeMs}); found {
+			fixes[k] = api.Fix{TimeMs: id.TimeMs, State: report.State, MMSI: report.MMSI}
+		}
+	}
+	return fixes
+}
+
+// firstFixes are the act's own. A label may never be reported again for its vessel, so its next report cannot stand in for them.
+func firstFixes(act *api.Act) (fixes [2][]fix) {
+	for part, side := range act.Tracks {
+		for k := 0; k < len(side.Fixes) && len(side.Fixes) == len(side.Reports); k++ {
+			given := &side.Fixes[k]
+			fixes[part] = append(fixes[part], fix{TimeMs: min(given.TimeMs, act.EffectMs), State: given.State, MMSI: given.MMSI})
+		}
+	}
+	if act.Kind == api.Merge {
+		setFirstStations(fixes)
+	}
+	return fixes
 }
 
 // fixesOf returns a part's fixes in a list of their own.

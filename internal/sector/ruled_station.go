@@ -32,6 +32,19 @@ func (r *ruling) noteStations() {
 	}
 }
 
+// setFirstStations takes the operator's word for where each label lies, though one may have been coasting since before the other began.
+func setFirstStations(fixes [2][]fix) {
+	for part := range fixes {
+		for k := range fixes[part] {
+			own := &fixes[part][k]
+			if other := slices.IndexFunc(fixes[1-part], func(other fix) bool { return own.movesLike(&other) }); other >= 0 {
+				eastM, northM := own.wayTo(&fixes[1-part][other])
+				own.Station = &station{eastM, northM}
+			}
+		}
+	}
+}
+
 // isOfATimeWith reports whether another report is of the same step, or so little older that it can be reckoned on.
 func (t *fix) isOfATimeWith(other fix) bool {
 	const stepMs, reckonedMs = 1000, 15_000

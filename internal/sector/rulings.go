@@ -17,7 +17,7 @@ type ruling struct {
 	FromMs   int64             `json:"from_ms"`
 	UndoneMs int64             `json:"undone_ms"` // 0 unless it has been
 	Order    int64             `json:"order,omitempty"`
-	// Fixes are beside the parts' reports. They are empty until a final has followed them.
+	// Fixes are beside the parts' reports. If the act had none, they are empty until a final has followed them.
 	Fixes [2][]fix `json:"fixes,omitzero"`
 }
 
@@ -33,7 +33,7 @@ func (r rulings) with(act *api.Act) rulings {
 		}
 		parts := [2][]api.ReportID{act.Tracks[0].Reports, act.Tracks[1].Reports}
 		r = slices.DeleteFunc(slices.Clone(r), func(one ruling) bool { return slices.Contains(act.Replaces, one.Act) })
-		r = append(r, ruling{Split: act.Kind == api.Split, Parts: parts, Act: act.ID, FromMs: act.EffectMs, Order: act.Order})
+		r = append(r, ruling{Split: act.Kind == api.Split, Parts: parts, Act: act.ID, FromMs: act.EffectMs, Order: act.Order, Fixes: firstFixes(act)})
 		slices.SortFunc(r, func(a, b ruling) int { return a.act().Compare(b.act()) })
 		return r.withinBound()
 	case api.Undo:

@@ -415,3 +415,56 @@ func TestAMergeDoesNotPassToANeighbourAfterALabelHasFlickered(t *testing.T) {
 		f.wantTracks(2)
 	}
 }
+
+// A radar drops label 7, and goes on with label 8, 300 m to the north. The operator merges the two while the first is coasting.
+func TestAMergeOfACoastingTrackDoesNotPassToTheNextVesselWithItsLabel(t *testing.T) {
+	for name, c := range map[string]struct {
+		next   string
+		tracks int
+	}{"far away": {"7,n=5000,ve=3", 2}, "a neighbour": {"7,e=300,n=150,ve=3", 2}, "the same vessel": {"7,ve=3", 1}} {
+		for _, afterS := range []int{2, 11, 26, 116} {
+			t.Run(fmt.Sprint(name, " after ", afterS), func(t *testing.T) {
+				t.Parallel()
+				f, boats := newDuty(t), []string{"8,n=300,ve=3", "7,ve=3"}
+				f.reports = func(site string, second int) []api.Report {
+					if site != "a" {
+						return nil
+					}
+					return parseReports(second, boats...)
+				}
+				f.run(40)
+				boats = boats[:1]
+				f.run(4)
+				f.act(api.Merge, api.Operation{Tracks: []api.Sighting{loggedSighting(f.trackOf("a", "7")), loggedSighting(f.trackOf("a", "8"))}})
+				f.run(afterS)
+				boats = append(boats, c.next)
+				if f.run(40); afterS < 60 || c.tracks == 2 {
+					f.wantTracks(c.tracks)
+				}
+			})
+		}
+	}
+}
+
+// The two radars never report in the same second, and the vessel has turned while neither was heard.
+func TestAMergeHoldsAfterAGapThoughItsRadarsReportInTurn(t *testing.T) {
+	f, boats := newDuty(t), map[string]string{"a": "1,ve=8", "b": "1,e=-300,ve=8"}
+	f.reports = func(site string, second int) []api.Report {
+		if boats[site] == "" {
+			return nil
+		}
+		return parseReports(second, boats[site])
+	}
+	sail := func(seconds int) {
+		for range seconds {
+			f.silent["a"], f.silent["b"] = f.second%2 == 0, f.second%2 == 1
+			f.run(1)
+		}
+	}
+	sail(20)
+	f.act(api.Merge, api.Operation{Tracks: []api.Sighting{loggedSighting(f.trackOf("a", "1")), loggedSighting(f.trackOf("b", "1"))}})
+	f.second += 100
+	boats = map[string]string{"a": "1,e=160,n=-160,vn=8", "b": "1,e=-140,n=-160,vn=8"}
+	sail(40)
+	f.wantTracks(1)
+}

@@ -45,6 +45,8 @@ type findings struct {
 	MMSI          uint32           `json:",omitempty"` // of its track
 	SeenMs        int64            `json:",omitempty"`
 	Lat, Lon      float64          `json:",omitempty"`
+	Fixes         []api.Fix        `json:",omitempty"` // beside the reports
+	State         api.State        `json:",omitzero"`
 	NoteActs      []string         `json:",omitempty"` // that make up its track's note
 	NoteCount     int              `json:",omitempty"`
 	RulingsUsedMs map[string]int64 `json:",omitempty"`
@@ -110,7 +112,7 @@ func (f *findings) prepareWrite(cut *sector.Cut, memory *alerts.Memory, q questi
 		f.Earlier, f.UnderWay = &api.Act{ID: q.Key, Request: receipt.Request}, receipt.EffectMs > memory.TimeMs
 	}
 	if q.Topic == oneTrack {
-		f.RulingsUsedMs, f.NowMs = cut.RulingsUsedMs(), memory.TimeMs
+		f.RulingsUsedMs, f.NowMs, f.Fixes = cut.RulingsUsedMs(), memory.TimeMs, cut.Fixes(f.Reports)
 	}
 	switch {
 	case q.Topic == oneAct:
@@ -172,7 +174,7 @@ func (f *findings) describeTrack(memory *alerts.Memory, tracks []api.Track, q qu
 	}
 	if i, shown := slices.BinarySearchFunc(tracks, identity.ID, compareID); shown {
 		f.MMSI, f.SeenMs = tracks[i].MMSI, cmp.Or(tracks[i].SeenMs, memory.TimeMs)
-		f.Lat, f.Lon = tracks[i].Lat, tracks[i].Lon
+		f.Lat, f.Lon, f.State = tracks[i].Lat, tracks[i].Lon, tracks[i].State
 		for _, source := range tracks[i].Sources {
 			f.Reports = append(f.Reports, api.ReportID{Site: source.Site, Label: source.Label, TimeMs: source.TimeMs})
 		}

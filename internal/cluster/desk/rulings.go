@@ -40,6 +40,24 @@ func (x *write) ruling(sides ...api.Sighting) (_ api.Operation, ok bool) {
 	return api.Operation{Tracks: sides, Replaces: ended}, true
 }
 
+// withFixes says where a side's labels are. Of one that has left the track since the operator saw it, we know only that it was near by.
+func (f findings) withFixes(side api.Sighting) api.Sighting {
+	const nearM = 250
+	if side.Fixes = nil; len(f.Fixes) == 0 || len(side.Reports) > alerts.MostReports {
+		return side
+	}
+	near := f.State
+	near.Cov[0], near.Cov[4] = near.Cov[0]+nearM*nearM, near.Cov[4]+nearM*nearM
+	for _, report := range side.Reports {
+		fix := api.Fix{TimeMs: report.TimeMs, State: near}
+		if k := slices.IndexFunc(f.Reports, report.SameLabel); k >= 0 && f.Fixes[k].TimeMs != 0 {
+			fix = f.Fixes[k]
+		}
+		side.Fixes = append(side.Fixes, fix)
+	}
+	return side
+}
+
 // inTurn lets only a few merges and splits be under way at once.
 func inTurn(handle func(*write)) func(*write) {
 	return func(x *write) {

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -86,6 +87,40 @@ func TestNoMergeIsEndedWhileASectorCannotSayThatItIsIdle(t *testing.T) {
 		x := write{w: httptest.NewRecorder(), before: survey{bySector: []findings{west, east}}}
 		if operation, ok := x.ruling(); ok {
 			t.Errorf("%s: it ended %v", name, operation.Replaces)
+		}
+	}
+}
+
+// Label 7 is last reported in second 30, and goes to a vessel 5 km away in second 75.
+func TestARulingOnALabelThatHasEndedLeavesItsNextVesselAlone(t *testing.T) {
+	for _, stale := range []bool{false, true} { // the console may name a report that is no longer among the track's sources
+		n := newStageNode(t, 1, func(site string, second int) []api.Report {
+			reports := []api.Report{stillShip("8", 0, 50.503, -0.2)}
+			switch {
+			case site == "east":
+				return nil
+			case second <= 30:
+				return append(reports, stillShip("7", 0, 50.5, -0.2))
+			case second >= 75:
+				return append(reports, stillShip("7", 0, 50.545, -0.2))
+			case stale:
+				return append(reports, stillShip("9", 0, 50.5, -0.2))
+			}
+			return reports
+		})
+		n.run(29)
+		seen := n.cuts[0][n.nowMs()].LiveTracks()
+		sides := []api.Sighting{{ID: seen[0].ID}, {ID: seen[1].ID}}
+		for k := 0; stale && k < len(sides); k++ {
+			source := seen[k].Sources[0]
+			sides[k].Reports = []api.ReportID{{Site: source.Site, Label: source.Label, TimeMs: source.TimeMs}}
+		}
+		n.run(5)
+		body, _ := json.Marshal(api.Operation{Tracks: sides})
+		n.must("POST /v1/tracks/merge", string(body))
+		n.run(70)
+		if tracks := n.cuts[0][n.nowMs()].LiveTracks(); len(tracks) != 2 {
+			t.Errorf("with stale reports %v, two vessels 5 km apart are %d track", stale, len(tracks))
 		}
 	}
 }

@@ -143,7 +143,7 @@ func checkNotes(count int) error {
 }
 
 func (f findings) sighting() api.Sighting {
-	reports := f.Reports[:min(len(f.Reports), alerts.MostReports)]
+	reports := slices.Clone(f.Reports[:min(len(f.Reports), alerts.MostReports)])
 	return api.Sighting{ID: f.Identity.ID, Reports: reports, MMSI: f.MMSI, SeenMs: f.SeenMs, Lat: f.Lat, Lon: f.Lon}
 }
 
@@ -171,6 +171,7 @@ func (x *write) merge() {
 			if len(body.Tracks[i].Reports) == 0 {
 				body.Tracks[i] = found.sighting()
 			}
+			body.Tracks[i] = found.withFixes(body.Tracks[i])
 		}
 		if owners[0] != owners[1] {
 			answer.Errorf(x.w, http.StatusBadRequest, "the tracks are in different sectors, and cannot be merged")
@@ -195,7 +196,7 @@ func (x *write) split() {
 		}
 		rest := found.sighting()
 		rest.Reports = slices.DeleteFunc(rest.Reports, func(report api.ReportID) bool { return slices.ContainsFunc(body.Reports, report.SameLabel) })
-		return x.ruling(rest, api.Sighting{ID: rest.ID, Reports: body.Reports})
+		return x.ruling(found.withFixes(rest), found.withFixes(api.Sighting{ID: rest.ID, Reports: body.Reports}))
 	})
 }
 
