@@ -48,7 +48,7 @@ func (f *fleet) trustInherited(inherited func(id string) bool, sensors *sensors)
 			v.MMSI, v.Particulars, v.BroadcastMs, v.ArrivedMs = t.MMSI, t.Particulars, f.timeMs, f.timeMs
 		}
 		v.NamedMs = min(v.NamedMs, v.BroadcastMs-steadyMs)
-		for site := 0; site < len(sensors.sites) && v.Dark && !sensors.wouldStillHold(v.Heard, positionOf(&t.State)); site++ {
+		for site := 0; site < len(sensors.sites) && !sensors.wouldStillHold(v.Heard, positionOf(&t.State)); site++ {
 			if w := (witness{Site: int32(site), TimeMs: f.timeMs}); sensors.sites[site].Kind == coast.AIS && sensors.wouldStillHold(w, positionOf(&t.State)) {
 				v.Heard = w
 			}

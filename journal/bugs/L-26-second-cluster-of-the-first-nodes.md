@@ -10,7 +10,10 @@ All six replicas stood down. In one run nine acknowledged scans were in no expor
 **Fix.** A node notes the voters that its configuration lacks, in `joined-NAME.json` beside `node.yaml`. On an empty disk it founds nothing until those have been heard too, or `admit` is run.
 In case that file is lost as well, or cannot be written, an empty cluster waits 2.5 s to be dialled.
 
-**Cost.** A new cluster of several nodes starts 2.5 s later. If the first nodes lose that file with their disks, and get an old `node.yaml` while all the others are out of reach, nothing can tell them.
+**Cost.** A new cluster of several nodes starts 2.5 s later.
+
+**Still open:** if the first nodes lose that file too, get an old `node.yaml`, and cannot be reached by any other node for their first 2.5 s, they found a second cluster, whose reports are lost. They then have just what a new cluster has, so no fix exists on the node.
+`TestTheFirstThreeNodesOfAGrownClusterFoundNoOtherThoughTheirFoldersAreLostToo` is expected to fail.
 
 **Test.** `TestTheFirstThreeNodesOfAGrownClusterFoundNoOtherOnEmptyDisks`, which needs `-long` and failed first.
 

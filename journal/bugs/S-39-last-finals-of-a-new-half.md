@@ -13,3 +13,5 @@
 **Cost.** A node that starts just after a division takes no scan for the new half until that has recovered.
 
 **Test.** `TestANodeThatStartsAfterADivisionDoesNotGuessTheNewHalfsRules` checks only the first rule. Both were rerun on live clusters, once each, and no final was missing.
+
+**Attacked.** A gateway that still had the old rules logged scans while every replica waited, and those finals were lost again. A node now logs nothing in a sector while no replica that it hears has its rules (`TestANodeLogsNothingWhileNoReplicaHasItsRules`).

@@ -124,6 +124,10 @@ func (s *Set) agrees(index int) error {
 	if err == nil && rules != s.rules {
 		return differentRules(rules, s.rules)
 	}
+	// Nobody would give a verdict, and new rules would take the record for a sign that the old were still running.
+	if statuses := s.Statuses(index); err == nil && len(statuses) > 0 && !slices.ContainsFunc(statuses, func(r Status) bool { return r.Rules == s.rules }) {
+		return fmt.Errorf("no replica of sector %s that can be heard has this node's rules", s.idOf(index))
+	}
 	return err
 }
 

@@ -236,3 +236,25 @@ func TestAnUpgradeKeepsWhatTheLastOldNodeShowedBeforeItFailed(t *testing.T) {
 		t.Errorf("the alerts were %+v, and are %+v", calls, kept)
 	}
 }
+
+// The gateway is upgraded last, and sites go on sending through it.
+func TestANodeLogsNothingWhileNoReplicaHasItsRules(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	program, c := otherRules(t), rig.Start(t, sound, 3, "--gateway-nodes", "1")
+	startTraffic(t, c).awaitMore(t, 4*15)
+	c.Signal(syscall.SIGTERM, 0, 1, 2)
+	c.AwaitGone(0, 1, 2)
+	goneMs := thisSecondMs()
+	time.Sleep(3 * time.Second)
+	for node := range 3 {
+		c.Nodes[node].Command[0] = program
+	}
+	c.Restart(0, 1, 2)
+	c.AwaitReady(0, 1, 2)
+	for timeMs := goneMs - 9000; timeMs < goneMs-1000; timeMs += 1000 {
+		if len(tracksAt(t, c, 0, timeMs)) < vessels {
+			t.Errorf("the final of %d ms before the end lacks vessels", goneMs-timeMs)
+		}
+	}
+}

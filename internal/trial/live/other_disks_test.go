@@ -16,6 +16,7 @@ import (
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/cluster/ports"
 	"coastpic/internal/cluster/setup"
+	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -178,6 +179,17 @@ func TestTheFirstNodeOfAGrownClusterFoundsNoOtherOnAnEmptyDisk(t *testing.T) {
 func TestTheFirstThreeNodesOfAGrownClusterFoundNoOtherOnEmptyDisks(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
+	emptyTheFirstThree(t, false)
+}
+
+func TestTheFirstThreeNodesOfAGrownClusterFoundNoOtherThoughTheirFoldersAreLostToo(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	known.Bug(t, "L-26")
+	emptyTheFirstThree(t, true)
+}
+
+func emptyTheFirstThree(t *testing.T, withNotes bool) {
 	c, first := rig.Start(t, sound, 3), map[string][]byte{}
 	for _, n := range c.Nodes {
 		path := filepath.Join(c.Dir, n.Name, "node.yaml")
@@ -194,12 +206,14 @@ func TestTheFirstThreeNodesOfAGrownClusterFoundNoOtherOnEmptyDisks(t *testing.T)
 	}
 	c.Kill(0, 1, 2)
 	for _, n := range c.Nodes[:3] {
-		must(0, os.RemoveAll(n.DataDir))
+		if must(0, os.RemoveAll(n.DataDir)); withNotes {
+			must(0, os.Remove(filepath.Join(c.Dir, n.Name, "joined-"+n.Name+".json")))
+		}
 	}
 	c.Signal(syscall.SIGSTOP, 3, 4, 5)
 	c.Restart(0, 1, 2)
 	if holdsWithin(10*time.Second, func() error { return acceptsScanAged(c, 0, 0) }) == nil {
-		t.Error("n1 accepts scans in a cluster of its own")
+		t.Fatal("n1 accepts scans in a cluster of its own")
 	}
 	c.Signal(syscall.SIGCONT, 3, 4, 5)
 	c.AwaitReady(0, 1, 2, 3, 4, 5)

@@ -1,4 +1,4 @@
-# W-47 After splits and merges were undone, a note or a former id stayed with the wrong vessel
+# W-55 After splits and merges were undone, a note or a former id stayed with the wrong vessel
 
 **Found by** the random rulings of the tester of the clients.
 
