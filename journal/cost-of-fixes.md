@@ -93,6 +93,7 @@ The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+i
 | There are about an eighth more collision alerts, since a caution that turns dangerous is raised again | W-2 |
 | If two of a moving log's three or four voters are lost, `admit` waits until one of them is started on an empty disk | L-25 |
 | A collision warning that follows a caution can come 15 s later, and the alert for a false broadcast beside another vessel later still | W-34, W-35 |
+| An agent that starts on a pipe or port with messages waiting refuses those without a time for its first second, but for calls for help | E-23 |
 
 ## Formats and protocols
 The rules are now number 93, so a cluster of bd2a8d3 goes through [an upgrade](../docs/administration.md#upgrading-and-changing-the-coast-file). Its disks and backups are still read.

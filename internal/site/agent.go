@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -52,7 +53,9 @@ type agent struct {
 	tally  *tally
 	stored chan struct{} // tells the sender of a new scan
 
-	formatFits bool // the feed has given a fix
+	formatFits  bool // the feed has given a fix
+	watch       stallWatch
+	unreadSince atomic.Pointer[time.Time] // from the feed, if its first frames were waiting for the agent
 }
 
 // Run runs an agent until the context ends, or until its feed does and every scan has its verdicts.

@@ -86,11 +86,15 @@ func (a *agent) listen(address string) (feed, error) {
 
 // device reads a serial port or a pipe, or standard input for "-".
 func (a *agent) device(ctx context.Context, deliver func([]byte)) (err error) {
-	file := os.Stdin
+	file, idle := os.Stdin, false
 	if a.From != "-" {
+		idle = isIdlePipe(a.From)
 		if file, err = os.Open(a.From); err != nil {
 			return err
 		}
+	}
+	if !idle {
+		a.unreadSince.Store(unreadSince(file))
 	}
 	return a.readAll(ctx, file, deliver)
 }

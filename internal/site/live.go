@@ -2,8 +2,10 @@ package site
 
 import (
 	"context"
+	"math"
 	"time"
 
+	"coastpic/internal/formats/ais"
 	"coastpic/internal/formats/fix"
 )
 
@@ -12,6 +14,8 @@ const (
 	stalledAfter = 2500 * time.Millisecond
 	// What piled up meanwhile is read within this time. When any of it came is not known.
 	catchUp = time.Second
+	// A pipe may not say when it was last read, but only when it was made. A call for help must still show where to look.
+	longestWait = time.Hour
 )
 
 // follow makes a scan of a live feed at each whole second, until the feed or the context ends.
@@ -25,7 +29,6 @@ func (a *agent) follow(ctx context.Context, read feed) error {
 			}
 		})
 	}()
-	var watch stallWatch
 	var sensor vigil
 	var scannedMs int64
 	tick := time.NewTimer(untilWholeSecond())
@@ -33,9 +36,12 @@ func (a *agent) follow(ctx context.Context, read feed) error {
 		select {
 		case frame := <-frames:
 			now := time.Now()
-			sensor.note(a.hearLive(frame, now.UnixMilli(), watch.wake(now)), now)
+			if since := a.unreadSince.Swap(nil); since != nil {
+				a.watch.awake = *since
+			}
+			sensor.note(a.hearLive(frame, now.UnixMilli(), a.watch.wake(now)), now)
 		case <-tick.C:
-			watch.wake(time.Now())
+			a.watch.wake(time.Now())
 			if secondMs := time.Now().Truncate(time.Second).UnixMilli(); secondMs != scannedMs {
 				a.scan(secondMs, sensor.watching(time.Now()))
 				scannedMs = secondMs
@@ -58,32 +64,52 @@ func untilWholeSecond() time.Duration {
 
 func (a *agent) hearLive(frame []byte, nowMs int64, prompt bool) sign {
 	a.plot.keepTime(nowMs)
+	heldUpCall := !prompt && ais.IsCall(frame)
 	arrivedMs := nowMs
-	if !prompt {
+	if !prompt && !heldUpCall {
 		arrivedMs = fix.Untimed
 	}
 	fixes, shown := a.read(frame, arrivedMs)
-	if a.OwnClock && !prompt && len(fixes) > 0 {
+	if a.OwnClock && arrivedMs == fix.Untimed && len(fixes) > 0 {
 		a.refuse(fix.ErrUntimed)
 		return refused // which is the agent's own fault, and passes
 	}
 	for i := range fixes {
-		if f := &fixes[i]; a.OwnClock && f.SentMs != nowMs { // or else the reader has timed it by its arrival already
+		f := &fixes[i]
+		if a.OwnClock && f.SentMs != nowMs { // or else the reader has timed it by its arrival already
 			f.Shift(nowMs - f.SentMs)
 			f.AddTimeError(a.Format.delaySigmaS)
+		}
+		if f.SentMs == nowMs {
+			a.plot.makeWayFor(f)
+			if heldUpCall {
+				a.allowForWait(f)
+			}
 		}
 	}
 	return a.hear(fixes, shown, nowMs)
 }
 
-// stallWatch notices that the agent has been stopped. Stamping what waited for it with the time at
+// allowForWait widens a call for help by the way that its vessel may have made, on any course, while nobody read the feed.
+func (a *agent) allowForWait(f *fix.Fix) {
+	seconds := min(a.watch.away, longestWait).Seconds()
+	wayM := seconds * math.Hypot(f.Ve, f.Vn)
+	f.AddTimeError(seconds)
+	f.AddPositionError(0, wayM, wayM)
+	a.Format.reader.ForgetTimes() // or it would give this position again, with the vessel's name, as sure as ever
+}
+
+// stallWatch notices that the agent has been away. Stamping what waited for it with the time at
 // which it was read would show vessels where they were, as if they were there now.
-type stallWatch struct{ awake, doubtUntil time.Time }
+type stallWatch struct {
+	awake, doubtUntil time.Time
+	away              time.Duration // the last time
+}
 
 // wake reports whether a frame that is read now has only just come.
 func (w *stallWatch) wake(now time.Time) (prompt bool) {
 	if !w.awake.IsZero() && now.Sub(w.awake) > stalledAfter {
-		w.doubtUntil = now.Add(catchUp)
+		w.doubtUntil, w.away = now.Add(catchUp), now.Sub(w.awake)
 	}
 	w.awake = now
 	return now.After(w.doubtUntil)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/formats/ais"
 	"coastpic/internal/formats/fix"
 	"coastpic/internal/tracking/gaussian"
 )
@@ -38,7 +39,7 @@ type target struct {
 	label      string
 	news       bool // the fix has not been reported
 	reportedMs int64
-	mistimed   bool // the clock has leapt since the fix came, so its age is not known
+	mistimed   bool // its age is not known, as when the clock has leapt since it came
 }
 
 func newPlot(format Format) *plot { return &plot{format: format, targets: map[string]*target{}} }
@@ -87,6 +88,17 @@ func (p *plot) hear(f fix.Fix, nowMs int64) error {
 	}
 	t.Fix, t.news, t.mistimed = f, !f.Ends, false
 	return nil
+}
+
+// makeWayFor lets a fix that is timed by its arrival replace one that came just before it, whatever their times. In a backlog
+// that comes all at once, a message that is whole minutes old seems the newest. A call for help does not make way.
+func (p *plot) makeWayFor(f *fix.Fix) {
+	const burstMs = 1000
+	t := p.targets[f.Label]
+	if t == nil || p.format.numbered || f.SentMs-t.SentMs > burstMs || f.Lat == t.Lat && f.Lon == t.Lon {
+		return
+	}
+	t.mistimed = t.mistimed || !ais.CallsForHelp(t.Status) || ais.CallsForHelp(f.Status)
 }
 
 func samePointee(a, b *api.Particulars) bool { return a == b || a != nil && b != nil && *a == *b }
