@@ -222,14 +222,19 @@ func TestBoatsInAMarinaKeepTheirIDsThroughAnOutage(t *testing.T) {
 	}
 }
 
-// The radars have new labels for it, and have had to give it a new id by then.
+// Under a new label, the radars have had to give it a new id by then.
 func TestAMooredShipListsItsIDOnceItBroadcastsAgainAfterALongOutage(t *testing.T) {
+	t.Run("under its old label", func(t *testing.T) { moorThroughALongOutage(t, "") })
+	t.Run("under a new one", func(t *testing.T) { moorThroughALongOutage(t, "9") })
+}
+
+func moorThroughALongOutage(t *testing.T, labelAfter string) {
 	s, v := newSea(t), ship{}
 	s.report(receiver, v.sending(mmsi1))
 	s.steadily(30, radars, v)
 	id := s.trackOf(v).ID
 	s.run(400, nil)
-	v.label = "9"
+	v.label = labelAfter
 	s.steadily(60, radars, v)
 	s.report(receiver, v.sending(mmsi1))
 	s.steadily(30, radars, v)

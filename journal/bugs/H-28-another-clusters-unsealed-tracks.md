@@ -19,3 +19,5 @@ and to refuse them all would lose every cluster's last seconds at its upgrade (`
 
 **Attacked.** A cluster without an id, as bd2a8d3 founds them, neither marked its folders nor heeded another's mark. It now does both. And if the new mark could not be written, as on a full disk, the old one stayed and later had the cluster's own files deleted.
 It now goes with the files that it speaks for. A folder with no mark loses nothing. The tests are in `shelf/claim_test.go`.
+
+**Second reader.** The test that lost its mark had also lost its case, a file from a cluster that has an id. That is back, and passes (`TestUnsealedTracksThatNameAClusterAreBelievedOnlyThere`).

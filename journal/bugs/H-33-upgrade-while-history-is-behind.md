@@ -1,4 +1,4 @@
-# H-33 An upgrade while history was minutes behind lost the oldest tracks that were not sealed
+# H-33 An upgrade while history was minutes behind lost the oldest tracks that were not sealed (open in part)
 
 **How it showed.** A test held the writer still, and then changed the rules. With history about 80 s behind, every picture was stored. With about 150 s or more, the oldest were "not kept".
 Reports and their verdicts were all kept. It was the same whether or not a restart had begun ahead of history ([P-9](P-9-restarts-wait-for-history.md)).
@@ -26,3 +26,5 @@ Without that wait it passed 10 runs of 10. What the wait leaves out is a disk th
 **What is left.** If no replica's disk takes anything for over 150 s, the older pictures are nowhere (`TestTracksThatWereShownOutlastAnUpgradeAfterTheDiskHasHungForMinutes`, marked).
 A log on the same disk stops then too, and so do the pictures, so that takes a disk of history's own. To keep them, no picture could be shown until that had taken it, and the present must not depend on history's disk.
 And bd2a8d3 itself keeps only its newest 300 pictures, so if it is over 150 s behind, no later program can have the rest.
+
+**Second reader.** The test of the limit of 240 pages required this loss. Its successors still forbid a picture twice on the pages, but only the seal now bounds their number. The fixtures of `rescue_test.go` still make an earlier program's file, and require the same.

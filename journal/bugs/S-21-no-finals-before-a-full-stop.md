@@ -1,4 +1,4 @@
-# S-21 If every node was stopped for an upgrade, the last 10 s got no finals
+# S-21 If every node was stopped for an upgrade, the last 10 s got no finals (open in part)
 
 **How it showed.** A sector that took over 20 s after its handover never cut the finals of the seconds that were open at the stop.
 

@@ -36,3 +36,5 @@ which mends the first alone, and turns away reports that could have been saved. 
 It shows that nothing can be right *in time*. It does not excuse an id that is never listed once the mail resumes, which still happens if its sector has lost the vessel by then.
 The fault run that followed had four changes of id without `was`. Three were [S-26](S-26-ids-in-an-outage.md). In the fourth, both sectors had shown the vessel, and one gave way before the other had heard of it.
 A run of seed 3131 had two more. We replayed one: a sector that had been frozen gave way as soon as it heard its neighbour, whose `was` had the id 3 s later. To wait for that would only show the vessel twice for those seconds.
+
+**Second reader.** The checker's *an accepted broadcast is shown* now excuses a second only if the broadcast lay in another sector, and one of the two had no majority then or within a second. That is within the contract's "what a neighbour's mail has brought in time". It allows nothing for the time after the fault.

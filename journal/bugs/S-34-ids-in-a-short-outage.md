@@ -34,3 +34,5 @@ We tried not to hand on or list an id in those 15 s. That changed more ids witho
 
 **Test.** `TestIDsInAHarbourLastThroughAShortOutage`, `TestAGuestThatOutlastsItsHostListsItIfItWasMostOfTheTrack`, `TestASiteThatReturnsFirstFromAShortOutageExchangesNoIDs` and `TestVesselsAbreastKeepTheirIDsInTheFirstPictureAfterAShortOutage`.
 `TestIDsInAHarbourLastWhileOnePoorSiteAloneIsBack` is expected to fail.
+
+**Second reader.** The harbour's test lost its mark with the same outages and limits. The moored ship's test had been given a new label, in place of its old one: it now has both cases, and both pass.

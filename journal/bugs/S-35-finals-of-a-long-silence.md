@@ -11,3 +11,5 @@
 **Cost.** A replay for each. They are not streamed or stored, so after new rules they are gone.
 
 **Test.** `TestEverySecondOfALongOutageHasAFinal`. It failed first. `TestHistoryGoesOnAcrossAnOutage` had required the 404, and now requires the empty final.
+
+**Second reader.** The old test required the bug: the contract gives every second a final. The new one still requires the 404, for revision 0.

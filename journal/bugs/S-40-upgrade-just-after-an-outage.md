@@ -1,4 +1,4 @@
-# S-40 A kill and an upgrade just after an outage renamed nearly every vessel
+# S-40 A kill and an upgrade just after an outage renamed nearly every vessel (open in part)
 
 **Found by** the tester of the operator's tools.
 

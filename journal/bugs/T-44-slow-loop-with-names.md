@@ -23,3 +23,5 @@ Two followers that each add their own noise pass for two sensors, and a loop tha
 A site that filters an honest relay's tracks again, and claims more than they do, reads up to 2.1. If nothing else sees those vessels, it gives the reports of a sharp radar that the relay passes on with a margin.
 
 **Tests.** `TestASlowRingIsNotBelievedForNamingItsShips`, and those of `follow_test.go`. `TestARingIsNotBelievedThroughARadarThatHasJustBegunToFollowIt` is marked as expected to fail.
+
+**Second reader.** Both of the follower's old cases are in `follow_test.go`, with the same ring, noise and limits, and neither is marked.

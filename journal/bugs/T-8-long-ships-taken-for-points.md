@@ -62,3 +62,5 @@ and the note was tied to that MMSI, though the neighbour had long had it back. A
 - A relay of both of two radars left each vessel with under two feeds, so hulls were never ruled out, and points had 8 to 24 times the oracle's area. Two unrelated echoes now show a hull whatever else lists it, which gave 1.7 to 3.2.
   See `TestARelayOfBothRadarsDoesNotHideThatTheirVesselsArePoints`.
   That change made seed 11610 miss, where a loop blends three radars' echoes: 416 vessels counted as well seen, for 158 without it. [T-42](T-42-crowd-rules-hulls-out.md) mends it.
+
+**Second reader.** The six seeds that lost their mark, and those of T-27 and T-43, are held to the same limits, and now to the state's ANEES too. In the transcripts no id, flag or source changed. Sigmas grew, but for one track whose weights changed, and whose sigma fell from 23.2 to 22.7 m.

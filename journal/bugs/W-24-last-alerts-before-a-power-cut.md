@@ -1,4 +1,4 @@
-# W-24 An upgrade by a power cut lost the last alerts that were not of distress
+# W-24 An upgrade by a power cut lost the last alerts that were not of distress (open in part)
 
 **How it showed.** Every node was killed, and started with a program that had new rules. An alert of the last 20 s, other than of distress, was gone unless its cause had lasted.
 

@@ -18,3 +18,5 @@ A neighbour that takes over more than 10 s later, or 40 s earlier, still leaves 
 
 **Test.** `TestACallKeepsOneAlertThroughAnUpgradeFromAProgramThatReturnsNoCalls` and `TestACallWhoseMailWasLostIsRaisedAfterAnUpgradeFromAProgramThatReturnsNoCalls`.
 `TestAnUpgradeFromAnEarlierVersionKeepsWhatTheWatchHas` runs the old program itself, given `-earlier`. By a power cut it raised six second alerts with the fix switched off, and none with it.
+
+**Second reader.** The marked test gave a new program's handover a log without receipts, which is lost mail and not bd2a8d3. Its successor has the same call and the old handover, and is stricter: it has two more calls, and says which sector has the alert.

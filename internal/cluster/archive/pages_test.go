@@ -215,6 +215,21 @@ func TestAFileOfAnotherClustersUnsealedTracksIsNotBelieved(t *testing.T) {
 	}
 }
 
+func TestUnsealedTracksThatNameAClusterAreBelievedOnlyThere(t *testing.T) {
+	maker := nodeOfCluster(t, "one")
+	maker.recent.putNew(unsealedPictures(t))
+	for cluster, believed := range map[string]bool{"one": true, "another": false} {
+		a := nodeOfCluster(t, cluster)
+		if err := errors.Join(maker.saveUnsealed(), os.Link(maker.shelf.Path(0, shelf.UnsealedFile), a.shelf.Path(0, shelf.UnsealedFile))); err != nil {
+			t.Fatal(err)
+		}
+		a.takeOwnUnsealed()
+		if taken, _ := a.recent.list(); len(taken) > 0 != believed {
+			t.Errorf("the cluster %q takes %d pictures", cluster, len(taken))
+		}
+	}
+}
+
 func TestARollOfAnotherClusterIsNotBelieved(t *testing.T) {
 	w := newWorld(t, 1)
 	w.run(20)
