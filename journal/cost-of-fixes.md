@@ -68,6 +68,7 @@ The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+i
 | Notes, merges and splits get 503 while any sector is down, and evidence fails | W-11, H-10 |
 | A node that is cut off takes no write, and answers 503 to a token that it does not know | A-4, A-5 |
 | A second that an outage passed over has no revision 0 | S-7 |
+| Each empty final of a long outage takes a replay, and is not stored, so it is gone after an upgrade | S-35 |
 | After a long outage, a site can be left unread for 30 s, a replica can rest for 90 s, and history can be five minutes late | P-2 |
 | After a restart while history is over 30 s behind, exports and trails of that time get 503 until one replica has computed it again | P-9 |
 | While history is behind, all its tracks wait on disk and all its verdicts in memory: by arithmetic, 3 GB and 130 MB an hour on a node of the full coast. The tracks share a full disk's last 64 MiB with the log. After an upgrade, a stretch of the old rules waits for most replicas, and 5 s more for a frozen one | H-33 |
