@@ -18,6 +18,8 @@ const (
 	shortestSilenceMs = 5000
 	// So many senders of one MMSI are told apart.
 	mostSenders = 8
+	// The end of a leap is kept and told for so long. By then the neighbours have dropped the leap.
+	clearedKeptMs = 120_000
 )
 
 // Distrust is what stood against a broadcast when it was last heard. It is part of a Lesson, so its fields keep their meanings.
@@ -32,18 +34,52 @@ type Distrust struct {
 	Falseness float64        `json:"falseness,omitzero"`
 	Elsewhere gaussian.Plane `json:"elsewhere,omitzero"`
 	UnseenS   int32          `json:"unseen_s,omitzero"`
+	// Cleared makes it no doubt, but word that the leap of LeaptMs was found undone or settled, then and there.
+	Cleared bool `json:"cleared,omitzero"`
 
 	told bool // by a neighbour
 }
 
 func (d *Distrust) leap() leap { return leap{d.LeapM, d.LeaptMs, d.FromFirst} }
 
+func (d *Distrust) hasLeapt() bool { return length2(d.LeapM) > leapM*leapM }
+
 // isWithin reports whether a fix is as near as the sender could have sailed in some time.
 func (d *Distrust) isWithin(spanMs int64, fix *scene.Source, now *moment) bool {
+	return canSail(d.wayTo(now.place(&fix.Point)), spanMs)
+}
+
+func (d *Distrust) wayTo(lat, lon float64) gaussian.Vector {
+	scale := geo.ScaleAt(lat)
+	return gaussian.Vector{E: float64(geo.WrapLon(lon-d.Lon) * scale.EastM), N: float64((lat - d.Lat) * scale.NorthM)}
+}
+
+func canSail(way gaussian.Vector, spanMs int64) bool {
 	const slackM, fastestMps = 2000, 25
-	lat, lon := now.place(&fix.Point)
-	scale, reachM := geo.ScaleAt(lat), slackM+float64(fastestMps*float64(spanMs)/1000)
-	return gaussian.Vector{E: float64(geo.WrapLon(lon-d.Lon) * scale.EastM), N: float64((lat - d.Lat) * scale.NorthM)}.LengthM2() < reachM*reachM
+	reachM := slackM + float64(fastestMps*float64(spanMs)/1000)
+	return way.LengthM2() < reachM*reachM
+}
+
+// clearings are the entries that are Cleared, by MMSI.
+type clearings map[uint32][]*Distrust
+
+func clearingsIn(lists ...[]Distrust) clearings {
+	c := clearings{}
+	for _, list := range lists {
+		for k := range list {
+			if d := &list[k]; d.Cleared && len(c[d.MMSI]) < mostSenders {
+				c[d.MMSI] = append(c[d.MMSI], d)
+			}
+		}
+	}
+	return c
+}
+
+// outdate reports whether an entry's sender has since been heard without its leap.
+func (c clearings) outdate(d *Distrust) bool {
+	return d.hasLeapt() && slices.ContainsFunc(c[d.MMSI], func(since *Distrust) bool {
+		return since.HeardMs > d.HeardMs && canSail(d.wayTo(since.Lat, since.Lon), since.HeardMs-d.HeardMs)
+	})
 }
 
 // returnsAs reports whether a fix of its MMSI may be the sender's, heard anew. One that was heard all along is a namesake's.
@@ -56,12 +92,13 @@ func (d *Distrust) isUnknownTo(t *strand) bool {
 	return t.sinceMs > d.HeardMs || d.told && t.sinceMs > d.LeaptMs
 }
 
-// Leaps returns the broadcasts that a final memory has seen leap, for its neighbours. They hear a ship only from near
-// their border on, and can find all other doubts for themselves.
+// Leaps returns the broadcasts that a final memory has seen leap, or has lately cleared of a leap, for its neighbours. They
+// hear a ship only from near their border on, and can find all other doubts for themselves.
 func (m *Memory) Leaps() (leaps []Distrust) {
 	for _, d := range orEmpty(m).distrusted {
-		if leapt := d.leap(); leapt.isPlain() {
-			leaps = append(leaps, Distrust{MMSI: d.MMSI, HeardMs: d.HeardMs, Lat: d.Lat, Lon: d.Lon, LeapM: d.LeapM, LeaptMs: d.LeaptMs, FromFirst: d.FromFirst})
+		if d.hasLeapt() || d.Cleared {
+			d.Falseness, d.Elsewhere, d.UnseenS = 0, gaussian.Plane{}, 0
+			leaps = append(leaps, d)
 		}
 	}
 	return leaps
@@ -81,13 +118,15 @@ func distrustIn(lessons []Lesson, nowMs int64) (list []Distrust) {
 // recallDistrust gives its doubts back to each broadcast that returns from a silence with no past.
 func recallDistrust(list []Distrust, vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 	silent := map[uint32][]*Distrust{} // newest first
+	cleared := clearingsIn(list, now.Leaps)
+	stands := func(d *Distrust) bool { return !d.Cleared && !cleared.outdate(d) && len(silent[d.MMSI]) < mostSenders }
 	for k := range slices.Backward(list) {
-		if d := &list[k]; now.TimeMs-d.HeardMs >= shortestSilenceMs && len(silent[d.MMSI]) < mostSenders {
+		if d := &list[k]; now.TimeMs-d.HeardMs >= shortestSilenceMs && stands(d) {
 			silent[d.MMSI] = append(silent[d.MMSI], d)
 		}
 	}
 	for _, d := range now.Leaps {
-		if d.told = true; len(silent[d.MMSI]) < mostSenders {
+		if d.told = true; stands(&d) {
 			silent[d.MMSI] = append(silent[d.MMSI], &d)
 		}
 	}
@@ -133,7 +172,7 @@ func (d *Distrust) giveLeap(g *scene.Group, s *scene.Scene, sites siteList) {
 func noteDistrust(before []Distrust, vessels []vessel, s *scene.Scene, sites siteList, now *moment) []Distrust {
 	const worthKeeping = 0.1
 	var fresh []Distrust
-	listed, heard := map[uint32]bool{}, map[uint32][]*scene.Source{}
+	listed, leaping, heard := map[uint32]bool{}, map[uint32]bool{}, map[uint32][]*scene.Source{}
 	for k := range before {
 		listed[before[k].MMSI] = true
 	}
@@ -149,6 +188,7 @@ func noteDistrust(before []Distrust, vessels []vessel, s *scene.Scene, sites sit
 		}
 		if heard[fix.MMSI] = append(heard[fix.MMSI], fix); doubted {
 			lat, lon := now.place(&fix.Point)
+			leaping[fix.MMSI] = leaping[fix.MMSI] || v.leap.isPlain()
 			fresh = append(fresh, Distrust{
 				MMSI: fix.MMSI, HeardMs: now.TimeMs - int64(fix.AgeMs), Lat: lat, Lon: lon, LeapM: v.leap.wayM, LeaptMs: v.leap.afterMs, FromFirst: v.leap.fromFirst,
 				Falseness: v.falseness, Elsewhere: v.elsewhere, UnseenS: v.told.unseenS,
@@ -156,16 +196,31 @@ func noteDistrust(before []Distrust, vessels []vessel, s *scene.Scene, sites sit
 		}
 	}
 	var list []Distrust
+	cleared := clearingsIn(now.Leaps)
 	for _, d := range before {
 		isSame := func(fix *scene.Source) bool {
 			return d.isWithin(min(now.TimeMs-d.HeardMs, dormantMs), fix, now) || d.returnsAs(fix, sites, now)
 		}
-		if !slices.ContainsFunc(heard[d.MMSI], isSame) && now.TimeMs-d.HeardMs <= distrustKeptMs {
-			list = append(list, d)
+		switch k := slices.IndexFunc(heard[d.MMSI], isSame); {
+		case d.Cleared:
+			if now.TimeMs-d.HeardMs <= clearedKeptMs && !leaping[d.MMSI] {
+				list = append(list, d)
+			}
+		case k < 0:
+			if now.TimeMs-d.HeardMs <= distrustKeptMs && !cleared.outdate(&d) {
+				list = append(list, d)
+			}
+		case d.hasLeapt() && !leaping[d.MMSI]:
+			fresh = append(fresh, d.clearedAt(heard[d.MMSI][k], now))
 		}
 	}
 	list = append(list, fresh...)
 	return list[max(0, len(list)-mostDistrusted):]
+}
+
+func (d *Distrust) clearedAt(fix *scene.Source, now *moment) Distrust {
+	lat, lon := now.place(&fix.Point)
+	return Distrust{MMSI: d.MMSI, HeardMs: now.TimeMs, Lat: lat, Lon: lon, LeaptMs: d.LeaptMs, Cleared: true}
 }
 
 func (d *Distrust) code(c *codec) {
@@ -174,5 +229,5 @@ func (d *Distrust) code(c *codec) {
 	integers(c, &d.UnseenS)
 	c.floats(&d.Lat, &d.Lon, &d.Falseness, &d.Elsewhere.EE, &d.Elsewhere.EN, &d.Elsewhere.NN)
 	c.smallFloats(&d.LeapM[0], &d.LeapM[1])
-	c.flags(&d.FromFirst)
+	c.flags(&d.FromFirst, &d.Cleared)
 }

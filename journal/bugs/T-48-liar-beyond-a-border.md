@@ -11,3 +11,5 @@
 **Cost.** A new part in notices, each second while there is such a broadcast. It needs the mail, like all else at a border ([S-25](S-25-stalled-mail.md)).
 
 **Test.** `TestABroadcastThatHasLeaptIsStillDoubtedBeyondABorder`. It failed first.
+
+**Attacked** on live clusters. The first sector went on telling of a leap that had been undone in the second, so the ship was disputed again after any gap. Now a sector that hears a sender without its leap keeps and tells that for two minutes. It outdates the older word, which the first sector drops (`TestALeapThatIsUndoneBeyondABorderStaysUndone`, which failed first). If the mail stalls for all that time, the ship can still be disputed needlessly.
