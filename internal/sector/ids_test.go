@@ -284,3 +284,31 @@ func TestAMooredShipThatWasFirstHeardJustBeforeAStopIsShownUnderNewRules(t *test
 		}
 	}
 }
+
+// Both radars scan on, at any phase of the second. They drop one boat, and later give its label to another.
+func TestATrackThatWorkingRadarsHaveDroppedLeavesItsIDAndMMSIToNoOther(t *testing.T) {
+	for _, phaseS := range []float64{0, 0.1, 0.45, 0.8} {
+		for _, broadcastS := range []int{0, 20} {
+			for _, c := range []struct{ goneS, northM int }{{40, 500}, {120, 2000}, {120, 0}} {
+				var entries []logEntry
+				for second := range 200 + c.goneS {
+					nowS, reports := float64(second)+phaseS, []string{"other,n=9000,ve=3"}
+					if second < broadcastS {
+						entries = append(entries, scanEntry("ais", nowS, "1,ve=4,mmsi=235000001"))
+					}
+					if second < 60 || second > 60+c.goneS {
+						reports = append(reports, fmt.Sprintf("1,n=%d,ve=4", c.northM*min(1, second/60)))
+					}
+					entries = append(entries, scanEntry("a", nowS, reports...), scanEntry("b", nowS, reports...))
+				}
+				cuts := replay(sector.New(smallCoast(), 0), withEveryTick(entries, float64(200+c.goneS)), 0)
+				before, after := idsOf(cutAt(cuts, 50, 0)), cutAt(cuts, float64(120+c.goneS), 0)
+				for _, track := range after.Tiles[0].Tracks() {
+					if track.Sources[0].Label == "1" && (track.MMSI != 0 || slices.Contains(before, track.ID)) {
+						t.Errorf("at phase %v, after %+v, the newcomer is %s, with the MMSI %d; the ids were %v", phaseS, c, track.ID, track.MMSI, before)
+					}
+				}
+			}
+		}
+	}
+}

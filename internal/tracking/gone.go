@@ -138,6 +138,15 @@ func (m *Memory) strandsOf(chosen []bool) iter.Seq2[int, *strand] {
 	}
 }
 
+// hasDropped reports whether a site has scanned twice without a strand, and so has not merely fallen silent.
+func (s *site) hasDropped(t *strand, described *coast.Site) bool {
+	return s.newestMs-t.timeMs >= 7*s.expectedGapMs(t, described)/4
+}
+
+// isInAShadow reports whether it had switched off, and its sites work on. It must not get rid of its name that way. But another
+// vessel must not get it either, so it is known only by holding its course, and not for long.
+func (g *gone) isInAShadow() bool { return g.marks == nil && g.mmsi == 0 && g.darkMMSI != 0 }
+
 // describe yields those of the chosen vessels that could be known again, each with its place.
 func (m *Memory) describe(chosen []bool, now *moment) iter.Seq2[int32, gone] {
 	found := map[int32]gone{}
@@ -149,9 +158,7 @@ func (m *Memory) describe(chosen []bool, now *moment) iter.Seq2[int32, gone] {
 		if t.report.isBroadcast(described) && (g.mmsi == 0 || t.report.MMSI == m.vessels[t.vessel].mmsi) {
 			g.mmsi = t.report.MMSI
 		}
-		// A ship that has switched off must not get rid of its name in a shadow.
-		v := &m.vessels[t.vessel]
-		if (site.newestMs <= site.endMs(t, described) || v.dark && v.isSteady()) && len(g.marks) < mostMarks {
+		if !site.hasDropped(t, described) && len(g.marks) < mostMarks {
 			g.marks = append(g.marks, mark{int32(number), t.key})
 		}
 		found[t.vessel] = g
@@ -160,10 +167,11 @@ func (m *Memory) describe(chosen []bool, now *moment) iter.Seq2[int32, gone] {
 		for _, place := range slices.Sorted(maps.Keys(found)) {
 			g := found[place]
 			g.id, g.fix = m.vessels[place].id, m.vessels[place].fix
-			if v := &m.vessels[place]; v.isSteady() {
+			v := &m.vessels[place]
+			if v.isSteady() {
 				g.darkMMSI, g.particulars = v.mmsi, v.particulars
 			}
-			if (g.mmsi != 0 || g.marks != nil) && !yield(place, g) {
+			if (g.mmsi != 0 || g.marks != nil || v.dark && v.isSteady()) && !yield(place, g) {
 				return
 			}
 		}

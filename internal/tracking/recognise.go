@@ -234,7 +234,7 @@ func (x *returnerIndex) matchesOf(g *gone, at, tries int, now *moment) (matches 
 // too lately for another to have taken its berth.
 func (g *gone) isKnownByPlace(nowMs int64) bool {
 	const longestMs = 5 * 60_000
-	return g.marks != nil && !g.partial && nowMs-g.timeMs <= longestMs
+	return (g.marks != nil || g.isInAShadow()) && !g.partial && nowMs-g.timeMs <= longestMs
 }
 
 // plainMatches returns the matches that are far likelier than their rivals. Each one that is settled takes rivals from others.

@@ -28,6 +28,10 @@ func (g *gone) oddsOf(r *returner) float64 {
 	if seconds < 0 || seconds > goneKeptMs/1000 || !within(slackM, fastestMps) {
 		return 0
 	}
+	const longestShadowS = 60
+	if g.isInAShadow() && (seconds > longestShadowS || !within(nearM/2, driftMps+float64(g.speed()/8))) {
+		return 0
+	}
 	odds, shared := g.oddsByMotion(then, seconds), g.labelsShared(r)
 	for range min(shared, mostLabels) {
 		odds = float64(odds * perLabel)

@@ -39,7 +39,8 @@ type Ledger struct {
 	witnesses int // how many nodes must vouch for a credential
 	rounds    rounds
 
-	askedForLost time.Time // only the goroutine that polls uses it
+	askedForLost time.Time   // only the goroutine that polls uses it
+	polledSince  atomic.Bool // it became ready, and so has asked for any revocations that an admit gave up
 
 	restored []Credential  // from a backup, so the log may lack them
 	through  atomic.Uint64 // the table has every record of this node's replica up to this one; 0 without a replica
@@ -99,7 +100,7 @@ func (l *Ledger) Poll(name string, identity *pki.Identity, replicas int) error {
 // Ready says why the table cannot be trusted yet: until it has read past a record of its own,
 // it may lack a revocation.
 func (l *Ledger) Ready() error {
-	if !l.ready.Load() {
+	if !l.ready.Load() || l.identity != nil && !l.polledSince.Load() && l.log.Admits(LogName) > 0 {
 		return ErrUnsure
 	}
 	return nil

@@ -47,11 +47,12 @@ func (l *Ledger) keepPolling(ctx context.Context) {
 	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
 	for sleep.For(ctx, pollsApart) {
-		r := l.rounds.begin()
+		r, ready := l.rounds.begin(), l.ready.Load()
 		if r.findings = l.poll(ctx); r.sure {
 			l.olderPeers.Store(false)
 			l.reach(r.through)
 		}
+		l.polledSince.Store(ready)
 		l.rounds.end(r, l.log.Ready() == nil)
 		select {
 		case <-ticker.C:
