@@ -116,6 +116,7 @@ The rules are now number 93, so a cluster of bd2a8d3 goes through [an upgrade](.
 | the bus, for sites | `applied` and `current` (S-38, L-27) |
 | checkpoints | when each site ended a long silence (T-50), and each vessel last took up an id (W-48) |
 | acts, and the handover | where each label of a merge or a split was (`fixes`), and its last stray report (W-50) |
+| checkpoints, for merges | the id that each merged vessel came with (S-47) |
 | bookmarks | `openings` |
 | `unsealed.tracks`, pages, bookmarks and rolls | a mark of the cluster, of 8 to 20 bytes, where earlier programs pass over it. Files without one are still read (H-28). The checksum of `unsealed.tracks` is in its Parquet footer (H-36) |
 | the bus, for history | a peer can be asked for its pages (H-33) |

@@ -108,7 +108,10 @@ func (b *Book) rememberLabels(sides []api.Sighting) {
 	for e := range b.inForce(Now, api.PutNote) {
 		for _, id := range e.Line {
 			if side := slices.IndexFunc(sides, func(s api.Sighting) bool { return s.ID == id }); side >= 0 {
-				if e.Line[0] == id || len(e.Labels) == 0 {
+				gone := func(own api.ReportID) bool { return !slices.ContainsFunc(sides[side].Reports, own.SameLabel) }
+				if kept := slices.DeleteFunc(slices.Clone(e.Labels), gone); len(kept) > 0 {
+					e.Labels = kept // the side's others may have come by an earlier merge
+				} else if e.Line[0] == id || len(e.Labels) == 0 {
 					e.Labels = sides[side].Reports
 				}
 				break

@@ -19,6 +19,7 @@ type naming struct {
 	// provisional means that the live memory has made the id up, and the final has not yet confirmed it.
 	provisional bool
 	disownedS   int32 // for how long the final has not given it this id
+	own         ownName
 }
 
 // A former id is listed for this long.
@@ -281,7 +282,7 @@ func (v *vessel) inherit(from *vessel, nowMs int64) {
 	} else {
 		v.noteFormer(from.id, nowMs)
 	}
-	from.naming, from.everShown = naming{}, false
+	from.naming, from.everShown = naming{own: from.own}, false
 }
 
 // An id may change freely for this long.

@@ -38,6 +38,9 @@ func tether(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 	tetherStale(hosts, vessels, s, sites)
 	tetherDisplaced(hosts, vessels, s)
 	for a, b := range ruledMerges(s, sites, now) {
+		for _, g := range [...]int32{a, b, hostAtEnd(hosts, a), hostAtEnd(hosts, b)} {
+			vessels[g].noteMerged(now.TimeMs)
+		}
 		// Of two equals the one with the id stays the host, or the id would pass to the other, which would keep it after an undo.
 		if a, b = hostAtEnd(hosts, a), hostAtEnd(hosts, b); vessels[a].id == 0 && vessels[b].id != 0 {
 			a, b = b, a

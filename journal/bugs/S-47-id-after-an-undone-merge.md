@@ -2,12 +2,18 @@
 
 **Open in part. Found by** the random rulings of the tester of the clients.
 
-**How it shows.** In about one round in 40 of up to three merges and splits, all undone, a vessel has a new id and its old one is the other's. In about one in 100, a note stays with the id, and so with the wrong vessel.
+**How it showed.** In about one round in 40 of up to three merges and splits, all undone, a vessel had a new id and its old one was the other's. In about one in 100, a note stayed with the wrong vessel.
 
-**Cause.** The better seen of two merged vessels is shown, under the one id. If that is, or becomes, the other, the id passes to it, and an undo does not take it back.
+**Causes.** The better seen of two merged vessels is shown, under the one id. If that was, or became, the other, the id passed to it, and an undo did not take it back.
+And a second merge gave a note all the labels of the first as its own.
 
-**Fix, in part.** Of two that are seen equally well, the one with the id stays. To keep it when it is worse seen would show the worse estimate. To hand the id back, the memory would have to record whose it was, which has not been tried.
+**Fix.** Of two that are seen equally well, the one with the id stays. Each merged vessel remembers the id that it came with, and takes it back when they part (`tracking/own_id.go`).
+If a split is undone meanwhile, the older half's id is remembered. A note keeps the labels that it had. Of 900 seeded rounds of two or three acts, 45 failed before, and 5 of those still do.
 
-**Cost.** None.
+**What is left.** All five mix splits and merges. A half can rejoin its vessel over 1 km from the track that it was merged with, which is further than the watch looks. Or both halves' ids can have passed to other tracks.
+What a vessel was called before a merge is not handed over, so after an upgrade or a skip only the watch gives it back, by its labels.
 
-**Tests.** `TestAnIDStaysWithItsVesselWhenASplitAndAMergeAreUndone` failed first. `TestAnIDStaysWithItsVesselThoughTheOtherComesToBeBetterSeenWhileTheyAreMerged` is expected to fail.
+**Cost.** Three numbers for each vessel in a checkpoint.
+
+**Tests.** `TestAnIDStaysWithItsVesselWhenASplitAndAMergeAreUndone`, `TestAnIDStaysWithItsVesselThoughTheOtherComesToBeBetterSeenWhileTheyAreMerged` and `TestIDsAndNotesAreBackOnceRandomRulingsAreUndone` failed first.
+`TestIDsAndNotesAreBackOnceTheWorstRandomRulingsAreUndone` is expected to fail.

@@ -9,6 +9,9 @@ its distress alert marked that one, and a note written by the old id replaced th
 
 **Fix.** For 30 s after an undo or a split, the watch looks for the new track that has taken one side's labels from the merged one, and gives it that side's id as a former one, with its past.
 
-**Cost.** None. If all of a side's labels have changed during the merge, its old id still means the merged track.
+**Cost.** None.
 
 **Test.** `TestEachIDMeansItsOwnVesselAgainAfterAMergeIsUndone`, of which 10 cases in 12 failed first.
+
+**Attacked.** A half that was split off before the merge was missed ([W-55](W-55-parted-into-an-older-track.md)). So was a side whose labels had all changed during the merge, which now takes its own id back
+([S-47](S-47-id-after-an-undone-merge.md), `TestEachIDMeansItsOwnVesselAgainThoughAllItsLabelsChangedWhileItWasMerged`).
