@@ -111,7 +111,7 @@ The rules are now number 93, so a cluster of bd2a8d3 goes through [an upgrade](.
 | checkpoints | each vessel's last fix, and one entry for each vessel that has gone (S-32), and when each came back (S-34). In the watch, the last vessel that each has swallowed (S-33) |
 | checkpoints and handovers | the broadcasts that are in doubt (T-45); whether a note went to a neighbour's vessel (W-41) |
 | checkpoints and handovers | what a dark vessel that has gone last broadcast (T-46); the vessels that an outage has taken (S-40); where each vessel was (S-41) |
-| mail | a letter every 4 s for each site that reaches another sector, even with no reports (W-45); `leaps` in notices, and for two minutes the end of each (T-48) |
+| mail | a letter every 4 s for each site that reaches another sector, even with no reports (W-45); `leaps` in notices, and for two minutes the end of each (T-48); for 30 s, each broadcast that leaves a sector's reach (T-52) |
 | notices | a claim's former ids, and the lines of dark vessels' notes (W-46) |
 | the bus, for sites | `applied` and `current` (S-38, L-27) |
 | checkpoints | when each site ended a long silence (T-50), and each vessel last took up an id (W-48) |

@@ -1,15 +1,19 @@
 package sector_test
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
-// heardAtABorder runs two sectors for some seconds, in each of which a receiver may have one report, as parseReports reads it.
+// heardAtABorder runs two sectors for some seconds, in each of which a receiver may have reports, as parseReports reads them.
+// The first is given its label and MMSI.
 func heardAtABorder(seconds int, heard func(second int) string) *pair {
 	c := borderedCoast().Coast
 	c.Sites = slices.Clone(c.Sites)
@@ -18,7 +22,7 @@ func heardAtABorder(seconds int, heard func(second int) string) *pair {
 	for tenth := range 10 * seconds {
 		nowMs, second := milliseconds(float64(tenth)/10), tenth/10
 		if p.tick(nowMs); tenth%10 == 0 && heard(second) != "" {
-			reports := parseReports(second, "1,mmsi=235000001,"+heard(second))
+			reports := parseReports(second, strings.Fields("1,mmsi=235000001,"+heard(second))...)
 			p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: reports}})
 		}
 	}
@@ -55,5 +59,70 @@ func TestALeapThatIsUndoneBeyondABorderStaysUndone(t *testing.T) {
 		})
 		wantDisputed(t, p.cuts[1], 340, true)
 		wantDisputed(t, p.cuts[index], after.second+30, false)
+	}
+}
+
+// overTheBorder is a ship 2.6 km short of the border, whose broadcast lies 2.6 km beyond it in some seconds.
+func overTheBorder(lies func(second int) bool) func(int) string {
+	return func(second int) string {
+		if lies(second) {
+			return "e=2600"
+		}
+		return "e=-2600"
+	}
+}
+
+func TestALeapOverABorderIsDoubtedUntilItIsUndone(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		seconds int
+		lies    func(second int) bool
+	}{
+		{"for good", 200, func(s int) bool { return s >= 30 }},
+		{"out, back and out", 120, func(s int) bool { return s >= 10 && s < 30 || s >= 50 }},
+		{"one stray fix", 80, func(s int) bool { return s == 30 }},
+		{"soon back", 100, func(s int) bool { return s >= 30 && s < 50 }},
+		{"back after minutes", 360, func(s int) bool { return s >= 30 && s < 200 }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			p, index := heardAtABorder(c.seconds+15, overTheBorder(c.lies)), 0
+			if c.lies(c.seconds) {
+				index = 1
+			}
+			wantDisputed(t, p.cuts[index], c.seconds, c.lies(c.seconds))
+		})
+	}
+}
+
+// A label passes to a second ship with the same MMSI, while another label still has the first.
+func TestANamesakeBeyondABorderIsNotTakenForALeap(t *testing.T) {
+	p := heardAtABorder(100, func(second int) string {
+		return fmt.Sprintf("%s 2,mmsi=235000001,e=-2600", overTheBorder(func(s int) bool { return s >= 30 })(second))
+	})
+	wantDisputed(t, p.cuts[0], 80, false)
+	wantDisputed(t, p.cuts[1], 80, false)
+}
+
+func TestALeapOverABorderIsDoubtedAtOnce(t *testing.T) {
+	known.Bug(t, "T-52")
+	wantDisputed(t, heardAtABorder(50, overTheBorder(func(s int) bool { return s >= 30 })).cuts[1], 32, true)
+}
+
+func TestABroadcastThatFlitsOverABorderIsDoubted(t *testing.T) {
+	known.Bug(t, "T-52")
+	wantDisputed(t, heardAtABorder(80, overTheBorder(func(s int) bool { return s >= 30 && s%4 < 2 })).cuts[1], 61, true)
+}
+
+func TestALeapOverABorderRaisesAnAlertWithinAMinute(t *testing.T) {
+	known.Bug(t, "T-52")
+	p := heardAtABorder(90, overTheBorder(func(s int) bool { return s >= 30 }))
+	if !slices.ContainsFunc(slices.Concat(p.cuts[0], p.cuts[1]), func(c *sector.Cut) bool {
+		if !c.Watched() {
+			return false
+		}
+		_, changed := c.Watch()
+		return slices.ContainsFunc(changed, func(a api.Alert) bool { return a.Kind == api.AlertSpoof })
+	}) {
+		t.Error("neither sector has raised a spoof alert")
 	}
 }

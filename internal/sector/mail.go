@@ -75,7 +75,9 @@ func (m Mail) For(layout *coast.Layout, index int) (own Mail) {
 	}
 	for _, notice := range m.Notices {
 		notice.Claims = slices.DeleteFunc(slices.Clone(notice.Claims), func(c border.Claim) bool { return !claimed.Contains(c.Lat, c.Lon) })
-		notice.Leaps = slices.DeleteFunc(slices.Clone(notice.Leaps), func(d tracking.Distrust) bool { return !d.Cleared && !approaches.Contains(d.Lat, d.Lon) })
+		notice.Leaps = slices.DeleteFunc(slices.Clone(notice.Leaps), func(d tracking.Distrust) bool {
+			return !d.Cleared && d.LeftMs == 0 && !approaches.Contains(d.Lat, d.Lon)
+		})
 		own.Notices = append(own.Notices, partsOf(notice)...)
 	}
 	own.Standings = m.Standings

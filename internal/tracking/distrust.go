@@ -36,6 +36,8 @@ type Distrust struct {
 	UnseenS   int32          `json:"unseen_s,omitzero"`
 	// Cleared makes it no doubt, but word that the leap of LeaptMs was found undone or settled, then and there.
 	Cleared bool `json:"cleared,omitzero"`
+	// LeftMs makes it an exit, or the clearing of one. It is when the label was next reported, in another fusion's waters.
+	LeftMs int64 `json:"left_ms,omitzero"`
 
 	told bool // by a neighbour
 }
@@ -77,9 +79,10 @@ func clearingsIn(lists ...[]Distrust) clearings {
 
 // outdate reports whether an entry's sender has since been heard without its leap.
 func (c clearings) outdate(d *Distrust) bool {
-	return d.hasLeapt() && slices.ContainsFunc(c[d.MMSI], func(since *Distrust) bool {
-		return since.HeardMs > d.HeardMs && canSail(d.wayTo(since.Lat, since.Lon), since.HeardMs-d.HeardMs)
-	})
+	isLater := func(since *Distrust) bool {
+		return since.LeftMs == 0 && since.HeardMs > d.HeardMs && canSail(d.wayTo(since.Lat, since.Lon), since.HeardMs-d.HeardMs)
+	}
+	return d.hasLeapt() && (c.takeBack(d.MMSI, d.LeaptMs) || slices.ContainsFunc(c[d.MMSI], isLater))
 }
 
 // returnsAs reports whether a fix of its MMSI may be the sender's, heard anew. One that was heard all along is a namesake's.
@@ -92,11 +95,14 @@ func (d *Distrust) isUnknownTo(t *strand) bool {
 	return t.sinceMs > d.HeardMs || d.told && t.sinceMs > d.LeaptMs
 }
 
-// Leaps returns the broadcasts that a final memory has seen leap, or has lately cleared of a leap, for its neighbours. They
-// hear a ship only from near their border on, and can find all other doubts for themselves.
+// Leaps returns the broadcasts that a final memory has seen leap, or has lately cleared or seen leave, for its neighbours.
+// They hear a ship only from near their border on, and can find all other doubts for themselves.
 func (m *Memory) Leaps() (leaps []Distrust) {
 	for _, d := range orEmpty(m).distrusted {
-		if d.hasLeapt() || d.Cleared {
+		if d.isExit() && m.timeMs-d.LeftMs > exitToldMs {
+			continue
+		}
+		if d.hasLeapt() || d.Cleared || d.isExit() {
 			d.Falseness, d.Elsewhere, d.UnseenS = 0, gaussian.Plane{}, 0
 			leaps = append(leaps, d)
 		}
@@ -119,7 +125,9 @@ func distrustIn(lessons []Lesson, nowMs int64) (list []Distrust) {
 func recallDistrust(list []Distrust, vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 	silent := map[uint32][]*Distrust{} // newest first
 	cleared := clearingsIn(list, now.Leaps)
-	stands := func(d *Distrust) bool { return !d.Cleared && !cleared.outdate(d) && len(silent[d.MMSI]) < mostSenders }
+	stands := func(d *Distrust) bool {
+		return !d.Cleared && !d.isExit() && !cleared.outdate(d) && len(silent[d.MMSI]) < mostSenders
+	}
 	for k := range slices.Backward(list) {
 		if d := &list[k]; now.TimeMs-d.HeardMs >= shortestSilenceMs && stands(d) {
 			silent[d.MMSI] = append(silent[d.MMSI], d)
@@ -206,6 +214,8 @@ func noteDistrust(before []Distrust, vessels []vessel, s *scene.Scene, sites sit
 			if now.TimeMs-d.HeardMs <= clearedKeptMs && !leaping[d.MMSI] {
 				list = append(list, d)
 			}
+		case d.isExit():
+			list = d.keepExit(list, heard[d.MMSI], sites, now)
 		case k < 0:
 			if now.TimeMs-d.HeardMs <= distrustKeptMs && !cleared.outdate(&d) {
 				list = append(list, d)
@@ -225,7 +235,7 @@ func (d *Distrust) clearedAt(fix *scene.Source, now *moment) Distrust {
 
 func (d *Distrust) code(c *codec) {
 	integers(c, &d.MMSI)
-	integers(c, &d.HeardMs, &d.LeaptMs)
+	integers(c, &d.HeardMs, &d.LeaptMs, &d.LeftMs)
 	integers(c, &d.UnseenS)
 	c.floats(&d.Lat, &d.Lon, &d.Falseness, &d.Elsewhere.EE, &d.Elsewhere.EN, &d.Elsewhere.NN)
 	c.smallFloats(&d.LeapM[0], &d.LeapM[1])
