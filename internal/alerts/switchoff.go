@@ -20,6 +20,9 @@ func detectSwitchOffs(s *scene) {
 		if v.SwitchedOff = v.SwitchedOff || s.conditions.raised(silence); !v.SwitchedOff && !v.CameDark && !s.sensors.wouldStillHold(v.Heard, s.position(i)) {
 			continue
 		}
+		if !v.SwitchedOff && s.timeMs < v.ExcusedUntilMs {
+			continue
+		}
 		proofMs := int64(20_000)
 		if s.isStopped(i) && !s.tracks[i].Status.Given {
 			proofMs = 130_000 // a small craft at rest broadcasts every three minutes, and a receiver may drop it meanwhile
@@ -47,6 +50,9 @@ func (f *fleet) trustInherited(inherited func(id string) bool, sensors *sensors)
 		if v.MMSI == 0 {
 			v.MMSI, v.Particulars, v.BroadcastMs, v.ArrivedMs = t.MMSI, t.Particulars, f.timeMs, f.timeMs
 		}
+		if v.ExcusedUntilMs == 0 {
+			v.ExcusedUntilMs = f.timeMs + longestGapMs(t)
+		}
 		v.NamedMs = min(v.NamedMs, v.BroadcastMs-steadyMs)
 		for site := 0; site < len(sensors.sites) && !sensors.wouldStillHold(v.Heard, positionOf(&t.State)); site++ {
 			if w := (witness{Site: int32(site), TimeMs: f.timeMs}); sensors.sites[site].Kind == coast.AIS && sensors.wouldStillHold(w, positionOf(&t.State)) {
@@ -54,6 +60,14 @@ func (f *fleet) trustInherited(inherited func(id string) bool, sensors *sensors)
 			}
 		}
 	}
+}
+
+// longestGapMs is how long a transponder may take to send again.
+func longestGapMs(t *api.Track) int64 {
+	if speedOf(&t.State) < underWayMps {
+		return 180_000
+	}
+	return 30_000
 }
 
 // fellSilent reports whether a vessel's MMSI is no longer broadcast, while a radar or a camera still follows the vessel.

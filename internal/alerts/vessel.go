@@ -43,6 +43,7 @@ type vessel struct {
 	ArrivedMs            int64 // since when it has had that MMSI, without being away for long
 	CameDark             bool  // it has its MMSI only on a neighbour's word that it switched off
 	SwitchedOff          bool  // its silence has raised an alert, which an outage may have ended
+	ExcusedUntilMs       int64 // a stop for new rules may have swallowed its broadcasts, so its silence says nothing until then
 	Jump                 jump
 	ConfirmedS           int // the steps in which its broadcast was sighted and not disputed
 

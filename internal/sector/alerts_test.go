@@ -373,3 +373,24 @@ func TestAShipThatSwitchesOffAroundAnUpgradeRaisesOneAlert(t *testing.T) {
 		}
 	}
 }
+
+func TestAStopForNewRulesMakesNoSlowBroadcastASwitchOff(t *testing.T) {
+	f := newDuty(t)
+	f.reports = func(site string, second int) (reports []api.Report) {
+		for k := range 15 {
+			switch craft := fmt.Sprintf("%d,n=%d,ve=5", k, 600*k); {
+			case isRadar(site):
+				reports = append(reports, parseReports(second, craft)...)
+			case site == "ais" && second%30 == 2*k:
+				reports = append(reports, parseReports(second, fmt.Sprintf("%s,mmsi=%d", craft, 235_000_000+k))...)
+			}
+		}
+		return reports
+	}
+	f.run(100)
+	f.second += 35
+	f.upgrade()
+	if f.run(120); len(f.alerts(api.AlertAISOff)) > 0 {
+		t.Errorf("the alerts are %s", asJSON(f.alerts(api.AlertAISOff)))
+	}
+}

@@ -87,6 +87,31 @@ func (t *strand) leapFrom(former strand) {
 	t.leap, t.visitedM = former.leap, former.visitedM
 }
 
+// leapFromGone gives the same to a broadcast that is heard anew after a short silence, further from its course than it can have sailed.
+func leapFromGone(list []gone, s *scene.Scene, sites siteList, now *moment) {
+	const longestMs, slackM, slackMps, sigmas = 120_000, 200, 3, 4
+	silent := map[uint32]*gone{}
+	for k := range list {
+		if g := &list[k]; g.mmsi != 0 && now.TimeMs-g.timeMs <= longestMs {
+			silent[g.mmsi] = g
+		}
+	}
+	for i := 0; i < len(s.Sources) && len(silent) > 0; i++ {
+		source := &s.Sources[i]
+		if !source.Broadcast || source.Former != none || silent[source.MMSI] == nil {
+			continue
+		}
+		g, t := silent[source.MMSI], sites.strandOf(source)
+		then := fix{timeMs: t.timeMs, lat: t.report.Lat, lon: t.report.Lon, ve: t.report.Ve, vn: t.report.Vn}
+		seconds := float64(then.timeMs-g.timeMs) / 1000
+		sigmaM, _ := t.report.sigmas()
+		reachM := slackM + float64(sigmas*(sigmaM+math.Sqrt(g.varianceM2))) + float64((slackMps+g.speed()+max(g.speed(), then.speed()))*seconds)
+		if way := g.wayTo(&then, seconds); seconds > 0 && t.leap == (leap{}) && way.LengthM2() > reachM*reachM && way.LengthM2() < doubtedWithinM*doubtedWithinM {
+			t.leap = leap{wayM: [2]float32{float32(way.E), float32(way.N)}, afterMs: g.timeMs}
+		}
+	}
+}
+
 // followLeap brings a vessel's leap up to date. The sites that heard it before the leap vote on it. Those that came later know
 // nothing, so they take it up, and can then see it undone.
 func (q *inquiry) followLeap(g int32, sites siteList) {

@@ -89,3 +89,22 @@ func TestALeapFromAProvenPlaceCannotBeWaitedOut(t *testing.T) {
 	s.steadily(600, both, v.movedNorth(600))
 	s.wantFlags(v.movedNorth(600), api.Disputed)
 }
+
+func TestALeapInAShortSilenceIsDoubtedAndATurnIsNot(t *testing.T) {
+	for _, silentS := range []int{8, 14, 20, 40, 100} {
+		for _, lies := range []bool{true, false} {
+			s, v, other := newSea(t), ship{label: "1", ve: 5, sigma: 4, mmsi: mmsi1}, ship{label: "2", n: -9000, sigma: 4, mmsi: mmsi1 + 1}
+			s.steadily(30, receiver, v, other)
+			s.steadily(silentS, receiver, other)
+			back := v.movedNorth(2000)
+			if !lies { // it turned about as it fell silent
+				back = v
+				back.e, back.ve = 2*30*v.ve, -v.ve
+			}
+			s.steadily(30, receiver, back, other)
+			if track := s.trackOf(back); lies && !s.covers(track, v) || !lies && track.Flags&api.Disputed != 0 {
+				t.Errorf("after %d s of silence, if it lies (%v), the track is %+v", silentS, lies, track)
+			}
+		}
+	}
+}

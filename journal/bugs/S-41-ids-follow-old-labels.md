@@ -17,3 +17,4 @@ A vessel that turns about or leaves its berth during a stop of a minute now gets
 **Still open:** vessels whose labels are exchanged at just that time still exchange their ids, if they lie within about seven sigmas of each other. A tighter test would part ordinary vessels from their ids. `TestIDsStayWithCloseVesselsThoughASiteIsRenumberedInAnUpgrade` is expected to fail.
 
 **Test.** `TestIDsStayWithTheirVesselsThoughASiteIsRenumberedInAnUpgrade`. It failed first.
+A convoy that slows during a stop, so that each lies where its follower was heading, can exchange ids too. It does so with the same rules as well ([S-32](S-32-ids-after-a-long-outage.md)).
