@@ -30,6 +30,17 @@ We traced the rise on one node that carried the full coast alone, beside one of 
 Half of the difference was the collector: more is kept alive, so the heap's budget left less room for garbage ([P-2](bugs/P-2-repeats.md)). The budget is now 150 MiB larger.
 Most of the rest was the tracker, whose strands have grown from 168 bytes to 216, and its checkpoints. The accounts of connections and the notes of verdicts took under 1% each.
 
+After the last fixes, on a third such machine. Only a leap over a border, the ids of parted vessels and P-11 were mended later.
+
+| | bd2a8d3 | 667c994, but for those |
+| --- | --- | --- |
+| picture, 99th percentile | 292 ms (278 to 347) | 401 ms (385 to 411) |
+| final, 99th percentile | 10.70 s (10.69 to 10.73) | 10.78 s (10.77 to 10.80) |
+| acknowledgement, median | 4 ms (3 to 5) | 20 ms (20 to 21) |
+| acknowledgement, 99th percentile | 36 ms (32 to 38) | 44 ms (44 to 53) |
+| cores of the busiest node | 1.49 (1.43 to 1.57) | **1.90** (1.88 to 2.03) |
+| peak memory of the largest node | 1,820 MiB (1,818 to 1,829) | **2,064 MiB** (2,056 to 2,077) |
+
 ## Accuracy
 Areas are over the oracle's. These were measured as each change was made, and not on the last code.
 

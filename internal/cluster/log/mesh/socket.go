@@ -30,7 +30,7 @@ func (s *socket) Read(into []byte) (int, error) { return s.reader.Read(into) }
 
 // readInTime waits at least twice, since it may be this process that was silent.
 func (s *socket) readInTime(into []byte) (n int, err error) {
-	for range 2 * s.stretch.Load() {
+	for wait := int64(1); wait <= 2*s.stretch.Load(); wait++ { // the links may be found slow meanwhile
 		_ = s.SetReadDeadline(time.Now().Add(s.patience / 2)) // it fails only as the read will
 		if n, err = s.Conn.Read(into); !errors.Is(err, os.ErrDeadlineExceeded) {
 			break
