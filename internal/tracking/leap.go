@@ -87,28 +87,35 @@ func (t *strand) leapFrom(former strand) {
 	t.leap, t.visitedM = former.leap, former.visitedM
 }
 
-// leapFromGone gives the same to a broadcast that is heard anew after a short silence, further from its course than it can have sailed.
+// leapFromGone does the same for a broadcast that is heard anew after a short silence, further from its course than it can have sailed.
+// Where several ships have gone with its MMSI, nothing says which it is.
 func leapFromGone(list []gone, s *scene.Scene, sites siteList, now *moment) {
-	const longestMs, slackM, slackMps, sigmas = 120_000, 200, 3, 4
-	silent := map[uint32]*gone{}
+	const longestMs = 120_000
+	silent := map[uint32][]*gone{}
 	for k := range list {
 		if g := &list[k]; g.mmsi != 0 && now.TimeMs-g.timeMs <= longestMs {
-			silent[g.mmsi] = g
+			silent[g.mmsi] = append(silent[g.mmsi], g)
 		}
 	}
 	for i := 0; i < len(s.Sources) && len(silent) > 0; i++ {
-		source := &s.Sources[i]
-		if !source.Broadcast || source.Former != none || silent[source.MMSI] == nil {
-			continue
+		if source := &s.Sources[i]; source.Broadcast && source.Former == none && len(silent[source.MMSI]) == 1 {
+			sites.strandOf(source).leapAfter(&silent[source.MMSI][0].fix)
 		}
-		g, t := silent[source.MMSI], sites.strandOf(source)
-		then := fix{timeMs: t.timeMs, lat: t.report.Lat, lon: t.report.Lon, ve: t.report.Ve, vn: t.report.Vn}
-		seconds := float64(then.timeMs-g.timeMs) / 1000
-		sigmaM, _ := t.report.sigmas()
-		reachM := slackM + float64(sigmas*(sigmaM+math.Sqrt(g.varianceM2))) + float64((slackMps+g.speed()+max(g.speed(), then.speed()))*seconds)
-		if way := g.wayTo(&then, seconds); seconds > 0 && t.leap == (leap{}) && way.LengthM2() > reachM*reachM && way.LengthM2() < doubtedWithinM*doubtedWithinM {
-			t.leap = leap{wayM: [2]float32{float32(way.E), float32(way.N)}, afterMs: g.timeMs}
-		}
+	}
+}
+
+func (t *strand) leapAfter(last *fix) {
+	const slackM, slackMps, sigmas = 200, 3, 4
+	then := fix{timeMs: t.timeMs, lat: t.report.Lat, lon: t.report.Lon, ve: t.report.Ve, vn: t.report.Vn}
+	seconds := float64(then.timeMs-last.timeMs) / 1000
+	sigmaM, _ := t.report.sigmas()
+	reachM := slackM + float64(sigmas*(sigmaM+math.Sqrt(last.varianceM2))) + float64((slackMps+last.speed()+max(last.speed(), then.speed()))*seconds)
+	switch way := last.wayTo(&then, seconds); {
+	case seconds <= 0, way.LengthM2() <= reachM*reachM:
+	case t.leap.isPlain() && way.Plus(-1, t.leap.back()).LengthM2() < reachM*reachM: // it is back where it leapt from
+		t.leap.wayM = [2]float32{}
+	case t.leap == leap{} && way.LengthM2() < doubtedWithinM*doubtedWithinM:
+		t.leap = leap{wayM: [2]float32{float32(way.E), float32(way.N)}, afterMs: last.timeMs}
 	}
 }
 

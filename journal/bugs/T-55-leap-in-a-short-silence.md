@@ -11,3 +11,5 @@
 **Cost.** An honest namesake that first appears within 20 km and two minutes of another's last broadcast is disputed, until radars bear it out. A leap that the ship could have sailed in its silence cannot be seen.
 
 **Test.** `TestALeapInAShortSilenceIsDoubtedAndATurnIsNot`. It failed first.
+
+**Attacked** on live clusters. At first a leap that was undone in the silence stayed disputed for good, and so did one of two honest ships with one MMSI. Both are mended (`TestAShortSilenceLeavesNoDoubtOnALeapThatItUndoesOrOnNamesakes`).

@@ -15,3 +15,5 @@ A sector that first hears the labels after a turn must now find them side by sid
 Two labels without an MMSI, over 500 m apart, lose their merge if the vessel turns sharply and then enters a sector that has not heard them. That was so only after three minutes.
 
 **Tests.** `TestARulingOnALabelThatHasEndedLeavesItsNextVesselAlone`, `TestAMergeOfACoastingTrackDoesNotPassToTheNextVesselWithItsLabel` and `TestAMergeHoldsAfterAGapThoughItsRadarsReportInTurn`.
+
+**Attacked** on a live cluster. The second track of a merge got no places, so half of all such merges still hid the vessel. It is mended (`TestAMergeSaysWhereTheLabelsOfBothItsTracksAre`).

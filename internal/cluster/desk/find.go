@@ -95,6 +95,7 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 		}
 	case oneTrack:
 		found.describeTrack(memory, cut.LiveTracks(), q)
+		found.Fixes = cut.Fixes(found.Reports)
 	}
 	if q.Key != "" {
 		found.prepareWrite(cut, memory, q)
@@ -112,7 +113,7 @@ func (f *findings) prepareWrite(cut *sector.Cut, memory *alerts.Memory, q questi
 		f.Earlier, f.UnderWay = &api.Act{ID: q.Key, Request: receipt.Request}, receipt.EffectMs > memory.TimeMs
 	}
 	if q.Topic == oneTrack {
-		f.RulingsUsedMs, f.NowMs, f.Fixes = cut.RulingsUsedMs(), memory.TimeMs, cut.Fixes(f.Reports)
+		f.RulingsUsedMs, f.NowMs = cut.RulingsUsedMs(), memory.TimeMs
 	}
 	switch {
 	case q.Topic == oneAct:

@@ -124,3 +124,14 @@ func TestARulingOnALabelThatHasEndedLeavesItsNextVesselAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestAMergeSaysWhereTheLabelsOfBothItsTracksAre(t *testing.T) {
+	n := newStageNode(t, 0, shipsAtBothSites(2))
+	n.run(20)
+	n.must("POST /v1/tracks/merge", fmt.Sprintf(`{"tracks": [{"id": %q}, {"id": %q}]}`, n.trackIn(0, 0), n.trackIn(0, 1)))
+	for _, side := range n.must("GET /v1/acts", "").Acts[0].Tracks {
+		if len(side.Fixes) != len(side.Reports) || len(side.Reports) == 0 {
+			t.Errorf("one side is %+v", side)
+		}
+	}
+}
