@@ -468,3 +468,15 @@ func TestOnlyTheHullOfAVesselThatIsSeenHidesABroadcast(t *testing.T) {
 		})
 	}
 }
+
+// For one second a beacon's MMSI lay on a track 3 km from it. An alert stays where it was raised.
+func TestABeaconWhoseTrackLeapsGetsAnAlertWhereItIs(t *testing.T) {
+	s := newStage(t)
+	beacon := s.add("A", 970_000_102, vector{3000, 0}, vector{})
+	s.run(1)
+	beacon.Lat, beacon.Lon = origin.Lat, origin.Lon
+	s.run(5)
+	if all := s.expect("distress [A]", "distress [A]"); (point{all[1].Lat, all[1].Lon}).distanceM(origin) > 10 {
+		t.Errorf("the alerts are %+v", all)
+	}
+}

@@ -2,6 +2,7 @@ package alerts
 
 import (
 	"cmp"
+	"strconv"
 	"sync"
 
 	"coastpic/api"
@@ -148,7 +149,7 @@ func (d *distress) heedTrack(i int) {
 
 func (d *distress) heedReport(call Call) {
 	i, shown := d.labelled()[siteLabel{call.Site, call.Label}]
-	if !shown {
+	if !shown || call.at().distanceM(d.position(i)) > oneCallerM { // its label may have gone to another vessel since
 		i, shown = d.byMMSI[call.MMSI]
 		shown = shown && call.at().distanceM(d.position(i)) <= oneCallerM
 	}
@@ -181,6 +182,8 @@ func (d *distress) heed(caller Caller, track int, site string, rank api.Rank, st
 	if open {
 		about = d.conditions.all[place].Subject
 		d.conditions.worsen(about, rank, 0)
+	} else if d.conditions.begun(about) { // its track has leapt away
+		about.Place += " " + strconv.FormatInt(d.timeMs, 10)
 	}
 	held := d.conditions.hold(about, site, 0, func() api.Alert {
 		alert.Reason = describeCall(caller.MMSI, status, d.nameOf(caller, track))
@@ -207,14 +210,15 @@ func (d *distress) find(caller Caller, track string) (place int, open bool) {
 		return place, true
 	}
 	for _, place := range newest(d.byTrack[track]) {
-		known := d.conditions.all[place].Caller.MMSI
-		if track != "" && (known == caller.MMSI || min(known, caller.MMSI) == 0) {
+		c := &d.conditions.all[place]
+		near := c.Caller.at() == point{} || c.Caller.at().distanceM(caller.at()) <= d.reachM(c) // the first version kept no place
+		if known := c.Caller.MMSI; track != "" && near && (known == caller.MMSI || min(known, caller.MMSI) == 0) {
 			return place, true
 		}
 	}
 	for _, place := range newest(d.byNumber[caller.MMSI]) {
 		c := &d.conditions.all[place]
-		reachM := oneCallerM + float64(fastestMps*secondsOf(d.timeMs-c.HeldMs))
+		reachM := d.reachM(c)
 		if caller.MMSI == 0 {
 			reachM = oneNamelessCallerM
 		}
@@ -223,6 +227,11 @@ func (d *distress) find(caller Caller, track string) (place int, open bool) {
 		}
 	}
 	return 0, false
+}
+
+// reachM is how far off a condition's caller may be by now. An alert stays where it was raised, so one further off needs its own.
+func (d *distress) reachM(c *condition) float64 {
+	return oneCallerM + float64(fastestMps*secondsOf(d.timeMs-c.HeldMs))
 }
 
 // newest bounds a search among callers that a flood has made alike. To miss one only raises a second alert.

@@ -2,6 +2,7 @@ package sector_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -520,5 +521,32 @@ func TestAShipIsMissedThoughItWasItsReceiversLastInTheSector(t *testing.T) {
 	})
 	if len(all) != 1 {
 		t.Errorf("the alerts are %s", asJSON(all))
+	}
+}
+
+// A receiver's label passes between a beacon and a ship 3 km away.
+func TestADistressAlertLiesWhereItsBeaconIs(t *testing.T) {
+	const beacon, passesS = "1,mmsi=970000102,status=14", 14
+	for name, c := range map[string]struct {
+		before, after string
+		lateS         float64
+	}{
+		"its one call comes late":                 {"", "1,e=3000", 3},
+		"its MMSI was on the ship for one report": {"1,e=3000,mmsi=970000102,status=14", beacon, 0},
+	} {
+		entries := []logEntry{scanEntry("ais", passesS, beacon)}
+		entries[0].stampMs += int64(1000 * c.lateS)
+		if c.before != "" {
+			entries = append(entries, scanEntry("a", passesS-1, c.before))
+		}
+		for second := passesS + 1.0; second < 30; second++ {
+			entries = append(entries, scanEntry("ais", second, c.after))
+		}
+		slices.SortStableFunc(entries, func(a, b logEntry) int { return int(a.stampMs - b.stampMs) })
+		memory, _ := cutAt(replay(sector.New(smallCoast(), 0), withEveryTick(entries, 31), 0), 29, 0).Watch()
+		place := parseReport(beacon, passesS)
+		if all := memory.Alerts(alerts.Now); !slices.ContainsFunc(all, func(a api.Alert) bool { return a.Kind == api.AlertDistress && math.Abs(a.Lon-place.Lon) < 0.001 }) {
+			t.Errorf("if %s, the alerts are %s", name, asJSON(all))
+		}
 	}
 }

@@ -66,6 +66,7 @@ type gone struct {
 	marks []mark
 	// partial means that it comes from a list which lacks its neighbours, so that nothing shows whether one of them fits better.
 	partial bool
+	leapt   bool // so its fix may be a stray
 }
 
 // mark is a site's label.
@@ -158,6 +159,7 @@ func (m *Memory) describe(chosen []bool, now *moment) iter.Seq2[int32, gone] {
 		if t.report.isBroadcast(described) && (g.mmsi == 0 || t.report.MMSI == m.vessels[t.vessel].mmsi) {
 			g.mmsi = t.report.MMSI
 		}
+		g.leapt = g.leapt || t.leap.isPlain()
 		if !site.hasDropped(t, described) && len(g.marks) < mostMarks {
 			g.marks = append(g.marks, mark{int32(number), t.key})
 		}
@@ -248,6 +250,7 @@ func (g *gone) code(c *codec) {
 	integers(c, &g.id)
 	integers(c, &g.mmsi, &g.darkMMSI)
 	c.particulars(&g.particulars)
+	c.flags(&g.leapt)
 	g.fix.code(c)
 	list(c, &g.marks, func(m *mark) {
 		integers(c, &m.site)

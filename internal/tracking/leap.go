@@ -88,7 +88,7 @@ func (t *strand) leapFrom(former strand) {
 }
 
 // leapFromGone does the same for a broadcast that is heard anew after a short silence, further from its course than it can have sailed.
-// Where several ships have gone with its MMSI, nothing says which it is.
+// Where several ships have gone with its MMSI, nothing says which it is, so a leap can only be undone.
 func leapFromGone(list []gone, s *scene.Scene, sites siteList, now *moment) {
 	const longestMs = 120_000
 	silent := map[uint32][]*gone{}
@@ -98,23 +98,31 @@ func leapFromGone(list []gone, s *scene.Scene, sites siteList, now *moment) {
 		}
 	}
 	for i := 0; i < len(s.Sources) && len(silent) > 0; i++ {
-		if source := &s.Sources[i]; source.Broadcast && source.Former == none && len(silent[source.MMSI]) == 1 {
-			sites.strandOf(source).leapAfter(&silent[source.MMSI][0].fix)
+		source := &s.Sources[i]
+		if !source.Broadcast || source.Former != none || len(silent[source.MMSI]) > mostSenders {
+			continue
+		}
+		for _, g := range silent[source.MMSI] {
+			sites.strandOf(source).leapAfter(&g.fix, len(silent[source.MMSI]) == 1 && !g.leapt)
 		}
 	}
 }
 
-func (t *strand) leapAfter(last *fix) {
+func (t *strand) leapAfter(last *fix, trusted bool) {
 	const slackM, slackMps, sigmas = 200, 3, 4
 	then := fix{timeMs: t.timeMs, lat: t.report.Lat, lon: t.report.Lon, ve: t.report.Ve, vn: t.report.Vn}
 	seconds := float64(then.timeMs-last.timeMs) / 1000
 	sigmaM, _ := t.report.sigmas()
 	reachM := slackM + float64(sigmas*(sigmaM+math.Sqrt(last.varianceM2))) + float64((slackMps+last.speed()+max(last.speed(), then.speed()))*seconds)
 	switch way := last.wayTo(&then, seconds); {
-	case seconds <= 0, way.LengthM2() <= reachM*reachM:
+	case seconds <= 0:
+	case way.LengthM2() <= reachM*reachM:
+		if last.timeMs <= t.leap.afterMs+secondMs && way.Plus(1, t.leap.back()).LengthM2() > reachM*reachM { // its last fix was a stray
+			t.leap.wayM = [2]float32{}
+		}
 	case t.leap.isPlain() && way.Plus(-1, t.leap.back()).LengthM2() < reachM*reachM: // it is back where it leapt from
 		t.leap.wayM = [2]float32{}
-	case t.leap == leap{} && way.LengthM2() < doubtedWithinM*doubtedWithinM:
+	case trusted && t.leap == leap{} && way.LengthM2() < doubtedWithinM*doubtedWithinM:
 		t.leap = leap{wayM: [2]float32{float32(way.E), float32(way.N)}, afterMs: last.timeMs}
 	}
 }

@@ -110,11 +110,12 @@ func TestALeapInAShortSilenceIsDoubtedAndATurnIsNot(t *testing.T) {
 }
 
 func TestAShortSilenceLeavesNoDoubtOnALeapThatItUndoesOrOnNamesakes(t *testing.T) {
-	for _, silentS := range []int{20, 45, 100} {
+	for _, c := range [][2]int{{30, 20}, {30, 45}, {30, 100}, {1, 20}, {1, 45}, {1, 100}} {
+		liesS, silentS := c[0], c[1]
 		s, v, other := newSea(t), ship{label: "1", ve: 5, sigma: 4, mmsi: mmsi1}, ship{label: "2", n: -19_000, sigma: 4, mmsi: mmsi1 + 1}
 		twins := []ship{{label: "3", n: 9000, ve: 5, sigma: 4, mmsi: mmsi1 + 2}, {label: "4", n: 15_000, ve: 5, sigma: 4, mmsi: mmsi1 + 2}}
 		s.steadily(30, receiver, v, other, twins[0], twins[1])
-		s.steadily(30, receiver, v.movedNorth(2000), other, twins[0], twins[1])
+		s.steadily(liesS, receiver, v.movedNorth(2000), other, twins[0], twins[1])
 		s.steadily(silentS, receiver, other)
 		s.steadily(60, receiver, v, other, twins[0], twins[1])
 		for _, honest := range append(twins, v) {

@@ -13,3 +13,4 @@
 **Test.** `TestALeapInAShortSilenceIsDoubtedAndATurnIsNot`. It failed first.
 
 **Attacked** on live clusters. At first a leap that was undone in the silence stayed disputed for good, and so did one of two honest ships with one MMSI. Both are mended (`TestAShortSilenceLeavesNoDoubtOnALeapThatItUndoesOrOnNamesakes`).
+So did a ship whose last fix before the silence was a stray. One whose only fix was a stray, 100 s before its next, still stays disputed.
