@@ -108,6 +108,20 @@ func TestALeapOverABorderIsDoubtedAtOnce(t *testing.T) {
 	wantDisputed(t, heardAtABorder(50, overTheBorder(func(s int) bool { return s >= 30 })).cuts[1], 32, true)
 }
 
+func TestALeapOverABorderInAShortSilenceIsDoubted(t *testing.T) {
+	known.Bug(t, "T-52")
+	p := heardAtABorder(200, func(second int) string {
+		switch {
+		case second < 30:
+			return "e=-3000"
+		case second < 135: // its receiver is silent too, so its strand lasts 90 s
+			return ""
+		}
+		return "e=4000"
+	})
+	wantDisputed(t, p.cuts[1], 180, true)
+}
+
 func TestABroadcastThatFlitsOverABorderIsDoubted(t *testing.T) {
 	known.Bug(t, "T-52")
 	wantDisputed(t, heardAtABorder(80, overTheBorder(func(s int) bool { return s >= 30 && s%4 < 2 })).cuts[1], 61, true)

@@ -15,5 +15,6 @@
 **Still wrong,** each with a marked test:
 
 - The word goes with a final's notice, so the leap is believed for 3 s or so in the finals, and about 13 s in revision 0 (`TestALeapOverABorderIsDoubtedAtOnce`). Until then the second sector has nothing to tell it from any new ship.
+- One that is silent for 15 s first has no strand left to depart from, and is believed for good (`TestALeapOverABorderInAShortSilenceIsDoubted`). A tester of this fix found that, and no fix was tried.
 - A broadcast that is heard in both places by turns is believed in both (`TestABroadcastThatFlitsOverABorderIsDoubted`). Two honest ships that share an MMSI and a label look just the same.
 - The watch times a `spoof` alert by the jumps that it has seen itself. In the next sector a liar is `disputed`, but its alert comes as for one that radars do not see: after 400 s where there are few. One that was open ends as the liar crosses (`TestALeapOverABorderRaisesAnAlertWithinAMinute`).
