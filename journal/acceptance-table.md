@@ -22,3 +22,5 @@ Earlier runs of parts of the table found three misses, which were mended: `patch
 
 **At 30a94a3,** with [the margin for quiet coasts](bugs/T-8-long-ships-taken-for-points.md), all 38 rows were run again, and all are met. The worst ANEES is 0.71, the least share inside 98.75%, and there is no gross error.
 `bay` then has an error of 0.8002 and an area of 1.1652, and `patchy` 0.983 and 1.163.
+
+All 38 rows were run again at c2bebd6, after the last fix, and are met.

@@ -48,6 +48,7 @@ Areas are over the oracle's. These were measured as each change was made, and no
 | --- | --- | --- | --- |
 | area on honest `bay`, `echo` and `patchy` | 1.14 to 1.16 | 1.15 to 1.17 | [the slip](slip.md) |
 | area on `patchy+dark` | 1.05 | **4.9**, and 8.5 to 9.9 in a later measurement | assuming hulls (T-8) |
+| seconds of the real Solent recording's vessels that are flagged, of 332,000 | about 790 at 46b7790 | about 2,830 | not traced; probably doubts that outlast a silence (T-45, T-55) |
 | sigma of a lone radar's track that claims 10 m | 12 m | 44 m | the same |
 | area on a coast of dark points that one, two, or three and four radars see | 1.0, 1.07, 1.15 | **10 to 19**, 2.0 to 2.7, 1.20 to 1.28 | the same |
 | area on `bay`, `patchy` and `echo`'s dark vessels, seed 1 | 1.159, 1.149, 1.200 | 1.160, 1.150, 1.200 | loops with slow links (T-25) |

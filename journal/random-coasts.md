@@ -150,3 +150,8 @@ Two sweeps followed, at 30a94a3. Nothing was tuned on them.
 | 73689 | 96.5% inside: an echo of a ship of 202 m has the most weight in its neighbour's track, 70 m from the ship's centre |
 | 73855 | an ANEES of 1.2: for a few seconds a ship of 393 m is shown sharply at its antenna, 100 m from its centre. It seems that hulls are ruled out for that time; this was not traced to the end |
 | 78986 | 97.9% inside: ten loops hand on several lost tracks of one weaving craft |
+
+## The last sweep
+
+At c2bebd6, 499 of the honest coasts of seeds 80001 to 80500 were scored, of every size. Seed 80234 had not finished. Two miss, and neither is traced. Both have about 1,900 vessels, most of them dark, on 44 km.
+Seed 80153 has one gross error in its finals and two in between, and seed 80235 has one in its finals. They are listed under [T-43](bugs/T-43-sources-of-different-vessels.md), which they resemble.

@@ -38,6 +38,9 @@ Gone are the limit of 48 requests, the cutting of spare connections and their ch
 | b75de57 | one | **64 s** | 37 s | not noted | 3,851 |
 | | many | 26 s | 15 s | not noted | 3,591 |
 | | one | 29 s | 14 s | not noted | 3,692 |
+| c2bebd6, the last | one | **73 s** | 27 s | 38% | 3,926 |
+| | many | 42 s | 14 s | 34% | 3,770 |
+| | one | **67 s** | 17 s | 35% | 3,898 |
 
 In the last two of 538bb5b, acknowledgements were back after 17 and 15 s, but for one second. In that second a simulated site's link returns and it sends a burst of late scans, which waited for the steps, half a second for every few.
 b75de57 mended that, and made the larger budget a firm one, since 3,981 MiB left no slack. In the first run of 538bb5b, pictures were also late for 3 s before any outage ([P-5](P-5-deadlines-need-cores.md)).

@@ -21,3 +21,5 @@ In an earlier try the restarted nodes never came back. We had replaced the progr
 We read the waits of a final, and changed none. It is cut at 10.5 s. A reader asks after 0.3 s whether its node is alive, and gives it 0.5 s. Shorter waits would make readers leave nodes that are only busy.
 
 **Test.** `TestTheHardLoadMeetsItsDeadlinesWithNoCoreToSpare`, which is marked, and runs only with `-full-load`.
+
+On the last code, after [P-2](P-2-repeats.md)'s two outages on 2 cores a node, pictures were back in 42, 67 and 73 s. The aim is 60.

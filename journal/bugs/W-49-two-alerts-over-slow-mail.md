@@ -7,3 +7,5 @@
 **Why it stays.** Until the receipt comes, a slow neighbour looks the same as a dead one. To wait longer would make the only alert late whenever the neighbour is dead, which is worse than a second one.
 
 **Test.** `TestACallHasOneAlertThoughTheMailIsSlow`, which is marked.
+
+**In an upgrade.** From 46b7790, on busy cores, `TestAnUpgradeFromAnEarlierVersionKeepsWhatTheWatchHas` (which needs `-earlier`) failed both in turn and by a power cut: 20 callers had 27 alerts. Those that we looked at had no track, and ended after a minute. That looks like this bug, but was not traced.
