@@ -8,4 +8,4 @@
 
 **Test.** `TestACallHasOneAlertThoughTheMailIsSlow`, which is marked.
 
-**In an upgrade.** From 46b7790, on busy cores, `TestAnUpgradeFromAnEarlierVersionKeepsWhatTheWatchHas` (which needs `-earlier`) failed both in turn and by a power cut: 20 callers had 27 alerts. Those that we looked at had no track, and ended after a minute. That looks like this bug, but was not traced.
+**In an upgrade.** From 46b7790, on busy cores, `TestAnUpgradeFromAnEarlierVersionKeepsWhatTheWatchHas` (which needs `-earlier`) failed both in turn and by a power cut: 20 ships had 26 alerts. The six second ones were of just those callers that lay in one sector's waters and were heard by the other's site. They had no track, and ended after a minute. That looks like this bug, but its cause was not traced.
