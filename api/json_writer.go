@@ -51,6 +51,14 @@ func writeString(b []byte, before, value string) []byte {
 	return appendString(append(b, before...), value)
 }
 
+// writeStrings writes an optional list, unless it is empty.
+func writeStrings(b []byte, before string, values []string) []byte {
+	if len(values) == 0 {
+		return b
+	}
+	return writeAny(b, before, values)
+}
+
 func appendString(b []byte, value string) []byte {
 	quoted := slices.Grow(b, len(value)+2)[:len(b)+len(value)+2]
 	letters := quoted[len(b)+1:][:len(value)]

@@ -41,11 +41,21 @@ func drawParticulars(t *rapid.T) (p api.Particulars) {
 	return p
 }
 
+func drawCall(t *rapid.T) api.Call {
+	text := rapid.StringN(0, -1, api.MaxTextBytes)
+	c := api.Call{Kind: text.Draw(t, "kind"), MMSI: rapid.Uint32().Draw(t, "mmsi"), HeardMs: rapid.Int64Range(0, 1<<50).Draw(t, "heard"), Text: text.Draw(t, "text")}
+	if rapid.Bool().Draw(t, "located") {
+		c.Lat, c.Lon = api.Some(rapid.Float64Range(-90, 90).Draw(t, "lat")), api.Some(rapid.Float64Range(-180, 180).Draw(t, "lon"))
+	}
+	return c
+}
+
 func drawArrival(t *rapid.T) *api.Arrival {
 	a := &api.Arrival{ReceivedMs: rapid.Int64().Draw(t, "received"), Scan: api.Scan{
 		Site:   anyText.Draw(t, "site"),
 		TimeMs: rapid.Int64().Draw(t, "time"),
 		Tracks: rapid.SliceOf(rapid.Custom(drawReport)).Draw(t, "tracks"),
+		Calls:  rapid.SliceOf(rapid.Custom(drawCall)).Draw(t, "calls"),
 	}}
 	for i := range a.Scan.Tracks {
 		if a.Scan.TimeMs > 1000 && a.Scan.TimeMs < 1<<53 && rapid.Bool().Draw(t, "seen earlier") {
@@ -69,8 +79,11 @@ func drawTrack(t *rapid.T) api.Track {
 	return api.Track{
 		ID: r.Label, State: r.State, Existence: r.Existence, MMSI: r.MMSI, Particulars: r.Particulars,
 		HeadingDeg: r.HeadingDeg, Status: r.Status, SeenMs: rapid.Int64().Draw(t, "seen"),
-		Flags:   api.Flags(rapid.IntRange(0, int(2*api.Distress-1)).Draw(t, "flags")),
-		Was:     rapid.SliceOf(anyText).Draw(t, "was"),
+		Flags:     api.Flags(rapid.IntRange(0, int(2*api.Border-1)).Draw(t, "flags")),
+		Was:       rapid.SliceOf(anyText).Draw(t, "was"),
+		Extent:    rapid.SampledFrom([][3]float64{{}, {900, 0, 25.5}}).Draw(t, "extent"),
+		Witnesses: rapid.IntRange(0, 300).Draw(t, "witnesses"), BoundM: rapid.Float64Range(0, 1e4).Draw(t, "bound"),
+		PartOf: anyText.Draw(t, "part of"), MaybeWas: rapid.SliceOf(anyText).Draw(t, "maybe was"),
 		Sources: rapid.SliceOf(rapid.Custom(drawSource)).Draw(t, "sources"),
 	}
 }

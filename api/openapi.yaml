@@ -981,6 +981,17 @@ components:
         site: {type: string}
         time_ms: {type: integer}
         tracks: {type: array, items: {$ref: "#/components/schemas/Report"}}
+        calls: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Call"}}
+    Call:
+      description: A call for help, of any age. A field that cannot be true is dropped, and the call stands.
+      type: object
+      properties:
+        kind: {enum: [beacon, dsc, text]}
+        mmsi: {type: integer}
+        heard_ms: {type: integer, description: The scan's time by default.}
+        lat: {type: number}
+        lon: {type: number}
+        text: {type: string, description: Cut to 256 bytes.}
     Verdict:
       description: |
         - `accepted`: durable on a majority of its sector's replicas, and it counts.
@@ -1028,7 +1039,7 @@ components:
         shift_m: {type: array, items: {type: number}, minItems: 2, maxItems: 2, description: "East and north, if it was corrected."}
     Flags:
       type: array
-      items: {enum: [dark, coasting, ambiguous, disputed, mmsi_conflict, distress, unconfirmed]}
+      items: {enum: [dark, coasting, ambiguous, disputed, mmsi_conflict, distress, unconfirmed, unchecked, reacquired, border]}
     Track:
       allOf:
         - $ref: "#/components/schemas/State"
@@ -1042,6 +1053,11 @@ components:
             particulars: {$ref: "#/components/schemas/Particulars"}
             flags: {$ref: "#/components/schemas/Flags"}
             was: {type: array, items: {type: string}, description: "Former ids, after a merge or split."}
+            extent: {type: array, minItems: 3, maxItems: 3, items: {type: number}, description: "`[ee, en, nn]`: the part of `cov` that allows only for a hull of unknown size. `cov` less `extent` covers some part of the vessel."}
+            witnesses: {type: integer, description: How many sources bear it out that are not known or suspected to share an input.}
+            bound_m: {type: number, description: "A radius that holds the vessel even if any one site is wrong, within the coast file's tolerances. Like `witnesses`, it is absent from history that was stored without it."}
+            part_of: {type: string, description: The id of a ship that this track may be only a piece of.}
+            maybe_was: {type: array, items: {type: string}, description: Ids that it may have had before a gap.}
             sources: {type: array, items: {$ref: "#/components/schemas/Source"}}
     Version:
       type: object
@@ -1056,6 +1072,7 @@ components:
         - $ref: "#/components/schemas/Version"
         - properties:
             stored: {type: boolean, description: "Older rules made it. Its tracks are rounded and lack their sources, so its digest is not the one first served."}
+            unheard: {type: array, items: {type: string}, description: The neighbouring sectors whose mail it lacks.}
             digest: {type: string, description: "SHA-256, in hex, of the binary form with the digest empty."}
             tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
     Gaps:

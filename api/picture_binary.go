@@ -81,7 +81,7 @@ func (p *Picture) putContent(b []byte, tracks iter.Seq[*Track]) []byte {
 	if p.Stored {
 		b = putInteger(b, 7, 1)
 	}
-	return b
+	return putStrings(b, 8, p.Unheard)
 }
 
 // UnmarshalBinary reads a picture's Protocol Buffers form. It does not check the digest.
@@ -124,6 +124,8 @@ func (p *Picture) takeHeader(w *wireReader, parts *arena) {
 		p.Final = w.integer() != 0
 	case 7:
 		p.Stored = w.integer() != 0
+	case 8:
+		p.Unheard = append(p.Unheard, w.text(parts, "unheard"))
 	case digestField:
 		p.Digest = w.text(parts, "digest")
 	}
@@ -132,18 +134,21 @@ func (p *Picture) takeHeader(w *wireReader, parts *arena) {
 func (t *Track) put(b []byte) []byte {
 	b = putVessel(putString(b, 1, t.ID), &t.State, t.Existence, t.MMSI, t.Particulars)
 	b = t.Flags.put(b)
-	for _, id := range t.Was {
-		b = protowire.AppendString(putTag(b, 11, protowire.BytesType), id)
-	}
+	b = putStrings(b, 11, t.Was)
 	for i := range t.Sources {
 		b = t.Sources[i].put(b)
 	}
-	return putLatest(b, t.HeadingDeg, t.Status, t.SeenMs)
+	b = putLatest(b, t.HeadingDeg, t.Status, t.SeenMs)
+	if t.Extent != [3]float64{} {
+		b = putDoubles(b, 16, t.Extent[:])
+	}
+	b = putDouble(putInteger(b, 17, t.Witnesses), 18, t.BoundM)
+	return putStrings(putString(b, 19, t.PartOf), 20, t.MaybeWas)
 }
 
 // take reads a track. Unless it is to read the sources too, it returns the fields from the first of them on.
 func (t *Track) take(data []byte, parts *arena, withSources bool) (sources []byte, err error) {
-	w, covCount := wireReader{rest: data}, 0
+	w, covCount, extentCount := wireReader{rest: data}, 0, 0
 	for before := data; w.next(); before = w.rest {
 		switch w.field {
 		case 1:
@@ -171,11 +176,24 @@ func (t *Track) take(data []byte, parts *arena, withSources bool) (sources []byt
 			t.Status = statusOf(float64(w.integer()))
 		case 15:
 			t.SeenMs = w.integer()
+		case 16:
+			extentCount = w.doubles(t.Extent[:], extentCount)
+		case 17:
+			t.Witnesses = int(w.unsigned("witnesses"))
+		case 18:
+			t.BoundM = w.double()
+		case 19:
+			t.PartOf = w.text(parts, "part_of")
+		case 20:
+			t.MaybeWas = append(t.MaybeWas, w.text(parts, "maybe_was"))
 		default:
 			t.takeField(&w, &covCount)
 		}
 	}
 	w.fail(checkLength("cov", covCount, len(t.Cov)))
+	if extentCount > 0 {
+		w.fail(checkLength("extent", extentCount, len(t.Extent)))
+	}
 	return sources, w.err
 }
 

@@ -18,6 +18,7 @@ type Scan struct {
 	Site   string   `json:"site"`
 	TimeMs int64    `json:"time_ms"`
 	Tracks []Report `json:"tracks"`
+	Calls  []Call   `json:"calls,omitempty"`
 }
 
 // emptied returns a scan to decode into. It has this one's room for tracks, but only if that holds none.

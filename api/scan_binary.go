@@ -58,6 +58,9 @@ func (s *Scan) put(b []byte) []byte {
 		b, start = openNested(b, 3)
 		b = closeNested(s.Tracks[i].put(b), start)
 	}
+	for i := range s.Calls {
+		b = s.Calls[i].put(b)
+	}
 	return b
 }
 
@@ -83,6 +86,8 @@ func (s *Scan) take(data []byte, mostTracks int) error {
 		case 3:
 			s.Tracks = append(s.Tracks, Report{})
 			s.Tracks[len(s.Tracks)-1].take(w.bytes(), &names)
+		case callsField:
+			s.takeCall(&w)
 		}
 	}
 	if w.err != nil {

@@ -50,7 +50,11 @@ func (a *Arrival) UnmarshalJSON(data []byte) error {
 func (s *Scan) AppendJSON(b []byte) []byte {
 	b = writeString(b, `{"site":`, s.Site)
 	b = writeInteger(b, `,"time_ms":`, s.TimeMs)
-	return append(writeList(b, `,"tracks":`, s.Tracks, (*Report).AppendJSON), '}')
+	b = writeList(b, `,"tracks":`, s.Tracks, (*Report).AppendJSON)
+	if len(s.Calls) > 0 {
+		b = writeList(b, `,"calls":`, s.Calls, (*Call).write)
+	}
+	return append(b, '}')
 }
 
 // MarshalJSON gives encoding/json the same form as [Scan.AppendJSON].
@@ -80,9 +84,14 @@ func (s *Scan) read(j *jsonReader, mostTracks int) {
 				j.fail(errors.New(`"tracks" is given twice`)) // each list could cost as much as the whole scan
 			}
 			s.Tracks, seen = readTracks(j, s.emptied().Tracks, mostTracks, (*Report).read), seen|4
+		case "calls":
+			s.readCalls(j)
 		default:
 			j.skip()
 		}
+	}
+	if len(s.Calls) > 0 {
+		seen |= 4 // a radio has no tracks to list
 	}
 	j.require(seen, "site", "time_ms", "tracks")
 	s.tidy()

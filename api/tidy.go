@@ -38,6 +38,9 @@ func exactUnsigned(value float64) uint32 {
 
 // tidy ends the reading of a scan in either form. Doing it twice changes nothing.
 func (s *Scan) tidy() {
+	for i := range s.Calls {
+		s.Calls[i].tidy()
+	}
 	for i := range s.Tracks {
 		r := &s.Tracks[i]
 		if err := r.tidy(s.TimeMs); err != nil {

@@ -11,7 +11,10 @@ import (
 // encoder they leave out a zero, so that one message has one binary form.
 
 func putTag(b []byte, field protowire.Number, kind protowire.Type) []byte {
-	return append(b, byte(protowire.EncodeTag(field, kind))) // no field's number is over 15
+	if field < 16 {
+		return append(b, byte(field<<3)|byte(kind))
+	}
+	return append(b, byte(field<<3)|byte(kind)|0x80, byte(field>>4))
 }
 
 func putInteger[T int | int64 | uint32](b []byte, field protowire.Number, value T) []byte {
@@ -54,6 +57,13 @@ func putString(b []byte, field protowire.Number, value string) []byte {
 		return append(append(b, byte(len(value))), value...)
 	}
 	return protowire.AppendString(b, value)
+}
+
+func putStrings(b []byte, field protowire.Number, values []string) []byte {
+	for _, value := range values {
+		b = protowire.AppendString(putTag(b, field, protowire.BytesType), value)
+	}
+	return b
 }
 
 // openNested starts a field whose length is not yet known. Its content begins at start.
