@@ -37,11 +37,17 @@ CREATE MACRO tracks(files) AS TABLE
         ] AS cov,
         existence, nullif(mmsi, 0) AS mmsi, nullif(heading_deg, -0.01) AS heading_deg, nullif(status, -1) AS status, seen_ms,
         list_filter(
-            ['dark', 'coasting', 'ambiguous', 'disputed', 'mmsi_conflict', 'distress', 'unconfirmed'],
+            ['dark', 'coasting', 'ambiguous', 'disputed', 'mmsi_conflict', 'distress', 'unconfirmed', 'unchecked', 'reacquired', 'border'],
             lambda name, place: (flags >> (place - 1)) & 1 = 1
         ) AS flags,
-        regexp_extract_all(was, '[^ ]+') AS was, particulars ->> 'name' AS name, particulars
+        regexp_extract_all(was, '[^ ]+') AS was, particulars ->> 'name' AS name, particulars,
+        [extent_ee, extent_en, extent_nn] AS extent, witnesses, nullif(bound_m, 0) AS bound_m,
+        nullif(part_of, '') AS part_of, regexp_extract_all(maybe_was, '[^ ]+') AS maybe_was
     FROM (
         SELECT *, sigma_e::DOUBLE AS e, sigma_n::DOUBLE AS n, sigma_ve::DOUBLE AS u, sigma_vn::DOUBLE AS v
-        FROM read_parquet(files)
+        FROM (
+            FROM read_parquet(files, union_by_name = true)
+            UNION ALL BY NAME -- older files lack these columns, which are then null
+            SELECT 0 AS extent_ee, 0 AS extent_en, 0 AS extent_nn, 0 AS witnesses, 0 AS bound_m, '' AS part_of, '' AS maybe_was WHERE false
+        )
     );

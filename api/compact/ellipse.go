@@ -1,6 +1,9 @@
 package compact
 
-import "math"
+import (
+	"encoding/binary"
+	"math"
+)
 
 // Ellipse is the uncertainty of a position, as one sigma along each of two perpendicular axes.
 type Ellipse struct {
@@ -24,6 +27,11 @@ const (
 
 func sigmaM(code uint16) float64   { return leastSigmaM * math.Exp2(float64(code)/stepsPerDoubling) }
 func angleRad(code uint16) float64 { return float64(code) * math.Pi / stepsPerHalfTurn }
+
+func ellipseAt(b []byte) Ellipse {
+	le := binary.LittleEndian
+	return Ellipse{MajorM: sigmaM(le.Uint16(b)), MinorM: sigmaM(le.Uint16(b[2:])), AngleRad: angleRad(le.Uint16(b[4:]))}
+}
 
 // roundOutward returns the codes of an ellipse which, drawn about the rounded position at one sigma
 // or more, holds the given covariance's ellipse drawn about the exact one.

@@ -108,7 +108,7 @@ func (t *Track) take(b []byte) (rest []byte, err error) {
 		Lon:       lon,
 		Ve:        float64(int16(le.Uint16(b[8:]))) / stepsPerMetrePerS,
 		Vn:        float64(int16(le.Uint16(b[10:]))) / stepsPerMetrePerS,
-		Ellipse:   Ellipse{MajorM: sigmaM(le.Uint16(b[12:])), MinorM: sigmaM(le.Uint16(b[14:])), AngleRad: angleRad(le.Uint16(b[16:]))},
+		Ellipse:   ellipseAt(b[12:]),
 		MMSI:      le.Uint32(b[18:]),
 		Flags:     api.Flags(b[22]),
 		Existence: float64(b[23]) / math.MaxUint8,

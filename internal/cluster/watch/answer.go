@@ -96,11 +96,11 @@ func (h *Hub) frame(ctx context.Context, region int, t *tile) (frame []byte, err
 	}
 	header := compact.Header{Region: h.config.Layout().Regions[region].ID, TimeMs: t.timeMs(), Version: int64(t.stamp), Revision: t.revision(), Final: t.final()}
 	t.frame, err = inTurn(ctx, h, t, func() ([]byte, error) {
-		tracks, err := t.tracks()
+		tracks, unheard, err := t.tracks()
 		if err != nil {
 			return nil, err
 		}
-		return encodeClusters(header, tracks), nil
+		return encodeClusters(header, unheard, tracks), nil
 	})
 	return t.frame, err
 }

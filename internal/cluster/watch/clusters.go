@@ -17,8 +17,9 @@ const tracksPerCluster = 16
 
 // clusters is a compact picture, ready to be cut down to a view.
 type clusters struct {
-	header compact.Header
-	list   []cluster
+	header  compact.Header
+	unheard []byte // what every frame has before its tracks
+	list    []cluster
 }
 
 type cluster struct {
@@ -26,17 +27,17 @@ type cluster struct {
 	tracks []byte
 }
 
-// encodeClusters returns one frame with all of a picture's tracks, cluster by cluster.
-func encodeClusters(header compact.Header, all []api.Track) []byte {
+// encodeClusters returns one frame with all of a picture's tracks and doubts, cluster by cluster.
+func encodeClusters(header compact.Header, unheard []string, all []api.Track) []byte {
 	order := make([]spot, len(all))
 	for i := range all {
 		track := &all[i]
 		order[i] = spot{track.Lat, track.Lon, track}
 	}
 	arrange(order)
-	tracks := make([]byte, 0, 40*len(order))
+	tracks := compact.AppendUnheard(make([]byte, 0, 56*len(order)), unheard)
 	for _, s := range order {
-		tracks = compact.AppendTrack(tracks, s.track, header.TimeMs)
+		tracks = compact.AppendDoubts(compact.AppendTrack(tracks, s.track, header.TimeMs), s.track)
 	}
 	return append(compact.AppendHeader(nil, header, len(tracks)), tracks...)
 }
@@ -65,29 +66,52 @@ func arrange(spots []spot) {
 	arrange(spots[half:])
 }
 
-// indexClusters finds the clusters in a frame that encodeClusters made.
-func indexClusters(frame []byte) (clusters, error) {
+// indexClusters finds the clusters in a frame that encodeClusters made. The plain form leaves out the doubts.
+func indexClusters(frame []byte, f form) (clusters, error) {
 	header, rest, err := compact.Split(frame)
 	if err != nil {
 		return clusters{}, err
 	}
+	size, err := compact.UnheardSize(rest)
 	indexed := clusters{header: header}
-	for len(rest) > 0 {
-		var box coast.Bounds
-		length := 0
-		for count := 0; count < tracksPerCluster && length < len(rest); count++ {
-			lat, lon, size, err := compact.Locate(rest[length:])
-			if err != nil {
-				return clusters{}, err
-			}
-			if count == 0 {
-				box = pointBox(lat, lon)
-			}
-			box, length = stretch(box, lat, lon), length+size
-		}
-		indexed.list, rest = append(indexed.list, cluster{box, rest[:length]}), rest[length:]
+	if f == doubtsForm {
+		indexed.unheard = rest[:size]
 	}
-	return indexed, nil
+	for rest = rest[size:]; len(rest) > 0 && err == nil; {
+		var next cluster
+		next, rest, err = cutCluster(rest, f)
+		indexed.list = append(indexed.list, next)
+	}
+	return indexed, err
+}
+
+func cutCluster(tracks []byte, f form) (c cluster, rest []byte, err error) {
+	length := 0
+	for count := 0; count < tracksPerCluster && length < len(tracks); count++ {
+		lat, lon, size, err := compact.Locate(tracks[length:])
+		if err != nil {
+			return c, nil, err
+		}
+		doubtsSize, err := compact.DoubtsSize(tracks[length+size:])
+		if err != nil {
+			return c, nil, err
+		}
+		if count == 0 {
+			c.box = pointBox(lat, lon)
+		}
+		if f == doubtsForm {
+			c.tracks = tracks[:length+size+doubtsSize]
+		} else {
+			c.tracks = append(slices.Grow(c.tracks, size*(tracksPerCluster-count)), tracks[length:][:size]...)
+		}
+		c.box, length = stretch(c.box, lat, lon), length+size+doubtsSize
+	}
+	return c, tracks[length:], nil
+}
+
+// appendHeader starts a frame whose clusters will take some bytes.
+func (t clusters) appendHeader(b []byte, length int) []byte {
+	return append(compact.AppendHeader(b, t.header, len(t.unheard)+length), t.unheard...)
 }
 
 // bytesIn is the length of the clusters that reach into a view.
@@ -109,7 +133,7 @@ var joinings = sync.Pool{New: func() any { return new([joinedBytes]byte) }}
 // writeFrame writes what appendFrame would append.
 func (t clusters) writeFrame(w io.Writer, view coast.Bounds) error {
 	room := joinings.Get().(*[joinedBytes]byte)
-	joined := compact.AppendHeader(room[:0], t.header, t.bytesIn(view))
+	joined := t.appendHeader(room[:0], t.bytesIn(view))
 	for _, cluster := range t.list {
 		if !view.Overlaps(cluster.box) {
 			continue
@@ -132,7 +156,7 @@ func (t clusters) writeFrame(w io.Writer, view coast.Bounds) error {
 // appendFrame appends a frame of the clusters that reach into a view.
 func (t clusters) appendFrame(b []byte, view coast.Bounds) []byte {
 	length := t.bytesIn(view)
-	b = compact.AppendHeader(slices.Grow(b, 64+length), t.header, length)
+	b = t.appendHeader(slices.Grow(b, 64+length), length)
 	for _, cluster := range t.list {
 		if view.Overlaps(cluster.box) {
 			b = append(b, cluster.tracks...)

@@ -20,7 +20,10 @@ const (
 	binaryForm form = iota
 	jsonForm
 	compactForm
+	doubtsForm // compact, with the doubts
 )
+
+func (f form) isCompact() bool { return f == compactForm || f == doubtsForm }
 
 const (
 	// An encoding is dropped once nobody has asked for it for this long. JSON is large, and so are nine revisions a second.
@@ -122,14 +125,14 @@ func (h *Hub) toJSON(ctx context.Context, due time.Time, binary []byte) (text []
 
 // fetch gets the binary or the compact form from a replica.
 func (h *Hub) fetch(ctx context.Context, q question, f form) ([]byte, clusters, error) {
-	if q.Kind = wholePicture; f == compactForm {
+	if q.Kind = wholePicture; f.isCompact() {
 		q.Kind = compactPicture
 	}
 	answer, err := h.ask(ctx, q)
-	if err != nil || f != compactForm {
+	if err != nil || !f.isCompact() {
 		return answer, clusters{}, err
 	}
-	indexed, err := indexClusters(answer)
+	indexed, err := indexClusters(answer, f)
 	return answer, indexed, err
 }
 

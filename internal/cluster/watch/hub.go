@@ -33,6 +33,7 @@ import (
 type Cut struct {
 	Region  int
 	Version int64
+	Unheard []string // as in the picture
 	// Err says why there is no picture, if there is none. It takes as long as Tracks, and may be nil.
 	Err func() error
 	// Picture returns the picture and its binary form. Only the first call is expensive.

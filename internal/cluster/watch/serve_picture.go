@@ -93,7 +93,7 @@ func (h *Hub) obtain(ctx context.Context, q question, f form) (*encoding, error)
 			return e, err
 		}
 	}
-	if f != compactForm { // the place is not kept while the picture is sent, or readers that stall would have them all
+	if !f.isCompact() { // the place is not kept while the picture is sent, or readers that stall would have them all
 		select {
 		case h.unshared <- struct{}{}:
 			defer func() { <-h.unshared }()

@@ -22,9 +22,23 @@ func (h *Hub) serveView(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	f := follower{hub: h, selected: selected, form: compactForm, cursor: held}
+	form, contentType, err := parseDoubts(r.URL.Query().Get("doubts"))
+	if err != nil {
+		return err
+	}
+	f := follower{hub: h, selected: selected, form: form, cursor: held}
 	f.send = func(e *encoding) error { return e.clusters.writeFrame(w, selected.view) }
-	return f.follow(w, r, compact.ContentType)
+	return f.follow(w, r, contentType)
+}
+
+func parseDoubts(text string) (f form, contentType string, err error) {
+	switch text {
+	case "":
+		return compactForm, compact.ContentType, nil
+	case "all":
+		return doubtsForm, compact.DoubtsContentType, nil
+	}
+	return 0, "", badRequest{fmt.Errorf("doubts is %q: give all, or leave it out", text)}
 }
 
 // parseAfter reads a list such as r01:5120,r02:5131.
@@ -53,12 +67,16 @@ func (h *Hub) servePastView(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	form, contentType, err := parseDoubts(r.URL.Query().Get("doubts"))
+	if err != nil {
+		return err
+	}
 	parts, failures := eachRegion(r.Context(), selected.regions(h.config.Layout()), func(ctx context.Context, region int) ([]byte, error) {
 		q, err := h.locate(ctx, region, m)
 		if err != nil {
 			return nil, err
 		}
-		e, err := h.obtain(ctx, q, compactForm)
+		e, err := h.obtain(ctx, q, form)
 		if err != nil {
 			return nil, err
 		}
@@ -74,7 +92,7 @@ func (h *Hub) servePastView(w http.ResponseWriter, r *http.Request) error {
 	if len(parts) > 0 && len(body) == 0 {
 		return failures[0]
 	}
-	send(w, compact.ContentType, body)
+	send(w, contentType, body)
 	return nil
 }
 

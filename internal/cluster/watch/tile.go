@@ -81,10 +81,10 @@ func (t *tile) picture() (*api.Picture, error) {
 }
 
 // tracks does not wait for the binary form, as picture does.
-func (t *tile) tracks() ([]api.Track, error) {
+func (t *tile) tracks() (tracks []api.Track, unheard []string, err error) {
 	if cut, _, err := t.parts(); cut != nil {
-		return cut.Tracks(), err
+		return cut.Tracks(), cut.Unheard, err
 	}
 	picture, err := t.picture()
-	return picture.Tracks, err
+	return picture.Tracks, picture.Unheard, err
 }

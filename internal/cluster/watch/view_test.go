@@ -27,7 +27,7 @@ func TestAViewHoldsEveryTrackInIt(t *testing.T) {
 			picture.Tracks[i] = api.Track{ID: fmt.Sprint(i), State: api.State{Lat: lat(), Lon: lon()}}
 		}
 		view := coast.Bounds{West: lon(), South: lat(), East: lon(), North: lat()}
-		indexed, err := indexClusters(encodeClusters(compact.Header{}, picture.Tracks))
+		indexed, err := indexClusters(encodeClusters(compact.Header{}, nil, picture.Tracks), compactForm)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -58,6 +58,26 @@ func TestAConsoleGetsItsViewAlone(t *testing.T) {
 		if frame.Version != versionOf(second, 0) || len(frame.Tracks) < inView || len(frame.Tracks) > 2*inView {
 			t.Errorf("second %d: %+v with %d tracks, of which %d are in view", second, frame.Header, len(frame.Tracks), inView)
 		}
+	}
+}
+
+func TestAViewHasTheDoubtsOnRequest(t *testing.T) {
+	c := startCluster(t, nil)
+	c.tracks = func(region int) []api.Track {
+		tracks := grid(c.layout.Regions[region], 6)
+		for i := range tracks {
+			tracks[i].Flags, tracks[i].PartOf = api.Border, "HOST"
+		}
+		return tracks
+	}
+	c.publish(c.replicas(), 0, 0)
+	c.get(http.StatusBadRequest, c.nodes[3].url+"/v1/view?doubts=some")
+	_, body, err := compact.NewReader(c.open(http.StatusOK, c.nodes[3].url+"/v1/view?regions=r01&doubts=all")).NextUndecoded()
+	check(t, err)
+	tracks, _, err := compact.DoubtedTracks(body)
+	check(t, err)
+	if len(tracks) != 36 || tracks[35].Flags != api.Border || tracks[35].PartOf != "HOST" {
+		t.Errorf("got %+v", tracks)
 	}
 }
 

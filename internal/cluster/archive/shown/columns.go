@@ -23,7 +23,10 @@ const (
 	headingColumn
 	statusColumn
 	flagsColumn
-	sigmaColumns
+	boundColumn
+	witnessesColumn
+	extentColumns
+	sigmaColumns       = extentColumns + len(extentNames)
 	correlationColumns = sigmaColumns + len(axes)
 	integerColumns     = correlationColumns + len(pairs)
 )
@@ -33,6 +36,8 @@ const (
 	idColumn = iota
 	wasColumn
 	particularsColumn
+	partOfColumn
+	maybeWasColumn
 	textColumns
 )
 
@@ -43,7 +48,10 @@ const (
 	existencePlaces   = 4
 	headingPlaces     = 2
 	correlationPlaces = 3
+	extentPlaces      = 1
 )
+
+var extentNames = [...]string{"ee", "en", "nn"}
 
 // absent stands for a heading or a status that is not known.
 const absent = -1
@@ -76,6 +84,11 @@ func newSchema() *columnar.Schema {
 		headingColumn:   decimal("heading_deg", headingPlaces),
 		statusColumn:    columnar.Plain("status", parquet.Int(32)),
 		flagsColumn:     columnar.Plain("flags", parquet.Int(32)),
+		boundColumn:     columnar.Delta("bound_m", parquet.Int(32)),
+		witnessesColumn: columnar.Delta("witnesses", parquet.Int(32)),
+	}
+	for i, name := range extentNames {
+		integers[extentColumns+i] = decimal("extent_"+name, extentPlaces)
 	}
 	for i, axis := range axes {
 		integers[sigmaColumns+i] = decimal("sigma_"+axis.name, axis.places)
@@ -87,5 +100,7 @@ func newSchema() *columnar.Schema {
 		idColumn:          columnar.Listed("id", parquet.String()),
 		wasColumn:         columnar.Listed("was", parquet.String()),
 		particularsColumn: columnar.Listed("particulars", parquet.JSON()),
+		partOfColumn:      columnar.Listed("part_of", parquet.String()),
+		maybeWasColumn:    columnar.Listed("maybe_was", parquet.String()),
 	})
 }

@@ -35,11 +35,7 @@ func Write(to io.Writer, pictures []*Picture, beforeStep func()) error {
 	if err != nil {
 		return err
 	}
-	moments := []Moment{}
-	for _, p := range pictures {
-		moments = append(moments, p.Moment)
-	}
-	list, _ := json.Marshal(moments) // it cannot fail
+	list, _ := json.Marshal(append([]*Picture{}, pictures...)) // it cannot fail
 	file.Note(picturesKey, list)
 	file.Note(indexKey, vessels.finish(len(order)))
 	return file.Close()

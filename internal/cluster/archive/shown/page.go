@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
+	"strings"
 )
 
 // A page holds pictures in a form that is far cheaper to write than a file, and can be added to. Each is a frame: its length, its
@@ -11,6 +12,9 @@ import (
 // Programs with other rules must be able to read it, so the form never changes.
 
 const frameHeadBytes = 8
+
+// withDoubts is set, beside the bit for a final, in a frame that has unheard, bounds, witnesses, extents, part_of and maybe_was.
+const withDoubts = 2
 
 // Page is one that is being written. The zero value is empty.
 type Page struct{ vessels map[*vessel]int64 }
@@ -22,7 +26,8 @@ func (g *Page) Append(to []byte, p *Picture) []byte {
 	}
 	head := len(to)
 	to = append(to, make([]byte, frameHeadBytes)...)
-	to = binary.AppendVarint(binary.AppendVarint(to, p.TimeMs), bit(p.Final))
+	to = binary.AppendVarint(binary.AppendVarint(to, p.TimeMs), bit(p.Final)|withDoubts)
+	to = appendText(to, strings.Join(p.Unheard, " "))
 	for i := range p.tracks {
 		t := &p.tracks[i]
 		to = binary.AppendVarint(g.appendVessel(to, t.vessel), t.seenMs-p.TimeMs)
@@ -42,10 +47,14 @@ func (g *Page) appendVessel(to []byte, v *vessel) []byte {
 	number := int64(len(g.vessels))
 	g.vessels[v] = number
 	to = binary.AppendVarint(binary.AppendVarint(to, number), int64(v.mmsi))
-	for _, text := range []string{v.id, v.was, v.particulars} {
-		to = append(binary.AppendVarint(to, int64(len(text))), text...)
+	for _, text := range []string{v.id, v.was, v.particulars, v.partOf, v.maybeWas} {
+		to = appendText(to, text)
 	}
 	return to
+}
+
+func appendText(to []byte, text string) []byte {
+	return append(binary.AppendVarint(to, int64(len(text))), text...)
 }
 
 // ReadPage returns a page's pictures, up to the first frame that is torn or damaged.
@@ -71,15 +80,22 @@ func readFrames(page []byte) (pictures []*Picture) {
 type frameReader struct {
 	rest    []byte
 	vessels []*vessel
+	doubts  bool // the frame has withDoubts
 	failed  bool
 }
 
 func (r *frameReader) picture() *Picture {
-	p := &Picture{Moment: Moment{TimeMs: r.number(), Final: r.number() != 0}}
+	timeMs, kind := r.number(), r.number()
+	p := &Picture{Moment: Moment{TimeMs: timeMs, Final: kind&1 != 0}}
+	if r.doubts = kind&withDoubts != 0; r.doubts {
+		p.Unheard = slices.Collect(strings.FieldsSeq(r.text()))
+	}
 	for len(r.rest) > 0 && !r.failed {
 		t := track{vessel: r.vessel(), seenMs: p.TimeMs + r.number()}
 		for i := range t.numbers {
-			t.numbers[i] = int32(r.number())
+			if column := latColumn + i; r.doubts || column < boundColumn || column >= sigmaColumns {
+				t.numbers[i] = int32(r.number())
+			}
 		}
 		p.tracks = append(p.tracks, t)
 	}
@@ -90,7 +106,11 @@ func (r *frameReader) vessel() *vessel {
 	if number := r.number(); 0 <= number && number < int64(len(r.vessels)) {
 		return r.vessels[number]
 	}
-	v := newVessel(who{mmsi: uint32(r.number()), id: r.text(), was: r.text(), particulars: r.text()})
+	w := who{mmsi: uint32(r.number()), id: r.text(), was: r.text(), particulars: r.text()}
+	if r.doubts {
+		w.partOf, w.maybeWas = r.text(), r.text()
+	}
+	v := newVessel(w)
 	r.vessels = append(r.vessels, v)
 	return v
 }

@@ -19,7 +19,8 @@ type Moment struct {
 // Picture is a whole sector's tracks at one moment. It never changes.
 type Picture struct {
 	Moment
-	tracks []track // in order of id
+	Unheard []string `json:"unheard,omitempty"` // set before the picture is shared
+	tracks  []track  // in order of id
 }
 
 // Tracks returns those in some waters, in order of id.
@@ -34,7 +35,7 @@ func (p *Picture) Tracks(within func(lat, lon float64) bool) (tracks []api.Track
 
 // Equal reports whether two pictures keep the same.
 func (p *Picture) Equal(other *Picture) bool {
-	return p.Moment == other.Moment && slices.EqualFunc(p.tracks, other.tracks, func(a, b track) bool {
+	return p.Moment == other.Moment && slices.Equal(p.Unheard, other.Unheard) && slices.EqualFunc(p.tracks, other.tracks, func(a, b track) bool {
 		return a.who == b.who && a.seenMs == b.seenMs && a.numbers == b.numbers
 	})
 }
@@ -103,7 +104,7 @@ func (r *Rounder) Round(moment Moment, regions [][]api.Track) *Picture {
 }
 
 func (m *met) is(t *api.Track) bool {
-	if m.id != t.ID || m.mmsi != t.MMSI || m.was != strings.Join(t.Was, " ") {
+	if m.id != t.ID || m.mmsi != t.MMSI || m.was != strings.Join(t.Was, " ") || m.partOf != t.PartOf || m.maybeWas != strings.Join(t.MaybeWas, " ") {
 		return false
 	}
 	if m.stated == nil || t.Particulars == nil {
@@ -114,5 +115,5 @@ func (m *met) is(t *api.Track) bool {
 
 func meet(t *api.Track) met {
 	particulars, _ := json.Marshal(t.Particulars) // the gateway has dropped any number that is not finite
-	return met{newVessel(who{t.ID, strings.Join(t.Was, " "), t.MMSI, string(particulars)}), t.Particulars}
+	return met{newVessel(who{t.ID, strings.Join(t.Was, " "), t.MMSI, string(particulars), t.PartOf, strings.Join(t.MaybeWas, " ")}), t.Particulars}
 }

@@ -61,15 +61,18 @@ func TestAPictureComesBackRounded(t *testing.T) {
 		ID: "B", State: api.State{Lat: -33.12345678, Lon: 179.99999991, Ve: -4.1234, Vn: 0.5, Cov: [10]float64{0: 400, 4: 400, 7: 1, 9: 1}},
 		Existence: 0.98765, MMSI: 235000001, HeadingDeg: api.Some(359.999), Status: api.Some(uint8(0)), SeenMs: 1_800_000_000_420,
 		Particulars: &api.Particulars{Name: `AU"RORA`, DraughtM: 7.3}, Flags: api.Dark | api.Distress, Was: []string{"X", "Y"}, Sources: []api.Source{{Site: "a"}},
+		Extent: [3]float64{300.05, -20.05, 100}, BoundM: 92.1, Witnesses: 2, PartOf: "C", MaybeWas: []string{"V", "W"},
 	}
 	var rounder Rounder
 	written := []*Picture{rounder.Round(Moment{1000, false}, [][]api.Track{{full}, {{ID: "A"}}}), rounder.Round(Moment{1000, true}, nil)}
+	written[1].Unheard = []string{"s2"}
 	read := readBack(t, written)
 	if !slices.EqualFunc(read, written, (*Picture).Equal) {
 		t.Fatal("the file gives other pictures than it was given")
 	}
 	got, want := read[0].Tracks(func(lat, _ float64) bool { return lat < 0 })[0], full
 	want.Lat, want.Lon, want.Ve, want.Existence, want.HeadingDeg, want.Sources = -33.1234568, 179.9999999, -4.123, 0.9877, api.Some(0.0), nil
+	want.Extent, want.BoundM = [3]float64{299.9, -20, 99.9}, 93
 	if want.Cov = got.Cov; !reflect.DeepEqual(got, want) || got.Cov[0] > 402 || got.Cov[9] > 1.005 {
 		t.Errorf("got %+v, want %+v", got, want)
 	}

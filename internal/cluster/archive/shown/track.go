@@ -25,9 +25,10 @@ type vessel struct {
 
 // who is what a track says about who it is.
 type who struct {
-	id, was     string // former ids are parted by spaces
-	mmsi        uint32
-	particulars string // JSON
+	id, was          string // former ids are parted by spaces
+	mmsi             uint32
+	particulars      string // JSON
+	partOf, maybeWas string
 }
 
 func (t *track) at(column int) *int32 { return &t.numbers[column-latColumn] }
@@ -55,7 +56,19 @@ func (t *track) round(from *api.Track) {
 	if from.Status.Given {
 		*t.at(statusColumn) = int32(from.Status.Value)
 	}
+	*t.at(boundColumn), *t.at(witnessesColumn) = whole(math.Ceil(from.BoundM)), int32(from.Witnesses)
 	t.roundUp(&from.Cov)
+	t.roundDown(from.Extent)
+}
+
+// roundDown keeps an extent that is nowhere larger than the shown one, so that cov less extent is never the smaller.
+// The diagonal gives up a whole step, which is more than the other element can be out by.
+func (t *track) roundDown(extent [3]float64) {
+	unit := math.Pow10(extentPlaces)
+	ee, nn := whole(math.Floor(extent[0]*unit)-1), whole(math.Floor(extent[2]*unit)-1)
+	if ee > 0 || nn > 0 {
+		*t.at(extentColumns), *t.at(extentColumns + 1), *t.at(extentColumns + 2) = ee, whole(extent[1]*unit), nn
+	}
 }
 
 // sigmaMargin makes up for the rounding of the correlations. Measured in the kept sigmas, the kept covariance less the
@@ -100,6 +113,13 @@ func (t *track) public() api.Track {
 	if t.was != "" {
 		to.Was = strings.Fields(t.was)
 	}
+	if t.maybeWas != "" {
+		to.MaybeWas = strings.Fields(t.maybeWas)
+	}
+	for i := range to.Extent {
+		to.Extent[i] = t.get(extentColumns+i, extentPlaces)
+	}
+	to.BoundM, to.Witnesses, to.PartOf = float64(*t.at(boundColumn)), int(*t.at(witnessesColumn)), t.partOf
 	to.Particulars = t.parsed()
 	return to
 }
@@ -110,6 +130,7 @@ func (t *track) fill(row *columnar.Row) {
 		row.Integers[latColumn+i] = int64(number)
 	}
 	row.Texts[idColumn], row.Texts[wasColumn], row.Texts[particularsColumn] = t.id, t.was, t.particulars
+	row.Texts[partOfColumn], row.Texts[maybeWasColumn] = t.partOf, t.maybeWas
 }
 
 // trackIn is the inverse of fill. It shares the vessel of the row before, if it can.
@@ -118,7 +139,7 @@ func trackIn(row *columnar.Row, before *vessel) track {
 	for i := range t.numbers {
 		t.numbers[i] = int32(row.Integers[latColumn+i])
 	}
-	w := who{row.Texts[idColumn], row.Texts[wasColumn], uint32(row.Integers[mmsiColumn]), row.Texts[particularsColumn]}
+	w := who{row.Texts[idColumn], row.Texts[wasColumn], uint32(row.Integers[mmsiColumn]), row.Texts[particularsColumn], row.Texts[partOfColumn], row.Texts[maybeWasColumn]}
 	if before == nil || before.who != w {
 		t.vessel = newVessel(w)
 	}
