@@ -26,7 +26,7 @@ type Client struct {
 
 // NewClient returns a client. caFile may be empty.
 func NewClient(urls []string, token, caFile string) (*Client, error) {
-	transport := &http.Transport{}
+	transport := &http.Transport{DialContext: http.DefaultTransport.(*http.Transport).DialContext} // as package client dials
 	if caFile != "" {
 		var err error
 		if transport.TLSClientConfig, err = pki.Trusting(caFile); err != nil {

@@ -8,9 +8,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 
+	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/wholefile"
 )
 
@@ -21,7 +21,7 @@ const CopyFile = "credentials.json.gz"
 // readCopy returns an empty snapshot if there is no copy.
 func readCopy(dir string) (s snapshot, err error) {
 	path := filepath.Join(dir, CopyFile)
-	packed, err := os.ReadFile(path)
+	packed, err := disk.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return s, nil
 	} else if err != nil {

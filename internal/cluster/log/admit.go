@@ -3,11 +3,11 @@ package log
 import (
 	"context"
 	"encoding/json"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/log/consensus"
 	"coastpic/internal/cluster/wholefile"
 )
@@ -22,12 +22,12 @@ const (
 // Admit tells the node that keeps its logs in dir to give up on the absent replicas of its logs that have no leader.
 // Records that only those hold are then lost. It lasts for each log until that is seen to commit again.
 func Admit(dir string) error {
-	return os.WriteFile(filepath.Join(dir, admitFile), nil, 0o600)
+	return disk.WriteFile(filepath.Join(dir, admitFile), nil, 0o600)
 }
 
 // admittedAt returns when an administrator gave the word, if it still holds.
 func (l *Log) admittedAt() (time.Time, bool) {
-	info, err := os.Stat(filepath.Join(l.config.Dir, admitFile))
+	info, err := disk.Stat(filepath.Join(l.config.Dir, admitFile))
 	if err != nil {
 		return time.Time{}, false
 	}
@@ -49,7 +49,7 @@ func (l *Log) awaitAdmission(ctx context.Context) {
 	var word spending
 	probes := map[string]*probe{} // by log, for this word alone
 	path := filepath.Join(l.config.Dir, spentFile)
-	kept, _ := os.ReadFile(path)
+	kept, _ := disk.ReadFile(path)
 	_ = json.Unmarshal(kept, &word) // most often there is none
 	every(ctx, 5*beatInterval, func() {
 		if !l.groups.started() {
@@ -68,7 +68,7 @@ func (l *Log) awaitAdmission(ctx context.Context) {
 			}
 		}
 		if l.admit(word.Spent, probes) {
-			_, _ = os.Remove(filepath.Join(l.config.Dir, admitFile)), os.Remove(path) // otherwise it lapses
+			_, _ = disk.Remove(filepath.Join(l.config.Dir, admitFile)), disk.Remove(path) // otherwise it lapses
 		} else if text, _ := json.Marshal(word); !slices.Equal(text, kept) && wholefile.Write(path, text) == nil {
 			kept = text
 		}

@@ -3,13 +3,13 @@ package log
 import (
 	"context"
 	"encoding/json"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/nats-io/nats.go"
 
+	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/log/clock"
 	"coastpic/internal/cluster/log/consensus"
 )
@@ -38,7 +38,7 @@ type clockReading struct {
 // compareClocks keeps asking the voters for the time, and answers them if this node is one.
 func (l *Log) compareClocks(ctx context.Context) error {
 	if l.store != nil {
-		l.clock.Recall(filepath.Join(l.config.Dir, clockFile))
+		l.clock.Recall(filepath.Join(l.config.Dir, clockFile), l.config.Host.Uptime())
 		l.running.Go(func() { l.saveClock(ctx) })
 		if _, err := l.bus.Conn.Subscribe(clockSubject, l.tellTime); err != nil {
 			return err
@@ -92,7 +92,7 @@ func (l *Log) adjustClock(answers clockAnswers) {
 	voters, _ := l.peers.attendance()
 	offsets, memories, took := l.readClocks(answers, voters)
 	l.peers.noteRoundTrips(took)
-	l.unanswered.Store(!l.inTouch(voters, func(node string) bool { return took[node] > 0 }))
+	l.unanswered.Store(!l.inTouch(voters, func(node string) bool { _, heard := took[node]; return heard }))
 	if !listed {
 		return
 	}
@@ -115,13 +115,15 @@ func (l *Log) weighLeap() {
 	}
 	l.clock.Weigh(all)
 	path := filepath.Join(l.config.Dir, confirmFile)
-	if info, err := os.Stat(path); err == nil && os.Remove(path) == nil && time.Since(info.ModTime()).Abs() < confirmLasts {
+	if info, err := disk.Stat(path); err == nil && disk.Remove(path) == nil && time.Since(info.ModTime()).Abs() < confirmLasts {
 		l.clock.Confirm()
 	}
 }
 
 // ConfirmTime tells the node that keeps its logs in dir that the clocks are right, if it is holding a leap of theirs.
-func ConfirmTime(dir string) error { return os.WriteFile(filepath.Join(dir, confirmFile), nil, 0o600) }
+func ConfirmTime(dir string) error {
+	return disk.WriteFile(filepath.Join(dir, confirmFile), nil, 0o600)
+}
 
 // Witness takes the time in a site's scan as evidence of the present. After an error the scan must be sent again.
 func (l *Log) Witness(site string, timeMs int64) error { return l.clock.Witness(site, timeMs) }
@@ -142,7 +144,7 @@ func (l *Log) saveClock(ctx context.Context) {
 		nowMs, unset := l.clock.NowMs()
 		if unset == nil && time.UnixMilli(nowMs).Sub(saved).Abs() > saveClockEvery {
 			saved = time.UnixMilli(nowMs)
-			_ = l.clock.Save(filepath.Join(l.config.Dir, clockFile)) // an older one serves nearly as well
+			_ = l.clock.Save(filepath.Join(l.config.Dir, clockFile), l.config.Host.Uptime()) // an older one serves nearly as well
 		}
 	})
 }

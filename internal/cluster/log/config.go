@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"coastpic/internal/cluster/host"
 	"coastpic/internal/cluster/log/broker"
 )
 
@@ -50,7 +51,8 @@ type Config struct {
 	// TLS is mutual, for both ends of a connection. Its VerifyConnection is asked again about open ones, twice a second.
 	TLS *tls.Config
 
-	WallClock func() time.Time // time.Now if nil
+	Host      host.Host        // this machine if nil
+	WallClock func() time.Time // the host's if nil
 	Logger    *slog.Logger     // slog.Default if nil
 	// StartAgain is called when only a new process can go on, and does not return. If it is nil, the process ends.
 	StartAgain func(why string)
@@ -58,8 +60,9 @@ type Config struct {
 
 func (c *Config) complete() error {
 	c.Replicas, c.Logger = cmp.Or(c.Replicas, DefaultReplicas), cmp.Or(c.Logger, slog.Default())
+	c.Host = cmp.Or(c.Host, host.Machine())
 	if c.WallClock == nil {
-		c.WallClock = time.Now
+		c.WallClock = c.Host.WallClock
 	}
 	if c.Tentative == nil {
 		c.Tentative = func(string) bool { return false }
@@ -110,7 +113,7 @@ func (c *Config) keyOnMachine() string {
 
 func (c *Config) bus() broker.Config {
 	address := c.self().BusAddress
-	b := broker.Config{Name: c.Name, Logger: c.Logger, Address: address, Listen: cmp.Or(c.Listen.BusAddress, address), TLS: c.TLS}
+	b := broker.Config{Name: c.Name, Logger: c.Logger, Address: address, Listen: cmp.Or(c.Listen.BusAddress, address), TLS: c.TLS, Provided: c.Host.Bus()}
 	for _, p := range c.Peers {
 		if p.BusAddress != "" {
 			b.Routes = append(b.Routes, p.BusAddress)

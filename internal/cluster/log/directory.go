@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 
+	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/log/consensus"
 	"coastpic/internal/cluster/log/placement"
 	"coastpic/internal/cluster/log/store"
@@ -125,7 +125,7 @@ func (l *Log) whyNoDirectory() error {
 	if l.mayYetBeDialled() {
 		return errors.New("its disk is empty, and it waits a moment to hear whether the cluster is new")
 	}
-	if _, err := os.Stat(filepath.Join(l.config.Dir, store.AsideFolder)); err == nil && !l.admitted() {
+	if _, err := disk.Stat(filepath.Join(l.config.Dir, store.AsideFolder)); err == nil && !l.admitted() {
 		return errors.New("its logs were damaged, and no other node has any: `coastpic admit` goes on from the end of the history")
 	}
 	return l.whyNotAlone()

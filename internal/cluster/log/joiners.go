@@ -2,10 +2,10 @@ package log
 
 import (
 	"encoding/json"
-	"os"
 	"slices"
 	"time"
 
+	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/wholefile"
 )
 
@@ -22,7 +22,7 @@ type joiners struct {
 // joinedVoters returns the voters that the cluster last had beside the configured ones.
 func (l *Log) joinedVoters() []string {
 	var noted joiners
-	text, _ := os.ReadFile(l.config.JoinersFile) // there is none until one has joined
+	text, _ := disk.ReadFile(l.config.JoinersFile) // there is none until one has joined
 	if json.Unmarshal(text, &noted) != nil || !slices.Equal(noted.Configured, l.config.voters()) {
 		return nil
 	}

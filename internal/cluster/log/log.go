@@ -79,7 +79,7 @@ func Open(config Config) (*Log, error) {
 
 func (l *Log) start(ctx context.Context) (err error) {
 	if l.config.holdsLogs() {
-		if l.store, err = store.Open(l.config.Dir, l.config.Logger, l.fail); err != nil {
+		if l.store, err = store.Open(l.config.Host, l.config.Dir, l.config.Logger, l.fail); err != nil {
 			return err
 		}
 		l.store.Claim(l.config.Name, l.config.keyOnMachine())
@@ -89,7 +89,7 @@ func (l *Log) start(ctx context.Context) (err error) {
 	}
 	l.mesh, err = mesh.Start(mesh.Config{
 		Name: l.config.Name, Listen: cmp.Or(l.config.Listen.LogAddress, l.config.self().LogAddress),
-		TLS: l.config.TLS, Logger: l.config.Logger, Receive: l.receive, Broken: l.disconnected,
+		Host: l.config.Host, TLS: l.config.TLS, Logger: l.config.Logger, Receive: l.receive, Broken: l.disconnected,
 	})
 	if err != nil {
 		return err

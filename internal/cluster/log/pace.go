@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"time"
 
+	"coastpic/internal/cluster/disk"
 	"coastpic/internal/sleep"
 )
 
@@ -33,19 +33,20 @@ type pace struct {
 
 // measure writes until the context ends, to a file that has no name and so is in no backup.
 func (p *pace) measure(ctx context.Context, dir string) {
-	var file *os.File
+	var file disk.File
 	for sleep.For(ctx, rand.N(2*paceInterval)) { // at random, or it would fall into step with a disk that stalls in turns
-		if file == nil { // on a full disk it cannot be made
-			if file, _ = os.CreateTemp(dir, "pace"); file != nil {
-				_ = os.Remove(file.Name())
+		if file == nil {
+			if file, _ = disk.CreateTemp(dir, "pace"); file == nil { // on a full disk it cannot be made
+				continue
 			}
+			defer file.Close()
+			_ = disk.Remove(file.Name())
 		}
 		p.time(func() error {
 			_, err := file.WriteAt([]byte{0}, 0)
 			return errors.Join(err, file.Sync())
 		})
 	}
-	_ = file.Close()
 }
 
 func (p *pace) time(write func() error) {

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -13,6 +12,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/gateway"
+	"coastpic/internal/sleep"
 )
 
 const (
@@ -38,7 +38,7 @@ type census struct {
 	own       func() censusReturn
 	reachable func() int // how many nodes to wait for
 
-	mu      sync.Mutex
+	mu      sleep.Mutex
 	taken   time.Time
 	returns []censusReturn
 }

@@ -16,6 +16,7 @@ import (
 
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/gateway"
+	"coastpic/internal/cluster/host"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/signin"
 )
@@ -39,6 +40,8 @@ type Config struct {
 	// Sign-in gives each person a credential that expires, with no token to hand out; no gain was measured. It is off since it needs the
 	// authority's own provider. Set it wherever there is one (journal/sign-in.md).
 	SignIn *signin.Config `json:"sign_in,omitempty"` // without it, people use tokens
+
+	Host host.Host `json:"-"` // this machine, if nil
 
 	joinersFile string // beside the configuration
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/answer"
+	"coastpic/internal/cluster/host"
 	"coastpic/internal/cluster/replica"
 )
 
@@ -85,15 +86,17 @@ func (n *node) currentPeer(index int) *url.URL {
 }
 
 // peerTransport trusts the cluster's authority, and the system's for nodes that show a public certificate.
-func peerTransport(authority []byte) http.RoundTripper {
+func peerTransport(machine host.Host, authority []byte) http.RoundTripper {
 	roots, err := x509.SystemCertPool()
 	if err != nil {
 		roots = x509.NewCertPool()
 	}
 	roots.AppendCertsFromPEM(authority)
 	return &http.Transport{
-		TLSClientConfig:       &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13},
-		DialContext:           (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		TLSClientConfig: &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13},
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return machine.Dial(ctx, address, 2*time.Second)
+		},
 		TLSHandshakeTimeout:   2 * time.Second,
 		ResponseHeaderTimeout: 30 * time.Second,
 		IdleConnTimeout:       idleFor / 2,

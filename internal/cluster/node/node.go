@@ -22,6 +22,7 @@ import (
 	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/cluster/desk"
 	"coastpic/internal/cluster/gateway"
+	"coastpic/internal/cluster/host"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/cluster/process"
@@ -34,6 +35,7 @@ import (
 
 type node struct {
 	config Config
+	host   host.Host
 	*inputs
 	founding  *coast.Layout
 	shape     shaping
@@ -58,14 +60,14 @@ type node struct {
 
 // Run serves until ctx ends.
 func Run(ctx context.Context, config Config, logger *slog.Logger) error {
-	n := &node{config: config, logger: logger.With("node", config.Name), registry: prometheus.NewRegistry(), startedAt: time.Now(), hearing: newHearing()}
+	n := &node{config: config, host: cmp.Or(config.Host, host.Machine()), logger: logger.With("node", config.Name), registry: prometheus.NewRegistry(), startedAt: time.Now(), hearing: newHearing()}
 	var err error
 	if n.inputs, err = readInputs(config); err != nil {
 		return err
 	}
 	// Before anything touches the disk: if this node is running already, this is what fails.
 	address := cmp.Or(config.Listen.HTTP, config.url().Host)
-	listener, err := net.Listen("tcp", address)
+	listener, err := n.host.Listen(address)
 	if err != nil {
 		return fmt.Errorf(`cannot listen at %s: is the node running already, or should "listen.http" name another address? %w`, address, err)
 	}
@@ -95,7 +97,7 @@ func (n *node) logConfig(ctx context.Context) log.Config {
 		Name: n.config.Name, Dir: n.config.LogDir(), Authority: n.authorityID(), Replicas: n.config.Replicas, Tentative: n.tentative,
 		Listen:     log.Peer{BusAddress: n.config.Listen.Bus, LogAddress: n.config.Listen.Log},
 		TLS:        n.identity.Mutual(n.ledger.CheckPeer),
-		StartAgain: func(why string) { n.startAgain(ctx, why) }, WallClock: wallClock(), Logger: n.logger,
+		StartAgain: func(why string) { n.startAgain(ctx, why) }, Host: n.host, Logger: n.logger,
 	}
 	c.JoinersFile, c.DialledWithin = n.config.joinersFile, 2500*time.Millisecond // the bus dials again each second
 	c.History = func() map[string]log.End { return archive.Ends(n.config.HistoryDir()) }
@@ -146,7 +148,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 func (n *node) assemble(ctx context.Context) (err error) {
 	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), n.readyGauge())
 	n.cores = deadline.NewQueue(parallel.Cores)
-	n.peers = &peersInTurn{next: peerTransport(n.authority)}
+	n.peers = &peersInTurn{next: peerTransport(n.host, n.authority)}
 	n.book = logbook.New(n.config.Name, n.log, n.logger)
 	if err := errors.Join(n.ledger.Join(n.log), n.ledger.Poll(n.config.Name, n.identity, n.config.replicas()), logbook.Offer(ctx, n.log, n.config.Name)); err != nil {
 		return err

@@ -1,19 +1,14 @@
 package node
 
-import (
-	"context"
-	"os"
-	"syscall"
-)
+import "context"
 
-// startAgain puts a fresh process in this one's place, with the same id, so that it needs no supervisor.
-// To the logs that is a kill and a restart. A node that was told to stop just ends.
+// startAgain puts a fresh process in this one's place. To the logs that is a kill and a restart. A node that was told to stop just ends.
 func (n *node) startAgain(ctx context.Context, why string) {
-	program, err := os.Executable()
-	if err == nil && ctx.Err() == nil {
+	var err error
+	if ctx.Err() == nil {
 		n.logger.Warn("the node is starting itself again", "why", why)
-		err = syscall.Exec(program, os.Args, os.Environ())
+		err = n.host.StartAgain()
 	}
 	n.logger.Error("the node ends, and must be started again", "why", why, "error", err)
-	os.Exit(1)
+	n.host.Exit()
 }

@@ -30,12 +30,14 @@ type Config struct {
 	Routes  []string // every member's Address, its own too; fewer than two means that it runs alone
 	TLS     *tls.Config
 	Logger  *slog.Logger
+	// Provided, unless it is nil, is a server that the host runs. The broker then only connects to it.
+	Provided nats.InProcessConnProvider
 }
 
 // Broker is a running server and the connection to it.
 type Broker struct {
 	Conn   *nats.Conn
-	server *server.Server
+	server *server.Server // nil if it is provided
 
 	config     Config
 	handshakes *handshakes
@@ -45,6 +47,14 @@ type Broker struct {
 // Start returns once the broker listens. It does not wait for its peers.
 func Start(c Config) (*Broker, error) {
 	handshakes := &handshakes{}
+	logger := &logger{to: c.Logger.With("broker", cluster)}
+	if c.Provided != nil {
+		conn, err := connect(c.Provided, logger)
+		if err != nil {
+			return nil, err
+		}
+		return &Broker{Conn: conn, handshakes: handshakes}, nil
+	}
 	c.TLS = handshakes.watch(c.TLS)
 	options, err := c.options()
 	if err != nil {
@@ -54,7 +64,6 @@ func Start(c Config) (*Broker, error) {
 	if err != nil {
 		return nil, fmt.Errorf("configure the bus: %w", err)
 	}
-	logger := &logger{to: c.Logger.With("broker", cluster)}
 	s.SetLogger(logger, false, false)
 	s.Start()
 	if err := logger.failure(); err != nil {
@@ -71,25 +80,35 @@ func Start(c Config) (*Broker, error) {
 		s.Shutdown()
 		return nil, fmt.Errorf("listen on %s: %w; stop what uses that address, or configure another", c.Listen, err)
 	}
-	conn, err := nats.Connect("", nats.InProcessServer(s), nats.Timeout(time.Minute), nats.MaxReconnects(-1),
-		nats.ReconnectWait(250*time.Millisecond), nats.ErrorHandler(logger.clientError))
+	conn, err := connect(s, logger)
 	if err != nil {
 		s.Shutdown()
-		return nil, fmt.Errorf("connect to the bus: %w", err)
+		return nil, err
 	}
 	return &Broker{Conn: conn, server: s, config: c, handshakes: handshakes, stretch: 1}, nil
+}
+
+func connect(to nats.InProcessConnProvider, logger *logger) (*nats.Conn, error) {
+	conn, err := nats.Connect("", nats.InProcessServer(to), nats.Timeout(time.Minute), nats.MaxReconnects(-1),
+		nats.ReconnectWait(250*time.Millisecond), nats.ErrorHandler(logger.clientError))
+	if err != nil {
+		return nil, fmt.Errorf("connect to the bus: %w", err)
+	}
+	return conn, nil
 }
 
 // Stop returns once the broker has let go of its port.
 func (b *Broker) Stop() {
 	b.Conn.Close()
-	b.server.Shutdown()
-	b.server.WaitForShutdown()
+	if b.server != nil {
+		b.server.Shutdown()
+		b.server.WaitForShutdown()
+	}
 }
 
 // StretchTimeouts multiplies the usual time for which a peer may be silent. It must not be called at once with Recheck.
 func (b *Broker) StretchTimeouts(factor int) error {
-	if factor == b.stretch {
+	if factor == b.stretch || b.server == nil {
 		return nil
 	}
 	b.stretch = factor

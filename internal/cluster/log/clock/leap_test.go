@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"coastpic/internal/cluster/host"
 )
 
 const day = 24 * time.Hour
@@ -53,7 +55,7 @@ func (v *voters) run(lasts time.Duration) {
 // powerCut stops every machine for a while.
 func (v *voters) powerCut(lasts time.Duration) {
 	path := filepath.Join(v.t.TempDir(), "clock")
-	err := v.clocks[0].Save(path)
+	err := v.clocks[0].Save(path, host.Machine().Uptime())
 	text, _ := os.ReadFile(path)
 	if err != nil || os.WriteFile(path, []byte(strings.Replace(string(text), `"Boot":"`, `"Boot":"another`, 1)), 0o600) != nil {
 		v.t.Fatal("the time was not saved: ", err)
@@ -61,7 +63,7 @@ func (v *voters) powerCut(lasts time.Duration) {
 	time.Sleep(lasts)
 	for i, old := range v.clocks {
 		v.clocks[i] = New(old.wall)
-		v.clocks[i].Recall(path)
+		v.clocks[i].Recall(path, host.Machine().Uptime())
 	}
 }
 
@@ -163,16 +165,16 @@ func TestClocksThatStartAheadAreNotBelieved(t *testing.T) {
 }
 
 func TestARestartWithoutARebootKeepsTheTime(t *testing.T) {
-	if readUptime().Boot == "" {
+	if host.Machine().Uptime().Boot == "" {
 		t.Skip("this system does not tell its uptime")
 	}
 	path, before := filepath.Join(t.TempDir(), "clock"), New(time.Now)
 	before.Adjust([]time.Duration{before.ownOffset()}, 1)
-	if err := before.Save(path); err != nil {
+	if err := before.Save(path, host.Machine().Uptime()); err != nil {
 		t.Fatal(err)
 	}
 	c := New(func() time.Time { return time.Now().Add(time.Hour) })
-	c.Recall(path)
+	c.Recall(path, host.Machine().Uptime())
 	memory, _ := c.Memory()
 	c.Adjust([]time.Duration{c.ownOffset()}, 1, memory)
 	if nowMs, err := c.NowMs(); err != nil || time.Until(time.UnixMilli(nowMs)).Abs() > time.Minute {

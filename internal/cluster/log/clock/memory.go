@@ -2,10 +2,10 @@ package clock
 
 import (
 	"encoding/json"
-	"fmt"
-	"os"
 	"time"
 
+	"coastpic/internal/cluster/disk"
+	"coastpic/internal/cluster/host"
 	"coastpic/internal/cluster/wholefile"
 )
 
@@ -30,44 +30,27 @@ func (c *Clock) Memory() (Memory, bool) {
 // saved ties the time to the machine's uptime, which goes on when a process ends.
 type saved struct {
 	Time time.Duration // since the Unix epoch
-	uptime
-}
-
-type uptime struct {
-	Boot string
-	Up   time.Duration
-}
-
-// readUptime returns zero if the system does not say.
-func readUptime() uptime {
-	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	text, _ := os.ReadFile("/proc/uptime")
-	var seconds float64
-	if _, err := fmt.Sscan(string(text), &seconds); err != nil {
-		return uptime{}
-	}
-	return uptime{string(boot), time.Duration(seconds * float64(time.Second))}
+	host.Uptime
 }
 
 // Save writes the time to a file for Recall, if the clock is set.
-func (c *Clock) Save(path string) error {
+func (c *Clock) Save(path string, now host.Uptime) error {
 	c.mu.Lock()
 	set, offset := c.set, max(c.offset, c.reached)
 	c.mu.Unlock()
 	if !set {
 		return nil
 	}
-	text, _ := json.Marshal(saved{c.Elapsed() + offset, readUptime()}) // it has only a string and numbers
+	text, _ := json.Marshal(saved{c.Elapsed() + offset, now}) // it has only a string and numbers
 	return wholefile.Write(path, text)
 }
 
 // Recall reads what an earlier process saved. Without that, the node goes by the others' memories.
-func (c *Clock) Recall(path string) {
+func (c *Clock) Recall(path string, now host.Uptime) {
 	var then saved
-	if text, err := os.ReadFile(path); err != nil || json.Unmarshal(text, &then) != nil {
+	if text, err := disk.ReadFile(path); err != nil || json.Unmarshal(text, &then) != nil {
 		return
 	}
-	now := readUptime()
 	unbroken := now.Boot != "" && now.Boot == then.Boot && now.Up >= then.Up
 	if unbroken {
 		then.Time += now.Up - then.Up

@@ -5,6 +5,7 @@
 package mesh
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"coastpic/internal/cluster/host"
 	"coastpic/internal/sleep"
 )
 
@@ -27,7 +29,8 @@ const (
 // Config has functions that are called from many goroutines.
 type Config struct {
 	Name   string
-	Listen string // host:port, or empty
+	Listen string    // host:port, or empty
+	Host   host.Host // this machine if nil
 	TLS    *tls.Config
 	Logger *slog.Logger
 	// Receive may keep the frame only during the call.
@@ -51,13 +54,14 @@ type Mesh struct {
 
 // Start listens, and dials nobody yet.
 func Start(config Config) (*Mesh, error) {
+	config.Host = cmp.Or(config.Host, host.Machine())
 	m := &Mesh{config: config, addresses: map[string]string{}, links: map[string][]*link{}}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.StretchTimeouts(1)
 	if config.Listen == "" {
 		return m, nil
 	}
-	listener, err := net.Listen("tcp", config.Listen)
+	listener, err := config.Host.Listen(config.Listen)
 	if err != nil {
 		m.stop()
 		return nil, fmt.Errorf("listen on %s: %w; stop what uses that address, or configure another", config.Listen, err)
@@ -127,7 +131,7 @@ func (m *Mesh) keepDialing(peer string) {
 		m.mu.Unlock()
 		config := m.config.TLS.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(address) // a bad address fails below
-		if conn, err := (&net.Dialer{Timeout: dialTimeout * time.Duration(m.stretch.Load())}).DialContext(m.ctx, "tcp", address); err == nil {
+		if conn, err := m.config.Host.Dial(m.ctx, address, dialTimeout*time.Duration(m.stretch.Load())); err == nil {
 			m.serve(conn, func(c net.Conn) *tls.Conn { return tls.Client(c, config) })
 		}
 	}

@@ -3,10 +3,10 @@ package store
 import (
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"time"
 
+	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/log/consensus"
 )
 
@@ -23,23 +23,23 @@ func (s *Store) SetAside(why error) error {
 	aside := filepath.Join(parent, timeAsName())
 	s.logger.Warn("the node sets its logs aside and copies the other replicas'", "why", why, "to", aside)
 	return s.files.patiently(func() error {
-		if err := os.MkdirAll(parent, 0o700); err != nil {
+		if err := disk.MkdirAll(parent, 0o700); err != nil {
 			return err
 		}
-		if err := os.Rename(filepath.Join(s.dir, Folder), aside); err != nil {
+		if err := disk.Rename(filepath.Join(s.dir, Folder), aside); err != nil {
 			return err
 		}
-		return errors.Join(syncDir(parent), syncDir(s.dir))
+		return errors.Join(disk.SyncDir(parent), disk.SyncDir(s.dir))
 	})
 }
 
 // UnreadableFor notes a failed read, and returns for how long one process after another has met one.
 func (s *Store) UnreadableFor() time.Duration {
 	path := filepath.Join(s.dir, unreadableFile)
-	if info, err := os.Stat(path); err == nil {
+	if info, err := disk.Stat(path); err == nil {
 		return time.Since(info.ModTime())
 	}
-	_ = os.WriteFile(path, nil, 0o600) // a disk that refuses this could not set anything aside either
+	_ = disk.WriteFile(path, nil, 0o600) // a disk that refuses this could not set anything aside either
 	return 0
 }
 

@@ -12,13 +12,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"coastpic/internal/cluster/host"
 	"coastpic/internal/cluster/log/consensus"
 )
 
 // tryLoad lets a test prepare a store, and returns what it holds or why it has failed.
 func tryLoad(t *testing.T, dir string, prepare func(*Store)) (*Store, Saved, error) {
 	failed, loaded := make(chan error, 1), make(chan map[string]Saved, 1)
-	s, err := Open(dir, slog.New(slog.DiscardHandler), func(err error) { failed <- err })
+	s, err := Open(host.Machine(), dir, slog.New(slog.DiscardHandler), func(err error) { failed <- err })
 	must(t, err)
 	prepare(s)
 	s.Load(func(logs map[string]Saved) { loaded <- logs })

@@ -4,13 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"coastpic/internal/cluster/disk"
+	"coastpic/internal/cluster/host"
 	"coastpic/internal/cluster/log/consensus"
 )
 
@@ -27,18 +28,18 @@ type Saved struct {
 }
 
 // Open locks a directory against other processes. If the store later cannot go on, it calls failed, and writes nothing more.
-func Open(dir string, logger *slog.Logger, failed func(error)) (*Store, error) {
-	if _, err := os.Stat(filepath.Join(dir, Folder, "jetstream")); err == nil {
+func Open(machine host.Host, dir string, logger *slog.Logger, failed func(error)) (*Store, error) {
+	if _, err := disk.Stat(filepath.Join(dir, Folder, "jetstream")); err == nil {
 		return nil, fmt.Errorf("%s holds the logs of an earlier version: cross over by backup and restore, as docs/administration.md says", dir)
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := disk.MkdirAll(dir, 0o700); err != nil {
 		return nil, fmt.Errorf("make the logs' directory: %w", err)
 	}
-	seal, err := openSealer(dir)
+	seal, err := openSealer(dir, machine.Uptime().Boot)
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{dir: dir, logger: logger, seal: seal, queued: make(chan struct{}, 1), closed: make(chan struct{})}
+	s := &Store{dir: dir, memoryDirs: machine.MemoryDirs(), logger: logger, seal: seal, queued: make(chan struct{}, 1), closed: make(chan struct{})}
 	s.files = newPatientFS(seal.files[0].Name(), s.closed, failed)
 	return s, nil
 }
@@ -51,7 +52,7 @@ func (s *Store) Load(loaded func(map[string]Saved)) {
 		if err != nil {
 			s.files.halt(err)
 		}
-		_ = os.Remove(filepath.Join(s.dir, unreadableFile)) // most often there is none
+		_ = disk.Remove(filepath.Join(s.dir, unreadableFile)) // most often there is none
 		loaded(logs)
 		s.keepWriting()
 	})

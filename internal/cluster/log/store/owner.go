@@ -19,9 +19,9 @@ var ownerKey = []byte{'o'}
 // Claim comes before Load, which then refuses another node's store, and doubts one that is older than the machine
 // remembers. The key must tell this node from any other on its machine, whatever its folder.
 func (s *Store) Claim(node, key string) {
-	s.node, s.seal.witness = node, openWitness(key, s.dir)
+	s.node, s.seal.witness = node, openWitness(s.memoryDirs, key, s.dir)
 	if s.seal.witness.file == nil {
-		s.logger.Warn("the node can write to none of these folders, so it must take every restart for a reboot", "folders", witnessDirs())
+		s.logger.Warn("the node can write to none of these folders, so it must take every restart for a reboot", "folders", s.memoryDirs)
 	}
 }
 

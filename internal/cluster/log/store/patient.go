@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"coastpic/internal/cluster/disk"
 )
 
 // Pebble cannot survive a refused write, and takes a refused read for damage. So it sees neither: in a shortage a call
@@ -26,7 +28,7 @@ type patientFS struct {
 }
 
 func newPatientFS(landmark string, closed <-chan struct{}, failed func(error)) *patientFS {
-	return &patientFS{FS: vfs.Default, landmark: landmark, closed: closed, failed: failed, stuck: make(chan struct{})}
+	return &patientFS{FS: disk.At(landmark).ForPebble(), landmark: landmark, closed: closed, failed: failed, stuck: make(chan struct{})}
 }
 
 // halt reports a failure, unless it is nil, and never returns.
@@ -65,7 +67,7 @@ func (p *patientFS) pause() {
 const awayLimit = 30 * time.Second
 
 func (p *patientFS) away() bool {
-	_, err := os.Stat(p.landmark)
+	_, err := disk.Stat(p.landmark)
 	return errors.Is(err, os.ErrNotExist)
 }
 

@@ -10,8 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"golang.org/x/sys/unix"
-
+	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/log/consensus"
 )
 
@@ -28,35 +27,33 @@ type seal struct {
 // identity tells a file from any copy of it. A restored file has another change time, which no
 // program can set; a restored disk image needs a new boot.
 type identity struct {
-	Boot          [36]byte
-	Device, Inode uint64
-	ChangedNs     int64
+	Boot [36]byte
+	disk.Identity
 }
 
 type sealer struct {
-	lock       *os.File
-	files      [2]*os.File
+	lock       disk.File
+	files      [2]disk.File
 	boot       [36]byte // zero if the system does not say, and then every start counts as a reboot
 	generation uint64
 	witness    *witness // nil unless the store is claimed
 }
 
-func openSealer(dir string) (s *sealer, err error) {
+func openSealer(dir, boot string) (s *sealer, err error) {
 	s = &sealer{}
-	if s.lock, err = os.Open(dir); err != nil {
+	if s.lock, err = disk.Open(dir); err != nil {
 		return nil, err
 	}
-	if unix.Flock(int(s.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil {
+	if !disk.At(dir).TryLock(s.lock) {
 		return nil, errors.Join(fmt.Errorf("%s is in use: stop the node that runs there, or choose another directory", dir), s.lock.Close())
 	}
 	for i := range s.files {
-		if s.files[i], err = os.OpenFile(filepath.Join(dir, fmt.Sprintf("seal.%d", i)), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+		if s.files[i], err = disk.OpenFile(filepath.Join(dir, fmt.Sprintf("seal.%d", i)), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
 			return nil, errors.Join(err, s.lock.Close())
 		}
 	}
-	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	copy(s.boot[:], boot)
-	return s, syncDir(filepath.Dir(dir))
+	return s, disk.SyncDir(filepath.Dir(dir))
 }
 
 // evidence is what the newest seal says of its store.
@@ -116,13 +113,12 @@ func withChecksum(text []byte) []byte {
 	return binary.BigEndian.AppendUint32(text, crc32.ChecksumIEEE(text))
 }
 
-func (s *sealer) identify(file *os.File) identity {
-	var stat unix.Stat_t
-	if unix.Fstat(int(file.Fd()), &stat) != nil {
+func (s *sealer) identify(file disk.File) identity {
+	found := disk.At(file.Name()).Identify(file)
+	if found == (disk.Identity{}) {
 		return identity{}
 	}
-	device := uint64(stat.Dev) //nolint:unconvert // it is narrower on some systems
-	return identity{s.boot, device, stat.Ino, stat.Ctim.Nano()}
+	return identity{s.boot, found}
 }
 
 func (s *sealer) close() error {
@@ -130,12 +126,4 @@ func (s *sealer) close() error {
 		s.witness.close()
 	}
 	return errors.Join(s.files[0].Close(), s.files[1].Close(), s.lock.Close())
-}
-
-func syncDir(dir string) error {
-	file, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }

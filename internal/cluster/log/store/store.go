@@ -22,6 +22,8 @@ type Store struct {
 	db     *pebble.DB
 	using  sync.RWMutex // held by readers of db, and by whoever closes it
 
+	memoryDirs []string // where its witness may be
+
 	mu     sync.Mutex
 	queue  []queued
 	queued chan struct{} // has a token if the queue may not be empty

@@ -13,6 +13,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"coastpic/internal/cluster/host"
 	"coastpic/internal/cluster/log/consensus"
 )
 
@@ -137,7 +138,7 @@ func judge(t *testing.T, dir string) string {
 func TestTheLogsOfAnEarlierVersionAreLeftAlone(t *testing.T) {
 	dir := t.TempDir()
 	must(t, os.MkdirAll(filepath.Join(dir, Folder, "jetstream"), 0o700))
-	if _, err := Open(dir, slog.Default(), nil); err == nil || !strings.Contains(err.Error(), "backup and restore") {
+	if _, err := Open(host.Machine(), dir, slog.Default(), nil); err == nil || !strings.Contains(err.Error(), "backup and restore") {
 		t.Errorf("opening them gave %v", err)
 	}
 }

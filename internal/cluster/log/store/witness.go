@@ -8,9 +8,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"coastpic/internal/cluster/disk"
 )
 
 // A witness keeps the generation of a node's newest seal in its machine's memory. A seal cannot show that its whole disk
@@ -18,20 +21,20 @@ import (
 //
 // Its file holds two generations, of the newest seal and of the seal with which the store was last opened, and then the
 // store's directory. The store has the second too, which shows if its folder alone has been changed for another.
-type witness struct{ file *os.File }
+type witness struct{ file disk.File }
 
 // Where each is in the file.
 const newestAt, openedAt, directoryAt = 0, 8, 16
 
 // openWitness returns one that knows nothing if the machine has no place for it.
-func openWitness(key, storeDir string) *witness {
+func openWitness(dirs []string, key, storeDir string) *witness {
 	name := fmt.Sprintf("seal-%.16x", sha256.Sum256([]byte(key)))
-	for _, dir := range witnessDirs() {
+	for _, dir := range dirs {
 		if !makePrivate(dir) {
 			continue
 		}
 		forgetRemovedStores(dir)
-		if file, err := os.OpenFile(filepath.Join(dir, name), os.O_RDWR|os.O_CREATE, 0o600); err == nil {
+		if file, err := disk.OpenFile(filepath.Join(dir, name), os.O_RDWR|os.O_CREATE, 0o600); err == nil {
 			path, _ := filepath.Abs(storeDir)
 			_, _ = file.WriteAt([]byte(path+"\x00"), directoryAt) // only for tidying up
 			return &witness{file}
@@ -40,33 +43,23 @@ func openWitness(key, storeDir string) *witness {
 	return &witness{}
 }
 
-// witnessDirs begins with the folder that systemd, or a container's host, keeps for the node.
-func witnessDirs() []string {
-	own := fmt.Sprint("coastpic-", os.Getuid())
-	dirs := []string{filepath.Join("/dev/shm", own), filepath.Join(os.TempDir(), own)}
-	if _, err := os.Stat("/run/coastpic"); err == nil {
-		return append([]string{"/run/coastpic"}, dirs...)
-	}
-	return dirs
-}
-
 // makePrivate reports whether a folder now exists in which no other user can write.
 func makePrivate(dir string) bool {
-	_ = os.Mkdir(dir, 0o700) // it may exist
-	var stat unix.Stat_t
-	return unix.Lstat(dir, &stat) == nil && stat.Mode&unix.S_IFMT == unix.S_IFDIR && int(stat.Uid) == os.Getuid() && stat.Mode&0o022 == 0
+	_ = disk.MkdirAll(dir, 0o700) // the next line shows how that went
+	return disk.At(dir).IsPrivate(dir)
 }
 
 // forgetRemovedStores keeps short-lived clusters from filling the memory. A store without its witness is only doubted.
 func forgetRemovedStores(dir string) {
-	paths, _ := filepath.Glob(filepath.Join(dir, "seal-*"))
-	for _, path := range paths {
-		if info, err := os.Stat(path); err != nil || time.Since(info.ModTime()) < time.Hour {
+	entries, _ := disk.ReadDir(dir)
+	for _, entry := range entries {
+		path := filepath.Join(dir, entry.Name())
+		if info, err := entry.Info(); err != nil || !strings.HasPrefix(entry.Name(), "seal-") || time.Since(info.ModTime()) < time.Hour {
 			continue
 		}
-		if text, _ := os.ReadFile(path); len(text) > directoryAt {
-			if _, err := os.Stat(unix.ByteSliceToString(text[directoryAt:])); errors.Is(err, fs.ErrNotExist) {
-				_ = os.Remove(path)
+		if text, _ := disk.ReadFile(path); len(text) > directoryAt {
+			if _, err := disk.Stat(unix.ByteSliceToString(text[directoryAt:])); errors.Is(err, fs.ErrNotExist) {
+				_ = disk.Remove(path)
 			}
 		}
 	}
@@ -75,7 +68,9 @@ func forgetRemovedStores(dir string) {
 // generation is zero if the witness has seen none.
 func (w *witness) generation(at int64) uint64 {
 	var text [8]byte
-	_, _ = w.file.ReadAt(text[:], at) // then it stays zero
+	if w.file != nil {
+		_, _ = w.file.ReadAt(text[:], at) // then it stays zero
+	}
 	return binary.BigEndian.Uint64(text[:])
 }
 
@@ -89,9 +84,11 @@ func (w *witness) note(at int64, generation uint64) error {
 	}
 	file := w.file
 	w.file = nil
-	return errors.Join(os.Remove(file.Name()), file.Close())
+	return errors.Join(disk.Remove(file.Name()), file.Close())
 }
 
 func (w *witness) close() {
-	_ = w.file.Close() // nothing was buffered, and it may have no file
+	if w.file != nil {
+		_ = w.file.Close() // nothing was buffered
+	}
 }

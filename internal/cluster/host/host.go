@@ -1,0 +1,40 @@
+// Package host is all that a node takes from its machine, apart from files (package disk) and timers.
+// A simulation gives each node a Host of its own, and so runs a whole cluster in one process.
+package host
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/nats-io/nats.go"
+)
+
+// Host is one node's machine, and the program that runs on it.
+type Host interface {
+	// Listen and Dial use TCP. An address is host:port.
+	Listen(address string) (net.Listener, error)
+	Dial(ctx context.Context, address string, within time.Duration) (net.Conn, error)
+	// Bus returns nil unless the host provides the bus. A NATS server opens its own sockets, so it cannot use a simulated network.
+	Bus() nats.InProcessConnProvider
+
+	// WallClock may be wrong, and may step.
+	WallClock() time.Time
+	// Uptime returns zero if the system does not say.
+	Uptime() Uptime
+	// MemoryDirs are folders that outlast a process, and do not go back with a disk's snapshot. The best is first. They may have to be made.
+	MemoryDirs() []string
+
+	// Edition is added to the name of the rules, so that one program can play an older and a newer one. It is empty outside simulations.
+	Edition() string
+	// StartAgain puts a fresh process in this one's place. It returns only if it cannot.
+	StartAgain() error
+	// Exit ends the process as a failure.
+	Exit()
+}
+
+// Uptime says which boot of its machine a node runs in, and how long ago that was.
+type Uptime struct {
+	Boot string
+	Up   time.Duration
+}

@@ -1,0 +1,74 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/nats-io/nats.go"
+)
+
+// clockStepVariable lets a fault test step one node's clock on a machine that it shares with others.
+// It names a file that holds a duration such as -1h, which may be changed while the node runs.
+// It gains nothing else, and is off since it falsifies the clock: set it only in tests (journal/log-clock.md).
+const clockStepVariable = "COASTPIC_CLOCK_STEP_FILE"
+
+// Machine returns the Host on which this process really runs.
+func Machine() Host { return machine{os.Getenv(clockStepVariable)} }
+
+type machine struct{ clockStepFile string }
+
+func (machine) Listen(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+
+func (machine) Dial(ctx context.Context, address string, within time.Duration) (net.Conn, error) {
+	return (&net.Dialer{Timeout: within}).DialContext(ctx, "tcp", address)
+}
+
+func (machine) Bus() nats.InProcessConnProvider { return nil }
+
+func (m machine) WallClock() time.Time {
+	if m.clockStepFile == "" {
+		return time.Now()
+	}
+	text, _ := os.ReadFile(m.clockStepFile) // without the file, there is no step
+	step, _ := time.ParseDuration(strings.TrimSpace(string(text)))
+	return time.Now().Add(step)
+}
+
+func (machine) Uptime() Uptime {
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	text, _ := os.ReadFile("/proc/uptime")
+	var seconds float64
+	if _, err := fmt.Sscan(string(text), &seconds); err != nil {
+		return Uptime{}
+	}
+	return Uptime{string(boot), time.Duration(seconds * float64(time.Second))}
+}
+
+// MemoryDirs begins with the folder that systemd, or a container's host, keeps for the node.
+func (machine) MemoryDirs() []string {
+	own := fmt.Sprint("coastpic-", os.Getuid())
+	dirs := []string{filepath.Join("/dev/shm", own), filepath.Join(os.TempDir(), own)}
+	if _, err := os.Stat("/run/coastpic"); err == nil {
+		return append([]string{"/run/coastpic"}, dirs...)
+	}
+	return dirs
+}
+
+func (machine) Edition() string { return "" }
+
+// StartAgain keeps the process's id, so that a node needs no supervisor.
+func (machine) StartAgain() error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(program, os.Args, os.Environ())
+}
+
+func (machine) Exit() { os.Exit(1) }
