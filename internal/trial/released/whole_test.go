@@ -1,0 +1,133 @@
+package released_test
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/trial/rig"
+)
+
+func noteAt(lon float64) string { return fmt.Sprintf("Sails up %.2f° <east>", lon) }
+
+func alertsOf(t *testing.T, c *rig.Cluster, story *told) []api.Alert {
+	return ask[struct{ Alerts []api.Alert }](t, c, "GET", fmt.Sprint("/v1/alerts?from_ms=", story.BeganMs), "").Alerts
+}
+
+// checkPresent has the sites go on, and checks that a final shows each vessel once, with its note and perhaps its id.
+func (s *told) checkPresent(t *testing.T, c *rig.Cluster, nowMs func() int64, withIDs bool) {
+	startTraffic(t, c, s.BeganMs, nowMs)
+	var tracks []api.Track
+	resumedMs := nowMs()
+	rig.Await(t, "a final with every vessel", func() error {
+		timeMs := nowMs()/1000*1000 - 13_000
+		if tracks = nil; timeMs < resumedMs+3000 {
+			return fmt.Errorf("none is due yet")
+		}
+		for _, region := range regionsOf(t, c) {
+			if picture := ask[api.Picture](t, c, "GET", fmt.Sprintf("/v1/regions/%s/pictures/%d", region.ID, timeMs), ""); picture.Final {
+				tracks = append(tracks, picture.Tracks...)
+			}
+		}
+		if len(tracks) != vessels {
+			return fmt.Errorf("it has %d", len(tracks))
+		}
+		return nil
+	})
+	for _, track := range tracks {
+		noted := slices.IndexFunc(s.Notes, func(n api.Note) bool { return n.Text == noteAt(track.Lon) })
+		if noted < 0 || !withIDs && track.MMSI == 0 {
+			continue
+		}
+		if id := s.Notes[noted].Track; withIDs && track.ID != id && !slices.Contains(track.Was, id) {
+			t.Errorf("the vessel at %.2f° was %s, and is now %s, formerly %q", track.Lon, id, track.ID, track.Was)
+		} else if note := ask[api.Note](t, c, "GET", "/v1/tracks/"+track.ID+"/note", ""); note.Text != noteAt(track.Lon) {
+			t.Errorf("the vessel at %.2f° has the note %q", track.Lon, note.Text)
+		}
+	}
+}
+
+func (s *told) checkReports(t *testing.T, c *rig.Cluster, untilMs int64) {
+	name := func(site string, timeMs int64, r api.Report) string {
+		return fmt.Sprint(site, timeMs, r.Label, r.State, r.MMSI, r.Particulars)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), rig.Patience)
+	defer cancel()
+	exported := map[string][]api.Verdict{}
+	for _, region := range regionsOf(t, c) {
+		reports, err := c.Client(c.AdminToken).Reports(ctx, region.ID, s.BeganMs-1000, s.EndMs)
+		check(t, err)
+		for _, r := range reports {
+			key := name(r.Site, r.TimeMs, r.Report)
+			exported[key] = append(exported[key], r.Verdict)
+		}
+	}
+	for verdict, scans := range map[api.Verdict][]*api.Scan{api.Accepted: s.Accepted, api.Late: s.Late} {
+		for _, scan := range scans {
+			for _, r := range scan.Tracks {
+				if got := exported[name(scan.Site, scan.TimeMs, r)]; scan.TimeMs < untilMs && !slices.Equal(got, []api.Verdict{verdict}) {
+					t.Fatalf("report %s of %s, %d ms before the end, was %v and is exported as %v", r.Label, scan.Site, s.EndMs-scan.TimeMs, verdict, got)
+				}
+			}
+		}
+	}
+}
+
+// checkPictures checks those that were made before a time.
+func (s *told) checkPictures(t *testing.T, c *rig.Cluster, untilMs int64) {
+	for _, shown := range s.Pictures {
+		path, madeMs := fmt.Sprintf("/v1/regions/%s/pictures/%d", shown.Region, shown.TimeMs), shown.TimeMs+10_500
+		if !shown.Final {
+			path, madeMs = path+"?revision=0", shown.TimeMs
+		}
+		if madeMs > untilMs {
+			continue
+		}
+		stored := ask[api.Picture](t, c, "GET", path, "").Tracks
+		for _, want := range shown.Tracks {
+			if len(stored) != len(shown.Tracks) || !slices.ContainsFunc(stored, func(got api.Track) bool {
+				return got.ID == want.ID && got.MMSI == want.MMSI && got.Flags == want.Flags && math.Abs(got.Lat-want.Lat)+math.Abs(got.Lon-want.Lon) < 1e-6
+			}) {
+				t.Fatalf("%s, made %d ms before the end, had %+v among %d tracks, and now has %+v", path, s.EndMs-madeMs, want, len(shown.Tracks), stored)
+			}
+		}
+	}
+}
+
+func (s *told) checkWatch(t *testing.T, c *rig.Cluster) {
+	alerts := alertsOf(t, c, s)
+	for _, want := range s.Alerts {
+		if !slices.ContainsFunc(alerts, func(got api.Alert) bool {
+			return got.ID == want.ID && got.Kind == want.Kind && got.RaisedMs == want.RaisedMs && (got.Acknowledged == nil) == (want.Acknowledged == nil)
+		}) {
+			t.Errorf("%+v is not among %+v", want, alerts)
+		}
+	}
+	for _, want := range s.Notes {
+		if got := ask[api.Note](t, c, "GET", "/v1/tracks/"+want.Track+"/note", ""); got.Text != want.Text || got.Signature != want.Signature {
+			t.Errorf("the note %+v is now %+v", want, got)
+		}
+	}
+	type named struct{ ID string }
+	if zones := ask[struct{ Zones []named }](t, c, "GET", "/v1/zones", "").Zones; !slices.Equal(zones, []named{{"range"}}) {
+		t.Errorf("the zones are %v", zones)
+	}
+	if sites := ask[struct{ Sites []named }](t, c, "GET", "/v1/sites", "").Sites; !slices.Contains(sites, named{"added"}) {
+		t.Errorf("the sites are %v", sites)
+	}
+}
+
+func (s *told) checkTokens(t *testing.T, c *rig.Cluster) {
+	for node := range nodes {
+		if status, answer := c.Request(node, "GET", "/v1/regions", s.Revoked, nil); status != http.StatusUnauthorized {
+			t.Errorf("the revoked token gets %d: %s", status, answer)
+		}
+		if status, answer := c.Request(node, "GET", "/v1/regions", s.Issued, nil); status != http.StatusOK && s.Format > 1 { // its backups have no tokens
+			t.Errorf("the issued token gets %d: %s", status, answer)
+		}
+	}
+}
