@@ -95,8 +95,8 @@ type History struct {
 	packing   places // of checkpoints
 	reading   places // at old pictures
 	exporting places
-	searching places     // in the stored tracks
-	scrubbing sync.Mutex // one sector at a time, so that the pace is the node's
+	searching places      // in the stored tracks
+	scrubbing sleep.Mutex // one sector at a time, so that the pace is the node's
 	leftovers *leftovers
 	growth    growth
 
@@ -141,11 +141,11 @@ type Archive struct {
 	rounder  shown.Rounder
 	recent   recent
 	pages    pages
-	rescuing sync.Mutex
+	rescuing sleep.Mutex
 
-	recovering  sync.RWMutex // read-locked during a recovery
-	pruning     sync.Mutex
-	repairing   sync.Mutex
+	recovering  sleep.Mutex // read-locked during a recovery
+	pruning     sleep.Mutex
+	repairing   sleep.Mutex
 	recomputing singleflight.Group // by wanted cut
 }
 

@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/disk"
 )
 
 // A backup is a history directory like any node's. Stretches never change, so it can be taken
@@ -105,7 +105,7 @@ func (b *sectorBackup) recheck() (damaged []int64, err error) {
 		return nil, err
 	}
 	var lastMs, bytes int64
-	text, _ := os.ReadFile(filepath.Join(b.dir, recheckedFile))
+	text, _ := disk.ReadFile(filepath.Join(b.dir, recheckedFile))
 	_, _ = fmt.Sscan(string(text), &lastMs) // otherwise it begins at the oldest
 	next, _ := slices.BinarySearch(starts, lastMs+1)
 	for _, lastMs = range slices.Concat(starts[next:], starts[:next]) {
@@ -120,7 +120,7 @@ func (b *sectorBackup) recheck() (damaged []int64, err error) {
 			break
 		}
 	}
-	return damaged, os.WriteFile(filepath.Join(b.dir, recheckedFile), fmt.Appendln(nil, lastMs), 0o600)
+	return damaged, disk.WriteFile(filepath.Join(b.dir, recheckedFile), fmt.Appendln(nil, lastMs), 0o600)
 }
 
 func (b *sectorBackup) copyStretch(startMs int64, damaged bool) (problem error) {
@@ -249,7 +249,7 @@ func (b *sectorBackup) wantedFromMs() int64 {
 
 func sectorsIn(dirs []string) (sectors []string, err error) {
 	for _, dir := range dirs {
-		entries, err := os.ReadDir(dir)
+		entries, err := disk.ReadDir(dir)
 		if err != nil {
 			return nil, fmt.Errorf("there is no history to copy: %w", err)
 		}

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
-	"os"
 	"slices"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/deadline"
+	"coastpic/internal/cluster/disk"
 	"coastpic/internal/sector"
 )
 
@@ -224,7 +224,7 @@ func (a *Archive) readBookmark(ctx context.Context, node string, fits func(*shel
 
 func (a *Archive) bookmarkOf(ctx context.Context, node string) ([]byte, error) {
 	if node == a.config.Node {
-		return os.ReadFile(a.shelf.Path(0, shelf.BookmarkFile))
+		return disk.ReadFile(a.shelf.Path(0, shelf.BookmarkFile))
 	}
 	var content bytes.Buffer
 	err := a.download(ctx, node, request{Ask: askChunk, File: shelf.BookmarkFile}, &content)

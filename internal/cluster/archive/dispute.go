@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"sync"
 	"time"
 
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/disk"
 	"coastpic/internal/sector"
 )
 
@@ -158,7 +158,7 @@ func (a *Archive) replaceMiscomputed(ctx context.Context) error {
 		a.leftovers.dropIdle(0)
 	}
 	if distrusted {
-		_ = os.Remove(a.shelf.Path(0, shelf.BookmarkFile)) // it may have none
+		_ = disk.Remove(a.shelf.Path(0, shelf.BookmarkFile)) // it may have none
 		a.leftovers.dropIdle(0)
 		a.distrusted.Store(false)
 	}

@@ -8,14 +8,13 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
+	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/wholefile"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
@@ -32,7 +31,7 @@ const forksFile = "divisions.json"
 
 // atlas is a node's sectors.
 type atlas struct {
-	dividing sync.Mutex
+	dividing sleep.Mutex
 	start    func(*Archive) // nil unless the history is being kept
 	present  atomic.Pointer[edition]
 }
@@ -133,7 +132,7 @@ func readForks(dir string) ([]sector.Fork, error) {
 }
 
 func readForkList(dir string) (list forkList, err error) {
-	text, err := os.ReadFile(filepath.Join(dir, forksFile))
+	text, err := disk.ReadFile(filepath.Join(dir, forksFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return list, nil
 	}

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/disk"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 )
@@ -107,14 +107,14 @@ func (h *History) dropGivenUp(noted []sector.Fork) error {
 		return nil
 	}
 	aside := filepath.Join(filepath.Dir(h.config.Dir), givenUpDir)
-	if err := os.MkdirAll(aside, 0o750); err != nil {
+	if err := disk.MkdirAll(aside, 0o750); err != nil {
 		return err
 	}
 	for _, fork := range noted {
 		if slices.Contains(h.Forks(), fork) {
 			continue
 		}
-		err := os.Rename(filepath.Join(h.config.Dir, fork.To), filepath.Join(aside, fmt.Sprint(fork.To, "-", fork.AtMs)))
+		err := disk.Rename(filepath.Join(h.config.Dir, fork.To), filepath.Join(aside, fmt.Sprint(fork.To, "-", fork.AtMs)))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

@@ -15,6 +15,7 @@ import (
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
+	"coastpic/internal/cluster/disk"
 )
 
 // A process that is killed saves no unsealed tracks, and the next may have rules that cannot compute them. So each picture also
@@ -37,7 +38,7 @@ type pages struct {
 type openPage struct {
 	stretchMs int64
 	paged     map[shown.Moment]bool // on any page of the stretch, so that a process that keeps restarting adds nothing
-	file      *os.File              // nil until it has a picture
+	file      disk.File             // nil until it has a picture
 	page      shown.Page
 	frame     []byte
 }
@@ -114,7 +115,7 @@ func (a *Archive) putOnPage(p *openPage, picture *shown.Picture) (err error) {
 	p.frame = p.page.Append(p.frame, picture)
 	if _, err := p.file.Write(p.frame); err != nil {
 		if first {
-			_ = os.Remove(p.file.Name()) // or a full disk would get an empty file for each picture
+			_ = disk.Remove(p.file.Name()) // or a full disk would get an empty file for each picture
 		}
 		p.close()
 		return err
@@ -131,7 +132,7 @@ func (a *Archive) turnPage(p *openPage, startMs int64) {
 	for _, name := range a.pageNames() {
 		switch firstMs, _ := strconv.ParseInt(name, 10, 64); {
 		case stretchOf(firstMs)+stretchMs <= sealedMs:
-			_ = os.Remove(filepath.Join(a.pagesDir(), name)) // or else the next page does
+			_ = disk.Remove(filepath.Join(a.pagesDir(), name)) // or else the next page does
 		case stretchOf(firstMs) == startMs:
 			for _, picture := range a.ownPage(name) {
 				p.paged[picture.Moment] = true
@@ -140,12 +141,12 @@ func (a *Archive) turnPage(p *openPage, startMs int64) {
 	}
 }
 
-func (a *Archive) createPage(atMs int64) (*os.File, error) {
-	if err := os.MkdirAll(a.pagesDir(), 0o750); err != nil {
+func (a *Archive) createPage(atMs int64) (disk.File, error) {
+	if err := disk.MkdirAll(a.pagesDir(), 0o750); err != nil {
 		return nil, err
 	}
 	for ; ; atMs++ {
-		if file, err := os.OpenFile(a.shelf.Path(atMs, shelf.PageFile), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); !errors.Is(err, fs.ErrExist) {
+		if file, err := disk.OpenFile(a.shelf.Path(atMs, shelf.PageFile), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); !errors.Is(err, fs.ErrExist) {
 			return file, err
 		}
 	}
@@ -166,7 +167,7 @@ func (a *Archive) putOnPages(pictures []*shown.Picture) {
 }
 
 func (a *Archive) ownPage(name string) []*shown.Picture {
-	page, _ := os.ReadFile(filepath.Join(a.pagesDir(), name)) // it may just have been sealed
+	page, _ := disk.ReadFile(filepath.Join(a.pagesDir(), name)) // it may just have been sealed
 	return a.readPage(page)
 }
 
@@ -179,7 +180,7 @@ func (a *Archive) readPage(page []byte) []*shown.Picture {
 
 // pageNames are oldest first.
 func (a *Archive) pageNames() (names []string) {
-	files, _ := os.ReadDir(a.pagesDir()) // it may have none
+	files, _ := disk.ReadDir(a.pagesDir()) // it may have none
 	for _, file := range files {
 		names = append(names, file.Name())
 	}
@@ -234,7 +235,7 @@ func (a *Archive) dropPages() {
 	defer a.pages.mutex.Unlock()
 	a.pages.close()
 	a.pages.lastMs, a.pages.paged = 0, nil
-	if err := os.RemoveAll(a.pagesDir()); err != nil {
+	if err := disk.RemoveAll(a.pagesDir()); err != nil {
 		a.logger.Error("could not drop the tracks that it may have computed wrongly", "error", err)
 	}
 }

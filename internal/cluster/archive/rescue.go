@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 
 	"coastpic/internal/cluster/archive/columnar"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
+	"coastpic/internal/cluster/disk"
 )
 
 // The stretch in which the rules change is closed by a program that cannot compute its first pictures. Only the old
@@ -167,7 +167,7 @@ func (h *History) believes(mark shown.Mark) bool { return mark == 0 || mark == h
 func (a *Archive) takeOwnUnsealed() {
 	a.claimShelf()
 	for file, take := range a.takers() {
-		if content, err := os.ReadFile(a.shelf.Path(0, file)); !errors.Is(err, fs.ErrNotExist) {
+		if content, err := disk.ReadFile(a.shelf.Path(0, file)); !errors.Is(err, fs.ErrNotExist) {
 			take(a.config.Node, content)
 		}
 	}

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/disk"
 )
 
 // restoredFile, in a restored history, says at which sequence each sector's new log must begin.
@@ -52,7 +52,7 @@ func Restore(ctx context.Context, backup, target string, progress func()) (Copie
 }
 
 func writeSynced(path string, content []byte) error {
-	file, err := os.Create(path)
+	file, err := disk.Create(path)
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func writeSynced(path string, content []byte) error {
 
 // FirstSequences returns, for a restored history, where each sector's log begins if it is new.
 func FirstSequences(dir string) (firsts map[string]uint64, err error) {
-	text, err := os.ReadFile(filepath.Join(dir, restoredFile))
+	text, err := disk.ReadFile(filepath.Join(dir, restoredFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

@@ -3,11 +3,11 @@ package archive
 import (
 	"encoding/json"
 	"hash/crc32"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/wholefile"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
@@ -25,7 +25,7 @@ type keptShape struct {
 // ReadShape returns that of a history. One that is damaged counts as none, and is learned again.
 func ReadShape(dir string) (_ coast.Shape, found bool) {
 	var kept keptShape
-	text, err := os.ReadFile(filepath.Join(dir, shapeFile))
+	text, err := disk.ReadFile(filepath.Join(dir, shapeFile))
 	if err != nil || json.Unmarshal(text, &kept) != nil || kept.Sum != crc32.ChecksumIEEE(kept.Shape) {
 		return coast.Shape{}, false
 	}

@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+
+	"coastpic/internal/cluster/disk"
 )
 
 const syncAfter = 500 * time.Millisecond
@@ -22,7 +24,7 @@ type Jotter[Note any] struct {
 	path string
 
 	mutex    sync.Mutex
-	page     *os.File // nil until a note is added to it
+	page     disk.File // nil until a note is added to it
 	unsynced bool
 }
 
@@ -56,10 +58,10 @@ func (j *Jotter[Note]) open() (err error) {
 	if j.page != nil {
 		return nil
 	}
-	if err := os.MkdirAll(filepath.Dir(j.path), 0o700); err != nil {
+	if err := disk.MkdirAll(filepath.Dir(j.path), 0o700); err != nil {
 		return err
 	}
-	j.page, err = os.OpenFile(j.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	j.page, err = disk.OpenFile(j.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	return err
 }
 
@@ -72,7 +74,7 @@ func (j *Jotter[Note]) sync() {
 	finish(page)
 }
 
-func finish(page *os.File) {
+func finish(page disk.File) {
 	if page != nil {
 		_, _ = page.Sync(), page.Close()
 	}
@@ -84,7 +86,7 @@ func (j *Jotter[Note]) Turn() error {
 	defer j.mutex.Unlock()
 	go finish(j.page)
 	j.page = nil
-	err := os.Rename(j.path, j.olderPath())
+	err := disk.Rename(j.path, j.olderPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -92,13 +94,13 @@ func (j *Jotter[Note]) Turn() error {
 }
 
 // Clear drops both pages.
-func (j *Jotter[Note]) Clear() error { return errors.Join(j.Turn(), os.RemoveAll(j.olderPath())) }
+func (j *Jotter[Note]) Clear() error { return errors.Join(j.Turn(), disk.RemoveAll(j.olderPath())) }
 
 // Notes returns those that can be read, oldest first.
 func (j *Jotter[Note]) Notes() (notes []Note) {
 	j.mutex.Lock()
-	older, _ := os.ReadFile(j.olderPath()) // either page may be missing
-	newer, _ := os.ReadFile(j.path)
+	older, _ := disk.ReadFile(j.olderPath()) // either page may be missing
+	newer, _ := disk.ReadFile(j.path)
 	j.mutex.Unlock()
 	for line := range bytes.SplitSeq(append(older, newer...), []byte("\n")) {
 		var note Note

@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/wholefile"
 	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
@@ -24,9 +24,9 @@ func (r *replica) handoverFile() string { return filepath.Join(r.Dir, r.id+".jso
 
 // TracesIn returns those in all of a node's handovers.
 func TracesIn(dir string) (traces sector.Traces) {
-	files, _ := os.ReadDir(dir) // it may have none
+	files, _ := disk.ReadDir(dir) // it may have none
 	for _, file := range files {
-		if packed, err := os.ReadFile(filepath.Join(dir, file.Name())); err == nil {
+		if packed, err := disk.ReadFile(filepath.Join(dir, file.Name())); err == nil {
 			traces.Read(packed)
 		}
 	}
@@ -60,7 +60,7 @@ func (r *replica) recallHandover() {
 }
 
 func (r *replica) readHandover() (packed []byte, clockMs int64) {
-	packed, err := os.ReadFile(r.handoverFile())
+	packed, err := disk.ReadFile(r.handoverFile())
 	if err == nil {
 		clockMs, err = sector.HandoverMs(packed)
 	}

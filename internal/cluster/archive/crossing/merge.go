@@ -2,7 +2,6 @@ package crossing
 
 import (
 	"cmp"
-	"os"
 	"slices"
 
 	"github.com/parquet-go/parquet-go"
@@ -11,6 +10,7 @@ import (
 	"coastpic/internal/cluster/archive/columnar"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
+	"coastpic/internal/cluster/disk"
 	"coastpic/internal/sector"
 )
 
@@ -54,7 +54,7 @@ func merge(regions []*shelf.Shelf, startMs int64, wanted func(*api.Scan) bool, e
 
 // source reads one region's stretch, a group at a time.
 type source struct {
-	file    *os.File
+	file    disk.File
 	reports *table.Reader
 	marks   *columnar.File
 	group   int // the next

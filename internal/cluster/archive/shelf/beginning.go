@@ -5,14 +5,15 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"strconv"
+
+	"coastpic/internal/cluster/disk"
 )
 
 // Beginning returns the time from which the shelf should have every stretch: those before it have expired, or no node has
 // them. It is 0 if its note cannot be read, so that nothing is given up. Earlier programs left no note.
 func (s *Shelf) Beginning() (ms int64, noted bool) {
-	text, err := os.ReadFile(s.Path(0, BeginningFile))
+	text, err := disk.ReadFile(s.Path(0, BeginningFile))
 	if _, scanErr := fmt.Sscan(string(text), &ms); scanErr != nil || string(text) != beginningNote(ms) {
 		return 0, !errors.Is(err, fs.ErrNotExist)
 	}

@@ -5,7 +5,8 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
-	"os"
+
+	"coastpic/internal/cluster/disk"
 )
 
 // A trail reads a hundredth of each of many files, and cannot afford their SHA-256s. Parquet's own checksums leave out the
@@ -31,14 +32,14 @@ func (s blockSums) add(offset int64, b []byte) blockSums {
 
 // Tracks is an open file of tracks, which checks whatever is read from it.
 type Tracks struct {
-	file *os.File
+	file disk.File
 	seal *Seal
 }
 
 // OpenTracks opens the tracks of a stretch that has them.
 func (s *Shelf) OpenTracks(seal *Seal) (*Tracks, error) {
 	path := s.Path(seal.StartMs, TracksFile)
-	file, err := os.Open(path)
+	file, err := disk.Open(path)
 	if err != nil {
 		return nil, damaged(path, err)
 	}

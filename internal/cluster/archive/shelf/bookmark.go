@@ -8,7 +8,8 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
-	"os"
+
+	"coastpic/internal/cluster/disk"
 )
 
 // A bookmark file is a line with the Bookmark in JSON, its state, its tracks, and a CRC of all that. It only makes a
@@ -55,7 +56,7 @@ func (s *Shelf) PutBookmark(b *Bookmark) error {
 
 // PeekBookmark returns the file's first line, unverified.
 func (s *Shelf) PeekBookmark() ([]byte, error) {
-	file, err := os.Open(s.Path(0, BookmarkFile))
+	file, err := disk.Open(s.Path(0, BookmarkFile))
 	if err != nil {
 		return nil, err
 	}

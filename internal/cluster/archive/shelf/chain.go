@@ -3,9 +3,10 @@ package shelf
 import (
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strconv"
+
+	"coastpic/internal/cluster/disk"
 )
 
 // A start and a range of sequences do not say which history a stretch is of: a log that begins anew, or goes on after an
@@ -53,18 +54,18 @@ func (s *Shelf) setAside(startMs int64) (dir string, err error) {
 	var aside *Shelf
 	for number := 1; err == nil; number++ {
 		aside = At(filepath.Join(s.dir, asideDir, strconv.Itoa(number)))
-		_, err = os.Stat(aside.Path(startMs, SealFile))
+		_, err = disk.Stat(aside.Path(startMs, SealFile))
 	}
 	if !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
-	if err := os.MkdirAll(filepath.Dir(aside.Path(startMs, TracksFile)), 0o750); err != nil {
+	if err := disk.MkdirAll(filepath.Dir(aside.Path(startMs, TracksFile)), 0o750); err != nil {
 		return "", err
 	}
 	for _, file := range []File{TableFile, TracksFile, SealFile} {
-		if err := os.Rename(s.Path(startMs, file), aside.Path(startMs, file)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := disk.Rename(s.Path(startMs, file), aside.Path(startMs, file)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return "", err
 		}
 	}
-	return aside.dir, syncDir(filepath.Dir(aside.Path(startMs, SealFile)))
+	return aside.dir, disk.SyncDir(filepath.Dir(aside.Path(startMs, SealFile)))
 }

@@ -4,8 +4,9 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
+
+	"coastpic/internal/cluster/disk"
 )
 
 // A stretch is known to be of this history by the chain. The unsealed tracks, the bookmark and the rolls are on no chain,
@@ -14,10 +15,10 @@ import (
 // Claim deletes those files if another cluster made them, and notes that they are now this one's.
 // Earlier programs left no note. A cluster that they founded has an empty id, which is noted like any other.
 func (s *Shelf) Claim(cluster string) error {
-	if _, err := os.Stat(s.dir); errors.Is(err, fs.ErrNotExist) { // the node keeps nothing of this sector
+	if _, err := disk.Stat(s.dir); errors.Is(err, fs.ErrNotExist) { // the node keeps nothing of this sector
 		return nil
 	}
-	note, _ := os.ReadFile(s.Path(0, clusterFile)) // then it has no checksum
+	note, _ := disk.ReadFile(s.Path(0, clusterFile)) // then it has no checksum
 	maker, unreadable := CutSum(note)
 	if unreadable == nil && string(maker) == cluster {
 		return nil
@@ -25,7 +26,7 @@ func (s *Shelf) Claim(cluster string) error {
 	if unreadable == nil {
 		// The note goes too. If the new one cannot be written, it must not be there to disown what this cluster then makes.
 		for _, file := range []File{UnsealedFile, PagesDir, BookmarkFile, rollsDir, clusterFile} {
-			if err := os.RemoveAll(filepath.Join(s.dir, string(file))); err != nil {
+			if err := disk.RemoveAll(filepath.Join(s.dir, string(file))); err != nil {
 				return err
 			}
 		}

@@ -8,9 +8,10 @@ import (
 	"hash"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
+
+	"coastpic/internal/cluster/disk"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 
 // Draft is a file that is still being written, and is no part of the shelf yet.
 type Draft struct {
-	file   *os.File
+	file   disk.File
 	hash   hash.Hash
 	blocks blockSums
 	bytes  int64
@@ -30,15 +31,15 @@ type Draft struct {
 // NewDraft starts a file. Always Discard it in the end.
 func (s *Shelf) NewDraft() (*Draft, error) {
 	dir := filepath.Join(s.dir, draftsDir)
-	if err := os.MkdirAll(dir, 0o750); err != nil {
+	if err := disk.MkdirAll(dir, 0o750); err != nil {
 		return nil, err
 	}
-	file, err := os.CreateTemp(dir, "")
+	file, err := disk.CreateTemp(dir, "")
 	return &Draft{file: file, hash: sha256.New()}, err
 }
 
 // DiscardDrafts deletes what a crash left half written.
-func (s *Shelf) DiscardDrafts() error { return os.RemoveAll(filepath.Join(s.dir, draftsDir)) }
+func (s *Shelf) DiscardDrafts() error { return disk.RemoveAll(filepath.Join(s.dir, draftsDir)) }
 
 func (d *Draft) Write(b []byte) (written int, err error) {
 	for part := range slices.Chunk(b, syncEveryBytes) {
@@ -66,7 +67,7 @@ func (d *Draft) part() Part { return Part{Bytes: d.bytes, SHA256: hex.EncodeToSt
 // Discard closes the draft, and deletes it unless it was put on the shelf.
 func (d *Draft) Discard() {
 	_ = d.file.Close()
-	_ = os.Remove(d.file.Name())
+	_ = disk.Remove(d.file.Name())
 }
 
 // Put seals finished Parquet files. When it returns, the stretch survives a loss of power.
@@ -130,7 +131,7 @@ func (s *Shelf) Import(sector string, startMs int64, accept func(*Seal) error, f
 // Export writes out one of a stretch's files, for Import.
 func (s *Shelf) Export(startMs int64, file File, to io.Writer) error {
 	path := s.Path(startMs, file)
-	original, err := os.Open(path)
+	original, err := disk.Open(path)
 	if err != nil {
 		return damaged(path, err)
 	}
@@ -169,7 +170,7 @@ func (s *Shelf) place(seal *Seal, drafts map[File]*Draft) error {
 			return err
 		}
 	}
-	if err := os.MkdirAll(filepath.Dir(s.Path(startMs, TracksFile)), 0o750); err != nil {
+	if err := disk.MkdirAll(filepath.Dir(s.Path(startMs, TracksFile)), 0o750); err != nil {
 		return err
 	}
 	for _, file := range []File{TracksFile, TableFile, SealFile} {
@@ -182,7 +183,7 @@ func (s *Shelf) place(seal *Seal, drafts map[File]*Draft) error {
 	}
 	// The hour's, the sector's and the history's directories may all be new.
 	for _, dir := range []string{s.dir, filepath.Dir(s.dir), filepath.Dir(filepath.Dir(s.dir))} {
-		if err := syncDir(dir); err != nil {
+		if err := disk.SyncDir(dir); err != nil {
 			return err
 		}
 	}
@@ -193,17 +194,8 @@ func (d *Draft) rename(path string) error {
 	if err := d.file.Sync(); err != nil {
 		return err
 	}
-	if err := os.Rename(d.file.Name(), path); err != nil {
+	if err := disk.Rename(d.file.Name(), path); err != nil {
 		return err
 	}
-	return syncDir(filepath.Dir(path))
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	return dir.Sync()
+	return disk.SyncDir(filepath.Dir(path))
 }

@@ -4,10 +4,11 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+
+	"coastpic/internal/cluster/disk"
 )
 
 // For a few minutes a stretch has a third file, with what it added to the sector's ledger. That only makes a
@@ -18,7 +19,7 @@ const ledgerDir = "ledger"
 // PutLedger keeps a stretch's ledger, and names it in the seal, which must be Put afterwards.
 func (s *Shelf) PutLedger(seal *Seal, ledger *Draft) error {
 	seal.Ledger = new(ledger.part())
-	if err := os.MkdirAll(filepath.Join(s.keeper(seal.StartMs).dir, ledgerDir), 0o750); err != nil {
+	if err := disk.MkdirAll(filepath.Join(s.keeper(seal.StartMs).dir, ledgerDir), 0o750); err != nil {
 		return err
 	}
 	return ledger.rename(s.Path(seal.StartMs, LedgerFile))
@@ -44,11 +45,11 @@ func (s *Shelf) Ledger(seal *Seal) ([]byte, error) {
 
 // RemoveLedgers deletes those of the stretches that start before a time.
 func (s *Shelf) RemoveLedgers(beforeMs int64) error {
-	files, _ := os.ReadDir(filepath.Join(s.dir, ledgerDir)) // there may be none yet
+	files, _ := disk.ReadDir(filepath.Join(s.dir, ledgerDir)) // there may be none yet
 	for _, file := range files {
 		if startMs, err := strconv.ParseInt(strings.TrimSuffix(file.Name(), string(LedgerFile)), 10, 64); err == nil && startMs < beforeMs {
 			// Both halves of a divided sector delete those that they share, and close their stretches at the same moment.
-			if err := os.Remove(s.Path(startMs, LedgerFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			if err := disk.Remove(s.Path(startMs, LedgerFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 		}

@@ -5,12 +5,13 @@ import (
 	"errors"
 	"io/fs"
 	"iter"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"coastpic/internal/cluster/disk"
 )
 
 // A directory that cannot be listed is not an empty one. Whoever concludes something from a stretch's absence
@@ -119,7 +120,7 @@ func isPassed(hour time.Time, ms int64, direction Direction) bool {
 }
 
 func entriesOf(dir string, direction Direction) ([]fs.DirEntry, error) {
-	entries, err := os.ReadDir(dir)
+	entries, err := disk.ReadDir(dir)
 	if direction == Backward {
 		slices.Reverse(entries)
 	}

@@ -3,9 +3,10 @@ package shelf
 import (
 	"errors"
 	"io"
-	"os"
 	"path/filepath"
 	"strconv"
+
+	"coastpic/internal/cluster/disk"
 )
 
 // A roll file is named by the start of its hour, and ends in a CRC.
@@ -17,7 +18,7 @@ func (s *Shelf) rollPath(hourMs int64) string {
 
 // PutRoll keeps the list of an hour's vessels.
 func (s *Shelf) PutRoll(hourMs int64, roll []byte) error {
-	if err := os.MkdirAll(filepath.Join(s.dir, rollsDir), 0o750); err != nil {
+	if err := disk.MkdirAll(filepath.Join(s.dir, rollsDir), 0o750); err != nil {
 		return err
 	}
 	return s.replaceAt(s.rollPath(hourMs), summed(func(to io.Writer) error {
@@ -28,7 +29,7 @@ func (s *Shelf) PutRoll(hourMs int64, roll []byte) error {
 
 // Roll returns it, verified.
 func (s *Shelf) Roll(hourMs int64) ([]byte, error) {
-	content, err := os.ReadFile(s.rollPath(hourMs))
+	content, err := disk.ReadFile(s.rollPath(hourMs))
 	if err != nil {
 		return nil, err
 	}
@@ -37,10 +38,10 @@ func (s *Shelf) Roll(hourMs int64) ([]byte, error) {
 
 // RemoveRolls deletes those of the hours before one.
 func (s *Shelf) RemoveRolls(beforeMs int64) (err error) {
-	files, _ := os.ReadDir(filepath.Join(s.dir, rollsDir)) // there may be none yet
+	files, _ := disk.ReadDir(filepath.Join(s.dir, rollsDir)) // there may be none yet
 	for _, file := range files {
 		if hourMs, notNumber := strconv.ParseInt(file.Name(), 10, 64); notNumber == nil && hourMs < beforeMs {
-			err = errors.Join(err, os.Remove(s.rollPath(hourMs)))
+			err = errors.Join(err, disk.Remove(s.rollPath(hourMs)))
 		}
 	}
 	return err

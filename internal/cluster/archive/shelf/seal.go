@@ -10,11 +10,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"syscall"
 
 	"github.com/klauspost/compress/zstd"
+
+	"coastpic/internal/cluster/disk"
 )
 
 // A seal file is a line with the SHA-256 of the next line, a line with the Seal in JSON, and then
@@ -152,7 +153,7 @@ func (s *Seal) encode(digests []Digest, checkpoints []Checkpoint) ([]byte, error
 }
 
 func readSeal(path string, startMs int64) (*Seal, error) {
-	file, err := os.Open(path)
+	file, err := disk.Open(path)
 	if err != nil {
 		return nil, damaged(path, err)
 	}
@@ -184,7 +185,7 @@ func parseSeal(path string, startMs int64, file io.Reader) (*Seal, error) {
 
 // copyPart copies a part of a file, and fails at the end if it was not what the seal says.
 func copyPart(to io.Writer, path string, base int64, part Part) error {
-	file, err := os.Open(path)
+	file, err := disk.Open(path)
 	if err != nil {
 		return damaged(path, err)
 	}
@@ -192,7 +193,7 @@ func copyPart(to io.Writer, path string, base int64, part Part) error {
 	return copyFrom(to, file, base, part)
 }
 
-func copyFrom(to io.Writer, file *os.File, base int64, part Part) error {
+func copyFrom(to io.Writer, file disk.File, base int64, part Part) error {
 	path, hash := file.Name(), sha256.New()
 	if _, err := io.Copy(io.MultiWriter(hash, to), io.NewSectionReader(file, base+part.Offset, part.Bytes)); err != nil {
 		return damaged(path, err)
@@ -224,7 +225,7 @@ func (s *Seal) checkSizes(path func(File) string) error {
 }
 
 func checkSize(path string, bytes int64) error {
-	info, err := os.Stat(path)
+	info, err := disk.Stat(path)
 	if err == nil && info.Size() != bytes {
 		err = fmt.Errorf("it has %d bytes and not %d", info.Size(), bytes)
 	}

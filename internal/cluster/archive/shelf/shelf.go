@@ -11,12 +11,13 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
 	"time"
+
+	"coastpic/internal/cluster/disk"
 )
 
 // File is one of the files of a stretch.
@@ -95,7 +96,7 @@ func (s *Shelf) HasFiles(seal *Seal) bool { return seal.checkSizes(s.pathsOf(sea
 // Lacks reports whether there is no trace of a stretch.
 func (s *Shelf) Lacks(startMs int64) bool {
 	return !slices.ContainsFunc([]File{TableFile, SealFile}, func(file File) bool {
-		_, err := os.Stat(s.Path(startMs, file))
+		_, err := disk.Stat(s.Path(startMs, file))
 		return !errors.Is(err, fs.ErrNotExist)
 	})
 }
@@ -108,9 +109,9 @@ func (s *Shelf) pathsOf(startMs int64) func(File) string {
 }
 
 // OpenTable opens a stretch's file of reports, once it has read it through and found it whole.
-func (s *Shelf) OpenTable(seal *Seal) (*os.File, error) {
+func (s *Shelf) OpenTable(seal *Seal) (disk.File, error) {
 	path := s.Path(seal.StartMs, TableFile)
-	opened, err := os.Open(path) // first, so that a repair cannot put another file in the place of the one that is checked
+	opened, err := disk.Open(path) // first, so that a repair cannot put another file in the place of the one that is checked
 	if err != nil {
 		return nil, damaged(path, err)
 	}
@@ -152,12 +153,12 @@ func (s *Shelf) Remove(startMs int64) error {
 	s.placing.Lock()
 	defer s.placing.Unlock()
 	for _, file := range []File{TableFile, TracksFile, SealFile} {
-		if err := os.Remove(s.Path(startMs, file)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := disk.Remove(s.Path(startMs, file)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
 	// These fail until the hour is empty.
-	_ = os.Remove(filepath.Dir(s.Path(startMs, TracksFile)))
-	_ = os.Remove(filepath.Dir(s.Path(startMs, SealFile)))
+	_ = disk.Remove(filepath.Dir(s.Path(startMs, TracksFile)))
+	_ = disk.Remove(filepath.Dir(s.Path(startMs, SealFile)))
 	return nil
 }
