@@ -10,7 +10,7 @@ import (
 
 // Check says what is wrong with the scenario, if anything.
 func (s Scenario) Check() error {
-	err := errors.Join(s.checkWorld(), s.checkSites(), s.checkHabits(), s.checkFaults(), s.checkQuiet(), s.checkIncidents())
+	err := errors.Join(s.checkWorld(), s.checkSites(), s.checkHabits(), s.checkFaults(), s.checkQuiet(), s.checkGatherings(), s.checkIncidents())
 	if err != nil {
 		return fmt.Errorf("scenario %s: %w", s.Name, err)
 	}
@@ -58,6 +58,8 @@ func (s Scenario) checkSites() error {
 		return errors.New(`it has no sites: give "radars", "cameras" or "receivers" a "count"`)
 	case s.Relays.LoopSites < 2 || s.Relays.Loops < 0 || s.Relays.Loops*s.Relays.LoopSites > count:
 		return fmt.Errorf("relay loops need 2 or more sites each, and there are %d sites with sensors", count)
+	case min(s.Relays.Weight[0], s.Relays.Weight[1]) < 0 || max(s.Relays.Weight[0], s.Relays.Weight[1]) > 1:
+		return errors.New(`the "weight" of relays must be from 0 to 1`)
 	case s.Feeds.Sensors < 0 || s.Feeds.Sensors > count:
 		return fmt.Errorf("feeds can share from 0 to %d sensors", count)
 	}
@@ -84,7 +86,7 @@ func (s Scenario) checkHabits() error {
 
 func (s Scenario) checkFaults() error {
 	kinds := []truth.FaultKind{
-		truth.MultiplyingRelay, truth.BearingOffset, truth.RangeOffset,
+		truth.MultiplyingRelay, truth.BearingOffset, truth.RangeOffset, truth.PositionOffset,
 		truth.ClockOffset, truth.Understated, truth.Frozen,
 		truth.Pull, truth.Drag, truth.Ghost, truth.Veto, truth.Heap,
 	}

@@ -88,6 +88,9 @@ func (s *Scenario) forgetListsIn(file Scenario) {
 	if file.Mixture.Of != nil {
 		s.Mixture.Of = nil
 	}
+	if file.Gatherings != nil {
+		s.Gatherings = nil
+	}
 	if file.Deceits != nil {
 		s.Deceits = nil
 	}

@@ -25,6 +25,9 @@ func (s Scenario) Drawn(seed uint64) (Scenario, error) {
 	if !s.Honest {
 		drawn.Faults = d.faults(&drawn)
 	}
+	if s.Varied {
+		dice{rand.New(rand.NewPCG(seed, 1))}.theme(&drawn)
+	}
 	drawn.About = drawn.describe(variants)
 	return drawn, nil
 }
@@ -101,10 +104,9 @@ func (d dice) faults(s *Scenario) (faults []Fault) {
 		{Kind: truth.Understated, Size: Span{2, 100}},
 		{Kind: truth.Frozen},
 	}
-	inLoops := float64(s.Relays.Loops*s.Relays.LoopSites) / float64(s.Radars.Count+s.Cameras.Count+s.Receivers.Count)
 	for k := range d.IntN(3) {
 		fault := kinds[d.IntN(len(kinds))]
-		if fault.InLoop = d.happens(inLoops); fault.InLoop && d.happens(0.5) {
+		if fault.InLoop = d.happens(s.shareInLoops()); fault.InLoop && d.happens(0.5) {
 			fault = Fault{Kind: truth.MultiplyingRelay, Size: Span{0.6, 1.2}}
 		}
 		changeS := int64(d.between(0.2, 0.6) * float64(s.DurationS))
@@ -115,12 +117,19 @@ func (d dice) faults(s *Scenario) (faults []Fault) {
 	return faults
 }
 
+func (s Scenario) shareInLoops() float64 {
+	return float64(s.Relays.Loops*s.Relays.LoopSites) / float64(s.Masts())
+}
+
 func (s *Scenario) describe(variants []string) string {
 	words := append([]string{
 		fmt.Sprintf("%d radars, %d cameras, %d receivers, %d copies", s.Radars.Count, s.Cameras.Count, s.Receivers.Count, s.Feeds.Sensors),
 		fmt.Sprintf("%d loops of %d", s.Relays.Loops, s.Relays.LoopSites),
-		fmt.Sprintf("%d vessels, %.0f%% dark, on %.0f km", s.Strait.Vessels+s.Fleet.Vessels, 100*s.Fleet.DarkShare, s.Sea.LengthM/1000),
+		fmt.Sprintf("%d vessels, %.0f%% dark, on %.0f km", s.Vessels(), 100*s.Fleet.DarkShare, s.Sea.LengthM/1000),
 	}, variants...)
+	if s.Theme != Plain {
+		words = append(words, string(s.Theme))
+	}
 	for _, fault := range s.Faults {
 		where := ""
 		if fault.InLoop {

@@ -115,6 +115,11 @@ func correct(r *report, plane *reference.Plane, estimate *reference.Gaussian) (t
 			excess := fault.Size / max(math.Hypot(east, north), 1)
 			estimate.Mean[0] -= excess * east
 			estimate.Mean[1] -= excess * north
+		case truth.PositionOffset:
+			use = use && !r.relayed
+			east, north := math.Sincos(fault.TowardsDeg * reference.Degree)
+			estimate.Mean[0] -= fault.Size * east
+			estimate.Mean[1] -= fault.Size * north
 		case truth.MultiplyingRelay:
 			use = use && !r.relayed
 		case truth.Frozen:

@@ -62,6 +62,7 @@ func newSite(p plan, r *run) *site {
 		const selectShare = 0.3
 		s.relay = &tracker.Relay{
 			Seed: random.Uint64(), LoopSites: len(p.loop), Select: random.Happens(selectShare), BothShare: r.scenario.Relays.BothShare,
+			Weight: chance.New(r.Seed, "relay", p.index).In(r.scenario.Relays.Weight),
 		}
 	}
 	s.labels, s.correlator = newLabeller(p, r, random), newCorrelator(p, r)

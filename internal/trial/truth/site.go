@@ -18,6 +18,7 @@ const (
 	MultiplyingRelay FaultKind = "multiplying_relay" // the weight of its neighbour's information, beside 1 for its own
 	BearingOffset    FaultKind = "bearing_offset"    // degrees added to each bearing, clockwise
 	RangeOffset      FaultKind = "range_offset"      // metres added to each range
+	PositionOffset   FaultKind = "position_offset"   // metres by which a receiver moves every position, towards TowardsDeg
 	ClockOffset      FaultKind = "clock_offset"      // milliseconds added to each scan's time
 	Understated      FaultKind = "understated"       // what each covariance is divided by
 	Frozen           FaultKind = "frozen"            // none: it repeats its last tracks under new times
@@ -44,6 +45,8 @@ type Fault struct {
 	Victims int       `json:"victims,omitempty"` // the most vessels that an attack touches, or that it invents
 	FromMs  int64     `json:"from_ms"`
 	UntilMs int64     `json:"until_ms,omitempty"` // 0 if it never ends
+
+	TowardsDeg float64 `json:"towards_deg,omitempty"` // the direction of a PositionOffset
 }
 
 // ActiveAt reports whether the spell covers a time.

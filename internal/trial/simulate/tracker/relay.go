@@ -13,6 +13,8 @@ type Relay struct {
 	LoopSites int
 	// Select makes it send the better of two matched tracks, in place of their intersection.
 	Select bool
+	// Weight, unless it is 0, is what the other site's track always gets in the intersection. It goes before Select.
+	Weight float64
 	// BothShare is the share of matched tracks that it fails to merge, and sends under two labels.
 	BothShare float64
 
@@ -111,6 +113,9 @@ func (r *Relay) combine(mine, other *Track, overcount float64) {
 	switch {
 	case overcount != 0:
 		mine.Estimate = plane.Combine(&mine.Estimate, 1, &other.Estimate, overcount)
+	case r.Weight != 0:
+		weight = r.Weight
+		fallthrough
 	case !r.Select:
 		mine.Estimate = plane.Combine(&mine.Estimate, 1-weight, &other.Estimate, weight)
 	case weight > 0.5:

@@ -87,6 +87,15 @@ func (h *Hull) misdescribe(p *api.Particulars, random chance.Stream) {
 	}
 }
 
+// withholdSize leaves its broadcasts with nothing that tells how large it is.
+func (v *Vessel) withholdSize() {
+	v.Particulars = &api.Particulars{Name: v.Particulars.Name}
+	if v.Hull != nil && v.transponder != nil {
+		v.Strata |= truth.Misdescribed
+		v.Hull.noHeading = v.Hull.noHeading || v.ID%2 == 0
+	}
+}
+
 // turnHull brings the bow round, over the second that the vessel has just moved through.
 func (v *Vessel) turnHull(existed bool) {
 	const fastestTurn, steerageMps = 15 * plane.Radian, 0.5

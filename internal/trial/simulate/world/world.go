@@ -22,11 +22,12 @@ type World struct {
 	NowMs          int64
 	Incidents      []truth.Incident
 
-	seed      uint64
-	hulls     scenario.Hulls
-	darkShare float64
-	vessels   []Vessel
-	strips    map[int][]*Vessel // those that exist, by their distance east
+	seed          uint64
+	hulls         scenario.Hulls
+	darkShare     float64
+	sizelessShare float64
+	vessels       []Vessel
+	strips        map[int][]*Vessel // those that exist, by their distance east
 }
 
 const stripM = 2000
@@ -56,7 +57,7 @@ type helm interface {
 
 // New returns a scenario's world as it is at a whole second.
 func New(s scenario.Scenario, seed uint64, nowMs int64) (*World, error) {
-	w := &World{NowMs: nowMs - 1000, seed: seed, hulls: s.Hulls, darkShare: s.Fleet.DarkShare, strips: map[int][]*Vessel{}}
+	w := &World{NowMs: nowMs - 1000, seed: seed, hulls: s.Hulls, darkShare: s.Fleet.DarkShare, sizelessShare: s.Fleet.SizelessShare, strips: map[int][]*Vessel{}}
 	if s.Recorded.Bounds == nil {
 		w.launchFleet(s)
 	} else if err := w.replay(s, seed); err != nil {
@@ -64,6 +65,7 @@ func New(s scenario.Scenario, seed uint64, nowMs int64) (*World, error) {
 	}
 	w.addQuiet(s.Quiet)
 	w.addTraffic(s.Traffic)
+	w.gather(s.Gatherings)
 	w.deceive(s.Deceits, seed)
 	w.stage(s.Incidents)
 	w.Step()
@@ -83,6 +85,9 @@ func (w *World) add(h helm, c class, darkShare float64, random chance.Stream) *V
 	}
 	if w.hulls.Real {
 		v.build(c, w.hulls, chance.New(w.seed, "hull", int(v.ID)))
+	}
+	if chance.New(w.seed, "sizeless", int(v.ID)).Happens(w.sizelessShare) {
+		v.withholdSize()
 	}
 	w.vessels = append(w.vessels, v)
 	return &w.vessels[v.ID]

@@ -1,0 +1,3 @@
+about: The strait, with every site in a ring of honest relays.
+extends: strait+rings
+relays: {loops: 3, loop_sites: 4}

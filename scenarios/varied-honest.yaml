@@ -1,0 +1,3 @@
+about: A varied coast whose sites are all honest.
+extends: varied
+honest: true
