@@ -72,4 +72,15 @@ type Site struct {
 	Lon       float64 `json:"lon"`
 	RangeM    float64 `json:"range_m"`
 	MinSigmaM float64 `json:"min_sigma_m,omitempty"`
+	// Independent means that it has a sensor of its own, and passes on no other site's tracks.
+	Independent bool      `json:"independent,omitempty"`
+	Tolerance   Tolerance `json:"tolerance,omitzero"`
+}
+
+// Tolerance is the most by which a site may be out of line. A track's BoundM holds within it. A zero stands for the default.
+type Tolerance struct {
+	BearingDeg float64 `json:"bearing_deg,omitempty"` // of a radar or a camera
+	RangeM     float64 `json:"range_m,omitempty"`     // of a radar or a camera
+	PositionM  float64 `json:"position_m,omitempty"`  // of a receiver
+	ClockS     float64 `json:"clock_s,omitempty"`
 }

@@ -46,6 +46,9 @@ type Site struct {
 	RangeM float64 `json:"range_m"`
 	// MinSigmaM is the best position accuracy that the site can truthfully claim. It is optional.
 	MinSigmaM float64 `json:"min_sigma_m,omitempty"`
+	// Independent means that it has a sensor of its own, and passes on no other site's tracks. It is optional, as Tolerance is.
+	Independent bool          `json:"independent,omitempty"`
+	Tolerance   api.Tolerance `json:"tolerance,omitzero"`
 	// Ignored means that it has been removed or quarantined, and so has no part in the picture. No coast file says so.
 	Ignored bool `json:"-"`
 }
@@ -98,15 +101,35 @@ func (s Site) Check() error {
 	case s.RangeM < 0 || s.MinSigmaM < 0:
 		return errors.New(`"range_m" and "min_sigma_m" must not be negative`)
 	}
+	return s.checkTolerance()
+}
+
+func (s Site) checkTolerance() error {
+	const mostDeg, mostM, mostS = 30, 100_000, 3600
+	t := s.Tolerance
+	switch {
+	case !(min(t.BearingDeg, t.RangeM, t.PositionM, t.ClockS) >= 0) || t.BearingDeg > mostDeg || max(t.RangeM, t.PositionM) > mostM || t.ClockS > mostS:
+		return fmt.Errorf(`a "tolerance" must be from 0, for the default, up to %d degrees, %d m or %d s`, mostDeg, mostM, mostS)
+	case s.Kind == AIS && max(t.BearingDeg, t.RangeM) > 0:
+		return errors.New(`a receiver measures no bearing or range: give its "tolerance" a "position_m" instead`)
+	case s.Kind != AIS && t.PositionM > 0:
+		return errors.New(`"position_m" is a receiver's "tolerance": give a radar or a camera "bearing_deg" and "range_m" instead`)
+	}
 	return nil
 }
 
 // SiteFrom returns the site that an act describes.
 func SiteFrom(s api.Site) Site {
-	return Site{ID: s.ID, Kind: Kind(s.Kind), Lat: s.Lat, Lon: s.Lon, RangeM: s.RangeM, MinSigmaM: s.MinSigmaM}
+	return Site{
+		ID: s.ID, Kind: Kind(s.Kind), Lat: s.Lat, Lon: s.Lon, RangeM: s.RangeM,
+		MinSigmaM: s.MinSigmaM, Independent: s.Independent, Tolerance: s.Tolerance,
+	}
 }
 
 // Public returns the site as an act describes it.
 func (s Site) Public() api.Site {
-	return api.Site{ID: s.ID, Kind: string(s.Kind), Lat: s.Lat, Lon: s.Lon, RangeM: s.RangeM, MinSigmaM: s.MinSigmaM}
+	return api.Site{
+		ID: s.ID, Kind: string(s.Kind), Lat: s.Lat, Lon: s.Lon, RangeM: s.RangeM,
+		MinSigmaM: s.MinSigmaM, Independent: s.Independent, Tolerance: s.Tolerance,
+	}
 }

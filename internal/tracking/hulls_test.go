@@ -61,7 +61,11 @@ func (s *sea) wantCovered(v ship) api.Track {
 	return track
 }
 
-func sigmaM(track api.Track) float64 { return math.Sqrt(max(track.Cov[0], track.Cov[4])) }
+// sigmaM is that of the ellipse that consoles draw, which leaves out the extent.
+func sigmaM(track api.Track) float64 {
+	cov := track.WithoutExtent().Cov
+	return math.Sqrt(max(cov[0], cov[4]))
+}
 
 var (
 	wholeHull = []ship{tanker}

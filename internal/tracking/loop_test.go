@@ -75,7 +75,7 @@ func TestHonestSharpRadarsAreNotTakenForALoop(t *testing.T) {
 		l.radars, l.ships = 3, 20
 		y := newVoyage(newSea(t), l, 1)
 		y.watch(30)
-		if h := y.watch(100); !h.keepsPromiseFive() || h.sigmaM > 12 { // as the hulls that are assumed make it
+		if h := y.watch(100); !h.keepsPromiseFive() || h.sigmaM > 8 {
 			t.Errorf("%+v: %+v", l, h)
 		}
 	}
@@ -388,7 +388,7 @@ func (y *voyage) watch(seconds int) (h honesty) {
 			if count++; squared <= 9.21 {
 				h.inside++
 			}
-			h.anees, h.sigmaM, h.errorM = h.anees+squared/2, h.sigmaM+math.Sqrt((track.Cov[0]+track.Cov[4])/2), h.errorM+y.offM(track, where)
+			h.anees, h.sigmaM, h.errorM = h.anees+squared/2, h.sigmaM+sigmaM(track), h.errorM+y.offM(track, where)
 		}
 	}
 	return honesty{h.anees / count, h.inside / count, h.sigmaM / count, h.errorM / count, count / float64(seconds*y.ships)}

@@ -68,7 +68,7 @@ func TestASlowRadarKeepsItsTracksBetweenScans(t *testing.T) {
 		}
 	})
 	for second := int64(14); second < 79; second++ {
-		if tracks := s.finals[second]; len(tracks) != 1 || tracks[0].Flags != api.Dark {
+		if tracks := s.finals[second]; len(tracks) != 1 || tracks[0].Flags != api.Dark|api.Unchecked {
 			t.Fatalf("the final of second %d is %+v", second, tracks)
 		}
 	}
@@ -148,7 +148,7 @@ func TestTracksThatNeverMovedAreNotTakenForHung(t *testing.T) {
 		e := -5 * float64(s.nowS)
 		s.report(radarA, ship{label: "1", e: e, ve: 5}, ship{label: "2", e: e, n: 900, ve: 5}, ship{label: "3", e: e, n: 1800, ve: 5})
 	})
-	if s.wantTracks(3); s.tracks[0].Flags != api.Dark {
+	if s.wantTracks(3); s.tracks[0].Flags != api.Dark|api.Unchecked {
 		t.Errorf("the track is %+v", s.tracks[0])
 	}
 }

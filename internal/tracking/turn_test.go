@@ -29,7 +29,7 @@ func TestAnOldFixStaysWithACraftThatRadarsSeeTurn(t *testing.T) {
 				s.report(receiver, ship{ve: 10, sigma: 4, mmsi: mmsi1})
 			}
 		})
-		if s.wantTracks(1); s.offM(s.tracks[0], craft) > 12 || s.tracks[0].Flags != 0 {
+		if s.wantTracks(1); s.offM(s.tracks[0], craft) > 12 || s.tracks[0].Flags&^api.Unchecked != 0 {
 			t.Fatalf("in second %d the track is %+v", s.nowS-1, s.tracks[0])
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/integrity"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -36,7 +37,7 @@ func (k knowledge) sinceSilences(sites siteList) knowledge {
 		if shared {
 			k.sites, shared = slices.Clone(k.sites), false
 		}
-		k.sites[number].record.Looks = 0
+		k.sites[number].record.Looks, k.sites[number].alignment = 0, integrity.Alignment{}
 	}
 	return k
 }

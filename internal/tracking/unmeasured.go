@@ -14,12 +14,14 @@ import (
 // This is added to the fused track. It is no reason to prefer one report to another, and it would blind association and the audit.
 
 // widenForUnmeasuredHull adds to a fused covariance what the reports cannot show of a hull, by the weight that its echoes have.
-func (m *moment) widenForUnmeasuredHull(cov *gaussian.Matrix, v *vessel, echoes, fewness float64) {
+// It returns the extent: the part of that which some point of the hull does not need.
+func (m *moment) widenForUnmeasuredHull(cov *gaussian.Matrix, v *vessel, echoes, fewness float64) (extent gaussian.Plane) {
 	const wanderS = 60 // an echo that wanders along the hull passes for speed
 	solidity := &m.known.solidity
 	share := solidity.assumed()
-	if share == 0 {
-		return
+	if extent = extent.Plus(1-offHull, v.turned); share == 0 {
+		cov.AddPosition(extent)
+		return extent
 	}
 	suspected := solidity.suspected()
 	if v.gauged { // a few vessels may give no sign of their hulls
@@ -30,17 +32,31 @@ func (m *moment) widenForUnmeasuredHull(cov *gaussian.Matrix, v *vessel, echoes,
 	if !v.gauged || !v.hull.IsKnown() { // its echoes would not show one
 		suspected = max(suspected, share*echoes*v.longestM()/hull.LongestM)
 	}
-	cov.AddPosition(anywhere.Plus(lasting*suspected, cov.Position()))
+	extent = extent.Plus(1, anywhere).Plus(lasting*suspected, cov.Position())
 	cov.AddRound(0, (anywhere.EE+anywhere.NN)/(2*wanderS*wanderS))
 	const offKeel = 0.02 // an antenna may stand on a bridge wing
 	antenna := v.unplacedAntenna()
-	cov.AddPosition(gaussian.Plane{}.Plus(share*(1-echoes), antenna.Plus(offKeel, gaussian.Round(antenna.EE+antenna.NN))))
+	extent = extent.Plus(share*(1-echoes), antenna.Plus(offKeel, gaussian.Round(antenna.EE+antenna.NN)))
 	atAnEnd := 1.0
 	if !v.dark { // a broadcast is so only if it is misdescribed. Once hulls are proven the other end is fused with it, and shows that
 		atAnEnd = max(echoes, (1-solidity.proven())/2)
 	}
 	const aside = 0.12 // the other end has its own error, so the centre need not lie on the line to it
-	cov.AddPosition(gaussian.Plane{}.Plus(atAnEnd, v.endOf.Plus(aside, gaussian.Round(v.endOf.EE+v.endOf.NN))))
+	extent = extent.Plus(atAnEnd, v.endOf.Plus(aside, gaussian.Round(v.endOf.EE+v.endOf.NN)))
+	cov.AddPosition(extent)
+	return extent
+}
+
+// A ship that has bow for stern is shown beyond its own end. Its antenna lies half of the way to its true centre, so this share of
+// the variance for that is needed to reach the hull at all, and is no extent.
+const offHull = 0.25
+
+// shareOnHull returns the share of the allowance for a misplaced antenna that is extent. A fix that was never moved lies on the hull.
+func (v *vessel) shareOnHull() float64 {
+	if v.stated {
+		return 1 - offHull
+	}
+	return 1
 }
 
 // trustedAxis returns the hull's axis, unless that is only a course, and the velocity is too vague to give one.
@@ -52,12 +68,15 @@ func (v *vessel) trustedAxis(speed gaussian.Plane) hull.Axis {
 	return v.hull.Axis
 }
 
+// A vessel may be this long without any sign of that in one site's reports.
+const longShipM = 200
+
 // unplacedAntenna returns the doubt about a ship whose broadcast does not really say where its antenna is. Echoes that agree with
 // its fix may be only those of its bridge.
 func (v *vessel) unplacedAntenna() gaussian.Plane {
-	const shortestM, longShipM, understated = 20, 200, 2
+	const shortestM, understated = 20, 2
 	switch {
-	case v.status.Given && !v.stated: // a ship sends a status, and a boat none
+	case !v.stated && (v.status.Given || v.checkedS == 0 && !isBeacon(v.mmsi)): // a status marks a ship, but not every site passes it on
 		return v.hull.Of(max(v.hull.LengthM, longShipM)).Antenna()
 	case hull.IsCentred(v.particulars, shortestM): // then its length is a guess too
 		return v.hull.Of(max(v.hull.LengthM, min(understated*v.hull.LengthM, longShipM))).Antenna()
@@ -68,11 +87,11 @@ func (v *vessel) unplacedAntenna() gaussian.Plane {
 // longestUnseenM returns the length to allow for, which is the most that a vessel's echoes may not show. Two feeds show any hull that is large
 // beside their errors, and a few more give its centre. But among hulls they may all see one side, and the end that faces them lies further out.
 func (v *vessel) longestUnseenM(fused gaussian.Plane, suspected float64) float64 {
-	// A tracker that follows a wandering echo is the less sure of it, the longer the hull.
-	const sigmasByOne, perRootSigmaM, sigmasByTwo = 40, 92, 11
+	// A tracker that follows a wandering echo is the less sure of it, the longer the hull. But it may hold one bright part.
+	const perRootSigmaM, sigmasByTwo = 92, 11
 	const oneSide, nearEnd = 0.6, 0.25
 	sigmaM := math.Sqrt((fused.EE + fused.NN) / 2)
-	lengthM := min(sigmasByOne*sigmaM, perRootSigmaM*math.Sqrt(sigmaM))
+	lengthM := max(longShipM, perRootSigmaM*math.Sqrt(sigmaM))
 	if v.gauged {
 		lengthM = sigmasByTwo * sigmaM * max(ramp(v.feeds, 3+float64(2*suspected), 2), oneSide*suspected)
 	}

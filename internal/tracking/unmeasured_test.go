@@ -1,10 +1,6 @@
 package tracking_test
 
-import (
-	"testing"
-
-	"coastpic/internal/known"
-)
+import "testing"
 
 // The radar holds one end of a ship of 320 m, and nothing says that it is not a boat.
 func TestALoneEchoMayBeEitherEndOfALongShip(t *testing.T) {
@@ -21,16 +17,18 @@ func TestALoneEchoMayBeEitherEndOfALongShip(t *testing.T) {
 
 // A radar that holds one bright part of a ship, such as its bridge, can be very sure of that.
 func TestASharpLoneEchoMayBeOneEndOfALongShip(t *testing.T) {
-	known.Bug(t, "T-8")
 	s, echo := newSea(t), ship{ve: 7, sigma: 4}
 	if s.steadily(60, radarA, echo); !s.covers(s.tracks[0], echo.moved(80, 0)) {
 		t.Errorf("a sigma of %.0f m does not reach a centre 80 m along the hull", sigmaM(s.tracks[0]))
+	}
+	if got := sigmaM(s.tracks[0]); got < 4 || got > 5 {
+		t.Errorf("without its extent, a claim of 4 m is shown at %.1f m", got)
 	}
 }
 
 func TestAVesselThatThreeRadarsPlaceNeedsNoAllowanceForItsLength(t *testing.T) {
 	s := newSea(t)
-	if s.steadily(30, radars, ship{ve: 7}); sigmaM(s.tracks[0]) > 12 {
-		t.Errorf("its sigma is %.0f m", sigmaM(s.tracks[0]))
+	if s.steadily(30, radars, ship{ve: 7}); max(s.tracks[0].Cov[0], s.tracks[0].Cov[4]) > 12*12 {
+		t.Errorf("its covariance is %v", s.tracks[0].Cov)
 	}
 }

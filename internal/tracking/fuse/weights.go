@@ -21,6 +21,7 @@ type Fuser struct {
 	scratch   []float64
 	shares    []float64
 	sharpest  []float64 // the shares of about the least area
+	spread    []float64 // aᵢ²/wᵢ, in the place of sharpest once that has served
 	copies    []float64 // 1 over each worth
 	// What measure last found: √gᵢ for each share, where gᵢ is how fast weight on it shrinks the ellipse;
 	// Σ aᵢ√gᵢ and Σ aᵢ²gᵢ/worthᵢ; and the intersection with those shares.
@@ -51,14 +52,14 @@ func (f *Fuser) Fuse(estimates []Estimate, budget float64) (mean gaussian.Vector
 	if f.Anchors {
 		f.anchor()
 	}
-	weights, spread := f.weigh(), f.sharpest
+	weights, f.spread = f.weigh(), f.sharpest
 	var pull gaussian.Vector
 	for i, share := range f.shares {
-		spread[i] = share * share / weights[i]
+		f.spread[i] = share * share / weights[i]
 		pull = pull.Plus(share, estimates[i].Info.Times(estimates[i].Mean))
 	}
 	var inner gaussian.Matrix
-	information(&inner, estimates, spread)
+	information(&inner, estimates, f.spread)
 	mean = f.cov.Times(pull)
 	cov.SetSandwich(&f.cov, &inner)
 	cov.Scale(max(rounding, Disagreement(estimates, f.shares, &mean)/honest))

@@ -1,5 +1,7 @@
 package gaussian
 
+import "math"
+
 // Plane is a symmetric 2x2 matrix, east and north: the position block of a covariance, or its speed block.
 type Plane struct{ EE, EN, NN float64 }
 
@@ -31,6 +33,12 @@ func (p Plane) Plus(k float64, other Plane) Plane {
 
 // Det returns the determinant.
 func (p Plane) Det() float64 { return float64(p.EE*p.NN) - float64(p.EN*p.EN) }
+
+// Major returns the greatest variance in any direction.
+func (p Plane) Major() float64 {
+	half := float64((p.EE - p.NN) / 2)
+	return float64((p.EE+p.NN)/2) + math.Sqrt(float64(half*half)+float64(p.EN*p.EN))
+}
 
 // Inverse returns the inverse of a positive definite plane.
 func (p Plane) Inverse() Plane {

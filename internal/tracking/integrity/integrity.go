@@ -1,0 +1,148 @@
+// Package integrity says how far a track can be trusted if one of its sites is wrong: how many witnesses it has, a radius that
+// still holds its vessel, and whether anything has checked the site that it rests on.
+//
+// The ellipse says how good a track is if its sites are as they seem. This is the other half, as a protection level is in satellite
+// navigation. It reads the reports as they were sent, so a wrong correction by the audit cannot mislead it.
+package integrity
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
+)
+
+// Site is what is known of one site's offsets.
+type Site struct {
+	mast     gaussian.Point
+	receiver bool
+	mean     offsets
+	cov      [3]offsets
+}
+
+// NewSite returns a site that stands at a mast, with what has been learned of it.
+func NewSite(described *coast.Site, mast gaussian.Point, learned *Alignment) Site {
+	s := Site{mast: mast, receiver: described.Kind == coast.AIS}
+	s.mean, s.cov = learned.estimate(toleranceOf(described))
+	return s
+}
+
+// Sighting is one source of a track, as it was sent, at the picture's time.
+type Sighting struct {
+	Site  int32
+	Place gaussian.Point
+	Scale geo.Scale
+	E, N  float64        // the way to it from the track
+	Cov   gaussian.Plane // as claimed, with the hull that is known
+	// Named means that it bears an MMSI, and so may rest on the vessel's transponder.
+	Named bool
+	// Fused means that the track rests on it. One that has been set aside bears nothing out, but may yet be the right one.
+	Fused bool
+}
+
+// Monitor knows each site's alignment, and which sites err each by itself. It does not change once its pairs are set.
+type Monitor struct {
+	Sites []Site
+	apart []uint64 // a bit for each ordered pair of sites
+}
+
+// NewMonitor returns a monitor that takes any two sites to share an input.
+func NewMonitor(sites []Site) *Monitor {
+	return &Monitor{Sites: sites, apart: make([]uint64, len(sites)*len(sites)/64+1)}
+}
+
+// SetApart notes that two sites share no input.
+func (m *Monitor) SetApart(a, b int) {
+	for _, pair := range [...]int{a*len(m.Sites) + b, b*len(m.Sites) + a} {
+		m.apart[pair/64] |= 1 << (pair % 64)
+	}
+}
+
+// Apart reports whether no one fault can spoil both of two sightings.
+func (m *Monitor) Apart(a, b *Sighting) bool {
+	return (!a.Named || !b.Named) && m.SitesApart(a.Site, b.Site)
+}
+
+// SitesApart reports whether two sites share no input.
+func (m *Monitor) SitesApart(a, b int32) bool {
+	pair := uint(a)*uint(len(m.Sites)) + uint(b)
+	return m.apart[pair/64]>>(pair%64)&1 == 1
+}
+
+// Verdict is what can be vouched for.
+type Verdict struct {
+	Witnesses int
+	BoundM    float64
+	Unchecked bool
+}
+
+// Judge gives the verdicts of one track after another, with one scratch space.
+type Judge struct {
+	ranked    []ranked
+	witnesses []*Sighting
+}
+
+type ranked struct {
+	*Sighting
+	radiusM float64
+}
+
+// Verdict returns that of a track with some sightings. Each gives a radius that holds the vessel if that sighting is sound. One fault
+// cannot spoil two that are apart, so the larger of their radii holds whatever the fault. With no such pair, the tolerances must do.
+func (j *Judge) Verdict(m *Monitor, sightings []Sighting) Verdict {
+	j.ranked, j.witnesses = j.ranked[:0], j.witnesses[:0]
+	for k := range sightings {
+		s := &sightings[k]
+		j.ranked = append(j.ranked, ranked{s, Radius(s.E, s.N, s.Cov)})
+	}
+	slices.SortStableFunc(j.ranked, func(a, b ranked) int { return cmp.Compare(a.radiusM, b.radiusM) })
+	if boundM, found := j.bestPair(m); found {
+		return Verdict{Witnesses: max(2, j.countWitnesses(m)), BoundM: boundM}
+	}
+	return j.byTolerances(m)
+}
+
+// bestPair returns the least radius that two witnesses both vouch for.
+func (j *Judge) bestPair(m *Monitor) (boundM float64, found bool) {
+	const mostTried = 16 // so that a flood of labels on one vessel costs no more than its length
+	for k, second := range j.ranked {
+		for _, first := range j.ranked[:min(k, mostTried)] {
+			if first.Fused && second.Fused && m.Apart(first.Sighting, second.Sighting) {
+				return second.radiusM, true
+			}
+		}
+	}
+	return 0, false
+}
+
+// countWitnesses picks sightings that are all apart from each other, the best first.
+func (j *Judge) countWitnesses(m *Monitor) int {
+	for _, r := range j.ranked {
+		if r.Fused && !slices.ContainsFunc(j.witnesses, func(w *Sighting) bool { return !m.Apart(w, r.Sighting) }) {
+			j.witnesses = append(j.witnesses, r.Sighting)
+		}
+	}
+	return len(j.witnesses)
+}
+
+// byTolerances returns the verdict of a track with one witness. Any of its sightings may be the original, and the rest its copies.
+// An offset that was learned may be its witness's, so the bound holds with it and without.
+func (j *Judge) byTolerances(m *Monitor) Verdict {
+	const uncheckedM = 25
+	v := Verdict{Witnesses: 1}
+	for _, r := range j.ranked {
+		east, north, unknown := m.Sites[r.Site].errorOf(r.Sighting)
+		v.BoundM = max(v.BoundM, r.radiusM, Radius(r.E-east, r.N-north, r.Cov.Plus(1, unknown)))
+		v.Unchecked = v.Unchecked || r.Fused && unknown.Major() >= uncheckedM*uncheckedM
+	}
+	return v
+}
+
+// Radius returns that of a circle about the track which holds 99.9% of an error of some mean and covariance.
+func Radius(eastM, northM float64, cov gaussian.Plane) float64 {
+	const sigmas = 3.72
+	return math.Sqrt(gaussian.Vector{E: eastM, N: northM}.LengthM2()) + float64(sigmas*math.Sqrt(cov.Major()))
+}
