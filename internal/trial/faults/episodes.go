@@ -223,7 +223,7 @@ func (d *director) strike(k kind, circumstance string, nodes ...int) (end func()
 		m := d.machines[index]
 		m.remark(fault.Kind)
 		mend, err := k.strike(target{d.cluster, m, index, d.chance})
-		if d.err, fault.Where = cmp.Or(d.err, err), fault.Where+m.Name; err == nil {
+		if d.err, fault.Where = cmp.Or(d.err, err), fault.Where+m.member().Name; err == nil {
 			mends = append(mends, mend)
 		}
 	}

@@ -2,20 +2,20 @@ package faults
 
 import (
 	"errors"
-	"io/fs"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
+	"strings"
 	"time"
+
+	"coastpic/internal/cluster/disk"
 )
 
 // target is what a fault strikes.
 type target struct {
 	*cluster
-	*machine
+	machine
 	index  int
 	chance *rand.Rand
 }
@@ -35,9 +35,9 @@ type kind struct {
 var (
 	killed     = kind{name: "kill", strike: kill}
 	restarted  = kind{name: "restart", strike: restart}
-	frozen     = kind{name: "freeze", strike: freeze}
+	frozen     = kind{name: "freeze", strike: target.freeze}
 	powerLost  = kind{name: "power loss", strike: losePower, needsVolume: true}
-	cutOff     = kind{name: "partition", strike: links(condition{cut: true}, condition{cut: true})}
+	cutOff     = kind{name: "partition", strike: links(condition{Cut: true}, condition{Cut: true})}
 	emptyDisk  = kind{name: "empty disk", strike: whileDown(emptyTheDisk), forgets: true}
 	oldDisk    = kind{name: "old disk", strike: restoreOldDisk, forgets: true}
 	flippedBit = kind{name: "flipped bit", strike: whileDown(flipBit), forgets: true}
@@ -47,41 +47,35 @@ var (
 		killed, frozen, powerLost, cutOff, emptyDisk, oldDisk, flippedBit, clockAhead,
 		{name: "cut file", strike: whileDown(cutFile), forgets: true},
 		{name: "clock behind", strike: stepClock(-1)},
-		{name: "partition, unheard", strike: links(condition{cut: true}, condition{})},
-		{name: "partition, deaf", strike: links(condition{}, condition{cut: true})},
+		{name: "partition, unheard", strike: links(condition{Cut: true}, condition{})},
+		{name: "partition, deaf", strike: links(condition{}, condition{Cut: true})},
 		{name: "partition of one link", strike: cutOneLink},
 		{name: "partition, flapping", strike: flap},
 		{name: "delay and loss", strike: links(poorLink, poorLink)},
-		{name: "slow disk", strike: slowDisk, needsVolume: true},
-		{name: "full disk", strike: fillDisk, needsVolume: true},
+		{name: "slow disk", strike: target.slowDisk, needsVolume: true},
+		{name: "full disk", strike: target.fillDisk, needsVolume: true},
 	}
-	poorLink = condition{delay: 80 * time.Millisecond, loss: 0.05}
+	poorLink = condition{Delay: 80 * time.Millisecond, Loss: 0.05}
 )
 
 func kill(t target) (mend, error) {
 	t.kill()
-	return t.machine.start, nil
+	return t.start, nil
 }
 
 func restart(t target) (mend, error) {
-	t.running().Stop()
-	return t.machine.start, nil
-}
-
-func freeze(t target) (mend, error) {
-	child := t.running()
-	return func() error { return child.Signal(syscall.SIGCONT) }, child.Signal(syscall.SIGSTOP)
+	t.stop()
+	return t.start, nil
 }
 
 func losePower(t target) (mend, error) {
-	t.kill()
-	return t.machine.start, t.volume.losePower()
+	return t.start, t.losePower()
 }
 
 func (t target) setLinks(others []int, out, in condition) {
 	for _, other := range others {
-		t.network.set(t.index, other, out)
-		t.network.set(other, t.index, in)
+		t.setLink(t.index, other, out)
+		t.setLink(other, t.index, in)
 	}
 }
 
@@ -98,37 +92,18 @@ func links(out, in condition) func(target) (mend, error) {
 }
 
 func cutOneLink(t target) (mend, error) {
-	t.setLinks(t.others(t.index)[t.chance.IntN(len(t.machines)-1):][:1], condition{cut: true}, condition{cut: true})
+	t.setLinks(t.others(t.index)[t.chance.IntN(len(t.machines)-1):][:1], condition{Cut: true}, condition{Cut: true})
 	return t.heal, nil
 }
 
 func flap(t target) (mend, error) {
 	period := time.Duration(300+t.chance.IntN(900)) * time.Millisecond // about as long as an election
 	return repeat(func() error {
-		t.setLinks(t.others(t.index), condition{cut: true}, condition{cut: true})
+		t.setLinks(t.others(t.index), condition{Cut: true}, condition{Cut: true})
 		time.Sleep(period)
 		defer time.Sleep(period / 2)
 		return t.heal()
 	}), nil
-}
-
-// slowDisk lets writes through for a tenth of the time.
-func slowDisk(t target) (mend, error) {
-	return repeat(func() error {
-		err := t.volume.request(freezeRequest, 0)
-		time.Sleep(450 * time.Millisecond)
-		defer time.Sleep(50 * time.Millisecond)
-		return errors.Join(err, t.volume.request(thawRequest, 0))
-	}), nil
-}
-
-// fillDisk also takes whatever room the node makes.
-func fillDisk(t target) (mend, error) {
-	stop := repeat(func() error {
-		defer time.Sleep(100 * time.Millisecond)
-		return t.volume.fill()
-	})
-	return func() error { return errors.Join(stop(), os.Remove(t.volume.filler())) }, nil
 }
 
 // repeat does something at least once, and until it fails or is mended.
@@ -154,32 +129,29 @@ func repeat(do func() error) mend {
 func stepClock(sign int64) func(target) (mend, error) {
 	steps := []time.Duration{400 * time.Millisecond, 3 * time.Second, 30 * time.Second, time.Hour}
 	return func(t target) (mend, error) {
-		step := time.Duration(sign * int64(steps[t.chance.IntN(len(steps))]))
-		return func() error { return os.Remove(t.clockFile()) }, os.WriteFile(t.clockFile(), []byte(step.String()), 0o600)
+		return t.stepClock(time.Duration(sign * int64(steps[t.chance.IntN(len(steps))])))
 	}
 }
 
 func whileDown(change func(target) error) func(target) (mend, error) {
 	return func(t target) (mend, error) {
 		t.kill()
-		return t.machine.start, change(t)
+		return t.start, change(t)
 	}
 }
 
-func emptyTheDisk(t target) error { return os.RemoveAll(t.dataDir()) }
+func emptyTheDisk(t target) error { return disk.RemoveAll(t.dataDir()) }
 
 // restoreOldDisk takes a snapshot, lets the node go on voting, and then puts the snapshot back.
 func restoreOldDisk(t target) (mend, error) {
 	const age = 2 * time.Second
-	snapshot := filepath.Join(t.dir, "snapshot")
-	thaw, err := freeze(t)
-	time.Sleep(100 * time.Millisecond) // for calls under way to end
-	if err := errors.Join(err, os.CopyFS(snapshot, os.DirFS(t.dataDir())), thaw()); err != nil {
+	putBack, err := t.copyData()
+	if err != nil {
 		return nil, err
 	}
 	time.Sleep(age)
 	t.kill()
-	return t.machine.start, errors.Join(emptyTheDisk(t), os.CopyFS(t.dataDir(), os.DirFS(snapshot)), os.RemoveAll(snapshot))
+	return t.start, errors.Join(emptyTheDisk(t), putBack())
 }
 
 func flipBit(t target) error {
@@ -197,11 +169,10 @@ func cutFile(t target) error {
 // told by the ends of their names, so that rare ones get their turn.
 func (t target) damage(change func([]byte) []byte) error {
 	bySort := map[string][]string{}
-	err := filepath.WalkDir(t.dataDir(), func(path string, entry fs.DirEntry, err error) error {
-		if filepath.Base(path) == "set-aside" {
-			return fs.SkipDir // nothing reads those, so damage there would be no fault
-		}
-		if info, _ := os.Stat(path); err == nil && !entry.IsDir() && info != nil && info.Size() > 0 {
+	err := eachFile(t.dataDir(), func(path string) error {
+		info, err := disk.Stat(path)
+		// Nothing reads what is set aside, so damage there would be no fault.
+		if err == nil && info.Size() > 0 && !strings.Contains(path, "/set-aside/") {
 			bySort[filepath.Ext(path)] = append(bySort[filepath.Ext(path)], path)
 		}
 		return err
@@ -217,12 +188,24 @@ func (t target) damage(change func([]byte) []byte) error {
 			return errors.New("the node has no write-ahead log to damage")
 		}
 		path := bySort[sort][t.chance.IntN(len(bySort[sort]))]
-		content, readErr := os.ReadFile(path)
+		content, readErr := disk.ReadFile(path)
 		if readErr != nil {
 			return readErr
 		}
 		t.remark("damaging " + path)
-		err = errors.Join(err, os.WriteFile(path, change(content), 0o600))
+		err = errors.Join(err, disk.WriteFile(path, change(content), 0o600))
+	}
+	return err
+}
+
+func eachFile(dir string, visit func(path string) error) error {
+	entries, err := disk.ReadDir(dir)
+	for _, entry := range entries {
+		if path := filepath.Join(dir, entry.Name()); entry.IsDir() {
+			err = errors.Join(err, eachFile(path, visit))
+		} else {
+			err = errors.Join(err, visit(path))
+		}
 	}
 	return err
 }

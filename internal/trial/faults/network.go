@@ -2,20 +2,15 @@ package faults
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
+
+	"coastpic/internal/trial/virtual"
 )
 
-// condition is the state of the link from one node to another. Its zero value is a sound link.
-type condition struct {
-	cut   bool // bytes wait, as TCP makes them, and nobody is told
-	delay time.Duration
-	loss  float64 // the share of segments that must be sent again
-}
-
-const resendAfter = 200 * time.Millisecond // Linux's shortest
+// condition is the state of the link from one node to another.
+type condition = virtual.Link
 
 // network carries all traffic between nodes through proxies, which need no privileges. Sites and
 // consoles do not use it, so they can still ask a node that is cut off, and be told something stale.
@@ -104,18 +99,14 @@ func (n *network) carry(source, sink net.Conn, ends func() [2]int) {
 		defer close(underWay)
 		for buffer := make([]byte, 64<<10); ; {
 			count, err := source.Read(buffer)
-			link := n.condition(ends)
-			if rand.Float64() < link.loss {
-				link.delay += resendAfter
-			}
-			underWay <- segment{bytes.Clone(buffer[:count]), time.Now().Add(link.delay)}
+			underWay <- segment{bytes.Clone(buffer[:count]), time.Now().Add(n.condition(ends).Takes())}
 			if err != nil {
 				return
 			}
 		}
 	}()
 	for next := range underWay {
-		for time.Sleep(time.Until(next.due)); n.condition(ends).cut; {
+		for time.Sleep(time.Until(next.due)); n.condition(ends).Cut; {
 			time.Sleep(10 * time.Millisecond)
 		}
 		if _, err := sink.Write(next.bytes); err != nil {

@@ -48,7 +48,7 @@ func hear(conn net.Conn, within time.Duration) error {
 
 func TestOnASoundNetworkNoHandshakeWaitsUntilItsCallerIsKnown(t *testing.T) {
 	n, address := proxiedEcho(t, func() { <-t.Context().Done() })
-	n.set(0, 1, condition{cut: true})
+	n.set(0, 1, condition{Cut: true})
 	n.set(0, 1, condition{})
 	if err := hear(greet(t, address), time.Minute); err != nil {
 		t.Fatal(err)
@@ -58,7 +58,7 @@ func TestOnASoundNetworkNoHandshakeWaitsUntilItsCallerIsKnown(t *testing.T) {
 func TestANewConnectionCarriesNothingOverACutLink(t *testing.T) {
 	for _, link := range [][2]int{{0, 1}, {1, 0}} {
 		n, address := proxiedEcho(t, func() { time.Sleep(50 * time.Millisecond) })
-		n.set(link[0], link[1], condition{cut: true})
+		n.set(link[0], link[1], condition{Cut: true})
 		if hear(greet(t, address), 300*time.Millisecond) == nil {
 			t.Errorf("a byte crossed the cut link %v", link)
 		}
@@ -69,7 +69,7 @@ func TestConnectionsThatComeTogetherShareTheSearchForTheirCallers(t *testing.T) 
 	const connections = 90
 	var looks atomic.Int64
 	n, address := proxiedEcho(t, func() { looks.Add(1); time.Sleep(time.Second) })
-	n.set(2, 1, condition{cut: true})
+	n.set(2, 1, condition{Cut: true})
 	var conns []net.Conn
 	for range connections {
 		conns = append(conns, greet(t, address))

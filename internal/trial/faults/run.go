@@ -13,7 +13,6 @@ import (
 
 	"coastpic/client"
 	"coastpic/internal/cluster/admin"
-	"coastpic/internal/cluster/launch"
 	"coastpic/internal/trial/load"
 	"coastpic/internal/trial/promises"
 	"coastpic/internal/trial/scenario"
@@ -47,6 +46,8 @@ type Options struct {
 	PlainTimeout time.Duration
 	// Progress, if set, is told how many more faults are over.
 	Progress func(faults int)
+
+	simulated bool
 }
 
 // CanMount says why nodes cannot have file systems of their own under a folder, if they cannot.
@@ -73,27 +74,36 @@ func Run(ctx context.Context, o Options) (result *promises.Result, err error) {
 	if o.Dir, err = filepath.Abs(o.Dir); err != nil {
 		return nil, err
 	}
-	c := &cluster{replicas: cmp.Or(o.Replicas, 3)}
-	defer func() { err = errors.Join(err, c.stop()) }()
-	if err := c.start(ctx, o, described.Coast()); err != nil {
+	local := &processes{}
+	defer func() { err = errors.Join(err, local.stop()) }()
+	if err := local.start(o, described.Coast()); err != nil {
 		return nil, fmt.Errorf("starting the cluster: %w", err)
 	}
-	manifest, err := client.ReadCluster(launch.ManifestFile(o.Dir))
+	c, err := local.cluster(o)
 	if err != nil {
 		return nil, err
 	}
+	return c.ordeal(ctx, o, slices.DeleteFunc(slices.Clone(kinds), func(k kind) bool { return k.needsVolume && !o.Volumes }), local.dumpStacks)
+}
+
+func (o Options) replicas() int { return cmp.Or(o.Replicas, 3) }
+
+// ordeal strikes a cluster whose nodes have been started.
+func (c *cluster) ordeal(ctx context.Context, o Options, kinds []kind, whenStuck func()) (result *promises.Result, err error) {
+	if err := c.awaitReady(ctx); err != nil {
+		return nil, fmt.Errorf("starting the cluster: %w", err)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	d := &director{cluster: c, ctx: ctx, chance: rand.New(rand.NewPCG(o.Seed, 0))}
-	d.kinds = slices.DeleteFunc(slices.Clone(kinds), func(k kind) bool { return k.needsVolume && !o.Volumes })
-	if d.console, err = client.New(manifest.Config(manifest.ConsoleToken)); err != nil {
+	d := &director{cluster: c, kinds: kinds, ctx: ctx, chance: rand.New(rand.NewPCG(o.Seed, 0))}
+	if d.console, err = client.New(c.access.Config(c.access.ConsoleToken)); err != nil {
 		return nil, err
 	}
 	defer d.console.Close()
-	if d.admin, err = newAdmin(o.Dir); err != nil {
+	if d.admin, err = c.newAdmin(); err != nil {
 		return nil, err
 	}
-	revoker, err := newAdmin(o.Dir) // a client is for one goroutine
+	revoker, err := c.newAdmin() // a client is for one goroutine
 	if err != nil {
 		return nil, err
 	}
@@ -103,8 +113,8 @@ func Run(ctx context.Context, o Options) (result *promises.Result, err error) {
 		d.direct(o)
 	}()
 	result, err = promises.Check(ctx, promises.Options{Enough: enough, Admin: revoker, Load: load.Options{
-		Cluster: manifest, Scenario: o.Scenario, Simulation: simulate.Options{Seed: o.Seed, Endless: true, Workers: 1},
-		Consoles: load.Mix{Coast: o.Nodes, Revisions: o.Nodes}, PlainTimeout: o.PlainTimeout, JSONViews: o.PlainTimeout > 0,
+		Cluster: &c.access, Scenario: o.Scenario, Simulation: simulate.Options{Seed: o.Seed, Endless: true, Workers: 1},
+		Consoles: load.Mix{Coast: o.Nodes, Revisions: o.Nodes}, PlainTimeout: o.PlainTimeout, JSONViews: o.PlainTimeout > 0, NoCosts: o.simulated,
 	}})
 	cancel()
 	if <-enough; err != nil || d.err != nil {
@@ -112,7 +122,7 @@ func Run(ctx context.Context, o Options) (result *promises.Result, err error) {
 	}
 	if result.AddFaults(d.faults); d.stuck != nil {
 		result.Break(promises.Recovers, d.stuck.Error())
-		c.dumpStacks()
+		whenStuck()
 	}
 	if c.wide() {
 		result.Notes = append(result.Notes, fmt.Sprintf("%d replicas moved", d.moves))
@@ -146,6 +156,8 @@ func (d *director) direct(o Options) {
 
 func (d *director) nextSet(o Options) []episode {
 	switch {
+	case o.simulated:
+		return []episode{d.draw()}
 	case o.Calm:
 		return []episode{calm}
 	case o.Sectors:
@@ -162,14 +174,6 @@ func (d *director) nextSet(o Options) []episode {
 	return d.longSet()
 }
 
-func newAdmin(dir string) (*admin.Client, error) {
-	manifest, err := launch.ReadManifest(dir)
-	if err != nil {
-		return nil, err
-	}
-	var urls []string
-	for _, n := range manifest.Nodes {
-		urls = append(urls, n.URL)
-	}
-	return admin.NewClient(urls, manifest.AdminToken, "")
+func (c *cluster) newAdmin() (*admin.Client, error) {
+	return admin.NewClient(c.access.Config("").URLs, c.adminToken, c.access.CAFile)
 }

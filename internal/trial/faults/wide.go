@@ -39,7 +39,7 @@ func cutOffPair(t target) (mend, error) {
 		t.setLinks(t.others(t.index, partner.index), c, c)
 		partner.setLinks(t.others(t.index, partner.index), c, c)
 	}
-	set(condition{cut: true})
+	set(condition{Cut: true})
 	return func() error { set(condition{}); return nil }, nil
 }
 
@@ -91,7 +91,7 @@ func (d *director) askForMove() {
 	}
 	r := regions[d.moves%len(regions)]
 	free := d.others(d.holders(r)...)
-	move := url.Values{"sector": {r.Sector}, "from": {r.Replicas[d.moves%d.replicas]}, "to": {d.machines[free[d.moves%len(free)]].Name}}
+	move := url.Values{"sector": {r.Sector}, "from": {r.Replicas[d.moves%d.replicas]}, "to": {d.machines[free[d.moves%len(free)]].member().Name}}
 	go func() { _ = d.admin.Direct(d.ctx, "/v1/move?"+move.Encode(), io.Discard) }() // the fault may end it
 }
 

@@ -44,6 +44,7 @@ type Options struct {
 	OwnAddresses bool // each plain site sends from a loopback address of its own
 	JSONFinals   bool // finals are fetched as JSON
 	JSONViews    bool // consoles read whole pictures in place of the compact stream
+	NoCosts      bool // processor time and memory are not measured, as they mean nothing in a simulation
 	Score        bool
 	Witness      Witness // optional
 	// Progress, if set, is called each second with the seconds run and a line about them.
@@ -145,7 +146,9 @@ func (r *run) drive(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.tasks.Go(func() { r.measureCosts(ctx, &http.Client{Transport: transport}) })
+	if !r.NoCosts {
+		r.tasks.Go(func() { r.measureCosts(ctx, &http.Client{Transport: transport}) })
+	}
 	r.tasks.Go(func() { r.settleLateScans(ctx) })
 	r.tasks.Go(func() { r.reportProgress(ctx) })
 	if !r.NoSites {

@@ -4,6 +4,7 @@ package rig
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -202,7 +203,12 @@ func (c *Cluster) Client(token string, nodes ...int) *client.Client {
 
 // Request makes one request of one node. The status is 0 if there was no answer.
 func (c *Cluster) Request(node int, method, path, token string, body []byte) (status int, answer []byte) {
-	request, err := http.NewRequestWithContext(c.t.Context(), method, c.Nodes[node].URL+path, bytes.NewReader(body))
+	return Request(c.t.Context(), method, c.Nodes[node].URL+path, token, body)
+}
+
+// Request makes one request. The status is 0 if there was no answer.
+func Request(ctx context.Context, method, url, token string, body []byte) (status int, answer []byte) {
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return 0, []byte(err.Error())
 	}

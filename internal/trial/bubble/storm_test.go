@@ -1,0 +1,81 @@
+package bubble_test
+
+import (
+	"flag"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"coastpic/internal/cluster/node"
+	"coastpic/internal/trial/bubble"
+	"coastpic/internal/trial/faults"
+	"coastpic/internal/trial/promises"
+	"coastpic/internal/trial/scenario"
+	"coastpic/internal/trial/simulate"
+)
+
+var (
+	firstSeed  = flag.Uint64("seed", 1, "of the first run; the others take the next ones")
+	runs       = flag.Uint64("runs", 4, "how many clusters are struck")
+	faultsEach = flag.Int("faults", 20, "how many strike each cluster, at least")
+	traceDir   = flag.String("traces", "", "the `folder` in which each run that fails leaves its trace")
+)
+
+// shapes are dealt out by seed.
+var shapes = []struct {
+	scenario        string
+	nodes, replicas int
+}{
+	{"one-sector", 3, 3},
+	{"two-sectors", 3, 3},
+	{"one-sector", 3, 3},
+	{"two-sectors", 4, 3},
+	{"one-sector", 3, 3},
+	{"one-sector", 5, 5},
+	{"one-sector", 3, 3},
+	{"two-sectors", 3, 3},
+	{"one-sector", 3, 3},
+	{"four-sectors", 5, 3},
+}
+
+func TestDrawnFaultsBreakNoPromise(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*runs; seed++ {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			t.Parallel()
+			bubble.Test(t, func(t *testing.T) { strike(t, seed) })
+		})
+	}
+}
+
+func strike(t *testing.T, seed uint64) {
+	shape := shapes[seed%uint64(len(shapes))]
+	sea, err := scenario.Load("testdata/one-sector.yaml+testdata/" + shape.scenario + ".yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	simulator, err := simulate.New(sea, simulate.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan := bubble.Plan{Coast: simulator.Coast(), Nodes: shape.nodes, Seed: seed, Configure: func(c *node.Config) { c.Replicas = shape.replicas }}
+	if *traceDir != "" {
+		plan.TraceFile = filepath.Join(*traceDir, fmt.Sprint("seed-", seed, ".log"))
+	}
+	began := time.Now()
+	c := bubble.Start(t, plan)
+	result, err := c.Strike(t.Context(), faults.Options{Scenario: sea, Seed: seed, Replicas: shape.replicas, Faults: *faultsEach})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("%+v: %d faults in %v", shape, len(result.Faults), time.Since(began).Round(time.Second))
+	if !result.Passed() {
+		c.Note(promises.Text(result))
+	}
+	for _, f := range result.Findings {
+		if !f.Kept() {
+			t.Errorf("BROKEN: %s, %d times in %d: %s", f.Promise, f.Broken, f.Examined, strings.Join(f.Examples, "\n"))
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package faults
+
+import (
+	"slices"
+	"time"
+
+	"coastpic/internal/trial/virtual"
+)
+
+// What only a simulated machine can be made to do.
+var (
+	killedAmidWork    = kind{name: "kill amid work", strike: crashAmidWork(false)}
+	powerLostAmidWork = kind{name: "power loss amid work", strike: crashAmidWork(true)}
+
+	simulatedKinds = []kind{
+		killedAmidWork, powerLostAmidWork,
+		{name: "old image", strike: restoreImage(false), forgets: true},
+		{name: "old image and a reboot", strike: restoreImage(true), forgets: true},
+		{name: "failing writes", strike: failDisk(virtual.DiskFault{FailedWrites: 0.05})},
+		{name: "failing reads", strike: failDisk(virtual.DiskFault{FailedReads: 0.3})},
+	}
+)
+
+func (t target) simulated() simulatedMachine { return t.machine.(simulatedMachine) }
+
+func failDisk(fault virtual.DiskFault) func(target) (mend, error) {
+	return func(t target) (mend, error) { return t.simulated().failDisk(fault) }
+}
+
+// crashAmidWork falls between two writes to the logs, or to history and whatever else a node saves now and then.
+func crashAmidWork(cutPower bool) func(target) (mend, error) {
+	return func(t target) (mend, error) {
+		const mostChanges, patience = 60, 15 * time.Second // about those of one stretch of history
+		t.simulated().Crash(virtual.Crash{CutPower: cutPower, AfterChanges: t.chance.IntN(mostChanges), OfLogs: t.chance.IntN(3) == 0, Patience: patience})
+		t.remark("it has crashed")
+		return t.start, nil
+	}
+}
+
+// restoreImage puts a snapshot of the volume back. Unlike copied files, that keeps every inode and its time of change.
+func restoreImage(reboot bool) func(target) (mend, error) {
+	return func(t target) (mend, error) {
+		m := t.simulated()
+		image := m.DiskImage()
+		time.Sleep(time.Duration(t.chance.Int64N(int64(4 * time.Second))))
+		if m.ReplaceDisk(image); reboot {
+			m.CutPower()
+		}
+		return t.start, nil
+	}
+}
+
+// draw returns any episode. A simulated run is short and there are many, so it need not try each kind as longSet does.
+func (d *director) draw() episode {
+	anyKind := pick(d, d.kinds...)
+	passing := pick(d, slices.DeleteFunc(slices.Clone(d.kinds), func(k kind) bool { return k.forgets })...)
+	forgetting := pick(d, slices.DeleteFunc(slices.Clone(d.kinds), func(k kind) bool { return !k.forgets })...)
+	silencing, ending := pick(d, killed, powerLost, frozen, cutOff), pick(d, killed, powerLost, restarted)
+	episodes := []episode{
+		alone(anyKind), alone(pick(d, killedAmidWork, powerLostAmidWork)), whileCutting(silencing),
+		overlapping(anyKind, passing), overlapping(passing, anyKind), overlapping(silencing, passing),
+		duringCatchUp(forgetting, passing), duringCatchUp(ending, anyKind), forgetfulMajority(forgetting), forgetfulMajority(forgetting),
+		loseMajority(silencing), everyNode(ending), rollingRestart,
+		pick(d, longOutage(silencing), dividing(nil), dividing(alone(anyKind)), dividing(everyNode(ending))), // these take long
+	}
+	if d.wide() {
+		episodes = append(episodes, loseMajorityOfOne(silencing), loseMostNodes(silencing), overlapping(cutInTwo, ending), whileMoving(anyKind))
+	}
+	if d.replicas == 5 {
+		episodes = append(episodes, twoAtOnce(anyKind), twoAtOnce(forgetting))
+	}
+	return pick(d, episodes...)
+}
+
+func pick[T any](d *director, from ...T) T { return from[d.chance.IntN(len(from))] }
