@@ -1,5 +1,7 @@
 package api
 
+import "encoding/json"
+
 // Alert is something that an operator should look at. Alerts are a function of a sector's log, so
 // every node has the same ones.
 type Alert struct {
@@ -17,8 +19,60 @@ type Alert struct {
 	Reason       string     `json:"reason"`          // a sentence for the operator, true when it was raised
 	Sites        []string   `json:"sites,omitempty"` // those whose silence left water unseen
 	// Witness is the site on whose word alone it was raised, if there is one.
-	Witness string `json:"witness,omitempty"`
+	Witness string  `json:"witness,omitempty"`
+	Caller  *Caller `json:"caller,omitempty"` // of distress
+	// Located is false if a call gave no position, so that the alert lies at the site that heard it. Otherwise it is left out.
+	Located Answer `json:"located,omitzero"`
+	// Folded has the ids under which other sectors raised the same call. Each of them acknowledges it too.
+	Folded []string `json:"folded,omitempty"`
+	// Latest is how it stands now, or stood when it ended. It is left out while nothing has changed.
+	Latest *Situation `json:"latest,omitempty"`
 }
+
+// Situation is those of an alert's fields that follow its vessels.
+type Situation struct {
+	Tracks  []string `json:"tracks,omitempty"`
+	Lat     float64  `json:"lat"`
+	Lon     float64  `json:"lon"`
+	Located bool     `json:"located"`
+	Reason  string   `json:"reason"`
+}
+
+// AtLatest returns how the alert last stood.
+func (a *Alert) AtLatest() Situation {
+	if a.Latest != nil {
+		return *a.Latest
+	}
+	return Situation{Tracks: a.Tracks, Lat: a.Lat, Lon: a.Lon, Located: !a.Located.No, Reason: a.Reason}
+}
+
+// Answer is true unless it says no. In JSON it is a boolean.
+type Answer struct{ No bool }
+
+// MarshalJSON implements json.Marshaler.
+func (a Answer) MarshalJSON() ([]byte, error) { return json.Marshal(!a.No) }
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (a *Answer) UnmarshalJSON(text []byte) error {
+	yes := true
+	err := json.Unmarshal(text, &yes)
+	a.No = !yes
+	return err
+}
+
+// Caller says who called for help, and how.
+type Caller struct {
+	Kind string `json:"kind"` // that of a Call, or one of those below
+	MMSI uint32 `json:"mmsi,omitempty"`
+	Text string `json:"text,omitempty"`
+}
+
+// The kinds of call that a vessel makes by its navigational status.
+const (
+	StatusCall  = "status" // 14
+	AgroundCall = "aground"
+	AdriftCall  = "not_under_command"
+)
 
 // AlertKind is what an alert is about.
 type AlertKind string
@@ -56,4 +110,6 @@ type Signature struct {
 	By     string `json:"by"`
 	TimeMs int64  `json:"time_ms"`
 	Act    string `json:"act,omitempty"` // the act's id, by which it can be undone
+	// Via is the id under which an alert was acknowledged, if that is of another that is folded with it.
+	Via string `json:"via,omitempty"`
 }

@@ -1082,7 +1082,11 @@ components:
         complete_from_ms: {type: integer, description: The list may lack what is older than this.}
     Signature:
       type: object
-      properties: {by: {type: string}, time_ms: {type: integer}, act: {type: string, description: The id by which it can be undone.}}
+      properties:
+        by: {type: string}
+        time_ms: {type: integer}
+        act: {type: string, description: The id by which it can be undone.}
+        via: {type: string, description: "The id under which an alert was acknowledged, if that is of another that is folded with it."}
     AlertKind: {enum: [distress, collision, zone, ais_off, spoof, rendezvous, anchor, lost, blind]}
     Alert:
       type: object
@@ -1101,6 +1105,17 @@ components:
         reason: {type: string}
         sites: {type: array, items: {type: string}, description: Those whose silence left water unseen.}
         witness: {type: string, description: "The site on whose word alone it was raised, if there is one."}
+        caller:
+          type: object
+          description: Who called for help, and how.
+          properties: {kind: {enum: [beacon, dsc, text, status, aground, not_under_command]}, mmsi: {type: integer}, text: {type: string}}
+        located: {type: boolean, default: true, description: "False if a call gave no position, so that the alert lies at the site that heard it."}
+        folded: {type: array, items: {type: string}, description: The ids under which other sectors raised the same call. Each acknowledges it too.}
+        latest:
+          type: object
+          description: "How it stands now, or stood when it ended. It is left out while nothing has changed, and from an open alert in a list of the past."
+          required: [lat, lon, located, reason]
+          properties: {tracks: {type: array, items: {type: string}}, lat: {type: number}, lon: {type: number}, located: {type: boolean}, reason: {type: string}}
     Zone:
       type: object
       required: [polygon]
@@ -1146,6 +1161,7 @@ components:
         text: {type: string}
         tracks: {type: array, items: {$ref: "#/components/schemas/Sighting"}}
         undoes: {type: string}
+        folded: {type: array, items: {type: string}, description: The other alerts of an acknowledged call.}
         replaces: {type: array, items: {type: string}, description: "The notes that a note was written over. For a merge or a split, the unused ones that it ended to make room."}
         order: {type: integer, description: "Its place among the whole coast's acts. Of two that change one thing, the higher stands."}
         request: {type: string, description: A digest of the request and its caller.}

@@ -7,6 +7,7 @@ type Operation struct {
 	Text   string     `json:"text,omitempty"`   // note; empty removes it
 	Tracks []Sighting `json:"tracks,omitempty"` // note: the vessel; merge: the two tracks; split: the two parts
 	Undoes string     `json:"undoes,omitempty"` // undo: an act's id
+	Folded []string   `json:"folded,omitempty"` // acknowledge: the other alerts of the same call
 	// Replaces has the ids of the notes that a note is written over, for the sectors that do not see its vessel.
 	// For a merge or a split, it has those of the earlier ones, long out of use, that end to make room for it.
 	Replaces []string `json:"replaces,omitempty"`

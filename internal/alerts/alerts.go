@@ -29,6 +29,8 @@ type Second struct {
 	Within func(lat, lon float64) bool
 	// Precedes reports whether the sector comes before the one that owns a neighbour's track. It is needed with Owns.
 	Precedes func(*api.Track) bool
+	// Claimed tells the ids that a neighbour has given for its tracks, from those that only this sector knows. It is needed with Owns.
+	Claimed func(id string) bool
 	// Inherited tells the ids that earlier rules had shown, whose tracks are not as young as they seem. It may be nil.
 	Inherited func(id string) bool
 }

@@ -153,7 +153,7 @@ func (b *Book) Alerts(atMs int64) []api.Alert {
 		}
 		alert := *raised
 		if alert.EndedMs > atMs {
-			alert.EndedMs = 0
+			alert.EndedMs, alert.Latest = 0, nil
 		}
 		alert.Tracks = append([]string{}, alert.Tracks...) // a checkpoint does not tell none from nil
 		alert.Acknowledged = acknowledged[alert.ID]
@@ -162,12 +162,42 @@ func (b *Book) Alerts(atMs int64) []api.Alert {
 	return alerts
 }
 
+// Alerts is as the book's, but an open alert that an earlier release raised has its caller too.
+func (m *Memory) Alerts(atMs int64) []api.Alert {
+	return m.amended(atMs, func(listed, open *api.Alert) { listed.Caller = open.Caller })
+}
+
+// LatestAlerts is Alerts at Now, with how each open one stands.
+func (m *Memory) LatestAlerts() []api.Alert {
+	return m.amended(Now, func(listed, open *api.Alert) { listed.Caller, listed.Latest = open.Caller, open.Latest })
+}
+
+func (m *Memory) amended(atMs int64, amend func(listed, open *api.Alert)) []api.Alert {
+	open := map[string]*api.Alert{}
+	for i := range m.Conditions {
+		if alert := m.Conditions[i].Alert; alert != nil {
+			open[alert.ID] = alert
+		}
+	}
+	alerts := m.Book.Alerts(atMs)
+	for i := range alerts {
+		if alert := open[alerts[i].ID]; alert != nil {
+			amend(&alerts[i], alert)
+		}
+	}
+	return alerts
+}
+
 // acknowledgements gives the first for each alert.
 func (b *Book) acknowledgements(atMs int64) map[string]*api.Signature {
 	first := map[string]*api.Signature{}
 	for e := range b.inForce(atMs, api.Acknowledge) {
-		if first[e.Alert] == nil {
-			first[e.Alert] = new(e.Signature())
+		for _, id := range e.acknowledged() {
+			signature := e.Signature()
+			if id != e.Alert {
+				signature.Via = e.Alert
+			}
+			first[id] = cmp.Or(first[id], &signature)
 		}
 	}
 	return first

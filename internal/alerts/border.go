@@ -13,7 +13,9 @@ import (
 // markForeign notes which vessels are a neighbour's.
 func (f *fleet) markForeign(owns func(*api.Track) bool) {
 	for i := range f.tracks {
-		f.vessels[i].Foreign = owns != nil && !owns(&f.tracks[i])
+		v := &f.vessels[i]
+		v.Foreign = owns != nil && !owns(&f.tracks[i])
+		v.Private = v.Foreign && !f.claimed(v.ID)
 	}
 }
 
@@ -70,25 +72,6 @@ func (m *Memory) Adrift() map[string]bool {
 	return ids
 }
 
-// AlertedCallers returns the callers that have an open emergency. In a flood it leaves some out, which only get a second alert.
-func (m *Memory) AlertedCallers() (callers []Caller) {
-	const most = 200
-	for _, c := range m.Conditions {
-		if c.Alert != nil && c.Alert.Rank == api.Emergency && c.Caller != (Caller{}) && len(callers) < most {
-			callers = append(callers, c.Caller)
-		}
-	}
-	return callers
-}
-
-// IsSameAs reports whether a caller is surely another one: by its label, or by its MMSI and position.
-func (c Caller) IsSameAs(other Caller) bool {
-	if c.Label != "" && c.voice() == other.voice() {
-		return true
-	}
-	return c.MMSI != 0 && c.MMSI == other.MMSI && c.at().distanceM(other.at()) <= oneCallerM
-}
-
 // markSwitchedOff is markAdrift for the vessels that this sector has never heard broadcast.
 func (f *fleet) markSwitchedOff(ids []string) {
 	for _, id := range ids {
@@ -129,7 +112,13 @@ func (f *fleet) isForeign(id string) bool {
 	return shown && f.vessels[i].Foreign
 }
 
-// Half returns what one half of a dividing sector keeps: all the acts, and the alerts and lost vessels within its waters.
+// isPrivate reports whether no console shows a track under this id.
+func (f *fleet) isPrivate(id string) bool {
+	i, followed := f.place(id)
+	return followed && f.vessels[i].Private
+}
+
+// Half returns what one half of a dividing sector keeps: all the acts and calls, and the alerts and lost vessels within its waters.
 func (m *Memory) Half(within func(lat, lon float64) bool) *Memory {
 	half := *m
 	half.Raised = slices.DeleteFunc(slices.Clone(m.Raised), func(a *api.Alert) bool { return !m.isWithin(a, within) })
@@ -143,6 +132,9 @@ func (m *Memory) Half(within func(lat, lon float64) bool) *Memory {
 
 // isWithin goes by where an open alert's vessel is now, since that half will own it.
 func (m *Memory) isWithin(alert *api.Alert, within func(lat, lon float64) bool) bool {
+	if alert.Caller != nil { // it may lie in neither half
+		return true
+	}
 	if alert.EndedMs != 0 {
 		return within(alert.Lat, alert.Lon)
 	}

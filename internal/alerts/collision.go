@@ -163,6 +163,9 @@ func (s *scene) checkPass(i, j int, l limits) bool {
 		s.conditions.ease(pair)
 	}
 	s.hold(pair, proofMs, s.position(i), func() api.Alert {
+		if !alarming {
+			return reason(rank, "%s are %.0f m apart, and no longer on course to collide.", nameBoth(&s.vessels[i], &s.vessels[j]), p.apartM)
+		}
 		what := "are on course to collide"
 		if rank == api.Caution {
 			what = fmt.Sprintf("will pass with about %.0f m between their hulls", gapM)

@@ -27,13 +27,16 @@ func between(kind api.AlertKind, a, b string) subject {
 
 // condition is something that is amiss, or was a moment ago.
 type condition struct {
-	Subject subject
-	SinceMs int64      // when it began, unless it has been reweighed
-	ProofMs int64      // how long it must hold to raise its alert
-	HeldMs  int64      // the last second in which it held
-	Alert   *api.Alert // as it was raised; nil until then
-	Site    string     // on whose word alone it began, if on one's
-	Caller  Caller     // of distress, as last heard
+	Subject   subject
+	SinceMs   int64      // when it began, unless it has been reweighed
+	ProofMs   int64      // how long it must hold to raise its alert
+	HeldMs    int64      // the last second in which it held
+	Alert     *api.Alert // as it now stands; nil until it is raised
+	Site      string     // on whose word alone it began, if on one's
+	Caller    Caller     // of distress, as last heard
+	Message   Call       // the last of scans' calls that its caller made, which came at MessageMs
+	MessageMs int64
+	Texts     []string // that have raised its alerts
 	// It has been graver than its alert says in each step from the first of these times to the second.
 	WorseSinceMs, WorseMs int64
 	EasedMs               int64 // since when it has been milder than its alert says, or 0
@@ -141,8 +144,14 @@ func (c *conditions) begun(s subject) bool {
 	return ok
 }
 
+// lastedMs is for a condition that has begun. It is 0 if that came with a handover.
+func (c *conditions) lastedMs(s subject) int64 {
+	return c.timeMs - cmp.Or(c.all[c.places[s]].SinceMs, c.timeMs)
+}
+
 // hold notes that a condition holds in this second, on the word of one site or else of several. Once it has held for proofMs,
-// describe gives its alert's tracks, position, rank and reason. It returns the condition, or nil if that site has filled its share.
+// describe gives its alert's tracks, position, rank and reason, and is asked again in each later second.
+// It returns the condition, or nil if that site has filled its share.
 func (c *conditions) hold(s subject, site string, proofMs int64, describe func() api.Alert) *condition {
 	if _, known := c.places[s]; !known {
 		if !c.hasRoom(s, site) {
@@ -152,6 +161,9 @@ func (c *conditions) hold(s subject, site string, proofMs int64, describe func()
 	}
 	held := &c.all[c.places[s]]
 	held.HeldMs, held.ProofMs = c.timeMs, proofMs
+	if held.Alert != nil {
+		held.follow(describe())
+	}
 	if held.Alert != nil || c.timeMs-held.SinceMs < proofMs {
 		return held
 	}
@@ -159,10 +171,23 @@ func (c *conditions) hold(s subject, site string, proofMs int64, describe func()
 	if len(alert.Sites) > 0 {
 		s.Place = alert.Sites[0] // or two sectors' blackouts in one second would share an id
 	}
+	if alert.Caller != nil {
+		s.Place += fmt.Sprint(*alert.Caller, alert.Rank) // or two calls of one caller would
+	}
 	alert.ID, alert.Kind, alert.RaisedMs, alert.Witness = alertID(s, c.timeMs), s.Kind, c.timeMs, site
 	held.Alert = &alert
 	c.changed = append(c.changed, alert)
 	return held
+}
+
+// follow brings an open alert up to date with what it would be if it were raised now.
+func (c *condition) follow(present api.Alert) {
+	const stillM = 25 // so that a list of alerts does not change with every error of a position
+	was, is := c.Alert.AtLatest(), present.AtLatest()
+	if was.Reason != is.Reason || !slices.Equal(was.Tracks, is.Tracks) || latestPlace(c.Alert).distanceM(latestPlace(&present)) > stillM {
+		c.Alert = new(*c.Alert)
+		c.Alert.Latest = &is
+	}
 }
 
 // reweigh keeps the share of its proof that a condition has, when the next hold will ask for another time.
@@ -200,9 +225,14 @@ func (c *conditions) worsen(s subject, rank api.Rank, proofMs int64) {
 		held.WorseSinceMs = c.timeMs
 	}
 	if held.WorseMs = c.timeMs; c.timeMs-held.WorseSinceMs >= proofMs {
-		c.end(*held)
-		held.Alert, held.EasedMs = nil, 0
+		c.renew(held)
 	}
+}
+
+// renew ends a condition's alert, so that hold raises another.
+func (c *conditions) renew(held *condition) {
+	c.end(*held)
+	held.Alert, held.EasedMs = nil, 0
 }
 
 // ease notes that an open alert's condition holds, but mildly.

@@ -42,6 +42,9 @@ type actKey struct {
 
 func (e *entry) key() actKey { return actKey{e.ID, e.EffectMs} }
 
+// acknowledged returns the ids of an acknowledgement's alerts.
+func (e *entry) acknowledged() []string { return append([]string{e.Alert}, e.Folded...) }
+
 func (e *entry) isInForce(atMs int64) bool {
 	return e.EffectMs <= atMs && (e.UndoneMs == 0 || e.UndoneMs > atMs)
 }
@@ -194,9 +197,13 @@ func (b *Book) spent(successors []int) (spent [2][]int) {
 		unacknowledged[alert.ID] = true
 	}
 	for i := range b.Entries {
-		if e := &b.Entries[i]; e.Kind == api.Acknowledge && e.UndoneMs == 0 && unacknowledged[e.Alert] {
-			delete(unacknowledged, e.Alert)
-		} else if e.Kind == api.Acknowledge {
+		e, before := &b.Entries[i], len(unacknowledged)
+		if e.Kind == api.Acknowledge && e.UndoneMs == 0 {
+			for _, id := range e.acknowledged() {
+				delete(unacknowledged, id)
+			}
+		}
+		if e.Kind == api.Acknowledge && len(unacknowledged) == before {
 			spent[0] = append(spent[0], i)
 		}
 	}

@@ -68,6 +68,9 @@ func (s *scene) checkEntry(z *zone, i int) {
 		if !z.touches(t) {
 			return
 		}
+		if !z.ring.Contains(t.Lat, t.Lon) {
+			what = "is at the edge of"
+		}
 	case s.isDoubtful(i):
 		return
 	case z.ring.Contains(t.Lat, t.Lon):

@@ -18,6 +18,7 @@ type fleet struct {
 	grid    *grid
 
 	precedes func(*api.Track) bool // as in Second
+	claimed  func(id string) bool
 	// renamed gives the present id for each that went out of use, or was found again, in this step.
 	renamed map[string]string
 	// swallowed has those of them that went to a vessel with a past of its own, which may well be another.
@@ -36,7 +37,7 @@ func followVessels(before *Memory, second Second, sensors *sensors) *fleet {
 	f := &fleet{
 		timeMs: second.TimeMs, tracks: second.Tracks, vessels: make([]vessel, len(second.Tracks)),
 		grid: newGrid(second.Tracks), renamed: map[string]string{}, byMMSI: make(map[uint32]int, len(second.Tracks)),
-		namesakes: map[uint32][]int{}, swallowed: map[string]bool{}, precedes: second.Precedes,
+		namesakes: map[uint32][]int{}, swallowed: map[string]bool{}, precedes: second.Precedes, claimed: second.Claimed,
 	}
 	vanished := f.matchIDs(before.Vessels)
 	f.indexMMSIs()

@@ -44,6 +44,9 @@ func (s *scene) checkLoss(v *vessel) {
 		}
 	}
 	s.hold(loss, 0, positionOf(&v.Fix), func() api.Alert {
+		if s.conditions.raised(loss) {
+			return reason(api.Warning, "%s was last measured %d s ago, and has not been found.", v.name(), unseenMs/1000)
+		}
 		return reason(api.Warning, "%s was last measured %d s ago, well within the range of %s, which still works.",
 			v.name(), unseenMs/1000, s.sensors.sites[v.Sighted.Site].ID)
 	})

@@ -39,7 +39,7 @@ func detectRendezvous(s *scene) {
 		if apartM <= withinM {
 			s.hold(meeting, togetherMs, s.position(i), func() api.Alert {
 				return reason(api.Caution, "%s have met, and have lain together for %d minutes, away from other vessels.",
-					nameBoth(&s.vessels[i], &s.vessels[j]), togetherMs/60_000)
+					nameBoth(&s.vessels[i], &s.vessels[j]), max(togetherMs, s.conditions.lastedMs(meeting))/60_000)
 			})
 		}
 	}

@@ -51,7 +51,7 @@ func (s *scene) hold(subject subject, proofMs int64, at point, describe func() a
 		alert := describe()
 		alert.Lat, alert.Lon = at.Lat, at.Lon
 		if alert.Tracks == nil {
-			alert.Tracks = slices.DeleteFunc(subject.Tracks[:], func(id string) bool { return id == "" })
+			alert.Tracks = slices.DeleteFunc(slices.Clone(subject.Tracks[:]), func(id string) bool { return id == "" || s.isPrivate(id) })
 		}
 		return alert
 	})

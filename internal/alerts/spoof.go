@@ -37,7 +37,9 @@ func detectSpoofs(s *scene) {
 		}
 		s.hold(spoof, proofMs, s.position(i), func() api.Alert {
 			alert := reason(api.Caution, "%s may be broadcasting a false position or name. %s.", v.name(), why)
-			alert.Tracks = s.bearers(i)
+			if alert.Tracks = []string{t.ID}; !s.conditions.raised(spoof) { // the search is too slow for every second
+				alert.Tracks = s.bearers(i)
+			}
 			return alert
 		})
 	}

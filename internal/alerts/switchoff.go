@@ -33,6 +33,9 @@ func detectSwitchOffs(s *scene) {
 				where = "within the range of " + s.sensors.sites[v.Heard.Site].ID
 			}
 			alert := reason(api.Caution, "%s has stopped broadcasting, %s. %s still follows it.", v.name(), where, s.sensors.sites[v.Sighted.Site].ID)
+			if s.conditions.raised(silence) {
+				alert.Reason = v.name() + " has stopped broadcasting, and is still followed by radar or camera."
+			}
 			alert.Tracks = []string{v.ID}
 			return alert
 		})

@@ -2,6 +2,7 @@ package alerts
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"coastpic/api"
@@ -23,6 +24,7 @@ type vessel struct {
 	Told    []string // those that a neighbour last gave for it
 	BornMs  int64
 	Foreign bool // a neighbouring sector shows it
+	Private bool // and has yet to say under which id
 	// RenamedMs is when it last took up a former id.
 	RenamedMs int64
 	// Swallowed is the last vessel that ended in this one's track, as it then was. It may only be hidden.
@@ -55,6 +57,7 @@ type vessel struct {
 
 	UnderWayMs      int64 // when it was last surely under way
 	WasUnderCommand bool  // it has stated some other status than "not under command"
+	WasAfloat       bool  // it has broadcast without saying "aground"
 	Anchorage       anchorage
 }
 
@@ -81,14 +84,19 @@ func (v *vessel) observe(t *api.Track, said testimony, timeMs int64) {
 	if said.masts >= v.Masts || v.SeenMs-v.MastsMs > 2*currentMs {
 		v.Masts, v.MastsMs = said.masts, timeMs
 	}
-	if speedOf(&t.State) > underWayMps+sigmaMps(&t.State) {
+	if isUnderWay(&t.State) {
 		v.UnderWayMs = timeMs
 	}
 	if t.Status.Given && t.Status.Value != statusNotUnderCommand {
 		v.WasUnderCommand = true
 	}
+	if (t.Status.Given || !v.Dark) && !hasStatus(t, statusAground) {
+		v.WasAfloat = true
+	}
 	v.Anchorage.observe(t, timeMs)
 }
+
+func isUnderWay(s *api.State) bool { return speedOf(s) > underWayMps+sigmaMps(s) }
 
 func newestSourceMs(t *api.Track) (ms int64) {
 	for i := range t.Sources {
@@ -158,13 +166,15 @@ func (v *vessel) name() string {
 		return v.Particulars.Name
 	case v.MMSI != 0:
 		return "MMSI " + formatMMSI(v.MMSI)
+	case v.Private:
+		return fmt.Sprintf("A vessel at %.4f, %.4f", v.Fix.Lat, v.Fix.Lon)
 	}
 	return "Track " + v.ID
 }
 
 // nameBoth is what a reason calls two vessels. Their ids tell them apart if their names do not, as when a broadcast has lain on both.
 func nameBoth(a, b *vessel) string {
-	if a.name() == b.name() {
+	if a.name() == b.name() && !a.Private && !b.Private {
 		return a.name() + " (track " + a.ID + ") and track " + b.ID + " of the same name"
 	}
 	return a.name() + " and " + b.name()

@@ -14,9 +14,7 @@ func (r *Run) deliver(from int, mail sector.Mail) {
 		for sack := (sector.Sack{}).With(mail.For(r.layout, to), r.clockMs); len(sack) > 0; {
 			var parcel sector.Mail
 			parcel, sack = sack.Next()
-			posted := len(r.sectors[to].Letters())
 			r.apply(to, sector.Record{Mail: &parcel})
-			r.deliver(to, sector.Mail{Letters: r.sectors[to].Letters()[posted:]}) // its receipts for calls
 		}
 	}
 }

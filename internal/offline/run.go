@@ -8,6 +8,7 @@ import (
 	"runtime"
 
 	"coastpic/api"
+	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 )
@@ -53,6 +54,7 @@ type Run struct {
 	between   func(*sector.Cut) bool
 	onPicture func(Result) error
 	onAlert   func(api.Alert, *sector.Cut) error
+	calls     alerts.Fold
 
 	failure     error // of the first step that panicked
 	started     bool
@@ -107,6 +109,10 @@ func (r *Run) Feed(arrival *api.Arrival) (*api.Acknowledgement, error) {
 	r.busyMs = r.clockMs
 	if unusable != nil {
 		return refuse(scan, unusable), nil
+	}
+	if calls := sector.CallsOf(scan); calls != nil {
+		r.apply(r.homes[scan.Site], sector.Record{Scan: calls})
+		r.lastScanMs = max(r.lastScanMs, r.clockMs) // or a late one at the end would have no step to read it
 	}
 	if sound == nil {
 		return ack, nil
@@ -263,6 +269,10 @@ func (r *Run) tellAlerts(cut *sector.Cut) error {
 	}
 	_, changed := cut.Watch()
 	for _, alert := range changed {
+		alert, isNews := r.calls.Change(alert)
+		if !isNews {
+			continue
+		}
 		if err := r.onAlert(alert, cut); err != nil {
 			return err
 		}

@@ -20,6 +20,9 @@ const (
 
 // admit judges a scan's reports, and keeps those that it accepts.
 func (s *Sector) admit(scan *api.Scan) []Judgement {
+	if s.takeHeardCalls(scan); len(scan.Calls) > 0 && len(scan.Tracks) == 0 {
+		return nil // it does not say that the site's waters are empty
+	}
 	if s.sites.isGuest(scan.Site, s.now.ClockMs) {
 		return slices.Repeat([]Judgement{ofMovedSite}, len(scan.Tracks))
 	}

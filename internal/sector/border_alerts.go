@@ -27,9 +27,6 @@ func (s *Sector) hearOfAlerts(notice border.Notice) {
 	if len(notice.NotedShips) > 0 {
 		s.watch.NotedShips = slices.Concat(s.watch.NotedShips, notice.NotedShips)
 	}
-	if len(notice.Alerted) > 0 {
-		s.dropAlertedCalls(notice.Alerted)
-	}
 	s.watch.Aliases = slices.Clip(s.watch.Aliases)
 	for _, claim := range notice.Claims {
 		s.watch.Aliases = append(s.watch.Aliases, alerts.Alias{ID: claim.ID, Was: claim.Was})

@@ -1,27 +1,58 @@
 package sector
 
 import (
+	"fmt"
+	"hash/fnv"
 	"slices"
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
 )
 
-// Every accepted call for help goes to a watch, whatever the fusion makes of it. It is raised by the sector in whose waters
-// it lies, so that one call gives one alert. But mail may be lost. So a sector that is sent a call returns it, and
-// the sector that accepted the call raises it itself unless that receipt comes in time.
-//
-// The first version returned no calls. So those that it left in the log wait instead for the neighbour to say, after the upgrade,
-// that their callers have alerts. That takes longer, since the sectors do not start at once.
+// Every call for help goes to a watch, whatever the fusion makes of it. The sector that accepts one raises it at once,
+// since mail may be lost. So does the sector in whose waters a calling report lies, which has its track. See alerts.Fold.
 
-const receiptWithinMs, alertedWithinMs = 1500, 10_000
+// callsRemembered is for how many of scans' calls a repeat is recognised.
+const callsRemembered = 4096
 
 // pendingCall is a call that no step has read.
 type pendingCall struct {
 	alerts.Call
-	DueMs int64 `json:"due_ms"` // the first second whose step reads it; 0 if one has, and failed
-	// Unreturnable means that the first version accepted it, in a neighbour's waters.
-	Unreturnable bool `json:"unreturnable,omitempty"`
+	DueMs int64 `json:"due_ms"` // the first second whose step reads it; 0 for the next
+}
+
+// CallsOf returns the scan that is logged for another's calls, or nil if there are none. They have a record of their own, so
+// that they do not share the reports' fate, and history keeps them whole.
+func CallsOf(scan *api.Scan) *api.Scan {
+	if len(scan.Calls) == 0 {
+		return nil
+	}
+	return &api.Scan{Site: scan.Site, TimeMs: scan.TimeMs, Calls: scan.Calls}
+}
+
+// takeHeardCalls keeps a scan's calls for the next step, however late the scan is, unless its site is barred.
+func (s *Sector) takeHeardCalls(scan *api.Scan) {
+	place, known := s.sites.places[scan.Site]
+	if len(scan.Calls) == 0 || !known || s.FinalsOnly || s.now.ClockMs < s.resumedMs {
+		return
+	}
+	if standing := s.sites.list.Standings.of(scan.Site, s.nextSecondMs(), s.now); standing == Removed || standing == Quarantined {
+		return
+	}
+	site, pending, taken := s.sites.at(place, maxTimeMs), slices.Clip(s.watch.Calls), slices.Clip(s.watch.CallsTaken)
+	for i := range scan.Calls {
+		call := alerts.HeardCall(scan, &scan.Calls[i], site.Lat, site.Lon)
+		if id := identityOf(call); !slices.Contains(taken, id) {
+			pending, taken = append(pending, pendingCall{Call: call}), append(taken, id)
+		}
+	}
+	s.watch.Calls, s.watch.CallsTaken = pending, taken[max(0, len(taken)-callsRemembered):]
+}
+
+func identityOf(call alerts.Call) uint64 {
+	digest := fnv.New64a()
+	fmt.Fprintf(digest, "%q %d %d %v %v %q", call.Kind, call.MMSI, call.TimeMs, call.Lat, call.Lon, call.Text)
+	return digest.Sum64()
 }
 
 // callsIn returns the calls among some of a scan's reports.
@@ -34,22 +65,14 @@ func callsIn(scan *api.Scan, reports []keyed) (calls []api.Report) {
 	return calls
 }
 
-// takeCalls keeps some calls of one scan for the watch.
+// takeCalls keeps some of a scan's reports, which call, for the watch.
 func (s *Sector) takeCalls(scan *api.Scan, calls []api.Report) {
 	if len(calls) == 0 || s.FinalsOnly || s.now.ClockMs < s.resumedMs {
 		return
 	}
 	pending := slices.Clip(s.watch.Calls)
 	for i := range calls {
-		call := pendingCall{Call: callOf(scan, &calls[i]), DueMs: scan.TimeMs}
-		switch {
-		case s.side.Holds(call.Lat, call.Lon):
-		case s.now.ClockMs < s.returnsFromMs:
-			call.DueMs, call.Unreturnable = s.returnsFromMs+alertedWithinMs, true
-		default:
-			call.DueMs = max(call.DueMs, s.now.ClockMs+receiptWithinMs)
-		}
-		pending = append(pending, call)
+		pending = append(pending, pendingCall{Call: alerts.ReportedCall(scan, &calls[i]), DueMs: scan.TimeMs})
 	}
 	s.watch.Calls = pending
 }
@@ -65,39 +88,7 @@ func (s *Sector) takeCallsAgain(scan *api.Scan, wanted func(*api.Report) bool) {
 	}
 }
 
-func callOf(scan *api.Scan, r *api.Report) alerts.Call {
-	return alerts.Call{Caller: alerts.Caller{MMSI: r.MMSI, Site: scan.Site, Label: r.Label, Lat: r.Lat, Lon: r.Lon}, Status: r.Status, TimeMs: scan.TimeMs}
-}
-
-// takeMailedCalls takes and returns those among a letter's new reports that lie in the sector's waters.
+// takeMailedCalls takes those among a letter's new reports that lie in the sector's waters.
 func (s *Sector) takeMailedCalls(letter Letter, fresh []keyed) {
-	scan := letter.Scan
-	calls := slices.DeleteFunc(callsIn(scan, fresh), func(r api.Report) bool { return !s.side.Holds(r.Lat, r.Lon) })
-	if len(calls) == 0 {
-		return
-	}
-	s.takeCalls(scan, calls)
-	receipt := &api.Scan{Site: scan.Site, TimeMs: scan.TimeMs, Tracks: calls}
-	s.post.letters = append(s.post.letters, Letter{Number: s.now.number(), Site: letter.Site, Scan: receipt, Returned: true})
-}
-
-// dropReturnedCalls leaves some calls to the neighbour that has returned them.
-func (s *Sector) dropReturnedCalls(receipt *api.Scan) {
-	if s.now.ClockMs < s.resumedMs {
-		return
-	}
-	returned := make(map[alerts.Call]bool, len(receipt.Tracks))
-	for i := range receipt.Tracks {
-		returned[callOf(receipt, &receipt.Tracks[i])] = true
-	}
-	s.watch.dropCalls(func(c pendingCall) bool { return c.DueMs != 0 && returned[c.Call] && !s.side.Holds(c.Lat, c.Lon) })
-}
-
-// dropAlertedCalls leaves the calls that could not be returned to the neighbour that has open alerts for their callers.
-func (s *Sector) dropAlertedCalls(alerted []alerts.Caller) {
-	s.watch.dropCalls(func(c pendingCall) bool { return c.Unreturnable && slices.ContainsFunc(alerted, c.IsSameAs) })
-}
-
-func (o *orders) dropCalls(drop func(pendingCall) bool) {
-	o.Calls = slices.DeleteFunc(slices.Clone(o.Calls), drop)
+	s.takeCalls(letter.Scan, slices.DeleteFunc(callsIn(letter.Scan, fresh), func(r api.Report) bool { return !s.side.Holds(r.Lat, r.Lon) }))
 }

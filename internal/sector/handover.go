@@ -166,11 +166,7 @@ func TakeOver(layout *coast.Layout, index int, clockMs int64, record Record) (*S
 	}
 	h.Orders.Rulings = h.Orders.Rulings.handedOver(h.Vessels, h.ClockMs)
 	s := h.sector(layout, index, clockMs)
-	if !h.Watch.Linked {
-		s.returnsFromMs = clockMs
-	}
 	if e := newEpilogue(layout, index, h, clockMs); e != nil {
-		e.returnsFromMs = s.returnsFromMs
 		s.awaitEpilogue(e)
 	}
 	return s, nil

@@ -37,8 +37,6 @@ type Letter struct {
 	Site   coast.Site `json:"site"`
 	Scan   *api.Scan  `json:"scan"`
 	Moves  []Move     `json:"moves,omitempty"` // of the site's labels, for every sector
-	// Returned makes it the receipt for some calls for help, which goes back to the sector that sent them.
-	Returned bool `json:"returned,omitempty"`
 
 	// signOfLife has it go to every sector in the site's range, even with no reports. Their watches must know that the site
 	// works, or they would take its silence about its last vessel there for a failure.
@@ -66,9 +64,7 @@ func (m Mail) For(layout *coast.Layout, index int) (own Mail) {
 	const approachesM = 20_000 // from where a liar may cross in silence
 	reach, claimed, approaches := layout.Waters(index, border.ReachM), layout.Waters(index, border.ClaimM), layout.Waters(index, approachesM)
 	for _, letter := range m.Letters {
-		if !letter.Returned { // a receipt goes whole: a site's home may not be where it stands, and other sectors ignore it
-			letter.Scan = partOf(letter.Scan, func(_ int, r *api.Report) bool { return border.CourseOf(&r.State).Meets(&reach) })
-		}
+		letter.Scan = partOf(letter.Scan, func(_ int, r *api.Report) bool { return border.CourseOf(&r.State).Meets(&reach) })
 		if !letter.empty() || letter.signOfLife && isInRange(layout, index, &letter.Site) {
 			own.Letters = append(own.Letters, letter)
 		}
@@ -128,13 +124,10 @@ func (c *Cut) Mail() (m Mail) {
 	if endsRound(notice.TimeMs) {
 		notice.NotedShips = c.after.watch().memory.NotedShips()
 	}
-	if notice.TimeMs <= c.after.inherited.untilMs {
-		notice.Alerted = c.after.watch().memory.AlertedCallers()
-	}
 	if notice.From != "" { // it has a neighbour
 		notice.Leaps = orElse(c.after.final, c.after.sound)().Leaps()
 	}
-	if len(notice.Claims)+len(notice.Renamings)+len(notice.Leaps)+len(notice.NotedShips)+len(notice.Alerted) > 0 {
+	if len(notice.Claims)+len(notice.Renamings)+len(notice.Leaps)+len(notice.NotedShips) > 0 {
 		m.Notices = []border.Notice{notice}
 	}
 	return m
@@ -169,12 +162,8 @@ func (s *Sector) send(site int, scan *api.Scan, judgements []Judgement, reports 
 
 func (s *Sector) receive(mail *Mail) (tally Tally) {
 	for _, letter := range mail.Letters {
-		if letter.Returned {
-			s.dropReturnedCalls(letter.Scan)
-		} else {
-			s.read(letter, &tally)
-			s.readMoves(letter)
-		}
+		s.read(letter, &tally)
+		s.readMoves(letter)
 	}
 	if s.now.ClockMs < s.resumedMs {
 		return tally
@@ -266,7 +255,7 @@ func (p *post) forget(finalMs int64) {
 type envelope struct {
 	Sites     []coast.Site    `json:"sites,omitempty"`
 	Notices   []border.Notice `json:"notices,omitempty"`
-	Returned  []int           `json:"returned,omitempty"` // the places of those letters
+	Returned  []int           `json:"returned,omitempty"` // the places of letters that earlier releases logged as receipts, and that are passed over
 	Moves     map[int][]Move  `json:"moves,omitempty"`    // by the letter's place
 	Standings []SiteStandings `json:"standings,omitempty"`
 }
@@ -276,9 +265,7 @@ var errBadMail = errors.New("the mail is malformed")
 func (m *Mail) append(b []byte) []byte {
 	cover := envelope{Notices: m.Notices, Moves: map[int][]Move{}, Standings: m.Standings}
 	for place, letter := range m.Letters {
-		if cover.Sites = append(cover.Sites, letter.Site); letter.Returned {
-			cover.Returned = append(cover.Returned, place)
-		}
+		cover.Sites = append(cover.Sites, letter.Site)
 		if letter.Moves != nil {
 			cover.Moves[place] = letter.Moves
 		}
@@ -304,7 +291,9 @@ func decodeMail(b []byte) (*Mail, error) {
 		if part, b, whole = cutField(b); !whole || scan.UnmarshalBinary(part) != nil {
 			return nil, errBadMail
 		}
-		m.Letters = append(m.Letters, Letter{Site: site, Scan: scan, Moves: cover.Moves[place], Returned: slices.Contains(cover.Returned, place)})
+		if !slices.Contains(cover.Returned, place) {
+			m.Letters = append(m.Letters, Letter{Site: site, Scan: scan, Moves: cover.Moves[place]})
+		}
 	}
 	return m, nil
 }

@@ -60,7 +60,7 @@ func (s *Sector) eachAccepted(stampMs int64, record Record, show func(scan *api.
 func showAccepted(record Record, verdicts []api.Verdict, show func(scan *api.Scan, k int)) {
 	if record.Mail != nil {
 		for _, letter := range record.Mail.Letters {
-			for k := 0; letter.Scan != nil && !letter.Returned && k < len(letter.Scan.Tracks); k++ {
+			for k := 0; letter.Scan != nil && k < len(letter.Scan.Tracks); k++ {
 				show(letter.Scan, k)
 			}
 		}

@@ -114,9 +114,6 @@ func partsOf(notice border.Notice) (parts []border.Notice) {
 	inParts(notice.Leaps, parcelBytes, func(d *tracking.Distrust) int { return jsonBytes(d) }, func(leaps []tracking.Distrust, _ int) {
 		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Leaps: leaps})
 	})
-	if len(notice.Alerted) > 0 {
-		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Alerted: notice.Alerted})
-	}
 	return parts
 }
 

@@ -31,8 +31,6 @@ type Sector struct {
 	skippedMs [2]int64
 
 	hurryUntilMs int64
-	// Before this clock the log is the first version's, which returned no calls. Only a sector that has taken over can read that.
-	returnsFromMs int64
 
 	sites     Sites
 	receipts  receipts

@@ -26,7 +26,9 @@ type orders struct {
 	Pending []api.Act     `json:"pending"` // operators' acts that no step has read
 	Rulings rulings       `json:"rulings"` // for tracking, which cannot wait for the watch
 	Calls   []pendingCall `json:"calls,omitempty"`
-	Adrift  []string      `json:"adrift,omitempty"` // the ids of neighbours' vessels that have lost command
+	// CallsTaken has the identities of the newest of scans' calls.
+	CallsTaken []uint64 `json:"calls_taken,omitempty"`
+	Adrift     []string `json:"adrift,omitempty"` // the ids of neighbours' vessels that have lost command
 	// SwitchedOff is the same for those that have stopped broadcasting.
 	SwitchedOff []string           `json:"switched_off,omitempty"`
 	NotedShips  []alerts.NotedShip `json:"noted_ships,omitempty"` // that other sectors show
@@ -141,6 +143,7 @@ func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 		if err := try(func() {
 			register := live.border().Register
 			second.Tracks, second.Owns = tracks(), func(t *api.Track) bool { return register.Owns(side, timeMs, t) }
+			second.Claimed = func(id string) bool { _, titled := register.Titles[id]; return titled }
 			second.Precedes = func(t *api.Track) bool { return register.Precedes(side, timeMs, t) }
 			if skipped {
 				second.Acts = setAside(before().memory, second)
@@ -166,14 +169,12 @@ func (w *watch) beginAnew() {
 	})
 }
 
-// halve leaves the watch with the alerts and the calls within the waters of one half of a sector that divides.
+// halve leaves the watch with the alerts within the waters of one half of a sector that divides.
+// Both halves keep the calls, which may lie in neither.
 func (w *watch) halve(within func(lat, lon float64) bool) {
-	w.dropCalls(func(c pendingCall) bool { return !within(c.Lat, c.Lon) })
 	before := w.step
 	w.step = sync.OnceValue(func() watched {
-		owed := before().owed
-		owed.calls = slices.DeleteFunc(slices.Clone(owed.calls), func(c alerts.Call) bool { return !within(c.Lat, c.Lon) })
-		return watched{memory: before().memory.Half(within), owed: owed}
+		return watched{memory: before().memory.Half(within), owed: before().owed}
 	})
 }
 

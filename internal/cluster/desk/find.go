@@ -66,7 +66,9 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	if memory, found.CompleteFromMs, err = d.reachBack(ctx, index, memory, q); err != nil {
 		return found, err
 	}
-	inBox := func(a *api.Alert) bool { return q.covers(a.Lat, a.Lon) || d.blinds(a, index, *q.Box) }
+	inBox := func(a *api.Alert) bool {
+		return q.covers(a.Lat, a.Lon) || a.Latest != nil && q.covers(a.Latest.Lat, a.Latest.Lon) || d.reaches(a, index, *q.Box)
+	}
 	switch q.Topic {
 	case outstandingAlerts:
 		found.listFirst(d.outstanding(index, memory, q.AtMs), q, inBox)
@@ -128,15 +130,19 @@ func (f *findings) prepareWrite(cut *sector.Cut, memory *alerts.Memory, q questi
 	}
 }
 
-// blinds reports whether an alert is of blind water that may lie in a box, though its mast does not.
+// reaches reports whether an alert is of blind water, or of a caller without a position, that may lie in a box though the mast does not.
 // A blackout concerns all its sector's waters, since it also stands for the sites that fall silent later.
-func (d *Desk) blinds(a *api.Alert, index int, box coast.Bounds) bool {
+func (d *Desk) reaches(a *api.Alert, index int, box coast.Bounds) bool {
 	layout := d.layout()
 	overlaps := func(region int) bool { return layout.Regions[region].Bounds.Overlaps(box) }
 	if len(a.Sites) > 1 && slices.ContainsFunc(layout.Sectors[index].Regions, overlaps) {
 		return true
 	}
-	return slices.ContainsFunc(a.Sites, func(id string) bool {
+	sites := a.Sites
+	if !a.AtLatest().Located {
+		sites = []string{a.Witness}
+	}
+	return slices.ContainsFunc(sites, func(id string) bool {
 		place, known := layout.SiteIndex(id)
 		if !known {
 			return false
@@ -193,7 +199,11 @@ func (d *Desk) outstanding(index int, memory *alerts.Memory, atMs int64) *outsta
 	if kept := d.listOf(index).Load(); atMs == alerts.Now && kept != nil && kept.memory == memory {
 		return kept
 	}
-	list := &outstanding{memory, slices.DeleteFunc(memory.Alerts(atMs), func(a api.Alert) bool { return a.EndedMs != 0 && a.Acknowledged != nil }), memory.Renamed(atMs)}
+	listAll := memory.LatestAlerts
+	if atMs != alerts.Now {
+		listAll = func() []api.Alert { return memory.Alerts(atMs) }
+	}
+	list := &outstanding{memory, slices.DeleteFunc(listAll(), func(a api.Alert) bool { return a.EndedMs != 0 && a.Acknowledged != nil }), memory.Renamed(atMs)}
 	slices.SortFunc(list.alerts, byUrgency)
 	if atMs == alerts.Now {
 		d.listOf(index).Store(list)

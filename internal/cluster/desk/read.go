@@ -31,10 +31,13 @@ func (d *Desk) getAlerts(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		return
 	}
-	listed := joined(s, func(f findings) []api.Alert { return f.Alerts })
-	all := onceEach(listed)
+	listed := s.alerts()
+	all := alerts.Folded(onceEach(listed))
 	total, overlooked := len(all)-len(listed), 0
 	kinds, renamed := map[api.AlertKind]int{}, map[string]string{}
+	if total < 0 && !q.isRange() {
+		kinds[api.AlertDistress] = total
+	}
 	for _, found := range s.bySector {
 		total, overlooked = total+found.Total, overlooked+found.Overlooked
 		maps.Copy(renamed, found.Renamed)

@@ -36,25 +36,51 @@ func (x *write) answerWithAct(kind api.ActKind, compose func() (api.Operation, b
 func (x *write) acknowledge() {
 	id := x.r.PathValue("id")
 	x.look(oneAlert, id)
-	sectors := x.before.having(func(f findings) bool { return len(f.Alerts) > 0 })
-	if len(sectors) == 0 {
+	if len(x.before.alerts()) == 0 {
 		x.before.notFound(x.w, "there is no alert %.40q, or it ended long ago", id)
 		return
 	}
-	alert := x.before.bySector[sectors[0]].Alerts[0]
-	if slices.ContainsFunc(sectors, func(index int) bool { return x.before.bySector[index].Alerts[0].Acknowledged == nil }) {
-		act, ok := x.act(api.Acknowledge, func() (api.Operation, bool) { return api.Operation{Alert: id}, true })
+	copies := x.copiesOf(id)
+	alert := alerts.Folded(copies.alerts())[0]
+	if slices.ContainsFunc(copies.alerts(), func(a api.Alert) bool { return a.Acknowledged == nil }) {
+		others := slices.DeleteFunc(append([]string{alert.ID}, alert.Folded...), func(other string) bool { return other == id })
+		act, ok := x.act(api.Acknowledge, func() (api.Operation, bool) {
+			return api.Operation{Alert: id, Folded: append([]string(nil), others...)}, true
+		})
 		if !ok {
 			return
 		}
-		act, after, done := x.save(act, sectors, about(oneAlert, id))
+		act, after, done := x.save(act, copies.having(func(f findings) bool { return len(f.Alerts) > 0 }), about(oneAlert, id))
 		if !done {
 			return
 		}
 		alert.Acknowledged = new(act.Signature()) // in case the book has just dropped it
-		alert = append(joined(survey{bySector: after}, func(f findings) []api.Alert { return f.Alerts }), alert)[0]
+		alert.Acknowledged = append(survey{bySector: after}.alerts(), alert)[0].Acknowledged
 	}
 	answer.JSON(x.w, http.StatusOK, alert)
+}
+
+func (s survey) alerts() []api.Alert {
+	return joined(s, func(f findings) []api.Alert { return f.Alerts })
+}
+
+// copiesOf returns, by sector, the alert that has been looked for and any others of the same call.
+func (x *write) copiesOf(id string) survey {
+	if len(x.before.bySector) == 1 || x.before.alerts()[0].Caller == nil {
+		return x.before
+	}
+	q := about(outstandingAlerts, "")
+	q.Kind = api.AlertDistress
+	s := x.survey(x.r, q)
+	for _, one := range alerts.Folded(s.alerts()) {
+		if ids := append([]string{one.ID}, one.Folded...); slices.Contains(ids, id) {
+			for i := range s.bySector {
+				s.bySector[i].Alerts = slices.DeleteFunc(s.bySector[i].Alerts, func(a api.Alert) bool { return !slices.Contains(ids, a.ID) })
+			}
+			return s
+		}
+	}
+	return x.before
 }
 
 func (x *write) putZone() {

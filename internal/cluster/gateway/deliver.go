@@ -57,6 +57,20 @@ func (g *Gateway) deliver(ration textRation, home int, scan *api.Scan, limit tim
 	return errNoneAccepted
 }
 
+// deliverCalls logs a scan's calls for help. They have no verdicts, so an error must refuse the whole scan.
+func (g *Gateway) deliverCalls(home int, scan *api.Scan) error {
+	calls := sector.CallsOf(scan)
+	if calls == nil {
+		return nil
+	}
+	logging, stopLogging := context.WithTimeout(g.logs.Reach(), answerWithin)
+	defer stopLogging()
+	if _, err := g.logs.Judge(logging, home, calls); err != nil {
+		return fmt.Errorf("the scan's calls may not be saved: send it again, to another node if you can: %w", err)
+	}
+	return nil
+}
+
 var errNoneAccepted = errors.New("none of its reports was accepted")
 
 func checkTimely(ageMs int64) error {

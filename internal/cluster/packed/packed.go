@@ -2,7 +2,7 @@
 //
 // On its way to three disks a record is copied a dozen times, encrypted, hashed and cached, so its size
 // is much of a node's work and memory. Scans are therefore packed to about 40% of their Protocol
-// Buffers form, without losing a bit. Other records are few, and are as the sector writes them.
+// Buffers form, without losing a bit. Other records, and calls for help, are few, and are as the sector writes them.
 package packed
 
 import (
@@ -28,7 +28,7 @@ var errDamaged = errors.New("the packed scan is damaged")
 // A scan is the letters of all its strings, so that they can be read back as one, and then its fields.
 func Append(b []byte, record sector.Record) []byte {
 	scan := record.Scan
-	if scan == nil {
+	if scan == nil || len(scan.Calls) > 0 {
 		return record.Append(b)
 	}
 	letters, described := lettersOf(scan)

@@ -151,3 +151,10 @@ func BenchmarkThreeReplicas(b *testing.B) {
 		}
 	}
 }
+
+func TestCallsComeBack(t *testing.T) {
+	scan := &api.Scan{Site: "a", TimeMs: 1, Calls: []api.Call{{Kind: api.DSCCall, MMSI: 235990003, Lat: api.Some(0.0), Lon: api.Some(-1.13), Text: "sinking"}}}
+	if got, err := Decode(Append(nil, sector.Record{Scan: scan})); err != nil || len(got.Scan.Calls) != 1 || got.Scan.Calls[0] != scan.Calls[0] {
+		t.Errorf("got %+v and %v", got.Scan, err)
+	}
+}

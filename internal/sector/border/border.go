@@ -88,8 +88,6 @@ type Notice struct {
 	Leaps []tracking.Distrust `json:"leaps,omitempty"`
 	// NotedShips are for every sector, and come with only some notices.
 	NotedShips []alerts.NotedShip `json:"noted_ships,omitempty"`
-	// Alerted are the callers for whom it has an open emergency. They too are for every sector, in the first notices of new rules.
-	Alerted []alerts.Caller `json:"alerted,omitempty"`
 }
 
 // Side is one sector's place on the coast.

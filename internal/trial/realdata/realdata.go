@@ -17,6 +17,7 @@ const (
 	Solent     = "solent/SolentAIS_20160112_130211.csv"
 	Danish     = "danish-ais/stream_example.txt"
 	Australian = "amsa-ais/ais.txt.gz"
+	World      = "world-ais/nmea-sample.gz"
 	AISTypes   = "ais-types"
 	Autoferry  = "autoferry"
 )

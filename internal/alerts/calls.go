@@ -1,0 +1,146 @@
+package alerts
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"coastpic/api"
+)
+
+// beacons names the devices whose MMSIs begin with these digits (ITU-R M.585).
+var beacons = map[uint32]string{
+	970: "A search and rescue transmitter (AIS-SART)",
+	972: "A man overboard beacon",
+	974: "An emergency beacon (EPIRB)",
+}
+
+func isBeacon(mmsi uint32) bool { return mmsi/10_000_000 == 97 && beacons[mmsi/1_000_000] != "" }
+
+// IsCall reports whether a report asks for help.
+func IsCall(r *api.Report) bool { return asksForHelp(r.MMSI, r.Status) }
+
+func asksForHelp(mmsi uint32, status api.Optional[uint8]) bool {
+	if isBeacon(mmsi) {
+		return status != api.Some[uint8](statusBeaconTest)
+	}
+	return status.Given && (status.Value == statusAground || status.Value == statusBeaconActive)
+}
+
+// Caller is who calls for help, and from where. Only a report has a label, and some callers have no MMSI.
+type Caller struct {
+	MMSI  uint32  `json:"mmsi,omitempty"`
+	Site  string  `json:"site,omitempty"`
+	Label string  `json:"label,omitempty"`
+	Lat   float64 `json:"lat"`
+	Lon   float64 `json:"lon"`
+	// Unlocated means that it gave no position, so that this one is the site's.
+	Unlocated bool `json:"unlocated,omitempty"`
+}
+
+// Call is an accepted report that asks for help, or one of a scan's calls.
+type Call struct {
+	Caller
+	TimeMs int64 `json:"time_ms"` // when the site heard it
+	// A report has these.
+	Status   api.Optional[uint8] `json:"status,omitzero"`
+	UnderWay bool                `json:"under_way,omitempty"`
+	// One of a scan's calls has these.
+	Kind string `json:"kind,omitempty"`
+	Text string `json:"text,omitempty"`
+}
+
+// ReportedCall is the call of a report that IsCall.
+func ReportedCall(scan *api.Scan, r *api.Report) Call {
+	caller := Caller{MMSI: r.MMSI, Site: scan.Site, Label: r.Label, Lat: r.Lat, Lon: r.Lon}
+	return Call{Caller: caller, TimeMs: scan.TimeMs, Status: r.Status, UnderWay: isUnderWay(&r.State)}
+}
+
+// HeardCall is one of the calls of a scan from a site at some place. A kind that is not known is taken for text.
+func HeardCall(scan *api.Scan, c *api.Call, siteLat, siteLon float64) Call {
+	call := Call{TimeMs: cmp.Or(c.HeardMs, scan.TimeMs), Kind: api.TextCall, Text: strings.Clone(c.Text)}
+	call.Caller = Caller{MMSI: c.MMSI, Site: strings.Clone(scan.Site), Lat: c.Lat.Value, Lon: c.Lon.Value}
+	if c.Kind == api.BeaconCall || c.Kind == api.DSCCall {
+		call.Kind = strings.Clone(c.Kind)
+	}
+	if !c.Located() {
+		call.Lat, call.Lon, call.Unlocated = siteLat, siteLon, true
+	}
+	return call
+}
+
+func (c Caller) at() point { return point{c.Lat, c.Lon} }
+
+// voice is a caller, wherever it is.
+func (c Caller) voice() Caller { return Caller{MMSI: c.MMSI, Site: c.Site, Label: c.Label} }
+
+// NewestCalls returns the last of each label's calls with one status, which raises all that the rest would. It keeps all of scans' calls.
+func NewestCalls(calls []Call) (newest []Call) {
+	places := make(map[Call]int, len(calls))
+	for _, call := range calls {
+		alike := call
+		if call.Kind == "" {
+			alike = Call{Caller: call.voice(), Status: call.Status}
+		}
+		if place, known := places[alike]; known {
+			newest[place] = call
+		} else {
+			places[alike], newest = len(newest), append(newest, call)
+		}
+	}
+	return newest
+}
+
+// kind is as in api.Caller.
+func (c Call) kind() string {
+	switch {
+	case isBeacon(c.MMSI):
+		return api.BeaconCall
+	case c.Kind != "":
+		return c.Kind
+	case c.Status == api.Some[uint8](statusAground):
+		return api.AgroundCall
+	case c.Status == api.Some[uint8](statusNotUnderCommand):
+		return api.AdriftCall
+	}
+	return api.StatusCall
+}
+
+// gravity orders the kinds of call that have one rank. A status is set once and left, where a message is somebody's act.
+func gravity(kind string) int {
+	return slices.Index([]string{api.AdriftCall, api.AgroundCall, api.StatusCall, api.BeaconCall, api.TextCall, api.DSCCall}, kind)
+}
+
+// words says what a call tells, of a caller with a name, at a time.
+func (c Call) words(name string, rank api.Rank, nowMs int64) string {
+	var text string
+	switch kind := c.kind(); {
+	case isBeacon(c.MMSI):
+		text = beacons[c.MMSI/1_000_000] + " is active, MMSI " + formatMMSI(c.MMSI)
+	case kind == api.BeaconCall:
+		text = name + " has an active distress beacon"
+	case kind == api.DSCCall:
+		text = name + " calls for help by DSC"
+	case kind == api.TextCall:
+		text = name + " calls for help"
+	case kind == api.AgroundCall && rank == api.Caution:
+		text = name + " has said that it is aground ever since it was first heard, though under way. Its status is probably set wrong"
+	case kind == api.AgroundCall:
+		text = name + " broadcasts that it is aground"
+	case kind == api.AdriftCall:
+		text = name + " broadcasts that it is no longer under command"
+	default:
+		text = name + " broadcasts that it is in distress"
+	}
+	if c.Text != "" {
+		text += `: "` + c.Text + `"`
+	}
+	if minutes := (nowMs - c.TimeMs) / 60_000; minutes > 0 {
+		text += fmt.Sprintf(". It was heard %d min ago", minutes)
+	}
+	if c.Unlocated {
+		text += ". It gave no position, and is marked at " + c.Site + ", which heard it"
+	}
+	return text + "."
+}
