@@ -1,4 +1,4 @@
-.PHONY: trial check-peers bench-peers echo-plot
+.PHONY: trial sweep check-peers bench-peers echo-plot
 
 # Seeds from 8001 are for acceptance alone. Tune on others.
 TRIAL_SEEDS ?= 8001,8002,8003,8004,8005
@@ -22,6 +22,10 @@ TRIAL_RUN_SEEDS = $(if $(filter $*,$(TRIAL_WRONG)),$(TRIAL_WRONG_SEEDS),$(TRIAL_
 $(TRIAL_DIR)/solent.jsonl: TRIAL_SCORE += --ais "$(COASTPIC_RECORDINGS)/solent/SolentAIS_20160112_130211.csv"
 $(TRIAL_DIR)/recorded.jsonl: TRIAL_SCORE = recorded
 
+# Seeds from 900001 are for acceptance alone. SWEEP takes any flags of `coastpic score sweep`, such as --quick.
+SWEEP_FROM ?= 900001
+SWEEP ?=
+
 PEERS := .tools/stonesoup
 
 trial: $(TRIAL_RUNS) ## Hold every scenario to the limits on the acceptance seeds, and print the worst seed of each
@@ -32,6 +36,13 @@ trial: $(TRIAL_RUNS) ## Hold every scenario to the limits on the acceptance seed
 $(TRIAL_DIR)/%.jsonl: build
 	@mkdir -p $(@D)
 	bin/coastpic score $(TRIAL_SCORE) --seeds $(TRIAL_RUN_SEEDS) $(if $(TRIAL_PROGRAM),--program "$(TRIAL_PROGRAM)") --json > $@
+
+sweep: build ## Hold random coasts, pooled by kind, to the limits on overconfidence, width and missed vessels
+	@mkdir -p $(TRIAL_DIR)
+	bin/coastpic score sweep --check --from $(SWEEP_FROM) --out $(TRIAL_DIR)/sweep.json $(SWEEP) \
+		$(if $(TRIAL_PROGRAM),--program "$(TRIAL_PROGRAM)") $(if $(TRIAL_BASELINE),--baseline $(TRIAL_BASELINE)/sweep.json)
+	$(if $(COASTPIC_RECORDINGS),bin/coastpic score recorded autoferry --check $(if $(TRIAL_PROGRAM),--program "$(TRIAL_PROGRAM)"), \
+		@echo "The real radar was not scored: set COASTPIC_RECORDINGS to its folder.")
 
 echo-plot: build ## Draw docs/echo.svg again
 	bin/coastpic score --scenario echo-chamber --brief --plot docs/echo.svg

@@ -16,7 +16,6 @@ import (
 	"coastpic/internal/trial/score"
 	"coastpic/internal/trial/score/feed"
 	"coastpic/internal/trial/score/report"
-	"coastpic/internal/trial/simulate"
 )
 
 // coresPerSeed is about how many cores one simulated run keeps busy.
@@ -43,14 +42,19 @@ type scoreFlags struct {
 func (f *scoreFlags) addTo(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.UintSliceVar(&f.seeds, "seeds", []uint{1}, "one run for each of these `seeds`")
-	flags.StringVar(&f.program, "program", "", "score the fuse command of this other build's `file`")
-	// It makes a miss the exit status, and gains nothing to measure. Off, so that a sweep's misses are results and not errors. Turn it on to gate
-	// a change (journal/scoring.md).
-	flags.BoolVar(&f.check, "check", false, "fail if any run misses a limit")
+	f.addProgramAndCheck(cmd)
 	// It gains a form for programs, and nothing to measure. Off, since people read tables. Turn it on for sweeps (journal/random-coasts.md).
 	flags.BoolVar(&f.json, "json", false, "print each run as a line of JSON, not tables")
 	flags.IntVar(&f.examples, "explain", 0, "describe `N` cases of each defect")
 	flags.StringVar(&f.only, "only", "", "describe only the cases whose heading holds these `words`")
+}
+
+func (f *scoreFlags) addProgramAndCheck(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.program, "program", "", "score the fuse command of this other build's `file`")
+	// It makes a miss the exit status, and gains nothing to measure. Off, so that a sweep's misses are results and not errors. Turn it on to gate
+	// a change (journal/scoring.md).
+	flags.BoolVar(&f.check, "check", false, "fail if any run misses a limit")
 }
 
 // verdict is the command's error, if it is to check the limits and any is missed.
@@ -60,7 +64,7 @@ func (f *scoreFlags) verdict(sheets []score.Sheet) error {
 		misses += len(sheet.Misses())
 	}
 	if f.check && misses > 0 {
-		return fmt.Errorf("%d figures miss their limits: --explain 3 shows the worst cases", misses)
+		return fmt.Errorf("%d figures miss their limits: score --explain 3 shows the worst cases", misses)
 	}
 	return nil
 }
@@ -100,7 +104,7 @@ what "simulate" wrote there.`,
 	cmd.MarkFlagsMutuallyExclusive("scenario", "dir")
 	cmd.MarkFlagsMutuallyExclusive("program", "dir")
 	cmd.MarkFlagsRequiredTogether("dir", "pictures", "verdicts")
-	cmd.AddCommand(newScoreRecordedCommand(), newScoreTableCommand())
+	cmd.AddCommand(newScoreRecordedCommand(), newScoreSweepCommand(), newScoreTableCommand())
 	root.AddCommand(cmd)
 }
 
@@ -135,15 +139,8 @@ func (s *scoreCommand) measure(ctx context.Context, onSecond func()) ([]*score.R
 	seeds, ctx := errgroup.WithContext(ctx)
 	seeds.SetLimit(max(1, runtime.GOMAXPROCS(0)/coresPerSeed))
 	for i, seed := range s.seeds {
-		seeds.Go(func() error {
-			simulator, err := simulate.New(chosen, simulate.Options{Seed: uint64(seed)})
-			switch {
-			case err != nil:
-			case s.program != "":
-				runs[i], err = feed.Through(ctx, feed.Program(s.program), simulator, s.options, onSecond)
-			default:
-				runs[i], err = feed.Simulated(ctx, simulator, s.options, onSecond)
-			}
+		seeds.Go(func() (err error) {
+			runs[i], err = feed.Scenario(ctx, chosen, uint64(seed), s.program, s.options, onSecond)
 			return err
 		})
 	}

@@ -58,6 +58,13 @@ func (m Measure) Check(revision string, value, limit float64) Check {
 	return Check{Revision: revision, Measure: m, Value: Figure(value), Limit: Figure(limit), Met: met || math.IsNaN(limit)}
 }
 
+// HeldTo returns the check under another limit. One that had nothing to measure stays excused.
+func (c Check) HeldTo(limit float64) Check {
+	held := c.Check(c.Revision, float64(c.Value), limit)
+	held.Met = held.Met || c.Met && math.IsNaN(float64(c.Value))
+	return held
+}
+
 // ifAny excuses a check that had nothing to measure.
 func (c Check) ifAny(count int) Check {
 	if count == 0 {

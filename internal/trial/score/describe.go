@@ -72,6 +72,10 @@ func (g *grader) trackLines(t *track, plane *reference.Plane, oracleWeights map[
 	}
 	lines := []string{fmt.Sprintf("track %s in %s, of %s: %s existence %.2f MMSI %d flags %v was %v", t.ID, t.region, matched,
 		describeEstimate(plane.Error(plane.Place(&t.State))), t.Existence, t.MMSI, t.Flags, t.Was)}
+	bare := t.WithoutExtent()
+	drawn := plane.Place(&bare)
+	major, minor := drawn.SigmasM()
+	lines[0] += fmt.Sprintf("; without the extent σ %.1f×%.1f bound %.0f witnesses %d part of %q", major, minor, t.BoundM, t.Witnesses, t.PartOf)
 	for i, r := range t.reports {
 		if source := &t.Sources[i]; r == nil {
 			lines = append(lines, fmt.Sprintf("  %s/%s at %d is not known", source.Site, source.Label, source.TimeMs))

@@ -99,6 +99,12 @@ func (r *Result) Sheet() Sheet {
 			}
 			sheet.Checks = append(sheet.Checks, check)
 		}
+		for _, bound := range []struct {
+			Measure
+			lengths Lengths
+		}{{witnessedBound, revision.Bounds.Witnessed}, {uncheckedBound, revision.Bounds.Unchecked}} {
+			sheet.Checks = append(sheet.Checks, bound.Check(revision.Name, bound.lengths.MedianM(), limit.of(bound.Measure)).ifAny(len(bound.lengths)))
+		}
 		addShare(revision.Name, ghostsUnflagged, limit, revision.Ghosts.Unflagged, revision.Ghosts.Seconds)
 	}
 	addShare("", sitesCaught, r.Troubles.limits(), r.Sites.CaughtSeconds, r.Sites.WrongSeconds)

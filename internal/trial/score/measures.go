@@ -36,6 +36,7 @@ func gross(t *Tally) float64         { return float64(t.Tracks.Gross) }
 func inside(t *Tally) float64        { return t.Tracks.Coverage() }
 func errorRatio(t *Tally) float64    { return t.InformedOracle().RMSERatio() }
 func areaRatio(t *Tally) float64     { return t.InformedOracle().AreaRatio() }
+func bareAreaRatio(t *Tally) float64 { return t.InformedOracle().BareAreaRatio() }
 func missed(t *Tally) float64        { return t.Share(t.Missed) }
 func doubled(t *Tally) float64       { return t.Share(t.Doubled) }
 func flagged(t *Tally) float64       { return t.Share(t.Flagged) }
@@ -47,13 +48,19 @@ var gauges = []gauge{
 	ofTally(All, "anees4", "ANEES, 4-D", Ratio, func(t *Tally) float64 { return t.Tracks.StateANEES() }),
 	ofRevision("aneesW", "ANEES, worst stratum", Ratio, (*Revision).worstANEES),
 	atLeast(ofTally(All, "in", "inside the 99% ellipse", Share, inside)),
+	ofTally(All, "aneesX", "without the extent: ANEES, position", Ratio, func(t *Tally) float64 { return t.Bare.PositionANEES() }),
+	atLeast(ofTally(All, "inX", "without the extent: inside", Share, func(t *Tally) float64 { return t.Bare.Coverage() })),
+	atLeast(ofTally(All, "reach", "without the extent: reaches the hull", Share, func(t *Tally) float64 { return t.TrackShare(t.Reaching) })),
 	ofTally(All, "gross", "gross errors", Count, gross),
 	ofTally(All, "exc", "excused", Share, func(t *Tally) float64 { return share(t.Excused, t.Due+t.Excused) }),
 	ofTally(Unexcused, "aneesU", "nothing excused: ANEES, position", Ratio, positionANEES),
 	atLeast(ofTally(Unexcused, "inU", "nothing excused: inside", Share, inside)),
 	ofTally(Unexcused, "grossU", "nothing excused: gross errors", Count, gross),
+	ofTally(Unexcused, "out", "nothing excused: outside the bound", Share, func(t *Tally) float64 { return t.TrackShare(t.OutOfBound) }),
+	ofTally(Unexcused, "unch", "nothing excused: unchecked", Share, func(t *Tally) float64 { return t.TrackShare(t.Unchecked) }),
 	ofTally(All, "err", "error / oracle's", Ratio, errorRatio),
 	ofTally(All, "area", "area / oracle's", Ratio, areaRatio),
+	ofTally(All, "areaX", "without the extent: area / oracle's", Ratio, bareAreaRatio),
 	ofTally(DarkInStrait, "errDS", "dark in the strait: error / oracle's", Ratio, errorRatio),
 	ofTally(DarkInStrait, "areaDS", "dark in the strait: area / oracle's", Ratio, areaRatio),
 	ofTally(All, "miss", "missed", Share, missed),
@@ -61,6 +68,10 @@ var gauges = []gauge{
 	ofTally(Dark, "missD", "dark vessels missed", Share, missed),
 	ofTally(Broadcasting, "missB", "broadcasting vessels missed", Share, missed),
 	ofTally(All, "dbl", "doubled", Share, doubled),
+	ofTally(Dark, "wrongD", "dark vessels missed or doubled", Share, func(t *Tally) float64 { return t.Share(t.Missed + t.Doubled) }),
+	ofTally(All, "part", "further tracks listed as parts", Share, func(t *Tally) float64 { return t.Share(t.Parts) }),
+	ofTally(All, "asPart", "vessels shown only as a part", Share, func(t *Tally) float64 { return t.Share(t.TakenForPart) }),
+	ofTally(All, "mixed", "tracks of mixed sources", Share, func(t *Tally) float64 { return t.TrackShare(t.Mixed) }),
 	ofTally(All, "false", "false", Share, (*Tally).FalseShare),
 	ofTally(All, "mmsi", "wrong MMSI", Share, func(t *Tally) float64 { return t.Share(t.WrongMMSI) }),
 	ofTally(Honest, "disp", "honest vessels disputed", Share, func(t *Tally) float64 { return t.Share(t.Disputed) }),
@@ -90,6 +101,8 @@ var gauges = []gauge{
 // These are not of one stratum of vessels, so each has its own count to be excused by.
 var (
 	ghostsUnflagged = Measure{Name: "ghosts shown unflagged", Short: "ghost", Unit: Share}
+	witnessedBound  = Measure{Name: "median bound with two witnesses, m", Short: "bound2", Unit: Count}
+	uncheckedBound  = Measure{Name: "median bound when unchecked, m", Short: "boundU", Unit: Count}
 	sitesCaught     = Measure{Name: "wrong sites suspect", Short: "caught", Unit: Share, AtLeast: true}
 	sitesAccused    = Measure{Name: "honest sites ever suspect", Short: "accused", Unit: Share}
 )

@@ -19,13 +19,15 @@ type Result struct {
 
 // Revision is the score of revision 0, of the final, or of those in between.
 type Revision struct {
-	Name      string                `json:"name"`
-	Strata    [StratumCount]Tally   `json:"strata"`
-	Breaches  map[Defect]int        `json:"breaches"` // tracks that break a rule of the contract
-	Flags     [len(flagRules)]Alarm `json:"flags"`
-	Existence Calibration           `json:"existence"`
-	Ghosts    Ghosts                `json:"ghosts"`
-	GOSPA     GOSPA                 `json:"gospa"`
+	Name       string                `json:"name"`
+	Strata     [StratumCount]Tally   `json:"strata"`
+	Breaches   map[Defect]int        `json:"breaches"` // tracks that break a rule of the contract
+	Flags      [len(flagRules)]Alarm `json:"flags"`
+	Existence  Calibration           `json:"existence"`
+	Ghosts     Ghosts                `json:"ghosts"`
+	Bounds     Bounds                `json:"bounds"`
+	GrossCases []GrossCase           `json:"gross_cases,omitempty"`
+	GOSPA      GOSPA                 `json:"gospa"`
 	// OracleGOSPA is mostly the vessels that no site sees, which GOSPA counts against everybody.
 	OracleGOSPA GOSPA                `json:"oracle_gospa"`
 	Timeline    []Moment             `json:"timeline"`
@@ -35,23 +37,30 @@ type Revision struct {
 
 // Tally is the score of one stratum. Its counts are of vessel-seconds, or of track-seconds.
 type Tally struct {
-	Stratum     string  `json:"stratum"`
-	Due         int     `json:"due"`     // vessels that some site had reported for 5 s
-	Excused     int     `json:"excused"` // due too, but excused; counted in All alone
-	Missed      int     `json:"missed"`
-	Doubled     int     `json:"doubled"`
-	False       int     `json:"false"` // a false track has no vessel, so is counted in All alone
-	Renamed     int     `json:"renamed"`
-	RenamedLate int     `json:"renamed_late"` // from an id that was over 15 s old
-	WrongMMSI   int     `json:"wrong_mmsi"`
-	Disputed    int     `json:"disputed"`
-	Ambiguous   int     `json:"ambiguous"`
-	Flagged     int     `json:"flagged"`    // with a warning of deceit: disputed, or an MMSI in two places
-	Misleading  int     `json:"misleading"` // outside the ellipse of a track that is not flagged
-	Inflation   float64 `json:"inflation"`  // the greatest, of any source with weight
+	Stratum      string  `json:"stratum"`
+	Due          int     `json:"due"`     // vessels that some site had reported for 5 s
+	Excused      int     `json:"excused"` // due too, but excused; counted in All alone
+	Missed       int     `json:"missed"`
+	Doubled      int     `json:"doubled"`
+	Parts        int     `json:"parts"`          // further tracks that say that they may be a part, and so are not doubles
+	TakenForPart int     `json:"taken_for_part"` // vessels shown only as a part of another
+	False        int     `json:"false"`          // a false track has no vessel, so is counted in All alone
+	Renamed      int     `json:"renamed"`
+	RenamedLate  int     `json:"renamed_late"` // from an id that was over 15 s old
+	WrongMMSI    int     `json:"wrong_mmsi"`
+	Disputed     int     `json:"disputed"`
+	Ambiguous    int     `json:"ambiguous"`
+	Flagged      int     `json:"flagged"`    // with a warning of deceit: disputed, or an MMSI in two places
+	Misleading   int     `json:"misleading"` // outside the ellipse of a track that is not flagged
+	Inflation    float64 `json:"inflation"`  // the greatest, of any source with weight
 	// Tracks covers every track of a real vessel, doubles too: an operator believes them all.
-	Tracks  Accuracy                   `json:"tracks"`
-	Against [ReferenceCount]Comparison `json:"against"`
+	Tracks     Accuracy                   `json:"tracks"`
+	Bare       Accuracy                   `json:"without_extent"` // the same tracks, as are those counted next
+	Reaching   int                        `json:"reaching"`       // whose 99% ellipse, without the extent, holds some part of the hull
+	OutOfBound int                        `json:"out_of_bound"`
+	Unchecked  int                        `json:"unchecked"`
+	Mixed      int                        `json:"mixed"` // no one vessel fed half of their weight
+	Against    [ReferenceCount]Comparison `json:"against"`
 }
 
 // Comparison holds a reference and the service on the very same vessel-seconds.
@@ -59,6 +68,7 @@ type Comparison struct {
 	Name      string   `json:"name"`
 	Reference Accuracy `json:"reference"`
 	Service   Accuracy `json:"service"`
+	Bare      Accuracy `json:"service_without_extent"`
 }
 
 // RMSERatio is the service's RMSE over the reference's.
@@ -66,6 +76,12 @@ func (c *Comparison) RMSERatio() float64 { return c.Service.RMSEM() / c.Referenc
 
 // AreaRatio is the service's geometric mean of the area over the reference's.
 func (c *Comparison) AreaRatio() float64 { return c.Service.AreaM2() / c.Reference.AreaM2() }
+
+// BareAreaRatio is AreaRatio without the service's extents.
+func (c *Comparison) BareAreaRatio() float64 { return c.Bare.AreaM2() / c.Reference.AreaM2() }
+
+// TrackShare returns a count for each track-second.
+func (t *Tally) TrackShare(count int) float64 { return share(count, t.Tracks.Count) }
 
 // Share returns a count for each due vessel-second.
 func (t *Tally) Share(count int) float64 { return share(count, t.Due) }
@@ -126,7 +142,7 @@ func (a *Accuracy) glimpse() Glimpse {
 }
 
 func newRevision(name string) *Revision {
-	r := &Revision{Name: name, Breaches: map[Defect]int{}}
+	r := &Revision{Name: name, Breaches: map[Defect]int{}, Bounds: Bounds{Lengths{}, Lengths{}}}
 	for s := range r.Strata {
 		r.Strata[s].Stratum = stratumNames[s]
 		for k := range r.Strata[s].Against {
@@ -139,7 +155,7 @@ func newRevision(name string) *Revision {
 	return r
 }
 
-// Pool puts runs of one scenario together. Timelines and examples stay with their own runs.
+// Pool puts runs of one scenario together. Timelines, gross cases and examples stay with their own runs.
 func Pool(runs []*Result) *Result {
 	pooled := &Result{Scenario: runs[0].Scenario, Troubles: runs[0].Troubles}
 	for _, revision := range runs[0].Revisions {
@@ -170,6 +186,7 @@ func (r *Revision) merge(other *Revision) {
 	}
 	r.Ghosts.Seconds += other.Ghosts.Seconds
 	r.Ghosts.Unflagged += other.Ghosts.Unflagged
+	r.Bounds.merge(other.Bounds)
 	r.GOSPA.merge(other.GOSPA)
 	r.OracleGOSPA.merge(other.OracleGOSPA)
 }
@@ -179,6 +196,8 @@ func (t *Tally) merge(other *Tally) {
 	t.Excused += other.Excused
 	t.Missed += other.Missed
 	t.Doubled += other.Doubled
+	t.Parts += other.Parts
+	t.TakenForPart += other.TakenForPart
 	t.False += other.False
 	t.Renamed += other.Renamed
 	t.RenamedLate += other.RenamedLate
@@ -189,8 +208,14 @@ func (t *Tally) merge(other *Tally) {
 	t.Misleading += other.Misleading
 	t.Inflation = max(t.Inflation, other.Inflation)
 	t.Tracks.merge(&other.Tracks)
+	t.Bare.merge(&other.Bare)
+	t.Reaching += other.Reaching
+	t.OutOfBound += other.OutOfBound
+	t.Unchecked += other.Unchecked
+	t.Mixed += other.Mixed
 	for k := range t.Against {
 		t.Against[k].Reference.merge(&other.Against[k].Reference)
 		t.Against[k].Service.merge(&other.Against[k].Service)
+		t.Against[k].Bare.merge(&other.Against[k].Bare)
 	}
 }

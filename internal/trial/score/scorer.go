@@ -27,6 +27,7 @@ const OracleNoise = 0.05
 type Options struct {
 	FromMs, UntilMs int64   // the first and last seconds that count; 0 for no bound
 	SkipFinals      bool    // for a client that watches revision 0 alone
+	SkipTimeline    bool    // and GOSPA, for a sweep, which shows neither
 	Between         bool    // a revision in between is scored too: RevisionBetween says which
 	Examples        int     // how many of the worst cases of each defect to describe
 	Follow          []int32 // vessels to describe at every second

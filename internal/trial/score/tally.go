@@ -24,7 +24,9 @@ func (g *grader) tally() {
 	}
 	g.tallyGhosts()
 	g.result.Strata[All].merge(&second)
-	g.result.Timeline = append(g.result.Timeline, g.moment(&second))
+	if !g.scorer.options.SkipTimeline {
+		g.result.Timeline = append(g.result.Timeline, g.moment(&second))
+	}
 }
 
 func (g *grader) tallyVessel(v *vessel, second *Tally) {
@@ -51,6 +53,10 @@ func (g *grader) tallyTrack(t *track, second *Tally) {
 	}
 	if t.vessel != nil {
 		if !t.vessel.truth.Strata.Has(truth.Fixed) {
+			if t.sample.isGross() {
+				g.noteGross(t)
+			}
+			g.result.Bounds.add(t)
 			g.result.Existence.add(t.Existence, true)
 		}
 		return
@@ -81,10 +87,18 @@ func (v *vessel) tally() (t Tally) {
 	for _, shown := range v.tracks {
 		flags |= shown.Flags
 		t.Tracks.add(&shown.sample)
+		t.Bare.add(&shown.bare)
+		t.Reaching += oneIf(shown.reaches)
+		t.OutOfBound += oneIf(shown.isOutOfBound())
+		t.Unchecked += oneIf(shown.isUnchecked())
+		t.Mixed += oneIf(shown.mixed)
 		t.WrongMMSI += oneIf(shown.MMSI != 0 && shown.MMSI != v.mmsi)
 		t.Inflation = max(t.Inflation, shown.inflation())
 	}
-	t.Doubled = max(0, len(v.tracks)-1)
+	for _, further := range v.tracks[min(1, len(v.tracks)):] {
+		t.Parts += oneIf(further.isPart())
+		t.Doubled += oneIf(!further.isPart())
+	}
 	if !v.due {
 		return t
 	}
@@ -93,6 +107,7 @@ func (v *vessel) tally() (t Tally) {
 		t.Missed = 1
 		return t
 	}
+	t.TakenForPart = oneIf(v.tracks[0].isPart())
 	t.Renamed, t.RenamedLate = oneIf(v.formerID != ""), oneIf(v.renamedLate)
 	t.Disputed, t.Ambiguous, t.Flagged = oneIf(flags&api.Disputed != 0), oneIf(flags&api.Ambiguous != 0), oneIf(flags&Warnings != 0)
 	t.Misleading = oneIf(slices.ContainsFunc(v.tracks, (*track).misleads))
@@ -100,6 +115,7 @@ func (v *vessel) tally() (t Tally) {
 		if v.references[k].exists {
 			t.Against[k].Reference.add(&v.references[k])
 			t.Against[k].Service.add(&v.tracks[0].sample)
+			t.Against[k].Bare.add(&v.tracks[0].bare)
 		}
 	}
 	return t

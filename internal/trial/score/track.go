@@ -23,8 +23,11 @@ type track struct {
 	reports  []*report // by source; nil for one that was never saved
 	vessel   *vessel   // nil for a false track
 	support  int       // how many of its sources that vessel fed
+	mixed    bool      // no one vessel fed half of its weight
 	sample   sample
-	bornMs   int64 // when its id was first shown
+	bare     sample // the same without its extent
+	reaches  bool   // the 99% ellipse without its extent holds some part of the hull
+	bornMs   int64  // when its id was first shown
 	breaches []Defect
 }
 
@@ -39,22 +42,26 @@ func (g *grader) examine(t *track) {
 	if !t.hasProperWeights() {
 		t.breaches = append(t.breaches, BadWeights)
 	}
-	cov := reference.FromTriangle(&t.Cov)
+	bare := t.WithoutExtent()
+	cov := reference.FromTriangle(&bare.Cov)
 	_, determinant := cov.Inverse()
 	if slices.Contains(t.reports, nil) {
 		t.breaches = append(t.breaches, UnknownSource)
-	} else if determinant == 0 || !t.clearsFloor(g.timeMs) {
+	} else if determinant == 0 || !t.hasProperExtent() || !t.clearsFloor(cov, g.timeMs) {
 		t.breaches = append(t.breaches, BelowFloor)
 	}
 	if t.Flags&api.Coasting == 0 && slices.ContainsFunc(t.reports, g.isStale) {
 		t.breaches = append(t.breaches, StaleSource)
 	}
-	id, support := t.match()
+	id, support := g.match(t)
 	if v := g.vessel(id); v != nil && determinant > 0 {
 		t.vessel, t.support, t.sample = v, support, sampleOf(v.plane.Error(v.plane.Place(&t.State)))
+		offset, hull := v.plane.Error(v.plane.Place(&bare)), v.truth.Hull
+		t.bare, t.reaches = sampleOf(offset), offset.NEESToHull(hull.LengthM, hull.BeamM, hull.HeadingDeg) <= reference.ChiSquare99
 	}
 }
 
+func (t *track) isPart() bool    { return t.PartOf != "" }
 func (t *track) isFlagged() bool { return t.Flags&Warnings != 0 }
 func (t *track) misleads() bool  { return !t.isFlagged() && !t.sample.isInside() }
 
@@ -80,9 +87,15 @@ func (t *track) hasProperWeights() bool {
 	return math.Abs(total-1) <= rounding
 }
 
-// clearsFloor reports whether the covariance is, in every direction of the four, at least the
+// hasProperExtent reports whether the extent takes nothing from the covariance in any direction, so that the whole keeps any floor that the rest does.
+func (t *track) hasProperExtent() bool {
+	e := t.Extent
+	return e[0]+e[2]-math.Hypot(e[0]-e[2], 2*e[1]) >= -rounding*(t.Cov[0]+t.Cov[4])
+}
+
+// clearsFloor reports whether a covariance is, in every direction of the four, at least the
 // intersection of the sources. They are predicted without process noise: any would raise the floor.
-func (t *track) clearsFloor(timeMs int64) bool {
+func (t *track) clearsFloor(cov reference.Matrix, timeMs int64) bool {
 	var total reference.Information
 	for i, source := range t.Sources {
 		if source.Weight > 0 {
@@ -92,7 +105,7 @@ func (t *track) clearsFloor(timeMs int64) bool {
 			total.Add(source.Weight/cmp.Or(source.Inflation, 1), &information)
 		}
 	}
-	floor, margin := total.Gaussian().Cov, reference.FromTriangle(&t.Cov)
+	floor, margin := total.Gaussian().Cov, cov
 	margin.AddScaled(rounding-1, &floor)
 	_, determinant := margin.Inverse()
 	return determinant > 0
@@ -108,15 +121,33 @@ func (g *grader) isStale(r *report) bool {
 
 // match returns the track's vessel, and how many of the sources that vessel fed. A track that bears the MMSI of a broadcast that it
 // rests on is the sender's, as an operator would take it: a tug's track may have most of its weight from the ship's echoes.
-func (t *track) match() (vessel int32, support int) {
+// If no vessel fed half the weight, the weights do not say whose it is, and it is the nearest's of those that fed any.
+func (g *grader) match(t *track) (vessel int32, support int) {
 	vessel, sent := t.vote(func(r *report) bool { return r != nil && r.mmsi == t.MMSI && r.isBroadcast() })
 	if sent == 0 {
-		vessel, _ = t.vote(func(r *report) bool { return r != nil })
+		var weight float64
+		vessel, weight = t.vote(func(r *report) bool { return r != nil })
+		if t.mixed = weight > 0 && weight < 0.5-rounding && g.vessel(vessel) != nil; t.mixed {
+			vessel = g.nearestFeeder(t)
+		}
 	}
 	for _, r := range t.reports {
 		support += oneIf(r != nil && r.vessel == vessel)
 	}
 	return vessel, support
+}
+
+func (g *grader) nearestFeeder(t *track) (nearest int32) {
+	leastM := math.Inf(1)
+	for i, r := range t.reports {
+		if r == nil || t.Sources[i].Weight == 0 || g.vessel(r.vessel) == nil {
+			continue
+		}
+		if apartM := math.Hypot(g.vessel(r.vessel).plane.OffsetM(t.Lat, t.Lon)); apartM < leastM {
+			nearest, leastM = r.vessel, apartM
+		}
+	}
+	return nearest
 }
 
 // vote returns the vessel, or the clutter, that fed the greatest weight of some of the sources, and that weight. A tie goes to the one that fed more.

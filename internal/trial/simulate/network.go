@@ -58,6 +58,19 @@ func planNetwork(s scenario.Scenario, w *world.World, seed uint64) ([]plan, erro
 	return plans, assignFaults(plans, s, chance.New(seed, "faults", 0))
 }
 
+// HasWrongSite reports whether any site takes one of a scenario's faults, without the cost of a warm-up. A random one must have been drawn.
+func HasWrongSite(s scenario.Scenario, seed uint64) bool {
+	if len(s.Faults) == 0 {
+		return false
+	}
+	w, err := world.New(s, seed, 0)
+	if err != nil {
+		return false
+	}
+	plans, err := planNetwork(s, w, seed)
+	return err == nil && slices.ContainsFunc(plans, func(p plan) bool { return len(p.Faults) > 0 })
+}
+
 // raiseMasts spreads each kind evenly along the shore, and adds those that have a place of their own.
 func raiseMasts(s scenario.Scenario, w *world.World) []mast {
 	var masts []mast

@@ -9,6 +9,7 @@ import (
 	"coastpic/internal/coast"
 	"coastpic/internal/offline"
 	"coastpic/internal/sector"
+	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/score"
 	"coastpic/internal/trial/simulate"
 	"coastpic/internal/trial/truth"
@@ -22,6 +23,18 @@ type Simulation interface {
 	Coast() coast.Coast
 	Truth() truth.Run
 	Next() (*simulate.Step, bool)
+}
+
+// Scenario simulates and scores one seed of a scenario, with this build's fusion or, if one is named, another program's.
+func Scenario(ctx context.Context, s scenario.Scenario, seed uint64, program string, options score.Options, onSecond func()) (*score.Result, error) {
+	simulator, err := simulate.New(s, simulate.Options{Seed: seed})
+	if err != nil {
+		return nil, err
+	}
+	if program != "" {
+		return Through(ctx, Program(program), simulator, options, onSecond)
+	}
+	return Simulated(ctx, simulator, options, onSecond)
 }
 
 // Simulated fuses and scores a simulation, with the three stages side by side and no files.

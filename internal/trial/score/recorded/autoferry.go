@@ -58,7 +58,7 @@ func readBoats(path string) (truths []boatsSecond, err error) {
 
 // scoreBoats holds the picture, and the radar's own tracks, against the same seconds of the same boats.
 func scoreBoats(o *Outcome, r revision, truths []boatsSecond, arrivals []*api.Arrival) {
-	ours, radar := boatTally{names: map[boat]*name{}}, boatTally{names: map[boat]*name{}}
+	ours, radar := newBoatTally(), newBoatTally()
 	spells := map[boat]*spell{}
 	for _, second := range truths {
 		alone := func(sensor string) [][]*api.Track {
@@ -81,6 +81,10 @@ func scoreBoats(o *Outcome, r revision, truths []boatsSecond, arrivals []*api.Ar
 		o.Checks = append(o.Checks, score.Measure{Name: title, Short: short, Unit: unit}.Check(r.name, value, limit))
 	}
 	add("anees", "ANEES, position", score.Ratio, ours.anees(), 1)
+	add("aneesX", "without the extent: ANEES, position", score.Ratio, ours.bareANEES(), 1)
+	tooWide := score.Measure{Name: "without the extent: ANEES, from below", Short: "aneesLo", Unit: score.Ratio, AtLeast: true}
+	o.Checks = append(o.Checks, tooWide.Check(r.name, ours.bareANEES(), 0.3))
+	add("sigma", "without the extent: median sigma, m", score.Ratio, ours.sigmas.MedianM(), 15)
 	add("missMore", "missed, beyond the radar alone", score.Share, ours.share(ours.missed)-radar.share(radar.missed), 0.01)
 	add("dbl", "doubled", score.Share, ours.share(ours.doubled), 0.04)
 	add("idsTimes", "changes of id / the radar's", score.Ratio, float64(ours.renamed)/float64(max(1, radar.renamed)), 2)
@@ -144,16 +148,25 @@ type boat struct{ scenario, index int }
 
 // boatTally counts boat-seconds, and sums over every matched track.
 type boatTally struct {
-	due, missed, doubled, renamed int
-	tracks, nees, squaredErrorM2  float64
-	names                         map[boat]*name
+	due, missed, doubled, renamed          int
+	tracks, nees, bareNEES, squaredErrorM2 float64
+	sigmas                                 score.Lengths // without the extent
+	names                                  map[boat]*name
 }
+
+func newBoatTally() *boatTally { return &boatTally{names: map[boat]*name{}, sigmas: score.Lengths{}} }
 
 func (t *boatTally) count(b boat, truth api.State, timeMs int64, due bool, tracks []*api.Track) (defects []score.Defect) {
 	plane := reference.PlaneAt(truth)
 	for _, track := range tracks {
 		offset := plane.Place(&track.State)
 		nees, _ := offset.NEES()
+		state := track.WithoutExtent()
+		bare := plane.Place(&state)
+		bareNEES, _ := bare.NEES()
+		major, minor := bare.SigmasM()
+		t.sigmas.Add(math.Sqrt(major * minor))
+		t.bareNEES += bareNEES
 		t.tracks++
 		t.nees += nees
 		t.squaredErrorM2 += offset.Mean[0]*offset.Mean[0] + offset.Mean[1]*offset.Mean[1]
@@ -182,4 +195,5 @@ func (t *boatTally) count(b boat, truth api.State, timeMs int64, due bool, track
 
 func (t *boatTally) share(count int) float64 { return float64(count) / float64(t.due) }
 func (t *boatTally) anees() float64          { return t.nees / (2 * t.tracks) }
+func (t *boatTally) bareANEES() float64      { return t.bareNEES / (2 * t.tracks) }
 func (t *boatTally) rmseM() float64          { return math.Sqrt(t.squaredErrorM2 / t.tracks) }

@@ -24,7 +24,7 @@ func at(eastM float64) api.State {
 // spoiler plants a defect in one second's tracks.
 type spoiler func(second int, tracks []api.Track) []api.Track
 
-// twoVessels makes a site's scans of two vessels that lie 20 m apart, and pictures that are right but for a spoiler.
+// twoVessels makes a site's scans of two vessels that lie 20 m apart, and pictures that are one sigma off but for a spoiler.
 func twoVessels(site string, spoil spoiler) (truths []boatsSecond, arrivals []*api.Arrival, final revision) {
 	final = revision{"final", true, map[int64][]api.Track{}}
 	for second := range seconds {
@@ -35,7 +35,7 @@ func twoVessels(site string, spoil spoiler) (truths []boatsSecond, arrivals []*a
 			scan.Tracks = append(scan.Tracks, report)
 			tracks = append(tracks, api.Track{ID: report.Label, MMSI: report.MMSI, State: report.State, Sources: []api.Source{{Label: report.Label}}})
 		}
-		truths, arrivals = append(truths, boatsSecond{2, scan.TimeMs, []api.State{at(0), at(20)}}), append(arrivals, &api.Arrival{Scan: scan})
+		truths, arrivals = append(truths, boatsSecond{2, scan.TimeMs, []api.State{at(5), at(25)}}), append(arrivals, &api.Arrival{Scan: scan})
 		final.tracks[scan.TimeMs] = spoil(second, tracks)
 	}
 	return truths, arrivals, final
@@ -62,7 +62,13 @@ func TestEachPlantedDefectMissesItsLimit(t *testing.T) {
 			tracks[0].Sources = append(tracks[0].Sources, tracks[1].Sources...)
 			return tracks[:1]
 		}, "missMore", "merged"},
-		"15 m off":      {changeFirst(func(_ int, track *api.Track) { track.State = at(-15) }), "anees", ""},
+		"15 m off": {changeFirst(func(_ int, track *api.Track) { track.State = at(-15) }), "anees aneesX", ""},
+		"too wide": {func(_ int, tracks []api.Track) []api.Track {
+			for i := range tracks {
+				tracks[i].Cov[0], tracks[i].Cov[4] = 400, 400
+			}
+			return tracks
+		}, "aneesLo sigma", ""},
 		"a wrong MMSI":  {changeFirst(func(_ int, track *api.Track) { track.MMSI = 9 }), "", "mmsi"},
 		"renamed often": {changeFirst(func(second int, track *api.Track) { track.ID = fmt.Sprint("id", second/10) }), "idsTimes", ""},
 		"renamed late":  {changeFirst(func(second int, track *api.Track) { track.ID = fmt.Sprint("id", second/30) }), "", "ids15"},

@@ -133,6 +133,39 @@ func Terse(sheets []score.Sheet) string {
 	return out.String()
 }
 
+// worstRevision returns a measure's worst check. One that misses goes first, since revisions may have different limits.
+func worstRevision(sheet score.Sheet, short string) score.Check {
+	found := score.Measure{}.Check("", math.NaN(), score.NoLimit)
+	for _, check := range sheet.Checks {
+		if check.Short == short && (found.Met && !check.Met || found.Met == check.Met && badness(check) > badness(found)) {
+			found = check
+		}
+	}
+	return found
+}
+
+// WorstOf writes the figure of a measure in a sheet's worst revision.
+func WorstOf(sheet score.Sheet, short string) string { return valueText(worstRevision(sheet, short)) }
+
+// Rows has a line for each sheet, with its worst revision's figure for some measures, given by their short names. A miss is starred, and
+// followed by its limit.
+func Rows(title string, sheets []score.Sheet, shorts []string) string {
+	measures := slices.DeleteFunc(measuresOf(sheets), func(c score.Check) bool { return !slices.Contains(shorts, c.Short) })
+	t := table{Title: title, Columns: []string{""}}
+	for _, measure := range measures {
+		t.Columns = append(t.Columns, measure.Short)
+	}
+	for _, sheet := range sheets {
+		row := []string{sheet.Scenario}
+		for _, measure := range measures {
+			found := worstRevision(sheet, measure.Short)
+			row = append(row, marked(found, "*%s"+strings.NewReplacer(" ", "", "%", "", "≤", ">", "≥", "<").Replace(limitText(found))))
+		}
+		t.add(row...)
+	}
+	return t.text()
+}
+
 // Worst returns a Markdown table for each scenario, with the worst seed's figure for each limit, and
 // beside it the baseline's, if there is one. A miss is in bold.
 func Worst(sheets, baseline []score.Sheet) string {
