@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -23,8 +24,12 @@ var (
 
 func (t target) simulated() simulatedMachine { return t.machine.(simulatedMachine) }
 
+// failDisk ends as a supervisor would: a node that cannot even open its files exits, and is started again.
 func failDisk(fault virtual.DiskFault) func(target) (mend, error) {
-	return func(t target) (mend, error) { return t.simulated().failDisk(fault) }
+	return func(t target) (mend, error) {
+		repair, err := t.simulated().failDisk(fault)
+		return func() error { return errors.Join(repair(), t.start()) }, err
+	}
 }
 
 // crashAmidWork falls between two writes to the logs, or to history and whatever else a node saves now and then.

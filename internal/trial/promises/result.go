@@ -62,7 +62,10 @@ func (r *Result) AddFaults(faults []Fault) {
 }
 
 // Break records a breach that only whoever made the faults can see.
-func (r *Result) Break(promise Promise, example string) { r.finding(promise).breach("%s", example) }
+func (r *Result) Break(promise Promise, example string) {
+	row := r.finding(promise)
+	row.Broken, row.Examples = row.Broken+1, slices.Insert(row.Examples, 0, example) // the others most often follow from it
+}
 
 func (r *Result) finding(promise Promise) *Finding {
 	return &r.Findings[slices.IndexFunc(r.Findings, func(f Finding) bool { return f.Promise == promise })]
