@@ -49,6 +49,7 @@ type Result struct {
 type Run struct {
 	layout    *coast.Layout
 	sectors   []*sector.Sector
+	post      []*post        // beside the sectors
 	homes     map[string]int // of the sites
 	pipeline  *pipeline
 	between   func(*sector.Cut) bool
@@ -77,7 +78,7 @@ func New(layout *coast.Layout, options Options) *Run {
 		firstScanMs: latestMs,
 	}
 	for i := range layout.Sectors {
-		r.sectors = append(r.sectors, sector.New(layout, i))
+		r.sectors, r.post = append(r.sectors, sector.New(layout, i)), append(r.post, new(post))
 		for _, site := range layout.SitesOf(i) {
 			r.homes[site.ID] = i
 		}
@@ -118,11 +119,10 @@ func (r *Run) Feed(arrival *api.Arrival) (*api.Acknowledgement, error) {
 		return ack, nil
 	}
 	home := r.homes[scan.Site]
-	posted := len(r.sectors[home].Letters())
 	for i, judgement := range r.apply(home, sector.Record{Scan: sound}).Judgements {
 		ack.Add(sound.Tracks[i].Label, judgement.Verdict(), judgement.Reason())
 	}
-	r.deliver(home, sector.Mail{Letters: r.sectors[home].Letters()[posted:]})
+	r.deliver(home, nil)
 	return ack, nil
 }
 
@@ -147,7 +147,7 @@ func (r *Run) act(index int, act *api.Act) *sector.Receipt {
 	if receipt.Verdict == api.Accepted && act.Kind == api.PutSite {
 		r.homes[act.Site.ID] = index
 	}
-	r.deliver(index, sector.Mail{Standings: r.sectors[index].Roll().Standings()})
+	r.deliver(index, r.sectors[index].Roll().Standings())
 	return receipt
 }
 
@@ -200,6 +200,7 @@ func (r *Run) advance(toMs int64) error {
 	for !r.started || sector.NextCutMs(r.clockMs) <= toMs {
 		// Both jumps stop short, so that the seconds for which a late scan may still come are cut.
 		if !r.started || r.idle() && toMs-openMs > r.clockMs {
+			r.promise(toMs - openMs)
 			r.started, r.clockMs = true, toMs-openMs
 		} else {
 			r.clockMs = sector.NextCutMs(r.clockMs)
@@ -207,6 +208,9 @@ func (r *Run) advance(toMs int64) error {
 		r.divideDue()
 		for i := range r.sectors {
 			r.apply(i, sector.Record{})
+		}
+		for i := range r.sectors {
+			r.deliver(i, nil)
 		}
 		if err := r.collect(r.clockMs - pipelineMs); err != nil {
 			return err
@@ -225,7 +229,7 @@ func (r *Run) apply(index int, record sector.Record) sector.Outcome {
 	for _, cut := range outcome.Cuts {
 		unwanted := r.finishing && cut.TimeMs > r.LastSecondMs()
 		if r.draws(cut) && !unwanted {
-			r.pipeline.start(cut, r.clockMs)
+			r.pipeline.start(cut, cut.DueMs())
 		}
 	}
 	return outcome

@@ -90,7 +90,7 @@ func (s *Sector) merge(site int, scan *api.Scan, reports []keyed) {
 		return !reached
 	})
 	if far != nil {
-		s.departures = append(s.departures, tracking.Departure{Site: s.sites.idOf(site), TimeMs: scan.TimeMs, Keys: far})
+		s.depart(tracking.Departure{Site: s.sites.idOf(site), TimeMs: scan.TimeMs, Keys: far})
 	}
 	if len(reports) == 0 {
 		return
@@ -99,6 +99,10 @@ func (s *Sector) merge(site int, scan *api.Scan, reports []keyed) {
 	batch := tracking.NewBatch(s.sites.numbers[site], scan.TimeMs, len(reports))
 	for _, k := range reports {
 		batch.Add(k.key, &scan.Tracks[k.place], &s.directory)
+	}
+	if s.settledMs() < scan.TimeMs && scan.TimeMs <= s.final.timeMs {
+		s.addToWaiting(s.sites.idOf(site), batch)
+		return
 	}
 	s.batches = append(s.batches, acceptedBatch{batch, s.now.ClockMs})
 }

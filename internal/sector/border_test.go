@@ -25,7 +25,10 @@ type pair struct {
 	cuts    [][]*sector.Cut
 	// delaysMs says when each copy of a parcel that is posted at a time arrives.
 	delaysMs func(nowMs int64) []int64
-	posted   []int64 // by sector: the number of its last letter
+	// stalls keep mail from being logged, so that its sender tries again.
+	stalls   []stall
+	outboxes [2]sector.Outbox
+	routes   [2]sector.Route // by sender
 	underWay []parcel
 	tally    sector.Tally
 }
@@ -39,7 +42,7 @@ type parcel struct {
 func promptly(int64) []int64 { return []int64{100} }
 
 func newPair(layout *coast.Layout, delaysMs func(int64) []int64) *pair {
-	p := &pair{layout: layout, delaysMs: delaysMs, logs: make([][]logEntry, 2), cuts: make([][]*sector.Cut, 2), posted: make([]int64, 2)}
+	p := &pair{layout: layout, delaysMs: delaysMs, logs: make([][]logEntry, 2), cuts: make([][]*sector.Cut, 2)}
 	for index := range layout.Sectors {
 		p.sectors = append(p.sectors, sector.New(layout, index))
 	}
@@ -57,19 +60,20 @@ func (p *pair) apply(index int, nowMs int64, record sector.Record) sector.Outcom
 	outcome := p.sectors[index].Apply(nowMs, must(sector.DecodeRecord(record.Append(nil))))
 	p.cuts[index] = append(p.cuts[index], outcome.Cuts...)
 	p.tally = sector.Tally{Merged: p.tally.Merged + outcome.Tally.Merged, Repeated: p.tally.Repeated + outcome.Tally.Repeated, Late: p.tally.Late + outcome.Tally.Late}
-	mail := sector.Mail{Letters: sector.LettersAfter(p.sectors[index].Letters(), p.posted[index])}
-	for _, letter := range mail.Letters {
-		p.posted[index] = letter.Number
-	}
+	p.outboxes[index].Follow(p.sectors[index])
 	for _, cut := range outcome.Cuts {
 		if cut.Final {
-			mail.Notices = append(mail.Notices, cut.Mail().Notices...)
+			p.outboxes[index].Post(cut.Notice())
 		}
 	}
-	if len(p.sectors) == 2 && !mail.Empty() {
+	if len(p.sectors) == 1 || isStalled(p.stalls, 1-index, nowMs) {
+		return outcome
+	}
+	var mail sector.Mail
+	p.routes[index].Collect(&p.outboxes[index], nil, p.layout, 1-index)
+	if mail, p.routes[index] = p.routes[index].Next(); !mail.Empty() {
 		for _, delayMs := range p.delaysMs(nowMs) {
-			sacked, _ := sector.Sack{}.With(mail.For(p.layout, 1-index), nowMs).Next()
-			p.underWay = append(p.underWay, parcel{nowMs + delayMs, 1 - index, sacked})
+			p.underWay = append(p.underWay, parcel{nowMs + delayMs, 1 - index, mail})
 		}
 	}
 	return outcome
@@ -89,6 +93,11 @@ func (p *pair) tick(nowMs int64) {
 			p.underWay = append(p.underWay, one)
 		} else {
 			p.apply(one.to, nowMs, sector.Record{Mail: &one.mail})
+		}
+	}
+	for index, s := range p.sectors {
+		if timeouts := s.Wait().Timeouts(nowMs); timeouts != nil {
+			p.apply(index, nowMs, sector.Record{Mail: &sector.Mail{Timeouts: timeouts}})
 		}
 	}
 }

@@ -28,6 +28,7 @@ type checkpoint struct {
 	Divisions                []coast.Division
 	Register                 border.Register
 	Inbox                    inbox
+	Notice                   border.Notice
 	Whereabouts              whereabouts
 	FinalMs, HeardMs, LiveMs int64
 	Sites                    siteList
@@ -82,7 +83,7 @@ func (c *Cut) Checkpoint() []byte {
 	saved.Branches = saveBranches(c.after.branches)
 	saved.Lessons = c.after.inherited.lessons()
 	saved.Watch, saved.Orders = watch.memory, saved.Orders.after(watch.owed)
-	saved.Register = c.after.border().Register
+	saved.Register, saved.Notice = c.after.border().Register, c.Notice()
 	var b bytes.Buffer
 	if err := gob.NewEncoder(&b).Encode(saved); err != nil {
 		panic(err) // only a type that gob cannot encode
@@ -108,6 +109,7 @@ func Resume(layout *coast.Layout, index int, data []byte) (*Sector, error) {
 	s.live = liveStep{timeMs: saved.LiveMs, memory: resumed(saved.Live, saved.LivePanic), branches: resumeBranches(saved.Branches)}
 	s.watch, s.inherited = newWatch(saved.Orders, saved.Watch), inherit(saved.Inherited, saved.InheritedUntilMs, saved.Lessons)
 	s.watch.heardMs, s.post.whereabouts = saved.SitesHeardMs, saved.Whereabouts.clone()
+	s.post.droppedMs, s.post.resumed = saved.FinalMs, &saved.Notice
 	return s, nil
 }
 
@@ -125,6 +127,7 @@ func WatchIn(data []byte) (*alerts.Memory, error) {
 func Restart(layout *coast.Layout, index int, clockMs int64, sites []coast.Site) *Sector {
 	s := New(layout, index)
 	s.skipTo(clockMs)
+	s.post.droppedMs = s.final.timeMs
 	s.resumedMs, s.agreed = clockMs, s.among(layout.Divisions)
 	if sites != nil {
 		then := s.at(clockMs)

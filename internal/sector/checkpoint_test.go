@@ -74,7 +74,7 @@ func replay(s *sector.Sector, entries []logEntry, fromMs int64) (cuts []*sector.
 			cuts = append(cuts, s.Apply(entry.stampMs, must(sector.DecodeRecord(entry.record.Append(nil)))).Cuts...)
 		}
 	}
-	return cuts
+	return append(cuts, s.Release()...)
 }
 
 func asJSON(value any) string { return string(must(json.Marshal(value))) }

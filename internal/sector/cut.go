@@ -30,6 +30,7 @@ type Cut struct {
 	tracks func() []api.Track    // the step's own, and so the neighbours' too
 	side   *border.Side
 	border func() reviewed
+	lack   *lack
 	watch  func() watched // nil but for the revision 0 of a live step's own second
 	after  *state         // nil but for a final
 	supply func(*Sector)  // nil but for the final that ends a round
@@ -75,13 +76,14 @@ func (s *Sector) finalCut() *Cut {
 		c.supply = s.openShortcuts()
 	}
 	c.tracks, c.border, c.after = s.final.tracks, s.final.border, s.state()
+	c.lack = s.final.lack
 	c.tile(s.layout, s.index, c.sortedInto(s.layout, s.index))
 	return c
 }
 
 func (s *Sector) liveCut(timeMs int64, revision int) *Cut {
 	c := s.newCut(timeMs, revision, s.live.drawing(timeMs).step)
-	c.tracks, c.border = s.live.tracks, s.live.border
+	c.tracks, c.border, c.lack = s.live.tracks, s.live.border, s.live.lack
 	if timeMs == s.live.timeMs {
 		c.watch, c.receipts, c.rulings, c.heirs = s.watch.step, s.receipts, s.watch.Rulings, s.heirs()
 		c.tile(s.layout, s.index, c.sortedInto(s.layout, s.index))
@@ -99,7 +101,7 @@ func (s *Sector) newCut(timeMs int64, revision int, step func() *tracking.Step) 
 func (c *Cut) sortedInto(layout *coast.Layout, sector int) func(region int) []api.Track {
 	byRegion := link(func() [][]api.Track {
 		byRegion := make([][]api.Track, len(layout.Regions))
-		tracks := c.own(c.tracks())
+		tracks := c.border().Shown(c.side, c.lack.doubt, c.TimeMs, c.tracks())
 		homes, counts := make([]int, len(tracks)), make([]int, len(byRegion))
 		for i := range tracks {
 			homes[i] = layout.RegionAt(sector, tracks[i].Lat, tracks[i].Lon)
@@ -122,7 +124,8 @@ func (c *Cut) redraw(layout *coast.Layout, sector int, batches []acceptedBatch) 
 		return func(yield func(*api.Track) bool) {
 			register := c.border().Register
 			for track := range c.step().Redraw(c.TimeMs, coast.Reach{Layout: layout, Sector: sector, Region: region}) {
-				if register.Owns(c.side, c.TimeMs, track) && !yield(track) {
+				shown, flag := register.Shows(c.side, c.lack.doubt, c.TimeMs, track)
+				if track.Flags |= flag; shown && !yield(track) {
 					return
 				}
 			}
@@ -202,8 +205,11 @@ func (c *Cut) tile(layout *coast.Layout, sector int, tracksIn func(region int) [
 }
 
 func (c *Cut) header(layout *coast.Layout, region int) *api.Picture {
-	return &api.Picture{Region: layout.Regions[region].ID, TimeMs: c.TimeMs, Version: c.Version, Revision: c.Revision, Final: c.Final}
+	return &api.Picture{Region: layout.Regions[region].ID, TimeMs: c.TimeMs, Version: c.Version, Revision: c.Revision, Final: c.Final, Unheard: c.Unheard()}
 }
+
+// Unheard returns the sectors whose mail the cut lacks.
+func (c *Cut) Unheard() []string { return c.lack.unheard }
 
 // RegionAt returns the region in which the cut shows a track that lies at a point.
 func (c *Cut) RegionAt(lat, lon float64) int { return c.side.RegionAt(lat, lon) }
@@ -277,7 +283,7 @@ func (c *Cut) Audit() []api.SiteAudit {
 // Report returns the report, as it was sent, that one of the picture's sources names.
 func (c *Cut) Report(source api.Source) (api.Report, bool) {
 	site, known := c.sites.places[source.Site]
-	if !known || c.step == nil {
+	if !known || c.step == nil || c.step() == nil {
 		return api.Report{}, false
 	}
 	return c.step().Report(c.sites.numbers[site], source.Label, source.TimeMs)

@@ -158,7 +158,9 @@ func (s *Sector) agreeToDivide(act *api.Act) (effectMs int64, err error) {
 func (s *Sector) divideBy(timeMs int64) {
 	for d, agreed := s.NextDivision(); agreed && d.AtMs <= timeMs; d, agreed = s.NextDivision() {
 		whole, wholeIndex := s.layout, s.index
+		s.endWaitsBy(timeMs)
 		s.pass(d)
+		s.meetNeighbours()
 		s.followOpenReports(d)
 		s.shedFarReports()
 		if d.AtMs <= s.resumedMs {
@@ -170,6 +172,13 @@ func (s *Sector) divideBy(timeMs int64) {
 		}
 		s.sites = s.sites.keeping(within, d.AtMs)
 		s.watch.halve(within)
+	}
+}
+
+// endWaitsBy ends every wait for mail if a division comes by some time. The halves share those finals, but not the later mail.
+func (s *Sector) endWaitsBy(timeMs int64) {
+	if d, agreed := s.NextDivision(); agreed && s.resumedMs < d.AtMs && d.AtMs <= timeMs {
+		s.stopWaiting()
 	}
 }
 
@@ -188,7 +197,9 @@ func (s Sites) keeping(within func(lat, lon float64) bool, fromMs int64) Sites {
 // do not share. To Resume the same checkpoint as each, and replay the same records, does the same.
 func (s *Sector) Heir() *Sector {
 	d, _ := s.NextDivision()
+	s.endWaitsBy(d.AtMs)
 	heir := *s
+	heir.post.held = slices.Clone(s.post.held)
 	heir.line = append(slices.Clip(s.line), d.To)
 	heir.ledger, heir.post.brought, heir.directory = s.ledger.clone(), s.post.brought.clone(), tracking.Directory{}
 	heir.batches, heir.post.letters, heir.receipts = slices.Clip(s.batches), slices.Clip(s.post.letters), slices.Clip(s.receipts)

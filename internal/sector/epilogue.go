@@ -99,7 +99,7 @@ func (e *epilogue) finals() []*Cut {
 		return nil
 	}
 	e.FinalsOnly = true
-	return e.Apply(e.restartMs, Record{}).Cuts
+	return append(e.Apply(e.restartMs, Record{}).Cuts, e.Release()...)
 }
 
 // EndEpilogue returns the finals that the old rules have left uncut, once a sector that has taken over has read all the records

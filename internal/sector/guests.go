@@ -47,6 +47,12 @@ func (s Sites) withGuest(site coast.Site, timeMs int64) Sites {
 	return s
 }
 
+// hasBy reports whether the steps of a second have a site.
+func (s Sites) hasBy(id string, timeMs int64) bool {
+	place, known := s.places[id]
+	return known && s.list.Histories[place][0].EffectMs <= timeMs
+}
+
 // isGuest reports whether another sector gives a site's verdicts when the log's clock is at a time.
 func (s Sites) isGuest(id string, clockMs int64) bool {
 	fromMs, guest := s.list.Guests[id]

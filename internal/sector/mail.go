@@ -18,16 +18,14 @@ import (
 // notices, and hears of labels that have left and of sites that are barred. Whoever carries mail may repeat it: a
 // report is known by its identity, and a notice by its second.
 
-const (
-	// outboxMs outlasts the seconds that a letter could still be merged in.
-	outboxMs = 15_000
-)
-
 // Mail is what one sector has for another.
 type Mail struct {
 	Letters   []Letter        `json:"letters,omitempty"`
 	Notices   []border.Notice `json:"notices,omitempty"`
 	Standings []SiteStandings `json:"standings,omitempty"`
+	Watermark *Watermark      `json:"watermark,omitempty"`
+	// Timeouts are from the sector's own replicas, in place of mail that has not come.
+	Timeouts []Timeout `json:"timeouts,omitempty"`
 }
 
 // Letter is accepted reports of one scan.
@@ -88,7 +86,9 @@ func isInRange(layout *coast.Layout, index int, site *coast.Site) bool {
 func (l Letter) empty() bool { return len(l.Scan.Tracks)+len(l.Moves) == 0 }
 
 // Empty reports whether there is nothing to deliver.
-func (m Mail) Empty() bool { return len(m.Letters)+len(m.Notices)+len(m.Standings) == 0 }
+func (m Mail) Empty() bool {
+	return len(m.Letters)+len(m.Notices)+len(m.Standings)+len(m.Timeouts) == 0 && m.Watermark == nil
+}
 
 // partOf returns a scan with only some of another's reports.
 func partOf(scan *api.Scan, wanted func(place int, r *api.Report) bool) *api.Scan {
@@ -117,7 +117,16 @@ func (s *Sector) Letters() []Letter { return s.post.letters }
 
 // Mail returns the sector's notice after a final, if that has anything to tell.
 func (c *Cut) Mail() (m Mail) {
+	if notice := c.Notice(); !notice.Empty() {
+		m.Notices = []border.Notice{notice}
+	}
+	return m
+}
+
+// Notice returns the sector's notice after a final, which may be empty.
+func (c *Cut) Notice() border.Notice {
 	notice := c.border().notice
+	notice.TimeMs = c.TimeMs
 	if len(notice.Claims) > 0 {
 		notice.Claims = markAlerts(notice.Claims, c.after.watch().memory)
 	}
@@ -127,10 +136,7 @@ func (c *Cut) Mail() (m Mail) {
 	if notice.From != "" { // it has a neighbour
 		notice.Leaps = orElse(c.after.final, c.after.sound)().Leaps()
 	}
-	if len(notice.Claims)+len(notice.Renamings)+len(notice.Leaps)+len(notice.NotedShips) > 0 {
-		m.Notices = []border.Notice{notice}
-	}
-	return m
+	return notice
 }
 
 // post is a sector's mail. A replay rebuilds all of it but the inbox and the whereabouts.
@@ -139,12 +145,22 @@ type post struct {
 	brought     *ledger  // the reports that came by mail, while their seconds are open
 	whereabouts whereabouts
 	inbox
+
+	droppedMs int64          // letters of the seconds up to this may be gone
+	skipped   Span           // the seconds before the first final, or else those of the last long silence
+	resumed   *border.Notice // that of the checkpoint's final, which may never have been delivered
+
+	waiting []*finalInput // those of WaitingMs, but for the ones that a checkpoint has computed
+	held    []*Cut        // from the first of those on
 }
 
-// inbox is the notices that no final has read. Checkpoints share it, so its parts are only ever replaced.
+// inbox is what has come of the neighbours' mail, besides their letters. Checkpoints share it, so its parts are only ever replaced.
 type inbox struct {
-	Notices  []border.Notice
-	NewestMs map[string]int64 // by sender, and part
+	Notices    []border.Notice  // that no final has read
+	NewestMs   map[string]int64 // by sender, and part
+	Neighbours neighbours
+	WaitingMs  []int64 // the seconds whose finals have been cut, and still take mail
+	Outage     Span    // the last gap in the log's clock
 }
 
 // send posts what other sectors need of a scan's newly accepted reports. Its site was last heard at heardMs.
@@ -161,6 +177,9 @@ func (s *Sector) send(site int, scan *api.Scan, judgements []Judgement, reports 
 }
 
 func (s *Sector) receive(mail *Mail) (tally Tally) {
+	if s.now.ClockMs >= s.resumedMs {
+		s.noteMissed(mail)
+	}
 	for _, letter := range mail.Letters {
 		s.read(letter, &tally)
 		s.readMoves(letter)
@@ -175,7 +194,33 @@ func (s *Sector) receive(mail *Mail) (tally Tally) {
 	for _, word := range mail.Standings {
 		s.hearStandings(word)
 	}
+	if mail.Watermark != nil {
+		s.readWatermark(mail.Watermark)
+	}
+	for _, timeout := range mail.Timeouts {
+		s.readTimeout(timeout)
+	}
+	s.settle()
 	return tally
+}
+
+// noteMissed finds what a parcel brings too late for its final. If an earlier watermark covers it, it is only a repeat.
+func (s *Sector) noteMissed(mail *Mail) {
+	if mail.Watermark == nil {
+		return
+	}
+	s.post.Neighbours = s.post.Neighbours.changed(mail.Watermark.From, func(n *neighbour) {
+		for _, letter := range mail.Letters {
+			if secondMs := secondOf(letter.Scan.TimeMs); !letter.empty() && secondMs > n.LettersMs && !s.canRead(letter) {
+				n.MissedMs = max(n.MissedMs, secondMs)
+			}
+		}
+		for _, notice := range mail.Notices {
+			if dueMs := notice.TimeMs + border.NoticeDueAfterMs; notice.TimeMs > n.NoticesMs && dueMs <= s.settledMs() {
+				n.MissedMs = max(n.MissedMs, dueMs)
+			}
+		}
+	})
 }
 
 func (in *inbox) take(notice border.Notice) {
@@ -186,23 +231,30 @@ func (in *inbox) take(notice border.Notice) {
 
 // isOpen reports whether mail about some time can still count.
 func (s *Sector) isOpen(timeMs int64) bool {
-	return s.final.timeMs < timeMs && timeMs <= s.now.ClockMs+FutureMs
+	return s.settledMs() < timeMs && timeMs <= s.now.ClockMs+FutureMs
+}
+
+// canRead reports whether a letter's reports can still count. A final that waits has its sites fixed already.
+func (s *Sector) canRead(letter Letter) bool {
+	timeMs := letter.Scan.TimeMs
+	return s.isOpen(timeMs) && (timeMs > s.final.timeMs || s.sites.hasBy(letter.Site.ID, secondOf(timeMs)))
 }
 
 // read merges a letter's reports. Its site's own sector has given their verdicts.
 func (s *Sector) read(letter Letter, tally *Tally) {
 	scan := letter.Scan
+	cut := scan.TimeMs <= s.final.timeMs // then only its final may learn of it: a replay from a later checkpoint cannot tell a repeat
 	if lastFinalMs(s.now.ClockMs) < scan.TimeMs && scan.TimeMs <= s.final.timeMs {
 		s.takeCallsAgain(scan, func(r *api.Report) bool { return s.side.Holds(r.Lat, r.Lon) })
 	}
-	if site, known := s.sites.places[letter.Site.ID]; known && len(scan.Tracks) == 0 && s.isOpen(scan.TimeMs) {
+	if site, known := s.sites.places[letter.Site.ID]; known && len(scan.Tracks) == 0 && s.isOpen(scan.TimeMs) && !cut {
 		s.watch.hear(site, scan.TimeMs)
 	}
-	if len(scan.Tracks) == 0 || !s.isOpen(scan.TimeMs) {
+	if len(scan.Tracks) == 0 || !s.canRead(letter) {
 		tally.Late += len(scan.Tracks)
 		return
 	}
-	if s.now.ClockMs >= s.resumedMs {
+	if s.now.ClockMs >= s.resumedMs && !cut {
 		s.setSites(s.sites.withGuest(letter.Site, secondOf(scan.TimeMs)))
 		s.inferRelease(letter.Site.ID, scan.TimeMs)
 	}
@@ -222,9 +274,11 @@ func (s *Sector) read(letter Letter, tally *Tally) {
 	tally.Merged, tally.Repeated = tally.Merged+len(fresh), tally.Repeated+len(scan.Tracks)-len(fresh)
 	if len(fresh) > 0 {
 		s.post.brought.add(scanID{siteID, scan.TimeMs}, acceptedOf(fresh, make([]uint64, len(fresh))))
-		s.takeMailedCalls(letter, fresh)
+		if !cut {
+			s.takeMailedCalls(letter, fresh)
+			s.watch.hear(site, scan.TimeMs)
+		}
 		s.merge(site, scan, fresh)
-		s.watch.hear(site, scan.TimeMs)
 	}
 }
 
@@ -248,7 +302,9 @@ func (p *post) takeNotices(timeMs int64) (due []border.Notice) {
 // forget lets go of what only the seconds up to a final needed.
 func (p *post) forget(finalMs int64) {
 	p.brought.forgetBefore(finalMs)
-	p.letters = LettersAfter(p.letters, (finalMs+LateAfterMs-outboxMs)<<placeBits)
+	for ; len(p.letters) > 0 && p.letters[0].Scan.TimeMs <= finalMs-outboxMs; p.letters = p.letters[1:] {
+		p.droppedMs = max(p.droppedMs, secondOf(p.letters[0].Scan.TimeMs))
+	}
 }
 
 // In the log, mail is all but its scans in JSON, and then each letter's scan. Each part follows its length.
@@ -258,12 +314,14 @@ type envelope struct {
 	Returned  []int           `json:"returned,omitempty"` // the places of letters that earlier releases logged as receipts, and that are passed over
 	Moves     map[int][]Move  `json:"moves,omitempty"`    // by the letter's place
 	Standings []SiteStandings `json:"standings,omitempty"`
+	Watermark *Watermark      `json:"watermark,omitempty"`
+	Timeouts  []Timeout       `json:"timeouts,omitempty"`
 }
 
 var errBadMail = errors.New("the mail is malformed")
 
 func (m *Mail) append(b []byte) []byte {
-	cover := envelope{Notices: m.Notices, Moves: map[int][]Move{}, Standings: m.Standings}
+	cover := envelope{Notices: m.Notices, Moves: map[int][]Move{}, Standings: m.Standings, Watermark: m.Watermark, Timeouts: m.Timeouts}
 	for place, letter := range m.Letters {
 		cover.Sites = append(cover.Sites, letter.Site)
 		if letter.Moves != nil {
@@ -285,7 +343,7 @@ func decodeMail(b []byte) (*Mail, error) {
 	if !whole || json.Unmarshal(part, &cover) != nil {
 		return nil, errBadMail
 	}
-	m := &Mail{Notices: cover.Notices, Standings: cover.Standings}
+	m := &Mail{Notices: cover.Notices, Standings: cover.Standings, Watermark: cover.Watermark, Timeouts: cover.Timeouts}
 	for place, site := range cover.Sites {
 		scan := new(api.Scan)
 		if part, b, whole = cutField(b); !whole || scan.UnmarshalBinary(part) != nil {

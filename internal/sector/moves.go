@@ -207,7 +207,19 @@ func (s *Sector) readMoves(letter Letter) {
 	}
 	for _, timeMs := range slices.Sorted(maps.Keys(byTime)) {
 		slices.Sort(byTime[timeMs])
-		s.departures = append(s.departures, tracking.Departure{Site: letter.Site.ID, TimeMs: timeMs, Keys: byTime[timeMs]})
+		s.depart(tracking.Departure{Site: letter.Site.ID, TimeMs: timeMs, Keys: byTime[timeMs]})
+	}
+}
+
+// depart keeps a departure for the steps, or for its own final if that has been cut and waits.
+func (s *Sector) depart(d tracking.Departure) {
+	if d.TimeMs > s.final.timeMs {
+		s.departures = append(s.departures, d)
+	}
+	for _, input := range s.post.waiting {
+		if input.TimeMs == secondOf(d.TimeMs) {
+			input.Departures = append(slices.Clip(input.Departures), d)
+		}
 	}
 }
 

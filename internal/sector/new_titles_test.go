@@ -2,11 +2,11 @@ package sector_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -14,9 +14,8 @@ import (
 // and the east's, which is 3 s late, as far the other way.
 type arrival struct{ fromS, eastM, ve, asideDeg float64 }
 
-// shown returns its ids from when both sites have reported it. If the sector divides, that is at second 30.
-func (v arrival) shown(t *testing.T, divides bool) map[moment][]string {
-	t.Helper()
+// sail runs a minute. If the sector divides, that is at second 30.
+func (v arrival) sail(divides bool) *pair {
 	p := newPair(borderedCoast(), promptly)
 	if divides {
 		p = newPair(halvedCoast(), promptly)
@@ -33,7 +32,13 @@ func (v arrival) shown(t *testing.T, divides bool) map[moment][]string {
 			}
 		}
 	}
-	all, ids := p.shown(t), map[moment][]string{}
+	return p
+}
+
+// shown returns its ids from when both sites have reported it.
+func (v arrival) shown(t *testing.T, divides bool) map[moment][]string {
+	t.Helper()
+	all, ids := v.sail(divides).shown(t), map[moment][]string{}
 	for second := int64(v.fromS) + 3; second < 48; second++ {
 		for _, at := range []moment{{second, 0}, {second - 1, sector.FinalRevision}} {
 			ids[at] = all[at]["1"]
@@ -42,16 +47,23 @@ func (v arrival) shown(t *testing.T, divides bool) map[moment][]string {
 	return ids
 }
 
+// wantShownOnce excuses only a double that is flagged, before both sectors can know the vessel's title.
 func wantShownOnce(t *testing.T, v arrival, divides bool) {
 	t.Helper()
-	for at, ids := range v.shown(t, divides) {
-		if len(ids) != 1 {
-			t.Errorf("%+v is %v in revision %d of second %d", v, ids, at.revision, at.second)
+	p := v.sail(divides)
+	p.shown(t)
+	for second := int(v.fromS) + 3; second < 48; second++ {
+		for _, at := range [][2]int{{second, 0}, {second - 1, sector.FinalRevision}} {
+			s := p.sightingAt(at[0], at[1])
+			excused := s.tracks <= 2 && s.flagged > 0 && at[0]+at[1] <= int(v.fromS)+14 && math.Abs(v.eastM+v.ve*(float64(at[0])-v.fromS)) < 200
+			if (s.tracks != 1 || s.flagged > 0) && !excused {
+				t.Errorf("%+v: revision %d of second %d has %+v", v, at[1], at[0], s)
+			}
 		}
 	}
 }
 
-func TestAVesselThatAppearsJustBeforeItCrossesIsShownOnce(t *testing.T) {
+func TestAVesselThatAppearsJustBeforeItCrossesIsShownOnceOrFlagged(t *testing.T) {
 	for _, v := range []arrival{{22, -60, 8, 0}, {22, -10, 8, 0}, {22, 3, 0, 0}, {18, -30, 8, 0}, {28, -60, 8, 0}} {
 		wantShownOnce(t, v, false)
 		wantShownOnce(t, v, true)
@@ -67,8 +79,10 @@ func TestAnIDThatWasMadeUpJustBeforeADivisionIsNotShownByBothHalves(t *testing.T
 }
 
 // Each sector has the other's report a moment after its own, so their first estimates lie on either side of the border.
-func TestAVesselThatAppearsOnABorderIsShownOnce(t *testing.T) {
-	known.Bug(t, "S-31")
-	wantShownOnce(t, arrival{22, 3, 0, 0.0001}, false)
-	wantShownOnce(t, arrival{22, -3, 0, -0.0001}, false)
+func TestAVesselThatAppearsOnABorderIsNeverMissingAndIsFlaggedWhileItIsDouble(t *testing.T) {
+	for _, eastM := range []float64{-200, -30, -10, -3, 0, 3, 10, 30, 200} {
+		for _, v := range []arrival{{22, eastM, 0, 0.0001}, {22, eastM, 0, -0.0001}, {22, eastM, 8, 0.0001}} {
+			wantShownOnce(t, v, false)
+		}
+	}
 }

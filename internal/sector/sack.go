@@ -28,22 +28,22 @@ type Sack []piece
 // piece is one letter, notice or ruling on a site, or a part of one.
 type piece struct {
 	Mail
-	sender  string // those of one sender go in order, and senders share each parcel
-	bytes   int    // at most
-	untilMs int64  // after that it is of no use
+	sender string // those of one sender go in order, and senders share each parcel
+	bytes  int    // at most
 }
 
 // With returns the sack with more mail, which For has chosen.
-func (s Sack) With(m Mail, nowMs int64) Sack {
+func (s Sack) With(m Mail) Sack {
 	s = slices.Clip(s)
 	for _, letter := range m.Letters {
 		s = append(s, letter.pieces()...)
 	}
 	for _, notice := range m.Notices {
-		s = append(s, piece{Mail{Notices: []border.Notice{notice}}, "notices", jsonBytes(notice), nowMs + outboxMs})
+		s = append(s, piece{Mail{Notices: []border.Notice{notice}}, "notices", jsonBytes(notice)})
 	}
 	for _, standings := range m.Standings {
-		s = append(s, piece{Mail{Standings: []SiteStandings{standings}}, "standings", jsonBytes(standings), nowMs + outboxMs})
+		s = s.without(func(p piece) bool { return p.Standings != nil && p.Standings[0].Site == standings.Site })
+		s = append(s, piece{Mail{Standings: []SiteStandings{standings}}, "standings", jsonBytes(standings)})
 	}
 	return s
 }
@@ -56,7 +56,7 @@ func jsonBytes(value any) int {
 func (l Letter) pieces() (pieces []piece) {
 	add := func(part Letter, bytes int) {
 		bytes += 2*plainBytes + (escapedBytes+1)*len(l.Site.ID)
-		pieces = append(pieces, piece{Mail{Letters: []Letter{part}}, "site " + l.Site.ID, bytes, l.Number>>placeBits + outboxMs})
+		pieces = append(pieces, piece{Mail{Letters: []Letter{part}}, "site " + l.Site.ID, bytes})
 	}
 	inParts(l.Scan.Tracks, letterBytes, reportBytes, func(reports []api.Report, bytes int) {
 		part := l
@@ -114,12 +114,43 @@ func partsOf(notice border.Notice) (parts []border.Notice) {
 	inParts(notice.Leaps, parcelBytes, func(d *tracking.Distrust) int { return jsonBytes(d) }, func(leaps []tracking.Distrust, _ int) {
 		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Leaps: leaps})
 	})
+	for i := range parts {
+		parts[i].MissedMs = notice.MissedMs
+	}
 	return parts
 }
 
-// Fresh returns the sack without the mail that is of no more use.
-func (s Sack) Fresh(nowMs int64) Sack {
-	return slices.DeleteFunc(slices.Clone(s), func(p piece) bool { return p.untilMs < nowMs })
+func (s Sack) without(unwanted func(piece) bool) Sack {
+	return slices.DeleteFunc(slices.Clone(s), unwanted)
+}
+
+// span returns the part of a watermark that speaks of the piece, or nil, and the piece's second.
+func (p *piece) span(w *Watermark) (_ *Span, timeMs int64) {
+	switch {
+	case p.Letters != nil:
+		return &w.Letters, secondOf(p.Letters[0].Scan.TimeMs)
+	case p.Notices != nil:
+		return &w.Notices, p.Notices[0].TimeMs
+	}
+	return nil, 0
+}
+
+// within returns the sack without the mail that a watermark has given up.
+func (s Sack) within(w Watermark) Sack {
+	return s.without(func(p piece) bool {
+		span, timeMs := p.span(&w)
+		return span != nil && timeMs <= span.AfterMs
+	})
+}
+
+// lower returns as much of a watermark as holds while the sack's mail still waits.
+func (s Sack) lower(w Watermark) Watermark {
+	for i := range s {
+		if span, timeMs := s[i].span(&w); span != nil {
+			span.ThroughMs = min(span.ThroughMs, timeMs-1000)
+		}
+	}
+	return w
 }
 
 // Next returns as much as one record should hold, and what is left. Senders with little waiting go before those with

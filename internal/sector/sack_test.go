@@ -29,7 +29,7 @@ func TestParcelsAreBoundedByBytesAndAFloodDelaysOnlyItsOwnSite(t *testing.T) {
 	_, all := mail.After(sector.Postmark{})
 
 	var carried [3]int
-	for sack, first := (sector.Sack{}).With(mail.For(borderedCoast(), 1), epochMs), true; len(sack) > 0; first = false {
+	for sack, first := (sector.Sack{}).With(mail.For(borderedCoast(), 1)), true; len(sack) > 0; first = false {
 		if sack.Delivered(all) == all {
 			t.Fatal("the postmark covers mail that still waits")
 		}

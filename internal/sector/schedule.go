@@ -101,11 +101,13 @@ func (s *Sector) SkippedFinal(timeMs int64) *Cut {
 	}
 	c := s.newCut(timeMs, FinalRevision, nil)
 	c.tracks, c.border, c.after = tracksOf(nil), s.final.border, s.state()
+	c.lack = new(lack)
 	c.tile(s.layout, s.index, c.sortedInto(s.layout, s.index))
 	return c
 }
 
 func (s *Sector) skipTo(clockMs int64) {
+	s.post.skipped = Span{s.final.timeMs, lastFinalMs(clockMs)}
 	s.nextCutMs, s.final.timeMs = NextCutMs(clockMs), lastFinalMs(clockMs)
 }
 
@@ -151,7 +153,7 @@ func (s *Sector) cutFinal(cuts []*Cut, timeMs int64) []*Cut {
 		s.live.closed = slices.Concat(s.live.closed, closing)
 	}
 	s.batches = slices.DeleteFunc(slices.Clone(s.batches), func(b acceptedBatch) bool { return b.TimeMs <= timeMs })
-	s.post.forget(timeMs)
+	s.post.forget(min(timeMs, s.settledMs()))
 	s.forgetMoves(timeMs)
 	return cuts
 }

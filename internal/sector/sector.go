@@ -75,7 +75,8 @@ type acceptedBatch struct {
 
 // Outcome is what came of one record.
 type Outcome struct {
-	Cuts       []*Cut        // those that fell due before it, in order of version
+	Cuts       []*Cut        // those that can now be drawn, in order of version
+	Due        []*Cut        // those that fell due before it. They are the same, unless a final waits for mail: see Holds
 	Judgements []Judgement   // one for each report of a scan
 	Verdicts   []api.Verdict // the same, without their reasons
 	Receipt    *Receipt      // for an act
@@ -91,6 +92,7 @@ func New(layout *coast.Layout, index int) *Sector {
 	s.final.memory, s.final.sound, s.live.memory = remembered(nil), remembered(nil), remembered(nil)
 	s.inherited = inherit(nil, 0, nil)
 	s.watch = newWatch(orders{Zones: layout.Coast.Zones}, new(alerts.Memory))
+	s.meetNeighbours()
 	return s
 }
 
@@ -110,8 +112,9 @@ func (s *Sector) Apply(stampMs int64, record Record) Outcome {
 		}
 		s.now = position{ClockMs: clockMs}
 	}
-	outcome := Outcome{Cuts: s.followEpilogue(record)}
-	outcome.Cuts = append(outcome.Cuts, s.cutDue()...)
+	s.endWaitsBy(s.now.ClockMs)
+	outcome := Outcome{Due: s.followEpilogue(record)}
+	outcome.Due = append(outcome.Due, s.cutDue()...)
 	s.divideBy(s.now.ClockMs)
 	switch {
 	case record.Scan != nil:
@@ -129,5 +132,6 @@ func (s *Sector) Apply(stampMs int64, record Record) Outcome {
 		s.watch.Zones = record.Zones
 		s.noteRestart(record.Rules)
 	}
+	outcome.Cuts = s.release(outcome.Due)
 	return outcome
 }

@@ -5,23 +5,31 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
-// stall stops the mail to one sector for a time, and loses it.
+// stall stops the mail to one sector for a time.
 type stall struct {
 	to            int
 	fromS, untilS float64
 }
 
-// sailWithStalls has each sector's site report one vessel, in the seconds from its first.
+func isStalled(stalls []stall, to int, nowMs int64) bool {
+	return slices.ContainsFunc(stalls, func(s stall) bool {
+		return s.to == to && milliseconds(s.fromS) <= nowMs && nowMs < milliseconds(s.untilS)
+	})
+}
+
+// sailWithStalls loses the mail of its stalls. It has each sector's site report one vessel, in the seconds from its first.
 func sailWithStalls(vessel string, firstS [2]float64, untilS int, stalls ...stall) *pair {
-	p := newPair(borderedCoast(), promptly)
+	return newPair(borderedCoast(), promptly).sailOne(vessel, firstS, untilS, stalls)
+}
+
+func (p *pair) sailOne(vessel string, firstS [2]float64, untilS int, losses []stall) *pair {
 	for tenth := range 10 * untilS {
 		now := float64(tenth) / 10
 		p.underWay = slices.DeleteFunc(p.underWay, func(one parcel) bool {
-			return slices.ContainsFunc(stalls, func(s stall) bool { return s.to == one.to && s.fromS <= now && now < s.untilS })
+			return isStalled(losses, one.to, milliseconds(now))
 		})
 		p.tick(milliseconds(now))
 		for index, site := range []string{"a", "b"} {
@@ -77,24 +85,66 @@ func TestAnIDThatGivesWayToANeighboursIsListedInWas(t *testing.T) {
 	}
 }
 
-func TestSectorsThatCannotHearEachOtherShowACrossingVesselOnceAndNameItsFormerID(t *testing.T) {
-	known.Bug(t, "S-25")
-	p := sailWithStalls("1,e=-300,ve=10", [2]float64{}, 90, stall{0, 0, 90}, stall{1, 0, 90})
-	for second := 5; second < 75; second++ {
-		if tracks := p.finalsOf(second); len(tracks) != 1 {
-			t.Errorf("the finals of second %d show it %d times", second, len(tracks))
+// sighting is what both sectors say at one moment.
+type sighting struct{ tracks, flagged, unheard int }
+
+func (p *pair) sightingAt(second, revision int) (s sighting) {
+	var tiles []*sector.Tile
+	for _, cut := range slices.Concat(p.cuts...) {
+		if cut.Version == sector.Version(milliseconds(float64(second)), revision) {
+			tiles = append(tiles, cut.Tiles...)
 		}
 	}
-	if ids := p.unlisted(75, 1); len(ids) > 0 {
-		t.Errorf("%v ended, and no track lists that", ids)
+	for _, tile := range tiles {
+		picture, _ := tile.Picture()
+		s.tracks, s.unheard = s.tracks+len(picture.Tracks), s.unheard+len(picture.Unheard)
+		for _, track := range picture.Tracks {
+			if track.Flags&api.Border != 0 {
+				s.flagged++
+			}
+		}
+	}
+	return s
+}
+
+func TestWhatStalledMailDoublesIsFlaggedAndWhatItHidesIsUnheard(t *testing.T) {
+	doubled, missing := 0, 0
+	for _, vessel := range []string{"1,e=-300,ve=10", "1,e=-600,ve=10", "1,e=-60,ve=1.5", "1,e=500,ve=-12", "1,e=0"} {
+		for _, stalls := range [][]stall{{{0, 0, 70}, {1, 0, 70}}, {{0, 25, 70}, {1, 25, 70}}, {{0, 25, 70}}, {{1, 25, 70}}, {{0, 34, 41}, {1, 34, 41}}} {
+			p := newPair(borderedCoast(), promptly)
+			p.stalls = stalls
+			p.sailOne(vessel, [2]float64{}, 110, nil)
+			for second := 5; second < 98; second++ {
+				for _, revision := range []int{0, sector.FinalRevision} {
+					s, cutS := p.sightingAt(second, revision), float64(second+revision)
+					calm := second > 15 && cutS < stalls[0].fromS || cutS > stalls[0].untilS+10
+					if s.tracks == 2 && s.flagged == 0 || s.tracks == 0 && s.unheard == 0 || calm && (s.flagged > 0 || revision == 0 && s.unheard > 0) {
+						t.Errorf("%s with the stalls %v: revision %d of second %d has %+v", vessel, stalls, revision, second, s)
+					}
+					doubled, missing = doubled+s.tracks/2, missing+max(0, 1-s.tracks)
+				}
+			}
+		}
+	}
+	if doubled == 0 || missing == 0 {
+		t.Errorf("the stalls doubled a vessel %d times and hid one %d times, so they do not test both", doubled, missing)
 	}
 }
 
 // Only the west's site hears the vessel, which lies in the east.
-func TestAReportIsShownThoughItsHomeCannotReachItsWaters(t *testing.T) {
-	known.Bug(t, "S-25")
-	p := sailWithStalls("1,mmsi=235000001,e=4000", [2]float64{0, 60}, 40, stall{1, 0, 40})
-	if len(p.finalsOf(20)) != 1 {
-		t.Error("its reports were accepted, and no final shows it")
+func TestAFinalThatLacksAReportSaysWhoseMailThatWas(t *testing.T) {
+	p := newPair(borderedCoast(), promptly)
+	p.stalls = []stall{{1, 0, 40}}
+	p.sailOne("1,mmsi=235000001,e=4000", [2]float64{0, 60}, 40, nil)
+	if final, _ := cutAt(p.cuts[1], 20, sector.FinalRevision).Tiles[0].Picture(); len(final.Tracks) != 0 || !slices.Equal(final.Unheard, []string{"s1"}) {
+		t.Errorf("the east's final is %+v", final)
+	}
+}
+
+func TestStalledMailFlagsNoVesselFarFromTheBorder(t *testing.T) {
+	p := newPair(borderedCoast(), promptly)
+	p.stalls = []stall{{0, 0, 40}, {1, 0, 40}}
+	if s := p.sailOne("1,e=2100", [2]float64{}, 40, nil).sightingAt(20, 0); s != (sighting{tracks: 1, unheard: 2}) {
+		t.Errorf("the pictures have %+v", s)
 	}
 }

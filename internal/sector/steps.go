@@ -21,11 +21,12 @@ var closeFinal, advanceLive = tracking.Close, tracking.Advance
 type finalStep struct {
 	timeMs  int64
 	heardMs int64                 // the time of the newest report up to then, or 0
-	step    func() *tracking.Step // nil in a long silence
+	step    func() *tracking.Step // it is nil, or returns that, in a long silence
 	memory  func() *tracking.Memory
 	tracks  func() []api.Track // the neighbours' too
 	border  func() reviewed
 	sound   func() *tracking.Memory // the newest whose step did not panic
+	lack    *lack
 }
 
 // liveStep is the newest link of the live memory's chain.
@@ -42,6 +43,7 @@ type liveStep struct {
 	memory   func() *tracking.Memory
 	tracks   func() []api.Track // the neighbours' too
 	border   func() reviewed    // that of the final which it read
+	lack     *lack
 	branches []branch
 }
 
@@ -66,7 +68,7 @@ func reviewedAs(r border.Register) func() reviewed {
 
 func tracksOf(step func() *tracking.Step) func() []api.Track {
 	return link(func() []api.Track {
-		if step == nil {
+		if step == nil || step() == nil {
 			return nil
 		}
 		return step().Tracks()
@@ -107,37 +109,49 @@ func (s *Sector) stepFinal(timeMs int64) {
 	for _, b := range second.Batches {
 		s.final.heardMs = max(s.final.heardMs, b.TimeMs)
 	}
-	if !s.final.silent() {
-		s.final.step = link(func() *tracking.Step {
+	input := &finalInput{Second: second, heardMs: s.final.heardMs, lack: new(lack)}
+	if s.final.lack = input.lack; s.await(input) || !s.final.silent() {
+		step := link(func() *tracking.Step {
+			if isSilent(timeMs, input.heardMs) {
+				return nil
+			}
+			second := input.Second
 			inherited.offer(&second, borderBefore().Names)
 			second.Renamings, second.Leaps = borderBefore().Renamings, borderBefore().Leaps
 			return closeFinal(before(), second)
 		})
-		s.final.memory = memoryAfter(s.final.step)
+		s.final.step, s.final.memory = step, sync.OnceValue(func() *tracking.Memory {
+			if step() == nil {
+				return before()
+			}
+			return step().Memory()
+		})
 		s.final.sound = orElse(s.final.memory, s.final.sound)
 	}
 	s.final.tracks = tracksOf(s.final.step)
 	if s.bordered(timeMs) {
-		s.stepBorder()
+		s.stepBorder(input)
 	}
 }
 
 // stepBorder follows the newest final step. While that panics, the titles stay as they were.
-func (s *Sector) stepBorder() {
+func (s *Sector) stepBorder(input *finalInput) {
 	before, tracks, side := s.final.border, s.final.tracks, s.side
-	id, timeMs, heard := s.id(), s.final.timeMs, s.post.takeNotices(s.final.timeMs)
+	id, timeMs := s.id(), s.final.timeMs
 	s.final.border = orElse(func() (next reviewed) {
-		next.Register, next.notice = before().Review(side, timeMs, tracks(), heard)
-		next.notice.From = id
+		next.Register, next.notice = before().Review(side, timeMs, tracks(), input.notices)
+		next.notice.From, next.notice.MissedMs = id, input.missedMs
 		return next
 	}, func() reviewed { return reviewed{Register: before().Register} })
 }
 
-func (f finalStep) silent() bool { return f.timeMs > f.heardMs+tracking.ForgetAfterMs }
+func (f finalStep) silent() bool { return isSilent(f.timeMs, f.heardMs) }
+
+func isSilent(timeMs, heardMs int64) bool { return timeMs > heardMs+tracking.ForgetAfterMs }
 
 func (s *Sector) stepLive(firstMs, timeMs int64) {
 	batches := slices.Concat(s.live.closed, s.batches)
-	next := liveStep{firstMs: firstMs, timeMs: timeMs, revisedMs: firstMs, border: s.final.border}
+	next := liveStep{firstMs: firstMs, timeMs: timeMs, revisedMs: firstMs, border: s.final.border, lack: s.liveLack(timeMs)}
 	for _, b := range batches {
 		if b.acceptedMs >= CutMs(s.live.timeMs, 0) {
 			next.revisedMs = min(next.revisedMs, b.TimeMs)

@@ -68,7 +68,9 @@ func round(rounder *shown.Rounder, cut *sector.Cut) *shown.Picture {
 	for i, tile := range cut.Tiles {
 		regions[i] = shown.Within(tile.Tracks(), func(lat, lon float64) bool { return cut.RegionAt(lat, lon) == tile.Region })
 	}
-	return rounder.Round(shown.Moment{TimeMs: cut.TimeMs, Final: cut.Final}, regions)
+	rounded := rounder.Round(shown.Moment{TimeMs: cut.TimeMs, Final: cut.Final}, regions)
+	rounded.Unheard = cut.Unheard()
+	return rounded
 }
 
 // awaitProofs reports whether every cut has been computed.

@@ -57,7 +57,7 @@ func (a *Archive) Add(sequence uint64, stampMs int64, record sector.Record, outc
 	if record.Rules != "" || record.Handover != nil {
 		a.opening.after, a.opening.all = 0, nil
 	}
-	for _, cut := range outcome.Cuts {
+	for _, cut := range outcome.Due {
 		if cut.Eager() {
 			item.proofs = append(item.proofs, a.owe(cut, item))
 		}

@@ -34,12 +34,14 @@ type replay struct {
 	founding bool // the log has not yet said which rules it began with
 
 	checkpointCutMs int64 // when the final that it resumed from was cut
+
+	ahead []*applied // records that have been applied, and not yet returned by step
 }
 
 // applied is an entry of the log, and the cuts that it made.
 type applied struct {
 	table.Entry
-	cuts         []*sector.Cut
+	cuts         []*sector.Cut // that fell due at it
 	keptVerdicts []api.Verdict // if it is from a file
 	foreign      bool
 }
@@ -151,14 +153,36 @@ func (r *replay) finish(ctx context.Context, sequence uint64) (err error) {
 		r.fromLog, r.logged = last >= sequence, min(last, sequence)
 	}
 	for err == nil && r.next <= sequence {
-		_, err = r.step(ctx)
+		_, err = r.apply(ctx)
 	}
 	r.fromLog = false // whoever goes on may want the verdicts that were kept
 	return err
 }
 
-// step returns the next record, applied.
+// step returns the next record, once its cuts can be drawn. If they wait for mail, it applies the records up to that.
 func (r *replay) step(ctx context.Context) (*applied, error) {
+	for len(r.ahead) == 0 || slices.ContainsFunc(r.ahead[0].cuts, r.state.Holds) {
+		item, err := r.apply(ctx)
+		if err != nil {
+			return nil, err
+		}
+		r.ahead = append(r.ahead, item)
+	}
+	item := r.ahead[0]
+	r.ahead[0], r.ahead = nil, r.ahead[1:]
+	return item, nil
+}
+
+// nextStep returns the sequence of the record that step will return.
+func (r *replay) nextStep() uint64 {
+	if len(r.ahead) > 0 {
+		return r.ahead[0].Sequence
+	}
+	return r.next
+}
+
+// apply gives the sector one more record.
+func (r *replay) apply(ctx context.Context) (*applied, error) {
 	entry, err := r.read(ctx)
 	if err != nil {
 		return nil, err
@@ -171,6 +195,9 @@ func (r *replay) step(ctx context.Context) (*applied, error) {
 	r.passedLoss = false
 	if rules, restart := strings.CutPrefix(entry.Record.Rules, sector.RestartPrefix); rules != "" && (r.founding || restart && news) {
 		r.foreign, r.founding = rules != r.rules, false
+		if restart {
+			r.state.Release()
+		}
 		if restart && !r.foreign {
 			if r.state, err = r.Restart(ctx, entry.Sequence, entry.StampMs, entry.Record); err != nil {
 				return nil, err
@@ -179,7 +206,7 @@ func (r *replay) step(ctx context.Context) (*applied, error) {
 	}
 	item := &applied{Entry: entry, keptVerdicts: entry.Verdicts, foreign: r.foreign}
 	outcome := r.state.Apply(entry.StampMs, entry.Record)
-	item.Verdicts, item.cuts = outcome.Verdicts, outcome.Cuts
+	item.Verdicts, item.cuts = outcome.Verdicts, outcome.Due
 	if r.foreign {
 		item.cuts = nil
 	}

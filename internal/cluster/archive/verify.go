@@ -82,7 +82,7 @@ func (a *Archive) verifyStretch(ctx context.Context, r *replay, startMs int64, v
 	if err != nil {
 		return nil, err
 	}
-	if r == nil || r.next != seal.FirstSequence {
+	if r == nil || r.nextStep() != seal.FirstSequence {
 		if r, err = a.resumeBefore(ctx, seal); err != nil {
 			return nil, fmt.Errorf("it cannot be recomputed: %w", err)
 		}
@@ -91,7 +91,7 @@ func (a *Archive) verifyStretch(ctx context.Context, r *replay, startMs int64, v
 	if check.stored, err = a.readPictures(ctx, seal, func() {}); err != nil {
 		return nil, err
 	}
-	for r.next <= seal.LastSequence {
+	for r.nextStep() <= seal.LastSequence {
 		if err := check.compareNext(ctx, r); err != nil {
 			return nil, err
 		}

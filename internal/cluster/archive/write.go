@@ -126,6 +126,9 @@ func (w *writer) reach(ctx context.Context, sequence uint64) error {
 	for last := w.applied.Load(); w.next <= last; {
 		item, err := replay.step(ctx)
 		if errors.Is(err, errEnd) {
+			if len(replay.ahead) > 0 && w.fedBy == w.run.Load() && sleep.For(ctx, lookAgainAfter) { // a final waits for mail
+				continue
+			}
 			break
 		}
 		if err == nil {

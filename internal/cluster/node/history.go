@@ -67,7 +67,7 @@ func (n *node) storedCut(ctx context.Context, region int, timeMs int64, revision
 		return watch.Cut{}, forHub(err)
 	}
 	revision = archive.RevisionOf(stored.Moment)
-	cut := watch.Cut{Region: region, Version: sector.Version(timeMs, revision)}
+	cut := watch.Cut{Region: region, Version: sector.Version(timeMs, revision), Unheard: stored.Unheard}
 	layout := n.layout().At(sector.CutMs(timeMs, revision))
 	index := layout.Regions[region].Sector
 	cut.Tracks = func() []api.Track {
@@ -76,6 +76,7 @@ func (n *node) storedCut(ctx context.Context, region int, timeMs int64, revision
 	cut.Picture = sync.OnceValues(func() (*api.Picture, []byte) {
 		picture := &api.Picture{
 			Region: layout.Regions[region].ID, TimeMs: timeMs, Version: cut.Version, Revision: revision, Final: stored.Final, Stored: true, Tracks: cut.Tracks(),
+			Unheard: stored.Unheard,
 		}
 		return picture, picture.Seal()
 	})

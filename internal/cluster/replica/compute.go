@@ -124,7 +124,7 @@ func (r *replica) keep(ctx context.Context, s step) error {
 	return r.Queue.Do(ctx, r.due(cut, deadline.Digest), func() {
 		if cut.Final {
 			r.digests.add(Digest{TimeMs: cut.DueMs(), Digest: cut.Digest()})
-			r.outbox.addNotices(cut.Mail().Notices)
+			r.outbox.post(cut)
 			r.final.Store(cut)
 		} else if cut.Watched() && cut.Err() == nil {
 			r.digests.add(Digest{TimeMs: cut.DueMs(), Digest: cut.LiveDigest()})

@@ -3,24 +3,20 @@ package replica
 import (
 	"context"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
 	"coastpic/internal/sector"
-	"coastpic/internal/sector/border"
 	"coastpic/internal/sleep"
 )
 
 // Every replica has its sector's recent mail, and one of them carries it. It logs one parcel at a time in each other
 // sector, so each site's letters arrive in order, and sends mail again until that is confirmed. The next courier begins where
-// the last was heard to be. A sector knows a repeat, so two at once do no harm. Nothing waits for any of this.
+// the last was heard to be. A sector knows a repeat, so two at once do no harm.
 
 const (
 	parcelEvery  = 40 * time.Millisecond
 	parcelWithin = 1500 * time.Millisecond
-	// Like a letter, a notice is given up once it is of no more use.
-	noticesKept = 15
 	// The sites' standings are sent when they change, and again for a sector that could not take note of them.
 	repeatStandingsEvery = 5 * time.Second
 )
@@ -28,7 +24,8 @@ const (
 // outbox is a replica's mail for all the other sectors. Its lists and its map are only ever replaced.
 type outbox struct {
 	mu        sync.Mutex
-	mail      sector.Mail
+	mail      sector.Outbox
+	wait      sector.Wait
 	roll      sector.Roll
 	delivered map[string]sector.Postmark // by sector
 }
@@ -36,19 +33,27 @@ type outbox struct {
 func (o *outbox) follow(state *sector.Sector) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.mail.Letters, o.roll = state.Letters(), state.Roll()
+	o.mail.Follow(state)
+	o.roll, o.wait = state.Roll(), state.Wait()
 }
 
-func (o *outbox) read() (sector.Mail, sector.Roll) {
+func (o *outbox) read() (sector.Outbox, sector.Roll) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.mail, o.roll
 }
 
-func (o *outbox) addNotices(notices []border.Notice) {
+func (o *outbox) post(final *sector.Cut) {
+	notice := final.Notice() // which the follower must not wait for
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.mail.Notices = slices.Concat(o.mail.Notices[max(0, len(o.mail.Notices)-noticesKept):], notices)
+	o.mail.Post(notice)
+}
+
+func (o *outbox) timeouts(nowMs int64) []sector.Timeout {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.wait.Timeouts(nowMs)
 }
 
 func (o *outbox) mark(to string, p sector.Postmark) {
@@ -68,6 +73,7 @@ func (o *outbox) marks() map[string]sector.Postmark {
 // carryMail serves each other sector apart, so that one which is down holds up no other's mail.
 func (r *replica) carryMail(ctx context.Context) {
 	var couriers sync.WaitGroup
+	couriers.Go(func() { r.timeOutMail(ctx) })
 	for served := 0; sleep.For(ctx, surveyEvery); {
 		for ; served < len(r.Layout().Sectors); served++ {
 			if to := served; to != r.index {
@@ -83,23 +89,22 @@ type courier struct {
 	*replica
 	to int
 
-	sack    sector.Sack
-	sacked  sector.Postmark // all the mail up to this has been put in the sack
-	edition int64           // of the sites, when their standings last were
+	route   sector.Route
+	edition int64 // of the sites, when their standings last were
 	told    time.Time
 }
 
 func (r *replica) carryTo(ctx context.Context, to int) {
 	for c := (courier{replica: r, to: to}); sleep.For(ctx, parcelEvery); {
 		statuses := r.Statuses(r.index)
-		if courierAmong(statuses, r.placement(r.index).Leader) != r.Node {
+		if courierAmong(statuses, r.placement(r.index).Leader) != r.Node && foremostAmong(statuses) != r.Node {
 			c = courier{replica: r, to: to}
 			continue
 		}
 		c.collect(statuses)
-		if parcel, rest := c.sack.Next(); c.deliver(ctx, parcel) == nil {
-			c.sack = rest
-			r.outbox.mark(r.idOf(to), rest.Delivered(c.sacked))
+		if parcel, after := c.route.Next(); c.deliver(ctx, parcel) == nil {
+			c.route = after
+			r.outbox.mark(r.idOf(to), after.Delivered())
 		}
 	}
 }
@@ -124,18 +129,32 @@ func courierAmong(statuses []Status, leader string) (node string) {
 	return node
 }
 
+// foremostAmong picks the replica that has computed most, while none is current. It carries the mail too, since the others
+// leap over finals, and so lack their notices.
+func foremostAmong(statuses []Status) (node string) {
+	finalMs := int64(0)
+	for _, s := range statuses {
+		if s.Phase == Current {
+			return ""
+		}
+		if s.Phase == CatchingUp && s.FinalMs > finalMs {
+			node, finalMs = s.Node, s.FinalMs
+		}
+	}
+	return node
+}
+
 // collect puts the new mail in the sack.
 func (c *courier) collect(statuses []Status) {
 	for _, s := range statuses {
-		c.sacked = c.sacked.OrLater(s.Delivered[c.idOf(c.to)])
+		c.route.Skip(s.Delivered[c.idOf(c.to)])
 	}
 	mail, roll := c.outbox.read()
-	mail, c.sacked = mail.After(c.sacked)
+	var standings []sector.SiteStandings
 	if roll.Edition() != c.edition || time.Since(c.told) > repeatStandingsEvery {
-		mail.Standings, c.edition, c.told = roll.Standings(), roll.Edition(), time.Now()
+		standings, c.edition, c.told = roll.Standings(), roll.Edition(), time.Now()
 	}
-	nowMs := c.clockMs.Load()
-	c.sack = c.sack.With(mail.For(c.Layout(), c.to), nowMs).Fresh(nowMs)
+	c.route.Collect(&mail, standings, c.Layout(), c.to)
 }
 
 // deliver logs a parcel whatever rules are in force there, since every version reads mail.
@@ -147,7 +166,7 @@ func (c *courier) deliver(ctx context.Context, parcel sector.Mail) error {
 	defer cancel()
 	rules, err := c.rulesOf(c.to)
 	if sector.LayoutOf(rules) != sector.LayoutOf(c.rules) {
-		parcel.Notices = nil // their titles name regions by number
+		parcel.Notices, parcel.Watermark.Notices = nil, sector.Span{} // their titles name regions by number
 	}
 	if err == nil {
 		_, err = c.logRecord(ctx, c.to, sector.Record{Mail: &parcel})
@@ -156,6 +175,20 @@ func (c *courier) deliver(ctx context.Context, parcel sector.Mail) error {
 		c.metrics.undelivered.WithLabelValues(c.id, c.idOf(c.to)).Inc()
 	}
 	return err
+}
+
+// timeOutMail logs a timeout for each neighbour that a final has waited for long enough. A replica that is behind its log
+// cannot tell whether the mail has come.
+func (r *replica) timeOutMail(ctx context.Context) {
+	for sleep.For(ctx, parcelEvery) {
+		timeouts := r.outbox.timeouts(r.Log.NowMs())
+		if len(timeouts) == 0 || r.CatchUp(ctx, r.index) != nil {
+			continue
+		}
+		if timeouts = r.outbox.timeouts(r.clockMs.Load()); len(timeouts) > 0 && r.append(ctx, sector.Record{Mail: &sector.Mail{Timeouts: timeouts}}, tickLimit) == nil {
+			r.logger.Warn("finals no longer wait for a neighbour's mail, and say unheard", "timeouts", timeouts)
+		}
+	}
 }
 
 func (r *replica) observeMail(tally sector.Tally) {

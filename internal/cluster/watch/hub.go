@@ -53,6 +53,7 @@ func CutsOf(cut *sector.Cut) []Cut {
 	cuts := make([]Cut, len(cut.Tiles))
 	for i, t := range cut.Tiles {
 		cuts[i] = Cut{Region: t.Region, Version: cut.Version, Err: t.Err, Picture: t.Picture, Binary: t.Binary, Since: t.Since, Tracks: t.Tracks, Report: cut.Report}
+		cuts[i].Unheard = cut.Unheard()
 	}
 	return cuts
 }

@@ -80,6 +80,8 @@ type Notice struct {
 	TimeMs int64   `json:"time_ms"`
 	Part   int     `json:"part,omitempty"` // of one that is too long for a parcel
 	Claims []Claim `json:"claims"`
+	// MissedMs is the newest second whose lack of mail, in any sector, may have changed what the notice says.
+	MissedMs int64 `json:"missed_ms,omitempty"`
 	// Followed are the other sectors' ids that the sender has tracks for, beside those that it claims.
 	Followed []string `json:"followed,omitempty"`
 	// Renamings are the sender's ids that have lately ended in other sectors' tracks.
@@ -90,6 +92,11 @@ type Notice struct {
 	NotedShips []alerts.NotedShip `json:"noted_ships,omitempty"`
 }
 
+// Empty reports whether the notice has nothing to tell.
+func (n *Notice) Empty() bool {
+	return len(n.Claims)+len(n.Renamings)+len(n.Leaps)+len(n.NotedShips) == 0
+}
+
 // Side is one sector's place on the coast.
 type Side struct {
 	layout *coast.Layout
@@ -97,15 +104,15 @@ type Side struct {
 	// Mint is mixed into the ids that the sector makes. It is 0 for the first.
 	Mint uint64
 
-	reach, titled, kept, unclaimed, unshared coast.Waters
-	reaches                                  coast.NestedWaters // of every sector that there is or can be
+	own, reach, titled, kept, unclaimed, unshared coast.Waters
+	reaches                                       coast.NestedWaters // of every sector that there is or can be
 }
 
 // SideOf returns the side of one of a layout's sectors.
 func SideOf(layout *coast.Layout, index int) *Side {
 	return &Side{
 		layout: layout, index: index, Mint: uint64(layout.Sectors[index].Regions[0]), // which no other has, or ever had as its first
-		reach: layout.Waters(index, ReachM), titled: layout.Waters(index, titledBeyondM), kept: layout.Waters(index, givenBeyondM),
+		own: layout.Waters(index, 0), reach: layout.Waters(index, ReachM), titled: layout.Waters(index, titledBeyondM), kept: layout.Waters(index, givenBeyondM),
 		unclaimed: layout.Waters(index, -ClaimM), unshared: layout.Waters(index, -ReachM), reaches: layout.NestedWaters(ReachM),
 	}
 }

@@ -52,7 +52,7 @@ func TestTheFinalsOfThreeSectorsAreThoseOfFuse(t *testing.T) {
 		t.Errorf("fuse shows only %d tracks", tracks)
 	}
 	for _, picture := range want {
-		if got := final(t, c, 0, picture.Region, picture.TimeMs); got.Digest != picture.Digest {
+		if got := final(t, c, 0, picture.Region, picture.TimeMs); !sameButForUnheard(got, picture) {
 			t.Errorf("the cluster has %s\nand fuse has %s", got.AppendJSON(nil), picture.AppendJSON(nil))
 		}
 	}

@@ -40,13 +40,14 @@ const (
 	IDsLast         Promise = "an id stays, or is listed in was"
 	DistressAlerted Promise = "an accepted distress call raises an alert"
 	WholeExports    Promise = "an export has all that was acknowledged"
+	BordersFlagged  Promise = "border and unheard are said where they are due"
 	RevokedForGood  Promise = "a revoked token stays refused"
 )
 
-var owed = []Promise{EverySecond, NoLabelLeftOut, BroadcastsShown, IDsLast, DistressAlerted, WholeExports, RevokedForGood}
+var owed = []Promise{EverySecond, NoLabelLeftOut, BroadcastsShown, IDsLast, DistressAlerted, WholeExports, RevokedForGood, BordersFlagged}
 
 // owedAtAnyPace leaves out IDsLast, since a slow machine makes outages, and in those a vessel can change its course or its labels.
-var owedAtAnyPace = []Promise{NoLabelLeftOut, BroadcastsShown, WholeExports, RevokedForGood}
+var owedAtAnyPace = []Promise{NoLabelLeftOut, BroadcastsShown, WholeExports, RevokedForGood, BordersFlagged}
 
 // occasional are the promises about a fault, a console, a vessel or an administrator that a run need not have.
 var occasional = []Promise{NoneWithoutQuorum, NoLabelLeftOut, BroadcastsShown, DistressAlerted, RevokedForGood}
@@ -56,8 +57,9 @@ const (
 	firstRenamesOpenly Promise = "a new id lists the former in revision 0"
 	finalRenamesOpenly Promise = "a new id lists the former in a final"
 	finalLosesNone     Promise = "no final drops a vessel for a while"
-	firstOnOneSide     Promise = "no two sectors share a label in revision 0"
-	finalOnOneSide     Promise = "no two sectors share a label in a final"
+	firstOnOneSide     Promise = "no two sectors share an unflagged label in revision 0"
+	finalOnOneSide     Promise = "no two sectors share an unflagged label in a final"
+	finalHearsAll      Promise = "no final says unheard"
 	outageDelaysNone   Promise = "a sector that is down makes no other late"
 )
 

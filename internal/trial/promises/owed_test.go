@@ -37,6 +37,8 @@ var owedBreaks = []planted{
 	{"an id changes without was", IDsLast, renameForGood(false)},
 	{"a distress call raises no alert", DistressAlerted, func(s *story) { s.callForHelp() }},
 	{"an export of the present is short", WholeExports, func(s *story) { s.freshSkips = len(s.lines[0]) }},
+	{"a track is flagged border with no border near", BordersFlagged, alter(0, func(p *api.Picture) { p.Tracks[0].Flags |= api.Border })},
+	{"a picture lists its own sector as unheard", BordersFlagged, alter(0, func(p *api.Picture) { p.Unheard = []string{"s1"} })},
 	{"a revoked token works in the end", RevokedForGood, func(s *story) { s.admitsInTheEnd = true }},
 	{"a revoked token returns for a while", RevokedForGood, func(s *story) { s.admissions = []bool{true, false, true, false} }},
 }

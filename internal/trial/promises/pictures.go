@@ -83,7 +83,10 @@ func (r *record) checkSources(f *findings) {
 		for _, p := range contents {
 			workers.Go(func() error {
 				then, own := r.layoutOf(p.pictureName), r.sectorOf(p.pictureName)
-				p.checkSources(r.shelf.take(p.sources), scans, func(one *report) bool { return then.Regions[one.home].Sector == own }, f)
+				p.checkSources(r.shelf.take(p.sources), scans, func(one *report) bool {
+					home := then.Regions[one.home].Sector
+					return home == own || p.revision == sector.FinalRevision && !slices.Contains(p.unheard, then.Sectors[home].ID)
+				}, f)
 				return nil
 			})
 		}
@@ -91,7 +94,7 @@ func (r *record) checkSources(f *findings) {
 	_ = workers.Wait() // none fails
 }
 
-func (p *picture) checkSources(sources []source, scans [][]*scan, isOwn func(*report) bool, f *findings) {
+func (p *picture) checkSources(sources []source, scans [][]*scan, isOwed func(*report) bool, f *findings) {
 	f.examined(NoneRefusedMerged, len(sources))
 	f.examined(NothingLeftOut, len(sources))
 	listed := make(map[source]bool, len(sources))
@@ -110,7 +113,7 @@ func (p *picture) checkSources(sources []source, scans [][]*scan, isOwn func(*re
 			f.broken(NoneTwice, "%v lists a report of %v twice", p.pictureName, own[at])
 		}
 		listed[one] = true
-		if newer := p.passedOver(one.label, own[at+1:], isOwn); newer != nil {
+		if newer := p.passedOver(one.label, own[at+1:], isOwed); newer != nil {
 			f.broken(NothingLeftOut, "%v lists a report of %v, though that label's report of %d was saved", p.pictureName, own[at], newer.timeMs)
 		}
 	}
@@ -118,15 +121,15 @@ func (p *picture) checkSources(sources []source, scans [][]*scan, isOwn func(*re
 
 // passedOver returns a scan with a report that the picture had to prefer: any that was accepted, for a
 // final, and otherwise one that was acknowledged before the second in which the picture was cut. Those that
-// another sector accepted are left to the recomputation, which knows whether the mail was in time.
-func (p *picture) passedOver(label uint64, later []*scan, isOwn func(*report) bool) *scan {
+// another sector accepted are owed only to a final that does not list it as unheard.
+func (p *picture) passedOver(label uint64, later []*scan, isOwed func(*report) bool) *scan {
 	for _, s := range later {
 		if s.timeMs > p.timeMs {
 			break
 		}
 		for _, one := range s.labelled(label) {
 			due := s.timeMs+int64(one.savedMs) < p.timeMs+1000*int64(p.revision) || p.revision == sector.FinalRevision && one.accepted > 0
-			if due && isOwn(&one) {
+			if due && isOwed(&one) {
 				return s
 			}
 		}

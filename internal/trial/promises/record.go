@@ -116,6 +116,7 @@ type picture struct {
 	sources         shelved
 	tracks          []track
 	renamings       []renaming
+	unheard         []string
 }
 
 type source struct {
@@ -248,7 +249,7 @@ func (r *record) served(got *api.Picture, from string, atMs int64) bool {
 	sealed := *got
 	sealed.Seal()
 	name := pictureName{got.Region, got.TimeMs, got.Revision}
-	p := &picture{pictureName: name, version: got.Version, digest: sealed.Digest, claimed: got.Digest, from: from, atMs: atMs, sightings: 1}
+	p := &picture{pictureName: name, version: got.Version, digest: sealed.Digest, claimed: got.Digest, from: from, atMs: atMs, sightings: 1, unheard: got.Unheard}
 	r.mutex.Lock()
 	for _, known := range r.pictures[name] {
 		if known.digest == p.digest && known.claimed == p.claimed {

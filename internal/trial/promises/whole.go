@@ -18,6 +18,7 @@ type track struct {
 	id       trackID
 	lat, lon float32
 	sources  int32 // how many of its picture's are its own, after those of the tracks before it
+	border   bool
 }
 
 // renaming is one entry of a track's `was`.
@@ -27,7 +28,7 @@ func tracksOf(got *api.Picture) (tracks []track, renamings []renaming) {
 	tracks = make([]track, len(got.Tracks))
 	for i := range got.Tracks {
 		t := &got.Tracks[i]
-		tracks[i] = track{unique.Make(t.ID), float32(t.Lat), float32(t.Lon), int32(len(t.Sources))}
+		tracks[i] = track{unique.Make(t.ID), float32(t.Lat), float32(t.Lon), int32(len(t.Sources)), t.Flags&api.Border != 0}
 		for _, was := range t.Was {
 			renamings = append(renamings, renaming{unique.Make(was), tracks[i].id})
 		}
@@ -75,7 +76,7 @@ type chart struct {
 
 	tracks                                              int
 	idTwice, vesselTwice, reportTwice, missing, renamed Finding
-	straddling                                          Finding // the doubles whose two tracks are in different sectors
+	straddling                                          Finding // the doubles whose two tracks are in different sectors, and not flagged
 	lostIDs                                             Finding // those of the renamed that were past their youth, and that the truth bears out
 }
 
@@ -99,10 +100,11 @@ func (r *record) checkWholePictures(f *findings) (counted []Finding) {
 		f.add(c.row(EachIDOnce, c.idTwice), c.row(EachVesselOnce, c.vesselTwice), c.row(EachReportOnce, c.reportTwice))
 	}
 	f.add(final.row(IDsLast, final.lostIDs))
+	unheard := r.checkBorderFlags(f)
 	f.unshown = final.findUnshown(f)
 	counted = []Finding{first.row(firstRenamesOpenly, first.renamed), final.row(finalRenamesOpenly, final.renamed), final.row(finalLosesNone, final.missing)}
 	if len(r.layout.Sectors) > 1 {
-		counted = append(counted, first.row(firstOnOneSide, first.straddling), final.row(finalOnOneSide, final.straddling))
+		counted = append(counted, first.row(firstOnOneSide, first.straddling), final.row(finalOnOneSide, final.straddling), unheard)
 	}
 	return counted
 }
@@ -178,7 +180,9 @@ func (c *chart) enterLabels(own shownTrack, sources []source) {
 		c.byLabel[one.ageless()] = listing{own, one.ageMs}
 	}
 	if labels > 0 && c.sectorOf(own.in.pictureName) != c.sectorOf(rival.in.pictureName) {
-		c.straddling.breach("in revision %d of %d, %v shares %d labels with %v", c.revision, own.in.timeMs, own, labels, rival)
+		if !own.border && !rival.border {
+			c.straddling.breach("in revision %d of %d, %v shares %d labels with %v", c.revision, own.in.timeMs, own, labels, rival)
+		}
 		return
 	}
 	if labels > 0 && 2*labels >= min(own.sources, rival.sources) {

@@ -1,0 +1,68 @@
+package border
+
+import (
+	"math"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking/geo"
+)
+
+// Exactly one sector shows a vessel only once its title is known on both sides. Until then it is better shown twice than
+// not at all, and its tracks are flagged border.
+
+// Doubt is the waters in which a neighbour may be showing vessels without the sector's knowledge, since its mail is lacking.
+type Doubt []coast.Waters
+
+// With adds all that one of the side's neighbours fuses.
+func (d Doubt) With(side *Side, neighbour string) Doubt {
+	index, _ := side.layout.SectorIndex(neighbour)
+	return append(d, side.layout.Waters(index, ReachM))
+}
+
+func (d Doubt) covers(track *api.Track) bool {
+	return slices.ContainsFunc(d, func(w coast.Waters) bool { return CourseOf(&track.State).Meets(&w) })
+}
+
+// straddles reports whether the box around a track's 99% ellipse lies partly in the sector's waters, and partly in another's.
+func (s *Side) straddles(track *api.Track) bool {
+	// From further off, the neighbour's claim might never come, or not before a fast craft had been shown twice.
+	const chiSquare99, furthestM = 9.21, 350
+	scale, cov := geo.ScaleAt(track.Lat), track.WithoutExtent().Cov
+	east, north := min(furthestM, math.Sqrt(chiSquare99*cov[0]))/scale.EastM, min(furthestM, math.Sqrt(chiSquare99*cov[4]))/scale.NorthM
+	south, west := track.Lat-north, geo.WrapLon(track.Lon-east)
+	north, east = track.Lat+north, geo.WrapLon(track.Lon+east)
+	return s.own.Meets(south, west, north, east) && (!s.own.Contains(south, west) || !s.own.Contains(north, east))
+}
+
+// Shows reports whether a sector shows a track at a second, and with which flag. It shows those that it owns, and those
+// on its border whose titles are not yet known on both sides.
+func (r Register) Shows(side *Side, doubt Doubt, timeMs int64, track *api.Track) (shown bool, flag api.Flags) {
+	if len(side.layout.Sectors) == 1 {
+		return true, 0
+	}
+	entry, titled := r.Titles[track.ID]
+	if (!titled || side.has(entry.regionAt(timeMs)) && !side.isTold(entry, timeMs)) && side.straddles(track) {
+		return true, api.Border
+	}
+	if doubt.covers(track) {
+		flag = api.Border
+	}
+	return r.Owns(side, timeMs, track), flag
+}
+
+// Shown returns those of a second's tracks that a sector shows. It does not change the list.
+func (r Register) Shown(side *Side, doubt Doubt, timeMs int64, tracks []api.Track) []api.Track {
+	if len(side.layout.Sectors) == 1 {
+		return tracks
+	}
+	all := make([]api.Track, 0, len(tracks))
+	for i := range tracks {
+		if shown, flag := r.Shows(side, doubt, timeMs, &tracks[i]); shown {
+			all = append(all, tracks[i])
+			all[len(all)-1].Flags |= flag
+		}
+	}
+	return all
+}

@@ -1,0 +1,213 @@
+package sector
+
+import (
+	"slices"
+
+	"coastpic/internal/sector/border"
+	"coastpic/internal/tracking"
+)
+
+// A final is cut at its time like any other. But until every neighbour's watermark covers it, it still takes mail, and it and
+// all later cuts are held back, since they rest on it. Verdicts go on meanwhile. Only mail ends the wait: a watermark, or a
+// timeout, which the sector's own replicas log. So which finals say unheard follows from the log, and not from its ticks.
+
+const (
+	// timeoutAfterMs from its cut, a final waits no longer. That leaves its step 0.6 s of the 12 that are promised.
+	timeoutAfterMs = 900
+	// A final that is cut this late has broken that promise already: the log has had an outage.
+	outageAfterMs = 1500
+	// After an outage, a neighbour has about as long again to return, since nodes do not all start at once.
+	returnWithinMs, longestReturnMs = 8000, 30_000
+	// For so long after that outage, one that has returned is waited for while it catches up, unless it falls silent.
+	catchUpWithinMs, silentAfterMs = 90_000, 5000
+	// Titles are in order again this long after the first final that had all its mail.
+	titlesMendWithinMs = 8000
+)
+
+// Timeout ends the wait of the finals from one second on for a neighbour's mail.
+type Timeout struct {
+	Sector string `json:"sector"`
+	TimeMs int64  `json:"time_ms"`
+}
+
+// lack is what a picture says of the mail that it does not have.
+type lack struct {
+	unheard []string
+	doubt   border.Doubt
+}
+
+// finalInput is what a final reads. It does not change once the final has stopped waiting.
+type finalInput struct {
+	tracking.Second
+	heardMs  int64 // as in finalStep
+	notices  []border.Notice
+	missedMs int64 // for its own notice
+	*lack          // apart, since a cut outlasts its input
+}
+
+// await has the newest final wait for its mail, and reports whether it must.
+func (s *Sector) await(input *finalInput) bool {
+	if lateMs := s.now.ClockMs - CutMs(input.TimeMs, FinalRevision); lateMs > outageAfterMs && s.post.Outage.ThroughMs != s.now.ClockMs {
+		s.post.Outage = Span{s.now.ClockMs - lateMs, s.now.ClockMs}
+	}
+	s.post.WaitingMs, s.post.waiting = append(slices.Clip(s.post.WaitingMs), input.TimeMs), append(s.post.waiting, input)
+	s.settle()
+	return len(s.post.WaitingMs) > 0
+}
+
+// settle ends the wait of each final that has all the mail which it can expect.
+func (s *Sector) settle() {
+	for len(s.post.WaitingMs) > 0 {
+		if slices.ContainsFunc(s.post.Neighbours, func(n neighbour) bool { return n.Awaited && !n.covers(s.post.WaitingMs[0]) }) {
+			return
+		}
+		s.settleOldest()
+	}
+}
+
+// stopWaiting lets every final go with the mail that it has.
+func (s *Sector) stopWaiting() {
+	for len(s.post.WaitingMs) > 0 {
+		s.settleOldest()
+	}
+}
+
+func (s *Sector) settleOldest() {
+	p := &s.post
+	timeMs, input := p.WaitingMs[0], &finalInput{lack: new(lack)} // a checkpoint may hold that final already
+	if len(p.waiting) == len(p.WaitingMs) {
+		input, p.waiting = p.waiting[0], slices.Clone(p.waiting[1:])
+	}
+	p.WaitingMs, p.Neighbours, input.notices = p.WaitingMs[1:], slices.Clone(p.Neighbours), p.takeNotices(timeMs)
+	for _, notice := range input.notices {
+		if i, known := p.Neighbours.find(notice.From); known {
+			p.Neighbours[i].MisledMs = max(p.Neighbours[i].MisledMs, notice.MissedMs)
+		}
+	}
+	for i := range p.Neighbours {
+		n := &p.Neighbours[i]
+		missedMs := max(n.MissedMs, n.MisledMs)
+		if !n.covers(timeMs) || timeMs <= n.MissedMs {
+			n.LackedMs, missedMs = timeMs, timeMs
+		}
+		// A final rests on all the reports that its memory still has, and so lacks a missed one for as long as that.
+		if missedMs != 0 && timeMs <= missedMs+tracking.ForgetAfterMs {
+			input.unheard, input.missedMs = append(input.unheard, n.ID), max(input.missedMs, missedMs)
+		}
+		if n.hasUnsettledTitles(timeMs) {
+			input.doubt = input.doubt.With(s.side, n.Within)
+		}
+	}
+}
+
+func (n *neighbour) hasUnsettledTitles(finalMs int64) bool {
+	return n.LackedMs != 0 && finalMs <= n.LackedMs+titlesMendWithinMs
+}
+
+// liveLack returns what the live step of a second lacks. It waits for nothing, so it names those whose mail is over a second behind.
+func (s *Sector) liveLack(timeMs int64) *lack {
+	l := new(lack)
+	for _, n := range s.post.Neighbours {
+		unheard := n.LettersMs+LateAfterMs+1000 < timeMs
+		if unheard {
+			l.unheard = append(l.unheard, n.ID)
+		}
+		if unheard || n.hasUnsettledTitles(s.final.timeMs) {
+			l.doubt = l.doubt.With(s.side, n.Within)
+		}
+	}
+	return l
+}
+
+// settledMs is the newest second that takes no more mail.
+func (s *Sector) settledMs() int64 {
+	if len(s.post.WaitingMs) > 0 {
+		return s.post.WaitingMs[0] - 1000
+	}
+	return s.final.timeMs
+}
+
+// release returns the cuts that no longer wait, of those that were held and some new ones.
+func (s *Sector) release(due []*Cut) []*Cut {
+	if len(s.post.held)+len(s.post.waiting) == 0 {
+		return due
+	}
+	s.post.held = append(s.post.held, due...)
+	count := slices.IndexFunc(s.post.held, s.Holds)
+	if count < 0 {
+		count = len(s.post.held)
+	}
+	free := slices.Clone(s.post.held[:count])
+	s.post.held = slices.Delete(s.post.held, 0, count)
+	return free
+}
+
+// Holds reports whether one of the sector's cuts still waits for mail. Until it does not, nothing may be asked of it but its time.
+func (s *Sector) Holds(c *Cut) bool {
+	return len(s.post.waiting) > 0 && c.DueMs() >= CutMs(s.post.waiting[0].TimeMs, FinalRevision)
+}
+
+// Release returns the cuts that are held, with the mail that they have. It is for a sector that will read no more records.
+func (s *Sector) Release() []*Cut {
+	s.stopWaiting()
+	return s.release(nil)
+}
+
+// addToWaiting gives a batch of a second that has been cut to its final.
+func (s *Sector) addToWaiting(site string, batch *tracking.Batch) {
+	secondMs := secondOf(batch.TimeMs)
+	if !s.sites.admits(site, batch.TimeMs, secondMs) {
+		return
+	}
+	s.final.heardMs = max(s.final.heardMs, batch.TimeMs)
+	for _, input := range s.post.waiting {
+		if input.TimeMs == secondMs {
+			input.Batches = append(input.Batches, batch)
+		}
+		if input.TimeMs >= secondMs {
+			input.heardMs = max(input.heardMs, batch.TimeMs)
+		}
+	}
+}
+
+// Wait is whose mail a sector's oldest waiting final lacks. It can be kept, and read on any goroutine.
+type Wait struct {
+	timeMs     int64
+	outage     Span
+	neighbours neighbours
+}
+
+// Wait returns the present one, which is empty if no final waits.
+func (s *Sector) Wait() Wait {
+	if len(s.post.WaitingMs) == 0 {
+		return Wait{}
+	}
+	return Wait{s.post.WaitingMs[0], s.post.Outage, s.post.Neighbours}
+}
+
+// Timeouts returns those that the sector should log at some time.
+func (w Wait) Timeouts(nowMs int64) (due []Timeout) {
+	for _, n := range w.neighbours {
+		if n.Awaited && !n.covers(w.timeMs) && nowMs >= w.deadlineMs(&n) {
+			due = append(due, Timeout{n.ID, w.timeMs})
+		}
+	}
+	return due
+}
+
+func (w Wait) deadlineMs(n *neighbour) int64 {
+	backMs := w.outage.ThroughMs
+	patientMs := backMs + min(returnWithinMs+backMs-w.outage.AfterMs, longestReturnMs)
+	if n.LettersMs >= lastFinalMs(backMs) { // it has returned
+		if n.NoticesMs < lastFinalMs(n.HeardMs)-1000 {
+			patientMs = backMs + catchUpWithinMs
+		}
+		patientMs = min(patientMs, n.HeardMs+silentAfterMs)
+	}
+	return max(patientMs, CutMs(w.timeMs, FinalRevision)+timeoutAfterMs)
+}
+
+// readTimeout ignores one that the mail has overtaken.
+func (s *Sector) readTimeout(t Timeout) {
+	s.post.Neighbours = s.post.Neighbours.changed(t.Sector, func(n *neighbour) { n.Awaited = n.Awaited && n.covers(t.TimeMs) })
+}

@@ -1,0 +1,135 @@
+package sector
+
+import (
+	"cmp"
+	"slices"
+
+	"coastpic/internal/coast"
+	"coastpic/internal/sector/border"
+)
+
+// No news from a neighbour can mean that it has none, or that its mail is stalled. So every parcel has a watermark, which
+// says which seconds' mail is now complete, and a parcel goes whenever that changes, even if it has nothing else.
+// Every other sector is a neighbour, since a site may report a vessel anywhere.
+
+// Span is the whole seconds after one time, up to and including another.
+type Span struct {
+	AfterMs   int64 `json:"after_ms"`
+	ThroughMs int64 `json:"through_ms"`
+}
+
+func (s Span) empty() bool { return s.ThroughMs <= s.AfterMs }
+
+// extended returns the span with another, if no second lies between them.
+func (s Span) extended(other Span) Span {
+	if other.empty() || other.AfterMs > s.ThroughMs || s.AfterMs > other.ThroughMs {
+		return s
+	}
+	return Span{min(s.AfterMs, other.AfterMs), max(s.ThroughMs, other.ThroughMs)}
+}
+
+// Watermark says that a sector's letters and notices of some seconds are all in this parcel or an earlier one.
+// Those of earlier seconds will not be sent any more.
+type Watermark struct {
+	From    string `json:"from"`
+	Letters Span   `json:"letters,omitzero"`
+	Notices Span   `json:"notices,omitzero"`
+	// Divisions are those that the sender's log has passed. They name the new sectors, whose mail is needed too.
+	Divisions []coast.Division `json:"divisions,omitempty"`
+}
+
+// neighbour is what a sector's log says of another's mail.
+type neighbour struct {
+	ID string
+	// Within is the sector of the own layout in whose waters it lies. That layout has none of the neighbours' divisions.
+	Within string
+	// All its letters and notices up to these seconds have come, or never will.
+	LettersMs, NoticesMs int64
+	// Awaited says that finals wait for it: from when its mail is first on time, until a timeout.
+	Awaited bool
+	// HeardMs is the log's clock at its newest watermark.
+	HeardMs int64
+	// LackedMs is the newest final that went without its mail, and MissedMs the newest in which that is known to have mattered.
+	LackedMs, MissedMs int64
+	// MisledMs is the newest MissedMs of its notices.
+	MisledMs int64
+}
+
+// covers reports whether the final of a second will get no more from the neighbour.
+func (n *neighbour) covers(timeMs int64) bool {
+	return n.LettersMs >= timeMs && n.NoticesMs+border.NoticeDueAfterMs >= timeMs
+}
+
+// neighbours are in order of id. Checkpoints share the list, so it is only ever replaced.
+type neighbours []neighbour
+
+func (all neighbours) find(id string) (place int, found bool) {
+	return slices.BinarySearchFunc(all, id, func(n neighbour, id string) int { return cmp.Compare(n.ID, id) })
+}
+
+// with returns the list with one more, unless it has that already.
+func (all neighbours) with(n neighbour) neighbours {
+	place, found := all.find(n.ID)
+	if found {
+		return all
+	}
+	return slices.Insert(slices.Clone(all), place, n)
+}
+
+// changed returns the list with a change to one of them, if it is known.
+func (all neighbours) changed(id string, change func(*neighbour)) neighbours {
+	if place, found := all.find(id); found {
+		all = slices.Clone(all)
+		change(&all[place])
+	}
+	return all
+}
+
+// halfOf returns one half of a division. It has no mail of its own for the seconds that were final by then.
+func halfOf(d coast.Division, id, within string) neighbour {
+	return neighbour{ID: id, Within: within, LettersMs: lastFinalMs(d.AtMs), NoticesMs: lastFinalMs(d.AtMs)}
+}
+
+// meetNeighbours lists the other sectors of the own layout.
+func (s *Sector) meetNeighbours() {
+	for _, d := range s.Divisions() {
+		for _, id := range []string{d.From, d.To} {
+			if id != s.id() {
+				s.post.Neighbours = s.post.Neighbours.with(halfOf(d, id, id))
+			}
+		}
+	}
+	for _, other := range s.layout.Sectors {
+		if other.ID != s.id() {
+			s.post.Neighbours = s.post.Neighbours.with(neighbour{ID: other.ID, Within: other.ID})
+		}
+	}
+}
+
+// readWatermark comes after the rest of its parcel.
+func (s *Sector) readWatermark(w *Watermark) {
+	for _, d := range w.Divisions {
+		if place, known := s.post.Neighbours.find(d.From); known && d.To != s.id() {
+			whole := s.post.Neighbours[place]
+			half := halfOf(d, d.To, whole.Within)
+			half.Awaited = whole.Awaited
+			s.post.Neighbours = s.post.Neighbours.with(half)
+		}
+	}
+	s.post.Neighbours = s.post.Neighbours.changed(w.From, func(n *neighbour) {
+		n.advance(&n.LettersMs, w.Letters)
+		n.advance(&n.NoticesMs, w.Notices)
+		n.HeardMs, n.Awaited = s.now.ClockMs, n.Awaited || n.covers(lastFinalMs(s.now.ClockMs))
+	})
+}
+
+// advance moves one of the neighbour's marks to the end of a span. Any mail from before its start has been lost.
+func (n *neighbour) advance(markMs *int64, complete Span) {
+	if complete.empty() {
+		return
+	}
+	if *markMs != 0 && complete.AfterMs > *markMs {
+		n.MissedMs = max(n.MissedMs, complete.AfterMs)
+	}
+	*markMs = max(*markMs, complete.ThroughMs)
+}
