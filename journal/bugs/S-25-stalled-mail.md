@@ -1,4 +1,4 @@
-# S-25 While mail is stalled, the picture at a border is wrong (open in part)
+# S-25 While mail is stalled, the picture at a border is wrong (flagged)
 
 **How it showed.** Three sectors' mail stalled on and off for minutes. Six ids changed without `was` between consecutive finals, two sectors shared a label in 345 tracks, and four accepted broadcasts were in no final.
 We ran `borders` in one process, with links stopped one way or both and sectors paused, for spells of 5 to 45 s. That showed ids lost and labels shared, for the causes below. It did not show a change of id between consecutive finals within one region,
@@ -27,7 +27,9 @@ A sector's final is a function of its own log, is due 10.5 s after its second, a
 The only ways out give up something else that is promised. A final could wait for every neighbour's mail, and one dead sector would then stop all finals. Or a report could be refused until the sector in whose waters it lies has it,
 which mends the first alone, and turns away reports that could have been saved. No report is lost: its home exports it.
 
-**Test.** `TestSectorsThatCannotHearEachOtherShowACrossingVesselOnceAndNameItsFormerID` and `TestAReportIsShownThoughItsHomeCannotReachItsWaters`, which are marked.
+**So the output says it.** A final now waits for mail until a timeout, a picture lists whose mail it lacks in `unheard`, and tracks near those sectors are flagged `border`. [Waiting for mail](../waiting-for-mail.md) has the design, and what it leaves.
+
+**Test.** `TestWhatStalledMailDoublesIsFlaggedAndWhatItHidesIsUnheard`, `TestAFinalThatLacksAReportSaysWhoseMailThatWas`, `TestStalledMailFlagsNoVesselFarFromTheBorder`.
 
 **Attacked.** The full coast has more strands than the list of the forgotten has room for, and the first sites' were dropped, with all the ids of their vessels. The list now has one entry for each vessel
 (`TestAnOutageOfAWholeCoastLeavesEveryVesselItsID`).
