@@ -125,3 +125,16 @@ func TestAShortSilenceLeavesNoDoubtOnALeapThatItUndoesOrOnNamesakes(t *testing.T
 		}
 	}
 }
+
+// Its status still says moored, so it sends every three minutes. The receiver repeats its last fix meanwhile.
+func TestAShipThatCastsOffBetweenTwoSlowFixesHasNotLeapt(t *testing.T) {
+	for byM, leapt := range map[float64]bool{150: false, 900: true} {
+		s, v := newSea(t), ship{sigma: 4, mmsi: mmsi1, seenS: 1}
+		s.steadily(180, receiver, v)
+		v.seenS = s.nowS
+		s.steadily(20, receiver, v.movedNorth(byM))
+		if len(s.tracks) != 1 || s.tracks[0].Flags&api.Disputed != 0 != leapt {
+			t.Errorf("after %v m in three minutes, the tracks are %+v", byM, s.tracks)
+		}
+	}
+}
