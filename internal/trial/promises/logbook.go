@@ -3,6 +3,7 @@ package promises
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,6 +25,7 @@ type logbook struct {
 type telling struct {
 	id, raised        string // all that is fixed when it is raised
 	raisedMs, endedMs int64
+	atEnd             string // how it stood then
 }
 
 func newLogbook() *logbook {
@@ -31,9 +33,14 @@ func newLogbook() *logbook {
 }
 
 func tellingOf(alert api.Alert) telling {
-	endedMs := alert.EndedMs
-	alert.EndedMs, alert.Acknowledged = 0, nil
-	return telling{alert.ID, fmt.Sprintf("%+v", alert), alert.RaisedMs, endedMs}
+	told := telling{id: alert.ID, raisedMs: alert.RaisedMs, endedMs: alert.EndedMs}
+	if told.endedMs != 0 {
+		told.atEnd = fmt.Sprint(alert.AtLatest())
+	}
+	alert.EndedMs, alert.Acknowledged, alert.Latest, alert.Folded = 0, nil, nil, nil
+	raised, _ := json.Marshal(alert) // it came as JSON
+	told.raised = string(raised)
+	return told
 }
 
 // confirm takes what was asked for, and the answer's signature. Without one, the act is found in no list.
@@ -158,7 +165,7 @@ func (a audit) checkAlerts(node string, b book) {
 			continue // that breaks a row of its own
 		}
 		a.findings.examined(OneSetOfAlerts, 1)
-		if ended := told.endedMs != 0 && told.endedMs <= a.endMs; now.raised != told.raised || ended && now.endedMs != told.endedMs {
+		if ended := told.endedMs != 0 && told.endedMs <= a.endMs; now.raised != told.raised || ended && now != told {
 			a.findings.broken(OneSetOfAlerts, "%s listed %v, and in the end %s has %v", teller, told, node, now)
 		}
 	}
