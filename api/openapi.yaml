@@ -182,6 +182,7 @@ paths:
         - $ref: "#/components/parameters/Regions"
         - $ref: "#/components/parameters/Box"
         - {name: after, in: query, description: The versions already held., schema: {type: string}, example: "r01:5120,r02:5131"}
+        - {name: doubts, in: query, description: "Adds each track's bound, witnesses, `part_of` and ellipse without its extent, and each picture's `unheard`.", schema: {enum: [all]}}
       responses:
         "200": {$ref: "#/components/responses/Frames"}
         default: {$ref: "#/components/responses/Problem"}
@@ -196,6 +197,7 @@ paths:
         - $ref: "#/components/parameters/Revision"
         - $ref: "#/components/parameters/Regions"
         - $ref: "#/components/parameters/Box"
+        - {name: doubts, in: query, description: "Adds each track's bound, witnesses, `part_of` and ellipse without its extent, and each picture's `unheard`.", schema: {enum: [all]}}
       responses:
         "200": {$ref: "#/components/responses/Frames"}
         default: {$ref: "#/components/responses/Problem"}
@@ -806,6 +808,15 @@ paths:
           description: A majority has logged it.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Division"}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/found:
+    post:
+      tags: [administration]
+      operationId: found
+      summary: Let this node found a new cluster, if it is empty and hears of none
+      responses:
+        "200": {description: Whether the node is a part of a cluster yet., content: {application/json: {schema: {properties: {founded: {type: boolean}}}}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/rebalance:

@@ -36,7 +36,7 @@ func init() {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Copy each node's folder in %[1]s to its machine, and run there:\n  coastpic node --config FOLDER/node.yaml\n"+
-				"Then check on them with:\n  coastpic status --cluster %[1]s\n"+
+				"If the cluster is new, found it. Then check on it:\n  coastpic found --cluster %[1]s\n  coastpic status --cluster %[1]s\n"+
 				"Keep the rest of %[1]s secret: it holds the tokens and the authority's key.\n", plan.Dir)
 			return proposeSectors(cmd.OutOrStdout(), plan.CoastFile)
 		},

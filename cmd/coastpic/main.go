@@ -29,7 +29,7 @@ var root = &cobra.Command{
 
 // chapters sorts the commands in the help by who needs them.
 var chapters = []struct{ title, commands string }{
-	{"Start", "demo up init node"},
+	{"Start", "demo up init node found"},
 	{"Connect sensors and displays", "site feed"},
 	{"Administer", "status credential logbook apply-sites remove-site quarantine release limits"},
 	{"Change the nodes", "add rebalance move drain divide"},

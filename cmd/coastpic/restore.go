@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/node"
 )
 
 func init() {
@@ -23,12 +25,15 @@ func init() {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			present, _ := os.ReadDir(dir) // it need not exist
 			for _, entry := range present {
-				if entry.Name() != archive.In("") && entry.Name() != credential.CopyFile { // which an interrupted restore has left
+				if !slices.Contains([]string{archive.In(""), credential.CopyFile, node.FoundingPermitFile}, entry.Name()) { // which an interrupted restore has left
 					return fmt.Errorf("%s holds %s: restore into an empty directory", dir, entry.Name())
 				}
 			}
 			// The credentials go first, so that no node can start with the history and without its revocations.
 			if err := copyCredentials(cmd, []string{from}, dir); err != nil {
+				return err
+			}
+			if err := node.PermitFounding(dir); err != nil {
 				return err
 			}
 			return copyHistory(cmd, func(progress func()) (archive.Copied, error) {

@@ -18,3 +18,7 @@ In case that file is lost as well, or cannot be written, an empty cluster waits 
 **Test.** `TestTheFirstThreeNodesOfAGrownClusterFoundNoOtherOnEmptyDisks`, which needs `-long` and failed first.
 
 **Attacked.** A restore without a node that had joined now waits for it, until that file is deleted or `admit` is run. The guide's steps say so.
+
+**Closed.** "No fix exists" assumed that empty nodes must found a cluster by themselves. They now need a permit, a file in the data directory that `coastpic found`, `restore`
+or a first `up` writes, and that a node removes once it knows its cluster. `init` writes none, since a copy of its folder is what a rebuilt node gets.
+`joined-NAME.json` and the wait of 2.5 s are deleted. The two tests differed only in whether that file was lost, so they are now one, which passes.

@@ -63,6 +63,9 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := permitIfNew(dir, members); err != nil {
+		return nil, err
+	}
 	for _, m := range members {
 		p, err := start(o.Program, dir, m)
 		if err != nil {

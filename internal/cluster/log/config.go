@@ -43,10 +43,8 @@ type Config struct {
 	// History says how far this node keeps the records of each log elsewhere. It may be nil.
 	History func() map[string]End
 
-	// JoinersFile, which must not be on the data's disk, notes the voters that Peers lacks. DialledWithin is how soon
-	// any of those would find this node. Both keep empty nodes from founding a second cluster, and are optional.
-	JoinersFile   string
-	DialledWithin time.Duration
+	// MayFound reports whether an administrator has said that the cluster is new. If it is nil, empty nodes may assume so.
+	MayFound func() bool
 
 	// TLS is mutual, for both ends of a connection. Its VerifyConnection is asked again about open ones, twice a second.
 	TLS *tls.Config

@@ -82,9 +82,8 @@ func (d directory) names(configured []string) []string {
 
 // keepDirectory makes the logs that the directory lists. On its leader, it also lists new nodes and configured logs.
 func (l *Log) keepDirectory(ctx context.Context) {
-	keepJoiners := l.joinerKeeper()
 	every(ctx, beatInterval, func() {
-		if keepJoiners(); !l.groups.started() {
+		if !l.groups.started() {
 			return
 		}
 		if l.peers.roster(directoryLog) == nil && l.whyNoDirectory() == nil {
@@ -119,14 +118,11 @@ func (l *Log) whyNoDirectory() error {
 	if silent := slices.DeleteFunc(l.config.voters(), isHeard); len(silent) > 0 {
 		return fmt.Errorf("its disk is empty, and only %v can say whether the cluster is new: start every node that node.yaml lists", silent)
 	}
-	if silent := slices.DeleteFunc(l.joinedVoters(), isHeard); len(silent) > 0 && !l.admitted() {
-		return fmt.Errorf("its disk is empty, and %v had joined its cluster: start them, or run `coastpic admit` if they are lost for good", silent)
-	}
-	if l.mayYetBeDialled() {
-		return errors.New("its disk is empty, and it waits a moment to hear whether the cluster is new")
-	}
 	if _, err := disk.Stat(filepath.Join(l.config.Dir, store.AsideFolder)); err == nil && !l.admitted() {
 		return errors.New("its logs were damaged, and no other node has any: `coastpic admit` goes on from the end of the history")
+	}
+	if l.config.MayFound != nil && !l.config.MayFound() && !l.admitted() {
+		return errors.New("its disk is empty, and it has heard of no cluster: start the other nodes, or run `coastpic found` if the cluster is new")
 	}
 	return l.whyNotAlone()
 }

@@ -43,7 +43,6 @@ type Config struct {
 
 	Host host.Host `json:"-"` // this machine, if nil
 
-	joinersFile string // beside the configuration
 }
 
 // Member is where one node can be reached.
@@ -94,7 +93,6 @@ func ReadConfig(path string) (Config, error) {
 	if err := c.Check(); err != nil {
 		return c, fmt.Errorf("%s: %w", path, err)
 	}
-	c.joinersFile = filepath.Join(filepath.Dir(path), "joined-"+c.Name+".json")
 	paths := []*string{
 		&c.DataDir, &c.Coast, &c.Land, &c.Chart, &c.Credentials,
 		&c.TLS.Authority, &c.TLS.Certificate, &c.TLS.Key, &c.TLS.PublicCertificate, &c.TLS.PublicKey,

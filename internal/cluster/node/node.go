@@ -99,7 +99,7 @@ func (n *node) logConfig(ctx context.Context) log.Config {
 		TLS:        n.identity.Mutual(n.ledger.CheckPeer),
 		StartAgain: func(why string) { n.startAgain(ctx, why) }, Host: n.host, Logger: n.logger,
 	}
-	c.JoinersFile, c.DialledWithin = n.config.joinersFile, 2500*time.Millisecond // the bus dials again each second
+	c.MayFound = n.mayFound
 	c.History = func() map[string]log.End { return archive.Ends(n.config.HistoryDir()) }
 	for _, s := range n.founding.Sectors {
 		c.Logs = append(c.Logs, s.ID)
@@ -130,6 +130,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	parts, stopParts := context.WithCancel(context.Background())
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { n.ledger.Run(parts, n.ownKey); return nil })
+	tasks.Go(func() error { n.spendFoundingPermit(ctx); return nil })
 	tasks.Go(func() error { n.followHearing(ctx); return nil })
 	tasks.Go(func() error { n.book.Run(parts); return nil })
 	tasks.Go(func() error { n.followCertificates(ctx); return nil })

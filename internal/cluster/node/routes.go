@@ -48,6 +48,7 @@ func (n *node) routes() map[string]http.HandlerFunc {
 		"PUT /v1/sites/{id}/limits":      g.admin(n.putLimits),
 		"PUT /v1/limits":                 g.admin(n.putLimits),
 
+		"POST /v1/found":                   n.found(g),
 		"POST /v1/move":                    g.admin(n.move),
 		"POST /v1/rebalance":               g.admin(n.rebalance),
 		"POST /v1/nodes/{node}/drain":      g.admin(n.drain),

@@ -44,7 +44,10 @@ type Cluster struct {
 func Start(t *testing.T, plan Plan) *Cluster {
 	t.Helper()
 	c := Install(t, plan)
-	for _, m := range c.Machines {
+	for i, m := range c.Machines {
+		if err := node.PermitFounding(c.DataDir(i)); err != nil {
+			t.Fatal(err)
+		}
 		m.Start()
 	}
 	c.AwaitReady()

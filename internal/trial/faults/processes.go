@@ -49,7 +49,7 @@ func (c *processes) start(o Options, described coast.Coast) error {
 		return err
 	}
 	for _, m := range c.machines {
-		if err := m.start(); err != nil {
+		if err := errors.Join(node.PermitFounding(m.dataDir()), m.start()); err != nil {
 			return err
 		}
 	}

@@ -75,6 +75,7 @@ func TestNothingIsDeletedWhenEveryClockLeaps(t *testing.T) {
 		c.Nodes[node].Command = slices.Concat([]string{"env", "COASTPIC_CLOCK_STEP_FILE=" + step}, c.Nodes[node].Command)
 	}
 	c.Restart(0, 1, 2)
+	coastpic(t, "found", "--cluster", c.Dir)
 	c.AwaitReady(0, 1, 2)
 
 	scan := scanAt("west", time.Now().UnixMilli())

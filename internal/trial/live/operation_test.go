@@ -109,6 +109,12 @@ func TestInitMakesAClusterThatSpeaksOnlyTLS(t *testing.T) {
 	for _, name := range names {
 		rig.StartProcess(t, []string{rig.Program, "node", "--config", filepath.Join(dir, name, "node.yaml")}, filepath.Join(dir, name+".log"))
 	}
+	stranger := exec.Command(rig.Program, "found", "--cluster", dir)
+	stranger.Env = append(stranger.Environ(), "COASTPIC_TOKEN="+must(client.ReadCluster(filepath.Join(dir, "cluster.json"))).ConsoleToken)
+	if output, err := stranger.CombinedOutput(); err == nil || !strings.Contains(string(output), "needs the role admin") {
+		t.Fatalf("founding with a console's token gave %v: %s", err, output)
+	}
+	coastpic(t, "found", "--cluster", dir)
 	rig.Await(t, "status to succeed", func() error {
 		if output, err := exec.Command(rig.Program, "status", "--cluster", dir).CombinedOutput(); err != nil {
 			return fmt.Errorf("%w: %s", err, output)

@@ -16,7 +16,6 @@ import (
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/cluster/ports"
 	"coastpic/internal/cluster/setup"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -103,6 +102,7 @@ func TestADiskFromBeforeTheClusterBeganAnewReplacesNothing(t *testing.T) {
 		must(0, os.RemoveAll(n.DataDir))
 	}
 	c.Restart(0, 1, 2)
+	coastpic(t, "found", "--cluster", c.Dir)
 	c.AwaitReady(0, 1, 2)
 	traffic := startTraffic(t, c)
 	traffic.awaitMore(t, 12)
@@ -179,17 +179,6 @@ func TestTheFirstNodeOfAGrownClusterFoundsNoOtherOnAnEmptyDisk(t *testing.T) {
 func TestTheFirstThreeNodesOfAGrownClusterFoundNoOtherOnEmptyDisks(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	emptyTheFirstThree(t, false)
-}
-
-func TestTheFirstThreeNodesOfAGrownClusterFoundNoOtherThoughTheirFoldersAreLostToo(t *testing.T) {
-	takesLong(t)
-	t.Parallel()
-	known.Bug(t, "L-26")
-	emptyTheFirstThree(t, true)
-}
-
-func emptyTheFirstThree(t *testing.T, withNotes bool) {
 	c, first := rig.Start(t, sound, 3), map[string][]byte{}
 	for _, n := range c.Nodes {
 		path := filepath.Join(c.Dir, n.Name, "node.yaml")
@@ -206,9 +195,7 @@ func emptyTheFirstThree(t *testing.T, withNotes bool) {
 	}
 	c.Kill(0, 1, 2)
 	for _, n := range c.Nodes[:3] {
-		if must(0, os.RemoveAll(n.DataDir)); withNotes {
-			must(0, os.Remove(filepath.Join(c.Dir, n.Name, "joined-"+n.Name+".json")))
-		}
+		must(0, os.RemoveAll(n.DataDir))
 	}
 	c.Signal(syscall.SIGSTOP, 3, 4, 5)
 	c.Restart(0, 1, 2)

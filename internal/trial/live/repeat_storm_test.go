@@ -68,6 +68,7 @@ func startRefusingNode(t *testing.T, sites int) launch.Manifest {
 	}
 	coastpic(t, "init", "--coast", coastFile, "--settings", settings, "--dir", folder, "--node", "n1="+ports.Loopback(ports.Reserve(3)))
 	rig.StartProcess(t, []string{rig.Program, "node", "--config", filepath.Join(folder, "n1", "node.yaml")}, filepath.Join(dir, "node.log"))
+	coastpic(t, "found", "--cluster", folder)
 	m, err := launch.ReadManifest(folder)
 	if err != nil {
 		t.Fatal(err)

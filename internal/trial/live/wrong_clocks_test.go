@@ -122,6 +122,7 @@ func TestAfterAPowerCutTheSitesDecideWhetherTheClocksAreRight(t *testing.T) {
 		c.Nodes[node].Command = append([]string{"env", "COASTPIC_CLOCK_STEP_FILE=" + step}, c.Nodes[node].Command...)
 	}
 	c.Restart(0, 1, 2)
+	coastpic(t, "found", "--cluster", c.Dir)
 	c.AwaitReady(0, 1, 2)
 	for _, n := range c.Nodes {
 		rig.Await(t, "the time to be saved", func() error { _, err := os.Stat(filepath.Join(n.DataDir, "log", "clock")); return err })
