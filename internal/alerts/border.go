@@ -118,7 +118,7 @@ func (f *fleet) isPrivate(id string) bool {
 	return followed && f.vessels[i].Private
 }
 
-// Half returns what one half of a dividing sector keeps: all the acts and calls, and the alerts and lost vessels within its waters.
+// Half returns what one half of a dividing sector keeps: all the acts, and the alerts and lost vessels within its waters.
 func (m *Memory) Half(within func(lat, lon float64) bool) *Memory {
 	half := *m
 	half.Raised = slices.DeleteFunc(slices.Clone(m.Raised), func(a *api.Alert) bool { return !m.isWithin(a, within) })
@@ -132,9 +132,6 @@ func (m *Memory) Half(within func(lat, lon float64) bool) *Memory {
 
 // isWithin goes by where an open alert's vessel is now, since that half will own it.
 func (m *Memory) isWithin(alert *api.Alert, within func(lat, lon float64) bool) bool {
-	if alert.Caller != nil { // it may lie in neither half
-		return true
-	}
 	if alert.EndedMs != 0 {
 		return within(alert.Lat, alert.Lon)
 	}

@@ -69,8 +69,6 @@ func (f *Fold) add(a api.Alert) *copies {
 func (c copies) covers(a *api.Alert) bool {
 	first := &c[0]
 	switch {
-	case first.ID == a.ID && first.Lat == a.Lat: // both halves of a divided sector have it
-		return true
 	case first.Caller.Kind != a.Caller.Kind, first.Caller.Text != a.Caller.Text && a.Caller.Kind != api.BeaconCall:
 		return false
 	case a.Rank < first.Rank, first.EndedMs != 0 && first.EndedMs <= a.RaisedMs:
@@ -96,7 +94,7 @@ func (c copies) asOne() api.Alert {
 	one := *best
 	for i := range c {
 		other := &c[i]
-		if other.ID != one.ID && !slices.Contains(one.Folded, other.ID) {
+		if other.ID != one.ID {
 			one.Folded = append(slices.Clip(one.Folded), other.ID)
 		}
 		if one.Acknowledged = cmp.Or(one.Acknowledged, other.Acknowledged); len(one.Tracks) == 0 {

@@ -459,7 +459,7 @@ func TestAShipThatIsNotUnderCommandKeepsAnAlertAcrossABorder(t *testing.T) {
 	}
 }
 
-func TestACallThatWasOwedAtADivisionHasOneAlert(t *testing.T) {
+func TestOnlyOneHalfRaisesACallThatWasOwedAtADivision(t *testing.T) {
 	sector.PanicAt(t, "poison", true, true)
 	p := newPair(halvedCoast(), promptly)
 	p.apply(0, milliseconds(0), sector.Record{Act: &api.Act{ID: "divide", Kind: api.Divide, Sector: "s1"}})
@@ -478,7 +478,7 @@ func TestACallThatWasOwedAtADivisionHasOneAlert(t *testing.T) {
 		memory, _ := cutAt(cuts, 48, 0).Watch()
 		raised = append(raised, slices.DeleteFunc(memory.Alerts(alerts.Now), func(a api.Alert) bool { return a.Kind != api.AlertDistress })...)
 	}
-	if raised = alerts.Folded(raised); len(raised) != 1 {
+	if len(raised) != 1 {
 		t.Errorf("the call raised %d alerts", len(raised))
 	}
 }

@@ -169,12 +169,14 @@ func (w *watch) beginAnew() {
 	})
 }
 
-// halve leaves the watch with the alerts within the waters of one half of a sector that divides.
-// Both halves keep the calls, which may lie in neither.
+// halve leaves the watch with the alerts and the calls within the waters of one half of a sector that divides.
 func (w *watch) halve(within func(lat, lon float64) bool) {
+	w.Calls = slices.DeleteFunc(slices.Clone(w.Calls), func(c pendingCall) bool { return !within(c.Lat, c.Lon) })
 	before := w.step
 	w.step = sync.OnceValue(func() watched {
-		return watched{memory: before().memory.Half(within), owed: before().owed}
+		owed := before().owed
+		owed.calls = slices.DeleteFunc(slices.Clone(owed.calls), func(c alerts.Call) bool { return !within(c.Lat, c.Lon) })
+		return watched{memory: before().memory.Half(within), owed: owed}
 	})
 }
 

@@ -115,7 +115,7 @@ func onceEach(all []api.Alert) (joined []api.Alert) {
 	joined = all[:0]
 	for _, alert := range all {
 		n := name{alert.ID, alert.Lat, alert.Lon}
-		if i, listed := places[n]; listed && alert.Caller == nil { // both follow a call: see alerts.Folded
+		if i, listed := places[n]; listed {
 			joined[i].EndedMs, joined[i].Acknowledged = max(joined[i].EndedMs, alert.EndedMs), cmp.Or(joined[i].Acknowledged, alert.Acknowledged)
 			continue
 		}
