@@ -29,7 +29,10 @@ const (
 	defaultPatience = 1500 * time.Millisecond
 )
 
-var errSilent = errors.New("the node was silent for too long")
+var (
+	errSilent = errors.New("the node was silent for too long")
+	errNoRoom = errors.New("the link is full of newer scans")
+)
 
 // Config says where a cluster is and how to speak to it.
 type Config struct {
@@ -46,6 +49,7 @@ type Config struct {
 	// Patience is how long a node may be silent before the next is tried. A dead machine sends no
 	// reset, so only this finds it out. The default, 1.5 s, is just over the time between pictures.
 	// While answers are slow the client waits up to eight times as long for them to begin.
+	// Time on a long or thin link is not held against a node, so such a link needs no other value.
 	Patience time.Duration
 	// OnFailure, if set, hears of each failed attempt, on the goroutine that made it.
 	OnFailure func(error)
@@ -57,10 +61,14 @@ type Config struct {
 
 // Client is one site's or one console's connection. It may be used by many goroutines.
 type Client struct {
-	config  Config
-	http    *http.Client
-	current atomic.Int64 // the node in use, modulo their number
-	step    int64        // to the next
+	config    Config
+	http      *http.Client
+	transport *http.Transport // of http
+	spare     *http.Transport // never used itself: a copy of it makes a new connection
+	paths     []*path
+	window    *window
+	current   atomic.Int64 // the node in use, modulo their number
+	step      int64        // to the next
 	// wait is how long an answer may take to begin. Were it fixed, a cluster that fell that far behind
 	// would see every request abandoned and sent again, and would never catch up.
 	wait      atomic.Int64
@@ -106,8 +114,14 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport.DialContext = dialLines(transport.DialContext)
-	c := &Client{config: config, http: &http.Client{Transport: transport}, repeating: make(chan struct{}, 1)}
+	transport.DialContext, transport.TLSHandshakeTimeout = dialLines(transport.DialContext), longestSilence
+	c := &Client{
+		config: config, http: &http.Client{Transport: transport}, transport: transport, spare: transport.Clone(),
+		window: newWindow(), repeating: make(chan struct{}, 1),
+	}
+	for i := range config.URLs {
+		c.paths = append(c.paths, &path{node: c.node(int64(i))}, &path{node: c.node(int64(i)), fresh: true})
+	}
 	c.current.Store(int64(max(config.First, 0)))
 	// Half go round the other way, or all of a failed node's clients would land on one other.
 	if c.step = 1; config.First/len(config.URLs)%2 == 1 {
@@ -151,6 +165,7 @@ type request struct {
 	lastID     string
 	patience   time.Duration // if not the client's
 	overdue    *overdue      // of a stream
+	connected  func()        // if set, is called when it has a connection
 }
 
 // send makes a request and, unless the status is an error, hands its answer to read.
@@ -158,31 +173,28 @@ func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	p := &pulse{client: c, node: r.node, ctx: ctx, giveUp: cancel}
-	defer p.checkLine(r)
+	defer p.checkLine()
 	method := http.MethodGet
 	if r.body != nil {
 		method = http.MethodPost
 	}
-	out, err := http.NewRequestWithContext(traceLine(ctx, &p.line), method, r.node+r.path, bytes.NewReader(r.body))
+	out, err := http.NewRequestWithContext(p.trace(r), method, r.node+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return err
 	}
 	out.Header = c.header(r)
-	start := time.Now()
-	alarm := time.AfterFunc(cmp.Or(r.patience, time.Duration(c.wait.Load())), func() { cancel(errSilent) })
-	defer alarm.Stop()
 	answer, err := c.begin(out, r, p)
-	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
-		err = errSilent // HTTP/2 says only that the request was cancelled
-	}
-	if r.patience == 0 && (err == nil || errors.Is(err, errSilent)) {
-		c.expect(time.Since(start))
-	}
 	if err != nil {
 		return err
 	}
 	defer answer.Body.Close()
-	body := &watchedReader{answer.Body, alarm, cmp.Or(r.patience, c.config.Patience), p}
+	patience := cmp.Or(r.patience, c.config.Patience)
+	if r.body != nil {
+		patience = time.Duration(c.wait.Load())
+	}
+	alarm := time.AfterFunc(patience, func() { cancel(errSilent) })
+	defer alarm.Stop()
+	body := &watchedReader{answer.Body, alarm, patience, p}
 	if answer.StatusCode != http.StatusOK {
 		const mostBytes = 16 << 20
 		text, err := io.ReadAll(io.LimitReader(body, mostBytes))
@@ -194,16 +206,37 @@ func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error
 	return read(body)
 }
 
-// begin waits for an answer to begin. While posts are slow it takes no pulse: on a thin link that would wait behind the scan.
+// begin waits for an answer to begin. The wait stands still while the pulse is taken, since that time is the link's.
 func (c *Client) begin(out *http.Request, r request, p *pulse) (*http.Response, error) {
-	if r.overdue != nil {
+	start, wait := time.Now(), cmp.Or(r.patience, time.Duration(c.wait.Load()))
+	overdueAfter := wait / 5
+	if r.body != nil && wait > c.config.Patience {
+		overdueAfter += wait / 2 // what the last answer took
+	}
+	begun := make(chan struct{})
+	defer close(begun)
+	defer time.AfterFunc(overdueAfter, func() {
+		if r.patience == 0 {
+			p.takeWithin(wait)
+		}
+		select {
+		case <-time.After(wait - overdueAfter):
+			p.giveUp(errSilent)
+		case <-begun:
+		}
+	}).Stop()
+	answer, err := c.http.Do(out)
+	if p.signs.Add(1); r.overdue != nil {
 		r.overdue.pulse.Store(p)
 	}
-	if wait := time.Duration(c.wait.Load()); r.patience == 0 && (r.body == nil || wait <= c.config.Patience) {
-		defer time.AfterFunc(wait/5, p.take).Stop()
+	took := time.Since(start)
+	if err != nil && errors.Is(context.Cause(p.ctx), errSilent) {
+		err, took = errSilent, min(took, wait) // HTTP/2 says only that the request was cancelled
 	}
-	defer p.signs.Add(1)
-	return c.http.Do(out)
+	if r.patience == 0 && (err == nil || errors.Is(err, errSilent)) {
+		c.expect(took)
+	}
+	return answer, err
 }
 
 func (c *Client) header(r request) http.Header {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -68,9 +69,30 @@ func (r round) hopeless() bool {
 	return refused == len(r) || denied > len(r)/2
 }
 
+func (c *Client) node(index int64) string {
+	return strings.TrimSuffix(c.config.URLs[index%int64(len(c.config.URLs))], "/")
+}
+
+// next is the node to try after one has failed. After a silence, it is the first that has answered a probe meanwhile.
+func (c *Client) next(index int64, since time.Time, failure error) int64 {
+	for steps := int64(1); steps < int64(len(c.config.URLs)) && errors.Is(failure, errSilent); steps++ {
+		for _, p := range c.paths {
+			if _, answered := p.answeredSince(since); answered && p.node == c.node(index+steps*c.step) {
+				return index + steps*c.step
+			}
+		}
+	}
+	return index + c.step
+}
+
 // persist calls attempt with one node's URL after another, until it succeeds or fails for good.
 // One failure may be one node's, so the next is tried at once. After more it pauses, for longer each time.
 func (c *Client) persist(ctx context.Context, attempt func(node string) error) error {
+	return c.persistUntil(ctx, time.Time{}, attempt)
+}
+
+// persistUntil does not try again after a time, unless that is zero.
+func (c *Client) persistUntil(ctx context.Context, until time.Time, attempt func(node string) error) error {
 	nodes := int64(len(c.config.URLs))
 	failures := make(round, nodes)
 	for pause := time.Duration(0); ; pause = min(max(2*pause, firstPause), longestPause) {
@@ -78,7 +100,7 @@ func (c *Client) persist(ctx context.Context, attempt func(node string) error) e
 		for refuses(failures[index%nodes]) { // other requests have come round to it again
 			index += c.step
 		}
-		node := strings.TrimSuffix(c.config.URLs[index%nodes], "/")
+		node := c.node(index)
 		err := attempt(node)
 		if lasting(err) && !inNodesWords(err) { // a proxy may refuse what the other nodes would take
 			c.current.CompareAndSwap(index, index+c.step)
@@ -86,9 +108,12 @@ func (c *Client) persist(ctx context.Context, attempt func(node string) error) e
 		if err == nil || lasting(err) {
 			return err
 		}
+		if errors.Is(err, errNoRoom) {
+			return errors.Join(cmp.Or(ctx.Err(), context.DeadlineExceeded), err)
+		}
 		// Also at a deadline, or callers with short ones would never leave a dead node.
 		if !errors.Is(ctx.Err(), context.Canceled) {
-			c.current.CompareAndSwap(index, index+c.step) // requests that fail together move on by one node, not by one each
+			c.current.CompareAndSwap(index, c.next(index, start, err)) // requests that fail together move on by one node, not by one each
 		}
 		if err = fmt.Errorf("%s: %w", node, err); ctx.Err() != nil {
 			return errors.Join(ctx.Err(), err, failures.refusal())
@@ -104,6 +129,9 @@ func (c *Client) persist(ctx context.Context, attempt func(node string) error) e
 		}
 		if c.config.OnFailure != nil {
 			c.config.OnFailure(err)
+		}
+		if !until.IsZero() && time.Now().After(until) {
+			return errors.Join(context.DeadlineExceeded, err, failures.refusal())
 		}
 		if time.Since(start) > longestPause {
 			pause = 0 // a long attempt was pause enough

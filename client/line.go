@@ -3,18 +3,16 @@ package client
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
-	"net/http/httptrace"
 	"sync/atomic"
 )
 
-// line is a connection that knows whether it has heard anything. When a router restarts, those through it die and nobody
-// is told. HTTP/1.1 closes a connection when its request is given up, but HTTP/2 would go on using it for minutes.
+// line is a connection that counts what has crossed it, so that a slow one can be told from a dead one.
 type line struct {
 	net.Conn
-	heard    atomic.Int64 // bytes
-	checking atomic.Bool
+	heard, written atomic.Int64 // bytes
+	shared         atomic.Bool  // by many requests, over HTTP/2
+	checking       atomic.Bool
 }
 
 type dialer = func(ctx context.Context, network, address string) (net.Conn, error)
@@ -29,14 +27,17 @@ func dialLines(dial dialer) dialer {
 	}
 }
 
-// traceLine has a request note its line, if that speaks HTTP/2.
-func traceLine(ctx context.Context, into *atomic.Pointer[line]) context.Context {
-	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
-		if secure, ok := got.Conn.(*tls.Conn); ok && secure.ConnectionState().NegotiatedProtocol == "h2" {
-			l, _ := secure.NetConn().(*line) // or it is inside a proxy's TLS
-			into.Store(l)
-		}
-	}})
+// lineOf returns the line under a connection, or nil if that is inside a proxy's TLS.
+func lineOf(conn net.Conn) *line {
+	secure, isSecure := conn.(*tls.Conn)
+	if isSecure {
+		conn = secure.NetConn()
+	}
+	l, _ := conn.(*line)
+	if l != nil && isSecure {
+		l.shared.Store(secure.ConnectionState().NegotiatedProtocol == "h2")
+	}
+	return l
 }
 
 func (l *line) Read(p []byte) (int, error) {
@@ -45,25 +46,27 @@ func (l *line) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (l *line) heardSoFar() int64 {
-	if l == nil {
-		return 0
-	}
-	return l.heard.Load()
+func (l *line) Write(p []byte) (int, error) {
+	n, err := l.Conn.Write(p)
+	l.written.Add(int64(n))
+	return n, err
 }
 
-// closeIfSilent closes the line if nothing at all comes while its node is asked a question. A node that is
-// only busy answers, and one behind a thin link acknowledges what went before, so neither costs a new handshake.
-func (l *line) closeIfSilent(ask func() error) {
-	if !l.checking.CompareAndSwap(false, true) {
-		return
-	}
-	defer l.checking.Store(false)
-	if heard := l.heard.Load(); !errors.Is(ask(), errSilent) || l.heard.Load() != heard {
-		return
-	}
+// delivered is how many bytes the other end has acknowledged. Where the system does not say, it is those written.
+func (l *line) delivered() int64 {
+	bytes := l.written.Load()
 	if tcp, ok := l.Conn.(*net.TCPConn); ok {
-		_ = tcp.SetLinger(0) // or what was given up on would still cross the link, ahead of what matters
+		if raw, err := tcp.SyscallConn(); err == nil {
+			_ = raw.Control(func(socket uintptr) { bytes -= unacknowledgedBytes(socket) }) // a closed one holds none
+		}
+	}
+	return bytes
+}
+
+// drop closes the line at once, or what was given up on would still cross the link, ahead of what matters.
+func (l *line) drop() {
+	if tcp, ok := l.Conn.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0)
 	}
 	_ = l.Close()
 }

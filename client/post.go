@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -20,7 +21,15 @@ import (
 // report that an earlier attempt saved comes back as a duplicate, and counts once.
 //
 // After an error any of the reports may be saved or not, unless it is a [StatusError] below 500.
+//
+// Post each scan on a goroutine of its own. On a link that cannot carry them all, calls for help go first, and then the newest.
 func (c *Client) Post(ctx context.Context, scan *api.Scan) (*api.Acknowledgement, error) {
+	return c.PostUntil(ctx, scan, time.Time{})
+}
+
+// PostUntil is [Client.Post], but stops trying again after a time, with [context.DeadlineExceeded].
+// Unlike a context's deadline, that time does not end an attempt that is still getting through.
+func (c *Client) PostUntil(ctx context.Context, scan *api.Scan, until time.Time) (*api.Acknowledgement, error) {
 	r := request{path: "/v1/scans", form: c.form()}
 	if c.config.JSON {
 		r.body = scan.AppendJSON(make([]byte, 0, typicalJSONReportBytes*len(scan.Tracks)))
@@ -33,9 +42,15 @@ func (c *Client) Post(ctx context.Context, scan *api.Scan) (*api.Acknowledgement
 	ack := new(api.Acknowledgement)
 	leaveTurn := func() {}
 	defer func() { leaveTurn() }()
-	err := c.persist(ctx, func(node string) error {
-		r.node = node
-		err := c.send(ctx, r, func(body io.Reader) error { return readVerdicts(body, r.form, scan, ack) })
+	err := c.persistUntil(ctx, until, func(node string) error {
+		place, err := c.window.enter(ctx, until, rankOf(scan), len(r.body))
+		if err != nil {
+			return err
+		}
+		setOut := time.Now()
+		r.node, r.connected = node, func() { setOut = time.Now() }
+		err = c.send(ctx, r, func(body io.Reader) error { return readVerdicts(body, r.form, scan, ack) })
+		c.window.leave(place, time.Since(setOut), err == nil)
 		leaveTurn()
 		refusal, refused := errors.AsType[*StatusError](err)
 		if refused && (refusal.Status == http.StatusNotFound || refusal.Status == http.StatusMethodNotAllowed) {
@@ -53,6 +68,13 @@ func (c *Client) Post(ctx context.Context, scan *api.Scan) (*api.Acknowledgement
 		return nil, err
 	}
 	return ack, nil
+}
+
+func rankOf(scan *api.Scan) int64 {
+	if len(scan.Calls) > 0 {
+		return urgent
+	}
+	return scan.TimeMs
 }
 
 // readVerdicts fails unless every report has one. In the binary form even an empty body, such as a proxy may give, is an acknowledgement.

@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 	"errors"
-	"io"
+	"net/http/httptrace"
 	"sync/atomic"
 	"time"
 
@@ -21,36 +21,102 @@ type pulse struct {
 	ctx    context.Context
 	giveUp context.CancelCauseFunc
 
-	signs  atomic.Int64 // of life: parts of the answer. It is odd while the caller is busy with one.
-	taking atomic.Bool
-	line   atomic.Pointer[line] // once the request has one that it shares with others
+	signs   atomic.Int64 // of life: parts of the answer. It is odd while the caller is busy with one.
+	taking  atomic.Bool
+	line    atomic.Pointer[line] // once the request has one
+	written atomic.Bool          // all of the request is, to its line
 }
 
-func (p *pulse) take() {
-	if p.ctx.Err() != nil || !p.taking.CompareAndSwap(false, true) {
+// trace has a request tell the pulse how far it has got.
+func (p *pulse) trace(r request) context.Context {
+	return httptrace.WithClientTrace(p.ctx, &httptrace.ClientTrace{
+		GotConn: func(got httptrace.GotConnInfo) {
+			if p.line.Store(lineOf(got.Conn)); r.connected != nil {
+				r.connected()
+			}
+		},
+		WroteRequest: func(httptrace.WroteRequestInfo) { p.written.Store(true) },
+	})
+}
+
+func (p *pulse) take() { p.takeWithin(time.Duration(p.client.wait.Load())) }
+
+// takeWithin returns once the node has the whole request and has shown that it is alive, or the request has ended.
+// It gives the request up if nothing moves for a third of the wait, on a link that works.
+func (p *pulse) takeWithin(wait time.Duration) {
+	if !p.taking.CompareAndSwap(false, true) {
 		return
 	}
 	defer p.taking.Store(false)
-	signs, line := p.signs.Load(), p.line.Load()
-	heard := line.heardSoFar() // on a thin link the question waits behind a scan, whose parts the node acknowledges meanwhile
-	err := p.client.askAlive(p.ctx, p.node, time.Duration(p.client.wait.Load())/3)
-	if errors.Is(err, errSilent) && p.signs.Load() == signs && signs%2 == 0 && line.heardSoFar() == heard {
-		p.giveUp(errSilent)
+	var alive chan struct{}
+	signs, moved := p.signs.Load(), progress{at: time.Now()}
+	ticks := time.Tick(max(wait/24, time.Millisecond))
+	for signs%2 == 0 && p.signs.Load() == signs && p.ctx.Err() == nil {
+		if delivered := moved.look(p); delivered && alive == nil {
+			alive = make(chan struct{})
+			go func() {
+				defer close(alive)
+				_, _ = p.client.askAlive(p.ctx, p.client.transport, p.node) // a refusal is not silence either
+			}()
+		}
+		if p.client.isDead(p.ctx, p.node, moved.at, wait) {
+			p.giveUp(errSilent)
+			return
+		}
+		select {
+		case <-alive:
+			return
+		case <-p.ctx.Done():
+		case <-ticks:
+		}
 	}
 }
 
-const alivePath = "/healthz"
-
-func (c *Client) askAlive(ctx context.Context, node string, patience time.Duration) error {
-	return c.send(ctx, request{node: node, path: alivePath, patience: patience}, func(io.Reader) error { return nil })
+// progress is what has crossed a request's line: anything inwards, and outwards only up to the request's end, since the
+// machine of a frozen node goes on acknowledging whatever follows.
+type progress struct {
+	bytes, endBytes int64
+	looked          bool
+	at              time.Time // when it last moved
 }
 
-// checkLine is for when a request has ended. If it went unanswered, its connection may have died in silence.
-func (p *pulse) checkLine(r request) {
-	cause, line := context.Cause(p.ctx), p.line.Load()
-	if line != nil && r.path != alivePath && (errors.Is(cause, errSilent) || errors.Is(cause, context.DeadlineExceeded)) {
-		go line.closeIfSilent(func() error { return p.client.askAlive(context.Background(), p.node, p.client.config.Patience) })
+// look reports whether all of the request has been delivered.
+func (g *progress) look(p *pulse) (delivered bool) {
+	var bytes int64
+	delivered = p.written.Load()
+	if l := p.line.Load(); l != nil {
+		if delivered && g.endBytes == 0 {
+			g.endBytes = l.written.Load()
+		}
+		if bytes = l.delivered(); delivered {
+			bytes, delivered = min(bytes, g.endBytes), bytes >= g.endBytes
+		}
+		bytes += l.heard.Load()
 	}
+	if g.looked && bytes != g.bytes {
+		g.at = time.Now()
+	}
+	g.bytes, g.looked = bytes, true
+	return delivered
+}
+
+// checkLine is for when a request has ended. If it went unanswered, its connection may have died in silence, as when a router
+// restarts. HTTP/1.1 closes a connection when its request is given up, but HTTP/2 would go on using it for minutes.
+func (p *pulse) checkLine() {
+	cause, l := context.Cause(p.ctx), p.line.Load()
+	unanswered := errors.Is(cause, errSilent) || errors.Is(cause, context.DeadlineExceeded)
+	if !unanswered || l == nil || !l.shared.Load() || !l.checking.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer l.checking.Store(false)
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		check := &pulse{client: p.client, node: p.node, ctx: ctx, giveUp: func(error) { l.drop() }}
+		check.line.Store(l)
+		check.written.Store(true)
+		check.takeWithin(3 * p.client.config.Patience) // so that a node that is only busy is spared a new handshake
+	}()
 }
 
 // overdue takes a stream's pulse when any of its regions is late with a picture. The stream as a whole

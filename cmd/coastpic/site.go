@@ -53,7 +53,7 @@ func init() {
 	// radar and ASTERIX. Turn it on until the sensor's clock is mended (journal/bugs/E-12-agents-clock.md).
 	flags.BoolVar(&f.OwnClock, "own-clock", false, "time a live feed by its arrival, because its own clock is wrong")
 	flags.TimeVar(&f.Start, "start", time.Time{}, []string{time.RFC3339}, "when a recording begins, as 2027-01-31T12:00:00Z, so that agents agree (default now)")
-	flags.DurationVar(&f.patience, "patience", 2*time.Second, "how long a node may take over a scan before the next is tried")
+	flags.DurationVar(&f.patience, "patience", 2*time.Second, "how long a node may take over a scan before the next is tried; time on the link does not count")
 	// It lets a monitor see the backlog; no gain was measured. Off, since it opens a port that asks for no credential. Set it on a trusted network
 	// (journal/agent-outages.md).
 	flags.StringVar(&f.metricsAddress, "metrics", "", "HOST:PORT at which to serve /metrics, without a credential")

@@ -62,6 +62,7 @@ type agent struct {
 func Run(ctx context.Context, config Config) (err error) {
 	a := &agent{Config: config, plot: newPlot(config.Format), tally: newTally(config.Logger), stored: make(chan struct{}, 1)}
 	a.Cluster.Compress = true
+	a.Cluster.OnFailure = func(err error) { a.tally.linkFailures.note("a node gave no verdicts", "error", err) }
 	if a.client, err = client.New(a.Cluster); err != nil {
 		return err
 	}
@@ -162,7 +163,7 @@ func (a *agent) refuse(why error) { a.tally.unusedFixes.note("a fix is not used"
 
 // scan stores the reports that are due. With none, and a sensor that is watching, it says so with an empty scan.
 func (a *agent) scan(timeMs int64, watching bool) {
-	const mostReportsInPart = 1000 // some 50 kB, which a thin link can carry within the client's patience
+	const mostReportsInPart = 1000 // some 50 kB, which a thin link can carry in time to count
 	parts := slices.Collect(slices.Chunk(a.plot.reports(timeMs), mostReportsInPart))
 	if len(parts) == 0 && watching {
 		parts = [][]api.Report{nil}

@@ -15,37 +15,31 @@ const (
 	failurePause = time.Second
 	// The spool is looked at this often even if nothing happens, as scans grow old or are due again.
 	lookAgain = 250 * time.Millisecond
+	// This bounds memory. It is 20 s of the largest site's scans, in their parts.
+	mostAtOnce = 240
 )
 
-type outcome struct {
-	live, answered bool
-	took           time.Duration
-}
+type outcome struct{ live, answered bool }
 
-// send posts what the spool holds, until the context ends, or until finished is closed and the spool
-// is empty. Scans that can still count go first, the newest foremost. The backlog goes one scan at
+// send posts what the spool holds, until the context ends, or until finished is closed and the spool is empty.
+// Whatever can still count goes to the client at once, which fits it to the link. The backlog goes one scan at
 // a time, and only while the link has shown that it works and no live scan waits.
 func (a *agent) send(ctx context.Context, finished <-chan struct{}) {
-	outcomes := make(chan outcome, mostAtOnce+1)
-	window := newWindow(a.Cluster.Patience)
+	outcomes := make(chan outcome)
 	live, backlog, flowing, last := 0, 0, false, false
 	start := func(entry *spool.Entry, isLive bool) {
-		go func() {
-			began := time.Now()
-			answered := a.post(ctx, entry)
-			outcomes <- outcome{isLive, answered, time.Since(began)}
-		}()
+		go func() { outcomes <- outcome{isLive, a.post(ctx, entry)} }()
 	}
 	for live+backlog > 0 || ctx.Err() == nil && (!last || a.spool.Status().Scans > 0) {
 		lateMs := time.Now().UnixMilli() - sector.LateAfterMs
-		for ; ctx.Err() == nil && live < window.scans; live++ {
+		for ; ctx.Err() == nil && live < mostAtOnce; live++ {
 			entry := a.spool.TakeLive(lateMs)
 			if entry == nil {
 				break
 			}
 			start(entry, true)
 		}
-		if ctx.Err() == nil && backlog == 0 && (live == 0 || flowing && live < window.scans) {
+		if ctx.Err() == nil && backlog == 0 && (live == 0 || flowing && !a.client.Congested()) {
 			if entry := a.spool.TakeBacklog(lateMs); entry != nil {
 				start(entry, false)
 				backlog++
@@ -55,7 +49,6 @@ func (a *agent) send(ctx context.Context, finished <-chan struct{}) {
 		case o := <-outcomes:
 			if flowing = o.answered; o.live {
 				live--
-				window.learn(o)
 			} else {
 				backlog--
 			}
@@ -67,8 +60,7 @@ func (a *agent) send(ctx context.Context, finished <-chan struct{}) {
 	}
 }
 
-// post reports whether a scan got its verdicts. It gives up on the first node that is silent, since by
-// then a newer scan matters more, and the client has moved on to the next node.
+// post reports whether a scan got its verdicts. One that can no longer count goes back to the spool when an attempt fails.
 func (a *agent) post(ctx context.Context, entry *spool.Entry) (answered bool) {
 	scan, err := a.spool.Read(entry)
 	if err != nil {
@@ -78,12 +70,11 @@ func (a *agent) post(ctx context.Context, entry *spool.Entry) (answered bool) {
 		}
 		return false
 	}
-	attempt, cancel := context.WithTimeout(ctx, a.Cluster.Patience)
-	defer cancel()
-	ack, err := a.client.Post(attempt, scan)
+	countsFor := min(time.Until(time.UnixMilli(entry.TimeMs)), 0) + sector.LateAfterMs*time.Millisecond
+	ack, err := a.client.PostUntil(ctx, scan, time.Now().Add(max(countsFor, a.Cluster.Patience)))
 	if err != nil {
 		// A wrong token or certificate is mended by a person, so the scan is kept for then.
-		refused := attempt.Err() == nil
+		refused := ctx.Err() == nil && !errors.Is(err, context.DeadlineExceeded)
 		if refused {
 			a.tally.linkFailures.note("the cluster refuses a scan, which is kept", "error", err)
 			sleep.For(ctx, failurePause)

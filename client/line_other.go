@@ -1,0 +1,5 @@
+//go:build !linux
+
+package client
+
+func unacknowledgedBytes(uintptr) int64 { return 0 }
