@@ -97,14 +97,14 @@ func (w *window) leave(p *place, took time.Duration, answered bool) {
 	}
 	w.underWayBytes -= p.bytes
 	switch {
-	case took >= tooSlow: // keep what the link carries in half that time
-		w.limitBytes = max(leastWindowBytes, int(float64(p.underWayBytes)*tooSlow.Seconds()/2/took.Seconds()))
+	case took >= tooSlow: // keep what the link carries in a quarter of that time, so that it may double once in safety
+		w.limitBytes = max(leastWindowBytes, int(float64(p.underWayBytes)*tooSlow.Seconds()/4/took.Seconds()))
 		w.best, w.queued = tooSlow, true
 	case answered:
 		const answersToForget = 256 // the link may have grown longer
 		w.best = min(took, w.best+(took-w.best)/answersToForget)
-		if w.queued = took > w.best+queuedAfter; !w.queued && w.limitBytes < 2*p.underWayBytes+p.bytes {
-			w.limitBytes += p.bytes
+		if w.queued = took > w.best+queuedAfter; !w.queued && w.limitBytes < 2*p.underWayBytes {
+			w.limitBytes = min(w.limitBytes+p.bytes, 2*p.underWayBytes)
 		}
 	}
 }

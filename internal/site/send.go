@@ -78,8 +78,6 @@ func (a *agent) post(ctx context.Context, entry *spool.Entry) (answered bool) {
 		if refused {
 			a.tally.linkFailures.note("the cluster refuses a scan, which is kept", "error", err)
 			sleep.For(ctx, failurePause)
-		} else if ctx.Err() == nil {
-			a.tally.linkFailures.note("a scan got no verdicts in time, and is kept", "error", err)
 		}
 		a.spool.Return(entry, refused)
 		return false
