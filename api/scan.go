@@ -19,6 +19,8 @@ type Scan struct {
 	TimeMs int64    `json:"time_ms"`
 	Tracks []Report `json:"tracks"`
 	Calls  []Call   `json:"calls,omitempty"`
+	// Untimed says that the site's sensor states no times, so that its positions may be older than they seem. It is not logged.
+	Untimed bool `json:"untimed,omitempty"`
 }
 
 // emptied returns a scan to decode into. It has this one's room for tracks, but only if that holds none.

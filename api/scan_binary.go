@@ -61,6 +61,9 @@ func (s *Scan) put(b []byte) []byte {
 	for i := range s.Calls {
 		b = s.Calls[i].put(b)
 	}
+	if s.Untimed {
+		b = putInteger(b, 5, 1)
+	}
 	return b
 }
 
@@ -88,6 +91,8 @@ func (s *Scan) take(data []byte, mostTracks int) error {
 			s.Tracks[len(s.Tracks)-1].take(w.bytes(), &names)
 		case callsField:
 			s.takeCall(&w)
+		case 5:
+			s.Untimed = w.integer() != 0
 		}
 	}
 	if w.err != nil {

@@ -54,6 +54,8 @@ func init() {
 	flags.StringVar(&config.GeoJSONAt, "geojson", "", "serve GeoJSON over HTTP at `HOST:PORT`")
 	flags.StringVar(&config.CoTAt, "cot", "", "serve Cursor-on-Target over TCP at `HOST:PORT`")
 	flags.StringSliceVar(&config.CoTTo, "cot-to", nil, "send Cursor-on-Target over UDP to `HOST:PORT`, which may be a multicast group")
+	flags.StringVar(&config.Multicast.Interface, "interface", "", "the network interface on which to send to multicast groups (default the one that the routes give)")
+	flags.Uint8Var(&config.Multicast.TTL, "multicast-ttl", 0, "one more than the routers that multicast may cross (default 1)")
 	// It lets a monitor see a stale feed; no gain was measured. Off, since it opens a port. Set it on a trusted network (journal/feeds.md).
 	flags.StringVar(&config.MetricsAt, "metrics", "", "serve Prometheus metrics at `HOST:PORT`")
 	root.AddCommand(command)

@@ -47,6 +47,7 @@ func init() {
 	flags := command.Flags()
 	flags.StringVar(&f.Site, "site", "", "the site's id in the coast file")
 	flags.StringVar(&f.From, "from", "", "tcp://HOST:PORT, udp://[ADDRESS]:PORT, a serial device, - for standard input, or a recording")
+	flags.StringVar(&f.Interface, "interface", "", "the network interface on which to join a multicast group (default the one that the routes give)")
 	flags.StringVar(&f.Dir, "dir", "", "the folder in which scans wait for their verdicts")
 	flags.Int64Var(&f.spoolMiB, "spool-mib", 1024, "the most that they may take; beyond it the oldest are dropped")
 	// It saves a feed whose reports would be refused or misplaced; the gain was not measured. Off, since it adds 3 s of doubt to each time of
@@ -103,9 +104,7 @@ type sensorFlags struct {
 
 func (s *sensorFlags) addTo(flags *pflag.FlagSet) {
 	flags.StringVar(&s.name, "format", "", "ais, radar (TTM and TLL) or asterix (CAT062)")
-	// It spares dark tracks on buoys; how many was not measured, and no journal entry is about it. Off, since each aid is then a track in the
-	// picture. Turn it on where radars see buoys that broadcast.
-	flags.BoolVar(&s.aids, "aids", false, "ais: report buoys and other real aids to navigation, so that their echoes are not taken for dark vessels")
+	flags.BoolVar(&s.aids, "aids", true, "ais: report buoys and other real aids to navigation, so that their echoes are not taken for dark vessels")
 	flags.Float64SliceVar(&s.antenna, "antenna", nil, "radar: its LAT,LON")
 	flags.Float64Var(&s.radar.Heading, "heading", radar.Typical.Heading, "radar: the true bearing from which relative ones count")
 	flags.Float64Var(&s.radar.RangeSigmaM, "range-sigma", radar.Typical.RangeSigmaM, "radar: its error in range, in metres")

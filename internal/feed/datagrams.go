@@ -23,7 +23,7 @@ type sender struct {
 	meter     meter
 }
 
-func newSender(addresses []string, m meter) (*sender, error) {
+func newSender(addresses []string, multicast Multicast, m meter) (*sender, error) {
 	s := &sender{meter: m}
 	for _, address := range addresses {
 		receiver, err := net.ResolveUDPAddr("udp", address)
@@ -33,8 +33,18 @@ func newSender(addresses []string, m meter) (*sender, error) {
 		s.receivers = append(s.receivers, receiver)
 	}
 	var err error
-	s.conn, err = net.ListenUDP("udp", nil)
-	return s, err
+	if s.conn, err = net.ListenUDP("udp", nil); err != nil {
+		return nil, err
+	}
+	for _, receiver := range s.receivers {
+		if receiver.IP.IsMulticast() && multicast != (Multicast{}) {
+			if err := multicast.apply(s.conn, receiver.IP); err != nil {
+				s.conn.Close()
+				return nil, fmt.Errorf("sending to the group %s: %w", receiver, err)
+			}
+		}
+	}
+	return s, nil
 }
 
 func (s *sender) send(datagrams [][]byte) {

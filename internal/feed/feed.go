@@ -24,9 +24,10 @@ import (
 type Config struct {
 	Box *coast.Bounds // nil for the whole coast
 
-	CAT062To []string // UDP receivers
-	Identity asterix.Identity
-	CoTTo    []string // UDP receivers
+	CAT062To  []string // UDP receivers
+	Identity  asterix.Identity
+	CoTTo     []string // UDP receivers
+	Multicast Multicast
 
 	// Addresses to listen at.
 	NMEAAt, CoTAt, GeoJSONAt, MetricsAt string

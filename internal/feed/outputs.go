@@ -54,7 +54,7 @@ func (f *feed) sendTo(ctx context.Context, format string, receivers []string, m 
 	if len(receivers) == 0 {
 		return nil
 	}
-	s, err := newSender(receivers, m)
+	s, err := newSender(receivers, f.Multicast, m)
 	if err != nil {
 		return fmt.Errorf("%s: %w", format, err)
 	}

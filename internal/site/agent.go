@@ -21,6 +21,7 @@ import (
 	"coastpic/api"
 	"coastpic/client"
 	"coastpic/internal/formats/fix"
+	"coastpic/internal/formats/radar"
 	"coastpic/internal/sector"
 	"coastpic/internal/site/spool"
 	"coastpic/internal/sleep"
@@ -32,6 +33,8 @@ type Config struct {
 	// From is tcp://HOST:PORT, udp://[ADDRESS]:PORT, a device or pipe, "-", or a file, which is replayed.
 	From   string
 	Format Format
+	// Interface names the network interface on which to join a multicast group.
+	Interface string
 	// OwnClock times a live feed by when it arrives, whatever it says.
 	OwnClock bool
 	// Start is when a recording begins. It is rounded down to a whole second.
@@ -53,9 +56,10 @@ type agent struct {
 	tally  *tally
 	stored chan struct{} // tells the sender of a new scan
 
-	formatFits  bool // the feed has given a fix
-	watch       stallWatch
-	unreadSince atomic.Pointer[time.Time] // from the feed, if its first frames were waiting for the agent
+	formatFits bool // the feed has given a fix
+	watch      stallWatch
+	backlog    atomic.Pointer[backlog] // from the feed, if its next frames may have been waiting for the agent
+	distress   distressWatch
 }
 
 // Run runs an agent until the context ends, or until its feed does and every scan has its verdicts.
@@ -72,7 +76,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer a.spool.Close()
 
-	figures := a.tally.figures(a.spool)
+	figures := a.tally.figures(a.spool, a.Format.reader.Omitted())
 	for _, f := range figures {
 		a.Metrics.MustRegister(f.collector(a.Site))
 	}
@@ -121,6 +125,9 @@ var errOtherFormat = errors.New("it is of another kind of sensor, and no target 
 func (a *agent) read(frame []byte, arrivedMs int64) ([]fix.Fix, sign) {
 	a.tally.frames.Add(1)
 	fixes, err := a.Format.reader.Read(frame, arrivedMs)
+	if err == nil && len(fixes) == 0 {
+		a.tally.otherFrames.Add(1)
+	}
 	a.formatFits = a.formatFits || len(fixes) > 0
 	if err == nil && len(fixes) == 0 && a.Format.foreign(frame) {
 		if a.formatFits { // two sensors share the feed
@@ -133,7 +140,7 @@ func (a *agent) read(frame []byte, arrivedMs int64) ([]fix.Fix, sign) {
 		switch {
 		case errors.Is(err, fix.ErrFragment): // as any receiver gives at the edge of its range
 			return fixes, refused
-		case errors.Is(err, errOtherFormat):
+		case errors.Is(err, errOtherFormat), errors.Is(err, radar.ErrMoving):
 			return fixes, missed
 		}
 		return fixes, a.Format.unusable(frame)
@@ -161,6 +168,19 @@ func (a *agent) hear(fixes []fix.Fix, shown sign, nowMs int64) sign {
 
 func (a *agent) refuse(why error) { a.tally.unusedFixes.note("a fix is not used", "error", why) }
 
+func (a *agent) hasNews() bool { return len(a.distress.waiting) > 0 || a.plot.hasNews() }
+
+func (a *agent) store(scan *api.Scan) {
+	scan.Site, scan.Untimed = a.Site, a.plot.isUntimed()
+	if err := a.spool.Put(scan); err != nil {
+		a.tally.diskFailures.note("a scan cannot be stored, and is lost unless it is sent in time", "error", err)
+	}
+	select {
+	case a.stored <- struct{}{}:
+	default:
+	}
+}
+
 // scan stores the reports that are due. With none, and a sensor that is watching, it says so with an empty scan.
 func (a *agent) scan(timeMs int64, watching bool) {
 	const mostReportsInPart = 1000 // some 50 kB, which a thin link can carry in time to count
@@ -169,14 +189,9 @@ func (a *agent) scan(timeMs int64, watching bool) {
 		parts = [][]api.Report{nil}
 	}
 	dropped := a.spool.Status().Dropped
+	a.scanCalls(timeMs)
 	for _, part := range parts {
-		if err := a.spool.Put(&api.Scan{Site: a.Site, TimeMs: timeMs, Tracks: part}); err != nil {
-			a.tally.diskFailures.note("a scan cannot be stored, and is lost unless it is sent in time", "error", err)
-		}
-		select {
-		case a.stored <- struct{}{}:
-		default:
-		}
+		a.store(&api.Scan{TimeMs: timeMs, Tracks: part})
 	}
 	if a.spool.Lagging() {
 		a.tally.diskFailures.note("the disk is slow, or hangs: scans are sent from memory meanwhile")

@@ -8,7 +8,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A pipe or a port that another program holds open keeps what comes while no agent runs.
+// backlog is what may have waited for the agent: in a pipe or a port that another program holds open, or at a server.
+type backlog struct {
+	since    time.Time
+	beginsBy time.Time // if no frame has come by then, none has waited. Zero if some are known to have.
+}
 
 // unreadSince returns when a pipe or device was made or last read, if something is waiting in it. One whose writer has
 // finished is no sensor, but a file that was piped in.

@@ -3,6 +3,7 @@ package site
 import (
 	"context"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -99,6 +100,37 @@ func TestTheLastFixOfABurstIsTheOneThatCounts(t *testing.T) {
 		}
 		if sigmas, metres := sigmasOff(&a.plot.reports(nowMs)[0], placeAt(0, 0, 0, speed)); sigmas > 3 || metres > 100 {
 			t.Errorf("the newest is %d s old, and the report is %.0f m off, which is %.0f sigmas", newestS, metres, sigmas)
+		}
+	}
+}
+
+func TestAServersFirstBurstIsNotTakenForFresh(t *testing.T) {
+	t.Parallel()
+	const gone, present = 235000001, 235000002
+	server, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	go func() {
+		if to, err := server.Accept(); err == nil {
+			defer to.Close()
+			for mmsi := uint32(gone); err == nil; mmsi = present {
+				_, err = to.Write(broadcastOf(mmsi, placeAt(0, 0, 0, 0), 0, time.Now().UnixMilli(), 0))
+				time.Sleep(300 * time.Millisecond)
+			}
+		}
+	}()
+	if reports := firstReports(t, "tcp://"+server.Addr().String(), present); len(reports) != 1 || reports[present].MMSI == 0 {
+		t.Errorf("it reports %+v", reports)
+	}
+}
+
+func TestOnlyAFeedThatStatesNoTimesIsUntimed(t *testing.T) {
+	for stampMs, want := range map[int64]bool{0: true, placesBeganMs: false} {
+		a := agentOf(AIS(false))
+		if a.hearLive(broadcastOf(235000001, placeAt(0, 0, 0, 0), 0, placesBeganMs, stampMs), placesBeganMs, true); a.plot.isUntimed() != want {
+			t.Errorf("with the stamp %d, untimed is not %v", stampMs, want)
 		}
 	}
 }

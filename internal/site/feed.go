@@ -43,10 +43,15 @@ func (a *agent) openFeed() (feed, error) {
 func (a *agent) dial(ctx context.Context, address string, deliver func([]byte)) error {
 	const interval = 5 * time.Second
 	dialer := net.Dialer{Timeout: interval, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: interval, Interval: interval, Count: 3}}
-	for ctx.Err() == nil {
+	for heard := time.Now().Add(-longestWait); ctx.Err() == nil; {
+		dialled := time.Now()
 		connection, err := dialer.DialContext(ctx, "tcp", address)
-		if err == nil {
-			err = a.readAll(ctx, connection, deliver)
+		if err == nil { // a server may have kept what came meanwhile, and then sends it a round trip from now
+			a.backlog.Store(&backlog{since: heard, beginsBy: time.Now().Add(catchUp + 2*time.Since(dialled))})
+			err = a.readAll(ctx, connection, func(frame []byte) {
+				deliver(frame)
+				heard = time.Now()
+			})
 		}
 		if ctx.Err() == nil {
 			a.tally.feedFailures.note("the feed is not connected; trying again", "feed", a.From, "error", err)
@@ -64,7 +69,9 @@ func (a *agent) listen(address string) (feed, error) {
 	}
 	var socket *net.UDPConn
 	if local.IP.IsMulticast() {
-		socket, err = listenToGroup(local)
+		socket, err = listenToGroup(local, a.Interface)
+	} else if a.Interface != "" {
+		err = errors.New("--interface is only for a multicast group")
 	} else {
 		socket, err = net.ListenUDP("udp", local)
 	}
@@ -89,12 +96,14 @@ func (a *agent) device(ctx context.Context, deliver func([]byte)) (err error) {
 	file, idle := os.Stdin, false
 	if a.From != "-" {
 		idle = isIdlePipe(a.From)
-		if file, err = os.Open(a.From); err != nil {
+		if file, err = openDevice(a.From); err != nil {
 			return err
 		}
 	}
 	if !idle {
-		a.unreadSince.Store(unreadSince(file))
+		if since := unreadSince(file); since != nil {
+			a.backlog.Store(&backlog{since: *since})
+		}
 	}
 	return a.readAll(ctx, file, deliver)
 }

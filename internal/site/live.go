@@ -14,6 +14,8 @@ const (
 	stalledAfter = 2500 * time.Millisecond
 	// What piled up meanwhile is read within this time. When any of it came is not known.
 	catchUp = time.Second
+	// A longer backlog shows by coming without a pause. A feed so busy that it never pauses is believed after longestCatchUp.
+	burstGap, longestCatchUp = 50 * time.Millisecond, 10 * time.Second
 	// A pipe may not say when it was last read, but only when it was made. A call for help must still show where to look.
 	longestWait = time.Hour
 )
@@ -29,15 +31,16 @@ func (a *agent) follow(ctx context.Context, read feed) error {
 			}
 		})
 	}()
+	defer func() { a.scanCalls(time.Now().UnixMilli()) }() // those of the last moment go when the agent runs again
 	var sensor vigil
 	var scannedMs int64
 	tick := time.NewTimer(untilWholeSecond())
-	for feeding := true; feeding || a.plot.hasNews(); {
+	for feeding := true; feeding || a.hasNews(); {
 		select {
 		case frame := <-frames:
 			now := time.Now()
-			if since := a.unreadSince.Swap(nil); since != nil {
-				a.watch.awake = *since
+			if b := a.backlog.Swap(nil); b != nil && (b.beginsBy.IsZero() || now.Before(b.beginsBy)) {
+				a.watch.awake = b.since
 			}
 			sensor.note(a.hearLive(frame, now.UnixMilli(), a.watch.wake(now)), now)
 		case <-tick.C:
@@ -64,6 +67,12 @@ func untilWholeSecond() time.Duration {
 
 func (a *agent) hearLive(frame []byte, nowMs int64, prompt bool) sign {
 	a.plot.keepTime(nowMs)
+	if call, found := a.distress.hear(frame); found {
+		if a.OwnClock || call.HeardMs == 0 {
+			call.HeardMs = nowMs
+		}
+		a.noteCall(call)
+	}
 	heldUpCall := !prompt && ais.IsCall(frame)
 	arrivedMs := nowMs
 	if !prompt && !heldUpCall {
@@ -76,11 +85,12 @@ func (a *agent) hearLive(frame []byte, nowMs int64, prompt bool) sign {
 	}
 	for i := range fixes {
 		f := &fixes[i]
-		if a.OwnClock && f.SentMs != nowMs { // or else the reader has timed it by its arrival already
+		if a.OwnClock && !f.ByArrival {
+			f.ByArrival = true
 			f.Shift(nowMs - f.SentMs)
 			f.AddTimeError(a.Format.delaySigmaS)
 		}
-		if f.SentMs == nowMs {
+		if f.ByArrival {
 			a.plot.makeWayFor(f)
 			if heldUpCall {
 				a.allowForWait(f)
@@ -102,14 +112,17 @@ func (a *agent) allowForWait(f *fix.Fix) {
 // stallWatch notices that the agent has been away. Stamping what waited for it with the time at
 // which it was read would show vessels where they were, as if they were there now.
 type stallWatch struct {
-	awake, doubtUntil time.Time
-	away              time.Duration // the last time
+	awake, woke, doubtUntil time.Time
+	away                    time.Duration // the last time
 }
 
 // wake reports whether a frame that is read now has only just come.
 func (w *stallWatch) wake(now time.Time) (prompt bool) {
 	if !w.awake.IsZero() && now.Sub(w.awake) > stalledAfter {
-		w.doubtUntil, w.away = now.Add(catchUp), now.Sub(w.awake)
+		w.woke, w.doubtUntil, w.away = now, now.Add(catchUp), now.Sub(w.awake)
+	}
+	if left := w.doubtUntil.Sub(now); left >= 0 && left < burstGap && now.Sub(w.awake) < burstGap && now.Sub(w.woke) < longestCatchUp {
+		w.doubtUntil = now.Add(burstGap)
 	}
 	w.awake = now
 	return now.After(w.doubtUntil)

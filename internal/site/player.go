@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"coastpic/api"
 	"coastpic/internal/formats/fix"
 )
 
@@ -36,7 +37,10 @@ type timedFrame struct {
 }
 
 // interlude counts the frames that gave no fix, and so have no time.
-type interlude struct{ beats, refusals int }
+type interlude struct {
+	beats, refusals int
+	calls           []api.Call // in those, and in the frame that ends it
+}
 
 // watching is a [vigil] for the time since the last fix, in which only the order of the frames is known.
 func (i interlude) watching(sinceMs int64) bool {
@@ -56,16 +60,21 @@ func (p *player) run(ctx context.Context, recording io.ReadCloser) error {
 	for len(p.waiting) > 0 {
 		p.playNext(ctx)
 	}
-	for ; p.plot.hasNews() && ctx.Err() == nil; p.nextMs += 1000 {
-		p.scan(p.nextMs, true)
+	called := len(p.untimed.calls) > 0
+	p.playCalls(ctx, p.untimed, p.clockMs+longestLoneGapMs)
+	for ; p.hasNews() && ctx.Err() == nil; p.nextMs += 1000 {
+		p.scan(p.nextMs, p.clockMs != 0)
 	}
-	if err == nil && p.clockMs == 0 {
+	if err == nil && p.clockMs == 0 && !called {
 		return errors.New("the recording holds no position with a time: check --format, and see the warnings above")
 	}
 	return err
 }
 
 func (p *player) take(frame []byte) {
+	if call, found := p.distress.hear(frame); found {
+		p.untimed.calls = append(p.untimed.calls, call)
+	}
 	switch fixes, shown := p.read(frame, fix.Untimed); {
 	case len(fixes) > 0:
 		p.waiting, p.untimed = append(p.waiting, timedFrame{fixes, fixes[0].SentMs, p.untimed}), interlude{}
@@ -80,20 +89,39 @@ func (p *player) playNext(ctx context.Context) {
 	frame := p.waiting[0]
 	if p.waiting = p.waiting[1:]; p.strays(frame.sentMs) {
 		p.refuse(errStrayTime)
+		p.playCalls(ctx, frame.before, p.clockMs)
 		return
 	}
 	if p.clockMs == 0 {
 		p.shiftMs = p.startMs - frame.sentMs/1000*1000
 	}
+	p.playCalls(ctx, frame.before, frame.sentMs+p.shiftMs)
 	for _, f := range frame.fixes {
 		f.Shift(p.shiftMs)
-		lastMs := p.clockMs
-		for p.clockMs = max(p.clockMs, f.SentMs); p.nextMs < p.clockMs && ctx.Err() == nil; p.nextMs += 1000 {
-			p.scan(p.nextMs, frame.before.watching(p.nextMs-lastMs))
-		}
+		p.scanUntil(ctx, f.SentMs, frame.before)
+		p.clockMs = max(p.clockMs, f.SentMs)
 		if err := p.plot.hear(f, p.clockMs); err != nil {
 			p.refuse(err)
 		}
+	}
+}
+
+func (p *player) scanUntil(ctx context.Context, timeMs int64, during interlude) {
+	for ; p.nextMs < timeMs && ctx.Err() == nil; p.nextMs += 1000 {
+		p.scan(p.nextMs, during.watching(p.nextMs-p.clockMs))
+	}
+}
+
+// playCalls plays each at its own time, but none after latestMs. Until a fix has set the clock, their times mean nothing.
+func (p *player) playCalls(ctx context.Context, during interlude, latestMs int64) {
+	for _, call := range during.calls {
+		if call.HeardMs != 0 && latestMs >= p.startMs {
+			call.HeardMs = min(call.HeardMs+p.shiftMs, latestMs)
+			p.scanUntil(ctx, call.HeardMs, during)
+		} else {
+			call.HeardMs = 0
+		}
+		p.noteCall(call)
 	}
 }
 

@@ -29,9 +29,10 @@ var errCrowded = errors.New("the feed has more targets at once than any sensor c
 // plot holds each target's newest fix. Sensors speak of one target at a time, each at its own
 // moment, while a scan has one time: the plot reckons them all to it. It reads no clock.
 type plot struct {
-	format  Format
-	targets map[string]*target // by the sensor's name for them
-	nowMs   int64              // as it was last told
+	format    Format
+	targets   map[string]*target // by the sensor's name for them
+	nowMs     int64              // as it was last told
+	untimedMs int64              // when a fix last came with no time of its own
 }
 
 type target struct {
@@ -68,13 +69,18 @@ func (p *plot) hear(f fix.Fix, nowMs int64) error {
 	if age := time.Duration(nowMs-f.TimeMs) * time.Millisecond; f.TimeMs > nowMs+aheadMs || f.TimeMs < nowMs-f.HoldMs {
 		return fmt.Errorf("target %s is stated for %v ago: if the feed's clock is wrong, use --own-clock", f.Label, age)
 	}
+	if f.ByArrival {
+		p.untimedMs = nowMs
+	}
 	t := p.targets[f.Label]
 	switch {
 	case t == nil && len(p.targets) >= mostTargets:
 		return errCrowded
 	case t != nil && !t.mistimed && f.TimeMs < t.TimeMs:
+		p.format.reader.Omitted().Omit(fix.Superseded)
 		return nil
-	case t != nil && !t.mistimed && f.TimeMs == t.TimeMs && !f.Ends && samePointee(f.Particulars, t.Particulars):
+	case t != nil && !t.mistimed && f.TimeMs == t.TimeMs && !f.Ends && f.Status == t.Status && samePointee(f.Particulars, t.Particulars):
+		t.HoldMs = f.HoldMs
 		return nil
 	case t == nil || t.Ends || f.Begins:
 		t = &target{label: f.Label}
@@ -123,6 +129,11 @@ func (p *plot) reports(timeMs int64) (reports []api.Report) {
 	}
 	slices.SortFunc(reports, func(a, b api.Report) int { return cmp.Compare(a.Label, b.Label) })
 	return reports
+}
+
+func (p *plot) isUntimed() bool {
+	const rememberedMs = 600_000
+	return p.untimedMs != 0 && p.nowMs-p.untimedMs < rememberedMs
 }
 
 func (p *plot) hasNews() bool {

@@ -24,7 +24,7 @@ func scansOf(t *testing.T, format Format, recording string) (scans []api.Scan, c
 	t.Helper()
 	a := &agent{Config: Config{Format: format}, plot: newPlot(format), tally: newTally(slog.New(slog.DiscardHandler))}
 	err := a.play(t.Context(), io.NopCloser(strings.NewReader(recording)), startMs, func(timeMs int64) {
-		scans = append(scans, api.Scan{Site: "ais", TimeMs: timeMs, Tracks: a.plot.reports(timeMs)})
+		scans = append(scans, api.Scan{Site: "ais", TimeMs: timeMs, Tracks: a.plot.reports(timeMs), Calls: a.distress.take(timeMs)})
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -9,15 +9,16 @@ import (
 	"golang.org/x/time/rate"
 
 	"coastpic/api"
+	"coastpic/internal/formats/fix"
 	"coastpic/internal/site/spool"
 )
 
 // tally counts what happens. The same figures go to the log and to Prometheus.
 type tally struct {
-	frames, accepted, duplicate, late        atomic.Int64
-	badFrames, unusedFixes, refusedReports   trouble
-	feedFailures, linkFailures, diskFailures trouble
-	drops                                    trouble
+	frames, otherFrames, accepted, duplicate, late atomic.Int64
+	badFrames, unusedFixes, refusedReports         trouble
+	feedFailures, linkFailures, diskFailures       trouble
+	drops, calls                                   trouble
 }
 
 // trouble counts every case of something, and logs a few, so that a broken feed cannot fill the disk.
@@ -30,7 +31,7 @@ type trouble struct {
 func newTally(logger *slog.Logger) *tally {
 	const atOnce, thenEvery = 10, 10 * time.Second
 	t := &tally{}
-	for _, kind := range []*trouble{&t.badFrames, &t.unusedFixes, &t.refusedReports, &t.feedFailures, &t.linkFailures, &t.diskFailures, &t.drops} {
+	for _, kind := range []*trouble{&t.badFrames, &t.unusedFixes, &t.refusedReports, &t.feedFailures, &t.linkFailures, &t.diskFailures, &t.drops, &t.calls} {
 		kind.logger, kind.budget = logger, rate.NewLimiter(rate.Every(thenEvery), atOnce)
 	}
 	return t
@@ -59,10 +60,17 @@ type figure struct {
 	gauge      bool
 }
 
-func (t *tally) figures(store *spool.Spool) []figure {
+func (t *tally) figures(store *spool.Spool, omitted *fix.Omissions) []figure {
 	return []figure{
 		{name: "frames", help: "Sentences or data blocks read.", value: t.frames.Load},
 		{name: "bad_frames", help: "Those that could not be understood.", value: t.badFrames.Load},
+		{name: "other_frames", help: "Those that were sound, and gave no fix.", value: t.otherFrames.Load},
+		{name: "calls", help: "Calls for help that were passed on.", value: t.calls.Load},
+		{name: "omitted_aircraft", help: "Positions of aircraft.", value: omitted[fix.Aircraft].Load},
+		{name: "omitted_unreal", help: "Positions of simulated tracks, and of aids that are virtual or not asked for.", value: omitted[fix.Unreal].Load},
+		{name: "omitted_no_position", help: "Messages of transponders that have no position.", value: omitted[fix.NoPosition].Load},
+		{name: "omitted_unmeasured", help: "Positions that their sender only repeats, or has reckoned.", value: omitted[fix.Unmeasured].Load},
+		{name: "omitted_superseded", help: "Copies, and fixes that are older or coarser than the one in use.", value: omitted[fix.Superseded].Load},
 		{name: "unused_fixes", help: "Fixes that were too old, or from the future.", value: t.unusedFixes.Load},
 		{name: "accepted_reports", help: "Reports that the cluster accepted.", value: t.accepted.Load},
 		{name: "duplicate_reports", help: "Reports that it had accepted before.", value: t.duplicate.Load},

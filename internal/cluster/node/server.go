@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	headersWithin = 10 * time.Second
+	// It bounds the TLS handshake too, which takes one and a half round trips, of up to 8 s, behind a satellite link's TCP proxy.
+	headersWithin = 15 * time.Second
 	bodyWithin    = 20 * time.Second
 	idleFor       = 2 * time.Minute
 	headerBytes   = 64 << 10

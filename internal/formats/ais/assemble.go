@@ -58,7 +58,9 @@ func (a *assembler) add(s *nmea.Sentence, sentMs int64) (message *bits, firstSen
 }
 
 func (a *assembler) forgetLost() {
-	a.sentences++
+	if a.sentences++; a.partial == nil {
+		a.partial = map[string]*partial{}
+	}
 	for key, p := range a.partial {
 		if a.sentences-p.began > partsWithinSentences {
 			delete(a.partial, key)
@@ -71,6 +73,11 @@ func messageKey(s *nmea.Sentence) string {
 	station := s.Tags["s"]
 	if group := s.Tags["g"]; group != "" { // "part-parts-id"; only the first part need name the station
 		station = group[strings.LastIndexByte(group, '-')+1:]
+	}
+	for name, id := range s.Tags { // NMEA 4.00 writes the same as "1G2:id"
+		if strings.Trim(name, "0123456789") == "G" {
+			station = id
+		}
 	}
 	return strings.Join([]string{station, s.Talker, s.Type, s.Field(0), s.Field(2), s.Field(3)}, ",")
 }

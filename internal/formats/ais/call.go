@@ -1,14 +1,19 @@
 package ais
 
 import (
+	"cmp"
+	"regexp"
+
 	"coastpic/api"
 	"coastpic/internal/formats/nmea"
 )
 
+// Navigational statuses. A beacon under test gives the last.
+const agroundStatus, activeStatus, undefinedStatus = 6, 14, 15
+
 // CallsForHelp reports whether a navigational status does.
 func CallsForHelp(status api.Optional[uint8]) bool {
-	const aground, active = 6, 14
-	return status.Given && (status.Value == aground || status.Value == active)
+	return status.Given && (status.Value == agroundStatus || status.Value == activeStatus)
 }
 
 // IsCall reports whether a line is the position of a distress beacon, or of a vessel that calls for help.
@@ -23,4 +28,62 @@ func IsCall(line []byte) bool {
 	}
 	p, known := message.position()
 	return known && (isBeacon(message.mmsi()) || CallsForHelp(p.status))
+}
+
+// Listener finds the calls for help in a feed. It asks less of a message than a [Reader] does: a call needs no position and no time.
+type Listener struct {
+	assembler assembler
+	nextMs    int64 // from a $PGHP, for the message that follows it
+}
+
+// HeardMs returns the time at which a network says that it received a sentence, or 0. Call it once for each sentence of the feed.
+func (l *Listener) HeardMs(s *nmea.Sentence) int64 {
+	announcedMs := l.nextMs
+	if l.nextMs = 0; isGatehouseTime(s) {
+		l.nextMs, _ = gatehouseMs(s) // a wrong time must not hide a call
+	}
+	stampedMs, _ := stampMs(s)
+	return cmp.Or(stampedMs, announcedMs)
+}
+
+// Hear returns the call in a sentence, without its time. The first part of a long text is read at once, since the rest may never come.
+func (l *Listener) Hear(s *nmea.Sentence) (call api.Call, found bool) {
+	if s.Type != "VDM" && s.Type != "VDO" {
+		return call, false
+	}
+	if message, _, err := l.assembler.add(s, 0); message != nil && err == nil {
+		return message.call()
+	}
+	if part, err := unarmour(s.Field(4), 0); err == nil && s.Field(1) == "1" {
+		return part.call()
+	}
+	return call, false
+}
+
+var (
+	distressWords = regexp.MustCompile(`MAY[ -]?DAY|\b(PAN[ -]?PAN|S\.?O\.?S|IN DISTRESS|SINKING|OVER ?BOARD|ABANDON(ING)? (SHIP|VESSEL)|ON FIRE|(NEED|REQUIRE) (IMMEDIATE )?(HELP|ASSISTANCE)|(SART|MOB|EPIRB) ACTIVE)\b|^(DISTRESS|HELP|MOB)\b`)
+	// What a beacon says when it is tested, or switched off (IEC 61097-14).
+	standDownWords = regexp.MustCompile(`\b(TEST|OFF|CANCEL(L?ED)?)\b`)
+)
+
+func (b bits) call() (call api.Call, found bool) {
+	if b.length < headerBits {
+		return call, false
+	}
+	call = api.Call{Kind: api.BeaconCall, MMSI: b.mmsi()}
+	if start, isText := textStarts[b.kind()]; isText {
+		if call.Text = b.text(start, (b.length-start)/6); isBeacon(call.MMSI) {
+			return call, !standDownWords.MatchString(call.Text)
+		}
+		call.Kind = api.TextCall
+		return call, distressWords.MatchString(call.Text)
+	}
+	if b.length < neededBits[b.kind()] || !b.hasPosition() {
+		return call, false
+	}
+	p, known := b.position()
+	if known {
+		call.Lat, call.Lon = api.Some(p.lat), api.Some(p.lon)
+	}
+	return call, p.status.Value == activeStatus || isBeacon(call.MMSI) && p.status.Value != undefinedStatus
 }

@@ -15,6 +15,10 @@ type holder struct {
 	// drift is the sigma of its speed, in m/s, if it is resting, and otherwise 0. A resting vessel lies still and
 	// sends every three minutes. It would send sooner if it left, so its silence says that it has not.
 	drift float64
+
+	seenMs  int64       // when its position was last measured
+	stuckMs int64       // for how long it has repeated this position without a fix
+	marks   []heardMark // of its last messages, oldest first
 }
 
 // follow takes the next position. How far a resting vessel went since the last tells a berth from an anchor's swing.
@@ -33,7 +37,13 @@ func (h *holder) follow(p position, sentMs int64) {
 	default:
 		h.drift = 0
 	}
-	h.position, h.sentMs, h.mistimed = p, sentMs, false
+	if p.measured() {
+		h.seenMs = p.seenMs(sentMs)
+	} else if h.seenMs == 0 || h.seenMs > sentMs {
+		h.seenMs = sentMs - unknownAgeMs
+	}
+	h.remember(&p, sentMs)
+	h.position, h.sentMs, h.stuckMs, h.mistimed = p, sentMs, 0, false
 }
 
 // couldReach goes by the speeds that both messages state, for as long as the holder is reported. After that it may have gone

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"coastpic/api"
 	"coastpic/internal/formats/fix"
@@ -12,7 +13,15 @@ import (
 
 // The layouts here are those of ITU-R M.1371-5, annex 8. Offsets and widths are in bits.
 
-const aidToNavigation = 21
+const (
+	headerBits                = 38 // the type, the repeat indicator and the MMSI
+	aircraft, aidToNavigation = 9, 21
+	// doNotRepeat is the last value of the repeat indicator. A feed of a fused picture, such as ours, sets it.
+	doNotRepeat = 3
+)
+
+// textStarts gives where the text begins in a safety message, addressed or broadcast.
+var textStarts = map[uint32]int{12: 72, 14: 40}
 
 // neededBits has an entry for each type of message that tells of something afloat. It stops at the last field
 // that is read, since many transponders leave off the end.
@@ -28,7 +37,8 @@ type position struct {
 	classB          bool
 	longRange       bool
 	status          api.Optional[uint8]
-	beacon          bool
+	beacon, aid     bool
+	relayed         bool // it is not straight from the transponder
 }
 
 func (b bits) kind() uint32 { return b.unsigned(0, 6) }
@@ -36,7 +46,6 @@ func (b bits) mmsi() uint32 { return b.unsigned(8, 30) }
 
 // wanted is false for base stations, aircraft, and the system's own housekeeping.
 func (b bits) wanted(withAids bool) (bool, error) {
-	const headerBits = 38
 	if b.length < headerBits {
 		return false, fmt.Errorf("%w: the message has only %d bits", fix.ErrFragment, max(b.length, 0))
 	}
@@ -57,7 +66,11 @@ func (b bits) isRealAid() bool { return b.unsigned(269, 1) == 0 && isAid(b.mmsi(
 func isAid(mmsi uint32) bool { return mmsi/10_000_000 == 99 }
 
 // isBeacon reports whether an MMSI is that of a SART, a man-overboard device or an EPIRB.
-func isBeacon(mmsi uint32) bool { return mmsi/10_000_000 == 97 }
+func isBeacon(mmsi uint32) bool { return slices.Contains([]uint32{970, 972, 974}, mmsi/1_000_000) }
+
+func (b bits) hasPosition() bool {
+	return slices.Contains([]uint32{1, 2, 3, 18, 19, aidToNavigation, 27}, b.kind())
+}
 
 // position returns the position in a message, if it has one and the transponder knows it.
 func (b bits) position() (p position, known bool) {
@@ -71,17 +84,18 @@ func (b bits) position() (p position, known bool) {
 	case aidToNavigation:
 		p = position{
 			lon: float64(b.signed(164, 28)) / 600_000, lat: float64(b.signed(192, 27)) / 600_000, heading: math.NaN(),
-			accurate: b.unsigned(163, 1) == 1, second: b.unsigned(253, 6),
+			accurate: b.unsigned(163, 1) == 1, second: b.unsigned(253, 6), aid: true,
 		}
 	case 27:
 		p = position{
 			lon: float64(b.signed(44, 18)) / 600, lat: float64(b.signed(62, 17)) / 600,
 			speed: b.below(63, 79, 6) * nmea.MetresPerSecondPerKnot, course: b.below(360, 85, 9), heading: math.NaN(),
-			second: 60, longRange: true, status: api.Some(uint8(b.unsigned(40, 4))),
+			second: noSecond, longRange: true, status: api.Some(uint8(b.unsigned(40, 4))),
 		}
 	default:
 		return position{}, false
 	}
+	p.relayed = b.unsigned(6, 2) == doNotRepeat
 	// 91 and 181 mean "not available", and some transponders without a fix send zeros.
 	return p, math.Abs(p.lat) <= 90 && math.Abs(p.lon) <= 180 && (p.lat != 0 || p.lon != 0)
 }

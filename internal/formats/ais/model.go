@@ -30,7 +30,7 @@ func (p *position) still() bool { return p.speed < stillSpeed }
 // sendsSeldom reports whether the rules let the transponder wait three minutes.
 func (p *position) sendsSeldom() bool {
 	knots := p.speed / nmea.MetresPerSecondPerKnot
-	if p.classB {
+	if p.classB || p.aid {
 		return knots <= 2
 	}
 	return p.berthed() && knots <= 3
@@ -40,7 +40,7 @@ func (p *position) sendsSeldom() bool {
 func (h *holder) fix() fix.Fix {
 	p := &h.position
 	timeMs, timeSigmaS := p.time(h.sentMs)
-	f := fix.Fix{TimeMs: timeMs, SentMs: h.sentMs, HoldMs: p.holdMs()}
+	f := fix.Fix{TimeMs: timeMs, SentMs: h.sentMs, HoldMs: min(p.holdMs()+h.stuckMs, longestWithoutFixMs), UnseenMs: max(0, timeMs-h.seenMs)}
 	f.Lat, f.Lon, f.Existence, f.Status = p.lat, p.lon, existence, p.status
 	if !math.IsNaN(p.heading) {
 		f.HeadingDeg = api.Some(p.heading)
@@ -64,7 +64,7 @@ func (h *holder) fix() fix.Fix {
 
 func (p *position) sigmaM() float64 {
 	switch {
-	case p.longRange || p.second > 60:
+	case p.longRange || !p.measured():
 		return roughSigmaM
 	case p.accurate:
 		return accurateSigmaM
@@ -77,7 +77,7 @@ func (p *position) sigmaM() float64 {
 // and nothing tells which: the time of reception is used, with an error that reaches to the other.
 func (p *position) time(sentMs int64) (timeMs int64, sigmaS float64) {
 	const promptFromMs, promptUntilMs, usualDelayMs, unstatedSigmaS = -1500, 5000, 1000, 5
-	if p.second >= 60 {
+	if p.second >= noSecond {
 		return sentMs - usualDelayMs, unstatedSigmaS
 	}
 	statedMs := fix.Nearest(int64(p.second)*1000, 60_000, sentMs)

@@ -10,15 +10,15 @@ import (
 
 // Reader reads one feed, which may join many receivers.
 type Reader struct {
+	register
 	assembler assembler
-	register  register
 	withAids  bool
 	nextMs    int64 // from a $PGHP, for the message that follows it
 }
 
 // NewReader returns a reader that has heard nothing. It passes over aids to navigation unless it is asked for them.
 func NewReader(withAids bool) *Reader {
-	return &Reader{withAids: withAids, assembler: assembler{partial: map[string]*partial{}}, register: register{vessels: map[uint32]*vessel{}}}
+	return &Reader{withAids: withAids, register: register{vessels: map[uint32]*vessel{}}}
 }
 
 // Read takes one line. A message that changes a vessel's particulars gives its last fix again, with them.
@@ -29,7 +29,7 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case s.Talker == "P" && s.Type == "GHP" && s.Field(0) == "1":
+	case isGatehouseTime(&s):
 		r.nextMs, err = gatehouseMs(&s)
 		return nil, err
 	case s.Type != "VDM" && s.Type != "VDO":
@@ -39,25 +39,35 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	if err != nil {
 		return nil, err
 	}
-	message, sentMs, err := r.assembler.add(&s, cmp.Or(stampedMs, announcedMs, arrivedMs))
+	message, stampedMs, err := r.assembler.add(&s, cmp.Or(stampedMs, announcedMs))
 	if message == nil || err != nil {
 		return nil, err
 	}
 	if wanted, err := message.wanted(r.withAids); !wanted {
+		if err == nil && message.kind() == aircraft {
+			r.Omit(fix.Aircraft)
+		} else if err == nil && message.kind() == aidToNavigation {
+			r.Omit(fix.Unreal)
+		}
 		return nil, err
 	}
+	sentMs := cmp.Or(stampedMs, arrivedMs)
 	if sentMs == fix.Untimed {
 		return nil, fix.ErrUntimed
 	}
-	return r.register.hear(*message, sentMs), nil
+	fixes := r.hear(*message, sentMs)
+	for i := range fixes {
+		fixes[i].SentMs, fixes[i].ByArrival = sentMs, stampedMs == 0
+	}
+	return fixes, nil
 }
 
 // ForgetTimes keeps the vessels' particulars, but gives no position again that came before now.
 func (r *Reader) ForgetTimes() {
-	r.register.prunedMs = 0
-	for _, v := range r.register.vessels {
+	r.prunedMs = 0
+	for _, v := range r.vessels {
 		for i := range v.holders {
-			v.holders[i].mistimed = true
+			v.holders[i].mistimed, v.holders[i].marks = true, nil
 		}
 	}
 }

@@ -226,3 +226,12 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestTheOlderGroupTagJoinsAMessagesParts(t *testing.T) {
+	reader := NewReader(true)
+	fixtest.One(t, reader, line(classA), fixMs)
+	nothing(t, reader, tagged("1G2:12,s:base7,c:1800000025", voyageFirst), fix.Untimed)
+	if named := fixtest.One(t, reader, tagged("2G2:12", voyageSecond), fix.Untimed); named.Particulars.Name != "GREY HERON" {
+		t.Errorf("read %+v", named.Particulars)
+	}
+}

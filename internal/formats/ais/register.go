@@ -1,6 +1,7 @@
 package ais
 
 import (
+	"slices"
 	"strconv"
 
 	"coastpic/api"
@@ -18,6 +19,7 @@ const (
 
 // register remembers what each MMSI has said, since positions and particulars come in separate messages.
 type register struct {
+	fix.Omissions
 	vessels  map[uint32]*vessel
 	prunedMs int64
 	lastMs   int64 // of the last message
@@ -42,23 +44,50 @@ func (r *register) hear(message bits, sentMs int64) (fixes []fix.Fix) {
 	v.heardMs = sentMs
 	message.describe(&v.particulars)
 	if p, known := message.position(); known {
-		return []fix.Fix{v.fix(mmsi, v.place(p, sentMs))}
+		return r.hearPosition(v, mmsi, &p, sentMs)
+	} else if message.hasPosition() {
+		r.Omit(fix.NoPosition)
 	}
 	for i, h := range v.holders {
 		if v.particulars != before && !h.mistimed && sentMs-h.sentMs < h.position.holdMs() {
 			fixes = append(fixes, v.fix(mmsi, i))
-			fixes[len(fixes)-1].SentMs = sentMs
 		}
 	}
 	return fixes
 }
 
-// place files a position under the nearest holder that could have got there. Under one label, two vessels
+// hearPosition returns the holder's newest fix. That is the one from before, while it holds, if this position is not a new one.
+func (r *register) hearPosition(v *vessel, mmsi uint32, p *position, sentMs int64) []fix.Fix {
+	if p.relayed && p.second == byDeadReckoning && !p.aid { // another system's guess, which may rest on our own
+		r.Omit(fix.Unmeasured)
+		return nil
+	}
+	i := slices.IndexFunc(v.holders, func(h holder) bool { return h.hasPassed(p, sentMs) })
+	passed := i >= 0
+	if !passed {
+		i = v.place(p, sentMs)
+	}
+	switch h := &v.holders[i]; {
+	case passed || h.knowsBetter(p, sentMs):
+		r.Omit(fix.Superseded)
+	case h.isStuckAt(p):
+		r.Omit(fix.Unmeasured)
+		h.position.status, h.stuckMs = p.status, max(h.stuckMs, sentMs-h.sentMs)
+	default:
+		h.follow(*p, sentMs)
+	}
+	if f := v.fix(mmsi, i); sentMs-f.TimeMs < f.HoldMs {
+		return []fix.Fix{f}
+	}
+	return nil
+}
+
+// place finds the nearest holder that could have got to a position, or makes one. Under one label, two vessels
 // would make one track that jumps, and the operator would never be told of the conflict.
-func (v *vessel) place(p position, sentMs int64) int {
+func (v *vessel) place(p *position, sentMs int64) int {
 	i := -1
 	for k := range v.holders {
-		if h := &v.holders[k]; h.couldReach(&p, sentMs) && (i < 0 || h.distanceM(&p) < v.holders[i].distanceM(&p)) {
+		if h := &v.holders[k]; h.couldReach(p, sentMs) && (i < 0 || h.distanceM(p) < v.holders[i].distanceM(p)) {
 			i = k
 		}
 	}
@@ -66,7 +95,6 @@ func (v *vessel) place(p position, sentMs int64) int {
 		i = min(len(v.holders), mostHolders-1)
 		v.holders = append(v.holders[:i], holder{})
 	}
-	v.holders[i].follow(p, sentMs)
 	return i
 }
 

@@ -11,6 +11,10 @@ import (
 
 // AIS itself tells only the second of the minute. Networks add the time of reception in three ways.
 
+func isGatehouseTime(s *nmea.Sentence) bool {
+	return s.Talker == "P" && s.Type == "GHP" && s.Field(0) == "1"
+}
+
 // gatehouseMs reads $PGHP,1,year,month,day,hour,minute,second,millisecond, which goes before a message.
 func gatehouseMs(s *nmea.Sentence) (int64, error) {
 	const timeFields = 7

@@ -1,6 +1,7 @@
 package ais
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -17,23 +18,46 @@ func CanSend(mmsi uint32) bool { return mmsi > 0 && mmsi <= 999_999_999 && !isAi
 // Writer writes tracks as AIVDM sentences. Whatever the picture does not know is sent as "not available".
 type Writer struct {
 	series int // tells the parts of one message from those of the next
+	// told gives, by MMSI, the second of the last measurement that has been sent.
+	told     map[uint32]int64
+	prunedMs int64
 }
 
-// AppendPosition appends a message of type 1, for a track of the picture for timeMs.
+// isNews reports whether a measurement has yet to be sent, and is young enough for its second of the minute to say when it was.
+func (w *Writer) isNews(mmsi uint32, seenMs, timeMs int64) bool {
+	const oldestMs = 20_000
+	if w.told == nil {
+		w.told = map[uint32]int64{}
+	}
+	if timeMs-w.prunedMs > oldestMs {
+		maps.DeleteFunc(w.told, func(_ uint32, toldMs int64) bool { return timeMs-toldMs > 2*oldestMs })
+		w.prunedMs = timeMs
+	}
+	if timeMs-seenMs > oldestMs || seenMs <= w.told[mmsi] {
+		return false
+	}
+	w.told[mmsi] = seenMs
+	return true
+}
+
+// AppendPosition appends a message of type 1, for a track of the picture for timeMs. Each measurement is sent once, with its own second
+// and the position at that second. In between, the picture's position is marked as dead reckoning, or it would pass for a new fix.
+// A track with no SeenMs was measured at timeMs.
 func (w *Writer) AppendPosition(b []byte, t *api.Track, timeMs int64) []byte {
 	const (
-		stepsPerDegree, accurateM         = 600_000, 10
-		noTurn, noHeading                 = -128, 511
-		fastestDeciknots, byDeadReckoning = 1022, 62
+		stepsPerDegree, accurateM = 600_000, 10
+		noTurn, noHeading         = -128, 511
+		fastestDeciknots          = 1022
 	)
-	lat, lon := math.Round(t.Lat*stepsPerDegree), math.Round(t.Lon*stepsPerDegree)
-	// One bit is all that the message says about uncertainty: whether the position is within 10 m.
-	accurate, second := 0, int(timeMs/1000%60)
-	if sigmaM, _, _ := display.PositionSpread(&t.State, lat/stepsPerDegree, lon/stepsPerDegree).Axes(); display.Sigmas95*sigmaM <= accurateM {
-		accurate = 1
+	state, second := t.State, byDeadReckoning
+	if seenMs := display.SeenMs(t, timeMs) / 1000 * 1000; t.SeenMs == 0 || w.isNews(t.MMSI, seenMs, timeMs) {
+		state, second = display.Before(t, timeMs/1000*1000-seenMs), int(seenMs/1000%60)
 	}
-	if t.Flags&api.Coasting != 0 {
-		second = byDeadReckoning
+	lat, lon := math.Round(state.Lat*stepsPerDegree), math.Round(state.Lon*stepsPerDegree)
+	// One bit is all that the message says about uncertainty: whether the position is within 10 m.
+	accurate := 0
+	if sigmaM, _, _ := display.PositionSpread(&state, lat/stepsPerDegree, lon/stepsPerDegree).Axes(); display.Sigmas95*sigmaM <= accurateM {
+		accurate = 1
 	}
 	heading := noHeading
 	if t.HeadingDeg.Given {
@@ -57,14 +81,13 @@ func (w *Writer) AppendPosition(b []byte, t *api.Track, timeMs int64) []byte {
 
 // statusOf never leaves an active beacon's status undefined, which a plotter takes for a beacon under test.
 func statusOf(t *api.Track) int {
-	const activeBeacon, undefined = 14, 15
 	switch {
 	case t.Flags&api.Distress != 0 && isBeacon(t.MMSI):
-		return activeBeacon
+		return activeStatus
 	case t.Status.Given:
 		return int(t.Status.Value)
 	}
-	return undefined
+	return undefinedStatus
 }
 
 // AppendParticulars appends a message of type 5.
@@ -123,10 +146,9 @@ type draft struct {
 }
 
 func newDraft(messageType int, mmsi uint32) *draft {
-	const doNotRepeat = 3 // it is not the vessel's own word, and must never go on the air
 	d := &draft{sixes: make([]byte, 0, 72)}
 	d.put(6, messageType)
-	d.put(2, doNotRepeat)
+	d.put(2, doNotRepeat) // it is not the vessel's own word, and must never go on the air
 	d.put(30, int(mmsi))
 	return d
 }

@@ -14,16 +14,20 @@ type Item int
 
 // The items that this package gives a meaning to.
 const (
-	Source         Item = 1  // I062/010: system area code and system identification code
-	TimeOfTrack    Item = 4  // I062/070: since midnight, UTC
-	Position       Item = 5  // I062/105: latitude and longitude
-	Velocity       Item = 7  // I062/185: east and north
-	Identification Item = 10 // I062/245: eight characters to write beside the track
-	TrackNumber    Item = 12 // I062/040
-	Status         Item = 13 // I062/080
-	UpdateAges     Item = 14 // I062/290: the track's age, then the time since each kind of sensor saw it
-	Size           Item = 22 // I062/270: length, true orientation and width, each in the high seven bits of a byte
-	Accuracies     Item = 27 // I062/500, made of the subitems below
+	Source           Item = 1  // I062/010: system area code and system identification code
+	TimeOfTrack      Item = 4  // I062/070: since midnight, UTC
+	Position         Item = 5  // I062/105: latitude and longitude
+	Velocity         Item = 7  // I062/185: east and north
+	ModeThreeCode    Item = 9  // I062/060: an aircraft transponder's
+	Identification   Item = 10 // I062/245: eight characters to write beside the track
+	TrackNumber      Item = 12 // I062/040
+	Status           Item = 13 // I062/080
+	UpdateAges       Item = 14 // I062/290: the track's age, then the time since each kind of sensor saw it
+	FlightLevel      Item = 17 // I062/136: as the transponder measures it, in units of 25 feet
+	Altitude         Item = 18 // I062/130: over the ellipsoid, in units of 6.25 feet
+	PressureAltitude Item = 19 // I062/135: in units of 25 feet, in the low 15 bits
+	Size             Item = 22 // I062/270: length, true orientation and width, each in the high seven bits of a byte
+	Accuracies       Item = 27 // I062/500, made of the subitems below
 )
 
 // The subitems of Accuracies. Each is a standard deviation.

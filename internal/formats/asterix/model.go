@@ -21,6 +21,8 @@ var Typical = Sensor{PositionSigmaM: 100, SpeedSigma: 1.5}
 const (
 	// Trackers send a track every 4 to 12 s at the slowest.
 	holdMs = 15_000
+	// A track with no radar plot for this long is held by broadcasts, or by nothing. The format's ages stop at 63.75 s.
+	longestUnseenMs = 30_000
 	// Anything faster, in m/s, is an aircraft.
 	fastestVessel = 60
 

@@ -11,10 +11,12 @@ import (
 // longestM is the most that I062/270 can state. It stands for "this or more".
 const longestM = api.OpenEndedLengthM
 
-// readAge takes the time since the most recent of the sensors saw the track.
+// readAge takes the time since a radar saw the track, or else since any sensor did.
 func readAge(f *fix.Fix, record Record) {
 	ages, _, _ := splitItems(updateAges, record[UpdateAges]) // Split has checked it; an absent one gives none
-	delete(ages, TrackAge)
+	if delete(ages, TrackAge); ages[RadarAge] != nil {
+		ages = Record{RadarAge: ages[RadarAge]}
+	}
 	if len(ages) == 0 {
 		f.Coasting = coasting.in(record)
 		return

@@ -11,6 +11,7 @@ import (
 
 // Reader reads one feed, which may carry the tracks of several systems.
 type Reader struct {
+	fix.Omissions
 	sensor   Sensor
 	calendar fix.Calendar
 }
@@ -32,11 +33,43 @@ func (r *Reader) Read(block []byte, arrivedMs int64) (fixes []fix.Fix, err error
 		f, trackErr := r.track(record, arrivedMs)
 		if trackErr != nil {
 			err = trackErr
-		} else if !simulated.in(record) && math.Hypot(f.Ve, f.Vn) <= fastestVessel {
+		} else if why, omitted := omission(&f, record); omitted {
+			r.Omit(why)
+		} else {
 			fixes = append(fixes, f)
 		}
 	}
 	return fixes, err
+}
+
+// omission says why a track is not a vessel that a radar has measured, if it is not. The end of any track is passed on.
+func omission(f *fix.Fix, record Record) (why fix.Reason, omitted bool) {
+	switch {
+	case simulated.in(record):
+		return fix.Unreal, true
+	case f.Ends:
+		return 0, false
+	case flies(f, record):
+		return fix.Aircraft, true
+	}
+	return fix.Unmeasured, noRadar.in(record) || f.UnseenMs > longestUnseenMs
+}
+
+// flies goes by height and speed. A warship may have a transponder too, so a code alone is not enough.
+func flies(f *fix.Fix, record Record) bool {
+	const fastestWithCode, highestMastFeet, highestSeaFeet = 25, 200, 300 // the sea stands that far over the ellipsoid in places
+	var feet float64
+	switch {
+	case record[FlightLevel] != nil:
+		feet = 25 * signed16(record[FlightLevel])
+	case record[PressureAltitude] != nil:
+		feet = 25 * float64(int16(binary.BigEndian.Uint16(record[PressureAltitude])<<1)>>1)
+	case record[Altitude] != nil && record[ModeThreeCode] != nil: // without one it may be a lake's, or the tracker's assumption
+		feet = 6.25*signed16(record[Altitude]) - highestSeaFeet
+	}
+	speed := math.Hypot(f.Ve, f.Vn)
+	hasCode := record[ModeThreeCode] != nil && binary.BigEndian.Uint16(record[ModeThreeCode])&0o7777 != 0
+	return feet > highestMastFeet || speed > fastestVessel || hasCode && speed > fastestWithCode
 }
 
 func (r *Reader) track(record Record, arrivedMs int64) (fix.Fix, error) {
@@ -84,6 +117,7 @@ var (
 	last      = statusFlag{1, 0x40} // TSE
 	first     = statusFlag{1, 0x20} // TSB
 	coasting  = statusFlag{3, 0x80} // CST
+	noRadar   = statusFlag{3, 0x40} // PSR: no radar plot lately
 )
 
 func (f statusFlag) in(record Record) bool {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/hex"
+	"maps"
 	"math"
 	"testing"
 
@@ -108,4 +109,30 @@ func FuzzRead(f *testing.F) {
 			t.Errorf("the feed stops after %d of %d bytes: %v", read, len(stream), blocks.Err())
 		}
 	})
+}
+
+func TestOnlyVesselsThatARadarHasMeasuredAreRead(t *testing.T) {
+	const read = fix.Reason(-1)
+	code, fast := []byte{0x0e, 0}, wholeNumbers(2, 45/VelocityPerUnit, 0)
+	for name, c := range map[string]struct {
+		items Record
+		want  fix.Reason
+	}{
+		"a racing boat":              {Record{Velocity: fast}, read},
+		"a warship's transponder":    {Record{ModeThreeCode: code, FlightLevel: {0, 0}}, read},
+		"a helicopter":               {Record{Velocity: fast, ModeThreeCode: code, FlightLevel: {0, 80}}, fix.Aircraft},
+		"one that hovers":            {Record{FlightLevel: {0, 20}}, fix.Aircraft},
+		"one that states no height":  {Record{Velocity: fast, ModeThreeCode: code}, fix.Aircraft},
+		"a broadcast, by its status": {Record{Status: {1, 1, 1, 0x40}}, fix.Unmeasured},
+		"a broadcast, by its ages":   {Record{UpdateAges: Record{RadarAge: {255}, 5: {0, 2}}.join()}, fix.Unmeasured},
+		"one that radar bears out":   {Record{UpdateAges: Record{RadarAge: {10}, 5: {0, 2}}.join()}, read},
+	} {
+		record := Update{Track: &api.Track{State: api.State{Cov: [10]float64{0: 100, 4: 100, 7: 1, 9: 1}}}, TimeMs: arrivalMs}.record(Identity{})
+		maps.Copy(record, c.items)
+		reader, bytes := NewReader(Typical), record.join()
+		fixes, err := reader.Read(append([]byte{Category, 0, byte(headerBytes + len(bytes))}, bytes...), arrivalMs)
+		if err != nil || (len(fixes) == 1) != (c.want == read) || c.want != read && reader.Omissions[c.want].Load() != 1 {
+			t.Errorf("%s gives %d fixes and %v", name, len(fixes), err)
+		}
+	}
 }

@@ -16,6 +16,8 @@ import (
 const (
 	// A client drops a track that it has not heard of for this long, so no event has to end one.
 	staleAfter = 10 * time.Second
+	// A track that has not been measured for this long is marked as predicted.
+	predictedAfterMs = 5000
 	// surfaceVessel is on the sea, and of unknown affiliation: we never know friend from foe.
 	surfaceVessel = "a-u-S"
 	unknown       = "9999999.0"
@@ -29,7 +31,7 @@ const (
 func AppendEvent(b []byte, t *api.Track, timeMs int64) []byte {
 	at := time.UnixMilli(timeMs).UTC()
 	b = fmt.Appendf(b, `<event version="2.0" uid="coastpic.%s" type="%s" how="%s" time="%s" start="%[4]s" stale="%s">`,
-		escaped(t.ID), surfaceVessel, how(t), at.Format(timeLayout), at.Add(staleAfter).Format(timeLayout))
+		escaped(t.ID), surfaceVessel, how(t, timeMs), at.Format(timeLayout), at.Add(staleAfter).Format(timeLayout))
 
 	lat, lon := display.Nearest(t.Lat, stepDeg), display.Nearest(t.Lon, stepDeg)
 	radiusM, _, _ := display.PositionSpread(&t.State, lat, lon).Axes()
@@ -37,7 +39,7 @@ func AppendEvent(b []byte, t *api.Track, timeMs int64) []byte {
 
 	speed, courseDeg := display.Motion(&t.State)
 	b = fmt.Appendf(b, `<detail><contact callsign="%s"/><track course="%.1f" speed="%.2f"/><remarks>%s</remarks></detail></event>`,
-		escaped(callsign(t)), math.Mod(display.Nearest(courseDeg, 0.1), 360), speed, escaped(remarks(t)))
+		escaped(callsign(t)), math.Mod(display.Nearest(courseDeg, 0.1), 360), speed, escaped(remarks(t, timeMs)))
 	return append(b, '\n')
 }
 
@@ -49,15 +51,15 @@ func callsign(t *api.Track) string {
 	return display.Name(t)
 }
 
-func how(t *api.Track) string {
+func how(t *api.Track, timeMs int64) string {
 	const fused, predicted = "m-f", "m-p"
-	if t.Flags&api.Coasting != 0 {
+	if t.Flags&api.Coasting != 0 || timeMs-display.SeenMs(t, timeMs) > predictedAfterMs {
 		return predicted
 	}
 	return fused
 }
 
-func remarks(t *api.Track) string {
+func remarks(t *api.Track, timeMs int64) string {
 	phrases := []string{"Track " + t.ID}
 	if t.MMSI != 0 {
 		phrases = append(phrases, fmt.Sprintf("MMSI %09d", t.MMSI))
@@ -67,6 +69,9 @@ func remarks(t *api.Track) string {
 	}
 	if t.Status.Given {
 		phrases = append(phrases, fmt.Sprintf("AIS status %d", t.Status.Value))
+	}
+	if unseenMs := timeMs - display.SeenMs(t, timeMs); unseenMs > predictedAfterMs {
+		phrases = append(phrases, fmt.Sprintf("measured %d s ago", unseenMs/1000))
 	}
 	return strings.Join(append(phrases, t.Flags.Names()...), ", ")
 }

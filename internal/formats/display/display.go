@@ -3,9 +3,11 @@
 package display
 
 import (
+	"cmp"
 	"math"
 
 	"coastpic/api"
+	"coastpic/internal/formats/fix"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
 )
@@ -52,6 +54,17 @@ func (s Spread) Axes() (major, minor, bearingDeg float64) {
 // Motion returns the speed in m/s, and the course in degrees clockwise from north, in [0, 360).
 func Motion(s *api.State) (speed, courseDeg float64) {
 	return math.Hypot(s.Ve, s.Vn), math.Mod(math.Atan2(s.Ve, s.Vn)/geo.RadiansPerDegree+360, 360)
+}
+
+// SeenMs is when a track of the picture for timeMs was last measured.
+func SeenMs(t *api.Track, timeMs int64) int64 { return min(cmp.Or(t.SeenMs, timeMs), timeMs) }
+
+// Before reckons a track back by some time, for a format whose only time is that of the measurement.
+func Before(t *api.Track, byMs int64) api.State {
+	if byMs == 0 {
+		return t.State
+	}
+	return (&fix.Fix{Report: api.Report{State: t.State}}).Reckon(-byMs).State
 }
 
 // Nearest rounds to a whole number of steps.

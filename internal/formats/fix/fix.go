@@ -18,6 +18,8 @@ type Reader interface {
 	Read(frame []byte, arrivedMs int64) ([]Fix, error)
 	// ForgetTimes says that the clock has leapt, so that no time from before can be held against one from after.
 	ForgetTimes()
+	// Omitted counts the sound words about targets that have given no fix.
+	Omitted() *Omissions
 }
 
 // Untimed stands for an arrival time that nobody knows, as in a recording. The frame must carry its own.
@@ -34,6 +36,8 @@ type Fix struct {
 	api.Report       // as at TimeMs; its label is the sensor's own name for the target
 	TimeMs     int64 // when the target was there
 	SentMs     int64 // when the feed passed it on, by the feed's own clock if it has one
+	// ByArrival says that the feed stated no time, so that any steady delay in it goes unseen.
+	ByArrival bool
 	// HoldMs is how long after TimeMs the next fix is overdue. Until then this one is reckoned on.
 	HoldMs int64
 	// WanderM2PerS3 is the process noise of a target that lies still. It is zero for one that may manoeuvre.

@@ -8,13 +8,16 @@ import (
 	"fmt"
 	"math"
 
+	"coastpic/api"
 	"coastpic/internal/formats/fix"
 	"coastpic/internal/formats/nmea"
 )
 
 // Reader reads the feed of one radar that does not move.
 type Reader struct {
+	fix.Omissions
 	sensor   Sensor
+	platform platform
 	calendar fix.Calendar
 	targets  map[string]*target // by number, so at most 1,000
 }
@@ -35,11 +38,19 @@ func (r *Reader) ForgetTimes() { clear(r.targets) }
 // Where the fields that both sentences have are.
 var layouts = map[string]struct{ status, time int }{"TTM": {11, 13}, "TLL": {7, 6}}
 
+const acquisitionField = 14 // of a TTM
+
+// isCoasting tells a doubtful target that is stated for when it was last measured from one of a radar whose clock is in another zone.
+func isCoasting(ageMs int64) bool { return ageMs > holdMs && ageMs < 900_000 }
+
 // Read takes one line.
 func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	s, err := nmea.Parse(line)
 	layout, wanted := layouts[s.Type]
 	if !wanted {
+		return nil, cmp.Or(err, r.platform.hear(&s, &api.State{Lat: r.sensor.Lat, Lon: r.sensor.Lon}))
+	}
+	if err := r.platform.refusal(); err != nil {
 		return nil, err
 	}
 	in := &fields{Sentence: &s}
@@ -50,7 +61,7 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	}
 	timeSigmaS := statedTimeSigmaS
 	if f.TimeMs == 0 {
-		f.TimeMs, timeSigmaS = arrivedMs, fix.ArrivalSigmaS
+		f.TimeMs, f.ByArrival, timeSigmaS = arrivedMs, true, fix.ArrivalSigmaS
 	}
 	if f.SentMs = f.TimeMs; f.TimeMs == fix.Untimed {
 		in.fail(fix.ErrUntimed)
@@ -62,11 +73,19 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	switch {
 	case status == "L":
 		f.Ends, *t = true, target{}
+	case s.Type == "TTM" && s.Field(acquisitionField) == "R": // "reported": it is a broadcast, and would seem to be borne out by radar
+		t.trackedMs = f.TimeMs
+		r.Omit(fix.Unmeasured)
+		return nil, in.err
+	case s.Type == "TLL" && status == "Q" && isCoasting(arrivedMs-f.TimeMs):
+		r.Omit(fix.Unmeasured)
+		return nil, in.err
 	case s.Type == "TTM":
 		if r.readTracked(in, &f, status == "Q"); in.err == nil {
 			t.trackedMs = f.TimeMs
 		}
 	case f.TimeMs-t.trackedMs < holdMs:
+		r.Omit(fix.Superseded)
 		return nil, in.err // its TTM says the same, and the velocity too
 	default:
 		if r.readPlace(in, &f); in.err == nil {

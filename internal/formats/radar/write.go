@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/formats/display"
 	"coastpic/internal/formats/nmea"
 )
 
@@ -14,17 +15,20 @@ const TargetNumbers = 999
 
 // AppendTarget appends a TLL sentence for a track of the picture for timeMs, named with its id.
 // It is not a TTM, whose range and bearing a plotter would take from its own ship, wherever that is.
+// It states where the vessel was when it was last measured, and that time.
 func AppendTarget(b []byte, number int, t *api.Track, timeMs int64, lost bool) []byte {
-	status := "T"
+	const doubtfulAfterMs = 8000
+	status, seenMs := "T", display.SeenMs(t, timeMs)
 	if lost {
-		status = "L"
-	} else if t.Flags&(api.Coasting|api.Ambiguous) != 0 {
+		status, seenMs = "L", timeMs
+	} else if t.Flags&(api.Coasting|api.Ambiguous) != 0 || timeMs-seenMs > doubtfulAfterMs {
 		status = "Q" // the format's only way to say "do not rely on this"
 	}
-	lat, northOrSouth := degreesAndMinutes(t.Lat, 2, "N", "S")
-	lon, eastOrWest := degreesAndMinutes(t.Lon, 3, "E", "W")
+	then := display.Before(t, timeMs-seenMs)
+	lat, northOrSouth := degreesAndMinutes(then.Lat, 2, "N", "S")
+	lon, eastOrWest := degreesAndMinutes(then.Lon, 3, "E", "W")
 	return nmea.Append(b, "$RATLL", fmt.Sprintf("%02d", number), lat, northOrSouth, lon, eastOrWest,
-		t.ID, time.UnixMilli(timeMs).UTC().Format("150405.00"), status, "")
+		t.ID, time.UnixMilli(seenMs).UTC().Format("150405.00"), status, "")
 }
 
 // degreesAndMinutes rounds before it splits, so that it never writes 60 minutes.

@@ -15,9 +15,10 @@ import (
 	"coastpic/api"
 )
 
-// A file is named TIME-DIGEST.scan, and holds the scan's binary form, packed with zstd.
+// A file is named TIME-DIGEST.scan, or TIME-DIGEST.calls.scan, and holds the scan's binary form, packed with zstd.
 const (
 	suffix        = ".scan"
+	callsSuffix   = ".calls" + suffix
 	damagedSuffix = ".damaged"
 	draftName     = "draft"
 	blockBytes    = 4096 // what a file costs is a multiple of this
@@ -70,7 +71,7 @@ func (s *Spool) load() error {
 		stamp, _, _ := strings.Cut(file.Name(), "-")
 		timeMs, nameErr := strconv.ParseInt(stamp, 10, 64)
 		if info, infoErr := file.Info(); nameErr == nil && infoErr == nil && strings.HasSuffix(file.Name(), suffix) {
-			s.insert(&Entry{TimeMs: timeMs, name: file.Name(), bytes: inBlocks(info.Size())})
+			s.insert(&Entry{TimeMs: timeMs, calls: strings.HasSuffix(file.Name(), callsSuffix), name: file.Name(), bytes: inBlocks(info.Size())})
 		}
 	}
 	return err
@@ -79,7 +80,7 @@ func (s *Spool) load() error {
 func (s *Spool) write(entry *Entry, scan *api.Scan) error {
 	plain, _ := scan.AppendBinary(nil) // it cannot fail
 	packed := packer.EncodeAll(plain, nil)
-	entry.name, entry.bytes = nameOf(scan.TimeMs, plain), inBlocks(int64(len(packed)))
+	entry.name, entry.bytes = entry.nameFor(plain), inBlocks(int64(len(packed)))
 	draft, err := os.OpenFile(s.path(draftName), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
@@ -105,7 +106,7 @@ func (s *Spool) Read(e *Entry) (*api.Scan, error) {
 		return nil, err
 	}
 	scan := new(api.Scan)
-	if plain, err := unpacker.DecodeAll(packed, nil); err == nil && nameOf(e.TimeMs, plain) == e.name && scan.UnmarshalBinary(plain) == nil {
+	if plain, err := unpacker.DecodeAll(packed, nil); err == nil && e.nameFor(plain) == e.name && scan.UnmarshalBinary(plain) == nil {
 		return scan, nil
 	}
 	aside := s.path(e.name + damagedSuffix)
@@ -116,9 +117,12 @@ func (s *Spool) Read(e *Entry) (*api.Scan, error) {
 	return nil, err
 }
 
-func nameOf(timeMs int64, plain []byte) string {
-	digest := sha256.Sum256(plain)
-	return fmt.Sprintf("%013d-%x%s", timeMs, digest[:8], suffix)
+func (e *Entry) nameFor(plain []byte) string {
+	digest, ending := sha256.Sum256(plain), suffix
+	if e.calls {
+		ending = callsSuffix
+	}
+	return fmt.Sprintf("%013d-%x%s", e.TimeMs, digest[:8], ending)
 }
 
 func (s *Spool) path(name string) string { return filepath.Join(s.folder.Name(), name) }

@@ -23,6 +23,7 @@ type Spool struct {
 
 	mutex   sync.Mutex
 	entries []*Entry // in order of time and name
+	calls   []*Entry // those of them with calls, as they came
 	status  Status
 }
 
@@ -30,6 +31,7 @@ type Spool struct {
 type Entry struct {
 	TimeMs int64
 
+	calls  bool // it has a call for help, which counts however late it is
 	name   string
 	bytes  int64     // of disk
 	memory *api.Scan // set if the scan is not on the disk
@@ -49,13 +51,14 @@ type Status struct {
 
 // Put stores a scan durably. If the spool is full, the oldest scans make room for it, since a
 // picture needs the newest most. If the disk fails, the scan is still offered, from memory, for as
-// long as it can count; the error is returned. A scan without tracks is only a sign of life, and is
-// kept that way too.
+// long as it can count; the error is returned. An empty scan is only a sign of life, and is
+// kept that way too. A call for help goes last to make room, and never expires.
 //
 // So is one that takes the disk too long, until it is written. It may then be sent a second time.
 func (s *Spool) Put(scan *api.Scan) error {
-	stored, held := &Entry{TimeMs: scan.TimeMs}, &Entry{TimeMs: scan.TimeMs, memory: scan}
-	if len(scan.Tracks) == 0 {
+	calls := len(scan.Calls) > 0
+	stored, held := &Entry{TimeMs: scan.TimeMs, calls: calls}, &Entry{TimeMs: scan.TimeMs, calls: calls, memory: scan}
+	if len(scan.Tracks) == 0 && !calls {
 		return s.add(held)
 	}
 	added := make(chan struct{})
@@ -99,7 +102,11 @@ func (s *Spool) add(entry *Entry) (err error) {
 	s.mutex.Lock()
 	s.insert(entry)
 	for s.status.Bytes > s.limitBytes {
-		oldest := slices.IndexFunc(s.entries, func(e *Entry) bool { return !e.taken && e.memory == nil && e != entry })
+		canGo := func(e *Entry) bool { return !e.taken && e.memory == nil && e != entry }
+		oldest := slices.IndexFunc(s.entries, func(e *Entry) bool { return !e.calls && canGo(e) })
+		if oldest < 0 && entry.calls {
+			oldest = slices.IndexFunc(s.entries, canGo)
+		}
 		if oldest < 0 {
 			break
 		}
@@ -113,10 +120,21 @@ func (s *Spool) add(entry *Entry) (err error) {
 	return err
 }
 
-// TakeLive lends out the newest scan from sinceMs on, or returns nil.
+// TakeLive lends out the oldest call for help, or else the newest scan from sinceMs on, or returns nil.
 func (s *Spool) TakeLive(sinceMs int64) *Entry {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	const mostCallsAtOnce = 8 // after a long outage there may be thousands, and live scans must go too
+	lent := 0
+	for _, e := range s.calls {
+		if e.take() {
+			return e
+		} else if e.taken {
+			if lent++; lent == mostCallsAtOnce {
+				break
+			}
+		}
+	}
 	for _, e := range slices.Backward(s.entries) {
 		if e.TimeMs < sinceMs {
 			break
@@ -154,7 +172,7 @@ func (s *Spool) Expire(beforeMs int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.entries = slices.DeleteFunc(s.entries, func(e *Entry) bool {
-		expired := e.memory != nil && !e.taken && e.TimeMs < beforeMs
+		expired := e.memory != nil && !e.calls && !e.taken && e.TimeMs < beforeMs
 		if expired && len(e.memory.Tracks) > 0 && !e.storing {
 			s.status.Dropped++
 		}
@@ -168,9 +186,11 @@ func (s *Spool) Return(e *Entry, refused bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if e.taken = false; refused {
-		const mostDoublings = 8
+		const mostDoublings, mostDoublingsOfCall = 8, 3
 		e.notBefore = time.Now().Add(time.Second << min(e.refusals, mostDoublings))
-		e.refusals++
+		if e.refusals++; e.calls {
+			e.refusals = min(e.refusals, mostDoublingsOfCall)
+		}
 	}
 }
 
@@ -202,14 +222,18 @@ func (s *Spool) insert(entry *Entry) {
 	})
 	if !found || entry.memory != nil {
 		s.entries = slices.Insert(s.entries, at, entry)
-		s.status.Bytes += entry.bytes
+		if s.status.Bytes += entry.bytes; entry.calls {
+			s.calls = append(s.calls, entry)
+		}
 	}
 }
 
 func (s *Spool) forget(at int) *Entry {
 	e := s.entries[at]
 	s.entries = slices.Delete(s.entries, at, at+1)
-	s.status.Bytes -= e.bytes
+	if s.status.Bytes -= e.bytes; e.calls {
+		s.calls = slices.DeleteFunc(s.calls, func(other *Entry) bool { return other == e })
+	}
 	return e
 }
 

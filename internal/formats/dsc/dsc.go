@@ -1,0 +1,101 @@
+// Package dsc reads the calls for help of Digital Selective Calling (ITU-R M.493), from a radio's DSC and DSE sentences.
+package dsc
+
+import (
+	"cmp"
+	"math"
+	"strconv"
+
+	"coastpic/api"
+	"coastpic/internal/formats/nmea"
+)
+
+// The fields of a DSC sentence. Each code is the last two digits of the standard's symbol.
+const (
+	formatField, addressField, categoryField, natureField = 0, 1, 2, 3
+	positionField, casualtyField, relayedNatureField      = 5, 7, 8
+
+	distress, urgency = "12", "10"
+)
+
+var natures = map[string]string{
+	"00": "fire or explosion", "01": "flooding", "02": "collision", "03": "grounding", "04": "listing, in danger of capsizing",
+	"05": "sinking", "06": "disabled and adrift", "08": "abandoning ship", "09": "piracy or armed robbery",
+	"10": "man overboard", "12": "EPIRB emission",
+}
+
+// Listener reads one radio.
+type Listener struct {
+	stated, last api.Call // the last call, and the same as a DSE may have refined it
+	sender       uint32
+}
+
+// Hear returns the call in a sentence, without its time: a distress alert, its relay or acknowledgement, or an urgency call.
+// A field that cannot be read is left out, and the call stands.
+func (l *Listener) Hear(s *nmea.Sentence) (call api.Call, found bool) {
+	switch s.Type {
+	case "DSC":
+		if call, found = read(s); call != l.stated {
+			l.stated, l.last = call, call
+		}
+		l.sender = mmsiOf(s.Field(addressField))
+	case "DSE":
+		if call, found = l.refine(s); found {
+			l.last = call
+		}
+	}
+	return l.last, found
+}
+
+func read(s *nmea.Sentence) (call api.Call, found bool) {
+	call = api.Call{Kind: api.DSCCall, MMSI: mmsiOf(s.Field(addressField))}
+	switch {
+	case s.Field(formatField) == distress:
+		call.MMSI, call.Text = cmp.Or(call.MMSI, mmsiOf(s.Field(casualtyField))), natureOf(cmp.Or(s.Field(natureField), s.Field(relayedNatureField)))
+	case s.Field(categoryField) == distress:
+		call.MMSI, call.Text = mmsiOf(s.Field(casualtyField)), natureOf(s.Field(relayedNatureField))+", as another station reports"
+	case s.Field(categoryField) == urgency:
+		call.Text = "urgency (PAN-PAN)"
+	default:
+		return api.Call{}, false
+	}
+	call.Lat, call.Lon = positionOf(s.Field(positionField))
+	return call, true
+}
+
+func natureOf(code string) string { return cmp.Or(natures[code], "undesignated distress") }
+
+// mmsiOf reads an address, which is an MMSI and a tenth digit.
+func mmsiOf(address string) uint32 {
+	mmsi, _ := strconv.ParseUint(address[:min(len(address), 9)], 10, 32) // 0 for none
+	return uint32(mmsi)
+}
+
+// positionOf reads a quadrant (NE, NW, SE or SW, from 0), ddmm and dddmm. Ten nines mean that it is not known.
+func positionOf(text string) (lat, lon api.Optional[float64]) {
+	digits, err := strconv.ParseUint(text, 10, 64)
+	quadrant, latDigits, lonDigits := digits/1e9, digits/1e5%1e4, digits%1e5
+	if err != nil || len(text) != 10 || quadrant > 3 || latDigits > 9000 || lonDigits > 18000 || max(latDigits%100, lonDigits%100) >= 60 {
+		return lat, lon
+	}
+	degrees := func(digits, negative uint64) api.Optional[float64] {
+		return api.Some(math.Copysign(float64(digits/100)+float64(digits%100)/60, 0.5-float64(negative)))
+	}
+	return degrees(latDigits, quadrant/2), degrees(lonDigits, quadrant%2)
+}
+
+// refine reads a DSE's pairs of a code and its data. Code 00 adds four decimals to the minutes of latitude, and four to those of longitude.
+func (l *Listener) refine(s *nmea.Sentence) (call api.Call, found bool) {
+	const senderField, firstCodeField, stepsPerDegree = 3, 4, 600_000
+	if call = l.stated; !call.Located() || mmsiOf(s.Field(senderField)) != l.sender {
+		return call, false
+	}
+	for i := firstCodeField; i < len(s.Fields); i += 2 {
+		if digits, err := strconv.ParseUint(s.Field(i+1), 10, 32); s.Field(i) == "00" && len(s.Field(i+1)) == 8 && err == nil {
+			call.Lat.Value += math.Copysign(float64(digits/1e4)/stepsPerDegree, call.Lat.Value)
+			call.Lon.Value += math.Copysign(float64(digits%1e4)/stepsPerDegree, call.Lon.Value)
+			return call, true
+		}
+	}
+	return call, false
+}

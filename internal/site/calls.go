@@ -1,0 +1,103 @@
+package site
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"coastpic/api"
+	"coastpic/internal/formats/ais"
+	"coastpic/internal/formats/dsc"
+	"coastpic/internal/formats/nmea"
+)
+
+// A beacon sends each message eight times, and many receivers hear it. A call that says nothing new is passed on this often.
+const callAgainMs = 10_000
+
+// distressWatch hears the calls for help in a feed of NMEA, whatever the feed's format is said to be. They take no part in the plot,
+// so no test of a fix's age or position can hide one.
+type distressWatch struct {
+	ais     ais.Listener
+	dsc     dsc.Listener
+	waiting []api.Call
+	last    map[caller]passedCall
+}
+
+type caller struct {
+	kind string
+	mmsi uint32
+}
+
+// passedCall is a caller's last call.
+type passedCall struct {
+	api.Call
+	scanMs int64 // 0 while it waits
+	place  int   // among those that wait
+}
+
+// hear returns the call in a line. Its time is the feed's, or else 0.
+func (w *distressWatch) hear(line []byte) (call api.Call, found bool) {
+	s, err := nmea.Parse(line)
+	if err != nil { // the sentence may be sound, whatever a relay or a logger has put before it
+		s, _ = nmea.Parse(line[max(0, bytes.LastIndexAny(line, "!$")):])
+	}
+	if call, found = w.ais.Hear(&s); !found {
+		call, found = w.dsc.Hear(&s)
+	}
+	call.HeardMs = w.ais.HeardMs(&s)
+	return call, found
+}
+
+// add keeps a call for the next scan, unless it only repeats the last. One that says all that a waiting one does takes its place.
+func (w *distressWatch) add(call api.Call) (news bool) {
+	who := caller{call.Kind, call.MMSI}
+	last, known := w.last[who]
+	switch {
+	case known && last.scanMs == 0 && saysAllOf(&call, &last.Call) && call.HeardMs >= last.HeardMs:
+		w.waiting[last.place], w.last[who] = call, passedCall{Call: call, place: last.place}
+		return false
+	case known && saysAllOf(&last.Call, &call) && (call.Kind == api.BeaconCall || call.Lat == last.Lat && call.Lon == last.Lon):
+		return false
+	case w.last == nil:
+		w.last = map[caller]passedCall{}
+	}
+	w.last[who], w.waiting = passedCall{Call: call, place: len(w.waiting)}, append(w.waiting, call)
+	return true
+}
+
+// saysAllOf compares two calls that give one MMSI. If they lie apart, they may be of two callers.
+func saysAllOf(call, other *api.Call) bool {
+	const nearDegrees = 1.0 / 60 // DSC's step
+	near := call.Located() && max(math.Abs(call.Lat.Value-other.Lat.Value), math.Abs(call.Lon.Value-other.Lon.Value)) < nearDegrees
+	return strings.HasPrefix(call.Text, other.Text) && (near || !other.Located())
+}
+
+// take returns the calls for the scan of some time.
+func (w *distressWatch) take(timeMs int64) (calls []api.Call) {
+	for who, last := range w.last {
+		last.scanMs = cmp.Or(last.scanMs, timeMs)
+		w.last[who] = last
+	}
+	maps.DeleteFunc(w.last, func(_ caller, last passedCall) bool { return timeMs < last.scanMs || timeMs >= last.scanMs+callAgainMs })
+	calls, w.waiting = w.waiting, nil
+	for i := range calls {
+		calls[i].HeardMs = min(cmp.Or(calls[i].HeardMs, timeMs), timeMs)
+	}
+	return calls
+}
+
+func (a *agent) noteCall(call api.Call) {
+	if a.distress.add(call) {
+		a.tally.calls.note("a call for help is passed on", "kind", call.Kind, "mmsi", call.MMSI, "text", call.Text)
+	}
+}
+
+// scanCalls stores the calls in a part of the scan that has nothing else, so that it is small, and can go first however late it is.
+func (a *agent) scanCalls(timeMs int64) {
+	for calls := range slices.Chunk(a.distress.take(timeMs), api.MaxCalls) {
+		a.store(&api.Scan{TimeMs: timeMs, Calls: calls})
+	}
+}
