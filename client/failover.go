@@ -55,6 +55,18 @@ func (r round) refusal() error {
 	return nil
 }
 
+// note takes a node's failure. Once all have failed it returns a refusal if that is hopeless, and otherwise begins another round.
+func (r round) note(node int64, err error) (refusal error) {
+	if r[node] = err; slices.Contains(r, nil) {
+		return nil
+	}
+	if r.hopeless() {
+		return r.refusal()
+	}
+	clear(r)
+	return nil
+}
+
 // hopeless reports whether every node has refused. That most deny the token is enough, or one dead node would hide that it is revoked.
 func (r round) hopeless() bool {
 	refused, denied := 0, 0
@@ -121,11 +133,8 @@ func (c *Client) persistUntil(ctx context.Context, until time.Time, attempt func
 		if time.Since(start) > historyPatience { // a stream has run, and what went before is out of date
 			clear(failures)
 		}
-		if failures[index%nodes] = err; !slices.Contains(failures, nil) {
-			if failures.hopeless() {
-				return failures.refusal()
-			}
-			clear(failures)
+		if refusal := failures.note(index%nodes, err); refusal != nil {
+			return refusal
 		}
 		if c.config.OnFailure != nil {
 			c.config.OnFailure(err)
