@@ -173,7 +173,7 @@ func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	p := &pulse{client: c, node: r.node, ctx: ctx, giveUp: cancel}
-	defer p.checkLine()
+	defer p.checkLine(time.Now())
 	method := http.MethodGet
 	if r.body != nil {
 		method = http.MethodPost

@@ -28,9 +28,9 @@ type path struct {
 	roundTrip time.Duration
 }
 
-// isDead reports whether a node that has been silent since some time should be left. Call it often: it also starts the probes.
-func (c *Client) isDead(ctx context.Context, node string, since time.Time, wait time.Duration) bool {
-	silence, allowed := time.Since(since), wait/3
+// isDead reports whether a silent node should be left, by the probes sent since some time. Call it often: it also starts them.
+func (c *Client) isDead(ctx context.Context, node string, since time.Time, silence, wait time.Duration) bool {
+	allowed := wait / 3
 	var untried []*path
 	works := false
 	for _, p := range c.paths {

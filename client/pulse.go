@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http/httptrace"
@@ -20,6 +21,8 @@ type pulse struct {
 	node   string
 	ctx    context.Context
 	giveUp context.CancelCauseFunc
+	// probesSince is from when an answered probe shows that the link works, if not from when the node fell silent.
+	probesSince time.Time
 
 	signs   atomic.Int64 // of life: parts of the answer. It is odd while the caller is busy with one.
 	taking  atomic.Bool
@@ -59,7 +62,7 @@ func (p *pulse) takeWithin(wait time.Duration) {
 				_, _ = p.client.askAlive(p.ctx, p.client.transport, p.node) // a refusal is not silence either
 			}()
 		}
-		if p.client.isDead(p.ctx, p.node, moved.at, wait) {
+		if p.client.isDead(p.ctx, p.node, cmp.Or(p.probesSince, moved.at), time.Since(moved.at), wait) {
 			p.giveUp(errSilent)
 			return
 		}
@@ -102,7 +105,7 @@ func (g *progress) look(p *pulse) (delivered bool) {
 
 // checkLine is for when a request has ended. If it went unanswered, its connection may have died in silence, as when a router
 // restarts. HTTP/1.1 closes a connection when its request is given up, but HTTP/2 would go on using it for minutes.
-func (p *pulse) checkLine() {
+func (p *pulse) checkLine(began time.Time) {
 	cause, l := context.Cause(p.ctx), p.line.Load()
 	unanswered := errors.Is(cause, errSilent) || errors.Is(cause, context.DeadlineExceeded)
 	if !unanswered || l == nil || !l.shared.Load() || !l.checking.CompareAndSwap(false, true) {
@@ -112,7 +115,7 @@ func (p *pulse) checkLine() {
 		defer l.checking.Store(false)
 		ctx, cancel := context.WithCancel(context.Background())
 		defer cancel()
-		check := &pulse{client: p.client, node: p.node, ctx: ctx, giveUp: func(error) { l.drop() }}
+		check := &pulse{client: p.client, node: p.node, ctx: ctx, giveUp: func(error) { l.drop() }, probesSince: began}
 		check.line.Store(l)
 		check.written.Store(true)
 		check.takeWithin(3 * p.client.config.Patience) // so that a node that is only busy is spared a new handshake
