@@ -57,6 +57,14 @@ def some_of(items, chance, at_least=0):
             for item in chance.sample(items, chance.randint(at_least, len(items)))}
 
 
+def afloat(items):
+    """Keep the same items, with the heights and ages of a vessel that a radar sees."""
+    items.update({height: 0 for height in ("130", "135", "136") if height in items})
+    if "290" in items:
+        items["290"] = {sensor: age % 100 for sensor, age in items["290"].items()}
+    return items
+
+
 def test_live_tracks_are_read_among_every_other_item_of_the_edition(cluster):
     with socket.socket(type=socket.SOCK_DGRAM) as probe:
         probe.bind(("127.0.0.1", 0))
@@ -69,7 +77,7 @@ def test_live_tracks_are_read_among_every_other_item_of_the_edition(cluster):
     items = [item.cv_non_spare for item in CAT062.cv_record.cv_items_list if hasattr(item, "cv_non_spare")]
     truth = {number: (50.1 + number // 20 * 0.05, -1.9 + number % 20 * 0.08, chance.randint(-40, 40) / 4, chance.randint(-40, 40) / 4)
              for number in range(200)}
-    records = [track(number, second, *state, **some_of(items, chance)) for number, state in truth.items()]
+    records = [track(number, second, *state, **afloat(some_of(items, chance))) for number, state in truth.items()]
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
         sender.sendto(b"\x3e\x00\x09noise!", address)
         sender.sendto(block(track(900, second, 50.95, -1.0, simulated=1), track(901, second, 50.95, -1.2, ve=200.0)), address)
@@ -80,6 +88,7 @@ def test_live_tracks_are_read_among_every_other_item_of_the_edition(cluster):
     agent.terminate()
     agent.wait()
     assert cluster.agent_log("live")[-1]["bad_frames"] == 1
+    assert [cluster.agent_log("live")[-1][f"omitted_{why}"] for why in ("aircraft", "unreal", "unmeasured")] == [1, 1, 0]
     assert len(shown) == len(truth)
     for fused in shown:
         lat, lon, ve, vn = truth[int(fused["sources"][0]["label"].split("@")[0].removeprefix("25.3."))]

@@ -7,6 +7,7 @@ from collections import Counter
 import pyais
 import pynmea2
 import pytest
+from geographiclib.geodesic import Geodesic
 
 from running import holds, offset_m, position_cov, run, turn, velocity_error
 
@@ -41,18 +42,57 @@ def broadcasting(tracks):
 
 
 @pytest.fixture(params=[by_gpsdecode, by_pyais])
-def messages(request, lines):
-    return list(request.param([line for line in lines if line.startswith("!")]))
+def decode(request):
+    return lambda lines: list(request.param([line for line in lines if line.startswith("!")]))
 
 
-def test_ais_has_exactly_the_vessels_with_an_mmsi_of_their_own(busy, feed, messages):
-    for time_ms in feed.times_ms:
+@pytest.fixture
+def messages(decode, lines):
+    return decode(lines)
+
+
+def before(track, by_ms):
+    """Return a track as it was reckoned to be some time earlier."""
+    course, speed = math.degrees(math.atan2(track["ve"], track["vn"])), math.hypot(track["ve"], track["vn"])
+    place = Geodesic.WGS84.Direct(track["lat"], track["lon"], course, -speed * by_ms / 1000)
+    return {**track, "lat": place["lat2"], "lon": place["lon2"]}
+
+
+@pytest.fixture
+def seconds(busy, feed, lines):
+    """The lines of each second to check. A second ends with its radar targets, and is known by the positions that are reckoned to it."""
+    batches = [[]]
+    for last, line in zip([""] + lines, lines):
+        if last.startswith("$RATLL") and not line.startswith("$RATLL"):
+            batches.append([])
+        batches[-1].append(line)
+    reckoned = [[m for m in by_pyais(line for line in batch if line.startswith("!")) if m["type"] == 1 and m["second"] == 62] for batch in batches]
+
+    def batch_of(time_ms):
         tracks = broadcasting(busy.tracks(time_ms))
-        live = {mmsi for mmsi, track in tracks.items() if "coasting" not in track["flags"]}  # the rest are sent without their second
-        sent = [m for m in messages if m["type"] == 1 and m["second"] == time_ms // 1000 % 60]
-        assert sorted(m["mmsi"] for m in sent) == sorted(live) and len(live) > 150
+        fits = [sum(math.hypot(*offset_m(tracks[m["mmsi"]], m["lat"], m["lon"])) < 0.2 for m in sent if m["mmsi"] in tracks) for sent in reckoned]
+        return batches[fits.index(max(fits))]
+
+    return {time_ms: batch_of(time_ms) for time_ms in feed.times_ms}
+
+
+def test_each_measurement_is_sent_once(busy, feed, messages):
+    sent = Counter((m["mmsi"], m["second"]) for m in messages if m["type"] == 1 and m["second"] < 60)
+    fresh = {(mmsi, t["seen_ms"] // 1000 % 60) for time_ms in feed.times_ms for mmsi, t in broadcasting(busy.tracks(time_ms)).items()
+             if time_ms - t["seen_ms"] < 1000}
+    assert max(sent.values()) == 1 and fresh <= sent.keys() and len(fresh) > 150
+
+
+def test_ais_has_exactly_the_vessels_with_an_mmsi_of_their_own(busy, seconds, decode):
+    for time_ms, lines in seconds.items():
+        tracks = broadcasting(busy.tracks(time_ms))
+        sent = [m for m in decode(lines) if m["type"] == 1]
+        assert sorted(m["mmsi"] for m in sent) == sorted(tracks) and len(tracks) > 150
         for m in sent:
             track = tracks[m["mmsi"]]
+            if m["second"] != 62:
+                assert m["second"] == track["seen_ms"] // 1000 % 60
+                track = before(track, time_ms - track["seen_ms"] // 1000 * 1000)
             offset = offset_m(track, m["lat"], m["lon"])
             assert math.hypot(*offset) < 0.2 and velocity_error(track, m["speed"] * KNOT, m["course"]) < 0.06
             assert not m["accuracy"] or holds((16.7, 0, 16.7), position_cov(track), offset)  # 95% within 10 m
@@ -72,12 +112,14 @@ def test_particulars(busy, feed, messages):
         assert (m["imo"], m["destination"], m["draught"]) == (p.get("imo", 0), p.get("destination", ""), round(p.get("draught_m", 0), 1))
 
 
-def test_every_other_track_is_a_radar_target(busy, feed, lines):
-    targets = [pynmea2.parse(line, check=True) for line in lines if line.startswith("$RATLL")]
-    for time_ms in feed.times_ms:
+def test_every_other_track_is_a_radar_target(busy, seconds):
+    for time_ms, lines in seconds.items():
         tracks = busy.tracks(time_ms)
-        sent = [t for t in targets if t.timestamp.second == time_ms // 1000 % 60 and t.target_status != "L"]
+        targets = [pynmea2.parse(line, check=True) for line in lines if line.startswith("$RATLL")]
+        sent = [t for t in targets if t.target_status != "L"]
         others = tracks.keys() - {track["id"] for track in broadcasting(tracks).values()}
         assert sorted(t.target_name for t in sent) == sorted(others) and len({t.target_number for t in sent}) == len(others) > 20
         for t in sent:
-            assert math.hypot(*offset_m(tracks[t.target_name], t.latitude, t.longitude)) < 0.14
+            track = tracks[t.target_name]
+            assert t.timestamp.second == track["seen_ms"] // 1000 % 60
+            assert math.hypot(*offset_m(before(track, time_ms - track["seen_ms"]), t.latitude, t.longitude)) < 0.14

@@ -10,6 +10,9 @@
 A call for help that has waited is passed on, with an ellipse that allows for the wait; a pause used to drop it. Of a vessel's fixes that come in one burst and are timed by arrival, the last counts, which covers the backlog of a TCP server.
 
 **Cost.** After such a start, the first second's messages are refused unless they carry times. That includes a file too long for the pipe, if the agent opens it over 2.5 s after its writer began.
-A backlog that another program keeps has no age that the agent can learn: a vessel whose last message in it is old is still taken to be there now.
+
+**The remainder.** A vessel whose last message in a server's backlog was old was still taken to be there now. So the first burst after any TCP connection now counts as a pause too:
+for one second, or for as long as frames come under 50 ms apart, up to ten. A feed without times loses that much at each connection.
+A steady delay of whole minutes cannot be seen at all. The agent marks such a feed's scans, and `/v1/sites` shows the site as `untimed`.
 
 **Test.** `site/backlog_test.go`.
