@@ -77,7 +77,7 @@ func TestEachPlantedDefectMissesItsLimit(t *testing.T) {
 	}{
 		{
 			"the naive product's covariance", everyTrack(func(_ int, track *api.Track) { scaleCov(track, 0.25) }),
-			[]string{"anees", "anees4", "aneesW", "in", "floor"},
+			[]string{"anees", "anees4", "aneesW", "in", "aneesX", "reach", "floor"},
 			Overconfident,
 		},
 		{"wrong speeds", everyTrack(func(_ int, track *api.Track) { track.Ve += 2 }), []string{"anees4", "aneesW"}, Overconfident},
@@ -90,7 +90,7 @@ func TestEachPlantedDefectMissesItsLimit(t *testing.T) {
 		{
 			"every track on its neighbour, which matching by distance would pass",
 			everyTrack(func(_ int, track *api.Track) { track.State = moved(track.State, 30, 0) }),
-			[]string{"anees", "anees4", "aneesW", "in", "err", "errDS"},
+			[]string{"anees", "anees4", "aneesW", "in", "aneesX", "reach", "err", "errDS"},
 			Inaccurate,
 		},
 		{"one vessel left out", toy{strata: truth.InStrait, onPicture: func(_ int, p *api.Picture) { p.Tracks = p.Tracks[1:] }}, []string{"miss", "missS"}, Missed},

@@ -14,6 +14,9 @@ type Defect string
 const (
 	Missed        Defect = "missed"
 	Doubled       Defect = "doubled"
+	TakenForPart  Defect = "taken for a part"
+	OutOfBound    Defect = "outside the bound"
+	ShortOfHull   Defect = "short of the hull"
 	False         Defect = "false"
 	Renamed       Defect = "renamed"
 	RenamedLate   Defect = "renamed late"
@@ -35,7 +38,7 @@ const (
 
 // Defects lists them all, in the order in which they are reported.
 var Defects = []Defect{
-	Missed, Doubled, False, Renamed, RenamedLate, WrongMMSI, NeedlessFlag, Misleading, GhostShown,
+	Missed, Doubled, TakenForPart, OutOfBound, ShortOfHull, False, Renamed, RenamedLate, WrongMMSI, NeedlessFlag, Misleading, GhostShown,
 	Gross, Wide, Inflated, Overconfident, Inaccurate, BelowFloor, BadWeights, UnknownSource, StaleSource, RepeatedID,
 }
 
@@ -107,6 +110,8 @@ func (g *grader) offerExamples(v *vessel, one *Tally) {
 	}{
 		{Missed, one.Missed},
 		{Doubled, one.Doubled},
+		{TakenForPart, one.TakenForPart},
+		{ShortOfHull, one.Tracks.Count - one.Reaching},
 		{Renamed, one.Renamed},
 		{RenamedLate, one.RenamedLate},
 		{WrongMMSI, one.WrongMMSI},
@@ -126,7 +131,14 @@ func (g *grader) offerExamples(v *vessel, one *Tally) {
 	}
 	if oracle := &v.references[CorrectingOracle]; v.due && len(v.tracks) > 0 && oracle.exists {
 		g.examples.offer(Inaccurate, subject, v.tracks[0].sample.squaredErrorM2()-oracle.squaredErrorM2(), describe)
-		g.examples.offer(Wide, subject, math.Exp(v.tracks[0].sample.logArea-oracle.logArea), describe)
+		g.examples.offer(Wide, subject, math.Exp(v.tracks[0].bare.logArea-oracle.logArea), describe)
+	}
+}
+
+// offerOutOfBound is apart from the other examples, since nothing excuses it.
+func (g *grader) offerOutOfBound(t *track) {
+	if g.examples.most > 0 && t.isOutOfBound() {
+		g.examples.recur(OutOfBound, describeOrigin(t.vessel.truth.ID), func() string { return g.describeVessel(t.vessel) })
 	}
 }
 

@@ -18,16 +18,19 @@ func (l limits) of(m Measure) float64 {
 
 var (
 	// Promise 5 and the contract bind every revision of every run.
-	contractLimits = limits{"anees": 1, "anees4": 1, "in": 0.985, "gross": 0, "floor": 0, "wts": 0, "src": 0, "twice": 0, "accused": 0.02}
-	honestLimits   = limits{
-		"aneesW": 1.1, "in": 0.99,
+	contractLimits = limits{
+		"anees": 1, "anees4": 1, "in": 0.985, "reach": 0.985, "gross": 0,
+		"floor": 0, "wts": 0, "src": 0, "twice": 0, "asPart": 0.02, "accused": 0.02,
+	}
+	honestLimits = limits{
+		"aneesW": 1.1, "in": 0.99, "aneesX": 1, "reach": 0.99,
 		"err": 1, "area": 1.2, "errDS": 0.8, "areaDS": 1.2,
-		"miss": 0.005, "missS": 0.002, "missD": 0.015, "dbl": 0.002, "false": 0.003, "mmsi": 0.002, "disp": 0.005,
+		"miss": 0.005, "missS": 0.002, "missD": 0.015, "dbl": 0.002, "part": 0.02, "false": 0.003, "mmsi": 0.002, "disp": 0.005,
 		"ids": 2, "ids15": 0.5,
 	}
 	// The limit on misses keeps a picture from meeting the others by leaving the hard vessels out.
 	hullLimits = limits{
-		"err": 1.3, "miss": 0.005,
+		"err": 1.3, "areaX": 2.5, "miss": 0.005,
 		"dblL": 0.03, "inL": 0.97, "flagL": 0.04, "inTug": 0.93, "inShad": 0.96,
 	}
 	wrongSiteLimits = limits{"err": 1.1, "area": 1.3, "miss": 0.01, "dbl": 0.01, "caught": 0.95}

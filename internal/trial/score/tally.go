@@ -57,6 +57,7 @@ func (g *grader) tallyTrack(t *track, second *Tally) {
 				g.noteGross(t)
 			}
 			g.result.Bounds.add(t)
+			g.offerOutOfBound(t)
 			g.result.Existence.add(t.Existence, true)
 		}
 		return
@@ -108,6 +109,9 @@ func (v *vessel) tally() (t Tally) {
 		return t
 	}
 	t.TakenForPart = oneIf(v.tracks[0].isPart())
+	if v.truth.Hull.LengthM == 0 { // where vessels are points, there is no ship that it could be a part of
+		t.Missed = t.TakenForPart
+	}
 	t.Renamed, t.RenamedLate = oneIf(v.formerID != ""), oneIf(v.renamedLate)
 	t.Disputed, t.Ambiguous, t.Flagged = oneIf(flags&api.Disputed != 0), oneIf(flags&api.Ambiguous != 0), oneIf(flags&Warnings != 0)
 	t.Misleading = oneIf(slices.ContainsFunc(v.tracks, (*track).misleads))

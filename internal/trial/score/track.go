@@ -125,9 +125,8 @@ func (g *grader) isStale(r *report) bool {
 func (g *grader) match(t *track) (vessel int32, support int) {
 	vessel, sent := t.vote(func(r *report) bool { return r != nil && r.mmsi == t.MMSI && r.isBroadcast() })
 	if sent == 0 {
-		var weight float64
-		vessel, weight = t.vote(func(r *report) bool { return r != nil })
-		if t.mixed = weight > 0 && weight < 0.5-rounding && g.vessel(vessel) != nil; t.mixed {
+		vessel, _ = t.vote(func(r *report) bool { return r != nil })
+		if t.mixed = g.vessel(vessel) != nil && t.isMixed(vessel); t.mixed {
 			vessel = g.nearestFeeder(t)
 		}
 	}
@@ -135,6 +134,13 @@ func (g *grader) match(t *track) (vessel int32, support int) {
 		support += oneIf(r != nil && r.vessel == vessel)
 	}
 	return vessel, support
+}
+
+// isMixed reports whether another vessel has weight, and the heaviest has under half. A report that is passing from it to another is not its own.
+func (t *track) isMixed(heaviest int32) bool {
+	_, own := t.vote(func(r *report) bool { return r != nil && r.vessel == heaviest && !r.passing })
+	_, rival := t.vote(func(r *report) bool { return r != nil && r.vessel != heaviest && r.vessel != truth.Clutter })
+	return rival > 0 && own < 0.5-rounding
 }
 
 func (g *grader) nearestFeeder(t *track) (nearest int32) {

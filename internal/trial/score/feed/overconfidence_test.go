@@ -302,7 +302,6 @@ func TestAStrayTrackInAHarbourIsNoGrossError(t *testing.T) {
 
 // A radar's track passes from one ship to another, and is fused there with the most weight.
 func TestATrackThatHasPassedToAnotherShipIsNoGrossError(t *testing.T) {
-	known.Bug(t, "T-43")
 	wantPromiseFive(t, "extends: random-honest\nduration_s: 80\n", 60473)
 }
 

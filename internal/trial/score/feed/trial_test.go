@@ -72,3 +72,14 @@ func TestAFeedIsCorrectedAwayFromItsOwnGhosts(t *testing.T) {
 		}
 	}
 }
+
+func TestRingsOfRelaysAreHonest(t *testing.T) {
+	t.Parallel()
+	relayed := func(name string) *score.Accuracy {
+		first := must(Simulated(t.Context(), simulator(name, 40), score.Options{SkipFinals: true}, func() {})).Revisions[0]
+		return &first.Strata[score.Relayed].Against[score.Oracle].Reference
+	}
+	if ring := relayed("small+rings"); ring.StateANEES() > 1 || ring.Coverage() < 0.985 || *ring == *relayed("small") {
+		t.Errorf("the oracle reads an ANEES of %.2f, with %.1f%% inside, or the rings change nothing", ring.StateANEES(), 100*ring.Coverage())
+	}
+}

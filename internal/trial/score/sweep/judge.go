@@ -80,13 +80,13 @@ func (k kind) sheet() score.Sheet {
 	}
 	pooled, first := score.Pool(results), k.runs[0]
 	sheet := score.Sheet{Scenario: k.name, Seed: first.seed, Drawn: fmt.Sprintf("%d of seeds %d to %d", len(k.runs), first.seed, k.runs[len(k.runs)-1].seed)}
-	add := func(m score.Measure, revision string, value float64) {
-		sheet.Checks = append(sheet.Checks, m.Check(revision, value, score.NoLimit))
+	add := func(m score.Measure, value float64) {
+		sheet.Checks = append(sheet.Checks, m.Check("", value, score.NoLimit))
 	}
-	add(coasts, "", float64(len(k.runs)))
-	add(alone, "", k.share((*Run).misses))
-	add(oracleAlone, "", k.share((*Run).oracleMisses))
-	add(unbound, "", k.share((*Run).missesBound))
+	add(coasts, float64(len(k.runs)))
+	add(alone, k.share((*Run).misses))
+	add(oracleAlone, k.share((*Run).oracleMisses))
+	add(unbound, k.share((*Run).missesBound))
 	sheet.Checks = append(sheet.Checks, sheetOf(*pooled).Checks...)
 	held := k.limits
 	if first.drawn.Honest {
@@ -107,23 +107,32 @@ func (k kind) sheet() score.Sheet {
 }
 
 // HoldToBaseline adds the limits that another build's sweep of the same plan sets. The whole ellipse may be no wider, except where
-// broadcasts state no size, and the dark vessels of the straits no further off.
+// broadcasts state no size, and the dark vessels of the straits no further off. Nor may fewer misses be bought with many more false tracks.
 func HoldToBaseline(sheets, baseline []score.Sheet) error {
 	for _, sheet := range sheets {
 		at := slices.IndexFunc(baseline, func(b score.Sheet) bool { return b.Scenario == sheet.Scenario && b.Drawn == sheet.Drawn })
 		if at < 0 {
 			return fmt.Errorf("the baseline lacks %q on %s: make it with the same flags", sheet.Scenario, sheet.Drawn)
 		}
-		held := map[string]bool{
-			"area":  sheet.Scenario != "honest: "+string(scenario.Sizeless) && sheet.Scenario != "faulty: "+string(scenario.Sizeless),
-			"errDS": sheet.Scenario == "strait" || sheet.Scenario == "strait-relays",
-		}
+		factors := factorsOnBaseline(sheet.Scenario)
 		for _, before := range baseline[at].Checks {
 			i := slices.IndexFunc(sheet.Checks, func(c score.Check) bool { return c.Revision == before.Revision && c.Short == before.Short })
-			if i >= 0 && held[before.Short] {
-				sheet.Checks[i] = sheet.Checks[i].HeldTo(float64(before.Value))
+			if factor, held := factors[before.Short]; held && i >= 0 {
+				sheet.Checks[i] = sheet.Checks[i].HeldTo(factor * float64(before.Value))
 			}
 		}
 	}
 	return nil
+}
+
+func factorsOnBaseline(kind string) limits {
+	switch kind {
+	case "honest: " + string(scenario.Sizeless), "faulty: " + string(scenario.Sizeless):
+		return nil
+	case "strait", "strait-relays":
+		return limits{"area": 1, "errDS": 1}
+	case "honest", "faulty":
+		return limits{"area": 1, "false": 1.1}
+	}
+	return limits{"area": 1}
 }

@@ -26,7 +26,8 @@ type filter struct {
 	inverse plane.Matrix // of this look's innovation covariance
 	cost    float64      // of this look's cheapest pairing
 
-	feeders [2]feeder // the truth: who gave most of its recent detections, and who next most
+	lastFeeder int32
+	feeders    [2]feeder // the truth: who gave most of its recent detections, and who next most
 }
 
 type feeder struct {
@@ -41,9 +42,10 @@ func (f *feeder) feed(d Detection) {
 	f.share, f.Echo = f.share+feederGain, d.Echo
 }
 
-func (f *feeder) origin() truth.Origin {
+func (f *feeder) origin(lastFeeder int32) truth.Origin {
 	return truth.Origin{
 		Vessel: f.vessel, OffsetM: [2]float64{f.Offset.X, f.Offset.Y}, Part: f.Part, Merged: f.Merged, Multipath: f.Multipath,
+		Passing: lastFeeder != f.vessel && lastFeeder != truth.Clutter,
 	}
 }
 
@@ -64,6 +66,7 @@ func (f *filter) take(d Detection, timeMs int64) {
 	f.score = min(f.score+hitScore, topScore)
 	f.confirmed = f.confirmed || f.score > confirmScore
 	f.seenMs, f.misses = timeMs, 0
+	f.lastFeeder = d.Vessel
 	f.credit(d)
 }
 
