@@ -1,3 +1,3 @@
-about: The strait, with every site in a ring of honest relays.
+about: The strait, with every site that has a sensor in a ring of honest relays.
 extends: strait+rings
 relays: {loops: 3, loop_sites: 4}

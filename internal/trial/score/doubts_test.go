@@ -57,3 +57,14 @@ func TestOnlyATrackThatNoVesselFedHalfOfIsMatchedByDistance(t *testing.T) {
 		}
 	}
 }
+
+func TestCrossedSourcesAreToldApartButStillMiss(t *testing.T) {
+	for offM, want := range map[float64]int{0: 1, 100: 0} {
+		all := once(func(track *api.Track) {
+			track.State, track.Sources[0].Label, track.Sources[1].Label = moved(toyTruth(7), 0, offM), "8", "8"
+		}).score().Revisions[0].Strata[All]
+		if all.Missed != 1 || all.Doubled != 1 || all.Crossed != want {
+			t.Errorf("%g m off: %d missed, %d doubled, %d crossed", offM, all.Missed, all.Doubled, all.Crossed)
+		}
+	}
+}

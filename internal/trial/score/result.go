@@ -41,6 +41,7 @@ type Tally struct {
 	Due          int     `json:"due"`     // vessels that some site had reported for 5 s
 	Excused      int     `json:"excused"` // due too, but excused; counted in All alone
 	Missed       int     `json:"missed"`
+	Crossed      int     `json:"crossed"` // of the missed, those on which a neighbour's spare track lies
 	Doubled      int     `json:"doubled"`
 	Parts        int     `json:"parts"`          // further tracks that say that they may be a part, and so are not doubles
 	TakenForPart int     `json:"taken_for_part"` // vessels shown only as a part of another
@@ -54,13 +55,14 @@ type Tally struct {
 	Misleading   int     `json:"misleading"` // outside the ellipse of a track that is not flagged
 	Inflation    float64 `json:"inflation"`  // the greatest, of any source with weight
 	// Tracks covers every track of a real vessel, doubles too: an operator believes them all.
-	Tracks     Accuracy                   `json:"tracks"`
-	Bare       Accuracy                   `json:"without_extent"` // the same tracks, as are those counted next
-	Reaching   int                        `json:"reaching"`       // whose 99% ellipse, without the extent, holds some part of the hull
-	OutOfBound int                        `json:"out_of_bound"`
-	Unchecked  int                        `json:"unchecked"`
-	Mixed      int                        `json:"mixed"` // no one vessel fed half of their weight
-	Against    [ReferenceCount]Comparison `json:"against"`
+	Tracks        Accuracy                   `json:"tracks"`
+	Bare          Accuracy                   `json:"without_extent"` // the same tracks, as are those counted next
+	Reaching      int                        `json:"reaching"`       // whose 99% ellipse, without the extent, holds some part of the hull
+	OutOfBound    int                        `json:"out_of_bound"`
+	Unchecked     int                        `json:"unchecked"`
+	CheckedInside int                        `json:"checked_inside"` // not unchecked, and inside the 99% ellipse
+	Mixed         int                        `json:"mixed"`          // no one vessel fed half of their weight
+	Against       [ReferenceCount]Comparison `json:"against"`
 }
 
 // Comparison holds a reference and the service on the very same vessel-seconds.
@@ -195,6 +197,7 @@ func (t *Tally) merge(other *Tally) {
 	t.Due += other.Due
 	t.Excused += other.Excused
 	t.Missed += other.Missed
+	t.Crossed += other.Crossed
 	t.Doubled += other.Doubled
 	t.Parts += other.Parts
 	t.TakenForPart += other.TakenForPart
@@ -212,6 +215,7 @@ func (t *Tally) merge(other *Tally) {
 	t.Reaching += other.Reaching
 	t.OutOfBound += other.OutOfBound
 	t.Unchecked += other.Unchecked
+	t.CheckedInside += other.CheckedInside
 	t.Mixed += other.Mixed
 	for k := range t.Against {
 		t.Against[k].Reference.merge(&other.Against[k].Reference)

@@ -13,6 +13,7 @@ import (
 // tally adds the second in hand to the result. It runs on one goroutine, so that sums repeat exactly.
 func (g *grader) tally() {
 	var second Tally
+	g.markCrossed()
 	for _, v := range g.present {
 		g.follow(v)
 		if !v.truth.Strata.Has(truth.Fixed) {
@@ -92,6 +93,7 @@ func (v *vessel) tally() (t Tally) {
 		t.Reaching += oneIf(shown.reaches)
 		t.OutOfBound += oneIf(shown.isOutOfBound())
 		t.Unchecked += oneIf(shown.isUnchecked())
+		t.CheckedInside += oneIf(!shown.isUnchecked() && shown.sample.isInside())
 		t.Mixed += oneIf(shown.mixed)
 		t.WrongMMSI += oneIf(shown.MMSI != 0 && shown.MMSI != v.mmsi)
 		t.Inflation = max(t.Inflation, shown.inflation())
@@ -105,7 +107,7 @@ func (v *vessel) tally() (t Tally) {
 	}
 	t.Due = 1
 	if len(v.tracks) == 0 {
-		t.Missed = 1
+		t.Missed, t.Crossed = 1, oneIf(v.crossed)
 		return t
 	}
 	t.TakenForPart = oneIf(v.tracks[0].isPart())

@@ -13,12 +13,13 @@ const mostOutside = 0.015
 
 // The measures that only a pool has.
 var (
-	coasts      = score.Measure{Name: "coasts", Short: "coasts", Unit: score.Count}
-	alone       = score.Measure{Name: "coasts that miss by themselves", Short: "alone", Unit: score.Share}
-	oracleAlone = score.Measure{Name: "coasts on which the oracle misses", Short: "oracle", Unit: score.Share}
-	unbound     = score.Measure{Name: "coasts with over 1.5% outside the bound", Short: "unbound", Unit: score.Share}
-	tooWide     = score.Measure{Name: "without the extent: ANEES, from below", Short: "aneesLo", Unit: score.Ratio, AtLeast: true}
-	grossRate   = score.Measure{Name: "nothing excused: gross errors in a million", Short: "gross/M", Unit: score.Ratio}
+	coasts        = score.Measure{Name: "coasts", Short: "coasts", Unit: score.Count}
+	alone         = score.Measure{Name: "coasts that miss by themselves", Short: "alone", Unit: score.Share}
+	oracleAlone   = score.Measure{Name: "coasts on which the oracle misses", Short: "oracle", Unit: score.Share}
+	unbound       = score.Measure{Name: "coasts with over 1.5% outside the bound", Short: "unbound", Unit: score.Share}
+	tooWide       = score.Measure{Name: "without the extent: ANEES, from below", Short: "aneesLo", Unit: score.Ratio, AtLeast: true}
+	checkedInside = score.Measure{Name: "tracks that are not unchecked: inside", Short: "inC", Unit: score.Share, AtLeast: true}
+	grossRate     = score.Measure{Name: "nothing excused: gross errors in a million", Short: "gross/M", Unit: score.Ratio}
 )
 
 func isOverconfident(a *score.Accuracy) bool {
@@ -52,10 +53,13 @@ func sheetOf(result score.Result) score.Sheet {
 	}
 	sheet := result.Sheet()
 	for _, revision := range result.Revisions {
-		unexcused := &revision.Strata[score.Unexcused]
+		all, unexcused := &revision.Strata[score.All], &revision.Strata[score.Unexcused]
+		if checked := all.Tracks.Count - all.Unchecked; checked > 0 {
+			sheet.Checks = append(sheet.Checks, checkedInside.Check(revision.Name, float64(all.CheckedInside)/float64(checked), score.NoLimit))
+		}
 		sheet.Checks = append(sheet.Checks,
 			grossRate.Check(revision.Name, 1e6*unexcused.TrackShare(unexcused.Tracks.Gross), score.NoLimit),
-			tooWide.Check(revision.Name, revision.Strata[score.All].Bare.PositionANEES(), score.NoLimit))
+			tooWide.Check(revision.Name, all.Bare.PositionANEES(), score.NoLimit))
 	}
 	return sheet
 }

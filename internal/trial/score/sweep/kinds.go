@@ -28,7 +28,7 @@ var (
 
 	// These are rates, or medians over a mixture of coasts, so they bind only the whole.
 	allHonestLimits = honestLimits.with(limits{"alone": 0.02, "mixed": 0.005, "accused": 0.01})
-	allFaultyLimits = everyLimits.with(limits{"unbound": 0.005, "mixed": 0.005, "bound2": 100, "boundU": 450, "unch": 0.3, "accused": 0.01})
+	allFaultyLimits = everyLimits.with(limits{"inC": 0.985, "unbound": 0.005, "mixed": 0.005, "bound2": 100, "boundU": 450, "unch": 0.3, "accused": 0.01})
 
 	namedLimits = map[string]limits{
 		"fleet":         pointLimits.with(limits{"wrongD": 0.02}),

@@ -88,6 +88,7 @@ func TestEachPlantedDefectMissesItsLimit(t *testing.T) {
 		"a point taken for a part":    {nil, func(t *api.Track) { t.PartOf = "S" }, 0, "asPart miss"},
 		"a new fault beats the bound": {fault, whileExcused, 198, "unbound"},
 		"but on only 1 coast in 200":  {fault, whileExcused, 199, ""},
+		"a checked track is far off":  {fault, func(t *api.Track) { t.State = north(35) }, 0, "inC"},
 		"wide bounds":                 {fault, func(t *api.Track) { t.BoundM = 101 }, 0, "bound2"},
 		"everything is unchecked":     {fault, func(t *api.Track) { t.Flags, t.Witnesses, t.BoundM = api.Unchecked, 1, 451 }, 0, "boundU unch"},
 	} {

@@ -12,8 +12,8 @@ import (
 
 // tables has every measure that a sweep limits.
 var tables = []struct{ title, shorts string }{
-	{"Consistency", "coasts alone oracle gross/M anees anees4 in aneesX inX reach floor wts src twice"},
-	{"Width and completeness", "aneesLo err area areaX errDS miss dbl wrongD part asPart mixed false"},
+	{"Consistency", "coasts alone oracle gross/M anees anees4 in inC aneesX inX reach floor wts src twice"},
+	{"Width and completeness", "aneesLo err area areaX errDS miss crossed dbl wrongD part asPart mixed false"},
 	{"Bounds and sites", "unbound out unch bound2 boundU accused caught"},
 }
 
