@@ -27,6 +27,8 @@ Four sectors of real nodes, 60 ships that cross the borders, and 15 s without th
 | --- | --- | --- | --- | --- |
 | all three nodes | 212 | 0 | 0 | 0 |
 | three of six, first attempt | 204 | 82 | 73 | 4 |
+| all three, as it is now | 196 | 0 | 0 | 0 |
+| three of six, as it is now | 200 | 156 | 71 | 0 |
 
 **A wrong guess.** We thought that a sector which gets all its mail has nothing to say. The four finals above were of one that had been down. It got every notice, but its neighbours had made those without its own, and had renamed its vessels.
 A notice now carries the second of the newest lack that it rests on. It is that second which spreads, and not the time of hearing, or two sectors would keep each other flagged for ever.

@@ -141,10 +141,14 @@ func (f *fleet) markJumps(before *Memory) {
 	for i := range f.tracks {
 		t, v := &f.tracks[i], &f.vessels[i]
 		owner := owners[t.MMSI]
-		if owner == nil || !broadcasts(t) {
+		if !broadcasts(t) {
 			continue
 		}
 		switch {
+		case owner == nil:
+			if hasLeaptFromAfar(t) {
+				v.Jump = cmp.Or(v.Jump, jump{TimeMs: f.timeMs})
+			}
 		case owner.ID != t.ID && v.MMSI == t.MMSI && f.renamed[owner.ID] != t.ID: // it was judged when it came
 		case owner.isFarFrom(t, f.timeMs):
 			v.Jump = jump{f.timeMs, max(owner.Masts, owner.Jump.Masts)}
@@ -152,6 +156,13 @@ func (f *fleet) markJumps(before *Memory) {
 			v.Jump = cmp.Or(v.Jump, owner.Jump)
 		}
 	}
+}
+
+// hasLeaptFromAfar reports whether a broadcast that has only just been heard comes with a leap, as from another sector's
+// waters. Its ellipse then reaches back there.
+func hasLeaptFromAfar(t *api.Track) bool {
+	const farM = 1000
+	return t.Flags&api.Disputed != 0 && sigmaM(&t.State) > farM
 }
 
 // isFarFrom allows for a vessel that turned about just after its last broadcast.

@@ -29,6 +29,7 @@ type checkpoint struct {
 	Register                 border.Register
 	Inbox                    inbox
 	Notice                   border.Notice
+	Pasts                    closedPasts
 	Whereabouts              whereabouts
 	FinalMs, HeardMs, LiveMs int64
 	Sites                    siteList
@@ -60,7 +61,7 @@ func (s *Sector) state() *state {
 	saved := checkpoint{
 		Rules: Rules(s.layout), Sector: s.id(), FinalMs: s.final.timeMs, HeardMs: s.final.heardMs, LiveMs: s.live.timeMs,
 		Sites: s.sites.list, Receipts: s.receipts, Orders: s.watch.orders, Divisions: s.agreed, Inbox: s.post.inbox,
-		SitesHeardMs: slices.Clone(s.watch.heardMs), Whereabouts: s.post.whereabouts.clone(),
+		SitesHeardMs: slices.Clone(s.watch.heardMs), Whereabouts: s.post.whereabouts.clone(), Pasts: s.post.pasts.closed(),
 	}
 	return &state{
 		saved: saved, hurried: s.live.hurried || s.live.handed, layout: s.layout, inherited: s.inherited,
@@ -109,6 +110,7 @@ func Resume(layout *coast.Layout, index int, data []byte) (*Sector, error) {
 	s.live = liveStep{timeMs: saved.LiveMs, memory: resumed(saved.Live, saved.LivePanic), branches: resumeBranches(saved.Branches)}
 	s.watch, s.inherited = newWatch(saved.Orders, saved.Watch), inherit(saved.Inherited, saved.InheritedUntilMs, saved.Lessons)
 	s.watch.heardMs, s.post.whereabouts = saved.SitesHeardMs, saved.Whereabouts.clone()
+	s.post.pasts = saved.Pasts.opened()
 	s.post.droppedMs, s.post.resumed = saved.FinalMs, &saved.Notice
 	return s, nil
 }

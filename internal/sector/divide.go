@@ -199,7 +199,7 @@ func (s *Sector) Heir() *Sector {
 	d, _ := s.NextDivision()
 	s.endWaitsBy(d.AtMs)
 	heir := *s
-	heir.post.held = slices.Clone(s.post.held)
+	heir.post.held, heir.post.pasts = slices.Clone(s.post.held), s.post.pasts.clone()
 	heir.line = append(slices.Clip(s.line), d.To)
 	heir.ledger, heir.post.brought, heir.directory = s.ledger.clone(), s.post.brought.clone(), tracking.Directory{}
 	heir.batches, heir.post.letters, heir.receipts = slices.Clip(s.batches), slices.Clip(s.post.letters), slices.Clip(s.receipts)

@@ -8,13 +8,13 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
 // heardAtABorder runs two sectors for some seconds, in each of which a receiver may have reports, as parseReports reads them.
-// The first is given its label and MMSI.
+// The first is given its label and MMSI, and is left out if it is blank.
 func heardAtABorder(seconds int, heard func(second int) string) *pair {
+	const first = "1,mmsi=235000001,"
 	c := borderedCoast().Coast
 	c.Sites = slices.Clone(c.Sites)
 	c.Sites[0].Kind, c.Sites[1].Kind = coast.AIS, coast.AIS
@@ -22,7 +22,7 @@ func heardAtABorder(seconds int, heard func(second int) string) *pair {
 	for tenth := range 10 * seconds {
 		nowMs, second := milliseconds(float64(tenth)/10), tenth/10
 		if p.tick(nowMs); tenth%10 == 0 && heard(second) != "" {
-			reports := parseReports(second, strings.Fields("1,mmsi=235000001,"+heard(second))...)
+			reports := parseReports(second, strings.Fields(strings.TrimPrefix(first+heard(second), first+" "))...)
 			p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: reports}})
 		}
 	}
@@ -104,12 +104,10 @@ func TestANamesakeBeyondABorderIsNotTakenForALeap(t *testing.T) {
 }
 
 func TestALeapOverABorderIsDoubtedAtOnce(t *testing.T) {
-	known.Bug(t, "T-52")
-	wantDisputed(t, heardAtABorder(50, overTheBorder(func(s int) bool { return s >= 30 })).cuts[1], 32, true)
+	wantDisputed(t, heardAtABorder(50, overTheBorder(func(s int) bool { return s >= 30 })).cuts[1], 31, true)
 }
 
 func TestALeapOverABorderInAShortSilenceIsDoubted(t *testing.T) {
-	known.Bug(t, "T-52")
 	p := heardAtABorder(200, func(second int) string {
 		switch {
 		case second < 30:
@@ -122,13 +120,39 @@ func TestALeapOverABorderInAShortSilenceIsDoubted(t *testing.T) {
 	wantDisputed(t, p.cuts[1], 180, true)
 }
 
+// Its receiver goes on reporting another ship, so its own strand soon ends.
+func TestALeapOverABorderIsDoubtedThoughItsStrandHasEnded(t *testing.T) {
+	for _, silentS := range []int{15, 60} {
+		p := heardAtABorder(130, func(second int) string {
+			const other = " 2,mmsi=235000002,e=-6000"
+			if second >= 30 && second < 30+silentS {
+				return other
+			}
+			return overTheBorder(func(s int) bool { return s >= 30 })(second) + other
+		})
+		wantDisputed(t, p.cuts[1], 31+silentS, true)
+		wantDisputed(t, p.cuts[1], 115, true)
+	}
+}
+
+func TestNamesakesThatAreHeardByTurnsFarApartAreNotDoubted(t *testing.T) {
+	p := heardAtABorder(80, func(second int) string { return []string{"e=-15000", "e=15000,vn=5"}[second/4%2] })
+	wantDisputed(t, p.cuts[0], 58, false)
+	wantDisputed(t, p.cuts[1], 62, false)
+}
+
+func TestAHomeThatResumesStillMarksALeap(t *testing.T) {
+	p := heardAtABorder(70, func(second int) string { return map[int]string{9: "e=2600", 10: "e=2600", 40: "e=-2600"}[second] })
+	resumed := must(sector.Resume(p.layout, 0, cutAt(p.cuts[0], 24, sector.FinalRevision).Checkpoint()))
+	fromMs, _ := resumed.ReplayFromMs()
+	wantDisputed(t, replay(resumed, p.logs[0], fromMs), 45, true)
+}
+
 func TestABroadcastThatFlitsOverABorderIsDoubted(t *testing.T) {
-	known.Bug(t, "T-52")
 	wantDisputed(t, heardAtABorder(80, overTheBorder(func(s int) bool { return s >= 30 && s%4 < 2 })).cuts[1], 61, true)
 }
 
 func TestALeapOverABorderRaisesAnAlertWithinAMinute(t *testing.T) {
-	known.Bug(t, "T-52")
 	p := heardAtABorder(90, overTheBorder(func(s int) bool { return s >= 30 }))
 	if !slices.ContainsFunc(slices.Concat(p.cuts[0], p.cuts[1]), func(c *sector.Cut) bool {
 		if !c.Watched() {

@@ -31,10 +31,11 @@ type Mail struct {
 // Letter is accepted reports of one scan.
 type Letter struct {
 	// Number rises through the sender's log, and is the same on all its replicas.
-	Number int64      `json:"-"`
-	Site   coast.Site `json:"site"`
-	Scan   *api.Scan  `json:"scan"`
-	Moves  []Move     `json:"moves,omitempty"` // of the site's labels, for every sector
+	Number int64           `json:"-"`
+	Site   coast.Site      `json:"site"`
+	Scan   *api.Scan       `json:"scan"`
+	Moves  []Move          `json:"moves,omitempty"` // of the site's labels, for every sector
+	Marks  []tracking.Mark `json:"marks,omitempty"` // of its broadcasts, likewise
 
 	// signOfLife has it go to every sector in the site's range, even with no reports. Their watches must know that the site
 	// works, or they would take its silence about its last vessel there for a failure.
@@ -70,7 +71,7 @@ func (m Mail) For(layout *coast.Layout, index int) (own Mail) {
 	for _, notice := range m.Notices {
 		notice.Claims = slices.DeleteFunc(slices.Clone(notice.Claims), func(c border.Claim) bool { return !claimed.Contains(c.Lat, c.Lon) })
 		notice.Leaps = slices.DeleteFunc(slices.Clone(notice.Leaps), func(d tracking.Distrust) bool {
-			return !d.Cleared && d.LeftMs == 0 && !approaches.Contains(d.Lat, d.Lon)
+			return !d.Cleared && !approaches.Contains(d.Lat, d.Lon)
 		})
 		own.Notices = append(own.Notices, partsOf(notice)...)
 	}
@@ -83,7 +84,7 @@ func isInRange(layout *coast.Layout, index int, site *coast.Site) bool {
 	return waters.Contains(site.Lat, site.Lon)
 }
 
-func (l Letter) empty() bool { return len(l.Scan.Tracks)+len(l.Moves) == 0 }
+func (l Letter) empty() bool { return len(l.Scan.Tracks)+len(l.Moves)+len(l.Marks) == 0 }
 
 // Empty reports whether there is nothing to deliver.
 func (m Mail) Empty() bool {
@@ -139,11 +140,12 @@ func (c *Cut) Notice() border.Notice {
 	return notice
 }
 
-// post is a sector's mail. A replay rebuilds all of it but the inbox and the whereabouts.
+// post is a sector's mail. A replay rebuilds all of it but the inbox, the whereabouts and the pasts.
 type post struct {
 	letters     []Letter // only appended to or shortened
 	brought     *ledger  // the reports that came by mail, while their seconds are open
 	whereabouts whereabouts
+	pasts       pasts
 	inbox
 
 	droppedMs int64          // letters of the seconds up to this may be gone
@@ -171,6 +173,8 @@ func (s *Sector) send(site int, scan *api.Scan, judgements []Judgement, reports 
 	}
 	letter := Letter{Number: s.now.number(), Site: s.sites.during(site, scan.TimeMs), Moves: s.track(site, scan, reports)}
 	letter.Scan = partOf(scan, func(i int, r *api.Report) bool { return judgements[i] == inTime && s.side.Shares(&r.State) })
+	letter.Marks = s.markLeaps(&letter.Site, scan, reports)
+	s.takeMarks(letter.Site.ID, letter.Marks)
 	if letter.signOfLife = scan.TimeMs/signEveryMs > heardMs/signEveryMs; letter.signOfLife || !letter.empty() {
 		s.post.letters = append(s.post.letters, letter)
 	}
@@ -183,6 +187,7 @@ func (s *Sector) receive(mail *Mail) (tally Tally) {
 	for _, letter := range mail.Letters {
 		s.read(letter, &tally)
 		s.readMoves(letter)
+		s.takeMarks(letter.Site.ID, letter.Marks)
 	}
 	if s.now.ClockMs < s.resumedMs {
 		return tally
@@ -309,21 +314,26 @@ func (p *post) forget(finalMs int64) {
 
 // In the log, mail is all but its scans in JSON, and then each letter's scan. Each part follows its length.
 type envelope struct {
-	Sites     []coast.Site    `json:"sites,omitempty"`
-	Notices   []border.Notice `json:"notices,omitempty"`
-	Returned  []int           `json:"returned,omitempty"` // the places of letters that earlier releases logged as receipts, and that are passed over
-	Moves     map[int][]Move  `json:"moves,omitempty"`    // by the letter's place
-	Standings []SiteStandings `json:"standings,omitempty"`
-	Watermark *Watermark      `json:"watermark,omitempty"`
-	Timeouts  []Timeout       `json:"timeouts,omitempty"`
+	Sites     []coast.Site            `json:"sites,omitempty"`
+	Notices   []border.Notice         `json:"notices,omitempty"`
+	Returned  []int                   `json:"returned,omitempty"` // the places of letters that earlier releases logged as receipts, and that are passed over
+	Moves     map[int][]Move          `json:"moves,omitempty"`    // by the letter's place
+	Marks     map[int][]tracking.Mark `json:"marks,omitempty"`    // likewise
+	Standings []SiteStandings         `json:"standings,omitempty"`
+	Watermark *Watermark              `json:"watermark,omitempty"`
+	Timeouts  []Timeout               `json:"timeouts,omitempty"`
 }
 
 var errBadMail = errors.New("the mail is malformed")
 
 func (m *Mail) append(b []byte) []byte {
 	cover := envelope{Notices: m.Notices, Moves: map[int][]Move{}, Standings: m.Standings, Watermark: m.Watermark, Timeouts: m.Timeouts}
+	cover.Marks = map[int][]tracking.Mark{}
 	for place, letter := range m.Letters {
 		cover.Sites = append(cover.Sites, letter.Site)
+		if letter.Marks != nil {
+			cover.Marks[place] = letter.Marks
+		}
 		if letter.Moves != nil {
 			cover.Moves[place] = letter.Moves
 		}
@@ -350,7 +360,7 @@ func decodeMail(b []byte) (*Mail, error) {
 			return nil, errBadMail
 		}
 		if !slices.Contains(cover.Returned, place) {
-			m.Letters = append(m.Letters, Letter{Site: site, Scan: scan, Moves: cover.Moves[place]})
+			m.Letters = append(m.Letters, Letter{Site: site, Scan: scan, Moves: cover.Moves[place], Marks: cover.Marks[place]})
 		}
 	}
 	return m, nil

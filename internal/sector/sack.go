@@ -58,9 +58,12 @@ func (l Letter) pieces() (pieces []piece) {
 		bytes += 2*plainBytes + (escapedBytes+1)*len(l.Site.ID)
 		pieces = append(pieces, piece{Mail{Letters: []Letter{part}}, "site " + l.Site.ID, bytes})
 	}
+	inParts(l.Marks, letterBytes, func(m *tracking.Mark) int { return jsonBytes(m) }, func(marks []tracking.Mark, bytes int) {
+		add(Letter{Number: l.Number, Site: l.Site, Scan: scanWith(l.Scan, nil), Marks: marks}, bytes)
+	})
 	inParts(l.Scan.Tracks, letterBytes, reportBytes, func(reports []api.Report, bytes int) {
 		part := l
-		part.Scan, part.Moves = scanWith(l.Scan, reports), nil
+		part.Scan, part.Moves, part.Marks = scanWith(l.Scan, reports), nil, nil
 		add(part, bytes)
 	})
 	inParts(l.Moves, letterBytes, func(m *Move) int { return plainBytes + escapedBytes*len(m.Label) }, func(moves []Move, bytes int) {

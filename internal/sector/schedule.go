@@ -146,6 +146,7 @@ func (s *Sector) cutFinal(cuts []*Cut, timeMs int64) []*Cut {
 	// A sector resumed from a checkpoint has this final already.
 	if timeMs > s.final.timeMs {
 		s.stepFinal(timeMs)
+		s.post.pasts.close(timeMs)
 		cuts = append(cuts, s.finalCut())
 	}
 	if (s.live.hurried || s.live.handed) && !s.FinalsOnly {

@@ -1,7 +1,6 @@
 package tracking
 
 import (
-	"cmp"
 	"slices"
 
 	"coastpic/api"
@@ -13,34 +12,32 @@ type Departure struct {
 	Site   string
 	TimeMs int64
 	Keys   []Key // in order
+	Mark   *Mark // in place of them
+}
+
+// Mark is what a site's home says of one fix of an MMSI.
+type Mark struct {
+	MMSI   uint32   `json:"mmsi"`
+	TimeMs int64    `json:"time_ms"`
+	AsOf   int64    `json:"as_of"`          // rises through the home's log
+	Leap   *FarLeap `json:"leap,omitempty"` // nil takes an earlier mark back
 }
 
 // depart supersedes the strands whose labels have gone elsewhere, of those within the fusion's reach. It has others
-// only from before a division. It is not sure to hear where those go, so they just lapse. It returns the exits of the broadcasts among them.
-func (l siteList) depart(now *moment) (exits []Distrust) {
+// only from before a division. It is not sure to hear where those go, so they just lapse.
+func (l siteList) depart(now *moment) {
 	if len(now.Departures) == 0 {
-		return nil
+		return
 	}
 	for number, departures := range now.departuresBySite() {
-		slices.SortStableFunc(departures, func(a, b Departure) int { return cmp.Compare(a.TimeMs, b.TimeMs) })
-		first := len(exits)
 		for _, d := range departures {
 			for _, key := range d.Keys {
-				k, found := l[number].find(key)
-				if !found {
-					continue
-				}
-				if t := &l[number].strands[k]; t.depart(d.TimeMs, now.Reaches) && t.report.isBroadcast(&now.Sites[number]) && t.report.MMSI != 0 {
-					exits = append(exits, t.exitAt(d.TimeMs))
+				if k, found := l[number].find(key); found {
+					l[number].strands[k].depart(d.TimeMs, now.Reaches)
 				}
 			}
 		}
-		// The order in which the departures came must not matter.
-		slices.SortFunc(exits[first:], func(a, b Distrust) int {
-			return cmp.Or(cmp.Compare(a.LeftMs, b.LeftMs), cmp.Compare(a.MMSI, b.MMSI), cmp.Compare(a.HeardMs, b.HeardMs), cmp.Compare(a.Lat, b.Lat), cmp.Compare(a.Lon, b.Lon))
-		})
 	}
-	return exits
 }
 
 // departuresBySite returns those up to the moment.
@@ -54,11 +51,8 @@ func (m *moment) departuresBySite() [][]Departure {
 	return bySite
 }
 
-// depart reports whether it has only now superseded the strand.
-func (t *strand) depart(timeMs int64, reaches func(*api.State) bool) bool {
-	leaves := !t.superseded && t.timeMs < timeMs && reaches(&t.report.State)
-	t.superseded = t.superseded || leaves
-	return leaves
+func (t *strand) depart(timeMs int64, reaches func(*api.State) bool) {
+	t.superseded = t.superseded || t.timeMs < timeMs && reaches(&t.report.State)
 }
 
 // numbers returns the sites' places, by id.

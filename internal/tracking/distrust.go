@@ -36,7 +36,7 @@ type Distrust struct {
 	UnseenS   int32          `json:"unseen_s,omitzero"`
 	// Cleared makes it no doubt, but word that the leap of LeaptMs was found undone or settled, then and there.
 	Cleared bool `json:"cleared,omitzero"`
-	// LeftMs makes it an exit, or the clearing of one. It is when the label was next reported, in another fusion's waters.
+	// LeftMs makes a clearing end any leap of about LeapM from before then, wherever that has led. See FarLeap.
 	LeftMs int64 `json:"left_ms,omitzero"`
 
 	told bool // by a neighbour
@@ -80,9 +80,12 @@ func clearingsIn(lists ...[]Distrust) clearings {
 // outdate reports whether an entry's sender has since been heard without its leap.
 func (c clearings) outdate(d *Distrust) bool {
 	isLater := func(since *Distrust) bool {
-		return since.LeftMs == 0 && since.HeardMs > d.HeardMs && canSail(d.wayTo(since.Lat, since.Lon), since.HeardMs-d.HeardMs)
+		if since.LeftMs != 0 {
+			return d.LeaptMs < since.LeftMs && isAbout(d.LeapM, since.LeapM)
+		}
+		return since.HeardMs > d.HeardMs && canSail(d.wayTo(since.Lat, since.Lon), since.HeardMs-d.HeardMs)
 	}
-	return d.hasLeapt() && (c.takeBack(d.MMSI, d.LeaptMs) || slices.ContainsFunc(c[d.MMSI], isLater))
+	return d.hasLeapt() && slices.ContainsFunc(c[d.MMSI], isLater)
 }
 
 // returnsAs reports whether a fix of its MMSI may be the sender's, heard anew. One that was heard all along is a namesake's.
@@ -95,14 +98,11 @@ func (d *Distrust) isUnknownTo(t *strand) bool {
 	return t.sinceMs > d.HeardMs || d.told && t.sinceMs > d.LeaptMs
 }
 
-// Leaps returns the broadcasts that a final memory has seen leap, or has lately cleared or seen leave, for its neighbours.
+// Leaps returns the broadcasts that a final memory has seen leap, or has lately cleared, for its neighbours.
 // They hear a ship only from near their border on, and can find all other doubts for themselves.
 func (m *Memory) Leaps() (leaps []Distrust) {
 	for _, d := range orEmpty(m).distrusted {
-		if d.isExit() && m.timeMs-d.LeftMs > exitToldMs {
-			continue
-		}
-		if d.hasLeapt() || d.Cleared || d.isExit() {
+		if (d.hasLeapt() || d.Cleared) && d.LeftMs == 0 {
 			d.Falseness, d.Elsewhere, d.UnseenS = 0, gaussian.Plane{}, 0
 			leaps = append(leaps, d)
 		}
@@ -126,7 +126,7 @@ func recallDistrust(list []Distrust, vessels []vessel, s *scene.Scene, sites sit
 	silent := map[uint32][]*Distrust{} // newest first
 	cleared := clearingsIn(list, now.Leaps)
 	stands := func(d *Distrust) bool {
-		return !d.Cleared && !d.isExit() && !cleared.outdate(d) && len(silent[d.MMSI]) < mostSenders
+		return !d.Cleared && !cleared.outdate(d) && len(silent[d.MMSI]) < mostSenders
 	}
 	for k := range slices.Backward(list) {
 		if d := &list[k]; now.TimeMs-d.HeardMs >= shortestSilenceMs && stands(d) {
@@ -204,7 +204,7 @@ func noteDistrust(before []Distrust, vessels []vessel, s *scene.Scene, sites sit
 		}
 	}
 	var list []Distrust
-	cleared := clearingsIn(now.Leaps)
+	cleared := clearingsIn(before, now.Leaps)
 	for _, d := range before {
 		isSame := func(fix *scene.Source) bool {
 			return d.isWithin(min(now.TimeMs-d.HeardMs, dormantMs), fix, now) || d.returnsAs(fix, sites, now)
@@ -214,8 +214,6 @@ func noteDistrust(before []Distrust, vessels []vessel, s *scene.Scene, sites sit
 			if now.TimeMs-d.HeardMs <= clearedKeptMs && !leaping[d.MMSI] {
 				list = append(list, d)
 			}
-		case d.isExit():
-			list = d.keepExit(list, heard[d.MMSI], sites, now)
 		case k < 0:
 			if now.TimeMs-d.HeardMs <= distrustKeptMs && !cleared.outdate(&d) {
 				list = append(list, d)

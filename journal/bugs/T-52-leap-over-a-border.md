@@ -1,20 +1,25 @@
 # T-52 A broadcast that leapt over a border was trusted
 
-**Found by** a tester of the fix of [T-48](T-48-liar-beyond-a-border.md). **Partly fixed.**
+**Found by** a tester of the fix of [T-48](T-48-liar-beyond-a-border.md). **Fixed.**
 
 **How it showed.** A ship 2.6 km short of a border leapt 5 or 8 km across it. It was shown with a sigma of 12 m, no flag and no alert, for good. With no border it is `disputed` at once, and has a `spoof` alert in 20 s.
 
 **Cause.** A sector has only the reports within 2 km of its waters. One saw a silence, and the other a newcomer.
 
-**Fix.** A sector whose label departs tells its neighbours where it last heard that MMSI (`tracking/exit.go`). One that has a newcomer of that MMSI from just then, further off than it could have sailed, gives it the leap. If the first hears the sender in its old place again, it takes that back, so a stray fix or a namesake leaves no doubt.
+**The first fix** had the sector that lost the label tell the others where it had last heard the MMSI, with its final's notice. That left four cases: the leap was believed for 13 s in revision 0; for good after a silence of 15 s;
+for good if it was heard in both places by turns; and its alert took 400 s.
 
-**Cost.** For 30 s, notices have an entry for each broadcast that has left the sector's reach. The checkpoint has a new field. It needs the mail in those 30 s ([S-25](S-25-stalled-mail.md)).
+**Fix.** A site's home has all its reports. It keeps one past for each MMSI of the site, with the sum of its leaps of over 2 km, and marks the fix that leaps (`tracking/past.go`, `sector/pasts.go`). The mark goes with the report's letter.
+A late report can change what a later one leapt from, so marks are numbered, and the newest for a fix stands. The finals therefore do not depend on the order of arrival. The exits are deleted.
+The watch takes a broadcast that arrives `disputed`, with a sigma of over 1 km, to have jumped.
 
-**Tests.** `TestALeapOverABorderIsDoubtedUntilItIsUndone`, which failed first, and `TestANamesakeBeyondABorderIsNotTakenForALeap`.
+**Wrong guesses.** To measure the step from where its course led made a leap of a ship that turned about in six minutes of silence. The plain distance must be too far as well.
+And two ships that share an MMSI and a receiver would leave one doubted for good, so a second leap of over 20 km counts for nothing, as within one sector.
 
-**Still wrong,** each with a marked test:
+**Cost.** With several sectors, a look-up for each accepted broadcast, and about 90 bytes in the checkpoint for each site and MMSI. To admit 3,000 broadcasts and cut their second took 2.5 to 3.1 ms, where it took 0.9 to 1.0: half a microsecond more for each.
 
-- The word goes with a final's notice, so the leap is believed for 3 s or so in the finals, and about 13 s in revision 0 (`TestALeapOverABorderIsDoubtedAtOnce`). Until then the second sector has nothing to tell it from any new ship.
-- One that is silent for 15 s first has no strand left to depart from, and is believed for good (`TestALeapOverABorderInAShortSilenceIsDoubted`). A tester of this fix found that, and no fix was tried.
-- A broadcast that is heard in both places by turns is believed in both (`TestABroadcastThatFlitsOverABorderIsDoubted`). Two honest ships that share an MMSI and a label look just the same.
-- The watch times a `spoof` alert by the jumps that it has seen itself. In the next sector a liar is `disputed`, but its alert comes as for one that radars do not see: after 400 s where there are few. One that was open ends as the liar crosses (`TestALeapOverABorderRaisesAnAlertWithinAMinute`).
+**Tests.** All of `sector/leap_test.go`. Four of them were marked.
+
+**Limits.**
+- The past is of one site. A broadcast that falls silent at one receiver, and appears beyond the border at another that never heard it, is a newcomer. So is one that comes back under another label.
+- Leaps of under 2 km, and the other doubts, are still kept by each sector in its strands, vessels and lists, and told by notices.

@@ -1,0 +1,168 @@
+package sector
+
+import (
+	"cmp"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking"
+)
+
+// A site's home follows each MMSI that the site receives, wherever it lies, and marks its far leaps for every sector. A late
+// report can change what a later one has leapt from. That one is then marked again, and the newest mark stands, so the finals
+// do not depend on the order in which the reports came.
+
+// pasts are by site and MMSI.
+type pasts map[string]map[uint32]*past
+
+// closedPasts are the pasts at a final. A replay gives back the rest.
+type closedPasts map[string][]closedPast
+
+type closedPast struct {
+	MMSI uint32 `json:"mmsi"`
+	tracking.Past
+}
+
+type past struct {
+	closed tracking.Past
+	open   []openFix // the newest of each open second, in order
+}
+
+type openFix struct {
+	fix, after tracking.Past
+	leap       *tracking.FarLeap
+	shared     bool // two labels had the MMSI in this second, so nothing says which ship leapt
+}
+
+// markLeaps follows a scan's newly accepted broadcasts, and returns the marks that change.
+func (s *Sector) markLeaps(site *coast.Site, scan *api.Scan, reports []keyed) (marks []tracking.Mark) {
+	// Of the seconds around a first division, only some reports came once there was a border.
+	early := len(s.layout.Founding().Sectors) == 1 && scan.TimeMs <= s.Divisions()[0].AtMs+FutureMs
+	if site.Kind != coast.AIS || early {
+		return nil
+	}
+	byMMSI := s.post.pasts.of(site.ID)
+	for _, k := range reports {
+		report := &scan.Tracks[k.place]
+		if report.MMSI == 0 {
+			continue
+		}
+		p := byMMSI[report.MMSI]
+		if p == nil {
+			p = new(past)
+			byMMSI[report.MMSI] = p
+		}
+		p.add(tracking.PastOf(k.key, &report.State, scan.TimeMs), func(timeMs int64, leap *tracking.FarLeap) {
+			marks = append(marks, tracking.Mark{MMSI: report.MMSI, TimeMs: timeMs, AsOf: s.now.number(), Leap: leap})
+		})
+	}
+	slices.Reverse(marks) // of two for one fix, the later stands
+	byFix := func(a, b tracking.Mark) int {
+		return cmp.Or(cmp.Compare(a.TimeMs, b.TimeMs), cmp.Compare(a.MMSI, b.MMSI))
+	}
+	slices.SortStableFunc(marks, byFix)
+	return slices.CompactFunc(marks, func(a, b tracking.Mark) bool { return byFix(a, b) == 0 })
+}
+
+// takeMarks keeps a site's marks for the steps.
+func (s *Sector) takeMarks(site string, marks []tracking.Mark) {
+	for _, mark := range marks {
+		if s.isOpen(mark.TimeMs) {
+			s.depart(tracking.Departure{Site: site, TimeMs: mark.TimeMs, Mark: &mark})
+		}
+	}
+}
+
+func (p *past) add(fix tracking.Past, mark func(timeMs int64, leap *tracking.FarLeap)) {
+	at := len(p.open)
+	for at > 0 && secondOf(p.open[at-1].fix.TimeMs) >= secondOf(fix.TimeMs) {
+		at--
+	}
+	if at == len(p.open) || secondOf(p.open[at].fix.TimeMs) != secondOf(fix.TimeMs) {
+		p.open = slices.Insert(p.open, at, openFix{fix: fix})
+	}
+	own := &p.open[at]
+	own.shared = own.shared || own.fix.Key != fix.Key
+	if fix.TimeMs > own.fix.TimeMs {
+		if own.leap != nil {
+			mark(own.fix.TimeMs, nil)
+		}
+		own.fix, own.leap = fix, nil
+	}
+	p.followFrom(at, mark)
+}
+
+// followFrom works out the past anew from one of the open fixes on.
+func (p *past) followFrom(at int, mark func(timeMs int64, leap *tracking.FarLeap)) {
+	before := &p.closed
+	if at > 0 {
+		before = &p.open[at-1].after
+	}
+	for ; at < len(p.open); at++ {
+		own := &p.open[at]
+		marked := own.leap != nil
+		if own.after, own.leap = before.Then(own.fix); own.shared {
+			own.after, own.leap = tracking.Past{}, nil
+		}
+		if marked || own.leap != nil {
+			mark(own.fix.TimeMs, own.leap)
+		}
+		before = &own.after
+	}
+}
+
+func (all *pasts) of(site string) map[uint32]*past {
+	if *all == nil {
+		*all = pasts{}
+	}
+	if (*all)[site] == nil {
+		(*all)[site] = map[uint32]*past{}
+	}
+	return (*all)[site]
+}
+
+// close lets go of the fixes up to a final.
+func (all pasts) close(finalMs int64) {
+	for _, byMMSI := range all {
+		for mmsi, p := range byMMSI {
+			count := 0
+			for ; count < len(p.open) && p.open[count].fix.TimeMs <= finalMs; count++ {
+				p.closed = p.open[count].after
+			}
+			if p.open = slices.Delete(p.open, 0, count); len(p.open) == 0 && p.closed.IsForgotten(finalMs) {
+				delete(byMMSI, mmsi)
+			}
+		}
+	}
+}
+
+func (all pasts) closed() closedPasts {
+	saved := make(closedPasts, len(all))
+	for site, byMMSI := range all {
+		list := make([]closedPast, 0, len(byMMSI))
+		for mmsi, p := range byMMSI {
+			list = append(list, closedPast{mmsi, p.closed})
+		}
+		saved[site] = list
+	}
+	return saved
+}
+
+func (saved closedPasts) opened() (all pasts) {
+	for site, list := range saved {
+		for _, p := range list {
+			all.of(site)[p.MMSI] = &past{closed: p.Past}
+		}
+	}
+	return all
+}
+
+func (all pasts) clone() (other pasts) {
+	for site, byMMSI := range all {
+		for mmsi, p := range byMMSI {
+			other.of(site)[mmsi] = &past{p.closed, slices.Clone(p.open)}
+		}
+	}
+	return other
+}
