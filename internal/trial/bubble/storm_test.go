@@ -4,11 +4,13 @@ import (
 	"flag"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"coastpic/internal/cluster/node"
+	"coastpic/internal/known"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/faults"
 	"coastpic/internal/trial/promises"
@@ -44,12 +46,12 @@ func TestDrawnFaultsBreakNoPromise(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*runs; seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
-			bubble.Test(t, func(t *testing.T) { strike(t, seed) })
+			bubble.Test(t, func(t *testing.T) { strike(t, seed, promises.WholeTrails) })
 		})
 	}
 }
 
-func strike(t *testing.T, seed uint64) {
+func strike(t *testing.T, seed uint64, excused ...promises.Promise) {
 	shape := shapes[seed%uint64(len(shapes))]
 	sea, err := scenario.Load("testdata/one-sector.yaml+testdata/" + shape.scenario + ".yaml")
 	if err != nil {
@@ -70,12 +72,21 @@ func strike(t *testing.T, seed uint64) {
 		t.Fatal(err)
 	}
 	t.Logf("%+v: %d faults in %v", shape, len(result.Faults), time.Since(began).Round(time.Second))
-	if !result.Passed() {
-		c.Note(promises.Text(result))
-	}
+	c.Note(promises.Text(result))
 	for _, f := range result.Findings {
-		if !f.Kept() {
+		if !f.Kept() && !slices.Contains(excused, f.Promise) {
 			t.Errorf("BROKEN: %s, %d times in %d: %s", f.Promise, f.Broken, f.Examined, strings.Join(f.Examples, "\n"))
 		}
 	}
+	for _, f := range result.Counted {
+		if f.Broken > 0 {
+			t.Logf("COUNTED: %s, %d times in %d: %s", f.Promise, f.Broken, f.Examined, f.Examples[0])
+		}
+	}
+}
+
+func TestATrailListsEachHole(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a trail lacks a second")
+	bubble.Test(t, func(t *testing.T) { strike(t, 20) })
 }

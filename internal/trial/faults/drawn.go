@@ -66,6 +66,7 @@ func (d *director) draw() episode {
 		overlapping(anyKind, passing), overlapping(passing, anyKind), overlapping(silencing, passing),
 		duringCatchUp(forgetting, passing), duringCatchUp(ending, anyKind), forgetfulMajority(forgetting), forgetfulMajority(forgetting),
 		loseMajority(silencing), everyNode(ending), rollingRestart,
+		administering(alone(anyKind)), administering(everyNode(ending)), pick(d, admitAfterReboot, needlessAdmit(silencing)),
 		pick(d, longOutage(silencing), dividing(nil), dividing(alone(anyKind)), dividing(everyNode(ending))), // these take long
 	}
 	if d.wide() {

@@ -23,6 +23,7 @@ type director struct {
 	console *client.Client
 	admin   *admin.Client
 	kinds   []kind // those that this machine permits
+	brisk   bool
 
 	faults []promises.Fault
 	placed map[string][]string // each region's replicas, as last seen at rest
@@ -151,7 +152,7 @@ func longOutage(k kind) episode {
 		end := d.strike(k, "of a majority, for long", d.others(d.chance.IntN(len(d.machines)))...)
 		d.wait(8, 35)
 		end()
-		d.wait(18, 24)
+		d.rest(18, 24)
 	}
 }
 
@@ -272,6 +273,13 @@ func (d *director) over() bool { return errors.Join(d.err, d.stuck, d.ctx.Err())
 
 func (d *director) wait(leastS, mostS float64) {
 	d.sleep(time.Duration((leastS + d.chance.Float64()*(mostS-leastS)) * float64(time.Second)))
+}
+
+// rest is a calm in which a real run shows what a fault has cost. A simulated one goes on, since it pays for each second.
+func (d *director) rest(leastS, mostS float64) {
+	if !d.brisk {
+		d.wait(leastS, mostS)
+	}
 }
 
 func (d *director) sleep(duration time.Duration) {

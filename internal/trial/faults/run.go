@@ -95,7 +95,7 @@ func (c *cluster) ordeal(ctx context.Context, o Options, kinds []kind, whenStuck
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	d := &director{cluster: c, kinds: kinds, ctx: ctx, chance: rand.New(rand.NewPCG(o.Seed, 0))}
+	d := &director{cluster: c, kinds: kinds, brisk: o.simulated, ctx: ctx, chance: rand.New(rand.NewPCG(o.Seed, 0))}
 	if d.console, err = client.New(c.access.Config(c.access.ConsoleToken)); err != nil {
 		return nil, err
 	}
@@ -112,9 +112,13 @@ func (c *cluster) ordeal(ctx context.Context, o Options, kinds []kind, whenStuck
 		defer close(enough)
 		d.direct(o)
 	}()
-	result, err = promises.Check(ctx, promises.Options{Enough: enough, Admin: revoker, Load: load.Options{
+	consoles := load.Mix{Coast: o.Nodes, Revisions: o.Nodes}
+	if o.simulated {
+		consoles = load.Mix{Coast: o.Nodes - 1, Revisions: 1}
+	}
+	result, err = promises.Check(ctx, promises.Options{Enough: enough, Admin: revoker, FewReplays: o.simulated, Load: load.Options{
 		Cluster: &c.access, Scenario: o.Scenario, Simulation: simulate.Options{Seed: o.Seed, Endless: true, Workers: 1},
-		Consoles: load.Mix{Coast: o.Nodes, Revisions: o.Nodes}, PlainTimeout: o.PlainTimeout, JSONViews: o.PlainTimeout > 0, NoCosts: o.simulated,
+		Consoles: consoles, PlainTimeout: o.PlainTimeout, JSONViews: o.PlainTimeout > 0, NoCosts: o.simulated,
 	}})
 	cancel()
 	if <-enough; err != nil || d.err != nil {

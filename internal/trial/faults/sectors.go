@@ -15,7 +15,7 @@ func loseSector(k kind) episode {
 		end := d.strike(k, "of all a sector's nodes", d.anySectorsNodes()...)
 		d.wait(10, 30)
 		end()
-		d.wait(15, 25)
+		d.rest(15, 25)
 	}
 }
 
@@ -49,7 +49,7 @@ func dividing(meanwhile episode) episode {
 		d.recover()
 		fault.UntilMs = time.Now().UnixMilli()
 		d.faults = append(d.faults, fault)
-		d.wait(20, 25)
+		d.rest(20, 25)
 	}
 }
 

@@ -66,7 +66,10 @@ func loseMostNodes(k kind) episode {
 func whileMoving(k kind) episode {
 	return func(d *director) {
 		victim, pick, circumstance := d.victim(), d.chance.Int(), ""
-		nodes := d.awaitMove(27 * time.Second)
+		var nodes []int
+		if !d.brisk {
+			nodes = d.awaitMove(27 * time.Second)
+		}
 		if nodes == nil {
 			go func() { _ = d.admin.Direct(d.ctx, "/v1/rebalance", io.Discard) }() // the fault may end it
 			nodes = d.awaitMove(3 * time.Second)

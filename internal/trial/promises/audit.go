@@ -47,6 +47,8 @@ type Options struct {
 	Enough <-chan struct{}
 	// OneExport has each stretch exported by one node, in turn, and only a sample by the others.
 	OneExport bool
+	// FewReplays asks for a fifth as many past pictures, each of which a node must compute again.
+	FewReplays bool
 	// Admin, if set, issues and revokes tokens meanwhile.
 	Admin Administrator
 }
@@ -65,9 +67,10 @@ type keeper interface {
 // audit is the part of a check that comes after the load, when every node should be back.
 type audit struct {
 	*record
-	nodes     map[string]keeper
-	oneExport bool
-	findings  *findings
+	nodes      map[string]keeper
+	oneExport  bool
+	fewReplays bool
+	findings   *findings
 }
 
 // Check loads a cluster, records what happens, and holds the record against the promises.
@@ -86,11 +89,11 @@ func Check(ctx context.Context, options Options) (_ *Result, err error) {
 		case <-loading.Done():
 		}
 	}()
-	o, measured, err := observe(loading, options.Load, options.Admin, shelf)
+	o, measured, err := observe(loading, options, shelf)
 	if err != nil {
 		return nil, err
 	}
-	a := audit{record: o.record, nodes: map[string]keeper{}, oneExport: options.OneExport, findings: newFindings()}
+	a := audit{record: o.record, nodes: map[string]keeper{}, oneExport: options.OneExport, fewReplays: options.FewReplays, findings: newFindings()}
 	for _, n := range o.nodes {
 		a.nodes[n.name] = n
 		defer n.Close()
@@ -128,7 +131,7 @@ func (a audit) run(ctx context.Context, g *grader) *Result {
 	for _, c := range recomputed {
 		c.check(a.findings)
 	}
-	for _, check := range []func(*findings){a.checkReports, a.checkSources, a.checkContents, a.checkStored, a.checkDrawings, a.checkOrder, a.checkRevisions, a.checkDistress, a.checkFreshExports} {
+	for _, check := range []func(*findings){a.checkReports, a.checkSources, a.checkContents, a.checkStored, a.checkDrawings, a.checkOrder, a.checkRevisions, a.checkDistress, a.checkFreshExports, a.checkTrails} {
 		tasks.Go(func() { check(a.findings) })
 	}
 	counted := append(a.checkWholePictures(a.findings), a.countCrossings(a.layout)...)
@@ -221,6 +224,9 @@ func (a audit) exportStretch(ctx context.Context, id string, fromMs int64, names
 // revisit asks a node for some of the pictures that were served while the faults struck.
 func (a audit) revisit(ctx context.Context, name string, seen []pictureName) {
 	for _, i := range rand.Perm(len(seen))[:min(len(seen), revisited)] {
+		if isSpared(a.fewReplays) {
+			continue
+		}
 		for _, other := range seen {
 			alike := other.timeMs == seen[i].timeMs && other.revision == seen[i].revision
 			if alike && !a.fetchPast(ctx, name, other) {
@@ -229,6 +235,8 @@ func (a audit) revisit(ctx context.Context, name string, seen []pictureName) {
 		}
 	}
 }
+
+func isSpared(fewReplays bool) bool { return fewReplays && rand.IntN(5) > 0 }
 
 // fetchUnseen asks the nodes, by turns, for the finals that nobody had in time. Those are the seconds of outages.
 func (a audit) fetchUnseen(ctx context.Context, unseen []pictureName) {

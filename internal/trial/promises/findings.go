@@ -37,6 +37,8 @@ const (
 	EverySecond     Promise = "every second has its revision 0"
 	NoLabelLeftOut  Promise = "no revision leaves a label out"
 	BroadcastsShown Promise = "an accepted broadcast is shown"
+	VesselsShown    Promise = "a vessel with accepted reports is shown"
+	WholeTrails     Promise = "a trail lists each hole in gaps"
 	IDsLast         Promise = "an id stays, or is listed in was"
 	DistressAlerted Promise = "an accepted distress call raises an alert"
 	WholeExports    Promise = "an export has all that was acknowledged"
@@ -44,13 +46,13 @@ const (
 	RevokedForGood  Promise = "a revoked token stays refused"
 )
 
-var owed = []Promise{EverySecond, NoLabelLeftOut, BroadcastsShown, IDsLast, DistressAlerted, WholeExports, RevokedForGood, BordersFlagged}
+var owed = []Promise{EverySecond, NoLabelLeftOut, BroadcastsShown, VesselsShown, WholeTrails, IDsLast, DistressAlerted, WholeExports, RevokedForGood, BordersFlagged}
 
 // owedAtAnyPace leaves out IDsLast, since a slow machine makes outages, and in those a vessel can change its course or its labels.
 var owedAtAnyPace = []Promise{NoLabelLeftOut, BroadcastsShown, WholeExports, RevokedForGood, BordersFlagged}
 
 // occasional are the promises about a fault, a console, a vessel or an administrator that a run need not have.
-var occasional = []Promise{NoneWithoutQuorum, NoLabelLeftOut, BroadcastsShown, DistressAlerted, RevokedForGood}
+var occasional = []Promise{NoneWithoutQuorum, NoLabelLeftOut, BroadcastsShown, WholeTrails, DistressAlerted, RevokedForGood}
 
 // What is counted, and fails no run.
 const (

@@ -50,9 +50,10 @@ type observer struct {
 	// saved is the scan that was last acknowledged.
 	saved atomic.Pointer[api.Scan]
 
-	shelf  *shelf
-	record *record
-	grader *grader
+	fewReplays bool
+	shelf      *shelf
+	record     *record
+	grader     *grader
 }
 
 // node is a console's and an operator's connection to one node alone.
@@ -63,16 +64,16 @@ type node struct {
 }
 
 // observe runs a load until it or its context ends.
-func observe(ctx context.Context, options load.Options, admin Administrator, shelf *shelf) (*observer, *load.Result, error) {
+func observe(ctx context.Context, options Options, shelf *shelf) (*observer, *load.Result, error) {
 	running, stop := context.WithCancel(ctx)
 	defer stop()
-	o := &observer{ctx: running, admin: admin, shelf: shelf, sites: map[string]*client.Client{}}
-	if err := o.connect(options.Cluster); err != nil {
+	o := &observer{ctx: running, admin: options.Admin, fewReplays: options.FewReplays, shelf: shelf, sites: map[string]*client.Client{}}
+	if err := o.connect(options.Load.Cluster); err != nil {
 		return nil, nil, err
 	}
 	o.reading.SetLimit(readAtOnce)
-	options.Witness = o
-	measured, err := load.Run(running, options)
+	options.Load.Witness = o
+	measured, err := load.Run(running, options.Load)
 	if o.record != nil {
 		o.record.endMs = nowMs()
 	}
@@ -118,6 +119,7 @@ func (o *observer) Begin(c coast.Coast, run truth.Run) {
 		o.tasks.Go(func() { o.tryRevokedTokens(n) })
 	}
 	o.tasks.Go(o.operate)
+	o.tasks.Go(o.readTrails)
 	o.tasks.Go(o.exportThePresent)
 	if o.admin != nil {
 		o.tasks.Go(func() { o.revokeTokens(o.admin) })
@@ -249,6 +251,9 @@ func (o *observer) pickVessel(from *api.Picture) {
 func (o *observer) browse(n node) {
 	const pauseMs = 3000
 	for regions := o.record.layout.Regions; sleep.Until(o.ctx, max(nowMs(), o.record.startMs)+pauseMs); {
+		if isSpared(o.fewReplays) {
+			continue
+		}
 		timeMs := (o.record.startMs + rand.Int64N(nowMs()-o.record.startMs)) / 1000 * 1000
 		ctx, cancel := context.WithTimeout(o.ctx, attemptsFor)
 		if got, err := n.Picture(ctx, regions[rand.IntN(len(regions))].ID, timeMs, []int{0, client.Newest}[rand.IntN(2)]); err == nil {

@@ -34,6 +34,16 @@ var owedBreaks = []planted{
 			t.Sources = slices.DeleteFunc(t.Sources, func(one api.Source) bool { return one.Site == receiver })
 		})
 	}},
+	{"no dark vessel is ever shown", VesselsShown, func(s *story) {
+		for i, p := range s.pictures {
+			s.pictures[i] = altered(p, func(p *api.Picture) {
+				p.Tracks = slices.DeleteFunc(p.Tracks, func(t api.Track) bool { return t.MMSI == 0 })
+			})
+		}
+	}},
+	{"a trail lacks a second", WholeTrails, trailWithout(7)},
+	{"a trail lacks its first second", WholeTrails, trailWithout(5)},
+	{"a trail lists another gap than it has", WholeTrails, trailWithout(7, 8)},
 	{"an id changes without was", IDsLast, renameForGood(false)},
 	{"a distress call raises no alert", DistressAlerted, func(s *story) { s.callForHelp() }},
 	{"an export of the present is short", WholeExports, func(s *story) { s.freshSkips = len(s.lines[0]) }},
@@ -77,6 +87,7 @@ func TestWhatThePromisesAllowRaisesNoAlarm(t *testing.T) {
 	leftOut := perfect.clone().check(t).finding(NoLabelLeftOut).Broken // has a test of its own
 	for name, plant := range map[string]func(*story){
 		"a hurry after two faults at once":   func(s *story) { shed(10, 11)(s); s.faults = s.twoFaults() },
+		"a hole that its trail lists":        trailWithout(7, 7),
 		"a change of id that was lists":      renameForGood(true),
 		"a node learns of a revocation late": func(s *story) { s.admissions = []bool{true, true, false} },
 		"a distress call with its alert": func(s *story) {
@@ -192,6 +203,22 @@ func (s *story) alterTracks(change func(*api.Picture, *api.Track)) {
 	}
 }
 
+// trailWithout has a node give the trail of seconds 5 to 12, less one of them.
+func trailWithout(lacking int64, listed ...int64) func(*story) {
+	return func(s *story) {
+		given := trail{id: s.traveller(), span: span{s.run.StartMs + 5000, s.run.StartMs + 12_000}}
+		for timeMs := given.FromMs; timeMs <= given.ToMs; timeMs += 1000 {
+			if timeMs != s.run.StartMs+1000*lacking {
+				given.Points = append(given.Points, api.TrailPoint{TimeMs: timeMs})
+			}
+		}
+		for _, second := range listed {
+			given.Gaps = append(given.Gaps, span{s.run.StartMs + 1000*second, s.run.StartMs + 1000*second})
+		}
+		s.trails = []trail{given}
+	}
+}
+
 func renameForGood(listed bool) func(*story) {
 	return func(s *story) {
 		id := s.traveller()
@@ -209,9 +236,6 @@ func renameForGood(listed bool) func(*story) {
 func (s *story) callForHelp() api.LoggedReport {
 	line := *s.line(func(l *api.LoggedReport) bool { return atHome(l) && l.TimeMs > s.run.StartMs })
 	line.Label, line.MMSI, line.Status = "beacon", 970000001, api.Some[uint8](beaconActive)
-	sent := post{scan: &api.Scan{Site: line.Site, TimeMs: line.TimeMs, Tracks: []api.Report{line.Report}}, atMs: line.LoggedMs}
-	sent.ack.Add(line.Label, api.Accepted, "")
-	region := s.layout.RegionAt(0, line.Lat, line.Lon)
-	s.posts, s.lines[region] = append(s.posts, sent), append(s.lines[region], line)
+	s.add(line, line.LoggedMs)
 	return line
 }

@@ -43,6 +43,9 @@ var breaks = []planted{
 	}},
 	{"a report feeds two tracks", NoneTwice, alter(0, func(p *api.Picture) { p.Tracks[1].Sources = p.Tracks[0].Sources })},
 	{"a late report is accepted", NoneRefusedMerged, func(s *story) { s.line(withVerdict(api.Late)).Verdict = api.Accepted }},
+	{"a repeat is called late after 119 s", NoneRefusedMerged, repeatLate(119_000)},
+	{"a report that was sent 22 s late is accepted", TrueVerdicts, acceptAfterStandstill(0)},
+	{"a doubt about the clock is too small to explain that", TrueVerdicts, acceptAfterStandstill(6000)},
 	{"a late report is a source", NoneRefusedMerged, func(s *story) {
 		late := s.line(withVerdict(api.Late))
 		alter(0, func(p *api.Picture) {
@@ -227,6 +230,42 @@ func TestARunInWhichNothingHappensFails(t *testing.T) {
 	silent := &story{layout: perfect.layout, run: perfect.run, lines: make([][]api.LoggedReport, len(perfect.lines))}
 	if result := silent.check(t); result.Safe() {
 		t.Errorf("it passed:\n%s", Text(result))
+	}
+}
+
+// repeatLate sends an accepted report again, and has it called late.
+func repeatLate(afterMs int64) func(*story) {
+	return func(s *story) {
+		line := *s.line(atHome)
+		line.LoggedMs, line.Verdict = line.TimeMs+afterMs, api.Late
+		s.add(line, line.LoggedMs)
+	}
+}
+
+// acceptAfterStandstill has a log whose clock is behind accept an old report.
+func acceptAfterStandstill(doubtMs int64) func(*story) {
+	return func(s *story) {
+		line := *s.line(atHome)
+		line.Label = "old"
+		s.add(line, line.TimeMs+22_000).ack.ClockDoubtMs = doubtMs
+	}
+}
+
+// add has a report sent and logged, of which the pictures know nothing.
+func (s *story) add(line api.LoggedReport, sentMs int64) *post {
+	sent := post{scan: &api.Scan{Site: line.Site, TimeMs: line.TimeMs, Tracks: []api.Report{line.Report}}, atMs: sentMs}
+	sent.ack.Add(line.Label, line.Verdict, "")
+	region := s.layout.RegionAt(0, line.Lat, line.Lon)
+	s.posts, s.lines[region] = append(s.posts, sent), append(s.lines[region], line)
+	return &s.posts[len(s.posts)-1]
+}
+
+func TestVerdictsThatTheContractAllowsRaiseNoAlarm(t *testing.T) {
+	s := perfectStory(t)
+	repeatLate(121_000)(s)
+	acceptAfterStandstill(20_000)(s)
+	if result := s.check(t); !result.finding(NoneRefusedMerged).Kept() || !result.finding(TrueVerdicts).Kept() {
+		t.Error(Text(result))
 	}
 }
 

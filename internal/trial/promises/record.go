@@ -40,6 +40,9 @@ type record struct {
 	drawings []drawing
 	calls    map[uint32]call // by MMSI
 	exports  []freshExport
+	trails   []trail
+	// doubtsMs has, by second, how far the answers in it said that the log's clock may be behind.
+	doubtsMs map[int64]int64
 	retries  map[retry]int // reports
 	// revisionsDue has, for each revision that late reports call for, when the first of them was acknowledged.
 	revisionsDue map[pictureName]int64
@@ -55,7 +58,7 @@ type scan struct {
 	calledAccepted int      // summed over the answers
 	soundRefusedMs int64    // when a sound report was first called invalid, or 0
 	wrongAnswer    string   // the last that could be seen to be wrong at once
-	// abroad gives, by label, the region of each broadcast that lies outside its site's sector.
+	// abroad gives, by label, the region of each sure report that lies outside its site's sector.
 	abroad map[uint64]string
 }
 
@@ -129,7 +132,7 @@ func newRecord(layout *coast.Layout, startMs int64, shelf *shelf) *record {
 	r := &record{
 		layout: layout, startMs: startMs, logbook: newLogbook(), shelf: shelf, revoked: &revocations{refused: map[attempt]bool{}},
 		streams: map[int]*stream{}, pictures: map[pictureName][]*picture{},
-		calls: map[uint32]call{}, retries: map[retry]int{}, revisionsDue: map[pictureName]int64{},
+		calls: map[uint32]call{}, doubtsMs: map[int64]int64{}, retries: map[retry]int{}, revisionsDue: map[pictureName]int64{},
 	}
 	for range layout.Coast.Sites {
 		r.scans = append(r.scans, map[int64]*scan{})
@@ -194,7 +197,7 @@ func (r *record) sending(sent *api.Scan, atMs int64) {
 		one.sentMs, one.savedMs, one.refusedMs = int32(atMs-s.timeMs), never, never
 		one.sure = track.Existence >= sureExistence
 		one.broadcast = track.MMSI != 0 && r.layout.Coast.Sites[site].Kind == coast.AIS
-		if one.broadcast && len(r.layout.Sectors) > 1 {
+		if one.sure && len(r.layout.Sectors) > 1 {
 			s.noteWaters(one.label, r.layout.Regions[r.layout.Locate(track.Lat, track.Lon)], r.homeOf(site))
 		}
 		fresh = append(fresh, one)
@@ -206,6 +209,9 @@ func (r *record) sending(sent *api.Scan, atMs int64) {
 func (r *record) answered(sent *api.Scan, ack *api.Acknowledgement, atMs int64) {
 	unsaved := make(map[string]api.Verdict, len(ack.Refused))
 	r.mutex.Lock()
+	if ack.ClockDoubtMs > 0 {
+		r.doubtsMs[atMs/1000] = max(r.doubtsMs[atMs/1000], ack.ClockDoubtMs)
+	}
 	for _, refused := range ack.Refused {
 		if unsaved[refused.Label] = refused.Verdict; refused.Verdict == api.Retry {
 			r.retries[retry{atMs / 1000 * 1000, refused.Reason}]++

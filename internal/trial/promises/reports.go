@@ -11,6 +11,9 @@ import (
 // clockSlackMs is how far the logs' clock may be from the observer's: as far as nodes' clocks may be from each other.
 const clockSlackMs = 500
 
+// repeatsKnownMs after its time, a repeat of an accepted report may be called late.
+const repeatsKnownMs = 120_000
+
 // enter marks the reports that a region's export lists, and checks what a line can show by itself.
 func (r *record) enter(regionIndex int, lines *run, f *findings) {
 	id, s := r.layout.Regions[regionIndex].ID, r.scanOf(lines.Site, lines.TimeMs)
@@ -35,7 +38,7 @@ func (r *record) enter(regionIndex int, lines *run, f *findings) {
 		case lines.Verdict == api.Late:
 			one.late = 1
 		case lines.Verdict != api.Accepted:
-		case lines.LoggedMs-s.timeMs > sector.LateAfterMs || one.sentMs > sector.LateAfterMs+clockSlackMs:
+		case lines.LoggedMs-s.timeMs > sector.LateAfterMs || r.sentLate(s, one):
 			f.broken(TrueVerdicts, "%s accepted label %s of %v, sent after %d ms and logged after %d", id, label, s, one.sentMs, lines.LoggedMs-s.timeMs)
 			fallthrough
 		default:
@@ -47,6 +50,12 @@ func (r *record) enter(regionIndex int, lines *run, f *findings) {
 			}
 		}
 	}
+}
+
+// sentLate allows for a log whose clock was behind, if the answers of that moment said that it might be.
+func (r *record) sentLate(s *scan, one *report) bool {
+	second := (s.timeMs + int64(one.sentMs)) / 1000
+	return int64(one.sentMs) > sector.LateAfterMs+clockSlackMs+max(r.doubtsMs[second], r.doubtsMs[second+1])
 }
 
 func (s *scan) String() string { return fmt.Sprintf("%s at %d", s.site, s.timeMs) }
@@ -103,7 +112,9 @@ func (s *scan) checkRefused(f *findings) {
 			continue
 		}
 		// A report from the future is invalid only until its time comes.
-		if one.accepted > 0 && (one.refusal != refusedInvalid || one.savedMs == never) {
+		wasEarly := one.refusal == refusedInvalid && one.savedMs != never
+		forgotten := one.refusal == refusedLate && one.refusedMs > repeatsKnownMs-clockSlackMs
+		if one.accepted > 0 && !wasEarly && !forgotten {
 			f.broken(NoneRefusedMerged, "a report of %v was refused after %d ms, and the export has it as accepted", s, one.refusedMs)
 		}
 		f.examined(TrueVerdicts, 1)

@@ -35,6 +35,7 @@ type story struct {
 	freshSkips      int         // as secondNodeSkips, for an export of the present
 	admissions      []bool      // of a revoked token by one node, during the run
 	admitsInTheEnd  bool
+	trails          []trail
 }
 
 type post struct {
@@ -126,7 +127,7 @@ func (s *story) clone() *story {
 // check tells the story to the checker.
 func (s *story) check(t *testing.T) *Result {
 	r, g := newRecord(s.layout, s.run.StartMs, shelfFor(t)), newGrader(s.layout, s.run)
-	r.endMs = s.run.EndMs
+	r.endMs, r.trails = s.run.EndMs, s.trails
 	r.watching(0, s.layout.Coast.Bounds, !s.ordinary)
 	for _, second := range s.truths {
 		g.truth(second)

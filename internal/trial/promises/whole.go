@@ -72,6 +72,7 @@ type chart struct {
 	// These go back through all earlier seconds.
 	byID    map[trackID]career
 	byLabel map[source]listing // the last
+	vessels map[int32]bool     // the true ones of which a report is listed
 	whole   map[int64]bool     // the seconds of which every region's picture was had
 
 	tracks                                              int
@@ -101,7 +102,7 @@ func (r *record) checkWholePictures(f *findings) (counted []Finding) {
 	}
 	f.add(final.row(IDsLast, final.lostIDs))
 	unheard := r.checkBorderFlags(f)
-	f.unshown = final.findUnshown(f)
+	f.unshown = append(final.findUnshown(f), final.findUnshownVessels(f)...)
 	counted = []Finding{first.row(firstRenamesOpenly, first.renamed), final.row(finalRenamesOpenly, final.renamed), final.row(finalLosesNone, final.missing)}
 	if len(r.layout.Sectors) > 1 {
 		counted = append(counted, first.row(firstOnOneSide, first.straddling), final.row(finalOnOneSide, final.straddling), unheard)
@@ -117,7 +118,7 @@ func (c *chart) row(promise Promise, breaches Finding) Finding {
 func (r *record) chart(revision int) *chart {
 	c := &chart{
 		record: r, revision: revision, scans: r.scansInOrder(),
-		byID: map[trackID]career{}, byLabel: map[source]listing{}, whole: map[int64]bool{},
+		byID: map[trackID]career{}, byLabel: map[source]listing{}, vessels: map[int32]bool{}, whole: map[int64]bool{},
 	}
 	for timeMs := r.startMs; timeMs <= r.endMs; timeMs += 1000 {
 		var pictures []*picture
@@ -178,6 +179,9 @@ func (c *chart) enterLabels(own shownTrack, sources []source) {
 			}
 		}
 		c.byLabel[one.ageless()] = listing{own, one.ageMs}
+		if c.revision == sector.FinalRevision {
+			c.vessels[c.voyages.origin(one, own.in.timeMs)] = true
+		}
 	}
 	if labels > 0 && c.sectorOf(own.in.pictureName) != c.sectorOf(rival.in.pictureName) {
 		if !own.border && !rival.border {

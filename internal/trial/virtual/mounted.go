@@ -1,6 +1,8 @@
 package virtual
 
 import (
+	"cmp"
+	"errors"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -128,7 +130,9 @@ func (m mounted) OpenFile(path string, flag int, _ fs.FileMode) (disk.File, erro
 			return err
 		})
 	}
-	if err == nil && flag&os.O_TRUNC != 0 {
+	if err == nil && flag != os.O_RDONLY && f.inode.entries != nil {
+		err = &fs.PathError{Op: "open", Path: path, Err: syscall.EISDIR}
+	} else if err == nil && flag&os.O_TRUNC != 0 {
 		err = f.Truncate(0)
 	}
 	if err != nil {
@@ -183,6 +187,8 @@ func (m mounted) Rename(from, to string) error {
 	return m.name("rename", from, to, func(source, target entry) error {
 		if target.inode != nil && (target.inode.entries != nil || source.inode.entries != nil) {
 			return syscall.EEXIST
+		} else if strings.HasPrefix(to, from+"/") {
+			return syscall.EINVAL
 		}
 		m.rename(nil, entry{source.dir, source.name, nil}, entry{target.dir, target.name, source.inode})
 		return nil
@@ -202,13 +208,12 @@ func (m mounted) Link(from, to string) error {
 // name gives a file that exists another name.
 func (m mounted) name(operation, from, to string, call func(source, target entry) error) error {
 	return m.change(operation, from, func() error {
-		source, err := m.find(from)
-		if err != nil {
+		source, sourceErr := m.locate(from)
+		target, targetErr := m.locate(to)
+		if err := cmp.Or(sourceErr, targetErr); err != nil {
 			return err
-		}
-		target, err := m.locate(to)
-		if err != nil {
-			return err
+		} else if source.inode == nil {
+			return syscall.ENOENT
 		}
 		return call(source, target)
 	})
@@ -231,6 +236,8 @@ func (m mounted) RemoveAll(path string) error {
 	return m.change("remove", path, func() error {
 		if e, err := m.find(path); err == nil {
 			m.removeAll(e)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
 		return nil
 	})

@@ -1,0 +1,81 @@
+package bubble_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/trial/bubble"
+)
+
+var bay = coast.Coast{
+	Name: "bay", Bounds: coast.Bounds{West: -1.7, South: 50.5, East: -0.8, North: 51},
+	Sites: []coast.Site{{ID: "ais", Kind: coast.AIS, Lat: 50.77, Lon: -1.3, RangeM: 30_000}},
+}
+
+// post sends one report until it has a verdict.
+func post(t *testing.T, c *bubble.Cluster, timeMs int64) *api.Acknowledgement {
+	t.Helper()
+	report := api.Report{Label: "1", Existence: 0.98}
+	report.Lat, report.Lon, report.Cov = 50.7, -1.3, [10]float64{400, 0, 0, 0, 400, 0, 0, 1, 0, 1}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	ack, err := c.Client(c.SiteTokens["ais"]).Post(ctx, &api.Scan{Site: "ais", TimeMs: timeMs, Tracks: []api.Report{report}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return ack
+}
+
+func TestAReportOutlastsAPowerCutOnAllNodesAsItIsAcknowledged(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay})
+		timeMs := time.Now().UnixMilli()
+		first := post(t, c, timeMs)
+		for _, m := range c.Machines {
+			m.CutPower()
+		}
+		time.Sleep(3 * time.Second)
+		for _, m := range c.Machines {
+			m.Start()
+		}
+		if again := post(t, c, timeMs); first.Counts.Accepted != 1 || again.Counts.Duplicate != 1 {
+			t.Errorf("it was answered with %+v, and its repeat with %+v", first, again)
+		}
+	})
+}
+
+// The machines stand still for 20 s, so that their wall clocks leap and their monotonic ones do not.
+func TestAnAcknowledgementSaysWhileTheClockIsInDoubt(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		const leapMs = 20_000
+		c := bubble.Start(t, bubble.Plan{Coast: bay})
+		c.Machines[0].StepClock(time.Hour)
+		time.Sleep(2 * time.Second)
+		if ack := post(t, c, time.Now().UnixMilli()); ack.ClockDoubtMs != 0 {
+			t.Errorf("one wrong clock is outvoted, and yet: %+v", ack)
+		}
+		c.Machines[0].StepClock(0)
+		time.Sleep(2 * time.Second)
+		for _, m := range c.Machines {
+			m.StepClock(leapMs * time.Millisecond)
+		}
+		for range 20 {
+			if ack := post(t, c, time.Now().UnixMilli()); ack.Counts.Accepted != 1 || ack.ClockDoubtMs < leapMs-500 {
+				t.Errorf("a report that may be 20 s late got %+v", ack)
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+		for range 3 { // these bear the leap out
+			post(t, c, time.Now().UnixMilli()+leapMs)
+			time.Sleep(time.Second)
+		}
+		if ack := post(t, c, time.Now().UnixMilli()); ack.Counts.Late != 1 || ack.ClockDoubtMs != 0 {
+			t.Errorf("once the leap is followed, a report that is 20 s late got %+v", ack)
+		}
+	})
+}
