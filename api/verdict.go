@@ -27,6 +27,9 @@ type Acknowledgement struct {
 	Refused []Refusal `json:"refused"` // every report that is not saved
 	// Error says why the scan as a whole is unusable, if it is.
 	Error string `json:"error,omitempty"`
+	// ClockDoubtMs is how far the log's clock may be behind, while the nodes' clocks have leapt and nothing has borne that out.
+	// The verdicts stand, but a report that was accepted may really have been late by as much.
+	ClockDoubtMs int64 `json:"clock_doubt_ms,omitempty"`
 }
 
 // Counts is the number of reports with each verdict.

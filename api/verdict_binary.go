@@ -21,7 +21,7 @@ func (a *Acknowledgement) WriteBinary(w io.Writer) error {
 	for i, count := range a.Counts.fields() {
 		b = putInteger(b, protowire.Number(i+1), *count)
 	}
-	return a.writeInPieces(w, closeNested(b, start), "", (*Refusal).put, putString(nil, 3, a.Error))
+	return a.writeInPieces(w, closeNested(b, start), "", (*Refusal).put, putInteger(putString(nil, 3, a.Error), 4, a.ClockDoubtMs))
 }
 
 func (r *Refusal) put(b []byte) []byte {
@@ -46,6 +46,8 @@ func (a *Acknowledgement) UnmarshalBinary(data []byte) error {
 			a.Refused = append(a.Refused, r)
 		case 3:
 			a.Error = w.text(&words, "error")
+		case 4:
+			a.ClockDoubtMs = w.integer()
 		}
 	}
 	if w.err != nil {

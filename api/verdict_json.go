@@ -15,7 +15,8 @@ func (a *Acknowledgement) AppendJSON(b []byte) []byte {
 // WriteJSON writes the same a piece at a time.
 func (a *Acknowledgement) WriteJSON(w io.Writer) error {
 	head := append(writeAny(nil, `{"counts":`, a.Counts), `,"refused":[`...)
-	tail := append(writeKnown([]byte("]"), `,"error":`, a.Error, writeString), '}')
+	tail := writeKnown([]byte("]"), `,"error":`, a.Error, writeString)
+	tail = append(writeKnown(tail, `,"clock_doubt_ms":`, a.ClockDoubtMs, writeInteger), '}')
 	return a.writeInPieces(w, head, ",", (*Refusal).write, tail)
 }
 

@@ -29,7 +29,7 @@ var meanings = [...]struct {
 	inTime:            {verdict: api.Accepted},
 	duplicated:        {verdict: api.Duplicate},
 	conflicting:       {verdict: api.Conflict, reason: "this site, time and label were accepted before with other values, which stand"},
-	tooLate:           {verdict: api.Late, reason: "logged more than 10 s after its time: it is kept, but not merged"},
+	tooLate:           {verdict: api.Late, reason: "logged more than 10 s after its time: it is kept, but not merged. If it is over two minutes old, an earlier copy may have been accepted, and still counts"},
 	tooEarly:          {verdict: api.Invalid, reason: "its time is more than 2 s in the future: check the site's clock"},
 	beforeItsSite:     {verdict: api.Invalid, reason: "its time is before its site was added: check the site's clock"},
 	ofQuarantinedSite: {verdict: api.Invalid, reason: "its site is quarantined, or was at its time: ask the administrator"},

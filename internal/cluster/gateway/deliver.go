@@ -26,6 +26,9 @@ func (g *Gateway) deliver(ration textRation, home int, scan *api.Scan, limit tim
 	logging, stopLogging := context.WithTimeout(g.logs.Reach(), limit)
 	defer stopLogging()
 	g.awaitDeparture()
+	if g.ClockDoubtMs != nil {
+		ack.ClockDoubtMs = g.ClockDoubtMs()
+	}
 	if len(scan.Tracks) == 0 {
 		// It says that the site still watches its waters. It has no verdicts, and the next will say the same.
 		if _, err := g.logs.Judge(logging, home, &api.Scan{Site: scan.Site, TimeMs: scan.TimeMs}); err != nil {

@@ -57,6 +57,8 @@ type Gateway struct {
 	Spared func(home int) bool
 	// LimitsOf, if set, gives what administrators have allowed a site.
 	LimitsOf func(site string) api.Limits
+	// ClockDoubtMs, if set, says how far the log's clock may be behind.
+	ClockDoubtMs func() int64
 
 	logs     Logs
 	limits   Limits

@@ -128,6 +128,9 @@ func ConfirmTime(dir string) error {
 // Witness takes the time in a site's scan as evidence of the present. After an error the scan must be sent again.
 func (l *Log) Witness(site string, timeMs int64) error { return l.clock.Witness(site, timeMs) }
 
+// DoubtMs is how far NowMs may be behind, since the wall clocks have leapt. It is 0 unless they have.
+func (l *Log) DoubtMs() int64 { return l.clock.Doubt().Milliseconds() }
+
 // LatestMs is the latest that the time may be. It is ahead of NowMs while a leap of the clocks is held.
 func (l *Log) LatestMs() int64 {
 	nowMs, unset := l.clock.NowMs()

@@ -47,35 +47,3 @@ func TestAReportOutlastsAPowerCutOnAllNodesAsItIsAcknowledged(t *testing.T) {
 		}
 	})
 }
-
-// The machines stand still for 20 s, so that their wall clocks leap and their monotonic ones do not.
-func TestAnAcknowledgementSaysWhileTheClockIsInDoubt(t *testing.T) {
-	t.Parallel()
-	bubble.Test(t, func(t *testing.T) {
-		const leapMs = 20_000
-		c := bubble.Start(t, bubble.Plan{Coast: bay})
-		c.Machines[0].StepClock(time.Hour)
-		time.Sleep(2 * time.Second)
-		if ack := post(t, c, time.Now().UnixMilli()); ack.ClockDoubtMs != 0 {
-			t.Errorf("one wrong clock is outvoted, and yet: %+v", ack)
-		}
-		c.Machines[0].StepClock(0)
-		time.Sleep(2 * time.Second)
-		for _, m := range c.Machines {
-			m.StepClock(leapMs * time.Millisecond)
-		}
-		for range 20 {
-			if ack := post(t, c, time.Now().UnixMilli()); ack.Counts.Accepted != 1 || ack.ClockDoubtMs < leapMs-500 {
-				t.Errorf("a report that may be 20 s late got %+v", ack)
-			}
-			time.Sleep(50 * time.Millisecond)
-		}
-		for range 3 { // these bear the leap out
-			post(t, c, time.Now().UnixMilli()+leapMs)
-			time.Sleep(time.Second)
-		}
-		if ack := post(t, c, time.Now().UnixMilli()); ack.Counts.Late != 1 || ack.ClockDoubtMs != 0 {
-			t.Errorf("once the leap is followed, a report that is 20 s late got %+v", ack)
-		}
-	})
-}

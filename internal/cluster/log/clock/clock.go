@@ -31,6 +31,7 @@ type Clock struct {
 	lastMs   int64
 	reached  time.Duration // the offset from which it last leapt back, and to which it may return
 	recalled Memory        // matters until it is set
+	compared time.Duration // its own wall clock's offset, as the last round with a majority had it
 	leap     *leap         // nil unless one is held
 }
 
@@ -84,6 +85,9 @@ func (c *Clock) Adjust(offsets []time.Duration, voters int, memories ...Memory) 
 	agreeing := largestAgreement(offsets)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if own := c.ownOffset(); len(agreeing) > voters/2 && slices.ContainsFunc(offsets, func(o time.Duration) bool { return (o - own).Abs() <= Tolerance }) {
+		c.compared = own
+	}
 	if len(agreeing) <= voters/2 {
 		c.keepBehind(unbroken(memories), voters)
 		return

@@ -60,6 +60,19 @@ func (c *Clock) Leap() (time.Duration, error) {
 	return c.leap.to - c.leap.from, c.leap.explain()
 }
 
+// Doubt returns how far the clock may be behind: by a leap that is held, or by one of this machine's that the voters have yet to be asked about.
+func (c *Clock) Doubt() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.leap != nil {
+		return c.leap.to - c.leap.from
+	}
+	if own := c.ownOffset(); c.set && own-max(c.compared, c.offset) > Tolerance {
+		return own - c.offset
+	}
+	return 0
+}
+
 // Witness notes the time in a site's scan. It returns an error if the scan's verdict depends on a leap that is held.
 func (c *Clock) Witness(site string, timeMs int64) error {
 	c.mu.Lock()
