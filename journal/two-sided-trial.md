@@ -34,6 +34,8 @@ False tracks are 19% of the honest coasts' vessel-seconds, and outnumber the ves
 | a vessel that is shown only as `part_of` another | missed where vessels are points; else counted apart, up to 2% | always apart: a tracker could then list a fleet as parts, and miss nobody |
 | crossed sources, which give two good tracks to one boat | still a miss and a double, with `crossed` to say how many | matching one to one would lower the misses with no change to the picture |
 
+**A mistake of the rings.** A merged track first took its origin from the fixed weights. A camera's track of 130 m then named one that a fix of 7 m had placed, which read as gross errors on `strait-relays`. It now goes by each one's share of the information.
+
 **Cost.** `--quick` takes 71 s on three cores, or 1.4 s of a core for each coast. In a profile of 20 coasts, fusion took about 60% and the scorer 22%, so a faster scorer would gain little. The sweep leaves out GOSPA, whose gain was not measured alone.
 
 ## Matching mixed tracks

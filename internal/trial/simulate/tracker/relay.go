@@ -114,8 +114,8 @@ func (r *Relay) combine(mine, other *Track, overcount float64) {
 	case overcount != 0:
 		mine.Estimate = plane.Combine(&mine.Estimate, 1, &other.Estimate, overcount)
 	case r.Weight != 0:
-		weight = r.Weight
-		fallthrough
+		mine.Estimate = plane.Combine(&mine.Estimate, 1-r.Weight, &other.Estimate, r.Weight)
+		weight = r.Weight * myArea / (r.Weight*myArea + (1-r.Weight)*otherArea) // the other's share of the information
 	case !r.Select:
 		mine.Estimate = plane.Combine(&mine.Estimate, 1-weight, &other.Estimate, weight)
 	case weight > 0.5:
