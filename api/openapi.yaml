@@ -993,6 +993,7 @@ components:
         time_ms: {type: integer}
         tracks: {type: array, items: {$ref: "#/components/schemas/Report"}}
         calls: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Call"}}
+        untimed: {type: boolean, description: "The sensor states no times, so its positions may be older than they seem. It is not logged."}
     Call:
       description: A call for help, of any age. A field that cannot be true is dropped, and the call stands.
       type: object
@@ -1279,6 +1280,7 @@ components:
             delay_ms: {type: integer, description: How old its scans are when they first arrive.}
             counts: {$ref: "#/components/schemas/Counts"}
             unusable_scans: {type: integer}
+            untimed: {type: boolean, description: As its newest scan says.}
             last_refusal: {type: string}
             last_refusal_ms: {type: integer}
             suspect: {type: boolean}

@@ -230,6 +230,7 @@ func (g *Gateway) takeInTurn(ctx context.Context, s *site, home int, body *buffe
 	if sound == nil && len(room.scan.Tracks) == 0 { // it has only calls, which say nothing of the site's waters or delay
 		return nil
 	}
+	s.noteTiming(&room.scan, g.logs.NowMs())
 	ration := s.longTextRation(c.counted.late > 0)
 	if sound != nil { // the log and history hold the text of reports that the sector refuses, too
 		if err := ration.pay(sound); err != nil {

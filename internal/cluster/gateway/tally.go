@@ -16,6 +16,8 @@ type Traffic struct {
 	UnusableScans int        `json:"unusable_scans"`
 	LastRefusal   string     `json:"last_refusal"`
 	LastRefusalMs int64      `json:"last_refusal_ms"`
+	// Untimed says that its sensor states no times, so that its positions may be older than they seem.
+	Untimed bool `json:"untimed"`
 }
 
 // Add takes in another gateway's traffic from the same site.
@@ -23,7 +25,7 @@ func (t *Traffic) Add(other Traffic) {
 	t.Counts.Add(other.Counts)
 	t.UnusableScans += other.UnusableScans
 	if max(other.LastHeardMs, other.LastRefusalMs) > max(t.LastHeardMs, t.LastRefusalMs) {
-		t.DelayMs = other.DelayMs
+		t.DelayMs, t.Untimed = other.DelayMs, other.Untimed
 	}
 	t.LastHeardMs = max(t.LastHeardMs, other.LastHeardMs)
 	if other.LastRefusalMs > t.LastRefusalMs {
@@ -47,9 +49,10 @@ func (g *Gateway) Traffic() map[string]Traffic {
 const delaySmoothing = 4
 
 type tally struct {
-	mu      sync.Mutex
-	traffic Traffic
-	begun   bool // the mean delay rests on a scan
+	mu       sync.Mutex
+	traffic  Traffic
+	begun    bool  // the mean delay rests on a scan
+	newestMs int64 // of its scans
 }
 
 func (t *tally) snapshot() Traffic {
@@ -66,6 +69,15 @@ func (t *tally) hear(uncounted error, nowMs int64) {
 		t.traffic.LastHeardMs = nowMs
 	} else {
 		t.traffic.LastRefusal, t.traffic.LastRefusalMs = uncounted.Error(), nowMs
+	}
+}
+
+// noteTiming goes by the newest scan, so that a backlog changes nothing.
+func (t *tally) noteTiming(scan *api.Scan, nowMs int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if timeMs := min(scan.TimeMs, nowMs); timeMs >= t.newestMs {
+		t.newestMs, t.traffic.Untimed = timeMs, scan.Untimed
 	}
 }
 

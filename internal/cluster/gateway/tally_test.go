@@ -37,3 +37,17 @@ func TestASiteIsHeardOnlyByAScanThatCounts(t *testing.T) {
 		}
 	}
 }
+
+func TestASiteIsUntimedWhileItsNewestScanSaysSo(t *testing.T) {
+	g := New(&memoryLogs{}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
+	for _, c := range []struct {
+		ageMs         int64
+		untimed, want bool
+	}{{2000, true, true}, {60_000, false, true}, {0, false, false}} {
+		scan := scanOf("west", -0.5)
+		scan.TimeMs, scan.Untimed = scan.TimeMs-c.ageMs, c.untimed
+		if send(t, g, "west", scan.AppendJSON(nil)); g.Traffic()["west"].Untimed != c.want {
+			t.Errorf("after %+v, it is not", c)
+		}
+	}
+}
