@@ -1,0 +1,176 @@
+package tracking
+
+import (
+	"cmp"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+)
+
+// Fleet is what a memory knows that another tracker can use: which local tracks are one vessel, what that is called, and
+// which sites are wrong. It is stored, so a field may be added, but none is renamed or given another meaning.
+// What it leaves out is learned again from the reports.
+type Fleet struct {
+	TimeMs  int64
+	Vessels []Vessel
+	Lessons []Lesson
+}
+
+// Vessel is one group of local tracks, whether or not it is shown.
+type Vessel struct {
+	ID                 string   // empty until it is first shown
+	Was                []string // newest first
+	NamedMs, RenamedMs int64
+	Provisional        bool // no final has confirmed the id
+	// Missing means that an outage has taken it. Its tracks then have no reports, and its id waits for it.
+	Missing bool
+	// BackMs is when it was first reported after its last outage, and CutOff means that it has not been.
+	BackMs int64
+	CutOff bool
+
+	FoundedMs        int64
+	Existence        float64
+	Feeds, MostFeeds float64 // the unrelated ones that report it, now and lately
+	Shown, EverShown bool
+	// Host counts from 1, and is the vessel of the fleet that it is listed with. Piece means that it is a part of that one's hull.
+	Host  int32
+	Piece bool
+
+	MMSI                      uint32
+	Particulars               *api.Particulars
+	HeardFromMs, HeardUntilMs int64 // when a receiver gave it that MMSI
+	Dark                      bool
+
+	Last   Fix
+	Tracks []LocalTrack
+}
+
+// LocalTrack is one site's track of a vessel.
+type LocalTrack struct {
+	Site, Label     string
+	SinceMs, TimeMs int64 // of its first report and its last
+	GapMs           int32 // usual between its reports
+	TenureS         int32 // with this vessel
+	FormerLabel     string
+	RelabelledMs    int64
+	Last            *api.Report
+}
+
+// Fix is where a vessel was at a time. The variances are along each axis.
+type Fix struct {
+	TimeMs                    int64
+	Lat, Lon, Ve, Vn          float64
+	VarianceM2, SpeedVariance float64
+}
+
+func (f *fix) export() Fix {
+	return Fix{f.timeMs, f.lat, f.lon, f.ve, f.vn, f.varianceM2, f.speedVariance}
+}
+
+func (p *Fix) fix() fix {
+	return fix{p.TimeMs, p.Lat, p.Lon, p.Ve, p.Vn, p.VarianceM2, p.SpeedVariance}
+}
+
+// EveryTrack asks Export for all of each vessel's.
+const EveryTrack = 1 << 30
+
+// Export returns a memory's fleet, with up to some number of tracks for each vessel. A nil memory has none.
+func (m *Memory) Export(sites []coast.Site, mostTracks int) *Fleet {
+	if m == nil {
+		return nil
+	}
+	fleet := &Fleet{TimeMs: m.timeMs, Vessels: make([]Vessel, 0, len(m.vessels)+len(m.gone)), Lessons: m.Lessons(sites)}
+	for i, held := range m.strandsByVessel(sites) {
+		v := m.vessels[i].export()
+		slices.SortStableFunc(held, heldStrand.compareWorth)
+		for _, t := range held[:min(len(held), mostTracks)] {
+			v.Tracks = append(v.Tracks, t.export())
+		}
+		fleet.Vessels = append(fleet.Vessels, v)
+	}
+	for i := range m.gone {
+		fleet.Vessels = append(fleet.Vessels, m.gone[i].export(sites))
+	}
+	return fleet
+}
+
+type heldStrand struct {
+	*strand
+	site *coast.Site
+}
+
+func (m *Memory) strandsByVessel(sites []coast.Site) [][]heldStrand {
+	held := make([][]heldStrand, len(m.vessels))
+	for number := range m.sites {
+		for k := range m.sites[number].strands {
+			if t := &m.sites[number].strands[k]; !t.superseded {
+				held[t.vessel] = append(held[t.vessel], heldStrand{t, &sites[number]})
+			}
+		}
+	}
+	return held
+}
+
+// compareWorth puts broadcasts first, since a moored ship's next may be minutes away, and then the newest.
+func (t heldStrand) compareWorth(other heldStrand) int {
+	switch broadcast := t.report.isBroadcast(t.site); {
+	case broadcast == other.report.isBroadcast(other.site):
+		return cmp.Compare(other.timeMs, t.timeMs)
+	case broadcast:
+		return -1
+	}
+	return 1
+}
+
+func (t heldStrand) export() LocalTrack {
+	track := LocalTrack{
+		Site: t.site.ID, Label: t.key.label(t.longLabel), SinceMs: t.sinceMs, TimeMs: t.timeMs, GapMs: t.gapMs, TenureS: t.tenureS,
+		Last: new(t.report.report("", t.particulars)),
+	}
+	if t.relabelledMs != 0 && !t.formerKey.hashed() {
+		track.FormerLabel, track.RelabelledMs = t.formerKey.label(""), t.relabelledMs
+	}
+	return track
+}
+
+func (v *vessel) export() Vessel {
+	out := Vessel{
+		NamedMs: v.namedMs, RenamedMs: v.renamedMs, Provisional: v.provisional, CutOff: v.backMs == notBack,
+		FoundedMs: v.foundedMs, Existence: v.existence, Feeds: v.feeds, MostFeeds: v.mostFeeds, Shown: v.shown, EverShown: v.everShown,
+		Host: v.host + 1, Piece: v.piece, Last: v.fix.export(),
+		MMSI: v.mmsi, Particulars: v.particulars, HeardFromMs: v.heardFromMs, HeardUntilMs: v.heardUntilMs, Dark: v.dark,
+	}
+	if !out.CutOff {
+		out.BackMs = v.backMs
+	}
+	if v.id != 0 {
+		out.ID = v.id.String()
+	}
+	for _, id := range v.was {
+		if id != 0 {
+			out.Was = append(out.Was, id.String())
+		}
+	}
+	return out
+}
+
+func (g *gone) export(sites []coast.Site) Vessel {
+	v := Vessel{ID: g.id.String(), Missing: true, MMSI: cmp.Or(g.mmsi, g.darkMMSI), Particulars: g.particulars, Dark: g.mmsi == 0, Last: g.fix.export()}
+	for _, label := range g.marks {
+		v.Tracks = append(v.Tracks, LocalTrack{Site: sites[label.site].ID, Label: label.key.label("")})
+	}
+	return v
+}
+
+// WithoutReports returns a fleet in which every vessel is missing, so that nothing that a site has sent is read again.
+func (f *Fleet) WithoutReports() *Fleet {
+	if f == nil {
+		return nil
+	}
+	bare := &Fleet{TimeMs: f.TimeMs, Vessels: slices.Clone(f.Vessels), Lessons: f.Lessons}
+	for i := range bare.Vessels {
+		bare.Vessels[i].Missing = true
+	}
+	return bare
+}

@@ -1,0 +1,112 @@
+package tracking
+
+import (
+	"cmp"
+	"slices"
+
+	"coastpic/internal/coast"
+)
+
+// Import returns a memory that goes on from a fleet, or nil if there is none. The sites are as in force at the fleet's time.
+func Import(fleet *Fleet, sites []coast.Site) *Memory {
+	if fleet == nil || len(sites) == 0 {
+		return nil
+	}
+	now := &moment{Second: Second{TimeMs: fleet.TimeMs, Sites: sites}}
+	in := importer{Memory: &Memory{timeMs: fleet.TimeMs}, described: sites, numbers: now.numbers()}
+	in.sites, in.distrusted = now.begin(fleet.Lessons), distrustIn(fleet.Lessons, fleet.TimeMs)
+	in.known = now.known
+	in.known.compareSites()
+	places := slices.Repeat([]int32{none}, len(fleet.Vessels)+1) // in the memory, by Host
+	for i := range fleet.Vessels {
+		if v := &fleet.Vessels[i]; !v.Missing && in.addStrands(v) {
+			places[i+1], in.vessels = int32(len(in.vessels)), append(in.vessels, v.vessel())
+		} else if v.ID != "" {
+			in.gone = append(in.gone, in.goneOf(v))
+		}
+	}
+	for i, place := range places[1:] {
+		if host := fleet.Vessels[i].Host; place != none && uint(host) < uint(len(places)) {
+			in.vessels[place].host = places[host]
+		}
+	}
+	in.orderStrands()
+	return in.Memory
+}
+
+type importer struct {
+	*Memory
+	described []coast.Site
+	numbers   map[string]int
+	directory Directory
+}
+
+// addStrands gives the next vessel its strands, and reports whether it has any.
+func (in *importer) addStrands(v *Vessel) (added bool) {
+	for _, track := range v.Tracks {
+		number, known := in.numbers[track.Site]
+		if !known || track.Last == nil {
+			continue
+		}
+		report, site := *track.Last, &in.sites[number]
+		report.Label = track.Label
+		h := heard{key: KeyOf(track.Label), batch: NewBatch(number, track.TimeMs, 1), firstMs: track.SinceMs}
+		h.batch.Add(h.key, &report, &in.directory)
+		t := strand{key: h.key, sinceMs: track.SinceMs, seed: seedOf(&in.described[number], &h), idleness: site.motion.idleness()}
+		t.take(&h)
+		t.vessel, t.gapMs, t.tenureS, t.detached = int32(len(in.vessels)), track.GapMs, track.TenureS, true
+		if track.RelabelledMs != 0 {
+			t.formerKey, t.relabelledMs = KeyOf(track.FormerLabel), track.RelabelledMs
+		}
+		site.strands, site.newestMs, added = append(site.strands, t), max(site.newestMs, t.timeMs), true
+	}
+	return added
+}
+
+// orderStrands leaves a label that two vessels claim to the first.
+func (in *importer) orderStrands() {
+	count := 0
+	for number := range in.sites {
+		site := &in.sites[number]
+		slices.SortStableFunc(site.strands, func(a, b strand) int { return cmp.Compare(a.key, b.key) })
+		var gapsMs []int32
+		for k := range site.strands {
+			t := &site.strands[k]
+			if t.superseded = k > 0 && site.strands[k-1].key == t.key; t.gapMs != 0 {
+				gapsMs = append(gapsMs, t.gapMs)
+			}
+		}
+		if slices.Sort(gapsMs); len(gapsMs) > 0 {
+			site.gapMs = gapsMs[len(gapsMs)/2]
+		}
+		site.first, count = int32(count), count+len(site.strands)
+	}
+}
+
+func (v *Vessel) vessel() vessel {
+	out := newVessel(v.FoundedMs)
+	out.id, out.namedMs, out.renamedMs, out.provisional, out.backMs = parseID(v.ID), v.NamedMs, v.RenamedMs, v.Provisional, v.BackMs
+	if v.CutOff {
+		out.backMs = notBack
+	}
+	for k, id := range v.Was[:min(len(v.Was), len(out.was))] {
+		out.was[k] = parseID(id)
+	}
+	out.existence, out.feeds, out.mostFeeds, out.shown, out.everShown = v.Existence, v.Feeds, v.MostFeeds, v.Shown, v.EverShown
+	out.mmsi, out.particulars, out.heardFromMs, out.heardUntilMs, out.dark = v.MMSI, v.Particulars, v.HeardFromMs, v.HeardUntilMs, v.Dark
+	out.piece, out.fix = v.Piece, v.Last.fix()
+	return out
+}
+
+func (in *importer) goneOf(v *Vessel) gone {
+	g := gone{id: parseID(v.ID), fix: v.Last.fix(), darkMMSI: v.MMSI, particulars: v.Particulars}
+	if !v.Dark {
+		g.mmsi = v.MMSI
+	}
+	for _, track := range v.Tracks {
+		if number, known := in.numbers[track.Site]; known && len(g.marks) < mostMarks {
+			g.marks = append(g.marks, mark{int32(number), KeyOf(track.Label)})
+		}
+	}
+	return g
+}
