@@ -6,6 +6,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/tracking/gaussian"
 )
 
 // Fleet is what a memory knows that another tracker can use: which local tracks are one vessel, what that is called, and
@@ -15,6 +16,20 @@ type Fleet struct {
 	TimeMs  int64
 	Vessels []Vessel
 	Lessons []Lesson
+	Habits  []Habit
+	Hulls   HullEvidence
+}
+
+// Habit is how often a site reports what is no vessel of its own.
+type Habit struct {
+	Site     string
+	Doubling float64 // the share of its vessels that it has two tracks of
+	Clutter  float64 // the share of the tracks that it alone reports which come to nothing
+}
+
+// HullEvidence says how far long ships show their length to this coast's sites. See solidity.
+type HullEvidence struct {
+	Excess, Ships, PastProof, Unstated, Long, Lengthwise, Watched, InLine float64
 }
 
 // Vessel is one group of local tracks, whether or not it is shown.
@@ -36,6 +51,11 @@ type Vessel struct {
 	// Host counts from 1, and is the vessel of the fleet that it is listed with. Piece means that it is a part of that one's hull.
 	Host  int32
 	Piece bool
+	// SpreadM2 is the variance that its length adds to its echoes.
+	SpreadM2 float64
+	// Falseness is the probability that it is really elsewhere, and Elsewhere the covariance that this adds.
+	Falseness float64
+	Elsewhere gaussian.Plane
 
 	MMSI                      uint32
 	Particulars               *api.Particulars
@@ -81,6 +101,11 @@ func (m *Memory) Export(sites []coast.Site, mostTracks int) *Fleet {
 		return nil
 	}
 	fleet := &Fleet{TimeMs: m.timeMs, Vessels: make([]Vessel, 0, len(m.vessels)+len(m.gone)), Lessons: m.Lessons(sites)}
+	for number, known := range m.known.sites {
+		fleet.Habits = append(fleet.Habits, Habit{sites[number].ID, known.doubling, known.clutter})
+	}
+	s := &m.known.solidity
+	fleet.Hulls = HullEvidence{s.excess, s.ships, s.pastProof, s.unstated, s.long, s.lengthwise, s.watched, s.inLine}
 	for i, held := range m.strandsByVessel(sites) {
 		v := m.vessels[i].export()
 		slices.SortStableFunc(held, heldStrand.compareWorth)
@@ -138,7 +163,7 @@ func (v *vessel) export() Vessel {
 	out := Vessel{
 		NamedMs: v.namedMs, RenamedMs: v.renamedMs, Provisional: v.provisional, CutOff: v.backMs == notBack,
 		FoundedMs: v.foundedMs, Existence: v.existence, Feeds: v.feeds, MostFeeds: v.mostFeeds, Shown: v.shown, EverShown: v.everShown,
-		Host: v.host + 1, Piece: v.piece, Last: v.fix.export(),
+		Host: v.host + 1, Piece: v.piece, SpreadM2: v.excessM2, Falseness: v.falseness, Elsewhere: v.elsewhere, Last: v.fix.export(),
 		MMSI: v.mmsi, Particulars: v.particulars, HeardFromMs: v.heardFromMs, HeardUntilMs: v.heardUntilMs, Dark: v.dark,
 	}
 	if !out.CutOff {
@@ -168,9 +193,10 @@ func (f *Fleet) WithoutReports() *Fleet {
 	if f == nil {
 		return nil
 	}
-	bare := &Fleet{TimeMs: f.TimeMs, Vessels: slices.Clone(f.Vessels), Lessons: f.Lessons}
+	bare := *f
+	bare.Vessels = slices.Clone(f.Vessels)
 	for i := range bare.Vessels {
 		bare.Vessels[i].Missing = true
 	}
-	return bare
+	return &bare
 }

@@ -15,8 +15,7 @@ func Import(fleet *Fleet, sites []coast.Site) *Memory {
 	now := &moment{Second: Second{TimeMs: fleet.TimeMs, Sites: sites}}
 	in := importer{Memory: &Memory{timeMs: fleet.TimeMs}, described: sites, numbers: now.numbers()}
 	in.sites, in.distrusted = now.begin(fleet.Lessons), distrustIn(fleet.Lessons, fleet.TimeMs)
-	in.known = now.known
-	in.known.compareSites()
+	in.takeUpKnowledge(fleet, now.known)
 	places := slices.Repeat([]int32{none}, len(fleet.Vessels)+1) // in the memory, by Host
 	for i := range fleet.Vessels {
 		if v := &fleet.Vessels[i]; !v.Missing && in.addStrands(v) {
@@ -39,6 +38,21 @@ type importer struct {
 	described []coast.Site
 	numbers   map[string]int
 	directory Directory
+}
+
+func (in *importer) takeUpKnowledge(fleet *Fleet, taught knowledge) {
+	for number := range in.described {
+		in.known.sites = append(in.known.sites, *taught.site(number, &in.described[number]))
+	}
+	for _, habit := range fleet.Habits {
+		if number, known := in.numbers[habit.Site]; known {
+			in.known.sites[number].doubling, in.known.sites[number].clutter = habit.Doubling, habit.Clutter
+		}
+	}
+	s, h := &in.known.solidity, &fleet.Hulls
+	s.excess, s.ships, s.pastProof = h.Excess, h.Ships, h.PastProof
+	s.unstated, s.long, s.lengthwise, s.watched, s.inLine = h.Unstated, h.Long, h.Lengthwise, h.Watched, h.InLine
+	in.known.compareSites()
 }
 
 // addStrands gives the next vessel its strands, and reports whether it has any.
@@ -94,7 +108,7 @@ func (v *Vessel) vessel() vessel {
 	}
 	out.existence, out.feeds, out.mostFeeds, out.shown, out.everShown = v.Existence, v.Feeds, v.MostFeeds, v.Shown, v.EverShown
 	out.mmsi, out.particulars, out.heardFromMs, out.heardUntilMs, out.dark = v.MMSI, v.Particulars, v.HeardFromMs, v.HeardUntilMs, v.Dark
-	out.piece, out.fix = v.Piece, v.Last.fix()
+	out.piece, out.excessM2, out.falseness, out.elsewhere, out.fix = v.Piece, v.SpreadM2, v.Falseness, v.Elsewhere, v.Last.fix()
 	return out
 }
 
