@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"coastpic/internal/cluster/archive"
-	"coastpic/internal/cluster/archive/crossing"
 	"coastpic/internal/cluster/credential"
+	"coastpic/internal/migrate/crossing"
 )
 
 func init() {

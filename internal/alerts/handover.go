@@ -7,9 +7,8 @@ import (
 	"coastpic/api"
 )
 
-// Handover is what a watch passes to its successor under new rules, or to each half of a sector
-// that divides. Its form is JSON, and a field keeps its meaning for ever, so that any version can
-// read it. The tracks must keep their ids. What it leaves out is learned again within minutes.
+// Handover is the least that a watch needs to go on: what a skip leaves of its memory, and what earlier releases
+// stored, in JSON. The tracks must keep their ids. What it leaves out is learned again within minutes.
 type Handover struct {
 	Book    Book             `json:"book"`
 	Open    []OpenAlert      `json:"open"`
@@ -161,4 +160,8 @@ func (e *entry) link(standing []*entry) []*entry {
 		return standing
 	}
 	return append(slices.DeleteFunc(standing, isReplaced), e)
+}
+
+func (c *condition) open() OpenAlert {
+	return OpenAlert{c.Alert.ID, c.Subject.Tracks, c.Subject.Place, c.Caller}
 }

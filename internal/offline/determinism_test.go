@@ -124,7 +124,7 @@ func TestASectorResumesFromAnyCheckpoint(t *testing.T) {
 	cuts := replay(sector.New(layout, 0), 0)
 	for i, cut := range cuts {
 		if cut.Resumable() {
-			resumed := must(sector.Resume(layout, 0, cut.Checkpoint()))
+			resumed := must(sector.Open(layout, 0, cut.Snapshot()))
 			fromMs, _ := resumed.ReplayFromMs()
 			if got, want := describe(replay(resumed, fromMs)), describe(cuts[i+1:]); !slices.Equal(got, want) {
 				t.Fatalf("after the checkpoint of %d: got %v, want %v", cut.TimeMs, got, want)

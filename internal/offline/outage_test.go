@@ -57,7 +57,7 @@ func (m *member) follow(entry logged) sector.Outcome {
 
 // resume starts the member again from a final's checkpoint, and returns the finals that it then makes.
 func (m *member) resume(layout *coast.Layout, index int, final *sector.Cut) (finals []*sector.Cut) {
-	*m = member{Sector: must(sector.Resume(layout, index, final.Checkpoint())), log: m.log, finals: m.finals}
+	*m = member{Sector: must(sector.Open(layout, index, final.Snapshot())), log: m.log, finals: m.finals}
 	m.FinalsOnly = true
 	fromMs, _ := m.ReplayFromMs()
 	for _, entry := range m.log {

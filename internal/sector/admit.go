@@ -66,9 +66,6 @@ func (s *Sector) admit(scan *api.Scan) []Judgement {
 	if counts && scan.TimeMs > s.final.timeMs { // replays differ in how much older they read
 		s.send(site, scan, judgements, news, s.watch.hear(site, scan.TimeMs))
 	}
-	if fresh == inTime && scan.TimeMs <= s.final.timeMs {
-		s.takeCallsAgain(scan, func(*api.Report) bool { return true })
-	}
 	if len(values) > 0 {
 		s.ledger.add(scanID{siteID, scan.TimeMs}, acceptedOf(news, values))
 		if scan.TimeMs > s.final.timeMs { // a replay passes over the seconds that its checkpoint holds

@@ -87,7 +87,7 @@ func TestCheckpointsServeAmongBarringsAndHurriesAtRandom(t *testing.T) {
 				continue
 			}
 			behind := replay(sector.New(layout, 0), entries, 0)
-			if behind[i].Supply(must(sector.Resume(layout, 0, cut.Checkpoint()))); !slices.Equal(describe(behind[i+1:]), describe(ahead[i+1:])) {
+			if behind[i].Supply(must(sector.Open(layout, 0, cut.Snapshot()))); !slices.Equal(describe(behind[i+1:]), describe(ahead[i+1:])) {
 				t.Errorf("with seed %d, it goes on otherwise once it is supplied with the final of %d", seed, cut.TimeMs)
 			}
 		}

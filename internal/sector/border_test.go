@@ -259,7 +259,7 @@ func TestEachHalfResumesFromAnyCheckpointOfItsOwnOrOfTheWhole(t *testing.T) {
 			if !cut.Resumable() {
 				continue
 			}
-			resumed := must(sector.Resume(p.layout, index, cut.Checkpoint()))
+			resumed := must(sector.Open(p.layout, index, cut.Snapshot()))
 			if fromMs, _ := resumed.ReplayFromMs(); !slices.Equal(describe(replay(resumed, entries, fromMs)), want[i+1:]) {
 				t.Errorf("half %d goes on otherwise after the checkpoint of second %d", index, (cut.TimeMs-epochMs)/1000)
 			}
@@ -271,9 +271,7 @@ func TestMemoriesThatBeginAgainKeepTheIDsOfVesselsAtABorder(t *testing.T) {
 	for name, beginAgain := range map[string]func(p *pair){
 		"skip": func(p *pair) { p.apply(0, milliseconds(60), sector.Record{Act: &api.Act{ID: "s", Kind: api.Skip}}) },
 		"new rules": func(p *pair) {
-			handover := cutAt(p.cuts[0], 49, sector.FinalRevision).Handover()
-			p.sectors[0] = must(sector.TakeOver(p.layout, 0, milliseconds(60), sector.Record{Handover: handover}))
-			replay(p.sectors[0], p.logs[0], 0)
+			p.upgrade(0, 49)
 		},
 	} {
 		p := newPair(borderedCoast(), promptly)
@@ -292,9 +290,7 @@ func TestNewRulesShowNoIDThatWasGivenAwayAfterTheirHandover(t *testing.T) {
 	for handoverS := int64(12); handoverS < 30; handoverS += 3 {
 		p, restartS := newPair(borderedCoast(), promptly), int(handoverS)+20
 		p.sail(0, restartS)
-		handover := cutAt(p.cuts[0], float64(handoverS), sector.FinalRevision).Handover()
-		p.sectors[0] = must(sector.TakeOver(p.layout, 0, milliseconds(float64(restartS)), sector.Record{Handover: handover}))
-		replay(p.sectors[0], p.logs[0], 0)
+		p.upgrade(0, float64(handoverS))
 		p.sail(restartS, voyageS)
 		checkSteady(t, p.shown(t), 80, voyageS-12)
 	}
@@ -306,9 +302,7 @@ func TestAVesselThatNewRulesRenameAtABorderListsItsFormerID(t *testing.T) {
 		p, restartS := newPair(borderedCoast(), promptly), int(handoverS)+20
 		p.sail(0, restartS)
 		before := p.shown(t)[moment{handoverS, sector.FinalRevision}]
-		handover := cutAt(p.cuts[0], float64(handoverS), sector.FinalRevision).Handover()
-		p.sectors[0] = must(sector.TakeOver(p.layout, 0, milliseconds(float64(restartS)), sector.Record{Handover: handover}))
-		replay(p.sectors[0], p.logs[0], 0)
+		p.upgrade(0, float64(handoverS))
 		earlier := len(p.cuts[0])
 		p.sail(restartS, restartS+20)
 		for _, cut := range p.cuts[0][earlier:] {
@@ -382,8 +376,7 @@ func TestALabelThatLeapsJustAfterAnUpgradeLeavesNoVesselBehind(t *testing.T) {
 	for tenth := range 800 {
 		nowMs := milliseconds(float64(tenth) / 10)
 		if tenth == 500 {
-			handover := cutAt(p.cuts[0], 39, sector.FinalRevision).Handover()
-			p.sectors[0] = must(sector.TakeOver(p.layout, 0, nowMs, sector.Record{Handover: handover}))
+			p.upgrade(0, 39)
 		}
 		if p.tick(nowMs); texts[tenth] != "" {
 			p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: []api.Report{parseReport(texts[tenth], 0)}}})
@@ -408,7 +401,7 @@ func TestAHalfThatIsRestoredRefusesWhatTheWholeRefused(t *testing.T) {
 	p.apply(0, milliseconds(31), sector.Record{Mail: &sector.Mail{Standings: p.sectors[1].Roll().Standings()}})
 	p.sail(31, 50)
 	at := slices.Index(p.cuts[0], cutAt(p.cuts[0], 24, sector.FinalRevision))
-	restored := must(sector.Resume(p.layout, 0, p.cuts[0][at].Checkpoint()))
+	restored := must(sector.Open(p.layout, 0, p.cuts[0][at].Snapshot()))
 	_, fromMs := restored.ReplayFromMs()
 	if why := firstStormyDifference(describeStormy(replay(restored, p.logs[0], fromMs)), describeStormy(p.cuts[0][at+1:])); why != "" {
 		t.Error(why)

@@ -77,17 +77,6 @@ func (s *Sector) takeCalls(scan *api.Scan, calls []api.Report) {
 	s.watch.Calls = pending
 }
 
-// takeCallsAgain is for a timely scan whose second is final, which only a sector that has taken over can meet. The old rules have
-// raised its calls, but after their handover. It goes by no ledger, since replays differ in how much of that they have.
-func (s *Sector) takeCallsAgain(scan *api.Scan, wanted func(*api.Report) bool) {
-	if s.now.ClockMs < s.resumedMs {
-		return
-	}
-	if calls := partOf(scan, func(_ int, r *api.Report) bool { return alerts.IsCall(r) && wanted(r) }); calls != nil {
-		s.takeCalls(scan, calls.Tracks)
-	}
-}
-
 // takeMailedCalls takes those among a letter's new reports that lie in the sector's waters.
 func (s *Sector) takeMailedCalls(letter Letter, fresh []keyed) {
 	s.takeCalls(letter.Scan, slices.DeleteFunc(callsIn(letter.Scan, fresh), func(r api.Report) bool { return !s.side.Holds(r.Lat, r.Lon) }))

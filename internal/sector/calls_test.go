@@ -383,7 +383,7 @@ func callAcrossAPowerCut() (all []api.Alert) {
 		}
 	}
 	for index := range p.sectors {
-		s := must(sector.TakeOver(p.layout, index, milliseconds(50.7), sector.Record{Handover: cutAt(p.cuts[index], 19, sector.FinalRevision).Handover()}))
+		s := must(sector.Open(p.layout, index, cutAt(p.cuts[index], 19, sector.FinalRevision).LastSnapshot()))
 		_, fromMs := s.ReplayFromMs()
 		memory, _ := cutAt(replay(s, append(p.logs[index], logEntry{milliseconds(55.2), sector.Record{}}), fromMs), 55, 0).Watch()
 		all = append(all, slices.DeleteFunc(memory.Alerts(alerts.Now), func(a api.Alert) bool { return a.Kind != api.AlertDistress })...)
@@ -408,8 +408,7 @@ func callAcrossAnUpgradeFromTheFirstVersion(fromS, untilS int, before, after fun
 		}
 	}
 	for index := range p.sectors {
-		handover := sector.AsFirstVersion(cutAt(p.cuts[index], 19, sector.FinalRevision).Handover())
-		s := must(sector.TakeOver(p.layout, index, milliseconds(50.7), sector.Record{Handover: handover}))
+		s := must(sector.Open(p.layout, index, cutAt(p.cuts[index], 19, sector.FinalRevision).LastSnapshot()))
 		_, fromMs := s.ReplayFromMs()
 		replay(s, p.logs[index], fromMs)
 		p.sectors[index], p.cuts[index] = s, nil

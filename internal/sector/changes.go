@@ -2,7 +2,6 @@ package sector
 
 import (
 	"slices"
-	"strings"
 
 	"coastpic/api"
 )
@@ -10,16 +9,19 @@ import (
 // noteChange adds an administrator's act that has been performed to the sector's account of them.
 func (s *Sector) noteChange(act api.Act, effectMs int64) {
 	act.EffectMs = effectMs
-	s.sites.list = s.sites.list.nextEdition(s.now.ClockMs)
-	s.sites.list.Changes = append(slices.Clip(s.sites.list.Changes), api.Change{ReceivedMs: s.now.ClockMs, Act: act})
+	s.sites.list = s.sites.list.withChange(act, s.now.ClockMs)
 }
 
-// noteRestart adds a restart record, if the rules of a record are one.
-func (s *Sector) noteRestart(text string) {
-	if rules, restart := strings.CutPrefix(text, RestartPrefix); restart {
-		s.ledger.forgetBefore(s.final.timeMs + LateAfterMs - rememberMs) // a ledger that was recalled may reach further back
-		s.noteChange(api.Act{Kind: api.NewRules, Operation: api.Operation{Text: rules}}, lastFinalMs(s.now.ClockMs)+1000)
-	}
+// noteNewRules is for a sector that has just opened a snapshot of other rules.
+func (s *Sector) noteNewRules() {
+	act := api.Act{Kind: api.NewRules, EffectMs: s.final.timeMs + 1000, Operation: api.Operation{Text: Rules(s.layout)}}
+	s.sites.list = s.sites.list.withChange(act, s.resumedMs)
+}
+
+func (l siteList) withChange(act api.Act, clockMs int64) siteList {
+	l = l.nextEdition(clockMs)
+	l.Changes = append(slices.Clip(l.Changes), api.Change{ReceivedMs: clockMs, Act: act})
+	return l
 }
 
 // Changes returns the sites with which the sector began, and what administrators have done since.

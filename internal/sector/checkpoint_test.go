@@ -110,7 +110,7 @@ func checkResumes(t *testing.T, layout *coast.Layout, entries []logEntry, cuts [
 			}
 			continue
 		}
-		resumed := must(sector.Resume(layout, 0, cut.Checkpoint()))
+		resumed := must(sector.Open(layout, 0, cut.Snapshot()))
 		if fromMs, _ := resumed.ReplayFromMs(); !slices.Equal(describe(replay(resumed, entries, fromMs)), want[i+1:]) {
 			t.Errorf("it goes on otherwise after the checkpoint of second %d", (cut.TimeMs-epochMs)/1000)
 		}
@@ -182,7 +182,7 @@ func TestACheckpointCanBeReadJustAfterTheSitesWereNumberedAnew(t *testing.T) {
 	f.run(3)
 	f.apply(5.2, put("sooner"))
 	f.apply(5.5, sector.Record{})
-	if _, err := sector.Resume(f.layout, 0, f.final.Checkpoint()); err != nil {
+	if _, err := sector.Open(f.layout, 0, f.final.Snapshot()); err != nil {
 		t.Error(err)
 	}
 }

@@ -71,6 +71,12 @@ func (l *lineage) among(divisions []coast.Division) (own []coast.Division) {
 	return own
 }
 
+// DivisionsOf returns those of a layout's divisions that one sector has been through.
+func DivisionsOf(layout *coast.Layout, index int) []coast.Division {
+	founded := lineageOf(layout, index)
+	return founded.among(layout.Divisions)
+}
+
 // canMake reports whether the log could have had some divisions, in turn. Those of another coast file may not fit.
 func (l *lineage) canMake(divisions []coast.Division) bool {
 	then := *l
@@ -194,7 +200,7 @@ func (s Sites) keeping(within func(lat, lon float64) bool, fromMs int64) Sites {
 }
 
 // Heir returns the sector that the next division makes. It must be called just before the first record that the two
-// do not share. To Resume the same checkpoint as each, and replay the same records, does the same.
+// do not share. To Open the same snapshot as each, and replay the same records, does the same.
 func (s *Sector) Heir() *Sector {
 	d, _ := s.NextDivision()
 	s.endWaitsBy(d.AtMs)

@@ -43,26 +43,3 @@ func FailOnStepsThrough(t *testing.T, finalMs int64) {
 		return tracking.Advance(before, closed, second)
 	}
 }
-
-// WithoutSlowReports returns a handover as the first version wrote it.
-func WithoutSlowReports(packed []byte) []byte {
-	h, _ := unpackHandover(packed)
-	h.Slow, h.Watch.Linked = nil, false
-	return h.pack()
-}
-
-// AsFirstVersion returns a handover that passes for the first version's.
-func AsFirstVersion(packed []byte) []byte {
-	h, _ := unpackHandover(packed)
-	h.Watch.Linked, h.Orders.Calls = false, nil
-	return h.pack()
-}
-
-// WithoutPlaces returns a handover as programs wrote it that did not say where its vessels were.
-func WithoutPlaces(packed []byte) []byte {
-	h, _ := unpackHandover(packed)
-	for i := range h.Vessels {
-		h.Vessels[i].Last = nil
-	}
-	return h.pack()
-}

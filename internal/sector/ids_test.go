@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -47,7 +46,7 @@ func TestAnOverdueBroadcastIsShownThroughAnUpgrade(t *testing.T) {
 		entries := withEveryTick([]logEntry{scanEntry("ais", 1, "1,mmsi=235000001")}, 260)
 		split := slices.IndexFunc(entries, func(e logEntry) bool { return e.stampMs > milliseconds(beginsS) })
 		last := cutAt(replay(sector.New(smallCoast(), 0), entries[:split], 0), 190, sector.FinalRevision)
-		s := must(sector.TakeOver(smallCoast(), 0, milliseconds(beginsS), sector.Record{Handover: last.Handover()}))
+		s := must(sector.Open(smallCoast(), 0, last.LastSnapshot()))
 		for _, cut := range replay(s, entries[split:], 0) {
 			if tracks := cut.Tiles[0].Tracks(); cut.Eager() && (len(tracks) != 1 || tracks[0].ID != last.Tiles[0].Tracks()[0].ID) {
 				t.Fatalf("from %g, revision %d of %d has %v", beginsS, cut.Revision, cut.TimeMs, tracks)
@@ -94,9 +93,7 @@ func TestAMooredShipOutlastsAnUpgradeAndKeepsItsIDThroughASkip(t *testing.T) {
 		if how == "a skip" {
 			s.Apply(milliseconds(beginsAgainS), sector.Record{Act: &api.Act{ID: "skip", Kind: api.Skip}})
 		} else {
-			s = must(sector.TakeOver(smallCoast(), 0, milliseconds(beginsAgainS), sector.Record{Handover: last.Handover()}))
-			picturesMs, verdictsMs := s.ReplayFromMs()
-			replay(s, earlier, min(picturesMs, verdictsMs))
+			s, _ = underNewRules(smallCoast(), 0, last.LastSnapshot(), earlier)
 		}
 		cuts, missing := replay(s, entries[len(earlier):], 0), 0
 		for second := 210.0; second < 360; second++ {
@@ -104,7 +101,7 @@ func TestAMooredShipOutlastsAnUpgradeAndKeepsItsIDThroughASkip(t *testing.T) {
 				missing++
 			}
 		}
-		if missing > 0 && how == "an upgrade" {
+		if missing > 0 {
 			t.Errorf("after %s, the ship is missing from %d finals", how, missing)
 		}
 		if after := cutAt(cuts, 365, sector.FinalRevision).Tiles[0].Tracks()[0]; after.ID != id && !slices.Contains(after.Was, id) {
@@ -130,9 +127,8 @@ func TestAVesselKeepsItsIDOrListsItAfterAnOutageOfTwoMinutes(t *testing.T) {
 	}
 }
 
-// The handover of bd2a8d3 is this one's, without the reports.
 // Ship 1 is moored, and ship 2 has missed a broadcast too. Ship 3 was reported every second, until it fell silent.
-func TestAMooredShipIsShownThroughAnUpgradeFromAVersionThatHandsOverNoReports(t *testing.T) {
+func TestAMooredShipIsShownThroughAnUpgradeThoughItHasMissedABroadcast(t *testing.T) {
 	late := scanEntry("ais", 200, "1,mmsi=235000001,n=900")
 	late.stampMs += 20_000
 	entries := []logEntry{
@@ -167,18 +163,7 @@ func requireShownThroughTheUpgrade(t *testing.T, entries []logEntry, ships int, 
 	entries = withEveryTick(entries, 360)
 	split := slices.IndexFunc(entries, func(e logEntry) bool { return e.stampMs > milliseconds(beginsAgainS) })
 	unbroken := replay(sector.New(smallCoast(), 0), entries, 0)
-	packed := sector.WithoutSlowReports(cutAt(unbroken, 290, sector.FinalRevision).Handover())
-	packed = must(sector.WithSlowReports(smallCoast(), 0, packed, func(fromMs int64, _ func(string) bool, show func(int64, sector.Record) bool) error {
-		for _, e := range entries[:split] {
-			if e.stampMs >= fromMs && !show(e.stampMs, e.record) {
-				break
-			}
-		}
-		return nil
-	}))
-	s := must(sector.TakeOver(smallCoast(), 0, milliseconds(beginsAgainS), sector.Record{Handover: packed}))
-	picturesMs, verdictsMs := s.ReplayFromMs()
-	replay(s, entries[:split], min(picturesMs, verdictsMs))
+	s, _ := underNewRules(smallCoast(), 0, cutAt(unbroken, 290, sector.FinalRevision).Snapshot(), entries[:split])
 	cuts := replay(s, entries[split:], 0)
 	same := func(a, b api.Track) bool {
 		return a.ID == b.ID && a.Sources[0].TimeMs == b.Sources[0].TimeMs && math.Abs(a.Lat-b.Lat) < 1e-4
@@ -196,7 +181,7 @@ func requireShownThroughTheUpgrade(t *testing.T, entries []logEntry, ships int, 
 	}
 }
 
-// The nodes lose power just after an outage, so their handover is that of a final within it.
+// The nodes lose power just after an outage, so their snapshot is that of a final within it.
 func TestIDsOutlastAnUpgradeJustAfterAnOutage(t *testing.T) {
 	f := newDuty(t)
 	f.reports = func(site string, second int) []api.Report {
@@ -224,12 +209,11 @@ func TestIDsStayWithTheirVesselsThoughASiteIsRenumberedInAnUpgrade(t *testing.T)
 }
 
 func TestIDsStayWithCloseVesselsThoughASiteIsRenumberedInAnUpgrade(t *testing.T) {
-	known.Bug(t, "S-41")
 	checkRenumberingInAnUpgrade(t, 50)
 }
 
 func checkRenumberingInAnUpgrade(t *testing.T, apartM int) {
-	for _, earlier := range []bool{false, true} {
+	for _, restored := range []bool{false, true} {
 		f, turn := newDuty(t), 0
 		f.reports = func(site string, second int) (reports []api.Report) {
 			for k := 0; k < 3 && site == "a"; k++ {
@@ -239,31 +223,26 @@ func checkRenumberingInAnUpgrade(t *testing.T, apartM int) {
 		}
 		f.run(40)
 		before := []string{f.trackOf("a", "0").ID, f.trackOf("a", "1").ID, f.trackOf("a", "2").ID}
-		handover := f.final.Handover()
-		if earlier { // its program says nothing of places
-			handover = must(sector.WithPlaces(f.layout, 0, sector.WithoutPlaces(handover), func(_ int64, _ func(string) bool, show func(int64, sector.Record) bool) error {
-				for k := 0; k < len(f.log) && show(f.log[k].stampMs, f.log[k].record); {
-					k++
-				}
-				return nil
-			}))
+		snapshot := f.final.LastSnapshot()
+		if restored {
+			snapshot = f.final.Snapshot()
 		}
 		f.second, turn = f.second+20, 1
-		f.takeOver(handover)
+		f.takeOver(snapshot)
 		for range 25 {
 			if f.run(1); len(idsOf(f.live)) == 0 {
 				continue
 			}
 			for k, id := range before {
 				if track := f.trackOf("a", fmt.Sprint((k+turn)%3)); track.ID != id {
-					t.Fatalf("in second %d, vessel %d is %s, and was %s (from an earlier program: %v)", f.second, k, track.ID, id, earlier)
+					t.Fatalf("in second %d, vessel %d is %s, and was %s (from a backup: %v)", f.second, k, track.ID, id, restored)
 				}
 			}
 		}
 	}
 }
 
-// Each has broadcast once, and some after the final of which the handover is.
+// Each has broadcast once, and some after the final of which the snapshot is.
 func TestAMooredShipThatWasFirstHeardJustBeforeAStopIsShownUnderNewRules(t *testing.T) {
 	for _, handedS := range []int{25, 44} {
 		f := newDuty(t)

@@ -142,9 +142,9 @@ func TestAResumedSectorRefusesWhatTheFirstDid(t *testing.T) {
 		if at%70 != 5 || len(outcome.Cuts) == 0 {
 			continue
 		}
-		checkpoint := outcome.Cuts[0].Checkpoint()
-		picturesFromMs, verdictsFromMs := must(sector.Resume(layout, 0, checkpoint)).ReplayFromMs()
-		resumed := must(sector.Resume(layout, 0, checkpoint))
+		checkpoint := outcome.Cuts[0].Snapshot()
+		picturesFromMs, verdictsFromMs := must(sector.Open(layout, 0, checkpoint)).ReplayFromMs()
+		resumed := must(sector.Open(layout, 0, checkpoint))
 		for i, entry := range entries {
 			if entry.stampMs < verdictsFromMs {
 				continue
@@ -158,7 +158,7 @@ func TestAResumedSectorRefusesWhatTheFirstDid(t *testing.T) {
 		for _, later := range outcomes[at:end] {
 			want = append(want, later.Cuts...)
 		}
-		if got := replay(must(sector.Resume(layout, 0, checkpoint)), entries[:end], picturesFromMs); !slices.Equal(describe(got), describe(want[1:])) {
+		if got := replay(must(sector.Open(layout, 0, checkpoint)), entries[:end], picturesFromMs); !slices.Equal(describe(got), describe(want[1:])) {
 			t.Fatalf("resumed at record %d, it makes other pictures", at)
 		}
 	}

@@ -249,9 +249,6 @@ func (s *Sector) canRead(letter Letter) bool {
 func (s *Sector) read(letter Letter, tally *Tally) {
 	scan := letter.Scan
 	cut := scan.TimeMs <= s.final.timeMs // then only its final may learn of it: a replay from a later checkpoint cannot tell a repeat
-	if lastFinalMs(s.now.ClockMs) < scan.TimeMs && scan.TimeMs <= s.final.timeMs {
-		s.takeCallsAgain(scan, func(r *api.Report) bool { return s.side.Holds(r.Lat, r.Lon) })
-	}
 	if site, known := s.sites.places[letter.Site.ID]; known && len(scan.Tracks) == 0 && s.isOpen(scan.TimeMs) && !cut {
 		s.watch.hear(site, scan.TimeMs)
 	}

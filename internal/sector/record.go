@@ -11,15 +11,17 @@ import (
 
 // Record is one entry of a sector's log. It holds a scan, mail, an act or rules; with none it is a tick, which only moves the clock.
 type Record struct {
-	Scan     *api.Scan
-	Mail     *Mail
-	Act      *api.Act
-	Hurry    bool         // with a tick: every replica is behind, so nobody would see the next live pictures
-	Rules    string       // the fingerprint of the rules in force from here on
-	Sites    []coast.Site // with rules: the sites that the sector begins with
-	Others   []coast.Site // and the other sectors' then. Earlier versions left them to each node's coast file
-	Zones    []api.Zone   // and its zones
-	Handover []byte       // with a restart: what the rules before have left, which goes before Sites. Without rules: a part of one
+	Scan      *api.Scan
+	Mail      *Mail
+	Act       *api.Act
+	Hurry     bool             // with a tick: every replica is behind, so nobody would see the next live pictures
+	Rules     string           // those that the log begins with, or an announcement of others: see Succession
+	Sites     []coast.Site     // with rules: the sites that the sector begins with
+	Others    []coast.Site     // and the other sectors' then. Earlier versions left them to each node's coast file
+	Zones     []api.Zone       // and its zones
+	Divisions []coast.Division // and those that it has made
+	Change    Change           // with an announcement
+	Leftovers []byte           // a piece of an earlier release's files, which only package migrate reads
 }
 
 // TimeMs returns the time of a record's reports, if it has any.
@@ -29,9 +31,6 @@ func (r Record) TimeMs() (timeMs int64, timed bool) {
 	}
 	return r.Scan.TimeMs, len(r.Scan.Tracks) > 0
 }
-
-// RestartPrefix before a record's rules asks whoever feeds the sector to Restart it there.
-const RestartPrefix = "restart "
 
 // A record's first byte is its kind.
 const (
@@ -43,11 +42,13 @@ const (
 )
 
 type rulesBody struct {
-	Rules    string       `json:"rules"`
-	Sites    []coast.Site `json:"sites,omitempty"`
-	Others   []coast.Site `json:"others,omitempty"`
-	Zones    []api.Zone   `json:"zones,omitempty"`
-	Handover []byte       `json:"handover,omitempty"`
+	Rules     string           `json:"rules"`
+	Sites     []coast.Site     `json:"sites,omitempty"`
+	Others    []coast.Site     `json:"others,omitempty"`
+	Zones     []api.Zone       `json:"zones,omitempty"`
+	Divisions []coast.Division `json:"divisions,omitempty"`
+	Change    Change           `json:"change,omitzero"`
+	Leftovers []byte           `json:"handover,omitempty"`
 }
 
 // Append appends the record's bytes in the log.
@@ -61,8 +62,8 @@ func (r Record) Append(b []byte) []byte {
 	case r.Act != nil:
 		text, _ := json.Marshal(r.Act) // it came as JSON, so its numbers are finite
 		return append(append(b, actRecord), text...)
-	case r.Rules != "", r.Handover != nil:
-		text, _ := json.Marshal(rulesBody{r.Rules, r.Sites, r.Others, r.Zones, r.Handover}) // checked sites are finite
+	case r.Rules != "", r.Leftovers != nil:
+		text, _ := json.Marshal(rulesBody{r.Rules, r.Sites, r.Others, r.Zones, r.Divisions, r.Change, r.Leftovers}) // checked sites are finite
 		return append(append(b, rulesRecord), text...)
 	case r.Hurry:
 		return append(b, tickRecord, 1)
@@ -93,7 +94,10 @@ func DecodeRecord(b []byte) (Record, error) {
 	case rulesRecord:
 		var rules rulesBody
 		err := json.Unmarshal(body, &rules)
-		return Record{Rules: rules.Rules, Sites: rules.Sites, Others: rules.Others, Zones: rules.Zones, Handover: rules.Handover}, err
+		return Record{
+			Rules: rules.Rules, Sites: rules.Sites, Others: rules.Others, Zones: rules.Zones,
+			Divisions: rules.Divisions, Change: rules.Change, Leftovers: rules.Leftovers,
+		}, err
 	default:
 		return Record{}, fmt.Errorf("the record is of the unknown kind %q: a newer version wrote it, so upgrade this node", kind)
 	}

@@ -243,29 +243,3 @@ func (t *fix) wayTo(other *fix) (eastM, northM float64) {
 func lengthOf(east, north float64) float64 {
 	return math.Sqrt(float64(east*east) + float64(north*north))
 }
-
-// handedOver gives fixes to the first version's rulings, which had none. One was in force at its handover if its labels were
-// then shown as it had ruled: on one vessel for a merge, and on two for a split.
-func (r rulings) handedOver(vessels []namedVessel, clockMs int64) rulings {
-	holders := map[[2]string]string{}
-	for _, v := range vessels {
-		for _, label := range v.Labels {
-			holders[label] = v.ID
-		}
-	}
-	for i := range r {
-		one, shown := &r[i], map[string]bool{}
-		for _, report := range slices.Concat(one.Parts[:]...) {
-			if id, held := holders[[2]string{report.Site, report.Label}]; held {
-				shown[id] = true
-			}
-		}
-		if len(one.Fixes[0]) > 0 || len(shown) == 0 || one.Split != (len(shown) > 1) {
-			continue
-		}
-		for part, reports := range one.Parts {
-			one.Fixes[part] = slices.Repeat([]fix{{TimeMs: lastFinalMs(clockMs)}}, len(reports))
-		}
-	}
-	return r
-}

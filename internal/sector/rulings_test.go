@@ -1,10 +1,6 @@
 package sector_test
 
 import (
-	"bytes"
-	"compress/gzip"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -134,23 +130,6 @@ func TestAMergeOutlastsALongOutage(t *testing.T) {
 	f, _ := twoInLine(t, &other)
 	f.second += 900
 	f.run(5)
-	f.wantTracks(1)
-}
-
-// The first version's handover has rulings without fixes.
-func TestAMergeThatWasHandedOverWithoutFixesHolds(t *testing.T) {
-	other := "2,e=-3000,vn=2"
-	f, _ := twoInLine(t, &other)
-	f.run(400)
-	var handover map[string]any
-	must(0, json.NewDecoder(must(gzip.NewReader(bytes.NewReader(f.final.Handover())))).Decode(&handover))
-	delete(handover["orders"].(map[string]any)["rulings"].([]any)[0].(map[string]any), "fixes")
-	var packed bytes.Buffer
-	zipped := gzip.NewWriter(&packed)
-	must(0, errors.Join(json.NewEncoder(zipped).Encode(handover), zipped.Close()))
-	f.sector = must(sector.TakeOver(f.layout, 0, milliseconds(float64(f.second)-0.3), sector.Record{Handover: packed.Bytes()}))
-	_, fromMs := f.sector.ReplayFromMs()
-	f.take(replay(f.sector, f.log, fromMs))
 	f.wantTracks(1)
 }
 

@@ -149,7 +149,7 @@ func (s *Sector) cutFinal(cuts []*Cut, timeMs int64) []*Cut {
 		s.post.pasts.close(timeMs)
 		cuts = append(cuts, s.finalCut())
 	}
-	if (s.live.hurried || s.live.handed) && !s.FinalsOnly {
+	if s.live.hurried && !s.FinalsOnly {
 		closing := slices.DeleteFunc(slices.Clone(s.batches), func(b acceptedBatch) bool { return b.TimeMs > timeMs })
 		s.live.closed = slices.Concat(s.live.closed, closing)
 	}

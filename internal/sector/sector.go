@@ -24,7 +24,7 @@ type Sector struct {
 	lineage
 
 	now       position // of the record that was applied last
-	resumedMs int64    // the acts that were logged before this clock came with a checkpoint
+	resumedMs int64    // the acts that were logged before this clock came with a snapshot
 	nextCutMs int64    // every cut before this time has been made; 0 before the first record
 
 	// The last silence passed over the finals after the first of these seconds, up to the second.
@@ -48,8 +48,7 @@ type Sector struct {
 	watch      watch
 	post       post
 
-	inherited inheritance
-	epilogue  *epilogue // nil but from a handover until its restart record
+	veterans func() Veterans
 }
 
 // position orders a log's records. Unlike a count of them all, it is the same in a replay that begins at some time.
@@ -90,7 +89,7 @@ func New(layout *coast.Layout, index int) *Sector {
 	s.sites = newSites(s.layout.SitesOf(s.index)).withNeighbours(s.layout.Coast.Sites, s.layout, s.index)
 	s.final.border = reviewedAs(border.Register{})
 	s.final.memory, s.final.sound, s.live.memory = remembered(nil), remembered(nil), remembered(nil)
-	s.inherited = inherit(nil, 0, nil)
+	s.veterans = func() Veterans { return Veterans{} }
 	s.watch = newWatch(orders{Zones: layout.Coast.Zones}, new(alerts.Memory))
 	s.meetNeighbours()
 	return s
@@ -113,8 +112,7 @@ func (s *Sector) Apply(stampMs int64, record Record) Outcome {
 		s.now = position{ClockMs: clockMs}
 	}
 	s.endWaitsBy(s.now.ClockMs)
-	outcome := Outcome{Due: s.followEpilogue(record)}
-	outcome.Due = append(outcome.Due, s.cutDue()...)
+	outcome := Outcome{Due: s.cutDue()}
 	s.divideBy(s.now.ClockMs)
 	switch {
 	case record.Scan != nil:
@@ -128,10 +126,22 @@ func (s *Sector) Apply(stampMs int64, record Record) Outcome {
 	case record.Act != nil:
 		outcome.Receipt = s.takeAct(record.Act)
 	case record.Sites != nil:
-		s.sites = s.sites.found(record.Sites, record.Others, s.now.ClockMs, s.layout, s.index)
-		s.watch.Zones = record.Zones
-		s.noteRestart(record.Rules)
+		s.found(record)
 	}
 	outcome.Cuts = s.release(outcome.Due)
 	return outcome
+}
+
+// found takes what a record of rules says of the coast. Only a log's first gives the sites, and the divisions that
+// the sector had made before every copy of its log was lost.
+func (s *Sector) found(record Record) {
+	if s.watch.Zones = record.Zones; s.sites.Edition() != 0 || record.Sites == nil {
+		return
+	}
+	unfounded := s.sites
+	if len(s.agreed) == 0 && s.canMake(record.Divisions) {
+		s.agreed = record.Divisions
+		s.divideBy(s.now.ClockMs)
+	}
+	s.sites = unfounded.found(record.Sites, record.Others, s.now.ClockMs, s.layout, s.index)
 }

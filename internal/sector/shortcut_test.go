@@ -17,7 +17,7 @@ func TestASuppliedCheckpointSparesEveryStepBeforeIt(t *testing.T) {
 		}
 		t.Run("", func(t *testing.T) {
 			behind := replay(sector.New(layout, 0), entries, 0)
-			behind[i].Supply(must(sector.Resume(layout, 0, cut.Checkpoint())))
+			behind[i].Supply(must(sector.Open(layout, 0, cut.Snapshot())))
 			sector.FailOnStepsThrough(t, cut.TimeMs)
 			if !slices.Equal(describe(behind[i+1:]), want[i+1:]) {
 				t.Errorf("it goes on otherwise after the final of %d", cut.TimeMs)

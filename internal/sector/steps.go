@@ -37,7 +37,6 @@ type liveStep struct {
 	revisedMs int64
 	// If a hurry has left out a step since, the next must read the batches that have closed meanwhile. Some came after this one.
 	hurried  bool
-	handed   bool // so must the first after a handover
 	closed   []acceptedBatch
 	step     func() *tracking.Step
 	memory   func() *tracking.Memory
@@ -103,7 +102,7 @@ func (s *Sector) second(timeMs, standingsUntilMs int64, batches []acceptedBatch)
 // stepFinal runs no step in a long silence. Whether it does depends on the accepted reports alone, so the
 // finals are the same however many of the silent seconds were cut.
 func (s *Sector) stepFinal(timeMs int64) {
-	before, borderBefore, inherited := s.final.memory, s.final.border, s.inherited
+	before, borderBefore := s.final.memory, s.final.border
 	second, followed := s.second(timeMs, maxTimeMs, s.batches)
 	s.final.timeMs, s.final.step, s.watch.Rulings = timeMs, nil, followed
 	for _, b := range second.Batches {
@@ -116,7 +115,7 @@ func (s *Sector) stepFinal(timeMs int64) {
 				return nil
 			}
 			second := input.Second
-			inherited.offer(&second, borderBefore().Names)
+			second.Names = borderBefore().Names
 			second.Renamings, second.Leaps = borderBefore().Renamings, borderBefore().Leaps
 			return closeFinal(before(), second)
 		})
@@ -167,11 +166,10 @@ func (s *Sector) stepLive(firstMs, timeMs int64) {
 }
 
 func (s *Sector) liveLink(before func() *tracking.Memory, timeMs, standingsUntilMs int64, batches []acceptedBatch) func() *tracking.Step {
-	final, reviewed, inherited, side := s.final.memory, s.final.border, s.inherited, s.side
+	final, reviewed, side := s.final.memory, s.final.border, s.side
 	second, _ := s.second(timeMs, standingsUntilMs, batches)
 	return link(func() *tracking.Step {
-		inherited.offer(&second, reviewed().Names)
-		second.Leaps = reviewed().Leaps
+		second.Names, second.Leaps = reviewed().Names, reviewed().Leaps
 		second.Renamings, second.Lapsed, second.Holds = reviewed().Renamings, reviewed().Lapsed, side.Holds
 		return advanceLive(before(), final(), second)
 	})

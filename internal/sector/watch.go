@@ -128,7 +128,9 @@ func (s *Sector) stepWatch(shedMs int64) {
 
 func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 	w, live := &s.watch, s.live
-	second := alerts.Second{TimeMs: timeMs, Zones: w.Zones, Within: s.side.Holds, Inherited: s.inherited.has(timeMs)}
+	second := alerts.Second{TimeMs: timeMs, Zones: w.Zones, Within: s.side.Holds}
+	veterans := s.veterans
+	second.Inherited = func(id string) bool { return veterans().at(timeMs).has(id) }
 	for place := range s.sites.list.Histories {
 		site := s.sites.at(place, timeMs)
 		w.hear(place, 0)
@@ -140,6 +142,9 @@ func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 	w.step = sync.OnceValue(func() (next watched) {
 		owed := before().owed
 		second.Acts, second.Calls = slices.Concat(owed.acts, second.Acts), alerts.NewestCalls(slices.Concat(owed.calls, second.Calls))
+		if timeMs <= before().memory.TimeMs { // a converted watch can be ahead of the rest of its snapshot
+			return watched{memory: before().memory, owed: arrears{second.Acts, second.Calls}}
+		}
 		if err := try(func() {
 			register := live.border().Register
 			second.Tracks, second.Owns = tracks(), func(t *api.Track) bool { return register.Owns(side, timeMs, t) }
@@ -160,12 +165,12 @@ func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 	})
 }
 
-// beginAnew leaves the watch with what it would hand over to new rules. It then misses no vessel that it has not seen since.
+// beginAnew leaves the watch with the least that it needs. It then misses no vessel that it has not seen since.
 func (w *watch) beginAnew() {
 	before := w.step
 	w.Skipped, w.step = true, sync.OnceValue(func() watched {
 		memory := before().memory
-		return watched{memory: memory.Handover(everywhere).Resume(memory.TimeMs), owed: before().owed}
+		return watched{memory: memory.Handover(func(_, _ float64) bool { return true }).Resume(memory.TimeMs), owed: before().owed}
 	})
 }
 

@@ -200,3 +200,23 @@ func (f *Fleet) WithoutReports() *Fleet {
 	}
 	return &bare
 }
+
+// TaughtBy returns a live memory's fleet with what the final's says of the sites, if there is one.
+func (f *Fleet) TaughtBy(final *Fleet) *Fleet {
+	if final == nil {
+		return f
+	}
+	taught := *final
+	taught.TimeMs, taught.Vessels = f.TimeMs, f.Vessels
+	return &taught
+}
+
+// IDs returns those that the vessels have. A nil fleet has none.
+func (f *Fleet) IDs() (ids []string) {
+	for i := 0; f != nil && i < len(f.Vessels); i++ {
+		if id := f.Vessels[i].ID; id != "" {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

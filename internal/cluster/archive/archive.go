@@ -22,7 +22,6 @@ import (
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
-	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/coast"
@@ -34,7 +33,7 @@ import (
 const (
 	// stretchMs is the span of the log's clock that one file holds. Each ends with a checkpoint, so it also bounds
 	// the steps that a restart or an old picture must compute. A checkpoint takes more disk than a stretch's tracks.
-	stretchMs = 15_000
+	stretchMs = sector.StretchMs
 
 	// DefaultRetention is how long history is kept unless configured otherwise.
 	DefaultRetention = 30 * 24 * time.Hour
@@ -57,8 +56,10 @@ type Config struct {
 	Dir    string
 	Layout *coast.Layout // the coast file's
 
-	// VerdictsDir holds the verdicts of the last seconds. It belongs on the log's disk, since acknowledgements wait for it. It is optional.
-	VerdictsDir string
+	Rules string // if not sector.Rules of the layout
+	// Kept finishes the records of earlier rules, and Earlier reads what the releases before snapshots have stored.
+	Kept    Kept
+	Earlier Earlier
 
 	Retention time.Duration // 0 for DefaultRetention
 	Log       Log
@@ -128,19 +129,16 @@ type Archive struct {
 	applied     atomic.Uint64                  // the last sequence that the replica has added
 	clockMs     atomic.Int64                   // the log's clock there
 	firstMs     atomic.Int64                   // the first stamp that it added
-	lastRestart atomic.Pointer[table.Entry]    // the newest change to this program's rules that it has seen
-	uncut       atomic.Pointer[[]*sector.Cut]  // the finals that the rules before left, until the writer takes them
+	endedAt     atomic.Uint64                  // the first record after this program's rules, once the replica has met it
 	mostApplied atomic.Uint64                  // applied, but a recovery does not take it back
 	wholeBefore atomic.Uint64                  // the sequence before which this disk has all that there is to have; 0 while that is in doubt
 	finals      finals
-	given       given
 	unsealed    unsealed
 	expiry      expiry
 	health      health
 
 	rounder  shown.Rounder
 	recent   recent
-	pages    pages
 	rescuing sleep.Mutex
 
 	recovering  sleep.Mutex // read-locked during a recovery
@@ -167,7 +165,7 @@ func Open(config Config) *History {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Queue = cmp.Or(config.Queue, deadline.NewQueue(parallel.Cores))
 	h := &History{
-		config: config, rules: sector.Rules(config.Layout), leftovers: newLeftovers(),
+		config: config, rules: cmp.Or(config.Rules, sector.Rules(config.Layout)), leftovers: newLeftovers(),
 		encoding: make(places, max(1, parallel.Cores/4)), packing: make(places, max(1, parallel.Cores/4)),
 		reading: make(places, concurrentPictures), exporting: make(places, concurrentExports), searching: make(places, concurrentSearches),
 	}
@@ -181,15 +179,11 @@ func Open(config Config) *History {
 }
 
 func (h *History) newArchive(index int, id string) *Archive {
-	a := &Archive{
+	return &Archive{
 		History: h, index: index, id: id, shelf: shelf.At(filepath.Join(h.config.Dir, id)),
 		logger: h.config.Logger.With("sector", id), bookmarks: make(chan dueBookmark, 1), whileBehind: rate.NewLimiter(rate.Every(bookmarkBehindEvery), 1),
-		queue: queue{make(chan *queued, maxQueuedEntries), &h.queuedReports}, pages: pages{due: make(chan *shown.Picture, mostRecent)},
+		queue: queue{make(chan *queued, maxQueuedEntries), &h.queuedReports},
 	}
-	if h.config.VerdictsDir != "" {
-		a.given.jotIn(filepath.Join(h.config.VerdictsDir, id))
-	}
-	return a
 }
 
 // Sector returns the archive of one of the layout's sectors.
@@ -211,7 +205,6 @@ func (h *History) Start() (stop func(), err error) {
 	var running sync.WaitGroup
 	h.start = func(a *Archive) {
 		running.Go(func() { a.keepWriting(ctx) })
-		running.Go(func() { a.keepPages(ctx) })
 		running.Go(func() { a.keepBookmarks(ctx) })
 		running.Go(func() { repeat(ctx, trimEvery, a.trim) })
 		running.Go(func() { repeat(ctx, refillEvery, (&refill{Archive: a}).pass) })
@@ -227,11 +220,6 @@ func (h *History) Start() (stop func(), err error) {
 		cancel()
 		_ = subscription.Unsubscribe() // fails only if the bus has closed
 		running.Wait()
-		for _, a := range h.archives() {
-			if err := a.saveUnsealed(); err != nil {
-				a.logger.Error("could not save the newest tracks, which only this version of coastpic can compute again", "error", err)
-			}
-		}
 	}, nil
 }
 

@@ -40,6 +40,9 @@ type opening struct {
 	all    []shelf.Opening // a bookmark's Openings
 	// spared are the proofs that came with a bookmark, and whose records have yet to be added.
 	spared []*proof
+
+	succession sector.Succession
+	inForce    string // if they are not this program's rules
 }
 
 // dueBookmark is a bookmark that has yet to be saved.
@@ -69,7 +72,8 @@ func (o *opening) takeSpared(clockMs int64) []*proof {
 
 // owe returns the proof of a cut that the replica will compute.
 func (a *Archive) owe(cut *sector.Cut, item *queued) *proof {
-	p, o := newProof(cut), &a.opening
+	o := &a.opening
+	p := newProof(cut, o.succession.EndsRules())
 	o.proofs = append(o.proofs, p)
 	if sinceClosingMs := (cut.TimeMs - closingFinalMs) % stretchMs; o.after != 0 && cut.Resumable() && sinceClosingMs%bookmarkEveryMs == 0 {
 		if turn := int(sinceClosingMs / bookmarkEveryMs); turn > 0 {
@@ -123,8 +127,9 @@ func (a *Archive) saveBookmark(ctx context.Context, due dueBookmark) error {
 	var writeErr error
 	release := a.packing.await()
 	err := a.config.Queue.Do(ctx, deadline.In(deadline.Digest), func() {
-		due.State = due.cut.Checkpoint()
-		due.Tracks, writeErr = shown.MarkedFile(a.mark(), pictures)
+		var tracks bytes.Buffer
+		writeErr = shown.Write(&tracks, pictures, func() {})
+		due.State, due.Tracks = due.cut.Snapshot().Bytes(), tracks.Bytes()
 	})
 	if release(); cmp.Or(err, writeErr) != nil || a.distrusted.Load() {
 		return cmp.Or(err, writeErr)
@@ -215,7 +220,7 @@ func (a *Archive) readBookmark(ctx context.Context, node string, fits func(*shel
 		pictures, err = shown.Read(bytes.NewReader(b.Tracks), int64(len(b.Tracks)), func() {})
 		return err
 	})
-	state, err := sector.Resume(a.Layout(), a.index, b.State)
+	state, err := a.open(b.Rules, b.State)
 	if err := cmp.Or(reading.Wait(), err); err != nil {
 		return nil, nil, err
 	}

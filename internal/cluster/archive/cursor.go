@@ -41,7 +41,7 @@ func (a *Archive) resumeToCut(ctx context.Context, dueMs int64) (*replay, error)
 	if err != nil {
 		return nil, err
 	}
-	if seal != nil && seal.Rules != a.rules && dueMs <= seal.ClockMs {
+	if seal != nil && seal.RulesAt(dueMs) != a.rules {
 		return nil, ErrNotKept
 	}
 	return a.resume(ctx, seal, byMs, forPictures)

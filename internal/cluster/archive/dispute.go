@@ -133,7 +133,6 @@ func (a *Archive) Distrust() {
 	a.finals.forget()
 	a.distrusted.Store(true)
 	a.recent.distrust()
-	a.dropPages()
 }
 
 // replaceMiscomputed takes the peers' copies of this disk's newest stretches, as far back as those differ.

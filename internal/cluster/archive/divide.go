@@ -216,7 +216,7 @@ func (a *Archive) learnForks(ctx context.Context, state *sector.Sector) error {
 	return nil
 }
 
-// noteFork comes before a sector that has taken over applies a record from before its restart. The log may have reached
+// noteFork comes before a sector applies a record from before its own rules. The log may have reached
 // a division while every replica waited for new rules, and then no node knows of it.
 func (a *Archive) noteFork(state *sector.Sector, entry table.Entry) error {
 	d, agreed := state.NextDivision()

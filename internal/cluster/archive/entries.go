@@ -207,7 +207,7 @@ func (a *Archive) openTable(ctx context.Context, startMs int64) (*table.Reader, 
 
 // readLog reads no further than the replica has applied.
 func (e *entries) readLog(ctx context.Context) error {
-	last, bytes := max(e.applied.Load(), e.logged), 0
+	last, bytes := max(e.applied.Load(), e.endedAt.Load(), e.logged), 0
 	if e.next > last {
 		return errEnd
 	}

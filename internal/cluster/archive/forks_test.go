@@ -120,7 +120,7 @@ func TestADivisionThatFallsDueDuringAnUpgradeIsNoted(t *testing.T) {
 	w.log.append(d.AtMs+2000, sector.Record{})
 	_, first, _ := w.log.Span("")
 	w.nowMs = d.AtMs + 5000
-	w.restartFrom(w.layout, w.served[revisionOf{beginMs + 5000, sector.FinalRevision}].Handover())
+	w.restartUnder(w.layout)
 	if forks := w.replicas[0].Forks(); !slices.Equal(forks, []sector.Fork{{Division: d, FirstSequence: first}}) {
 		t.Errorf("the sector divided at record %d, and the node knows of %+v", first, forks)
 	}
@@ -150,8 +150,8 @@ func TestTheRecordOfADivisionIsNotGuessedOnceItsHistoryHasExpired(t *testing.T) 
 	layout, kept := halvedLayout(), shelf.At(filepath.Join(r.dir, "s1"))
 	d := coast.Division{From: "s1", To: layout.Heir("s1"), AtMs: beginMs + stretchMs}
 	w.must(errors.Join(kept.Remove(beginMs), kept.Remove(d.AtMs)))
-	state := sector.Restart(layout.Divided(d), 0, w.nowMs, nil)
-	state.Apply(w.nowMs, sector.Record{})
+	state := sector.New(layout.Divided(d), 0)
+	state.Apply(w.nowMs, sector.Record{Rules: sector.Rules(layout), Sites: layout.Coast.Sites, Divisions: []coast.Division{d}})
 	h := Open(Config{Dir: r.dir, Layout: layout, Log: w.log})
 	if err := h.Sector(0).learnForks(t.Context(), state); err == nil || len(h.Forks()) > 0 {
 		t.Errorf("it has noted %+v", h.Forks())

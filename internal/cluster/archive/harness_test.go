@@ -110,6 +110,7 @@ type world struct {
 	replicas []*testReplica
 	random   *rand.Rand
 	nowMs    int64
+	kept     keptLayouts
 
 	witness    *sector.Sector
 	served     map[revisionOf]*sector.Cut
@@ -253,8 +254,9 @@ func (r *testReplica) start() {
 	for _, other := range w.replicas {
 		names = append(names, other.name)
 	}
+	w.kept.Store(sector.Rules(w.layout), w.layout)
 	history := Open(Config{
-		Dir: r.dir, VerdictsDir: r.dir + "-verdicts", Layout: w.layout, Log: w.log, Logger: slog.New(slog.DiscardHandler), Node: r.name, Bus: conn,
+		Dir: r.dir, Kept: &w.kept, Layout: w.layout, Log: w.log, Logger: slog.New(slog.DiscardHandler), Node: r.name, Bus: conn,
 		Peers: func() []string {
 			return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == r.name })
 		},
@@ -269,11 +271,9 @@ func (r *testReplica) start() {
 	if !r.unwritten {
 		writing.Go(func() { history.Sector(0).keepWriting(ctx) })
 	}
-	writing.Go(func() { history.Sector(0).keepPages(ctx) })
 	r.halt = func() {
 		cancel()
 		writing.Wait()
-		w.must(history.Sector(0).saveUnsealed())
 		_, _ = subscription.Unsubscribe(), conn.Flush()
 		conn.Close()
 	}
@@ -291,7 +291,7 @@ func (r *testReplica) stop() {
 // follow applies the rest of the log, holds what it makes of it against the witness, and waits for the writer.
 func (r *testReplica) follow() {
 	w := r.world
-	if r.Archive == nil {
+	if r.Archive == nil || r.state == nil {
 		return
 	}
 	w.must(w.log.Follow(w.Context(), "", r.next, func(entry log.Entry) error {
@@ -342,3 +342,12 @@ func (r *testReplica) requireExport(fromMs, toMs int64) {
 }
 
 func anywhere(_, _ float64) bool { return true }
+
+func (a *Archive) count(fromMs, toMs int64) (count int) {
+	for startMs := range a.shelf.From(fromMs) {
+		if startMs <= toMs {
+			count++
+		}
+	}
+	return count
+}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
@@ -22,12 +21,9 @@ const ledgerBufferBytes = 64 << 10
 type openLedger struct {
 	draft     *shelf.Draft
 	unwritten []byte
-	// A restart judges the records before it anew, so the verdicts that were kept no longer give its ledger.
-	restarted bool
 }
 
 func (l *openLedger) add(item table.Entry) error {
-	l.restarted = l.restarted || strings.HasPrefix(item.Record.Rules, sector.RestartPrefix)
 	if l.unwritten = sector.AppendLedgerLine(l.unwritten, item.Record, item.Verdicts); len(l.unwritten) < ledgerBufferBytes {
 		return nil
 	}
@@ -43,7 +39,7 @@ func (l *openLedger) flush() error {
 // close names the ledger in the seal, if it can be relied on, and deletes those that no restart will want.
 func (l *openLedger) close(to *shelf.Shelf, seal *shelf.Seal) error {
 	err := errors.Join(l.flush(), removeOldLedgers(to, seal))
-	if err != nil || l.restarted || seal.AfterLoss {
+	if err != nil || seal.AfterLoss {
 		return err
 	}
 	return to.PutLedger(seal, l.draft)
@@ -66,20 +62,6 @@ func (a *Archive) recallAfter(ctx context.Context, seal *shelf.Seal) (*replay, e
 		return a.resumeAfter(ctx, seal, forVerdicts)
 	}
 	return r, r.state.Recall(lines)
-}
-
-// ledgersBefore returns the newest stretch that closed before a time, and its ledgers, or nil if they are not to be had.
-// Nobody gives verdicts while new rules take over, and these spare them most of the two minutes.
-func (a *Archive) ledgersBefore(ctx context.Context, clockMs int64) (*shelf.Seal, [][]byte) {
-	seal, err := a.atOrBefore(ctx, stretchOf(clockMs)-1)
-	if err != nil {
-		return nil, nil
-	}
-	lines, err := a.ledgersTo(ctx, seal)
-	if err != nil {
-		return nil, nil
-	}
-	return seal, lines
 }
 
 // ledgersTo returns the ledgers that are in force at the end of a stretch.

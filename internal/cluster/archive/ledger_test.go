@@ -108,18 +108,6 @@ func TestNewRulesRecallTheLedgerOfTheOld(t *testing.T) {
 	r.start()
 	old := w.witness
 	w.restartUnder(w.layout)
-	r.state.Apply(w.nowMs, sector.Record{Rules: sector.RestartPrefix + sector.Rules(w.layout), Sites: changed.Sites})
 	w.witness = old
 	r.requireSameLedger()
-}
-
-func TestAStretchWithARestartHasNoLedger(t *testing.T) {
-	w := newWorld(t, 1)
-	w.run(35)
-	w.append(w.nowMs, sector.Record{Rules: sector.RestartPrefix + sector.Rules(testLayout)})
-	w.run(30)
-	r := w.replicas[0]
-	if _, err := r.ledgersTo(t.Context(), r.ownNewest()); err == nil {
-		t.Error("verdicts from before a restart would be recalled after it")
-	}
 }

@@ -41,26 +41,21 @@ const (
 	askWhole      = "whole"        // whether its history is whole
 	askBeginning  = "beginning"    // the time before which stretches have expired, or are on no node
 	askFinal      = "final"        // its own digest of Final, which is the last of the stretch at Ms if that has closed
-	askCount      = "count"        // how many stretches it has that start from FromMs to Ms
 	askExpired    = "expired"      // the time before which it would let history go, if it is a replica
-	askToSave     = "save"         // that it write its UnsealedFile and VerdictsFile
 	askBookmark   = "bookmark"     // the first line of its BookmarkFile
-	askPages      = "pages"        // the first cuts of its pages that may have a cut from FromMs to Ms
 	askChunk      = "chunk"        // a part of a file of the stretch at Ms
 )
 
-var sharedFiles = []shelf.File{shelf.TableFile, shelf.TracksFile, shelf.SealFile, shelf.LedgerFile, shelf.UnsealedFile, shelf.VerdictsFile, shelf.BookmarkFile, shelf.PageFile}
+var sharedFiles = []shelf.File{shelf.TableFile, shelf.TracksFile, shelf.SealFile, shelf.LedgerFile, shelf.BookmarkFile}
 
 type request struct {
 	Ask      string     `json:"ask"`
 	Sector   string     `json:"sector"`
 	Ms       int64      `json:"ms"`
-	FromMs   int64      `json:"from_ms,omitempty"`
 	Sequence uint64     `json:"sequence,omitempty"`
 	File     shelf.File `json:"file,omitempty"`
 	Offset   int64      `json:"offset,omitempty"`
 
-	// Earlier programs neither send nor heed these.
 	Cluster string        `json:"cluster,omitempty"`
 	Bytes   int           `json:"bytes,omitempty"` // if less than a chunk will do
 	Records string        `json:"records,omitempty"`
@@ -72,9 +67,6 @@ type request struct {
 var errLacks = errors.New("it has no such file")
 
 var errSilent = errors.New("did not answer")
-
-// unknownQuestion is how every program refuses one that is newer than itself.
-const unknownQuestion = "unknown question"
 
 // refusalHeader marks an answer that is an error's text.
 const refusalHeader = "Refusal"
@@ -118,8 +110,6 @@ func (a *Archive) answerFor(r request) ([]byte, error) {
 		return a.answerSearch(r.Ms, shelf.Backward)
 	case r.Ask == askAtOrAfter:
 		return a.answerSearch(r.Ms, shelf.Forward)
-	case r.Ask == askCount:
-		return json.Marshal(a.count(r.FromMs, r.Ms))
 	case r.Ask == askWhole:
 		return nil, a.whole()
 	case r.Ask == askBeginning:
@@ -129,18 +119,14 @@ func (a *Archive) answerFor(r request) ([]byte, error) {
 		return json.Marshal(a.expiry.voteMs.Load())
 	case r.Ask == askFinal && r.Final != nil:
 		return []byte(a.ownFinal(r)), nil
-	case r.Ask == askToSave:
-		return nil, a.saveUnsealed()
 	case r.Ask == askBookmark:
 		return a.shelf.PeekBookmark()
-	case r.Ask == askPages:
-		return json.Marshal(a.pagesWithin(r.FromMs, r.Ms))
 	case r.Ask == askHolds:
 		return nil, a.holds(r)
 	case r.Ask == askChunk && slices.Contains(sharedFiles, r.File):
 		return readChunk(a.shelf.Path(r.Ms, r.File), r.Offset, min(max(cmp.Or(r.Bytes, chunkBytes), 0), chunkBytes))
 	}
-	return nil, fmt.Errorf("%s %q", unknownQuestion, r.Ask)
+	return nil, fmt.Errorf("unknown question %q", r.Ask)
 }
 
 // answerSearch gives a list of one start, or of none.
@@ -180,7 +166,7 @@ func (a *Archive) ask(ctx context.Context, node string, r request, timeout time.
 		return nil, fmt.Errorf("%s %w: %w", node, errSilent, err)
 	}
 	switch refusal := reply.Header.Get(refusalHeader); {
-	case strings.HasSuffix(refusal, syscall.ENOENT.Error()): // the text is all that earlier programs give
+	case strings.HasSuffix(refusal, syscall.ENOENT.Error()):
 		return nil, fmt.Errorf("%s: %w", node, errLacks)
 	case refusal != "":
 		return nil, fmt.Errorf("%s: %s", node, refusal)

@@ -22,8 +22,10 @@ const closingFinalMs = stretchMs - sector.LateAfterMs - 1000
 
 // proof is what history keeps of a cut. It may be read once done is closed.
 type proof struct {
-	cutMs int64
-	done  chan struct{}
+	cutMs   int64
+	last    bool // its rules end with its stretch
+	covered bool // earlier rules have stored its tracks
+	done    chan struct{}
 
 	computed   bool
 	tracks     *shown.Picture // nil if its step panicked
@@ -32,13 +34,15 @@ type proof struct {
 	bookmark   *dueBookmark // if one is to be saved after it
 }
 
-func newProof(cut *sector.Cut) *proof {
-	return &proof{cutMs: cut.DueMs(), done: make(chan struct{})}
+func newProof(cut *sector.Cut, last bool) *proof {
+	return &proof{last: last, cutMs: cut.DueMs(), done: make(chan struct{})}
 }
 
 // fill takes a turn for a checkpoint, since every sector makes one in the same second.
 func (a *Archive) fill(p *proof, cut *sector.Cut) *proof {
-	p.computed, p.tracks = true, a.keepTracks(cut)
+	if p.computed = true; !p.covered {
+		p.tracks = a.keepTracks(cut)
+	}
 	if cut.Final || a.config.Log.NowMs()-cut.TimeMs < firstWithinMs {
 		p.digest = &shelf.Digest{TimeMs: cut.TimeMs, Revision: cut.Revision, Digest: cut.Digest()}
 	}
@@ -47,7 +51,11 @@ func (a *Archive) fill(p *proof, cut *sector.Cut) *proof {
 	}
 	if cut.Resumable() && cut.TimeMs%stretchMs == closingFinalMs {
 		defer a.packing.await()()
-		p.checkpoint = cut.Checkpoint()
+		if p.last {
+			p.checkpoint = cut.LastSnapshot().Bytes()
+		} else {
+			p.checkpoint = cut.Snapshot().Bytes()
+		}
 	}
 	close(p.done)
 	return p
@@ -59,7 +67,6 @@ func (a *Archive) keepTracks(cut *sector.Cut) *shown.Picture {
 	}
 	tracks := round(&a.rounder, cut)
 	a.recent.put(tracks)
-	a.pages.offer(tracks)
 	return tracks
 }
 
@@ -157,5 +164,6 @@ func (a *Archive) beginRun() {
 		close(p.done)
 	}
 	a.opening = opening{}
+	a.endedAt.Store(0)
 	a.aheadAt.Store(nil)
 }

@@ -33,6 +33,7 @@ type queued struct {
 	proofs   []*proof
 	record   *sector.Record // nil if it must be read from the log
 	reports  int64          // in record, by weightOf
+	ends     bool           // it is the first under other rules, and only closes the stretch before
 }
 
 type queue struct {
@@ -45,7 +46,7 @@ type queue struct {
 func (a *Archive) Add(sequence uint64, stampMs int64, record sector.Record, outcome sector.Outcome) {
 	item := &queued{sequence: sequence, stampMs: stampMs, run: a.run.Load(), verdicts: runsOf(outcome.Verdicts)}
 	a.unsealed.noteAdded(sequence, item.verdicts)
-	a.given.give(sequence, givenVerdicts{stampMs, item.verdicts})
+	a.opening.succession.Read(stampMs, record)
 	a.applied.Store(sequence)
 	a.mostApplied.Store(max(a.mostApplied.Load(), sequence))
 	a.firstMs.CompareAndSwap(0, stampMs)
@@ -54,7 +55,7 @@ func (a *Archive) Add(sequence uint64, stampMs int64, record sector.Record, outc
 	}
 	a.clockMs.Store(max(a.clockMs.Load(), stampMs))
 	item.proofs = a.opening.takeSpared(stampMs)
-	if record.Rules != "" || record.Handover != nil {
+	if record.Rules != "" {
 		a.opening.after, a.opening.all = 0, nil
 	}
 	for _, cut := range outcome.Due {

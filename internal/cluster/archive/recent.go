@@ -20,8 +20,6 @@ type recent struct {
 	sealedMs int64 // those that were cut up to then are in files
 	// droppedMs is the newest cut that was dropped for want of room, or leapt over. Until it is sealed, some pictures are in neither place.
 	droppedMs int64
-	// awaitedMs is when other rules ended, until their pictures have been rescued from every node. Meanwhile some are in neither place too.
-	awaitedMs int64
 }
 
 // RevisionOf returns the revision that a moment stands for.
@@ -52,15 +50,6 @@ func (r *recent) put(p *shown.Picture) {
 	}
 }
 
-// putNew leaves the pictures that are here already.
-func (r *recent) putNew(pictures []*shown.Picture) {
-	for _, p := range pictures {
-		if r.find(p.Moment) == nil {
-			r.put(p)
-		}
-	}
-}
-
 func (r *recent) sealedThroughMs() int64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -74,12 +63,6 @@ func (r *recent) lack(cutMs int64) {
 	r.droppedMs = max(r.droppedMs, cutMs)
 }
 
-func (r *recent) await(throughMs int64) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.awaitedMs = throughMs
-}
-
 // find returns nil if the picture is not here.
 func (r *recent) find(m shown.Moment) *shown.Picture {
 	r.mutex.Lock()
@@ -91,7 +74,7 @@ func (r *recent) find(m shown.Moment) *shown.Picture {
 func (r *recent) list() (pictures []*shown.Picture, restMs int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return slices.SortedFunc(maps.Values(r.pictures), inOrderOfCut), max(r.sealedMs, r.droppedMs, r.awaitedMs)
+	return slices.SortedFunc(maps.Values(r.pictures), inOrderOfCut), max(r.sealedMs, r.droppedMs)
 }
 
 // distrust drops all the pictures, since some may be wrong.
@@ -109,15 +92,4 @@ func (r *recent) forgetThrough(sealedMs int64) {
 	defer r.mutex.Unlock()
 	r.sealedMs = max(r.sealedMs, sealedMs)
 	maps.DeleteFunc(r.pictures, func(m shown.Moment, _ *shown.Picture) bool { return cutMs(m) <= sealedMs })
-}
-
-// complete adds to a stretch's pictures those of some others that were cut in it.
-func complete(pictures, others []*shown.Picture, afterMs, throughMs int64) []*shown.Picture {
-	for _, p := range others {
-		within := afterMs < cutMs(p.Moment) && cutMs(p.Moment) <= throughMs
-		if within && !slices.ContainsFunc(pictures, func(own *shown.Picture) bool { return own.Moment == p.Moment }) {
-			pictures = append(pictures, p)
-		}
-	}
-	return pictures
 }

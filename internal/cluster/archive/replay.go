@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
@@ -31,7 +30,10 @@ type replay struct {
 	// foreign is set while the log is under other rules than this program's, or since a loss. The sector then
 	// gives only verdicts: its pictures would not be those that were served.
 	foreign  bool
-	founding bool // the log has not yet said which rules it began with
+	founding bool   // the log has not yet said which rules it began with
+	begins   uint64 // up to this record it stands in for other rules, whatever has been lost
+
+	succession sector.Succession
 
 	checkpointCutMs int64 // when the final that it resumed from was cut
 
@@ -44,6 +46,7 @@ type applied struct {
 	cuts         []*sector.Cut // that fell due at it
 	keptVerdicts []api.Verdict // if it is from a file
 	foreign      bool
+	last         bool // its rules end with its stretch
 }
 
 // depth says how much of the past a replay reads before its checkpoint.
@@ -80,43 +83,47 @@ func checkpointBy(seal *shelf.Seal, byMs int64) int {
 }
 
 func (a *Archive) resumeIn(ctx context.Context, seal *shelf.Seal, byMs int64, d depth) (*replay, error) {
-	if seal.Rules != a.rules {
-		return a.resumeForeign(ctx, seal, d)
-	}
-	checkpoint, err := readWhole(ctx, a, seal.StartMs, func(seal *shelf.Seal) (shelf.Checkpoint, error) {
-		index := checkpointBy(seal, byMs)
-		if index < 0 || seal.Rules != a.rules {
-			return shelf.Checkpoint{}, errRepaired
-		}
-		return a.shelf.Checkpoint(seal, seal.Checkpoints[index])
-	})
+	timeMs, saved, err := a.stateIn(ctx, seal, byMs)
 	if err != nil {
 		return nil, err
 	}
-	saved, err := checkpoint.State()
+	state, err := a.open(seal.Rules, saved)
 	if err != nil {
-		return nil, err
-	}
-	state, err := sector.Resume(a.Layout(), a.index, saved)
-	if err != nil {
-		return nil, fmt.Errorf("the checkpoint of %d: %w", checkpoint.TimeMs, err)
+		return nil, fmt.Errorf("the snapshot of %d: %w", timeMs, err)
 	}
 	entries, err := a.entriesFor(ctx, state, d)
-	return &replay{entries: entries, state: state, checkpointCutMs: sector.CutMs(checkpoint.TimeMs, sector.FinalRevision)}, err
+	r := &replay{entries: entries, state: state, foreign: seal.RulesAfter() != a.rules, checkpointCutMs: state.OpenedMs()}
+	if seal.Rules == jointPrefix+a.rules {
+		r.foreign, r.begins = false, seal.LastSequence
+	}
+	return r, err
 }
 
-// resumeForeign starts a replay in a stretch of other rules, whose checkpoints cannot be read. The records after it are archived
-// with this replay's verdicts, and those depend on the sites as they stood, which only the handover at the end of those rules can tell.
-func (a *Archive) resumeForeign(ctx context.Context, seal *shelf.Seal, d depth) (*replay, error) {
-	state := sector.Restart(a.Layout(), a.index, seal.StartMs, nil)
-	entries, err := a.entriesFor(ctx, state, d)
+// stateIn returns a stretch's last snapshot up to a time, and the second of its final.
+func (a *Archive) stateIn(ctx context.Context, seal *shelf.Seal, byMs int64) (timeMs int64, saved []byte, err error) {
+	checkpoint, err := readWhole(ctx, a, seal.StartMs, func(present *shelf.Seal) (shelf.Checkpoint, error) {
+		index := checkpointBy(present, byMs)
+		if index < 0 || present.Rules != seal.Rules {
+			return shelf.Checkpoint{}, errRepaired
+		}
+		return a.shelf.Checkpoint(present, present.Checkpoints[index])
+	})
+	if err == nil {
+		saved, err = checkpoint.State()
+	}
+	return checkpoint.TimeMs, saved, err
+}
+
+// open starts a sector at a snapshot that was made under some rules. It drops the cache of any but its own.
+func (a *Archive) open(rules string, saved []byte) (*sector.Sector, error) {
+	snapshot, err := sector.ParseSnapshot(saved)
 	if err != nil {
 		return nil, err
 	}
-	if restart := a.lastRestart.Load(); restart != nil && restart.StampMs >= seal.StartMs {
-		state, err = sector.TakeOver(a.Layout(), a.index, restart.StampMs, restart.Record)
+	if rules != a.rules && rules != jointPrefix+a.rules {
+		snapshot.Cache = nil
 	}
-	return &replay{entries: entries, state: state, foreign: true}, err
+	return sector.Open(a.Layout(), a.index, snapshot)
 }
 
 func (a *Archive) entriesFor(ctx context.Context, state *sector.Sector, d depth) (*entries, error) {
@@ -189,22 +196,25 @@ func (r *replay) apply(ctx context.Context) (*applied, error) {
 	}
 	// A checkpoint has taken account of the losses and the rules records before it.
 	news := entry.StampMs >= r.checkpointCutMs
-	if r.passedLoss && news {
+	if r.passedLoss && news && entry.Sequence > r.begins {
 		r.foreign, r.founding = true, false
 	}
 	r.passedLoss = false
-	if rules, restart := strings.CutPrefix(entry.Record.Rules, sector.RestartPrefix); rules != "" && (r.founding || restart && news) {
-		r.foreign, r.founding = rules != r.rules, false
-		if restart {
-			r.state.Release()
-		}
-		if restart && !r.foreign {
-			if r.state, err = r.Restart(ctx, entry.Sequence, entry.StampMs, entry.Record); err != nil {
-				return nil, err
-			}
+	if r.founding && entry.Record.Founds() {
+		r.foreign, r.founding = entry.Record.Rules != r.rules, false
+	}
+	// At the end of a stretch, this program's rules begin only from the snapshot there, and nothing is left to do.
+	announcement, changed := r.succession.Read(entry.StampMs, entry.Record)
+	if own := announcement.Announced() == r.rules; changed && news && (!own || announcement.Change.AtOnce) {
+		r.state.Release() // as the replicas did
+		r.foreign = r.foreign || !own && entry.Sequence > r.begins
+	}
+	item := &applied{Entry: entry, keptVerdicts: entry.Verdicts, foreign: r.foreign, last: r.succession.EndsRules()}
+	if entry.Sequence <= r.begins {
+		if err := r.noteFork(r.state, entry); err != nil {
+			return nil, err
 		}
 	}
-	item := &applied{Entry: entry, keptVerdicts: entry.Verdicts, foreign: r.foreign}
 	outcome := r.state.Apply(entry.StampMs, entry.Record)
 	item.Verdicts, item.cuts = outcome.Verdicts, outcome.Due
 	if r.foreign {

@@ -67,5 +67,22 @@ func (a *Archive) makeRoll(ctx context.Context, beginsMs int64) error {
 
 func (a *Archive) rollOf(beginsMs int64) (_ shown.Roll, found bool) {
 	roll, err := a.shelf.Roll(beginsMs)
-	return roll, err == nil && a.believes(shown.Roll(roll).Mark())
+	return roll, err == nil && a.mark() != 0 && shown.Roll(roll).Mark() == a.mark()
+}
+
+// claimShelf comes before any use of the files that are on no chain.
+func (a *Archive) claimShelf() {
+	if cluster, known := a.config.Cluster(); known {
+		if err := a.shelf.Claim(cluster); err != nil {
+			a.logger.Warn("could not mark its history as this cluster's", "error", err)
+		}
+	}
+}
+
+// mark is put in each roll too, since one may be copied by itself. It is zero until the cluster is known.
+func (h *History) mark() shown.Mark {
+	if cluster, known := h.config.Cluster(); known {
+		return shown.MarkOf(cluster)
+	}
+	return 0
 }

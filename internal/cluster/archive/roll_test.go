@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/trail"
 )
 
@@ -47,4 +48,23 @@ func TestASearchThatStridesFindsABriefVisitOrSaysThatItMayNotHave(t *testing.T) 
 		t.Errorf("with rolls it finds %d points, and none of the visit's start", len(points))
 	}
 	r.requireTrail(beginMs+5000, beginMs+280_000)
+}
+
+func TestARollOfAnotherClusterIsNotBelieved(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(20)
+	r := w.replicas[0]
+	w.must(r.makeRoll(t.Context(), hourOf(beginMs)-hourMs))
+	roll, err := r.shelf.Roll(hourOf(beginMs) - hourMs)
+	w.must(err)
+	for cluster, believed := range map[string]bool{"": true, "another": false} {
+		a := Open(Config{Dir: t.TempDir(), Layout: testLayout, Cluster: func() (string, bool) { return cluster, true }}).Sector(0)
+		w.must(errors.Join(a.shelf.PutRoll(0, roll), a.shelf.PutRoll(hourMs, shown.Roller{}.Roll())))
+		if _, found := a.rollOf(0); found != believed {
+			t.Errorf("the cluster %q believes it: %v", cluster, found)
+		}
+		if _, found := a.rollOf(hourMs); found {
+			t.Errorf("the cluster %q believes a roll that names none", cluster)
+		}
+	}
 }

@@ -1,12 +1,13 @@
 package archive
 
 import (
-	"bytes"
-	"compress/gzip"
-	"encoding/json"
+	"context"
 	"errors"
+	"io"
+	"log/slog"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 
 	"coastpic/api"
@@ -15,20 +16,45 @@ import (
 	"coastpic/internal/sector"
 )
 
-// restartUnder logs new rules, and begins the witness and a lone replica anew as a node would.
-func (w *world) restartUnder(layout *coast.Layout) { w.restartFrom(layout, nil) }
+// keptLayouts plays the kept programs, whose rules differ only by their layouts.
+type keptLayouts struct{ sync.Map }
 
-func (w *world) restartFrom(layout *coast.Layout, handover []byte) {
-	record := sector.Record{Rules: sector.RestartPrefix + sector.Rules(layout), Handover: handover}
-	w.log.append(w.nowMs, record)
+func (k *keptLayouts) Check(rules string) error {
+	if _, kept := k.Load(rules); !kept {
+		return os.ErrNotExist
+	}
+	return nil
+}
+
+func (k *keptLayouts) Run(ctx context.Context, rules string, input io.Reader) error {
+	layout, _ := k.Load(rules)
+	return Finish(ctx, Config{Layout: layout.(*coast.Layout), Logger: slog.New(slog.DiscardHandler)}, input)
+}
+
+// restartUnder announces the rules that the running replicas wait with, and begins them and the witness as a node would.
+func (w *world) restartUnder(layout *coast.Layout) {
+	w.Helper()
+	running := slices.DeleteFunc(slices.Clone(w.replicas), func(r *testReplica) bool { return r.Archive == nil })
+	inForce, _ := running[0].Resumed()
+	standIn, err := running[0].CanFollow(w.Context(), inForce, false)
+	w.must(err)
+	w.append(w.nowMs, sector.Record{})
+	w.log.append(w.nowMs, sector.Announce(sector.Rules(layout), sector.Change{StretchMs: stretchOf(w.nowMs), AtOnce: true, StandIn: standIn}))
 	_, last, _ := w.log.Span("")
-	r := w.replicas[0]
-	var err error
-	w.witness, err = r.Restart(w.Context(), last, w.nowMs, record)
-	w.must(err)
-	r.state, err = r.Restart(w.Context(), last, w.nowMs, record)
-	w.must(err)
-	r.next = last
+	w.begin(last, running...)
+}
+
+// begin has some replicas follow the old rules at a record.
+func (w *world) begin(sequence uint64, replicas ...*testReplica) {
+	w.Helper()
+	for _, r := range replicas {
+		w.must(r.Follow(w.Context(), sequence, func() bool { return false }))
+		var err error
+		w.witness, _, err = r.Recover(w.Context())
+		w.must(err)
+		r.state, r.next, err = r.Recover(w.Context())
+		w.must(err)
+	}
 }
 
 func TestAStretchThatClosedBeforeTheLogNamedItsRulesIsNotResumedFrom(t *testing.T) {
@@ -59,7 +85,7 @@ func TestHistoryGoesOnUnderNewRules(t *testing.T) {
 	changed.Bounds.North++
 	w.layout = coast.NewLayout(changed)
 	r.start()
-	if r.next != 1 {
+	if r.state != nil {
 		t.Fatal("it resumed from a checkpoint of the old rules")
 	}
 	changeMs := w.nowMs
@@ -87,7 +113,7 @@ func TestHistoryGoesOnUnderNewRules(t *testing.T) {
 	}
 	// The stretch that was open at the change is among them.
 	r.requireStored(beginMs, w.nowMs)
-	if v := r.Verify(t.Context(), r.Stretches(0, endOfTime), func() {}); len(v.Problems) > 0 || v.Foreign != 5 || v.Pictures == 0 {
+	if v := r.Verify(t.Context(), r.Stretches(0, endOfTime), func() {}); len(v.Problems) > 0 || v.Foreign != 6 || v.Pictures == 0 {
 		t.Errorf("verification gives %+v", v)
 	}
 }
@@ -104,7 +130,7 @@ func TestTheLastRecordsOfOldRulesKeepTheVerdictsOfASiteThatWasAdded(t *testing.T
 	changed.Bounds.North++
 	w.layout = coast.NewLayout(changed)
 	r.start()
-	w.restartFrom(w.layout, w.served[revisionOf{w.nowMs - 11_000, sector.FinalRevision}].Handover())
+	w.restartUnder(w.layout)
 	w.run(20)
 	r.awaitVerdicts()
 	r.requireExport(0, endOfTime)
@@ -143,20 +169,6 @@ func TestARegionGoesOnWhenItsHistoryIsDeletedEverywhere(t *testing.T) {
 	}
 }
 
-// asFirstVersion takes from a handover what the first version did not write.
-func (w *world) asFirstVersion(packed []byte) []byte {
-	var h map[string]any
-	zipped, err := gzip.NewReader(bytes.NewReader(packed))
-	w.must(err)
-	w.must(json.NewDecoder(zipped).Decode(&h))
-	delete(h, "slow")
-	delete(h["watch"].(map[string]any), "linked")
-	var b bytes.Buffer
-	out := gzip.NewWriter(&b)
-	w.must(errors.Join(json.NewEncoder(out).Encode(h), out.Close()))
-	return b.Bytes()
-}
-
 // worldWithAMooredShip has heard it once, 150 s ago.
 func worldWithAMooredShip(t *testing.T, replicas int) (w *world, withReceiver coast.Coast, ship api.Report) {
 	withReceiver = testLayout.Coast
@@ -170,7 +182,7 @@ func worldWithAMooredShip(t *testing.T, replicas int) (w *world, withReceiver co
 	return w, withReceiver, ship
 }
 
-func TestNewRulesFindAMooredShipsLastReportInHistory(t *testing.T) {
+func TestNewRulesHaveAMooredShipsLastReport(t *testing.T) {
 	w, withReceiver, ship := worldWithAMooredShip(t, 1)
 	r := w.replicas[0]
 	r.stop()
@@ -178,7 +190,7 @@ func TestNewRulesFindAMooredShipsLastReportInHistory(t *testing.T) {
 	w.layout = coast.NewLayout(withReceiver)
 	r.start()
 	changeMs := w.nowMs
-	w.restartFrom(w.layout, w.asFirstVersion(w.served[revisionOf{changeMs - 11_000, sector.FinalRevision}].Handover()))
+	w.restartUnder(w.layout)
 	w.run(40)
 	r.stop()
 	r.start() // so that a replay must find it again
@@ -188,40 +200,5 @@ func TestNewRulesFindAMooredShipsLastReportInHistory(t *testing.T) {
 	w.requireServed(cut)
 	if !slices.ContainsFunc(cut.Tiles[0].Tracks(), func(track api.Track) bool { return track.MMSI == ship.MMSI }) {
 		t.Error("the ship is missing until its next broadcast")
-	}
-}
-
-func TestEveryReplicaFindsTheSameMooredShipsOrWaits(t *testing.T) {
-	for name, harm := range map[string]func(r *testReplica, startMs int64){
-		"an empty disk":   func(r *testReplica, _ int64) { r.world.must(os.RemoveAll(r.dir)) },
-		"a hole":          func(r *testReplica, ms int64) { r.world.must(os.Remove(r.shelf.Path(ms, shelf.SealFile))) },
-		"a damaged seal":  func(r *testReplica, ms int64) { r.world.flipBit(r.shelf.Path(ms, shelf.SealFile), 0.01) },
-		"a damaged table": func(r *testReplica, ms int64) { r.world.flipBit(r.shelf.Path(ms, shelf.TableFile), 0.5) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			w, _, _ := worldWithAMooredShip(t, 3)
-			sound, harmed := w.replicas[0], w.replicas[1]
-			w.replicas[2].stop()
-			restart := sector.Record{Handover: w.asFirstVersion(w.served[revisionOf{w.nowMs - 11_000, sector.FinalRevision}].Handover())}
-			search := func(r *testReplica) ([]byte, error) {
-				whole, err := r.completed(t.Context(), r.next, w.nowMs, restart)
-				return whole.Handover, err
-			}
-			want, err := search(sound)
-			w.must(err)
-			sound.stop()
-			harm(harmed, stretchOf(beginMs+20_000))
-			if got, err := search(harmed); err == nil && !bytes.Equal(got, want) {
-				t.Error("alone, it goes on with another handover")
-			}
-			sound.start()
-			w.eventually("it finds the same with one node dead", func() bool {
-				got, err := search(harmed)
-				if err == nil && !bytes.Equal(got, want) {
-					t.Fatal("it goes on with another handover")
-				}
-				return err == nil
-			})
-		})
 	}
 }

@@ -88,30 +88,25 @@ func CrossedEnds(dir string) map[string]uint64 {
 	return ends
 }
 
-// TracesIn returns those in the newest checkpoint of each of a history's sectors. A history that has been restored has no others.
-func TracesIn(dir string) (traces sector.Traces) {
+// NewestStates returns the newest snapshot or checkpoint that can be read of each of a history's sectors.
+func NewestStates(dir string) (states [][]byte) {
 	sectors, _ := sectorsIn([]string{dir}) // there may be no history yet
 	for _, id := range sectors {
-		traces.Read(salvageFrom(shelf.At(filepath.Join(dir, id))))
+		states = append(states, newestStateOn(shelf.At(filepath.Join(dir, id))))
 	}
-	return traces
+	return states
 }
 
-// salvageFrom is Salvage for a shelf that no archive has opened. It returns nil if it cannot read the newest checkpoint.
-func salvageFrom(s *shelf.Shelf) (handover []byte) {
+func newestStateOn(s *shelf.Shelf) []byte {
 	for startMs := range s.BackFrom(endOfTime) {
 		seal, err := s.Seal(startMs)
 		if err != nil || len(seal.Checkpoints) == 0 {
 			continue
 		}
-		checkpoint, err := s.Checkpoint(seal, seal.Checkpoints[0])
-		if err != nil {
-			continue
+		if checkpoint, err := s.Checkpoint(seal, seal.Checkpoints[0]); err == nil {
+			saved, _ := checkpoint.State() // it has passed its checksum
+			return saved
 		}
-		if saved, err := checkpoint.State(); err == nil {
-			handover, _ = sector.Salvage(saved) // then the coast file must fit as it is
-		}
-		return handover
 	}
 	return nil
 }

@@ -8,13 +8,13 @@ import (
 	"encoding/hex"
 	"fmt"
 	"hash"
-	"strings"
 	"time"
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/cluster/deadline"
+	"coastpic/internal/cluster/disk"
 	"coastpic/internal/sector"
 )
 
@@ -30,6 +30,9 @@ type writer struct {
 	fedBy    uint64     // the run of the replica that its open stretch comes from
 	previous shelf.Seal // zero at the start of the log
 	open     *openStretch
+
+	joint      beginning // zero unless it has records of earlier rules to write
+	jointCutMs int64     // when the final of their last snapshot was cut
 
 	pace                  *deadline.Pace
 	endTurn               func() // nil unless it has a turn at encoding
@@ -50,8 +53,7 @@ type openStretch struct {
 	checkpoints []shelf.Checkpoint
 	pictures    []*shown.Picture
 	records     hash.Hash
-	foreign     bool  // some of its pictures were made under other rules
-	foreignToMs int64 // the stamp of the last record that shows a replica running those rules, or 0
+	succession  sector.Succession
 }
 
 // follow makes the writer go on from a closed stretch, or from the start of the log if that is nil.
@@ -60,10 +62,10 @@ func (w *writer) follow(previous *shelf.Seal) {
 	w.previous = *cmp.Or(previous, &shelf.Seal{})
 	w.next = w.previous.LastSequence + 1
 	w.unsealed.forgetBefore(w.next)
-	w.given.forgetBefore(w.next)
 	w.recent.forgetThrough(w.previous.ClockMs)
-	if restart := w.lastRestart.Load(); restart != nil && restart.Sequence < w.next {
-		w.uncut.Store(nil) // a peer has stored them
+	if w.joint.Sequence != 0 && w.joint.Sequence < w.next {
+		w.joint = beginning{}
+		_ = disk.Remove(w.shelf.Path(0, shelf.RemainsFile)) // it is ignored in any case
 	}
 }
 
@@ -92,7 +94,7 @@ func (w *writer) add(ctx context.Context, item table.Entry, proofs []*proof) err
 	}
 	seal := &w.open.seal
 	seal.LastSequence, seal.LastStampMs, seal.ClockMs = item.Sequence, item.StampMs, max(seal.ClockMs, item.StampMs)
-	w.open.foreign = w.open.foreign || strings.HasPrefix(item.Record.Rules, sector.RestartPrefix)
+	w.open.succession.Read(item.StampMs, item.Record)
 	seal.Reports += int64(len(item.Reports()))
 	if timeMs, timed := item.Record.TimeMs(); timed {
 		seal.AddTime(timeMs)
@@ -173,11 +175,8 @@ func (w *writer) begin(ctx context.Context, clockMs int64) error {
 
 func (w *writer) close(ctx context.Context) error {
 	open := w.open
-	if open.foreign {
-		if err := w.gather(ctx); err != nil || w.open == nil {
-			return err
-		}
-	}
+	open.seal.Successor = open.succession.Successor()
+	w.join()
 	tracks, err := w.shelf.NewDraft()
 	if err != nil {
 		return err

@@ -149,7 +149,7 @@ func TestVerifyPassesASoundHistoryWithASiteAddedBeforeAnUpgrade(t *testing.T) {
 	changed.Bounds.North++
 	w.layout = coast.NewLayout(changed)
 	r.start()
-	w.restartFrom(w.layout, w.served[revisionOf{w.nowMs - 11_000, sector.FinalRevision}].Handover())
+	w.restartUnder(w.layout)
 	w.run(40)
 
 	offline := Open(Config{Dir: r.dir, Layout: w.layout}).Sector(0) // as the command does

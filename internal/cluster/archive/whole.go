@@ -49,14 +49,3 @@ func (a *Archive) CopiedTo(ctx context.Context, nodes []string) error {
 	}
 	return nil
 }
-
-// count is how earlier programs judge a move.
-func (a *Archive) count(fromMs, toMs int64) (count int) {
-	for startMs := range a.shelf.From(fromMs) {
-		if startMs > toMs {
-			break
-		}
-		count++
-	}
-	return count
-}

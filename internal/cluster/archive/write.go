@@ -75,6 +75,9 @@ func (w *writer) take(ctx context.Context, item *queued) error {
 			return err
 		}
 	}
+	if item.ends {
+		return w.closeLast(ctx, item.sequence)
+	}
 	if w.leaveToPeers(ctx, item); item.sequence != w.next {
 		return nil
 	}
@@ -117,7 +120,7 @@ func (w *writer) reach(ctx context.Context, sequence uint64) error {
 	if newest = w.leaveGap(ctx, newest); w.next >= sequence {
 		return nil
 	}
-	replay, err := w.recallAfter(ctx, newest)
+	replay, err := w.replayAfter(ctx, newest)
 	if err != nil {
 		return err
 	}
@@ -150,24 +153,14 @@ func (w *writer) addReplayed(ctx context.Context, item *applied) error {
 		if cut.Eager() {
 			w.giveWayToSteps(ctx)
 			cut.Prepare() // or the watch would pin every live step until the next checkpoint
-			proofs = append(proofs, w.fill(newProof(cut), cut))
+			p := newProof(cut, item.last)
+			p.covered = w.joint.covers(cut)
+			proofs = append(proofs, w.fill(p, cut))
 		}
 		item.cuts[i] = nil // each pins its step, and one record has all of an outage's
 	}
-	if item.foreign {
-		if w.open == nil || !w.open.foreign {
-			w.rescue(ctx)
-		}
-		item.Verdicts = w.given.or(item.Sequence, item.StampMs, item.Verdicts)
-	}
-	if err := w.add(ctx, item.Entry, proofs); err != nil {
-		return err
-	}
-	w.open.foreign = w.open.foreign || item.foreign
-	if item.foreign && item.Record.Rules == "" && item.Record.Handover == nil && item.Record.Mail == nil {
-		w.open.foreignToMs = w.open.seal.ClockMs
-	}
-	return nil
+	item.Verdicts = w.joint.given(item.Entry)
+	return w.add(ctx, item.Entry, proofs)
 }
 
 func (a *Archive) checkRoom() error {

@@ -33,7 +33,6 @@ type storm struct {
 	accepted func(report *api.Report)
 
 	raging        bool
-	restored      bool     // some sector has been, under new rules
 	mailStoppedMs int64    // until when
 	troubledMs    int64    // until when some fault may hold up mail
 	forgotten     []span   // the times whose alerts new rules have not been given
@@ -174,7 +173,7 @@ func (s *storm) tick(index int) {
 	m := s.members[index]
 	if m.newRulesOnReturn {
 		m.newRulesOnReturn = false
-		s.takeOver(index, s.oldHandover(index))
+		s.takeOver(index, s.lastSnapshot(index))
 	}
 	if d, agreed := m.NextDivision(); agreed && d.AtMs <= s.clockMs {
 		s.tell("sector %d divides", index)
@@ -227,12 +226,12 @@ func (s *storm) strike(index int) {
 		s.tell("the mail stops for %d ms", untilMs-s.clockMs)
 	case 4:
 		s.tell("sector %d restarts from a checkpoint", index)
-		resumed, err := sector.Resume(s.layout, index, m.finals[s.IntN(len(m.finals))].Checkpoint())
+		resumed, err := sector.Open(s.layout, index, m.finals[s.IntN(len(m.finals))].Snapshot())
 		s.wantNo(err)
 		s.replay(m, resumed)
 	case 5:
 		s.tell("sector %d is upgraded", index)
-		s.takeOver(index, m.finals[len(m.finals)-1].Handover())
+		s.takeOver(index, m.finals[len(m.finals)-1].LastSnapshot())
 	case 6:
 		s.tell("sector %d skips", index)
 		s.apply(index, sector.Record{Act: &api.Act{ID: fmt.Sprint("skip", s.clockMs), Kind: api.Skip}})
@@ -241,25 +240,22 @@ func (s *storm) strike(index int) {
 	}
 }
 
-// oldHandover is the one on a disk after a power cut, or the one that a restore makes of a backup.
-func (s *storm) oldHandover(index int) []byte {
+// lastSnapshot is what the kept program makes after a power cut, or what a restore finds in a backup.
+func (s *storm) lastSnapshot(index int) sector.Snapshot {
 	finals := s.members[index].finals
 	final := finals[s.IntN(len(finals))]
 	if s.IntN(2) == 0 {
-		s.tell("sector %d has new rules, and the handover of %d s", index, (final.DueMs()-stageStartMs)/1000)
-		return final.Handover()
+		s.tell("sector %d has new rules, and the snapshot of %d s", index, (final.DueMs()-stageStartMs)/1000)
+		return final.LastSnapshot()
 	}
-	s.tell("sector %d is restored under new rules, from the checkpoint of %d s", index, (final.DueMs()-stageStartMs)/1000)
-	packed, err := sector.Salvage(final.Checkpoint())
-	s.wantNo(err)
-	s.restored = true
-	return packed
+	s.tell("sector %d is restored under new rules, from the snapshot of %d s", index, (final.DueMs()-stageStartMs)/1000)
+	return sector.Snapshot{Lasting: final.Snapshot().Lasting}
 }
 
-func (s *storm) takeOver(index int, handover []byte) {
-	successor, err := sector.TakeOver(s.layout, index, s.clockMs, sector.Record{Handover: handover})
+func (s *storm) takeOver(index int, snapshot sector.Snapshot) {
+	successor, err := sector.Open(s.layout, index, snapshot)
 	s.wantNo(err)
-	s.forgotten = append(s.forgotten, span{successor.ActsFromMs() - 500, s.clockMs})
+	s.forgotten = append(s.forgotten, span{successor.OpenedMs() - 500, s.clockMs})
 	s.replay(s.members[index], successor)
 }
 

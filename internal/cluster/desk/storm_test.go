@@ -272,7 +272,7 @@ func (w *stormWatch) checkAcknowledgements() {
 		delete(owed, "alert "+alert.ID)
 	}
 	for alert, raisedMs := range owed {
-		// An alert that came after the handover is raised again under another id, or is lost (W-24).
+		// An alert that came after a backup's snapshot may be raised again under another id.
 		if !slices.ContainsFunc(w.forgotten, func(s span) bool { return fmt.Sprint(s.fromMs) <= raisedMs && raisedMs <= fmt.Sprint(s.toMs) }) {
 			w.Errorf("at %v s, %s was acknowledged and is gone", w.seconds(), alert)
 		}
@@ -292,15 +292,12 @@ func (w *stormWatch) checkZones() {
 }
 
 func (w *stormWatch) checkNotes() {
-	listed := w.must("GET /v1/notes", "").Notes
 	for k := range convoys {
 		for name := range stormVessels {
 			label := fmt.Sprint(name, k)
 			_, got := w.ask("GET /v1/tracks/"+w.trackOf("radar1", label).ID+"/note", "")
 			want := w.standing(label)[label]
-			isKept := slices.ContainsFunc(listed, func(n api.Note) bool { return n.Text == want })
-			// After a restore under new rules, a note finds its vessel only by an MMSI (W-9).
-			if isAdrift := w.restored && name == "dark" && got.Text == "" && isKept; got.Text != want && !isAdrift {
+			if got.Text != want {
 				w.Errorf("at %v s, %s has the note %q, want %q", w.seconds(), label, got.Text, want)
 			}
 		}

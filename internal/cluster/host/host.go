@@ -4,6 +4,7 @@ package host
 
 import (
 	"context"
+	"io"
 	"net"
 	"time"
 
@@ -27,6 +28,9 @@ type Host interface {
 
 	// Edition is added to the name of the rules, so that one program can play an older and a newer one. It is empty outside simulations.
 	Edition() string
+	// Program opens the running program's file, and Run runs a copy of such a file to its end.
+	Program() (io.ReadCloser, error)
+	Run(ctx context.Context, program string, args []string, input io.Reader) error
 	// StartAgain puts a fresh process in this one's place. It returns only if it cannot.
 	StartAgain() error
 	// Exit ends the process as a failure.

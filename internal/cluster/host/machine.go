@@ -1,10 +1,13 @@
 package host
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -72,3 +75,24 @@ func (machine) StartAgain() error {
 }
 
 func (machine) Exit() { os.Exit(1) }
+
+// Program prefers the kernel's link, since the file may have been replaced already.
+func (machine) Program() (io.ReadCloser, error) {
+	if running, err := os.Open("/proc/self/exe"); err == nil {
+		return running, nil
+	}
+	program, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	return os.Open(program)
+}
+
+func (machine) Run(ctx context.Context, program string, args []string, input io.Reader) error {
+	command := exec.CommandContext(ctx, program, args...)
+	command.Stdin, command.WaitDelay = input, time.Second
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %.2000s", program, err, bytes.TrimSpace(output))
+	}
+	return nil
+}

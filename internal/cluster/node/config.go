@@ -224,7 +224,7 @@ func (c Config) LogDir() string { return filepath.Join(c.DataDir, "log") }
 // HistoryDir is where the node keeps its archives.
 func (c Config) HistoryDir() string { return archive.In(c.DataDir) }
 
-func (c Config) handoverDir() string { return filepath.Join(c.DataDir, "handover") }
+func (c Config) isGateway() bool { return c.own().Log == "" && len(c.Nodes) > 1 }
 
 // own is this node's entry, or an empty one if the configuration is wrong.
 func (c Config) own() Member {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"sync"
 
@@ -17,9 +16,9 @@ import (
 
 func (n *node) historyConfig(ctx context.Context) archive.Config {
 	return archive.Config{
-		Dir: n.config.HistoryDir(), VerdictsDir: filepath.Join(n.config.handoverDir(), "verdicts"), Layout: n.founding, Retention: n.config.retention(),
+		Dir: n.config.HistoryDir(), Layout: n.founding, Rules: n.rules(), Kept: n.programs(), Earlier: n.earlier(), Retention: n.config.retention(),
 		Log: n.sectorLogs(), Queue: n.cores, Logger: n.logger, Node: n.config.Name, Bus: n.log.Conn(), Peers: n.logPeers, Replicas: n.replicasOf,
-		Gateway:     n.config.own().Log == "" && len(n.config.Nodes) > 1,
+		Gateway:     n.config.isGateway(),
 		Cluster:     n.log.Cluster,
 		StartAgain:  func(why string) { n.startAgain(ctx, why) },
 		Recovering:  func(index int) bool { return n.replicas.AnyRecovering(index) },

@@ -16,7 +16,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"golang.org/x/sync/errgroup"
 
-	"coastpic/api"
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/deadline"
@@ -124,7 +123,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 		return fmt.Errorf("opening the history: %w", err)
 	}
 	defer stopHistory()
-	n.logger.Info("node started", "url", n.config.url().String(), "sectors", len(n.layout().Sectors), "rules", sector.Rules(n.layout()))
+	n.logger.Info("node started", "url", n.config.url().String(), "sectors", len(n.layout().Sectors), "rules", n.rules())
 
 	// The replicas outlive the server, so that scans under way still get their verdicts.
 	parts, stopParts := context.WithCancel(context.Background())
@@ -132,6 +131,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() error { n.ledger.Run(parts, n.ownKey); return nil })
 	tasks.Go(func() error { n.spendFoundingPermit(ctx); return nil })
 	tasks.Go(func() error { n.followHearing(ctx); return nil })
+	tasks.Go(func() error { n.keepProgram(ctx); return nil })
 	tasks.Go(func() error { n.book.Run(parts); return nil })
 	tasks.Go(func() error { n.followCertificates(ctx); return nil })
 	tasks.Go(func() error { return n.replicas.Run(parts) })
@@ -157,11 +157,9 @@ func (n *node) assemble(ctx context.Context) (err error) {
 	n.history = archive.Open(n.historyConfig(ctx))
 	n.registry.MustRegister(n.history.Metrics(), n.expiryGauge(), n.ledger.Expiries())
 	n.replicas = replica.NewSet(replica.Config{
-		Node: n.config.Name, Dir: n.config.handoverDir(), Atlas: n.history, Log: n.sectorLogs(), Show: show{n}, Queue: n.cores, Metrics: n.registry, Logger: n.logger,
+		Node: n.config.Name, Rules: n.rules(), Earlier: n.earlier(), Atlas: n.history, Log: n.sectorLogs(), Show: show{n}, Queue: n.cores, Metrics: n.registry, Logger: n.logger,
 		HearForks: n.history.HearForks, InStorm: func() bool { return n.gateway.InStorm() },
 		Memory: func(index int) replica.Memory { return n.history.Sector(index) }, Shaped: n.shape.settled,
-		Salvage: func(ctx context.Context, index int) ([]byte, error) { return n.history.Sector(index).Salvage(ctx) },
-		Latest:  func(ctx context.Context, region int) (*api.Picture, error) { return n.hub.Latest(ctx, region) },
 	})
 	n.registry.MustRegister(n.suspectGauges())
 	n.gateway = gateway.New(n.replicas, n.layout().Coast.Bounds, n.config.Limits.Site, n.registry)

@@ -12,7 +12,7 @@ import (
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/coast"
-	"coastpic/internal/sector"
+	"coastpic/internal/migrate"
 	"coastpic/internal/sleep"
 )
 
@@ -30,7 +30,7 @@ var errNoShape = errors.New("it has yet to hear where the coast's borders are")
 // shaping says whether the node's layout is known to have the cluster's shape.
 type shaping struct {
 	doubt     atomic.Pointer[error]
-	inHistory func() sector.Traces // they are dear to read, so that is done at most once
+	inHistory func() migrate.Traces // they are dear to read, so that is done at most once
 }
 
 func (s *shaping) set(doubt error) { s.doubt.Store(&doubt) }
@@ -43,7 +43,7 @@ func (n *node) layOut() (err error) {
 	if n.founding, shaped, err = archive.LayOut(n.config.HistoryDir(), n.coastFile); err != nil {
 		return fmt.Errorf("%s: %w", n.config.Coast, err)
 	}
-	n.shape.inHistory = sync.OnceValue(func() sector.Traces { return archive.TracesIn(n.config.HistoryDir()) })
+	n.shape.inHistory = sync.OnceValue(n.earlier().TracesInHistory)
 	if n.shape.set(errNoShape); shaped {
 		n.shape.set(nil)
 	}

@@ -8,15 +8,15 @@ import (
 
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/log"
-	"coastpic/internal/cluster/replica"
+	"coastpic/internal/migrate"
 	"coastpic/internal/sector"
 )
 
 // traces returns what there is of the layout of a cluster which has logged no shape, as one of an earlier version has
 // not. There are none if the cluster is new, or has only just crossed from the first version. It returns an error while
 // this node cannot tell.
-func (n *node) traces(ctx context.Context) (sector.Traces, error) {
-	t := replica.TracesIn(n.config.handoverDir())
+func (n *node) traces(ctx context.Context) (migrate.Traces, error) {
+	t := n.earlier().TracesInHandovers()
 	if t.Layout == "" {
 		past := n.shape.inHistory()
 		t.First, t.Added = past.First, past.Added

@@ -112,7 +112,6 @@ func (r *replica) conclude(ctx context.Context, s step) error {
 	}
 	return r.Queue.Do(ctx, r.due(cut, deadline.Alerts), func() {
 		if r.runStep(cut, memory) && cut.Watched() {
-			r.noteAlerts(cut)
 			r.watched.Store(cut)
 		}
 	})

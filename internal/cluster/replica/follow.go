@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,6 +27,9 @@ type follower struct {
 	edition int64          // of its sites, as last told
 
 	firstMs, hurryMs int64 // the newest revision 0, and the log's clock at the newest hurry
+
+	succession sector.Succession
+	awaited    atomic.Pointer[sector.Succession] // a copy, while it waits
 
 	steps chan []step // that have not run, by record
 }
@@ -86,10 +90,8 @@ func (f *follower) apply(ctx context.Context, d decoded) error {
 		// To skip it would give other pictures than a replica that can read it.
 		return fmt.Errorf("record %d cannot be read: %w", entry.Sequence, d.unreadable)
 	}
-	if record.Rules != "" {
-		if err := f.obey(ctx, entry, record); err != nil {
-			return err
-		}
+	if err := f.obey(ctx, entry, record); err != nil {
+		return err
 	}
 	if err := f.checkNotOutlived(entry.StampMs); err != nil {
 		return err
@@ -98,7 +100,6 @@ func (f *follower) apply(ctx context.Context, d decoded) error {
 		return err
 	}
 	defer f.applied.Store(entry.Sequence)
-	f.noteRead(entry.StampMs)
 	if f.state == nil {
 		f.clockMs.Store(max(f.clockMs.Load(), entry.StampMs))
 		return nil

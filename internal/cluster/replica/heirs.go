@@ -114,19 +114,7 @@ func (f *follower) checkNotOutlived(stampMs int64) error {
 
 // begin logs a log's first rules. If it is new because every copy was lost, the sector keeps the divisions that it had made.
 func (r *ruling) begin(ctx context.Context) {
-	if r.Log.Admits(r.id) > 0 && time.Since(r.since) < heirsHeardWithin {
-		return
+	if r.Log.Admits(r.id) == 0 || time.Since(r.since) >= heirsHeardWithin {
+		r.propose(ctx, sector.Record{Rules: r.rules})
 	}
-	handover := sector.HandoverOfDivisions(r.Layout(), r.index, r.clockMs.Load())
-	if handover == nil {
-		r.propose(ctx, r.rules, nil)
-	} else if r.firstToFound() { // a second restart would undo what came after the first
-		r.propose(ctx, sector.RestartPrefix+r.rules, handover)
-	}
-}
-
-func (r *ruling) firstToFound() bool {
-	statuses := r.Statuses(r.index)
-	first := slices.IndexFunc(statuses, func(s Status) bool { return s.Phase == Founding && s.Rules == r.rules })
-	return first >= 0 && statuses[first].Node == r.Node
 }

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"coastpic/api"
-	"coastpic/internal/cluster/jotter"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/packed"
 	"coastpic/internal/sector"
@@ -25,10 +24,15 @@ import (
 // Memory is what outlasts one run of a replica: its checkpoints and history.
 type Memory interface {
 	// Recover returns a sector that is ready for the log's record next. With nothing to recover
-	// from, that is a new sector and 1.
+	// from, that is a new sector and 1. It is nil if other rules are in force there.
 	Recover(ctx context.Context) (state *sector.Sector, next uint64, err error)
-	// Restart returns a sector that begins anew at a record, and is ready for it.
-	Restart(ctx context.Context, sequence uint64, stampMs int64, record sector.Record) (*sector.Sector, error)
+	// Resumed names those, and gives the announcements that Recover has read.
+	Resumed() (inForce string, _ sector.Succession)
+	// CanFollow says why this node's rules must not be announced yet, or else whether it must stand in for those in force.
+	CanFollow(ctx context.Context, inForce string, running bool) (standIn bool, err error)
+	// End and Follow return once the old rules have finished all before a record. At that record this node's rules end, or begin.
+	End(ctx context.Context, sequence uint64, stampMs int64) error
+	Follow(ctx context.Context, sequence uint64, othersRun func() bool) error
 	// Add takes every record once it is applied. It must not block.
 	Add(sequence uint64, stampMs int64, record sector.Record, outcome sector.Outcome)
 	// Computed takes the cuts that this node computes unasked, once it has: every final and every revision 0.
@@ -74,11 +78,8 @@ type replica struct {
 	doneMs  atomic.Int64 // when the newest step that has run was due; before the first, when that is
 	leaptMs atomic.Int64 // the steps that were due up to then need not run
 	resting atomic.Bool  // it leaves its steps to another replica
-	keptMs  atomic.Int64 // the log's clock at the handover on this disk
-	notedMs atomic.Int64 // the last second whose alerts are in the news
-	news    *jotter.Jotter[sector.Supplement]
-	beganMs int64 // by the agreed clock
-	readMs  int64 // the newest stamp that any of its followers has read
+
+	loggedLeftovers atomic.Pointer[time.Time] // when it did
 
 	overwhelmedMs atomic.Int64 // when it last was
 
@@ -88,18 +89,10 @@ type replica struct {
 	inForce string                  // the log's rules, or empty while they are unknown
 	abort   context.CancelCauseFunc // ends the present run
 
-	othersReadMs int64 // see Status
-
-	keeping sync.Mutex // held while the handover is written
 }
 
 // run keeps the replica going until ctx ends. Whatever stops one run, the next recovers afresh.
 func (r *replica) run(ctx context.Context) {
-	var keeper sync.WaitGroup
-	defer keeper.Wait()
-	r.recallHandover()
-	keeper.Go(func() { r.keepHandovers(ctx) })
-	keeper.Go(func() { r.followOtherRules(ctx) })
 	for ctx.Err() == nil {
 		err := r.runOnce(ctx)
 		r.answers.forget()
@@ -110,8 +103,9 @@ func (r *replica) run(ctx context.Context) {
 			r.Show.Retract(r.index)
 			r.memory.Distrust()
 			r.final.Store(nil)
-			r.forgetAlerts()
 			pause = rerunAfterDissent
+		case errors.Is(err, errBegin):
+			pause = 0
 		case errors.Is(err, errOutlived):
 			r.enter(Recovering, err.Error())
 			pause = lookAgainAfter
@@ -148,7 +142,6 @@ func (r *replica) runOnce(ctx context.Context) error {
 	tasks.Go(func() { r.rest(ctx, func() int { return len(f.steps) }) })
 	tasks.Go(func() { r.hurry(ctx) })
 	tasks.Go(func() { r.carryMail(ctx) })
-	tasks.Go(func() { r.giveWay(ctx) })
 	tasks.Go(func() { r.supervise(ctx, abort, f) })
 	abort(f.follow(ctx))
 	tasks.Wait()
@@ -169,21 +162,25 @@ func (r *replica) recover(ctx context.Context) (*follower, error) {
 		return nil, fmt.Errorf("opening the log: %w", err)
 	}
 	f := newFollower(r, state, next)
+	inForce, succession := r.memory.Resumed()
+	f.succession = succession
 	switch {
 	case next < first:
 		f.state, f.first = nil, first
-		r.rule("", Waiting, "no replica has offered a checkpoint under this node's rules")
+		r.rule("", Waiting, "no replica has offered a snapshot under this node's rules")
+	case state == nil:
+		err = r.wait(ctx, inForce)
 	case next == 1:
 		r.rule("", Founding, "the log does not yet say which rules are in force")
 	default:
 		r.rule(r.rules, CatchingUp, "replaying the log")
 	}
-	return f, nil
+	return f, err
 }
 
 // supervise moves the replica in and out of service as it keeps up or falls behind.
 func (r *replica) supervise(ctx context.Context, abort context.CancelCauseFunc, f *follower) {
-	rules := ruling{replica: r, since: time.Now()}
+	rules := ruling{follower: f, since: time.Now()}
 	for sleep.For(ctx, 50*time.Millisecond) {
 		switch phase := r.status().Phase; phase {
 		case Founding, Waiting:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -55,9 +56,12 @@ func (w sectorWitness) Recover(context.Context) (*sector.Sector, uint64, error) 
 	return state, 1, nil
 }
 
-func (w sectorWitness) Restart(_ context.Context, _ uint64, stampMs int64, record sector.Record) (*sector.Sector, error) {
-	return sector.TakeOver(w.layout, w.index, stampMs, record)
+func (*witness) Resumed() (string, sector.Succession) { return "", sector.Succession{} }
+func (*witness) CanFollow(context.Context, string, bool) (bool, error) {
+	return false, errors.ErrUnsupported
 }
+func (*witness) End(context.Context, uint64, int64) error          { return errors.ErrUnsupported }
+func (*witness) Follow(context.Context, uint64, func() bool) error { return errors.ErrUnsupported }
 
 func (*witness) Add(uint64, int64, sector.Record, sector.Outcome) {}
 func (w *witness) Distrust()                                      { w.corrupt.Store(false) }
@@ -97,7 +101,7 @@ func startSets(t *testing.T, layout *coast.Layout, witnesses []*witness) (sets [
 			t.Fatal(err)
 		}
 		set := NewSet(Config{
-			Node: config.Name, Dir: t.TempDir(), Atlas: undivided{layout}, Log: Log{l, undivided{}.Forks}, Show: w, Queue: deadline.NewQueue(2), Memory: func(index int) Memory { return sectorWitness{w, layout, index} },
+			Node: config.Name, Atlas: undivided{layout}, Log: Log{l, undivided{}.Forks}, Show: w, Queue: deadline.NewQueue(2), Memory: func(index int) Memory { return sectorWitness{w, layout, index} },
 			Metrics: prometheus.NewRegistry(), Logger: config.Logger,
 		})
 		var running sync.WaitGroup

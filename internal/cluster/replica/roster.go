@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -51,7 +50,6 @@ func (r *roster) note(statuses []Status, nowMs int64) {
 		if r.bySector[s.Sector] == nil {
 			r.bySector[s.Sector] = map[string]word{}
 		}
-		s.SentMs = cmp.Or(s.SentMs, nowMs) // earlier versions do not say
 		age := time.Duration(max(0, nowMs-s.SentMs)) * time.Millisecond
 		r.bySector[s.Sector][s.Node] = word{s, time.Now(), time.Now().Add(-age)}
 	}
@@ -124,7 +122,7 @@ func (s *Set) agrees(index int) error {
 	if err == nil && rules != s.rules {
 		return differentRules(rules, s.rules)
 	}
-	// Nobody would give a verdict, and new rules would take the record for a sign that the old were still running.
+	// Nobody would give a verdict.
 	if statuses := s.Statuses(index); err == nil && len(statuses) > 0 && !slices.ContainsFunc(statuses, func(r Status) bool { return r.Rules == s.rules }) {
 		return fmt.Errorf("no replica of sector %s that can be heard has this node's rules", s.idOf(index))
 	}

@@ -8,12 +8,9 @@ import (
 func TestAStatusIsAsOldAsItsSending(t *testing.T) {
 	const nowMs = 1_000_000
 	var r roster
-	r.note([]Status{{Node: "paused", SentMs: nowMs - 4000}, {Node: "of an earlier version"}}, nowMs)
+	r.note([]Status{{Node: "paused", SentMs: nowMs - 4000}}, nowMs)
 	if w := r.bySector[""]["paused"]; time.Since(w.sent) < 4*time.Second {
 		t.Errorf("one that was sent 4 s ago counts as sent at %v", w.sent)
-	}
-	if w := r.bySector[""]["of an earlier version"]; w.sent.Before(w.heard) {
-		t.Errorf("one that does not say counts as sent at %v, and was heard at %v", w.sent, w.heard)
 	}
 }
 

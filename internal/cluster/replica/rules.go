@@ -1,11 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"coastpic/internal/cluster/log"
@@ -18,43 +18,113 @@ import (
 // which rules are in force, and a node with others serves nothing. Two kinds of record say so:
 //
 //   - The first founding record of a log sets its rules and its first sites. Later ones are ignored.
-//   - A restart record sets new rules, under which every replica begins the sector anew, from the record's handover. It
-//     is written once a majority of the replicas have the same new rules, by the replica that has the newest handover:
-//     one that still runs the old rules, if there is any. So an upgrade, or a coast file with other bounds, takes
-//     effect when most nodes have been restarted with it, and one wrongly set up node changes nothing.
+//   - An announcement sets new rules from the end of its stretch: see sector.Succession. It is logged once a majority of the
+//     replicas wait with the same new rules. So an upgrade, or a coast file with other bounds, takes effect when most
+//     nodes have been restarted with it, and one wrongly set up node changes nothing.
 
 const (
-	// How long a replica waits for a checkpoint before it asks for a restart, and before it looks again.
-	restartAfter   = 2 * time.Second
+	// How long a replica waits for a snapshot before it announces its rules, and before it looks again.
+	announceAfter  = time.Second
 	lookAgainAfter = 4 * time.Second
-	// While other rules run there is none to find, but the look also fetches the history that a restart will need.
-	lookAgainAnywayAfter      = 30 * time.Second
-	proposeWithin, partWithin = 3 * time.Second, 15 * time.Second
-	// The old rules give way this far into a second: just after a final, and long before the next cut.
-	giveWayAtMs = 700
+	// While other rules run there is none to find, but the look also fetches the history that the new ones will need.
+	lookAgainAnywayAfter       = 10 * time.Second
+	proposeWithin, pieceWithin = 3 * time.Second, 15 * time.Second
+	// leftoversWithin is how long the step from an earlier release waits for a node that is down, which may have files that no other has.
+	leftoversWithin = 30 * time.Second
 )
 
-var errLookAgain = errors.New("time to look for a checkpoint again")
+var (
+	errLookAgain = errors.New("time to look for a snapshot again")
+	errBegin     = errors.New("this node's rules begin")
+)
 
-// obey acts on a rules record.
+// Earlier knows the releases before snapshots, which kept some of their state in loose files.
+type Earlier interface {
+	Made(rules string) bool
+	// Leftovers returns this node's files of a sector, as records.
+	Leftovers(id string) ([]sector.Record, error)
+}
+
+// obey comes before each record is applied.
 func (f *follower) obey(ctx context.Context, entry log.Entry, record sector.Record) error {
-	rules, restart := strings.CutPrefix(record.Rules, sector.RestartPrefix)
-	if !restart && f.status().Phase != Founding {
-		return nil
+	announcement, changed := f.succession.Read(entry.StampMs, record)
+	if f.state == nil && !changed {
+		f.awaited.Store(new(f.succession))
 	}
 	switch {
-	case rules != f.rules:
+	case changed:
+		return f.changeRules(ctx, entry, announcement)
+	case !record.Founds() || f.status().Phase != Founding:
+	case record.Rules == f.rules:
+		f.rule(f.rules, CatchingUp, "replaying the log")
+	default:
 		f.state = nil
-		f.rule(rules, Waiting, differentRules(rules, f.rules).Error())
-		return nil
-	case !restart:
-		f.rule(rules, CatchingUp, "replaying the log")
-		return nil
+		return f.wait(ctx, record.Rules)
 	}
-	f.clockMs.Store(0) // or it would seem to be current already
-	f.rule(rules, CatchingUp, "starting the sector anew under this node's rules")
-	var err error
-	f.state, err = f.memory.Restart(ctx, entry.Sequence, entry.StampMs, record)
+	return nil
+}
+
+// changeRules comes before the first record under new ones.
+func (f *follower) changeRules(ctx context.Context, first log.Entry, announcement sector.Record) error {
+	rules := announcement.Announced()
+	if f.state != nil && !announcement.Change.AtOnce {
+		if err := f.end(ctx, first, rules); err != nil {
+			return err
+		}
+	}
+	if f.state = nil; rules != f.rules {
+		return f.wait(ctx, rules)
+	}
+	before := f.status().InForce
+	f.applied.Store(first.Sequence) // so that the gateways take its word for the rules, and scans are logged in time
+	f.rule(rules, Succeeding, "the rules before are closing their history")
+	for {
+		err := f.memory.Follow(ctx, first.Sequence, f.otherRulesRun)
+		if err == nil {
+			return errBegin
+		}
+		f.rule(before, Succeeding, err.Error())
+		if f.logger.Error("this node's rules cannot begin yet", "error", err); !sleep.For(ctx, time.Second) {
+			return err
+		}
+	}
+}
+
+func (f *follower) end(ctx context.Context, first log.Entry, successor string) error {
+	f.rule(successor, Ending, "it closes the history of its rules, since others begin")
+	if held := f.state.Release(); len(held) > 0 {
+		if err := give(ctx, f.steps, stepsOf(held)); err != nil {
+			return err
+		}
+	}
+	return f.memory.End(ctx, first.Sequence, first.StampMs)
+}
+
+// wait has the replica follow the log under other rules.
+func (r *replica) wait(ctx context.Context, inForce string) error {
+	if r.Earlier != nil && r.Earlier.Made(inForce) && r.loggedLeftovers.Load() == nil {
+		if err := r.logLeftovers(ctx, inForce); err != nil {
+			return fmt.Errorf("logging the files of an earlier release: %w", err)
+		}
+	}
+	r.rule(inForce, Waiting, differentRules(inForce, r.rules).Error())
+	return nil
+}
+
+// logLeftovers first waits for the release's last replica to stop. That would give way to replicas that are Waiting,
+// and keep its own last tracks to itself.
+func (r *replica) logLeftovers(ctx context.Context, inForce string) error {
+	r.rule(inForce, Recovering, "the log is under an earlier release: start this program on every node")
+	for sleep.For(ctx, 2*gossipEvery) && r.otherRulesRun() {
+		continue
+	}
+	records, err := r.Earlier.Leftovers(r.id)
+	for i := 0; i < len(records) && err == nil; i++ {
+		err = r.append(ctx, records[i], pieceWithin)
+	}
+	if err = cmp.Or(err, ctx.Err()); err == nil {
+		r.loggedLeftovers.Store(new(time.Now()))
+	}
 	return err
 }
 
@@ -77,54 +147,70 @@ func (s *Set) OtherRules() (other Status, found bool) {
 
 // ruling brings a log under this node's rules, where that is allowed.
 type ruling struct {
-	*replica
+	*follower
 	since time.Time
 }
 
 // advance is called often while the replica is Founding or Waiting.
 func (r *ruling) advance(ctx context.Context, phase Phase) error {
-	if r.otherRulesRun() {
-		r.noteOthersRead(r.Log.NowMs() + unheardMs)
-	}
 	if r.behind(r.caughtUpMs()) != nil {
 		return nil // the answer may lie in the records still to be read
 	}
-	waited := time.Since(r.since)
-	switch {
-	case phase == Founding && r.majority(Founding):
-		r.begin(ctx)
-	case phase == Waiting && waited > restartAfter && r.majority(Waiting) && r.handsOver() && r.salvage(ctx):
-		if handover, ready := r.prepareHandover(ctx); ready {
-			r.propose(ctx, sector.RestartPrefix+r.rules, handover)
+	if phase == Founding {
+		if r.majority(Founding) {
+			r.begin(ctx)
 		}
-	case phase == Waiting && waited > lookAgainAfter && !r.otherRulesRun(), phase == Waiting && waited > lookAgainAnywayAfter:
+		return nil
+	}
+	switch waited, read := time.Since(r.since), r.awaited.Load(); {
+	case read != nil && waited > announceAfter && r.majority(Waiting) && r.announce(ctx, read):
+	case waited > lookAgainAfter && !r.otherRulesRun(), waited > lookAgainAnywayAfter:
 		return errLookAgain
 	}
 	return nil
 }
 
-// prepareHandover returns a restart record's handover, once it has logged any parts of it. That takes time, in which
-// another replica may restart the sector.
-func (r *replica) prepareHandover(ctx context.Context) (handover []byte, ready bool) {
-	before := r.status()
-	parts, handover := sector.SplitHandover(r.updatedHandover(), r.clockMs.Load())
-	for _, part := range parts {
-		if err := r.append(ctx, part, partWithin); err != nil {
-			r.logger.Warn("could not log a part of the handover", "error", err)
-			return nil, false
-		}
+// announce reports whether that has been done, or is about to be. If not, the replica's status says why.
+func (r *ruling) announce(ctx context.Context, read *sector.Succession) bool {
+	const firstFinalMs = 500 // into a stretch. After that, rules that end in it leave a snapshot with every track
+	running := r.otherRulesRun()
+	if !read.Takes(!running) || r.clockMs.Load() < read.StretchMs()+firstFinalMs {
+		return true
 	}
-	after := r.status()
-	return handover, after.Phase == before.Phase && after.InForce == before.InForce
+	standIn, err := r.memory.CanFollow(ctx, r.status().InForce, running)
+	if err = cmp.Or(err, r.checkLeftovers()); err != nil {
+		if err.Error() != r.status().Reason && ctx.Err() == nil {
+			r.logger.Warn("this node's rules cannot be announced yet", "because", err)
+		}
+		r.move(Waiting, Waiting, err.Error())
+		sleep.For(ctx, announceAfter)
+		return false
+	}
+	r.propose(ctx, sector.Announce(r.rules, sector.Change{StretchMs: read.StretchMs(), AtOnce: !running, StandIn: standIn}))
+	return true
 }
 
-func (r *replica) propose(ctx context.Context, text string, handover []byte) {
-	record := sector.Record{Rules: text, Sites: r.sites.homedIn(r.index), Zones: r.Layout().Coast.Zones, Handover: handover}
+func (r *ruling) checkLeftovers() error {
+	if logged := r.loggedLeftovers.Load(); logged == nil || time.Since(*logged) > leftoversWithin {
+		return nil
+	}
+	statuses := r.Statuses(r.index)
+	for _, node := range r.placement(r.index).Replicas {
+		if !slices.ContainsFunc(statuses, func(s Status) bool { return s.Node == node && s.Rules == r.rules && s.Phase == Waiting }) {
+			return fmt.Errorf("%s may have tracks and alerts from before the upgrade: start this program there", node)
+		}
+	}
+	return nil
+}
+
+// propose logs a record of rules, with what the sector is to begin with if it has nothing else.
+func (r *replica) propose(ctx context.Context, record sector.Record) {
+	record.Sites, record.Zones, record.Divisions = r.sites.homedIn(r.index), r.Layout().Coast.Zones, sector.DivisionsOf(r.Layout(), r.index)
 	record.Others = slices.DeleteFunc(r.Coast().Sites, func(site coast.Site) bool { return slices.Contains(record.Sites, site) })
 	if err := r.append(ctx, record, proposeWithin); err != nil {
 		r.logger.Warn("could not log the rules", "error", err)
 	} else {
-		r.logger.Info("logged the rules", "rules", text, "handover_bytes", len(handover))
+		r.logger.Info("logged the rules", "rules", record.Rules)
 	}
 	sleep.For(ctx, 200*time.Millisecond) // for the follower to read it
 }
@@ -138,67 +224,16 @@ func (r *ruling) majority(phase Phase) bool {
 		case s.Rules != r.rules:
 		case s.Phase == phase:
 			alike++
-		case s.Phase == CatchingUp || s.Phase == Current:
+		case s.Phase == CatchingUp || s.Phase == Current || s.Phase == Succeeding:
 			return false
 		}
 	}
 	return alike > len(r.placement(r.index).Replicas)/2
 }
 
-// handsOver picks one replica, so that a sector is not restarted once for each.
-func (r *replica) handsOver() bool {
-	var best Status
-	for _, s := range r.Statuses(r.index) {
-		if s.Phase == Current && s.HandoverMs != 0 {
-			return s.Node == r.Node
-		}
-		if s.Phase == Waiting && s.Rules == r.rules && (best.Node == "" || s.knowsUpToMs() > best.knowsUpToMs()) {
-			best = s
-		}
-	}
-	return best.Node == r.Node
-}
-
-func (s Status) knowsUpToMs() int64 {
-	if s.HandoverMs == 0 {
-		return 0
-	}
-	return max(s.HandoverMs, s.WatchedMs)
-}
-
 func (r *replica) otherRulesRun() bool {
 	return slices.ContainsFunc(r.Statuses(r.index), func(s Status) bool {
-		running := s.Phase == Current || s.Phase == CatchingUp
+		running := s.Phase == Current || s.Phase == CatchingUp || s.Phase == Ending
 		return running && s.Rules != r.rules
 	})
-}
-
-// successor returns the rules with which a majority of the replicas wait at the end of the log, if this one is current.
-func (r *replica) successor() string {
-	if !r.current() {
-		return ""
-	}
-	votes := map[string]int{}
-	for _, s := range r.Statuses(r.index) {
-		if s.Rules == r.rules || s.Phase != Waiting || s.LagMs > r.caughtUpMs() {
-			continue
-		}
-		if votes[s.Rules]++; votes[s.Rules] > len(r.placement(r.index).Replicas)/2 {
-			return s.Rules
-		}
-	}
-	return ""
-}
-
-// giveWay hands over to new rules. They make the cuts after the restart record, so its tick first makes any that is due.
-func (r *replica) giveWay(ctx context.Context) {
-	for sleep.For(ctx, time.Duration(1000-(r.Log.NowMs()-giveWayAtMs)%1000)*time.Millisecond) {
-		rules := r.successor()
-		if rules == "" || !r.handsOver() {
-			continue
-		}
-		if handover, ready := r.prepareHandover(ctx); ready && r.append(ctx, sector.Record{}, tickLimit) == nil {
-			r.propose(ctx, sector.RestartPrefix+rules, handover)
-		}
-	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -31,8 +32,8 @@ type Show interface {
 
 // Config is what a Set needs.
 type Config struct {
-	Node string
-	Dir  string // for the handovers
+	Node  string
+	Rules string // if not sector.Rules of the layout
 	Atlas
 	// HearForks is given the divisions that a replica of a sector knows of. It is optional.
 	HearForks func(index int, told []sector.Fork)
@@ -41,14 +42,11 @@ type Config struct {
 	// InStorm says whether sites are sending this node far more than it can take. Optional.
 	InStorm func() bool
 
-	Log    Log
-	Show   Show
-	Queue  *deadline.Queue
-	Memory func(index int) Memory
-	// Salvage makes a handover from a sector's history, or returns nil if that has none. Optional.
-	Salvage func(ctx context.Context, index int) ([]byte, error)
-	// Latest returns the newest picture of a region that any replica has shown. It is needed if Salvage is given.
-	Latest  func(ctx context.Context, region int) (*api.Picture, error)
+	Log     Log
+	Show    Show
+	Queue   *deadline.Queue
+	Memory  func(index int) Memory
+	Earlier Earlier // optional
 	Metrics prometheus.Registerer
 	Logger  *slog.Logger
 }
@@ -81,7 +79,7 @@ func NewSet(config Config) *Set {
 		config.InStorm = func() bool { return false }
 	}
 	s := &Set{
-		Config: config, began: time.Now(), rules: sector.Rules(config.Layout()), questions: make(chan struct{}, questionsAtOnce),
+		Config: config, began: time.Now(), rules: cmp.Or(config.Rules, sector.Rules(config.Layout())), questions: make(chan struct{}, questionsAtOnce),
 		replicas: make([]atomic.Pointer[replica], len(config.Layout().Regions)), // the most sectors that there can be
 	}
 	s.placements.Store(&map[string]log.State{})
@@ -152,7 +150,6 @@ func (s *Set) belongsHere(index int) bool {
 func (s *Set) serve(ctx context.Context, index int) error {
 	id := s.idOf(index)
 	r := &replica{Set: s, index: index, id: id, memory: s.Memory(index), logger: s.Logger.With("sector", id), phase: Recovering}
-	r.news, r.beganMs = newsIn(s.Dir, id), s.NowMs()
 	stop, err := s.listen(map[string]nats.MsgHandler{s.answerSubject(index): r.answerQuestion})
 	if err != nil {
 		return err

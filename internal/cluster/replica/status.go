@@ -15,6 +15,8 @@ const (
 	Recovering Phase = "recovering"  // looking for a checkpoint, or for its log
 	Founding   Phase = "founding"    // reading a new log, which names no rules yet
 	Waiting    Phase = "waiting"     // the log is under other rules, or there is no checkpoint to be had
+	Ending     Phase = "ending"      // its rules have ended, and it closes their history
+	Succeeding Phase = "succeeding"  // its rules begin once that is done
 	CatchingUp Phase = "catching_up" // behind the present, so it shows nothing
 	Current    Phase = "current"
 	StoodDown  Phase = "stood_down" // it computed a picture that differs from the majority's
@@ -33,13 +35,8 @@ type Status struct {
 	LagMs   int64  `json:"lag_ms"`   // the age of that record
 	FinalMs int64  `json:"final_ms"` // the time of the newest final that it has computed
 	// PictureMs is the time of its newest revision 0, and Stalled says why its pictures are not advancing.
-	PictureMs  int64  `json:"picture_ms"`
-	Stalled    string `json:"stalled"`
-	HandoverMs int64  `json:"handover_ms"` // the log's clock at the newest handover that it could give to new rules
-	// WatchedMs is the last second whose alerts it could add to that.
-	WatchedMs int64 `json:"watched_ms,omitempty"`
-	// OthersReadMs, while it waits, is the log's clock beyond which no replica has run the rules in force.
-	OthersReadMs int64 `json:"others_read_ms,omitempty"`
+	PictureMs int64  `json:"picture_ms"`
+	Stalled   string `json:"stalled"`
 	// Passed is nil until it has made a cut.
 	Passed *Passed `json:"passed,omitempty"`
 
@@ -55,8 +52,8 @@ func (r *replica) status() Status {
 	defer r.mu.Unlock()
 	s := Status{
 		Node: r.Node, Sector: r.id, SentMs: r.Log.NowMs(), Phase: r.phase, Reason: r.reason, Rules: r.rules, InForce: r.inForce,
-		Applied: r.applied.Load(), HandoverMs: r.handoverMs(), Stalled: r.stall(), Delivered: r.outbox.marks(),
-		WatchedMs: r.notedMs.Load(), OthersReadMs: r.othersReadMs, LeaptMs: r.leaptMs.Load(), Resting: r.resting.Load(),
+		Applied: r.applied.Load(), Stalled: r.stall(), Delivered: r.outbox.marks(),
+		LeaptMs: r.leaptMs.Load(), Resting: r.resting.Load(),
 		Passed: r.passed.Load(),
 	}
 	s.PictureMs, _ = r.firsts.read()

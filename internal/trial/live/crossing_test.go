@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"coastpic/api"
-	"coastpic/internal/cluster/archive/crossing/crossingtest"
+	"coastpic/internal/migrate/crossing/crossingtest"
 	"coastpic/internal/trial/rig"
 )
 

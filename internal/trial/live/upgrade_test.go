@@ -39,7 +39,7 @@ func must[T any](value T, err error) T {
 // otherRules builds the program with testdata/other_rules.go in its sector, under another number.
 func otherRules(t *testing.T) (program string) {
 	sector := must(filepath.Abs("../../sector"))
-	numbered := filepath.Join(sector, "checkpoint.go")
+	numbered := filepath.Join(sector, "rules.go")
 	return rig.BuildWith(t, map[string][]byte{
 		filepath.Join(sector, "other_rules.go"): must(os.ReadFile("testdata/other_rules.go")),
 		numbered:                                regexp.MustCompile(`const algorithm = `).ReplaceAll(must(os.ReadFile(numbered)), []byte("${0}1000 + ")),
@@ -88,6 +88,7 @@ func startWithout(t *testing.T, whole coast.Coast) *rig.Cluster {
 		rig.WriteCoast(t, filepath.Join(c.Dir, n.Name, "coast.json"), other)
 	}
 	c.Restart(0, 1, 2)
+	coastpic(t, "found", "--cluster", c.Dir)
 	c.AwaitReady(0, 1, 2)
 	return c
 }
@@ -175,15 +176,15 @@ func TestAllSurvivesAnUpgradeOfEveryNodeAtOnceAndThenAStepThatPanics(t *testing.
 	traffic := startTraffic(t, c)
 	administer(t, c, http.MethodPut, "/v1/zones/south", southernZone)
 	var alert api.Alert
-	rig.Await(t, "an alert, and a handover that has it", func() error {
+	rig.Await(t, "an alert, and a snapshot that has it", func() error {
 		for _, alert = range decode[lists](t, c.Get(0, "/v1/alerts")).Alerts {
-			if kept, err := os.Stat(filepath.Join(c.Nodes[0].DataDir, "handover", "s1.json.gz")); err == nil && kept.ModTime().UnixMilli() > alert.RaisedMs+3000 {
+			if must(filepath.Glob(filepath.Join(c.Nodes[0].DataDir, "history", "s1", "*", fmt.Sprint((alert.RaisedMs+3000)/15_000*15_000, ".seal")))) != nil {
 				return nil
 			}
 		}
 		return os.ErrNotExist
 	})
-	// These are in no handover yet.
+	// These are in no snapshot yet.
 	added := decode[node.PutSite](t, administer(t, c, http.MethodPut, "/v1/sites/added", `{"kind": "radar", "lat": 50.3, "lon": 0.3, "range_m": 60000}`))
 	administer(t, c, http.MethodPut, "/v1/tracks/"+alert.Tracks[0]+"/note", `{"text": "hailed on 16"}`)
 	administer(t, c, http.MethodPost, "/v1/alerts/"+alert.ID+"/acknowledge", "")
@@ -250,7 +251,7 @@ func TestAllSurvivesAnUpgradeOfEveryNodeAtOnceAndThenAStepThatPanics(t *testing.
 	}
 	fused := fuseExport(t, c, program)
 	sameState := func(a, b api.Track) bool { return a.State == b.State }
-	byPlace := func(a, b api.Track) int { return cmp.Compare(a.Lat, b.Lat) } // the ids came with the handover, which is not exported
+	byPlace := func(a, b api.Track) int { return cmp.Compare(a.Lat, b.Lat) } // the ids came with the snapshot, which is not exported
 	slices.SortFunc(served.Tracks, byPlace)
 	if slices.SortFunc(fused[skippedMs], byPlace); fused[poisonedMs] != nil || !slices.EqualFunc(fused[skippedMs], served.Tracks, sameState) {
 		t.Errorf("fuse makes %v of the second that panicked, and after the skip %v for %v", fused[poisonedMs], fused[skippedMs], served.Tracks)

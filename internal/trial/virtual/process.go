@@ -3,11 +3,15 @@ package virtual
 import (
 	"context"
 	"errors"
+	"io"
+	"strings"
 	"time"
 
 	"github.com/nats-io/nats.go"
 
+	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/host"
+	"coastpic/internal/cluster/node"
 )
 
 // Process is what a program is given to run on.
@@ -88,4 +92,18 @@ func (p *process) end(then func()) {
 			then()
 		}
 	})
+}
+
+// Program is a file that holds only the process's edition, which is all that tells two simulated programs apart.
+func (p *process) Program() (io.ReadCloser, error) {
+	return io.NopCloser(strings.NewReader(p.edition)), nil
+}
+
+// Run has a kept program finish its records, which is all that a node runs one for.
+func (p *process) Run(ctx context.Context, program string, args []string, input io.Reader) error {
+	edition, err := disk.ReadFile(program)
+	if err != nil {
+		return err
+	}
+	return node.FinishRecords(ctx, args[len(args)-1], string(edition), input)
 }

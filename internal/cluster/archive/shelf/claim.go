@@ -9,7 +9,7 @@ import (
 	"coastpic/internal/cluster/disk"
 )
 
-// A stretch is known to be of this history by the chain. The unsealed tracks, the bookmark and the rolls are on no chain,
+// A stretch is known to be of this history by the chain. The bookmark and the rolls are on no chain,
 // so the shelf notes which cluster made them.
 
 // Claim deletes those files if another cluster made them, and notes that they are now this one's.
@@ -25,7 +25,7 @@ func (s *Shelf) Claim(cluster string) error {
 	}
 	if unreadable == nil {
 		// The note goes too. If the new one cannot be written, it must not be there to disown what this cluster then makes.
-		for _, file := range []File{UnsealedFile, PagesDir, BookmarkFile, rollsDir, clusterFile} {
+		for _, file := range []File{BookmarkFile, rollsDir, clusterFile} {
 			if err := disk.RemoveAll(filepath.Join(s.dir, string(file))); err != nil {
 				return err
 			}

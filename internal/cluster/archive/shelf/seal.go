@@ -29,6 +29,8 @@ var ErrDamaged = errors.New("missing or damaged")
 type Seal struct {
 	Sector        string `json:"sector"`
 	Rules         string `json:"rules"`                // the coast and algorithm that made its checkpoints
+	Successor     string `json:"successor,omitempty"`  // the rules that begin in it or after it, if any do
+	JoinedMs      int64  `json:"joined_ms,omitempty"`  // if in it, the cuts up to then were of the rules before
 	StartMs       int64  `json:"start_ms"`             // names the stretch
 	PreviousMs    int64  `json:"previous_ms"`          // the stretch before it; 0 at the start of the log
 	AfterLoss     bool   `json:"after_loss,omitempty"` // the records between the two were lost on every node
@@ -97,6 +99,17 @@ func NewCheckpoint(timeMs int64, state []byte) Checkpoint {
 
 // State returns the bytes that the checkpoint was made from.
 func (c Checkpoint) State() ([]byte, error) { return unpacker.DecodeAll(c.packed, nil) }
+
+// RulesAfter returns those that are in force at the record after the stretch.
+func (s *Seal) RulesAfter() string { return cmp.Or(s.Successor, s.Rules) }
+
+// RulesAt returns those that made the cut of some time, which is in the stretch or just after it.
+func (s *Seal) RulesAt(cutMs int64) string {
+	if cutMs > min(s.ClockMs, cmp.Or(s.JoinedMs, s.ClockMs)) {
+		return s.RulesAfter()
+	}
+	return s.Rules
+}
 
 // Tables returns the stretch's Parquet files.
 func (s *Seal) Tables() map[File]Part {

@@ -25,17 +25,13 @@ type File string
 
 // The files.
 const (
-	TableFile  File = ".parquet"
-	TracksFile File = "tracks"
-	SealFile   File = ".seal"
-	LedgerFile File = ".ledger"
-	// UnsealedFile is of no one stretch. It has the tracks that a program had not yet sealed when it stopped.
-	UnsealedFile File = "unsealed.tracks"
-	VerdictsFile File = "unsealed.verdicts" // likewise
+	TableFile    File = ".parquet"
+	TracksFile   File = "tracks"
+	SealFile     File = ".seal"
+	LedgerFile   File = ".ledger"
 	BookmarkFile File = "bookmark"
-	// PagesDir has the unsealed tracks too, for a program that is killed.
-	PagesDir File = "pages"
-	PageFile File = "page" // one of those, named by its first cut
+	// RemainsFile has what earlier rules made of the open stretch.
+	RemainsFile File = "remains"
 	// BeginningFile says from when the shelf should have every stretch.
 	BeginningFile File = "beginning"
 	clusterFile   File = "cluster"
@@ -60,10 +56,8 @@ func At(dir string) *Shelf { return &Shelf{dir: dir} }
 func (s *Shelf) Path(startMs int64, file File) string {
 	name, dir := strconv.FormatInt(startMs, 10), s.keeper(startMs).dir
 	switch file {
-	case UnsealedFile, VerdictsFile, BookmarkFile, PagesDir, BeginningFile, clusterFile:
+	case BookmarkFile, RemainsFile, BeginningFile, clusterFile:
 		return filepath.Join(s.dir, string(file))
-	case PageFile:
-		return filepath.Join(s.dir, string(PagesDir), name)
 	case LedgerFile:
 		return filepath.Join(dir, ledgerDir, name+string(file))
 	case TracksFile:

@@ -19,14 +19,6 @@ func (s *Shelf) PutSummed(file File, write func(io.Writer) error) error {
 	return s.replace(file, summed(write))
 }
 
-// PutUnsealed replaces the UnsealedFile, which has a checksum of its own.
-func (s *Shelf) PutUnsealed(content []byte) error {
-	return s.replace(UnsealedFile, func(to io.Writer) error {
-		_, err := to.Write(content)
-		return err
-	})
-}
-
 func summed(write func(io.Writer) error) func(io.Writer) error {
 	return func(to io.Writer) error {
 		sum := crc32.NewIEEE()

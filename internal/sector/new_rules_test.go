@@ -1,10 +1,7 @@
 package sector_test
 
 import (
-	"bytes"
-	"compress/gzip"
 	"fmt"
-	"os"
 	"slices"
 	"testing"
 
@@ -107,14 +104,20 @@ func TestASkipLeavesEveryReplicaTheSameAlertsAboutASilentSite(t *testing.T) {
 	}
 }
 
-// takeOver does as a replica does at a restart record.
-func takeOver(entries []logEntry, second float64, handover []byte) (*sector.Sector, []*sector.Cut) {
-	s := must(sector.TakeOver(halvedCoast(), 0, milliseconds(second), sector.Record{Handover: handover}))
+// underNewRules opens a snapshot as it is stored, without its cache, and replays a log.
+func underNewRules(layout *coast.Layout, index int, snapshot sector.Snapshot, entries []logEntry) (*sector.Sector, []*sector.Cut) {
+	s := must(sector.Open(layout, index, sector.Snapshot{Lasting: must(sector.ParseSnapshot(snapshot.Bytes())).Lasting}))
 	_, fromMs := s.ReplayFromMs()
 	return s, replay(s, entries, fromMs)
 }
 
-func TestNewRulesCarryOnFromAHandoverAndTheActsSince(t *testing.T) {
+// upgrade replaces one of the sectors by one that has opened the final of some second.
+func (p *pair) upgrade(index int, finalS float64) (cuts []*sector.Cut) {
+	p.sectors[index], cuts = underNewRules(p.layout, index, cutAt(p.cuts[index], finalS, sector.FinalRevision).LastSnapshot(), p.logs[index])
+	return cuts
+}
+
+func TestNewRulesCarryOnFromASnapshotAndTheActsSince(t *testing.T) {
 	layout, events := halvedCoast(), map[int]sector.Record{
 		5: putSite("1", newcomer), 6: actOn("2", api.Quarantine, newcomer.ID), 7: limit("3", "b", api.Limits{Reports: 77}),
 		200: limit("4", "a", api.Limits{Crowd: 66}),
@@ -122,7 +125,7 @@ func TestNewRulesCarryOnFromAHandoverAndTheActsSince(t *testing.T) {
 	old := replay(sector.New(layout, 0), steadyLog(200, events), 0)
 	events[201] = noteOn(idsOf(cutAt(old, 190, 0))[0], 190)
 	entries := steadyLog(390, events)
-	s, cuts := takeOver(entries, 350, cutAt(old, 188, sector.FinalRevision).Handover())
+	s, cuts := underNewRules(layout, 0, cutAt(old, 188, sector.FinalRevision).Snapshot(), entries)
 	for _, after := range []*sector.Cut{cutAt(cuts, 350, 0), cutAt(cuts, 389, 0), cutAt(cuts, 340, sector.FinalRevision), cutAt(cuts, 375, sector.FinalRevision)} {
 		checkCarriedOn(t, cutAt(old, 190, 0), after)
 	}
@@ -139,9 +142,9 @@ func TestNewRulesCarryOnFromAHandoverAndTheActsSince(t *testing.T) {
 
 func TestNewRulesRaiseTheSameAlertsHoweverFarBackTheyReplay(t *testing.T) {
 	entries := slices.DeleteFunc(steadyLog(90, map[int]sector.Record{}), func(e logEntry) bool { return e.record.Scan != nil && e.stampMs > milliseconds(30) })
-	handover := cutAt(replay(sector.New(halvedCoast(), 0), entries, 0), 39, sector.FinalRevision).Handover()
+	snapshot := cutAt(replay(sector.New(halvedCoast(), 0), entries, 0), 39, sector.FinalRevision).LastSnapshot()
 	raised := func(fromSecond float64) string {
-		s := must(sector.TakeOver(halvedCoast(), 0, milliseconds(50), sector.Record{Handover: handover}))
+		s := must(sector.Open(halvedCoast(), 0, snapshot))
 		watch, _ := cutAt(replay(s, entries, milliseconds(fromSecond)), 89, 0).Watch()
 		return asJSON(watch.Raised)
 	}
@@ -165,7 +168,7 @@ func TestNewRulesDoNotTrustASiteThatWasFoundWrong(t *testing.T) {
 		entries = append(entries, logEntry{stampMs: milliseconds(now + 0.5)})
 	}
 	old := replay(sector.New(halvedCoast(), 0), entries, 0)
-	_, cuts := takeOver(entries, 60, cutAt(old, 44, sector.FinalRevision).Handover())
+	_, cuts := underNewRules(halvedCoast(), 0, cutAt(old, 44, sector.FinalRevision).LastSnapshot(), entries)
 	first := cutAt(cuts, 63, 0)
 	if len(idsOf(first)) != 8 {
 		t.Fatalf("the ids are %v", idsOf(first))
@@ -179,22 +182,6 @@ func TestNewRulesDoNotTrustASiteThatWasFoundWrong(t *testing.T) {
 	}
 }
 
-// The file stands for every program that has been released. It must never be written again.
-func TestTheFirstFormOfHandoverIsStillRead(t *testing.T) {
-	var packed bytes.Buffer
-	zipped := gzip.NewWriter(&packed)
-	must(zipped.Write(must(os.ReadFile("testdata/handover.json"))))
-	must(0, zipped.Close())
-	s, cuts := takeOver(steadyLog(60, map[int]sector.Record{}), 50, packed.Bytes())
-	last, terms := cutAt(cuts, 59, 0), s.Sites().Terms()
-	watch, _ := last.Watch()
-	got := fmt.Sprintln(idsOf(last), terms[1].Limits.Reports, terms[2].Standing,
-		watch.Raised[0].ID, watch.Raised[0].EndedMs, watch.Notes(alerts.Now)[0].Text, watch.Zones(alerts.Now)[0].ID)
-	if want := "[033TQDM7 N2FZSXF7 N5JZNH53 W8RHW4YV] 77 quarantined JYSAVXE2XG 0 board her z\n"; got != want {
-		t.Errorf("got %s, not %s", got, want)
-	}
-}
-
 // Every node is stopped at second 30.7, and the new rules begin 20 s later.
 func TestTheLastSecondsBeforeEveryNodeIsStoppedForAnUpgradeGetTheirFinals(t *testing.T) {
 	var entries []logEntry
@@ -203,7 +190,7 @@ func TestTheLastSecondsBeforeEveryNodeIsStoppedForAnUpgradeGetTheirFinals(t *tes
 	}
 	entries = withEveryTick(entries, 30.7)
 	last := cutAt(replay(sector.New(smallCoast(), 0), entries, 0), 20, sector.FinalRevision)
-	s := must(sector.TakeOver(smallCoast(), 0, milliseconds(50.7), sector.Record{Handover: last.Handover()}))
+	s := must(sector.Open(smallCoast(), 0, last.LastSnapshot()))
 	cuts := replay(s, append(entries, logEntry{stampMs: milliseconds(52)}), 0)
 	if !slices.ContainsFunc(cuts, func(c *sector.Cut) bool { return c.Final && c.TimeMs == milliseconds(25) }) {
 		t.Error("second 25 has accepted reports, and no final under either rules")
@@ -220,9 +207,7 @@ func TestTheFirstPictureAfterAnUpgradeHasWhatClosedJustBeforeIt(t *testing.T) {
 		return nil
 	}
 	f.run(30)
-	f.sector = must(sector.TakeOver(f.layout, 0, milliseconds(30.3), sector.Record{Handover: f.final.Handover()}))
-	_, fromMs := f.sector.ReplayFromMs()
-	replay(f.sector, f.log, fromMs)
+	f.upgrade()
 	f.second++
 	f.run(5)
 	f.trackOf("ais", "moored")
@@ -233,7 +218,7 @@ func TestATakeOverUnderOtherBoundsKeepsADivisionThatTheNodeHasNotHeardOf(t *test
 	p := dividedPair(t)
 	wider := halvedCoast().Coast
 	wider.Bounds.North++
-	s := must(sector.TakeOver(coast.NewLayout(wider), 0, milliseconds(75), sector.Record{Handover: cutAt(p.cuts[0], 55, sector.FinalRevision).Handover()}))
+	s := must(sector.Open(coast.NewLayout(wider), 0, cutAt(p.cuts[0], 55, sector.FinalRevision).LastSnapshot()))
 	if s.Apply(milliseconds(75), sector.Record{}); !slices.Equal(s.Divisions(), p.layout.Divisions) {
 		t.Errorf("it has passed %+v", s.Divisions())
 	}

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"testing"
 
-	"coastpic/internal/cluster/archive/crossing/crossingtest"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/coast"
+	"coastpic/internal/migrate/crossing/crossingtest"
 )
 
 const beginMs = 1_800_000_000_000

@@ -7,51 +7,12 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
-func TestNewRulesCutOnlyTheFinalsThatTheOldCannotHaveServed(t *testing.T) {
-	var entries []logEntry
-	for second := range 31 {
-		entries = append(entries, scanEntry("a", float64(second), "1,ve=2"))
-	}
-	entries = withEveryTick(entries, 30.7)
-	old := cutAt(replay(sector.New(smallCoast(), 0), entries, 0), 5, sector.FinalRevision)
-	for second := 34.0; second < 38; second += 0.5 { // the replicas that wait tick too
-		entries = append(entries, logEntry{stampMs: milliseconds(second)})
-	}
-	for name, c := range map[string]struct {
-		stoppedMs int64
-		first     float64
-	}{
-		"nobody read those ticks":     {milliseconds(30.7), 21},
-		"somebody read the first few": {milliseconds(35.7), 26},
-		"it is not known who did":     {0, 28},
-		"scans were logged later":     {milliseconds(25), 20},
-	} {
-		handover := must(sector.Updated(old.Handover(), nil, c.stoppedMs))
-		s := must(sector.TakeOver(smallCoast(), 0, milliseconds(38.7), sector.Record{Handover: handover}))
-		_, fromMs := s.ReplayFromMs()
-		wantedMs := milliseconds(c.first)
-		for _, cut := range replay(s, append(slices.Clip(entries), logEntry{stampMs: milliseconds(39.6)}), fromMs) {
-			if !cut.Final {
-				continue
-			}
-			if cut.TimeMs != wantedMs || !slices.Equal(idsOf(cut), idsOf(old)) {
-				t.Fatalf("if %s, the final of %d has %v, where that of %d should have %v", name, cut.TimeMs-epochMs, idsOf(cut), wantedMs-epochMs, idsOf(old))
-			}
-			wantedMs += 1000
-		}
-		if wantedMs != milliseconds(30) {
-			t.Errorf("if %s, the finals end before %d", name, wantedMs-epochMs)
-		}
-	}
-}
-
-// One vessel crosses a zone, a new one stays in another, and one calls for help, all after the handover.
-func TestAlertsAfterTheHandoverKeepTheirIDsAndAcknowledgements(t *testing.T) {
-	for _, notedUpTo := range []int{0, 26, 30, 60} { // an earlier program notes none, and a power cut takes the last
+// One vessel crosses a zone, a new one stays in another, and one calls for help, about when the cache is dropped.
+func TestAlertsAroundAnUpgradeKeepTheirIDsAndAcknowledgements(t *testing.T) {
+	for _, dropS := range []int{20, 26, 30, 36} {
 		f := newDuty(t)
 		f.reports = func(site string, second int) []api.Report {
 			switch {
@@ -68,11 +29,10 @@ func TestAlertsAfterTheHandoverKeepTheirIDsAndAcknowledgements(t *testing.T) {
 		f.act(api.PutZone, api.Operation{Zone: boxZone("range", 0, -500, 50, 500)})
 		f.act(api.PutZone, api.Operation{Zone: boxZone("field", 0, 2500, 5000, 3500)})
 		f.run(18)
-		handover := f.final.Handover()
-		var news []sector.Supplement
+		last := f.final
 		for f.second < 36 {
-			if f.run(1); f.second <= notedUpTo {
-				news = append(news, f.live.SupplementAfter(f.live.TimeMs-1000))
+			if f.run(1); f.second <= dropS {
+				last = f.final
 			}
 		}
 		f.act(api.Acknowledge, api.Operation{Alert: f.alerts(api.AlertZone)[0].ID})
@@ -85,9 +45,9 @@ func TestAlertsAfterTheHandoverKeepTheirIDsAndAcknowledgements(t *testing.T) {
 		}
 		before := listed()
 		f.second = 50
-		f.takeOver(must(sector.Updated(handover, news, 0)))
+		f.takeOver(last.LastSnapshot())
 		if f.run(20); len(before) != 3 || !slices.Equal(listed(), before) {
-			t.Errorf("with notes up to second %d, the alerts were\n%v\nand are\n%v", notedUpTo, before, listed())
+			t.Errorf("with a drop in second %d, the alerts were\n%v\nand are\n%v", dropS, before, listed())
 		}
 	}
 }
@@ -112,17 +72,8 @@ func TestANoteOnAVesselWithoutAnMMSIIsOnItAfterARestoreUnderNewRules(t *testing.
 		f.run(8)
 		f.act(api.PutNote, api.Operation{Text: "board her", Tracks: []api.Sighting{{ID: f.trackOf("a", "1").ID}}})
 		f.run(42)
-		checkpoint := f.final.Checkpoint()
-		handover := must(sector.NameNoted(must(sector.Salvage(checkpoint)), checkpoint, func(_, _ int64, show func(*api.Scan)) error {
-			for _, entry := range f.log {
-				if entry.record.Scan != nil {
-					show(entry.record.Scan)
-				}
-			}
-			return nil
-		}))
 		f.second = 600
-		f.takeOver(handover)
+		f.takeOver(f.final.Snapshot())
 		f.run(20)
 		holder := f.watch().Notes(alerts.Now)[0].Track
 		if onIt := holder == f.trackOf("b", "8").ID; onIt != c.wanted || holder == f.trackOf("b", "9").ID {
@@ -131,8 +82,7 @@ func TestANoteOnAVesselWithoutAnMMSIIsOnItAfterARestoreUnderNewRules(t *testing.
 	}
 }
 
-// A new watch takes every dark vessel for a young one, and would pass it over for longer than the epilogue lasts.
-func TestAnAlertOfTheOneStepAfterTheHandoverOutlastsAnUpgrade(t *testing.T) {
+func TestAnAlertOfTheOneStepAfterTheSnapshotOutlastsAnUpgrade(t *testing.T) {
 	f := newDuty(t)
 	f.reports = func(site string, second int) []api.Report {
 		if isRadar(site) && second <= 20 {
@@ -141,27 +91,27 @@ func TestAnAlertOfTheOneStepAfterTheHandoverOutlastsAnUpgrade(t *testing.T) {
 		return nil
 	}
 	f.run(20)
-	handover := f.final.Handover()
+	snapshot := f.final.LastSnapshot()
 	f.act(api.PutZone, api.Operation{Zone: boxZone("range", -500, -500, 500, 500)})
 	f.run(1)
 	before := f.alerts(api.AlertZone)
 	f.second = 60
-	f.takeOver(handover)
+	f.takeOver(snapshot)
 	if f.run(2); len(before) != 1 || len(f.alerts(api.AlertZone)) != 1 || f.alerts(api.AlertZone)[0].ID != before[0].ID {
 		t.Errorf("the alerts were %s, and are %s", asJSON(before), asJSON(f.alerts(api.AlertZone)))
 	}
 }
 
-// The handover is from before the division, and has an alert in the waters of each half.
+// The snapshot is from before the division, and has an alert in the waters of each half.
 func TestAnUpgradeJustAfterADivisionLeavesEachHalfOnlyItsOwnAlerts(t *testing.T) {
 	p := newPair(halvedCoast(), promptly)
 	p.apply(0, milliseconds(0), sector.Record{Act: &api.Act{ID: "divide", Kind: api.Divide, Sector: "s1"}})
 	beacons := parseReports(0, "west,e=-4000,mmsi=972000001", "east,e=4000,mmsi=972000002")
 	p.apply(0, milliseconds(0), sector.Record{Scan: &api.Scan{Site: "a", TimeMs: milliseconds(0), Tracks: beacons}})
 	p.sail(0, 35)
-	handover := cutAt(p.cuts[0], 10, sector.FinalRevision).Handover()
+	snapshot := cutAt(p.cuts[0], 10, sector.FinalRevision).LastSnapshot()
 	for index, entries := range p.logs {
-		s := must(sector.TakeOver(p.layout, index, milliseconds(40.7), sector.Record{Handover: handover}))
+		s := must(sector.Open(p.layout, index, snapshot))
 		_, fromMs := s.ReplayFromMs()
 		memory, _ := cutAt(replay(s, append(entries, logEntry{stampMs: milliseconds(41.2)}), fromMs), 41, 0).Watch()
 		if calls := slices.DeleteFunc(memory.Alerts(alerts.Now), func(a api.Alert) bool { return a.Kind != api.AlertDistress }); len(calls) != 1 {
@@ -170,9 +120,8 @@ func TestAnUpgradeJustAfterADivisionLeavesEachHalfOnlyItsOwnAlerts(t *testing.T)
 	}
 }
 
-// An earlier program notes no alerts after its handover. The ship broadcasts again before the new rules have watched it for long.
-func TestASwitchOffOutlastsAKillOfAProgramThatNotesNoAlerts(t *testing.T) {
-	known.Bug(t, "W-24")
+// The snapshot is from before the alert. The ship broadcasts again before the new rules have watched it for long.
+func TestASwitchOffThatIsBeingProvedOutlastsAnUpgrade(t *testing.T) {
 	f, silentUntil := newDuty(t), math.MaxInt
 	f.reports = func(site string, second int) []api.Report {
 		switch {
@@ -191,7 +140,7 @@ func TestASwitchOffOutlastsAKillOfAProgramThatNotesNoAlerts(t *testing.T) {
 	}
 	f.second += 10
 	silentUntil = f.second
-	f.takeOver(must(sector.Updated(finals[len(finals)-10].Handover(), nil, 0)))
+	f.takeOver(finals[len(finals)-10].Snapshot())
 	if f.run(20); len(f.alerts(api.AlertAISOff)) != 1 {
 		t.Errorf("the alert that was raised in second %d is gone", silentUntil-11)
 	}
@@ -204,7 +153,7 @@ func TestEverySecondOfAStopForNewRulesGetsItsFinal(t *testing.T) {
 	}
 	entries = withEveryTick(entries, 30.7)
 	old := cutAt(replay(sector.New(smallCoast(), 0), entries, 0), 20, sector.FinalRevision)
-	s := must(sector.TakeOver(smallCoast(), 0, milliseconds(90.7), sector.Record{Handover: old.Handover()}))
+	s := must(sector.Open(smallCoast(), 0, old.LastSnapshot()))
 	_, fromMs := s.ReplayFromMs()
 	wantedMs := milliseconds(21)
 	for _, cut := range replay(s, append(slices.Clip(entries), logEntry{stampMs: milliseconds(92.6)}), fromMs) {
@@ -214,5 +163,33 @@ func TestEverySecondOfAStopForNewRulesGetsItsFinal(t *testing.T) {
 	}
 	if wantedMs != milliseconds(83) {
 		t.Errorf("second %d has no final", (wantedMs-epochMs)/1000)
+	}
+}
+
+// The old rules have run for two minutes since the other nodes were upgraded. One label has meanwhile passed to another vessel.
+func TestNewRulesHaveTheIDsAndAlertsOfTheOldRulesLastMinutes(t *testing.T) {
+	f := newDuty(t)
+	f.reports = func(site string, second int) []api.Report {
+		switch {
+		case site == "ais" && second == 100:
+			return parseReports(second, "overboard,n=-3000,mmsi=972000001,status=14")
+		case site == "a" && second < 40:
+			return parseReports(second, "1,ve=5")
+		case site == "a" && second > 90:
+			return parseReports(second, "1,n=4000,ve=-3", "2,n=2000,ve=2")
+		}
+		return nil
+	}
+	f.run(150)
+	shown, calls := []api.Track{f.trackOf("a", "1"), f.trackOf("a", "2")}, f.alerts(api.AlertDistress)
+	f.upgrade()
+	f.run(5)
+	for _, before := range shown {
+		if id := f.trackOf("a", before.Sources[0].Label).ID; id != before.ID {
+			t.Errorf("%s is now %s", before.ID, id)
+		}
+	}
+	if kept := f.alerts(api.AlertDistress); len(kept) != 1 || kept[0].ID != calls[0].ID {
+		t.Errorf("the alerts were %s, and are %s", asJSON(calls), asJSON(kept))
 	}
 }

@@ -1,0 +1,160 @@
+package archive
+
+import (
+	"maps"
+	"testing"
+
+	"coastpic/internal/coast"
+	"coastpic/internal/sector"
+)
+
+// changeLayout gives the replicas that start from now on other rules.
+func (w *world) changeLayout() {
+	changed := w.layout.Coast
+	changed.Bounds.North++
+	w.layout = coast.NewLayout(changed)
+}
+
+func (w *world) upgradeAtOnce(replicas ...*testReplica) {
+	w.Helper()
+	for _, r := range w.replicas {
+		r.stop()
+	}
+	w.changeLayout()
+	for _, r := range replicas {
+		r.unwritten = false
+		r.start()
+	}
+	w.restartUnder(w.layout)
+}
+
+// requireAllKept holds a replica's history against all that any rules have served.
+func (r *testReplica) requireAllKept() {
+	w := r.world
+	w.Helper()
+	r.awaitVerdicts()
+	r.requireExport(0, endOfTime)
+	maps.DeleteFunc(w.served, func(_ revisionOf, cut *sector.Cut) bool { return cut.PassedOver() })
+	r.requireStored(beginMs, w.nowMs)
+	offline := Open(Config{Dir: r.dir, Layout: w.layout}).Sector(0) // as the command does
+	if v := offline.Verify(w.Context(), offline.Stretches(0, endOfTime), func() {}); len(v.Problems) > 0 || v.Pictures == 0 {
+		w.Errorf("verification gives %+v", v)
+	}
+}
+
+func TestTracksAndVerdictsOutlastAKillAndAnUpgradeWhileHistoryIsMinutesBehind(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.run(20)
+	r.stop()
+	r.unwritten = true
+	r.start()
+	w.addSite("c")
+	w.run(400)
+	w.upgradeAtOnce(r)
+	w.run(40)
+	r.requireAllKept()
+}
+
+func TestTracksThatOnlyTheLastOldReplicaShowedOutlastItsLoss(t *testing.T) {
+	w := newWorld(t, 3)
+	w.run(20)
+	w.replicas[0].stop()
+	w.replicas[1].stop()
+	w.run(33)
+	w.upgradeAtOnce(w.replicas[:2]...)
+	w.run(40)
+	w.replicas[0].requireAllKept()
+	w.replicas[1].requireAllKept()
+}
+
+func TestAnUpgradeInALogsFirstStretchLosesNothing(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(13)
+	r := w.replicas[0]
+	r.stop()
+	w.changeLayout()
+	r.start()
+	r.opening.inForce = sector.Rules(testLayout) // a replica reads that in the log
+	w.restartUnder(w.layout)
+	w.run(40)
+	r.requireAllKept()
+}
+
+// The second rules are killed before they have closed the stretch that they share with the first.
+func TestTwoUpgradesInARowLoseNothing(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.run(35)
+	w.upgradeAtOnce(r)
+	w.run(7)
+	w.nowMs += 4000
+	w.upgradeAtOnce(r)
+	w.run(40)
+	r.requireAllKept()
+}
+
+func TestARestartJustAfterAnUpgradeGoesOnTheSame(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.run(35)
+	w.upgradeAtOnce(r)
+	for range 2 { // the stretch that the two rules share closes in an outage, and so without a snapshot at its end
+		w.run(3)
+		r.stop()
+		w.nowMs += 8000
+		r.start()
+	}
+	w.run(40)
+	r.requireAllKept()
+}
+
+func TestRulesThatStillRunEndWithTheirStretch(t *testing.T) {
+	for name, killed := range map[string]bool{"their replica closes it": false, "their replica is killed": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 3)
+			old, upgraded := w.replicas[2], w.replicas[:2]
+			w.run(35)
+			w.changeLayout()
+			for _, r := range upgraded {
+				r.stop()
+				r.start()
+			}
+			w.append(w.nowMs-100, sector.Announce(sector.Rules(w.layout), sector.Change{StretchMs: stretchOf(w.nowMs)}))
+			w.run(10)
+			w.log.append(w.nowMs, sector.Record{})
+			if killed {
+				old.stop()
+			} else {
+				w.kept.Clear()
+				w.must(old.End(t.Context(), old.next, w.nowMs))
+				old.state = nil
+			}
+			w.begin(old.next, upgraded...)
+			w.run(40)
+			upgraded[0].requireAllKept()
+		})
+	}
+}
+
+func TestAnUpgradeThatCouldLoseSomethingIsRefused(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.run(50)
+	r.stop()
+	w.kept.Clear()
+	w.changeLayout()
+	r.start()
+	inForce, _ := r.Resumed()
+	if _, err := r.CanFollow(t.Context(), inForce, false); err == nil {
+		t.Error("it would go on without the program of the rules in force")
+	}
+	w.log.nowMs = w.nowMs
+	if _, err := r.CanFollow(t.Context(), inForce, true); err != nil {
+		t.Errorf("while another node runs that program: %v", err)
+	}
+	w.log.nowMs += 60_000
+	if _, err := r.CanFollow(t.Context(), inForce, true); err == nil {
+		t.Error("it would stop the sector until history has made up a minute")
+	}
+}

@@ -1,0 +1,22 @@
+package sector
+
+import (
+	"fmt"
+	"strings"
+
+	"coastpic/internal/coast"
+)
+
+// algorithm must be raised by any change that can alter a verdict or a bit of a picture.
+const algorithm = 94
+
+// Rules is a fingerprint of all that a sector's output depends on besides its log. The sites are in the log.
+func Rules(layout *coast.Layout) string {
+	return fmt.Sprintf("fusion-%d/coast-%s", algorithm, layout.Fingerprint())
+}
+
+// LayoutOf returns the fingerprint of the layout that some rules name, if any.
+func LayoutOf(rules string) string {
+	_, fingerprint, _ := strings.Cut(rules, "/coast-")
+	return fingerprint
+}

@@ -1,0 +1,249 @@
+package sector
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"slices"
+
+	"coastpic/internal/alerts"
+	"coastpic/internal/coast"
+	"coastpic/internal/sector/border"
+	"coastpic/internal/tracking"
+)
+
+// Snapshot is a sector just after a final. It is the only state that is saved. The ledger and the open seconds' reports are
+// not in it, since most would be written a dozen times over: the log gives them back. See ReplayFromMs and Recall.
+type Snapshot struct {
+	Lasting []byte // which every later program reads
+	// Cache is the trackers' memories, bit for bit. With it a sector makes exactly the cuts that followed. Only the rules that
+	// wrote it can read it.
+	Cache []byte
+}
+
+// Lasting is what outlasts a change of the rules. It is encoded with gob, which goes by the names of fields. So in it, and in all
+// that it holds, a field may be added or dropped, but none is renamed or given another type or meaning. A test holds them to that.
+type Lasting struct {
+	Rules     string
+	Sector    string
+	Divisions []coast.Division
+	// FinalMs is the final's second, HeardMs the time of the newest report up to then, and LiveMs the second of the last live step.
+	FinalMs, HeardMs, LiveMs int64
+
+	Sites        siteList
+	SitesHeardMs []int64 // the watch's memory has them too, but not after a panic or a skip
+	Receipts     receipts
+	Orders       orders
+	Watch        *alerts.Memory
+	Veterans     Veterans
+
+	// Without a fleet of its own, the live memory goes on from the final's.
+	FinalFleet, LiveFleet *tracking.Fleet
+
+	// The titles and notices name regions, so they hold only while the layout is the same.
+	Register    border.Register
+	Notice      border.Notice
+	Mailbox     inbox
+
+	Whereabouts whereabouts
+	Pasts closedPasts
+}
+
+type cache struct {
+	Final, Live           *tracking.Memory
+	FinalPanic, LivePanic string // if so, Final is the last that was sound, and Live is nil
+	Branches              []savedBranch
+}
+
+// Resumable reports whether the cut has a Snapshot. A final has, unless it lies within a gap that one live step
+// spans, or within a hurry. The final of the last second of a round never does.
+func (c *Cut) Resumable() bool {
+	return c.Final && !c.after.hurried && c.after.lasting.LiveMs <= c.TimeMs+LateAfterMs
+}
+
+// Snapshot returns the state after a final. Its cache is dropped only when a backup is restored under other rules, which is an
+// outage in any case. So its fleet has just enough of each vessel's tracks to find it again.
+func (c *Cut) Snapshot() Snapshot {
+	const tracksEach = 2
+	kept := cache{
+		Final: c.after.soundFinal(), FinalPanic: panicOf(c.after.final),
+		Live: c.after.soundLive(), LivePanic: panicOf(c.after.live), Branches: saveBranches(c.after.branches),
+	}
+	return Snapshot{c.lasting(tracksEach).Snapshot().Lasting, encode(kept)}
+}
+
+// LastSnapshot is for the last final under some rules. It has no cache, and every track of both memories.
+func (c *Cut) LastSnapshot() Snapshot {
+	l := c.lasting(tracking.EveryTrack)
+	l.LiveFleet = c.after.soundLive().Export(c.sites.At(maxTimeMs), tracking.EveryTrack)
+	return l.Snapshot()
+}
+
+func (c *Cut) lasting(tracksEach int) *Lasting {
+	l, watch := c.after.lasting, c.after.watch()
+	l.Watch, l.Orders, l.Veterans = watch.memory, l.Orders.after(watch.owed), c.after.veterans().at(c.TimeMs)
+	l.Register, l.Notice = c.after.border().Register, c.Notice()
+	l.FinalFleet = c.after.soundFinal().Export(c.sites.At(maxTimeMs), tracksEach)
+	return &l
+}
+
+// state is a sector just after a final. Its memories may not have been computed yet.
+type state struct {
+	lasting            Lasting // without them
+	hurried            bool
+	final, sound, live func() *tracking.Memory
+	branches           []branch
+	watch              func() watched
+	veterans           func() Veterans
+	border             func() reviewed
+}
+
+func (s *Sector) state() *state {
+	l := Lasting{
+		Rules: Rules(s.layout), Sector: s.id(), FinalMs: s.final.timeMs, HeardMs: s.final.heardMs, LiveMs: s.live.timeMs,
+		Sites: s.sites.list, Receipts: s.receipts, Orders: s.watch.orders, Divisions: s.agreed, Mailbox: s.post.inbox,
+		SitesHeardMs: slices.Clone(s.watch.heardMs), Whereabouts: s.post.whereabouts.clone(), Pasts: s.post.pasts.closed(),
+	}
+	return &state{
+		lasting: l, hurried: s.live.hurried, veterans: s.veterans,
+		final: s.final.memory, sound: s.final.sound, live: s.live.memory, branches: s.live.branches, watch: s.watch.step, border: s.final.border,
+	}
+}
+
+func (s *state) soundFinal() *tracking.Memory { return orElse(s.final, s.sound)() }
+
+func (s *state) soundLive() *tracking.Memory { return orElse(s.live, remembered(nil))() }
+
+// Open returns a sector that, fed its log from ReplayFromMs on, makes the cuts that follow a snapshot's final.
+func Open(layout *coast.Layout, index int, snapshot Snapshot) (*Sector, error) {
+	l, err := snapshot.Read()
+	if err != nil {
+		return nil, err
+	}
+	s := New(layout, index)
+	if !slices.Contains(s.line, l.Sector) || snapshot.Cache != nil && l.Rules != Rules(layout) {
+		return nil, fmt.Errorf("the snapshot is of sector %s under %s, not of sector %s under %s", l.Sector, l.Rules, layout.Sectors[index].ID, Rules(layout))
+	}
+	s.takeUp(l)
+	if snapshot.Cache == nil {
+		s.importFleets(func() *tracking.Fleet { return l.FinalFleet }, l.LiveFleet)
+		return s, nil
+	}
+	var kept cache
+	if err := decode(snapshot.Cache, &kept); err != nil {
+		return nil, err
+	}
+	s.final.memory, s.final.sound = resumed(kept.Final, kept.FinalPanic), remembered(kept.Final)
+	s.live.memory, s.live.branches = resumed(kept.Live, kept.LivePanic), resumeBranches(kept.Branches)
+	return s, nil
+}
+
+func (s *Sector) takeUp(l *Lasting) {
+	if LayoutOf(l.Rules) != s.layout.Fingerprint() {
+		l.Register, l.Notice, l.Mailbox.Notices = border.Register{}, border.Notice{}, nil
+	}
+	if s.canMake(l.Divisions) { // those of another coast file may not fit
+		s.agreed = l.Divisions
+	}
+	if l.Mailbox.Neighbours != nil { // or else it has yet to hear from them
+		s.post.inbox = l.Mailbox
+	}
+	s.resumedMs = CutMs(l.FinalMs, FinalRevision)
+	s.nextCutMs, s.sites, s.receipts = s.resumedMs, l.Sites.indexed(), l.Receipts
+	s.final = finalStep{timeMs: l.FinalMs, heardMs: l.HeardMs, border: reviewedAs(l.Register)}
+	s.live = liveStep{timeMs: l.LiveMs}
+	veterans := l.Veterans
+	s.watch, s.veterans = newWatch(l.Orders, cmp.Or(l.Watch, new(alerts.Memory))), func() Veterans { return veterans }
+	s.watch.heardMs, s.post.whereabouts, s.post.pasts = l.SitesHeardMs, l.Whereabouts.clone(), l.Pasts.opened()
+	s.post.droppedMs, s.post.resumed = l.FinalMs, new(l.Notice)
+	if l.Rules != Rules(s.layout) && s.sites.Edition() != 0 {
+		s.noteNewRules()
+	}
+}
+
+// importFleets replaces both memories. That is a step like any other, so if it or the next one panics, a skip can follow.
+// That then leaves out the fleet's reports.
+func (s *Sector) importFleets(final func() *tracking.Fleet, live *tracking.Fleet) {
+	sites := s.sites
+	memoryOf := func(fleet func() *tracking.Fleet) func() *tracking.Memory {
+		return link(func() *tracking.Memory {
+			if f := fleet(); f != nil {
+				return tracking.Import(f, sites.At(f.TimeMs))
+			}
+			return nil
+		})
+	}
+	s.final.memory = memoryOf(final)
+	s.final.sound = orElse(memoryOf(func() *tracking.Fleet { return final().WithoutReports() }), remembered(nil))
+	if s.live.memory, s.live.branches = s.final.memory, nil; live != nil {
+		s.live.memory = memoryOf(func() *tracking.Fleet { return live.TaughtBy(final()) })
+	}
+}
+
+// Blank returns the state, at some time, of a sector that has no snapshot left. It has only what an announcement of rules says.
+func Blank(layout *coast.Layout, index int, clockMs int64, announcement Record) *Lasting {
+	s := New(layout, index)
+	s.now.ClockMs, s.final.timeMs = clockMs, lastFinalMs(clockMs)
+	s.found(announcement)
+	return &s.state().lasting
+}
+
+// Snapshot returns one without a cache.
+func (l *Lasting) Snapshot() Snapshot { return Snapshot{Lasting: encode(l)} }
+
+// Read decodes the lasting part.
+func (s Snapshot) Read() (*Lasting, error) {
+	l := new(Lasting)
+	return l, decode(s.Lasting, l)
+}
+
+// OpenedMs is when the final of the snapshot that the sector began with was cut.
+func (s *Sector) OpenedMs() int64 { return s.resumedMs }
+
+// ReplayFromMs says where an opened sector needs its log from: the first record at which the log's
+// clock reaches one of these times. The later is enough for pictures, and the earlier for verdicts too.
+func (s *Sector) ReplayFromMs() (pictures, verdicts int64) {
+	pictures = s.final.timeMs - FutureMs
+	return pictures, min(pictures, s.resumedMs, LedgerFromMs(CutMs(s.final.timeMs, FinalRevision)))
+}
+
+const snapshotMark = "coastpic snapshot\n"
+
+// ErrNoSnapshot says that some bytes do not begin as a snapshot's do. They may be an earlier release's checkpoint.
+var ErrNoSnapshot = errors.New("it is not a snapshot")
+
+// Bytes returns the snapshot as it is stored.
+func (s Snapshot) Bytes() []byte {
+	return slices.Concat(binary.AppendUvarint([]byte(snapshotMark), uint64(len(s.Lasting))), s.Lasting, s.Cache)
+}
+
+// ParseSnapshot undoes Bytes. The snapshot refers to b.
+func ParseSnapshot(b []byte) (s Snapshot, err error) {
+	b, marked := bytes.CutPrefix(b, []byte(snapshotMark))
+	lasting, rest, whole := cutField(b)
+	if !marked || !whole {
+		return s, ErrNoSnapshot
+	}
+	if s.Lasting = lasting; len(rest) > 0 {
+		s.Cache = rest
+	}
+	return s, nil
+}
+
+func encode(value any) []byte {
+	var b bytes.Buffer
+	if err := gob.NewEncoder(&b).Encode(value); err != nil {
+		panic(err) // only a type that gob cannot encode
+	}
+	return b.Bytes()
+}
+
+func decode(b []byte, value any) error {
+	if err := gob.NewDecoder(bytes.NewReader(b)).Decode(value); err != nil {
+		return fmt.Errorf("the snapshot is damaged: %w", err)
+	}
+	return nil
+}
