@@ -89,15 +89,6 @@ func (l *lineage) canMake(divisions []coast.Division) bool {
 	return true
 }
 
-// at returns the lineage at a later time.
-func (l *lineage) at(timeMs int64) lineage {
-	then := *l
-	for d, agreed := then.NextDivision(); agreed && d.AtMs <= timeMs; d, agreed = then.NextDivision() {
-		then.pass(d)
-	}
-	return then
-}
-
 func (l *lineage) id() string { return l.layout.Sectors[l.index].ID }
 
 // NextDivision returns the division that the log has agreed on and not yet reached, if there is one.

@@ -143,7 +143,7 @@ func TestNamesakesThatAreHeardByTurnsFarApartAreNotDoubted(t *testing.T) {
 
 func TestAHomeThatResumesStillMarksALeap(t *testing.T) {
 	p := heardAtABorder(70, func(second int) string { return map[int]string{9: "e=2600", 10: "e=2600", 40: "e=-2600"}[second] })
-	resumed := must(sector.Resume(p.layout, 0, cutAt(p.cuts[0], 24, sector.FinalRevision).Checkpoint()))
+	resumed := must(sector.Open(p.layout, 0, cutAt(p.cuts[0], 24, sector.FinalRevision).Snapshot()))
 	fromMs, _ := resumed.ReplayFromMs()
 	wantDisputed(t, replay(resumed, p.logs[0], fromMs), 45, true)
 }

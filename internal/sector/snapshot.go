@@ -44,12 +44,12 @@ type Lasting struct {
 	FinalFleet, LiveFleet *tracking.Fleet
 
 	// The titles and notices name regions, so they hold only while the layout is the same.
-	Register    border.Register
-	Notice      border.Notice
-	Mailbox     inbox
+	Register border.Register
+	Notice   border.Notice
+	Mailbox  inbox
 
 	Whereabouts whereabouts
-	Pasts closedPasts
+	Pasts       closedPasts
 }
 
 type cache struct {

@@ -137,9 +137,8 @@ type Archive struct {
 	expiry      expiry
 	health      health
 
-	rounder  shown.Rounder
-	recent   recent
-	rescuing sleep.Mutex
+	rounder shown.Rounder
+	recent  recent
 
 	recovering  sleep.Mutex // read-locked during a recovery
 	pruning     sleep.Mutex

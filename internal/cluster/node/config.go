@@ -42,7 +42,6 @@ type Config struct {
 	SignIn *signin.Config `json:"sign_in,omitempty"` // without it, people use tokens
 
 	Host host.Host `json:"-"` // this machine, if nil
-
 }
 
 // Member is where one node can be reached.

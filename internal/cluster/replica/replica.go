@@ -88,7 +88,6 @@ type replica struct {
 	reason  string
 	inForce string                  // the log's rules, or empty while they are unknown
 	abort   context.CancelCauseFunc // ends the present run
-
 }
 
 // run keeps the replica going until ctx ends. Whatever stops one run, the next recovers afresh.

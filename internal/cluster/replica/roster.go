@@ -177,12 +177,12 @@ func (s *Set) Ready() error {
 
 // serves says why this node cannot answer for a sector, if it cannot.
 func (s *Set) serves(index int) error {
-	if err := s.agrees(index); err != nil {
-		return err
-	}
 	if local := s.local(index); local != nil && !local.current() {
 		status := local.status()
 		return fmt.Errorf("the replica of sector %s is %s: %s", s.idOf(index), status.Phase, status.Reason)
+	}
+	if err := s.agrees(index); err != nil {
+		return err
 	}
 	if !slices.ContainsFunc(s.Statuses(index), func(s Status) bool { return s.Phase == Current }) {
 		return fmt.Errorf("sector %s has no current replica", s.idOf(index))

@@ -83,7 +83,7 @@ func (f *follower) changeRules(ctx context.Context, first log.Entry, announcemen
 		if err == nil {
 			return errBegin
 		}
-		f.rule(before, Succeeding, err.Error())
+		f.rule(before, Succeeding, "this node's rules cannot begin yet: "+err.Error())
 		if f.logger.Error("this node's rules cannot begin yet", "error", err); !sleep.For(ctx, time.Second) {
 			return err
 		}
@@ -114,7 +114,7 @@ func (r *replica) wait(ctx context.Context, inForce string) error {
 // logLeftovers first waits for the release's last replica to stop. That would give way to replicas that are Waiting,
 // and keep its own last tracks to itself.
 func (r *replica) logLeftovers(ctx context.Context, inForce string) error {
-	r.rule(inForce, Recovering, "the log is under an earlier release: start this program on every node")
+	r.rule(inForce, Recovering, "the log is under an earlier release's rules: start this program on every node")
 	for sleep.For(ctx, 2*gossipEvery) && r.otherRulesRun() {
 		continue
 	}
@@ -179,8 +179,9 @@ func (r *ruling) announce(ctx context.Context, read *sector.Succession) bool {
 	}
 	standIn, err := r.memory.CanFollow(ctx, r.status().InForce, running)
 	if err = cmp.Or(err, r.checkLeftovers()); err != nil {
+		err = fmt.Errorf("this node's rules cannot begin yet: %w", err)
 		if err.Error() != r.status().Reason && ctx.Err() == nil {
-			r.logger.Warn("this node's rules cannot be announced yet", "because", err)
+			r.logger.Warn("the upgrade waits", "because", err)
 		}
 		r.move(Waiting, Waiting, err.Error())
 		sleep.For(ctx, announceAfter)

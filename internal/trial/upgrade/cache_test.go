@@ -1,0 +1,178 @@
+// Package upgrade_test changes the rules of a sector on a simulated coast, and of a whole simulated cluster.
+package upgrade_test
+
+import (
+	"flag"
+	"slices"
+	"strings"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/alerts"
+	"coastpic/internal/coast"
+	"coastpic/internal/sector"
+	"coastpic/internal/trial/scenario"
+	"coastpic/internal/trial/simulate"
+)
+
+var (
+	scenarios  = flag.String("scenarios", "small+hulls+incidents", "the coasts to try, with commas between")
+	seed       = flag.Uint64("seed", 1, "of each coast")
+	everyS     = flag.Int64("every", 7, "the seconds between two drops")
+	cutEveryMs = flag.Int("cut-every", 4500, "the milliseconds between the moments at which an upgrade is cut short")
+)
+
+const warmS, dropsForS, followS = 60, 60, 30
+
+// second is what a run has shown in a revision 0.
+type second struct {
+	tracks []api.Track
+	watch  *alerts.Memory
+}
+
+// feed applies the arrivals between two times, and calls final for each final.
+func feed(s *sector.Sector, arrivals []api.Arrival, fromMs, toMs int64, final func(*sector.Cut)) map[int64]second {
+	shown := map[int64]second{}
+	for i := range arrivals {
+		a := &arrivals[i]
+		if a.ReceivedMs < fromMs || a.ReceivedMs > toMs {
+			continue
+		}
+		record := sector.Record{Scan: &a.Scan}
+		if a.Act != nil {
+			record = sector.Record{Act: a.Act}
+		}
+		for _, cut := range s.Apply(a.ReceivedMs, record).Cuts {
+			if cut.Final {
+				cut.Prepare()
+				final(cut)
+			} else if cut.Watched() {
+				watch, _ := cut.Watch()
+				shown[cut.TimeMs] = second{cut.LiveTracks(), watch}
+			}
+		}
+	}
+	return shown
+}
+
+// tally counts, of the ids and the alerts that the unbroken run has, what becomes of them after a drop.
+type tally struct {
+	ids, listed, moved, lost int
+	tracks, extra, sharper   int // over the seconds after the drop
+	alerts, missed, repeated int // of those raised after it. Most of either run's are marginal
+	forgotten                int // of those raised before
+}
+
+func find(tracks []api.Track, id string) *api.Track {
+	if i := slices.IndexFunc(tracks, func(t api.Track) bool { return t.ID == id }); i >= 0 {
+		return &tracks[i]
+	}
+	return nil
+}
+
+func shareASource(a, b *api.Track) bool {
+	return slices.ContainsFunc(a.Sources, func(x api.Source) bool {
+		return slices.ContainsFunc(b.Sources, func(y api.Source) bool { return x.Site == y.Site && x.Label == y.Label })
+	})
+}
+
+func (c *tally) addIDs(want, got map[int64]second, fromMs, toMs int64) {
+	listed := map[string]bool{}
+	for ms := fromMs + 1000; ms <= toMs; ms += 1000 {
+		c.tracks, c.extra = c.tracks+len(want[ms].tracks), c.extra+len(got[ms].tracks)-len(want[ms].tracks)
+		for _, t := range got[ms].tracks {
+			for _, id := range t.Was {
+				listed[id] = true
+			}
+			if twin := find(want[ms].tracks, t.ID); twin != nil && 2*(t.Cov[0]+t.Cov[4]) < twin.Cov[0]+twin.Cov[4] {
+				c.sharper++
+			}
+		}
+	}
+	for _, before := range want[fromMs].tracks {
+		unbroken := find(want[toMs].tracks, before.ID)
+		if unbroken == nil {
+			continue
+		}
+		switch after := find(got[toMs].tracks, before.ID); {
+		case after != nil && shareASource(after, unbroken):
+		case listed[before.ID]:
+			c.listed++
+		case after != nil:
+			c.moved++
+		default:
+			c.lost++
+		}
+		c.ids++
+	}
+}
+
+func (c *tally) addAlerts(want, got map[int64]second, fromMs, toMs int64) {
+	const lateMs = 10_000
+	alike := func(a api.Alert) func(api.Alert) bool {
+		return func(b api.Alert) bool { return a.Kind == b.Kind && slices.Equal(a.Tracks, b.Tracks) }
+	}
+	wanted, raised := want[toMs].watch.Alerts(alerts.Now), got[toMs].watch.Alerts(alerts.Now)
+	for _, a := range wanted {
+		if a.RaisedMs <= fromMs && !slices.ContainsFunc(raised, func(b api.Alert) bool { return b.ID == a.ID }) {
+			c.forgotten++
+		}
+		if a.RaisedMs > fromMs && a.RaisedMs <= toMs-lateMs {
+			if c.alerts++; !slices.ContainsFunc(raised, alike(a)) {
+				c.missed++
+			}
+		}
+	}
+	for _, a := range raised {
+		if a.RaisedMs <= toMs-lateMs && !slices.ContainsFunc(wanted, alike(a)) {
+			c.repeated++
+		}
+	}
+}
+
+func simulated(t *testing.T, name string) (*coast.Layout, []api.Arrival) {
+	s, err := scenario.Load(name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	simulator, err := simulate.New(s, simulate.Options{Seed: *seed, NoTruth: true, Endless: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var arrivals []api.Arrival
+	for range warmS + dropsForS + followS + 2 {
+		step, _ := simulator.Next()
+		arrivals = append(arrivals, step.Arrivals...)
+	}
+	return coast.NewLayout(simulator.Coast()), arrivals
+}
+
+func TestDroppingTheCacheKeepsIDsAndAlerts(t *testing.T) {
+	for name := range strings.SplitSeq(*scenarios, ",") {
+		layout, arrivals := simulated(t, name)
+		firstMs := arrivals[0].ReceivedMs + 1000*warmS
+		var drops []*sector.Cut
+		want := feed(sector.New(layout, 0), arrivals, 0, alerts.Now, func(cut *sector.Cut) {
+			if since := cut.DueMs() - firstMs; 0 <= since && since < 1000*dropsForS && cut.TimeMs/1000%*everyS == 0 && cut.Resumable() {
+				drops = append(drops, cut)
+			}
+		})
+		var c tally
+		for _, cut := range drops {
+			s, err := sector.Open(layout, 0, cut.LastSnapshot())
+			if err != nil {
+				t.Fatal(err)
+			}
+			replayMs, _ := s.ReplayFromMs()
+			fromMs := cut.TimeMs + sector.LateAfterMs
+			toMs := fromMs + 1000*followS
+			got := feed(s, arrivals, replayMs, toMs+999, func(*sector.Cut) {})
+			c.addIDs(want, got, fromMs, toMs)
+			c.addAlerts(want, got, fromMs, toMs)
+		}
+		// A vessel in a crowd can change places with its neighbour in either run, so one id in 500 may differ without a word.
+		if t.Logf("%s: %+v", name, c); c.ids == 0 || 500*(c.moved+c.lost) > c.ids || 40*c.listed > c.ids || c.forgotten > 0 {
+			t.Errorf("%s loses too much", name)
+		}
+	}
+}
