@@ -30,6 +30,15 @@ Four sectors of real nodes, 60 ships that cross the borders, and 15 s without th
 | all three, as it is now | 196 | 0 | 0 | 0 |
 | three of six, as it is now | 200 | 156 | 71 | 0 |
 
+`coastpic faults --scenario borders --strait-vessels 120` kept every promise of safety, and all that is owed, in both of these:
+
+| faults | finals | say `unheard` |
+| --- | --- | --- |
+| `--outages --seed 71`: a majority frozen, killed and cut off | 931 | 0 |
+| `--sectors --nodes 6 --seed 72`: a sector's nodes frozen, and killed | 687 | 657 |
+
+Offline, `borders` with seed 73 flags none of its 145,602 tracks `border` after the first 15 s.
+
 **A wrong guess.** We thought that a sector which gets all its mail has nothing to say. The four finals above were of one that had been down. It got every notice, but its neighbours had made those without its own, and had renamed its vessels.
 A notice now carries the second of the newest lack that it rests on. It is that second which spreads, and not the time of hearing, or two sectors would keep each other flagged for ever.
 
