@@ -24,6 +24,19 @@ Every limit of the named scenarios stays as it was, and they gain limits on the 
 Of the faulty coasts 23 miss, and 20 of those are among the 32 with a displaced receiver: ANEES 37, with 56% inside. The old trial had no such fault.
 False tracks are 19% of the honest coasts' vessel-seconds, and outnumber the vessels on some kinds of quiet coast. They are held only to a baseline.
 
+**The first fleet was too easy.** On `fleet` (two seeds) and `fleet-large` (one), whose boats are 55 to 110 m apart, c3c00e42 misses or doubles only 1.8% of the dark boats, and passes.
+So `fleet-tight` joined the sweep. These are that share in revision 0, on seeds 1 to 3. What the best tracker could reach on them is not known.
+
+| 250 boats | c3c00e42 | with the audit's first rules for crowds (201584f4) |
+| --- | --- | --- |
+| `fleet-tight`: 55 to 80 m apart | 7, 60, 82% | 6, 40, 25% |
+| with `+makes` | 58, 66, 73% | 37, 53, 44% |
+| with `+makes`, 80 to 110 m apart | 6, 19, 49% | 7, 13, 10% |
+| with a ring and a shared feed | 13, 54, 76% | 11, 39, 34% |
+| with two radars, of 15 to 35 m in range | 68, 77, 83% | 37, 35, 35% |
+
+On two seeds of `strait-relays`, the dark vessels' error is 0.90 of the oracle's, where bd2a8d3 has 0.85. On `strait` both have 0.79.
+
 ## Choices
 | question | chosen | the other way, and why not |
 | --- | --- | --- |

@@ -24,6 +24,7 @@ var (
 	everyLimits  = limits{"floor": 0, "wts": 0, "src": 0, "twice": 0, "miss": 0.01, "asPart": 0.02}
 	honestLimits = everyLimits.with(limits{"anees": 1, "anees4": 1, "in": 0.99, "reach": 0.99, "areaX": 2.5, "dbl": 0.03})
 	pointLimits  = honestLimits.with(limits{"aneesX": 1, "aneesLo": 0.25, "inX": 0.99, "dbl": 0.01, "part": 0.02})
+	fleetLimits  = pointLimits.with(limits{"wrongD": 0.02})
 	straitLimits = pointLimits.with(limits{"areaX": 1.3})
 
 	// These are rates, or medians over a mixture of coasts, so they bind only the whole.
@@ -31,8 +32,9 @@ var (
 	allFaultyLimits = everyLimits.with(limits{"inC": 0.985, "unbound": 0.005, "mixed": 0.005, "bound2": 100, "boundU": 450, "unch": 0.3, "accused": 0.01})
 
 	namedLimits = map[string]limits{
-		"fleet":         pointLimits.with(limits{"wrongD": 0.02}),
-		"fleet-large":   pointLimits.with(limits{"wrongD": 0.02}),
+		"fleet":         fleetLimits,
+		"fleet-tight":   fleetLimits,
+		"fleet-large":   fleetLimits,
 		"strait":        straitLimits,
 		"strait-relays": straitLimits,
 		"strait+hulls":  honestLimits,
