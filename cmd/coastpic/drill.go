@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -40,7 +41,7 @@ func init() {
 		},
 	}
 	d.scenario.addTo(cmd, "")
-	cmd.Flags().StringVar(&d.recording, "recording", "", "the `name` of a real recording of AIS: "+strings.Join(recorded.Names[1:], ", "))
+	cmd.Flags().StringVar(&d.recording, "recording", "", "the `name` of a real recording of AIS: "+strings.Join(recorded.Names[1:], ", ")+", world-ais")
 	cmd.Flags().UintSliceVar(&d.seeds, "seeds", []uint{1}, "one run for each of these `seeds`")
 	// It shows which alerts were needless; no gain was measured. Off, as the count is enough to judge by. Turn it on to tune a threshold
 	// (journal/alert-thresholds.md).
@@ -69,7 +70,7 @@ func (d *drillCommand) judgeSimulated(cmd *cobra.Command) error {
 		all.Add(result)
 	}
 	bar.Finish()
-	d.printAlerts(cmd.OutOrStdout(), all.Needless)
+	d.printAlerts(cmd.OutOrStdout(), slices.Concat(all.Needless, all.WidePasses))
 	_, err = fmt.Fprint(cmd.OutOrStdout(), &all)
 	return err
 }

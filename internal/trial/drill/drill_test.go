@@ -249,3 +249,22 @@ func TestARecordingIsAllowedOneAlertInTenMinutesOrMoreIfItIsCrowded(t *testing.T
 		t.Errorf("allowed %v, want 2 and 6", allowed)
 	}
 }
+
+func TestAPassIsMeasuredBetweenHulls(t *testing.T) {
+	overtaking := play{vessels: func(second int) []truth.Vessel { // they touch in second 200, and their centres meet in 300
+		ships := []truth.Vessel{vessel(0, 8*float64(second), 0, 8), vessel(1, 899+5*float64(second), 0, 5)}
+		for i := range ships {
+			ships[i].Hull = truth.Hull{LengthM: 300, BeamM: 40, HeadingDeg: 90}
+		}
+		return ships
+	}}
+	expect(t, "30 s before they touch", overtaking.judge(raise(api.AlertCollision, 170, 0, 1)), ClosePasses, 1, 1)
+	expect(t, "45 s before their centres meet", overtaking.judge(raise(api.AlertCollision, 255, 0, 1)), ClosePasses, 0, 1)
+}
+
+func TestACollisionAlertOfVesselsThatNeverComeNearIsCounted(t *testing.T) {
+	r := passing(80, 5, -5).judge(raise(api.AlertCollision, 170, 0, 1), raise(api.AlertCollision, 170, 0, 2), raise(api.AlertCollision, 400, 0, 1))
+	if len(r.WidePasses) != 2 {
+		t.Errorf("the alerts of wide passes are %v, want the last two", r.WidePasses)
+	}
+}

@@ -9,8 +9,10 @@ import (
 	"coastpic/internal/trial/truth"
 )
 
-// Passes are measured between hulls' centres.
+// Passes are measured between hulls.
 const closeM, nearM = 50, 100
+
+const longestHullM = 460
 
 // pass is a spell in which two vessels were within nearM.
 type pass struct {
@@ -38,17 +40,20 @@ func (p *passes) follow(timeMs int64, vessels []truth.Vessel) {
 		p.lastKnown[a.ID] = a
 		for _, b := range vessels[i+1:] {
 			way := wayBetween(a, b)
-			if way.Y > nearM {
+			if way.Y > nearM+longestHullM {
 				break
 			}
-			if way.Length() <= nearM {
-				p.note(timeMs, a, b, way)
+			if way.Length() > nearM+(a.Hull.LengthM+b.Hull.LengthM)/2 {
+				continue
+			}
+			if gapM := gapM(a.Hull, b.Hull, way); gapM <= nearM {
+				p.note(timeMs, a, b, gapM)
 			}
 		}
 	}
 }
 
-func (p *passes) note(timeMs int64, a, b truth.Vessel, way plane.Vector) {
+func (p *passes) note(timeMs int64, a, b truth.Vessel, gapM float64) {
 	key := [2]int32{min(a.ID, b.ID), max(a.ID, b.ID)}
 	spell := p.open[key]
 	if spell == nil || timeMs-spell.lastMs > 1000 {
@@ -56,10 +61,29 @@ func (p *passes) note(timeMs int64, a, b truth.Vessel, way plane.Vector) {
 		p.open[key], p.all = spell, append(p.all, spell)
 	}
 	spell.lastMs = timeMs
-	if way.Length() < spell.closestM {
-		spell.closestM, spell.closestMs = way.Length(), timeMs
+	if gapM < spell.closestM { // so hulls that overlap are closest when they first touch
+		spell.closestM, spell.closestMs = gapM, timeMs
 		spell.slowerMps, spell.closingMps = min(math.Hypot(a.Ve, a.Vn), math.Hypot(b.Ve, b.Vn)), math.Hypot(a.Ve-b.Ve, a.Vn-b.Vn)
 	}
+}
+
+// gapM is the water between two hulls whose centres are some way apart. Each is a line, thickened to its beam.
+// It tries points along the first, so that it shares no geometry with the detector that it judges.
+func gapM(a, b truth.Hull, way plane.Vector) float64 {
+	bowA, bowB := plane.Heading(a.HeadingDeg*plane.Radian), plane.Heading(b.HeadingDeg*plane.Radian)
+	halfA, halfB, leastM := max(0, a.LengthM-a.BeamM)/2, max(0, b.LengthM-b.BeamM)/2, math.Inf(1)
+	for alongM := -halfA; alongM <= halfA; alongM++ {
+		fromB := bowA.Times(alongM).Minus(way)
+		leastM = min(leastM, fromB.Minus(bowB.Times(max(-halfB, min(halfB, fromB.Dot(bowB))))).Length())
+	}
+	return max(0, leastM-(a.BeamM+b.BeamM)/2)
+}
+
+// bearsOut reports whether two of a collision alert's vessels came within nearM while it was open, or in the minute after.
+func (p *passes) bearsOut(a *alert) bool {
+	return slices.ContainsFunc(p.all, func(near *pass) bool {
+		return a.concerns(a.Kind, near.vessels[:]...) && a.openBetween(near.fromMs-60_000, near.lastMs)
+	})
 }
 
 func wayBetween(a, b truth.Vessel) plane.Vector {

@@ -34,8 +34,11 @@ var targets = map[Row]string{Distress: "100%", Entries: "95%", ClosePasses: "80%
 // Result is what came of one run, or of several added together.
 type Result struct {
 	Owed, Met       map[Row]int
+	Alerts          int // of all kinds
 	NearPasses      int // within 100 m
 	CollisionAlerts int
+	// WidePasses holds the collision alerts whose vessels never came within 100 m. One of them may have given way.
+	WidePasses []api.Alert
 	// Needless holds the alerts, other than for collisions and zones, that nothing true accounts for.
 	Needless []api.Alert
 	VesselS  float64
@@ -50,14 +53,20 @@ func (r *Result) Add(other Result) {
 		r.Owed[row] += other.Owed[row]
 		r.Met[row] += other.Met[row]
 	}
+	r.Alerts += other.Alerts
 	r.NearPasses += other.NearPasses
 	r.CollisionAlerts += other.CollisionAlerts
 	r.Needless = append(r.Needless, other.Needless...)
+	r.WidePasses = append(r.WidePasses, other.WidePasses...)
 	r.VesselS += other.VesselS
 }
 
 // NeedlessRate is the number of needless alerts in ten minutes for each 500 vessels.
-func (r *Result) NeedlessRate() float64 { return float64(len(r.Needless)) / (r.VesselS / 600 / 500) }
+func (r *Result) NeedlessRate() float64 { return r.rateOf(r.Needless) }
+
+func (r *Result) rateOf(alerts []api.Alert) float64 {
+	return float64(len(alerts)) / (r.VesselS / 600 / 500)
+}
 
 func (r *Result) String() string {
 	var text strings.Builder
@@ -70,7 +79,9 @@ func (r *Result) String() string {
 	}
 	fmt.Fprintf(table, "collision alerts for each pass within 100 m\t%.2f\t%d for %d\t3\n",
 		float64(r.CollisionAlerts)/float64(max(r.NearPasses, 1)), r.CollisionAlerts, r.NearPasses)
+	fmt.Fprintf(table, "  of wider passes, in 10 minutes for 500 vessels\t%.2f\t%d\t\n", r.rateOf(r.WidePasses), len(r.WidePasses))
 	fmt.Fprintf(table, "needless, in 10 minutes for 500 vessels\t%.2f\t%s\t1\n", r.NeedlessRate(), ByKind(r.Needless))
+	fmt.Fprintf(table, "alerts in all\t%d\t\t\n", r.Alerts)
 	table.Flush()
 	return text.String()
 }
@@ -86,7 +97,7 @@ func ByKind(alerts []api.Alert) string {
 
 // Result judges what has been collected.
 func (j *Judge) Result() Result {
-	r := Result{Owed: map[Row]int{}, Met: map[Row]int{}, VesselS: j.vesselS}
+	r := Result{Owed: map[Row]int{}, Met: map[Row]int{}, VesselS: j.vesselS, Alerts: len(j.alerts)}
 	j.judgeIncidents(&r)
 	j.judgePasses(&r)
 	for vessel := range j.farOff {
@@ -103,6 +114,9 @@ func (j *Judge) Result() Result {
 	for _, a := range j.alerts {
 		if a.Kind == api.AlertCollision {
 			r.CollisionAlerts++
+			if len(a.Tracks) > 1 && a.RaisedMs < j.run.EndMs-60_000 && !j.passes.bearsOut(a) {
+				r.WidePasses = append(r.WidePasses, a.Alert)
+			}
 		} else if a.Kind != api.AlertZone && !j.accountsFor(a) {
 			r.Needless = append(r.Needless, a.Alert)
 		}

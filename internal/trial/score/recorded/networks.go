@@ -37,6 +37,7 @@ var networks = map[string]network{
 	"solent-ais":     {realdata.Solent, coast.Bounds{West: -2, South: 50, East: 0, North: 51.5}, 50.78, -1.1, readSolent},
 	"danish-ais":     {realdata.Danish, coast.Bounds{West: -75, South: 5, East: 55, North: 80}, 56, 11, readDanish},
 	"australian-ais": {realdata.Australian, coast.Bounds{West: 100, South: -60, East: 170, North: 0}, -33.8, 151.2, readAustralian},
+	"world-ais":      {realdata.World, coast.Bounds{West: -179.9, South: -80, East: 179.9, North: 80}, 52, 4, readWorld},
 }
 
 // readDanish takes the time of each message from the $PGHP line before it.
@@ -50,16 +51,32 @@ func readDanish(file []byte) ([]sentence, error) {
 
 // readAustralian takes it from the $GPZDA lines that one station adds each second.
 func readAustralian(file []byte) ([]sentence, error) {
-	unzipped, err := gzip.NewReader(bytes.NewReader(file))
+	file, err := unzip(file)
 	if err != nil {
-		return nil, err
-	}
-	if file, err = io.ReadAll(unzipped); err != nil {
 		return nil, err
 	}
 	return timed(file, "ZDA", func(s *nmea.Sentence) (time.Time, error) {
 		return time.Parse("150405 02 01 2006", strings.Join(s.Fields[:min(4, len(s.Fields))], " "))
 	})
+}
+
+// readWorld spreads the lines, which have no times, evenly over the span of their base stations' clocks.
+func readWorld(file []byte) (sentences []sentence, err error) {
+	const firstMs, spanMs = 1331724617000, 197_000
+	file, err = unzip(file)
+	lines := strings.Fields(string(file))
+	for i, line := range lines {
+		sentences = append(sentences, sentence{firstMs + spanMs*int64(i)/int64(len(lines)), line})
+	}
+	return sentences, err
+}
+
+func unzip(file []byte) ([]byte, error) {
+	unzipped, err := gzip.NewReader(bytes.NewReader(file))
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(unzipped)
 }
 
 // timed gives each AIS sentence the time of the last clock sentence before it.
