@@ -79,5 +79,5 @@ func (m *Memory) Advance(second Second) (next *Memory, changed []api.Alert) {
 
 var detectors = []func(*scene){
 	detectDistress, detectCollisions, detectEntries, detectSwitchOffs, detectSpoofs,
-	detectRendezvous, detectDragging, detectLosses, detectBlindness,
+	detectRendezvous, detectDragging, detectLosses, detectBlindness, detectOverflows,
 }

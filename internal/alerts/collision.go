@@ -14,15 +14,21 @@ type limits struct{ gapM, aheadS float64 }
 
 var defaultLimits = limits{gapM: 50, aheadS: 45}
 
-// journal/alert-thresholds.md has what each of these buys.
+// journal/alert-thresholds.md and few-alerts.md have what each of these buys.
 const (
-	// leastClosingMps leaves out vessels that keep company, such as two in one lane.
+	// leastClosingMps leaves out vessels that hardly close, such as two in one lane.
 	leastClosingMps = 1.5
 	// A pass must have this chance of being too close to raise an alert: the first if both vessels broadcast, since they
 	// can then see each other's course, and often shave it fine on purpose. The third keeps an alert open.
 	heardChance, darkChance, keptChance = 0.45, 0.12, 0.03
-	// helmMps is the sigma of the speed sideways that a pair may pick up unforeseen.
-	helmMps = 0.2
+	// Where only receivers follow them, fixes are too far apart to show a vessel following a bend.
+	unsightedChance = 0.6
+	// Hulls that will be nearer than this are on course to collide, given their tracks' errors.
+	touchingM = 20
+	// However wide the ellipses, a pass that is predicted this far outside the limit is not worth reading of.
+	doubtM = 90
+	// An alert takes this long to prove, so it is foreseen that much sooner than it is due.
+	provedInS = 2
 	// togetherM keeps a pair's alert open, so that an escort raises one and not one for each turn.
 	togetherM = 300
 	// harbourMps is more than any harbour allows, so a pass at that speed is never routine.
@@ -47,28 +53,62 @@ func detectCollisions(s *scene) {
 		l := s.limitsAt(s.position(i))
 		s.lookOut(i, l, l, spent)
 	}
+	for _, c := range s.crowds {
+		s.holdCrowd(c)
+	}
+	s.followParted()
+}
+
+// followParted brings up to date the alerts whose danger is over, so that none ends on "to collide in 37 s".
+func (s *scene) followParted() {
+	for place := range s.conditions.all {
+		c := &s.conditions.all[place]
+		if c.Subject.Kind != api.AlertCollision || c.Alert == nil || c.HeldMs == s.timeMs || c.Subject.Tracks[0] == "" {
+			continue
+		}
+		i, first := s.place(c.Subject.Tracks[0])
+		j, second := s.place(c.Subject.Tracks[1])
+		at, alert := latestPlace(c.Alert), reason(api.Caution, "They are no longer both in the picture. When it was raised: %s", c.Alert.Reason)
+		switch {
+		case first && second && i != j:
+			at, alert = s.position(i), s.describe(s.encounterOf(i, j))
+		case first && c.Subject.Place != "":
+			at, alert = s.position(i), reason(api.Caution, "%s is no longer on course to collide with any of the crowd.", s.vessels[i].name())
+		}
+		if alert.Lat, alert.Lon = at.Lat, at.Lon; alert.Tracks == nil {
+			alert.Tracks = c.Alert.AtLatest().Tracks
+		}
+		c.follow(alert)
+	}
 }
 
 // lookOut holds a vessel's passes to some limits, with the slower vessels that it could meet within a reach.
 func (s *scene) lookOut(i int, reach, l limits, spent spending) {
 	const fastestCraftMps = 40
 	if isSpent(spent.own[i]) {
+		s.conditions.overlook(api.AlertCollision, s.position(i))
 		return
 	}
 	t, speed := &s.tracks[i], s.speeds[i]
 	runM := float64(min(speed, fastestCraftMps) * reach.aheadS)
 	ahead := s.position(i).moved(velocityOf(&t.State).times(runM / speed))
-	for j := range s.grid.near(ahead, runM+reach.gapM+float64(lengthM(t)/2)) {
+	cutShort := s.grid.cutShort
+	for j := range s.grid.near(ahead, runM+reach.gapM+float64((lengthM(t)+s.longestM)/2)) {
 		account := spent.account(i, j)
 		if spent.own[i] != nil {
 			charge(account, 1)
 		}
-		if slower := cmp.Or(cmp.Compare(s.speeds[j], speed), j-i) < 0; !slower || isSpent(account) {
+		if slower := cmp.Or(cmp.Compare(s.speeds[j], speed), j-i) < 0; !slower {
 			continue
 		}
-		if s.checkPass(min(i, j), max(i, j), l) {
+		if isSpent(account) {
+			s.conditions.overlook(api.AlertCollision, s.position(i))
+		} else if s.checkPass(min(i, j), max(i, j), l) {
 			charge(account, closePassCost)
 		}
+	}
+	if s.grid.cutShort > cutShort {
+		s.conditions.overlook(api.AlertCollision, s.position(i))
 	}
 }
 
@@ -83,48 +123,36 @@ func (s *scene) limitsAt(p point) limits {
 	return limits{cmp.Or(l.gapM, defaultLimits.gapM), cmp.Or(l.aheadS, defaultLimits.aheadS)}
 }
 
-// pass is two vessels' closest approach, if both hold their course and speed.
-type pass struct {
-	apartM          float64 // now
-	inS, closingMps float64
-	across          vector  // a unit vector, at right angles to their relative motion
-	missM           float64 // between their centres, along it
+// encounter is the pass of the tracks at two places.
+type encounter struct {
+	pass
+	i, j     int
+	inS      float64
+	sighted  bool // a radar or a camera follows either
+	foreseen bool // they are closing, and will be closest within the look ahead
 }
 
-func passOf(a, b *api.Track) pass {
-	way, velocity := positionOf(&a.State).to(positionOf(&b.State)), velocityOf(&b.State).minus(velocityOf(&a.State))
-	speed := max(velocity.length(), 1e-3)
-	along := velocity.times(1 / speed)
-	return pass{apartM: way.length(), inS: -way.dot(along) / speed, closingMps: speed, across: along.right(), missM: way.dot(along.right())}
+func (s *scene) encounterOf(i, j int) encounter {
+	return encounter{pass: passOf(&s.tracks[i], &s.tracks[j], [2]hull{s.hulls[i], s.hulls[j]}), i: i, j: j}
 }
 
-// chance is that of the hulls' passing within the limits.
-func (p pass) chance(a, b *api.Track, l limits) float64 {
-	switch {
-	case p.inS < 0, p.inS > l.aheadS, p.closingMps < leastClosingMps, math.Abs(p.missM) > l.gapM+longestM:
-		return 0
+func (e *encounter) rank() api.Rank {
+	if e.gapM > touchingM {
+		return api.Caution
 	}
-	helmM := helmMps * p.inS
-	variance := varianceAlong(&a.State, p.across, p.inS) + varianceAlong(&b.State, p.across, p.inS) + float64(helmM*helmM)
-	limitM, sigmaM := l.gapM+reachM(a, p.across)+reachM(b, p.across), math.Sqrt(max(variance, 1))
-	chance := chanceWithin(limitM, p.missM, sigmaM)
-	// A hull of unknown length or a doubted broadcast widens an ellipse until every pass is unlikely, however close.
-	// So a pass that is predicted within the limit is also judged as between tracks of ordinary errors, unless one is all but lost.
-	const ordinaryM, lostM = 50, 700
-	if math.Abs(p.missM) < limitM && sigmaM > ordinaryM && sigmaM < lostM {
-		return max(chance, chanceWithin(limitM, p.missM, ordinaryM))
-	}
-	return chance
+	return api.Warning
 }
 
 // leastChance is what raises an alert. Two broadcasts that have only just come within the look ahead must be more likely too close
 // than not, since a pass that stays on the limit is still raised in good time.
-func (p pass) leastChance(a, b *api.Track, l limits) float64 {
+func (e *encounter) leastChance(a, b *api.Track, l limits) float64 {
 	const earlyShare, earlyChance = 0.89, 0.5
 	switch {
+	case !e.sighted:
+		return unsightedChance
 	case !broadcasts(a) || !broadcasts(b):
 		return darkChance
-	case p.inS > earlyShare*l.aheadS:
+	case e.inS > earlyShare*l.aheadS:
 		return earlyChance
 	}
 	return heardChance
@@ -132,65 +160,112 @@ func (p pass) leastChance(a, b *api.Track, l limits) float64 {
 
 // worseProofMs is how long a pair that has an alert must be on course to touch for a second one. A vessel that turns sweeps its
 // course across its neighbour's, and the watch has been told. So the proof takes what time there is, but for a third of the look ahead.
-func (p pass) worseProofMs(l limits) int64 {
+func (e *encounter) worseProofMs(l limits) int64 {
 	const leastMs = 3000
-	return max(leastMs, int64(1000*(p.inS-l.aheadS/3)))
+	return max(leastMs, int64(1000*(e.inS-l.aheadS/3)))
 }
 
-// checkPass reports whether a pass is too close.
+// checkPass reports whether a pass has a condition of its own.
 func (s *scene) checkPass(i, j int, l limits) bool {
 	a, b := &s.tracks[i], &s.tracks[j]
-	p := passOf(a, b)
-	chance := p.chance(a, b, l)
-	if p.apartM > togetherM && chance < keptChance {
+	e, chance := s.encounterOf(i, j), 0.0
+	if e.closingMps >= leastClosingMps && e.gapM <= l.gapM+doubtM {
+		if e.inS, e.foreseen = e.pass.inS(l.aheadS + provedInS); e.foreseen {
+			e.sighted = s.isSighted(i) || s.isSighted(j)
+			chance = e.chance(a, b, l.gapM, e.inS, e.sighted)
+		}
+	}
+	if chance < keptChance && e.way.length() > togetherM+e.reachM(e.along) {
 		return false
 	}
+	alarming := chance >= e.leastChance(a, b, l) && !s.isDoubtful(i) && !s.isDoubtful(j) && !s.keepCompany(&e) && !s.isRoutine(&e, l)
+	// Nobody can act on a pass that is seconds away, and clear.
+	alarming = alarming && (e.rank() == api.Warning || e.inS >= l.aheadS/3)
 	pair := between(api.AlertCollision, a.ID, b.ID)
-	alarming := chance >= p.leastChance(a, b, l) && !s.isDoubtful(i) && !s.isDoubtful(j) && !s.isRoutine(i, j, p)
-	if !alarming && !s.conditions.raised(pair) {
+	if !alarming && !s.conditions.raised(pair) || s.isNeighbours(pair) {
 		return false
 	}
-	const proofMs, touchingM = 1000, 20
-	rank, gapM := api.Warning, math.Abs(p.missM)-reachM(a, p.across)-reachM(b, p.across)
-	if gapM > touchingM {
-		rank = api.Caution
+	inA, inB := s.crowdOf[i].carries(a, &s.vessels[i]), s.crowdOf[j].carries(b, &s.vessels[j])
+	switch {
+	case !alarming:
+	case inA && inB:
+		s.crowdOf[i].note(e)
+		return false
+	case s.conditions.raised(pair):
+	case inA:
+		pair = subject{Kind: api.AlertCollision, Tracks: [2]string{b.ID}, Place: s.crowdOf[i].name}
+	case inB:
+		pair = subject{Kind: api.AlertCollision, Tracks: [2]string{a.ID}, Place: s.crowdOf[j].name}
 	}
+	s.holdPass(pair, e, alarming, l)
+	return true
+}
+
+func (s *scene) holdPass(about subject, e encounter, alarming bool, l limits) {
+	const proofMs = 1000
 	// To worsen, it must be well past the threshold, so that a pass which wavers about that raises one alert. It need not
 	// have no gap at all: two small hulls are narrower than their tracks' errors, and would collide without ever showing that.
-	if alarming && gapM <= touchingM/2 && !s.isNeighbours(pair) {
-		s.conditions.worsen(pair, rank, p.worseProofMs(l))
+	if alarming && e.gapM <= touchingM/2 {
+		s.conditions.worsen(about, e.rank(), e.worseProofMs(l))
 	} else {
-		s.conditions.ease(pair)
+		s.conditions.ease(about)
 	}
-	s.hold(pair, proofMs, s.position(i), func() api.Alert {
-		if !alarming {
-			return reason(rank, "%s are %.0f m apart, and no longer on course to collide.", nameBoth(&s.vessels[i], &s.vessels[j]), p.apartM)
-		}
-		what := "are on course to collide"
-		if rank == api.Caution {
-			what = fmt.Sprintf("will pass with about %.0f m between their hulls", gapM)
-		}
-		return reason(rank, "%s %s in %.0f s, closing at %.0f knots.", nameBoth(&s.vessels[i], &s.vessels[j]), what, p.inS, p.closingMps/knotMps)
-	})
-	return true
+	s.hold(about, proofMs, s.position(e.i), func() api.Alert { return s.describe(e) })
+}
+
+func (s *scene) describe(e encounter) api.Alert {
+	what := fmt.Sprintf("are %.0f m apart, and no longer on course to collide", e.apartM(0))
+	switch {
+	case e.foreseen && e.rank() == api.Warning:
+		what = fmt.Sprintf("are on course to collide in %.0f s, closing at %.0f knots", e.inS, e.closingMps/knotMps)
+	case e.foreseen:
+		what = fmt.Sprintf("will pass with about %.0f m between their hulls in %.0f s, closing at %.0f knots", e.gapM, e.inS, e.closingMps/knotMps)
+	case e.apartM(0) <= touchingM/2:
+		what = "are hull to hull, and may have touched"
+	}
+	alert := reason(e.rank(), "%s %s.", nameBoth(&s.vessels[e.i], &s.vessels[e.j]), what)
+	alert.Tracks = slices.DeleteFunc([]string{s.tracks[e.i].ID, s.tracks[e.j].ID}, s.isPrivate)
+	return alert
+}
+
+// keepCompany reports whether two vessels have lately made good the same course and speed, and neither has plainly turned on the other.
+// A wave or an error of one track would otherwise put them on a collision course every few minutes.
+func (s *scene) keepCompany(e *encounter) bool {
+	const companyMps, sheerMps = 1, 2.5
+	a, b := &s.vessels[e.i], &s.vessels[e.j]
+	if min(a.MadeGood.length(), b.MadeGood.length()) < underWayMps || a.MadeGood.minus(b.MadeGood).length() >= companyMps {
+		return false
+	}
+	return e.closingMps < sheerMps
 }
 
 // isRoutine reports whether a close pass is a harbour's everyday work. No chart says where the
 // harbours are, but the vessels that lie in them do.
-func (s *scene) isRoutine(i, j int, p pass) bool {
-	const berthingMps = 4
+func (s *scene) isRoutine(e *encounter, l limits) bool {
+	const berthingMps, riverMps = 4, 11
+	i, j := e.i, e.j
 	a, b := &s.tracks[i], &s.tracks[j]
 	switch {
 	case hasStatus(a, statusMoored) && s.isStopped(i), hasStatus(b, statusMoored) && s.isStopped(j):
 		return true
-	case p.closingMps < berthingMps && s.eitherTends(i, j):
+	case e.closingMps < berthingMps && s.eitherTends(i, j):
 		return true
 	case max(s.speeds[i], s.speeds[j]) > harbourMps:
 		return false
+	case !e.sighted && l == defaultLimits && e.closingMps < riverMps && e.gapM > touchingM/2 && areParallel(a, b):
+		return true // as all must on a river or a canal
 	}
-	meeting := s.position(i).moved(velocityOf(&a.State).times(p.inS))
+	meeting := s.position(i).moved(velocityOf(&a.State).times(e.inS))
 	return s.isAmongBerths(meeting, onlySite(a), onlySite(b))
 }
+
+// areParallel reports whether two courses are within 30° of the same, or of opposite.
+func areParallel(a, b *api.Track) bool {
+	u, v := velocityOf(&a.State), velocityOf(&b.State)
+	return min(u.length(), v.length()) > stoppedMps && 2*math.Abs(u.dot(v.right())) <= u.length()*v.length()
+}
+
+func (s *scene) isSighted(i int) bool { return s.timeMs-s.vessels[i].Sighted.TimeMs <= 2*currentMs }
 
 // isAmongBerths reports whether two vessels are stopped near a place. Both may rest on the same one site only if the pass does too,
 // or a site could invent a harbour around a collision that others see.

@@ -1,6 +1,9 @@
 package alerts
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"coastpic/api"
@@ -60,5 +63,128 @@ func TestOneSiteCannotInventAHarbourAroundACollision(t *testing.T) {
 			s.run(90)
 			s.expect("collision [A B]")
 		})
+	}
+}
+
+func TestLargeShipsAreAlertedBeforeTheirHullsTouch(t *testing.T) {
+	const touchS = 70
+	for name, c := range map[string]struct {
+		lengthM      uint32
+		first, other vector
+		touchingAt   vector // the other's centre, from the first's
+	}{
+		"overtaking":         {300, vector{8.2, 0}, vector{5.1, 0}, vector{300, 10}},
+		"small, overtaking":  {40, vector{8.2, 0}, vector{5.1, 0}, vector{40, 0}},
+		"one lies at anchor": {300, vector{4.1, 0}, vector{}, vector{300, 10}},
+		"head on":            {300, vector{6.2, 0}, vector{-6.2, 0}, vector{300, 10}},
+		"into the side":      {300, vector{6, 0}, vector{0, 6}, vector{175, 0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			s.add("A", 235_000_001, c.first.times(-touchS), c.first)
+			s.add("B", 235_000_002, c.touchingAt.minus(c.other.times(touchS)), c.other)
+			for _, ship := range s.tracks {
+				ship.HeadingDeg, ship.Particulars = api.Some(90.0), &api.Particulars{LengthM: c.lengthM}
+			}
+			s.run(touchS - 48)
+			s.expect()
+			s.run(6)
+			if why := s.expect("collision [A B]")[0].Reason; !strings.Contains(why, "collide in 4") {
+				t.Errorf("the reason is %q", why)
+			}
+		})
+	}
+}
+
+func TestACollisionAlertsWordsAndPlaceFollowIt(t *testing.T) {
+	s := newStage(t)
+	a, _ := headOn(s, 0)
+	for _, step := range []struct {
+		seconds int
+		words   string
+	}{{63, "collide in 36 s"}, {20, "collide in 16 s"}, {17, "hull to hull"}, {10, "108 m apart"}} {
+		s.run(step.seconds)
+		alert := s.memory.LatestAlerts()[0]
+		if !strings.Contains(alert.Latest.Reason, step.words) || latestPlace(&alert).distanceM(positionOf(&a.State)) > 25 {
+			t.Errorf("it stands as %+v, want %q", alert.Latest, step.words)
+		}
+	}
+	s.run(60)
+	if last := s.expect("collision [A B] ended")[0].Latest; !strings.Contains(last.Reason, "no longer on course") {
+		t.Errorf("it ended as %+v", last)
+	}
+}
+
+func TestVesselsInCompanyThatYawAreNotColliding(t *testing.T) {
+	s := newStage(t)
+	s.add("A", 0, vector{}, vector{5, 0})
+	consort := s.add("B", 0, vector{0, 60}, vector{5, 0})
+	for _, vn := range []float64{0, 0, 0, 0, -2, 2, 0, -2, 2} {
+		consort.Vn = vn
+		s.run(5)
+	}
+	s.expect()
+}
+
+func TestAPieceOfAShipNeitherCollidesWithItNorIsLost(t *testing.T) {
+	s := newStage(t)
+	_, piece := headOn(s, 0)
+	piece.MMSI, piece.PartOf = 0, "A"
+	switchOff(piece)
+	s.run(95)
+	delete(s.tracks, "B")
+	s.run(50)
+	s.expect()
+}
+
+// jostle stages a fleet that sails north from the origin, with the errors of a radar's speeds, and runs it.
+func jostle(s *stage, sources, seconds int) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range seconds {
+		for k := range 40 {
+			id := fmt.Sprint("boat", k)
+			if s.tracks[id] == nil {
+				boat := s.add(id, 0, vector{float64(k%8*70 - 250), float64(k / 8 * -70)}, vector{})
+				boat.Sources = boat.Sources[:sources]
+			}
+			s.tracks[id].Ve, s.tracks[id].Vn = random.NormFloat64(), 4+random.NormFloat64()/2
+		}
+		s.run(1)
+	}
+}
+
+func TestACrowdHasOneAlertAndEachVesselThatRunsIntoItAnother(t *testing.T) {
+	for name, lengthM := range map[string]uint32{"a ship": 200, "a launch": 10} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			s.add("A", 235_000_001, vector{-900, 150}, vector{8, 0}).Particulars = &api.Particulars{LengthM: lengthM}
+			jostle(s, 2, 15)
+			if why := s.expect("collision []")[0].Reason; !strings.Contains(why, "A crowd of 4") {
+				t.Errorf("the reason is %q", why)
+			}
+			jostle(s, 2, 75)
+			all := s.memory.Alerts(Now)
+			if last := all[len(all)-1]; len(all) > 3 || last.Rank != api.Warning || last.Tracks[0] != "A" { // a caution may come first
+				t.Errorf("the alerts are %+v", all)
+			}
+		})
+	}
+}
+
+func TestOneSiteCannotInventACrowdAroundACollision(t *testing.T) {
+	s := newStage(t)
+	s.add("A", 235_000_001, vector{-120, 400}, vector{2, 4})
+	s.add("B", 235_000_002, vector{120, 400}, vector{-2, 4})
+	jostle(s, 1, 30)
+	s.expect("collision []", "collision [A B]")
+}
+
+func TestBargesThatMeetOnARiverRaiseNothingUnlessTheyWillTouch(t *testing.T) {
+	for apartM, want := range map[float64][]string{35: nil, 5: {"collision [A B]"}} {
+		s := newStage(t)
+		a, b := headOn(s, apartM)
+		a.Sources, b.Sources, a.Ve, b.Ve = a.Sources[2:], b.Sources[2:], 4, -4
+		s.run(120)
+		s.expect(want...)
 	}
 }

@@ -69,6 +69,8 @@ type conditions struct {
 	lone    map[api.AlertKind]int // the sum of the sites' shares
 	byZone  map[string]int
 	changed []api.Alert
+	// overlooked has, for each kind, the place of the first thing that there was no room or time for.
+	overlooked map[api.AlertKind]point
 }
 
 // resume takes up the last step's conditions under their tracks' new ids.
@@ -77,6 +79,7 @@ func resume(before []condition, f *fleet) *conditions {
 	c := &conditions{
 		timeMs: f.timeMs, all: make([]condition, 0, len(before)),
 		places: make(map[subject]int, len(before)), shares: map[share]int{}, lone: map[api.AlertKind]int{}, byZone: map[string]int{},
+		overlooked: map[api.AlertKind]point{},
 	}
 	for _, old := range before {
 		if old.Subject.Kind == api.AlertZone && f.swallowed[old.Subject.Tracks[0]] {
@@ -144,8 +147,11 @@ func (c *conditions) begun(s subject) bool {
 	return ok
 }
 
-// lastedMs is for a condition that has begun. It is 0 if that came with a handover.
+// lastedMs is 0 for a condition that is new, or that came with a handover.
 func (c *conditions) lastedMs(s subject) int64 {
+	if !c.begun(s) {
+		return 0
+	}
 	return c.timeMs - cmp.Or(c.all[c.places[s]].SinceMs, c.timeMs)
 }
 
@@ -154,7 +160,10 @@ func (c *conditions) lastedMs(s subject) int64 {
 // It returns the condition, or nil if that site has filled its share.
 func (c *conditions) hold(s subject, site string, proofMs int64, describe func() api.Alert) *condition {
 	if _, known := c.places[s]; !known {
-		if !c.hasRoom(s, site) {
+		if s.Place != overflow && !c.hasRoom(s, site) {
+			if _, told := c.overlooked[s.Kind]; !told {
+				c.overlook(s.Kind, latestPlace(new(describe())))
+			}
 			return nil
 		}
 		c.add(condition{Subject: s, SinceMs: c.timeMs, Site: site})
@@ -171,6 +180,9 @@ func (c *conditions) hold(s subject, site string, proofMs int64, describe func()
 	if len(alert.Sites) > 0 {
 		s.Place = alert.Sites[0] // or two sectors' blackouts in one second would share an id
 	}
+	if s.Place == overflow {
+		s.Place += fmt.Sprint(alert.Lat, alert.Lon) // or their overflows would
+	}
 	if alert.Caller != nil {
 		s.Place += fmt.Sprint(*alert.Caller, alert.Rank) // or two calls of one caller would
 	}
@@ -178,6 +190,29 @@ func (c *conditions) hold(s subject, site string, proofMs int64, describe func()
 	held.Alert = &alert
 	c.changed = append(c.changed, alert)
 	return held
+}
+
+// overflow is the place of the alert which says that a kind has overflowed. No zone or site can have it as an id.
+const overflow = "\x00overflow"
+
+// overlook notes that something of a kind could not be followed.
+func (c *conditions) overlook(kind api.AlertKind, at point) {
+	if _, told := c.overlooked[kind]; !told {
+		c.overlooked[kind] = at
+	}
+}
+
+// detectOverflows comes after the other detectors, so that none of their limits is reached in silence.
+func detectOverflows(s *scene) {
+	for _, kind := range api.AlertKinds {
+		if at, overlooked := s.conditions.overlooked[kind]; overlooked {
+			s.conditions.hold(subject{Kind: kind, Place: overflow}, "", 0, func() api.Alert {
+				alert := reason(api.Warning, "There is too much here to follow, so some %s alerts may be missing. If a site is flooding, quarantine it.", kind)
+				alert.Lat, alert.Lon = at.Lat, at.Lon
+				return alert
+			})
+		}
+	}
 }
 
 // follow brings an open alert up to date with what it would be if it were raised now.

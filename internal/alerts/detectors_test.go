@@ -480,3 +480,58 @@ func TestABeaconWhoseTrackLeapsGetsAnAlertWhereItIs(t *testing.T) {
 		t.Errorf("the alerts are %+v", all)
 	}
 }
+
+func TestAgroundIsOnlyACautionIfItWasAlwaysSaidUnderWay(t *testing.T) {
+	s := newStage(t)
+	ship := s.add("A", 235_000_001, vector{}, vector{4.6, 0})
+	for _, step := range []struct {
+		status uint8
+		ve     float64
+		want   api.Rank
+	}{{statusAground, 4.6, api.Caution}, {statusAground, 0, api.Caution}, {0, 4.6, api.Caution}, {statusAground, 4.6, api.Emergency}} {
+		ship.Status, ship.Ve = api.Some(step.status), step.ve
+		if s.run(3); s.memory.Raised[len(s.memory.Raised)-1].Rank != step.want {
+			t.Fatalf("after %+v the alerts are %+v", step, s.memory.Alerts(Now))
+		}
+	}
+}
+
+func TestADamagedMessageOrALateCopyIsNoSpoof(t *testing.T) {
+	for name, c := range map[string]struct {
+		off  vector
+		once bool
+		want []string
+	}{
+		"one message, far off":      {vector{0, 9000}, true, nil},
+		"copies, three minutes old": {vector{-1080, 0}, false, nil},
+		"a second sender":           {vector{0, 9000}, false, []string{"spoof [B A]"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			ship := s.add("A", 235_000_001, vector{-180, 0}, vector{6, 0})
+			ship.Sources = ship.Sources[2:]
+			s.run(30)
+			other := s.add("B", ship.MMSI, c.off, vector{6, 0})
+			ship.Flags, other.Flags, other.Sources = api.MMSIConflict, api.MMSIConflict, other.Sources[2:]
+			for heardMs := s.nowMs + 1000; s.nowMs < heardMs+60_000; {
+				second := s.next()
+				if c.once {
+					second.Tracks[1].SeenMs = heardMs
+				}
+				s.memory, _ = s.memory.Advance(second)
+			}
+			s.expect(c.want...)
+		})
+	}
+}
+
+func TestAFullTableOfConditionsSaysSo(t *testing.T) {
+	second := newStage(t).next()
+	for k := range mostConditions + 1 {
+		second.Calls = append(second.Calls, Call{Caller: Caller{MMSI: uint32(972_000_000 + k), Site: "ais", Lat: 50}, Kind: api.BeaconCall})
+	}
+	_, raised := new(Memory).Advance(second)
+	if last := raised[len(raised)-1]; len(raised) != mostConditions+1 || last.Lat != 50 || !strings.Contains(last.Reason, "distress alerts may be missing") {
+		t.Errorf("the last of %d alerts is %+v", len(raised), last)
+	}
+}

@@ -25,6 +25,8 @@ func detectEntries(s *scene) {
 			// Zones that all cover the coast hold millions of vessels between them, so no time goes on those that would find no room.
 			if known[t.ID] || s.conditions.hasRoom(subject{Kind: api.AlertZone, Place: zone.ID}, onlySite(t)) {
 				s.checkEntry(zone, i)
+			} else {
+				s.conditions.overlook(api.AlertZone, s.position(i))
 			}
 		}
 	}

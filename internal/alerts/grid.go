@@ -24,6 +24,7 @@ const (
 type grid struct {
 	meridian      float64 // longitudes are measured from here, so that the antimeridian parts no neighbours
 	cells, heaped []cell
+	cutShort      int // searches that have met those limits
 }
 
 type cell struct {
@@ -76,6 +77,7 @@ func (g *grid) near(p point, radiusM float64) iter.Seq[int] {
 			}
 			for _, c := range within(cells, row, lon-halfLon, lon+halfLon) {
 				if room--; room < 0 {
+					g.cutShort++
 					return true
 				}
 				if !yield(int(c.track)) {

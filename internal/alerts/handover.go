@@ -120,7 +120,7 @@ func (h Handover) Resume(timeMs int64) *Memory {
 
 func (h HandedVessel) vessel(timeMs int64) vessel {
 	v := vessel{
-		ID: h.ID, Fix: h.Fix, SeenMs: h.SeenMs, MMSI: h.MMSI, BroadcastMs: timeMs, Jump: jump{h.JumpedMs, mostMasts},
+		ID: h.ID, Fix: h.Fix, SeenMs: h.SeenMs, MMSI: h.MMSI, BroadcastMs: timeMs, Jump: jump{TimeMs: h.JumpedMs, Masts: mostMasts},
 		ArrivedMs: cmp.Or(h.ArrivedMs, timeMs), WasUnderCommand: !h.NeverUnderCommand,
 	}
 	if h.Anchorage != nil {

@@ -25,15 +25,42 @@ func lengthM(t *api.Track) float64 {
 	return min(cmp.Or(p.ToBowM+p.ToSternM, float64(p.LengthM), usualLengthM), longestM)
 }
 
-// reachM is how far a hull extends from its centre along a unit vector, taken as an ellipse.
-func reachM(t *api.Track, u vector) float64 {
+// hull is a line about a vessel's centre, thickened to its beam. One whose heading is not known is only as long as it is wide.
+type hull struct {
+	half    vector // from the centre to one end of the line
+	radiusM float64
+}
+
+func hullOf(t *api.Track) hull {
 	length := lengthM(t)
 	beam := length / beamsInLength
-	bow, known := bowOf(t)
-	if !known {
-		return float64(beam / 2)
+	if p := t.Particulars; p != nil {
+		beam = min(cmp.Or(p.ToPortM+p.ToStarboardM, float64(p.BeamM), beam), length)
 	}
-	return float64(vector{length * u.dot(bow), beam * u.dot(bow.right())}.length() / 2)
+	h := hull{radiusM: float64(beam / 2)}
+	if bow, known := bowOf(t); known {
+		h.half = bow.times((length - beam) / 2)
+	}
+	return h
+}
+
+// reachM is how far it extends from its centre along a unit vector.
+func (h hull) reachM(u vector) float64 { return math.Abs(h.half.dot(u)) + h.radiusM }
+
+// offLineM is how far a place, given from the centre, lies from the line.
+func (h hull) offLineM(place vector) float64 {
+	share := place.dot(h.half) / max(h.half.dot(h.half), 1e-9)
+	return place.minus(h.half.times(max(-1, min(1, share)))).length()
+}
+
+// gapBetween is the water between two hulls whose centres are some way apart. It is negative if they overlap.
+func gapBetween(a, b hull, way vector) float64 {
+	area := math.Abs(a.half.dot(b.half.right()))
+	if cross := math.Abs(way.dot(a.half.right())) < area && math.Abs(way.dot(b.half.right())) < area; cross {
+		return -a.radiusM - b.radiusM
+	}
+	linesM := min(a.offLineM(way.plus(b.half)), a.offLineM(way.minus(b.half)), b.offLineM(way.plus(a.half)), b.offLineM(way.minus(a.half)))
+	return linesM - a.radiusM - b.radiusM
 }
 
 // offHullM is how far a point lies from the line between a hull's ends, whichever way that may lie.

@@ -33,7 +33,7 @@ func detectLosses(s *scene) {
 
 func (s *scene) checkLoss(v *vessel) {
 	unseenMs := s.timeMs - v.SeenMs
-	if unseenMs < overdueMs || unseenMs > searchMs {
+	if unseenMs < overdueMs || unseenMs > searchMs || v.Piece {
 		return
 	}
 	loss := about(api.AlertLost, v.ID)

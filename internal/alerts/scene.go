@@ -15,6 +15,10 @@ type scene struct {
 	sensors    *sensors
 	zones      []zone
 	speeds     []float64
+	hulls      []hull
+	longestM   float64 // of those
+	crowds     []*crowd
+	crowdOf    []*crowd
 	calls      []Call
 	waters     func(lat, lon float64) bool
 	inherited  func(id string) bool // may be nil
@@ -27,10 +31,12 @@ type zone struct {
 }
 
 func newScene(f *fleet, sensors *sensors, zones []api.Zone) *scene {
-	s := &scene{fleet: f, sensors: sensors, speeds: make([]float64, len(f.tracks))}
+	s := &scene{fleet: f, sensors: sensors, speeds: make([]float64, len(f.tracks)), hulls: make([]hull, len(f.tracks))}
 	for i := range f.tracks {
-		s.speeds[i] = speedOf(&f.tracks[i].State)
+		t := &f.tracks[i]
+		s.speeds[i], s.hulls[i], s.longestM = speedOf(&t.State), hullOf(t), max(s.longestM, lengthM(t))
 	}
+	s.crowds, s.crowdOf = s.findCrowds()
 	for _, z := range zones {
 		s.zones = append(s.zones, zone{z, coast.NewRing(z.Polygon)})
 	}
@@ -82,7 +88,7 @@ func (s *scene) isDoubtful(i int) bool {
 	const youngMs, leastExistence = 5000, 0.5
 	t := &s.tracks[i]
 	switch {
-	case t.Flags&api.Coasting != 0, t.Existence < leastExistence, s.isAid(i):
+	case t.Flags&api.Coasting != 0, t.Existence < leastExistence, t.PartOf != "", s.isAid(i):
 		return true
 	case broadcasts(t):
 		return false
@@ -108,7 +114,7 @@ func (s *scene) isStopped(i int) bool {
 // stoppedNear returns the places of up to so many stopped vessels within a distance.
 func (s *scene) stoppedNear(p point, radiusM float64, most int) (places []int) {
 	for i := range s.grid.near(p, radiusM) {
-		if !s.isStopped(i) || p.distanceM(s.position(i)) > radiusM {
+		if !s.isStopped(i) || s.tracks[i].PartOf != "" || p.distanceM(s.position(i)) > radiusM {
 			continue
 		}
 		if places = append(places, i); len(places) == most {

@@ -50,8 +50,10 @@ func (s *scene) suspicionOf(i int) (why string, proofMs int64) {
 	const unseen = "Radars or cameras do not see it where it says that it is"
 	t, v := &s.tracks[i], &s.vessels[i]
 	switch {
+	case v.isStray():
+		return "", 0
 	case v.Jump.isUnexplained(v.Masts, s.timeMs):
-		return "Its position jumped further than it could have sailed", 20_000
+		return "Its position jumped further than it could have sailed", 15_000 // after its second message
 	case s.hasRival(i):
 		return "Its MMSI is broadcast from two places at once", 40_000
 	case t.Flags&api.Disputed == 0, s.timeMs-v.SeenMs > freshMs:
@@ -93,18 +95,46 @@ func (s *scene) hasCompanion(i int) bool {
 // hasRival reports whether another track, which is still reported, broadcasts the same MMSI.
 func (s *scene) hasRival(i int) bool {
 	other := s.byMMSI[s.tracks[i].MMSI]
-	return other != i && s.tracks[other].Flags&(api.MMSIConflict|api.Coasting) == api.MMSIConflict
+	if !s.isSighted(i) && !s.isSighted(other) && shareAWake(&s.vessels[i].Fix, &s.vessels[other].Fix) {
+		return false
+	}
+	return other != i && s.tracks[other].Flags&(api.MMSIConflict|api.Coasting) == api.MMSIConflict && !s.vessels[other].isStray()
+}
+
+// isStray reports whether a vessel rests on one message, or on late copies of one. On a real feed about one message in a thousand has
+// wrong bits in its position, and each makes a track that its receiver reckons on for minutes.
+func (v *vessel) isStray() bool {
+	const copiesMs = 5000
+	return v.SeenMs-v.FirstSeenMs < copiesMs
+}
+
+// shareAWake reports whether one state is where the other was, up to some minutes before. A network delivers some messages that
+// late, and they carry only the second of their time. With no radar to say otherwise, the two are then one honest vessel.
+func shareAWake(a, b *api.State) bool {
+	const latestS, slackM, bend = 300, 100, 0.3
+	way, velocity := positionOf(a).to(positionOf(b)), velocityOf(a).plus(velocityOf(b)).times(0.5)
+	seconds := max(-latestS, min(latestS, way.dot(velocity)/max(velocity.dot(velocity), 1e-6)))
+	return way.minus(velocity.times(seconds)).length() <= slackM+float64(bend*way.length())
 }
 
 // jump is a broadcast's coming from somewhere that its vessel could not have reached.
 type jump struct {
 	TimeMs int64
 	Masts  int // that sighted the vessel before
+	// From is where it was last measured before, at FromMs.
+	From   api.State
+	FromMs int64
 }
 
 // isUnexplained is false if the broadcast is sighted about as well as it was: then it was the track that had strayed.
 func (j jump) isUnexplained(masts int, timeMs int64) bool {
 	return j.TimeMs != 0 && timeMs-j.TimeMs < jumpedMs && 2*masts <= j.Masts
+}
+
+// isUndone reports whether a broadcast is soon back on the course that it jumped from, as after a damaged message or a late copy.
+func (j jump) isUndone(t *api.Track, timeMs int64) bool {
+	const soonMs = 90_000
+	return timeMs-j.TimeMs <= soonMs && j.FromMs != 0 && !(&vessel{Fix: j.From, SeenMs: j.FromMs}).isFarFrom(t, timeMs)
 }
 
 // bearers returns a track's id, and those of a few others whose vessels have had its MMSI.
@@ -123,7 +153,7 @@ func (s *scene) bearers(i int) []string {
 func (f *fleet) markJumps(before *Memory) {
 	owners := make(map[uint32]*vessel, len(before.Vessels))
 	consider := func(v *vessel) {
-		if v.isNamed() && f.timeMs-v.BroadcastMs <= freshMs {
+		if v.isNamed() && !v.isStray() && f.timeMs-v.BroadcastMs <= freshMs {
 			if rival := owners[v.MMSI]; rival == nil || v.BroadcastMs > rival.BroadcastMs {
 				owners[v.MMSI] = v
 			}
@@ -150,8 +180,10 @@ func (f *fleet) markJumps(before *Memory) {
 				v.Jump = cmp.Or(v.Jump, jump{TimeMs: f.timeMs})
 			}
 		case owner.ID != t.ID && v.MMSI == t.MMSI && f.renamed[owner.ID] != t.ID: // it was judged when it came
-		case owner.isFarFrom(t, f.timeMs):
-			v.Jump = jump{f.timeMs, max(owner.Masts, owner.Jump.Masts)}
+		case owner.Jump.isUndone(t, f.timeMs):
+			v.Jump = jump{}
+		case owner.isFarFrom(t, f.timeMs) && (owner.Masts > 0 || !shareAWake(&owner.Fix, &t.State)):
+			v.Jump, v.FirstSeenMs = jump{f.timeMs, max(owner.Masts, owner.Jump.Masts), owner.Fix, owner.SeenMs}, seenMsOf(t)
 		default:
 			v.Jump = cmp.Or(v.Jump, owner.Jump)
 		}

@@ -24,8 +24,9 @@ func detectSwitchOffs(s *scene) {
 			continue
 		}
 		proofMs := int64(20_000)
-		if s.isStopped(i) && !s.tracks[i].Status.Given {
-			proofMs = 130_000 // a small craft at rest broadcasts every three minutes, and a receiver may drop it meanwhile
+		// A small craft at rest broadcasts every three minutes, and one in a crowd must wait for a free slot. A receiver may drop it meanwhile.
+		if (s.isStopped(i) || s.crowdOf[i] != nil) && !s.tracks[i].Status.Given {
+			proofMs = 130_000
 		}
 		s.hold(silence, proofMs, s.position(i), func() api.Alert {
 			where := "before it entered this sector"
@@ -79,7 +80,7 @@ func (s *scene) fellSilent(i int) bool {
 	switch {
 	case !v.isNamed(), t.MMSI != v.MMSI, t.Flags&api.Coasting != 0:
 		return false
-	case s.timeMs-v.Sighted.TimeMs > 2*currentMs:
+	case !s.isSighted(i):
 		return false
 	}
 	if !v.Dark {

@@ -30,10 +30,11 @@ type vessel struct {
 	// Swallowed is the last vessel that ended in this one's track, as it then was. It may only be hidden.
 	Swallowed *vessel
 
-	Fix    api.State // as it was shown when a sensor last measured it
-	SeenMs int64
-	Dark   bool
-	Origin point // where it was first shown
+	Fix         api.State // as it was shown when a sensor last measured it
+	SeenMs      int64
+	FirstSeenMs int64 // or since its broadcast last jumped
+	Dark        bool
+	Origin      point // where it was first shown
 	// Wake is where the last step that was sure of it showed it, at WakeMs. Until one is, it is the origin.
 	Wake   point
 	WakeMs int64
@@ -59,6 +60,9 @@ type vessel struct {
 	WasUnderCommand bool  // it has stated some other status than "not under command"
 	WasAfloat       bool  // it has broadcast without saying "aground"
 	Anchorage       anchorage
+	MadeGood        vector // its velocity over the last minute or so
+	Membership      membership
+	Piece           bool // it was last shown as perhaps only a part of another
 }
 
 // observe brings a vessel up to date with its track.
@@ -67,7 +71,8 @@ func (v *vessel) observe(t *api.Track, said testimony, timeMs int64) {
 	if v.WakeMs == 0 {
 		v.Origin, v.Wake, v.WakeMs = positionOf(&t.State), positionOf(&t.State), timeMs
 	}
-	if seenMs := cmp.Or(t.SeenMs, newestSourceMs(t)); seenMs > v.SeenMs {
+	if seenMs := seenMsOf(t); seenMs > v.SeenMs {
+		v.FirstSeenMs = cmp.Or(v.FirstSeenMs, seenMs)
 		v.Fix, v.SeenMs = t.State, seenMs
 	}
 	if !v.Dark {
@@ -84,7 +89,9 @@ func (v *vessel) observe(t *api.Track, said testimony, timeMs int64) {
 	if said.masts >= v.Masts || v.SeenMs-v.MastsMs > 2*currentMs {
 		v.Masts, v.MastsMs = said.masts, timeMs
 	}
-	if isUnderWay(&t.State) {
+	const madeGoodOverS = 40
+	v.MadeGood = v.MadeGood.plus(velocityOf(&t.State).minus(v.MadeGood).times(1 / min(1+secondsOf(timeMs-v.BornMs), madeGoodOverS)))
+	if v.Piece = t.PartOf != ""; isUnderWay(&t.State) {
 		v.UnderWayMs = timeMs
 	}
 	if t.Status.Given && t.Status.Value != statusNotUnderCommand {
@@ -97,6 +104,8 @@ func (v *vessel) observe(t *api.Track, said testimony, timeMs int64) {
 }
 
 func isUnderWay(s *api.State) bool { return speedOf(s) > underWayMps+sigmaMps(s) }
+
+func seenMsOf(t *api.Track) int64 { return cmp.Or(t.SeenMs, newestSourceMs(t)) }
 
 func newestSourceMs(t *api.Track) (ms int64) {
 	for i := range t.Sources {

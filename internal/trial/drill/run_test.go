@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"slices"
 	"testing"
 
 	"coastpic/internal/known"
@@ -34,6 +35,26 @@ func TestABayThatNoRuleWasTunedOnRaisesNoMoreNeedlessAlertsThanItDid(t *testing.
 
 // wantNoMoreNeedless holds a run to the count of bd2a8d3.
 func wantNoMoreNeedless(t *testing.T, name string, seed uint64, before int) {
+	if result := drilled(t, name, seed); len(result.Needless) > before {
+		t.Errorf("the needless alerts are %s, want at most %d", ByKind(result.Needless), before)
+	}
+}
+
+func TestTenMinutesOfTheDemoBringFewAlertsAndEachThatIsStaged(t *testing.T) {
+	result := drilled(t, "demo", 1)
+	missed := slices.ContainsFunc([]Row{Distress, MovingPasses, SwitchOffs, Spoofers, Sinkings, Draggings, Meetings}, func(row Row) bool { return result.Met[row] == 0 })
+	if missed || result.Alerts > 20 || result.NeedlessRate()+result.rateOf(result.WidePasses) > 2 {
+		t.Error(&result)
+	}
+}
+
+func TestAFishingFleetBringsFewAlerts(t *testing.T) {
+	if result := drilled(t, "fleet", 3); result.Alerts > 5 {
+		t.Error(&result)
+	}
+}
+
+func drilled(t *testing.T, name string, seed uint64) Result {
 	loaded, err := scenario.Load(name)
 	if err != nil {
 		t.Fatal(err)
@@ -42,7 +63,9 @@ func wantNoMoreNeedless(t *testing.T, name string, seed uint64, before int) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if result, err := Simulated(t.Context(), simulator, func() {}); err != nil || len(result.Needless) > before {
-		t.Errorf("the needless alerts are %s, want at most %d; the error is %v", ByKind(result.Needless), before, err)
+	result, err := Simulated(t.Context(), simulator, func() {})
+	if err != nil {
+		t.Fatal(err)
 	}
+	return result
 }

@@ -121,10 +121,14 @@ func (s sinking) steer(nowMs int64) (motion plane.Motion, moored, exists bool) {
 	return motion, moored, nowMs < s.atMs
 }
 
+func (w *World) zoneCentre(z scenario.Zones, i int) plane.Vector {
+	return w.Sea.fairway(w.Sea.lengthM*((float64(i)+0.5)/float64(z.Count)-0.5), z.Across)
+}
+
 // Zones lays a scenario's zones evenly along the fairway.
 func (w *World) Zones(z scenario.Zones) (zones []api.Zone) {
 	for i := range z.Count {
-		centre := w.Sea.fairway(w.Sea.lengthM*((float64(i)+0.5)/float64(z.Count)-0.5), z.Across)
+		centre := w.zoneCentre(z, i)
 		zone := api.Zone{ID: fmt.Sprintf("zone-%d", i+1), Name: fmt.Sprintf("Restricted area %d", i+1)}
 		for _, corner := range []plane.Vector{{X: -1, Y: -1}, {X: 1, Y: -1}, {X: 1, Y: 1}, {X: -1, Y: 1}} {
 			lat, lon, _ := w.Chart.Place(centre.Plus(corner.Times(z.SideM / 2)))

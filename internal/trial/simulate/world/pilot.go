@@ -34,6 +34,7 @@ type pilot struct {
 	yawRate    float64
 	drift      plane.Vector // the velocity that the weather adds
 	mooredForS int
+	order      order
 }
 
 func newPilot(c class, v voyage, random chance.Stream) *pilot {
@@ -87,13 +88,13 @@ func (p *pilot) sail(nowMs int64) plane.Vector {
 		driftKept, gust   = 0.9, 0.05
 	)
 	ahead := p.to.at.Minus(p.motion.Position)
-	course := ahead.Bearing()
+	course := ahead.Bearing() + p.order.turn
 	if p.weaveS > 0 && p.to.stayS == 0 {
 		course += weaveRadians * math.Sin(2*math.Pi*float64(nowMs)/1000/p.weaveS)
 	}
 	p.yawRate += helmLag * (within(helmGain*math.Remainder(course-p.heading, 2*math.Pi), p.turnRate) - p.yawRate)
 	p.heading = math.Remainder(p.heading+p.yawRate, 2*math.Pi)
-	p.speedMps += within(p.wantedMps(ahead.Length())-p.speedMps, p.surgeMps2)
+	p.speedMps += within(p.wantedMps(ahead.Length())*(1-p.order.slowing)-p.speedMps, p.surgeMps2)
 	p.drift = p.drift.Times(driftKept).Plus(p.random.Scatter(gust * math.Sqrt(p.speedMps)))
 	p.arrive(ahead.Length())
 	return plane.Heading(p.heading).Times(p.speedMps).Plus(p.drift)

@@ -25,6 +25,8 @@ type World struct {
 	seed          uint64
 	hulls         scenario.Hulls
 	darkShare     float64
+	zones         scenario.Zones
+	lookout       bool
 	sizelessShare float64
 	vessels       []Vessel
 	strips        map[int][]*Vessel // those that exist, by their distance east
@@ -46,6 +48,7 @@ type Vessel struct {
 	exists      bool
 	moored      bool
 	helm        helm
+	plan        *plan        // its lookout's, if it has one
 	transponder *transponder // nil if it is dark
 }
 
@@ -57,7 +60,7 @@ type helm interface {
 
 // New returns a scenario's world as it is at a whole second.
 func New(s scenario.Scenario, seed uint64, nowMs int64) (*World, error) {
-	w := &World{NowMs: nowMs - 1000, seed: seed, hulls: s.Hulls, darkShare: s.Fleet.DarkShare, sizelessShare: s.Fleet.SizelessShare, strips: map[int][]*Vessel{}}
+	w := &World{NowMs: nowMs - 1000, seed: seed, zones: s.Zones, hulls: s.Hulls, darkShare: s.Fleet.DarkShare, sizelessShare: s.Fleet.SizelessShare, strips: map[int][]*Vessel{}}
 	if s.Recorded.Bounds == nil {
 		w.launchFleet(s)
 	} else if err := w.replay(s, seed); err != nil {
@@ -68,7 +71,12 @@ func New(s scenario.Scenario, seed uint64, nowMs int64) (*World, error) {
 	w.gather(s.Gatherings)
 	w.deceive(s.Deceits, seed)
 	w.stage(s.Incidents)
-	w.Step()
+	if w.lookout = s.Fleet.Lookout && w.Sea != nil; w.lookout {
+		w.NowMs -= 1000 * settleS
+	}
+	for w.NowMs < nowMs {
+		w.Step()
+	}
 	return w, nil
 }
 
@@ -95,7 +103,9 @@ func (w *World) add(h helm, c class, darkShare float64, random chance.Stream) *V
 
 // Step moves everything on by a second.
 func (w *World) Step() {
-	w.NowMs += 1000
+	if w.NowMs += 1000; w.lookout {
+		w.keepLookout()
+	}
 	for strip, vessels := range w.strips {
 		w.strips[strip] = vessels[:0]
 	}
