@@ -169,7 +169,7 @@ func (e *encounter) worseProofMs(l limits) int64 {
 func (s *scene) checkPass(i, j int, l limits) bool {
 	a, b := &s.tracks[i], &s.tracks[j]
 	e, chance := s.encounterOf(i, j), 0.0
-	if e.closingMps >= leastClosingMps && e.gapM <= l.gapM+doubtM {
+	if e.gapM <= l.gapM+doubtM && s.areClosing(&e) {
 		if e.inS, e.foreseen = e.pass.inS(l.aheadS + provedInS); e.foreseen {
 			e.sighted = s.isSighted(i) || s.isSighted(j)
 			chance = e.chance(a, b, l.gapM, e.inS, e.sighted)
@@ -178,7 +178,7 @@ func (s *scene) checkPass(i, j int, l limits) bool {
 	if chance < keptChance && e.way.length() > togetherM+e.reachM(e.along) {
 		return false
 	}
-	alarming := chance >= e.leastChance(a, b, l) && !s.isDoubtful(i) && !s.isDoubtful(j) && !s.keepCompany(&e) && !s.isRoutine(&e, l)
+	alarming := chance >= e.leastChance(a, b, l) && !s.isDoubtful(i) && !s.isDoubtful(j) && !s.isRoutine(&e, l)
 	// Nobody can act on a pass that is seconds away, and clear.
 	alarming = alarming && (e.rank() == api.Warning || e.inS >= l.aheadS/3)
 	pair := between(api.AlertCollision, a.ID, b.ID)
@@ -202,7 +202,6 @@ func (s *scene) checkPass(i, j int, l limits) bool {
 }
 
 func (s *scene) holdPass(about subject, e encounter, alarming bool, l limits) {
-	const proofMs = 1000
 	// To worsen, it must be well past the threshold, so that a pass which wavers about that raises one alert. It need not
 	// have no gap at all: two small hulls are narrower than their tracks' errors, and would collide without ever showing that.
 	if alarming && e.gapM <= touchingM/2 {
@@ -210,7 +209,7 @@ func (s *scene) holdPass(about subject, e encounter, alarming bool, l limits) {
 	} else {
 		s.conditions.ease(about)
 	}
-	s.hold(about, proofMs, s.position(e.i), func() api.Alert { return s.describe(e) })
+	s.hold(about, s.proofMs(&e, l), s.position(e.i), func() api.Alert { return s.describe(e) })
 }
 
 func (s *scene) describe(e encounter) api.Alert {
@@ -228,15 +227,30 @@ func (s *scene) describe(e encounter) api.Alert {
 	return alert
 }
 
-// keepCompany reports whether two vessels have lately made good the same course and speed, and neither has plainly turned on the other.
-// A wave or an error of one track would otherwise put them on a collision course every few minutes.
-func (s *scene) keepCompany(e *encounter) bool {
-	const companyMps, sheerMps = 1, 2.5
-	a, b := &s.vessels[e.i], &s.vessels[e.j]
-	if min(a.MadeGood.length(), b.MadeGood.length()) < underWayMps || a.MadeGood.minus(b.MadeGood).length() >= companyMps {
+// areClosing asks less of two ships that will touch and have been closing steadily, since each needs minutes to get clear.
+func (s *scene) areClosing(e *encounter) bool {
+	const steadyMps = 0.5
+	if e.closingMps >= leastClosingMps {
+		return true
+	}
+	if e.closingMps < steadyMps || e.gapM > 0 || min(lengthM(&s.tracks[e.i]), lengthM(&s.tracks[e.j])) < smallCraftM {
 		return false
 	}
-	return e.closingMps < sheerMps
+	return s.vessels[e.j].MadeGood.minus(s.vessels[e.i].MadeGood).dot(e.along) >= steadyMps
+}
+
+// proofMs is how long a pass must be alarming. A wave or a track's error puts two vessels that keep company on a
+// collision course every few minutes, but only for a moment.
+func (s *scene) proofMs(e *encounter, l limits) int64 {
+	const companyMps = 1
+	a, b := s.vessels[e.i].MadeGood, s.vessels[e.j].MadeGood
+	switch {
+	case min(a.length(), b.length()) >= underWayMps && a.minus(b).length() < companyMps:
+		return 6000
+	case e.gapM > l.gapM:
+		return 4000
+	}
+	return 1000
 }
 
 // isRoutine reports whether a close pass is a harbour's everyday work. No chart says where the

@@ -75,6 +75,7 @@ func TestLargeShipsAreAlertedBeforeTheirHullsTouch(t *testing.T) {
 	}{
 		"overtaking":         {300, vector{8.2, 0}, vector{5.1, 0}, vector{300, 10}},
 		"small, overtaking":  {40, vector{8.2, 0}, vector{5.1, 0}, vector{40, 0}},
+		"slowly overtaking":  {300, vector{6.2, 0}, vector{5.1, 0}, vector{300, 10}},
 		"one lies at anchor": {300, vector{4.1, 0}, vector{}, vector{300, 10}},
 		"head on":            {300, vector{6.2, 0}, vector{-6.2, 0}, vector{300, 10}},
 		"into the side":      {300, vector{6, 0}, vector{0, 6}, vector{175, 0}},
