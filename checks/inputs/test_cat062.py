@@ -61,7 +61,7 @@ def afloat(items):
     """Keep the same items, with the heights and ages of a vessel that a radar sees."""
     items.update({height: 0 for height in ("130", "135", "136") if height in items})
     if "290" in items:
-        items["290"] = {sensor: age % 100 for sensor, age in items["290"].items()}
+        items["290"] = {sensor: age % 20 for sensor, age in items["290"].items()}
     return items
 
 

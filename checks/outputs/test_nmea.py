@@ -60,17 +60,17 @@ def before(track, by_ms):
 
 @pytest.fixture
 def seconds(busy, feed, lines):
-    """The lines of each second to check. A second ends with its radar targets, and is known by the positions that are reckoned to it."""
+    """The lines of each second to check. A second ends with its radar targets, and is known by the times of its measurements."""
     batches = [[]]
     for last, line in zip([""] + lines, lines):
         if last.startswith("$RATLL") and not line.startswith("$RATLL"):
             batches.append([])
         batches[-1].append(line)
-    reckoned = [[m for m in by_pyais(line for line in batch if line.startswith("!")) if m["type"] == 1 and m["second"] == 62] for batch in batches]
+    stated = [{(m["mmsi"], m.get("second")) for m in by_pyais(line for line in batch if line.startswith("!"))} for batch in batches]
 
     def batch_of(time_ms):
-        tracks = broadcasting(busy.tracks(time_ms))
-        fits = [sum(math.hypot(*offset_m(tracks[m["mmsi"]], m["lat"], m["lon"])) < 0.2 for m in sent if m["mmsi"] in tracks) for sent in reckoned]
+        measured = {(mmsi, track["seen_ms"] // 1000 % 60) for mmsi, track in broadcasting(busy.tracks(time_ms)).items()}
+        fits = [len(measured & sent) for sent in stated]
         return batches[fits.index(max(fits))]
 
     return {time_ms: batch_of(time_ms) for time_ms in feed.times_ms}

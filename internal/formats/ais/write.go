@@ -54,9 +54,10 @@ func (w *Writer) AppendPosition(b []byte, t *api.Track, timeMs int64) []byte {
 		state, second = display.Before(t, timeMs/1000*1000-seenMs), int(seenMs/1000%60)
 	}
 	lat, lon := math.Round(state.Lat*stepsPerDegree), math.Round(state.Lon*stepsPerDegree)
-	// One bit is all that the message says about uncertainty: whether the position is within 10 m.
+	// One bit is all that the message says about uncertainty: whether the position is within 10 m. It claims no more than the picture does.
 	accurate := 0
-	if sigmaM, _, _ := display.PositionSpread(&state, lat/stepsPerDegree, lon/stepsPerDegree).Axes(); display.Sigmas95*sigmaM <= accurateM {
+	nowM, _, _ := display.PositionSpread(&api.State{Lat: state.Lat, Lon: state.Lon, Cov: t.Cov}, lat/stepsPerDegree, lon/stepsPerDegree).Axes()
+	if thenM, _, _ := display.PositionSpread(&state, lat/stepsPerDegree, lon/stepsPerDegree).Axes(); display.Sigmas95*max(nowM, thenM) <= accurateM {
 		accurate = 1
 	}
 	heading := noHeading
