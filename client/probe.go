@@ -11,7 +11,7 @@ import (
 
 // Silence alone cannot tell a dead node from a long, thin or stalled link, and to send a scan again over such a link only makes it
 // later. So the client measures the link while it waits: it probes the other nodes, and then all of them over new connections.
-// It leaves only if one of those answers. journal/client-patience.md has the alternatives.
+// It leaves only if one of those answers. journal/long-links.md has the alternatives.
 
 // longestSilence ends a request though no probe is answered. It allows for two handshakes and an answer at a round trip of 8 s.
 const longestSilence = 30 * time.Second

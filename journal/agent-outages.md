@@ -2,7 +2,7 @@
 
 **Outcome.** The agent keeps each scan as a file until it has its verdicts. After an outage it sends the newest first, and it gives a silent node 2 s. It was live again 1 to 5 s after its link was.
 
-*The figures here are of [the first version](README.md#the-first-version). The decision still stands.*
+*The figures here are of [the first version](README.md#the-first-version). The spool still stands. The fixed 2 s [does not](long-links.md).*
 
 **The problem.** A sensor's feed cannot wait, and after an outage an old scan is worth little beside a
 new one. The agent must lose nothing that it has stored, and still be live again at once.

@@ -2,7 +2,7 @@
 
 **Outcome.** A client waits twice as long as its last answer took, so that it does not bury a slow cluster in resends. It leaves a dead node within a second all the same, by asking `/healthz`.
 
-*The figures here are of [the first version](README.md#the-first-version). The decision still stands.*
+*The figures here are of [the first version](README.md#the-first-version). The decision still stands, but a node is now left only [once the link is shown to work](long-links.md).*
 
 A machine that loses power sends no reset, so only silence tells a client to move on. To keep a picture within 2 s, the
 client gives a node 1.5 s. At first that was fixed (`7bd7281`), and it worked against a frozen node: with one of three

@@ -58,8 +58,8 @@ class Cluster:
         return self.start(site, "site", "--site", site, "--format", format, "--from", feed,
                           "--dir", self.folder / site, "--cluster", self.folder, *flags)
 
-    def replay(self, site, format, recording, start_s):
-        return self.agent(site, format, recording, "--start", datetime.fromtimestamp(start_s, UTC).isoformat())
+    def replay(self, site, format, recording, start_s, *flags):
+        return self.agent(site, format, recording, "--start", datetime.fromtimestamp(start_s, UTC).isoformat(), *flags)
 
     def agent_log(self, site):
         return [json.loads(line) for line in (self.folder / f"{site}.log").read_text().splitlines()]

@@ -94,8 +94,9 @@ def test_live_tracks_are_read_among_every_other_item_of_the_edition(cluster):
         lat, lon, ve, vn = truth[int(fused["sources"][0]["label"].split("@")[0].removeprefix("25.3."))]
         assert math.dist(offset_m((lat, lon), (fused["lat"], fused["lon"])), (6 * ve, 6 * vn)) < 1
         assert math.dist((fused["ve"], fused["vn"]), (ve, vn)) < 0.01
-        ee, en, nn = fused["cov"][0] - 30**2, fused["cov"][1] + 12**2, fused["cov"][4] - 10**2
-        assert ee > 0 and ee * nn > en * en and fused["cov"][1] < 0, "the ellipse holds the stated one, and leans as it does"
+        cov = [fused["cov"][at] - hull for at, hull in zip((0, 1, 4), fused.get("extent", (0, 0, 0)))]
+        ee, en, nn = cov[0] - 30**2, cov[1] + 12**2, cov[2] - 10**2
+        assert ee > 0 and ee * nn > en * en and cov[1] < 0, "the ellipse holds the stated one, and leans as it does"
 
 
 def test_a_recording_crosses_midnight_and_uses_a_number_again(cluster, tmp_path):

@@ -73,7 +73,8 @@ def run(tmp_path_factory):
 
     with Cluster(folder / "one", COAST) as one, Cluster(folder / "five", COAST) as five:
         start = int(time.time()) + 2
-        agents = [one.replay(SITES[0], "ais", RECORDING, start)] + [five.replay(site, "ais", RECORDING, start) for site in SITES]
+        vessels_only = "ais", RECORDING, start, "--aids=false"
+        agents = [one.replay(SITES[0], *vessels_only)] + [five.replay(site, *vessels_only) for site in SITES]
         assert [agent.wait() for agent in agents] == [0] * len(agents)
         end = start + math.ceil(max(heard.after_s for heard in messages)) + 1
         seconds = range(start + 1, end + 1)
