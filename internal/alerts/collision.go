@@ -248,7 +248,7 @@ func (s *scene) proofMs(e *encounter, l limits) int64 {
 	case min(a.length(), b.length()) >= underWayMps && a.minus(b).length() < companyMps:
 		return 6000
 	case e.gapM > l.gapM:
-		return 4000
+		return 2000
 	}
 	return 1000
 }
