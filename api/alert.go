@@ -67,9 +67,8 @@ type Caller struct {
 	Text string `json:"text,omitempty"`
 }
 
-// The kinds of call that a vessel makes by its navigational status.
+// The kinds of call that a vessel makes by its navigational status. Status 14 is a BeaconCall.
 const (
-	StatusCall  = "status" // 14
 	AgroundCall = "aground"
 	AdriftCall  = "not_under_command"
 )

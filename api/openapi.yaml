@@ -1120,7 +1120,7 @@ components:
         caller:
           type: object
           description: Who called for help, and how.
-          properties: {kind: {enum: [beacon, dsc, text, status, aground, not_under_command]}, mmsi: {type: integer}, text: {type: string}}
+          properties: {kind: {enum: [beacon, dsc, text, aground, not_under_command]}, mmsi: {type: integer}, text: {type: string}}
         located: {type: boolean, default: true, description: "False if a call gave no position, so that the alert lies at the site that heard it."}
         folded: {type: array, items: {type: string}, description: The ids under which other sectors raised the same call. Each acknowledges it too.}
         latest:

@@ -104,12 +104,12 @@ func (c Call) kind() string {
 	case c.Status == api.Some[uint8](statusNotUnderCommand):
 		return api.AdriftCall
 	}
-	return api.StatusCall
+	return api.BeaconCall
 }
 
 // gravity orders the kinds of call that have one rank. A status is set once and left, where a message is somebody's act.
 func gravity(kind string) int {
-	return slices.Index([]string{api.AdriftCall, api.AgroundCall, api.StatusCall, api.BeaconCall, api.TextCall, api.DSCCall}, kind)
+	return slices.Index([]string{api.AdriftCall, api.AgroundCall, api.BeaconCall, api.TextCall, api.DSCCall}, kind)
 }
 
 // words says what a call tells, of a caller with a name, at a time.
@@ -118,8 +118,6 @@ func (c Call) words(name string, rank api.Rank, nowMs int64) string {
 	switch kind := c.kind(); {
 	case isBeacon(c.MMSI):
 		text = beacons[c.MMSI/1_000_000] + " is active, MMSI " + formatMMSI(c.MMSI)
-	case kind == api.BeaconCall:
-		text = name + " has an active distress beacon"
 	case kind == api.DSCCall:
 		text = name + " calls for help by DSC"
 	case kind == api.TextCall:

@@ -543,3 +543,28 @@ func TestADistressAlertLiesWhereItsBeaconIs(t *testing.T) {
 		}
 	}
 }
+
+// Two fast craft meet at the border. If they are first heard 45 s before, no claim can have come by the time of the alert.
+func TestAnAlertAcrossABorderNamesOnlyIDsThatAreShown(t *testing.T) {
+	for meetS, named := range map[int]int{90: 2, 45: 1} {
+		p := newPair(borderedCoast(), promptly)
+		for tenth := range 10 * (meetS - 30) {
+			nowMs := milliseconds(float64(tenth) / 10)
+			if p.tick(nowMs); tenth%10 == 0 {
+				craft := parseReports(tenth/10, fmt.Sprintf("w,e=%d,ve=25", -25*meetS), fmt.Sprintf("e,e=%d,ve=-25", 25*meetS))
+				p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: craft}})
+			}
+		}
+		west, east := cutAt(p.cuts[0], float64(meetS-32), 0), cutAt(p.cuts[1], float64(meetS-32), 0)
+		memory, _ := west.Watch()
+		all := slices.DeleteFunc(memory.Alerts(alerts.Now), func(a api.Alert) bool { return a.Kind != api.AlertCollision })
+		if len(all) != 1 || len(all[0].Tracks) != named || strings.Contains(all[0].Reason, "vessel at 50.0") != (named == 1) {
+			t.Fatalf("want %d ids, and the alerts are %s", named, asJSON(all))
+		}
+		for _, id := range all[0].Tracks {
+			if !slices.ContainsFunc(slices.Concat(west.LiveTracks(), east.LiveTracks()), func(t api.Track) bool { return t.ID == id }) {
+				t.Errorf("no sector shows %s", id)
+			}
+		}
+	}
+}

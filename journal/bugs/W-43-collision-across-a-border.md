@@ -8,6 +8,7 @@
 
 **Fix.** Of two sectors that own one ship each, the first raises it.
 
-**Cost.** None. Until the neighbour's ship is within 700 m, the alert names it by the private id, and a console rings only the other ship.
+**The rest.** Beyond 700 m the alert still named the neighbour's ship by an id that no console showed. Claims now reach 2 km, as far as the neighbour follows vessels, so a notice has about three times as many; that cost was not measured.
+In a vessel's first 13 s no claim can have come. The alert then leaves its id out, and gives its name or position.
 
-**Test.** `TestAHeadOnCourseAcrossABorderRaisesOneAlertInGoodTime`. It failed first.
+**Test.** `TestAHeadOnCourseAcrossABorderRaisesOneAlertInGoodTime`. It failed first. `TestAnAlertAcrossABorderNamesOnlyIDsThatAreShown` is for the rest.

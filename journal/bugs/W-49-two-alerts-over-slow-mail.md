@@ -1,11 +1,17 @@
-# W-49 Over slow mail, a caller in another sector's waters gets two alerts (open)
+# W-49 Over slow mail, a caller in another sector's waters got two alerts
 
 **Found by** the tester of the promises, in run 100: 6 of 76 callers, over links of 300 ms each way.
 
-**Cause.** The sector that accepted a call raises it too, unless the other's receipt is logged within 1.5 s. That takes two trips between the sectors, and a commit in each.
+**Cause.** The sector that accepted a call raised it too, unless the other's receipt was logged within 1.5 s. That takes two trips between the sectors, and a commit in each.
 
-**Why it stays.** Until the receipt comes, a slow neighbour looks the same as a dead one. To wait longer would make the only alert late whenever the neighbour is dead, which is worse than a second one.
+**Fix.** A slow neighbour looks the same as a dead one, so no wait is right. Both sectors now raise the call at once, and the receipts are gone. Each alert has its `caller`, and
+`alerts.Fold` lists as one those of the same caller, words and place that were open together. An acknowledgement names them all.
 
-**Test.** `TestACallHasOneAlertThoughTheMailIsSlow`, which is marked.
+**Wrong guesses.** We first listed a call under its earliest id. The storm test showed that this changes when a sector that was down comes back, after an operator has acknowledged the other. It now keeps the id that was acknowledged.
+We also gave both halves of a divided sector every call, for fear that one lay in neither. A division gives every place to one half, so that was undone.
+
+**What is left.** Before it is acknowledged, a call's listed id can change once, as the second sector answers. A copy that is raised after the acknowledgement, and outlasts the first, is then listed by itself.
+
+**Tests.** `TestACallHasOneAlertThoughTheMailIsSlow`, `TestTwentyCallersThatTwoSectorsHearHaveTwentyAlerts` and `TestTwentyCallsAreListedWithinTwoSecondsAndOnceEachThroughAPowerCut`.
 
 **In an upgrade.** From 46b7790, on busy cores, `TestAnUpgradeFromAnEarlierVersionKeepsWhatTheWatchHas` (which needs `-earlier`) failed both in turn and by a power cut: 20 ships had 26 alerts. The six second ones were of just those callers that lay in one sector's waters and were heard by the other's site. They had no track, and ended after a minute. That looks like this bug, but its cause was not traced.

@@ -71,10 +71,14 @@ func TestEachGraverCallOfAShipIsANewEmergency(t *testing.T) {
 	says := func(text string) func() {
 		return func() { n.hear("west", 0, api.Call{Kind: api.TextCall, MMSI: ship.MMSI, Text: text}) }
 	}
+	asTheAgentTellsIt := func() { n.hear("west", 0, api.Call{Kind: api.BeaconCall, MMSI: ship.MMSI}) }
 	for _, step := range []struct {
 		call  func()
 		words string
-	}{{status(6), "aground"}, {status(14), "in distress"}, {status(6), ""}, {says("MAYDAY"), "MAYDAY"}, {says("MAYDAY"), ""}, {says("MAYDAY FIRE"), "FIRE"}} {
+	}{
+		{status(6), "aground"}, {status(14), "in distress"}, {asTheAgentTellsIt, ""}, {status(6), ""},
+		{says("MAYDAY"), "MAYDAY"}, {says("MAYDAY"), ""}, {says("MAYDAY FIRE"), "FIRE"},
+	} {
 		step.call()
 		n.run(5)
 		var fresh []string

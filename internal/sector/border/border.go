@@ -18,9 +18,9 @@ import (
 const (
 	// ReachM is how far beyond its borders a sector fuses reports.
 	ReachM = 2000
-	// ClaimM is how near to a border a vessel must be for the neighbour to be told. The live memory is 13 s ahead of
-	// what it is told, and in that time a fast craft goes half as far.
-	ClaimM = 700
+	// ClaimM is how near to a border a vessel must be for the neighbour to be told. That is as far as the neighbour follows
+	// vessels, so that its alerts can name them by the ids that consoles show.
+	ClaimM = ReachM
 	// A vessel is given away only once it will be this far across, so that one on the border does not go to and fro.
 	givenBeyondM = 100
 	// A vessel on the border gets a title on both sides, rather than on neither. The younger soon gives way.

@@ -55,7 +55,8 @@ func (r *record) checkFlaggedTracks(p *picture, f *findings) {
 		return
 	}
 	then := r.layoutOf(p.pictureName)
-	inland := then.Waters(r.sectorOf(p.pictureName), -border.ClaimM)
+	const atABorderM = 700
+	inland := then.Waters(r.sectorOf(p.pictureName), -atABorderM)
 	i := slices.IndexFunc(p.tracks, func(t track) bool { return t.border && inland.Contains(float64(t.lat), float64(t.lon)) })
 	if i >= 0 && (len(then.Sectors) == 1 || r.hadAllMailBefore(p.pictureName)) {
 		f.broken(BordersFlagged, "%v has all its mail, and flags %v", p.pictureName, shownTrack{&p.tracks[i], p})
