@@ -64,8 +64,6 @@ func (s *scene) suspicionOf(i int) (why string, proofMs int64) {
 		return unseen, 400_000
 	case !s.isStopped(i) && s.sensors.overrule(t):
 		return "Radars or cameras put it somewhere else than it says", 45_000
-	case t.Flags&api.Unconfirmed == 0 && !s.sensors.overrule(t): // radars bear it out now, and the doubt is one that has yet to fade
-		return unseen, 400_000
 	case s.sensors.covering(s.position(i), coast.Radar) < enoughRadars:
 		return unseen, 400_000
 	case s.isStopped(i), v.ConfirmedS >= confirmedS: // it is more likely hidden, by a quay or a larger hull
