@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"coastpic/internal/cluster/archive"
-	"coastpic/internal/cluster/credential"
 	"coastpic/internal/migrate/crossing"
 )
 
@@ -29,7 +28,7 @@ func init() {
 			if err != nil {
 				return err
 			}
-			revoked, err := credential.RevokedIn(string(listing))
+			revoked, err := crossing.RevokedIn(string(listing))
 			if err != nil {
 				return fmt.Errorf("%s: %w", listPath, err)
 			}

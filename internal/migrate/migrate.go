@@ -81,7 +81,7 @@ func (f Folder) Convert(id string, checkpoint []byte, tailMs int64, read archive
 		state.Sector = cmp.Or(state.Sector, id) // a handover does not say
 		remains.Snapshot = state.Snapshot()
 	}
-	remains.Pictures, remains.Verdicts = c.pictures(cluster, state), c.verdicts()
+	remains.Pictures, remains.Verdicts = c.pictures(cluster), c.verdicts()
 	return remains, nil
 }
 
@@ -89,6 +89,7 @@ func (f Folder) Convert(id string, checkpoint []byte, tailMs int64, read archive
 type conversion struct {
 	files    []file
 	stampsMs map[uint64]int64 // of the records that are in no stretch
+	ids      map[string]bool  // of the vessels in its state; nil if there is none
 	read     archive.Reader
 	logger   *slog.Logger
 }
@@ -114,6 +115,13 @@ func (c *conversion) state(saved *sector.Lasting) (l *sector.Lasting, err error)
 	}
 	if err != nil {
 		return nil, err
+	}
+	c.ids = map[string]bool{}
+	for _, v := range vessels {
+		c.ids[v.ID] = true
+	}
+	for _, lost := range l.Watch.SearchLost("") {
+		c.ids[lost.ID] = true
 	}
 	c.endRulingsWithoutFixes(l)
 	return l, c.addFleets(l, h, vessels)

@@ -34,7 +34,11 @@ func (f Folder) TracesInHandovers() (t Traces) {
 // TracesInHistory returns those in the newest checkpoint of each sector. A history that has been restored has no others.
 func (f Folder) TracesInHistory() (t Traces) {
 	for _, checkpoint := range archive.NewestStates(f.HistoryDir) {
-		if saved, _ := readCheckpoint(checkpoint); saved != nil { // or else the coast file must fit as it is
+		saved, err := readCheckpoint(checkpoint)
+		if snapshot, notOne := sector.ParseSnapshot(checkpoint); notOne == nil { // its shape may have been lost
+			saved, err = snapshot.Read()
+		}
+		if saved != nil && err == nil { // or else the coast file must fit as it is
 			t.add(saved)
 		}
 	}

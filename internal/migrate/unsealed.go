@@ -12,7 +12,6 @@ import (
 	"coastpic/internal/cluster/archive/columnar"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
-	"coastpic/internal/sector"
 )
 
 // jotted returns the notes in the files of one kind. Each is a line with its checksum and its JSON, and the last may be torn.
@@ -69,11 +68,11 @@ func (c *conversion) verdicts() map[uint64][]api.Verdict {
 
 // pictures returns the tracks that were shown and never sealed. Format 2's files have no checksum of the whole, so where
 // the nodes' copies differ, it takes the commonest.
-func (c *conversion) pictures(cluster string, state *sector.Lasting) (chosen []*shown.Picture) {
+func (c *conversion) pictures(cluster string) (chosen []*shown.Picture) {
 	copies := map[shown.Moment][]*shown.Picture{}
 	for _, f := range c.files {
 		pictures, mark, err := f.pictures()
-		if err == nil && mark != shown.MarkOf(cluster) && (mark != 0 || !areOf(pictures, state)) {
+		if err == nil && mark != shown.MarkOf(cluster) && (mark != 0 || !c.owns(pictures)) {
 			err = errors.New("they are not known to be this cluster's")
 		}
 		if err != nil {
@@ -91,22 +90,15 @@ func (c *conversion) pictures(cluster string, state *sector.Lasting) (chosen []*
 	return chosen
 }
 
-// areOf tells whether pictures that name no cluster are of this one, by whether most of their ids are its own.
-func areOf(pictures []*shown.Picture, state *sector.Lasting) bool {
-	if state == nil { // the cluster was stopped in its first seconds
+// owns tells whether pictures that name no cluster are of this one, by whether most of their ids are its own.
+func (c *conversion) owns(pictures []*shown.Picture) bool {
+	if c.ids == nil { // the cluster was stopped in its first seconds
 		return true
-	}
-	own := map[string]bool{}
-	for _, v := range state.LiveFleet.Vessels {
-		own[v.ID] = true
-	}
-	for _, l := range state.Watch.SearchLost("") {
-		own[l.ID] = true
 	}
 	balance := 0
 	for _, p := range pictures {
 		for _, track := range p.Tracks(everywhere) {
-			if balance--; own[track.ID] {
+			if balance--; c.ids[track.ID] {
 				balance += 2
 			}
 		}
@@ -128,9 +120,12 @@ func (f file) pictures() (pictures []*shown.Picture, mark shown.Mark, err error)
 			pictures, err = nil, fmt.Errorf("they are damaged: %v", why)
 		}
 	}()
+	if mark, err = shown.MarkOfFile(f.Bytes); err != nil {
+		return nil, 0, err
+	}
 	if err := columnar.CheckSizes(f.Bytes); err != nil {
 		return nil, 0, err
 	}
 	pictures, err = shown.Read(bytes.NewReader(f.Bytes), int64(len(f.Bytes)), func() {})
-	return pictures, shown.MarkOfFile(f.Bytes), err
+	return pictures, mark, err
 }

@@ -64,9 +64,7 @@ type gone struct {
 	particulars *api.Particulars
 	// marks are its labels at the sites that had fallen silent. A track that its site has dropped is over, and its label may be given to another.
 	marks []mark
-	// partial means that it comes from a list which lacks its neighbours, so that nothing shows whether one of them fits better.
-	partial bool
-	leapt   bool // so its fix may be a stray
+	leapt bool // so its fix may be a stray
 }
 
 // mark is a site's label.
@@ -178,23 +176,6 @@ func (m *Memory) describe(chosen []bool, now *moment) iter.Seq2[int32, gone] {
 			}
 		}
 	}
-}
-
-// Sought returns the vessels that an outage has taken and that may yet return, for a new memory to await.
-func (m *Memory) Sought(sites []coast.Site) (names []Name) {
-	for _, g := range m.gone {
-		name := Name{ID: g.id.String(), Sender: g.mmsi, MMSI: g.darkMMSI, Particulars: g.particulars, SeenMs: g.timeMs}
-		for _, label := range g.marks {
-			if !label.key.hashed() {
-				name.Labels = append(name.Labels, Label{sites[label.site].ID, label.key.label("")})
-			}
-		}
-		if name.Fix = (&api.State{Lat: g.lat, Lon: g.lon, Ve: g.ve, Vn: g.vn}); g.marks != nil {
-			(*gaussian.Matrix)(&name.Fix.Cov).AddRound(g.varianceM2, g.speedVariance)
-			names = append(names, name)
-		}
-	}
-	return names
 }
 
 // holdsID reports whether a vessel's id is no longer open to one that returns. It is while either is young, the id or the return:

@@ -1,10 +1,7 @@
 package tracking
 
 import (
-	"slices"
-
 	"coastpic/api"
-	"coastpic/internal/coast"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/parallel"
 	"coastpic/internal/tracking/scene"
@@ -27,25 +24,10 @@ const steadyMs = 5000
 
 func (i *identity) isSteady() bool { return i.heardUntilMs-i.heardFromMs >= steadyMs }
 
-// remember gives a vessel without an MMSI the one that it had in a memory that is gone.
+// remember gives a vessel without an MMSI the one that it had elsewhere, or before an outage.
 func (i *identity) remember(name *Name, nowMs int64) {
 	if name.MMSI != 0 && i.mmsi == 0 {
 		*i = identity{mmsi: name.MMSI, particulars: name.Particulars, heardFromMs: nowMs - steadyMs, heardUntilMs: nowMs, dark: true}
-	}
-}
-
-// rememberSender lets a vessel that a receiver heard in a memory that is gone keep its MMSI, however soon its broadcast stops.
-func (i *identity) rememberSender(name *Name, numbers map[string]int, now *moment) {
-	heard := slices.ContainsFunc(name.Labels, func(l Label) bool {
-		number, known := numbers[l.Site]
-		return known && now.Sites[number].Kind == coast.AIS
-	})
-	switch {
-	case !heard:
-	case i.mmsi == name.Sender && i.heardFromMs != 0:
-		i.heardFromMs = min(i.heardFromMs, i.heardUntilMs-steadyMs)
-	default:
-		i.remember(&Name{MMSI: name.Sender}, now.TimeMs)
 	}
 }
 

@@ -332,38 +332,32 @@ func finalName(v *vessel, g *scene.Group, s *scene.Scene, sites siteList, final 
 	return claim{}
 }
 
-// claimGiven claims each id that is given from outside for the vessel that has most of its labels. A former one is only listed.
+// claimGiven claims each id that is given from outside for the vessel that has most of its labels.
 func claimGiven(claims []claim, vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 	if len(now.Names) == 0 {
 		return
 	}
-	numbers, courses := now.numbers(), coursesOf(s, now)
-	for at, name := range now.Names {
+	numbers := now.numbers()
+	for _, name := range now.Names {
 		var votes tally
 		for _, label := range name.Labels {
 			if number, known := numbers[label.Site]; known {
-				if k, found := sites[number].find(KeyOf(label.Label)); found && courses.allow(at, &s.Sources[s.Sites[number].Sources[k]]) {
+				if k, found := sites[number].find(KeyOf(label.Label)); found {
 					votes.add(s.Sources[s.Sites[number].Sources[k]].Group)
 				}
 			}
 		}
 		switch g, id := votes.winner(), parseID(name.ID); {
 		case g == none || id == 0:
-		case name.Former:
-			if v := &vessels[g]; v.id != id && !slices.Contains(v.was[:], id) {
-				v.noteFormer(id, now.TimeMs)
-				v.remember(&name, now.TimeMs)
-			}
 		case byName+votes.most() > claims[g].strength:
 			if claims[g] = (claim{id, now.TimeMs - youngMs, byName + votes.most()}); vessels[g].id != id {
 				vessels[g].remember(&name, now.TimeMs)
-				vessels[g].rememberSender(&name, numbers, now)
 			}
 		}
 	}
 }
 
-// believeGiven has a vessel coast that comes with an id and a report which is overdue, since the memory before this showed it.
+// believeGiven has a vessel coast that comes with an id and a report which is overdue, since a neighbour has shown it.
 func believeGiven(claims []claim, vessels []vessel, s *scene.Scene) {
 	const likely = 0.9
 	for g := range vessels {

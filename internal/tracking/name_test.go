@@ -80,7 +80,10 @@ func TestAVesselGetsItsIDBackAfterAnOutage(t *testing.T) {
 func TestNamesPassToAnotherTracker(t *testing.T) {
 	old, next, v := newSea(t), newSea(t), ship{ve: 5}
 	old.steadily(20, radars, v)
-	next.nowS, next.names = old.nowS, old.live.Names(old.sites)
+	next.nowS, next.names = old.nowS, []tracking.Name{{ID: old.trackOf(v).ID}}
+	for _, source := range old.trackOf(v).Sources {
+		next.names[0].Labels = append(next.names[0].Labels, tracking.Label{Site: source.Site, Label: source.Label})
+	}
 	next.steadily(1, radars, v)
 	next.wantID(v, old.trackOf(v).ID)
 	next.names = []tracking.Name{{ID: "not an id", Labels: next.names[0].Labels}}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"coastpic/api"
-	"coastpic/internal/coast"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
 	"coastpic/internal/tracking/nearby"
@@ -37,7 +36,7 @@ type match struct {
 // claimForgotten claims an earlier id for each returner that is plainly its vessel, if that id is free.
 // It returns those ids, but for the ones that their returners have already.
 func claimForgotten(claims []claim, vessels []vessel, forgotten []gone, s *scene.Scene, sites siteList, now *moment) (claimed []ID) {
-	if len(forgotten)+len(now.Awaited) == 0 {
+	if len(forgotten) == 0 {
 		return nil
 	}
 	returners := returnersOf(vessels, s, sites, now)
@@ -45,12 +44,8 @@ func claimForgotten(claims []claim, vessels []vessel, forgotten []gone, s *scene
 		return nil
 	}
 	held := heldIDs(vessels, now.TimeMs)
-	sought, awaited := now.awaited()
-	forgotten = slices.DeleteFunc(newestOfEach(slices.Concat(sought, forgotten)), func(g gone) bool { return held[g.id] })
+	forgotten = slices.DeleteFunc(slices.Clone(forgotten), func(g gone) bool { return held[g.id] })
 	ids, formers := make([]ID, len(returners)), make([]Name, len(returners))
-	for k, r := range returners {
-		ids[k] = r.awaitedID(awaited, held)
-	}
 	for _, m := range plainMatches(matchesOf(forgotten, returners, now), len(forgotten), len(returners)) {
 		g := &forgotten[m.gone]
 		ids[m.returner], formers[m.returner] = g.id, Name{MMSI: g.darkMMSI, Particulars: g.particulars}
@@ -107,51 +102,6 @@ func returnersOf(vessels []vessel, s *scene.Scene, sites siteList, now *moment) 
 		returners = append(returners, r)
 	}
 	return returners
-}
-
-// awaited returns the names that come with a fix as vessels that have gone, and the others by their receivers' labels.
-func (m *moment) awaited() (sought []gone, byLabel map[mark]*Name) {
-	byLabel = map[mark]*Name{}
-	numbers := m.numbers()
-	for k := range m.Awaited {
-		name := &m.Awaited[k]
-		if name.Former {
-			continue
-		}
-		var marks []mark
-		for _, label := range name.Labels {
-			if number, known := numbers[label.Site]; known {
-				marks = append(marks, mark{int32(number), KeyOf(label.Label)})
-			}
-		}
-		if at := name.Fix; at != nil {
-			last := fix{name.SeenMs, at.Lat, at.Lon, at.Ve, at.Vn, at.Cov[gaussian.EE], at.Cov[gaussian.UU]}
-			sought = append(sought, gone{
-				id: parseID(name.ID), fix: last, mmsi: name.Sender, darkMMSI: name.MMSI, particulars: name.Particulars, marks: marks, partial: true,
-			})
-			continue
-		}
-		if name.Last != nil && m.Inheriting { // its sites may have numbered their tracks anew
-			sought = append(sought, gone{id: parseID(name.ID), fix: name.Last.fix(), mmsi: name.Sender, darkMMSI: name.MMSI, particulars: name.Particulars, marks: marks})
-		}
-		for _, label := range marks {
-			if m.Sites[label.site].Kind == coast.AIS {
-				byLabel[label] = name
-			}
-		}
-	}
-	return sought, byLabel
-}
-
-// awaitedID returns the free id that waits for a returner's broadcast, or 0.
-func (r *returner) awaitedID(awaited map[mark]*Name, held map[ID]bool) ID {
-	for _, label := range r.marks {
-		name := awaited[label]
-		if name != nil && r.sent != nil && (name.Sender == 0 || slices.Contains(r.sent, name.Sender)) && !held[parseID(name.ID)] {
-			return parseID(name.ID)
-		}
-	}
-	return 0
 }
 
 // matchesOf pairs each vessel that has gone with the returners that have its MMSI or one of its labels, or lie near its course.
@@ -234,7 +184,7 @@ func (x *returnerIndex) matchesOf(g *gone, at, tries int, now *moment) (matches 
 // too lately for another to have taken its berth.
 func (g *gone) isKnownByPlace(nowMs int64) bool {
 	const longestMs = 5 * 60_000
-	return (g.marks != nil || g.isInAShadow()) && !g.partial && nowMs-g.timeMs <= longestMs
+	return (g.marks != nil || g.isInAShadow()) && nowMs-g.timeMs <= longestMs
 }
 
 // plainMatches returns the matches that are far likelier than their rivals. Each one that is settled takes rivals from others.

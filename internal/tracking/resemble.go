@@ -44,7 +44,7 @@ func (g *gone) oddsOf(r *returner) float64 {
 		return perMMSI * (odds + leastWithMMSI)
 	case g.mmsi != 0 && r.sent != nil:
 		return 0
-	case g.mmsi != 0, r.sent != nil && !g.partial:
+	case g.mmsi != 0, r.sent != nil:
 		return oneIsDark * odds
 	}
 	return odds

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/tracking"
 )
 
 func TestIDsStayWithVesselsWhoseLabelsSwap(t *testing.T) {
@@ -157,7 +158,7 @@ func TestAVesselDoesNotCoastOnASiteThatLeftItLongAgo(t *testing.T) {
 	s, v, other := newSea(t), ship{ve: 5}, ship{label: "2", n: 5000}
 	s.steadily(20, radars, v)
 	s.steadily(40, radarA, v)
-	if labels := s.live.Names(s.sites)[0].Labels; len(labels) != 1 {
+	if labels := s.live.Export(s.sites, tracking.EveryTrack).Vessels[0].Tracks; len(labels) != 1 {
 		t.Errorf("its labels are still %v", labels)
 	}
 	s.steadily(6, radarA, other)

@@ -47,9 +47,6 @@ type Ledger struct {
 	barrier  atomic.Uint64 // a record that this process appended; 0 until it has
 	ready    atomic.Bool   // the table has had every record up to the barrier
 
-	olderPeers   atomic.Bool   // an older program wrote the copy, and no signed poll has been answered since
-	olderThrough atomic.Uint64 // how far such a program has just said that the log goes
-
 	saving sync.Mutex
 	saved  uint64 // the table's edition in the copy
 }
@@ -58,7 +55,6 @@ type Ledger struct {
 type snapshot struct {
 	Through     uint64       `json:"through"`
 	Credentials []Credential `json:"credentials"`
-	Polled      bool         `json:"polled,omitempty"` // in a copy: its cluster answers signed polls
 }
 
 // OpenLedger starts from the credentials that the cluster was set up with, and the copy in a node's data directory.
@@ -72,7 +68,6 @@ func OpenLedger(dir string, first []Credential, logger *slog.Logger) *Ledger {
 	if l.Enter(0, s.Credentials...); s.Through == 0 {
 		l.restored = s.Credentials
 	}
-	l.olderPeers.Store(s.Through != 0 && !s.Polled)
 	return l
 }
 
@@ -80,13 +75,7 @@ func OpenLedger(dir string, first []Credential, logger *slog.Logger) *Ledger {
 func (l *Ledger) Restored() bool { return len(l.restored) > 0 }
 
 // Join must come before Run and Record.
-func (l *Ledger) Join(logs *log.Log) error {
-	l.log = logs
-	if _, err := logs.Conn().Subscribe(olderSubject, l.answerOlder); err != nil {
-		return fmt.Errorf("offering credentials to the other nodes: %w", err)
-	}
-	return nil
-}
+func (l *Ledger) Join(logs *log.Log) { l.log = logs }
 
 // Poll comes between Join and Run, and makes the ledger ask and answer the other nodes. The log is meant to have some replicas.
 func (l *Ledger) Poll(name string, identity *pki.Identity, replicas int) error {
@@ -169,8 +158,6 @@ func (l *Ledger) Run(ctx context.Context, own func() Credential) {
 	every(ctx, func() {
 		if first, last, err := l.log.Span(LogName); err == nil {
 			l.follow(ctx, first, last)
-		} else {
-			l.askOlder(ctx)
 		}
 	})
 }
@@ -208,7 +195,7 @@ func (l *Ledger) save() {
 	if edition == l.saved || l.Ready() != nil {
 		return
 	}
-	if writeCopy(l.dir, snapshot{Through: l.barrier.Load(), Credentials: l.since(0), Polled: !l.olderPeers.Load()}) == nil {
+	if writeCopy(l.dir, snapshot{Through: l.barrier.Load(), Credentials: l.since(0)}) == nil {
 		l.saved = edition
 	}
 }

@@ -41,7 +41,7 @@ func loneLog(t *testing.T) *log.Log {
 func start(t *testing.T, logs *log.Log, dir string, first ...Credential) *Ledger {
 	l := OpenLedger(dir, first, quiet)
 	l.kept = 20
-	must(t, l.Join(logs))
+	l.Join(logs)
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { l.Run(ctx, func() Credential { return Of(dir, Credential{Role: Node}) }) })
@@ -102,22 +102,5 @@ func TestADamagedCopyStopsABackupAndNoNode(t *testing.T) {
 	}
 	if known := OpenLedger(dir, nil, quiet).List(); len(known) > 0 {
 		t.Errorf("a node took %+v from it", known)
-	}
-}
-
-func TestWhatTheFirstVersionRevokedStaysRevoked(t *testing.T) {
-	bad, good := Of("bad", Credential{Role: Console}), Of("good", Credential{Role: Site, Site: "radar"})
-	crossed, err := RevokedIn("ID  ROLE  SITE  STATE  ISSUED  NOTE\n" +
-		bad.ID + "  console  -  revoked  -  from set-up\n" + good.ID + "  site  radar  valid  -  never revoked\n")
-	must(t, err)
-	dir := t.TempDir()
-	_, err = Backup(nil, dir, crossed...)
-	must(t, err)
-	l := OpenLedger(dir, []Credential{bad, good}, quiet)
-	if _, _, err := l.Identify("bad", 0); err == nil || l.Revoked(good) {
-		t.Errorf("after the crossing: %+v", l.List())
-	}
-	if _, err := RevokedIn("coastpic: no node could answer"); err == nil {
-		t.Error("an error was taken for an empty list")
 	}
 }

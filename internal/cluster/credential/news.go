@@ -49,7 +49,6 @@ func (l *Ledger) keepPolling(ctx context.Context) {
 	for sleep.For(ctx, pollsApart) {
 		r, ready := l.rounds.begin(), l.ready.Load()
 		if r.findings = l.poll(ctx); r.sure {
-			l.olderPeers.Store(false)
 			l.reach(r.through)
 		}
 		l.polledSince.Store(ready)
@@ -171,7 +170,7 @@ func (l *Ledger) stillGood(c Credential) error {
 
 // confirmAt is Confirm in the log's order: it waits for every record before one.
 func (l *Ledger) confirmAt(ctx context.Context, c Credential, sequence uint64) error {
-	read := func(r *round) bool { return max(l.through.Load(), l.olderThrough.Load(), r.through) >= sequence }
+	read := func(r *round) bool { return max(l.through.Load(), r.through) >= sequence }
 	if err := l.rounds.await(ctx, 2*settlesWithin, read); err != nil {
 		return fmt.Errorf("the credential is logged, but its token is withheld: %w", err)
 	}

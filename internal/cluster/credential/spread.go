@@ -31,7 +31,6 @@ func (l *Ledger) AwaitSpread(ctx context.Context, c Credential) error {
 		}
 		l.askWhoKnows(ctx, c, told)
 	}
-	presumeTold(l.reachable(), told)
 	if logs := untold(l.log.Logs(), told); len(logs) > 0 {
 		return fmt.Errorf("the revocation is logged, but most nodes of %s have not heard of it, and honour the token if they are running: "+
 			"revoke it again once they are back, to be sure", strings.Join(logs, ", "))
@@ -57,16 +56,6 @@ func (l *Ledger) askWhoKnows(ctx context.Context, c Credential, told map[string]
 
 func (l *Ledger) reachable() []log.NodeState {
 	return slices.DeleteFunc(l.log.Nodes(), func(node log.NodeState) bool { return !node.Reachable })
-}
-
-// presumeTold adds the nodes whose older program cannot say what it has, but has had time to poll. Any other must say so:
-// a node may be heard, and itself hear nothing.
-func presumeTold(reachable []log.NodeState, told map[string]bool) {
-	for _, node := range reachable {
-		if !node.Testifies {
-			told[node.Name] = true
-		}
-	}
 }
 
 // untold returns the sectors' logs that could go on without any of some nodes.

@@ -9,12 +9,11 @@ import (
 
 func TestARevocationHasSpreadOnlyOnceEveryMajorityHasANodeThatKnowsOfIt(t *testing.T) {
 	for name, c := range map[string]struct {
-		voters, wanted, told, heard, older string
-		spread                             bool
+		voters, wanted, told string
+		spread               bool
 	}{
 		"most have it":                             {voters: "a b c", wanted: "a b c", told: "a b", spread: true},
-		"most are heard, and hear nothing":         {voters: "a b c", wanted: "a b c", told: "a", heard: "b c"},
-		"an older program is heard":                {voters: "a b c", wanted: "a b c", told: "a", older: "b", spread: true},
+		"most have not said that they have it":     {voters: "a b c", wanted: "a b c", told: "a"},
 		"one is moving, and half have it":          {voters: "a b c d", wanted: "a b d", told: "a d"},
 		"two are moving, and those lack it":        {voters: "a b c", wanted: "a d e", told: "a d e"},
 		"two are moving, and most of each have it": {voters: "a b c", wanted: "a d e", told: "a b d", spread: true},
@@ -24,11 +23,6 @@ func TestARevocationHasSpreadOnlyOnceEveryMajorityHasANodeThatKnowsOfIt(t *testi
 		for node := range strings.FieldsSeq(c.told) {
 			told[node] = true
 		}
-		var reachable []log.NodeState
-		for node := range strings.FieldsSeq(c.heard + " " + c.older) {
-			reachable = append(reachable, log.NodeState{Name: node, Testifies: node != c.older})
-		}
-		presumeTold(reachable, told)
 		if logs := untold([]log.State{{ID: "s1", Voters: [][]string{strings.Fields(c.voters), strings.Fields(c.wanted)}}}, told); (logs == nil) != c.spread {
 			t.Errorf("%s: the sectors that could go on without it are %v", name, logs)
 		}

@@ -26,7 +26,6 @@ type beat struct {
 	LogAddress    string `json:",omitempty"`
 	HoldsLogs     bool
 	Storing       bool               `json:",omitempty"` // it has read its disk, so Logs is all that it knows
-	Testifies     bool               `json:",omitempty"` // its program says, when asked, which revocations it has
 	Failed        bool               `json:",omitempty"` // its store has, so it will not be Storing
 	WriteTime     time.Duration      `json:",omitempty"` // of its disk, lately
 	SlowDisk      bool               `json:",omitempty"`
@@ -111,7 +110,6 @@ func (l *Log) hear(b beat) {
 func (l *Log) ownBeat() beat {
 	self := l.config.self()
 	b := beat{Name: self.Name, URL: self.URL, LogAddress: self.LogAddress, HoldsLogs: l.store != nil, Storing: l.groups.started()}
-	b.Testifies = true
 	b.Protocol, b.Voters, b.Failed = protocol, len(l.peers.directory().Nodes), l.failure.Load() != nil
 	b.Surveying = b.HoldsLogs && !b.Failed && !l.surveyed.Load()
 	if err := l.Ready(); err != nil {

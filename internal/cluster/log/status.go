@@ -30,7 +30,6 @@ type NodeState struct {
 	Reachable     bool
 	NotReady      string // why, or empty if it is ready
 	ClockOffsetMs int64  // its wall clock minus the agreed time
-	Testifies     bool   // its program says, when asked, which revocations it has
 }
 
 // Logs describes every log: those of the configuration in its order, and then those that have been created. Any node knows them all.
@@ -74,7 +73,7 @@ func (l *Log) state(log string) State {
 func (l *Log) Nodes() (states []NodeState) {
 	voters, _ := l.peers.attendance()
 	for _, b := range l.peers.beats() {
-		state := NodeState{b.Name, b.URL, b.HoldsLogs, b.HoldsLogs && !slices.Contains(voters, b.Name), b.fresh(), b.NotReady, b.ClockOffsetMs, b.Testifies}
+		state := NodeState{b.Name, b.URL, b.HoldsLogs, b.HoldsLogs && !slices.Contains(voters, b.Name), b.fresh(), b.NotReady, b.ClockOffsetMs}
 		if !b.fresh() {
 			if state.Drained {
 				continue

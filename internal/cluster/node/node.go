@@ -151,7 +151,8 @@ func (n *node) assemble(ctx context.Context) (err error) {
 	n.cores = deadline.NewQueue(parallel.Cores)
 	n.peers = &peersInTurn{next: peerTransport(n.host, n.authority)}
 	n.book = logbook.New(n.config.Name, n.log, n.logger)
-	if err := errors.Join(n.ledger.Join(n.log), n.ledger.Poll(n.config.Name, n.identity, n.config.replicas()), logbook.Offer(ctx, n.log, n.config.Name)); err != nil {
+	n.ledger.Join(n.log)
+	if err := errors.Join(n.ledger.Poll(n.config.Name, n.identity, n.config.replicas()), logbook.Offer(ctx, n.log, n.config.Name)); err != nil {
 		return err
 	}
 	n.history = archive.Open(n.historyConfig(ctx))

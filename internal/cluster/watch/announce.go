@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"cmp"
 	"encoding/json"
 	"time"
 
@@ -18,30 +17,21 @@ const (
 type announcement struct {
 	Node     string
 	SectorID string
-	// Sector is for earlier versions, which know no ids. It is a place in the sender's layout, and may not be in another's.
-	Sector int
-	Stamps run // none while the replica is catching up
+	Stamps   run // none while the replica is catching up
 	// SentMs is by the agreed clock. An announcement may wait for long in the socket of a node that is paused.
 	SentMs int64
 	// RetractedMs is when the replica last found that it had computed wrongly, or 0.
 	RetractedMs int64
 }
 
-// earlierSentWithinMs of its newest version, a replica of an earlier version would have said that it was catching up.
-const earlierSentWithinMs = 3500
-
 // age is how long ago it was sent.
 func (a announcement) age(nowMs int64) time.Duration {
-	sentMs := a.SentMs
-	if sentMs == 0 && len(a.Stamps) > 0 {
-		sentMs = a.Stamps.newest().dueMs() + earlierSentWithinMs
-	}
-	return time.Duration(max(0, nowMs-cmp.Or(sentMs, nowMs))) * time.Millisecond
+	return time.Duration(max(0, nowMs-a.SentMs)) * time.Millisecond
 }
 
 func (h *Hub) announcementOf(s *waters) announcement {
 	a := s.window.announcement()
-	a.Node, a.SectorID, a.Sector, a.SentMs = h.config.Node, h.config.Layout().Sectors[s.index].ID, s.index, h.config.NowMs()
+	a.Node, a.SectorID, a.SentMs = h.config.Node, h.config.Layout().Sectors[s.index].ID, h.config.NowMs()
 	return a
 }
 
@@ -80,9 +70,6 @@ func (h *Hub) hearAnnouncement(message *nats.Msg) {
 func (h *Hub) hear(a announcement) {
 	layout := h.config.Layout()
 	index, known := layout.SectorIndex(a.SectorID)
-	if a.SectorID == "" {
-		index, known = a.Sector, 0 <= a.Sector && a.Sector < len(layout.Sectors)
-	}
 	if !known {
 		return
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // An annex is a few bytes in one more field at the end of a file's footer. Parquet's readers pass over a field that they
-// do not know, and it comes after all that Unsigned returns.
+// do not know.
 
 // annexField is Thrift's for "bytes, as field 100".
 const annexField = "\x08\xc8\x01"
@@ -15,13 +15,7 @@ const annexField = "\x08\xc8\x01"
 // A file ends in its footer's closing byte, the footer's length, and the format's name.
 const endBytes = 1 + 4 + 4
 
-// WithAnnex returns a file with an annex of under 128 bytes.
-func WithAnnex(file, annex []byte) []byte {
-	field, at := slices.Concat([]byte(annexField), []byte{byte(len(annex))}, annex), len(file)-endBytes
-	return lengthened(slices.Concat(file[:at], field, file[at:]), len(field))
-}
-
-// CutAnnex undoes that. The annex is nil if the file has none of that size.
+// CutAnnex returns a file without its annex. That is nil if the file has none of that size.
 func CutAnnex(content []byte, size int) (file, annex []byte) {
 	head, end := append([]byte(annexField), byte(size)), len(content)-endBytes
 	at := end - size - len(head)

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
@@ -22,6 +23,10 @@ func CheckSizes(content []byte) error {
 		return err
 	}
 	for _, group := range f.file.Metadata().RowGroups {
+		// A column whose name is damaged would pass for one that is absent.
+		if !slices.EqualFunc(group.Columns, f.file.Schema().Columns(), func(c format.ColumnChunk, path []string) bool { return slices.Equal(c.MetaData.PathInSchema, path) }) {
+			return errors.New("the footer names its columns in two ways")
+		}
 		for _, column := range group.Columns {
 			if c := column.MetaData; c.Codec != compression.CompressionCodec() || c.NumValues != group.NumRows || !pagesFit(content, &c) {
 				return fmt.Errorf("the footer or a page is wrong about column %v", c.PathInSchema)
@@ -56,12 +61,4 @@ func skimFooter(content []byte) error {
 		return errors.New("it has no footer")
 	}
 	return thrift.Unmarshal(new(thrift.CompactProtocol), content[end-int(binary.LittleEndian.Uint32(content[end:])):end], new(struct{}))
-}
-
-// Unsigned returns a file without the end of its footer, which names the library's build and nothing that is read.
-func Unsigned(content []byte) []byte {
-	if name := bytes.LastIndex(content, []byte("github.com/parquet-go/")); name > 0 {
-		return content[:name-1] // its length comes first
-	}
-	return content
 }

@@ -3,13 +3,14 @@ package shown
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 
 	"coastpic/internal/cluster/archive/columnar"
 )
 
 // Mark names the cluster that made a page, a roll, or a file that no seal vouches for. Earlier programs left none, which
-// reads as zero. Each is put where those programs pass over it, so they can still read the rest.
+// reads as zero.
 type Mark int64
 
 const markBytes = 8
@@ -26,37 +27,24 @@ func markIn(text []byte) Mark {
 	return Mark(binary.BigEndian.Uint64(text))
 }
 
-// MarkedFile returns a file of pictures that no seal will vouch for. Its annex has a mark, and a CRC of that and the rest.
-func MarkedFile(mark Mark, pictures []*Picture) ([]byte, error) {
-	var file bytes.Buffer
-	if err := Write(&file, pictures, func() {}); err != nil {
-		return nil, err
-	}
-	return columnar.WithAnnex(file.Bytes(), annexOf(file.Bytes(), mark)), nil
-}
-
 func annexOf(file []byte, mark Mark) []byte {
 	annex := mark.appendTo(nil)
 	return binary.BigEndian.AppendUint32(annex, crc32.Update(crc32.ChecksumIEEE(file), crc32.IEEETable, annex))
 }
 
-// MarkOfFile returns what MarkedFile was given, or zero unless the file is whole.
-func MarkOfFile(content []byte) Mark {
+// MarkOfFile returns that in an earlier release's file of unsealed tracks. Its annex, if it has one, is the mark and a CRC.
+func MarkOfFile(content []byte) (Mark, error) {
 	file, annex := columnar.CutAnnex(content, markBytes+crc32.Size)
-	if mark := markIn(annex[:min(len(annex), markBytes)]); bytes.Equal(annex, annexOf(file, mark)) {
-		return mark
+	mark := markIn(annex[:min(len(annex), markBytes)])
+	if annex != nil && !bytes.Equal(annex, annexOf(file, mark)) {
+		return 0, errors.New("it fails its checksum")
 	}
-	return 0
-}
-
-// Begin adds a page's first frame to some bytes. That is an empty picture from before all time, which stands for a mark.
-func (g *Page) Begin(to []byte, mark Mark) []byte {
-	return g.Append(to, &Picture{Moment: Moment{TimeMs: -int64(mark)}})
+	return mark, nil
 }
 
 func (p *Picture) isMark() bool { return p.TimeMs < 0 }
 
-// MarkOfPage returns what Begin was given.
+// MarkOfPage reads the first frame, which is an empty picture from before all time.
 func MarkOfPage(page []byte) Mark {
 	const firstFrameBytes = frameHeadBytes + binary.MaxVarintLen64 + 1
 	if first := readFrames(page[:min(len(page), firstFrameBytes)]); len(first) > 0 && first[0].isMark() {
