@@ -28,3 +28,4 @@ We guessed that reckoning back could only widen an ellipse. It narrows it, as po
 - A late copy is known by its content. That misses a message that only the late receiver heard, so a position in the vessel's own wake is passed over too. A second ship with the same MMSI, under five minutes astern on the same course, would be hidden.
 - A broadcast that a radar repeats is passed over, since a report cannot say "not seen by this radar". A vessel known only that way is missing until AIS has a site.
 - A dead receiver's vessel is reckoned on from its last position for ten minutes. After that it is dropped, though a beacon's calls go on.
+- One of the Danish recording's 1,391 vessels states second 63 under way. It is shown where it says, but its `seen_ms` never advances.

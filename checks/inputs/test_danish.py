@@ -145,6 +145,10 @@ def test_each_report_has_the_heading_status_and_age_of_a_message(run):
         seen_s = report.get("seen_ms", report["time_ms"]) / 1000 - run.start
         # A fix's own second is believed from 5 s before its reception to 1.5 s after.
         messages = [heard.message for fixes in run.vessels[report["mmsi"]] for heard in fixes if -1.5 <= heard.after_s - seen_s <= 5]
+        # A transponder that has never had a fix is taken to have had one a minute before it was first heard.
+        messages = [m for m in messages if getattr(m, "second", 60) <= 60]
+        messages += [heard.message for fixes in run.vessels[report["mmsi"]] for heard in fixes
+                     if getattr(heard.message, "second", 60) > 60 and abs(fixes[0].after_s - 60 - seen_s) < 0.01]
         stated = [(m.heading if getattr(m, "heading", 511) < 360 else None, getattr(m, "status", None)) for m in messages]
         assert (report.get("heading_deg"), report.get("status")) in stated, report
         ages_s.append(report["time_ms"] / 1000 - run.start - seen_s)
