@@ -1,5 +1,7 @@
 # What raises an alert, and what quiet costs
 
+Passes here are between centres. [few-alerts.md](few-alerts.md) has the later rules, and figures between hulls.
+
 **Outcome.** Distress, zone entries and spoofers meet their limits. The real Solent and Australian recordings are [just within their allowance](bugs/W-34-recordings-over-their-allowance.md).
 **Still missed:** switch-offs by one point; and with real hulls, close passes, and needless alerts by nearly three times.
 

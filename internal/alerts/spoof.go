@@ -50,11 +50,9 @@ func (s *scene) suspicionOf(i int) (why string, proofMs int64) {
 	const unseen = "Radars or cameras do not see it where it says that it is"
 	t, v := &s.tracks[i], &s.vessels[i]
 	switch {
-	case v.isStray():
-		return "", 0
-	case v.Jump.isUnexplained(v.Masts, s.timeMs):
+	case !v.isStray() && v.Jump.isUnexplained(v.Masts, s.timeMs):
 		return "Its position jumped further than it could have sailed", 15_000 // after its second message
-	case s.hasRival(i):
+	case !v.isStray() && s.hasRival(i):
 		return "Its MMSI is broadcast from two places at once", 40_000
 	case t.Flags&api.Disputed == 0, s.timeMs-v.SeenMs > freshMs:
 		return "", 0

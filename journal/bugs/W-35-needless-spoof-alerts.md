@@ -30,3 +30,11 @@ Replayed on 26 runs, that saved 6 needless alerts, and 3 of 345 spoofers had no 
 
 Most are spoof alerts, for honest craft under way that the tracker disputes for minutes. Counting no breaks at all, and asking 75 s where radars had long agreed, saved 9 more in the 26 runs and lost 4 more spoofers, so we dropped it.
 The cure lies in disputing fewer honest broadcasts. `TestABayThatNoRuleWasTunedOnRaisesNoMoreNeedlessAlertsThanItDid` is expected to fail.
+
+**Since.** On real traffic the causes were others, [and are mended](../few-alerts.md#real-traffic): 116 spoof alerts became 12. On simulated hulls it is as it was.
+The bay's seeds 701 and 704 raise 6 and 4 needless spoofs, and the harbour's 701 to 703 raise 5: 3.2 and 1.9 in ten minutes for 500 vessels. Seed 704 now meets the marked test's limit, which proves little.
+
+We traced four in the harbour. In each, four or more feeds had seen the vessel and none had missed it, shortly before its alert. `disputed` stayed on for three different reasons:
+an unseen count that fades eight times slower on "borrowed" echoes, a quarrel of its sources, and an old leap. So there is no one term to mend.
+Asking 400 s of a disputed broadcast that radars now bear out (53f1e4bf) took those 15 to 11, and lost one spoofer of 44, so we dropped it.
+The next thing to try is to publish why a track is disputed, so that the watch counts only what stands against its broadcast.

@@ -76,8 +76,13 @@ func TestEachGraverCallOfAShipIsANewEmergency(t *testing.T) {
 		call  func()
 		words string
 	}{
-		{status(6), "aground"}, {status(14), "in distress"}, {asTheAgentTellsIt, ""}, {status(6), ""},
-		{says("MAYDAY"), "MAYDAY"}, {says("MAYDAY"), ""}, {says("MAYDAY FIRE"), "FIRE"},
+		{status(6), "aground"},
+		{status(14), "in distress"},
+		{asTheAgentTellsIt, ""},
+		{status(6), ""},
+		{says("MAYDAY"), "MAYDAY"},
+		{says("MAYDAY"), ""},
+		{says("MAYDAY FIRE"), "FIRE"},
 	} {
 		step.call()
 		n.run(5)
