@@ -31,9 +31,9 @@ type Host interface {
 	// Program opens the running program's file, and Run runs a copy of such a file to its end.
 	Program() (io.ReadCloser, error)
 	Run(ctx context.Context, program string, args []string, input io.Reader) error
-	// StartAgain puts a fresh process in this one's place. It returns only if it cannot.
+	// StartAgain puts a fresh process in this one's place. A real one returns only if it cannot.
 	StartAgain() error
-	// Exit ends the process as a failure.
+	// Exit ends the process as a failure. A simulated process goes on from either, but without any effect.
 	Exit()
 }
 

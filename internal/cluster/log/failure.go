@@ -30,6 +30,7 @@ func (l *Log) fail(why error) {
 		}
 	}
 	l.config.StartAgain(why.Error())
+	select {}
 }
 
 // beyondRepair gives up on files that may yet be sound only if the other nodes are going on without them.

@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -24,12 +23,8 @@ var (
 
 func (t target) simulated() simulatedMachine { return t.machine.(simulatedMachine) }
 
-// failDisk ends as a supervisor would: a node that cannot even open its files exits, and is started again.
 func failDisk(fault virtual.DiskFault) func(target) (mend, error) {
-	return func(t target) (mend, error) {
-		repair, err := t.simulated().failDisk(fault)
-		return func() error { return errors.Join(repair(), t.start()) }, err
-	}
+	return func(t target) (mend, error) { return t.simulated().failDisk(fault) }
 }
 
 // crashAmidWork falls between two writes to the logs, or to history and whatever else a node saves now and then.

@@ -9,6 +9,9 @@ import (
 	"time"
 )
 
+// A program that was started on a failing disk may give up, and is then started again. Any other that ends by itself has failed.
+const supervisorWaits = time.Second
+
 // Machine runs one process at a time.
 type Machine struct {
 	network   *Network
@@ -73,8 +76,14 @@ func (m *Machine) start() {
 	p := newProcess(m)
 	ctx, stop := context.WithCancel(context.Background())
 	m.running, m.failure, p.stop = p, nil, stop
+	onFailingDisk := m.diskFault != DiskFault{}
 	go func() {
-		p.exit(m.program(ctx, p))
+		if err := m.program(ctx, p); err != nil && onFailingDisk {
+			time.Sleep(supervisorWaits)
+			p.end(m.start)
+		} else {
+			p.exit(err)
+		}
 		p.disk.discard()
 	}()
 }

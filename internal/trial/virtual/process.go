@@ -72,15 +72,13 @@ func (p *process) Dir() string                     { return p.diskDir }
 func (p *process) MemoryDirs() []string            { return []string{p.memoryDir} }
 func (p *process) Edition() string                 { return p.edition }
 
+// StartAgain and Exit return, since their callers may hold locks that the dead process needs in order to stop.
 func (p *process) StartAgain() error {
 	p.end(p.machine.start)
-	select {}
+	return nil
 }
 
-func (p *process) Exit() {
-	p.exit(errors.New("the program exited"))
-	select {}
-}
+func (p *process) Exit() { p.exit(errors.New("the program exited")) }
 
 func (p *process) exit(failure error) { p.end(func() { p.machine.failure = failure }) }
 
