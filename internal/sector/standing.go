@@ -36,13 +36,15 @@ func (s Sites) Terms() (all []Terms) {
 func (s Sites) Standing(site string) Standing { return s.list.Standings.of(site, maxTimeMs, endOfLog) }
 
 // admits reports whether the step of a second reads a site's accepted reports of some time. After a release it reads
-// none from before the quarantine, or the tracks that were forgotten would come back.
+// none from before the quarantine, or the tracks that were forgotten would come back. A quarantine that was released
+// before its second came has made nothing be forgotten.
 func (s Sites) admits(site string, timeMs, stepMs int64) bool {
 	if s.list.Standings.of(site, secondOf(timeMs), endOfLog) != Admitted {
 		return false
 	}
 	return !slices.ContainsFunc(s.list.Standings, func(set setting[Standing]) bool {
-		return set.Site == site && set.Value != Admitted && timeMs <= set.EffectMs && set.EffectMs <= stepMs
+		return set.Site == site && set.Value != Admitted && timeMs <= set.EffectMs && set.EffectMs <= stepMs &&
+			s.list.Standings.of(site, set.EffectMs, endOfLog) != Admitted
 	})
 }
 

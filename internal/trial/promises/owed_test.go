@@ -132,12 +132,20 @@ func wantIDsToLast(t *testing.T, from, outageS int64) {
 	}
 }
 
-func TestAQuarantineTakesNoLabelFromTheSecondsBeforeIt(t *testing.T) {
-	change := func(second int64, kind api.ActKind) plannedAct {
-		act := api.Act{ID: string(kind), Kind: kind, By: "kim"}
-		act.SiteID = "radar-008"
-		return plannedAct{second, act}
+func change(second int64, kind api.ActKind) plannedAct {
+	act := api.Act{ID: string(kind), Kind: kind, By: "kim"}
+	act.SiteID = "radar-008"
+	return plannedAct{second, act}
+}
+
+func TestAQuarantineThatIsReleasedBeforeItsSecondLeavesNoReportOut(t *testing.T) {
+	s := storyIn(t, "faults", 24, change(12, api.Quarantine), change(12, api.Release))
+	if row := s.check(t).finding(NothingLeftOut); !row.Kept() {
+		t.Errorf("%d of %d were left out, such as %q", row.Broken, row.Examined, row.Examples)
 	}
+}
+
+func TestAQuarantineTakesNoLabelFromTheSecondsBeforeIt(t *testing.T) {
 	s := storyIn(t, "faults", 28, change(12, api.Quarantine), change(15, api.Release))
 	if row := s.check(t).finding(NoLabelLeftOut); row.Broken > 0 || row.Examined == 0 {
 		t.Errorf("%d of %d were left out, such as %q", row.Broken, row.Examined, row.Examples)
