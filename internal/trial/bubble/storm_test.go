@@ -22,6 +22,7 @@ var (
 	firstSeed  = flag.Uint64("seed", 1, "of the first run; the others take the next ones")
 	runs       = flag.Uint64("runs", 4, "how many clusters are struck")
 	faultsEach = flag.Int("faults", 20, "how many strike each cluster, at least")
+	variants   = flag.String("variants", "", "laid over each run's scenario, such as +real")
 	traceDir   = flag.String("traces", "", "the `folder` in which each run that fails leaves its trace")
 )
 
@@ -53,7 +54,7 @@ func TestDrawnFaultsBreakNoPromise(t *testing.T) {
 
 func strike(t *testing.T, seed uint64, excused ...promises.Promise) {
 	shape := shapes[seed%uint64(len(shapes))]
-	sea, err := scenario.Load("testdata/one-sector.yaml+testdata/" + shape.scenario + ".yaml")
+	sea, err := scenario.Load("testdata/one-sector.yaml+testdata/" + shape.scenario + ".yaml" + *variants)
 	if err != nil {
 		t.Fatal(err)
 	}

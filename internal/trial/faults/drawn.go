@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -61,8 +62,8 @@ func (d *director) draw() episode {
 		overlapping(anyKind, passing), overlapping(passing, anyKind), overlapping(silencing, passing),
 		duringCatchUp(forgetting, passing), duringCatchUp(ending, anyKind), forgetfulMajority(forgetting), forgetfulMajority(forgetting),
 		loseMajority(silencing), everyNode(ending), rollingRestart,
-		administering(alone(anyKind)), administering(everyNode(ending)), pick(d, admitAfterReboot, needlessAdmit(silencing)),
-		pick(d, longOutage(silencing), dividing(nil), dividing(alone(anyKind)), dividing(everyNode(ending))), // these take long
+		administering(alone(anyKind)), administering(everyNode(ending)), pick(d, admitAfterReboot, needlessAdmit(silencing), wrongTimeService),
+		pick(d, longOutage(silencing), blackout, dividing(nil), dividing(alone(anyKind)), dividing(everyNode(ending))), // these take long
 	}
 	if d.wide() {
 		episodes = append(episodes, loseMajorityOfOne(silencing), loseMostNodes(silencing), overlapping(cutInTwo, ending), whileMoving(anyKind))
@@ -74,3 +75,38 @@ func (d *director) draw() episode {
 }
 
 func pick[T any](d *director, from ...T) T { return from[d.chance.IntN(len(from))] }
+
+// blackout is a power cut that lasts until every track has been forgotten.
+func blackout(d *director) {
+	end := d.strike(powerLost, "of all, for minutes", d.others()...)
+	d.wait(60, 130)
+	end()
+	d.wait(15, 20) // for the sites to bear the clocks out
+}
+
+// wrongTimeService puts every clock an hour ahead for a moment.
+func wrongTimeService(d *director) {
+	leap := kind{name: "wrong time service", strike: func(t target) (mend, error) { return t.stepClock(time.Hour) }}
+	var ends []func()
+	for index := range d.machines {
+		ends = append(ends, d.strike(leap, "overlapping", index))
+	}
+	d.wait(1, 8)
+	for _, end := range ends {
+		end()
+	}
+}
+
+// upgrading restarts each node with a program of other rules. Another episode, unless that is nil, comes in the middle.
+func upgrading(by kind, meanwhile episode) episode {
+	return func(d *director) {
+		edition, middle := fmt.Sprint("-edition-", len(d.faults)), d.chance.IntN(len(d.machines))
+		for turn, index := range d.chance.Perm(len(d.machines)) {
+			d.machines[index].(simulatedMachine).Install(edition)
+			d.strike(by, "overlapping", index)() // a sector pauses as its rules change
+			if d.wait(1, 4); turn == middle && meanwhile != nil {
+				meanwhile(d)
+			}
+		}
+	}
+}

@@ -131,7 +131,7 @@ func (a audit) run(ctx context.Context, g *grader) *Result {
 	for _, c := range recomputed {
 		c.check(a.findings)
 	}
-	for _, check := range []func(*findings){a.checkReports, a.checkSources, a.checkContents, a.checkStored, a.checkDrawings, a.checkOrder, a.checkRevisions, a.checkDistress, a.checkFreshExports, a.checkTrails} {
+	for _, check := range []func(*findings){a.checkReports, a.checkSources, a.checkContents, a.checkStored, a.checkDrawings, a.checkOrder, a.checkRevisions, a.checkDistress, a.checkFreshExports, a.checkTrails, a.checkDenials} {
 		tasks.Go(func() { check(a.findings) })
 	}
 	counted := append(a.checkWholePictures(a.findings), a.countCrossings(a.layout)...)

@@ -142,10 +142,20 @@ func (a audit) checkActs(node string, b book) {
 		if len(a.layout.Sectors) > 1 {
 			act.EffectMs = asked.EffectMs // each sector logs it in its own time
 		}
+		if b.folds(act.Alert, asked.Alert) {
+			act.Alert = asked.Alert // each sector acknowledges its own
+		}
 		if !listed || gist(act) != gist(asked) {
 			a.findings.broken(NoActLost, "%s was confirmed, and %s lists %s", gist(asked), node, gist(act))
 		}
 	}
+}
+
+// folds reports whether some ids all name one call, which several sectors raised.
+func (b book) folds(ids ...string) bool {
+	return slices.ContainsFunc(b.Alerts, func(alert api.Alert) bool {
+		return len(alert.Folded) > 0 && !slices.ContainsFunc(ids, func(id string) bool { return id != alert.ID && !slices.Contains(alert.Folded, id) })
+	})
 }
 
 func gist(act api.Act) string {
@@ -164,7 +174,9 @@ func (a audit) checkAlerts(node string, b book) {
 		if !listed && told.raisedMs < b.CompleteFromMs {
 			continue // that breaks a row of its own
 		}
-		a.findings.examined(OneSetOfAlerts, 1)
+		if a.findings.examined(OneSetOfAlerts, 1); !listed && b.folds(told.id) {
+continue
+}
 		if ended := told.endedMs != 0 && told.endedMs <= a.endMs; now.raised != told.raised || ended && now != told {
 			a.findings.broken(OneSetOfAlerts, "%s listed %v, and in the end %s has %v", teller, told, node, now)
 		}

@@ -256,8 +256,11 @@ func (o *observer) browse(n node) {
 		}
 		timeMs := (o.record.startMs + rand.Int64N(nowMs()-o.record.startMs)) / 1000 * 1000
 		ctx, cancel := context.WithTimeout(o.ctx, attemptsFor)
-		if got, err := n.Picture(ctx, regions[rand.IntN(len(regions))].ID, timeMs, []int{0, client.Newest}[rand.IntN(2)]); err == nil {
+		asked := denial{pictureName{regions[rand.IntN(len(regions))].ID, timeMs, []int{0, client.Newest}[rand.IntN(2)]}, n.name, nowMs()}
+		if got, err := n.Picture(ctx, asked.region, timeMs, asked.revision); err == nil {
 			o.served(got, n.name+"'s history", nowMs())
+		} else if isNotFound(err) {
+			o.record.denied(asked)
 		}
 		cancel()
 	}

@@ -47,6 +47,30 @@ func (r *record) checkContents(f *findings) {
 	}
 }
 
+// denial is a question about the past to which a node answered that there is no such picture.
+type denial struct {
+	pictureName
+	node    string
+	askedMs int64
+}
+
+func (r *record) denied(d denial) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.denials = append(r.denials, d)
+}
+
+// checkDenials lets a node lack only a picture that was served so lately that it may not have come there yet.
+func (r *record) checkDenials(f *findings) {
+	for _, d := range r.denials {
+		for _, p := range r.pictures[pictureName{d.region, d.timeMs, 0}] {
+			if d.askedMs-p.atMs > overdueMs {
+				f.broken(OneContent, "%s said at %d that there is no %v, which %s had served", d.node, d.askedMs, d.pictureName, p.from)
+			}
+		}
+	}
+}
+
 func (r *record) checkOrder(f *findings) {
 	for console, s := range r.streams {
 		f.examined(NeverBack, len(s.frames))

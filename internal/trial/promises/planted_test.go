@@ -81,6 +81,10 @@ var breaks = []planted{
 			return altered(p, func(p *api.Picture) { p.Tracks = nil }), nil
 		}
 	}},
+	{"history denies a picture for a while", OneContent, func(s *story) {
+		p := s.picture(0)
+		s.denials = []denial{{pictureName{p.Region, p.TimeMs, 0}, "n2", p.TimeMs + 5000}}
+	}},
 	{"the compact stream lacks a track", OneContent, func(s *story) { s.redraw = func(p *api.Picture) { p.Tracks = p.Tracks[1:] } }},
 	{"the compact stream misplaces a track", OneContent, func(s *story) { s.redraw = func(p *api.Picture) { p.Tracks[0].Lat += 0.001 } }},
 	{"a replica exports other reports", OneContent, func(s *story) { s.secondNodeSkips = 1 }},

@@ -40,6 +40,7 @@ type record struct {
 	drawings []drawing
 	calls    map[uint32]call // by MMSI
 	exports  []freshExport
+	denials  []denial
 	trails   []trail
 	// doubtsMs has, by second, how far the answers in it said that the log's clock may be behind.
 	doubtsMs map[int64]int64

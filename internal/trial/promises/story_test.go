@@ -35,6 +35,7 @@ type story struct {
 	freshSkips      int         // as secondNodeSkips, for an export of the present
 	admissions      []bool      // of a revoked token by one node, during the run
 	admitsInTheEnd  bool
+	denials         []denial
 	trails          []trail
 }
 
@@ -127,7 +128,7 @@ func (s *story) clone() *story {
 // check tells the story to the checker.
 func (s *story) check(t *testing.T) *Result {
 	r, g := newRecord(s.layout, s.run.StartMs, shelfFor(t)), newGrader(s.layout, s.run)
-	r.endMs, r.trails = s.run.EndMs, s.trails
+	r.endMs, r.trails, r.denials = s.run.EndMs, s.trails, s.denials
 	r.watching(0, s.layout.Coast.Bounds, !s.ordinary)
 	for _, second := range s.truths {
 		g.truth(second)

@@ -10,3 +10,5 @@ receivers: {count: 1}
 feeds: {sensors: 0, copies: 0}
 relays: {loops: 0}
 links: {too_late_share: 0.02, redelivery_share: 0.05}
+incidents:
+  - {kind: beacon, count: 1, at_s: [10, 60]}
