@@ -15,7 +15,7 @@ import (
 )
 
 // A seal proves a store current after its process has died, so that a majority can restart without the rest. It is renewed
-// after each sync and before anything is acknowledged. It is never synced itself: after a reboot it proves nothing anyway.
+// after each sync and before anything is acknowledged. It need not be synced: after a reboot it proves nothing anyway.
 //
 // It goes to two files in turn, and each holds the identity of the other, which no copy can match.
 type seal struct {
@@ -108,6 +108,8 @@ func (s *sealer) write(writes uint64) error {
 	}
 	return nil
 }
+
+func (s *sealer) sync() error { return s.files[s.generation%2].Sync() }
 
 func withChecksum(text []byte) []byte {
 	return binary.BigEndian.AppendUint32(text, crc32.ChecksumIEEE(text))
