@@ -2,10 +2,14 @@ package bubble_test
 
 import (
 	"context"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/disk"
+	"coastpic/internal/cluster/log/store"
 	"coastpic/internal/coast"
 	"coastpic/internal/trial/bubble"
 )
@@ -44,6 +48,60 @@ func TestAReportOutlastsAPowerCutOnAllNodesAsItIsAcknowledged(t *testing.T) {
 		}
 		if again := post(t, c, timeMs); first.Counts.Accepted != 1 || again.Counts.Duplicate != 1 {
 			t.Errorf("it was answered with %+v, and its repeat with %+v", first, again)
+		}
+	})
+}
+
+// The machines stand still for 20 s, so that their wall clocks leap and their monotonic ones do not.
+func TestAnAcknowledgementSaysWhileTheClockIsInDoubt(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		const leapMs = 20_000
+		c := bubble.Start(t, bubble.Plan{Coast: bay})
+		c.Machines[0].StepClock(time.Hour)
+		time.Sleep(2 * time.Second)
+		if ack := post(t, c, time.Now().UnixMilli()); ack.ClockDoubtMs != 0 {
+			t.Errorf("one wrong clock is outvoted, and yet: %+v", ack)
+		}
+		c.Machines[0].StepClock(0)
+		time.Sleep(2 * time.Second)
+		for _, m := range c.Machines {
+			m.StepClock(leapMs * time.Millisecond)
+		}
+		for range 20 {
+			if ack := post(t, c, time.Now().UnixMilli()); ack.Counts.Accepted != 1 || ack.ClockDoubtMs < leapMs-500 {
+				t.Errorf("a report that may be 20 s late got %+v", ack)
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+		for range 3 { // these bear the leap out
+			post(t, c, time.Now().UnixMilli()+leapMs)
+			time.Sleep(time.Second)
+		}
+		if ack := post(t, c, time.Now().UnixMilli()); ack.Counts.Late != 1 || ack.ClockDoubtMs != 0 {
+			t.Errorf("once the leap is followed, a report that is 20 s late got %+v", ack)
+		}
+	})
+}
+
+func TestAPowerCutDoesNotBringBackTheSealOfLogsThatWereGivenUp(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay})
+		for index, m := range c.Machines {
+			time.Sleep(40 * time.Second) // for the old seal to be written back
+			m.Kill()
+			if err := disk.RemoveAll(filepath.Join(c.DataDir(index), "log", store.Folder)); err != nil {
+				t.Fatal(err)
+			}
+			m.Start()
+			c.AwaitReady()
+			m.CutPower()
+			m.Start()
+			c.AwaitReady()
+		}
+		if strings.Contains(c.Trace(), "older than their seal") {
+			t.Error("a sound disk was taken to have lost writes")
 		}
 	})
 }
