@@ -29,11 +29,12 @@ var admitting = []api.ActKind{api.PutSite, api.RemoveSite, api.Quarantine, api.R
 // firstReportMs is the time of the earliest report that belongs to an act's second of effect.
 func firstReportMs(act api.Act) int64 { return act.EffectMs - 999 }
 
-// ofOlderRules reports whether a picture was cut before its sector's rules last changed.
+// ofOlderRules reports whether a picture was cut before its sector's rules last changed. A change is listed at the cut of
+// the old rules' last final, and they may have gone on until just before the next.
 func (r *record) ofOlderRules(name pictureName) bool {
 	region, _ := r.layout.RegionIndex(name.region)
 	return slices.ContainsFunc(r.changes[r.layout.Regions[region].Sector].Changes, func(c api.Change) bool {
-		return c.Act.Kind == api.NewRules && sector.CutMs(name.timeMs, name.revision) <= c.ReceivedMs
+		return c.Act.Kind == api.NewRules && sector.CutMs(name.timeMs, name.revision) < c.ReceivedMs+1000
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"coastpic/api"
@@ -26,6 +27,8 @@ type telling struct {
 	id, raised        string // all that is fixed when it is raised
 	raisedMs, endedMs int64
 	atEnd             string // how it stood then
+	tracks            string
+	folded            int // how many other sectors' alerts it stands for
 }
 
 func newLogbook() *logbook {
@@ -33,11 +36,11 @@ func newLogbook() *logbook {
 }
 
 func tellingOf(alert api.Alert) telling {
-	told := telling{id: alert.ID, raisedMs: alert.RaisedMs, endedMs: alert.EndedMs}
+	told := telling{id: alert.ID, raisedMs: alert.RaisedMs, endedMs: alert.EndedMs, tracks: strings.Join(alert.Tracks, ","), folded: len(alert.Folded)}
 	if told.endedMs != 0 {
 		told.atEnd = fmt.Sprint(alert.AtLatest())
 	}
-	alert.EndedMs, alert.Acknowledged, alert.Latest, alert.Folded = 0, nil, nil, nil
+	alert.EndedMs, alert.Acknowledged, alert.Latest, alert.Folded, alert.Tracks = 0, nil, nil, nil, nil
 	raised, _ := json.Marshal(alert) // it came as JSON
 	told.raised = string(raised)
 	return told
@@ -175,9 +178,11 @@ func (a audit) checkAlerts(node string, b book) {
 			continue // that breaks a row of its own
 		}
 		if a.findings.examined(OneSetOfAlerts, 1); !listed && b.folds(told.id) {
-continue
-}
-		if ended := told.endedMs != 0 && told.endedMs <= a.endMs; now.raised != told.raised || ended && now != told {
+			continue
+		}
+		grown := now.folded > told.folded // another sector's alert may name the track, and last longer
+		ended := told.endedMs != 0 && told.endedMs <= a.endMs && !grown
+		if now.raised != told.raised || now.tracks != told.tracks && (told.tracks != "" || !grown) || ended && now != told {
 			a.findings.broken(OneSetOfAlerts, "%s listed %v, and in the end %s has %v", teller, told, node, now)
 		}
 	}
