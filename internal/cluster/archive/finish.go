@@ -152,6 +152,19 @@ func (w *writer) finish(ctx context.Context, r *replay, end uint64) error {
 	}
 }
 
+// withEdition puts a simulation's edition in the last snapshot of some rules, so that the next edition sees that the rules have changed.
+func (a *Archive) withEdition(last sector.Snapshot, rules string) sector.Snapshot {
+	if a.rules == sector.Rules(a.Layout()) {
+		return last
+	}
+	lasting, err := last.Read()
+	if err != nil {
+		return last
+	}
+	lasting.Rules = rules
+	return lasting.Snapshot()
+}
+
 // leaveRemains ends the rules within the open stretch. Another node may have begun with that, so no earlier cut is used.
 func (w *writer) leaveRemains(ctx context.Context, announcement table.Entry, last *sector.Cut) (err error) {
 	remains := Remains{Pictures: w.open.pictures, Verdicts: map[uint64][]api.Verdict{}}
@@ -163,6 +176,7 @@ func (w *writer) leaveRemains(ctx context.Context, announcement table.Entry, las
 	} else if remains.Snapshot, _, err = w.newestSnapshot(ctx, &w.previous); err != nil {
 		return err
 	}
+	remains.Snapshot = w.withEdition(remains.Snapshot, w.rules)
 	b := beginning{Position: Position{announcement.Sequence, announcement.StampMs}, Remains: remains, RestAccepted: true}
 	b.ClockMs = max(w.open.seal.ClockMs, announcement.StampMs)
 	b.ServedMs = w.open.seal.ClockMs

@@ -122,6 +122,7 @@ func (a *Archive) open(rules string, saved []byte) (*sector.Sector, error) {
 	}
 	if rules != a.rules && rules != jointPrefix+a.rules {
 		snapshot.Cache = nil
+		snapshot = a.withEdition(snapshot, rules)
 	}
 	return sector.Open(a.Layout(), a.index, snapshot)
 }

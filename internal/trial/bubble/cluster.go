@@ -25,6 +25,7 @@ import (
 type Plan struct {
 	Coast     coast.Coast
 	Nodes     int                // three if zero
+	Edition   string             // of the first program
 	Seed      uint64             // of what power cuts drop
 	Configure func(*node.Config) // optional: called before each start of a node
 	TraceFile string             // where a failed test leaves its trace; without one it shows the trace's end
@@ -71,6 +72,7 @@ func Install(t *testing.T, plan Plan) *Cluster {
 		c.Members = append(c.Members, node.Member{Name: name, URL: fmt.Sprintf("http://%s:1", ip), Bus: fmt.Sprint(ip, ":2"), Log: fmt.Sprint(ip, ":3")})
 		c.Nodes = append(c.Nodes, client.Node{Name: name, URL: c.Members[i].URL})
 		c.Machines = append(c.Machines, c.Network.NewMachine(ip, filepath.Join(mounts, name), plan.Seed<<8+uint64(i), c.program(name)))
+		c.Machines[i].Install(plan.Edition)
 	}
 	coastFile := filepath.Join(c.Dir, "coast.json")
 	rig.WriteCoast(t, coastFile, plan.Coast)

@@ -62,7 +62,8 @@ func strike(t *testing.T, seed uint64, excused ...promises.Promise) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	plan := bubble.Plan{Coast: simulator.Coast(), Nodes: shape.nodes, Seed: seed, Configure: func(c *node.Config) { c.Replicas = shape.replicas }}
+	plan := bubble.Plan{Coast: simulator.Coast(), Nodes: shape.nodes, Edition: "-first", Seed: seed}
+	plan.Configure = func(c *node.Config) { c.Replicas = shape.replicas }
 	if *traceDir != "" {
 		plan.TraceFile = filepath.Join(*traceDir, fmt.Sprint("seed-", seed, ".log"))
 	}

@@ -63,6 +63,7 @@ func (d *director) draw() episode {
 		duringCatchUp(forgetting, passing), duringCatchUp(ending, anyKind), forgetfulMajority(forgetting), forgetfulMajority(forgetting),
 		loseMajority(silencing), everyNode(ending), rollingRestart,
 		administering(alone(anyKind)), administering(everyNode(ending)), pick(d, admitAfterReboot, needlessAdmit(silencing), wrongTimeService),
+		upgrading(ending, pick(d, nil, everyNode(ending), alone(passing))),
 		pick(d, longOutage(silencing), blackout, dividing(nil), dividing(alone(anyKind)), dividing(everyNode(ending))), // these take long
 	}
 	if d.wide() {
