@@ -62,8 +62,8 @@ func (s *Store) load() (map[string]Saved, error) {
 	found := s.seal.read()
 	if _, err := s.files.Stat(filepath.Join(s.dir, Folder)); err != nil {
 		found = evidence{}
-		// The old seal would make the new store look as if it had lost everything, now or after a power cut.
-		if err := errors.Join(s.renewSeal(), s.seal.sync()); err != nil {
+		// An old seal, in either file, would make the new store look as if it had lost everything, now or after a power cut.
+		if err := errors.Join(s.renewSeal(), s.renewSeal(), s.seal.sync()); err != nil {
 			return nil, failedWrite(err)
 		}
 	}

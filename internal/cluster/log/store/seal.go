@@ -109,7 +109,7 @@ func (s *sealer) write(writes uint64) error {
 	return nil
 }
 
-func (s *sealer) sync() error { return s.files[s.generation%2].Sync() }
+func (s *sealer) sync() error { return errors.Join(s.files[0].Sync(), s.files[1].Sync()) }
 
 func withChecksum(text []byte) []byte {
 	return binary.BigEndian.AppendUint32(text, crc32.ChecksumIEEE(text))
