@@ -1032,6 +1032,7 @@ components:
               verdict: {$ref: "#/components/schemas/Verdict"}
               reason: {type: string}
         error: {type: string, description: Why the scan as a whole was not taken.}
+        clock_doubt_ms: {type: integer, description: "How far the log's clock may be behind, while a leap of the nodes' clocks is held."}
     LoggedReport:
       allOf:
         - $ref: "#/components/schemas/Report"
