@@ -101,6 +101,7 @@ func wrongTimeService(d *director) {
 // upgrading restarts each node with a program of other rules. Another episode, unless that is nil, comes in the middle.
 func upgrading(by kind, meanwhile episode) episode {
 	return func(d *director) {
+		d.sleep(time.Until(d.began.Add(warmUp + coolDown))) // the checker recomputes only the first rules' finals
 		edition, middle := fmt.Sprint("-edition-", len(d.faults)), d.chance.IntN(len(d.machines))
 		for turn, index := range d.chance.Perm(len(d.machines)) {
 			d.machines[index].(simulatedMachine).Install(edition)

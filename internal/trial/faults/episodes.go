@@ -23,6 +23,7 @@ type director struct {
 	console *client.Client
 	admin   *admin.Client
 	kinds   []kind // those that this machine permits
+	began   time.Time
 	brisk   bool
 
 	faults []promises.Fault

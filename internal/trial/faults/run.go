@@ -95,7 +95,7 @@ func (c *cluster) ordeal(ctx context.Context, o Options, kinds []kind, whenStuck
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	d := &director{cluster: c, kinds: kinds, brisk: o.simulated, ctx: ctx, chance: rand.New(rand.NewPCG(o.Seed, 0))}
+	d := &director{cluster: c, kinds: kinds, began: time.Now(), brisk: o.simulated, ctx: ctx, chance: rand.New(rand.NewPCG(o.Seed, 0))}
 	if d.console, err = client.New(c.access.Config(c.access.ConsoleToken)); err != nil {
 		return nil, err
 	}
