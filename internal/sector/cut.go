@@ -217,8 +217,8 @@ func (c *Cut) RegionAt(lat, lon float64) int { return c.side.RegionAt(lat, lon) 
 // DueMs is the time at which the cut fell due.
 func (c *Cut) DueMs() int64 { return CutMs(c.TimeMs, c.Revision) }
 
-// Eager reports whether the cut is a final, or a revision 0 that no outage has passed over. Every replica prepares those, read or not.
-func (c *Cut) Eager() bool { return c.Revision == 0 && !c.missed || c.Final }
+// Eager reports whether the cut is a final, or a revision 0 that is published or has a step of its own. Every replica prepares those, read or not.
+func (c *Cut) Eager() bool { return c.Revision == 0 && !c.missed || c.Watched() || c.Final }
 
 // PassedOver reports whether the cut is a revision 0 that an outage has made useless. A cluster does not publish those.
 func (c *Cut) PassedOver() bool { return c.missed }

@@ -21,7 +21,7 @@ const (
 
 	// HurryForMs after a tick that says hurry, only the last second of a round has a live step and a revision 0.
 	HurryForMs = 1000
-	// A revision 0 that is cut so long after its time, with a later one, is of no use to a console.
+	// A revision 0 that is cut so long after its time is of no use to a console.
 	missedAfterMs = 2500
 
 	versionsPerSecond = 16
@@ -129,7 +129,7 @@ func (s *Sector) cutLive(cuts []*Cut, timeMs int64) []*Cut {
 		s.stepWatch(shedMs)
 	}
 	first := s.liveCut(timeMs, 0)
-	first.missed = timeMs < s.live.timeMs && s.now.ClockMs > timeMs+missedAfterMs
+	first.missed = s.now.ClockMs > timeMs+missedAfterMs
 	cuts = append(cuts, first)
 	if timeMs < s.live.timeMs {
 		return cuts

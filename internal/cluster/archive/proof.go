@@ -62,7 +62,7 @@ func (a *Archive) fill(p *proof, cut *sector.Cut) *proof {
 }
 
 func (a *Archive) keepTracks(cut *sector.Cut) *shown.Picture {
-	if !cut.HasPictures() {
+	if cut.PassedOver() || !cut.HasPictures() {
 		return nil
 	}
 	tracks := round(&a.rounder, cut)

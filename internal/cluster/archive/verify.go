@@ -160,7 +160,7 @@ func (c *comparison) compareCut(cut *sector.Cut) {
 }
 
 func (c *comparison) compareTracks(cut *sector.Cut) {
-	if c.stored == nil || !cut.Eager() || !cut.HasPictures() {
+	if c.stored == nil || !cut.Eager() || cut.PassedOver() || !cut.HasPictures() {
 		return
 	}
 	if !slices.ContainsFunc(c.stored, round(&c.rounder, cut).Equal) {

@@ -91,8 +91,10 @@ func (r *replica) spread(ctx context.Context, cut *sector.Cut, work func()) erro
 
 // show draws a step, and gives its cuts to their readers.
 func (r *replica) show(ctx context.Context, s step) error {
-	if s[0].PassedOver() {
+	if !s[0].Eager() {
 		return errMissed
+	} else if s[0].PassedOver() { // its alerts still count
+		return nil
 	}
 	return r.spread(ctx, s[0], func() {
 		if s[0].HasPictures() {
