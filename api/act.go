@@ -12,6 +12,8 @@ type Act struct {
 	ID   string  `json:"id"`
 	Kind ActKind `json:"kind"`
 	By   string  `json:"by"`
+	// Subject is the provider's lasting id of a person who signed in. Two people may have one name.
+	Subject string `json:"subject,omitempty"`
 	// EffectMs is the first second whose pictures take account of it. If it is left out, the sector chooses.
 	// A second that is final already is replaced by the first that is not.
 	EffectMs int64 `json:"effect_ms,omitempty"`

@@ -106,9 +106,10 @@ const (
 
 // Signature says who did something, and when.
 type Signature struct {
-	By     string `json:"by"`
-	TimeMs int64  `json:"time_ms"`
-	Act    string `json:"act,omitempty"` // the act's id, by which it can be undone
+	By      string `json:"by"`
+	TimeMs  int64  `json:"time_ms"`
+	Act     string `json:"act,omitempty"`     // the act's id, by which it can be undone
+	Subject string `json:"subject,omitempty"` // as in Act
 	// Via is the id under which an alert was acknowledged, if that is of another that is folded with it.
 	Via string `json:"via,omitempty"`
 }

@@ -248,6 +248,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/Id"}
         - {$ref: "#/components/parameters/IdempotencyKey"}
+      requestBody: {content: {application/json: {schema: {properties: {also: {type: array, maxItems: 255, items: {type: string}, description: Further alerts that the same act acknowledges.}}}}}}
       responses:
         "200": {description: The alert., content: {application/json: {schema: {$ref: "#/components/schemas/Alert"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -271,6 +272,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/Id"}
         - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IfMatch"}
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Zone"}}}}
       responses:
         "200": {description: The zone., content: {application/json: {schema: {$ref: "#/components/schemas/Zone"}}}}
@@ -282,6 +284,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/Id"}
         - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IfMatch"}
       responses:
         "200": {description: The act., content: {application/json: {schema: {$ref: "#/components/schemas/Act"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -328,6 +331,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/Id"}
         - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IfMatch"}
       requestBody: {required: true, content: {application/json: {schema: {required: [text], properties: {text: {type: string, description: "Up to 2,000 bytes."}}}}}}
       responses:
         "200": {description: The note., content: {application/json: {schema: {$ref: "#/components/schemas/Note"}}}}
@@ -425,7 +429,7 @@ paths:
       tags: [consoles]
       operationId: exportEvidence
       summary: The pictures, reports, alerts and acts of an area and up to 15 minutes
-      description: "`coastpic verify --evidence` checks the file. If making it fails, the connection is cut."
+      description: "`coastpic verify --evidence` checks the file. An area outside the coast, a span before the history and an end over 3 s ahead get 400. If making it fails, the connection is cut."
       parameters:
         - {$ref: "#/components/parameters/Box"}
         - {$ref: "#/components/parameters/From"}
@@ -450,6 +454,9 @@ paths:
       tags: [consoles]
       operationId: listSites
       summary: How each site is doing
+      description: "With `at_ms`, only `state`, `reason` and `last_heard_ms` are of that time, and the counts are 0. The state is `unknown` if history cannot tell."
+      parameters:
+        - {$ref: "#/components/parameters/At"}
       responses:
         "200":
           description: The sites.
@@ -907,6 +914,7 @@ components:
     To: {name: to_ms, in: query, schema: {type: integer}}
     At: {name: at_ms, in: query, description: As things stood then., schema: {type: integer}}
     Limit: {name: limit, in: query, schema: {type: integer}}
+    IfMatch: {name: If-Match, in: header, description: "The versions that the write may replace, or else it gets 412. A version is the id of the act that made it, `none` for no note or zone, or `coast` for a zone as in the coast file.", schema: {type: string}}
     IdempotencyKey: {name: Idempotency-Key, in: header, description: "The same request with the same key is a repeat, and gets the first answer. Any other request with that key gets 409.", schema: {type: string}}
     Region: {name: region, in: path, required: true, schema: {type: string}, example: r07}
     Time: {name: time, in: path, required: true, description: "A whole second in milliseconds, or `latest`.", schema: {type: string}}
@@ -1099,6 +1107,7 @@ components:
         by: {type: string}
         time_ms: {type: integer}
         act: {type: string, description: The id by which it can be undone.}
+        subject: {type: string, description: As in an act.}
         via: {type: string, description: "The id under which an alert was acknowledged, if that is of another that is folded with it."}
     AlertKind: {enum: [distress, collision, zone, ais_off, spoof, rendezvous, anchor, lost, blind]}
     Alert:
@@ -1177,6 +1186,8 @@ components:
         folded: {type: array, items: {type: string}, description: The other alerts of an acknowledged call.}
         replaces: {type: array, items: {type: string}, description: "The notes that a note was written over. For a merge or a split, the unused ones that it ended to make room."}
         order: {type: integer, description: "Its place among the whole coast's acts. Of two that change one thing, the higher stands."}
+        also: {type: array, items: {type: string}, description: Further alerts that it acknowledges.}
+        subject: {type: string, description: "The provider's lasting id of a person who signed in, since two may have one name."}
         request: {type: string, description: A digest of the request and its caller.}
         set_aside: {type: string, description: "Why it has no effect: it made a step panic, and that was skipped."}
         site: {$ref: "#/components/schemas/Site"}
@@ -1274,7 +1285,7 @@ components:
       allOf:
         - $ref: "#/components/schemas/Site"
         - properties:
-            state: {enum: [ok, silent, suspect, quarantined]}
+            state: {enum: [ok, silent, suspect, quarantined, unknown]}
             limits: {$ref: "#/components/schemas/Limits"}
             reason: {type: string}
             last_heard_ms: {type: integer, description: "When its last scan that counted came: one with an accepted report, or one that was sent empty and came in time."}

@@ -8,6 +8,7 @@ type Operation struct {
 	Tracks []Sighting `json:"tracks,omitempty"` // note: the vessel; merge: the two tracks; split: the two parts
 	Undoes string     `json:"undoes,omitempty"` // undo: an act's id
 	Folded []string   `json:"folded,omitempty"` // acknowledge: the other alerts of the same call
+	Also   []string   `json:"also,omitempty"`   // acknowledge: further alerts
 	// Replaces has the ids of the notes that a note is written over, for the sectors that do not see its vessel.
 	// For a merge or a split, it has those of the earlier ones, long out of use, that end to make room for it.
 	Replaces []string `json:"replaces,omitempty"`
@@ -57,4 +58,6 @@ const (
 )
 
 // Signature says who did an act, and when it took effect.
-func (a *Act) Signature() Signature { return Signature{By: a.By, TimeMs: a.EffectMs, Act: a.ID} }
+func (a *Act) Signature() Signature {
+	return Signature{By: a.By, TimeMs: a.EffectMs, Act: a.ID, Subject: a.Subject}
+}

@@ -194,7 +194,7 @@ func (b *Book) acknowledgements(atMs int64) map[string]*api.Signature {
 	for e := range b.inForce(atMs, api.Acknowledge) {
 		for _, id := range e.acknowledged() {
 			signature := e.Signature()
-			if id != e.Alert {
+			if slices.Contains(e.Folded, id) {
 				signature.Via = e.Alert
 			}
 			first[id] = cmp.Or(first[id], &signature)

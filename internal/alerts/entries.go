@@ -43,7 +43,7 @@ type actKey struct {
 func (e *entry) key() actKey { return actKey{e.ID, e.EffectMs} }
 
 // acknowledged returns the ids of an acknowledgement's alerts.
-func (e *entry) acknowledged() []string { return append([]string{e.Alert}, e.Folded...) }
+func (e *entry) acknowledged() []string { return slices.Concat([]string{e.Alert}, e.Folded, e.Also) }
 
 func (e *entry) isInForce(atMs int64) bool {
 	return e.EffectMs <= atMs && (e.UndoneMs == 0 || e.UndoneMs > atMs)

@@ -89,7 +89,8 @@ func (o *orders) takeDue(second *alerts.Second) {
 type watched struct {
 	memory  *alerts.Memory
 	changed []api.Alert
-	shed    bool // its second has no cut, so the next step tells of its changes
+	sites   []alerts.Site // as the step read them
+	shed    bool          // its second has no cut, so the next step tells of its changes
 	// If the step panicked, or the live step did, the memory is the one before, and what it was to read is owed to the next step.
 	failure error
 	owed    arrears
@@ -160,7 +161,7 @@ func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 		if before().shed {
 			next.changed = slices.Concat(before().changed, next.changed)
 		}
-		next.shed = timeMs < live.timeMs
+		next.shed, next.sites = timeMs < live.timeMs, second.Sites
 		return next
 	})
 }
@@ -192,6 +193,20 @@ func (c *Cut) Watched() bool { return c.watch != nil }
 func (c *Cut) Watch() (memory *alerts.Memory, changed []api.Alert) {
 	w := c.watch()
 	return w.memory, w.changed
+}
+
+// SitesHeard returns the sector's own sites at a cut that is Watched, each with the time of its newest scan that had counted.
+func (c *Cut) SitesHeard() (sites []alerts.Site) {
+	w := c.watch()
+	for i, site := range w.sites {
+		if i < len(w.memory.Sensors) { // which outlasts a restart
+			site.HeardMs = max(site.HeardMs, w.memory.Sensors[i].HeardMs)
+		}
+		if !site.Guest {
+			sites = append(sites, site)
+		}
+	}
+	return sites
 }
 
 // LiveTracks returns the whole sector's tracks, in order of id.

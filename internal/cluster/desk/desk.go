@@ -30,7 +30,7 @@ type Node interface {
 	Watched(ctx context.Context, index int, sure bool) (*sector.Cut, error)
 	// WatchAfter reads the watch's memory from a checkpoint soon after a time, or returns nil if there is none.
 	WatchAfter(ctx context.Context, index int, timeMs int64) (*alerts.Memory, error)
-	// Past recomputes a second's revision 0, or returns nil if that is not kept.
+	// Past recomputes a second's revision 0, as the archive's Cut does.
 	Past(ctx context.Context, index int, timeMs int64) (*sector.Cut, error)
 	// Sightings searches the tracks that a sector has shown.
 	Sightings(ctx context.Context, index int, q trail.Question) ([]trail.Sighting, error)

@@ -30,6 +30,7 @@ type findings struct {
 	Reports        []api.ReportID        `json:",omitempty"` // the sources of its track
 	Sightings      []trail.Sighting      `json:",omitempty"`
 	CompleteFromMs int64                 `json:",omitempty"`
+	Contacts       map[string]Contact    `json:",omitempty"` // by site
 	// Heirs are the sectors that have divided from this one.
 	Heirs []string `json:",omitempty"`
 	// Settled means that no write of a zone can still be under way.
@@ -61,6 +62,9 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	cut, err := d.node.Watched(ctx, index, q.Sure)
 	if err != nil {
 		return found, err
+	}
+	if q.Topic == contacts {
+		return d.findContacts(ctx, index, cut, q.AtMs)
 	}
 	memory, _ := cut.Watch()
 	if memory, found.CompleteFromMs, err = d.reachBack(ctx, index, memory, q); err != nil {

@@ -2,9 +2,11 @@ package desk
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"coastpic/internal/alerts"
+	"coastpic/internal/cluster/archive"
 	"coastpic/internal/sector"
 )
 
@@ -78,15 +80,27 @@ func (d *Desk) extend(ctx context.Context, index int, newest *alerts.Memory, q q
 
 // memoryAt returns the watch's memory at a time or just after, or nil if history lacks it.
 func (d *Desk) memoryAt(ctx context.Context, index int, timeMs int64) (*alerts.Memory, error) {
+	cut, _, err := d.watchedAt(ctx, index, timeMs)
+	if cut == nil {
+		return nil, err
+	}
+	memory, _ := cut.Watch()
+	return memory, nil
+}
+
+// watchedAt returns the first cut from a time on that has a step of the watch. If history has none, it says whether an outage is why.
+func (d *Desk) watchedAt(ctx context.Context, index int, timeMs int64) (_ *sector.Cut, outage bool, _ error) {
 	for later := range int64(sector.RoundMs / 1000) { // in a gap or a hurry, only the end of a round has a step
-		cut, err := d.node.Past(ctx, index, (timeMs+999)/1000*1000+1000*later)
-		if err != nil {
-			return nil, err
-		}
-		if cut != nil && cut.Watched() {
-			memory, _ := cut.Watch()
-			return memory, nil
+		switch cut, err := d.node.Past(ctx, index, (timeMs+999)/1000*1000+1000*later); {
+		case errors.Is(err, archive.ErrNeverPublished):
+			outage = true
+		case errors.Is(err, archive.ErrNotKept):
+			return nil, false, nil
+		case err != nil:
+			return nil, false, err
+		case cut != nil && cut.Watched():
+			return cut, false, nil
 		}
 	}
-	return nil, nil
+	return nil, outage, nil
 }

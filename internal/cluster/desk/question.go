@@ -32,6 +32,7 @@ const (
 	oneAct            topic = "act"
 	stamps            topic = "stamps" // of the acts that every sector should have
 	lostVessels       topic = "lost"
+	contacts          topic = "contacts"
 	sightings         topic = "sightings"
 	oneTrack          topic = "track" // its identity, its sources and its note
 )

@@ -35,6 +35,12 @@ func (x *write) answerWithAct(kind api.ActKind, compose func() (api.Operation, b
 
 func (x *write) acknowledge() {
 	id := x.r.PathValue("id")
+	var body struct {
+		Also []string `json:"also"`
+	}
+	if len(x.body) > 0 && !x.decode(&body, `further alerts, such as {"also": ["A4F2"]}`) || x.refuse(checkAlso(body.Also)) {
+		return
+	}
 	x.look(oneAlert, id)
 	if len(x.before.alerts()) == 0 {
 		x.before.notFound(x.w, "there is no alert %.40q, or it ended long ago", id)
@@ -42,15 +48,15 @@ func (x *write) acknowledge() {
 	}
 	copies := x.copiesOf(id)
 	alert := alerts.Folded(copies.alerts())[0]
-	if slices.ContainsFunc(copies.alerts(), func(a api.Alert) bool { return a.Acknowledged == nil }) {
+	if len(body.Also) > 0 || slices.ContainsFunc(copies.alerts(), func(a api.Alert) bool { return a.Acknowledged == nil }) {
 		others := slices.DeleteFunc(append([]string{alert.ID}, alert.Folded...), func(other string) bool { return other == id })
 		act, ok := x.act(api.Acknowledge, func() (api.Operation, bool) {
-			return api.Operation{Alert: id, Folded: append([]string(nil), others...)}, true
+			return api.Operation{Alert: id, Folded: append([]string(nil), others...), Also: body.Also}, true
 		})
 		if !ok {
 			return
 		}
-		act, after, done := x.save(act, copies.having(func(f findings) bool { return len(f.Alerts) > 0 }), about(oneAlert, id))
+		act, after, done := x.save(act, copies.having(func(f findings) bool { return len(f.Alerts) > 0 || f.answered && len(body.Also) > 0 }), about(oneAlert, id))
 		if !done {
 			return
 		}
@@ -58,6 +64,14 @@ func (x *write) acknowledge() {
 		alert.Acknowledged = append(survey{bySector: after}.alerts(), alert)[0].Acknowledged
 	}
 	answer.JSON(x.w, http.StatusOK, alert)
+}
+
+func checkAlso(ids []string) error {
+	const mostAlerts, idBytes = 255, 40
+	if len(ids) > mostAlerts || slices.ContainsFunc(ids, func(id string) bool { return len(id) > idBytes }) {
+		return fmt.Errorf(`"also" takes the ids of at most %d alerts`, mostAlerts)
+	}
+	return nil
 }
 
 func (s survey) alerts() []api.Alert {
@@ -92,7 +106,7 @@ func (x *write) putZone() {
 	act, done := x.saveEverywhere(api.PutZone, func() (api.Operation, bool) {
 		standing := x.before.zones()
 		others := slices.DeleteFunc(slices.Clone(standing), isCalled(zone.ID))
-		return api.Operation{Zone: new(zone)}, !x.refuse(coast.CheckRoom(standing, append(others, zone)))
+		return api.Operation{Zone: new(zone)}, x.zoneIsAsRead(zone.ID) && !x.refuse(coast.CheckRoom(standing, append(others, zone)))
 	})
 	if done {
 		zone.Drawn = new(act.Signature())
@@ -124,7 +138,7 @@ func (x *write) removeZone() {
 		if absent {
 			x.before.notFound(x.w, "there is no zone %.40q", id)
 		}
-		return api.Operation{Zone: &api.Zone{ID: id}}, !absent
+		return api.Operation{Zone: &api.Zone{ID: id}}, !absent && (!x.before.anyAnswered() || x.zoneIsAsRead(id))
 	})
 }
 
@@ -146,6 +160,9 @@ func (x *write) putNote() {
 		return
 	}
 	act, done := x.saveEverywhere(api.PutNote, func() (api.Operation, bool) {
+		if !x.noteIsAsRead() {
+			return api.Operation{}, false
+		}
 		if _, found := x.before.bestAcquainted(); found.Identity == nil && len(found.Notes) > 0 { // its vessel is long gone
 			gone := api.Sighting{ID: found.Notes[0].Track, MMSI: found.MMSI, SeenMs: found.SeenMs}
 			return api.Operation{Text: *body.Text, Tracks: []api.Sighting{gone}, Replaces: found.NoteActs}, true

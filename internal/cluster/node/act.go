@@ -33,6 +33,7 @@ func (n *node) act(w http.ResponseWriter, r *http.Request, sector int, act api.A
 // The header Idempotency-Key becomes the act's id, so that a request can safely be sent again.
 func (n *node) logAct(w http.ResponseWriter, r *http.Request, sector int, act api.Act) (_ api.Act, done bool) {
 	act.ID, act.By = cmp.Or(r.Header.Get("Idempotency-Key"), rand.Text()), credential.Caller(r.Context()).Who()
+	act.Subject = credential.Caller(r.Context()).Subject
 	ctx, cancel := context.WithTimeout(r.Context(), actWithin)
 	defer cancel()
 	receipt, err := n.replicas.Act(ctx, sector, act)

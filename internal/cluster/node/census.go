@@ -11,6 +11,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/desk"
 	"coastpic/internal/cluster/gateway"
 	"coastpic/internal/sleep"
 )
@@ -24,12 +25,15 @@ const (
 
 // censusReturn is what one node knows that the others do not.
 type censusReturn struct {
-	Node     string                     `json:"node"`
-	NotReady string                     `json:"not_ready"`
-	Traffic  map[string]gateway.Traffic `json:"traffic"`
-	Audits   []api.SiteAudit            `json:"audits"`
-	History  archive.Status             `json:"history"`
-	Up       time.Duration              `json:"up,omitempty"` // how long it has counted that traffic
+	Node      string                     `json:"node"`
+	NotReady  string                     `json:"not_ready"`
+	Traffic   map[string]gateway.Traffic `json:"traffic"`
+	Audits    []api.SiteAudit            `json:"audits"`
+	History   archive.Status             `json:"history"`
+	Up        time.Duration              `json:"up,omitempty"`         // how long it has counted that traffic
+	StartedMs int64                      `json:"started_ms,omitempty"` // tells one run of the node from the next
+
+	logged map[string]desk.Contact // what the logs say, in a return that is no node's
 }
 
 // census asks every node for its return, when somebody wants to know.
@@ -37,6 +41,7 @@ type census struct {
 	bus       *nats.Conn
 	own       func() censusReturn
 	reachable func() int // how many nodes to wait for
+	traffic   trafficMemory
 
 	mu      sleep.Mutex
 	taken   time.Time
@@ -44,6 +49,10 @@ type census struct {
 }
 
 func (c *census) answer(question *nats.Msg) {
+	var asker censusReturn
+	if json.Unmarshal(question.Data, &asker) == nil {
+		c.traffic.note(asker)
+	}
 	if text, err := json.Marshal(c.own()); err == nil {
 		_ = question.Respond(text) // the asker goes on without it
 	}
@@ -56,6 +65,9 @@ func (c *census) take(ctx context.Context) []censusReturn {
 	if time.Since(c.taken) > censusFreshFor {
 		c.returns = c.gather(context.WithoutCancel(ctx)) // others wait for it too
 		slices.SortFunc(c.returns, func(a, b censusReturn) int { return strings.Compare(a.Node, b.Node) })
+		for _, r := range c.returns {
+			c.traffic.note(r)
+		}
 		c.taken = time.Now()
 	}
 	return c.returns
@@ -70,7 +82,8 @@ func (c *census) gather(ctx context.Context) []censusReturn {
 		return returns
 	}
 	defer func() { _ = inbox.Unsubscribe() }()
-	if c.bus.PublishRequest(censusSubject, inbox.Subject, nil) != nil {
+	own, _ := json.Marshal(returns[0].onlyTraffic()) // for the node that its consoles turn to, if this one dies
+	if c.bus.PublishRequest(censusSubject, inbox.Subject, own) != nil {
 		return returns
 	}
 	for wanted := c.reachable(); len(returns) < wanted; {

@@ -149,7 +149,7 @@ func (n *node) status(w http.ResponseWriter, r *http.Request) {
 }
 
 func (n *node) censusReturn() censusReturn {
-	r := censusReturn{Node: n.config.Name, Up: time.Since(n.startedAt), Traffic: n.gateway.Traffic(), Audits: n.replicas.Audits(), History: n.history.Status()}
+	r := censusReturn{Node: n.config.Name, Up: time.Since(n.startedAt), StartedMs: n.startedAt.UnixMilli(), Traffic: n.gateway.Traffic(), Audits: n.replicas.Audits(), History: n.history.Status()}
 	if err := n.ready(); err != nil {
 		r.NotReady = err.Error()
 	}

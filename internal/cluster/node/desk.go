@@ -2,13 +2,11 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
-	"coastpic/internal/cluster/archive"
 	"coastpic/internal/sector"
 	"coastpic/internal/trail"
 )
@@ -37,13 +35,7 @@ func (n deskNode) WatchAfter(ctx context.Context, index int, timeMs int64) (*ale
 }
 
 func (n deskNode) Past(ctx context.Context, index int, timeMs int64) (*sector.Cut, error) {
-	cut, err := n.history.Sector(index).Cut(ctx, timeMs, 0)
-	if errors.Is(err, archive.ErrNotKept) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return cut, nil
+	return n.history.Sector(index).Cut(ctx, timeMs, 0)
 }
 
 func (n deskNode) Sightings(ctx context.Context, index int, q trail.Question) ([]trail.Sighting, error) {

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -11,12 +13,15 @@ import (
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/coast"
 	"coastpic/internal/evidence"
+	"coastpic/internal/sleep"
 )
 
 const (
 	// evidenceSettlesMs ago, every replica that may answer has all that was logged.
 	evidenceSettlesMs = 3000
-	evidenceAtOnce    = 2 * exportsPerHolder
+	// An end so near is the present by the caller's clock, and is waited for.
+	evidenceAheadMs = 3000
+	evidenceAtOnce  = 2 * exportsPerHolder
 )
 
 func (n *node) exportEvidence() http.HandlerFunc {
@@ -47,16 +52,38 @@ func (n *node) exportEvidence() http.HandlerFunc {
 }
 
 func (n *node) evidenceRequest(r *http.Request) (request evidence.Request, err error) {
-	request.By, request.AsOfMs = credential.Caller(r.Context()).Who(), (n.log.NowMs()-evidenceSettlesMs)/1000*1000
-	request.Signer = n.identity
+	request.By, request.Signer = credential.Caller(r.Context()).Who(), n.identity
 	if request.Box, err = coast.ParseBox(r.FormValue("bbox")); err != nil {
 		return request, err
 	}
 	// What is not a number becomes 0, which Check refuses.
 	request.FromMs, _ = strconv.ParseInt(r.FormValue("from_ms"), 10, 64)
 	request.ToMs, _ = strconv.ParseInt(r.FormValue("to_ms"), 10, 64)
-	request.ToMs = min(request.ToMs, request.AsOfMs)
+	request.AsOfMs = request.ToMs
+	if err := cmp.Or(request.Check(), checkCovered(request, n.layout().Coast.Bounds, n.keptSeconds(r.Context()))); err != nil {
+		return request, err
+	}
+	settledMs := func() int64 { return (n.log.NowMs() - evidenceSettlesMs) / 1000 * 1000 }
+	ctx, cancel := context.WithTimeout(r.Context(), 2*(evidenceSettlesMs+evidenceAheadMs)*time.Millisecond)
+	defer cancel()
+	for request.AsOfMs = settledMs(); request.AsOfMs < request.ToMs && sleep.For(ctx, 100*time.Millisecond); {
+		request.AsOfMs = settledMs()
+	}
 	return request, request.Check()
+}
+
+// checkCovered refuses an export that would be empty, or short, only because the cluster did not watch there or then.
+func checkCovered(request evidence.Request, bounds coast.Bounds, kept Kept) error {
+	when := func(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.DateTime) }
+	switch {
+	case !request.Box.Overlaps(bounds):
+		return errors.New("that area lies outside the coast, so nothing was watched there")
+	case request.ToMs > kept.ToMs+evidenceAheadMs:
+		return fmt.Errorf("its end, %s, has not come yet: it is now %s UTC", when(request.ToMs), when(kept.ToMs))
+	case request.ToMs < kept.FromMs:
+		return fmt.Errorf("nothing is kept of that time: history begins at %s UTC", when(kept.FromMs))
+	}
+	return nil
 }
 
 // keys lists every key that a node has had, under any authority, since evidence outlasts a restore.

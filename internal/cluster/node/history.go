@@ -34,14 +34,18 @@ type Kept struct {
 }
 
 func (n *node) kept(w http.ResponseWriter, r *http.Request) {
+	answer.JSON(w, http.StatusOK, n.keptSeconds(r.Context()))
+}
+
+func (n *node) keptSeconds(ctx context.Context) Kept {
 	nowMs := n.log.NowMs() / 1000 * 1000
 	kept := Kept{nowMs, nowMs}
-	for _, other := range n.census.take(r.Context()) {
+	for _, other := range n.census.take(ctx) {
 		for _, s := range other.History.Sectors {
 			kept.FromMs = min(kept.FromMs, s.FromMs)
 		}
 	}
-	answer.JSON(w, http.StatusOK, kept)
+	return kept
 }
 
 // pastCut gives the hub a picture that has left its window. What this program's rules cannot make again comes from the stored tracks.

@@ -114,7 +114,7 @@ func allowOtherOrigins(w http.ResponseWriter, r *http.Request) (answered bool) {
 	if r.Method != http.MethodOptions {
 		return false
 	}
-	w.Header().Set("Access-Control-Allow-Headers", "Authorization, Last-Event-ID, Content-Type, Cache-Control, Range, If-None-Match, Idempotency-Key")
+	w.Header().Set("Access-Control-Allow-Headers", "Authorization, Last-Event-ID, Content-Type, Cache-Control, Range, If-Match, If-None-Match, Idempotency-Key")
 	w.Header().Set("Access-Control-Allow-Methods", "GET, POST, PUT, DELETE")
 	w.Header().Set("Access-Control-Max-Age", "7200")
 	w.WriteHeader(http.StatusNoContent)

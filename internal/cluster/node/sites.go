@@ -1,12 +1,15 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 
 	"coastpic/api"
+	"coastpic/internal/alerts"
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/gateway"
 	"coastpic/internal/coast"
@@ -26,23 +29,67 @@ type Sites struct {
 // Site is how one site is doing.
 type Site struct {
 	coast.Site
-	State  string     `json:"state"` // ok, silent, suspect or quarantined
+	State  string     `json:"state"` // ok, silent, suspect or quarantined; of the past, also unknown
 	Limits api.Limits `json:"limits"`
 	gateway.Traffic
 	api.SiteAudit
 }
 
 func (n *node) sites(w http.ResponseWriter, r *http.Request) {
+	if text := r.FormValue("at_ms"); text != "" {
+		n.pastSites(w, r, text)
+		return
+	}
 	returns := n.census.take(r.Context())
-	answer.Long(w, r, func() any { return describeSites(n.replicas.Coast(), n.replicas.Terms(), returns, n.log.NowMs()) })
+	returns = append(slices.Clip(returns), censusReturn{Traffic: n.census.traffic.besides(returns)})
+	describe := func() Sites { return describeSites(n.replicas.Coast(), n.replicas.Terms(), returns, n.log.NowMs()) }
+	described := describe()
+	if slices.ContainsFunc(described.Sites, func(s Site) bool { return s.State == "silent" }) {
+		returns = append(returns, n.loggedTraffic(r))
+		described = describe()
+	}
+	answer.Long(w, r, func() any { return described })
+}
+
+// loggedTraffic gives when the logs last heard each site, since the gateway that took its last scan may have died.
+func (n *node) loggedTraffic(r *http.Request) censusReturn {
+	ctx, cancel := context.WithTimeout(r.Context(), censusWithin)
+	defer cancel()
+	return censusReturn{logged: n.desk.Contacts(r.WithContext(ctx), alerts.Now)}
+}
+
+// pastSites answers with the sites as they were at a time. History keeps no counts or audits.
+func (n *node) pastSites(w http.ResponseWriter, r *http.Request, text string) {
+	atMs, err := strconv.ParseInt(text, 10, 64)
+	if err != nil || atMs <= 0 || atMs > n.log.NowMs() {
+		answer.Errorf(w, http.StatusBadRequest, "at_ms is %.40q: give a time that has passed, in Unix milliseconds", text)
+		return
+	}
+	contacts, then := n.desk.Contacts(r, atMs), describeSites(n.replicas.Coast(), nil, nil, atMs)
+	for i := range then.Sites {
+		site := &then.Sites[i]
+		contact, known := contacts[site.ID]
+		switch site.LastHeardMs = contact.HeardMs; {
+		case !known:
+			site.State, site.Reason = "unknown", "history cannot say how it stood then"
+		case contact.Outage:
+			site.State, site.Reason = "silent", "its sector was down, and took no reports"
+		case contact.Excluded:
+			site.State, site.Reason = "quarantined", "an administrator had left it out of the picture"
+		default:
+			site.judgeContact(atMs)
+		}
+	}
+	answer.Long(w, r, func() any { return then })
 }
 
 func describeSites(c coast.Coast, terms map[string]sector.Terms, returns []censusReturn, nowMs int64) Sites {
 	traffic, audits, shares := map[string]gateway.Traffic{}, map[string]api.SiteAudit{}, map[string][]string{}
 	for _, r := range returns {
-		for id, t := range r.Traffic {
+		addTraffic(traffic, r.Traffic)
+		for id, contact := range r.logged {
 			sum := traffic[id]
-			sum.Add(t)
+			sum.LastHeardMs = max(sum.LastHeardMs, contact.HeardMs)
 			traffic[id] = sum
 		}
 		for _, audit := range r.Audits {
@@ -66,13 +113,19 @@ func describeSites(c coast.Coast, terms map[string]sector.Terms, returns []censu
 }
 
 func (s *Site) judge(standing sector.Standing, nowMs int64) {
-	switch quietMs := nowMs - s.LastHeardMs; {
-	case standing == sector.Quarantined:
+	if standing == sector.Quarantined {
 		s.State, s.Reason = "quarantined", "an administrator has put it in quarantine, so its reports are refused"
+	} else {
+		s.judgeContact(nowMs)
+	}
+}
+
+func (s *Site) judgeContact(nowMs int64) {
+	switch quietMs := nowMs - s.LastHeardMs; {
 	case quietMs > silentAfterMs && s.LastRefusalMs > s.LastHeardMs && nowMs-s.LastRefusalMs <= silentAfterMs:
 		s.State, s.Reason = "silent", fmt.Sprintf("nothing that it sends counts (%s)", s.LastRefusal)
 	case s.LastHeardMs == 0:
-		s.State, s.Reason = "silent", "no running node has had a scan from it that counted"
+		s.State, s.Reason = "silent", "no scan from it is known to have counted"
 	case quietMs > silentAfterMs:
 		s.State, s.Reason = "silent", fmt.Sprintf("its last scan that counted came %d s ago", quietMs/1000)
 	case s.Suspect:

@@ -45,7 +45,9 @@ func (c claims) texts(name string) (texts []string) {
 func (r Roles) credentialFor(subject string, c claims) (credential.Credential, error) {
 	name := cmp.Or(append(c.texts(cmp.Or(r.NameClaim, "preferred_username")), subject)...)
 	rolesClaim := cmp.Or(r.RolesClaim, "groups")
-	held := func(group string) bool { return slices.Contains(c.texts(rolesClaim), group) }
+	// Keycloak gives a group's path, such as /watch-officers.
+	groups := c.texts(rolesClaim)
+	held := func(group string) bool { return slices.Contains(groups, group) || slices.Contains(groups, "/"+group) }
 	person := credential.Credential{Name: name, Subject: subject}
 	switch {
 	case slices.ContainsFunc(r.Administrators, held):
@@ -55,7 +57,18 @@ func (r Roles) credentialFor(subject string, c claims) (credential.Credential, e
 	case slices.ContainsFunc(r.Viewers, held):
 		person.Role = credential.Console
 	default:
-		return person, fmt.Errorf("%s %w: ask the administrator, who decides by the claim %q", name, ErrNoRole, rolesClaim)
+		return person, fmt.Errorf("%s %w: ask the administrator, who decides by the claim %q. %s", name, ErrNoRole, rolesClaim, c.describe(rolesClaim))
 	}
 	return person, person.Check()
+}
+
+// describe says what came in a claim, for an administrator to compare with the configuration.
+func (c claims) describe(name string) string {
+	switch texts := c.texts(name); {
+	case len(texts) > 0:
+		return fmt.Sprintf("The provider gave: %.1000s", strings.Join(texts, ", "))
+	case len(c.texts("_claim_names."+name)) > 0 || c["hasgroups"] != nil: // Entra's marks, for over 200 groups
+		return `The provider left it out, as this person is in too many groups: have it send only those assigned to the application, or use application roles and "roles_claim: roles"`
+	}
+	return "The provider gave none"
 }

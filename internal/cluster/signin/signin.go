@@ -69,12 +69,14 @@ func New(config Config) (*Provider, error) {
 
 // Address returns where to send a browser. The page adds redirect_uri, state, and its verifier's
 // challenge, both as code_challenge and as nonce.
+//
+// Desks are shared, and a person may leave one without signing out. So the provider must always ask who it is.
 func (p *Provider) Address(ctx context.Context) (string, error) {
 	provider, err := p.discover(ctx)
 	if err != nil {
 		return "", err
 	}
-	return p.oauth(provider, "").AuthCodeURL(""), nil
+	return p.oauth(provider, "").AuthCodeURL("", oauth2.SetAuthURLParam("prompt", "login")), nil
 }
 
 // Identify redeems a proof, and returns the credential that its person may have.

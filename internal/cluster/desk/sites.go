@@ -1,0 +1,44 @@
+package desk
+
+import (
+	"context"
+	"maps"
+	"net/http"
+
+	"coastpic/internal/alerts"
+	"coastpic/internal/sector"
+)
+
+// Contact is what a sector's log says of one of its sites.
+type Contact struct {
+	HeardMs  int64 `json:",omitempty"` // the time of its newest scan that counted
+	Excluded bool  `json:",omitempty"` // by an administrator
+	Outage   bool  `json:",omitempty"` // the sector was down, and heard nobody
+}
+
+// Contacts gives the sites' contacts at a time, or at alerts.Now. It lacks those of which no log or history can tell.
+func (d *Desk) Contacts(r *http.Request, atMs int64) map[string]Contact {
+	all := map[string]Contact{}
+	for _, found := range d.survey(r, question{Topic: contacts, AtMs: atMs}).bySector {
+		maps.Copy(all, found.Contacts)
+	}
+	return all
+}
+
+func (d *Desk) findContacts(ctx context.Context, index int, cut *sector.Cut, atMs int64) (found findings, err error) {
+	var outage bool
+	if atMs != alerts.Now {
+		cut, outage, err = d.watchedAt(ctx, index, atMs)
+	}
+	found.Contacts = map[string]Contact{}
+	if outage {
+		for _, site := range d.layout().SitesOf(index) {
+			found.Contacts[site.ID] = Contact{Outage: true}
+		}
+	} else if cut != nil {
+		for _, site := range cut.SitesHeard() {
+			found.Contacts[site.ID] = Contact{HeardMs: site.HeardMs, Excluded: site.Excluded}
+		}
+	}
+	return found, err
+}
