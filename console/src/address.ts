@@ -12,7 +12,11 @@ export interface Address {
 
 const fragment = () => new URLSearchParams(location.hash.slice(1));
 
+/** The fragment as the console last read or wrote it. */
+let knownHash = "";
+
 export function readAddress(): Address {
+  knownHash = location.hash;
   const fields = fragment();
   const [lat, lon, zoom] = (fields.get("at") ?? "").split(",").map(Number);
   const timeMs = Date.parse(fields.get("time") ?? "");
@@ -32,7 +36,10 @@ export function writeAddress({ at, vessel, site, replay }: Address) {
     replay && `time=${new Date(replay.timeMs).toISOString().replace(".000", "")}&as=${replay.hindsight}`,
   ];
   const hash = `#${fields.filter(Boolean).join("&")}`;
-  if (hash !== location.hash) history.replaceState(null, "", hash);
+  // A link that has just been opened changes the address before the page is told.
+  if (hash === location.hash || location.hash !== knownHash) return;
+  history.replaceState(null, "", hash);
+  knownHash = location.hash;
 }
 
 /** Takes a token out of the address, where a demonstration puts it, so that it is never copied with a view. */

@@ -5,21 +5,25 @@ import type { Link } from "./cluster/link";
 import { Logbook } from "./cluster/logbook";
 import type { Bounds, Coast, Credential, Position, Region, Settings, Sites } from "./cluster/messages";
 import { Poll } from "./cluster/poll";
-import type { Alert, AlertKind } from "./cluster/records";
+import { type Alert, type AlertKind, latestOf } from "./cluster/records";
 import type { Hindsight } from "./cluster/replay";
+import { Locker } from "./locker";
 import { overlaps } from "./picture/area";
 import { Bell, Speaker } from "./picture/bell";
+import { Cover, rangeBox } from "./picture/cover";
 import { usualFilters, usualLayers } from "./picture/filters";
 import { type Freshness, judge } from "./picture/freshness";
 import { Picture } from "./picture/picture";
 import { Selection } from "./picture/selection";
-import { savedWaters, saveWaters } from "./picture/waters";
 import { clockTime } from "./picture/words";
+import { Drafts } from "./tools/drafts";
 import type { Target, Tool } from "./tools/tool";
+import { ZoneDraft } from "./tools/zone-draft";
 
 const surveyEveryMs = 3000;
 const sitesKnownForMs = 12_000;
 const tickMs = 150;
+const noSites: Sites = { sites: [], groups: [] };
 
 /** Everything that one operator's console shows, and all that the operator can do to it. */
 export class Desk {
@@ -27,7 +31,8 @@ export class Desk {
   readonly picture: Picture;
   readonly logbook: Logbook;
   readonly speaker = new Speaker();
-  sites: Sites = { sites: [], groups: [] };
+  readonly locker: Locker;
+  readonly drafts: Drafts;
   waters?: Bounds;
   /** The one kind of alert that is listed, if not all. Every kind still sounds. */
   kind?: AlertKind;
@@ -35,7 +40,8 @@ export class Desk {
   selectedSite?: string;
   /** A position that the operator has gone to. */
   pin?: Position;
-  tool?: Tool;
+  /** The log lists acknowledgements, in place of all else. */
+  logsAcknowledgements = false;
   tab: "alerts" | "vessels" | "zones" | "log" | "sites" | "display" = "alerts";
   filters = usualFilters;
   layers = usualLayers;
@@ -43,6 +49,10 @@ export class Desk {
   readonly watchers = new Set<() => void>();
 
   private readonly survey: Poll<Sites>;
+  private readonly pastSurvey: Poll<Sites>;
+  private readonly cover = new Cover();
+  /** A zone's draft waits beneath it. */
+  private inHand?: Tool;
   private readonly closing = new AbortController();
   /** What time alone could change, as it stood when the page was last drawn, or nothing if it must be drawn again. */
   private drawn = "";
@@ -59,7 +69,11 @@ export class Desk {
       this.set();
     });
     this.picture = new Picture(link, this.camera, regions, () => this.explain());
-    this.waters = savedWaters(coast);
+    this.locker = new Locker(me);
+    this.drafts = new Drafts(this.locker);
+    this.waters = this.locker.get("waters");
+    this.filters = { ...usualFilters, ...this.locker.get<object>("filters") };
+    this.layers = { ...usualLayers, ...this.locker.get<object>("layers") };
     this.logbook = new Logbook(
       link,
       () => ({
@@ -68,10 +82,20 @@ export class Desk {
         kind: this.kind,
         needsActs: this.tab === "log" || this.selection !== undefined,
         needsLost: this.tab === "vessels",
+        needsRaised: this.tab === "log" && this.logsAcknowledgements,
       }),
-      () => this.set(),
+      (saved) => {
+        this.drafts.end(saved?.draft);
+        this.set();
+      },
+      this.locker,
     );
     this.survey = new Poll(link, surveyEveryMs, () => ["/v1/sites"]);
+    this.pastSurvey = new Poll(
+      link,
+      5 * surveyEveryMs,
+      ({ replay } = this.picture) => replay && ["/v1/sites", { at_ms: replay.timeMs }],
+    );
     this.keepUp();
     this.goTo(readAddress());
   }
@@ -83,9 +107,34 @@ export class Desk {
   }
 
   /** Makes a change, and shows it. */
-  set(changes: Partial<Pick<Desk, "tool" | "tab" | "filters" | "layers" | "pin">> = {}) {
+  set(changes: Partial<Pick<Desk, "tool" | "tab" | "filters" | "layers" | "pin" | "logsAcknowledgements">> = {}) {
     Object.assign(this, changes);
+    if (this.closing.signal.aborted) return;
+    for (const item of ["waters", "filters", "layers"] as const) this.locker.put(item, this[item]);
+    this.drafts.keep();
+    this.logbook.keep();
     for (const watcher of this.watchers) watcher();
+  }
+
+  get tool(): Tool | undefined {
+    return this.inHand ?? (this.mayAct ? this.drafts.zone : undefined);
+  }
+
+  set tool(tool: Tool | undefined) {
+    this.inHand?.close?.();
+    if (tool instanceof ZoneDraft) this.drafts.zone = tool;
+    this.inHand = tool instanceof ZoneDraft ? undefined : tool;
+  }
+
+  /** Has done with a tool, and with whatever was typed in it. */
+  putDown(tool?: Tool) {
+    if (tool === this.drafts.zone) this.drafts.zone = undefined;
+    this.set(tool === this.inHand ? { tool: undefined } : {});
+  }
+
+  /** The sites at the second that is shown. */
+  get sites(): Sites {
+    return (this.picture.replay ? this.pastSurvey : this.survey).answer ?? noSites;
   }
 
   /** A viewer cannot act, and nobody can act on the past. */
@@ -99,20 +148,21 @@ export class Desk {
   }
 
   get freshness(): Freshness {
-    const { replay, moment, ageMs, gaps } = this.picture;
+    const { replay, moment, ageMs, gaps, unheard } = this.picture;
     const onCoast = overlaps(this.coast.bounds, this.camera.bounds());
     return judge({
       replayedMs: replay && moment.timeMs,
       ageMs,
       gaps,
-      sites: this.sitesAreKnown ? this.sites.sites : [],
+      unheard: unheard.flatMap(({ sectors }) => sectors),
+      unwatched: this.cover.lostIn(this.sites.sites, this.camera.bounds(), this.coast.bounds),
+      sites: replay || this.sitesAreKnown ? this.sites.sites : [],
       onCoast,
     });
   }
 
   watch(waters?: Bounds) {
     this.waters = waters;
-    saveWaters(this.coast, waters);
     this.set();
   }
 
@@ -132,7 +182,7 @@ export class Desk {
   /** Goes to a past second, or without one back to live. */
   travel(to?: { timeMs: number; hindsight: Hindsight }) {
     this.picture.restart(to);
-    for (const poll of this.logbook.polls) poll.forget();
+    for (const poll of [...this.logbook.polls, this.pastSurvey]) poll.forget();
     this.tool = undefined;
     if (this.selection) this.select(this.selection.id);
     this.set();
@@ -166,16 +216,26 @@ export class Desk {
     this.set();
   }
 
-  /** An alert's position is where it was raised, and its vessel may have gone far since. */
-  showAlert({ tracks: [track], sites, lat, lon }: Alert) {
-    if (sites?.length) this.selectSite(sites[0]);
-    else this.select(track);
-    this.camera.reveal(this.picture.fleet.find(track) ?? { lat, lon });
-    if (this.selection) this.selection.onFound = (position) => this.camera.reveal(position);
+  /** Goes to an alert's vessel. Until that is found, and if it has none, its place is marked. */
+  showAlert(alert: Alert) {
+    const { lat, lon, located } = latestOf(alert);
+    const [track] = this.logbook.tracksOf(alert);
+    const hearer = located === false && this.sites.sites.find(({ id }) => id === alert.witness);
+    this.select(track);
+    if (hearer) return this.camera.showBounds(rangeBox(hearer), 0.8);
+    const vessel = this.picture.fleet.find(track);
+    if (alert.sites?.length) this.selectSite(alert.sites[0]);
+    else if (!vessel) this.set({ pin: { lat, lon } });
+    this.camera.reveal(vessel ?? { lat, lon });
+    if (!this.selection) return;
+    this.selection.onFound = (position) => {
+      this.pin = undefined;
+      this.camera.reveal(position);
+    };
   }
 
   private explain() {
-    this.selection?.refresh(this.picture);
+    for (const followed of [this.selection, ...(this.tool?.followed ?? [])]) followed?.refresh(this.picture);
     this.set();
     if (document.hidden) beat();
   }
@@ -196,15 +256,11 @@ export class Desk {
     const { link, closing, logbook } = this;
     const { signal } = closing;
     const bell = new Bell();
-    for (const poll of logbook.polls) poll.run(() => (this.drawn = ""), signal);
+    for (const poll of [...logbook.polls, this.survey, this.pastSurvey]) poll.run(() => (this.drawn = ""), signal);
     logbook.present.run((answer) => {
       const rank = bell.hear(answer, performance.now());
       if (rank) this.speaker.play(rank);
       this.set();
-    }, signal);
-    this.survey.run((sites) => {
-      this.sites = sites;
-      this.drawn = "";
     }, signal);
     const tiling = new Poll<{ regions: Region[] }>(link, 5000, () => ["/v1/regions"]);
     tiling.run(({ regions }) => this.picture.retile(regions), signal);

@@ -9,6 +9,7 @@ import { Desk } from "./desk";
 import { Console } from "./panels/console";
 import { describeError } from "./panels/deed";
 import { SignIn } from "./panels/sign-in";
+import { readToken } from "./picture/reading";
 import "./style/palettes.css";
 import "./style/controls.css";
 import "./style/layout.css";
@@ -29,6 +30,11 @@ async function openDesk(link: Link, settings: Settings): Promise<Desk> {
   return new Desk(link, me, settings, coast, regions);
 }
 
+/** Nobody could sign in at a node that is down. */
+function seekRefuge({ refuge }: Link) {
+  if (refuge) location.assign(refuge);
+}
+
 function Page({ settings }: { settings: Settings }) {
   const [desk, setDesk] = useState<Desk>();
   const [problem, setProblem] = useState("");
@@ -42,14 +48,21 @@ function Page({ settings }: { settings: Settings }) {
     setDesk(undefined);
   }
 
-  function signOut(from: Desk) {
+  async function signOut(from: Desk) {
     leave(from);
-    if (from.me.subject) from.link.write(crypto.randomUUID(), "DELETE", "/v1/sign-in").catch(() => {}); // at worst it expires
+    from.locker.empty();
+    history.replaceState(null, "", "/");
+    if (from.me.subject) await from.link.write(crypto.randomUUID(), "DELETE", "/v1/sign-in").catch(() => {}); // at worst it expires
+    seekRefuge(from.link);
   }
 
-  async function enter(token: string) {
+  async function enter(typed: string) {
+    const token = readToken(typed);
     const opened = await openDesk(new Link(token), settings);
-    opened.link.onRejected = (refusal) => leave(opened, describeError(refusal));
+    opened.link.onRejected = (refusal) => {
+      leave(opened, describeError(refusal));
+      seekRefuge(opened.link);
+    };
     sessionStorage.setItem(tokenKey, token);
     setDesk(opened);
   }

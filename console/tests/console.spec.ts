@@ -1,7 +1,7 @@
 // The built page, in a real browser, against three real nodes. The failures come last.
 import { join } from "node:path";
 import { expect, type Page, type Route } from "@playwright/test";
-import { decodeTracks, flagBits, readFrames } from "../src/cluster/frames";
+import { decodeTracks, flagBits, pieceBit, readFrames } from "../src/cluster/frames";
 import type { Coast, Sites, Track } from "../src/cluster/messages";
 import { Vessel } from "../src/picture/fleet";
 import { distanceM, ellipseOf } from "../src/picture/navigation";
@@ -38,13 +38,13 @@ async function plainVessels(): Promise<Track[]> {
 test("the page's decoder reads the same picture as the JSON holds", async () => {
   const timeMs = Math.min(...(await cluster.pictures()).map((picture) => picture.time_ms));
   const tracks = (await cluster.pictures(timeMs, "?revision=0")).flatMap((picture) => picture.tracks);
-  const { body } = await cluster.request(`/v1/view/${timeMs}?revision=0`);
+  const { body } = await cluster.request(`/v1/view/${timeMs}?revision=0&doubts=all`);
   const vessels: Vessel[] = [];
   for await (const frame of body ? readFrames(body) : []) vessels.push(...decodeTracks(frame, (id) => new Vessel(id)));
   expect(vessels.map(({ id }) => id).sort()).toEqual(tracks.map(({ id }) => id).sort());
   for (const vessel of vessels) {
     const track = tracks.find(({ id }) => id === vessel.id) as Track;
-    const exact = ellipseOf(track.cov);
+    const exact = ellipseOf(track);
     expect(distanceM(track, vessel)).toBeLessThan(0.01);
     expect(Math.hypot(track.ve - vessel.ve, track.vn - vessel.vn)).toBeLessThan(0.01);
     expect(Math.abs(Math.sin(vessel.angleRad - exact.angleRad))).toBeLessThan(0.001);
@@ -54,7 +54,7 @@ test("the page's decoder reads the same picture as the JSON holds", async () => 
     }
     expect([vessel.mmsi, vessel.flags]).toEqual([
       track.mmsi ?? 0,
-      track.flags.reduce((all, flag) => all | flagBits[flag], 0),
+      track.flags.reduce((all, flag) => all | flagBits[flag], track.part_of ? pieceBit : 0),
     ]);
   }
 });
@@ -169,7 +169,7 @@ test("replay shows a past second as it was shown, or as it ended", async ({ page
     const tracks = (await cluster.pictures(timeMs, query)).flatMap((picture) => picture.tracks);
     await expect(vesselCard(page)).toContainText(`${words.clockTime(timeMs)} · ${caption}`);
     await expect(vesselCard(page)).toContainText(words.position(tracks.find(({ id }) => id === vessel.id) as Track));
-    await expect(page.getByTestId("tally")).toHaveText(`${tracks.length} vessels`);
+    await expect(page.getByTestId("tally")).toHaveText(`${tracks.filter(({ part_of }) => !part_of).length} vessels`);
   }
   await expect(page).toHaveURL(/time=.*&as=final/);
   await page.getByRole("button", { name: "Play", exact: true }).click();

@@ -17,6 +17,18 @@ export const card = (page: Page, name: string) => page.getByRole("region", { nam
 export const vesselCard = (page: Page) => card(page, "Selected vessel");
 export const notices = (page: Page) => card(page, "Notices");
 
+export const tab = (page: Page, name: string) => page.getByRole("tab", { name }).click();
+export const list = (page: Page, name: string) => page.getByRole("complementary").getByRole("list", { name });
+export const press = (page: Page, name: string) => page.getByRole("button", { name, exact: true }).click();
+
+export async function find(page: Page, name: string) {
+  await expect(async () => {
+    await page.getByRole("searchbox").fill("");
+    await page.getByRole("searchbox").fill(name);
+    await page.locator(".matches button").first().click({ timeout: 1500 });
+  }).toPass();
+}
+
 /** The 64 pixels about a point, which is given from the centre of the chart. */
 interface Square {
   x: number;

@@ -96,6 +96,7 @@ test("an ellipse that is far larger than its symbol is drawn at any zoom", async
       await page.goto("about:blank");
       await cluster.open(page, `at=${centre.lat},${centre.lon},${zoom}`);
       await page.getByRole("tab", { name: "Display" }).click();
+      await page.getByRole("checkbox", { name: /ellipse|uncertainty/i }).check(); // it is kept over a reload
       const painted = async () => {
         await page.waitForTimeout(2500);
         return photograph(page);

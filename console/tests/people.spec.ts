@@ -2,7 +2,7 @@
 import { writeFileSync } from "node:fs";
 import { expect, type Page } from "@playwright/test";
 import { Cluster } from "./cluster";
-import { freshness, notices, shownMs, test } from "./fixtures";
+import { freshness, list, notices, press, shownMs, tab, test } from "./fixtures";
 import { client, reserveProvider } from "./provider";
 import { centre, coast, Stage } from "./stage";
 
@@ -55,7 +55,7 @@ test("a token signs in, unless it is a site's, and only until it is revoked", as
   await expect(page.getByRole("alert")).toContainText("role is site");
 
   const issued = await cluster.issue({ role: "console", expires_ms: Date.now() + 86_400_000 });
-  await signInWith(page, issued.token);
+  await signInWith(page, `“${issued.token}”`);
   await expect(freshness(page)).toContainText("Live");
   await page.reload();
   await expect(notices(page)).toContainText("Your token expires at");
@@ -71,6 +71,23 @@ test("a person's groups give the role, and signing out ends the sign-in", async 
   expect((await cluster.request("/v1/regions", token)).status).toBe(200);
   await page.getByRole("button", { name: "Sign out" }).click();
   await expect.poll(async () => (await cluster.request("/v1/regions", token)).status).toBe(401);
+});
+
+test("the next person at a desk is asked who they are, inherits nothing, and is told from a namesake", async ({
+  page,
+}) => {
+  await signIn(page, "ana");
+  await press(page, "Waters in view");
+  await press(page, "Sign out");
+  await signIn(page, "ana.2");
+  await expect(page.getByRole("button", { name: "Whole coast", exact: true })).toHaveAttribute("aria-pressed", "true");
+  await tab(page, "Zones");
+  await press(page, "Draw a zone");
+  await page.getByLabel("Name", { exact: true }).fill("Range");
+  await page.getByLabel("Corners").fill("50.5 -1.1\n50.5 -1.0\n50.4 -1.0");
+  await press(page, "Save the zone");
+  await expect(list(page, "Zones")).toContainText("ana (ana.2)");
+  expect(await cluster.json("/v1/acts")).toMatchObject({ acts: [{ by: "ana", subject: "ana.2" }] });
 });
 
 test("a person in none of the groups is told so", async ({ page }) => {
@@ -93,4 +110,7 @@ test("a sign-in outlives its node and the provider, and the console says that th
   await expect.poll(() => shownMs(page)).toBeGreaterThan(killedMs + 5000);
   await expect(freshness(page)).toContainText("Live");
   expect(await (await cluster.request("/v1/me", await tokenOf(page))).json()).toMatchObject({ name: "ana" });
+  await press(page, "Sign out");
+  await expect(page).toHaveURL(({ origin }) => origin !== cluster.manifest.nodes[0].url);
+  await expect(page.getByRole("button", { name: "Sign in with your account" })).toBeVisible();
 });

@@ -17,9 +17,9 @@ import * as words from "../src/picture/words";
 
 function emptyFrame(version: number): number[] {
   const bytes = new DataView(new ArrayBuffer(22));
-  bytes.setUint32(0, 22, true);
+  bytes.setUint32(0, 24, true);
   bytes.setBigInt64(12, BigInt(version), true);
-  return [...new Uint8Array(bytes.buffer), 3, ...new TextEncoder().encode("r01")];
+  return [...new Uint8Array(bytes.buffer), 3, ...new TextEncoder().encode("r01"), 0, 0];
 }
 
 test("a version never goes back, even if a node sends an old one", async () => {

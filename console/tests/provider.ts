@@ -6,7 +6,12 @@ import Provider from "oidc-provider";
 
 export const client = { client_id: "coastpic", client_secret: "known to the nodes alone" };
 
-const groups: Record<string, string[]> = { ana: ["staff", "watch"], vic: ["staff"], cook: ["galley"] };
+const groups: Record<string, string[]> = {
+  ana: ["staff", "watch"],
+  vic: ["staff"],
+  cook: ["galley"],
+  "ana.2": ["watch"],
+};
 
 /** Takes an address at once, since the nodes must be told it, and serves when it has been told theirs. */
 export async function reserveProvider() {
@@ -21,7 +26,7 @@ export async function reserveProvider() {
       pkce: { required: () => true },
       findAccount: (_, id) => ({
         accountId: id,
-        claims: () => ({ sub: id, preferred_username: id, groups: groups[id] }),
+        claims: () => ({ sub: id, preferred_username: id.split(".")[0], groups: groups[id] }),
       }),
     });
     server.on("request", provider.callback());

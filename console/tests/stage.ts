@@ -24,17 +24,34 @@ export interface Actor extends Position {
   seen_ms?: number;
 }
 
+const everySite = coast.sites.map(({ id }) => id);
+export const ship = (name: string, mmsi: number, northDeg: number): Actor => ({
+  ...{ lat: centre.lat + northDeg, lon: centre.lon, ve: 1, sites: everySite },
+  broadcast: { mmsi, particulars: { name } },
+});
+export const beacon = (mmsi: number, lon: number): Actor => ({
+  ...{ lat: 50.5, lon, ve: 0, sites: ["ais-1"] },
+  broadcast: { mmsi, status: 14 },
+});
+
 /** Sends every site's scan each second, until it is stopped. */
 export class Stage {
   /** By label. A position is the one at the stage's start. */
   readonly actors = new Map<string, Actor>();
+  /** The sites that send nothing. */
+  readonly silent = new Set<string>();
   private readonly startMs = Date.now();
   private readonly timer: NodeJS.Timeout;
 
   constructor(private readonly cluster: Cluster) {
     this.timer = setInterval(() => {
-      for (const { id, kind } of coast.sites) this.scan(id, kind === "ais");
+      for (const { id, kind } of coast.sites) if (!this.silent.has(id)) this.scan(id, kind === "ais");
     }, 1000);
+  }
+
+  /** Adds an actor whose position is the present one. */
+  launch(label: string, actor: Actor) {
+    this.actors.set(label, { ...actor, ...deadReckon({ ...actor, vn: 0 }, (this.startMs - Date.now()) / 1000) });
   }
 
   stop() {

@@ -4,22 +4,12 @@ import { expect, type Page } from "@playwright/test";
 import type { Act } from "../src/cluster/records";
 import * as words from "../src/picture/words";
 import { Cluster, program } from "./cluster";
-import { card, freshness, notices, pixelsOf, shownMs, test, vesselCard } from "./fixtures";
-import { type Actor, centre, coast, Stage } from "./stage";
+import { card, find, freshness, list, notices, pixelsOf, press, shownMs, tab, test, vesselCard } from "./fixtures";
+import { type Actor, beacon, centre, coast, Stage, ship } from "./stage";
 
 let cluster: Cluster;
 let stage: Stage;
 let [ana, ben] = ["", ""];
-
-const everySite = coast.sites.map(({ id }) => id);
-const ship = (name: string, mmsi: number, northDeg: number): Actor => ({
-  ...{ lat: centre.lat + northDeg, lon: centre.lon, ve: 1, sites: everySite },
-  broadcast: { mmsi, particulars: { name } },
-});
-const beacon = (mmsi: number, lon: number): Actor => ({
-  ...{ lat: 50.5, lon, ve: 0, sites: ["ais-1"] },
-  broadcast: { mmsi, status: 14 },
-});
 
 test.beforeAll(async () => {
   cluster = await Cluster.up(coast);
@@ -36,21 +26,10 @@ test.afterAll(async () => {
   await cluster.stop();
 });
 
-const tab = (page: Page, name: string) => page.getByRole("tab", { name }).click();
-const list = (page: Page, name: string) => page.getByRole("complementary").getByRole("list", { name });
-const press = (page: Page, name: string) => page.getByRole("button", { name, exact: true }).click();
 const distress = (page: Page, mmsi: number) =>
   list(page, "Alerts")
     .getByRole("listitem")
     .filter({ hasText: `${mmsi}` });
-
-async function find(page: Page, name: string) {
-  await expect(async () => {
-    await page.getByRole("searchbox").fill("");
-    await page.getByRole("searchbox").fill(name);
-    await page.locator(".matches button").first().click({ timeout: 1500 });
-  }).toPass();
-}
 
 /** Counts the tones that the page starts. */
 async function listen(page: Page): Promise<() => Promise<number>> {

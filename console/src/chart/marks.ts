@@ -1,4 +1,5 @@
 import type { Position } from "../cluster/messages";
+import { emergency, latestOf } from "../cluster/records";
 import type { Desk } from "../desk";
 import type { AlertMark } from "../paint/alerts";
 import type { Scene } from "../paint/scene";
@@ -14,8 +15,15 @@ export function marksOf(desk: Desk): Scene["marks"] {
   const { fleet, gaps } = picture;
   const placesOf = (ids: string[]) => ids.flatMap((id) => fleet.find(id) ?? []).map(placeOf);
   const alerts = logbook.alerts.flatMap((alert): AlertMark[] => {
-    const places = alert.ended_ms ? [] : placesOf(logbook.tracksOf(alert));
-    return places.length > 0 ? [{ places, rank: alert.rank, acknowledged: !!alert.acknowledged }] : [];
+    const { rank, ended_ms, kind, witness } = alert;
+    const [mark, latest] = [{ rank, acknowledged: !!alert.acknowledged }, latestOf(alert)];
+    if (kind === "blind" || (ended_ms && (rank !== emergency || mark.acknowledged))) return [];
+    const places = placesOf(logbook.tracksOf(alert));
+    if (places.length > 0) return [{ ...mark, places }];
+    if (latest.located !== false)
+      return [{ ...mark, places: [placeOf(latest)], label: rank === emergency ? "Distress" : undefined }];
+    const withinM = desk.sites.sites.find(({ id }) => id === witness)?.range_m;
+    return [{ ...mark, places: [placeOf(latest)], withinM, label: `Distress, no position: heard by ${witness}` }];
   });
   const selected = [selection, tool instanceof Merge ? tool.other : undefined].flatMap((each) => {
     const vessel = each && fleet.find(each.id);
@@ -23,6 +31,7 @@ export function marksOf(desk: Desk): Scene["marks"] {
   });
   return {
     gaps,
+    unheard: picture.unheard,
     waters,
     alerts,
     noted: placesOf(logbook.notes.answer?.notes.map(({ track }) => track) ?? []),

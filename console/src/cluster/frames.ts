@@ -1,4 +1,4 @@
-// The compact stream, whose layout is in docs/compact-stream.md.
+// The compact stream with its doubts, whose layout is in docs/compact-stream.md.
 import type { FlagName, Motion } from "./messages";
 
 export const flagBits: Record<FlagName, number> = {
@@ -9,10 +9,19 @@ export const flagBits: Record<FlagName, number> = {
   mmsi_conflict: 16,
   distress: 32,
   unconfirmed: 64,
+  unchecked: 128,
+  reacquired: 256,
+  border: 512,
 };
+
+/** Among the flags, this marks a track that may be only a piece of another. */
+export const pieceBit = 1 << 16;
 
 /** The flags that may mean danger or deceit. No filter or crowd hides them. */
 export const warningBits = flagBits.distress | flagBits.disputed | flagBits.mmsi_conflict;
+
+/** Whether a track is drawn faintly, and counted apart. One with a warning never is. */
+export const isPiece = (flags: number) => (flags & (pieceBit | warningBits)) === pieceBit;
 
 /** One sigma along each axis. The angle is the major axis's, from east towards north. */
 export interface Ellipse {
@@ -40,12 +49,15 @@ export interface Frame {
   timeMs: number;
   version: number;
   revision: number;
+  /** The sectors whose mail the picture lacks. */
+  unheard: string[];
   tracks: DataView;
 }
 
 const lengthBytes = 4;
 const headerBytes = 23;
 const trackBytes = 33;
+const doubtBytes = 11;
 const none16 = 0xffff;
 const none8 = 0xff;
 
@@ -75,12 +87,17 @@ function join(first: Uint8Array, second: Uint8Array): Uint8Array {
 
 function parseFrame(bytes: DataView, size: number): Frame {
   const region = textAt(bytes, headerBytes - 1);
-  const tracksAt = headerBytes + region.length;
+  const unheardAt = headerBytes + region.length + 2;
+  const tracksAt = unheardAt + bytes.getUint16(unheardAt - 2, true);
+  const unheard = String.fromCharCode(
+    ...new Uint8Array(bytes.buffer, bytes.byteOffset + unheardAt, tracksAt - unheardAt),
+  );
   return {
     region,
     timeMs: Number(bytes.getBigInt64(4, true)),
     version: Number(bytes.getBigInt64(12, true)),
     revision: bytes.getUint8(20),
+    unheard: unheard ? unheard.split(",") : [],
     tracks: new DataView(bytes.buffer, bytes.byteOffset + tracksAt, size - tracksAt),
   };
 }
@@ -91,15 +108,17 @@ export function decodeTracks<T extends CompactTrack>({ tracks, timeMs }: Frame, 
   for (let at = 0; at < tracks.byteLength; ) {
     const id = textAt(tracks, at + trackBytes - 1);
     const track = into(id);
+    const doubtsAt = at + trackBytes + id.length;
+    const partOfBytes = tracks.getUint8(doubtsAt + doubtBytes - 1);
     track.lat = tracks.getInt32(at, true) / 1e7;
     track.lon = tracks.getInt32(at + 4, true) / 1e7;
     track.ve = tracks.getInt16(at + 8, true) / 100;
     track.vn = tracks.getInt16(at + 10, true) / 100;
-    track.majorM = sigmaM(tracks.getUint16(at + 12, true));
-    track.minorM = sigmaM(tracks.getUint16(at + 14, true));
-    track.angleRad = (tracks.getUint16(at + 16, true) * Math.PI) / 65536;
+    track.majorM = sigmaM(tracks.getUint16(doubtsAt, true));
+    track.minorM = sigmaM(tracks.getUint16(doubtsAt + 2, true));
+    track.angleRad = (tracks.getUint16(doubtsAt + 4, true) * Math.PI) / 65536;
     track.mmsi = tracks.getUint32(at + 18, true);
-    track.flags = tracks.getUint8(at + 22);
+    track.flags = tracks.getUint8(at + 22) | (tracks.getUint8(doubtsAt + 9) << 8) | (partOfBytes ? pieceBit : 0);
     const ageS = tracks.getUint16(at + 24, true);
     track.seenMs = ageS === none16 ? undefined : timeMs - 1000 * ageS;
     const heading = tracks.getUint16(at + 26, true);
@@ -109,7 +128,7 @@ export function decodeTracks<T extends CompactTrack>({ tracks, timeMs }: Frame, 
     const status = tracks.getUint8(at + 31);
     track.status = status === none8 ? undefined : status;
     decoded.push(track);
-    at += trackBytes + id.length;
+    at = doubtsAt + doubtBytes + partOfBytes;
   }
   return decoded;
 }

@@ -67,6 +67,12 @@ export class Link {
     this.node = this.nodes.find((node) => node.url === this.node.url) ?? own;
   }
 
+  /** The address of this page at a node that is up, if the one that served it is not. */
+  get refuge(): string | undefined {
+    const [own] = this.nodes;
+    return this.node !== own && this.down.includes(own.name) ? `${this.node.url}/${location.hash}` : undefined;
+  }
+
   /** Leaves a node that has failed for the next, unless that has been done, and gives up on whatever it was asked. */
   moveOnFrom({ url }: NodeAddress) {
     if (this.node.url !== url) return;
@@ -105,6 +111,7 @@ export class Link {
     const abort = () => asking.abort();
     const [timer, leaving] = [setTimeout(abort, withinMs), this.leaving.signal];
     leaving.addEventListener("abort", abort);
+    request.signal?.addEventListener("abort", abort);
     try {
       return await read(await this.open(path, query, { ...request, signal: asking.signal }));
     } finally {
@@ -118,8 +125,9 @@ export class Link {
   }
 
   /** Writes through whichever node will take it. Every attempt has the same key, so it counts once. */
-  async write<T>(key: string, method: Method, path: string, body?: unknown): Promise<T> {
-    const headers = { "Content-Type": "application/json", "Idempotency-Key": key };
+  async write<T>(key: string, method: Method, path: string, body?: unknown, over?: string[]): Promise<T> {
+    const condition = over && { "If-Match": over.map((version) => `"${version}"`).join(", ") };
+    const headers = { "Content-Type": "application/json", "Idempotency-Key": key, ...condition };
     const request = { method, headers, body: JSON.stringify(body), withinMs: attemptWithinMs };
     for (const startMs = performance.now(); performance.now() - startMs < writeWithinMs; await pause(300)) {
       const { node } = this;

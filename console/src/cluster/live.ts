@@ -51,7 +51,12 @@ export class Live {
     stopped.addEventListener("abort", hangUp);
     let anyNew = false;
     try {
-      const query = { bbox: boxText(area.box), regions: [...heardMs.keys()].join(), after: this.after(area) };
+      const query = {
+        bbox: boxText(area.box),
+        regions: [...heardMs.keys()].join(),
+        after: this.after(area),
+        doubts: "all",
+      };
       const { body } = await this.link.open("/v1/view", query, { signal: connection.signal });
       for await (const frame of body ? readFrames(body) : []) {
         const shown = this.versions.get(frame.region) ?? 0;

@@ -1,13 +1,26 @@
+import type { Locker } from "../locker";
 import { boxText } from "../picture/area";
+import type { NoteDraft } from "../tools/drafts";
 import { isFinal, type Link, type Method } from "./link";
 import type { Bounds } from "./messages";
 import { Poll, type Question } from "./poll";
-import type { Act, Alert, AlertKind, Alerts, Gaps, LostVessel, Note, ReportId, Sighting, Zone } from "./records";
+import {
+  type Act,
+  type Alert,
+  type AlertKind,
+  type Alerts,
+  type Gaps,
+  type LostVessel,
+  type Note,
+  type ReportId,
+  type Sighting,
+  type Zone,
+  zoneVersion,
+} from "./records";
 
 const mostAlerts = 200;
 const mostLost = 100;
-// A browser opens six connections to a node, and the picture and the polls need some.
-const actsAtOnce = 3;
+const mostOwnKeys = 8;
 const hourMs = 3_600_000;
 export const actsForHours = 12;
 
@@ -19,6 +32,7 @@ export interface Reader {
   kind?: AlertKind;
   needsActs: boolean;
   needsLost: boolean;
+  needsRaised: boolean;
 }
 
 /** Something that an operator has asked to be saved. */
@@ -28,6 +42,10 @@ export interface Write {
   /** Every attempt has the same, so it counts once. */
   key: string;
   request: [method: Method, path: string, body?: unknown];
+  /** The versions of a note or a zone that it may replace. */
+  over?: string[];
+  /** The draft that it saves, as JSON. */
+  draft?: string;
   /** The write that this one replaces, while an attempt of that may yet be saved. */
   after?: Write;
   failure?: Error;
@@ -43,14 +61,23 @@ export class Logbook {
   readonly notes: Poll<{ notes: Note[] } & Gaps>;
   readonly acts: Poll<{ acts: Act[] }>;
   readonly lost: Poll<{ vessels: LostVessel[] }>;
+  readonly raised: Poll<Alerts>;
+  /** The keys of this desk's latest writes, by name. It may always write over its own. */
+  private readonly keys = new Map<string, string[]>();
   /** The writes that are not known to be saved, by name. */
   private readonly newest = new Map<string, Write>();
 
   constructor(
     private readonly link: Link,
     private readonly reader: () => Reader,
-    private readonly changed: () => void,
+    private readonly changed: (saved?: Write) => void,
+    private readonly locker: Locker,
   ) {
+    for (const write of locker.get<Write[]>("writes") ?? []) {
+      this.newest.set(write.name, { ...write, failure: new Error("the page was reloaded") });
+      this.keys.set(write.name, [write.key]);
+    }
+
     const then = () => ({ at_ms: reader().atMs });
     const waters = ({ waters } = reader()) => ({ bbox: waters && boxText(waters) });
     const alerts = (which = {}): Question => ["/v1/alerts", { ...which, ...waters(), limit: mostAlerts }];
@@ -60,10 +87,12 @@ export class Logbook {
     );
     this.zones = new Poll(link, 2000, () => ["/v1/zones", then()]);
     this.notes = new Poll(link, 2000, () => ["/v1/notes", then()]);
-    this.acts = new Poll(link, 2000, ({ atMs, needsActs } = reader()) => {
-      const from_ms = (Math.floor((atMs ?? link.clock.nowMs()) / hourMs) - actsForHours) * hourMs;
-      return needsActs ? ["/v1/acts", { from_ms, to_ms: atMs }] : undefined;
+    const logged = ({ atMs } = reader()) => ({
+      from_ms: (Math.floor((atMs ?? link.clock.nowMs()) / hourMs) - actsForHours) * hourMs,
+      to_ms: atMs,
     });
+    this.acts = new Poll(link, 2000, () => (reader().needsActs ? ["/v1/acts", logged()] : undefined));
+    this.raised = new Poll(link, 30_000, () => (reader().needsRaised ? ["/v1/alerts", logged()] : undefined));
     this.lost = new Poll(link, 3000, () =>
       reader().needsLost ? ["/v1/lost", { ...waters(), limit: mostLost }] : undefined,
     );
@@ -71,7 +100,7 @@ export class Logbook {
 
   /** Those whose answers depend on the second that is shown. */
   get polls(): Poll<unknown>[] {
-    return [this.other, this.zones, this.notes, this.acts, this.lost];
+    return [this.other, this.zones, this.notes, this.acts, this.lost, this.raised];
   }
 
   /** The alerts at the second that is shown, of the kind that is chosen. */
@@ -86,7 +115,8 @@ export class Logbook {
   }
 
   /** The ids by which an alert's tracks may be shown: those that it was raised with, and the present ones. */
-  tracksOf({ tracks }: Alert): string[] {
+  tracksOf(alert: Alert): string[] {
+    const tracks = [...(alert.latest?.tracks ?? []), ...alert.tracks];
     return [
       ...new Set([...tracks, ...this.lists.flatMap(({ renamed }) => tracks.flatMap((id) => renamed?.[id] ?? []))]),
     ];
@@ -108,32 +138,43 @@ export class Logbook {
     return this.notes.answer?.notes.find(({ track }) => track === id);
   }
 
-  async acknowledge(alerts: Alert[]) {
-    const acknowledge = ({ id, reason }: Alert) =>
-      this.act(
-        `The acknowledgement of alert ${id}`,
-        ["POST", `/v1/alerts/${encodeURIComponent(id)}/acknowledge`],
-        reason,
-      );
-    for (let i = 0; i < alerts.length; i += actsAtOnce) {
-      await Promise.all(alerts.slice(i, i + actsAtOnce).map(acknowledge));
-    }
+  /** Whether this desk wrote a version of a note or a zone. */
+  wrote(version: string): boolean {
+    return [...this.keys.values()].some((keys) => keys.includes(version));
   }
 
-  writeNote(track: string, text: string) {
-    return this.act(`The note on ${track}`, ["PUT", `/v1/tracks/${encodeURIComponent(track)}/note`, { text }], text);
-  }
-
-  putZone(zone: Zone) {
-    return this.act(
-      `The change to zone ${zone.id}`,
-      ["PUT", `/v1/zones/${encodeURIComponent(zone.id)}`, zone],
-      zone.name,
+  /** Keeps the writes that may not be saved, for after a reload. */
+  keep() {
+    this.locker.put(
+      "writes",
+      [...this.newest.values()].filter(({ failure }) => !isFinal(failure)),
     );
   }
 
-  removeZone(id: string) {
-    return this.act(`The change to zone ${id}`, ["DELETE", `/v1/zones/${encodeURIComponent(id)}`], "Remove it");
+  acknowledge([{ id, reason }, ...others]: Alert[]) {
+    const body = others.length > 0 ? { also: others.map((other) => other.id) } : undefined;
+    const name = `The acknowledgement of alert ${id}${body ? ` and ${others.length} more` : ""}`;
+    return this.act(name, ["POST", `/v1/alerts/${encodeURIComponent(id)}/acknowledge`, body], { text: reason });
+  }
+
+  writeNote(track: string, draft: Pick<NoteDraft, "text" | "over">) {
+    const text = draft.text.trim();
+    const request: Write["request"] = ["PUT", `/v1/tracks/${encodeURIComponent(track)}/note`, { text }];
+    return this.act(`The note on ${track}`, request, { text, over: [draft.over], draft: JSON.stringify(draft) });
+  }
+
+  putZone(zone: Zone, draft: { over: string }) {
+    const request: Write["request"] = ["PUT", `/v1/zones/${encodeURIComponent(zone.id)}`, zone];
+    return this.act(`The change to zone ${zone.id}`, request, {
+      text: zone.name,
+      over: [draft.over],
+      draft: JSON.stringify(draft),
+    });
+  }
+
+  removeZone(zone: Zone) {
+    const request: Write["request"] = ["DELETE", `/v1/zones/${encodeURIComponent(zone.id)}`];
+    return this.act(`The change to zone ${zone.id}`, request, { text: "Remove it", over: [zoneVersion(zone)] });
   }
 
   merge(tracks: Sighting[]) {
@@ -155,8 +196,10 @@ export class Logbook {
   /** Sends a write, or sends it again. A later one of the same name takes its place. */
   async send(write: Write) {
     this.newest.set(write.name, write);
+    this.changed();
     try {
       await this.deliver(write);
+      this.changed(write);
       if (this.newest.get(write.name) === write) this.dismiss(write);
     } catch (error) {
       write.failure = error as Error;
@@ -175,7 +218,8 @@ export class Logbook {
       if (!isFinal(error)) throw error;
     }
     write.after = undefined;
-    await this.link.write(write.key, ...write.request);
+    const [method, path, body] = write.request;
+    await this.link.write(write.key, method, path, body, write.over);
   }
 
   /** The writes that have failed. They are kept here, since the form that made one may be gone by then. */
@@ -188,8 +232,11 @@ export class Logbook {
     this.changed();
   }
 
-  private act(name: string, request: Write["request"], text?: string) {
-    const write: Write = { name, text, request, key: crypto.randomUUID() };
+  private act(name: string, request: Write["request"], details: Pick<Write, "text" | "over" | "draft"> = {}) {
+    const write: Write = { name, request, key: crypto.randomUUID(), ...details };
+    const own = this.keys.get(name) ?? [];
+    write.over?.push(...own);
+    if (write.over) this.keys.set(name, [...own.slice(-mostOwnKeys), write.key]);
     const earlier = this.newest.get(name);
     if (!earlier || isFinal(earlier.failure)) return this.send(write);
     // Even the same text must be written anew, since a colleague may have changed it meanwhile.

@@ -19,9 +19,12 @@ export interface Motion extends Position {
 
 export interface State extends Motion {
   cov: number[];
+  /** The part of a track's `cov` that allows only for a hull of unknown size. */
+  extent?: [ee: number, en: number, nn: number];
 }
 
 export interface Coast {
+  zones?: { id: string }[];
   name: string;
   bounds: Bounds;
 }
@@ -50,6 +53,7 @@ export interface Settings {
 }
 
 export interface Credential {
+  id: string;
   role: "console" | "operator" | "admin";
   name: string;
   /** Only a sign-in through the provider has one. */
@@ -61,7 +65,8 @@ export interface Site extends Position {
   id: string;
   kind: "radar" | "camera" | "ais";
   range_m: number;
-  state: "ok" | "silent" | "suspect" | "quarantined";
+  state: "ok" | "silent" | "suspect" | "quarantined" | "unknown";
+  untimed?: boolean;
   reason: string;
   last_heard_ms: number;
   delay_ms: number;
@@ -94,7 +99,17 @@ export interface Particulars {
   draught_m?: number;
 }
 
-export type FlagName = "dark" | "coasting" | "ambiguous" | "disputed" | "mmsi_conflict" | "distress" | "unconfirmed";
+export type FlagName =
+  | "dark"
+  | "coasting"
+  | "ambiguous"
+  | "disputed"
+  | "mmsi_conflict"
+  | "distress"
+  | "unconfirmed"
+  | "unchecked"
+  | "reacquired"
+  | "border";
 
 export interface Source {
   site: string;
@@ -115,6 +130,10 @@ export interface Track extends State {
   particulars?: Particulars;
   flags: FlagName[];
   was?: string[];
+  maybe_was?: string[];
+  witnesses?: number;
+  bound_m?: number;
+  part_of?: string;
   sources: Source[];
 }
 

@@ -6,6 +6,7 @@ export interface Signature {
   by: string;
   time_ms: number;
   act?: string;
+  subject?: string;
 }
 
 export type AlertKind =
@@ -14,12 +15,23 @@ export type AlertKind =
 export const [emergency, warning, caution] = [1, 2, 3] as const;
 export type Rank = typeof emergency | typeof warning | typeof caution;
 
-export interface Alert extends Position {
+/** What an alert says of its vessels. */
+export interface Situation extends Position {
+  reason: string;
+  tracks?: string[];
+  /** False if a call gave no position, and lies at the site that heard it. */
+  located?: boolean;
+}
+
+export const latestOf = (alert: Alert): Situation => alert.latest ?? alert;
+
+export interface Alert extends Situation {
   id: string;
   kind: AlertKind;
   rank: Rank;
-  reason: string;
   tracks: string[];
+  witness?: string;
+  latest?: Situation;
   sites?: string[];
   zone?: string;
   raised_ms: number;
@@ -61,7 +73,13 @@ export interface Zone {
 export interface Note extends Signature {
   track: string;
   text: string;
+  /** Nothing proves that it is still on the vessel that it was written on. */
+  unconfirmed?: boolean;
 }
+
+/** The versions by which a write names what it is meant to replace. */
+export const noteVersion = (note?: Note) => note?.act ?? "none";
+export const zoneVersion = (zone?: Zone) => (zone ? (zone.drawn?.act ?? "coast") : "none");
 
 export interface ReportId {
   site: string;
@@ -81,7 +99,9 @@ export interface Act {
   by: string;
   effect_ms: number;
   zone?: Zone;
+  subject?: string;
   alert?: string;
+  also?: string[];
   text?: string;
   tracks?: Sighting[];
   undoes?: string;

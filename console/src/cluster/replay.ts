@@ -89,6 +89,7 @@ export class Replay {
       bbox: boxText(this.area.box),
       regions: this.area.regions.map(({ id }) => id).join(),
       revision: revisionFor(this.hindsight),
+      doubts: "all",
     };
     const wanted = JSON.stringify([timeMs, query]);
     if (wanted === this.shown) return;

@@ -1,6 +1,6 @@
 import type { Bounds } from "../cluster/messages";
 import { widthDeg } from "../picture/area";
-import type { Gap } from "../picture/freshness";
+import type { Gap, Unheard } from "../picture/freshness";
 import { duration } from "../picture/words";
 import { fill, type Pen, plate, stroke, traceLine } from "./pen";
 
@@ -11,7 +11,7 @@ export const describeGap = ({ region, ageMs }: Gap) =>
 
 /** Veils and hatches each region whose picture is stale or missing, and says so on it. */
 export function drawGaps(pen: Pen, gaps: Gap[]) {
-  const { context, projection, colours } = pen;
+  const { context, colours } = pen;
   for (const gap of gaps) {
     const { left, top, right, bottom } = edgesOf(pen, gap.region.bounds);
     context.save();
@@ -20,14 +20,44 @@ export function drawGaps(pen: Pen, gaps: Gap[]) {
     fill(context, colours.water, 0.45);
     stroke(context, colours.alarm, { widthPx: 1.5 });
     context.clip();
-    context.beginPath();
-    for (let x = -projection.heightPx; x < projection.widthPx; x += hatchPx) {
-      traceLine(context, [x, projection.heightPx], [x + projection.heightPx, 0]);
-    }
-    stroke(context, colours.alarm, { opacity: 0.3 });
+    hatch(pen, colours.alarm, 0.3);
     context.restore();
     plate(pen, describeGap(gap), (left + right) / 2, Math.max((top + bottom) / 2, bottom - 70), colours.alarm);
   }
+}
+
+export const describeUnheard = ({ region, sectors }: Unheard) =>
+  `${region.id} · nothing from the sites of sector ${sectors.join(", ")}`;
+
+/** Hatches each region whose picture lacks what a neighbouring sector sees. */
+export function drawUnheard(pen: Pen, all: Unheard[]) {
+  const { context, colours } = pen;
+  for (const unheard of all) {
+    const { left, top, right, bottom } = edgesOf(pen, unheard.region.bounds);
+    context.save();
+    context.beginPath();
+    context.rect(left, top, right - left, bottom - top);
+    stroke(context, colours.warning, { widthPx: 1.5 });
+    context.clip();
+    hatch(pen, colours.warning, 0.25);
+    context.restore();
+    plate(
+      pen,
+      describeUnheard(unheard),
+      (left + right) / 2,
+      Math.max((top + bottom) / 2, bottom - 100),
+      colours.warning,
+    );
+  }
+}
+
+/** Hatches all that is not clipped away. */
+export function hatch({ context, projection }: Pen, colour: string, opacity: number) {
+  context.beginPath();
+  for (let x = -projection.heightPx; x < projection.widthPx; x += hatchPx) {
+    traceLine(context, [x, projection.heightPx], [x + projection.heightPx, 0]);
+  }
+  stroke(context, colour, { opacity });
 }
 
 /** Shades what lies beyond the coast's bounds, where an empty sea means only that nobody is looking. */

@@ -4,7 +4,8 @@ import fontAddress from "@fontsource-variable/inter/files/inter-latin-wght-norma
 import { Projection } from "../chart/projection";
 import { pause } from "../cluster/clock";
 import { drawAlerts, drawNoted } from "./alerts";
-import { drawGaps, drawLimit } from "./gaps";
+import { drawOutOfRange, drawUnwatched } from "./cover";
+import { drawGaps, drawLimit, drawUnheard } from "./gaps";
 import { drawGraticule } from "./graticule";
 import { Labels } from "./labels";
 import { drawLand, landOrWorld, type Ring } from "./land";
@@ -28,7 +29,7 @@ const tiles = new Tiles(() => schedule("chart"));
 /** The chart is four canvases, bottom first. Each is painted only when a part of the scene that it shows has changed. */
 const sheets: Record<keyof Scene["canvases"], { shows: (keyof Scene)[]; draw: (pen: Pen) => void }> = {
   land: { shows: ["geography", "chart"], draw: drawBackground },
-  sites: { shows: ["sites", "zones"], draw: drawFixtures },
+  sites: { shows: ["sites", "zones", "geography"], draw: drawFixtures },
   vessels: { shows: ["fleet", "layers"], draw: drawFleet },
   marks: { shows: ["marks", "layers"], draw: drawMarks },
 };
@@ -41,6 +42,8 @@ function drawBackground(pen: Pen) {
 }
 
 function drawFixtures(pen: Pen) {
+  drawOutOfRange(pen, scene.sites.all);
+  if (scene.geography) drawUnwatched(pen, scene.sites.all, scene.geography.bounds);
   drawZones(pen, scene.zones);
   drawSites(pen, scene.sites);
 }
@@ -61,6 +64,7 @@ function drawMarks(pen: Pen) {
   if (waters) drawWaters(pen, waters);
   drawAlerts(pen, alerts);
   drawNoted(pen, noted);
+  drawUnheard(pen, scene.marks.unheard);
   drawGaps(pen, gaps);
   if (trail) drawLongTrail(pen, trail);
   if (evidence) drawEvidence(pen, evidence, scene.sites.all, scene.layers.naive);

@@ -2,12 +2,12 @@
 import type { GeoJSON } from "geojson";
 import type { Palette } from "../chart/palette";
 import type { View } from "../chart/projection";
-import { type CompactTrack, flagBits, warningBits } from "../cluster/frames";
+import { type CompactTrack, flagBits, isPiece, warningBits } from "../cluster/frames";
 import type { Bounds, Explanation, Motion, Position, Site } from "../cluster/messages";
 import type { LostVessel, TrailPoint, Zone } from "../cluster/records";
 import type { Layers } from "../picture/filters";
 import type { Vessel } from "../picture/fleet";
-import type { Gap } from "../picture/freshness";
+import type { Gap, Unheard } from "../picture/freshness";
 import { duration } from "../picture/words";
 import type { Reading } from "../tools/ruler";
 import type { AlertMark } from "./alerts";
@@ -26,6 +26,7 @@ export interface Scene {
   layers: Layers;
   marks: {
     gaps: Gap[];
+    unheard: Unheard[];
     waters?: Bounds;
     alerts: AlertMark[];
     noted: Position[];
@@ -61,6 +62,7 @@ const numbersEach = 11;
 
 /** A position that is only reckoned says how long ago it was measured. */
 function labelOf({ label, flags, seenMs, picture }: Vessel): string {
+  if (isPiece(flags)) return "";
   if (!(flags & flagBits.coasting) || !seenMs || !picture) return label;
   return `${label} · ${duration(picture.timeMs - seenMs, 0)}`;
 }

@@ -10,10 +10,10 @@ export function drawEvidence(pen: Pen, { track, inputs, naive }: Explanation, si
   const { context, projection, colours } = pen;
   const [x, y] = projection.point(track);
   // In a wider view the ellipses would only blot out the symbol.
-  const close = ellipseOf(track.cov).majorM * projection.pxPerM(track.lat) > 3;
+  const close = ellipseOf(track).majorM * projection.pxPerM(track.lat) > 3;
   const ellipse = (state: State) => {
     context.beginPath();
-    if (close) traceEllipse(context, ...projection.point(state), ellipseOf(state.cov), projection.pxPerM(state.lat));
+    if (close) traceEllipse(context, ...projection.point(state), ellipseOf(state), projection.pxPerM(state.lat));
   };
   for (const source of track.sources) {
     const site = sites.find(({ id }) => id === source.site);
@@ -60,7 +60,7 @@ export function drawLastKnown(pen: Pen, vessel: LostVessel) {
   const { context, projection, colours } = pen;
   const [x, y] = projection.point(vessel);
   context.beginPath();
-  traceEllipse(context, x, y, ellipseOf(vessel.cov), projection.pxPerM(vessel.lat));
+  traceEllipse(context, x, y, ellipseOf(vessel), projection.pxPerM(vessel.lat));
   stroke(context, colours.ink, { opacity: 0.6, dashes: [3, 3] });
   drawLost(context, colours, x, y);
   drawBrackets(pen, vessel);

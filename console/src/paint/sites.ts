@@ -1,5 +1,6 @@
 import type { Site } from "../cluster/messages";
-import { fill, font, type Pen, stroke, traceCircle, traceLine, write } from "./pen";
+import { traceRange } from "./cover";
+import { fill, font, type Pen, stroke, traceLine, write } from "./pen";
 import { Room } from "./room";
 import type { Scene } from "./scene";
 import { drawSite } from "./symbols";
@@ -42,10 +43,11 @@ function nameSites(pen: Pen, sites: Site[]) {
   }
 }
 
-function drawCoverage({ context, projection, colours }: Pen, site: Site, selected: boolean) {
+function drawCoverage(pen: Pen, site: Site, selected: boolean) {
+  const { context, colours } = pen;
   const colour = site.state === "ok" ? colours.site : colours.alarm;
   context.beginPath();
-  traceCircle(context, ...projection.point(site), site.range_m * projection.pxPerM(site.lat));
+  traceRange(pen, site);
   if (site.state !== "silent") fill(context, colour, selected ? 0.05 : 0.02);
   stroke(context, colour, { opacity: selected ? 0.9 : 0.35, dashes: site.state === "silent" ? [6, 6] : [] });
 }

@@ -1,7 +1,7 @@
 // The marine symbols. Shape carries each meaning, and colour only repeats it.
 
 import type { Palette } from "../chart/palette";
-import { type CompactTrack, flagBits, warningBits } from "../cluster/frames";
+import { type CompactTrack, flagBits, isPiece, warningBits } from "../cluster/frames";
 import type { Site } from "../cluster/messages";
 import { radiansPerDegree, underWayMps } from "../picture/navigation";
 import { type Context, fill, font, stroke, traceCircle, traceLine } from "./pen";
@@ -34,8 +34,9 @@ export function drawSymbol(context: Context, colours: Palette, look: Look, x: nu
     context.closePath();
   }
   const coasting = look.flags & flagBits.coasting;
-  if (!coasting) fill(context, look.flags & flagBits.dark ? colours["dark-fill"] : colours["broadcast-fill"]);
-  stroke(context, colourOf(look, colours), { widthPx: 0.5 + sizePx / 8, dashes: coasting ? [2, 2.5] : [] });
+  const opacity = isPiece(look.flags) ? 0.35 : 1;
+  if (!coasting) fill(context, look.flags & flagBits.dark ? colours["dark-fill"] : colours["broadcast-fill"], opacity);
+  stroke(context, colourOf(look, colours), { widthPx: 0.5 + sizePx / 8, opacity, dashes: coasting ? [2, 2.5] : [] });
 }
 
 function traceCross(context: Context, x: number, y: number, reachPx: number) {

@@ -1,4 +1,4 @@
-import { flagBits } from "../cluster/frames";
+import { flagBits, isPiece } from "../cluster/frames";
 import type { Layers } from "../picture/filters";
 import { sigmas95, underWayMps } from "../picture/navigation";
 import { drawHull } from "./hulls";
@@ -21,6 +21,7 @@ export function drawVessels(pen: Pen, vessels: Plot[], layers: Layers, sizePx: n
   if (layers.ellipses) drawEllipses(pen, vessels, specks ? speckPx : sizePx);
   if (specks) return drawSpecks(pen, vessels);
   for (const vessel of vessels) {
+    if (isPiece(vessel.flags)) continue;
     const pxPerM = projection.pxPerM(vessel.lat);
     const minutePx = 60 * pxPerM * Math.hypot(vessel.ve, vessel.vn);
     if (layers.trails && minutePx > 2) drawTrail(pen, vessel);
@@ -58,8 +59,8 @@ function drawEllipses({ context, projection, colours }: Pen, vessels: Plot[], sy
     if (sigmas95 * vessel.majorM * pxPerM <= symbolPx) continue;
     context.beginPath();
     traceEllipse(context, vessel.xPx, vessel.yPx, vessel, pxPerM);
-    fill(context, colourOf(vessel, colours), 0.1);
-    stroke(context, colourOf(vessel, colours), { opacity: 0.45 });
+    if (!isPiece(vessel.flags)) fill(context, colourOf(vessel, colours), 0.1);
+    stroke(context, colourOf(vessel, colours), { opacity: isPiece(vessel.flags) ? 0.2 : 0.45 });
   }
 }
 

@@ -1,15 +1,14 @@
-import { useMemo, useRef, useState } from "preact/hooks";
-import { type Alert, type AlertKind, type Alerts, emergency } from "../cluster/records";
+import { useMemo, useState } from "preact/hooks";
+import { type Alert, type AlertKind, type Alerts, emergency, latestOf } from "../cluster/records";
 import type { Desk } from "../desk";
 import * as words from "../picture/words";
 import { Choice } from "./controls";
 import { DeedButton } from "./deed";
+import { useHeldRows } from "./held-rows";
 
 /** The cluster ranks them. What somebody has taken on goes to the foot, unless it is an emergency. */
 const takenOn = ({ acknowledged, rank }: Alert) => Number(!!acknowledged && rank !== emergency);
 
-// A pointer that has lain still for this long has been left there.
-const holdMs = 20_000;
 // Laying out every row of a flood would take a third of the page's time.
 const rowsAtFirst = 25;
 const dayMs = 86_400_000;
@@ -19,11 +18,7 @@ export function AlertsTab({ desk }: { desk: Desk }) {
   const ranked = answer?.alerts.toSorted((a, b) => takenOn(a) - takenOn(b)) ?? [];
   const ended = ranked.filter(({ ended_ms, rank }) => ended_ms && rank !== emergency);
   const open = new Set(ranked.map(({ id }) => id));
-  // No row may move under the pointer, or a click would acknowledge an alert that nobody had read.
-  const shown = useRef({ rows: ranked, heldUntilMs: 0 }).current;
-  const held = performance.now() < shown.heldUntilMs ? shown.rows : [];
-  const rows = [...new Map([...held, ...ranked].map((alert) => [alert.id, alert])).values()];
-  shown.rows = rows;
+  const [rows, holding] = useHeldRows(ranked);
   const [mostRows, setMostRows] = useState(rowsAtFirst);
   const folded = rows.length - mostRows;
   return (
@@ -31,12 +26,7 @@ export function AlertsTab({ desk }: { desk: Desk }) {
       <Waters desk={desk} />
       <Kinds desk={desk} counts={(answer ?? desk.logbook.present.answer)?.kinds ?? {}} />
       {answer?.complete_from_ms && <p class="notice warning">Some alerts of this time are no longer kept.</p>}
-      <ul
-        class="list"
-        aria-label="Alerts"
-        onPointerMove={() => (shown.heldUntilMs = performance.now() + holdMs)}
-        onPointerLeave={() => (shown.heldUntilMs = 0)}
-      >
+      <ul class="list" aria-label="Alerts" {...holding}>
         {rows.slice(0, mostRows).map((alert) => (
           <li key={alert.id} inert={!open.has(alert.id)}>
             <AlertRow desk={desk} alert={alert} />
@@ -124,25 +114,31 @@ export function AlertRow({ desk, alert }: { desk: Desk; alert: Alert }) {
   const today = Math.floor(picture.nowMs / dayMs);
   return useMemo(
     () => <Row desk={desk} alert={alert} current={current} />,
-    [desk, alert.id, alert.ended_ms, alert.acknowledged?.time_ms, current, mayAct, today],
+    [desk, alert.id, JSON.stringify(alert.latest), alert.ended_ms, alert.acknowledged?.time_ms, current, mayAct, today],
   );
 }
 
 function Row({ desk, alert, current }: { desk: Desk; alert: Alert; current: boolean }) {
   const { acknowledged, ended_ms } = alert;
+  const latest = latestOf(alert);
   const when = (ms: number) => words.when(ms, desk.picture.nowMs);
   return (
     <div class={`alert ${words.ranks[alert.rank]} ${acknowledged ? "" : "new"} ${current ? "current" : ""}`}>
       <button type="button" class="about" onClick={() => desk.showAlert(alert)}>
         <strong>{words.alertKinds[alert.kind]}</strong>
         <time>{when(alert.raised_ms)}</time>
-        <span>{alert.reason}</span>
+        <span>{latest.reason}</span>
+        {alert.kind === "distress" && (
+          <span class="faint">
+            {latest.located === false ? `No position: somewhere in range of ${alert.witness}` : words.position(latest)}
+          </span>
+        )}
       </button>
       <footer>
         <span class="rank">{ended_ms ? `ended ${when(ended_ms)}` : words.ranks[alert.rank]}</span>
         {acknowledged && (
           <span>
-            Acknowledged by {acknowledged.by}, {when(acknowledged.time_ms)}
+            Acknowledged by {words.person(acknowledged)}, {when(acknowledged.time_ms)}
           </span>
         )}
         {!acknowledged && desk.mayAct && (

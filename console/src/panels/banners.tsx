@@ -1,8 +1,9 @@
 import type { ComponentChildren } from "preact";
 import { isFinal } from "../cluster/link";
-import { emergency } from "../cluster/records";
+import { emergency, latestOf } from "../cluster/records";
 import { beginSignIn } from "../cluster/sign-in";
 import type { Desk } from "../desk";
+import { isBlind } from "../picture/freshness";
 import * as words from "../picture/words";
 import { DeedButton } from "./deed";
 
@@ -27,11 +28,13 @@ export function Banners({ desk }: { desk: Desk }) {
           Every site is silent, or has all that it sends refused. Nothing on the chart is being measured.
         </Banner>
       )}
+      {desk.picture.replay && <Then desk={desk} />}
       {silentMs > alertsSilentMs && <Banner grave>Alerts are not arriving. There may be new ones.</Banner>}
       {answer?.missing_sectors && (
         <Banner grave>The alerts of sector {answer.missing_sectors.join(", ")} are missing.</Banner>
       )}
       <Unconfirmed desk={desk} />
+      <UnsavedNote desk={desk} />
       {!desk.sitesAreKnown && <Banner grave>The state of the sites is not arriving. They may be silent.</Banner>}
       {unasked.length > 0 && (
         <Banner>Notes and zones may be out of date: sector {unasked.join(", ")} does not answer.</Banner>
@@ -45,6 +48,11 @@ export function Banners({ desk }: { desk: Desk }) {
         <Banner>
           {link.down.length > 1 ? `Nodes ${link.down.join(", ")} are` : `Node ${link.down[0]} is`} down. Tell the
           administrator.
+          {link.refuge && (
+            <a href={link.refuge} target="_blank" rel="noreferrer">
+              Use this address to reload or share
+            </a>
+          )}
         </Banner>
       )}
       {speaker.barred && !speaker.muted && <Banner>Click anywhere to let alerts sound.</Banner>}
@@ -67,10 +75,42 @@ function Emergency({ desk }: { desk: Desk }) {
     <Banner grave>
       <strong>{desk.picture.replay ? "Emergency, now" : "Emergency"}</strong>
       <span>
-        {first.reason} {others.length > 0 && `And ${others.length} more.`}
+        {latestOf(first).reason} {others.length > 0 && `And ${others.length} more.`}
       </span>
       <button type="button" class="outlined" onClick={show}>
         Show
+      </button>
+    </Banner>
+  );
+}
+
+/** What an empty sea means, in a replay. */
+function Then({ desk: { picture, sites } }: { desk: Desk }) {
+  if (picture.gaps.length > 0 && picture.moment.timeMs > 0 && picture.replay?.hindsight === "shown")
+    return <Banner grave>No picture of the hatched water was shown then, or none is kept.</Banner>;
+  if (isBlind(sites.sites))
+    return (
+      <Banner grave>
+        <strong>Blind</strong> No site was being heard then. Nothing on the chart was being measured.
+      </Banner>
+    );
+  if (sites.sites.some(({ state }) => state === "unknown"))
+    return <Banner>It is not known which sites were reporting then. An empty sea may have been unwatched.</Banner>;
+  return null;
+}
+
+function UnsavedNote({ desk }: { desk: Desk }) {
+  const draft = desk.drafts.notes.find((note) => !desk.mayAct || !desk.selection?.hasBeen(note.track));
+  if (!draft) return null;
+  const resume = () => {
+    if (desk.picture.replay) desk.travel();
+    desk.select(draft.track);
+  };
+  return (
+    <Banner>
+      Your note on {draft.name} is still a draft.
+      <button type="button" class="outlined" onClick={resume}>
+        Back to it
       </button>
     </Banner>
   );
@@ -101,7 +141,10 @@ function Expiry({ desk }: { desk: Desk }) {
   if (!subject) return <Banner>Your token expires at {when}. Ask the administrator for a new one.</Banner>;
   return (
     <Banner>
-      Your sign-in ends at {when}. <DeedButton deed={beginSignIn}>Renew it</DeedButton>
+      Your sign-in ends at {when}.{" "}
+      <DeedButton deed={async () => (desk.link.refuge ? location.assign(desk.link.refuge) : beginSignIn())}>
+        Renew it
+      </DeedButton>
     </Banner>
   );
 }

@@ -1,9 +1,10 @@
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Camera } from "../chart/camera";
 import { Chart } from "../chart/chart";
+import { isPiece } from "../cluster/frames";
 import type { Position } from "../cluster/messages";
 import type { Desk } from "../desk";
-import { describeGap } from "../paint/gaps";
+import { describeGap, describeUnheard } from "../paint/gaps";
 import { passes, usualFilters } from "../picture/filters";
 import type { Vessel } from "../picture/fleet";
 import * as words from "../picture/words";
@@ -19,7 +20,9 @@ export function ChartView({ desk }: { desk: Desk }) {
     return () => chart.current?.close();
   }, [desk]);
   const { camera } = desk;
-  const label = ["Chart", ...desk.picture.gaps.map(describeGap)].join(", ");
+  const label = ["Chart", ...desk.picture.gaps.map(describeGap), ...desk.picture.unheard.map(describeUnheard)].join(
+    ", ",
+  );
   const pointed = pointer?.vessel && desk.picture.fleet.find(pointer.vessel.id);
   return (
     <>
@@ -80,12 +83,18 @@ function ScaleBar({ camera }: { camera: Camera }) {
 function Tally({ desk }: { desk: Desk }) {
   const filtering = Object.values(desk.filters).includes(false);
   const hidden = filtering ? desk.picture.inView.filter((vessel) => !passes(vessel, desk.filters)).length : 0;
-  const shown = desk.picture.inView.length - hidden;
+  const pieces = desk.picture.inView.filter((vessel) => isPiece(vessel.flags) && passes(vessel, desk.filters)).length;
+  const shown = desk.picture.inView.length - hidden - pieces;
   return (
     <>
       <span data-testid="tally">
         {words.count(shown)} {shown === 1 ? "vessel" : "vessels"}
       </span>
+      {pieces > 0 && (
+        <span>
+          and {words.count(pieces)} that may be {pieces === 1 ? "a piece" : "pieces"}
+        </span>
+      )}
       {filtering && (
         <button type="button" class="link" onClick={() => desk.set({ filters: usualFilters })}>
           {words.count(hidden)} hidden: show all

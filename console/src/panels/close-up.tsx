@@ -9,10 +9,8 @@ const scaleBarsM = [1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 2000, 5000];
 /** How far from the vessel the drawing should reach: past its own ellipse, and towards the reports that carry weight. */
 function reachM({ track, inputs }: Explanation): number {
   const weighty = inputs.filter(({ weight }) => weight >= 0.05);
-  const reaches = weighty.map(
-    ({ predicted }) => distanceM(track, predicted) + sigmas95 * ellipseOf(predicted.cov).minorM,
-  );
-  const ownM = sigmas95 * ellipseOf(track.cov).majorM;
+  const reaches = weighty.map(({ predicted }) => distanceM(track, predicted) + sigmas95 * ellipseOf(predicted).minorM);
+  const ownM = sigmas95 * ellipseOf(track).majorM;
   return Math.min(2.6 * ownM, Math.max(1.7 * ownM, ...reaches));
 }
 
@@ -38,7 +36,7 @@ export function CloseUp({
 
   const shape = (state: State, kind: string, key = kind) => {
     const { eastM, northM } = offset(track, state);
-    const { majorM, minorM, angleRad } = ellipseOf(state.cov);
+    const { majorM, minorM, angleRad } = ellipseOf(state);
     return (
       <g
         key={key}

@@ -1,4 +1,4 @@
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useState } from "preact/hooks";
 import { readAddress } from "../address";
 import type { Desk } from "../desk";
 import { Banners } from "./banners";
@@ -12,7 +12,7 @@ import { TopBar } from "./top-bar";
 import { VesselCard } from "./vessel-card";
 
 function useKeys(desk: Desk) {
-  useEffect(() => {
+  useLayoutEffect(() => {
     const actions: Record<string, () => void> = {
       "/": () => document.querySelector<HTMLElement>("input[type=search]")?.focus(),
       "+": () => desk.camera.zoomBy(0.5),
@@ -20,7 +20,7 @@ function useKeys(desk: Desk) {
       "-": () => desk.camera.zoomBy(-0.5),
       h: () => desk.camera.showCoast(),
       r: () => toggleRuler(desk),
-      Escape: () => (desk.tool ? desk.set({ tool: undefined }) : desk.select()),
+      Escape: () => (desk.tool && desk.tool !== desk.drafts.zone ? desk.set({ tool: undefined }) : desk.select()),
     };
     window.onkeydown = (event) => {
       desk.speaker.wake();

@@ -10,7 +10,7 @@ export function describeError(error: unknown): string {
   return "This node does not answer. Try again, or open another node’s address.";
 }
 
-function useDeed(deed: () => Promise<unknown>) {
+function useDeed(deed: (event: Event) => Promise<unknown>) {
   const [busy, setBusy] = useState(false);
   const [problem, setProblem] = useState("");
   const run = async (event: Event) => {
@@ -18,7 +18,7 @@ function useDeed(deed: () => Promise<unknown>) {
     if (busy) return;
     setBusy(true);
     setProblem("");
-    await deed().catch((error) => setProblem(describeError(error)));
+    await deed(event).catch((error) => setProblem(describeError(error)));
     setBusy(false);
   };
   return { busy, run, complaint: problem && <Complaint>{problem}</Complaint> };
@@ -30,8 +30,16 @@ const Complaint = ({ children }: { children: string }) => (
   </p>
 );
 
+/** What the pointer was over when it last moved or clicked. */
+let aimedAt: EventTarget | null = null;
+for (const type of ["pointermove", "click"]) addEventListener(type, ({ target }) => (aimedAt = target));
+
 export function DeedButton(props: { deed: () => Promise<unknown>; children: ComponentChildren }) {
-  const { busy, run, complaint } = useDeed(props.deed);
+  const { busy, run, complaint } = useDeed(async (click) => {
+    const slid = (click as PointerEvent).pointerType === "mouse" && click.target !== aimedAt;
+    if (slid) throw new Mistake("this moved under your pointer: press it again if you mean it");
+    return props.deed();
+  });
   return (
     <>
       <button type="button" class="outlined" aria-busy={busy} onClick={run}>

@@ -1,3 +1,4 @@
+import { flagBits, pieceBit } from "../cluster/frames";
 import type { FlagName } from "../cluster/messages";
 import type { Desk } from "../desk";
 import { vectorMinutes } from "../paint/vessels";
@@ -45,10 +46,11 @@ export function DisplayOptions({ desk }: { desk: Desk }) {
         meaning="It sends AIS. The triangle points along its heading, or else its course."
       />
       {entries(flags)
-        .filter(([flag]) => flag !== "unconfirmed") // it has no symbol, and shows only on the card
+        .filter(([flag]) => flagBits[flag] < flagBits.unconfirmed) // the rest have no symbol, and show only on the card
         .map(([flag, { name, meaning }]) => (
           <Key key={flag} flags={[flag]} name={name} meaning={meaning} />
         ))}
+      <Key flags={flagBits.dark | pieceBit} name="Piece" meaning="It may be only a part of the ship beside it." />
       <p class="row">
         <LostGlyph />
         <strong>
@@ -65,7 +67,7 @@ export function DisplayOptions({ desk }: { desk: Desk }) {
   );
 }
 
-function Key(props: { flags: FlagName[]; name: string; meaning: string }) {
+function Key(props: { flags: number | FlagName[]; name: string; meaning: string }) {
   return (
     <p class="row">
       <VesselGlyph flags={props.flags} />

@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import type { Explanation, Source } from "../cluster/messages";
+import type { Explanation, Source, Track } from "../cluster/messages";
 import type { Desk } from "../desk";
 import { distanceM, ellipseOf } from "../picture/navigation";
 import { isStray, sourceKey } from "../picture/selection";
@@ -29,11 +29,12 @@ export function Evidence({ desk, explanation }: { desk: Desk; explanation: Expla
         </span>
       </h3>
       <CloseUp key={track.id} explanation={explanation} withNaive={desk.layers.naive} pointed={pointed} />
+      {isFarWider(explanation) && (
+        <p class="note">Its ellipse is far wider than its reports claim. {whyWider(track)}</p>
+      )}
       <Switch on={desk.layers.naive} set={(on) => desk.set({ layers: { ...desk.layers, naive: on } })}>
         What a plain average would claim
-        {desk.layers.naive && naive && (
-          <small>±{words.ellipse(ellipseOf(naive.cov))}, if no site repeated another</small>
-        )}
+        {desk.layers.naive && naive && <small>±{words.ellipse(ellipseOf(naive))}, if no site repeated another</small>}
       </Switch>
       <table aria-label="Sources" onPointerLeave={() => setPointed(undefined)}>
         <thead>
@@ -72,7 +73,7 @@ export function Evidence({ desk, explanation }: { desk: Desk; explanation: Expla
                     explanation.time_ms - Math.min(input?.seen_ms || source.time_ms, track.seen_ms || Infinity),
                   )}
                 </td>
-                <td>{input ? words.ellipse(ellipseOf(input.predicted.cov)) : "not kept"}</td>
+                <td>{input ? words.ellipse(ellipseOf(input.predicted)) : "not kept"}</td>
                 <td>
                   <span class="weight">
                     <i style={{ width: `${100 * source.weight}%` }} />
@@ -86,6 +87,19 @@ export function Evidence({ desk, explanation }: { desk: Desk; explanation: Expla
       </table>
     </>
   );
+}
+
+function isFarWider({ track, inputs }: Explanation): boolean {
+  const claimsM = inputs.filter(({ weight }) => weight > 0).map(({ reported }) => ellipseOf(reported).majorM);
+  return claimsM.length > 0 && ellipseOf(track).majorM > 3 * Math.max(...claimsM);
+}
+
+function whyWider({ flags }: Track): string {
+  if (flags.includes("coasting")) return "It may have turned or stopped since it was last measured.";
+  if (flags.includes("ambiguous") || flags.includes("disputed"))
+    return "It also covers the other places where it may be.";
+  if (flags.includes("unchecked")) return "Its one site may be out of line.";
+  return "They are old, or their sites have been further out than they claim.";
 }
 
 /** Inflation multiplies a variance, so the ellipse that the operator sees grows by its root. */

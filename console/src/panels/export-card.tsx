@@ -24,6 +24,11 @@ export function ExportCard({ desk, wanted }: { desk: Desk; wanted: EvidenceExpor
         <Field name="From, UTC" {...bind(desk, wanted, "from")} />
         <Field name="To, UTC" {...bind(desk, wanted, "to")} />
       </div>
+      {wanted.receivedBytes !== undefined && (
+        <p class="note" role="status">
+          Exporting: {(wanted.receivedBytes / 1e6).toFixed(1)} MB so far
+        </p>
+      )}
     </ToolForm>
   );
 }

@@ -1,34 +1,70 @@
 import { actsForHours } from "../cluster/logbook";
-import type { Act } from "../cluster/records";
+import type { Act, Alert } from "../cluster/records";
 import type { Desk } from "../desk";
-import { when } from "../picture/words";
+import { person, when } from "../picture/words";
+import { Choice } from "./controls";
 import { DeedButton } from "./deed";
+import { useHeldRows } from "./held-rows";
 
 const mostRows = 300;
 
 export function LogTab({ desk }: { desk: Desk }) {
-  const acts = desk.logbook.acts.answer?.acts;
+  const acts = desk.logbook.acts.answer?.acts.filter(
+    ({ kind }) => (kind === "acknowledge") === desk.logsAcknowledgements,
+  );
   return (
     <div class="list">
       <h2>
         What operators did <span>last {actsForHours} h</span>
       </h2>
+      <div class="waters">
+        <Choice
+          label="Acts to list"
+          options={[
+            [false, "Edits"],
+            [true, "Alerts taken on"],
+          ]}
+          chosen={desk.logsAcknowledgements}
+          choose={(logsAcknowledgements) => desk.set({ logsAcknowledgements })}
+        />
+      </div>
       <ActList desk={desk} acts={acts ?? []} />
       {!acts?.length && <p class="note empty">{acts ? "Nothing." : "Asking the cluster…"}</p>}
     </div>
   );
 }
 
-function describe(desk: Desk, { kind, zone, alert, text, tracks = [], undoes }: Act): string {
+/** What an act replaces any earlier one on: a zone, or a vessel's note. */
+const topicOf = ({ id, kind, zone, tracks }: Act) =>
+  zone ? `zone ${zone.id}` : kind === "note" ? `note ${tracks?.[0].id}` : id;
+
+function describeZoneAct(desk: Desk, act: Act): string {
+  const all = desk.logbook.acts.answer?.acts ?? [];
+  const earlier = all.slice(
+    0,
+    all.findIndex(({ id }) => id === act.id),
+  );
+  const last = earlier.findLast(
+    ({ id, zone }) => zone?.id === act.zone?.id && !earlier.some(({ undoes }) => undoes === id),
+  );
+  const stood = last ? last.kind === "put_zone" : desk.coast.zones?.some(({ id }) => id === act.zone?.id);
+  const verb = act.kind === "remove_zone" ? "Removed" : stood ? "Changed" : "Drew";
+  return `${verb} the zone “${act.zone?.name ?? last?.zone?.name ?? act.zone?.id}”`;
+}
+
+function describe(desk: Desk, act: Act): string {
+  const { kind, alert, also, text, tracks = [], undoes } = act;
   const [first, second] = tracks.map(({ id }) => desk.picture.fleet.find(id)?.label ?? id);
   switch (kind) {
     case "put_zone":
-      return `Drew the zone “${zone?.name ?? zone?.id}”`;
     case "remove_zone":
-      return `Removed the zone “${zone?.id}”`;
+      return describeZoneAct(desk, act);
     case "acknowledge": {
-      const reason = desk.logbook.alerts.find(({ id }) => id === alert)?.reason;
-      return reason ? `Acknowledged “${reason}”` : `Acknowledged alert ${alert}`;
+      const isIt = ({ id }: Alert) => id === alert;
+      const reason = (
+        desk.logbook.raised.answer?.alerts.findLast(isIt) ?? desk.logbook.listed.answer?.alerts.find(isIt)
+      )?.reason;
+      return `Acknowledged ${reason ? `“${reason}”` : `alert ${alert}`}${also ? ` and ${also.length} more` : ""}`;
     }
     case "note":
       return text ? `Noted on ${first}: “${text}”` : `Removed the note on ${first}`;
@@ -47,12 +83,16 @@ function describe(desk: Desk, { kind, zone, alert, text, tracks = [], undoes }: 
 export function ActList({ desk, acts }: { desk: Desk; acts: Act[] }) {
   const all = desk.logbook.acts.answer?.acts ?? [];
   const undone = new Set(all.map(({ undoes }) => undoes));
+  const standing = new Map(all.filter(({ id }) => !undone.has(id)).map((act) => [topicOf(act), act.id]));
+  const fateOf = (act: Act) =>
+    undone.has(act.id) ? "undone" : standing.get(topicOf(act)) !== act.id && "replaced since";
+  const [rows, holding] = useHeldRows(acts.slice(-mostRows).reverse());
   const row = (act: Act) => (
     <li key={act.id} class={undone.has(act.id) ? "entry undone" : "entry"}>
       <p>
         <span>{describe(desk, act)}</span>
         <small>
-          {act.by},{" "}
+          {person(act)},{" "}
           <button
             type="button"
             class="link"
@@ -61,17 +101,17 @@ export function ActList({ desk, acts }: { desk: Desk; acts: Act[] }) {
           >
             {when(act.effect_ms, desk.picture.nowMs)}
           </button>
-          {undone.has(act.id) && " · undone"}
+          {fateOf(act) && ` · ${fateOf(act)}`}
         </small>
       </p>
-      {desk.mayAct && act.kind !== "undo" && !undone.has(act.id) && (
+      {desk.mayAct && act.kind !== "undo" && !fateOf(act) && (
         <DeedButton deed={() => desk.logbook.undo(act.id)}>Undo</DeedButton>
       )}
     </li>
   );
   return (
-    <ul aria-label="Acts">
-      {acts.slice(-mostRows).reverse().map(row)}
+    <ul aria-label="Acts" {...holding}>
+      {rows.map(row)}
       {acts.length > mostRows && <li class="note entry">Replay an earlier time for those before.</li>}
     </ul>
   );

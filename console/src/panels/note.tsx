@@ -1,34 +1,68 @@
-import { useState } from "preact/hooks";
+import { type Note, noteVersion } from "../cluster/records";
 import type { Desk } from "../desk";
 import type { Selection } from "../picture/selection";
-import { when } from "../picture/words";
-import { DeedForm, Field } from "./deed";
+import { nameOf, person, when } from "../picture/words";
+import type { NoteDraft } from "../tools/drafts";
+import { DeedButton, DeedForm, Field } from "./deed";
+import { Overtaken } from "./overtaken";
+import { bind } from "./tool-frame";
 
 /** The selected vessel's note, which an operator can write or change. */
 export function VesselNote({ desk, selection }: { desk: Desk; selection: Selection }) {
-  const [draft, setDraft] = useState<string>();
-  const note = desk.logbook.noteOn(selection.lastId);
-  if (draft !== undefined && desk.mayAct) {
-    const close = () => setDraft(undefined);
-    const deed = () => desk.logbook.writeNote(selection.id, draft.trim()).then(close);
-    return (
-      <DeedForm verb="Save the note" deed={deed} cancel={close}>
-        <Field name="Note, for every operator" rows={3} focused value={draft} set={setDraft} />
-      </DeedForm>
-    );
-  }
-  if (!note && !desk.mayAct) return null;
+  const { logbook, drafts } = desk;
+  const track = selection.explanation?.track;
+  const vessel = selection.lost ?? track;
+  const own = logbook.noteOn(selection.lastId);
+  const draft = drafts.notes.find((note) => selection.hasBeen(note.track));
+  if (draft && desk.mayAct) return <NoteForm desk={desk} track={selection.id} draft={draft} note={own} />;
+  if (!vessel) return null;
+  const begin = () => {
+    drafts.notes.push({ track: selection.id, name: nameOf(vessel), text: own?.text ?? "", over: noteVersion(own) });
+    desk.set();
+  };
+  const write = desk.mayAct && (
+    <button type="button" class="link" onClick={begin}>
+      {own ? "Change the note" : "Write a note"}
+    </button>
+  );
+  const notes = own ? [own] : (track?.maybe_was?.flatMap((id) => logbook.noteOn(id) ?? []) ?? []);
+  const doubted = !own || own.unconfirmed;
   return (
-    <p class={note ? "notice written" : "notice unwritten"}>
-      {note?.text}
-      <small>
-        {note && `${note.by}, ${when(note.time_ms, desk.picture.nowMs)} `}
-        {desk.mayAct && (
-          <button type="button" class="link" onClick={() => setDraft(note?.text ?? "")}>
-            {note ? "Change the note" : "Write a note"}
-          </button>
-        )}
-      </small>
-    </p>
+    <>
+      {notes.map((note) => (
+        <div class="notice written" key={note.track}>
+          {doubted && <strong>Unconfirmed: this may be another vessel’s note.{"\n"}</strong>}
+          {note.text}
+          <small>
+            {person(note)}, {when(note.time_ms, desk.picture.nowMs)} {own && write}
+          </small>
+          {doubted && desk.mayAct && (
+            <DeedButton deed={() => logbook.writeNote(selection.id, { text: note.text, over: noteVersion(own) })}>
+              It is this vessel’s
+            </DeedButton>
+          )}
+        </div>
+      ))}
+      {!own && write && (
+        <p class="notice unwritten">
+          <small>{write}</small>
+        </p>
+      )}
+    </>
+  );
+}
+
+function NoteForm({ desk, track, draft, note }: { desk: Desk; track: string; draft: NoteDraft; note?: Note }) {
+  const cancel = () => {
+    desk.drafts.end(JSON.stringify(draft));
+    desk.set();
+  };
+  return (
+    <DeedForm verb="Save the note" deed={() => desk.logbook.writeNote(track, draft)} cancel={cancel}>
+      <Field name="Note, for every operator" rows={3} focused {...bind(desk, draft, "text")} />
+      <Overtaken desk={desk} draft={draft} version={desk.logbook.notes.answer && noteVersion(note)}>
+        {note ? `${person(note)} wrote “${note.text}”` : "The note has been removed."}
+      </Overtaken>
+    </DeedForm>
   );
 }

@@ -4,6 +4,7 @@ import type { Desk } from "../desk";
 import { readTime } from "../picture/reading";
 import { clockTime, dateAndTime } from "../picture/words";
 import { Choice, IconButton } from "./controls";
+import { describeError } from "./deed";
 
 const speeds = [1, 5, 15, 60];
 const hindsights: [Hindsight, string][] = [
@@ -11,7 +12,7 @@ const hindsights: [Hindsight, string][] = [
   ["final", "As finally revised"],
 ];
 
-function TimeField({ timeMs, hold, seek }: { timeMs: number; hold: () => void; seek: (timeMs: number) => void }) {
+function TimeField({ timeMs, hold, seek }: { timeMs: number; hold: () => void; seek: (typed: string) => void }) {
   // The replay's time can move by itself. That must not touch the text while the operator is at it.
   const [draft, setDraft] = useState<string>();
   return (
@@ -28,7 +29,7 @@ function TimeField({ timeMs, hold, seek }: { timeMs: number; hold: () => void; s
       onInput={({ currentTarget }) => setDraft(currentTarget.value)}
       onChange={({ currentTarget }) => {
         setDraft(undefined);
-        seek(readTime(currentTarget.value));
+        seek(currentTarget.value);
       }}
       onBlur={() => setDraft(undefined)}
     />
@@ -40,9 +41,21 @@ export function ReplayBar({ desk, replay }: { desk: Desk; replay: Replay }) {
     Object.assign(replay, changes);
     desk.set();
   };
+  const [complaint, setComplaint] = useState("");
   const seek = (timeMs: number) => {
-    if (Number.isFinite(timeMs)) replay.seek(timeMs);
+    replay.seek(timeMs);
+    setComplaint("");
     desk.set();
+  };
+  const seekTyped = (typed: string) => {
+    try {
+      const timeMs = readTime(typed, replay.timeMs);
+      seek(timeMs);
+      if (Math.abs(replay.timeMs - timeMs) >= 1000)
+        setComplaint(`${dateAndTime(timeMs)} is not in the history. This is the nearest.`);
+    } catch (error) {
+      setComplaint(describeError(error));
+    }
   };
   return (
     <section class="replay-bar" aria-label="Replay">
@@ -53,7 +66,7 @@ export function ReplayBar({ desk, replay }: { desk: Desk; replay: Replay }) {
         onClick={() => change({ playing: !replay.playing })}
       />
       <IconButton icon="forward" label="Forward one second" onClick={() => seek(replay.timeMs + 1000)} />
-      <TimeField timeMs={replay.timeMs} hold={() => change({ playing: false })} seek={seek} />
+      <TimeField timeMs={replay.timeMs} hold={() => change({ playing: false })} seek={seekTyped} />
       <label class="timeline">
         <input
           type="range"
@@ -64,7 +77,7 @@ export function ReplayBar({ desk, replay }: { desk: Desk; replay: Replay }) {
           onInput={(event) => seek(1000 * event.currentTarget.valueAsNumber)}
         />
         <span>{dateAndTime(replay.earliestMs)}</span>
-        <span class="alarm">{replay.trouble}</span>
+        <span class="alarm">{complaint || replay.trouble}</span>
         <span>{clockTime(replay.latestMs)}</span>
       </label>
       <Choice

@@ -47,7 +47,7 @@ function Table({ list }: { list: TrackRevision[] }) {
           <tr key={revision.revision}>
             <td>{revision.final ? "Final" : revision.revision === 0 ? "As shown" : `After ${revision.revision} s`}</td>
             <td>{revision.sources}</td>
-            <td>{words.ellipse(ellipseOf(revision.cov))}</td>
+            <td>{words.ellipse(ellipseOf(revision))}</td>
             <td>{revision === list[0] ? "—" : `${distanceM(list[0], revision).toFixed(0)} m`}</td>
           </tr>
         ))}

@@ -6,7 +6,7 @@ import { ToolFrame } from "./tool-frame";
 
 /** Takes the ruler up, from the selected vessel if there is one, or puts it down. */
 export function toggleRuler(desk: Desk) {
-  const ruler = desk.tool instanceof Ruler ? undefined : new Ruler();
+  const ruler = desk.tool instanceof Ruler ? undefined : new Ruler((id) => desk.follow(id));
   const start = desk.pin ?? desk.selection?.lost ?? desk.selection?.explanation?.track;
   if (start) ruler?.point(start);
   desk.set({ tool: ruler });
@@ -37,7 +37,9 @@ function Figures({ reading }: { reading: Reading }) {
       <dl>
         <Fact name="Bearing">{words.bearing(reading.bearingDeg)}</Fact>
         <Fact name="Range">{words.miles(reading.rangeM)}</Fact>
-        <Fact name="Give or take">{reading.doubtM > 0 ? `${Math.ceil(reading.doubtM)} m` : "—"}</Fact>
+        <Fact name="Give or take">
+          {reading.adrift ? "unknown" : reading.doubtM > 0 ? `${Math.ceil(reading.doubtM)} m` : "—"}
+        </Fact>
         {vessels && <Fact name="Closest approach">{approach ? words.miles(approach.rangeM) : "not closing"}</Fact>}
         {approach && (
           <Fact name="In" wide>
@@ -45,7 +47,7 @@ function Figures({ reading }: { reading: Reading }) {
           </Fact>
         )}
       </dl>
-      {reading.adrift && <p class="notice warning">A vessel is lost or out of view. Its end is where you placed it.</p>}
+      {reading.adrift && <p class="notice warning">A vessel is not in the picture. Its end is where you placed it.</p>}
       {approach && <p class="note">If both hold course and speed. Errors in either grow with the time to run.</p>}
     </>
   );

@@ -24,8 +24,14 @@ function TrackRow({ track }: { track: Track }) {
 
 export function MergeCard({ desk, merge }: { desk: Desk; merge: Merge }) {
   const other = merge.other?.explanation?.track;
+  const { warnings } = merge;
+  const insist = (on: boolean) => {
+    merge.insisted = on;
+    desk.set();
+  };
   const deed = async () => {
     if (!other) throw new Mistake("choose the other track first");
+    if (warnings.length > 0 && !merge.insisted) throw new Mistake("read the warning, and tick the box if you are sure");
     await desk.logbook.merge([merge.track, other].map(sighting));
   };
   return (
@@ -39,6 +45,16 @@ export function MergeCard({ desk, merge }: { desk: Desk; merge: Merge }) {
       <TrackRow track={merge.track} />
       {other && <TrackRow track={other} />}
       {other && <p class="note">They are {words.count(Math.round(distanceM(merge.track, other)))} m apart.</p>}
+      {warnings.length > 0 && (
+        <>
+          <p class="notice warning">
+            <strong>One of them would leave every chart</strong> {warnings.join(" ")}
+          </p>
+          <Switch on={merge.insisted} set={insist}>
+            I am sure that they are one vessel
+          </Switch>
+        </>
+      )}
     </ToolForm>
   );
 }

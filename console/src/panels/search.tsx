@@ -3,7 +3,7 @@ import { useEffect, useState } from "preact/hooks";
 import type { Match, Matches } from "../cluster/messages";
 import type { LostVessel } from "../cluster/records";
 import type { Desk } from "../desk";
-import { readPosition } from "../picture/reading";
+import { readPosition, readVessel } from "../picture/reading";
 import * as words from "../picture/words";
 import type { Target } from "../tools/tool";
 import { Icon, LostGlyph, VesselGlyph } from "./controls";
@@ -38,8 +38,8 @@ const lost = (vessel: LostVessel, nowMs: number): Result => ({
 });
 
 /** Searches the whole coast and the vessels that it has lost, not only the view. */
-async function search({ link, picture }: Desk, q: string): Promise<Found> {
-  const place = readPosition(q);
+async function search({ link, picture }: Desk, typed: string): Promise<Found> {
+  const [place, q] = [readPosition(typed), readVessel(typed)];
   if (place)
     return {
       results: [{ target: place, glyph: <Icon name="centre" />, name: words.position(place), detail: "go there" }],
@@ -51,7 +51,17 @@ async function search({ link, picture }: Desk, q: string): Promise<Found> {
     link.json<{ vessels: LostVessel[] }>("/v1/lost", { q, limit }).catch(() => undefined),
   ]);
   const lostByNow = gone?.vessels.filter(({ lost_ms }) => lost_ms <= nowMs) ?? [];
-  const results = [...(matches?.tracks.map(present) ?? []), ...lostByNow.map((vessel) => lost(vessel, nowMs))];
+  const returned = await Promise.all(
+    lostByNow.map(async ({ returned_as: id }) =>
+      id ? (await link.json<Matches>("/v1/tracks", { id, ...then }).catch(() => undefined))?.tracks[0] : undefined,
+    ),
+  );
+  const results = [
+    ...(matches?.tracks.map(present) ?? []),
+    ...lostByNow.map((vessel, i) =>
+      returned[i] ? { ...present(returned[i]), detail: `seems to be ${vessel.id}` } : lost(vessel, nowMs),
+    ),
+  ];
   if (!matches || !gone) return { results, caveat: "The cluster cannot search everything just now." };
   if (matches.unsearched.length > 0) return { results, caveat: `Could not search ${matches.unsearched.join(", ")}.` };
   if (matches.more) return { results, caveat: "There are more. Keep typing." };
@@ -89,10 +99,13 @@ export function Search({ desk }: { desk: Desk }) {
     desk.show(target);
     document.querySelector<HTMLElement>(".chart")?.focus();
   };
-  const press = ({ key }: KeyboardEvent) => {
-    // A position needs no search, so Enter need not wait for one.
-    const target = key === "Enter" && (readPosition(text) ?? results[row]?.target);
-    if (target) choose(target);
+  const press = async ({ key, target: field }: KeyboardEvent) => {
+    const typed = () => (field as HTMLInputElement).value.trim();
+    if (key === "Enter" && typed()) {
+      const asked = typed();
+      const result = found && asked === text.trim() ? results[row] : (await search(desk, asked)).results[0];
+      if (result && asked === typed()) choose(result.target);
+    }
     if (key === "Escape") type("");
     if (key === "ArrowDown") setRow(Math.min(results.length - 1, row + 1));
     if (key === "ArrowUp") setRow(Math.max(0, row - 1));

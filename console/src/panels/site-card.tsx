@@ -5,7 +5,6 @@ import { Fact, IconButton, SiteGlyph } from "./controls";
 import { SiteLinks } from "./site-list";
 
 export function SiteCard({ desk, site }: { desk: Desk; site: Site }) {
-  const { counts } = site;
   return (
     <section class="card" aria-label="Selected site">
       <header>
@@ -14,7 +13,7 @@ export function SiteCard({ desk, site }: { desk: Desk; site: Site }) {
           {site.id}
           <small>
             {words.siteKinds[site.kind]}
-            {desk.picture.replay && " · as it is now, not as replayed"}
+            {desk.picture.replay && " · as it was then"}
           </small>
         </h2>
         <IconButton icon="centre" label="Centre the chart on it" onClick={() => desk.camera.lookAt(site)} />
@@ -23,9 +22,18 @@ export function SiteCard({ desk, site }: { desk: Desk; site: Site }) {
       {site.reason && (
         <p class={site.state === "ok" ? "notice" : "notice warning"}>
           <strong>
-            {{ ok: "Corrected", silent: "Silent", suspect: "Suspect", quarantined: "Quarantined" }[site.state]}
+            {
+              { ok: "Corrected", silent: "Silent", suspect: "Suspect", quarantined: "Quarantined", unknown: "Unknown" }[
+                site.state
+              ]
+            }
           </strong>{" "}
           {site.reason}
+        </p>
+      )}
+      {site.untimed && (
+        <p class="notice warning">
+          <strong>Untimed</strong> Its sensor states no times, so its positions may be older than they seem.
         </p>
       )}
       <dl>
@@ -33,7 +41,25 @@ export function SiteCard({ desk, site }: { desk: Desk; site: Site }) {
           {words.position(site)}
         </Fact>
         <Fact name="Nominal range">{words.miles(site.range_m)}</Fact>
-        <Fact name="Last heard">{site.last_heard_ms ? words.clockTime(site.last_heard_ms) : "never"}</Fact>
+        <Fact name="Last heard">
+          {site.last_heard_ms
+            ? words.when(site.last_heard_ms, desk.picture.nowMs)
+            : desk.picture.replay
+              ? "unknown"
+              : "never"}
+        </Fact>
+      </dl>
+      {!desk.picture.replay && <Figures desk={desk} site={site} />}
+    </section>
+  );
+}
+
+/** History keeps none of these. */
+function Figures({ desk, site }: { desk: Desk; site: Site }) {
+  const { counts } = site;
+  return (
+    <>
+      <dl>
         <Fact name="Delay">{words.duration(site.delay_ms)}</Fact>
         <Fact name="Accepted">{words.count(counts.accepted)}</Fact>
       </dl>
@@ -61,6 +87,6 @@ export function SiteCard({ desk, site }: { desk: Desk; site: Site }) {
           </p>
         </>
       )}
-    </section>
+    </>
   );
 }

@@ -9,7 +9,7 @@ export function SiteList({ desk }: { desk: Desk }) {
   return (
     <div class="list">
       {desk.picture.gaps.length > 0 && <p class="notice warning">While the picture is stale, this list may be too.</p>}
-      {troubled.length > 0 && <h2>Silent, suspect or quarantined</h2>}
+      {troubled.length > 0 && <h2>Not to be relied on</h2>}
       {troubled.map((site) => (
         <SiteRow key={site.id} desk={desk} site={site} />
       ))}
@@ -43,6 +43,7 @@ function SiteRow({ desk, site }: { desk: Desk; site: Site }) {
       <strong>
         {site.id}
         {site.state !== "ok" && <small>{site.reason}</small>}
+        {site.untimed && <small>untimed: its positions may be older than they seem</small>}
       </strong>
       <span class={site.state === "ok" ? "faint" : "alarm"}>
         {site.state === "ok" ? duration(site.delay_ms) : site.state}

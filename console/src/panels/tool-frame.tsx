@@ -17,7 +17,7 @@ export function ToolFrame({ desk, name, hint, children }: Props) {
         <h2>
           {name} <small>{hint}</small>
         </h2>
-        <IconButton icon="close" label="Put it down (Esc)" onClick={() => desk.set({ tool: undefined })} />
+        <IconButton icon="close" label="Put it down" onClick={() => desk.putDown(desk.tool)} />
       </header>
       {children}
     </section>
@@ -28,7 +28,7 @@ export function ToolFrame({ desk, name, hint, children }: Props) {
 export function ToolForm({ verb, deed, children, ...frame }: Props & { verb: string; deed: () => Promise<unknown> }) {
   const { desk } = frame;
   const { tool } = desk;
-  const putDown = () => desk.tool === tool && desk.set({ tool: undefined });
+  const putDown = () => desk.putDown(tool);
   return (
     <ToolFrame {...frame}>
       <DeedForm verb={verb} deed={() => deed().then(putDown)} cancel={putDown}>

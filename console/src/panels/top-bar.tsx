@@ -46,7 +46,7 @@ export function TopBar({ desk, signOut }: { desk: Desk; signOut: () => void }) {
         onClick={toggleSound}
       />
       <IconButton icon={otherPalette} label={`Use the ${otherPalette} palette`} onClick={changePalette} />
-      <p class="me" data-testid="me">
+      <p class="me" data-testid="me" title={me.name}>
         {me.name} {me.name !== roles[me.role] && <small>{roles[me.role]}</small>}
       </p>
       <IconButton icon="leave" label="Sign out" onClick={signOut} />

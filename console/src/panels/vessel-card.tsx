@@ -41,7 +41,7 @@ export function VesselCard({ desk, selection }: { desk: Desk; selection: Selecti
       </header>
       {lost && <Lost desk={desk} lost={lost} />}
       {explanation && !lost && <Present desk={desk} explanation={explanation} absent={absent} />}
-      {vessel && <VesselNote desk={desk} selection={selection} />}
+      <VesselNote desk={desk} selection={selection} />
       {explanation && !absent && <Tools desk={desk} selection={selection} explanation={explanation} />}
       {alerts.length > 0 && (
         <h3>Alerts {alerts.length > mostAlerts && <span>{`${mostAlerts} of ${alerts.length}`}</span>}</h3>
@@ -78,11 +78,22 @@ function Whereabouts({ vessel, name }: { vessel: Track | LostVessel; name: strin
       <Fact name={name} wide>
         {words.position(vessel)}
       </Fact>
-      <Fact name="95% within">±{words.ellipse(ellipseOf(vessel.cov))}</Fact>
+      <Fact name="95% within">±{words.ellipse(ellipseOf(vessel))}</Fact>
       <Fact name="Course">{words.course(vessel)}</Fact>
       <Fact name="Speed">{words.speed(vessel)}</Fact>
     </>
   );
+}
+
+function VesselLinks({ desk, ids }: { desk: Desk; ids: string[] }) {
+  return ids.map((id, i) => (
+    <span key={id}>
+      {i > 0 && " or "}
+      <button type="button" class="link" onClick={() => desk.select(id)}>
+        {desk.picture.fleet.find(id)?.label ?? id}
+      </button>
+    </span>
+  ));
 }
 
 function Lost({ desk, lost }: { desk: Desk; lost: LostVessel }) {
@@ -94,10 +105,7 @@ function Lost({ desk, lost }: { desk: Desk; lost: LostVessel }) {
       </p>
       {lost.returned_as && (
         <p class="notice">
-          It seems to have come back as{" "}
-          <button type="button" class="link" onClick={() => desk.select(lost.returned_as)}>
-            {lost.returned_as}
-          </button>
+          It seems to have come back as <VesselLinks desk={desk} ids={[lost.returned_as]} />
         </p>
       )}
       <dl>
@@ -126,12 +134,34 @@ function Present({ desk, explanation, absent }: { desk: Desk; explanation: Expla
             <strong>{words.flags[flag].name}</strong> {words.flags[flag].meaning}
           </p>
         ))}
+      {track.part_of && (
+        <p class="notice">
+          <strong>Perhaps a piece</strong> It may be only a part of <VesselLinks desk={desk} ids={[track.part_of]} />
+        </p>
+      )}
+      {!!track.maybe_was?.length && (
+        <p class="notice">
+          <strong>Perhaps seen before</strong> Before a gap it may have been{" "}
+          <VesselLinks desk={desk} ids={track.maybe_was} />
+        </p>
+      )}
       <dl>
         <Whereabouts vessel={track} name="Position" />
         <Fact name="Last measured">{words.ago(track.seen_ms, old ? nowMs : time_ms)}</Fact>
         <Fact name="Heading">{track.heading_deg === undefined ? "—" : words.bearing(track.heading_deg)}</Fact>
         <Fact name="Status">{words.status(track.status) ?? "—"}</Fact>
         <Fact name="Chance it is real">{Math.floor(100 * track.existence)}%</Fact>
+        {!!track.bound_m && (
+          <Fact name="If any one site is wrong" wide>
+            within {words.reach(track.bound_m)}
+          </Fact>
+        )}
+        {!!track.bound_m && <Fact name="Independent sources">{track.witnesses ?? 0}</Fact>}
+        {track.extent && (
+          <Fact name="Size unknown: its centre is within" wide>
+            ±{words.ellipse(ellipseOf({ cov: track.cov }))}
+          </Fact>
+        )}
         {track.particulars?.destination && (
           <Fact name="Bound for" wide>
             {track.particulars.destination}

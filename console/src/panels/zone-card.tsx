@@ -1,9 +1,10 @@
-import type { AlertKind } from "../cluster/records";
+import { type AlertKind, zoneVersion } from "../cluster/records";
 import type { Desk } from "../desk";
-import { alertKinds } from "../picture/words";
+import { alertKinds, person } from "../picture/words";
 import type { ZoneDraft } from "../tools/zone-draft";
 import { Choice, Switch } from "./controls";
 import { Field } from "./deed";
+import { Overtaken } from "./overtaken";
 import { bind, ToolForm } from "./tool-frame";
 
 const mutable: AlertKind[] = ["collision", "rendezvous", "anchor", "ais_off", "spoof", "lost"];
@@ -15,13 +16,15 @@ export function ZoneCard({ desk, draft }: { desk: Desk; draft: ZoneDraft }) {
   };
   const mute = (kind: AlertKind, on: boolean) =>
     change({ mute: on ? [...draft.mute, kind] : draft.mute.filter((other) => other !== kind) });
+  const zones = desk.logbook.zones.answer?.zones;
+  const standing = zones?.find(({ id }) => id === draft.id);
   return (
     <ToolForm
       desk={desk}
       name="Zone"
       hint="Click its corners on the chart in turn, or type them."
       verb="Save the zone"
-      deed={async () => desk.logbook.putZone(draft.finish())}
+      deed={async () => desk.logbook.putZone(draft.finish(desk.coast.bounds), draft)}
     >
       <Field name="Name" {...bind(desk, draft, "name")} />
       <Field name="Corners, one to a line" rows={5} hint="50 45.07 N 1 13.22 W" {...bind(desk, draft, "corners")} />
@@ -51,6 +54,11 @@ export function ZoneCard({ desk, draft }: { desk: Desk; draft: ZoneDraft }) {
           </Switch>
         ))}
       </details>
+      <Overtaken desk={desk} draft={draft} version={zones && zoneVersion(standing)}>
+        {standing
+          ? `It is now as ${standing.drawn ? person(standing.drawn) : "the coast file"} left it, and drawn on the chart.`
+          : "The zone has been removed."}
+      </Overtaken>
     </ToolForm>
   );
 }

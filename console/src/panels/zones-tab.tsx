@@ -6,19 +6,26 @@ import * as words from "../picture/words";
 import { ZoneDraft } from "../tools/zone-draft";
 import { Icon } from "./controls";
 import { DeedButton } from "./deed";
+import { useHeldRows } from "./held-rows";
 
 export function ZonesTab({ desk }: { desk: Desk }) {
   const zones = desk.logbook.zones.answer?.zones;
+  const [rows, holding] = useHeldRows(zones ?? []);
   return (
     <>
       {desk.mayAct && (
-        <button type="button" class="outlined heading" onClick={() => desk.set({ tool: new ZoneDraft() })}>
+        <button
+          type="button"
+          class="outlined heading"
+          disabled={!!desk.drafts.zone}
+          onClick={() => desk.set({ tool: new ZoneDraft() })}
+        >
           <Icon name="plus" /> Draw a zone
         </button>
       )}
-      <ul class="list" aria-label="Zones">
-        {zones?.map((zone) => (
-          <Row key={zone.id} desk={desk} zone={zone} />
+      <ul class="list" aria-label="Zones" {...holding}>
+        {rows.map((zone) => (
+          <Row key={zone.id} desk={desk} zone={zone} gone={!zones?.includes(zone)} />
         ))}
         {!zones?.length && <li class="note empty">{zones ? "No zones." : "Asking the cluster…"}</li>}
       </ul>
@@ -38,7 +45,7 @@ function rulesOf({ entry = "any", mute, exempt_mmsi, collision_m, collision_s }:
     .join(" · ");
 }
 
-function Row({ desk, zone }: { desk: Desk; zone: Zone }) {
+function Row({ desk, zone, gone }: { desk: Desk; zone: Zone; gone: boolean }) {
   const { drawn } = zone;
   const show = () => desk.camera.showBounds(boundsOf(outlineOf(zone)), 0.4);
   const change = () => {
@@ -46,20 +53,22 @@ function Row({ desk, zone }: { desk: Desk; zone: Zone }) {
     show();
   };
   return (
-    <li class="entry">
+    <li class="entry" inert={gone}>
       <p>
         <button type="button" class="link" onClick={show}>
           {zone.name ?? zone.id}
         </button>
         <small>{rulesOf(zone)}</small>
-        <small>{drawn ? `${drawn.by}, ${words.when(drawn.time_ms, desk.picture.nowMs)}` : "From the coast file"}</small>
+        <small>
+          {drawn ? `${words.person(drawn)}, ${words.when(drawn.time_ms, desk.picture.nowMs)}` : "From the coast file"}
+        </small>
       </p>
       {desk.mayAct && (
         <footer>
-          <button type="button" class="outlined" onClick={change}>
+          <button type="button" class="outlined" disabled={!!desk.drafts.zone} onClick={change}>
             Change
           </button>
-          <DeedButton deed={() => desk.logbook.removeZone(zone.id)}>Remove</DeedButton>
+          <DeedButton deed={() => desk.logbook.removeZone(zone)}>Remove</DeedButton>
         </footer>
       )}
     </li>

@@ -50,6 +50,7 @@ export interface RegionPicture {
   timeMs: number;
   version: number;
   revision: number;
+  unheard: string[];
   /** When a picture of this second first came, by the page's steady clock. */
   arrivedMs: number;
   onChart: boolean;
@@ -62,10 +63,10 @@ export class Fleet {
   private shown?: Vessel[];
 
   apply(frame: Frame) {
-    const { region, timeMs, version, revision } = frame;
+    const { region, timeMs, version, revision, unheard } = frame;
     const last = this.pictures.get(region);
     const arrivedMs = last?.timeMs === timeMs ? last.arrivedMs : performance.now();
-    const picture = { region, timeMs, version, revision, arrivedMs, onChart: true };
+    const picture = { region, timeMs, version, revision, unheard, arrivedMs, onChart: true };
     for (const vessel of decodeTracks(frame, (id) => this.known.get(id) ?? this.add(id))) {
       vessel.picture = picture;
       vessel.extendTrail(timeMs);

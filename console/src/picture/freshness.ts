@@ -1,4 +1,5 @@
 import type { Region, Site } from "../cluster/messages";
+import { isOut } from "./cover";
 import { clockTime, duration } from "./words";
 
 /** A picture is usually between 0.2 and 1.2 s old. At this age it is marked, with time in hand to do so by 3 s. */
@@ -10,28 +11,42 @@ export interface Gap {
   ageMs?: number;
 }
 
+/** A region in view whose picture lacks the mail of some sectors. */
+export interface Unheard {
+  region: Region;
+  sectors: string[];
+}
+
 export interface Evidence {
   /** The second on the chart, in a replay: 0 until it has come. */
   replayedMs?: number;
   ageMs?: number;
   gaps: Gap[];
+  unheard: string[];
+  /** The kinds of sensor that some of the view has lost. */
+  unwatched: string[];
   sites: Site[];
   onCoast: boolean;
 }
 
-export type Freshness = [state: "Replay" | "Stale" | "Blind" | "Outside" | "Waiting" | "Live", detail: string];
+export type Freshness = [
+  state: "Replay" | "Stale" | "Blind" | "Partial" | "Outside" | "Waiting" | "Live",
+  detail: string,
+];
 
 /** Says the worst that is true. Pictures go on coming when nobody is measuring, so a new one is not enough for Live. */
-export function judge({ replayedMs, ageMs, gaps, sites, onCoast }: Evidence): Freshness {
+export function judge({ replayedMs, ageMs, gaps, unheard, unwatched, sites, onCoast }: Evidence): Freshness {
   if (replayedMs !== undefined) return ["Replay", replayedMs ? `of ${clockTime(replayedMs)}` : "loading"];
   if (gaps.length > 0) return ["Stale", describeAge(gaps.every((gap) => gap.ageMs) ? ageMs : undefined)];
-  if (sites.length > 0 && !sites.some(isReporting)) return ["Blind", "no site is reporting"];
+  if (isBlind(sites)) return ["Blind", "no site is reporting"];
   if (!onCoast) return ["Outside", "the coast: press H"];
   if (ageMs === undefined || sites.length === 0) return ["Waiting", "for the cluster"];
+  if (unwatched.length > 0) return ["Partial", "water unwatched"];
+  if (unheard.length > 0) return ["Partial", `${unheard[0]} is unheard`];
   return ["Live", describeAge(ageMs)];
 }
 
-const isReporting = ({ state }: Site) => state === "ok" || state === "suspect";
+export const isBlind = (sites: Site[]) => sites.length > 0 && sites.every(isOut);
 
 /** A healthy picture's age runs from 0.2 to 1.2 s every second. Figures that flicker like that would only draw the eye. */
 function describeAge(ageMs?: number): string {

@@ -1,5 +1,5 @@
 import type { Ellipse } from "../cluster/frames";
-import type { Motion, Position } from "../cluster/messages";
+import type { Motion, Position, State } from "../cluster/messages";
 import { wrapLon } from "./area";
 
 export const radiansPerDegree = Math.PI / 180;
@@ -49,7 +49,9 @@ export function closestApproach(a: Motion, b: Motion): { inS: number; rangeM: nu
   return { inS, rangeM: Math.hypot(eastM + ve * inS, northM + vn * inS) };
 }
 
-export function ellipseOf([ee, en, , , nn]: number[]): Ellipse {
+/** The ellipse that covers some part of the vessel. */
+export function ellipseOf({ cov, extent = [0, 0, 0] }: Pick<State, "cov" | "extent">): Ellipse {
+  const [ee, en, nn] = [cov[0] - extent[0], cov[1] - extent[1], cov[4] - extent[2]];
   const [mean, spread] = [(ee + nn) / 2, Math.hypot((ee - nn) / 2, en)];
   return {
     majorM: Math.sqrt(mean + spread),

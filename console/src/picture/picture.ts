@@ -1,5 +1,5 @@
 import type { Camera } from "../chart/camera";
-import type { Frame } from "../cluster/frames";
+import { type Frame, isPiece } from "../cluster/frames";
 import type { Link } from "../cluster/link";
 import { Live } from "../cluster/live";
 import type { Matches, Region } from "../cluster/messages";
@@ -7,7 +7,7 @@ import { type Hindsight, Replay, revisionFor } from "../cluster/replay";
 import { type Area, areaAround, boxText, contains, overlaps, suits } from "./area";
 import { AttentionList, concerns } from "./attention";
 import { Fleet, type RegionPicture, type Vessel } from "./fleet";
-import { type Gap, staleAfterMs } from "./freshness";
+import { type Gap, staleAfterMs, type Unheard } from "./freshness";
 import type { Moment } from "./selection";
 
 // The regions' frames for one second come close together, and are drawn together unless one is this late.
@@ -101,6 +101,12 @@ export class Picture {
     });
   }
 
+  get unheard(): Unheard[] {
+    return this.regionsInView()
+      .map((region) => ({ region, sectors: this.fleet.pictures.get(region.id)?.unheard ?? [] }))
+      .filter(({ sectors }) => sectors.length > 0);
+  }
+
   /** A picture is as old as its time says, and no younger than its time on this screen, whatever any clock says. */
   private ageOf({ timeMs, arrivedMs }: RegionPicture): number {
     return Math.max(this.link.clock.nowMs() - timeMs, performance.now() - arrivedMs);
@@ -152,7 +158,7 @@ export class Picture {
   private takeStock(atOnce = false) {
     const view = this.camera.bounds();
     this.inView = this.fleet.vessels.filter((vessel) => contains(view, vessel));
-    const flagged = this.inView.filter(({ flags }) => flags !== 0);
+    const flagged = this.inView.filter(({ flags }) => flags !== 0 && !isPiece(flags));
     for (const list of this.attention) list.update(flagged, this.moment.timeMs, atOnce);
   }
 

@@ -29,5 +29,30 @@ function degrees(text: string, hemisphere: string): number {
   return (whole + minutes / 60 + seconds / 3600) * ("SW".includes(hemisphere) ? -1 : 1);
 }
 
-/** Reads a date and a time of day, UTC. It gives NaN for anything else. */
-export const readTime = (typed: string) => Date.parse(`${typed.trim().replace(/\s+/, "T")}Z`);
+const dateAndTime = /^(?:(\d{4}-\d\d-\d\d)[T\s]+)?(\d\d?):(\d\d)(:\d\d(?:\.\d+)?)?\s*(?:Z|UTC|([-+]\d\d:\d\d))?$/i;
+
+/** Reads a time of day, UTC unless it has an offset. Without a date, it has that of `aboutMs`. */
+export function readTime(typed: string, aboutMs: number): number {
+  const dateOf = (ms: number) => new Date(ms).toJSON()?.slice(0, 10);
+  const [, date = dateOf(aboutMs), hours = "", minutes, seconds = "", offset = "Z"] =
+    dateAndTime.exec(typed.trim()) ?? [];
+  const timeMs = Date.parse(`${date}T${hours.padStart(2, "0")}:${minutes}${seconds}${offset}`);
+  // Browsers take 30 February for a day in March.
+  if (Number.isNaN(timeMs) || dateOf(Date.parse(date)) !== date)
+    throw new Mistake(`“${typed}” is not a time: write it like 23:59:00 or 2027-01-31 23:59:00`);
+  return timeMs;
+}
+
+/** Reads a token, without the quotes that a mail or a document has put round it. */
+export function readToken(typed: string): string {
+  const token = typed.replaceAll(/^[\s\p{Quotation_Mark}]+|[\s\p{Quotation_Mark}]+$/gu, "");
+  const stray = /[^!-~]/u.exec(token);
+  if (stray) throw new Mistake(`a token has no “${stray[0]}” in it: copy it again`);
+  return token;
+}
+
+/** Takes a vessel's number or id out of the words that an alert, or a person, puts round it. */
+export function readVessel(typed: string): string {
+  const number = /^(?:MMSI[\s:#]*)?(\d[\d\s-]*)$/i.exec(typed)?.[1].replaceAll(/\D/g, "");
+  return number ?? /^(?:track|id)[\s:#]+(\w+)$/i.exec(typed)?.[1] ?? typed;
+}

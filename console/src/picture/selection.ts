@@ -22,8 +22,7 @@ export const sourceKey = ({ site, label }: Source) => `${site}/${label}`;
 
 /** Whether a report was left out, and is so far from the track that their ellipses could not touch. */
 export const isStray = (track: State, { predicted, weight }: Input) =>
-  weight === 0 &&
-  distanceM(track, predicted) > sigmas95 * (ellipseOf(track.cov).majorM + ellipseOf(predicted.cov).majorM);
+  weight === 0 && distanceM(track, predicted) > sigmas95 * (ellipseOf(track).majorM + ellipseOf(predicted).majorM);
 
 const unlessMissing = (error: unknown) => (isMissing(error) ? undefined : Promise.reject(error));
 
@@ -45,6 +44,7 @@ export class Selection {
   private readonly pastIds: Set<string>;
   /** Those that the cluster last said were still this vessel's. */
   private ownIds = new Set<string>();
+  private readonly followedIds = new Set<string>();
   private wanted?: Shown;
   private explained = "";
   private asking = false;
@@ -56,6 +56,7 @@ export class Selection {
   ) {
     this.firstId = id;
     this.pastIds = new Set([id]);
+    this.followedIds.add(id);
   }
 
   /** Its id in the picture, or its last if it is lost. */
@@ -66,6 +67,11 @@ export class Selection {
   /** Whether an id means this vessel, as far as has been checked. */
   answersTo(id: string): boolean {
     return id === this.id || id === this.lastId || this.ownIds.has(id);
+  }
+
+  /** Whether it has had an id while it was selected. */
+  hasBeen(id: string): boolean {
+    return this.followedIds.has(id);
   }
 
   /** Asks which of some ids still mean this vessel. The chart cannot tell, since another that has one may be out of view. */
@@ -127,6 +133,7 @@ export class Selection {
     this.absent = !found;
     if (found) {
       [this.explanation, this.lost, this.id] = [found, undefined, found.track.id]; // another id, after a merge or a split
+      this.followedIds.add(this.id);
       for (const id of [this.id, ...(found.track.was ?? [])]) this.pastIds.add(id);
     }
     const position = found?.track ?? this.lost;

@@ -75,12 +75,26 @@ export const nameOf = (vessel: Pick<Track, "id" | "mmsi" | "particulars">) =>
 export const flags: Record<FlagName, { name: string; meaning: string }> = {
   distress: { name: "Distress", meaning: "A beacon, or a vessel that says it needs help." },
   mmsi_conflict: { name: "Conflict", meaning: "Its MMSI is being broadcast from two places." },
-  disputed: { name: "Disputed", meaning: "Its sources disagree about where it is." },
-  dark: { name: "Dark", meaning: "Sensors see it, but it does not broadcast." },
+  disputed: { name: "Disputed", meaning: "Its reports disagree, or sites that should see it do not." },
+  dark: { name: "Dark", meaning: "No broadcast from it is heard." },
   ambiguous: { name: "Ambiguous", meaning: "Some of its reports could be a neighbour’s." },
   coasting: { name: "Coasting", meaning: "No site reports it now: this is dead reckoning." },
   unconfirmed: { name: "Unconfirmed", meaning: "No radar or camera bears out its broadcast: this is its own word." },
+  unchecked: { name: "Unchecked", meaning: "It rests on one site, whose alignment nothing has checked." },
+  reacquired: {
+    name: "Reacquired",
+    meaning: "It was out of sight for a time, and nothing proves it to be the same vessel.",
+  },
+  border: { name: "At a border", meaning: "The next sector may show it too, as a second track." },
 };
+
+/** Two people may have one name, so the end of the account's id goes with it. */
+export const person = ({ by, subject = by }: { by: string; subject?: string }) =>
+  subject === by ? by : `${by} (${subject.length > 12 ? `…${subject.slice(-8)}` : subject})`;
+
+/** A distance that is a limit, rounded up. */
+export const reach = (metres: number) =>
+  metres < 1000 ? `${Math.ceil(metres)} m` : `${(Math.ceil(metres / 100) / 10).toFixed(1)} km`;
 
 export const alertKinds: Record<AlertKind, string> = {
   distress: "Distress",

@@ -14,21 +14,39 @@ export class EvidenceExport implements Tool {
   declare point: undefined;
   from: string;
   to: string;
+  /** How much of the file has come, while it is coming. */
+  receivedBytes?: number;
+  private readonly closing = new AbortController();
 
   /** The span lies about a replayed second, or else ends with the newest final one. */
   constructor(
     private readonly link: Link,
-    aboutMs = Infinity,
+    private readonly aboutMs = Infinity,
   ) {
     const toMs = Math.min(aboutMs + usualSpanMs / 2, link.clock.nowMs() - finalAfterMs);
     [this.from, this.to] = [dateAndTime(toMs - usualSpanMs), dateAndTime(toMs)];
   }
 
+  close() {
+    this.closing.abort();
+  }
+
   async save(area: Bounds) {
-    const [from_ms, to_ms] = [this.from, this.to].map(readTime);
-    if (Number.isNaN(from_ms + to_ms)) throw new Mistake("write each time like 2027-01-31 23:59:00");
+    const from_ms = readTime(this.from, Math.min(this.aboutMs, this.link.clock.nowMs()));
+    const to_ms = readTime(this.to, from_ms);
+    if (to_ms < from_ms) throw new Mistake("“To” is before “From”");
     const query = { bbox: boxText(area), from_ms, to_ms };
-    const file = await this.link.ask("/v1/evidence", query, (answer) => answer.blob(), { withinMs: exportWithinMs });
+    const counter = new TransformStream<Uint8Array, Uint8Array>({
+      transform: (piece, out) => {
+        this.receivedBytes = (this.receivedBytes ?? 0) + piece.length;
+        out.enqueue(piece);
+      },
+    });
+    const read = ({ body }: Response) => new Response(body?.pipeThrough(counter)).blob();
+    this.receivedBytes = 0;
+    const file = await this.link
+      .ask("/v1/evidence", query, read, { withinMs: exportWithinMs, signal: this.closing.signal })
+      .finally(() => (this.receivedBytes = undefined));
     const download = `evidence-${dateAndTime(from_ms).replace(" ", "T").replaceAll(":", "")}Z.zip`;
     const href = URL.createObjectURL(file);
     Object.assign(document.createElement("a"), { href, download }).click();

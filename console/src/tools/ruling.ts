@@ -2,15 +2,21 @@
 // began, since the act is logged against the reports that were on the screen.
 import type { Explanation, Source, Track } from "../cluster/messages";
 import type { ReportId, Sighting } from "../cluster/records";
+import { distanceM, ellipseOf, sigmas95 } from "../picture/navigation";
 import type { Selection } from "../picture/selection";
+import { nameOf } from "../picture/words";
 import type { Target, Tool } from "./tool";
 
 export const reportId = ({ site, label, time_ms }: Source): ReportId => ({ site, label, time_ms });
 
 export const sighting = ({ id, sources }: Track): Sighting => ({ id, reports: sources.map(reportId) });
 
+const longestHullM = 400;
+
 export class Merge implements Tool {
   other?: Selection;
+  /** The operator has read the warnings. */
+  insisted = false;
 
   constructor(
     readonly track: Track,
@@ -18,7 +24,20 @@ export class Merge implements Tool {
   ) {}
 
   point({ id }: Target) {
-    if (id !== undefined && id !== this.track.id) this.other = this.explain(id);
+    if (id !== undefined && id !== this.track.id) [this.other, this.insisted] = [this.explain(id), false];
+  }
+
+  /** What speaks against the merge, which takes a vessel off every chart. */
+  get warnings(): string[] {
+    const [one, other] = [this.track, this.other?.explanation?.track];
+    if (!other) return [];
+    const reachM = (track: Track) => sigmas95 * ellipseOf(track).majorM;
+    const apartM = distanceM(one, other);
+    return [
+      ...[one, other].map((track) => track.flags.includes("distress") && `${nameOf(track)} is in distress.`),
+      !!one.mmsi && !!other.mmsi && one.mmsi !== other.mmsi && "They broadcast different MMSIs.",
+      apartM > longestHullM + reachM(one) + reachM(other) && "They are too far apart to be one hull.",
+    ].filter((warning) => warning !== false);
   }
 }
 

@@ -1,4 +1,5 @@
 import type { Position } from "../cluster/messages";
+import type { Selection } from "../picture/selection";
 
 /** A place, or the id of a vessel with the place where it was. */
 export type Target = Position & { id?: string };
@@ -7,4 +8,8 @@ export type Target = Position & { id?: string };
 export interface Tool {
   /** Without this, clicks select as usual. */
   point?(target: Target): void;
+  /** The vessels that it needs kept up to date, in view or not. */
+  readonly followed?: Selection[];
+  /** Called when it is put down. */
+  close?(): void;
 }

@@ -1,5 +1,6 @@
-import type { Position } from "../cluster/messages";
-import type { Zone } from "../cluster/records";
+import type { Bounds, Position } from "../cluster/messages";
+import { type Zone, zoneVersion } from "../cluster/records";
+import { boundsOf, overlaps } from "../picture/area";
 import { Mistake, readPosition } from "../picture/reading";
 import { position } from "../picture/words";
 import type { Tool } from "./tool";
@@ -13,10 +14,14 @@ export class ZoneDraft implements Tool {
   exempt: string;
   collisionM: string;
   collisionS: string;
-  /** Two operators may choose one name, and must not overwrite each other. */
-  private readonly suffix = crypto.randomUUID().slice(0, 4);
+  /** A new zone gets it when it is first sent, so that sending it again under another name makes no second one. */
+  id?: string;
+  /** The version that it is to replace. */
+  over: string;
 
-  constructor(readonly original?: Zone) {
+  constructor(original?: Zone) {
+    this.id = original?.id;
+    this.over = zoneVersion(original);
     this.name = original ? (original.name ?? original.id) : "";
     this.corners = original?.polygon.map(([lon, lat]) => `${position({ lat, lon })}\n`).join("") ?? "";
     this.entry = original?.entry ?? "any";
@@ -36,14 +41,18 @@ export class ZoneDraft implements Tool {
   }
 
   /** Throws what is wrong with the typing. Whether the shape will do is for the cluster to say. */
-  finish(): Zone {
+  finish(coast: Bounds): Zone {
     const name = this.name.trim();
     if (!name) throw new Mistake("give the zone a name");
     const unreadable = this.lines.find((line) => !readPosition(line));
     if (unreadable) throw new Mistake(`“${unreadable}” is not a position: write it like 50 45.07 N 1 13.22 W`);
+    if (this.outline.length > 0 && !overlaps(coast, boundsOf(this.outline)))
+      throw new Mistake("the zone lies outside the coast: write each corner with its latitude first");
     const stem = name.toLowerCase().match(/[a-z0-9]+/g) ?? ["zone"];
+    // Two operators may choose one name, and must not overwrite each other.
+    this.id ??= `${stem.join("-").slice(0, 32)}-${crypto.randomUUID().slice(0, 4)}`;
     return {
-      id: this.original?.id ?? `${stem.join("-").slice(0, 32)}-${this.suffix}`,
+      id: this.id,
       name,
       polygon: this.outline.map(({ lat, lon }) => [lon, lat]),
       entry: this.entry,

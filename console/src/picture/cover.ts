@@ -1,0 +1,57 @@
+// Which water has lost its sensors. It goes by the sites' nominal ranges, since nothing else is known of their cover.
+import type { Bounds, Position, Site } from "../cluster/messages";
+import { boundsOf, contains, widthDeg, wrapLon } from "./area";
+import { deadReckon, distanceM } from "./navigation";
+
+export const isOut = ({ state }: Site) => state === "silent" || state === "quarantined";
+
+/** Water that is in the range of a site that is out, and of no working site like it. */
+export interface Loss {
+  sensor: "radar or camera" | "AIS";
+  out: Site[];
+  working: Site[];
+}
+
+/** A receiver cannot stand in for a radar, which alone sees a dark vessel. */
+export function lossesOf(sites: Site[]): Loss[] {
+  return (["radar or camera", "AIS"] as const).flatMap((sensor) => {
+    const alike = sites.filter(({ kind }) => (kind === "ais") === (sensor === "AIS"));
+    const out = alike.filter(isOut);
+    const working = alike.filter(
+      (site) => !isOut(site) && out.some((other) => distanceM(site, other) < site.range_m + other.range_m),
+    );
+    return out.length > 0 ? [{ sensor, out, working }] : [];
+  });
+}
+
+const samplesAcross = 24;
+
+/** Some places of a loss, evenly spread over a view. */
+export function placesOf({ out, working }: Loss, view: Bounds, coast: Bounds): Position[] {
+  const grid = Array.from({ length: samplesAcross ** 2 }, (_, i) => ({
+    lat: view.south + ((Math.floor(i / samplesAcross) + 0.5) / samplesAcross) * (view.north - view.south),
+    lon: wrapLon(view.west + (((i % samplesAcross) + 0.5) / samplesAcross) * widthDeg(view)),
+  }));
+  const reach = (sites: Site[], place: Position) => sites.some((site) => distanceM(site, place) <= site.range_m);
+  return grid.filter((place) => contains(coast, place) && reach(out, place) && !reach(working, place));
+}
+
+export const rangeBox = (site: Site) =>
+  boundsOf([-1, 1].map((way) => deadReckon({ ...site, ve: way, vn: way }, site.range_m)));
+
+/** Remembers its last answer, since the badge asks many times a second. */
+export class Cover {
+  private asked = "";
+  private lost: Loss["sensor"][] = [];
+
+  /** The kinds of sensor that some of a view has lost. */
+  lostIn(sites: Site[], view: Bounds, coast: Bounds): Loss["sensor"][] {
+    const asked = JSON.stringify([view, sites.length, sites.filter(isOut).map(({ id }) => id)]);
+    if (asked !== this.asked)
+      this.lost = lossesOf(sites)
+        .filter((loss) => placesOf(loss, view, coast).length > 0)
+        .map(({ sensor }) => sensor);
+    this.asked = asked;
+    return this.lost;
+  }
+}
