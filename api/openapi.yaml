@@ -445,6 +445,7 @@ paths:
       summary: For nodes alone, which use it to answer for sectors that they do not hold
       parameters:
         - {name: sector, in: path, required: true, schema: {type: string}}
+        - {name: question, in: query, schema: {type: string}}
       responses:
         "200": {description: Its form may change in any version., content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -1271,6 +1272,8 @@ components:
         lon: {type: number}
         range_m: {type: number}
         min_sigma_m: {type: number}
+        independent: {type: boolean, description: "It has a sensor of its own, and passes on no other site's tracks."}
+        tolerance: {description: How far out of line it may be., properties: {bearing_deg: {type: number}, range_m: {type: number}, position_m: {type: number}, clock_s: {type: number}}}
     Limits:
       description: >-
         What is accepted from one site for one second of its reports' own time. The rest is invalid.

@@ -2,7 +2,7 @@ package main
 
 import (
 	"encoding/json"
-	"net/http"
+	"math"
 	"net/url"
 	"strconv"
 	"time"
@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"coastpic/internal/cluster/admin"
-	"coastpic/internal/cluster/logbook"
 )
 
 func init() {
@@ -25,14 +24,21 @@ func init() {
 		Example: "  coastpic logbook --cluster cluster --who jsmith --from 2027-01-05",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			query := url.Values{"who": {who}, "kind": {kind}, "limit": {strconv.Itoa(limit)}}
+			query := url.Values{"who": {who}, "kind": {kind}}
 			for name, at := range map[string]time.Time{"from_ms": from, "to_ms": to} {
 				if !at.IsZero() {
 					query.Set(name, strconv.FormatInt(at.UnixMilli(), 10))
 				}
 			}
-			var page logbook.Page
-			if err := cluster.ask(cmd.Context(), http.MethodGet, "/v1/logbook?"+query.Encode(), nil, &page); err != nil {
+			if asJSON && !cmd.Flags().Changed("limit") {
+				limit = math.MaxInt
+			}
+			client, err := cluster.client()
+			if err != nil {
+				return err
+			}
+			page, err := client.Logbook(cmd.Context(), query, limit)
+			if err != nil {
 				return err
 			}
 			if asJSON {
@@ -48,7 +54,7 @@ func init() {
 	flags.TimeVar(&to, "to", time.Time{}, layouts, "the latest, in the same form")
 	flags.StringVar(&who, "who", "", "a holder's name, or a credential's id")
 	flags.StringVar(&kind, "kind", "", "sign-in, refusal, export or change")
-	flags.IntVar(&limit, "limit", 100, "how many of the newest to list")
+	flags.IntVar(&limit, "limit", 100, "how many of the newest to list; --json lists all unless this is given")
 	// It gains a form for programs, and nothing to measure. Off, since people read tables. Turn it on in scripts (journal/logbook.md).
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
 	root.AddCommand(command)

@@ -78,9 +78,11 @@ groups:
 
   - name: pictures are on time
     rules:
-      # A console needs only one replica, so one that is slow, or catching up, breaks no promise.
+      # A console needs only one replica, so one that is slow, or catching up, breaks no promise. The series vanishes with the last replica.
       - alert: CoastpicPicturesStopped
-        expr: min by (sector) (coastpic_final_age_seconds) > 15
+        expr: |
+          min by (sector) (coastpic_final_age_seconds) > 15
+            or (max by (sector) (present_over_time(coastpic_final_age_seconds[7d])) unless on (sector) coastpic_final_age_seconds)
         for: 10s
         labels: {severity: page}
         annotations:

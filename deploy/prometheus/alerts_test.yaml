@@ -83,3 +83,14 @@ tests:
           - {labels: '{alertname="CoastpicSiteSuspect"}', value: 1}
           - {labels: '{alertname="CoastpicSiteSilent"}', value: 2}
           - {labels: '{alertname="CoastpicFeedIncomplete"}', value: 2}
+
+  - name: every replica of one sector is lost
+    interval: 10s
+    input_series:
+      - {series: 'coastpic_final_age_seconds{instance="n1", sector="s1"}', values: 11x20}
+      - {series: 'coastpic_final_age_seconds{instance="n4", sector="s2"}', values: 11x5 stale}
+    alert_rule_test:
+      - eval_time: 90s
+        alertname: CoastpicPicturesStopped
+        exp_alerts:
+          - {exp_labels: {severity: page, sector: s2}, exp_annotations: {summary: No replica of s2 has a current picture.}}

@@ -3,11 +3,8 @@ package coast
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
-
-	"sigs.k8s.io/yaml"
 
 	"coastpic/api"
 )
@@ -51,19 +48,6 @@ type Site struct {
 	Tolerance   api.Tolerance `json:"tolerance,omitzero"`
 	// Ignored means that it has been removed or quarantined, and so has no part in the picture. No coast file says so.
 	Ignored bool `json:"-"`
-}
-
-// Parse reads a coast file, in JSON or YAML, and checks it.
-func Parse(text []byte) (Coast, error) {
-	// YAML lacks some of JSON's escapes, such as \/, so JSON is not left to it.
-	var c Coast
-	if json.Unmarshal(text, &c) == nil {
-		return c, c.check()
-	}
-	if err := yaml.Unmarshal(text, &c); err != nil {
-		return Coast{}, fmt.Errorf("the coast file is neither JSON nor YAML of the right shape: %w", err)
-	}
-	return c, c.check()
 }
 
 func (c Coast) check() error {

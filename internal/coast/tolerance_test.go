@@ -8,7 +8,7 @@ import (
 )
 
 func parseSite(fields string) (Coast, error) {
-	return Parse([]byte("bounds: {west: -1, south: -1, east: 1, north: 1}\nsites: [{id: a, " + fields + "}]"))
+	return Parse([]byte("bounds: {west: -1, south: -1, east: 1, north: 1}\nsites: [{id: a, lat: 0, lon: 0, " + fields + "}]"))
 }
 
 func TestASitesToleranceAndIndependenceOutlastAnAct(t *testing.T) {

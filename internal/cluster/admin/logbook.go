@@ -2,13 +2,38 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 
 	"coastpic/internal/cluster/logbook"
 )
+
+// Logbook returns the newest entries that a query selects, up to a limit, however many pages that takes.
+func (c *Client) Logbook(ctx context.Context, query url.Values, limit int) (all logbook.Page, err error) {
+	for {
+		var page logbook.Page
+		wanted := limit - len(all.Entries)
+		query.Set("limit", strconv.Itoa(min(wanted, logbook.MaxLimit)))
+		if err := c.Ask(ctx, http.MethodGet, "/v1/logbook?"+query.Encode(), nil, &page); err != nil {
+			return all, err
+		}
+		// A page may begin among the entries of one millisecond, so those are left to the next.
+		later := slices.IndexFunc(page.Entries, func(e logbook.Entry) bool { return e.TimeMs > page.Entries[0].TimeMs })
+		if page.Older == 0 || wanted <= logbook.MaxLimit || later < 0 {
+			page.Entries = append(page.Entries, all.Entries...)
+			return page, nil
+		}
+		query.Set("to_ms", strconv.FormatInt(page.Entries[0].TimeMs, 10))
+		all.Entries = slices.Concat(page.Entries[later:], all.Entries)
+	}
+}
 
 // PrintLogbook prints a page of the logbook.
 func PrintLogbook(out io.Writer, page logbook.Page) {

@@ -13,6 +13,8 @@ import (
 // What a PMTiles file begins with, and where its header says what kind of tile it holds.
 const (
 	chartMagic      = "PMTiles\x03"
+	chartPackingAt  = 97 // of the directories, and then of the tiles
+	lastPacking     = 2  // unknown, none and gzip
 	chartTileKindAt = 99
 	firstTileKind   = 1 // vector; then PNG, JPEG and WebP
 	lastTileKind    = 5 // AVIF
@@ -25,12 +27,19 @@ func checkChart(path string) error {
 		return fmt.Errorf(`reading the file that "chart" names: %w`, err)
 	}
 	defer file.Close()
+	return checkChartHeader(file, path)
+}
+
+func checkChartHeader(file io.ReaderAt, path string) error {
 	header := make([]byte, chartTileKindAt+1)
-	if _, err := io.ReadFull(file, header); err != nil || string(header[:len(chartMagic)]) != chartMagic {
+	if _, err := file.ReadAt(header, 0); err != nil || string(header[:len(chartMagic)]) != chartMagic {
 		return fmt.Errorf("%s is not a PMTiles file of version 3: `pmtiles convert` makes one from MBTiles", path)
 	}
 	if kind := header[chartTileKindAt]; kind < firstTileKind || kind > lastTileKind {
 		return fmt.Errorf("%s holds tiles of kind %d: consoles draw MVT, PNG, JPEG, WebP and AVIF", path, kind)
+	}
+	if max(header[chartPackingAt], header[chartPackingAt+1]) > lastPacking {
+		return fmt.Errorf("%s is packed with Brotli or Zstandard, which consoles cannot unpack: make it again with gzip", path)
 	}
 	return nil
 }
@@ -69,6 +78,10 @@ func (n *node) serveChart(w http.ResponseWriter, r *http.Request) {
 	file, info, err := n.chart.open(n.config.Chart)
 	if err != nil {
 		answer.Errorf(w, http.StatusServiceUnavailable, "node %s cannot read its chart: try another node", n.config.Name)
+		return
+	}
+	if err := checkChartHeader(file, "the chart of node "+n.config.Name); err != nil { // it may have been replaced since the start
+		answer.Errorf(w, http.StatusServiceUnavailable, "%v", err)
 		return
 	}
 	w.Header().Set("Content-Type", "application/vnd.pmtiles")

@@ -15,6 +15,10 @@ import (
 
 // followCoastFile does both, once the node has heard from every sector.
 func (n *node) followCoastFile(ctx context.Context) error {
+	if n.coastFlaw != nil {
+		n.logger.Warn("the coast file has a flaw, so no site that is new in it is added", "flaw", n.coastFlaw)
+		return nil
+	}
 	for sleep.For(ctx, 200*time.Millisecond) {
 		if n.takesReports() != nil || !n.replicas.KnowsSites() || n.addNewSites(ctx) != nil {
 			continue

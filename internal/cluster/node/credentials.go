@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -41,7 +40,7 @@ func me(w http.ResponseWriter, r *http.Request) {
 
 func (n *node) issueCredential(w http.ResponseWriter, r *http.Request) {
 	var wanted credential.Credential
-	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, credentialBytes)).Decode(&wanted)
+	err := decodeBody(w, r, credentialBytes, &wanted)
 	if err == nil {
 		err = wanted.Check()
 	}

@@ -61,6 +61,10 @@ func (n *node) found(g *guard) http.HandlerFunc {
 			answer.Errorf(w, http.StatusForbidden, "founding needs the role admin: use the administrator's token that `coastpic init` wrote for these nodes")
 			return
 		}
+		if n.coastFlaw != nil {
+			answer.Errorf(w, http.StatusConflict, "mend the coast file of %s, and restart it: %v", n.config.Name, n.coastFlaw)
+			return
+		}
 		if err := PermitFounding(n.config.DataDir); err != nil {
 			answer.Errorf(w, http.StatusServiceUnavailable, "writing to the data directory: %v", err)
 			return

@@ -81,8 +81,10 @@ func profile(w http.ResponseWriter, r *http.Request) {
 }
 
 func (n *node) expiryGauge() prometheus.Collector {
-	options := prometheus.GaugeOpts{Name: "coastpic_certificate_expiry_timestamp_seconds", Help: "When the other nodes will stop trusting this one."}
-	return prometheus.NewGaugeFunc(options, func() float64 { return float64(n.identity.Certificate().NotAfter.Unix()) })
+	options := prometheus.GaugeOpts{Name: "coastpic_certificate_expiry_timestamp_seconds", Help: "When the first of this node's certificates ends: its own, or its public one."}
+	return prometheus.NewGaugeFunc(options, func() float64 {
+		return float64(min(n.identity.Certificate().NotAfter.Unix(), n.public.Certificate().NotAfter.Unix()))
+	})
 }
 
 // suspectGauges gives this node's own view of the sites, so that a scrape waits for no other node.

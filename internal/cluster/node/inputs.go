@@ -14,6 +14,7 @@ import (
 // inputs is the content of the files that a configuration names.
 type inputs struct {
 	coastFile   coast.Coast
+	coastFlaw   error // why a new cluster would refuse the coast file
 	land        []byte
 	credentials []credential.Credential
 	authority   []byte           // PEM
@@ -28,7 +29,8 @@ func readInputs(c Config) (*inputs, error) {
 	if err != nil {
 		return nil, fmt.Errorf(`reading the file that "coast" names: %w`, err)
 	}
-	if in.coastFile, err = coast.Parse(text); err != nil {
+	in.coastFile, in.coastFlaw, err = coast.ParseStored(text)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", c.Coast, err)
 	}
 	if c.Land != "" {

@@ -1,7 +1,8 @@
 package node
 
 import (
-	"encoding/json"
+	"cmp"
+	"math"
 	"net/http"
 	"slices"
 
@@ -20,8 +21,8 @@ type PutSite struct {
 }
 
 func (n *node) putSite(w http.ResponseWriter, r *http.Request) {
-	site := api.Site{ID: r.PathValue("id")}
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, actBytes)).Decode(&site); err != nil {
+	site := api.Site{ID: r.PathValue("id"), Lat: math.NaN(), Lon: math.NaN()} // so that a place which is left out is refused
+	if err := decodeBody(w, r, actBytes, &site); err != nil {
 		answer.Errorf(w, http.StatusBadRequest, "the body is not a site as in the coast file: %v", err)
 		return
 	}
@@ -29,7 +30,7 @@ func (n *node) putSite(w http.ResponseWriter, r *http.Request) {
 		answer.Errorf(w, http.StatusBadRequest, "the body is of site %.80q, and the path names %.80q", site.ID, r.PathValue("id"))
 		return
 	}
-	if err := coast.SiteFrom(site).Check(); err != nil {
+	if err := cmp.Or(coast.SiteFrom(site).Check(), n.layout().Coast.Bounds.CheckSite(coast.SiteFrom(site))); err != nil {
 		answer.Errorf(w, http.StatusBadRequest, "site %.80q: %v", site.ID, err)
 		return
 	}

@@ -74,7 +74,7 @@ func (n *node) routes() map[string]http.HandlerFunc {
 func (n *node) handler() http.Handler {
 	mux, page := http.NewServeMux(), console.Handler(console.Options{NodeURLs: n.urls, SignIn: n.config.SignIn != nil, Chart: n.config.Chart != ""})
 	for pattern, handler := range n.routes() {
-		mux.HandleFunc(pattern, n.book.Watch(kindOf(pattern), handler))
+		mux.HandleFunc(pattern, n.book.Watch(kindOf(pattern), knownParametersOnly(pattern, handler)))
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")

@@ -24,7 +24,7 @@ const (
 func (n *node) serveHTTP(ctx context.Context, listener net.Listener, connections *connections) error {
 	server := &http.Server{
 		Handler:           chargeExchanges(n.guard().recognise(n.handler())),
-		TLSConfig:         rationHandshakes(n.public.Serving(), n.handshakeCost),
+		TLSConfig:         rationHandshakes(n.public.Serving(n.identity, n.config.url().Hostname()), n.handshakeCost),
 		ReadHeaderTimeout: headersWithin,
 		IdleTimeout:       idleFor,
 		MaxHeaderBytes:    headerBytes,

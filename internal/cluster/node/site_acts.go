@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"encoding/json"
 	"net/http"
 
 	"coastpic/api"
@@ -50,9 +49,7 @@ func (n *node) hearAll(w http.ResponseWriter, r *http.Request) bool {
 // putLimits sets the limits of the site that the path names, or else of every site.
 func (n *node) putLimits(w http.ResponseWriter, r *http.Request) {
 	asked := api.Act{Kind: api.SetLimits, SiteID: r.PathValue("id"), Limits: new(api.Limits)}
-	body := json.NewDecoder(http.MaxBytesReader(w, r.Body, actBytes))
-	body.DisallowUnknownFields() // a misspelt limit would silently be set to its default
-	if err := body.Decode(asked.Limits); err != nil {
+	if err := decodeBody(w, r, actBytes, asked.Limits); err != nil {
 		answer.Errorf(w, http.StatusBadRequest, `the body is not an object of "reports", "crowd" and "text_bytes": %v`, err)
 		return
 	}

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -53,9 +54,17 @@ func (id *Identity) Mutual(check func(*x509.Certificate) error) *tls.Config {
 	}
 }
 
-// Serving returns the TLS settings towards sites and consoles, which prove themselves with tokens.
-func (id *Identity) Serving() *tls.Config {
-	return &tls.Config{GetCertificate: id.show, MinVersion: tls.VersionTLS12, CipherSuites: olderSuites}
+// Serving returns the TLS settings towards sites and consoles, which prove themselves with tokens. Nodes and commands call
+// a node by the host of its URL. If the certificate is not for the name that is asked for, and inner's is, they are shown that.
+func (id *Identity) Serving(inner *Identity, host string) *tls.Config {
+	show := func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		name := cmp.Or(hello.ServerName, host) // a call to an IP address gives no name
+		if id != inner && id.Certificate().VerifyHostname(name) != nil && inner.Certificate().VerifyHostname(name) == nil {
+			return inner.show(hello)
+		}
+		return id.show(hello)
+	}
+	return &tls.Config{GetCertificate: show, MinVersion: tls.VersionTLS12, CipherSuites: olderSuites}
 }
 
 // olderSuites are for a site whose library stops at TLS 1.2. Go's own choice has CBC with SHA-1 as well.

@@ -24,7 +24,7 @@ func TestSitesAndConsolesGetOnlyAuthenticatedCiphers(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	server.TLS = identity.Serving()
+	server.TLS = identity.Serving(identity, "127.0.0.1")
 	server.StartTLS()
 	defer server.Close()
 	accepted := 0
@@ -42,5 +42,27 @@ func TestSitesAndConsolesGetOnlyAuthenticatedCiphers(t *testing.T) {
 	}
 	if accepted == 0 {
 		t.Error("no client of TLS 1.2 can connect")
+	}
+}
+
+func TestEachCallerIsShownTheCertificateForTheNameItAsked(t *testing.T) {
+	identityFor := func(host string) *Identity {
+		authority, err := NewAuthority(host)
+		own, issueErr := IssueNode(authority, "n1", host)
+		file := filepath.Join(t.TempDir(), "node.pem")
+		writeErr := os.WriteFile(file, slices.Concat(own.Certificate, own.Key), 0o600)
+		identity, readErr := ReadIdentity(file, file, nil)
+		if err := errors.Join(err, issueErr, writeErr, readErr); err != nil {
+			t.Fatal(err)
+		}
+		return identity
+	}
+	for host, asked := range map[string]string{"127.0.0.1": "", "n1.internal": "n1.internal"} {
+		public, inner := identityFor("watch.example"), identityFor(host)
+		for name, want := range map[string]*Identity{"watch.example": public, "other.example": public, asked: inner} {
+			if got, _ := public.Serving(inner, host).GetCertificate(&tls.ClientHelloInfo{ServerName: name}); got.Leaf != want.Certificate() {
+				t.Errorf("at %s, a call for %q is shown the certificate of %v", host, name, got.Leaf.DNSNames)
+			}
+		}
 	}
 }

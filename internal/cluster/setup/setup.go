@@ -53,7 +53,10 @@ func Write(plan Plan) (Tokens, error) {
 	if err != nil {
 		return Tokens{}, fmt.Errorf("reading the coast file: %w", err)
 	}
-	c, err := coast.Parse(coastText)
+	c, flaw, err := coast.ParseStored(coastText)
+	if flaw != nil && !plan.hasCoast(coastText) {
+		err = flaw
+	}
 	if err != nil {
 		return Tokens{}, fmt.Errorf("%s: %w", plan.CoastFile, err)
 	}
@@ -82,6 +85,14 @@ func Write(plan Plan) (Tokens, error) {
 		}
 	}
 	return tokens, nil
+}
+
+// hasCoast reports whether a node in the folder already runs with this very coast file.
+func (plan Plan) hasCoast(text []byte) bool {
+	return slices.ContainsFunc(plan.Nodes, func(m node.Member) bool {
+		stored, err := os.ReadFile(filepath.Join(plan.Dir, m.Name, "coast.json"))
+		return err == nil && slices.Equal(stored, text)
+	})
 }
 
 // configs returns each node's configuration, checked, so that a wrong plan writes nothing.

@@ -1,0 +1,79 @@
+package node
+
+import (
+	"cmp"
+	"encoding/json"
+	"maps"
+	"net/http"
+	"net/url"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+
+	"sigs.k8s.io/yaml"
+
+	"coastpic/api"
+	"coastpic/internal/cluster/answer"
+	"coastpic/internal/cluster/credential"
+)
+
+// A parameter or a field that is passed over gives an answer to another question than the one asked. So each is refused by name.
+
+// queryParameters gives the names that each route takes, by pattern.
+var queryParameters = sync.OnceValue(func() map[string][]string {
+	type parameter struct {
+		Ref      string `json:"$ref"`
+		Name, In string
+	}
+	var description struct {
+		Paths      map[string]map[string]struct{ Parameters []parameter }
+		Components struct{ Parameters map[string]parameter }
+	}
+	if err := yaml.Unmarshal([]byte(api.OpenAPI), &description); err != nil {
+		panic(err) // it is a part of the program
+	}
+	names := map[string][]string{}
+	for route, operations := range description.Paths {
+		for method, operation := range operations {
+			pattern := strings.ToUpper(method) + " " + route
+			for _, p := range operation.Parameters {
+				if p = cmp.Or(description.Components.Parameters[path.Base(p.Ref)], p); p.In == "query" {
+					names[pattern] = append(names[pattern], p.Name)
+				}
+			}
+		}
+	}
+	return names
+})
+
+// knownParametersOnly leaves a request without a good token to be refused for that.
+func knownParametersOnly(pattern string, next http.HandlerFunc) http.HandlerFunc {
+	if !strings.Contains(pattern, " /v1/") {
+		return next
+	}
+	known := queryParameters()[pattern]
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.RawQuery == "" || credential.Caller(r.Context()).ID == "" {
+			next(w, r)
+			return
+		}
+		query, err := url.ParseQuery(r.URL.RawQuery)
+		maps.DeleteFunc(query, func(name string, _ []string) bool { return slices.Contains(known, name) })
+		switch {
+		case err != nil:
+			answer.Errorf(w, http.StatusBadRequest, "the query cannot be read: %.100v", err)
+		case len(query) > 0:
+			answer.Errorf(w, http.StatusBadRequest, "%s has no parameter %.40q: it takes %s", pattern, slices.Min(slices.Collect(maps.Keys(query))), cmp.Or(strings.Join(known, ", "), "none"))
+		default:
+			next(w, r)
+		}
+	}
+}
+
+// decodeBody reads a request's JSON, and refuses any field that into lacks.
+func decodeBody(w http.ResponseWriter, r *http.Request, mostBytes int64, into any) error {
+	body := json.NewDecoder(http.MaxBytesReader(w, r.Body, mostBytes))
+	body.DisallowUnknownFields()
+	return body.Decode(into)
+}
