@@ -16,6 +16,8 @@ const (
 	// A source stays where it is unless another place is this much cheaper; the more so, the longer it has been there.
 	// But not with a vessel that lies still, since trackers wander between neighbours at their moorings.
 	loyalty, loyaltyPerS, mostEarned, stillSpeed2 = 3, 0.5, 4, 0.7 * 0.7
+	// Among so many neighbours under way the sites' own trackers pass from boat to boat, and a source that stayed would mix two.
+	fleetAbove, loyaltyInFleet = 8, 1
 	// A track that has stood alone is slow to join others: it is for theirs to come to it. Otherwise it would leave its id behind.
 	loneLoyalty = 17
 	// An MMSI is firm evidence from a receiver, and weak from a site that only passes it on.
@@ -134,13 +136,15 @@ func (c *cluster) cost(source *scene.Source, g int32) float64 {
 	}
 	squared, det := others.Misfit(source, group.Spread)
 	cost := squared + portable.Log(det) + mmsiCost(source, others, group.Known)
-	if g == source.Group {
-		cost -= loyalty
-		if others.Speed2() > stillSpeed2 {
-			cost -= min(float64(loyaltyPerS*float64(source.TenureS)), mostEarned)
-		}
+	switch {
+	case g != source.Group:
+		return cost
+	case others.Speed2() <= stillSpeed2:
+		return cost - loyalty
+	case len(c.groups) > fleetAbove && c.IsInFleet(others):
+		return cost - loyaltyInFleet
 	}
-	return cost
+	return cost - loyalty - min(float64(loyaltyPerS*float64(source.TenureS)), mostEarned)
 }
 
 // isTooVagueToJoin reports whether a broadcast would fit a group only because it fits anything. It stays where it is, unless it is new.

@@ -10,8 +10,8 @@ import (
 	"coastpic/internal/tracking/scene"
 )
 
-// A site is called overconfident from this inflation.
-const suspectInflation = 2.5
+// A site is called overconfident from this inflation. Less is only a precaution.
+const suspectInflation = 3
 
 func (r *Record) corrects() bool {
 	return r.Inflation > 0 || r.registered() || r.IsMixed() || r.isConvicted()

@@ -25,8 +25,8 @@ const (
 	cappedRatio = 6
 	// Honest sites show about this ratio: less than 1, since errors that all share cancel.
 	honestRatio = 0.7
-	// A site is inflated above the first ratio, and trusted again below the second.
-	suspectRatio, trustedRatio = 1.15, 0.95
+	// A site is inflated once it is plainly above this ratio, and trusted again below it. An exact filter reads 1.
+	suspectRatio = 1.15
 )
 
 // limitFor returns the ratio above which so many independent samples show that a site is overconfident.
@@ -55,21 +55,14 @@ func (e *examination) inflate(keep, independent float64) {
 	}
 
 	// The more wrong a site is, the less one factor describes it, so the further it is set back.
-	const distrust, relayMargin = 1.25, 0.3
+	const distrust = 1.25
 	limit := limitFor(independent)
-	if e.site.Inflation > 0 {
-		limit = trustedRatio
-	} else if e.isRelay() {
-		limit -= relayMargin - e.confusion()
+	if e.site.Inflation > 0 || e.site.Restless { // so it needs no margin for chance
+		limit = suspectRatio
 	}
 	next.Inflation, next.Floor = 0, [2]float64{}
-	if next.Spread.ratio(0) > limit+e.allowance() {
+	if next.Spread.ratio(0) > limit {
 		next.Inflation = portable.Exp(distrust * next.Spread.logInflationFor(honestRatio))
-	}
-	if next.Usual = next.Usual.after(next.Spread.ratio(0)); e.overcounts() {
-		next.Inflation = max(next.Inflation, suspectInflation)
-	}
-	if next.Inflation > 0 {
 		e.setFloor()
 	}
 }

@@ -127,6 +127,19 @@ func (s *Scene) Around(p *gaussian.Point, scale geo.Scale, eastM, northM float64
 	return s.index.Within(p, scale, eastM, northM)
 }
 
+// IsInFleet reports whether a vessel is under way among several close neighbours.
+func (s *Scene) IsInFleet(c *Consensus) bool {
+	const reachM, fewest, underWaySpeed2 = 120, 6, 1.5 * 1.5
+	if c.Speed2() < underWaySpeed2 {
+		return false
+	}
+	count := 0
+	for range s.Around(&c.Point, c.Scale, reachM, reachM) {
+		count++
+	}
+	return count >= fewest
+}
+
 // Reports reports whether a site has a current source in a group.
 func (s *Scene) Reports(g *Group, site int32) bool {
 	for _, i := range g.Members {
