@@ -121,7 +121,7 @@ func TestAShipThatHasNotSaidItsSizeIsCoveredAndABoatIsSharp(t *testing.T) {
 func TestADarkShipThatSomeRadarsSplitIsOneTrack(t *testing.T) {
 	s := newSea(t)
 	s.amongHulls(40, nil, bothEnds, wholeHull, bothEnds)
-	s.wantTracks(2)
+	s.wantVessels(2)
 	for _, source := range s.wantCovered(tanker).Sources {
 		if source.Weight == 0 {
 			t.Errorf("%+v is not fused", source)
@@ -144,7 +144,7 @@ func TestOneSensorsSecondTrackOnABoatIsNotAnotherBoat(t *testing.T) {
 		s.report(radarA, boat, boat.moved(-20, 0).called("wake"))
 		s.report(radarB, boat)
 	})
-	s.wantTracks(1)
+	s.wantVessels(1)
 }
 
 func TestAShipIsOneTrackWhileOnlySomeReceiversHaveItsSize(t *testing.T) {
@@ -223,7 +223,7 @@ func TestAnAnchoredShipThatEveryRadarSplitsIsOneTrack(t *testing.T) {
 	s, anchored := newSea(t), ship{}
 	ends := []ship{anchored.moved(-90, 0).called("stern"), anchored.moved(90, 0).called("bow")}
 	s.amongHulls(30, []ship{anchored.broadcast(bridgeAft)}, ends, ends, ends)
-	s.wantTracks(2)
+	s.wantVessels(2)
 }
 
 func TestATransponderWithoutAnMMSIIsNotTheShipBesideIt(t *testing.T) {
@@ -256,7 +256,7 @@ func TestTwoTracksAreOneHullIfAnotherRadarHasOneBetweenThem(t *testing.T) {
 			s.report(radarB, both...)
 			s.report([]string{"c"}, tanker.moved(thirdM, 0))
 		})
-		if shown := slices.DeleteFunc(s.tracks, func(t api.Track) bool { return t.MMSI != 0 }); len(shown) != tracks-1 {
+		if shown := slices.DeleteFunc(s.tracks, func(t api.Track) bool { return t.MMSI != 0 || t.PartOf != "" }); len(shown) != tracks-1 {
 			t.Errorf("with the third %v m from the first, %d are shown", thirdM, len(shown))
 		}
 	}
@@ -274,14 +274,14 @@ func TestAnAnchoredShipWhoseCompassIsOutIsOneTrack(t *testing.T) {
 	s, heard, echo := newSea(t), ship{}.broadcast(bridgeAft), []ship{{}}
 	heard.heading = api.Some(0.0)
 	s.amongHulls(30, []ship{heard}, echo, echo, echo)
-	s.wantTracks(2)
+	s.wantVessels(2)
 }
 
 func TestAStillShipLiesAlongItsEchoesWhateverCourseTheirNoiseGivesIt(t *testing.T) {
 	s, still := newSea(t), ship{vn: 0.9, sigmaMps: 2}
 	ends := []ship{still.moved(-70, 0).called("stern"), still.moved(70, 0).called("bow")}
 	s.amongHulls(30, nil, ends, []ship{still}, []ship{still})
-	s.wantTracks(2)
+	s.wantVessels(2)
 	if cov := s.wantCovered(still).Cov; cov[gaussian.EE] < 2*cov[gaussian.NN] {
 		t.Errorf("its covariance is %.0f", cov)
 	}

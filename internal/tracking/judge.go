@@ -12,6 +12,7 @@ import (
 type verdict struct {
 	existence        float64
 	shown, everShown bool
+	wholeID          ID      // of the vessel that it is listed as a part of, or 0
 	mostFeeds        float64 // that have reported it at once, fading slowly
 	silence          float64 // the number of unrelated feeds that would be expected to see it, and do not
 }

@@ -1,0 +1,99 @@
+package tracking
+
+import (
+	"math"
+
+	"coastpic/internal/tracking/scene"
+)
+
+// Among hulls, a craft beside a ship gives much the same reports as one end of that ship. To hide every such group loses one dark
+// vessel in ten in a busy strait, and to show each as a vessel doubles the ships. So a group in doubt is listed as a part: it has
+// a track and an id of its own, and part_of names the whole that it may belong to. See journal/parts.md.
+
+// listedPart is a group, its whole, and the host that it had, or none.
+type listedPart struct{ group, whole, host int32 }
+
+// listParts finds the parts, and shows them. They are no guests until nameWholes, so that they get ids as other vessels do.
+func listParts(vessels []vessel, s *scene.Scene, now *moment) (parts []listedPart) {
+	if now.known.solidity.suspected() == 0 {
+		return nil
+	}
+	for g := range int32(len(vessels)) {
+		// A whole that has no id yet takes its guest's, as when a dark ship begins to broadcast.
+		if whole := possibleWholeOf(g, vessels, s, now); whole != none && vessels[whole].shown && vessels[whole].id != 0 {
+			parts = append(parts, listedPart{g, whole, vessels[g].host})
+		}
+	}
+	for _, p := range parts {
+		v := &vessels[p.group]
+		if v.shown, v.host = true, none; v.piece { // the whole is now drawn without it, and may lie off its centre
+			const beyondItsHull = 0.25
+			vessels[p.whole].widenEnd(towards(&s.Groups[p.group], &s.Groups[p.whole], beyondItsHull*v.asPiece.chance()))
+		}
+	}
+	return parts
+}
+
+// nameWholes gives each part the id of its whole, and its host back.
+func nameWholes(parts []listedPart, vessels []vessel) {
+	for g := range vessels {
+		vessels[g].wholeID = 0
+	}
+	for _, p := range parts {
+		vessels[p.group].wholeID, vessels[p.group].host = vessels[p.whole].id, p.host
+	}
+}
+
+// possibleWholeOf returns the vessel that a group is to be listed as a part of, or none.
+func possibleWholeOf(g int32, vessels []vessel, s *scene.Scene, now *moment) int32 {
+	switch v, group := &vessels[g], &s.Groups[g]; {
+	case group.Voices == 0, group.MMSI != 0, group.Passed != 0, v.own.mergedMs == now.TimeMs:
+		return none
+	case v.shown && v.asEnd.ownOdds < 0 && !v.inDistress():
+		// One radar alone gives the same reports of a ship and of two boats in line.
+		if whole, _ := wholeOf(g, vessels, s, true, now.TimeMs); whole != none && vessels[whole].feeds >= corroborated {
+			return whole
+		}
+		return none
+	case v.shown, !v.isWorthListing(group):
+		return none
+	case v.host != none:
+		return v.host
+	}
+	return nearestShown(g, vessels, s) // radars that do not see it may only fail to tell it from that one
+}
+
+// isWorthListing reports whether a hidden group may be a vessel. One that is listed is held to less, so that it does not come and go.
+func (v *vessel) isWorthListing(g *scene.Group) bool {
+	worst, leastExistence, plainlyAPiece := scene.Current, 0.01, -4.0
+	if v.wholeID != 0 {
+		worst, leastExistence, plainlyAPiece = scene.Missed, 0.005, -5
+	}
+	drifted := v.parent != none && v.strayS == 0 // it is then one feed's wrong idea of its parent, wherever it lies
+	switch {
+	case g.Standing > worst, v.existence < leastExistence, v.disputed():
+		return false
+	case v.host == none: // the silence of other radars is then all that is against it, and most such groups are clutter
+		return v.existence >= 5*leastExistence
+	case v.piece:
+		return v.asPiece.ownOdds >= plainlyAPiece && (!drifted || v.host == v.parent)
+	}
+	return !drifted
+}
+
+// standsAlone reports whether a vessel would be shown even if no parts were listed. Only such teach anything of the coast.
+func (v *vessel) standsAlone() bool {
+	return v.shown && (v.wholeID == 0 || v.host == none && v.existence >= hideBelow)
+}
+
+// nearestShown returns the shown vessel that is nearest to a group, within a ship's length, or none.
+func nearestShown(g int32, vessels []vessel, s *scene.Scene) int32 {
+	const reachM = 300
+	group, nearest, leastM2 := &s.Groups[g], int32(none), math.Inf(1)
+	for h := range s.Around(&group.Point, group.Scale, reachM, reachM) {
+		if apartM2 := group.From(&s.Groups[h].Point, group.Scale).LengthM2(); vessels[h].shown && apartM2 < leastM2 {
+			nearest, leastM2 = h, apartM2
+		}
+	}
+	return nearest
+}
