@@ -46,7 +46,7 @@ func (s *site) lagging() float64 {
 	corrections := u.corrections / u.tracks
 	filtering := max(s.surprise.filtering(), s.slippage.distrust) // the first goes only by tracks with no MMSI
 	shown := max(u.slipping()*ramp(corrections, smooth, smoother), filtering*ramp(corrections, deaf, deafer))
-	return shown * ramp(float64(u.scans), youngScans, 2*youngScans)
+	return shown * s.multiplying() * ramp(float64(u.scans), youngScans, 2*youngScans)
 }
 
 // compareWithLagging holds a site's tracks against the sharpest track of each of their vessels whose site lags.

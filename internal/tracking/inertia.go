@@ -182,7 +182,7 @@ func (t *strand) noteStiffness(to *Reading, seconds float64) {
 
 // suspicions is what is held against a strand from outside. Its shares are from 0 to 1.
 type suspicions struct {
-	distrust, probation, filtering float64 // of its site
+	distrust, probation, filtering, multiplying float64 // of its site
 	// echoed means that another site claims about as much of its vessel, as all in a loop do. A cautious tracker is smooth too, but alone.
 	echoed bool
 	// hasKin means that another site's track of its vessel has much the same errors, as in a loop. Honest filters err each on its own, however stiff.
@@ -193,12 +193,13 @@ type suspicions struct {
 }
 
 // deafInertiaS returns the inertia of a strand that is some share deaf.
-func (t *strand) deafInertiaS(deafness float64, echoed bool) float64 {
+func (t *strand) deafInertiaS(deafness float64, held suspicions) float64 {
 	const aloneM = 1.5
-	if echoed {
-		return deafness * t.inertiaS(poorM, fixM)
+	inertiaS := t.inertiaS(ordinaryM, aloneM)
+	if held.echoed {
+		inertiaS = max(t.inertiaS(poorM, aloneM), held.multiplying*t.inertiaS(poorM, fixM))
 	}
-	return deafness * t.inertiaS(ordinaryM, aloneM)
+	return deafness * inertiaS
 }
 
 // unseenLagM2 returns the variance of the lag that a strand can have without any slip that shows.
@@ -208,7 +209,7 @@ func (t *strand) unseenLagM2(held suspicions) float64 {
 		return 0
 	}
 	lagM := unseenMps * ramp(float64(t.claims.gain), 3, 1) * t.inertiaS(ordinaryM, 1)
-	return float64(lagM*lagM) + float64(wanderM2PerS*t.deafInertiaS(max(held.probation, t.deafness()), held.echoed))
+	return float64(lagM*lagM) + float64(wanderM2PerS*t.deafInertiaS(max(held.probation, t.deafness()), held))
 }
 
 // ownLagM2 returns the variance by which a strand may be behind its vessel.
@@ -216,7 +217,7 @@ func (t *strand) ownLagM2(held suspicions, witnessedLagM2 func() float64) float6
 	const longestM = 3000
 	lagM2 := t.sharpLagM2(held)
 	if held.echoed && !held.listens {
-		slowM2 := held.sluggishness.lagM2(t, max(held.filtering, held.distrust))
+		slowM2 := held.multiplying * held.sluggishness.lagM2(t, max(held.filtering, held.distrust))
 		if slowM2 > lagM2 && t.mayRestOnFixes(held) {
 			slowM2 = min(slowM2, witnessedLagM2())
 		}
@@ -248,9 +249,9 @@ func (t *strand) sharpLagM2(held suspicions) float64 {
 	if t.report.claimedM2() >= 4*fixM*fixM {
 		return 0
 	}
-	inertiaS := t.deafInertiaS(t.deafness(), held.echoed)
+	inertiaS := t.deafInertiaS(t.deafness(), held)
 	if held.echoed && !held.listens && t.slip.hasMoved() {
-		own := t.deafInertiaS(ramp(t.slip.ratio(t.report, 0), honestSlip, plainSlip), true)
+		own := t.deafInertiaS(ramp(t.slip.ratio(t.report, 0), honestSlip, plainSlip), held)
 		inertiaS = max(inertiaS, own, held.distrust*t.inertiaS(poorM, 2*fixM))
 	}
 	slips := inertiaS / max(1, min(slipS, float64(t.timeMs-t.sinceMs)/2000))

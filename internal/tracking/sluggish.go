@@ -11,8 +11,8 @@ import "coastpic/internal/tracking/gaussian"
 
 // sluggishness is a site's pooled corrections and slips. Each is a share of what an honest filter's may be.
 type sluggishness struct {
-	tracks, corrections, slips float64 // the last two are sums over the first
-	scans                      int32   // up to provenInScans
+	tracks, corrections, slips, residuals float64 // the rest are sums over the first
+	scans                                 int32   // up to provenInScans
 }
 
 // So many of a scan's tracks are enough to go by.
@@ -33,13 +33,14 @@ func (t *strand) corrections() float64 {
 }
 
 func (u *sluggishness) addTrack(t *strand) {
-	const mostCorrections, mostSlips = 2, 4 // since a track may have changed vessels
+	const mostCorrections, mostSlips, mostResidual = 2, 4, 0.15 // since a track may have changed vessels
 	if t.report.growthM2() <= 0 || t.isUncorrected() {
 		return
 	}
 	corrections, slips := t.corrections(), t.slip.ratio(t.report, 1)
 	if corrections >= 0 && slips >= 0 {
 		u.tracks, u.corrections, u.slips = u.tracks+1, u.corrections+min(corrections, mostCorrections), u.slips+min(slips, mostSlips)
+		u.residuals += float64(mostResidual * ramp(length2(t.slip.residualMps)/(t.report.Cov[gaussian.UU]+t.report.Cov[gaussian.VV]), 0, mostResidual))
 	}
 }
 
@@ -49,7 +50,23 @@ func (u *sluggishness) add(now sluggishness) {
 	if now.tracks > 0 {
 		u.tracks, u.corrections = float64(keep*u.tracks)+now.tracks, float64(keep*u.corrections)+now.corrections
 		u.slips, u.scans = float64(keep*u.slips)+now.slips, min(u.scans+1, provenInScans)
+		u.residuals = float64(keep*u.residuals) + now.residuals
 	}
+}
+
+// multiplying returns how far, from 0 to 1, a site's smoothness may be that of a loop which multiplies. Its residual takes some seconds
+// to add up, so a new site's single corrections stand in for that.
+func (s *site) multiplying() float64 {
+	// An honest relay's residual stays under this, which falls with its corrections (journal/honest-relays.md).
+	const ofCorrections, leastResidual, mostResidual = 0.1, 0.002, 0.025
+	u := &s.sluggishness
+	if u.tracks == 0 {
+		return 1
+	}
+	young := ramp(float64(u.scans), provenInScans, provenInScans/2) * ramp(s.surprise.filtered.count/max(1, s.surprise.all.count), 0.6, 0.4)
+	corrections := u.corrections / u.tracks
+	honest := max(leastResidual, min(mostResidual, ofCorrections*corrections*corrections))
+	return max(s.slippage.distrust, s.surprise.blending()*max(young, ramp(u.residuals/u.tracks, honest, 2*honest)))
 }
 
 // A site is lively from this share of an honest filter's corrections.

@@ -20,6 +20,8 @@ type surprise struct {
 	// accord sums the cosines between the corrections of position and of velocity. Any filter's go together, whatever covariance it states.
 	// So do those of a broadcast in a turn, which is left out.
 	accord float64
+	// aligned counts the corrections whose velocity goes just the way that the covariance says, by whatever amount.
+	aligned float64
 	// factor is by how much the site is taken to understate, or 0. It fades slowly, as a floor does.
 	factor float64
 }
@@ -43,21 +45,39 @@ func (s *surprise) add(from, to *Reading, d gaussian.Vector, seconds float64) {
 	if size := math.Sqrt(d.LengthM2() * (gaussian.Vector{E: d.U, N: d.V}).LengthM2()); size > 0 && size < math.Inf(1) && s.all.count > counted && to.MMSI == 0 {
 		s.accord += (float64(d.E*d.U) + float64(d.N*d.V)) / size
 	}
+	if s.all.count > counted && isAligned(d, after) {
+		s.aligned++
+	}
 	precision := after.Position().Inverse()
-	if expected := precision.TraceWith(before.Position()) - axes; expected > 0 && expected < unsettled && isKalmans(d, after, precision) {
+	if expected := precision.TraceWith(before.Position()) - axes; expected > 0 && expected < unsettled && isKalmans(d, after) {
 		s.filtered.add(precision.Quadratic(d.E, d.N), expected)
 	}
 }
 
 // isKalmans reports whether a correction of position has brought the one of velocity that a covariance says goes with it.
-func isKalmans(d gaussian.Vector, cov *gaussian.Matrix, precision gaussian.Plane) bool {
+func isKalmans(d gaussian.Vector, cov *gaussian.Matrix) bool {
 	const mismatch = 0.1
-	east, north := precision.Times(d.E, d.N)
-	beyond := gaussian.Vector{
+	return residualOf(d, cov).LengthM2() < mismatch*gaussian.Vector{E: d.U, N: d.V}.LengthM2()
+}
+
+func isAligned(d gaussian.Vector, cov *gaussian.Matrix) bool {
+	const radians = 0.03
+	residual := residualOf(d, cov)
+	return math.Abs(float64(residual.E*d.V)-float64(residual.N*d.U)) < radians*gaussian.Vector{E: d.U, N: d.V}.LengthM2()
+}
+
+// blending returns how surely, from 0 to 1, a site's tracks may be made of several. One filter's corrections are aligned, and stay
+// so in a copy that is carried on in time. A blend of two tracks moves position and velocity each its own way.
+func (s *surprise) blending() float64 { return ramp(s.aligned/(s.all.count+1), 0.75, 0.6) }
+
+// residualOf returns, as east and north, what a correction does to the velocity beyond Pᵥₚ Pₚₚ⁻¹ times what it does to the position.
+// A Kalman filter of positions leaves none, whatever its vessel does and however cautious it is.
+func residualOf(d gaussian.Vector, cov *gaussian.Matrix) gaussian.Vector {
+	east, north := cov.Position().Inverse().Times(d.E, d.N)
+	return gaussian.Vector{
 		E: d.U - float64(cov[gaussian.EU]*east) - float64(cov[gaussian.NU]*north),
 		N: d.V - float64(cov[gaussian.EV]*east) - float64(cov[gaussian.NV]*north),
 	}
-	return beyond.LengthM2() < mismatch*gaussian.Vector{E: d.U, N: d.V}.LengthM2()
 }
 
 // add counts a correction. An echo may be another vessel's, so a large one counts for less, and a wild one not at all. The slip sees those.
@@ -115,7 +135,7 @@ func (s *surprise) judge() {
 		s.factor = 0
 	}
 	keep := min(longest, pooled/max(pooled, s.all.count))
-	s.accord = float64(keep * s.accord)
+	s.accord, s.aligned = float64(keep*s.accord), float64(keep*s.aligned)
 	s.all.fade(keep)
 	s.filtered.fade(keep)
 }
