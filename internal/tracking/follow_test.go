@@ -3,8 +3,6 @@ package tracking_test
 import (
 	"slices"
 	"testing"
-
-	"coastpic/internal/known"
 )
 
 var slowRing, fastRing = loop{ships: 8, power: 1, delayS: 5, noise: 0.15, sigmaM: 50}, loop{ships: 8, power: 1, delayS: 1, noise: 0.05, sigmaM: 15}
@@ -36,11 +34,11 @@ func TestARingIsNotBelievedThroughAFilterThatAddsMoreNoiseThanItStates(t *testin
 	}
 }
 
-func TestARingIsNotBelievedThroughARadarThatHasJustBegunToFollowIt(t *testing.T) {
-	known.Bug(t, "T-44")
+// Until its ships turn, it gives the reports of an honest radar. So the ellipse may miss, and the track must say not to rely on that.
+func TestARadarThatHasJustBegunToFollowARingIsNoWitness(t *testing.T) {
 	l := fastRing
 	l.ships = 3
-	if h := (fourthSite{honestUntilS: 60, addsM: 15, sigmaM: 15, noise: 0.15}).watchBeside(t, l); !h.keepsPromiseFive() {
+	if h := (fourthSite{honestUntilS: 60, addsM: 15, sigmaM: 15, noise: 0.15}).watchBeside(t, l); h.unbounded > 0 || h.unwarned > 0 {
 		t.Errorf("%+v", h)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -102,6 +103,47 @@ func TestHonestRelaysAreNotTakenForALoopThatMultiplies(t *testing.T) {
 				t.Errorf("%+v: %+v", l, audit)
 			}
 		}
+	}
+}
+
+func TestHonestRelaysAreShownAsSharplyAsTheyClaim(t *testing.T) {
+	for _, l := range []loop{
+		{members: 2, power: 0.5, delayS: 1, sigmaM: 10},
+		{members: 3, power: 0.7, delayS: 1, sigmaM: 40},
+		{members: 3, power: 0.3, delayS: 4, sigmaM: 10},
+		{members: 4, power: 0.2, delayS: 2, sigmaM: 20, mesh: true},
+		{members: 4, power: 0.25, delayS: 1, sigmaM: 8, mesh: true, feedsBack: true},
+	} {
+		l.radars, l.ships, l.noise, l.filtered, l.intersects, l.fromS = l.members, 12, 0.15, true, true, -50
+		y := newVoyage(newSea(t), l, 3)
+		y.watch(10)
+		if h, claimedM := y.watch(90), math.Sqrt(y.said[100][0][0].pp); !h.keepsPromiseFive() || h.sigmaM > 1.3*claimedM {
+			t.Errorf("%+v claim %.1f m: %+v", l, claimedM, h)
+		}
+	}
+}
+
+// A real radar's errors last, so its tracker allows for far more noise than its echoes have, and is far smoother than it states.
+func TestACautiousFilterAndItsCopyAreNotTakenForALoop(t *testing.T) {
+	y := newVoyage(newSea(t), loop{ships: 6}, 1)
+	tracks := slices.Clone(y.truth)
+	y.also = func() {
+		for k := range tracks {
+			tracks[k] = tracks[k].after(1, 0.15)
+		}
+		y.say(y.number("copy"), tracks)
+		for k, echo := range y.truth {
+			echo.x, echo.pp, echo.vv = [2]float64{echo.x[0] + 3*y.random.NormFloat64(), echo.x[1] + 3*y.random.NormFloat64()}, 100, 1e6
+			tracks[k] = tracks[k].times(echo, 1)
+		}
+		y.say(y.number("a"), tracks)
+	}
+	for k := range tracks {
+		tracks[k].pp, tracks[k].vv = 25, 1
+	}
+	y.watch(10)
+	if h := y.watch(120); !h.keepsPromiseFive() || h.sigmaM > 1.3*math.Sqrt(tracks[0].pp) {
+		t.Errorf("it claims %.1f m: %+v", math.Sqrt(tracks[0].pp), h)
 	}
 }
 
@@ -373,7 +415,11 @@ func (b belief) report(label int, mmsi uint32) api.Report {
 }
 
 // honesty is how revision 0 stood to the truth over some seconds.
-type honesty struct{ anees, inside, sigmaM, errorM, tracksPerShip float64 }
+type honesty struct {
+	anees, inside, sigmaM, errorM, tracksPerShip float64
+	// These count the ships that were outside their bounds, and those outside the ellipse of a track that was not `unchecked`.
+	unbounded, unwarned int
+}
 
 func (h honesty) keepsPromiseFive() bool { return h.anees <= 1 && h.inside >= 0.985 }
 
@@ -387,11 +433,16 @@ func (y *voyage) watch(seconds int) (h honesty) {
 			squared := squaredSigmasOff(track, where, 0)
 			if count++; squared <= 9.21 {
 				h.inside++
+			} else if track.Flags&api.Unchecked == 0 {
+				h.unwarned++
+			}
+			if y.offM(track, where) > track.BoundM {
+				h.unbounded++
 			}
 			h.anees, h.sigmaM, h.errorM = h.anees+squared/2, h.sigmaM+sigmaM(track), h.errorM+y.offM(track, where)
 		}
 	}
-	return honesty{h.anees / count, h.inside / count, h.sigmaM / count, h.errorM / count, count / float64(seconds*y.ships)}
+	return honesty{h.anees / count, h.inside / count, h.sigmaM / count, h.errorM / count, count / float64(seconds*y.ships), h.unbounded, h.unwarned}
 }
 
 // Three honest radars follow ships that hold their courses, each with a Kalman filter of its own that allows for next to no manoeuvre.

@@ -22,8 +22,6 @@ type Step struct {
 	final  *Memory // that its batches follow
 	now    *moment
 	shown  []listing // in order of id
-	// fewness is the share that its tracks get of the margin for bad luck.
-	fewness float64
 	// scans are the moment's batches, by site.
 	scans func() []openScans
 	// holders and departures are by site.
@@ -91,7 +89,6 @@ func newStep(memory, final *Memory, places []int32, s *scene.Scene, now *moment)
 			step.shown[ranks[first+k]] = listing{s.Groups[g].Point, &memory.vessels[places[g]], members[start:]}
 		}
 	})
-	step.fewness = fewnessOf(step.shown, now.TimeMs)
 	return step
 }
 

@@ -128,8 +128,8 @@ func (s *surprise) listens() bool { return s.isFilters() && s.filtered.seen > 3*
 func (s *surprise) judge() {
 	const pooled, longest, fading, least = 300, 0.997, 0.99, 1.05
 	s.factor = max(s.all.factor(), 1+float64(fading*(s.factor-1)))
-	if s.isFilters() {
-		s.factor = max(s.factor, s.filtered.factor())
+	if s.isFilters() { // a blend's covariance does not fall by its corrections
+		s.factor = max(s.factor, 1+float64((1-s.blending())*(s.filtered.factor()-1)))
 	}
 	if s.factor < least {
 		s.factor = 0

@@ -15,6 +15,8 @@ type latest struct {
 	fromMs           int64 // it rests on what has been measured since then
 }
 
+func (c *latest) speed2() float64 { return gaussian.Vector{E: c.ve, N: c.vn}.LengthM2() }
+
 func latestOf(g *scene.Group, s *scene.Scene, nowMs int64) latest {
 	const freshMs = 1500
 	newestMs := int32(dormantMs)
@@ -75,7 +77,7 @@ func (v *vessel) lagInTurns() gaussian.Plane {
 		return gaussian.Plane{}
 	}
 	// A tracker cuts the corners, and so understates the speed in a turn.
-	fastness := min(1, (gaussian.Vector{E: v.latest.ve, N: v.latest.vn}.LengthM2()+v.swing().LengthM2())/(fastMps*fastMps))
+	fastness := min(1, (v.latest.speed2()+v.swing().LengthM2())/(fastMps*fastMps))
 	return gaussian.Round(fastness * fastness * fastness * lagS * lagS * v.swing().LengthM2())
 }
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 	"coastpic/internal/tracking/geo"
 )
 
@@ -49,11 +48,19 @@ func TestARadarWhoseRangeGoesWrongInAnOutageIsDoubtedFromItsFirstScan(t *testing
 	}
 }
 
-func TestABroadcastThatTurnsFalseInALongOutageIsDoubtedFromItsFirstFix(t *testing.T) {
-	known.Bug(t, "T-50")
+// 300 m aside after two minutes is also an honest turn of 14 degrees, so all that can be said is that nothing bears it out.
+func TestABroadcastThatTurnsFalseInALongOutageIsNotVouchedFor(t *testing.T) {
 	s, v := newSea(t), ship{ve: 10, sigma: 4, mmsi: mmsi1}
-	s.steadily(30, receiver, v)
+	s.run(60, func() {
+		s.report(receiver, v)
+		s.report(radarA, ship{ve: 10})
+	})
+	s.wantVouched(v, 2, false)
 	s.run(120, nil)
-	s.steadily(5, receiver, v.movedNorth(300))
-	s.wantInsideSomeTrack(v)
+	for range 30 {
+		s.steadily(1, receiver, v.movedNorth(300))
+		if track := s.wantVouched(v.movedNorth(300), 1, true); track.Flags&api.Unconfirmed == 0 {
+			t.Fatalf("in second %d the track is %+v", s.nowS-1, track)
+		}
+	}
 }

@@ -15,7 +15,7 @@ import (
 
 // widenForUnmeasuredHull adds to a fused covariance what the reports cannot show of a hull, by the weight that its echoes have.
 // It returns the extent: the part of that which some point of the hull does not need.
-func (m *moment) widenForUnmeasuredHull(cov *gaussian.Matrix, v *vessel, echoes, fewness float64) (extent gaussian.Plane) {
+func (m *moment) widenForUnmeasuredHull(cov *gaussian.Matrix, v *vessel, echoes float64) (extent gaussian.Plane) {
 	const wanderS = 60 // an echo that wanders along the hull passes for speed
 	solidity := &m.known.solidity
 	share := solidity.assumed()
@@ -24,11 +24,8 @@ func (m *moment) widenForUnmeasuredHull(cov *gaussian.Matrix, v *vessel, echoes,
 		return extent
 	}
 	suspected := solidity.suspected()
-	if v.gauged { // a few vessels may give no sign of their hulls
-		suspected = max(suspected, fewness*solidity.unrefuted())
-	}
 	anywhere := gaussian.Plane{}.Plus(share*echoes, v.trustedAxis(cov.Speed()).AnyUpTo(v.longestUnseenM(cov.Position(), suspected)))
-	const lasting = 0.35                // among hulls errors have long tails and last for minutes, so one vessel's can be a few percent of a small coast's
+	const lasting = 0.2                 // among hulls errors have long tails and last for minutes, so one vessel's can be a few percent of a small coast's
 	if !v.gauged || !v.hull.IsKnown() { // its echoes would not show one
 		suspected = max(suspected, share*echoes*v.longestM()/hull.LongestM)
 	}
@@ -62,7 +59,7 @@ func (v *vessel) shareOnHull() float64 {
 // trustedAxis returns the hull's axis, unless that is only a course, and the velocity is too vague to give one.
 func (v *vessel) trustedAxis(speed gaussian.Plane) hull.Axis {
 	const sigmas = 2
-	if !v.gauged && (gaussian.Vector{E: v.latest.ve, N: v.latest.vn}).LengthM2() < sigmas*sigmas*(speed.EE+speed.NN)/2 {
+	if !v.gauged && v.latest.speed2() < sigmas*sigmas*(speed.EE+speed.NN)/2 {
 		return hull.Axis{}
 	}
 	return v.hull.Axis

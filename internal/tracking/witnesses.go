@@ -1,9 +1,7 @@
 package tracking
 
 import (
-	"math"
-
-	"coastpic/api"
+	"coastpic/internal/coast"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
 	"coastpic/internal/tracking/integrity"
@@ -53,7 +51,10 @@ func (m *moment) sighting(e *estimate, t *strand, site int32, broadcast bool, v 
 	if !broadcast {
 		cov = cov.Plus(1, m.echoOf(v))
 	}
-	return integrity.Sighting{Site: site, Place: e.Point, Scale: e.scale, E: d.E, N: d.N, Cov: cov.Plus(1, e.onHull), Named: t.report.MMSI != 0}
+	return integrity.Sighting{
+		Site: site, Place: e.Point, Scale: e.scale, E: d.E, N: d.N, Cov: cov.Plus(1, e.onHull),
+		Named: t.report.MMSI != 0, Noisy: t.report.growthM2() > 0, Relayed: t.report.MMSI == 0 && m.Sites[site].Kind == coast.AIS,
+	}
 }
 
 // alignmentAfter returns a site's alignment, with a sample of its tracks held against their sharpest witnesses.
@@ -93,14 +94,11 @@ func (m *moment) sharpestWitness(own *scene.Source, s *scene.Scene) (sharpest *s
 	return sharpest
 }
 
-// vouchFor gives a track, which lies at some way from the origin of the sightings, its witnesses and its bound.
-// The audit finds faults that they do not, so the bound also holds the track's own covariance.
-func (p *painter) vouchFor(track *api.Track, way gaussian.Vector) {
+// verdictAt returns what the sightings vouch for, of a track that lies at some way from their origin.
+func (p *painter) verdictAt(way gaussian.Vector) integrity.Verdict {
 	for k := range p.sightings {
 		p.sightings[k].E -= way.E
 		p.sightings[k].N -= way.N
 	}
-	verdict := p.judge.Verdict(p.now.monitor, p.sightings)
-	track.Witnesses, track.BoundM = verdict.Witnesses, math.Ceil(max(verdict.BoundM, integrity.Radius(0, 0, (*gaussian.Matrix)(&track.Cov).Position())))
-	track.Flags |= flagIf(api.Unchecked, verdict.Unchecked)
+	return p.judge.Verdict(p.now.monitor, p.sightings)
 }

@@ -39,6 +39,10 @@ type Sighting struct {
 	Cov   gaussian.Plane // as claimed, with the hull that is known
 	// Named means that it bears an MMSI, and so may rest on the vessel's transponder.
 	Named bool
+	// Noisy means that its velocity is a filter's estimate, which no other filter would match exactly.
+	Noisy bool
+	// Relayed means that its site cannot have sensed it, as a receiver cannot a vessel with no MMSI.
+	Relayed bool
 	// Fused means that the track rests on it. One that has been set aside bears nothing out, but may yet be the right one.
 	Fused bool
 }
@@ -61,9 +65,11 @@ func (m *Monitor) SetApart(a, b int) {
 	}
 }
 
-// Apart reports whether no one fault can spoil both of two sightings.
+// Apart reports whether no one fault can spoil both of two sightings. Sites that differ on most vessels may still both pass on
+// one track of this one, and a copy keeps its original's velocity.
 func (m *Monitor) Apart(a, b *Sighting) bool {
-	return (!a.Named || !b.Named) && m.SitesApart(a.Site, b.Site)
+	copies := a.Place.Ve == b.Place.Ve && a.Place.Vn == b.Place.Vn && a.Noisy && b.Noisy
+	return (!a.Named || !b.Named) && !copies && !a.Relayed && !b.Relayed && m.SitesApart(a.Site, b.Site)
 }
 
 // SitesApart reports whether two sites share no input.
