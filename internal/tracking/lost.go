@@ -28,13 +28,10 @@ func (p *painter) widenForLosing(cov *gaussian.Matrix, v *vessel, weights []floa
 	return ifLost
 }
 
-// Up to the first speed a vessel may be a ship, and from the second it is surely a small craft, which turns hard.
-const shipMps, craftMps = 12, 18
-
 // turnOfFastCraft returns what to allow for a hard turn since a fast craft's reports were made. A tracker that cuts its corners
 // takes it for a slow one, and so gets the weight. The fastest source tells what it can do.
 func (p *painter) turnOfFastCraft(weights []float64) gaussian.Plane {
-	const sigmas = 2
+	const shipMps, craftMps, sigmas = 12, 18, 2
 	const turnPerS, widestTurn = 0.2, 1.5 // in radians
 	var topMps, ageS float64
 	for k := range p.inputs {
@@ -54,12 +51,12 @@ func (p *painter) turnOfFastCraft(weights []float64) gaussian.Plane {
 // Either one feed has it and its existence is in doubt, or it is old and its velocity is still vague in every direction, so that it gets few echoes.
 func (v *vessel) chanceLost(speed gaussian.Plane, sensors float64, timeMs int64) float64 {
 	const usualMps, starvedMps, youngMs, oldMs = 2, 3, 15_000, 40_000
-	const sure, doubtful = 0.85, 0.6
+	const certain, questioned, sure, doubtful = 0.998, 0.97, 0.85, 0.6
 	sharpest2 := 2 * speed.Det() / (speed.EE + speed.NN) // the harmonic mean of its variances, since a camera is always vague along its bearing
 	age := ramp(float64(timeMs-v.foundedMs), youngMs, oldMs)
 	chance := sensors * age * age * ramp(sharpest2, usualMps*usualMps, starvedMps*starvedMps)
 	if v.feeds < corroborated {
 		return max(chance, ramp(v.existence, sure, doubtful))
 	}
-	return chance * ramp(math.Sqrt(v.latest.speed2()), shipMps, craftMps) // several trackers lose only a fast craft together
+	return chance * ramp(v.existence, certain, questioned) // the feeds may all be relays, while sites that should see it do not
 }

@@ -32,9 +32,15 @@ func (p *painter) misassociation(v *vessel, weights []float64, mean gaussian.Vec
 	return spread
 }
 
-// Intersection leaves several witnesses some room, since their errors partly cancel. One has none: were it exactly as good as it claims,
-// half of all runs would find it overconfident. So this share of its variance is added, until the coast's sites have proven to allow for more.
-const oneWitnessMargin = 0.15
+// marginForTails returns the share that is added to a track's variance, since among hulls errors have long tails. Intersection leaves several
+// witnesses some room, as their errors partly cancel, so they wait for a sign of hulls. One witness has none.
+func (m *moment) marginForTails(witnesses int) float64 {
+	const margin = 0.15
+	if witnesses < 2 {
+		return margin * m.known.solidity.assumed()
+	}
+	return margin * m.known.solidity.suspected()
+}
 
 // weightOfSensors returns the share of the weights that is on sources with any sign of a sensor behind them: corrections,
 // a filter's covariance, or being reckoned on between looks. A script has no noise to allow for.

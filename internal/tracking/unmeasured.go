@@ -25,7 +25,7 @@ func (m *moment) widenForUnmeasuredHull(cov *gaussian.Matrix, v *vessel, echoes 
 	}
 	suspected := solidity.suspected()
 	anywhere := gaussian.Plane{}.Plus(share*echoes, v.trustedAxis(cov.Speed()).AnyUpTo(v.longestUnseenM(cov.Position(), suspected)))
-	const lasting = 0.2                 // among hulls errors have long tails and last for minutes, so one vessel's can be a few percent of a small coast's
+	const lasting = 0.2                 // a hull that is no larger than its echoes' errors never shows
 	if !v.gauged || !v.hull.IsKnown() { // its echoes would not show one
 		suspected = max(suspected, share*echoes*v.longestM()/hull.LongestM)
 	}
@@ -48,8 +48,16 @@ func (m *moment) widenForUnmeasuredHull(cov *gaussian.Matrix, v *vessel, echoes 
 // the variance for that is needed to reach the hull at all, and is no extent.
 const offHull = 0.25
 
-// shareOnHull returns the share of the allowance for a misplaced antenna that is extent. A fix that was never moved lies on the hull.
-func (v *vessel) shareOnHull() float64 {
+// shareOfBlurOnHull returns the share of the allowance for its echoes' scatter that is extent. A length that only the scatter shows may be a row of boats.
+func (v *vessel) shareOfBlurOnHull() float64 {
+	if v.stated {
+		return 1
+	}
+	return 0.5
+}
+
+// shareMisplacedOnHull returns the share of the allowance for a misplaced antenna that is extent. A fix that was never moved lies on the hull.
+func (v *vessel) shareMisplacedOnHull() float64 {
 	if v.stated {
 		return 1 - offHull
 	}

@@ -149,6 +149,7 @@ func (j *Judge) byTolerances(m *Monitor) Verdict {
 
 // Radius returns that of a circle about the track which holds 99.9% of an error of some mean and covariance.
 func Radius(eastM, northM float64, cov gaussian.Plane) float64 {
-	const sigmas = 3.72
-	return math.Sqrt(gaussian.Vector{E: eastM, N: northM}.LengthM2()) + float64(sigmas*math.Sqrt(cov.Major()))
+	const flat, round = 10.83, 13.82 // χ² of one and of two degrees of freedom
+	major := cov.Major()
+	return math.Sqrt(gaussian.Vector{E: eastM, N: northM}.LengthM2()) + math.Sqrt(float64(flat*major)+float64((round-flat)*(cov.EE+cov.NN-major)))
 }
