@@ -14,10 +14,8 @@ func (p *painter) widenForLosing(cov *gaussian.Matrix, v *vessel, weights []floa
 	const usualRunS, longRunS, partedS = 4, 10, 7 // a lost track has been out by its error of speed for the last
 	// Sites whose ellipses prove to allow for hulls are taken to allow for hard turns too.
 	lost := p.turnOfFastCraft(weights).Plus(echoes*p.now.known.solidity.assumed(), v.lagInTurns())
-	if v.dark {
-		run := gaussian.Round(v.chanceLost(cov.Speed(), sensors, p.timeMs) * v.latest.speed2())
-		lost, ifLost = lost.Plus(usualRunS*usualRunS, run), ifLost.Plus(longRunS*longRunS, run)
-	}
+	run := gaussian.Round(v.chanceLost(cov.Speed(), sensors, p.timeMs) * v.latest.speed2())
+	lost, ifLost = lost.Plus(usualRunS*usualRunS, run), ifLost.Plus(longRunS*longRunS, run)
 	if v.dark && v.feeds < corroborated {
 		// A tracker starts a track from a few echoes, and from a guess that it is slow.
 		const guessMps, settledMs = 3, 20_000
@@ -28,10 +26,13 @@ func (p *painter) widenForLosing(cov *gaussian.Matrix, v *vessel, weights []floa
 	return ifLost
 }
 
+// Up to the first speed a vessel may be a ship, and from the second it is surely a small craft, which turns hard.
+const shipMps, craftMps = 12, 18
+
 // turnOfFastCraft returns what to allow for a hard turn since a fast craft's reports were made. A tracker that cuts its corners
 // takes it for a slow one, and so gets the weight. The fastest source tells what it can do.
 func (p *painter) turnOfFastCraft(weights []float64) gaussian.Plane {
-	const shipMps, craftMps, sigmas = 12, 18, 2
+	const sigmas = 2
 	const turnPerS, widestTurn = 0.2, 1.5 // in radians
 	var topMps, ageS float64
 	for k := range p.inputs {
@@ -47,9 +48,15 @@ func (p *painter) turnOfFastCraft(weights []float64) gaussian.Plane {
 	return gaussian.Round(ramp(topMps, shipMps, craftMps) * asideM * asideM)
 }
 
-// chanceLost returns how far, from 0 to 1, a dark track may have lost its vessel, and be running on through clutter or other vessels' echoes.
-// Either one feed has it and its existence is in doubt, or it is old and its velocity is still vague in every direction, so that it gets few echoes.
+// chanceLost returns how far, from 0 to 1, a track may have lost its vessel, and be running on through clutter or other vessels' echoes.
+// A dark one may if one feed has it and its existence is in doubt, or if it is old and its velocity is still vague in every direction, so that it gets few echoes.
 func (v *vessel) chanceLost(speed gaussian.Plane, sensors float64, timeMs int64) float64 {
+	if v.conflict { // trackers lose a fast craft at each hard turn, and nothing says which track with its MMSI it has left
+		return ramp(math.Sqrt(v.latest.speed2()), shipMps, craftMps)
+	}
+	if !v.dark {
+		return 0
+	}
 	const usualMps, starvedMps, youngMs, oldMs = 2, 3, 15_000, 40_000
 	const certain, questioned, sure, doubtful = 0.998, 0.97, 0.85, 0.6
 	sharpest2 := 2 * speed.Det() / (speed.EE + speed.NN) // the harmonic mean of its variances, since a camera is always vague along its bearing

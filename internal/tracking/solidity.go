@@ -76,12 +76,6 @@ func (s solidity) suspected() float64 {
 	return max(s.likely(), s.share()*ramp(s.logOdds(), faint, plain))
 }
 
-// unrefuted is the share that is left while little has spoken against hulls: all of it at even odds, and none from one in twelve.
-func (s solidity) unrefuted() float64 {
-	const unlikely = -2.5
-	return s.share() * ramp(s.logOdds(), unlikely, 0)
-}
-
 // A new vessel may be mixed up with a neighbour for this long.
 const sortedOutMs = 10_000
 

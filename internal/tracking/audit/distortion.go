@@ -39,8 +39,8 @@ var (
 	lateness, translation = shape{clock}, shape{eastward, northward}
 	// The last is tried only from where the best of the others has led.
 	radarShapes = [...]shape{lateness, {bearing}, {distance}, {stretch}, {bearing, distance}, translation, {bearing, distance, clock, stretch, eastward, northward}}
-	// A camera only guesses at ranges, and a receiver measures nothing but the time.
-	cameraShapes, receiverShapes = []shape{lateness, {bearing}, translation}, []shape{lateness}
+	// A camera only guesses at ranges, and a receiver measures nothing but the time, though it may convert from the wrong datum.
+	cameraShapes, receiverShapes = []shape{lateness, {bearing}, translation}, []shape{lateness, translation}
 	// One ship's two ends would pass for twins at any lateness.
 	twinShapes = []shape{{bearing}, {distance}, {stretch}, {bearing, distance}}
 )

@@ -1,0 +1,50 @@
+package feed
+
+import (
+	"testing"
+
+	"coastpic/internal/trial/score"
+)
+
+// wantBounded holds a revision to the promise on bound_m, with no second excused.
+func wantBounded(t *testing.T, seed uint64, revision *score.Revision) {
+	t.Helper()
+	if all := &revision.Strata[score.Unexcused]; !(all.TrackShare(all.OutOfBound) <= 0.015) {
+		t.Errorf("seed %d, %s: %.1f%% are outside their bounds", seed, revision.Name, 100*all.TrackShare(all.OutOfBound))
+	}
+}
+
+// These are the unluckiest of some thousands of honest coasts. Each has under twenty vessels, and errors last, so one vessel's
+// bad half minute is over 1.5% of its run. No report shows that, so they are held to the promise together.
+func TestTheUnluckiestQuietCoastsAreConsistentTogetherAndEachIsBounded(t *testing.T) {
+	t.Parallel()
+	var pooled [3]struct{ count, position, state, inside, gross float64 }
+	for _, seed := range []uint64{18, 3954, 8349, 10294, 12357, 22276, 31215, 50227, 50277, 60286, 61811, 63901, 65810, 67971, 69725, 70134, 73689, 73855, 78986} {
+		for k, revision := range revisionsOf(t, "extends: random-honest\n", seed) {
+			wantBounded(t, seed, revision)
+			sum, tracks := &pooled[k], &revision.Strata[score.All].Tracks
+			count := float64(tracks.Count)
+			sum.count, sum.gross, sum.inside = sum.count+count, sum.gross+float64(tracks.Gross), sum.inside+count*tracks.Coverage()
+			sum.position, sum.state = sum.position+count*tracks.PositionANEES(), sum.state+count*tracks.StateANEES()
+		}
+	}
+	for _, sum := range pooled {
+		if !(max(sum.position, sum.state) <= sum.count && sum.inside >= 0.985*sum.count) || sum.gross > 0 {
+			t.Errorf("together they have %+v", sum)
+		}
+	}
+}
+
+// No report can show these faults: two radars are out alike, or one is out and has no sound peer for most of the run.
+func TestAFaultThatNothingWitnessesStaysWithinTheBound(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{30170, 32050, 32135, 32682, 33936, 35993, 73318} {
+		for _, revision := range revisionsOf(t, "extends: random\n", seed) {
+			wantBounded(t, seed, revision)
+			all := &revision.Strata[score.All]
+			if unwarned := all.TrackShare(all.Tracks.Count - all.Unchecked - all.CheckedInside); !(unwarned <= 0.015) {
+				t.Errorf("seed %d, %s: %.1f%% are outside their ellipses, and not unchecked", seed, revision.Name, 100*unwarned)
+			}
+		}
+	}
+}
