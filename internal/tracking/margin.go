@@ -9,37 +9,25 @@ import (
 // Intersection holds if each source is honest, and all are of one vessel. These two margins are for when that is not quite so.
 // They are added after fusion, so they move no track.
 
-// misassociation returns p Σ wᵢ²dᵢdᵢ' over the sources that lie far from a fusion, where dᵢ is the way to each, for the chance p that
-// such a one alone is of this vessel. Two bearings cross sharply whether or not they are of one vessel, and an old fix is vague enough
-// to fit a neighbour's echoes. The track bears its sender's name all the same, so the nearest fix counts in full.
-func (p *painter) misassociation(v *vessel, weights []float64, mean gaussian.Vector, fused gaussian.Plane) (spread gaussian.Plane) {
-	const chance, usualM, farM = 0.12, 80, 160 // beyond the hull
-	const covered, uncovered = 9, 25           // squared distances
-	add := func(weight float64, d gaussian.Vector) {
-		if d.LengthM2() > usualM*usualM {
-			weight *= ramp(fused.Distance(d.E, d.N), covered, uncovered)
-			spread = spread.Plus(chance*weight*ramp(math.Sqrt(d.LengthM2())-float64(v.hull.LengthM/2), usualM, farM), gaussian.Outer(d.E, d.N))
-		}
-	}
-	const fewFeeds, manyFeeds = 3, 5 // which outvote any one
-	doubt := ramp(v.feeds, manyFeeds, fewFeeds)
-	toFix, leastM2 := gaussian.Vector{}, math.Inf(1)
+// wayToFix returns what to add for the chance that echoes which have drawn a track far from its broadcast are a neighbour's.
+// A fix that is old or in a turn is vague enough to fit them, but the track still bears that sender's name.
+func (p *painter) wayToFix(v *vessel, mean gaussian.Vector) gaussian.Plane {
+	const chance, usualM, farM = 0.12, 80, 160 // beyond its length
+	way, leastM2 := gaussian.Vector{}, math.Inf(1)
 	for k := range p.inputs {
-		if in := &p.inputs[k]; in.fused != none {
-			d, weight := p.estimates[in.fused].Mean.Plus(-1, mean), weights[in.fused]
-			if add(doubt*weight*weight, d); in.broadcast && d.LengthM2() < leastM2 {
-				toFix, leastM2 = d, d.LengthM2()
+		if in := &p.inputs[k]; in.broadcast && in.fused != none {
+			if d := p.estimates[in.fused].Mean.Plus(-1, mean); d.LengthM2() < leastM2 {
+				way, leastM2 = d, d.LengthM2()
 			}
 		}
 	}
-	add(1, toFix)
-	return spread
+	return gaussian.Plane{}.Plus(chance*ramp(math.Sqrt(way.LengthM2())-v.hull.LengthM, usualM, farM), gaussian.Outer(way.E, way.N))
 }
 
 // marginForTails returns the share that is added to a track's variance, since among hulls errors have long tails. Intersection leaves several
 // feeds some room, as their errors partly cancel, so they wait for a sign of hulls. One feed has none.
 func (m *moment) marginForTails(v *vessel) float64 {
-	const margin = 0.15
+	const margin = 0.2
 	if v.feeds < corroborated {
 		return margin * m.known.solidity.assumed()
 	}

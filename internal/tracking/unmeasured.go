@@ -5,6 +5,7 @@ import (
 
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/hull"
+	"coastpic/internal/tracking/scene"
 )
 
 // An echo may lie anywhere on a hull, and an antenna near either end. Where nothing tells a vessel's length, its ellipse must
@@ -25,7 +26,7 @@ func (m *moment) widenForUnmeasuredHull(cov *gaussian.Matrix, v *vessel, echoes 
 	}
 	suspected := solidity.suspected()
 	anywhere := gaussian.Plane{}.Plus(share*echoes, v.trustedAxis(cov.Speed()).AnyUpTo(v.longestUnseenM(cov.Position(), suspected)))
-	const lasting = 0.2                 // a hull that is no larger than its echoes' errors never shows
+	const lasting = 0.15                // a hull that is no larger than its echoes' errors never shows
 	if !v.gauged || !v.hull.IsKnown() { // its echoes would not show one
 		suspected = max(suspected, share*echoes*v.longestM()/hull.LongestM)
 	}
@@ -62,6 +63,30 @@ func (v *vessel) shareMisplacedOnHull() float64 {
 		return 1 - offHull
 	}
 	return 1
+}
+
+// wayToShip returns what to add for a dark group that lies on the hull of a ship that broadcasts, and moves with it. The sites may
+// all vote it a vessel of its own, and it may still be the ship's end, or a relay's nameless copy of its fix, which lies at the antenna.
+func wayToShip(g int32, vessels []vessel, s *scene.Scene) (spread gaussian.Plane) {
+	const chance, reachM, asideGate = 0.15, 0.75 * hull.LongestM, 12
+	const misdescribed = 0.1 * 0.1 // of its squared length
+	group := &s.Groups[g]
+	for h := range s.Around(&group.Point, group.Scale, reachM, reachM) {
+		ship, other := &vessels[h].shape, &s.Groups[h]
+		if other.MMSI == 0 || !ship.stated || ship.hull.LengthM < shipM {
+			continue
+		}
+		d := group.From(&other.Point, group.Scale)
+		neededM, aside := ship.hull.Place(d.E, d.N, group.Cov.Position().Plus(1, other.Cov.Position()))
+		lengthM := ship.hull.LengthM
+		if ship.misplaced.EE+ship.misplaced.NN > misdescribed*lengthM*lengthM { // then its track may lie at the other end
+			lengthM *= 2
+		}
+		if neededM <= lengthM && aside <= asideGate && moveAlike(d, &group.Cov, &other.Cov) {
+			spread = spread.Plus(chance, gaussian.Outer(d.E, d.N))
+		}
+	}
+	return spread
 }
 
 // trustedAxis returns the hull's axis, unless that is only a course, and the velocity is too vague to give one.

@@ -37,6 +37,8 @@ func (e *examination) chargeByPeers(all comparisons) charge {
 	}
 	if c.verdict == acquitted {
 		c.best.logOdds = min(0, c.best.logOdds)
+	} else if !e.site.rotates() && c.best.Distortion[clock] == 0 { // its fixes may be spoofed instead, so they are widened and never moved
+		c.verdict = unresolved
 	}
 	return c
 }
