@@ -3,10 +3,11 @@ package tracking
 import (
 	"math"
 
+	"coastpic/internal/tracking/fuse"
 	"coastpic/internal/tracking/gaussian"
 )
 
-// Intersection holds if each source is honest, and all are of one vessel. These two margins are for when that is not quite so.
+// Intersection holds if each source is honest, and all are of one vessel. These margins are for when that is not quite so.
 // They are added after fusion, so they move no track.
 
 // wayToFix returns what to add for the chance that echoes which have drawn a track far from its broadcast are a neighbour's.
@@ -22,6 +23,26 @@ func (p *painter) wayToFix(v *vessel, mean gaussian.Vector) gaussian.Plane {
 		}
 	}
 	return gaussian.Plane{}.Plus(chance*ramp(math.Sqrt(way.LengthM2())-v.hull.LengthM, usualM, farM), gaussian.Outer(way.E, way.N))
+}
+
+// wayToHeaviest returns what to add for the chance that a bearing with the most weight is of another vessel than the rest.
+// It is vague enough in range to be joined to echoes that lie far from its own vessel, and which then place the track.
+func wayToHeaviest(estimates []fuse.Estimate, weights []float64, mean gaussian.Vector) gaussian.Plane {
+	const chance, usualM, farM = 0.12, 100, 160
+	const closeFit, looseFit = 1, 3 // squared distances, in the source's own covariance
+	heaviest := 0
+	for k, weight := range weights {
+		if weight > weights[heaviest] {
+			heaviest = k
+		}
+	}
+	e := &estimates[heaviest]
+	if !e.IsSlender() {
+		return gaussian.Plane{}
+	}
+	way := e.Mean.Plus(-1, mean)
+	share := ramp(way.LengthM2(), usualM*usualM, farM*farM) * ramp(e.Info.Quadratic(way), closeFit, looseFit)
+	return gaussian.Plane{}.Plus(chance*share, gaussian.Outer(way.E, way.N))
 }
 
 // marginForTails returns the share that is added to a track's variance, since among hulls errors have long tails. Intersection leaves several

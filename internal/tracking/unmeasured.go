@@ -26,7 +26,7 @@ func (m *moment) widenForUnmeasuredHull(cov *gaussian.Matrix, v *vessel, echoes 
 	}
 	suspected := solidity.suspected()
 	anywhere := gaussian.Plane{}.Plus(share*echoes, v.trustedAxis(cov.Speed()).AnyUpTo(v.longestUnseenM(cov.Position(), suspected)))
-	const lasting = 0.15                // a hull that is no larger than its echoes' errors never shows
+	const lasting = 0.2                 // a hull that is no larger than its echoes' errors never shows
 	if !v.gauged || !v.hull.IsKnown() { // its echoes would not show one
 		suspected = max(suspected, share*echoes*v.longestM()/hull.LongestM)
 	}

@@ -174,6 +174,14 @@ func normalise(shares []float64, total float64) []float64 {
 	return shares
 }
 
+// IsSlender reports whether an estimate is far vaguer one way than the other, as a bearing is.
+func (e *Estimate) IsSlender() bool {
+	const slender = 10 // trace² over determinant, for axes of nearly 3 to 1
+	info := e.Info.Position()
+	trace := info.EE + info.NN
+	return trace*trace > slender*info.Det()
+}
+
 // weigh returns the weights that make the bound least, wᵢ ∝ aᵢ√gᵢ. They are whole millionths, which are short to write, and none is 0.
 func (f *Fuser) weigh() []float64 {
 	weights, whole := f.roots, max(1_000_000, 2*len(f.roots))

@@ -106,7 +106,7 @@ func (j *Judge) Verdict(m *Monitor, sightings []Sighting) Verdict {
 	}
 	slices.SortStableFunc(j.ranked, func(a, b ranked) int { return cmp.Compare(a.radiusM, b.radiusM) })
 	if boundM, found := j.bestPair(m); found {
-		return Verdict{Witnesses: max(2, j.countWitnesses(m)), BoundM: boundM}
+		return Verdict{Witnesses: max(2, j.countWitnesses(m)), BoundM: max(boundM, j.toSenderM(m))}
 	}
 	return j.byTolerances(m)
 }
@@ -122,6 +122,23 @@ func (j *Judge) bestPair(m *Monitor) (boundM float64, found bool) {
 		}
 	}
 	return 0, false
+}
+
+// toSenderM returns how far the track is from the nearest fix that it rests on, less what is known of that site's offsets. A displaced
+// fix may lie on a neighbour's echoes, which bear the place out, while the track bears the sender's name.
+func (j *Judge) toSenderM(m *Monitor) float64 {
+	leastM2 := math.Inf(1)
+	for _, r := range j.ranked {
+		if r.Named && r.Fused {
+			east, north, _ := m.Sites[r.Site].errorOf(r.Sighting)
+			leastM2 = min(leastM2, gaussian.Vector{E: r.E - east, N: r.N - north}.LengthM2())
+		}
+	}
+	if math.IsInf(leastM2, 1) {
+		return 0
+	}
+	const margin = 1.25 // a crowd's false pairs make an offset seem smaller
+	return margin * math.Sqrt(leastM2)
 }
 
 // countWitnesses picks sightings that are all apart from each other, the best first.

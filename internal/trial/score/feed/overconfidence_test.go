@@ -300,7 +300,6 @@ func TestSmallHonestCoastsOfHullsAreConsistent(t *testing.T) {
 		"a ship has bow for stern":                         {3777, 10703, 31109},
 		"echoes of two points are fused":                   {21404},
 		"loops hand on nameless fixes and lost tracks":     {17075},
-		"two vessels' bearings cross":                      {10235},
 		"a camera is joined to a neighbour's echo":         {31074},
 		"a bearing outweighs two other vessels' echoes":    {11676},
 		"a lone track has lost its vessel":                 {2486, 50198},
