@@ -472,7 +472,7 @@ func starveOfFiles(t *testing.T, pid int, lasts time.Duration) {
 	}
 }
 
-// Its receiver passes on each message as it comes, and the earlier program writes the restart record.
+// Its receiver passes on each message as it comes.
 func TestAMooredShipIsShownThroughARollingUpgrade(t *testing.T) {
 	if *earlierProgram == "" {
 		t.Skip("run it with -args -earlier PROGRAM")
@@ -487,9 +487,9 @@ func TestAMooredShipIsShownThroughARollingUpgrade(t *testing.T) {
 	upgrade(c, present, syscall.SIGTERM, 0)
 	time.Sleep(3 * time.Second)
 	upgrade(c, present, syscall.SIGTERM, 1)
-	c.AwaitReady(0, 1)
+	awaitVoting(t, c, 1) // the new rules wait for the last node
 	upgrade(c, present, syscall.SIGTERM, 2)
-	c.AwaitReady(2)
+	c.AwaitReady(0, 1, 2)
 	afterMs := thisSecondMs() + 2000
 	for node := range c.Nodes {
 		if after := tracksAt(t, c, node, afterMs); len(before) != 1 || !slices.Equal(slices.Collect(maps.Keys(before)), slices.Collect(maps.Keys(after))) {
