@@ -1,5 +1,7 @@
 # Past a panic, and on to new rules
 
+*The handover has since been replaced by [one snapshot](one-snapshot.md).*
+
 **Outcome.** A step that panics stops the pictures and nothing else, until an administrator logs a `skip`. New rules begin from a small handover in JSON and the acts logged since.
 Both start the fusion from nothing and give the vessels their old ids back by their labels.
 

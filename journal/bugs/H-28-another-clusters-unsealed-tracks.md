@@ -12,7 +12,7 @@ At an upgrade just then, the other cluster's tracks would have been sealed as sh
 **A single file** that was copied in by hand was still believed. Now `unsealed.tracks`, each page, the bookmark's tracks and each roll have their cluster's mark (`shown/mark.go`), and one with another's is passed over, also if a peer offers it.
 That changes four formats. Each mark is put where 46b7790 passes over it, and real nodes have gone back to that program without losing a picture (`TestAFileOfAnotherClustersUnsealedTracksIsNotBelieved`, `TestARollOfAnotherClusterIsNotBelieved`, `TestAnEarlierProgramsFilesAreBelievedWithoutAMark`).
 
-**Still open.** An earlier program's files name no cluster, and all the clusters that bd2a8d3 founded have the same empty id. Nothing in such a file tells it from the node's own,
+**Then still open.** An earlier program's files name no cluster, and all the clusters that bd2a8d3 founded have the same empty id. Nothing in such a file tells it from the node's own,
 and to refuse them all would lose every cluster's last seconds at its upgrade (`TestAFileThatAnEarlierProgramMadeInAnotherClusterIsNotBelieved`, marked).
 
 **Test.** `TestTheUnsealedTracksOfAnotherClusterAreNotBelieved`.
@@ -21,3 +21,5 @@ and to refuse them all would lose every cluster's last seconds at its upgrade (`
 It now goes with the files that it speaks for. A folder with no mark loses nothing. The tests are in `shelf/claim_test.go`.
 
 **Second reader.** The test that lost its mark had also lost its case, a file from a cluster that has an id. That is back, and passes (`TestUnsealedTracksThatNameAClusterAreBelievedOnlyThere`).
+
+**Closed.** No tracks are kept off the chain any more, and a roll without this cluster's mark is built again. `migrate` takes an unmarked file only if most of its ids are in the sector's own state. `TestAnotherClustersTracksAreNotBelieved`, `TestARollOfAnotherClusterIsNotBelieved`.

@@ -23,8 +23,10 @@ No live cluster has been upgraded while it was minutes behind.
 The same reader checked the fix's change to `TestTracksThatWereShownOutlastAnUpgradeWhileHistoryIsMinutesBehind`. It requires the same of the same 200 s, and only waits for the disk, since its seconds pass in milliseconds.
 Without that wait it passed 10 runs of 10. What the wait leaves out is a disk that hangs, which now has the test below.
 
-**What is left.** If no replica's disk takes anything for over 150 s, the older pictures are nowhere (`TestTracksThatWereShownOutlastAnUpgradeAfterTheDiskHasHungForMinutes`, marked).
+**What was left.** If no replica's disk takes anything for over 150 s, the older pictures are nowhere (`TestTracksThatWereShownOutlastAnUpgradeAfterTheDiskHasHungForMinutes`, marked).
 A log on the same disk stops then too, and so do the pictures, so that takes a disk of history's own. To keep them, no picture could be shown until that had taken it, and the present must not depend on history's disk.
 And bd2a8d3 itself keeps only its newest 300 pictures, so if it is over 150 s behind, no later program can have the rest.
 
 **Second reader.** The test of the limit of 240 pages required this loss. Its successors still forbid a picture twice on the pages, but only the seal now bounds their number. The fixtures of `rescue_test.go` still make an earlier program's file, and require the same.
+
+**Closed.** The log still has the records, and the kept program computes the pictures again ([one snapshot](../one-snapshot.md)). While the old rules run, new ones wait for history. `TestTracksAndVerdictsOutlastAKillAndAnUpgradeWhileHistoryIsMinutesBehind`.

@@ -13,8 +13,10 @@
 **Tests.** Those in `archive/gather_test.go`. The finder's three runs were repeated on real nodes, and none lost a picture that had been served.
 In the one with a kill, a final that the old replica had yet to compute was never made, as in [S-21](S-21-no-finals-before-a-full-stop.md).
 
-**Still open.** After ten minutes the stretch is sealed without them, since the log cannot grow for ever behind a node that is dead, and a seal never changes (`TestTracksThatOnlyTheLastOldReplicaShowedOutlastALongAbsence`, marked).
+**Then still open.** After ten minutes the stretch is sealed without them, since the log cannot grow for ever behind a node that is dead, and a seal never changes (`TestTracksThatOnlyTheLastOldReplicaShowedOutlastALongAbsence`, marked).
 
 **Going back** to bd2a8d3 lost about ten seconds of pictures, since it could not read `unsealed.tracks` ([H-15](H-15-unsealed-tracks.md)). The checksum and the cluster's mark are now in a field of the Parquet footer that it passes over
 (`columnar/annex.go`, `TestEarlierProgramsCanReadTheUnsealedTracksIfTheClusterGoesBack`). On real nodes no served picture was then lost in going back to 46b7790, to bd2a8d3 all at once, or to it a node at a time in a cluster that it had founded.
 Any other cluster has an id, and does not answer that program, whose questions name none. So it must go back all at once. Neither earlier program waits for an absent replica.
+
+**Closed.** Any node can make those pictures again, with its kept program ([one snapshot](../one-snapshot.md)). `TestTracksThatOnlyTheLastOldReplicaShowedOutlastItsLoss`. Going back to the earlier releases is no longer possible.

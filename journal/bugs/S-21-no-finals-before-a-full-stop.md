@@ -25,3 +25,5 @@ The rest was only in the old program's memory, so no later one can bring it back
 
 **Attacked.** The pages broke in two ways, and both are fixed (`archive/pages_test.go`). A replica that kept repeating the same steps, as when it cannot get past a record, added them to its page every time, without limit.
 And a restart emptied the page of the process before, so a second kill lost those tracks. A page whose disk hangs delays no picture.
+
+**Closed.** The kept program makes every final ([one snapshot](../one-snapshot.md)). What a killed bd2a8d3 never stored cannot be had: the node names those seconds.

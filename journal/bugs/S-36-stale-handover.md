@@ -14,3 +14,5 @@ Vessels of that time got new ids without `was`, a note was left behind, and four
 **Attacked.** It held on live clusters from both earlier programs, but did nothing when the change was of the coast file. Alerts and acts are now renewed then too. **That case stays open:** the ids of that time are not, since the node cannot ask for regions that it does not know, and a dark vessel's note of the last half minute stays with its old id (`TestAHandoverThatIsRenewedWithoutPicturesKeepsTheNewIDs`).
 
 **Tests.** `TestARenewedHandoverHasTheIDsAndAlertsThatCameAfterTheNodesOwn`, and the live `TestAnUpgradeKeepsWhatTheLastOldNodeShowedBeforeItFailed`, which needs `-long` and failed first.
+
+**Closed.** New rules begin at the old rules' last final, so nothing is stale ([one snapshot](../one-snapshot.md)). `TestNewRulesHaveTheIDsAndAlertsOfTheOldRulesLastMinutes`, `TestAnUpgradeKeepsWhatTheLastOldNodeShowedBeforeItFailed`.

@@ -12,6 +12,8 @@ leave one for a sector that is new.
 
 **Test.** `TestReportsCrossABorderWhileOnlyOneOfItsSectorsHasBeenUpgraded`.
 
-**Still open.** The old program's courier holds the mail back, by a check that it makes before it sends anything, and it has no way to be asked for its mail.
+**Then still open.** The old program's courier holds the mail back, by a check that it makes before it sends anything, and it has no way to be asked for its mail.
 `TestReportsLeaveASectorOfTheFirstProgramForOneThatHasBeenUpgraded` is marked. With `-earlier` it fails from bd2a8d3, and passes from 46b7790.
 CI has neither program, so there it builds this one with the old courier's line, which fails in the same way.
+
+**Closed.** The earlier releases no longer run beside this one, so the test is gone.

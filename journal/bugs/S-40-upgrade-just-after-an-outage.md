@@ -13,3 +13,5 @@
 **Test.** `TestIDsOutlastAnUpgradeJustAfterAnOutage`. It failed first.
 
 **Attacked.** With this program on both sides, none of 24 ids changed on a live cluster. An earlier program writes its own handover, so the upgrade from that still loses them: stop its nodes, and do not kill them.
+
+**Closed.** A fleet lists the missing vessels too ([one snapshot](../one-snapshot.md)). From an earlier release, `migrate` says how many ids it could not carry.

@@ -14,7 +14,9 @@ A label counts only if its track lies about where the vessel was heading, and no
 **Attacked** on live clusters. At first ids still went to neighbours 450 and 600 m off, and anywhere for a radar that scans every 12 s. The test of the other vessels' places and the longer search came of that.
 A vessel that turns about or leaves its berth during a stop of a minute now gets a new id, as it does when the rules stay the same.
 
-**Still open:** vessels whose labels are exchanged at just that time still exchange their ids, if they lie within about seven sigmas of each other. A tighter test would part ordinary vessels from their ids. `TestIDsStayWithCloseVesselsThoughASiteIsRenumberedInAnUpgrade` is expected to fail.
+**Then still open:** vessels whose labels are exchanged at just that time still exchange their ids, if they lie within about seven sigmas of each other. A tighter test would part ordinary vessels from their ids. `TestIDsStayWithCloseVesselsThoughASiteIsRenumberedInAnUpgrade` is expected to fail.
 
 **Test.** `TestIDsStayWithTheirVesselsThoughASiteIsRenumberedInAnUpgrade`. It failed first.
 A convoy that slows during a stop, so that each lies where its follower was heading, can exchange ids too. It does so with the same rules as well ([S-32](S-32-ids-after-a-long-outage.md)).
+
+**Closed.** Each label's last report is imported, so this is an ordinary exchange of labels ([one snapshot](../one-snapshot.md)). The marked test passes unchanged in its limits, at 50 m.

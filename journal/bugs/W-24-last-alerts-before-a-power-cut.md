@@ -20,3 +20,5 @@ So it raises again what 20 s of reports show, such as an entry into a zone, and 
 
 **Attacked.** If the sector had divided since its handover, the epilogue gave it the other half's alerts back, so a distress call was listed twice.
 The division now acts on what the epilogue finds (`TestAnUpgradeJustAfterADivisionLeavesEachHalfOnlyItsOwnAlerts`).
+
+**Closed.** The kept program raises the same alerts again, and the watch's whole memory lasts ([one snapshot](../one-snapshot.md)). `TestASwitchOffThatIsBeingProvedOutlastsAnUpgrade`. What a killed bd2a8d3 never stored cannot be had.

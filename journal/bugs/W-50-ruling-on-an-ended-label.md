@@ -17,3 +17,5 @@ Two labels without an MMSI, over 500 m apart, lose their merge if the vessel tur
 **Tests.** `TestARulingOnALabelThatHasEndedLeavesItsNextVesselAlone`, `TestAMergeOfACoastingTrackDoesNotPassToTheNextVesselWithItsLabel` and `TestAMergeHoldsAfterAGapThoughItsRadarsReportInTurn`.
 
 **Attacked** on a live cluster. The second track of a merge got no places, so half of all such merges still hid the vessel. It is mended (`TestAMergeSaysWhereTheLabelsOfBothItsTracksAre`).
+
+**Closed.** `migrate` ends each merge and split that has no fixes, and names it. `TestAMergeThatDoesNotSayWhereItsVesselsWereIsEndedAndNamed`.
