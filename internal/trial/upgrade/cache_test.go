@@ -11,8 +11,11 @@ import (
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/simulate"
+	"coastpic/internal/trial/truth"
 )
 
 var (
@@ -58,7 +61,8 @@ func feed(s *sector.Sector, arrivals []api.Arrival, fromMs, toMs int64, final fu
 // tally counts, of the ids and the alerts that the unbroken run has, what becomes of them after a drop.
 type tally struct {
 	ids, listed, moved, lost int
-	tracks, extra, sharper   int // over the seconds after the drop
+	tracks, extra            int // over the seconds after the drop
+	astray, astrayUnbroken   int // of those, the ones with no vessel in their 99% ellipses
 	alerts, missed, repeated int // of those raised after it. Most of either run's are marginal
 	forgotten                int // of those raised before
 }
@@ -84,9 +88,6 @@ func (c *tally) addIDs(want, got map[int64]second, fromMs, toMs int64) {
 			for _, id := range t.Was {
 				listed[id] = true
 			}
-			if twin := find(want[ms].tracks, t.ID); twin != nil && 2*(t.Cov[0]+t.Cov[4]) < twin.Cov[0]+twin.Cov[4] {
-				c.sharper++
-			}
 		}
 	}
 	for _, before := range want[fromMs].tracks {
@@ -105,6 +106,20 @@ func (c *tally) addIDs(want, got map[int64]second, fromMs, toMs int64) {
 		}
 		c.ids++
 	}
+}
+
+func countAstray(tracks []api.Track, vessels []truth.Vessel) (count int) {
+	const chi2At99 = 9.21
+	for _, t := range tracks {
+		scale, ee, en, nn := geo.ScaleAt(t.Lat), t.Cov[gaussian.EE], t.Cov[gaussian.EN], t.Cov[gaussian.NN]
+		if !slices.ContainsFunc(vessels, func(v truth.Vessel) bool {
+			e, n := (v.Lon-t.Lon)*scale.EastM, (v.Lat-t.Lat)*scale.NorthM
+			return nn*e*e-2*en*e*n+ee*n*n <= chi2At99*(ee*nn-en*en)
+		}) {
+			count++
+		}
+	}
+	return count
 }
 
 func (c *tally) addAlerts(want, got map[int64]second, fromMs, toMs int64) {
@@ -130,26 +145,27 @@ func (c *tally) addAlerts(want, got map[int64]second, fromMs, toMs int64) {
 	}
 }
 
-func simulated(t *testing.T, name string) (*coast.Layout, []api.Arrival) {
+func simulated(t *testing.T, name string) (*coast.Layout, []api.Arrival, map[int64][]truth.Vessel) {
 	s, err := scenario.Load(name)
 	if err != nil {
 		t.Fatal(err)
 	}
-	simulator, err := simulate.New(s, simulate.Options{Seed: *seed, NoTruth: true, Endless: true})
+	simulator, err := simulate.New(s, simulate.Options{Seed: *seed, Endless: true})
 	if err != nil {
 		t.Fatal(err)
 	}
 	var arrivals []api.Arrival
+	vessels := map[int64][]truth.Vessel{}
 	for range warmS + dropsForS + followS + 2 {
 		step, _ := simulator.Next()
-		arrivals = append(arrivals, step.Arrivals...)
+		arrivals, vessels[step.Truth.TimeMs] = append(arrivals, step.Arrivals...), step.Truth.Vessels
 	}
-	return coast.NewLayout(simulator.Coast()), arrivals
+	return coast.NewLayout(simulator.Coast()), arrivals, vessels
 }
 
 func TestDroppingTheCacheKeepsIDsAndAlerts(t *testing.T) {
 	for name := range strings.SplitSeq(*scenarios, ",") {
-		layout, arrivals := simulated(t, name)
+		layout, arrivals, vessels := simulated(t, name)
 		firstMs := arrivals[0].ReceivedMs + 1000*warmS
 		var drops []*sector.Cut
 		want := feed(sector.New(layout, 0), arrivals, 0, alerts.Now, func(cut *sector.Cut) {
@@ -169,9 +185,13 @@ func TestDroppingTheCacheKeepsIDsAndAlerts(t *testing.T) {
 			got := feed(s, arrivals, replayMs, toMs+999, func(*sector.Cut) {})
 			c.addIDs(want, got, fromMs, toMs)
 			c.addAlerts(want, got, fromMs, toMs)
+			for ms, shown := range got {
+				c.astray += countAstray(shown.tracks, vessels[ms])
+				c.astrayUnbroken += countAstray(want[ms].tracks, vessels[ms])
+			}
 		}
 		// A vessel in a crowd can change places with its neighbour in either run, so one id in 500 may differ without a word.
-		if t.Logf("%s: %+v", name, c); c.ids == 0 || 500*(c.moved+c.lost) > c.ids || 40*c.listed > c.ids || c.forgotten > 0 {
+		if t.Logf("%s: %+v", name, c); c.ids == 0 || 500*(c.moved+c.lost) > c.ids || 40*c.listed > c.ids || c.forgotten > 0 || 100*(c.astray-c.astrayUnbroken) > c.tracks {
 			t.Errorf("%s loses too much", name)
 		}
 	}
