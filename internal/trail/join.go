@@ -30,8 +30,8 @@ func (l leg) namesMs(id string) (timeMs int64, named bool) {
 	return l[max(i, 0)].TimeMs, i >= 0
 }
 
-// Join returns a vessel's trail, oldest first, from what each sector's search has found.
-func Join(q Question, sightings []Sighting) []api.TrailPoint {
+// join returns a vessel's points, oldest first, from what each sector's search has found.
+func join(q Question, sightings []Sighting) []api.TrailPoint {
 	byID := map[string]leg{}
 	for _, s := range slices.SortedStableFunc(slices.Values(sightings), byTime) {
 		// Just before a division, one sector has a second's revision 0, and another its final.
@@ -55,7 +55,7 @@ func Join(q Question, sightings []Sighting) []api.TrailPoint {
 	}
 	points := slices.AppendSeq([]api.TrailPoint{}, maps.Values(bySecond))
 	slices.SortFunc(points, func(a, b api.TrailPoint) int { return cmp.Compare(a.TimeMs, b.TimeMs) })
-	return thin(points)
+	return points
 }
 
 // lineOf returns the leg of the id that was asked for, and the parts of the legs that it came from and went into.

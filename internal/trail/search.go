@@ -104,10 +104,3 @@ func (s *Search) Sightings() []Sighting {
 func byTime(a, b Sighting) int {
 	return cmp.Or(cmp.Compare(a.TimeMs, b.TimeMs), cmp.Compare(a.ID, b.ID))
 }
-
-// PartialError comes with the sightings of a search that has passed over some older pictures unseen.
-type PartialError struct{ CompleteFromMs int64 }
-
-func (e PartialError) Error() string {
-	return fmt.Sprintf("a brief visit before %d may be missing", e.CompleteFromMs)
-}

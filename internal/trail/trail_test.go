@@ -22,7 +22,8 @@ func follow(tracks map[string]string, q Question) (drawn string) {
 			}
 		}
 	}
-	for _, point := range Join(q, search.Sightings()) {
+	all, _ := Found{Sightings: search.Sightings()}.Trail(q)
+	for _, point := range all {
 		drawn += point.ID
 	}
 	return drawn
@@ -63,7 +64,7 @@ func TestATrailFollowsItsVesselThroughChangesOfID(t *testing.T) {
 func TestAFinalFromOneSectorReplacesRevision0FromAnother(t *testing.T) {
 	first, final := Sighting{TrailPoint: api.TrailPoint{ID: "A", Lat: 50}}, Sighting{TrailPoint: api.TrailPoint{ID: "A", Lat: 51}, Final: true}
 	for _, found := range [][]Sighting{{first, final}, {final, first}} {
-		if got := Join(Question{IDs: []string{"A"}}, found); len(got) != 1 || got[0].Lat != final.Lat {
+		if got := join(Question{IDs: []string{"A"}}, found); len(got) != 1 || got[0].Lat != final.Lat {
 			t.Errorf("from %+v the trail is %+v", found, got)
 		}
 	}

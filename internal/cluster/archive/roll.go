@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -18,6 +19,9 @@ const (
 	hourMs    = 3_600_000
 )
 
+// Such an hour gets no roll, so that a search meets the loss and lists it.
+var errLossInHour = errors.New("some of the hour's history is lost")
+
 // roller makes the rolls of one sector, newest first.
 type roller struct {
 	*Archive
@@ -32,9 +36,11 @@ func (r *roller) pass(ctx context.Context) {
 	for startMs := r.ownAtOrBefore(newestHourMs - 1); startMs > 0 && ctx.Err() == nil && r.whole() == nil; {
 		beginsMs := hourOf(startMs)
 		if !r.checked[beginsMs] {
-			if _, found := r.rollOf(beginsMs); found || r.makeRoll(ctx, beginsMs) == nil {
-				r.checked[beginsMs] = true
+			var err error
+			if _, found := r.rollOf(beginsMs); !found {
+				err = r.makeRoll(ctx, beginsMs)
 			}
+			r.checked[beginsMs] = err == nil || errors.Is(err, errLossInHour)
 		}
 		startMs = r.ownAtOrBefore(beginsMs - 1)
 	}
@@ -56,6 +62,9 @@ func (a *Archive) makeRoll(ctx context.Context, beginsMs int64) error {
 		}
 		if seal, err = a.seal(ctx, seal.PreviousMs); err != nil {
 			return err
+		}
+		if seal.AfterLoss {
+			return errLossInHour
 		}
 		place := uint8((seal.StartMs - beginsMs) / stretchMs)
 		if err := a.readTracks(ctx, seal.StartMs, func(file io.ReaderAt, bytes int64) error { return roll.Add(place, file, bytes) }); err != nil {

@@ -28,18 +28,15 @@ func TestASearchThatStridesFindsABriefVisitOrSaysThatItMayNotHave(t *testing.T) 
 	w.nowMs += 2 * hourMs
 	w.run(50)
 	// With six hours' worth behind it, a search of a month strides half an hour.
-	search := func() ([]api.TrailPoint, error) {
+	search := func() (points []api.TrailPoint, completeFromMs int64) {
 		q := trail.Question{MMSI: visitor, ToMs: endOfTime}
 		s := &trailSearch{Archive: r.Archive, search: trail.NewSearch(q), fromMs: stretchMs, strideMs: hourMs / 2}
-		err := s.backFrom(t.Context(), r.ownNewest())
-		return trail.Join(q, s.search.Sightings()), err
+		w.must(s.backFrom(t.Context(), r.ownNewest()))
+		points, _ = s.outcome().Trail(q)
+		return points, s.found.CompleteFromMs
 	}
-	isPartial := func(err error) bool {
-		partial, is := errors.AsType[trail.PartialError](err)
-		return is && partial.CompleteFromMs > visitMs
-	}
-	if _, err := search(); !isPartial(err) {
-		t.Errorf("without rolls it gives %v", err)
+	if _, completeFromMs := search(); completeFromMs <= visitMs {
+		t.Errorf("without rolls it is complete from %d", completeFromMs)
 	}
 	(&refill{Archive: r.Archive}).pass(t.Context())
 	(&roller{r.Archive, map[int64]bool{}}).pass(t.Context())

@@ -34,6 +34,7 @@ type Disk struct {
 type SectorStatus struct {
 	ID         string  `json:"id"`
 	FromMs     int64   `json:"from_ms"`     // its oldest picture
+	ExpiredMs  int64   `json:"expired_ms"`  // older pictures have been let go, whatever some disk still has
 	ClosedMs   int64   `json:"closed_ms"`   // the end of its newest file; 0 if it has none
 	LogFrom    uint64  `json:"log_from"`    // the first sequence that is still in its log
 	Problem    string  `json:"problem"`     // why it is not being written
@@ -65,6 +66,9 @@ func (a *Archive) status() SectorStatus {
 	status.Refilling = a.refilling()
 	status.ID, status.FromMs = a.id, cmp.Or(a.recomputableFromMs(), a.firstMs.Load())
 	status.FromMs = (status.FromMs + 999) / 1000 * 1000
+	if beginsMs, _ := a.shelf.Beginning(); beginsMs > 0 {
+		status.ExpiredMs = stretchOf(beginsMs) + expiryMarginMs
+	}
 	status.LogFrom, _, _ = a.config.Log.Span(a.id) // 0 without a replica
 	for _, startMs := range firstOf(a.shelf.BackFrom(endOfTime)) {
 		status.ClosedMs = startMs + stretchMs

@@ -48,9 +48,9 @@ func (r *testReplica) requireTrail(fromMs, toMs int64) {
 	}
 	for _, q := range []trail.Question{{MMSI: firstMMSI}, {IDs: []string{want[0].ID}}} {
 		q.FromMs, q.ToMs = fromMs, toMs
-		sightings, err := r.Sightings(w.Context(), q)
+		found, err := r.Sightings(w.Context(), q)
 		w.must(err)
-		points := trail.Join(q, sightings)
+		points, _ := found.Trail(q)
 		if !slices.EqualFunc(points, want, func(p api.TrailPoint, t api.Track) bool {
 			return p.SeenMs == t.SeenMs && math.Abs(p.Lat-t.Lat) < 1e-7 && math.Abs(p.Lon-t.Lon) < 1e-7
 		}) {

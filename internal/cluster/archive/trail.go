@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/deadline"
@@ -21,34 +22,38 @@ const (
 )
 
 // Sightings finds the tracks that may be a vessel's, in all that the sector has shown up to the present.
-// With a trail.PartialError, it returns what it has found too.
-func (a *Archive) Sightings(ctx context.Context, q trail.Question) ([]trail.Sighting, error) {
+func (a *Archive) Sightings(ctx context.Context, q trail.Question) (trail.Found, error) {
 	search := trail.NewSearch(q)
+	s := &trailSearch{Archive: a, search: search, inTurn: stretchesInTurn}
 	// In this order, a stretch that closes meanwhile is read twice and not missed.
 	pictures, restMs := a.recent.list()
+	s.noteAwaited(pictures, restMs)
 	for _, p := range slices.Backward(pictures) {
 		if p.TimeMs < q.FromMs {
 			continue
 		}
 		if err := cmp.Or(ctx.Err(), a.config.Queue.Do(ctx, deadline.In(deadline.Past), func() { p.Search(search) })); err != nil {
-			return nil, err
+			return trail.Found{}, err
 		}
 	}
 	if q.FromMs >= restMs {
-		return search.Sightings(), nil
+		return s.outcome(), nil
 	}
 	done, err := a.admit(ctx, a.searching)
 	if err != nil {
-		return nil, err
+		return trail.Found{}, err
 	}
 	defer done()
 	newest, err := a.closingAt(ctx, min(sector.CutMs(min(q.ToMs, restMs), sector.FinalRevision), restMs))
 	if newest == nil {
-		return nil, cmp.Or(err, errMissing)
+		return trail.Found{}, cmp.Or(err, errMissing)
 	}
-	fromMs := max(stretchOf(q.FromMs), a.keptFromMs()+stretchMs) // the one before may expire at any moment
-	err = (&trailSearch{Archive: a, search: search, fromMs: fromMs, inTurn: stretchesInTurn}).backFrom(ctx, newest)
-	return search.Sightings(), err
+	s.fromMs = max(stretchOf(q.FromMs), a.keptFromMs()+stretchMs) // the one before may expire at any moment
+	if wantedMs := a.wantedFromMs(); wantedMs > stretchMs {
+		s.beginAt(wantedMs)
+	}
+	err = s.backFrom(ctx, newest)
+	return s.outcome(), err
 }
 
 // trailSearch goes back through the stretches.
@@ -59,10 +64,41 @@ type trailSearch struct {
 	inTurn   int   // how many more it may read before it strides
 	strideMs int64 // 0 until then
 
-	hourMs  int64 // the start of the hour that it is in
-	roll    shown.Roll
-	rolled  bool // that hour has a roll
-	partial error
+	hourMs int64 // the start of the hour that it is in
+	roll   shown.Roll
+	rolled bool // that hour has a roll
+	found  trail.Found
+}
+
+func (s *trailSearch) outcome() trail.Found {
+	s.found.Sightings = s.search.Sightings()
+	return s.found
+}
+
+// noteAwaited notes the seconds whose finals are neither in the files nor among the recent pictures.
+func (s *trailSearch) noteAwaited(recent []*shown.Picture, restMs int64) {
+	fromMs := max(restMs-sector.CutMs(0, sector.FinalRevision)+1, 0)
+	if restMs == 0 { // nothing comes before the log's first record
+		fromMs = s.firstMs.Load()
+	}
+	for _, p := range recent {
+		if !p.Final {
+			continue
+		}
+		if p.TimeMs-1000 >= fromMs {
+			s.found.Lack(fromMs, p.TimeMs-1, api.AwaitingFinal)
+		}
+		fromMs = max(fromMs, p.TimeMs+1)
+	}
+	s.found.Lack(fromMs, endOfTime, api.AwaitingFinal)
+}
+
+// beginAt notes that history has nothing before a time.
+func (s *trailSearch) beginAt(timeMs int64) {
+	if timeMs > s.search.FromMs {
+		s.found.CompleteFromMs = max(s.found.CompleteFromMs, timeMs)
+		s.found.Lack(0, timeMs-1, api.NotKept)
+	}
 }
 
 func (s *trailSearch) backFrom(ctx context.Context, seal *shelf.Seal) (err error) {
@@ -76,11 +112,14 @@ func (s *trailSearch) backFrom(ctx context.Context, seal *shelf.Seal) (err error
 		if seal.PreviousMs < s.fromMs || nextMs < s.fromMs {
 			break
 		}
+		later := seal
 		if seal, err = s.before(ctx, seal, nextMs); err != nil {
 			return err
+		} else if seal == nil && nextMs >= later.PreviousMs {
+			s.beginAt(later.StartMs)
 		}
 	}
-	return s.partial
+	return nil
 }
 
 // candidates returns the starts between which the stretches of one's hour may have the vessel. If none has, the first is the greater.
@@ -97,6 +136,13 @@ func (s *trailSearch) candidates(seal *shelf.Seal) (firstMs, lastMs int64) {
 }
 
 func (s *trailSearch) read(ctx context.Context, seal *shelf.Seal) error {
+	finalAfterMs := sector.CutMs(0, sector.FinalRevision)
+	if seal.AfterLoss {
+		s.found.Lack(seal.PreviousMs-finalAfterMs, seal.BeginMs, api.NotKept)
+	}
+	if seal.Tracks == nil {
+		s.found.Lack(0, seal.ClockMs, api.NotKept) // the first version wrote it, and all before it
+	}
 	if firstMs, lastMs := s.candidates(seal); seal.StartMs < firstMs || seal.StartMs > lastMs {
 		return nil
 	}
@@ -115,8 +161,8 @@ func (s *trailSearch) nextAfter(seal *shelf.Seal) int64 {
 		return lastMs
 	default:
 		nextMs := max(seal.StartMs-max(s.strideMs, 1), firstMs, s.fromMs)
-		if !s.rolled && nextMs < seal.PreviousMs && s.partial == nil {
-			s.partial = trail.PartialError{CompleteFromMs: seal.StartMs}
+		if !s.rolled && nextMs < seal.PreviousMs {
+			s.found.CompleteFromMs = max(s.found.CompleteFromMs, seal.StartMs)
 		}
 		return nextMs
 	}

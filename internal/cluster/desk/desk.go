@@ -33,7 +33,7 @@ type Node interface {
 	// Past recomputes a second's revision 0, as the archive's Cut does.
 	Past(ctx context.Context, index int, timeMs int64) (*sector.Cut, error)
 	// Sightings searches the tracks that a sector has shown.
-	Sightings(ctx context.Context, index int, q trail.Question) ([]trail.Sighting, error)
+	Sightings(ctx context.Context, index int, q trail.Question) (trail.Found, error)
 	// AskPeer gets a path from another node with a current replica, with the request's own token.
 	AskPeer(ctx context.Context, r *http.Request, index int, path string) (*http.Response, error)
 	// Act logs an act, or answers the request with why it could not.

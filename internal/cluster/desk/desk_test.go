@@ -93,12 +93,12 @@ func (n *twoSectors) Past(_ context.Context, index int, timeMs int64) (*sector.C
 	return n.cuts[index][timeMs], nil
 }
 
-func (n *twoSectors) Sightings(_ context.Context, index int, q trail.Question) ([]trail.Sighting, error) {
+func (n *twoSectors) Sightings(_ context.Context, index int, q trail.Question) (trail.Found, error) {
 	search := trail.NewSearch(q)
 	for timeMs, cut := range n.cuts[index] {
 		new(shown.Rounder).Round(shown.Moment{TimeMs: timeMs}, [][]api.Track{cut.LiveTracks()}).Search(search)
 	}
-	return search.Sightings(), nil
+	return trail.Found{Sightings: search.Sightings()}, nil
 }
 
 func (n *twoSectors) AskPeer(_ context.Context, _ *http.Request, _ int, path string) (*http.Response, error) {

@@ -3,7 +3,6 @@ package desk
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"strings"
 
@@ -28,7 +27,7 @@ type findings struct {
 	Lost           []api.LostVessel      `json:",omitempty"`
 	Identity       *api.Identity         `json:",omitempty"`
 	Reports        []api.ReportID        `json:",omitempty"` // the sources of its track
-	Sightings      []trail.Sighting      `json:",omitempty"`
+	Trail          trail.Found           `json:",omitzero"`
 	CompleteFromMs int64                 `json:",omitempty"`
 	Contacts       map[string]Contact    `json:",omitempty"` // by site
 	// Heirs are the sectors that have divided from this one.
@@ -95,10 +94,8 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	case lostVessels:
 		found.Lost = limited(q, slices.DeleteFunc(memory.SearchLost(q.Text), func(l api.LostVessel) bool { return !q.covers(l.Lat, l.Lon) }))
 	case sightings:
-		found.Sightings, err = d.node.Sightings(ctx, index, q.Trail)
-		if partial, is := errors.AsType[trail.PartialError](err); is {
-			found.CompleteFromMs, err = partial.CompleteFromMs, nil
-		}
+		found.Trail, err = d.node.Sightings(ctx, index, q.Trail)
+		found.CompleteFromMs = found.Trail.CompleteFromMs
 	case oneTrack:
 		found.describeTrack(memory, cut.LiveTracks(), q)
 		found.Fixes = cut.Fixes(found.Reports)

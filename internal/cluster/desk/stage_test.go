@@ -127,8 +127,8 @@ func (n *stageNode) Past(_ context.Context, index int, timeMs int64) (*sector.Cu
 	return n.cuts[index][timeMs], nil
 }
 
-func (*stageNode) Sightings(context.Context, int, trail.Question) ([]trail.Sighting, error) {
-	return nil, nil
+func (*stageNode) Sightings(context.Context, int, trail.Question) (trail.Found, error) {
+	return trail.Found{}, nil
 }
 
 func (*stageNode) AskPeer(context.Context, *http.Request, int, string) (*http.Response, error) {

@@ -23,10 +23,19 @@ func (d *Desk) getTrail(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	answer.Long(w, r, func() any {
+		var found trail.Found
+		if len(s.MissingSectors) > 0 {
+			found.Lack(q.FromMs, q.ToMs, api.SectorUnavailable)
+		}
+		for _, one := range s.bySector {
+			found.Add(one.Trail)
+		}
+		points, holes := found.Trail(q.Trail)
 		return struct {
 			Points []api.TrailPoint `json:"points"`
+			Gaps   []api.TrailGap   `json:"gaps"`
 			gaps
-		}{trail.Join(q.Trail, joined(s, func(f findings) []trail.Sighting { return f.Sightings })), s.gaps}
+		}{points, holes, s.gaps}
 	})
 }
 

@@ -38,13 +38,19 @@ func (n deskNode) Past(ctx context.Context, index int, timeMs int64) (*sector.Cu
 	return n.history.Sector(index).Cut(ctx, timeMs, 0)
 }
 
-func (n deskNode) Sightings(ctx context.Context, index int, q trail.Question) ([]trail.Sighting, error) {
+// pictureDueAfterMs is the age from which a second without a picture is a gap in a trail.
+const pictureDueAfterMs = 1000
+
+func (n deskNode) Sightings(ctx context.Context, index int, q trail.Question) (trail.Found, error) {
 	done, err := n.searches.take(ctx)
 	if err != nil {
-		return nil, err
+		return trail.Found{}, err
 	}
 	defer done()
-	return n.history.Sector(index).Sightings(ctx, q)
+	dueMs := n.log.LatestMs() - pictureDueAfterMs
+	found, err := n.history.Sector(index).Sightings(ctx, q)
+	found.DueMs = dueMs
+	return found, err
 }
 
 func (n deskNode) AskPeer(ctx context.Context, r *http.Request, index int, path string) (*http.Response, error) {

@@ -39,13 +39,24 @@ func (n *node) kept(w http.ResponseWriter, r *http.Request) {
 
 func (n *node) keptSeconds(ctx context.Context) Kept {
 	nowMs := n.log.NowMs() / 1000 * 1000
-	kept := Kept{nowMs, nowMs}
-	for _, other := range n.census.take(ctx) {
+	return Kept{oldestKeptMs(n.census.take(ctx), nowMs), nowMs}
+}
+
+// oldestKeptMs passes over expired files, which a node that has been away has yet to delete.
+func oldestKeptMs(returns []censusReturn, nowMs int64) int64 {
+	expiredMs := map[string]int64{}
+	for _, other := range returns {
 		for _, s := range other.History.Sectors {
-			kept.FromMs = min(kept.FromMs, s.FromMs)
+			expiredMs[s.ID] = max(expiredMs[s.ID], s.ExpiredMs)
 		}
 	}
-	return kept
+	oldestMs := nowMs
+	for _, other := range returns {
+		for _, s := range other.History.Sectors {
+			oldestMs = min(oldestMs, max(s.FromMs, expiredMs[s.ID]))
+		}
+	}
+	return oldestMs
 }
 
 // pastCut gives the hub a picture that has left its window. What this program's rules cannot make again comes from the stored tracks.

@@ -4,13 +4,11 @@ import (
 	"flag"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"coastpic/internal/cluster/node"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/faults"
 	"coastpic/internal/trial/promises"
@@ -47,12 +45,12 @@ func TestDrawnFaultsBreakNoPromise(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*runs; seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
-			bubble.Test(t, func(t *testing.T) { strike(t, seed, promises.WholeTrails) })
+			bubble.Test(t, func(t *testing.T) { strike(t, seed) })
 		})
 	}
 }
 
-func strike(t *testing.T, seed uint64, excused ...promises.Promise) {
+func strike(t *testing.T, seed uint64) {
 	shape := shapes[seed%uint64(len(shapes))]
 	sea, err := scenario.Load("testdata/one-sector.yaml+testdata/" + shape.scenario + ".yaml" + *variants)
 	if err != nil {
@@ -76,7 +74,7 @@ func strike(t *testing.T, seed uint64, excused ...promises.Promise) {
 	t.Logf("%+v: %d faults in %v", shape, len(result.Faults), time.Since(began).Round(time.Second))
 	c.Note(promises.Text(result))
 	for _, f := range result.Findings {
-		if !f.Kept() && !slices.Contains(excused, f.Promise) {
+		if !f.Kept() {
 			t.Errorf("BROKEN: %s, %d times in %d: %s", f.Promise, f.Broken, f.Examined, strings.Join(f.Examples, "\n"))
 		}
 	}
@@ -85,10 +83,4 @@ func strike(t *testing.T, seed uint64, excused ...promises.Promise) {
 			t.Logf("COUNTED: %s, %d times in %d: %s", f.Promise, f.Broken, f.Examined, f.Examples[0])
 		}
 	}
-}
-
-func TestATrailListsEachHole(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "a trail lacks a second")
-	bubble.Test(t, func(t *testing.T) { strike(t, 20) })
 }

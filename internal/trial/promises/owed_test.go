@@ -44,6 +44,10 @@ var owedBreaks = []planted{
 	{"a trail lacks a second", WholeTrails, trailWithout(7)},
 	{"a trail lacks its first second", WholeTrails, trailWithout(5)},
 	{"a trail lists another gap than it has", WholeTrails, trailWithout(7, 8)},
+	{"a trail denies that a second showed its vessel", WholeTrails, func(s *story) {
+		trailWithout(7, 7)(s)
+		s.trails[0].Gaps[0].Why = api.NotShown
+	}},
 	{"an id changes without was", IDsLast, renameForGood(false)},
 	{"a distress call raises no alert", DistressAlerted, func(s *story) { s.callForHelp() }},
 	{"an export of the present is short", WholeExports, func(s *story) { s.freshSkips = len(s.lines[0]) }},
@@ -221,7 +225,7 @@ func trailWithout(lacking int64, listed ...int64) func(*story) {
 			}
 		}
 		for _, second := range listed {
-			given.Gaps = append(given.Gaps, span{s.run.StartMs + 1000*second, s.run.StartMs + 1000*second})
+			given.Gaps = append(given.Gaps, api.TrailGap{FromMs: s.run.StartMs + 1000*second, ToMs: s.run.StartMs + 1000*second})
 		}
 		s.trails = []trail{given}
 	}
