@@ -64,6 +64,8 @@ type Limits struct {
 	Reports   int `json:"reports"`
 	Crowd     int `json:"crowd"`      // reports in one place
 	TextBytes int `json:"text_bytes"` // of labels and particulars
+	// Vessels is not for a second: it is the number of different MMSIs that a receiver may report in six minutes.
+	Vessels int `json:"vessels,omitzero"`
 }
 
 // Site is a site as in the coast file.

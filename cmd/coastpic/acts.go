@@ -64,7 +64,8 @@ func limitsCommand() *cobra.Command {
 	command.Flags().IntVar(&limits.Reports, "reports", 0, "the most reports")
 	command.Flags().IntVar(&limits.Crowd, "crowd", 0, "the most reports in one place")
 	command.Flags().IntVar(&limits.TextBytes, "text-bytes", 0, "the most bytes of labels and particulars")
-	command.MarkFlagsOneRequired("reports", "crowd", "text-bytes") // with none it looks like a question, but would reset them all
+	command.Flags().IntVar(&limits.Vessels, "vessels", 0, "the most different MMSIs from a receiver in six minutes")
+	command.MarkFlagsOneRequired("reports", "crowd", "text-bytes", "vessels") // with none it looks like a question, but would reset them all
 	return command
 }
 

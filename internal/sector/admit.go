@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/coast"
 	"coastpic/internal/tracking"
 	"coastpic/internal/tracking/radix"
 )
@@ -40,7 +41,9 @@ func (s *Sector) admit(scan *api.Scan) []Judgement {
 	var quota quota
 	if fresh == inTime {
 		quota, room = s.quotaOf(siteID, scan.TimeMs), len(judgements)
-		quota.expect(room)
+		if quota.expect(room); s.sites.during(site, scan.TimeMs).Kind == coast.AIS {
+			quota.senders = s.sendersOf(siteID, scan.TimeMs)
+		}
 	}
 	news, values := make([]keyed, 0, room), make([]uint64, 0, room)
 	for k := range inOrderOfKey(scan) {

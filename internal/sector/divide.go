@@ -202,7 +202,7 @@ func (s *Sector) Heir() *Sector {
 	heir.batches, heir.post.letters, heir.receipts = slices.Clip(s.batches), slices.Clip(s.post.letters), slices.Clip(s.receipts)
 	heir.watch.heardMs = slices.Clone(s.watch.heardMs)
 	heir.departures, heir.post.whereabouts = slices.Clip(s.departures), s.post.whereabouts.clone()
-	heir.usage = map[int64]map[string]*usage{}
+	heir.usage, heir.senders = map[int64]map[string]*usage{}, s.senders.clone()
 	for secondMs, bySite := range s.usage {
 		heir.usage[secondMs] = map[string]*usage{}
 		for site, used := range bySite {

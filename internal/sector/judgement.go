@@ -18,6 +18,7 @@ const (
 	overReports
 	overCrowd
 	overTextBytes
+	overVessels
 )
 
 const seeLimits = "; GET /v1/sites gives its limits, and an administrator can raise them"
@@ -38,6 +39,7 @@ var meanings = [...]struct {
 	overReports:       {api.Invalid, "reports", "its site is over its limit of reports for that second" + seeLimits},
 	overCrowd:         {api.Invalid, "crowd", "its site is over its limit of reports in one place for that second" + seeLimits},
 	overTextBytes:     {api.Invalid, "text_bytes", "its site is over its limit of text for that second" + seeLimits},
+	overVessels:       {api.Invalid, "vessels", "its site is over its limit of different vessels in six minutes" + seeLimits},
 }
 
 // Verdict is what the site is told.

@@ -3,11 +3,13 @@ package sector
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/tracking"
 	"coastpic/internal/tracking/gaussian"
 )
 
@@ -15,9 +17,8 @@ import (
 // backlog is judged as it would have been had it come on time, and a repeat uses up nothing. And since no count
 // spans two seconds, a resumed sector rebuilds the counts from the records that it replays anyway.
 
-// DefaultLimits admit two scans of 12,000 tracks in a second, and a marina's boats side by side.
-// Tracking follows as many labels of one site as there are reports here, so it leaves none of a second's out.
-var DefaultLimits = api.Limits{Reports: 24_000, Crowd: 256, TextBytes: 4 << 20}
+// DefaultLimits admit two scans of 12,000 tracks in a second, a marina's boats side by side, and a slow feed of an ocean's vessels.
+var DefaultLimits = api.Limits{Reports: 24_000, Crowd: 256, TextBytes: 4 << 20, Vessels: 200_000}
 
 // everySite stands for a site in the limits that hold for all.
 const everySite = ""
@@ -28,13 +29,17 @@ func (s Sites) limitsAt(site string, secondMs int64) api.Limits {
 		Reports:   cmp.Or(own.Reports, all.Reports, DefaultLimits.Reports),
 		Crowd:     cmp.Or(own.Crowd, all.Crowd, DefaultLimits.Crowd),
 		TextBytes: cmp.Or(own.TextBytes, all.TextBytes, DefaultLimits.TextBytes),
+		Vessels:   cmp.Or(own.Vessels, all.Vessels, DefaultLimits.Vessels),
 	}
 }
 
 // setLimits takes effect at a second for which nothing can have been accepted yet, so each second has one set of limits.
 func (s *Sector) setLimits(act *api.Act) (effectMs int64, err error) {
-	if act.Limits == nil || min(act.Limits.Reports, act.Limits.Crowd, act.Limits.TextBytes) < 0 {
+	if act.Limits == nil || min(act.Limits.Reports, act.Limits.Crowd, act.Limits.TextBytes, act.Limits.Vessels) < 0 {
 		return 0, errors.New(`a limits act needs "limits", none of them negative`)
+	}
+	if act.Limits.Vessels > tracking.MostTracksOfSite {
+		return 0, fmt.Errorf(`"vessels" can be at most %d`, tracking.MostTracksOfSite)
 	}
 	if act.SiteID != everySite {
 		if err := s.sites.check(act.SiteID); err != nil {
@@ -59,7 +64,9 @@ type usage struct {
 // quota is a site's usage for a second, and its limits there.
 type quota struct {
 	*usage
-	limits api.Limits
+	limits   api.Limits
+	senders  *senders // nil unless it is a receiver
+	replayed bool
 }
 
 func (s *Sector) quotaOf(site string, timeMs int64) quota {
@@ -74,7 +81,7 @@ func (s *Sector) quotaOf(site string, timeMs int64) quota {
 	if s.usage[secondMs][site] == nil {
 		s.usage[secondMs][site] = new(usage)
 	}
-	return quota{s.usage[secondMs][site], s.sites.limitsAt(site, secondMs)}
+	return quota{usage: s.usage[secondMs][site], limits: s.sites.limitsAt(site, secondMs), replayed: s.now.ClockMs < s.resumedMs}
 }
 
 // expect makes room for the reports of a scan.
@@ -106,6 +113,8 @@ func (q quota) take(report *api.Report) Judgement {
 		return overTextBytes
 	case q.isFull(place):
 		return overCrowd
+	case q.senders != nil && report.MMSI != 0 && !q.senders.admit(report.MMSI, q.limits.Vessels, q.replayed):
+		return overVessels
 	}
 	q.reports++
 	q.textBytes += textBytes

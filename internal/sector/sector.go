@@ -36,6 +36,7 @@ type Sector struct {
 	receipts  receipts
 	ledger    *ledger
 	usage     map[int64]map[string]*usage // by open second, then site
+	senders   senderLists
 	directory tracking.Directory
 
 	// batches are those accepted for the seconds after the final step's, in the log's order.

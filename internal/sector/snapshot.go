@@ -35,6 +35,7 @@ type Lasting struct {
 
 	Sites        siteList
 	SitesHeardMs []int64 // the watch's memory has them too, but not after a panic or a skip
+	Senders      senderLists
 	Receipts     receipts
 	Orders       orders
 	Watch        *alerts.Memory
@@ -104,7 +105,7 @@ type state struct {
 func (s *Sector) state() *state {
 	l := Lasting{
 		Rules: Rules(s.layout), Sector: s.id(), FinalMs: s.final.timeMs, HeardMs: s.final.heardMs, LiveMs: s.live.timeMs,
-		Sites: s.sites.list, Receipts: s.receipts, Orders: s.watch.orders, Divisions: s.agreed, Mailbox: s.post.inbox,
+		Sites: s.sites.list, Senders: s.senders.clone(), Receipts: s.receipts, Orders: s.watch.orders, Divisions: s.agreed, Mailbox: s.post.inbox,
 		SitesHeardMs: slices.Clone(s.watch.heardMs), Whereabouts: s.post.whereabouts.clone(), Pasts: s.post.pasts.closed(),
 	}
 	return &state{
@@ -152,7 +153,7 @@ func (s *Sector) takeUp(l *Lasting) {
 		s.post.inbox = l.Mailbox
 	}
 	s.resumedMs = CutMs(l.FinalMs, FinalRevision)
-	s.nextCutMs, s.sites, s.receipts = s.resumedMs, l.Sites.indexed(), l.Receipts
+	s.nextCutMs, s.sites, s.receipts, s.senders = s.resumedMs, l.Sites.indexed(), l.Receipts, l.Senders
 	s.final = finalStep{timeMs: l.FinalMs, heardMs: l.HeardMs, border: reviewedAs(l.Register)}
 	s.live = liveStep{timeMs: l.LiveMs}
 	veterans := l.Veterans

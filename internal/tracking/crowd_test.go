@@ -133,3 +133,17 @@ func TestAnIDStaysWithItsBroadcastWhenTheEchoesCross(t *testing.T) {
 		}
 	}
 }
+
+// A search for neighbours is bounded. It must then keep the nearest, or a boat's two tracks would never meet.
+func TestEachBoatOfALargeMarinaHasOneTrack(t *testing.T) {
+	const side, apartM = 36, 15
+	var boats []ship
+	for k := range side * side {
+		boats = append(boats, ship{label: strconv.Itoa(k), e: float64(apartM * (k % side)), n: float64(apartM * (k / side)), sigma: 2})
+	}
+	s := newSea(t)
+	s.steadily(10, []string{"a", "b"}, boats...)
+	if len(s.tracks) != len(boats) {
+		t.Errorf("%d boats have %d tracks", len(boats), len(s.tracks))
+	}
+}

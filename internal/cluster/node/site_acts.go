@@ -50,7 +50,7 @@ func (n *node) hearAll(w http.ResponseWriter, r *http.Request) bool {
 func (n *node) putLimits(w http.ResponseWriter, r *http.Request) {
 	asked := api.Act{Kind: api.SetLimits, SiteID: r.PathValue("id"), Limits: new(api.Limits)}
 	if err := decodeBody(w, r, actBytes, asked.Limits); err != nil {
-		answer.Errorf(w, http.StatusBadRequest, `the body is not an object of "reports", "crowd" and "text_bytes": %v`, err)
+		answer.Errorf(w, http.StatusBadRequest, `the body is not an object of "reports", "crowd", "text_bytes" and "vessels": %v`, err)
 		return
 	}
 	if !sector.ForEverySector(&asked) {

@@ -13,8 +13,9 @@ import (
 
 const (
 	stripsPerDegree = 400 // about 280 m each
-	// No search yields more than this, or reaches further, so that no crowd makes the work quadratic.
-	mostFound, furthestM = 192, 3000
+	// So that no crowd makes the work quadratic, the strips of a search share the first number of things, but each has the second.
+	mostFound, leastOfStrip = 256, 24
+	furthestM               = 3000
 )
 
 // Index holds numbered things in strips of latitude, and by longitude within each. That serves a
@@ -65,17 +66,18 @@ func (x *Index) Sort() {
 	x.strips, x.firsts = append(x.strips, math.MaxInt32), append(x.firsts, int32(len(x.entries)))
 }
 
-// Within yields the things in a box that reaches so far to each side of a point.
+// Within yields the things in a box that reaches so far to each side of a point. In a crowd it yields those nearest in longitude.
 func (x *Index) Within(p *gaussian.Point, scale geo.Scale, eastM, northM float64) iter.Seq[int32] {
 	return func(yield func(int32) bool) {
 		width, height := min(eastM, furthestM)/scale.EastM, min(northM, furthestM)/scale.NorthM
-		k, _ := slices.BinarySearch(x.strips, stripOf(p.Lat-height))
-		for seen, last := 0, stripOf(p.Lat+height); x.strips[k] <= last; k++ {
+		first, last := stripOf(p.Lat-height), stripOf(p.Lat+height)
+		room := max(leastOfStrip, mostFound/int(max(1, last-first+1)))
+		for k, _ := slices.BinarySearch(x.strips, first); x.strips[k] <= last; k++ {
 			row := x.entries[x.firsts[k]:x.firsts[k+1]]
-			for i := firstEastOf(row, p.Lon-width); i < len(row) && row[i].lon <= p.Lon+width; i++ {
-				if seen++; seen > mostFound {
-					return
-				}
+			if row = row[firstEastOf(row, p.Lon-width):]; len(row) > room && row[room].lon <= p.Lon+width {
+				row = row[max(0, min(firstEastOf(row, p.Lon)-room/2, len(row)-room)):][:room]
+			}
+			for i := 0; i < len(row) && row[i].lon <= p.Lon+width; i++ {
 				if math.Abs(row[i].lat-p.Lat) <= height && !yield(row[i].item) {
 					return
 				}

@@ -1,0 +1,64 @@
+package sector_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/sector"
+)
+
+// moored is a receiver's scan of some of a long row of vessels.
+func moored(second float64, first, count int) sector.Record {
+	scan := &api.Scan{Site: "ais", TimeMs: milliseconds(second)}
+	for i := first; i < first+count; i++ {
+		report := parseReport(fmt.Sprintf("%d,e=%d,n=%d", i, 100*(i%170), 100*(i/170)), second)
+		report.MMSI = 235_000_000 + uint32(i)
+		scan.Tracks = append(scan.Tracks, report)
+	}
+	return sector.Record{Scan: scan}
+}
+
+func TestEveryVesselOfASlowFeedIsShown(t *testing.T) {
+	const perScan, scans = 9000, 3
+	s := sector.New(smallCoast(), 0)
+	for k := range scans {
+		if got := counted(s.Apply(milliseconds(float64(k)), moored(float64(k), k*perScan, perScan))); got["accepted"] != perScan {
+			t.Fatalf("scan %d has %v", k, got)
+		}
+	}
+	cuts := s.Apply(milliseconds(scans+0.9), sector.Record{}).Cuts
+	last := cuts[slices.IndexFunc(cuts, func(c *sector.Cut) bool { return c.TimeMs == milliseconds(scans) })]
+	if shown := len(last.Tiles[0].Tracks()); shown != perScan*scans {
+		t.Errorf("%d of %d vessels are shown", shown, perScan*scans)
+	}
+}
+
+func TestVesselsOverAReceiversLimitAreRefusedAlsoInAReplay(t *testing.T) {
+	entries := []logEntry{{milliseconds(0), limit("1", "ais", api.Limits{Vessels: 20})}}
+	for second := 4; second < 60; second++ {
+		if entries = append(entries, logEntry{milliseconds(float64(second)), moored(float64(second), 10*(second%4), 10)}); second == 25 {
+			entries = append(entries, logEntry{milliseconds(25), limit("2", "ais", api.Limits{Vessels: 25})})
+		}
+	}
+	first, total := sector.New(smallCoast(), 0), map[string]int{}
+	var outcomes []sector.Outcome
+	for _, entry := range entries {
+		outcomes = append(outcomes, first.Apply(entry.stampMs, entry.record))
+		for verdict, count := range counted(outcomes[len(outcomes)-1]) {
+			total[verdict] += count
+		}
+	}
+	if want := map[string]int{"accepted": 6*20 + 8*25, "invalid vessels": 6*20 + 8*15}; !maps.Equal(total, want) {
+		t.Errorf("the verdicts are %v, not %v", total, want)
+	}
+	cuts := outcomes[40].Cuts
+	opened := must(sector.Open(smallCoast(), 0, cuts[slices.IndexFunc(cuts, (*sector.Cut).Resumable)].Snapshot()))
+	for i, entry := range entries {
+		if got := opened.Apply(entry.stampMs, entry.record).Judgements; !slices.Equal(got, outcomes[i].Judgements) {
+			t.Fatalf("a replay judges record %d as %v, not %v", i, got, outcomes[i].Judgements)
+		}
+	}
+}
