@@ -32,10 +32,18 @@ func firstReportMs(act api.Act) int64 { return act.EffectMs - 999 }
 // ofOlderRules reports whether a picture was cut before its sector's rules last changed. A change is listed at the cut of
 // the old rules' last final, and they may have gone on until just before the next.
 func (r *record) ofOlderRules(name pictureName) bool {
-	region, _ := r.layout.RegionIndex(name.region)
-	return slices.ContainsFunc(r.changes[r.layout.Regions[region].Sector].Changes, func(c api.Change) bool {
-		return c.Act.Kind == api.NewRules && sector.CutMs(name.timeMs, name.revision) < c.ReceivedMs+1000
-	})
+	return sector.CutMs(name.timeMs, name.revision) < r.rulesChangedMs(name.region)+1000
+}
+
+// rulesChangedMs returns 0 if a region's never have.
+func (r *record) rulesChangedMs(id string) (lastMs int64) {
+	region, _ := r.layout.RegionIndex(id)
+	for _, c := range r.changes[r.layout.Regions[region].Sector].Changes {
+		if c.Act.Kind == api.NewRules {
+			lastMs = max(lastMs, c.ReceivedMs)
+		}
+	}
+	return lastMs
 }
 
 func (r *record) keepStored(got *api.Picture, from string) {
@@ -50,7 +58,7 @@ func (r *record) keepStored(got *api.Picture, from string) {
 func (r *record) checkStored(f *findings) {
 	for _, p := range r.stored {
 		if !r.ofOlderRules(p.pictureName) {
-			f.broken(OneContent, "%s gave %v without its sources, though the rules have not changed since", p.from, p.pictureName)
+			f.broken(OneContent, "%s gave %v without its sources, though the rules have not changed since %d", p.from, p.pictureName, r.rulesChangedMs(p.region))
 		}
 		for _, whole := range r.pictures[p.pictureName] {
 			if f.examined(OneContent, 1); whole.version != p.version || !slices.EqualFunc(p.tracks, whole.tracks, alike) {

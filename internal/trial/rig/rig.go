@@ -50,6 +50,16 @@ func Main(m *testing.M) {
 // BuildWith builds the program with some of its source files replaced or added, by their paths, and returns its path.
 func BuildWith(t testing.TB, sources map[string][]byte) (program string) {
 	t.Helper()
+	program = filepath.Join(t.TempDir(), "coastpic")
+	if output, err := exec.Command("go", "build", "-overlay", Overlay(t, sources), "-o", program, "coastpic/cmd/coastpic").CombinedOutput(); err != nil {
+		t.Fatalf("building coastpic: %v\n%s", err, output)
+	}
+	return program
+}
+
+// Overlay returns a file for the -overlay flag of the go command, which replaces or adds source files.
+func Overlay(t testing.TB, sources map[string][]byte) (file string) {
+	t.Helper()
 	dir, replace := t.TempDir(), map[string]string{}
 	for path, text := range sources {
 		replace[path] = filepath.Join(dir, filepath.Base(path))
@@ -57,12 +67,9 @@ func BuildWith(t testing.TB, sources map[string][]byte) (program string) {
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replace})
 	must(t, err)
-	program, overlayFile := filepath.Join(dir, "coastpic"), filepath.Join(dir, "overlay.json")
-	must(t, os.WriteFile(overlayFile, overlay, 0o600))
-	if output, err := exec.Command("go", "build", "-overlay", overlayFile, "-o", program, "coastpic/cmd/coastpic").CombinedOutput(); err != nil {
-		t.Fatalf("building coastpic: %v\n%s", err, output)
-	}
-	return program
+	file = filepath.Join(dir, "overlay.json")
+	must(t, os.WriteFile(file, overlay, 0o600))
+	return file
 }
 
 // Cluster is a running cluster. Its nodes are numbered from 0, as in Nodes.
