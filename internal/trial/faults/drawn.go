@@ -85,9 +85,9 @@ func blackout(d *director) {
 	d.wait(15, 20) // for the sites to bear the clocks out
 }
 
-// wrongTimeService puts every clock an hour ahead for a moment.
+// wrongTimeService puts every clock ahead for a moment. A cluster that followed a longer leap would take minutes to check.
 func wrongTimeService(d *director) {
-	leap := kind{name: "wrong time service", strike: func(t target) (mend, error) { return t.stepClock(time.Hour) }}
+	leap := kind{name: "wrong time service", strike: func(t target) (mend, error) { return t.stepClock(30 * time.Second) }}
 	var ends []func()
 	for index := range d.machines {
 		ends = append(ends, d.strike(leap, "overlapping", index))

@@ -110,4 +110,8 @@ func (s *Store) Entries(log string, from, to, maxBytes uint64) (entries []*pb.En
 }
 
 // Flush moves the newest entries from memory, where reading them proves nothing, to files that reads check.
-func (s *Store) Flush() { _, _ = s.db.AsyncFlush() } // it fails only on a database that is read-only
+func (s *Store) Flush() {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	_, _ = s.db.AsyncFlush() // it fails only on a database that is read-only
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"coastpic/internal/cluster/log/consensus"
+	"coastpic/internal/sleep"
 )
 
 // Store is safe for concurrent use. Its methods that read or write logs must wait until it is loaded.
@@ -21,6 +22,8 @@ type Store struct {
 	seal   *sealer
 	db     *pebble.DB
 	using  sync.RWMutex // held by readers of db, and by whoever closes it
+	// writing is held for each use of the write-ahead log. Pebble's own lock would do, but stops a simulated clock while the disk is full.
+	writing sleep.Mutex
 
 	memoryDirs []string // where its witness may be
 
@@ -77,6 +80,8 @@ func (s *Store) commit(queue []queued) (err error) {
 	if len(queue) == 0 {
 		return nil
 	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
 	batch, changed := s.db.NewBatch(), map[string]bool{}
 	defer batch.Close()
 	for _, q := range queue {
