@@ -29,10 +29,22 @@ var admitting = []api.ActKind{api.PutSite, api.RemoveSite, api.Quarantine, api.R
 // firstReportMs is the time of the earliest report that belongs to an act's second of effect.
 func firstReportMs(act api.Act) int64 { return act.EffectMs - 999 }
 
-// ofOlderRules reports whether a picture was cut before its sector's rules last changed. A change is listed at the cut of
-// the old rules' last final, and they may have gone on until just before the next.
+// ofOlderRules reports whether a picture was cut before its sector's rules last changed. A change is listed at the cut of the old
+// rules' last final. It came up to a second later, or after the stop that began then, which had no revision 0.
 func (r *record) ofOlderRules(name pictureName) bool {
-	return sector.CutMs(name.timeMs, name.revision) < r.rulesChangedMs(name.region)+1000
+	changedMs := r.rulesChangedMs(name.region)
+	for timeMs := changedMs/1000*1000 + 2000; changedMs != 0 && sector.CutMs(timeMs, 0) <= sector.CutMs(name.timeMs, name.revision); timeMs += 1000 {
+		if r.wasServed(pictureName{name.region, timeMs, 0}) {
+			return false
+		}
+	}
+	return changedMs != 0
+}
+
+func (r *record) wasServed(name pictureName) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.pictures[name] != nil
 }
 
 // rulesChangedMs returns 0 if a region's never have.

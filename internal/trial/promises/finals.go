@@ -48,9 +48,11 @@ func newRecomputation(r *record, index int) *recomputation {
 	}
 	c.drawing.SetLimit(drawnAtOnce)
 	c.untilMs = r.endMs + 1
-	for _, change := range r.changes[index].Changes {
-		if change.Act.Kind == api.NewRules {
-			c.untilMs = min(c.untilMs, change.Act.EffectMs)
+	for half, s := range r.layout.Sectors { // each changes its rules in its own time
+		for _, change := range r.changes[half].Changes {
+			if change.Act.Kind == api.NewRules && slices.Contains(c.regions, s.Regions[0]) {
+				c.untilMs = min(c.untilMs, change.Act.EffectMs)
+			}
 		}
 	}
 	founding := entry{region: c.regions[0], stampMs: r.startMs - earlyMs - stretchMs}
