@@ -1,4 +1,5 @@
 import { existsSync } from "node:fs";
+import { availableParallelism } from "node:os";
 import { delimiter, join } from "node:path";
 import { defineConfig } from "@playwright/test";
 
@@ -14,7 +15,8 @@ function findBrowser(): string {
 }
 
 export default defineConfig({
-  workers: 1,
+  // A test mostly waits for its own cluster's clock.
+  workers: Math.max(2, Math.min(4, Math.floor(availableParallelism() / 2))),
   reporter: "list",
   // These only bound a hang. Nothing waits for them when all is well.
   timeout: 240_000,

@@ -91,7 +91,7 @@ test("water whose sites are silent looks unwatched, live and in replay", async (
   await page.screenshot({ path: test.info().outputPath("unwatched.png") });
   stage.silent.add("ais-1");
   await expect(freshness(page)).toContainText("Blind");
-  const blindMs = (await shownMs(page)) + 2000;
+  const blindMs = (await shownMs(page)) + 6000; // history allows for a late link
   await expect.poll(() => shownMs(page)).toBeGreaterThan(blindMs);
   stage.silent.clear();
   await expect(freshness(page)).toContainText("Live");

@@ -12,7 +12,15 @@ function doubtfulFrame(region: string, id: string): Buffer {
   header.writeBigInt64LE(BigInt(timeMs), 12);
   track.writeInt32LE(Math.round(centre.lat * 1e7), 0);
   track.writeInt32LE(Math.round(centre.lon * 1e7), 4);
-  const frame = Buffer.concat([header, text(region), Buffer.from("\x02\0s2"), track, text(id), Buffer.alloc(10), text("HOST")]);
+  const frame = Buffer.concat([
+    header,
+    text(region),
+    Buffer.from("\x02\0s2"),
+    track,
+    text(id),
+    Buffer.alloc(10),
+    text("HOST"),
+  ]);
   frame.writeUInt32LE(frame.length - 4);
   return frame;
 }
@@ -36,14 +44,22 @@ test("pieces, unheard sectors, former ids, their notes and untimed sites are sho
     await page.route(/\/v1\/view\?/, (route) => route.fulfill({ body: doubtfulFrame(region, tracks[0].id) }));
     await amend(/\/pictures\/\d+\/tracks\//, ({ track }) => Object.assign(track, doubts, sizes));
     await amend(/\/v1\/sites$/, ({ sites }) => Object.assign(sites[0], { untimed: true }));
-    await amend(/\/v1\/notes$/, ({ notes }) => notes.push({ track: "FORMER", text: "Armed", by: "ana", time_ms: Date.now() }));
-    await page.goto(`${cluster.url}/#token=${cluster.manifest.operator_token}&at=${centre.lat},${centre.lon},13&vessel=${tracks[0].id}`);
+    await amend(/\/v1\/notes$/, ({ notes }) =>
+      notes.push({ track: "FORMER", text: "Armed", by: "ana", time_ms: Date.now() }),
+    );
+    await page.goto(
+      `${cluster.url}/#token=${cluster.manifest.operator_token}&at=${centre.lat},${centre.lon},13&vessel=${tracks[0].id}`,
+    );
 
     await expect(page.locator(".margin-notes")).toContainText("0 vesselsand 1 that may be a piece");
     await expect(freshness(page)).toContainText("Partials2 is unheard");
     await expect(page.getByRole("application")).toHaveAccessibleName(/nothing from the sites of sector s2/);
-    await expect(vesselCard(page)).toContainText(/Unchecked.*Reacquired.*At a border.*part of HOST.*may have been FORMER/);
-    await expect(vesselCard(page)).toContainText(/95% within±25 × 25 m.*within 480 m.*sources2.*centre is within±123 × 123 m/);
+    await expect(vesselCard(page)).toContainText(
+      /Unchecked.*Reacquired.*At a border.*part of HOST.*may have been FORMER/,
+    );
+    await expect(vesselCard(page)).toContainText(
+      /95% within±25 × 25 m.*within 480 m.*sources2.*centre is within±123 × 123 m/,
+    );
     await expect(vesselCard(page)).toContainText(/another vessel’s note.\s*Armed/);
     await page.screenshot({ path: test.info().outputPath("doubts.png") });
     await page.unroute(/\/v1\/view\?/);

@@ -52,6 +52,25 @@ test("the second of two who edit a note is warned, and may then replace it", asy
   expect(await cluster.json(await notePath(235000001))).toMatchObject({ text: "Mine" });
 });
 
+test("of two who save one note at the same moment, one at least is warned", async () => {
+  const [url, Authorization] = [cluster.url + (await notePath(235000002)), `Bearer ${cluster.manifest.operator_token}`];
+  const save = (text: string) =>
+    fetch(url, { method: "PUT", headers: { Authorization, "If-Match": '"none"' }, body: JSON.stringify({ text }) });
+  const statuses = (await Promise.all(["One", "Other"].map(save))).map(({ status }) => status);
+  expect(statuses.sort().join()).toMatch(/^(200|409),(409|412)$/);
+});
+
+test("a button that slides under a still pointer takes no click", async ({ page }) => {
+  await openOnSteady(page);
+  const trail = page.getByRole("button", { name: "Trail" });
+  await expect(trail).toBeVisible();
+  await page.mouse.move(500, 500);
+  await trail.evaluate(({ style }) => Object.assign(style, { position: "fixed", left: "490px", top: "490px" }) && null);
+  await page.mouse.down();
+  await page.mouse.up();
+  await expect(vesselCard(page).getByRole("alert")).toContainText("moved under your pointer");
+});
+
 test("an edit does not bring back a zone that a colleague has removed", async ({ page }) => {
   await colleague("PUT", "/v1/zones/range", {
     name: "Range",

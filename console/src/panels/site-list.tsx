@@ -4,7 +4,7 @@ import { duration } from "../picture/words";
 import { SiteGlyph } from "./controls";
 
 export function SiteList({ desk }: { desk: Desk }) {
-  const { sites, groups } = desk.sites;
+  const { sites } = desk.sites;
   const troubled = sites.filter(({ state }) => state !== "ok");
   return (
     <div class="list">
@@ -13,6 +13,17 @@ export function SiteList({ desk }: { desk: Desk }) {
       {troubled.map((site) => (
         <SiteRow key={site.id} desk={desk} site={site} />
       ))}
+      {!desk.picture.replay && <Sharing desk={desk} />}
+      <h2>Reporting {!desk.picture.replay && <span>delay</span>}</h2>
+      {sites.map((site) => site.state === "ok" && <SiteRow key={site.id} desk={desk} site={site} />)}
+    </div>
+  );
+}
+
+function Sharing({ desk }: { desk: Desk }) {
+  const { groups } = desk.sites;
+  return (
+    <>
       <h2>Sharing inputs</h2>
       {groups.map((group) => (
         <p class="group" key={group[0]}>
@@ -23,11 +34,7 @@ export function SiteList({ desk }: { desk: Desk }) {
         {groups.length === 0 && "None has been noticed. "}
         The picture assumes that any site may be repeating another.
       </p>
-      <h2>
-        Reporting <span>delay</span>
-      </h2>
-      {sites.map((site) => site.state === "ok" && <SiteRow key={site.id} desk={desk} site={site} />)}
-    </div>
+    </>
   );
 }
 
@@ -46,7 +53,7 @@ function SiteRow({ desk, site }: { desk: Desk; site: Site }) {
         {site.untimed && <small>untimed: its positions may be older than they seem</small>}
       </strong>
       <span class={site.state === "ok" ? "faint" : "alarm"}>
-        {site.state === "ok" ? duration(site.delay_ms) : site.state}
+        {site.state === "ok" ? !desk.picture.replay && duration(site.delay_ms) : site.state}
       </span>
     </button>
   );

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -56,4 +57,31 @@ func (x *write) noteIsAsRead() bool {
 		last = found.Notes[len(found.Notes)-1].Signature
 	}
 	return x.isAsRead("note", last)
+}
+
+// hadNoRival answers a conditional write that has been saved, if another of the same note or zone was saved since it looked.
+// Both had then found their version standing. Whichever is logged later learns of the other here.
+func (x *write) hadNoRival(saved api.Act) bool {
+	isRetry := func(f findings) bool { return f.Earlier != nil }
+	if x.r.Header.Get("If-Match") == "" || x.before.problem != nil || slices.ContainsFunc(x.before.bySector, isRetry) {
+		return true
+	}
+	q := about(acts, "")
+	q.FromMs = saved.EffectMs - underWayMs
+	since, _ := x.ask(x.r, 0, q) // every sector has such acts. It is saved, even if this fails
+	for _, other := range since.Acts {
+		unseen := other.ID != saved.ID && cmp.Or(other.Order, other.EffectMs) >= saved.Order
+		if unseen && haveOneSubject(other, saved) && !x.expects(other.ID) {
+			answer.Errorf(x.w, http.StatusConflict, "%s changed it at the same moment: both changes are in the log, so see which one stands", other.By)
+			return false
+		}
+	}
+	return true
+}
+
+func haveOneSubject(a, b api.Act) bool {
+	if a.Zone != nil && b.Zone != nil {
+		return a.Zone.ID == b.Zone.ID
+	}
+	return a.Kind == api.PutNote && b.Kind == api.PutNote && a.Tracks[0].ID == b.Tracks[0].ID
 }

@@ -172,5 +172,5 @@ func (x *write) saveEverywhere(kind api.ActKind, compose func() (api.Operation, 
 	if logged, done = x.act(kind, compose); done {
 		logged, _, done = x.save(logged, x.before.having(func(findings) bool { return true }), about(nothing, ""))
 	}
-	return logged, done
+	return logged, done && x.hadNoRival(logged)
 }

@@ -19,6 +19,9 @@ import (
 // silentAfterMs is as long as a report may take, so a site that is only slow is never called silent.
 const silentAfterMs = 10_000
 
+// pastSilentAfterMs is longer, since history has each scan's own time, and not that of its arrival.
+const pastSilentAfterMs = 15_000
+
 // Sites is the answer to GET /v1/sites.
 type Sites struct {
 	Sites []Site `json:"sites"`
@@ -77,7 +80,7 @@ func (n *node) pastSites(w http.ResponseWriter, r *http.Request, text string) {
 		case contact.Excluded:
 			site.State, site.Reason = "quarantined", "an administrator had left it out of the picture"
 		default:
-			site.judgeContact(atMs)
+			site.judgeContact(atMs, pastSilentAfterMs)
 		}
 	}
 	answer.Long(w, r, func() any { return then })
@@ -116,17 +119,17 @@ func (s *Site) judge(standing sector.Standing, nowMs int64) {
 	if standing == sector.Quarantined {
 		s.State, s.Reason = "quarantined", "an administrator has put it in quarantine, so its reports are refused"
 	} else {
-		s.judgeContact(nowMs)
+		s.judgeContact(nowMs, silentAfterMs)
 	}
 }
 
-func (s *Site) judgeContact(nowMs int64) {
+func (s *Site) judgeContact(nowMs, mostQuietMs int64) {
 	switch quietMs := nowMs - s.LastHeardMs; {
-	case quietMs > silentAfterMs && s.LastRefusalMs > s.LastHeardMs && nowMs-s.LastRefusalMs <= silentAfterMs:
+	case quietMs > mostQuietMs && s.LastRefusalMs > s.LastHeardMs && nowMs-s.LastRefusalMs <= silentAfterMs:
 		s.State, s.Reason = "silent", fmt.Sprintf("nothing that it sends counts (%s)", s.LastRefusal)
 	case s.LastHeardMs == 0:
 		s.State, s.Reason = "silent", "no scan from it is known to have counted"
-	case quietMs > silentAfterMs:
+	case quietMs > mostQuietMs:
 		s.State, s.Reason = "silent", fmt.Sprintf("its last scan that counted came %d s ago", quietMs/1000)
 	case s.Suspect:
 		s.State = "suspect"
