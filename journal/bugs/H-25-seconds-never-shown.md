@@ -11,3 +11,5 @@
 **Test.** `TestARevision0ThatAnOutagePassedOverIsNotGivenAsShown`.
 
 **Attacked.** A lone replica stood still for 7, 14, 40 and 200 s, from five points in a stretch. Open, sealed and after an upgrade, history had a revision 0 for just those seconds that the sector had published.
+
+**Found again.** The last second of each round in an outage was still published, after the restart, and stored. It no longer is: `TestAnOutageIsReplayedWithNoPictureAndNoSite`.
