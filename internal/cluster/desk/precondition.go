@@ -1,7 +1,6 @@
 package desk
 
 import (
-	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -67,11 +66,10 @@ func (x *write) hadNoRival(saved api.Act) bool {
 		return true
 	}
 	q := about(acts, "")
-	q.FromMs = saved.EffectMs - underWayMs
+	q.FromMs = saved.Order // which is just past the second that it looked at
 	since, _ := x.ask(x.r, 0, q) // every sector has such acts. It is saved, even if this fails
 	for _, other := range since.Acts {
-		unseen := other.ID != saved.ID && cmp.Or(other.Order, other.EffectMs) >= saved.Order
-		if unseen && haveOneSubject(other, saved) && !x.expects(other.ID) {
+		if other.ID != saved.ID && haveOneSubject(other, saved) && !x.expects(other.ID) {
 			answer.Errorf(x.w, http.StatusConflict, "%s changed it at the same moment: both changes are in the log, so see which one stands", other.By)
 			return false
 		}
