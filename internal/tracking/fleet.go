@@ -7,6 +7,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/view"
 )
 
 // Fleet is what a memory knows that another tracker can use: which local tracks are one vessel, what that is called, and
@@ -20,11 +21,30 @@ type Fleet struct {
 	Hulls   HullEvidence
 }
 
-// Habit is how often a site reports what is no vessel of its own.
+// Habit is where a site sees, whom it repeats, and how often it reports what is no vessel of its own.
 type Habit struct {
 	Site     string
-	Doubling float64 // the share of its vessels that it has two tracks of
-	Clutter  float64 // the share of the tracks that it alone reports which come to nothing
+	Doubling float64      // the share of its vessels that it has two tracks of
+	Clutter  float64      // the share of the tracks that it alone reports which come to nothing
+	Coverage []view.Tally // the cells of a view.Field, which are of use only while that has as many
+	Peers    []PeerHabit
+}
+
+// PeerHabit is how closely a site follows another. See audit.Peer.
+type PeerHabit struct {
+	Site              string
+	Difference, Count float64
+}
+
+func (k *siteKnowledge) export(number int, sites []coast.Site) Habit {
+	h := Habit{Site: sites[number].ID, Doubling: k.doubling, Clutter: k.clutter}
+	for bearing := range k.field {
+		h.Coverage = append(h.Coverage, k.field[bearing][:]...)
+	}
+	for _, peer := range k.record.Peers {
+		h.Peers = append(h.Peers, PeerHabit{sites[peer.Number].ID, peer.Difference, peer.Count})
+	}
+	return h
 }
 
 // HullEvidence says how far long ships show their length to this coast's sites. See solidity.
@@ -101,8 +121,8 @@ func (m *Memory) Export(sites []coast.Site, mostTracks int) *Fleet {
 		return nil
 	}
 	fleet := &Fleet{TimeMs: m.timeMs, Vessels: make([]Vessel, 0, len(m.vessels)+len(m.gone)), Lessons: m.Lessons(sites)}
-	for number, known := range m.known.sites {
-		fleet.Habits = append(fleet.Habits, Habit{sites[number].ID, known.doubling, known.clutter})
+	for number := range m.known.sites {
+		fleet.Habits = append(fleet.Habits, m.known.sites[number].export(number, sites))
 	}
 	s := &m.known.solidity
 	fleet.Hulls = HullEvidence{s.excess, s.ships, s.pastProof, s.unstated, s.long, s.lengthwise, s.watched, s.inLine}

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"coastpic/internal/coast"
+	"coastpic/internal/tracking/audit"
+	"coastpic/internal/tracking/view"
 )
 
 // Import returns a memory that goes on from a fleet, or nil if there is none. The sites are as in force at the fleet's time.
@@ -46,13 +48,29 @@ func (in *importer) takeUpKnowledge(fleet *Fleet, taught knowledge) {
 	}
 	for _, habit := range fleet.Habits {
 		if number, known := in.numbers[habit.Site]; known {
-			in.known.sites[number].doubling, in.known.sites[number].clutter = habit.Doubling, habit.Clutter
+			in.takeUpHabit(&in.known.sites[number], &habit)
 		}
 	}
 	s, h := &in.known.solidity, &fleet.Hulls
 	s.excess, s.ships, s.pastProof = h.Excess, h.Ships, h.PastProof
 	s.unstated, s.long, s.lengthwise, s.watched, s.inLine = h.Unstated, h.Long, h.Lengthwise, h.Watched, h.InLine
 	in.known.compareSites()
+}
+
+func (in *importer) takeUpHabit(k *siteKnowledge, h *Habit) {
+	k.doubling, k.clutter, k.field = h.Doubling, h.Clutter, new(view.Field)
+	if rings := len(k.field[0]); len(h.Coverage) == rings*len(k.field) {
+		for bearing := range k.field {
+			copy(k.field[bearing][:], h.Coverage[bearing*rings:])
+		}
+	}
+	var peers []audit.Peer
+	for _, peer := range h.Peers {
+		if number, known := in.numbers[peer.Site]; known {
+			peers = append(peers, audit.Peer{Number: number, Difference: peer.Difference, Count: peer.Count})
+		}
+	}
+	k.record.Peers = peers // the sites are numbered as they were, so these are still in order
 }
 
 // addStrands gives the next vessel its strands, and reports whether it has any.

@@ -39,8 +39,8 @@ type watched struct {
 	alerts   map[string]bool
 }
 
-func startWatched(t *testing.T) *watched {
-	w := &watched{Cluster: bubble.Start(t, bubble.Plan{Coast: bay}), t: t, served: map[string][]api.Track{}, alerts: map[string]bool{}}
+func startWatched(t *testing.T, c coast.Coast) *watched {
+	w := &watched{Cluster: bubble.Start(t, bubble.Plan{Coast: c}), t: t, served: map[string][]api.Track{}, alerts: map[string]bool{}}
 	ctx, cancel := context.WithCancel(t.Context())
 	var tasks sync.WaitGroup
 	w.stop = func() { cancel(); tasks.Wait() }
@@ -127,10 +127,12 @@ func (w *watched) upgrade(edition string, nodes ...int) {
 }
 
 // checkThrough runs an upgrade, and holds the cluster to all that it had told before and meanwhile.
-func checkThrough(t *testing.T, upgrade func(*watched)) {
+func checkThrough(t *testing.T, upgrade func(*watched)) { checkOn(t, bay, upgrade) }
+
+func checkOn(t *testing.T, c coast.Coast, upgrade func(*watched)) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
-		w := startWatched(t)
+		w := startWatched(t, c)
 		time.Sleep(32 * time.Second)
 		ids := w.boatIDs()
 		upgrade(w)
@@ -210,5 +212,30 @@ func TestWithoutAKeptProgramAnUpgradeWaitsAndNamesTheOneToStart(t *testing.T) {
 		w.upgrade("", 2)
 		time.Sleep(25 * time.Second)
 		w.upgrade("b", 2)
+	})
+}
+
+func twoSectors() coast.Coast {
+	c := bay
+	c.SitesPerSector, c.Sites = 1, append(slices.Clone(bay.Sites), coast.Site{ID: "east", Kind: coast.Radar, Lat: 50.77, Lon: -1.26, RangeM: 30_000})
+	return c
+}
+
+func TestTwoSectorsLoseNothingInAnUpgradeOfEveryNodeAtOnce(t *testing.T) {
+	checkOn(t, twoSectors(), func(w *watched) { w.upgrade("b", 0, 1, 2) })
+}
+
+func TestARollingUpgradeLosesNoMail(t *testing.T) {
+	checkOn(t, twoSectors(), func(w *watched) {
+		for node, pause := range []time.Duration{5 * time.Second, 25 * time.Second, 20 * time.Second} {
+			w.upgrade("b", node)
+			time.Sleep(pause)
+		}
+		for _, region := range []string{"r01", "r02"} {
+			var final api.Picture
+			if !w.get(0, fmt.Sprintf("/v1/regions/%s/pictures/%d", region, time.Now().Unix()*1000-14_000), &final) || !final.Final || final.Unheard != nil {
+				w.t.Errorf("the final of %s says that %v are unheard", region, final.Unheard)
+			}
+		}
 	})
 }
