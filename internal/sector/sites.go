@@ -18,7 +18,7 @@ type Sites struct {
 	order, numbers []int // the places by number, and the numbers by place
 }
 
-// siteList is the part of Sites that a checkpoint and a handover hold.
+// siteList is the part of Sites that a snapshot holds.
 type siteList struct {
 	Edition int64 `json:"edition"`
 	// Histories only grows, since the watch names a site by its place.
