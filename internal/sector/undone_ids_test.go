@@ -1,13 +1,13 @@
 package sector_test
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
-	"coastpic/internal/known"
 )
 
 var labelPairs = [][2]string{{"1", "2"}, {"2", "1"}, {"7", "3"}, {"4", "9"}, {"5", "6"}, {"8", "11"}}
@@ -103,8 +103,15 @@ func TestIDsAndNotesAreBackOnceRandomRulingsAreUndone(t *testing.T) {
 
 // In each, a part of a vessel is split off, and the rest is merged with another vessel.
 func TestIDsAndNotesAreBackOnceTheWorstRandomRulingsAreUndone(t *testing.T) {
-	known.Bug(t, "S-47")
 	for _, seed := range []uint64{129, 248, 871} {
+		ruleAndUndoAtRandom(t, seed)
+	}
+}
+
+var rulingSeeds = flag.Uint64("ruling-seeds", 10, "how many rounds of random merges and splits to undo")
+
+func TestIDsAndNotesAreBackOnceAnyRulingsAreUndone(t *testing.T) {
+	for seed := range *rulingSeeds {
 		ruleAndUndoAtRandom(t, seed)
 	}
 }

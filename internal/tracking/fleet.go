@@ -19,6 +19,15 @@ type Fleet struct {
 	Lessons []Lesson
 	Habits  []Habit
 	Hulls   HullEvidence
+	Gaps    []Gap
+}
+
+// Gap is a time in which the vessel with some id went unreported, after which nothing has proved which vessel that is.
+type Gap struct {
+	ID     string
+	MMSI   uint32 // that would prove it, or 0
+	Last   Fix    // before it
+	BackMs int64  // when the id was first reported again, or 0
 }
 
 // Habit is where a site sees, whom it repeats, and how often it reports what is no vessel of its own.
@@ -56,6 +65,9 @@ type HullEvidence struct {
 type Vessel struct {
 	ID                 string   // empty until it is first shown
 	Was                []string // newest first
+	MaybeWas           []string // likeliest first
+	ShownAs            string   // the id that a merge has it drawn under, if that is not its own
+	SplitOff           bool     // by an operator, from a vessel that keeps its id if they join again
 	NamedMs, RenamedMs int64
 	Provisional        bool // no final has confirmed the id
 	// Missing means that an outage has taken it. Its tracks then have no reports, and its id waits for it.
@@ -137,6 +149,11 @@ func (m *Memory) Export(sites []coast.Site, mostTracks int) *Fleet {
 	for i := range m.gone {
 		fleet.Vessels = append(fleet.Vessels, m.gone[i].export(sites))
 	}
+	for _, g := range m.gaps {
+		if !g.proven {
+			fleet.Gaps = append(fleet.Gaps, Gap{g.id.String(), cmp.Or(g.mmsi, g.darkMMSI), g.fix.export(), g.backMs})
+		}
+	}
 	return fleet
 }
 
@@ -192,12 +209,20 @@ func (v *vessel) export() Vessel {
 	if v.id != 0 {
 		out.ID = v.id.String()
 	}
-	for _, id := range v.was {
+	if v.shownAs != 0 {
+		out.ShownAs = v.shownAs.String()
+	}
+	out.Was, out.MaybeWas, out.SplitOff = spell(v.was[:]), spell(v.maybeWas[:]), v.splitOff
+	return out
+}
+
+func spell(ids []ID) (texts []string) {
+	for _, id := range ids {
 		if id != 0 {
-			out.Was = append(out.Was, id.String())
+			texts = append(texts, id.String())
 		}
 	}
-	return out
+	return texts
 }
 
 func (g *gone) export(sites []coast.Site) Vessel {

@@ -64,7 +64,9 @@ type gone struct {
 	particulars *api.Particulars
 	// marks are its labels at the sites that had fallen silent. A track that its site has dropped is over, and its label may be given to another.
 	marks []mark
-	leapt bool // so its fix may be a stray
+	// guessed means that it is sought only as a candidate, and so by its place however long it has been gone.
+	guessed bool
+	leapt   bool // so its fix may be a stray
 }
 
 // mark is a site's label.
@@ -74,8 +76,8 @@ type mark struct {
 }
 
 // listCutOff returns the vessels that had just been cut off before this step, and those that give up their ids in it. One is cut off
-// once most of its strands have ended, and until its next report.
-func (m *Memory) listCutOff(vessels []vessel, now *moment) []gone {
+// once most of its strands have ended, and until its next report. It also returns the established ones that their sites have dropped.
+func (m *Memory) listCutOff(vessels []vessel, now *moment) (list, dropped []gone) {
 	unheardMs := func(g int32) int64 { return now.TimeMs - m.vessels[g].fix.timeMs }
 	chosen := make([]bool, len(m.vessels))
 	for g := range int32(len(chosen)) {
@@ -93,19 +95,22 @@ func (m *Memory) listCutOff(vessels []vessel, now *moment) []gone {
 	for g := range int32(len(chosen)) {
 		chosen[g] = ended[g] > going[g] && (vessels[g].backMs != notBack || givesUp(g))
 	}
-	var list []gone
 	for place, g := range m.describe(chosen, now) {
 		if list = append(list, g); givesUp(place) {
 			vessels[place].naming = naming{}
 		}
-		vessels[place].backMs = notBack
+		vessels[place].backMs, chosen[place] = notBack, false
 	}
+	lent := m.lentIDs()
 	for g := range m.vessels {
 		if v := &vessels[g]; v.backMs == notBack && v.fix.timeMs > m.vessels[g].fix.timeMs {
 			v.backMs = now.TimeMs
 		}
+		if v := &m.vessels[g]; chosen[g] && v.fix.timeMs-v.namedMs >= youngMs && !slices.Contains(lent, v.id) {
+			dropped = append(dropped, gone{id: v.id, fix: v.fix})
+		}
 	}
-	return list
+	return list, dropped
 }
 
 // listEmptied takes the ids from the vessels that this step has left no strands, and returns them as they were in the memory.
@@ -181,7 +186,7 @@ func (m *Memory) describe(chosen []bool, now *moment) iter.Seq2[int32, gone] {
 // holdsID reports whether a vessel's id is no longer open to one that returns. It is while either is young, the id or the return:
 // the first reports may have misled.
 func (v *vessel) holdsID(nowMs int64) bool {
-	return v.id != 0 && nowMs-max(v.namedMs, v.backMs) >= youngMs
+	return v.id != 0 && nowMs-max(v.namedMs, v.backMs, v.waitedMs) >= youngMs
 }
 
 // stillGone returns a list without the vessels that are back, or have been gone too long.

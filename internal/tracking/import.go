@@ -31,6 +31,9 @@ func Import(fleet *Fleet, sites []coast.Site) *Memory {
 			in.vessels[place].host = places[host]
 		}
 	}
+	for _, g := range fleet.Gaps {
+		in.gaps = append(in.gaps, gap{gone: gone{id: parseID(g.ID), fix: g.Last.fix(), darkMMSI: g.MMSI}, backMs: g.BackMs})
+	}
 	in.orderStrands()
 	return in.Memory
 }
@@ -124,6 +127,10 @@ func (v *Vessel) vessel() vessel {
 	for k, id := range v.Was[:min(len(v.Was), len(out.was))] {
 		out.was[k] = parseID(id)
 	}
+	for k, id := range v.MaybeWas[:min(len(v.MaybeWas), len(out.maybeWas))] {
+		out.maybeWas[k] = parseID(id)
+	}
+	out.shownAs, out.splitOff = parseID(v.ShownAs), v.SplitOff
 	out.existence, out.feeds, out.mostFeeds, out.shown, out.everShown = v.Existence, v.Feeds, v.MostFeeds, v.Shown, v.EverShown
 	out.mmsi, out.particulars, out.heardFromMs, out.heardUntilMs, out.dark = v.MMSI, v.Particulars, v.HeardFromMs, v.HeardUntilMs, v.Dark
 	out.piece, out.excessM2, out.falseness, out.elsewhere, out.fix = v.Piece, v.SpreadM2, v.Falseness, v.Elsewhere, v.Last.fix()

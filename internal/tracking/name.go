@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"coastpic/api"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -19,7 +20,10 @@ type naming struct {
 	// provisional means that the live memory has made the id up, and the final has not yet confirmed it.
 	provisional bool
 	disownedS   int32 // for how long the final has not given it this id
-	own         ownName
+	// splitOff means that the id was made for what an operator has split from another vessel. It gives way if the two join again.
+	splitOff bool
+	shownAs  ID // the id of another vessel that it is linked to, and drawn under; or 0
+	reacquisition
 }
 
 // A former id is listed for this long.
@@ -41,6 +45,27 @@ func (n *naming) noteFormer(id ID, nowMs int64) {
 	}
 }
 
+// describe fills in what a track says of its id. It lists the ids of the vessels that are linked to it for as long as they are.
+func (n *naming) describe(track *api.Track, linked []ID) {
+	list := func(into *[]string, ids ...ID) {
+		for _, id := range ids {
+			if id != 0 && id != n.id && !slices.Contains(track.Was, id.String()) {
+				*into = append(*into, id.String())
+			}
+		}
+	}
+	list(&track.Was, n.was[2], n.was[1], n.was[0])
+	list(&track.Was, linked...)
+	list(&track.MaybeWas, n.maybeWas[:]...)
+	track.Flags |= flagIf(api.Reacquired, n.reacquired)
+}
+
+func (n *naming) code(c *codec) {
+	integers(c, &n.id, &n.was[0], &n.was[1], &n.was[2], &n.shownAs)
+	c.flags(&n.splitOff)
+	n.reacquisition.code(c)
+}
+
 // claim is an id that a vessel is to take. Of two claims to one id, the stronger wins.
 type claim struct {
 	id       ID
@@ -57,7 +82,7 @@ const (
 
 // name gives every shown vessel an id of its own. A group keeps its id for as long as it lives, so this has only to
 // give back the ids of vessels that have returned, take up those that are given from outside, and make new ones. It returns those that it has given back.
-func name(vessels []vessel, forgotten []gone, s *scene.Scene, sites siteList, final *Memory, now *moment) (matched []ID) {
+func name(vessels []vessel, links []link, forgotten []gone, s *scene.Scene, sites siteList, final *Memory, now *moment) (matched []ID) {
 	live := now.closedMs < now.TimeMs
 	claims := make([]claim, len(vessels))
 	if live {
@@ -67,7 +92,7 @@ func name(vessels []vessel, forgotten []gone, s *scene.Scene, sites siteList, fi
 			}
 		})
 	}
-	claimGiven(claims, vessels, s, sites, now)
+	claimGiven(claims, vessels, links, s, sites, now)
 	matched = claimForgotten(claims, vessels, forgotten, s, sites, now)
 	claimForLapsed(claims, vessels, s, now)
 	believeGiven(claims, vessels, s)
@@ -262,6 +287,7 @@ func noteOrigins(vessels []vessel, s *scene.Scene, nowMs int64) {
 		for _, i := range s.Groups[g].Members {
 			votes.add(s.Sources[i].Former)
 		}
+		vessels[g].splitOff = s.Groups[g].Side != 0 && votes.winner() != none
 		switch origin, count := votes.winner(), int(votes.most()); {
 		case origin == none || 2*count <= len(s.Groups[g].Members) || vessels[origin].id == 0:
 		case vessels[origin].host != none && vessels[g].host == none && count > len(s.Groups[origin].Members):
@@ -274,15 +300,16 @@ func noteOrigins(vessels []vessel, s *scene.Scene, nowMs int64) {
 
 // inherit takes over another vessel's id, as its own or as a former one.
 func (v *vessel) inherit(from *vessel, nowMs int64) {
-	if v.id == 0 || from.namedMs < v.namedMs && nowMs-v.namedMs < youngMs {
+	if v.id == 0 || from.namedMs < v.namedMs && (nowMs-v.namedMs < youngMs || v.splitOff) {
 		v.rename(from.id, from.namedMs, nowMs)
+		v.splitOff, v.maybeWas = from.splitOff, from.maybeWas
 		v.provisional, v.renamedMs, v.backMs = from.provisional, nowMs, max(v.backMs, min(from.backMs, nowMs))
 		v.foundedMs, v.mostFeeds = min(v.foundedMs, from.foundedMs), max(v.mostFeeds, from.mostFeeds)
 		v.shown, v.everShown = v.shown || from.existence >= showAbove && v.host == none, true
 	} else {
 		v.noteFormer(from.id, nowMs)
 	}
-	from.naming, from.everShown = naming{own: from.own}, false
+	from.naming, from.everShown = naming{}, false
 }
 
 // An id may change freely for this long.
@@ -333,7 +360,7 @@ func finalName(v *vessel, g *scene.Group, s *scene.Scene, sites siteList, final 
 }
 
 // claimGiven claims each id that is given from outside for the vessel that has most of its labels.
-func claimGiven(claims []claim, vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
+func claimGiven(claims []claim, vessels []vessel, links []link, s *scene.Scene, sites siteList, now *moment) {
 	if len(now.Names) == 0 {
 		return
 	}
@@ -347,7 +374,8 @@ func claimGiven(claims []claim, vessels []vessel, s *scene.Scene, sites siteList
 				}
 			}
 		}
-		switch g, id := votes.winner(), parseID(name.ID); {
+		id := parseID(name.ID)
+		switch g := bearerOf(id, votes.winner(), links, vessels); {
 		case g == none || id == 0:
 		case byName+votes.most() > claims[g].strength:
 			if claims[g] = (claim{id, now.TimeMs - youngMs, byName + votes.most()}); vessels[g].id != id {

@@ -206,34 +206,34 @@ func (s *sea) merge(one, other ship) {
 	s.rulings = []tracking.Ruling{{Parts: [2][]api.ReportID{reportsOf(s.trackOf(one).Sources), reportsOf(s.trackOf(other).Sources)}}}
 }
 
+// The older track grows so vague that it joins the other.
 func TestAnOlderIDReplacesOnlyAYoungOneInAMerge(t *testing.T) {
 	for ageS, replaced := range map[int]bool{5: true, 30: false} {
-		s, older, host := newSea(t), ship{e: 300}, ship{}
-		scans := func() {
-			s.report(radarA, older)
-			s.report([]string{"b", "c"}, host)
-		}
+		s, older, host := newSea(t), ship{e: 600}, ship{label: "2"}
 		s.steadily(20, radarA, older)
 		id := s.trackOf(older).ID
-		if s.run(ageS, scans); !replaced {
+		s.run(ageS, func() { s.report(radarA, older); s.report([]string{"b", "c"}, host) })
+		if !replaced {
 			id = s.trackOf(host).ID
 		}
-		s.merge(older, host)
-		s.run(1, scans)
+		older.sigma = 600
+		s.run(6, func() { s.report(radarA, older); s.report([]string{"b", "c"}, host) })
 		s.wantTracks(1)
 		s.wantID(host, id)
 	}
 }
 
 func TestAFormerIDIsListedForAMinute(t *testing.T) {
-	s, bow, stern := newSea(t), ship{label: "1"}, ship{label: "2", e: -300}
-	s.steadily(20, radars, bow, stern)
-	s.merge(bow, stern)
-	if s.steadily(60, radars, bow, stern); len(s.tracks[0].Was) != 1 {
-		t.Errorf("within a minute was is %v", s.tracks[0].Was)
+	s, v := newSea(t), ship{}
+	s.steadily(20, radars, v)
+	sources := s.trackOf(v).Sources
+	s.rulings = []tracking.Ruling{{Split: true, Parts: [2][]api.ReportID{reportsOf(sources[:2]), reportsOf(sources[2:])}}}
+	listed := func() []string { return slices.Concat(s.tracks[0].Was, s.tracks[1].Was) }
+	if s.steadily(60, radars, v); len(listed()) != 1 {
+		t.Errorf("within a minute was is %v", listed())
 	}
-	if s.steadily(2, radars, bow, stern); len(s.tracks[0].Was) != 0 {
-		t.Errorf("after a minute was is %v", s.tracks[0].Was)
+	if s.steadily(2, radars, v); len(listed()) != 0 {
+		t.Errorf("after a minute was is %v", listed())
 	}
 }
 

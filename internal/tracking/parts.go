@@ -1,6 +1,7 @@
 package tracking
 
 import (
+	"cmp"
 	"math"
 
 	"coastpic/internal/tracking/scene"
@@ -40,14 +41,14 @@ func nameWholes(parts []listedPart, vessels []vessel) {
 		vessels[g].wholeID = 0
 	}
 	for _, p := range parts {
-		vessels[p.group].wholeID, vessels[p.group].host = vessels[p.whole].id, p.host
+		vessels[p.group].wholeID, vessels[p.group].host = cmp.Or(vessels[p.whole].shownAs, vessels[p.whole].id), p.host
 	}
 }
 
 // possibleWholeOf returns the vessel that a group is to be listed as a part of, or none.
 func possibleWholeOf(g int32, vessels []vessel, s *scene.Scene, now *moment) int32 {
 	switch v, group := &vessels[g], &s.Groups[g]; {
-	case group.Voices == 0, group.MMSI != 0, group.Passed != 0, v.own.mergedMs == now.TimeMs:
+	case group.Voices == 0, group.MMSI != 0, group.Passed != 0:
 		return none
 	case v.shown && v.asEnd.ownOdds < 0 && !v.inDistress():
 		// One radar alone gives the same reports of a ship and of two boats in line.

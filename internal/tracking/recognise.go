@@ -47,7 +47,10 @@ func claimForgotten(claims []claim, vessels []vessel, forgotten []gone, s *scene
 	forgotten = slices.DeleteFunc(slices.Clone(forgotten), func(g gone) bool { return held[g.id] })
 	ids, formers := make([]ID, len(returners)), make([]Name, len(returners))
 	for _, m := range plainMatches(matchesOf(forgotten, returners, now), len(forgotten), len(returners)) {
-		g := &forgotten[m.gone]
+		g, r := &forgotten[m.gone], &returners[m.returner]
+		if v := &vessels[r.group]; v.id == g.id && g.isBorneOutBy(r) {
+			v.borneOutMs = now.TimeMs
+		}
 		ids[m.returner], formers[m.returner] = g.id, Name{MMSI: g.darkMMSI, Particulars: g.particulars}
 	}
 	for k, r := range returners {
@@ -184,7 +187,7 @@ func (x *returnerIndex) matchesOf(g *gone, at, tries int, now *moment) (matches 
 // too lately for another to have taken its berth.
 func (g *gone) isKnownByPlace(nowMs int64) bool {
 	const longestMs = 5 * 60_000
-	return (g.marks != nil || g.isInAShadow()) && nowMs-g.timeMs <= longestMs
+	return g.guessed || (g.marks != nil || g.isInAShadow()) && nowMs-g.timeMs <= longestMs
 }
 
 // plainMatches returns the matches that are far likelier than their rivals. Each one that is settled takes rivals from others.

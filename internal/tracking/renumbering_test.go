@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 )
 
 // reportAnchorage has some radars report twelve ships in a grid, under the labels that they have been dealt. Every third ship broadcasts.
@@ -187,15 +186,18 @@ func TestAnOutageOfAWholeCoastLeavesEveryVesselItsID(t *testing.T) {
 }
 
 // Their reports are just those of two boats that have stayed where they were.
-func TestTwoBoatsThatChangeBerthsAndLabelsInAnOutageKeepTheirIDs(t *testing.T) {
-	known.Bug(t, "S-32")
+func TestTwoBoatsThatChangeBerthsAndLabelsInAnOutageAreFlagged(t *testing.T) {
 	s, one, other := newSea(t), ship{label: "1"}, ship{label: "2", n: 100}
 	s.steadily(30, radars, one, other)
 	id := s.trackOf(one).ID
 	s.run(120, nil)
 	one, other = other, one
-	s.steadily(30, radars, one, other)
-	s.wantID(one, id)
+	for range 90 {
+		s.steadily(1, radars, one, other)
+		s.wantID(other, id)
+		s.wantFlags(one, api.Dark|api.Reacquired)
+		s.wantFlags(other, api.Dark|api.Reacquired)
+	}
 }
 
 // One radar watches them, and nothing changes while its link is down.

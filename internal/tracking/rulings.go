@@ -79,11 +79,47 @@ func markSplits(s *scene.Scene, sites siteList, now *moment) {
 				source.Side |= side
 			}
 		}
+		splitOff(s, parts)
 	}
 }
 
-// ruledMerges yields each two groups that an operator has called one vessel, and has not parted since.
-func ruledMerges(s *scene.Scene, sites siteList, now *moment) iter.Seq2[int32, int32] {
+// splitOff gives one part of a split a new group, wherever a group has both. The other part goes on as the vessel, with its id:
+// the one with its broadcast, or else the first, which is what the operator left in the track.
+func splitOff(s *scene.Scene, parts [2][]*scene.Source) {
+	for _, first := range parts[0] {
+		g := first.Group
+		within := func(source *scene.Source) bool { return source.Group == g }
+		sends := func(source *scene.Source) bool {
+			return within(source) && source.Broadcast && source.MMSI == s.Groups[g].Known
+		}
+		if !slices.ContainsFunc(parts[1], within) {
+			continue
+		}
+		leaving := parts[1]
+		if slices.ContainsFunc(parts[1], sends) && !slices.ContainsFunc(parts[0], sends) {
+			leaving = parts[0]
+		}
+		var stay, leave []int32
+		for _, i := range s.Groups[g].Members {
+			if slices.Contains(leaving, &s.Sources[i]) {
+				leave = append(leave, i)
+			} else {
+				stay = append(stay, i)
+			}
+		}
+		if stay == nil { // both parts have come to mean one strand
+			continue
+		}
+		for _, i := range leave {
+			s.Sources[i].Group, s.Sources[i].TenureS = int32(len(s.Groups)), 0
+		}
+		s.Groups[g].Members = stay
+		s.Groups = append(s.Groups, scene.Group{Members: leave, Parent: g})
+	}
+}
+
+// ruledMerges returns each two groups that an operator has called one vessel, and has not parted since. Either may be none.
+func ruledMerges(s *scene.Scene, sites siteList, now *moment) (merges [][2]int32) {
 	votes := make([][2]tally, len(now.Rulings)) // for groups
 	for k := range now.Rulings {
 		for part := range votes[k] {
@@ -101,14 +137,12 @@ func ruledMerges(s *scene.Scene, sites siteList, now *moment) iter.Seq2[int32, i
 		}
 		return false
 	}
-	return func(yield func(a, b int32) bool) {
-		for k := range now.Rulings {
-			a, b := votes[k][0].winner(), votes[k][1].winner()
-			if !now.Rulings[k].Split && min(a, b) != none && a != b && !partedSince(k, a, b) && !yield(a, b) {
-				return
-			}
+	for k := range now.Rulings {
+		if a, b := votes[k][0].winner(), votes[k][1].winner(); !now.Rulings[k].Split && !partedSince(k, a, b) {
+			merges = append(merges, [2]int32{a, b})
 		}
 	}
+	return merges
 }
 
 // tally counts votes for numbered things. It has room for only a few, and ignores the rest.

@@ -36,6 +36,7 @@ type listing struct {
 	gaussian.Point // its consensus
 	vessel         *vessel
 	members        []member
+	linked         []ID // of the other vessels that are drawn with it
 }
 
 // member is one of a vessel's strands, or one of its guests'.
@@ -45,23 +46,33 @@ type member struct {
 	guest    bool    // and not of a piece of its hull, which is fused with the rest
 }
 
-func newStep(memory, final *Memory, places []int32, s *scene.Scene, now *moment) *Step {
+func newStep(memory, final *Memory, places []int32, mergers map[int32]*merger, s *scene.Scene, now *moment) *Step {
 	step := &Step{memory: memory, final: final, now: now}
 	step.scans = sync.OnceValue(func() []openScans { return openScansOf(now.Batches, len(now.Sites)) })
 	step.departures = sync.OnceValue(now.departuresBySite)
 	step.holders = sync.OnceValue(func() []holders { return holdersOf(memory.sites, final.timeMs) })
 	var groups []int32            // of the vessels that are shown
 	var ids []ID                  // beside them
+	var linked []int32            // the groups that are drawn with another
 	guests := map[int32][]int32{} // by the host's place
 	for g, place := range places {
 		if place == none {
 			continue
 		}
-		if v := &memory.vessels[place]; v.shown {
+		switch v, m := &memory.vessels[place], mergers[int32(g)]; {
+		case m != nil && m.body == int32(g):
+			groups, ids = append(groups, m.body), append(ids, m.vessel.id)
+		case m != nil:
+			linked = append(linked, int32(g))
+		case v.shown:
 			groups, ids = append(groups, int32(g)), append(ids, v.id)
-		} else if v.host != none {
+		case v.host != none:
 			guests[v.host] = append(guests[v.host], s.Groups[g].Members...)
 		}
+	}
+	for _, g := range linked {
+		body := places[mergers[g].body]
+		guests[body] = slices.Concat(guests[body], s.Groups[g].Members, guests[places[g]])
 	}
 	step.shown = make([]listing, len(groups))
 	ranks := make([]int32, len(ids))
@@ -82,11 +93,16 @@ func newStep(memory, final *Memory, places []int32, s *scene.Scene, now *moment)
 			for part, sources := range [...][]int32{s.Groups[g].Members, guests[places[g]]} {
 				for _, i := range sources {
 					source := &s.Sources[i]
-					guest := part == 1 && !memory.vessels[places[source.Group]].piece
+					of := &memory.vessels[places[source.Group]]
+					guest := part == 1 && (!of.piece || of.host != places[g])
 					members = append(members, member{source.Site, source.Strand - memory.sites[source.Site].first, source.Worth, guest})
 				}
 			}
-			step.shown[ranks[first+k]] = listing{s.Groups[g].Point, &memory.vessels[places[g]], members[start:]}
+			l := listing{s.Groups[g].Point, &memory.vessels[places[g]], members[start:], nil}
+			if m := mergers[g]; m != nil {
+				l.vessel, l.linked = &m.vessel, m.others
+			}
+			step.shown[ranks[first+k]] = l
 		}
 	})
 	return step

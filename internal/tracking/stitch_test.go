@@ -171,7 +171,7 @@ func TestAnOutageDoesNotMakeASiteSeemSlow(t *testing.T) {
 	s.run(40, nil)
 	s.steadily(1, radarA, v, other)
 	s.steadily(4, radarA, other)
-	s.wantFlags(v, api.Dark|api.Coasting)
+	s.wantFlags(v, api.Dark|api.Coasting|api.Reacquired)
 }
 
 func TestAReceiversTrackIsDarkUnlessItIsOfATransponder(t *testing.T) {

@@ -37,18 +37,10 @@ func tether(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 	tetherPieces(hosts, vessels, s, now)
 	tetherStale(hosts, vessels, s, sites)
 	tetherDisplaced(hosts, vessels, s)
-	for a, b := range ruledMerges(s, sites, now) {
-		for _, g := range [...]int32{a, b, hostAtEnd(hosts, a), hostAtEnd(hosts, b)} {
-			vessels[g].noteMerged(now.TimeMs)
-		}
-		// Of two equals the one with the id stays the host, or the id would pass to the other, which would keep it after an undo.
-		if a, b = hostAtEnd(hosts, a), hostAtEnd(hosts, b); vessels[a].id == 0 && vessels[b].id != 0 {
-			a, b = b, a
-		}
-		if outranks(vessels, s, b, a) {
-			hosts[a] = b
-		} else if a != b {
-			hosts[b] = a
+	for g, host := range hosts {
+		// An operator has called each side of a split a whole vessel, however few sites that leaves it.
+		if host != none && s.Groups[g].Side != s.Groups[host].Side && (s.Groups[g].Side != 0 || vessels[g].piece) {
+			hosts[g], vessels[g].piece = none, false
 		}
 	}
 	for g := range int32(len(vessels)) {

@@ -3,6 +3,7 @@ package promises
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 	"unique"
 
@@ -29,7 +30,7 @@ func tracksOf(got *api.Picture) (tracks []track, renamings []renaming) {
 	for i := range got.Tracks {
 		t := &got.Tracks[i]
 		tracks[i] = track{unique.Make(t.ID), float32(t.Lat), float32(t.Lon), int32(len(t.Sources)), t.Flags&api.Border != 0}
-		for _, was := range t.Was {
+		for _, was := range slices.Concat(t.Was, t.MaybeWas) {
 			renamings = append(renamings, renaming{unique.Make(was), tracks[i].id})
 		}
 	}

@@ -1,0 +1,205 @@
+package tracking
+
+import (
+	"cmp"
+	"slices"
+
+	"coastpic/internal/tracking/scene"
+)
+
+// Two boats that exchange berths and labels while nobody watches send the very reports of two that stay. So an id that comes
+// out of a gap may be on the wrong vessel, however good its odds, and a new id may be on a known one. The first is flagged
+// `reacquired`, and the second lists its candidates in `maybe_was`. Gaps are kept by id, so the doubt goes wherever the id does.
+
+const (
+	// doubtListedMs is how long a track shows either doubt, if nothing settles it.
+	doubtListedMs = 10 * 60_000
+	// secondSiteWaitMs is how long an id stays open to its rivals, while only one of its sites is back.
+	secondSiteWaitMs = 60_000
+)
+
+// gap is a time in which the vessel with some id went unreported.
+type gap struct {
+	gone         // as it was before
+	backMs int64 // when a vessel with the id was first reported again, or 0
+	again  bool  // an earlier gap of the id was never proven
+	proven bool
+}
+
+// reacquisition is what a vessel shows of gaps, and what it has to settle them.
+type reacquisition struct {
+	reacquired bool
+	maybeWas   [4]ID // likeliest first
+	waitedMs   int64 // the last step in which it waited for a second site
+	borneOutMs int64 // the last in which it was plainly itself, under the labels that two sites had for it before
+}
+
+// followGaps returns the gaps after a step, and marks the vessels that may have crossed one.
+func followGaps(before, final *Memory, cutOff []gone, vessels []vessel, s *scene.Scene, sites siteList, now *moment) []gap {
+	gaps := gapList{places: map[ID]int{}}
+	for _, g := range before.gaps {
+		if before == final || g.backMs == 0 || g.backMs > now.closedMs { // or else late reports may have filled it
+			gaps.add(g)
+		}
+	}
+	for _, g := range final.gaps {
+		gaps.add(g)
+	}
+	awaited := make(map[ID]bool, len(cutOff))
+	for _, g := range cutOff {
+		gaps.open(g)
+		awaited[g.id] = true
+	}
+	for g := range vessels {
+		gaps.review(&vessels[g], &s.Groups[g], s, sites, now)
+	}
+	gaps.listCandidates(vessels, s, sites, now)
+	kept := slices.DeleteFunc(gaps.all, func(g gap) bool {
+		return !awaited[g.id] && (g.proven || now.TimeMs-max(g.timeMs, g.backMs) > doubtListedMs)
+	})
+	return append([]gap(nil), kept[max(0, len(kept)-mostGone):]...)
+}
+
+// gapList has one gap for each id, oldest first.
+type gapList struct {
+	all    []gap
+	places map[ID]int
+}
+
+func (l *gapList) of(id ID) *gap {
+	if id == 0 {
+		return nil
+	}
+	if k, listed := l.places[id]; listed {
+		return &l.all[k]
+	}
+	return nil
+}
+
+func (l *gapList) add(g gap) {
+	if l.of(g.id) == nil {
+		l.places[g.id], l.all = len(l.all), append(l.all, g)
+	}
+}
+
+func (l *gapList) open(g gone) {
+	switch earlier := l.of(g.id); {
+	case earlier == nil:
+		l.add(gap{gone: g})
+	case g.timeMs <= earlier.timeMs:
+	case earlier.proven:
+		*earlier = gap{gone: g}
+	default:
+		g.mmsi = earlier.mmsi
+		*earlier = gap{gone: g, again: true}
+	}
+}
+
+// review flags a vessel that has an unproven id, or lists one as a former.
+func (l *gapList) review(v *vessel, group *scene.Group, s *scene.Scene, sites siteList, now *moment) {
+	v.reacquired = false
+	for _, id := range [...]ID{v.id, v.was[0], v.was[1], v.was[2]} {
+		g := l.of(id)
+		if g == nil || !v.shown || v.fix.timeMs <= g.timeMs {
+			v.reacquired = v.reacquired || g != nil && g.again
+			continue
+		}
+		if g.backMs == 0 {
+			if g.backMs = now.TimeMs; id == v.id && g.isUsualFor(group, s, sites, now) {
+				v.borneOutMs = now.TimeMs
+			}
+		}
+		if proven := g.isProvenBy(v, newestBroadcast(group, s, sites)); proven || id == v.id {
+			g.proven = proven
+		}
+		if !g.proven {
+			v.reacquired = true
+			v.awaitSecondSite(g, g.backMs, group, s, now.TimeMs)
+		}
+	}
+	if v.maybeWas[0] != 0 {
+		_ = slices.DeleteFunc(v.maybeWas[:], func(id ID) bool { // which clears the end
+			return id == v.id || now.TimeMs-v.namedMs > doubtListedMs || l.of(id) != nil && l.of(id).proven
+		})
+	}
+}
+
+// isUsualFor reports whether a gap was only the time between two scans of a slow site, which was not yet known to be so.
+func (g *gap) isUsualFor(group *scene.Group, s *scene.Scene, sites siteList, now *moment) bool {
+	for source := range s.Voices(group) {
+		t := sites.strandOf(source)
+		if t.sinceMs <= g.timeMs && t.timeMs-g.timeMs <= sites[source.Site].expectedGapMs(t, &now.Sites[source.Site]) && !source.Broadcast {
+			return true
+		}
+	}
+	return false
+}
+
+// isProvenBy reports whether a vessel has broadcast the MMSI again, or two sites have each followed it through a short gap.
+func (g *gap) isProvenBy(v *vessel, broadcast *strand) bool {
+	if mmsi := cmp.Or(g.mmsi, g.darkMMSI); mmsi != 0 && broadcast != nil && broadcast.timeMs > g.timeMs {
+		return broadcast.report.MMSI == mmsi && !v.conflict
+	}
+	return !g.again && g.backMs-g.timeMs <= goneAfterMs && v.borneOutMs >= g.backMs
+}
+
+// awaitSecondSite keeps a vessel's id open while one site alone reports it, if more did before. That site may be a poor one.
+func (v *vessel) awaitSecondSite(g *gap, sinceMs int64, group *scene.Group, s *scene.Scene, nowMs int64) {
+	if nowMs-sinceMs > secondSiteWaitMs || !ofSeveralSites(g.marks) {
+		return
+	}
+	var reporting []mark
+	for source := range s.Voices(group) {
+		reporting = append(reporting, mark{site: source.Site})
+	}
+	if !ofSeveralSites(reporting) && !v.holdsID(nowMs) {
+		v.waitedMs = nowMs
+	}
+}
+
+func ofSeveralSites(marks []mark) bool {
+	return slices.ContainsFunc(marks, func(m mark) bool { return m.site != marks[0].site })
+}
+
+// isBorneOutBy reports whether two sites have the labels for a returner that they had for the vessel.
+func (g *gone) isBorneOutBy(r *returner) bool {
+	return ofSeveralSites(slices.DeleteFunc(slices.Clone(g.marks), func(m mark) bool { return !slices.Contains(r.marks, m) }))
+}
+
+// listCandidates gives each vessel whose id is new the ids that it may have had.
+func (l *gapList) listCandidates(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
+	const leastOdds = 0.01
+	var open []gone
+	for _, g := range l.all {
+		if !g.proven && (g.backMs == 0 || now.TimeMs-g.backMs <= secondSiteWaitMs) {
+			g.guessed, g.darkMMSI = true, 0
+			open = append(open, g.gone)
+		}
+	}
+	if open == nil {
+		return
+	}
+	newcomers := slices.DeleteFunc(returnersOf(vessels, s, sites, now), func(r returner) bool { return l.of(vessels[r.group].id) != nil })
+	matches := matchesOf(open, newcomers, now)
+	slices.SortStableFunc(matches, func(a, b match) int { return cmp.Compare(a.odds, b.odds) })
+	for _, m := range matches {
+		g, group := l.of(open[m.gone].id), newcomers[m.returner].group
+		if v := &vessels[group]; m.odds >= leastOdds && v.namedMs > g.timeMs {
+			others := slices.DeleteFunc(slices.Clone(v.maybeWas[:]), func(id ID) bool { return id == g.id })
+			copy(v.maybeWas[:], append([]ID{g.id}, others...))
+			v.awaitSecondSite(g, v.namedMs, &s.Groups[group], s, now.TimeMs)
+		}
+	}
+}
+
+func (g *gap) code(c *codec) {
+	g.gone.code(c)
+	integers(c, &g.backMs)
+	c.flags(&g.again, &g.proven)
+}
+
+func (r *reacquisition) code(c *codec) {
+	c.flags(&r.reacquired)
+	integers(c, &r.maybeWas[0], &r.maybeWas[1], &r.maybeWas[2], &r.maybeWas[3])
+	integers(c, &r.waitedMs, &r.borneOutMs)
+}

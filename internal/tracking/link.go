@@ -1,0 +1,167 @@
+package tracking
+
+import (
+	"cmp"
+	"slices"
+
+	"coastpic/internal/tracking/scene"
+)
+
+// An operator's merge may be a mistake, so it changes no vessel. It is a link: both go on being tracked, each under its own id,
+// and are only drawn as one. Each step finds the links again from the rulings, so an undo has nothing to put back.
+
+// link is the groups that are drawn as one track. The first that has an id names it.
+type link []int32
+
+// linksOf returns the links of the merges in force. A merge of which only one side is left is a link of one. Their order
+// depends on no id or age, so that both memories and every sector agree on it.
+func linksOf(vessels []vessel, s *scene.Scene, sites siteList, now *moment) (links []link) {
+	for _, sides := range ruledMerges(s, sites, now) {
+		var joined link
+		for _, g := range sides {
+			if g != none && vessels[g].host != none {
+				g = vessels[g].host
+			}
+			if k := linkWith(links, g); k != none {
+				joined = append(joined, links[k]...)
+				links = slices.Delete(links, k, k+1)
+			} else if g != none && !slices.Contains(joined, g) {
+				joined = append(joined, g)
+			}
+		}
+		if joined != nil {
+			links = append(links, joined)
+		}
+	}
+	for _, l := range links {
+		slices.SortStableFunc(l, func(a, b int32) int { return cmp.Compare(vessels[a].precedence(), vessels[b].precedence()) })
+	}
+	return links
+}
+
+// linkWith returns the place of the link that has a group, or none.
+func linkWith(links []link, g int32) int {
+	return slices.IndexFunc(links, func(l link) bool { return slices.Contains(l, g) })
+}
+
+// precedence is least for the vessel whose name it would be worst to hide.
+func (v *vessel) precedence() int {
+	switch {
+	case v.inDistress():
+		return 0
+	case v.mmsi != 0:
+		return 1
+	}
+	return 2
+}
+
+// namer returns the group whose id the track has.
+func (l link) namer(vessels []vessel) int32 {
+	return l[max(0, slices.IndexFunc(l, func(g int32) bool { return vessels[g].id != 0 || vessels[g].shown }))]
+}
+
+// bearerOf returns the group that must take an id from outside, for a group's track to be shown under it.
+func bearerOf(id ID, g int32, links []link, vessels []vessel) int32 {
+	k := linkWith(links, g)
+	if k == none {
+		return g
+	}
+	if has := slices.IndexFunc(links[k], func(h int32) bool { return vessels[h].id == id }); has != none {
+		return links[k][has]
+	}
+	return links[k].namer(vessels)
+}
+
+// keepLinkedIDs lets a merged track keep its id when the vessel that named it has ended. If that may yet return, the id is only listed.
+func keepLinkedIDs(links []link, vessels []vessel, awaited []gone, s *scene.Scene, nowMs int64) {
+	shownAs := map[int32]ID{}
+	for _, l := range links {
+		namer := &vessels[l.namer(vessels)]
+		for _, g := range l {
+			id := vessels[g].shownAs
+			if id == 0 || slices.ContainsFunc(l, func(h int32) bool { return vessels[h].id == id }) {
+				continue
+			}
+			switch h := slices.IndexFunc(vessels, func(v vessel) bool { return v.id == id }); {
+			case h != none && vessels[h].shown:
+			case h != none && len(s.Groups[h].Members) > 0, slices.ContainsFunc(awaited, func(a gone) bool { return a.id == id }):
+				namer.noteFormer(id, nowMs)
+			default:
+				namer.rename(id, namer.namedMs, nowMs)
+			}
+		}
+		for _, g := range l {
+			if &vessels[g] != namer {
+				shownAs[g] = namer.id
+			}
+		}
+	}
+	for g := range int32(len(vessels)) {
+		vessels[g].shownAs = shownAs[g]
+	}
+}
+
+// lentIDs returns the ids that other vessels are drawn under, and so go on with.
+func (m *Memory) lentIDs() (ids []ID) {
+	for g := range m.vessels {
+		if id := m.vessels[g].shownAs; id != 0 {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// body returns the group whose state the track has, or none if none is shown. A ship's name is put on no other ship's hull
+// while its own is reported.
+func (l link) body(vessels []vessel, s *scene.Scene) int32 {
+	body := int32(none)
+	for _, g := range l {
+		switch v := &vessels[g]; {
+		case !v.shown:
+		case body == none, s.Groups[g].Standing < s.Groups[body].Standing:
+			body = g
+		case s.Groups[g].Standing == s.Groups[body].Standing && outranks(vessels, s, g, body) && (v.mmsi == 0 || v.mmsi == vessels[body].mmsi):
+			body = g
+		}
+	}
+	return body
+}
+
+// merger is how a link is drawn.
+type merger struct {
+	body   int32
+	vessel vessel // the body's, with the name of the link
+	others []ID   // of the rest, present and former
+}
+
+// mergersOf returns the mergers by each of their groups.
+func mergersOf(links []link, vessels []vessel, s *scene.Scene) map[int32]*merger {
+	mergers := map[int32]*merger{}
+	for _, l := range links {
+		body := l.body(vessels, s)
+		if body == none || len(l) == 1 {
+			continue
+		}
+		m, namer := &merger{body: body, vessel: vessels[body]}, &vessels[l.namer(vessels)]
+		if m.vessel.naming, m.vessel.wholeID = namer.naming, 0; m.vessel.mmsi == 0 && namer.mmsi != 0 {
+			m.vessel.identity = namer.identity
+			m.vessel.dark = namer.dark || !namer.shown
+		}
+		for _, g := range l {
+			v := &vessels[g]
+			mergers[g], m.others = m, append(append(m.others, v.id), v.was[:]...)
+			m.vessel.sightings, m.vessel.existence = max(m.vessel.sightings, v.sightings), max(m.vessel.existence, v.existence)
+		}
+		m.vessel.conflict = m.vessel.conflict && l.hasNamesakeOutside(m.vessel.mmsi, vessels)
+	}
+	return mergers
+}
+
+func (l link) hasNamesakeOutside(mmsi uint32, vessels []vessel) bool {
+	for g := range int32(len(vessels)) {
+		if v := &vessels[g]; v.conflict && v.mmsi == mmsi && !slices.Contains(l, g) {
+			return true
+		}
+	}
+	return false
+}
