@@ -1154,7 +1154,10 @@ components:
         drawn: {$ref: "#/components/schemas/Signature"}
     Note:
       allOf: [{$ref: "#/components/schemas/Signature"}]
-      properties: {track: {type: string, description: The vessel's id now.}, text: {type: string}}
+      properties:
+        track: {type: string, description: The vessel's id now.}
+        text: {type: string}
+        unconfirmed: {type: boolean, description: It may be on another vessel than it was meant for. Write it again to confirm it.}
     ReportId:
       type: object
       properties: {site: {type: string}, label: {type: string}, time_ms: {type: integer}}

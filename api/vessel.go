@@ -4,6 +4,8 @@ package api
 type Note struct {
 	Track string `json:"track"` // the vessel's id now, or its last if it is lost
 	Text  string `json:"text"`
+	// Unconfirmed means that it may be on another vessel than it was meant for. An operator confirms it by writing it again.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	Signature
 }
 

@@ -32,6 +32,10 @@ type entry struct {
 	Labels []api.ReportID `json:"labels,omitempty"`
 	// Over is the notes that a note was written over.
 	Over []actKey `json:"over,omitempty"`
+	// Restored is those that it was written over until a merge was undone.
+	Restored []restored `json:"restored,omitempty"`
+	// DoubtedMs is since when a note may be on another vessel than it was meant for, or 0.
+	DoubtedMs int64 `json:"doubted_ms,omitempty"`
 }
 
 // actKey tells acts apart even where a recording uses an id again.
@@ -70,6 +74,7 @@ func (b Book) withActs(acts []api.Act, f *fleet) Book {
 			b.rememberLabels(act.Tracks)
 		case act.Kind == api.Undo:
 			b.strikeOut(act.Undoes, act.EffectMs)
+			b.restoreNotes(b.find(act.Undoes))
 		}
 	}
 	b.dropSpent()
@@ -147,7 +152,7 @@ func (b *Book) successors(atMs int64) []int {
 			ofZone[e.Zone.ID] = cmp.Or(own, successors[i])
 		case api.PutNote:
 			successors[i] = ofNote[e.key()]
-			for _, older := range e.Over {
+			for _, older := range e.overAt(atMs) {
 				ofNote[older] = cmp.Or(own, successors[i], ofNote[older])
 			}
 		}

@@ -166,13 +166,18 @@ func (b Book) followingNotes(f *fleet) Book {
 		line := f.lineOf(e)
 		holder, shown := f.place(line[len(line)-1])
 		stale := len(e.Labels) > 0 && (!shown || labelsShared(&f.tracks[holder], e.Labels) == 0) // a site may use them again
-		if slices.Equal(line, e.Line) && !stale {
+		doubtedMs := e.DoubtedMs
+		if shown {
+			doubtedMs = f.doubtedMs(e, holder)
+		}
+		if slices.Equal(line, e.Line) && !stale && doubtedMs == e.DoubtedMs {
 			continue
 		}
 		if shared {
 			b.Entries, shared = slices.Clone(b.Entries), false
 		}
 		e = &b.Entries[i]
+		e.DoubtedMs = doubtedMs
 		if len(line) > len(e.Line) && f.renamed[e.holderAt(Now)] != line[len(line)-1] {
 			e.FoundMs = f.timeMs
 		}
@@ -181,6 +186,23 @@ func (b Book) followingNotes(f *fleet) Book {
 		}
 	}
 	return b
+}
+
+func (e *entry) doubt(timeMs int64) { e.DoubtedMs = cmp.Or(e.DoubtedMs, timeMs) }
+
+// doubtedMs returns since when a note is unconfirmed, or 0. It is once its holder has come out of a gap with nothing to prove
+// its id, until that broadcasts the note's MMSI. An operator confirms it by writing it again.
+func (f *fleet) doubtedMs(note *entry, holder int) int64 {
+	t, v := &f.tracks[holder], &f.vessels[holder]
+	switch {
+	case note.Restored == nil && note.MMSI != 0 && t.MMSI == note.MMSI && broadcasts(t) && t.Flags&api.MMSIConflict == 0:
+		return 0
+	case v.ReacquiredMs > note.EffectMs:
+		return cmp.Or(note.DoubtedMs, f.timeMs)
+	case v.ReacquiredMs < note.DoubtedMs && v.VouchedMs == f.timeMs && note.Restored == nil:
+		return 0
+	}
+	return note.DoubtedMs
 }
 
 // lineOf returns a note's line after this step. The MMSI goes before the track, so that

@@ -13,13 +13,14 @@ import (
 
 // NotedShip is a sector's word that it shows a note's ship.
 type NotedShip struct {
-	Note    uint64   `json:"note"` // a hash of its act's id, which may be long
-	Track   string   `json:"track"`
-	Lat     float64  `json:"lat"`
-	Lon     float64  `json:"lon"`
-	SeenMs  int64    `json:"seen_ms"`
-	FoundMs int64    `json:"found_ms,omitempty"` // as the note's entry has it
-	Line    []string `json:"line,omitempty"`     // of a note that has no MMSI
+	Note      uint64   `json:"note"` // a hash of its act's id, which may be long
+	Track     string   `json:"track"`
+	Lat       float64  `json:"lat"`
+	Lon       float64  `json:"lon"`
+	SeenMs    int64    `json:"seen_ms"`
+	FoundMs   int64    `json:"found_ms,omitempty"`   // as the note's entry has it
+	Line      []string `json:"line,omitempty"`       // of a note that has no MMSI
+	DoubtedMs int64    `json:"doubted_ms,omitempty"` // of such a note
 }
 
 // NotedShips returns the sector's own ships that have a note and its MMSI, or a note with none that has moved.
@@ -31,9 +32,9 @@ func (m *Memory) NotedShips() (ships []NotedShip) {
 		}
 		switch v := &m.Vessels[i]; {
 		case e.MMSI != 0 && v.MMSI == e.MMSI:
-			ships = append(ships, NotedShip{e.hash(), v.ID, v.Fix.Lat, v.Fix.Lon, v.SeenMs, e.FoundMs, nil})
-		case e.MMSI == 0 && len(e.Holdings) > 1:
-			ships = append(ships, NotedShip{Note: e.hash(), Track: v.ID, SeenMs: v.SeenMs, Line: e.Line})
+			ships = append(ships, NotedShip{e.hash(), v.ID, v.Fix.Lat, v.Fix.Lon, v.SeenMs, e.FoundMs, nil, 0})
+		case e.MMSI == 0 && (len(e.Holdings) > 1 || v.ReacquiredMs != 0 || v.VouchedMs != 0):
+			ships = append(ships, NotedShip{Note: e.hash(), Track: v.ID, SeenMs: v.SeenMs, Line: e.Line, DoubtedMs: e.DoubtedMs})
 		}
 	}
 	return ships
@@ -53,13 +54,14 @@ func (b Book) withToldLines(ships []NotedShip, f *fleet) Book {
 			continue
 		}
 		ship, heard := told[e.hash()]
-		if !heard || slices.Equal(ship.Line, e.Line) || f.hasOwnedSince(e.holderAt(Now), ship.SeenMs) {
+		if !heard || slices.Equal(ship.Line, e.Line) && ship.DoubtedMs == e.DoubtedMs || f.hasOwnedSince(e.holderAt(Now), ship.SeenMs) {
 			continue
 		}
 		if shared {
 			b.Entries, shared = slices.Clone(b.Entries), false
 		}
 		e = &b.Entries[i]
+		e.DoubtedMs = ship.DoubtedMs
 		moves := ship.Track != e.holderAt(Now)
 		if e.follow(f, ship.Line, f.timeMs); moves {
 			e.Holdings[len(e.Holdings)-1].Foreign = true

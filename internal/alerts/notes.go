@@ -39,7 +39,7 @@ func (e *entry) isWrittenOver(older *entry) bool {
 // standingNotes returns the notes that nobody had written over by a time, oldest first.
 func (b *Book) standingNotes(atMs int64) (standing []*entry) {
 	for i, successor := range b.successors(atMs) {
-		if e := &b.Entries[i]; e.Kind == api.PutNote && successor == 0 && e.Text != "" && e.isInForce(atMs) {
+		if e := &b.Entries[i]; e.Kind == api.PutNote && successor == 0 && e.textAt(atMs) != "" && e.isInForce(atMs) {
 			standing = append(standing, e)
 		}
 	}
@@ -84,7 +84,7 @@ func (b *Book) Notes(atMs int64) []api.Note { return JoinNotes(b.NotesApart(atMs
 // NotesApart returns one note for each act that stood at a time, oldest first.
 func (b *Book) NotesApart(atMs int64) (notes []api.Note) {
 	for _, e := range b.standingNotes(atMs) {
-		notes = append(notes, api.Note{Track: e.holderAt(atMs), Text: e.Text, Signature: e.Signature()})
+		notes = append(notes, api.Note{Track: e.holderAt(atMs), Text: e.textAt(atMs), Unconfirmed: e.DoubtedMs != 0 && e.DoubtedMs <= atMs, Signature: e.Signature()})
 	}
 	return notes
 }
@@ -94,7 +94,7 @@ func JoinNotes(apart []api.Note) []api.Note {
 	notes, places := []api.Note{}, map[string]int{}
 	for _, note := range apart {
 		if i, merged := places[note.Track]; merged {
-			note.Text = notes[i].Text + "\n" + note.Text
+			note.Text, note.Unconfirmed = notes[i].Text+"\n"+note.Text, note.Unconfirmed || notes[i].Unconfirmed
 			notes[i] = note
 		} else {
 			places[note.Track], notes = len(notes), append(notes, note)

@@ -37,6 +37,7 @@ func (f *fleet) linkAcrossShadows() {
 		returned.ReturnedAs = f.tracks[heir].ID
 		f.lost[place] = &returned
 		f.join(heir, &returned.Vessel)
+		f.vessels[heir].reacquire(f.timeMs)
 	}
 }
 

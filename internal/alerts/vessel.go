@@ -27,6 +27,10 @@ type vessel struct {
 	Private bool // and has yet to say under which id
 	// RenamedMs is when it last took up a former id.
 	RenamedMs int64
+	// ReacquiredMs is when it last came out of a gap with nothing to prove who it is, and EarlierGapMs when it did so before.
+	ReacquiredMs, EarlierGapMs int64
+	Flagged                    bool  // its track is flagged reacquired
+	VouchedMs                  int64 // when the tracker last settled such a gap
 	// Swallowed is the last vessel that ended in this one's track, as it then was. It may only be hidden.
 	Swallowed *vessel
 
@@ -67,6 +71,7 @@ type vessel struct {
 
 // observe brings a vessel up to date with its track.
 func (v *vessel) observe(t *api.Track, said testimony, timeMs int64) {
+	v.followGaps(t, timeMs)
 	v.ID, v.Dark, v.Listed = t.ID, !broadcasts(t), append([]string(nil), t.Was...)
 	if v.WakeMs == 0 {
 		v.Origin, v.Wake, v.WakeMs = positionOf(&t.State), positionOf(&t.State), timeMs
@@ -102,6 +107,21 @@ func (v *vessel) observe(t *api.Track, said testimony, timeMs int64) {
 	}
 	v.Anchorage.observe(t, timeMs)
 }
+
+// followGaps follows a track's flag. One that ends within settledWithinMs was settled by the sites. Later it has only lapsed.
+func (v *vessel) followGaps(t *api.Track, timeMs int64) {
+	const settledWithinMs, gapMs = 90_000, 10_000
+	flagged := t.Flags&api.Reacquired != 0
+	switch {
+	case flagged && (!v.Flagged || seenMsOf(t)-v.SeenMs > gapMs):
+		v.reacquire(timeMs)
+	case !flagged && v.Flagged && timeMs-v.ReacquiredMs <= settledWithinMs && t.Flags&api.Coasting == 0 && slices.Equal(v.Listed, t.Was):
+		v.ReacquiredMs, v.VouchedMs = v.EarlierGapMs, timeMs
+	}
+	v.Flagged = flagged
+}
+
+func (v *vessel) reacquire(timeMs int64) { v.ReacquiredMs, v.EarlierGapMs = timeMs, v.ReacquiredMs }
 
 func isUnderWay(s *api.State) bool { return speedOf(s) > underWayMps+sigmaMps(s) }
 

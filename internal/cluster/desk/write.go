@@ -146,7 +146,8 @@ func (x *write) putNote() {
 	var body struct {
 		Text *string `json:"text"`
 		// A note that was read can be sent back.
-		Track string `json:"track"`
+		Track       string `json:"track"`
+		Unconfirmed bool   `json:"unconfirmed"`
 		api.Signature
 	}
 	if !x.decode(&body, `a note, such as {"text": "boarded"}`) {

@@ -1,0 +1,96 @@
+package alerts
+
+import (
+	"slices"
+	"strings"
+
+	"coastpic/api"
+)
+
+// A merged track shows both vessels' notes as one text, so an edit replaces both. If the merge is then undone, each vessel has
+// its own note again. What the edit added stays on the track that it was written on, unconfirmed, since it may be about either.
+
+// restored is a note that an edit had replaced, and that stands again.
+type restored struct {
+	Note   actKey `json:"note"`
+	Text   string `json:"text"`
+	FromMs int64  `json:"from_ms"`
+}
+
+// restoreNotes gives back the notes that a merge had brought together, once it is undone.
+func (b *Book) restoreNotes(merge *entry) {
+	if merge == nil || merge.Kind != api.Merge || merge.UndoneMs == 0 {
+		return
+	}
+	over := map[actKey][]*entry{} // by note: those from before the merge that it stands for
+	for _, e := range b.standingNotes(merge.EffectMs) {
+		over[e.key()] = []*entry{e}
+	}
+	for e := range b.inForce(Now, api.PutNote) {
+		if e.EffectMs <= merge.EffectMs {
+			continue
+		}
+		for _, key := range e.Over {
+			over[e.key()] = append(over[e.key()], over[key]...)
+		}
+		wasAnothers := func(older *entry) bool {
+			id := older.holderAt(merge.EffectMs - 1)
+			return id != e.Tracks[0].ID && slices.ContainsFunc(merge.Tracks, func(side api.Sighting) bool { return side.ID == id })
+		}
+		if slices.ContainsFunc(over[e.key()], wasAnothers) {
+			e.restore(over[e.key()], merge.UndoneMs)
+		}
+	}
+}
+
+func (e *entry) restore(older []*entry, timeMs int64) {
+	for _, note := range older {
+		e.Over = slices.DeleteFunc(slices.Clone(e.Over), func(key actKey) bool { return key == note.key() })
+		e.Restored = append(slices.Clip(e.Restored), restored{note.key(), note.Text, timeMs})
+	}
+	e.Over = append([]actKey(nil), e.Over...) // nil if empty, as it is after a snapshot
+	e.doubt(timeMs)
+}
+
+// overAt returns the notes that a note replaced at a time.
+func (e *entry) overAt(timeMs int64) []actKey {
+	over := slices.Clip(e.Over)
+	for _, r := range e.Restored {
+		if timeMs < r.FromMs {
+			over = append(over, r.Note)
+		}
+	}
+	return over
+}
+
+// textAt returns a note's text at a time, without what it had taken from notes that stood again by then.
+func (e *entry) textAt(timeMs int64) string {
+	var theirs []string
+	for _, r := range e.Restored {
+		if r.FromMs <= timeMs {
+			theirs = append(theirs, strings.Split(r.Text, "\n")...)
+		}
+	}
+	if theirs == nil {
+		return e.Text
+	}
+	var added []string
+	for line := range strings.SplitSeq(e.Text, "\n") {
+		if line = wordsAfter(theirs, line); line != "" {
+			added = append(added, line)
+		}
+	}
+	return strings.Join(added, "\n")
+}
+
+// wordsAfter returns what a line adds to the longest of some others that it begins with. One that is changed within is left whole.
+func wordsAfter(others []string, line string) string {
+	added := line
+	for _, other := range others {
+		rest, begins := strings.CutPrefix(line, other)
+		if words := strings.TrimLeft(rest, " \t\r.,;:"); begins && (rest == "" || words != rest) && len(words) < len(added) {
+			added = words
+		}
+	}
+	return added
+}
