@@ -37,12 +37,6 @@ func tether(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 	tetherPieces(hosts, vessels, s, now)
 	tetherStale(hosts, vessels, s, sites)
 	tetherDisplaced(hosts, vessels, s)
-	for g, host := range hosts {
-		// An operator has called each side of a split a whole vessel, however few sites that leaves it.
-		if host != none && s.Groups[g].Side != s.Groups[host].Side && (s.Groups[g].Side != 0 || vessels[g].piece) {
-			hosts[g], vessels[g].piece = none, false
-		}
-	}
 	for g := range int32(len(vessels)) {
 		if vessels[g].host = hostAtEnd(hosts, g); vessels[g].host == g {
 			vessels[g].host = none

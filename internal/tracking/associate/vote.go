@@ -93,6 +93,9 @@ func Poll(s *scene.Scene, a, b *scene.Group, splitting float64) float64 {
 	for _, source := range two.list() {
 		odds -= portable.Log(max(splitting, s.Sites[source.Site].Doubling)) / s.Copies(source, two.list())
 	}
+	if a.Side != b.Side && two.count > 0 { // a site may see only one because an operator has split its other track off
+		return odds
+	}
 	for _, source := range one.list() {
 		odds += seesOne / s.Copies(source, one.list())
 	}
