@@ -79,7 +79,8 @@ func keepLinkedIDs(links []link, vessels []vessel, awaited []gone, s *scene.Scen
 		namer := &vessels[l.namer(vessels)]
 		for _, g := range l {
 			id := vessels[g].shownAs
-			if id == 0 || slices.ContainsFunc(l, func(h int32) bool { return vessels[h].id == id }) {
+			answersToIt := func(h int32) bool { return vessels[h].id == id || slices.Contains(vessels[h].was[:], id) }
+			if id == 0 || slices.ContainsFunc(l, answersToIt) {
 				continue
 			}
 			switch h := slices.IndexFunc(vessels, func(v vessel) bool { return v.id == id }); {

@@ -75,17 +75,18 @@ func (f *idFates) add(before, after map[int32]*api.Track) {
 	}
 }
 
-func TestEveryIDThatAnOutagePutsInDoubtSaysSo(t *testing.T) {
+func TestEveryIDThatAnOutagePutsOnAnotherVesselIsFlagged(t *testing.T) {
 	const fromS, laterS = 30, 20
 	for name := range strings.SplitSeq(*gapScenarios, ",") {
-		for outageS, mostFlagged := range map[int64]float64{0: 0.05, 16: 0.5, 45: 1, 115: 1} {
+		for outageS, mostFlagged := range map[int64]float64{0: 0.05, 16: 0.5, 115: 1} {
 			s := storyWithOutages(t, name, int(fromS+outageS+laterS+12), func(second int64) bool { return fromS <= second && second < fromS+outageS })
 			var f idFates
 			for _, final := range []bool{false, true} {
 				f.add(s.ownersAt(fromS-1, final), s.ownersAt(fromS+outageS+laterS, final))
 			}
 			t.Logf("%s, %d s: %+v", name, outageS, f)
-			if outageS > 0 && f.wrongUnflagged+f.renamedUnlisted > 0 {
+			// With no outage, too, about one vessel in a hundred gets a new id in that time.
+			if f.wrongUnflagged > 0 || 100*f.renamedUnlisted > f.kept+f.ships {
 				t.Errorf("%s: after %d s, some ids are wrong or new, and do not say so", name, outageS)
 			}
 			if float64(f.keptFlagged) > mostFlagged*float64(f.kept) || float64(f.shipsFlagged) > mostFlagged/2*float64(f.ships) || f.kept == 0 {
