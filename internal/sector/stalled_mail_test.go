@@ -85,6 +85,17 @@ func TestAnIDThatGivesWayToANeighboursIsListedInWas(t *testing.T) {
 	}
 }
 
+// The vessel is 3 km into the east's waters, and out of the west's sight, before any mail comes.
+func TestAnIDIsListedThoughItsSectorLostTheVesselBeforeTheMailResumed(t *testing.T) {
+	for _, vessel := range []string{"1,e=-600,ve=15", "1,e=-600,ve=15,mmsi=235000001"} {
+		p := sailWithStalls(vessel, [2]float64{}, 290, stall{0, 0, 250}, stall{1, 0, 250})
+		id, tracks := p.finalsOf(10)[0].ID, p.finalsOf(275)
+		if len(tracks) != 1 || !slices.Contains(tracks[0].Was, id) {
+			t.Errorf("%s was %s, and the tracks are now %+v", vessel, id, tracks)
+		}
+	}
+}
+
 // sighting is what both sectors say at one moment.
 type sighting struct{ tracks, flagged, unheard int }
 

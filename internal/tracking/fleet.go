@@ -66,6 +66,7 @@ type Vessel struct {
 	ID                 string   // empty until it is first shown
 	Was                []string // newest first
 	MaybeWas           []string // likeliest first
+	GuessedMs          int64    // when the last of those was added
 	ShownAs            string   // the id that a merge has it drawn under, if that is not its own
 	SplitOff           bool     // by an operator, from a vessel that keeps its id if they join again
 	NamedMs, RenamedMs int64
@@ -212,7 +213,7 @@ func (v *vessel) export() Vessel {
 	if v.shownAs != 0 {
 		out.ShownAs = v.shownAs.String()
 	}
-	out.Was, out.MaybeWas, out.SplitOff = spell(v.was[:]), spell(v.maybeWas[:]), v.splitOff
+	out.Was, out.MaybeWas, out.GuessedMs, out.SplitOff = spell(v.was[:]), spell(v.maybeWas[:]), v.guessedMs, v.splitOff
 	return out
 }
 

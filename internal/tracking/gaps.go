@@ -30,8 +30,16 @@ type gap struct {
 type reacquisition struct {
 	reacquired bool
 	maybeWas   [4]ID // likeliest first
+	guessedMs  int64 // when the last of those was added
 	waitedMs   int64 // the last step in which it waited for a second site
 	borneOutMs int64 // the last in which it was plainly itself, under the labels that two sites had for it before
+}
+
+// noteCandidate puts an id first among those that the vessel may have had.
+func (r *reacquisition) noteCandidate(id ID, nowMs int64) {
+	others := slices.DeleteFunc(slices.Clone(r.maybeWas[:]), func(other ID) bool { return other == id })
+	copy(r.maybeWas[:], append([]ID{id}, others...))
+	r.guessedMs = nowMs
 }
 
 // followGaps returns the gaps after a step, and marks the vessels that may have crossed one.
@@ -119,7 +127,7 @@ func (l *gapList) review(v *vessel, group *scene.Group, s *scene.Scene, sites si
 	}
 	if v.maybeWas[0] != 0 {
 		_ = slices.DeleteFunc(v.maybeWas[:], func(id ID) bool { // which clears the end
-			return id == v.id || now.TimeMs-v.namedMs > doubtListedMs || l.of(id) != nil && l.of(id).proven
+			return id == v.id || now.TimeMs-v.guessedMs > doubtListedMs || l.of(id) != nil && l.of(id).proven
 		})
 	}
 }
@@ -185,8 +193,7 @@ func (l *gapList) listCandidates(vessels []vessel, s *scene.Scene, sites siteLis
 	for _, m := range matches {
 		g, group := l.of(open[m.gone].id), newcomers[m.returner].group
 		if v := &vessels[group]; m.odds >= leastOdds && v.namedMs > g.timeMs {
-			others := slices.DeleteFunc(slices.Clone(v.maybeWas[:]), func(id ID) bool { return id == g.id })
-			copy(v.maybeWas[:], append([]ID{g.id}, others...))
+			v.noteCandidate(g.id, now.TimeMs)
 			v.awaitSecondSite(g, v.namedMs, &s.Groups[group], s, now.TimeMs)
 		}
 	}
@@ -201,5 +208,5 @@ func (g *gap) code(c *codec) {
 func (r *reacquisition) code(c *codec) {
 	c.flags(&r.reacquired)
 	integers(c, &r.maybeWas[0], &r.maybeWas[1], &r.maybeWas[2], &r.maybeWas[3])
-	integers(c, &r.waitedMs, &r.borneOutMs)
+	integers(c, &r.guessedMs, &r.waitedMs, &r.borneOutMs)
 }

@@ -130,7 +130,7 @@ func (v *Vessel) vessel() vessel {
 	for k, id := range v.MaybeWas[:min(len(v.MaybeWas), len(out.maybeWas))] {
 		out.maybeWas[k] = parseID(id)
 	}
-	out.shownAs, out.splitOff = parseID(v.ShownAs), v.SplitOff
+	out.shownAs, out.splitOff, out.guessedMs = parseID(v.ShownAs), v.SplitOff, v.GuessedMs
 	out.existence, out.feeds, out.mostFeeds, out.shown, out.everShown = v.Existence, v.Feeds, v.MostFeeds, v.Shown, v.EverShown
 	out.mmsi, out.particulars, out.heardFromMs, out.heardUntilMs, out.dark = v.MMSI, v.Particulars, v.HeardFromMs, v.HeardUntilMs, v.Dark
 	out.piece, out.excessM2, out.falseness, out.elsewhere, out.fix = v.Piece, v.SpreadM2, v.Falseness, v.Elsewhere, v.Last.fix()

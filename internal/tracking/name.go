@@ -138,14 +138,18 @@ func noteRenamings(vessels []vessel, now *moment) {
 	if len(now.Renamings) == 0 {
 		return
 	}
-	formers := map[ID][]ID{}
+	formers := map[ID][]Renaming{}
 	for _, r := range now.Renamings {
-		formers[parseID(r.ID)] = append(formers[parseID(r.ID)], parseID(r.Was))
+		formers[parseID(r.ID)] = append(formers[parseID(r.ID)], r)
 	}
 	delete(formers, 0)
 	for g := range vessels {
-		for _, id := range formers[vessels[g].id] {
-			vessels[g].noteFormer(id, now.TimeMs)
+		for _, r := range formers[vessels[g].id] {
+			if r.Maybe {
+				vessels[g].noteCandidate(parseID(r.Was), now.TimeMs)
+			} else {
+				vessels[g].noteFormer(parseID(r.Was), now.TimeMs)
+			}
 		}
 	}
 }

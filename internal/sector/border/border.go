@@ -86,6 +86,8 @@ type Notice struct {
 	Followed []string `json:"followed,omitempty"`
 	// Renamings are the sender's ids that have lately ended in other sectors' tracks.
 	Renamings []tracking.Renaming `json:"renamings,omitempty"`
+	// Lost are the vessels that the sender has lost before any neighbour took up their ids. They come with only some notices.
+	Lost []Lost `json:"lost,omitempty"`
 	// Leaps are of the broadcasts that the sender has lately heard.
 	Leaps []tracking.Distrust `json:"leaps,omitempty"`
 	// NotedShips are for every sector, and come with only some notices.
@@ -94,7 +96,7 @@ type Notice struct {
 
 // Empty reports whether the notice has nothing to tell.
 func (n *Notice) Empty() bool {
-	return len(n.Claims)+len(n.Renamings)+len(n.Leaps)+len(n.NotedShips) == 0
+	return len(n.Claims)+len(n.Renamings)+len(n.Lost)+len(n.Leaps)+len(n.NotedShips) == 0
 }
 
 // Side is one sector's place on the coast.
@@ -143,6 +145,9 @@ type Entry struct {
 	Title
 	HeardMs int64 `json:"heard_ms"`
 	SeenMs  int64 `json:"seen_ms"`
+	// Known means that another sector has had the id. Until then, Last is its vessel as it was last seen near a border.
+	Known bool  `json:"known,omitempty"`
+	Last  *Lost `json:"last,omitempty"`
 }
 
 // Owns reports whether a track is a sector's to show at a second. One that has no title yet goes by its position.

@@ -33,7 +33,7 @@ func (v *review) takeRenamings(renamings []tracking.Renaming, tracks []api.Track
 	}
 	for _, r := range renamings {
 		track := byID[r.ID]
-		if track != nil && byID[r.Was] == nil && v.Owns(v.Side, v.timeMs, track) && !slices.Contains(track.Was, r.Was) {
+		if track != nil && byID[r.Was] == nil && v.Owns(v.Side, v.timeMs, track) && !slices.Contains(track.Was, r.Was) && (!r.Maybe || !slices.Contains(track.MaybeWas, r.Was)) {
 			v.Renamings = append(v.Renamings, r)
 		}
 	}

@@ -21,7 +21,7 @@ func (r Register) Review(side *Side, timeMs int64, tracks []api.Track, notices [
 	v := review{Register: Register{Titles: make(map[string]Entry, len(r.Titles))}, Side: side, timeMs: timeMs}
 	maps.Copy(v.Titles, r.Titles)
 	maps.DeleteFunc(v.Titles, func(_ string, e Entry) bool {
-		if side.has(e.After) {
+		if side.has(e.After) && (e.Last == nil || timeMs-e.SeenMs > lostToldForMs) {
 			return timeMs-e.SeenMs > ownKeptForMs
 		}
 		return timeMs-e.SeenMs > foreignKeptForMs
@@ -32,6 +32,7 @@ func (r Register) Review(side *Side, timeMs int64, tracks []api.Track, notices [
 	for _, notice := range notices {
 		heard, renamings = append(heard, notice.Claims...), append(renamings, notice.Renamings...)
 		v.Leaps = append(v.Leaps, notice.Leaps...)
+		v.markKnown(notice.Followed)
 	}
 	for i := range heard {
 		v.hear(&heard[i])
@@ -60,9 +61,12 @@ func (r Register) Review(side *Side, timeMs int64, tracks []api.Track, notices [
 	}
 	for _, notice := range notices {
 		renamings = append(renamings, v.rivals(notice, tracks)...)
+		for i := range notice.Lost {
+			renamings = append(renamings, v.heirsOf(&notice.Lost[i], tracks)...)
+		}
 	}
 	v.takeRenamings(renamings, tracks)
-	return v.Register, Notice{TimeMs: timeMs, Claims: claims, Followed: followed, Renamings: v.renamingsToTell(tracks)}
+	return v.Register, Notice{TimeMs: timeMs, Claims: claims, Followed: followed, Renamings: v.renamingsToTell(tracks), Lost: v.lostToTell()}
 }
 
 // hear takes a claim's title if it is newer than the one that is known.
@@ -73,7 +77,7 @@ func (v *review) hear(claim *Claim) {
 	if !known || claim.FromMs > entry.FromMs || tied {
 		entry.Title = claim.Title
 	}
-	entry.HeardMs, entry.SeenMs = v.timeMs, v.timeMs
+	entry.HeardMs, entry.SeenMs, entry.Known, entry.Last = v.timeMs, v.timeMs, true, nil
 	v.Titles[claim.ID] = entry
 }
 
@@ -166,7 +170,7 @@ func (v *review) enter(track *api.Track) (_ Claim, made bool) {
 	case v.timeMs-max(entry.HeardMs, entry.FromMs) > lapsesAfterMs:
 		v.lapse(track, entry)
 	}
-	entry.SeenMs = v.timeMs
+	entry.SeenMs, entry.Last = v.timeMs, v.lastSight(track, entry)
 	v.Titles[track.ID] = entry
 	if !own || v.unclaimed.Contains(track.Lat, track.Lon) {
 		return Claim{}, false
