@@ -308,7 +308,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/Id"}
       responses:
-        "200": {description: Its ids., content: {application/json: {schema: {properties: {id: {type: string}, was: {type: array, items: {type: string}}, lost: {$ref: "#/components/schemas/LostVessel"}}}}}}
+        "200": {description: Its ids., content: {application/json: {schema: {properties: {id: {type: string}, was: {type: array, items: {type: string}}, unconfirmed: {type: boolean, description: It has crossed a gap with nothing to prove who it is.}, lost: {$ref: "#/components/schemas/LostVessel"}}}}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/tracks/{id}/note:

@@ -35,7 +35,9 @@ type TrailPoint struct {
 
 // Identity says what became of a track's id.
 type Identity struct {
-	ID   string      `json:"id"`  // the vessel's id now, or its last
-	Was  []string    `json:"was"` // its former ids, oldest first
-	Lost *LostVessel `json:"lost,omitempty"`
+	ID  string   `json:"id"`  // the vessel's id now, or its last
+	Was []string `json:"was"` // its former ids, oldest first
+	// Unconfirmed means that it has crossed a gap with nothing to prove who it is, so an id may have been another vessel's.
+	Unconfirmed bool        `json:"unconfirmed,omitempty"`
+	Lost        *LostVessel `json:"lost,omitempty"`
 }

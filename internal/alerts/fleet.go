@@ -42,7 +42,7 @@ func followVessels(before *Memory, second Second, sensors *sensors) *fleet {
 	vanished := f.matchIDs(before.Vessels)
 	f.indexMMSIs()
 	f.restoreSwallowed()
-	f.lost = f.recognise(slices.Concat(before.Lost, vanished))
+	f.lost = f.recognise(slices.Concat(before.Lost, vanished), before.mergedIDs(second.Acts))
 	f.recogniseInherited(second.Inherited)
 	f.lost = slices.DeleteFunc(f.lost, func(l *lost) bool { return l.Vessel.Foreign })
 	f.linkAcrossShadows()
@@ -121,7 +121,7 @@ func (f *fleet) matchIDs(before []vessel) (vanished []*lost) {
 }
 
 // recognise joins each missing vessel to the track that bears its id or its MMSI, and returns the rest.
-func (f *fleet) recognise(missing []*lost) []*lost {
+func (f *fleet) recognise(missing []*lost, merged map[string]bool) []*lost {
 	heirs := map[string][]int{}
 	for i := range f.tracks {
 		for _, id := range f.tracks[i].Was {
@@ -135,7 +135,7 @@ func (f *fleet) recognise(missing []*lost) []*lost {
 	}
 	return slices.DeleteFunc(missing, func(l *lost) bool {
 		heir, found := f.nearestOf(heirs[l.Vessel.ID], &l.Vessel)
-		if !found || f.vessels[heir].hasOutlasted(l) {
+		if !found || f.vessels[heir].hasOutlasted(l) || f.ranTogetherUnseen(heir, l) && !merged[l.Vessel.ID] {
 			heir, found = f.heirByMMSI(l)
 		}
 		if found {
@@ -143,6 +143,15 @@ func (f *fleet) recognise(missing []*lost) []*lost {
 		}
 		return found
 	})
+}
+
+// ranTogetherUnseen reports whether a vessel ended in an established neighbour's track while nothing measured either, or as
+// they came out of a gap. That does not show that they are one, so it counts as lost.
+func (f *fleet) ranTogetherUnseen(heir int, l *lost) bool {
+	const unseenMs = 5000
+	v, t := &f.vessels[heir], &f.tracks[heir]
+	wereTwo := min(v.SeenMs, l.Vessel.SeenMs)-max(v.BornMs, l.Vessel.BornMs) >= establishedMs
+	return wereTwo && f.timeMs-l.Vessel.SeenMs >= unseenMs && (f.timeMs-seenMsOf(t) >= unseenMs || t.Flags&api.Reacquired != 0)
 }
 
 // nearestOf chooses among the tracks that list a vessel's id. After a split, both halves may.

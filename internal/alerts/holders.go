@@ -120,6 +120,21 @@ func (b *Book) rememberLabels(sides []api.Sighting) {
 	}
 }
 
+// mergedIDs returns the ids of the tracks that operators have merged, by the book's acts or some new ones.
+func (b *Book) mergedIDs(news []api.Act) map[string]bool {
+	merges := slices.DeleteFunc(slices.Clone(news), func(act api.Act) bool { return act.Kind != api.Merge })
+	for e := range b.inForce(Now, api.Merge) {
+		merges = append(merges, e.Act)
+	}
+	ids := map[string]bool{}
+	for i := range merges {
+		for _, side := range merges[i].Tracks {
+			ids[side.ID] = true
+		}
+	}
+	return ids
+}
+
 // partingSides returns the two tracks of each merge that has just been undone, or that a split has just followed.
 func (b *Book) partingSides(timeMs int64) (sides []api.Sighting) {
 	split := false

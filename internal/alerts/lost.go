@@ -83,7 +83,7 @@ func (m *Memory) Identify(id string) (identity api.Identity, found bool) {
 		has := func(v *vessel) bool { return v.ID == id || formerly && v.answersTo(id) }
 		for i := range m.Vessels {
 			if v := &m.Vessels[i]; has(v) && !v.Foreign {
-				return api.Identity{ID: v.ID, Was: append([]string{}, v.Was...)}, true
+				return api.Identity{ID: v.ID, Was: append([]string{}, v.Was...), Unconfirmed: v.Flagged || v.Dark && v.ReacquiredMs != 0}, true
 			}
 		}
 		for _, l := range slices.Backward(m.Lost) {

@@ -58,3 +58,39 @@ func TestADarkVesselIsLinkedAcrossAShadowOnlyIfThereIsNoDoubt(t *testing.T) {
 		})
 	}
 }
+
+func TestAVesselWhoseTrackRunsIntoAnothersUnmeasuredIsLost(t *testing.T) {
+	for _, byHand := range []bool{false, true} {
+		s := newStage(t)
+		s.add("A", 0, vector{}, vector{})
+		s.add("B", 0, vector{30, 0}, vector{})
+		s.run(30)
+		second := s.next()
+		second.TimeMs, second.Tracks = second.TimeMs+8000, second.Tracks[:1]
+		if second.Tracks[0].Was = []string{"B"}; byHand {
+			second.Acts = []api.Act{{ID: "m", Kind: api.Merge, EffectMs: second.TimeMs, Operation: api.Operation{Tracks: []api.Sighting{{ID: "A"}, {ID: "B"}}}}}
+		}
+		memory, _ := s.memory.Advance(second)
+		if found, _ := memory.Identify("B"); (found.ID == "A") != byHand || (found.Lost == nil) != byHand {
+			t.Errorf("merged by hand: %t. B is %+v", byHand, found)
+		}
+	}
+}
+
+func TestAVesselThatIsKnownAgainOnlyByItsMotionIsUnconfirmed(t *testing.T) {
+	s := newStage(t)
+	s.add("A", 0, vector{}, vector{5, 0})
+	s.run(29)
+	s.do(api.PutNote, api.Operation{Text: "no lights", Tracks: []api.Sighting{{ID: "A"}}})
+	if found, _ := s.twin.Identify("A"); found.Unconfirmed {
+		t.Errorf("before the gap, A is %+v", found)
+	}
+	clear(s.tracks)
+	s.run(60)
+	s.add("B", 0, vector{450, 0}, vector{5, 0})
+	s.run(20)
+	found, _ := s.twin.Identify("A")
+	if note, _ := s.twin.NoteOn("B", Now); found.ID != "B" || !found.Unconfirmed || !note.Unconfirmed {
+		t.Errorf("A is %+v, and B has the note %+v", found, note)
+	}
+}

@@ -117,7 +117,7 @@ func (l *gapList) review(v *vessel, group *scene.Group, s *scene.Scene, sites si
 				v.borneOutMs = now.TimeMs
 			}
 		}
-		if proven := g.isProvenBy(v, newestBroadcast(group, s, sites)); proven || id == v.id {
+		if proven := g.isProvenBy(v, newestBroadcast(group, s, sites)); proven || id == v.id && v.renamedMs == now.TimeMs {
 			g.proven = proven
 		}
 		if !g.proven {

@@ -6,7 +6,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -123,7 +122,6 @@ func TestIDsInAHarbourLastThroughAShortOutage(t *testing.T) {
 }
 
 func TestIDsInAHarbourLastWhileOnePoorSiteAloneIsBack(t *testing.T) {
-	known.Bug(t, "S-34")
 	wantIDsToLast(t, 22, 10)
 	wantIDsToLast(t, 27, 22)
 	wantIDsToLast(t, 24, 30)

@@ -2,6 +2,7 @@ package promises
 
 import (
 	"flag"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -81,8 +82,11 @@ func TestEveryIDThatAnOutagePutsOnAnotherVesselIsFlagged(t *testing.T) {
 		for outageS, mostFlagged := range map[int64]float64{0: 0.05, 16: 0.5, 115: 1} {
 			s := storyWithOutages(t, name, int(fromS+outageS+laterS+12), func(second int64) bool { return fromS <= second && second < fromS+outageS })
 			var f idFates
+			before, live := s.ownersAt(fromS-1, true), s.ownersAt(fromS-1, false)
+			// Where the two differ, revision 0 is about to take up the final's id, outage or none.
+			maps.DeleteFunc(before, func(vessel int32, t *api.Track) bool { return live[vessel] == nil || live[vessel].ID != t.ID })
 			for _, final := range []bool{false, true} {
-				f.add(s.ownersAt(fromS-1, final), s.ownersAt(fromS+outageS+laterS, final))
+				f.add(before, s.ownersAt(fromS+outageS+laterS, final))
 			}
 			t.Logf("%s, %d s: %+v", name, outageS, f)
 			// With no outage, too, about one vessel in a hundred gets a new id in that time.
