@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 	"coastpic/internal/trial/truth"
@@ -80,7 +81,10 @@ func (c *chart) checkGap(former, own shownTrack, sources []source) {
 
 // reportedSteadily goes by the reports that a second's picture had to take account of.
 func (c *chart) reportedSteadily(label source, timeMs int64) bool {
-	if label.site < 0 {
+	barred := func(changes api.Changes) bool {
+		return excuse(changes, c.layout.Coast.Sites[label.site].ID, timeMs, timeMs)
+	}
+	if label.site < 0 || slices.ContainsFunc(c.changes, barred) {
 		return false
 	}
 	scans, heardMs := c.scans[label.site], timeMs
