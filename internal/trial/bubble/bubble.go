@@ -14,6 +14,7 @@ package bubble
 
 import (
 	"bytes"
+	"context"
 	"flag"
 	"os"
 	"os/exec"
@@ -70,13 +71,17 @@ func runChild(t *testing.T) {
 		}
 	})
 	only := "-test.run=^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
-	child := exec.CommandContext(t.Context(), os.Args[0], append([]string{only, "-test.v", "-test.timeout=30m"}, own...)...)
-	// Little of the work can be done side by side, and with one thread no goroutine has to wake another's.
-	child.Env = append(os.Environ(), inChild+"=1", "GOMAXPROCS=1", "GOGC=400")
-	said, err := child.CombinedOutput()
+	said, err := child(t.Context(), os.Args[0], append([]string{only, "-test.v", "-test.timeout=30m"}, own...)...).CombinedOutput()
 	if t.Logf("in its own process:\n%s", said); err != nil {
 		t.Fatal(err)
 	} else if !bytes.Contains(said, []byte("--- PASS: "+t.Name()+" ")) {
 		t.Fatal("the test did not run there")
 	}
+}
+
+func child(ctx context.Context, program string, args ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, program, args...)
+	// Little of the work can be done side by side, and with one thread no goroutine has to wake another's.
+	command.Env = append(os.Environ(), inChild+"=1", "GOMAXPROCS=1", "GOGC=400")
+	return command
 }

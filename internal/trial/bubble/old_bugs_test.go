@@ -1,14 +1,19 @@
-package bubble_test
+package bubble
 
 import (
 	"bytes"
+	"context"
 	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"coastpic/internal/trial/promises"
 	"coastpic/internal/trial/rig"
@@ -44,16 +49,29 @@ func TestTheSweepCatchesOldBugs(t *testing.T) {
 			if said, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", sweep).CombinedOutput(); err != nil {
 				t.Fatalf("%v\n%s", err, said)
 			}
-			const atOnce, mostRuns = 4, 200
-			breach := regexp.MustCompile("BROKEN: " + regexp.QuoteMeta(string(bug.breaks)) + ", [1-9].*")
-			for seed := 1; seed <= mostRuns; seed += atOnce {
-				said, _ := exec.Command(sweep, "-test.run=Drawn", fmt.Sprint("-seed=", seed), fmt.Sprint("-runs=", atOnce)).CombinedOutput()
-				if found := breach.Find(said); found != nil {
-					t.Logf("caught within %d runs: %s", seed+atOnce-1, found)
-					return
-				}
-			}
-			t.Errorf("%d runs did not break %q", mostRuns, bug.breaks)
+			sweepUntil(t, sweep, regexp.MustCompile("BROKEN: "+regexp.QuoteMeta(string(bug.breaks))+", [1-9].*"))
 		})
+	}
+}
+
+// sweepUntil gives up on a run that takes long, as one can in which the replicas' logs differ.
+func sweepUntil(t *testing.T, sweep string, breach *regexp.Regexp) {
+	const mostRuns, longestRun = 200, 90 * time.Second
+	runs, ctx := errgroup.WithContext(t.Context())
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := 1; seed <= mostRuns && ctx.Err() == nil; seed++ {
+		runs.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, longestRun)
+			defer cancel()
+			said, _ := child(ctx, sweep, "-test.run=Drawn", fmt.Sprint("-seed=", seed), "-runs=1").CombinedOutput()
+			if found := breach.Find(said); found != nil {
+				return fmt.Errorf("seed %d: %s", seed, found)
+			}
+			return nil
+		})
+	}
+	caught := runs.Wait()
+	if t.Log(caught); caught == nil {
+		t.Errorf("none of %d runs matched %v", mostRuns, breach)
 	}
 }
