@@ -63,7 +63,11 @@ func oldestKeptMs(returns []censusReturn, nowMs int64) int64 {
 func (n *node) pastCut(ctx context.Context, region int, timeMs int64, revision int) (watch.Cut, error) {
 	cut, err := n.history.Sector(n.layout().Regions[region].Sector).Cut(ctx, timeMs, revision)
 	if errors.Is(err, archive.ErrNotKept) {
-		if stored, err := n.storedCut(ctx, region, timeMs, revision); !errors.Is(err, watch.ErrNotKept) {
+		stored, err := n.storedCut(ctx, region, timeMs, revision)
+		if errors.Is(err, watch.ErrNotKept) && revision == archive.Newest { // older rules showed it, and it is not final yet
+			stored, err = n.storedCut(ctx, region, timeMs, 0)
+		}
+		if !errors.Is(err, watch.ErrNotKept) {
 			return stored, err
 		}
 	}

@@ -2,6 +2,8 @@ package bubble_test
 
 import (
 	"context"
+	"fmt"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -102,6 +104,30 @@ func TestAPowerCutDoesNotBringBackTheSealOfLogsThatWereGivenUp(t *testing.T) {
 		}
 		if strings.Contains(c.Trace(), "older than their seal") {
 			t.Error("a sound disk was taken to have lost writes")
+		}
+	})
+}
+
+func TestASecondThatOldRulesShowedIsServedBeforeItIsFinal(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay, Edition: "-old"})
+		for second := 0; !strings.Contains(c.Trace(), "from=succeeding") && second < 60; second++ {
+			if post(t, c, time.Now().UnixMilli()); second == 18 {
+				for _, m := range c.Machines[:2] {
+					m.Stop()
+					m.Install("-new")
+					m.Start()
+				}
+			}
+			time.Sleep(time.Second)
+		}
+		c.AwaitReady(0)
+		for ageS := int64(3); ageS < 12; ageS++ {
+			path := fmt.Sprint("/v1/regions/r01/pictures/", (time.Now().Unix()-ageS)*1000)
+			if status, answer := c.Request(0, http.MethodGet, path, c.ConsoleToken, nil); status != http.StatusOK {
+				t.Errorf("the picture of %d s ago: %d %s", ageS, status, answer)
+			}
 		}
 	})
 }
