@@ -1,6 +1,8 @@
 package tracking
 
 import (
+	"math"
+
 	"coastpic/internal/coast"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
@@ -95,10 +97,14 @@ func (m *moment) sharpestWitness(own *scene.Source, s *scene.Scene) (sharpest *s
 }
 
 // verdictAt returns what the sightings vouch for, of a track that lies at some way from their origin.
-func (p *painter) verdictAt(way gaussian.Vector) integrity.Verdict {
+func (p *painter) verdictAt(v *vessel, way gaussian.Vector) integrity.Verdict {
 	for k := range p.sightings {
 		p.sightings[k].E -= way.E
 		p.sightings[k].N -= way.N
 	}
-	return p.judge.Verdict(p.now.monitor, p.sightings)
+	most := max(2, int(math.Round(v.feeds))) // a chain of relays has ends that seem unrelated
+	if v.isUnconfirmed() {
+		most = 1
+	}
+	return p.judge.Verdict(p.now.monitor, p.sightings, most)
 }

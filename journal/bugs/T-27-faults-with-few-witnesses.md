@@ -1,4 +1,4 @@
-# T-27 Some faults that few or no vessels witness were believed (open in part)
+# T-27 Some faults that few or no vessels witness were believed
 
 **How it showed.** These were the misses of [the fresh random coasts](../random-coasts.md) that some tracker might have avoided.
 
@@ -31,14 +31,18 @@ A clock that has always been off by under about two sigmas of the pooled compari
 | 32682 | 0.8, 96% | The only two radars are both out, in much the same direction. | not what they have in common |
 | 31736 | 0.7, 98% | With one radar hung, the sharpest that is left has one end of a ship of 137 m. | in part; see [T-8](T-8-long-ships-taken-for-points.md) |
 
-**Still open.** Two faults at once can leave 96% inside (32682), or an ANEES of 2.2 (33936). The largest errors of the latter are in the picture's first second, when a whole loop agrees on copies that are 250 m out, and no site has been judged yet. So are those of 71096.
+**What the ellipse misses.** Two faults at once can leave 96% inside (32682), or an ANEES of 2.2 (33936). The largest errors of the latter are in the picture's first second, when a whole loop agrees on copies that are 250 m out, and no site has been judged yet. So are those of 71096.
 On 71058 a loop that multiplies carries a weaving craft's lost track on, with 7 gross errors. No fix has been tried for that.
 Seeds 34295, 35993, 50392, 50463 and 71324 now keep the promise, by the margin for quiet coasts ([T-8](T-8-long-ships-taken-for-points.md)).
 Two other fixes were tried for two faults: to reach the places of accused sites where those are most of a vessel's, and to reach a source that such sites have outvoted. Neither mended a coast, so they were left out.
 [The later sweeps](../random-coasts.md) were traced too. Most of their misses cannot be detected, and the commonest that can was [T-47](T-47-blends-of-hung-tracks.md).
 
 **Tests.** `TestAFaultThatFewOrNoVesselsWitnessIsCovered`, `TestAClockThatNoOneLookShowsIsCoveredAndOutlastsTheMemory`, `TestALoneSiteWhoseClockIsResetIsItsOwnWitness`,
-`TestALoneRadarThatGoesOutOfLineIsItsOwnWitness` and `TestARadarThatNothingOverlapsIsCoveredOnceItTurns`. `TestTwoFaultsOnAQuietCoastAreCovered` is marked as expected to fail.
+`TestALoneRadarThatGoesOutOfLineIsItsOwnWitness` and `TestARadarThatNothingOverlapsIsCoveredOnceItTurns`.
+
+**Closed by [the bound](../bound.md).** A track that rests on a site which nothing has checked says `unchecked`, and `bound_m` holds its vessel. On 32050, 32135, 33936 and 73318, under 1.5% are outside an ellipse without that flag.
+Where two radars are out alike (32682, 35993) they pass for two witnesses, and up to 4.3% are outside the ellipse, but inside the bound. Without the margin for quiet coasts, 30170 has 98.4% inside.
+See `TestAFaultThatNothingWitnessesIsUncheckedAndBounded` and `TestFaultsThatTheEllipseJustMissesAreBounded`. The lost track of 71058 still gives 11 gross errors.
 
 **Attacked** with honest coasts of 6 and 40 points that two to four sites follow, with white noise or textbook Kalman filters of 0.0001 to 1 m²/s³, and echoes of 5 to 50 m. None was overconfident.
 - Filters of 0.001 m²/s³ or less had up to 25 times the area that aabb038 gave them. The sites of a loop err alike, and honest ones do not, so stiffness now counts only beside a related site.

@@ -1,4 +1,4 @@
-# T-44 A slow loop was believed if its tracks bore MMSIs, or were filtered again (open in part)
+# T-44 A slow loop was believed if its tracks bore MMSIs, or were filtered again
 
 **How it showed.** The scripted rings of [T-25](T-25-loop-with-slow-links.md), with each ship's MMSI on its tracks, or with a receiver as one member, had an ANEES of up to 15, and under half inside.
 So had a nameless ring whose tracks one more site passed on with their names. A site that filtered them again gave an ANEES of up to 59, and of up to 570 if it added noise of its own. Fast loops had that gap too.
@@ -16,12 +16,14 @@ An honest radar that is a loop's only witness is wide until vessels turn and cle
 **Attacked** with followers that are late, named, unfiltered, noisier than they state, or honest at first, beside five rings of 3 and 20 ships. The first form of the fix also cleared a site for lying well apart, and passed on no lag from a site that had lost its weight:
 23 of 140 runs missed, at worst with an ANEES of 93. Now 7 do. That form also let one wrong site, or a loop, widen three sound radars from 7 m to as much as 185 m.
 
-**Still open.** Those 7 are all on three ships, with 96% inside or more, and an ANEES of at most 1.9. A radar that begins to follow a loop is believed for some 20 s, which on a shorter run reads 3.0.
+**What the ellipse misses.** Those 7 are all on three ships, with 96% inside or more, and an ANEES of at most 1.9. A radar that begins to follow a loop is believed for some 20 s, which on a shorter run reads 3.0.
 Two followers that each add their own noise pass for two sensors, and a loop that states no covariance of position with speed passes on no lag. To widen those gave honest radars sigmas of hundreds of metres.
 
 **What cannot be detected.** A loop is known only once it has slipped, so its follower is believed for the first 10 to 20 s of a picture.
 A site that filters an honest relay's tracks again, and claims more than they do, reads up to 2.1. If nothing else sees those vessels, it gives the reports of a sharp radar that the relay passes on with a margin.
 
-**Tests.** `TestASlowRingIsNotBelievedForNamingItsShips`, and those of `follow_test.go`. `TestARingIsNotBelievedThroughARadarThatHasJustBegunToFollowIt` is marked as expected to fail.
+**Tests.** `TestASlowRingIsNotBelievedForNamingItsShips`, and those of `follow_test.go`.
+
+**Closed by [the bound](../bound.md).** Beside a loop that lags, a site is a witness only if the coast file calls it `independent`. In `TestARadarThatHasJustBegunToFollowARingIsNoWitness`, every ship that is outside its ellipse is `unchecked`, and none is outside its bound.
 
 **Second reader.** Both of the follower's old cases are in `follow_test.go`, with the same ring, noise and limits, and neither is marked.

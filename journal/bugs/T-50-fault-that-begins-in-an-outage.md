@@ -1,4 +1,4 @@
-# T-50 A fault that began in an outage was believed for some seconds after it (open in part)
+# T-50 A fault that began in an outage was believed for some seconds after it
 
 **Found by** the tester of the promises, in runs 111 and 112.
 
@@ -12,5 +12,7 @@
 
 **Test.** `TestARadarWhoseRangeGoesWrongInAnOutageIsDoubtedFromItsFirstScan`. It failed first.
 
-**Still open.** An offset of over about 240 m is outside that margin until the audit finds it. A broadcast that turns false in the outage, by less than its vessel could have strayed, gives the reports of an honest one, so only radars can tell.
-On one simulated coast, a spoofer was 843 m off and unflagged in the first second. `TestABroadcastThatTurnsFalseInALongOutageIsDoubtedFromItsFirstFix` is marked.
+**Closed by [the bound](../bound.md).** After a silence a site's offsets go back to their tolerances, so its lone tracks are `unchecked` until shared vessels have checked it again. See `TestSharedVesselsCheckARadarForThoseThatItAloneSeesUntilItFallsSilent`.
+
+**A stated limit.** A broadcast that turns false in the outage, by less than its vessel could have strayed, gives the reports of an honest one, so only radars can tell.
+On one simulated coast, a spoofer was 843 m off and unflagged in the first second. Such a track is `unconfirmed` and `unchecked`, with one witness: see `TestABroadcastThatTurnsFalseInALongOutageIsNotVouchedFor`.

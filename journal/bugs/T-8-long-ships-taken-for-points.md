@@ -1,4 +1,4 @@
-# T-8 Long ships were taken for points, or for short ships (partly open)
+# T-8 Long ships were taken for points, or for short ships
 
 **How it showed.** With honest sites, `few+hulls+dark` read an ANEES of up to 3.8, with 83% inside. After a first fix, 43 of 189 small honest
 [random coasts](../random-coasts.md) still missed promise 5, at worst with 7.6 and 69%.
@@ -38,7 +38,9 @@ But nearly all were only just outside, and on a coast that showed under twenty v
 That costs area on quiet coasts: see [the costs](../cost-of-fixes.md#accuracy). `TestEveryHonestCoastOfHullsIsConsistent` now passes unmarked.
 New are `TestOneVesselsBadLuckLeavesAQuietCoastConsistent` and `TestAFixGetsAMarginOnlyAmongFewVessels`.
 
-**Still open.** A margin makes a miss rare, and cannot rule one out: [the sweeps](../random-coasts.md) say how rare, and `TestTheLastQuietCoastsThatMissAreConsistent` has three such coasts, marked as expected to fail. And a lone radar that claims 4 m or less is believed about a long ship (see *Attacked*).
+**Closed by [the extent](../bound.md).** No report tells a sharp lone echo from the bridge of a ship, or a fix with no size from an antenna at a stern. Both now get the extent of a ship of 200 m, and their ellipses stay as sharp as they claim.
+`TestASharpLoneEchoMayBeOneEndOfALongShip` checks both halves. No report shows bad luck either, so the margin for quiet coasts, `tugOfWar` and their tests by seed are gone.
+`TestTheUnluckiestQuietCoastsAreConsistentTogetherAndEachIsBounded` pools those coasts, with the three that were marked.
 
 **Tried, and dropped.** Taking a lack of split echoes for a lack of long ships: vessels that follow each other in a lane look the same, and it saved nothing on `patchy+dark`.
 Ruling hulls out after 15 s with two feeds halved the area on points, but three busy coasts of hulls then missed: their signs take longer to show.
@@ -51,7 +53,7 @@ A narrower allowance across the hull made three more coasts miss.
 and the note was tied to that MMSI, though the neighbour had long had it back. A new note no longer takes an MMSI that its track has lost to another.
 
 **Attacked.** With scripted radars that agree on one point of a ship, for a minute.
-- A lone radar's ellipse reaches a centre 150 m off if it claims 15 m, and 80 m off if it claims 8. At 4 m or less it misses one 80 m off, since a sharp echo is taken for a short hull. `TestASharpLoneEchoMayBeOneEndOfALongShip` shows that, and is marked as expected to fail.
+- A lone radar's ellipse reaches a centre 150 m off if it claims 15 m, and 80 m off if it claims 8. At 4 m or less it misses one 80 m off, since a sharp echo is taken for a short hull. `TestASharpLoneEchoMayBeOneEndOfALongShip` shows that.
   `TestPlainTracksStayInThePictureAndAreNotWidened` allows a lone claim of 3.9 m a sigma of 25 m, and that ship needs 26.4 m at 4 m.
 - Two radars that claim 15 m reach 80 m, and three only 40. At 4 m neither reaches 40.
 

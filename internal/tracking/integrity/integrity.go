@@ -98,15 +98,16 @@ type ranked struct {
 
 // Verdict returns that of a track with some sightings. Each gives a radius that holds the vessel if that sighting is sound. One fault
 // cannot spoil two that are apart, so the larger of their radii holds whatever the fault. With no such pair, the tolerances must do.
-func (j *Judge) Verdict(m *Monitor, sightings []Sighting) Verdict {
+// The caller may know that there are at most some number of witnesses.
+func (j *Judge) Verdict(m *Monitor, sightings []Sighting, most int) Verdict {
 	j.ranked, j.witnesses = j.ranked[:0], j.witnesses[:0]
 	for k := range sightings {
 		s := &sightings[k]
 		j.ranked = append(j.ranked, ranked{s, Radius(s.E, s.N, s.Cov)})
 	}
 	slices.SortStableFunc(j.ranked, func(a, b ranked) int { return cmp.Compare(a.radiusM, b.radiusM) })
-	if boundM, found := j.bestPair(m); found {
-		return Verdict{Witnesses: max(2, j.countWitnesses(m)), BoundM: max(boundM, j.toSenderM(m))}
+	if boundM, found := j.bestPair(m); found && most > 1 {
+		return Verdict{Witnesses: max(2, j.countWitnesses(m, most)), BoundM: max(boundM, j.toSenderM(m))}
 	}
 	return j.byTolerances(m)
 }
@@ -142,9 +143,9 @@ func (j *Judge) toSenderM(m *Monitor) float64 {
 }
 
 // countWitnesses picks sightings that are all apart from each other, the best first.
-func (j *Judge) countWitnesses(m *Monitor) int {
+func (j *Judge) countWitnesses(m *Monitor, most int) int {
 	for _, r := range j.ranked {
-		if r.Fused && !slices.ContainsFunc(j.witnesses, func(w *Sighting) bool { return !m.Apart(w, r.Sighting) }) {
+		if r.Fused && len(j.witnesses) < most && !slices.ContainsFunc(j.witnesses, func(w *Sighting) bool { return !m.Apart(w, r.Sighting) }) {
 			j.witnesses = append(j.witnesses, r.Sighting)
 		}
 	}

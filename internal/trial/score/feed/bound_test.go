@@ -16,16 +16,12 @@ func wantBounded(t *testing.T, seed uint64, revision *score.Revision) {
 
 // These are the unluckiest of some thousands of honest coasts. Each has under twenty vessels, and errors last, so one vessel's
 // bad half minute is over 1.5% of its run. No report shows that, so they are held to the promise together.
-func TestTheUnluckiestQuietCoastsAreConsistentTogether(t *testing.T) {
+func TestTheUnluckiestQuietCoastsAreConsistentTogetherAndEachIsBounded(t *testing.T) {
 	t.Parallel()
 	var pooled [3]struct{ count, position, state, inside, gross float64 }
-	bounded := []uint64{18, 3954, 8349, 10235, 10294, 12357, 22276, 31215, 50227, 50277, 60286, 61811, 63901, 65810, 67971, 69725, 70134, 73855, 78986}
-	const tugOnAShip = 73689 // in 2.6% of its finals, the tug's track is taken for the ship's, whose centre is just outside the bound
-	for _, seed := range append(bounded, tugOnAShip) {
+	for _, seed := range []uint64{18, 3954, 8349, 10235, 10294, 12357, 22276, 31215, 50227, 50277, 60286, 61811, 63901, 65810, 67971, 69725, 70134, 73689, 73855, 78986} {
 		for k, revision := range revisionsOf(t, "extends: random-honest\n", seed) {
-			if seed != tugOnAShip {
-				wantBounded(t, seed, revision)
-			}
+			wantBounded(t, seed, revision)
 			sum, tracks := &pooled[k], &revision.Strata[score.All].Tracks
 			count := float64(tracks.Count)
 			if count == 0 { // no report was late enough for a revision in between
