@@ -1,0 +1,35 @@
+# One meaning for each number: the ellipse, the extent and the bound
+
+**The problem.** One ellipse had to cover the usual error, the longest ship that might be there, and the worst fault that might be going on. Each short run also had to pass alone, though the oracle misses one in ten.
+So each miss had been given a margin. Small honest coasts had 7 times the oracle's area, and faults that no report shows were still outside.
+
+**The choice.** [The guide](../docs/fusion.md#what-each-number-says) has the result. These were the decisions.
+- **Offsets are learned site by site,** as if each site's witnesses were sound. A prototype kept one Gaussian over all sites, which takes the inverse of a matrix of 720 rows for 240 sites. The bound only promises to survive one wrong site, and for that a filter of three numbers for each is right. The two were not compared on the same seeds.
+- **The extent includes what was allowed for hulls before fusion.** The gains pass some of that on to the velocity, so only a Schur complement can be taken from the position without breaking the floor (`fuse/extent.go`).
+- **Not every allowance for a hull is extent.** A ship that has bow for stern is drawn beyond its own end, so a quarter of that variance stays in the ellipse. Half stays for a length that only scattered echoes show, since in an anchorage those are separate boats.
+- **Tolerances belong to a site,** since sites are what the log records, and each sensor has its own.
+
+## What each margin earned
+397 fresh honest coasts of `varied-honest` from seed 430001, with sites times vessels up to 1,500, on a sample of the seconds. Areas are without the extent, over the oracle's, and each coast counts alike. The oracle misses 42.
+
+| taken out alone | coasts that miss: by `cov`; without the extent | area: points; hulls |
+| --- | --- | --- |
+| nothing | 0; 1 | 1.94; 2.73 |
+| the margin for quiet coasts | 0; 3 | 1.57; 2.29 |
+| lost tracks | 0; 2 | 1.73; 2.24 |
+| the five terms for sources of different vessels | 0; 4 | 1.91; 2.56 |
+| the first and third, and the quiet coasts' factor on the second | 0; 6 | 1.48; 2.00 |
+| the same, with 0.1 Σ w dd′ put in | 0; 4 | 1.57; 2.12 |
+| every margin after fusion | 2; 10 | 1.31; 1.53 |
+
+Rare misses do not show in so few, so 67 coasts that had once missed were run too. With no margin they have 31 gross errors. Lost tracks account for 5 of those, and sources of different vessels for 14.
+
+Deleted: the margin for quiet coasts and its three side effects, `mispairing`, `tugOfWar`, and the cap on a bearing's weight, which had only served the scorer's matching. Three rules for lost tracks became one, with four seconds' run in the ellipse and ten in the bound.
+A track with one feed gets a plain 20%: a lone, exact Kalman filter reads an ANEES of 1.03 with 98.75% inside without it, which the simulator's cautious trackers had hidden.
+
+## What failed
+- **One term, 0.1 Σ w dd′, for all sources of different vessels** (374c8d1f). With a margin for one witness it took `patchy` from 1.18 to 1.30 times the oracle's area, and alone the strait from 1.22 to 1.26. At 0.05 it left 10 gross errors.
+  Gates on distance, weight and the number of feeds (0eaed1ba) made it as long as what it replaced, and three vague textbook sites still read 1.21. With none (6f568924), seed 31074 had a gross error. So `wayToFix`, `wayToHeaviest` and `wayToShip` stay.
+- **Taking any dark track with a vague velocity for lost,** however many feeds have it. That covers seed 80235, but with it dark vessels in `foreign-few` had 3.5 times the oracle's area. Only fast craft still cost `foreign-motion` a tenth. It now also takes some doubt of the track's existence.
+- **Moving a displaced receiver's fixes.** Of 30 coasts with a receiver 100 m out, 17 missed, because the audit never tried a shift for a receiver. Moving its fixes left 4, but a slow spoof of a whole area was then corrected and never flagged. Only widening them leaves 7.
+- **Counting witnesses from the sites' likeness alone** gave five where there were two feeds, since the ends of a chain of relays seem unrelated.
