@@ -12,8 +12,8 @@ import (
 // A receiver measures neither bearing nor range, so its first two are a shift east and north (metres).
 type offsets [3]float64
 
-// A site whose entry in the coast file gives no tolerance is taken to be out by no more than these.
-const defaultBearingDeg, defaultRangeM, defaultPositionM, defaultClockS = 1.5, 250, 100, 5
+// A site whose entry in the coast file gives no tolerance is taken to be out by no more than these. A wrong datum often shifts a fix by over 100 m.
+const defaultBearingDeg, defaultRangeM, defaultPositionM, defaultClockS = 1.5, 250, 150, 5
 
 // toleranceOf returns the variances of a site's offsets while nothing has checked them. A tolerance is three sigmas.
 func toleranceOf(site *coast.Site) offsets {
