@@ -12,6 +12,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 )
@@ -200,5 +201,37 @@ func TestNewRulesHaveAMooredShipsLastReport(t *testing.T) {
 	w.requireServed(cut)
 	if !slices.ContainsFunc(cut.Tiles[0].Tracks(), func(track api.Track) bool { return track.MMSI == ship.MMSI }) {
 		t.Error("the ship is missing until its next broadcast")
+	}
+}
+
+// A conversion searches minutes of history for moored ships, and the replicas must all find the same.
+func TestEveryReplicaThatStandsInReadsTheSameRecordsOrWaits(t *testing.T) {
+	for name, harm := range map[string]func(r *testReplica, startMs int64){
+		"an empty disk":   func(r *testReplica, _ int64) { r.world.must(os.RemoveAll(r.dir)) },
+		"a hole":          func(r *testReplica, ms int64) { r.world.must(os.Remove(r.shelf.Path(ms, shelf.SealFile))) },
+		"a damaged seal":  func(r *testReplica, ms int64) { r.world.flipBit(r.shelf.Path(ms, shelf.SealFile), 0.01) },
+		"a damaged table": func(r *testReplica, ms int64) { r.world.flipBit(r.shelf.Path(ms, shelf.TableFile), 0.5) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, _, _ := worldWithAMooredShip(t, 3)
+			sound, harmed := w.replicas[0], w.replicas[1]
+			w.replicas[2].stop()
+			sound.stop()
+			harm(harmed, stretchOf(beginMs+20_000))
+			search := func() bool {
+				found := false
+				err := harmed.readerUpTo(t.Context(), harmed.next-1)(beginMs, func(site string) bool { return site == "ais" }, func(entry table.Entry) bool {
+					found = found || entry.Record.Scan != nil && entry.Record.Scan.Site == "ais"
+					return true
+				})
+				if err == nil && !found {
+					t.Fatal("it goes on without the ship")
+				}
+				return err == nil
+			}
+			search()
+			sound.start()
+			w.eventually("it finds the ship with one node dead", search)
+		})
 	}
 }

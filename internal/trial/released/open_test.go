@@ -1,12 +1,15 @@
 package released_test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -19,7 +22,11 @@ func TestEveryReleasesFoldersOpenWhole(t *testing.T) {
 		if story.Format == 1 { // its nodes cross by a backup
 			t.Skip("the backup's test covers it")
 		}
-		c, nowMs := reopen(t, dir, story)
+		var crashesAfter []time.Duration
+		if story.Killed { // as they log their files, about when they convert them, and before they have closed a stretch
+			crashesAfter = []time.Duration{1500 * time.Millisecond, 2500 * time.Millisecond, 4 * time.Second}
+		}
+		c, nowMs := reopen(t, dir, story, crashesAfter...)
 		shownUntilMs := story.EndMs
 		if story.Format == 2 && story.Killed {
 			shownUntilMs -= 6000 // it had stored no more (S-21)
@@ -76,8 +83,8 @@ func eachFixture(t *testing.T, test func(t *testing.T, dir string, story *told))
 }
 
 // reopen starts this program on a fixture's folders, with new ports. Its clock is set back to 10 s after the release
-// ended, so that the test is the same on any day.
-func reopen(t *testing.T, dir string, story *told) (c *rig.Cluster, nowMs func() int64) {
+// ended, so that the test is the same on any day. It may first start and kill every node some times.
+func reopen(t *testing.T, dir string, story *told, crashesAfter ...time.Duration) (c *rig.Cluster, nowMs func() int64) {
 	addresses := map[string]string{}
 	for node := 1; node <= nodes; node++ {
 		path := filepath.Join(dir, "cluster", fmt.Sprint("n", node), "node.yaml")
@@ -92,5 +99,20 @@ func reopen(t *testing.T, dir string, story *told) (c *rig.Cluster, nowMs func()
 	}
 	ahead, clockFile := time.Until(time.UnixMilli(story.EndMs+10_000)), filepath.Join(dir, "ahead")
 	check(t, os.WriteFile(clockFile, []byte(ahead.String()), 0o600))
+	for _, after := range crashesAfter {
+		ctx, kill := context.WithTimeout(t.Context(), after)
+		var running sync.WaitGroup
+		for node := 1; node <= nodes; node++ {
+			command := exec.CommandContext(ctx, rig.Program, "node", "--config", filepath.Join(dir, "cluster", fmt.Sprint("n", node), "node.yaml"))
+			command.Env = append(os.Environ(), "COASTPIC_CLOCK_STEP_FILE="+clockFile)
+			running.Go(func() {
+				if said, _ := command.CombinedOutput(); ctx.Err() == nil {
+					t.Errorf("a node ended by itself: %s", said)
+				}
+			})
+		}
+		running.Wait()
+		kill()
+	}
 	return rig.StartIn(t, dir, nodes, "env", "COASTPIC_CLOCK_STEP_FILE="+clockFile, rig.Program), func() int64 { return time.Now().Add(ahead).UnixMilli() }
 }
