@@ -82,8 +82,9 @@ type Vessel struct {
 	Feeds, MostFeeds float64 // the unrelated ones that report it, now and lately
 	Shown, EverShown bool
 	// Host counts from 1, and is the vessel of the fleet that it is listed with. Piece means that it is a part of that one's hull.
-	Host  int32
-	Piece bool
+	Host   int32
+	Piece  bool
+	PartOf string // the id of the vessel that it is shown as a part of
 	// SpreadM2 is the variance that its length adds to its echoes.
 	SpreadM2 float64
 	// Falseness is the probability that it is really elsewhere, and Elsewhere the covariance that this adds.
@@ -209,6 +210,9 @@ func (v *vessel) export() Vessel {
 	}
 	if v.id != 0 {
 		out.ID = v.id.String()
+	}
+	if v.wholeID != 0 {
+		out.PartOf = v.wholeID.String()
 	}
 	if v.shownAs != 0 {
 		out.ShownAs = v.shownAs.String()

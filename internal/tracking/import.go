@@ -121,7 +121,7 @@ func (in *importer) orderStrands() {
 func (v *Vessel) vessel() vessel {
 	out := newVessel(v.FoundedMs)
 	out.id, out.namedMs, out.renamedMs, out.provisional, out.backMs = parseID(v.ID), v.NamedMs, v.RenamedMs, v.Provisional, v.BackMs
-	if v.CutOff {
+	if out.wholeID = parseID(v.PartOf); v.CutOff {
 		out.backMs = notBack
 	}
 	for k, id := range v.Was[:min(len(v.Was), len(out.was))] {
