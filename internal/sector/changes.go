@@ -12,10 +12,22 @@ func (s *Sector) noteChange(act api.Act, effectMs int64) {
 	s.sites.list = s.sites.list.withChange(act, s.now.ClockMs)
 }
 
-// noteNewRules is for a sector that has just opened a snapshot of other rules.
+// noteNewRules is for a sector that has just opened a snapshot of other rules, which may have dated the change already.
 func (s *Sector) noteNewRules() {
-	act := api.Act{Kind: api.NewRules, EffectMs: s.final.timeMs + 1000, Operation: api.Operation{Text: Rules(s.layout)}}
-	s.sites.list = s.sites.list.withChange(act, s.resumedMs)
+	if !slices.ContainsFunc(s.sites.list.Changes, func(c api.Change) bool { return c.Act.Kind == api.NewRules && c.ReceivedMs >= s.resumedMs }) {
+		s.sites.list = s.sites.list.withNewRules(Rules(s.layout), s.resumedMs, s.resumedMs)
+	}
+}
+
+// DateNewRules is for a state that is older than the change of its rules: they went on to serve the cuts up to servedMs.
+func (l *Lasting) DateNewRules(rules string, servedMs, clockMs int64) {
+	if l.Sites.Edition != 0 {
+		l.Sites = l.Sites.withNewRules(rules, max(servedMs, CutMs(l.FinalMs, FinalRevision)), clockMs)
+	}
+}
+
+func (l siteList) withNewRules(rules string, servedMs, clockMs int64) siteList {
+	return l.withChange(api.Act{Kind: api.NewRules, EffectMs: lastFinalMs(servedMs) + 1000, Operation: api.Operation{Text: rules}}, clockMs)
 }
 
 func (l siteList) withChange(act api.Act, clockMs int64) siteList {

@@ -58,7 +58,14 @@ func (a *Archive) standIn(ctx context.Context, r reign) (err error) {
 		return err
 	}
 	firstMs = cmp.Or(firstMs, b.ClockMs)
-	a.tellOfGap(&b, firstMs)
+	if a.tellOfGap(&b, firstMs); b.Snapshot.Lasting != nil {
+		state, err := b.Snapshot.Read()
+		if err != nil {
+			return err
+		}
+		state.DateNewRules(r.announcement.Announced(), b.ServedMs, b.ClockMs)
+		b.Snapshot = state.Snapshot()
+	}
 	return a.putBeginning(b, r.announcement, firstMs)
 }
 

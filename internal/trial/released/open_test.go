@@ -34,6 +34,7 @@ func TestEveryReleasesFoldersOpenWhole(t *testing.T) {
 		story.checkPresent(t, c, nowMs, true)
 		story.checkReports(t, c, story.EndMs)
 		story.checkPictures(t, c, shownUntilMs)
+		story.checkChange(t, c)
 		story.checkWatch(t, c)
 		story.checkTokens(t, c)
 	})

@@ -131,3 +131,12 @@ func (s *told) checkTokens(t *testing.T, c *rig.Cluster) {
 		}
 	}
 }
+
+// checkChange wants the new rules to be listed once, and after all that the release had served.
+func (s *told) checkChange(t *testing.T, c *rig.Cluster) {
+	changes := ask[api.Changes](t, c, "GET", "/v1/regions/r01/changes", "").Changes
+	changes = slices.DeleteFunc(changes, func(change api.Change) bool { return change.Act.Kind != api.NewRules })
+	if len(changes) != 1 || changes[0].ReceivedMs < s.EndMs || slices.ContainsFunc(s.Pictures, func(p api.Picture) bool { return p.Final && p.TimeMs >= changes[0].Act.EffectMs }) {
+		t.Errorf("the release ended at %d, and the changes of rules are %+v", s.EndMs, changes)
+	}
+}
