@@ -1042,6 +1042,7 @@ components:
               reason: {type: string}
         error: {type: string, description: Why the scan as a whole was not taken.}
         clock_doubt_ms: {type: integer, description: "How far the log's clock may be behind, while a leap of the nodes' clocks is held."}
+        calls_refused: {type: string, description: "Why the scan's calls for help raise no alert, if they do not."}
     LoggedReport:
       allOf:
         - $ref: "#/components/schemas/Report"

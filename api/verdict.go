@@ -30,6 +30,8 @@ type Acknowledgement struct {
 	// ClockDoubtMs is how far the log's clock may be behind, while the nodes' clocks have leapt and nothing has borne that out.
 	// The verdicts stand, but a report that was accepted may really have been late by as much.
 	ClockDoubtMs int64 `json:"clock_doubt_ms,omitempty"`
+	// CallsRefused says why the scan's calls for help raise no alert, if they do not.
+	CallsRefused string `json:"calls_refused,omitempty"`
 }
 
 // Counts is the number of reports with each verdict.

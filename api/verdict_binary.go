@@ -21,7 +21,8 @@ func (a *Acknowledgement) WriteBinary(w io.Writer) error {
 	for i, count := range a.Counts.fields() {
 		b = putInteger(b, protowire.Number(i+1), *count)
 	}
-	return a.writeInPieces(w, closeNested(b, start), "", (*Refusal).put, putInteger(putString(nil, 3, a.Error), 4, a.ClockDoubtMs))
+	tail := putString(putInteger(putString(nil, 3, a.Error), 4, a.ClockDoubtMs), 5, a.CallsRefused)
+	return a.writeInPieces(w, closeNested(b, start), "", (*Refusal).put, tail)
 }
 
 func (r *Refusal) put(b []byte) []byte {
@@ -48,6 +49,8 @@ func (a *Acknowledgement) UnmarshalBinary(data []byte) error {
 			a.Error = w.text(&words, "error")
 		case 4:
 			a.ClockDoubtMs = w.integer()
+		case 5:
+			a.CallsRefused = w.text(&words, "calls_refused")
 		}
 	}
 	if w.err != nil {

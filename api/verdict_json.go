@@ -16,6 +16,7 @@ func (a *Acknowledgement) AppendJSON(b []byte) []byte {
 func (a *Acknowledgement) WriteJSON(w io.Writer) error {
 	head := append(writeAny(nil, `{"counts":`, a.Counts), `,"refused":[`...)
 	tail := writeKnown([]byte("]"), `,"error":`, a.Error, writeString)
+	tail = writeKnown(tail, `,"calls_refused":`, a.CallsRefused, writeString)
 	tail = append(writeKnown(tail, `,"clock_doubt_ms":`, a.ClockDoubtMs, writeInteger), '}')
 	return a.writeInPieces(w, head, ",", (*Refusal).write, tail)
 }

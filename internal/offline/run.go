@@ -113,6 +113,7 @@ func (r *Run) Feed(arrival *api.Arrival) (*api.Acknowledgement, error) {
 	}
 	if calls := sector.CallsOf(scan); calls != nil {
 		r.apply(r.homes[scan.Site], sector.Record{Scan: calls})
+		ack.CallsRefused = r.sectors[r.homes[scan.Site]].JudgeCalls(scan.Site).Reason()
 		r.lastScanMs = max(r.lastScanMs, r.clockMs) // or a late one at the end would have no step to read it
 	}
 	if sound == nil {

@@ -30,16 +30,27 @@ func CallsOf(scan *api.Scan) *api.Scan {
 	return &api.Scan{Site: scan.Site, TimeMs: scan.TimeMs, Calls: scan.Calls}
 }
 
+// JudgeCalls says whether a site's calls count in the record that was applied last.
+func (s *Sector) JudgeCalls(site string) Judgement {
+	if _, known := s.sites.places[site]; !known {
+		return beforeItsSite
+	}
+	switch s.sites.list.Standings.of(site, s.nextSecondMs(), s.now) {
+	case Removed:
+		return ofRemovedSite
+	case Quarantined:
+		return ofQuarantinedSite
+	default:
+		return inTime
+	}
+}
+
 // takeHeardCalls keeps a scan's calls for the next step, however late the scan is, unless its site is barred.
 func (s *Sector) takeHeardCalls(scan *api.Scan) {
-	place, known := s.sites.places[scan.Site]
-	if len(scan.Calls) == 0 || !known || s.FinalsOnly || s.now.ClockMs < s.resumedMs {
+	if len(scan.Calls) == 0 || s.FinalsOnly || s.now.ClockMs < s.resumedMs || s.JudgeCalls(scan.Site) != inTime {
 		return
 	}
-	if standing := s.sites.list.Standings.of(scan.Site, s.nextSecondMs(), s.now); standing == Removed || standing == Quarantined {
-		return
-	}
-	site, pending, taken := s.sites.at(place, maxTimeMs), slices.Clip(s.watch.Calls), slices.Clip(s.watch.CallsTaken)
+	site, pending, taken := s.sites.at(s.sites.places[scan.Site], maxTimeMs), slices.Clip(s.watch.Calls), slices.Clip(s.watch.CallsTaken)
 	for i := range scan.Calls {
 		call := alerts.HeardCall(scan, &scan.Calls[i], site.Lat, site.Lon)
 		if id := identityOf(call); !slices.Contains(taken, id) {

@@ -61,15 +61,19 @@ func (g *Gateway) deliver(ration textRation, home int, scan *api.Scan, limit tim
 }
 
 // deliverCalls logs a scan's calls for help. They have no verdicts, so an error must refuse the whole scan.
-func (g *Gateway) deliverCalls(home int, scan *api.Scan) error {
+func (g *Gateway) deliverCalls(home int, scan *api.Scan, ack *api.Acknowledgement) error {
 	calls := sector.CallsOf(scan)
 	if calls == nil {
 		return nil
 	}
 	logging, stopLogging := context.WithTimeout(g.logs.Reach(), answerWithin)
 	defer stopLogging()
-	if _, err := g.logs.Judge(logging, home, calls); err != nil {
+	judgements, err := g.logs.Judge(logging, home, calls)
+	if err != nil {
 		return fmt.Errorf("the scan's calls may not be saved: send it again, to another node if you can: %w", err)
+	}
+	for _, judgement := range judgements {
+		ack.CallsRefused = judgement.Reason()
 	}
 	return nil
 }

@@ -134,15 +134,19 @@ func (s *Set) Judge(ctx context.Context, index int, scan *api.Scan) ([]sector.Ju
 		continue
 	}
 	sequence, err := s.Append(ctx, index, sector.Record{Scan: scan})
-	if err != nil || len(scan.Tracks) == 0 {
+	expected := len(scan.Tracks)
+	if len(scan.Calls) > 0 { // they are logged without reports, and share one judgement
+		expected = 1
+	}
+	if err != nil || expected == 0 {
 		return nil, err
 	}
 	codes, err := s.answer(ctx, index, sequence)
 	if err != nil {
 		return nil, err
 	}
-	if len(codes) != len(scan.Tracks) {
-		return nil, fmt.Errorf("%d verdicts came for %d reports", len(codes), len(scan.Tracks))
+	if len(codes) != expected {
+		return nil, fmt.Errorf("%d verdicts came for %d reports", len(codes), expected)
 	}
 	judgements := make([]sector.Judgement, len(codes))
 	for i, code := range codes {

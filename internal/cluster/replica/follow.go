@@ -109,6 +109,9 @@ func (f *follower) apply(ctx context.Context, d decoded) error {
 	f.noteSites(f.state.Sites()) // before the answer, whose reader relies on it
 	f.noteAct(outcome.Receipt)
 	f.memory.Add(entry.Sequence, entry.StampMs, record, outcome) // likewise, so that no kill takes a verdict that was given
+	if record.Scan != nil && len(record.Scan.Calls) > 0 {
+		outcome.Judgements = []sector.Judgement{f.state.JudgeCalls(record.Scan.Site)}
+	}
 	f.answers.add(entry.Sequence, encodeAnswer(outcome))
 	f.outbox.follow(f.state)
 	f.observeMail(outcome.Tally)

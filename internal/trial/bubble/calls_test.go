@@ -3,6 +3,7 @@ package bubble_test
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,6 +60,28 @@ func TestTwentyCallsAreListedWithinTwoSecondsAndOnceEachThroughAPowerCut(t *test
 				m.Start()
 			}
 			c.AwaitReady()
+		}
+	})
+}
+
+func TestAQuarantinedSiteIsToldThatItsCallsRaiseNothing(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay})
+		for raised, order := range []string{"quarantine", "release"} {
+			if status, body := c.Request(0, "POST", "/v1/sites/ais/"+order, c.AdminToken, nil); status != 200 {
+				t.Fatalf("%d %s", status, body)
+			}
+			time.Sleep(2 * time.Second)
+			scan := api.Scan{Site: "ais", TimeMs: time.Now().UnixMilli(), Calls: []api.Call{{Kind: api.DSCCall, MMSI: 236_000_000}}}
+			ack, err := c.Client(c.SiteTokens["ais"]).Post(t.Context(), &scan)
+			if err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(2 * time.Second)
+			if got := distressAt(t, c, 0); len(got) != raised || strings.Contains(ack.CallsRefused, "quarantined") != (raised == 0) {
+				t.Errorf("after the %s, a call was answered with %+v, and the alerts are %+v", order, ack, got)
+			}
 		}
 	})
 }
