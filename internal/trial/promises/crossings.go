@@ -75,8 +75,9 @@ func (v *voyages) origin(one source, timeMs int64) int32 {
 
 // showing is how one second's pictures show a vessel.
 type showing struct {
-	tracks []shownTrack // that have most of their sources from it
-	listed bool         // any track has a source from it
+	tracks  []shownTrack // that have most of their sources from it
+	listed  bool         // any track has a source from it
+	unheard bool         // a picture of that second lacks some mail
 }
 
 // showings returns those of a revision of a second, or nil if any region's picture was not had.
@@ -88,6 +89,11 @@ func (r *record) showings(timeMs int64, revision int, wanted map[int32]bool) map
 			return nil
 		}
 		p, sources := contents[0], r.shelf.take(contents[0].sources)
+		for vessel := range wanted {
+			s := shown[vessel]
+			s.unheard = s.unheard || p.unheard != nil
+			shown[vessel] = s
+		}
 		for i := range p.tracks {
 			votes := map[int32]int32{}
 			for _, one := range sources[:p.tracks[i].sources] {
@@ -121,7 +127,7 @@ func (r *record) crossings(layout *coast.Layout) (crossings []passage) {
 	return crossings
 }
 
-// countCrossings returns two rows for revision 0, and two for the final.
+// countCrossings returns three rows for revision 0, and three for the final.
 func (r *record) countCrossings(layout *coast.Layout) (rows []Finding) {
 	if len(layout.Sectors) == 1 {
 		return nil
@@ -138,16 +144,17 @@ func (r *record) countCrossings(layout *coast.Layout) (rows []Finding) {
 		name := map[int]string{0: "revision 0", sector.FinalRevision: "the final"}[revision]
 		renamed := Finding{Promise: Promise("a crossing keeps its id in " + name)}
 		miscounted := Finding{Promise: Promise("a crossing shows its vessel once in " + name)}
+		unflagged := Finding{Promise: Promise("a crossing that does not is flagged in " + name)}
 		for _, c := range crossings {
-			c.judge(shown, &renamed, &miscounted)
+			c.judge(shown, &renamed, &miscounted, &unflagged)
 		}
-		rows = append(rows, renamed, miscounted)
+		rows = append(rows, renamed, miscounted, unflagged)
 	}
 	return rows
 }
 
 // judge passes over a vessel that was not plainly tracked beforehand, and a crossing whose ends were not seen.
-func (c passage) judge(shown map[int64]map[int32]showing, renamed, miscounted *Finding) {
+func (c passage) judge(shown map[int64]map[int32]showing, renamed, miscounted, unflagged *Finding) {
 	before, after := shown[c.timeMs-crossingMs][c.vessel].tracks, shown[c.timeMs+crossingMs]
 	if len(before) != 1 || after == nil {
 		return
@@ -157,13 +164,28 @@ func (c passage) judge(shown map[int64]map[int32]showing, renamed, miscounted *F
 	if !slices.ContainsFunc(after[c.vessel].tracks, func(t shownTrack) bool { return t.id == before[0].id }) {
 		renamed.breach("%v crossed at %d, and became %v", before[0], c.timeMs, after[c.vessel].tracks)
 	}
-	var wrong []string
+	var wrong, unsaid []string
 	for timeMs := c.timeMs - crossingMs; timeMs <= c.timeMs+crossingMs; timeMs += 1000 {
 		if s := shown[timeMs][c.vessel]; shown[timeMs] != nil && (!s.listed || len(s.tracks) > 1) {
 			wrong = append(wrong, fmt.Sprintf("%v at %d", s.tracks, timeMs))
+			if !s.flagged() {
+				unsaid = append(unsaid, wrong[len(wrong)-1])
+			}
 		}
 	}
 	if len(wrong) > 0 {
 		miscounted.breach("%v crossed at %d, and was not shown once for %d s, from %s", before[0], c.timeMs, len(wrong), wrong[0])
+		unflagged.Examined++
 	}
+	if len(unsaid) > 0 {
+		unflagged.breach("%v crossed at %d, and was not shown once for %d s with no flag, from %s", before[0], c.timeMs, len(unsaid), unsaid[0])
+	}
+}
+
+// flagged reports whether the pictures own up to a vessel that is missing or doubled.
+func (s showing) flagged() bool {
+	if !s.listed {
+		return s.unheard
+	}
+	return slices.ContainsFunc(s.tracks, func(t shownTrack) bool { return t.border })
 }

@@ -25,6 +25,9 @@ func crossedOnce(t *testing.T, ids func(second int) []string) []Finding {
 		shown := &api.Picture{Region: "r01", TimeMs: timeMs}
 		for _, id := range ids(second) {
 			shown.Tracks = append(shown.Tracks, api.Track{ID: id, Sources: []api.Source{{Site: "west", Label: "1", TimeMs: timeMs}}})
+			if id == "flagged" {
+				shown.Tracks[len(shown.Tracks)-1].Flags = api.Border
+			}
 		}
 		r.served(shown, "", 0)
 		r.served(&api.Picture{Region: "r02", TimeMs: timeMs}, "", 0)
@@ -51,6 +54,20 @@ func TestEachFlawOfACrossingIsCounted(t *testing.T) {
 		rows := crossedOnce(t, c.ids)
 		if got := fmt.Sprintf("%d/%d %d/%d", rows[0].Broken, rows[0].Examined, rows[1].Broken, rows[1].Examined); got != c.want {
 			t.Errorf("%s: the rows are %s, not %s", name, got, c.want)
+		}
+	}
+}
+
+func TestACrossingsDoubleIsCountedApartIfItHasNoFlag(t *testing.T) {
+	for double, want := range map[string]int{"bare": 1, "flagged": 0} {
+		row := crossedOnce(t, func(second int) []string {
+			if second == 55 {
+				return []string{"A", double}
+			}
+			return []string{"A"}
+		})[2]
+		if row.Examined != 1 || row.Broken != want {
+			t.Errorf("%s: %+v", double, row)
 		}
 	}
 }

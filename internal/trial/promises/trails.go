@@ -63,7 +63,9 @@ func (r *record) checkTrails(f *findings) {
 			}
 			f.examined(WholeTrails, 1)
 			if !slices.ContainsFunc(t.Points, func(p api.TrailPoint) bool { return p.TimeMs == timeMs }) &&
-				!slices.ContainsFunc(t.Gaps, func(gap api.TrailGap) bool { return gap.Why != api.NotShown && gap.FromMs <= timeMs && timeMs <= gap.ToMs }) {
+				!slices.ContainsFunc(t.Gaps, func(gap api.TrailGap) bool {
+					return gap.Why != api.NotShown && gap.FromMs <= timeMs && timeMs <= gap.ToMs
+				}) {
 				f.broken(WholeTrails, "%s gave the trail of %s from %d to %d without %d, and with the gaps %v", t.node, t.id, t.FromMs, t.ToMs, timeMs, t.Gaps)
 			}
 		}
