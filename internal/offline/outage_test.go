@@ -181,6 +181,7 @@ func (f *fleet) compare(t *testing.T) (unheard, different int) {
 func TestAnOutageOfAllTheSectorsChangesNoFinal(t *testing.T) {
 	for name, outages := range map[string][3]outage{
 		"three seconds":          {{20_000, 23_000}, {20_000, 23_000}, {20_000, 23_000}},
+		"under two seconds":      {{20_000, 21_700}, {20_000, 21_900}, {20_000, 22_100}},
 		"just after a final":     {{20_600, 30_000}, {20_600, 30_000}, {20_600, 30_000}},
 		"they return one by one": {{20_000, 40_000}, {20_200, 46_700}, {20_400, 43_300}},
 	} {
@@ -189,6 +190,21 @@ func TestAnOutageOfAllTheSectorsChangesNoFinal(t *testing.T) {
 				t.Errorf("%d finals say unheard", unheard)
 			}
 		})
+	}
+}
+
+// A sector can be four seconds further on than the last of its notices that a neighbour has logged.
+func TestASnapshotHasEveryNoticeThatMayNotHaveBeenDelivered(t *testing.T) {
+	f := sailThrough(20, [3]outage{})
+	m := f.members[0]
+	final := m.finals[len(m.finals)-5]
+	var outbox sector.Outbox
+	var route sector.Route
+	outbox.Follow(must(sector.Open(f.layout, 0, final.Snapshot())))
+	route.Collect(&outbox, nil, f.layout, 1)
+	parcel, _ := route.Next()
+	if want := (sector.Span{AfterMs: final.TimeMs - 4000, ThroughMs: final.TimeMs}); parcel.Watermark.Notices != want || parcel.Notices[0].TimeMs != want.AfterMs+1000 {
+		t.Errorf("it vouches for %+v, and has the notices from %d, where %+v are needed", parcel.Watermark.Notices, parcel.Notices[0].TimeMs, want)
 	}
 }
 

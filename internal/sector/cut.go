@@ -76,7 +76,9 @@ func (s *Sector) finalCut() *Cut {
 		c.supply = s.openShortcuts()
 	}
 	c.tracks, c.border, c.after = s.final.tracks, s.final.border, s.state()
-	c.lack = s.final.lack
+	if c.lack = s.final.lack; len(s.post.Neighbours) > 0 {
+		s.post.keepNotice(c)
+	}
 	c.tile(s.layout, s.index, c.sortedInto(s.layout, s.index))
 	return c
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
@@ -140,6 +141,25 @@ func (c *Cut) Notice() border.Notice {
 	return notice
 }
 
+// undeliveredNotices is how many before a final's own may not have reached a neighbour. The final has waited for that
+// neighbour's notice of two seconds before, and that in turn for the sector's own of four seconds before.
+const undeliveredNotices = 2*border.NoticeDueAfterMs/1000 - 1
+
+// keepNotice keeps a final's for the next finals' snapshots.
+func (p *post) keepNotice(final *Cut) {
+	after := state{final: final.after.final, sound: final.after.sound, watch: final.after.watch} // the whole would hold every earlier notice
+	bare := &Cut{TimeMs: final.TimeMs, border: final.border, after: &after}
+	p.notices = append(slices.Clone(p.notices[max(0, len(p.notices)+1-undeliveredNotices):]), sync.OnceValue(bare.Notice))
+}
+
+// resumeNotices takes those of a snapshot.
+func (p *post) resumeNotices(notices []border.Notice) {
+	p.resumed = notices
+	for _, notice := range notices[max(0, len(notices)-undeliveredNotices):] {
+		p.notices = append(p.notices, func() border.Notice { return notice })
+	}
+}
+
 // post is a sector's mail. A replay rebuilds all of it but the inbox, the whereabouts and the pasts.
 type post struct {
 	letters     []Letter // only appended to or shortened
@@ -148,9 +168,10 @@ type post struct {
 	pasts       pasts
 	inbox
 
-	droppedMs int64          // letters of the seconds up to this may be gone
-	skipped   Span           // the seconds before the first final, or else those of the last long silence
-	resumed   *border.Notice // that of the checkpoint's final, which may never have been delivered
+	droppedMs int64                  // letters of the seconds up to this may be gone
+	skipped   Span                   // the seconds before the first final, or else those of the last long silence
+	resumed   []border.Notice        // those of the snapshot, which may never have been delivered
+	notices   []func() border.Notice // those of the last few finals
 
 	waiting []*finalInput // those of WaitingMs, but for the ones that a checkpoint has computed
 	held    []*Cut        // from the first of those on
@@ -163,6 +184,7 @@ type inbox struct {
 	Neighbours neighbours
 	WaitingMs  []int64 // the seconds whose finals have been cut, and still take mail
 	Outage     Span    // the last gap in the log's clock
+	StalledMs  int64   // the end of the last that was too short to be an outage
 }
 
 // send posts what other sectors need of a scan's newly accepted reports. Its site was last heard at heardMs.

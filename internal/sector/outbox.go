@@ -20,8 +20,8 @@ type Outbox struct {
 
 // Follow takes the letters of a sector that has applied another record. A replay gives back those of the seconds after its checkpoint.
 func (o *Outbox) Follow(s *Sector) {
-	if s.post.resumed != nil {
-		o.Post(*s.post.resumed)
+	for _, notice := range s.post.resumed {
+		o.Post(notice)
 	}
 	o.letters, o.skipped, o.complete.From, o.complete.Divisions = s.post.letters, s.post.skipped, s.id(), s.Divisions()
 	o.complete.Letters.AfterMs = s.post.droppedMs

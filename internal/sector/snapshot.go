@@ -45,9 +45,10 @@ type Lasting struct {
 	FinalFleet, LiveFleet *tracking.Fleet
 
 	// The titles and notices name regions, so they hold only while the layout is the same.
-	Register border.Register
-	Notice   border.Notice
-	Mailbox  inbox
+	Register       border.Register
+	Notice         border.Notice
+	EarlierNotices []border.Notice // see undeliveredNotices
+	Mailbox        inbox
 
 	Whereabouts whereabouts
 	Pasts       closedPasts
@@ -87,6 +88,9 @@ func (c *Cut) lasting(tracksEach int) *Lasting {
 	l, watch := c.after.lasting, c.after.watch()
 	l.Watch, l.Orders, l.Veterans = watch.memory, l.Orders.after(watch.owed), c.after.veterans().at(c.TimeMs)
 	l.Register, l.Notice = c.after.border().Register, c.Notice()
+	for _, notice := range c.after.notices {
+		l.EarlierNotices = append(l.EarlierNotices, notice())
+	}
 	l.FinalFleet = c.after.soundFinal().Export(c.sites.At(maxTimeMs), tracksEach)
 	return &l
 }
@@ -100,6 +104,7 @@ type state struct {
 	watch              func() watched
 	veterans           func() Veterans
 	border             func() reviewed
+	notices            []func() border.Notice
 }
 
 func (s *Sector) state() *state {
@@ -109,7 +114,7 @@ func (s *Sector) state() *state {
 		SitesHeardMs: slices.Clone(s.watch.heardMs), Whereabouts: s.post.whereabouts.clone(), Pasts: s.post.pasts.closed(),
 	}
 	return &state{
-		lasting: l, hurried: s.live.hurried, veterans: s.veterans,
+		lasting: l, hurried: s.live.hurried, veterans: s.veterans, notices: s.post.notices,
 		final: s.final.memory, sound: s.final.sound, live: s.live.memory, branches: s.live.branches, watch: s.watch.step, border: s.final.border,
 	}
 }
@@ -144,7 +149,7 @@ func Open(layout *coast.Layout, index int, snapshot Snapshot) (*Sector, error) {
 
 func (s *Sector) takeUp(l *Lasting) {
 	if LayoutOf(l.Rules) != s.layout.Fingerprint() {
-		l.Register, l.Notice, l.Mailbox.Notices = border.Register{}, border.Notice{}, nil
+		l.Register, l.Notice, l.EarlierNotices, l.Mailbox.Notices = border.Register{}, border.Notice{}, nil, nil
 	}
 	if s.canMake(l.Divisions) { // those of another coast file may not fit
 		s.agreed = l.Divisions
@@ -159,7 +164,8 @@ func (s *Sector) takeUp(l *Lasting) {
 	veterans := l.Veterans
 	s.watch, s.veterans = newWatch(l.Orders, cmp.Or(l.Watch, new(alerts.Memory))), func() Veterans { return veterans }
 	s.watch.heardMs, s.post.whereabouts, s.post.pasts = l.SitesHeardMs, l.Whereabouts.clone(), l.Pasts.opened()
-	s.post.droppedMs, s.post.resumed = l.FinalMs, new(l.Notice)
+	s.post.droppedMs = l.FinalMs
+	s.post.resumeNotices(append(l.EarlierNotices, l.Notice))
 	if l.Rules != Rules(s.layout) && s.sites.Edition() != 0 {
 		s.noteNewRules()
 	}

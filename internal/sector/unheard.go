@@ -14,6 +14,8 @@ import (
 const (
 	// timeoutAfterMs from its cut, a final waits no longer. That leaves its step 0.6 s of the 12 that are promised.
 	timeoutAfterMs = 900
+	// One that is cut this late counts its wait from then, since what stalled its log has probably stalled the neighbours' too.
+	stallAfterMs = 600
 	// A final that is cut this late has broken that promise already: the log has had an outage.
 	outageAfterMs = 1500
 	// After an outage, a neighbour has about as long again to return, since nodes do not all start at once.
@@ -47,12 +49,28 @@ type finalInput struct {
 
 // await has the newest final wait for its mail, and reports whether it must.
 func (s *Sector) await(input *finalInput) bool {
-	if lateMs := s.now.ClockMs - CutMs(input.TimeMs, FinalRevision); lateMs > outageAfterMs && s.post.Outage.ThroughMs != s.now.ClockMs {
-		s.post.Outage = Span{s.now.ClockMs - lateMs, s.now.ClockMs}
-	}
+	s.post.noteGap(Span{CutMs(input.TimeMs, FinalRevision), s.now.ClockMs})
 	s.post.WaitingMs, s.post.waiting = append(slices.Clip(s.post.WaitingMs), input.TimeMs), append(s.post.waiting, input)
 	s.settle()
 	return len(s.post.WaitingMs) > 0
+}
+
+// noteGap takes the time from when a final was due until it was cut. An outage that begins while the neighbours are still
+// expected back from another is part of that one.
+func (in *inbox) noteGap(gap Span) {
+	switch lateMs := gap.ThroughMs - gap.AfterMs; {
+	case lateMs <= stallAfterMs || gap.ThroughMs == in.Outage.ThroughMs:
+	case lateMs <= outageAfterMs:
+		in.StalledMs = gap.ThroughMs
+	case gap.AfterMs < returnByMs(in.Outage) && len(in.WaitingMs) > 0:
+		in.Outage.ThroughMs = gap.ThroughMs
+	default:
+		in.Outage = gap
+	}
+}
+
+func returnByMs(outage Span) int64 {
+	return outage.ThroughMs + min(returnWithinMs+outage.ThroughMs-outage.AfterMs, longestReturnMs)
 }
 
 // settle ends the wait of each final that has all the mail which it can expect.
@@ -173,6 +191,7 @@ func (s *Sector) addToWaiting(site string, batch *tracking.Batch) {
 // Wait is whose mail a sector's oldest waiting final lacks. It can be kept, and read on any goroutine.
 type Wait struct {
 	timeMs     int64
+	stalledMs  int64
 	outage     Span
 	neighbours neighbours
 }
@@ -182,7 +201,7 @@ func (s *Sector) Wait() Wait {
 	if len(s.post.WaitingMs) == 0 {
 		return Wait{}
 	}
-	return Wait{s.post.WaitingMs[0], s.post.Outage, s.post.Neighbours}
+	return Wait{s.post.WaitingMs[0], s.post.StalledMs, s.post.Outage, s.post.Neighbours}
 }
 
 // Timeouts returns those that the sector should log at some time.
@@ -197,14 +216,14 @@ func (w Wait) Timeouts(nowMs int64) (due []Timeout) {
 
 func (w Wait) deadlineMs(n *neighbour) int64 {
 	backMs := w.outage.ThroughMs
-	patientMs := backMs + min(returnWithinMs+backMs-w.outage.AfterMs, longestReturnMs)
+	patientMs := returnByMs(w.outage)
 	if n.LettersMs >= lastFinalMs(backMs) { // it has returned
 		if n.NoticesMs < lastFinalMs(n.HeardMs)-1000 {
 			patientMs = backMs + catchUpWithinMs
 		}
 		patientMs = min(patientMs, n.HeardMs+silentAfterMs)
 	}
-	return max(patientMs, CutMs(w.timeMs, FinalRevision)+timeoutAfterMs)
+	return max(patientMs, CutMs(w.timeMs, FinalRevision)+timeoutAfterMs, w.stalledMs+timeoutAfterMs)
 }
 
 // readTimeout ignores one that the mail has overtaken.
