@@ -114,7 +114,7 @@ func (r *Site) level() float64 {
 	switch {
 	case r.Slips:
 		return inflatedLevel
-	case r.Evidence < enough, r.Flattered && r.Inflation == 0:
+	case r.Evidence < enough:
 		return 1
 	case r.Inflation > 0 && r.Unproven:
 		// It is one word against another, so each is held against what the other claims, and both are inflated.

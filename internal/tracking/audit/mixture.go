@@ -1,8 +1,6 @@
 package audit
 
 import (
-	"math"
-
 	"coastpic/internal/tracking/gaussian"
 )
 
@@ -48,10 +46,7 @@ func (e *examination) findMixture() {
 		e.mix(passed.Offsets, passed.Mast)
 		return
 	}
-	if e.adoptFromRadar() {
-		return
-	}
-	pairs, sampled := e.findTwins(plainTwins)
+	pairs, sampled := e.findTwins()
 	enough := max(fewestVotes, leastShare*float64(sampled))
 	toBeat := enough / 2
 	for _, known := range e.knownOffsets() {
@@ -81,32 +76,6 @@ func (e *examination) findMixture() {
 			toBeat = votes
 		}
 	}
-}
-
-// adoptFromRadar looks for the offsets of each peer that is shifted as a whole, and reports whether the site has some vessels twice at those.
-// Nothing is fitted, so few twins agree by chance, and a few are enough: a relay may have little of its water in common with that radar.
-func (e *examination) adoptFromRadar() (found bool) {
-	toBeat := 2.5
-	var pairs pairing
-	for _, peer := range e.site.Peers {
-		radar := &e.Sites[peer.Number]
-		if !radar.rotates() || !radar.isMisaligned() || e.site.registered() && e.pivot() == radar.Correction.Mast {
-			continue
-		}
-		if pairs == nil {
-			pairs, _ = e.findTwins(allTwins)
-		}
-		offsets := Offsets{bearing: radar.Offsets[bearing], distance: radar.Offsets[distance]}
-		if votes := pairs.about(radar.Correction.Mast).lead(&offsets); votes > toBeat {
-			e.mix(offsets, radar.Correction.Mast)
-			toBeat, found = votes, true
-		}
-	}
-	return found
-}
-
-func (c *Correction) isMisaligned() bool {
-	return math.Abs(c.Offsets[bearing]) > smallest[bearing] || math.Abs(c.Offsets[distance]) > smallest[distance]
 }
 
 func (e *examination) mix(offsets Offsets, mast Mast) {

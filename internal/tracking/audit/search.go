@@ -42,11 +42,9 @@ func (e *examination) recoverLost() {
 	if e.lostMany = lost >= fewest && 5*lost >= len(e.samples); !e.lostMany || len(e.samples) < manyVessels {
 		return
 	}
-	candidates := e.candidates()
-	if e.site.rotates() && e.displace(candidates) {
-		return
+	if e.site.rotates() {
+		e.displace(e.candidates())
 	}
-	e.takeNearest(candidates)
 }
 
 // candidates lists, sample by sample, its own group and the nearby ones that move like it.
@@ -94,7 +92,7 @@ func moveAlike(s *sample, p *gaussian.Point, cov *gaussian.Matrix) bool {
 
 // displace looks for offsets that far more samples agree with than with the present ones. If there
 // are such, it pairs the samples accordingly. A copy of a feed turns about the original's mast.
-func (e *examination) displace(candidates []candidate) bool {
+func (e *examination) displace(candidates []candidate) {
 	best := e.site.Correction
 	if !best.registered() {
 		best.Mast = e.site.Mast
@@ -121,7 +119,6 @@ func (e *examination) displace(candidates []candidate) bool {
 		e.support(e.effects(best.Mast), candidates, &best.Offsets, e.pair)
 		e.next.Offsets, e.next.Mast = best.Offsets, best.Mast
 	}
-	return e.moved
 }
 
 func (e *examination) pair(c *candidate) {
@@ -176,45 +173,4 @@ func (e *examination) support(effects []effects, candidates []candidate, offsets
 		}
 	}
 	return total
-}
-
-// takeNearest pairs each lost sample with the nearest vessel that lacks this site, as it would be if
-// the site were merely overconfident. A site that sees what others do not finds few such, and is left alone.
-// So is one that places other vessels closely, as errors large enough to lose these seldom would.
-func (e *examination) takeNearest(candidates []candidate) {
-	const reachM2, perClose = 250 * 250, 2
-	nearest := make([]*candidate, len(e.samples))
-	squared := func(c *candidate) float64 { return c.offset.LengthM2() }
-	count := 0
-	for k := range candidates {
-		c := &candidates[k]
-		if e.samples[c.sample].found || e.Scene.Sources[e.samples[c.sample].source].Hearsay || squared(c) > reachM2 || e.Scene.Reports(&e.Scene.Groups[c.group], e.place) {
-			continue
-		}
-		if nearest[c.sample] == nil {
-			count++
-		} else if squared(c) >= squared(nearest[c.sample]) {
-			continue
-		}
-		nearest[c.sample] = c
-	}
-	if 6*count < len(e.samples) || count < perClose*e.closelyPlaced() {
-		return
-	}
-	for _, c := range nearest {
-		if c != nil {
-			e.pair(c)
-		}
-	}
-}
-
-// closelyPlaced counts the samples that lie as near to their references as an honest site's mostly do.
-func (e *examination) closelyPlaced() (count int) {
-	const near = 2 // a squared distance
-	for k := range e.samples {
-		if s := &e.samples[k]; s.found && s.cov.Position().Plus(1, s.reference.cov.Position()).Distance(s.offset.E, s.offset.N) < near {
-			count++
-		}
-	}
-	return count
 }
