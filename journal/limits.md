@@ -75,3 +75,22 @@ The live heap grew by about 620 MB: 100 in pictures kept for readers, 110 in sto
   on top of real vessels. We thought that the audit then inflated every honest site. It was association: the heap made itself the middle source of each group,
   which blurred the group until it merged with its neighbours. Since a site's labels share one say (1e1c579), seeds 14 and 15 hide 0 and 1 in 30 s.
 - Late and invalid reports are logged and kept in history, bounded only by the gateway's 30,000 a second at each node.
+
+## A feed of 200,000 vessels
+
+The bound of 24,000 labels also dropped honest vessels: a slow feed of 30,000 had all its reports accepted, and 24,000 shown.
+
+| option | why not |
+| --- | --- |
+| no bound | a receiver at its allowance could hold nine million moored tracks |
+| count every site's labels | a radar that renumbers 12,000 tracks in each scan would be refused within 17 s |
+| a lease for each label | the verdicts depend on the order of arrival, and each snapshot must copy the table |
+| **a receiver's different MMSIs in each fixed six minutes** (kept) | the list only grows, so snapshots share it, and a replay gets the same verdicts. Those refused may differ from one period to the next |
+
+These were settled by argument. The tracker keeps a last bound of 300,000, and a site that reaches it is `suspect`. From 24,000 tracks, a label that had one report and has ended is forgotten at once, which is aimed at the attacks above. Those were not measured again.
+
+Of 210,000 vessels, 200,000 were accepted and shown, and 10,000 refused. Offline, ten seconds took 78 core-seconds and 3.8 GiB. One live node, on five busy cores, showed them all, but fell 44 s behind in 72 s and grew to 6.7 GiB.
+So a hostile receiver can now do the same. An administrator should lower `vessels` for receivers that hear only their own waters.
+
+The search for neighbours had a silent bound too. It stopped after 192 entries, from the south-west, so in a marina of 1,296 boats 15 m apart, 136 had no track. It now keeps those nearest in longitude in each strip, and all are shown.
+The other bounds on the work of association leave a source in a group of its own, and drop none.

@@ -16,6 +16,9 @@ With the bound, one did, with 97.4% inside, as it does when nothing is spared. O
 **Still open.** Neither case is overconfident.
 - `wrong-strait` can have 1.7 times the oracle's area, where the limit is 1.3. On the seed that was traced, one receiver is in the loop and the other understates. The oracle is told the factor, and keeps a fix of 4 m.
   The service adds an inflation and two floors, so the weight goes to radars of 6 m. Cutting the audit's floor to a sixth took that seed from 1.54 only to 1.53, and was not kept.
+- One scale for each site was tried on seed 16 with 100 vessels, where the area is 1.51. Dropping the lag and the slip floor of an inflated site gave 1.49, and also sparing bare fixes their lag 1.47.
+  Only dropping every floor and every lag reached 1.22. The understating receiver reads 1.2 against the radars, so the audit has no scale for it, and only its own past widens it.
+  Capping that by what witnesses measure would leave a loop uncovered for the 11 s by which the final lags, so nothing was changed.
 - On seed 1 of `echo`, dark vessels in the strait have an area of 1.2004, where the limit is 1.2. A smaller budget for dark vessels meets it, but adds to an error that has no room.
 
 **Tests.** `TestHonestFixesAreNotTakenForALaggingLoops` and `TestASlowRingIsNotBelievedBesideItsShipsBroadcasts`. `TestAReceiverThatUnderstatesIsWidenedNoMoreThanItNeeds` is marked as expected to fail.

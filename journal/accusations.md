@@ -1,0 +1,52 @@
+# When a site is called suspect
+
+**Outcome.** No verdict is evidence for itself or for its kin. The price is that a loop which overcounts only a little is seldom called suspect.
+
+## The problem
+
+A fifth of the honest sites of `coast+hulls` were `suspect` within a minute. The audit held a relay to a ratio of disagreement of 0.92, gave it just the inflation that meant `suspect`, and then added 0.15 to its reading and to its kin's.
+That limit was fitted to the simulator, whose cautious trackers read 0.75. An exact Kalman filter reads 1.
+
+| mean ratio in position | |
+| --- | --- |
+| honest sites that were accused, mostly among hulls or in a fleet | 0.75 to 1.35; three at 1.5 to 1.9 |
+| members of `wrong-relay-mild`'s loops | 0.8 to 1.1 |
+| members of `wrong-relay`'s and `few-loop`'s | 2.3 to 2.6 |
+
+So the ratio cannot tell a mild loop from an honest site.
+
+## What was done
+
+| change | effect |
+| --- | --- |
+| the stricter limit for relays is gone, and an inflation ends at a ratio of 1.15, in place of 0.95 | a strait of exact filters in honest rings: error 0.879 → 0.836 of the oracle's. `wrong-relay-mild`, seeds 1 and 3: ANEES 0.34, 0.38 → 0.37, 0.44; caught 57% → 1% of the time |
+| a site whose own past accuses it gets no margin for chance | seed 30170 of `random`, where a camera in a loop understates, had fallen to 98.3% inside, and passes again |
+| unrelated sensors can clear a site of what its slips suggest (`audit/corroboration.go`). It is still widened | with the first row, and `suspect` from an inflation of 5: 34 → 15 of 1,680 honest sites on 90 small coasts |
+| `suspect` from an inflation of 3, in place of 2.5 | at 4 or 5, a site that understates by two was suspect only 71% of the time |
+
+## The strait's error with honest relays
+
+The simulator did not show it, so we wrote a second generator: 250 vessels, eight radars with exact polar Kalman filters, and two rings that intersect at a half. This is the dark vessels' error over the oracle's, on one seed.
+
+| rings | bd2a8d3 | c3c00e42 | with one check off |
+| --- | --- | --- | --- |
+| none | 0.66 | 0.66 | |
+| vessels that use all the filters' process noise | 0.91 | 1.95 | the lag of smooth tracks: 1.04 |
+| the same, and each filter goes on from what it sent | 1.03 | 1.09 | the test of a Kalman filter's corrections: 1.03 |
+
+Our guess had been inflation, and no source was inflated there. The checks of a site's own past took honest relays for lagging loops, and so moved the weight to vaguer radars.
+Sparing the sites that other sensors bear out mended most of it, but needs witnesses. [Telling the two by their corrections](honest-relays.md) needs none, and was kept.
+
+## Rules that earned nothing
+
+Each was switched off on 36 small faulty coasts and 13 runs of named loops, faults and attacks. With all on, ANEES is 0.269, 0.16% are outside, the area is 6.99 times the oracle's, and one coast misses.
+
+| switched off | area | other changes | |
+| --- | --- | --- | --- |
+| pairing a lost track with the nearest vessel | 6.99 | none | deleted |
+| a relay adopts a misaligned radar's offsets on a few twins | 6.98 | none | deleted |
+| a site that was compared with widened ones is no sharper than it claims | 6.95 | none | deleted |
+| the floor that outlasts an inflation | 6.98 | none | kept: it is for a steady fault that comes back, which has its own test |
+| the search for a displacement of many tracks | 6.99 | none | kept: without it, a radar that is turned by 1° and is 3 s late doubles every vessel in its test |
+
+The jolt, the pooled clock, carried doubts, the floor on claims and the exchange of echoes were not tried.
