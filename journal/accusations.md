@@ -35,7 +35,7 @@ The simulator did not show it, so we wrote a second generator: 250 vessels, eigh
 | the same, and each filter goes on from what it sent | 1.03 | 1.09 | the test of a Kalman filter's corrections: 1.03 |
 
 Our guess had been inflation, and no source was inflated there. The checks of a site's own past took honest relays for lagging loops, and so moved the weight to vaguer radars.
-Sparing the sites that other sensors bear out mended most of it, but needs witnesses. [Telling the two by their corrections](honest-relays.md) needs none, and was kept.
+Sparing the sites that other sensors bear out mended most of it, but needs witnesses. Telling the two by their corrections needs none, and was kept.
 
 ## Rules that earned nothing
 

@@ -35,7 +35,7 @@ type shape struct {
 	partOf, endOf  gaussian.Plane // are added to its echoes' covariance, for the chance that it is
 	stated         bool           // its broadcast gives a length
 	gauged         bool           // enough feeds see it for its length to show
-	crowded        bool           // it lies still among others
+	crowded        bool           // it lies still among others, or sails in a fleet
 	piece          bool           // it is only a part of its host's hull
 }
 
@@ -60,7 +60,7 @@ func measureHulls(vessels []vessel, s *scene.Scene, sites siteList, now *moment)
 		seen := echoesOf(int32(g), pieces[int32(g)], s)
 		twoFeeds := v.feeds >= corroborated || hasUnrelatedEchoes(group, s)
 		v.gauged = twoFeeds && !now.mayBeOneSensor(group, s)
-		v.crowded = !isUnderWay(group) && isCrowded(int32(g), vessels, s)
+		v.crowded = !isUnderWay(group) && isCrowded(int32(g), vessels, s) || s.IsInFleet(&group.Consensus)
 		if twoFeeds || len(pieces[int32(g)]) > 0 {
 			v.lengthen(&seen, now)
 			v.compareScatter(&seen)

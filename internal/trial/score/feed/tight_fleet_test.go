@@ -1,0 +1,30 @@
+package feed
+
+import (
+	"testing"
+
+	"coastpic/internal/known"
+	"coastpic/internal/trial/scenario"
+	"coastpic/internal/trial/score"
+	"coastpic/internal/trial/simulate"
+)
+
+func scoreTightFleet(t *testing.T) *score.Result {
+	simulator := must(simulate.New(must(scenario.Load("fleet-tight")), simulate.Options{Seed: 2}))
+	return must(Simulated(t.Context(), simulator, score.Options{SkipFinals: true}, func() {}))
+}
+
+// The boats are points, so close that the radars' own trackers confuse them.
+func TestATightFleetAccusesNoRadarAndIsNotTakenForShips(t *testing.T) {
+	result := scoreTightFleet(t)
+	if all := result.Revisions[0].Strata[score.All]; result.Sites.Accused > 0 || all.Share(all.TakenForPart) > 0.002 {
+		t.Errorf("%d sites are accused, and %.2f%% of the boats are taken for parts", result.Sites.Accused, 100*all.Share(all.TakenForPart))
+	}
+}
+
+func TestFewBoatsOfATightFleetAreMissedOrDoubled(t *testing.T) {
+	known.Bug(t, "T-60")
+	if dark := scoreTightFleet(t).Revisions[0].Strata[score.Dark]; dark.Share(dark.Missed+dark.Doubled) > 0.02 {
+		t.Errorf("%.1f%% of the dark boats are missed or doubled", 100*dark.Share(dark.Missed+dark.Doubled))
+	}
+}
