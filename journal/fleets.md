@@ -20,6 +20,7 @@ Two honest radars with exact Kalman filters watched 200 dark boats on one course
 | a source that is widened until it fits over ten of its own site's tracks is associated without that widening. That covers inflation, ghosts and slip floors | `room.go` |
 | among six groups under way within 120 m, a witness counts as three times vaguer | `audit/sample.go` |
 | there, a source changes group for a saving of 1, in place of up to 7 | `associate/reassign.go` |
+| such a group gives no sign of a hull, and is seldom a piece of one. On `fleet-large`, missed boats fell from 1.64% to 0.70%, and those taken for parts from 0.95% to none | `hulls.go` |
 
 With the first three, 40 fresh draws all had 200 tracks, with their middle within 1 m.
 
