@@ -87,3 +87,24 @@ func TestANoteIsUnconfirmedAfterAnUnprovenGapUntilItIsWrittenAgain(t *testing.T)
 		f.wantNoteAt(alerts.Now, dark.ID, "no lights", false)
 	}
 }
+
+func TestAShipKeepsItsNoteWhenItsRadarsAreSplitOff(t *testing.T) {
+	f := newDuty(t)
+	f.silent["c"], f.silent["far-ais"] = true, true
+	f.reports = func(site string, second int) []api.Report {
+		if isRadar(site) {
+			return parseReports(second, "1,ve=3")
+		}
+		return parseReports(second, "1,ve=3,mmsi=235000001")
+	}
+	f.run(30)
+	ship := f.trackOf("ais", "1")
+	f.write(ship, "boarded")
+	f.act(api.Split, api.Operation{Tracks: []api.Sighting{loggedSighting(ship, "ais"), loggedSighting(ship, "a", "b")}})
+	f.run(30)
+	if f.wantTracks(2); f.trackOf("ais", "1").ID != ship.ID {
+		t.Errorf("%s is now %s", ship.ID, f.trackOf("ais", "1").ID)
+	}
+	f.wantNoteAt(alerts.Now, ship.ID, "boarded", false)
+	f.wantNoteAt(alerts.Now, f.trackOf("a", "1").ID, "", false)
+}

@@ -96,6 +96,20 @@ func TestAnIDIsListedThoughItsSectorLostTheVesselBeforeTheMailResumed(t *testing
 	}
 }
 
+func TestAVesselStaysReacquiredAcrossABorder(t *testing.T) {
+	p := newPair(borderedCoast(), promptly)
+	for tenth := range 1800 {
+		now := float64(tenth) / 10
+		if p.tick(milliseconds(now)); tenth%10 == 0 && (now < 30 || now > 70) {
+			p.apply(0, milliseconds(now), sector.Record{Scan: &api.Scan{Site: "a", TimeMs: milliseconds(now), Tracks: []api.Report{parseReport("1,e=-1200,ve=10", now)}}})
+		}
+	}
+	tracks := cutAt(p.cuts[1], 165, sector.FinalRevision).Tiles[0].Tracks()
+	if len(tracks) != 1 || tracks[0].ID != p.finalsOf(20)[0].ID || tracks[0].Flags&api.Reacquired == 0 {
+		t.Errorf("the east shows %+v", tracks)
+	}
+}
+
 // sighting is what both sectors say at one moment.
 type sighting struct{ tracks, flagged, unheard int }
 

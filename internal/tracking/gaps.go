@@ -53,6 +53,11 @@ func followGaps(before, final *Memory, cutOff []gone, vessels []vessel, s *scene
 	for _, g := range final.gaps {
 		gaps.add(g)
 	}
+	for _, name := range now.Names {
+		if name.Reacquired {
+			gaps.add(gap{gone: gone{id: parseID(name.ID), darkMMSI: name.MMSI, fix: fix{timeMs: now.TimeMs}}, backMs: now.TimeMs, again: true})
+		}
+	}
 	awaited := make(map[ID]bool, len(cutOff))
 	for _, g := range cutOff {
 		gaps.open(g)

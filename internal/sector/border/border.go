@@ -66,6 +66,8 @@ type Claim struct {
 	Labels []tracking.Label `json:"labels"`
 	// Was is the former ids that the watch knows for it.
 	Was []string `json:"was,omitempty"`
+	// Reacquired means that it is being given away with that flag, and has no broadcast to settle it.
+	Reacquired bool `json:"reacquired,omitempty"`
 	// Adrift means that it has an open alert for having lost command, which the neighbour may not have seen happen.
 	Adrift bool `json:"adrift,omitempty"`
 	// If it has stopped broadcasting, no report tells the neighbour these. SwitchedOff means that the watch takes that amiss.

@@ -49,8 +49,8 @@ func (r Register) Review(side *Side, timeMs int64, tracks []api.Track, notices [
 		}
 		yields := theirs != nil && v.yields(track, theirs)
 		// A live memory in a hurry reads only some registers. It would get the id from the final, but not the MMSI, so that is given again.
-		if yields || theirs != nil && theirs.ID == track.ID && theirs.MMSI != 0 {
-			v.rename(track, tracking.Name{ID: theirs.ID, MMSI: theirs.MMSI, Particulars: theirs.Particulars})
+		if yields || theirs != nil && theirs.ID == track.ID && (theirs.MMSI != 0 || theirs.Reacquired) {
+			v.rename(track, tracking.Name{ID: theirs.ID, MMSI: theirs.MMSI, Particulars: theirs.Particulars, Reacquired: theirs.Reacquired})
 		}
 		if yields {
 			continue
@@ -176,6 +176,7 @@ func (v *review) enter(track *api.Track) (_ Claim, made bool) {
 		return Claim{}, false
 	}
 	claim := Claim{ID: track.ID, Title: entry.Title, Lat: track.Lat, Lon: track.Lon, Labels: labelsOf(track)}
+	claim.Reacquired = track.Flags&api.Reacquired != 0 && track.Flags&api.Dark != 0 && !v.has(entry.After)
 	if track.Flags&api.Dark != 0 && track.MMSI != 0 {
 		claim.MMSI, claim.Particulars = track.MMSI, track.Particulars
 	}
