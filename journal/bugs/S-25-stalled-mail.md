@@ -10,10 +10,12 @@ which the live run had once, 1.5 km from a border. That was [S-26](S-26-ids-in-a
   If that claim is lost or late, notices tell for a minute which of the sender's ids have ended in other sectors' tracks. `was` then has the id some seconds late.
 - **After an outage of over 90 s, a vessel without a broadcast got its id back only from one of its sites.** Its strands are forgotten one by one, and only the last was remembered. A paused sector hears its guests first, so it lost the ids of 7 vessels in one run.
   Every strand is now remembered, and 1 is lost. This applies to a coast of one sector too.
+- **An id was never listed if its sector lost the vessel before the mail resumed.** A sector now tells, every 5 s for ten minutes, of each vessel that it lost near a border before any neighbour had its id (`border/lost.go`).
+  The track with its MMSI, or with most of its labels, lists it in `was`. A dark one that is only on its course lists it in `maybe_was`. After a longer stall it is still listed nowhere.
 
 **Cost.** A new field in notices and checkpoints. The list of forgotten vessels fills faster, within the same bound. It also caused [S-29](S-29-tugs-id-in-was.md).
 
-**Test.** `TestAnIDThatGivesWayToANeighboursIsListedInWas`, `TestAVesselGetsItsIDBackFromWhicheverSiteEndsALongOutage`.
+**Test.** `TestAnIDThatGivesWayToANeighboursIsListedInWas`, `TestAnIDIsListedThoughItsSectorLostTheVesselBeforeTheMailResumed`, `TestAVesselGetsItsIDBackFromWhicheverSiteEndsALongOutage`.
 
 ## What cannot be fixed while sectors cannot hear each other
 
@@ -35,7 +37,7 @@ which mends the first alone, and turns away reports that could have been saved. 
 (`TestAnOutageOfAWholeCoastLeavesEveryVesselItsID`).
 
 **Attacked.** A second reader checked the argument above, and it holds: in each case one sector's log is the same in two worlds that need different pictures. Waiting only when a neighbour is cut off is no way out, since that looks the same as one that is dead.
-It shows that nothing can be right *in time*. It does not excuse an id that is never listed once the mail resumes, which still happens if its sector has lost the vessel by then.
+It shows that nothing can be right *in time*. It does not excuse an id that is never listed once the mail resumes, which happened if its sector had lost the vessel by then.
 The fault run that followed had four changes of id without `was`. Three were [S-26](S-26-ids-in-an-outage.md). In the fourth, both sectors had shown the vessel, and one gave way before the other had heard of it.
 A run of seed 3131 had two more. We replayed one: a sector that had been frozen gave way as soon as it heard its neighbour, whose `was` had the id 3 s later. To wait for that would only show the vessel twice for those seconds.
 

@@ -1,0 +1,15 @@
+# W-57 A lost vessel's id was answered with another vessel
+
+**How it showed.** After outages, `GET /v1/tracks/ID` gave another vessel for five lost ids in two runs. Two were of close vessels whose tracks had run together as the sites fell silent.
+Those runs were not repeated. An outage of 115 s in `harbour` had three such tracks during the silence, and many more in the first seconds after it.
+
+**Causes.**
+- The watch took any `was` for proof that two vessels are one, though nothing had measured either. It put that right only if the id came back.
+- A dark vessel that it knew again by its motion alone was answered as a fact. That guess is wrong about one time in five.
+
+**Fix.** Of two established vessels, one that ends in the other's track unmeasured, or while that is `reacquired`, counts as lost, unless an operator merged them.
+An answer that rests on a guess or an unproven gap says `unconfirmed`, and so does the note.
+
+**Left.** The picture still lists such an id in the neighbour's `was`, for a minute.
+
+**Tests.** `TestAVesselWhoseTrackRunsIntoAnothersUnmeasuredIsLost` and `TestAVesselThatIsKnownAgainOnlyByItsMotionIsUnconfirmed`.
