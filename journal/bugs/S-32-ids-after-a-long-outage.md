@@ -1,4 +1,4 @@
-# S-32 After a long outage, a vessel lost its id, or took a neighbour's (open in part)
+# S-32 After a long outage, a vessel lost its id, or took a neighbour's (flagged)
 
 **How it showed.** After an outage of two minutes, one vessel in twenty in a harbour came back under a neighbour's id, with that one's notes. It is what remained of [S-26](S-26-ids-in-an-outage.md).
 
@@ -21,10 +21,10 @@ So the outage added 57 wrong ids to the tracker's own, and now adds 6. In revisi
 
 **Cost.** Memories and checkpoints have seven more numbers for each vessel. For 15 s after an outage of the full coast, each step takes about 0.1 s more of one core.
 
-**Still open.** Vessels that cannot be told apart get new ids, without `was`. A few get wrong ones: they have crossed, or come to lie where another should. Two boats that exchange berths and labels send the very reports of two that have stayed,
+**What no rule can fix** is now [flagged `reacquired`, or listed in `maybe_was`](../reacquired.md). Vessels that cannot be told apart get new ids, without `was`. A few get wrong ones: they have crossed, or come to lie where another should. Two boats that exchange berths and labels send the very reports of two that have stayed,
 so no rule is right about both, and the only one that is never wrong gives no dark vessel its id back. To ask for odds of 25, and count up to six labels, saved 6 of 47 wrong ids on seven recordings, and cost 49 more new ones.
 
-**Test.** Those of `renumbering_test.go`, of which `TestTwoBoatsThatChangeBerthsAndLabelsInAnOutageKeepTheirIDs` is expected to fail.
+**Test.** Those of `renumbering_test.go`, of which `TestTwoBoatsThatChangeBerthsAndLabelsInAnOutageAreFlagged` has the case that cannot be told, and those of `gaps_test.go`.
 
 **Attacked.** We found three things that the fix had made worse, and mended them.
 - After an outage of only 16 s, all 25 boats of a marina under one radar got new ids, though nothing had changed: each was outvoted by its neighbours. Between two vessels that have all their labels still, a rival now counts only as the exchange of both (`TestBoatsInAMarinaKeepTheirIDsThroughAnOutage`).

@@ -1,0 +1,34 @@
+# Ids that cross a gap
+
+**The problem.** Two boats that exchange berths and labels in an outage send the reports of two that stay ([S-32](bugs/S-32-ids-after-a-long-outage.md)).
+Stricter odds saved 6 of 47 wrong ids, and cost 49 new ones. No rule is right, so the picture has to say what it does not know.
+
+**The design.** A memory keeps a list of gaps by id (`tracking/gaps.go`). A mark on the vessel would have had to follow the id through every renaming.
+
+- A track is `reacquired` while its id, or one in its `was`, has an unproven gap, for ten minutes at most. For life, one outage would flag every moored boat for good.
+- A broadcast of the same MMSI proves it. So do two sites that come back within 30 s with their old labels, if the vessel is also ten times likelier than its rivals.
+- While only one of its sites is back, the id stays open to a rival, for up to 60 s. It used to close after 15 s ([S-34](bugs/S-34-ids-in-a-short-outage.md)).
+- A new id lists in `maybe_was` the four likeliest unproven ids, down to odds of 1 in 100. Vessels that their sites dropped count too, so one that comes out of a shadow shows its former id.
+- Late reports can fill a gap, so the live memory takes the final's list once that has passed the return.
+- A note stays `unconfirmed` beyond the ten minutes, until an operator writes it again. That needs no new kind of act.
+
+**Measured** by the truth, 20 s after the reports resume, in revision 0 and the final together, on seed 1. Only vessels whose sources all follow one true vessel count. No constant was tuned on these runs.
+`go test ./internal/trial/promises -run PutsOnAnother -v -args -gap-scenarios A,B` gives a row for each.
+
+| scenario, outage | another's id: flagged | new id: lists the true one | dark, right id: flagged | broadcasting, right id: flagged |
+| --- | --- | --- | --- | --- |
+| `harbour`, none | - | - | 1 of 195 | 0 of 352 |
+| 16 s | - | 0 of 1 | 5 of 195 | 1 of 347 |
+| 115 s | 1 of 1 | 19 of 19, with 39 candidates | 178 of 178 | 0 of 335 |
+| `bay+mixed+labels+real`, none | - | - | 2 of 330 | 5 of 702 |
+| 16 s | - | - | 5 of 356 | 3 of 695 |
+| 115 s | - | 18 of 22, with 36 candidates | 328 of 328 | 4 of 688 |
+
+One wrong id is a thin sample. After a gap of over 30 s every dark id is flagged, so none can be missed. After a shorter one, two sites that both exchange two neighbours' labels could still prove a wrong id.
+
+**What went wrong on the way.**
+- The time at which a receiver last *listed* an MMSI proved ids with fixes from before the gap. It is now the report's own time.
+- A radar that turns in 12 s flagged all its tracks at its second scan, before it was known to be slow. A gap no longer than its site's usual one is none.
+- The first count had two wrong ids with no flag. They were two ships whose ids revision 0 had exchanged before the outage, and put right during it. The count now begins from vessels on which it and the final agree.
+
+**What is left.** A new id can lack its true candidate, as when a fast craft turned hard among four likelier ones. The tracker also exchanges ids between close vessels with no gap at all: those are not flagged `reacquired`.
