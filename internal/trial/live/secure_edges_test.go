@@ -19,17 +19,17 @@ func TestOneNodesBadCertificateStopsNoAgentAndNoFeed(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
 	s := prepareSecured(t, 3, 0, "")
-	issue := func(host string) {
-		key, err := pki.IssueNode(pki.Pair{Certificate: readFile(t, s.dir, "authority", "ca.pem"), Key: readFile(t, s.dir, "authority", "ca.key")}, "n1", host)
+	issue := func(authority pki.Pair) {
+		key, err := pki.IssueNode(authority, "n1", "127.0.0.1")
 		s.must(err)
 		writeFile(t, filepath.Join(s.dir, "n1", "public.pem"), key.Certificate)
 		writeFile(t, filepath.Join(s.dir, "n1", "public.key"), key.Key)
 	}
-	issue("127.0.0.1")
+	issue(pki.Pair{Certificate: readFile(t, s.dir, "authority", "ca.pem"), Key: readFile(t, s.dir, "authority", "ca.key")})
 	config := setup.ConfigFile(s.dir, "n1")
 	writeFile(t, config, []byte(strings.Replace(string(readFile(t, config)), "tls:\n", "tls:\n  public_certificate: public.pem\n  public_key: public.key\n", 1)))
 	s.startAll()
-	issue("another.example")
+	issue(must(pki.NewAuthority("a stranger")))
 	rig.Await(t, "n1 to show the wrong certificate", func() error {
 		if status, _ := s.askWith(s.clientFrom("127.0.0.1"), 0, http.MethodGet, "/healthz", "", ""); status != 0 {
 			return fmt.Errorf("status %d", status)
