@@ -41,6 +41,7 @@ func (r *refill) pass(ctx context.Context) {
 	if !r.config.Log.Holds(r.id) {
 		return
 	}
+	r.reachLog(ctx)
 	head, standing, err := r.ownHead(ctx) // a peer's newer one is being closed here too
 	if err != nil || standing != confirmed {
 		return
@@ -62,6 +63,17 @@ func (r *refill) pass(ctx context.Context) {
 			r.checkForks()
 		}
 	}
+}
+
+// reachLog copies the peers' newest stretch if the log has been trimmed past this disk's, so that the chain has a head that
+// the log confirms. The writer would do so in the end, but it gives way under load.
+func (r *refill) reachLog(ctx context.Context) {
+	first, _, err := r.config.Log.Span(r.id)
+	if err != nil || r.wholeBefore.Load() >= first || lastSequenceOf(r.ownNewest())+1 >= first {
+		return
+	}
+	r.awaitRecovery()
+	_, _ = r.newestUpheld(ctx) // the next pass tries again
 }
 
 // follow copies what it can beyond a stretch that is not to be had just now. A retry gets no further until that one is.

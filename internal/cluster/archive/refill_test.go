@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"os"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -79,4 +80,26 @@ func TestTheScrubAdvancesWhileEveryStepIsLate(t *testing.T) {
 	w.eventually("a late step", func() bool { return r.config.Queue.Lateness() > 0 })
 	tasks.Go(func() { r.scrub(t.Context()) })
 	w.eventually("the end of a pass", func() bool { return r.status().ScrubbedMs > 0 })
+}
+
+// A writer gives way under load, for so long that the others may trim the log past all that it has closed.
+func TestARefillGoesOnFromThePeersOnceTheLogHasLeftItsHistoryBehind(t *testing.T) {
+	for _, closedSeconds := range []int{5, 50} {
+		t.Run(strconv.Itoa(closedSeconds), func(t *testing.T) {
+			w := newWorld(t, 3)
+			w.run(closedSeconds)
+			r := w.replicas[2]
+			r.unwritten = true
+			r.restart()
+			task := &refill{Archive: r.Archive}
+			task.pass(t.Context())
+			w.run(150 - closedSeconds)
+			if w.trim(); r.Whole() == nil {
+				t.Fatal("it passes for whole")
+			}
+			task.pass(t.Context())
+			w.must(r.Whole())
+			r.requireWhole(9)
+		})
+	}
 }
