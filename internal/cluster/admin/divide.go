@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"coastpic/internal/cluster/node"
@@ -13,10 +14,17 @@ import (
 	"coastpic/internal/sleep"
 )
 
+// catchUpWithin is how long a division waits for a sector that is behind, as it is just after a restart.
+const catchUpWithin = 20 * time.Second
+
 // Divide has a sector agree to divide.
 func (c *Client) Divide(ctx context.Context, id string) (d coast.Division, err error) {
-	err = c.Ask(ctx, http.MethodPost, "/v1/sectors/"+url.PathEscape(id)+"/divide", nil, &d)
-	return d, err
+	for began := time.Now(); ; {
+		err = c.Ask(ctx, http.MethodPost, "/v1/sectors/"+url.PathEscape(id)+"/divide", nil, &d)
+		if err == nil || !strings.Contains(err.Error(), node.WouldStall) || time.Since(began) > catchUpWithin || !sleep.For(ctx, 2*time.Second) {
+			return d, err
+		}
+	}
 }
 
 // AwaitSector returns once a sector has a current replica.

@@ -1,8 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"net/http"
+	"slices"
 
 	"coastpic/api"
 	"coastpic/internal/cluster/answer"
@@ -26,6 +29,38 @@ func (n *node) mostTakenBack(id string) int {
 		return 0
 	}
 	return givenUp + n.log.Admits(id)
+}
+
+func (n *node) wasTakenBack(id string) bool {
+	return slices.ContainsFunc(n.history.GivenUp(), func(d coast.Division) bool { return d.To == id })
+}
+
+// A stretch of history is closed a few seconds after its end, so the newest is older than this only if the writers are behind.
+const closedWithinMs = 2 * sector.StretchMs
+
+// WouldStall begins the refusal of a division that is safe to ask for again.
+const WouldStall = "dividing now would leave the new half's sites without verdicts"
+
+// whyNotDivide says what a sector's new half would have to wait for. It starts from the last stretch of the whole, which
+// is closed only once the steps and the writers have got there.
+func (n *node) whyNotDivide(ctx context.Context, index int) string {
+	id := n.layout().Sectors[index].ID
+	if why := n.replicas.Stalled(index); why != "" {
+		return fmt.Sprintf("the picture of %s is not advancing (%s)", id, why)
+	}
+	var closedMs, beganMs int64
+	for _, other := range n.census.take(ctx) {
+		for _, s := range other.History.Sectors {
+			if s.ID == id {
+				closedMs, beganMs = max(closedMs, s.ClosedMs), max(beganMs, s.FromMs)
+			}
+		}
+	}
+	nowMs := n.log.NowMs()
+	if behindMs := nowMs - cmp.Or(closedMs, beganMs, nowMs); behindMs > closedWithinMs {
+		return fmt.Sprintf("the history of %s is %d s behind", id, behindMs/1000)
+	}
+	return ""
 }
 
 // createHeir makes the log that a division will need. If none follows, it stays empty until one does.
@@ -53,6 +88,11 @@ func (n *node) divide(w http.ResponseWriter, r *http.Request) {
 	// The new half could be left on nodes that cannot run the rules under which it began.
 	if other, found := n.replicas.OtherRules(); found {
 		answer.Errorf(w, http.StatusConflict, "node %s runs the rules %s, and this node others: finish the upgrade, and then divide", other.Node, other.Rules)
+		return
+	}
+	if why := n.whyNotDivide(r.Context(), index); why != "" {
+		answer.Errorf(w, http.StatusConflict, "%s, since %s. Nothing has changed. Let it catch up first: "+
+			"move other sectors off its nodes, or lower its busiest sites' limits for a while", WouldStall, why)
 		return
 	}
 	takenBack, asked := n.mostTakenBack(whole.ID), api.Act{Kind: api.Divide, Sector: whole.ID}

@@ -34,12 +34,9 @@ func (n *node) putSite(w http.ResponseWriter, r *http.Request) {
 		answer.Errorf(w, http.StatusBadRequest, "site %.80q: %v", site.ID, err)
 		return
 	}
-	if !n.hearOfSite(w, r, site.ID) {
+	home, settled := n.homeFor(w, r, site)
+	if !settled {
 		return
-	}
-	home, known := n.replicas.Home(site.ID)
-	if !known {
-		home = n.layout().SectorAt(site.Lat, site.Lon)
 	}
 	act, done := n.act(w, r, home, api.Act{Kind: api.PutSite, Site: &site})
 	if !done {
@@ -51,7 +48,38 @@ func (n *node) putSite(w http.ResponseWriter, r *http.Request) {
 		if !n.record(w, r, issued.Credential) {
 			return
 		}
-		put.Token = issued.Token
+		// If the claim cannot be logged, a second token is better than none.
+		if first, _ := n.claim(r.Context(), siteClaim{Site: site.ID, Credential: issued.ID}); first.Credential == issued.ID {
+			put.Token = issued.Token
+		} else if issued.Revoked = true; !n.record(w, r, issued.Credential) {
+			return
+		}
 	}
 	answer.JSON(w, http.StatusOK, put)
+}
+
+// homeFor returns the one sector that a site is in, or may join. If that cannot be settled, it answers the request.
+func (n *node) homeFor(w http.ResponseWriter, r *http.Request, site api.Site) (home int, settled bool) {
+	if !n.hearOfSite(w, r, site.ID) {
+		return 0, false
+	}
+	if home, known := n.replicas.Home(site.ID); known {
+		return home, true
+	}
+	layout := n.layout()
+	first, err := n.claim(r.Context(), siteClaim{Site: site.ID, Sector: layout.Sectors[layout.SectorAt(site.Lat, site.Lon)].ID})
+	if err != nil {
+		answer.Errorf(w, http.StatusServiceUnavailable, "the new site's sector could not be logged: try again when a majority of the nodes is up: %v", err)
+		return 0, false
+	}
+	if !n.hearOfSite(w, r, site.ID) {
+		return 0, false
+	}
+	if home, known := n.replicas.Home(site.ID); known {
+		return home, true
+	}
+	if home, settled = n.layout().SectorIndex(first.Sector); !settled {
+		answer.Errorf(w, http.StatusServiceUnavailable, "the site is to join sector %s, of which this node has not heard: send it again, to another node", first.Sector)
+	}
+	return home, settled
 }
