@@ -25,19 +25,27 @@ func Admit(dir string) error {
 	return disk.WriteFile(filepath.Join(dir, admitFile), nil, 0o600)
 }
 
+// Withdraw takes back what is left of the word.
+func Withdraw(dir string) {
+	_, _ = disk.Remove(filepath.Join(dir, admitFile)), disk.Remove(filepath.Join(dir, spentFile)) // otherwise it lapses
+}
+
 // admittedAt returns when an administrator gave the word, if it still holds.
-func (l *Log) admittedAt() (time.Time, bool) {
-	info, err := disk.Stat(filepath.Join(l.config.Dir, admitFile))
+func admittedAt(dir string) (time.Time, bool) {
+	info, err := disk.Stat(filepath.Join(dir, admitFile))
 	if err != nil {
 		return time.Time{}, false
 	}
 	return info.ModTime(), time.Since(info.ModTime()).Abs() < admitLasts
 }
 
-func (l *Log) admitted() bool {
-	_, holds := l.admittedAt()
+// Admitting reports whether the word still holds for some log.
+func Admitting(dir string) bool {
+	_, holds := admittedAt(dir)
 	return holds
 }
+
+func (l *Log) admitted() bool { return Admitting(l.config.Dir) }
 
 // spending is how far a word has been used. It is kept beside that, or a new process would use it again for a later fault.
 type spending struct {
@@ -56,7 +64,8 @@ func (l *Log) awaitAdmission(ctx context.Context) {
 			return
 		}
 		l.surveyEnds()
-		at, holds := l.admittedAt()
+		l.answerOutlook()
+		at, holds := admittedAt(l.config.Dir)
 		if !holds {
 			return
 		}
@@ -68,17 +77,22 @@ func (l *Log) awaitAdmission(ctx context.Context) {
 			}
 		}
 		if l.admit(word.Spent, probes) {
-			_, _ = disk.Remove(filepath.Join(l.config.Dir, admitFile)), disk.Remove(path) // otherwise it lapses
+			Withdraw(l.config.Dir)
 		} else if text, _ := json.Marshal(word); !slices.Equal(text, kept) && wholefile.Write(path, text) == nil {
 			kept = text
 		}
 	})
 }
 
+// anyChecking reports whether some node is still reading its disk, and so would seem absent or empty.
+func (l *Log) anyChecking() bool {
+	checking := func(b heardBeat) bool { return b.fresh() && b.HoldsLogs && !b.Storing && !b.Failed }
+	return slices.ContainsFunc(l.peers.beats(), checking) || !l.endsKnown()
+}
+
 // admit acts on the logs for which the word is not yet spent, and reports whether it is for all.
 func (l *Log) admit(spent map[string]bool, probes map[string]*probe) (done bool) {
-	checking := func(b heardBeat) bool { return b.fresh() && b.HoldsLogs && !b.Storing && !b.Failed } // and so would seem absent
-	waits := slices.ContainsFunc(l.peers.beats(), checking) || !l.endsKnown()
+	waits := l.anyChecking()
 	done = !waits
 	for _, s := range l.allLogs() {
 		if slices.Contains(s.Replicas, l.config.Name) {

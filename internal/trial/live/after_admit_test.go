@@ -17,6 +17,7 @@ import (
 	"coastpic/api"
 	"coastpic/client"
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/cluster/setup"
 	"coastpic/internal/coast"
@@ -124,7 +125,7 @@ func checkBothHalvesOutliveTheirLogs(t *testing.T, patience time.Duration, nodes
 	for _, node := range nodes {
 		damageManifests(t, c, node)
 		c.Restart(node)
-		coastpic(t, "admit", "--config", setup.ConfigFile(c.Dir, c.Nodes[node].Name), "--accept-loss")
+		giveWord(t, c, node)
 	}
 	c.AwaitReady(nodes...)
 	exports := func() error {
@@ -223,6 +224,14 @@ func admitOn(t *testing.T, c *rig.Cluster, nodes ...int) {
 			return err
 		})
 		coastpic(t, "admit", "--config", setup.ConfigFile(c.Dir, n.Name), "--accept-loss")
+	}
+}
+
+// giveWord admits without the command's checks, and does not wait for the outcome.
+func giveWord(t *testing.T, c *rig.Cluster, node int) {
+	t.Helper()
+	if err := log.Admit(filepath.Join(c.Nodes[node].DataDir, "log")); err != nil {
+		t.Fatal(err)
 	}
 }
 

@@ -1,6 +1,9 @@
 package consensus
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // A log has no founder whose disk might be lost. Its charter is a constant, and an empty disk that takes the charter up
 // is the oldest possible image of that member's disk. So it is doubted, and making a log twice does no harm.
@@ -58,7 +61,7 @@ func (g *Group) Admit(first uint64) bool {
 			best = g.heard[node].Beat
 		}
 	}
-	if len(present) < roster.Majority() || roster.savesWithout(present) {
+	if roster.CheckAdmit(present) != nil {
 		return false
 	}
 	first = max(first, roster.First)
@@ -71,4 +74,16 @@ func (g *Group) Admit(first uint64) bool {
 	g.Offer(next)
 	g.ledAt = g.now
 	return true
+}
+
+// CheckAdmit says why some nodes may not go on without the rest.
+func (r *Roster) CheckAdmit(present []string) error {
+	const remedy = "start a missing node's folder, on another machine and an empty disk if need be, and run admit again"
+	if len(present) < r.Majority() {
+		return fmt.Errorf("a record is saved on %d of the nodes %v, and only %v can be heard: %s", r.Majority(), r.Wanted, present, remedy)
+	}
+	if r.savesWithout(present) {
+		return fmt.Errorf("it is moving among %v, and may be going on without %v: %s", r.Nodes(), present, remedy)
+	}
+	return nil
 }
