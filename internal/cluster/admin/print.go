@@ -40,9 +40,10 @@ func PrintStatus(out io.Writer, status node.Status) {
 	fmt.Fprintln(out)
 	rows = nil
 	for _, r := range status.Sectors {
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%s", r.ID, cmp.Or(r.Leader, "NONE"), describeReplicas(r)))
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%d of %d\t%.0f%%\t%s", r.ID, cmp.Or(r.Leader, "NONE"),
+			r.Agreement.Agreeing, r.Agreement.Replicas, 100*r.Spare, describeReplicas(r)))
 	}
-	printTable(out, "SECTOR\tLEADER\tREPLICAS, WITH THE AGE OF THEIR NEWEST RECORD", rows)
+	printTable(out, "SECTOR\tLEADER\tAGREE\tSPARE\tREPLICAS, WITH THE AGE OF THEIR NEWEST RECORD", rows)
 	fmt.Fprintln(out)
 	printHistory(out, status)
 	for _, warning := range status.Warnings {

@@ -51,6 +51,7 @@ const farBehind = time.Second
 // A turn begins once those that are due before it leave a core over. It does not wait for any that is due after
 // it, even if that is running: the kernel shares the cores for that moment, and slow work cannot hold up urgent work.
 type Queue struct {
+	load    stepLoad
 	cores   int
 	overdue atomic.Int64 // the steps under way that are farBehind
 
@@ -87,7 +88,11 @@ func (q *Queue) Spread(ctx context.Context, due time.Time, work func()) error {
 			q.overdue.Add(-1)
 		}
 	}()
-	return q.run(ctx, &turn{due: due, step: true}, work)
+	return q.run(ctx, &turn{due: due, step: true}, func() {
+		q.load.add(1)
+		defer q.load.add(-1)
+		work()
+	})
 }
 
 // GiveWay returns when there is a core to spare, or when the work that wants it is due, but keeps none. It is for long work.

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -78,6 +80,9 @@ type SectorStatus struct {
 	Replicas []string         `json:"replicas"`
 	Leader   string           `json:"leader"` // empty during an election
 	Heard    []replica.Status `json:"heard"`  // the replicas that are running
+
+	Agreement replica.Agreement `json:"agreement"`
+	Spare     float64           `json:"spare"` // the least of those replicas'; 0 if there is none
 }
 
 func (n *node) region(index int) Region {
@@ -141,11 +146,26 @@ func (n *node) status(w http.ResponseWriter, r *http.Request) {
 		for i := range heard {
 			heard[i].Digests = nil
 		}
-		s := SectorStatus{ID: n.layout().Sectors[index].ID, Heard: heard}
+		s := SectorStatus{ID: n.layout().Sectors[index].ID, Heard: heard, Agreement: n.replicas.Agreement(index)}
+		if len(heard) > 0 {
+			s.Spare = slices.MinFunc(heard, func(a, b replica.Status) int { return cmp.Compare(a.Spare, b.Spare) }).Spare
+		}
 		s.Replicas, s.Leader = n.replicas.Placement(index)
 		status.Sectors = append(status.Sectors, s)
 	}
 	answer.JSON(w, http.StatusOK, status)
+}
+
+// withAgreement adds to an answer about a region how many replicas now bear its sector out.
+func (n *node) withAgreement(serve http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		layout := n.layout()
+		if region, known := layout.RegionIndex(r.PathValue("region")); known {
+			a := n.replicas.Agreement(layout.Regions[region].Sector)
+			w.Header().Set("Coastpic-Agreement", fmt.Sprintf("agreeing=%d, replicas=%d, time_ms=%d", a.Agreeing, a.Replicas, a.TimeMs))
+		}
+		serve(w, r)
+	}
 }
 
 func (n *node) censusReturn() censusReturn {

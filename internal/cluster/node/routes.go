@@ -66,7 +66,7 @@ func (n *node) routes() map[string]http.HandlerFunc {
 	}
 	n.deskRoutes(g, routes)
 	for pattern, handler := range n.hub.Routes() {
-		routes[pattern] = g.console(handler)
+		routes[pattern] = g.console(n.withAgreement(handler))
 	}
 	return routes
 }

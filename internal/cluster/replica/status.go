@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"log/slog"
+	"math"
 
 	"coastpic/internal/sector"
 )
@@ -37,6 +38,8 @@ type Status struct {
 	// PictureMs is the time of its newest revision 0, and Stalled says why its pictures are not advancing.
 	PictureMs int64  `json:"picture_ms"`
 	Stalled   string `json:"stalled"`
+	// Spare is the share of its node's time that the steps of all that node's sectors leave free.
+	Spare float64 `json:"spare"`
 	// Passed is nil until it has made a cut.
 	Passed *Passed `json:"passed,omitempty"`
 
@@ -54,7 +57,7 @@ func (r *replica) status() Status {
 		Node: r.Node, Sector: r.id, SentMs: r.Log.NowMs(), Phase: r.phase, Reason: r.reason, Rules: r.rules, InForce: r.inForce,
 		Applied: r.applied.Load(), Stalled: r.stall(), Delivered: r.outbox.marks(),
 		LeaptMs: r.leaptMs.Load(), Resting: r.resting.Load(),
-		Passed: r.passed.Load(),
+		Passed: r.passed.Load(), Spare: math.Round(100*r.Queue.Spare()) / 100,
 	}
 	s.PictureMs, _ = r.firsts.read()
 	s.FinalMs, _ = r.finals.read()

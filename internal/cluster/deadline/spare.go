@@ -1,0 +1,40 @@
+package deadline
+
+import (
+	"math"
+	"sync"
+	"time"
+)
+
+// loadMemory is the time constant of the mean load.
+const loadMemory = 10 * time.Second
+
+// stepLoad is the share of the recent past in which some step was running. Steps overlap, so their durations cannot be summed.
+type stepLoad struct {
+	mu      sync.Mutex
+	share   float64 // up to since
+	since   time.Time
+	running int
+}
+
+func (l *stepLoad) now() float64 {
+	kept := math.Exp(-time.Since(l.since).Seconds() / loadMemory.Seconds())
+	if l.running > 0 {
+		return 1 - kept*(1-l.share)
+	}
+	return kept * l.share
+}
+
+func (l *stepLoad) add(steps int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.share = l.now()
+	l.since, l.running = time.Now(), l.running+steps
+}
+
+// Spare returns the share of the last ten seconds or so in which no step was running. Near zero, pictures are late.
+func (q *Queue) Spare() float64 {
+	q.load.mu.Lock()
+	defer q.load.mu.Unlock()
+	return 1 - q.load.now()
+}
