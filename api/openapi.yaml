@@ -76,6 +76,10 @@ paths:
       responses:
         "200":
           description: The same bytes from every node.
+          headers:
+            Coastpic-Agreement:
+              description: "As `agreement` in /v1/status. It is about a recent step of the sector, which need not be this picture's."
+              schema: {type: string, examples: ["agreeing=3, replicas=3, time_ms=1798761601500"]}
           content:
             application/json: {schema: {$ref: "#/components/schemas/Picture"}}
             application/x-protobuf: {}
@@ -422,6 +426,10 @@ paths:
                   points:
                     type: array
                     items: {properties: {time_ms: {type: integer}, seen_ms: {type: integer}, lat: {type: number}, lon: {type: number}, id: {type: string}}}
+                  gaps:
+                    type: array
+                    description: Runs of seconds without a point, both ends included. After the first two causes, ask again.
+                    items: {properties: {from_ms: {type: integer}, to_ms: {type: integer}, why: {enum: [awaiting_final, sector_unavailable, not_kept, not_shown]}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/evidence:
@@ -816,6 +824,7 @@ paths:
           description: A majority has logged it.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Division"}}
+        "409": {$ref: "#/components/responses/Problem", description: "An upgrade is under way, or the sector is behind. Nothing has changed."}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/found:
@@ -1341,6 +1350,10 @@ components:
               replicas: {type: array, items: {type: string}}
               leader: {type: string, description: Empty during an election.}
               heard: {type: array, items: {$ref: "#/components/schemas/Replica"}, description: The replicas that are running.}
+              agreement:
+                description: How many replicas got the same digest for the step that was due at time_ms.
+                properties: {agreeing: {type: integer}, replicas: {type: integer}, time_ms: {type: integer}}
+              spare: {type: number, description: "The share of the last 10 s in which its busiest node ran no fusion step. Near 0, pictures are late."}
     History:
       type: object
       description: The history on one node's disk.
@@ -1357,6 +1370,7 @@ components:
             properties:
               id: {type: string}
               from_ms: {type: integer, description: Its oldest picture.}
+              expired_ms: {type: integer, description: "Older pictures have expired, whatever some disk still has."}
               closed_ms: {type: integer, description: The end of its newest file.}
               log_from: {type: integer, description: The first sequence that is still in its log.}
               problem: {type: string, description: Why it is not being written.}

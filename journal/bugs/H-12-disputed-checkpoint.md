@@ -37,3 +37,6 @@ It now takes its own (`TestARestartBesideASilentReplicaStillTakesItsOwnBookmark`
 (`TestTwoReplicasThatRestartBesideAFaultyOneDoNotTakeItsState`, marked). To refuse it always passed the archive's tests but that of P-2, and was not kept. No replica could then leap to a bookmark that only the foremost has computed,
 so all three would run the same steps, which is one cause of P-2: after long outages no picture came again, with no machine at fault. We did not run that load with it.
 Nor can the picture wait for the dispute, since none is seen until a second replica has computed the same second.
+
+**Said, since it cannot be fixed.** `status`, and a picture's header `Coastpic-Agreement`, say how many replicas got the same digest for the newest step that they share (`TestStatusAndPicturesSayHowManyReplicasAgree`).
+That shows a picture which rests on one machine. It does not show the two marked cases once the others have taken the wrong state: they then agree.

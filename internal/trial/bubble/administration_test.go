@@ -74,9 +74,10 @@ func TestAdmitOnALoneSurvivorSaysWhyNotAndGoesOnBesideAnEmptyNode(t *testing.T) 
 		}
 		admit(false, true, "nothing to give up")
 		admit(true, true, "s1 had no need")
-		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1700 * time.Millisecond)))
 		sentAt := time.Now()
 		post(t, c, sentAt.UnixMilli())
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1700 * time.Millisecond))) // so that this second's ticks are logged
+		lostAt := time.Now().UTC().Format(time.RFC3339)
 		c.Machines[1].Kill()
 		c.Machines[2].Kill()
 		admit(true, false, "s1 cannot go on") // the beats still name leaders
@@ -84,12 +85,13 @@ func TestAdmitOnALoneSurvivorSaysWhyNotAndGoesOnBesideAnEmptyNode(t *testing.T) 
 
 		c.Machines[1].ReplaceDisk(virtual.NewDisk())
 		c.Machines[1].Start()
-		admit(false, false, "--accept-loss", "s1 has no leader. The running nodes have its records up to "+sentAt.UTC().Format(time.RFC3339), "that n3 may still have")
+		admit(false, false, "--accept-loss", "s1 has no leader. The running nodes have its records up to "+lostAt, "that n3 may still have")
 		admit(true, true, "s1 has given up")
 		if again := post(t, c, sentAt.UnixMilli()); again.Counts.Duplicate != 1 {
 			t.Errorf("the survivor's last report is answered with %+v", again)
 		}
-		c.Machines[0].Pause()
+		c.Machines[0].Kill()
+		dir = node.Config{DataDir: c.DataDir(0)}.LogDir()
 		admit(true, false, "not running")
 	})
 }
