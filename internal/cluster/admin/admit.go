@@ -100,7 +100,7 @@ func describeLoss(o log.Outlook) string {
 	if o.NewestMs == 0 {
 		return fmt.Sprintf("%s has no leader. The running nodes have none of its records, so going on would lose all that %s.", o.Log, holders)
 	}
-	return fmt.Sprintf("%s has no leader. The running nodes have its records up to %s, so going on would lose any later ones that %s.",
+	return fmt.Sprintf("%s has no leader. The running nodes have its records up to about %s, so going on would lose any later ones that %s.",
 		o.Log, clock(o.NewestMs), holders)
 }
 

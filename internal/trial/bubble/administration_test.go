@@ -76,7 +76,7 @@ func TestAdmitOnALoneSurvivorSaysWhyNotAndGoesOnBesideAnEmptyNode(t *testing.T) 
 		admit(true, true, "s1 had no need")
 		sentAt := time.Now()
 		post(t, c, sentAt.UnixMilli())
-		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1700 * time.Millisecond))) // so that this second's ticks are logged
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1200 * time.Millisecond))) // after a tick; a leader that survives logs for 0.5 s more
 		lostAt := time.Now().UTC().Format(time.RFC3339)
 		c.Machines[1].Kill()
 		c.Machines[2].Kill()
@@ -85,7 +85,7 @@ func TestAdmitOnALoneSurvivorSaysWhyNotAndGoesOnBesideAnEmptyNode(t *testing.T) 
 
 		c.Machines[1].ReplaceDisk(virtual.NewDisk())
 		c.Machines[1].Start()
-		admit(false, false, "--accept-loss", "s1 has no leader. The running nodes have its records up to "+lostAt, "that n3 may still have")
+		admit(false, false, "--accept-loss", "s1 has no leader. The running nodes have its records up to about "+lostAt, "that n3 may still have")
 		admit(true, true, "s1 has given up")
 		if again := post(t, c, sentAt.UnixMilli()); again.Counts.Duplicate != 1 {
 			t.Errorf("the survivor's last report is answered with %+v", again)
