@@ -114,6 +114,20 @@ test("water whose sites are silent looks unwatched, live and in replay", async (
   await expect(card(page, "Replay")).toContainText("is not a time");
 });
 
+test("an outage is replayed with no picture as shown, and as blind once revised", async ({ page }) => {
+  await cluster.open(page, here);
+  for (const { name } of cluster.manifest.nodes) cluster.signal(name, "SIGSTOP");
+  const endOfRoundMs = Math.ceil(Date.now() / 5000) * 5000 + 19_000; // which alone has a step of its own
+  await expect.poll(Date.now).toBeGreaterThan(endOfRoundMs + 8000);
+  for (const { name } of cluster.manifest.nodes) cluster.signal(name, "SIGCONT");
+  await expect.poll(() => shownMs(page)).toBeGreaterThan(endOfRoundMs + 13_000);
+  await page.evaluate((hash) => (location.hash = hash), `${here}&time=${new Date(endOfRoundMs).toISOString()}`);
+  await expect(notices(page)).toContainText("No picture of the hatched water was shown then");
+  await expect(page.getByTestId("tally")).toHaveText("0 vessels");
+  await press(page, "As finally revised");
+  await expect(notices(page)).toContainText("No site was being heard then");
+});
+
 test("a silent site's card outlasts the node that it reported to", async ({ page }) => {
   stage.silent.add("radar-2");
   await cluster.open(page, `${here}&site=radar-2`);

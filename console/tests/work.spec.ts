@@ -240,3 +240,52 @@ test("ended alerts are acknowledged in one act, which the log lists apart", asyn
   await press(page, "Alerts taken on");
   await expect(list(page, "Acts").getByRole("listitem")).toHaveText([/^Acknowledged “.*” and 1 more/]);
 });
+
+test("a ship keeps its id and its note when its radars are split off", async ({ page }) => {
+  const path = await notePath(235000001);
+  await colleague("PUT", path, { text: "The ship’s own" });
+  await openOnSteady(page);
+  await press(page, "Split…");
+  for (const site of ["radar-1", "radar-2"]) await card(page, "Split").getByLabel(site).check();
+  await press(page, "Split them off");
+  await expect.poll(async () => (await cluster.tracks()).length).toBe(3);
+  await expect(page.getByRole("table", { name: "Sources" })).not.toContainText("radar");
+  await expect(vesselCard(page).locator(".written")).toContainText("The ship’s own");
+  expect(await notePath(235000001)).toBe(path);
+});
+
+test("two vessels have their own notes again once a merge is undone", async ({ page }) => {
+  stage.launch("port", ship("PORT", 235000003, -0.03));
+  stage.launch("starboard", ship("STARBOARD", 235000004, -0.033));
+  const pair = async () =>
+    (await cluster.tracks()).filter(({ lat, sources }) => lat < centre.lat - 0.02 && sources.length >= 3).length;
+  await expect.poll(pair).toBe(2);
+  await colleague("PUT", await notePath(235000003), { text: "Red" });
+  await colleague("PUT", await notePath(235000004), { text: "Green" });
+  await openOnSteady(page);
+  await find(page, "port");
+  await press(page, "Merge…");
+  await find(page, "starboard");
+  await page.getByLabel("I am sure").check();
+  await press(page, "Merge them");
+  const note = vesselCard(page).locator(".written");
+  await expect(note).toContainText(/Red\s+Green/);
+  await typeNote(page, "Red\nGreen\nBoarded");
+  await press(page, "Save the note");
+  await expect(note).toContainText("Boarded");
+  await tab(page, "Log");
+  await list(page, "Acts")
+    .getByRole("listitem")
+    .filter({ hasText: /^Merged/ })
+    .getByRole("button", { name: "Undo" })
+    .click();
+  await expect.poll(pair).toBe(2);
+  for (const [name, own, other] of [
+    ["starboard", "Green", "Red"],
+    ["port", "Red", "Green"],
+  ]) {
+    await find(page, name);
+    await expect(note).toContainText(own);
+    await expect(note).not.toContainText(other);
+  }
+});
