@@ -24,6 +24,11 @@ const startWithinMs = 170_000;
 
 export const program = join(import.meta.dirname, "../../bin/coastpic");
 
+function readIn(folder: string, file: string): string {
+  const nodes = readdirSync(folder).find((name) => name.startsWith("coastpic-")) ?? "";
+  return readFileSync(join(folder, nodes, file), "utf8");
+}
+
 /** Three real nodes. */
 export class Cluster {
   private readonly killed = new Set<string>();
@@ -53,8 +58,7 @@ export class Cluster {
     const folder = mkdtempSync(join(tmpdir(), "coastpic-console-"));
     const parent = spawn(program, command(folder), { stdio: ["ignore", "pipe", "inherit"] });
     process.once("exit", () => parent.kill());
-    const nodes = () => readdirSync(folder).find((name) => name.startsWith("coastpic-")) ?? "";
-    const read = (file: string) => readFileSync(join(folder, nodes(), file), "utf8");
+    const read = (file: string) => readIn(folder, file);
     await once(parent.stdout, "data", { signal: AbortSignal.timeout(startWithinMs) }).catch(() => {
       const logs = ["n1", "n2", "n3"].map((node) => read(`${node}/node.log`).slice(-3000));
       throw new Error(`the cluster did not start:\n${logs.join("\n")}`);
@@ -76,7 +80,11 @@ export class Cluster {
   signal(name: string, signal: NodeJS.Signals) {
     const node = this.manifest.nodes.find((candidate) => candidate.name === name);
     if (!node) throw new Error(`there is no node ${name}`);
-    process.kill(node.pid, signal);
+    try {
+      process.kill(node.pid, signal);
+    } catch (cause) {
+      throw new Error(`${name} has ended:\n${readIn(this.folder, `${name}/node.log`).slice(-3000)}`, { cause });
+    }
     if (signal === "SIGKILL") this.killed.add(name);
   }
 

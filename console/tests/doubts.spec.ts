@@ -1,5 +1,5 @@
 // Each doubt that a picture can state is shown. They are rare, so the test writes them into a real cluster's answers.
-import { expect } from "@playwright/test";
+import { expect, type Page } from "@playwright/test";
 import { Cluster } from "./cluster";
 import { card, freshness, press, test, vesselCard } from "./fixtures";
 import { centre, coast, Stage, ship } from "./stage";
@@ -25,6 +25,18 @@ function doubtfulFrame(region: string, id: string): Buffer {
   return frame;
 }
 
+/** A route's answer would end at once, and the console would leave that node with all its questions unanswered. */
+async function streamInPlaceOfView(page: Page, frame: () => Buffer) {
+  await page.exposeFunction("nextFrame", () => [...frame()]);
+  await page.addInitScript(() => {
+    const { fetch, nextFrame } = window as typeof window & { nextFrame(): Promise<number[]> };
+    const start = (out: ReadableStreamDefaultController) =>
+      void setInterval(async () => out.enqueue(Uint8Array.from(await nextFrame())), 250);
+    window.fetch = async (url, request) =>
+      String(url).includes("/v1/view?") ? new Response(new ReadableStream({ start })) : fetch(url, request);
+  });
+}
+
 test("pieces, unheard sectors, former ids, their notes and untimed sites are shown as doubts", async ({ page }) => {
   const cluster = await Cluster.up(coast);
   const stage = new Stage(cluster);
@@ -41,7 +53,7 @@ test("pieces, unheard sectors, former ids, their notes and untimed sites are sho
     const [{ region, tracks }] = await cluster.pictures();
     const doubts = { flags: ["unchecked", "reacquired", "border"], part_of: "HOST", maybe_was: ["FORMER"] };
     const sizes = { cov: [2500, 0, 0, 0, 2500, 0, 0, 1, 0, 1], extent: [2400, 0, 2400], bound_m: 480, witnesses: 2 };
-    await page.route(/\/v1\/view\?/, (route) => route.fulfill({ body: doubtfulFrame(region, tracks[0].id) }));
+    await streamInPlaceOfView(page, () => doubtfulFrame(region, tracks[0].id));
     await amend(/\/pictures\/\d+\/tracks\//, ({ track }) => Object.assign(track, doubts, sizes));
     await amend(/\/v1\/sites$/, ({ sites }) => Object.assign(sites[0], { untimed: true }));
     await amend(/\/v1\/notes$/, ({ notes }) =>
@@ -62,8 +74,6 @@ test("pieces, unheard sectors, former ids, their notes and untimed sites are sho
     );
     await expect(vesselCard(page)).toContainText(/another vessel’s note.\s*Armed/);
     await page.screenshot({ path: test.info().outputPath("doubts.png") });
-    await page.unroute(/\/v1\/view\?/);
-    await page.reload();
     await press(page, "It is this vessel’s");
     await expect(vesselCard(page)).not.toContainText("another vessel’s note");
     await expect(vesselCard(page)).toContainText("Armed");
