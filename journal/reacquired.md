@@ -26,6 +26,8 @@ Stricter odds saved 6 of 47 wrong ids, and cost 49 new ones. No rule is right, s
 
 One wrong id is a thin sample. After a gap of over 30 s every dark id is flagged, so none can be missed. After a shorter one, two sites that both exchange two neighbours' labels could still prove a wrong id.
 
+**Cost.** 1.2 s of the 57 s of processor time in a profile of `BenchmarkCoast`, nearly all in listing candidates. That run begins cold, when every id is new. It was not timed after an outage.
+
 **What went wrong on the way.**
 - The time at which a receiver last *listed* an MMSI proved ids with fixes from before the gap. It is now the report's own time.
 - A radar that turns in 12 s flagged all its tracks at its second scan, before it was known to be slow. A gap no longer than its site's usual one is none.
