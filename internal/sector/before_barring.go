@@ -25,6 +25,12 @@ type savedBranch struct {
 	Panic   string
 }
 
+// branchFleet is a branch without the cache.
+type branchFleet struct {
+	UntilMs int64
+	Fleet   *tracking.Fleet
+}
+
 // branchesAt returns the branches that a live step needs, oldest first, as they stand before it.
 func (s *Sector) branchesAt(timeMs int64) (branches []branch) {
 	for _, set := range s.sites.list.Standings {

@@ -93,3 +93,27 @@ func TestCheckpointsServeAmongBarringsAndHurriesAtRandom(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUpgradeAroundABarringChangesNoRevisionsSources(t *testing.T) {
+	layout := halvedCoast()
+	entries := withEveryTick(append(barringLog(), logEntry{milliseconds(25.3), actOn("release", api.Release, "a")}), 45)
+	sourcesOf := func(cut *sector.Cut) (sources []string) {
+		for _, tile := range cut.Tiles {
+			for _, track := range tile.Tracks() {
+				for _, s := range track.Sources {
+					sources = append(sources, fmt.Sprint(s.Site, "/", s.Label, "@", s.TimeMs-epochMs))
+				}
+			}
+		}
+		return slices.Sorted(slices.Values(sources))
+	}
+	unbroken := replay(sector.New(layout, 0), entries, 0)
+	for finalS := 10.0; finalS < 24; finalS++ {
+		_, cuts := underNewRules(layout, 0, cutAt(unbroken, finalS, sector.FinalRevision).LastSnapshot(), entries)
+		for i, cut := range cuts {
+			if got, want := sourcesOf(cut), sourcesOf(unbroken[len(unbroken)-len(cuts)+i]); !slices.Equal(got, want) {
+				t.Fatalf("after the final of %v, revision %d of %d lists %v, and not %v", finalS, cut.Revision, cut.TimeMs-epochMs, got, want)
+			}
+		}
+	}
+}

@@ -43,6 +43,7 @@ type Lasting struct {
 
 	// Without a fleet of its own, the live memory goes on from the final's.
 	FinalFleet, LiveFleet *tracking.Fleet
+	BranchFleets          []branchFleet
 
 	// The titles and notices name regions, so they hold only while the layout is the same.
 	Register       border.Register
@@ -81,6 +82,11 @@ func (c *Cut) Snapshot() Snapshot {
 func (c *Cut) LastSnapshot() Snapshot {
 	l := c.lasting(tracking.EveryTrack)
 	l.LiveFleet = c.after.soundLive().Export(c.sites.At(maxTimeMs), tracking.EveryTrack)
+	for _, b := range saveBranches(c.after.branches) {
+		if b.Memory != nil {
+			l.BranchFleets = append(l.BranchFleets, branchFleet{b.UntilMs, b.Memory.Export(c.sites.At(maxTimeMs), tracking.EveryTrack)})
+		}
+	}
 	return l.Snapshot()
 }
 
@@ -135,7 +141,7 @@ func Open(layout *coast.Layout, index int, snapshot Snapshot) (*Sector, error) {
 	}
 	s.takeUp(l)
 	if snapshot.Cache == nil {
-		s.importFleets(func() *tracking.Fleet { return l.FinalFleet }, l.LiveFleet)
+		s.importFleets(func() *tracking.Fleet { return l.FinalFleet }, l.LiveFleet, l.BranchFleets...)
 		return s, nil
 	}
 	var kept cache
@@ -173,7 +179,7 @@ func (s *Sector) takeUp(l *Lasting) {
 
 // importFleets replaces both memories. That is a step like any other, so if it or the next one panics, a skip can follow.
 // That then leaves out the fleet's reports.
-func (s *Sector) importFleets(final func() *tracking.Fleet, live *tracking.Fleet) {
+func (s *Sector) importFleets(final func() *tracking.Fleet, live *tracking.Fleet, branches ...branchFleet) {
 	sites := s.sites
 	memoryOf := func(fleet func() *tracking.Fleet) func() *tracking.Memory {
 		return link(func() *tracking.Memory {
@@ -187,6 +193,9 @@ func (s *Sector) importFleets(final func() *tracking.Fleet, live *tracking.Fleet
 	s.final.sound = orElse(memoryOf(func() *tracking.Fleet { return final().WithoutReports() }), remembered(nil))
 	if s.live.memory, s.live.branches = s.final.memory, nil; live != nil {
 		s.live.memory = memoryOf(func() *tracking.Fleet { return live.TaughtBy(final()) })
+	}
+	for _, b := range branches {
+		s.live.branches = append(s.live.branches, branch{untilMs: b.UntilMs, memory: memoryOf(func() *tracking.Fleet { return b.Fleet.TaughtBy(final()) })})
 	}
 }
 

@@ -16,10 +16,12 @@ import (
 type Fleet struct {
 	TimeMs  int64
 	Vessels []Vessel
-	Lessons []Lesson
-	Habits  []Habit
-	Hulls   HullEvidence
-	Gaps    []Gap
+	// IgnoredMs has, by site, the last second in which it had no part in the picture. Nothing from before that is used.
+	IgnoredMs map[string]int64
+	Lessons   []Lesson
+	Habits    []Habit
+	Hulls     HullEvidence
+	Gaps      []Gap
 }
 
 // Gap is a time in which the vessel with some id went unreported, after which nothing has proved which vessel that is.
@@ -137,6 +139,12 @@ func (m *Memory) Export(sites []coast.Site, mostTracks int) *Fleet {
 	fleet := &Fleet{TimeMs: m.timeMs, Vessels: make([]Vessel, 0, len(m.vessels)+len(m.gone)), Lessons: m.Lessons(sites)}
 	for number := range m.known.sites {
 		fleet.Habits = append(fleet.Habits, m.known.sites[number].export(number, sites))
+	}
+	fleet.IgnoredMs = map[string]int64{}
+	for number := range m.sites {
+		if ignoredMs := m.sites[number].ignoredMs; ignoredMs != 0 {
+			fleet.IgnoredMs[sites[number].ID] = ignoredMs
+		}
 	}
 	s := &m.known.solidity
 	fleet.Hulls = HullEvidence{s.excess, s.ships, s.pastProof, s.unstated, s.long, s.lengthwise, s.watched, s.inLine}
@@ -257,7 +265,7 @@ func (f *Fleet) TaughtBy(final *Fleet) *Fleet {
 		return f
 	}
 	taught := *final
-	taught.TimeMs, taught.Vessels = f.TimeMs, f.Vessels
+	taught.TimeMs, taught.Vessels, taught.IgnoredMs = f.TimeMs, f.Vessels, f.IgnoredMs
 	return &taught
 }
 

@@ -18,6 +18,9 @@ func Import(fleet *Fleet, sites []coast.Site) *Memory {
 	in := importer{Memory: &Memory{timeMs: fleet.TimeMs}, described: sites, numbers: now.numbers()}
 	in.sites, in.distrusted = now.begin(fleet.Lessons), distrustIn(fleet.Lessons, fleet.TimeMs)
 	in.takeUpKnowledge(fleet, now.known)
+	for number := range in.sites {
+		in.sites[number].ignoredMs = fleet.IgnoredMs[sites[number].ID]
+	}
 	places := slices.Repeat([]int32{none}, len(fleet.Vessels)+1) // in the memory, by Host
 	for i := range fleet.Vessels {
 		if v := &fleet.Vessels[i]; !v.Missing && in.addStrands(v) {

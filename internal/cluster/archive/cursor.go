@@ -37,6 +37,11 @@ func (a *Archive) cursorFor(ctx context.Context, want wanted) (*cursor, error) {
 // resumeToCut starts a replay at the last checkpoint before the cuts of a time.
 func (a *Archive) resumeToCut(ctx context.Context, dueMs int64) (*replay, error) {
 	byMs := dueMs - sector.CutMs(0, sector.FinalRevision) - 1 // the last second that was final before then
+	// Just after an upgrade, no stretch has that snapshot yet.
+	newest := a.ownNewest()
+	if b := a.remainsAfter(ctx, newest); b.Rules == a.rules && dueMs > b.ClockMs {
+		return a.replayRemains(ctx, &b, newest)
+	}
 	seal, err := a.atOrBefore(ctx, dueMs)
 	if err != nil {
 		return nil, err

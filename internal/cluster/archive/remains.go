@@ -73,7 +73,7 @@ func (a *Archive) putBeginning(b beginning, announcement sector.Record, firstMs 
 func (a *Archive) remainsAfter(ctx context.Context, newest *shelf.Seal) (b beginning) {
 	file, _ := disk.ReadFile(a.shelf.Path(0, shelf.RemainsFile)) // then it has no checksum
 	content, err := shelf.CutSum(file)
-	if err != nil || gob.NewDecoder(bytes.NewReader(content)).Decode(&b) != nil || b.Sequence <= lastSequenceOf(newest) {
+	if err != nil || a.config.Log == nil || gob.NewDecoder(bytes.NewReader(content)).Decode(&b) != nil || b.Sequence <= lastSequenceOf(newest) {
 		return beginning{}
 	}
 	if _, streamed := a.config.Log.(*streamedLog); streamed { // the node has checked it

@@ -158,3 +158,17 @@ func TestAnUpgradeThatCouldLoseSomethingIsRefused(t *testing.T) {
 		t.Error("it would stop the sector until history has made up a minute")
 	}
 }
+
+func TestTheNewRulesFirstPicturesAreRecomputedBeforeTheirStretchHasClosed(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.run(35)
+	w.upgradeAtOnce(r)
+	changeMs := w.nowMs
+	w.run(5)
+	for timeMs, revision := range map[int64]int{changeMs: 0, changeMs - 10_000: sector.FinalRevision} {
+		cut, err := r.Cut(t.Context(), timeMs, revision)
+		w.must(err)
+		w.requireServed(cut)
+	}
+}
