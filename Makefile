@@ -2,7 +2,7 @@
 # The files in make/ add the targets of single parts.
 
 .DEFAULT_GOAL := build
-.PHONY: help build test lint lint-go lint-proto format test-go test-long fuzz clean
+.PHONY: help build test lint lint-go lint-proto format test-go test-go-computing test-go-clocked test-long fuzz clean
 
 GOLANGCI_LINT := .tools/golangci-lint-v2.15.0
 BUF := .tools/buf-v1.75.0
@@ -12,6 +12,7 @@ BUF := .tools/buf-v1.75.0
 RACY := ^coastpic/(client|internal/(cluster|feed|offline|recording|site|trial/load))
 # The log's simulation has one goroutine for each run, and only slows under the race detector.
 RACY_PACKAGES = $(shell go list ./... | grep -E '$(RACY)' | grep -v /log/consensus)
+CLOCKED_PACKAGES := coastpic/cmd/coastpic $(addprefix coastpic/internal/trial/,bench faults live released)
 GO_TEST := go test -count=1 -timeout 40m
 FUZZ_TIME ?= 20s
 
@@ -37,9 +38,15 @@ format: $(GOLANGCI_LINT) $(BUF) ## Format the sources
 	$(GOLANGCI_LINT) fmt
 	$(BUF) format --write
 
-test-go: ## Run the Go tests alone
+test-go: test-go-computing test-go-clocked ## Run the Go tests alone
+
+# These only compute, or have a simulated clock. They give way to the tests on real time, which `make --jobs` runs beside them.
+test-go-computing:
+	nice -n 19 $(GO_TEST) $(filter-out $(RACY_PACKAGES) $(CLOCKED_PACKAGES),$(shell go list ./...))
+
+test-go-clocked:
 	@make/install-missing cc:build-essential curl:curl ps:procps
-	$(GO_TEST) $(filter-out $(RACY_PACKAGES),$(shell go list ./...)); plain=$$?; \
+	$(GO_TEST) $(CLOCKED_PACKAGES); plain=$$?; \
 	$(GO_TEST) -race $(RACY_PACKAGES) && exit $$plain
 
 test-long: ## Run the tests on real nodes that take long, or that flood one
