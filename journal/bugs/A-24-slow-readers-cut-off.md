@@ -17,3 +17,7 @@ Nothing is sent on a stream while it waits.
 **Attacked.** A slow reader that had finished a picture asked for its next at once, and one that waited asked only four times a second. If they read different regions, the second could wait for good.
 Slow readers now take the room in the order in which they asked (`TestASlowReaderThatHasJustHadAPictureWaitsBehindOneThatHasNot`). New streams of the same token still go before them.
 A reader of every revision that has waited goes on from the newest second, as any slow one does.
+
+**Again, with larger pictures.** Once tracks had `extent` and `bound_m`, the first test failed 5 runs of 6. We guessed that two pictures each took half of the room, and charged a third: it still failed.
+A dump of the account showed three pictures of 1.1 MB held by slow readers, 2 MB of connections that had come since, and a quick reader's picture that put it 9 kB over. The quarter that is left for quick readers can be less than a picture.
+A quick reader now pays for a live picture only once it has held it for a second, since the node keeps that picture anyway.

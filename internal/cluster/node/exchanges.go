@@ -125,9 +125,7 @@ func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }
 
 func (x *exchange) Write(answer []byte) (written int, err error) {
 	if cap(answer) > bufferedBytes {
-		x.conn.owner.update(func() { x.charge.holdBuffer(answer) })
-		// Only a whole answer is progress, or those who hold large ones for long would outlast those who keep up.
-		defer x.conn.owner.update(func() { x.charge.dropBuffer(); x.charge.noteProgress() })
+		defer x.hold(answer)()
 	}
 	stalled, done := x.await(len(answer))
 	defer done()
@@ -138,6 +136,29 @@ func (x *exchange) Write(answer []byte) (written int, err error) {
 		}
 		stalled.Reset(pieceWithin)
 		x.charge.noteMove()
+	}
+}
+
+// hold charges for an answer until release is called.
+func (x *exchange) hold(answer []byte) (release func()) {
+	released := false // guarded by the lock of the connections
+	charge := func() {
+		x.conn.owner.update(func() {
+			if !released {
+				x.charge.holdBuffer(answer)
+			}
+		})
+	}
+	cancel := func() bool { return false }
+	if x.charge.quick.Swap(false) {
+		cancel = time.AfterFunc(unchargedFor, charge).Stop
+	} else {
+		charge()
+	}
+	return func() {
+		cancel()
+		// Only a whole answer is progress, or those who hold large ones for long would outlast those who keep up.
+		x.conn.owner.update(func() { released = true; x.charge.dropBuffer(); x.charge.noteProgress() })
 	}
 }
 

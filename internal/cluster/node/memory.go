@@ -20,6 +20,8 @@ const (
 	stalledAfter = 5 * time.Second
 	// A reader that waits for room keeps its place in line while it asks this often.
 	askedWithin = 2 * time.Second
+	// The node keeps a live picture for a moment anyway, so a quick reader pays for it only if it takes longer than this.
+	unchargedFor = time.Second
 )
 
 // holder is a credential, a person, or else a stranger's address.
@@ -57,6 +59,7 @@ type charge struct {
 	buffer      sharedBuffer              // zero unless it waits for the client to read one
 	bufferBytes int                       // 0 if another of the buffer's readers pays for it
 	movedAt     atomic.Pointer[time.Time] // when the client last took a piece of it
+	quick       atomic.Bool               // its next long answer is a live picture, for a reader that has been quick
 }
 
 func sharedBufferOf(h holder, buffer []byte) sharedBuffer {
@@ -122,6 +125,9 @@ func (ch *charge) noteMove() { ch.movedAt.Store(new(time.Now())) }
 // hasRoom is a share.Room. Slow readers take it in turn, or those that have it would take it again before another could ask.
 func (ch *charge) hasRoom(answer []byte, reader share.Pace) bool {
 	if cap(answer) <= pieceBytes {
+		return true
+	}
+	if ch.quick.Store(reader == share.Quick); reader == share.Quick {
 		return true
 	}
 	c := ch.conn.owner

@@ -25,9 +25,6 @@ func WithRoom(request context.Context, room Room) context.Context {
 
 // HasRoom asks a request's Room, if it has one. A quick reader never waits.
 func HasRoom(request context.Context, answer []byte, reader Pace) bool {
-	if reader == Quick {
-		return true
-	}
 	room, bounded := request.Value(roomKey{}).(Room)
-	return !bounded || room(answer, reader)
+	return !bounded || room(answer, reader) || reader == Quick
 }
