@@ -54,7 +54,7 @@ func TestTheSweepCatchesOldBugs(t *testing.T) {
 	}
 }
 
-// sweepUntil gives up on a run that takes long, as one can in which the replicas' logs differ.
+// sweepUntil uses slow links, and gives up on a run that takes long: replicas whose commits differ contest them at each round trip.
 func sweepUntil(t *testing.T, sweep string, breach *regexp.Regexp) {
 	const mostRuns, longestRun = 200, 90 * time.Second
 	runs, ctx := errgroup.WithContext(t.Context())
@@ -63,7 +63,7 @@ func sweepUntil(t *testing.T, sweep string, breach *regexp.Regexp) {
 		runs.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, longestRun)
 			defer cancel()
-			said, _ := child(ctx, sweep, "-test.run=Drawn", fmt.Sprint("-seed=", seed), "-runs=1").CombinedOutput()
+			said, _ := child(ctx, sweep, "-test.run=Drawn", fmt.Sprint("-seed=", seed), "-runs=1", "-delay=10ms").CombinedOutput()
 			if found := breach.Find(said); found != nil {
 				return fmt.Errorf("seed %d: %s", seed, found)
 			}
