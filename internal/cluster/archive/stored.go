@@ -28,13 +28,13 @@ func (a *Archive) Stored(ctx context.Context, timeMs int64, revision int) (*show
 	pictures, err := share(ctx, &a.recomputing, fmt.Sprint("stored ", moment), func(ctx context.Context) ([]*shown.Picture, error) {
 		return a.picturesCutAt(ctx, cutMs(moment))
 	})
+	if err != nil {
+		return nil, err
+	}
 	if i := slices.IndexFunc(pictures, func(p *shown.Picture) bool { return p.Moment == moment }); i >= 0 {
 		return pictures[i], nil
 	}
-	if err == nil {
-		err = ErrNotKept
-	}
-	return nil, err
+	return nil, ErrNotKept
 }
 
 func (a *Archive) hasCut(timeMs int64, revision int) bool {

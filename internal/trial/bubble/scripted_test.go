@@ -1,6 +1,7 @@
 package bubble_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"coastpic/internal/cluster/log/store"
 	"coastpic/internal/coast"
 	"coastpic/internal/trial/bubble"
+	"coastpic/internal/trial/virtual"
 )
 
 var bay = coast.Coast{
@@ -128,6 +130,39 @@ func TestASecondThatOldRulesShowedIsServedBeforeItIsFinal(t *testing.T) {
 			if status, answer := c.Request(0, http.MethodGet, path, c.ConsoleToken, nil); status != http.StatusOK {
 				t.Errorf("the picture of %d s ago: %d %s", ageS, status, answer)
 			}
+		}
+	})
+}
+
+func TestAStoredPictureIsWholeOrFailsWhileReadsDo(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay, Nodes: 1})
+		m, shownMs := c.Machines[0], (time.Now().Unix()+8)*1000
+		for range 25 {
+			post(t, c, time.Now().UnixMilli())
+			time.Sleep(time.Second)
+		}
+		m.Install("-new") // which can serve that second only from its stored tracks
+		given := 0
+		for range 12 {
+			m.Stop()
+			m.Start()
+			c.AwaitReady()
+			m.SetDiskFault(virtual.DiskFault{FailedReads: 0.1})
+			for range 10 {
+				status, answer := c.Request(0, http.MethodGet, fmt.Sprint("/v1/regions/r01/pictures/", shownMs), c.ConsoleToken, nil)
+				if status == http.StatusOK && !bytes.Contains(answer, []byte(`"lat"`)) {
+					t.Fatalf("the sea is shown as empty: %s", answer)
+				}
+			}
+			m.SetDiskFault(virtual.DiskFault{})
+			if status, _ := c.Request(0, http.MethodGet, fmt.Sprint("/v1/regions/r01/pictures/", shownMs), c.ConsoleToken, nil); status == http.StatusOK {
+				given++
+			}
+		}
+		if given == 0 {
+			t.Error("the picture was never served")
 		}
 	})
 }

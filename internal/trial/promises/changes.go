@@ -74,7 +74,7 @@ func (r *record) checkStored(f *findings) {
 		}
 		for _, whole := range r.pictures[p.pictureName] {
 			if f.examined(OneContent, 1); whole.version != p.version || !slices.EqualFunc(p.tracks, whole.tracks, alike) {
-				f.broken(OneContent, "%s has stored other tracks for %v than %s had", p.from, p.pictureName, whole.from)
+				f.broken(OneContent, "%s has stored other tracks for %v than %s had: %v, and not %v", p.from, p.pictureName, whole.from, p.tracks, whole.tracks)
 			}
 		}
 	}

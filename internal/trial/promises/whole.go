@@ -22,6 +22,8 @@ type track struct {
 	border   bool
 }
 
+func (t track) String() string { return fmt.Sprintf("%s (%.5f, %.5f)", t.id.Value(), t.lat, t.lon) }
+
 // renaming is one entry of a track's `was`.
 type renaming struct{ was, is trackID }
 

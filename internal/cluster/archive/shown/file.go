@@ -91,7 +91,10 @@ func Read(content io.ReaderAt, bytes int64, beforeStep func()) (pictures []*Pict
 	for _, p := range pictures {
 		byMoment[p.Moment], p.tracks = p, make([]track, 0, file.Rows(0)/len(pictures)*21/20)
 	}
-	return pictures, readTracks(file, byMoment, beforeStep)
+	if err := readTracks(file, byMoment, beforeStep); err != nil {
+		return nil, err // a part of a picture would pass for emptier water
+	}
+	return pictures, nil
 }
 
 func readTracks(file *columnar.File, pictures map[Moment]*Picture, beforeStep func()) error {
