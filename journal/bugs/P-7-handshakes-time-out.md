@@ -1,7 +1,7 @@
 # P-7 In three fault runs on a busy machine, the nodes did not find each other again
 
 **How it showed.** TLS handshakes between the nodes kept timing out until the load ended, and pictures stopped for up to 151 s. No acknowledged report was lost.
-[The list of promises](../../docs/promise-list.md#earlier-runs) has the runs.
+[The list of runs](../promise-runs.md#earlier-runs) has them.
 
 **Cause.** The fault runs' own proxy. It carried no byte of a connection until it knew which node had opened it, and for each one it went through all the open files of all the nodes.
 In a stall the nodes hold thousands of sites' connections, and five nodes keep about 90 connections to each other under way. Once the searches took longer than a handshake may, 5 s on the bus, each timeout brought another search, until the sites left.

@@ -1,0 +1,307 @@
+# The runs that checked the promises
+
+Each run records what clients sent and got while real nodes failed, and holds that to [the promises](../docs/promise-list.md). Every run is here, the bad ones too. The newest come first.
+
+## From run 136: snapshots, watermarks and calls
+
+Unless it says `faults`, each is `coastpic check` on secured nodes in three groups, with round trips of 20, 30 and 40 ms between those. Each ran once.
+They shared five cores with other work, but for the full coast. *Load* is the whole machine's, of 32 cores, so most timings say little.
+**No acknowledged report was lost, and none counted twice.**
+
+| run | commit | case | load | reports examined | what was broken |
+| --- | --- | --- | --- | --- | --- |
+| 136, 137 | 4d6f5c69, 5017d755 | as 138, and the full coast | 150 | - | **void:** a wrong path in our script, so no load ran |
+| 138 | 5017d755 | `borders` on nine nodes, 8101: a sector killed, one cut off, one frozen, and all rebooted | 150 to 490 | 358,330 | **failed:** nine holes in trails, which had no `gaps` yet, and no revision 0 for the second of a kill. Only counted: an id in revision 0, two shared labels, and 3 of 11 crossings doubled for 5 to 7 s |
+| 139 | 5017d755 | three sectors, 8104: c3c00e42 killed under load, and the new program killed after 5 and 14 s | 250 to 350 | 230,576 | `/changes` dated the new rules 23 s too early, so 80 stored pictures were called wrong. No id was lost |
+| 140 | 71a92a1d | three sectors, 8105: a rolling upgrade to other rules, with all killed in the middle, and again as the kept program ran | 160 to 470 | 224,379 | one sector had no leader for 5 s after the first node's restart, with every node up. Not traced |
+| 141 | 71a92a1d | `faults --seed 8106 --faults 20` | 170 | - | **void:** run 140's mount namespace held the volumes, so they did not come back from a power cut |
+| 142 | 71a92a1d | `small+real+incidents`, 8107: c3c00e42 stopped, all rebooted during the conversion, and then a disk emptied | 100 to 220 | 178,851 | **failed:** one id changed without `was` across the step, and two more were only counted. Pictures paused for 10.4 s |
+| 143 | 71a92a1d | as 140, 8108, with no kill | 50 | 200,109 | one final took 12.1 s. The worst picture took 1.8 s |
+| 144 | 71a92a1d | `load` on `fifty`, 8109, with two clients: see below | 50 | - | - |
+
+In a step from c3c00e42, the checker also calls that program's finals wrong, since it recomputes them with its own rules.
+
+- **The crossings.** Those of run 138 were doubles just after a sector's outage. The checker did not tell a flagged double from a silent one, and now counts them apart.
+- **`unheard` says little after a fault.** 1,116 of 1,220 finals had it in run 138, and 427 of 729 after the plain rolling upgrade of run 143. It lasts 451 s, in every region.
+- **On the simulated cluster** we found [S-71](bugs/S-71-unheard-after-short-outages.md), which is fixed, and [S-70](bugs/S-70-pictures-wait-for-a-neighbour.md), which is open.
+- **A quarantined site's calls** were answered like any other's. We kept the rule, since a quarantine must be able to stop a flood of false calls. The answer now says `calls_refused`.
+
+In run 144, half of the sites used each client, 100 ms from the nodes. The leader went dark, the next was frozen, all were frozen for 12 s, and then all got 15% of their time for 20 s.
+
+| client | timely reports refused | failovers | attempts answered `retry` |
+| --- | --- | --- | --- |
+| c3c00e42's | 4.4% | 392 | 15.6% |
+| the new one | 4.1% | 51 | 3.2% |
+
+## Runs 1 to 135
+
+Each of runs 65 to 89 is `coastpic faults --clusters 1` of 06d0ced with these flags, run once. Every node was its own process, and shared the run's cores with the checker: 4, unless it says otherwise.
+The machine's load was up to 88 on 32 cores, and its host withheld up to 23% of the time: 1% in run 65, and 6% in run 80. **No acknowledged report was lost, and none counted twice.**
+Deadlines that were missed without a majority or under two faults at once are not listed: none is promised there.
+
+| run | flags | faults | reports acknowledged | what was broken |
+| --- | --- | --- | --- | --- |
+| 65 | `--seed 3001 --faults 8 --scenario coast`, on 14 cores | 9 | 13,340,595 | a revision took 3.7 s. Only counted: 37 gaps in finals |
+| 66 | `--seed 3131 --faults 5 --sectors --scenario borders --nodes 9`, on 8 cores | 5 | 1,658,134 | **failed:** one id changed without `was`. Only counted: 360 gaps |
+| 67 | `--seed 3181 --faults 4 --outages --scenario bay+attacked` | 4 | 1,041,082 | only counted: two ids in revision 0, and a gap |
+| 68 | as 66, with `--seed 2931`, on 4 cores | 5 | 1,619,905 | **failed:** one id changed without `was`. Only counted: 2,904 gaps |
+| 69 | `--seed 4141 --faults 10 --divide --nodes 5` | 10 | 224,210 | nothing |
+| 70 | `--seed 4101 --faults 30 --clusters 3` | 90 | 418,186 | a picture took 5.5 s, and revisions 6.3 and 2.3 s |
+| 71 | `--seed 4171 --faults 25 --leaders --scenario bay+mixed` | 25 | 1,134,319 | nothing |
+| 72 | `--seed 4121 --faults 25 --nodes 5 --replicas 5` | 25 | 98,902 | nothing |
+| 73 | `--seed 4161 --faults 25 --scenario demo --plain-clients 2s` | 25 | 518,815 | only counted: one id |
+| 74 | `--seed 4151 --faults 12 --nodes 5` | 12 | 127,040 | nothing |
+| 75 | `--seed 4191 --faults 20 --scenario echo` | 21 | 605,489 | only counted: a gap |
+| 76 | `--seed 4111 --faults 5 --outages --plain-clients 2s` | 5 | 165,106 | nothing |
+| 77 | `--seed 4182 --faults 5 --outages --scenario harbour+real+incidents` | 5 | 338,375 | only counted: five ids, and 38 gaps |
+| 78 | `make operations OPERATIONS=18 OPERATIONS_SEED=4100` | 18 | - | nothing |
+| 79 | by hand: three small clusters of `coastpic up`, with kills, freezes and emptied disks | - | 20,246 | nothing |
+| 80 | `coastpic check --scenario coast --seed 4181 --hard`, with 3 cores a node and outages of 4 to 8 s every 25 s | 10 | 20,572,278 | **failed:** no recovery under load. The rows on acts and alerts examined nothing. Only counted: an id, and 27 gaps |
+| 81 | at 7451edc, `--seed 4201 --faults 30 --clusters 3`, on 5 cores | 93 | 427,580 | revisions took 5.7 and 2.1 s |
+| 82 | at 7451edc, `--seed 4241 --faults 8 --divide --nodes 5`, on 5 cores | 8 | 245,648 | nothing |
+| 83 | at 7451edc, `--seed 4281 --faults 4 --outages --scenario bay+mixed` | 4 | 1,031,684 | nothing |
+| 84 | at 45ea5e4, as 67 | 4 | 1,042,584 | only counted: 15 ids in revision 0, and a gap |
+| 85 | at 45ea5e4, `--seed 4301 --faults 10 --divide --nodes 5` | 10 | 226,759 | nothing |
+| 86 | at 45ea5e4, `--seed 4302 --faults 25 --scenario demo --plain-clients 2s` | 25 | 391,257 | a second was skipped under one partition |
+| 87 | at 45ea5e4, `--seed 4303 --faults 5 --outages --scenario bay --plain-clients 2s` | 5 | 1,453,133 | only counted: an id, and four gaps |
+| 88 | at 45ea5e4, `--seed 4304 --faults 25 --leaders --scenario bay+mixed` | 25 | 1,163,796 | **failed,** by a fault of the checker: it did not export the last scan, which history has ([H-34](bugs/H-34-checker-missed-the-last-scan.md)) |
+| 89 | at 45ea5e4, `--seed 4305 --faults 5 --outages --scenario harbour` | 5 | 473,191 | **failed:** four ids changed without `was` ([S-34](bugs/S-34-ids-in-a-short-outage.md)). Only counted: ten ids, and 49 gaps |
+
+Runs 90 to 116 are of 9da2dda, under light loads. They shared 8 cores, several at a time, and the machine's load was up to 183. **No acknowledged report was lost, and none counted twice.** The last seconds before run 101's restore were not checked.
+Runs 90 to 97 are `coastpic faults --clusters 1`. *Three sectors* is `borders` with 120 vessels in the strait, 50 outside it, and a loop that multiplies.
+
+| run | flags | faults | reports acknowledged | what was broken |
+| --- | --- | --- | --- | --- |
+| 90 | `--seed 5001 --faults 5 --outages --scenario loop-3-of-4` | 5 | 61,509 | only counted: four ids in revision 0 |
+| 91 | `--seed 5002 --faults 8 --divide --nodes 5` | 8 | 205,265 | nothing |
+| 92 | `--seed 5003 --faults 25 --plain-clients 2s` | 25 | 124,543 | nothing |
+| 93 | `--seed 5004 --faults 20 --nodes 5 --replicas 5` | 20 | 101,560 | a picture took 3.2 s, and revisions 3.6 and 2.5 s |
+| 94 | `--seed 5005 --faults 4 --sectors --nodes 9`, on three sectors | 4 | 307,334 | **failed:** four revisions listed an older report, and three broadcasts were never shown. Only counted: an id, and 472 gaps |
+| 95 | as 94 | 4 | 309,846 | **failed** in the same two ways |
+| 96 | as 94, with `--calm` and no fault | 0 | 329,269 | **failed:** the same four revisions |
+| 97 | as 96, with no borders, on three nodes | 0 | 328,786 | nothing |
+
+Runs 98 to 113 used a second checker, which shares no code with the first and is not in this repository. Its sites post the simulator's scans as JSON over HTTPS, and repeat and alter some.
+It scores the first 10 s after each fault apart, and excuses nothing. Its faults are kills, freezes, cut links, and empty, old and damaged disks, alone and in outages. There are three nodes, unless it says otherwise.
+
+| run | scenario, seed, and further faults | faults | reports acknowledged | what was broken |
+| --- | --- | --- | --- | --- |
+| 98 | `faults`, 5020 | 5 | 104,848 | nothing |
+| 99 | `loop-3-of-4`, 5021; outages of up to 45 s | 10 | 121,805 | an id gave another vessel's note; seven ids changed |
+| 100 | three sectors on five nodes, 5022; a quarantine, and slow links | 17 | 636,836 | six second alerts and unready followers over the slow links; a quarantine took 2 s more in one sector |
+| 101 | `loop-3-of-3`, 5023; an upgrade from 46b7790 by a kill, a skip and a restore | 3 | 79,218 | three ids |
+| 102 | `random`, 503114; an outage of 24 s | 1 | 711,254 | nothing. Offline, a like outage put a ship's MMSI on a dark vessel 3 km away |
+| 103 | three sectors, 5025; a rolling upgrade from 46b7790, and a skip | 7 | 452,494 | nothing |
+| 104 | `loop-3-of-4`, 5021; three outages | 3 | 59,547 | two lost vessels were answered as others |
+| 105 | `small+real+incidents`, 5029, with five replicas | 11 | 342,652 | 12 ids; seven lost ids were answered as others, which may include merges |
+| 106 | `faults` with a loop and a wrong bearing, 5030, on five nodes; two divisions | 9 | 256,095 | two trails had points of revision 0 |
+| 107 | `faults`, 5026 and 5027; links of 300 ms. A third run never began, as a port was taken | 5 | 283,010 | a follower stayed unready, three times of three |
+| 108 | 80 vessels of which six spoof, and two radars, 5043; all killed for 148 s | 1 | 41,162 | **failed:** an ANEES of 1,408 and 20 gross errors in the next 10 s; eight ids |
+| 109 | as 108, but one node killed for 2 s | 1 | 81,098 | nothing |
+| 110 | as 108 with four radars, 5044; two killed for 148 s | 1 | 44,867 | **failed:** an ANEES of 423, and 16 gross errors; ten ids |
+| 111 | 80 vessels, 5042; a radar's range goes wrong during an outage of 58 s | 1 | 45,036 | an ANEES of 1.2 in the next 10 s, and 1.6 in the finals; two ids |
+| 112 | as 111, but a receiver's tracker hangs | 1 | 45,036 | an ANEES of 2.4, and 1.2 in the finals |
+| 113 | `loop-3-of-6`, 5033; all killed for 148 s | 1 | 70,307 | one id, and one lost id |
+| 114 | by hand: a broadcast that has leapt, and a ship that has switched off, through outages of 0, 40 and 120 s | - | - | **failed** at 120 s, three times of three |
+| 115 | by hand: merges that are undone, a note on each vessel, and then the loss of one | - | - | **failed** four times; kept without a merge, or if one was undone over a minute before |
+| 116 | by hand: flags, `up`, retention, the agent, a feed, revoking, backups and `fuse`. Offline: `drill` on `bay+real+incidents` with 5061, and `score` with 5062 | - | - | see C9, C41, D40, D49 and D65 |
+
+Runs 117 to 130 are of 667c994, and the later ones of 4718389. They shared 12 cores. **No acknowledged report was lost, and none counted twice.**
+Runs 117 to 126 ran all at once, which was far more than the cores could carry: the machine's load reached 353. Run 128 had the cores alone while its sites reported, and runs 129 and 130 shared them with its audit.
+The whole machine stood still, or its clock leapt, five times: for 42 s in run 128 and 37 s in its audit, for 23 s in runs 129, 132, 134 and 135, and for 12 and 125 s in runs 133 to 135. Three more runs were stopped within seconds, to leave that audit the cores.
+Those with flags are `coastpic faults --clusters 1`. Those that name an earlier run of the second checker repeat it.
+
+| run | flags, or case | faults | reports acknowledged | what was broken |
+| --- | --- | --- | --- | --- |
+| 117 | `--seed 6001 --faults 4 --outages --scenario small+real+incidents` | 4 | 215,243 | **failed:** a distress alert lay 3 km from its beacon ([W-56](bugs/W-56-distress-alert-in-the-wrong-place.md)). Only counted: five ids in revision 0, and 40 gaps |
+| 118 | `--seed 6002 --faults 8 --divide --nodes 5` | 8 | 253,258 | pictures took up to 12.6 s. Only counted: a shared label |
+| 119 | as 96 | 0 | 41,255 | **failed:** pictures took up to 115 s, and two nodes were not ready 90 s after the load. Only counted: 63 shared labels, and a crossing |
+| 120 | as 94 | - | - | **did not finish** in seven minutes, and was stopped |
+| 121 | as 108 | 1 | 41,058 | eight ids, and two lost ids. The ANEES was 0.38 in the next 10 s, with no gross error |
+| 122 | as 110 | 1 | 44,706 | nine ids. The ANEES was 0.35, with no gross error |
+| 123 | as 111 | 1 | 44,606 | nothing. The ANEES was 0.37 |
+| 124 | as 112 | 1 | 44,490 | nothing, but a node could not start for 5 s, as its port was taken. The ANEES was 0.34 |
+| 125 | as 104 | 3 | 56,996 | three lost ids were answered as others. A node could not start for 19 s, as its port was taken |
+| 126 | by hand: the cases of runs 114 (at 120 s) and 115, and flags, the agent, a feed, revoking, backups and `fuse`. One was begun again, as a port was taken | - | - | only C9, as before |
+| 127 | by hand: a receiver's label passes from a beacon to a ship 3 km away, and the call comes 3 s late | - | - | **failed** twice of twice (W-56). Kept with a fresh label, or a call on time |
+| 128 | `--seed 6003 --faults 8 --scenario coast` | 8 | 18,458,337 | **failed:** 3,049 accepted reports were also refused, a node gave no answer in 90 s to five requests for history, and two ids changed without `was`. Pictures took up to 92 s. Only counted: 184 gaps |
+| 129 | as 96 | 0 | 320,428 | pictures took up to 25 s, with a standstill of 23 s. Only counted: 23 shared labels |
+| 130 | `--seed 6005 --faults 16 --leaders` | 16 | 107,613 | nothing |
+| 131 | as 127 | - | - | nothing |
+| 132 | as 107, with 5027 | 2 | 112,222 | one 404 for a final: see C41 |
+| 133 | by hand: history and limits at a division, labels exchanged as the coast file changes, and false broadcasts that fall silent for up to 45 s | - | - | nothing |
+| 134 | second checker: `loop-3-of-3`, 6006; a rolling upgrade from 46b7790, and a quarantine | 10 | 58,699 | ten seconds had no revision 0, and two scans were not accepted, at the standstills. Two ids, just before and in the upgrade |
+| 135 | as 94, with `--seed 6004` | 4 | 338,476 | **failed,** at the standstills in every example that it names: 237 accepted reports were also refused, 7,006 verdicts were not deserved, and one second had no revision 0. Only counted: 237 gaps, 72 shared labels, 7 of 11 crossings in the finals, and 149 late pictures of other sectors |
+
+### What was traced
+
+| run | what happened |
+| --- | --- |
+| 80 | Pictures were late before any fault, so history gave way, and no stretch was closed for 390 s. Each restart read the log from the load's start, and from the fifth on the next outage came first. Almost nothing was accepted in the last two minutes, and a node took 4,798 MiB. The nodes were current 131 s after the last outage, once the load had ended ([P-5](bugs/P-5-deadlines-need-cores.md)) |
+| 66, 68 | A frozen sector gave way to its neighbour, whose `was` had the id 1 or 2 s later ([S-25](bugs/S-25-stalled-mail.md)). Nearly all gaps were of tracks under 5 s old at the first kill, or that had coasted their 10 s in an outage |
+| 73 | Two moored boats 14 m apart were shown as one for 6 s, with no `was`, and then each had its id again. `fuse` does the same with no fault |
+| 94 to 96 | A camera's label paused, and came back 15 km away in another sector's waters. Revisions between 0 and the final still listed its earlier report. The three broadcasts lay in a neighbouring sector while that was dead (S-25). The check did not allow for that, and now does |
+| 108, 110, 114 | A silent site's strands are dropped after 90 s, and with them a broadcast's leap and a dark ship's MMSI. Only the id comes back. Radars caught the spoofers anew in 8 to 20 s. Beyond radar cover, one stayed 1 km off with a sigma of 8 m |
+| 99, 104, 115 | A vessel that leaves the picture is joined to any track whose `was` still lists its id, though the two have been shown side by side since. A former id of one vessel also goes before a lost vessel's own |
+| 107 | A replica becomes current only within 700 ms of the log, which a follower cannot reach over such links |
+| 117, 127 | A call was given the place of the track that had its label, however far off, and in a hurry an alert that a track had raised took in the later calls |
+| 119 | Both nodes served, but their history ended before their log began. Why that lasted is not traced |
+| 125 | Two of the three ids were of close vessels, flagged `ambiguous`, whose tracks ran together as the sites fell silent |
+| 128 | The five refusals that the report names came 129.5 s after their scan, when [a repeat may be called `late`](../docs/promises.md). The checker does not allow for that. The other refusals were not looked at. History was minutes behind ([P-5](bugs/P-5-deadlines-need-cores.md)) |
+| 135 | The refusals that the report names came 208 s after their scan. The undeserved verdicts that it names were of a scan from within a standstill, which the log stamped before its clock had followed the leap. The rest were not looked at |
+
+The other counted ids and gaps are not traced.
+
+### Earlier runs
+
+None of runs 1 to 64 that finished lost an acknowledged report. The history of `docs/promise-list.md` has each one.
+With up to 40% of the time withheld, several did not finish, and seven did not recover. Five of those were held up by the fault runs' own proxy ([P-7](bugs/P-7-handshakes-time-out.md)).
+Runs 65 to 68 repeat the four that failed at aabb038.
+
+### Each promise after run 135
+
+The ids are those of [the list](../docs/promise-list.md). A dash means that no run tried it. Bugs are called open as they were then, so see [bugs](bugs) for today's state.
+
+| id | seen | commit | bugs |
+| --- | --- | --- | --- |
+| B1 | kept | 667c994 | L-10, L-12 |
+| B2 | kept | 667c994 | L-1, L-4, L-6 |
+| B3 | kept | 667c994 | S-1 |
+| B4 | kept | 667c994 | S-17 |
+| B5 | kept | 667c994 | **open:** H-12; fixed: S-12 |
+| B6 | kept | 667c994 | - |
+| B7 | kept: 0.95 s at worst. **Missed** by 0.5 s under the hard load, in run 80 | 06d0ced | - |
+| B8 | kept in run 130. **Missed** by 2.3 s after an emptied disk of the full coast (run 128), and on full cores (run 118) | 667c994 | **open:** P-5 |
+| B9 | kept, also in the case that broke it (run 129) | 667c994 | S-2, S-3, S-20, S-24, S-43, S-44, S-45 |
+| B10 | **broken** by the machine's clock in run 135: after a standstill, reports that were sent 21.8 s late were accepted, as the log's clock had not yet followed. The row also **failed** in runs 128 and 135 on repeats that were over two minutes old. Kept in the rest | 4718389 | - |
+| B11 | kept, also in the four cases that broke it after outages: an ANEES of 0.4 at most in the next 10 s (runs 121 to 124) | 667c994 | **open:** T-8, T-27, T-43, T-44, T-50; fixed: T-1, T-2, T-3, T-4, T-5, T-6, T-7, T-9, T-10, T-11, T-13, T-15, T-16, T-17, T-18, T-19, T-20, T-24, T-25, T-31, T-35, T-40, T-41, T-45, T-47, T-48, T-49 |
+| B12 | kept, under faults too | 667c994 | - |
+| B13 | kept with loops that multiply, also in the first 10 s after outages: an ANEES of 0.1 at most in run 125 | 667c994 | **open:** T-44; fixed: T-1, T-19, T-25 |
+| B14 | kept with no fault, in run 65 | 06d0ced | - |
+| B15 | **missed** in run 128, on 12 cores, with faults and a machine that stood still for 42 s. Kept at 06d0ced in run 65, which is under two minutes long | 667c994 | **open:** P-5; fixed: P-2 |
+| U1 | kept, also when a majority stays dead for 148 s, but for ids: see C7 | 667c994 | **open:** S-32, S-34, T-50; fixed: T-45, T-46 |
+| U2 | kept | 667c994 | S-11 |
+| U3 | kept | 4718389 | - |
+| U4 | kept | 4718389 | H-7 |
+| U5 | kept for a copy of the files, also across an outage | 4718389 | L-4 |
+| U6 | kept for reports, acts and notes | 667c994 | **open:** H-33, H-36, L-26, W-24; fixed: H-1, H-2, H-4, H-24, L-1, L-2, L-23, S-37, W-9, W-12, W-37, W-42 |
+| U7 | **broken** on full cores: two nodes stayed unready in run 119, and one gave no history in time in run 128. Also in [run 80](#what-was-traced), at 06d0ced. Kept in the rest | 667c994 | **open:** P-5; fixed: L-18, P-2, P-9, P-10 |
+| U8 | kept for a few damaged files | 4718389 | H-15 |
+| C1 | kept, the status too, but for run 135: see B10 | 4718389 | E-18 |
+| C2 | kept | 667c994 | - |
+| C3 | kept | 667c994 | S-18 |
+| C4 | kept by the log's clock. See B10 | 4718389 | L-3, L-8 |
+| C5 | kept | 06d0ced | E-17, E-18 |
+| C6 | kept by the rows of safety. **Broken** in runs 119, 129 and 135, with full cores, standstills or a sector down: labels were shared in up to 38 final tracks | 4718389 | **open:** S-25, S-31; fixed: S-2, S-9, S-19, S-20, S-23, T-3, T-12, T-31, W-50 |
+| C7 | **broken** after outages of 148 s, eight and nine times among 80 vessels (runs 121 and 122), and twice among 12,000 in run 128 | 667c994 | **open:** S-25, S-32, S-34, S-36, S-40, S-41, S-47; fixed: S-10, S-14, S-26, S-27, S-29, S-33, S-50, W-38, W-46, W-55 |
+| C8 | kept, also in the case that broke it (run 129) | 667c994 | S-20, S-24, S-43, S-44 |
+| C9 | kept for a broadcast that left its echo. **Broken** in one staged case: a track that two of three radars did not see had no flag after 85 s. They had reported no vessel near that place, so their silence [did not count](../docs/fusion.md#what-cannot-be-detected) | 667c994 | T-10, T-21 |
+| C10 | kept | 667c994 | - |
+| C11 | kept in run 130. **Missed** in runs 118, 128 and 129 | 667c994 | **open:** P-5 |
+| C12 | none changed. On time in run 130, and **late** in runs 118, 128 and 129 | 667c994 | **open:** P-5, S-21; fixed: S-35, S-39, S-42 |
+| C13 | **broken** after a lost majority, on full cores, and at standstills of the machine | 4718389 | **open:** P-3; fixed: S-7 |
+| C14 | kept | 667c994 | P-6 |
+| C15 | kept | 667c994 | S-13, W-22 |
+| C16 | kept in shorter runs | 667c994 | P-1, W-20 |
+| C17 | kept | 06d0ced | P-1, W-14 |
+| C18 | kept for bad lines | 667c994 | E-16, S-15, S-16 |
+| C19 | kept for the checkers' requests | 667c994 | H-35, L-27, P-4, S-8, S-38 |
+| C20 | kept, by that test | 9da2dda | - |
+| C21 | kept, in divisions too | 667c994 | W-12 |
+| C22 | kept | 667c994 | H-4, H-6, H-17, H-24 |
+| C23 | kept on emptied disks | 06d0ced | H-7 |
+| C24 | kept, also in the cases that broke it (runs 125 and 126), but see D71 | 667c994 | **open:** S-32, S-34, S-36, S-41, S-47; fixed: S-26, S-27, S-50, W-4, W-15, W-31, W-37, W-38, W-39, W-40, W-41, W-42, W-46, W-55 |
+| C25 | kept; the case of run 106, where points just before a division were not of the final, was not repeated | 667c994 | H-21, H-37, S-46 |
+| C26 | kept for a fast craft | 06d0ced | W-8, W-11 |
+| C27 | kept for outages, and logged in a hurry (run 117) | 667c994 | H-37, S-7, S-35 |
+| C28 | kept for a stopped site | 06d0ced | W-6, W-18 |
+| C29 | kept | 667c994 | - |
+| C30 | `cov` kept on `small+hulls`. `existence` was up to 64 points off in one band, for which there is no limit | 9da2dda | **open:** T-8 |
+| C31 | kept after an outage of 120 s, and for `mmsi_conflict` | 667c994 | T-46 |
+| C32 | kept: no sound one was | 667c994 | - |
+| C33 | kept, for `convert` too | 667c994 | - |
+| C34 | **broken:** the finals lacked tracks 40, 184 and 237 times in runs 117, 128 and 135, which had outages | 4718389 | S-28, S-45, T-12, T-22, T-32, T-34, W-50 |
+| C35 | kept in a staged case | 667c994 | S-50, T-6, T-16, T-24, T-49 |
+| C36 | kept for a slow reader, by that test | 9da2dda | A-24 |
+| C37 | kept for one scan | 06d0ced | - |
+| C38 | kept with bad lines; no silence tried | 667c994 | S-35 |
+| C39 | kept | 9da2dda | - |
+| C40 | kept for gzip and 4xx | 06d0ced | - |
+| C41 | kept, but for one 404 in run 132: the final was asked for just after a standstill, before the log's clock had reached its second | 4718389 | H-35, H-37 |
+| D1 | kept | 667c994 | - |
+| D2 | kept in run 130. **Missed** on full cores (runs 118 and 119), and around the standstill in run 128 | 667c994 | - |
+| D3 | kept for two at once | 9da2dda | L-9, L-11 |
+| D4 | kept for one clock | 06d0ced | H-2, L-3, L-8 |
+| D5 | kept | 667c994 | S-11 |
+| D6 | kept | 4718389 | **open:** H-36; fixed: H-35, H-37, P-4 |
+| D7 | kept, in divisions too | 667c994 | H-4, H-11, H-17, H-30 |
+| D8 | kept on one node | 9da2dda | H-18 |
+| D9 | kept for a retention of 90 s: nothing left the range early | 9da2dda | H-1, H-2, H-19, H-20 |
+| D10 | kept for reports | 9da2dda | H-5, H-9, H-13, H-39, H-41, S-39 |
+| D11 | kept for moves, divisions and upgrades | 9da2dda | H-6, H-8, S-1 |
+| D12 | alerts and notes were kept from 46b7790 in run 134. One id changed during that upgrade, which may be a merge | 4718389 | **open:** S-21, S-36, S-40, S-41, W-24; fixed: S-10, S-30, S-45, W-5, W-10, W-13, W-47 |
+| D13 | kept; not timed | 667c994 | **open:** L-26; fixed: A-2, A-4, A-6, A-7, A-23, A-26 |
+| D14 | kept at small scale | 4a38de4 | **open:** A-25, E-9; fixed: A-9, A-10, A-11, A-12, A-13, A-22, E-8, E-10, H-16, S-6 |
+| D15 | kept | 4a38de4 | A-1, A-8, A-14, A-22 |
+| D16 | **broken** in run 80, at 06d0ced. In run 128, nine seconds had no revision 0 | 667c994 | **open:** P-3 |
+| D17 | kept: within 3.1 s | 9da2dda | - |
+| D18 | kept; no flood | 06d0ced | A-15, A-17 |
+| D19 | **broken** at 667c994, in runs 117 and 127: the alert lay 3 km from the beacon. Kept since the fix, in runs 131 and 132 | 4718389 | W-1, W-2, W-14, W-56 |
+| D20 | kept: merges and splits outlasted an outage of 120 s, and each vessel was itself after an undo | 667c994 | **open:** S-47; fixed: W-3, W-5, W-25, W-26, W-38, W-50, W-55 |
+| D21 | a sound export passed | 06d0ced | A-3, H-10, H-29, H-38 |
+| D22 | kept in one sector (run 134). With three, one showed the site for 2 s more, after every node was killed (run 100, at 9da2dda) | 4718389 | L-27, S-1, S-5 |
+| D23 | kept for stale pictures | 667c994 | E-13, E-20 |
+| D24 | kept for a dead node, an outage and noise | 667c994 | E-1, E-2, E-3, E-4, E-5, E-14 |
+| D25 | kept, by the console's tests in a browser | 4a38de4 | W-6 |
+| D26 | kept, by those tests | 9da2dda | H-22 |
+| D27 | **missed** for 149 of 489 pictures in run 135, in which the whole machine stood still three times. Kept in run 94, at 9da2dda | 4718389 | P-8 |
+| D28 | kept | 667c994 | - |
+| D29 | kept, for the sample that is read | 667c994 | - |
+| D30 | kept, by that test | 9da2dda | - |
+| D31 | kept | 06d0ced | - |
+| D32 | sound ones passed, and a damaged one failed | 667c994 | H-23 |
+| D33 | kept from 46b7790; history was not behind | 4718389 | **open:** H-33, only on disks that take nothing, or 150 s behind on bd2a8d3; H-36, only after ten minutes; fixed: H-37 |
+| D34 | kept, by that test | 9da2dda | fixed: S-10 |
+| D35 | - | - | S-12 |
+| D36 | kept for limits, through restarts and a division | 4718389 | L-27, S-37, S-38 |
+| D37 | kept | 667c994 | W-12, W-44 |
+| D38 | kept, by that test | 9da2dda | - |
+| D39 | kept for a feed, and for expiry | 667c994 | - |
+| D40 | alerts outlasted restarts, and `ais_off` was open after an outage of 120 s. The drill **missed** its target for passes at 9da2dda: 68% of 80% | 667c994 | T-46, W-43, W-45, W-47, W-48 |
+| D41 | kept, by those tests | 4a38de4 | - |
+| D42 | kept, by those tests | 4a38de4 | - |
+| D43 | kept for NMEA, as each node was killed in turn | 667c994 | - |
+| D44 | kept when the fault began in an outage (runs 123 and 124) | 667c994 | **open:** T-36, T-50; fixed: T-2, T-4, T-15, T-17, T-18, T-20, T-33, T-47 |
+| D45 | kept | 06d0ced | S-3 |
+| D46 | kept | 667c994 | H-40 |
+| D47 | **broken** at 4a38de4 (H-41). Kept since the fix, on the finder's script | 32e331c | H-41 |
+| D48 | kept for reports | 06d0ced | L-7, L-10, L-18, L-24, L-27 |
+| D49 | one seed of five scenarios: `small+hulls` **missed** five limits, none of them on honesty | 9da2dda | **open:** those of B11; fixed: T-11, T-21 |
+| D50 | kept through outages of 120 and 148 s (runs 121, 122 and 126) | 667c994 | **open:** T-50; fixed: T-6, T-16, T-45, T-48 |
+| D51 | kept for loops and for a broadcast, through outages. The rest was kept at 9da2dda | 667c994 | - |
+| D52 | kept from 46b7790 | 9da2dda | **open:** S-4; fixed: H-15, H-41, S-10, S-39, W-9 |
+| D53 | kept; `admit` not tried | 667c994 | H-35, L-17, L-18, L-23, S-23, S-37, S-39, S-46 |
+| D54 | **broken** in run 135, with sectors down and standstills: of 11 crossings, 4 changed their ids, and 7 were not shown once throughout. Kept in runs 118 and 129 | 4718389 | **open:** S-25, S-31; fixed: S-9, S-23, W-46 |
+| D55 | kept | 06d0ced | S-37, S-38 |
+| D56 | kept for a flood of distress calls | 4a38de4 | - |
+| D57 | kept for a foreign disk and a copied one | 06d0ced | **open:** H-28 |
+| D58 | kept; none was interrupted | 06d0ced | - |
+| D59 | - | - | P-2 |
+| D60 | kept for a damaged stretch, and for another history | 667c994 | H-39 |
+| D61 | **broken** at 4a38de4 (E-23). Kept since the fix, on the finder's script | add815d | E-15, E-20, E-23 |
+| D62 | kept for `/readyz` and the metric | 06d0ced | - |
+| D63 | **broken** after outages: see C7 | 667c994 | **open:** S-32, S-34; fixed: S-26, S-28 |
+| D64 | kept | 4a38de4 | - |
+| D65 | **missed** in the drill: 1.9 needless alerts, against 1 | 9da2dda | **open:** W-35; fixed: W-34 |
+| D66 | kept for scans | 9da2dda | A-23 |
+| D67 | no report was lost | 06d0ced | - |
+| D68 | - | - | **open:** A-25, E-9 |
+| D69 | kept through a kill in an outage, with a damaged scan; the spool was not filled | 667c994 | - |
+| D70 | kept for a revoked token, and for one stalled reader of a small coast | 667c994 | - |
+| D71 | kept for past notes, and after an undo. **Broken** in runs 121 and 125: two and three lost ids were answered as others, which may include merges | 667c994 | W-37, W-41, W-42, W-48 |
+| D72 | kept for the Python example, with a node dead | 667c994 | - |
+| D73 | kept with a sector frozen | 667c994 | A-23 |
+| D74 | kept: every node became ready (run 132) | 4718389 | fixed: W-49, P-8, P-10 |
+| D75 | kept, also over slow links in one sector. The case of run 100, with several, was **broken** at 9da2dda and was not repeated | 4718389 | fixed: W-49, W-2, W-30, W-36 |
+| D76 | - | - | L-23, L-25 |
+| D77 | kept on a new disk, for a visit of 45 s | 667c994 | H-21 |
