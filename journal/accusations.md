@@ -1,6 +1,8 @@
 # When a site is called suspect
 
 **Outcome.** No verdict is evidence for itself or for its kin. The price is that a loop which overcounts only a little is seldom called suspect.
+On fresh seeds, 8 of 951 honest sites of 100 small coasts were ever suspect, 2 of 240 in 62 s of `coast+hulls`, 2 of 28 on `strait+hulls`, and none of 14 on `strait-relays`. All of them were among hulls.
+Sixteen seeds of `wrong-relay-mild` have at least 99.5% inside, but their loops are suspect 3% of the time, where it was about half.
 
 ## The problem
 
@@ -36,6 +38,7 @@ The simulator did not show it, so we wrote a second generator: 250 vessels, eigh
 
 Our guess had been inflation, and no source was inflated there. The checks of a site's own past took honest relays for lagging loops, and so moved the weight to vaguer radars.
 Sparing the sites that other sensors bear out mended most of it, but needs witnesses. Telling the two by their corrections needs none, and was kept.
+On five fresh recordings the mean error is now 0.873, where bd2a8d3 has 0.872 and c3c00e42 1.054.
 
 ## Rules that earned nothing
 

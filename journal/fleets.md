@@ -1,6 +1,8 @@
 # Fleets: a crowd is no evidence against a site
 
 **Outcome.** The audit no longer moves or melts a fleet. Boats that the radars' own trackers confuse are still often missed or doubled, so the aim of 2% of the dark boats is not met.
+On six fresh seeds of `fleet`, missed and doubled boats together are 0.2, 0.9, 1.1, 1.3, 2.7 and 12.2% of all vessels. Seven boats in ten are dark, so the share of those is higher.
+On the worst of those seeds, `fleet-large` has 7.4% missed and 6.8% doubled. No site is accused on any.
 
 ## The problem
 

@@ -87,7 +87,8 @@ The bound of 24,000 labels also dropped honest vessels: a slow feed of 30,000 ha
 | a lease for each label | the verdicts depend on the order of arrival, and each snapshot must copy the table |
 | **a receiver's different MMSIs in each fixed six minutes** (kept) | the list only grows, so snapshots share it, and a replay gets the same verdicts. Those refused may differ from one period to the next |
 
-These were settled by argument. The tracker keeps a last bound of 300,000, and a site that reaches it is `suspect`. From 24,000 tracks, a label that had one report and has ended is forgotten at once, which is aimed at the attacks above. Those were not measured again.
+These were settled by argument. The tracker keeps a last bound of 300,000, and a site that reaches it is `suspect`. From 24,000 tracks, a label that had one report and has ended is forgotten at once.
+In one run each on a busy machine, `churn` then costs 3.9 core-seconds a second, where c3c00e42 takes 2.4. But `memory` costs 15 in place of 1.8, since 248,000 of its false tracks are now shown.
 
 Of 210,000 vessels, 200,000 were accepted and shown, and 10,000 refused. Offline, ten seconds took 78 core-seconds and 3.8 GiB. One live node, on five busy cores, showed them all, but fell 44 s behind in 72 s and grew to 6.7 GiB.
 So a hostile receiver can now do the same. An administrator should lower `vessels` for receivers that hear only their own waters.

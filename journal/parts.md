@@ -1,6 +1,7 @@
 # Listing a doubtful piece
 
-**Outcome.** Among hulls, a group in doubt is listed with `part_of`. That more than halves the vessels that are neither shown nor listed. The aim of under 1% is not met on `strait+hulls`.
+**Outcome.** Among hulls, a group in doubt is listed with `part_of`. That more than halves the vessels that are neither shown nor listed. The aim of under 1% is not met on `strait+hulls`:
+two fresh seeds have 1.04% and 1.21%, with 1.3% and 1.4% shown only as a part. `coast+hulls` has 0.86% and 0.53%.
 
 ## Where the missed vessels were
 
