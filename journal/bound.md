@@ -33,3 +33,28 @@ A track with one feed gets a plain 20%: a lone, exact Kalman filter reads an ANE
 - **Taking any dark track with a vague velocity for lost,** however many feeds have it. That covers seed 80235, but with it dark vessels in `foreign-few` had 3.5 times the oracle's area. Only fast craft still cost `foreign-motion` a tenth. It now also takes some doubt of the track's existence.
 - **Moving a displaced receiver's fixes.** Of 30 coasts with a receiver 100 m out, 17 missed, because the audit never tried a shift for a receiver. Moving its fixes left 4, but a slow spoof of a whole area was then corrected and never flagged. Only widening them leaves 7.
 - **Counting witnesses from the sites' likeness alone** gave five where there were two feeds, since the ends of a chain of relays seem unrelated.
+- **A default of 100 m for a receiver.** On 200 faulty coasts from seed 900001, three had over 1.5% outside the bound. Each had a displaced receiver, and those are drawn up to 130 m out. The default is now 150 m, and the faulty figures below are of other seeds.
+  One of the three (900440, 1.6%) is a track with two witnesses, which no tolerance mends.
+
+## Results
+`coastpic score sweep --most 1500 --named ""`, on seeds that nothing was tuned on. Figures are pooled over track-seconds, so busy coasts with one radar count most.
+
+| | measured | aim |
+| --- | --- | --- |
+| *500 honest coasts from 900001:* those that miss alone | 0.6%; the oracle 13% | 2% |
+| the worst kind: inside; reaching the hull without the extent | 99.92%; 99.72% | 99% |
+| points: ANEES without the extent | 0.36 to 0.54 | 0.25 to 1 |
+| area without the extent; the worst kind | 1.71; **2.51** | 2.5 |
+| area of the whole `cov`, with many vessels and no loop: points; hulls | **6.4; 10.2** | c3c00e42's 5.6; 10.0 |
+| gross errors in a million | 0.2 | |
+| *200 faulty coasts from 910001:* those with over 1.5% outside the bound | 0 | 1 |
+| `unchecked` | **31%**, and 44% from 900001 | 30% |
+| median bound: two witnesses; unchecked | **125 m**; 379 m, and **593 m** from 900001 | 100 m; 450 m |
+
+The other honest kinds' whole `cov` is no wider than before. These two probably pay for the new extent of broadcasts with no size and of sharp lone echoes; that was not separated. Faulty coasts have 19.7 for 17.0.
+A coast with one sensor is `unchecked` by definition. With each coast counted alike, an earlier run of 147 had 22% unchecked, and bounds of 94 and 406 m.
+
+**The gross errors.** Seed 80235 is two radars' lost tracks of different craft, joined and handed round three loops; its revision 0 has none, and 0.02% outside the bound. The honest sweep's one (900823) is inside its bound, and was not traced further.
+The faulty sweep's that were listed lie in the first four seconds of a coast with two faults, and are `unchecked`. False broadcasts still give them, just as at c3c00e42: 109 on seed 603 of `patchy-spoofers`, and 37 on seed 602 of `hull-spoofers`.
+
+**Cost.** In a profile of `BenchmarkCoast`, the sightings and the verdict are a tenth of drawing.

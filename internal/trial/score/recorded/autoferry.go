@@ -89,6 +89,7 @@ func scoreBoats(o *Outcome, r revision, truths []boatsSecond, arrivals []*api.Ar
 	add("dbl", "doubled", score.Share, ours.share(ours.doubled), 0.04)
 	add("idsTimes", "changes of id / the radar's", score.Ratio, float64(ours.renamed)/float64(max(1, radar.renamed)), 2)
 	add("miss", "missed", score.Share, ours.share(ours.missed), score.NoLimit)
+	add("part", "listed as a part", score.Share, ours.share(ours.parts), score.NoLimit)
 	add("ids", "changes of id", score.Count, float64(ours.renamed), score.NoLimit)
 	add("rmse", "RMSE, m", score.Ratio, ours.rmseM(), score.NoLimit)
 	add("aneesR", "the radar alone: ANEES", score.Ratio, radar.anees(), score.NoLimit)
@@ -148,7 +149,7 @@ type boat struct{ scenario, index int }
 
 // boatTally counts boat-seconds, and sums over every matched track.
 type boatTally struct {
-	due, missed, doubled, renamed          int
+	due, missed, doubled, parts, renamed   int
 	tracks, nees, bareNEES, squaredErrorM2 float64
 	sigmas                                 score.Lengths // without the extent
 	names                                  map[boat]*name
@@ -182,8 +183,9 @@ func (t *boatTally) count(b boat, truth api.State, timeMs int64, due bool, track
 		t.missed++
 		defects = append(defects, score.Missed)
 	}
-	if len(tracks) > 1 {
-		t.doubled += len(tracks) - 1
+	wholes := len(slices.DeleteFunc(slices.Clone(tracks), func(track *api.Track) bool { return track.PartOf != "" }))
+	if t.parts += len(tracks) - wholes; wholes > 1 {
+		t.doubled += wholes - 1
 		defects = append(defects, score.Doubled)
 	}
 	if _, changed := t.names[b].follow(timeMs, tracks); changed {

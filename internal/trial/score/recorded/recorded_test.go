@@ -58,6 +58,9 @@ func TestEachPlantedDefectMissesItsLimit(t *testing.T) {
 		"shown twice": {func(_ int, tracks []api.Track) []api.Track {
 			return append(tracks, api.Track{ID: "twin", MMSI: 1, State: tracks[0].State, Sources: tracks[0].Sources})
 		}, "dbl", "dbl"},
+		"listed again as a part": {func(_ int, tracks []api.Track) []api.Track {
+			return append(tracks, api.Track{ID: "bow", PartOf: "1", MMSI: 1, State: tracks[0].State, Sources: tracks[0].Sources})
+		}, "", "dbl"},
 		"merged": {func(_ int, tracks []api.Track) []api.Track {
 			tracks[0].Sources = append(tracks[0].Sources, tracks[1].Sources...)
 			return tracks[:1]
