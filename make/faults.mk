@@ -7,7 +7,7 @@ simulate-faults: ## Strike SIMULATED_RUNS simulated clusters with 20 faults each
 	@mkdir -p out/simulated
 	go test -count 1 -timeout 0 -run Drawn ./internal/trial/bubble -args -seed $(SIMULATED_SEED) -runs $(SIMULATED_RUNS) -traces $(CURDIR)/out/simulated
 
-simulate-old-bugs: ## Put five old bugs back, and see that sweep catch each
+simulate-old-bugs: ## Put five old bugs back, and see the simulation catch each
 	go test -count 1 -timeout 0 -v -run OldBugs ./internal/trial/bubble -args -old-bugs
 
 faults: build ## Strike six small clusters with 240 faults, and check the promises (FAULTS_FLAGS="--seed 7")

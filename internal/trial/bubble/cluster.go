@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"coastpic/client"
 	"coastpic/internal/cluster/launch"
@@ -27,7 +26,6 @@ type Plan struct {
 	Coast     coast.Coast
 	Nodes     int                // three if zero
 	Edition   string             // of the first program
-	Delay     time.Duration      // of every link, one way
 	Seed      uint64             // of what power cuts drop
 	Configure func(*node.Config) // optional: called before each start of a node
 	TraceFile string             // where a failed test leaves its trace; without one it shows the trace's end
@@ -65,7 +63,6 @@ func Install(t *testing.T, plan Plan) *Cluster {
 	c.trace, err = openTrace(t, plan.TraceFile)
 	c.must(err)
 	c.Network, c.Logger = virtual.NewNetwork(), c.trace.logger(func() bool { return false })
-	c.Network.Delay = plan.Delay
 	http.DefaultTransport = &http.Transport{DialContext: c.Network.Dial}
 	// The disks are mounted under a plain file, so a call that goes round package disk fails.
 	mounts := filepath.Join(c.Dir, "use-package-disk")

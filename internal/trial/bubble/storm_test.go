@@ -21,7 +21,6 @@ var (
 	runs       = flag.Uint64("runs", 4, "how many clusters are struck")
 	faultsEach = flag.Int("faults", 20, "how many strike each cluster, at least")
 	variants   = flag.String("variants", "", "laid over each run's scenario, such as +real")
-	delay      = flag.Duration("delay", 0, "added to every link, one way")
 	traceDir   = flag.String("traces", "", "the `folder` in which each run that fails leaves its trace")
 )
 
@@ -61,7 +60,7 @@ func strike(t *testing.T, seed uint64) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	plan := bubble.Plan{Coast: simulator.Coast(), Nodes: shape.nodes, Edition: "-first", Delay: *delay, Seed: seed}
+	plan := bubble.Plan{Coast: simulator.Coast(), Nodes: shape.nodes, Edition: "-first", Seed: seed}
 	plan.Configure = func(c *node.Config) { c.Replicas = shape.replicas }
 	if *traceDir != "" {
 		plan.TraceFile = filepath.Join(*traceDir, fmt.Sprint("seed-", seed, ".log"))

@@ -32,9 +32,6 @@ func (l Link) Takes() time.Duration {
 
 // Network joins machines. Its methods, and theirs, are for any goroutine.
 type Network struct {
-	// Delay is added to every link. Set it before any machine starts.
-	Delay time.Duration
-
 	mutex     sync.Mutex // guards all but the disks
 	links     map[path]Link
 	routes    map[path]*route
@@ -89,5 +86,5 @@ func (n *Network) delay(from, to *Machine) time.Duration {
 	if from == to {
 		return 0
 	}
-	return leastDelay + n.Delay + n.links[path{from, to}].Takes()
+	return leastDelay + n.links[path{from, to}].Takes()
 }

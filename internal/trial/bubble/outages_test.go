@@ -1,0 +1,88 @@
+package bubble_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"coastpic/api"
+	"coastpic/internal/trial/bubble"
+	"coastpic/internal/trial/virtual"
+)
+
+func TestARestoredVolumeCannotOutvoteTheOnlyCopyOfAReport(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay})
+		lagging, restored, remembering := c.Machines[0], c.Machines[1], c.Machines[2]
+		setLinks := func(link virtual.Link) {
+			for _, other := range c.Machines[1:] {
+				c.Network.SetLink(lagging, other, link)
+				c.Network.SetLink(other, lagging, link)
+			}
+		}
+		setLinks(virtual.Link{Cut: true})
+		time.Sleep(5 * time.Second)
+		image, timeMs := restored.DiskImage(), time.Now().UnixMilli()
+		post(t, c, timeMs)
+		remembering.Kill()
+		restored.ReplaceDisk(image)
+		restored.Start()
+		setLinks(virtual.Link{})
+		defer time.AfterFunc(10*time.Second, remembering.Start).Stop()
+		if again := post(t, c, timeMs); again.Counts.Duplicate != 1 {
+			t.Errorf("the report was forgotten: its repeat got %+v", again)
+		}
+	})
+}
+
+func blackOut(c *bubble.Cluster, length time.Duration) {
+	for _, m := range c.Machines {
+		m.Kill()
+	}
+	time.Sleep(length)
+	for _, m := range c.Machines {
+		m.Start()
+	}
+	c.AwaitReady()
+}
+
+func TestASecondOfALongOutageOfAnEmptySectorHasAFinal(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay})
+		path := fmt.Sprint("/v1/regions/r01/pictures/", (time.Now().Unix()+300)*1000)
+		blackOut(c, 10*time.Minute)
+		time.Sleep(5 * time.Second)
+		if status, answer := c.Request(0, http.MethodGet, path, c.ConsoleToken, nil); status != http.StatusOK {
+			t.Errorf("the second has no final: %d %s", status, answer)
+		}
+	})
+}
+
+func TestAMooredVesselIsKnownAgainAfterAnOutageOfThreeMinutes(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay})
+		watch := func() (shown api.Track) {
+			for range 20 {
+				post(t, c, time.Now().UnixMilli())
+				time.Sleep(time.Second)
+			}
+			var picture api.Picture
+			_, answer := c.Request(0, http.MethodGet, "/v1/regions/r01/pictures/latest", c.ConsoleToken, nil)
+			if json.Unmarshal(answer, &picture) != nil || len(picture.Tracks) != 1 {
+				t.Fatalf("the picture is %s", answer)
+			}
+			return picture.Tracks[0]
+		}
+		before := watch()
+		blackOut(c, 3*time.Minute)
+		if after := watch(); after.ID != before.ID && !slices.Contains(after.Was, before.ID) {
+			t.Errorf("the id was lost: %s is now %s", before.ID, after.ID)
+		}
+	})
+}
