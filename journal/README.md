@@ -27,6 +27,13 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [random-coasts](random-coasts.md) | Is the picture honest on coasts that nothing was tuned on? |
 | [acceptance-table](acceptance-table.md) | Do the scenarios that showed the tracker's bugs meet their limits now? |
 | [false-broadcasts](false-broadcasts.md) | How is a spoofed position told from an honest vessel that radars miss? |
+| [bound](bound.md) | What do the ellipse, the extent and the bound each say, and which margins could go? |
+| [honest-relays](honest-relays.md) | How is an honest relay told from a loop that multiplies? |
+| [fleets](fleets.md) | Why did the audit move and melt a fleet? |
+| [accusations](accusations.md) | When is a site called suspect? |
+| [parts](parts.md) | Which vessels were hidden among hulls, and when is a piece listed? |
+| [merges](merges.md) | How does undo give two merged vessels their ids back? |
+| [reacquired](reacquired.md) | What can be said of an id that crossed a gap? |
 | [versions](versions.md) | How can a final have the same bytes under any order of arrival, on any processor? |
 | [offline](offline.md) | Which of a recording's seconds are written, so that delays change no final? |
 
@@ -47,6 +54,10 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [hostile-bodies](hostile-bodies.md) | How did 7 kB take a node to gigabytes, and what may one site cost a gateway? |
 | [limits](limits.md) | What may one site send, how is it shut out, and what is the worst that it can still do? |
 | [handover](handover.md) | How does a sector get past a step that panics, and what does it keep when its rules change? |
+| [one-snapshot](one-snapshot.md) | What replaced the handover, and who finishes the old rules' records? |
+| [waiting-for-mail](waiting-for-mail.md) | How long does a final wait for its neighbours? |
+| [saying-what-is-missing](saying-what-is-missing.md) | Where did trails, `admit` and `divide` claim too much? |
+| [strict-input](strict-input.md) | How is unknown input refused, while stored files and old decoders still work? |
 | [client-patience](client-patience.md) | How long should a client wait for a silent node? |
 | [pictures-to-consoles](pictures-to-consoles.md) | How does a picture reach 400 consoles, and never go back? |
 | [codecs](codecs.md) | How are 120,000 reports a second read cheaply, even as JSON? |
@@ -79,6 +90,10 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [sensor-models](sensor-models.md) | What is the uncertainty of a format that states none? |
 | [optional-fields](optional-fields.md) | A heading is 511, or a length is negative. Does the report still count? |
 | [agent-outages](agent-outages.md) | How does a site lose nothing in an outage, and yet be live again at once? |
+| [few-alerts](few-alerts.md) | Which alerts are worth reading? |
+| [standing-a-watch](standing-a-watch.md) | Where did the console mislead an operator? |
+| [long-links](long-links.md) | When does a client give up on a node over a slow link? |
+| [old-positions](old-positions.md) | How did old positions pass for new, and calls for help go unheard? |
 | [feeds](feeds.md) | How is the picture rounded into other formats without looking surer than it is? |
 
 ## Evidence
@@ -91,6 +106,9 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [scoring](scoring.md) | Which choices in a yardstick could flatter us? |
 | [what-averages-hid](what-averages-hid.md) | The picture met our limits and was wrong on other data. What must a scorer count? |
 | [fault-checking](fault-checking.md) | Do the promises hold while nodes fail under load, and would the checker notice if not? |
+| [two-sided-trial](two-sided-trial.md) | How is a picture failed for being vague, as well as for being too sure? |
+| [cluster-simulation](cluster-simulation.md) | How does the whole cluster run in one process, and what did that find? |
+| [promise-runs](promise-runs.md) | What did each run that checked the promises show? |
 | [busy-machines](busy-machines.md) | Which tests passed only on a large, quiet machine, and was it the test or the system? |
 | [newcomer](newcomer.md) | Can a stranger run it from the guides alone, and does it keep its contract when tested from outside? |
 | [bugs/](bugs) | One file for each bug found since bd2a8d3: how it showed, its cause, its fix and its test |

@@ -134,3 +134,13 @@ The rules are now number 93, so a cluster of bd2a8d3 goes through [an upgrade](.
 | the bus, for history | a peer can be asked for its pages (H-33) |
 | the ledger of reports | fingerprints of 64 bits, which take about 60 MB more |
 | the interface | the flag `unconfirmed`; `dropped` and `witness` in alerts; 409 for an `Idempotency-Key` that is used again; a signature in evidence |
+
+## The bound, the calls and the snapshot
+`coastpic bench --scenario coast --seed 4711 --seconds 50 --warm-up 15 --consoles 10,100,290 --cores-per-node 4`, on an idle AMD EPYC of 32 cores, three times each, in turn.
+No picture was missed, and no timely report refused. The pictures were not scored, and the changes were not timed one by one.
+
+| | c3c00e42 | 6bea0185 |
+| --- | --- | --- |
+| picture, 99th percentile | 354 ms (351 to 456) | 407 ms (362 to 413) |
+| cores of the busiest node | 1.77 (1.77 to 2.03) | **2.05** (1.93 to 2.15) |
+| peak memory of the largest node | 2,053 MiB (2,000 to 2,465) | 2,143 MiB (2,093 to 2,154) |

@@ -66,7 +66,7 @@ func (x *write) hadNoRival(saved api.Act) bool {
 		return true
 	}
 	q := about(acts, "")
-	q.FromMs = saved.Order // which is just past the second that it looked at
+	q.FromMs = saved.Order       // which is just past the second that it looked at
 	since, _ := x.ask(x.r, 0, q) // every sector has such acts. It is saved, even if this fails
 	for _, other := range since.Acts {
 		if other.ID != saved.ID && haveOneSubject(other, saved) && !x.expects(other.ID) {
