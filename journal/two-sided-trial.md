@@ -63,3 +63,5 @@ Gross errors on `random-honest`, summed over the three kinds of revision:
 **A wrong guess** was that the first step would mend both. On 60473 the far vessel has 0.51. A radar's track had left it, coasted for 500 m, and then taken two echoes of the near one, which cut its sigma from 59 m to 20 m.
 The simulator counts detections, and not their information, so for two more seconds it still named the first vessel. Raising the half to 0.6 would have been a rule for one seed.
 The second step, on that coast's first 80 s, moves the share missed from 3.23% to 3.21%, and the ANEES by 0.001 at most. The sweep limits mixed tracks to 0.5%, so that distance cannot come to decide much.
+
+**The second step was taken out again.** With the later tracker, 60473 has no gross error without it. And it hid [T-61](bugs/T-61-two-cameras-cross-vessels.md): seed 10235 read an ANEES of 0.97 with it, and 1.10 without.

@@ -60,7 +60,7 @@ func TestALeapOutlastsTheSilenceOfOneSender(t *testing.T) {
 			s.steadily(30, receiver, v.movedNorth(1000), honest)
 			s.steadily(silentS, receiver, honest)
 			s.steadily(30, receiver, v.movedNorth(1000), honest)
-			if !s.covers(s.trackOf(v.movedNorth(1000)), v) || sigmaM(s.trackOf(honest)) > 50 {
+			if !s.covers(s.trackOf(v.movedNorth(1000)), v) || bareSigmaM(s.trackOf(honest)) > 50 {
 				t.Errorf("after %d s, beside MMSI %d, the tracks are %+v", silentS, mmsi, s.tracks)
 			}
 		}

@@ -107,7 +107,7 @@ func TestOneRadarAgainstOneBroadcastCoversBoth(t *testing.T) {
 		})
 	}
 	s.wantTracks(1)
-	if track := s.tracks[0]; track.Flags&api.Disputed == 0 || sigmaM(track) < 100 {
+	if track := s.tracks[0]; track.Flags&api.Disputed == 0 || bareSigmaM(track) < 100 {
 		t.Errorf("with 300 m between them the track is %+v", track)
 	}
 }
@@ -213,7 +213,7 @@ func TestPassingClutterDoesNotClearABroadcast(t *testing.T) {
 				s.report(radarA, ship{label: "clutter"})
 			}
 		})
-		if track := s.trackOf(heard); second > 5 && sigmaM(track) < 100 {
+		if track := s.trackOf(heard); second > 5 && bareSigmaM(track) < 100 {
 			t.Fatalf("after %d s the track is %+v", second, track)
 		}
 	}

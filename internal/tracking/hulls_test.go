@@ -61,8 +61,10 @@ func (s *sea) wantCovered(v ship) api.Track {
 	return track
 }
 
-// sigmaM is that of the ellipse that consoles draw, which leaves out the extent.
-func sigmaM(track api.Track) float64 {
+func sigmaM(track api.Track) float64 { return math.Sqrt(max(track.Cov[0], track.Cov[4])) }
+
+// bareSigmaM is that of the ellipse that consoles draw, which leaves out the extent.
+func bareSigmaM(track api.Track) float64 {
 	cov := track.WithoutExtent().Cov
 	return math.Sqrt(max(cov[0], cov[4]))
 }
@@ -96,7 +98,7 @@ func TestAShipThatDescribesItselfWronglyIsStillCovered(t *testing.T) {
 	}
 	s := newSea(t) // where no radar can tell, the chance of it is allowed for
 	s.steadily(5, receiver, tanker.broadcast(bridgeAft))
-	if got := sigmaM(s.tracks[0]); got < 20 {
+	if got := bareSigmaM(s.tracks[0]); got < 20 {
 		t.Errorf("unchecked, its sigma is %.0f m", got)
 	}
 }
@@ -113,7 +115,7 @@ func TestAShipThatHasNotSaidItsSizeIsCoveredAndABoatIsSharp(t *testing.T) {
 	large.status = api.Some[uint8](0)
 	s.steadily(5, receiver, large, boat)
 	s.wantCovered(tanker)
-	if got := sigmaM(s.trackOf(boat)); got > 4.5 {
+	if got := bareSigmaM(s.trackOf(boat)); got > 4.5 {
 		t.Errorf("the boat's sigma is %.1f m", got)
 	}
 }
@@ -193,7 +195,7 @@ func TestAnOldFixOfAFastCraftCoversATurnAndAShipsStaysSharp(t *testing.T) {
 	craft, steamer := ship{ve: 20, sigma: 4, mmsi: mmsi1, seenS: 1}, ship{label: "2", n: 5000, ve: 6, sigma: 4, mmsi: mmsi1 + 1, seenS: 1}
 	s.steadily(15, receiver, craft, steamer)
 	s.wantCovered(craft.moved(-200, 250))
-	if got := sigmaM(s.trackOf(steamer)); got > 5 {
+	if got := bareSigmaM(s.trackOf(steamer)); got > 5 {
 		t.Errorf("the ship's sigma is %.0f m", got)
 	}
 }

@@ -28,7 +28,7 @@ func TestALeapOfAnySizeIsDoubtedUntilItIsUndone(t *testing.T) {
 		s.steadily(200, receiver, v.movedNorth(byM))
 		s.wantDoubted(v)
 		s.steadily(40, receiver, v)
-		if track := s.trackOf(v); track.Flags&api.Disputed != 0 || sigmaM(track) > 20 {
+		if track := s.trackOf(v); track.Flags&api.Disputed != 0 || bareSigmaM(track) > 20 {
 			t.Errorf("after a leap of %v m and back, the track is %+v", byM, track)
 		}
 	}
@@ -64,7 +64,7 @@ func TestOneStrayFixLeavesNoDoubtBehind(t *testing.T) {
 			s.steadily(30, receiver, v)
 			s.steadily(1, receiver, v.movedNorth(byM))
 			s.steadily(20, receiver, v)
-			if track := s.trackOf(v); track.Flags&api.Disputed != 0 || sigmaM(track) > 2*sigma {
+			if track := s.trackOf(v); track.Flags&api.Disputed != 0 || bareSigmaM(track) > 2*sigma {
 				t.Errorf("20 s after one fix strayed by %v m, the track is %+v", byM, track)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 	"coastpic/internal/tracking"
 	"coastpic/internal/tracking/geo"
 )
@@ -71,12 +72,21 @@ func TestALoopIsNotBelievedInTheFirstSecondsAfterABreak(t *testing.T) {
 	}
 }
 
+func TestThreeRadarsOfOneMetreGiveASmallExtent(t *testing.T) {
+	known.Bug(t, "T-62")
+	y := newVoyage(newSea(t), loop{sigmaM: 1, radars: 3, ships: 20}, 1)
+	y.watch(30)
+	if h := y.watch(100); h.sigmaM > 12 {
+		t.Errorf("%+v", h)
+	}
+}
+
 func TestHonestSharpRadarsAreNotTakenForALoop(t *testing.T) {
 	for _, l := range []loop{{sigmaM: 1}, {sigmaM: 2, filtered: true}, {sigmaM: 3}, {sigmaM: 5, filtered: true}} {
 		l.radars, l.ships = 3, 20
 		y := newVoyage(newSea(t), l, 1)
 		y.watch(30)
-		if h := y.watch(100); !h.keepsPromiseFive() || h.sigmaM > 8 {
+		if h := y.watch(100); !h.keepsPromiseFive() || h.bareSigmaM > 8 || l.sigmaM > 1 && h.sigmaM > 12 {
 			t.Errorf("%+v: %+v", l, h)
 		}
 	}
@@ -117,7 +127,7 @@ func TestHonestRelaysAreShownAsSharplyAsTheyClaim(t *testing.T) {
 		l.radars, l.ships, l.noise, l.filtered, l.intersects, l.fromS = l.members, 12, 0.15, true, true, -50
 		y := newVoyage(newSea(t), l, 3)
 		y.watch(10)
-		if h, claimedM := y.watch(90), math.Sqrt(y.said[100][0][0].pp); !h.keepsPromiseFive() || h.sigmaM > 1.3*claimedM {
+		if h, claimedM := y.watch(90), math.Sqrt(y.said[100][0][0].pp); !h.keepsPromiseFive() || h.bareSigmaM > 1.3*claimedM {
 			t.Errorf("%+v claim %.1f m: %+v", l, claimedM, h)
 		}
 	}
@@ -142,7 +152,7 @@ func TestACautiousFilterAndItsCopyAreNotTakenForALoop(t *testing.T) {
 		tracks[k].pp, tracks[k].vv = 25, 1
 	}
 	y.watch(10)
-	if h := y.watch(120); !h.keepsPromiseFive() || h.sigmaM > 1.3*math.Sqrt(tracks[0].pp) {
+	if h := y.watch(120); !h.keepsPromiseFive() || h.bareSigmaM > 1.3*math.Sqrt(tracks[0].pp) {
 		t.Errorf("it claims %.1f m: %+v", math.Sqrt(tracks[0].pp), h)
 	}
 }
@@ -416,7 +426,7 @@ func (b belief) report(label int, mmsi uint32) api.Report {
 
 // honesty is how revision 0 stood to the truth over some seconds.
 type honesty struct {
-	anees, inside, sigmaM, errorM, tracksPerShip float64
+	anees, inside, sigmaM, bareSigmaM, errorM, tracksPerShip float64
 	// These count the ships that were outside their bounds, and those outside the ellipse of a track that was not `unchecked`.
 	unbounded, unwarned int
 }
@@ -439,10 +449,11 @@ func (y *voyage) watch(seconds int) (h honesty) {
 			if y.offM(track, where) > track.BoundM {
 				h.unbounded++
 			}
-			h.anees, h.sigmaM, h.errorM = h.anees+squared/2, h.sigmaM+sigmaM(track), h.errorM+y.offM(track, where)
+			h.anees, h.sigmaM, h.errorM = h.anees+squared/2, h.sigmaM+math.Sqrt((track.Cov[0]+track.Cov[4])/2), h.errorM+y.offM(track, where)
+			h.bareSigmaM += bareSigmaM(track)
 		}
 	}
-	return honesty{h.anees / count, h.inside / count, h.sigmaM / count, h.errorM / count, count / float64(seconds*y.ships), h.unbounded, h.unwarned}
+	return honesty{h.anees / count, h.inside / count, h.sigmaM / count, h.bareSigmaM / count, h.errorM / count, count / float64(seconds*y.ships), h.unbounded, h.unwarned}
 }
 
 // Three honest radars follow ships that hold their courses, each with a Kalman filter of its own that allows for next to no manoeuvre.

@@ -45,6 +45,10 @@ func TestPlainTracksStayInThePictureAndAreNotWidened(t *testing.T) {
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {
 			s, random := newSea(t), rand.New(rand.NewPCG(1, 0))
+			widthM := sigmaM
+			if name == "sharp claims" || name == "a filter that never settles" { // a sharp lone echo may be one end of a ship
+				widthM = bareSigmaM
+			}
 			for range 300 {
 				ships := shipsAbreast(5, 0)
 				for k := range ships {
@@ -52,8 +56,8 @@ func TestPlainTracksStayInThePictureAndAreNotWidened(t *testing.T) {
 					c.change(&ships[k], float64(s.nowS), random)
 				}
 				s.steadily(1, radarA, ships...)
-				if s.wantTracks(len(ships)); s.nowS > 100 && sigmaM(s.tracks[0]) > c.widestM {
-					t.Fatalf("in second %d a sigma is %.0f m", s.nowS-1, sigmaM(s.tracks[0]))
+				if s.wantTracks(len(ships)); s.nowS > 100 && widthM(s.tracks[0]) > c.widestM {
+					t.Fatalf("in second %d a sigma is %.0f m", s.nowS-1, widthM(s.tracks[0]))
 				}
 			}
 		})
@@ -79,8 +83,8 @@ func TestRoundedPositionsDoNotHideThatATrackIsOnlyReckonedOn(t *testing.T) {
 	})
 	s.wantTracks(5)
 	for _, track := range s.tracks {
-		if sigmaM(track) < 300 {
-			t.Errorf("after a minute in which its ship may have turned, a track has a sigma of %.0f m", sigmaM(track))
+		if bareSigmaM(track) < 300 {
+			t.Errorf("after a minute in which its ship may have turned, a track has a sigma of %.0f m", bareSigmaM(track))
 		}
 	}
 }

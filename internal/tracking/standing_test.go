@@ -114,7 +114,7 @@ func TestStuckTracksAreNoWitnessesAgainstAnotherSite(t *testing.T) {
 	})
 	sharp := 0 // a few broadcasts are in doubt, since they seem to have left their echoes
 	for _, track := range y.tracks {
-		if track.MMSI != 0 && sigmaM(track) < 30 && y.offM(track, ship{e: y.truth[track.MMSI-mmsi1].x[0], n: y.truth[track.MMSI-mmsi1].x[1]}) < 30 {
+		if track.MMSI != 0 && bareSigmaM(track) < 30 && y.offM(track, ship{e: y.truth[track.MMSI-mmsi1].x[0], n: y.truth[track.MMSI-mmsi1].x[1]}) < 30 {
 			sharp++
 		}
 	}
@@ -148,7 +148,7 @@ func TestAReceiverThatRepeatsItsFixesIsStillAWitness(t *testing.T) {
 	sail(70, 1.5)
 	s.wantCovered()
 	s.wantTracks(len(whole))
-	if wide := slices.DeleteFunc(s.tracks, func(track api.Track) bool { return sigmaM(track) < 100 }); len(wide) > 0 {
+	if wide := slices.DeleteFunc(s.tracks, func(track api.Track) bool { return bareSigmaM(track) < 100 }); len(wide) > 0 {
 		t.Errorf("%d tracks have sigmas of over 100 m", len(wide))
 	}
 }

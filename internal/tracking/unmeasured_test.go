@@ -21,14 +21,14 @@ func TestASharpLoneEchoMayBeOneEndOfALongShip(t *testing.T) {
 	if s.steadily(60, radarA, echo); !s.covers(s.tracks[0], echo.moved(80, 0)) {
 		t.Errorf("a sigma of %.0f m does not reach a centre 80 m along the hull", sigmaM(s.tracks[0]))
 	}
-	if got := sigmaM(s.tracks[0]); got < 4 || got > 5 {
+	if got := bareSigmaM(s.tracks[0]); got < 4 || got > 5 {
 		t.Errorf("without its extent, a claim of 4 m is shown at %.1f m", got)
 	}
 }
 
 func TestAVesselThatThreeRadarsPlaceNeedsNoAllowanceForItsLength(t *testing.T) {
 	s := newSea(t)
-	if s.steadily(30, radars, ship{ve: 7}); max(s.tracks[0].Cov[0], s.tracks[0].Cov[4]) > 12*12 {
+	if s.steadily(30, radars, ship{ve: 7}); sigmaM(s.tracks[0]) > 12 {
 		t.Errorf("its covariance is %v", s.tracks[0].Cov)
 	}
 }

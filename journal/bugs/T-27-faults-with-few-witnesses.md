@@ -41,7 +41,7 @@ Two other fixes were tried for two faults: to reach the places of accused sites 
 `TestALoneRadarThatGoesOutOfLineIsItsOwnWitness` and `TestARadarThatNothingOverlapsIsCoveredOnceItTurns`.
 
 **Closed by [the bound](../bound.md).** A track that rests on a site which nothing has checked says `unchecked`, and `bound_m` holds its vessel. On 32050, 32135, 33936 and 73318, under 1.5% are outside an ellipse without that flag.
-Where two radars are out alike (32682, 35993) they pass for two witnesses, and up to 4.3% are outside the ellipse, but inside the bound. Without the margin for quiet coasts, 30170 has 98.4% inside.
+Where two radars are out alike (32682, 35993) they pass for two witnesses, and up to 4.3% are outside the ellipse, but inside the bound. Without the margin for quiet coasts, 30170 had 98.4% inside. It and 35993 have since come back over 98.5%, and are held to that.
 See `TestAFaultThatNothingWitnessesIsUncheckedAndBounded` and `TestFaultsThatTheEllipseJustMissesAreBounded`. The lost track of 71058 still gives 11 gross errors.
 
 **Attacked** with honest coasts of 6 and 40 points that two to four sites follow, with white noise or textbook Kalman filters of 0.0001 to 1 m²/s³, and echoes of 5 to 50 m. None was overconfident.

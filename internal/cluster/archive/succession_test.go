@@ -56,6 +56,21 @@ func TestTracksAndVerdictsOutlastAKillAndAnUpgradeWhileHistoryIsMinutesBehind(t 
 	r.requireAllKept()
 }
 
+func TestUnsealedRecordsKeepTheirVerdictsThoughNewRulesWouldJudgeOtherwise(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.run(55)
+	r.stop()
+	changed := w.layout.Coast
+	changed.Sites = changed.Sites[:1]
+	w.layout = coast.NewLayout(changed)
+	untilMs := w.nowMs - 1
+	w.upgradeAtOnce(r)
+	w.run(20)
+	r.awaitVerdicts()
+	r.requireExport(0, untilMs)
+}
+
 func TestTracksThatOnlyTheLastOldReplicaShowedOutlastItsLoss(t *testing.T) {
 	w := newWorld(t, 3)
 	w.run(20)

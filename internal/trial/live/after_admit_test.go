@@ -104,17 +104,28 @@ func TestALoneNodeServesAgainAfterDamageAndAnAdmit(t *testing.T) {
 func TestALoneNodeServesBothHalvesOfASectorAfterDamageAndAnAdmit(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	checkBothHalvesOutliveTheirLogs(t, rig.Patience, 0)
+	checkBothHalvesOutliveTheirLogs(t, rig.Patience, func(c *rig.Cluster, node int) { admitOn(t, c, node) }, 0)
 }
 
 func TestThreeNodesServeBothHalvesOfASectorAfterDamageToAllAndAnAdmit(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
-	checkBothHalvesOutliveTheirLogs(t, 20*time.Second, 0, 1, 2)
+	checkBothHalvesOutliveTheirLogs(t, 20*time.Second, func(c *rig.Cluster, node int) { giveWord(t, c, node) }, 0, 1, 2)
+}
+
+// The command refuses until every node has said that it has no logs.
+func TestTheAdmitCommandRecoversFromDamageToAllOnceAllRun(t *testing.T) {
+	takesLong(t)
+	t.Parallel()
+	checkBothHalvesOutliveTheirLogs(t, 20*time.Second, func(c *rig.Cluster, node int) {
+		if node == 2 {
+			admitOn(t, c, 0, 1, 2)
+		}
+	}, 0, 1, 2)
 }
 
 // The list of the logs is lost with them, and no configuration names the new half's.
-func checkBothHalvesOutliveTheirLogs(t *testing.T, patience time.Duration, nodes ...int) {
+func checkBothHalvesOutliveTheirLogs(t *testing.T, patience time.Duration, onRestart func(*rig.Cluster, int), nodes ...int) {
 	c := rig.Start(t, sound, len(nodes))
 	traffic := startTraffic(t, c)
 	coastpic(t, "divide", "--cluster", c.Dir, "s1")
@@ -125,7 +136,7 @@ func checkBothHalvesOutliveTheirLogs(t *testing.T, patience time.Duration, nodes
 	for _, node := range nodes {
 		damageManifests(t, c, node)
 		c.Restart(node)
-		giveWord(t, c, node)
+		onRestart(c, node)
 	}
 	c.AwaitReady(nodes...)
 	exports := func() error {

@@ -117,20 +117,26 @@ func TestNoRevisionLeavesOutALabelOfRealShips(t *testing.T) {
 
 func TestIDsInAHarbourLastThroughAShortOutage(t *testing.T) {
 	for _, from := range []int64{25, 30, 35} {
-		wantIDsToLast(t, from, 16)
+		s := harbourWithAnOutage(t, from, 16)
+		s.alterTracks(func(_ *api.Picture, track *api.Track) { track.MaybeWas = nil }) // these need no guess
+		wantIDsToLast(t, s)
 	}
 }
 
 func TestIDsInAHarbourLastWhileOnePoorSiteAloneIsBack(t *testing.T) {
-	wantIDsToLast(t, 22, 10)
-	wantIDsToLast(t, 27, 22)
-	wantIDsToLast(t, 24, 30)
+	wantIDsToLast(t, harbourWithAnOutage(t, 22, 10))
+	wantIDsToLast(t, harbourWithAnOutage(t, 27, 22))
+	wantIDsToLast(t, harbourWithAnOutage(t, 24, 30))
 }
 
-func wantIDsToLast(t *testing.T, from, outageS int64) {
-	s := storyWithOutages(t, "harbour", 70, func(second int64) bool { return from <= second && second < from+outageS })
+func harbourWithAnOutage(t *testing.T, from, outageS int64) *story {
+	return storyWithOutages(t, "harbour", 70, func(second int64) bool { return from <= second && second < from+outageS })
+}
+
+func wantIDsToLast(t *testing.T, s *story) {
+	t.Helper()
 	if row := s.check(t).finding(IDsLast); !row.Kept() {
-		t.Fatalf("with an outage of %d s from second %d: %q", outageS, from, row.Examples)
+		t.Fatalf("%q", row.Examples)
 	}
 }
 

@@ -33,7 +33,6 @@ type report struct {
 	vessel   int32
 	mmsi     uint32
 	relayed  bool
-	passing  bool
 	spoofed  bool
 	attack   truth.FaultKind
 	offsetM  [2]float64 // of the point that it follows, from the hull's centre
@@ -121,7 +120,7 @@ func (s *site) save(arrival *api.Arrival, ack *api.Acknowledgement) {
 			savedMs = neverMs
 		}
 		s.label(sent.Label).insert(savedMs, &report{
-			State: sent.State, timeMs: arrival.Scan.TimeMs, madeMs: made.madeMs, passing: origin.Passing,
+			State: sent.State, timeMs: arrival.Scan.TimeMs, madeMs: made.madeMs,
 			mmsi: sent.MMSI, vessel: origin.Vessel, relayed: origin.Relayed, spoofed: origin.Spoofed, attack: origin.Attack, offsetM: origin.OffsetM,
 		})
 	}

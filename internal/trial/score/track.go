@@ -136,9 +136,9 @@ func (g *grader) match(t *track) (vessel int32, support int) {
 	return vessel, support
 }
 
-// isMixed reports whether another vessel has weight, and the heaviest has under half. A report that is passing from it to another is not its own.
+// isMixed reports whether another vessel has weight, and the heaviest has under half.
 func (t *track) isMixed(heaviest int32) bool {
-	_, own := t.vote(func(r *report) bool { return r != nil && r.vessel == heaviest && !r.passing })
+	_, own := t.vote(func(r *report) bool { return r != nil && r.vessel == heaviest })
 	_, rival := t.vote(func(r *report) bool { return r != nil && r.vessel != heaviest && r.vessel != truth.Clutter })
 	return rival > 0 && own < 0.5-rounding
 }

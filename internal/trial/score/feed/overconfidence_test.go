@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"coastpic/internal/known"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/score"
 	"coastpic/internal/trial/simulate"
@@ -50,6 +51,11 @@ relays: {loops: 2}
 faults:
   - {kind: multiplying_relay, count: 2, size: [1, 1.2]}
 `, 3, 4)
+}
+
+// The audit cannot tell these loops from honest sites, so the picture must hold without its help.
+func TestLoopsThatOvercountALittleLeaveTheBayConsistent(t *testing.T) {
+	wantPromiseFive(t, "extends: wrong-relay-mild\n", 1)
 }
 
 // One tracker hangs in the 50th second. The audit says so, and says that its reports are left out.
@@ -269,6 +275,12 @@ func TestABusyCoastOfHullsIsNotTakenForPointsAtFirst(t *testing.T) {
 	wantPromiseFive(t, "extends: random-honest\n", 31273)
 }
 
+// The coast is too busy for one vessel's bad luck to explain a miss, and the oracle has none.
+func TestABusyCoastWhereBearingsCrossIsConsistent(t *testing.T) {
+	known.Bug(t, "T-61")
+	wantPromiseFive(t, "extends: random-honest\n", 10235)
+}
+
 // A radar's tracker loses a moored boat in a crowd, and runs off on its neighbours' echoes.
 func TestAStrayTrackInAHarbourIsNoGrossError(t *testing.T) {
 	wantPromiseFive(t, "extends: random-honest\n", 10367)
@@ -290,7 +302,7 @@ func TestSmallHonestCoastsOfHullsAreConsistent(t *testing.T) {
 		"every tracker trails a weaving craft":             {617, 1369, 1881},
 		"few radars split a ship alike":                    {1786, 1927, 2031, 21047},
 		"a lone radar has the far end of a split ship":     {2180, 2937},
-		"a misdescribed ship's other end is shown apart":   {440, 21370},
+		"a misdescribed ship's other end is shown apart":   {440, 21370, 63901},
 		"no one ship's echoes scatter plainly":             {1071},
 		"hulls were proven, and then seem points":          {20649},
 		"an end's velocity gives no axis":                  {2951, 3579},
@@ -364,7 +376,8 @@ func TestAFaultThatFewOrNoVesselsWitnessIsCovered(t *testing.T) {
 	for reason, seeds := range map[string][]uint64{
 		"a clock is off by a few sigmas on one to three ships":  {20244, 20412, 30943},
 		"a loop multiplies on half a dozen vessels":             {20149, 20162, 30066},
-		"a site in a loop understates":                          {30897},
+		"a site in a loop understates":                          {30897, 30170},
+		"two wrong radars outvote a sound one":                  {35993},
 		"a relay passes on a hung track of a boat at rest":      {31218},
 		"a receiver with few vessels understates":               {32044, 32316, 32566},
 		"a wrong clock keeps two radars' echoes apart at first": {32198, 32260},

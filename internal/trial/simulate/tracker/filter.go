@@ -26,8 +26,7 @@ type filter struct {
 	inverse plane.Matrix // of this look's innovation covariance
 	cost    float64      // of this look's cheapest pairing
 
-	lastFeeder int32
-	feeders    [2]feeder // the truth: who gave most of its recent detections, and who next most
+	feeders [2]feeder // the truth: who gave most of its recent detections, and who next most
 }
 
 type feeder struct {
@@ -42,10 +41,9 @@ func (f *feeder) feed(d Detection) {
 	f.share, f.Echo = f.share+feederGain, d.Echo
 }
 
-func (f *feeder) origin(lastFeeder int32) truth.Origin {
+func (f *feeder) origin() truth.Origin {
 	return truth.Origin{
 		Vessel: f.vessel, OffsetM: [2]float64{f.Offset.X, f.Offset.Y}, Part: f.Part, Merged: f.Merged, Multipath: f.Multipath,
-		Passing: lastFeeder != f.vessel && lastFeeder != truth.Clutter,
 	}
 }
 
@@ -66,7 +64,6 @@ func (f *filter) take(d Detection, timeMs int64) {
 	f.score = min(f.score+hitScore, topScore)
 	f.confirmed = f.confirmed || f.score > confirmScore
 	f.seenMs, f.misses = timeMs, 0
-	f.lastFeeder = d.Vessel
 	f.credit(d)
 }
 

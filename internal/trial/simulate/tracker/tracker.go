@@ -177,7 +177,7 @@ func (t *Tracker) Tracks(tracks []Track, timeMs int64) []Track {
 		e.Cov = t.stated(e)
 		tracks = append(tracks, Track{
 			Estimate: e, ID: f.id, SeenMs: f.seenMs, Existence: 1 / (1 + math.Exp(-f.score)),
-			Origin: f.feeders[0].origin(f.lastFeeder),
+			Origin: f.feeders[0].origin(),
 		})
 	}
 	return tracks

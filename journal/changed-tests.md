@@ -1,0 +1,45 @@
+# Tests that changed after c3c00e42
+
+**The problem.** New flags, the snapshot and the two-sided trial changed or deleted 175 files of tests, checker and scorer. Was each replacement as strict?
+A reader who had written none of it read the whole difference up to f6ae115d, and ran the old form of the tracker's, scorer's and harbour's tests on the new code.
+
+## Weakened without need, and restored
+
+| test or rule | what had gone | in its strict form |
+| --- | --- | --- |
+| matching of mixed tracks | a report whose last detection was another vessel's did not count towards the half | seed 60473, for which that was added, passes without it. It had hidden T-61 |
+| honest seed 10235 | it was pooled with coasts of "under twenty vessels". It has 181, and was over half of the pool | **fails: [T-61](bugs/T-61-two-cameras-cross-vessels.md)** |
+| seeds 63901, 30170 and 35993 | they were pooled, or held only to the bound | each passes alone |
+| the tracker's limits on width | two helpers dropped the extent, so nearly every test stopped limiting the whole `cov` | **one fails: [T-62](bugs/T-62-extent-of-sharp-radars.md).** The others pass, but for those listed below |
+| ids through a 16 s outage in a harbour | `maybe_was` would do for `was` | passes |
+| verdicts through an upgrade | no test's new rules judged otherwise than the old | passes |
+| Parquet files that claim huge sizes | three tests were deleted, and their guard is still used | pass |
+| `admit` after damage to every disk | the tests no longer ran the command | passes on one node, and on three once all run. Until then it refuses, and says why |
+| a mild loop is inflated | deleted, with no successor | a new test holds `wrong-relay-mild` to promise 5, and passes. It is seldom called suspect: see [accusations](accusations.md) |
+
+## Looser, because the promise changed
+
+| test or rule | now allowed | what limits it |
+| --- | --- | --- |
+| 15 honest quiet coasts | each misses alone, with down to 95.6% inside. The oracle misses 10 of them too, but not 18, 3954, 31215, 67971 or 69725 | each one's bound, and 98.5% pooled. Without 10235, revision 0 falls from 99.16% to 98.55%. Without 63901 too, it would just fail, at 98.497% |
+| mixed tracks | with no vessel at half the weight, the nearest is matched | 0.5% of tracks in the sweep; nothing in named scenarios |
+| `part_of`, in the scorer and six tests of hulls | a piece is no double. Among hulls, a vessel shown only as a piece is not missed | 2% of vessels. **Further pieces have no limit among hulls or wrong sites, and the scorer does not check their host** |
+| `part_of` on Autoferry | a piece is no double, and a boat shown only as one is not missed | **nothing** |
+| width of sizeless broadcasts and sharp lone echoes | any extent | the old limits, without the extent |
+| T-27, T-44, T-50, S-25, S-32, all once marked | a flag or the bound, in place of the ellipse or the id | each asserts that flag or bound. Seed 32682 has only the bound |
+| "an id stays, or is listed in was" | `maybe_was` counts, **with or without an outage.** The harbour's outage of 30 s needs it | no row limits how often |
+| a new vessel at a border | shown twice, flagged | 14 s and 200 m; the checker's row on flags |
+| `unheard` | the live test of three sectors ignores the field. The checker only counts such finals | the tracks must still equal `fuse`'s, and scripted outages forbid it |
+| one alert for a call | two that are folded. A folded one may gain tracks, or last longer | one is listed |
+| verdicts | a repeat may be `late` after 119.5 s. A report may be as late as `clock_doubt_ms` says | planted cases at 119 s, and with too small a doubt |
+| upgrades | the stretch that two rules share is verified only by checksum. Stored pictures are allowed until the first new revision 0, and recomputation ends at either half's change. An earlier release's rules wait for the last node | history is held to all that was served |
+| earlier releases' data | merges without fixes end, and an id with no report is dropped | both must be named in the log |
+| a quarantined or limited site | its labels are owed no place | that row was only ever counted |
+| `checks/inputs` | CAT062 has no heights or old ages, and the Danish run no buoys | the agent now reads those otherwise, with tests of its own |
+
+**Not restored.** An earlier release's conversion has no successor to two unit tests: ids through a site's renumbering, and a note on a dark vessel after a restore. Its damaged files are tried at every 13th byte, where it was every byte.
+
+## As strict, or stricter
+
+The ports from handovers to snapshots, the client's window, `found`, the bad certificate, the timing of real fault runs, the NMEA checks and the console's tests.
+The tests of S-41, S-47, T-52, W-24 and L-26 lost their marks, and kept their assertions. Tests that only let earlier programs run went with that code.
