@@ -11,6 +11,7 @@ A reader who had written none of it read the whole difference up to f6ae115d, an
 | honest seed 10235 | it was pooled with coasts of "under twenty vessels". It has 181, and was over half of the pool | **fails: [T-61](bugs/T-61-two-cameras-cross-vessels.md)** |
 | seeds 63901, 30170 and 35993 | they were pooled, or held only to the bound | each passes alone |
 | the tracker's limits on width | two helpers dropped the extent, so nearly every test stopped limiting the whole `cov` | **one fails: [T-62](bugs/T-62-extent-of-sharp-radars.md).** The others pass, but for those listed below |
+| Autoferry's limit of 4% on second tracks | those with `part_of` had no limit | **fails: [T-63](bugs/T-63-autoferrys-parts.md),** at 17.4% |
 | ids through a 16 s outage in a harbour | `maybe_was` would do for `was` | passes |
 | verdicts through an upgrade | no test's new rules judged otherwise than the old | passes |
 | Parquet files that claim huge sizes | three tests were deleted, and their guard is still used | pass |
@@ -24,7 +25,7 @@ A reader who had written none of it read the whole difference up to f6ae115d, an
 | 15 honest quiet coasts | each misses alone, with down to 95.6% inside. The oracle misses 10 of them too, but not 18, 3954, 31215, 67971 or 69725 | each one's bound, and 98.5% pooled. Without 10235, revision 0 falls from 99.16% to 98.55%. Without 63901 too, it would just fail, at 98.497% |
 | mixed tracks | with no vessel at half the weight, the nearest is matched | 0.5% of tracks in the sweep; nothing in named scenarios |
 | `part_of`, in the scorer and six tests of hulls | a piece is no double. Among hulls, a vessel shown only as a piece is not missed | 2% of vessels. **Further pieces have no limit among hulls or wrong sites, and the scorer does not check their host** |
-| `part_of` on Autoferry | a piece is no double, and a boat shown only as one is not missed | **nothing** |
+| `part_of` on Autoferry | a piece is no double, and a boat shown only as one is not missed | 4%, beside the 4% of doubles |
 | width of sizeless broadcasts and sharp lone echoes | any extent | the old limits, without the extent |
 | T-27, T-44, T-50, S-25, S-32, all once marked | a flag or the bound, in place of the ellipse or the id | each asserts that flag or bound. Seed 32682 has only the bound |
 | "an id stays, or is listed in was" | `maybe_was` counts, **with or without an outage.** The harbour's outage of 30 s needs it | no row limits how often |

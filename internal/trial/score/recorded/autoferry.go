@@ -89,7 +89,7 @@ func scoreBoats(o *Outcome, r revision, truths []boatsSecond, arrivals []*api.Ar
 	add("dbl", "doubled", score.Share, ours.share(ours.doubled), 0.04)
 	add("idsTimes", "changes of id / the radar's", score.Ratio, float64(ours.renamed)/float64(max(1, radar.renamed)), 2)
 	add("miss", "missed", score.Share, ours.share(ours.missed), score.NoLimit)
-	add("part", "listed as a part", score.Share, ours.share(ours.parts), score.NoLimit)
+	add("part", "listed as a part", score.Share, ours.share(ours.parts), 0.04)
 	add("ids", "changes of id", score.Count, float64(ours.renamed), score.NoLimit)
 	add("rmse", "RMSE, m", score.Ratio, ours.rmseM(), score.NoLimit)
 	add("aneesR", "the radar alone: ANEES", score.Ratio, radar.anees(), score.NoLimit)

@@ -8,7 +8,10 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/trial/realdata"
+	"coastpic/internal/trial/rig"
+	"coastpic/internal/trial/score/feed"
 	"coastpic/internal/trial/score/reference"
 )
 
@@ -60,7 +63,7 @@ func TestEachPlantedDefectMissesItsLimit(t *testing.T) {
 		}, "dbl", "dbl"},
 		"listed again as a part": {func(_ int, tracks []api.Track) []api.Track {
 			return append(tracks, api.Track{ID: "bow", PartOf: "1", MMSI: 1, State: tracks[0].State, Sources: tracks[0].Sources})
-		}, "", "dbl"},
+		}, "part", "dbl"},
 		"merged": {func(_ int, tracks []api.Track) []api.Track {
 			tracks[0].Sources = append(tracks[0].Sources, tracks[1].Sources...)
 			return tracks[:1]
@@ -119,6 +122,18 @@ func TestThreeAgentsHearTheSameVesselOnOneClock(t *testing.T) {
 	}
 	if slices.Sort(heard); len(slices.Compact(heard)) != len(agents) {
 		t.Errorf("only %q report it", heard)
+	}
+}
+
+func TestFewOfAutoferrysBoatsHaveASecondTrack(t *testing.T) {
+	realdata.Need(t, realdata.Autoferry)
+	known.Bug(t, "T-63")
+	o, err := Score(t.Context(), "autoferry", 1, feed.Program(rig.BuildWith(t, nil)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if names := missed(o); names != "" {
+		t.Errorf("it misses %q", names)
 	}
 }
 
