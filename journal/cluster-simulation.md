@@ -44,6 +44,7 @@ The rest waits for cheaper beats and polls.
 ## What it found
 
 About 320 runs were made while it was built, on code that kept changing. **The 2,000 runs that we want on one commit have not been made.**
+On the code of 395d480e, 57 of 58 runs with fresh seeds passed. Seed 3299 broke nothing, but failed because the row of fresh exports had examined nothing. We have not traced why.
 
 | bug | what it took |
 | --- | --- |
