@@ -6,7 +6,7 @@ Each run records what clients sent and got while real nodes failed, and holds th
 
 Unless it says `faults`, each is `coastpic check` on secured nodes in three groups, with round trips of 20, 30 and 40 ms between those. Each ran once.
 They shared five cores with other work, but for the full coast. *Load* is the whole machine's, of 32 cores, so most timings say little.
-**No acknowledged report was lost, and none counted twice.**
+**In those that examined reports, none that was acknowledged was lost, and none counted twice.**
 
 | run | commit | case | load | reports examined | what was broken |
 | --- | --- | --- | --- | --- | --- |
@@ -18,6 +18,12 @@ They shared five cores with other work, but for the full coast. *Load* is the wh
 | 142 | 71a92a1d | `small+real+incidents`, 8107: c3c00e42 stopped, all rebooted during the conversion, and then a disk emptied | 100 to 220 | 178,851 | **failed:** one id changed without `was` across the step, and two more were only counted. Pictures paused for 10.4 s |
 | 143 | 71a92a1d | as 140, 8108, with no kill | 50 | 200,109 | one final took 12.1 s. The worst picture took 1.8 s |
 | 144 | 71a92a1d | `load` on `fifty`, 8109, with two clients: see below | 50 | - | - |
+| 145 | 01278bb3 | as 141 | 70 to 280 | 157,505 | nothing. Under a single fault the worst picture took 0.85 s |
+| 146 | 01278bb3 | `faults --seed 8111 --faults 5 --sectors --nodes 6` on `borders+incidents`, with 120 in the strait | 70 to 280 | 505,079 | only counted: 5 of 9 crossings were not shown once. All were flagged, but for **one vessel that revision 0 lacked for 2 s,** 3 s after its sector thawed. Three faults made **other sectors' pictures late,** up to 3.7 s. Neither is traced |
+| 147 | 01278bb3 | by hand, with two sectors and no delay: 28 calls, a merge, its undo and a trail, through two kills of all and an emptied disk. Then every disk emptied | 230 | - | nothing. Each call was listed once, within 1.1 s of its answer, and the empty nodes founded nothing |
+| 148 | 01278bb3 | `make outages` on `fifty`, with one core a node and no delay | 200 | - | nothing. Pictures were late for 25 s after the last outage |
+| 149 | 395d480e | the full coast, 8114: a leader killed, one gone dark, and all rebooted for 8 s | 55 to 100 | - | 9.7 million reports were accepted, and **the audit had not ended** when this was written. Picture p99 was 2.3 s before any fault. A node was ready 43 s after the reboot |
+| 150 | 395d480e | the full coast, 8115: c3c00e42 killed, and the new program killed as it converted | 55 to 90 | - | **not audited,** for want of scratch space. The conversion took 24 s, **no report was accepted for about 35 s,** and no node was ready 60 s after the kill. Before it, c3c00e42's picture p99 was 0.6 to 1 s, with 40 consoles where run 149 had 400 |
 
 In a step from c3c00e42, the checker also calls that program's finals wrong, since it recomputes them with its own rules.
 
