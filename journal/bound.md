@@ -24,10 +24,11 @@ So each miss had been given a margin. Small honest coasts had 7 times the oracle
 
 Rare misses do not show in so few, so 67 coasts that had once missed were run too. With no margin they have 31 gross errors. Lost tracks account for 5 of those, and sources of different vessels for 14.
 
-Deleted: the margin for quiet coasts and its three side effects, `mispairing`, `tugOfWar`, and the cap on a bearing's weight, which had only served the scorer's matching. Three rules for lost tracks became one, with four seconds' run in the ellipse and ten in the bound.
+Deleted: the margin for quiet coasts and its three side effects, `mispairing` and `tugOfWar`. Three rules for lost tracks became one, with four seconds' run in the ellipse and ten in the bound.
 A track with one feed gets a plain 20%: a lone, exact Kalman filter reads an ANEES of 1.03 with 98.75% inside without it, which the simulator's cautious trackers had hidden.
 
 ## What failed
+- **Deleting the cap on a bearing's weight** (27cc7be6), since it moves no track and only decides which vessel the weights name. Seed 10235's finals then read an ANEES of 1.10: see [T-61](bugs/T-61-two-cameras-cross-vessels.md).
 - **One term, 0.1 Σ w dd′, for all sources of different vessels** (374c8d1f). With a margin for one witness it took `patchy` from 1.18 to 1.30 times the oracle's area, and alone the strait from 1.22 to 1.26. At 0.05 it left 10 gross errors.
   Gates on distance, weight and the number of feeds (0eaed1ba) made it as long as what it replaced, and three vague textbook sites still read 1.21. With none (6f568924), seed 31074 had a gross error. So `wayToFix`, `wayToHeaviest` and `wayToShip` stay.
 - **Taking any dark track with a vague velocity for lost,** however many feeds have it. That covers seed 80235, but with it dark vessels in `foreign-few` had 3.5 times the oracle's area. Only fast craft still cost `foreign-motion` a tenth. It now also takes some doubt of the track's existence.

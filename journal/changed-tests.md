@@ -8,7 +8,7 @@ A reader who had written none of it read the whole difference up to f6ae115d, an
 | test or rule | what had gone | in its strict form |
 | --- | --- | --- |
 | matching of mixed tracks | a report whose last detection was another vessel's did not count towards the half | seed 60473, for which that was added, passes without it. It had hidden T-61 |
-| honest seed 10235 | it was pooled with coasts of "under twenty vessels". It has 181, and was over half of the pool | **fails: [T-61](bugs/T-61-two-cameras-cross-vessels.md)** |
+| honest seed 10235 | it was pooled with coasts of "under twenty vessels". It has 181, and was over half of the pool | passes since [T-61](bugs/T-61-two-cameras-cross-vessels.md) was fixed |
 | seeds 63901, 30170 and 35993 | they were pooled, or held only to the bound | each passes alone |
 | the tracker's limits on width | two helpers dropped the extent, so nearly every test stopped limiting the whole `cov` | **one fails: [T-62](bugs/T-62-extent-of-sharp-radars.md).** The others pass, but for those listed below |
 | Autoferry's limit of 4% on second tracks | those with `part_of` had no limit | **fails: [T-63](bugs/T-63-autoferrys-parts.md),** at 17.4% |

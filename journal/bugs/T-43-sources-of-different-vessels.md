@@ -32,4 +32,4 @@ A track of which no vessel has half the weight now goes to the nearest that fed 
 
 **Attacked** only for its new state. On three scripted coasts with long ships, a loop, and a repeating and a hung site, the finals were the same with a checkpoint in every second, and with scans up to 8 s late in any order.
 
-**Tests.** `TestATrackReachesTheVagueFixThatItIsNamedAfter`, `TestADoubtfulLoneTrackReachesTheCraftThatItMayHaveLost`, and seeds 11676, 17075 and 31074 in `TestSmallHonestCoastsOfHullsAreConsistent`. Seed 10235 misses again: see [T-61](T-61-two-cameras-cross-vessels.md).
+**Tests.** `TestATrackReachesTheVagueFixThatItIsNamedAfter`, `TestADoubtfulLoneTrackReachesTheCraftThatItMayHaveLost`, and seeds 11676, 17075 and 31074 in `TestSmallHonestCoastsOfHullsAreConsistent`. Seed 10235 missed again without the cap on bearings: see [T-61](T-61-two-cameras-cross-vessels.md).

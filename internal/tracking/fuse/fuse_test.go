@@ -173,3 +173,19 @@ func TestEchoesAddNoCertainty(t *testing.T) {
 		t.Errorf("a hundred echoes have the area %v, and one report %v", got, want)
 	}
 }
+
+// The camera may be looking at any vessel for 200 m along its bearing. Only the radar says which one the track is of.
+func TestABearingDoesNotOutweighTheEchoThatPlacesItsVessel(t *testing.T) {
+	var camera, radar gaussian.Matrix
+	camera.SetInverse(&gaussian.Matrix{gaussian.EE: 200 * 200, gaussian.NN: 5 * 5, gaussian.UU: 1, gaussian.VV: 1})
+	radar.SetInverse(&gaussian.Matrix{gaussian.EE: 12 * 12, gaussian.NN: 30 * 30, gaussian.UU: 9, gaussian.VV: 9})
+	estimates := []fuse.Estimate{{Mean: gaussian.Vector{E: 150}, Info: &camera, Worth: 1}, {Info: &radar, Worth: 1}}
+	plainMean, plainCov, plainWeights := new(fuse.Fuser).Fuse(estimates, 1.17)
+	mean, cov, weights := (&fuse.Fuser{Anchors: true}).Fuse(estimates, 1.17)
+	if plainWeights[0] < 0.46 || weights[0] > 0.451 {
+		t.Errorf("the camera's weight went from %.3f to %.3f", plainWeights[0], weights[0])
+	}
+	if area := math.Sqrt(cov.PositionDet() / plainCov.PositionDet()); mean != plainMean || area > 1.05 {
+		t.Errorf("the mean went from %v to %v, and the area grew %.3f times", plainMean, mean, area)
+	}
+}

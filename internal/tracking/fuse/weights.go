@@ -14,6 +14,9 @@ import (
 
 // Fuser fuses one vessel after another, with one scratch space.
 type Fuser struct {
+	// Anchors is whether the next estimates could be of different vessels. See anchor.
+	Anchors bool
+
 	estimates []Estimate
 	scratch   []float64
 	shares    []float64
@@ -45,6 +48,9 @@ func (f *Fuser) Fuse(estimates []Estimate, budget float64) (mean gaussian.Vector
 	least := float64(f.leastArea())
 	if area, most := f.trade(budget*least), float64(slack*budget*least); area > most {
 		f.retreat((area - most) / (area - least))
+	}
+	if f.Anchors {
+		f.anchor()
 	}
 	weights, f.spread = f.weigh(), f.sharpest
 	var pull gaussian.Vector
@@ -172,6 +178,41 @@ func normalise(shares []float64, total float64) []float64 {
 		shares[i] = float64(shares[i]*r) + leastShare
 	}
 	return shares
+}
+
+// anchor keeps most of the weight off bearings, where another estimate says better which vessel a track is of. A camera sharpens a
+// radar's echo, but fits every vessel for hundreds of metres along its bearing. Any weights give a valid bound, and the mean stays as it is.
+func (f *Fuser) anchor() {
+	const mostOnBearings = 0.45
+	const vague = 2 // times the least variance of position
+	least := math.Inf(1)
+	for i := range f.estimates {
+		info := f.estimates[i].Info.Position()
+		least = min(least, (info.EE+info.NN)/info.Det())
+	}
+	isBearing := func(i int) bool {
+		info := f.estimates[i].Info.Position()
+		trace, det := info.EE+info.NN, info.Det()
+		return f.estimates[i].IsSlender() && trace > vague*least*det
+	}
+	var bearings, rest float64
+	for i, share := range f.shares {
+		if part := float64(share * f.roots[i]); isBearing(i) {
+			bearings += part
+		} else {
+			rest += part
+		}
+	}
+	if bearings <= mostOnBearings*f.rootSum || bearings > 2*rest { // beyond that it would cost too much area
+		return
+	}
+	for i := range f.roots {
+		if isBearing(i) {
+			f.roots[i] *= mostOnBearings * f.rootSum / bearings
+		} else {
+			f.roots[i] *= (1 - mostOnBearings) * f.rootSum / rest
+		}
+	}
 }
 
 // IsSlender reports whether an estimate is far vaguer one way than the other, as a bearing is.

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"coastpic/internal/known"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/score"
 	"coastpic/internal/trial/simulate"
@@ -277,7 +276,6 @@ func TestABusyCoastOfHullsIsNotTakenForPointsAtFirst(t *testing.T) {
 
 // The coast is too busy for one vessel's bad luck to explain a miss, and the oracle has none.
 func TestABusyCoastWhereBearingsCrossIsConsistent(t *testing.T) {
-	known.Bug(t, "T-61")
 	wantPromiseFive(t, "extends: random-honest\n", 10235)
 }
 
