@@ -38,3 +38,19 @@ odds of under −1 took those from 11.9% to 7.7%, and under 0.5 to 6.3%. Even od
 
 - **A lone radar's ends.** When all its tracks jumped, 14% of the vessels, which were points, were missed. The whole now needs two feeds.
 - **A guest was spared the doubts that widen a track.** On seed 8001 of `attack-all`, parts made 31 gross errors. A disputed group is no longer listed, which left 8, and a part is widened as other unseen tracks are, which left 1.
+
+## Faint parts of a disputed track
+
+That last gross error was a radar's second track of a ship, with an existence of 0.02. The radar had dragged both tracks 500 m off. The first was disputed and wide, and the second, its part, was neither.
+These are revision 0 of that seed, and of 80 s of `strait+hulls`, seed 1. False tracks are summed from the table of existence.
+
+| a hidden group is not listed if | `attack-all`: gross errors; missed | `strait+hulls`: missed; false |
+| --- | --- | --- |
+| (as before) | 1; 0.99% | 1.24%; 1.47% |
+| its existence is under 0.45, at which a vessel is hidden | 0; 1.05% | 1.95%; 0.60% |
+| it has one feed, and an existence under 0.05, or 0.025 once listed | 1; 0.99% | 1.27%; 1.26% |
+| its whole is disputed | 0; 1.08% | 1.29%; 1.45% |
+| **as kept:** its whole is disputed, it has one feed, and its existence is under 0.45 | 0; 0.99% | 1.25%; 1.46% |
+
+Only the last row has the cap on bearings, which alone leaves the gross error. The rule was chosen on this one seed.
+The false tracks stay, since hiding every faint part misses over half as many vessels again.

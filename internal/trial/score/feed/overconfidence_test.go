@@ -403,3 +403,8 @@ func TestVesselsThatOneOfTwoRadarsPullsAreDisputedThoughItIsRealigned(t *testing
 		}
 	}
 }
+
+// One radar drags both its tracks of a ship 500 m off. The first is disputed, and so wide. The second is faint, and would be listed as its part.
+func TestAFaintPartOfADisputedTrackIsNoGrossError(t *testing.T) {
+	wantPromiseFive(t, "extends: attack-all\n", 8001)
+}
