@@ -109,6 +109,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [two-sided-trial](two-sided-trial.md) | How is a picture failed for being vague, as well as for being too sure? |
 | [cluster-simulation](cluster-simulation.md) | How does the whole cluster run in one process, and what did that find? |
 | [promise-runs](promise-runs.md) | What did each run that checked the promises show? |
+| [changed-tests](changed-tests.md) | Which changed tests are as strict as before, and what did the others hide? |
 | [busy-machines](busy-machines.md) | Which tests passed only on a large, quiet machine, and was it the test or the system? |
 | [newcomer](newcomer.md) | Can a stranger run it from the guides alone, and does it keep its contract when tested from outside? |
 | [bugs/](bugs) | One file for each bug found since bd2a8d3: how it showed, its cause, its fix and its test |
