@@ -54,3 +54,5 @@ These are revision 0 of that seed, and of 80 s of `strait+hulls`, seed 1. False 
 
 Only the last row has the cap on bearings, which alone leaves the gross error. The rule was chosen on this one seed.
 The false tracks stay, since hiding every faint part misses over half as many vessels again.
+
+That last rule (75193ea3) lost an id in a harbour outage, and is reverted. The gross error stays open, as [T-64](bugs/T-64-faint-part-far-off.md).

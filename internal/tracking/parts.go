@@ -21,13 +21,8 @@ func listParts(vessels []vessel, s *scene.Scene, now *moment) (parts []listedPar
 	}
 	for g := range int32(len(vessels)) {
 		// A whole that has no id yet takes its guest's, as when a dark ship begins to broadcast.
-		whole := possibleWholeOf(g, vessels, s, now)
-		if whole == none || !vessels[whole].shown || vessels[whole].id == 0 {
-			continue
-		}
-		// One feed's faint track is listed only for lying beside its whole, so not while the whole's own place is disputed.
-		if v := &vessels[g]; v.shown || v.existence >= hideBelow || v.feeds >= corroborated || !vessels[whole].disputed() {
-			parts = append(parts, listedPart{g, whole, v.host})
+		if whole := possibleWholeOf(g, vessels, s, now); whole != none && vessels[whole].shown && vessels[whole].id != 0 {
+			parts = append(parts, listedPart{g, whole, vessels[g].host})
 		}
 	}
 	for _, p := range parts {
