@@ -96,11 +96,15 @@ func (f *follower) noteHurry(record sector.Record) {
 }
 
 // noteUnpublished counts and logs the seconds that have gone without a revision 0, in a hurry or an outage. Each is a broken promise.
-func (f *follower) noteUnpublished(cuts []*sector.Cut) {
+// beforeMs is the log's clock before the record that made the cuts.
+func (f *follower) noteUnpublished(cuts []*sector.Cut, beforeMs int64) {
 	var fromMs, toMs, seconds int64
 	for _, cut := range cuts {
 		if cut.Revision != 0 || cut.PassedOver() {
 			continue
+		}
+		if f.firstMs == 0 && beforeMs != 0 { // a gap can follow straight on the snapshot that this run began with
+			f.firstMs = (beforeMs - sector.GraceMs) / 1000 * 1000
 		}
 		if f.firstMs != 0 && cut.TimeMs > f.firstMs+1000 {
 			fromMs, toMs, seconds = cmp.Or(fromMs, f.firstMs+1000), cut.TimeMs-1000, seconds+(cut.TimeMs-f.firstMs)/1000-1

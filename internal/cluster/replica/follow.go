@@ -104,6 +104,7 @@ func (f *follower) apply(ctx context.Context, d decoded) error {
 		f.clockMs.Store(max(f.clockMs.Load(), entry.StampMs))
 		return nil
 	}
+	beforeMs := f.state.ClockMs()
 	outcome := f.state.Apply(entry.StampMs, record)
 	f.clockMs.Store(f.state.ClockMs())
 	f.noteSites(f.state.Sites()) // before the answer, whose reader relies on it
@@ -116,7 +117,7 @@ func (f *follower) apply(ctx context.Context, d decoded) error {
 	f.outbox.follow(f.state)
 	f.observeMail(outcome.Tally)
 	f.noteHurry(record)
-	f.noteUnpublished(outcome.Cuts)
+	f.noteUnpublished(outcome.Cuts, beforeMs)
 	if len(outcome.Cuts) == 0 {
 		return nil
 	}
