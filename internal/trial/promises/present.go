@@ -24,7 +24,8 @@ type freshExport struct {
 }
 
 func (o *observer) exportThePresent() {
-	for sleep.For(o.ctx, exportEvery) {
+	// Sites scan each second, so a fixed pause would meet the same site every time.
+	for sleep.For(o.ctx, exportEvery-rand.N(time.Second)) {
 		if saved := o.saved.Swap(nil); saved != nil {
 			n := o.nodes[rand.IntN(len(o.nodes))]
 			o.record.exportFresh(o.ctx, n.name, n, saved, nowMs()-1) // an answer in this very millisecond may come after
@@ -36,7 +37,8 @@ func (o *observer) exportThePresent() {
 func (r *record) exportFresh(ctx context.Context, name string, n keeper, saved *api.Scan, askedMs int64) {
 	ctx, cancel := context.WithTimeout(ctx, attemptsFor)
 	defer cancel()
-	fresh := freshExport{node: name, region: r.layout.Locate(saved.Tracks[0].Lat, saved.Tracks[0].Lon), scan: r.scanOf(saved.Site, saved.TimeMs), askedMs: askedMs}
+	report := saved.Tracks[rand.IntN(len(saved.Tracks))]
+	fresh := freshExport{node: name, region: r.layout.Locate(report.Lat, report.Lon), scan: r.scanOf(saved.Site, saved.TimeMs), askedMs: askedMs}
 	var e *export
 	err := n.Export(ctx, r.layout.Regions[fresh.region].ID, saved.TimeMs, saved.TimeMs, func(body io.Reader) (err error) {
 		e, err = readExport(body)
