@@ -12,7 +12,10 @@ import (
 
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/mirror"
 	"coastpic/internal/cluster/node"
+	"coastpic/internal/directory"
+	"coastpic/internal/migrate"
 )
 
 func init() {
@@ -20,8 +23,8 @@ func init() {
 	var to string
 	cmd := &cobra.Command{
 		Use:   "backup --dir DATA --to BACKUP",
-		Short: "Copy a node's history and credentials, checking every byte",
-		Long: "Copy a node's history and credentials, checking every byte. The node may be running. A backup into the same place\n" +
+		Short: "Copy a node's history and directory, checking every byte",
+		Long: "Copy a node's history and directory, checking every byte. The node may be running. A backup into the same place\n" +
 			"copies only what is new, and deletes nothing. Several nodes may back up into one place.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -33,7 +36,7 @@ func init() {
 				copied, err := archive.Backup(cmd.Context(), sources, archive.In(to), progress)
 				return copied, cmp.Or(err, checkFresh(copied, dirs))
 			})
-			return errors.Join(err, copyCredentials(cmd, dirs, to))
+			return errors.Join(err, copyDirectory(cmd, dirs, to))
 		},
 	}
 	cmd.Flags().StringArrayVar(&dirs, "dir", nil, "a node's data `directory`; repeat it for more nodes")
@@ -68,10 +71,20 @@ func copyHistory(cmd *cobra.Command, run func(progress func()) (archive.Copied, 
 	return err
 }
 
-func copyCredentials(cmd *cobra.Command, from []string, to string, further ...credential.Credential) error {
-	count, err := credential.Backup(from, to, further...)
+func copyDirectory(cmd *cobra.Command, from []string, to string, further ...credential.Credential) error {
+	all := directory.Of(credential.Facts(further...)...)
+	for _, dir := range from {
+		earlier, err := migrate.Credentials(dir)
+		if err != nil {
+			return err
+		}
+		all = directory.Join(all, earlier.State)
+	}
+	all, err := mirror.Backup(from, to, all)
 	if err == nil {
-		cmd.Printf("%s holds %d credentials that were issued or revoked\n", to, count)
+		credentials := credential.NewTable(nil)
+		credentials.Learn(all.Facts)
+		cmd.Printf("%s holds %d credentials that were issued or revoked, and %d acts\n", to, len(credentials.List()), len(all.Entries))
 	}
 	return err
 }

@@ -32,7 +32,7 @@ func init() {
 			if err != nil {
 				return fmt.Errorf("%s: %w", listPath, err)
 			}
-			if err := copyCredentials(cmd, nil, to, revoked...); err != nil {
+			if err := copyDirectory(cmd, nil, to, revoked...); err != nil {
 				return err
 			}
 			bar := newProgressBar("rewriting", 0)

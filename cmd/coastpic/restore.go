@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"coastpic/internal/cluster/archive"
-	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/mirror"
 	"coastpic/internal/cluster/node"
 )
 
@@ -25,12 +25,12 @@ func init() {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			present, _ := os.ReadDir(dir) // it need not exist
 			for _, entry := range present {
-				if !slices.Contains([]string{archive.In(""), credential.CopyFile, node.FoundingPermitFile}, entry.Name()) { // which an interrupted restore has left
+				if !slices.Contains([]string{archive.In(""), mirror.CopyFile, node.FoundingPermitFile}, entry.Name()) { // which an interrupted restore has left
 					return fmt.Errorf("%s holds %s: restore into an empty directory", dir, entry.Name())
 				}
 			}
-			// The credentials go first, so that no node can start with the history and without its revocations.
-			if err := copyCredentials(cmd, []string{from}, dir); err != nil {
+			// The directory goes first, so that no node can start with the history and without its revocations.
+			if err := copyDirectory(cmd, []string{from}, dir); err != nil {
 				return err
 			}
 			if err := node.PermitFounding(dir); err != nil {

@@ -95,7 +95,7 @@ func describeLoss(o log.Outlook) string {
 		holders = strings.Join(o.Absent, " and ") + " may still have"
 	}
 	if o.IsDirectory() {
-		return fmt.Sprintf("%s has no leader. Going on would lose any later change of the nodes or sectors that %s.", o.Log, holders)
+		return fmt.Sprintf("%s has no leader. Going on would lose any later change of the nodes, sectors, sites, credentials, zones or notes that %s.", o.Log, holders)
 	}
 	if o.NewestMs == 0 {
 		return fmt.Sprintf("%s has no leader. The running nodes have none of its records, so going on would lose all that %s.", o.Log, holders)

@@ -19,14 +19,13 @@ type Table struct {
 	byKey   map[string]*entry
 	sweptMs int64 // when expired sign-ins were last forgotten
 
-	edition atomic.Uint64 // rises with each change
+	imported atomic.Bool // it has those of the FormerLog
 }
 
 type entry struct {
 	Credential
-	sequence uint64 // no record that this node knows to mention it is later
-	valid    context.Context
-	revoke   context.CancelFunc
+	valid  context.Context
+	revoke context.CancelFunc
 }
 
 const (
@@ -44,32 +43,28 @@ var (
 // NewTable returns a table of the credentials that the cluster was set up with.
 func NewTable(first []Credential) *Table {
 	t := &Table{byKey: make(map[string]*entry, len(first))}
-	t.Enter(0, first...)
+	t.Enter(first...)
 	return t
 }
 
-// Enter adds credentials, or revokes those that say so. The sequence is their record's, or 0 if they come from a file.
-func (t *Table) Enter(sequence uint64, credentials ...Credential) {
+// Enter adds credentials, or revokes those that say so.
+func (t *Table) Enter(credentials ...Credential) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, c := range credentials {
 		if c.SHA256 != "" {
-			t.enter(sequence, c)
+			t.enter(c)
 		}
 	}
 }
 
-func (t *Table) enter(sequence uint64, c Credential) {
+func (t *Table) enter(c Credential) {
 	e := t.byKey[c.key()]
-	if e == nil || c.Revoked && !e.Revoked {
-		t.edition.Add(1)
-	}
 	if e == nil {
 		e = &entry{Credential: c}
 		e.valid, e.revoke = context.WithCancel(context.Background())
 		t.byKey[c.key()] = e
 	}
-	e.sequence = max(e.sequence, sequence)
 	if c.Revoked {
 		e.Revoked = true
 		e.revoke()
@@ -117,28 +112,13 @@ func (t *Table) Revoked(c Credential) bool {
 	return e != nil && e.Revoked
 }
 
-func (t *Table) has(id string) bool {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	return t.byKey[id] != nil
-}
-
 // List returns every credential, the revoked too, in order of role, site and age.
-func (t *Table) List() []Credential { return t.list(func(*entry) bool { return true }) }
-
-// since returns those that were issued or revoked from a record on.
-func (t *Table) since(sequence uint64) []Credential {
-	return t.list(func(e *entry) bool { return e.sequence >= sequence && e.shared() })
-}
-
-func (t *Table) list(wanted func(*entry) bool) []Credential {
+func (t *Table) List() []Credential {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	all := []Credential{}
 	for _, e := range t.byKey {
-		if wanted(e) {
-			all = append(all, e.Credential)
-		}
+		all = append(all, e.Credential)
 	}
 	slices.SortFunc(all, func(a, b Credential) int {
 		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Site, b.Site), cmp.Compare(a.IssuedMs, b.IssuedMs), cmp.Compare(a.ID, b.ID))

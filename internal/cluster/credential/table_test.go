@@ -21,8 +21,8 @@ func TestARevokedTokenNeverReturns(t *testing.T) {
 	if _, _, err := table.Identify(issued.SHA256, 0); err == nil {
 		t.Error("the stored hash served as a token")
 	}
-	table.Enter(0, revoked)
-	table.Enter(0, issued.Credential)
+	table.Enter(revoked)
+	table.Enter(issued.Credential)
 	if _, _, err := table.Identify(issued.Token, 0); err == nil || valid.Err() == nil {
 		t.Error("the token, or its open stream, outlived the revocation")
 	}
@@ -50,7 +50,7 @@ func TestATokenLastsAYearAndIsWarnedOfForAMonth(t *testing.T) {
 func TestOnlyExpiredSignInsAreForgotten(t *testing.T) {
 	table := NewTable([]Credential{Issue(Credential{Role: Console, ExpiresMs: 1}, 0).Credential})
 	for day := range int64(100) {
-		table.Enter(0, Issue(Credential{Role: Operator, Subject: "17", ExpiresMs: (day + 2) * dayMs}, day*dayMs).Credential)
+		table.Enter(Issue(Credential{Role: Operator, Subject: "17", ExpiresMs: (day + 2) * dayMs}, day*dayMs).Credential)
 	}
 	if all := table.List(); len(all) != 3 {
 		t.Errorf("the table should hold the token and two sign-ins: %+v", all)

@@ -27,9 +27,9 @@ func (l *Log) Admits(log string) int {
 // Unused reports whether a log has surely never had a record. If an admit has given up its listing, only an absent node may know of it.
 func (l *Log) Unused(log string) bool {
 	if l.peers.roster(log).Founded() {
-		state := l.state(log)
+		state := l.State(log)
 		return state.Leader != "" && state.Last == 0
 	}
 	_, absent := l.peers.attendance()
-	return l.Admits(directoryLog) == 0 || len(absent) == 0
+	return l.Admits(Directory) == 0 || len(absent) == 0
 }

@@ -48,7 +48,7 @@ func (l *Log) Trim(ctx context.Context, log string, before uint64) error {
 
 // propose calls compose for each attempt, so that a record's stamp is never much older than its place in the log.
 func (l *Log) propose(ctx context.Context, log string, compose func(id uint64) (consensus.Proposal, error)) (uint64, error) {
-	if !slices.Contains(l.config.Logs, log) && !l.peers.directory().added(log) {
+	if log != Directory && !slices.Contains(l.config.Logs, log) && !l.peers.directory().added(log) {
 		return 0, fmt.Errorf("there is no log %q", log)
 	}
 	route := l.proposals.route(log)

@@ -20,6 +20,15 @@ func (l *Log) Cluster() (id string, known bool) {
 	return d.cluster(), d.begun()
 }
 
+// Lineage names one history of a log within its cluster. Under one lineage, a sequence always holds the same record. It is empty until that is known.
+func (l *Log) Lineage(log string) (lineage string, epoch uint32) {
+	cluster, known := l.Cluster()
+	if roster := l.peers.roster(log); known && roster.Founded() {
+		return fmt.Sprint(cluster, roster.Epoch), roster.Epoch.Number
+	}
+	return "", 0
+}
+
 // allegiance is the cluster that a node's last beat spoke for.
 type allegiance struct {
 	cluster string
@@ -32,7 +41,7 @@ func (a allegiance) fresh() bool { return time.Since(a.at) < silentAfter }
 func (p *peers) screen(b beat, hasDisk bool) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	roster, theirs := b.Logs[directoryLog].Roster, p.listed
+	roster, theirs := b.Logs[Directory].Roster, p.listed
 	if roster == nil || p.listing == nil || !slices.Equal(roster.Note, p.listing.Note) {
 		theirs = directoryIn(roster)
 	}

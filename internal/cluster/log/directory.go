@@ -17,8 +17,9 @@ import (
 	"coastpic/internal/sleep"
 )
 
-// directoryLog has no records. The note in its roster is the directory, so every node hears of that and keeps it.
-const directoryLog = "directory"
+// Directory names the first log of every cluster. Its records are the caller's. The note in its roster lists the nodes and the
+// other logs, so that a node hears of those in the beats, before it can read any record.
+const Directory = "directory"
 
 // directory lists the cluster's voters and logs. Only a copy from directoryIn may be changed.
 type directory struct {
@@ -47,7 +48,7 @@ func (d directory) begun() bool { return len(d.Nodes) > 0 }
 // cluster returns the id that was chosen at random when the directory was begun, or "" if that was before there were ids.
 // It is kept as the First of the directory's own listing, since an older program would drop a new field.
 func (d directory) cluster() string {
-	if len(d.Logs) == 0 || d.Logs[0].Name != directoryLog {
+	if len(d.Logs) == 0 || d.Logs[0].Name != Directory {
 		return ""
 	}
 	return strconv.FormatUint(d.Logs[0].First, 16)
@@ -86,9 +87,9 @@ func (l *Log) keepDirectory(ctx context.Context) {
 		if !l.groups.started() {
 			return
 		}
-		if l.peers.roster(directoryLog) == nil && l.whyNoDirectory() == nil {
+		if l.peers.roster(Directory) == nil && l.whyNoDirectory() == nil {
 			founders := l.config.voters()
-			l.offer(directoryLog, founders[:min(len(founders), l.config.Replicas)], 1)
+			l.offer(Directory, placement.Initial(0, founders, l.directoryReplicas(len(founders))), 1)
 		}
 		for _, log := range l.peers.directory().Logs {
 			if l.peers.roster(log.Name) == nil {
@@ -100,6 +101,15 @@ func (l *Log) keepDirectory(ctx context.Context) {
 			l.topUp()
 		}
 	})
+}
+
+// directoryReplicas is how many the directory has among some nodes. Five outlast any two faults, and cost next to nothing.
+func (l *Log) directoryReplicas(nodes int) int {
+	const most = 5
+	if nodes >= most {
+		return most
+	}
+	return l.config.Replicas
 }
 
 func (l *Log) offer(log string, nodes []string, first uint64) {
@@ -128,13 +138,13 @@ func (l *Log) whyNoDirectory() error {
 }
 
 func (l *Log) leadsDirectory() bool {
-	node, _ := l.proposals.route(directoryLog).current()
+	node, _ := l.proposals.route(Directory).current()
 	return node == l.config.Name
 }
 
 func (l *Log) enlist(d *directory) {
 	if !d.begun() {
-		d.Nodes, d.Logs = l.config.voters(), []listing{{Name: directoryLog, First: rand.Uint64() | 1}}
+		d.Nodes, d.Logs = l.config.voters(), []listing{{Name: Directory, First: rand.Uint64() | 1}}
 	}
 	for _, b := range l.peers.beats() {
 		if b.Storing && b.fresh() && !slices.Contains(d.Nodes, b.Name) && !d.drained(b.Name) {
@@ -161,7 +171,7 @@ func (l *Log) topUp() {
 
 // amendDirectory asks once for a change, unless it changes nothing. It reports whether that is so.
 func (l *Log) amendDirectory(change func(*directory)) (done bool) {
-	return l.amend(directoryLog, func(roster *consensus.Roster) {
+	return l.amend(Directory, func(roster *consensus.Roster) {
 		d := directoryIn(roster)
 		change(&d)
 		roster.Note, _ = json.Marshal(d) // it has only strings and numbers
@@ -187,7 +197,7 @@ func (l *Log) amend(log string, change func(*consensus.Roster)) (done bool) {
 // Create makes a further log on the least loaded nodes, unless it exists, and returns once it takes records. It needs all
 // its first replicas for that. If it fails after the log has been listed, the log is made when they are back.
 func (l *Log) Create(ctx context.Context, log string, firstSequence uint64) error {
-	for !l.peers.directory().lists(log) || l.state(log).Leader == "" {
+	for !l.peers.directory().lists(log) || l.State(log).Leader == "" {
 		if d := l.peers.directory(); d.begun() && !d.lists(log) && l.endsKnown() {
 			nodes, err := l.nodesFor(log)
 			if err != nil {
@@ -203,7 +213,7 @@ func (l *Log) Create(ctx context.Context, log string, firstSequence uint64) erro
 			continue
 		}
 		if l.peers.roster(log).Founded() {
-			return fmt.Errorf("log %s has no leader: if most of its replicas are lost, run `coastpic admit` on one of %v: %w", log, l.state(log).Replicas, ctx.Err())
+			return fmt.Errorf("log %s has no leader: if most of its replicas are lost, run `coastpic admit` on one of %v: %w", log, l.State(log).Replicas, ctx.Err())
 		}
 		return fmt.Errorf("log %s has not been made yet: %w", log, ctx.Err())
 	}

@@ -22,7 +22,7 @@ type ends struct {
 
 // surveyEnds reads the disk only while some log has no leader. After a start that may be one which the directory has lost.
 func (l *Log) surveyEnds() {
-	led := func(log string) bool { return l.state(log).Leader != "" }
+	led := func(log string) bool { return l.State(log).Leader != "" }
 	found := map[string]ends{}
 	if !l.surveyed.Load() || len(*l.ends.Load()) > 0 || slices.ContainsFunc(l.allLogs(), func(s State) bool { return s.Leader == "" }) {
 		for log, end := range l.config.History() {

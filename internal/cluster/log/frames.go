@@ -18,6 +18,7 @@ const (
 	proposalKind = 'p'
 	outcomeKind  = 'o'
 	amendKind    = 'a' // a roster, in JSON
+	tellKind     = 't' // of no log: see Tell
 )
 
 type outcomeBody struct {
@@ -81,6 +82,10 @@ func (l *Log) take(from string, kind byte, log string, body []byte) {
 		var outcome outcomeBody
 		if _, err := binary.Decode(body, binary.BigEndian, &outcome); err == nil {
 			l.proposals.settle(outcome)
+		}
+	case kind == tellKind:
+		if hear := l.listener.Load(); hear != nil {
+			(*hear)(from, body)
 		}
 	case g == nil:
 	case kind == proposalKind && l.stampedAhead(body):

@@ -26,6 +26,7 @@ func (l *Log) shareLeads(ctx context.Context) {
 				}
 			}
 		}
+		leads = slices.DeleteFunc(leads, func(lead placement.Lead) bool { return lead.Log == Directory }) // to lead it is no load
 		moves, looks := placement.Handovers(leads, l.config.Name), map[placement.Move]int{}
 		for _, move := range moves {
 			if looks[move] = advised[move] + 1; looks[move] >= advisedFor && l.handOver(move.Log, move.To) {
@@ -40,7 +41,7 @@ func (l *Log) shareLeads(ctx context.Context) {
 // leads names as heirs the current replicas that are ready, and have no more flaws than the leader.
 func (l *Log) leads() (leads []placement.Lead, flaws map[string]int) {
 	flaws, willing := l.flaws()
-	for _, s := range l.Logs() {
+	for _, s := range l.allLogs() {
 		lead := placement.Lead{Log: s.ID, Leader: s.Leader, Load: float64(idleBytesPerS + s.BytesPerS)}
 		for _, node := range s.wanted {
 			if _, current := s.Lag[node]; current && node != s.Leader && willing[node] && flaws[node] <= flaws[s.Leader] && l.isWorthHandingTo(node, s.ID) {

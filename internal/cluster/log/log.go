@@ -56,6 +56,7 @@ type Log struct {
 	surveyed         atomic.Bool                     // they have been, since the start
 	abandoned        atomic.Pointer[[]string]
 	failure          atomic.Pointer[error]
+	listener         atomic.Pointer[func(from string, message []byte)]
 
 	closed  <-chan struct{}
 	stop    context.CancelFunc
@@ -192,11 +193,11 @@ func (l *Log) replicasReady() error {
 
 // catchingUp returns nil once the configured logs take records, and this node's replicas are current.
 func (l *Log) catchingUp() error {
-	if l.peers.roster(directoryLog) == nil {
+	if l.peers.roster(Directory) == nil {
 		return cmp.Or(l.whyNoDirectory(), errors.New("the cluster is being made"))
 	}
 	directory := l.peers.directory()
-	for _, name := range append([]string{directoryLog}, l.inUse()...) {
+	for _, name := range append([]string{Directory}, l.inUse()...) {
 		if err := l.groups.named(l, name).whyNotReady(directory.added(name)); err != nil {
 			return fmt.Errorf("log %s: %w%s", name, err, l.peers.olderPrograms())
 		}

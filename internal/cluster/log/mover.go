@@ -36,15 +36,45 @@ func (m Mover) Rebalance(ctx context.Context) error {
 	if voters, _ := m.Log.peers.attendance(); len(m.Log.targets("")) < len(voters) {
 		return fmt.Errorf("of %v only %v are ready: wait for the others, or drain them", voters, m.Log.targets(""))
 	}
+	if err := m.resizeDirectory(ctx, ""); err != nil {
+		return err
+	}
 	return m.moveAll(ctx, m.Log.Logs, func(logs []placement.Log) (placement.Move, bool) {
 		return placement.Level(logs, m.Log.targets(""))
+	})
+}
+
+// resizeDirectory gives the directory the replicas that the nodes call for, less any that is leaving. The absent lose theirs first.
+func (m Mover) resizeDirectory(ctx context.Context, leaving string) error {
+	changed := false
+	return m.await(ctx, func() error {
+		voters, absent := m.Log.peers.attendance()
+		has := m.Log.State(Directory).wanted
+		wants := m.Log.directoryReplicas(len(those(voters, func(node string) bool { return node != leaving })))
+		others := those(m.Log.targets(leaving), func(node string) bool { return !slices.Contains(has, node) })
+		var next []string
+		switch {
+		case len(has) > wants:
+			spare := those(slices.Concat(absent, []string{leaving}, has), func(node string) bool { return slices.Contains(has, node) })[0]
+			next = those(has, func(node string) bool { return node != spare })
+		case len(has) < wants && len(others) > 0 && leaving == "":
+			next = slices.Sorted(slices.Values(append(placement.Lightest(weigh(m.Log.Logs()), others, 1), has...)))
+		}
+		if nodes := m.Log.peers.roster(Directory).Voters(); changed && len(nodes) != len(has) {
+			return fmt.Errorf("%s is on %v, and is to be on %v", Directory, nodes, has)
+		}
+		if next == nil {
+			return nil
+		}
+		changed = true
+		return m.Log.place(Directory, next)
 	})
 }
 
 // Move makes one move that an administrator has chosen.
 func (m Mover) Move(ctx context.Context, move placement.Move) error {
 	defer m.direct(ctx)()
-	replicas := m.Log.state(move.Log).wanted
+	replicas := m.Log.State(move.Log).wanted
 	if !slices.Contains(replicas, move.From) || slices.Contains(replicas, move.To) || !slices.Contains(m.Log.targets(""), move.To) {
 		return fmt.Errorf("%q is on %v: move it from one of those to another of %v, which are ready", move.Log, replicas, m.Log.targets(""))
 	}
@@ -56,6 +86,9 @@ func (m Mover) Drain(ctx context.Context, node string) error {
 	defer m.direct(ctx)()
 	if voters, _ := m.Log.peers.attendance(); !slices.Contains(voters, node) || node == m.Log.config.Name {
 		return fmt.Errorf("%q is not another of the nodes that hold logs, which are %v", node, voters)
+	}
+	if err := m.resizeDirectory(ctx, node); err != nil {
+		return err
 	}
 	if err := m.vacate(ctx, node); err != nil {
 		return err
@@ -113,7 +146,7 @@ func (m Mover) moveAll(ctx context.Context, states func() []State, next func([]p
 			err = nil
 		}
 		for i, log := range logs {
-			logs[i].Replicas = m.Log.state(log.ID).wanted // another Mover may have changed any
+			logs[i].Replicas = m.Log.State(log.ID).wanted // another Mover may have changed any
 		}
 	}
 	return err
@@ -194,13 +227,13 @@ func (m Mover) whole(ctx context.Context, log string, replicas []string, least i
 	if len(heard) < least {
 		return fmt.Errorf("of the replicas of %s on %v, only %v can be heard", log, replicas, heard)
 	}
-	lag := m.Log.state(log).Lag
+	lag := m.Log.State(log).Lag
 	for _, node := range heard {
 		if _, current := lag[node]; !current {
 			return fmt.Errorf("%s's replica of %s is not current", node, log)
 		}
 	}
-	if log == directoryLog {
+	if log == Directory {
 		return nil
 	}
 	return m.Whole(ctx, log, heard)

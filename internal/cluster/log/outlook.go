@@ -30,8 +30,8 @@ type Outlook struct {
 	Obstacle string // why an admit could not let it go on
 }
 
-// IsDirectory reports whether it is of the log that lists the nodes and the other logs, and has no records.
-func (o Outlook) IsDirectory() bool { return o.Log == directoryLog }
+// IsDirectory reports whether it is of the directory's log.
+func (o Outlook) IsDirectory() bool { return o.Log == Directory }
 
 // AskOutlook asks the node that keeps its logs in dir, and waits for its answer.
 func AskOutlook(ctx context.Context, dir string) (outlooks []Outlook, err error) {
@@ -88,7 +88,7 @@ func (l *Log) outlookOf(s State) Outlook {
 
 func (l *Log) outlookWithoutLogs() (o Outlook) {
 	o.Absent = those(l.config.voters(), func(node string) bool { return !l.peers.last(node).fresh() })
-	if l.peers.roster(directoryLog).Founded() {
+	if l.peers.roster(Directory).Founded() {
 		o.Obstacle = "the cluster keeps its logs on other nodes: run admit on one of those"
 	} else if len(o.Absent) > 0 {
 		o.Obstacle = fmt.Sprintf("only %v can say whether any logs are left: start every node that node.yaml lists", o.Absent)

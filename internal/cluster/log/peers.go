@@ -54,7 +54,7 @@ func (p *peers) hear(b beat) {
 		p.lateness.note(time.Since(p.heard[b.Name].at))
 	}
 	p.heard[b.Name] = heardBeat{b, time.Now()}
-	if newest := p.newest(directoryLog); newest.Compare(p.listing) != 0 {
+	if newest := p.newest(Directory); newest.Compare(p.listing) != 0 {
 		p.listing, p.listed = newest, directoryIn(newest)
 	}
 	for _, name := range p.listed.Nodes { // one that joined after this node was configured may be silent

@@ -35,15 +35,16 @@ type NodeState struct {
 // Logs describes every log: those of the configuration in its order, and then those that have been created. Any node knows them all.
 func (l *Log) Logs() (states []State) {
 	for _, name := range l.inUse() {
-		states = append(states, l.state(name))
+		states = append(states, l.State(name))
 	}
 	return states
 }
 
 // allLogs adds the directory.
-func (l *Log) allLogs() []State { return append(l.Logs(), l.state(directoryLog)) }
+func (l *Log) allLogs() []State { return append(l.Logs(), l.State(Directory)) }
 
-func (l *Log) state(log string) State {
+// State describes one log.
+func (l *Log) State(log string) State {
 	state, roster := State{ID: log, Lag: map[string]uint64{}}, l.peers.roster(log)
 	if roster == nil {
 		return state

@@ -22,9 +22,6 @@ func mostOf(nodes []string, heard func(node string) bool) bool {
 	return len(those(nodes, heard)) > len(nodes)/2
 }
 
-// InTouch reports whether this node hears enough others on the bus to be of use.
-func (l *Log) InTouch() bool { return l.checkInTouch() == nil }
-
 // checkInTouch says why the node is cut off, if it is.
 func (l *Log) checkInTouch() error {
 	voters, absent := l.peers.attendance()

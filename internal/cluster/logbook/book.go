@@ -22,9 +22,12 @@ const (
 
 	maxWaiting = 10_000
 	writers    = 16 // so that entries share a sync
-	// mark begins each record. It tells them from the credentials', which are JSON.
+	// mark begins each record. It tells them from barriers, and from earlier releases' credentials, which are JSON.
 	mark = "L"
 )
+
+// LogName names the logbook's log. It is not the directory's, where every node would have to read each entry.
+const LogName = credential.FormerLog
 
 // Appender is the replicated log.
 type Appender interface {
@@ -126,7 +129,7 @@ func (b *Book) write(ctx context.Context) {
 			b.logger.Info("logbook", "entry", d.Entry)
 			text, _ := json.Marshal(d.Entry) // it has only strings and numbers
 			for ok := true; ok; ok = sleep.For(ctx, time.Second) {
-				if _, err := b.log.Append(ctx, credential.LogName, append([]byte(mark), text...)); err == nil {
+				if _, err := b.log.Append(ctx, LogName, append([]byte(mark), text...)); err == nil {
 					close(d.durable)
 					break
 				}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/nats-io/nats.go"
 
-	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/log"
 )
 
@@ -70,7 +69,7 @@ func Offer(ctx context.Context, l *log.Log, node string) error {
 // Read asks the log's leader, and gets every entry that was durable before the call.
 func Read(ctx context.Context, l *log.Log, q Question) (Page, error) {
 	logs := l.Logs()
-	leader := logs[slices.IndexFunc(logs, func(s log.State) bool { return s.ID == credential.LogName })].Leader
+	leader := logs[slices.IndexFunc(logs, func(s log.State) bool { return s.ID == LogName })].Leader
 	if leader == "" {
 		return Page{}, errors.New("the logbook's log has no leader")
 	}
@@ -94,13 +93,13 @@ var errReached = errors.New("the end of the logbook has been reached")
 func scan(ctx context.Context, l *log.Log, q Question) (Page, error) {
 	ctx, cancel := context.WithTimeout(ctx, readWithin)
 	defer cancel()
-	barrier, err := l.Append(ctx, credential.LogName, []byte("{}"))
+	barrier, err := l.Append(ctx, LogName, []byte("{}"))
 	if err != nil {
 		return Page{}, err
 	}
-	first, _, _ := l.Span(credential.LogName) // if it fails, so does Follow
+	first, _, _ := l.Span(LogName) // if it fails, so does Follow
 	page := Page{Entries: []Entry{}}
-	err = l.Follow(ctx, credential.LogName, first, func(record log.Entry) error {
+	err = l.Follow(ctx, LogName, first, func(record log.Entry) error {
 		page.KeptFromMs = cmp.Or(page.KeptFromMs, record.StampMs)
 		var e Entry
 		if text, marked := bytes.CutPrefix(record.Data, []byte(mark)); marked && json.Unmarshal(text, &e) == nil && q.selects(e) {

@@ -10,7 +10,7 @@ import (
 )
 
 // answerWaits is how long an answer waits for its entry to be durable. It then goes out, and the entry follows when it can:
-// a sector must go on working while the credentials' log has no majority.
+// a sector must go on working while the logbook's log has no majority.
 const answerWaits = time.Second
 
 // Watch enters a route's requests under a kind. If that is empty, it enters only those that are refused.

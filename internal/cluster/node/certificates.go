@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/credential"
+	"coastpic/internal/directory"
 	"coastpic/internal/sleep"
 )
 
@@ -22,8 +23,11 @@ func (n *node) followCertificates(ctx context.Context) {
 			said = err.Error()
 			n.logger.Warn("the node keeps to the certificate that it had", "error", err)
 		}
+		n.offerOwnKey()
 	}
 }
+
+func (n *node) offerOwnKey() { n.directory.Offer(directory.Of(credential.Facts(n.ownKey())...)) }
 
 func (n *node) ownKey() credential.Credential {
 	own := n.config.own()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"coastpic/internal/cluster/answer"
@@ -77,10 +78,6 @@ func describe(c credential.Credential) string {
 }
 
 func (n *node) revokeCredential(w http.ResponseWriter, r *http.Request) {
-	if err := n.ledger.AwaitID(r.Context(), r.PathValue("id")); err != nil {
-		refuseCaller(w, err)
-		return
-	}
 	all := n.ledger.List()
 	i := slices.IndexFunc(all, func(c credential.Credential) bool { return c.ID == r.PathValue("id") })
 	if i < 0 {
@@ -107,8 +104,9 @@ func (n *node) revoke(w http.ResponseWriter, r *http.Request, c credential.Crede
 		return
 	}
 	// Its own revocation has ended the request.
-	if err := n.ledger.AwaitSpread(context.WithoutCancel(r.Context()), c); err != nil {
-		answer.Errorf(w, http.StatusServiceUnavailable, "%v", err)
+	if untold := n.directory.Spread(context.WithoutCancel(r.Context())); len(untold) > 0 {
+		answer.Errorf(w, http.StatusServiceUnavailable, "the revocation is logged, but most nodes of %s have not heard of it, and honour the token if they are running: "+
+			"revoke it again once they are back, to be sure", strings.Join(untold, ", "))
 		return
 	}
 	c.SHA256 = ""

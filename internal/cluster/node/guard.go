@@ -17,6 +17,7 @@ import (
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/logbook"
+	"coastpic/internal/cluster/mirror"
 	"coastpic/internal/cluster/share"
 	"coastpic/internal/tracking/parallel"
 )
@@ -36,11 +37,10 @@ const bodyGrowth = 3
 
 // guard lets a request through only with a credential that allows it.
 type guard struct {
-	ledger  *credential.Ledger
-	hearing *hearing
-	nowMs   func() int64 // the cluster's time, so that one wrong clock expires nothing
-	atOnce  int
-	reads   *share.Rations
+	ledger *credential.Ledger
+	nowMs  func() int64 // the cluster's time, so that one wrong clock expires nothing
+	atOnce int
+	reads  *share.Rations
 
 	spent, polled, streamed budgets
 
@@ -58,7 +58,7 @@ func (n *node) guard() *guard {
 	limits := n.config.Limits
 	perSecond := cmp.Or(limits.ReadsPerSecond, defaultReadsPerSecond)
 	return &guard{
-		ledger: n.ledger, hearing: n.hearing, nowMs: n.log.NowMs, atOnce: cmp.Or(limits.ReadsAtOnce, defaultReadsAtOnce),
+		ledger: n.ledger, nowMs: n.log.NowMs, atOnce: cmp.Or(limits.ReadsAtOnce, defaultReadsAtOnce),
 		reads: share.NewRations(rate.Limit(perSecond), readBurstSeconds*perSecond), open: map[string]*requests{},
 	}
 }
@@ -110,12 +110,13 @@ func (g *guard) admit(w http.ResponseWriter, r *http.Request, roles ...credentia
 	}
 	r, c, err := g.identify(r, token)
 	if errors.Is(err, credential.ErrUnknown) {
-		if err = g.ledger.AwaitNews(r.Context(), token); err == nil {
-			r, c, err = g.identify(r, token)
+		unsure := g.ledger.AwaitNews(r.Context())
+		if r, c, err = g.identify(r, token); errors.Is(err, credential.ErrUnknown) {
+			err = cmp.Or(unsure, err)
 		}
 	}
 	if logbook.Attribute(r.Context(), c); err == nil {
-		err = cmp.Or(g.ledger.Honour(r.Context(), c), context.Cause(g.hearing.context()))
+		err = g.ledger.Honour(r.Context(), c)
 	}
 	if err != nil {
 		refuseCaller(w, cmp.Or(g.ledger.Ready(), err))
@@ -129,7 +130,7 @@ func (g *guard) admit(w http.ResponseWriter, r *http.Request, roles ...credentia
 
 // refuseCaller answers 401 only where every node would.
 func refuseCaller(w http.ResponseWriter, err error) {
-	if errors.Is(err, credential.ErrUnsure) {
+	if errors.Is(err, mirror.ErrUnsure) {
 		answer.Errorf(w, http.StatusServiceUnavailable, "%v: try again, or another node. If it lasts, /readyz says why", err)
 		return
 	}
@@ -149,12 +150,12 @@ func (g *guard) site(next func(w http.ResponseWriter, r *http.Request, site stri
 }
 
 func (g *guard) admin(next http.HandlerFunc) http.HandlerFunc {
-	return g.only(g.confirmed(next), credential.Admin)
+	return g.only(g.confirmed(next, g.ledger.ConfirmAdmin), credential.Admin)
 }
 
 // operator guards what people do to the picture.
 func (g *guard) operator(next http.HandlerFunc) http.HandlerFunc {
-	return g.only(g.confirmed(next), credential.Operator, credential.Admin)
+	return g.only(g.confirmed(next, g.ledger.ConfirmOperator), credential.Operator, credential.Admin)
 }
 
 // console guards reading.
@@ -181,7 +182,6 @@ func (g *guard) only(next http.HandlerFunc, roles ...credential.Role) http.Handl
 		ctx, cancel := context.WithCancel(share.WithCores(withRoom(r.Context()), open.cores))
 		defer cancel()
 		defer context.AfterFunc(validOf(ctx), cancel)()
-		defer context.AfterFunc(g.hearing.context(), cancel)()
 		if c.ExpiresMs != 0 {
 			defer time.AfterFunc(time.UnixMilli(c.ExpiresMs).Sub(time.UnixMilli(g.nowMs())), cancel).Stop()
 		}
@@ -192,7 +192,7 @@ func (g *guard) only(next http.HandlerFunc, roles ...credential.Role) http.Handl
 func isRead(r *http.Request) bool { return r.Method == http.MethodGet || r.Method == http.MethodHead }
 
 // confirmed judges a write again once its body has come, and by what the other nodes know.
-func (g *guard) confirmed(next http.HandlerFunc) http.HandlerFunc {
+func (g *guard) confirmed(next http.HandlerFunc, confirm func(context.Context, credential.Credential) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if isRead(r) {
 			next(w, r)
@@ -208,7 +208,7 @@ func (g *guard) confirmed(next http.HandlerFunc) http.HandlerFunc {
 			answer.Errorf(w, http.StatusBadRequest, "reading the request: %v", err)
 			return
 		}
-		if err := g.ledger.Confirm(context.WithoutCancel(r.Context()), credential.Caller(r.Context())); err != nil {
+		if err := confirm(context.WithoutCancel(r.Context()), credential.Caller(r.Context())); err != nil {
 			refuseCaller(w, err)
 			return
 		}

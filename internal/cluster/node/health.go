@@ -7,9 +7,9 @@ import (
 	"net/http"
 	"net/http/pprof"
 
-	"github.com/prometheus/client_golang/prometheus"
+	"coastpic/internal/cluster/logbook"
 
-	"coastpic/internal/cluster/credential"
+	"github.com/prometheus/client_golang/prometheus"
 )
 
 func healthz(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }
@@ -37,7 +37,7 @@ func (n *node) ready() error {
 // That log is made beforehand, and stays empty until then.
 func (n *node) knowsItsSectors() error {
 	for _, state := range n.log.Logs() {
-		if _, known := n.layout().SectorIndex(state.ID); known || state.ID == credential.LogName {
+		if _, known := n.layout().SectorIndex(state.ID); known || state.ID == logbook.LogName {
 			continue
 		}
 		if _, last, err := n.log.Span(state.ID); err == nil && last > 0 {

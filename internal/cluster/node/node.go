@@ -24,10 +24,12 @@ import (
 	"coastpic/internal/cluster/host"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/logbook"
+	"coastpic/internal/cluster/mirror"
 	"coastpic/internal/cluster/process"
 	"coastpic/internal/cluster/replica"
 	"coastpic/internal/cluster/watch"
 	"coastpic/internal/coast"
+	"coastpic/internal/migrate"
 	"coastpic/internal/sector"
 	"coastpic/internal/tracking/parallel"
 )
@@ -42,24 +44,24 @@ type node struct {
 	registry  *prometheus.Registry
 	startedAt time.Time
 
-	cores    *deadline.Queue
-	log      *log.Log
-	ledger   *credential.Ledger
-	hearing  *hearing
-	book     *logbook.Book
-	replicas *replica.Set
-	gateway  *gateway.Gateway
-	hub      *watch.Hub
-	history  *archive.History
-	census   *census
-	desk     *desk.Desk
-	peers    http.RoundTripper
-	chart    chartFile
+	cores     *deadline.Queue
+	log       *log.Log
+	ledger    *credential.Ledger
+	directory *mirror.Mirror
+	book      *logbook.Book
+	replicas  *replica.Set
+	gateway   *gateway.Gateway
+	hub       *watch.Hub
+	history   *archive.History
+	census    *census
+	desk      *desk.Desk
+	peers     http.RoundTripper
+	chart     chartFile
 }
 
 // Run serves until ctx ends.
 func Run(ctx context.Context, config Config, logger *slog.Logger) error {
-	n := &node{config: config, host: cmp.Or(config.Host, host.Machine()), logger: logger.With("node", config.Name), registry: prometheus.NewRegistry(), startedAt: time.Now(), hearing: newHearing()}
+	n := &node{config: config, host: cmp.Or(config.Host, host.Machine()), logger: logger.With("node", config.Name), registry: prometheus.NewRegistry(), startedAt: time.Now()}
 	var err error
 	if n.inputs, err = readInputs(config); err != nil {
 		return err
@@ -74,13 +76,14 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	if err := n.layOut(); err != nil {
 		return err
 	}
-	n.ledger = credential.OpenLedger(config.DataDir, n.credentials, n.logger)
+	restored := n.openDirectory()
 	if err := n.ledger.CheckPeer(n.identity.Certificate()); err != nil {
 		return fmt.Errorf("%w: give it the renewed one, or if it was drained, add its machine under a new name", err)
 	}
-	if n.ledger.Restored() {
+	if restored {
 		n.config.Nodes = n.restoredMembers()
 	}
+	n.offerOwnKey()
 	logConfig := n.logConfig(ctx)
 	if logConfig.FirstSequence, err = archive.FirstSequences(config.HistoryDir()); err != nil {
 		return fmt.Errorf("reading the history: %w", err)
@@ -103,7 +106,7 @@ func (n *node) logConfig(ctx context.Context) log.Config {
 	for _, s := range n.founding.Sectors {
 		c.Logs = append(c.Logs, s.ID)
 	}
-	c.Logs = append(c.Logs, credential.LogName)
+	c.Logs = append(c.Logs, logbook.LogName)
 	for _, m := range n.config.Nodes {
 		c.Peers = append(c.Peers, log.Peer{Name: m.Name, URL: m.URL, BusAddress: m.Bus, LogAddress: m.Log})
 	}
@@ -128,9 +131,9 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	// The replicas outlive the server, so that scans under way still get their verdicts.
 	parts, stopParts := context.WithCancel(context.Background())
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { n.ledger.Run(parts, n.ownKey); return nil })
+	tasks.Go(func() error { n.directory.Run(parts); return nil })
 	tasks.Go(func() error { n.spendFoundingPermit(ctx); return nil })
-	tasks.Go(func() error { n.followHearing(ctx); return nil })
+	tasks.Go(func() error { migrate.ImportCredentials(ctx, n.log, n.directory); return nil })
 	tasks.Go(func() error { n.keepProgram(ctx); return nil })
 	tasks.Go(func() error { n.book.Run(parts); return nil })
 	tasks.Go(func() error { n.followCertificates(ctx); return nil })
@@ -151,8 +154,7 @@ func (n *node) assemble(ctx context.Context) (err error) {
 	n.cores = deadline.NewQueue(parallel.Cores)
 	n.peers = &peersInTurn{next: peerTransport(n.host, n.authority)}
 	n.book = logbook.New(n.config.Name, n.log, n.logger)
-	n.ledger.Join(n.log)
-	if err := errors.Join(n.ledger.Poll(n.config.Name, n.identity, n.config.replicas()), logbook.Offer(ctx, n.log, n.config.Name)); err != nil {
+	if err := errors.Join(n.directory.Join(n.log), logbook.Offer(ctx, n.log, n.config.Name)); err != nil {
 		return err
 	}
 	n.history = archive.Open(n.historyConfig(ctx))

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/archive"
-	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/coast"
 	"coastpic/internal/migrate"
 	"coastpic/internal/sleep"
@@ -52,7 +52,7 @@ func (n *node) layOut() (err error) {
 
 // tentative reports whether a log may be one that only this node's coast file calls for.
 func (n *node) tentative(log string) bool {
-	return log != shapeLog && log != credential.LogName && n.shape.settled() != nil
+	return log != shapeLog && log != logbook.LogName && n.shape.settled() != nil
 }
 
 // followShape keeps the node in the cluster's shape, and logs that if nobody has.

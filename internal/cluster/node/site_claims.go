@@ -4,7 +4,7 @@ import (
 	"context"
 	"encoding/json"
 
-	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/sleep"
 )
 
@@ -27,7 +27,7 @@ func (n *node) claim(ctx context.Context, own siteClaim) (siteClaim, error) {
 	ctx, cancel := context.WithTimeout(ctx, actWithin)
 	defer cancel()
 	for {
-		note := n.log.Note(credential.LogName)
+		note := n.log.Note(logbook.LogName)
 		var claims []siteClaim
 		_ = json.Unmarshal(note, &claims) // there is none before the first claim
 		var kept []siteClaim
@@ -40,7 +40,7 @@ func (n *node) claim(ctx context.Context, own siteClaim) (siteClaim, error) {
 			}
 		}
 		next, _ := json.Marshal(append(kept, own)) // it has only strings
-		if n.log.ReplaceNote(credential.LogName, note, next); !sleep.For(ctx, shapeEvery) {
+		if n.log.ReplaceNote(logbook.LogName, note, next); !sleep.For(ctx, shapeEvery) {
 			return own, ctx.Err()
 		}
 	}

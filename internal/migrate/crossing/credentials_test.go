@@ -1,10 +1,11 @@
 package crossing_test
 
 import (
-	"log/slog"
 	"testing"
 
 	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/mirror"
+	"coastpic/internal/directory"
 	"coastpic/internal/migrate/crossing"
 )
 
@@ -16,11 +17,16 @@ func TestWhatTheFirstVersionRevokedStaysRevoked(t *testing.T) {
 		t.Fatal(err)
 	}
 	dir := t.TempDir()
-	_, err = credential.Backup(nil, dir, crossed...)
+	_, err = mirror.Backup(nil, dir, directory.Of(credential.Facts(crossed...)...))
 	if err != nil {
 		t.Fatal(err)
 	}
-	l := credential.OpenLedger(dir, []credential.Credential{bad, good}, slog.New(slog.DiscardHandler))
+	kept, err := mirror.ReadCopy(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := credential.NewTable([]credential.Credential{bad, good})
+	l.Learn(kept.Facts)
 	if _, _, err := l.Identify("bad", 0); err == nil || l.Revoked(good) {
 		t.Errorf("after the crossing: %+v", l.List())
 	}

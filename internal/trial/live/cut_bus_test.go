@@ -14,14 +14,14 @@ import (
 	"coastpic/internal/trial/rig"
 )
 
-// The fourth node holds a sector, and no replica of the credentials. Its log port works, so it can still log scans.
+// The fourth node holds a sector, and no replica of the directory. Its log port works, so it can still log scans.
 func TestARevokedTokenStopsAtANodeWhoseBusAloneIsCut(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
 	s := prepareSecured(t, 4, 0, "")
 	links := s.linkBuses(3, 0, 1, 2)
 	s.startAll()
-	s.move("credentials&from=n4&to=n3", "s1&from=n1&to=n4")
+	s.move("s1&from=n1&to=n4")
 	site := s.issue(`{"role": "site", "site": "east"}`, 3)
 	post := func() (int, []byte) {
 		return s.ask(3, http.MethodPost, "/v1/scans", site.Token, string(scanAt("east", time.Now().UnixMilli()).AppendJSON(nil)))
@@ -40,7 +40,7 @@ func TestARevokedTokenStopsAtANodeWhoseBusAloneIsCut(t *testing.T) {
 	s.await(3, http.MethodGet, "/readyz", "", "", http.StatusServiceUnavailable)
 	s.revoke(site.Token)
 	time.Sleep(revocationSpreadsWithin)
-	if status, answer := post(); status != http.StatusServiceUnavailable || !strings.Contains(string(answer), "revoked") {
+	if status, answer := post(); status != http.StatusUnauthorized {
 		t.Errorf("a revoked site's scan got %d %.200s", status, answer)
 	}
 	links.set(false)
@@ -48,16 +48,17 @@ func TestARevokedTokenStopsAtANodeWhoseBusAloneIsCut(t *testing.T) {
 	s.await(3, http.MethodGet, "/v1/regions", site.Token, "", http.StatusUnauthorized)
 }
 
-// The second node hears only the third. The two are most of a sector's replicas, so it takes those of the credentials to be down, and goes on.
+// The second node hears only the third. The two are most of a sector's replicas, so it takes those of the directory to be down, and goes on.
 func TestARevocationReachesANodeByWayOfOthers(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
 	s := prepareSecured(t, 5, 0, "")
-	links := s.linkBuses(1, 0, 3, 4)
+	buses, logs := s.linkBuses(1, 0, 3, 4), s.linkLogs(1, 0, 3, 4)
 	s.startAll()
 	viewer, operator := s.issue(`{"role": "console"}`, 1), s.issue(`{"role": "operator"}`, 1)
 
-	links.set(true)
+	buses.set(true)
+	logs.set(true)
 	s.await(1, http.MethodGet, "/v1/me", "a token that nobody has", "", http.StatusServiceUnavailable)
 	s.revoke(viewer.Token)
 	s.revoke(operator.Token)
@@ -71,7 +72,7 @@ func TestARevocationReachesANodeByWayOfOthers(t *testing.T) {
 	s.await(1, http.MethodGet, "/v1/me", s.ConsoleToken, "", http.StatusOK)
 }
 
-// The last two nodes are most of the sector's replicas, and have none of the credentials. Cut off together, they go on taking scans.
+// The last two nodes are most of the sector's replicas, and too few of the directory's. Cut off together, they go on taking scans.
 func TestARevocationIsNotConfirmedWhileASectorCanGoOnWithoutHearingOfIt(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
@@ -83,7 +84,7 @@ func TestARevocationIsNotConfirmedWhileASectorCanGoOnWithoutHearingOfIt(t *testi
 		}
 	}
 	s.startAll()
-	s.move("credentials&from=n4&to=n2", "credentials&from=n5&to=n3", "s1&from=n1&to=n4", "s1&from=n2&to=n5")
+	s.move("s1&from=n1&to=n4", "s1&from=n2&to=n5")
 	before, during := s.issue(`{"role": "site", "site": "east"}`, 3, 4), s.issue(`{"role": "site", "site": "east"}`, 3, 4)
 	post := func(token string) (int, []byte) {
 		return s.ask(3, http.MethodPost, "/v1/scans", token, string(scanAt("east", time.Now().UnixMilli()).AppendJSON(nil)))

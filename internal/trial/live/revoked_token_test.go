@@ -21,7 +21,7 @@ import (
 // A revocation is promised within a second. These tests allow far longer, so that a busy machine cannot fail them.
 const revocationSpreadsWithin = 10 * time.Second
 
-// The third node hears the bus, but its copy of the credentials' log stands still.
+// The third node hears the bus, but its copy of the directory's log stands still.
 func TestARevokedTokenStopsAtANodeWhoseLogStandsStill(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
@@ -171,7 +171,7 @@ func TestANodeThatIsBehindDoesNotDenyAConfirmedCredential(t *testing.T) {
 	}
 }
 
-// A gateway has no replica, and asks for news only four times a second.
+// A gateway has no replica, and so is the last to hear.
 func TestAGatewayRefusesATokenOnceItsRevocationIsConfirmed(t *testing.T) {
 	t.Parallel()
 	s := startSecured(t, 1, 1, "")

@@ -1,0 +1,37 @@
+package node
+
+import (
+	"errors"
+	"slices"
+
+	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/log"
+	"coastpic/internal/cluster/logbook"
+	"coastpic/internal/cluster/mirror"
+	"coastpic/internal/migrate"
+)
+
+// openDirectory starts from the tokens that the cluster was set up with, and what the node has kept of the directory.
+func (n *node) openDirectory() (restored bool) {
+	kept, err := mirror.ReadCopy(n.config.DataDir)
+	earlier, earlierErr := migrate.Credentials(n.config.DataDir)
+	if err = errors.Join(err, earlierErr); err != nil {
+		n.logger.Warn("the copy of the directory cannot be read, and will be made again from the log", "error", err)
+	}
+	if kept.Empty() {
+		kept = earlier
+	}
+	table := credential.NewTable(n.credentials)
+	n.directory = mirror.New(mirror.Config{
+		Node: n.config.Name, Dir: n.config.DataDir, Gateway: n.config.isGateway(), Identity: n.identity, Vouchers: min(n.config.replicas(), 2),
+		CheckPeer: table.CheckPeer, Learn: table.Learn, Sectors: n.sectorStates, Copied: func() int64 { return 0 }, Logger: n.logger,
+	}, kept)
+	n.directory.Offer(earlier.State)
+	n.ledger = &credential.Ledger{Table: table, Directory: n.directory}
+	return kept.Backup && !kept.Empty()
+}
+
+// sectorStates describes every log that a sector has, or will have once a division is made.
+func (n *node) sectorStates() []log.State {
+	return slices.DeleteFunc(n.log.Logs(), func(s log.State) bool { return s.ID == logbook.LogName })
+}
