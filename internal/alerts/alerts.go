@@ -24,6 +24,8 @@ type Second struct {
 	SwitchedOff []string
 	NotedShips  []NotedShip // that other sectors show
 	Aliases     []Alias     // of the vessels that neighbours claim
+	// Forgotten counts the missing vessels whose ids the tracker has had no room to keep.
+	Forgotten int
 	// Owns tells the sector's tracks from its neighbours', and Within its waters from theirs. If they are nil, all are its own.
 	Owns   func(*api.Track) bool
 	Within func(lat, lon float64) bool
@@ -66,6 +68,7 @@ func (m *Memory) Advance(second Second) (next *Memory, changed []api.Alert) {
 	s := newScene(fleet, sensors, book.Zones(Now))
 	s.calls, s.waters, s.inherited = second.Calls, second.Within, second.Inherited
 	s.conditions = resume(m.Conditions, fleet)
+	s.reportForgotten(second.Forgotten)
 	for _, detect := range detectors {
 		detect(s)
 	}

@@ -94,3 +94,11 @@ func TestAVesselThatIsKnownAgainOnlyByItsMotionIsUnconfirmed(t *testing.T) {
 		t.Errorf("A is %+v, and B has the note %+v", found, note)
 	}
 }
+
+func TestIDsThatTheTrackerHasNoRoomForRaiseAnAlert(t *testing.T) {
+	s := newStage(t)
+	second := s.next()
+	second.Forgotten = 7
+	s.memory, _ = s.memory.Advance(second)
+	s.expect("lost []")
+}

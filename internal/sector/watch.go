@@ -151,6 +151,7 @@ func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 			second.Tracks, second.Owns = tracks(), func(t *api.Track) bool { return register.Owns(side, timeMs, t) }
 			second.Claimed = func(id string) bool { _, titled := register.Titles[id]; return titled }
 			second.Precedes = func(t *api.Track) bool { return register.Precedes(side, timeMs, t) }
+			second.Forgotten = live.step().Forgotten()
 			if skipped {
 				second.Acts = setAside(before().memory, second)
 			}

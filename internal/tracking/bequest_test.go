@@ -17,6 +17,42 @@ func regrouped(groups int, standing scene.Standing, moves ...[2]int32) *scene.Sc
 	return s
 }
 
+// followMoves follows the homes of a scene's strands, each of which has long been listed where it was.
+func followMoves(before, vessels []vessel, s *scene.Scene) {
+	sites := siteList{{}}
+	for i := range s.Sources {
+		former := &before[s.Sources[i].Former]
+		if s.Sources[i].Strand = int32(i); former.host != none {
+			former = &before[former.host]
+		}
+		sites[0].strands = append(sites[0].strands, strand{home: former.id})
+		vessels[s.Sources[i].Group].lineage = lineage{listedAs: vessels[s.Sources[i].Group].id, hasMigrants: true}
+	}
+	followHomes(vessels, nil, s, sites, 100_000)
+}
+
+func TestIDsFollowMostOfTheirStrandsBetweenTwoTracks(t *testing.T) {
+	type named struct{ id, was ID }
+	for name, c := range map[string]struct {
+		moves [][2]int32
+		sends bool // the first strand is a broadcast
+		want  [2]named
+	}{
+		"one strays":          {[][2]int32{{0, 0}, {0, 0}, {0, 1}, {1, 1}, {1, 1}, {1, 0}}, false, [2]named{{1, 0}, {2, 0}}},
+		"most go over":        {[][2]int32{{0, 0}, {0, 1}, {0, 1}, {1, 1}, {1, 1}, {1, 1}}, false, [2]named{{1, 0}, {2, 1}}},
+		"they are exchanged":  {[][2]int32{{0, 0}, {0, 1}, {0, 1}, {1, 1}, {1, 0}, {1, 0}}, false, [2]named{{2, 1}, {1, 2}}},
+		"the broadcast stays": {[][2]int32{{0, 0}, {0, 1}, {0, 1}, {1, 1}, {1, 0}, {1, 0}}, true, [2]named{{1, 2}, {2, 1}}},
+	} {
+		vessels := []vessel{{naming: naming{id: 1}, host: none, verdict: verdict{shown: true}}, {naming: naming{id: 2}, host: none, verdict: verdict{shown: true}}}
+		s := regrouped(2, scene.Current, c.moves...)
+		s.Sources[0].Broadcast = c.sends
+		followMoves(vessels, vessels, s)
+		if got := [2]named{{vessels[0].id, vessels[0].was[0]}, {vessels[1].id, vessels[1].was[0]}}; got != c.want {
+			t.Errorf("%s: the ids and former ids are %v, want %v", name, got, c.want)
+		}
+	}
+}
+
 func TestANewTrackListsTheVesselThatMostOfItsStrandsCameFrom(t *testing.T) {
 	const nowMs = 100_000
 	vessels := []vessel{{naming: naming{id: 1}, host: none}, {naming: naming{id: 2}, host: none}, {parent: 0, host: none, foundedMs: nowMs}}
@@ -49,7 +85,7 @@ func TestAnIDGoesWithMostOfItsStrandsAndNotToTheHostOfTheRest(t *testing.T) {
 // Its group has taken a stray strand of its neighbour's in the same step, and is too doubtful to show.
 func TestAVesselListsAHiddenNeighbourWhoseStrandsItHasTaken(t *testing.T) {
 	vessels := []vessel{{naming: naming{id: 1}, host: none}, {naming: naming{id: 2}, host: none, verdict: verdict{shown: true}}}
-	bequeath(vessels, regrouped(2, scene.Current, [2]int32{0, 1}, [2]int32{0, 1}, [2]int32{1, 1}, [2]int32{1, 0}), 100_000)
+	followMoves(vessels, vessels, regrouped(2, scene.Current, [2]int32{0, 1}, [2]int32{0, 1}, [2]int32{1, 1}, [2]int32{1, 0}))
 	if vessels[1].id != 2 || vessels[1].was[0] != 1 || vessels[0].id != 1 {
 		t.Errorf("it is %d and was %v, and the hidden one is %d", vessels[1].id, vessels[1].was, vessels[0].id)
 	}
@@ -82,8 +118,8 @@ func TestAVesselThatIsShownAgainIsNoLongerListedByItsNeighbour(t *testing.T) {
 func TestAGuestThatOutlastsItsHostListsItIfItWasMostOfTheTrack(t *testing.T) {
 	before := []vessel{{naming: naming{id: 1}, host: none}, {host: 0}, {naming: naming{id: 2}, host: none}}
 	for want, moves := range map[ID][][2]int32{1: {{0, 2}, {1, 1}, {1, 1}}, 0: {{0, 2}, {0, 2}, {1, 1}}} {
-		vessels := []vessel{{host: none}, {host: none, verdict: verdict{shown: true}}, before[2]}
-		if noteReleased(before, vessels, regrouped(3, scene.Current, moves...), 100_000); vessels[1].was[0] != want {
+		vessels := []vessel{{host: none}, {naming: naming{id: 3}, host: none, verdict: verdict{shown: true}}, before[2]}
+		if followMoves(before, vessels, regrouped(3, scene.Current, moves...)); vessels[1].was[0] != want {
 			t.Errorf("after the moves %v, it was %v", moves, vessels[1].was)
 		}
 	}

@@ -65,12 +65,13 @@ type HullEvidence struct {
 
 // Vessel is one group of local tracks, whether or not it is shown.
 type Vessel struct {
-	ID                 string   // empty until it is first shown
-	Was                []string // newest first
-	MaybeWas           []string // likeliest first
-	GuessedMs          int64    // when the last of those was added
-	ShownAs            string   // the id that a merge has it drawn under, if that is not its own
-	SplitOff           bool     // by an operator, from a vessel that keeps its id if they join again
+	ID                 string    // empty until it is first shown
+	Was                []string  // newest first
+	MaybeWas           []string  // likeliest first
+	Odds               []float64 // beside those
+	GuessedMs          int64     // when the last of those was added
+	ShownAs            string    // the id that a merge has it drawn under, if that is not its own
+	SplitOff           bool      // by an operator, from a vessel that keeps its id if they join again
 	NamedMs, RenamedMs int64
 	Provisional        bool // no final has confirmed the id
 	// Missing means that an outage has taken it. Its tracks then have no reports, and its id waits for it.
@@ -105,9 +106,10 @@ type Vessel struct {
 // LocalTrack is one site's track of a vessel.
 type LocalTrack struct {
 	Site, Label     string
-	SinceMs, TimeMs int64 // of its first report and its last
-	GapMs           int32 // usual between its reports
-	TenureS         int32 // with this vessel
+	SinceMs, TimeMs int64  // of its first report and its last
+	GapMs           int32  // usual between its reports
+	TenureS         int32  // with this vessel
+	Home            string // the id that it has long been listed under, if that is not its vessel's
 	FormerLabel     string
 	RelabelledMs    int64
 	Last            *api.Report
@@ -152,7 +154,7 @@ func (m *Memory) Export(sites []coast.Site, mostTracks int) *Fleet {
 		v := m.vessels[i].export()
 		slices.SortStableFunc(held, heldStrand.compareWorth)
 		for _, t := range held[:min(len(held), mostTracks)] {
-			v.Tracks = append(v.Tracks, t.export())
+			v.Tracks = append(v.Tracks, t.export(m.vessels[i].id))
 		}
 		fleet.Vessels = append(fleet.Vessels, v)
 	}
@@ -195,10 +197,13 @@ func (t heldStrand) compareWorth(other heldStrand) int {
 	return 1
 }
 
-func (t heldStrand) export() LocalTrack {
+func (t heldStrand) export(id ID) LocalTrack {
 	track := LocalTrack{
 		Site: t.site.ID, Label: t.key.label(t.longLabel), SinceMs: t.sinceMs, TimeMs: t.timeMs, GapMs: t.gapMs, TenureS: t.tenureS,
 		Last: new(t.report.report("", t.particulars)),
+	}
+	if t.home != id && t.home != 0 {
+		track.Home = t.home.String()
 	}
 	if t.relabelledMs != 0 && !t.formerKey.hashed() {
 		track.FormerLabel, track.RelabelledMs = t.formerKey.label(""), t.relabelledMs
@@ -225,7 +230,10 @@ func (v *vessel) export() Vessel {
 	if v.shownAs != 0 {
 		out.ShownAs = v.shownAs.String()
 	}
-	out.Was, out.MaybeWas, out.GuessedMs, out.SplitOff = spell(v.was[:]), spell(v.maybeWas[:]), v.guessedMs, v.splitOff
+	for _, c := range v.maybeWas {
+		out.MaybeWas, out.Odds = append(out.MaybeWas, c.id.String()), append(out.Odds, c.odds)
+	}
+	out.Was, out.GuessedMs, out.SplitOff = spell(v.was[:]), v.guessedMs, v.splitOff
 	return out
 }
 

@@ -29,17 +29,10 @@ type gap struct {
 // reacquisition is what a vessel shows of gaps, and what it has to settle them.
 type reacquisition struct {
 	reacquired bool
-	maybeWas   [4]ID // likeliest first
-	guessedMs  int64 // when the last of those was added
-	waitedMs   int64 // the last step in which it waited for a second site
-	borneOutMs int64 // the last in which it was plainly itself, under the labels that two sites had for it before
-}
-
-// noteCandidate puts an id first among those that the vessel may have had.
-func (r *reacquisition) noteCandidate(id ID, nowMs int64) {
-	others := slices.DeleteFunc(slices.Clone(r.maybeWas[:]), func(other ID) bool { return other == id })
-	copy(r.maybeWas[:], append([]ID{id}, others...))
-	r.guessedMs = nowMs
+	maybeWas   []candidate // likeliest first
+	guessedMs  int64       // when the last of those was added
+	waitedMs   int64       // the last step in which it waited for a second site
+	borneOutMs int64       // the last in which it was plainly itself, under the labels that two sites had for it before
 }
 
 // followGaps returns the gaps after a step, and marks the vessels that may have crossed one.
@@ -70,7 +63,7 @@ func followGaps(before, final *Memory, cutOff []gone, vessels []vessel, s *scene
 	kept := slices.DeleteFunc(gaps.all, func(g gap) bool {
 		return !awaited[g.id] && (g.proven || now.TimeMs-max(g.timeMs, g.backMs) > doubtListedMs)
 	})
-	return append([]gap(nil), kept[max(0, len(kept)-mostGone):]...)
+	return append([]gap(nil), kept...)
 }
 
 // gapList has one gap for each id, oldest first.
@@ -110,7 +103,7 @@ func (l *gapList) open(g gone) {
 
 // review flags a vessel that has an unproven id, or lists one as a former.
 func (l *gapList) review(v *vessel, group *scene.Group, s *scene.Scene, sites siteList, now *moment) {
-	v.reacquired = false
+	v.reacquired = v.reacquired && v.disownedS > 0 // what the final has proved is of the vessel that has the id there
 	for _, id := range [...]ID{v.id, v.was[0], v.was[1], v.was[2]} {
 		g := l.of(id)
 		if g == nil || !v.shown || v.fix.timeMs <= g.timeMs {
@@ -130,11 +123,7 @@ func (l *gapList) review(v *vessel, group *scene.Group, s *scene.Scene, sites si
 			v.awaitSecondSite(g, g.backMs, group, s, now.TimeMs)
 		}
 	}
-	if v.maybeWas[0] != 0 {
-		_ = slices.DeleteFunc(v.maybeWas[:], func(id ID) bool { // which clears the end
-			return id == v.id || now.TimeMs-v.guessedMs > doubtListedMs || l.of(id) != nil && l.of(id).proven
-		})
-	}
+	l.reviewCandidates(v, now.TimeMs)
 }
 
 // isUsualFor reports whether a gap was only the time between two scans of a slow site, which was not yet known to be so.
@@ -179,31 +168,6 @@ func (g *gone) isBorneOutBy(r *returner) bool {
 	return ofSeveralSites(slices.DeleteFunc(slices.Clone(g.marks), func(m mark) bool { return !slices.Contains(r.marks, m) }))
 }
 
-// listCandidates gives each vessel whose id is new the ids that it may have had.
-func (l *gapList) listCandidates(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
-	const leastOdds = 0.01
-	var open []gone
-	for _, g := range l.all {
-		if !g.proven && (g.backMs == 0 || now.TimeMs-g.backMs <= secondSiteWaitMs) {
-			g.guessed, g.darkMMSI = true, 0
-			open = append(open, g.gone)
-		}
-	}
-	if open == nil {
-		return
-	}
-	newcomers := slices.DeleteFunc(returnersOf(vessels, s, sites, now), func(r returner) bool { return l.of(vessels[r.group].id) != nil })
-	matches := matchesOf(open, newcomers, now)
-	slices.SortStableFunc(matches, func(a, b match) int { return cmp.Compare(a.odds, b.odds) })
-	for _, m := range matches {
-		g, group := l.of(open[m.gone].id), newcomers[m.returner].group
-		if v := &vessels[group]; m.odds >= leastOdds && v.namedMs > g.timeMs {
-			v.noteCandidate(g.id, now.TimeMs)
-			v.awaitSecondSite(g, v.namedMs, &s.Groups[group], s, now.TimeMs)
-		}
-	}
-}
-
 func (g *gap) code(c *codec) {
 	g.gone.code(c)
 	integers(c, &g.backMs)
@@ -212,6 +176,9 @@ func (g *gap) code(c *codec) {
 
 func (r *reacquisition) code(c *codec) {
 	c.flags(&r.reacquired)
-	integers(c, &r.maybeWas[0], &r.maybeWas[1], &r.maybeWas[2], &r.maybeWas[3])
+	list(c, &r.maybeWas, func(one *candidate) {
+		integers(c, &one.id)
+		c.floats(&one.odds)
+	})
 	integers(c, &r.guessedMs, &r.waitedMs, &r.borneOutMs)
 }

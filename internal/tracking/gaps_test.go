@@ -92,3 +92,14 @@ func TestADarkVesselThatComesOutOfAShadowListsItsFormerID(t *testing.T) {
 	}
 	s.wantReacquired(far, false)
 }
+
+func TestAFastCraftThatTurnsAboutInAnOutageListsItsFormerID(t *testing.T) {
+	s, far := newSea(t), ship{label: "3", n: 9000, ve: 5}
+	s.steadily(30, radars, ship{label: "1", ve: 20})
+	id, back := s.tracks[0].ID, ship{label: "2", e: 1400, ve: -20}
+	s.run(115, nil)
+	s.steadily(20, radars, back, far)
+	if got := s.trackOf(back); !slices.Equal(got.MaybeWas, []string{id}) || s.trackOf(far).MaybeWas != nil {
+		t.Errorf("%s is now %s, which may have been %v; and one out of its reach %v", id, got.ID, got.MaybeWas, s.trackOf(far).MaybeWas)
+	}
+}

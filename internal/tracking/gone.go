@@ -25,7 +25,6 @@ const (
 	notBack     = math.MaxInt64
 	// goneKeptMs is less than a sector remembers which of its ids it has given to a neighbour.
 	goneKeptMs = 30 * 60_000
-	mostGone   = 25_000
 	mostMarks  = 12
 )
 
@@ -195,9 +194,21 @@ func stillGone(list []gone, vessels []vessel, nowMs int64) []gone {
 		return nil
 	}
 	back := heldIDs(vessels, nowMs)
-	list = slices.DeleteFunc(list, func(g gone) bool { return back[g.id] || nowMs-g.timeMs > goneKeptMs })
-	return list[max(0, len(list)-mostGone):]
+	return slices.DeleteFunc(list, func(g gone) bool { return back[g.id] || nowMs-g.timeMs > goneKeptMs })
 }
+
+// keepGone gives a memory its lists, and returns how many ids it has no room for. There is room for the largest fleet that it
+// has had, twice over, so no outage fills it. Only sites that invent and abandon vessels by the thousand can.
+func (m *Memory) keepGone(before *Memory, list []gone, gaps []gap) (forgotten int) {
+	const spare = 25_000
+	m.mostVessels = max(before.mostVessels, len(m.vessels))
+	room := spare + 2*m.mostVessels
+	m.gone, m.gaps = list[max(0, len(list)-room):], gaps[max(0, len(gaps)-room):]
+	return max(len(list)-len(m.gone), len(gaps)-len(m.gaps))
+}
+
+// Forgotten counts the missing vessels whose ids the step had no room to keep. They will come back under new ones.
+func (s *Step) Forgotten() int { return s.now.forgotten }
 
 func heldIDs(vessels []vessel, nowMs int64) map[ID]bool {
 	held := make(map[ID]bool, len(vessels))

@@ -15,7 +15,7 @@ func Import(fleet *Fleet, sites []coast.Site) *Memory {
 		return nil
 	}
 	now := &moment{Second: Second{TimeMs: fleet.TimeMs, Sites: sites}}
-	in := importer{Memory: &Memory{timeMs: fleet.TimeMs}, described: sites, numbers: now.numbers()}
+	in := importer{Memory: &Memory{timeMs: fleet.TimeMs, mostVessels: len(fleet.Vessels)}, described: sites, numbers: now.numbers()}
 	in.sites, in.distrusted = now.begin(fleet.Lessons), distrustIn(fleet.Lessons, fleet.TimeMs)
 	in.takeUpKnowledge(fleet, now.known)
 	for number := range in.sites {
@@ -93,7 +93,7 @@ func (in *importer) addStrands(v *Vessel) (added bool) {
 		t := strand{key: h.key, sinceMs: track.SinceMs, seed: seedOf(&in.described[number], &h), idleness: site.motion.idleness()}
 		t.take(&h)
 		t.vessel, t.gapMs, t.tenureS, t.detached = int32(len(in.vessels)), track.GapMs, track.TenureS, true
-		if track.RelabelledMs != 0 {
+		if t.home = parseID(cmp.Or(track.Home, v.ID)); track.RelabelledMs != 0 {
 			t.formerKey, t.relabelledMs = KeyOf(track.FormerLabel), track.RelabelledMs
 		}
 		site.strands, site.newestMs, added = append(site.strands, t), max(site.newestMs, t.timeMs), true
@@ -130,9 +130,10 @@ func (v *Vessel) vessel() vessel {
 	for k, id := range v.Was[:min(len(v.Was), len(out.was))] {
 		out.was[k] = parseID(id)
 	}
-	for k, id := range v.MaybeWas[:min(len(v.MaybeWas), len(out.maybeWas))] {
-		out.maybeWas[k] = parseID(id)
+	for k, id := range v.MaybeWas[:min(len(v.MaybeWas), len(v.Odds))] {
+		out.maybeWas = append(out.maybeWas, candidate{parseID(id), v.Odds[k]})
 	}
+	out.hasMigrants = true
 	out.shownAs, out.splitOff, out.guessedMs = parseID(v.ShownAs), v.SplitOff, v.GuessedMs
 	out.existence, out.feeds, out.mostFeeds, out.shown, out.everShown = v.Existence, v.Feeds, v.MostFeeds, v.Shown, v.EverShown
 	out.mmsi, out.particulars, out.heardFromMs, out.heardUntilMs, out.dark = v.MMSI, v.Particulars, v.HeardFromMs, v.HeardUntilMs, v.Dark

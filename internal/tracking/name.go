@@ -2,9 +2,7 @@ package tracking
 
 import (
 	"cmp"
-	"maps"
 	"slices"
-	"sync"
 
 	"coastpic/api"
 	"coastpic/internal/tracking/scene"
@@ -56,7 +54,9 @@ func (n *naming) describe(track *api.Track, linked []ID) {
 	}
 	list(&track.Was, n.was[2], n.was[1], n.was[0])
 	list(&track.Was, linked...)
-	list(&track.MaybeWas, n.maybeWas[:]...)
+	for _, c := range n.maybeWas {
+		list(&track.MaybeWas, c.id)
+	}
 	track.Flags |= flagIf(api.Reacquired, n.reacquired)
 }
 
@@ -146,7 +146,7 @@ func noteRenamings(vessels []vessel, now *moment) {
 	for g := range vessels {
 		for _, r := range formers[vessels[g].id] {
 			if r.Maybe {
-				vessels[g].noteCandidate(parseID(r.Was), now.TimeMs)
+				vessels[g].noteCandidates(now.TimeMs, candidate{parseID(r.Was), 1})
 			} else {
 				vessels[g].noteFormer(parseID(r.Was), now.TimeMs)
 			}
@@ -171,7 +171,6 @@ func founder(g *scene.Group, s *scene.Scene, sites siteList) *strand {
 // bequeath hands on the id of each vessel that has ended in another, or that is now its guest. Of two ids, the older stands.
 func bequeath(vessels []vessel, s *scene.Scene, nowMs int64) {
 	noteOrigins(vessels, s, nowMs)
-	noteAbsorbed(vessels, s, nowMs)
 	heirs := heirsOf(s)
 	for g := range int32(len(vessels)) {
 		v, heir := &vessels[g], g
@@ -183,51 +182,6 @@ func bequeath(vessels []vessel, s *scene.Scene, nowMs int64) {
 		}
 		if heir != g && v.id != 0 {
 			vessels[heir].inherit(v, nowMs)
-		}
-	}
-}
-
-// noteAbsorbed has a vessel list the id of one that is not shown, if it has taken most of that one's strands. The group that they
-// have left lives on with a few others, and keeps the id, since it is often shown again.
-func noteAbsorbed(vessels []vessel, s *scene.Scene, nowMs int64) {
-	left := map[int32]*tally{}
-	for i := range s.Sources {
-		source := &s.Sources[i]
-		if g := source.Former; g != none && g != source.Group && source.Standing != scene.Ended && vessels[g].isHidden() {
-			if left[g] == nil {
-				left[g] = new(tally)
-			}
-			left[g].add(source.Group)
-		}
-	}
-	for _, g := range slices.Sorted(maps.Keys(left)) {
-		stayed := int32(0)
-		for _, i := range s.Groups[g].Members {
-			if source := &s.Sources[i]; source.Former == g && source.Standing != scene.Ended {
-				stayed++
-			}
-		}
-		if heir := &vessels[left[g].winner()]; left[g].most() > stayed && len(s.Groups[g].Members) > 0 {
-			if heir.host != none {
-				heir = &vessels[heir.host]
-			}
-			heir.noteFormer(vessels[g].id, nowMs)
-		}
-	}
-}
-
-// noteReleased has a guest that comes to be shown list the id that it was listed under, if its host is no longer shown and had fewer strands.
-func noteReleased(before, vessels []vessel, s *scene.Scene, nowMs int64) {
-	strands := sync.OnceValue(func() []int32 { // by group, after one for none
-		counts := make([]int32, len(before)+1)
-		for i := range s.Sources {
-			counts[s.Sources[i].Former+1]++
-		}
-		return counts
-	})
-	for g := range int32(len(before)) {
-		if host := before[g].host; host != none && vessels[g].shown && !vessels[host].shown && strands()[g+1] > strands()[host+1] {
-			vessels[g].noteFormer(before[host].id, nowMs)
 		}
 	}
 }
@@ -306,14 +260,30 @@ func noteOrigins(vessels []vessel, s *scene.Scene, nowMs int64) {
 func (v *vessel) inherit(from *vessel, nowMs int64) {
 	if v.id == 0 || from.namedMs < v.namedMs && (nowMs-v.namedMs < youngMs || v.splitOff) {
 		v.rename(from.id, from.namedMs, nowMs)
-		v.splitOff, v.maybeWas = from.splitOff, from.maybeWas
+		v.was = formerOf(v.id, v.was, from.was)
+		v.splitOff = from.splitOff
 		v.provisional, v.renamedMs, v.backMs = from.provisional, nowMs, max(v.backMs, min(from.backMs, nowMs))
 		v.foundedMs, v.mostFeeds = min(v.foundedMs, from.foundedMs), max(v.mostFeeds, from.mostFeeds)
 		v.shown, v.everShown = v.shown || from.existence >= showAbove && v.host == none, true
 	} else {
 		v.noteFormer(from.id, nowMs)
 	}
+	if nowMs-v.namedMs <= secondSiteWaitMs || v.id == from.id { // it is as new, and so may be whatever the other was
+		v.noteCandidates(max(v.guessedMs, from.guessedMs), from.maybeWas...)
+	}
 	from.naming, from.everShown = naming{}, false
+}
+
+// formerOf joins two lists of former ids, as far as there is room.
+func formerOf(id ID, newer, older [3]ID) (was [3]ID) {
+	count := 0
+	for _, former := range append(newer[:], older[:]...) {
+		if count < len(was) && former != id && !slices.Contains(was[:], former) {
+			was[count] = former
+			count++
+		}
+	}
+	return was
 }
 
 // An id may change freely for this long.

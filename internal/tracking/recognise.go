@@ -46,7 +46,7 @@ func claimForgotten(claims []claim, vessels []vessel, forgotten []gone, s *scene
 	held := heldIDs(vessels, now.TimeMs)
 	forgotten = slices.DeleteFunc(slices.Clone(forgotten), func(g gone) bool { return held[g.id] })
 	ids, formers := make([]ID, len(returners)), make([]Name, len(returners))
-	for _, m := range plainMatches(matchesOf(forgotten, returners, now), len(forgotten), len(returners)) {
+	for _, m := range plainMatches(indexReturners(returners).matches(forgotten, now), len(forgotten), len(returners)) {
 		g, r := &forgotten[m.gone], &returners[m.returner]
 		if v := &vessels[r.group]; v.id == g.id && g.isBorneOutBy(r) {
 			v.borneOutMs = now.TimeMs
@@ -107,10 +107,10 @@ func returnersOf(vessels []vessel, s *scene.Scene, sites siteList, now *moment) 
 	return returners
 }
 
-// matchesOf pairs each vessel that has gone with the returners that have its MMSI or one of its labels, or lie near its course.
-func matchesOf(forgotten []gone, returners []returner, now *moment) []match {
+// matches pairs each vessel that has gone with the returners that have its MMSI or one of its labels, or lie near its course.
+func (x *returnerIndex) matches(forgotten []gone, now *moment) []match {
 	const mostTries = 1_000_000 // by place, for all together, so that no crowd can hold up the step
-	x, tries := indexReturners(returners), mostTries/max(1, len(forgotten))
+	tries := mostTries / max(1, len(forgotten))
 	byGone := make([][]match, len(forgotten))
 	parallel.Each(len(forgotten), 64, func(at int) { byGone[at] = x.matchesOf(&forgotten[at], at, tries, now) })
 	return slices.Concat(byGone...)

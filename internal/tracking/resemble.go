@@ -25,7 +25,10 @@ func (g *gone) oddsOf(r *returner) float64 {
 		reachM += float64(speed * seconds)
 		return g.wayTo(then, seconds).LengthM2() <= reachM*reachM
 	}
-	if seconds < 0 || seconds > goneKeptMs/1000 || !within(slackM, fastestMps) {
+	if seconds < 0 || seconds > goneKeptMs/1000 || g.isBeliedBy(r) {
+		return 0
+	}
+	if reachM := g.reachM(then); !within(slackM, fastestMps) && g.wayTo(then, 0).LengthM2() > reachM*reachM {
 		return 0
 	}
 	const longestShadowS = 60
@@ -42,12 +45,15 @@ func (g *gone) oddsOf(r *returner) float64 {
 	switch {
 	case g.mmsi != 0 && slices.Contains(r.sent, g.mmsi):
 		return perMMSI * (odds + leastWithMMSI)
-	case g.mmsi != 0 && r.sent != nil:
-		return 0
 	case g.mmsi != 0, r.sent != nil:
 		return oneIsDark * odds
 	}
 	return odds
+}
+
+// isBeliedBy reports whether a returner broadcasts, but not the vessel's MMSI.
+func (g *gone) isBeliedBy(r *returner) bool {
+	return g.mmsi != 0 && r.sent != nil && !slices.Contains(r.sent, g.mmsi)
 }
 
 func (g *gone) labelsShared(r *returner) (shared int) {

@@ -3,6 +3,7 @@ package upgrade_test
 
 import (
 	"flag"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -20,7 +21,8 @@ import (
 
 var (
 	scenarios  = flag.String("scenarios", "small+hulls+incidents", "the coasts to try, with commas between")
-	seed       = flag.Uint64("seed", 1, "of each coast")
+	seed       = flag.Uint64("seed", 1, "the first of each coast")
+	seeds      = flag.Uint64("seeds", 2, "how many")
 	everyS     = flag.Int64("every", 7, "the seconds between two drops")
 	cutEveryMs = flag.Int("cut-every", 4500, "the milliseconds between the moments at which an upgrade is cut short")
 )
@@ -61,6 +63,7 @@ func feed(s *sector.Sector, arrivals []api.Arrival, fromMs, toMs int64, final fu
 // tally counts, of the ids and the alerts that the unbroken run has, what becomes of them after a drop.
 type tally struct {
 	ids, listed, moved, lost int
+	clutter                  int // the ids of false tracks that are not kept
 	tracks, extra            int // over the seconds after the drop
 	astray, astrayUnbroken   int // of those, the ones with no vessel in their 99% ellipses
 	alerts, missed, repeated int // of those raised after it. Most of either run's are marginal
@@ -80,15 +83,23 @@ func shareASource(a, b *api.Track) bool {
 	})
 }
 
-func (c *tally) addIDs(want, got map[int64]second, fromMs, toMs int64) {
+// listedIn returns the former ids that a run lists after one time, and up to another.
+func listedIn(run map[int64]second, fromMs, toMs int64) map[string]bool {
 	listed := map[string]bool{}
 	for ms := fromMs + 1000; ms <= toMs; ms += 1000 {
-		c.tracks, c.extra = c.tracks+len(want[ms].tracks), c.extra+len(got[ms].tracks)-len(want[ms].tracks)
-		for _, t := range got[ms].tracks {
+		for _, t := range run[ms].tracks {
 			for _, id := range t.Was {
 				listed[id] = true
 			}
 		}
+	}
+	return listed
+}
+
+func (c *tally) addIDs(sea *world, want, got map[int64]second, fromMs, toMs int64) {
+	listed, left := listedIn(got, fromMs, toMs), listedIn(want, fromMs, toMs)
+	for ms := fromMs + 1000; ms <= toMs; ms += 1000 {
+		c.tracks, c.extra = c.tracks+len(want[ms].tracks), c.extra+len(got[ms].tracks)-len(want[ms].tracks)
 	}
 	for _, before := range want[fromMs].tracks {
 		unbroken := find(want[toMs].tracks, before.ID)
@@ -97,8 +108,11 @@ func (c *tally) addIDs(want, got map[int64]second, fromMs, toMs int64) {
 		}
 		switch after := find(got[toMs].tracks, before.ID); {
 		case after != nil && shareASource(after, unbroken):
+		case after != nil && left[before.ID]: // it is the unbroken run that has moved the id, and has said so
 		case listed[before.ID]:
 			c.listed++
+		case !slices.ContainsFunc(before.Sources, sea.isOfAVessel):
+			c.clutter++
 		case after != nil:
 			c.moved++
 		default:
@@ -145,54 +159,76 @@ func (c *tally) addAlerts(want, got map[int64]second, fromMs, toMs int64) {
 	}
 }
 
-func simulated(t *testing.T, name string) (*coast.Layout, []api.Arrival, map[int64][]truth.Vessel) {
+// world is a simulated coast, and the truth of it.
+type world struct {
+	layout   *coast.Layout
+	arrivals []api.Arrival
+	vessels  map[int64][]truth.Vessel
+	origins  map[api.ReportID]int32
+}
+
+func (w *world) isOfAVessel(s api.Source) bool {
+	return w.origins[api.ReportID{Site: s.Site, Label: s.Label, TimeMs: s.TimeMs}] != truth.Clutter
+}
+
+func simulated(t *testing.T, name string, seed uint64) *world {
 	s, err := scenario.Load(name)
 	if err != nil {
 		t.Fatal(err)
 	}
-	simulator, err := simulate.New(s, simulate.Options{Seed: *seed, Endless: true})
+	simulator, err := simulate.New(s, simulate.Options{Seed: seed, Endless: true})
 	if err != nil {
 		t.Fatal(err)
 	}
-	var arrivals []api.Arrival
-	vessels := map[int64][]truth.Vessel{}
+	w := &world{layout: coast.NewLayout(simulator.Coast()), vessels: map[int64][]truth.Vessel{}, origins: map[api.ReportID]int32{}}
 	for range warmS + dropsForS + followS + 2 {
 		step, _ := simulator.Next()
-		arrivals, vessels[step.Truth.TimeMs] = append(arrivals, step.Arrivals...), step.Truth.Vessels
+		for _, scan := range step.Truth.Scans {
+			for _, origin := range scan.Origins {
+				w.origins[api.ReportID{Site: scan.Site, Label: origin.Label, TimeMs: scan.TimeMs}] = origin.Vessel
+			}
+		}
+		w.arrivals, w.vessels[step.Truth.TimeMs] = append(w.arrivals, step.Arrivals...), step.Truth.Vessels
 	}
-	return coast.NewLayout(simulator.Coast()), arrivals, vessels
+	return w
 }
 
 func TestDroppingTheCacheKeepsIDsAndAlerts(t *testing.T) {
 	for name := range strings.SplitSeq(*scenarios, ",") {
-		layout, arrivals, vessels := simulated(t, name)
-		firstMs := arrivals[0].ReceivedMs + 1000*warmS
-		var drops []*sector.Cut
-		want := feed(sector.New(layout, 0), arrivals, 0, alerts.Now, func(cut *sector.Cut) {
-			if since := cut.DueMs() - firstMs; 0 <= since && since < 1000*dropsForS && cut.TimeMs/1000%*everyS == 0 && cut.Resumable() {
-				drops = append(drops, cut)
-			}
-		})
-		var c tally
-		for _, cut := range drops {
-			s, err := sector.Open(layout, 0, cut.LastSnapshot())
-			if err != nil {
-				t.Fatal(err)
-			}
-			replayMs, _ := s.ReplayFromMs()
-			fromMs := cut.TimeMs + sector.LateAfterMs
-			toMs := fromMs + 1000*followS
-			got := feed(s, arrivals, replayMs, toMs+999, func(*sector.Cut) {})
-			c.addIDs(want, got, fromMs, toMs)
-			c.addAlerts(want, got, fromMs, toMs)
-			for ms, shown := range got {
-				c.astray += countAstray(shown.tracks, vessels[ms])
-				c.astrayUnbroken += countAstray(want[ms].tracks, vessels[ms])
-			}
+		for k := range *seeds {
+			t.Run(fmt.Sprintf("%s, seed %d", name, *seed+k), func(t *testing.T) { checkDrops(t, simulated(t, name, *seed+k)) })
 		}
-		// A vessel in a crowd can change places with its neighbour in either run, so one id in 500 may differ without a word.
-		if t.Logf("%s: %+v", name, c); c.ids == 0 || 500*(c.moved+c.lost) > c.ids || 40*c.listed > c.ids || c.forgotten > 0 || 100*(c.astray-c.astrayUnbroken) > c.tracks {
-			t.Errorf("%s loses too much", name)
+	}
+}
+
+func checkDrops(t *testing.T, sea *world) {
+	layout, arrivals, vessels := sea.layout, sea.arrivals, sea.vessels
+	firstMs := arrivals[0].ReceivedMs + 1000*warmS
+	var drops []*sector.Cut
+	want := feed(sector.New(layout, 0), arrivals, 0, alerts.Now, func(cut *sector.Cut) {
+		if since := cut.DueMs() - firstMs; 0 <= since && since < 1000*dropsForS && cut.TimeMs/1000%*everyS == 0 && cut.Resumable() {
+			drops = append(drops, cut)
 		}
+	})
+	var c tally
+	for _, cut := range drops {
+		s, err := sector.Open(layout, 0, cut.LastSnapshot())
+		if err != nil {
+			t.Fatal(err)
+		}
+		replayMs, _ := s.ReplayFromMs()
+		fromMs := cut.TimeMs + sector.LateAfterMs
+		toMs := fromMs + 1000*followS
+		got := feed(s, arrivals, replayMs, toMs+999, func(*sector.Cut) {})
+		c.addIDs(sea, want, got, fromMs, toMs)
+		c.addAlerts(want, got, fromMs, toMs)
+		for ms, shown := range got {
+			c.astray += countAstray(shown.tracks, vessels[ms])
+			c.astrayUnbroken += countAstray(want[ms].tracks, vessels[ms])
+		}
+	}
+	// A false track is marginal, and may fade in one run and not in the other.
+	if t.Logf("%+v", c); c.ids == 0 || c.moved+c.lost > 0 || 500*c.clutter > c.ids || 40*c.listed > c.ids || c.forgotten > 0 || 100*(c.astray-c.astrayUnbroken) > c.tracks {
+		t.Error("the drops lose too much")
 	}
 }

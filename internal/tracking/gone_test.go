@@ -1,0 +1,13 @@
+package tracking
+
+import "testing"
+
+func TestThereIsRoomForAWholeFleetToGoAndAnExcessIsCounted(t *testing.T) {
+	before := &Memory{mostVessels: 120_000}
+	for missing, want := range map[int]int{120_000: 0, 300_000: 35_000} {
+		var m Memory
+		if forgotten := m.keepGone(before, make([]gone, missing), make([]gap, missing)); forgotten != want || len(m.gone) != missing-want {
+			t.Errorf("of %d it keeps %d, and says that it forgot %d", missing, len(m.gone), forgotten)
+		}
+	}
+}

@@ -1,0 +1,160 @@
+package tracking
+
+import (
+	"slices"
+
+	"coastpic/internal/tracking/scene"
+)
+
+// An id belongs to a group, but association moves strands one by one. Within seconds a group can so come to follow its
+// neighbour, though no step has merged or split anything. So each strand has a home: the id that it has long been listed under.
+// A track that comes to hold most of an id's strands lists that id, and two that hold each other's exchange their ids.
+
+// settlesAfterS is how long a strand is listed under another id before that is its home.
+const settlesAfterS = 30
+
+// listedUnder returns the group whose track lists a group's strands, or none.
+func listedUnder(vessels []vessel, g int32) int32 {
+	if v := &vessels[g]; !v.shown && v.host != none {
+		g = v.host
+	}
+	if !vessels[g].shown {
+		return none
+	}
+	return g
+}
+
+// migration is the strands of one home that are listed under other ids, or under none.
+type migration struct {
+	home    ID
+	to      tally // by the group that lists them
+	strands []migrant
+	bearer  int32 // the group that is shown under the id, or none
+	stayed  int32 // how many strands are still there
+	sends   bool  // a broadcast is among those
+}
+
+type migrant struct {
+	*strand
+	to int32
+}
+
+// followHomes runs once the vessels are named. The strands of one that has been cut off say too little of where it went.
+func followHomes(vessels []vessel, cutOff []gone, s *scene.Scene, sites siteList, nowMs int64) {
+	s.Each(func(g int) { settleStrands(int32(g), vessels, s, sites) })
+	migrations, byHome := migrationsOf(vessels, s, sites)
+	for k := range cutOff {
+		if m := byHome[cutOff[k].id]; m != nil {
+			m.settle(vessels)
+			m.to = tally{}
+		}
+	}
+	for _, m := range migrations {
+		to := m.to.winner()
+		if to == none || m.to.most() <= m.stayed || vessels[to].id == m.home {
+			continue
+		}
+		heir := &vessels[to]
+		switch back := byHome[heir.id]; {
+		case m.bearer == none || heir.relisted || vessels[m.bearer].relisted: // naming has moved the id, and has the last word
+			m.settle(vessels)
+		case back != nil && back.bearer == to && m.isExchangedWith(back) && s.Groups[to].Side|s.Groups[m.bearer].Side == 0:
+			exchangeIDs(heir, &vessels[m.bearer], nowMs)
+		}
+		if !slices.Contains(heir.was[:], m.home) {
+			heir.noteFormer(m.home, nowMs)
+		}
+	}
+}
+
+// settleStrands gives a group's new strands their home, and notes whether any is away from its own.
+func settleStrands(g int32, vessels []vessel, s *scene.Scene, sites siteList) {
+	v, id := &vessels[g], ID(0)
+	if under := listedUnder(vessels, g); under != none {
+		id = vessels[under].id
+	}
+	v.listedAs, v.relisted = id, v.listedAs != id
+	unsettled := v.relisted || v.hasMigrants
+	v.hasMigrants = false
+	for _, i := range s.Groups[g].Members {
+		if source := &s.Sources[i]; unsettled || source.Former != g {
+			t := sites.strandOf(source)
+			if t.awayS++; t.home == 0 || t.home == id || t.awayS > settlesAfterS {
+				t.home, t.awayS = id, 0
+			}
+			v.hasMigrants = v.hasMigrants || t.home != id
+		}
+	}
+}
+
+func migrationsOf(vessels []vessel, s *scene.Scene, sites siteList) (all []*migration, byHome map[ID]*migration) {
+	byHome = map[ID]*migration{}
+	reported := func(g int32, visit func(*scene.Source, *strand)) {
+		for _, i := range s.Groups[g].Members {
+			if source := &s.Sources[i]; source.Standing != scene.Ended {
+				visit(source, sites.strandOf(source))
+			}
+		}
+	}
+	for g := range int32(len(vessels)) {
+		if !vessels[g].hasMigrants {
+			continue
+		}
+		reported(g, func(_ *scene.Source, t *strand) {
+			if t.home == vessels[g].listedAs {
+				return
+			}
+			if byHome[t.home] == nil {
+				byHome[t.home] = &migration{home: t.home, bearer: none}
+				all = append(all, byHome[t.home])
+			}
+			m, to := byHome[t.home], listedUnder(vessels, g)
+			m.to.add(to)
+			m.strands = append(m.strands, migrant{t, to})
+		})
+	}
+	for g := range int32(len(vessels)) {
+		if m := byHome[vessels[g].listedAs]; m != nil {
+			m.bearer = listedUnder(vessels, g)
+			reported(g, func(source *scene.Source, t *strand) {
+				if t.home == m.home {
+					m.stayed, m.sends = m.stayed+1, m.sends || source.Broadcast
+				}
+			})
+		}
+	}
+	return all, byHome
+}
+
+// settle makes each strand's present id its home, if it has one.
+func (m *migration) settle(vessels []vessel) {
+	for _, t := range m.strands {
+		if t.to != none {
+			t.home = vessels[t.to].id
+		}
+	}
+}
+
+// isExchangedWith reports whether more of two ids' strands would be at home if their tracks exchanged ids. No id leaves its broadcast.
+func (m *migration) isExchangedWith(back *migration) bool {
+	returning := back.to.of(m.bearer)
+	return returning > 0 && m.to.most()+returning > m.stayed+back.stayed && !m.sends && !back.sends
+}
+
+func exchangeIDs(a, b *vessel, nowMs int64) {
+	a.naming, b.naming = b.naming, a.naming
+	a.noteFormer(b.id, nowMs)
+	b.noteFormer(a.id, nowMs)
+}
+
+// lineage is what a group knows of its strands' homes.
+type lineage struct {
+	listedAs    ID   // the id of the track that lists its strands, or 0
+	relisted    bool // that has changed in this step
+	hasMigrants bool // it is not the home of them all
+}
+
+func (l *lineage) code(c *codec) {
+	integers(c, &l.listedAs)
+	c.flags(&l.relisted, &l.hasMigrants)
+}
