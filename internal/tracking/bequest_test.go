@@ -31,21 +31,18 @@ func followMoves(before, vessels []vessel, s *scene.Scene) {
 	followHomes(vessels, nil, s, sites, 100_000)
 }
 
-func TestIDsFollowMostOfTheirStrandsBetweenTwoTracks(t *testing.T) {
+func TestATrackListsTheIDOfANeighbourOnceItHasMostOfItsStrands(t *testing.T) {
 	type named struct{ id, was ID }
 	for name, c := range map[string]struct {
 		moves [][2]int32
-		sends bool // the first strand is a broadcast
 		want  [2]named
 	}{
-		"one strays":          {[][2]int32{{0, 0}, {0, 0}, {0, 1}, {1, 1}, {1, 1}, {1, 0}}, false, [2]named{{1, 0}, {2, 0}}},
-		"most go over":        {[][2]int32{{0, 0}, {0, 1}, {0, 1}, {1, 1}, {1, 1}, {1, 1}}, false, [2]named{{1, 0}, {2, 1}}},
-		"they are exchanged":  {[][2]int32{{0, 0}, {0, 1}, {0, 1}, {1, 1}, {1, 0}, {1, 0}}, false, [2]named{{2, 1}, {1, 2}}},
-		"the broadcast stays": {[][2]int32{{0, 0}, {0, 1}, {0, 1}, {1, 1}, {1, 0}, {1, 0}}, true, [2]named{{1, 2}, {2, 1}}},
+		"one strays":         {[][2]int32{{0, 0}, {0, 0}, {0, 1}, {1, 1}, {1, 1}, {1, 0}}, [2]named{{1, 0}, {2, 0}}},
+		"most go over":       {[][2]int32{{0, 0}, {0, 1}, {0, 1}, {1, 1}, {1, 1}, {1, 1}}, [2]named{{1, 0}, {2, 1}}},
+		"they are exchanged": {[][2]int32{{0, 0}, {0, 1}, {0, 1}, {1, 1}, {1, 0}, {1, 0}}, [2]named{{1, 2}, {2, 1}}},
 	} {
 		vessels := []vessel{{naming: naming{id: 1}, host: none, verdict: verdict{shown: true}}, {naming: naming{id: 2}, host: none, verdict: verdict{shown: true}}}
 		s := regrouped(2, scene.Current, c.moves...)
-		s.Sources[0].Broadcast = c.sends
 		followMoves(vessels, vessels, s)
 		if got := [2]named{{vessels[0].id, vessels[0].was[0]}, {vessels[1].id, vessels[1].was[0]}}; got != c.want {
 			t.Errorf("%s: the ids and former ids are %v, want %v", name, got, c.want)

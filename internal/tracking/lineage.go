@@ -8,7 +8,7 @@ import (
 
 // An id belongs to a group, but association moves strands one by one. Within seconds a group can so come to follow its
 // neighbour, though no step has merged or split anything. So each strand has a home: the id that it has long been listed under.
-// A track that comes to hold most of an id's strands lists that id, and two that hold each other's exchange their ids.
+// A track that comes to hold most of an id's strands lists that id. It does not take it: the sites may be the ones that erred.
 
 // settlesAfterS is how long a strand is listed under another id before that is its home.
 const settlesAfterS = 30
@@ -29,9 +29,7 @@ type migration struct {
 	home    ID
 	to      tally // by the group that lists them
 	strands []migrant
-	bearer  int32 // the group that is shown under the id, or none
 	stayed  int32 // how many strands are still there
-	sends   bool  // a broadcast is among those
 }
 
 type migrant struct {
@@ -50,19 +48,10 @@ func followHomes(vessels []vessel, cutOff []gone, s *scene.Scene, sites siteList
 		}
 	}
 	for _, m := range migrations {
-		to := m.to.winner()
-		if to == none || m.to.most() <= m.stayed || vessels[to].id == m.home {
-			continue
-		}
-		heir := &vessels[to]
-		switch back := byHome[heir.id]; {
-		case m.bearer == none || heir.relisted || vessels[m.bearer].relisted: // naming has moved the id, and has the last word
-			m.settle(vessels)
-		case back != nil && back.bearer == to && m.isExchangedWith(back) && s.Groups[to].Side|s.Groups[m.bearer].Side == 0:
-			exchangeIDs(heir, &vessels[m.bearer], nowMs)
-		}
-		if !slices.Contains(heir.was[:], m.home) {
-			heir.noteFormer(m.home, nowMs)
+		if to := m.to.winner(); to != none && m.to.most() > m.stayed {
+			if m.settle(vessels); !slices.Contains(vessels[to].was[:], m.home) {
+				vessels[to].noteFormer(m.home, nowMs)
+			}
 		}
 	}
 }
@@ -73,9 +62,8 @@ func settleStrands(g int32, vessels []vessel, s *scene.Scene, sites siteList) {
 	if under := listedUnder(vessels, g); under != none {
 		id = vessels[under].id
 	}
-	v.listedAs, v.relisted = id, v.listedAs != id
-	unsettled := v.relisted || v.hasMigrants
-	v.hasMigrants = false
+	unsettled := v.listedAs != id || v.hasMigrants
+	v.listedAs, v.hasMigrants = id, false
 	for _, i := range s.Groups[g].Members {
 		if source := &s.Sources[i]; unsettled || source.Former != g {
 			t := sites.strandOf(source)
@@ -89,10 +77,10 @@ func settleStrands(g int32, vessels []vessel, s *scene.Scene, sites siteList) {
 
 func migrationsOf(vessels []vessel, s *scene.Scene, sites siteList) (all []*migration, byHome map[ID]*migration) {
 	byHome = map[ID]*migration{}
-	reported := func(g int32, visit func(*scene.Source, *strand)) {
+	reported := func(g int32, visit func(*strand)) {
 		for _, i := range s.Groups[g].Members {
 			if source := &s.Sources[i]; source.Standing != scene.Ended {
-				visit(source, sites.strandOf(source))
+				visit(sites.strandOf(source))
 			}
 		}
 	}
@@ -100,12 +88,12 @@ func migrationsOf(vessels []vessel, s *scene.Scene, sites siteList) (all []*migr
 		if !vessels[g].hasMigrants {
 			continue
 		}
-		reported(g, func(_ *scene.Source, t *strand) {
+		reported(g, func(t *strand) {
 			if t.home == vessels[g].listedAs {
 				return
 			}
 			if byHome[t.home] == nil {
-				byHome[t.home] = &migration{home: t.home, bearer: none}
+				byHome[t.home] = &migration{home: t.home}
 				all = append(all, byHome[t.home])
 			}
 			m, to := byHome[t.home], listedUnder(vessels, g)
@@ -115,10 +103,9 @@ func migrationsOf(vessels []vessel, s *scene.Scene, sites siteList) (all []*migr
 	}
 	for g := range int32(len(vessels)) {
 		if m := byHome[vessels[g].listedAs]; m != nil {
-			m.bearer = listedUnder(vessels, g)
-			reported(g, func(source *scene.Source, t *strand) {
+			reported(g, func(t *strand) {
 				if t.home == m.home {
-					m.stayed, m.sends = m.stayed+1, m.sends || source.Broadcast
+					m.stayed++
 				}
 			})
 		}
@@ -135,26 +122,13 @@ func (m *migration) settle(vessels []vessel) {
 	}
 }
 
-// isExchangedWith reports whether more of two ids' strands would be at home if their tracks exchanged ids. No id leaves its broadcast.
-func (m *migration) isExchangedWith(back *migration) bool {
-	returning := back.to.of(m.bearer)
-	return returning > 0 && m.to.most()+returning > m.stayed+back.stayed && !m.sends && !back.sends
-}
-
-func exchangeIDs(a, b *vessel, nowMs int64) {
-	a.naming, b.naming = b.naming, a.naming
-	a.noteFormer(b.id, nowMs)
-	b.noteFormer(a.id, nowMs)
-}
-
 // lineage is what a group knows of its strands' homes.
 type lineage struct {
 	listedAs    ID   // the id of the track that lists its strands, or 0
-	relisted    bool // that has changed in this step
 	hasMigrants bool // it is not the home of them all
 }
 
 func (l *lineage) code(c *codec) {
 	integers(c, &l.listedAs)
-	c.flags(&l.relisted, &l.hasMigrants)
+	c.flags(&l.hasMigrants)
 }
