@@ -63,7 +63,7 @@ func feed(s *sector.Sector, arrivals []api.Arrival, fromMs, toMs int64, final fu
 // tally counts, of the ids and the alerts that the unbroken run has, what becomes of them after a drop.
 type tally struct {
 	ids, listed, moved, lost int
-	clutter                  int // the ids of false tracks that are not kept
+	faded                    int // ids that have not changed, but are of false tracks or of vessels that nothing shows just then
 	tracks, extra            int // over the seconds after the drop
 	astray, astrayUnbroken   int // of those, the ones with no vessel in their 99% ellipses
 	alerts, missed, repeated int // of those raised after it. Most of either run's are marginal
@@ -111,8 +111,9 @@ func (c *tally) addIDs(sea *world, want, got map[int64]second, fromMs, toMs int6
 		case after != nil && left[before.ID]: // it is the unbroken run that has moved the id, and has said so
 		case listed[before.ID]:
 			c.listed++
-		case !slices.ContainsFunc(before.Sources, sea.isOfAVessel):
-			c.clutter++
+		case !slices.ContainsFunc(before.Sources, sea.isOfAVessel),
+			after == nil && !slices.ContainsFunc(got[toMs].tracks, func(t api.Track) bool { return shareASource(&t, unbroken) }):
+			c.faded++
 		case after != nil:
 			c.moved++
 		default:
@@ -227,8 +228,8 @@ func checkDrops(t *testing.T, sea *world) {
 			c.astrayUnbroken += countAstray(want[ms].tracks, vessels[ms])
 		}
 	}
-	// A false track is marginal, and may fade in one run and not in the other.
-	if t.Logf("%+v", c); c.ids == 0 || c.moved+c.lost > 0 || 500*c.clutter > c.ids || 40*c.listed > c.ids || c.forgotten > 0 || 100*(c.astray-c.astrayUnbroken) > c.tracks {
+	// A marginal track may fade in one run and not in the other.
+	if t.Logf("%+v", c); c.ids == 0 || c.moved+c.lost > 0 || 500*c.faded > c.ids || 40*c.listed > c.ids || c.forgotten > 0 || 100*(c.astray-c.astrayUnbroken) > c.tracks {
 		t.Error("the drops lose too much")
 	}
 }
