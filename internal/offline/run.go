@@ -208,7 +208,7 @@ func (r *Run) advance(toMs int64) error {
 		}
 		r.divideDue()
 		for i := range r.sectors {
-			r.apply(i, sector.Record{})
+			r.apply(i, sector.Record{CaughtUp: true}) // a jump is no outage
 		}
 		for i := range r.sectors {
 			r.deliver(i, nil)

@@ -36,6 +36,8 @@ type Cut struct {
 	supply func(*Sector)  // nil but for the final that ends a round
 	missed bool           // see missedAfterMs
 
+	outOfOrder bool
+
 	// These go with the watch.
 	receipts receipts
 	rulings  rulings
@@ -76,6 +78,9 @@ func (s *Sector) finalCut() *Cut {
 		c.supply = s.openShortcuts()
 	}
 	c.tracks, c.border, c.after = s.final.tracks, s.final.border, s.state()
+	if s.live.hurried || s.Overtakes() && !endsRound(c.TimeMs) && !s.FinalsOnly { // each that is late would keep a live memory
+		c.after.live, c.after.branches = nil, nil
+	}
 	if c.lack = s.final.lack; len(s.post.Neighbours) > 0 {
 		s.post.keepNotice(c)
 	}
@@ -222,7 +227,7 @@ func (c *Cut) DueMs() int64 { return CutMs(c.TimeMs, c.Revision) }
 // Eager reports whether the cut is a final, or a revision 0 that is published or has a step of its own. Every replica prepares those, read or not.
 func (c *Cut) Eager() bool { return c.Revision == 0 && !c.missed || c.Watched() || c.Final }
 
-// PassedOver reports whether the cut is a revision 0 that an outage has made useless. A cluster does not publish those.
+// PassedOver reports whether the cut is a revision 0 that an outage has made useless, or one in between whose final did not come. A cluster does not publish those.
 func (c *Cut) PassedOver() bool { return c.missed }
 
 // Prepare runs the cut's step now, and any before it that have not run. Later cuts rest on them.

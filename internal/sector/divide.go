@@ -169,6 +169,7 @@ func (s *Sector) divideBy(timeMs int64) {
 		}
 		s.sites = s.sites.keeping(within, d.AtMs)
 		s.watch.halve(within)
+		s.overtaking = overtaking{} // the live steps need the titles of the last finals
 	}
 }
 
@@ -200,7 +201,7 @@ func (s *Sector) Heir() *Sector {
 	heir.line = append(slices.Clip(s.line), d.To)
 	heir.ledger, heir.post.brought, heir.directory = s.ledger.clone(), s.post.brought.clone(), tracking.Directory{}
 	heir.batches, heir.post.letters, heir.receipts = slices.Clip(s.batches), slices.Clip(s.post.letters), slices.Clip(s.receipts)
-	heir.watch.heardMs = slices.Clone(s.watch.heardMs)
+	heir.watch.heardMs, heir.overtaking.tentative = slices.Clone(s.watch.heardMs), nil
 	heir.departures, heir.post.whereabouts = slices.Clip(s.departures), s.post.whereabouts.clone()
 	heir.usage, heir.senders = map[int64]map[string]*usage{}, s.senders.clone()
 	for secondMs, bySite := range s.usage {

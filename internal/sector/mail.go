@@ -174,7 +174,7 @@ type post struct {
 	notices   []func() border.Notice // those of the last few finals
 
 	waiting []*finalInput // those of WaitingMs, but for the ones that a checkpoint has computed
-	held    []*Cut        // from the first of those on
+	held    []*Cut        // that have fallen due, and have not been handed out
 }
 
 // inbox is what has come of the neighbours' mail, besides their letters. Checkpoints share it, so its parts are only ever replaced.

@@ -15,6 +15,7 @@ type Record struct {
 	Mail      *Mail
 	Act       *api.Act
 	Hurry     bool             // with a tick: every replica is behind, so nobody would see the next live pictures
+	CaughtUp  bool             // with a tick: a replica has computed the finals that the live steps overtook
 	Rules     string           // those that the log begins with, or an announcement of others: see Succession
 	Sites     []coast.Site     // with rules: the sites that the sector begins with
 	Others    []coast.Site     // and the other sectors' then. Earlier versions left them to each node's coast file
@@ -41,6 +42,9 @@ const (
 	rulesRecord = 'r'
 )
 
+// A tick may have a second byte.
+const hurryTick, caughtUpTick = 1, 2
+
 type rulesBody struct {
 	Rules     string           `json:"rules"`
 	Sites     []coast.Site     `json:"sites,omitempty"`
@@ -66,7 +70,9 @@ func (r Record) Append(b []byte) []byte {
 		text, _ := json.Marshal(rulesBody{r.Rules, r.Sites, r.Others, r.Zones, r.Divisions, r.Change, r.Leftovers}) // checked sites are finite
 		return append(append(b, rulesRecord), text...)
 	case r.Hurry:
-		return append(b, tickRecord, 1)
+		return append(b, tickRecord, hurryTick)
+	case r.CaughtUp:
+		return append(b, tickRecord, caughtUpTick)
 	}
 	return append(b, tickRecord)
 }
@@ -81,7 +87,7 @@ func DecodeRecord(b []byte) (Record, error) {
 	}
 	switch kind, body := b[0], b[1:]; kind {
 	case tickRecord:
-		return Record{Hurry: len(body) > 0}, nil
+		return Record{Hurry: len(body) > 0 && body[0] == hurryTick, CaughtUp: len(body) > 0 && body[0] == caughtUpTick}, nil
 	case scanRecord:
 		scan := new(api.Scan)
 		return Record{Scan: scan}, scan.UnmarshalBinary(body)

@@ -83,13 +83,13 @@ func (s *Sector) cutDue() (cuts []*Cut) {
 
 // skipSilence passes over most of a long gap once every track has died, since its seconds are all empty.
 func (s *Sector) skipSilence() {
-	const longGapMs = 60_000
+	const silenceMs = 60_000
 	if len(s.batches) > 0 || !s.final.silent() {
 		return
 	}
-	if s.now.ClockMs-s.nextCutMs > longGapMs {
+	if s.now.ClockMs-s.nextCutMs > silenceMs {
 		lastMs := s.final.timeMs
-		s.skipTo(s.now.ClockMs - longGapMs/2)
+		s.skipTo(s.now.ClockMs - silenceMs/2)
 		s.skippedMs = [2]int64{lastMs, s.final.timeMs}
 	}
 }
@@ -131,7 +131,7 @@ func (s *Sector) cutLive(cuts []*Cut, timeMs int64) []*Cut {
 	first := s.liveCut(timeMs, 0)
 	first.missed = s.now.ClockMs > timeMs+missedAfterMs
 	cuts = append(cuts, first)
-	if timeMs < s.live.timeMs {
+	if timeMs < s.live.timeMs || s.Overtakes() {
 		return cuts
 	}
 	oldestMs := max(s.live.revisedMs, timeMs-LateAfterMs+1000)

@@ -48,6 +48,7 @@ type Sector struct {
 	live       liveStep
 	watch      watch
 	post       post
+	overtaking overtaking
 
 	veterans func() Veterans
 }
@@ -75,7 +76,7 @@ type acceptedBatch struct {
 
 // Outcome is what came of one record.
 type Outcome struct {
-	Cuts       []*Cut        // those that can now be drawn, in order of version
+	Cuts       []*Cut        // those that can now be drawn, in order of version. An earlier final may come later: see OutOfOrder
 	Due        []*Cut        // those that fell due before it. They are the same, unless a final waits for mail: see Holds
 	Judgements []Judgement   // one for each report of a scan
 	Verdicts   []api.Verdict // the same, without their reasons
@@ -113,6 +114,9 @@ func (s *Sector) Apply(stampMs int64, record Record) Outcome {
 		s.now = position{ClockMs: clockMs}
 	}
 	s.endWaitsBy(s.now.ClockMs)
+	if !record.CaughtUp {
+		s.overtakeGap()
+	}
 	outcome := Outcome{Due: s.cutDue()}
 	s.divideBy(s.now.ClockMs)
 	switch {
@@ -129,7 +133,9 @@ func (s *Sector) Apply(stampMs int64, record Record) Outcome {
 	case record.Sites != nil:
 		s.found(record)
 	}
-	outcome.Cuts = s.release(outcome.Due)
+	s.post.held = append(s.post.held, outcome.Due...)
+	s.reviewOvertaking(record.CaughtUp)
+	outcome.Cuts = s.release()
 	return outcome
 }
 

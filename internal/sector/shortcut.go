@@ -28,7 +28,17 @@ func (s *Sector) openShortcuts() (supply func(*Sector)) {
 	for i := range s.live.branches {
 		branches = append(branches, shortcut(&s.live.branches[i].memory))
 	}
+	reserve := func(*basis) {}
+	s.changeReserve(func(b *basis) {
+		memory, sound, border := shortcut(&b.memory), shortcut(&b.sound), shortcut(&b.border)
+		reserve = func(from *basis) {
+			memory(from.memory)
+			sound(from.sound)
+			border(from.border)
+		}
+	})
 	return func(from *Sector) {
+		reserve(from.overtaking.reserve)
 		for i, branch := range from.live.branches {
 			branches[i](branch.memory)
 		}

@@ -37,9 +37,17 @@ func (v Veterans) has(id string) bool {
 // skip drops the cache, as new rules do, at the first second that is not final. Both memories go on from the fleet of the last
 // final that was sound.
 func (s *Sector) skip() (effectMs int64) {
-	sound, sites, clockMs := s.final.sound, s.sites, s.now.ClockMs
-	fleet := sync.OnceValue(func() *tracking.Fleet { return sound().Export(sites.At(maxTimeMs), tracking.EveryTrack) })
+	sites, clockMs := s.sites, s.now.ClockMs
+	fleetOf := func(sound func() *tracking.Memory) func() *tracking.Fleet {
+		return sync.OnceValue(func() *tracking.Fleet { return sound().Export(sites.At(maxTimeMs), tracking.EveryTrack) })
+	}
+	fleet := fleetOf(s.final.sound)
 	s.importFleets(fleet, nil)
+	s.changeReserve(func(b *basis) { // the live memory cannot wait for a later one
+		fleet = fleetOf(b.sound)
+		b.memory, b.sound = s.imported(fleet)
+		s.live.memory = b.memory
+	})
 	s.veterans = sync.OnceValue(func() Veterans { return VeteransFrom(clockMs, fleet().IDs()) })
 	s.watch.beginAnew()
 	return lastFinalMs(s.now.ClockMs) + 1000

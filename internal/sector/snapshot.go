@@ -59,12 +59,13 @@ type cache struct {
 	Final, Live           *tracking.Memory
 	FinalPanic, LivePanic string // if so, Final is the last that was sound, and Live is nil
 	Branches              []savedBranch
+	Overtaking            *savedOvertaking
 }
 
 // Resumable reports whether the cut has a Snapshot. A final has, unless it lies within a gap that one live step
-// spans, or within a hurry. The final of the last second of a round never does.
+// spans, or within a hurry, or was cut while the live steps overtook. The final of the last second of a round never does.
 func (c *Cut) Resumable() bool {
-	return c.Final && !c.after.hurried && c.after.lasting.LiveMs <= c.TimeMs+LateAfterMs
+	return c.Final && c.after.live != nil && c.after.lasting.LiveMs <= c.TimeMs+LateAfterMs
 }
 
 // Snapshot returns the state after a final. Its cache is dropped only when a backup is restored under other rules, which is an
@@ -74,6 +75,7 @@ func (c *Cut) Snapshot() Snapshot {
 	kept := cache{
 		Final: c.after.soundFinal(), FinalPanic: panicOf(c.after.final),
 		Live: c.after.soundLive(), LivePanic: panicOf(c.after.live), Branches: saveBranches(c.after.branches),
+		Overtaking: c.after.overtaking.save(),
 	}
 	return Snapshot{c.lasting(tracksEach).Snapshot().Lasting, encode(kept)}
 }
@@ -104,7 +106,7 @@ func (c *Cut) lasting(tracksEach int) *Lasting {
 // state is a sector just after a final. Its memories may not have been computed yet.
 type state struct {
 	lasting            Lasting // without them
-	hurried            bool
+	overtaking         overtaking
 	final, sound, live func() *tracking.Memory
 	branches           []branch
 	watch              func() watched
@@ -120,7 +122,7 @@ func (s *Sector) state() *state {
 		SitesHeardMs: slices.Clone(s.watch.heardMs), Whereabouts: s.post.whereabouts.clone(), Pasts: s.post.pasts.closed(),
 	}
 	return &state{
-		lasting: l, hurried: s.live.hurried, veterans: s.veterans, notices: s.post.notices,
+		lasting: l, overtaking: overtaking{reserve: s.overtaking.reserve, untilMs: s.overtaking.untilMs}, veterans: s.veterans, notices: s.post.notices,
 		final: s.final.memory, sound: s.final.sound, live: s.live.memory, branches: s.live.branches, watch: s.watch.step, border: s.final.border,
 	}
 }
@@ -142,6 +144,9 @@ func Open(layout *coast.Layout, index int, snapshot Snapshot) (*Sector, error) {
 	s.takeUp(l)
 	if snapshot.Cache == nil {
 		s.importFleets(func() *tracking.Fleet { return l.FinalFleet }, l.LiveFleet, l.BranchFleets...)
+		if len(s.post.WaitingMs) > 0 {
+			s.reserveBasis()
+		}
 		return s, nil
 	}
 	var kept cache
@@ -150,6 +155,7 @@ func Open(layout *coast.Layout, index int, snapshot Snapshot) (*Sector, error) {
 	}
 	s.final.memory, s.final.sound = resumed(kept.Final, kept.FinalPanic), remembered(kept.Final)
 	s.live.memory, s.live.branches = resumed(kept.Live, kept.LivePanic), resumeBranches(kept.Branches)
+	s.overtaking = kept.Overtaking.resume()
 	return s, nil
 }
 
@@ -180,23 +186,28 @@ func (s *Sector) takeUp(l *Lasting) {
 // importFleets replaces both memories. That is a step like any other, so if it or the next one panics, a skip can follow.
 // That then leaves out the fleet's reports.
 func (s *Sector) importFleets(final func() *tracking.Fleet, live *tracking.Fleet, branches ...branchFleet) {
-	sites := s.sites
-	memoryOf := func(fleet func() *tracking.Fleet) func() *tracking.Memory {
-		return link(func() *tracking.Memory {
-			if f := fleet(); f != nil {
-				return tracking.Import(f, sites.At(f.TimeMs))
-			}
-			return nil
-		})
-	}
-	s.final.memory = memoryOf(final)
-	s.final.sound = orElse(memoryOf(func() *tracking.Fleet { return final().WithoutReports() }), remembered(nil))
+	s.final.memory, s.final.sound = s.imported(final)
 	if s.live.memory, s.live.branches = s.final.memory, nil; live != nil {
-		s.live.memory = memoryOf(func() *tracking.Fleet { return live.TaughtBy(final()) })
+		s.live.memory = s.memoryOf(func() *tracking.Fleet { return live.TaughtBy(final()) })
 	}
 	for _, b := range branches {
-		s.live.branches = append(s.live.branches, branch{untilMs: b.UntilMs, memory: memoryOf(func() *tracking.Fleet { return b.Fleet.TaughtBy(final()) })})
+		s.live.branches = append(s.live.branches, branch{untilMs: b.UntilMs, memory: s.memoryOf(func() *tracking.Fleet { return b.Fleet.TaughtBy(final()) })})
 	}
+}
+
+// imported returns the final memory of a fleet, and the one to fall back on.
+func (s *Sector) imported(fleet func() *tracking.Fleet) (memory, sound func() *tracking.Memory) {
+	return s.memoryOf(fleet), orElse(s.memoryOf(func() *tracking.Fleet { return fleet().WithoutReports() }), remembered(nil))
+}
+
+func (s *Sector) memoryOf(fleet func() *tracking.Fleet) func() *tracking.Memory {
+	sites := s.sites
+	return link(func() *tracking.Memory {
+		if f := fleet(); f != nil {
+			return tracking.Import(f, sites.At(f.TimeMs))
+		}
+		return nil
+	})
 }
 
 // Blank returns the state, at some time, of a sector that has no snapshot left. It has only what an announcement of rules says.

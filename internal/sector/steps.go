@@ -103,6 +103,7 @@ func (s *Sector) second(timeMs, standingsUntilMs int64, batches []acceptedBatch)
 // finals are the same however many of the silent seconds were cut.
 func (s *Sector) stepFinal(timeMs int64) {
 	before, borderBefore := s.final.memory, s.final.border
+	s.reserveBasis()
 	second, followed := s.second(timeMs, maxTimeMs, s.batches)
 	s.final.timeMs, s.final.step, s.watch.Rulings = timeMs, nil, followed
 	for _, b := range second.Batches {
@@ -131,6 +132,9 @@ func (s *Sector) stepFinal(timeMs int64) {
 	if s.bordered(timeMs) {
 		s.stepBorder(input)
 	}
+	if len(s.post.WaitingMs) == 0 && !s.Overtakes() {
+		s.overtaking = overtaking{}
+	}
 }
 
 // stepBorder follows the newest final step. While that panics, the titles stay as they were.
@@ -150,27 +154,29 @@ func isSilent(timeMs, heardMs int64) bool { return timeMs > heardMs+tracking.For
 
 func (s *Sector) stepLive(firstMs, timeMs int64) {
 	batches := slices.Concat(s.live.closed, s.batches)
-	next := liveStep{firstMs: firstMs, timeMs: timeMs, revisedMs: firstMs, border: s.final.border, lack: s.liveLack(timeMs)}
+	final, oldest := s.liveBasis()
+	next := liveStep{firstMs: firstMs, timeMs: timeMs, revisedMs: firstMs, lack: s.liveLack(timeMs, oldest)}
+	next.border = sync.OnceValue(func() reviewed { return final.border() })
 	for _, b := range batches {
 		if b.acceptedMs >= CutMs(s.live.timeMs, 0) {
 			next.revisedMs = min(next.revisedMs, b.TimeMs)
 		}
 	}
-	next.step = s.liveLink(s.live.memory, timeMs, maxTimeMs, batches)
+	next.step = s.liveLink(s.live.memory, final, timeMs, maxTimeMs, batches)
 	next.memory, next.tracks = memoryAfter(next.step), tracksOf(next.step)
 	for _, b := range s.branchesAt(timeMs) {
-		step := s.liveLink(b.memory, timeMs, b.untilMs, batches)
+		step := s.liveLink(b.memory, final, timeMs, b.untilMs, batches)
 		next.branches = append(next.branches, branch{b.untilMs, step, memoryAfter(step)})
 	}
 	s.live = next
 }
 
-func (s *Sector) liveLink(before func() *tracking.Memory, timeMs, standingsUntilMs int64, batches []acceptedBatch) func() *tracking.Step {
-	final, reviewed, side := s.final.memory, s.final.border, s.side
+func (s *Sector) liveLink(before func() *tracking.Memory, final *basis, timeMs, standingsUntilMs int64, batches []acceptedBatch) func() *tracking.Step {
 	second, _ := s.second(timeMs, standingsUntilMs, batches)
+	second.Holds = s.side.Holds
 	return link(func() *tracking.Step {
-		second.Names, second.Leaps = reviewed().Names, reviewed().Leaps
-		second.Renamings, second.Lapsed, second.Holds = reviewed().Renamings, reviewed().Lapsed, side.Holds
-		return advanceLive(before(), final(), second)
+		register := final.border()
+		second.Names, second.Leaps, second.Renamings, second.Lapsed = register.Names, register.Leaps, register.Renamings, register.Lapsed
+		return advanceLive(before(), final.memory(), second)
 	})
 }

@@ -8,8 +8,9 @@ import (
 )
 
 // A final is cut at its time like any other. But until every neighbour's watermark covers it, it still takes mail, and it and
-// all later cuts are held back, since they rest on it. Verdicts go on meanwhile. Only mail ends the wait: a watermark, or a
-// timeout, which the sector's own replicas log. So which finals say unheard follows from the log, and not from its ticks.
+// the later finals are held back. Only mail ends the wait: a watermark, or a timeout, which the sector's own replicas log.
+// So which finals say unheard follows from the log, and not from its ticks. Live cuts keep their place behind it only while
+// it can still be in time, and then overtake it.
 
 const (
 	// timeoutAfterMs from its cut, a final waits no longer. That leaves its step 0.6 s of the 12 that are promised.
@@ -105,6 +106,7 @@ func (s *Sector) settleOldest() {
 	for i := range p.Neighbours {
 		n := &p.Neighbours[i]
 		missedMs := max(n.MissedMs, n.MisledMs)
+		n.ReadMs = min(n.NoticesMs, timeMs-border.NoticeDueAfterMs)
 		if !n.covers(timeMs) || timeMs <= n.MissedMs {
 			n.LackedMs, missedMs = timeMs, timeMs
 		}
@@ -122,15 +124,20 @@ func (n *neighbour) hasUnsettledTitles(finalMs int64) bool {
 	return n.LackedMs != 0 && finalMs <= n.LackedMs+titlesMendWithinMs
 }
 
-// liveLack returns what the live step of a second lacks. It waits for nothing, so it names those whose mail is over a second behind.
-func (s *Sector) liveLack(timeMs int64) *lack {
+// liveLack returns what the live step of a second lacks. It waits for nothing, so it names those whose letters are over a second
+// behind, and those that may have given a vessel away by then, in a notice that its final has not read.
+func (s *Sector) liveLack(timeMs int64, final basisState) *lack {
 	l := new(lack)
 	for _, n := range s.post.Neighbours {
-		unheard := n.LettersMs+LateAfterMs+1000 < timeMs
+		then := n
+		if i, known := final.Neighbours.find(n.ID); known {
+			then = final.Neighbours[i]
+		}
+		unheard := n.LettersMs+LateAfterMs+1000 < timeMs || then.ReadMs != 0 && then.ReadMs+border.GivenAfterMs < timeMs
 		if unheard {
 			l.unheard = append(l.unheard, n.ID)
 		}
-		if unheard || n.hasUnsettledTitles(s.final.timeMs) {
+		if unheard || then.hasUnsettledTitles(final.TimeMs) {
 			l.doubt = l.doubt.With(s.side, n.Within)
 		}
 	}
@@ -145,30 +152,29 @@ func (s *Sector) settledMs() int64 {
 	return s.final.timeMs
 }
 
-// release returns the cuts that no longer wait, of those that were held and some new ones.
-func (s *Sector) release(due []*Cut) []*Cut {
-	if len(s.post.held)+len(s.post.waiting) == 0 {
-		return due
-	}
-	s.post.held = append(s.post.held, due...)
-	count := slices.IndexFunc(s.post.held, s.Holds)
-	if count < 0 {
-		count = len(s.post.held)
-	}
-	free := slices.Clone(s.post.held[:count])
-	s.post.held = slices.Delete(s.post.held, 0, count)
+// release returns the cuts that are no longer held.
+func (s *Sector) release() (free []*Cut) {
+	s.post.held = slices.DeleteFunc(s.post.held, func(c *Cut) bool {
+		if s.Holds(c) {
+			return false
+		}
+		if free = append(free, c); s.Overtakes() {
+			c.outOfOrder = true
+		}
+		return true
+	})
 	return free
 }
 
 // Holds reports whether one of the sector's cuts still waits for mail. Until it does not, nothing may be asked of it but its time.
 func (s *Sector) Holds(c *Cut) bool {
-	return len(s.post.waiting) > 0 && c.DueMs() >= CutMs(s.post.waiting[0].TimeMs, FinalRevision)
+	return len(s.post.WaitingMs) > 0 && (c.Final || !s.Overtakes()) && c.DueMs() >= CutMs(s.post.WaitingMs[0], FinalRevision)
 }
 
 // Release returns the cuts that are held, with the mail that they have. It is for a sector that will read no more records.
 func (s *Sector) Release() []*Cut {
 	s.stopWaiting()
-	return s.release(nil)
+	return s.release()
 }
 
 // addToWaiting gives a batch of a second that has been cut to its final.
@@ -203,6 +209,9 @@ func (s *Sector) Wait() Wait {
 	}
 	return Wait{s.post.WaitingMs[0], s.post.StalledMs, s.post.Outage, s.post.Neighbours}
 }
+
+// Empty reports whether no final waits.
+func (w Wait) Empty() bool { return w.timeMs == 0 }
 
 // Timeouts returns those that the sector should log at some time.
 func (w Wait) Timeouts(nowMs int64) (due []Timeout) {

@@ -45,6 +45,8 @@ type neighbour struct {
 	Within string
 	// All its letters and notices up to these seconds have come, or never will.
 	LettersMs, NoticesMs int64
+	// ReadMs is the second up to which the finals have read its notices.
+	ReadMs int64
 	// Awaited says that finals wait for it: from when its mail is first on time, until a timeout.
 	Awaited bool
 	// HeardMs is the log's clock at its newest watermark.

@@ -26,13 +26,24 @@ func stepsOf(cuts []*sector.Cut) (steps []step) {
 	return steps
 }
 
-// compute takes steps through its stages until ctx ends. Each stage takes them in order, and they overlap, so a
-// replica that is behind uses all its cores. Few cuts wait between the stages, since each pins its step.
+// compute runs the steps until ctx ends. The finals that live steps have overtaken take a lane of their own.
 func (r *replica) compute(ctx context.Context, records <-chan []step) {
-	steps, closed, advanced, shown := make(chan step), make(chan step), make(chan step), make(chan step)
+	steps, overtaken := make(chan step), make(chan step, overtakenQueued)
+	r.backlog.Store(0)
+	var lanes sync.WaitGroup
+	lanes.Go(func() { r.deal(ctx, records, steps, overtaken) })
+	lanes.Go(func() { r.runStages(ctx, steps) })
+	lanes.Go(func() { r.runStages(ctx, overtaken) })
+	lanes.Go(func() { r.reportCaughtUp(ctx, func() int { return len(records) }) })
+	lanes.Wait()
+}
+
+// runStages takes steps through its stages. Each stage takes them in order, and they overlap, so a
+// replica that is behind uses all its cores. Few cuts wait between the stages, since each pins its step.
+func (r *replica) runStages(ctx context.Context, steps <-chan step) {
+	closed, advanced, shown := make(chan step), make(chan step), make(chan step)
 	concluded := make(chan step, 2) // a checkpoint takes as long as several steps
 	var stages sync.WaitGroup
-	stages.Go(func() { r.deal(ctx, records, steps) })
 	stages.Go(func() { r.relay(ctx, steps, r.track(true), closed) })
 	stages.Go(func() { r.relay(ctx, closed, r.track(false), advanced) })
 	stages.Go(func() { r.relay(ctx, advanced, r.show, shown) })
@@ -41,12 +52,24 @@ func (r *replica) compute(ctx context.Context, records <-chan []step) {
 	stages.Wait()
 }
 
-func (r *replica) deal(ctx context.Context, records <-chan []step, out chan<- step) {
+func (r *replica) deal(ctx context.Context, records <-chan []step, inOrder, overtaken chan<- step) {
+	finalsLane := inOrder
 	for ctx.Err() == nil {
 		select {
 		case steps := <-records:
 			for i := range steps {
 				r.awaitRested(ctx, steps[i])
+				out := inOrder
+				if cut := steps[i][0]; cut.Final {
+					if cut.OutOfOrder() {
+						out = overtaken
+					}
+					if out != finalsLane {
+						r.awaitBacklog(ctx)
+					}
+					finalsLane = out
+					r.backlog.Add(1)
+				}
 				_, steps[i] = give(ctx, out, steps[i]), nil // each pins its results
 			}
 		case <-ctx.Done():
@@ -61,6 +84,8 @@ func (r *replica) relay(ctx context.Context, in <-chan step, work func(context.C
 		case s := <-in:
 			if s[0].DueMs() > r.leaptMs.Load() && work(ctx, s) == nil && out != nil {
 				_ = give(ctx, out, s)
+			} else if s[0].Final {
+				r.backlog.Add(-1)
 			}
 		case <-ctx.Done():
 		}
@@ -130,13 +155,17 @@ func (r *replica) keep(ctx context.Context, s step) error {
 		} else if cut.Watched() && cut.Err() == nil {
 			r.digests.add(Digest{TimeMs: cut.DueMs(), Digest: cut.LiveDigest()})
 		}
-		r.memory.Computed(cut)
-		r.doneMs.Store(cut.DueMs())
+		if r.memory.Computed(cut); !isOvertaken(cut) {
+			r.doneMs.Store(cut.DueMs())
+		}
 	})
 }
 
-// due is some time after a cut.
+// due is some time after a cut. A final that has been overtaken is late already, and goes after the present's work.
 func (r *replica) due(cut *sector.Cut, within time.Duration) time.Time {
+	if isOvertaken(cut) {
+		return deadline.In(deadline.Digest + within)
+	}
 	age := time.Duration(r.NowMs()-cut.DueMs()) * time.Millisecond
 	return deadline.In(within - age)
 }

@@ -26,6 +26,7 @@ type outbox struct {
 	mu        sync.Mutex
 	mail      sector.Outbox
 	wait      sector.Wait
+	overtakes bool
 	roll      sector.Roll
 	delivered map[string]sector.Postmark // by sector
 }
@@ -34,7 +35,14 @@ func (o *outbox) follow(state *sector.Sector) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.mail.Follow(state)
-	o.roll, o.wait = state.Roll(), state.Wait()
+	o.roll, o.wait, o.overtakes = state.Roll(), state.Wait(), state.Overtakes()
+}
+
+// finalsLag reports whether the live steps have overtaken the finals, and whether any of those waits for mail.
+func (o *outbox) finalsLag() (overtakes, waits bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.overtakes, !o.wait.Empty()
 }
 
 func (o *outbox) read() (sector.Outbox, sector.Roll) {

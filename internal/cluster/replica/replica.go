@@ -77,6 +77,7 @@ type replica struct {
 	clockMs atomic.Int64
 	doneMs  atomic.Int64 // when the newest step that has run was due; before the first, when that is
 	leaptMs atomic.Int64 // the steps that were due up to then need not run
+	backlog atomic.Int64 // the finals that are in a lane
 	resting atomic.Bool  // it leaves its steps to another replica
 
 	loggedLeftovers atomic.Pointer[time.Time] // when it did

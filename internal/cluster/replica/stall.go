@@ -71,6 +71,7 @@ func (r *replica) stall() string {
 	if aheadMs := r.clockMs.Load() - r.Log.NowMs(); aheadMs > stalledAfterMs {
 		return fmt.Sprintf("its log is %d s ahead of the nodes' clocks, and takes the present for the past: see docs/administration.md, under Clocks", aheadMs/1000)
 	}
+	overtakes, waits := r.outbox.finalsLag()
 	for _, memory := range []struct {
 		*progress
 		what     string
@@ -79,6 +80,7 @@ func (r *replica) stall() string {
 		switch timeMs, failure := memory.read(); {
 		case failure != nil:
 			return fmt.Sprintf("%v. Reports are still saved: see `coastpic skip --help`", failure)
+		case overtakes && waits && memory.revision == sector.FinalRevision: // no other node would do better
 		case timeMs == 0:
 			return fmt.Sprintf("it has made no %s yet", memory.what)
 		case r.Log.NowMs()-sector.CutMs(timeMs, memory.revision) > stalledAfterMs:

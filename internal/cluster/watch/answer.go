@@ -18,6 +18,8 @@ var ErrBusy = errors.New("there are no cores to spare for this picture: ask agai
 
 var errPanicked = fmt.Errorf("%w: the step that was to make it panicked", ErrNotKept)
 
+var errFinalLate = errors.New("that second's final is late, after an outage or for want of a neighbour's mail: ask again shortly, or for revision 0")
+
 var errNoNews = errors.New("no late report has changed this region since the revision that the stream has had")
 
 // answer answers a question from this node's own replica.
@@ -54,7 +56,11 @@ func (h *Hub) answer(ctx context.Context, q question) (answer []byte, err error)
 // lookUp finds the cut that a question is about, in the window or else in the history.
 func (h *Hub) lookUp(ctx context.Context, q question) (*tile, error) {
 	if q.Version.timeMs() == q.TimeMs {
-		t, absent := h.sectorOf(q.Region).window.find(q.Version, q.Region)
+		window := h.sectorOf(q.Region).window
+		if window.owes(q.Version) {
+			return nil, errFinalLate
+		}
+		t, absent := window.find(q.Version, q.Region)
 		if t != nil {
 			return t, nil
 		} else if absent && q.Revision == 0 {

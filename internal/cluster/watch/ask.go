@@ -93,7 +93,7 @@ func (o outcome) settles(q question) bool {
 // likelier chooses what to tell a reader. A replica that is busy may well have what another has not kept,
 // but would only panic as another did.
 func likelier(a, b error) error {
-	for _, known := range []error{errPanicked, ErrBusy, ErrNotKept} {
+	for _, known := range []error{errPanicked, ErrBusy, errFinalLate, ErrNotKept} {
 		if errors.Is(a, known) || errors.Is(b, known) {
 			return known
 		}

@@ -34,6 +34,8 @@ type Cut struct {
 	Region  int
 	Version int64
 	Unheard []string // as in the picture
+	// OutOfOrder means that the finals are behind: a live cut comes before earlier finals, and a final after later live cuts.
+	OutOfOrder bool
 	// Err says why there is no picture, if there is none. It takes as long as Tracks, and may be nil.
 	Err func() error
 	// Picture returns the picture and its binary form. Only the first call is expensive.
@@ -53,7 +55,7 @@ func CutsOf(cut *sector.Cut) []Cut {
 	cuts := make([]Cut, len(cut.Tiles))
 	for i, t := range cut.Tiles {
 		cuts[i] = Cut{Region: t.Region, Version: cut.Version, Err: t.Err, Picture: t.Picture, Binary: t.Binary, Since: t.Since, Tracks: t.Tracks, Report: cut.Report}
-		cuts[i].Unheard = cut.Unheard()
+		cuts[i].Unheard, cuts[i].OutOfOrder = cut.Unheard(), cut.OutOfOrder()
 	}
 	return cuts
 }

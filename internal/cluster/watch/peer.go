@@ -90,7 +90,7 @@ func (a *awaitedAnswer) add(piece *nats.Msg) (whole bool, err error) {
 }
 
 func knownFailure(text string) error {
-	for _, known := range []error{ErrNotKept, ErrNeverPublished, errPanicked, ErrBusy, errNoSuchTrack, errNoNews} {
+	for _, known := range []error{ErrNotKept, ErrNeverPublished, errPanicked, ErrBusy, errFinalLate, errNoSuchTrack, errNoNews} {
 		if text == known.Error() {
 			return known
 		}

@@ -23,13 +23,13 @@ func (s stamp) final() bool { return s.revision() == sector.FinalRevision }
 // eager reports whether every replica computes this version, read or not.
 func (s stamp) eager() bool { return s.revision() == 0 || s.final() }
 
-// mayFollow reports whether a later version can be the next. Each second's cuts end with a final.
-func (s stamp) mayFollow(before stamp) bool {
-	return s.dueMs() == before.dueMs() || s.dueMs() == before.dueMs()+1000 && before.final()
+// mayFollow reports whether a later version can be the next. Each second's cuts end with a final, unless the finals are behind.
+func (s stamp) mayFollow(before stamp, outOfOrder bool) bool {
+	return s.dueMs() == before.dueMs() || s.dueMs() == before.dueMs()+1000 && (before.final() || outOfOrder)
 }
 
-// run is consecutive versions of a sector, rising. One that lies between its ends and is not in it does not exist.
-// It is never changed, only replaced.
+// run is consecutive versions of a sector, rising. One that lies between its ends and is not in it does not exist,
+// unless it is a final that was overtaken. A run is never changed, only replaced.
 type run []stamp
 
 // newest is 0 for an empty run.

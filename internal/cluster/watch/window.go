@@ -26,6 +26,9 @@ type window struct {
 	replica bool // this node has, or had, a replica
 	current bool
 
+	finalMs    int64 // the second of the newest final
+	outOfOrder bool  // the last cut was
+
 	retractedMs int64
 }
 
@@ -45,11 +48,17 @@ func (w *window) add(cuts []Cut) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	s := stamp(cuts[0].Version)
-	if w.replica = true; s <= w.stamps.newest() {
+	if w.replica = true; s <= w.stamps.newest() && (!s.final() || s.timeMs() <= w.finalMs) {
 		return // a replica that starts again repeats itself
 	}
-	if !s.mayFollow(w.stamps.newest()) {
-		w.stamps = nil // the replica leapt to a checkpoint
+	if s > w.stamps.newest() {
+		if !s.mayFollow(w.stamps.newest(), w.outOfOrder || cuts[0].OutOfOrder) {
+			w.stamps = nil // the replica leapt to a checkpoint
+		}
+		w.stamps = append(slices.Clip(w.stamps), s).recent()
+	}
+	if w.outOfOrder = cuts[0].OutOfOrder; s.final() {
+		w.finalMs = s.timeMs()
 	}
 	c := &held{tiles: make(map[int]*tile, len(cuts)), lasting: s.final()}
 	if s.revision() == 0 {
@@ -58,7 +67,7 @@ func (w *window) add(cuts []Cut) {
 	for _, cut := range cuts {
 		c.tiles[cut.Region] = &tile{stamp: s, cut: &cut}
 	}
-	w.stamps, w.held[s] = append(slices.Clip(w.stamps), s).recent(), c
+	w.held[s] = c
 	w.forget()
 	close(w.grown)
 	w.grown = make(chan struct{})
@@ -155,5 +164,12 @@ func (w *window) find(s stamp, region int) (t *tile, absent bool) {
 	if c := w.held[s]; c != nil {
 		return c.tiles[region], false
 	}
-	return nil, w.stamps.spans(s) && !w.stamps.has(s)
+	return nil, w.stamps.spans(s) && !w.stamps.has(s) && !s.final()
+}
+
+// owes reports whether a version is a final that has been overtaken, and has yet to come.
+func (w *window) owes(s stamp) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.outOfOrder && s.final() && s.timeMs() > w.finalMs
 }

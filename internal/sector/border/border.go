@@ -26,9 +26,9 @@ const (
 	// A vessel on the border gets a title on both sides, rather than on neither. The younger soon gives way.
 	titledBeyondM = 5
 
-	// givenAfterMs is from a final to the first second that no live step can have drawn without it: they are 11 s ahead,
+	// GivenAfterMs is from a final to the first second that no live step can have drawn without it: they are 11 s ahead,
 	// and 15 after a gap in the log.
-	givenAfterMs = 16_000
+	GivenAfterMs = 16_000
 	// NoticeDueAfterMs is from a notice's own second to the final that takes it in, so that none depends on how long prompt mail takes.
 	NoticeDueAfterMs = 2000
 	// finalAfterMs is the whole seconds from a second to its final.

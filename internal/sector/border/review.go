@@ -199,11 +199,11 @@ func (v *review) lapse(track *api.Track, entry Entry) {
 func (v *review) steer(title Title, track *api.Track) Title {
 	title.Before = v.layout.RegionAt(v.index, track.Lat, track.Lon)
 	title.After = title.Before
-	const aheadS = givenAfterMs / 1000
+	const aheadS = GivenAfterMs / 1000
 	scale := geo.ScaleAt(track.Lat)
 	lat, lon := track.Lat+float64(aheadS*track.Vn)/scale.NorthM, geo.WrapLon(track.Lon+float64(aheadS*track.Ve)/scale.EastM)
 	if !v.kept.Contains(lat, lon) {
-		title.After, title.FromMs = v.layout.Locate(lat, lon), v.timeMs+givenAfterMs
+		title.After, title.FromMs = v.layout.Locate(lat, lon), v.timeMs+GivenAfterMs
 	}
 	return title
 }

@@ -10,7 +10,6 @@ import (
 	"coastpic/api"
 	"coastpic/client"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/sleep"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/virtual"
@@ -129,7 +128,6 @@ func TestADeadSectorDelaysNoOthersPictures(t *testing.T) {
 
 func TestASectorThatStaysDownAfterAnOutageOfAllDelaysNoOthersPictures(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "S-70")
 	bubble.Test(t, func(t *testing.T) {
 		c := startFerries(t, 2, 6)
 		for _, m := range c.Machines {
