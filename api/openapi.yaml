@@ -1105,6 +1105,7 @@ components:
         - properties:
             stored: {type: boolean, description: "Older rules made it. Its tracks are rounded and lack their sources, so its digest is not the one first served."}
             unheard: {type: array, items: {type: string}, description: The neighbouring sectors whose mail it lacks.}
+            missed_ms: {type: integer, format: int64, description: "In a final, the newest second for which mail was missed that the sector's state may rest on, however long ago."}
             digest: {type: string, description: "SHA-256, in hex, of the binary form with the digest empty."}
             tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
     Gaps:

@@ -81,7 +81,7 @@ func (p *Picture) putContent(b []byte, tracks iter.Seq[*Track]) []byte {
 	if p.Stored {
 		b = putInteger(b, 7, 1)
 	}
-	return putStrings(b, 8, p.Unheard)
+	return putInteger(putStrings(b, 8, p.Unheard), 9, p.MissedMs)
 }
 
 // UnmarshalBinary reads a picture's Protocol Buffers form. It does not check the digest.
@@ -126,6 +126,8 @@ func (p *Picture) takeHeader(w *wireReader, parts *arena) {
 		p.Stored = w.integer() != 0
 	case 8:
 		p.Unheard = append(p.Unheard, w.text(parts, "unheard"))
+	case 9:
+		p.MissedMs = w.integer()
 	case digestField:
 		p.Digest = w.text(parts, "digest")
 	}

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"runtime/pprof"
+	"slices"
 	"time"
 
 	processes "github.com/shirou/gopsutil/v4/process"
@@ -27,6 +29,7 @@ const usefulCores = 6
 type fuseCommand struct {
 	coast, in, out, verdicts, alerts, cpuProfile string
 	workers                                      uint
+	mail                                         map[string]string // files, by region
 
 	counts             api.Counts
 	pictures, unusable int
@@ -51,6 +54,7 @@ and the final revision of every second from the first scan to the last, for each
 	flags.StringVar(&f.out, "out", "", "the `file` of pictures to write")
 	flags.StringVar(&f.verdicts, "verdicts", "", "also write this `file`, with an acknowledgement for each line")
 	flags.StringVar(&f.alerts, "alerts", "", "also write this `file`, with a line each time that an alert is raised or ends")
+	flags.StringToStringVar(&f.mail, "mail", nil, "`REGION=FILE`: its sector hears only this export of /v1/regions/REGION/mail, as it did in the cluster")
 	flags.UintVar(&f.workers, "workers", 0, "the most cores to use, which changes no result (default all, up to 6)")
 	flags.StringVar(&f.cpuProfile, "cpuprofile", "", "write a CPU profile, for go tool pprof, to this `file`")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("coast"), cmd.MarkFlagRequired("in"), cmd.MarkFlagRequired("out")))
@@ -93,14 +97,20 @@ func (f *fuseCommand) fuse(cmd *cobra.Command) (err error) {
 		return err
 	}
 	defer in.Close()
-	pictures, err := createBeside(f.out, f.in, f.coast)
+	mail, closeMail, err := openMail(layout, f.mail)
+	defer closeMail()
+	if err != nil {
+		return err
+	}
+	inputs := append(slices.Collect(maps.Values(f.mail)), f.in, f.coast)
+	pictures, err := createBeside(f.out, inputs...)
 	if err != nil {
 		return err
 	}
 	defer func() { err = cmp.Or(err, pictures.Close()) }()
 	var verdicts *recording.Writer
 	if f.verdicts != "" {
-		if verdicts, err = createBeside(f.verdicts, f.in, f.coast, f.out); err != nil {
+		if verdicts, err = createBeside(f.verdicts, append(inputs, f.out)...); err != nil {
 			return err
 		}
 		defer func() { err = cmp.Or(err, verdicts.Close()) }()
@@ -108,7 +118,7 @@ func (f *fuseCommand) fuse(cmd *cobra.Command) (err error) {
 	var tellAlert func(api.Alert, *sector.Cut) error
 	if f.alerts != "" {
 		var alerts *recording.Writer
-		if alerts, err = createAlerts(f.alerts, f.in, f.coast, f.out, f.verdicts); err != nil {
+		if alerts, err = createAlerts(f.alerts, append(inputs, f.out, f.verdicts)...); err != nil {
 			return err
 		}
 		defer func() { err = cmp.Or(err, alerts.Close()) }()
@@ -116,6 +126,7 @@ func (f *fuseCommand) fuse(cmd *cobra.Command) (err error) {
 	}
 	return offline.Fuse(cmd.Context(), layout, withProgress("fusing", in), parallel.Cores, offline.Output{
 		Alert: tellAlert,
+		Mail:  mail,
 		Spent: in.GiveBack,
 		Picture: func(p offline.Sealed) error {
 			f.pictures++

@@ -95,7 +95,7 @@ func roundsTo(whole api.Picture, stored *api.Picture) bool {
 	rounded := new(shown.Rounder).Round(shown.Moment{}, [][]api.Track{tracks}).Tracks(func(_, _ float64) bool { return true })
 	made := api.Picture{
 		Region: whole.Region, TimeMs: whole.TimeMs, Version: whole.Version, Revision: whole.Revision, Final: whole.Final, Stored: true, Tracks: rounded,
-		Unheard: whole.Unheard,
+		Unheard: whole.Unheard, MissedMs: whole.MissedMs,
 	}
 	made.Seal()
 	return made.Digest == stored.Digest

@@ -12,7 +12,7 @@ import (
 	"coastpic/internal/sector"
 )
 
-// Output is where [Fuse] sends what it makes.
+// Output is where [Fuse] sends what it makes, and what it reads besides the recording.
 type Output struct {
 	// Picture gets revision 0 and the final of each second from the first scan to the last, for each
 	// region once it has had a track. The middle of a long silence, which has no tracks, is left out.
@@ -21,6 +21,8 @@ type Output struct {
 	Acknowledgement func(number int, ack *api.Acknowledgement) error
 	// Alert, unless it is nil, gets each alert when it is raised and when it ends.
 	Alert func(api.Alert, *sector.Cut) error
+	// Mail is as in Options.
+	Mail map[int]MailExport
 	// Spent, unless it is nil, gets each arrival once its memory is no longer needed.
 	Spent func(*api.Arrival)
 }
@@ -29,7 +31,7 @@ type Output struct {
 // read is still fused before the error is returned.
 func Fuse(ctx context.Context, layout *coast.Layout, arrivals iter.Seq2[*api.Arrival, error], workers int, out Output) error {
 	chosen := &selection{write: out.Picture, hasTracks: map[string]bool{}}
-	run := New(layout, Options{Workers: workers, OnPicture: chosen.add, OnAlert: out.Alert})
+	run := New(layout, Options{Workers: workers, OnPicture: chosen.add, OnAlert: out.Alert, Mail: out.Mail})
 	chosen.run = run
 	f := feeder{run: run, out: out}
 	var unreadable error

@@ -6,6 +6,7 @@ import "coastpic/internal/sector"
 type post struct {
 	outbox sector.Outbox
 	routes []sector.Route
+	held   []*sector.Cut // from the first that waits for mail. Nobody waits for a file's live pictures, so they keep their order
 }
 
 // deliver logs one sector's new mail in each of the others, at once.
@@ -18,7 +19,7 @@ func (r *Run) carry(from int, standings []sector.SiteStandings) {
 	p := r.post[from]
 	p.routes = append(p.routes, make([]sector.Route, len(r.sectors)-len(p.routes))...)
 	for to := range r.sectors {
-		if to == from {
+		if to == from || r.hasExport(to) {
 			continue
 		}
 		p.routes[to].Collect(&p.outbox, standings, r.layout, to)

@@ -5,7 +5,9 @@ package offline
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"runtime"
+	"slices"
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
@@ -33,6 +35,8 @@ type Options struct {
 	OnPicture func(Result) error
 	// Between, unless it is nil, chooses the revisions in between that OnPicture gets too.
 	Between func(*sector.Cut) bool
+	// Mail may have, by region, the export of what its sector logged in a cluster. That sector then hears just that, at the same times.
+	Mail map[int]MailExport
 	// OnAlert, unless it is nil, gets each alert when it is raised and when it ends, with its second's cut.
 	OnAlert func(api.Alert, *sector.Cut) error
 }
@@ -51,6 +55,7 @@ type Run struct {
 	sectors   []*sector.Sector
 	post      []*post        // beside the sectors
 	homes     map[string]int // of the sites
+	exports   []*export
 	pipeline  *pipeline
 	between   func(*sector.Cut) bool
 	onPicture func(Result) error
@@ -77,6 +82,9 @@ func New(layout *coast.Layout, options Options) *Run {
 		onAlert:     options.OnAlert,
 		firstScanMs: latestMs,
 	}
+	for _, region := range slices.Sorted(maps.Keys(options.Mail)) {
+		r.exports = append(r.exports, &export{region: region, read: options.Mail[region]})
+	}
 	for i := range layout.Sectors {
 		r.sectors, r.post = append(r.sectors, sector.New(layout, i)), append(r.post, new(post))
 		for _, site := range layout.SitesOf(i) {
@@ -86,7 +94,7 @@ func New(layout *coast.Layout, options Options) *Run {
 	return r
 }
 
-// Feed logs one arrival, and keeps none of its memory. The only errors are OnPicture's: a
+// Feed logs one arrival, and keeps none of its memory. The only errors are OnPicture's and Mail's: a
 // scan that is unusable gets an acknowledgement that says so.
 func (r *Run) Feed(arrival *api.Arrival) (*api.Acknowledgement, error) {
 	scan := &arrival.Scan
@@ -187,8 +195,10 @@ func (r *Run) Finish() error {
 		return nil
 	}
 	r.finishing = true
-	if err := r.advance(r.LastSecondMs() + openMs); err != nil {
-		return err
+	for toMs, waits := r.LastSecondMs()+openMs, true; waits; toMs, waits = r.clockMs+1000, r.waitsForExport() {
+		if err := r.advance(toMs); err != nil {
+			return err
+		}
 	}
 	if err := r.collect(r.clockMs); err != nil {
 		return err
@@ -196,8 +206,8 @@ func (r *Run) Finish() error {
 	return r.failure
 }
 
-// advance moves the clock forward, never back, and ticks every sector at each cut on the way.
-func (r *Run) advance(toMs int64) error {
+// tickTo moves the clock forward, never back, and ticks every sector at each cut on the way.
+func (r *Run) tickTo(toMs int64) error {
 	for !r.started || sector.NextCutMs(r.clockMs) <= toMs {
 		// Both jumps stop short, so that the seconds for which a late scan may still come are cut.
 		if !r.started || r.idle() && toMs-openMs > r.clockMs {
@@ -213,6 +223,7 @@ func (r *Run) advance(toMs int64) error {
 		for i := range r.sectors {
 			r.deliver(i, nil)
 		}
+		r.timeOutExports()
 		if err := r.collect(r.clockMs - pipelineMs); err != nil {
 			return err
 		}
@@ -227,7 +238,9 @@ func (r *Run) idle() bool { return r.clockMs-r.busyMs > futureMs+openMs+2*pipeli
 
 func (r *Run) apply(index int, record sector.Record) sector.Outcome {
 	outcome := r.sectors[index].Apply(r.clockMs, record)
-	for _, cut := range outcome.Cuts {
+	p := r.post[index]
+	for p.held = append(p.held, outcome.Due...); len(p.held) > 0 && !r.sectors[index].Holds(p.held[0]); p.held = slices.Delete(p.held, 0, 1) {
+		cut := p.held[0]
 		unwanted := r.finishing && cut.TimeMs > r.LastSecondMs()
 		if r.draws(cut) && !unwanted {
 			r.pipeline.start(cut, cut.DueMs())

@@ -26,11 +26,15 @@ type pair struct {
 	// delaysMs says when each copy of a parcel that is posted at a time arrives.
 	delaysMs func(nowMs int64) []int64
 	// stalls keep mail from being logged, so that its sender tries again.
-	stalls   []stall
-	outboxes [2]sector.Outbox
-	routes   [2]sector.Route // by sender
-	underWay []parcel
-	tally    sector.Tally
+	stalls []stall
+	// outages keep a sector from logging anything.
+	outages []stall
+	// busyUntilMs is the soonest that finals catch up after those.
+	busyUntilMs int64
+	outboxes    [2]sector.Outbox
+	routes      [2]sector.Route // by sender
+	underWay    []parcel
+	tally       sector.Tally
 }
 
 type parcel struct {
@@ -56,6 +60,9 @@ func borderedCoast() *coast.Layout {
 }
 
 func (p *pair) apply(index int, nowMs int64, record sector.Record) sector.Outcome {
+	if isStalled(p.outages, index, nowMs) {
+		return sector.Outcome{}
+	}
 	p.logs[index] = append(p.logs[index], logEntry{nowMs, record})
 	outcome := p.sectors[index].Apply(nowMs, must(sector.DecodeRecord(record.Append(nil))))
 	p.cuts[index] = append(p.cuts[index], outcome.Cuts...)
@@ -89,7 +96,7 @@ func (p *pair) tick(nowMs int64) {
 	waiting := p.underWay
 	p.underWay = nil
 	for _, one := range waiting {
-		if one.dueMs > nowMs {
+		if one.dueMs > nowMs || isStalled(p.outages, one.to, nowMs) {
 			p.underWay = append(p.underWay, one)
 		} else {
 			p.apply(one.to, nowMs, sector.Record{Mail: &one.mail})
@@ -98,6 +105,9 @@ func (p *pair) tick(nowMs int64) {
 	for index, s := range p.sectors {
 		if timeouts := s.Wait().Timeouts(nowMs); timeouts != nil {
 			p.apply(index, nowMs, sector.Record{Mail: &sector.Mail{Timeouts: timeouts}})
+		}
+		if s.Overtakes() && s.Wait().Empty() && nowMs >= p.busyUntilMs {
+			p.apply(index, nowMs, sector.Record{CaughtUp: true})
 		}
 	}
 }

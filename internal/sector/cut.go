@@ -212,7 +212,10 @@ func (c *Cut) tile(layout *coast.Layout, sector int, tracksIn func(region int) [
 }
 
 func (c *Cut) header(layout *coast.Layout, region int) *api.Picture {
-	return &api.Picture{Region: layout.Regions[region].ID, TimeMs: c.TimeMs, Version: c.Version, Revision: c.Revision, Final: c.Final, Unheard: c.Unheard()}
+	return &api.Picture{
+		Region: layout.Regions[region].ID, TimeMs: c.TimeMs, Version: c.Version, Revision: c.Revision, Final: c.Final,
+		Unheard: c.Unheard(), MissedMs: c.lack.MissedMs,
+	}
 }
 
 // Unheard returns the sectors whose mail the cut lacks.

@@ -50,6 +50,25 @@ type Logged struct {
 	Act      *api.Act `json:"act,omitempty"`
 }
 
+// Check says why a line from a file cannot be one that a sector of some coast has logged.
+func (l *Logged) Check(layout *coast.Layout) error {
+	if l.LoggedMs <= 0 || l.LoggedMs >= maxTimeMs || (l.Mail == nil) == (l.Act == nil) {
+		return errors.New(`a line of mail has "logged_ms", in Unix milliseconds, and either "mail" or "act"`)
+	}
+	for _, letter := range cmp.Or(l.Mail, new(Mail)).Letters {
+		if letter.Scan == nil {
+			return errors.New(`a letter has no "scan"`)
+		}
+		var ack api.Acknowledgement
+		if _, err := Screen(layout.Coast.Bounds, letter.Scan, &ack); err != nil {
+			return fmt.Errorf("a letter's scan is unusable: %w", err)
+		} else if len(ack.Refused) > 0 {
+			return fmt.Errorf("a letter has a report that no sector of this coast accepts: %s", ack.Refused[0].Reason)
+		}
+	}
+	return nil
+}
+
 // placeBits of a letter's number are for its record's place among those with one clock.
 const placeBits = 16
 
@@ -61,8 +80,7 @@ type Tally struct {
 
 // For returns the part of some mail that concerns one of a layout's sectors.
 func (m Mail) For(layout *coast.Layout, index int) (own Mail) {
-	const approachesM = 20_000 // from where a liar may cross in silence
-	reach, claimed, approaches := layout.Waters(index, border.ReachM), layout.Waters(index, border.ClaimM), layout.Waters(index, approachesM)
+	reach, claimed, approaches := layout.Waters(index, border.ReachM), layout.Waters(index, border.ClaimM), layout.Waters(index, border.ApproachesM)
 	for _, letter := range m.Letters {
 		letter.Scan = partOf(letter.Scan, func(_ int, r *api.Report) bool { return border.CourseOf(&r.State).Meets(&reach) })
 		if !letter.empty() || letter.signOfLife && isInRange(layout, index, &letter.Site) {
@@ -170,6 +188,7 @@ type post struct {
 
 	droppedMs int64                  // letters of the seconds up to this may be gone
 	skipped   Span                   // the seconds before the first final, or else those of the last long silence
+	skipLack  *lack                  // of those seconds
 	resumed   []border.Notice        // those of the snapshot, which may never have been delivered
 	notices   []func() border.Notice // those of the last few finals
 
@@ -243,10 +262,23 @@ func (s *Sector) noteMissed(mail *Mail) {
 			}
 		}
 		for _, notice := range mail.Notices {
-			if dueMs := notice.TimeMs + border.NoticeDueAfterMs; notice.TimeMs > n.NoticesMs && dueMs <= s.settledMs() {
+			dueMs := notice.TimeMs + border.NoticeDueAfterMs
+			if notice.TimeMs > n.NoticesMs && dueMs <= s.settledMs() && notice.ChangesFinals() && s.side.IsNear(n.Within) {
 				n.MissedMs = max(n.MissedMs, dueMs)
 			}
 		}
+		if slices.ContainsFunc(mail.Standings, s.isTooLate) {
+			n.MissedMs = max(n.MissedMs, s.final.timeMs)
+		}
+	})
+}
+
+// isTooLate reports whether some final has been cut without a guest's standing. One that waits has its standings fixed too.
+func (s *Sector) isTooLate(word SiteStandings) bool {
+	list := &s.sites.list
+	return word.AsOf > list.Told[word.Site] && slices.ContainsFunc(word.Changes, func(c StandingChange) bool {
+		unknown := c.EffectMs > lastFinalMs(list.Told[word.Site]>>placeBits) && c.Standing != list.Standings.of(word.Site, c.EffectMs, endOfLog)
+		return unknown && c.EffectMs <= s.final.timeMs && s.sites.hasBy(word.Site, s.final.timeMs)
 	})
 }
 

@@ -24,7 +24,9 @@ func (o *Outbox) Follow(s *Sector) {
 		o.Post(notice)
 	}
 	o.letters, o.skipped, o.complete.From, o.complete.Divisions = s.post.letters, s.post.skipped, s.id(), s.Divisions()
-	o.complete.Letters.AfterMs = s.post.droppedMs
+	if o.complete.Letters.AfterMs, o.complete.RestsOnMs = s.post.droppedMs, 0; s.Overtakes() {
+		o.complete.RestsOnMs = s.overtaking.reserve.TimeMs
+	}
 	o.Promise(s.now.ClockMs)
 	if o.complete.Notices.empty() && o.skipped.AfterMs == 0 {
 		o.complete.Notices = o.skipped
@@ -56,7 +58,7 @@ type Route struct {
 	sack      Sack
 	collected Postmark  // all the mail up to this has been put in the sack
 	complete  Watermark // once the sack is empty
-	told      [2]Span   // the letters and notices of the last watermark that was delivered
+	told      Watermark // the last that was delivered
 }
 
 // Skip leaves out the mail that another replica has delivered.
@@ -77,7 +79,8 @@ func (r *Route) Next() (parcel Mail, after Route) {
 	after = *r
 	parcel, after.sack = r.sack.Next()
 	mark := after.sack.lower(r.complete)
-	if after.told = [2]Span{mark.Letters, mark.Notices}; !parcel.Empty() || after.told != r.told {
+	after.told = mark
+	if !parcel.Empty() || mark.Letters != r.told.Letters || mark.Notices != r.told.Notices || mark.RestsOnMs != r.told.RestsOnMs {
 		parcel.Watermark = &mark
 	}
 	return parcel, after

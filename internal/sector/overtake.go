@@ -89,6 +89,21 @@ func (s *Sector) liveBasis() (_ *basis, oldest basisState) {
 	return newest, newest.basisState
 }
 
+// liveTitles returns those that a live step obeys. A neighbour that overtakes its own finals keeps the vessels that those give
+// away, unless it falls silent: they are then better shown twice, with the flag border, than not at all.
+func (s *Sector) liveTitles(final *basis) func() reviewed {
+	side, all, clockMs := s.side, s.post.Neighbours, s.now.ClockMs
+	return sync.OnceValue(func() reviewed {
+		titles := final.border()
+		for _, n := range all {
+			if n.RestsOnMs != 0 && clockMs <= n.HeardMs+silentAfterMs {
+				titles.Register = titles.WithoutGifts(side, n.Within, n.RestsOnMs)
+			}
+		}
+		return titles
+	})
+}
+
 // overtakeGap comes before the cuts that a record makes due.
 func (s *Sector) overtakeGap() {
 	if s.nextCutMs != 0 && s.now.ClockMs-s.nextCutMs > longGapMs {

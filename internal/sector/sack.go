@@ -120,8 +120,11 @@ func partsOf(notice border.Notice) (parts []border.Notice) {
 	inParts(notice.Leaps, parcelBytes, func(d *tracking.Distrust) int { return jsonBytes(d) }, func(leaps []tracking.Distrust, _ int) {
 		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Leaps: leaps})
 	})
+	if len(parts) == 0 && !notice.Empty() {
+		parts = []border.Notice{{From: notice.From, TimeMs: notice.TimeMs}}
+	}
 	for i := range parts {
-		parts[i].MissedMs = notice.MissedMs
+		parts[i].Taint = notice.Taint
 	}
 	return parts
 }

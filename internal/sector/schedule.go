@@ -90,6 +90,7 @@ func (s *Sector) skipSilence() {
 	if s.now.ClockMs-s.nextCutMs > silenceMs {
 		lastMs := s.final.timeMs
 		s.skipTo(s.now.ClockMs - silenceMs/2)
+		s.post.skipLack = new(lack)
 		s.skippedMs = [2]int64{lastMs, s.final.timeMs}
 	}
 }
@@ -101,7 +102,7 @@ func (s *Sector) SkippedFinal(timeMs int64) *Cut {
 	}
 	c := s.newCut(timeMs, FinalRevision, nil)
 	c.tracks, c.border, c.after = tracksOf(nil), s.final.border, s.state()
-	c.lack = new(lack)
+	c.lack = s.post.skipLack
 	c.tile(s.layout, s.index, c.sortedInto(s.layout, s.index))
 	return c
 }

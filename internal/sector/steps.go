@@ -143,7 +143,7 @@ func (s *Sector) stepBorder(input *finalInput) {
 	id, timeMs := s.id(), s.final.timeMs
 	s.final.border = orElse(func() (next reviewed) {
 		next.Register, next.notice = before().Review(side, timeMs, tracks(), input.notices)
-		next.notice.From, next.notice.MissedMs = id, input.missedMs
+		next.notice.From, next.notice.Taint = id, input.Taint
 		return next
 	}, func() reviewed { return reviewed{Register: before().Register} })
 }
@@ -156,7 +156,7 @@ func (s *Sector) stepLive(firstMs, timeMs int64) {
 	batches := slices.Concat(s.live.closed, s.batches)
 	final, oldest := s.liveBasis()
 	next := liveStep{firstMs: firstMs, timeMs: timeMs, revisedMs: firstMs, lack: s.liveLack(timeMs, oldest)}
-	next.border = sync.OnceValue(func() reviewed { return final.border() })
+	next.border = s.liveTitles(final)
 	for _, b := range batches {
 		if b.acceptedMs >= CutMs(s.live.timeMs, 0) {
 			next.revisedMs = min(next.revisedMs, b.TimeMs)

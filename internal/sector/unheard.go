@@ -35,17 +35,17 @@ type Timeout struct {
 
 // lack is what a picture says of the mail that it does not have.
 type lack struct {
-	unheard []string
-	doubt   border.Doubt
+	unheard      []string
+	doubt        border.Doubt
+	border.Taint // only of a final
 }
 
 // finalInput is what a final reads. It does not change once the final has stopped waiting.
 type finalInput struct {
 	tracking.Second
-	heardMs  int64 // as in finalStep
-	notices  []border.Notice
-	missedMs int64 // for its own notice
-	*lack          // apart, since a cut outlasts its input
+	heardMs int64 // as in finalStep
+	notices []border.Notice
+	*lack   // apart, since a cut outlasts its input
 }
 
 // await has the newest final wait for its mail, and reports whether it must.
@@ -99,20 +99,20 @@ func (s *Sector) settleOldest() {
 	}
 	p.WaitingMs, p.Neighbours, input.notices = p.WaitingMs[1:], slices.Clone(p.Neighbours), p.takeNotices(timeMs)
 	for _, notice := range input.notices {
-		if i, known := p.Neighbours.find(notice.From); known {
-			p.Neighbours[i].MisledMs = max(p.Neighbours[i].MisledMs, notice.MissedMs)
+		if i, known := p.Neighbours.find(notice.From); known && s.side.IsNear(p.Neighbours[i].Within) {
+			p.Neighbours[i].Told = p.Neighbours[i].Told.With(notice.Taint)
 		}
 	}
+	endsSkip := p.skipLack != nil && timeMs == p.skipped.ThroughMs+1000 // the first to know what mail those seconds had
 	for i := range p.Neighbours {
 		n := &p.Neighbours[i]
-		missedMs := max(n.MissedMs, n.MisledMs)
 		n.ReadMs = min(n.NoticesMs, timeMs-border.NoticeDueAfterMs)
 		if !n.covers(timeMs) || timeMs <= n.MissedMs {
-			n.LackedMs, missedMs = timeMs, timeMs
+			n.LackedMs = timeMs
 		}
-		// A final rests on all the reports that its memory still has, and so lacks a missed one for as long as that.
-		if missedMs != 0 && timeMs <= missedMs+tracking.ForgetAfterMs {
-			input.unheard, input.missedMs = append(input.unheard, n.ID), max(input.missedMs, missedMs)
+		taint := n.Told.With(border.Taint{LackedMs: n.LackedMs, MissedMs: n.MissedMs})
+		if input.add(n.ID, taint, timeMs); endsSkip {
+			p.skipLack.add(n.ID, taint, p.skipped.AfterMs+1000)
 		}
 		if n.hasUnsettledTitles(timeMs) {
 			input.doubt = input.doubt.With(s.side, n.Within)
@@ -120,20 +120,30 @@ func (s *Sector) settleOldest() {
 	}
 }
 
+// add takes what a final has from one neighbour. It rests on all the reports that its memory still has, and so lacks a missed
+// one for as long as that. What the memory has made of them, such as ids, differs for good: MissedMs says so.
+func (l *lack) add(neighbour string, taint border.Taint, finalMs int64) {
+	if taint.LackedMs != 0 && finalMs <= taint.LackedMs+titlesMendWithinMs || taint.MissedMs != 0 && finalMs <= taint.MissedMs+tracking.ForgetAfterMs {
+		l.unheard = append(l.unheard, neighbour)
+	}
+	l.Taint = l.With(taint)
+}
+
 func (n *neighbour) hasUnsettledTitles(finalMs int64) bool {
 	return n.LackedMs != 0 && finalMs <= n.LackedMs+titlesMendWithinMs
 }
 
 // liveLack returns what the live step of a second lacks. It waits for nothing, so it names those whose letters are over a second
-// behind, and those that may have given a vessel away by then, in a notice that its final has not read.
+// behind, and those that may have given a vessel away by then, in a final that either's live steps have not read.
 func (s *Sector) liveLack(timeMs int64, final basisState) *lack {
 	l := new(lack)
+	isStale := func(finalMs int64) bool { return finalMs != 0 && finalMs+border.GivenAfterMs < timeMs }
 	for _, n := range s.post.Neighbours {
 		then := n
 		if i, known := final.Neighbours.find(n.ID); known {
 			then = final.Neighbours[i]
 		}
-		unheard := n.LettersMs+LateAfterMs+1000 < timeMs || then.ReadMs != 0 && then.ReadMs+border.GivenAfterMs < timeMs
+		unheard := n.LettersMs+LateAfterMs+1000 < timeMs || isStale(then.ReadMs) || isStale(n.RestsOnMs)
 		if unheard {
 			l.unheard = append(l.unheard, n.ID)
 		}

@@ -34,6 +34,8 @@ type Watermark struct {
 	From    string `json:"from"`
 	Letters Span   `json:"letters,omitzero"`
 	Notices Span   `json:"notices,omitzero"`
+	// RestsOnMs is the final on which its live steps rest, while they overtake the later ones.
+	RestsOnMs int64 `json:"rests_on_ms,omitempty"`
 	// Divisions are those that the sender's log has passed. They name the new sectors, whose mail is needed too.
 	Divisions []coast.Division `json:"divisions,omitempty"`
 }
@@ -47,14 +49,16 @@ type neighbour struct {
 	LettersMs, NoticesMs int64
 	// ReadMs is the second up to which the finals have read its notices.
 	ReadMs int64
+	// RestsOnMs is as in its newest watermark.
+	RestsOnMs int64
 	// Awaited says that finals wait for it: from when its mail is first on time, until a timeout.
 	Awaited bool
 	// HeardMs is the log's clock at its newest watermark.
 	HeardMs int64
 	// LackedMs is the newest final that went without its mail, and MissedMs the newest in which that is known to have mattered.
 	LackedMs, MissedMs int64
-	// MisledMs is the newest MissedMs of its notices.
-	MisledMs int64
+	// Told is the taint of its notices, if it is near.
+	Told border.Taint
 }
 
 // covers reports whether the final of a second will get no more from the neighbour.
@@ -119,19 +123,25 @@ func (s *Sector) readWatermark(w *Watermark) {
 		}
 	}
 	s.post.Neighbours = s.post.Neighbours.changed(w.From, func(n *neighbour) {
-		n.advance(&n.LettersMs, w.Letters)
-		n.advance(&n.NoticesMs, w.Notices)
+		if w.RestsOnMs != 0 || w.Letters.ThroughMs >= n.LettersMs {
+			n.RestsOnMs = w.RestsOnMs
+		}
+		n.MissedMs = max(n.MissedMs, advance(&n.LettersMs, w.Letters))
+		if lostMs := advance(&n.NoticesMs, w.Notices); s.side.IsNear(n.Within) {
+			n.MissedMs = max(n.MissedMs, lostMs)
+		}
 		n.HeardMs, n.Awaited = s.now.ClockMs, n.Awaited || n.covers(lastFinalMs(s.now.ClockMs))
 	})
 }
 
-// advance moves one of the neighbour's marks to the end of a span. Any mail from before its start has been lost.
-func (n *neighbour) advance(markMs *int64, complete Span) {
+// advance moves one of a neighbour's marks to the end of a span. If it passes over any seconds, it returns the last of them.
+func advance(markMs *int64, complete Span) (lostMs int64) {
 	if complete.empty() {
-		return
+		return 0
 	}
 	if *markMs != 0 && complete.AfterMs > *markMs {
-		n.MissedMs = max(n.MissedMs, complete.AfterMs)
+		lostMs = complete.AfterMs
 	}
 	*markMs = max(*markMs, complete.ThroughMs)
+	return lostMs
 }

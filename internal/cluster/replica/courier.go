@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	parcelWithin = 1500 * time.Millisecond
 	// The sites' standings are sent when they change, and again for a sector that could not take note of them.
 	repeatStandingsEvery = 5 * time.Second
+	// A sector sends no mail while its rules change, or its replicas start, though its log shows no gap. Finals wait for that.
+	startWithin, upgradeWithinMs = 8 * time.Second, 40_000
 )
 
 // outbox is a replica's mail for all the other sectors. Its lists and its map are only ever replaced.
@@ -188,15 +191,28 @@ func (c *courier) deliver(ctx context.Context, parcel sector.Mail) error {
 // timeOutMail logs a timeout for each neighbour that a final has waited for long enough. A replica that is behind its log
 // cannot tell whether the mail has come.
 func (r *replica) timeOutMail(ctx context.Context) {
+	began, upgrading := time.Now(), map[string]time.Time{}
+	isExcused := func(t sector.Timeout) bool {
+		return time.Since(began) < startWithin || time.Since(upgrading[t.Sector]) < startWithin && r.NowMs()-t.TimeMs < upgradeWithinMs
+	}
 	for sleep.For(ctx, parcelEvery) {
-		timeouts := r.outbox.timeouts(r.Log.NowMs())
-		if len(timeouts) == 0 || r.CatchUp(ctx, r.index) != nil {
+		for index, other := range r.Layout().Sectors {
+			if index != r.index && slices.ContainsFunc(r.Statuses(index), changesRules) {
+				upgrading[other.ID] = time.Now()
+			}
+		}
+		if len(slices.DeleteFunc(r.outbox.timeouts(r.Log.NowMs()), isExcused)) == 0 || r.CatchUp(ctx, r.index) != nil {
 			continue
 		}
-		if timeouts = r.outbox.timeouts(r.clockMs.Load()); len(timeouts) > 0 && r.append(ctx, sector.Record{Mail: &sector.Mail{Timeouts: timeouts}}, tickLimit) == nil {
+		timeouts := slices.DeleteFunc(r.outbox.timeouts(r.clockMs.Load()), isExcused)
+		if len(timeouts) > 0 && r.append(ctx, sector.Record{Mail: &sector.Mail{Timeouts: timeouts}}, tickLimit) == nil {
 			r.logger.Warn("finals no longer wait for a neighbour's mail, and say unheard", "timeouts", timeouts)
 		}
 	}
+}
+
+func changesRules(s Status) bool {
+	return s.Phase == Waiting || s.Phase == Ending || s.Phase == Succeeding
 }
 
 func (r *replica) observeMail(tally sector.Tally) {

@@ -9,6 +9,8 @@
 package border
 
 import (
+	"maps"
+
 	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
@@ -21,6 +23,8 @@ const (
 	// ClaimM is how near to a border a vessel must be for the neighbour to be told. That is as far as the neighbour follows
 	// vessels, so that its alerts can name them by the ids that consoles show.
 	ClaimM = ReachM
+	// ApproachesM is as far as anything in a notice can matter: a liar may cross from there in silence.
+	ApproachesM = 20_000
 	// A vessel is given away only once it will be this far across, so that one on the border does not go to and fro.
 	givenBeyondM = 100
 	// A vessel on the border gets a title on both sides, rather than on neither. The younger soon gives way.
@@ -76,14 +80,26 @@ type Claim struct {
 	SwitchedOff bool             `json:"switched_off,omitempty"`
 }
 
+// Taint says which gaps in any sector's mail may have changed a final, and so its notice. It is the gaps' own seconds that
+// spread, and not the times of hearing, or two sectors would keep each other's finals unheard for ever.
+type Taint struct {
+	// LackedMs is the newest second whose final went without a watermark, and MissedMs the newest for which mail proved to be missing.
+	LackedMs int64 `json:"lacked_ms,omitempty"`
+	MissedMs int64 `json:"missed_ms,omitempty"`
+}
+
+// With returns the newer of each.
+func (t Taint) With(other Taint) Taint {
+	return Taint{max(t.LackedMs, other.LackedMs), max(t.MissedMs, other.MissedMs)}
+}
+
 // Notice is all of a sector's claims after one final. Each repeats what still holds, so none is needed by the next.
 type Notice struct {
 	From   string  `json:"from"`
 	TimeMs int64   `json:"time_ms"`
 	Part   int     `json:"part,omitempty"` // of one that is too long for a parcel
 	Claims []Claim `json:"claims"`
-	// MissedMs is the newest second whose lack of mail, in any sector, may have changed what the notice says.
-	MissedMs int64 `json:"missed_ms,omitempty"`
+	Taint
 	// Followed are the other sectors' ids that the sender has tracks for, beside those that it claims.
 	Followed []string `json:"followed,omitempty"`
 	// Renamings are the sender's ids that have lately ended in other sectors' tracks.
@@ -98,7 +114,12 @@ type Notice struct {
 
 // Empty reports whether the notice has nothing to tell.
 func (n *Notice) Empty() bool {
-	return len(n.Claims)+len(n.Renamings)+len(n.Lost)+len(n.Leaps)+len(n.NotedShips) == 0
+	return !n.ChangesFinals() && len(n.NotedShips) == 0 && n.Taint == Taint{}
+}
+
+// ChangesFinals reports whether the notice has anything that can change a track.
+func (n *Notice) ChangesFinals() bool {
+	return len(n.Claims)+len(n.Renamings)+len(n.Lost)+len(n.Leaps) > 0
 }
 
 // Side is one sector's place on the coast.
@@ -127,6 +148,13 @@ func (s *Side) RegionAt(lat, lon float64) int { return s.layout.RegionAt(s.index
 // Holds reports whether a point lies in the sector's own waters.
 func (s *Side) Holds(lat, lon float64) bool { return s.has(s.layout.Locate(lat, lon)) }
 
+// IsNear reports whether another sector's notices can change this one's tracks.
+func (s *Side) IsNear(neighbour string) bool {
+	index, _ := s.layout.SectorIndex(neighbour)
+	theirs, approaches := s.layout.Sectors[index].Bounds(), s.layout.Waters(s.index, ApproachesM+ReachM)
+	return approaches.Meets(theirs.South, theirs.West, theirs.North, theirs.East)
+}
+
 func (s *Side) has(region int) bool { return s.layout.Regions[region].Sector == s.index }
 
 // Register is the titles that a sector knows after one final. It never changes once made.
@@ -150,6 +178,22 @@ type Entry struct {
 	// Known means that another sector has had the id. Until then, Last is its vessel as it was last seen near a border.
 	Known bool  `json:"known,omitempty"`
 	Last  *Lost `json:"last,omitempty"`
+	// Gift is the title by which a neighbour last gave it to this sector.
+	Gift *Title `json:"gift,omitempty"`
+}
+
+// WithoutGifts returns the register for a live step, while a neighbour's live steps rest on an old final. Those still show the
+// vessels that its later finals have given away.
+func (r Register) WithoutGifts(side *Side, neighbour string, finalMs int64) Register {
+	index, _ := side.layout.SectorIndex(neighbour)
+	r.Titles = maps.Clone(r.Titles)
+	for id, entry := range r.Titles {
+		if gift := entry.Gift; gift != nil && gift.FromMs > finalMs+GivenAfterMs && side.layout.Regions[gift.Before].Sector == index {
+			entry.Before, entry.After = gift.Before, gift.Before
+			r.Titles[id] = entry
+		}
+	}
+	return r
 }
 
 // Owns reports whether a track is a sector's to show at a second. One that has no title yet goes by its position.

@@ -75,7 +75,9 @@ func (v *review) hear(claim *Claim) {
 	// The halves of a sector that has just divided can both give a title to an id that had none. One gives way.
 	tied := claim.FromMs == entry.FromMs && claim.After < entry.After && !v.has(claim.After)
 	if !known || claim.FromMs > entry.FromMs || tied {
-		entry.Title = claim.Title
+		if entry.Title = claim.Title; v.has(claim.After) {
+			entry.Gift = new(claim.Title)
+		}
 	}
 	entry.HeardMs, entry.SeenMs, entry.Known, entry.Last = v.timeMs, v.timeMs, true, nil
 	v.Titles[claim.ID] = entry

@@ -12,15 +12,20 @@ import (
 	"coastpic/internal/coast"
 	"coastpic/internal/sleep"
 	"coastpic/internal/trial/bubble"
-	"coastpic/internal/trial/virtual"
 )
 
-// startFerries runs a row of sectors with one site and one region each. Every site reports the ships that cross the borders.
-func startFerries(t *testing.T, sectors, nodes int) *bubble.Cluster {
+// rowOf returns a row of sectors with one site and one region each.
+func rowOf(sectors int) coast.Coast {
 	row := coast.Coast{Name: "row", Bounds: coast.Bounds{South: 50, East: 0.4 * float64(sectors), North: 50.2}, SitesPerRegion: 1, SitesPerSector: 1}
 	for i := range sectors {
 		row.Sites = append(row.Sites, coast.Site{ID: fmt.Sprint("site-", i), Kind: coast.AIS, Lat: 50.1, Lon: 0.2 + 0.4*float64(i), RangeM: 100_000})
 	}
+	return row
+}
+
+// startFerries runs such a row. Every site reports the ships that cross the borders.
+func startFerries(t *testing.T, sectors, nodes int) *bubble.Cluster {
+	row := rowOf(sectors)
 	c, began := bubble.Start(t, bubble.Plan{Coast: row, Nodes: nodes}), time.Now()
 	for _, site := range row.Sites {
 		sender := c.Client(c.SiteTokens[site.ID])
@@ -71,13 +76,7 @@ func TestOutagesOfAllTheNodesInQuickSuccessionLeaveNoFinalUnheard(t *testing.T) 
 func repeatOutages(t *testing.T, down time.Duration) {
 	const sectors = 3
 	c := startFerries(t, sectors, 3)
-	for _, from := range c.Machines {
-		for _, to := range c.Machines {
-			if from != to {
-				c.Network.SetLink(from, to, virtual.Link{Delay: 20 * time.Millisecond})
-			}
-		}
-	}
+	delayLinks(c, 20*time.Millisecond)
 	fromMs := time.Now().Unix()*1000 - 12_000
 	for up := 7 * time.Second; up > 0; up -= 600 * time.Millisecond {
 		for _, m := range c.Machines {
@@ -89,6 +88,10 @@ func repeatOutages(t *testing.T, down time.Duration) {
 		}
 		time.Sleep(up)
 	}
+	checkNoneUnheard(t, c, sectors, fromMs)
+}
+
+func checkNoneUnheard(t *testing.T, c *bubble.Cluster, sectors int, fromMs int64) {
 	c.AwaitReady()
 	toMs := time.Now().UnixMilli()
 	time.Sleep(15 * time.Second)

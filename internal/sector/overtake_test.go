@@ -1,0 +1,116 @@
+package sector_test
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/sector"
+)
+
+// sailThroughOutage has both sectors go down, and the east stay down for longer.
+func sailThroughOutage(eastBackS float64, meanwhile sector.Record) *pair {
+	p := newPair(borderedCoast(), promptly)
+	p.outages, p.busyUntilMs = []stall{{0, 20, 30}, {1, 19.4, eastBackS}}, milliseconds(55)
+	p.sail(0, 36)
+	p.apply(0, milliseconds(36), meanwhile)
+	p.sail(36, 62)
+	return p
+}
+
+func inOrderOfVersion(cuts []*sector.Cut) []*sector.Cut {
+	return slices.SortedFunc(slices.Values(cuts), func(a, b *sector.Cut) int { return cmp.Compare(a.Version, b.Version) })
+}
+
+func TestLivePicturesGoOnWhileFinalsWaitAndAreFixedOnceHandedOut(t *testing.T) {
+	for _, meanwhile := range []sector.Record{{}, {Act: &api.Act{ID: "1", Kind: api.Skip}}} {
+		p := sailThroughOutage(44, meanwhile)
+		west, drawnAtOnce, overtaken, revised := sector.New(p.layout, 0), []string(nil), 0, 0
+		for _, entry := range p.logs[0] {
+			cuts := west.Apply(entry.stampMs, entry.record).Cuts
+			drawnAtOnce = append(drawnAtOnce, describe(cuts)...)
+			for _, cut := range cuts {
+				switch lateMs := entry.stampMs - cut.DueMs(); {
+				case cut.Final && lateMs > 10_000:
+					overtaken++
+				case cut.Revision == 0 && cut.TimeMs > milliseconds(30) && (lateMs > 0 || len(cut.Tiles[0].Tracks()) == 0):
+					t.Errorf("revision 0 of %d came %d ms late, with %d tracks", cut.TimeMs, lateMs, len(cut.Tiles[0].Tracks()))
+				case !cut.Eager() && cut.DueMs() > milliseconds(55):
+					revised++
+				}
+			}
+		}
+		if overtaken == 0 || revised == 0 || west.Overtakes() || !slices.Equal(drawnAtOnce, describe(p.cuts[0])) {
+			t.Errorf("%d finals were overtaken, %d revisions followed, and the pictures may depend on when they are drawn", overtaken, revised)
+		}
+	}
+}
+
+func TestASectorResumesToTheSameBytesWhileItsFinalsAreOvertaken(t *testing.T) {
+	for _, eastBackS := range []float64{44, 100} {
+		p := sailThroughOutage(eastBackS, sector.Record{})
+		cuts := inOrderOfVersion(replay(sector.New(p.layout, 0), p.logs[0], 0))
+		want := describe(cuts)
+		for i, cut := range cuts {
+			if cut.Suppliable() {
+				behind := inOrderOfVersion(replay(sector.New(p.layout, 0), p.logs[0], 0))
+				if behind[i].Supply(must(sector.Open(p.layout, 0, cut.Snapshot()))); !slices.Equal(describe(behind[i+1:]), want[i+1:]) {
+					t.Errorf("it goes on otherwise after a leap to the final of %d", cut.TimeMs)
+				}
+			}
+			if !cut.Resumable() {
+				continue
+			}
+			resumed := must(sector.Open(p.layout, 0, cut.Snapshot()))
+			if fromMs, _ := resumed.ReplayFromMs(); !slices.Equal(describe(inOrderOfVersion(replay(resumed, p.logs[0], fromMs))), want[i+1:]) {
+				t.Errorf("it goes on otherwise after the snapshot of %d", cut.TimeMs)
+			}
+		}
+	}
+}
+
+// The west's log stops while a live step is held behind a final that waits for the east.
+func TestALiveStepThatWasHeldGoesOnWithoutItsFinal(t *testing.T) {
+	p := newPair(borderedCoast(), promptly)
+	p.outages = []stall{{0, 21.3, 25}, {1, 19.4, 100}}
+	p.sail(0, 28)
+	held := slices.DeleteFunc(slices.Clone(p.cuts[0]), func(c *sector.Cut) bool { return c.DueMs() != sector.CutMs(milliseconds(21), 0) })
+	if len(held) != 1 || !held[0].OutOfOrder() || len(held[0].Tiles[0].Tracks()) == 0 || p.sectors[0].Wait().Empty() {
+		t.Errorf("the step has %d cuts, and the wait is %+v", len(held), p.sectors[0].Wait())
+	}
+}
+
+// A sector that has paused gives vessels away as from seconds that have passed, before its neighbour can know.
+func TestAVesselThatCrossesAroundAPauseIsShownOrItsMailIsUnheard(t *testing.T) {
+	for paused := range 2 {
+		for untilS := 23.0; untilS < 45; untilS += 1.7 {
+			p := newPair(borderedCoast(), func(int64) []int64 { return []int64{300} })
+			p.outages = []stall{{paused, 20, untilS}}
+			p.sailOne("1,e=-170,ve=10", [2]float64{}, 65, nil)
+			for second := int(untilS) + 1; second < 64; second++ {
+				s := p.sightingAt(second, 0)
+				if s.tracks == 0 && s.unheard == 0 || s.tracks == 2 && s.flagged == 0 || second > int(untilS)+15 && s.unheard > 0 {
+					t.Errorf("sector %d paused until %.1f s, and revision 0 of second %d has %+v", paused, untilS, second, s)
+				}
+			}
+		}
+	}
+}
+
+func TestNoIDIsShownTwiceWhileOneSectorsFinalsCatchUp(t *testing.T) {
+	p := newPair(borderedCoast(), promptly)
+	p.outages, p.busyUntilMs = []stall{{0, 20, 30}}, milliseconds(45)
+	p.sail(0, 50)
+	for second := 31.0; second < 49; second++ {
+		var ids []string
+		for _, cuts := range p.cuts {
+			for _, track := range cutAt(cuts, second, 0).Tiles[0].Tracks() {
+				ids = append(ids, track.ID)
+			}
+		}
+		if slices.Sort(ids); len(slices.Compact(slices.Clone(ids))) < max(len(ids), len(crossers)) {
+			t.Errorf("second %v has %v", second, ids)
+		}
+	}
+}
