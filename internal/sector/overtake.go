@@ -106,7 +106,7 @@ func (s *Sector) liveTitles(final *basis) func() reviewed {
 
 // overtakeGap comes before the cuts that a record makes due.
 func (s *Sector) overtakeGap() {
-	if s.nextCutMs != 0 && s.now.ClockMs-s.nextCutMs > longGapMs {
+	if s.nextCutMs != 0 && !s.isIdle() && s.now.ClockMs-s.nextCutMs > longGapMs {
 		s.overtake()
 	}
 }

@@ -109,7 +109,8 @@ func TestNoIDIsShownTwiceWhileOneSectorsFinalsCatchUp(t *testing.T) {
 				ids = append(ids, track.ID)
 			}
 		}
-		if slices.Sort(ids); len(slices.Compact(slices.Clone(ids))) < max(len(ids), len(crossers)) {
+		handsOver := second == 45 && p.sightingAt(45, 0).unheard > 0 // word that the west has caught up is on its way
+		if slices.Sort(ids); len(slices.Compact(slices.Clone(ids))) < len(ids) || len(ids) < len(crossers) && !handsOver {
 			t.Errorf("second %v has %v", second, ids)
 		}
 	}

@@ -81,10 +81,13 @@ func (s *Sector) cutDue() (cuts []*Cut) {
 	return cuts
 }
 
+// isIdle reports whether the finals have no steps to run.
+func (s *Sector) isIdle() bool { return len(s.batches) == 0 && s.final.silent() }
+
 // skipSilence passes over most of a long gap once every track has died, since its seconds are all empty.
 func (s *Sector) skipSilence() {
 	const silenceMs = 60_000
-	if len(s.batches) > 0 || !s.final.silent() {
+	if !s.isIdle() {
 		return
 	}
 	if s.now.ClockMs-s.nextCutMs > silenceMs {
