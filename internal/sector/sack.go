@@ -124,7 +124,7 @@ func partsOf(notice border.Notice) (parts []border.Notice) {
 		parts = []border.Notice{{From: notice.From, TimeMs: notice.TimeMs}}
 	}
 	for i := range parts {
-		parts[i].Taint = notice.Taint
+		parts[i].LackedMs, parts[i].MissedMs = notice.LackedMs, notice.MissedMs
 	}
 	return parts
 }

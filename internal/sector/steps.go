@@ -143,7 +143,7 @@ func (s *Sector) stepBorder(input *finalInput) {
 	id, timeMs := s.id(), s.final.timeMs
 	s.final.border = orElse(func() (next reviewed) {
 		next.Register, next.notice = before().Review(side, timeMs, tracks(), input.notices)
-		next.notice.From, next.notice.Taint = id, input.Taint
+		next.notice.From, next.notice.LackedMs, next.notice.MissedMs = id, input.LackedMs, input.MissedMs
 		return next
 	}, func() reviewed { return reviewed{Register: before().Register} })
 }

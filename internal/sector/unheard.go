@@ -100,7 +100,8 @@ func (s *Sector) settleOldest() {
 	p.WaitingMs, p.Neighbours, input.notices = p.WaitingMs[1:], slices.Clone(p.Neighbours), p.takeNotices(timeMs)
 	for _, notice := range input.notices {
 		if i, known := p.Neighbours.find(notice.From); known && s.side.IsNear(p.Neighbours[i].Within) {
-			p.Neighbours[i].Told = p.Neighbours[i].Told.With(notice.Taint)
+			n := &p.Neighbours[i]
+			n.UnsureMs, n.MisledMs = max(n.UnsureMs, notice.LackedMs), max(n.MisledMs, notice.MissedMs)
 		}
 	}
 	endsSkip := p.skipLack != nil && timeMs == p.skipped.ThroughMs+1000 // the first to know what mail those seconds had
@@ -110,7 +111,7 @@ func (s *Sector) settleOldest() {
 		if !n.covers(timeMs) || timeMs <= n.MissedMs {
 			n.LackedMs = timeMs
 		}
-		taint := n.Told.With(border.Taint{LackedMs: n.LackedMs, MissedMs: n.MissedMs})
+		taint := border.Taint{LackedMs: max(n.LackedMs, n.UnsureMs), MissedMs: max(n.MissedMs, n.MisledMs)}
 		if input.add(n.ID, taint, timeMs); endsSkip {
 			p.skipLack.add(n.ID, taint, p.skipped.AfterMs+1000)
 		}

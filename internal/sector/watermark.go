@@ -57,8 +57,8 @@ type neighbour struct {
 	HeardMs int64
 	// LackedMs is the newest final that went without its mail, and MissedMs the newest in which that is known to have mattered.
 	LackedMs, MissedMs int64
-	// Told is the taint of its notices, if it is near.
-	Told border.Taint
+	// UnsureMs and MisledMs are the newest LackedMs and MissedMs of its notices, if it is near.
+	UnsureMs, MisledMs int64
 }
 
 // covers reports whether the final of a second will get no more from the neighbour.

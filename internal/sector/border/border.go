@@ -84,8 +84,7 @@ type Claim struct {
 // spread, and not the times of hearing, or two sectors would keep each other's finals unheard for ever.
 type Taint struct {
 	// LackedMs is the newest second whose final went without a watermark, and MissedMs the newest for which mail proved to be missing.
-	LackedMs int64 `json:"lacked_ms,omitempty"`
-	MissedMs int64 `json:"missed_ms,omitempty"`
+	LackedMs, MissedMs int64
 }
 
 // With returns the newer of each.
@@ -99,7 +98,9 @@ type Notice struct {
 	TimeMs int64   `json:"time_ms"`
 	Part   int     `json:"part,omitempty"` // of one that is too long for a parcel
 	Claims []Claim `json:"claims"`
-	Taint
+	// LackedMs and MissedMs are its final's Taint.
+	LackedMs int64 `json:"lacked_ms,omitempty"`
+	MissedMs int64 `json:"missed_ms,omitempty"`
 	// Followed are the other sectors' ids that the sender has tracks for, beside those that it claims.
 	Followed []string `json:"followed,omitempty"`
 	// Renamings are the sender's ids that have lately ended in other sectors' tracks.
@@ -114,7 +115,7 @@ type Notice struct {
 
 // Empty reports whether the notice has nothing to tell.
 func (n *Notice) Empty() bool {
-	return !n.ChangesFinals() && len(n.NotedShips) == 0 && n.Taint == Taint{}
+	return !n.ChangesFinals() && len(n.NotedShips) == 0 && n.LackedMs == 0 && n.MissedMs == 0
 }
 
 // ChangesFinals reports whether the notice has anything that can change a track.
