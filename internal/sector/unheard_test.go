@@ -1,0 +1,113 @@
+package sector_test
+
+import (
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/sector"
+	"coastpic/internal/sector/border"
+	"coastpic/internal/tracking"
+)
+
+func (p *pair) finalAt(index, second int) *api.Picture {
+	picture, _ := cutAt(p.cuts[index], float64(second), sector.FinalRevision).Tiles[0].Picture()
+	return picture
+}
+
+// The vessel crosses while no mail passes, and has another id for good.
+func TestEveryFinalThatMissedMailChangesSaysSoHoweverLongAfter(t *testing.T) {
+	const vessel, untilS, resumesS = "1,e=-600,ve=15", 760, 250
+	stalled, calm := newPair(borderedCoast(), promptly), sailWithStalls(vessel, [2]float64{}, untilS)
+	stalled.stalls = []stall{{0, 5, resumesS}, {1, 5, resumesS}}
+	stalled.sailOne(vessel, [2]float64{}, untilS, nil)
+	traces := 0
+	for second := 1; second < untilS-12; second++ {
+		got, want := stalled.finalAt(1, second), calm.finalAt(1, second)
+		differs, forgotten := asJSON(got.Tracks) != asJSON(want.Tracks), second > resumesS+tracking.ForgetAfterMs/1000
+		if differs && got.Unheard == nil && got.MissedMs == 0 || forgotten && got.Unheard != nil || want.MissedMs != 0 {
+			t.Fatalf("second %d is %+v, and without the stall %+v", second, got, want)
+		}
+		if differs && forgotten {
+			traces++
+		}
+	}
+	if traces == 0 {
+		t.Error("no final differs once the missed reports are forgotten, so this has tested nothing")
+	}
+}
+
+func TestAStallThatMissesNothingLeavesOnlyItsOwnFinalsUnheard(t *testing.T) {
+	p := newPair(borderedCoast(), promptly)
+	p.stalls = []stall{{0, 30, 40}}
+	p.sailOne("1,e=-4000", [2]float64{0, 100}, 70, nil)
+	for second := 15; second < 58; second++ {
+		for index := range 2 {
+			got := p.finalAt(index, second)
+			due, allowed := index == 0 && 20 <= second && second < 29, 20 <= second && second < 40
+			if unheard := got.Unheard != nil; due && !unheard || unheard && !allowed || got.MissedMs != 0 {
+				t.Errorf("second %d of sector %d lacks %v, and has missed %d", second, index, got.Unheard, got.MissedMs)
+			}
+		}
+	}
+}
+
+func TestTheFinalsThatAnEmptySectorPassesOverSayWhetherItMissedMail(t *testing.T) {
+	for vessel, missed := range map[string]bool{"1,e=4000": true, "1,e=-4000": false} {
+		p := newPair(borderedCoast(), promptly)
+		if p.outages = []stall{{1, 15, 140}}; !missed {
+			p.outages = append(p.outages, stall{0, 15, 140})
+		}
+		p.sailOne(vessel, [2]float64{20, 1000}, 150, nil)
+		if unheard := p.sectors[1].SkippedFinal(milliseconds(40)).Unheard(); (unheard != nil) != missed {
+			t.Errorf("with the vessel %s, the final lacks %v", vessel, unheard)
+		}
+	}
+}
+
+// finalAfter gives the first of a row of three sectors every watermark on time, but for some late mail. It returns a final of 30 s later.
+func finalAfter(from string, late sector.Mail) *api.Picture {
+	row := coast.Coast{Bounds: coast.Bounds{South: 50, East: 1.5, North: 50.2}, SitesPerRegion: 1, SitesPerSector: 1}
+	for i, id := range []string{"a", "b", "c"} {
+		row.Sites = append(row.Sites, coast.Site{ID: id, Kind: coast.AIS, Lat: 50.1, Lon: 0.25 + 0.5*float64(i), RangeM: 30_000})
+	}
+	s, cuts := sector.New(coast.NewLayout(row), 0), []*sector.Cut(nil)
+	for second := range 60 {
+		complete := sector.Span{AfterMs: 1000, ThroughMs: milliseconds(float64(second - 10))}
+		for _, sender := range []string{"s2", "s3"} {
+			mail := sector.Mail{Watermark: &sector.Watermark{From: sender, Letters: complete, Notices: complete}}
+			if sender == from && second == 30 {
+				mail.Notices, mail.Standings = late.Notices, late.Standings
+			} else if sender == from && 20 <= second && second < 30 {
+				mail = sector.Mail{Timeouts: []sector.Timeout{{Sector: from, TimeMs: complete.ThroughMs}}}
+			}
+			cuts = append(cuts, s.Apply(milliseconds(float64(second)+0.2), sector.Record{Mail: &mail}).Cuts...)
+		}
+	}
+	picture, _ := cutAt(cuts, 48, sector.FinalRevision).Tiles[0].Picture()
+	return picture
+}
+
+func TestLateMailLeavesFinalsUnheardOnlyIfItCanHaveChangedThem(t *testing.T) {
+	notice := func(from string) sector.Mail {
+		return sector.Mail{Notices: []border.Notice{{From: from, TimeMs: milliseconds(12), Renamings: []tracking.Renaming{{ID: "A", Was: "B"}}}}}
+	}
+	quarantine := func(second float64) sector.Mail {
+		change := sector.StandingChange{Standing: sector.Quarantined, EffectMs: milliseconds(second)}
+		return sector.Mail{Standings: []sector.SiteStandings{{Site: "b", AsOf: 1, Changes: []sector.StandingChange{change}}}}
+	}
+	for name, c := range map[string]struct {
+		from    string
+		late    sector.Mail
+		matters bool
+	}{
+		"the next sector's notice":       {"s2", notice("s2"), true},
+		"a far sector's notice":          {"s3", notice("s3"), false},
+		"a quarantine of final seconds":  {"s2", quarantine(15), true},
+		"a quarantine of an open second": {"s2", quarantine(25), false},
+	} {
+		if got := finalAfter(c.from, c.late); (got.Unheard != nil) != c.matters || (got.MissedMs != 0) != c.matters {
+			t.Errorf("after %s, a final lacks %v, and has missed %d", name, got.Unheard, got.MissedMs)
+		}
+	}
+}
