@@ -7,8 +7,8 @@ import socket
 import time
 
 import pytest
-from asterix import base
 from asterix.generated import Cat_062_1_19 as CAT062
+from random_items import some_of
 from running import Cluster, offset_m, wait_for
 
 DAY_S = 86400
@@ -37,24 +37,6 @@ def track(number, time_s, lat, lon, ve=0.0, vn=0.0, first=0, last=0, simulated=0
 
 def block(*records):
     return CAT062.create(list(records)).unparse().to_bytes()
-
-
-def anything(variation, chance):
-    """Return a random value for an item, by libasterix's own description of it."""
-    if issubclass(variation, (base.Element, base.Group)):
-        return chance.getrandbits(variation.cv_bit_size)
-    if issubclass(variation, base.Extended):
-        return tuple(2 * chance.getrandbits(6) for _ in range(chance.randint(1, len(variation.cv_items_list))))
-    if issubclass(variation, base.Repetitive):
-        return [anything(variation.cv_variation, chance) for _ in range(chance.randint(1, 3))]
-    if issubclass(variation, base.Explicit):
-        return chance.randbytes(chance.randint(0, 9))
-    return some_of([item for item in variation.cv_items_list if item], chance, at_least=1)
-
-
-def some_of(items, chance, at_least=0):
-    return {item.cv_name: anything(item.cv_rule.cv_variation, chance)
-            for item in chance.sample(items, chance.randint(at_least, len(items)))}
 
 
 def afloat(items):

@@ -103,12 +103,12 @@ type sensorFlags struct {
 }
 
 func (s *sensorFlags) addTo(flags *pflag.FlagSet) {
-	flags.StringVar(&s.name, "format", "", "ais, radar (TTM and TLL) or asterix (CAT062)")
+	flags.StringVar(&s.name, "format", "", "ais, csv (a table of AIS), radar (TTM, TTD and TLL) or asterix (categories 010, 048 and 062)")
 	flags.BoolVar(&s.aids, "aids", true, "ais: report buoys and other real aids to navigation, so that their echoes are not taken for dark vessels")
-	flags.Float64SliceVar(&s.antenna, "antenna", nil, "radar: its LAT,LON")
+	flags.Float64SliceVar(&s.antenna, "antenna", nil, "radar, asterix 010 and 048: its LAT,LON")
 	flags.Float64Var(&s.radar.Heading, "heading", radar.Typical.Heading, "radar: the true bearing from which relative ones count")
-	flags.Float64Var(&s.radar.RangeSigmaM, "range-sigma", radar.Typical.RangeSigmaM, "radar: its error in range, in metres")
-	flags.Float64Var(&s.radar.BearingSigmaDegrees, "bearing-sigma", radar.Typical.BearingSigmaDegrees, "radar: its error in bearing, in degrees")
+	flags.Float64Var(&s.radar.RangeSigmaM, "range-sigma", radar.Typical.RangeSigmaM, "radar, asterix 010 and 048: its error in range, in metres")
+	flags.Float64Var(&s.radar.BearingSigmaDegrees, "bearing-sigma", radar.Typical.BearingSigmaDegrees, "radar, asterix 010 and 048: its error in bearing, in degrees")
 	flags.Float64Var(&s.asterix.PositionSigmaM, "position-sigma", asterix.Typical.PositionSigmaM, "asterix: the error of a track that states none, in metres")
 	flags.Float64Var(&s.speedSigma, "speed-sigma", 0,
 		fmt.Sprintf("the error in speed, in m/s (default %g for radar, %g for asterix)", radar.Typical.SpeedSigma, asterix.Typical.SpeedSigma))
@@ -119,17 +119,19 @@ func (s *sensorFlags) format() (site.Format, error) {
 	if !(min(s.radar.RangeSigmaM, s.radar.BearingSigmaDegrees, s.radar.SpeedSigma, s.asterix.PositionSigmaM) > 0) {
 		return site.Format{}, errors.New("no sensor is exact: each sigma must be above zero")
 	}
-	switch s.name {
-	case "ais":
+	s.radar.Lat, s.radar.Lon = radar.Typical.Lat, radar.Typical.Lon
+	if len(s.antenna) == 2 && math.Abs(s.antenna[0]) <= 90 && math.Abs(s.antenna[1]) <= 180 {
+		s.radar.Lat, s.radar.Lon = s.antenna[0], s.antenna[1]
+	} else if len(s.antenna) > 0 || s.name == "radar" {
+		return site.Format{}, errors.New("a radar's targets are measured from its antenna: give --antenna LAT,LON")
+	}
+	switch s.asterix.Radar = s.radar; s.name {
+	case "ais", "csv":
 		return site.AIS(s.aids), nil
 	case "asterix":
 		return site.ASTERIX(s.asterix), nil
 	case "radar":
-		if len(s.antenna) != 2 || !(math.Abs(s.antenna[0]) <= 90 && math.Abs(s.antenna[1]) <= 180) {
-			return site.Format{}, errors.New("a radar's targets are measured from its antenna: give --antenna LAT,LON")
-		}
-		s.radar.Lat, s.radar.Lon = s.antenna[0], s.antenna[1]
 		return site.Radar(s.radar), nil
 	}
-	return site.Format{}, fmt.Errorf("the format is %q: use ais, radar or asterix", s.name)
+	return site.Format{}, fmt.Errorf("the format is %q: use ais, csv, radar or asterix", s.name)
 }

@@ -81,12 +81,12 @@ func (a *agent) listen(address string) (feed, error) {
 	_ = socket.SetReadBuffer(4 << 20) // a tracker sends all its tracks in one burst; the system may allow less
 	return func(ctx context.Context, deliver func([]byte)) error {
 		defer context.AfterFunc(ctx, func() { socket.Close() })()
-		for datagram := make([]byte, mostFrameBytes); ; {
-			length, err := socket.Read(datagram)
+		for datagram, feed := make([]byte, mostFrameBytes), (datagrams{agent: a}); ; {
+			length, from, err := socket.ReadFromUDPAddrPort(datagram)
 			if err != nil {
 				return err
 			}
-			_ = a.cut(bytes.NewReader(datagram[:length]), deliver) // memory cannot fail to be read
+			feed.take(from, datagram[:length], time.Now().UnixMilli(), deliver)
 		}
 	}, nil
 }

@@ -16,6 +16,7 @@ import (
 type Format struct {
 	reader fix.Reader
 	split  bufio.SplitFunc
+	text   bool
 	// foreign tells a sound frame that is of another kind of sensor, and so no sign of this one's life.
 	foreign func(frame []byte) bool
 	// unusable says what a frame shows that the reader has refused.
@@ -29,24 +30,24 @@ type Format struct {
 	numbered bool
 }
 
-// AIS reads AIS sentences. Reports are two seconds apart at least, since the cluster expects a
+// AIS reads AIS sentences, or a table of them. Reports are two seconds apart at least, since the cluster expects a
 // label that came in two seconds running to come in every second.
 func AIS(withAids bool) Format {
 	return Format{
-		reader: ais.NewReader(withAids), split: scanLines, foreign: sentenceOf("TTM", "TLL", "TTD"), unusable: unusableOf("VDM", "VDO"),
+		reader: ais.NewReader(withAids), split: scanLines, text: true, foreign: sentenceOf("TTM", "TLL", "TTD"), unusable: unusableOf("VDM", "VDO"),
 		leastGapMs: 2000, repeatMs: 5000,
 	}
 }
 
-// Radar reads TTM and TLL sentences.
+// Radar reads TTM, TTD and TLL sentences.
 func Radar(sensor radar.Sensor) Format {
 	return Format{
-		reader: radar.NewReader(sensor), split: scanLines, foreign: sentenceOf("VDM", "VDO", "TTD"), unusable: unusableOf("TTM", "TLL"),
+		reader: radar.NewReader(sensor), split: scanLines, text: true, foreign: sentenceOf("VDM", "VDO"), unusable: unusableOf("TTM", "TLL", "TTD"),
 		delaySigmaS: fix.ArrivalSigmaS, repeatMs: 1000, numbered: true,
 	}
 }
 
-// ASTERIX reads data blocks of category 062.
+// ASTERIX reads data blocks of categories 010, 034, 048 and 062.
 func ASTERIX(sensor asterix.Sensor) Format {
 	return Format{
 		reader: asterix.NewReader(sensor), split: asterix.ScanBlocks, foreign: asterix.Foreign, unusable: unusableBlock,
@@ -76,22 +77,23 @@ func unusableOf(types ...string) func(line []byte) sign {
 
 // unusableBlock has no checksum to tell it whether a block of tracks is sound.
 func unusableBlock(block []byte) sign {
-	if len(block) > 0 && block[0] == asterix.Category {
+	if asterix.OfTargets(block) {
 		return spoiled
 	}
 	return refused
 }
 
+const lineEndings, longestLineBytes = "\r\n", 2048
+
 // scanLines cuts at either line ending, passes over empty lines, and cuts noise that has no ending
 // into pieces, so that nothing that a feed sends can stop it.
 func scanLines(data []byte, atEOF bool) (advance int, line []byte, err error) {
-	const endings, longestBytes = "\r\n", 2048
-	start := len(data) - len(bytes.TrimLeft(data, endings))
-	rest := data[start:min(len(data), start+longestBytes)]
-	if end := bytes.IndexAny(rest, endings); end >= 0 {
+	start := len(data) - len(bytes.TrimLeft(data, lineEndings))
+	rest := data[start:min(len(data), start+longestLineBytes)]
+	if end := bytes.IndexAny(rest, lineEndings); end >= 0 {
 		return start + end + 1, rest[:end], nil
 	}
-	if len(rest) == longestBytes || atEOF && len(rest) > 0 {
+	if len(rest) == longestLineBytes || atEOF && len(rest) > 0 {
 		return start + len(rest), rest, nil
 	}
 	return start, nil, nil

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -52,8 +53,8 @@ func (i interlude) watching(sinceMs int64) bool {
 // run feeds the plot, and calls scan for each second once the recording has passed it.
 func (p *player) run(ctx context.Context, recording io.ReadCloser) error {
 	p.nextMs = p.startMs + 1000
-	err := p.readAll(ctx, recording, func(frame []byte) {
-		if p.take(frame); len(p.waiting) > lookAhead {
+	err := p.readRecording(ctx, recording, func(frame []byte, arrivedMs int64) {
+		if p.take(frame, arrivedMs); len(p.waiting) > lookAhead {
 			p.playNext(ctx)
 		}
 	})
@@ -71,11 +72,12 @@ func (p *player) run(ctx context.Context, recording io.ReadCloser) error {
 	return err
 }
 
-func (p *player) take(frame []byte) {
+func (p *player) take(frame []byte, arrivedMs int64) {
 	if call, found := p.distress.hear(frame); found {
+		call.HeardMs = cmp.Or(call.HeardMs, arrivedMs)
 		p.untimed.calls = append(p.untimed.calls, call)
 	}
-	switch fixes, shown := p.read(frame, fix.Untimed); {
+	switch fixes, shown := p.read(frame, arrivedMs); {
 	case len(fixes) > 0:
 		p.waiting, p.untimed = append(p.waiting, timedFrame{fixes, fixes[0].SentMs, p.untimed}), interlude{}
 	case shown == beating:

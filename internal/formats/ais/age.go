@@ -63,7 +63,7 @@ func (h *holder) hasPassed(p *position, sentMs int64) bool {
 	}
 	newest := &h.position
 	underWay := min(newest.speed, p.speed) >= leastSpeed && math.Abs(math.Remainder(newest.course-p.course, 360)) <= sameCourseDegrees
-	if !underWay || sentMs-h.sentMs > newest.holdMs() || max(newest.sigmaM(), p.sigmaM()) == roughSigmaM {
+	if !underWay || p.flies || sentMs-h.sentMs > newest.holdMs() || max(newest.sigmaM(), p.sigmaM()) == roughSigmaM {
 		return false
 	}
 	eastM, northM := fix.Offset(&api.State{Lat: p.lat, Lon: p.lon}, &api.State{Lat: newest.lat, Lon: newest.lon})

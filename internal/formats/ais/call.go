@@ -32,7 +32,7 @@ func IsCall(line []byte) bool {
 
 // Listener finds the calls for help in a feed. It asks less of a message than a [Reader] does: a call needs no position and no time.
 type Listener struct {
-	assembler assembler
+	assembler nmea.Assembler
 	nextMs    int64 // from a $PGHP, for the message that follows it
 }
 
@@ -42,7 +42,7 @@ func (l *Listener) HeardMs(s *nmea.Sentence) int64 {
 	if l.nextMs = 0; isGatehouseTime(s) {
 		l.nextMs, _ = gatehouseMs(s) // a wrong time must not hide a call
 	}
-	stampedMs, _ := stampMs(s)
+	stampedMs, _ := s.ReceivedMs()
 	return cmp.Or(stampedMs, announcedMs)
 }
 
@@ -51,8 +51,8 @@ func (l *Listener) Hear(s *nmea.Sentence) (call api.Call, found bool) {
 	if s.Type != "VDM" && s.Type != "VDO" {
 		return call, false
 	}
-	if message, _, err := l.assembler.add(s, 0); message != nil && err == nil {
-		return message.call()
+	if message, _, err := l.assembler.Add(s, 0); message != nil && err == nil {
+		return bits{*message}.call()
 	}
 	if part, err := unarmour(s.Field(4), 0); err == nil && s.Field(1) == "1" {
 		return part.call()
@@ -67,18 +67,18 @@ var (
 )
 
 func (b bits) call() (call api.Call, found bool) {
-	if b.length < headerBits {
+	if b.Length < headerBits {
 		return call, false
 	}
 	call = api.Call{Kind: api.BeaconCall, MMSI: b.mmsi()}
 	if start, isText := textStarts[b.kind()]; isText {
-		if call.Text = b.text(start, (b.length-start)/6); isBeacon(call.MMSI) {
+		if call.Text = b.Text(start, (b.Length-start)/6); isBeacon(call.MMSI) {
 			return call, !standDownWords.MatchString(call.Text)
 		}
 		call.Kind = api.TextCall
 		return call, distressWords.MatchString(call.Text)
 	}
-	if b.length < neededBits[b.kind()] || !b.hasPosition() {
+	if b.Length < neededBits[b.kind()] || !b.hasPosition() {
 		return call, false
 	}
 	p, known := b.position()

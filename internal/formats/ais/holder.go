@@ -49,8 +49,12 @@ func (h *holder) follow(p position, sentMs int64) {
 // couldReach goes by the speeds that both messages state, for as long as the holder is reported. After that it may have gone
 // anywhere unheard, and to give it a second label would show no conflict.
 func (h *holder) couldReach(p *position, sentMs int64) bool {
-	const fastest, spareSpeed = 40, 2 // m/s
+	const spareSpeed = 2 // m/s
 	const slackM, timeDoubtS, overdueMs = 500, 30, 10_000
+	fastest := 40.0
+	if p.flies && h.position.flies {
+		fastest = 300
+	}
 	gapMs := max(sentMs-h.sentMs, h.sentMs-sentMs)
 	speed := 1.5*max(h.position.speed, p.speed) + spareSpeed
 	if math.IsNaN(speed) || h.position.longRange || p.longRange || h.mistimed || gapMs > h.position.holdMs()+overdueMs {

@@ -25,7 +25,15 @@ var textStarts = map[uint32]int{12: 72, 14: 40}
 
 // neededBits has an entry for each type of message that tells of something afloat. It stops at the last field
 // that is read, since many transponders leave off the end.
-var neededBits = map[uint32]int{1: 143, 2: 143, 3: 143, 5: 270, 18: 139, 19: 301, aidToNavigation: 270, 24: 160, 27: 95}
+var neededBits = map[uint32]int{1: 143, 2: 143, 3: 143, 5: 270, aircraft: 134, 18: 139, 19: 301, aidToNavigation: 270, 24: 160, 27: 95}
+
+// bits is a message.
+type bits struct{ nmea.Bits }
+
+func unarmour(payload string, fillBits int) (bits, error) {
+	b, err := nmea.Unarmour(payload, fillBits)
+	return bits{b}, err
+}
 
 // position is a position report. What the transponder does not know is NaN.
 type position struct {
@@ -38,20 +46,22 @@ type position struct {
 	longRange       bool
 	status          api.Optional[uint8]
 	beacon, aid     bool
+	flies           bool
+	thinned         bool // it is from an archive, which may keep only a message each minute or two
 	relayed         bool // it is not straight from the transponder
 }
 
-func (b bits) kind() uint32 { return b.unsigned(0, 6) }
-func (b bits) mmsi() uint32 { return b.unsigned(8, 30) }
+func (b bits) kind() uint32 { return b.Unsigned(0, 6) }
+func (b bits) mmsi() uint32 { return b.Unsigned(8, 30) }
 
-// wanted is false for base stations, aircraft, and the system's own housekeeping.
+// wanted is false for base stations and the system's own housekeeping.
 func (b bits) wanted(withAids bool) (bool, error) {
-	if b.length < headerBits {
-		return false, fmt.Errorf("%w: the message has only %d bits", fix.ErrFragment, max(b.length, 0))
+	if b.Length < headerBits {
+		return false, fmt.Errorf("%w: the message has only %d bits", fix.ErrFragment, max(b.Length, 0))
 	}
 	needed, wanted := neededBits[b.kind()]
-	if b.length < needed {
-		return false, fmt.Errorf("a message of type %d has only %d bits", b.kind(), b.length)
+	if b.Length < needed {
+		return false, fmt.Errorf("a message of type %d has only %d bits", b.kind(), b.Length)
 	}
 	if b.kind() == aidToNavigation {
 		return withAids && b.isRealAid(), nil
@@ -60,7 +70,7 @@ func (b bits) wanted(withAids bool) (bool, error) {
 }
 
 // isRealAid is false for a virtual aid, which marks empty water, and for one whose MMSI would pass for a ship's.
-func (b bits) isRealAid() bool { return b.unsigned(269, 1) == 0 && isAid(b.mmsi()) }
+func (b bits) isRealAid() bool { return b.Unsigned(269, 1) == 0 && isAid(b.mmsi()) }
 
 // isAid reports whether an MMSI is that of an aid to navigation, such as a buoy.
 func isAid(mmsi uint32) bool { return mmsi/10_000_000 == 99 }
@@ -69,7 +79,7 @@ func isAid(mmsi uint32) bool { return mmsi/10_000_000 == 99 }
 func isBeacon(mmsi uint32) bool { return slices.Contains([]uint32{970, 972, 974}, mmsi/1_000_000) }
 
 func (b bits) hasPosition() bool {
-	return slices.Contains([]uint32{1, 2, 3, 18, 19, aidToNavigation, 27}, b.kind())
+	return slices.Contains([]uint32{1, 2, 3, aircraft, 18, 19, aidToNavigation, 27}, b.kind())
 }
 
 // position returns the position in a message, if it has one and the transponder knows it.
@@ -77,45 +87,55 @@ func (b bits) position() (p position, known bool) {
 	switch b.kind() {
 	case 1, 2, 3:
 		p = b.motion(50)
-		p.status, p.beacon = api.Some(uint8(b.unsigned(38, 4))), isBeacon(b.mmsi())
+		p.status, p.beacon = api.Some(uint8(b.Unsigned(38, 4))), isBeacon(b.mmsi())
+	case aircraft:
+		p = position{
+			speed: b.below(1023, 50, 10) * nmea.MetresPerSecondPerKnot, accurate: b.Unsigned(60, 1) == 1,
+			lon: float64(b.Signed(61, 28)) / 600_000, lat: float64(b.Signed(89, 27)) / 600_000,
+			course: b.below(3600, 116, 12) / 10, heading: math.NaN(), second: b.Unsigned(128, 6), flies: true,
+		}
 	case 18, 19:
 		p = b.motion(46)
 		p.classB = true
 	case aidToNavigation:
 		p = position{
-			lon: float64(b.signed(164, 28)) / 600_000, lat: float64(b.signed(192, 27)) / 600_000, heading: math.NaN(),
-			accurate: b.unsigned(163, 1) == 1, second: b.unsigned(253, 6), aid: true,
+			lon: float64(b.Signed(164, 28)) / 600_000, lat: float64(b.Signed(192, 27)) / 600_000, heading: math.NaN(),
+			accurate: b.Unsigned(163, 1) == 1, second: b.Unsigned(253, 6), aid: true,
 		}
 	case 27:
 		p = position{
-			lon: float64(b.signed(44, 18)) / 600, lat: float64(b.signed(62, 17)) / 600,
+			lon: float64(b.Signed(44, 18)) / 600, lat: float64(b.Signed(62, 17)) / 600,
 			speed: b.below(63, 79, 6) * nmea.MetresPerSecondPerKnot, course: b.below(360, 85, 9), heading: math.NaN(),
-			second: noSecond, longRange: true, status: api.Some(uint8(b.unsigned(40, 4))),
+			second: noSecond, longRange: true, status: api.Some(uint8(b.Unsigned(40, 4))),
 		}
 	default:
 		return position{}, false
 	}
-	p.relayed = b.unsigned(6, 2) == doNotRepeat
-	// 91 and 181 mean "not available", and some transponders without a fix send zeros.
-	return p, math.Abs(p.lat) <= 90 && math.Abs(p.lon) <= 180 && (p.lat != 0 || p.lon != 0)
+	p.relayed = b.Unsigned(6, 2) == doNotRepeat
+	return p, p.known()
+}
+
+// known is false for 91 and 181, which mean "not available", and for the zeros that some transponders without a fix send.
+func (p *position) known() bool {
+	return math.Abs(p.lat) <= 90 && math.Abs(p.lon) <= 180 && (p.lat != 0 || p.lon != 0)
 }
 
 // motion reads the run of fields that classes A and B share.
 func (b bits) motion(start int) position {
 	return position{
 		speed:    b.below(1023, start, 10) / 10 * nmea.MetresPerSecondPerKnot,
-		accurate: b.unsigned(start+10, 1) == 1,
-		lon:      float64(b.signed(start+11, 28)) / 600_000,
-		lat:      float64(b.signed(start+39, 27)) / 600_000,
+		accurate: b.Unsigned(start+10, 1) == 1,
+		lon:      float64(b.Signed(start+11, 28)) / 600_000,
+		lat:      float64(b.Signed(start+39, 27)) / 600_000,
 		course:   b.below(3600, start+66, 12) / 10,
 		heading:  b.below(360, start+78, 9),
-		second:   b.unsigned(start+87, 6),
+		second:   b.Unsigned(start+87, 6),
 	}
 }
 
 // below reads a field in which limit and above mean "not available".
 func (b bits) below(limit uint32, start, width int) float64 {
-	if value := b.unsigned(start, width); value < limit {
+	if value := b.Unsigned(start, width); value < limit {
 		return float64(value)
 	}
 	return math.NaN()
@@ -130,23 +150,25 @@ func (p *position) berthed() bool {
 func (b bits) describe(h *api.Particulars) {
 	switch b.kind() {
 	case 5:
-		h.CallSign, h.Name, h.ShipType = b.text(70, 7), b.text(112, 20), b.unsigned(232, 8)
+		h.CallSign, h.Name, h.ShipType = b.Text(70, 7), b.Text(112, 20), b.Unsigned(232, 8)
 		b.measure(240, h)
-		if h.IMO = b.unsigned(40, 30); b.length >= 302 {
-			h.DraughtM, h.Destination = float64(b.unsigned(294, 8))/10, b.text(302, min(20, (b.length-302)/6))
+		if h.IMO = b.Unsigned(40, 30); b.Length >= 302 {
+			h.DraughtM, h.Destination = float64(b.Unsigned(294, 8))/10, b.Text(302, min(20, (b.Length-302)/6))
 		}
+	case aircraft:
+		h.Name = cmp.Or(h.Name, "SAR AIRCRAFT")
 	case aidToNavigation:
-		h.Name = b.text(43, 20)
+		h.Name = b.Text(43, 20)
 		b.measure(219, h)
 	case 19:
-		h.Name, h.ShipType = cmp.Or(b.text(143, 20), h.Name), b.unsigned(263, 8)
+		h.Name, h.ShipType = cmp.Or(b.Text(143, 20), h.Name), b.Unsigned(263, 8)
 		b.measure(271, h)
 	case 24:
 		const tenders, partBBits = 98, 162 // a tender gives its mother ship's MMSI in place of its size
-		if part := b.unsigned(38, 2); part == 0 {
-			h.Name = b.text(40, 20)
-		} else if part == 1 && b.length >= partBBits {
-			h.ShipType, h.CallSign = b.unsigned(40, 8), b.text(90, 7)
+		if part := b.Unsigned(38, 2); part == 0 {
+			h.Name = b.Text(40, 20)
+		} else if part == 1 && b.Length >= partBBits {
+			h.ShipType, h.CallSign = b.Unsigned(40, 8), b.Text(90, 7)
 			if b.mmsi()/10_000_000 != tenders {
 				b.measure(132, h)
 			}
@@ -155,8 +177,8 @@ func (b bits) describe(h *api.Particulars) {
 }
 
 func (b bits) measure(start int, h *api.Particulars) {
-	bow, stern := b.unsigned(start, 9), b.unsigned(start+9, 9)
-	port, starboard := b.unsigned(start+18, 6), b.unsigned(start+24, 6)
+	bow, stern := b.Unsigned(start, 9), b.Unsigned(start+9, 9)
+	port, starboard := b.Unsigned(start+18, 6), b.Unsigned(start+24, 6)
 	h.LengthM, h.BeamM = bow+stern, port+starboard
 	if bow+port == 0 { // the size is known, but not where the antenna is
 		stern, starboard = 0, 0

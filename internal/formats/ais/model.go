@@ -18,6 +18,8 @@ const (
 
 	speedSigma, longRangeSpeedSigma = 0.3, 0.6 // m/s
 	courseSigmaDegrees              = 3
+	// An aircraft can turn by 30 degrees, or gain 20 knots, between two messages.
+	flyingSpeedSigma, flyingCourseSigmaDegrees = 5, 15
 	// Below this the speed and course are mostly the receiver's noise.
 	stillSpeed      = 0.5 * nmea.MetresPerSecondPerKnot
 	stillSpeedSigma = 0.2
@@ -25,7 +27,7 @@ const (
 	stillM2PerS3, restingM2PerS3 = 3e-4, 1e-5
 )
 
-func (p *position) still() bool { return p.speed < stillSpeed }
+func (p *position) still() bool { return p.speed < stillSpeed && !p.flies }
 
 // sendsSeldom reports whether the rules let the transponder wait three minutes.
 func (p *position) sendsSeldom() bool {
@@ -46,6 +48,8 @@ func (h *holder) fix() fix.Fix {
 		f.HeadingDeg = api.Some(p.heading)
 	}
 	switch {
+	case p.flies:
+		f.SetMotion(p.speed, p.course, flyingSpeedSigma, flyingCourseSigmaDegrees)
 	case p.longRange:
 		f.SetMotion(p.speed, p.course, longRangeSpeedSigma, courseSigmaDegrees)
 	case h.drift > 0:
@@ -92,10 +96,12 @@ func (p *position) time(sentMs int64) (timeMs int64, sigmaS float64) {
 // or every 30 s in class B, but messages collide, and networks thin them out. A slow vessel sends
 // every three minutes, and the cluster keeps it for two more intervals by itself. A beacon sends once a minute, from among the waves.
 func (p *position) holdMs() int64 {
-	const slowMs, classBMs, classAMs = 180_000, 90_000, 60_000
+	const slowMs, classBMs, classAMs, flyingMs = 180_000, 90_000, 60_000, 35_000
 	switch {
-	case p.longRange, p.beacon, p.sendsSeldom(), p.still():
+	case p.longRange, p.thinned, p.beacon, p.sendsSeldom(), p.still():
 		return slowMs
+	case p.flies:
+		return flyingMs
 	case p.classB:
 		return classBMs
 	}

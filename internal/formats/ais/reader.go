@@ -1,4 +1,4 @@
-// Package ais speaks the Automatic Identification System, as the VDM and VDO sentences of NMEA 0183 carry it.
+// Package ais speaks the Automatic Identification System, as the VDM and VDO sentences of NMEA 0183 carry it, or as archives tabulate it.
 package ais
 
 import (
@@ -11,9 +11,10 @@ import (
 // Reader reads one feed, which may join many receivers.
 type Reader struct {
 	register
-	assembler assembler
+	assembler nmea.Assembler
 	withAids  bool
-	nextMs    int64 // from a $PGHP, for the message that follows it
+	table     *table // nil until a header has come
+	nextMs    int64  // from a $PGHP, for the message that follows it
 }
 
 // NewReader returns a reader that has heard nothing. It passes over aids to navigation unless it is asked for them.
@@ -28,25 +29,24 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	s, err := nmea.Parse(line)
 	switch {
 	case err != nil:
-		return nil, err
+		return r.readTable(line, err)
 	case isGatehouseTime(&s):
 		r.nextMs, err = gatehouseMs(&s)
 		return nil, err
 	case s.Type != "VDM" && s.Type != "VDO":
 		return nil, nil
 	}
-	stampedMs, err := stampMs(&s)
+	stampedMs, err := s.ReceivedMs()
 	if err != nil {
 		return nil, err
 	}
-	message, stampedMs, err := r.assembler.add(&s, cmp.Or(stampedMs, announcedMs))
-	if message == nil || err != nil {
+	whole, stampedMs, err := r.assembler.Add(&s, cmp.Or(stampedMs, announcedMs))
+	if whole == nil || err != nil {
 		return nil, err
 	}
+	message := bits{*whole}
 	if wanted, err := message.wanted(r.withAids); !wanted {
-		if err == nil && message.kind() == aircraft {
-			r.Omit(fix.Aircraft)
-		} else if err == nil && message.kind() == aidToNavigation {
+		if err == nil && message.kind() == aidToNavigation {
 			r.Omit(fix.Unreal)
 		}
 		return nil, err
@@ -55,9 +55,33 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	if sentMs == fix.Untimed {
 		return nil, fix.ErrUntimed
 	}
-	fixes := r.hear(*message, sentMs)
+	fixes := r.hear(message, sentMs)
 	for i := range fixes {
 		fixes[i].SentMs, fixes[i].ByArrival = sentMs, stampedMs == 0
+	}
+	return fixes, nil
+}
+
+// readTable takes a line that is no sentence, for the reason given.
+func (r *Reader) readTable(line []byte, noSentence error) ([]fix.Fix, error) {
+	if t, err := readHeader(string(line)); t != nil || err != nil {
+		r.table = t
+		return nil, err
+	}
+	if r.table == nil {
+		return nil, noSentence
+	}
+	row, err := r.table.read(string(line))
+	if row == nil {
+		return nil, err
+	}
+	if isAid(row.number) && !r.withAids {
+		r.Omit(fix.Unreal)
+		return nil, nil
+	}
+	fixes := r.hear(row, row.timeMs)
+	for i := range fixes {
+		fixes[i].SentMs = row.timeMs
 	}
 	return fixes, nil
 }

@@ -181,10 +181,10 @@ func TestBadSentencesAreRefused(t *testing.T) {
 	}
 	reader := NewReader(true)
 	nothing(t, reader, line(voyageFirst), fixMs)
-	for range partsWithinSentences {
+	for range nmea.PartsWithinSentences {
 		nothing(t, reader, line(baseStation), fixMs)
 	}
-	if _, err := reader.Read(line(voyageSecond), fixMs); !errors.Is(err, errLostPart) {
+	if _, err := reader.Read(line(voyageSecond), fixMs); !errors.Is(err, nmea.ErrLostPart) {
 		t.Errorf("a part is joined to one from long before: %v", err)
 	}
 }

@@ -31,7 +31,15 @@ type vessel struct {
 	holders     []holder // the transponders that use this MMSI: nearly always one
 }
 
-func (r *register) hear(message bits, sentMs int64) (fixes []fix.Fix) {
+// message is what a transponder has said, as it came by radio or as a row of a table.
+type message interface {
+	mmsi() uint32
+	describe(*api.Particulars)
+	hasPosition() bool
+	position() (p position, known bool)
+}
+
+func (r *register) hear(message message, sentMs int64) (fixes []fix.Fix) {
 	r.prune(min(sentMs, r.lastMs)) // so that one wrong time forgets nobody
 	r.lastMs = sentMs
 	mmsi := message.mmsi()

@@ -9,7 +9,7 @@ import (
 	"coastpic/internal/formats/nmea"
 )
 
-// AIS itself tells only the second of the minute. Networks add the time of reception in three ways.
+// AIS itself tells only the second of the minute. Most networks add the time of reception to the line, and Gatehouse's send it before.
 
 func isGatehouseTime(s *nmea.Sentence) bool {
 	return s.Talker == "P" && s.Type == "GHP" && s.Field(0) == "1"
@@ -26,27 +26,4 @@ func gatehouseMs(s *nmea.Sentence) (int64, error) {
 		}
 	}
 	return 0, fmt.Errorf("the fields %q are not a time", s.Fields)
-}
-
-// stampMs reads the c of a tag block, or else the Unix time with which the US Coast Guard's format ends.
-// It returns 0 if there is neither.
-func stampMs(s *nmea.Sentence) (int64, error) {
-	if text, tagged := s.Tags["c"]; tagged {
-		if ms := unixMs(text); ms != 0 {
-			return ms, nil
-		}
-		return 0, fmt.Errorf("the tag c:%s is not a Unix time", text)
-	}
-	return unixMs(s.Trailer[strings.LastIndexByte(s.Trailer, ',')+1:]), nil
-}
-
-// unixMs takes seconds or milliseconds, between the years 2001 and 2286.
-func unixMs(text string) int64 {
-	switch value, _ := strconv.ParseFloat(text, 64); {
-	case value >= 1e9 && value < 1e10:
-		return int64(value * 1000)
-	case value >= 1e12 && value < 1e13:
-		return int64(value)
-	}
-	return 0
 }

@@ -1,4 +1,5 @@
-// Package asterix speaks EUROCONTROL's ASTERIX category 062 (system tracks), edition 1.19.
+// Package asterix speaks EUROCONTROL's ASTERIX. It reads and writes category 062 (system tracks), edition 1.19,
+// and reads a single radar's tracks in categories 048 and 010, with its state in 034.
 package asterix
 
 import "slices"

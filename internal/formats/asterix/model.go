@@ -1,10 +1,10 @@
 package asterix
 
 import (
-	"encoding/binary"
 	"math"
 
 	"coastpic/internal/formats/fix"
+	"coastpic/internal/formats/radar"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
 )
@@ -13,10 +13,12 @@ import (
 type Sensor struct {
 	PositionSigmaM float64
 	SpeedSigma     float64 // m/s
+	// Radar is for categories 048 and 010. Its place is NaN if nobody has given one.
+	Radar radar.Sensor
 }
 
 // Typical suits a coastal radar's tracker at the far end of its range.
-var Typical = Sensor{PositionSigmaM: 100, SpeedSigma: 1.5}
+var Typical = Sensor{PositionSigmaM: 100, SpeedSigma: 1.5, Radar: radar.Typical}
 
 const (
 	// Trackers send a track every 4 to 12 s at the slowest.
@@ -87,4 +89,4 @@ func setPositionError(f *fix.Fix, stated Record) bool {
 	return true
 }
 
-func roundedUp(data []byte) float64 { return float64(binary.BigEndian.Uint16(data)) + 1 }
+func roundedUp(data []byte) float64 { return unsigned16(data) + 1 }

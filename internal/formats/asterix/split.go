@@ -8,17 +8,19 @@ import (
 
 var errCutShort = errors.New("it is cut short")
 
-// Split takes one data block of category 062 apart. Its records refer to the block's bytes.
+var profiles = map[byte][]shape{Category: profile, radarTracks: radarProfile, surfaceTracks: surfaceProfile, radarService: serviceProfile}
+
+// Split takes one data block apart. Its records refer to the block's bytes.
 // If one record is bad, none is returned: a block of another edition can seem to start well.
 func Split(block []byte) ([]Record, error) {
-	if len(block) < headerBytes || block[0] != Category || blockLength(block) != len(block) {
-		return nil, errors.New("it is not one whole data block of category 062")
+	if len(block) < headerBytes || profiles[block[0]] == nil || blockLength(block) != len(block) {
+		return nil, errors.New("it is not one whole data block of category 010, 034, 048 or 062")
 	}
 	var records []Record
 	for rest := block[headerBytes:]; len(rest) > 0; {
-		record, length, err := splitItems(profile, rest)
+		record, length, err := splitItems(profiles[block[0]], rest)
 		if err != nil {
-			return nil, fmt.Errorf("record %d is not of edition 1.19: %w", len(records)+1, err)
+			return nil, fmt.Errorf("record %d is not of a known edition of category %03d: %w", len(records)+1, block[0], err)
 		}
 		records, rest = append(records, record), rest[length:]
 	}

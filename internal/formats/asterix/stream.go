@@ -36,11 +36,11 @@ func wholeBlock(data []byte) []byte {
 }
 
 func holdsTracks(block []byte) bool {
-	if len(block) <= headerBytes || block[0] != Category {
+	if len(block) <= headerBytes || !OfTargets(block) {
 		return false
 	}
 	records, err := Split(block)
-	return err == nil && !slices.ContainsFunc(records, func(r Record) bool { return r[Source] == nil || r[TrackNumber] == nil })
+	return err == nil && !slices.ContainsFunc(records, func(r Record) bool { return r[Source] == nil || block[0] == Category && r[TrackNumber] == nil })
 }
 
 // beginsTracks reports whether data begins with a block of tracks, from which the lengths lead on to another.
@@ -53,15 +53,20 @@ func beginsTracks(data []byte) bool {
 	}
 	for range mostBetween + 1 {
 		data = data[len(block):]
-		if block = wholeBlock(data); block == nil || block[0] == Category {
+		if block = wholeBlock(data); block == nil || OfTargets(block) {
 			break
 		}
 	}
 	return holdsTracks(block)
 }
 
+// OfTargets reports whether a block is of a category whose targets are read.
+func OfTargets(block []byte) bool {
+	return len(block) > 0 && (block[0] == Category || block[0] == radarTracks || block[0] == surfaceTracks)
+}
+
 // Foreign reports whether a block is neither of tracks nor of the state of a tracker or its sensors.
 func Foreign(block []byte) bool {
-	const sensorStatus, serviceStatus, radarService, olderRadarService = 63, 65, 34, 2
-	return len(block) == 0 || !slices.Contains([]byte{Category, sensorStatus, serviceStatus, radarService, olderRadarService}, block[0])
+	const sensorStatus, serviceStatus, olderRadarService = 63, 65, 2
+	return len(block) == 0 || !OfTargets(block) && !slices.Contains([]byte{sensorStatus, serviceStatus, radarService, olderRadarService}, block[0])
 }

@@ -12,6 +12,7 @@ const (
 	NoPosition        // the transponder has none
 	Unmeasured        // the sender only repeats a broadcast, or reckons on from a fix that is too old
 	Superseded        // a copy, or a fix that is older or coarser than the one in use
+	Plot              // an echo that the radar has made no track of
 	reasons
 )
 

@@ -3,10 +3,13 @@ package nmea
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
 	"strings"
+
+	"coastpic/internal/formats/fix"
 )
 
 // The units of the sea.
@@ -15,16 +18,18 @@ const (
 	MetresPerSecondPerKnot = MetresPerMile / 3600
 )
 
-// Sentence is one line: \tags\$TTSSS,field,field*checksum,trailer.
+// Sentence is one line: time \tags\$TTSSS,field,field*checksum,trailer.
 type Sentence struct {
 	Start  byte   // '$', or '!' for encapsulated data such as AIS
 	Talker string // the kind of equipment, or "P" for a maker's own sentence
 	Type   string
 	Fields []string
-	// Tags holds the tag block of NMEA 4, such as c (time) and s (station), if there is one.
+	// Tags holds the tag blocks of NMEA 4, such as c (time) and s (station). The block next to the sentence goes before a relay's.
 	Tags map[string]string
 	// Trailer is what some networks add after the checksum. Nothing protects it.
 	Trailer string
+	// LoggedMs is the time that a logger has put before the line, or 0. Nothing protects that either.
+	LoggedMs int64
 }
 
 // Checksum is the check on the text between a start character and its star.
@@ -38,9 +43,15 @@ func Checksum(text []byte) (sum byte) {
 // Parse reads a line. The checksum is required, since a wrong digit moves a vessel by miles.
 func Parse(line []byte) (s Sentence, err error) {
 	line = bytes.TrimSpace(line)
-	if block, tagged := bytes.CutPrefix(line, []byte{'\\'}); tagged {
-		block, line, _ = bytes.Cut(block, []byte{'\\'})
-		if s.Tags, err = parseTags(block); err != nil {
+	if start := bytes.IndexAny(line, `\$!`); start > 0 {
+		if s.LoggedMs = fix.ParseTimeMs(string(bytes.Trim(line[:start], " \t,;:|[]\""))); s.LoggedMs != 0 {
+			line = line[start:]
+		}
+	}
+	for len(line) > 0 && line[0] == '\\' {
+		var block []byte
+		block, line, _ = bytes.Cut(line[1:], []byte{'\\'})
+		if err := s.addTags(block); err != nil {
 			return Sentence{}, fmt.Errorf("in the tag block, %w", err)
 		}
 	}
@@ -52,6 +63,9 @@ func Parse(line []byte) (s Sentence, err error) {
 		return Sentence{}, err
 	}
 	fields := strings.Split(body, ",")
+	for i := range fields {
+		fields[i] = strings.TrimSpace(fields[i])
+	}
 	talkerLength := 2
 	if strings.HasPrefix(body, "P") {
 		talkerLength = 1
@@ -85,15 +99,29 @@ func checked(text []byte) (body, trailer string, err error) {
 	return string(before), string(after[2:]), nil
 }
 
-func parseTags(block []byte) (map[string]string, error) {
+func (s *Sentence) addTags(block []byte) error {
 	body, _, err := checked(block)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	tags := map[string]string{}
+	if s.Tags == nil {
+		s.Tags = map[string]string{}
+	}
 	for tag := range strings.SplitSeq(body, ",") {
 		name, value, _ := strings.Cut(tag, ":")
-		tags[name] = value
+		s.Tags[name] = value
 	}
-	return tags, nil
+	return nil
+}
+
+// ReceivedMs returns the c of a tag block, or else the Unix time with which the US Coast Guard's format ends, or else a logger's time.
+// It is 0 if there is none.
+func (s *Sentence) ReceivedMs() (int64, error) {
+	if text, tagged := s.Tags["c"]; tagged {
+		if ms := fix.ParseTimeMs(text); ms != 0 {
+			return ms, nil
+		}
+		return 0, fmt.Errorf("the tag c:%s is not a Unix time", text)
+	}
+	return cmp.Or(fix.ParseTimeMs(s.Trailer[strings.LastIndexByte(s.Trailer, ',')+1:]), s.LoggedMs), nil
 }

@@ -20,7 +20,7 @@ type Sensor struct {
 }
 
 // Typical takes for one sigma about the most that IMO resolution MSC.192(79) lets a ship's radar err.
-var Typical = Sensor{Heading: math.NaN(), RangeSigmaM: 30, BearingSigmaDegrees: 1, SpeedSigma: 0.75}
+var Typical = Sensor{Lat: math.NaN(), Lon: math.NaN(), Heading: math.NaN(), RangeSigmaM: 30, BearingSigmaDegrees: 1, SpeedSigma: 0.75}
 
 const (
 	// Two turns of a slow antenna, and some slack.
@@ -33,8 +33,8 @@ const (
 	statedTimeSigmaS                     = 0.5
 )
 
-// locate follows a bearing from the antenna over the ellipsoid, by Gauss's mid-latitude formulas.
-func (s *Sensor) locate(rangeM, bearing float64) (lat, lon float64) {
+// Locate follows a bearing from the antenna over the ellipsoid, by Gauss's mid-latitude formulas.
+func (s *Sensor) Locate(rangeM, bearing float64) (lat, lon float64) {
 	const passes = 4
 	var northward, eastward float64 // degrees
 	for range passes {
@@ -47,8 +47,8 @@ func (s *Sensor) locate(rangeM, bearing float64) (lat, lon float64) {
 	return max(-90, min(90, s.Lat+northward)), geo.WrapLon(s.Lon + eastward)
 }
 
-// addPositionError adds the radar's error at the fix's place, and that of rounding to the given steps.
-func (s *Sensor) addPositionError(f *fix.Fix, rangeStepM, bearingStep float64) {
+// AddPositionError adds the radar's error at the fix's place, and that of rounding to the given steps.
+func (s *Sensor) AddPositionError(f *fix.Fix, rangeStepM, bearingStep float64) {
 	eastM, northM := fix.Offset(&api.State{Lat: s.Lat, Lon: s.Lon}, &f.State)
 	rangeM, bearing := math.Hypot(eastM, northM), math.Atan2(eastM, northM)/geo.RadiansPerDegree
 	bearing += geo.WrapLon(f.Lon-s.Lon) / 2 * math.Sin(f.Lat*geo.RadiansPerDegree) // as it is at the target
@@ -58,10 +58,23 @@ func (s *Sensor) addPositionError(f *fix.Fix, rangeStepM, bearingStep float64) {
 	f.AddPositionError(bearing, alongM, max(acrossM, s.RangeSigmaM))
 }
 
-// estimateVelocity gives a TLL the velocity that it lacks: the way made in the last 20 to 40 s. That is the
+// SetMotion gives a fix that has its position's error the speed and course of the radar's tracker, either of which may be NaN.
+func (s *Sensor) SetMotion(f *fix.Fix, speed, course float64) {
+	f.SetMotion(speed, course, s.SpeedSigma, courseSigmaDegrees)
+	f.AllowForAnyCorrelation()
+}
+
+// Wake is where a target has been.
+type Wake struct {
+	earlier fix.Fix // the fix that velocities are measured from,
+	recent  fix.Fix // and the one that will be next
+	legs    legs
+}
+
+// EstimateVelocity gives a fix the velocity that it lacks: the way made in the last 20 to 40 s. That is the
 // velocity of half that time ago, and a turn since then has moved the true one in proportion to the speed.
 // A harder turn, or a change of speed, shows in the last few seconds' legs.
-func (t *target) estimateVelocity(f *fix.Fix) {
+func (t *Wake) EstimateVelocity(f *fix.Fix) {
 	const shortestMs, baselineMs = 10_000, 20_000
 	const leastManoeuvreSigma, turnSigmaPerS = 1.0, 1.25 * geo.RadiansPerDegree
 	defer t.legs.note(f)

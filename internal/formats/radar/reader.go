@@ -1,4 +1,4 @@
-// Package radar speaks the sentences in which a marine radar tells of its targets: TTM, by range and
+// Package radar speaks the sentences in which a marine radar tells of its targets: TTM and TTD, by range and
 // bearing, and TLL, by latitude and longitude (IEC 61162-1).
 package radar
 
@@ -16,17 +16,17 @@ import (
 // Reader reads the feed of one radar that does not move.
 type Reader struct {
 	fix.Omissions
-	sensor   Sensor
-	platform platform
-	calendar fix.Calendar
-	targets  map[string]*target // by number, so at most 1,000
+	sensor    Sensor
+	platform  platform
+	calendar  fix.Calendar
+	targets   map[string]*target // by number, so at most 1,024
+	assembler nmea.Assembler
 }
 
 type target struct {
-	trackedMs int64   // of its last TTM
-	earlier   fix.Fix // TLLs: the fix that velocities are measured from,
-	recent    fix.Fix // and the one that will be next
-	legs      legs
+	trackedMs int64 // of its last TTM
+	packedMs  int64 // of its last TTD
+	Wake            // of its TLLs
 }
 
 // NewReader returns a reader for a radar.
@@ -47,27 +47,30 @@ func isCoasting(ageMs int64) bool { return ageMs > holdMs && ageMs < 900_000 }
 func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	s, err := nmea.Parse(line)
 	layout, wanted := layouts[s.Type]
-	if !wanted {
+	if !wanted && s.Type != "TTD" {
 		return nil, cmp.Or(err, r.platform.hear(&s, &api.State{Lat: r.sensor.Lat, Lon: r.sensor.Lon}))
 	}
 	if err := r.platform.refusal(); err != nil {
 		return nil, err
 	}
+	receivedMs, _ := s.ReceivedMs() // a radar's own time will do
+	if s.Type == "TTD" {
+		return r.readPacked(&s, receivedMs, arrivedMs)
+	}
 	in := &fields{Sentence: &s}
 	f := fix.Fix{HoldMs: holdMs}
 	f.Label = fmt.Sprint(int(in.required(0, "the target's number", 999)))
 	if sinceMidnightMs, stated := in.timeOfDay(layout.time); stated {
-		f.TimeMs = r.calendar.Date(sinceMidnightMs, arrivedMs)
+		f.TimeMs = r.calendar.Date(sinceMidnightMs, cmp.Or(arrivedMs, receivedMs))
 	}
 	timeSigmaS := statedTimeSigmaS
 	if f.TimeMs == 0 {
-		f.TimeMs, f.ByArrival, timeSigmaS = arrivedMs, true, fix.ArrivalSigmaS
+		f.TimeMs, f.ByArrival, timeSigmaS = cmp.Or(receivedMs, arrivedMs), receivedMs == 0, fix.ArrivalSigmaS
 	}
 	if f.SentMs = f.TimeMs; f.TimeMs == fix.Untimed {
 		in.fail(fix.ErrUntimed)
 	}
-	t := cmp.Or(r.targets[f.Label], &target{})
-	r.targets[f.Label] = t
+	t := r.target(f.Label)
 
 	status := s.Field(layout.status)
 	switch {
@@ -84,12 +87,12 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 		if r.readTracked(in, &f, status == "Q"); in.err == nil {
 			t.trackedMs = f.TimeMs
 		}
-	case f.TimeMs-t.trackedMs < holdMs:
+	case f.TimeMs-max(t.trackedMs, t.packedMs) < holdMs:
 		r.Omit(fix.Superseded)
-		return nil, in.err // its TTM says the same, and the velocity too
+		return nil, in.err // its TTM or TTD says the same, and the velocity too
 	default:
 		if r.readPlace(in, &f); in.err == nil {
-			t.estimateVelocity(&f)
+			t.EstimateVelocity(&f)
 		}
 	}
 	if in.err != nil {
@@ -100,6 +103,13 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 		f.Existence = acquiringExistence
 	}
 	return []fix.Fix{f}, nil
+}
+
+func (r *Reader) target(label string) *target {
+	if r.targets[label] == nil {
+		r.targets[label] = &target{}
+	}
+	return r.targets[label]
 }
 
 var metresPer = map[string]float64{"N": nmea.MetresPerMile, "K": 1000, "S": 1609.344}
@@ -128,17 +138,16 @@ func (r *Reader) readTracked(in *fields, f *fix.Fix, acquiring bool) {
 	if in.err != nil {
 		return
 	}
-	f.Lat, f.Lon = r.sensor.locate(rangeM, bearing)
-	r.sensor.addPositionError(f, in.step(1)*unitM, in.step(2))
-	f.SetMotion(speed, course, r.sensor.SpeedSigma, courseSigmaDegrees)
-	f.AllowForAnyCorrelation()
+	f.Lat, f.Lon = r.sensor.Locate(rangeM, bearing)
+	r.sensor.AddPositionError(f, in.step(1)*unitM, in.step(2))
+	r.sensor.SetMotion(f, speed, course)
 }
 
 // readPlace reads a TLL: number, latitude, N or S, longitude, E or W.
 func (r *Reader) readPlace(in *fields, f *fix.Fix) {
 	f.Lat, f.Lon = in.angle(1, 90, "N", "S"), in.angle(3, 180, "E", "W")
 	if in.err == nil {
-		r.sensor.addPositionError(f, 0, 0)
+		r.sensor.AddPositionError(f, 0, 0)
 		stepM := max(in.step(1), in.step(3)) * nmea.MetresPerMile // a minute of arc
 		f.AddPositionError(0, stepM/2, stepM/2)
 	}

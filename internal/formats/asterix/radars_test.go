@@ -1,0 +1,97 @@
+package asterix
+
+import (
+	"errors"
+	"maps"
+	"math"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/formats/fix"
+	"coastpic/internal/formats/fix/fixtest"
+	"coastpic/internal/formats/radar"
+)
+
+func blockOf(category byte, record, changes Record) []byte {
+	maps.Copy(record, changes)
+	maps.DeleteFunc(record, func(_ Item, value []byte) bool { return value == nil })
+	joined := record.join()
+	return append([]byte{category, 0, byte(headerBytes + len(joined))}, joined...)
+}
+
+// dueEast is track 33, two miles east of its radar and at rest, 100 s after midnight.
+func dueEast(changes Record) []byte {
+	return blockOf(radarTracks, Record{Source: {1, 2}, 2: {0, 50, 0}, 3: {0x20}, 4: {2, 0, 0x40, 0}, 11: {0, 33}, 13: {0, 0, 0, 0}, 14: {0x20}}, changes)
+}
+
+func northMarker(system byte, lat, lon float64) []byte {
+	return blockOf(radarService, Record{Source: {1, system}, 2: {1}, 11: append([]byte{0, 0}, wholeNumbers(3, lat/180*(1<<23), lon/180*(1<<23))...)}, nil)
+}
+
+func readerAt(lat, lon float64) *Reader {
+	sensor := Typical
+	sensor.Radar.Lat, sensor.Radar.Lon = lat, lon
+	return NewReader(sensor)
+}
+
+func TestEachRadarOfAFeedIsMeasuredFromItsOwnAntenna(t *testing.T) {
+	r := readerAt(50, -1)
+	if _, err := r.Read(northMarker(3, -33, -71), arrivalMs); err != nil {
+		t.Fatal(err)
+	}
+	for system, antenna := range map[byte]api.State{2: {Lat: 50, Lon: -1}, 3: {Lat: -33, Lon: -71}} {
+		f := fixtest.One(t, r, dueEast(Record{Source: {1, system}}), arrivalMs)
+		eastM, northM := fix.Offset(&antenna, &f.State)
+		fixtest.Near(t, "the error", math.Hypot(eastM-2*1852, northM), 0, 3)
+	}
+}
+
+func TestWhatCannotBePlacedIsRefusedByName(t *testing.T) {
+	plot := dueEast(Record{11: nil})
+	for want, c := range map[error]struct {
+		reader *Reader
+		blocks [][]byte
+	}{
+		errNoAntenna:    {NewReader(Typical), [][]byte{northMarker(2, 0, 0), dueEast(nil)}},
+		errOnlyPlots:    {readerAt(50, -1), [][]byte{plot}},
+		errSharedFeed:   {readerAt(50, -1), [][]byte{dueEast(nil), dueEast(Record{Source: {1, 3}}), dueEast(nil), dueEast(nil)}},
+		radar.ErrMoving: {readerAt(50, -1), [][]byte{northMarker(2, 50, -1), northMarker(2, 50.002, -1), dueEast(nil)}},
+		errOutOfService: {readerAt(50, -1), [][]byte{blockOf(radarService, Record{Source: {1, 2}, 6: {0x80, 0x80}}, nil)}},
+	} {
+		var fixes []fix.Fix
+		var err error
+		for _, block := range c.blocks {
+			fixes, err = c.reader.Read(block, arrivalMs)
+		}
+		if len(fixes) > 0 || !errors.Is(err, want) {
+			t.Errorf("%v and %v, want the error %v", fixes, err, want)
+		}
+	}
+}
+
+func TestARadarsOtherTargetsAreCounted(t *testing.T) {
+	for why, changes := range map[fix.Reason]Record{
+		fix.Plot: {11: nil}, fix.Unreal: {3: {0x30}}, fix.Aircraft: {6: {0, 80}}, fix.Unmeasured: {3: {0x40}},
+	} {
+		r := readerAt(50, -1)
+		fixtest.One(t, r, dueEast(nil), arrivalMs)
+		if fixes, err := r.Read(dueEast(changes), arrivalMs); len(fixes) > 0 || err != nil || r.Omitted()[why].Load() != 1 {
+			t.Errorf("%v gives %v and %v, and is counted %d times", changes, fixes, err, r.Omitted()[why].Load())
+		}
+	}
+}
+
+func TestATrackWithoutAVelocityGetsThatOfItsWakeUntilItEnds(t *testing.T) {
+	r := readerAt(50, -1)
+	read := func(second float64, status ...byte) fix.Fix {
+		record := Record{Source: {1, 2}, 2: {1}, 4: wholeNumbers(3, second*TicksPerSecond), 7: wholeNumbers(2, 1000, -5*second), 10: {0, 9}, 11: status}
+		return fixtest.One(t, r, blockOf(surfaceTracks, record, nil), arrivalMs)
+	}
+	for second := 0.0; second < 30; second += 3 {
+		read(second, 0)
+	}
+	fixtest.Near(t, "the north speed", read(30, 0).Vn, -5, 0.01)
+	if ended, next := read(33, 0x40), read(36, 0); !ended.Ends || next.Vn != 0 {
+		t.Errorf("its end is %+v, and the number's next holder %+v", ended, next)
+	}
+}

@@ -1,0 +1,82 @@
+package radar
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strconv"
+
+	"coastpic/internal/formats/fix"
+	"coastpic/internal/formats/nmea"
+)
+
+// A TTD packs its targets as AIS packs a message. The first two bits of each give its length: version 1 tells only of collisions.
+var packedBits = map[uint32]int{0: 90, 1: 42}
+
+// readPacked reads a TTD. It states no time.
+func (r *Reader) readPacked(s *nmea.Sentence, receivedMs, arrivedMs int64) (fixes []fix.Fix, err error) {
+	message, timeMs, err := r.assembler.Add(s, cmp.Or(receivedMs, arrivedMs))
+	if message == nil || err != nil {
+		return nil, err
+	}
+	if timeMs == fix.Untimed {
+		return nil, fix.ErrUntimed
+	}
+	for at, length := 0, 0; at+2 <= message.Length; at += length {
+		version := message.Unsigned(at, 2)
+		if length = packedBits[version]; length == 0 || at+length > message.Length {
+			return nil, fmt.Errorf("the target at bit %d is cut short, or its protocol, %d, is not known", at, version)
+		}
+		if version != 0 {
+			continue
+		}
+		f := fix.Fix{TimeMs: timeMs, SentMs: timeMs, HoldMs: holdMs, ByArrival: receivedMs == 0}
+		given, targetErr := r.unpack(&f, func(start, width int) uint32 { return message.Unsigned(at+start, width) })
+		if err = cmp.Or(err, targetErr); given {
+			fixes = append(fixes, f)
+		}
+	}
+	return fixes, err
+}
+
+// unpack reads one target of protocol 0, and reports whether that gives a fix.
+func (r *Reader) unpack(f *fix.Fix, field func(start, width int) uint32) (given bool, err error) {
+	const idle, acquiring, lost = 0, 1, 2
+	const fullCircle, noSpeed, noDistance, rangeStepM = 3600, 4095, 16383, nmea.MetresPerMile / 100
+	number, bearing, heading, status, distance := field(2, 10), field(12, 12), field(48, 12), field(60, 3), field(64, 14)
+	if number == 0 {
+		return false, nil
+	}
+	f.Label = strconv.Itoa(int(number))
+	t := r.target(f.Label)
+	switch {
+	case status == idle || status == lost: // some radars list their free numbers at each turn
+		f.Ends, t.packedMs = t.packedMs != 0, 0
+		return f.Ends, nil
+	case field(63, 1) == 1:
+		r.Omit(fix.Unreal)
+		return false, nil
+	case heading > 0 && heading < fullCircle: // only a broadcast has one
+		r.Omit(fix.Unmeasured)
+		return false, nil
+	case f.TimeMs-t.trackedMs < holdMs: // its TTM has more digits
+		r.Omit(fix.Superseded)
+		return false, nil
+	case bearing >= fullCircle || distance == noDistance:
+		return false, fmt.Errorf("target %d has no bearing or no distance", number)
+	}
+	tenths := func(value, limit uint32) float64 {
+		if value >= limit || status == acquiring {
+			return math.NaN()
+		}
+		return float64(value) / 10
+	}
+	f.Lat, f.Lon = r.sensor.Locate(float64(distance)*rangeStepM, float64(bearing)/10)
+	r.sensor.AddPositionError(f, rangeStepM, 0.1)
+	r.sensor.SetMotion(f, tenths(field(24, 12), noSpeed)*nmea.MetresPerSecondPerKnot, tenths(field(36, 12), fullCircle))
+	f.AddTimeError(fix.ArrivalSigmaS)
+	if f.Existence, t.packedMs = trackedExistence, f.TimeMs; status == acquiring {
+		f.Existence = acquiringExistence
+	}
+	return true, nil
+}

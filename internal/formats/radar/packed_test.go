@@ -1,0 +1,48 @@
+package radar
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"testing"
+
+	"coastpic/internal/formats/fix"
+	"coastpic/internal/formats/fix/fixtest"
+	"coastpic/internal/formats/nmea"
+)
+
+// packed is a target 3.25 miles off at 140 degrees, which makes 9 knots to the east.
+func packed(number, heading, status int) (payload string) {
+	for bits := fmt.Sprintf("00%010b%012b%012b%012b%012b%03b0%014b%012b", number, 1400, 90, 900, heading, status, 325, 0); bits != ""; bits = bits[6:] {
+		sextet, _ := strconv.ParseUint(bits[:6], 2, 8)
+		payload += string(rune('0' + sextet + sextet/40*8))
+	}
+	return payload
+}
+
+func TestATTDPlacesItsTargetsAsATTMDoes(t *testing.T) {
+	want := fixtest.One(t, NewReader(standingAt(50, 0)), sentence("RATTM,7,3.25,140.0,T,9.0,90.0,T,,,N,,T,,,A"), midnightMs)
+	const collisionsOnly = "CUwwowt"
+	r, payload := NewReader(standingAt(50, 0)), packed(7, 4095, 4)+collisionsOnly+packed(8, 900, 4)+packed(9, 4095, 0)+packed(1023, 4095, 6)
+	if fixes, err := r.Read(nmea.Append(nil, "!RATTD", "02", "01", "3", payload[:40], "0"), midnightMs); fixes != nil || err != nil {
+		t.Fatal(fixes, err)
+	}
+	fixes, err := r.Read(nmea.Append(nil, "!RATTD", "02", "02", "3", payload[40:], "0"), midnightMs)
+	if err != nil || len(fixes) != 2 || fixes[0].Label != "7" || fixes[1].Label != "1023" || r.Omitted()[fix.Unmeasured].Load() != 1 {
+		t.Fatal(fixes, err)
+	}
+	fixtest.Near(t, "the distance", math.Hypot(fix.Offset(&want.State, &fixes[0].State)), 0, 1e-3)
+	fixtest.Near(t, "the east speed", fixes[0].Ve, want.Ve, 1e-9)
+	fixtest.Near(t, "the east variance", fixes[0].Cov[0], want.Cov[0], 1e-3)
+	if f := fixtest.One(t, r, nmea.Append(nil, "!RATTD", "01", "01", "", packed(7, 4095, 2), "0"), midnightMs+3000); !f.Ends {
+		t.Errorf("a lost target gives %+v", f)
+	}
+}
+
+func FuzzPacked(f *testing.F) {
+	f.Add(packed(7, 4095, 4)+"CUwwowt", uint8(0))
+	f.Fuzz(func(t *testing.T, payload string, fillBits uint8) {
+		fixes, _ := NewReader(standingAt(50, 0)).Read(nmea.Append(nil, "!RATTD", "01", "01", "", payload, fmt.Sprint(fillBits)), midnightMs)
+		fixtest.Sound(t, fixes)
+	})
+}

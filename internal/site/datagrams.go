@@ -1,0 +1,84 @@
+package site
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+
+	"coastpic/internal/formats/nmea"
+)
+
+// sentencesHeader begins each datagram of sentences in IEC 61162-450.
+var sentencesHeader = []byte("UdPbC\x00")
+
+// datagrams cuts those of any number of senders into frames. A serial server sends whatever it has, so a line may be cut anywhere.
+// Other senders put whole sentences in each, often with no line ending.
+type datagrams struct {
+	*agent
+	senders map[netip.AddrPort]*sender
+}
+
+type sender struct {
+	tail   []byte // a line that has not ended
+	tailMs int64
+	cuts   bool // it has cut a sentence, so only a line ending shows that one is whole
+}
+
+func (d *datagrams) take(from netip.AddrPort, datagram []byte, nowMs int64, deliver func([]byte)) {
+	if d.Format.text {
+		datagram = d.sender(from, deliver).join(bytes.TrimPrefix(datagram, sentencesHeader), nowMs)
+	}
+	_ = d.cut(bytes.NewReader(datagram), deliver) // memory cannot fail to be read
+}
+
+func (d *datagrams) sender(from netip.AddrPort, deliver func([]byte)) *sender {
+	const mostSenders = 256
+	if d.senders[from] != nil {
+		return d.senders[from]
+	}
+	if d.senders == nil || len(d.senders) >= mostSenders {
+		for _, s := range d.senders {
+			if len(s.tail) > 0 && !isSentence(s.tail) {
+				deliver(s.tail) // so that it is counted
+			}
+		}
+		d.senders = map[netip.AddrPort]*sender{}
+	}
+	d.senders[from] = &sender{}
+	return d.senders[from]
+}
+
+// join returns the lines that are whole once a datagram has come.
+func (s *sender) join(datagram []byte, nowMs int64) []byte {
+	const restWithinMs = 2000
+	text := slices.Concat(s.tail, datagram)
+	switch {
+	case len(s.tail) == 0:
+	case nowMs-s.tailMs > restWithinMs && isSentence(s.tail):
+		text = slices.Clone(datagram) // it would pass for new
+	case nowMs-s.tailMs <= restWithinMs && isSentence(firstLine(text)) && !isSentence(s.tail):
+		s.cuts = true
+	case nowMs-s.tailMs > restWithinMs || isSentence(firstLine(datagram)): // the rest is lost
+		text = slices.Concat(s.tail, []byte{'\n'}, datagram)
+	}
+	ended := bytes.LastIndexAny(text, lineEndings) + 1
+	if tail := text[ended:]; len(tail) >= longestLineBytes || !s.cuts && (isSentence(tail) || bytes.ContainsFunc(tail, isNoise)) {
+		ended = len(text)
+	}
+	s.tail, s.tailMs = text[ended:], nowMs
+	return text[:ended]
+}
+
+func firstLine(text []byte) []byte {
+	if end := bytes.IndexAny(text, lineEndings); end >= 0 {
+		return text[:end]
+	}
+	return text
+}
+
+func isSentence(line []byte) bool {
+	_, err := nmea.Parse(line)
+	return err == nil
+}
+
+func isNoise(r rune) bool { return r != '\t' && (r < ' ' || r > '~') }
