@@ -22,7 +22,8 @@ func (r *Reader) readPacked(s *nmea.Sentence, receivedMs, arrivedMs int64) (fixe
 	if timeMs == fix.Untimed {
 		return nil, fix.ErrUntimed
 	}
-	for at, length := 0, 0; at+2 <= message.Length; at += length {
+	var length int
+	for at := 0; at+2 <= message.Length; at += length {
 		version := message.Unsigned(at, 2)
 		if length = packedBits[version]; length == 0 || at+length > message.Length {
 			return nil, fmt.Errorf("the target at bit %d is cut short, or its protocol, %d, is not known", at, version)
