@@ -77,10 +77,18 @@ func (f Folder) Leftovers(id string) (records []sector.Record, err error) {
 	}
 	// The tracks in its bookmark are all that a killed node of format 2 has left.
 	content, _ := disk.ReadFile(shelf.At(filepath.Join(f.HistoryDir, id)).Path(0, shelf.BookmarkFile)) // then it fails its checksum
-	if mark, err := shelf.ParseBookmark(content); err == nil && f.Made(mark.Rules) {
+	if mark, err := shelf.ParseBookmark(content); err == nil && f.Made(mark.Rules) && !f.isAnotherClusters(id) {
 		records = append(records, f.piecesOf(tracksFile, mark.Tracks)...)
 	}
 	return records, nil
+}
+
+// isAnotherClusters reads the note in which format 3 said whose a sector's bookmark was.
+func (f Folder) isAnotherClusters(id string) bool {
+	note, _ := disk.ReadFile(filepath.Join(f.HistoryDir, id, "cluster")) // then it has no checksum
+	maker, err := shelf.CutSum(note)
+	cluster, known := f.Cluster()
+	return err == nil && known && string(maker) != cluster
 }
 
 func (f Folder) piecesOf(k kind, content []byte) (records []sector.Record) {
@@ -121,7 +129,7 @@ func (f Folder) Clear() error {
 	err := disk.RemoveAll(f.handoverDir())
 	sectors, _ := disk.ReadDir(f.HistoryDir) // it may hold none
 	for _, s := range sectors {
-		for _, name := range []string{"unsealed.tracks", "unsealed.verdicts", "pages"} {
+		for _, name := range []string{"unsealed.tracks", "unsealed.verdicts", "pages", "rolls", "cluster"} {
 			if s.IsDir() {
 				err = errors.Join(err, disk.RemoveAll(filepath.Join(f.HistoryDir, s.Name(), name)))
 			}

@@ -24,7 +24,7 @@ func (a *Archive) recallAhead(ctx context.Context, seal *shelf.Seal) (*replay, e
 		return nil, nil
 	}
 	// A newer stretch has been passed over as disputed, and the bookmarks rest on one side of that.
-	if found, _ := a.locate(ctx, endOfTime, shelf.Backward); found.startMs > seal.StartMs {
+	if a.lastRead().AnyContested() {
 		return nil, nil
 	}
 	var mark shelf.Bookmark

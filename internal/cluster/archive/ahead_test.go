@@ -125,6 +125,7 @@ func TestOneReplicaWritesWhatAllHavePassedOver(t *testing.T) {
 		done <- writer
 	}()
 	leader.restart()
+	leader.offer(t.Context())
 	if writer := <-done; writer.next != standby.aheadAt.Load().After+1 {
 		t.Errorf("it would replay from record %d", writer.next)
 	}

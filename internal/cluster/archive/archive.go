@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
+	"coastpic/internal/catalogue"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/deadline"
@@ -48,6 +49,7 @@ type Log interface {
 	Holds(id string) bool
 	Span(id string) (first, last uint64, err error)
 	Follow(ctx context.Context, id string, from uint64, each func(log.Entry) error) error
+	Append(ctx context.Context, id string, data []byte) (uint64, error)
 	Trim(ctx context.Context, id string, before uint64) error
 }
 
@@ -61,10 +63,12 @@ type Config struct {
 	Kept    Kept
 	Earlier Earlier
 
-	Retention time.Duration // 0 for DefaultRetention
-	Log       Log
-	Logger    *slog.Logger
-	Queue     *deadline.Queue // optional
+	Retention       time.Duration // 0 for DefaultRetention
+	RepairBytesPerS float64       // 0 for DefaultRepairBytesPerS
+	Store           Blobs         // optional: it is asked for what no node has
+	Log             Log
+	Logger          *slog.Logger
+	Queue           *deadline.Queue // optional
 
 	// Gateway means that the node holds no logs. It is not restored with the rest, so it must remember no division.
 	Gateway bool
@@ -92,14 +96,15 @@ type History struct {
 	excusedDelay  atomic.Int64 // of the writers, as a time.Duration: see catchUpWithin
 
 	// All sectors close their groups and stretches at the same moment, and must not take every core then.
-	encoding  places
-	packing   places // of checkpoints
-	reading   places // at old pictures
-	exporting places
-	searching places      // in the stored tracks
-	scrubbing sleep.Mutex // one sector at a time, so that the pace is the node's
-	leftovers *leftovers
-	growth    growth
+	encoding    places
+	packing     places // of checkpoints
+	reading     places // at old pictures
+	exporting   places
+	searching   places      // in the stored tracks
+	scrubbing   sleep.Mutex // one sector at a time, so that the pace is the node's
+	repairLimit *rate.Limiter
+	leftovers   *leftovers
+	growth      growth
 
 	turnedAway atomic.Int64 // requests, with ErrBusy
 }
@@ -131,18 +136,25 @@ type Archive struct {
 	firstMs     atomic.Int64                   // the first stamp that it added
 	endedAt     atomic.Uint64                  // the first record after this program's rules, once the replica has met it
 	mostApplied atomic.Uint64                  // applied, but a recovery does not take it back
-	wholeBefore atomic.Uint64                  // the sequence before which this disk has all that there is to have; 0 while that is in doubt
+	leaptMs     atomic.Int64                   // when the newest cut was due that a bookmark has spared it
 	finals      finals
 	unsealed    unsealed
-	expiry      expiry
 	health      health
+
+	logged          loggedCatalogue
+	past            atomic.Pointer[survey]            // until the catalogue has one
+	listIsFlawed    atomic.Bool                       // so another is needed
+	lostIndexes     sync.Map                          // the hashes of those that must be made again
+	compared        atomic.Pointer[catalogue.Stretch] // as in readCatalogue
+	copies          copies
+	deletesBeforeMs atomic.Int64
 
 	rounder shown.Rounder
 	recent  recent
 
 	recovering  sleep.Mutex // read-locked during a recovery
-	pruning     sleep.Mutex
-	repairing   sleep.Mutex
+	fetching    sync.Map    // the starts of the stretches that are being copied
+	interrupted lately[transfer]
 	recomputing singleflight.Group // by wanted cut
 }
 
@@ -165,7 +177,8 @@ func Open(config Config) *History {
 	config.Queue = cmp.Or(config.Queue, deadline.NewQueue(parallel.Cores))
 	h := &History{
 		config: config, rules: cmp.Or(config.Rules, sector.Rules(config.Layout)), leftovers: newLeftovers(),
-		encoding: make(places, max(1, parallel.Cores/4)), packing: make(places, max(1, parallel.Cores/4)),
+		repairLimit: rate.NewLimiter(rate.Limit(cmp.Or(config.RepairBytesPerS, DefaultRepairBytesPerS)), chunkBytes),
+		encoding:    make(places, max(1, parallel.Cores/4)), packing: make(places, max(1, parallel.Cores/4)),
 		reading: make(places, concurrentPictures), exporting: make(places, concurrentExports), searching: make(places, concurrentSearches),
 	}
 	first := &edition{layout: config.Layout}
@@ -181,14 +194,15 @@ func (h *History) newArchive(index int, id string) *Archive {
 	return &Archive{
 		History: h, index: index, id: id, shelf: shelf.At(filepath.Join(h.config.Dir, id)),
 		logger: h.config.Logger.With("sector", id), bookmarks: make(chan dueBookmark, 1), whileBehind: rate.NewLimiter(rate.Every(bookmarkBehindEvery), 1),
-		queue: queue{make(chan *queued, maxQueuedEntries), &h.queuedReports},
+		queue:       queue{make(chan *queued, maxQueuedEntries), &h.queuedReports},
+		interrupted: lately[transfer]{most: mostInterrupted, drop: transfer.Discard},
 	}
 }
 
 // Sector returns the archive of one of the layout's sectors.
 func (h *History) Sector(index int) *Archive { return h.archives()[index] }
 
-// Start begins to write, trim, refill, scrub and expire the archives, and to answer the peers.
+// Start begins to write, list, trim, repair, scrub and expire the archives, and to answer the peers.
 // The function that it returns ends all that and waits.
 func (h *History) Start() (stop func(), err error) {
 	for _, a := range h.archives() {
@@ -206,9 +220,11 @@ func (h *History) Start() (stop func(), err error) {
 		running.Go(func() { a.keepWriting(ctx) })
 		running.Go(func() { a.keepBookmarks(ctx) })
 		running.Go(func() { repeat(ctx, trimEvery, a.trim) })
-		running.Go(func() { repeat(ctx, refillEvery, (&refill{Archive: a}).pass) })
+		running.Go(func() { repeat(ctx, repairEvery, (&repair{Archive: a}).pass) })
+		running.Go(func() { repeat(ctx, offerEvery, a.offer) })
+		running.Go(func() { repeat(ctx, checkEvery, a.newChecker().pass) })
 		running.Go(func() { repeat(ctx, scrubRest, a.scrub) })
-		running.Go(func() { repeat(ctx, rollEvery, (&roller{a, map[int64]bool{}}).pass) })
+		running.Go(func() { repeat(ctx, indexEvery, a.newIndexer().pass) })
 		running.Go(func() { a.keepExpiring(ctx) })
 	}
 	for _, a := range h.archives() {

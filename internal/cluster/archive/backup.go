@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"path/filepath"
 	"slices"
 	"time"
@@ -127,7 +126,7 @@ func (b *sectorBackup) copyStretch(startMs int64, damaged bool) (problem error) 
 	if kept, err := b.to.Seal(startMs); err == nil && b.to.HasFiles(kept) && !damaged {
 		b.Present++
 		for _, source := range b.from {
-			if seal, err := source.Seal(startMs); err == nil && !seal.SameRecords(kept) {
+			if seal, err := source.Seal(startMs); err == nil && !seal.Entry().SameRecords(kept.Entry()) {
 				b.refused[startMs] = true
 				return errOtherHistory
 			}
@@ -143,7 +142,7 @@ func (b *sectorBackup) copyStretch(startMs int64, damaged bool) (problem error) 
 			bytes = seal.Bytes()
 			return b.checkContinues(source, seal)
 		}
-		problem = b.to.Import(b.id, startMs, accept, func(file shelf.File, to io.Writer) error { return source.Export(startMs, file, to) })
+		problem = b.to.Import(source, b.id, startMs, accept)
 		if problem == nil {
 			b.New, b.Bytes = b.New+1, b.Bytes+bytes
 			delete(b.refused, startMs)
@@ -160,15 +159,15 @@ func (b *sectorBackup) copyStretch(startMs int64, damaged bool) (problem error) 
 func (b *sectorBackup) checkContinues(source *shelf.Shelf, seal *shelf.Seal) error {
 	fits := !b.refused[seal.PreviousMs]
 	if same, err := b.to.Seal(seal.StartMs); err == nil {
-		fits = fits && same.SameRecords(seal)
+		fits = fits && same.Entry().SameRecords(seal.Entry())
 	}
 	if before := nearestSeal(b.to, b.to.BackFrom(seal.StartMs-1)); before != nil {
 		// Where neither has the stretches between, sequences can fit by chance. A restore gives a new id, but leaves no such gap.
 		apart := seal.PreviousMs > before.StartMs && firstOf(source.BackFrom(seal.StartMs-1)) == nil
-		fits = fits && seal.CanFollow(before) && (!apart || seal.Cluster == before.Cluster)
+		fits = fits && seal.Entry().CanFollow(before.Entry()) && (!apart || seal.Cluster == before.Cluster)
 	}
 	if after := nearestSeal(b.to, b.to.From(seal.StartMs+1)); after != nil {
-		fits = fits && after.CanFollow(seal)
+		fits = fits && after.Entry().CanFollow(seal.Entry())
 	}
 	if !fits {
 		b.refused[seal.StartMs] = true

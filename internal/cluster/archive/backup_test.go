@@ -77,7 +77,7 @@ func TestAFolderThatCannotBeListedIsNotEmpty(t *testing.T) {
 	if _, err := Backup(t.Context(), []string{r.dir}, t.TempDir(), func() {}); err == nil {
 		t.Error("its backup succeeds")
 	}
-	if (&refill{Archive: peer.Archive}).pass(t.Context()); peer.Whole() == nil {
+	if peer.repair(); peer.whole() == nil {
 		t.Error("its peer takes it that nobody has the first stretch")
 	}
 }

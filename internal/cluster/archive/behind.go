@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/sleep"
 )
@@ -97,7 +98,7 @@ func (w *writer) leaveToPeers(ctx context.Context, item *queued) {
 	for item.sequence == w.next && item.run == w.run.Load() && max(w.age(item.stampMs), w.longestDelay()) > leaveAfter {
 		if time.Since(w.askedPeers) > askPeersEvery {
 			w.stopEncoding()
-			w.adopt(ctx, item.stampMs)
+			w.adopt(ctx)
 			w.askedPeers = time.Now()
 			continue
 		}
@@ -113,17 +114,13 @@ func (w *writer) leaveToPeers(ctx context.Context, item *queued) {
 }
 
 // adopt goes on from a peer's copy of the stretch that the writer has open, or is about to, if one is to be had.
-func (w *writer) adopt(ctx context.Context, stampMs int64) {
-	startMs := stretchOf(max(w.previous.ClockMs, stampMs))
-	if w.open != nil {
-		startMs = w.open.seal.StartMs
-	}
-	seal, err := w.peek(ctx, startMs)
-	if err != nil || w.pollSeal(ctx, seal) != upheld || w.fetchUpheld(ctx, seal) != nil {
+func (w *writer) adopt(ctx context.Context) {
+	s, _ := w.nearest(ctx, w.previous.StartMs+1, shelf.Forward) // then there is none
+	if s.First != w.previous.LastSequence+1 || !s.CanFollow(w.previous.Entry()) {
 		return
 	}
-	seal, err = w.shelf.Seal(startMs)
-	if err != nil || seal.FirstSequence != w.previous.LastSequence+1 || !seal.CanFollow(&w.previous) {
+	seal, err := w.obtain(ctx, s, nil)
+	if err != nil {
 		return
 	}
 	_, _ = w.ledger(ctx, seal)          // without it, a restart only takes longer

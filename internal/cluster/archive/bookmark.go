@@ -156,7 +156,7 @@ func (a *Archive) Leap(ctx context.Context) (throughMs int64) {
 	for _, p := range a.owed.takeThrough(throughMs) {
 		// Those of an earlier stretch stay without, and the writer takes that from a peer.
 		if at := slices.IndexFunc(proofs, func(given *proof) bool { return given.cutMs == p.cutMs }); at >= 0 {
-			p.computed, p.digest, p.tracks = true, proofs[at].digest, proofs[at].tracks
+			p.computed, p.borrowed, p.digest, p.tracks = true, true, proofs[at].digest, proofs[at].tracks
 		} else {
 			a.recent.lack(p.cutMs)
 		}
@@ -175,7 +175,7 @@ func (a *Archive) resumeAtBookmark(ctx context.Context, fits func(*shelf.Bookmar
 			continue
 		}
 		for _, p := range proofs {
-			if p.tracks != nil {
+			if a.leaptMs.Store(max(a.leaptMs.Load(), p.cutMs)); p.tracks != nil {
 				a.recent.put(p.tracks)
 			}
 		}
@@ -187,12 +187,12 @@ func (a *Archive) resumeAtBookmark(ctx context.Context, fits func(*shelf.Bookmar
 
 // bookmarkHolders lists the nodes whose bookmarks fit, the newest first.
 func (a *Archive) bookmarkHolders(ctx context.Context, fits func(*shelf.Bookmark) bool) []string {
-	lines, timesMs := a.askAll(ctx, a.config.Peers(), request{Ask: askBookmark}, searchTimeout), map[string]int64{}
-	lines[a.config.Node], _ = a.shelf.PeekBookmark()
-	for node, line := range lines {
+	key, timesMs := a.key(shelf.BookmarkFile, 0, ""), map[string]int64{}
+	own, _ := a.readShared(request{Key: key, Head: true}) // it may have none
+	for _, reply := range slices.AppendSeq([]reply{{node: a.config.Node, data: own}}, a.replies(ctx, a.config.Peers(), key, searchTimeout)) {
 		var b shelf.Bookmark
-		if json.Unmarshal(line, &b) == nil && fits(&b) {
-			timesMs[node] = b.TimeMs
+		if json.Unmarshal(reply.data, &b) == nil && fits(&b) {
+			timesMs[reply.node] = b.TimeMs
 		}
 	}
 	return slices.SortedFunc(maps.Keys(timesMs), func(x, y string) int { return cmp.Compare(timesMs[y], timesMs[x]) })
@@ -210,8 +210,7 @@ func (a *Archive) readBookmark(ctx context.Context, node string, fits func(*shel
 	if stampMs, _ := a.stampOf(ctx, b.Sequence, searchTimeout); b.Rules != a.rules || !fits(b) || stampMs != b.StampMs {
 		return nil, nil, errors.New("it no longer fits, or is of another log")
 	}
-	// Its own is nobody's word: it would only compute the same again.
-	if opinion := a.poll(ctx, b.Rules, lastFinal(b.Digests), 0); opinion != upheld && (opinion != unchecked || node != a.config.Node) {
+	if !a.upholds(ctx, node, b) {
 		return nil, nil, errDisputed
 	}
 	var pictures []*shown.Picture
@@ -232,7 +231,7 @@ func (a *Archive) bookmarkOf(ctx context.Context, node string) ([]byte, error) {
 		return disk.ReadFile(a.shelf.Path(0, shelf.BookmarkFile))
 	}
 	var content bytes.Buffer
-	err := a.download(ctx, node, request{Ask: askChunk, File: shelf.BookmarkFile}, &content)
+	err := peer{a.History, node}.Get(ctx, a.key(shelf.BookmarkFile, 0, ""), 0, &content)
 	return content.Bytes(), err
 }
 
@@ -242,7 +241,7 @@ func proofsOf(digests []shelf.Digest, pictures []*shown.Picture) []*proof {
 	close(done)
 	at := func(cutMs int64) *proof {
 		if byCut[cutMs] == nil {
-			byCut[cutMs] = &proof{cutMs: cutMs, done: done, computed: true}
+			byCut[cutMs] = &proof{cutMs: cutMs, done: done, computed: true, borrowed: true}
 		}
 		return byCut[cutMs]
 	}

@@ -8,6 +8,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/log"
+	"coastpic/internal/cluster/packed"
 	"coastpic/internal/sector"
 )
 
@@ -80,7 +81,7 @@ func (w *world) leapFrom(second int) {
 	w.replicas = all
 	var backlog []*sector.Cut
 	w.must(w.log.Follow(w.Context(), "", r.next, func(entry log.Entry) error {
-		record, err := sector.DecodeRecord(entry.Data)
+		record, err := packed.Decode(entry.Data)
 		outcome := r.state.Apply(entry.StampMs, record)
 		r.Add(entry.Sequence, entry.StampMs, record, outcome)
 		backlog, r.next = append(backlog, outcome.Cuts...), r.next+1

@@ -249,8 +249,9 @@ func (a *Archive) lookForInheritance(ctx context.Context) {
 	if !divided {
 		return
 	}
-	later, _ := a.Sector(index).locate(ctx, a.origin.AtMs, shelf.Forward)
-	a.disinherited.Store(later.startMs != 0 && a.nobodyLists(ctx, endOfTime, shelf.Backward))
+	old, _ := a.Sector(index).listings(ctx, endOfTime)
+	shared, allHeard := a.listings(ctx, endOfTime)
+	a.disinherited.Store(len(old.Stretches) > 0 && old.Stretches[0].StartMs >= a.origin.AtMs && allHeard && len(shared.Stretches) == 0)
 }
 
 // Bequeath gives a new sector its state at the fork, so that on this node it need not wait to read that from the files.
@@ -270,7 +271,7 @@ func (a *Archive) takeHeir() *sector.Sector {
 // awaitInherited holds back the writer of a sector that has begun before the last stretch of the whole was closed.
 func (a *Archive) awaitInherited(ctx context.Context) {
 	for a.checkInherited(a.ownNewest()) != nil && sleep.For(ctx, lookAgainAfter) {
-		_, _ = a.atOrBefore(ctx, endOfTime) // which takes it from a peer that has it
+		_, _ = a.newest(ctx) // which takes it from a peer that has it
 	}
 }
 

@@ -38,12 +38,13 @@ func TestTheLogIsTrimmedOnlyBehindAMajority(t *testing.T) {
 	}
 	second := w.replicas[1]
 	second.start()
-	second.scrub(t.Context())
+	second.follow()
 	w.flipBit(second.shelf.Path(beginMs, shelf.TableFile), 0.5)
+	relent := second.refuseNewFiles() // or it would repair that at once
 	if first := w.trim(); first != 1 {
 		t.Fatalf("trimmed to %d with one whole copy and one damaged", first)
 	}
-	second.scrub(t.Context())
+	relent()
 	if first := w.trim(); first == 1 {
 		t.Fatal("not trimmed with two whole copies")
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"coastpic/internal/catalogue"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/cluster/log"
@@ -97,9 +98,10 @@ func (e *entries) refill(ctx context.Context) (err error) {
 	if e.file = nil; e.fromLog && e.readLog(ctx) == nil {
 		return nil
 	}
-	if len(firstOf(e.shelf.From(e.stretchMs+1))) == 0 {
+	if following, err := e.nearest(ctx, e.stretchMs+1, shelf.Forward); following.StartMs == 0 || e.shelf.Lacks(following.StartMs) {
 		// Peers are asked only once the log has failed, so that a frozen one delays nothing recent.
-		if err := e.readLog(ctx); !errors.Is(err, log.ErrTrimmed) {
+		closed := following.StartMs != 0 || err != nil
+		if err := e.readLog(ctx); !errors.Is(err, log.ErrTrimmed) && (!closed || !errors.Is(err, errEnd)) {
 			return err
 		}
 	}
@@ -119,7 +121,7 @@ func (e *entries) openStretch(ctx context.Context) error {
 		return err
 	}
 	seal := found.seal
-	if seal == nil && e.acceptLoss(ctx) {
+	if seal == nil && e.acceptLoss() {
 		return nil
 	}
 	if seal != nil && seal.FirstSequence > e.next && seal.AfterLoss && seal.PreviousMs == e.stretchMs && e.only == nil {
@@ -127,12 +129,12 @@ func (e *entries) openStretch(ctx context.Context) error {
 	} else if seal == nil || seal.FirstSequence > e.next && !e.mayPassGap(e.stretchMs+stretchMs, found) {
 		return fmt.Errorf("record %d of sector %s: %w", e.next, e.id, errMissing)
 	}
-	if e.opened != nil && !seal.CanFollow(e.opened) {
+	if e.opened != nil && !seal.Entry().CanFollow(e.opened.Entry()) {
 		return fmt.Errorf("stretch %d of %s: %w", e.opened.StartMs, e.id, errStray)
 	}
 	e.next, e.group = max(e.next, seal.FirstSequence), 0
 	if e.only != nil && !seal.MayHold(*e.only) {
-		seal = e.lastUnwanted(seal)
+		seal = e.lastUnwanted(ctx, seal)
 		e.next, e.clockMs = max(e.next, seal.LastSequence+1), max(e.clockMs, seal.ClockMs)
 	} else if e.file, err = e.openTable(ctx, seal.StartMs); err != nil {
 		return err
@@ -143,20 +145,30 @@ func (e *entries) openStretch(ctx context.Context) error {
 	return nil
 }
 
+// finding is a stretch of the list and its seal, which is nil if there is none.
+type finding struct {
+	catalogue.Stretch
+	seal *shelf.Seal
+}
+
 // findFrom finds the next stretch. An export passes over those whose seals nobody has whole, the first of which starts at lostMs.
 func (e *entries) findFrom(ctx context.Context, ms int64) (found finding, lostMs int64, err error) {
-	for allHeard := true; ; ms, allHeard = found.startMs+stretchMs, found.allHeard {
-		found, err = e.find(ctx, ms, shelf.Forward, e.seal)
-		if found.allHeard = found.allHeard && allHeard; e.only == nil || !nobodyHas(err) {
+	for s, err := range e.stretches(ctx, ms, shelf.Forward) {
+		if err != nil {
 			return found, lostMs, err
 		}
-		lostMs = cmp.Or(lostMs, found.startMs)
+		seal, err := e.sealOf(ctx, s.Stretch)
+		if passes := e.only != nil && nobodyHas(err) || isGone(err); !passes {
+			return finding{s.Stretch, seal}, lostMs, err
+		}
+		lostMs = cmp.Or(lostMs, s.StartMs)
 	}
+	return found, lostMs, nil
 }
 
 // acceptLoss goes on from the start of the log if every node says that it has no file of the records
 // before that. Only then: they have been deleted everywhere, and waiting would stop the sector for good.
-func (e *entries) acceptLoss(ctx context.Context) bool {
+func (e *entries) acceptLoss() bool {
 	if e.config.Log == nil || e.only != nil { // an export says what it lacks
 		return false
 	}
@@ -164,7 +176,7 @@ func (e *entries) acceptLoss(ctx context.Context) bool {
 		return false
 	}
 	first, _, err := e.config.Log.Span(e.id)
-	if err != nil || first <= e.next || !e.nobodyLists(ctx, e.stretchMs+1, shelf.Forward) {
+	if err != nil || first <= e.next {
 		return false
 	}
 	e.next, e.passedLoss = first, true
@@ -180,16 +192,14 @@ func (e *entries) mayPassGap(fromMs int64, after finding) bool {
 	if !after.seal.AfterLoss && after.seal.PreviousMs < e.wantedFromMs() {
 		return true // they have expired
 	}
-	counting := shelf.Times{MinMs: fromMs - sector.LateAfterMs, MaxMs: after.startMs + sector.FutureMs}
-	return (after.allHeard || after.seal.AfterLoss) && (e.only == nil || !e.only.Meets(counting))
+	counting := shelf.Times{MinMs: fromMs - sector.LateAfterMs, MaxMs: after.StartMs + sector.FutureMs}
+	return (after.Known() || after.seal.AfterLoss) && (e.only == nil || !e.only.Meets(counting))
 }
 
 // lastUnwanted returns the last stretch of a stretch's hour if none from it to there is wanted.
-func (e *entries) lastUnwanted(seal *shelf.Seal) *shelf.Seal {
-	for _, startMs := range firstOf(e.shelf.BackFrom(shelf.EndOfHour(seal.StartMs))) {
-		if last, err := e.shelf.Seal(startMs); err == nil && startMs > seal.StartMs && !last.HourMayHold(*e.only) {
-			return last
-		}
+func (e *entries) lastUnwanted(ctx context.Context, seal *shelf.Seal) *shelf.Seal {
+	if last, _ := e.atOrBefore(ctx, shelf.EndOfHour(seal.StartMs)); last != nil && last.StartMs > seal.StartMs && !last.HourMayHold(*e.only) {
+		return last
 	}
 	return seal
 }

@@ -62,6 +62,9 @@ func TestHistoryExpiresOnANodeThatNoLongerHoldsItsSector(t *testing.T) {
 	left := w.replicas[0]
 	w.run(100)
 	w.replicas = w.replicas[1:]
+	for _, r := range []*testReplica{w.replicas[0], left} {
+		r.config.Replicas = func(int) []string { return []string{w.replicas[0].name} }
+	}
 	w.run(600)
 	w.log.setNow(w.nowMs)
 	left.config.Log = logMovedAway{w.log}

@@ -29,6 +29,7 @@ type Kept interface {
 
 type job struct {
 	Dir, Sector, Cluster string
+	Node                 string
 	PreviousMs           int64  // the stretch to go on from, or 0
 	First, Last          uint64 // of the records that follow. The last is the first under the new rules
 }
@@ -39,11 +40,11 @@ type tailRecord struct {
 }
 
 func (a *Archive) runKept(ctx context.Context, r reign) error {
-	j := job{Dir: a.config.Dir, Sector: a.id, First: lastSequenceOf(r.previous) + 1, Last: r.end.Sequence}
+	j := job{Dir: a.config.Dir, Sector: a.id, Node: a.config.Node, First: lastSequenceOf(r.previous) + 1, Last: r.end.Sequence}
 	if j.Cluster, _ = a.config.Cluster(); r.previous != nil {
 		j.PreviousMs = r.previous.StartMs
 	}
-	if err := errors.Join(a.config.Kept.Check(r.rules), a.fetchRecent(ctx, r.previous, a.seal)); err != nil {
+	if err := errors.Join(a.config.Kept.Check(r.rules), a.fetchRecent(ctx, r.previous, a.shelf.CheckSizes)); err != nil {
 		return err
 	}
 	a.logger.Info("the kept program finishes its records", "rules", r.rules, "records", j.Last-j.First)
@@ -52,18 +53,18 @@ func (a *Archive) runKept(ctx context.Context, r reign) error {
 	go func() { feed.CloseWithError(a.streamTail(ctx, j, feed)) }()
 	err := a.config.Kept.Run(ctx, r.rules, input)
 	if err != nil {
-		_ = a.fetchRecent(ctx, r.previous, a.checkWhole) // it may have met damage, which only this process can repair
+		_ = a.fetchRecent(ctx, r.previous, a.shelf.Check) // it may have met damage, which only this process can repair
 	}
 	return err
 }
 
 // fetchRecent puts on this disk all that a restart at a stretch reads, since the kept program has no peers.
-func (a *Archive) fetchRecent(ctx context.Context, newest *shelf.Seal, fetch func(context.Context, int64) (*shelf.Seal, error)) error {
+func (a *Archive) fetchRecent(ctx context.Context, newest *shelf.Seal, check func(*shelf.Seal) error) error {
 	if newest == nil {
 		return nil
 	}
 	for startMs, fromMs := newest.StartMs, int64(1); startMs >= fromMs; {
-		seal, err := fetch(ctx, startMs)
+		seal, err := readWhole(ctx, a, startMs, func(seal *shelf.Seal) (*shelf.Seal, error) { return seal, check(seal) })
 		if nobodyHas(err) {
 			return nil // the program does without it, if it can
 		} else if err != nil {
@@ -102,6 +103,7 @@ func Finish(ctx context.Context, config Config, input io.Reader) error {
 		return fmt.Errorf("the input is not the tail of a log: %w", err)
 	}
 	config.Dir, config.Log, config.Cluster = tail.Dir, tail, func() (string, bool) { return tail.Cluster, true }
+	config.Node = tail.Node
 	history := Open(config)
 	index, known := history.Layout().SectorIndex(tail.Sector)
 	if !known {
@@ -194,6 +196,10 @@ func (l *streamedLog) NowMs() int64                               { return endOf
 func (l *streamedLog) Holds(string) bool                          { return true }
 func (l *streamedLog) Span(string) (first, last uint64, _ error)  { return l.First, l.Last, nil }
 func (l *streamedLog) Trim(context.Context, string, uint64) error { return errors.ErrUnsupported }
+
+func (l *streamedLog) Append(context.Context, string, []byte) (uint64, error) {
+	return 0, errors.ErrUnsupported
+}
 
 func (l *streamedLog) Follow(_ context.Context, _ string, from uint64, each func(log.Entry) error) error {
 	if from != l.First+l.read {

@@ -19,11 +19,10 @@ func TestADivisionThatWasNotedAtAGivenUpRecordIsCorrected(t *testing.T) {
 	w := newWorld(t, 1)
 	w.run(80)
 	r := w.replicas[0]
-	r.stop()
 	layout, atMs := halvedLayout(), int64(beginMs+2*stretchMs)
 	startsAgain := false
 	open := func() *History {
-		return Open(Config{Dir: r.dir, Layout: layout, Log: w.log, StartAgain: func(string) { startsAgain = true }})
+		return Open(Config{Dir: r.dir, Layout: layout, Log: w.log, Bus: r.config.Bus, StartAgain: func(string) { startsAgain = true }})
 	}
 	first, err := open().Sector(0).shelf.Seal(atMs)
 	w.must(err)
@@ -32,7 +31,7 @@ func TestADivisionThatWasNotedAtAGivenUpRecordIsCorrected(t *testing.T) {
 
 	for _, wanted := range []bool{true, false} {
 		startsAgain = false
-		(&refill{Archive: open().Sector(0)}).pass(t.Context())
+		(&repair{Archive: open().Sector(0)}).pass(t.Context())
 		if noted := open().Forks()[0].FirstSequence; noted != first.FirstSequence || startsAgain != wanted {
 			t.Fatalf("the division is noted at record %d, and was made at %d; the node starts again: %v", noted, first.FirstSequence, startsAgain)
 		}

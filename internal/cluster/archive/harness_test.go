@@ -19,6 +19,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/cluster/log"
+	"coastpic/internal/cluster/packed"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 )
@@ -43,8 +44,9 @@ type memoryLog struct {
 	first   uint64
 	entries []log.Entry
 	nowMs   int64
-	moved   atomic.Bool  // to other nodes
-	read    atomic.Int64 // entries, by anyone
+	moved   atomic.Bool       // to other nodes
+	take    func(data []byte) // appends what an archive logs
+	read    atomic.Int64      // entries, by anyone
 }
 
 func (l *memoryLog) Holds(string) bool { return true }
@@ -90,10 +92,28 @@ func (l *memoryLog) Trim(_ context.Context, _ string, before uint64) error {
 	return nil
 }
 
+func (l *memoryLog) Append(_ context.Context, _ string, data []byte) (uint64, error) {
+	l.take(data)
+	_, last, err := l.Span("")
+	return last, err
+}
+
 func (l *memoryLog) append(stampMs int64, record sector.Record) {
+	l.appendBytes(stampMs, record.Append(nil))
+}
+
+func (l *memoryLog) appendBytes(stampMs int64, data []byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.entries = append(l.entries, log.Entry{Sequence: l.first + uint64(len(l.entries)), StampMs: stampMs, Data: record.Append(nil)})
+	l.entries = append(l.entries, log.Entry{Sequence: l.first + uint64(len(l.entries)), StampMs: stampMs, Data: data})
+}
+
+// newLog stamps the catalogue's records with its clock as that stands.
+func (w *world) newLog(first uint64) {
+	w.log = &memoryLog{first: first, take: func(data []byte) {
+		w.log.appendBytes(w.witness.ClockMs(), data)
+		w.witness.Apply(w.witness.ClockMs(), tick)
+	}}
 }
 
 type revisionOf struct {
@@ -144,9 +164,10 @@ func newEmptyWorld(t *testing.T, layout *coast.Layout, replicas int) *world {
 		t.Fatal("the bus did not start")
 	}
 	w := &world{
-		T: t, layout: layout, log: &memoryLog{first: 1}, bus: bus, random: rand.New(rand.NewPCG(3, 4)), nowMs: beginMs,
+		T: t, layout: layout, bus: bus, random: rand.New(rand.NewPCG(3, 4)), nowMs: beginMs,
 		witness: sector.New(layout, 0), served: map[revisionOf]*sector.Cut{},
 	}
+	w.newLog(1)
 	for i := range replicas {
 		w.replicas = append(w.replicas, &testReplica{world: w, name: fmt.Sprint("n", i), dir: filepath.Join(t.TempDir(), "history")})
 	}
@@ -219,10 +240,27 @@ func (w *world) run(seconds int) {
 	for _, r := range w.replicas {
 		r.follow()
 	}
+	w.list()
 }
+
+// list has the running replicas offer what they have closed, as they do four times a second.
+func (w *world) list() {
+	running := slices.DeleteFunc(slices.Clone(w.replicas), func(r *testReplica) bool { return r.Archive == nil })
+	for _, r := range running {
+		r.offer(w.Context())
+	}
+	for _, r := range running {
+		if c, _, err := r.current(w.Context()); err == nil && c.Surveys == 0 {
+			r.newIndexer().pass(w.Context())
+		}
+	}
+}
+
+func (r *testReplica) repair() { (&repair{Archive: r.Archive}).pass(r.world.Context()) }
 
 // trim trims as far as it can, and returns the log's first sequence.
 func (w *world) trim() uint64 {
+	w.list()
 	for _, r := range w.replicas {
 		if r.Archive != nil {
 			r.trim(w.Context())
@@ -295,7 +333,7 @@ func (r *testReplica) follow() {
 		return
 	}
 	w.must(w.log.Follow(w.Context(), "", r.next, func(entry log.Entry) error {
-		record, err := sector.DecodeRecord(entry.Data)
+		record, err := packed.Decode(entry.Data)
 		outcome := r.state.Apply(entry.StampMs, record)
 		r.Add(entry.Sequence, entry.StampMs, record, outcome)
 		if r.onApply != nil {

@@ -13,6 +13,7 @@ const keepIdleFor = 10 * time.Second
 // lately holds a few large things that were used lately.
 type lately[T any] struct {
 	most int
+	drop func(T) // optional: it is given each that a newer one pushes out
 
 	mutex sync.Mutex
 	items []used[T] // the last to be used comes first
@@ -31,6 +32,9 @@ func (l *lately[T]) put(item T) {
 
 func (l *lately[T]) putLocked(item T) {
 	l.items = slices.Insert(l.items, 0, used[T]{item, time.Now()})
+	if len(l.items) > l.most && l.drop != nil {
+		l.drop(l.items[l.most].item)
+	}
 	l.items = slices.Delete(l.items, min(len(l.items), l.most), len(l.items))
 }
 
@@ -76,18 +80,23 @@ func (l *lately[T]) dropIdle(longerThan time.Duration) {
 
 // leftovers are what a node keeps from its readers of the past, over all its sectors. The sizes are for the full coast.
 type leftovers struct {
-	cursors lately[*cursor]  // 500 MB each
-	busy    atomic.Int64     // the cursors that are in use, which count against the same bound
-	answers lately[answered] // 100 MB each, so that the regions of a second need not be asked for all at once
-	decoded lately[decoded]  // 40 MB each
+	cursors lately[*cursor]     // 500 MB each
+	busy    atomic.Int64        // the cursors that are in use, which count against the same bound
+	answers lately[answered]    // 100 MB each, so that the regions of a second need not be asked for all at once
+	indexes lately[cachedIndex] // 0.4 MB each
+	decoded lately[decoded]     // 40 MB each
 }
 
 func newLeftovers() *leftovers {
-	return &leftovers{cursors: lately[*cursor]{most: concurrentPictures}, answers: lately[answered]{most: 2}, decoded: lately[decoded]{most: 2}}
+	return &leftovers{
+		cursors: lately[*cursor]{most: concurrentPictures}, answers: lately[answered]{most: 2}, decoded: lately[decoded]{most: 2},
+		indexes: lately[cachedIndex]{most: 16},
+	}
 }
 
 func (l *leftovers) dropIdle(longerThan time.Duration) {
 	l.cursors.dropIdle(longerThan)
 	l.answers.dropIdle(longerThan)
 	l.decoded.dropIdle(longerThan)
+	l.indexes.dropIdle(longerThan)
 }

@@ -74,7 +74,7 @@ func (a *Archive) ledgersTo(ctx context.Context, newest *shelf.Seal) (lines [][]
 		if lines = append(lines, ledger); seal.PreviousMs < stretchOf(sector.LedgerFromMs(newest.ClockMs)) {
 			break
 		}
-		if seal, err = a.peek(ctx, seal.PreviousMs); err != nil {
+		if seal, err = a.seal(ctx, seal.PreviousMs); err != nil {
 			return nil, err
 		}
 	}
@@ -90,19 +90,13 @@ func (a *Archive) ledger(ctx context.Context, seal *shelf.Seal) ([]byte, error) 
 	if err == nil || a.checkRoom() != nil {
 		return lines, err
 	}
-	for _, o := range a.offersOf(ctx, a.config.Peers(), seal.StartMs) {
-		if o.err != nil {
-			continue
+	key := a.key(shelf.LedgerFile, seal.StartMs, seal.Ledger.SHA256)
+	err = a.fromSources(ctx, key, searchTimeout, func(source Blobs, _ []byte) error {
+		err := a.shelf.ImportLedger(seal.StartMs, func(to io.Writer) error { return source.Get(ctx, key, 0, to) })
+		if err == nil {
+			lines, err = a.shelf.Ledger(seal)
 		}
-		err = a.shelf.ImportLedger(seal.StartMs, func(to io.Writer) error {
-			return a.download(ctx, o.node, request{Ask: askChunk, Ms: seal.StartMs, File: shelf.LedgerFile}, to)
-		})
-		if err != nil {
-			continue
-		}
-		if lines, err = a.shelf.Ledger(seal); err == nil {
-			break
-		}
-	}
+		return err
+	})
 	return lines, err
 }

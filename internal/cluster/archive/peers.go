@@ -1,30 +1,33 @@
 package archive
 
 import (
-	"cmp"
+	"bytes"
 	"context"
+	"encoding/gob"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
 	"slices"
-	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/nats-io/nats.go"
 
+	"coastpic/internal/catalogue"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/disk"
 )
 
+// A node answers one question about history, always from its own disk or memory: Get, for a part of a file.
+
 const (
 	// Only so much of a file crosses the bus at a time, so that live pictures never wait long behind it.
-	chunkBytes, chunksAhead = 512 << 10, 12
-
-	// A frozen peer costs a transfer or a count of holders this long.
+	chunkBytes, mostChunksAhead = 512 << 10, 12
+	// A frozen peer costs a transfer this long.
 	workTimeout = 5 * time.Second
 
 	concurrentAnswers = 64
@@ -33,38 +36,24 @@ const (
 // searchTimeout is what a frozen peer costs a search.
 var searchTimeout = 500 * time.Millisecond
 
-// The questions that a peer answers, always from its own disk alone.
+// These files are made when they are asked for, in gob. Each is all head.
 const (
-	askAtOrBefore = "at_or_before" // its newest stretch that starts by Ms
-	askAtOrAfter  = "at_or_after"  // its oldest stretch that starts at Ms or later
-	askHolds      = "holds"        // whether it has the stretch at Ms whole, and as the asker has it
-	askWhole      = "whole"        // whether its history is whole
-	askBeginning  = "beginning"    // the time before which stretches have expired, or are on no node
-	askFinal      = "final"        // its own digest of Final, which is the last of the stretch at Ms if that has closed
-	askExpired    = "expired"      // the time before which it would let history go, if it is a replica
-	askBookmark   = "bookmark"     // the first line of its BookmarkFile
-	askChunk      = "chunk"        // a part of a file of the stretch at Ms
+	listingFile shelf.File = "listing" // a listing up to StartMs
+	holdingFile shelf.File = "holding"
+	finalFile   shelf.File = "final" // the node's own digest of the final of StartMs, under the rules in Hash
 )
 
-var sharedFiles = []shelf.File{shelf.TableFile, shelf.TracksFile, shelf.SealFile, shelf.LedgerFile, shelf.BookmarkFile}
+var sharedFiles = []shelf.File{shelf.TableFile, shelf.TracksFile, shelf.SealFile, shelf.LedgerFile, shelf.BookmarkFile, shelf.IndexFile}
+
+// headLines says what describes a file. The head of any other is empty.
+var headLines = map[shelf.File]int{shelf.SealFile: 2, shelf.BookmarkFile: 1}
 
 type request struct {
-	Ask      string     `json:"ask"`
-	Sector   string     `json:"sector"`
-	Ms       int64      `json:"ms"`
-	Sequence uint64     `json:"sequence,omitempty"`
-	File     shelf.File `json:"file,omitempty"`
-	Offset   int64      `json:"offset,omitempty"`
-
-	Cluster string        `json:"cluster,omitempty"`
-	Bytes   int           `json:"bytes,omitempty"` // if less than a chunk will do
-	Records string        `json:"records,omitempty"`
-	Rules   string        `json:"rules,omitempty"`
-	Final   *shelf.Digest `json:"final,omitempty"`
+	Key
+	Cluster string `json:"cluster,omitempty"`
+	Head    bool   `json:"head,omitempty"` // or else a chunk
+	Offset  int64  `json:"offset,omitempty"`
 }
-
-// errLacks is the only refusal that says anything about what a peer has.
-var errLacks = errors.New("it has no such file")
 
 var errSilent = errors.New("did not answer")
 
@@ -101,133 +90,100 @@ func (h *History) answer(question []byte) ([]byte, error) {
 	if !known {
 		return nil, fmt.Errorf("no sector %q in this node's coast", r.Sector)
 	}
-	return h.Sector(index).answerFor(r)
-}
-
-func (a *Archive) answerFor(r request) ([]byte, error) {
-	switch {
-	case r.Ask == askAtOrBefore:
-		return a.answerSearch(r.Ms, shelf.Backward)
-	case r.Ask == askAtOrAfter:
-		return a.answerSearch(r.Ms, shelf.Forward)
-	case r.Ask == askWhole:
-		return nil, a.whole()
-	case r.Ask == askBeginning:
-		beginsMs, _ := a.shelf.Beginning()
-		return json.Marshal(beginsMs)
-	case r.Ask == askExpired:
-		return json.Marshal(a.expiry.voteMs.Load())
-	case r.Ask == askFinal && r.Final != nil:
-		return []byte(a.ownFinal(r)), nil
-	case r.Ask == askBookmark:
-		return a.shelf.PeekBookmark()
-	case r.Ask == askHolds:
-		return nil, a.holds(r)
-	case r.Ask == askChunk && slices.Contains(sharedFiles, r.File):
-		return readChunk(a.shelf.Path(r.Ms, r.File), r.Offset, min(max(cmp.Or(r.Bytes, chunkBytes), 0), chunkBytes))
+	if slices.Contains(sharedFiles, r.File) {
+		return h.Sector(index).readShared(r)
 	}
-	return nil, fmt.Errorf("unknown question %q", r.Ask)
-}
-
-// answerSearch gives a list of one start, or of none.
-func (a *Archive) answerSearch(ms int64, direction shelf.Direction) ([]byte, error) {
-	startMs, err := a.shelf.Nearest(ms, direction)
-	if startMs == 0 {
-		return []byte("null"), err
-	}
-	return json.Marshal([]int64{startMs})
-}
-
-func readChunk(path string, offset int64, bytes int) ([]byte, error) {
-	file, err := disk.Open(path)
+	content, err := h.Sector(index).describe(r.Key)
 	if err != nil {
 		return nil, err
 	}
+	var file bytes.Buffer
+	err = gob.NewEncoder(&file).Encode(content)
+	return file.Bytes(), err
+}
+
+func (a *Archive) describe(key Key) (any, error) {
+	switch {
+	case key.File == listingFile:
+		return a.ownListing(key.StartMs)
+	case key.File == holdingFile:
+		return a.holding(), nil
+	case key.File == finalFile && key.Hash == a.rules:
+		return a.finals.at(key.StartMs), nil
+	case key.File == finalFile:
+		return "", nil
+	}
+	return nil, fmt.Errorf("no file is called %q", key.File)
+}
+
+func (a *Archive) readShared(r request) ([]byte, error) {
+	path := a.shelf.Path(r.StartMs, r.File)
+	if hash, _ := hex.DecodeString(r.Hash); r.File == shelf.IndexFile && len(hash) == len(catalogue.Hash{}) {
+		path = a.shelf.IndexPath(r.StartMs, catalogue.Hash(hash))
+	}
+	file, err := disk.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, ErrNoBlob
+	} else if err != nil {
+		return nil, err
+	}
 	defer file.Close()
-	chunk := make([]byte, bytes)
-	n, err := file.ReadAt(chunk, offset)
+	if r.Head {
+		return shelf.FirstLines(file, headLines[r.File])
+	}
+	chunk := make([]byte, chunkBytes)
+	n, err := file.ReadAt(chunk, r.Offset)
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}
 	return chunk[:n], err
 }
 
-func (a *Archive) ask(ctx context.Context, node string, r request, timeout time.Duration) ([]byte, error) {
-	r.Sector = a.id
-	r.Cluster, _ = a.config.Cluster() // if it is unknown, so that this is wrong, the peer refuses
+// peer is another node, or this one, as a source.
+type peer struct {
+	*History
+	node string
+}
+
+func (p peer) ask(ctx context.Context, r request, timeout time.Duration) ([]byte, error) {
+	r.Cluster, _ = p.config.Cluster() // if it is unknown, so that this is wrong, the peer refuses
 	question, err := json.Marshal(r)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	reply, err := a.config.Bus.RequestWithContext(ctx, subjectOf(node), question)
+	reply, err := p.config.Bus.RequestWithContext(ctx, subjectOf(p.node), question)
 	if err != nil {
-		return nil, fmt.Errorf("%s %w: %w", node, errSilent, err)
+		return nil, fmt.Errorf("%s %w: %w", p.node, errSilent, err)
 	}
-	switch refusal := reply.Header.Get(refusalHeader); {
-	case strings.HasSuffix(refusal, syscall.ENOENT.Error()):
-		return nil, fmt.Errorf("%s: %w", node, errLacks)
-	case refusal != "":
-		return nil, fmt.Errorf("%s: %s", node, refusal)
-	}
-	return reply.Data, nil
-}
-
-// reply is a node's answer, or why there is none.
-type reply struct {
-	node string
-	data []byte
-	err  error
-}
-
-// replies asks some nodes at once, and yields one reply for each, as they come.
-func (a *Archive) replies(ctx context.Context, nodes []string, r request, timeout time.Duration) iter.Seq[reply] {
-	return func(yield func(reply) bool) {
-		ctx, cancel := context.WithCancel(ctx)
-		var asking sync.WaitGroup
-		defer asking.Wait()
-		defer cancel()
-		come := make(chan reply, len(nodes))
-		for _, node := range nodes {
-			asking.Go(func() {
-				data, err := a.ask(ctx, node, r, timeout)
-				come <- reply{node, data, err}
-			})
-		}
-		for range nodes {
-			if !yield(<-come) {
-				return
-			}
-		}
+	switch refusal := reply.Header.Get(refusalHeader); refusal {
+	case "":
+		return reply.Data, nil
+	case ErrNoBlob.Error():
+		return nil, fmt.Errorf("%s: %w", p.node, ErrNoBlob)
+	default:
+		return nil, fmt.Errorf("%s: %s", p.node, refusal)
 	}
 }
 
-// askAll returns the answers of those nodes that gave one.
-func (a *Archive) askAll(ctx context.Context, nodes []string, r request, timeout time.Duration) map[string][]byte {
-	answers := map[string][]byte{}
-	for reply := range a.replies(ctx, nodes, r, timeout) {
-		if reply.err == nil {
-			answers[reply.node] = reply.data
-		}
-	}
-	return answers
-}
-
-// download asks for one chunk, since many files are no more, and then for several at a time, to hide the round trip.
-func (a *Archive) download(ctx context.Context, node string, r request, to io.Writer) error {
+// Get asks for more chunks at a time while that hides the round trip, and for fewer once they only queue on a thin link.
+func (p peer) Get(ctx context.Context, key Key, offset int64, to io.Writer) error {
+	const queueing = 100 * time.Millisecond
 	type answer struct {
 		chunk []byte
+		took  time.Duration
 		err   error
 	}
 	var awaited []chan answer
-	for ahead := 1; ; ahead = chunksAhead {
-		for ; len(awaited) < ahead; r.Offset += chunkBytes {
-			next, question := make(chan answer, 1), r
+	for ahead, quickest := 1, workTimeout; ; {
+		for ; len(awaited) < ahead; offset += chunkBytes {
+			next, question := make(chan answer, 1), request{Key: key, Offset: offset}
 			awaited = append(awaited, next)
 			go func() {
-				chunk, err := a.ask(ctx, node, question, workTimeout)
-				next <- answer{chunk, err}
+				began := time.Now()
+				chunk, err := p.ask(ctx, question, workTimeout)
+				next <- answer{chunk, time.Since(began), err}
 			}()
 		}
 		got := <-awaited[0]
@@ -236,6 +192,49 @@ func (a *Archive) download(ctx context.Context, node string, r request, to io.Wr
 		}
 		if _, err := to.Write(got.chunk); err != nil || len(got.chunk) < chunkBytes {
 			return err
+		}
+		if quickest = min(quickest, got.took); got.took < min(quickest+queueing, workTimeout/5) {
+			ahead = min(ahead+1, mostChunksAhead)
+		} else {
+			ahead = max(ahead-1, 1)
+		}
+	}
+}
+
+// reply is the head of a source's file, or why there is none.
+type reply struct {
+	node   string
+	source Blobs
+	data   []byte
+	err    error
+}
+
+func (r reply) decode(into any) error {
+	if r.err != nil {
+		return r.err
+	}
+	return gob.NewDecoder(bytes.NewReader(r.data)).Decode(into)
+}
+
+// replies asks some nodes at once for the head of a file, and yields one reply for each, as they come.
+func (h *History) replies(ctx context.Context, nodes []string, key Key, timeout time.Duration) iter.Seq[reply] {
+	return func(yield func(reply) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		var asking sync.WaitGroup
+		defer asking.Wait()
+		defer cancel()
+		come := make(chan reply, len(nodes))
+		for _, node := range nodes {
+			asking.Go(func() {
+				source := peer{h, node}
+				data, err := source.ask(ctx, request{Key: key, Head: true}, timeout)
+				come <- reply{node, source, data, err}
+			})
+		}
+		for range nodes {
+			if !yield(<-come) {
+				return
+			}
 		}
 	}
 }

@@ -28,6 +28,7 @@ type proof struct {
 	done    chan struct{}
 
 	computed   bool
+	borrowed   bool           // from a bookmark
 	tracks     *shown.Picture // nil if its step panicked
 	digest     *shelf.Digest
 	checkpoint []byte       // the writer compresses it, unless it takes a peer's stretch

@@ -48,6 +48,7 @@ func (a *Archive) Add(sequence uint64, stampMs int64, record sector.Record, outc
 	a.unsealed.noteAdded(sequence, item.verdicts)
 	a.opening.succession.Read(stampMs, record)
 	a.applied.Store(sequence)
+	a.logged.mayAdd.Store(true)
 	a.mostApplied.Store(max(a.mostApplied.Load(), sequence))
 	a.firstMs.CompareAndSwap(0, stampMs)
 	if stretchOf(stampMs) > stretchOf(a.clockMs.Load()) {

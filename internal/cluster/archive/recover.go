@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,7 +23,6 @@ func (a *Archive) Recover(ctx context.Context) (state *sector.Sector, next uint6
 	defer a.recovering.RUnlock()
 	a.beginRun()
 	_ = a.shelf.Begin(0) // so that a backup can tell that a new disk lacks something; the present must not wait for a full one
-	a.claimShelf()
 	if heir := a.takeHeir(); heir != nil {
 		return heir, a.origin.FirstSequence, nil
 	}
@@ -38,11 +36,6 @@ func (a *Archive) Recover(ctx context.Context) (state *sector.Sector, next uint6
 	if err := a.checkInherited(newest); err != nil {
 		return nil, 0, err
 	}
-	if _, last, err := a.config.Log.Span(a.id); err != nil {
-		return nil, 0, err
-	} else if newest != nil && newest.LastSequence > last {
-		return nil, 0, fmt.Errorf("the history reaches record %d, and the log only %d: %s", newest.LastSequence, last, lostLogAdvice)
-	}
 	if newest != nil {
 		a.recent.forgetThrough(newest.ClockMs)
 	}
@@ -50,6 +43,7 @@ func (a *Archive) Recover(ctx context.Context) (state *sector.Sector, next uint6
 	if r == nil && err == nil {
 		_, _ = a.ledgersTo(ctx, newest) // fetched now, so that the new rules need not wait for them
 		a.opening.inForce = newest.RulesAfter()
+		a.logged.mayAdd.Store(a.config.Earlier == nil || !a.config.Earlier.Made(a.opening.inForce))
 		return nil, newest.LastSequence + 1, nil
 	}
 	if err != nil {
@@ -120,18 +114,4 @@ func (a *Archive) recallThrough(ctx context.Context, state *sector.Sector, seal 
 		return nil, err
 	}
 	return r, state.Recall(ledgers)
-}
-
-func (a *Archive) trustedNewest(ctx context.Context) (*shelf.Seal, error) {
-	if _, _, err := a.ownHead(ctx); err != nil {
-		return nil, err
-	}
-	if err := a.replaceMiscomputed(ctx); err != nil {
-		return nil, err
-	}
-	newest, err := a.newestUpheld(ctx)
-	if newest == nil {
-		return nil, err
-	}
-	return newest, a.pruneRecent(ctx, newest)
 }

@@ -138,11 +138,13 @@ func (a *Archive) entriesFor(ctx context.Context, state *sector.Sector, d depth)
 // survivingFromMs returns a time, or the start of the history if every node has lost what came before that. A sector must not
 // stop for good for want of records that only tell old repeats from late reports.
 func (a *Archive) survivingFromMs(ctx context.Context, ms int64) int64 {
-	oldest := nearestSeal(a.shelf, slices.Values(firstOf(a.shelf.From(0))))
-	if a.config.Log == nil || oldest == nil || oldest.StartMs <= ms || oldest.PreviousMs == 0 || !a.nobodyLists(ctx, oldest.StartMs-1, shelf.Backward) {
+	if seal, err := a.atOrBefore(ctx, ms); a.config.Log == nil || seal != nil || err != nil && !isGone(err) {
 		return ms
 	}
-	return oldest.StartMs
+	if oldest, _, _ := (&entries{Archive: a}).findFrom(ctx, ms); oldest.seal != nil && oldest.seal.PreviousMs != 0 {
+		return oldest.StartMs
+	}
+	return ms
 }
 
 // resumeAfter returns a replay that has applied a stretch to its end, or a new one if that is nil.

@@ -84,17 +84,13 @@ func (e *entries) exportGroup(wanted table.Selection, each func(*api.LoggedRepor
 // kept, since a report may be logged at any distance from its time.
 func (a *Archive) entriesOf(ctx context.Context, times shelf.Times) (*entries, error) {
 	e := &entries{Archive: a, next: 1, only: &times}
-	fromMs := a.wantedFromMs()
-	for _, ownMs := range firstOf(a.shelf.From(a.keptFromMs() + stretchMs)) {
-		fromMs = min(fromMs, ownMs) // this node may keep more than most
-	}
-	found, lostMs, err := e.findFrom(ctx, fromMs)
+	found, lostMs, err := e.findFrom(ctx, a.lastRead().FromMs+stretchMs) // the one before may expire at any moment
 	oldest := found.seal
 	if oldest == nil {
 		return e, err
 	}
-	// What nobody lists has expired under a shorter retention, or was not restored.
-	begins := oldest.PreviousMs < a.wantedFromMs() || found.allHeard
+	// What is not listed has expired, or was not restored.
+	begins := oldest.PreviousMs < a.wantedFromMs() || found.Known()
 	if lostMs == 0 && !begins || lostMs != 0 && !e.mayPassGap(lostMs, found) {
 		return nil, fmt.Errorf("sector %s before %d: %w", a.id, oldest.StartMs, errMissing)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"coastpic/internal/catalogue"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/sleep"
@@ -17,21 +18,39 @@ const (
 	maxScrubIdle    = time.Second
 )
 
-// scrub reads every kept stretch, and takes from the peers those that are damaged or missing.
+// scrub reads every listed stretch up to this disk's newest, and takes from the peers those that are damaged or missing.
 func (a *Archive) scrub(ctx context.Context) {
 	if !a.config.Log.Holds(a.id) {
 		return
 	}
 	var lost []int64
-	for gap, err := range a.failures(ctx, span{startMs: a.ownAtOrBefore(endOfTime)}, a.keptFromMs(), a.scrubStretch) {
-		// History that no node has, with none before it, has expired or was not restored.
-		wanted := gap.afterMs > 0 || a.ownAtOrBefore(gap.startMs) == gap.startMs
-		if wanted && a.lostForGood(gap.startMs, err) {
-			lost = append(lost, gap.startMs)
+	var oldest catalogue.Stretch
+	for s, err := range a.stretches(ctx, a.ownAtOrBefore(endOfTime), shelf.Backward) {
+		if err != nil {
+			return
+		}
+		oldest, err = s.Stretch, a.scrubStretch(ctx, s.Stretch)
+		switch {
+		case ctx.Err() != nil:
+			return
+		case err == nil && !s.Known():
+			a.listIsFlawed.Store(true)
+		case err != nil && s.StartMs >= a.wantedFromMs() && a.lostForGood(s.StartMs, err):
+			lost = append(lost, s.StartMs)
 		}
 	}
-	if ctx.Err() == nil {
-		a.health.update(func(s *SectorStatus) { s.ScrubbedMs, s.LostMs = time.Now().UnixMilli(), lost })
+	a.checkBeginning(ctx, oldest)
+	a.health.update(func(s *SectorStatus) { s.ScrubbedMs, s.LostMs = time.Now().UnixMilli(), lost })
+}
+
+// checkBeginning calls for a survey if older files have been put back, or if the last one could not hear every node, and none has more.
+func (a *Archive) checkBeginning(ctx context.Context, oldest catalogue.Stretch) {
+	if oldest.StartMs != 0 && !oldest.Known() {
+		if _, err := a.sealOf(ctx, oldest); isGone(err) {
+			a.listIsFlawed.Store(true)
+		}
+	} else if seal, err := a.shelf.Seal(oldest.PreviousMs); err == nil && seal.StartMs >= a.lastRead().FromMs && oldest.CanFollow(seal.Entry()) {
+		a.listIsFlawed.Store(true)
 	}
 }
 
@@ -45,16 +64,12 @@ func (a *Archive) lostForGood(startMs int64, err error) bool {
 	return slices.Contains(a.health.read().LostMs, startMs)
 }
 
-func (a *Archive) scrubStretch(ctx context.Context, startMs int64) (*shelf.Seal, error) {
+func (a *Archive) scrubStretch(ctx context.Context, s catalogue.Stretch) error {
 	a.scrubbing.Lock()
 	defer a.scrubbing.Unlock()
 	_ = a.config.Queue.GiveWay(ctx, deadline.In(deadline.Past)) // the check sees that ctx has ended
 	began := time.Now()
-	seal, err := a.checkWhole(ctx, startMs)
+	err := a.withCopy(ctx, s, a.repairLimit, a.shelf.Check)
 	sleep.For(ctx, min(scrubIdleFactor*time.Since(began), maxScrubIdle))
-	return seal, err
-}
-
-func (a *Archive) checkWhole(ctx context.Context, startMs int64) (*shelf.Seal, error) {
-	return readWhole(ctx, a, startMs, func(seal *shelf.Seal) (*shelf.Seal, error) { return seal, a.shelf.Check(seal) })
+	return err
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"coastpic/internal/catalogue"
 )
 
 // growthWindowMs is how much of the recent past the forecast rests on.
@@ -32,18 +34,25 @@ type Disk struct {
 
 // SectorStatus is the state of one sector's history on one node.
 type SectorStatus struct {
-	ID         string  `json:"id"`
-	FromMs     int64   `json:"from_ms"`     // its oldest picture
-	ExpiredMs  int64   `json:"expired_ms"`  // older pictures have been let go, whatever some disk still has
-	ClosedMs   int64   `json:"closed_ms"`   // the end of its newest file; 0 if it has none
-	LogFrom    uint64  `json:"log_from"`    // the first sequence that is still in its log
-	Problem    string  `json:"problem"`     // why it is not being written
-	Repairs    int     `json:"repairs"`     // stretches taken from peers since the node started
-	Refilling  bool    `json:"refilling"`   // it lacks stretches that a peer may have: until then its disk counts as failed
-	ScrubbedMs int64   `json:"scrubbed_ms"` // when the last whole pass ended
-	LostMs     []int64 `json:"lost_ms"`     // stretches that this pass could not repair
+	ID            string  `json:"id"`
+	FromMs        int64   `json:"from_ms"`         // its oldest picture
+	ExpiredMs     int64   `json:"expired_ms"`      // older pictures have been let go, whatever some disk still has
+	ClosedMs      int64   `json:"closed_ms"`       // the end of its newest file; 0 if it has none
+	LogFrom       uint64  `json:"log_from"`        // the first sequence that is still in its log
+	Problem       string  `json:"problem"`         // why it is not being written
+	Repairs       int     `json:"repairs"`         // stretches taken from peers since the node started
+	Refilling     bool    `json:"refilling"`       // it lacks stretches that a peer may have
+	Lacking       int     `json:"lacking"`         // how many
+	LacksBeforeMs int64   `json:"lacks_before_ms"` // the end of the newest of those, or 0
+	ScrubbedMs    int64   `json:"scrubbed_ms"`     // when the last whole pass ended
+	LostMs        []int64 `json:"lost_ms"`         // stretches that this pass could not repair
 
-	waitsFor string // what keeps the refill from going on, as the end of a sentence
+	// These are the catalogue's, and empty on a node that is no replica.
+	Stretches  int               `json:"stretches"`
+	Gaps       []catalogue.Gap   `json:"gaps"`
+	Unverified []catalogue.Doubt `json:"unverified"`
+
+	waitsFor string // what keeps the repair from going on, as the end of a sentence
 }
 
 // Status describes the sectors of which this node has any history.
@@ -70,6 +79,9 @@ func (a *Archive) status() SectorStatus {
 		status.ExpiredMs = stretchOf(beginsMs) + expiryMarginMs
 	}
 	status.LogFrom, _, _ = a.config.Log.Span(a.id) // 0 without a replica
+	if c := a.lastRead(); status.LogFrom != 0 {
+		status.Stretches, status.Gaps, status.Unverified = c.Count(), c.Gaps, c.Doubts
+	}
 	for _, startMs := range firstOf(a.shelf.BackFrom(endOfTime)) {
 		status.ClosedMs = startMs + stretchMs
 	}

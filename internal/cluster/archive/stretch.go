@@ -110,6 +110,7 @@ func (w *writer) add(ctx context.Context, item table.Entry, proofs []*proof) err
 }
 
 func (w *writer) addProof(ctx context.Context, p *proof) {
+	w.open.seal.Borrowed = w.open.seal.Borrowed || p.borrowed
 	if p.digest != nil {
 		w.open.digests = append(w.open.digests, *p.digest)
 	}
@@ -160,7 +161,7 @@ func (w *writer) begin(ctx context.Context, clockMs int64) error {
 		return err
 	}
 	w.open = &openStretch{draft: draft, records: sha256.New(), ledger: openLedger{draft: ledgerDraft}, seal: shelf.Seal{
-		Sector: w.id, Rules: w.rules, LedgerForm: sector.LedgerForm(), StartMs: stretchOf(clockMs), PreviousMs: w.previous.StartMs,
+		Sector: w.id, Writer: w.config.Node, Rules: w.rules, LedgerForm: sector.LedgerForm(), StartMs: stretchOf(clockMs), PreviousMs: w.previous.StartMs,
 		BeginMs: clockMs, ClockMs: clockMs, FirstSequence: w.next, PreviousRecords: w.previous.Records,
 	}}
 	w.open.seal.Cluster, _ = w.config.Cluster()

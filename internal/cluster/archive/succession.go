@@ -42,12 +42,12 @@ func (a *Archive) End(ctx context.Context, sequence uint64, stampMs int64) error
 // CanFollow returns an error if to announce this program's rules now would lose something, or stop the sector for long.
 // Otherwise it says whether this program must stand in for the rules in force, which another replica may still be running.
 func (a *Archive) CanFollow(ctx context.Context, inForce string, running bool) (standIn bool, err error) {
-	found, err := a.find(ctx, endOfTime, shelf.Backward, a.peek)
+	newest, err := a.atOrBefore(ctx, endOfTime)
 	first, _, spanErr := a.config.Log.Span(a.id)
 	if err := cmp.Or(err, spanErr); err != nil {
 		return false, err
 	}
-	next := lastSequenceOf(found.seal) + 1
+	next := lastSequenceOf(newest) + 1
 	switch {
 	case running:
 		stampMs, logged := a.stampOf(ctx, next, searchTimeout)
@@ -55,8 +55,6 @@ func (a *Archive) CanFollow(ctx context.Context, inForce string, running bool) (
 			return false, errors.New("the upgrade waits until history has caught up: see coastpic status")
 		}
 		return false, nil
-	case next < first && !found.allHeard:
-		return false, errMissing
 	case next < first, a.hasNoProgram(inForce):
 		return true, nil
 	}
@@ -84,10 +82,14 @@ func (a *Archive) onlyTicksFrom(ctx context.Context, sequence uint64) bool {
 // Follow returns once the old rules have finished all before the first record under this program's. A Recover then begins those.
 func (a *Archive) Follow(ctx context.Context, sequence uint64, othersRun func() bool) error {
 	for began := time.Now(); ; {
-		newest, err := a.newestUpheld(ctx)
-		switch {
-		case err != nil:
+		newest, err := a.newest(ctx)
+		if err != nil {
 			return err
+		}
+		if lastSequenceOf(newest)+1 < sequence {
+			newest = a.copyUnoffered(ctx, newest)
+		}
+		switch {
 		case lastSequenceOf(newest) >= sequence, lastSequenceOf(newest)+1 == sequence && newest != nil && newest.RulesAfter() == a.rules, a.remainsAfter(ctx, newest).Sequence == sequence:
 			return nil
 		case othersRun() && time.Since(began) < othersFinishWithin:

@@ -3,11 +3,11 @@ package archive
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/catalogue"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/deadline"
@@ -48,11 +48,11 @@ func (a *Archive) Sightings(ctx context.Context, q trail.Question) (trail.Found,
 	if newest == nil {
 		return trail.Found{}, cmp.Or(err, errMissing)
 	}
-	s.fromMs = max(stretchOf(q.FromMs), a.keptFromMs()+stretchMs) // the one before may expire at any moment
+	s.fromMs = max(stretchOf(q.FromMs), a.lastRead().FromMs+stretchMs) // the one before may expire at any moment
 	if wantedMs := a.wantedFromMs(); wantedMs > stretchMs {
 		s.beginAt(wantedMs)
 	}
-	err = s.backFrom(ctx, newest)
+	err = s.backFrom(ctx, newest.StartMs)
 	return s.outcome(), err
 }
 
@@ -64,9 +64,7 @@ type trailSearch struct {
 	inTurn   int   // how many more it may read before it strides
 	strideMs int64 // 0 until then
 
-	hourMs int64 // the start of the hour that it is in
-	roll   shown.Roll
-	rolled bool // that hour has a roll
+	readMs int64 // the start of the last that it read
 	found  trail.Found
 }
 
@@ -101,89 +99,75 @@ func (s *trailSearch) beginAt(timeMs int64) {
 	}
 }
 
-func (s *trailSearch) backFrom(ctx context.Context, seal *shelf.Seal) (err error) {
-	pace := s.requestPace()
-	for seal != nil {
+func (s *trailSearch) backFrom(ctx context.Context, startMs int64) error {
+	pace, hourMs, places := s.requestPace(), int64(0), shown.Places{}
+	var later catalogue.Stretch
+	for stretch, err := range s.stretches(ctx, startMs, shelf.Backward) {
+		if err != nil {
+			return err
+		}
+		if later.StartMs != 0 && stretch.Last+1 != later.First {
+			s.lack(stretch.StartMs, max(later.BeginMs, later.StartMs))
+		}
+		if later = stretch.Stretch; stretch.StartMs < s.fromMs {
+			return nil
+		}
+		if catalogue.HourOf(stretch.StartMs) != hourMs {
+			hourMs, places = catalogue.HourOf(stretch.StartMs), stretch.vessels.Find(s.search)
+		}
+		if !s.wants(stretch, places) {
+			continue
+		}
 		pace.Yield(ctx)
-		if err := cmp.Or(ctx.Err(), s.read(ctx, seal)); err != nil {
+		if err := cmp.Or(ctx.Err(), s.read(ctx, stretch.Stretch)); err != nil {
 			return err
 		}
-		nextMs := s.nextAfter(seal)
-		if seal.PreviousMs < s.fromMs || nextMs < s.fromMs {
-			break
-		}
-		later := seal
-		if seal, err = s.before(ctx, seal, nextMs); err != nil {
-			return err
-		} else if seal == nil && nextMs >= later.PreviousMs {
-			s.beginAt(later.StartMs)
-		}
+		places = stretch.vessels.Find(s.search) // it may have learned of more ids
+	}
+	if later.PreviousMs >= s.fromMs {
+		s.beginAt(later.StartMs)
+	} else if later.AfterLoss {
+		s.lack(later.PreviousMs, later.BeginMs)
 	}
 	return nil
 }
 
-// candidates returns the starts between which the stretches of one's hour may have the vessel. If none has, the first is the greater.
-func (s *trailSearch) candidates(seal *shelf.Seal) (firstMs, lastMs int64) {
-	if beginsMs := hourOf(seal.StartMs); beginsMs != s.hourMs {
-		s.roll, s.rolled = s.rollOf(beginsMs)
-		s.hourMs = beginsMs
-	}
-	if !s.rolled {
-		return s.hourMs, s.hourMs + hourMs
-	}
-	places := s.roll.Find(s.search)
-	return s.hourMs + int64(places.First)*stretchMs, s.hourMs + int64(places.Last)*stretchMs
+// lack notes the finals that were cut between two times of the log's clock.
+func (s *trailSearch) lack(fromMs, toMs int64) {
+	s.found.Lack(fromMs-sector.CutMs(0, sector.FinalRevision), toMs, api.NotKept)
 }
 
-func (s *trailSearch) read(ctx context.Context, seal *shelf.Seal) error {
-	finalAfterMs := sector.CutMs(0, sector.FinalRevision)
-	if seal.AfterLoss {
-		s.found.Lack(seal.PreviousMs-finalAfterMs, seal.BeginMs, api.NotKept)
+// wants passes over a stretch that cannot have the vessel, or that lies within a stride. No stride passes the vessel's first or last in an indexed hour.
+func (s *trailSearch) wants(stretch listed, places shown.Places) bool {
+	if place := placeOf(stretch.StartMs); stretch.vessels != nil && (place <= places.First || place >= places.Last) {
+		return places.First <= place && place <= places.Last
 	}
-	if seal.Tracks == nil {
-		s.found.Lack(0, seal.ClockMs, api.NotKept) // the first version wrote it, and all before it
+	if stretch.StartMs <= s.readMs-s.strideMs || s.readMs == 0 || stretch.PreviousMs < s.fromMs {
+		return true
 	}
-	if firstMs, lastMs := s.candidates(seal); seal.StartMs < firstMs || seal.StartMs > lastMs {
-		return nil
+	if stretch.vessels == nil {
+		s.found.CompleteFromMs = max(s.found.CompleteFromMs, s.readMs)
 	}
-	if s.inTurn--; s.inTurn == 0 {
-		s.strideMs = (seal.StartMs - max(s.fromMs, s.recomputableFromMs())) / stretchesInTurn
-	}
-	return s.readTracks(ctx, seal.StartMs, func(file io.ReaderAt, bytes int64) error { return shown.SearchFile(file, bytes, s.search) })
+	return false
 }
 
-// nextAfter returns the time by which the next stretch to look at starts. No stride passes the vessel's first or last in an hour.
-func (s *trailSearch) nextAfter(seal *shelf.Seal) int64 {
-	switch firstMs, lastMs := s.candidates(seal); {
-	case firstMs > lastMs, seal.StartMs <= firstMs:
-		return s.hourMs - 1
-	case seal.StartMs > lastMs:
-		return lastMs
-	default:
-		nextMs := max(seal.StartMs-max(s.strideMs, 1), firstMs, s.fromMs)
-		if !s.rolled && nextMs < seal.PreviousMs {
-			s.found.CompleteFromMs = max(s.found.CompleteFromMs, seal.StartMs)
-		}
-		return nextMs
+func (s *trailSearch) read(ctx context.Context, stretch catalogue.Stretch) error {
+	if s.inTurn, s.readMs = s.inTurn-1, stretch.StartMs; s.inTurn == 0 {
+		oldest, _ := s.nearest(ctx, s.fromMs, shelf.Forward) // or else the strides are only longer
+		s.strideMs = (stretch.StartMs - max(s.fromMs, oldest.StartMs)) / stretchesInTurn
 	}
-}
-
-// before returns the newest stretch that is older than one, and starts by a time. It is nil where history begins.
-func (a *Archive) before(ctx context.Context, seal *shelf.Seal, byMs int64) (*shelf.Seal, error) {
-	if byMs < seal.PreviousMs {
-		found, err := a.find(ctx, byMs, shelf.Backward, a.seal)
-		if !found.allHeard && found.startMs != stretchOf(byMs) && byMs >= a.wantedFromMs() {
-			return nil, errMissing
-		}
-		return found.seal, err
+	hasTracks := false
+	err := s.readTracks(ctx, stretch.StartMs, func(file io.ReaderAt, bytes int64) error {
+		hasTracks = true
+		return shown.SearchFile(file, bytes, s.search)
+	})
+	switch {
+	case isGone(err):
+		s.lack(stretch.StartMs, stretch.StartMs+stretchMs)
+	case err != nil:
+		return err
+	case !hasTracks:
+		s.found.Lack(0, stretch.StartMs+stretchMs, api.NotKept) // the first version wrote it, and all before it
 	}
-	previous, err := a.seal(ctx, seal.PreviousMs)
-	if err == nil {
-		return previous, nil
-	}
-	// What all lack has expired under a shorter retention, or was not restored.
-	if seal.PreviousMs < a.wantedFromMs() || a.nobodyLists(ctx, seal.PreviousMs, shelf.Backward) {
-		return nil, nil
-	}
-	return nil, fmt.Errorf("%w: %w", errMissing, err)
+	return nil
 }

@@ -1,11 +1,11 @@
 package archive
 
 import (
+	"cmp"
 	"context"
-	"fmt"
-	"slices"
 	"time"
 
+	"coastpic/internal/catalogue"
 	"coastpic/internal/cluster/archive/shelf"
 )
 
@@ -18,71 +18,42 @@ const (
 	logKeepsForRecoveryMs = 80_000
 )
 
-// trim drops from the log, oldest first, each stretch that a majority of the replicas have just
-// read back whole from their disks. Any replica may do it, and repeats do no harm.
+// trim drops listed stretches from the log, once the catalogue has been logged whole after them. Any replica may do it, and repeats do no harm.
 func (a *Archive) trim(ctx context.Context) {
-	first, _, err := a.config.Log.Span(a.id)
-	if err != nil || !a.config.Log.Holds(a.id) {
+	before := a.trimmable(ctx)
+	if before == 0 {
 		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, workTimeout)
+	defer cancel()
+	err := a.restate(ctx, func(c *catalogue.Catalogue, _ uint64) bool { return c.Restated < before && before <= c.Next })
+	if c := a.lastRead(); err == nil && before <= min(c.Restated, c.Next) {
+		err = a.config.Log.Trim(ctx, a.id, before)
+	}
+	if err != nil {
+		a.logger.Warn("could not trim the log, and will try again", "error", err)
+	}
+}
+
+// trimmable returns the sequence before which the log is no longer needed, or 0. It stops at a stretch that this disk lacks,
+// since those that stored it may have lost theirs since.
+func (a *Archive) trimmable(ctx context.Context) (before uint64) {
+	c, first, err := a.current(ctx)
+	if err != nil || c.Next <= first || !a.mayLog() {
+		return 0
 	}
 	keptMs := int64(logKeepsMs)
 	if a.config.Recovering != nil && a.config.Recovering(a.index) {
 		keptMs = logKeepsForRecoveryMs
 	}
-	if a.standsBy() { // each try has every replica read the stretch, so the leader's comes first
+	if a.standsBy() { // so that one record is usually enough
 		keptMs += 2 * trimEvery.Milliseconds()
 	}
-	for _, seal := range a.stretchesInLog(ctx, first) {
-		if seal.FirstSequence > first || seal.StartMs+stretchMs+keptMs > a.clockMs.Load() || !a.majorityHolds(ctx, seal) {
-			return
-		}
-		first = seal.LastSequence + 1
-		if err := a.trimBefore(ctx, first); err != nil {
-			a.logger.Warn("could not trim the log, and will try again", "error", err)
-			return
-		}
-	}
-}
-
-func (a *Archive) trimBefore(ctx context.Context, sequence uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, workTimeout)
-	defer cancel()
-	return a.config.Log.Trim(ctx, a.id, sequence)
-}
-
-// stretchesInLog lists the closed stretches that reach a sequence, oldest first. It fetches those
-// that this replica skipped while it was away: the log must not wait for the scrub.
-func (a *Archive) stretchesInLog(ctx context.Context, first uint64) (seals []*shelf.Seal) {
-	for seal := a.ownNewest(); seal != nil && seal.LastSequence >= first; {
-		seals = append(seals, seal)
-		if seal.FirstSequence <= first {
+	for s, err := range a.stretches(ctx, cmp.Or(a.startOf(ctx, first), endOfTime), shelf.Forward) {
+		if err != nil || s.First >= c.Next || s.StartMs+stretchMs+keptMs > a.clockMs.Load() || !a.has(s.Stretch) {
 			break
 		}
-		seal, _ = a.seal(ctx, seal.PreviousMs) // without it, trim meets a gap and stops
+		before = s.Last + 1
 	}
-	slices.Reverse(seals)
-	return seals
-}
-
-func (a *Archive) majorityHolds(ctx context.Context, seal *shelf.Seal) bool {
-	replicas := a.config.Replicas(a.index)
-	question := request{Ask: askHolds, Ms: seal.StartMs, Sequence: seal.LastSequence, Records: seal.Records, Rules: seal.Rules, Final: seal.Final}
-	holders := a.askAll(ctx, replicas, question, workTimeout)
-	if _, whole := holders[a.config.Node]; !whole {
-		_, _ = a.checkWhole(ctx, seal.StartMs) // repaired, it counts next time
-	}
-	return len(holders) > len(replicas)/2
-}
-
-func (a *Archive) holds(r request) error {
-	seal, err := a.shelf.Seal(r.Ms)
-	switch {
-	case err != nil:
-		return err
-	case seal.LastSequence != r.Sequence || !shelf.MayMatch(seal.Records, r.Records):
-		return fmt.Errorf("stretch %d has other records here", r.Ms)
-	case seal.Disputes(&shelf.Seal{Rules: r.Rules, Final: r.Final}):
-		return errDisputed
-	}
-	return a.shelf.Check(seal)
+	return before
 }

@@ -18,7 +18,11 @@ type Verification struct {
 	// Foreign stretches were made under other rules, so only their checksums were verified.
 	Foreign  int
 	Problems []string
+
+	beforeRecord func() error // optional
 }
+
+var errDiffers = errors.New("it recomputes to something else")
 
 // maxProblems of one stretch are listed. One changed report can change every picture after it.
 const maxProblems = 3
@@ -86,6 +90,7 @@ func (a *Archive) verifyStretch(ctx context.Context, r *replay, startMs int64, v
 		if r, err = a.resumeBefore(ctx, seal); err != nil {
 			return nil, fmt.Errorf("it cannot be recomputed: %w", err)
 		}
+		r.entries = &entries{Archive: a, next: r.next, opened: r.opened, stretchMs: startMs - stretchMs} // the log has no verdicts
 	}
 	check := comparison{v: v, unseen: digests}
 	if check.stored, err = a.readPictures(ctx, seal, func() {}); err != nil {
@@ -124,6 +129,11 @@ type comparison struct {
 }
 
 func (c *comparison) compareNext(ctx context.Context, r *replay) error {
+	if c.v.beforeRecord != nil {
+		if err := c.v.beforeRecord(); err != nil {
+			return err
+		}
+	}
 	item, err := r.step(ctx)
 	if err != nil {
 		return err
@@ -175,5 +185,8 @@ func (c *comparison) result() error {
 	if more := len(c.problems) - maxProblems; more > 0 {
 		c.problems = append(c.problems[:maxProblems], fmt.Errorf("and %d more", more))
 	}
-	return errors.Join(c.problems...)
+	if len(c.problems) > 0 {
+		return fmt.Errorf("%w: %w", errDiffers, errors.Join(c.problems...))
+	}
+	return nil
 }

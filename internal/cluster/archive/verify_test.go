@@ -131,7 +131,7 @@ func (w *world) restore(backup string) {
 	}
 	firsts, err := FirstSequences(w.replicas[0].dir)
 	w.must(err)
-	w.log = &memoryLog{first: firsts[w.layout.Sectors[0].ID]}
+	w.newLog(firsts[w.layout.Sectors[0].ID])
 	for _, r := range w.replicas {
 		r.start()
 	}

@@ -108,11 +108,8 @@ func (w *writer) reach(ctx context.Context, sequence uint64) error {
 	if err := w.checkRoom(); err != nil {
 		return err
 	}
-	if w.follow(w.ownNewest()); w.next >= sequence {
-		return nil
-	}
 	w.awaitInherited(ctx)
-	newest, err := w.newestUpheld(ctx)
+	newest, err := w.newest(ctx)
 	if err != nil {
 		return err
 	}

@@ -30,7 +30,7 @@ func (n *node) logReady() error {
 
 // ready also wants the pictures to advance, and the history to be whole. It is what to wait for before the next node is touched.
 func (n *node) ready() error {
-	return cmp.Or(n.takesReports(), n.replicas.Advancing(), n.knowsItsSectors(), n.history.Whole())
+	return cmp.Or(n.takesReports(), n.replicas.Advancing(), n.knowsItsSectors(), n.history.Ready())
 }
 
 // knowsItsSectors fails while an emptied node holds the log of a division's new half, and has yet to hear of the division.

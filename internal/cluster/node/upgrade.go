@@ -57,7 +57,7 @@ func (n *node) keepProgram(ctx context.Context) {
 		if !sleep.For(ctx, 10*time.Second) {
 			return
 		}
-		if n.replicas.Ready() != nil || n.history.Whole() != nil {
+		if n.replicas.Ready() != nil || n.history.Ready() != nil {
 			since = time.Now()
 		}
 	}

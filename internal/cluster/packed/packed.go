@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/catalogue"
 	"coastpic/internal/sector"
 )
 
@@ -63,6 +64,9 @@ func appendUnsigned[T int | uint32](b []byte, values ...T) []byte {
 
 // Decode reads what Append wrote. The record does not refer to b, but its strings share their memory.
 func Decode(b []byte) (sector.Record, error) {
+	if catalogue.IsRecord(b) { // to the sector, it is a tick
+		return sector.Record{}, nil
+	}
 	if len(b) == 0 || b[0] != scanRecord {
 		return sector.DecodeRecord(b)
 	}

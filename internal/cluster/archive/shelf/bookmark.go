@@ -1,15 +1,12 @@
 package shelf
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"hash/crc32"
 	"io"
-
-	"coastpic/internal/cluster/disk"
 )
 
 // A bookmark file is a line with the Bookmark in JSON, its state, its tracks, and a CRC of all that. It only makes a
@@ -52,16 +49,6 @@ func (s *Shelf) PutBookmark(b *Bookmark) error {
 		}
 		return binary.Write(to, binary.BigEndian, sum)
 	})
-}
-
-// PeekBookmark returns the file's first line, unverified.
-func (s *Shelf) PeekBookmark() ([]byte, error) {
-	file, err := disk.Open(s.Path(0, BookmarkFile))
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return bufio.NewReader(io.LimitReader(file, 1<<20)).ReadBytes('\n')
 }
 
 // ParseBookmark verifies a whole file. The bookmark refers to its content.

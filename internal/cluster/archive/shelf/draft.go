@@ -3,11 +3,8 @@ package shelf
 import (
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
-	"fmt"
 	"hash"
 	"io"
-	"io/fs"
 	"path/filepath"
 	"slices"
 
@@ -88,61 +85,6 @@ func (s *Shelf) Put(seal *Seal, table, tracks *Draft, digests []Digest, checkpoi
 	return s.place(seal, map[File]*Draft{TableFile: table, TracksFile: tracks, SealFile: draft})
 }
 
-// Import takes a stretch from elsewhere, and replaces its own only once the copy has proved whole and been accepted.
-func (s *Shelf) Import(sector string, startMs int64, accept func(*Seal) error, fetch func(File, io.Writer) error) error {
-	drafts := map[File]*Draft{}
-	defer func() {
-		for _, draft := range drafts {
-			draft.Discard()
-		}
-	}()
-	take := func(file File) error {
-		draft, err := s.NewDraft()
-		if err != nil {
-			return err
-		}
-		drafts[file] = draft
-		return fetch(file, draft)
-	}
-	if err := take(SealFile); err != nil {
-		return err
-	}
-	seal, err := readSeal(drafts[SealFile].file.Name(), startMs)
-	if err != nil {
-		return err
-	}
-	if seal.Sector != sector {
-		return damaged(fmt.Sprint("stretch ", startMs, " of ", sector), fmt.Errorf("its seal is of %s", seal.Sector))
-	}
-	if err := accept(seal); err != nil {
-		return err
-	}
-	for file := range seal.Tables() {
-		if err := take(file); err != nil {
-			return err
-		}
-	}
-	if err := seal.check(func(file File) string { return drafts[file].file.Name() }); err != nil {
-		return err
-	}
-	return s.place(seal, drafts)
-}
-
-// Export writes out one of a stretch's files, for Import.
-func (s *Shelf) Export(startMs int64, file File, to io.Writer) error {
-	path := s.Path(startMs, file)
-	original, err := disk.Open(path)
-	if err != nil {
-		return damaged(path, err)
-	}
-	defer original.Close()
-	_, err = io.Copy(to, original)
-	if failed, is := errors.AsType[*fs.PathError](err); is && failed.Path == path {
-		return damaged(path, err)
-	}
-	return err
-}
-
 func (s *Shelf) replace(file File, write func(io.Writer) error) error {
 	return s.replaceAt(s.Path(0, file), write)
 }
@@ -159,13 +101,13 @@ func (s *Shelf) replaceAt(path string, write func(io.Writer) error) error {
 	return draft.rename(path)
 }
 
-// place never overwrites other records.
+// place never overwrites other records, or other pictures of them.
 func (s *Shelf) place(seal *Seal, drafts map[File]*Draft) error {
 	startMs := seal.StartMs
 	s = s.keeper(startMs)
 	s.placing.Lock()
 	defer s.placing.Unlock()
-	if present, err := s.Seal(startMs); err == nil && !present.SameRecords(seal) {
+	if present, err := s.Seal(startMs); err == nil && !present.Entry().Admits(seal.Entry()) {
 		if _, err := s.setAside(startMs); err != nil {
 			return err
 		}

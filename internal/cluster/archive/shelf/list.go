@@ -15,7 +15,7 @@ import (
 )
 
 // A directory that cannot be listed is not an empty one. Whoever concludes something from a stretch's absence
-// uses List or Nearest, which fail. From and BackFrom are for those who only make use of what they find.
+// uses List or Starts, which fail. From and BackFrom are for those who only make use of what they find.
 
 // Direction is the order of a listing.
 type Direction int
@@ -27,14 +27,14 @@ const (
 )
 
 // From lists the stretches that start at ms or later, oldest first.
-func (s *Shelf) From(ms int64) iter.Seq[int64] { return listable(s.list(ms, Forward)) }
+func (s *Shelf) From(ms int64) iter.Seq[int64] { return listable(s.Starts(ms, Forward)) }
 
 // BackFrom lists the stretches that start at ms or earlier, newest first.
-func (s *Shelf) BackFrom(ms int64) iter.Seq[int64] { return listable(s.list(ms, Backward)) }
+func (s *Shelf) BackFrom(ms int64) iter.Seq[int64] { return listable(s.Starts(ms, Backward)) }
 
 // List returns the starts of all the stretches, oldest first.
 func (s *Shelf) List() (starts []int64, err error) {
-	for startMs, err := range s.list(0, Forward) {
+	for startMs, err := range s.Starts(0, Forward) {
 		if err != nil {
 			return nil, err
 		}
@@ -43,12 +43,20 @@ func (s *Shelf) List() (starts []int64, err error) {
 	return starts, nil
 }
 
-// Nearest returns the start of the first stretch at ms or beyond it in some direction, or 0 if there is none.
-func (s *Shelf) Nearest(ms int64, direction Direction) (startMs int64, err error) {
-	for startMs, err := range s.list(ms, direction) {
-		return startMs, err
+// Named returns the starts of the stretches that have all three files, in the directory of one.
+func (s *Shelf) Named(startMs int64) map[int64]bool {
+	files, named := map[int64]int{}, map[int64]bool{}
+	for _, file := range []File{SealFile, TracksFile} {
+		entries, _ := disk.ReadDir(filepath.Dir(s.Path(startMs, file))) // then it has none
+		for _, entry := range entries {
+			name, ending, _ := strings.Cut(entry.Name(), ".")
+			if ms, err := strconv.ParseInt(name, 10, 64); err == nil && (ending == string(SealFile[1:]) || ending == string(TableFile[1:])) {
+				files[ms]++
+				named[ms] = files[ms] == 3
+			}
+		}
 	}
-	return 0, nil
+	return named
 }
 
 func listable(listing iter.Seq2[int64, error]) iter.Seq[int64] {
@@ -61,13 +69,13 @@ func listable(listing iter.Seq2[int64, error]) iter.Seq[int64] {
 	}
 }
 
-// list takes in the stretches that the shelf has inherited.
-func (s *Shelf) list(ms int64, direction Direction) iter.Seq2[int64, error] {
+// Starts lists the stretches at a time or beyond it, with those that the shelf has inherited.
+func (s *Shelf) Starts(ms int64, direction Direction) iter.Seq2[int64, error] {
 	parts := []iter.Seq2[int64, error]{s.listOwn(ms, direction)}
 	if s.parent != nil && direction == Backward {
-		parts = append(parts, s.parent.list(min(ms, s.ownFromMs-1), Backward))
+		parts = append(parts, s.parent.Starts(min(ms, s.ownFromMs-1), Backward))
 	} else if s.keeper(ms) != s {
-		parts = slices.Insert(parts, 0, before(s.ownFromMs, s.parent.list(ms, Forward)))
+		parts = slices.Insert(parts, 0, before(s.ownFromMs, s.parent.Starts(ms, Forward)))
 	}
 	return func(yield func(int64, error) bool) {
 		for _, part := range parts {

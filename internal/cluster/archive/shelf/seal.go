@@ -15,6 +15,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"coastpic/internal/catalogue"
 	"coastpic/internal/cluster/disk"
 )
 
@@ -45,6 +46,8 @@ type Seal struct {
 
 	// Earlier programs wrote none of these.
 	Cluster         string  `json:"cluster,omitempty"`          // the id of the cluster that logged it
+	Writer          string  `json:"writer,omitempty"`           // the node whose snapshot and digests these are
+	Borrowed        bool    `json:"borrowed,omitempty"`         // it took some steps from a bookmark
 	Records         string  `json:"records,omitempty"`          // a hash that tells its records from any other log's
 	PreviousRecords string  `json:"previous_records,omitempty"` // and that of the stretch before it
 	LastStampMs     int64   `json:"last_stamp_ms,omitempty"`
@@ -61,6 +64,7 @@ type Seal struct {
 	Ledger      *Part  `json:"ledger,omitempty"` // the whole file, which is soon deleted
 	LedgerForm  string `json:"ledger_form,omitempty"`
 
+	sum         string // of the header that was read
 	headerBytes int64
 	scansMs     []int64 // until EndTimes
 }
@@ -99,6 +103,20 @@ func NewCheckpoint(timeMs int64, state []byte) Checkpoint {
 
 // State returns the bytes that the checkpoint was made from.
 func (c Checkpoint) State() ([]byte, error) { return unpacker.DecodeAll(c.packed, nil) }
+
+// Entry describes the stretch for the catalogue.
+func (s *Seal) Entry() catalogue.Stretch {
+	hash := func(text string) catalogue.Hash { return catalogue.HashOf([]byte(text)) }
+	final := cmp.Or(s.Final, new(Digest))
+	return catalogue.Stretch{
+		StartMs: s.StartMs, PreviousMs: s.PreviousMs, BeginMs: s.BeginMs, ClockMs: s.ClockMs, First: s.FirstSequence, Last: s.LastSequence,
+		AfterLoss: s.AfterLoss, Records: hash(s.Records), PreviousRecords: hash(s.PreviousRecords),
+		Rules: hash(s.Rules), FinalMs: final.TimeMs, Final: hash(final.Digest),
+	}
+}
+
+// Sum stands for every byte of the files of a seal that has been read.
+func (s *Seal) Sum() string { return s.sum }
 
 // RulesAfter returns those that are in force at the record after the stretch.
 func (s *Seal) RulesAfter() string { return cmp.Or(s.Successor, s.Rules) }
@@ -174,6 +192,19 @@ func readSeal(path string, startMs int64) (*Seal, error) {
 	return parseSeal(path, startMs, file)
 }
 
+// FirstLines returns the start of a file, unverified. A seal is described by its first two lines, and a bookmark by one.
+func FirstLines(file io.Reader, count int) (head []byte, err error) {
+	for lines := bufio.NewReader(io.LimitReader(file, 1<<20)); count > 0 && err == nil; count-- {
+		var line []byte
+		line, err = lines.ReadBytes('\n')
+		head = append(head, line...)
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return head, err
+}
+
 // ParseSeal needs only the start of a seal file.
 func ParseSeal(source string, startMs int64, content []byte) (*Seal, error) {
 	return parseSeal(source, startMs, bytes.NewReader(content))
@@ -186,7 +217,7 @@ func parseSeal(path string, startMs int64, file io.Reader) (*Seal, error) {
 	if sumErr != nil || lineErr != nil || checksum(line[:len(line)-1]) != strings.TrimSuffix(sum, "\n") {
 		return nil, damaged(path, errors.New("its header fails its checksum"))
 	}
-	seal := &Seal{headerBytes: int64(len(sum) + len(line))}
+	seal := &Seal{sum: sum, headerBytes: int64(len(sum) + len(line))}
 	if err := json.Unmarshal(line, seal); err != nil {
 		return nil, err
 	}

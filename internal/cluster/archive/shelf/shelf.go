@@ -2,7 +2,7 @@
 // immutable files: HOUR/START.parquet with its records, HOUR/tracks/START.parquet with what was shown, and
 // HOUR/START.seal with its checksums, digests and checkpoints. The seal is written last: a stretch without one does not exist.
 //
-// There is no index to load, rebuild or lose. The names of the files are the index.
+// A shelf has one stretch of each name, so that DuckDB counts nothing twice. Package catalogue says which that should be.
 package shelf
 
 import (
@@ -34,7 +34,10 @@ const (
 	RemainsFile File = "remains"
 	// BeginningFile says from when the shelf should have every stretch.
 	BeginningFile File = "beginning"
-	clusterFile   File = "cluster"
+	// CatalogueFile is a copy of the list that is in the log.
+	CatalogueFile File = "catalogue"
+	// IndexFile is an hour's: see IndexPath.
+	IndexFile File = ".index"
 )
 
 const hourLayout = "2006-01-02T15"
@@ -56,7 +59,7 @@ func At(dir string) *Shelf { return &Shelf{dir: dir} }
 func (s *Shelf) Path(startMs int64, file File) string {
 	name, dir := strconv.FormatInt(startMs, 10), s.keeper(startMs).dir
 	switch file {
-	case BookmarkFile, RemainsFile, BeginningFile, clusterFile:
+	case BookmarkFile, RemainsFile, BeginningFile, CatalogueFile:
 		return filepath.Join(s.dir, string(file))
 	case LedgerFile:
 		return filepath.Join(dir, ledgerDir, name+string(file))
@@ -85,7 +88,10 @@ func (s *Shelf) Has(startMs int64) bool {
 }
 
 // HasFiles is Has for a seal that has been read.
-func (s *Shelf) HasFiles(seal *Seal) bool { return seal.checkSizes(s.pathsOf(seal.StartMs)) == nil }
+func (s *Shelf) HasFiles(seal *Seal) bool { return s.CheckSizes(seal) == nil }
+
+// CheckSizes says why HasFiles does not hold.
+func (s *Shelf) CheckSizes(seal *Seal) error { return seal.checkSizes(s.pathsOf(seal.StartMs)) }
 
 // Lacks reports whether there is no trace of a stretch.
 func (s *Shelf) Lacks(startMs int64) bool {

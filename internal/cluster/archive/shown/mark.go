@@ -52,9 +52,3 @@ func MarkOfPage(page []byte) Mark {
 	}
 	return 0
 }
-
-// Marked adds a mark after a roll's lines. It is too short to be taken for one.
-func (r Roll) Marked(mark Mark) Roll { return mark.appendTo(r) }
-
-// Mark returns what Marked was given.
-func (r Roll) Mark() Mark { return markIn(r[len(r)-len(r)%rollLineBytes:]) }

@@ -23,12 +23,12 @@ func TestAnEmptyDiskIsRefilledWithoutTheScrub(t *testing.T) {
 	if r.shelf.Has(beginMs) {
 		t.Fatal("the start copied old history, which must not delay it")
 	}
-	if r.Whole() == nil {
+	if r.whole() == nil {
 		t.Error("it passes for whole before it has looked")
 	}
-	(&refill{Archive: r.Archive}).pass(t.Context())
+	r.repair()
 	r.requireWhole(9)
-	w.must(r.Whole())
+	w.must(r.whole())
 }
 
 func TestARefillWaitsForARecovery(t *testing.T) {
@@ -37,13 +37,13 @@ func TestARefillWaitsForARecovery(t *testing.T) {
 	r := w.replicas[0]
 	w.must(r.shelf.Remove(beginMs))
 	r.recovering.RLock()
-	go (&refill{Archive: r.Archive}).pass(t.Context())
+	go r.repair()
 	w.eventually("a gap", r.refilling)
 	if time.Sleep(200 * time.Millisecond); r.shelf.Has(beginMs) {
 		t.Error("old history was copied meanwhile")
 	}
 	r.recovering.RUnlock()
-	w.eventually("a whole history", func() bool { return r.Whole() == nil })
+	w.eventually("a whole history", func() bool { return r.whole() == nil })
 }
 
 func TestARefillAsksAgainForWhatOnlyAnAbsentPeerHas(t *testing.T) {
@@ -55,15 +55,15 @@ func TestARefillAsksAgainForWhatOnlyAnAbsentPeerHas(t *testing.T) {
 	for _, other := range w.replicas[:2] {
 		w.must(other.shelf.Remove(beginMs + stretchMs))
 	}
-	task := &refill{Archive: r.Archive}
-	if task.pass(t.Context()); !r.status().Refilling || r.Whole() == nil {
+	task := &repair{Archive: r.Archive}
+	if task.pass(t.Context()); !r.status().Refilling || r.whole() == nil {
 		t.Fatal("the status hides that a stretch is missing")
 	}
 	absent.start()
 	if task.pass(t.Context()); !r.shelf.Has(beginMs + stretchMs) {
 		t.Error("the stretch was not copied when its holder came back")
 	}
-	w.must(r.Whole())
+	w.must(r.whole())
 }
 
 func TestTheScrubAdvancesWhileEveryStepIsLate(t *testing.T) {
@@ -91,14 +91,14 @@ func TestARefillGoesOnFromThePeersOnceTheLogHasLeftItsHistoryBehind(t *testing.T
 			r := w.replicas[2]
 			r.unwritten = true
 			r.restart()
-			task := &refill{Archive: r.Archive}
+			task := &repair{Archive: r.Archive}
 			task.pass(t.Context())
 			w.run(150 - closedSeconds)
-			if w.trim(); r.Whole() == nil {
+			if w.trim(); r.whole() == nil {
 				t.Fatal("it passes for whole")
 			}
 			task.pass(t.Context())
-			w.must(r.Whole())
+			w.must(r.whole())
 			r.requireWhole(9)
 		})
 	}

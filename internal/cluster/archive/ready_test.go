@@ -25,11 +25,11 @@ func TestANewDiskThatFailedToCopyHistoryIsNotWhole(t *testing.T) {
 	r.stop()
 	w.must(os.RemoveAll(r.dir))
 	r.start()
-	task := &refill{Archive: r.Archive}
+	task := &repair{Archive: r.Archive}
 
 	relent := r.refuseNewFiles()
 	task.pass(t.Context())
-	if r.Whole() == nil {
+	if r.whole() == nil {
 		t.Errorf("it passes for whole with %d of the %d stretches that both its peers have", r.count(0, endOfTime), w.replicas[0].count(0, endOfTime))
 	}
 	relent()
@@ -48,8 +48,8 @@ func TestANodeThatHasStoppedWritingHistoryIsNotWhole(t *testing.T) {
 	r.blocked = true
 	w.run(200)
 	first := w.trim()
-	(&refill{Archive: r.Archive}).pass(t.Context())
-	if r.Whole() == nil {
+	r.repair()
+	if r.whole() == nil {
 		t.Errorf("it passes for whole, though its history ends at record %d and the log begins at %d", r.ownNewest().LastSequence, first)
 	}
 }
@@ -87,7 +87,7 @@ func TestADeadNodeHoldsUpNoDrainOfAHistoryThatHasBegunToExpire(t *testing.T) {
 	arriving.start()
 	var staying []string
 	for _, r := range []*testReplica{w.replicas[0], w.replicas[1], arriving} {
-		(&refill{Archive: r.Archive}).pass(t.Context())
+		r.repair()
 		staying = append(staying, r.name)
 	}
 	w.must(arriving.CopiedTo(t.Context(), staying))

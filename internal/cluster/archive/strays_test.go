@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/packed"
 	"coastpic/internal/sector"
 )
 
@@ -19,7 +20,7 @@ func (w *world) giveUp(after uint64) {
 	w.log.mutex.Unlock()
 	w.witness, w.logged, w.served = sector.New(w.layout, 0), nil, map[revisionOf]*sector.Cut{}
 	for _, entry := range kept {
-		record, err := sector.DecodeRecord(entry.Data)
+		record, err := packed.Decode(entry.Data)
 		w.must(err)
 		w.append(entry.StampMs, record)
 	}
@@ -61,8 +62,8 @@ func TestStretchesOfRecordsThatWereGivenUpAreSetAside(t *testing.T) {
 			if got, err := returning.exportedBetween(0, endOfTime); err == nil && !slices.Equal(got, w.logged) {
 				t.Error("before its refill, it exports what the log gave up")
 			}
-			(&refill{Archive: returning.Archive}).pass(t.Context())
-			w.must(returning.Whole())
+			returning.repair()
+			w.must(returning.whole())
 			returning.requireExport(0, endOfTime)
 			if count := returning.setAsideCount(); count != 3 {
 				t.Errorf("%d of its 3 strays are kept", count)
@@ -84,8 +85,8 @@ func TestAnEmptyDiskCopiesNoStray(t *testing.T) {
 	if got, err := emptied.exportedBetween(0, endOfTime); err == nil && !slices.Equal(got, w.logged) {
 		t.Error("before its refill, it exports what the log gave up")
 	}
-	(&refill{Archive: emptied.Archive}).pass(t.Context())
-	w.must(emptied.Whole())
+	emptied.repair()
+	w.must(emptied.whole())
 	emptied.requireExport(0, endOfTime)
 }
 
@@ -104,10 +105,10 @@ func TestANodeOfAnotherClusterIsNotAnswered(t *testing.T) {
 	w := newWorld(t, 2)
 	w.run(20)
 	stranger := Open(Config{
-		Dir: t.TempDir(), Layout: w.layout, Bus: w.replicas[0].config.Bus, Peers: w.replicas[0].config.Peers,
+		Dir: t.TempDir(), Layout: w.layout, Bus: w.replicas[0].config.Bus, Peers: w.replicas[0].config.Peers, Replicas: w.replicas[0].config.Replicas,
 		Cluster: func() (string, bool) { return "another", true },
 	}).Sector(0)
-	if err := stranger.fetch(t.Context(), beginMs); !errors.Is(err, errMissing) {
+	if _, err := stranger.obtain(t.Context(), w.replicas[0].lastRead().Newest(), nil); !errors.Is(err, errMissing) || nobodyHas(err) {
 		t.Errorf("asked for a stretch, it gives %v", err)
 	}
 }
@@ -132,7 +133,7 @@ func TestSealsOfEarlierProgramsChainByTheirSequences(t *testing.T) {
 		{PreviousMs: beginMs - stretchMs, FirstSequence: 10}:                                  false,
 		{PreviousMs: beginMs + stretchMs, FirstSequence: 20}:                                  true,
 	} {
-		if next.CanFollow(old) != want {
+		if next.Entry().CanFollow(old.Entry()) != want {
 			t.Errorf("%+v can follow: %t", next, !want)
 		}
 	}

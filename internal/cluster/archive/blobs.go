@@ -1,0 +1,146 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"coastpic/internal/catalogue"
+	"coastpic/internal/cluster/archive/shelf"
+)
+
+// ErrNoBlob says that a source has no such file. It is the only failure that says anything about what the source has.
+var ErrNoBlob = errors.New("it has no such file")
+
+// Blobs is a source of history's files: a peer, or a store outside the cluster. Whatever it gives is checked against
+// the catalogue before it is used.
+type Blobs interface {
+	// Get writes a file from an offset to its end. It stops at the writer's first error, and returns that.
+	Get(ctx context.Context, key Key, offset int64, to io.Writer) error
+}
+
+// Key names a file outside this disk.
+type Key struct {
+	Sector  string     `json:"sector"`
+	File    shelf.File `json:"file"`
+	StartMs int64      `json:"ms"`
+	// Hash is of a Parquet file's or an index's bytes. Of a seal it is the stretch's ID, since each replica has its own snapshot in that.
+	Hash string `json:"hash,omitempty"`
+}
+
+// String is the file's name in a store. The patterns by which DuckDB finds the files on a disk fit it too.
+func (k Key) String() string {
+	path := filepath.ToSlash(shelf.At(k.Sector).Path(k.StartMs, k.File))
+	return strings.TrimSuffix(path, filepath.Ext(path)) + "-" + k.Hash + filepath.Ext(path)
+}
+
+func (a *Archive) key(file shelf.File, startMs int64, hash string) Key {
+	return Key{a.id, file, startMs, hash}
+}
+
+// keyOf names one of a stretch's files. For the seal itself, that may be nil.
+func (a *Archive) keyOf(s catalogue.Stretch, seal *shelf.Seal, file shelf.File) Key {
+	if file == shelf.SealFile {
+		return a.key(file, s.StartMs, s.ID().String())
+	}
+	return a.key(file, s.StartMs, seal.Tables()[file].SHA256)
+}
+
+// Files calls each for every file of the listed stretches from a time on, oldest first, once this disk has it whole.
+// A stretch's seal comes last. It is how a store is filled.
+func (a *Archive) Files(ctx context.Context, fromMs int64, each func(key Key, path string) error) error {
+	for s, err := range a.stretches(ctx, fromMs, shelf.Forward) {
+		if err != nil || s.First >= a.lastRead().Next {
+			return err
+		}
+		seal, err := a.checkWhole(ctx, s.StartMs)
+		if nobodyHas(err) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		for _, file := range append(slices.Sorted(maps.Keys(seal.Tables())), shelf.SealFile) {
+			if err := each(a.keyOf(s.Stretch, seal, file), a.shelf.Path(s.StartMs, file)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// errNoCopy says that every source has been heard, and that none has a file whole. Any other failure leaves that unknown.
+// With errGone, none has even a damaged one.
+var (
+	errNoCopy = errors.New("no peer has a whole copy")
+	errGone   = fmt.Errorf("%w, or any", errNoCopy)
+)
+
+func nobodyHas(err error) bool { return errors.Is(err, errNoCopy) }
+
+// fromSources calls take with one source of a file after another, and the head of its file, until that succeeds.
+// It asks the other replicas first, then the other nodes, and last the store.
+func (a *Archive) fromSources(ctx context.Context, key Key, timeout time.Duration, take func(source Blobs, head []byte) error) error {
+	var problems []error
+	outcome := errGone
+	for reply := range a.heads(ctx, key, timeout) {
+		err := reply.err
+		if err == nil {
+			err = take(reply.source, reply.data)
+		}
+		switch {
+		case err == nil:
+			return nil
+		case errors.Is(err, ErrNoBlob), errors.Is(err, errStray):
+		case !errors.Is(err, shelf.ErrDamaged):
+			outcome = nil
+		case outcome != nil:
+			outcome = errNoCopy
+		}
+		problems = append(problems, err)
+	}
+	return errors.Join(append([]error{errMissing, outcome}, problems...)...)
+}
+
+func (a *Archive) heads(ctx context.Context, key Key, timeout time.Duration) iter.Seq[reply] {
+	return func(yield func(reply) bool) {
+		var replicas, others []string
+		if peers := a.config.Peers(); len(peers) > 0 {
+			holders := a.config.Replicas(a.index)
+			others = slices.DeleteFunc(slices.Clone(peers), func(node string) bool { return slices.Contains(holders, node) })
+			replicas = slices.DeleteFunc(slices.Clone(peers), func(node string) bool { return slices.Contains(others, node) })
+		}
+		for _, nodes := range [][]string{replicas, others} {
+			for reply := range a.replies(ctx, nodes, key, timeout) {
+				if !yield(reply) {
+					return
+				}
+			}
+		}
+		if store := a.config.Store; store != nil {
+			var head headWriter
+			err := store.Get(ctx, key, 0, &head)
+			if errors.Is(err, errEnough) {
+				err = nil
+			}
+			yield(reply{source: store, data: head, err: err})
+		}
+	}
+}
+
+// headWriter takes the start of a file: far more than the two lines with which a seal begins.
+type headWriter []byte
+
+func (h *headWriter) Write(b []byte) (int, error) {
+	const headBytes = 128 << 10
+	if *h = append(*h, b...); len(*h) >= headBytes {
+		return len(b), errEnough
+	}
+	return len(b), nil
+}

@@ -1,0 +1,89 @@
+package shelf
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"coastpic/internal/cluster/disk"
+)
+
+// Transfer is a stretch on its way from one source. Always Discard it in the end.
+type Transfer struct {
+	shelf   *Shelf
+	sector  string
+	startMs int64
+	drafts  map[File]*Draft
+}
+
+// Fetch writes a file from an offset to its end. The seal is nil until it has itself been fetched.
+type Fetch func(seal *Seal, file File, offset int64, to io.Writer) error
+
+// NewTransfer begins to take a stretch of a sector's log.
+func (s *Shelf) NewTransfer(sector string, startMs int64) *Transfer {
+	return &Transfer{s, sector, startMs, map[File]*Draft{}}
+}
+
+// Run replaces the shelf's own stretch only once the copy has been accepted and has proved whole.
+// If fetch fails, another Run goes on from where that stopped.
+func (t *Transfer) Run(accept func(*Seal) error, fetch Fetch) (err error) {
+	var seal *Seal
+	take := func(file File) error {
+		if t.drafts[file] == nil {
+			draft, err := t.shelf.NewDraft()
+			if err != nil {
+				return err
+			}
+			t.drafts[file] = draft
+		}
+		return fetch(seal, file, t.drafts[file].bytes, t.drafts[file])
+	}
+	if err := take(SealFile); err != nil {
+		return err
+	}
+	if seal, err = readSeal(t.drafts[SealFile].file.Name(), t.startMs); err != nil {
+		return err
+	}
+	if seal.Sector != t.sector {
+		return damaged(fmt.Sprint("stretch ", t.startMs, " of ", t.sector), fmt.Errorf("its seal is of %s", seal.Sector))
+	}
+	if err := accept(seal); err != nil {
+		return err
+	}
+	for file := range seal.Tables() {
+		if err := take(file); err != nil {
+			return err
+		}
+	}
+	if err := seal.check(func(file File) string { return t.drafts[file].file.Name() }); err != nil {
+		return err
+	}
+	return t.shelf.place(seal, t.drafts)
+}
+
+// Discard deletes what has not been put on the shelf.
+func (t *Transfer) Discard() {
+	for _, draft := range t.drafts {
+		draft.Discard()
+	}
+}
+
+// Import takes a stretch from another shelf.
+func (s *Shelf) Import(source *Shelf, sector string, startMs int64, accept func(*Seal) error) error {
+	t := s.NewTransfer(sector, startMs)
+	defer t.Discard()
+	return t.Run(accept, func(_ *Seal, file File, _ int64, to io.Writer) error {
+		path := source.Path(startMs, file)
+		original, err := disk.Open(path)
+		if err != nil {
+			return damaged(path, err)
+		}
+		defer original.Close()
+		_, err = io.Copy(to, original)
+		if failed, is := errors.AsType[*fs.PathError](err); is && failed.Path == path {
+			return damaged(path, err)
+		}
+		return err
+	})
+}
