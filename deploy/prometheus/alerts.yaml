@@ -37,6 +37,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No node has a whole copy of part of the history of {{ $labels.sector }}. Run coastpic verify, and keep your backups."
+      - alert: CoastpicHistoryDisputed
+        expr: max by (sector) (coastpic_history_disputed_stretches) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A replica computes other pictures than the history of {{ $labels.sector }} has. Run coastpic status, and suspect the machine that stored them."
       - alert: CoastpicHistoryNotWritten
         expr: time() - (coastpic_history_closed_timestamp_seconds > 0) > 300
         for: 1m

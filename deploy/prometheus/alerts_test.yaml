@@ -53,6 +53,7 @@ tests:
       - {series: 'coastpic_picture_delay_seconds_bucket{revision="first", le="2"}', values: 0+100x95}
       - {series: 'coastpic_picture_delay_seconds_bucket{revision="first", le="+Inf"}', values: 0+100x95}
       - {series: 'coastpic_history_lost_stretches{sector="s1"}', values: 1x95}
+      - {series: 'coastpic_history_disputed_stretches{sector="s1"}', values: 1x95}
       - {series: 'coastpic_history_closed_timestamp_seconds{sector="s1"}', values: 30x95}
       - {series: coastpic_history_disk_full_timestamp_seconds, values: 86400x95}
       - {series: coastpic_certificate_expiry_timestamp_seconds, values: 86400x95}
@@ -70,6 +71,7 @@ tests:
           - {labels: '{alertname="CoastpicReportsNotSaved"}', value: 1}
           - {labels: '{alertname="CoastpicAgentLosesScans"}', value: 1}
           - {labels: '{alertname="CoastpicHistoryLost"}', value: 1}
+          - {labels: '{alertname="CoastpicHistoryDisputed"}', value: 1}
           - {labels: '{alertname="CoastpicHistoryNotWritten"}', value: 1}
           - {labels: '{alertname="CoastpicDiskWillFill"}', value: 1}
           - {labels: '{alertname="CoastpicCertificateExpires"}', value: 1}

@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 	"io"
+	"strconv"
 	"time"
 
 	"coastpic/internal/cluster/archive"
@@ -28,7 +29,8 @@ func printHistory(out io.Writer, status node.Status) {
 				warnings = append(warnings, fmt.Sprintf("%s is NOT ARCHIVING %s: %s", n.Name, r.ID, r.Problem))
 			}
 			if r.Refilling {
-				warnings = append(warnings, fmt.Sprintf("%s is STILL COPYING the history of %s: replace no other disk until it has", n.Name, r.ID))
+				warnings = append(warnings, fmt.Sprintf("%s is STILL COPYING the history of %s, with %d stretches to go: replace no other disk until it is ready",
+					n.Name, r.ID, r.Lacking))
 			}
 			if len(r.LostMs) > 0 {
 				warnings = append(warnings, fmt.Sprintf("%s CANNOT REPAIR %d stretches of %s, the newest at %s: see docs/history.md",
@@ -42,9 +44,32 @@ func printHistory(out io.Writer, status node.Status) {
 		warnings = append(warnings, `the nodes' RETENTIONS DIFFER: give all of them the same "retention_days"`)
 	}
 	printTable(out, "NODE\tHISTORY FROM\tKEPT FOR\tREPAIRS\tFREE\tGROWS BY\tDISK FULL", rows)
-	for _, warning := range warnings {
+	for _, warning := range append(warnings, printCopies(out, status)...) {
 		fmt.Fprintln(out, warning)
 	}
+}
+
+// printCopies prints how many replicas have each sector's history, and returns what is wrong with that history on all of them.
+func printCopies(out io.Writer, status node.Status) (warnings []string) {
+	var histories []archive.Status
+	for _, n := range status.Nodes {
+		histories = append(histories, n.History)
+	}
+	var rows []string
+	for _, s := range archive.Summarize(histories) {
+		copies, unverifiedMs := strconv.Itoa(s.Copies), int64(0)
+		if s.RecentCopies > s.Copies {
+			copies += fmt.Sprintf(", and %d from %s", s.RecentCopies, minute(s.RecentFromMs))
+		}
+		for _, d := range s.Unverified {
+			if unverifiedMs += d.ToMs - d.FromMs; d.DisputedBy != "" {
+				warnings = append(warnings, fmt.Sprintf("%s DISPUTES the pictures of %s in stretch %d: see docs/history.md", d.DisputedBy, s.Sector, d.FromMs))
+			}
+		}
+		rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%d\t%d s", s.Sector, s.Stretches, copies, len(s.Gaps), (unverifiedMs+999)/1000))
+	}
+	printTable(out, "HISTORY OF\tSTRETCHES\tCOPIES\tGAPS\tUNVERIFIED", rows)
+	return warnings
 }
 
 func forecast(h archive.Status, nowMs int64) string {

@@ -24,6 +24,15 @@ func (h *History) Metrics() prometheus.Collector {
 				refilling = 1
 			}
 			send("refilling", "1 while this disk lacks stretches that a peer may have.", gauge, refilling, sector)
+			send("lacking_stretches", "How many it lacks.", gauge, float64(r.Lacking), sector)
+			var unverifiedMs, disputed int64
+			for _, d := range r.Unverified {
+				if unverifiedMs += d.ToMs - d.FromMs; d.DisputedBy != "" {
+					disputed++
+				}
+			}
+			send("unverified_seconds", "History that no two replicas have computed alike.", gauge, float64(unverifiedMs)/1000, sector)
+			send("disputed_stretches", "Stretches from which a replica has computed other pictures than are stored.", gauge, float64(disputed), sector)
 			send("repairs_total", "Stretches taken from peers.", prometheus.CounterValue, float64(r.Repairs), sector)
 		}
 	})

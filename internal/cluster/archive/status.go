@@ -48,6 +48,7 @@ type SectorStatus struct {
 	LostMs        []int64 `json:"lost_ms"`         // stretches that this pass could not repair
 
 	// These are the catalogue's, and empty on a node that is no replica.
+	Edition    uint64            `json:"edition"`
 	Stretches  int               `json:"stretches"`
 	Gaps       []catalogue.Gap   `json:"gaps"`
 	Unverified []catalogue.Doubt `json:"unverified"`
@@ -80,7 +81,7 @@ func (a *Archive) status() SectorStatus {
 	}
 	status.LogFrom, _, _ = a.config.Log.Span(a.id) // 0 without a replica
 	if c := a.lastRead(); status.LogFrom != 0 {
-		status.Stretches, status.Gaps, status.Unverified = c.Count(), c.Gaps, c.Doubts
+		status.Edition, status.Stretches, status.Gaps, status.Unverified = c.Edition, c.Count(), c.Gaps, c.Doubts
 	}
 	for _, startMs := range firstOf(a.shelf.BackFrom(endOfTime)) {
 		status.ClosedMs = startMs + stretchMs

@@ -32,6 +32,7 @@ type Config struct {
 	Replicas      int     `json:"replicas,omitempty"`
 	RetentionDays float64 `json:"retention_days,omitempty"`              // of history; 30 if zero
 	MoveAbove     int     `json:"move_above_bytes_per_second,omitempty"` // defaultMoveAbove if zero; never if negative
+	RepairRate    int     `json:"repair_bytes_per_second,omitempty"`     // at which it copies old history; archive.DefaultRepairBytesPerS if zero
 
 	Nodes  []Member `json:"nodes"` // every node of the cluster, this one too
 	Listen Listen   `json:"listen,omitzero"`
@@ -130,6 +131,9 @@ func (c Config) Check() error {
 	}
 	if (c.TLS.PublicCertificate == "") != (c.TLS.PublicKey == "") {
 		return errors.New(`give both "tls.public_certificate" and "tls.public_key", or neither`)
+	}
+	if c.RepairRate < 0 {
+		return errors.New(`"repair_bytes_per_second" is negative: leave it out for 50 MB a second`)
 	}
 	if c.RetentionDays < 0 {
 		return errors.New(`"retention_days" is negative: leave it out for 30 days`)

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"coastpic/internal/cluster/answer"
+	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/log/placement"
@@ -39,6 +40,7 @@ func (n *node) drain(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	n.moveSectors(w, r, func(m log.Mover) error {
+		m.Whole = n.serving((*archive.Archive).CopiedTo) // after a move the old history stays where it was, but this disk will go
 		if !n.holdsNothing(name) {
 			if err := m.Drain(r.Context(), name); err != nil {
 				return err
@@ -70,7 +72,7 @@ const defaultMoveAbove = 3 << 20
 func (n *node) relieve(ctx context.Context) error {
 	if n.config.MoveAbove >= 0 {
 		say := func(message string) { n.logger.Info("relieving a crowded node", "progress", message) }
-		log.Mover{Log: n.log, Whole: n.whole, Say: say}.Relieve(ctx, float64(cmp.Or(n.config.MoveAbove, defaultMoveAbove)))
+		log.Mover{Log: n.log, Whole: n.serving((*archive.Archive).ReadyOn), Say: say}.Relieve(ctx, float64(cmp.Or(n.config.MoveAbove, defaultMoveAbove)))
 	}
 	return nil
 }
@@ -91,26 +93,28 @@ func (n *node) moveSectors(w http.ResponseWriter, r *http.Request, move func(log
 		tell(Progress{Message: message})
 	}
 	say("node " + n.config.Name + " directs the moves")
-	if err := move(log.Mover{Log: n.log, Whole: n.whole, Say: say}); err != nil {
+	if err := move(log.Mover{Log: n.log, Whole: n.serving((*archive.Archive).ReadyOn), Say: say}); err != nil {
 		tell(Progress{Error: err.Error()})
 		return
 	}
 	tell(Progress{Done: true})
 }
 
-// whole returns nil if each of these nodes shows a sector's pictures and has its history.
-func (n *node) whole(ctx context.Context, id string, nodes []string) error {
-	index, known := n.layout().SectorIndex(id)
-	if !known { // the credentials are all in their log
-		return nil
-	}
-	statuses := n.replicas.Statuses(index)
-	for _, name := range nodes {
-		if !slices.ContainsFunc(statuses, func(s replica.Status) bool { return s.Node == name && s.Phase == replica.Current }) {
-			return fmt.Errorf("%s's replica of %s is not current", name, id)
+// serving returns a test of whether each of some nodes shows a sector's pictures, and has enough of its history.
+func (n *node) serving(hasHistory func(*archive.Archive, context.Context, []string) error) func(context.Context, string, []string) error {
+	return func(ctx context.Context, id string, nodes []string) error {
+		index, known := n.layout().SectorIndex(id)
+		if !known { // the credentials are all in their log
+			return nil
 		}
+		statuses := n.replicas.Statuses(index)
+		for _, name := range nodes {
+			if !slices.ContainsFunc(statuses, func(s replica.Status) bool { return s.Node == name && s.Phase == replica.Current }) {
+				return fmt.Errorf("%s's replica of %s is not current", name, id)
+			}
+		}
+		return hasHistory(n.history.Sector(index), ctx, nodes)
 	}
-	return n.history.Sector(index).CopiedTo(ctx, nodes)
 }
 
 // addresses lists the cluster's nodes as they are now, which the configuration may not.

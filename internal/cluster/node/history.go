@@ -18,19 +18,21 @@ func (n *node) historyConfig(ctx context.Context) archive.Config {
 	return archive.Config{
 		Dir: n.config.HistoryDir(), Layout: n.founding, Rules: n.rules(), Kept: n.programs(), Earlier: n.earlier(), Retention: n.config.retention(),
 		Log: n.sectorLogs(), Queue: n.cores, Logger: n.logger, Node: n.config.Name, Bus: n.log.Conn(), Peers: n.logPeers, Replicas: n.replicasOf,
-		Gateway:     n.config.isGateway(),
-		Cluster:     n.log.Cluster,
-		StartAgain:  func(why string) { n.startAgain(ctx, why) },
-		Recovering:  func(index int) bool { return n.replicas.AnyRecovering(index) },
-		HasTurn:     func(index, turn int) bool { return n.replicas.HasTurn(index, turn) },
-		Overwhelmed: func(index int) bool { return n.replicas.Overwhelmed(index) },
+		RepairBytesPerS: float64(n.config.RepairRate),
+		Gateway:         n.config.isGateway(),
+		Cluster:         n.log.Cluster,
+		StartAgain:      func(why string) { n.startAgain(ctx, why) },
+		Recovering:      func(index int) bool { return n.replicas.AnyRecovering(index) },
+		HasTurn:         func(index, turn int) bool { return n.replicas.HasTurn(index, turn) },
+		Overwhelmed:     func(index int) bool { return n.replicas.Overwhelmed(index) },
 	}
 }
 
 // Kept is the answer to GET /v1/history: the seconds whose pictures can be fetched.
 type Kept struct {
-	FromMs int64 `json:"from_ms"`
-	ToMs   int64 `json:"to_ms"`
+	FromMs  int64             `json:"from_ms"`
+	ToMs    int64             `json:"to_ms"`
+	Sectors []archive.Summary `json:"sectors"`
 }
 
 func (n *node) kept(w http.ResponseWriter, r *http.Request) {
@@ -39,7 +41,12 @@ func (n *node) kept(w http.ResponseWriter, r *http.Request) {
 
 func (n *node) keptSeconds(ctx context.Context) Kept {
 	nowMs := n.log.NowMs() / 1000 * 1000
-	return Kept{oldestKeptMs(n.census.take(ctx), nowMs), nowMs}
+	returns := n.census.take(ctx)
+	var histories []archive.Status
+	for _, other := range returns {
+		histories = append(histories, other.History)
+	}
+	return Kept{oldestKeptMs(returns, nowMs), nowMs, archive.Summarize(histories)}
 }
 
 // oldestKeptMs passes over expired files, which a node that has been away has yet to delete.
