@@ -1,0 +1,64 @@
+package bubble_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/archive/archivetest"
+	"coastpic/internal/cluster/disk"
+	"coastpic/internal/cluster/launch"
+	"coastpic/internal/cluster/node"
+	"coastpic/internal/trial/bubble"
+)
+
+func TestAnEmptiedNodeIsReadyBeforeOldHistoryHasFollowedButASecondIsNot(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		const stretches = 500
+		c := bubble.Install(t, bubble.Plan{Coast: bay, Configure: func(c *node.Config) { c.RepairRate = 40_000 }})
+		var fromMs int64
+		for n, m := range c.Machines {
+			var err error
+			fromMs, err = archivetest.Write(filepath.Join(archive.In(c.DataDir(n)), "s1"), stretches, time.Now().UnixMilli())
+			if err := errors.Join(err, node.PermitFounding(c.DataDir(n))); err != nil {
+				t.Fatal(err)
+			}
+			m.Start()
+		}
+		c.AwaitReady()
+		time.Sleep(time.Minute)
+		emptyFor := func(n int, wait time.Duration) (archive.Summary, error) {
+			c.Machines[n].Kill()
+			if err := disk.RemoveAll(c.DataDir(n)); err != nil {
+				t.Fatal(err)
+			}
+			c.Machines[n].Start()
+			time.Sleep(wait)
+			kept, _ := get[node.Kept](c, 0, "/v1/history")
+			return kept.Sectors[0], launch.Ready(t.Context(), c.Nodes[n].URL)
+		}
+
+		if s, err := emptyFor(2, 30*time.Second); err != nil || s.Copies != 2 || s.RecentCopies != 3 || s.Stretches < stretches {
+			t.Fatalf("after 30 s the history is %+v, and the node says: %v", s, err)
+		}
+		if got, _ := get[trail](c, 2, fmt.Sprintf("/v1/trail?mmsi=%d&from_ms=%d", archivetest.VisitorMMSI, fromMs)); len(got.Points) != 1 {
+			t.Errorf("meanwhile its trail of an old visit is %+v", got)
+		}
+		if s, err := emptyFor(1, 30*time.Second); err == nil || s.Copies != 1 {
+			t.Fatalf("a second is ready (%v), so that the third disk would be taken, and the history is %+v", err, s)
+		}
+		if status, said := c.Request(1, http.MethodGet, "/readyz?for=reports", "", nil); status != http.StatusOK {
+			t.Errorf("it takes no reports: %s", said)
+		}
+		time.Sleep(3 * time.Minute)
+		if kept, _ := get[node.Kept](c, 0, "/v1/history"); kept.Sectors[0].Copies != 3 || len(kept.Sectors[0].Gaps)+len(kept.Sectors[0].Unverified) > 0 {
+			t.Errorf("in the end the history is %+v", kept.Sectors)
+		}
+		c.AwaitReady()
+	})
+}
