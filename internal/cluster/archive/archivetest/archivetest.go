@@ -15,7 +15,10 @@ import (
 )
 
 // The resident is in one final of every stretch, and the visitor only in the middle stretch.
-const ResidentMMSI, VisitorMMSI = 236000001, 236000002
+const (
+	ResidentMMSI = 236000001
+	VisitorMMSI  = 236000002
+)
 
 // Write puts so many stretches of sector s1 in a folder, the last of which is over by a time. They have no reports.
 func Write(dir string, count, byMs int64) (fromMs int64, err error) {
