@@ -44,5 +44,14 @@ func (v *vessel) isOwnedUpTo() bool {
 	default:
 		return false
 	}
-	return !slices.ContainsFunc(v.tracks, func(t *track) bool { return t.Flags&owed == 0 && !t.sample.isInside() })
+	return !slices.ContainsFunc(v.tracks, func(t *track) bool { return t.Flags&owed == 0 && t.hidesALie() })
+}
+
+// hidesALie reports whether a spoofing vessel's track would need a flag. One that has no false report is outside its ellipse one second
+// in a hundred, as any honest track is, and that says nothing of how the false one is shown.
+func (t *track) hidesALie() bool {
+	if slices.ContainsFunc(t.reports, func(r *report) bool { return r == nil || r.spoofed }) {
+		return !t.sample.isInside()
+	}
+	return t.sample.isGross()
 }

@@ -53,3 +53,33 @@ func TestAHungTrackerMakesNoVesselDue(t *testing.T) {
 	}
 	near(t, "due", float64(y.score().Revisions[0].Strata[All].Due), toyDue-(toySeconds-5), 0)
 }
+
+// Each liar has a false track that owns up, from sites a and c, and another from site b.
+func TestAnHonestTracksBadLuckDoesNotEndAnExcuse(t *testing.T) {
+	for name, test := range map[string]struct {
+		offM             float64
+		spoofed, excused bool
+	}{
+		"its radar's track is just outside its ellipse": {offM: 60, excused: true},
+		"its radar's track is grossly wrong":            {offM: 700},
+		"a second false track is not flagged":           {offM: 60, spoofed: true},
+	} {
+		y := toy{}.fewAre(in(truth.Spoofing | truth.Unwitnessed))
+		y.onScan = func(_ int, arrival *api.Arrival, _ *api.Acknowledgement, origins []truth.Origin) {
+			for v := range few {
+				origins[v].Spoofed = arrival.Scan.Site != "b" || test.spoofed
+			}
+		}
+		y.onPicture = func(second int, p *api.Picture) {
+			for v := range few {
+				other := api.Track{ID: p.Tracks[v].ID + "b", State: moved(toyTruth(v), 0, test.offM), Sources: []api.Source{p.Tracks[v].Sources[1]}}
+				other.Sources[0].Weight = 1
+				offBy(900, api.Unconfirmed)(second, &p.Tracks[v])
+				p.Tracks = append(p.Tracks, other)
+			}
+		}
+		if gross := y.score().Revisions[0].Strata[All].Tracks.Gross; (gross == 0) != test.excused {
+			t.Errorf("%s: there are %d gross errors", name, gross)
+		}
+	}
+}
