@@ -15,9 +15,9 @@ type broadcast struct {
 	// unseenS counts the seconds for which sites that should see it have not. The last of them was at unseenMs.
 	unseenS  int32
 	unseenMs int64
-	// unmatchedS counts the seconds for which no echo has been plainly its own, though many radars look. That is the lot of
-	// many an honest boat in a marina, and of a ship that misstates its antenna, so it flags nothing.
+	// unmatchedS counts the seconds for which no echo has been plainly its own, though radars look.
 	unmatchedS int32
+	swerve     swerve
 	// ownEchoMs is when it last lay on echoes that had long been its own. It is 0 once it has left them.
 	ownEchoMs int64
 	unlike    bool // it does not move as its group does
@@ -55,6 +55,9 @@ func (b *broadcast) join(other *broadcast) {
 		b.course = other.course
 	}
 	b.unmatchedS, b.ownEchoMs = max(b.unmatchedS, other.unmatchedS), max(b.ownEchoMs, other.ownEchoMs)
+	if other.swerve.last.timeMs > b.swerve.last.timeMs {
+		b.swerve = other.swerve
+	}
 	if other.unseenS > b.unseenS {
 		b.unseenS, b.unseenMs = other.unseenS, other.unseenMs
 	}
@@ -89,30 +92,12 @@ func (v *vessel) countUnseen(g *scene.Group, s *scene.Scene, now *moment) {
 	v.unseenS = v.told.unseenS
 }
 
-// countUnmatched brings unmatchedS up to date.
-func (v *vessel) countUnmatched(g *scene.Group, s *scene.Scene, now *moment) {
-	const manyFeeds, onHullM, offHullM, makeUpS = 2.5, 60, 140, 4
-	fix := newestFix(g, s)
-	if fix == nil {
-		return
-	}
-	offM2 := fix.From(&g.Point, g.Scale).LengthM2()
-	isOffHull := v.sightings >= corroborated && !fix.Discredited && offM2 > offHullM*offHullM
-	if isOffHull || v.silence > max(manyFeeds, v.sightings+1) && !isUnderWay(g) {
-		v.told.unmatchedS = min(v.told.unmatchedS+1, 3*unmatchedForS)
-	} else if offM2 < onHullM*onHullM && now.TimeMs/secondMs%makeUpS == 0 {
-		v.told.unmatchedS = max(0, v.told.unmatchedS-1)
-	}
-}
-
-const unmatchedForS = 12
-
 // noteOwnEcho brings ownEchoMs up to date.
 func (v *vessel) noteOwnEcho(g *scene.Group, now *moment) {
 	switch {
 	case v.echo != none, v.hasLeapt():
 		v.told.ownEchoMs = 0
-	case v.isBorneOut() && v.firmnessWith(g) >= firmBond && !v.disputed():
+	case v.isBorneOut() && v.firmnessWith(g) >= firmBond && !v.disputed() && !v.told.isUnmatched():
 		v.told.ownEchoMs = now.TimeMs
 	}
 }
@@ -122,17 +107,6 @@ func (v *vessel) noteOwnEcho(g *scene.Group, now *moment) {
 func (b *broadcast) wasSeenBeside(other *vessel) bool {
 	const apartMs = 10_000 // a group that is younger may be a part of its own
 	return other.foundedMs+apartMs < b.ownEchoMs && other.bondMMSI != b.mmsi
-}
-
-func (b *broadcast) isUnmatched() bool { return b.unmatchedS >= unmatchedForS }
-
-// leastOddsUnmatched returns the odds that the dark vessels near an unmatched broadcast share. They put a lone one well inside
-// the 99% ellipse, and are too slight to flag it. But a boat that lies where radars once saw it is more likely hidden.
-func (b *broadcast) leastOddsUnmatched(g *scene.Group) float64 {
-	if b.ownEchoMs != 0 && !isUnderWay(g) {
-		return 0.04
-	}
-	return 0.2
 }
 
 // isOnBorrowedEchoes reports whether a vessel's name rests on a broadcast that has long gone unseen but for another vessel's tracks.
@@ -203,4 +177,13 @@ func (q *inquiry) oddsFromItsPast(g int32) float64 {
 		return 0
 	}
 	return min(most, perUnseenS*float64(v.told.unseenS))
+}
+
+func (b *broadcast) code(c *codec) {
+	integers(c, &b.mmsi)
+	integers(c, &b.unseenS, &b.unmatchedS)
+	integers(c, &b.unseenMs, &b.ownEchoMs)
+	c.flags(&b.unlike, &b.borrowed)
+	c.floats(&b.course.meanVe, &b.course.meanVn, &b.course.precision)
+	b.swerve.code(c)
 }

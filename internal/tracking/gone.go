@@ -66,6 +66,7 @@ type gone struct {
 	// guessed means that it is sought only as a candidate, and so by its place however long it has been gone.
 	guessed bool
 	leapt   bool // so its fix may be a stray
+	swerve  swerve
 }
 
 // mark is a site's label.
@@ -172,6 +173,9 @@ func (m *Memory) describe(chosen []bool, now *moment) iter.Seq2[int32, gone] {
 			g := found[place]
 			g.id, g.fix = m.vessels[place].id, m.vessels[place].fix
 			v := &m.vessels[place]
+			if v.told.mmsi == g.mmsi {
+				g.swerve = v.told.swerve
+			}
 			if v.isSteady() {
 				g.darkMMSI, g.particulars = v.mmsi, v.particulars
 			}
@@ -249,6 +253,7 @@ func (g *gone) code(c *codec) {
 	c.particulars(&g.particulars)
 	c.flags(&g.leapt)
 	g.fix.code(c)
+	g.swerve.code(c)
 	list(c, &g.marks, func(m *mark) {
 		integers(c, &m.site)
 		c.key(&m.key)

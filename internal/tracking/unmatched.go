@@ -1,0 +1,80 @@
+package tracking
+
+import (
+	"coastpic/internal/tracking/scene"
+)
+
+// A broadcast is unmatched while no echo is plainly its own, though radars look there. That is the lot of many an honest boat in a
+// marina or a shadow, and of a ship that misstates its antenna, so it flags nothing. But each of those excuses also fits a false
+// broadcast, so none may take its odds to nothing: the dark vessels that keep station with it always share a little.
+
+const unmatchedForS = 12
+
+func (b *broadcast) isUnmatched() bool { return b.unmatchedS >= unmatchedForS }
+
+// countUnmatched brings unmatchedS up to date.
+func (q *inquiry) countUnmatched(g int32) {
+	const onHullM, offHullM = 60, 140
+	const makeUpS, borrowedS = 4, 16 // for each second; the latter on echoes that it has only met, if it never had its own
+	v, group := &q.vessels[g], &q.Groups[g]
+	fix := newestFix(group, q.Scene)
+	if fix == nil {
+		return
+	}
+	offM2, told, second := fix.From(&group.Point, group.Scale).LengthM2(), &v.told, q.now.TimeMs/secondMs
+	isOffHull := v.sightings >= corroborated && !fix.Discredited && offM2 > offHullM*offHullM
+	switch {
+	case isOffHull, v.silence > max(unseenVotes, v.sightings+1), told.isInDoubt(), v.sightings == 0 && told.ownEchoMs == 0 && q.isWatched(g):
+		told.unmatchedS = min(told.unmatchedS+1, 3*unmatchedForS)
+	case told.unmatchedS == 0, offM2 >= onHullM*onHullM:
+	case v.sightings > 0 && isUnderWay(group) && v.hasOwnEchoes(group, q.Scene, fix):
+		told.unmatchedS = count(told.unmatchedS, false, 0)
+	case second%borrowedS == 0, second%makeUpS == 0 && (v.sightings == 0 || told.ownEchoMs != 0 || !told.isUnmatched()):
+		told.unmatchedS--
+	}
+}
+
+// hasOwnEchoes reports whether most of the tracks that see a broadcast began on it, as on coming out of a shadow.
+func (v *vessel) hasOwnEchoes(g *scene.Group, s *scene.Scene, fix *scene.Source) bool {
+	own := 0.0
+	for source := range s.Voices(g) {
+		if isSighting(source) && source.HeldMs <= min(source.TenureS, fix.TenureS)*secondMs+settledMs {
+			own += float64(source.Worth)
+		}
+	}
+	return 2*own > v.sightings
+}
+
+// isWatched reports whether two feeds have a place well within their range, and see vessels close to it. Their fields of view may
+// say that they are blind there, but those are coarse, and a broadcast that lies still has taught them so itself.
+func (q *inquiry) isWatched(g int32) bool {
+	const closeM = 1000
+	if !q.anySeen {
+		return false
+	}
+	group, first := &q.Groups[g], int32(none)
+	for h := range q.Around(&group.Point, group.Scale, closeM, closeM) {
+		if q.vessels[h].sightings == 0 || !q.vessels[h].shown || q.Groups[h].From(&group.Point, group.Scale).LengthM2() > closeM*closeM {
+			continue
+		}
+		for source := range q.Voices(&q.Groups[h]) {
+			switch {
+			case source.Site == first || !isSighting(source) || !q.now.isInRange(source.Site, &group.Point, group.Scale):
+			case first == none:
+				first = source.Site
+			case !q.Likeness.Relate(first, source.Site):
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// leastOddsUnmatched returns the odds that the dark vessels near an unmatched broadcast share. They put a lone one well inside
+// the 99% ellipse, and are too slight to flag it. But a boat that lies where radars once saw it is more likely hidden.
+func (b *broadcast) leastOddsUnmatched(g *scene.Group) float64 {
+	if b.ownEchoMs != 0 && !isUnderWay(g) {
+		return 0.04
+	}
+	return 0.2
+}
