@@ -112,6 +112,17 @@ def test_each_vessel_is_shown_once(run, agents):
             assert heard <= len(shown[mmsi]) <= len(holders), f"MMSI {mmsi} after {second - run.start} s"
 
 
+def antenna_from(heard, track):
+    """Return how far east and north of a fix a track puts its antenna. The track is of the hull's centre."""
+    east_m, north_m = offset_m(heard.place(), (track["lat"], track["lon"]))
+    degrees = heard.message.course if heard.message.heading >= 360 and heard.message.speed > 2 else heard.message.heading
+    if degrees >= 360:
+        return east_m, north_m
+    hull, heading = track.get("particulars", {}), math.radians(degrees)
+    ahead_m, aside_m = (hull.get("to_bow_m", 0) - hull.get("to_stern_m", 0)) / 2, (hull.get("to_starboard_m", 0) - hull.get("to_port_m", 0)) / 2
+    return east_m - ahead_m * math.sin(heading) - aside_m * math.cos(heading), north_m - ahead_m * math.cos(heading) + aside_m * math.sin(heading)
+
+
 @pytest.mark.parametrize("agents", ["one", "five"])
 def test_each_vessel_is_where_pyais_says(run, agents):
     shown, distances = by_mmsi(getattr(run, agents)[run.end]), []
@@ -122,7 +133,7 @@ def test_each_vessel_is_where_pyais_says(run, agents):
             speed, course = last.message.speed * KNOT * known, math.radians(last.message.course)
             way_m = speed * (run.end - run.start - last.after_s)
             reckoned = way_m * math.sin(course), way_m * math.cos(course)
-            distances.append(min(math.dist(reckoned, offset_m(last.place(), (t["lat"], t["lon"]))) for t in shown[mmsi]))
+            distances.append(min(math.dist(reckoned, antenna_from(last, t)) for t in shown[mmsi]))
             # A fix is up to 5 s older than its reception, and a speed under half a knot is taken for none.
             assert distances[-1] < 10 + 6 * speed, f"MMSI {mmsi}"
     distances.sort()
