@@ -186,6 +186,7 @@ paths:
         - $ref: "#/components/parameters/Regions"
         - $ref: "#/components/parameters/Box"
         - {name: after, in: query, description: The versions already held., schema: {type: string}, example: "r01:5120,r02:5131"}
+        - {name: frames, in: query, description: "With `doubts=all`, each frame says only how it differs from the last: a fifth of the bytes.", schema: {enum: [differences]}}
         - {name: doubts, in: query, description: "Adds each track's bound, witnesses, `part_of` and ellipse without its extent, and each picture's `unheard`.", schema: {enum: [all]}}
       responses:
         "200": {$ref: "#/components/responses/Frames"}

@@ -34,6 +34,7 @@ class Heard:
     after_s: float  # from the recording's first whole second with a position
     message: object
     passed_on_s: float = 0  # the latest time in the recording so far, since they are not quite in order
+    lag_s: float = 0  # from the second that a fix states to its reception, if that is long
 
     def place(self):
         return self.message.lat, self.message.lon
@@ -55,7 +56,13 @@ def decode():
             parts = []
     first = math.floor(next(heard.after_s for heard in messages if has_position(heard.message)))
     latest = accumulate((heard.after_s for heard in messages), max)
-    return [Heard(heard.after_s - first, heard.message, passed_on - first) for heard, passed_on in zip(messages, latest)]
+    return [Heard(heard.after_s - first, heard.message, passed_on - first, lag_s(heard)) for heard, passed_on in zip(messages, latest)]
+
+
+def lag_s(heard):
+    second = getattr(heard.message, "second", 60)
+    lag = (heard.after_s - second) % 60
+    return lag if second < 60 and 5 < lag < 55 else 0
 
 
 def has_position(m):
@@ -128,7 +135,7 @@ def test_each_vessel_is_where_pyais_says(run, agents):
     shown, distances = by_mmsi(getattr(run, agents)[run.end]), []
     for mmsi, holders in run.vessels.items():
         for fixes in holders:
-            last = max(fixes, key=lambda heard: heard.after_s)
+            last = max(fixes, key=lambda heard: heard.after_s - heard.lag_s)  # and not a late copy of an older one
             known = last.message.speed < 102.3 and last.message.course < 360
             speed, course = last.message.speed * KNOT * known, math.radians(last.message.course)
             way_m = speed * (run.end - run.start - last.after_s)

@@ -56,16 +56,23 @@ export interface Frame {
 
 const lengthBytes = 4;
 const headerBytes = 23;
-const trackBytes = 33;
+export const trackBytes = 33;
 const doubtBytes = 11;
 const none16 = 0xffff;
 const none8 = 0xff;
 
-/** Yields each frame of a body as it completes. */
-export async function* readFrames(body: ReadableStream<Uint8Array>): AsyncGenerator<Frame> {
+/** Yields each frame of a body as it completes. `waited` hears how long each piece of one took, after its first. */
+export async function* readFrames(
+  body: ReadableStream<Uint8Array>,
+  waited?: (ms: number) => void,
+): AsyncGenerator<Frame> {
   const reader = body.getReader();
   let unread: Uint8Array = new Uint8Array(0);
-  for (let piece = await reader.read(); !piece.done; piece = await reader.read()) {
+  for (;;) {
+    const askedMs = performance.now();
+    const piece = await reader.read();
+    if (piece.done) return;
+    if (unread.length > 0) waited?.(performance.now() - askedMs);
     unread = join(unread, piece.value);
     while (unread.length >= lengthBytes) {
       const bytes = new DataView(unread.buffer, unread.byteOffset, unread.length);

@@ -165,6 +165,12 @@ func (t clusters) appendFrame(b []byte, view coast.Bounds) []byte {
 	return b
 }
 
+// body is what follows that frame's header.
+func (t clusters) body(view coast.Bounds) []byte {
+	_, body, _ := compact.Split(t.appendFrame(nil, view)) // it has a header
+	return body
+}
+
 func pointBox(lat, lon float64) coast.Bounds {
 	return coast.Bounds{West: lon, South: lat, East: lon, North: lat}
 }

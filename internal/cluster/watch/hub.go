@@ -17,6 +17,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -92,6 +93,7 @@ type Hub struct {
 	sectors   sync.Map   // of *waters, by index
 	audiences []audience // by region
 	encodings encodings
+	differing atomic.Int64 // how many streams have asked for differences
 	metrics   metrics
 
 	// Old pictures are not shared between readers, so only so many are made at once.

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"strings"
 	"sync"
 
 	"coastpic/api/compact"
+	"coastpic/internal/cluster/share"
+	"coastpic/internal/coast"
 )
 
 // serveView streams each new second of a view, in the compact form.
@@ -28,7 +31,32 @@ func (h *Hub) serveView(w http.ResponseWriter, r *http.Request) error {
 	}
 	f := follower{hub: h, selected: selected, form: form, cursor: held}
 	f.send = func(e *encoding) error { return e.clusters.writeFrame(w, selected.view) }
+	if asked := r.URL.Query().Get("frames"); asked != "" {
+		if asked != "differences" || form != doubtsForm {
+			return badRequest{fmt.Errorf("frames is %q: give differences, with doubts=all, or leave it out", asked)}
+		}
+		defer h.differing.Add(-1)
+		if h.differing.Add(1) <= mostDiffering {
+			f.send, contentType = sendDifferences(r.Context(), w, selected.view), compact.DifferencesContentType
+		}
+	}
 	return f.follow(w, r, contentType)
+}
+
+// mostDiffering bounds a node's streams of differences, since each keeps its last frames. Any more get whole ones.
+const mostDiffering = 200
+
+// sendDifferences takes each from what this reader was last sent. So one that skips seconds never needs a whole frame again.
+func sendDifferences(ctx context.Context, w io.Writer, view coast.Bounds) func(*encoding) error {
+	var differences compact.Differences
+	return func(e *encoding) (err error) {
+		var short []byte
+		if !share.Compute(ctx, func() { short, err = differences.Shorten(e.clusters.header, e.clusters.body(view)) }) || err != nil {
+			return errors.Join(ctx.Err(), err)
+		}
+		_, err = w.Write(append(compact.AppendHeader(nil, e.clusters.header, len(short)), short...))
+		return err
+	}
 }
 
 func parseDoubts(text string) (f form, contentType string, err error) {

@@ -81,6 +81,26 @@ func TestAViewHasTheDoubtsOnRequest(t *testing.T) {
 	}
 }
 
+func TestDifferencesRestoreTheWholeFrames(t *testing.T) {
+	c, side := startCluster(t, nil), 6
+	c.tracks = func(region int) []api.Track { return grid(c.layout.Regions[region], side) }
+	c.publish(c.replicas(), 0, 0)
+	url := c.nodes[3].url + "/v1/view?regions=r01"
+	c.get(http.StatusBadRequest, url+"&frames=differences")
+	wholes, shorts := compact.NewReader(c.open(http.StatusOK, url+"&doubts=all")), compact.NewReader(c.open(http.StatusOK, url+"&doubts=all&frames=differences"))
+	var differences compact.Differences
+	for second := range 3 {
+		_, want, err := wholes.NextUndecoded()
+		check(t, err)
+		header, short, err := shorts.NextUndecoded()
+		check(t, err)
+		if got, err := differences.Restore(header, short); string(got) != string(want) || second > 0 && len(short) > len(want)/8 {
+			t.Fatalf("in second %d, %d bytes restore %d of %d: %v", second, len(short), len(got), len(want), err)
+		}
+		c.publish(c.replicas(), second+1, 0)
+	}
+}
+
 func TestSearchFindsATrackAnywhere(t *testing.T) {
 	c := startCluster(t, nil)
 	c.tracks = func(region int) []api.Track {
