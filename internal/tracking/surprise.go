@@ -122,16 +122,26 @@ func (s *surprise) slipShare() float64 {
 	return 1 - float64(s.filtering()*ramp(size, usual, small)*(1-size))
 }
 
+// isPlain reports whether the operators are told. A few corrections may be large by chance, and their factor outlasts them.
+func (s *surprise) isPlain() bool {
+	const fewest = 50
+	return s.all.count >= fewest && s.measured() >= plainUnderstatement
+}
+
+// measured returns the factor that the pooled corrections show.
+func (s *surprise) measured() float64 {
+	if !s.isFilters() {
+		return s.all.factor()
+	}
+	return max(s.all.factor(), 1+float64((1-s.blending())*(s.filtered.factor()-1))) // a blend's covariance does not fall by its corrections
+}
+
 func (s *surprise) listens() bool { return s.isFilters() && s.filtered.seen > 3*s.filtered.expected }
 
 // judge sets the factor after a scan, and lets the older corrections fade.
 func (s *surprise) judge() {
 	const pooled, longest, fading, least = 300, 0.997, 0.99, 1.05
-	s.factor = max(s.all.factor(), 1+float64(fading*(s.factor-1)))
-	if s.isFilters() { // a blend's covariance does not fall by its corrections
-		s.factor = max(s.factor, 1+float64((1-s.blending())*(s.filtered.factor()-1)))
-	}
-	if s.factor < least {
+	if s.factor = max(s.measured(), 1+float64(fading*(s.factor-1))); s.factor < least {
 		s.factor = 0
 	}
 	keep := min(longest, pooled/max(pooled, s.all.count))

@@ -86,7 +86,9 @@ func TestOperatorsAreToldOnlyOfLargeAndLastingFaults(t *testing.T) {
 		"misaligned":            {Record{Correction: turned(0.2), WrongFor: 20}, true},
 		"a little out":          {Record{Correction: turned(0.1), WrongFor: 20}, false},
 		"only just misaligned":  {Record{Correction: turned(0.2), WrongFor: 6}, false},
-		"overconfident":         {Record{Correction: Correction{Inflation: 3}, WrongFor: 6}, true},
+		"overconfident":         {Record{Correction: Correction{Inflation: 3}, WrongFor: 12}, true},
+		"only just so":          {Record{Correction: Correction{Inflation: 3}, WrongFor: 6}, false},
+		"plainly so":            {Record{Correction: Correction{Inflation: 10}, WrongFor: 6}, true},
 		"slightly so":           {Record{Correction: Correction{Inflation: 2}, WrongFor: 20}, false},
 		"so on one feed's word": {Record{Correction: Correction{Inflation: 30}, WrongFor: 20, Unproven: true}, false},
 	} {

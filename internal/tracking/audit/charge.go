@@ -33,7 +33,7 @@ func (e *examination) chargeByPeers(all comparisons) charge {
 	if c.each, c.best = all.explain(shapesOf(e.site)); c.best.logOdds > 0 && !e.onlyPassesOn() {
 		c.verdict, c.general = e.blame(all, &c.best), all.isGeneral(&c.best.Distortion)
 		c.pair = e.likeliestPair(all, &c.best.Distortion)
-		e.cleared = c.verdict == acquitted && e.isWordAgainstWord()
+		e.cleared = c.verdict == acquitted && e.isWordAgainstWord() || c.verdict == unresolved && c.best.isTranslation()
 	}
 	if c.verdict == acquitted {
 		c.best.logOdds = min(0, c.best.logOdds)
@@ -138,9 +138,14 @@ func (e *examination) blame(all comparisons, own *explanation) verdict {
 	for k := range all {
 		gains[all[k].peer] += all[k].gain(&own.Distortion)
 	}
+	for peer := range gains {
+		if site := &e.Sites[peer]; !site.Own.Contested && (site.registered() || site.Own.isPlain()) { // it may have been moved onto the wrong one
+			gains[peer] = min(0, gains[peer])
+		}
+	}
 	with, against := e.votes(gains, wholeVote, own), e.votes(gains, -wholeVote, own)
 	switch {
-	case against > 0.75*with:
+	case against >= 0.75*with:
 		return acquitted
 	case with >= severalFeeds:
 		return convicted

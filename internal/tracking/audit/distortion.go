@@ -32,6 +32,9 @@ func (d *Distortion) isPlausible() bool {
 	return true
 }
 
+// isTranslation reports whether it only moves everything alike, which no offsets of bearing and range can mend.
+func (d *Distortion) isTranslation() bool { return d[bearing] == 0 && d[eastward] != 0 }
+
 // A shape lists the parts of a distortion that one kind of fault has.
 type shape []int
 

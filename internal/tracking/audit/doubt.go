@@ -118,6 +118,20 @@ func (c *Correction) Doubted(p *gaussian.Point, shift gaussian.Vector, scale geo
 	return joining, rest
 }
 
+// Displacement returns the way by which all the site's tracks seem to be out, if they are left where it puts them.
+func (c *Correction) Displacement() gaussian.Vector {
+	if !c.Own.holds() || c.Own.isPlain() {
+		return gaussian.Vector{}
+	}
+	d := c.Own.likeliest()
+	return gaussian.Vector{E: d[eastward], N: d[northward]}
+}
+
+// hasDisplacedFixes reports whether unrelated vessels show that of a receiver. It is then no witness, or the radars would be fitted to it.
+func (s *Site) hasDisplacedFixes() bool {
+	return s.Own.holds() && !s.rotates() && s.Own.Pair == Pair{} && s.Own.likeliest().isTranslation()
+}
+
 // IsContested reports whether the site plainly disagrees with another feed, and nothing says which is wrong.
 func (c *Correction) IsContested() bool { return c.Own.isPlain() && c.Own.Contested }
 
@@ -134,6 +148,11 @@ func (c *Correction) isConvicted() bool { return c.Own.isPlain() && !c.Own.Conte
 
 // HasGhosts reports whether the site is known to have displaced tracks beside sound ones.
 func (c *Correction) HasGhosts() bool { return c.IsMixed() || c.Carried.isPlain() }
+
+// Carries reports whether the site seems to pass on distorted tracks from a mast. Once those are corrected at their source, the two no longer seem alike.
+func (c *Correction) Carries(mast Mast) bool {
+	return c.Carried.holds() && c.Carried.Mast == mast || c.IsMixed() && c.Mixture.Mast == mast
+}
 
 // mayBeDistorted reports whether the search is worth its time. It is not for a site that agrees with several feeds on many vessels.
 func (e *examination) mayBeDistorted() bool {

@@ -17,10 +17,16 @@ func (r *Record) corrects() bool {
 	return r.Inflation > 0 || r.registered() || r.IsMixed() || r.isConvicted()
 }
 
+// needsMending reports whether a correction is more than a precaution.
+func (r *Record) needsMending() bool {
+	return r.Inflation >= suspectInflation || r.corrects() && len(r.faults()) > 0
+}
+
 // isSuspect reports whether operators are told of a correction. It is used at once, since it can only widen an ellipse.
+// A tracker's errors last about ten seconds, and so does a mild inflation that is only bad luck.
 func (r *Record) isSuspect() bool {
-	const overconfidentS, misalignedS = 5, 8
-	if r.Inflation >= suspectInflation && !r.Unproven && r.WrongFor >= overconfidentS {
+	const discreditedS, overconfidentS, misalignedS = 5, 12, 8
+	if !r.Unproven && (r.Inflation >= suspectInflation && r.WrongFor >= overconfidentS || r.Discredits() && r.WrongFor >= discreditedS) {
 		return true
 	}
 	return r.WrongFor >= misalignedS && len(r.faults()) > 0
