@@ -2,10 +2,11 @@ package tracking
 
 import (
 	"math"
+	"slices"
 
 	"coastpic/internal/coast"
+	"coastpic/internal/tracking/audit"
 	"coastpic/internal/tracking/gaussian"
-	"coastpic/internal/tracking/geo"
 	"coastpic/internal/tracking/integrity"
 	"coastpic/internal/tracking/scene"
 )
@@ -19,20 +20,20 @@ func monitorOf(sites siteList, now *moment) *integrity.Monitor {
 	looped := make([]bool, len(sites))
 	for number := range sites {
 		site := &now.Sites[number]
-		mast := gaussian.Point{Lat: site.Lat, Lon: geo.WrapLon(site.Lon - now.meridian())}
-		described[number] = integrity.NewSite(site, mast, &now.known.site(number, site).alignment)
+		mast := now.mastOf(number)
+		described[number] = integrity.NewSite(site, gaussian.Point{Lat: mast.Lat, Lon: mast.Lon}, &now.known.site(number, site).alignment)
 		if looped[number] = sites[number].lagging() > 0; site.Independent {
 			declared = append(declared, number)
 		}
 	}
 	m := integrity.NewMonitor(described)
+	families := familiesOf(sites, now)
 	for a := range sites {
 		first := &now.Sites[a]
 		for _, peer := range now.known.site(a, first).record.Peers {
 			b, second := peer.Number, &now.Sites[peer.Number]
-			oneSensor := first.Kind == second.Kind && first.Lat == second.Lat && first.Lon == second.Lon
 			mayFollow := looped[a] && !second.Independent || looped[b] && !first.Independent // a follower's own noise makes it look unlike the loop
-			if peer.Count >= enoughComparisons && !oneSensor && !mayFollow && !now.known.likeness.Relate(int32(a), int32(b)) {
+			if peer.Count >= enoughComparisons && !mayFollow && !families.join(a, b) {
 				m.SetApart(a, b)
 			}
 		}
@@ -47,14 +48,67 @@ func monitorOf(sites siteList, now *moment) *integrity.Monitor {
 	return m
 }
 
+// families are the sites that one sensor's fault may reach. A relay passes on what it was passed, so that is all to which a chain of related sites
+// leads, though its ends seem unlike. A receiver is like any site that passes on broadcasts, so a chain leads through one only if it has other tracks too.
+type families struct {
+	heads   []int  // by site: the first of its family
+	reaches []bool // by site and head: whether it is related to any of that family
+}
+
+func familiesOf(sites siteList, now *moment) families {
+	count := len(now.Sites)
+	f := families{heads: slices.Repeat([]int{none}, count), reaches: make([]bool, count*count)}
+	masts, mayRelay := make([]audit.Mast, count), make([]bool, count)
+	for number := range sites {
+		masts[number] = now.mastOf(number)
+		mayRelay[number] = now.Sites[number].Kind != coast.AIS || sites[number].hasNamelessTracks()
+	}
+	carries := func(a, b int) bool { return now.known.site(a, &now.Sites[a]).record.Carries(masts[b]) }
+	var gather func(head, a int)
+	gather = func(head, a int) {
+		f.heads[a] = head
+		for b := range now.Sites {
+			oneSensor := masts[a] == masts[b] && now.Sites[a].Kind == now.Sites[b].Kind
+			if !oneSensor && !now.known.likeness.Relate(int32(a), int32(b)) && !carries(a, b) && !carries(b, a) {
+				continue
+			}
+			if f.reaches[b*count+head] = true; f.heads[b] == none && mayRelay[a] && mayRelay[b] {
+				gather(head, b)
+			}
+		}
+	}
+	for a := range now.Sites {
+		if f.heads[a] == none {
+			gather(a, a)
+		}
+	}
+	return f
+}
+
+func (s *site) hasNamelessTracks() bool {
+	for k := 0; k < len(s.strands); k += len(s.strands)/enoughToPool + 1 {
+		if s.strands[k].report.MMSI == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (f families) join(a, b int) bool {
+	return f.reaches[a*len(f.heads)+f.heads[b]] || f.reaches[b*len(f.heads)+f.heads[a]]
+}
+
 // sighting returns an estimate of a strand as it was before the audit's corrections, seen from an origin.
 func (m *moment) sighting(e *estimate, t *strand, site int32, broadcast bool, v *vessel, origin *gaussian.Point) integrity.Sighting {
 	d, cov := e.From(origin, e.scale).Plus(-1, e.corrected), e.claimed
 	if !broadcast {
 		cov = cov.Plus(1, m.echoOf(v))
 	}
+	if stuckS := float64(t.slip.stuckMs) / 1000; stuckS > 0 { // even if it may be a script's
+		cov = cov.Plus(stuckS*stuckS/4, gaussian.Round(t.report.speed2()))
+	}
 	return integrity.Sighting{
-		Site: site, Place: e.Point, Scale: e.scale, E: d.E, N: d.N, Cov: cov.Plus(1, e.onHull),
+		Site: site, Place: e.Point, Scale: e.scale, E: d.E, N: d.N, MovedE: e.corrected.E, MovedN: e.corrected.N, Cov: cov.Plus(1, e.onHull),
 		Named: t.report.MMSI != 0, Noisy: t.report.growthM2() > 0, Relayed: t.report.MMSI == 0 && m.Sites[site].Kind == coast.AIS,
 	}
 }
@@ -69,24 +123,50 @@ func (m *moment) alignmentAfter(number int, vessels []vessel, s *scene.Scene, si
 		e := m.estimate(t, int(source.Site), source.Broadcast, v, m.TimeMs)
 		return new(m.sighting(&e, t, source.Site, source.Broadcast, v, &s.Groups[source.Group].Point))
 	}
-	sources := s.Sites[number].Sources
-	for k, compared := 0, 0; k < len(sources) && compared < mostCompared && m.isTurnOf(int64(number)); k++ {
+	if !m.isTurnOf(int64(number)) {
+		return alignment
+	}
+	sources, paired, parted := s.Sites[number].Sources, 0, 0
+	for k := 0; k < len(sources) && paired+parted < mostCompared; k++ {
 		own := &s.Sources[sources[(k+int(m.known.seconds)*mostCompared)%len(sources)]]
-		if witness := m.sharpestWitness(own, s); witness != nil {
+		if own.Standing != scene.Current {
+			continue
+		}
+		if witness := m.sharpestWitness(own, &s.Groups[own.Group], s); witness != nil {
 			alignment.Compare(&m.monitor.Sites[number], sight(own), sight(witness), float64(reviewEveryS)/lastingS)
-			compared++
+			paired++
+		} else if m.isParted(own, s) {
+			parted++
 		}
 	}
+	alignment.Review(paired, parted)
 	return alignment
 }
 
-func (m *moment) sharpestWitness(own *scene.Source, s *scene.Scene) (sharpest *scene.Source) {
-	if own.Standing != scene.Current {
-		return nil
+// isParted reports whether a source with no witness may have been parted from one by its site's offsets: some group within
+// their tolerance moves like it and has a witness, but nothing from its site.
+func (m *moment) isParted(own *scene.Source, s *scene.Scene) bool {
+	const gate, mostTried = 12, 16
+	within := m.monitor.Sites[own.Site].ToleranceAt(&integrity.Sighting{Place: own.Point, Scale: own.Scale}).Plus(1, own.Cov.Position())
+	tried := 0
+	for g := range s.Around(&own.Point, own.Scale, math.Sqrt(gate*within.EE), math.Sqrt(gate*within.NN)) {
+		if tried++; tried > mostTried {
+			break
+		}
+		other := &s.Groups[g]
+		if s.Reports(other, own.Site) || m.sharpestWitness(own, other, s) == nil {
+			continue
+		}
+		if d := other.From(&own.Point, own.Scale); within.Plus(1, other.Cov.Position()).Distance(d.E, d.N) < gate && moveAlike(d, &own.Cov, &other.Cov) {
+			return true
+		}
 	}
+	return false
+}
+
+func (m *moment) sharpestWitness(own *scene.Source, g *scene.Group, s *scene.Scene) (sharpest *scene.Source) {
 	const mostTried = 64
-	members := s.Groups[own.Group].Members
-	for _, i := range members[:min(len(members), mostTried)] {
+	for _, i := range g.Members[:min(len(g.Members), mostTried)] {
 		other := &s.Sources[i]
 		sound := other.Standing == scene.Current && !other.Discredited && !other.Stuck
 		if sound && (own.MMSI == 0 || other.MMSI == 0) && m.monitor.SitesApart(own.Site, other.Site) && (sharpest == nil || other.Area < sharpest.Area) {

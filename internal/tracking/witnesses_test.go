@@ -84,3 +84,10 @@ func TestSharedVesselsCheckARadarForThoseThatItAloneSeesUntilItFallsSilent(t *te
 		s.wantVouched(lone, 1, true)
 	}
 }
+
+// Its only track states a speed and stays in one place, as a script's may. So the ellipse stays as it is.
+func TestALoneTrackThatHasAlwaysBeenStuckIsBoundedByItsRun(t *testing.T) {
+	s, v := newSpacedSea(t), ship{ve: 10}
+	s.run(90, func() { s.report(radarA, v.moved(-v.ve*float64(s.nowS), 0)) })
+	s.wantVouched(v, 1, true)
+}

@@ -45,6 +45,18 @@ func (o *offsets) add(k float64, other *offsets) {
 type Alignment struct {
 	Information [3]offsets
 	Pull        offsets
+	// Paired and Parted are fading counts of its tracks that have a witness, and of those that lie beside one which lacks the site.
+	Paired, Parted float64
+}
+
+// Review takes in those counts for one look. Association pairs only tracks that agree, so a site that is far out is compared only where it
+// happens to lie on a neighbour, and seems sound. The comparisons therefore count only while few of its tracks are parted from their peers.
+func (a *Alignment) Review(paired, parted int) {
+	const keep, mostParted = 0.8, 0.5
+	a.Paired, a.Parted = float64(keep*a.Paired)+float64(paired), float64(keep*a.Parted)+float64(parted)
+	if a.Parted > mostParted*a.Paired {
+		a.Information, a.Pull = [3]offsets{}, offsets{}
+	}
 }
 
 // Age lets a site's offsets drift for some seconds, as a random walk that spans its tolerance in two hours.
@@ -100,6 +112,15 @@ func (s *Site) effectsOn(seen *Sighting) (east, north offsets) {
 	sight := seen.Place.From(&s.mast, seen.Scale)
 	rangeM := max(1, math.Sqrt(sight.LengthM2()))
 	return offsets{radians * sight.N, sight.E / rangeM, -seen.Place.Ve}, offsets{-radians * sight.E, sight.N / rangeM, -seen.Place.Vn}
+}
+
+// ToleranceAt returns the covariance of what the site's offsets would put into a sighting, if nothing had checked them.
+func (s *Site) ToleranceAt(seen *Sighting) (cov gaussian.Plane) {
+	east, north := s.effectsOn(seen)
+	for k, variance := range s.tolerance {
+		cov = cov.Plus(variance, gaussian.Outer(east[k], north[k]))
+	}
+	return cov
 }
 
 // errorOf returns the mean and the covariance of what a site's offsets put into a sighting.

@@ -17,16 +17,17 @@ import (
 
 // Site is what is known of one site's offsets.
 type Site struct {
-	mast     gaussian.Point
-	receiver bool
-	mean     offsets
-	cov      [3]offsets
+	mast      gaussian.Point
+	receiver  bool
+	tolerance offsets // as variances
+	mean      offsets
+	cov       [3]offsets
 }
 
 // NewSite returns a site that stands at a mast, with what has been learned of it.
 func NewSite(described *coast.Site, mast gaussian.Point, learned *Alignment) Site {
-	s := Site{mast: mast, receiver: described.Kind == coast.AIS}
-	s.mean, s.cov = learned.estimate(toleranceOf(described))
+	s := Site{mast: mast, receiver: described.Kind == coast.AIS, tolerance: toleranceOf(described)}
+	s.mean, s.cov = learned.estimate(s.tolerance)
 	return s
 }
 
@@ -37,6 +38,8 @@ type Sighting struct {
 	Scale geo.Scale
 	E, N  float64        // the way to it from the track
 	Cov   gaussian.Plane // as claimed, with the hull that is known
+	// MovedE and MovedN are how far the audit moved it before it was fused.
+	MovedE, MovedN float64
 	// Named means that it bears an MMSI, and so may rest on the vessel's transponder.
 	Named bool
 	// Noisy means that its velocity is a filter's estimate, which no other filter would match exactly.
@@ -125,21 +128,16 @@ func (j *Judge) bestPair(m *Monitor) (boundM float64, found bool) {
 	return 0, false
 }
 
-// toSenderM returns how far the track is from the nearest fix that it rests on, less what is known of that site's offsets. A displaced
-// fix may lie on a neighbour's echoes, which bear the place out, while the track bears the sender's name.
-func (j *Judge) toSenderM(m *Monitor) float64 {
-	leastM2 := math.Inf(1)
+// toSenderM returns the radius that holds the sender of the fixes that a track rests on. A displaced fix may lie on a neighbour's
+// echoes, which bear the place out, while the track bears the sender's name. So only what is known of its site's offsets limits that.
+func (j *Judge) toSenderM(m *Monitor) (radiusM float64) {
 	for _, r := range j.ranked {
 		if r.Named && r.Fused {
-			east, north, _ := m.Sites[r.Site].errorOf(r.Sighting)
-			leastM2 = min(leastM2, gaussian.Vector{E: r.E - east, N: r.N - north}.LengthM2())
+			east, north, unknown := m.Sites[r.Site].errorOf(r.Sighting)
+			radiusM = min(cmp.Or(radiusM, math.Inf(1)), Radius(r.E-east, r.N-north, unknown))
 		}
 	}
-	if math.IsInf(leastM2, 1) {
-		return 0
-	}
-	const margin = 1.25 // a crowd's false pairs make an offset seem smaller
-	return margin * math.Sqrt(leastM2)
+	return radiusM
 }
 
 // countWitnesses picks sightings that are all apart from each other, the best first.
@@ -160,7 +158,8 @@ func (j *Judge) byTolerances(m *Monitor) Verdict {
 	for _, r := range j.ranked {
 		east, north, unknown := m.Sites[r.Site].errorOf(r.Sighting)
 		v.BoundM = max(v.BoundM, r.radiusM, Radius(r.E-east, r.N-north, r.Cov.Plus(1, unknown)))
-		v.Unchecked = v.Unchecked || r.Fused && unknown.Major() >= uncheckedM*uncheckedM
+		leftM2 := gaussian.Vector{E: east + r.MovedE, N: north + r.MovedN}.LengthM2() // of an offset that is too doubtful to be removed
+		v.Unchecked = v.Unchecked || r.Fused && max(unknown.Major(), leftM2/4) >= uncheckedM*uncheckedM
 	}
 	return v
 }
