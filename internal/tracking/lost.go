@@ -15,6 +15,9 @@ func (p *painter) widenForLosing(cov *gaussian.Matrix, v *vessel, weights []floa
 	// Sites whose ellipses prove to allow for hulls are taken to allow for hard turns too.
 	lost := p.turnOfFastCraft(weights).Plus(echoes*p.now.known.solidity.assumed(), v.lagInTurns())
 	run := gaussian.Round(v.chanceLost(cov.Speed(), sensors, p.timeMs) * v.latest.speed2())
+	if len(p.inputs) > 1 && v.feeds < corroborated { // relays hand a lost track round for twice as long as its tracker would keep it
+		run = run.Plus(3*ramp(math.Sqrt(v.latest.speed2()), shipMps, craftMps), run)
+	}
 	lost, ifLost = lost.Plus(usualRunS*usualRunS, run), ifLost.Plus(longRunS*longRunS, run)
 	if v.dark && v.feeds < corroborated {
 		// A tracker starts a track from a few echoes, and from a guess that it is slow.

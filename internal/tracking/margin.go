@@ -12,17 +12,24 @@ import (
 
 // wayToFix returns what to add for the chance that echoes which have drawn a track far from its broadcast are a neighbour's.
 // A fix that is old or in a turn is vague enough to fit them, but the track still bears that sender's name.
+// A fix whose receiver is displaced lands on a neighbour's echoes, so the track also reaches the place that it was sent from.
 func (p *painter) wayToFix(v *vessel, mean gaussian.Vector) gaussian.Plane {
 	const chance, usualM, farM = 0.12, 80, 160 // beyond its length
-	way, leastM2 := gaussian.Vector{}, math.Inf(1)
+	var way, displacement gaussian.Vector
+	leastM2 := math.Inf(1)
 	for k := range p.inputs {
 		if in := &p.inputs[k]; in.broadcast && in.fused != none {
 			if d := p.estimates[in.fused].Mean.Plus(-1, mean); d.LengthM2() < leastM2 {
 				way, leastM2 = d, d.LengthM2()
+				displacement = p.now.known.site(int(in.site), &p.now.Sites[in.site]).record.Displacement()
 			}
 		}
 	}
-	return gaussian.Plane{}.Plus(chance*ramp(math.Sqrt(way.LengthM2())-v.hull.LengthM, usualM, farM), gaussian.Outer(way.E, way.N))
+	spread := gaussian.Plane{}.Plus(chance*ramp(math.Sqrt(way.LengthM2())-v.hull.LengthM, usualM, farM), gaussian.Outer(way.E, way.N))
+	if displacement == (gaussian.Vector{}) {
+		return spread
+	}
+	return spread.Plus(eitherWay, gaussian.Outer(way.E-displacement.E, way.N-displacement.N))
 }
 
 // wayToHeaviest returns what to add for the chance that a bearing with the most weight is of another vessel than the rest.
@@ -45,11 +52,11 @@ func wayToHeaviest(estimates []fuse.Estimate, weights []float64, mean gaussian.V
 	return gaussian.Plane{}.Plus(chance*share, gaussian.Outer(way.E, way.N))
 }
 
-// marginForTails returns the share that is added to a track's variance, since among hulls errors have long tails. Intersection leaves several
-// feeds some room, as their errors partly cancel, so they wait for a sign of hulls. One feed has none.
+// marginForTails returns the share that is added to a track's variance, since among hulls errors have long tails. A broadcast that
+// another feed bears out waits for a sign of hulls.
 func (m *moment) marginForTails(v *vessel) float64 {
 	const margin = 0.2
-	if v.feeds < corroborated {
+	if v.feeds < corroborated || v.dark {
 		return margin * m.known.solidity.assumed()
 	}
 	return margin * m.known.solidity.suspected()

@@ -80,13 +80,14 @@ func (q *inquiry) originalsOf(g int32) (spread gaussian.Plane) {
 	const chance, reachM, leastShare = 0.4, 1000, 0.25
 	group := &q.Groups[g]
 	young, sparse := q.auditOf(group)
-	if v := &q.vessels[g]; !v.shown || !young && (!sparse || v.isBorneOut()) {
+	if !q.vessels[g].shown || !young && !sparse {
 		return spread
 	}
 	for h := range q.Around(&group.Point, group.Scale, reachM, reachM) {
-		other := &q.Groups[h]
+		other, v := &q.Groups[h], &q.vessels[h]
+		accountedFor := v.host != none && (v.host != g || v.parent != none) // two radars that are out alike take a sound one's track for a part of theirs
 		d := other.From(&group.Point, group.Scale)
-		if h == g || !young && q.vessels[h].host != none || group.MMSI != 0 && group.MMSI != other.MMSI || !moveAlike(d, &group.Cov, &other.Cov) {
+		if h == g || !young && accountedFor || group.MMSI != 0 && group.MMSI != other.MMSI || !moveAlike(d, &group.Cov, &other.Cov) {
 			continue
 		}
 		share := q.shareLacking(group, other)

@@ -3,6 +3,7 @@ package feed
 import (
 	"testing"
 
+	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/score"
 )
 
@@ -11,6 +12,14 @@ func wantBounded(t *testing.T, seed uint64, revision *score.Revision) {
 	t.Helper()
 	if all := &revision.Strata[score.Unexcused]; all.TrackShare(all.OutOfBound) > 0.015 {
 		t.Errorf("seed %d, %s: %.1f%% are outside their bounds", seed, revision.Name, 100*all.TrackShare(all.OutOfBound))
+	}
+}
+
+func wantWarned(t *testing.T, seed uint64, revision *score.Revision) {
+	t.Helper()
+	all := &revision.Strata[score.All]
+	if unwarned := all.TrackShare(all.Tracks.Count - all.Unchecked - all.CheckedInside); unwarned > 0.015 {
+		t.Errorf("seed %d, %s: %.1f%% are outside their ellipses, and not unchecked", seed, revision.Name, 100*unwarned)
 	}
 }
 
@@ -44,10 +53,7 @@ func TestAFaultThatNothingWitnessesIsUncheckedAndBounded(t *testing.T) {
 	for _, seed := range []uint64{32050, 32135, 33936, 73318} {
 		for _, revision := range revisionsOf(t, "extends: random\n", seed) {
 			wantBounded(t, seed, revision)
-			all := &revision.Strata[score.All]
-			if unwarned := all.TrackShare(all.Tracks.Count - all.Unchecked - all.CheckedInside); unwarned > 0.015 {
-				t.Errorf("seed %d, %s: %.1f%% are outside their ellipses, and not unchecked", seed, revision.Name, 100*unwarned)
-			}
+			wantWarned(t, seed, revision)
 		}
 	}
 }
@@ -57,5 +63,42 @@ func TestFaultsThatTheEllipseJustMissesAreBounded(t *testing.T) {
 	const seed = 32682
 	for _, revision := range revisionsOf(t, "extends: random\n", seed) {
 		wantBounded(t, seed, revision)
+	}
+}
+
+// In a harbour some of its fixes land on a neighbour's echoes, and only those are paired. The ellipse and the bound must reach the sender.
+func TestADisplacedReceiverIsNotBorneOutByTheNeighboursEchoes(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{100538, 930546} {
+		for _, revision := range revisionsOf(t, "extends: varied\n", seed) {
+			wantBounded(t, seed, revision)
+			wantWarned(t, seed, revision)
+		}
+	}
+}
+
+// One radar was fitted to the receiver, and then outvoted the other with it.
+func TestHonestRadarsAreNotMovedOntoADisplacedReceiver(t *testing.T) {
+	t.Parallel()
+	wantPromiseFive(t, "extends: varied\n", 100123)
+}
+
+// The radar's tracks go round a loop through two receivers, and meet its late copy.
+func TestTheEndsOfAChainOfRelaysAreOneWitness(t *testing.T) {
+	t.Parallel()
+	const seed = 930185
+	for _, revision := range revisionsOf(t, "extends: varied\n", seed) {
+		wantBounded(t, seed, revision)
+	}
+}
+
+// The first two have ships that state no size, and the third a camera whose first few corrections are large by chance.
+func TestHonestSitesAreNotAccusedOfHullsOrOfBadLuck(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{100123, 100293, 100444} {
+		result := must(Scenario(t.Context(), must(scenario.Load("varied-honest")), seed, "", score.Options{SkipTimeline: true}, func() {}))
+		if result.Sites.Accused > 0 {
+			t.Errorf("seed %d: %+v", seed, result.Sites.Mistakes)
+		}
 	}
 }
