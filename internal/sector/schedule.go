@@ -18,6 +18,8 @@ const (
 	// RoundMs is the length of a round. One live step spans a gap in the stamps, but never beyond the last second of a round. So the gap's pictures
 	// still have their vessels, and a checkpoint can always be taken there.
 	RoundMs = 5000
+	// This long after the last report, most tracks have ended in the usual way. One step spans the rest of a gap, however long.
+	spannedAfterMs = 15_000
 
 	// HurryForMs after a tick that says hurry, only the last second of a round has a live step and a revision 0.
 	HurryForMs = 1000
@@ -119,7 +121,11 @@ func endsRound(timeMs int64) bool { return timeMs%RoundMs == RoundMs-1000 }
 
 // cutLive appends a second's revision 0, and the revisions of earlier seconds that its step calls for.
 func (s *Sector) cutLive(cuts []*Cut, timeMs int64) []*Cut {
+	missed := s.now.ClockMs > timeMs+missedAfterMs
 	if timeMs > s.live.timeMs {
+		if missed && len(s.batches) == 0 && timeMs > s.final.heardMs+spannedAfterMs && !s.live.hurried {
+			return cuts
+		}
 		if s.nextCutMs <= s.hurryUntilMs && !endsRound(timeMs) {
 			s.live.hurried = true
 			return cuts
@@ -133,7 +139,7 @@ func (s *Sector) cutLive(cuts []*Cut, timeMs int64) []*Cut {
 		s.stepWatch(shedMs)
 	}
 	first := s.liveCut(timeMs, 0)
-	first.missed = s.now.ClockMs > timeMs+missedAfterMs
+	first.missed = missed
 	cuts = append(cuts, first)
 	if timeMs < s.live.timeMs || s.Overtakes() {
 		return cuts

@@ -119,7 +119,7 @@ func (f *follower) noteUnpublished(cuts []*sector.Cut, beforeMs int64) {
 
 func (r *replica) noneKeepsUp() bool {
 	statuses := r.Statuses(r.index)
-	keepsUp := func(s Status) bool { return sector.CutMs(s.FinalMs, sector.FinalRevision) >= s.SentMs-hurryBehindMs }
+	keepsUp := func(s Status) bool { return sector.CutMs(s.PictureMs, 0) >= s.SentMs-hurryBehindMs }
 	return len(statuses) > len(r.placement(r.index).Replicas)/2 && !slices.ContainsFunc(statuses, keepsUp)
 }
 
