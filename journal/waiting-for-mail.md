@@ -55,9 +55,54 @@ Their memory has differed, and it never quite returns. Three sectors in one proc
 
 To flag every final that may differ, `unheard` would have to stay for ever, and would say nothing. It stays for 451 s, the longest that a missed report could have been remembered. A timeout after which nothing proves to have been missed flags only the finals around it.
 
-## Costs, and what is left
+## How far the flag must go
 
-- Each pair of sectors exchanges two small records a second each way, even when idle. That grows with the square of their number.
-- After an outage, a sector's pictures wait for the slowest neighbour, for up to 90 s. We did not measure that at full load.
-- A waiting final has its sites, their standings and the operators' rulings fixed at its cut. A first letter from an unknown site is counted as missed. A quarantine whose word was cut off by the outage takes effect late, with no flag.
-- A sector with no tracks that is down for over a minute passes over those seconds. Their empty finals do not say `unheard`.
+The flag was both too short and too broad. Finals still differed after its 451 s, and it was on 59% of finals after a rolling upgrade, and on 97% under faults of single sectors.
+
+**We expected to narrow it by region,** since missed letters lie near a border. So we measured where finals differ. Three sectors of `borders` with 160 vessels, the middle one down from second 60 to 80.
+Each cell is the tracks that differ in any byte in seconds 90 to 135, and the furthest apart:
+
+| run | the west's region at the border | its far region | the sector that was down |
+| --- | --- | --- | --- |
+| seed 6 | 67%; 13 cm | 61%; 4 cm | none |
+| seed 7 | none | none | none |
+| `+real`, seed 6 | 93%; **53 m,** and 22 with other ids | 86%; 5 cm | none |
+| `+real`, seed 7 | 87%; **42 m,** and 6 with other ids | 63%; 16 cm | none |
+
+What is learned about a site reaches every vessel that it sees. And "under 5 cm" above was luck: among hulls it is tens of metres. With 75 point vessels, one final still differed 8 minutes after the outage.
+
+| option | why not |
+| --- | --- |
+| Flag by region | Unsound, as the far region shows |
+| Flag only until the mail resumes | Unsound: up to 53 m, with no flag |
+| Say `unheard` for ever | Sound, but a reader could no longer tell a picture that may lack vessels |
+| Keep a second final memory that waits for all mail, and go back to it | The only way to be both sound and short. But its notices must wait too, so every sector of the coast would keep and redo all the finals of any one's outage. Ids would jump back with no `was`, and past any bound it fails as before. Not built |
+| **`fuse --mail`, and `missed_ms` for ever** | chosen |
+
+A final depends on the accepted reports and on what its sector heard, and history exports both. So `fuse` can make every final of a cluster, flagged or not.
+`missed_ms` says whether it needs the mail for that. It has no timer, so no final differs in silence. `unheard` keeps its 451 s.
+
+The breadth that was needless had other causes:
+- **A mere timeout spread as if mail had been missed.** A notice now has both seconds, and the first counts for only 8 s.
+- **Far sectors' notices spread it,** though they can change no track. Only those within 22 km do now.
+- **A sector sends nothing while its rules change,** and its log shows no gap. Replicas now see that in its status, and wait. They also log no timeout in their own first 8 s.
+
+Three cases had no flag: a guest's quarantine that came after its second was cut, the empty finals that a long outage passes over, and the 8 s of `border` flags after a harmless timeout.
+
+Four sectors on six simulated nodes, from their exports (`bubble/fuse_test.go`):
+
+| fault | finals | say `unheard` | other tracks than plain `fuse` | of those, unflagged | differ from `fuse --mail` |
+| --- | --- | --- | --- | --- | --- |
+| two nodes killed for 15 s, then two frozen for 6 s | 304 | 244 | 74 | 0 | 0 |
+| all killed; back after 20 s and 38 s | 316 | 0 | 0 | 0 | 0 |
+
+So after a real loss, about two flagged finals in three are still right. Nothing short of the second memory can tell which.
+
+## A vessel that crosses after a pause
+
+A sector that has paused gives vessels away as from seconds that have passed, and stops showing them at once. Its neighbour reads that only at its next final. The letters are on time by then, so nothing was flagged.
+A gift counts from 16 s after its notice. So a live step now says `unheard` whenever its second is over 16 s beyond the last notice that its final has read.
+
+## Costs
+
+Each pair of sectors exchanges two small records a second each way, even when idle. That grows with the square of their number. Live pictures [no longer wait](present-first.md) for the finals.
