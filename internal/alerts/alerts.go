@@ -9,12 +9,14 @@ package alerts
 import (
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/identity"
 )
 
 // Second is what one step reads, besides a memory.
 type Second struct {
 	TimeMs int64
-	Tracks []api.Track // the live picture of the whole sector, in order of id
+	Tracks []api.Track      // the live picture of the whole sector, in order of id
+	Events []identity.Event // the tracker's, after the memory's EventsMs
 	Sites  []Site
 	Zones  []api.Zone // the coast file's
 	Acts   []api.Act  // the operators' that take effect now, in the log's order
@@ -22,8 +24,8 @@ type Second struct {
 	Adrift []string   // the ids of the vessels that a neighbour has seen lose command
 	// SwitchedOff is the same for those that it has heard stop broadcasting.
 	SwitchedOff []string
-	NotedShips  []NotedShip // that other sectors show
-	Aliases     []Alias     // of the vessels that neighbours claim
+	NotedShips  []NotedShip         // that other sectors show
+	Aliases     []identity.Transfer // of the vessels that neighbours claim
 	// Forgotten counts the missing vessels whose ids the tracker has had no room to keep.
 	Forgotten int
 	// Owns tells the sector's tracks from its neighbours', and Within its waters from theirs. If they are nil, all are its own.
@@ -53,6 +55,9 @@ type Memory struct {
 	Lost       []*lost  // oldest first
 	Sensors    []sensor // one for each site, in the same order
 	Conditions []condition
+	// Register leads each former id to one of the Vessels or the Lost. It has read the tracker's events up to EventsMs.
+	Register identity.Register
+	EventsMs int64
 	Book
 }
 
@@ -76,7 +81,7 @@ func (m *Memory) Advance(second Second) (next *Memory, changed []api.Alert) {
 
 	return &Memory{
 		TimeMs: second.TimeMs, Vessels: fleet.vessels, Lost: fleet.lost, Sensors: sensors.all,
-		Conditions: s.conditions.all, Book: book.withAlerts(changed),
+		Conditions: s.conditions.all, Register: fleet.register, EventsMs: second.TimeMs, Book: book.withAlerts(changed),
 	}, changed
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/identity"
 )
 
 // Near a border the watch also sees the neighbour's vessels, so that it misses no pair that lies across it.
@@ -19,36 +20,17 @@ func (f *fleet) markForeign(owns func(*api.Track) bool) {
 	}
 }
 
-// Alias is a sector's word on all the former ids of a vessel that it shows.
-type Alias struct {
-	ID  string   `json:"id"`
-	Was []string `json:"was,omitempty"`
-}
-
-// FormerIDs returns those of a vessel that the watch follows, oldest first.
-func (m *Memory) FormerIDs(id string) []string {
-	if i, shown := placeOf(m.Vessels, id); shown {
-		return m.Vessels[i].Was
-	}
-	return nil
-}
-
 // takeAliases gives neighbours' vessels the ids that they had beyond this sector's sight, so that those still lead to
-// them once they have changed hands. Each word replaces the last, since an id goes back when a merge is undone.
-func (f *fleet) takeAliases(aliases []Alias) {
+// them once they have changed hands.
+func (f *fleet) takeAliases(aliases []identity.Transfer) {
+	knownBetter := func(id string) bool {
+		i, shown := f.place(f.register.Present(id))
+		return shown && (f.vessels[i].ID == id || !f.vessels[i].Foreign)
+	}
 	for _, alias := range aliases {
-		i, shown := f.place(alias.ID)
-		if !shown || !f.vessels[i].Foreign {
-			continue
+		if f.isForeign(alias.ID) {
+			f.register.Adopt(alias, f.timeMs, knownBetter)
 		}
-		v := &f.vessels[i]
-		v.disown(func(id string) bool { return slices.Contains(v.Told, id) && !slices.Contains(alias.Was, id) })
-		news := slices.DeleteFunc(slices.Clone(alias.Was), func(id string) bool {
-			_, inUse := f.place(id)
-			return inUse || v.answersTo(id)
-		})
-		was := slices.Concat(news, v.Was)
-		v.Was, v.Told = append([]string(nil), was[max(0, len(was)-mostFormerIDs):]...), append([]string(nil), alias.Was...)
 	}
 }
 
@@ -123,7 +105,7 @@ func (m *Memory) Half(within func(lat, lon float64) bool) *Memory {
 	half := *m
 	half.Raised = slices.DeleteFunc(slices.Clone(m.Raised), func(a *api.Alert) bool { return !m.isWithin(a, within) })
 	half.Conditions = slices.DeleteFunc(slices.Clone(m.Conditions), func(c condition) bool { return c.Alert != nil && !m.isWithin(c.Alert, within) })
-	half.Lost = slices.DeleteFunc(slices.Clone(m.Lost), func(l *lost) bool { return !within(l.Vessel.Fix.Lat, l.Vessel.Fix.Lon) })
+	half.Lost = forgetLost(slices.Clone(m.Lost), &half.Register, func(l *lost) bool { return !within(l.Vessel.Fix.Lat, l.Vessel.Fix.Lon) })
 	if !within(m.Overlooked.Lat, m.Overlooked.Lon) {
 		half.Overlooked = Overlooked{}
 	}

@@ -22,14 +22,12 @@ type entry struct {
 	// A note is on the vessel that had this MMSI, if any, and has had these ids.
 	MMSI     uint32    `json:"mmsi,omitempty"`
 	Holdings []holding `json:"holdings,omitempty"`
-	// Line is the id of a note's own vessel, and then each that it has passed into and not come back from.
-	Line []string `json:"line,omitempty"`
+	// Vessel is the id that a note's own vessel had when it was written. The register says what has become of it.
+	Vessel string `json:"vessel,omitempty"`
 	// FoundMs is when a note last went to a track by its MMSI alone.
 	FoundMs int64 `json:"found_ms,omitempty"`
 	// SeenAbroadMs is when another sector saw a note's ship, while this one had a namesake.
 	SeenAbroadMs int64 `json:"seen_abroad_ms,omitempty"`
-	// Labels are those that a note's own vessel had when an operator merged it, for as long as its holder has any of them.
-	Labels []api.ReportID `json:"labels,omitempty"`
 	// Over is the notes that a note was written over.
 	Over []actKey `json:"over,omitempty"`
 	// Restored is those that it was written over until a merge was undone.
@@ -69,9 +67,7 @@ func (b Book) withActs(acts []api.Act, f *fleet) Book {
 			e.UndoneMs = act.EffectMs
 		case act.Kind == api.PutNote:
 			e.attach(f)
-			b.writeOver(place)
-		case act.Kind == api.Merge:
-			b.rememberLabels(act.Tracks)
+			b.writeOver(place, f.register)
 		case act.Kind == api.Undo:
 			b.strikeOut(act.Undoes, act.EffectMs)
 			b.restoreNotes(b.find(act.Undoes))

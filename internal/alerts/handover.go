@@ -60,7 +60,7 @@ func (m *Memory) Handover(within func(lat, lon float64) bool) Handover {
 	}
 	for _, l := range m.Lost {
 		if within(l.Vessel.Fix.Lat, l.Vessel.Fix.Lon) {
-			h.Lost = append(h.Lost, l.public())
+			h.Lost = append(h.Lost, m.public(l))
 		}
 	}
 	return h
@@ -103,7 +103,8 @@ func (h Handover) Resume(timeMs int64) *Memory {
 		raised[alert.ID] = alert
 	}
 	for _, l := range h.Lost {
-		v := vessel{ID: l.ID, Was: l.Was, Fix: l.State, SeenMs: l.SeenMs, Dark: l.Dark, MMSI: l.MMSI, Particulars: l.Particulars}
+		v := vessel{ID: l.ID, Fix: l.State, SeenMs: l.SeenMs, Dark: l.Dark, MMSI: l.MMSI, Particulars: l.Particulars}
+		m.Register.Import(l.ID, l.Was, l.LostMs)
 		m.Lost = append(m.Lost, &lost{Vessel: v, LostMs: l.LostMs, ReturnedAs: l.ReturnedAs})
 	}
 	for _, open := range h.Open {
@@ -149,7 +150,7 @@ func (b Book) linked() Book {
 
 // link takes the older notes that stand on a note's last holder, and returns those that stand after it.
 func (e *entry) link(standing []*entry) []*entry {
-	e.Line, e.Over = slices.Compact([]string{e.holderAt(e.EffectMs), e.holderAt(Now)}), nil
+	e.Vessel, e.Over = e.holderAt(e.EffectMs), nil
 	isReplaced := func(older *entry) bool { return older.holderAt(e.EffectMs) == e.holderAt(e.EffectMs) }
 	for _, older := range standing {
 		if isReplaced(older) {

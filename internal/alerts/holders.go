@@ -5,16 +5,15 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/identity"
 )
 
-// A note belongs to a vessel, and is shown on a track: its holder. The two part ways when tracks merge, by mistake or by hand,
-// and when two vessels use one MMSI. So a note keeps the line of ids that it has passed through, and goes back as soon as it can.
+// A note belongs to a vessel, and is shown on a track: its holder. It keeps the id that it was written on, and the register says
+// where that leads. Only its MMSI goes before that.
 
 const (
-	// mostHoldings are remembered for a note: the first, and the newest. The same goes for the ids of its line.
-	mostHoldings, longestLine = 64, 8
-	// A track that has parted from a merged one is known by its labels for so long after it appears.
-	partedForMs = 30_000
+	// mostHoldings are remembered for a note: the first, and the newest.
+	mostHoldings = 64
 	// An act can reach a watch late, after an outage. Beyond this, the labels that it names may be another vessel's.
 	labelsLastMs = 180_000
 	// One that is not held up takes effect within this time of its vessel's last report.
@@ -35,17 +34,18 @@ func (e *entry) attach(f *fleet) {
 	if f.timeMs-cmp.Or(e.Order, e.EffectMs) > labelsLastMs {
 		seen.Reports = nil
 	}
-	e.Holdings, e.Line, e.MMSI = []holding{{ID: seen.ID, FromMs: e.EffectMs}}, []string{seen.ID}, seen.MMSI
+	e.Holdings, e.Vessel, e.MMSI = []holding{{ID: seen.ID, FromMs: e.EffectMs}}, seen.ID, seen.MMSI
 	if i, inUse := f.place(seen.ID); inUse && f.vessels[i].BornMs <= seen.SeenMs && f.timeMs-seen.SeenMs > promptMs {
 		// The watch has followed that id while the note was on its way, so it goes where one that came in time would be by now.
 		e.MMSI = cmp.Or(e.MMSI, f.ownMMSI(i))
-		e.follow(f, f.lineOf(e), e.EffectMs)
+		holder, _ := f.holderOf(e)
+		e.moveTo(f, holder, e.EffectMs)
 	} else if i, found := f.findSighting(seen); found {
 		if _, inUse := f.place(seen.ID); inUse {
-			e.Line, e.MMSI = nil, 0
+			e.Vessel, e.MMSI = f.vessels[i].ID, 0
 		}
 		e.MMSI = cmp.Or(e.MMSI, f.ownMMSI(i))
-		e.follow(f, append(e.Line, f.vessels[i].ID), e.EffectMs)
+		e.moveTo(f, f.vessels[i].ID, e.EffectMs)
 	} else if l := f.lostByID()[seen.ID]; l != nil {
 		e.MMSI = l.Vessel.MMSI
 	}
@@ -79,8 +79,7 @@ func (f *fleet) findSighting(seen api.Sighting) (place int, found bool) {
 	case inUse:
 		return named, true
 	}
-	place = slices.IndexFunc(f.vessels, func(v vessel) bool { return v.answersTo(seen.ID) })
-	return place, place >= 0
+	return f.place(f.register.Present(seen.ID))
 }
 
 // isOutOfReach reports whether a vessel cannot have got to a track, from where it was lost or else seen. Its labels have then been used again.
@@ -103,56 +102,9 @@ func labelsShared(t *api.Track, reports []api.ReportID) (shared int) {
 	return shared
 }
 
-// rememberLabels tells the notes of two tracks that are being merged which labels are their own.
-func (b *Book) rememberLabels(sides []api.Sighting) {
-	for e := range b.inForce(Now, api.PutNote) {
-		for _, id := range e.Line {
-			if side := slices.IndexFunc(sides, func(s api.Sighting) bool { return s.ID == id }); side >= 0 {
-				gone := func(own api.ReportID) bool { return !slices.ContainsFunc(sides[side].Reports, own.SameLabel) }
-				if kept := slices.DeleteFunc(slices.Clone(e.Labels), gone); len(kept) > 0 {
-					e.Labels = kept // the side's others may have come by an earlier merge
-				} else if e.Line[0] == id || len(e.Labels) == 0 {
-					e.Labels = sides[side].Reports
-				}
-				break
-			}
-		}
-	}
-}
-
-// mergedIDs returns the ids of the tracks that operators have merged, by the book's acts or some new ones.
-func (b *Book) mergedIDs(news []api.Act) map[string]bool {
-	merges := slices.DeleteFunc(slices.Clone(news), func(act api.Act) bool { return act.Kind != api.Merge })
-	for e := range b.inForce(Now, api.Merge) {
-		merges = append(merges, e.Act)
-	}
-	ids := map[string]bool{}
-	for i := range merges {
-		for _, side := range merges[i].Tracks {
-			ids[side.ID] = true
-		}
-	}
-	return ids
-}
-
-// partingSides returns the two tracks of each merge that has just been undone, or that a split has just followed.
-func (b *Book) partingSides(timeMs int64) (sides []api.Sighting) {
-	split := false
-	for e := range b.inForce(Now, api.Split) {
-		split = split || timeMs-e.EffectMs <= partedForMs
-	}
-	for i := range b.Entries {
-		if e := &b.Entries[i]; e.Kind == api.Merge && (e.UndoneMs == 0 && split || e.UndoneMs != 0 && timeMs-e.UndoneMs <= partedForMs) {
-			sides = append(sides, e.Tracks...)
-		}
-	}
-	return sides
-}
-
-// follow gives a note a new line, whose last id holds it.
-func (e *entry) follow(f *fleet, line []string, timeMs int64) {
-	e.Line = slices.Concat(line[:1], line[max(1, len(line)-longestLine+1):])
-	if id := line[len(line)-1]; id != e.holderAt(Now) {
+// moveTo gives a note a holder.
+func (e *entry) moveTo(f *fleet, id string, timeMs int64) {
+	if id != e.holderAt(Now) {
 		newest := e.Holdings[max(1, len(e.Holdings)-mostHoldings+2):]
 		i, shown := f.place(id)
 		e.Holdings = slices.Concat(e.Holdings[:1], newest, []holding{{id, timeMs, shown && f.vessels[i].Foreign}})
@@ -175,17 +127,15 @@ func (b Book) followingNotes(f *fleet) Book {
 	shared := true
 	for i := range b.Entries {
 		e := &b.Entries[i]
-		if e.Kind != api.PutNote || len(e.Line) == 0 {
+		if e.Kind != api.PutNote || e.Vessel == "" {
 			continue
 		}
-		line := f.lineOf(e)
-		holder, shown := f.place(line[len(line)-1])
-		stale := len(e.Labels) > 0 && (!shown || labelsShared(&f.tracks[holder], e.Labels) == 0) // a site may use them again
+		holder, byMMSI := f.holderOf(e)
 		doubtedMs := e.DoubtedMs
-		if shown {
-			doubtedMs = f.doubtedMs(e, holder)
+		if place, shown := f.place(holder); shown {
+			doubtedMs = f.doubtedMs(e, place)
 		}
-		if slices.Equal(line, e.Line) && !stale && doubtedMs == e.DoubtedMs {
+		if holder == e.holderAt(Now) && doubtedMs == e.DoubtedMs {
 			continue
 		}
 		if shared {
@@ -193,11 +143,8 @@ func (b Book) followingNotes(f *fleet) Book {
 		}
 		e = &b.Entries[i]
 		e.DoubtedMs = doubtedMs
-		if len(line) > len(e.Line) && f.renamed[e.holderAt(Now)] != line[len(line)-1] {
+		if e.moveTo(f, holder, f.timeMs); byMMSI {
 			e.FoundMs = f.timeMs
-		}
-		if e.follow(f, line, f.timeMs); stale {
-			e.Labels = nil
 		}
 	}
 	return b
@@ -220,39 +167,26 @@ func (f *fleet) doubtedMs(note *entry, holder int) int64 {
 	return note.DoubtedMs
 }
 
-// lineOf returns a note's line after this step. The MMSI goes before the track, so that
-// a note finds its ship again after two tracks were confused, or after weeks at sea.
-func (f *fleet) lineOf(note *entry) []string {
-	line, holder := f.retrace(note.Line, func(v *vessel) bool { return note.MMSI == 0 || v.MMSI == note.MMSI })
-	if holder != noTrack && note.MMSI != 0 {
-		return line
-	}
-	if holder == noTrack {
-		if i, back := f.returned(note); back {
-			return append(slices.Clip(note.Line), f.tracks[i].ID)
-		}
-		line, holder = f.retrace(note.Line, func(*vessel) bool { return true })
-	}
-	if i, parted := f.partedFrom(holder, note.Labels); parted {
-		if _, inUse := f.place(note.Line[0]); inUse {
-			return []string{f.tracks[i].ID}
-		}
-		return []string{note.Line[0], f.tracks[i].ID} // its own id may yet come back
-	}
-	return line
+// line returns the ids that a note's vessel has passed through, and then those of a track that has got the note in another way.
+func (e *entry) line(register identity.Register) []string {
+	return append(register.Line(e.Vessel), register.Line(e.holderAt(Now))...)
 }
 
-// retrace cuts a line short at its first id that a fitting vessel has, or has just given up, and returns that vessel's place.
-func (f *fleet) retrace(line []string, fits func(*vessel) bool) (_ []string, holder int) {
-	for k, id := range line {
-		if i, shown := f.place(id); shown && fits(&f.vessels[i]) {
-			return line[:k+1], i
-		}
-		if i, shown := f.place(f.renamed[id]); shown && fits(&f.vessels[i]) {
-			return append(line[:k+1:k+1], f.renamed[id]), i
+// holderOf returns a note's holder after this step. The MMSI goes before the track, so that
+// a note finds its ship again after two tracks were confused, or after weeks at sea.
+func (f *fleet) holderOf(note *entry) (holder string, byMMSI bool) {
+	for _, id := range note.line(f.register) {
+		if i, shown := f.place(id); shown {
+			if note.MMSI == 0 || f.vessels[i].MMSI == note.MMSI {
+				return id, false
+			}
+			holder = cmp.Or(holder, id)
 		}
 	}
-	return line, noTrack
+	if i, back := f.returned(note); back {
+		return f.tracks[i].ID, true
+	}
+	return cmp.Or(holder, note.holderAt(Now)), false
 }
 
 // returned finds a note's ship by its MMSI. One that was already there when that ship was last seen is only a namesake.
@@ -266,28 +200,4 @@ func (f *fleet) returned(note *entry) (place int, back bool) {
 		seenMs = max(seenMs, l.Vessel.SeenMs)
 	}
 	return i, !f.vessels[i].wasThereAt(note.MMSI, seenMs)
-}
-
-// partedFrom finds the track that has taken some labels away from a merged one. It need not have got its old id back, nor
-// be new, if it was split off before the merge. But it must then be close by, since labels are used again.
-func (f *fleet) partedFrom(merged int, labels []api.ReportID) (place int, parted bool) {
-	if merged == noTrack || len(labels) == 0 || labelsShared(&f.tracks[merged], labels) > 0 {
-		return 0, false
-	}
-	const withinM, closeM = 5000, 1000
-	from := positionOf(&f.tracks[merged].State)
-	takes := func(i int, radiusM float64) bool {
-		return labelsShared(&f.tracks[i], labels) > 0 && positionOf(&f.tracks[i].State).distanceM(from) < radiusM
-	}
-	for _, i := range f.newborn() {
-		if takes(i, withinM) {
-			return i, true
-		}
-	}
-	for i := range f.grid.near(from, closeM) {
-		if takes(i, closeM) {
-			return i, true
-		}
-	}
-	return 0, false
 }

@@ -79,3 +79,33 @@ func (s *scene) isMissed(v *vessel) bool {
 	enough := min(max(s.sensors.covering(at, coast.Radar), 2), enoughRadars)
 	return v.SeenMs-v.BornMs >= followedMs && v.Masts >= enough && !s.hasStandIn(v, v.ID)
 }
+
+// hasStandIn reports whether some track but one is where a missing vessel should be, and moves as it did.
+// The vessel was then a second track of that one, or is hidden in its echo.
+func (f *fleet) hasStandIn(v *vessel, except string) bool {
+	const radiusM = 300
+	for j := range f.grid.near(v.expected(f.timeMs), radiusM) {
+		t := &f.tracks[j]
+		// A broadcast says just where its hull is, so one that is clear of the place is only passing.
+		passing := broadcasts(t) && positionOf(&t.State).distanceM(v.expected(f.timeMs)) > float64(lengthM(t)/2)+alongsideM/2
+		if t.ID != except && !passing && v.fits(&t.State, f.timeMs) {
+			return true
+		}
+	}
+	return false
+}
+
+// fits reports whether a state is where the vessel would be, moving as it did. The vessel is
+// allowed a change of velocity in proportion to its speed.
+func (v *vessel) fits(now *api.State, timeMs int64) bool {
+	const sigmas, manoeuvre = 2.5, 0.1
+	const widestM = 25 // or a track that is wide for its hull, or for a doubt, would fit every vessel near it
+	then, gapS := &v.Fix, secondsOf(timeMs-v.SeenMs)
+	changeMps := vector{sigmaMps(then), sigmaMps(now)}.length() + float64(manoeuvre*speedOf(then))
+	if velocityOf(now).minus(velocityOf(then)).length() > sigmas*changeMps {
+		return false
+	}
+	run := velocityOf(then).plus(velocityOf(now)).times(gapS / 2)
+	missM := positionOf(then).to(positionOf(now)).minus(run).length()
+	return missM <= sigmas*vector{sigmaM(then) + min(sigmaM(now), widestM), changeMps * gapS / 2}.length()
+}

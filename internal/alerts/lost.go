@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"coastpic/api"
+	"coastpic/internal/identity"
 )
 
 const (
@@ -28,26 +29,36 @@ func (l *lost) couldHaveReached(t *api.Track, timeMs int64) bool {
 	return positionOf(&l.Vessel.Fix).distanceM(positionOf(&t.State)) <= reachM
 }
 
-// trimLost forgets fleeting tracks, and the oldest vessels beyond the bounds. It reuses the slice.
-func trimLost(all []*lost) []*lost {
+// trimLost forgets neighbours' vessels, fleeting tracks, and the oldest vessels beyond the bounds.
+func (f *fleet) trimLost() {
 	room := map[bool]int{true: mostLostNamed, false: mostLostDark}
-	slices.Reverse(all)
-	all = slices.DeleteFunc(all, func(l *lost) bool {
+	slices.Reverse(f.lost)
+	f.lost = forgetLost(f.lost, &f.register, func(l *lost) bool {
 		named := l.Vessel.MMSI != 0
-		if !named && l.LostMs-l.Vessel.BornMs < establishedMs {
+		if l.Vessel.Foreign || !named && l.LostMs-l.Vessel.BornMs < establishedMs {
 			return true
 		}
 		room[named]--
 		return room[named] < 0
 	})
-	slices.Reverse(all)
-	return all
+	slices.Reverse(f.lost)
 }
 
-func (l *lost) public() api.LostVessel {
+// forgetLost takes some vessels out of a list, which it reuses, and out of the register.
+func forgetLost(all []*lost, register *identity.Register, forgets func(*lost) bool) []*lost {
+	return slices.DeleteFunc(all, func(l *lost) bool {
+		forgotten := forgets(l)
+		if forgotten {
+			register.Apply(identity.Event{Kind: identity.Lost, ID: l.Vessel.ID})
+		}
+		return forgotten
+	})
+}
+
+func (m *Memory) public(l *lost) api.LostVessel {
 	v := &l.Vessel
 	return api.LostVessel{
-		ID: v.ID, Was: v.Was, State: v.Fix, SeenMs: v.SeenMs, LostMs: l.LostMs,
+		ID: v.ID, Was: m.Register.Former(v.ID), State: v.Fix, SeenMs: v.SeenMs, LostMs: l.LostMs,
 		MMSI: v.MMSI, Particulars: v.Particulars, Dark: v.Dark, ReturnedAs: l.ReturnedAs,
 	}
 }
@@ -57,10 +68,11 @@ func (l *lost) public() api.LostVessel {
 func (m *Memory) SearchLost(query string) []api.LostVessel {
 	query = strings.ToUpper(strings.TrimSpace(query))
 	var found []api.LostVessel
+	line := m.Register.Line(query)
 	for _, l := range slices.Backward(m.Lost) {
 		v := &l.Vessel
-		if v.answersTo(query) || v.hasInName(query) {
-			found = append(found, l.public())
+		if slices.Contains(line, v.ID) || v.hasInName(query) {
+			found = append(found, m.public(l))
 		}
 	}
 	return found
@@ -78,17 +90,18 @@ func (v *vessel) hasInName(query string) bool {
 }
 
 // Identify finds the vessel that has an id, or once had it. A neighbour answers for its own.
-func (m *Memory) Identify(id string) (identity api.Identity, found bool) {
-	for _, formerly := range []bool{false, true} {
-		has := func(v *vessel) bool { return v.ID == id || formerly && v.answersTo(id) }
-		for i := range m.Vessels {
-			if v := &m.Vessels[i]; has(v) && !v.Foreign {
-				return api.Identity{ID: v.ID, Was: append([]string{}, v.Was...), Unconfirmed: v.Flagged || v.Dark && v.ReacquiredMs != 0}, true
-			}
+func (m *Memory) Identify(id string) (api.Identity, bool) {
+	for _, id := range slices.Backward(m.Register.Line(id)) {
+		found := api.Identity{ID: id, Was: append([]string{}, m.Register.Former(id)...)}
+		if i, shown := placeOf(m.Vessels, id); shown && !m.Vessels[i].Foreign {
+			v := &m.Vessels[i]
+			found.Unconfirmed = v.Flagged || v.Dark && v.ReacquiredMs != 0
+			return found, true
 		}
 		for _, l := range slices.Backward(m.Lost) {
-			if v := &l.Vessel; has(v) && (formerly || l.ReturnedAs == "") {
-				return api.Identity{ID: v.ID, Was: append([]string{}, v.Was...), Lost: new(l.public())}, true
+			if l.Vessel.ID == id {
+				found.Lost = new(m.public(l))
+				return found, true
 			}
 		}
 	}

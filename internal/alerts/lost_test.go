@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/identity"
 )
 
 func TestALostVesselStaysFindable(t *testing.T) {
@@ -31,34 +32,6 @@ func TestALostVesselStaysFindable(t *testing.T) {
 	}
 }
 
-func TestADarkVesselIsLinkedAcrossAShadowOnlyIfThereIsNoDoubt(t *testing.T) {
-	for name, c := range map[string]struct {
-		newcomers []vector // the velocities with which they appear where it should be
-		want      string
-	}{
-		"the same way":  {[]vector{{5, 0}}, "N"},
-		"the other way": {[]vector{{-5, 0}}, "A"},
-		"two alike":     {[]vector{{5, 0}, {5, 0.1}}, "A"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newStage(t)
-			s.add("A", 0, vector{}, vector{5, 0})
-			s.run(30)
-			s.write("A", "no lights")
-			delete(s.tracks, "A")
-			s.run(90)
-			for i, velocity := range c.newcomers {
-				s.add("NM"[i:i+1], 0, vector{605, 20}, velocity)
-			}
-			s.run(20)
-			s.expectNote("A", Now, c.want, "no lights")
-			if identity, _ := s.memory.Identify("A"); identity.ID != c.want {
-				t.Errorf("A is now %s", identity.ID)
-			}
-		})
-	}
-}
-
 func TestAVesselWhoseTrackRunsIntoAnothersUnmeasuredIsLost(t *testing.T) {
 	for _, byHand := range []bool{false, true} {
 		s := newStage(t)
@@ -67,9 +40,7 @@ func TestAVesselWhoseTrackRunsIntoAnothersUnmeasuredIsLost(t *testing.T) {
 		s.run(30)
 		second := s.next()
 		second.TimeMs, second.Tracks = second.TimeMs+8000, second.Tracks[:1]
-		if second.Tracks[0].Was = []string{"B"}; byHand {
-			second.Acts = []api.Act{{ID: "m", Kind: api.Merge, EffectMs: second.TimeMs, Operation: api.Operation{Tracks: []api.Sighting{{ID: "A"}, {ID: "B"}}}}}
-		}
+		second.Events = []identity.Event{{Kind: identity.Joined, ID: "B", Other: "A", Ruled: byHand}}
 		memory, _ := s.memory.Advance(second)
 		if found, _ := memory.Identify("B"); (found.ID == "A") != byHand || (found.Lost == nil) != byHand {
 			t.Errorf("merged by hand: %t. B is %+v", byHand, found)
@@ -87,7 +58,7 @@ func TestAVesselThatIsKnownAgainOnlyByItsMotionIsUnconfirmed(t *testing.T) {
 	}
 	clear(s.tracks)
 	s.run(60)
-	s.add("B", 0, vector{450, 0}, vector{5, 0})
+	s.add("B", 0, vector{450, 0}, vector{5, 0}).MaybeWas = []string{"A"}
 	s.run(20)
 	found, _ := s.twin.Identify("A")
 	if note, _ := s.twin.NoteOn("B", Now); found.ID != "B" || !found.Unconfirmed || !note.Unconfirmed {

@@ -9,18 +9,18 @@ import (
 
 // Every sector has every note, and gives it to a ship that turns up with its MMSI. That ship is only a namesake if another
 // sector was still showing the note's own, far away. So sectors tell each other where their notes' ships are.
-// A note with no MMSI has only its line, and only the sector that shows its vessel sees that change. So they tell that too.
+// A note with no MMSI has only its vessel's id, and only the sector that shows that sees it change. So they tell that too.
 
 // NotedShip is a sector's word that it shows a note's ship.
 type NotedShip struct {
-	Note      uint64   `json:"note"` // a hash of its act's id, which may be long
-	Track     string   `json:"track"`
-	Lat       float64  `json:"lat"`
-	Lon       float64  `json:"lon"`
-	SeenMs    int64    `json:"seen_ms"`
-	FoundMs   int64    `json:"found_ms,omitempty"`   // as the note's entry has it
-	Line      []string `json:"line,omitempty"`       // of a note that has no MMSI
-	DoubtedMs int64    `json:"doubted_ms,omitempty"` // of such a note
+	Note      uint64  `json:"note"` // a hash of its act's id, which may be long
+	Track     string  `json:"track"`
+	Lat       float64 `json:"lat"`
+	Lon       float64 `json:"lon"`
+	SeenMs    int64   `json:"seen_ms"`
+	FoundMs   int64   `json:"found_ms,omitempty"`   // as the note's entry has it
+	Vessel    string  `json:"vessel,omitempty"`     // of a note that has no MMSI
+	DoubtedMs int64   `json:"doubted_ms,omitempty"` // of such a note
 }
 
 // NotedShips returns the sector's own ships that have a note and its MMSI, or a note with none that has moved.
@@ -32,9 +32,9 @@ func (m *Memory) NotedShips() (ships []NotedShip) {
 		}
 		switch v := &m.Vessels[i]; {
 		case e.MMSI != 0 && v.MMSI == e.MMSI:
-			ships = append(ships, NotedShip{e.hash(), v.ID, v.Fix.Lat, v.Fix.Lon, v.SeenMs, e.FoundMs, nil, 0})
+			ships = append(ships, NotedShip{e.hash(), v.ID, v.Fix.Lat, v.Fix.Lon, v.SeenMs, e.FoundMs, "", 0})
 		case e.MMSI == 0 && (len(e.Holdings) > 1 || v.ReacquiredMs != 0 || v.VouchedMs != 0):
-			ships = append(ships, NotedShip{Note: e.hash(), Track: v.ID, SeenMs: v.SeenMs, Line: e.Line, DoubtedMs: e.DoubtedMs})
+			ships = append(ships, NotedShip{Note: e.hash(), Track: v.ID, SeenMs: v.SeenMs, Vessel: e.Vessel, DoubtedMs: e.DoubtedMs})
 		}
 	}
 	return ships
@@ -44,7 +44,7 @@ func (m *Memory) NotedShips() (ships []NotedShip) {
 func (b Book) withToldLines(ships []NotedShip, f *fleet) Book {
 	told := map[uint64]NotedShip{}
 	for _, ship := range ships {
-		if len(ship.Line) > 0 && ship.SeenMs >= told[ship.Note].SeenMs {
+		if ship.Vessel != "" && ship.SeenMs >= told[ship.Note].SeenMs {
 			told[ship.Note] = ship
 		}
 	}
@@ -54,16 +54,16 @@ func (b Book) withToldLines(ships []NotedShip, f *fleet) Book {
 			continue
 		}
 		ship, heard := told[e.hash()]
-		if !heard || slices.Equal(ship.Line, e.Line) && ship.DoubtedMs == e.DoubtedMs || f.hasOwnedSince(e.holderAt(Now), ship.SeenMs) {
+		if !heard || ship.Vessel == e.Vessel && ship.Track == e.holderAt(Now) && ship.DoubtedMs == e.DoubtedMs || f.hasOwnedSince(e.holderAt(Now), ship.SeenMs) {
 			continue
 		}
 		if shared {
 			b.Entries, shared = slices.Clone(b.Entries), false
 		}
 		e = &b.Entries[i]
-		e.DoubtedMs = ship.DoubtedMs
+		e.Vessel, e.DoubtedMs = ship.Vessel, ship.DoubtedMs
 		moves := ship.Track != e.holderAt(Now)
-		if e.follow(f, ship.Line, f.timeMs); moves {
+		if e.moveTo(f, ship.Track, f.timeMs); moves {
 			e.Holdings[len(e.Holdings)-1].Foreign = true
 		}
 	}
@@ -97,15 +97,15 @@ func (b Book) withoutNamesakes(ships []NotedShip, f *fleet) Book {
 		}
 		hash := entries[i].hash()
 		own := slices.IndexFunc(ships, func(ship NotedShip) bool {
-			return ship.Note == hash && len(ship.Line) == 0 && f.holdsNamesakeOf(ship, &entries[i])
+			return ship.Note == hash && ship.Vessel == "" && f.holdsNamesakeOf(ship, &entries[i])
 		})
 		if own < 0 {
 			continue
 		}
 		b.Entries = slices.Clone(b.Entries)
 		e := &b.Entries[i]
-		e.FoundMs, e.SeenAbroadMs = ships[own].FoundMs, ships[own].SeenMs
-		e.follow(f, []string{ships[own].Track}, f.timeMs)
+		e.Vessel, e.FoundMs, e.SeenAbroadMs = ships[own].Track, ships[own].FoundMs, ships[own].SeenMs
+		e.moveTo(f, ships[own].Track, f.timeMs)
 	}
 	return b
 }
@@ -120,5 +120,5 @@ func (f *fleet) holdsNamesakeOf(ship NotedShip, note *entry) bool {
 	}
 	v := &f.vessels[i]
 	reachM := nearM + fastestMps*max(0, f.timeMs-ship.SeenMs)/1000
-	return !v.answersTo(ship.Track) && v.wasThereAt(note.MMSI, ship.SeenMs) && positionOf(&v.Fix).distanceM(point{ship.Lat, ship.Lon}) > float64(reachM)
+	return !f.register.Leads(ship.Track, v.ID) && v.wasThereAt(note.MMSI, ship.SeenMs) && positionOf(&v.Fix).distanceM(point{ship.Lat, ship.Lon}) > float64(reachM)
 }

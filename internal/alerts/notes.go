@@ -4,10 +4,11 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/identity"
 )
 
 // writeOver settles which notes a new one replaces, and which replace it because they come later in the coast's order.
-func (b *Book) writeOver(place int) {
+func (b *Book) writeOver(place int, register identity.Register) {
 	note, covered := &b.Entries[place], map[actKey]bool{}
 	for i := len(b.Entries) - 1; i >= 0; i-- {
 		other := &b.Entries[i]
@@ -18,7 +19,7 @@ func (b *Book) writeOver(place int) {
 		if i > place {
 			older, newer = note, other
 		}
-		if !newer.isWrittenOver(older) {
+		if !newer.isWrittenOver(older, register) {
 			continue
 		}
 		if !covered[older.key()] {
@@ -32,8 +33,8 @@ func (b *Book) writeOver(place int) {
 
 // isWrittenOver reports whether a note's act names an older one, or else that was on the track that the operator saw.
 // One on a track with which it has merged since was never seen.
-func (e *entry) isWrittenOver(older *entry) bool {
-	return slices.Contains(e.Replaces, older.ID) || older.holderAt(Now) == e.holderAt(Now) && slices.Contains(older.Line, e.Line[0])
+func (e *entry) isWrittenOver(older *entry, register identity.Register) bool {
+	return slices.Contains(e.Replaces, older.ID) || older.holderAt(Now) == e.holderAt(Now) && slices.Contains(older.line(register), e.Vessel)
 }
 
 // standingNotes returns the notes that nobody had written over by a time, oldest first.
@@ -105,11 +106,11 @@ func JoinNotes(apart []api.Note) []api.Note {
 
 // NoteOn returns the note, as it stood at a time, on the vessel that has an id or once had it.
 func (m *Memory) NoteOn(id string, atMs int64) (api.Note, bool) {
-	identity, known := m.Identify(id)
-	carried := func(h holding) bool { return h.ID == id || h.ID == identity.ID }
+	found, known := m.Identify(id)
+	carried := func(h holding) bool { return h.ID == id || h.ID == found.ID }
 	for _, e := range slices.Backward(m.standingNotes(atMs)) {
 		// An id that is in use, or that leads to a shown vessel, means that one, whichever had it before.
-		if holder := e.holderAt(Now); known && (identity.ID == id || identity.Lost == nil) && holder != id && holder != identity.ID {
+		if holder := e.holderAt(Now); known && (found.ID == id || found.Lost == nil) && holder != id && holder != found.ID {
 			continue
 		}
 		if slices.ContainsFunc(e.Holdings, carried) {

@@ -1,19 +1,15 @@
 package alerts
 
-// Renamed gives the present id for each former id of the vessels in the picture. An alert keeps the
-// ids that it was raised with, so a display needs this to mark its vessels. A vessel that took up an id after
-// atMs is left out: it may then have been another, beside the one that had that id.
+// Renamed gives, for each former id of the vessels in the picture, the id that it had led to by a time. An alert keeps the
+// ids that it was raised with, so a display needs this to mark its vessels.
 func (m *Memory) Renamed(atMs int64) map[string]string {
-	present := map[string]string{}
-	for i := range m.Vessels {
-		if m.Vessels[i].RenamedMs > atMs {
-			continue
-		}
-		for _, former := range m.Vessels[i].Was {
-			if _, inUse := placeOf(m.Vessels, former); !inUse {
-				present[former] = m.Vessels[i].ID
+	then := map[string]string{}
+	for former := range m.Register.AllFormer() {
+		if _, shown := placeOf(m.Vessels, m.Register.Present(former)); shown {
+			if id := m.Register.At(former, atMs); id != former {
+				then[former] = id
 			}
 		}
 	}
-	return present
+	return then
 }

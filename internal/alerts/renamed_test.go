@@ -3,8 +3,6 @@ package alerts
 import (
 	"maps"
 	"testing"
-
-	"coastpic/api"
 )
 
 func TestAFormerIdLeadsToThePresentOneUnlessItIsInUse(t *testing.T) {
@@ -55,22 +53,4 @@ func TestAVesselThatIsShownAgainTakesItsPastBackFromTheNeighbourThatListedIt(t *
 	s.expectNote("A", Now, "A", "boarded")
 	s.expectNote("B", Now, "", "")
 	s.expect("ais_off [A]")
-}
-
-// After a split both halves may list an id, for a minute.
-func TestAnIDThatTwoTracksListGoesToTheNearer(t *testing.T) {
-	for _, near := range []string{"A", "Z"} {
-		at := func(id string, was ...string) api.Track {
-			lat := 50.006
-			if id == near || id == "M" {
-				lat = 50
-			}
-			return api.Track{ID: id, Was: was, Existence: 1, State: api.State{Lat: lat, Cov: [10]float64{0: 100, 4: 100, 7: 1, 9: 1}}}
-		}
-		memory, _ := new(Memory).Advance(Second{TimeMs: 1000, Tracks: []api.Track{at("A"), at("M"), at("Z")}})
-		memory, _ = memory.Advance(Second{TimeMs: 2000, Tracks: []api.Track{at("A", "M"), at("Z", "M")}})
-		if found, _ := memory.Identify("M"); found.ID != near {
-			t.Errorf("it lay where %s is, and its id means %q", near, found.ID)
-		}
-	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/identity"
 )
 
 const startMs = 1_800_000_000_000
@@ -118,7 +119,21 @@ func (s *stage) next() Second {
 		}
 		second.Tracks = append(second.Tracks, *t)
 	}
+	second.Events = eventsOf(second.Tracks)
 	return second
+}
+
+// eventsOf stands in for the tracker, which is sure of every candidate.
+func eventsOf(tracks []api.Track) (events []identity.Event) {
+	for _, t := range tracks {
+		for _, id := range t.Was {
+			events = append(events, identity.Event{Kind: identity.Joined, ID: id, Other: t.ID})
+		}
+		for _, id := range t.MaybeWas {
+			events = append(events, identity.Event{Kind: identity.Returned, ID: t.ID, Candidates: []identity.Candidate{{ID: id, Odds: 1e6}}})
+		}
+	}
+	return events
 }
 
 // expect holds every alert so far against a list such as "collision [A B] ended".

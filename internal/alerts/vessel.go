@@ -12,21 +12,15 @@ const (
 	underWayMps = 1.5 // about 3 knots
 	stoppedMps  = 0.75
 	fastestMps  = 35
-	// mostFormerIDs are remembered for a vessel.
-	mostFormerIDs = 16
 )
 
 // vessel is what the watch remembers of one vessel, through changes of its track's id.
 type vessel struct {
 	ID      string
-	Was     []string // oldest first
 	Listed  []string // the former ids that its track listed in the last step
-	Told    []string // those that a neighbour last gave for it
 	BornMs  int64
 	Foreign bool // a neighbouring sector shows it
 	Private bool // and has yet to say under which id
-	// RenamedMs is when it last took up a former id.
-	RenamedMs int64
 	// ReacquiredMs is when it last came out of a gap with nothing to prove who it is, and EarlierGapMs when it did so before.
 	ReacquiredMs, EarlierGapMs int64
 	Flagged                    bool  // its track is flagged reacquired
@@ -72,7 +66,10 @@ type vessel struct {
 // observe brings a vessel up to date with its track.
 func (v *vessel) observe(t *api.Track, said testimony, timeMs int64) {
 	v.followGaps(t, timeMs)
-	v.ID, v.Dark, v.Listed = t.ID, !broadcasts(t), append([]string(nil), t.Was...)
+	v.ID, v.Dark, v.Listed = t.ID, !broadcasts(t), t.Was
+	if v.Swallowed != nil && timeMs-v.Swallowed.SeenMs > searchMs {
+		v.Swallowed = nil
+	}
 	if v.WakeMs == 0 {
 		v.Origin, v.Wake, v.WakeMs = positionOf(&t.State), positionOf(&t.State), timeMs
 	}
@@ -136,7 +133,7 @@ func newestSourceMs(t *api.Track) (ms int64) {
 
 // absorb takes another record for one of the same vessel.
 func (v *vessel) absorb(other *vessel, timeMs int64) {
-	id, was := v.ID, slices.Concat(other.Was, []string{other.ID}, v.Was)
+	id := v.ID
 	switch {
 	case v.BornMs == timeMs: // it has no past of its own
 		if *v = *other; timeMs-other.SeenMs > longestShadowMs {
@@ -146,34 +143,17 @@ func (v *vessel) absorb(other *vessel, timeMs int64) {
 		v.MMSI, v.Particulars, v.NamedMs, v.BroadcastMs, v.Heard = other.MMSI, other.Particulars, other.NamedMs, other.BroadcastMs, other.Heard
 		v.Direct, v.ArrivedMs = other.Direct, other.ArrivedMs
 	}
-	was = slices.DeleteFunc(was, func(former string) bool { return former == id })
 	v.ID, v.BornMs = id, min(v.BornMs, other.BornMs)
-	v.Was = append([]string(nil), was[max(0, len(was)-mostFormerIDs):]...) // nil if empty, as it is after a checkpoint
 }
 
 // giveBack undoes the absorbing of the vessel that it has swallowed, and returns that.
 func (v *vessel) giveBack() (other *vessel) {
 	other, v.Swallowed = v.Swallowed, nil
-	v.disown(other.answersTo)
 	if v.MMSI == other.MMSI && v.BroadcastMs == other.BroadcastMs { // it has never broadcast that itself
 		v.MMSI, v.Particulars, v.NamedMs, v.BroadcastMs, v.ArrivedMs = 0, nil, 0, 0, 0
 		v.Heard, v.Direct = witness{}, witness{}
 	}
 	return other
-}
-
-// hasOutlasted reports whether a vessel that lists a lost one's id did so before the loss, and so says nothing of it: the two were
-// measured side by side, as after a split, and the other has since faded.
-func (v *vessel) hasOutlasted(l *lost) bool {
-	const besideMs, fadedMs = 3000, 5000
-	return slices.Contains(v.Listed, l.Vessel.ID) && v.BornMs+besideMs <= l.Vessel.SeenMs && l.LostMs-l.Vessel.SeenMs >= fadedMs
-}
-
-// disown takes some ids from among the former ones.
-func (v *vessel) disown(isAnothers func(id string) bool) {
-	if slices.ContainsFunc(v.Was, isAnothers) {
-		v.Was = append([]string(nil), slices.DeleteFunc(slices.Clone(v.Was), isAnothers)...)
-	}
 }
 
 // expected is where it would be, had it held its course and speed since it was measured.
@@ -185,8 +165,6 @@ func (v *vessel) expected(timeMs int64) point {
 func (v *vessel) wasThereAt(mmsi uint32, timeMs int64) bool {
 	return v.MMSI == mmsi && v.ArrivedMs < timeMs
 }
-
-func (v *vessel) answersTo(id string) bool { return v.ID == id || slices.Contains(v.Was, id) }
 
 // name is what an alert's reason calls the vessel.
 func (v *vessel) name() string {

@@ -48,7 +48,12 @@ func readHandover(packed []byte) (*handover, error) {
 	h := new(handover)
 	l := &h.rest
 	rest := struct{ Sites, Receipts, Orders, Divisions, Register, Whereabouts any }{&l.Sites, &l.Receipts, &l.Orders, &l.Divisions, &l.Register, &l.Whereabouts}
-	return h, cmp.Or(err, json.Unmarshal(text, h), json.Unmarshal(text, &rest))
+	var former formerIDs
+	if err := cmp.Or(err, json.Unmarshal(text, h), json.Unmarshal(text, &rest), json.Unmarshal(text, &former)); err != nil {
+		return nil, err
+	}
+	former.keyNotes(&h.Watch.Book)
+	return h, nil
 }
 
 func (c *conversion) newestHandover() (newest *handover) {

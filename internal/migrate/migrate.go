@@ -54,11 +54,13 @@ func readCheckpoint(checkpoint []byte) (*sector.Lasting, error) {
 	if len(checkpoint) == 0 {
 		return nil, nil
 	}
-	saved := new(sector.Lasting)
-	if err := gob.NewDecoder(bytes.NewReader(checkpoint)).Decode(saved); err != nil {
+	saved, former := new(sector.Lasting), new(formerIDs)
+	decode := func(into any) error { return gob.NewDecoder(bytes.NewReader(checkpoint)).Decode(into) }
+	if err := cmp.Or(decode(saved), decode(former)); err != nil {
 		return nil, fmt.Errorf("an earlier release's checkpoint cannot be read: %w", err)
 	}
 	saved.Watch = cmp.Or(saved.Watch, new(alerts.Memory))
+	former.register(saved.Watch)
 	return saved, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"coastpic/internal/alerts"
+	"coastpic/internal/identity"
 	"coastpic/internal/sector/border"
 )
 
@@ -15,7 +16,7 @@ func markAlerts(claims []border.Claim, memory *alerts.Memory) []border.Claim {
 	adrift, switchedOff, marked := memory.Adrift(), memory.SwitchedOff(), slices.Clone(claims)
 	for i := range marked {
 		marked[i].Adrift, marked[i].SwitchedOff = adrift[marked[i].ID], switchedOff[marked[i].MMSI]
-		marked[i].Was = memory.FormerIDs(marked[i].ID)
+		marked[i].Was = memory.Register.Former(marked[i].ID)
 	}
 	return marked
 }
@@ -29,7 +30,7 @@ func (s *Sector) hearOfAlerts(notice border.Notice) {
 	}
 	s.watch.Aliases = slices.Clip(s.watch.Aliases)
 	for _, claim := range notice.Claims {
-		s.watch.Aliases = append(s.watch.Aliases, alerts.Alias{ID: claim.ID, Was: claim.Was})
+		s.watch.Aliases = append(s.watch.Aliases, identity.Transfer{ID: claim.ID, Was: claim.Was})
 		if claim.Adrift {
 			s.watch.Adrift = append(slices.Clip(s.watch.Adrift), claim.ID)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
+	"coastpic/internal/identity"
 )
 
 // The watch is a third chain of steps, with a link after each live step. No picture waits for it.
@@ -30,9 +31,9 @@ type orders struct {
 	CallsTaken []uint64 `json:"calls_taken,omitempty"`
 	Adrift     []string `json:"adrift,omitempty"` // the ids of neighbours' vessels that have lost command
 	// SwitchedOff is the same for those that have stopped broadcasting.
-	SwitchedOff []string           `json:"switched_off,omitempty"`
-	NotedShips  []alerts.NotedShip `json:"noted_ships,omitempty"` // that other sectors show
-	Aliases     []alerts.Alias     `json:"aliases,omitempty"`     // of the vessels that they claim
+	SwitchedOff []string            `json:"switched_off,omitempty"`
+	NotedShips  []alerts.NotedShip  `json:"noted_ships,omitempty"` // that other sectors show
+	Aliases     []identity.Transfer `json:"aliases,omitempty"`     // of the vessels that they claim
 	// Skipped means that the next step follows a skip, and so sets aside any act that makes it panic.
 	Skipped bool `json:"skipped,omitempty"`
 }
@@ -151,7 +152,7 @@ func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 			second.Tracks, second.Owns = tracks(), func(t *api.Track) bool { return register.Owns(side, timeMs, t) }
 			second.Claimed = func(id string) bool { _, titled := register.Titles[id]; return titled }
 			second.Precedes = func(t *api.Track) bool { return register.Precedes(side, timeMs, t) }
-			second.Forgotten = live.step().Forgotten()
+			second.Events, second.Forgotten = live.step().Events(before().memory.EventsMs), live.step().Forgotten()
 			if skipped {
 				second.Acts = setAside(before().memory, second)
 			}

@@ -121,3 +121,46 @@ func TestAGuestThatOutlastsItsHostListsItIfItWasMostOfTheTrack(t *testing.T) {
 		}
 	}
 }
+
+// joinsAfter takes a step that shows some vessels, in order of id, and returns its memory and the heir of each id that it has joined.
+func joinsAfter(before *Memory, nowMs int64, vessels ...vessel) (*Memory, map[ID]ID) {
+	s := &Step{memory: &Memory{vessels: vessels}, now: &moment{Second: Second{TimeMs: nowMs}}}
+	for g := range vessels {
+		s.shown = append(s.shown, listing{vessel: &vessels[g]})
+	}
+	s.noteHandings(before.handings)
+	heirs := map[ID]ID{}
+	for _, e := range s.Events(nowMs - secondMs) {
+		heirs[parseID(e.ID)] = parseID(e.Other)
+	}
+	return s.memory, heirs
+}
+
+// After a split both halves may list an id, for a minute.
+func TestAnIDThatTwoTracksListGoesToTheOneWithMostOfItsStrands(t *testing.T) {
+	for _, most := range []int32{0, 1} {
+		before := []vessel{{naming: naming{id: 1}, host: none}, {naming: naming{id: 2}, host: none}, {naming: naming{id: 3}, host: none}}
+		vessels := []vessel{before[0], before[1], {host: none}}
+		for g := range 2 {
+			vessels[g].shown = true
+			vessels[g].noteFormer(3, 100_000)
+		}
+		followMoves(before, vessels, regrouped(3, scene.Current, [2]int32{2, 0}, [2]int32{2, 1}, [2]int32{2, most}))
+		if _, heirs := joinsAfter(new(Memory), 100_000, vessels[:2]...); heirs[3] != vessels[most].id {
+			t.Errorf("%d has most of its strands, and its heir is %d", vessels[most].id, heirs[3])
+		}
+	}
+}
+
+func TestATrackThatHasPartedFromAnotherIsItsHeirUnlessThatFadesBesideIt(t *testing.T) {
+	for endMs, want := range map[int64]ID{111_000: 2, 120_000: 0} {
+		old, parted := vessel{naming: naming{id: 1}, seenMs: 100_000}, vessel{naming: naming{id: 2}}
+		parted.noteFormer(1, 100_000)
+		m, early := joinsAfter(new(Memory), 100_000, old, parted)
+		old.seenMs = 110_000
+		m, _ = joinsAfter(m, 110_000, old, m.vessels[1])
+		if _, heirs := joinsAfter(m, endMs, m.vessels[1]); len(early) > 0 || heirs[1] != want {
+			t.Errorf("the heirs are %v while it is shown, and %v when it ends at %d", early, heirs, endMs)
+		}
+	}
+}

@@ -52,6 +52,7 @@ func followHomes(vessels []vessel, cutOff []gone, s *scene.Scene, sites siteList
 			if m.settle(vessels); !slices.Contains(vessels[to].was[:], m.home) {
 				vessels[to].noteFormer(m.home, nowMs)
 			}
+			vessels[to].took = append(slices.Clip(vessels[to].took), takeover{m.home, true})
 		}
 	}
 }

@@ -20,7 +20,8 @@ type naming struct {
 	disownedS   int32 // for how long the final has not given it this id
 	// splitOff means that the id was made for what an operator has split from another vessel. It gives way if the two join again.
 	splitOff bool
-	shownAs  ID // the id of another vessel that it is linked to, and drawn under; or 0
+	shownAs  ID         // the id of another vessel that it is linked to, and drawn under; or 0
+	took     []takeover // that are not yet among the memory's handings
 	reacquisition
 }
 
@@ -38,6 +39,7 @@ func (n *naming) noteFormer(id ID, nowMs int64) {
 	if id == 0 || id == n.id {
 		return
 	}
+	n.took = append(slices.Clip(n.took), takeover{id: id})
 	if n.renamedMs = nowMs; !slices.Contains(n.was[:], id) {
 		n.was = [3]ID{id, n.was[0], n.was[1]}
 	}
@@ -63,6 +65,7 @@ func (n *naming) describe(track *api.Track, linked []ID) {
 func (n *naming) code(c *codec) {
 	integers(c, &n.id, &n.was[0], &n.was[1], &n.was[2], &n.shownAs)
 	c.flags(&n.splitOff)
+	list(c, &n.took, func(t *takeover) { t.code(c) })
 	n.reacquisition.code(c)
 }
 
@@ -104,7 +107,7 @@ func name(vessels []vessel, links []link, forgotten []gone, s *scene.Scene, site
 	for g := range vessels {
 		v := &vessels[g]
 		if now.TimeMs-v.renamedMs > wasListedMs {
-			v.was = [3]ID{}
+			v.was, v.took = [3]ID{}, nil
 		}
 		settled := v.id != 0 && !v.provisional
 		if !v.shown || settled {
@@ -271,6 +274,7 @@ func (v *vessel) inherit(from *vessel, nowMs int64) {
 	if nowMs-v.namedMs <= secondSiteWaitMs || v.id == from.id { // it is as new, and so may be whatever the other was
 		v.noteCandidates(max(v.guessedMs, from.guessedMs), from.maybeWas...)
 	}
+	v.took = slices.Concat(from.took, v.took)
 	from.naming, from.everShown = naming{}, false
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 	"coastpic/internal/trial/scenario"
@@ -27,6 +28,7 @@ type outage struct {
 	startMs int64
 	origins map[api.ReportID]int32
 	tracks  map[bool]map[int64][]api.Track // by whether they are final, and by second
+	watches map[int64]*alerts.Memory
 }
 
 func runOutage(t *testing.T, name string, seed uint64, fromS, untilS, endS int64) *outage {
@@ -39,12 +41,15 @@ func runOutage(t *testing.T, name string, seed uint64, fromS, untilS, endS int64
 	if err != nil {
 		t.Fatal(err)
 	}
-	o := &outage{sim.Truth().StartMs, map[api.ReportID]int32{}, map[bool]map[int64][]api.Track{false: {}, true: {}}}
+	o := &outage{sim.Truth().StartMs, map[api.ReportID]int32{}, map[bool]map[int64][]api.Track{false: {}, true: {}}, map[int64]*alerts.Memory{}}
 	state, tickMs := sector.New(coast.NewLayout(sim.Coast()), 0), o.startMs-2000
 	apply := func(atMs int64, scan *api.Scan) {
 		for _, cut := range state.Apply(atMs, sector.Record{Scan: scan}).Cuts {
 			if cut.Final || cut.Watched() {
 				o.tracks[cut.Final][(cut.TimeMs-o.startMs)/1000] = cut.LiveTracks()
+			}
+			if cut.Watched() {
+				o.watches[(cut.TimeMs-o.startMs)/1000], _ = cut.Watch()
 			}
 		}
 	}

@@ -1,0 +1,141 @@
+package alerts
+
+import (
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/identity"
+)
+
+// The tracker says what has become of ids. The watch enters that in its register, and moves what it remembers of each vessel to match.
+
+const (
+	// A track has no past of its own until it is older than this.
+	oldestMs = 15_000
+	// longestShadowMs is how long a dark vessel may be out of sight, and still be known by its motion.
+	longestShadowMs = 300_000
+)
+
+func (f *fleet) enter(kind identity.Kind, id, other string) {
+	f.register.Apply(identity.Event{Kind: kind, TimeMs: f.timeMs, ID: id, Other: other})
+}
+
+// welcome enters the ids that have come into the picture. One that had ended in a neighbour's track takes its past back.
+func (f *fleet) welcome(born []int) {
+	for _, i := range born {
+		id := f.vessels[i].ID
+		if host, shown := f.place(f.register.Present(id)); shown && f.vessels[host].Swallowed != nil && f.vessels[host].Swallowed.ID == id {
+			f.vessels[i].absorb(f.vessels[host].giveBack(), f.timeMs)
+		}
+		f.enter(identity.Born, id, "")
+	}
+}
+
+// heir is the track that goes on for an id.
+type heir struct {
+	place int
+	sure  bool // an operator says so
+}
+
+// heirsOf returns the heirs of the ids that have joined a track, and of those that are back themselves.
+func (f *fleet) heirsOf(events []identity.Event, born []int) map[string]heir {
+	heirs := map[string]heir{}
+	for _, e := range slices.Backward(events) {
+		_, shown := f.place(e.ID)
+		if _, settled := heirs[e.ID]; e.Kind != identity.Joined || shown || settled {
+			continue
+		}
+		if next, passed := heirs[e.Other]; passed {
+			heirs[e.ID] = heir{next.place, e.Ruled}
+		} else if place, shown := f.place(f.register.Present(e.Other)); shown {
+			heirs[e.ID] = heir{place, e.Ruled}
+		}
+	}
+	for _, i := range born {
+		heirs[f.vessels[i].ID] = heir{place: i}
+	}
+	return heirs
+}
+
+// joinMissing joins each missing vessel to its heir, or to the track that has its MMSI, and returns the rest.
+func (f *fleet) joinMissing(missing []*lost, born []int, second Second) []*lost {
+	heirs := f.heirsOf(second.Events, born)
+	missing = slices.DeleteFunc(missing, func(l *lost) bool {
+		h, found := heirs[l.Vessel.ID]
+		if !found || !h.sure && f.ranTogetherUnseen(h.place, l) {
+			h.place, found = f.heirByMMSI(l)
+		}
+		if found {
+			f.join(h.place, &l.Vessel)
+		}
+		return found
+	})
+	for _, e := range second.Events { // a handover has no record of most vessels, though alerts and notes name them
+		h, found := heirs[e.ID]
+		if found && second.Inherited != nil && second.Inherited(e.ID) && e.ID != f.tracks[h.place].ID && f.register.Present(e.ID) == e.ID {
+			f.rename(identity.Renamed, e.ID, h.place)
+		}
+	}
+	return missing
+}
+
+// ranTogetherUnseen reports whether a vessel ended in an established neighbour's track while nothing measured either, or as
+// they came out of a gap. That does not show that they are one, so it counts as lost.
+func (f *fleet) ranTogetherUnseen(heir int, l *lost) bool {
+	const unseenMs = 5000
+	v, t := &f.vessels[heir], &f.tracks[heir]
+	wereTwo := min(v.SeenMs, l.Vessel.SeenMs)-max(v.BornMs, l.Vessel.BornMs) >= establishedMs
+	return wereTwo && f.timeMs-l.Vessel.SeenMs >= unseenMs && (f.timeMs-seenMsOf(t) >= unseenMs || t.Flags&api.Reacquired != 0)
+}
+
+// heirByMMSI finds a track with a missing vessel's MMSI, within its reach. One that was shown beside it must have been so from the
+// moment of the loss, or else in time a vessel would reach any namesake.
+func (f *fleet) heirByMMSI(l *lost) (heir int, found bool) {
+	mmsi := l.Vessel.MMSI
+	fits := func(i int) bool {
+		return (l.LostMs == f.timeMs || !f.vessels[i].wasThereAt(mmsi, l.Vessel.SeenMs)) && l.couldHaveReached(&f.tracks[i], f.timeMs)
+	}
+	if heir, found = f.byMMSI[mmsi]; !found || fits(heir) {
+		return heir, found
+	}
+	if k := slices.IndexFunc(f.namesakes[mmsi], fits); k >= 0 {
+		return f.namesakes[mmsi][k], true
+	}
+	return 0, false
+}
+
+// joinReturned joins each dark vessel that has plainly come out of a shadow to the one that went in. That stays among the lost,
+// since only its motion says so.
+func (f *fleet) joinReturned(events []identity.Event) {
+	heirs := f.heirsOf(identity.Returns(events), nil)
+	for k := len(f.lost) - 1; k >= 0 && len(heirs) > 0 && f.timeMs-f.lost[k].LostMs <= longestShadowMs; k-- {
+		l := f.lost[k]
+		h, found := heirs[l.Vessel.ID]
+		if !found || l.ReturnedAs != "" || l.Vessel.Foreign || l.LostMs-l.Vessel.BornMs < establishedMs {
+			continue
+		}
+		if v := &f.vessels[h.place]; f.timeMs-v.BornMs <= oldestMs && !f.hasStandIn(&l.Vessel, v.ID) {
+			f.lost[k] = &lost{l.Vessel, l.LostMs, v.ID}
+			v.absorb(&l.Vessel, f.timeMs)
+			v.reacquire(f.timeMs)
+			f.rename(identity.Joined, l.Vessel.ID, h.place)
+		}
+	}
+}
+
+func (f *fleet) join(place int, former *vessel) {
+	v, kind := &f.vessels[place], identity.Renamed
+	if f.timeMs-v.BornMs > oldestMs {
+		f.swallowed[former.ID], kind = true, identity.Joined
+		v.Swallowed = new(*former)
+		v.Swallowed.Swallowed = nil
+	}
+	v.absorb(former, f.timeMs)
+	f.rename(kind, former.ID, place)
+}
+
+// rename lets an id lead to a track.
+func (f *fleet) rename(kind identity.Kind, id string, place int) {
+	f.renamed[id] = f.tracks[place].ID
+	f.enter(kind, id, f.tracks[place].ID)
+}

@@ -1,0 +1,70 @@
+package alerts
+
+import (
+	"coastpic/api"
+	"coastpic/internal/identity"
+)
+
+// Merged vessels keep their own ids, but a neighbouring sector is told only the track's, and so was an earlier release. When
+// such a merge ends, one vessel comes out under an id that nobody knows. The labels in the act say which it is.
+
+// partedForMs is how long it is known by those.
+const partedForMs = 30_000
+
+// partingSides returns the two tracks of each merge that has just been undone, or that a split has just followed.
+func (b *Book) partingSides(timeMs int64) (sides []api.Sighting) {
+	split := false
+	for e := range b.inForce(Now, api.Split) {
+		split = split || timeMs-e.EffectMs <= partedForMs
+	}
+	for i := range b.Entries {
+		if e := &b.Entries[i]; e.Kind == api.Merge && (e.UndoneMs == 0 && split || e.UndoneMs != 0 && timeMs-e.UndoneMs <= partedForMs) {
+			sides = append(sides, e.Tracks...)
+		}
+	}
+	return sides
+}
+
+// restoreParted gives its id and its past back to a vessel that an operator had merged away, and that has come out under another id.
+func (f *fleet) restoreParted(sides []api.Sighting) {
+	for _, side := range sides {
+		merged, shown := f.place(f.register.Present(side.ID))
+		if !shown || f.tracks[merged].ID == side.ID {
+			continue
+		}
+		back, parted := f.partedFrom(merged, side.Reports)
+		if !parted {
+			continue
+		}
+		id := side.ID
+		if v := &f.vessels[merged]; v.Swallowed != nil && f.register.Leads(id, v.Swallowed.ID) {
+			id = v.Swallowed.ID
+			f.vessels[back].absorb(v.giveBack(), f.timeMs)
+		}
+		f.rename(identity.Parted, id, back)
+	}
+}
+
+// partedFrom finds the track that has taken some labels away from a merged one. It need not have got its old id back, nor
+// be new, if it was split off before the merge. But it must then be close by, since labels are used again.
+func (f *fleet) partedFrom(merged int, labels []api.ReportID) (place int, parted bool) {
+	if len(labels) == 0 || labelsShared(&f.tracks[merged], labels) > 0 {
+		return 0, false
+	}
+	const withinM, closeM = 5000, 1000
+	from := positionOf(&f.tracks[merged].State)
+	takes := func(i int, radiusM float64) bool {
+		return labelsShared(&f.tracks[i], labels) > 0 && positionOf(&f.tracks[i].State).distanceM(from) < radiusM
+	}
+	for i := range f.vessels {
+		if f.timeMs-f.vessels[i].BornMs <= partedForMs && takes(i, withinM) {
+			return i, true
+		}
+	}
+	for i := range f.grid.near(from, closeM) {
+		if takes(i, closeM) {
+			return i, true
+		}
+	}
+	return 0, false
+}
