@@ -44,7 +44,7 @@ func (l *gapList) reviewCandidates(v *vessel, nowMs int64) {
 	if v.maybeWas == nil {
 		return
 	}
-	if own := l.of(v.id); own != nil && own.proven && own.timeMs < v.guessedMs {
+	if own := l.of(v.id); own != nil && own.proven && own.mmsi != 0 {
 		v.maybeWas = nil
 	}
 	isRuledOut := func(c candidate) bool {

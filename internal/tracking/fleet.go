@@ -26,10 +26,11 @@ type Fleet struct {
 
 // Gap is a time in which the vessel with some id went unreported, after which nothing has proved which vessel that is.
 type Gap struct {
-	ID     string
-	MMSI   uint32 // that would prove it, or 0
-	Last   Fix    // before it
-	BackMs int64  // when the id was first reported again, or 0
+	ID       string
+	MMSI     uint32 // that would prove it, or 0
+	Last     Fix    // before it
+	BackMs   int64  // when the id was first reported again, or 0
+	Absorbed bool   // as in Vessel
 }
 
 // Habit is where a site sees, whom it repeats, and how often it reports what is no vessel of its own.
@@ -75,7 +76,8 @@ type Vessel struct {
 	NamedMs, RenamedMs int64
 	Provisional        bool // no final has confirmed the id
 	// Missing means that an outage has taken it. Its tracks then have no reports, and its id waits for it.
-	Missing bool
+	Missing  bool
+	Absorbed bool // it is missing because it has ended in a neighbour's track
 	// BackMs is when it was first reported after its last outage, and CutOff means that it has not been.
 	BackMs int64
 	CutOff bool
@@ -163,7 +165,7 @@ func (m *Memory) Export(sites []coast.Site, mostTracks int) *Fleet {
 	}
 	for _, g := range m.gaps {
 		if !g.proven {
-			fleet.Gaps = append(fleet.Gaps, Gap{g.id.String(), cmp.Or(g.mmsi, g.darkMMSI), g.fix.export(), g.backMs})
+			fleet.Gaps = append(fleet.Gaps, Gap{g.id.String(), cmp.Or(g.mmsi, g.darkMMSI), g.fix.export(), g.backMs, g.absorbed})
 		}
 	}
 	return fleet
@@ -247,7 +249,7 @@ func spell(ids []ID) (texts []string) {
 }
 
 func (g *gone) export(sites []coast.Site) Vessel {
-	v := Vessel{ID: g.id.String(), Missing: true, MMSI: cmp.Or(g.mmsi, g.darkMMSI), Particulars: g.particulars, Dark: g.mmsi == 0, Last: g.fix.export()}
+	v := Vessel{ID: g.id.String(), Missing: true, Absorbed: g.absorbed, MMSI: cmp.Or(g.mmsi, g.darkMMSI), Particulars: g.particulars, Dark: g.mmsi == 0, Last: g.fix.export()}
 	for _, label := range g.marks {
 		v.Tracks = append(v.Tracks, LocalTrack{Site: sites[label.site].ID, Label: label.key.label("")})
 	}

@@ -106,6 +106,9 @@ func (l *gapList) review(v *vessel, group *scene.Group, s *scene.Scene, sites si
 	v.reacquired = v.reacquired && v.disownedS > 0 // what the final has proved is of the vessel that has the id there
 	for _, id := range [...]ID{v.id, v.was[0], v.was[1], v.was[2]} {
 		g := l.of(id)
+		if g != nil && g.absorbed && id != v.id {
+			continue
+		}
 		if g == nil || !v.shown || v.fix.timeMs <= g.timeMs {
 			v.reacquired = v.reacquired || g != nil && g.again
 			continue

@@ -103,3 +103,23 @@ func TestAFastCraftThatTurnsAboutInAnOutageListsItsFormerID(t *testing.T) {
 		t.Errorf("%s is now %s, which may have been %v; and one out of its reach %v", id, got.ID, got.MaybeWas, s.trackOf(far).MaybeWas)
 	}
 }
+
+func TestACraftThatComesOutOfAShipsTrackGetsItsIDBack(t *testing.T) {
+	s, liner := newSea(t), ship{label: "1"}
+	sail := func(seconds int, craft ...ship) {
+		s.run(seconds, func() {
+			s.report(receiver, liner.sending(mmsi1))
+			s.report(radarA, liner)
+			s.report([]string{"b", "c"}, craft...)
+		})
+	}
+	coming, alongside, leaving := ship{label: "2", e: -160, ve: 4}, ship{label: "2"}, ship{label: "2", e: -280, ve: 4}
+	sail(20, coming)
+	id := s.trackOf(coming).ID
+	sail(20, coming)
+	sail(30, alongside)
+	s.wantTracks(1)
+	s.wantReacquired(liner, false)
+	sail(40, leaving)
+	s.wantID(leaving, id)
+}

@@ -64,9 +64,10 @@ type gone struct {
 	// marks are its labels at the sites that had fallen silent. A track that its site has dropped is over, and its label may be given to another.
 	marks []mark
 	// guessed means that it is sought only as a candidate, and so by its place however long it has been gone.
-	guessed bool
-	leapt   bool // so its fix may be a stray
-	swerve  swerve
+	guessed  bool
+	absorbed bool // it has ended in a neighbour's track
+	leapt    bool // so its fix may be a stray
+	swerve   swerve
 }
 
 // mark is a site's label.
@@ -113,7 +114,7 @@ func (m *Memory) listCutOff(vessels []vessel, now *moment) (list, dropped []gone
 	return list, dropped
 }
 
-// listEmptied takes the ids from the vessels that this step has left no strands, and returns them as they were in the memory.
+// listEmptied takes the ids from the vessels that this step has left no strands, and returns them and the absorbed as they were in the memory.
 func (m *Memory) listEmptied(vessels []vessel, s *scene.Scene, now *moment) (list []gone) {
 	chosen := make([]bool, len(m.vessels))
 	for g := range chosen {
@@ -121,6 +122,28 @@ func (m *Memory) listEmptied(vessels []vessel, s *scene.Scene, now *moment) (lis
 	}
 	for place, g := range m.describe(chosen, now) {
 		g.id, vessels[place].naming = vessels[place].id, naming{}
+		list = append(list, g)
+	}
+	return append(list, m.listAbsorbed(vessels, now)...)
+}
+
+// listAbsorbed returns the established dark vessels whose ids this step has ended in a neighbour's track. A craft that passes
+// a ship, or coasts through one, often comes out again.
+func (m *Memory) listAbsorbed(vessels []vessel, now *moment) (list []gone) {
+	ended := map[ID]bool{}
+	for g := range vessels {
+		for _, taken := range vessels[g].took {
+			ended[taken.id] = true
+		}
+	}
+	chosen := make([]bool, len(m.vessels))
+	for g := range chosen {
+		v := &m.vessels[g]
+		rejoins := v.splitOff || v.wholeID != 0 && now.TimeMs-v.fix.timeMs < cutOffAfterMs // what it was known to be a part of
+		chosen[g] = vessels[g].id == 0 && ended[v.id] && v.mmsi == 0 && !rejoins && v.fix.timeMs-v.namedMs >= youngMs
+	}
+	for _, g := range m.describe(chosen, now) {
+		g.absorbed = true
 		list = append(list, g)
 	}
 	return list
@@ -198,7 +221,9 @@ func stillGone(list []gone, vessels []vessel, nowMs int64) []gone {
 		return nil
 	}
 	back := heldIDs(vessels, nowMs)
-	return slices.DeleteFunc(list, func(g gone) bool { return back[g.id] || nowMs-g.timeMs > goneKeptMs })
+	return slices.DeleteFunc(list, func(g gone) bool {
+		return back[g.id] || nowMs-g.timeMs > goneKeptMs || g.absorbed && !g.isKnownByPlace(nowMs)
+	})
 }
 
 // keepGone gives a memory its lists, and returns how many ids it has no room for. There is room for the largest fleet that it
@@ -251,7 +276,7 @@ func (g *gone) code(c *codec) {
 	integers(c, &g.id)
 	integers(c, &g.mmsi, &g.darkMMSI)
 	c.particulars(&g.particulars)
-	c.flags(&g.leapt)
+	c.flags(&g.absorbed, &g.leapt)
 	g.fix.code(c)
 	g.swerve.code(c)
 	list(c, &g.marks, func(m *mark) {

@@ -35,7 +35,7 @@ func Import(fleet *Fleet, sites []coast.Site) *Memory {
 		}
 	}
 	for _, g := range fleet.Gaps {
-		in.gaps = append(in.gaps, gap{gone: gone{id: parseID(g.ID), fix: g.Last.fix(), darkMMSI: g.MMSI}, backMs: g.BackMs})
+		in.gaps = append(in.gaps, gap{gone: gone{id: parseID(g.ID), fix: g.Last.fix(), darkMMSI: g.MMSI, absorbed: g.Absorbed}, backMs: g.BackMs})
 	}
 	in.orderStrands()
 	return in.Memory
@@ -142,7 +142,7 @@ func (v *Vessel) vessel() vessel {
 }
 
 func (in *importer) goneOf(v *Vessel) gone {
-	g := gone{id: parseID(v.ID), fix: v.Last.fix(), darkMMSI: v.MMSI, particulars: v.Particulars}
+	g := gone{id: parseID(v.ID), fix: v.Last.fix(), darkMMSI: v.MMSI, particulars: v.Particulars, absorbed: v.Absorbed}
 	if !v.Dark {
 		g.mmsi = v.MMSI
 	}
