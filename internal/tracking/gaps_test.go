@@ -105,21 +105,20 @@ func TestAFastCraftThatTurnsAboutInAnOutageListsItsFormerID(t *testing.T) {
 }
 
 func TestACraftThatComesOutOfAShipsTrackGetsItsIDBack(t *testing.T) {
-	s, liner := newSea(t), ship{label: "1"}
-	sail := func(seconds int, craft ...ship) {
+	s, liner, craft := newSea(t), ship{label: "1"}, ship{label: "2", e: -160, ve: 4, sigmaMps: 2}
+	sail := func(seconds int, seen ...ship) {
 		s.run(seconds, func() {
 			s.report(receiver, liner.sending(mmsi1))
 			s.report(radarA, liner)
-			s.report([]string{"b", "c"}, craft...)
+			s.report([]string{"b", "c"}, seen...)
 		})
 	}
-	coming, alongside, leaving := ship{label: "2", e: -160, ve: 4}, ship{label: "2"}, ship{label: "2", e: -280, ve: 4}
-	sail(20, coming)
-	id := s.trackOf(coming).ID
-	sail(20, coming)
-	sail(30, alongside)
+	sail(20, craft)
+	id := s.trackOf(craft).ID
+	sail(20, craft)
 	s.wantTracks(1)
 	s.wantReacquired(liner, false)
-	sail(40, leaving)
-	s.wantID(leaving, id)
+	s.run(130, nil)
+	sail(20, craft.called("7"), liner)
+	s.wantID(craft, id)
 }

@@ -136,6 +136,11 @@ func (m *Memory) listAbsorbed(vessels []vessel, now *moment) (list []gone) {
 			ended[taken.id] = true
 		}
 	}
+	for g := range vessels {
+		if vessels[g].renamedMs == now.TimeMs {
+			delete(ended, vessels[g].id) // it has only passed to another group
+		}
+	}
 	chosen := make([]bool, len(m.vessels))
 	for g := range chosen {
 		v := &m.vessels[g]

@@ -101,7 +101,7 @@ func name(vessels []vessel, links []link, forgotten []gone, s *scene.Scene, site
 	believeGiven(claims, vessels, s)
 	taken := grant(claims, vessels, now.TimeMs)
 	for k := range forgotten { // a strand that has been continued would give the same id again, to whichever vessel has it now
-		taken[forgotten[k].id] = true
+		taken[forgotten[k].id] = taken[forgotten[k].id] || !forgotten[k].absorbed
 	}
 	noteRenamings(vessels, now)
 	for g := range vessels {
