@@ -23,6 +23,8 @@ type Act struct {
 	Request string `json:"request,omitempty"`
 	// SetAside says why the act is listed but has no effect: it made a step panic, and that was skipped.
 	SetAside string `json:"set_aside,omitempty"`
+	// Entry is only in a sector's log, and in the export of its mail.
+	Entry *ActEntry `json:"entry,omitempty"`
 
 	Site   *Site   `json:"site,omitempty"`    // put_site
 	SiteID string  `json:"site_id,omitempty"` // remove_site, quarantine, release; limits, unless they are for every site
@@ -30,6 +32,13 @@ type Act struct {
 	Sector string  `json:"sector,omitempty"`  // divide
 	Heir   string  `json:"heir,omitempty"`    // divide: the new sector's id, unless it is the usual one
 	Operation
+}
+
+// ActEntry is an act's place in the cluster's directory, from which every sector copies it.
+type ActEntry struct {
+	Number int64  `json:"number"`
+	After  int64  `json:"after,omitempty"` // the number of the entry before
+	Home   string `json:"home,omitempty"`  // put_site: the sector that takes the site, if none has it
 }
 
 // Compare gives the coast's order of two acts. One that has no Order goes by its second of effect.

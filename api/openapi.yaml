@@ -1205,6 +1205,7 @@ components:
         also: {type: array, items: {type: string}, description: Further alerts that it acknowledges.}
         subject: {type: string, description: "The provider's lasting id of a person who signed in, since two may have one name."}
         request: {type: string, description: A digest of the request and its caller.}
+        entry: {type: object, description: "Only in the export of mail: its place in the directory, from which every sector copies it."}
         set_aside: {type: string, description: "Why it has no effect: it made a step panic, and that was skipped."}
         site: {$ref: "#/components/schemas/Site"}
         site_id: {type: string}

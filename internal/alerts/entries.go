@@ -86,15 +86,6 @@ func (b *Book) placeFor(act *api.Act) int {
 	return place
 }
 
-// NewestOrder is at least the order of every act that the watch has read.
-func (m *Memory) NewestOrder() int64 {
-	newest := m.TimeMs
-	for i := range m.Entries {
-		newest = max(newest, m.Entries[i].Order)
-	}
-	return newest
-}
-
 // find returns the newest act with an id, or nil.
 func (b *Book) find(id string) *entry {
 	for i := len(b.Entries) - 1; i >= 0; i-- {

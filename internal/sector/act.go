@@ -18,15 +18,20 @@ const (
 // Receipt is a sector's answer to an act.
 type Receipt struct {
 	ID       string      `json:"id"`
-	Verdict  api.Verdict `json:"verdict"` // accepted, duplicate or invalid
+	Verdict  api.Verdict `json:"verdict"` // accepted, duplicate or invalid; or retry, for a copy out of its turn
 	EffectMs int64       `json:"effect_ms,omitempty"`
 	Reason   string      `json:"reason,omitempty"` // why it is invalid
 	// Request is the act's. Taken means that it is invalid because its id is another request's.
 	Request string `json:"request,omitempty"`
 	Taken   bool   `json:"taken,omitempty"`
+	Copied  int64  `json:"copied,omitempty"` // for a copy of the directory's entry: the number of the last that the sector has
 }
 
-// receipts are those of the newest accepted acts. Checkpoints share the list, so it is only appended to or shortened.
+// KeyTaken is the reason of a receipt that is Taken.
+const KeyTaken = "its id, or Idempotency-Key, was used for another request: give each its own, such as a UUID"
+
+// receipts are those of the newest acts that were accepted, or copied and refused.
+// Checkpoints share the list, so it is only appended to or shortened.
 type receipts []Receipt
 
 func (all receipts) find(id string) (Receipt, bool) {
@@ -39,20 +44,30 @@ func (all receipts) find(id string) (Receipt, bool) {
 // Receipt returns that of an act which was accepted before a cut that is Watched, if a repeat of it would be recognised.
 func (c *Cut) Receipt(id string) (Receipt, bool) { return c.receipts.find(id) }
 
+func (all receipts) with(r Receipt) receipts { return append(all[max(0, len(all)+1-receiptsKept):], r) }
+
 func (s *Sector) takeAct(act *api.Act) *Receipt {
 	switch first, repeated := s.receipts.find(act.ID); {
+	case act.Entry != nil:
+		return new(s.takeEntry(*act))
 	case repeated && first.Request != act.Request:
-		return &Receipt{ID: act.ID, Verdict: api.Invalid, Taken: true, Reason: "its id, or Idempotency-Key, was used for another request: give each its own, such as a UUID"}
+		return &Receipt{ID: act.ID, Verdict: api.Invalid, Taken: true, Reason: KeyTaken}
 	case repeated:
 		return &Receipt{ID: act.ID, Verdict: api.Duplicate, EffectMs: first.EffectMs}
 	}
+	receipt := s.judgeAct(act)
+	if receipt.Verdict == api.Accepted {
+		s.receipts = s.receipts.with(receipt)
+	}
+	return &receipt
+}
+
+func (s *Sector) judgeAct(act *api.Act) Receipt {
 	effectMs, err := s.perform(act)
 	if err != nil {
-		return &Receipt{ID: act.ID, Verdict: api.Invalid, Reason: err.Error()}
+		return Receipt{ID: act.ID, Verdict: api.Invalid, Reason: err.Error(), Request: act.Request}
 	}
-	receipt := Receipt{ID: act.ID, Verdict: api.Accepted, EffectMs: effectMs, Request: act.Request}
-	s.receipts = append(s.receipts[max(0, len(s.receipts)+1-receiptsKept):], receipt)
-	return &receipt
+	return Receipt{ID: act.ID, Verdict: api.Accepted, EffectMs: effectMs, Request: act.Request}
 }
 
 // perform changes nothing if it returns an error.

@@ -33,13 +33,21 @@ func (s Sites) limitsAt(site string, secondMs int64) api.Limits {
 	}
 }
 
+// CheckLimits says what is wrong with those of an act, if anything.
+func CheckLimits(limits *api.Limits) error {
+	if limits == nil || min(limits.Reports, limits.Crowd, limits.TextBytes, limits.Vessels) < 0 {
+		return errors.New(`a limits act needs "limits", none of them negative`)
+	}
+	if limits.Vessels > tracking.MostTracksOfSite {
+		return fmt.Errorf(`"vessels" can be at most %d`, tracking.MostTracksOfSite)
+	}
+	return nil
+}
+
 // setLimits takes effect at a second for which nothing can have been accepted yet, so each second has one set of limits.
 func (s *Sector) setLimits(act *api.Act) (effectMs int64, err error) {
-	if act.Limits == nil || min(act.Limits.Reports, act.Limits.Crowd, act.Limits.TextBytes, act.Limits.Vessels) < 0 {
-		return 0, errors.New(`a limits act needs "limits", none of them negative`)
-	}
-	if act.Limits.Vessels > tracking.MostTracksOfSite {
-		return 0, fmt.Errorf(`"vessels" can be at most %d`, tracking.MostTracksOfSite)
+	if err := CheckLimits(act.Limits); err != nil {
+		return 0, err
 	}
 	if act.SiteID != everySite {
 		if err := s.sites.check(act.SiteID); err != nil {

@@ -30,6 +30,8 @@ type siteList struct {
 	Guests map[string]int64 `json:"guests"`
 	// Told has the AsOf of the newest word on each guest's standings. It too is only ever replaced.
 	Told map[string]int64 `json:"told,omitempty"`
+	// Copied is the number of the last of the directory's entries that the sector has, about a site or not.
+	Copied int64 `json:"copied,omitempty"`
 }
 
 // siteHistory is one site's versions, in order of effect. It has at least one.

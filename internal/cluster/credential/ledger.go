@@ -38,7 +38,7 @@ func (l *Ledger) Write(ctx context.Context, record directory.Record) (directory.
 	record.Unless = append(record.Unless, revoked)
 	after, err := l.Directory.Write(ctx, record)
 	if err == nil && after.Has(revoked) {
-		err = errRevoked
+		err = ErrRevoked
 	}
 	return after, err
 }
@@ -96,7 +96,7 @@ func (l *Ledger) confirm(ctx context.Context, c Credential, sync func(context.Co
 
 func (l *Ledger) stillGood(c Credential) error {
 	if l.Revoked(c) {
-		return errRevoked
+		return ErrRevoked
 	}
 	return nil
 }

@@ -37,7 +37,8 @@ const (
 var (
 	// ErrUnknown is for a token that the table has never had, though another node's may.
 	ErrUnknown = errors.New("the token is unknown or revoked: ask the administrator for a new one")
-	errRevoked = errors.New(ErrUnknown.Error())
+	// ErrRevoked reads the same, so that no answer tells the two apart.
+	ErrRevoked = errors.New(ErrUnknown.Error())
 )
 
 // NewTable returns a table of the credentials that the cluster was set up with.
@@ -93,7 +94,7 @@ func (t *Table) Identify(token string, nowMs int64) (c Credential, valid context
 	case e == nil, e.SHA256 != sum, e.Role == Node:
 		return c, nil, ErrUnknown
 	case e.Revoked:
-		return e.Credential, nil, errRevoked
+		return e.Credential, nil, ErrRevoked
 	case e.Expired(nowMs):
 		return e.Credential, nil, fmt.Errorf("the token expired at %s: sign in again, or ask the administrator for a new one",
 			time.UnixMilli(e.ExpiresMs).UTC().Format(time.RFC3339))

@@ -1,6 +1,7 @@
 // Package desk is the operators' side of the HTTP interface: alerts, zones, notes, lost vessels, trails and
 // acts. It keeps nothing. A read puts one question to the watch of every sector, here or on
-// another node, and joins the findings. A write is an act in a sector's log.
+// another node, and joins the findings. An acknowledgement is an act in a sector's log. Any other write is an entry in
+// the directory, which every sector copies.
 package desk
 
 import (
@@ -20,6 +21,7 @@ import (
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/replica"
 	"coastpic/internal/coast"
+	"coastpic/internal/directory"
 	"coastpic/internal/sector"
 	"coastpic/internal/trail"
 )
@@ -38,6 +40,12 @@ type Node interface {
 	AskPeer(ctx context.Context, r *http.Request, index int, path string) (*http.Response, error)
 	// Act logs an act, or answers the request with why it could not.
 	Act(w http.ResponseWriter, r *http.Request, index int, act api.Act) (logged api.Act, done bool)
+	// Directory returns that, with every write that was confirmed before the request came.
+	Directory() directory.State
+	// Commit makes an act an entry there, unless the record's conditions fail, or answers the request with why it could not.
+	Commit(w http.ResponseWriter, r *http.Request, record directory.Record) (_ *directory.Entry, ok bool)
+	// Copy brings a sector up to the entry of an act.
+	Copy(ctx context.Context, index int, id string) (sector.Receipt, error)
 }
 
 // Desk answers for the watch of a whole coast.
@@ -197,8 +205,10 @@ func (s *survey) having(test func(findings) bool) (sectors []int) {
 	return sectors
 }
 
+func hasAnswered(f findings) bool { return f.answered }
+
 func (s *survey) anyAnswered() bool {
-	return len(s.having(func(f findings) bool { return f.answered })) > 0
+	return len(s.having(hasAnswered)) > 0
 }
 
 func (s *survey) unavailable(w http.ResponseWriter) {

@@ -23,6 +23,7 @@ import (
 // Each has one radar, which holds two still vessels. Its clock moves only when it is told to.
 type twoSectors struct {
 	*testing.T
+	stageDirectory
 	layout    *coast.Layout
 	sectors   []*sector.Sector
 	cuts      [2]map[int64]*sector.Cut
@@ -117,6 +118,13 @@ func (n *twoSectors) Act(_ http.ResponseWriter, r *http.Request, index int, act 
 	return act, true
 }
 
+func (n *twoSectors) Copy(_ context.Context, index int, id string) (sector.Receipt, error) {
+	defer n.run(1)
+	return n.copyBy(id, func(act api.Act) (sector.Receipt, error) {
+		return *n.sectors[index].Apply(n.nowMs, sector.Record{Act: &act}).Receipt, nil
+	})
+}
+
 // reply has the fields of every answer that the tests read.
 type reply struct {
 	ID      string
@@ -180,7 +188,7 @@ func TestOneNodeAnswersForEverySector(t *testing.T) {
 	}
 	n.request(200, "GET /v1/tracks/"+eastern.Tracks[0]+"/note", "") // the west has it, in case the vessel sails there
 	n.request(503, "GET /v1/tracks/"+eastern.Tracks[0], "")
-	n.request(503, "PUT /v1/zones/all", everywhere)
+	n.request(200, "PUT /v1/zones/all", everywhere)
 }
 
 func TestAMistakeIsExplained(t *testing.T) {

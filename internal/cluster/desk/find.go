@@ -36,12 +36,12 @@ type findings struct {
 	Settled bool             `json:",omitempty"`
 	FoundMs map[string]int64 `json:",omitempty"` // as NotesFoundMs gives
 	Abroad  map[string]bool  `json:",omitempty"` // as NotesAbroad gives
-	Stamps  []stamp          `json:",omitempty"`
+	// NewestOrder is the highest among the acts that the sector shows.
+	NewestOrder int64 `json:",omitempty"`
 
 	// These are for a write.
 	Earlier       *api.Act         `json:",omitempty"` // that has its key as its id
 	UnderWay      bool             `json:",omitempty"` // that act is logged, and not yet in the book
-	NewestOrder   int64            `json:",omitempty"`
 	MMSI          uint32           `json:",omitempty"` // of its track
 	SeenMs        int64            `json:",omitempty"`
 	Lat, Lon      float64          `json:",omitempty"`
@@ -83,14 +83,13 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 		found.Alerts = slices.DeleteFunc(memory.Alerts(alerts.Now), func(a api.Alert) bool { return a.ID != q.ID })
 	case zones:
 		found.Zones, found.Settled = memory.Zones(q.AtMs), q.AtMs == alerts.Now && memory.ZonesChangedMs() <= memory.TimeMs-underWayMs
+		found.NewestOrder = newestOrder(memory)
 	case notes:
 		found.Notes = memory.NotesApart(q.AtMs) // sectors may differ on which are on one track
 	case acts:
 		found.Acts = slices.DeleteFunc(memory.Acts(), func(a api.Act) bool { return !q.spans(a.EffectMs) })
 	case oneAct:
 		found.Acts = slices.DeleteFunc(memory.Acts(), func(a api.Act) bool { return a.ID != q.ID })
-	case stamps:
-		found.Stamps = stampsIn(memory)
 	case lostVessels:
 		found.Lost = limited(q, slices.DeleteFunc(memory.SearchLost(q.Text), func(l api.LostVessel) bool { return !q.covers(l.Lat, l.Lon) }))
 	case sightings:
@@ -108,15 +107,27 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	return found, err
 }
 
+// underWayMs after an act has taken effect in one sector, it has in every other that is up.
+const underWayMs = 3000
+
+func newestOrder(memory *alerts.Memory) (newest int64) {
+	for i := range memory.Entries {
+		if e := &memory.Entries[i]; e.Kind != api.Acknowledge {
+			newest = max(newest, e.Order)
+		}
+	}
+	return newest
+}
+
 func (f *findings) prepareWrite(cut *sector.Cut, memory *alerts.Memory, q question) {
-	f.NewestOrder = memory.NewestOrder()
+	f.NewestOrder, f.NowMs = newestOrder(memory), memory.TimeMs
 	if act, listed := memory.Act(q.Key); listed {
 		f.Earlier = &act
 	} else if receipt, used := cut.Receipt(q.Key); used { // as by an administrator
 		f.Earlier, f.UnderWay = &api.Act{ID: q.Key, Request: receipt.Request}, receipt.EffectMs > memory.TimeMs
 	}
 	if q.Topic == oneTrack {
-		f.RulingsUsedMs, f.NowMs = cut.RulingsUsedMs(), memory.TimeMs
+		f.RulingsUsedMs = cut.RulingsUsedMs()
 	}
 	switch {
 	case q.Topic == oneAct:

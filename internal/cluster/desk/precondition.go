@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -58,28 +59,19 @@ func (x *write) noteIsAsRead() bool {
 	return x.isAsRead("note", last)
 }
 
-// hadNoRival answers a conditional write that has been saved, if another of the same note or zone was saved since it looked.
-// Both had then found their version standing. Whichever is logged later learns of the other here.
-func (x *write) hadNoRival(saved api.Act) bool {
-	isRetry := func(f findings) bool { return f.Earlier != nil }
-	if x.r.Header.Get("If-Match") == "" || x.before.problem != nil || slices.ContainsFunc(x.before.bySector, isRetry) {
-		return true
+// seenOrder is nil unless the request names versions. Then any change of a higher order than this is one that it has not allowed for.
+func (x *write) seenOrder() *int64 {
+	if listed := x.r.Header.Get("If-Match"); listed == "" || listed == "*" || !x.before.anyAnswered() {
+		return nil
 	}
-	q := about(acts, "")
-	q.FromMs = saved.Order       // which is just past the second that it looked at
-	since, _ := x.ask(x.r, 0, q) // every sector has such acts. It is saved, even if this fails
-	for _, other := range since.Acts {
-		if other.ID != saved.ID && haveOneSubject(other, saved) && !x.expects(other.ID) {
-			answer.Errorf(x.w, http.StatusConflict, "%s changed it at the same moment: both changes are in the log, so see which one stands", other.By)
-			return false
+	seen := int64(math.MaxInt64)
+	for _, index := range x.before.having(hasAnswered) {
+		seen = min(seen, x.before.bySector[index].NewestOrder)
+	}
+	for _, e := range x.node.Directory().After(seen) {
+		if x.expects(e.Act.ID) {
+			seen = max(seen, e.Act.Order)
 		}
 	}
-	return true
-}
-
-func haveOneSubject(a, b api.Act) bool {
-	if a.Zone != nil && b.Zone != nil {
-		return a.Zone.ID == b.Zone.ID
-	}
-	return a.Kind == api.PutNote && b.Kind == api.PutNote && a.Tracks[0].ID == b.Tracks[0].ID
+	return &seen
 }

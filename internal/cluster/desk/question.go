@@ -30,7 +30,6 @@ const (
 	notes             topic = "notes"
 	acts              topic = "acts"
 	oneAct            topic = "act"
-	stamps            topic = "stamps" // of the acts that every sector should have
 	lostVessels       topic = "lost"
 	contacts          topic = "contacts"
 	sightings         topic = "sightings"

@@ -96,7 +96,7 @@ func (d *Desk) getZones(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// lackingZones returns the sectors in which some zone that is listed is not in force, because a write has stopped halfway.
+// lackingZones returns the sectors in which some zone that is listed is not in force, because they have yet to copy it.
 func (s survey) lackingZones() []int {
 	if slices.ContainsFunc(s.bySector, func(f findings) bool { return f.answered && !f.Settled }) {
 		return nil
@@ -108,9 +108,15 @@ func (s survey) lackingZones() []int {
 
 func signatureOf(z api.Zone) api.Signature { return *cmp.Or(z.Drawn, new(api.Signature)) }
 
-// zones gives each once, though every sector has them all.
+// zones gives each once, though every sector has them all. It passes over a sector that has yet to copy some act.
 func (s survey) zones() []api.Zone {
-	all := joined(s, func(f findings) []api.Zone { return f.Zones })
+	newest := slices.MaxFunc(s.bySector, func(a, b findings) int { return cmp.Compare(a.NewestOrder, b.NewestOrder) }).NewestOrder
+	all := joined(s, func(f findings) []api.Zone {
+		if f.NewestOrder < newest {
+			return nil
+		}
+		return f.Zones
+	})
 	slices.SortStableFunc(all, func(a, b api.Zone) int { return cmp.Compare(a.ID, b.ID) })
 	return slices.CompactFunc(all, func(a, b api.Zone) bool { return a.ID == b.ID })
 }

@@ -19,11 +19,12 @@ import (
 	"coastpic/internal/alerts"
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/credential"
+	"coastpic/internal/directory"
 	"coastpic/internal/sleep"
 )
 
 // Every write takes one path. It asks the sectors how things stand, and what its key has been used for. A retry then takes up the
-// act that was logged, and a new request makes one. The act is logged in each sector that it concerns, and is confirmed once all show it.
+// act that was logged, and a new request makes one. The act is saved, and is confirmed once the sectors that are up show it.
 
 const (
 	keyHeader = "Idempotency-Key"
@@ -74,26 +75,43 @@ func (x *write) look(t topic, id string) {
 	x.before = x.survey(x.r, q)
 }
 
-// lookEverywhere is look, for an act that concerns every sector and so cannot do without one.
-func (x *write) lookEverywhere(t topic, id string) bool {
-	if x.look(t, id); x.before.problem != nil {
+// lookAnywhere is look, for an act that cannot be made if no sector answers.
+func (x *write) lookAnywhere(t topic, id string) bool {
+	if x.look(t, id); !x.before.anyAnswered() {
 		x.before.unavailable(x.w)
 	}
-	return x.before.problem == nil
+	return x.before.anyAnswered()
+}
+
+// lookAtVessel is look, for an act that needs the sector which knows a vessel best.
+func (x *write) lookAtVessel(id string) bool {
+	x.look(oneTrack, id)
+	return x.before.knowsBest(x.w)
+}
+
+// knowsBest answers the request if a sector that did not answer may be the one that shows the vessel.
+func (s *survey) knowsBest(w http.ResponseWriter) bool {
+	_, best := s.bestAcquainted()
+	doubted := s.problem != nil && best.Reports == nil
+	if doubted {
+		s.unavailable(w)
+	}
+	return !doubted
 }
 
 // act returns the act that an earlier try has logged, or else a new one.
 func (x *write) act(kind api.ActKind, compose func() (api.Operation, bool)) (act api.Act, ok bool) {
 	act = api.Act{Kind: kind, Request: Digest(x.r, x.body)}
 	var earlier *api.Act
+	if entry := x.node.Directory().Entry(x.r.Header.Get(keyHeader)); entry != nil && entry.Act.Request == act.Request {
+		return entry.Act, true
+	}
 	for _, found := range x.before.bySector {
 		if found.UnderWay && found.Earlier.Request == act.Request {
 			answer.Errorf(x.w, http.StatusServiceUnavailable, "an earlier try of this request is just being saved: send it again")
 			return act, false
 		}
-		if earlier = cmp.Or(earlier, found.Earlier); found.NewestOrder != 0 {
-			act.Order = max(act.Order, found.NewestOrder+1)
-		}
+		earlier, act.Order = cmp.Or(earlier, found.Earlier), max(act.Order, found.NewestOrder+1, found.NowMs+1)
 	}
 	switch {
 	case earlier != nil && earlier.Request == act.Request && earlier.Kind == kind:
@@ -119,7 +137,7 @@ func isSameChange(a, b api.Act) bool {
 	return a.Kind == b.Kind && sameTracks && reflect.DeepEqual(a.Operation, b.Operation)
 }
 
-// save logs an act in some sectors, and in any that has meanwhile divided from one of those. It returns once each shows it, with
+// save logs an acknowledgement in some sectors, and in any that has meanwhile divided from one of those. It returns once each shows it, with
 // the act as the first has it, and with what they all answer to a question.
 func (x *write) save(act api.Act, sectors []int, then question) (first api.Act, after []findings, done bool) {
 	act.EffectMs = 0
@@ -167,10 +185,35 @@ func errUnheardOf(sector string) error {
 	return fmt.Errorf("sector %s has just been made by a division, and this node is yet to hear of it", sector)
 }
 
-// saveEverywhere makes an act and saves it in every sector. What is done to a vessel is too, since it may sail there.
-func (x *write) saveEverywhere(kind api.ActKind, compose func() (api.Operation, bool)) (logged api.Act, done bool) {
-	if logged, done = x.act(kind, compose); done {
-		logged, _, done = x.save(logged, x.before.having(func(findings) bool { return true }), about(nothing, ""))
+// saveEverywhere makes an act, and saves it in the directory for every sector. What is done to a vessel is too, since it may sail there.
+func (x *write) saveEverywhere(kind api.ActKind, compose func() (api.Operation, bool)) (act api.Act, done bool) {
+	if act, done = x.act(kind, compose); !done || act.EffectMs != 0 { // the sectors have one that is older than the directory's
+		return act, done
 	}
-	return logged, done && x.hadNoRival(logged)
+	entry, done := x.node.Commit(x.w, x.r, directory.Record{Act: &act, SeenOrder: x.seenOrder()})
+	if entry != nil {
+		return x.show(entry.Act)
+	}
+	if done {
+		answer.Errorf(x.w, http.StatusPreconditionFailed, "somebody has changed it at this very moment, so your change is not saved: read it again")
+	}
+	return act, false
+}
+
+// show returns a saved act once the sectors that are up show it, with its second of effect in the first. The others copy it when they can.
+func (x *write) show(act api.Act) (_ api.Act, done bool) {
+	var copied []int
+	var problem error
+	for _, index := range x.before.having(func(f findings) bool { return f.answered || !x.before.anyAnswered() }) {
+		if receipt, err := x.node.Copy(x.r.Context(), index, act.ID); err != nil {
+			problem = err
+		} else {
+			copied, act.EffectMs = append(copied, index), cmp.Or(act.EffectMs, receipt.EffectMs)
+		}
+	}
+	_, problems := x.askEach(x.r, copied, about(nothing, ""))
+	if done = slices.Contains(problems, nil); !done {
+		answer.Errorf(x.w, http.StatusServiceUnavailable, "it is saved as act %s, but no sector shows it yet: %v", act.ID, errors.Join(append(problems, problem)...))
+	}
+	return act, done
 }

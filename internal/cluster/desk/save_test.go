@@ -1,7 +1,6 @@
 package desk
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -77,40 +76,26 @@ func TestARetryGetsTheFirstAnswerAndAnotherRequestWithItsKeyIsRefused(t *testing
 	}
 }
 
-// stageLogs are a stageNode's sectors, without a request.
-type stageLogs struct {
-	*stageNode
-	desk *Desk
-}
-
-func (l stageLogs) Ask(ctx context.Context, index int, question []byte) ([]byte, error) {
-	return l.desk.Answer(ctx, index, question)
-}
-
-func (l stageLogs) Act(_ context.Context, index int, act api.Act) (sector.Receipt, error) {
-	return *l.sectors[index].Apply(l.nowMs()+600, sector.Record{Act: &act}).Receipt, nil
-}
-
-func TestWritesThatStoppedHalfwayAreFinishedInTheirOrder(t *testing.T) {
+func TestWritesThatASectorMissedReachItInTheirOrder(t *testing.T) {
 	n := newStageNode(t, 1, shipsAtBothSites(1))
 	n.run(20)
 	note := "PUT /v1/tracks/" + n.trackIn(0, 0) + "/note"
 	n.must("PUT /v1/zones/gone", everywhere)
 	n.refusing = 2
 	for _, request := range [][2]string{{"PUT /v1/zones/new", everywhere}, {"PUT /v1/zones/changed", everywhere}, {"DELETE /v1/zones/gone", ""}, {note, `{"text": "old"}`}} {
-		n.wantStatus(http.StatusServiceUnavailable, request[0], request[1])
+		n.must(request[0], request[1])
 	}
-	n.refusing = 0
 	n.must("PUT /v1/zones/changed", `{"polygon": [[0.6, 50.3], [0.8, 50.3], [0.8, 50.5]]}`)
 	n.must(note, `{"text": "new"}`)
 	if n.run(5); len(n.must("GET /v1/zones", "").MissingSectors) == 0 {
 		t.Error("the sectors have different zones, and the list does not say so")
 	}
-	logs := stageLogs{n, New(n, func() *coast.Layout { return n.layout })}
+	n.refusing = 0
+	newest, _ := n.lacking(n.sectors[1])
 	var standing [2]string
 	for range 2 {
 		for index := range standing {
-			if err := logs.desk.FinishWrites(t.Context(), logs, index); err != nil {
+			if _, err := n.Copy(t.Context(), index, newest); err != nil {
 				t.Fatal(err)
 			}
 			n.run(5)
@@ -143,10 +128,32 @@ func TestAnActThatMeetsADivisionIsSavedInTheNewHalf(t *testing.T) {
 	}
 }
 
-func TestANoteIsNotConfirmedWithoutASector(t *testing.T) {
+func TestANoteNeedsOnlyItsVesselsSectorAndReachesTheOtherLater(t *testing.T) {
 	n := newTwoSectors(t)
 	n.peerDown = true
-	n.request(http.StatusServiceUnavailable, "PUT /v1/tracks/"+n.trackID(0, 0)+"/note", `{"text": "seen"}`)
+	n.request(http.StatusServiceUnavailable, "PUT /v1/tracks/"+n.trackID(1, 0)+"/note", `{"text": "unseen"}`)
+	n.request(http.StatusOK, "PUT /v1/tracks/"+n.trackID(0, 0)+"/note", `{"text": "seen"}`)
+	n.peerDown = false
+	n.request(http.StatusOK, "PUT /v1/zones/all", everywhere)
+	if east, _ := n.cuts[1][n.nowMs].Watch(); len(east.Notes(math.MaxInt64)) != 1 {
+		t.Errorf("the east has the acts %+v", east.Acts())
+	}
+}
+
+// The second's request runs after the first has been saved, and before any sector shows it.
+func TestOfTwoChangesOfOneVersionOnlyTheFirstIsSaved(t *testing.T) {
+	n := newStageNode(t, 1, shipsAtBothSites(1))
+	n.run(20)
+	n.ifMatch = `"none"`
+	for line, body := range map[string]string{"PUT /v1/zones/all": everywhere, "PUT /v1/tracks/" + n.trackIn(0, 0) + "/note": `{"text": "seen"}`} {
+		n.beforehand = func() { n.wantStatus(http.StatusPreconditionFailed, line, body) }
+		n.must(line, body)
+	}
+	n.ifMatch = n.must("GET /v1/zones", "").Zones[0].Drawn.Act
+	n.must("DELETE /v1/zones/all", "")
+	if acts := n.must("GET /v1/acts", "").Acts; len(acts) != 3 {
+		t.Errorf("the acts are %+v", acts)
+	}
 }
 
 func TestAnUndoThatWouldPassTheBoundOnZonesIsRefused(t *testing.T) {
@@ -192,7 +199,7 @@ func TestAZoneIsRemovedThoughAWatchDoesNotAnswer(t *testing.T) {
 	n := newTwoSectors(t)
 	n.request(http.StatusOK, "PUT /v1/zones/all", everywhere)
 	n.peerDown = true
-	n.request(http.StatusServiceUnavailable, "DELETE /v1/zones/all", "")
+	n.request(http.StatusOK, "DELETE /v1/zones/all", "")
 	n.peerDown = false
 	if zones := n.request(http.StatusOK, "GET /v1/zones", "").Zones; len(zones) > 0 {
 		t.Errorf("the zones are %+v", zones)
@@ -204,7 +211,7 @@ func TestAZoneThatIsListedIsInForce(t *testing.T) {
 	n := newStageNode(t, 1, shipsAtBothSites(1))
 	n.run(20)
 	n.refusing = 2
-	if status, _ := n.ask("PUT /v1/zones/range", `{"polygon": [[0.2, 50.3], [0.4, 50.3], [0.4, 50.5], [0.2, 50.5]]}`); status != http.StatusServiceUnavailable {
+	if status, _ := n.ask("PUT /v1/zones/range", `{"polygon": [[0.2, 50.3], [0.4, 50.3], [0.4, 50.5], [0.2, 50.5]]}`); status != http.StatusOK {
 		t.Fatalf("the write got %d", status)
 	}
 	n.refusing = 0

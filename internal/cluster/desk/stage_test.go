@@ -15,24 +15,58 @@ import (
 	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
+	"coastpic/internal/directory"
 	"coastpic/internal/sector"
 	"coastpic/internal/trail"
 )
 
 const stageStartMs = 1_800_000_000_000
 
+// stageDirectory is a directory that is always up.
+type stageDirectory struct{ state directory.State }
+
+func (d *stageDirectory) Directory() directory.State { return d.state }
+
+func (d *stageDirectory) Commit(w http.ResponseWriter, r *http.Request, record directory.Record) (*directory.Entry, bool) {
+	record.Act.ID, record.Act.By = r.Header.Get(keyHeader), "jo"
+	d.state = d.state.With(0, record)
+	entry := d.state.Entry(record.Act.ID)
+	if entry != nil && entry.Act.Request != record.Act.Request {
+		http.Error(w, `{"error": "the key is taken"}`, http.StatusConflict)
+		return nil, false
+	}
+	return entry, true
+}
+
+func (d *stageDirectory) copyBy(id string, log func(api.Act) (sector.Receipt, error)) (receipt sector.Receipt, err error) {
+	err = d.state.Copy(d.state.Entry(id), func(act api.Act) (int64, error) {
+		receipt, err = log(act)
+		return receipt.Copied, err
+	})
+	return receipt, err
+}
+
+// lacking returns the id of the newest act, if a sector has yet to copy that.
+func (d *stageDirectory) lacking(s *sector.Sector) (id string, lacks bool) {
+	for _, e := range slices.Backward(d.state.After(s.Sites().Copied())) {
+		return e.Act.ID, true
+	}
+	return "", false
+}
+
 // stageNode holds real sectors, with a history that is whole and answers at once: a checkpoint every 15 s, and every second's step.
 type stageNode struct {
 	*testing.T
-	layout  *coast.Layout
-	sectors []*sector.Sector
-	cuts    []map[int64]*sector.Cut
-	second  int
-	reports func(site string, second int) []api.Report
-	silent  map[string]bool
-	mailed  bool // the sectors' notices pass. Most of the desk's answers must be right without them
-	handler http.Handler
-	key     string // of the next requests
+	stageDirectory
+	layout       *coast.Layout
+	sectors      []*sector.Sector
+	cuts         []map[int64]*sector.Cut
+	second       int
+	reports      func(site string, second int) []api.Report
+	silent       map[string]bool
+	mailed       bool // the sectors' notices pass. Most of the desk's answers must be right without them
+	handler      http.Handler
+	key, ifMatch string // of the next requests
 
 	raised     map[string]api.Alert // every alert, as its step last gave it
 	recomputed int                  // seconds that history was asked for
@@ -136,28 +170,40 @@ func (*stageNode) AskPeer(context.Context, *http.Request, int, string) (*http.Re
 }
 
 func (n *stageNode) Act(w http.ResponseWriter, r *http.Request, index int, act api.Act) (api.Act, bool) {
+	act.ID, act.By = r.Header.Get("Idempotency-Key"), "jo"
+	receipt, err := n.logAct(index, act)
+	if act.EffectMs = receipt.EffectMs; err != nil {
+		http.Error(w, `{"error": "it may or may not have been logged"}`, http.StatusServiceUnavailable)
+	}
+	return act, err == nil
+}
+
+func (n *stageNode) Copy(_ context.Context, index int, id string) (sector.Receipt, error) {
+	return n.copyBy(id, func(act api.Act) (sector.Receipt, error) { return n.logAct(index, act) })
+}
+
+func (n *stageNode) logAct(index int, act api.Act) (sector.Receipt, error) {
 	if beforehand := n.beforehand; beforehand != nil {
 		n.beforehand = nil
 		beforehand()
 	}
 	if n.refusing == index+1 {
-		http.Error(w, `{"error": "it may or may not have been logged"}`, http.StatusServiceUnavailable)
-		return act, false
+		return sector.Receipt{}, errSectorDown
 	}
-	act.ID, act.By = r.Header.Get("Idempotency-Key"), "jo"
-	act.EffectMs = n.sectors[index].Apply(n.nowMs()+600, sector.Record{Act: &act}).Receipt.EffectMs
+	receipt := n.sectors[index].Apply(n.nowMs()+600, sector.Record{Act: &act}).Receipt
 	n.run(1)
 	if meanwhile := n.meanwhile; meanwhile != nil {
 		n.meanwhile = nil
 		meanwhile()
 	}
-	return act, true
+	return *receipt, nil
 }
 
 func (n *stageNode) ask(line, body string) (status int, got reply) {
 	method, path, _ := strings.Cut(line, " ")
 	recorder, request := httptest.NewRecorder(), httptest.NewRequest(method, path, strings.NewReader(body))
 	request.Header.Set("Idempotency-Key", n.key)
+	request.Header.Set("If-Match", n.ifMatch)
 	n.handler.ServeHTTP(recorder, request)
 	_ = json.Unmarshal(recorder.Body.Bytes(), &got)
 	return recorder.Code, got

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -202,8 +203,8 @@ func (s *storm) sendScans() {
 
 func (s *storm) finishWrites() {
 	for index, m := range s.members {
-		if s.isUp(index) && m.live != nil {
-			_ = s.desk.FinishWrites(s.Context(), stormLogs{s}, index) // another sector may be down
+		if id, lacks := s.lacking(m.Sector); lacks && m.live != nil {
+			_, _ = s.copyTo(index, id) // it may be down
 		}
 	}
 }
@@ -281,33 +282,41 @@ func (s *storm) Watched(_ context.Context, index int, _ bool) (*sector.Cut, erro
 	return s.members[index].live, nil
 }
 
-// Act returns once the act shows, or its sector has gone down. Faults go on meanwhile.
 func (s *storm) Act(w http.ResponseWriter, r *http.Request, index int, act api.Act) (api.Act, bool) {
 	act.ID, act.By = r.Header.Get(keyHeader), "jo"
-	receipt, err := stormLogs{s}.Act(r.Context(), index, act)
-	for act.EffectMs = receipt.EffectMs; err == nil && s.members[index].live.TimeMs < act.EffectMs; {
-		s.step()
-		_, err = s.Watched(r.Context(), index, true)
-	}
-	if err != nil {
+	receipt, err := s.logAct(index, act)
+	if act.EffectMs = receipt.EffectMs; cmp.Or(err, s.awaitShown(index, receipt)) != nil {
 		http.Error(w, `{"error": "it may or may not have been logged"}`, http.StatusServiceUnavailable)
+		return act, false
 	}
-	return act, err == nil
+	return act, true
 }
 
-type stormLogs struct{ *storm }
-
-func (l stormLogs) Ask(ctx context.Context, index int, question []byte) ([]byte, error) {
-	return l.desk.Answer(ctx, index, question)
+func (s *storm) Copy(_ context.Context, index int, id string) (sector.Receipt, error) {
+	receipt, err := s.copyTo(index, id)
+	return receipt, cmp.Or(err, s.awaitShown(index, receipt))
 }
 
-func (l stormLogs) Act(_ context.Context, index int, act api.Act) (sector.Receipt, error) {
-	if !l.isUp(index) {
+func (s *storm) copyTo(index int, id string) (sector.Receipt, error) {
+	return s.copyBy(id, func(act api.Act) (sector.Receipt, error) { return s.logAct(index, act) })
+}
+
+// awaitShown returns once an act shows, or its sector has gone down. Faults go on meanwhile.
+func (s *storm) awaitShown(index int, receipt sector.Receipt) (err error) {
+	for err == nil && receipt.EffectMs != 0 && s.members[index].live.TimeMs < receipt.EffectMs {
+		s.step()
+		_, err = s.Watched(s.Context(), index, true)
+	}
+	return err
+}
+
+func (s *storm) logAct(index int, act api.Act) (sector.Receipt, error) {
+	if !s.isUp(index) {
 		return sector.Receipt{}, errSectorDown
 	}
-	receipt := *l.apply(index, sector.Record{Act: &act}).Receipt
+	receipt := *s.apply(index, sector.Record{Act: &act}).Receipt
 	if receipt.Verdict == api.Invalid {
-		l.Errorf("sector %d refuses act %s: %s", index, act.ID, receipt.Reason)
+		s.Errorf("sector %d refuses act %s: %s", index, act.ID, receipt.Reason)
 	}
 	return receipt, nil
 }

@@ -99,7 +99,7 @@ func (x *write) copiesOf(id string) survey {
 
 func (x *write) putZone() {
 	zone := api.Zone{ID: x.r.PathValue("id")}
-	if !x.decode(&zone, `a zone, such as {"polygon": [[lon, lat], ...]}`) || x.refuse(x.checkZone(zone)) || !x.lookEverywhere(zones, "") {
+	if !x.decode(&zone, `a zone, such as {"polygon": [[lon, lat], ...]}`) || x.refuse(x.checkZone(zone)) || !x.lookAnywhere(zones, "") {
 		return
 	}
 	zone.Drawn = nil
@@ -157,7 +157,7 @@ func (x *write) putNote() {
 		answer.Errorf(x.w, http.StatusBadRequest, `the note has no "text": give an empty one to remove it`)
 		return
 	}
-	if !x.lookEverywhere(oneTrack, x.r.PathValue("id")) {
+	if !x.lookAtVessel(x.r.PathValue("id")) {
 		return
 	}
 	act, done := x.saveEverywhere(api.PutNote, func() (api.Operation, bool) {
@@ -202,12 +202,15 @@ func (x *write) merge() {
 		answer.Errorf(x.w, http.StatusBadRequest, `a merge needs two "tracks", not %d`, len(body.Tracks))
 		return
 	}
-	if !x.lookEverywhere(oneTrack, body.Tracks[0].ID) {
+	if !x.lookAtVessel(body.Tracks[0].ID) {
 		return
 	}
 	x.answerWithAct(api.Merge, func() (_ api.Operation, ok bool) {
 		var owners [2]int
 		for i, s := range []survey{x.before, x.survey(x.r, about(oneTrack, body.Tracks[1].ID))} {
+			if !s.knowsBest(x.w) {
+				return api.Operation{}, false
+			}
 			var found findings
 			if owners[i], found, ok = s.locate(x.w, body.Tracks[i].ID); !ok {
 				return api.Operation{}, false
@@ -230,7 +233,7 @@ func (x *write) split() {
 		Reports []api.ReportID `json:"reports"`
 	}
 	wanted := `some of a track's sources, such as {"reports": [{"site": "radar-1", "label": "7", "time_ms": 1798761600420}]}`
-	if !x.decode(&body, wanted) || !x.lookEverywhere(oneTrack, x.r.PathValue("id")) {
+	if !x.decode(&body, wanted) || !x.lookAtVessel(x.r.PathValue("id")) {
 		return
 	}
 	x.answerWithAct(api.Split, func() (api.Operation, bool) {
@@ -244,30 +247,19 @@ func (x *write) split() {
 	})
 }
 
-// undo goes only to the sectors that have the act, so that it never comes before it. Any other is later given both.
 func (x *write) undo() {
 	id := x.r.PathValue("id")
-	if !x.lookEverywhere(oneAct, id) {
-		return
-	}
-	sectors := x.before.having(func(f findings) bool { return len(f.Acts) > 0 })
-	if len(sectors) == 0 {
+	if x.look(oneAct, id); len(x.before.having(func(f findings) bool { return len(f.Acts) > 0 })) == 0 {
 		x.before.notFound(x.w, "there is no operator's act %.40q, or it is too old to be undone", id)
 		return
 	}
-	act, ok := x.act(api.Undo, func() (api.Operation, bool) {
+	x.answerWithAct(api.Undo, func() (api.Operation, bool) {
 		refusal := cmp.Or(joined(x.before, func(f findings) []string { return []string{f.Refusal} })...)
 		if refusal != "" {
 			answer.Errorf(x.w, http.StatusBadRequest, "%s", refusal)
 		}
 		return api.Operation{Undoes: id}, refusal == ""
 	})
-	if !ok {
-		return
-	}
-	if logged, _, done := x.save(act, sectors, about(nothing, "")); done {
-		answer.JSON(x.w, http.StatusOK, logged)
-	}
 }
 
 // checkUndo says why an act cannot be undone, if so.

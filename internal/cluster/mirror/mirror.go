@@ -37,8 +37,8 @@ type Config struct {
 	CheckPeer func(*x509.Certificate) error // refuses a revoked key
 	Vouchers  int                           // how many replicas must give the same record
 	Sectors   func() []log.State
-	Copied    func() int64 // the number of the last entry that every sector is known to have
-	TrimAfter uint64       // trimAfter if zero
+	Copied    func(context.Context) int64 // the number of the last entry that every sector is known to have
+	TrimAfter uint64                      // trimAfter if zero
 	// Learn is given each fact before any method shows it, and may be given it again. It must not call the mirror.
 	Learn  func([]*directory.Fact)
 	Logger *slog.Logger

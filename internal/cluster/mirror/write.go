@@ -111,7 +111,7 @@ func (m *Mirror) keepTrimmed(ctx context.Context) {
 func (m *Mirror) trim(ctx context.Context) (end position) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	copied := m.Copied()
+	copied := m.Copied(ctx)
 	m.mu.Lock()
 	state, end := m.machine.State, m.position
 	m.mu.Unlock()

@@ -7,6 +7,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/directory"
 	"coastpic/internal/sleep"
 )
 
@@ -35,13 +36,16 @@ func (n *node) addNewSites(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, actWithin)
 	defer cancel()
 	for _, site := range n.layout().Coast.Sites {
-		if _, known := n.replicas.Home(site.ID); known {
+		if known, err := n.lookUpSite(ctx, site.ID); err != nil {
+			return err
+		} else if known {
 			continue
 		}
 		act := api.Act{ID: "coast-file/" + site.ID, Kind: api.PutSite, By: "the coast file of " + n.config.Name, Site: new(site.Public())}
-		if _, err := n.replicas.Act(ctx, n.layout().SectorAt(site.Lat, site.Lon), act); err != nil {
+		if _, err := n.directory.Write(ctx, directory.Record{Act: &act, Facts: []*directory.Fact{n.homeFor(*act.Site)}}); err != nil {
 			return err
 		}
+		_, _ = n.copyTo(ctx, n.layout().SectorAt(site.Lat, site.Lon), act.ID) // or else its courier does
 		n.logger.Info("added a site from the coast file", "site", site.ID)
 	}
 	return nil

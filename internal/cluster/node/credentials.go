@@ -49,12 +49,14 @@ func (n *node) issueCredential(w http.ResponseWriter, r *http.Request) {
 		answer.Errorf(w, http.StatusBadRequest, "%v", err)
 		return
 	}
-	if wanted.Role == credential.Site && !n.hearOfSite(w, r, wanted.Site) {
-		return
-	}
-	if _, known := n.replicas.Home(wanted.Site); wanted.Role == credential.Site && !known {
-		answer.Errorf(w, http.StatusBadRequest, "site %q is unknown: add it with PUT /v1/sites/ID", wanted.Site)
-		return
+	if wanted.Role == credential.Site {
+		known, ok := n.hasSite(w, r, wanted.Site)
+		if ok && !known {
+			answer.Errorf(w, http.StatusBadRequest, "site %q is unknown: add it with PUT /v1/sites/ID", wanted.Site)
+		}
+		if !known {
+			return
+		}
 	}
 	if wanted.Expired(n.log.NowMs()) {
 		answer.Errorf(w, http.StatusBadRequest, `"expires_ms" has passed already: leave it out for a year`)

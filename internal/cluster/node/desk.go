@@ -7,6 +7,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
+	"coastpic/internal/directory"
 	"coastpic/internal/sector"
 	"coastpic/internal/trail"
 )
@@ -73,4 +74,14 @@ func (n *node) getAs(ctx context.Context, r *http.Request, address string) (*htt
 
 func (n deskNode) Act(w http.ResponseWriter, r *http.Request, index int, act api.Act) (api.Act, bool) {
 	return n.logAct(w, r, index, act)
+}
+
+func (n deskNode) Directory() directory.State { return n.directory.Logged() }
+
+func (n deskNode) Commit(w http.ResponseWriter, r *http.Request, record directory.Record) (*directory.Entry, bool) {
+	return n.commit(w, r, record)
+}
+
+func (n deskNode) Copy(ctx context.Context, index int, id string) (sector.Receipt, error) {
+	return n.copyTo(ctx, index, id)
 }

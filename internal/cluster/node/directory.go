@@ -24,7 +24,7 @@ func (n *node) openDirectory() (restored bool) {
 	table := credential.NewTable(n.credentials)
 	n.directory = mirror.New(mirror.Config{
 		Node: n.config.Name, Dir: n.config.DataDir, Gateway: n.config.isGateway(), Identity: n.identity, Vouchers: min(n.config.replicas(), 2),
-		CheckPeer: table.CheckPeer, Learn: table.Learn, Sectors: n.sectorStates, Copied: func() int64 { return 0 }, Logger: n.logger,
+		CheckPeer: table.CheckPeer, Learn: table.Learn, Sectors: n.sectorStates, Copied: n.copiedEverywhere, Logger: n.logger,
 	}, kept)
 	n.directory.Offer(earlier.State)
 	n.ledger = &credential.Ledger{Table: table, Directory: n.directory}

@@ -141,7 +141,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() error { return n.followShape(ctx) })
 	tasks.Go(func() error { return n.followCoastFile(ctx) })
 	tasks.Go(func() error { return n.relieve(ctx) })
-	tasks.Go(func() error { return n.finishWrites(ctx) })
+	tasks.Go(func() error { n.importSectors(ctx); return nil })
 	tasks.Go(func() error {
 		defer stopParts()
 		return n.serveHTTP(ctx, listener, connections)
@@ -162,7 +162,7 @@ func (n *node) assemble(ctx context.Context) (err error) {
 	n.replicas = replica.NewSet(replica.Config{
 		Node: n.config.Name, Rules: n.rules(), Earlier: n.earlier(), Atlas: n.history, Log: n.sectorLogs(), Show: show{n}, Queue: n.cores, Metrics: n.registry, Logger: n.logger,
 		HearForks: n.history.HearForks, InStorm: func() bool { return n.gateway.InStorm() },
-		Memory: func(index int) replica.Memory { return n.history.Sector(index) }, Shaped: n.shape.settled,
+		Memory: func(index int) replica.Memory { return n.history.Sector(index) }, Shaped: n.shape.settled, Directory: n.directory,
 	})
 	n.registry.MustRegister(n.suspectGauges())
 	n.gateway = gateway.New(n.replicas, n.layout().Coast.Bounds, n.config.Limits.Site, n.registry)

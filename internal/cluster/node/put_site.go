@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"net/http"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/coast"
+	"coastpic/internal/directory"
 )
 
 // PutSite is the answer to PUT /v1/sites/{id}.
@@ -34,52 +36,44 @@ func (n *node) putSite(w http.ResponseWriter, r *http.Request) {
 		answer.Errorf(w, http.StatusBadRequest, "site %.80q: %v", site.ID, err)
 		return
 	}
-	home, settled := n.homeFor(w, r, site)
-	if !settled {
+	if _, ok := n.hasSite(w, r, site.ID); !ok {
 		return
 	}
-	act, done := n.act(w, r, home, api.Act{Kind: api.PutSite, Site: &site})
+	act, home, done := n.enter(w, r, api.Act{Kind: api.PutSite, Site: &site}, n.homeFor(site))
 	if !done {
 		return
 	}
-	put := PutSite{Site: site, Sector: n.layout().Sectors[home].ID, EffectMs: act.EffectMs}
-	if !slices.ContainsFunc(n.ledger.List(), func(c credential.Credential) bool { return c.Site == site.ID }) {
-		issued := credential.Issue(credential.Credential{Role: credential.Site, Site: site.ID}, n.log.NowMs())
-		if !n.record(w, r, issued.Credential) {
-			return
-		}
-		// If the claim cannot be logged, a second token is better than none.
-		if first, _ := n.claim(r.Context(), siteClaim{Site: site.ID, Credential: issued.ID}); first.Credential == issued.ID {
-			put.Token = issued.Token
-		} else if issued.Revoked = true; !n.record(w, r, issued.Credential) {
-			return
-		}
+	token, err := n.firstToken(r.Context(), site.ID)
+	if err != nil {
+		answer.Errorf(w, http.StatusServiceUnavailable, "the site is saved, but has no token yet: send it again, or issue one: %v", err)
+		return
 	}
-	answer.JSON(w, http.StatusOK, put)
+	answer.JSON(w, http.StatusOK, PutSite{Site: site, Sector: n.layout().Sectors[home].ID, EffectMs: act.EffectMs, Token: token})
 }
 
-// homeFor returns the one sector that a site is in, or may join. If that cannot be settled, it answers the request.
-func (n *node) homeFor(w http.ResponseWriter, r *http.Request, site api.Site) (home int, settled bool) {
-	if !n.hearOfSite(w, r, site.ID) {
-		return 0, false
+// homeFor proposes the sector that a site is to join. The first proposal stands, unless its sector has since been taken back.
+func (n *node) homeFor(site api.Site) *directory.Fact {
+	index, known := n.replicas.Home(site.ID)
+	if !known {
+		index = n.layout().SectorAt(site.Lat, site.Lon)
 	}
-	if home, known := n.replicas.Home(site.ID); known {
-		return home, true
+	home := directory.TextFact(directory.Home, site.ID, n.layout().Sectors[index].ID)
+	if first := n.directory.Logged().Fact(directory.Home, site.ID); first != nil && n.wasTakenBack(first.Text()) {
+		home.Rank = first.Rank + 1
 	}
-	layout := n.layout()
-	first, err := n.claim(r.Context(), siteClaim{Site: site.ID, Sector: layout.Sectors[layout.SectorAt(site.Lat, site.Lon)].ID})
-	if err != nil {
-		answer.Errorf(w, http.StatusServiceUnavailable, "the new site's sector could not be logged: try again when a majority of the nodes is up: %v", err)
-		return 0, false
+	return home
+}
+
+// firstToken issues one to a site that has never had any. Of two requests at once, only one gets it.
+func (n *node) firstToken(ctx context.Context, site string) (token string, err error) {
+	if slices.ContainsFunc(n.ledger.List(), func(c credential.Credential) bool { return c.Site == site }) {
+		return "", nil
 	}
-	if !n.hearOfSite(w, r, site.ID) {
-		return 0, false
+	issued := credential.Issue(credential.Credential{Role: credential.Site, Site: site}, n.log.NowMs())
+	claim := directory.TextFact(directory.FirstToken, site, issued.ID)
+	after, err := n.ledger.Write(ctx, directory.Record{Unless: []*directory.Fact{claim}, Facts: append(credential.Facts(issued.Credential), claim)})
+	if err != nil || after.Fact(directory.FirstToken, site).Text() != issued.ID {
+		return "", err
 	}
-	if home, known := n.replicas.Home(site.ID); known {
-		return home, true
-	}
-	if home, settled = n.layout().SectorIndex(first.Sector); !settled {
-		answer.Errorf(w, http.StatusServiceUnavailable, "the site is to join sector %s, of which this node has not heard: send it again, to another node", first.Sector)
-	}
-	return home, settled
+	return issued.Token, nil
 }

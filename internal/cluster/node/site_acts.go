@@ -6,44 +6,50 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/answer"
+	"coastpic/internal/directory"
 	"coastpic/internal/sector"
 )
 
 // actOnSite returns the handler of an act that names only a site.
 func (n *node) actOnSite(kind api.ActKind) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		n.actAtHome(w, r, api.Act{Kind: kind, SiteID: r.PathValue("id")})
+		n.actOnSites(w, r, api.Act{Kind: kind, SiteID: r.PathValue("id")})
 	}
 }
 
-func (n *node) actAtHome(w http.ResponseWriter, r *http.Request, act api.Act) {
-	if !n.hearOfSite(w, r, act.SiteID) {
-		return
+func (n *node) actOnSites(w http.ResponseWriter, r *http.Request, act api.Act) {
+	if !sector.ForEverySector(&act) {
+		known, ok := n.hasSite(w, r, act.SiteID)
+		if ok && !known {
+			answer.Errorf(w, http.StatusNotFound, "there is no site %.80q: GET /v1/sites lists them", act.SiteID)
+		}
+		if !known {
+			return
+		}
 	}
-	home, known := n.replicas.Home(act.SiteID)
-	if !known {
-		answer.Errorf(w, http.StatusNotFound, "there is no site %.80q: GET /v1/sites lists them", act.SiteID)
-		return
-	}
-	if act, done := n.act(w, r, home, act); done {
+	if act, _, done := n.enter(w, r, act); done {
 		answer.JSON(w, http.StatusOK, act)
 	}
 }
 
-// hearOfSite makes sure that a site which this node does not know is in no sector. If it cannot, it answers the request.
-func (n *node) hearOfSite(w http.ResponseWriter, r *http.Request, id string) bool {
-	_, known := n.replicas.Home(id)
-	return known || n.hearAll(w, r)
+// hasSite reports whether a site is in any sector. If it cannot tell, it answers the request.
+func (n *node) hasSite(w http.ResponseWriter, r *http.Request, id string) (known, ok bool) {
+	known, err := n.lookUpSite(r.Context(), id)
+	if err != nil {
+		answer.Errorf(w, http.StatusServiceUnavailable, "a sector has yet to tell the directory which sites it has: send it again once each has been up")
+	}
+	return known, err == nil
 }
 
-func (n *node) hearAll(w http.ResponseWriter, r *http.Request) bool {
-	ctx, cancel := context.WithTimeout(r.Context(), actWithin)
+func (n *node) lookUpSite(ctx context.Context, id string) (known bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, actWithin)
 	defer cancel()
-	err := n.replicas.HearAll(ctx)
-	if err != nil {
-		answer.Errorf(w, http.StatusServiceUnavailable, "this needs every sector: send it again when all are up: %v", err)
-	}
-	return err == nil
+	_, known = n.replicas.Home(id)
+	_, err = n.directory.Await(ctx, func(s directory.State) bool {
+		known = known || s.Fact(directory.Home, id) != nil
+		return known || len(n.unimported(s)) == 0
+	})
+	return known && err == nil, err
 }
 
 // putLimits sets the limits of the site that the path names, or else of every site.
@@ -53,21 +59,11 @@ func (n *node) putLimits(w http.ResponseWriter, r *http.Request) {
 		answer.Errorf(w, http.StatusBadRequest, `the body is not an object of "reports", "crowd", "text_bytes" and "vessels": %v`, err)
 		return
 	}
-	if !sector.ForEverySector(&asked) {
-		n.actAtHome(w, r, asked)
+	if err := sector.CheckLimits(asked.Limits); err != nil {
+		answer.Errorf(w, http.StatusBadRequest, "%v", err)
 		return
 	}
-	var act api.Act
-	for told := 0; told < len(n.layout().Sectors); {
-		var done bool
-		if act, done = n.act(w, r, told, asked); !done {
-			return
-		}
-		if told++; told == len(n.layout().Sectors) && !n.hearAll(w, r) { // one may have divided just before it was told
-			return
-		}
-	}
-	answer.JSON(w, http.StatusOK, act)
+	n.actOnSites(w, r, asked)
 }
 
 func (n *node) changes(w http.ResponseWriter, r *http.Request) {

@@ -42,13 +42,14 @@ type Config struct {
 	// InStorm says whether sites are sending this node far more than it can take. Optional.
 	InStorm func() bool
 
-	Log     Log
-	Show    Show
-	Queue   *deadline.Queue
-	Memory  func(index int) Memory
-	Earlier Earlier // optional
-	Metrics prometheus.Registerer
-	Logger  *slog.Logger
+	Log       Log
+	Show      Show
+	Queue     *deadline.Queue
+	Memory    func(index int) Memory
+	Earlier   Earlier   // optional
+	Directory Directory // optional
+	Metrics   prometheus.Registerer
+	Logger    *slog.Logger
 }
 
 // Set is a node's replicas, which may be none, and what it knows of all the others.

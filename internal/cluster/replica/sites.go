@@ -4,14 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/nats-io/nats.go"
-	"golang.org/x/sync/errgroup"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
@@ -38,9 +36,7 @@ type siteNews struct {
 	// Forks are all that its sender knows of. They are read first, so that a site which has moved is never without a home.
 	Forks   []sector.Fork    `json:"forks,omitempty"`
 	GivenUp []coast.Division `json:"given_up,omitempty"`
-	// Applied is a sequence up to which it holds for its sector's log.
-	Applied uint64 `json:"applied,omitempty"`
-	Current bool   `json:"current,omitempty"` // its sender's replica is
+	Current bool             `json:"current,omitempty"` // its sender's replica is
 }
 
 // givenUpAfter is how long nobody must have spoken for an edition, while a current replica speaks for a lower one. An admit has then given it up.
@@ -53,7 +49,6 @@ type siteDirectory struct {
 	bySector []siteNews
 	homes    map[string]int
 	doubted  map[int]time.Time // by index: since when only lower editions have been heard
-	heardTo  sync.Map          // by index: the Applied of the last news that came
 }
 
 func (d *siteDirectory) begin(layout *coast.Layout) {
@@ -146,13 +141,12 @@ func (s *Set) hearSites(message *nats.Msg) {
 			s.HearForks(index, news.Forks)
 		}
 		s.learnSites(index, news)
-		s.sites.heardTo.Store(index, news.Applied)
 	}
 }
 
 // noteSites takes the sector's sites after each record.
 func (f *follower) noteSites(sites sector.Sites) {
-	if sites.Edition() == f.edition {
+	if f.copied.Store(sites.Copied()); sites.Edition() == f.edition {
 		return
 	}
 	f.edition = sites.Edition()
@@ -172,53 +166,15 @@ func (s *Set) repeatSites(ctx context.Context) {
 }
 
 func (s *Set) tellSites(index int) {
-	applied := s.appliedHere(index)
 	news := s.sites.of(index)
-	news.Forks, news.GivenUp, news.Applied = s.Forks(), s.GivenUp(), applied
+	news.Forks, news.GivenUp = s.Forks(), s.GivenUp()
 	news.Current = s.Current(index)
 	text, _ := json.Marshal(news)                // checked sites are finite
 	_ = s.Log.Conn().Publish(sitesSubject, text) // it is repeated
 }
 
-// appliedHere returns the sequence up to which this node's own replica has told it of a sector, or 0.
-func (s *Set) appliedHere(index int) uint64 {
-	if r := s.local(index); r != nil {
-		if status := r.status(); status.Phase == Current || status.Phase == CatchingUp {
-			return status.Applied
-		}
-	}
-	return 0
-}
-
-// HearAll returns once this node knows of every site and every division that any sector has logged so far.
-// Whoever acts on the lack of one must call it first, since word of them can be late or lost.
-func (s *Set) HearAll(ctx context.Context) error {
-	for heard := 0; heard < len(s.Layout().Sectors); {
-		var tasks errgroup.Group
-		for ; heard < len(s.Layout().Sectors); heard++ {
-			index := heard
-			tasks.Go(func() error { return s.hearOf(ctx, index) })
-		}
-		if err := tasks.Wait(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *Set) hearOf(ctx context.Context, index int) error {
-	sequence, err := s.Append(ctx, index, sector.Record{})
-	for err == nil {
-		heard, _ := s.sites.heardTo.LoadOrStore(index, uint64(0))
-		if max(heard.(uint64), s.appliedHere(index)) >= sequence {
-			return nil
-		}
-		if !sleep.For(ctx, 10*time.Millisecond) {
-			err = ctx.Err()
-		}
-	}
-	return fmt.Errorf("sector %s has not said which sites it has: %w", s.idOf(index), err)
-}
+// SitesOf returns the sites whose home is a sector, the removed too.
+func (s *Set) SitesOf(index int) []coast.Site { return s.sites.homedIn(index) }
 
 // Home returns the sector that gives a site's verdicts.
 func (s *Set) Home(site string) (index int, known bool) {

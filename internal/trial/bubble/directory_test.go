@@ -2,14 +2,22 @@ package bubble_test
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"coastpic/api"
 	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/disk"
+	"coastpic/internal/cluster/mirror"
+	"coastpic/internal/cluster/node"
+	"coastpic/internal/sleep"
 	"coastpic/internal/trial/bubble"
+	"coastpic/internal/trial/rig"
 	"coastpic/internal/trial/virtual"
 )
 
@@ -94,5 +102,98 @@ func TestTheDirectoryOutlastsTwoNodesOfFiveAndLetsOneBeDrained(t *testing.T) {
 		each(c, (*virtual.Machine).Kill, 4, 3)
 		time.Sleep(3 * time.Second)
 		revokeToken(t, c, issued.Token)
+	})
+}
+
+const wholeSound = `{"polygon": [[-1, 50], [1, 50], [1, 51], [-1, 51]]}`
+
+type lists struct {
+	Zones   []api.Zone
+	Notes   []api.Note
+	Alerts  []api.Alert
+	Missing []string `json:"missing_sectors"`
+}
+
+func keepScanning(t *testing.T, c *bubble.Cluster, site string, lon float64) {
+	go func() {
+		for sender := c.Client(c.SiteTokens[site]); sleep.For(t.Context(), time.Second); {
+			_, _ = sender.Post(t.Context(), scanOf(site, lon))
+		}
+	}()
+}
+
+func stateOf(t *testing.T, c *bubble.Cluster, at int, site string) string {
+	t.Helper()
+	for _, s := range ask[node.Sites](t, c, at, "GET /v1/sites", "", http.StatusOK).Sites {
+		if s.ID == site {
+			return fmt.Sprint(s.State, " ", s.Limits.Reports)
+		}
+	}
+	return "unknown"
+}
+
+func TestWhatIsWrittenWhileASectorIsDownReadsBackAtOnceAndHoldsThereOnItsReturn(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := startHalves(t)
+		keepScanning(t, c, "east", 0.5)
+		time.Sleep(3 * time.Second)
+		each(c, (*virtual.Machine).Kill, 3, 4, 5)
+		time.Sleep(3 * time.Second)
+		ask[any](t, c, 6, "PUT /v1/zones/all", wholeSound, http.StatusOK)
+		if listed := ask[lists](t, c, 0, "GET /v1/zones", "", http.StatusOK); len(listed.Zones) != 1 || len(listed.Missing) != 1 {
+			t.Errorf("the zones are %+v", listed)
+		}
+		van := ask[node.PutSite](t, c, 6, "PUT /v1/sites/van", `{"kind": "ais", "lat": 50.5, "lon": -0.4, "range_m": 5000}`, http.StatusOK)
+		if ack, err := c.Client(van.Token, 6).Post(t.Context(), scanOf("van", -0.4)); err != nil || ack.Counts.Accepted != 1 {
+			t.Errorf("the new site gets %+v, %v", ack, err)
+		}
+		ask[any](t, c, 6, "PUT /v1/limits", `{"reports": 77}`, http.StatusOK)
+		c.Machines[6].Kill() // the writer
+		each(c, (*virtual.Machine).Start, 3, 4, 5)
+		c.AwaitReady(3, 4, 5)
+		rig.Await(t, "the east to raise an alert in the zone", func() error {
+			if listed := ask[lists](t, c, 5, "GET /v1/alerts?kind=zone&bbox=0,50,1,51", "", http.StatusOK); len(listed.Alerts) != 1 {
+				return fmt.Errorf("%+v", listed)
+			}
+			return nil
+		})
+		if state := stateOf(t, c, 5, "east"); state != "ok 77" {
+			t.Errorf("the eastern site is %s", state)
+		}
+	})
+}
+
+func TestActsOutlastTheLossOfTheNewestHistoryOnEveryNode(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: sound})
+		keepScanning(t, c, "west", -0.5)
+		time.Sleep(40 * time.Second)
+		var images []*virtual.Disk
+		for _, m := range c.Machines {
+			images = append(images, m.DiskImage())
+		}
+		ship := ask[api.Picture](t, c, 0, "GET /v1/regions/r01/pictures/latest", "", http.StatusOK).Tracks[0]
+		ask[any](t, c, 0, "PUT /v1/tracks/"+ship.ID+"/note", `{"text": "boarded"}`, http.StatusOK)
+		ask[any](t, c, 1, "PUT /v1/zones/all", wholeSound, http.StatusOK)
+		ask[any](t, c, 2, "POST /v1/sites/east/quarantine", "", http.StatusOK)
+		// Every log and all history go back to before the acts. One node's copy of the directory is all that is left of them.
+		path := filepath.Join(c.DataDir(2), mirror.CopyFile)
+		kept, err := disk.ReadFile(path)
+		for n, m := range c.Machines {
+			m.CutPower()
+			m.ReplaceDisk(images[n])
+		}
+		if err := errors.Join(err, disk.WriteFile(filepath.Join(c.DataDir(2), mirror.CopyFile), kept, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		each(c, (*virtual.Machine).Start, 0, 1, 2)
+		c.AwaitReady()
+		time.Sleep(3 * time.Second)
+		zones, notes := ask[lists](t, c, 0, "GET /v1/zones", "", http.StatusOK).Zones, ask[lists](t, c, 0, "GET /v1/notes", "", http.StatusOK).Notes
+		if state := stateOf(t, c, 0, "east"); len(zones) != 1 || len(notes) != 1 || notes[0].Text != "boarded" || !strings.HasPrefix(state, "quarantined") {
+			t.Errorf("the zones are %+v, the notes %+v, and the site is %s", zones, notes, state)
+		}
 	})
 }

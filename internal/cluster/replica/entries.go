@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"coastpic/api"
+	"coastpic/internal/directory"
+	"coastpic/internal/sector"
+	"coastpic/internal/sleep"
+)
+
+// Whoever writes an entry in the directory copies it to the sectors that it can reach. Each sector's courier copies what is left:
+// the sector may have been down, the writer may have died, or the sector's newest records may have been lost.
+
+const (
+	// writerCopiesWithin is how long an entry is left to its writer.
+	writerCopiesWithin = 500 * time.Millisecond
+	copiesWithin       = 5 * time.Second
+)
+
+// Directory is the node's copy of that.
+type Directory interface {
+	// Await returns it once it passes a test. That is made at each change, and at least once a second.
+	Await(ctx context.Context, test func(directory.State) bool) (directory.State, error)
+}
+
+// Copy brings a sector up to one of the directory's entries, and returns the receipt of that.
+func (s *Set) Copy(ctx context.Context, index int, from directory.State, last *directory.Entry) (receipt sector.Receipt, err error) {
+	err = from.Copy(last, func(act api.Act) (int64, error) {
+		receipt, err = s.Act(ctx, index, act)
+		return receipt.Copied, err
+	})
+	return receipt, err
+}
+
+func (r *replica) copyEntries(ctx context.Context) {
+	lacks := func(s directory.State) bool { return s.Newest() > r.copied.Load() }
+	for ok := r.Directory != nil; ok; ok = sleep.For(ctx, surveyEvery) {
+		state, err := r.Directory.Await(ctx, lacks)
+		if err != nil || courierAmong(r.Statuses(r.index), r.placement(r.index).Leader) != r.Node {
+			continue
+		}
+		lacking := state.After(r.copied.Load())
+		if len(lacking) == 0 || (time.Duration(r.NowMs()-lacking[0].Number)*time.Millisecond).Abs() < writerCopiesWithin {
+			continue
+		}
+		round, cancel := context.WithTimeout(ctx, copiesWithin)
+		_, err = r.Copy(round, r.index, state, lacking[len(lacking)-1])
+		if cancel(); err == nil && lacks(state) { // the replica is behind its log
+			sleep.For(ctx, time.Second)
+		}
+	}
+}
