@@ -1339,6 +1339,7 @@ components:
             allOf:
               - $ref: "#/components/schemas/Address"
               - properties:
+                  centre: {type: string, description: "Its data centre, if it names one."}
                   holds_logs: {type: boolean}
                   reachable: {type: boolean}
                   ready: {type: boolean}

@@ -14,7 +14,7 @@ func init() {
 	var dir string
 	var gateway bool
 	command := &cobra.Command{
-		Use:   "add --cluster DIR NAME=HOST[:PORT]",
+		Use:   "add --cluster DIR NAME=HOST[:PORT][@CENTRE]",
 		Short: "Write the folder of one more node, which joins the running cluster when it starts",
 		Long: "Write the folder of one more node in the folder that init or up wrote. No running node needs a change or a restart.\n" +
 			"The new node holds no sector until `coastpic rebalance` or `coastpic drain` gives it some.",

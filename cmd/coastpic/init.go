@@ -21,6 +21,7 @@ func init() {
 		Short: "Write the configuration, certificates and credentials for a cluster of several machines",
 		Long: "Write a folder for each node, to be copied to its machine, and the cluster's certificate authority and tokens,\n" +
 			"which stay with you. A node serves HTTPS at its PORT (8401 unless given), and its peers at the next two.\n" +
+			"If the nodes name their data centres, each log's replicas are spread over those.\n" +
 			"Run again on the same DIR, it keeps the authority and the tokens, and renews the nodes' certificates.\n" +
 			"A running node takes up a renewed node.pem and node.key by itself.",
 		Example: "  coastpic init --coast coast.json --dir cluster --node n1=10.0.0.1 --node n2=10.0.0.2 --node n3=10.0.0.3",
@@ -44,7 +45,7 @@ func init() {
 	flags := command.Flags()
 	flags.StringVar(&plan.CoastFile, "coast", "", "the coast file")
 	flags.StringVar(&plan.Dir, "dir", "", "the folder to write")
-	flags.StringSliceVar(&nodes, "node", nil, "a node that holds logs, as NAME=HOST[:PORT]; give it once for each")
+	flags.StringSliceVar(&nodes, "node", nil, "a node that holds logs, as NAME=HOST[:PORT][@CENTRE]; give it once for each")
 	flags.StringSliceVar(&gatewayNodes, "gateway-node", nil, "a node that only serves sites and consoles, in the same form")
 	flags.IntVar(&plan.Replicas, "replicas", 0, "replicas of each sector: 1, 3 or 5 (default 3, or all the nodes if there are fewer)")
 	// It lets a locked-out administrator back in; there is nothing to measure. Off, so that running init again replaces no token that is in use.

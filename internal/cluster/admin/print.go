@@ -34,7 +34,7 @@ func PrintStatus(out io.Writer, status node.Status) {
 		if n.HoldsLogs {
 			logs = "yes"
 		}
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%+d ms\t%s", n.Name, n.URL, state, logs, n.ClockOffsetMs, n.Reason))
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%+d ms\t%s", strings.TrimSuffix(n.Name+"@"+n.Centre, "@"), n.URL, state, logs, n.ClockOffsetMs, n.Reason))
 	}
 	printTable(out, "NODE\tURL\tSTATE\tLOGS\tCLOCK\t", rows)
 	fmt.Fprintln(out)

@@ -13,6 +13,7 @@ import (
 // Membership is a node's place in a cluster, as its configuration gave it.
 type Membership struct {
 	Authority string `json:"authority"` // the id of its key, since a backup may be restored into another cluster
+	Centre    string `json:"centre,omitempty"`
 	URL       string `json:"url,omitempty"`
 	Bus       string `json:"bus,omitempty"`
 	Log       string `json:"log,omitempty"`

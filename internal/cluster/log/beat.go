@@ -21,6 +21,7 @@ const (
 // beat is what each node tells all the others, on the bus. It is how they know where logs live and who leads them.
 type beat struct {
 	Name, URL     string
+	Centre        string `json:",omitempty"`
 	Protocol      int    `json:",omitempty"`
 	Voters        int    `json:",omitempty"` // how many its directory lists
 	LogAddress    string `json:",omitempty"`
@@ -109,7 +110,7 @@ func (l *Log) hear(b beat) {
 
 func (l *Log) ownBeat() beat {
 	self := l.config.self()
-	b := beat{Name: self.Name, URL: self.URL, LogAddress: self.LogAddress, HoldsLogs: l.store != nil, Storing: l.groups.started()}
+	b := beat{Name: self.Name, URL: self.URL, Centre: self.Centre, LogAddress: self.LogAddress, HoldsLogs: l.store != nil, Storing: l.groups.started()}
 	b.Protocol, b.Voters, b.Failed = protocol, len(l.peers.directory().Nodes), l.failure.Load() != nil
 	b.Surveying = b.HoldsLogs && !b.Failed && !l.surveyed.Load()
 	if err := l.Ready(); err != nil {

@@ -18,7 +18,8 @@ const DefaultReplicas = 3
 
 // Peer is a node and its two addresses, each host:port. A lone node needs neither.
 type Peer struct {
-	Name string
+	Name   string
+	Centre string // its data centre; optional
 	// URL is where sites and consoles reach the node. The log only passes it on to the other nodes.
 	URL string
 	// BusAddress carries everything between nodes except the logs, so that pictures cannot delay a vote.

@@ -12,7 +12,6 @@ import (
 
 	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/log/consensus"
-	"coastpic/internal/cluster/log/placement"
 	"coastpic/internal/cluster/log/store"
 	"coastpic/internal/sleep"
 )
@@ -89,7 +88,7 @@ func (l *Log) keepDirectory(ctx context.Context) {
 		}
 		if l.peers.roster(Directory) == nil && l.whyNoDirectory() == nil {
 			founders := l.config.voters()
-			l.offer(Directory, placement.Initial(0, founders, l.directoryReplicas(len(founders))), 1)
+			l.offer(Directory, l.centres().Initial(0, founders, l.directoryReplicas(len(founders))), 1)
 		}
 		for _, log := range l.peers.directory().Logs {
 			if l.peers.roster(log.Name) == nil {
@@ -153,7 +152,7 @@ func (l *Log) enlist(d *directory) {
 	}
 	for i, name := range l.config.Logs {
 		if !d.lists(name) && !l.config.Tentative(name) && l.endsKnown() {
-			d.Logs = append(d.Logs, listing{Name: name, Nodes: placement.Initial(i, d.Nodes, l.config.Replicas), First: l.firstSequence(name)})
+			d.Logs = append(d.Logs, listing{Name: name, Nodes: l.centres().Initial(i, d.Nodes, l.config.Replicas), First: l.firstSequence(name)})
 		}
 	}
 }
@@ -163,7 +162,7 @@ func (l *Log) topUp() {
 	for _, s := range l.allLogs() {
 		others := slices.DeleteFunc(l.targets(""), func(node string) bool { return slices.Contains(s.wanted, node) })
 		if len(s.wanted) < l.config.Replicas && len(s.Lag) == len(s.wanted) && len(others) > 0 {
-			more := append(placement.Lightest(weigh(l.Logs()), others, 1), s.wanted...)
+			more := l.centres().Extend(weigh(l.Logs()), s.wanted, others, 1)
 			_ = l.place(s.ID, slices.Sorted(slices.Values(more))) // the next look asks again
 		}
 	}
@@ -226,7 +225,7 @@ func (l *Log) nodesFor(log string) ([]string, error) {
 		return roster.Wanted, nil
 	}
 	voters, _ := l.peers.attendance()
-	nodes := placement.Lightest(weigh(l.Logs()), l.targets(""), l.config.Replicas)
+	nodes := l.centres().Extend(weigh(l.Logs()), nil, l.targets(""), l.config.Replicas)
 	if wanted := min(l.config.Replicas, len(voters)); len(nodes) < wanted {
 		return nil, fmt.Errorf("a new log needs %d ready nodes, and there are only %v", wanted, nodes)
 	}

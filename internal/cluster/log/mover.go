@@ -30,7 +30,7 @@ type Mover struct {
 	Say func(string)
 }
 
-// Rebalance moves logs from the busier nodes to the others, by the bytes that they log.
+// Rebalance spreads each log over the centres, and then moves logs from the busier nodes to the others, by the bytes that they log.
 func (m Mover) Rebalance(ctx context.Context) error {
 	defer m.direct(ctx)()
 	if voters, _ := m.Log.peers.attendance(); len(m.Log.targets("")) < len(voters) {
@@ -39,8 +39,14 @@ func (m Mover) Rebalance(ctx context.Context) error {
 	if err := m.resizeDirectory(ctx, ""); err != nil {
 		return err
 	}
+	err := m.moveAll(ctx, m.Log.allLogs, func(logs []placement.Log) (placement.Move, bool) {
+		return m.Log.centres().Spread(logs, m.Log.targets(""))
+	})
+	if err != nil {
+		return err
+	}
 	return m.moveAll(ctx, m.Log.Logs, func(logs []placement.Log) (placement.Move, bool) {
-		return placement.Level(logs, m.Log.targets(""))
+		return m.Log.centres().Level(logs, m.Log.targets(""))
 	})
 }
 
@@ -55,10 +61,10 @@ func (m Mover) resizeDirectory(ctx context.Context, leaving string) error {
 		var next []string
 		switch {
 		case len(has) > wants:
-			spare := those(slices.Concat(absent, []string{leaving}, has), func(node string) bool { return slices.Contains(has, node) })[0]
+			spare := those(slices.Concat(absent, []string{leaving, m.Log.centres().MostCrowded(has)}), func(node string) bool { return slices.Contains(has, node) })[0]
 			next = those(has, func(node string) bool { return node != spare })
 		case len(has) < wants && len(others) > 0 && leaving == "":
-			next = slices.Sorted(slices.Values(append(placement.Lightest(weigh(m.Log.Logs()), others, 1), has...)))
+			next = slices.Sorted(slices.Values(m.Log.centres().Extend(weigh(m.Log.Logs()), has, others, 1)))
 		}
 		if nodes := m.Log.peers.roster(Directory).Voters(); changed && len(nodes) != len(has) {
 			return fmt.Errorf("%s is on %v, and is to be on %v", Directory, nodes, has)
@@ -110,7 +116,7 @@ func (m Mover) Drain(ctx context.Context, node string) error {
 func (m Mover) vacate(ctx context.Context, node string) error {
 	for {
 		err := m.moveAll(ctx, m.Log.allLogs, func(logs []placement.Log) (placement.Move, bool) {
-			return placement.Vacate(logs, node, m.Log.targets(node))
+			return m.Log.centres().Vacate(logs, node, m.Log.targets(node))
 		})
 		for _, log := range m.Log.allLogs() {
 			if err == nil && !slices.Contains(log.wanted, node) {
@@ -121,7 +127,7 @@ func (m Mover) vacate(ctx context.Context, node string) error {
 		if err != nil || len(left) == 0 {
 			return err
 		}
-		if _, movable := placement.Vacate(weigh(left), node, m.Log.targets(node)); !movable {
+		if _, movable := m.Log.centres().Vacate(weigh(left), node, m.Log.targets(node)); !movable {
 			return fmt.Errorf("no ready node can take %s from %s: add a node first", left[0].ID, node)
 		}
 	}
@@ -181,6 +187,9 @@ func (m Mover) move(ctx context.Context, move placement.Move) error {
 		return err
 	}
 	m.Say(fmt.Sprintf("moved %s from %s to %s", move.Log, move.From, move.To))
+	if centres := m.Log.centres(); centres[move.To] != centres[move.From] && slices.Contains(centres.Needed(m.Log.State(move.Log).wanted), centres[move.To]) {
+		m.Say(fmt.Sprintf("WARNING: losing the centre %s would now stop %s", centres[move.To], move.Log))
+	}
 	return nil
 }
 

@@ -42,7 +42,7 @@ func newPeers(config *Config) *peers {
 	p := &peers{self: config.Name, configured: config.Peers, founders: config.voters(), heard: map[string]heardBeat{}, allegiances: map[string]allegiance{}}
 	p.roundTrips = map[string]roundTrips{}
 	for _, peer := range config.Peers {
-		p.heard[peer.Name] = heardBeat{beat: beat{Name: peer.Name, URL: peer.URL, HoldsLogs: slices.Contains(p.founders, peer.Name)}}
+		p.heard[peer.Name] = heardBeat{beat: beat{Name: peer.Name, URL: peer.URL, Centre: peer.Centre, HoldsLogs: slices.Contains(p.founders, peer.Name)}}
 	}
 	return p
 }

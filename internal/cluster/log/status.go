@@ -25,6 +25,7 @@ func (s State) moving() bool { return len(s.Replicas) > len(s.wanted) }
 // NodeState is a node as it last described itself.
 type NodeState struct {
 	Name, URL     string
+	Centre        string
 	HoldsLogs     bool
 	Drained       bool // or yet to join: it has no vote, and is listed only while it is heard
 	Reachable     bool
@@ -74,7 +75,7 @@ func (l *Log) State(log string) State {
 func (l *Log) Nodes() (states []NodeState) {
 	voters, _ := l.peers.attendance()
 	for _, b := range l.peers.beats() {
-		state := NodeState{b.Name, b.URL, b.HoldsLogs, b.HoldsLogs && !slices.Contains(voters, b.Name), b.fresh(), b.NotReady, b.ClockOffsetMs}
+		state := NodeState{b.Name, b.URL, b.Centre, b.HoldsLogs, b.HoldsLogs && !slices.Contains(voters, b.Name), b.fresh(), b.NotReady, b.ClockOffsetMs}
 		if !b.fresh() {
 			if state.Drained {
 				continue
@@ -108,7 +109,7 @@ func (l *Log) Warnings() (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("without %s, a reboot of another replica's machine stops the logs %s until an administrator acts: "+
 			"first start what is down, or replace it with `coastpic add` and `coastpic drain`", nodes, strings.Join(fragile[nodes], ", ")))
 	}
-	return warnings
+	return append(warnings, l.warnOfCentres()...)
 }
 
 // bareMajority returns a log's absent nodes, if it cannot spare another.

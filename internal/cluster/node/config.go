@@ -47,10 +47,11 @@ type Config struct {
 
 // Member is where one node can be reached.
 type Member struct {
-	Name string `json:"name"`
-	URL  string `json:"url"`           // for sites and consoles
-	Bus  string `json:"bus"`           // host:port, for the other nodes
-	Log  string `json:"log,omitempty"` // host:port; without it the node holds no log
+	Name   string `json:"name"`
+	Centre string `json:"centre,omitempty"` // its data centre
+	URL    string `json:"url"`              // for sites and consoles
+	Bus    string `json:"bus"`              // host:port, for the other nodes
+	Log    string `json:"log,omitempty"`    // host:port; without it the node holds no log
 }
 
 // Listen is where the node binds, if not at the addresses of its Member, as behind address translation.
@@ -147,7 +148,7 @@ func (c Config) Check() error {
 }
 
 func (c Config) checkNodes() error {
-	names, logs := map[string]bool{}, 0
+	names, logs, byCentred := map[string]bool{}, 0, map[bool]string{}
 	for i, m := range c.Nodes {
 		if err := m.check(); err != nil {
 			return fmt.Errorf(`entry %d of "nodes": %w`, i+1, err)
@@ -158,11 +159,14 @@ func (c Config) checkNodes() error {
 		names[m.Name] = true
 		if m.Log != "" {
 			logs++
+			byCentred[m.Centre != ""] = m.Name
 		}
 	}
 	switch {
 	case !names[c.Name]:
 		return fmt.Errorf(`this node, %q, is not under "nodes": list every node there, this one too`, c.Name)
+	case len(byCentred) > 1:
+		return fmt.Errorf("node %s names its centre, and %s does not: give one to every node that holds logs, as in NAME=HOST@CENTRE", byCentred[true], byCentred[false])
 	case logs == 0:
 		return errors.New(`no node holds a log: give at least one, and better three, a "log" address`)
 	case !slices.Contains([]int{0, 1, 3, 5}, c.Replicas):
@@ -175,9 +179,14 @@ func (c Config) checkNodes() error {
 
 var nodeName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$`)
 
+var centreName = regexp.MustCompile(`^[\pL\pN]([\pL\pM\pN ._-]{0,61}[\pL\pM\pN])?$`)
+
 func (m Member) check() error {
 	if !nodeName.MatchString(m.Name) {
 		return fmt.Errorf("the name %q must be of letters, digits, - and _", m.Name)
+	}
+	if m.Centre != "" && !centreName.MatchString(m.Centre) {
+		return fmt.Errorf("the centre %q must be of letters, digits, spaces, ., - and _", m.Centre)
 	}
 	u, err := url.Parse(m.URL)
 	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Port() == "" || u.Path != "" {

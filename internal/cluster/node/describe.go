@@ -66,6 +66,7 @@ type Status struct {
 // NodeStatus is how one node is.
 type NodeStatus struct { //nolint:revive // Status is the whole cluster's
 	Address
+	Centre        string         `json:"centre,omitempty"`
 	HoldsLogs     bool           `json:"holds_logs"`
 	Reachable     bool           `json:"reachable"`
 	Ready         bool           `json:"ready"`
@@ -132,7 +133,7 @@ func (n *node) status(w http.ResponseWriter, r *http.Request) {
 	returns := n.census.take(r.Context())
 	status.Warnings = append(status.Warnings, warnOfLooseLimits(n.replicas.Terms(), returns)...)
 	for _, state := range n.members() {
-		s := NodeStatus{Address: Address{state.Name, state.URL}, HoldsLogs: state.HoldsLogs, Reason: "it cannot be heard"}
+		s := NodeStatus{Address: Address{state.Name, state.URL}, Centre: state.Centre, HoldsLogs: state.HoldsLogs, Reason: "it cannot be heard"}
 		if i := slices.IndexFunc(returns, func(r censusReturn) bool { return r.Node == state.Name }); i >= 0 {
 			s.Reachable, s.Ready, s.Reason, s.ClockOffsetMs = true, returns[i].NotReady == "", returns[i].NotReady, state.ClockOffsetMs
 			s.History = returns[i].History

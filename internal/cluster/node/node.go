@@ -108,7 +108,7 @@ func (n *node) logConfig(ctx context.Context) log.Config {
 	}
 	c.Logs = append(c.Logs, logbook.LogName)
 	for _, m := range n.config.Nodes {
-		c.Peers = append(c.Peers, log.Peer{Name: m.Name, URL: m.URL, BusAddress: m.Bus, LogAddress: m.Log})
+		c.Peers = append(c.Peers, log.Peer{Name: m.Name, Centre: m.Centre, URL: m.URL, BusAddress: m.Bus, LogAddress: m.Log})
 	}
 	return c
 }

@@ -25,6 +25,7 @@ import (
 type Plan struct {
 	Coast     coast.Coast
 	Nodes     int                // three if zero
+	Centres   []string           // of the first nodes
 	Edition   string             // of the first program
 	Seed      uint64             // of what power cuts drop
 	Configure func(*node.Config) // optional: called before each start of a node
@@ -70,6 +71,9 @@ func Install(t *testing.T, plan Plan) *Cluster {
 	for i := range cmp.Or(plan.Nodes, 3) {
 		name, ip := fmt.Sprint("n", i+1), net.IPv4(127, 0, 1, byte(i+1)) // clients may speak plain HTTP only on loopback
 		c.Members = append(c.Members, node.Member{Name: name, URL: fmt.Sprintf("http://%s:1", ip), Bus: fmt.Sprint(ip, ":2"), Log: fmt.Sprint(ip, ":3")})
+		if i < len(plan.Centres) {
+			c.Members[i].Centre = plan.Centres[i]
+		}
 		c.Nodes = append(c.Nodes, client.Node{Name: name, URL: c.Members[i].URL})
 		c.Machines = append(c.Machines, c.Network.NewMachine(ip, filepath.Join(mounts, name), plan.Seed<<8+uint64(i), c.program(name)))
 		c.Machines[i].Install(plan.Edition)

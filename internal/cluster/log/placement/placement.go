@@ -8,12 +8,12 @@ import (
 )
 
 // Initial returns the replicas of the index-th log of a new cluster, dealt out in turn.
-func Initial(index int, nodes []string, replicas int) []string {
-	chosen := make([]string, min(replicas, len(nodes)))
-	for i := range chosen {
-		chosen[i] = nodes[(index*len(chosen)+i)%len(nodes)]
+func (c Centres) Initial(index int, nodes []string, replicas int) []string {
+	var dealt []Log
+	for range index + 1 {
+		dealt = append(dealt, Log{Load: 1, Replicas: c.Extend(dealt, nil, nodes, replicas)})
 	}
-	return chosen
+	return dealt[index].Replicas
 }
 
 // Log is a log, what it costs each of its replicas, and where it is.
@@ -37,9 +37,27 @@ func WithHeadroom(logs []Log) []Log {
 	return logs
 }
 
-// Lightest returns the replicas of a log that is added to a cluster: the least loaded nodes.
-func Lightest(logs []Log, nodes []string, replicas int) []string {
-	return byLoad(logs, nodes)[:min(replicas, len(nodes))]
+// Extend returns a log's replicas with up to so many more of some nodes: the least loaded, in the centres where it has the fewest.
+func (c Centres) Extend(logs []Log, replicas, nodes []string, more int) []string {
+	nodes = byLoad(logs, nodes)
+	for range more {
+		if nodes = slices.DeleteFunc(nodes, func(node string) bool { return slices.Contains(replicas, node) }); len(nodes) == 0 {
+			break
+		}
+		best := slices.MinFunc(nodes, func(a, b string) int { return cmp.Compare(c.beside(a, replicas), c.beside(b, replicas)) })
+		replicas = append(slices.Clip(replicas), best)
+	}
+	return replicas
+}
+
+// successor returns the best of some nodes to take one replica of a log.
+func (c Centres) successor(logs []Log, r Log, from string, nodes []string) (to string, found bool) {
+	staying := slices.DeleteFunc(slices.Clone(r.Replicas), func(node string) bool { return node == from })
+	others := slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return node == from })
+	if after := c.Extend(logs, staying, others, 1); len(after) > len(staying) {
+		return after[len(staying)], true
+	}
+	return "", false
 }
 
 // Move replaces one replica of a log.
@@ -49,15 +67,12 @@ type Move struct{ Log, From, To string }
 // changes in traffic would move logs to and fro.
 const worthwhile = 0.05
 
-// Vacate returns the move that takes the heaviest log off a node, to the least loaded of the
+// Vacate returns the move that takes the heaviest log off a node, to the best of the
 // targets that lacks it. It returns false if no log on that node has anywhere to go.
-func Vacate(logs []Log, node string, targets []string) (Move, bool) {
-	targets = byLoad(logs, targets)
+func (c Centres) Vacate(logs []Log, node string, targets []string) (Move, bool) {
 	for _, r := range slices.SortedStableFunc(slices.Values(logs), func(a, b Log) int { return cmp.Compare(b.Load, a.Load) }) {
-		for _, target := range targets {
-			if slices.Contains(r.Replicas, node) && !slices.Contains(r.Replicas, target) {
-				return Move{r.ID, node, target}, true
-			}
+		if to, found := c.successor(logs, r, node, targets); found && slices.Contains(r.Replicas, node) {
+			return Move{r.ID, node, to}, true
 		}
 	}
 	return Move{}, false
@@ -65,8 +80,8 @@ func Vacate(logs []Log, node string, targets []string) (Move, bool) {
 
 // Level returns the move between nodes that most lowers the sum of their squared loads, or false if
 // none is worth its cost. That sum falls with every move, so levelling ends.
-func Level(logs []Log, nodes []string) (Move, bool) {
-	return level(logs, nodes, func(Log, float64, float64) bool { return true })
+func (c Centres) Level(logs []Log, nodes []string) (Move, bool) {
+	return c.level(logs, nodes, func(Log, float64, float64) bool { return true })
 }
 
 // crowded is how far above the mean a node must be for a log to leave it unasked.
@@ -74,18 +89,18 @@ const crowded = 1.15
 
 // Relieve is Level for moves that nobody asked for, each of which copies a log's history. It takes a log
 // only from a node that has more than heavy and well over the mean, and only to one that will then have less.
-func Relieve(logs []Log, nodes []string, heavy float64, mayMove func(id string) bool) (Move, bool) {
+func (c Centres) Relieve(logs []Log, nodes []string, heavy float64, mayMove func(id string) bool) (Move, bool) {
 	mean := 0.0
 	for _, load := range loads(logs) {
 		mean += load / float64(len(nodes))
 	}
 	most := max(heavy, crowded*mean)
-	return level(logs, nodes, func(r Log, fromLoad, toLoad float64) bool {
+	return c.level(logs, nodes, func(r Log, fromLoad, toLoad float64) bool {
 		return fromLoad > most && toLoad+r.Load <= most && r.Load > worthwhile*fromLoad && mayMove(r.ID)
 	})
 }
 
-func level(logs []Log, nodes []string, may func(r Log, fromLoad, toLoad float64) bool) (Move, bool) {
+func (c Centres) level(logs []Log, nodes []string, may func(r Log, fromLoad, toLoad float64) bool) (Move, bool) {
 	load := loads(logs)
 	var best Move
 	bestGain := 0.0
@@ -97,7 +112,7 @@ func level(logs []Log, nodes []string, may func(r Log, fromLoad, toLoad float64)
 				if gain <= bestGain || saved <= worthwhile*load[from] {
 					continue
 				}
-				if slices.Contains(nodes, from) && !slices.Contains(r.Replicas, to) && may(r, load[from], load[to]) {
+				if slices.Contains(nodes, from) && !slices.Contains(r.Replicas, to) && c.crowding(r.Replicas, from, to) <= 0 && may(r, load[from], load[to]) {
 					best, bestGain = Move{r.ID, from, to}, gain
 				}
 			}

@@ -7,6 +7,8 @@ import (
 	"testing"
 )
 
+var unnamed Centres
+
 func carryOut(t *testing.T, logs []Log, next func() (Move, bool)) {
 	moves := 0
 	for move, more := next(); more; move, more = next() {
@@ -23,7 +25,7 @@ func TestGrowingAndDrainingKeepTheLoadEven(t *testing.T) {
 	nodes := []string{"n1", "n2", "n3", "n4", "n5", "n6", "n7", "n8"}
 	logs := make([]Log, 40)
 	for i := range logs {
-		logs[i] = Log{fmt.Sprint(i), 1 + random.Float64(), Initial(i, nodes[:3], 3)}
+		logs[i] = Log{fmt.Sprint(i), 1 + random.Float64(), unnamed.Initial(i, nodes[:3], 3)}
 	}
 	logs[0].Load = 12 // a strait
 	checkEven := func(nodes []string) {
@@ -38,10 +40,10 @@ func TestGrowingAndDrainingKeepTheLoadEven(t *testing.T) {
 			t.Errorf("the busiest node has %.1f, and the mean is %.1f", most, mean)
 		}
 	}
-	carryOut(t, logs, func() (Move, bool) { return Level(logs, nodes) })
+	carryOut(t, logs, func() (Move, bool) { return unnamed.Level(logs, nodes) })
 	checkEven(nodes)
-	carryOut(t, logs, func() (Move, bool) { return Vacate(logs, "n1", nodes[1:]) })
-	carryOut(t, logs, func() (Move, bool) { return Level(logs, nodes[1:]) })
+	carryOut(t, logs, func() (Move, bool) { return unnamed.Vacate(logs, "n1", nodes[1:]) })
+	carryOut(t, logs, func() (Move, bool) { return unnamed.Level(logs, nodes[1:]) })
 	checkEven(nodes[1:])
 }
 
@@ -52,21 +54,58 @@ func TestOnlyACrowdedNodeIsRelievedUnasked(t *testing.T) {
 	}
 	logs := make([]Log, 64)
 	for i := range logs {
-		logs[i] = Log{fmt.Sprint(i), float64(14 + i%7), Initial(i, nodes, 3)}
+		logs[i] = Log{fmt.Sprint(i), float64(14 + i%7), unnamed.Initial(i, nodes, 3)}
 	}
 	always := func(string) bool { return true }
-	if move, made := Relieve(WithHeadroom(logs), nodes, 0, always); made {
+	if move, made := unnamed.Relieve(WithHeadroom(logs), nodes, 0, always); made {
 		t.Errorf("a nearly even cluster makes the move %+v", move)
 	}
 	logs[32].Load = 89
 	logs = WithHeadroom(logs)
-	if move, made := Relieve(logs, nodes, 1000, always); made {
+	if move, made := unnamed.Relieve(logs, nodes, 1000, always); made {
 		t.Errorf("a light cluster makes the move %+v", move)
 	}
-	carryOut(t, logs, func() (Move, bool) { return Relieve(logs, nodes, 0, always) })
+	carryOut(t, logs, func() (Move, bool) { return unnamed.Relieve(logs, nodes, 0, always) })
 	for _, node := range logs[32].Replicas {
 		if load := loads(logs)[node]; load != logs[32].Load {
 			t.Errorf("%s has %.0f beside the strait", node, load-logs[32].Load)
 		}
+	}
+}
+
+func TestNoCentreOfThreeIsNeededAfterAFoundingASpreadingALevellingOrADrain(t *testing.T) {
+	for seed := range uint64(200) {
+		random, centres := rand.New(rand.NewPCG(seed, 1)), Centres{}
+		var nodes []string
+		for _, centre := range []string{"north", "south", "west", "east"}[:3+random.IntN(2)] {
+			for k := range 3 + random.IntN(3) {
+				nodes, centres[fmt.Sprint(centre, k)] = append(nodes, fmt.Sprint(centre, k)), centre
+			}
+		}
+		logs, replicas := make([]Log, 2+random.IntN(10)), 3+2*random.IntN(2)
+		check := func(after string) {
+			for _, r := range logs {
+				if len(r.Replicas) != replicas || centres.Needed(r.Replicas) != nil {
+					t.Fatalf("seed %d: after %s, a log is on %v", seed, after, r.Replicas)
+				}
+			}
+		}
+		for i := range logs {
+			logs[i] = Log{fmt.Sprint(i), 1 + 9*random.Float64(), centres.Initial(i, nodes, replicas)}
+		}
+		check("the founding")
+		for i := range logs {
+			logs[i].Replicas = unnamed.Initial(i, nodes, replicas)
+		}
+		if centres.Needed(logs[0].Replicas) == nil {
+			t.Fatalf("%v are said to outlast any centre", logs[0].Replicas)
+		}
+		carryOut(t, logs, func() (Move, bool) { return centres.Spread(logs, nodes) })
+		check("spreading")
+		carryOut(t, logs, func() (Move, bool) { return centres.Level(logs, nodes) })
+		check("levelling")
+		carryOut(t, logs, func() (Move, bool) { return centres.Vacate(logs, nodes[0], nodes[1:]) })
+		logs = append(logs, Log{"half", 1, centres.Extend(logs, nil, nodes[1:], replicas)})
+		check("a drain and a division")
 	}
 }
