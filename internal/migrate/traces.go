@@ -7,6 +7,7 @@ import (
 
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/disk"
+	"coastpic/internal/cluster/log"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 )
@@ -73,4 +74,10 @@ func (t Traces) LayOut(c coast.Coast) (*coast.Layout, error) {
 	}
 	return nil, errors.New("its coast file would cut the coast otherwise than an earlier version of coastpic did: " +
 		"start a node with the same coast file as the cluster last ran with, and edit it afterwards")
+}
+
+// NotedShape returns the coast's shape as format 3 kept it: in the note of the first sector's log.
+func NotedShape(logs *log.Log) (_ coast.Shape, noted bool) {
+	shape, err := coast.ParseShape(logs.Note("s1"))
+	return shape, err == nil
 }

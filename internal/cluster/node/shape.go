@@ -12,18 +12,16 @@ import (
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/coast"
+	"coastpic/internal/directory"
 	"coastpic/internal/migrate"
 	"coastpic/internal/sleep"
 )
 
-// The coast's shape is the note of the first sector's log, so every node hears of it, and nodes of a version that does not
-// know of shapes pass it on unharmed. A node keeps a copy with its history. Without one it runs no replica until it has
-// learned the shape, and starts again if that is not the one which its coast file would give.
+// The coast's shape is a fact in the directory, and a node keeps a copy with its history. Without one it runs no replica until
+// it has learned the shape, and starts again if that is not the one which its coast file would give.
 
-const (
-	shapeLog   = "s1"
-	shapeEvery = 50 * time.Millisecond
-)
+// firstSector is the one that a coast of any shape has.
+const firstSector = "s1"
 
 var errNoShape = errors.New("it has yet to hear where the coast's borders are")
 
@@ -52,50 +50,63 @@ func (n *node) layOut() (err error) {
 
 // tentative reports whether a log may be one that only this node's coast file calls for.
 func (n *node) tentative(log string) bool {
-	return log != shapeLog && log != logbook.LogName && n.shape.settled() != nil
+	return log != firstSector && log != logbook.LogName && n.shape.settled() != nil
 }
 
 // followShape keeps the node in the cluster's shape, and logs that if nobody has.
 func (n *node) followShape(ctx context.Context) error {
-	for adopted := []byte(nil); sleep.For(ctx, shapeEvery); {
-		note := n.log.Note(shapeLog)
-		if note == nil {
-			note = n.proposeShape(ctx)
+	var adopted *directory.Fact
+	for ok := true; ok; ok = sleep.For(ctx, 50*time.Millisecond) {
+		state, _ := n.directory.Await(ctx, func(s directory.State) bool { return adopted == nil || s.Fact(directory.Shape, "") != adopted })
+		if adopted = state.Fact(directory.Shape, ""); ctx.Err() != nil {
+			break
 		}
-		if note == nil || bytes.Equal(note, adopted) {
-			continue
-		}
-		if err := n.adoptShape(ctx, note); err != nil {
+		if adopted == nil {
+			n.proposeShape(ctx)
+		} else if err := n.adoptShape(ctx, adopted.Value); err != nil {
 			return err
 		}
-		adopted = note
 	}
 	return nil
 }
 
-// proposeShape asks for a shape to be logged. It returns that if it is the cluster's beyond doubt, logged or not.
-func (n *node) proposeShape(ctx context.Context) (certain []byte) {
-	layout := n.founding
-	if n.shape.settled() != nil {
-		traces, err := n.traces(ctx)
-		if err == nil && traces.Layout != "" {
-			layout, err = traces.LayOut(n.coastFile)
-		}
-		if err != nil {
-			n.shape.set(err)
-			return nil
-		}
-		if traces.Layout == "" { // the cluster is new, and another node's file may win
-			n.log.ReplaceNote(shapeLog, nil, layout.Shape().Text())
-			return nil
-		}
+// proposeShape asks once for a first shape to be logged. If the cluster is new, another node's coast file may win.
+func (n *node) proposeShape(ctx context.Context) {
+	if n.directory.Known().Fact(directory.Shape, "") != nil {
+		return
 	}
-	n.log.ReplaceNote(shapeLog, nil, layout.Shape().Text())
-	return layout.Shape().Text()
+	shape, err := n.firstShape(ctx)
+	if err != nil {
+		n.shape.set(err)
+		return
+	}
+	_, _ = n.directory.Write(ctx, directory.Record{Unless: []*directory.Fact{{Kind: directory.Shape}}, Facts: shapeFacts(shape)})
 }
 
-func (n *node) adoptShape(ctx context.Context, note []byte) error {
-	shape, err := coast.ParseShape(note)
+func (n *node) firstShape(ctx context.Context) (coast.Shape, error) {
+	if shape, noted := migrate.NotedShape(n.log); noted {
+		return shape, nil
+	}
+	if n.shape.settled() == nil {
+		return n.founding.Shape(), nil
+	}
+	traces, err := n.traces(ctx)
+	if err != nil || traces.Layout == "" {
+		return n.founding.Shape(), err
+	}
+	layout, err := traces.LayOut(n.coastFile)
+	if err != nil {
+		return coast.Shape{}, err
+	}
+	return layout.Shape(), nil
+}
+
+func shapeFacts(shape coast.Shape) []*directory.Fact {
+	return []*directory.Fact{{Kind: directory.Shape, Rank: shape.Regions(), Value: shape.Text()}}
+}
+
+func (n *node) adoptShape(ctx context.Context, text []byte) error {
+	shape, err := coast.ParseShape(text)
 	if err != nil {
 		return err
 	}
@@ -104,7 +115,7 @@ func (n *node) adoptShape(ctx context.Context, note []byte) error {
 		return fmt.Errorf("%s: %w", n.config.Coast, err)
 	}
 	same := bytes.Equal(layout.Shape().Text(), n.founding.Shape().Text())
-	if kept, found := archive.ReadShape(n.config.HistoryDir()); !found || !bytes.Equal(kept.Text(), note) {
+	if kept, found := archive.ReadShape(n.config.HistoryDir()); !found || !bytes.Equal(kept.Text(), text) {
 		err = archive.WriteShape(n.config.HistoryDir(), shape)
 	}
 	switch {
@@ -122,13 +133,8 @@ func (n *node) adoptShape(ctx context.Context, note []byte) error {
 // logRegions logs the regions that a lower sites_per_region has added to the shape. A division may make a border of any
 // seam, and that must not move with the coast file.
 func (n *node) logRegions(ctx context.Context) error {
-	for own := n.founding.Shape(); ; {
-		note := n.log.Note(shapeLog)
-		if logged, err := coast.ParseShape(note); err == nil && logged.Regions() >= own.Regions() {
-			return nil
-		}
-		if n.log.ReplaceNote(shapeLog, note, own.Text()); !sleep.For(ctx, shapeEvery) {
-			return fmt.Errorf("the coast's regions have not been logged yet: %w", ctx.Err())
-		}
+	if _, err := n.directory.Write(ctx, directory.Record{Facts: shapeFacts(n.founding.Shape())}); err != nil {
+		return fmt.Errorf("the coast's regions have not been logged yet: %w", err)
 	}
+	return nil
 }

@@ -25,9 +25,9 @@ func (n *node) traces(ctx context.Context) (migrate.Traces, error) {
 	if t.Layout != "" {
 		return t, nil
 	}
-	first, last, err := n.log.Span(shapeLog)
+	first, last, err := n.log.Span(firstSector)
 	crossed := archive.CrossedEnds(n.config.HistoryDir())
-	if err != nil || first != crossed[shapeLog]+1 {
+	if err != nil || first != crossed[firstSector]+1 {
 		return t, errNoShape
 	}
 	if last < first {
@@ -37,7 +37,7 @@ func (n *node) traces(ctx context.Context) (migrate.Traces, error) {
 		return t, nil
 	}
 	// The cluster was stopped in its first moments, so the log still begins with its founding.
-	_ = n.log.Follow(ctx, shapeLog, first, func(entry log.Entry) error {
+	_ = n.log.Follow(ctx, firstSector, first, func(entry log.Entry) error {
 		if sector.HoldsRules(entry.Data) {
 			record, _ := sector.DecodeRecord(entry.Data)
 			t.Layout, t.First = sector.LayoutOf(record.Rules), record.Sites
