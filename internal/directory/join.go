@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"cmp"
 	"encoding/json"
 	"slices"
 )
@@ -28,12 +27,15 @@ func (s State) ids() map[string]bool {
 	return ids
 }
 
-// Join returns all that two states have, less what either has dropped.
+// Plus returns the state with what it lacks of another, or of a part of one.
+func (s State) Plus(more State) State { return s.withRecovered(0, more) }
+
+// Join returns all that two whole states have, less what either has dropped.
 func Join(a, b State) State {
-	if cmp.Or(cmp.Compare(a.DroppedOrder, b.DroppedOrder), cmp.Compare(a.Newest(), b.Newest())) < 0 {
-		a, b = b, a
+	if a.DroppedOrder < b.DroppedOrder {
+		return b.Plus(a)
 	}
-	return a.withRecovered(0, b)
+	return a.Plus(b)
 }
 
 // withRecovered keeps each act's order. It keeps an entry's number too if that follows the last, so that a sector which

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"io/fs"
 	"path/filepath"
 	"slices"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/mirror"
-	"coastpic/internal/cluster/wholefile"
 	"coastpic/internal/directory"
 	"coastpic/internal/sleep"
 )
@@ -38,11 +36,11 @@ func (l credentialList) state() directory.State {
 
 // Credentials returns the copy in a data directory or a backup, which is empty if there is none.
 func Credentials(dir string) (mirror.Copy, error) {
-	var list credentialList
-	if err := wholefile.ReadJSON(filepath.Join(dir, CredentialsFile), &list); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	lists, err := mirror.ReadValues[credentialList](filepath.Join(dir, CredentialsFile))
+	if len(lists) == 0 {
 		return mirror.Copy{}, err
 	}
-	return mirror.Copy{State: list.state(), Backup: list.Through == 0}, nil
+	return mirror.Copy{State: lists[0].state(), Backup: lists[0].Through == 0}, err
 }
 
 // ImportCredentials has the directory take what the log holds, if this node comes to hold that before another has done so.
@@ -50,7 +48,7 @@ func ImportCredentials(ctx context.Context, logs *log.Log, into *mirror.Mirror) 
 	done := &directory.Fact{Kind: directory.Imported, Key: credential.FormerLog}
 	for !into.Known().Has(done) && sleep.For(ctx, 50*time.Millisecond) {
 		if all, err := loggedCredentials(ctx, logs); err == nil {
-			into.Offer(directory.Join(all, directory.Of(done)))
+			into.Offer(all.Plus(directory.Of(done)))
 		}
 	}
 }
@@ -68,7 +66,7 @@ func loggedCredentials(ctx context.Context, logs *log.Log) (all directory.State,
 	err = logs.Follow(ctx, credential.FormerLog, first, func(entry log.Entry) error {
 		var list credentialList
 		if json.Unmarshal(entry.Data, &list) == nil { // the logbook's are not JSON
-			all = directory.Join(all, list.state())
+			all = all.Plus(list.state())
 		}
 		if entry.Sequence >= end {
 			return io.EOF

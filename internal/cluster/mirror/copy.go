@@ -2,9 +2,8 @@ package mirror
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"coastpic/internal/cluster/wholefile"
 	"coastpic/internal/directory"
@@ -22,12 +21,15 @@ type Copy struct {
 	Backup  bool   `json:"backup,omitempty"` // it is in one, or has been restored from one
 }
 
-// ReadCopy returns an empty copy if a folder has none.
+// ReadCopy returns an empty copy if a folder has none. With an error, it returns what came before the damage.
 func ReadCopy(dir string) (c Copy, err error) {
-	if err := wholefile.ReadJSON(filepath.Join(dir, CopyFile), &c); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return Copy{}, err
+	parts, err := ReadValues[Copy](filepath.Join(dir, CopyFile))
+	for _, part := range parts {
+		part.Facts, part.Entries = append(c.Facts, part.Facts...), append(c.Entries, part.Entries...)
+		c = part
 	}
-	return c, nil
+	c.Facts = directory.Of(c.Facts...).Facts
+	return c, err
 }
 
 // Backup joins the copies in some folders, and a further state, to the copy in another. It serves for a restore too.
@@ -39,7 +41,7 @@ func Backup(sources []string, target string, all directory.State) (directory.Sta
 		}
 		all = directory.Join(c.State, all)
 	}
-	return all, wholefile.WriteJSON(filepath.Join(target, CopyFile), Copy{State: all, Backup: true})
+	return all, wholefile.Write(filepath.Join(target, CopyFile), pack(Copy{State: all, Backup: true}))
 }
 
 func (m *Mirror) keepSaved(ctx context.Context) {
@@ -65,9 +67,29 @@ func (m *Mirror) save() error {
 	if m.mu.Unlock(); !unsaved {
 		return nil
 	}
-	err := wholefile.WriteJSON(filepath.Join(m.Dir, CopyFile), c)
+	err := m.write(c)
 	if err == nil {
 		m.change(func() { m.saved.position, m.saved.edition = read, edition })
 	}
 	return err
+}
+
+// write appends what is new. It replaces the file if that has anything that is no longer known, or is now numbered otherwise.
+func (m *Mirror) write(c Copy) (err error) {
+	path, before := filepath.Join(m.Dir, CopyFile), m.inFile
+	if m.inFile = nil; before == nil || before.Cluster != c.Cluster || !c.extends(before.State) {
+		err = wholefile.Write(path, pack(c))
+	} else if news := c.Beyond(before.State); !news.Empty() {
+		news.DroppedOrder = c.DroppedOrder
+		err = appendValue(path, Copy{State: news, Cluster: c.Cluster})
+	}
+	if err == nil {
+		m.inFile = &c
+	}
+	return err
+}
+
+func (c Copy) extends(before directory.State) bool {
+	same := func(a, b *directory.Entry) bool { return a.Number == b.Number && a.Act.ID == b.Act.ID }
+	return len(c.Lacking(before.Facts)) == 0 && slices.EqualFunc(before.Entries, c.Entries[:min(len(before.Entries), len(c.Entries))], same)
 }

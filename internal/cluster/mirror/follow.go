@@ -85,7 +85,7 @@ func (m *Mirror) take(of span, entry log.Entry) {
 		m.Learn(before.Lacking(slices.Concat(record.Facts, record.Recovered.Facts)))
 	}
 	m.whole = m.whole && entry.Sequence == m.Sequence+1 || entry.Sequence >= of.Sequence
-	m.Sequence = entry.Sequence
+	m.Sequence, m.movedAt = entry.Sequence, time.Now()
 	m.edition++
 }
 

@@ -52,7 +52,9 @@ type Mirror struct {
 	inbox  chan envelope
 	ready  atomic.Bool
 	pauses pauses
+
 	saving sleep.Mutex
+	inFile *Copy // nil until the file has been written whole, and after an error
 
 	mu      sync.Mutex
 	changed chan struct{} // is closed, and replaced, at any change of what follows
@@ -97,7 +99,7 @@ func (m *Mirror) Join(logs *log.Log) error {
 // Run follows the directory until ctx ends.
 func (m *Mirror) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	for _, duty := range []func(context.Context){m.followReplica, m.readInbox, m.keepAsking, m.keepLogged, m.keepSaved, m.keepTrimmed, m.startWithout, m.tick} {
+	for _, duty := range []func(context.Context){m.followReplica, m.readInbox, m.keepAsking, m.keepUp, m.keepLogged, m.keepSaved, m.keepTrimmed, m.startWithout, m.tick} {
 		running.Go(func() { duty(ctx) })
 	}
 	running.Wait()
@@ -120,7 +122,7 @@ func (m *Mirror) Known() directory.State {
 	return m.known()
 }
 
-func (m *Mirror) known() directory.State { return directory.Join(m.machine.State, m.unlogged) }
+func (m *Mirror) known() directory.State { return m.machine.Plus(m.unlogged) }
 
 // Await returns Logged once that passes a test.
 func (m *Mirror) Await(ctx context.Context, test func(directory.State) bool) (s directory.State, err error) {

@@ -228,3 +228,18 @@ func TestARevocationHasSpreadOnlyOnceEveryMajorityHasANodeThatKnowsOfIt(t *testi
 		}
 	}
 }
+
+func TestAChangeIsAppendedToTheCopyAndOneThatIsCutShortCostsNoOther(t *testing.T) {
+	dir := t.TempDir()
+	m, path := New(configOf(nil, dir), Copy{}), filepath.Join(dir, CopyFile)
+	must(t, m.write(Copy{State: directory.Of(revoked)}))
+	before, _ := os.ReadFile(path)
+	must(t, m.write(Copy{State: directory.Of(revoked, issued)}))
+	after, _ := os.ReadFile(path)
+	for size := len(before); size <= len(after); size++ {
+		must(t, os.WriteFile(path, after[:size], 0o600))
+		if kept, err := ReadCopy(dir); err != nil || !kept.Has(revoked) || kept.Has(issued) != (size == len(after)) {
+			t.Fatalf("%d bytes of %d give %d facts, and %v", size, len(after), len(kept.Facts), err)
+		}
+	}
+}

@@ -29,6 +29,7 @@ const (
 	signedFor = "directory"
 	// All who wait share the next question, so a stranger's guesses at tokens cost at most one in this time.
 	questionsApart = 20 * time.Millisecond
+	recordsWithin  = 250 * time.Millisecond
 	reportBytes    = 256 << 10
 	inboxMessages  = 1024
 )
@@ -54,7 +55,7 @@ type serial struct {
 
 type question struct {
 	serial
-	Read position `json:"read"`
+	Read position `json:"read,omitzero"` // if it asks for the records after that
 	// Revoked is a digest of the revocations that the asker knows at NowMs, if it asks for those too.
 	Revoked string `json:"revoked,omitempty"`
 	NowMs   int64  `json:"now_ms,omitempty"`
@@ -94,6 +95,8 @@ type hearing struct {
 	audience audience           // of the next
 	reports  map[string]*report // each node's last
 	compared map[string]int     // the last question for which each node has compared revocations
+	fetched  position           // after which it last asked for records
+	movedAt  time.Time          // when it did, or last took a record
 	heardAt  time.Time          // of the last announcement, or the start
 }
 
@@ -140,17 +143,47 @@ func (m *Mirror) keepAsking(ctx context.Context) {
 	}
 }
 
+// keepUp goes on asking for as long as the node is behind.
+func (m *Mirror) keepUp(ctx context.Context) {
+	for m.await(ctx, m.behind) == nil && sleep.For(ctx, questionsApart) {
+		m.mu.Lock()
+		if m.behind() && m.needsRecords() {
+			m.ask(replicas)
+		}
+		m.mu.Unlock()
+	}
+}
+
 func (m *Mirror) nextQuestion() (q question, nodes []string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.asked.Number++
-	q = question{serial: m.asked, Read: m.position}
+	if q.serial = m.asked; m.needsRecords() {
+		q.Read, m.fetched, m.movedAt = m.position, m.position, time.Now()
+	}
 	if m.audience == replicas {
 		return q, m.log.State(log.Directory).Replicas
 	}
 	m.audience, q.NowMs = replicas, m.log.NowMs()
 	_, q.Revoked = m.revocations(q.NowMs)
 	return q, m.nodes(anyNode)
+}
+
+// needsRecords is false while they are on their way, from the others or from the node's own replica.
+func (m *Mirror) needsRecords() bool {
+	if m.ownSpan().Lineage == "" {
+		return m.fetched != m.position || !m.behind() || time.Since(m.movedAt) > recordsWithin
+	}
+	return m.behind() && time.Since(m.movedAt) > recordsWithin
+}
+
+func (m *Mirror) behind() bool {
+	for _, r := range m.reports {
+		if r.Span.Lineage == m.Lineage && r.Span.Sequence > m.Sequence {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *Mirror) revocations(nowMs int64) (all []*directory.Fact, digest string) {
@@ -233,7 +266,7 @@ func (m *Mirror) hearEnd(from string, end position) {
 
 func (m *Mirror) report(ctx context.Context, q question) report {
 	r := report{serial: q.serial, Span: m.ownSpan()}
-	if from := max(q.Read.Sequence+1, r.Span.First); r.Span.Lineage == q.Read.Lineage && from <= r.Span.Sequence {
+	if from := max(q.Read.Sequence+1, r.Span.First); q.Read.Lineage != "" && r.Span.Lineage == q.Read.Lineage && from <= r.Span.Sequence {
 		size := 0
 		_ = m.log.Follow(ctx, log.Directory, from, func(entry log.Entry) error { // it is asked again for what is left
 			entry.Data, size = bytes.Clone(entry.Data), size+len(entry.Data)
@@ -261,8 +294,12 @@ func (m *Mirror) hearReport(said message) {
 	}
 	m.change(func() {
 		node := signer.Subject.CommonName
-		if last := m.reports[node]; r.Process != m.asked.Process || last != nil && last.Number > r.Number {
+		last := cmp.Or(m.reports[node], r)
+		if r.Process != m.asked.Process || last.Number > r.Number {
 			return
+		}
+		if r.Records == nil && last.Span.Lineage == r.Span.Lineage {
+			r.Records = last.Records // which may be waiting for a second word
 		}
 		m.reports[node] = r
 		if m.takeVouched(); !m.informed {

@@ -50,7 +50,7 @@ func (m *Mirror) offer(s directory.State) {
 	}
 	if s = s.Beyond(m.known()); !s.Empty() {
 		m.Learn(s.Facts)
-		m.unlogged = directory.Join(m.unlogged, s)
+		m.unlogged = m.unlogged.Plus(s)
 		m.edition++
 	}
 }
@@ -94,7 +94,7 @@ const trimAfter = 2048
 // keepTrimmed has the leader log a snapshot now and then, and drop the records before it.
 func (m *Mirror) keepTrimmed(ctx context.Context) {
 	var trimmedAt position
-	for ok := true; ok; ok = sleep.For(ctx, tickEvery) {
+	for ok, began := true, time.Now(); ok; ok = sleep.For(ctx, tickEvery+20*time.Since(began)) { // a try that fails must not take much of a core
 		if m.await(ctx, func() bool {
 			held := m.ownSpan()
 			if held.Lineage == trimmedAt.Lineage {
@@ -102,6 +102,7 @@ func (m *Mirror) keepTrimmed(ctx context.Context) {
 			}
 			return m.whole && held.Sequence > held.First+cmp.Or(m.TrimAfter, trimAfter) && m.log.State(log.Directory).Leader == m.Node
 		}) == nil {
+			began = time.Now()
 			trimmedAt = cmp.Or(m.trim(ctx), trimmedAt)
 		}
 	}

@@ -27,6 +27,13 @@ type Directory interface {
 
 // Copy brings a sector up to one of the directory's entries, and returns the receipt of that.
 func (s *Set) Copy(ctx context.Context, index int, from directory.State, last *directory.Entry) (receipt sector.Receipt, err error) {
+	turn, _ := s.copying.LoadOrStore(index, make(chan struct{}, 1)) // or each of many writers would copy all the others' entries
+	select {
+	case turn.(chan struct{}) <- struct{}{}:
+		defer func() { <-turn.(chan struct{}) }()
+	case <-ctx.Done():
+		return receipt, ctx.Err()
+	}
 	err = from.Copy(last, func(act api.Act) (int64, error) {
 		receipt, err = s.Act(ctx, index, act)
 		return receipt.Copied, err

@@ -62,6 +62,7 @@ type Set struct {
 	reach     reach
 	sites     siteDirectory
 	heirs     heirs
+	copying   sync.Map // by sector: a channel that has a token while entries are copied to it
 	began     time.Time
 	wasReady  atomic.Bool
 

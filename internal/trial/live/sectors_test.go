@@ -130,11 +130,14 @@ func TestAWriteThatStoppedHalfwayIsFinishedWhenItsSectorReturns(t *testing.T) {
 	administer(t, c, http.MethodPut, "/v1/zones/south", southernZone)
 	c.Kill(eastern...)
 	rig.Await(t, "the west to remove the zone", func() error {
-		if status, text := c.Request(western[0], http.MethodDelete, "/v1/zones/south", c.OperatorToken, nil); status != http.StatusServiceUnavailable {
-			t.Fatalf("without the east, the removal gets %d %s", status, text)
+		if status, text := writeUnderKey(c, western[0], c.OperatorToken, "removal", "DELETE /v1/zones/south", ""); status != http.StatusOK {
+			return fmt.Errorf("without the east, the removal gets %d %s", status, text)
 		}
-		return wantNoZones(decode[lists](t, c.Get(western[0], "/v1/zones")).Zones)
+		return nil
 	})
+	if err := wantNoZones(decode[lists](t, c.Get(western[0], "/v1/zones")).Zones); err != nil {
+		t.Fatal(err)
+	}
 	c.Restart(eastern...)
 	c.AwaitReady(eastern...)
 	rig.Await(t, "the east to remove it", func() error { return wantNoZones(decode[lists](t, c.Get(eastern[0], "/v1/zones")).Zones) })
