@@ -29,7 +29,7 @@ const (
 	signedFor = "directory"
 	// All who wait share the next question, so a stranger's guesses at tokens cost at most one in this time.
 	questionsApart = 20 * time.Millisecond
-	recordsWithin  = 250 * time.Millisecond
+	recordsWithin  = 100 * time.Millisecond
 	reportBytes    = 256 << 10
 	inboxMessages  = 1024
 )
@@ -91,13 +91,14 @@ const (
 
 // hearing is what a node has asked the others, and heard.
 type hearing struct {
-	asked    serial             // the last question
-	audience audience           // of the next
-	reports  map[string]*report // each node's last
-	compared map[string]int     // the last question for which each node has compared revocations
-	fetched  position           // after which it last asked for records
-	movedAt  time.Time          // when it did, or last took a record
-	heardAt  time.Time          // of the last announcement, or the start
+	asked     serial             // the last question
+	audience  audience           // of the next
+	reports   map[string]*report // each node's last
+	compared  map[string]int     // the last question for which each node has compared revocations
+	fetched   position           // after which it last asked for records
+	refetches int                // since it last took a record
+	movedAt   time.Time          // when it did, or last took a record
+	heardAt   time.Time          // of the last announcement, or the start
 }
 
 func newHearing() hearing {
@@ -119,7 +120,7 @@ func (m *Mirror) ask(whom audience) (number int) {
 // askUntil asks again and again, until a test passes. That is given the number of the first question.
 func (m *Mirror) askUntil(ctx context.Context, whom audience, test func(first int) bool) error {
 	first := 0
-	for patience := 100 * time.Millisecond; ; patience = min(2*patience, tickEvery/2) {
+	for patience := 2 * questionsApart; ; patience = min(2*patience, tickEvery/2) {
 		m.mu.Lock()
 		first = cmp.Or(first, m.ask(whom))
 		m.mu.Unlock()
@@ -160,6 +161,9 @@ func (m *Mirror) nextQuestion() (q question, nodes []string) {
 	m.asked.Number++
 	if q.serial = m.asked; m.needsRecords() {
 		q.Read, m.fetched, m.movedAt = m.position, m.position, time.Now()
+		if m.behind() {
+			m.refetches++
+		}
 	}
 	if m.audience == replicas {
 		return q, m.log.State(log.Directory).Replicas
@@ -171,10 +175,11 @@ func (m *Mirror) nextQuestion() (q question, nodes []string) {
 
 // needsRecords is false while they are on their way, from the others or from the node's own replica.
 func (m *Mirror) needsRecords() bool {
+	overdue := time.Since(m.movedAt) > recordsWithin<<min(m.refetches, 4) // so that a thin link is not filled with repeats
 	if m.ownSpan().Lineage == "" {
-		return m.fetched != m.position || !m.behind() || time.Since(m.movedAt) > recordsWithin
+		return m.fetched != m.position || !m.behind() || overdue
 	}
-	return m.behind() && time.Since(m.movedAt) > recordsWithin
+	return m.behind() && overdue
 }
 
 func (m *Mirror) behind() bool {
