@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"coastpic/internal/tracking/nearby"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -15,9 +16,14 @@ type cluster struct {
 	groups  []scene.Group
 	shaken  []int32 // groups whose members have changed since they were settled
 
+	index   nearby.Index // of the groups, if there are many
+	indexed bool         // it is up to date
+	nearby  []int32
+
 	reported []int32   // the sources that have not ended, site by site
 	turns    [][]int32 // each site's part of them
-	others   []scene.Consensus
+	turn     int       // counts them, over all its clusters
+	others   []others  // beside the groups
 	assignment
 	halves [2]scene.Group
 	parts  [2]parts
@@ -27,7 +33,7 @@ const (
 	// Each round takes one more vessel out of a raft that began as one group.
 	mostRounds = 3
 	// A source or a group is compared with no more groups than this.
-	mostCompared = 24
+	mostCompared = 64
 )
 
 // solve regroups the sources of some groups, and returns the groups that it has founded.
@@ -64,6 +70,7 @@ func (c *cluster) solve(numbers []int32) (founded []scene.Group) {
 // to give way. Otherwise the sharpest does: it places new sources best, and its claim would do most harm if it were wrong.
 func (c *cluster) load(numbers []int32) {
 	c.numbers, c.groups, c.reported, c.turns = numbers, c.groups[:0], c.reported[:0], c.turns[:0]
+	c.indexed = false
 	for g, number := range numbers {
 		c.groups = append(c.groups, c.Groups[number])
 		for _, i := range c.groups[g].Members {
@@ -80,8 +87,14 @@ func (c *cluster) load(numbers []int32) {
 		}
 		c.turns, rest = append(c.turns, rest[:count]), rest[count:]
 	}
-	order := -1
-	if len(c.groups) == 1 || slices.ContainsFunc(c.groups, func(g scene.Group) bool { return g.Fresh }) {
+	const groupsPerFresh = 8 // a large cluster always has a few new sources
+	order, fresh := -1, 0
+	for g := range c.groups {
+		if c.groups[g].Fresh {
+			fresh++
+		}
+	}
+	if len(c.groups) == 1 || groupsPerFresh*fresh >= len(c.groups) {
 		order = 1
 	}
 	slices.SortStableFunc(c.turns, func(a, b []int32) int { return order * cmp.Compare(c.Sources[a[0]].Area, c.Sources[b[0]].Area) })
@@ -117,6 +130,6 @@ func (c *cluster) settle() bool {
 	for _, g := range slices.Compact(c.shaken) {
 		c.Settle(&c.groups[g])
 	}
-	c.shaken = c.shaken[:0]
+	c.shaken, c.indexed = c.shaken[:0], c.indexed && !changed
 	return changed
 }

@@ -84,9 +84,12 @@ func (c *cluster) partnerOf(g int32, ours, theirs *parts) int32 {
 	group := &c.groups[g]
 	own, ownDet := fit(&ours.told, &ours.seen, group.Spread)
 	best, most, compared := int32(none), leastSaving, 0
-	for h := int32(0); own > leastSaving && int(h) < len(c.groups) && compared < mostCompared; h++ {
+	if own <= leastSaving {
+		return none
+	}
+	for _, h := range c.nearGroup(group) {
 		other := &c.groups[h]
-		if h == g || !areNear(group, other) {
+		if h == g || compared >= mostCompared || !areNear(group, other) {
 			continue
 		}
 		if compared++; !c.takeApart(h, theirs) {

@@ -16,8 +16,8 @@ const (
 	// A source stays where it is unless another place is this much cheaper; the more so, the longer it has been there.
 	// But not with a vessel that lies still, since trackers wander between neighbours at their moorings.
 	loyalty, loyaltyPerS, mostEarned, stillSpeed2 = 3, 0.5, 4, 0.7 * 0.7
-	// Among so many neighbours under way the sites' own trackers pass from boat to boat, and a source that stayed would mix two.
-	fleetAbove, loyaltyInFleet = 8, 1
+	// Where the sites' own trackers pass from boat to boat, a source that stayed would mix two.
+	mixedAbove, loyaltyIfMixed = 0.1, 1
 	// A track that has stood alone is slow to join others: it is for theirs to come to it. Otherwise it would leave its id behind.
 	loneLoyalty = 17
 	// An MMSI is firm evidence from a receiver, and weak from a site that only passes it on.
@@ -28,13 +28,7 @@ const (
 // Each group takes one of them freely, and more at the price of the site's doubling.
 func (c *cluster) reassign(turn []int32) bool {
 	c.others = slices.Grow(c.others[:0], len(c.groups))[:len(c.groups)]
-	for g := range c.groups {
-		if c.groups[g].Fresh {
-			c.others[g].Voices = 0
-		} else {
-			c.Without(&c.others[g], &c.groups[g], c.Sources[turn[0]].Site)
-		}
-	}
+	c.turn++
 	c.rows, c.options = c.rows[:0], c.options[:0]
 	for _, i := range turn {
 		c.addRow(i)
@@ -53,7 +47,25 @@ func (c *cluster) reassign(turn []int32) bool {
 			c.move(row.source, to)
 		}
 	}
+	c.indexed = c.indexed && !placed
 	return c.settle() || placed
+}
+
+// others is a group's consensus without the site that had some turn.
+type others struct {
+	scene.Consensus
+	turn int
+}
+
+// othersIn returns a group's consensus without the site whose turn it is. A source that is not placed yet has none.
+func (c *cluster) othersIn(g, site int32) *scene.Consensus {
+	o := &c.others[g]
+	if o.turn != c.turn {
+		if o.turn, o.Voices = c.turn, 0; !c.groups[g].Fresh {
+			c.Without(&o.Consensus, &c.groups[g], site)
+		}
+	}
+	return &o.Consensus
 }
 
 func (c *cluster) groupOf(r *row) int32 {
@@ -69,22 +81,28 @@ func (c *cluster) addRow(i int32) {
 	own := source.Group
 	r := row{source: i, first: int32(len(c.options)), fallbackGroup: none}
 	r.fallback = max(aloneCost, portable.Log(16*source.Cov.Det())+leastGate)
-	alone := c.others[own].Voices == 0 || c.others[own].Standing == scene.Ended
+	peers := c.othersIn(own, source.Site)
+	alone := peers.Voices == 0 || peers.Standing == scene.Ended
 	if alone {
 		r.fallbackGroup = own
 	}
 	if alone && source.TenureS > 0 {
-		r.fallback -= loneLoyalty
+		r.fallback -= loneLoyalty / (1 + 2*float64(source.Mixing))
 	}
 	doubling := float64(-2 * portable.Log(c.Sites[source.Site].Doubling))
 	// One whose own group has ended around it has no better claim to another that has: two such would change places for ever.
 	revives := isNews(source) && (!alone || len(c.groups[own].Members) == 1)
 	limit, compared := r.fallback, 0
-	for g := range int32(len(c.groups)) {
-		if c.others[g].Voices == 0 || alone && g == own || !revives && c.others[g].Standing == scene.Ended {
+	near := c.near(&source.Point, source.Scale, source.Cov.Position())
+	if !slices.Contains(near, own) {
+		near = append(near, own)
+	}
+	for _, g := range near {
+		others := c.othersIn(g, source.Site)
+		if others.Voices == 0 || alone && g == own || !revives && others.Standing == scene.Ended {
 			continue
 		}
-		if !c.others[g].Near(source, c.groups[g].Spread, 2*gate) {
+		if !others.Near(source, c.groups[g].Spread, gate) {
 			continue
 		}
 		if compared++; compared > mostCompared && g != own {
@@ -96,7 +114,7 @@ func (c *cluster) addRow(i int32) {
 		}
 		c.options = append(c.options, option{g, cost})
 		// A site that gives one MMSI to two tracks has most likely pinned it on a neighbour too.
-		second := cost - min(0, mmsiCost(source, &c.others[g], c.groups[g].Known)) + doubling
+		second := cost - min(0, mmsiCost(source, others, c.groups[g].Known)) + doubling
 		if second < r.fallback && c.hasRoom(g, source) {
 			r.fallback, r.fallbackGroup = second, g
 		}
@@ -116,7 +134,7 @@ func isNews(source *scene.Source) bool {
 // vessels if their MMSIs are, which matters where no other receiver hears them.
 func (c *cluster) hasRoom(g int32, source *scene.Source) bool {
 	const mostOfOneSite = 3
-	if source.Broadcast && source.MMSI != c.others[g].MMSI {
+	if source.Broadcast && source.MMSI != c.othersIn(g, source.Site).MMSI {
 		return false
 	}
 	count := 0
@@ -130,7 +148,7 @@ func (c *cluster) hasRoom(g int32, source *scene.Source) bool {
 
 // cost returns what it costs to put a source in a group.
 func (c *cluster) cost(source *scene.Source, g int32) float64 {
-	others, group := &c.others[g], &c.groups[g]
+	others, group := c.othersIn(g, source.Site), &c.groups[g]
 	if clashes(source, others) || g != source.Group && isTooVagueToJoin(source, others, group.Known) {
 		return math.Inf(1)
 	}
@@ -141,8 +159,8 @@ func (c *cluster) cost(source *scene.Source, g int32) float64 {
 		return cost
 	case others.Speed2() <= stillSpeed2:
 		return cost - loyalty
-	case len(c.groups) > fleetAbove && c.IsInFleet(others):
-		return cost - loyaltyInFleet
+	case max(source.Mixing, others.Mixing) > mixedAbove:
+		return cost - loyaltyIfMixed
 	}
 	return cost - loyalty - min(float64(loyaltyPerS*float64(source.TenureS)), mostEarned)
 }

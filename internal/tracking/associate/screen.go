@@ -1,10 +1,8 @@
 package associate
 
 import (
-	"math"
 	"slices"
 
-	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/prefetch"
 	"coastpic/internal/tracking/scene"
 )
@@ -76,9 +74,7 @@ func isDoubled(s *scene.Scene, g *scene.Group) bool {
 // appendNear appends ties to the other groups within a squared distance of a source. It can miss one that is much
 // vaguer than the source; that group's own sources find the pair.
 func appendNear(found []tie, s *scene.Scene, source *scene.Source, squared float64) []tie {
-	const typicalM2 = 15 * 15
-	eastM := math.Sqrt(squared * (source.Cov[gaussian.EE] + typicalM2))
-	northM := math.Sqrt(squared * (source.Cov[gaussian.NN] + typicalM2))
+	eastM, northM := reachOf(source.Cov.Position(), squared)
 	for g := range s.Around(&source.Point, source.Scale, eastM, northM) {
 		if len(found) >= mostRivals {
 			break
@@ -95,10 +91,10 @@ func appendNear(found []tie, s *scene.Scene, source *scene.Source, squared float
 }
 
 // clustersOf returns the sets of groups that ties connect. A tie that would make a cluster too large is
-// passed over, which bounds the work on any crowd. So the close ones go first.
+// passed over, so that several cores can share any crowd. So the close ones go first.
 func clustersOf(s *scene.Scene, ties []tie) (clusters [][]int32) {
 	// A new source is likely to join a group, and so counts for less.
-	const mostBulk, groupBulk = 384, 8
+	const mostBulk, groupBulk = 16_384, 8
 	roots, bulks := make([]int32, len(s.Groups)), make([]int32, len(s.Groups)) // a bulk of 0 for a group without ties
 	find := func(g int32) int32 {
 		if bulks[g] == 0 {

@@ -246,9 +246,9 @@ func (c *cluster) merge() (merged bool) {
 	for g := range c.groups {
 		group := &c.groups[g]
 		best, least, compared := none, mergeBelow, 0
-		for h := 0; h < g && group.Voices > 0 && compared < mostCompared; h++ {
+		for _, h := range c.nearGroup(group) {
 			other := &c.groups[h]
-			if other.Voices == 0 || len(group.Members)+len(other.Members) > mostMembers {
+			if int(h) >= g || compared >= mostCompared || other.Voices == 0 || len(group.Members)+len(other.Members) > mostMembers {
 				continue
 			}
 			if !areNear(group, other) {
@@ -256,7 +256,7 @@ func (c *cluster) merge() (merged bool) {
 			}
 			compared++
 			if odds := apart(c.Scene, group, other); odds < least && c.mayMerge(group, other) {
-				best, least = h, odds
+				best, least = int(h), odds
 			}
 		}
 		if best == none {

@@ -18,7 +18,8 @@ type Consensus struct {
 	MMSI     uint32 // that a receiver among the sources gives
 	Passed   uint32 // that some other site among them gives
 	Side     Sides
-	Voices   int32 // the number of sources that it rests on; with 0, all else is meaningless
+	Voices   int32   // the number of sources that it rests on; with 0, all else is meaningless
+	Mixing   float32 // the greatest among those sources
 	Beacon   bool
 	Standing Standing
 }
@@ -31,6 +32,7 @@ func (s *Scene) Settle(g *Group) {
 	}
 	// A site's labels share one say, and a heap of them cannot make itself the middle source.
 	const mostOfOneSite = 2 // its own track, and one that it passes on
+	const plainlyMixed = 0.5
 	var others [mostCompared]voice
 	var areas [mostCompared]float64
 	count := 0
@@ -41,6 +43,9 @@ func (s *Scene) Settle(g *Group) {
 			others[count-1].labels++
 		case count < mostCompared:
 			others[count], areas[count] = voice{source.Site, 1, source.Broadcast}, source.Area
+			if source.Mixing > plainlyMixed { // it cannot hold a sharper source back
+				areas[count] = 0
+			}
 			count++
 		}
 	}
@@ -49,7 +54,7 @@ func (s *Scene) Settle(g *Group) {
 	for _, i := range g.Members {
 		source := &s.Sources[i]
 		source.Worth = 1 / max(1, s.Likeness.copiesAmong(source, others[:count]))
-		source.Say = source.Worth
+		source.Say = source.Worth / (1 + source.Mixing)
 		if source.Area < middle {
 			source.Say = float32(source.Say * float32(source.Area/middle))
 		}
@@ -93,7 +98,7 @@ func (s *Scene) Without(c *Consensus, g *Group, site int32) {
 }
 
 func (c *Consensus) note(source *Source) {
-	c.Beacon = c.Beacon || source.Beacon
+	c.Beacon, c.Mixing = c.Beacon || source.Beacon, max(c.Mixing, source.Mixing)
 	if c.Side.Parted(source.Side) { // the group is yet to part, and goes with the last
 		c.Side = 0
 	}

@@ -61,7 +61,9 @@ type Source struct {
 	Beacon bool
 	// Calling means that its status asks for help.
 	Calling bool
-	Area    float64 // of its position's ellipse, over π
+	// Mixing is about how many other vessels' echoes its site's tracker has mixed into it.
+	Mixing float32
+	Area   float64 // of its position's ellipse, over π
 
 	gaussian.Point
 	Scale     geo.Scale
@@ -194,4 +196,15 @@ func (a *Source) Distance(b *Source) float64 {
 	sum.AddScaled(1, &b.Cov)
 	squared, _ := sum.Distance(a.From(&b.Point, a.Scale))
 	return squared
+}
+
+// AllowForSliding adds to a covariance the velocity of a mixed track, which may cross its own ellipse in a few seconds.
+func AllowForSliding(cov *gaussian.Matrix, ellipse gaussian.Plane, mixing float32) {
+	const crossingS = 5
+	if mixing > 0 {
+		k := float64(mixing/(1+mixing)) / (crossingS * crossingS)
+		cov[gaussian.UU] += float64(k * ellipse.EE)
+		cov[gaussian.UV] += float64(k * ellipse.EN)
+		cov[gaussian.VV] += float64(k * ellipse.NN)
+	}
 }

@@ -28,3 +28,12 @@ func TestFewBoatsOfATightFleetAreMissedOrDoubled(t *testing.T) {
 		t.Errorf("%.1f%% of the dark boats are missed or doubled", 100*dark.Share(dark.Missed+dark.Doubled))
 	}
 }
+
+// Two of the three radars have tracks that slide from boat to boat, and the sharp one is 6 s late.
+func TestRadarsThatMixAFleetsBoatsDoNotOutvoteOneThatTellsThemApart(t *testing.T) {
+	result := must(Simulated(t.Context(), seeded("fleet-tight", 60, 3), score.Options{SkipFinals: true}, func() {}))
+	dark := result.Revisions[0].Strata[score.Dark]
+	if wrong, anees := dark.Share(dark.Missed+dark.Doubled), dark.Tracks.StateANEES(); wrong > 0.05 || anees > 0.6 || result.Sites.Accused > 0 {
+		t.Errorf("%.1f%% of the dark boats are missed or doubled, ANEES is %.2f, and %d sites are accused", 100*wrong, anees, result.Sites.Accused)
+	}
+}

@@ -1,0 +1,134 @@
+package tracking
+
+import (
+	"slices"
+
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/portable"
+	"coastpic/internal/tracking/scene"
+)
+
+// Where a sensor's noise is as wide as the gaps between boats, its tracker takes the echoes of several for one. Its tracks then
+// slide from boat to boat. Each still lies near some boat, but is of none in particular, and its velocity is far more wrong
+// than it states. Such a track must not decide which tracks are one vessel, nor how many there are, nor take the weight.
+//
+// A source's mixing is the number of neighbours that its ellipse cannot tell from its vessel, where tracks are seen to slide.
+// Ellipses alone do not say, since a tracker may tell boats apart by more than their places (journal/fleets.md).
+
+// crowding is how a strand lies among its vessel's neighbours.
+type crowding struct {
+	rivals float32 // about how many of them its ellipse holds
+	mixing float32 // the same, as far as the tracks of some site that reports its vessel slide
+	slides bool    // it does not move as its vessel does
+}
+
+// sliding pools the crowding of a site's strands. Each counts as far as it has rivals.
+type sliding struct{ tracks, slid float64 }
+
+func (s *sliding) note(c crowding) {
+	if c.rivals > 0 {
+		weight := float64(c.rivals / (1 + c.rivals))
+		if s.tracks += weight; c.slides {
+			s.slid += weight
+		}
+	}
+}
+
+// add takes in one second's strands.
+func (s *sliding) add(second sliding) {
+	const pooled = 3000
+	keep := pooled / (pooled + second.tracks)
+	s.tracks, s.slid = float64(keep*s.tracks)+second.tracks, float64(keep*s.slid)+second.slid
+}
+
+// certainty returns how surely, from 0 to 1, the site's tracks slide.
+func (s *sliding) certainty() float64 {
+	const byChance, plainly, few = 0.002, 0.005, 3 // two shares of the tracks, and a number of them
+	if s.slid <= few {
+		return 0
+	}
+	return ramp((s.slid-few)/s.tracks, byChance, plainly)
+}
+
+// measureCrowding brings the strands' crowding up to date: at once in a group that is new or mixed, and otherwise in turn.
+func measureCrowding(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
+	const fewestCompanions = 3 // fewer may be the pieces of one hull
+	s.Each(func(g int) {
+		v, group := &vessels[g], &s.Groups[g]
+		if group.Standing != scene.Current || !now.isTurnOf(int64(g)) && group.Mixing == 0 && v.foundedMs != now.TimeMs {
+			return
+		}
+		var store [64]gaussian.Vector
+		ways, certainty := appendWaysToCompanions(store[:0], int32(g), vessels, s), 0.0
+		for _, i := range group.Members {
+			certainty = max(certainty, sites[s.Sources[i].Site].sliding.certainty())
+		}
+		for _, i := range group.Members {
+			source := &s.Sources[i]
+			t := sites.strandOf(source)
+			if t.crowding = (crowding{}); len(ways) < fewestCompanions || source.Broadcast || source.Standing == scene.Ended {
+				continue
+			}
+			sent := (*gaussian.Matrix)(&t.report.Cov) // so that no widening is evidence for itself
+			if rivals := rivalsWithin(sent.Position(), ways); rivals > 0 {
+				t.crowding = crowding{float32(rivals), float32(rivals * certainty), slides(source, sent.Speed(), ways, s)}
+			}
+		}
+	})
+}
+
+// appendWaysToCompanions appends the ways from a group to the shown vessels around it that move alike, while there is room.
+// A group that is not shown may be only a sliding track, so its motion rules out none.
+func appendWaysToCompanions(ways []gaussian.Vector, g int32, vessels []vessel, s *scene.Scene) []gaussian.Vector {
+	const reachM = 150
+	group := &s.Groups[g]
+	for h := range s.Around(&group.Point, group.Scale, reachM, reachM) {
+		if h == g || !vessels[h].shown || len(ways) == cap(ways) {
+			continue
+		}
+		if d := s.Groups[h].From(&group.Point, group.Scale); !vessels[g].shown || moveAlike(d, &group.Cov, &s.Groups[h].Cov) {
+			ways = append(ways, d)
+		}
+	}
+	return ways
+}
+
+// rivalsWithin returns about how many of some ways an ellipse holds. A tracker's echoes scatter over twice as far as its tracks do.
+func rivalsWithin(ellipse gaussian.Plane, ways []gaussian.Vector) (rivals float64) {
+	const falloff, gate = 10, 40 // squared distances
+	for _, d := range ways {
+		if distance := ellipse.Distance(d.E, d.N); distance >= 0 && distance < gate {
+			rivals += portable.Exp(-distance / falloff)
+		}
+	}
+	return rivals
+}
+
+// slides reports whether a source's velocity is further from the other sites' than its covariance allows.
+// One that is left over is held against all its companions.
+func slides(source *scene.Source, speed gaussian.Plane, ways []gaussian.Vector, s *scene.Scene) bool {
+	const gate = 12
+	var others scene.Consensus
+	if s.Without(&others, &s.Groups[source.Group], source.Site); others.Voices == 0 {
+		return !slices.ContainsFunc(ways, func(d gaussian.Vector) bool { return speed.Distance(d.U, d.V) <= gate })
+	}
+	return speed.Plus(1, others.Cov.Speed()).Distance(source.Ve-others.Ve, source.Vn-others.Vn) > gate
+}
+
+// discountForMixing widens an input as far as it is more mixed than the vessel's clearest, and returns the share of its worth that is left.
+// Otherwise the tracks of two neighbours would each be made of both, and be drawn together.
+func (p *painter) discountForMixing(e *estimate, in *input) float64 {
+	if in.mixing == 0 {
+		return 1
+	}
+	least := in.mixing
+	for k := range p.inputs {
+		if other := &p.inputs[k]; !other.guest && !other.astray && other.standing == scene.Current {
+			least = min(least, other.mixing)
+		}
+	}
+	factor := float64((1 + in.mixing) / (1 + least))
+	scene.AllowForSliding(&e.cov, (*gaussian.Matrix)(&in.report.Cov).Position(), in.mixing)
+	e.cov.Scale(factor)
+	return 1 / (factor * factor * factor)
+}
