@@ -17,9 +17,10 @@ import (
 
 // crowding is how a strand lies among its vessel's neighbours.
 type crowding struct {
-	rivals float32 // about how many of them its ellipse holds
-	mixing float32 // the same, as far as the tracks of some site that reports its vessel slide
-	slides bool    // it does not move as its vessel does
+	rivals  float32 // about how many of them its ellipse holds
+	mixing  float32 // the same, as far as the tracks of some site that reports its vessel slide
+	inCrowd bool    // it has several, that move alike
+	slides  bool    // it does not move as its vessel does
 }
 
 // sliding pools the crowding of a site's strands. Each counts as far as it has rivals.
@@ -66,12 +67,12 @@ func measureCrowding(vessels []vessel, s *scene.Scene, sites siteList, now *mome
 		for _, i := range group.Members {
 			source := &s.Sources[i]
 			t := sites.strandOf(source)
-			if t.crowding = (crowding{}); len(ways) < fewestCompanions || source.Broadcast || source.Standing == scene.Ended {
+			if t.crowding = (crowding{inCrowd: len(ways) >= fewestCompanions}); !t.inCrowd || source.Broadcast || source.Standing == scene.Ended {
 				continue
 			}
 			sent := (*gaussian.Matrix)(&t.report.Cov) // so that no widening is evidence for itself
 			if rivals := rivalsWithin(sent.Position(), ways); rivals > 0 {
-				t.crowding = crowding{float32(rivals), float32(rivals * certainty), slides(source, sent.Speed(), ways, s)}
+				t.rivals, t.mixing, t.slides = float32(rivals), float32(rivals*certainty), slides(source, sent.Speed(), ways, s)
 			}
 		}
 	})

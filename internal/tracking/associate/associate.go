@@ -46,13 +46,16 @@ func Associate(s *scene.Scene, due func(group int32) bool) {
 // InitialDoubling is what is assumed of a site before anything is known of it.
 const InitialDoubling = 0.03
 
-// Doublings returns each site's rate of doubling, brought up to date with a scene.
+// Doublings returns each site's rate of doubling, brought up to date with a scene. Two labels in one group of a crowd
+// are likely two boats. To learn from them would merge more, until a fleet had melted away.
 func Doublings(s *scene.Scene) []float64 {
 	const memory, least, most = 200, 0.02, 0.8 // memory is in labels
 	rates, counts := make([]float64, len(s.Sites)), make([]atomic.Int32, len(s.Sites))
 	s.Each(func(g int) {
 		for source := range s.Doubles(&s.Groups[g]) {
-			counts[source.Site].Add(1)
+			if !source.InCrowd {
+				counts[source.Site].Add(1)
+			}
 		}
 	})
 	for site := range rates {

@@ -14,7 +14,7 @@ import (
 // the odds for two vessels against one.
 const (
 	splitAbove, mergeBelow = 2.0, -1.0
-	// Vessels often lie side by side, and seldom steam so.
+	// Vessels often lie side by side, and seldom steam so, but in a fleet.
 	priorStill, priorUnderWay = 0.0, -2.5
 	seesOne                   = -1.2
 	// Two vessels' errors would hardly ever let them agree this well.
@@ -71,7 +71,7 @@ func saysTooLittle(fix *gaussian.Point, cov *gaussian.Matrix, echoes *scene.Cons
 // tracks of one such vessel at least as often as splitting says.
 func Poll(s *scene.Scene, a, b *scene.Group, splitting float64) float64 {
 	odds := priorStill
-	if min(a.Speed2(), b.Speed2()) > underWaySpeed2 {
+	if min(a.Speed2(), b.Speed2()) > underWaySpeed2 && !a.InCrowd && !b.InCrowd {
 		odds = priorUnderWay
 	}
 	if len(b.Members) < len(a.Members) {
@@ -97,10 +97,13 @@ func Poll(s *scene.Scene, a, b *scene.Group, splitting float64) float64 {
 		return odds
 	}
 	for _, source := range one.list() {
-		odds += seesOne / s.Copies(source, one.list())
+		odds += seesOne * clarity(source) / s.Copies(source, one.list())
 	}
 	return odds
 }
+
+// clarity returns how far, from 0 to 1, a source's site has just one track for each boat around it.
+func clarity(source *scene.Source) float64 { return 1 / (1 + float64(2*source.Mixing)) }
 
 // seesBoth reports whether a source's site has had a track in a group at the same time as that source. One missed scan does not undo that.
 func seesBoth(s *scene.Scene, source *scene.Source, g *scene.Group) bool {

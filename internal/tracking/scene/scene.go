@@ -61,6 +61,8 @@ type Source struct {
 	Beacon bool
 	// Calling means that its status asks for help.
 	Calling bool
+	// InCrowd means that several vessels which move alike lie close to its own.
+	InCrowd bool
 	// Mixing is about how many other vessels' echoes its site's tracker has mixed into it.
 	Mixing float32
 	Area   float64 // of its position's ellipse, over π
