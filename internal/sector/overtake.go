@@ -17,8 +17,8 @@ import (
 const (
 	// A shorter gap in the log leaves so few finals that the present can wait for them, and streams then carry them too.
 	longGapMs = RoundMs
-	// Finals that never catch up would keep their reports for ever. So they get twice their backlog's time, and this at most.
-	longestCatchUpMs = 60_000
+	// Meanwhile the live steps learn nothing about the sites. So the finals get only so many times their backlog, and this long at most.
+	catchUpFactor, longestCatchUpMs = 5, 180_000
 )
 
 // basis is the final that a live step reads.
@@ -138,7 +138,7 @@ func (s *Sector) overtake() {
 		}
 		return withdrawn
 	})
-	o.tentative, o.untilMs = nil, s.now.ClockMs+min(2*(lastFinalMs(s.now.ClockMs)-o.reserve.TimeMs), longestCatchUpMs)
+	o.tentative, o.untilMs = nil, s.now.ClockMs+min(catchUpFactor*(lastFinalMs(s.now.ClockMs)-o.reserve.TimeMs), longestCatchUpMs)
 }
 
 // OutOfOrder reports whether the cut was handed out while the live steps overtook the finals. The two kinds then need not wait for each other.

@@ -28,12 +28,13 @@ func stepsOf(cuts []*sector.Cut) (steps []step) {
 
 // compute runs the steps until ctx ends. The finals that live steps have overtaken take a lane of their own.
 func (r *replica) compute(ctx context.Context, records <-chan []step) {
-	steps, overtaken := make(chan step), make(chan step, overtakenQueued)
+	inOrder, late, overtaken := make(chan step), make(chan step), make(chan []step, overtakenQueued)
 	r.backlog.Store(0)
 	var lanes sync.WaitGroup
-	lanes.Go(func() { r.deal(ctx, records, steps, overtaken) })
-	lanes.Go(func() { r.runStages(ctx, steps) })
-	lanes.Go(func() { r.runStages(ctx, overtaken) })
+	lanes.Go(func() { r.deal(ctx, records, inOrder, overtaken) })
+	lanes.Go(func() { r.dealOvertaken(ctx, overtaken, late) })
+	lanes.Go(func() { r.runStages(ctx, inOrder) })
+	lanes.Go(func() { r.runStages(ctx, late) })
 	lanes.Go(func() { r.reportCaughtUp(ctx, func() int { return len(records) }) })
 	lanes.Wait()
 }
@@ -52,27 +53,28 @@ func (r *replica) runStages(ctx context.Context, steps <-chan step) {
 	stages.Wait()
 }
 
-func (r *replica) deal(ctx context.Context, records <-chan []step, inOrder, overtaken chan<- step) {
-	finalsLane := inOrder
-	for ctx.Err() == nil {
-		select {
-		case steps := <-records:
-			for i := range steps {
-				r.awaitRested(ctx, steps[i])
-				out := inOrder
-				if cut := steps[i][0]; cut.Final {
-					if cut.OutOfOrder() {
-						out = overtaken
-					}
-					if out != finalsLane {
-						r.awaitBacklog(ctx)
-					}
-					finalsLane = out
-					r.backlog.Add(1)
+func (r *replica) deal(ctx context.Context, records <-chan []step, inOrder chan<- step, overtaken chan<- []step) {
+	for wasOvertaken := false; ctx.Err() == nil; {
+		var late []step
+		steps := take(ctx, records)
+		for i := range steps {
+			r.awaitRested(ctx, steps[i])
+			if cut := steps[i][0]; cut.Final {
+				if isOvertaken(cut) != wasOvertaken {
+					r.awaitBacklog(ctx)
 				}
-				_, steps[i] = give(ctx, out, steps[i]), nil // each pins its results
+				wasOvertaken = isOvertaken(cut)
+				r.backlog.Add(1)
 			}
-		case <-ctx.Done():
+			if isOvertaken(steps[i][0]) { // and so are all the record's finals
+				late = append(late, steps[i])
+			} else {
+				_ = give(ctx, inOrder, steps[i])
+			}
+			steps[i] = nil // each pins its results
+		}
+		if late != nil {
+			_ = give(ctx, overtaken, late)
 		}
 	}
 }
@@ -177,4 +179,13 @@ func give[T any](ctx context.Context, queue chan<- T, item T) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
+}
+
+// take returns the zero value once ctx has ended.
+func take[T any](ctx context.Context, queue <-chan T) (item T) {
+	select {
+	case item = <-queue:
+	case <-ctx.Done():
+	}
+	return item
 }

@@ -9,14 +9,31 @@ import (
 )
 
 const (
-	// overtakenQueued is more finals than any outage leaves, since most of a long one is passed over.
-	overtakenQueued = 1024
+	// overtakenQueued is in records. One has all the finals of an outage, and each later one pins a second's reports.
+	overtakenQueued = 30
 	// The present can wait for so many finals, and still be in time.
 	caughtUpBacklog = 1
 	backlogEvery    = 10 * time.Millisecond
 )
 
 func isOvertaken(cut *sector.Cut) bool { return cut.Final && cut.OutOfOrder() }
+
+// dealOvertaken holds those finals back while the live steps are behind, unless that would hold up the live steps too.
+func (r *replica) dealOvertaken(ctx context.Context, overtaken <-chan []step, out chan<- step) {
+	givesWay := func() bool {
+		overtakes, _ := r.outbox.finalsLag()
+		return overtakes && len(overtaken) < overtakenQueued && r.stepsBehind()
+	}
+	for ctx.Err() == nil {
+		steps := take(ctx, overtaken)
+		for i := range steps {
+			for givesWay() && sleep.For(ctx, backlogEvery) {
+				continue
+			}
+			_, steps[i] = give(ctx, out, steps[i]), nil
+		}
+	}
+}
 
 // awaitBacklog keeps the finals in order, when they change lanes.
 func (r *replica) awaitBacklog(ctx context.Context) {
