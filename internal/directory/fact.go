@@ -14,6 +14,8 @@ const (
 	Credential Kind = "credential"  // by its id; of rank Revoked once it is
 	Home       Kind = "home"        // by site: the id of the sector that it joined. A division may since have moved it
 	FirstToken Kind = "first_token" // by site: the id of the credential that it was given as it joined
+	Site       Kind = "site"        // by its id: a ListedSite
+	Listing    Kind = "listing"     // by sector: the facts of the kind Site have all of its own
 	Shape      Kind = "shape"       // of the coast, with no key; its rank is its number of regions
 	Imported   Kind = "imported"    // by log: the directory has what that held before there was a directory
 )
@@ -40,11 +42,13 @@ func TextFact(kind Kind, key, text string) *Fact {
 }
 
 // Text undoes TextFact. It is empty for no fact.
-func (f *Fact) Text() (text string) {
+func (f *Fact) Text() string { return valueOf[string](f) }
+
+func valueOf[T any](f *Fact) (value T) {
 	if f != nil {
-		_ = json.Unmarshal(f.Value, &text) // another value has none
+		_ = json.Unmarshal(f.Value, &value) // one of another type counts as none
 	}
-	return text
+	return value
 }
 
 func compareFacts(a, b *Fact) int {

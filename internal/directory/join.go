@@ -3,13 +3,14 @@ package directory
 import (
 	"encoding/json"
 	"slices"
+	"sync"
 )
 
 // Beyond returns what a state has, and another lacks and has not dropped.
 func (s State) Beyond(other State) State {
-	beyond, has := State{Facts: other.Lacking(s.Facts)}, other.ids()
+	beyond, has := State{Facts: other.Lacking(s.Facts)}, sync.OnceValue(other.ids)
 	for _, e := range s.Entries {
-		if !has[e.Act.ID] && e.Act.Order > other.DroppedOrder {
+		if !has()[e.Act.ID] && e.Act.Order > other.DroppedOrder {
 			beyond.Entries = append(beyond.Entries, e)
 		}
 	}
@@ -71,7 +72,7 @@ func (s State) Recovery() []Record {
 	}
 	var marks []*Fact // they speak for all the rest, so they go last
 	for _, f := range s.Facts {
-		if f.Kind == Imported {
+		if f.Kind == Imported || f.Kind == Listing {
 			marks = append(marks, f)
 			continue
 		}

@@ -25,6 +25,7 @@ func (m *Mirror) checkLineage() {
 		}
 		if m.unlogged = m.known(); m.Gateway && m.cluster != "" && m.cluster != cluster {
 			m.unlogged = directory.State{Facts: directory.Revocations(m.unlogged.Facts, 0)}
+			m.Forget()
 		}
 		m.position, m.machine, m.whole, m.cluster = position{Lineage: lineage}, directory.Machine{}, false, cluster
 		m.edition++

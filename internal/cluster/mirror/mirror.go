@@ -41,6 +41,7 @@ type Config struct {
 	TrimAfter uint64                      // trimAfter if zero
 	// Learn is given each fact before any method shows it, and may be given it again. It must not call the mirror.
 	Learn  func([]*directory.Fact)
+	Forget func() // is called, in the same way, when the facts so far turn out to be another cluster's
 	Logger *slog.Logger
 }
 

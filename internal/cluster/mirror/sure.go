@@ -142,14 +142,19 @@ func (p *pauses) settle() {
 
 // Spread gives every node in reach a moment to save all that this one has read. It returns the sectors that could still go on
 // with none that has.
-func (m *Mirror) Spread(ctx context.Context) (untold []string) {
+func (m *Mirror) Spread(ctx context.Context) (untold []string) { return m.spread(ctx, m.Sectors) }
+
+// AwaitNodes is Spread, but does not wait for a sector that is out of reach.
+func (m *Mirror) AwaitNodes(ctx context.Context) { m.spread(ctx, func() []log.State { return nil }) }
+
+func (m *Mirror) spread(ctx context.Context, sectors func() []log.State) (untold []string) {
 	ctx, cancel := context.WithTimeout(ctx, settlesWithin)
 	defer cancel()
 	var read position
 	_ = m.askUntil(ctx, everyNode, func(int) bool { // the answer says who has not heard
 		read = cmp.Or(read, m.position)
 		lacks := func(node string) bool { return m.reports[node] == nil || !m.reports[node].Saved.reaches(read) }
-		untold = couldGoOn(m.Sectors(), lacks)
+		untold = couldGoOn(sectors(), lacks)
 		return len(untold) == 0 && !slices.ContainsFunc(m.nodes(reachable), lacks)
 	})
 	return untold

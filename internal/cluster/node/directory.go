@@ -8,6 +8,7 @@ import (
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/cluster/mirror"
+	"coastpic/internal/directory"
 	"coastpic/internal/migrate"
 )
 
@@ -24,7 +25,8 @@ func (n *node) openDirectory() (restored bool) {
 	table := credential.NewTable(n.credentials)
 	n.directory = mirror.New(mirror.Config{
 		Node: n.config.Name, Dir: n.config.DataDir, Gateway: n.config.isGateway(), Identity: n.identity, Vouchers: min(n.config.replicas(), 2),
-		CheckPeer: table.CheckPeer, Learn: table.Learn, Sectors: n.sectorStates, Copied: n.copiedEverywhere, Logger: n.logger,
+		CheckPeer: table.CheckPeer, Sectors: n.sectorStates, Copied: n.copiedEverywhere, Logger: n.logger,
+		Learn: func(facts []*directory.Fact) { n.siteList.Learn(facts); table.Learn(facts) }, Forget: n.siteList.Forget,
 	}, kept)
 	n.directory.Offer(earlier.State)
 	n.ledger = &credential.Ledger{Table: table, Directory: n.directory}

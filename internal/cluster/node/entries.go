@@ -98,13 +98,26 @@ func (n *node) enter(w http.ResponseWriter, r *http.Request, asked api.Act, fact
 	case receipts[index].Verdict == api.Invalid:
 		answer.Errorf(w, http.StatusBadRequest, "%s", receipts[index].Reason)
 	default:
+		n.awaitListed(r.Context(), entry, receipts)
 		act.EffectMs = receipts[index].EffectMs
 		return act, index, true
 	}
 	return act, 0, false
 }
 
-// unimported returns the sectors whose sites the directory does not list yet.
+// awaitListed gives the sectors that have made a change a moment to list it, and every node to read that.
+func (n *node) awaitListed(ctx context.Context, entry *directory.Entry, receipts []sector.Receipt) {
+	ctx, cancel := context.WithTimeout(ctx, actWithin)
+	defer cancel()
+	for index, receipt := range receipts {
+		if id := n.layout().Sectors[index].ID; receipt.EffectMs != 0 {
+			_, _ = n.directory.Await(ctx, func(s directory.State) bool { return s.ListedThrough(id) >= entry.Number }) // it is in force in any case
+		}
+	}
+	n.directory.AwaitNodes(ctx)
+}
+
+// unimported returns the sectors that may have acts from before the directory.
 func (n *node) unimported(s directory.State) (sectors []int) {
 	for index, one := range n.layout().Sectors {
 		if s.Fact(directory.Imported, one.ID) == nil {
@@ -114,7 +127,7 @@ func (n *node) unimported(s directory.State) (sectors []int) {
 	return sectors
 }
 
-// importSectors tells the directory of each sector that it has not met: one that is new, or of an earlier release.
+// importSectors gives the directory those acts, once for each sector.
 func (n *node) importSectors(ctx context.Context) {
 	for ok := true; ok; ok = sleep.For(ctx, 200*time.Millisecond) {
 		if _, err := n.directory.Await(ctx, func(s directory.State) bool { return len(n.unimported(s)) > 0 }); err != nil {
@@ -124,7 +137,7 @@ func (n *node) importSectors(ctx context.Context) {
 			round, cancel := context.WithTimeout(ctx, actWithin)
 			cut, err := n.replicas.Watched(round, index, true)
 			if cancel(); err == nil {
-				n.directory.Offer(migrate.Entries(n.layout().Sectors[index].ID, n.replicas.SitesOf(index), cut))
+				n.directory.Offer(migrate.Entries(n.layout().Sectors[index].ID, cut))
 			}
 		}
 	}

@@ -48,6 +48,7 @@ type node struct {
 	log       *log.Log
 	ledger    *credential.Ledger
 	directory *mirror.Mirror
+	siteList  replica.SiteList
 	book      *logbook.Book
 	replicas  *replica.Set
 	gateway   *gateway.Gateway
@@ -162,7 +163,7 @@ func (n *node) assemble(ctx context.Context) (err error) {
 	n.replicas = replica.NewSet(replica.Config{
 		Node: n.config.Name, Rules: n.rules(), Earlier: n.earlier(), Atlas: n.history, Log: n.sectorLogs(), Show: show{n}, Queue: n.cores, Metrics: n.registry, Logger: n.logger,
 		HearForks: n.history.HearForks, InStorm: func() bool { return n.gateway.InStorm() },
-		Memory: func(index int) replica.Memory { return n.history.Sector(index) }, Shaped: n.shape.settled, Directory: n.directory,
+		Memory: func(index int) replica.Memory { return n.history.Sector(index) }, Shaped: n.shape.settled, Directory: n.directory, Sites: &n.siteList,
 	})
 	n.registry.MustRegister(n.suspectGauges())
 	n.gateway = gateway.New(n.replicas, n.layout().Coast.Bounds, n.config.Limits.Site, n.registry)

@@ -44,10 +44,10 @@ func (n *node) hasSite(w http.ResponseWriter, r *http.Request, id string) (known
 func (n *node) lookUpSite(ctx context.Context, id string) (known bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, actWithin)
 	defer cancel()
-	_, known = n.replicas.Home(id)
 	_, err = n.directory.Await(ctx, func(s directory.State) bool {
+		_, known = n.replicas.Home(id)
 		known = known || s.Fact(directory.Home, id) != nil
-		return known || len(n.unimported(s)) == 0
+		return known || n.replicas.KnowsSites()
 	})
 	return known && err == nil, err
 }

@@ -10,7 +10,7 @@ import (
 	"coastpic/internal/sleep"
 )
 
-// A replica that reaches a division tells its node, which tells the others with the news of the sites. The new
+// A replica that reaches a division tells its node, which tells the others. The new
 // sector's log takes scans at once, and its replicas recover from the history of the whole, or copy its state if they share a node with it.
 
 // Atlas is what a node knows of the coast's divisions, and keeps through restarts.
@@ -109,7 +109,8 @@ func (s *Set) learnForks(forks []sector.Fork) error {
 			return fmt.Errorf("noting whether %s has divided: %w", fork.From, err)
 		}
 	}
-	for _, index := range s.sites.extend(s.Layout()) {
+	sectors := len(s.Layout().Sectors)
+	for index := int(s.sectorsMet.Swap(int32(sectors))); index < sectors; index++ {
 		s.Show.SetCurrent(index, s.Current(index)) // so that its readers hear from this node, and wait for it
 	}
 	return nil

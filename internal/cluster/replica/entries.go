@@ -19,10 +19,12 @@ const (
 	copiesWithin       = 5 * time.Second
 )
 
-// Directory is the node's copy of that.
+// Directory is as in mirror.Mirror.
 type Directory interface {
 	// Await returns it once it passes a test. That is made at each change, and at least once a second.
 	Await(ctx context.Context, test func(directory.State) bool) (directory.State, error)
+	Write(context.Context, directory.Record) (directory.State, error)
+	Offer(directory.State)
 }
 
 // Copy brings a sector up to one of the directory's entries, and returns the receipt of that.
@@ -45,7 +47,7 @@ func (r *replica) copyEntries(ctx context.Context) {
 	lacks := func(s directory.State) bool { return s.Newest() > r.copied.Load() }
 	for ok := r.Directory != nil; ok; ok = sleep.For(ctx, surveyEvery) {
 		state, err := r.Directory.Await(ctx, lacks)
-		if err != nil || courierAmong(r.Statuses(r.index), r.placement(r.index).Leader) != r.Node {
+		if err != nil || !r.isCourier() {
 			continue
 		}
 		lacking := state.After(r.copied.Load())

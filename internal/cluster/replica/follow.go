@@ -31,12 +31,14 @@ type follower struct {
 	succession sector.Succession
 	awaited    atomic.Pointer[sector.Succession] // a copy, while it waits
 
+	sitesChanged chan struct{} // has a token if they are to be listed
+
 	steps chan []step // that have not run, by record
 }
 
 func newFollower(r *replica, state *sector.Sector, next uint64) *follower {
 	r.clockMs.Store(0)
-	return &follower{replica: r, state: state, first: next, steps: make(chan []step, stepsQueued)}
+	return &follower{replica: r, state: state, first: next, sitesChanged: make(chan struct{}, 1), steps: make(chan []step, stepsQueued)}
 }
 
 // decoded is a record of the log, without its bytes.

@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"coastpic/api"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/packed"
 	"coastpic/internal/sector"
@@ -68,7 +67,7 @@ type replica struct {
 	final          atomic.Pointer[sector.Cut] // the newest that has been computed
 	watched        atomic.Pointer[sector.Cut] // likewise, of those that the watch follows
 	copied         atomic.Int64               // the number of the last of the directory's entries that it has applied
-	changes        atomic.Pointer[api.Changes]
+	own            atomic.Pointer[ownSites]
 	actMs          atomic.Int64 // the second of effect of the newest act that is about to take effect, or has
 
 	passed atomic.Pointer[Passed]
@@ -144,6 +143,7 @@ func (r *replica) runOnce(ctx context.Context) error {
 	tasks.Go(func() { r.hurry(ctx) })
 	tasks.Go(func() { r.carryMail(ctx) })
 	tasks.Go(func() { r.copyEntries(ctx) })
+	tasks.Go(func() { f.listSites(ctx) })
 	tasks.Go(func() { r.supervise(ctx, abort, f) })
 	abort(f.follow(ctx))
 	tasks.Wait()

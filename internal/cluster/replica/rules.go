@@ -206,7 +206,7 @@ func (r *ruling) checkLeftovers() error {
 
 // propose logs a record of rules, with what the sector is to begin with if it has nothing else.
 func (r *replica) propose(ctx context.Context, record sector.Record) {
-	record.Sites, record.Zones, record.Divisions = r.sites.homedIn(r.index), r.Layout().Coast.Zones, sector.DivisionsOf(r.Layout(), r.index)
+	record.Sites, record.Zones, record.Divisions = r.homedIn(r.index), r.Layout().Coast.Zones, sector.DivisionsOf(r.Layout(), r.index)
 	record.Others = slices.DeleteFunc(r.Coast().Sites, func(site coast.Site) bool { return slices.Contains(record.Sites, site) })
 	if err := r.append(ctx, record, proposeWithin); err != nil {
 		r.logger.Warn("could not log the rules", "error", err)

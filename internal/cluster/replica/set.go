@@ -48,6 +48,7 @@ type Config struct {
 	Memory    func(index int) Memory
 	Earlier   Earlier   // optional
 	Directory Directory // optional
+	Sites     *SiteList // which that must keep up to date
 	Metrics   prometheus.Registerer
 	Logger    *slog.Logger
 }
@@ -55,16 +56,16 @@ type Config struct {
 // Set is a node's replicas, which may be none, and what it knows of all the others.
 type Set struct {
 	Config
-	rules     string
-	questions chan struct{}
-	metrics   metrics
-	roster    roster
-	reach     reach
-	sites     siteDirectory
-	heirs     heirs
-	copying   sync.Map // by sector: a channel that has a token while entries are copied to it
-	began     time.Time
-	wasReady  atomic.Bool
+	rules      string
+	questions  chan struct{}
+	metrics    metrics
+	roster     roster
+	reach      reach
+	sectorsMet atomic.Int32 // how many Show has been told of
+	heirs      heirs
+	copying    sync.Map // by sector: a channel that has a token while entries are copied to it
+	began      time.Time
+	wasReady   atomic.Bool
 
 	replicas   []atomic.Pointer[replica] // by sector; nil where this node has none
 	placements atomic.Pointer[map[string]log.State]
@@ -86,22 +87,22 @@ func NewSet(config Config) *Set {
 	}
 	s.placements.Store(&map[string]log.State{})
 	s.reach.set(true)
-	s.sites.begin(config.Layout())
-	s.sites.extend(config.Layout())
+	s.Sites = cmp.Or(s.Sites, new(SiteList))
+	s.sectorsMet.Store(int32(len(config.Layout().Sectors)))
 	s.metrics = newMetrics(s)
 	return s
 }
 
 // Run starts and stops replicas as the logs come and go, until ctx ends.
 func (s *Set) Run(ctx context.Context) error {
-	stop, err := s.listen(map[string]nats.MsgHandler{rosterSubject: s.hear, sitesSubject: s.hearSites, heirsSubject: s.hearHeirs})
+	stop, err := s.listen(map[string]nats.MsgHandler{rosterSubject: s.hear, forksSubject: s.hearForks, heirsSubject: s.hearHeirs})
 	if err != nil {
 		return fmt.Errorf("listening to the other replicas: %w", err)
 	}
 	defer stop()
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.gossip(ctx) })
-	tasks.Go(func() { s.repeatSites(ctx) })
+	tasks.Go(func() { s.repeatForks(ctx) })
 	tasks.Go(func() { s.watchReach(ctx) })
 	for kept := 0; sleep.For(ctx, surveyEvery); {
 		for ; kept < len(s.Layout().Sectors) && s.Shaped() == nil; kept++ {

@@ -197,3 +197,23 @@ func TestActsOutlastTheLossOfTheNewestHistoryOnEveryNode(t *testing.T) {
 		}
 	})
 }
+
+func TestEveryNodeShowsAChangeOfASiteAtOnceAndAfterARestartWithoutItsSector(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := startHalves(t)
+		ask[any](t, c, 0, "PUT /v1/sites/van", `{"kind": "ais", "lat": 50.5, "lon": 0.4, "range_m": 5000}`, http.StatusOK)
+		ask[any](t, c, 1, "POST /v1/sites/van/quarantine", "", http.StatusOK)
+		check := func(when string) {
+			if state := stateOf(t, c, 6, "van"); !strings.HasPrefix(state, "quarantined") {
+				t.Errorf("%s, the site is %s", when, state)
+			}
+		}
+		check("at once")
+		each(c, (*virtual.Machine).Kill, 3, 4, 5, 6)
+		c.Machines[6].ReplaceDisk(virtual.NewDisk())
+		c.Machines[6].Start()
+		time.Sleep(3 * time.Second)
+		check("on an empty disk, and without its sector")
+	})
+}
