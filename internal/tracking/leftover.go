@@ -72,7 +72,7 @@ func spreadOf(g *scene.Group, s *scene.Scene) gaussian.Plane {
 // leftOver returns the probability that a group is only what is left over of its neighbours, given the share of the feeds that
 // should see it and do not, and the area of its sharpest source. The factors are a logistic regression's (journal/existence.md).
 func (c *company) leftOver(unseen, area float64) float64 {
-	const usual, perUnseen, perTenure, perDistance, perToldApart = 0.5, 7.3, 1.25, 1.25, 4
+	const usual, perUnseen, perTenure, perDistance, perToldApart = 0.5, 7.3, 1.25, 1.25, 3
 	const mostTenureS, usualM2, sharpM2, vagueM2 = 30, 100, 50, 2000
 	if c.distance >= companyGate {
 		return 0

@@ -72,7 +72,8 @@ func measureCrowding(vessels []vessel, s *scene.Scene, sites siteList, now *mome
 			}
 			sent := (*gaussian.Matrix)(&t.report.Cov) // so that no widening is evidence for itself
 			if rivals := rivalsWithin(sent.Position(), ways); rivals > 0 {
-				t.rivals, t.mixing, t.slides = float32(rivals), float32(rivals*certainty), slides(source, sent.Speed(), ways, s)
+				t.rivals, t.slides = float32(rivals), slides(source, sent.Speed(), ways, s)
+				t.mixing = float32(rivals * certainty * waywardness(source, sent.Speed(), group, ways))
 			}
 		}
 	})
@@ -105,6 +106,19 @@ func rivalsWithin(ellipse gaussian.Plane, ways []gaussian.Vector) (rivals float6
 	return rivals
 }
 
+// waywardness returns a factor on a source's mixing. A track that keeps pace with the crowd is likely to hold one boat, and one that cuts across it to hold none.
+func waywardness(source *scene.Source, speed gaussian.Plane, g *scene.Group, ways []gaussian.Vector) float64 {
+	const least, perDistance, mostDistance = 0.5, 0.2, 30
+	d := gaussian.Vector{U: source.Ve - g.Ve, V: source.Vn - g.Vn}
+	for _, way := range ways {
+		d = d.Plus(-1/float64(len(ways)+1), way)
+	}
+	if distance := speed.Distance(d.U, d.V); distance > 0 {
+		return least + float64(perDistance*min(distance, mostDistance))
+	}
+	return least
+}
+
 // slides reports whether a source's velocity is further from the other sites' than its covariance allows.
 // One that is left over is held against all its companions.
 func slides(source *scene.Source, speed gaussian.Plane, ways []gaussian.Vector, s *scene.Scene) bool {
@@ -131,5 +145,5 @@ func (p *painter) discountForMixing(e *estimate, in *input) float64 {
 	factor := float64((1 + in.mixing) / (1 + least))
 	scene.AllowForSliding(&e.cov, (*gaussian.Matrix)(&in.report.Cov).Position(), in.mixing)
 	e.cov.Scale(factor)
-	return 1 / (factor * factor * factor)
+	return 1 / (factor * factor)
 }

@@ -60,7 +60,7 @@ func Doublings(s *scene.Scene) []float64 {
 	})
 	for site := range rates {
 		doubled := float64(counts[site].Load())
-		vessels := float64(len(s.Sites[site].Sources)) - doubled
+		vessels := float64(len(s.Sites[site].Sources)-s.Sites[site].InCrowds) - doubled
 		rates[site] = max(least, min(most, (float64(memory*s.Sites[site].Doubling)+doubled)/(memory+vessels)))
 	}
 	return rates

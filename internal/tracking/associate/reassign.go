@@ -20,8 +20,6 @@ const (
 	mixedAbove, loyaltyIfMixed = 0.1, 1
 	// A track that has stood alone is slow to join others: it is for theirs to come to it. Otherwise it would leave its id behind.
 	loneLoyalty = 17
-	// In a crowd, a second label costs this much more, since it is more likely another boat.
-	doubleInCrowd = 6
 	// An MMSI is firm evidence from a receiver, and weak from a site that only passes it on.
 	sameBroadcast, samePassed = 16.0, 5.0
 )
@@ -91,10 +89,7 @@ func (c *cluster) addRow(i int32) {
 	if alone && source.TenureS > 0 {
 		r.fallback -= float64(loneLoyalty * clarity(source))
 	}
-	doubling := float64(-2 * portable.Log(c.Sites[source.Site].Doubling))
-	if source.InCrowd {
-		doubling += float64(doubleInCrowd * clarity(source))
-	}
+	doubling := float64(2 * againstDouble(source, c.Sites[source.Site].Doubling))
 	// One whose own group has ended around it has no better claim to another that has: two such would change places for ever.
 	revives := isNews(source) && (!alone || len(c.groups[own].Members) == 1)
 	limit, compared := r.fallback, 0

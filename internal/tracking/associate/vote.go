@@ -14,7 +14,7 @@ import (
 // the odds for two vessels against one.
 const (
 	splitAbove, mergeBelow = 2.0, -1.0
-	// Vessels often lie side by side, and seldom steam so, but in a fleet.
+	// Vessels often lie side by side, and seldom steam so.
 	priorStill, priorUnderWay = 0.0, -2.5
 	seesOne                   = -1.2
 	// Two vessels' errors would hardly ever let them agree this well.
@@ -71,7 +71,7 @@ func saysTooLittle(fix *gaussian.Point, cov *gaussian.Matrix, echoes *scene.Cons
 // tracks of one such vessel at least as often as splitting says.
 func Poll(s *scene.Scene, a, b *scene.Group, splitting float64) float64 {
 	odds := priorStill
-	if min(a.Speed2(), b.Speed2()) > underWaySpeed2 && !a.InCrowd && !b.InCrowd {
+	if min(a.Speed2(), b.Speed2()) > underWaySpeed2 {
 		odds = priorUnderWay
 	}
 	if len(b.Members) < len(a.Members) {
@@ -91,7 +91,7 @@ func Poll(s *scene.Scene, a, b *scene.Group, splitting float64) float64 {
 		}
 	}
 	for _, source := range two.list() {
-		odds -= portable.Log(max(splitting, s.Sites[source.Site].Doubling)) / s.Copies(source, two.list())
+		odds += againstDouble(source, max(splitting, s.Sites[source.Site].Doubling)) / s.Copies(source, two.list())
 	}
 	if a.Side != b.Side && two.count > 0 { // a site may see only one because an operator has split its other track off
 		return odds
@@ -103,7 +103,16 @@ func Poll(s *scene.Scene, a, b *scene.Group, splitting float64) float64 {
 }
 
 // clarity returns how far, from 0 to 1, a source's site has just one track for each boat around it.
-func clarity(source *scene.Source) float64 { return 1 / (1 + float64(2*source.Mixing)) }
+func clarity(source *scene.Source) float64 { return 1 / (1 + float64(source.Mixing)) }
+
+// againstDouble returns the log odds against a second label, from a site that has one at some rate. In a crowd they are up to
+// twice that, since a label close by is more likely another boat.
+func againstDouble(source *scene.Source, rate float64) float64 {
+	if source.InCrowd {
+		return float64(-portable.Log(rate) * (1 + clarity(source)))
+	}
+	return -portable.Log(rate)
+}
 
 // seesBoth reports whether a source's site has had a track in a group at the same time as that source. One missed scan does not undo that.
 func seesBoth(s *scene.Scene, source *scene.Source, g *scene.Group) bool {

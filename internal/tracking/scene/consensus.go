@@ -21,7 +21,6 @@ type Consensus struct {
 	Voices   int32   // the number of sources that it rests on; with 0, all else is meaningless
 	Mixing   float32 // the greatest among those sources
 	Beacon   bool
-	InCrowd  bool // one of them is
 	Standing Standing
 }
 
@@ -99,7 +98,7 @@ func (s *Scene) Without(c *Consensus, g *Group, site int32) {
 }
 
 func (c *Consensus) note(source *Source) {
-	c.Beacon, c.InCrowd, c.Mixing = c.Beacon || source.Beacon, c.InCrowd || source.InCrowd, max(c.Mixing, source.Mixing)
+	c.Beacon, c.Mixing = c.Beacon || source.Beacon, max(c.Mixing, source.Mixing)
 	if c.Side.Parted(source.Side) { // the group is yet to part, and goes with the last
 		c.Side = 0
 	}

@@ -28,7 +28,8 @@ type Scene struct {
 
 // Site is one site's part in a scene.
 type Site struct {
-	Sources []int32
+	Sources  []int32
+	InCrowds int // how many of them are
 	// Doubling is how often it has two labels on one vessel, as a relay or a radar close to a long ship does.
 	Doubling float64
 }
@@ -202,7 +203,7 @@ func (a *Source) Distance(b *Source) float64 {
 
 // AllowForSliding adds to a covariance the velocity of a mixed track, which may cross its own ellipse in a few seconds.
 func AllowForSliding(cov *gaussian.Matrix, ellipse gaussian.Plane, mixing float32) {
-	const crossingS = 5
+	const crossingS = 4
 	if mixing > 0 {
 		k := float64(mixing/(1+mixing)) / (crossingS * crossingS)
 		cov[gaussian.UU] += float64(k * ellipse.EE)

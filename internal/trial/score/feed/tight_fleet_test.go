@@ -23,7 +23,6 @@ func TestATightFleetAccusesNoRadarAndIsNotTakenForShips(t *testing.T) {
 }
 
 func TestFewBoatsOfATightFleetAreMissedOrDoubled(t *testing.T) {
-	known.Bug(t, "T-60")
 	if dark := scoreTightFleet(t).Revisions[0].Strata[score.Dark]; dark.Share(dark.Missed+dark.Doubled) > 0.02 {
 		t.Errorf("%.1f%% of the dark boats are missed or doubled", 100*dark.Share(dark.Missed+dark.Doubled))
 	}
@@ -35,5 +34,24 @@ func TestRadarsThatMixAFleetsBoatsDoNotOutvoteOneThatTellsThemApart(t *testing.T
 	dark := result.Revisions[0].Strata[score.Dark]
 	if wrong, anees := dark.Share(dark.Missed+dark.Doubled), dark.Tracks.StateANEES(); wrong > 0.05 || anees > 0.6 || result.Sites.Accused > 0 {
 		t.Errorf("%.1f%% of the dark boats are missed or doubled, ANEES is %.2f, and %d sites are accused", 100*wrong, anees, result.Sites.Accused)
+	}
+}
+
+func darkBoatsOfFleet(t *testing.T, durationS int, seed uint64) score.Tally {
+	options := score.Options{SkipFinals: true, SkipTimeline: true}
+	return must(Simulated(t.Context(), seeded("fleet", durationS, seed), options, func() {})).Revisions[0].Strata[score.Dark]
+}
+
+// Two radars lose one boat in six. The neighbours that they see as one must not teach that the third doubles its tracks.
+func TestAFleetDoesNotMeltAsItsBoatsDrawTogether(t *testing.T) {
+	if dark := darkBoatsOfFleet(t, 100, 112); dark.Share(dark.Missed-dark.Crossed) > 0.035 {
+		t.Errorf("%.1f%% of the dark boats have no track on them", 100*dark.Share(dark.Missed-dark.Crossed))
+	}
+}
+
+func TestFewBoatsAreMissedOrDoubledThoughEveryRadarMixesThem(t *testing.T) {
+	known.Bug(t, "T-60")
+	if dark := darkBoatsOfFleet(t, 20, 103); dark.Share(dark.Missed+dark.Doubled) > 0.02 {
+		t.Errorf("%.1f%% of the dark boats are missed or doubled", 100*dark.Share(dark.Missed+dark.Doubled))
 	}
 }
