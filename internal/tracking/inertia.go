@@ -22,6 +22,7 @@ type claims struct {
 	// gain is the variance of a second's corrections, over the claimed one. It is measured on their differences, so that a lag adds nothing.
 	gain        float32
 	stiffM2     float32 // the most that its stiffness has lately been, since a lag outlasts the claim that made it
+	filtered    bool    // it had a filter's covariance when its velocity last changed
 	unchangedMs int32   // for how long nothing at all has been done to its velocity
 }
 
@@ -36,7 +37,7 @@ func (c *claims) noteCorrection(from, to *Reading, stepM [2]float64, seconds, ke
 		gain = 0
 	}
 	if c.unchangedMs = int32(min(reckonedMs, float64(c.unchangedMs)+float64(1000*seconds))); to.changeMps(from) > roundingMps {
-		c.unchangedMs = 0
+		c.unchangedMs, c.filtered = 0, to.filtering() > 0
 	}
 	c.gain = float32(gain + float64(keep*(float64(c.gain)-gain)))
 	c.lastMps, c.lastS = [2]float32{float32(stepM[0] / seconds), float32(stepM[1] / seconds)}, float32(seconds)

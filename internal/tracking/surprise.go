@@ -163,3 +163,11 @@ func (m *moment) understatementOf(t *strand, number int, s *site) float64 {
 	}
 	return max(s.surprise.factor, min(most, fixM*fixM/freshM2))
 }
+
+// isOrdinaryFix reports whether all that is held against an input is explained by its being a satellite fix that understates. It is then scaled
+// once, by the most that any check asks, and has no lag. A loop filters its tracks, claims less than any fix can, or slips by more.
+func (p *painter) isOrdinaryFix(in *input) bool {
+	const sharpestM, widestFloorM = 1.5, 2 * fixM
+	return in.broadcast && !in.claims.filtered && in.claims.sharpestM2 >= sharpestM*sharpestM &&
+		p.now.floors[in.site] <= widestFloorM*widestFloorM && p.memory.sites[in.site].surprise.filtering() == 0 && in.isBareFix()
+}

@@ -3,7 +3,6 @@ package feed
 import (
 	"testing"
 
-	"coastpic/internal/known"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/score"
 	"coastpic/internal/trial/simulate"
@@ -19,7 +18,6 @@ func TestHonestFixesAreNotTakenForALaggingLoops(t *testing.T) {
 
 // One receiver is in a loop that multiplies, and the other comes to understate. The oracle is told by how much.
 func TestAReceiverThatUnderstatesIsWidenedNoMoreThanItNeeds(t *testing.T) {
-	known.Bug(t, "T-36")
 	coast := must(scenario.Load("wrong-strait"))
 	coast.Strait.Vessels = 100
 	first := must(Simulated(t.Context(), must(simulate.New(coast, simulate.Options{Seed: 16})), score.Options{}, func() {})).Revisions[0]
