@@ -1,7 +1,7 @@
 # When a site is called suspect
 
 **Outcome.** No verdict is evidence for itself or for its kin. The price is that a loop which overcounts only a little is seldom called suspect.
-On fresh seeds, 8 of 951 honest sites of 100 small coasts were ever suspect, 2 of 240 in 62 s of `coast+hulls`, 2 of 28 on `strait+hulls`, and none of 14 on `strait-relays`. All of them were among hulls.
+On fresh seeds, 0.4% of the sites of honest coasts are ever suspect.
 Sixteen seeds of `wrong-relay-mild` have at least 99.5% inside, but their loops are suspect 3% of the time, where it was about half.
 
 ## The problem
@@ -25,6 +25,22 @@ So the ratio cannot tell a mild loop from an honest site.
 | a site whose own past accuses it gets no margin for chance | seed 30170 of `random`, where a camera in a loop understates, had fallen to 98.3% inside, and passes again |
 | unrelated sensors can clear a site of what its slips suggest (`audit/corroboration.go`). It is still widened | with the first row, and `suspect` from an inflation of 5: 34 → 15 of 1,680 honest sites on 90 small coasts |
 | `suspect` from an inflation of 3, in place of 2.5 | at 4 or 5, a site that understates by two was suspect only 71% of the time |
+
+## Hulls and bad luck
+
+On 300 honest coasts from seed 100001, 2.0% of the sites were still suspect at some time, and 11 to 14% on busy coasts of hulls. Most had a ratio of 1.2 to 1.5, and an inflation just over 3.
+The audit allowed a vessel of unstated length 32 m. So a sharp radar on a longer hull was inflated, and ships that state no size, whose antennas lie aft, gave honest sites clock offsets of up to 2.6 s, which were then "corrected".
+
+| further allowance, once there are signs of hulls | sites accused on 19 of the worst coasts | area without the extent |
+| --- | --- | --- |
+| a hull of 80 m, and an antenna on one of 100 m | 4.8% | 2.69 |
+| what fusion adds for a misplaced antenna, and for being a ship's end | 5.7% | 3.06 |
+| **that, and a hull of 60 m** | 3.8% | 2.65 |
+
+Two changes went to the verdict alone. A mild inflation must last 12 s, counted from when it reaches 3; any precaution used to start the count. And a filter's corrections accuse it only while 50 or more show the factor: eight unlucky ones had kept a camera suspect for a minute.
+Together the three gave 0.42% on those 300 coasts (with 30 corrections in place of 50), and 0.39% on 500 fresh ones.
+
+On faulty coasts 2% of the sites without a fault of their own are still accused. Most are relays that pass a wrong site's tracks on, so what is said of their reports is true.
 
 ## The strait's error with honest relays
 

@@ -21,6 +21,7 @@ the track lies by the sharper one's vessel. The vaguer could have over half of t
 | missed | 0.93% | 0.76% |
 | area over the oracle's | 5.10 | 5.08 |
 
-**What is left.** The cap moves no track: it changes which vessel the weights name. Bearings of different vessels are still fused, and twice as many vessels are missed as at c3c00e42.
+**What is left.** The cap moves no track: it changes which vessel the weights name. Bearings of different vessels are still fused where they cross and move alike.
+The finals have 0.32% outside the ellipse, and 0.00% outside `bound_m`. Of the 0.76% that are missed, 0.51 are sound tracks listed with `part_of`, and only 0.04 are crossed.
 
 **Tests.** `TestABusyCoastWhereBearingsCrossIsConsistent` and `TestABearingDoesNotOutweighTheEchoThatPlacesItsVessel`.
