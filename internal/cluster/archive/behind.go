@@ -9,9 +9,9 @@ import (
 	"coastpic/internal/sleep"
 )
 
-// A restart replays all since the newest closed stretch, so on a busy node too history must be written promptly. But it need
-// not be encoded three times. The writer on a sector's leader has a deadline of seconds. The others use only
-// spare cores, and one that falls behind leaves its stretch to the leader and takes a copy.
+// A restart replays all since the newest closed stretch, so on a busy node too history must be written promptly. The
+// writer on a sector's leader has a deadline of seconds. The others use only
+// spare cores, and one that falls behind takes the leader's whole stretch, with its snapshot.
 
 const (
 	// The leader's writer gives way to other work for this long.
@@ -102,7 +102,7 @@ func (w *writer) leaveToPeers(ctx context.Context, item *queued) {
 			w.askedPeers = time.Now()
 			continue
 		}
-		if !w.standsBy() || min(w.age(item.stampMs), time.Since(w.advanced)) > leaderWithin {
+		if !w.standsBy() || w.differsFromAnOffer() || min(w.age(item.stampMs), time.Since(w.advanced)) > leaderWithin {
 			break
 		}
 		w.stopEncoding()

@@ -156,9 +156,7 @@ func (a *Archive) fetch(ctx context.Context, s catalogue.Stretch, accept func(*s
 		if !resumed {
 			t = transfer{a.shelf.NewTransfer(a.authorOf(s.StartMs), s.StartMs), offered.Sum()}
 		}
-		err := t.Run(accept, func(seal *shelf.Seal, file shelf.File, offset int64, to io.Writer) error {
-			return source.Get(ctx, a.keyOf(s, seal, file), offset, limited(ctx, to, limit))
-		})
+		err := t.Run(accept, a.fetcher(ctx, source, s, limit))
 		if errors.Is(err, errSilent) {
 			a.interrupted.put(t)
 		} else {
@@ -166,6 +164,12 @@ func (a *Archive) fetch(ctx context.Context, s catalogue.Stretch, accept func(*s
 		}
 		return err
 	})
+}
+
+func (a *Archive) fetcher(ctx context.Context, source Blobs, s catalogue.Stretch, limit *rate.Limiter) shelf.Fetch {
+	return func(seal *shelf.Seal, file shelf.File, offset int64, to io.Writer) error {
+		return source.Get(ctx, a.keyOf(s, seal, file), offset, limited(ctx, to, limit))
+	}
 }
 
 // transfer is a copy of the files that the seal with some checksum describes. It can go on from any source that has those.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -51,9 +52,9 @@ func (f *finals) forget() {
 	clear(f.digests)
 }
 
-func lastFinal(digests []shelf.Digest) (last *shelf.Digest) {
+func lastOf(revision int, digests []shelf.Digest) (last *shelf.Digest) {
 	for _, d := range digests {
-		if d.Revision == sector.FinalRevision {
+		if d.Revision == revision {
 			last = &d
 		}
 	}
@@ -70,6 +71,13 @@ func (a *Archive) ownOpinion(s catalogue.Stretch) (agrees, known bool) {
 	return catalogue.HashOf([]byte(digest)) == s.Final, digest != "" && a.isUnderOwnRules(s)
 }
 
+func (a *Archive) differsFromAnOffer() bool {
+	return slices.ContainsFunc(a.lastRead().Offers, func(o catalogue.Offer) bool {
+		agrees, known := a.ownOpinion(o.Stretch)
+		return known && !agrees
+	})
+}
+
 // hasComputed reports whether this node has itself run every step of a stretch, with the result in its seal.
 func (a *Archive) hasComputed(seal *shelf.Seal) bool {
 	agrees, known := a.ownOpinion(seal.Entry())
@@ -81,7 +89,7 @@ func (a *Archive) hasComputed(seal *shelf.Seal) bool {
 // other node's word does not do while a replica that might differ is silent, unless this one cannot compute for itself.
 // Nor does it while replicas differ about a stretch.
 func (a *Archive) upholds(ctx context.Context, node string, b *shelf.Bookmark) bool {
-	final := lastFinal(b.Digests)
+	final := lastOf(sector.FinalRevision, b.Digests)
 	if final == nil {
 		return true
 	}

@@ -37,6 +37,7 @@ type writer struct {
 	pace                  *deadline.Pace
 	endTurn               func() // nil unless it has a turn at encoding
 	turnBegan, askedPeers time.Time
+	copyFailed            time.Time // when it last had to encode what it had left to a peer
 	advanced              time.Time // when it began, or last closed a stretch
 }
 
@@ -45,15 +46,16 @@ func newWriter(a *Archive) *writer {
 }
 
 type openStretch struct {
-	seal        shelf.Seal
-	draft       *shelf.Draft
-	table       *table.Writer
-	ledger      openLedger
-	digests     []shelf.Digest
-	checkpoints []shelf.Checkpoint
-	pictures    []*shown.Picture
-	records     hash.Hash
-	succession  sector.Succession
+	seal              shelf.Seal
+	draft, tracks     *shelf.Draft
+	table             *table.Writer // nil while the encoding is left to a peer
+	unencoded         []verdictRuns // of each record, meanwhile
+	ledger            openLedger
+	digests           []shelf.Digest
+	checkpoints       []shelf.Checkpoint
+	pictures          []*shown.Picture
+	records, verdicts hash.Hash
+	succession        sector.Succession
 }
 
 // follow makes the writer go on from a closed stretch, or from the start of the log if that is nil.
@@ -72,12 +74,14 @@ func (w *writer) follow(previous *shelf.Seal) {
 func (w *writer) discard() {
 	if w.open != nil {
 		w.open.draft.Discard()
+		w.open.tracks.Discard()
 		w.open.ledger.draft.Discard()
 	}
 	w.open = nil
 }
 
-func (w *writer) add(ctx context.Context, item table.Entry, proofs []*proof) error {
+// add encodes a record that is replayed in any case, since the log may not have it for later.
+func (w *writer) add(ctx context.Context, item table.Entry, proofs []*proof, replayed bool) error {
 	if w.open != nil && stretchOf(item.StampMs) > w.open.seal.StartMs {
 		if err := w.close(ctx); err != nil {
 			return fmt.Errorf("closing a stretch: %w", err)
@@ -88,11 +92,16 @@ func (w *writer) add(ctx context.Context, item table.Entry, proofs []*proof) err
 	}
 	if w.open == nil {
 		w.next = item.Sequence
-		if err := w.begin(ctx, max(w.previous.ClockMs, item.StampMs)); err != nil {
+		if err := w.begin(max(w.previous.ClockMs, item.StampMs)); err != nil {
 			return fmt.Errorf("beginning a stretch: %w", err)
 		}
 	}
 	seal := &w.open.seal
+	if mayAsk := len(proofs) > 0 || item.Sequence == seal.FirstSequence; w.open.table == nil && (replayed || mayAsk && !w.leavesEncoding()) {
+		if err := w.takeOverEncoding(ctx); err != nil {
+			return err
+		}
+	}
 	seal.LastSequence, seal.LastStampMs, seal.ClockMs = item.Sequence, item.StampMs, max(seal.ClockMs, item.StampMs)
 	w.open.succession.Read(item.StampMs, item.Record)
 	seal.Reports += int64(len(item.Reports()))
@@ -104,8 +113,13 @@ func (w *writer) add(ctx context.Context, item table.Entry, proofs []*proof) err
 	for _, p := range proofs {
 		w.addProof(ctx, p)
 	}
-	w.unsealed.noteWritten(item.Sequence, runsOf(item.Verdicts))
-	w.next++
+	verdicts := runsOf(item.Verdicts)
+	fmt.Fprint(w.open.verdicts, verdicts)
+	w.unsealed.noteWritten(item.Sequence, verdicts)
+	if w.next++; w.open.table == nil {
+		w.open.unencoded = append(w.open.unencoded, verdicts)
+		return w.open.ledger.add(item)
+	}
 	return cmp.Or(w.open.table.Add(item), w.open.ledger.add(item))
 }
 
@@ -147,26 +161,20 @@ func (w *writer) stopEncoding() {
 	}
 }
 
-func (w *writer) begin(ctx context.Context, clockMs int64) error {
+func (w *writer) begin(clockMs int64) error {
 	if err := w.checkRoom(); err != nil {
 		return err
 	}
-	draft, err := w.shelf.NewDraft()
+	drafts, err := w.shelf.NewDrafts(3)
 	if err != nil {
 		return err
 	}
-	ledgerDraft, err := w.shelf.NewDraft()
-	if err != nil {
-		draft.Discard()
-		return err
-	}
-	w.open = &openStretch{draft: draft, records: sha256.New(), ledger: openLedger{draft: ledgerDraft}, seal: shelf.Seal{
+	w.open = &openStretch{draft: drafts[0], tracks: drafts[1], ledger: openLedger{draft: drafts[2]}, records: sha256.New(), verdicts: sha256.New(), seal: shelf.Seal{
 		Sector: w.id, Writer: w.config.Node, Rules: w.rules, LedgerForm: sector.LedgerForm(), StartMs: stretchOf(clockMs), PreviousMs: w.previous.StartMs,
 		BeginMs: clockMs, ClockMs: clockMs, FirstSequence: w.next, PreviousRecords: w.previous.Records,
 	}}
 	w.open.seal.Cluster, _ = w.config.Cluster()
 	w.open.seal.BeginTimes(&w.previous)
-	w.open.table = table.NewWriter(draft, func() { w.encodeMore(ctx) })
 	if w.open.seal.AfterLoss = w.next != w.previous.LastSequence+1; w.open.seal.AfterLoss {
 		w.logger.Error("history has been deleted on every node, and goes on after a gap", "from_ms", w.previous.ClockMs, "to_ms", clockMs)
 		w.unsealed.forgetBefore(w.next)
@@ -178,19 +186,16 @@ func (w *writer) close(ctx context.Context) error {
 	open := w.open
 	open.seal.Successor = open.succession.Successor()
 	w.join()
-	tracks, err := w.shelf.NewDraft()
-	if err != nil {
-		return err
-	}
-	defer tracks.Discard()
-	err = cmp.Or(open.table.Close(), shown.Write(tracks, open.pictures, func() { w.encodeMore(ctx) }))
-	w.stopEncoding()
-	if err := cmp.Or(err, open.ledger.close(w.shelf, &open.seal)); err != nil {
-		return err
-	}
 	open.seal.EndTimes()
-	open.seal.Records, open.seal.Final = hex.EncodeToString(open.records.Sum(nil)), lastFinal(open.digests)
-	if err := w.shelf.Put(&open.seal, open.draft, tracks, open.digests, open.checkpoints); err != nil {
+	open.seal.Records, open.seal.Verdicts = hex.EncodeToString(open.records.Sum(nil)), hex.EncodeToString(open.verdicts.Sum(nil))
+	open.seal.Final, open.seal.Live = lastOf(sector.FinalRevision, open.digests), lastOf(0, open.digests)
+	if err := w.finishFiles(ctx); err != nil {
+		return err
+	}
+	if err := open.ledger.close(w.shelf, &open.seal); err != nil {
+		return err
+	}
+	if err := w.shelf.Put(&open.seal, open.draft, open.tracks, open.digests, open.checkpoints); err != nil {
 		return err
 	}
 	w.closed(&open.seal)

@@ -99,7 +99,7 @@ func (w *writer) take(ctx context.Context, item *queued) error {
 	} else if err != nil {
 		return err
 	}
-	return w.add(ctx, entry, item.proofs)
+	return w.add(ctx, entry, item.proofs, false)
 }
 
 // reach starts over from the newest closed stretch, and writes at least up to a sequence.
@@ -157,7 +157,7 @@ func (w *writer) addReplayed(ctx context.Context, item *applied) error {
 		item.cuts[i] = nil // each pins its step, and one record has all of an outage's
 	}
 	item.Verdicts = w.joint.given(item.Entry)
-	return w.add(ctx, item.Entry, proofs)
+	return w.add(ctx, item.Entry, proofs, true)
 }
 
 func (a *Archive) checkRoom() error {

@@ -35,6 +35,25 @@ func (s *Shelf) NewDraft() (*Draft, error) {
 	return &Draft{file: file, hash: sha256.New()}, err
 }
 
+// NewDrafts starts some files, or none.
+func (s *Shelf) NewDrafts(count int) (drafts []*Draft, err error) {
+	for range count {
+		draft, err := s.NewDraft()
+		if err != nil {
+			discard(drafts)
+			return nil, err
+		}
+		drafts = append(drafts, draft)
+	}
+	return drafts, nil
+}
+
+func discard(drafts []*Draft) {
+	for _, draft := range drafts {
+		draft.Discard()
+	}
+}
+
 // DiscardDrafts deletes what a crash left half written.
 func (s *Shelf) DiscardDrafts() error { return disk.RemoveAll(filepath.Join(s.dir, draftsDir)) }
 

@@ -52,6 +52,8 @@ type Seal struct {
 	PreviousRecords string  `json:"previous_records,omitempty"` // and that of the stretch before it
 	LastStampMs     int64   `json:"last_stamp_ms,omitempty"`
 	Final           *Digest `json:"final,omitempty"`       // the last that it cut
+	Live            *Digest `json:"live,omitempty"`        // and the last revision 0 that it served
+	Verdicts        string  `json:"verdicts,omitempty"`    // a hash of them all
 	Ranges          Ranges  `json:"ranges,omitempty"`      // within Times
 	Cells           Cells   `json:"cells,omitempty"`       // within Ranges, if those are too few
 	HourRanges      Ranges  `json:"hour_ranges,omitempty"` // within HourTimes
@@ -113,6 +115,16 @@ func (s *Seal) Entry() catalogue.Stretch {
 		AfterLoss: s.AfterLoss, Records: hash(s.Records), PreviousRecords: hash(s.PreviousRecords),
 		Rules: hash(s.Rules), FinalMs: final.TimeMs, Final: hash(final.Digest),
 	}
+}
+
+// CheckSameResults returns an error unless another replica's Parquet files of the stretch can stand for this one's.
+// Each step rests on the one before, so the last digests speak for all.
+func (s *Seal) CheckSameResults(other *Seal) error {
+	liveDiffers := s.Live != nil && other.Live != nil && s.Live.TimeMs == other.Live.TimeMs && *s.Live != *other.Live
+	if s.Entry() != other.Entry() || s.Verdicts != other.Verdicts || liveDiffers {
+		return fmt.Errorf("%s has other records, verdicts or pictures in stretch %d", other.Writer, s.StartMs)
+	}
+	return nil
 }
 
 // Sum stands for every byte of the files of a seal that has been read.

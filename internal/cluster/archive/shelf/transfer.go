@@ -87,3 +87,21 @@ func (s *Shelf) Import(source *Shelf, sector string, startMs int64, accept func(
 		return err
 	})
 }
+
+// CopyTables takes just the two Parquet files of another's stretch, verified, for a Put.
+func (s *Shelf) CopyTables(seal *Seal, fetch Fetch) (table, tracks *Draft, err error) {
+	drafts, err := s.NewDrafts(2)
+	if err != nil {
+		return nil, nil, err
+	}
+	for i, file := range []File{TableFile, TracksFile} {
+		if err = fetch(seal, file, 0, drafts[i]); err == nil && drafts[i].part() != seal.Tables()[file] {
+			err = damaged(fmt.Sprint("the copy of stretch ", seal.StartMs), errors.New("it fails its checksum"))
+		}
+		if err != nil {
+			discard(drafts)
+			return nil, nil, err
+		}
+	}
+	return drafts[0], drafts[1], nil
+}
