@@ -9,9 +9,9 @@ import (
 	"slices"
 
 	"coastpic/api"
-	"coastpic/internal/cluster/archive/columnar"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
+	"coastpic/internal/migrate/unsealed"
 )
 
 // jotted returns the notes in the files of one kind. Each is a line with its checksum and its JSON, and the last may be torn.
@@ -72,7 +72,7 @@ func (c *conversion) pictures(cluster string) (chosen []*shown.Picture) {
 	copies := map[shown.Moment][]*shown.Picture{}
 	for _, f := range c.files {
 		pictures, mark, err := f.pictures()
-		if err == nil && mark != shown.MarkOf(cluster) && (mark != 0 || !c.owns(pictures)) {
+		if err == nil && mark != unsealed.MarkOf(cluster) && (mark != 0 || !c.owns(pictures)) {
 			err = errors.New("they are not known to be this cluster's")
 		}
 		if err != nil {
@@ -109,23 +109,12 @@ func (c *conversion) owns(pictures []*shown.Picture) bool {
 func everywhere(_, _ float64) bool { return true }
 
 // pictures returns none for a file of another kind. The mark is zero unless the file names its cluster.
-func (f file) pictures() (pictures []*shown.Picture, mark shown.Mark, err error) {
-	if f.Kind == pageFile {
-		return shown.ReadPage(f.Bytes), shown.MarkOfPage(f.Bytes), nil
-	} else if f.Kind != tracksFile {
-		return nil, 0, nil
+func (f file) pictures() ([]*shown.Picture, unsealed.Mark, error) {
+	switch f.Kind {
+	case pageFile:
+		return unsealed.ReadPage(f.Bytes), unsealed.MarkOfPage(f.Bytes), nil
+	case tracksFile:
+		return unsealed.ReadFile(f.Bytes)
 	}
-	defer func() { // the library trusts its input
-		if why := recover(); why != nil {
-			pictures, err = nil, fmt.Errorf("they are damaged: %v", why)
-		}
-	}()
-	if mark, err = shown.MarkOfFile(f.Bytes); err != nil {
-		return nil, 0, err
-	}
-	if err := columnar.CheckSizes(f.Bytes); err != nil {
-		return nil, 0, err
-	}
-	pictures, err = shown.Read(bytes.NewReader(f.Bytes), int64(len(f.Bytes)), func() {})
-	return pictures, mark, err
+	return nil, 0, nil
 }

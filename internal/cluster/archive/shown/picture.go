@@ -117,3 +117,14 @@ func meet(t *api.Track) met {
 	particulars, _ := json.Marshal(t.Particulars) // the gateway has dropped any number that is not finite
 	return met{newVessel(who{t.ID, strings.Join(t.Was, " "), t.MMSI, string(particulars), t.PartOf, strings.Join(t.MaybeWas, " ")}), t.Particulars}
 }
+
+// AddRounded adds a track that an earlier release has rounded. It asks for the value of each column that those had, in order.
+func (p *Picture) AddRounded(id, was, particulars string, mmsi uint32, seenMs int64, next func() int64) {
+	t := track{vessel: newVessel(who{mmsi: mmsi, id: id, was: was, particulars: particulars}), seenMs: seenMs}
+	for i := range t.numbers {
+		if column := latColumn + i; column < boundColumn || column >= sigmaColumns {
+			t.numbers[i] = int32(next())
+		}
+	}
+	p.tracks = append(p.tracks, t)
+}

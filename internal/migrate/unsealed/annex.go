@@ -1,4 +1,4 @@
-package columnar
+package unsealed
 
 import (
 	"bytes"
@@ -15,8 +15,8 @@ const annexField = "\x08\xc8\x01"
 // A file ends in its footer's closing byte, the footer's length, and the format's name.
 const endBytes = 1 + 4 + 4
 
-// CutAnnex returns a file without its annex. That is nil if the file has none of that size.
-func CutAnnex(content []byte, size int) (file, annex []byte) {
+// cutAnnex returns a file without its annex. That is nil if the file has none of that size.
+func cutAnnex(content []byte, size int) (file, annex []byte) {
 	head, end := append([]byte(annexField), byte(size)), len(content)-endBytes
 	at := end - size - len(head)
 	if at < 0 || !bytes.HasPrefix(content[at:], head) {

@@ -1,4 +1,4 @@
-package columnar
+package unsealed
 
 import (
 	"bytes"
@@ -8,27 +8,28 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
 )
 
-// CheckSizes must come before the reading of a file that has no checksum. Damage can name another
+// checkSizes must come before the reading of a file that has no checksum. Damage can name another
 // codec, or billions of rows or bytes, and the library would then ask for memory until there is none.
-func CheckSizes(content []byte) error {
+func checkSizes(content []byte) error {
 	if err := skimFooter(content); err != nil {
 		return err
 	}
-	f, err := Open(bytes.NewReader(content), int64(len(content)), nil)
+	f, err := parquet.OpenFile(bytes.NewReader(content), int64(len(content)), parquet.SkipBloomFilters(true), parquet.SkipPageIndex(true))
 	if err != nil {
 		return err
 	}
-	for _, group := range f.file.Metadata().RowGroups {
+	for _, group := range f.Metadata().RowGroups {
 		// A column whose name is damaged would pass for one that is absent.
-		if !slices.EqualFunc(group.Columns, f.file.Schema().Columns(), func(c format.ColumnChunk, path []string) bool { return slices.Equal(c.MetaData.PathInSchema, path) }) {
+		if !slices.EqualFunc(group.Columns, f.Schema().Columns(), func(c format.ColumnChunk, path []string) bool { return slices.Equal(c.MetaData.PathInSchema, path) }) {
 			return errors.New("the footer names its columns in two ways")
 		}
 		for _, column := range group.Columns {
-			if c := column.MetaData; c.Codec != compression.CompressionCodec() || c.NumValues != group.NumRows || !pagesFit(content, &c) {
+			if c := column.MetaData; c.Codec != format.Zstd || c.NumValues != group.NumRows || !pagesFit(content, &c) {
 				return fmt.Errorf("the footer or a page is wrong about column %v", c.PathInSchema)
 			}
 		}

@@ -1,22 +1,27 @@
-package shown
+package unsealed
 
 import (
 	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"hash/fnv"
 
-	"coastpic/internal/cluster/archive/columnar"
+	"coastpic/internal/cluster/archive/shown"
 )
 
-// Mark names the cluster that made a page, a roll, or a file that no seal vouches for. Earlier programs left none, which
+// Mark names the cluster that made a page, or a file that no seal vouches for. Earlier programs left none, which
 // reads as zero.
 type Mark int64
 
 const markBytes = 8
 
 // MarkOf returns a cluster's. Read as milliseconds, it is longer than any age.
-func MarkOf(cluster string) Mark { return Mark(hashOf([]byte(cluster))>>3 | 1<<61) }
+func MarkOf(cluster string) Mark {
+	hash := fnv.New64a()
+	hash.Write([]byte(cluster))
+	return Mark(hash.Sum64()>>3 | 1<<61)
+}
 
 func (m Mark) appendTo(to []byte) []byte { return binary.BigEndian.AppendUint64(to, uint64(m)) }
 
@@ -32,9 +37,9 @@ func annexOf(file []byte, mark Mark) []byte {
 	return binary.BigEndian.AppendUint32(annex, crc32.Update(crc32.ChecksumIEEE(file), crc32.IEEETable, annex))
 }
 
-// MarkOfFile returns that in an earlier release's file of unsealed tracks. Its annex, if it has one, is the mark and a CRC.
-func MarkOfFile(content []byte) (Mark, error) {
-	file, annex := columnar.CutAnnex(content, markBytes+crc32.Size)
+// markOfFile returns that in an earlier release's file of unsealed tracks. Its annex, if it has one, is the mark and a CRC.
+func markOfFile(content []byte) (Mark, error) {
+	file, annex := cutAnnex(content, markBytes+crc32.Size)
 	mark := markIn(annex[:min(len(annex), markBytes)])
 	if annex != nil && !bytes.Equal(annex, annexOf(file, mark)) {
 		return 0, errors.New("it fails its checksum")
@@ -42,12 +47,12 @@ func MarkOfFile(content []byte) (Mark, error) {
 	return mark, nil
 }
 
-func (p *Picture) isMark() bool { return p.TimeMs < 0 }
+func isMark(p *shown.Picture) bool { return p.TimeMs < 0 }
 
 // MarkOfPage reads the first frame, which is an empty picture from before all time.
 func MarkOfPage(page []byte) Mark {
 	const firstFrameBytes = frameHeadBytes + binary.MaxVarintLen64 + 1
-	if first := readFrames(page[:min(len(page), firstFrameBytes)]); len(first) > 0 && first[0].isMark() {
+	if first := readFrames(page[:min(len(page), firstFrameBytes)]); len(first) > 0 && isMark(first[0]) {
 		return Mark(-first[0].TimeMs)
 	}
 	return 0

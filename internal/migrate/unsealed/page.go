@@ -1,23 +1,24 @@
-package shown
+package unsealed
 
 import (
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
+
+	"coastpic/internal/cluster/archive/shown"
 )
 
 // A page is where an earlier release kept the pictures that it had yet to seal. Each is a frame: its length, its
 // checksum, and then varints and counted strings. A vessel is spelled out once in a page, and later given by its number.
-// Only package migrate reads one.
 
 const frameHeadBytes = 8
 
 // ReadPage returns a page's pictures, up to the first frame that is torn or damaged.
-func ReadPage(page []byte) []*Picture {
-	return slices.DeleteFunc(readFrames(page), (*Picture).isMark)
+func ReadPage(page []byte) []*shown.Picture {
+	return slices.DeleteFunc(readFrames(page), isMark)
 }
 
-func readFrames(page []byte) (pictures []*Picture) {
+func readFrames(page []byte) (pictures []*shown.Picture) {
 	var r frameReader
 	for len(page) > frameHeadBytes {
 		size, sum := int(binary.BigEndian.Uint32(page)), binary.BigEndian.Uint32(page[4:])
@@ -34,31 +35,30 @@ func readFrames(page []byte) (pictures []*Picture) {
 
 type frameReader struct {
 	rest    []byte
-	vessels []*vessel
+	vessels []vessel
 	failed  bool
 }
 
-func (r *frameReader) picture() *Picture {
+func (r *frameReader) picture() *shown.Picture {
 	timeMs, kind := r.number(), r.number()
-	p := &Picture{Moment: Moment{TimeMs: timeMs, Final: kind&1 != 0}}
+	p := &shown.Picture{Moment: shown.Moment{TimeMs: timeMs, Final: kind&1 != 0}}
 	for len(r.rest) > 0 && !r.failed {
-		t := track{vessel: r.vessel(), seenMs: p.TimeMs + r.number()}
-		for i := range t.numbers {
-			if column := latColumn + i; column < boundColumn || column >= sigmaColumns {
-				t.numbers[i] = int32(r.number())
-			}
-		}
-		p.tracks = append(p.tracks, t)
+		v := r.vessel()
+		p.AddRounded(v.id, v.was, v.particulars, v.mmsi, p.TimeMs+r.number(), r.number)
 	}
 	return p
 }
 
-func (r *frameReader) vessel() *vessel {
+type vessel struct {
+	mmsi                 uint32
+	id, was, particulars string
+}
+
+func (r *frameReader) vessel() vessel {
 	if number := r.number(); 0 <= number && number < int64(len(r.vessels)) {
 		return r.vessels[number]
 	}
-	w := who{mmsi: uint32(r.number()), id: r.text(), was: r.text(), particulars: r.text()}
-	v := newVessel(w)
+	v := vessel{uint32(r.number()), r.text(), r.text(), r.text()}
 	r.vessels = append(r.vessels, v)
 	return v
 }

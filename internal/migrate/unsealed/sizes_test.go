@@ -1,4 +1,4 @@
-package shown
+package unsealed
 
 import (
 	"bytes"
@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/cluster/archive/columnar"
+	"coastpic/internal/cluster/archive/shown"
 )
 
 // An earlier release's file of tracks has no checksum, so the sizes that it claims are checked before it is read.
@@ -19,13 +19,13 @@ func checkedFile(t *testing.T, vessels int) []byte {
 		state := api.State{Lat: 50 + float64(i)/1e5, Cov: [10]float64{0: 100, 4: 100, 7: 1, 9: 1}}
 		tracks = append(tracks, api.Track{ID: fmt.Sprint("v", i), Existence: 1, State: state})
 	}
-	var rounder Rounder
-	var pictures []*Picture
+	var rounder shown.Rounder
+	var pictures []*shown.Picture
 	for second := range int64(4) {
-		pictures = append(pictures, rounder.Round(Moment{second / 2 * 1000, second%2 == 1}, [][]api.Track{tracks}))
+		pictures = append(pictures, rounder.Round(shown.Moment{TimeMs: second / 2 * 1000, Final: second%2 == 1}, [][]api.Track{tracks}))
 	}
 	var file bytes.Buffer
-	if err := errors.Join(Write(&file, pictures, func() {}), columnar.CheckSizes(file.Bytes())); err != nil {
+	if err := errors.Join(shown.Write(&file, pictures, func() {}), checkSizes(file.Bytes())); err != nil {
 		t.Fatalf("with %d vessels: %v", vessels, err)
 	}
 	return file.Bytes()
@@ -34,7 +34,7 @@ func checkedFile(t *testing.T, vessels int) []byte {
 func TestASoundFileIsBelievedWhateverItsSize(t *testing.T) {
 	for _, vessels := range []int{0, 1, 12_000} {
 		content := checkedFile(t, vessels)
-		if taken, err := Read(bytes.NewReader(content), int64(len(content)), func() {}); err != nil || len(taken) != 4 {
+		if taken, err := shown.Read(bytes.NewReader(content), int64(len(content)), func() {}); err != nil || len(taken) != 4 {
 			t.Errorf("with %d vessels it takes %d pictures: %v", vessels, len(taken), err)
 		}
 	}
@@ -42,7 +42,7 @@ func TestASoundFileIsBelievedWhateverItsSize(t *testing.T) {
 
 // The footer begins with its version and a list, which here claims two billion items.
 func TestAFooterThatClaimsAHugeListTakesNoMemory(t *testing.T) {
-	if columnar.CheckSizes([]byte("PAR1"+"\x15\x02\x19\xfc\xff\xff\xff\xff\x07\x00"+"\x0a\x00\x00\x00PAR1")) == nil {
+	if checkSizes([]byte("PAR1"+"\x15\x02\x19\xfc\xff\xff\xff\xff\x07\x00"+"\x0a\x00\x00\x00PAR1")) == nil {
 		t.Error("it is believed")
 	}
 }
@@ -51,7 +51,7 @@ func TestAFooterThatClaimsAHugeListTakesNoMemory(t *testing.T) {
 func TestAPageThatClaimsGigabytesIsNotRead(t *testing.T) {
 	content := checkedFile(t, 10)
 	copy(content[4:], []byte{0x15, 0x06, 0x15, 0x02, 0x15, 0xfe, 0xff, 0xff, 0xff, 0x0f, 0})
-	if columnar.CheckSizes(content) == nil {
+	if checkSizes(content) == nil {
 		t.Error("it would be read")
 	}
 }
