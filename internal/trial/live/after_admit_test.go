@@ -340,13 +340,20 @@ func checkOneHalfOutlivesTheOther(t *testing.T, lostRegion int, keptSite string)
 	coastpic(t, "divide", "--cluster", c.Dir, "s1")
 	awaitSectors(t, c, 2, all...)
 	partHalves(t, c)
+	said := decode[struct {
+		Regions   []client.Region
+		Divisions []coast.Division
+	}](t, c.Get(0, "/v1/regions"))
+	dividedMs, lengthen := said.Divisions[0].AtMs, shortenRetention(c)
+	time.Sleep(time.Until(time.UnixMilli(dividedMs).Add(150 * time.Second))) // three minutes are kept in any case
 	traffic := startTraffic(t, c)
-	regions, dividedMs := awaitHalvesOnTheirOwn(t, c)
+	awaitExpiryBefore(t, c, dividedMs)
 	traffic.stop()
-	lost := regions[lostRegion].Replicas
+	lost := said.Regions[lostRegion].Replicas
 	c.Kill(all...)
+	lengthen()
 	for i, n := range c.Nodes {
-		if expireBefore(dividedMs, n.DataDir); slices.Contains(lost, n.Name) {
+		if slices.Contains(lost, n.Name) {
 			removeData(t, c, i)
 		}
 	}
@@ -368,30 +375,34 @@ func partHalves(t *testing.T, c *rig.Cluster) {
 	}
 }
 
-// awaitHalvesOnTheirOwn waits until every replica has closed enough stretches since the division to restart without those before.
-func awaitHalvesOnTheirOwn(t *testing.T, c *rig.Cluster) (_ []client.Region, dividedMs int64) {
-	said := decode[struct {
-		Regions   []client.Region
-		Divisions []coast.Division
-	}](t, c.Get(0, "/v1/regions"))
-	dividedMs = said.Divisions[0].AtMs
-	for _, region := range said.Regions {
-		for node, n := range c.Nodes {
-			if slices.Contains(region.Replicas, n.Name) {
-				oldestFile(t, c, node, region.Sector, fmt.Sprint(dividedMs+30_000, ".seal"))
-			}
+// shortenRetention restarts each node with next to none. The function that it returns undoes that for their next start.
+func shortenRetention(c *rig.Cluster) (lengthen func()) {
+	configs := map[string][]byte{}
+	for i, n := range c.Nodes {
+		path := filepath.Join(c.Dir, n.Name, "node.yaml")
+		configs[path] = must(os.ReadFile(path))
+		must(0, os.WriteFile(path, fmt.Appendf(nil, "%s\nretention_days: 0.00001\n", configs[path]), 0o600))
+		c.Kill(i)
+		c.Restart(i)
+		c.AwaitReady(i)
+	}
+	return func() {
+		for path, config := range configs {
+			must(0, os.WriteFile(path, config, 0o600))
 		}
 	}
-	return said.Regions, dividedMs
 }
 
-func expireBefore(ms int64, dataDir string) {
-	whole := shelf.At(filepath.Join(dataDir, "history", "s1"))
-	for _, startMs := range must(whole.List()) {
-		if startMs < ms {
-			must(0, whole.Remove(startMs))
+func awaitExpiryBefore(t *testing.T, c *rig.Cluster, ms int64) {
+	time.Sleep(time.Until(time.UnixMilli(ms).Add(200 * time.Second))) // it cannot come sooner
+	rig.Await(t, "the history of the whole to expire", func() error {
+		for _, n := range c.Nodes {
+			for startMs := range shelf.At(filepath.Join(n.DataDir, "history", "s1")).BackFrom(ms - 1) {
+				return fmt.Errorf("%s has stretch %d", n.Name, startMs)
+			}
 		}
-	}
+		return nil
+	})
 }
 
 func scansOf(site string, scans []*api.Scan) []*api.Scan {
