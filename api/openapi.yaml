@@ -649,7 +649,36 @@ paths:
           description: Seconds in which the cluster was down have no revision 0, and may have no picture at all.
           content:
             application/json:
-              schema: {type: object, properties: {from_ms: {type: integer}, to_ms: {type: integer}}}
+              schema:
+                type: object
+                properties:
+                  from_ms: {type: integer}
+                  to_ms: {type: integer}
+                  sectors:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        sector: {type: string}
+                        stretches: {type: integer}
+                        copies: {type: integer, description: The replicas that have all of them.}
+                        recent_copies: {type: integer, description: Those that have all from recent_from_ms on.}
+                        recent_from_ms: {type: integer}
+                        gaps:
+                          type: array
+                          description: Times whose records no node has.
+                          items: {type: object, properties: {from_ms: {type: integer}, to_ms: {type: integer}}}
+                        unverified:
+                          type: array
+                          description: Times whose pictures no two replicas have computed alike.
+                          items:
+                            type: object
+                            properties:
+                              from_ms: {type: integer}
+                              to_ms: {type: integer}
+                              computed_by: {type: string}
+                              disputed_by: {type: string, description: A replica that has computed other pictures.}
+                              outvoted: {type: boolean, description: So has another.}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/nodes:
