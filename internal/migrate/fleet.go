@@ -23,23 +23,43 @@ const turnMs = 15_000
 // localTracks are by site and label.
 type localTracks map[[2]string]*tracking.LocalTrack
 
-func (all localTracks) note(scan *api.Scan, report *api.Report) {
-	label := [2]string{scan.Site, report.Label}
-	t := all[label]
-	if t == nil {
-		t = &tracking.LocalTrack{Site: scan.Site, Label: report.Label, SinceMs: scan.TimeMs, TenureS: math.MaxInt8}
-		all[label] = t
+// scanned is localTracks while millions of reports are noted: by site, and then by label.
+type scanned map[string]map[string]*tracking.LocalTrack
+
+func (all scanned) note(scan *api.Scan) {
+	labels := all[scan.Site]
+	if labels == nil {
+		labels = map[string]*tracking.LocalTrack{}
+		all[scan.Site] = labels
 	}
-	if t.SinceMs = min(t.SinceMs, scan.TimeMs); scan.TimeMs > t.TimeMs {
-		if t.TimeMs != 0 {
-			t.GapMs = int32(scan.TimeMs - t.TimeMs)
+	for i := range scan.Tracks {
+		report := &scan.Tracks[i]
+		t := labels[report.Label]
+		if t == nil {
+			t = &tracking.LocalTrack{Site: scan.Site, Label: report.Label, SinceMs: scan.TimeMs, TenureS: math.MaxInt8, Last: new(api.Report)}
+			labels[report.Label] = t
 		}
-		t.TimeMs, t.Last = scan.TimeMs, new(*report)
+		if t.SinceMs = min(t.SinceMs, scan.TimeMs); scan.TimeMs > t.TimeMs {
+			if t.TimeMs != 0 {
+				t.GapMs = int32(scan.TimeMs - t.TimeMs)
+			}
+			t.TimeMs, *t.Last = scan.TimeMs, *report
+		}
 	}
 }
 
-// eachReport shows the reports that counted, of those logged between two times.
-func (c *conversion) eachReport(fromMs, untilMs int64, wanted func(site string) bool, show func(*api.Scan, *api.Report)) error {
+func (all scanned) localTracks() localTracks {
+	tracks := localTracks{}
+	for site, labels := range all {
+		for label, t := range labels {
+			tracks[[2]string{site, label}] = t
+		}
+	}
+	return tracks
+}
+
+// eachScan shows the scans that counted, of those logged between two times.
+func (c *conversion) eachScan(fromMs, untilMs int64, wanted func(site string) bool, show func(*api.Scan)) error {
 	return c.read(fromMs, wanted, func(entry table.Entry) bool {
 		if entry.StampMs >= untilMs {
 			return false
@@ -51,8 +71,8 @@ func (c *conversion) eachReport(fromMs, untilMs int64, wanted func(site string) 
 		for _, scan := range scans {
 			// It goes by the times, since one replica may read a record from a file, with its verdicts, and another from the log.
 			timely := scan != nil && scan.TimeMs >= entry.StampMs-sector.LateAfterMs && scan.TimeMs <= entry.StampMs+sector.FutureMs
-			for k := 0; timely && k < len(scan.Tracks) && wanted(scan.Site); k++ {
-				show(scan, &scan.Tracks[k])
+			if timely && wanted(scan.Site) {
+				show(scan)
 			}
 		}
 		return true
@@ -60,30 +80,32 @@ func (c *conversion) eachReport(fromMs, untilMs int64, wanted func(site string) 
 }
 
 // lastReports returns the local tracks as they stood at each of some times. With slowToo, it looks as far back as a moored ship may be silent.
-func (c *conversion) lastReports(l *sector.Lasting, slowToo bool, given []api.Scan, timesMs ...int64) ([]localTracks, error) {
-	found := make([]localTracks, len(timesMs))
-	for i := range found {
-		found[i] = localTracks{}
+func (c *conversion) lastReports(l *sector.Lasting, slowToo bool, given []api.Scan, timesMs ...int64) (found []localTracks, err error) {
+	noted := make([]scanned, len(timesMs))
+	for i := range noted {
+		noted[i] = scanned{}
 	}
-	note := func(scan *api.Scan, report *api.Report) {
+	note := func(scan *api.Scan) {
 		for i, timeMs := range timesMs {
 			if scan.TimeMs <= timeMs {
-				found[i].note(scan, report)
+				noted[i].note(scan)
 			}
 		}
 	}
 	for i := range given {
-		for k := range given[i].Tracks {
-			note(&given[i], &given[i].Tracks[k])
-		}
+		note(&given[i])
 	}
 	latelyMs := l.FinalMs - turnMs
 	if receivers := receiversOf(l); slowToo && len(receivers) > 0 {
-		if err := c.eachReport(l.FinalMs-tracking.LongestSilenceMs, latelyMs, func(site string) bool { return receivers[site] }, note); err != nil {
+		if err := c.eachScan(l.FinalMs-tracking.LongestSilenceMs, latelyMs, func(site string) bool { return receivers[site] }, note); err != nil {
 			return nil, err
 		}
 	}
-	return found, c.eachReport(latelyMs, sector.CutMs(l.FinalMs, sector.FinalRevision), func(string) bool { return true }, note)
+	err = c.eachScan(latelyMs, sector.CutMs(l.FinalMs, sector.FinalRevision), func(string) bool { return true }, note)
+	for _, tracks := range noted {
+		found = append(found, tracks.localTracks())
+	}
+	return found, err
 }
 
 func receiversOf(l *sector.Lasting) map[string]bool {

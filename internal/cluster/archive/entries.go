@@ -240,6 +240,10 @@ func (e *entries) readLog(ctx context.Context) error {
 	decoded, problems := make([]table.Entry, len(batch)), make([]error, len(batch))
 	parallel.Each(len(batch), 4, func(i int) {
 		decoded[i] = table.Entry{Sequence: batch[i].Sequence, StampMs: batch[i].StampMs}
+		if site, known := packed.SiteOf(batch[i].Data); e.sites != nil && known && !e.sites(site) {
+			decoded[i].Unread = true
+			return
+		}
 		decoded[i].Record, problems[i] = packed.Decode(batch[i].Data)
 	})
 	if err = cmp.Or(problems...); err == nil {

@@ -49,8 +49,8 @@ func (a *Archive) standIn(ctx context.Context, r reign) (err error) {
 		b.ServedMs = max(b.ServedMs, cutMs(p.Moment))
 	}
 	var firstMs int64
-	if err := read(tailMs, nil, func(entry table.Entry) bool {
-		if firstMs, b.ClockMs = cmp.Or(firstMs, entry.StampMs), max(b.ClockMs, entry.StampMs); entry.Record.Scan != nil {
+	if err := read(tailMs, func(string) bool { return false }, func(entry table.Entry) bool {
+		if firstMs, b.ClockMs = cmp.Or(firstMs, entry.StampMs), max(b.ClockMs, entry.StampMs); entry.Unread || entry.Record.Scan != nil {
 			b.ServedMs = max(b.ServedMs, entry.StampMs)
 		}
 		return true

@@ -62,6 +62,22 @@ func appendUnsigned[T int | uint32](b []byte, values ...T) []byte {
 	return b
 }
 
+// SiteOf returns the site of a packed scan, without reading its reports.
+func SiteOf(b []byte) (site string, known bool) {
+	if len(b) == 0 || b[0] != scanRecord {
+		return "", false
+	}
+	r := reader{record: b[1:]}
+	count := r.count()
+	letters := r.rest()[:count]
+	r.at += count
+	size, sizeBytes := binary.Uvarint(r.rest())
+	if r.failed || sizeBytes <= 0 || size > uint64(len(letters)) {
+		return "", false
+	}
+	return string(letters[:size]), true
+}
+
 // Decode reads what Append wrote. The record does not refer to b, but its strings share their memory.
 func Decode(b []byte) (sector.Record, error) {
 	if catalogue.IsRecord(b) { // to the sector, it is a tick

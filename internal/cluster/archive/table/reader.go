@@ -72,7 +72,7 @@ func (r *Reader) EntriesOf(group int, wanted func(site string) bool) ([]Entry, e
 		case index >= uint64(len(entries)):
 			err = errOtherRows
 		case !isWanted:
-			entries[index].StampMs = rows.Integer(loggedColumn, i)
+			entries[index].StampMs, entries[index].Unread = rows.Integer(loggedColumn, i), true
 		default:
 			if entries[index].Record.Scan == nil {
 				entries[index].makeRoom(g.Sizes[index])

@@ -15,6 +15,7 @@ type Entry struct {
 	StampMs  int64
 	Record   sector.Record
 	Verdicts []api.Verdict // one for each report of Record.Scan
+	Unread   bool          // it is a scan that was not wanted, and is given as a tick
 }
 
 // Reports returns the reports of the entry's scan, if it has one.
