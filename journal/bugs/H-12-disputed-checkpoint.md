@@ -40,3 +40,7 @@ Nor can the picture wait for the dispute, since none is seen until a second repl
 
 **Said, since it cannot be fixed.** `status`, and a picture's header `Coastpic-Agreement`, say how many replicas got the same digest for the newest step that they share (`TestStatusAndPicturesSayHowManyReplicasAgree`).
 That shows a picture which rests on one machine. It does not show the two marked cases once the others have taken the wrong state: they then agree.
+
+**Flagged, by the [catalogue](../catalogue.md).** The poll about stretches is gone. A replica logs whether it has computed what it stores, and a stretch is `unverified` until two have. One word is now taken only by a replica that is overwhelmed,
+or has already leapt over those steps, and never while replicas differ about a stretch. So both marked tests pass. Where one word is taken, another replica computes the stretch again once it is calm, and a difference is named in `status`,
+`/v1/history`, a metric and the node's log (`TestAStretchOnOneWordIsUnverifiedUntilAnotherComputesItAndADifferenceIsNamed`). The wrong state is not undone.

@@ -9,12 +9,14 @@ import (
 	"slices"
 	"time"
 
+	"coastpic/internal/catalogue"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/disk"
 )
 
 // A backup is a history directory like any node's. Stretches never change, so it can be taken
-// from a running node, and a later one copies only what is new. It holds one chain for each sector.
+// from a running node, and a later one copies only what is new. It outlives the log and so the catalogue, and
+// keeps what that has let go. So its own stretches are held together by their seals, each of which names the one before.
 
 // ErrIncomplete says that all was copied that could be, and that the copy is not whole.
 var ErrIncomplete = errors.New("the copy is not whole")
@@ -46,7 +48,7 @@ func Backup(ctx context.Context, sources []string, target string, progress func(
 	}
 	var backups []*sectorBackup
 	for _, id := range sectors {
-		b := &sectorBackup{Copied: &copied, id: id, dir: filepath.Join(target, id), refused: map[int64]bool{}}
+		b := &sectorBackup{Copied: &copied, id: id, dir: filepath.Join(target, id), refused: map[int64]bool{}, listed: map[int64]catalogue.Stretch{}}
 		b.to, backups = shelf.At(b.dir), append(backups, b)
 		for _, source := range sources {
 			b.from = append(b.from, shelf.At(filepath.Join(source, id)))
@@ -68,7 +70,8 @@ type sectorBackup struct {
 	from    []*shelf.Shelf
 	to      *shelf.Shelf
 
-	refused map[int64]bool // the starts of another history's stretches
+	refused map[int64]bool              // the starts of another history's stretches
+	listed  map[int64]catalogue.Stretch // the newest, as the sources last saved their catalogues
 	flaws   []error
 }
 
@@ -80,6 +83,9 @@ func (b *sectorBackup) copy(ctx context.Context, progress func()) error {
 			return err
 		}
 		starts = append(starts, listed...)
+		for _, s := range savedOn(source).Recent {
+			b.listed[s.StartMs] = s
+		}
 	}
 	damaged, err := b.recheck()
 	if err != nil {
@@ -123,7 +129,7 @@ func (b *sectorBackup) recheck() (damaged []int64, err error) {
 }
 
 func (b *sectorBackup) copyStretch(startMs int64, damaged bool) (problem error) {
-	if kept, err := b.to.Seal(startMs); err == nil && b.to.HasFiles(kept) && !damaged {
+	if kept, err := b.to.Seal(startMs); err == nil && b.to.HasFiles(kept) && !damaged && !b.isOutvoted(kept) {
 		b.Present++
 		for _, source := range b.from {
 			if seal, err := source.Seal(startMs); err == nil && !seal.Entry().SameRecords(kept.Entry()) {
@@ -134,7 +140,7 @@ func (b *sectorBackup) copyStretch(startMs int64, damaged bool) (problem error) 
 		return nil
 	}
 	for _, source := range b.from {
-		if source.Lacks(startMs) {
+		if seal, err := source.Seal(startMs); source.Lacks(startMs) || err == nil && b.isOutvoted(seal) {
 			continue
 		}
 		var bytes int64
@@ -153,6 +159,12 @@ func (b *sectorBackup) copyStretch(startMs int64, damaged bool) (problem error) 
 		return fmt.Errorf("the backup's copy is %w, and there is no other", shelf.ErrDamaged)
 	}
 	return problem // nil if it has just expired
+}
+
+// isOutvoted reports whether the catalogue lists other pictures of the same records. A backup does not wait for it, and may have taken these.
+func (b *sectorBackup) isOutvoted(seal *shelf.Seal) bool {
+	listed := b.listed[seal.StartMs]
+	return listed.SameRecords(seal.Entry()) && listed.Disputes(seal.Entry())
 }
 
 // checkContinues holds a stretch against its neighbours in the backup.

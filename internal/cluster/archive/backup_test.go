@@ -81,3 +81,20 @@ func TestAFolderThatCannotBeListedIsNotEmpty(t *testing.T) {
 		t.Error("its peer takes it that nobody has the first stretch")
 	}
 }
+
+func TestABackupOfAFaultyReplicaEndsUpWithWhatTheCatalogueLists(t *testing.T) {
+	w, away, sound := disputedWorld(t)
+	backup := t.TempDir()
+	_, err := Backup(t.Context(), []string{w.replicas[0].dir}, backup, func() {})
+	w.must(err)
+	away.start()
+	w.replicas = w.replicas[1:]
+	w.run(6)
+	w.run(6) // and the catalogue is saved
+	_, err = Backup(t.Context(), []string{sound.dir}, backup, func() {})
+	w.must(err)
+	a := Open(Config{Dir: backup, Layout: testLayout}).Sector(0)
+	if v := a.Verify(t.Context(), a.Stretches(0, endOfTime), func() {}); len(v.Problems) > 0 || v.Pictures == 0 {
+		t.Errorf("verification gives %+v", v)
+	}
+}

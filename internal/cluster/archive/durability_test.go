@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,8 +10,10 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/catalogue"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
+	"coastpic/internal/trail"
 )
 
 func (w *world) flipBit(path string, fraction float64) {
@@ -240,4 +243,47 @@ func TestAnEmptyDiskStartsWithoutTheOldStretches(t *testing.T) {
 	w.run(10)
 	r.scrub(t.Context())
 	r.requireWhole(14)
+}
+
+func TestAStretchThatIsLostEverywhereIsNamedAsAGapUntilItIsPutBack(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		t.Run(fmt.Sprint("before a restore: ", restored), func(t *testing.T) {
+			const lostMs = beginMs + stretchMs
+			w := newWorld(t, 1)
+			r, whole := w.replicas[0], t.TempDir()
+			w.run(240)
+			w.append(w.nowMs, tick)
+			w.run(0)
+			w.trim()
+			_, err := Backup(t.Context(), []string{r.dir}, whole, func() {})
+			w.must(errors.Join(err, r.shelf.Remove(lostMs)))
+			if restored { // which leaves no catalogue
+				next := r.ownNewest().LastSequence + 1
+				r.stop()
+				w.newLog(next)
+				r.start()
+			}
+			w.run(20)
+			gaps := func() []catalogue.Gap {
+				r.scrub(t.Context())
+				r.newIndexer().pass(t.Context())
+				return Summarize([]Status{r.Status()})[0].Gaps
+			}
+			if got := gaps(); len(got) != 1 || got[0].FromMs < lostMs-1000 || got[0].FromMs > lostMs || got[0].ToMs < lostMs+stretchMs-1 || got[0].ToMs > lostMs+stretchMs+1000 {
+				t.Errorf("the gaps are %+v", got)
+			}
+			q := trail.Question{MMSI: firstMMSI, FromMs: beginMs + 2000, ToMs: beginMs + 60_000}
+			found, err := r.Sightings(t.Context(), q)
+			found.DueMs = w.nowMs
+			if _, lacks := found.Trail(q); err != nil || len(lacks) != 1 || lacks[0].Why != api.NotKept {
+				t.Errorf("a trail lacks %+v: %v", lacks, err)
+			}
+
+			w.must(r.shelf.Import(shelf.At(filepath.Join(whole, r.id)), r.id, lostMs, func(*shelf.Seal) error { return nil }))
+			if got := gaps(); len(got) > 0 {
+				t.Errorf("once it is back, the gaps are %+v", got)
+			}
+			r.requireExport(0, endOfTime)
+		})
+	}
 }

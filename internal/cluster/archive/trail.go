@@ -163,7 +163,7 @@ func (s *trailSearch) read(ctx context.Context, stretch catalogue.Stretch) error
 	})
 	switch {
 	case isGone(err):
-		s.lack(stretch.StartMs, stretch.StartMs+stretchMs)
+		s.lack(cmp.Or(stretch.PreviousMs, stretch.StartMs), stretch.StartMs+stretchMs)
 	case err != nil:
 		return err
 	case !hasTracks:

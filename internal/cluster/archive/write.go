@@ -28,8 +28,10 @@ func (a *Archive) keepWriting(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		a.health.update(func(s *SectorStatus) { s.Problem = err.Error() })
-		a.logger.Error("history is not being written, and stays in the log meanwhile", "error", err)
+		if !errors.Is(err, log.ErrNotHeld) { // it may have moved to another node
+			a.health.update(func(s *SectorStatus) { s.Problem = err.Error() })
+			a.logger.Error("history is not being written, and stays in the log meanwhile", "error", err)
+		}
 		if time.Since(began) > 2*stretchMs*time.Millisecond {
 			backoff = time.Second
 		}
