@@ -14,6 +14,7 @@ import (
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/deadline"
+	"coastpic/internal/cluster/disk"
 	"coastpic/internal/sleep"
 )
 
@@ -30,7 +31,10 @@ const (
 	surveyAgainAfter = 10 * time.Second
 )
 
-var errNoTracks = errors.New("the first version kept no tracks")
+var (
+	errNoTracks  = errors.New("the first version kept no tracks")
+	errNotCopied = errors.New("the repair has yet to copy it")
+)
 
 type cachedIndex struct {
 	file catalogue.Hash
@@ -57,6 +61,7 @@ func (a *Archive) indexOf(ctx context.Context, h catalogue.Hour) (catalogue.Inde
 		a.listIsFlawed.Store(true)
 	}
 	if rebuilt {
+		a.leftovers.indexes.put(cachedIndex{h.File, index})
 		return index, nil
 	}
 	return index, fmt.Errorf("the index of the hour from %d is not to be had: %s", h.FirstMs, err.Error()) // which says nothing of any stretch
@@ -102,7 +107,7 @@ func (a *Archive) rebuildIndex(h catalogue.Hour) (_ catalogue.Index, rebuilt boo
 type indexer struct {
 	*Archive
 	surveyed time.Time
-	hours    []catalogue.Hour             // as they were when it last deleted the files of others
+	hours    []catalogue.Hour             // as they were at its last pass
 	failed   map[catalogue.Hash]time.Time // the hours whose vessels it could not index
 }
 
@@ -115,8 +120,8 @@ func (x *indexer) pass(ctx context.Context) {
 	if err != nil || !x.mayLog() || len(c.Recent) == 0 || x.checkRoom() != nil {
 		return
 	}
-	if !slices.Equal(c.Hours, x.hours) && x.shelf.KeepIndexes(c.Hours) == nil {
-		x.hours = c.Hours
+	if x.followHours(ctx, c.Hours); c.Surveys > 0 {
+		x.past.Store(nil)
 	}
 	if c.Surveys == 0 || time.Since(x.surveyed) > surveyAgainAfter && x.listIsFlawed.Swap(false) {
 		err, x.surveyed = x.logSurvey(ctx, c), time.Now()
@@ -129,12 +134,29 @@ func (x *indexer) pass(ctx context.Context) {
 	}
 }
 
+// followHours gives this disk the files of the catalogue's hours, and no others. One that fails is left to whoever reads it.
+func (x *indexer) followHours(ctx context.Context, hours []catalogue.Hour) {
+	if slices.Equal(hours, x.hours) {
+		return
+	}
+	_ = x.shelf.KeepIndexes(hours) // the next change tries again
+	for _, h := range slices.Backward(hours) {
+		if _, err := disk.Stat(x.shelf.IndexPath(h.FirstMs, h.File)); err == nil {
+			continue
+		}
+		if _, err := x.fetchIndex(ctx, h); errors.Is(err, errSilent) {
+			break
+		}
+	}
+	x.hours = hours
+}
+
 func (x *indexer) fold(ctx context.Context, c *catalogue.Catalogue) error {
 	var hours []catalogue.Hour
 	for _, stretches := range x.due(ctx, c) {
 		vessels, err := x.vesselsIn(ctx, stretches)
 		h, file := catalogue.Index{Stretches: stretches, Vessels: vessels}.Encode()
-		if err != nil {
+		if err != nil && !errors.Is(err, errNotCopied) {
 			x.failed[h.List] = time.Now()
 		}
 		if err := cmp.Or(ctx.Err(), x.shelf.PutIndex(h, file)); err != nil {
@@ -187,6 +209,9 @@ func (x *indexer) vesselsIn(ctx context.Context, stretches []catalogue.Stretch) 
 	for _, s := range stretches {
 		if s.StartMs < x.lastRead().FromMs {
 			continue
+		}
+		if x.refilling() && x.shelf.Lacks(s.StartMs) {
+			return nil, errNotCopied
 		}
 		if err := x.config.Queue.GiveWay(ctx, deadline.In(deadline.Past)); err != nil {
 			return nil, err

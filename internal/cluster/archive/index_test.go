@@ -4,9 +4,11 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"coastpic/api"
 	"coastpic/internal/catalogue"
+	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/trail"
 )
 
@@ -98,4 +100,30 @@ func TestAnEmptyDiskGetsPastHoursFromTheCatalogue(t *testing.T) {
 	w.replicas[1].stop()
 	r.requireExport(0, endOfTime)
 	r.requireTrail(beginMs+5000, beginMs+40_000)
+}
+
+func TestEachReplicaCopiesAnIndexBeforeAnybodyNeedsIt(t *testing.T) {
+	w, _ := worldWithAPastHour(t, 2)
+	r := w.replicas[1]
+	w.must(r.shelf.KeepIndexes(nil))
+	r.newIndexer().pass(t.Context())
+	_, err := r.shelf.Index(r.lastRead().Hours[0])
+	w.must(err)
+}
+
+// As a scrub's does, which would otherwise never come to its end.
+func TestAWalkOutlastsTheExpiryOfTheHoursAheadOfIt(t *testing.T) {
+	w, path := worldWithAPastHour(t, 1)
+	r := w.replicas[0]
+	w.run(200)
+	r.config.Retention = time.Second
+	for _, err := range r.stretches(t.Context(), endOfTime, shelf.Backward) {
+		w.must(err)
+		w.expire()
+		r.newIndexer().pass(t.Context())
+		r.leftovers.dropIdle(0)
+	}
+	if _, err := os.Stat(path); err == nil || r.shelf.Has(beginMs) {
+		t.Error("the hour has not expired with its index")
+	}
 }

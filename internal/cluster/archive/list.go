@@ -113,6 +113,13 @@ func (w *walk) hours(ctx context.Context) error {
 		if !w.wants(h.FirstMs, h.LastMs) {
 			continue
 		}
+		// A scrub's walk takes days, in which hours expire or get other files.
+		now := w.lastRead()
+		if at := slices.IndexFunc(now.Hours, func(other catalogue.Hour) bool { return other.List == h.List }); at >= 0 {
+			h = now.Hours[at]
+		} else if h.LastMs < now.FromMs {
+			continue
+		}
 		index, err := w.indexOf(ctx, h)
 		if err == nil {
 			err = w.each(inOrder(index.Stretches, w.direction), index.Vessels)
