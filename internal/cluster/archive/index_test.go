@@ -117,10 +117,12 @@ func TestAWalkOutlastsTheExpiryOfTheHoursAheadOfIt(t *testing.T) {
 	r := w.replicas[0]
 	w.run(200)
 	r.config.Retention = time.Second
+	indexer := r.newIndexer()
+	indexer.pass(t.Context())
 	for _, err := range r.stretches(t.Context(), endOfTime, shelf.Backward) {
 		w.must(err)
 		w.expire()
-		r.newIndexer().pass(t.Context())
+		indexer.pass(t.Context())
 		r.leftovers.dropIdle(0)
 	}
 	if _, err := os.Stat(path); err == nil || r.shelf.Has(beginMs) {

@@ -15,7 +15,7 @@ import (
 	"coastpic/internal/sleep"
 )
 
-// To encode Parquet is most of a writer's work, and gives the same bytes on every replica. So only the one whose turn it is does that.
+// To encode Parquet gives the same bytes on every replica. So only the one whose turn it is does that.
 // The others make the rest of the stretch for themselves, and copy its two Parquet files once it has offered a stretch with
 // the same records, verdicts and digests. Each keeps its own snapshot, so that no fault of one machine gets into every restart.
 
