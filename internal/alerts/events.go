@@ -70,9 +70,14 @@ func (f *fleet) joinMissing(missing []*lost, born []int, second Second) []*lost 
 		}
 		return found
 	})
-	for _, e := range second.Events { // a handover has no record of most vessels, though alerts and notes name them
+	for _, e := range second.Events {
 		h, found := heirs[e.ID]
-		if found && second.Inherited != nil && second.Inherited(e.ID) && e.ID != f.tracks[h.place].ID && f.register.Present(e.ID) == e.ID {
+		present := f.register.Present(e.ID)
+		switch host, shown := f.place(present); {
+		case !found || shown && host == h.place:
+		case shown && f.timeMs-f.vessels[h.place].BornMs <= oldestMs:
+			f.part(e.ID, host, h.place)
+		case present == e.ID && second.Inherited != nil && second.Inherited(e.ID): // a handover has no record of most vessels
 			f.rename(identity.Renamed, e.ID, h.place)
 		}
 	}
@@ -132,6 +137,15 @@ func (f *fleet) join(place int, former *vessel) {
 	}
 	v.absorb(former, f.timeMs)
 	f.rename(kind, former.ID, place)
+}
+
+// part takes an id and its past from the track that it had ended in, for one that has come out of that.
+func (f *fleet) part(id string, host, place int) {
+	if v := &f.vessels[host]; v.Swallowed != nil && f.register.Leads(id, v.Swallowed.ID) {
+		id = v.Swallowed.ID
+		f.vessels[place].absorb(v.giveBack(), f.timeMs)
+	}
+	f.rename(identity.Parted, id, place)
 }
 
 // rename lets an id lead to a track.

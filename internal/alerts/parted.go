@@ -1,9 +1,6 @@
 package alerts
 
-import (
-	"coastpic/api"
-	"coastpic/internal/identity"
-)
+import "coastpic/api"
 
 // Merged vessels keep their own ids, but a neighbouring sector is told only the track's, and so was an earlier release. When
 // such a merge ends, one vessel comes out under an id that nobody knows. The labels in the act say which it is.
@@ -32,16 +29,9 @@ func (f *fleet) restoreParted(sides []api.Sighting) {
 		if !shown || f.tracks[merged].ID == side.ID {
 			continue
 		}
-		back, parted := f.partedFrom(merged, side.Reports)
-		if !parted {
-			continue
+		if back, parted := f.partedFrom(merged, side.Reports); parted {
+			f.part(side.ID, merged, back)
 		}
-		id := side.ID
-		if v := &f.vessels[merged]; v.Swallowed != nil && f.register.Leads(id, v.Swallowed.ID) {
-			id = v.Swallowed.ID
-			f.vessels[back].absorb(v.giveBack(), f.timeMs)
-		}
-		f.rename(identity.Parted, id, back)
 	}
 }
 

@@ -54,3 +54,19 @@ func TestAVesselThatIsShownAgainTakesItsPastBackFromTheNeighbourThatListedIt(t *
 	s.expectNote("B", Now, "", "")
 	s.expect("ais_off [A]")
 }
+
+func TestANoteGoesWithACraftThatComesOutOfAShipsTrackUnderANewID(t *testing.T) {
+	s := newStage(t)
+	s.add("A", 0, vector{0, 30}, vector{4, 0})
+	ship := s.add("B", 235_000_001, vector{}, vector{4, 0})
+	s.run(30)
+	s.write("A", "no lights")
+	delete(s.tracks, "A")
+	ship.Was = []string{"A"}
+	s.run(6)
+	s.expectNote("A", Now, "B", "no lights")
+	ship.Was, s.add("C", 0, vector{150, 60}, vector{4, 1}).Was = nil, ship.Was
+	s.run(1)
+	s.expectNote("A", Now, "C", "no lights")
+	s.expectNote("B", Now, "", "")
+}

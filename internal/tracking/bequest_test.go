@@ -164,3 +164,22 @@ func TestATrackThatHasPartedFromAnotherIsItsHeirUnlessThatFadesBesideIt(t *testi
 		}
 	}
 }
+
+// The ship's strands are most of the track that the two have shared, but the id was the craft's.
+func TestACraftThatLeavesItsIDOnAShipListsIt(t *testing.T) {
+	shown := verdict{shown: true}
+	vessels := []vessel{{naming: naming{id: 1}, host: none, verdict: shown}, {host: none}}
+	sites := siteList{{strands: []strand{{home: 1}, {home: 2, vessel: 1}, {home: 2, vessel: 1}}}}
+	step := func(moves ...[2]int32) {
+		s := regrouped(2, scene.Current, moves...)
+		for i := range s.Sources {
+			s.Sources[i].Strand, sites[0].strands[i].vessel = int32(i), moves[i][0]
+		}
+		followHomes(vessels, nil, s, sites, 100_000)
+	}
+	step([2]int32{0, 0}, [2]int32{1, 0}, [2]int32{1, 0})
+	vessels[1] = vessel{naming: naming{id: 3}, host: none, verdict: shown}
+	if step([2]int32{0, 1}, [2]int32{0, 0}, [2]int32{0, 0}); vessels[0].was[0] != 2 || vessels[1].was[0] != 1 {
+		t.Errorf("the ship was %v, and the craft %v", vessels[0].was, vessels[1].was)
+	}
+}

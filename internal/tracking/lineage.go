@@ -29,6 +29,7 @@ type migration struct {
 	home    ID
 	to      tally // by the group that lists them
 	strands []migrant
+	moved   bool  // one of them has come to its track in this step
 	stayed  int32 // how many strands are still there
 }
 
@@ -42,17 +43,25 @@ func followHomes(vessels []vessel, cutOff []gone, s *scene.Scene, sites siteList
 	s.Each(func(g int) { settleStrands(int32(g), vessels, s, sites) })
 	migrations, byHome := migrationsOf(vessels, s, sites)
 	for k := range cutOff {
-		if m := byHome[cutOff[k].id]; m != nil {
+		if m := byHome[cutOff[k].id]; m != nil && !cutOff[k].absorbed {
 			m.settle(vessels)
 			m.to = tally{}
 		}
 	}
 	for _, m := range migrations {
-		if to := m.to.winner(); to != none && m.to.most() > m.stayed {
-			if m.settle(vessels); !slices.Contains(vessels[to].was[:], m.home) {
-				vessels[to].noteFormer(m.home, nowMs)
-			}
-			vessels[to].took = append(slices.Clip(vessels[to].took), takeover{m.home, true})
+		to := m.to.winner()
+		if to == none || m.to.most() <= m.stayed {
+			continue
+		}
+		heir := &vessels[to]
+		if byHome[heir.id].stayed == 0 { // it is only a new name for them
+			m.settle(vessels)
+		}
+		if (m.moved || m.stayed > 0) && !slices.Contains(heir.was[:], m.home) {
+			heir.noteFormer(m.home, nowMs)
+		}
+		if m.moved {
+			heir.took = append(slices.Clip(heir.took), takeover{m.home, true})
 		}
 	}
 }
@@ -63,7 +72,8 @@ func settleStrands(g int32, vessels []vessel, s *scene.Scene, sites siteList) {
 	if under := listedUnder(vessels, g); under != none {
 		id = vessels[under].id
 	}
-	unsettled := v.listedAs != id || v.hasMigrants
+	v.relisted = v.listedAs != id
+	unsettled := v.relisted || v.hasMigrants
 	v.listedAs, v.hasMigrants = id, false
 	for _, i := range s.Groups[g].Members {
 		if source := &s.Sources[i]; unsettled || source.Former != g {
@@ -78,6 +88,13 @@ func settleStrands(g int32, vessels []vessel, s *scene.Scene, sites siteList) {
 
 func migrationsOf(vessels []vessel, s *scene.Scene, sites siteList) (all []*migration, byHome map[ID]*migration) {
 	byHome = map[ID]*migration{}
+	of := func(home ID) *migration {
+		if byHome[home] == nil {
+			byHome[home] = &migration{home: home}
+			all = append(all, byHome[home])
+		}
+		return byHome[home]
+	}
 	reported := func(g int32, visit func(*strand)) {
 		for _, i := range s.Groups[g].Members {
 			if source := &s.Sources[i]; source.Standing != scene.Ended {
@@ -89,16 +106,16 @@ func migrationsOf(vessels []vessel, s *scene.Scene, sites siteList) (all []*migr
 		if !vessels[g].hasMigrants {
 			continue
 		}
+		if id := vessels[g].listedAs; id != 0 {
+			of(id) // so that its own strands are counted too
+		}
 		reported(g, func(t *strand) {
 			if t.home == vessels[g].listedAs {
 				return
 			}
-			if byHome[t.home] == nil {
-				byHome[t.home] = &migration{home: t.home}
-				all = append(all, byHome[t.home])
-			}
-			m, to := byHome[t.home], listedUnder(vessels, g)
+			m, to := of(t.home), listedUnder(vessels, g)
 			m.to.add(to)
+			m.moved = m.moved || vessels[g].relisted || t.vessel != g
 			m.strands = append(m.strands, migrant{t, to})
 		})
 	}
@@ -126,10 +143,11 @@ func (m *migration) settle(vessels []vessel) {
 // lineage is what a group knows of its strands' homes.
 type lineage struct {
 	listedAs    ID   // the id of the track that lists its strands, or 0
+	relisted    bool // that has changed in this step
 	hasMigrants bool // it is not the home of them all
 }
 
 func (l *lineage) code(c *codec) {
 	integers(c, &l.listedAs)
-	c.flags(&l.hasMigrants)
+	c.flags(&l.relisted, &l.hasMigrants)
 }
