@@ -104,9 +104,9 @@ func (s *Sector) liveTitles(final *basis) func() reviewed {
 	})
 }
 
-// overtakeGap comes before the cuts that a record makes due.
+// overtakeGap comes before each final's step, so that a sector which resumes within a gap decides the same.
 func (s *Sector) overtakeGap() {
-	if s.nextCutMs != 0 && !s.isIdle() && s.now.ClockMs-s.nextCutMs > longGapMs {
+	if !s.isIdle() && s.now.ClockMs-s.nextCutMs > longGapMs {
 		s.overtake()
 	}
 }

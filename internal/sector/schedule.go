@@ -67,7 +67,7 @@ func lastFinalMs(clockMs int64) int64 {
 }
 
 // cutDue makes the cuts up to the clock.
-func (s *Sector) cutDue() (cuts []*Cut) {
+func (s *Sector) cutDue(caughtUp bool) (cuts []*Cut) {
 	if s.nextCutMs == 0 {
 		s.skipTo(s.now.ClockMs)
 	}
@@ -75,6 +75,9 @@ func (s *Sector) cutDue() (cuts []*Cut) {
 		s.skipSilence()
 		s.divideBy(s.nextCutMs)
 		if s.nextCutMs%1000 == finalPhaseMs {
+			if !caughtUp && s.nextCutMs > s.resumedMs {
+				s.overtakeGap()
+			}
 			cuts = s.cutFinal(cuts, s.nextCutMs-CutMs(0, FinalRevision))
 		} else if !s.FinalsOnly && s.nextCutMs > GraceMs { // no report is of second 0 or before
 			cuts = s.cutLive(cuts, s.nextCutMs-GraceMs)

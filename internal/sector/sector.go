@@ -114,10 +114,7 @@ func (s *Sector) Apply(stampMs int64, record Record) Outcome {
 		s.now = position{ClockMs: clockMs}
 	}
 	s.endWaitsBy(s.now.ClockMs)
-	if !record.CaughtUp {
-		s.overtakeGap()
-	}
-	outcome := Outcome{Due: s.cutDue()}
+	outcome := Outcome{Due: s.cutDue(record.CaughtUp)}
 	s.divideBy(s.now.ClockMs)
 	switch {
 	case record.Scan != nil:

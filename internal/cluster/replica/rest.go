@@ -38,19 +38,22 @@ func (r *replica) rest(ctx context.Context, queued func() int) {
 	}
 }
 
-// finalsSeen is each replica's newest final, and when that was first seen.
+// finalsSeen is how far each replica's steps have come, and when that was first seen.
 type finalsSeen map[string]sighting
 
 type sighting struct {
-	finalMs int64
-	at      time.Time
+	progressMs int64
+	at         time.Time
 }
+
+// progressMs rises with either memory's steps. The finals stand still while they give way to the present.
+func progressMs(s Status) int64 { return s.FinalMs + s.PictureMs }
 
 // advancing leaves out the replicas that are stuck.
 func (h finalsSeen) advancing(now time.Time, all []Status) []Status {
 	for _, s := range all {
-		if last, seen := h[s.Node]; !seen || last.finalMs != s.FinalMs {
-			h[s.Node] = sighting{s.FinalMs, now}
+		if last, seen := h[s.Node]; !seen || last.progressMs != progressMs(s) {
+			h[s.Node] = sighting{progressMs(s), now}
 		}
 	}
 	return slices.DeleteFunc(all, func(s Status) bool { return now.Sub(h[s.Node].at) > stuckAfter })
@@ -60,7 +63,7 @@ func (h finalsSeen) advancing(now time.Time, all []Status) []Status {
 func isOutpaced(own Status, all []Status) bool {
 	return slices.ContainsFunc(all, func(other Status) bool {
 		steps := other.Node != own.Node && other.Rules == own.Rules && !other.Resting && (other.Phase == CatchingUp || other.Phase == Current)
-		return steps && cmp.Or(cmp.Compare(other.FinalMs, own.FinalMs), cmp.Compare(other.Node, own.Node)) > 0
+		return steps && cmp.Or(cmp.Compare(progressMs(other), progressMs(own)), cmp.Compare(other.Node, own.Node)) > 0
 	})
 }
 
