@@ -37,6 +37,9 @@ type shape struct {
 	gauged         bool           // enough feeds see it for its length to show
 	crowded        bool           // it lies still among others, or sails in a fleet
 	piece          bool           // it is only a part of its host's hull
+	// foreignOdds are the log odds that its echoes are another vessel's. If it lacksEchoes, they are in a vessel that is detached.
+	foreignOdds           float64
+	lacksEchoes, detached bool
 }
 
 // measureHulls brings each vessel's size and axis up to date, with the pieces that it had a second ago.
@@ -237,13 +240,16 @@ func offCourse(g *scene.Group, fix *Reading, particulars *api.Particulars) gauss
 
 // broadcastFrom returns the way from a group's consensus to its sharpest broadcast, which it must have.
 func broadcastFrom(g *scene.Group, s *scene.Scene) gaussian.Vector {
-	var sharpest *scene.Source
+	return sharpestFix(g, s).From(&g.Point, g.Scale)
+}
+
+func sharpestFix(g *scene.Group, s *scene.Scene) (sharpest *scene.Source) {
 	for source := range s.Voices(g) {
 		if source.Broadcast && (sharpest == nil || source.Area < sharpest.Area) {
 			sharpest = source
 		}
 	}
-	return sharpest.From(&g.Point, g.Scale)
+	return sharpest
 }
 
 // echoes sums up the radar and camera tracks of one hull.

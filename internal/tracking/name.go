@@ -261,7 +261,9 @@ func noteOrigins(vessels []vessel, s *scene.Scene, nowMs int64) {
 
 // inherit takes over another vessel's id, as its own or as a former one.
 func (v *vessel) inherit(from *vessel, nowMs int64) {
-	if v.id == 0 || from.namedMs < v.namedMs && (nowMs-v.namedMs < youngMs || v.splitOff) {
+	// An established broadcast that joins a dark neighbour's echoes keeps its id, since they may yet be listed apart from it.
+	brings := from.mmsi != 0 && from.mmsi == v.mmsi && v.heardFromMs > from.heardFromMs && nowMs-from.heardFromMs >= youngMs
+	if v.id == 0 || brings || from.namedMs < v.namedMs && (nowMs-v.namedMs < youngMs || v.splitOff) {
 		v.rename(from.id, from.namedMs, nowMs)
 		v.was = formerOf(v.id, v.was, from.was)
 		v.splitOff = from.splitOff
@@ -326,7 +328,11 @@ func finalName(v *vessel, g *scene.Group, s *scene.Scene, sites siteList, final 
 		if !found || site.strands[k].timeMs < t.sinceMs {
 			continue
 		}
-		votes.add(site.strands[k].vessel)
+		held := final.counterpartOf(v, site.strands[k].vessel)
+		if held == none {
+			continue
+		}
+		votes.add(held)
 		if votes.count == 1 && votes.most() == enough && final.vessels[votes.winner()].id == v.id {
 			return claim{v.id, v.namedMs, int32(len(g.Members))}
 		}

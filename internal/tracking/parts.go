@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/portable"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -14,10 +16,10 @@ import (
 // listedPart is a group, its whole, and the host that it had, or none.
 type listedPart struct{ group, whole, host int32 }
 
-// listParts finds the parts, and shows them. They are no guests until nameWholes, so that they get ids as other vessels do.
-func listParts(vessels []vessel, s *scene.Scene, now *moment) (parts []listedPart) {
+// listParts finds the parts, and shows them. Some are new vessels. They are no guests until nameWholes, so that they get ids as other vessels do.
+func listParts(vessels []vessel, s *scene.Scene, now *moment) (all []vessel, parts []listedPart) {
 	if now.known.solidity.suspected() == 0 {
-		return nil
+		return vessels, nil
 	}
 	for g := range int32(len(vessels)) {
 		// A whole that has no id yet takes its guest's, as when a dark ship begins to broadcast.
@@ -32,7 +34,10 @@ func listParts(vessels []vessel, s *scene.Scene, now *moment) (parts []listedPar
 			vessels[p.whole].widenEnd(towards(&s.Groups[p.group], &s.Groups[p.whole], beyondItsHull*v.asPiece.chance()))
 		}
 	}
-	return parts
+	if now.known.solidity.proven() >= 0.5 {
+		parts, vessels = detachEchoes(parts, vessels, s, now)
+	}
+	return vessels, parts
 }
 
 // nameWholes gives each part the id of its whole, and its host back.
@@ -66,25 +71,35 @@ func possibleWholeOf(g int32, vessels []vessel, s *scene.Scene, now *moment) int
 
 // isWorthListing reports whether a hidden group may be a vessel. One that is listed is held to less, so that it does not come and go.
 func (v *vessel) isWorthListing(g *scene.Group) bool {
-	worst, leastExistence, plainlyAPiece := scene.Current, 0.01, -4.0
+	const leastExistence = 0.001
+	worst, leastOdds, plainlyAPiece := scene.Current, -2.0, -5.5
 	if v.wholeID != 0 {
-		worst, leastExistence, plainlyAPiece = scene.Missed, 0.005, -5
+		worst, leastOdds, plainlyAPiece = scene.Missed, leastOdds-0.5, plainlyAPiece-1
 	}
 	drifted := v.parent != none && v.strayS == 0 // it is then one feed's wrong idea of its parent, wherever it lies
 	switch {
-	case g.Standing > worst, v.existence < leastExistence, v.disputed():
+	case g.Standing > worst, v.existence < leastExistence, v.oddsAgainstClutter(g) < leastOdds, v.disputed() && v.feeds < corroborated:
 		return false
-	case v.host == none: // the silence of other radars is then all that is against it, and most such groups are clutter
-		return v.existence >= 5*leastExistence
 	case v.piece:
 		return v.asPiece.ownOdds >= plainlyAPiece && (!drifted || v.host == v.parent)
 	}
 	return !drifted
 }
 
-// standsAlone reports whether a vessel would be shown even if no parts were listed. Only such teach anything of the coast.
-func (v *vessel) standsAlone() bool {
-	return v.shown && (v.wholeID == 0 || v.host == none && v.existence >= hideBelow)
+// oddsAgainstClutter returns the log odds that a hidden group is a vessel with no other track, and not clutter. Beside a ship its
+// existence tells that badly, since the ship hides a craft from most radars. The factors are a logistic regression's.
+func (v *vessel) oddsAgainstClutter(g *scene.Group) float64 {
+	const usual, perFeed, mostFeeds, perUnseen, perVagueSpeed, asGuest, asPiece = -2.2, 2.2, 3, 3.9, 0.8, 1, 0.8
+	const leastSigmaMps = 0.1
+	sigmaMps := leastSigmaMps + math.Sqrt((g.Cov[gaussian.UU]+g.Cov[gaussian.VV])/2)
+	odds := usual + float64(perFeed*min(v.mostFeeds, mostFeeds)) - perUnseen*v.silence/(v.silence+max(1, v.feeds))
+	if v.host != none {
+		odds += asGuest
+	}
+	if v.piece {
+		odds += asPiece
+	}
+	return odds - float64(perVagueSpeed*portable.Log(sigmaMps))
 }
 
 // nearestShown returns the shown vessel that is nearest to a group, within a ship's length, or none.

@@ -26,8 +26,8 @@ const (
 	perAside, perBoth, perOne = 0.4, 0.47, -0.55
 	// What a feed that sees one says by where it sees that counts for this much, and a broadcast for the second.
 	byEcho, byBroadcast = 0.4, 0.7
-	// No second counts for more than the first, and a piece stays one up to the second.
-	surelyOwn, staying = 4.0, 0.5
+	// No second counts for more than the first. A group becomes a piece below the second, and stays one up to the third.
+	surelyOwn, becoming, staying = 4.0, -0.2, 0.3
 	// Below this its ellipse is widened.
 	doubtful = 2
 )
@@ -157,7 +157,7 @@ func towards(part, whole *scene.Group, chance float64) gaussian.Plane {
 // isPiece takes one second's odds into their slow mean, and reports whether that makes the group a piece.
 func (h *shape) isPiece(odds float64) bool {
 	h.asPiece.weigh(odds)
-	return h.asPiece.ownOdds < 0 || h.piece && h.asPiece.ownOdds < staying
+	return h.asPiece.ownOdds < becoming || h.piece && h.asPiece.ownOdds < staying
 }
 
 // wholeOf returns the vessel that a group is likeliest to be a part of, however unlikely, or none; and the odds against that.

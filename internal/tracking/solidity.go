@@ -111,7 +111,7 @@ func (s *signs) follow(now signs) {
 func signsOf(vessels []vessel, nowMs int64) (sum signs) {
 	for g := range vessels {
 		v := &vessels[g]
-		if !v.standsAlone() || v.crowded {
+		if !v.shown || v.crowded {
 			continue
 		}
 		if sum.watched++; v.mayBeAnEnd() && nowMs-v.foundedMs >= sortedOutMs {

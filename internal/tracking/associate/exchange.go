@@ -124,7 +124,7 @@ func (c *cluster) takeApart(g int32, into *parts) bool {
 	into.told.Members, into.seen.Members = into.told.Members[:0], into.seen.Members[:0]
 	for _, i := range group.Members {
 		part := &into.seen
-		if fix != nil && repeats(&c.Sources[i], fix) {
+		if fix != nil && Repeats(&c.Sources[i], fix) {
 			part = &into.told
 		}
 		part.Members = append(part.Members, i)
@@ -134,8 +134,8 @@ func (c *cluster) takeApart(g int32, into *parts) bool {
 	return into.seen.Standing != scene.Ended
 }
 
-// repeats reports whether a source says no more than a broadcast does. A site may pass one on without its MMSI.
-func repeats(source, fix *scene.Source) bool {
+// Repeats reports whether a source says no more than a broadcast does. A site may pass one on without its MMSI.
+func Repeats(source, fix *scene.Source) bool {
 	const vaguer, copyDistance = 4, 0.5
 	if source.Hearsay && source.MMSI == fix.MMSI {
 		return true
