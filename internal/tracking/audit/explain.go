@@ -17,9 +17,15 @@ func (r *Record) corrects() bool {
 	return r.Inflation > 0 || r.registered() || r.IsMixed() || r.isConvicted()
 }
 
-// needsMending reports whether a correction is more than a precaution.
-func (r *Record) needsMending() bool {
-	return r.Inflation >= suspectInflation || r.corrects() && len(r.faults()) > 0
+// needsMending reports whether the site's next correction is more than a precaution. A sharp sensor resolves a hull, and so differs from
+// the others by more than its own error. It then takes more, unless its own past speaks against it too.
+func (e *examination) needsMending() bool {
+	const amongHulls = 1.5
+	least := float64(suspectInflation)
+	if !e.site.Restless {
+		least += float64(amongHulls * e.Hulls)
+	}
+	return e.next.Inflation >= least || e.next.corrects() && len(e.next.faults()) > 0
 }
 
 // isSuspect reports whether operators are told of a correction. It is used at once, since it can only widen an ellipse.

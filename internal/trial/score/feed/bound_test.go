@@ -92,10 +92,10 @@ func TestTheEndsOfAChainOfRelaysAreOneWitness(t *testing.T) {
 	}
 }
 
-// The first two have ships that state no size, and the third a camera whose first few corrections are large by chance.
+// The first two have ships that state no size, the third a sharp radar, and the last a camera whose first few corrections are large by chance.
 func TestHonestSitesAreNotAccusedOfHullsOrOfBadLuck(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{100123, 100293, 100444} {
+	for _, seed := range []uint64{100123, 100293, 100351, 100444} {
 		result := must(Scenario(t.Context(), must(scenario.Load("varied-honest")), seed, "", score.Options{SkipTimeline: true}, func() {}))
 		if result.Sites.Accused > 0 {
 			t.Errorf("seed %d: %+v", seed, result.Sites.Mistakes)
