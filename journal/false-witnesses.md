@@ -29,4 +29,7 @@ A likeness measured on dark tracks alone would win that back; it was not built. 
 - Remembering a weaving craft's swing through the middle of its turns. It took the unluckiest quiet coasts from 98.48% inside only to 98.51%, for a new state. Most of their misses are dark ships among several feeds, before any sign of hulls.
   Giving those the margin of a lone feed reached 98.65%, and took `few` from 1.26 to 1.35 times the oracle's area without the extent. `bay` and `patchy` did not change.
 
-**What cannot be mended.** Two radars that are out alike, with no third, give the reports of two sound ones: 100231 has 8% outside the ellipse with no flag, and none outside the bound.
+**Two wrong radars.** If they disagree, one is moved onto the other, and 120413 then had 51% outside the ellipse with no flag. Such a pair now counts as one witness, and is `unchecked`.
+If they are out alike, they give the reports of two sound ones, and only the bound holds.
+
+**What is left.** One of 1,150 faulty coasts that nothing was tuned on misses the bound: 120571, with 2.2% outside. Its loop has both a hung tracker and a turned radar.

@@ -186,5 +186,18 @@ func (p *painter) verdictAt(v *vessel, way gaussian.Vector) integrity.Verdict {
 	if v.isUnconfirmed() {
 		most = 1
 	}
-	return p.judge.Verdict(p.now.monitor, p.sightings, most)
+	verdict := p.judge.Verdict(p.now.monitor, p.sightings, most)
+	if verdict.Witnesses <= 2 && slices.ContainsFunc(p.sightings, p.isMovedOntoOnlyPeer) {
+		verdict.Witnesses, verdict.Unchecked = 1, true
+	}
+	return verdict
+}
+
+// isMovedOntoOnlyPeer reports whether a sighting's site was aligned with one other feed. Nothing has checked that one, and both may be out.
+func (p *painter) isMovedOntoOnlyPeer(s integrity.Sighting) bool {
+	if !s.Fused || s.MovedE == 0 && s.MovedN == 0 {
+		return false
+	}
+	record := &p.now.known.site(int(s.Site), &p.now.Sites[s.Site]).record
+	return record.IsContested() || record.IsRegisteredOnOneWord() || record.MayBeFramed()
 }

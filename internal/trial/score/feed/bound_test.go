@@ -102,3 +102,13 @@ func TestHonestSitesAreNotAccusedOfHullsOrOfBadLuck(t *testing.T) {
 		}
 	}
 }
+
+// Both are out, and one is moved onto the other.
+func TestTwoRadarsThatAreAlignedOnlyWithEachOtherAreUnchecked(t *testing.T) {
+	t.Parallel()
+	const seed = 120413
+	for _, revision := range revisionsOf(t, "extends: varied\n", seed) {
+		wantBounded(t, seed, revision)
+		wantWarned(t, seed, revision)
+	}
+}
