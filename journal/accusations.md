@@ -68,4 +68,9 @@ Each was switched off on 36 small faulty coasts and 13 runs of named loops, faul
 | the floor that outlasts an inflation | 6.98 | none | kept: it is for a steady fault that comes back, which has its own test |
 | the search for a displacement of many tracks | 6.99 | none | kept: without it, a radar that is turned by 1° and is 3 s late doubles every vessel in its test |
 
+Twelve more were later switched off together, in the tests of the tracker and of the scorer. Four were needed there: the taint of copies, the jumpy track, a doubt's pair, and blends of a hung track.
+Seven of the rest were then switched off together on 250 faulty coasts and 21 runs of named loops, faults and an attack. Inside went from 96.75% to 96.74%, and the area from 16.9 to 16.8; the same one coast missed the bound.
+Four were deleted: the way to a mixed site's fix, the way to the heaviest bearing, the smaller slip of a cautious filter, and the exemption of a filter that follows its echoes too well.
+The anchor of clocks, the look at relays in every second, and the longer probation stay, though these runs did not need them: each guards against a slow or sudden fault that the runs have few of.
+
 The jolt, the pooled clock, carried doubts, the floor on claims and the exchange of echoes were not tried.

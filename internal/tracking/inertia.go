@@ -187,9 +187,7 @@ type suspicions struct {
 	// echoed means that another site claims about as much of its vessel, as all in a loop do. A cautious tracker is smooth too, but alone.
 	echoed bool
 	// hasKin means that another site's track of its vessel has much the same errors, as in a loop. Honest filters err each on its own, however stiff.
-	hasKin bool
-	// listens means that its site is a Kalman filter that follows its echoes more than it claims to. It understates, and does not lag.
-	listens      bool
+	hasKin       bool
 	sluggishness *sluggishness // of its site
 }
 
@@ -217,7 +215,7 @@ func (t *strand) unseenLagM2(held suspicions) float64 {
 func (t *strand) ownLagM2(held suspicions, witnessedLagM2 func() float64) float64 {
 	const longestM = 3000
 	lagM2 := t.sharpLagM2(held)
-	if held.echoed && !held.listens {
+	if held.echoed {
 		slowM2 := held.multiplying * held.sluggishness.lagM2(t, max(held.filtering, held.distrust))
 		if slowM2 > lagM2 && t.mayRestOnFixes(held) {
 			slowM2 = min(slowM2, witnessedLagM2())
@@ -251,7 +249,7 @@ func (t *strand) sharpLagM2(held suspicions) float64 {
 		return 0
 	}
 	inertiaS := t.deafInertiaS(t.deafness(), held)
-	if held.echoed && !held.listens && t.slip.hasMoved() {
+	if held.echoed && t.slip.hasMoved() {
 		own := t.deafInertiaS(ramp(t.slip.ratio(t.report, 0), honestSlip, plainSlip), held)
 		inertiaS = max(inertiaS, own, held.distrust*t.inertiaS(poorM, 2*fixM))
 	}

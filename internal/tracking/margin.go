@@ -3,7 +3,6 @@ package tracking
 import (
 	"math"
 
-	"coastpic/internal/tracking/fuse"
 	"coastpic/internal/tracking/gaussian"
 )
 
@@ -30,26 +29,6 @@ func (p *painter) wayToFix(v *vessel, mean gaussian.Vector) gaussian.Plane {
 		return spread
 	}
 	return spread.Plus(eitherWay, gaussian.Outer(way.E-displacement.E, way.N-displacement.N))
-}
-
-// wayToHeaviest returns what to add for the chance that a bearing with the most weight is of another vessel than the rest.
-// It is vague enough in range to be joined to echoes that lie far from its own vessel, and which then place the track.
-func wayToHeaviest(estimates []fuse.Estimate, weights []float64, mean gaussian.Vector) gaussian.Plane {
-	const chance, usualM, farM = 0.12, 100, 160
-	const closeFit, looseFit = 1, 3 // squared distances, in the source's own covariance
-	heaviest := 0
-	for k, weight := range weights {
-		if weight > weights[heaviest] {
-			heaviest = k
-		}
-	}
-	e := &estimates[heaviest]
-	if !e.IsSlender() {
-		return gaussian.Plane{}
-	}
-	way := e.Mean.Plus(-1, mean)
-	share := ramp(way.LengthM2(), usualM*usualM, farM*farM) * ramp(e.Info.Quadratic(way), closeFit, looseFit)
-	return gaussian.Plane{}.Plus(chance*share, gaussian.Outer(way.E, way.N))
 }
 
 // marginForTails returns the share that is added to a track's variance, since among hulls errors have long tails. A broadcast that

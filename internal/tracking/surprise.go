@@ -111,17 +111,6 @@ func (s *surprise) filtering() float64 {
 	return ramp(s.accord/(s.all.count+few), 0.5, 0.75)
 }
 
-// slipShare returns the share of an honest slip that a site may have. A filter's slip is the sum of its corrections, so if those are
-// far smaller than it states, so is that. A loop's are small, but keep one direction.
-func (s *surprise) slipShare() float64 {
-	const fewest, least, small, usual = 20, 0.2, 0.25, 0.5
-	if s.filtered.count < fewest {
-		return 1
-	}
-	size := max(least, s.filtered.seen/s.filtered.expected)
-	return 1 - float64(s.filtering()*ramp(size, usual, small)*(1-size))
-}
-
 // isPlain reports whether the operators are told. A few corrections may be large by chance, and their factor outlasts them.
 func (s *surprise) isPlain() bool {
 	const fewest = 50
@@ -135,8 +124,6 @@ func (s *surprise) measured() float64 {
 	}
 	return max(s.all.factor(), 1+float64((1-s.blending())*(s.filtered.factor()-1))) // a blend's covariance does not fall by its corrections
 }
-
-func (s *surprise) listens() bool { return s.isFilters() && s.filtered.seen > 3*s.filtered.expected }
 
 // judge sets the factor after a scan, and lets the older corrections fade.
 func (s *surprise) judge() {

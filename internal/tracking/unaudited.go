@@ -1,7 +1,6 @@
 package tracking
 
 import (
-	"math"
 	"slices"
 
 	"coastpic/internal/tracking/gaussian"
@@ -121,19 +120,4 @@ func (q *inquiry) shareLacking(g, other *scene.Group) float64 {
 		}
 	}
 	return lacking / float64(other.Voices)
-}
-
-// strayName returns dd' for the way to a group's nearest broadcast, if only mixed sites pass that on. It has been made so wide that
-// it may have joined a neighbour's echoes, and the track then bears the name of a vessel that lies there.
-func strayName(g *scene.Group, s *scene.Scene) (spread gaussian.Plane) {
-	if g.MMSI == 0 || !mayBeDisplaced(g, s) {
-		return spread
-	}
-	nearest := math.Inf(1)
-	for source := range s.Voices(g) {
-		if d := source.From(&g.Point, g.Scale); source.Broadcast && d.LengthM2() < nearest {
-			spread, nearest = gaussian.Outer(d.E, d.N), d.LengthM2()
-		}
-	}
-	return spread
 }

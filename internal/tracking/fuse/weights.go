@@ -193,7 +193,7 @@ func (f *Fuser) anchor() {
 	isBearing := func(i int) bool {
 		info := f.estimates[i].Info.Position()
 		trace, det := info.EE+info.NN, info.Det()
-		return f.estimates[i].IsSlender() && trace > vague*least*det
+		return f.estimates[i].isSlender() && trace > vague*least*det
 	}
 	var bearings, rest float64
 	for i, share := range f.shares {
@@ -215,8 +215,8 @@ func (f *Fuser) anchor() {
 	}
 }
 
-// IsSlender reports whether an estimate is far vaguer one way than the other, as a bearing is.
-func (e *Estimate) IsSlender() bool {
+// isSlender reports whether an estimate is far vaguer one way than the other, as a bearing is.
+func (e *Estimate) isSlender() bool {
 	const slender = 10 // trace² over determinant, for axes of nearly 3 to 1
 	info := e.Info.Position()
 	trace := info.EE + info.NN
