@@ -40,6 +40,8 @@ The audit allowed a vessel of unstated length 32 m. So a sharp radar on a longer
 Two changes went to the verdict alone. A mild inflation must last 12 s, counted from when it reaches 3; any precaution used to start the count. And a filter's corrections accuse it only while 50 or more show the factor: eight unlucky ones had kept a camera suspect for a minute.
 Together the three gave 0.42% on those 300 coasts (with 30 corrections in place of 50), and 0.39% on 500 fresh ones.
 
+That left 2 of 240 in 62 s of `coast+hulls`, both cameras with an inflation of 3.2. So among hulls it now takes 4.5, unless the site's own past speaks against it too.
+
 On faulty coasts 2% of the sites without a fault of their own are still accused. Most are relays that pass a wrong site's tracks on, so what is said of their reports is true.
 
 ## The strait's error with honest relays

@@ -30,7 +30,7 @@ A track with one feed gets a plain 20%: a lone, exact Kalman filter reads an ANE
 ## What failed
 - **Deleting the cap on a bearing's weight** (27cc7be6), since it moves no track and only decides which vessel the weights name. Seed 10235's finals then read an ANEES of 1.10: see [T-61](bugs/T-61-two-cameras-cross-vessels.md).
 - **One term, 0.1 Σ w dd′, for all sources of different vessels** (374c8d1f). With a margin for one witness it took `patchy` from 1.18 to 1.30 times the oracle's area, and alone the strait from 1.22 to 1.26. At 0.05 it left 10 gross errors.
-  Gates on distance, weight and the number of feeds (0eaed1ba) made it as long as what it replaced, and three vague textbook sites still read 1.21. With none (6f568924), seed 31074 had a gross error. So `wayToFix`, `wayToHeaviest` and `wayToShip` stay.
+  Gates on distance, weight and the number of feeds (0eaed1ba) made it as long as what it replaced, and three vague textbook sites still read 1.21. With none (6f568924), seed 31074 had a gross error. So `wayToFix` and `wayToShip` stay.
 - **Taking any dark track with a vague velocity for lost,** however many feeds have it. That covers seed 80235, but with it dark vessels in `foreign-few` had 3.5 times the oracle's area. Only fast craft still cost `foreign-motion` a tenth. It now also takes some doubt of the track's existence.
 - **Moving a displaced receiver's fixes.** Of 30 coasts with a receiver 100 m out, 17 missed, because the audit never tried a shift for a receiver. Moving its fixes left 4, but a slow spoof of a whole area was then corrected and never flagged. Only widening them leaves 7.
 - **Counting witnesses from the sites' likeness alone** gave five where there were two feeds, since the ends of a chain of relays seem unrelated.
@@ -38,21 +38,23 @@ A track with one feed gets a plain 20%: a lone, exact Kalman filter reads an ANE
   One of the three (900440, 1.6%) is a track with two witnesses, which no tolerance mends.
 
 ## Results
-`coastpic score sweep --most 1500 --named ""`, on seeds that nothing was tuned on. Figures are pooled over track-seconds, so busy coasts with one radar count most.
+`coastpic score sweep --from 940001 --faulty 400 --most 1500 --named ""` at 612dcf36, after [false witnesses](false-witnesses.md) were mended. Nothing was tuned on these seeds.
+Figures are pooled over track-seconds, so busy coasts with one radar count most.
 
-| | measured | aim |
-| --- | --- | --- |
-| *500 honest coasts from 900001:* those that miss alone | 0.6%; the oracle 13% | 2% |
-| the worst kind: inside; reaching the hull without the extent | 99.92%; 99.72% | 99% |
-| points: ANEES without the extent | 0.36 to 0.54 | 0.25 to 1 |
-| area without the extent; the worst kind | 1.71; **2.51** | 2.5 |
-| area of the whole `cov`, with many vessels and no loop: points; hulls | **6.4; 10.2** | c3c00e42's 5.6; 10.0 |
-| gross errors in a million | 0.2 | |
-| *200 faulty coasts from 910001:* those with over 1.5% outside the bound | 0 | 1 |
-| `unchecked` | **31%**, and 44% from 900001 | 30% |
-| median bound: two witnesses; unchecked | **125 m**; 379 m, and **593 m** from 900001 | 100 m; 450 m |
+| | measured | the first design, from 900001 and 910001 | aim |
+| --- | --- | --- | --- |
+| *500 honest coasts:* those that miss alone | 1.4%; the oracle 12% | 0.6%; 13% | 2% |
+| inside; reaching the hull without the extent | 99.95%; 99.82% | 99.92%; 99.72% in the worst kind | 99% |
+| points: ANEES without the extent | | 0.36 to 0.54 | 0.25 to 1 |
+| area without the extent | 1.69 | 1.71, and **2.51** in the worst kind | 2.5 |
+| area of the whole `cov`, with many vessels and no loop: points; hulls | | **6.4; 10.2** | c3c00e42's 5.6; 10.0 |
+| gross errors in a million; sites ever suspect | 0; 0.39% | 0.2 | 1% of sites |
+| *faulty coasts:* those with over 1.5% outside the bound | 0 of 400 | 0 of 200, and **2** from 930001 | 1 of 200 |
+| `unchecked` | **46%** | **31%** and **44%** | 30% |
+| median bound: two witnesses; unchecked | **142 m**; 439 m | **125 m**; 379 m and **593 m** | 100 m; 450 m |
 
-The other honest kinds' whole `cov` is no wider than before. These two probably pay for the new extent of broadcasts with no size and of sharp lone echoes; that was not separated. Faulty coasts have 19.7 for 17.0.
+On 500 faulty coasts from 100001, 32% of all track-seconds were of coasts that are unchecked throughout, mostly for having one sensor or one loop.
+The other honest kinds' whole `cov` is no wider than before. The two in the table probably pay for the new extent of broadcasts with no size and of sharp lone echoes; that was not separated. Faulty coasts have 19.7 for 17.0.
 A coast with one sensor is `unchecked` by definition. With each coast counted alike, an earlier run of 147 had 22% unchecked, and bounds of 94 and 406 m.
 
 **The gross errors.** Seed 80235 is two radars' lost tracks of different craft, joined and handed round three loops; its revision 0 has none, and 0.02% outside the bound. The honest sweep's one (900823) is inside its bound, and was not traced further.
