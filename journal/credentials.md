@@ -2,6 +2,8 @@
 
 **Outcome.** Tokens' hashes and nodes' keys are entries in a small replicated log. A revocation reaches every node within a second, ends open connections, and outlasts a restore.
 
+*The log, its polls and its copy have since become [the directory](directory.md). The reasons still stand.*
+
 A revoked token must stay revoked on every node, also on one that was down at the time or comes back with an old disk.
 
 | option | why not |

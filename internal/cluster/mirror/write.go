@@ -126,5 +126,6 @@ func (m *Mirror) trim(ctx context.Context) (end position) {
 	if m.log.Trim(ctx, log.Directory, first) != nil {
 		return position{}
 	}
+	m.Logger.Info("trimmed the directory's log", "before", first)
 	return end
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -215,5 +216,40 @@ func TestEveryNodeShowsAChangeOfASiteAtOnceAndAfterARestartWithoutItsSector(t *t
 		c.Machines[6].Start()
 		time.Sleep(3 * time.Second)
 		check("on an empty disk, and without its sector")
+	})
+}
+
+// The fourth node has no replica, and is paused while the log is trimmed past all that it has read.
+func TestANodeCatchesUpWithADirectoryThatHasBeenTrimmed(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: sound, Nodes: 4})
+		c.Machines[3].Pause()
+		revokeToken(t, c, c.ConsoleToken)
+		ask[any](t, c, 0, "POST /v1/sites/east/quarantine", "", http.StatusOK)
+		var writers sync.WaitGroup
+		for range 150 {
+			writers.Go(func() {
+				for range 14 {
+					c.Request(0, http.MethodPost, "/v1/credentials", c.AdminToken, []byte(`{"role": "console"}`))
+				}
+			})
+		}
+		writers.Wait()
+		rig.Await(t, "a trim", func() error {
+			if time.Sleep(time.Second); !strings.Contains(c.Trace(), "trimmed the directory's log") {
+				return errors.New("there has been none")
+			}
+			return nil
+		})
+		c.Machines[3].Resume()
+		time.Sleep(3 * time.Second)
+		if status, _ := c.Request(3, http.MethodGet, "/v1/regions", c.ConsoleToken, nil); status != http.StatusUnauthorized {
+			t.Errorf("the revoked token gets %d", status)
+		}
+		ask[any](t, c, 3, "POST /v1/sites/east/release", "", http.StatusOK)
+		if listed := ask[node.Credentials](t, c, 3, "GET /v1/credentials", "", http.StatusOK).Credentials; len(listed) < 150*14 {
+			t.Errorf("it lists %d credentials", len(listed))
+		}
 	})
 }
