@@ -138,3 +138,14 @@ func TestAShipThatCastsOffBetweenTwoSlowFixesHasNotLeapt(t *testing.T) {
 		}
 	}
 }
+
+func TestAReceiverThatHeardOnlyTheLastStepDoesNotShortenALeap(t *testing.T) {
+	for _, sites := range [][]string{{"ais", "ais2"}, {"ais2", "ais"}} {
+		s, v := newSea(t), ship{ve: 5, sigma: 4, mmsi: mmsi1}
+		s.steadily(30, sites[:1], v)
+		s.steadily(10, sites[:1], v.movedNorth(1000))
+		s.run(5, func() { s.report(sites[:1], v.movedNorth(1000)); s.report(sites[1:], v.movedNorth(1300)) })
+		s.steadily(20, sites, v.movedNorth(1500))
+		s.wantNamesTrue(mmsi1, v)
+	}
+}

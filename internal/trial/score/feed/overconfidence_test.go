@@ -192,6 +192,12 @@ func TestFalseFixesInACrowdNameNoOtherVessel(t *testing.T) {
 	wantPromiseFive(t, "extends: slow-area-spoof\n", 4)
 }
 
+// The fixes of a marina's boats slide from one neighbour's echo to the next. Each boat's own echo once forgot its broadcast meanwhile.
+func TestFixesThatSlideThroughAMarinaStillReachTheirBoats(t *testing.T) {
+	t.Parallel()
+	wantPromiseFive(t, "extends: slow-area-spoof\n", 1103)
+}
+
 // Five radars watch the false places. A relay's copy of a broadcast, or a neighbour's echo that it passes over, once vouched for it.
 func TestABroadcastThatWasAlwaysFalseIsNotBelievedAmongHulls(t *testing.T) {
 	t.Parallel()
