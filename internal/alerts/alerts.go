@@ -73,7 +73,7 @@ func (m *Memory) Advance(second Second) (next *Memory, changed []api.Alert) {
 	s := newScene(fleet, sensors, book.Zones(Now))
 	s.calls, s.waters, s.inherited = second.Calls, second.Within, second.Inherited
 	s.conditions = resume(m.Conditions, fleet)
-	s.reportForgotten(second.Forgotten)
+	s.reportForgotten(second.Forgotten + fleet.forgotten)
 	for _, detect := range detectors {
 		detect(s)
 	}

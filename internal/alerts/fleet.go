@@ -17,6 +17,8 @@ type fleet struct {
 	lost     []*lost
 	grid     *grid
 	register identity.Register
+	// forgotten counts the vessels that are still searched for, and that there was no room for.
+	forgotten int
 
 	precedes func(*api.Track) bool // as in Second
 	claimed  func(id string) bool

@@ -31,13 +31,13 @@ func detectLosses(s *scene) {
 	}
 }
 
-// reportForgotten raises an alert, at the first site, while the tracker has no room for more missing vessels.
+// reportForgotten raises an alert, at the first site, while there is no room for more missing vessels.
 func (s *scene) reportForgotten(count int) {
 	if count == 0 || len(s.sensors.sites) == 0 {
 		return
 	}
 	s.conditions.hold(subject{Kind: api.AlertLost, Place: overflow}, "", 0, func() api.Alert {
-		alert := reason(api.Warning, "Too many vessels are missing to keep all their ids, so some will come back under new ones. If a site is inventing vessels, quarantine it.")
+		alert := reason(api.Warning, "Too many vessels are missing to remember them all, so some will come back under new ids, or without what stood against them. If a site is inventing vessels, quarantine it.")
 		alert.Lat, alert.Lon = s.sensors.sites[0].Lat, s.sensors.sites[0].Lon
 		return alert
 	})

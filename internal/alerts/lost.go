@@ -14,6 +14,8 @@ const (
 	establishedMs = 15_000
 	// So many lost vessels are remembered. Those without an MMSI are counted apart, since they come and go far more often.
 	mostLostNamed, mostLostDark = 8192, 2048
+	// So many more of each kind are kept while they are searched for, as when an outage takes a whole coast.
+	spareLost = 32_768
 )
 
 // lost is a vessel that has left the picture.
@@ -38,8 +40,13 @@ func (f *fleet) trimLost() {
 		if l.Vessel.Foreign || !named && l.LostMs-l.Vessel.BornMs < establishedMs {
 			return true
 		}
-		room[named]--
-		return room[named] < 0
+		if room[named]--; f.timeMs-l.LostMs > searchMs {
+			return room[named] < 0
+		}
+		if room[named] < -spareLost {
+			f.forgotten++
+		}
+		return room[named] < -spareLost
 	})
 	slices.Reverse(f.lost)
 }

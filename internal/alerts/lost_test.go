@@ -1,6 +1,7 @@
 package alerts
 
 import (
+	"fmt"
 	"testing"
 
 	"coastpic/api"
@@ -72,4 +73,21 @@ func TestIDsThatTheTrackerHasNoRoomForRaiseAnAlert(t *testing.T) {
 	second.Forgotten = 7
 	s.memory, _ = s.memory.Advance(second)
 	s.expect("lost []")
+}
+
+func TestAWholeCoastThatIsLostIsRememberedOrAnAlertSaysThatItIsNot(t *testing.T) {
+	for _, count := range []int{12_000, 42_000} {
+		s := newStage(t)
+		for k := range count {
+			s.add(fmt.Sprint("V", k), 235_000_001+uint32(k), vector{float64(k % 200 * 900), float64(k / 200 * 900)}, vector{})
+		}
+		for range 2 {
+			s.memory, _ = s.memory.Advance(s.next())
+			clear(s.tracks)
+		}
+		kept, said := len(s.memory.SearchLost("")) == count, len(s.memory.Alerts(Now)) > 0
+		if kept != (count == 12_000) || kept == said {
+			t.Errorf("of %d vessels, %d are remembered, and the alerts are %+v", count, len(s.memory.Lost), s.memory.Alerts(Now))
+		}
+	}
 }

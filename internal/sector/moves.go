@@ -39,7 +39,8 @@ type whereabout struct {
 }
 
 const (
-	// Beyond so many labels of one site, the rest are remembered as one. Every report of any of those counts as a move.
+	// Beyond so many labels of one site, the rest are remembered as one. Every report of any of those counts as a move,
+	// which costs mail and loses nothing.
 	mostAbroad = 50_000
 	// otherLabels is the key of no label.
 	otherLabels tracking.Key = 0

@@ -13,7 +13,6 @@ import (
 
 const (
 	distrustKeptMs = 2 * 3_600_000
-	mostDistrusted = 4096
 	// After a shorter silence a broadcast still has its strands.
 	shortestSilenceMs = 5000
 	// So many senders of one MMSI are told apart.
@@ -222,8 +221,13 @@ func noteDistrust(before []Distrust, vessels []vessel, s *scene.Scene, sites sit
 			fresh = append(fresh, d.clearedAt(heard[d.MMSI][k], now))
 		}
 	}
-	list = append(list, fresh...)
-	return list[max(0, len(list)-mostDistrusted):]
+	return append(list, fresh...)
+}
+
+// keepDistrusted gives a memory the newest of a list, and returns how many it has no room for. It comes after keepGone.
+func (m *Memory) keepDistrusted(list []Distrust) (forgotten int) {
+	m.distrusted = list[max(0, len(list)-m.room()):]
+	return len(list) - len(m.distrusted)
 }
 
 func (d *Distrust) clearedAt(fix *scene.Source, now *moment) Distrust {

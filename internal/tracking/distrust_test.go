@@ -2,6 +2,7 @@ package tracking_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"testing"
 
 	"coastpic/api"
@@ -64,5 +65,19 @@ func TestALeapOutlastsTheSilenceOfOneSender(t *testing.T) {
 				t.Errorf("after %d s, beside MMSI %d, the tracks are %+v", silentS, mmsi, s.tracks)
 			}
 		}
+	}
+}
+
+// Satellite spoofing of a whole sea makes every broadcast leap.
+func TestThousandsOfLeapsAreAllRemembered(t *testing.T) {
+	s, ships := newSea(t), make([]ship, 5000)
+	for _, offM := range []float64{0, 400} {
+		for k := range ships {
+			ships[k] = ship{label: fmt.Sprint(k), e: float64(k % 70 * 1000), n: float64(k/70*1000) + offM, ve: 5, sigma: 4, mmsi: mmsi1 + uint32(k)}
+		}
+		s.steadily(4, receiver, ships...)
+	}
+	if count := len(s.live.Leaps()); count != len(ships) {
+		t.Errorf("%d leaps of %d are remembered", count, len(ships))
 	}
 }

@@ -234,14 +234,18 @@ func stillGone(list []gone, vessels []vessel, nowMs int64) []gone {
 // keepGone gives a memory its lists, and returns how many ids it has no room for. There is room for the largest fleet that it
 // has had, twice over, so no outage fills it. Only sites that invent and abandon vessels by the thousand can.
 func (m *Memory) keepGone(before *Memory, list []gone, gaps []gap) (forgotten int) {
-	const spare = 25_000
 	m.mostVessels = max(before.mostVessels, len(m.vessels))
-	room := spare + 2*m.mostVessels
+	room := m.room()
 	m.gone, m.gaps = list[max(0, len(list)-room):], gaps[max(0, len(gaps)-room):]
 	return max(len(list)-len(m.gone), len(gaps)-len(m.gaps))
 }
 
-// Forgotten counts the missing vessels whose ids the step had no room to keep. They will come back under new ones.
+func (m *Memory) room() int {
+	const spare = 25_000
+	return spare + 2*m.mostVessels
+}
+
+// Forgotten counts the missing vessels whose ids, or whose broadcasts' doubts, the step had no room to keep.
 func (s *Step) Forgotten() int { return s.now.forgotten }
 
 func heldIDs(vessels []vessel, nowMs int64) map[ID]bool {

@@ -11,3 +11,10 @@ func TestThereIsRoomForAWholeFleetToGoAndAnExcessIsCounted(t *testing.T) {
 		}
 	}
 }
+
+func TestDoubtsThatThereIsNoRoomForAreCounted(t *testing.T) {
+	m := Memory{mostVessels: 1000}
+	if forgotten := m.keepDistrusted(make([]Distrust, 30_000)); forgotten != 3000 || len(m.distrusted) != 27_000 {
+		t.Errorf("it keeps %d, and says that it forgot %d", len(m.distrusted), forgotten)
+	}
+}
