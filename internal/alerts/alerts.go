@@ -28,6 +28,8 @@ type Second struct {
 	Aliases     []identity.Transfer // of the vessels that neighbours claim
 	// Forgotten counts the missing vessels whose ids the tracker has had no room to keep.
 	Forgotten int
+	// DisplacedM has, by MMSI, how far the tracker finds a broadcast from its vessel.
+	DisplacedM map[uint32]float64
 	// Owns tells the sector's tracks from its neighbours', and Within its waters from theirs. If they are nil, all are its own.
 	Owns   func(*api.Track) bool
 	Within func(lat, lon float64) bool
@@ -71,7 +73,7 @@ func (m *Memory) Advance(second Second) (next *Memory, changed []api.Alert) {
 	book = book.withActs(second.Acts, fleet)
 
 	s := newScene(fleet, sensors, book.Zones(Now))
-	s.calls, s.waters, s.inherited = second.Calls, second.Within, second.Inherited
+	s.calls, s.waters, s.inherited, s.displacedM = second.Calls, second.Within, second.Inherited, second.DisplacedM
 	s.conditions = resume(m.Conditions, fleet)
 	s.reportForgotten(second.Forgotten + fleet.forgotten)
 	for _, detect := range detectors {

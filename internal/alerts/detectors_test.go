@@ -183,8 +183,8 @@ func TestAQuarantinedSiteIsNotCalledSilent(t *testing.T) {
 }
 
 func TestWhatMakesASpoof(t *testing.T) {
-	dispute := func(_ *stage, ship *api.Track) { ship.Flags = api.Disputed }
-	overrule := func(s *stage, ship *api.Track) { dispute(s, ship); ship.Sources[2].Weight = 0 }
+	dispute := func(_ *stage, ship *api.Track) { ship.Flags = unseen }
+	overrule := func(s *stage, ship *api.Track) { s.overrule(ship, 200) }
 	leap := func(_ *stage, ship *api.Track) { ship.Lat += 0.02 }
 	unsight := func(ship *api.Track) { ship.Sources = ship.Sources[2:] }
 	leapAndWiden := func(s *stage, ship *api.Track) { // as the tracker shows a leap: its ellipse reaches both places
@@ -209,7 +209,10 @@ func TestWhatMakesASpoof(t *testing.T) {
 		"hidden for too long":           {30, 160, dispute, []string{"spoof [A]"}},
 		"overruled by radars":           {30, 50, overrule, []string{"spoof [A]"}},
 		"overruled for a moment":        {30, 30, overrule, nil},
-		"a tug in a ship's echo":        {30, 170, func(s *stage, tug *api.Track) { overrule(s, tug); tug.Particulars = &api.Particulars{ShipType: 52} }, nil},
+		"a tug that lies far off":       {30, 50, func(s *stage, tug *api.Track) { overrule(s, tug); tug.Particulars = &api.Particulars{ShipType: 52} }, []string{"spoof [A]"}},
+		"a little off for minutes":      {30, 410, func(s *stage, ship *api.Track) { s.overrule(ship, 100) }, []string{"spoof [A]"}},
+		"disputed, but seen there":      {1, 400, func(_ *stage, ship *api.Track) { ship.Flags = api.Disputed }, nil},
+		"a tug in a ship's echo":        {30, 170, func(s *stage, tug *api.Track) { s.overrule(tug, 100); tug.Particulars = &api.Particulars{ShipType: 52} }, nil},
 		"a jump that no radar follows":  {30, 50, func(s *stage, ship *api.Track) { leap(s, ship); unsight(ship) }, []string{"spoof [A]"}},
 		"a jump, and a wide ellipse":    {30, 25, leapAndWiden, []string{"spoof [A]"}},
 		"a jump that the radars follow": {30, 50, leap, nil},
@@ -228,14 +231,26 @@ func TestWhatMakesASpoof(t *testing.T) {
 	}
 }
 
+func TestAMooredLiarIsFoundThoughItSendsOnlyEveryThreeMinutes(t *testing.T) {
+	s := newStage(t)
+	boat := s.add("A", 235_000_001, vector{}, vector{})
+	boat.Flags, s.displacedM = unseen, map[uint32]float64{boat.MMSI: 800}
+	for range 60 {
+		second := s.next()
+		second.Tracks[0].SeenMs = startMs
+		s.memory, _ = s.memory.Advance(second)
+	}
+	s.expect("spoof [A]")
+}
+
 func TestAMomentOfStrongEvidenceDoesNotCompleteAWeakProof(t *testing.T) {
 	s := newStage(t)
 	s.sites = append(s.sites, s.sites[0], s.sites[1]) // so that enough radars are in range
 	ship := s.add("A", 235_000_001, vector{}, vector{4, 0})
 	s.run(30)
-	ship.Flags = api.Disputed
+	ship.Flags = unseen
 	s.run(75) // half of what a hidden ship takes
-	ship.Sources[2].Weight = 0
+	s.overrule(ship, 200)
 	s.run(18) // and under half of what an overruled one does
 	s.expect()
 	s.run(8)
@@ -245,11 +260,11 @@ func TestAMomentOfStrongEvidenceDoesNotCompleteAWeakProof(t *testing.T) {
 func TestABreakInWeakEvidenceDoesNotCountAsStrong(t *testing.T) {
 	s := newStage(t)
 	ship := s.add("A", 235_000_001, vector{}, vector{4, 0})
-	ship.Flags = api.Disputed
+	ship.Flags = unseen
 	s.run(10)
 	ship.Flags = 0
 	s.run(60) // which so weak a suspicion outlives
-	ship.Flags, ship.Sources[2].Weight = api.Disputed, 0
+	s.overrule(ship, 200)
 	s.run(30)
 	s.expect()
 	s.run(10)
@@ -430,7 +445,7 @@ func TestABroadcastThatACompanionMayHideIsGivenLonger(t *testing.T) {
 				site.ID += "-twin"
 				s.sites = append(s.sites, site)
 			}
-			s.add("A", 235_000_001, vector{}, vector{5, 0}).Flags = api.Disputed
+			s.add("A", 235_000_001, vector{}, vector{5, 0}).Flags = unseen
 			s.add("B", 235_000_002, c.at, c.velocity).Flags = c.flags
 			if s.run(160); !c.soon {
 				s.expect()
@@ -458,7 +473,7 @@ func TestOnlyTheHullOfAVesselThatIsSeenHidesABroadcast(t *testing.T) {
 				site.ID += "-twin"
 				s.sites = append(s.sites, site)
 			}
-			s.add("A", 235_000_001, vector{}, vector{5, 0}).Flags = api.Disputed
+			s.add("A", 235_000_001, vector{}, vector{5, 0}).Flags = unseen
 			c.make(s.add("B", 235_000_002, c.at, vector{5, 0}))
 			if s.run(70); c.soon {
 				s.expect("spoof [A]")

@@ -22,6 +22,7 @@ type scene struct {
 	calls      []Call
 	waters     func(lat, lon float64) bool
 	inherited  func(id string) bool // may be nil
+	displacedM map[uint32]float64
 	conditions *conditions
 }
 

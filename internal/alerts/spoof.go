@@ -2,6 +2,8 @@ package alerts
 
 import (
 	"cmp"
+	"fmt"
+	"math"
 	"slices"
 
 	"coastpic/api"
@@ -12,7 +14,9 @@ const (
 	// A broadcast that has jumped is suspect for this long.
 	jumpedMs = 600_000
 	// freshMs is a little over the longest interval of a vessel under way.
-	freshMs = 35_000
+	freshMs, slowLinkMs = 35_000, 10_000
+	// An honest broadcast can lie up to this far beyond its hull from the echo that is taken for it.
+	plainLieM = 150
 	// confirmedS seconds in which radars agreed with a broadcast show that it was true.
 	confirmedS = 15
 	// enoughRadars, or cameras, in range of a place are unlikely all to be blind there.
@@ -49,20 +53,22 @@ func detectSpoofs(s *scene) {
 func (s *scene) suspicionOf(i int) (why string, proofMs int64) {
 	const unseen = "Radars or cameras do not see it where it says that it is"
 	t, v := &s.tracks[i], &s.vessels[i]
-	switch {
+	switch displacedM := s.displacedM[t.MMSI]; {
 	case !v.isStray() && v.Jump.isUnexplained(v.Masts, s.timeMs):
 		return "Its position jumped further than it could have sailed", 15_000 // after its second message
 	case !v.isStray() && s.hasRival(i):
 		return "Its MMSI is broadcast from two places at once", 40_000
-	case t.Flags&api.Disputed == 0, s.timeMs-v.SeenMs > freshMs:
+	case t.Flags&api.Disputed == 0:
 		return "", 0
-	case s.hasCompanion(i) && (comesAlongside(t) || !s.sensors.overrule(t)):
-		return unseen, 900_000
-	case comesAlongside(t): // and so is lost in a ship's echo for minutes on end
-		return unseen, 400_000
-	case !s.isStopped(i) && s.sensors.overrule(t):
-		return "Radars or cameras put it somewhere else than it says", 45_000
-	case s.sensors.covering(s.position(i), coast.Radar) < enoughRadars:
+	case displacedM > plainLieM+float64(lengthM(t)/2) && s.timeMs-v.SeenMs <= longestGapMs(t)+slowLinkMs:
+		return fmt.Sprintf("It says that it is %.0f m from where radars, cameras or its earlier course put it", 50*math.Round(displacedM/50)), 45_000
+	case s.timeMs-v.SeenMs > freshMs:
+		return "", 0
+	case t.Flags&api.Unconfirmed == 0 && s.sensors.overrule(t) && !comesAlongside(t):
+		return "Radars or cameras put it somewhere else than it says", 400_000
+	case t.Flags&api.Unconfirmed == 0, s.mayBeHidden(i):
+		return "For many minutes no echo has plainly been its own", 900_000
+	case comesAlongside(t), s.sensors.covering(s.position(i), coast.Radar) < enoughRadars: // a tug is lost in a ship's echo for minutes on end
 		return unseen, 400_000
 	case s.isStopped(i), v.ConfirmedS >= confirmedS: // it is more likely hidden, by a quay or a larger hull
 		return unseen, 150_000
@@ -70,20 +76,13 @@ func (s *scene) suspicionOf(i int) (why string, proofMs int64) {
 	return unseen, 60_000
 }
 
-// hasCompanion reports whether a vessel under way keeps station so near another that radars may take the two for one.
+// mayBeHidden reports whether a broadcast lies so near a vessel that is seen that radars may take the two for one.
 // If the other is its own echo, the lie is a small one.
-func (s *scene) hasCompanion(i int) bool {
-	const gapM, alikeMps = 80, 1.5
-	if s.speeds[i] < underWayMps {
-		return false
-	}
-	t := &s.tracks[i]
+func (s *scene) mayBeHidden(i int) bool {
+	const gapM = 120
 	for j := range s.grid.near(s.position(i), gapM+longestM/2) {
-		other := &s.tracks[j]
-		if j == i || s.isDoubtful(j) || other.Flags&api.Unconfirmed != 0 { // or two false broadcasts would excuse each other
-			continue
-		}
-		if offHullM(other, s.position(i)) <= gapM && velocityOf(&t.State).minus(velocityOf(&other.State)).length() <= alikeMps {
+		// Two false broadcasts must not excuse each other.
+		if other := &s.tracks[j]; j != i && !s.isDoubtful(j) && other.Flags&api.Unconfirmed == 0 && offHullM(other, s.position(i)) <= gapM {
 			return true
 		}
 	}

@@ -34,6 +34,7 @@ type stage struct {
 	acts         []api.Act
 	actCount     int
 	inherited    func(id string) bool
+	displacedM   map[uint32]float64
 }
 
 func newStage(t *testing.T, zones ...api.Zone) *stage {
@@ -62,6 +63,14 @@ func (s *stage) add(id string, mmsi uint32, at, velocity vector) *api.Track {
 	}
 	s.tracks[id] = t
 	return t
+}
+
+// unseen are the flags of a broadcast that radars should see, and do not.
+const unseen = api.Disputed | api.Unconfirmed
+
+// overrule shows a vessel as the tracker does once its broadcast has left its echo.
+func (s *stage) overrule(t *api.Track, byM float64) {
+	t.Flags, t.Sources[2].Weight, s.displacedM = api.Disputed, 0, map[uint32]float64{t.MMSI: byM}
 }
 
 func (s *stage) rename(from, to string) {
@@ -108,7 +117,7 @@ func (s *stage) next() Second {
 			s.sites[i].HeardMs = s.nowMs
 		}
 	}
-	second := Second{TimeMs: s.nowMs, Sites: s.sites, Zones: s.zones, Acts: s.acts, Inherited: s.inherited}
+	second := Second{TimeMs: s.nowMs, Sites: s.sites, Zones: s.zones, Acts: s.acts, Inherited: s.inherited, DisplacedM: s.displacedM}
 	s.acts = nil
 	for _, id := range slices.Sorted(maps.Keys(s.tracks)) {
 		t := s.tracks[id]

@@ -153,6 +153,7 @@ func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 			second.Claimed = func(id string) bool { _, titled := register.Titles[id]; return titled }
 			second.Precedes = func(t *api.Track) bool { return register.Precedes(side, timeMs, t) }
 			second.Events, second.Forgotten = live.step().Events(before().memory.EventsMs), live.step().Forgotten()
+			second.DisplacedM = live.step().DisplacedM()
 			if skipped {
 				second.Acts = setAside(before().memory, second)
 			}

@@ -1,6 +1,8 @@
 package tracking
 
 import (
+	"math"
+
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/nearby"
 	"coastpic/internal/tracking/scene"
@@ -92,4 +94,27 @@ func (q *inquiry) addDisplacedSender(odds *suspicion, g int32) {
 	if best > surely && q.vessels[g].told.isInDoubt() && q.vessels[sender].maySendAnother(&q.Groups[sender]) {
 		odds.twin = sender
 	}
+}
+
+// DisplacedM returns, by MMSI, how far each broadcast lies from the echo that it has left, or has leapt to where radars miss it.
+// Most `disputed` tracks have no such thing against them, and the flag does not say which do.
+func (s *Step) DisplacedM() map[uint32]float64 {
+	displaced := map[uint32]float64{}
+	for k := range s.memory.vessels {
+		var way gaussian.Vector
+		switch v := &s.memory.vessels[k]; {
+		case v.told.mmsi == 0:
+			continue
+		case v.echo != none:
+			echo := &s.memory.vessels[v.echo].fix
+			way = v.fix.wayTo(echo, float64(echo.timeMs-v.fix.timeMs)/1000)
+		case v.hasLeapt() && v.silence > v.sightings:
+			way = v.leap.back()
+		default:
+			continue
+		}
+		mmsi := s.memory.vessels[k].told.mmsi
+		displaced[mmsi] = max(displaced[mmsi], math.Sqrt(way.LengthM2()))
+	}
+	return displaced
 }
