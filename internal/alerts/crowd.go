@@ -138,11 +138,12 @@ func (c *crowd) measure(tracks []api.Track) {
 // carries reports whether a member moves with its crowd, and not through it. A crowd that one site alone shows carries only that
 // site's tracks, or the site could invent one around a collision that others see.
 func (c *crowd) carries(t *api.Track, v *vessel) bool {
-	const leastMps, spreads, settledMs = 5, 3, 30_000
+	const leastMps, spreads, settledMs, sure = 5, 3, 30_000, 0.95
 	if c == nil || c.site != "" && c.site != onlySite(t) {
 		return false
 	}
-	if !broadcasts(t) && v.SeenMs-v.BornMs < settledMs { // among so many echoes, a new track's velocity is often wild
+	// Among so many echoes a new track's velocity is often wild, and one that few radars share can step from boat to boat for minutes.
+	if !broadcasts(t) && (v.SeenMs-v.BornMs < settledMs || t.Existence < sure) {
 		return true
 	}
 	offMps := min(v.MadeGood.minus(c.velocity).length(), velocityOf(&t.State).minus(c.velocity).length())
