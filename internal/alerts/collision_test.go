@@ -172,6 +172,22 @@ func TestACrowdHasOneAlertAndEachVesselThatRunsIntoItAnother(t *testing.T) {
 	}
 }
 
+func TestOnlyADarkCraftThatIsSurelyThereRunsIntoACrowd(t *testing.T) {
+	for existence, want := range map[float64]bool{0.99: true, 0.8: false} {
+		s := newStage(t)
+		s.add("A", 0, vector{-150, 150}, vector{12, 0}).Existence = existence
+		jostle(s, 2, 1)
+		for i := range s.memory.Vessels { // as if it had long been among them
+			s.memory.Vessels[i].BornMs -= 60_000
+			s.twin.Vessels[i].BornMs -= 60_000
+		}
+		jostle(s, 2, 20)
+		if all := s.memory.Alerts(Now); len(all) > 1 != want {
+			t.Errorf("with an existence of %g, the alerts are %+v", existence, all)
+		}
+	}
+}
+
 func TestOneSiteCannotInventACrowdAroundACollision(t *testing.T) {
 	s := newStage(t)
 	s.add("A", 235_000_001, vector{-120, 400}, vector{2, 4})

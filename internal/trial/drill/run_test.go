@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"coastpic/internal/known"
 	"coastpic/internal/trial/realdata"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/score/recorded"
@@ -29,7 +28,6 @@ func TestACrowdedHarbourRaisesNoMoreNeedlessAlertsThanItDid(t *testing.T) {
 }
 
 func TestABayThatNoRuleWasTunedOnRaisesNoMoreNeedlessAlertsThanItDid(t *testing.T) {
-	known.Bug(t, "W-35")
 	wantNoMoreNeedless(t, "bay+real+incidents", 704, 4)
 }
 
