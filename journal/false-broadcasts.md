@@ -99,3 +99,26 @@ Seeds 103, 104 and 106 read 0.32 at worst, with no gross error. Revision 0 of `w
 - **A variant's list replaces the one before,** so `bay+spoofed+incidents` has no area spoof, and is `bay+incidents`. `bay+spoofed` alone read 0.31 at worst.
 - **The error is still missed on seed 105,** at 8.5 times the oracle's as before: at times the far broadcast is scored as the vessel's main track.
 - **The 20 km are a guess,** meant to spare the many boats that share a default MMSI. An unseen moored namesake within them gets an ellipse of kilometres. How often that happens is unmeasured.
+
+## No excuse may take the odds to nothing
+Fresh seeds still read an ANEES of up to 47. We traced the gross errors of seeds 601 to 610, and later of 1101 to 1110. Figures are of the worst revision.
+
+| kind | seed: ANEES before, after | what tells |
+| --- | --- | --- |
+| a moored liar taught the fields of view that the radars were blind there | `patchy-spoofers` 603: 47, under 1 | two radars see vessels within 1 km of it. It is then *unmatched*, whatever has been learned |
+| it rode another vessel for a minute, and was cleared | `patchy-spoofers` 604 and `hull-spoofers` 605: 103 gross errors, none | it had gone unseen, and those tracks had been elsewhere. It stays unmatched for six minutes more |
+| it leapt between two fixes that were minutes apart | `patchy-jumps` 603 and 606: 2.1 and 7.0, 0.64 | it could have sailed there, but few do. It leans back for five minutes (`swerve.go`) |
+| a receiver that had missed some steps shortened its leap | `patchy-drifts` 1102: 81 gross errors, none | the longest leap stands |
+| a marina's fixes slid from boat to boat | `slow-area-spoof` 1103: 1.31, 0.72 at most | its neighbours' displacement. The first echo keeps its bond while the fix is likelier false than not |
+| the scorer | `patchy-spoofers` 605: 3.4, under 1 | a lie's excuse ended whenever the vessel's *radar* track was outside its 99% ellipse. With the old rule 4 seeds of 601 to 620 read over 1, and with the new, one |
+
+**What nothing can tell.** A false fix that lies on another dark vessel from its first message, and moves as that one does, gives the reports of an honest ship. On `hull-spoofers` 613 it is 3 m from a moored boat that three radars hold.
+No flag can say so without being on every ship. The track is then at a real vessel, under the wrong name, and the sender is shown too, as dark. The scorer gives the track to the sender and excuses nothing:
+`hull-spoofers` 602 and 613 read 11.6 and 9.6 (two seeds of 40), and `patchy-spoofers` 604 reads 2.2 (one of 50). A lone false broadcast outside cover cannot be told either, and is `unconfirmed` from its first second.
+
+**The price** is area: 1.197 to 1.223 times the oracle's on `patchy` (seeds 601 to 604), whose limit is 1.2; 3% on `small+hulls`, 6% on `harbour`, and none on `bay`.
+
+### What failed
+- **Not widening for odds under 0.15,** unless the broadcast is unmatched (db756e4f). `patchy` was back at 1.197, but liars had 23% more gross errors, all excused. We keep the width.
+- **A thinner ellipse towards each sender,** 0.002 for 0.01 across it. It saved 0.004 of area.
+- **Counting a fix that is set aside as unmatched.** It changed no ANEES, and cost 4% of area under an area spoof.

@@ -20,7 +20,7 @@ The gap is now measured from the line of the hull, and a doubtful track is no co
 A break in weak evidence was counted as strong if strong evidence followed it, and so raised an alert at once. It now keeps its weight (`TestABreakInWeakEvidenceDoesNotCountAsStrong`).
 Replayed on 26 runs, that saved 6 needless alerts, and 3 of 345 spoofers had no alert by the end of their runs.
 
-**Still open.** On seeds that nothing was tuned on, there are about an eighth more needless alerts than at bd2a8d3, or more. The same two scenarios give:
+**Then still open.** On seeds that nothing was tuned on, there are about an eighth more needless alerts than at bd2a8d3, or more. The same two scenarios give:
 
 | seeds | needless at bd2a8d3 | now | spoofers found at bd2a8d3 | now |
 | --- | --- | --- | --- | --- |
@@ -29,7 +29,7 @@ Replayed on 26 runs, that saved 6 needless alerts, and 3 of 345 spoofers had no 
 | 711 to 716 | 51 | 57 | 112 | 114 |
 
 Most are spoof alerts, for honest craft under way that the tracker disputes for minutes. Counting no breaks at all, and asking 75 s where radars had long agreed, saved 9 more in the 26 runs and lost 4 more spoofers, so we dropped it.
-The cure lies in disputing fewer honest broadcasts. `TestABayThatNoRuleWasTunedOnRaisesNoMoreNeedlessAlertsThanItDid` is expected to fail.
+The cure lies in disputing fewer honest broadcasts. `TestABayThatNoRuleWasTunedOnRaisesNoMoreNeedlessAlertsThanItDid` was expected to fail.
 
 **Since.** On real traffic the causes were others, [and are mended](../few-alerts.md#real-traffic): 116 spoof alerts became 12. On simulated hulls it is as it was.
 The bay's seeds 701 and 704 raise 6 and 4 needless spoofs, and the harbour's 701 to 703 raise 5: 3.2 and 1.9 in ten minutes for 500 vessels. Seed 704 now meets the marked test's limit, which proves little.
@@ -37,4 +37,21 @@ The bay's seeds 701 and 704 raise 6 and 4 needless spoofs, and the harbour's 701
 We traced four in the harbour. In each, four or more feeds had seen the vessel and none had missed it, shortly before its alert. `disputed` stayed on for three different reasons:
 an unseen count that fades eight times slower on "borrowed" echoes, a quarrel of its sources, and an old leap. So there is no one term to mend.
 Asking 400 s of a disputed broadcast that radars now bear out (53f1e4bf) took those 15 to 11, and lost one spoofer of 44, so we dropped it.
-The next thing to try is to publish why a track is disputed, so that the watch counts only what stands against its broadcast.
+
+**Closed.** The watch read every `disputed` as "radars do not see it", though in most of the needless alerts that we traced several radars saw the vessel at that moment. Now:
+- The tracker tells the watch how far each broadcast is displaced from its echo, or has leapt (`Step.DisplacedM`). Over 150 m beyond the hull takes 45 s.
+- A broadcast is unseen only while it is `unconfirmed`, and no vessel that is seen lies within 120 m, on any course. Every other dispute takes 15 minutes, or 400 s if its fix has no weight.
+- All 12 missed spoofers were moored. A fix counted for 35 s of the three minutes between two, so their proof lapsed each time. A displaced one now counts until the next is due.
+
+The rules were replayed on the seconds of `harbour+real+incidents` 701 to 708 and `bay+real+incidents` 701 to 704. "Others" includes sunk vessels, which the drill allows.
+
+| | spoofers of 120 | others |
+| --- | --- | --- |
+| before | 108 | 38 |
+| the new rules, with 400 s for any tug | 116 | 10 |
+| that with 100 m for 150; with 200 m | 116 | 16; 9 |
+| that with only companions hiding; any vessel within 80 m; within 160 m | 116 | 14; 13; 9 |
+| **with no exception for a displaced tug** | 120 | 12 |
+
+On seeds 711 to 718 and 711 to 714, which nothing was tuned on, the drill finds 120 spoofers of 120. Needless alerts of all kinds but collision are 1.6 in ten minutes for 500 vessels; the worst run has 5.9. Seeds 701 to 703 of the harbour find 30 of 30, where c3c00e42 found 25.
+The tracker disputes as many honest broadcasts as before: its flags were not changed.
