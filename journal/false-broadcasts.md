@@ -119,6 +119,6 @@ No flag can say so without being on every ship. The track is then at a real vess
 **The price** is area: 1.197 to 1.223 times the oracle's on `patchy` (seeds 601 to 604), whose limit is 1.2; 3% on `small+hulls`, 6% on `harbour`, and none on `bay`.
 
 ### What failed
-- **Not widening for odds under 0.15,** unless the broadcast is unmatched (db756e4f). `patchy` was back at 1.197, but liars had 23% more gross errors, all excused. We keep the width.
+- **Not widening for odds under 0.15,** unless the broadcast is unmatched (fa49684c). `patchy` was back at 1.197, but liars had 23% more gross errors, all excused. We keep the width.
 - **A thinner ellipse towards each sender,** 0.002 for 0.01 across it. It saved 0.004 of area.
 - **Counting a fix that is set aside as unmatched.** It changed no ANEES, and cost 4% of area under an area spoof.
