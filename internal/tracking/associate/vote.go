@@ -17,8 +17,8 @@ const (
 	// Vessels often lie side by side, and seldom steam so.
 	priorStill, priorUnderWay = 0.0, -2.5
 	seesOne                   = -1.2
-	// Two vessels' errors would hardly ever let them agree this well.
-	identicalDistance, identical = 0.03, -4
+	// Two vessels' errors would hardly ever let them agree this well. It takes metres too, since in an outage any two grow vague enough.
+	identicalDistance, identicalM, identical = 0.03, 5, -4
 	// Geometry counts for this much for each unit of squared distance beyond the neutral one.
 	perDistance, neutralDistance = 0.5, 5
 )
@@ -43,7 +43,7 @@ func apart(s *scene.Scene, a, b *scene.Group) float64 {
 		return distance
 	}
 	odds := Poll(s, a, b, 0)
-	if distance < identicalDistance {
+	if distance < identicalDistance && a.From(&b.Point, a.Scale).LengthM2() < identicalM*identicalM {
 		odds += identical
 	}
 	return odds + float64(perDistance*(distance-neutralDistance))
