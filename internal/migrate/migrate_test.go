@@ -206,6 +206,14 @@ func TestAnotherClustersTracksAreNotBelieved(t *testing.T) {
 	}
 }
 
+func TestAnotherClustersBookmarkIsNotLogged(t *testing.T) {
+	s := released(t, "format-3-killed")
+	own := len(must(s.Leftovers("s1")))
+	if s.cluster = "another"; len(must(s.Leftovers("s1"))) != own-1 {
+		t.Errorf("its own cluster logs %d files, and another not one fewer", own)
+	}
+}
+
 func TestADamagedFileOfTracksIsNeitherBelievedNorFatal(t *testing.T) {
 	for _, c := range [][2]string{{"format-2-stopped", "unsealed.tracks"}, {"format-3-stopped", "unsealed.tracks"}, {"format-3-killed", "pages/*"}} {
 		s := released(t, c[0])

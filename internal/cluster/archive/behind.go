@@ -95,7 +95,7 @@ func (w *writer) giveWayToSteps(ctx context.Context) {
 
 // leaveToPeers spares a writer that is behind from writing an entry, if a peer has closed its stretch or soon will.
 func (w *writer) leaveToPeers(ctx context.Context, item *queued) {
-	for item.sequence == w.next && item.run == w.run.Load() && max(w.age(item.stampMs), w.longestDelay()) > leaveAfter {
+	for item.sequence == w.next && item.run == w.run.Load() && max(w.age(item.stampMs), w.longestDelay()) > leaveAfter+w.lostToWaiting() {
 		if time.Since(w.askedPeers) > askPeersEvery {
 			w.stopEncoding()
 			w.adopt(ctx)

@@ -211,7 +211,7 @@ func (a *Archive) readBookmark(ctx context.Context, node string, fits func(*shel
 		return nil, nil, errors.New("it no longer fits, or is of another log")
 	}
 	if !a.upholds(ctx, node, b) {
-		return nil, nil, errDisputed
+		return nil, nil, errors.New("too few replicas vouch for it")
 	}
 	var pictures []*shown.Picture
 	var reading errgroup.Group

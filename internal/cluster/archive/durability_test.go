@@ -53,6 +53,17 @@ func TestTheLogIsTrimmedOnlyBehindAMajority(t *testing.T) {
 	}
 }
 
+func TestTheLogKeepsAListedStretchWhoseCopiesHaveAllBeenDamagedSince(t *testing.T) {
+	w := newWorld(t, 2)
+	w.run(50)
+	for _, r := range w.replicas {
+		w.flipBit(r.shelf.Path(beginMs, shelf.TableFile), 0.5)
+	}
+	if first := w.trim(); first != 1 || w.replicas[0].lastRead().Count() == 0 {
+		t.Errorf("trimmed to %d", first)
+	}
+}
+
 func TestARestartGivesTheSameVerdictsAndPictures(t *testing.T) {
 	w := newWorld(t, 1)
 	r := w.replicas[0]

@@ -29,6 +29,14 @@ const (
 // leavesEncoding reports whether the next stretch's files are to be copied.
 func (w *writer) leavesEncoding() bool { return time.Since(w.copyFailed) > encodesFor && w.standsBy() }
 
+// lostToWaiting is how far behind a copy that failed may have put the writer. For that, it must not turn to the same peer again.
+func (w *writer) lostToWaiting() time.Duration {
+	if time.Since(w.copyFailed) > encodesFor {
+		return 0
+	}
+	return offerWithin + copyWithin + leaveAfter
+}
+
 // takeOverEncoding encodes the records of the open stretch that had been left to a peer.
 func (w *writer) takeOverEncoding(ctx context.Context) error {
 	open := w.open

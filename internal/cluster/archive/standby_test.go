@@ -79,6 +79,8 @@ func TestAStandbyEncodesForItselfWhenTheTurnComesToItOrNoOfferDoes(t *testing.T)
 			w.runBeside(standby, 8)
 			standby.awaitFirstStretch()
 			standby.requireExport(0, endOfTime)
+			w.run(15) // which puts it as far behind as the wait would have
+			w.eventually("it waits for nobody again", func() bool { return standby.shelf.Has(beginMs + stretchMs) })
 		})
 	}
 }

@@ -35,7 +35,7 @@ func (a *Archive) trim(ctx context.Context) {
 	}
 }
 
-// trimmable returns the sequence before which the log is no longer needed, or 0. It stops at a stretch that this disk lacks,
+// trimmable returns the sequence before which the log is no longer needed, or 0. It stops at a stretch that it cannot read back from this disk,
 // since those that stored it may have lost theirs since.
 func (a *Archive) trimmable(ctx context.Context) (before uint64) {
 	c, first, err := a.current(ctx)
@@ -51,6 +51,9 @@ func (a *Archive) trimmable(ctx context.Context) (before uint64) {
 	}
 	for s, err := range a.stretches(ctx, cmp.Or(a.startOf(ctx, first), endOfTime), shelf.Forward) {
 		if err != nil || s.First >= c.Next || s.StartMs+stretchMs+keptMs > a.clockMs.Load() || !a.has(s.Stretch) {
+			break
+		}
+		if a.withCopy(ctx, s.Stretch, nil, a.shelf.Check) != nil {
 			break
 		}
 		before = s.Last + 1

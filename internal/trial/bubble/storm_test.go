@@ -78,6 +78,9 @@ func strike(t *testing.T, seed uint64) {
 			t.Errorf("BROKEN: %s, %d times in %d: %s", f.Promise, f.Broken, f.Examined, strings.Join(f.Examples, "\n"))
 		}
 	}
+	if strings.Contains(c.Trace(), "different pictures from a stretch of history") {
+		t.Error("no replica miscomputes, and a stretch of history is disputed")
+	}
 	for _, f := range result.Counted {
 		if f.Broken > 0 {
 			t.Logf("COUNTED: %s, %d times in %d: %s", f.Promise, f.Broken, f.Examined, f.Examples[0])
