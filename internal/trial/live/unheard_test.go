@@ -19,7 +19,7 @@ import (
 )
 
 func sameButForUnheard(got api.Picture, want *api.Picture) bool {
-	got.Unheard = nil
+	got.Unheard, got.MissedMs = nil, 0
 	got.Seal()
 	return got.Digest == want.Digest
 }
