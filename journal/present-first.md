@@ -50,11 +50,21 @@ Meanwhile the live steps learn nothing new about the sites, so it lasts three mi
 | 13,700 | finals first | 27 s | 13 s | 946 |
 | | the present first | 21 s | 19 s | 1,217 |
 | | that, with no replica resting | 21 s | 18 s | 1,126 |
+| 24,200, which fills the cores | finals first, two runs | 62 s, 52 s | 27 s, 20 s | 1,595, 1,426 |
+| | overtaking, with the finals beside the live steps | 83 s | 23 s | 1,812 |
+| | with the finals giving way | 89 s, when the run ended | 31 s | 1,951 |
+| | that, with no replica resting | 90 s, when the run ended | 49 s | 1,994 |
+| | **as it is now:** resting counts live steps as progress | 37 s | 20 s | 1,936 |
 
+The machine was quieter for the last row, so do not take all of that for a gain. Late finals cost a third more memory.
 The sites sent each report a hundred times. In a profile of the first ten seconds, the steps had under a third of a node's time. So the next gain must come from the gateway.
+
+**The hurry and resting stay.** Even the lighter runs still hurried. Under a steady overload, overtaking only puts work off, while a hurry saves a fifth of it ([P-3](bugs/P-3-shed-seconds.md)). Without resting, the overloaded run was the worst.
 
 ## Wrong guesses
 
 - **An old final made the live memory think that old reports could still come.** No track ended, and a label that had gone to another vessel took its id along. A live step now ends tracks by its own time.
 - **An id was shown twice.** One sector's live steps still had a vessel that its finals had given away, while the neighbour had caught up. A watermark now names the final on which its sender's live steps rest, and the neighbour's leave later gifts to it.
-- **A later deadline does not put a step last.** Steps share the cores whatever their deadlines. With no cores to spare, pictures were late for 83 s, where they had been for 62. Overtaken finals now wait while the live steps are behind, until 30 s of reports have queued.
+- **A later deadline does not put a step last.** Steps share the cores whatever their deadlines. Overtaken finals now wait while the live steps are behind, until 30 s of reports have queued.
+- **Resting replicas then took the foremost for stuck,** since its finals stood still, and all three ran the steps.
+- **To decide once for each record was not enough.** A division within a gap ends the overtaking, and a sector that resumed after it began again. Each final now decides.

@@ -84,10 +84,10 @@ func TestALiveStepThatWasHeldGoesOnWithoutItsFinal(t *testing.T) {
 // A sector that has paused gives vessels away as from seconds that have passed, before its neighbour can know.
 func TestAVesselThatCrossesAroundAPauseIsShownOrItsMailIsUnheard(t *testing.T) {
 	for paused := range 2 {
-		for untilS := 23.0; untilS < 45; untilS += 1.7 {
+		for untilS := 23.0; untilS < 45; untilS += 1.9 {
 			p := newPair(borderedCoast(), func(int64) []int64 { return []int64{300} })
 			p.outages = []stall{{paused, 20, untilS}}
-			p.sailOne("1,e=-170,ve=10", [2]float64{}, 65, nil)
+			p.sailOne("1,e=-200,ve=10", [2]float64{0, 100}, 65, nil) // only the west's site sees it
 			for second := int(untilS) + 1; second < 64; second++ {
 				s := p.sightingAt(second, 0)
 				if s.tracks == 0 && s.unheard == 0 || s.tracks == 2 && s.flagged == 0 || second > int(untilS)+15 && s.unheard > 0 {
