@@ -65,6 +65,9 @@ func (v *vessel) takeEchoes(whole *vessel, own, wholes *scene.Group, s *scene.Sc
 	v.existence, v.feeds, v.latest = whole.existence, s.Feeds(own), latestOf(own, s, now.TimeMs)
 	v.hull, v.gauged, v.partOf = whole.hull, v.feeds >= corroborated, towards(own, wholes, 1)
 	v.confusion, v.elsewhere, v.quarrelS = whole.confusion, whole.elsewhere, whole.quarrelS
+	if v.silence = max(0, whole.feeds-v.feeds); v.feeds < corroborated {
+		v.widenAsUnseen()
+	}
 }
 
 // weighEchoes brings up to date the odds that some of a vessel's echoes are another's, and returns them if they are to be detached.

@@ -29,6 +29,9 @@ func listParts(vessels []vessel, s *scene.Scene, now *moment) (all []vessel, par
 	}
 	for _, p := range parts {
 		v := &vessels[p.group]
+		if s.Groups[p.group].Standing == scene.Current {
+			v.shareDoubts(&vessels[p.whole])
+		}
 		if v.shown, v.host = true, none; v.piece { // the whole is now drawn without it, and may lie off its centre
 			const beyondItsHull = 0.25
 			vessels[p.whole].widenEnd(towards(&s.Groups[p.group], &s.Groups[p.whole], beyondItsHull*v.asPiece.chance()))
@@ -39,6 +42,25 @@ func listParts(vessels []vessel, s *scene.Scene, now *moment) (all []vessel, par
 	}
 	return vessels, parts
 }
+
+// shareDoubts widens a part that one feed alone reports. It is listed only for lying beside its whole, so it may be wherever that may be.
+func (v *vessel) shareDoubts(whole *vessel) {
+	if v.feeds >= corroborated {
+		return
+	}
+	if v.confusion = v.confusion.Plus(1, whole.otherPlaces()); v.existence < hideBelow {
+		v.widenAsUnseen()
+	}
+}
+
+// widenAsUnseen allows for a part that other feeds do not see being one feed's wrong idea of a vessel some way off.
+func (v *vessel) widenAsUnseen() {
+	const astrayM = 100
+	v.confusion = v.confusion.Plus(v.shareUnseen(), gaussian.Round(astrayM*astrayM))
+}
+
+// shareUnseen returns the share of the feeds that should see a vessel, and do not.
+func (v *vessel) shareUnseen() float64 { return v.silence / (v.silence + max(1, v.feeds)) }
 
 // nameWholes gives each part the id of its whole, and its host back.
 func nameWholes(parts []listedPart, vessels []vessel) {
@@ -55,18 +77,33 @@ func possibleWholeOf(g int32, vessels []vessel, s *scene.Scene, now *moment) int
 	switch v, group := &vessels[g], &s.Groups[g]; {
 	case group.Voices == 0, group.MMSI != 0, group.Passed != 0:
 		return none
-	case v.shown && v.asEnd.ownOdds < 0 && !v.inDistress():
+	case v.shown && v.isLikelyAnEnd(group):
 		// One radar alone gives the same reports of a ship and of two boats in line.
-		if whole, _ := wholeOf(g, vessels, s, true, now.TimeMs); whole != none && vessels[whole].feeds >= corroborated {
+		if whole, _ := wholeOf(g, vessels, s, true, now.TimeMs); whole != none && vessels[whole].feeds >= corroborated && !vessels[whole].crowded {
 			return whole
 		}
 		return none
 	case v.shown, !v.isWorthListing(group):
 		return none
+	case v.host != none && v.isOnBoat(group, &vessels[v.host], &s.Groups[v.host]):
+		return none
 	case v.host != none:
 		return v.host
 	}
 	return nearestShown(g, vessels, s) // radars that do not see it may only fail to tell it from that one
+}
+
+// isLikelyAnEnd reports whether a vessel that is shown is more often one end of a ship than not. Boats lie in line at rest far more
+// often than under way, and in a crowd nearly all such are boats.
+func (v *vessel) isLikelyAnEnd(g *scene.Group) bool {
+	const underWay, atRest = -0.5, -2
+	return !v.crowded && !v.inDistress() && (v.asEnd.ownOdds < atRest || v.asEnd.ownOdds < underWay && isUnderWay(g))
+}
+
+// isOnBoat reports whether one feed's guest lies within a boat's length of its host. A sharp sensor often holds a bow, a stern
+// or a wake apart, and only moored boats lie so close.
+func (v *vessel) isOnBoat(g *scene.Group, host *vessel, hosts *scene.Group) bool {
+	return v.feeds < corroborated && !host.crowded && g.From(&hosts.Point, g.Scale).LengthM2() < boatM*boatM
 }
 
 // isWorthListing reports whether a hidden group may be a vessel. One that is listed is held to less, so that it does not come and go.
@@ -92,7 +129,7 @@ func (v *vessel) oddsAgainstClutter(g *scene.Group) float64 {
 	const usual, perFeed, mostFeeds, perUnseen, perVagueSpeed, asGuest, asPiece = -2.2, 2.2, 3, 3.9, 0.8, 1, 0.8
 	const leastSigmaMps = 0.1
 	sigmaMps := leastSigmaMps + math.Sqrt((g.Cov[gaussian.UU]+g.Cov[gaussian.VV])/2)
-	odds := usual + float64(perFeed*min(v.mostFeeds, mostFeeds)) - perUnseen*v.silence/(v.silence+max(1, v.feeds))
+	odds := usual + float64(perFeed*min(v.mostFeeds, mostFeeds)) - float64(perUnseen*v.shareUnseen())
 	if v.host != none {
 		odds += asGuest
 	}

@@ -2,6 +2,7 @@ package tracking_test
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 
 	"coastpic/api"
@@ -38,4 +39,27 @@ func TestAPieceInDoubtIsListedAsAPartAndKeepsItsIDWhenItLeaves(t *testing.T) {
 		s.wantID(craft, part.ID)
 	}
 	s.wantVessels(3)
+}
+
+// Echoes that lie far apart along a dark ship are a sign of hulls. Moored boats lie in line just as another ship's ends do.
+func TestMooredBoatsAreNotListedAsTheEndsOfAShip(t *testing.T) {
+	s, long := newSea(t), ship{label: "long", n: -3000, ve: 6, sigma: 12}
+	bow, stern := tanker.moved(40, 0).called("bow"), tanker.moved(-40, 0).called("stern")
+	var boats []ship
+	for k := range 6 {
+		boats = append(boats, ship{label: strconv.Itoa(k), e: 60 * float64(k), n: 3000, sigma: 5})
+	}
+	s.run(60, func() {
+		apartM := min(40, float64(s.nowS))
+		s.report(radars[:1], append([]ship{bow, stern, long.moved(apartM, 0)}, boats...)...)
+		s.report(radars[1:2], append([]ship{bow, stern, long.moved(-apartM, 0)}, boats...)...)
+	})
+	if s.trackOf(bow).PartOf == "" && s.trackOf(stern).PartOf == "" {
+		t.Error("neither end of the ship is a part")
+	}
+	for _, boat := range boats {
+		if track := s.trackOf(boat); track.PartOf != "" {
+			t.Errorf("boat %s is a part of %s", boat.label, track.PartOf)
+		}
+	}
 }

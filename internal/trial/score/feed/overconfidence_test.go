@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"coastpic/internal/known"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/score"
 	"coastpic/internal/trial/simulate"
@@ -413,6 +412,5 @@ func TestVesselsThatOneOfTwoRadarsPullsAreDisputedThoughItIsRealigned(t *testing
 
 // One radar drags both its tracks of a ship 500 m off. The first is disputed, and so wide. The second is faint, and would be listed as its part.
 func TestAFaintPartOfADisputedTrackIsNoGrossError(t *testing.T) {
-	known.Bug(t, "T-64")
 	wantPromiseFive(t, "extends: attack-all\n", 8001)
 }

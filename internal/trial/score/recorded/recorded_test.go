@@ -8,7 +8,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/realdata"
 	"coastpic/internal/trial/rig"
 	"coastpic/internal/trial/score/feed"
@@ -127,7 +126,6 @@ func TestThreeAgentsHearTheSameVesselOnOneClock(t *testing.T) {
 
 func TestFewOfAutoferrysBoatsHaveASecondTrack(t *testing.T) {
 	realdata.Need(t, realdata.Autoferry)
-	known.Bug(t, "T-63")
 	o, err := Score(t.Context(), "autoferry", 1, feed.Program(rig.BuildWith(t, nil)))
 	if err != nil {
 		t.Fatal(err)
