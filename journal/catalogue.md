@@ -86,6 +86,7 @@ It decoded the log's tail three times, and copied each of millions of reports in
 - That encoding was most of the archive's work. It is about a quarter.
 - That a replica could check a stretch by `verify`'s code as it stood. Beside a running log that read the records from there, without their verdicts, and disputed every sound stretch.
 - That deleting the oldest files on every node was as good as their expiry. Two tests did so. The catalogue calls that a loss, and exports of those times now fail where they used to succeed without them.
+- A pass of the repair was bounded by time. Under the race detector on a busy machine, one then ended before a test's few stretches were copied. It is now bounded by bytes.
 - A standby that was behind waited 150 s for an offer, when there was one that it disagreed with.
 
 ## What is left

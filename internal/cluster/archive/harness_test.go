@@ -141,7 +141,7 @@ type world struct {
 
 // A replica that is stopped is known at once not to answer, so only busy cores could make a search time out.
 // A node would try again, where these tests take any error for a failure.
-func init() { searchTimeout = workTimeout }
+func init() { searchTimeout, copyWithin = workTimeout, time.Minute }
 
 func newWorld(t *testing.T, replicas int) *world { return newWorldOn(t, testLayout, replicas) }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,8 +22,8 @@ import (
 const (
 	repairEvery   = 250 * time.Millisecond
 	repairsAtOnce = 4
-	// After so long, or so many failures, a pass ends and the next looks for newer stretches.
-	repairFor, mostFailures = 2 * time.Second, 2 * repairsAtOnce
+	// After so many stretches, seconds' worth of bytes, or failures, a pass ends and the next looks for newer stretches.
+	mostInPass, passS, mostFailures = 256, 2, 2 * repairsAtOnce
 
 	// DefaultRepairBytesPerS is for all of a node's sectors together. It leaves most of a link of 1 Gbit/s to the present.
 	DefaultRepairBytesPerS = 50e6
@@ -35,6 +36,8 @@ type repair struct {
 	surveys int                 // that the catalogue had then
 	lacking []catalogue.Stretch // in the order in which they will be tried
 	since   time.Time           // from when some have been
+
+	bytesLeft atomic.Int64 // of this pass
 }
 
 func (r *repair) pass(ctx context.Context) {
@@ -150,7 +153,7 @@ func (r *repair) copySome(ctx context.Context) error {
 	var copying errgroup.Group
 	copying.SetLimit(repairsAtOnce)
 	failed, tried := make(chan catalogue.Stretch, mostFailures+repairsAtOnce+1), 0
-	for began := time.Now(); tried < len(r.lacking) && len(failed) < mostFailures && time.Since(began) < repairFor; tried++ {
+	for r.bytesLeft.Store(int64(passS * r.repairLimit.Limit())); tried < min(len(r.lacking), mostInPass) && len(failed) < mostFailures && r.bytesLeft.Load() > 0; tried++ {
 		s := r.lacking[tried]
 		copying.Go(func() error {
 			err := r.copyOne(ctx, s)
@@ -172,7 +175,10 @@ func (r *repair) copySome(ctx context.Context) error {
 
 // copyOne leaves a stretch that no node has to the scrub.
 func (r *repair) copyOne(ctx context.Context, s catalogue.Stretch) error {
-	_, err := r.obtain(ctx, s, r.repairLimit)
+	seal, err := r.obtain(ctx, s, r.repairLimit)
+	if err == nil {
+		r.bytesLeft.Add(-seal.Bytes())
+	}
 	switch {
 	case nobodyHas(err):
 		return nil

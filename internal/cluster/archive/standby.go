@@ -19,12 +19,11 @@ import (
 // The others make the rest of the stretch for themselves, and copy its two Parquet files once it has offered a stretch with
 // the same records, verdicts and digests. Each keeps its own snapshot, so that no fault of one machine gets into every restart.
 
-const (
-	// A replica with cores to spare waits this long for the offer, and this long for the copy. Then it encodes for itself, from the log.
-	offerWithin, copyWithin = 6 * time.Second, 5 * time.Second
-	// And it goes on doing so for this long, as on a link that is too thin for the files.
-	encodesFor = 2 * time.Minute
-)
+// A replica with cores to spare waits this long for the offer, and this long for the copy. Then it encodes for itself, from the log.
+var offerWithin, copyWithin = 6 * time.Second, 5 * time.Second
+
+// encodesFor is how long it goes on doing so, as on a link that is too thin for the files.
+const encodesFor = 2 * time.Minute
 
 // leavesEncoding reports whether the next stretch's files are to be copied.
 func (w *writer) leavesEncoding() bool { return time.Since(w.copyFailed) > encodesFor && w.standsBy() }
