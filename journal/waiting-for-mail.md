@@ -102,7 +102,8 @@ So after a real loss, about two flagged finals in three are still right. Nothing
 
 A sector that has paused gives vessels away as from seconds that have passed, and stops showing them at once. Its neighbour reads that only at its next final. The letters are on time by then, so nothing was flagged.
 A gift counts from 16 s after its notice. So a live step now says `unheard` whenever its second is over 16 s beyond the last notice that its final has read.
-In 144 pauses, a vessel was missing for 13 seconds in all, 11 of them unflagged, and now none. It shows only if the paused sector's sites alone see the vessel, which our first test overlooked.
+In 72 pauses, with notices 4 s behind the letters, the vessel was missing unflagged for 4 seconds in all, and now for none.
+Our first test passed without the fix, since its notices were never slow. The second failed for another cause: the first report after a pause reaches the neighbour after that second's cut, which is not promised.
 
 ## Costs
 

@@ -31,10 +31,13 @@ type pair struct {
 	outages []stall
 	// busyUntilMs is the soonest that finals catch up after those.
 	busyUntilMs int64
-	outboxes    [2]sector.Outbox
-	routes      [2]sector.Route // by sender
-	underWay    []parcel
-	tally       sector.Tally
+	// slowFinals keep a sector's notices back, and not its letters.
+	slowFinals []stall
+	uncomputed [2][]*sector.Cut
+	outboxes   [2]sector.Outbox
+	routes     [2]sector.Route // by sender
+	underWay   []parcel
+	tally      sector.Tally
 }
 
 type parcel struct {
@@ -70,8 +73,11 @@ func (p *pair) apply(index int, nowMs int64, record sector.Record) sector.Outcom
 	p.outboxes[index].Follow(p.sectors[index])
 	for _, cut := range outcome.Cuts {
 		if cut.Final {
-			p.outboxes[index].Post(cut.Notice())
+			p.uncomputed[index] = append(p.uncomputed[index], cut)
 		}
+	}
+	for ; len(p.uncomputed[index]) > 0 && !isStalled(p.slowFinals, index, nowMs); p.uncomputed[index] = p.uncomputed[index][1:] {
+		p.outboxes[index].Post(p.uncomputed[index][0].Notice())
 	}
 	if len(p.sectors) == 1 || isStalled(p.stalls, 1-index, nowMs) {
 		return outcome

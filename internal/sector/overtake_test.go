@@ -81,17 +81,21 @@ func TestALiveStepThatWasHeldGoesOnWithoutItsFinal(t *testing.T) {
 	}
 }
 
-// A sector that has paused gives vessels away as from seconds that have passed, before its neighbour can know.
+// A sector that has paused gives vessels away as from seconds that have passed. Its letters are soon on time again, but its notices
+// wait for its finals.
 func TestAVesselThatCrossesAroundAPauseIsShownOrItsMailIsUnheard(t *testing.T) {
-	for paused := range 2 {
-		for untilS := 23.0; untilS < 45; untilS += 1.9 {
-			p := newPair(borderedCoast(), func(int64) []int64 { return []int64{300} })
-			p.outages = []stall{{paused, 20, untilS}}
-			p.sailOne("1,e=-200,ve=10", [2]float64{0, 100}, 65, nil) // only the west's site sees it
-			for second := int(untilS) + 1; second < 64; second++ {
-				s := p.sightingAt(second, 0)
-				if s.tracks == 0 && s.unheard == 0 || s.tracks == 2 && s.flagged == 0 || second > int(untilS)+15 && s.unheard > 0 {
-					t.Errorf("sector %d paused until %.1f s, and revision 0 of second %d has %+v", paused, untilS, second, s)
+	for _, vessel := range []string{"1,e=-170,ve=10", "1,e=-200,ve=10", "1,e=-400,ve=20"} {
+		for paused := range 2 {
+			for untilS := 23.0; untilS < 45; untilS += 1.9 {
+				p := newPair(borderedCoast(), func(int64) []int64 { return []int64{300} })
+				p.outages, p.slowFinals = []stall{{paused, 20, untilS}}, []stall{{paused, 20, untilS + 4}}
+				p.sailOne(vessel, [2]float64{0, 100}, 65, nil) // only the west's site sees it
+				// Its first report after the pause takes until after that second's cut to reach the east.
+				for second := int(untilS) + 2; second < 64; second++ {
+					s := p.sightingAt(second, 0)
+					if s.tracks == 0 && s.unheard == 0 || s.tracks == 2 && s.flagged == 0 || second > int(untilS)+15 && s.unheard > 0 {
+						t.Errorf("%s: sector %d paused until %.1f s, and revision 0 of second %d has %+v", vessel, paused, untilS, second, s)
+					}
 				}
 			}
 		}
