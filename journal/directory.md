@@ -41,7 +41,7 @@ Only the kept options were built, unless a commit is named.
 
 **Any two states can be joined.** An `admit` may cut the log short, and a restore begins a new one, while nodes still have newer copies. A plain state machine would forget a revocation then.
 So a fact has a rank that only rises, an act has an id, and each node logs whatever it knows that the log lacks. The same few lines merge backups, restore them, and import earlier releases' data, so a crash in the middle loses nothing.
-The price: a note that an `admit` gave up comes back with the node that had it, in its old place in the order. A change of a site that comes back is applied then, after any that were made meanwhile.
+The price: a note that an `admit` gave up comes back with the node that had it, in its old place in the order. A change of a site that comes back is applied then, unless the site has been changed meanwhile.
 
 **How a sector gets an act.**
 
@@ -73,6 +73,7 @@ On an overloaded machine, writes then got 503 until the test gave up. Now a chan
 The test passed in 110 s, but on a quieter machine, so the two runs do not measure the gain.
 
 We thought that a sector whose nodes restart needed only the directory to be out of the way. With three nodes of six, it still took no scans: a starting node needs most of *all* nodes for the time. With four of seven it does.
+Even then, a restarted node that held a replica of the directory showed no pictures of its own, since it waited for all its logs. The test had only sent it scans.
 
 ## Data centres
 

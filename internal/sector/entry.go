@@ -1,6 +1,11 @@
 package sector
 
-import "coastpic/api"
+import (
+	"cmp"
+	"slices"
+
+	"coastpic/api"
+)
 
 // What holds for the whole coast is first an entry in the directory, and every sector's log then gets a copy of each, in order.
 
@@ -17,7 +22,7 @@ func (s *Sector) takeEntry(act api.Act) (receipt Receipt) {
 		return Receipt{ID: act.ID, Verdict: api.Retry, Copied: *copied}
 	case repeated && first.Verdict == api.Invalid:
 		receipt = first
-	case repeated, entry.Number <= *copied, !s.isConcerned(&act, entry.Home):
+	case repeated, entry.Number <= *copied, !s.isConcerned(&act, entry.Home), s.isOutdated(&act):
 		receipt = Receipt{ID: act.ID, Verdict: api.Duplicate, EffectMs: first.EffectMs}
 	default:
 		receipt = s.judgeAct(&act)
@@ -48,4 +53,13 @@ func (s *Sector) isConcerned(act *api.Act, home string) bool {
 		return s.sites.check(act.Site.ID) == nil || home == s.id() && !s.sites.isGuest(act.Site.ID, s.now.ClockMs)
 	}
 	return ForEverySector(act) || s.sites.check(act.SiteID) == nil
+}
+
+// isOutdated reports whether a later change has been made of what an act changes, as when an admit gave it up for a time.
+// The watch puts an operator's act in its place by itself.
+func (s *Sector) isOutdated(act *api.Act) bool {
+	siteOf := func(a *api.Act) string { return cmp.Or(a.Site, &api.Site{ID: a.SiteID}).ID }
+	return !slices.Contains(operations, act.Kind) && slices.ContainsFunc(s.sites.list.Changes, func(c api.Change) bool {
+		return c.Act.Order > act.Order && siteOf(&c.Act) == siteOf(act) && (c.Act.Kind == api.SetLimits) == (act.Kind == api.SetLimits)
+	})
 }

@@ -36,6 +36,7 @@ type Config struct {
 	Peers     []Peer   // this node too
 	Listen    Peer     // addresses to bind, where they are not those that the others dial
 	Logs      []string // those that the cluster makes by itself
+	Spared    []string // those that no sector needs
 	Replicas  int      // of each new log; 3 if zero, and never more than the nodes that hold logs
 	// Tentative reports whether one of those must not be made yet, since the node may be wrong about it. It is optional.
 	Tentative func(log string) bool

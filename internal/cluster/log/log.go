@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,6 +50,7 @@ type Log struct {
 	news      chan struct{} // has a token if a beat should not wait for its time
 
 	caughtUp         atomic.Bool // at some time since the start
+	sectorsCaughtUp  atomic.Bool // the same, but for the logs that are Spared
 	unanswered, busy atomic.Bool
 	speed            atomic.Int32                    // a linkSpeed
 	directing        atomic.Int32                    // how many administrators' commands move logs from here
@@ -157,9 +159,14 @@ func (l *Log) NowMs() int64 {
 }
 
 // Ready returns nil if the node has caught up and may answer, and otherwise says why not.
-func (l *Log) Ready() error {
+func (l *Log) Ready() error { return l.ready(&l.caughtUp, nil) }
+
+// ReadyForSectors is Ready, but does not wait for the logs that are Spared.
+func (l *Log) ReadyForSectors() error { return l.ready(&l.sectorsCaughtUp, l.config.Spared) }
+
+func (l *Log) ready(caughtUp *atomic.Bool, spared []string) error {
 	if l.store != nil {
-		if err := l.replicasReady(); err != nil {
+		if err := l.replicasReady(caughtUp, spared); err != nil {
 			return err
 		}
 	}
@@ -170,7 +177,7 @@ func (l *Log) Ready() error {
 	return err
 }
 
-func (l *Log) replicasReady() error {
+func (l *Log) replicasReady(caughtUp *atomic.Bool, spared []string) error {
 	if failure := l.failure.Load(); failure != nil {
 		return *failure
 	}
@@ -179,26 +186,26 @@ func (l *Log) replicasReady() error {
 		return err
 	case l.peers.directory().drained(l.config.Name):
 		return errors.New("it has been drained: stop it, and to use its machine again add it under a new name")
-	case l.caughtUp.Load():
+	case l.caughtUp.Load(), caughtUp.Load():
 		return nil
 	case !l.groups.started():
 		return errors.New("it is checking its logs")
 	}
-	if err := cmp.Or(l.checkCluster(), l.catchingUp(), l.peers.hearMajority()); err != nil {
+	if err := cmp.Or(l.checkCluster(), l.catchingUp(spared), l.peers.hearMajority()); err != nil {
 		return err
 	}
-	l.caughtUp.Store(true)
+	caughtUp.Store(true)
 	return nil
 }
 
 // catchingUp returns nil once the configured logs take records, and this node's replicas are current.
-func (l *Log) catchingUp() error {
+func (l *Log) catchingUp(spared []string) error {
 	if l.peers.roster(Directory) == nil {
 		return cmp.Or(l.whyNoDirectory(), errors.New("the cluster is being made"))
 	}
 	directory := l.peers.directory()
 	for _, name := range append([]string{Directory}, l.inUse()...) {
-		if err := l.groups.named(l, name).whyNotReady(directory.added(name)); err != nil {
+		if err := l.groups.named(l, name).whyNotReady(directory.added(name)); err != nil && !slices.Contains(spared, name) {
 			return fmt.Errorf("log %s: %w%s", name, err, l.peers.olderPrograms())
 		}
 	}

@@ -16,21 +16,21 @@ func healthz(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }
 
 // takesReports says why the node is not caught up and answering, if it is not.
 func (n *node) takesReports() error {
-	return cmp.Or(n.logReady(), n.ledger.Ready(), n.replicas.Ready())
+	return cmp.Or(n.shapedOr(n.log.ReadyForSectors()), n.ledger.Ready(), n.replicas.Ready())
 }
 
-// logReady puts first the reason that an administrator can act on: a log may be waiting for the shape, or the shape for the logs.
-func (n *node) logReady() error {
+// shapedOr puts first the reason that an administrator can act on: a log may be waiting for the shape, or the shape for the logs.
+func (n *node) shapedOr(ofLogs error) error {
 	doubt := n.shape.settled()
 	if errors.Is(doubt, errNoShape) {
-		return cmp.Or(n.log.Ready(), doubt)
+		return cmp.Or(ofLogs, doubt)
 	}
-	return cmp.Or(doubt, n.log.Ready())
+	return cmp.Or(doubt, ofLogs)
 }
 
-// ready also wants the pictures to advance, and the history to be whole. It is what to wait for before the next node is touched.
+// ready also wants every log, the pictures to advance, and the history to be whole. It is what to wait for before the next node is touched.
 func (n *node) ready() error {
-	return cmp.Or(n.takesReports(), n.replicas.Advancing(), n.knowsItsSectors(), n.history.Ready())
+	return cmp.Or(n.shapedOr(n.log.Ready()), n.takesReports(), n.replicas.Advancing(), n.knowsItsSectors(), n.history.Ready())
 }
 
 // knowsItsSectors fails while an emptied node holds the log of a division's new half, and has yet to hear of the division.

@@ -213,7 +213,7 @@ func caughtUpMsOver(roundTrip time.Duration) int64 {
 
 // behind says why the replica is not within limitMs of the present, if it is not.
 func (r *replica) behind(limitMs int64) error {
-	if err := r.Log.Ready(); err != nil {
+	if err := r.Log.ReadyForSectors(); err != nil {
 		return err
 	}
 	if lagMs := r.Log.NowMs() - r.clockMs.Load(); lagMs > limitMs {

@@ -85,6 +85,12 @@ func TestASectorRestartsAndWorksWhileTheDirectoryIsDownAndNoRevokedTokenReturns(
 		}
 		ask[any](t, c, 5, "POST /v1/alerts/"+distressAt(t, c, 5)[0].ID+"/acknowledge", "", http.StatusOK)
 		ask[any](t, c, 5, "POST /v1/sectors/s2/skip", "", http.StatusServiceUnavailable)
+		time.Sleep(time.Minute) // for which a new process waits to hear of every sector
+		for at := 3; at < 6; at++ {
+			if status, said := c.Request(at, http.MethodGet, "/readyz?for=reports", "", nil); status != http.StatusOK {
+				t.Errorf("n%d tells a load balancer: %s", at+1, said)
+			}
+		}
 	})
 }
 
