@@ -102,11 +102,11 @@ func TestAVesselIsAmbiguousWhileANeighbourThatItListsIsHiddenAndReported(t *test
 func TestAVesselThatIsShownAgainIsNoLongerListedByItsNeighbour(t *testing.T) {
 	before := []vessel{{naming: naming{id: 1}, host: none}, {naming: naming{id: 2, was: [3]ID{1, 7}}, host: none, verdict: verdict{shown: true}}}
 	vessels := slices.Clone(before)
-	if unlistShownAgain(before, vessels, nil); vessels[1].was != before[1].was {
+	if unlistShownAgain(before, vessels, nil, 0); vessels[1].was != before[1].was {
 		t.Errorf("while it is hidden, the neighbour was %v", vessels[1].was)
 	}
 	vessels[0].shown = true
-	if unlistShownAgain(before, vessels, nil); vessels[1].was != [3]ID{7} {
+	if unlistShownAgain(before, vessels, nil, 0); vessels[1].was != [3]ID{7} {
 		t.Errorf("the neighbour was %v", vessels[1].was)
 	}
 }

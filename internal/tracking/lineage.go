@@ -29,6 +29,7 @@ type migration struct {
 	home    ID
 	to      tally // by the group that lists them
 	strands []migrant
+	shown bool // some track still has the id
 	moved   bool  // one of them has come to its track in this step
 	stayed  int32 // how many strands are still there
 }
@@ -38,12 +39,12 @@ type migrant struct {
 	to int32
 }
 
-// followHomes runs once the vessels are named. The strands of one that has been cut off say too little of where it went.
+// followHomes runs once the vessels are named. After an outage, strands say nothing of an id that has been given up or matched to its vessel.
 func followHomes(vessels []vessel, cutOff []gone, s *scene.Scene, sites siteList, nowMs int64) {
 	s.Each(func(g int) { settleStrands(int32(g), vessels, s, sites) })
 	migrations, byHome := migrationsOf(vessels, s, sites)
 	for k := range cutOff {
-		if m := byHome[cutOff[k].id]; m != nil && !cutOff[k].absorbed {
+		if m := byHome[cutOff[k].id]; m != nil && !cutOff[k].absorbed && (m.shown || nowMs-cutOff[k].timeMs > goneAfterMs) {
 			m.settle(vessels)
 			m.to = tally{}
 		}
@@ -121,6 +122,7 @@ func migrationsOf(vessels []vessel, s *scene.Scene, sites siteList) (all []*migr
 	}
 	for g := range int32(len(vessels)) {
 		if m := byHome[vessels[g].listedAs]; m != nil {
+			m.shown = true
 			reported(g, func(t *strand) {
 				if t.home == m.home {
 					m.stayed++

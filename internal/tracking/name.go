@@ -191,7 +191,7 @@ func bequeath(vessels []vessel, s *scene.Scene, nowMs int64) {
 
 // unlistShownAgain takes the id of each vessel that was hidden, and is shown again, out of the others' former ones. So it does with
 // those that have been matched to their vessels.
-func unlistShownAgain(before, vessels []vessel, matched []ID) {
+func unlistShownAgain(before, vessels []vessel, matched []ID, nowMs int64) {
 	back := map[ID]bool{}
 	for _, id := range matched {
 		back[id] = true
@@ -202,6 +202,11 @@ func unlistShownAgain(before, vessels []vessel, matched []ID) {
 		}
 	}
 	for g := 0; g < len(vessels) && len(back) > 0; g++ {
+		for _, id := range vessels[g].was {
+			if back[id] && nowMs-vessels[g].namedMs <= secondSiteWaitMs && slices.Contains(matched, id) { // the match may be the one that is wrong
+				vessels[g].noteCandidates(nowMs, candidate{id, leastOdds})
+			}
+		}
 		_ = slices.DeleteFunc(vessels[g].was[:], func(id ID) bool { return back[id] }) // which clears the end
 	}
 }
