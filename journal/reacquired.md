@@ -34,3 +34,19 @@ One wrong id is a thin sample. After a gap of over 30 s every dark id is flagged
 - The first count had two wrong ids with no flag. They were two ships whose ids revision 0 had exchanged before the outage, and put right during it. The count now begins from vessels on which it and the final agree.
 
 **What is left.** A new id can lack its true candidate, as when a fast craft turned hard among four likelier ones. The tracker also exchanges ids between close vessels with no gap at all: those are not flagged `reacquired`.
+
+## Candidates by reach
+
+The four likeliest lacked the true id in 23 of 117 new ids after 115 s, on seeds 1 to 3 of both coasts. Most were fast craft that had turned, and lay beyond the search or below the odds.
+
+| change | seeds | new ids that lack the true one | candidates each |
+| --- | --- | --- | --- |
+| none | 1 to 3 | 23 of 117 | 1.8 |
+| also every missing id whose vessel could have got there, up to 16 | 1 to 3 | 8 of 115 | 4.2 |
+| the same | the three worst runs of 11 to 13 | 11 of 57 | 6.7 |
+| and a craft that ended in a neighbour's track is still sought | the same | 5 of 51 | 7.7 |
+| all that, on seeds not used before | 41 to 44 | 2 of 175 | 5.5 |
+
+We had not expected the second cause: craft coast through ships while nothing reports them, and are taken for their pieces.
+The last two were flagged `reacquired`, or had been listed by a neighbour. On seeds 21 to 24, 6 of 178 lacked it, and one of those, a `part_of` track, said nothing.
+In the harbour two runs in eight list just over the test's limit of ten candidates each.
