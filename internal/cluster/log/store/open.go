@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
 
 	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/host"
@@ -145,6 +146,14 @@ func (s *Store) check(log string, shape consensus.Shape) (recent []consensus.Log
 	return recent, errors.Join(err, scanErr)
 }
 
+// pauseAtRepeatedDamage need report nothing, since the read fails too. But Pebble repeats a compaction that has failed at once,
+// which would take a core and fill the node's log until the patrol came to the damage.
+func pauseAtRepeatedDamage() func(pebble.DataCorruptionInfo) {
+	const atOnce = 20
+	finds := rate.NewLimiter(rate.Every(time.Second), atOnce)
+	return func(pebble.DataCorruptionInfo) { time.Sleep(finds.Reserve().Delay()) }
+}
+
 func (s *Store) options() *pebble.Options {
 	o := &pebble.Options{
 		FS: s.files, Logger: logger{s}, FormatMajorVersion: pebble.FormatValueSeparation,
@@ -152,7 +161,7 @@ func (s *Store) options() *pebble.Options {
 		MemTableSize: 8 << 20, MemTableStopWritesThreshold: 8,
 		// Only keys are ever compacted, and they are few: one level serves, and no write need wait for it.
 		LBaseMaxBytes: 1 << 40, L0StopWritesThreshold: 1000,
-		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}, // the read fails too
+		EventListener: &pebble.EventListener{DataCorruption: pauseAtRepeatedDamage()},
 	}
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // records come packed
 	o.Experimental.EnableColumnarBlocks = func() bool { return true }
