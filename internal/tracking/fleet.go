@@ -90,6 +90,10 @@ type Vessel struct {
 	Host   int32
 	Piece  bool
 	PartOf string // the id of the vessel that it is shown as a part of
+	// Detached means that it is only some of its host's echoes, listed apart, and LacksEchoes that it is such a host.
+	// ForeignOdds is how far the log odds that its echoes are another vessel's lie above a new vessel's.
+	Detached, LacksEchoes bool
+	ForeignOdds           float64
 	// SpreadM2 is the variance that its length adds to its echoes.
 	SpreadM2 float64
 	// Falseness is the probability that it is really elsewhere, and Elsewhere the covariance that this adds.
@@ -218,6 +222,7 @@ func (v *vessel) export() Vessel {
 		NamedMs: v.namedMs, RenamedMs: v.renamedMs, Provisional: v.provisional, CutOff: v.backMs == notBack,
 		FoundedMs: v.foundedMs, Existence: v.existence, Feeds: v.feeds, MostFeeds: v.mostFeeds, Shown: v.shown, EverShown: v.everShown,
 		Host: v.host + 1, Piece: v.piece, SpreadM2: v.excessM2, Falseness: v.falseness, Elsewhere: v.elsewhere, Last: v.fix.export(),
+		Detached: v.detached, LacksEchoes: v.lacksEchoes, ForeignOdds: v.foreignOdds - detachedDownTo,
 		MMSI: v.mmsi, Particulars: v.particulars, HeardFromMs: v.heardFromMs, HeardUntilMs: v.heardUntilMs, Dark: v.dark,
 	}
 	if !out.CutOff {

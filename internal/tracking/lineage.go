@@ -29,7 +29,7 @@ type migration struct {
 	home    ID
 	to      tally // by the group that lists them
 	strands []migrant
-	shown bool // some track still has the id
+	shown   bool  // some track still has the id
 	moved   bool  // one of them has come to its track in this step
 	stayed  int32 // how many strands are still there
 }
