@@ -49,6 +49,8 @@ func followHomes(vessels []vessel, cutOff []gone, s *scene.Scene, sites siteList
 			m.to = tally{}
 		}
 	}
+	// `was` has little room, so the id with the most strands is listed last, and pushes out those of pieces.
+	slices.SortStableFunc(migrations, func(a, b *migration) int { return int(a.to.most() - b.to.most()) })
 	for _, m := range migrations {
 		to := m.to.winner()
 		if to == none || m.to.most() <= m.stayed {

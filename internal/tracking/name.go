@@ -184,6 +184,9 @@ func bequeath(vessels []vessel, s *scene.Scene, nowMs int64) {
 			heir = host
 		}
 		if heir != g && v.id != 0 {
+			if known := s.Groups[g].Known; len(s.Groups[g].Members) == 0 && known != s.Groups[heir].Known {
+				v.mmsi, v.heardFromMs = known, v.namedMs // which it lost with its strands
+			}
 			vessels[heir].inherit(v, nowMs)
 		}
 	}

@@ -63,7 +63,7 @@ func feed(s *sector.Sector, arrivals []api.Arrival, fromMs, toMs int64, final fu
 // tally counts, of the ids and the alerts that the unbroken run has, what becomes of them after a drop.
 type tally struct {
 	ids, listed, moved, lost int
-	faded                    int // ids that have not changed, but are of false tracks or of vessels that nothing shows just then
+	faded                    int // ids that have not changed, but whose tracks are false, or hidden just then, or other pieces of their vessels
 	tracks, extra            int // over the seconds after the drop
 	astray, astrayUnbroken   int // of those, the ones with no vessel in their 99% ellipses
 	alerts, missed, repeated int // of those raised after it. Most of either run's are marginal
@@ -111,7 +111,7 @@ func (c *tally) addIDs(sea *world, want, got map[int64]second, fromMs, toMs int6
 		case after != nil && left[before.ID]: // it is the unbroken run that has moved the id, and has said so
 		case listed[before.ID]:
 			c.listed++
-		case !slices.ContainsFunc(before.Sources, sea.isOfAVessel),
+		case !slices.ContainsFunc(before.Sources, sea.isOfAVessel), after != nil && sea.keepsASource(&before, after),
 			after == nil && !slices.ContainsFunc(got[toMs].tracks, func(t api.Track) bool { return shareASource(&t, unbroken) }):
 			c.faded++
 		case after != nil:
@@ -168,8 +168,19 @@ type world struct {
 	origins  map[api.ReportID]int32
 }
 
-func (w *world) isOfAVessel(s api.Source) bool {
-	return w.origins[api.ReportID{Site: s.Site, Label: s.Label, TimeMs: s.TimeMs}] != truth.Clutter
+func (w *world) originOf(s api.Source) int32 {
+	return w.origins[api.ReportID{Site: s.Site, Label: s.Label, TimeMs: s.TimeMs}]
+}
+
+func (w *world) isOfAVessel(s api.Source) bool { return w.originOf(s) != truth.Clutter }
+
+// keepsASource reports whether a track still has one of its labels, and that label still follows the same vessel.
+func (w *world) keepsASource(before, after *api.Track) bool {
+	return slices.ContainsFunc(before.Sources, func(x api.Source) bool {
+		return slices.ContainsFunc(after.Sources, func(y api.Source) bool {
+			return x.Site == y.Site && x.Label == y.Label && w.isOfAVessel(x) && w.originOf(x) == w.originOf(y)
+		})
+	})
 }
 
 func simulated(t *testing.T, name string, seed uint64) *world {
