@@ -80,9 +80,13 @@ Of the 21 s, 15 are a wait by choice, so that a short history has all its copies
 
 The full coast on one node, beside its load on four cores, of which a very busy machine gave it about one and a half: the new rules began after 38 s. Of those, 22 went to the conversion.
 It decoded the log's tail three times, and copied each of millions of reports into a map by site and label. It now decodes only the scans that it wants, and copies in place.
+The conversion then took 5.8 s of a core, for 9.8, and the new rules began after 22 s. The machine was somewhat less busy, so trust the first figure more. Each was one run.
+
+**It is still not ready in a minute.** After 95 s, on the 2.6 cores that its load left it, its finals were 35 s old. The rest is the catching up after any outage, which waits for cheaper steps.
 
 ## Wrong guesses
 
+- That it would be less code. With its package, history has about 1,800 lines more, where the plan was 3,000 fewer. The survey does some of what the chain did, and the doubts, the standby and the paced repair are new.
 - That encoding was most of the archive's work. It is about a quarter.
 - That a replica could check a stretch by `verify`'s code as it stood. Beside a running log that read the records from there, without their verdicts, and disputed every sound stretch.
 - That deleting the oldest files on every node was as good as their expiry. Two tests did so. The catalogue calls that a loss, and exports of those times now fail where they used to succeed without them.

@@ -23,3 +23,5 @@ It now goes with the files that it speaks for. A folder with no mark loses nothi
 **Second reader.** The test that lost its mark had also lost its case, a file from a cluster that has an id. That is back, and passes (`TestUnsealedTracksThatNameAClusterAreBelievedOnlyThere`).
 
 **Closed.** No tracks are kept off the chain any more, and a roll without this cluster's mark is built again. `migrate` takes an unmarked file only if most of its ids are in the sector's own state. `TestAnotherClustersTracksAreNotBelieved`, `TestARollOfAnotherClusterIsNotBelieved`.
+
+**Since then** the [catalogue](../catalogue.md) has taken the place of that mechanism.

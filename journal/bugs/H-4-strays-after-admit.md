@@ -17,3 +17,5 @@ that starts after a long absence reads up to 13 more seals from its peers.
 **Tests.** `TestReportsAcknowledgedAfterAnAdmitAreExportedWhenTheAbsentNodeReturns`, and those in `archive/chain_test.go`.
 
 **Attacked.** `make operations` gives up half a minute or more of records with three replicas and with five, divided and not, and asks every node for exports each second while the absent ones return. None was short. Giving up a division left the returning node stuck: see [L-17](L-17-division-given-up.md).
+
+**Since then** the [catalogue](../catalogue.md) has taken the place of that mechanism.

@@ -15,3 +15,5 @@ unknown, and is tried again. A listing that fails is an error. A node that holds
 **Tests.** Those in `archive/whole_test.go`, `TestAFolderThatCannotBeListedIsNotEmpty`, `TestAnEmptiedNodeOfANewHalfIsNotReadyBeforeItHasItsHistory`.
 
 **Attacked.** On five replicas of a divided sector, two nodes at a time were emptied as soon as the last two were ready, until all had been. Every node exported every report.
+
+**Since then** the [catalogue](../catalogue.md) has taken the place of that mechanism.
