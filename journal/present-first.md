@@ -68,3 +68,4 @@ The sites sent each report a hundred times. In a profile of the first ten second
 - **A later deadline does not put a step last.** Steps share the cores whatever their deadlines. Overtaken finals now wait while the live steps are behind, until 30 s of reports have queued.
 - **Resting replicas then took the foremost for stuck,** since its finals stood still, and all three ran the steps.
 - **To decide once for each record was not enough.** A division within a gap ends the overtaking, and a sector that resumed after it began again. Each final now decides.
+- **Giving way whenever the live steps were behind hung every replica** after a second outage: those were queued behind a final that waited for the overtaken ones. The simulation caught it. Finals now give way only to steps that are under way.

@@ -30,6 +30,7 @@ func stepsOf(cuts []*sector.Cut) (steps []step) {
 func (r *replica) compute(ctx context.Context, records <-chan []step) {
 	inOrder, late, overtaken := make(chan step), make(chan step), make(chan []step, overtakenQueued)
 	r.backlog.Store(0)
+	r.liveSteps.Store(0)
 	var lanes sync.WaitGroup
 	lanes.Go(func() { r.deal(ctx, records, inOrder, overtaken) })
 	lanes.Go(func() { r.dealOvertaken(ctx, overtaken, late) })
@@ -65,6 +66,8 @@ func (r *replica) deal(ctx context.Context, records <-chan []step, inOrder chan<
 				}
 				wasOvertaken = isOvertaken(cut)
 				r.backlog.Add(1)
+			} else {
+				r.liveSteps.Add(1)
 			}
 			if isOvertaken(steps[i][0]) { // and so are all the record's finals
 				late = append(late, steps[i])
@@ -88,6 +91,8 @@ func (r *replica) relay(ctx context.Context, in <-chan step, work func(context.C
 				_ = give(ctx, out, s)
 			} else if s[0].Final {
 				r.backlog.Add(-1)
+			} else {
+				r.liveSteps.Add(-1)
 			}
 		case <-ctx.Done():
 		}

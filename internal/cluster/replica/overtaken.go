@@ -18,11 +18,11 @@ const (
 
 func isOvertaken(cut *sector.Cut) bool { return cut.Final && cut.OutOfOrder() }
 
-// dealOvertaken holds those finals back while the live steps are behind, unless that would hold up the live steps too.
+// dealOvertaken holds those finals back while live steps that are behind are under way. It must wait for no others,
+// since those may be queued behind a final.
 func (r *replica) dealOvertaken(ctx context.Context, overtaken <-chan []step, out chan<- step) {
 	givesWay := func() bool {
-		overtakes, _ := r.outbox.finalsLag()
-		return overtakes && len(overtaken) < overtakenQueued && r.stepsBehind()
+		return r.liveSteps.Load() > 0 && len(overtaken) < overtakenQueued && r.stepsBehind()
 	}
 	for ctx.Err() == nil {
 		steps := take(ctx, overtaken)

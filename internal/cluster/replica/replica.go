@@ -72,13 +72,14 @@ type replica struct {
 
 	passed atomic.Pointer[Passed]
 
-	barrier barrier
-	applied atomic.Uint64
-	clockMs atomic.Int64
-	doneMs  atomic.Int64 // when the newest step that has run was due; before the first, when that is
-	leaptMs atomic.Int64 // the steps that were due up to then need not run
-	backlog atomic.Int64 // the finals that are in a lane
-	resting atomic.Bool  // it leaves its steps to another replica
+	barrier   barrier
+	applied   atomic.Uint64
+	clockMs   atomic.Int64
+	doneMs    atomic.Int64 // when the newest step that has run was due; before the first, when that is
+	leaptMs   atomic.Int64 // the steps that were due up to then need not run
+	backlog   atomic.Int64 // the finals that are in a lane
+	liveSteps atomic.Int64 // and the live steps
+	resting   atomic.Bool  // it leaves its steps to another replica
 
 	loggedLeftovers atomic.Pointer[time.Time] // when it did
 
