@@ -75,6 +75,9 @@ The test passed in 110 s, but on a quieter machine, so the two runs do not measu
 We thought that a sector whose nodes restart needed only the directory to be out of the way. With three nodes of six, it still took no scans: a starting node needs most of *all* nodes for the time. With four of seven it does.
 Even then, a restarted node that held a replica of the directory showed no pictures of its own, since it waited for all its logs. The test had only sent it scans.
 
+A node used to take no token until it had logged a record. That also made it wait for the cluster's time, which nothing said. Without it, a scan could slip in just before a leap of the clocks
+was noticed, and be called `invalid` as early. The simulation's seed 23 found that. A node now waits for the time by name.
+
 ## Data centres
 
 A log's replicas go first to the centres that have the fewest of them, and only then by load. With no centres named, that deals the nodes out as before.

@@ -158,6 +158,12 @@ func (l *Log) NowMs() int64 {
 	return nowMs
 }
 
+// HasTime reports whether the node has found out what time the cluster keeps, and so can stamp a record.
+func (l *Log) HasTime() bool {
+	_, err := l.clock.StampMs()
+	return err == nil
+}
+
 // Ready returns nil if the node has caught up and may answer, and otherwise says why not.
 func (l *Log) Ready() error { return l.ready(&l.caughtUp, nil) }
 

@@ -101,6 +101,11 @@ func (m *Mirror) becomeReady(ctx context.Context) {
 			return !slices.ContainsFunc(m.nodes(reachable), func(node string) bool { return m.reports[node] == nil || m.reports[node].Number < first })
 		})
 	}
+	for !m.log.HasTime() { // by which tokens expire, and scans are judged
+		if !sleep.For(ctx, questionsApart) {
+			return
+		}
+	}
 	m.change(func() { m.ready.Store(true) })
 }
 

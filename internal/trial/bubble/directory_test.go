@@ -259,3 +259,27 @@ func TestANodeCatchesUpWithADirectoryThatHasBeenTrimmed(t *testing.T) {
 		}
 	})
 }
+
+// After the outage the nodes hold their time back, until the sites have borne the new one out.
+func TestNoScanIsCalledEarlyWhileTheNodesAgreeOnTheTime(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: sound, Nodes: 4})
+		for range 3 {
+			each(c, (*virtual.Machine).CutPower, 0, 1, 2, 3)
+			time.Sleep(75 * time.Second)
+			each(c, (*virtual.Machine).Start, 0, 1, 2, 3)
+			var sending sync.WaitGroup
+			for k := range 100 {
+				sending.Go(func() {
+					if _, said := c.Request(k%4, http.MethodPost, "/v1/scans", c.SiteTokens["west"], scanOf("west", -0.5).AppendJSON(nil)); strings.Contains(string(said), `"invalid":1`) {
+						t.Errorf("%s", said)
+					}
+				})
+				time.Sleep(20 * time.Millisecond)
+			}
+			sending.Wait()
+			c.AwaitReady()
+		}
+	})
+}
