@@ -2,9 +2,13 @@ package mirror
 
 import (
 	"context"
+	"errors"
+	"hash/crc32"
 	"path/filepath"
 	"slices"
+	"time"
 
+	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/wholefile"
 	"coastpic/internal/directory"
 	"coastpic/internal/sleep"
@@ -33,15 +37,35 @@ func ReadCopy(dir string) (c Copy, err error) {
 }
 
 // Backup joins the copies in some folders, and a further state, to the copy in another. It serves for a restore too.
+// Every node has the whole directory, so damage is an error only if no source's copy is sound.
 func Backup(sources []string, target string, all directory.State) (directory.State, error) {
-	for _, dir := range append([]string{target}, sources...) {
+	kept, damage := ReadCopy(target)
+	all, sound := directory.Join(kept.State, all), false
+	for _, dir := range sources {
 		c, err := ReadCopy(dir)
-		if err != nil {
-			return all, err
-		}
-		all = directory.Join(c.State, all)
+		all, sound, damage = directory.Join(c.State, all), sound || err == nil && !c.Empty(), errors.Join(damage, err)
+	}
+	if damage != nil && !sound {
+		return all, damage
 	}
 	return all, wholefile.Write(filepath.Join(target, CopyFile), pack(Copy{State: all, Backup: true}))
+}
+
+// keepSound reads the file back now and then, and has it written anew if it is damaged or gone.
+func (m *Mirror) keepSound(ctx context.Context) {
+	const readBackEvery = 5 * time.Second
+	for sleep.For(ctx, readBackEvery) {
+		m.saving.Lock()
+		if m.inFile != nil && !m.isFileSound() {
+			m.change(func() { m.edition++ })
+		}
+		m.saving.Unlock()
+	}
+}
+
+func (m *Mirror) isFileSound() bool {
+	packed, err := disk.ReadFile(filepath.Join(m.Dir, CopyFile))
+	return err == nil && crc32.ChecksumIEEE(packed) == m.fileSum
 }
 
 func (m *Mirror) keepSaved(ctx context.Context) {
@@ -74,17 +98,20 @@ func (m *Mirror) save() error {
 	return err
 }
 
-// write appends what is new. It replaces the file if that has anything that is no longer known, or is now numbered otherwise.
+// write appends what is new. It replaces the file if that is damaged, or has anything that is no longer known or is now numbered otherwise.
 func (m *Mirror) write(c Copy) (err error) {
+	var packed []byte
 	path, before := filepath.Join(m.Dir, CopyFile), m.inFile
-	if m.inFile = nil; before == nil || before.Cluster != c.Cluster || !c.extends(before.State) {
-		err = wholefile.Write(path, pack(c))
+	if m.inFile = nil; before == nil || before.Cluster != c.Cluster || !c.extends(before.State) || !m.isFileSound() {
+		packed, m.fileSum = pack(c), 0
+		err = wholefile.Write(path, packed)
 	} else if news := c.Beyond(before.State); !news.Empty() {
 		news.DroppedOrder = c.DroppedOrder
-		err = appendValue(path, Copy{State: news, Cluster: c.Cluster})
+		packed = pack(Copy{State: news, Cluster: c.Cluster})
+		err = appendPacked(path, packed)
 	}
 	if err == nil {
-		m.inFile = &c
+		m.inFile, m.fileSum = &c, crc32.Update(m.fileSum, crc32.IEEETable, packed)
 	}
 	return err
 }

@@ -23,12 +23,12 @@ func pack(value any) []byte {
 	return packed.Bytes()
 }
 
-func appendValue(path string, value any) error {
+func appendPacked(path string, packed []byte) error {
 	file, err := disk.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(pack(value))
+	_, err = file.Write(packed)
 	return errors.Join(err, file.Sync(), file.Close())
 }
 

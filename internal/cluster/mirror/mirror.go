@@ -54,8 +54,9 @@ type Mirror struct {
 	ready  atomic.Bool
 	pauses pauses
 
-	saving sleep.Mutex
-	inFile *Copy // nil until the file has been written whole, and after an error
+	saving  sleep.Mutex
+	fileSum uint32 // of the file's bytes
+	inFile  *Copy  // nil until the file has been written whole, and after an error
 
 	mu      sync.Mutex
 	changed chan struct{} // is closed, and replaced, at any change of what follows
@@ -100,7 +101,7 @@ func (m *Mirror) Join(logs *log.Log) error {
 // Run follows the directory until ctx ends.
 func (m *Mirror) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	for _, duty := range []func(context.Context){m.followReplica, m.readInbox, m.keepAsking, m.keepUp, m.keepLogged, m.keepSaved, m.keepTrimmed, m.startWithout, m.tick} {
+	for _, duty := range []func(context.Context){m.followReplica, m.readInbox, m.keepAsking, m.keepUp, m.keepLogged, m.keepSaved, m.keepSound, m.keepTrimmed, m.startWithout, m.tick} {
 		running.Go(func() { duty(ctx) })
 	}
 	running.Wait()

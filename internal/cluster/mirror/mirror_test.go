@@ -243,3 +243,22 @@ func TestAChangeIsAppendedToTheCopyAndOneThatIsCutShortCostsNoOther(t *testing.T
 		}
 	}
 }
+
+func TestARunningNodeMendsItsCopyAndABackupNeedsOnlyOneThatIsSound(t *testing.T) {
+	t.Parallel()
+	dir, damaged := t.TempDir(), t.TempDir()
+	must(t, os.WriteFile(filepath.Join(damaged, CopyFile), []byte("damage"), 0o600))
+	run(t, loneLog(t), dir, func(write func(*directory.Fact)) {
+		write(issued)
+		must(t, os.WriteFile(filepath.Join(dir, CopyFile), []byte("damage"), 0o600))
+		write(revoked)
+		if all, err := Backup([]string{damaged, dir}, t.TempDir(), directory.State{}); err != nil || !all.Has(issued) || !all.Has(revoked) {
+			t.Errorf("the backup has %d facts: %v", len(all.Facts), err)
+		}
+		must(t, os.Remove(filepath.Join(dir, CopyFile)))
+		await(t, "the copy", func() bool {
+			kept, _ := ReadCopy(dir)
+			return kept.Has(revoked)
+		})
+	})
+}
