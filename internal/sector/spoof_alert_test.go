@@ -1,0 +1,55 @@
+package sector_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/known"
+)
+
+// falseBroadcast is that of a vessel in open water, which three radars see. It is false from some second, and drifts north.
+type falseBroadcast struct {
+	fromS             int
+	driftMps, offsetM float64
+}
+
+func (b falseBroadcast) wantAlertWithin(t *testing.T, seconds int) {
+	const speedMps = 4
+	f, random := newDuty(t), rand.New(rand.NewPCG(1, 1))
+	f.reports = func(site string, second int) []api.Report {
+		eastM := speedMps * float64(second)
+		switch {
+		case isRadar(site):
+			return []api.Report{noisyReport(random, "1", [4]float64{eastM, 0, speedMps, 0}, 15, 0.5)}
+		case site == "ais":
+			northM := min(b.offsetM, b.driftMps*float64(max(0, second+1-b.fromS)))
+			fix := noisyReport(random, "1", [4]float64{eastM, northM, speedMps, 0}, 5, 0.2)
+			fix.MMSI = 235_000_001
+			return []api.Report{fix}
+		}
+		return nil
+	}
+	if f.run(b.fromS + seconds); len(f.alerts(api.AlertSpoof)) != 1 {
+		t.Errorf("%+v: after %d s the alerts are %+v", b, seconds, f.alerts(api.AlertSpoof))
+	}
+}
+
+// The detector's own tests write the flags by hand, so they cannot show that the tracker sets them.
+func TestABroadcastFarFromItsEchoSoonRaisesAnAlert(t *testing.T) {
+	for _, offsetM := range []float64{200, 800} {
+		wantSpoofAlerts(t, offsetM)
+	}
+}
+
+func TestABroadcastALittleOffItsEchoSoonRaisesAnAlert(t *testing.T) {
+	known.Bug(t, "W-58")
+	wantSpoofAlerts(t, 120)
+}
+
+// wantSpoofAlerts tries a broadcast that was always false, one that leaps, and one that drifts.
+func wantSpoofAlerts(t *testing.T, offsetM float64) {
+	falseBroadcast{0, offsetM, offsetM}.wantAlertWithin(t, 110)
+	falseBroadcast{30, offsetM, offsetM}.wantAlertWithin(t, 60)
+	falseBroadcast{30, 3, offsetM}.wantAlertWithin(t, 110)
+}

@@ -1,0 +1,24 @@
+# W-58 A small lie raises its alert minutes later than it did
+
+**How it showed.** The fix of [W-35](W-35-needless-spoof-alerts.md) changed the inputs of five tests of the `spoof` alert, and their old forms fail.
+So the cases were played through the real tracker: one vessel at 4 m/s in open water, three radars with a sigma of 15 m, and one receiver. These are the seconds from the start of the lie to its alert.
+
+| the broadcast | c1e47aeb | 13008c41 |
+| --- | --- | --- |
+| drifts 80 or 120 m off, at 3 m/s | 69 | 424 |
+| leaps 120 m | 51 | 406 |
+| was always 100 m off | 96 | 435 |
+| has no vessel, and sails 100 m from a dark one | 106 | 440 |
+| has no vessel, and lies still 100 m from a dark one | 424 | 911 |
+| drifts 200 or 500 m off | 69 | 97 |
+| leaps 200 or 800 m | 47 | 47 |
+| was always 200 or 800 m off | 62 | 62 |
+
+In both, a broadcast with no vessel that lies still and alone had no alert after 1,000 s.
+
+**Cause.** `alerts/spoof.go` asks 400 s of any broadcast within 150 m of its echo, and 900 s of an unseen one within 120 m of a vessel. That took needless alerts among hulls from 38 to 12.
+The drill could not show the cost, since its spoofers all lie by 200 m or more.
+
+**Open.** No fix has been tried. The 150 m might shrink where no hull is near and the radars are sharp. Give the drill small lies first.
+
+**Tests.** `TestABroadcastALittleOffItsEchoSoonRaisesAnAlert` passes at c1e47aeb, and is now expected to fail. `TestABroadcastFarFromItsEchoSoonRaisesAnAlert` holds the rest.
