@@ -105,10 +105,10 @@ func Poll(s *scene.Scene, a, b *scene.Group, splitting float64) float64 {
 // clarity returns how far, from 0 to 1, a source's site has just one track for each boat around it.
 func clarity(source *scene.Source) float64 { return 1 / (1 + float64(source.Mixing)) }
 
-// againstDouble returns the log odds against a second label, from a site that has one at some rate. In a crowd they are up to
+// againstDouble returns the log odds against a second label, from a site that has one at some rate. In a fleet under way they are up to
 // twice that, since a label close by is more likely another boat.
 func againstDouble(source *scene.Source, rate float64) float64 {
-	if source.InCrowd {
+	if source.InCrowd && source.Speed2() > underWaySpeed2 {
 		return float64(-portable.Log(rate) * (1 + clarity(source)))
 	}
 	return -portable.Log(rate)
