@@ -29,10 +29,12 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [false-broadcasts](false-broadcasts.md) | How is a spoofed position told from an honest vessel that radars miss? |
 | [bound](bound.md) | What do the ellipse, the extent and the bound each say, and which margins could go? |
 | [honest-relays](honest-relays.md) | How is an honest relay told from a loop that multiplies? |
+| [false-witnesses](false-witnesses.md) | When are two sources only one witness? |
 | [fleets](fleets.md) | Why did the audit move and melt a fleet? |
 | [accusations](accusations.md) | When is a site called suspect? |
 | [parts](parts.md) | Which vessels were hidden among hulls, and when is a piece listed? |
 | [merges](merges.md) | How does undo give two merged vessels their ids back? |
+| [identity-register](identity-register.md) | Who says which vessel an id means? |
 | [reacquired](reacquired.md) | What can be said of an id that crossed a gap? |
 | [versions](versions.md) | How can a final have the same bytes under any order of arrival, on any processor? |
 | [offline](offline.md) | Which of a recording's seconds are written, so that delays change no final? |
@@ -56,10 +58,14 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [handover](handover.md) | How does a sector get past a step that panics, and what does it keep when its rules change? |
 | [one-snapshot](one-snapshot.md) | What replaced the handover, and who finishes the old rules' records? |
 | [waiting-for-mail](waiting-for-mail.md) | How long does a final wait for its neighbours? |
+| [present-first](present-first.md) | How do live pictures overtake late finals? |
+| [catalogue](catalogue.md) | What replaced history's gossip, and who encodes it? |
+| [directory](directory.md) | Where are the facts about the whole coast kept? |
 | [saying-what-is-missing](saying-what-is-missing.md) | Where did trails, `admit` and `divide` claim too much? |
 | [strict-input](strict-input.md) | How is unknown input refused, while stored files and old decoders still work? |
 | [client-patience](client-patience.md) | How long should a client wait for a silent node? |
 | [pictures-to-consoles](pictures-to-consoles.md) | How does a picture reach 400 consoles, and never go back? |
+| [console-differences](console-differences.md) | How does the whole coast fit a thin link? |
 | [codecs](codecs.md) | How are 120,000 reports a second read cheaply, even as JSON? |
 | [credentials](credentials.md) | How does a token, or a node's key, stay revoked on a node that was down, and after a restore? |
 | [logbook](logbook.md) | Where is it kept who did what, and why can a flood not erase it? |
@@ -87,6 +93,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [alert-thresholds](alert-thresholds.md) | What separates an emergency from a harbour's everyday work, and what does each quiet hour cost? |
 | [console-watch](console-watch.md) | How do alerts and the authority's chart reach the page, and when may it say Live? |
 | [making-scans](making-scans.md) | A sensor speaks of one target at a time. What goes in a scan? |
+| [real-radars](real-radars.md) | How are single radars, serial servers, captures and tables read? |
 | [sensor-models](sensor-models.md) | What is the uncertainty of a format that states none? |
 | [optional-fields](optional-fields.md) | A heading is 511, or a length is negative. Does the report still count? |
 | [agent-outages](agent-outages.md) | How does a site lose nothing in an outage, and yet be live again at once? |

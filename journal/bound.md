@@ -61,3 +61,20 @@ A coast with one sensor is `unchecked` by definition. With each coast counted al
 The faulty sweep's that were listed lie in the first four seconds of a coast with two faults, and are `unchecked`. False broadcasts still give them, just as at c3c00e42: 109 on seed 603 of `patchy-spoofers`, and 37 on seed 602 of `hull-spoofers`.
 
 **Cost.** In a profile of `BenchmarkCoast`, the sightings and the verdict are a tenth of drawing.
+
+## A further sweep, at 19e0b6aa
+
+`coastpic score sweep --from 950001 --most 1500 --named ""`, on seeds that nothing had used:
+
+| | 500 honest | 200 faulty |
+| --- | --- | --- |
+| miss by themselves; the oracle | 1.0%; 9.4% | 12.0%; 17.5% |
+| pooled ANEES; inside | 0.22; 99.96% | 0.41; 99.17% |
+| coasts with over 1.5% outside `bound_m` | 0 | 0; the worst has 0.61% |
+| area without the extent, over the oracle's | 1.78 | 4.16 |
+| missed; doubled; false | 0.53%; 2.5%; 21% | 1.04%; 3.8%; 25% |
+| `unchecked` | 40% | 42% (limit 30) |
+| median bound: two witnesses; unchecked | 100 m; 404 m | 103 m (limit 100); 433 m |
+| honest sites accused | 0.15% | 1.5% (limit 1) |
+
+Among hulls, 3.1 to 9.8% of honest coasts' vessels are doubled, by kind.
