@@ -37,6 +37,9 @@ type shape struct {
 	gauged         bool           // enough feeds see it for its length to show
 	crowded        bool           // it lies still among others, or sails in a fleet
 	piece          bool           // it is only a part of its host's hull
+	// toCentre is the way from its fused echoes to its likely centre, given the pieces that are listed apart.
+	toCentre gaussian.Vector
+	asPart   gaussian.Plane // is added to its track's covariance while it is listed as one
 	// foreignOdds are the log odds that its echoes are another vessel's. If it lacksEchoes, they are in a vessel that is detached.
 	foreignOdds           float64
 	lacksEchoes, detached bool

@@ -18,6 +18,9 @@ type listedPart struct{ group, whole, host int32 }
 
 // listParts finds the parts, and shows them. Some are new vessels. They are no guests until nameWholes, so that they get ids as other vessels do.
 func listParts(vessels []vessel, s *scene.Scene, now *moment) (all []vessel, parts []listedPart) {
+	for g := range vessels {
+		vessels[g].toCentre, vessels[g].asPart = gaussian.Vector{}, gaussian.Plane{}
+	}
 	if now.known.solidity.suspected() == 0 {
 		return vessels, nil
 	}
@@ -29,12 +32,11 @@ func listParts(vessels []vessel, s *scene.Scene, now *moment) (all []vessel, par
 	}
 	for _, p := range parts {
 		v := &vessels[p.group]
-		if s.Groups[p.group].Standing == scene.Current {
-			v.shareDoubts(&vessels[p.whole])
-		}
+		v.shareDoubts(&vessels[p.whole])
 		if v.shown, v.host = true, none; v.piece { // the whole is now drawn without it, and may lie off its centre
 			const beyondItsHull = 0.25
 			vessels[p.whole].widenEnd(towards(&s.Groups[p.group], &s.Groups[p.whole], beyondItsHull*v.asPiece.chance()))
+			vessels[p.whole].leanTowards(v, &s.Groups[p.group], &s.Groups[p.whole])
 		}
 	}
 	if now.known.solidity.proven() >= 0.5 {
@@ -43,12 +45,21 @@ func listParts(vessels []vessel, s *scene.Scene, now *moment) (all []vessel, par
 	return vessels, parts
 }
 
+// leanTowards moves a dark vessel's track as far towards a listed piece as fusing the two would, times the chance that they are one.
+func (v *vessel) leanTowards(piece *vessel, pieces, own *scene.Group) {
+	const overstated = 0.65 // a piece may be another ship's, or clutter
+	if own.MMSI == 0 && piece.feeds > 0 {
+		d := pieces.From(&own.Point, own.Scale)
+		v.toCentre = v.toCentre.Plus(overstated*piece.asPiece.chance()*piece.feeds/(piece.feeds+v.feeds), gaussian.Vector{E: d.E, N: d.N})
+	}
+}
+
 // shareDoubts widens a part that one feed alone reports. It is listed only for lying beside its whole, so it may be wherever that may be.
 func (v *vessel) shareDoubts(whole *vessel) {
 	if v.feeds >= corroborated {
 		return
 	}
-	if v.confusion = v.confusion.Plus(1, whole.otherPlaces()); v.existence < hideBelow {
+	if v.asPart = whole.otherPlaces(); v.existence < hideBelow {
 		v.widenAsUnseen()
 	}
 }
@@ -56,7 +67,7 @@ func (v *vessel) shareDoubts(whole *vessel) {
 // widenAsUnseen allows for a part that other feeds do not see being one feed's wrong idea of a vessel some way off.
 func (v *vessel) widenAsUnseen() {
 	const astrayM = 100
-	v.confusion = v.confusion.Plus(v.shareUnseen(), gaussian.Round(astrayM*astrayM))
+	v.asPart = v.asPart.Plus(v.shareUnseen(), gaussian.Round(astrayM*astrayM))
 }
 
 // shareUnseen returns the share of the feeds that should see a vessel, and do not.
@@ -108,8 +119,8 @@ func (v *vessel) isOnBoat(g *scene.Group, host *vessel, hosts *scene.Group) bool
 
 // isWorthListing reports whether a hidden group may be a vessel. One that is listed is held to less, so that it does not come and go.
 func (v *vessel) isWorthListing(g *scene.Group) bool {
-	const leastExistence = 0.001
-	worst, leastOdds, plainlyAPiece := scene.Current, -2.0, -5.5
+	const leastExistence = 0.0001
+	worst, leastOdds, plainlyAPiece := scene.Current, -2.3, -6.5
 	if v.wholeID != 0 {
 		worst, leastOdds, plainlyAPiece = scene.Missed, leastOdds-0.5, plainlyAPiece-1
 	}
