@@ -17,8 +17,9 @@ import (
 // Most such echoes are the sender's after all. So they are detached only to be named and drawn, and the next step joins them again
 // before it associates, audits or doubts anything. See journal/parts.md.
 
-// Echoes are detached from the first log odds of being another vessel's, and stay so down to the second.
-const detachAbove, detachedDownTo = -4.5, -5.5
+// The log odds here are relative to those of echoes that fit perfectly, which are -7.9. Echoes are detached from the first,
+// or about one chance in a hundred, and stay so down to the second.
+const detachAbove, detachedDownTo = 3.4, 2.4
 
 // detachEchoes makes a part of the echoes that may not be their vessel's. It appends to the vessels and to the scene's groups.
 func detachEchoes(parts []listedPart, vessels []vessel, s *scene.Scene, now *moment) ([]listedPart, []vessel) {
@@ -79,22 +80,23 @@ func (v *vessel) weighEchoes(g *scene.Group, s *scene.Scene) []int32 {
 			echoes, odds = all, oddsOfAll
 		}
 	}
+	echoes = slices.DeleteFunc(echoes, func(i int32) bool {
+		const vaguestM = 80 // a far camera's bearing fits either vessel, or a third, and among few sources would take the weight
+		return s.Sources[i].Cov[gaussian.EE]+s.Sources[i].Cov[gaussian.NN] > vaguestM*vaguestM
+	})
 	v.foreignOdds += float64(gain * (odds - v.foreignOdds))
-	if v.lacksEchoes = echoes != nil && (v.foreignOdds > detachAbove || v.lacksEchoes && v.foreignOdds > detachedDownTo); !v.lacksEchoes {
+	if v.lacksEchoes = len(echoes) > 0 && (v.foreignOdds > detachAbove || v.lacksEchoes && v.foreignOdds > detachedDownTo); !v.lacksEchoes {
 		return nil
 	}
 	return echoes
 }
-
-// These are the log odds that echoes which fit well are of another vessel.
-const usuallyForeign = -7.9
 
 // oddsOfForeign returns the log odds that some echoes are of a vessel with no other track, given their squared distance from a
 // hull, and the weight of the sites that see two there. The factors are a logistic regression's.
 func oddsOfForeign(misfit, doubles, lengthM float64) float64 {
 	const perMisfit, perDouble, perDoubleOfBoat, mostDoubles = 1.9, 0.6, 1.5, 3
 	perOne := perDouble + float64(perDoubleOfBoat*ramp(lengthM, longShipM, 0))
-	return usuallyForeign + float64(perMisfit*portable.Log(1+misfit)) + float64(perOne*min(doubles, mostDoubles))
+	return float64(perMisfit*portable.Log(1+misfit)) + float64(perOne*min(doubles, mostDoubles))
 }
 
 // weightOfDouble returns how much it says that one site has two tracks in a group. A relay often has, and says nothing by that.
@@ -111,7 +113,7 @@ func (v *vessel) allEchoes(g *scene.Group, s *scene.Scene) (members []int32, odd
 		return s.Sources[i].Broadcast || s.Sources[i].Standing == scene.Ended || associate.Repeats(&s.Sources[i], fix)
 	})
 	if s.Without(&echoes.Consensus, &echoes, none); echoes.Standing != scene.Current {
-		return nil, usuallyForeign
+		return nil, 0
 	}
 	for a, b := range s.Doubles(&echoes) {
 		doubles += weightOfDouble(a, b, s)
@@ -146,7 +148,7 @@ func (v *vessel) spareEchoes(g *scene.Group, s *scene.Scene) (members []int32, o
 		}
 	}
 	if spare == nil {
-		return nil, usuallyForeign
+		return nil, 0
 	}
 	centre := &scene.Source{Point: g.Point, Cov: g.Cov}
 	if g.MMSI != 0 {
@@ -178,7 +180,7 @@ func (m *Memory) counterpartOf(v *vessel, holder int32) int32 {
 // rejoinEchoes puts the echoes that were detached a second ago back with their vessels.
 func rejoinEchoes(s *scene.Scene, before []vessel) {
 	for g := range before {
-		if v := &before[g]; v.detached && v.host != none {
+		if v := &before[g]; v.detached && v.host != none && int(v.host) != g {
 			s.Transfer(s.Groups[g].Members, v.host)
 		}
 	}
