@@ -26,7 +26,7 @@ func detachEchoes(parts []listedPart, vessels []vessel, s *scene.Scene, now *mom
 	leaving := make([][]int32, len(vessels))
 	s.Each(func(g int) {
 		switch v, group := &vessels[g], &s.Groups[g]; {
-		case !v.shown, v.id == 0, v.backMs > now.TimeMs-youngMs, v.wholeID != 0, v.piece, group.Standing != scene.Current, group.Side != 0:
+		case !v.shown, v.id == 0, v.backMs > now.TimeMs-youngMs, v.wholeID != 0, v.piece, v.disputed(), group.Standing != scene.Current, group.Side != 0:
 			v.foreignOdds, v.lacksEchoes = detachedDownTo, false
 		case v.lacksEchoes, now.isTurnOf(int64(g)):
 			leaving[g] = v.weighEchoes(group, s)
@@ -44,6 +44,7 @@ func detachEchoes(parts []listedPart, vessels []vessel, s *scene.Scene, now *mom
 		s.Settle(&s.Groups[g])
 		s.Settle(&s.Groups[part])
 		vessels[part].takeEchoes(&vessels[g], &s.Groups[part], &s.Groups[g], s, now)
+		vessels[g].leanTowardsEchoes(&s.Groups[part], &s.Groups[g])
 		parts = append(parts, listedPart{part, int32(g), int32(g)})
 	}
 	return parts, vessels
@@ -69,6 +70,14 @@ func (v *vessel) takeEchoes(whole *vessel, own, wholes *scene.Group, s *scene.Sc
 	if v.silence = max(0, whole.feeds-v.feeds); v.feeds < corroborated {
 		v.widenAsUnseen()
 	}
+}
+
+// leanTowardsEchoes keeps a broadcast that may be misplaced about where its detached echoes would have drawn it.
+func (v *vessel) leanTowardsEchoes(echoes, own *scene.Group) {
+	d := echoes.From(&own.Point, own.Scale)
+	both := v.misplaced.Plus(1, echoes.Cov.Position()).Plus(1, own.Spread)
+	east, north := v.misplaced.Times(both.Inverse().Times(d.E, d.N))
+	v.toCentre = v.toCentre.Plus(1, gaussian.Vector{E: east, N: north})
 }
 
 // weighEchoes brings up to date the odds that some of a vessel's echoes are another's, and returns them if they are to be detached.

@@ -222,7 +222,7 @@ func (v *vessel) export() Vessel {
 		NamedMs: v.namedMs, RenamedMs: v.renamedMs, Provisional: v.provisional, CutOff: v.backMs == notBack,
 		FoundedMs: v.foundedMs, Existence: v.existence, Feeds: v.feeds, MostFeeds: v.mostFeeds, Shown: v.shown, EverShown: v.everShown,
 		Host: v.host + 1, Piece: v.piece, SpreadM2: v.excessM2, Falseness: v.falseness, Elsewhere: v.elsewhere, Last: v.fix.export(),
-		Detached: v.detached, LacksEchoes: v.lacksEchoes, ForeignOdds: v.foreignOdds - detachedDownTo,
+		Detached: v.detached, LacksEchoes: v.lacksEchoes, ForeignOdds: v.foreignOdds,
 		MMSI: v.mmsi, Particulars: v.particulars, HeardFromMs: v.heardFromMs, HeardUntilMs: v.heardUntilMs, Dark: v.dark,
 	}
 	if !out.CutOff {

@@ -134,7 +134,7 @@ func (v *Vessel) vessel() vessel {
 		out.maybeWas = append(out.maybeWas, candidate{parseID(id), v.Odds[k]})
 	}
 	out.hasMigrants = true
-	out.detached, out.lacksEchoes, out.foreignOdds = v.Detached, v.LacksEchoes, detachedDownTo+v.ForeignOdds
+	out.detached, out.lacksEchoes, out.foreignOdds = v.Detached, v.LacksEchoes, v.ForeignOdds
 	out.shownAs, out.splitOff, out.guessedMs = parseID(v.ShownAs), v.SplitOff, v.GuessedMs
 	out.existence, out.feeds, out.mostFeeds, out.shown, out.everShown = v.Existence, v.Feeds, v.MostFeeds, v.Shown, v.EverShown
 	out.mmsi, out.particulars, out.heardFromMs, out.heardUntilMs, out.dark = v.MMSI, v.Particulars, v.HeardFromMs, v.HeardUntilMs, v.Dark
