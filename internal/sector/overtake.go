@@ -1,6 +1,7 @@
 package sector
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -148,6 +149,7 @@ func (c *Cut) OutOfOrder() bool { return c.outOfOrder }
 type savedOvertaking struct {
 	Reserve  basisState
 	Memory   *tracking.Memory // the last that was sound
+	Imported *tracking.Memory // by a skip since
 	Panic    string
 	Register border.Register
 	UntilMs  int64
@@ -158,13 +160,17 @@ func (o overtaking) save() *savedOvertaking {
 		return nil
 	}
 	b := o.reserve
-	return &savedOvertaking{b.basisState, orElse(b.memory, b.sound)(), panicOf(b.memory), b.border().Register, o.untilMs}
+	saved := &savedOvertaking{Reserve: b.basisState, Memory: b.sound(), Panic: panicOf(b.memory), Register: b.border().Register, UntilMs: o.untilMs}
+	if saved.Panic == "" && b.memory() != saved.Memory {
+		saved.Imported = b.memory()
+	}
+	return saved
 }
 
 func (saved *savedOvertaking) resume() overtaking {
 	if saved == nil {
 		return overtaking{}
 	}
-	reserve := &basis{saved.Reserve, resumed(saved.Memory, saved.Panic), remembered(saved.Memory), reviewedAs(saved.Register)}
+	reserve := &basis{saved.Reserve, resumed(cmp.Or(saved.Imported, saved.Memory), saved.Panic), remembered(saved.Memory), reviewedAs(saved.Register)}
 	return overtaking{reserve: reserve, untilMs: saved.UntilMs}
 }

@@ -15,7 +15,11 @@ func sailThroughOutage(eastBackS float64, meanwhile sector.Record) *pair {
 	p.outages, p.busyUntilMs = []stall{{0, 20, 30}, {1, 19.4, eastBackS}}, milliseconds(55)
 	p.sail(0, 36)
 	p.apply(0, milliseconds(36), meanwhile)
-	p.sail(36, 62)
+	p.sail(36, 42)
+	if meanwhile.Act != nil {
+		p.apply(0, milliseconds(42), sector.Record{Act: &api.Act{ID: "again", Kind: meanwhile.Act.Kind}})
+	}
+	p.sail(42, 62)
 	return p
 }
 
@@ -48,8 +52,8 @@ func TestLivePicturesGoOnWhileFinalsWaitAndAreFixedOnceHandedOut(t *testing.T) {
 }
 
 func TestASectorResumesToTheSameBytesWhileItsFinalsAreOvertaken(t *testing.T) {
-	for _, eastBackS := range []float64{44, 100} {
-		p := sailThroughOutage(eastBackS, sector.Record{})
+	for eastBackS, meanwhile := range map[float64]sector.Record{44: {}, 100: {Act: &api.Act{ID: "1", Kind: api.Skip}}} {
+		p := sailThroughOutage(eastBackS, meanwhile)
 		cuts := inOrderOfVersion(replay(sector.New(p.layout, 0), p.logs[0], 0))
 		want := describe(cuts)
 		for i, cut := range cuts {
