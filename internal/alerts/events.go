@@ -12,6 +12,8 @@ import (
 const (
 	// A track has no past of its own until it is older than this.
 	oldestMs = 15_000
+	// An id that comes out of another track, and lasts no longer than this, has not left it.
+	flickerMs = 5000
 	// longestShadowMs is how long a dark vessel may be out of sight, and still be known by its motion.
 	longestShadowMs = 300_000
 )
@@ -26,6 +28,9 @@ func (f *fleet) welcome(born []int) {
 		id := f.vessels[i].ID
 		if host, shown := f.place(f.register.Present(id)); shown && f.vessels[host].Swallowed != nil && f.vessels[host].Swallowed.ID == id {
 			f.vessels[i].absorb(f.vessels[host].giveBack(), f.timeMs)
+		}
+		if host := f.register.Present(id); host != id {
+			f.vessels[i].Host, f.vessels[i].OutMs = host, f.timeMs
 		}
 		f.enter(identity.Born, id, "")
 	}
@@ -64,6 +69,9 @@ func (f *fleet) joinMissing(missing []*lost, born []int, second Second) []*lost 
 		h, found := heirs[l.Vessel.ID]
 		if !found || !h.sure && f.ranTogetherUnseen(h.place, l) {
 			h.place, found = f.heirByMMSI(l)
+		}
+		if !found && l.LostMs == f.timeMs && f.timeMs-l.Vessel.OutMs <= flickerMs {
+			h.place, found = f.place(f.register.Present(l.Vessel.Host))
 		}
 		if found {
 			f.join(h.place, &l.Vessel)

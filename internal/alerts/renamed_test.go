@@ -70,3 +70,19 @@ func TestANoteGoesWithACraftThatComesOutOfAShipsTrackUnderANewID(t *testing.T) {
 	s.expectNote("A", Now, "C", "no lights")
 	s.expectNote("B", Now, "", "")
 }
+
+func TestAnIDThatIsShownAgainForASecondStillLeadsToItsHeir(t *testing.T) {
+	s := newStage(t)
+	ghost, heir := s.add("A", 0, vector{}, vector{4, 0}), s.add("B", 0, vector{0, 30}, vector{4, 0})
+	s.run(30)
+	delete(s.tracks, "A")
+	heir.Was = []string{"A"}
+	s.run(3)
+	s.tracks["A"], heir.Was = ghost, nil
+	s.run(1)
+	delete(s.tracks, "A")
+	s.run(3)
+	if found, _ := s.twin.Identify("A"); found.ID != "B" {
+		t.Errorf("A is %+v", found)
+	}
+}

@@ -27,6 +27,9 @@ type vessel struct {
 	VouchedMs                  int64 // when the tracker last settled such a gap
 	// Swallowed is the last vessel that ended in this one's track, as it then was. It may only be hidden.
 	Swallowed *vessel
+	// Host is the track that this one's id had ended in, until it was shown again at OutMs.
+	Host  string
+	OutMs int64
 
 	Fix         api.State // as it was shown when a sensor last measured it
 	SeenMs      int64
