@@ -104,10 +104,10 @@ func possibleWholeOf(g int32, vessels []vessel, s *scene.Scene, now *moment) int
 	return nearestShown(g, vessels, s) // radars that do not see it may only fail to tell it from that one
 }
 
-// isLikelyAnEnd reports whether a vessel that is shown is more often one end of a ship than not. Boats lie in line at rest far more
+// isLikelyAnEnd reports whether a vessel that is shown may well be one end of a ship. Boats lie in line at rest far more
 // often than under way, and in a crowd nearly all such are boats.
 func (v *vessel) isLikelyAnEnd(g *scene.Group) bool {
-	const underWay, atRest = -0.5, -2
+	const underWay, atRest = 0, -1
 	return !v.crowded && !v.inDistress() && (v.asEnd.ownOdds < atRest || v.asEnd.ownOdds < underWay && isUnderWay(g))
 }
 
