@@ -91,10 +91,6 @@ func (s *Scene) Without(c *Consensus, g *Group, site int32) {
 	if c.Voices == 0 {
 		return
 	}
-	if site != None && g.Prior.info[gaussian.EE] > 0 {
-		info.AddScaled(1, &g.Prior.info)
-		pull, says, feeds = pull.Plus(1, g.Prior.info.Times(g.Prior.point.From(&c.Point, c.Scale))), says+1, feeds+1
-	}
 	c.Cov.SetInverse(&info)
 	c.Move(c.Cov.Times(pull), c.Scale)
 	// Between the intersection's covariance and the product's, since the feeds are partly independent.

@@ -90,7 +90,6 @@ type Group struct {
 	Consensus
 	// Spread is the covariance of the place on the hull that a radar sees, about the hull's centre.
 	Spread gaussian.Plane
-	Prior  Prior
 	// Known is the MMSI that the vessel has had until now.
 	Known uint32
 	// Parent is the group that its first source left, if it was founded so in this second; or else None.
