@@ -108,7 +108,7 @@ func clarity(source *scene.Source) float64 { return 1 / (1 + float64(source.Mixi
 // againstDouble returns the log odds against a second label, from a site that has one at some rate. In a fleet under way they are up to
 // twice that, since a label close by is more likely another boat.
 func againstDouble(source *scene.Source, rate float64) float64 {
-	if source.InCrowd && source.Speed2() > underWaySpeed2 {
+	if source.InCrowd {
 		return float64(-portable.Log(rate) * (1 + clarity(source)))
 	}
 	return -portable.Log(rate)

@@ -62,7 +62,7 @@ type Source struct {
 	Beacon bool
 	// Calling means that its status asks for help.
 	Calling bool
-	// InCrowd means that several vessels which move alike lie close to its own.
+	// InCrowd means that it is under way, close to several vessels that move alike.
 	InCrowd bool
 	// Mixing is about how many other vessels' echoes its site's tracker has mixed into it.
 	Mixing float32
