@@ -14,7 +14,7 @@ func (p *painter) widenForLosing(cov *gaussian.Matrix, v *vessel, weights []floa
 	const usualRunS, longRunS, partedS = 4, 10, 7 // a lost track has been out by its error of speed for the last
 	// Sites whose ellipses prove to allow for hulls are taken to allow for hard turns too.
 	lost := p.turnOfFastCraft(weights).Plus(echoes*p.now.known.solidity.assumed(), v.lagInTurns())
-	run := gaussian.Round(v.chanceLost(cov.Speed(), sensors, p.heldMs(v), p.hasNewcomer()) * v.latest.speed2())
+	run := gaussian.Round(v.chanceLost(cov.Speed(), sensors, p.heldMs(v)) * v.latest.speed2())
 	if len(p.inputs) > 1 && v.feeds < corroborated { // relays hand a lost track round for twice as long as its tracker would keep it
 		run = run.Plus(3*ramp(math.Sqrt(v.latest.speed2()), shipMps, craftMps), run)
 	}
@@ -62,20 +62,9 @@ func (p *painter) heldMs(v *vessel) int64 {
 	return p.timeMs - sinceMs
 }
 
-// hasNewcomer reports whether a fused input has only just joined the others.
-func (p *painter) hasNewcomer() bool {
-	const provenS = 3
-	for k := range p.inputs {
-		if in := &p.inputs[k]; in.fused != none && in.tenureS <= provenS {
-			return true
-		}
-	}
-	return false
-}
-
 // chanceLost returns how far, from 0 to 1, a track may have lost its vessel, and be running on through clutter or other vessels' echoes.
 // A dark one may if one feed has it and its existence is in doubt, or if it is old and its velocity is still vague in every direction, so that it gets few echoes.
-func (v *vessel) chanceLost(speed gaussian.Plane, sensors float64, heldMs int64, newlyJoined bool) float64 {
+func (v *vessel) chanceLost(speed gaussian.Plane, sensors float64, heldMs int64) float64 {
 	if v.conflict { // trackers lose a fast craft at each hard turn, and nothing says which track with its MMSI it has left
 		return ramp(math.Sqrt(v.latest.speed2()), shipMps, craftMps)
 	}
@@ -87,7 +76,7 @@ func (v *vessel) chanceLost(speed gaussian.Plane, sensors float64, heldMs int64,
 	sharpest2 := 2 * speed.Det() / (speed.EE + speed.NN) // the harmonic mean of its variances, since a camera is always vague along its bearing
 	age := ramp(float64(heldMs), youngMs, oldMs)
 	chance := sensors * age * age * ramp(sharpest2, usualMps*usualMps, starvedMps*starvedMps)
-	if v.feeds < corroborated || newlyJoined { // two lost tracks may be crossing
+	if v.feeds < corroborated || v.wholeID != 0 { // a ship's spare echoes keep the lost tracks of several feeds alive
 		return max(chance, ramp(v.existence, sure, doubtful))
 	}
 	return chance * ramp(v.existence, certain, questioned) // the feeds may all be relays, while sites that should see it do not
