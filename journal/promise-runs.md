@@ -2,6 +2,40 @@
 
 Each run records what clients sent and got while real nodes failed, and holds that to [the promises](../docs/promise-list.md). Every run is here, the bad ones too. The newest come first.
 
+## From run 151: the catalogue, the directory, the register and overtaking
+
+They shared five cores, but for the full coast. *Load* is the whole machine's, of 32 cores. Each ran once, unless it says so. Disks were in memory, but for run 151's.
+**No acknowledged report was lost, and none counted twice.**
+
+| run | commit | case | load | reports examined | what was broken |
+| --- | --- | --- | --- | --- | --- |
+| 151 | b180d3aa | `faults --seed 9302 --faults 24` | 75 to 460 | 236,010 | only deadlines: a picture took 18.5 s with no fault. From its third minute, 19 more nodes shared its cores |
+| 152 | b180d3aa | `faults --seed 9303 --faults 7 --divide --nodes 5` on `borders+incidents`, with 120 in the strait | 75 to 460 | 351,217 | **failed** after three faults, from when those nodes started. A node was not ready in 90 s, pictures stopped for 115 s, and one second had no revision 0. **119 finals did not equal the recomputation:** see below. Only counted: 2 of 9 crossings, both flagged |
+| 153 | b180d3aa | `faults --seed 9301 --faults 4 --scenario coast --seconds 140` | 75 to 460 | 13,859,116 | **failed:** after overlapping faults in its first 15 s, **no console got a picture for the remaining 110 s,** and the replicas caught up after six minutes. No act was confirmed, so that row examined nothing. Only counted: 106 gaps |
+| 154 | 28847570 | `check` on that coast of 152, 9304, on five nodes with round trips of 20 to 40 ms: one killed, one emptied, one frozen, and all killed for 12 s | 70 to 115 | 457,386 | nothing. Pictures were late only in the 15 s of the outage, and no final said `unheard` |
+| 155 | 446a3c37 | as 152 again, after the fixes below | 50 to 220 | 636,420 | only deadlines |
+
+- **Run 152's finals.** For the five that the report names, the checker had made no final at all. It reads mail only to the end of the load, and that sector was back only just before then. So they probably still waited for mail. We did not prove that, nor look at the other 114.
+- **Run 153 is not traced.** Its nodes got about 1.3 cores each, and `fuse` needs 2.2 for that coast. That commit could also deadlock after two outages close together, which a3d95edb mended.
+
+### By hand
+
+Four sites sent a scan a second to real nodes. After each step, every node's export was held against the acknowledgements, a sample of its old pictures against those served, and its zones, notes, sites and tokens against what had been confirmed.
+
+| case | result |
+| --- | --- |
+| One, two or all nodes killed within 1.5 s of a stretch's close, seven times; then each disk emptied as soon as the last was ready | kept |
+| A division, a backup and a kill of all at once; two restores, one killed as it started | kept, with acts from the backup's last second |
+| `admit` on a lone old disk; each kind of act again; the missing node returns | **broken:** its given-up release undid a later quarantine, and its quarantine a later release. Mended in b287e393, and kept when repeated |
+| A bit flipped in a running node's `directory.json.gz`; that file deleted on another | **broken:** backups failed until a restart, though two sources were whole. With no file, one succeeded with no credentials or acts. Mended in 446a3c37, and kept when repeated |
+| A stretch damaged on two nodes; every `catalogue` damaged; a stretch deleted on all, and put back from a backup | kept. Exports of the deleted time got 503 meanwhile |
+| Seven nodes: a sector down, then the directory; three moves; seven writes with one `If-Match` | kept. We then emptied two of the logbook's three disks by mistake, so a node was not ready and `drain` waited |
+| All killed for 20 s, and one sector started without its neighbour | a live picture after 1.9 s, with every id |
+| A retention of a minute: a node emptied, one away until all that it had expired, and a restore | kept |
+| 6,400 changes of zones with a node away, so three trims of the directory; a division and a restore | kept |
+| From c3c00e42: killed three times as it converted; with one node away and one stale; from its backup | kept. One export got 503 in the seconds after `/readyz` |
+| A division, and that upgrade, at the turn of an hour, with kills, emptied disks and a restore | kept, and trails had no gaps |
+
 ## From run 136: snapshots, watermarks and calls
 
 Unless it says `faults`, each is `coastpic check` on secured nodes in three groups, with round trips of 20, 30 and 40 ms between those. Each ran once.
@@ -29,7 +63,7 @@ In a step from c3c00e42, the checker also calls that program's finals wrong, sin
 
 - **The crossings.** Those of run 138 were doubles just after a sector's outage. The checker did not tell a flagged double from a silent one, and now counts them apart.
 - **`unheard` says little after a fault.** 1,116 of 1,220 finals had it in run 138, and 427 of 729 after the plain rolling upgrade of run 143. It lasts 451 s, in every region.
-- **On the simulated cluster** we found [S-71](bugs/S-71-unheard-after-short-outages.md), which is fixed, and [S-70](bugs/S-70-pictures-wait-for-a-neighbour.md), which is open.
+- **On the simulated cluster** we found [S-71](bugs/S-71-unheard-after-short-outages.md), which is fixed, and [S-70](bugs/S-70-pictures-wait-for-a-neighbour.md), which was fixed later.
 - **A quarantined site's calls** were answered like any other's. We kept the rule, since a quarantine must be able to stop a flood of false calls. The answer now says `calls_refused`.
 
 In run 144, half of the sites used each client, 100 ms from the nodes. The leader went dark, the next was frozen, all were frozen for 12 s, and then all got 15% of their time for 20 s.
