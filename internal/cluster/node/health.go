@@ -8,6 +8,7 @@ import (
 	"net/http/pprof"
 
 	"coastpic/internal/cluster/logbook"
+	"coastpic/internal/cluster/mirror"
 
 	"github.com/prometheus/client_golang/prometheus"
 )
@@ -16,7 +17,11 @@ func healthz(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }
 
 // takesReports says why the node is not caught up and answering, if it is not.
 func (n *node) takesReports() error {
-	return cmp.Or(n.shapedOr(n.log.ReadyForSectors()), n.ledger.Ready(), n.replicas.Ready())
+	err := cmp.Or(n.shapedOr(n.log.ReadyForSectors()), n.ledger.Ready(), n.replicas.Ready())
+	if rules := n.replicas.InForce(0); rules != "" && rules != n.rules() && (errors.Is(err, errNoShape) || errors.Is(err, mirror.ErrUnsure)) {
+		return fmt.Errorf("%w. The rules in force are %s, whose program may have no directory: finish the upgrade", err, rules)
+	}
+	return err
 }
 
 // shapedOr puts first the reason that an administrator can act on: a log may be waiting for the shape, or the shape for the logs.
