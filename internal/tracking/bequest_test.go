@@ -183,3 +183,15 @@ func TestACraftThatLeavesItsIDOnAShipListsIt(t *testing.T) {
 		t.Errorf("the ship was %v, and the craft %v", vessels[0].was, vessels[1].was)
 	}
 }
+
+func TestAShipGoesOnListingItsFormerIDWhileItTakesInPieces(t *testing.T) {
+	before := []vessel{{naming: naming{id: 1}, host: none}, {naming: naming{id: 2}, host: none, verdict: verdict{shown: true}}}
+	vessels := []vessel{{host: none}, before[1]}
+	followMoves(before, vessels, regrouped(2, scene.Current, [2]int32{0, 1}, [2]int32{0, 1}, [2]int32{1, 1}))
+	for piece := ID(10); piece < 15; piece++ {
+		vessels[1].noteFormer(piece, 101_000)
+	}
+	if vessels[1].was != [3]ID{14, 13, 1} {
+		t.Errorf("it was %d", vessels[1].was)
+	}
+}

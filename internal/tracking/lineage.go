@@ -43,6 +43,11 @@ type migrant struct {
 func followHomes(vessels []vessel, cutOff []gone, s *scene.Scene, sites siteList, nowMs int64) {
 	s.Each(func(g int) { settleStrands(int32(g), vessels, s, sites) })
 	migrations, byHome := migrationsOf(vessels, s, sites)
+	for _, m := range migrations {
+		if to := m.to.winner(); to != none && m.to.most() > max(m.stayed, byHome[vessels[to].id].stayed) {
+			vessels[to].mainlyWas = m.home
+		}
+	}
 	for k := range cutOff {
 		if m := byHome[cutOff[k].id]; m != nil && !cutOff[k].absorbed && (m.shown || nowMs-cutOff[k].timeMs > goneAfterMs) {
 			m.settle(vessels)

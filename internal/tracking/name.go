@@ -13,6 +13,7 @@ type naming struct {
 	id        ID
 	namedMs   int64 // since when some vessel has been shown under the id
 	was       [3]ID // former ids, newest first
+	mainlyWas ID    // the one of those that most of its strands had. The ids of its pieces do not push that out
 	renamedMs int64 // when the last of those was added
 	backMs    int64 // when it was first reported again after it was last cut off; notBack until then
 	// provisional means that the live memory has made the id up, and the final has not yet confirmed it.
@@ -41,6 +42,9 @@ func (n *naming) noteFormer(id ID, nowMs int64) {
 	}
 	n.took = append(slices.Clip(n.took), takeover{id: id})
 	if n.renamedMs = nowMs; !slices.Contains(n.was[:], id) {
+		if n.was[2] != 0 && n.was[2] == n.mainlyWas {
+			n.was[1] = n.was[2]
+		}
 		n.was = [3]ID{id, n.was[0], n.was[1]}
 	}
 }
@@ -63,7 +67,7 @@ func (n *naming) describe(track *api.Track, linked []ID) {
 }
 
 func (n *naming) code(c *codec) {
-	integers(c, &n.id, &n.was[0], &n.was[1], &n.was[2], &n.shownAs)
+	integers(c, &n.id, &n.was[0], &n.was[1], &n.was[2], &n.shownAs, &n.mainlyWas)
 	c.flags(&n.splitOff)
 	list(c, &n.took, func(t *takeover) { t.code(c) })
 	n.reacquisition.code(c)
@@ -274,7 +278,7 @@ func (v *vessel) inherit(from *vessel, nowMs int64) {
 	if v.id == 0 || brings || from.namedMs < v.namedMs && (nowMs-v.namedMs < youngMs || v.splitOff) {
 		v.rename(from.id, from.namedMs, nowMs)
 		v.was = formerOf(v.id, v.was, from.was)
-		v.splitOff = from.splitOff
+		v.splitOff, v.mainlyWas = from.splitOff, from.mainlyWas
 		v.provisional, v.renamedMs, v.backMs = from.provisional, nowMs, max(v.backMs, min(from.backMs, nowMs))
 		v.foundedMs, v.mostFeeds = min(v.foundedMs, from.foundedMs), max(v.mostFeeds, from.mostFeeds)
 		v.shown, v.everShown = v.shown || from.existence >= showAbove && v.host == none, true
