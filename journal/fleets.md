@@ -144,6 +144,7 @@ Seed 60473 then had a gross error: two starved tracks of different feeds, listed
 
 ### Cost
 30 s of `coast` took 61 and 59 core-seconds, against 65 and 64 before, on a busy machine. In the profile, measuring the crowding adds about 2%.
+**`foreign-dense` is worse:** on 80 s of seed 1, doubles rose from 1.1% to 1.9%, while changes of id fell from 17 to 9 an hour. Most of that came with the rules for second labels in a crowd. It is not traced.
 
 ### Rules switched off in turn
 The mean of 60 s of `attack-all`, `patchy`, `harbour+hulls`, `small+real` (two seeds), `small+labels`, `loop-bearing` and `fleet-tight`. With every rule it is 3.01%. None was deleted.
