@@ -302,7 +302,7 @@ func (s *Sector) canRead(letter Letter) bool {
 // read merges a letter's reports. Its site's own sector has given their verdicts.
 func (s *Sector) read(letter Letter, tally *Tally) {
 	scan := letter.Scan
-	cut := scan.TimeMs <= s.final.timeMs // then only its final may learn of it: a replay from a later checkpoint cannot tell a repeat
+	cut := scan.TimeMs <= s.final.timeMs                                // then only its final may learn of it: a replay from a later checkpoint cannot tell a repeat
 	signOfLife := len(scan.Tracks) == 0 && s.now.ClockMs >= s.resumedMs // a replay may know a site that was then unknown
 	if site, known := s.sites.places[letter.Site.ID]; known && signOfLife && s.isOpen(scan.TimeMs) && !cut {
 		s.watch.hear(site, scan.TimeMs)
