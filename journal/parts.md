@@ -1,7 +1,8 @@
 # Listing a doubtful piece
 
-**Outcome.** Among hulls, a group in doubt is listed with `part_of`. That more than halves the vessels that are neither shown nor listed. The aim of under 1% is not met on `strait+hulls`:
-two fresh seeds have 1.04% and 1.21%, with 1.3% and 1.4% shown only as a part. `coast+hulls` has 0.86% and 0.53%.
+**Outcome.** Among hulls, a group in doubt is listed with `part_of`. So are echoes that fit their vessel's hull badly. The aim is that under 1% of the vessels are neither shown nor listed.
+On `strait+hulls` that holds on average, and not on every seed: fresh ones had 1.03% and 0.69% just before b2801182, and 0.95%, 0.78% and 1.06% at 28847570. Listing alone gave 1.0 to 1.3%.
+The price is 15 to 20 further parts for each 100 vessels, where there were 6. False tracks are 1.1 to 1.5%, and 1.3 to 2.0% of the vessels are shown only as a part.
 
 ## Where the missed vessels were
 
@@ -55,4 +56,55 @@ These are revision 0 of that seed, and of 80 s of `strait+hulls`, seed 1. False 
 Only the last row has the cap on bearings, which alone leaves the gross error. The rule was chosen on this one seed.
 The false tracks stay, since hiding every faint part misses over half as many vessels again.
 
-That last rule (75193ea3) lost an id in a harbour outage, and is reverted. The gross error stays open, as [T-64](bugs/T-64-faint-part-far-off.md).
+That last rule (75193ea3) lost an id in a harbour outage, and is reverted. Such a part is now widened instead: see [T-64](bugs/T-64-faint-part-far-off.md).
+
+## Vessels that were fused with a neighbour
+
+On the whole of `strait+hulls`, seed 1, 1.22% were missed. Only 0.2% were in a hidden group of their own. The largest kind, 0.33%, was a dark ship whose echoes had joined a smaller vessel's broadcast.
+No radar has two tracks there, so no vote can split it. A quarter of the missed have no sharp, measured report at all.
+
+The rows below are revision 0 of the third, pooled over seeds 1 and 2, or 1 to 3. Any change to association moves the share missed by about 0.03 by chance.
+
+| every hidden group is listed, and | missed | further parts | doubled |
+| --- | --- | --- | --- |
+| nothing else | 1.18 to 1.20% | 9.7% | 1.1% |
+| a site that sees one has no vote against one that sees two | 1.03% | 15.7% | 1.6% |
+| established vessels do not merge, and keep their sources | 1.16% | 10.1% | 1.2% |
+| sources prefer long hulls; avoid pieces | 1.20%; 1.22% | 9.5%; 9.2% | 1.0%; 1.2% |
+| association parts a broadcast from echoes that misfit | 0.98% | 12.7% | 1.1% |
+| the same, only for drawing: strictly; loosely | 1.07%; 1.00% | 10.2%; 12.6% | 1.2% |
+| **and a site's second track that is unlike an end** | 0.94% | 15.8% | 1.2% |
+
+The last is `detach.go` (b2801182). It was preferred to parting in association, which would hide the echoes from the audit and make the broadcast look unseen.
+The rows that lost were switches of a few lines, and were not committed.
+
+**The reports hardly tell.** Boosted trees on 25 features recover 0.09% for 1% more parts, and 0.26% for 7%. A regression on three does nearly as well.
+So only about one detached part in forty is a vessel with no other track, and the threshold is a choice between missed vessels and faint tracks.
+
+**Wrong guesses.** We expected merges of established vessels to matter, but they begin only an eighth of the missed seconds. Cheaper second labels on long hulls missed more (1.04% for 0.94%).
+Keeping coasting tracks in their groups, trusting senior sources, and gating by the stated length gained nothing.
+
+**What detaching broke at first.**
+- Broadcasting ships changed id twice as often, since the two memories detach at different times. Detached echoes now speak for their whole's id.
+- A slowly spoofed broadcast lay at its false place without its echoes: on `slow-area-spoof`, seeds 1 to 3, the error went from 2.9, 3.1 and 1.6 times the oracle's to 6.3, 9.4 and 6.9.
+  It now leans towards them as fusion would, and a disputed one keeps them: 2.9, 4.6 and 1.7, with both changes together.
+- A vessel that had not been weighed counted as even odds, so all were detached after an upgrade.
+- A far camera's bearing took the weight of a small part, which gave a gross error on seed 7203. Such sources now stay with the whole. That seed was not run again.
+
+## Which hidden groups to list
+
+Existence ranks them badly, since a ship hides a craft from most radars. These are the vessels found, of 1.75% in all, on seeds 2 and 3, to which the regression was fitted.
+
+| false parts allowed | 0.4% | 0.7% | 1.0% |
+| --- | --- | --- | --- |
+| by existence | 1.23% | 1.40% | 1.51% |
+| **by feeds, silence, sureness of speed, and being a guest or a piece** | 1.59% | 1.65% | 1.69% |
+| boosted trees | 1.63% | 1.69% | 1.72% |
+
+**Ends on small coasts** were wrong three times in four: on 70 coasts from seed 2001, 4.8% of the vessels among hulls had only a part. In a crowd at rest, 97% of the ends were boats.
+None is listed there now, which leaves 1.1% on the first 40 of those coasts. Asking also for odds of −0.5 under way and −2 at rest gave 0.8%, but doubled more long ships.
+The ends that one radar alone sees under way are separate boats three times in four, so they stay doubles.
+
+**False tracks on small coasts** are not parts. They are slow, lone clutter of under 40 s, much of it on coasts with a handful of vessels. A site's record of clutter hardly separates them. They were not mended.
+
+**A dark whole leans towards its listed pieces.** By half of what fusion would give, that alone took the dark error from 1.24, 1.57 and 1.48 to 1.21, 1.53 and 1.43, on the third, `small+hulls` and `harbour`. The whole way was no better.
