@@ -11,7 +11,7 @@ A reader who had written none of it read the whole difference up to f6ae115d, an
 | honest seed 10235 | it was pooled with coasts of "under twenty vessels". It has 181, and was over half of the pool | passes since [T-61](bugs/T-61-two-cameras-cross-vessels.md) was fixed |
 | seeds 63901, 30170 and 35993 | they were pooled, or held only to the bound | each passes alone |
 | the tracker's limits on width | two helpers dropped the extent, so nearly every test stopped limiting the whole `cov` | **one fails: [T-62](bugs/T-62-extent-of-sharp-radars.md).** The others pass, but for those listed below |
-| Autoferry's limit of 4% on second tracks | those with `part_of` had no limit | **fails: [T-63](bugs/T-63-autoferrys-parts.md),** at 17.4% |
+| Autoferry's limit of 4% on second tracks | those with `part_of` had no limit | **fails: [T-63](bugs/T-63-autoferrys-parts.md),** at 17.4%; since fixed |
 | ids through a 16 s outage in a harbour | `maybe_was` would do for `was` | passes |
 | verdicts through an upgrade | no test's new rules judged otherwise than the old | passes |
 | Parquet files that claim huge sizes | three tests were deleted, and their guard is still used | pass |
