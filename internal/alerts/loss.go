@@ -77,7 +77,24 @@ func (s *scene) isMissed(v *vessel) bool {
 	}
 	// What only a few of the sites in range ever saw was most likely a false echo, passed from one to another.
 	enough := min(max(s.sensors.covering(at, coast.Radar), 2), enoughRadars)
-	return v.SeenMs-v.BornMs >= followedMs && v.Masts >= enough && !s.hasStandIn(v, v.ID)
+	return v.SeenMs-v.BornMs >= followedMs && v.Masts >= enough && !s.hasStandIn(v, v.ID) && !s.hasTurnedAway(v)
+}
+
+// hasTurnedAway reports whether a fast craft's trackers have only lost it in a turn. They then carry its track straight on for
+// a while, and meanwhile begin another beside it, which is as fast.
+func (s *scene) hasTurnedAway(v *vessel) bool {
+	const fastMps, carriedOnMs, besideM = 10, 20_000, 300
+	if speedOf(&v.Fix) < fastMps {
+		return false
+	}
+	for i := range s.vessels {
+		other := &s.vessels[i]
+		meanwhile := v.SeenMs-carriedOnMs <= other.BornMs && other.BornMs <= v.SeenMs
+		if meanwhile && other.Dark && speedOf(&other.Fix) >= fastMps && other.Origin.distanceM(v.expected(other.BornMs)) <= besideM {
+			return true
+		}
+	}
+	return false
 }
 
 // hasStandIn reports whether some track but one is where a missing vessel should be, and moves as it did.
