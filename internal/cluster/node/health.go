@@ -16,8 +16,10 @@ import (
 func healthz(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }
 
 // takesReports says why the node is not caught up and answering, if it is not.
-func (n *node) takesReports() error {
-	err := cmp.Or(n.shapedOr(n.log.ReadyForSectors()), n.ledger.Ready(), n.replicas.Ready())
+func (n *node) takesReports() error { return n.answersOr(n.log.ReadyForSectors()) }
+
+func (n *node) answersOr(ofLogs error) error {
+	err := cmp.Or(n.shapedOr(ofLogs), n.ledger.Ready(), n.replicas.Ready())
 	if rules := n.replicas.InForce(0); rules != "" && rules != n.rules() && (errors.Is(err, errNoShape) || errors.Is(err, mirror.ErrUnsure)) {
 		return fmt.Errorf("%w. The rules in force are %s, whose program may have no directory: finish the upgrade", err, rules)
 	}
@@ -35,7 +37,7 @@ func (n *node) shapedOr(ofLogs error) error {
 
 // ready also wants every log, the pictures to advance, and the history to be whole. It is what to wait for before the next node is touched.
 func (n *node) ready() error {
-	return cmp.Or(n.shapedOr(n.log.Ready()), n.takesReports(), n.replicas.Advancing(), n.knowsItsSectors(), n.history.Ready())
+	return cmp.Or(n.answersOr(n.log.Ready()), n.replicas.Advancing(), n.knowsItsSectors(), n.history.Ready())
 }
 
 // knowsItsSectors fails while an emptied node holds the log of a division's new half, and has yet to hear of the division.
