@@ -14,6 +14,7 @@ They shared five cores, but for the full coast. *Load* is the whole machine's, o
 | 153 | b180d3aa | `faults --seed 9301 --faults 4 --scenario coast --seconds 140` | 75 to 460 | 13,859,116 | **failed:** after overlapping faults in its first 15 s, **no console got a picture for the remaining 110 s,** and the replicas caught up after six minutes. No act was confirmed, so that row examined nothing. Only counted: 106 gaps |
 | 154 | 28847570 | `check` on that coast of 152, 9304, on five nodes with round trips of 20 to 40 ms: one killed, one emptied, one frozen, and all killed for 12 s | 70 to 115 | 457,386 | nothing. Pictures were late only in the 15 s of the outage, and no final said `unheard` |
 | 155 | 446a3c37 | as 152 again, after the fixes below | 50 to 220 | 636,420 | only deadlines |
+| 156 | 446a3c37 | `faults --seed 9305 --faults 5 --outages --plain-clients 2s` on that coast, with three nodes | 55 to 170 | 467,472 | only counted: [five doubles with no flag](bugs/S-72-doubled-after-an-outage.md), and one id of revision 0 that changed without `was` as an outage ended. In the finals, 8 of 15 crossings were not shown once throughout; the five named went missing within an outage |
 
 - **Run 152's finals.** For the five that the report names, the checker had made no final at all. It reads mail only to the end of the load, and that sector was back only just before then. So they probably still waited for mail. We did not prove that, nor look at the other 114.
 - **Run 153 is not traced.** Its nodes got about 1.3 cores each, and `fuse` needs 2.2 for that coast. That commit could also deadlock after two outages close together, which a3d95edb mended.
