@@ -43,6 +43,7 @@ To settle a strand at once in the track that had taken it also failed: a craft t
 
 On fresh seeds 41 to 44 of `harbour+hulls` and `small+hulls+incidents`, with a drop every 7 s, the test counts 2 of 24,035 ids. In neither does the vessel get a new id.
 One shared its track with a second vessel, which kept the id. The other had gone, and the unbroken run gave its id to a stranger.
+That was before echoes were detached as parts. Their ids then pushed a ship's own out of `was` within seconds, so that one now keeps its place.
 
     go test ./internal/trial/upgrade -run Dropping -v -args -seed 41 -seeds 4 -scenarios harbour+hulls,small+hulls+incidents
 
