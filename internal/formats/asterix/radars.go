@@ -39,6 +39,11 @@ type station struct {
 	moved, tracks bool
 }
 
+func (s *station) standsAt(given radar.Sensor) bool {
+	const sameMastM = 1000
+	return s.antenna != nil && math.Hypot(fix.Offset(s.antenna, &api.State{Lat: given.Lat, Lon: given.Lon})) <= sameMastM
+}
+
 func (r *radars) station(source []byte) *station {
 	id := Identity{source[0], source[1]}
 	if r.stations == nil {
@@ -75,15 +80,19 @@ func (r *radars) hearService(record Record) error {
 // sensorOf returns the given sensor at a radar's place, which is NaN if that is not known. The place that was given goes before
 // one near it that the radar states. One further off is another radar's.
 func (r *radars) sensorOf(s *station, given radar.Sensor, timeMs int64) (radar.Sensor, error) {
-	const sameMastM = 1000
 	switch {
 	case s.moved:
 		return given, radar.ErrMoving
 	case s.antenna != nil:
-		if near := math.Hypot(fix.Offset(s.antenna, &api.State{Lat: given.Lat, Lon: given.Lon})) <= sameMastM; !near {
+		if !s.standsAt(given) {
 			given.Lat, given.Lon = s.antenna.Lat, s.antenna.Lon
 		}
 	case !math.IsNaN(given.Lat):
+		for _, other := range r.stations {
+			if other.standsAt(given) {
+				return given, errSharedFeed
+			}
+		}
 		if r.unplaced != s {
 			r.twoMs = r.unplacedMs
 		}

@@ -95,3 +95,19 @@ func TestATrackWithoutAVelocityGetsThatOfItsWakeUntilItEnds(t *testing.T) {
 		t.Errorf("its end is %+v, and the number's next holder %+v", ended, next)
 	}
 }
+
+func TestTheGivenAntennaIsNotLentOnceARadarHasStatedItAsItsOwn(t *testing.T) {
+	r, second := readerAt(50, -1), dueEast(Record{Source: {1, 3}})
+	if _, err := r.Read(northMarker(2, 50, -1), arrivalMs); err != nil {
+		t.Fatal(err)
+	}
+	fixtest.One(t, r, dueEast(nil), arrivalMs)
+	if fixes, err := r.Read(second, arrivalMs); len(fixes) > 0 || !errors.Is(err, errSharedFeed) {
+		t.Errorf("a radar that has yet to state its place gives %v and %v", fixes, err)
+	}
+	fixtest.One(t, r, dueEast(nil), arrivalMs)
+	if _, err := r.Read(northMarker(3, 50.2, -1), arrivalMs); err != nil {
+		t.Fatal(err)
+	}
+	fixtest.Near(t, "the latitude", fixtest.One(t, r, second, arrivalMs).Lat, 50.2, 0.001)
+}
