@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"time"
 
 	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/ip4defrag"
@@ -61,6 +62,7 @@ type capture interface {
 
 // readCapture takes every UDP datagram for the sensor's. It returns the error that ended the packets.
 func (a *agent) readCapture(packets capture, deliver func(frame []byte, arrivedMs int64)) error {
+	const fragmentsWithin = 2 * time.Second // a sender uses its packets' ids again
 	feed, fragments := datagrams{agent: a}, ip4defrag.NewIPv4Defragmenter()
 	for source := gopacket.NewPacketSource(packets, packets.LinkType()); ; {
 		packet, err := source.NextPacket()
@@ -69,7 +71,9 @@ func (a *agent) readCapture(packets capture, deliver func(frame []byte, arrivedM
 		}
 		network, arrivedMs := packet.NetworkLayer(), packet.Metadata().Timestamp.UnixMilli()
 		if part, is := network.(*layers.IPv4); is {
-			if whole, _ := fragments.DefragIPv4(part); whole != nil && whole != part { // a wrong fragment completes nothing
+			at := time.UnixMilli(arrivedMs)
+			fragments.DiscardOlderThan(at.Add(-fragmentsWithin))
+			if whole, _ := fragments.DefragIPv4WithTimestamp(part, at); whole != nil && whole != part { // a wrong fragment completes nothing
 				packet = gopacket.NewPacket(whole.Payload, whole.NextLayerType(), gopacket.Default)
 			}
 		}
