@@ -24,6 +24,8 @@ type entry struct {
 	Holdings []holding `json:"holdings,omitempty"`
 	// Vessel is the id that a note's own vessel had when it was written. The register says what has become of it.
 	Vessel string `json:"vessel,omitempty"`
+	// Through is the newest ids between that and its holder. A note outlasts what the register remembers of them.
+	Through []string `json:"through,omitempty"`
 	// FoundMs is when a note last went to a track by its MMSI alone.
 	FoundMs int64 `json:"found_ms,omitempty"`
 	// SeenAbroadMs is when another sector saw a note's ship, while this one had a namesake.

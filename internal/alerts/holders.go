@@ -105,6 +105,9 @@ func labelsShared(t *api.Track, reports []api.ReportID) (shared int) {
 // moveTo gives a note a holder.
 func (e *entry) moveTo(f *fleet, id string, timeMs int64) {
 	if id != e.holderAt(Now) {
+		line := e.line(f.register)
+		end := max(1, slices.Index(line, id))
+		e.Through = append([]string(nil), line[max(1, end-identity.MostFormerIDs):end]...)
 		newest := e.Holdings[max(1, len(e.Holdings)-mostHoldings+2):]
 		i, shown := f.place(id)
 		e.Holdings = slices.Concat(e.Holdings[:1], newest, []holding{{id, timeMs, shown && f.vessels[i].Foreign}})
@@ -169,7 +172,12 @@ func (f *fleet) doubtedMs(note *entry, holder int) int64 {
 
 // line returns the ids that a note's vessel has passed through, and then those of a track that has got the note in another way.
 func (e *entry) line(register identity.Register) []string {
-	return append(register.Line(e.Vessel), register.Line(e.holderAt(Now))...)
+	line := register.Line(e.Vessel)
+	if k := slices.Index(line, e.holderAt(Now)); k >= 0 {
+		line = line[:k]
+	}
+	forgotten := slices.DeleteFunc(slices.Clone(e.Through), func(id string) bool { return slices.Contains(line, id) })
+	return slices.Concat(line, forgotten, register.Line(e.holderAt(Now)))
 }
 
 // holderOf returns a note's holder after this step. The MMSI goes before the track, so that

@@ -42,7 +42,7 @@ func (f *formerIDs) register(watch *alerts.Memory) {
 func (f *formerIDs) keyNotes(book *alerts.Book) {
 	for k, e := range f.Watch.Book.Entries {
 		if len(e.Line) > 0 {
-			book.Entries[k].Vessel = e.Line[0]
+			book.Entries[k].Vessel, book.Entries[k].Through = e.Line[0], append([]string(nil), e.Line[1:max(1, len(e.Line)-1)]...)
 		}
 	}
 }
