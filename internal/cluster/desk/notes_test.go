@@ -192,7 +192,7 @@ func TestTheNoteOfAForgottenVesselCanBeChangedAndRemoved(t *testing.T) {
 	tracks := n.cuts[0][n.nowMs()].LiveTracks()
 	route := "/v1/tracks/" + slices.MaxFunc(tracks, func(a, b api.Track) int { return cmp.Compare(a.Lat, b.Lat) }).ID
 	n.must("PUT "+route+"/note", `{"text": "first"}`)
-	n.run(120)
+	n.run(720) // none is forgotten while it is still searched for
 	if status, _ := n.ask("GET "+route, ""); status != http.StatusNotFound {
 		t.Fatalf("the vessel is not forgotten: %d", status)
 	}
