@@ -44,3 +44,34 @@ A reader who had written none of it read the whole difference up to f6ae115d, an
 
 The ports from handovers to snapshots, the client's window, `found`, the bad certificate, the timing of real fault runs, the NMEA checks and the console's tests.
 The tests of S-41, S-47, T-52, W-24 and L-26 lost their marks, and kept their assertions. Tests that only let earlier programs run went with that code.
+
+# Tests that changed after c1e47aeb
+
+The register, the catalogue, the directory and the tracker's fixes changed or deleted about 70 files of tests, checker and scorer. No scenario and no acceptance limit changed.
+Again a reader who had written none of it read the whole difference. One change hid a regression. Three others were in [figures that no test limits](acceptance-table.md#the-scorers-own-limits).
+
+## The old form, run on the new code
+
+| test or rule | what changed | the old form |
+| --- | --- | --- |
+| five tests of the `spoof` alert | their tracks gained `unconfirmed`, or an offset of 200 m | **all fail: [W-58](bugs/W-58-small-lies-alert-late.md).** The new inputs are what the tracker gives, but a lie of 120 m takes 406 s, and took 51. Two new tests go through the tracker |
+| `TestOperatorsAreToldOnlyOfLargeAndLastingFaults` | an inflation of 3 is `suspect` after 12 s, not 6 | fails, by design. No row that was run on both builds newly misses "wrong sites `suspect`", though `bay+mixed` fell from 79% to 75%. Six no longer accuse honest sites |
+| `TestTheLogIsTrimmedOnlyBehindAMajority` | the second copy is damaged before it is offered | damaged after that, **the log is trimmed behind one whole copy of three.** A majority has read it back 20 s before, and the replica that trims reads its own again. Damage just after a trim always did the same |
+| `TestDroppingTheCacheKeepsIDsAndAlerts` | no id may move, but one that the unbroken run moved is not counted, and three kinds keep the old limit | passes, with 2 ids of 2,228. Renamed and listed ids rose from 10 to 22, where 55 are allowed |
+| `TestEveryIDThatAnOutagePutsOnAnotherVesselIsFlagged` | a lighter harness, three seeds and two more limits | gives the same counts, and passes |
+| `checks/inputs/test_danish.py` | it compares the antenna, and passes over late copies | fails by the same 13 m on c1e47aeb too: it took a fix for the hull's centre. The limits are unchanged |
+| `TestAVesselThatCrossesAroundAPause…`, itself new | it passed over the first second after the pause | passes, and is restored |
+| the scorer's excuse for an undetectable lie | a liar's honest track ends it only by a gross error | hides no regression, but **the gain is the scorer's.** By the old rule, `patchy-spoofers` 605 has an ANEES of 1.26 and 3 gross errors, as c1e47aeb had 1.28 and 3; by the new, 0.56 and none. On seed 8001, five rows of attacks get the same verdicts |
+
+## Only read
+
+| test | verdict |
+| --- | --- |
+| the two tests that a half outlives the other's disks | The same assertions, after real expiry. The old form deleted files by hand, which now counts as a loss, so exports of those times fail. No guide advised that |
+| writes while a sector is down, in `desk` and `live` | 200 for 503 is the new promise. They still assert that the write reaches that sector, in order |
+| a node whose bus is cut | Stricter: 401 for 503 |
+| the credentials' ledger, poll and spread | Ported to `mirror`, but for two. "A damaged copy stops no node" has a new test in the simulation. **Nothing tests that nodes send each other only their difference:** when digests differ, all revocations are now sent |
+| rolls and claims of another cluster; sites after an `admit`; a note across a shadow; an id that two tracks list | Each has a successor of the same promise |
+| the checker's export of the present | Stricter: more often, and of any region of the scan |
+| `unheard` in the live test | It also sets `missed_ms` aside. Tracks are compared to the byte |
+| W-35, T-36, T-60's first test, T-63, T-64, S-70 and H-12 | They lost their marks, and kept their seeds and limits |

@@ -94,8 +94,7 @@ func TestAVesselThatCrossesAroundAPauseIsShownOrItsMailIsUnheard(t *testing.T) {
 				p := newPair(borderedCoast(), func(int64) []int64 { return []int64{300} })
 				p.outages, p.slowFinals = []stall{{paused, 20, untilS}}, []stall{{paused, 20, untilS + 4}}
 				p.sailOne(vessel, [2]float64{0, 100}, 65, nil) // only the west's site sees it
-				// Its first report after the pause takes until after that second's cut to reach the east.
-				for second := int(untilS) + 2; second < 64; second++ {
+				for second := int(untilS) + 1; second < 64; second++ {
 					s := p.sightingAt(second, 0)
 					if s.tracks == 0 && s.unheard == 0 || s.tracks == 2 && s.flagged == 0 || second > int(untilS)+15 && s.unheard > 0 {
 						t.Errorf("%s: sector %d paused until %.1f s, and revision 0 of second %d has %+v", vessel, paused, untilS, second, s)
