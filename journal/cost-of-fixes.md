@@ -144,3 +144,13 @@ No picture was missed, and no timely report refused. The pictures were not score
 | picture, 99th percentile | 354 ms (351 to 456) | 407 ms (362 to 413) |
 | cores of the busiest node | 1.77 (1.77 to 2.03) | **2.05** (1.93 to 2.15) |
 | peak memory of the largest node | 2,053 MiB (2,000 to 2,465) | 2,143 MiB (2,093 to 2,154) |
+
+## With the catalogue, the directory and the register
+
+The same command with seed 5813, three runs of each in turn, and pictures unscored:
+
+| | c3c00e42 | 004c2d38 |
+| --- | --- | --- |
+| the busiest node's cores | 2.09, 1.69, 1.81 | 1.97, 2.05, 2.12 |
+| the largest node's peak MiB | 2,437, 2,054, 2,053 | 2,132, 2,111, 2,124 |
+| picture p99, ms | 495, 335, 352 | 419, 484, 426 |

@@ -8,9 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httptrace"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -130,18 +128,32 @@ func TestNoBodyIsTakenForAHeadWhileTheirRecordArrives(t *testing.T) {
 
 func TestNoBodyOfUnstatedLengthIsTakenForTheNextHead(t *testing.T) {
 	const holderBytes = 4 * secureConnectionBytes
-	server, opened := serveWithin(t, false, newConnections(Limits{HolderBytes: holderBytes})), new(atomic.Int64)
-	trace := &httptrace.ClientTrace{ConnectStart: func(_, _ string) { opened.Add(1) }}
-	for range 10 {
-		body := io.MultiReader(bytes.NewReader(make([]byte, 100<<10)))
-		request, _ := http.NewRequestWithContext(httptrace.WithClientTrace(t.Context(), trace), http.MethodPost, server.URL, body)
-		answer, err := server.Client().Do(request)
-		if err != nil {
-			t.Fatal(err)
-		}
-		answer.Body.Close()
+	connections := newConnections(Limits{HolderBytes: holderBytes})
+	server := serveWithin(t, false, connections)
+	conn, err := tls.Dial("tcp", server.Listener.Addr().String(), server.Client().Transport.(*http.Transport).TLSClientConfig)
+	if err != nil {
+		t.Fatal(err)
 	}
-	if opened.Load() > 5 { // the client may not wait for one that it is about to get back
-		t.Errorf("ten requests in turn took %d connections", opened.Load())
+	defer conn.Close()
+	// What comes before the server has finished with the last request is rightly charged, since it may be a head.
+	isFinishing := func() (finishing bool) {
+		connections.update(func() {
+			for _, open := range connections.open {
+				finishing = !open.head.coming.Load()
+			}
+		})
+		return finishing
+	}
+	answers := bufio.NewReader(conn)
+	for i := range 10 {
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, server.URL, io.MultiReader(bytes.NewReader(make([]byte, 100<<10))))
+		_ = request.Write(conn) // if it fails, so does the read
+		answer, err := http.ReadResponse(answers, request)
+		if err != nil {
+			t.Fatalf("the connection is lost at request %d: %v", i, err)
+		}
+		for answer.Body.Close(); isFinishing(); {
+			time.Sleep(time.Millisecond)
+		}
 	}
 }
