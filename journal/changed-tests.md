@@ -75,3 +75,5 @@ Again a reader who had written none of it read the whole difference. One change 
 | the checker's export of the present | Stricter: more often, and of any region of the scan |
 | `unheard` in the live test | It also sets `missed_ms` aside. Tracks are compared to the byte |
 | W-35, T-36, T-60's first test, T-63, T-64, S-70 and H-12 | They lost their marks, and kept their seeds and limits |
+| `TestTheNoteOfAForgottenVessel…` | It waits 720 s, not 120, since no vessel is now forgotten while it is searched for. It still asserts that this one is |
+| `TestNoBodyOfUnstatedLength…` | It allows no lost connection, where it allowed four, but waits for the server between requests. A client that does not wait is no longer tried |
