@@ -4,7 +4,7 @@ Each run records what clients sent and got while real nodes failed, and holds th
 
 ## From run 151: the catalogue, the directory, the register and overtaking
 
-They shared five cores, but for the full coast. *Load* is the whole machine's, of 32 cores. Each ran once, unless it says so. Disks were in memory, but for run 151's.
+They shared five cores, but for the full coast. *Load* is the whole machine's, of 32 cores. Each ran once, unless it says so. Disks were in memory, but for those of runs 151 and 158.
 **No acknowledged report was lost, and none counted twice.**
 
 | run | commit | case | load | reports examined | what was broken |
@@ -15,6 +15,8 @@ They shared five cores, but for the full coast. *Load* is the whole machine's, o
 | 154 | 28847570 | `check` on that coast of 152, 9304, on five nodes with round trips of 20 to 40 ms: one killed, one emptied, one frozen, and all killed for 12 s | 70 to 115 | 457,386 | nothing. Pictures were late only in the 15 s of the outage, and no final said `unheard` |
 | 155 | 446a3c37 | as 152 again, after the fixes below | 50 to 220 | 636,420 | only deadlines |
 | 156 | 446a3c37 | `faults --seed 9305 --faults 5 --outages --plain-clients 2s` on that coast, with three nodes | 55 to 170 | 467,472 | only counted: [five doubles with no flag](bugs/S-72-doubled-after-an-outage.md), and one id of revision 0 that changed without `was` as an outage ended. In the finals, 8 of 15 crossings were not shown once throughout; the five named went missing within an outage |
+| 157 | 3c10f055 | as 153 again, on 24 cores | 25 to 30 | 5,156,250 | only deadlines: the worst picture took 1.5 s with no fault, and 8.5 s under overlapping ones. Only counted: 30 gaps |
+| 158 | fc0bcb11 | `faults --seed 9307 --faults 16` | 20 to 70 | 73,224 | nothing. The worst picture took 0.7 s |
 
 - **Run 152's finals.** For the five that the report names, the checker had made no final at all. It reads mail only to the end of the load, and that sector was back only just before then. So they probably still waited for mail. We did not prove that, nor look at the other 114.
 - **Run 153 is not traced.** Its nodes got about 1.3 cores each, and `fuse` needs 2.2 for that coast. That commit could also deadlock after two outages close together, which a3d95edb mended.
