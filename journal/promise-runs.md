@@ -17,6 +17,7 @@ They shared five cores, but for the full coast. *Load* is the whole machine's, o
 | 156 | 446a3c37 | `faults --seed 9305 --faults 5 --outages --plain-clients 2s` on that coast, with three nodes | 55 to 170 | 467,472 | only counted: [five doubles with no flag](bugs/S-72-doubled-after-an-outage.md), and one id of revision 0 that changed without `was` as an outage ended. In the finals, 8 of 15 crossings were not shown once throughout; the five named went missing within an outage |
 | 157 | 3c10f055 | as 153 again, on 24 cores | 25 to 30 | 5,156,250 | only deadlines: the worst picture took 1.5 s with no fault, and 8.5 s under overlapping ones. Only counted: 30 gaps |
 | 158 | fc0bcb11 | `faults --seed 9307 --faults 16` | 20 to 70 | 73,224 | nothing. The worst picture took 0.7 s |
+| 159 | fc0bcb11 | `faults --seed 9306 --faults 6 --scenario coast --seconds 140`, on 24 shared cores | 20 to 70 | 18,156,135 | only deadlines, but badly. After a kill of all and a power cut of all, **one node took 88 s to catch up,** and the log hurried. With no fault under way, 41 seconds were skipped, a picture took 8 s, and 10,306 timely reports were not accepted. History did not say in time whether it had 714 pictures. Only counted: 94 gaps |
 
 - **Run 152's finals.** For the five that the report names, the checker had made no final at all. It reads mail only to the end of the load, and that sector was back only just before then. So they probably still waited for mail. We did not prove that, nor look at the other 114.
 - **Run 153 is not traced.** Its nodes got about 1.3 cores each, and `fuse` needs 2.2 for that coast. That commit could also deadlock after two outages close together, which a3d95edb mended.
