@@ -24,7 +24,8 @@ type handover struct {
 	Lessons []tracking.Lesson `json:"lessons"`
 	Slow    []api.Scan        `json:"slow"` // the last reports of the labels that are seldom reported
 
-	rest sector.Lasting // the parts that have not changed
+	rest   sector.Lasting // the parts that have not changed
+	former formerIDs
 }
 
 type namedVessel struct {
@@ -48,11 +49,10 @@ func readHandover(packed []byte) (*handover, error) {
 	h := new(handover)
 	l := &h.rest
 	rest := struct{ Sites, Receipts, Orders, Divisions, Register, Whereabouts any }{&l.Sites, &l.Receipts, &l.Orders, &l.Divisions, &l.Register, &l.Whereabouts}
-	var former formerIDs
-	if err := cmp.Or(err, json.Unmarshal(text, h), json.Unmarshal(text, &rest), json.Unmarshal(text, &former)); err != nil {
+	if err := cmp.Or(err, json.Unmarshal(text, h), json.Unmarshal(text, &rest), json.Unmarshal(text, &h.former)); err != nil {
 		return nil, err
 	}
-	former.keyNotes(&h.Watch.Book)
+	h.former.keyNotes(&h.Watch.Book)
 	return h, nil
 }
 
@@ -102,6 +102,7 @@ func (h *handover) vessels(told []news) []namedVessel {
 	for _, n := range h.after(told) {
 		vessels = append(vessels, n.Vessels...)
 	}
+	vessels = append(vessels, h.merged(vessels)...)
 	for i := range vessels {
 		vessels[i].MMSI = cmp.Or(vessels[i].MMSI, switchedOff[vessels[i].ID]) // all that format 2 says of dark vessels
 	}
@@ -109,6 +110,37 @@ func (h *handover) vessels(told []news) []namedVessel {
 		again, listed[v.ID] = listed[v.ID], true
 		return again
 	})
+}
+
+// merged returns the vessels that a merge has drawn under another's id. A handover leaves those out, but the act names their labels.
+func (h *handover) merged(shown []namedVessel) (hidden []namedVessel) {
+	taken := map[[2]string]bool{}
+	for _, v := range shown {
+		for _, label := range v.Labels {
+			taken[label] = true
+		}
+	}
+	sightings := map[string][]api.Sighting{}
+	for _, e := range h.Watch.Book.Entries {
+		if e.Kind == api.Merge && e.UndoneMs == 0 {
+			sightings[e.ID] = e.Tracks
+		}
+	}
+	for _, ruling := range slices.Backward(h.rest.Orders.Rulings) {
+		for part, seen := range sightings[ruling.Act] {
+			v := namedVessel{ID: seen.ID, Sender: seen.MMSI}
+			for k, fix := range ruling.Fixes[part] {
+				label := [2]string{ruling.Parts[part][k].Site, ruling.Parts[part][k].Label}
+				if fix.TimeMs > h.finalMs()-turnMs && !taken[label] {
+					taken[label], v.Labels = true, append(v.Labels, label)
+				}
+			}
+			if v.ID != "" && v.Labels != nil {
+				hidden = append(hidden, v)
+			}
+		}
+	}
+	return hidden
 }
 
 // news is the alerts that a watch had raised or ended in some seconds.

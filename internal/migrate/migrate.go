@@ -107,6 +107,7 @@ func (c *conversion) state(saved *sector.Lasting) (l *sector.Lasting, err error)
 	switch {
 	case h != nil && (saved == nil || h.finalMs() > saved.FinalMs-staleMs):
 		l, vessels = h.lasting(news), h.vessels(news)
+		h.register(l.Watch, saved)
 	case saved != nil:
 		l, h = saved, new(handover)
 		if vessels, err = c.vesselsInWatch(l); strings.HasPrefix(l.Rules, unlinkedRules) {

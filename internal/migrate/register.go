@@ -3,6 +3,7 @@ package migrate
 import (
 	"coastpic/internal/alerts"
 	"coastpic/internal/identity"
+	"coastpic/internal/sector"
 )
 
 // formerIDs is what the releases kept in place of a register, in a checkpoint's gob or a handover's JSON:
@@ -33,10 +34,34 @@ func (f *formerIDs) register(watch *alerts.Memory) {
 	for _, l := range f.Watch.Lost {
 		watch.Register.Import(l.Vessel.ID, l.Vessel.Was, l.Vessel.RenamedMs)
 	}
+	f.linkLines(watch)
 	for _, v := range f.Watch.Vessels { // a list could hold an id that was in use again
 		watch.Register.Apply(identity.Event{Kind: identity.Born, ID: v.ID})
 	}
 	f.keyNotes(&watch.Book)
+}
+
+// linkLines keeps the order in which each note's ids passed into each other, so that it can go back.
+func (f *formerIDs) linkLines(watch *alerts.Memory) {
+	for _, e := range f.Watch.Book.Entries {
+		for k := 1; k < len(e.Line); k++ {
+			watch.Register.Apply(identity.Event{Kind: identity.Joined, TimeMs: watch.TimeMs, ID: e.Line[k-1], Other: e.Line[k]})
+		}
+	}
+}
+
+// register gives a handover's watch the former ids of its vessels. Only a checkpoint has those, but for the notes' own.
+func (h *handover) register(watch *alerts.Memory, saved *sector.Lasting) {
+	if saved != nil {
+		for i := range saved.Watch.Vessels {
+			id := saved.Watch.Vessels[i].ID
+			watch.Register.Import(id, saved.Watch.Register.Former(id), saved.Watch.TimeMs)
+		}
+	}
+	h.former.linkLines(watch)
+	for _, v := range h.Vessels {
+		watch.Register.Apply(identity.Event{Kind: identity.Born, ID: v.ID})
+	}
 }
 
 func (f *formerIDs) keyNotes(book *alerts.Book) {
