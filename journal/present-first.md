@@ -69,3 +69,15 @@ The sites sent each report a hundred times. In a profile of the first ten second
 - **Resting replicas then took the foremost for stuck,** since its finals stood still, and all three ran the steps.
 - **To decide once for each record was not enough.** A division within a gap ends the overtaking, and a sector that resumed after it began again. Each final now decides.
 - **Giving way whenever the live steps were behind hung every replica** after a second outage: those were queued behind a final that waited for the overtaken ones. The simulation caught it. Finals now give way only to steps that are under way.
+
+## The full coast, on quiet cores
+
+`CORES_PER_NODE=4 OUTAGES=20:25:n1,n2,n3 make/outages`, with the load ending 50 s after the outage. Three runs of each in turn, on one AMD EPYC:
+
+| after the nodes start | c3c00e42 | 90af70c4 |
+| --- | --- | --- |
+| the first picture on time comes after, s | 22, 17, 18 | 7, 7, 9 |
+| the last late picture, s | 24, 17, 18 | 7, 7, 36 |
+| the largest node's peak, MiB | 3,672, 3,652, 3,415 | **6,931, 5,146, 6,427** |
+
+The third run had four more late seconds. **Memory rose by three quarters, and not by the third that the small runs showed.** That breaks D59's limit of 4 GiB, and has not been profiled.
