@@ -349,3 +349,18 @@ The ids are those of [the list](../docs/promise-list.md). A dash means that no r
 | D75 | kept, also over slow links in one sector. The case of run 100, with several, was **broken** at 9da2dda and was not repeated | 4718389 | fixed: W-49, W-2, W-30, W-36 |
 | D76 | - | - | L-23, L-25 |
 | D77 | kept on a new disk, for a visit of 45 s | 667c994 | H-21 |
+
+## At 90af70c4
+
+These were run by an author of some of the changes.
+
+| run | result |
+| --- | --- |
+| `faults --scenario coast --faults 4 --seed 7411 --seconds 140`, on 24 cores | every row kept, over 5.5 million reports. One picture took 2.5 s with a clock ahead, and revisions were late under three faults. Finals dropped a vessel for a while 63 times |
+| `faults --scenario borders+incidents --strait-vessels 120 --faults 6 --seed 7412` | every row and deadline kept. No crossing was examined |
+| simulated seeds 61001 to 61080 | 77 passed, two failed, and one gave no result before it was cut off |
+
+Neither failure has been traced, and neither has a marked test.
+
+- **61016 breaks a row of safety,** in five repeats of five: live revisions list a report of ais-001, though a newer one was saved. It fails so at c1e47aeb too.
+- **61078** has no revision 0 of one second in r03, under a division, in three repeats of five. One run at c1e47aeb passed.
