@@ -231,7 +231,7 @@ test("ended alerts are acknowledged in one act, which the log lists apart", asyn
   ];
   await openOnSteady(page);
   await colleague("PUT", "/v1/zones/all", { polygon });
-  await expect(page.getByRole("button", { name: "Zone entry 2" })).toBeVisible();
+  await expect(page.getByRole("button", { name: "Zone entry 2", exact: true })).toBeVisible();
   await colleague("DELETE", "/v1/zones/all");
   await press(page, "Acknowledge the 2 that have ended");
   await expect(list(page, "Alerts")).toContainText("No alerts");
