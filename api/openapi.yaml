@@ -130,7 +130,8 @@ paths:
       summary: The logged reports that lie in a region
       description: |
         Refused and repeated reports are listed too. The list
-        holds everything that was acknowledged before the request. If it cannot be completed, the connection is broken.
+        holds everything that was acknowledged before the request, and has not expired. If it cannot be completed, the connection is broken.
+        A range that ends where only tracks are left gets 404. Any other gets 200, even before history begins.
       parameters:
         - $ref: "#/components/parameters/Region"
         - {name: from_ms, in: query, description: The earliest `time_ms`., schema: {type: integer}}
@@ -226,6 +227,17 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Matches"}}
         default: {$ref: "#/components/responses/Problem"}
+    post:
+      tags: [operators]
+      operationId: enterTrack
+      summary: Enter a manual track
+      description: It is reckoned on until it is removed, or merged with a track that sensors hold.
+      parameters:
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ManualTrack"}}}}
+      responses:
+        "200": {description: The track with its id., content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/ManualTrack"}, {properties: {entered: {$ref: "#/components/schemas/Signature"}}}]}}}}
+        default: {$ref: "#/components/responses/Problem"}
 
   /v1/alerts:
     get:
@@ -313,7 +325,82 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/Id"}
       responses:
-        "200": {description: Its ids., content: {application/json: {schema: {properties: {id: {type: string}, was: {type: array, items: {type: string}}, unconfirmed: {type: boolean, description: It has crossed a gap with nothing to prove who it is.}, lost: {$ref: "#/components/schemas/LostVessel"}}}}}}
+        "200": {description: Its ids., content: {application/json: {schema: {properties: {id: {type: string}, was: {type: array, items: {type: string}}, unconfirmed: {type: boolean, description: The id may have passed to another vessel in a gap or a close pass.}, lost: {$ref: "#/components/schemas/LostVessel"}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [operators]
+      operationId: removeTrack
+      summary: Remove a manual track
+      description: If it has been merged, its host loses its name and its distress.
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      responses:
+        "200": {$ref: "#/components/responses/Act"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tracks/{id}/class:
+    put:
+      tags: [operators]
+      operationId: putClass
+      summary: Set a vessel's identity
+      description: It follows the vessel, and goes before any list. An empty one removes it.
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      requestBody: {required: true, content: {application/json: {schema: {required: [identity], properties: {identity: {$ref: "#/components/schemas/Class"}}}}}}
+      responses:
+        "200": {description: The class., content: {application/json: {schema: {$ref: "#/components/schemas/Classing"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/marks:
+    get:
+      tags: [consoles]
+      operationId: listMarks
+      summary: The classes and manual tracks that stand
+      responses:
+        "200": {description: "Those, and the identity of each track in the newest picture that has one.", content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Gaps"}], properties: {classes: {type: array, items: {$ref: "#/components/schemas/Classing"}}, manual: {type: array, items: {$ref: "#/components/schemas/ManualTrack"}}, identities: {additionalProperties: {$ref: "#/components/schemas/Class"}}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/lists:
+    get:
+      tags: [consoles]
+      operationId: listLists
+      summary: Every list
+      responses:
+        "200": {description: In order of id., content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Gaps"}], properties: {lists: {type: array, items: {$ref: "#/components/schemas/List"}}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/lists/{id}:
+    get:
+      tags: [consoles]
+      operationId: getList
+      summary: One list
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+      responses:
+        "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/List"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      tags: [operators]
+      operationId: putList
+      summary: Write a list, or replace one
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/List"}}}}
+      responses:
+        "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/List"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [operators]
+      operationId: removeList
+      summary: Remove a list
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      responses:
+        "200": {$ref: "#/components/responses/Act"}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/tracks/{id}/note:
@@ -427,10 +514,50 @@ paths:
                   points:
                     type: array
                     items: {properties: {time_ms: {type: integer}, seen_ms: {type: integer}, lat: {type: number}, lon: {type: number}, id: {type: string}}}
+                  unconfirmed: {type: boolean, description: The id may have passed to another vessel. Some points are then that one's.}
                   gaps:
                     type: array
                     description: Runs of seconds without a point, both ends included. After the first two causes, ask again.
                     items: {properties: {from_ms: {type: integer}, to_ms: {type: integer}, why: {enum: [awaiting_final, sector_unavailable, not_kept, not_shown]}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/passages:
+    get:
+      tags: [consoles]
+      operationId: listPassages
+      summary: Who was in an area, or near a ship, by the finals
+      description: Give one of `bbox`, `zone`, and `near` with `within_m`. Without `to_ms`, the search ends at the newest final.
+      parameters:
+        - {$ref: "#/components/parameters/From"}
+        - {$ref: "#/components/parameters/To"}
+        - {$ref: "#/components/parameters/Box"}
+        - {name: zone, in: query, description: "A zone's id. It is taken as it is drawn now.", schema: {type: string}}
+        - {name: near, in: query, description: A ship's MMSI., schema: {type: integer}}
+        - {name: within_m, in: query, description: From centre to centre., schema: {type: number, maximum: 100000}}
+        - {name: format, in: query, description: "`Accept: text/csv` also gives CSV.", schema: {enum: [json, csv]}}
+      responses:
+        "200":
+          description: Each track's unbroken stays, in order of entry. The CSV has a row for each gap too.
+          content:
+            application/json:
+              schema:
+                properties:
+                  passages:
+                    type: array
+                    items:
+                      properties:
+                        id: {type: string}
+                        mmsi: {type: integer}
+                        name: {type: string}
+                        identity: {$ref: "#/components/schemas/Class"}
+                        entered_ms: {type: integer, description: Its first second inside.}
+                        left_ms: {type: integer, description: Its last second inside.}
+                  complete: {type: boolean}
+                  gaps:
+                    type: array
+                    description: Unless it is complete, the seconds that were not searched. After any cause but `not_kept`, ask again for those.
+                    items: {properties: {from_ms: {type: integer}, to_ms: {type: integer}, why: {enum: [awaiting_final, sector_unavailable, not_kept, not_searched]}}}
+            text/csv: {schema: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/evidence:
@@ -519,6 +646,36 @@ paths:
         - {$ref: "#/components/parameters/IdempotencyKey"}
       responses:
         "200": {$ref: "#/components/responses/Act"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/sites/{id}/record:
+    get:
+      tags: [consoles]
+      operationId: getSiteRecord
+      summary: How a site did on each day, UTC
+      description: From a sample every 5 s, for up to 400 days. The last 30, without `from_ms`.
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {$ref: "#/components/parameters/From"}
+        - {$ref: "#/components/parameters/To"}
+      responses:
+        "200":
+          description: Each whole day that has a part of the range, from the first that was sampled. The delay and the offsets are means over the time in which the site was heard.
+          content:
+            application/json:
+              schema:
+                properties:
+                  site: {type: string}
+                  days:
+                    type: array
+                    items:
+                      properties:
+                        day_ms: {type: integer}
+                        seconds: {description: "For `ok`, `silent`, `suspect`, `quarantined`, and `unknown` where no node took samples.", additionalProperties: {type: integer}}
+                        delay_ms: {type: number}
+                        bearing_offset_deg: {type: number}
+                        range_offset_m: {type: number}
+                        clock_offset_ms: {type: number}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/sites/{id}/quarantine:
@@ -664,6 +821,8 @@ paths:
                         copies: {type: integer, description: The replicas that have all of them.}
                         recent_copies: {type: integer, description: Those that have all from recent_from_ms on.}
                         recent_from_ms: {type: integer}
+                        reports_from_ms: {type: integer, description: "Earlier reports have expired, and only the stored tracks are left."}
+                        tracks_from_ms: {type: integer, description: "Earlier stored tracks have expired, so trails begin here."}
                         gaps:
                           type: array
                           description: Times whose records no node has.
@@ -702,7 +861,7 @@ paths:
                   stalled:
                     type: array
                     description: The sectors whose picture is not advancing on any node.
-                    items: {type: object, properties: {sector: {type: string}, reason: {type: string}}}
+                    items: {type: object, properties: {sector: {type: string}, reason: {type: string}, live: {type: boolean, description: Only the finals are behind.}}}
                   keys:
                     type: array
                     description: Every key that a node has had, by the SHA-256 of its public part in DER.
@@ -854,7 +1013,7 @@ paths:
           description: A majority has logged it.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Division"}}
-        "409": {$ref: "#/components/responses/Problem", description: "An upgrade is under way, or the sector is behind. Nothing has changed."}
+        "409": {$ref: "#/components/responses/Problem", description: "An upgrade is under way. Nothing has changed."}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/found:
@@ -1041,6 +1200,7 @@ components:
         time_ms: {type: integer}
         tracks: {type: array, items: {$ref: "#/components/schemas/Report"}}
         calls: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Call"}}
+        thinned: {type: boolean, description: "The site sends each vessel less often, to fit its link. It is not logged."}
         untimed: {type: boolean, description: "The sensor states no times, so its positions may be older than they seem. It is not logged."}
     Call:
       description: A call for help, of any age. A field that cannot be true is dropped, and the call stands.
@@ -1101,7 +1261,7 @@ components:
         shift_m: {type: array, items: {type: number}, minItems: 2, maxItems: 2, description: "East and north, if it was corrected."}
     Flags:
       type: array
-      items: {enum: [dark, coasting, ambiguous, disputed, mmsi_conflict, distress, unconfirmed, unchecked, reacquired, border]}
+      items: {enum: [dark, coasting, ambiguous, disputed, mmsi_conflict, distress, unconfirmed, unchecked, reacquired, border, manual]}
     Track:
       allOf:
         - $ref: "#/components/schemas/State"
@@ -1120,6 +1280,7 @@ components:
             bound_m: {type: number, description: "A radius that holds the vessel even if any one site is wrong, within the coast file's tolerances. Like `witnesses`, it is absent from history that was stored without it."}
             part_of: {type: string, description: The id of a ship that this track may be only a piece of.}
             maybe_was: {type: array, items: {type: string}, description: Ids that it may have had before a gap.}
+            identity: {$ref: "#/components/schemas/Class"}
             sources: {type: array, items: {$ref: "#/components/schemas/Source"}}
     Version:
       type: object
@@ -1151,7 +1312,7 @@ components:
         act: {type: string, description: The id by which it can be undone.}
         subject: {type: string, description: As in an act.}
         via: {type: string, description: "The id under which an alert was acknowledged, if that is of another that is folded with it."}
-    AlertKind: {enum: [distress, collision, zone, ais_off, spoof, rendezvous, anchor, lost, blind]}
+    AlertKind: {enum: [distress, collision, zone, ais_off, spoof, rendezvous, anchor, lost, blind, listed]}
     Alert:
       type: object
       required: [id, kind, tracks, lat, lon, raised_ms, rank, reason]
@@ -1172,7 +1333,7 @@ components:
         caller:
           type: object
           description: Who called for help, and how.
-          properties: {kind: {enum: [beacon, dsc, text, aground, not_under_command]}, mmsi: {type: integer}, text: {type: string}}
+          properties: {kind: {enum: [beacon, dsc, text, aground, not_under_command, manual]}, mmsi: {type: integer}, text: {type: string}}
         located: {type: boolean, default: true, description: "False if a call gave no position, so that the alert lies at the site that heard it."}
         folded: {type: array, items: {type: string}, description: The ids under which other sectors raised the same call. Each acknowledges it too.}
         latest:
@@ -1193,6 +1354,33 @@ components:
         collision_m: {type: number, description: The gap between hulls that is too close.}
         collision_s: {type: number, description: How far ahead to look.}
         drawn: {$ref: "#/components/schemas/Signature"}
+    Class: {enum: [own, friend, neutral, suspect, unknown, ""]}
+    Classing:
+      allOf: [{$ref: "#/components/schemas/Signature"}]
+      properties:
+        track: {type: string, description: "The vessel's id now, or its last."}
+        identity: {$ref: "#/components/schemas/Class"}
+    List:
+      required: [mmsi]
+      properties:
+        id: {type: string}
+        mmsi: {type: array, maxItems: 20000, items: {type: integer}}
+        identity: {$ref: "#/components/schemas/Class"}
+        alert: {type: boolean, description: A member that is shown raises a `listed` alert.}
+        written: {$ref: "#/components/schemas/Signature"}
+    ManualTrack:
+      required: [lat, lon, sigma_m]
+      properties:
+        id: {type: string, readOnly: true}
+        time_ms: {type: integer, description: "Of the position, within the last day. Now, if left out."}
+        lat: {type: number}
+        lon: {type: number}
+        sigma_m: {type: number, description: "From 1 to 100,000."}
+        ve: {type: number}
+        vn: {type: number}
+        sigma_mps: {type: number, description: "By default 1, or a quarter of the speed if that is more."}
+        name: {type: string}
+        distress: {type: boolean}
     Note:
       allOf: [{$ref: "#/components/schemas/Signature"}]
       properties:
@@ -1220,7 +1408,7 @@ components:
       type: object
       properties:
         id: {type: string}
-        kind: {enum: [put_zone, remove_zone, acknowledge, note, merge, split, undo, put_site, remove_site, quarantine, release, limits, divide, skip, rules]}
+        kind: {enum: [put_zone, remove_zone, acknowledge, note, merge, split, undo, class, put_list, remove_list, put_track, merge_track, remove_track, put_site, remove_site, quarantine, release, limits, divide, skip, rules]}
         by: {type: string}
         effect_ms: {type: integer}
         zone: {$ref: "#/components/schemas/Zone"}
@@ -1228,6 +1416,9 @@ components:
         text: {type: string}
         tracks: {type: array, items: {$ref: "#/components/schemas/Sighting"}}
         undoes: {type: string}
+        identity: {$ref: "#/components/schemas/Class"}
+        list: {$ref: "#/components/schemas/List"}
+        manual: {$ref: "#/components/schemas/ManualTrack"}
         folded: {type: array, items: {type: string}, description: The other alerts of an acknowledged call.}
         replaces: {type: array, items: {type: string}, description: "The notes that a note was written over. For a merge or a split, the unused ones that it ended to make room."}
         order: {type: integer, description: "Its place among the whole coast's acts. Of two that change one thing, the higher stands."}
@@ -1341,6 +1532,7 @@ components:
             delay_ms: {type: integer, description: How old its scans are when they first arrive.}
             counts: {$ref: "#/components/schemas/Counts"}
             unusable_scans: {type: integer}
+            thinned: {type: boolean, description: As its newest scan says.}
             untimed: {type: boolean, description: As its newest scan says.}
             last_refusal: {type: string}
             last_refusal_ms: {type: integer}
@@ -1370,6 +1562,7 @@ components:
               - properties:
                   centre: {type: string, description: "Its data centre, if it names one."}
                   holds_logs: {type: boolean}
+                  witness: {type: boolean, description: "It logs and votes, and keeps no fusion or history."}
                   reachable: {type: boolean}
                   ready: {type: boolean}
                   reason: {type: string}
@@ -1384,6 +1577,8 @@ components:
               replicas: {type: array, items: {type: string}}
               leader: {type: string, description: Empty during an election.}
               heard: {type: array, items: {$ref: "#/components/schemas/Replica"}, description: The replicas that are running.}
+              witnesses: {type: array, items: {type: string}, description: "They hold its log too, and may lead it."}
+              parting: {type: boolean, description: "It has come of a division, and is still moving to nodes of its own."}
               agreement:
                 description: How many replicas got the same digest for the step that was due at time_ms.
                 properties: {agreeing: {type: integer}, replicas: {type: integer}, time_ms: {type: integer}}
@@ -1394,8 +1589,12 @@ components:
       properties:
         free_bytes: {type: integer}
         total_bytes: {type: integer}
-        retention_ms: {type: integer}
-        bytes_per_day: {type: integer, description: 0 until a file has closed.}
+        retention_ms: {type: integer, description: The longer of the next two.}
+        reports_for_ms: {type: integer}
+        tracks_for_ms: {type: integer}
+        store: {type: string, description: Its archive.url.}
+        local_for_ms: {type: integer, description: Older history is only in the store.}
+        bytes_per_day: {type: integer, description: Once snapshots are thinned. 0 until a file has closed.}
         full_at_ms: {type: integer, description: When the disk will fill; 0 if history will start to expire first.}
         sectors:
           type: [array, "null"]
@@ -1412,6 +1611,10 @@ components:
               refilling: {type: boolean, description: It still lacks stretches that a peer may have.}
               scrubbed_ms: {type: integer, description: When every file had last been read.}
               lost_ms: {type: [array, "null"], items: {type: integer}, description: Stretches that no node has whole.}
+              reports_from_ms: {type: integer}
+              tracks_from_ms: {type: integer}
+              stored_ms: {type: integer, description: The end of the newest stretch that it has seen in the store.}
+              store_problem: {type: string, description: Why it cannot use the store.}
     Replica:
       type: object
       description: Its other fields are for the nodes themselves, and may change.
@@ -1427,6 +1630,9 @@ components:
         sent_ms: {type: integer, description: When the replica said all this.}
         picture_ms: {type: integer, description: The time of its newest revision 0.}
         final_ms: {type: integer, description: The time of its newest final.}
+        load: {type: number, description: The seconds that its steps take for each second of the coast.}
+        live_only: {type: boolean, description: "In a lasting overload, it leaves the finals and history to the others."}
+        losing: {type: boolean, description: "Its steps are behind, and do not gain on the present."}
         stalled: {type: string, description: "Why its pictures are not advancing, or empty."}
     LogbookEntry:
       type: object
@@ -1453,6 +1659,14 @@ components:
         member: {type: object, readOnly: true, description: "For a node: its `authority`, and its `url`, `bus` and `log` addresses."}
         name: {type: string, description: "The holder's, shown beside what the holder does."}
         site: {type: string, description: For the role `site` alone.}
+        scope:
+          description: >-
+            For the role `console` alone. Such a token may read pictures, `watch`, `view`, `tracks`, `alerts`, `zones`, `lost` and `trail`,
+            each narrowed to the scope, and `me`, `regions`, `nodes`, `coast`, `history`, `land` and `chart`. Every other route is 403.
+          properties:
+            zones: {type: array, items: {type: string}, description: "The ids of its waters. The whole coast, if left out."}
+            hide: {type: array, items: {$ref: "#/components/schemas/Class"}}
+            sources: {type: boolean, default: false, description: Whether its tracks name their reports.}
         note: {type: string}
         issued_ms: {type: integer, readOnly: true}
         expires_ms: {type: integer, description: A year from its issue unless given.}

@@ -14,3 +14,15 @@ type SiteAudit struct {
 	ClockOffsetMs    float64  `json:"clock_offset_ms"`
 	SharesWith       []string `json:"shares_with"` // sites that appear to have inputs in common with it
 }
+
+// SiteDay is how a site did on one day, UTC.
+type SiteDay struct {
+	DayMs int64 `json:"day_ms"` // its start
+	// Seconds has the time in each state. That for which no node has a sample is unknown.
+	Seconds map[string]int64 `json:"seconds"`
+	// The rest are means over the time in which it was heard.
+	DelayMs          float64 `json:"delay_ms"`
+	BearingOffsetDeg float64 `json:"bearing_offset_deg"`
+	RangeOffsetM     float64 `json:"range_offset_m"`
+	ClockOffsetMs    float64 `json:"clock_offset_ms"`
+}

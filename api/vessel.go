@@ -37,7 +37,7 @@ type TrailPoint struct {
 type Identity struct {
 	ID  string   `json:"id"`  // the vessel's id now, or its last
 	Was []string `json:"was"` // its former ids, oldest first
-	// Unconfirmed means that it has crossed a gap with nothing to prove who it is, so an id may have been another vessel's.
+	// Unconfirmed means that the id has come through a gap or a close pass with nothing to prove it, and may have been another vessel's.
 	Unconfirmed bool        `json:"unconfirmed,omitempty"`
 	Lost        *LostVessel `json:"lost,omitempty"`
 }

@@ -66,7 +66,9 @@ type Client struct {
 	transport *http.Transport // of http
 	spare     *http.Transport // never used itself: a copy of it makes a new connection
 	paths     []*path
+	lulls     lulls
 	window    *window
+	sent      sent
 	current   atomic.Int64 // the node in use, modulo their number
 	step      int64        // to the next
 	// wait is how long an answer may take to begin. Were it fixed, a cluster that fell that far behind
@@ -114,10 +116,11 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport.DialContext, transport.TLSHandshakeTimeout = dialLines(transport.DialContext), longestSilence
+	window := newWindow()
+	transport.DialContext, transport.TLSHandshakeTimeout = dialLines(transport.DialContext, window.connected), longestSilence
 	c := &Client{
 		config: config, http: &http.Client{Transport: transport}, transport: transport, spare: transport.Clone(),
-		window: newWindow(), repeating: make(chan struct{}, 1),
+		window: window, sent: sent{byLabel: map[string]lastPart{}}, repeating: make(chan struct{}, 1),
 	}
 	for i := range config.URLs {
 		c.paths = append(c.paths, &path{node: c.node(int64(i))}, &path{node: c.node(int64(i)), fresh: true})
@@ -156,12 +159,14 @@ func (c *Client) expect(took time.Duration) {
 	c.wait.Store(int64(min(max(2*took, c.config.Patience), 8*c.config.Patience)))
 }
 
-// request is one exchange with one node. It is a POST if it has a body.
+// request is one exchange with one node. It is a POST if it has a body, and otherwise a GET.
 type request struct {
 	node, path string
+	method     string // if it is neither
+	key        string // the Idempotency-Key
 	form       string // the media type of the body, and of the answer wanted
 	body       []byte
-	packed     bool // with zstd
+	encoding   string // of the body, if it is packed
 	lastID     string
 	patience   time.Duration // if not the client's
 	overdue    *overdue      // of a stream
@@ -178,7 +183,7 @@ func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error
 	if r.body != nil {
 		method = http.MethodPost
 	}
-	out, err := http.NewRequestWithContext(p.trace(r), method, r.node+r.path, bytes.NewReader(r.body))
+	out, err := http.NewRequestWithContext(p.trace(r), cmp.Or(r.method, method), r.node+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return err
 	}
@@ -190,7 +195,7 @@ func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error
 	defer answer.Body.Close()
 	patience := cmp.Or(r.patience, c.config.Patience)
 	if r.body != nil {
-		patience = time.Duration(c.wait.Load())
+		patience = max(time.Duration(c.wait.Load()), c.window.usualSilence())
 	}
 	alarm := time.AfterFunc(patience, func() { cancel(errSilent) })
 	defer alarm.Stop()
@@ -220,7 +225,7 @@ func (c *Client) begin(out *http.Request, r request, p *pulse) (*http.Response, 
 			p.takeWithin(wait)
 		}
 		select {
-		case <-time.After(wait - overdueAfter):
+		case <-time.After(max(wait-overdueAfter, c.window.usualSilence())):
 			p.giveUp(errSilent)
 		case <-begun:
 		}
@@ -236,6 +241,9 @@ func (c *Client) begin(out *http.Request, r request, p *pulse) (*http.Response, 
 	if r.patience == 0 && (err == nil || errors.Is(err, errSilent)) {
 		c.expect(took)
 	}
+	if err == nil && r.overdue != nil {
+		c.lulls.note(took)
+	}
 	return answer, err
 }
 
@@ -247,8 +255,11 @@ func (c *Client) header(r request) http.Header {
 	if r.body != nil {
 		header.Set("Content-Type", r.form)
 	}
-	if r.packed {
-		header.Set("Content-Encoding", "zstd")
+	if r.encoding != "" {
+		header.Set("Content-Encoding", r.encoding)
+	}
+	if r.key != "" {
+		header.Set("Idempotency-Key", r.key)
 	}
 	if r.lastID != "" {
 		header.Set("Last-Event-ID", r.lastID)
@@ -265,7 +276,7 @@ type watchedReader struct {
 }
 
 func (w *watchedReader) Read(b []byte) (int, error) {
-	w.alarm.Reset(w.patience)
+	w.alarm.Reset(max(w.patience, w.patience*2/3+w.pulse.client.lulls.outlasted())) // pictures are that far apart anyway
 	defer w.alarm.Stop()
 	w.pulse.signs.Add(1)
 	defer w.pulse.signs.Add(1)

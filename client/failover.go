@@ -100,20 +100,41 @@ func (c *Client) next(index int64, since time.Time, failure error) int64 {
 // persist calls attempt with one node's URL after another, until it succeeds or fails for good.
 // One failure may be one node's, so the next is tried at once. After more it pauses, for longer each time.
 func (c *Client) persist(ctx context.Context, attempt func(node string) error) error {
-	return c.persistUntil(ctx, time.Time{}, attempt)
+	return c.persistUntil(ctx, time.Time{}, func(to *target) error { return attempt(to.node) })
+}
+
+// target is the node of one attempt.
+type target struct {
+	client   *Client
+	failures round
+	index    int64
+	node     string
+	since    time.Time
+}
+
+// choose takes the node that is in use now, unless that has refused this request.
+func (t *target) choose() {
+	c := t.client
+	for t.index = c.current.Load(); refuses(t.failures[t.index%int64(len(t.failures))]); { // other requests have come round to it again
+		t.index += c.step
+	}
+	t.node = c.node(t.index)
+}
+
+// leave has all requests move on from a node that has failed. Those that fail together move on by one node, not by one each.
+func (t *target) leave(failure error) {
+	t.client.current.CompareAndSwap(t.index, t.client.next(t.index, t.since, failure))
 }
 
 // persistUntil does not try again after a time, unless that is zero.
-func (c *Client) persistUntil(ctx context.Context, until time.Time, attempt func(node string) error) error {
+func (c *Client) persistUntil(ctx context.Context, until time.Time, attempt func(*target) error) error {
 	nodes := int64(len(c.config.URLs))
 	failures := make(round, nodes)
 	for pause := time.Duration(0); ; pause = min(max(2*pause, firstPause), longestPause) {
-		index, start := c.current.Load(), time.Now()
-		for refuses(failures[index%nodes]) { // other requests have come round to it again
-			index += c.step
-		}
-		node := c.node(index)
-		err := attempt(node)
+		to := &target{client: c, failures: failures, since: time.Now()}
+		to.choose()
+		err := attempt(to)
+		index, node, start := to.index, to.node, to.since
 		if lasting(err) && !inNodesWords(err) { // a proxy may refuse what the other nodes would take
 			c.current.CompareAndSwap(index, index+c.step)
 		}
@@ -125,7 +146,7 @@ func (c *Client) persistUntil(ctx context.Context, until time.Time, attempt func
 		}
 		// Also at a deadline, or callers with short ones would never leave a dead node.
 		if !errors.Is(ctx.Err(), context.Canceled) {
-			c.current.CompareAndSwap(index, c.next(index, start, err)) // requests that fail together move on by one node, not by one each
+			to.leave(err)
 		}
 		if err = fmt.Errorf("%s: %w", node, err); ctx.Err() != nil {
 			return errors.Join(ctx.Err(), err, failures.refusal())

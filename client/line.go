@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync/atomic"
+	"time"
 )
 
 // line is a connection that counts what has crossed it, so that a slow one can be told from a dead one.
@@ -17,13 +18,16 @@ type line struct {
 
 type dialer = func(ctx context.Context, network, address string) (net.Conn, error)
 
-func dialLines(dial dialer) dialer {
+func dialLines(dial dialer, connected func(l *line, took time.Duration)) dialer {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		began := time.Now()
 		conn, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		return &line{Conn: conn}, nil
+		l := &line{Conn: conn}
+		connected(l, time.Since(began))
+		return l, nil
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"coastpic/api"
+	"coastpic/api/compact"
 )
 
 // Post sends a scan until every report has a verdict other than retry. Sending again is safe: a
@@ -30,27 +31,18 @@ func (c *Client) Post(ctx context.Context, scan *api.Scan) (*api.Acknowledgement
 // PostUntil is [Client.Post], but stops trying again after a time, with [context.DeadlineExceeded].
 // Unlike a context's deadline, that time does not end an attempt that is still getting through.
 func (c *Client) PostUntil(ctx context.Context, scan *api.Scan, until time.Time) (*api.Acknowledgement, error) {
-	r := request{path: "/v1/scans", form: c.form()}
-	if c.config.JSON {
-		r.body = scan.AppendJSON(make([]byte, 0, typicalJSONReportBytes*len(scan.Tracks)))
-	} else {
-		r.body, _ = scan.AppendBinary([]byte{}) // it cannot fail
-	}
-	if r.packed = c.config.Compress; r.packed {
-		r.body = packer().EncodeAll(r.body, nil)
-	}
+	whole := sync.OnceValue(func() request { return c.wholeRequest(scan) })
 	ack := new(api.Acknowledgement)
 	leaveTurn := func() {}
 	defer func() { leaveTurn() }()
-	err := c.persistUntil(ctx, until, func(node string) error {
-		place, err := c.window.enter(ctx, until, rankOf(scan), len(r.body))
-		if err != nil {
+	err := c.persistUntil(ctx, until, func(to *target) error {
+		err := c.attempt(ctx, until, to, scan, whole, ack)
+		if errors.Is(err, compact.ErrNoBase) { // the node has restarted
+			err = c.attempt(ctx, until, to, scan, whole, ack)
+		}
+		if errors.Is(err, errNoRoom) {
 			return err
 		}
-		setOut := time.Now()
-		r.node, r.connected = node, func() { setOut = time.Now() }
-		err = c.send(ctx, r, func(body io.Reader) error { return readVerdicts(body, r.form, scan, ack) })
-		c.window.leave(place, time.Since(setOut), err == nil)
 		leaveTurn()
 		refusal, refused := errors.AsType[*StatusError](err)
 		if refused && (refusal.Status == http.StatusNotFound || refusal.Status == http.StatusMethodNotAllowed) {
@@ -70,11 +62,62 @@ func (c *Client) PostUntil(ctx context.Context, scan *api.Scan, until time.Time)
 	return ack, nil
 }
 
-func rankOf(scan *api.Scan) int64 {
+// attempt sends a scan to one node, once the link has room for it. A scan of rounded reports goes as differences.
+func (c *Client) attempt(ctx context.Context, until time.Time, to *target, scan *api.Scan, whole func() request, ack *api.Acknowledgement) error {
+	r := request{path: "/v1/scans", form: binaryType, encoding: compact.PartEncoding}
+	var part *compact.Part
+	base := c.sent.baseFor(scan, to.node)
+	if r.body, part = compact.EncodePart(scan, base); part == nil || c.config.JSON {
+		r, part = whole(), nil
+	}
+	place, err := c.window.enter(ctx, until, c.rankOf(scan), len(r.body))
+	if err != nil {
+		return err
+	}
+	if part != nil {
+		c.sent.noteSettingOut(scan)
+		time.Sleep(c.window.spacing(place, len(r.body)))
+	}
+	to.choose() // the node may have failed meanwhile
+	if newer := c.sent.baseFor(scan, to.node); part != nil && newer != base {
+		base = newer
+		r.body, part = compact.EncodePart(scan, base)
+	}
+	setOut := time.Now()
+	r.node, r.connected = to.node, func() { setOut = time.Now() }
+	err = c.send(ctx, r, func(body io.Reader) error { return readVerdicts(body, r.form, scan, ack) })
+	refusal, refused := errors.AsType[*StatusError](err)
+	switch {
+	case part != nil && err == nil:
+		c.sent.noteAnswer(scan, part, to.node)
+	case part != nil && refused && refusal.Status == http.StatusPreconditionFailed:
+		c.sent.forget(base)
+		err = compact.ErrNoBase
+	case errors.Is(err, errSilent):
+		to.leave(err) // before the next scan is given this one's place
+	}
+	c.window.leave(place, time.Since(setOut), err == nil)
+	return err
+}
+
+func (c *Client) wholeRequest(scan *api.Scan) request {
+	r := request{path: "/v1/scans", form: c.form()}
+	if c.config.JSON {
+		r.body = scan.AppendJSON(make([]byte, 0, typicalJSONReportBytes*len(scan.Tracks)))
+	} else {
+		r.body, _ = scan.AppendBinary([]byte{}) // it cannot fail
+	}
+	if c.config.Compress {
+		r.encoding, r.body = "zstd", packer().EncodeAll(r.body, nil)
+	}
+	return r
+}
+
+func (c *Client) rankOf(scan *api.Scan) int64 {
 	if len(scan.Calls) > 0 {
 		return urgent
 	}
-	return scan.TimeMs
+	return scan.TimeMs<<turnBits + c.sent.waited(scan).Milliseconds()
 }
 
 // readVerdicts fails unless every report has one. In the binary form even an empty body, such as a proxy may give, is an acknowledgement.

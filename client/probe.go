@@ -23,23 +23,70 @@ type path struct {
 
 	mu        sync.Mutex
 	probing   bool
+	dialledAt time.Time // of a fresh one: when the transport in use last called the node
 	probedAt  time.Time
 	workedAt  time.Time // when the last probe that was answered set out
 	roundTrip time.Duration
 }
 
+// A new connection costs a node as much as twenty pictures. If thousands of consoles made some whenever it was slow, it would stay slow.
+// So a client that has lately seen silences end by themselves makes none until one has lasted well beyond those.
+const lullsKeptFor, longestLull = 30 * time.Second, 4 * time.Second
+
+// lulls has the longest of those.
+type lulls struct {
+	mu      sync.Mutex
+	longest time.Duration
+	at      time.Time
+}
+
+func (l *lulls) note(silence time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if silence = min(silence, longestLull); silence >= l.longest || time.Since(l.at) > lullsKeptFor/2 {
+		l.longest, l.at = silence, time.Now()
+	}
+}
+
+func (l *lulls) outlasted() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Since(l.at) > lullsKeptFor {
+		return 0
+	}
+	return 2 * l.longest
+}
+
+// noteDials makes a request's own new connection stand for a fresh probe of its node.
+func (c *Client) noteDials(ctx context.Context, node string) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{ConnectStart: func(_, _ string) {
+		for _, p := range c.paths {
+			if p.fresh && p.node == node {
+				p.mu.Lock()
+				p.dialledAt = time.Now()
+				p.mu.Unlock()
+			}
+		}
+	}})
+}
+
 // isDead reports whether a silent node should be left, by the probes sent since some time. Call it often: it also starts them.
 func (c *Client) isDead(ctx context.Context, node string, since time.Time, silence, wait time.Duration) bool {
+	least := wait / 3 // a slow link's usual silence only puts the probes off: one that is answered shows that the link is not to blame
+	wait = max(wait, 3*c.window.usualSilence())
 	allowed := wait / 3
+	if c.window.isThin() { // but there a connection that has lost packets can be silent for long after a new one works
+		least = allowed
+	}
 	var untried []*path
 	works := false
 	for _, p := range c.paths {
 		switch roundTrip, answered := p.answeredSince(since); {
-		case answered && silence >= max(allowed, withRetransmission(roundTrip)):
+		case answered && silence >= max(least, withRetransmission(roundTrip)):
 			return true
 		case answered:
 			works = true
-		case p.fresh && silence >= allowed, !p.fresh && p.node != node && silence >= allowed/2:
+		case p.fresh && silence >= max(allowed, c.lulls.outlasted()), !p.fresh && p.node != node && silence >= allowed/2:
 			untried = append(untried, p)
 		}
 	}
@@ -66,7 +113,7 @@ func (p *path) answeredSince(since time.Time) (roundTrip time.Duration, answered
 func (p *path) probe(ctx context.Context, c *Client, wait time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.probing || time.Since(p.probedAt) < wait/6 {
+	if p.probing || time.Since(p.probedAt) < wait/6 || time.Since(p.dialledAt) < 2*wait {
 		return
 	}
 	p.probing, p.probedAt = true, time.Now()
@@ -75,6 +122,8 @@ func (p *path) probe(ctx context.Context, c *Client, wait time.Duration) {
 		if p.fresh { // it is soon made again, since one that set out while the link was down may never be answered
 			transport, limit = c.spare.Clone(), 2*wait
 			defer transport.CloseIdleConnections()
+		} else {
+			ctx = c.noteDials(ctx, p.node)
 		}
 		ctx, cancel := context.WithTimeout(ctx, limit)
 		defer cancel()
@@ -83,6 +132,7 @@ func (p *path) probe(ctx context.Context, c *Client, wait time.Duration) {
 		defer p.mu.Unlock()
 		if p.probing = false; err == nil {
 			p.workedAt, p.roundTrip = p.probedAt, roundTrip
+			c.lulls.note(time.Since(p.probedAt))
 		}
 	}()
 }

@@ -32,7 +32,7 @@ type pulse struct {
 
 // trace has a request tell the pulse how far it has got.
 func (p *pulse) trace(r request) context.Context {
-	return httptrace.WithClientTrace(p.ctx, &httptrace.ClientTrace{
+	return httptrace.WithClientTrace(p.client.noteDials(p.ctx, p.node), &httptrace.ClientTrace{
 		GotConn: func(got httptrace.GotConnInfo) {
 			if p.line.Store(lineOf(got.Conn)); r.connected != nil {
 				r.connected()
@@ -59,7 +59,10 @@ func (p *pulse) takeWithin(wait time.Duration) {
 			alive = make(chan struct{})
 			go func() {
 				defer close(alive)
-				_, _ = p.client.askAlive(p.ctx, p.client.transport, p.node) // a refusal is not silence either
+				// A refusal is not silence either.
+				if took, err := p.client.askAlive(p.ctx, p.client.transport, p.node); err == nil {
+					p.client.lulls.note(took)
+				}
 			}()
 		}
 		if p.client.isDead(p.ctx, p.node, cmp.Or(p.probesSince, moved.at), time.Since(moved.at), wait) {
@@ -118,7 +121,7 @@ func (p *pulse) checkLine(began time.Time) {
 		check := &pulse{client: p.client, node: p.node, ctx: ctx, giveUp: func(error) { l.drop() }, probesSince: began}
 		check.line.Store(l)
 		check.written.Store(true)
-		check.takeWithin(3 * p.client.config.Patience) // so that a node that is only busy is spared a new handshake
+		check.takeWithin(3 * max(p.client.config.Patience, p.client.lulls.outlasted())) // so that a node that is only busy is spared a new handshake
 	}()
 }
 

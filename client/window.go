@@ -27,6 +27,7 @@ type window struct {
 	waiting       []*place      // the first to go is last
 	best          time.Duration // of the answers since the limit last fell
 	queued        bool          // the last answer was
+	pacing        *pacing       // once the caller fits its scans to the link
 }
 
 // place is one scan's, in the window or in the queue for it.
@@ -37,8 +38,9 @@ type place struct {
 	given         chan struct{}
 }
 
-// urgent is the rank of a scan that waits for nothing. That of any other is its time: the newest goes first.
-const urgent = math.MaxInt64
+// urgent is the rank of a scan that waits for nothing. That of any other is its time, so that the newest goes first, and then in the
+// low turnBits how long its vessels have waited.
+const urgent, turnBits = math.MaxInt64, 16
 
 func newWindow() *window { return &window{limitBytes: math.MaxInt, best: tooSlow} }
 
@@ -77,7 +79,7 @@ func (w *window) join(rank int64, bytes int) *place {
 func (w *window) admit() {
 	for len(w.waiting) > 0 {
 		p := w.waiting[len(w.waiting)-1]
-		if p.rank != urgent && w.underWayBytes > 0 && w.underWayBytes+p.bytes/2 > w.limitBytes {
+		if p.rank != urgent && (w.pacing.isConnecting() || w.underWayBytes > 0 && w.underWayBytes+p.bytes/2 > w.limitBytes) {
 			return
 		}
 		w.waiting, w.underWayBytes = w.waiting[:len(w.waiting)-1], w.underWayBytes+p.bytes
@@ -97,6 +99,8 @@ func (w *window) leave(p *place, took time.Duration, answered bool) {
 	}
 	w.underWayBytes -= p.bytes
 	switch {
+	case w.pacing != nil:
+		w.learnPace(p, took, answered)
 	case took >= tooSlow: // keep what the link carries in a quarter of that time, so that it may double once in safety
 		w.limitBytes = max(leastWindowBytes, int(float64(p.underWayBytes)*tooSlow.Seconds()/4/took.Seconds()))
 		w.best, w.queued = tooSlow, true

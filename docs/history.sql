@@ -3,8 +3,8 @@
 
 -- Each report once, as its site's sector logged it. Positions have 7 decimal places, speeds 3, existence 4 and headings 2.
 -- An element of the covariance is digits × 10^exponent, to at least four digits. An mmsi or a seen_ms of 0 is none.
--- The files also have the other particulars, and the report's record in the log (sequence) and place in that record.
--- logged_ms is the record's own stamp; the log's clock, which an export gives, is the running maximum of those.
+-- sequence numbers the report's record in its sector's log. The files also have its place in that record, and the other particulars.
+-- logged_ms is when the record set out for the log. An export's logged_ms, which decided the verdict, is later if another record overtook it.
 -- remainders is empty if the columns are exact. Otherwise it holds 16 zigzag varints, for lat, lon, ve, vn, existence,
 -- the covariance and the heading, each to be added to the bits of its column's float64 to give the one that was sent.
 CREATE MACRO reports(files) AS TABLE
@@ -22,7 +22,7 @@ CREATE MACRO reports(files) AS TABLE
             cov_vevn_digits * pow(10, cov_vevn_exponent),
             cov_vnvn_digits * pow(10, cov_vnvn_exponent)
         ] AS cov,
-        existence, nullif(mmsi, 0) AS mmsi, nullif(name, '') AS name, logged_ms, verdict
+        existence, nullif(mmsi, 0) AS mmsi, nullif(name, '') AS name, logged_ms, verdict, sequence
     FROM read_parquet(files);
 
 -- Each track of each revision 0 (final is false) and each final. Its covariance is never smaller than the one that was shown.
@@ -37,9 +37,10 @@ CREATE MACRO tracks(files) AS TABLE
         ] AS cov,
         existence, nullif(mmsi, 0) AS mmsi, nullif(heading_deg, -0.01) AS heading_deg, nullif(status, -1) AS status, seen_ms,
         list_filter(
-            ['dark', 'coasting', 'ambiguous', 'disputed', 'mmsi_conflict', 'distress', 'unconfirmed', 'unchecked', 'reacquired', 'border'],
+            ['dark', 'coasting', 'ambiguous', 'disputed', 'mmsi_conflict', 'distress', 'unconfirmed', 'unchecked', 'reacquired', 'border', 'manual'],
             lambda name, place: (flags >> (place - 1)) & 1 = 1
         ) AS flags,
+        ['own', 'friend', 'neutral', 'suspect', 'unknown'][flags >> 24] AS identity,
         regexp_extract_all(was, '[^ ]+') AS was, particulars ->> 'name' AS name, particulars,
         [extent_ee, extent_en, extent_nn] AS extent, witnesses, nullif(bound_m, 0) AS bound_m,
         nullif(part_of, '') AS part_of, regexp_extract_all(maybe_was, '[^ ]+') AS maybe_was

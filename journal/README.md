@@ -36,7 +36,9 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [merges](merges.md) | How does undo give two merged vessels their ids back? |
 | [identity-register](identity-register.md) | Who says which vessel an id means? |
 | [reacquired](reacquired.md) | What can be said of an id that crossed a gap? |
+| [swapped-ids](swapped-ids.md) | How does an id say that it may have passed to a neighbour? |
 | [versions](versions.md) | How can a final have the same bytes under any order of arrival, on any processor? |
+| [wide-passes](wide-passes.md) | Which collision alerts were of passes that turned out wide? |
 | [offline](offline.md) | Which of a recording's seconds are written, so that delays change no final? |
 
 ## The cluster
@@ -72,6 +74,15 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [installing](installing.md) | What is in a release, and what of it has been run? |
 | [sign-in](sign-in.md) | How does a person's sign-in outlive its node, when do tokens expire, and what stops idle strangers from shutting everyone out? |
 | [scale](scale.md) | Do ten coasts fit on 20 small machines, and how is a run of that size checked? |
+| [bounded-backlog](bounded-backlog.md) | What bounds a node's memory when its steps fall behind, with no hurry? |
+| [console-storm](console-storm.md) | Why did thousands of consoles keep reconnecting? |
+| [transport](transport.md) | What replaced NATS, and how does it stand loss? |
+| [two-centres](two-centres.md) | What does a witness keep, and how does one of two centres take over? |
+| [dividing-in-place](dividing-in-place.md) | How does an overloaded sector divide, and refuse nothing? |
+| [planner](planner.md) | When is a sector moved or divided unasked? |
+| [after-an-outage](after-an-outage.md) | Where do the seconds go after an outage? |
+| [lasting-overload](lasting-overload.md) | How does the live picture stay near the present beyond capacity? |
+| [crossing-while-behind](crossing-while-behind.md) | How do vessels and acknowledgements cross a border while finals are late? |
 | [growth](growth.md) | Who moves logs between nodes, and how does their history follow? |
 
 ## History
@@ -82,6 +93,9 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [history-replay](history-replay.md) | Should old pictures be kept, or recomputed? |
 | [history-tracks](history-tracks.md) | How do old pictures outlive their rules, and where does a trail come from? |
 | [refilling-history](refilling-history.md) | How soon does an emptied disk have its history again? |
+| [history-budget](history-budget.md) | What does history's size consist of, and what can be thinned? |
+| [object-store](object-store.md) | When may a local copy go, once a store has it? |
+| [passages](passages.md) | Who was in an area, and how has each site behaved? |
 | [restart](restart.md) | How does a replica know two minutes of repeats, without replaying two minutes? |
 
 ## Sensors and displays
@@ -100,7 +114,10 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [few-alerts](few-alerts.md) | Which alerts are worth reading? |
 | [standing-a-watch](standing-a-watch.md) | Where did the console mislead an operator? |
 | [long-links](long-links.md) | When does a client give up on a node over a slow link? |
+| [thin-links](thin-links.md) | How does a radar fit 64 or 9.6 kbit/s? |
 | [old-positions](old-positions.md) | How did old positions pass for new, and calls for help go unheard? |
+| [marks](marks.md) | Where do classes, lists and manual tracks live? |
+| [scoped-tokens](scoped-tokens.md) | How is a vessel hidden at every route? |
 | [feeds](feeds.md) | How is the picture rounded into other formats without looking surer than it is? |
 
 ## Evidence
@@ -115,9 +132,12 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [fault-checking](fault-checking.md) | Do the promises hold while nodes fail under load, and would the checker notice if not? |
 | [two-sided-trial](two-sided-trial.md) | How is a picture failed for being vague, as well as for being too sure? |
 | [cluster-simulation](cluster-simulation.md) | How does the whole cluster run in one process, and what did that find? |
+| [promise-list](promise-list.md) | What is promised, and how does a run check each promise? |
 | [promise-runs](promise-runs.md) | What did each run that checked the promises show? |
 | [changed-tests](changed-tests.md) | Which changed tests are as strict as before, and what did the others hide? |
 | [busy-machines](busy-machines.md) | Which tests passed only on a large, quiet machine, and was it the test or the system? |
+| [sizes](sizes.md) | What do the fleet, the crowd, the ocean and ten coasts need? |
+| [test-time](test-time.md) | What does `make test` leave out? |
 | [newcomer](newcomer.md) | Can a stranger run it from the guides alone, and does it keep its contract when tested from outside? |
 | [bugs/](bugs) | One file for each bug found since bd2a8d3: how it showed, its cause, its fix and its test |
 | [cost-of-fixes](cost-of-fixes.md) | What did those fixes cost, and which formats did they change? |

@@ -56,7 +56,7 @@ So the new half's history is simply the whole's up to there, and its own afterwa
   lose what was learned about the sites, and keep ids only as well as any crossing does.
 - **A node that holds both halves copies the state in memory.** We first left that out, as a second path that other nodes cannot use. But at the full coast, on three nodes of a busy machine,
   the new half then took 30 s to show a picture: 5 s until the file was closed, 4 s to read it, and the rest to catch up. With the copy it was current after 0.3 s.
-  On nodes of its own it still takes the long way, which we have timed only on small coasts, at 1.4 s.
+  On nodes of its own it took the long way, until sectors came to [divide in place](dividing-in-place.md).
 - **The new log is made before the act.** At first it was made at the fork, to begin at the right sequence. But a new log needs all three of its nodes, so one node down
   at that moment would have stopped half the coast. Now it is numbered from 1, and read with an offset.
 

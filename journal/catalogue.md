@@ -97,5 +97,5 @@ The conversion then took 5.8 s of a core, for 9.8, and the new rules began after
 
 - `bookmark`, `ahead` and `sector/shortcut` stay. To install a peer's snapshot is a recovery, during which a replica gives no verdicts, and a resting replica exists to give them. They can go with rest and hurry.
 - A backup keeps what the catalogue has let go, so it still finds its gaps by its seals. It takes from the catalogue only which pictures are right.
-- `Blobs` has no store behind it yet. One that lets local files go must also answer the survey, and give parts of files to trails.
+- `Blobs` had no store behind it. [One came later](object-store.md), and uses that seam only for seals.
 - A disputed stretch is named, and not corrected.

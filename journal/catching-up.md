@@ -1,5 +1,7 @@
 # Catching up without doing the work
 
+*The hurry and the leap in place have since been [replaced](bounded-backlog.md). Bookmarks remain.*
+
 **A replica that is behind now avoids most of its backlog in place of working it off.** It restarts from a bookmark of a few seconds ago, leaps to a peer's newer one,
 and, if every replica is behind, has the log leave out four live steps in five. On three cores a node under the hard load, pictures are back 2 to 9 s after an outage, where they took 16.
 **Memory misses its limit** (2.9 to 3.1 GiB in outages, against 2.5), and so does the worst return (limit 8 s).

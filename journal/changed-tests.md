@@ -77,3 +77,43 @@ Again a reader who had written none of it read the whole difference. One change 
 | W-35, T-36, T-60's first test, T-63, T-64, S-70 and H-12 | They lost their marks, and kept their seeds and limits |
 | `TestTheNoteOfAForgottenVessel…` | It waits 720 s, not 120, since no vessel is now forgotten while it is searched for. It still asserts that this one is |
 | `TestNoBodyOfUnstatedLength…` | It allows no lost connection, where it allowed four, but waits for the server between requests. A client that does not wait is no longer tried |
+
+# Tests that changed after 18c5b366
+
+One transport replaced NATS, the hurry and resting were deleted, and a sector now divides in place. The checker was mended for four false alarms.
+A reader who had written none of it read the difference of every existing test and checker rule, up to 9f9d1e63. None was found to hide a regression. No existing scenario and no limit of the scorer changed.
+
+## The checker's false alarms
+
+| rule | is the product right? | can it still catch the break? |
+| --- | --- | --- |
+| [H-70](bugs/H-70-checker-and-the-logs-clock.md): a revision owes no report that is stamped after its cut | Yes, if "acknowledged before t" goes by the log's clock. The contract says that only of verdicts, and our promises say it of all times. By true time, revision 0 did lack the report | Yes. A report that this excuses is stamped over 100 ms after its answer, and the new row fails on each of those unless most clocks were that far ahead. The next revision still owes it |
+| [H-71](bugs/H-71-checker-missed-late-mail.md): mail is read past the load's end | In the simulation, yes. **Run 152's own 119 finals were never compared,** since its files are gone | Yes. A final that is served and never recomputed still fails |
+| [H-72](bugs/H-72-fault-dated-late.md): a fault is dated from its first node | Yes: all three nodes had been told to stop before that cut | **It is a little looser.** Gaps are excused sooner, by as long as the strike takes, which can be seconds. For part of that only one node is down. Faults of one node still cover that case, and the rows on a lost majority are unchanged |
+| a list that is asked for again is decoded afresh | Yes. The checker gave one alert the fields of another | Yes. It had no test, and now has one that fails on the old code |
+
+Seeds 61016 and 61078 each passed one run.
+
+## The old form, run on the new code
+
+| test | what changed | the old form |
+| --- | --- | --- |
+| a hurry costs no final and no alert | deleted. Its successor only shows that an old hurry is ignored | passes with the finals put off, and is restored. It now asks for every revision 0 too |
+| three tests on a restless log | the hurried cases were dropped | pass with the finals put off, and are restored |
+| the two tests of a leap, in `archive` | three replicas, where there were two | **fail:** one peer's word is no longer taken at once. A new test in the simulation slows one replica while another is dead, and holds it to the same limits |
+| a ship that crosses a border in the dark | 20 ticks a second, where there were two | the calm case passes, and is restored. The five cases of stalls fail, as they do on 18c5b366: no mail is ever in time. The first sector then keeps the ship, its MMSI and its alert, and says `unheard`. It hands over once the stalls end |
+| the consensus world | beats go only where they are needed | passes with wide beats too |
+| a radar's target without an echo | its case was deleted, as it is now read | a new test holds that it is marked |
+
+The test of a drained node's key was rewritten for the transport. It still bites: it fails if a record takes the word of one node.
+
+## Only read
+
+| test | verdict |
+| --- | --- |
+| the bus through a break; a call that nobody takes | Both promises have successors in `transport`. The order of NATS's routes needs none |
+| resting, and a replica that is spared the backlog | They tested only the mechanism. The simulation now tests how soon pictures come back |
+| leaps in place, in four tests of `sector` | A leap is now a restore, which is tested at the same points. Nothing in `sector` now asserts that the steps before it are spared; `archive` counts them for a restart |
+| a revision 0 that was shed | Stricter: each must be there. "Never published" is still tested after an outage |
+| a division that is refused; a crowded node that is relieved | The same fault must now let both halves go on. The planner's table covers the light, even and crowded cases |
+| gaps in a hurry; ids after an outage; S-72; W-58 | Stricter |

@@ -44,7 +44,15 @@ The rest waits for cheaper beats and polls.
 ## What it found
 
 About 320 runs were made while it was built, on code that kept changing. **The 2,000 runs that we want on one commit have not been made.**
-On the code of 395d480e, 57 of 58 runs with fresh seeds passed. Seed 3299 broke nothing, but failed because the row of fresh exports had examined nothing. We have not traced why.
+On the code of 395d480e, 57 of 58 runs with fresh seeds passed. Seed 3299 broke nothing, but failed because the row of fresh exports had examined nothing. So did 70529: the checker asked the region in which a report lies, and not its site's home.
+In 70619 it recomputed the old rules' last final with mail that came after their end. Both are mended.
+**Seed 70632 is open.** Beside a witness, soon after an upgrade, one revision 0 was served as `stored`, without its sources. We guess that the node could not confirm its newest stretch, and went by the one before. We have not reproduced it.
+
+Later, 1,093 seeds ran on several commits, each in the three `Drawn` tests. Nine failed: 70018, 70191, 70262, 70529, 70619, 70632, 70923, 71052 and 71073.
+
+- **70923** is the checker's fault of 70619. Three finals still waited for mail as their rules ended. It failed 6 runs of 6 at 119a87bc, and none of 6 at 1400f011. With only that mend taken out again, it failed 2 of 2.
+- **71052** is [H-62](bugs/H-62-denied-as-new-rules-catch-up.md). Ten more runs of the seed passed, so it was traced from its log.
+- **71073** had 97.50% inside the 99% ellipse, where the oracle has 97.46%.
 
 | bug | what it took |
 | --- | --- |
@@ -61,5 +69,5 @@ We had wanted all five drawn. With L-4, some 60 drawn runs gave no finding of a 
 ## The finals that lacked tracks (C34)
 
 The cluster has no part in it: one sector with no network and no fault does the same. On `small+real`, seed 1, the finals lacked 30 of 14,978 tracks with no outage, and 17 to 29 with one of 8 to 35 s.
-We read the 11 gaps of one run that lay outside its outage. Eight were craft within 61 m of another, and two were clutter. One was a lone vessel with ten sources, for one second, 5 s after the outage. The tracker has not been mended for these.
+[T-90](bugs/T-90-finals-that-lacked-tracks.md) has the causes.
 In simulation the row first counted a beacon whose only receiver had been quarantined, which was the checker's mistake.

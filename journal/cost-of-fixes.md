@@ -154,3 +154,16 @@ The same command with seed 5813, three runs of each in turn, and pictures unscor
 | the busiest node's cores | 2.09, 1.69, 1.81 | 1.97, 2.05, 2.12 |
 | the largest node's peak MiB | 2,437, 2,054, 2,053 | 2,132, 2,111, 2,124 |
 | picture p99, ms | 495, 335, 352 | 419, 484, 426 |
+
+## With the new transport, and no hurry
+
+Seed 3108, for 45 s, three runs of each in turn. Pictures were unscored, and their delays were not kept. The host was busy in the first runs.
+
+| | 18c5b366 | 9f9d1e63 |
+| --- | --- | --- |
+| the busiest node's cores | 2.89, 2.40, 2.20 | 2.40, 2.30, 2.19 |
+| the largest node's peak MiB | 3,053, 2,604, 2,089 | 2,914, 2,815, 2,503 |
+
+## 0.5.0
+[The results](../docs/results.md#speed-and-capacity) give the medians. 1400f011 ran in turn with c3c00e42 on seeds 9701 to 9703, and 49ac8e0b with 45b7fcf on 9711 to 9713, each for 30 s after 15 of warm-up.
+Since c3c00e42 the busiest node takes about 9% more, and the median picture 40 ms longer. We have tuned nothing, since known wrong answers remain.

@@ -17,7 +17,7 @@ Meanwhile a ship of 300 m that ran down another got its alert 54 s after they ha
 | the same of 279: `bay+real+incidents`, seed 704 | 183; 802 | 187; 714 |
 
 **Still missed.**
-- On `fleet`, 3 of those 12 alerts are of vessels that never came within 100 m. That is 3.7 in ten minutes for 500 vessels, where 2 are allowed. Seeds 4 to 6 gave 2.5. [Later](#wide-passes-in-a-fleet) it fell to 2.8.
+- On `fleet`, 3 of those 12 alerts are of vessels that never came within 100 m. That is 3.7 in ten minutes for 500 vessels, where 2 are allowed. Seeds 4 to 6 gave 2.5. [Later](#wide-passes-in-a-fleet) it fell to 2.8, and it is [now within the limit](wide-passes.md).
 - The harbour found 24 spoofers of 30, where it had found 25. It [now finds all](bugs/W-35-needless-spoof-alerts.md).
 - The drill credits almost none of `fleet`'s own passes, where it credited 93%: one alert now stands for them.
 - The ships of `bay` and `harbour` keep no lookout, so those coasts still raise hundreds of alerts. About 30% of those for collision are of passes wider than 100 m.
@@ -46,7 +46,7 @@ Seeds 1 to 16 of `fleet` had 17 alerts of passes wider than 100 m: 3.9 in ten mi
 We guessed that they had one witness, and that rule changed nothing: two radars' strays pair up. But none had an existence over 0.91, so a dark track under 0.95 is now left to its crowd's alert.
 Seeds 21 to 40, not tuned on, then give **2.8, which still misses**. Nearly all are ordinary traffic beside the fleet: a vessel turns away, or a dark one's pass is predicted outside the limit and is uncertain.
 Sparing dark tracks under 15 s old saved one alert of 17, and was dropped. Raising nothing for a pass predicted over 40 m outside the limit, in place of 90 m, gives 1.5.
-But the harbour then finds 542 close passes of 1,182 where it finds 564, and c3c00e42 found 544, so it stays at 90 m.
+But the harbour then finds 542 close passes of 1,182 where it finds 564, and c3c00e42 found 544, so it stayed at 90 m. [wide-passes.md](wide-passes.md) found why.
 
 ## Real traffic
 | `world-ais`, in turn | collision | spoof |

@@ -6,7 +6,7 @@
 
 **Who decides.** An automatic balancer would move a month of history because of a busy afternoon, or a node that is
 only rebooting. So moves are an administrator's commands, and only leadership, which costs nothing to move, is spread
-by itself. (That was later [qualified](superseded/hot-regions.md): a node that is both heavily loaded and well above the rest is now relieved unasked.)
+by itself. (That was later [qualified](superseded/hot-regions.md): a node that is both heavily loaded and well above the rest was relieved unasked. [The planner](planner.md) has replaced that.)
 
 **Where the truth is.** A table of placements in a log of its own could disagree with what Raft does. Each group's
 membership is the truth instead, and beats carry it to every node. JetStream's tags can only demand what all replicas

@@ -59,7 +59,7 @@ Meanwhile the live steps learn nothing new about the sites, so it lasts three mi
 The machine was quieter for the last row, so do not take all of that for a gain. Late finals cost a third more memory.
 The sites sent each report a hundred times. In a profile of the first ten seconds, the steps had under a third of a node's time. So the next gain must come from the gateway.
 
-**The hurry and resting stay.** Even the lighter runs still hurried. Under a steady overload, overtaking only puts work off, while a hurry saves a fifth of it ([P-3](bugs/P-3-shed-seconds.md)). Without resting, the overloaded run was the worst.
+**The hurry and resting stayed,** until [later](bounded-backlog.md). Even the lighter runs still hurried. Under a steady overload, overtaking only puts work off, while a hurry saves a fifth of it ([P-3](bugs/P-3-shed-seconds.md)). Without resting, the overloaded run was the worst.
 
 ## Wrong guesses
 
@@ -80,4 +80,4 @@ The sites sent each report a hundred times. In a profile of the first ten second
 | the last late picture, s | 24, 17, 18 | 7, 7, 36 |
 | the largest node's peak, MiB | 3,672, 3,652, 3,415 | **6,931, 5,146, 6,427** |
 
-The third run had four more late seconds. **Memory rose by three quarters, and not by the third that the small runs showed.** That breaks D59's limit of 4 GiB, and has not been profiled.
+The third run had four more late seconds. **Memory rose by three quarters, and not by the third that the small runs showed.** That breaks D59's limit of 4 GiB. [The next entry](bounded-backlog.md) has the causes.

@@ -1,6 +1,90 @@
 # The runs that checked the promises
 
-Each run records what clients sent and got while real nodes failed, and holds that to [the promises](../docs/promise-list.md). Every run is here, the bad ones too. The newest come first.
+Each run records what clients sent and got while real nodes failed, and holds that to [the promises](promise-list.md). Every run is here, the bad ones too. The newest come first.
+
+## Runs 198 and 199: after the last fixes
+
+Both ran once at 49ac8e0b, side by side, with `--sharing`, nodes 50 ms apart and disks in memory. The machine's load was 13 to 44. **Both kept every row of safety, and all else that is owed.**
+
+| run | case | reports examined | deadlines missed | only counted |
+| --- | --- | --- | --- | --- |
+| 198 | the full coast for 55 s, 11198, with 40 consoles and `--one-export`, on 18 cores: the leader killed for 2 s, and then all for 3 s | 6,285,025 | After the outage, pictures stopped for 16 s, 55,187 timely reports were not accepted, and **the nodes were not all ready for 46 s,** until after the load. One reached 4.0 GiB. Otherwise the worst picture took 1.8 s, and the worst final 13 s | seven gaps |
+| 199 | `faults --seed 11199 --faults 10 --nodes 5` on `borders+incidents` with 120 in the strait, on four cores | 390,322 | Only under overlapping faults, or with most nodes cut off. Under a single fault the worst picture took 0.93 s | one id in revision 0; 608 finals of 977 said `unheard` |
+
+## From run 181: marks, scoped tokens, passages and the store
+
+Nodes were 50 ms apart, there and back, and disks were in memory. They shared 3 to 11 cores with other work, on a machine of 32 whose load was 50 to 150. *Borders* is `borders+incidents`, in three sectors.
+From run 182 the checker had `--sharing`. **In those that were audited, no acknowledged report was lost, none counted twice, and no scoped answer showed anything hidden.** The one leak, and the one loss, were found by hand.
+
+| run | commit | case | reports examined | what was broken |
+| --- | --- | --- | --- | --- |
+| 181 | 6ba626b3 | borders, 11181, with a real S3 server and `local_days: 0`: all killed for 12 s, the store killed twice, and each disk emptied, one while the store was down | 796,757 | nothing. With a node or the store down, the worst picture took 0.63 s |
+| 182 | 6ba626b3 | `faults --seed 11182 --faults 8` on borders | 190,225 | only counted: two ids in revision 0 |
+| 185 | 728c6924 | `faults --seed 11185 --faults 6 --sectors --nodes 6` on borders | 555,163 | **failed:** six ids changed without `was` in the finals; the five named were at a border. Every final said `unheard`. Only counted: 89 gaps, 18 unflagged labels in two sectors, 9 of 15 crossings, all flagged, and 14 of 332 pictures late while another sector was down |
+| 187 | 5fa2749c | `strait+incidents`, 11187: three nodes on four shared cores, which was already an overload, and on one for a minute; then one killed | 4,100,401 | **failed:** the killed node took about 100 s to be ready, until after the load. An export and two past pictures then took over 90 s. No export of the present came in time. Pictures took up to 10.9 s, but no second was skipped, and no node passed 1.9 GiB. 126 finals were a false alarm: see below |
+| 189 | 119a87bc | `faults --seed 11189 --faults 7 --divide --nodes 5` on borders | 740,983 | only deadlines: a picture took 8.9 s with one node cut off in a division. Only counted: **two finals in three said `unheard`,** some before any outage, after one node was killed in a division. Not traced |
+| 191 | e34f2617 | as 192 | - | our script gave the simulator too little time to start |
+| 192, 195 | e34f2617, b5c2b996 | `fifty` with a fuller strait, and three spare nodes | - | **the planner did not act,** at loads of 0.54 and 0.76, so we stopped the audits. The spare nodes' cores were probably not idle, but at 0.76 `status` did not say so |
+| 196 | b5c2b996 | `borders` with 2,200, 11196, all sectors put on three nodes of six | 1,751,153 | a picture took 2.3 s. The load was 0.43, so the planner rightly did nothing. Only counted: seven ids in revision 0, and six gaps |
+| 197 | b5c2b996 | the same with 3,400, 11197. The planner moved a sector's three replicas within 17 s; then one node was killed | 2,489,562 | only deadlines: a picture took 3.8 s. Only counted: **465 finals of 485 said `unheard`,** most before any fault; in revision 0, 14 ids and 12 unflagged labels in two sectors; five gaps |
+
+- **Run 187's finals.** With one sector the checker read no acts, so it recomputed the finals without their classes. `fuse --mail` gave the first of them byte for byte. The checker now reads the acts.
+- **Run 181's past.** We kept 49 answers from its second minute: pictures, exports, trails and passages. With the store down, all were 503. Otherwise 45 were the same bytes on every node, every picture among them.
+  Two exports had gained repeats that were logged later. Two trails now said `unconfirmed`, as they may after an outage; we had kept only their hashes.
+
+### By hand
+
+A radar and a receiver reported up to eleven vessels to real nodes.
+
+| runs | case | result |
+| --- | --- | --- |
+| 183, 184 | Twelve tracks hidden by class, list or merge. They went dark, began to broadcast, were deleted, or came back under new labels, through an outage and a restore. Over 50 scoped requests followed each step | kept. The half that an operator split from a listed vessel showed in alerts within 20 s, and in pictures once `was` had lapsed. We cut run 183 short |
+| 188, 193 | A sector's nodes killed; a list confirmed; the directory's nodes killed; that sector started | **broken:** the scoped token saw the listed vessel until the directory was back. Mended in 7a315373, and kept when repeated |
+| 186, 194 | With a store: back up, restore, delete the old cluster's folder as the guide said, back up to the same place, restore | **broken:** eight stretches were unreadable, since the backup's seals named the deleted folder. Mended in e4036562, and kept when repeated |
+| 190 | The same with a new backup folder; a frozen store; then reports expire before tracks, and a node is emptied | kept. A frozen store gave 503 after 20 s. An export of expired reports is 200 and empty: only `/v1/history` says why |
+
+## From run 160: the transport, witnesses, divisions in place and bounded backlogs
+
+Nodes were 50 ms apart, there and back, but for runs 160 and 161. Disks were in memory. *Load* is the whole machine's, of 32 cores.
+Unless it says `faults`, each is `coastpic check` on secured nodes in three centres. *Borders* is `borders+incidents`, in three sectors, with 120 in the strait.
+**In those that were audited, no acknowledged report was lost, and none counted twice.** Deadlines that were missed without a majority are not listed.
+
+| run | commit | case | load | reports examined | what was broken |
+| --- | --- | --- | --- | --- | --- |
+| 160 | b037bbeb | `faults --seed 10101 --faults 7 --divide --nodes 5` on borders, on three cores that builds and other tests shared | 54 to 200 | 345,847 | **failed** after three faults: two nodes were not ready in 90 s, and pictures stopped for 130 s. Only counted: 3 of 10 crossings were not shown once, all flagged, and 2 changed their ids |
+| 161 | b037bbeb | `faults --seed 10102 --faults 16` | 54 to 170 | 118,471 | nothing. Under a single fault the worst picture took 0.64 s |
+| 162 | 75735cc2 | borders with 80, 10103, on four nodes beside run 160: one killed, all killed, one emptied, one frozen, two frozen | 80 to 150 | 390,480 | only deadlines: pictures took 9 s, and a node 33 s to be ready. The outage cut its division short, and none took place. Only counted: 18 gaps, and in revision 0 one id and **7 unflagged labels in two sectors.** [Reproduced later](crossing-while-behind.md#a-double-without-its-flag) |
+| 164 | 79be99ed | `faults+incidents`, 10105, on two nodes and a witness: one dead for 40 s, each emptied, one killed as the other thawed, and all killed | 46 to 85 | 287,669 | nothing; 0.77 s at worst. A division was refused while a node was down. 135 s of history ended `unverified` |
+| 165 | 79be99ed | the same coast, 10106, in two centres of two: one frozen and the other killed, each with a takeover, and all killed | 46 to 85 | 277,237 | nothing. Pictures were back within 4 s of each command's start |
+| 167 | 38d66b5d | as 160, on four cores of its own | 42 | 720,909 | nothing. In four divisions the worst picture took 0.57 s, and no timely report was refused. Only counted: one flagged crossing |
+| 170 | 884f3c83 | `faults+incidents`, 10110: from 18c5b366, one node at a time, against the guide | 19 to 280 | 193,323 | nothing. The lone new node said why it waited, and refused `admit`. Pictures paused for 10 s |
+| 171 | 884f3c83 | the full coast, 10111, on 15 shared cores: the leader killed for 5 s; one emptied as the load ended; then all killed | 19 to 280 | 14,458,593 | **the killed node was not ready in 90 s:** see below. Pictures took 2.5 s with no fault, and then 4.1 s. A node reached 4.5 GiB. Only counted: 83 gaps |
+| 172 | ce9ffc37 | `filling-strait`, 10112, on six nodes of one core, with one killed after the planner had divided | 10 to 110 | - | 7.6 million reports were accepted, and **we stopped the audit** after 13 minutes, for want of memory. The last of three moves ended 117 s after the planner first acted. Pictures were over 23 s late for the last minute, while acknowledgements' p99 stayed near 1.2 s |
+| 174 | a657defa | `faults --seed 10114 --faults 3 --sectors --nodes 6` on borders | 38 to 96 | 349,327 | only counted: two ids in revision 0, and 1 of 6 crossings, flagged. No other sector was late |
+| 175 | a657defa | `faults --seed 10115 --faults 4 --outages --plain-clients 2s` | 34 to 96 | 134,593 | nothing |
+| 176 | a657defa | `faults --seed 10116 --faults 20` | 49 to 96 | 130,278 | a revision took 2.1 s with one disk full |
+| 177 | a657defa | as 164, 10117, on one core | 19 to 68 | 268,330 | nothing; 0.76 s at worst. The division was refused again, and 66 s ended `unverified` |
+| 178 | 64450141 | `load` on the full coast with 40 consoles, on four cores a node: the leader killed for 5 s | 8 to 13 | - | not audited. With 48% to spare, the node was ready in 16 s |
+| 179 | 64450141 | `faults --seed 10119 --faults 4 --divide --nodes 4` | 14 | 159,504 | only counted: one unflagged label in two sectors' revision 0, as in run 162 |
+| 180 | 64450141 | the full coast for 60 s, 10120, with 40 consoles on 15 cores, at first beside run 172's audit: all killed for 5 s | 10 | 7,064,202 | only deadlines: pictures stopped for 24 s, and **the nodes were not all ready for 49 s,** until after the load. Not traced. History did not say in time whether it had 160 pictures. Only counted: 124 gaps |
+
+- **Run 171's node started again from a snapshot every 20 s or so.** Each start took 7 s, which left it far enough behind to need another. Steps had 7% to spare.
+  The checker passed it, since the node was ready after the load; our script's wait saw it. A replica now starts again only to gain twice what its last start took. Run 178 had cores to spare, so it does not prove that.
+- **Webhooks.** In runs 162, 164 and 177 the receiver refused 5% of posts. In 162 it also refused all for 18 s, and the feed was killed twice. All 632 events came, each under one key.
+
+### The agent on thin links
+
+Two agents each read 200 radar targets for 135 s, behind proxies with a round trip of 600 ms that capped each connection both ways. One node was killed, one frozen, one emptied, and then all killed for 12 s.
+Then the agents were killed, and started on a good link. In every run the export had all reports, none accepted twice and none a `conflict`, within 1.4 m of what was fed.
+
+| run | program | accepted at 64 kbit/s | at 12 kbit/s | |
+| --- | --- | --- | --- | --- |
+| 163 | 79be99ed | 91% | 80% | both sites had 5 s or more with nothing accepted, from 10 s after the cluster was back. One final in 26 lacked a site's vessels |
+| 166 | 79be99ed | 96% | **43%** | nothing was accepted for 30 s, beginning before any fault. Ten finals in 26 lacked vessels |
+| 168, 169 | with [compressed answers](thin-links.md#links-that-are-thin-both-ways) | 96, 96% | 80, 87% | no sampled final lacked a vessel |
+| 173 | ce9ffc37, with the window mended too | 96% | 86% | one final in 26 lacked a site's vessels, during the outage |
+
+On the thinner link, most reports are still late for up to 20 s after the outage. Run 163's gap at 64 kbit/s did not recur, and was not traced.
 
 ## From run 151: the catalogue, the directory, the register and overtaking
 
@@ -19,7 +103,7 @@ They shared five cores, but for the full coast. *Load* is the whole machine's, o
 | 158 | fc0bcb11 | `faults --seed 9307 --faults 16` | 20 to 70 | 73,224 | nothing. The worst picture took 0.7 s |
 | 159 | fc0bcb11 | `faults --seed 9306 --faults 6 --scenario coast --seconds 140`, on 24 shared cores | 20 to 70 | 18,156,135 | only deadlines, but badly. After a kill of all and a power cut of all, **one node took 88 s to catch up,** and the log hurried. With no fault under way, 41 seconds were skipped, a picture took 8 s, and 10,306 timely reports were not accepted. History did not say in time whether it had 714 pictures. Only counted: 94 gaps |
 
-- **Run 152's finals.** For the five that the report names, the checker had made no final at all. It reads mail only to the end of the load, and that sector was back only just before then. So they probably still waited for mail. We did not prove that, nor look at the other 114.
+- **Run 152's finals.** For the five that the report names, the checker had made no final at all. It reads mail only to the end of the load, and that sector was back only just before then. So they still waited for mail, as [a simulation has since shown](bugs/H-71-checker-missed-late-mail.md) can happen. The other 114 were not looked at.
 - **Run 153 is not traced.** Its nodes got about 1.3 cores each, and `fuse` needs 2.2 for that coast. That commit could also deadlock after two outages close together, which a3d95edb mended.
 
 ### By hand
@@ -204,7 +288,7 @@ Runs 65 to 68 repeat the four that failed at aabb038.
 
 ### Each promise after run 135
 
-The ids are those of [the list](../docs/promise-list.md). A dash means that no run tried it. Bugs are called open as they were then, so see [bugs](bugs) for today's state.
+The ids are those of [the list](promise-list.md). A dash means that no run tried it. Bugs are called open as they were then, so see [bugs](bugs) for today's state.
 
 | id | seen | commit | bugs |
 | --- | --- | --- | --- |
@@ -360,7 +444,20 @@ These were run by an author of some of the changes.
 | `faults --scenario borders+incidents --strait-vessels 120 --faults 6 --seed 7412` | every row and deadline kept. No crossing was examined |
 | simulated seeds 61001 to 61080 | 77 passed, two failed, and one gave no result before it was cut off |
 
-Neither failure has been traced, and neither has a marked test.
+Both were false alarms: [H-70](bugs/H-70-checker-and-the-logs-clock.md) and [H-72](bugs/H-72-fault-dated-late.md).
 
 - **61016 breaks a row of safety,** in five repeats of five: live revisions list a report of ais-001, though a newer one was saved. It fails so at c1e47aeb too.
 - **61078** has no revision 0 of one second in r03, under a division, in three repeats of five. One run at c1e47aeb passed.
+
+## Fresh seeds after 18c5b366
+
+Simulated seeds 71000 to 71103 and 72000 to 72083 each ran once, with `-run Drawn`, which strikes the directory too. The code changed meanwhile. **184 of the 188 passed,** and no run lost an acknowledged report or counted one twice.
+The last 93 all passed. They had the transport without NATS and divisions in place, and the last 30 had no hurry.
+
+| seed | what failed |
+| --- | --- |
+| 71005, 71010 | [a good token was refused](bugs/A-70-token-refused-after-an-admit.md) |
+| 71029 | [an alert changed in an upgrade](bugs/W-70-new-rules-redid-served-steps.md) |
+| 72036 | [the run did not end](bugs/L-70-store-spun-once-set-aside.md) |
+
+A repeat of 61078 found [H-73](bugs/H-73-new-final-served-as-stored.md).

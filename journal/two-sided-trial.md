@@ -65,3 +65,23 @@ The simulator counts detections, and not their information, so for two more seco
 The second step, on that coast's first 80 s, moves the share missed from 3.23% to 3.21%, and the ANEES by 0.001 at most. The sweep limits mixed tracks to 0.5%, so that distance cannot come to decide much.
 
 **The second step was taken out again.** With the later tracker, 60473 has no gross error without it. And it hid [T-61](bugs/T-61-two-cameras-cross-vessels.md): seed 10235 read an ANEES of 0.97 with it, and 1.10 without.
+
+## The latest sweep
+`score sweep --quick --honest 500 --faulty 200 --from 810001` at 5fa2749c, so small coasts only. The named scenarios ran on one fresh seed each.
+
+| aim | measured | |
+| --- | --- | --- |
+| each honest kind: ANEES 1, and 99% inside | 0.28 at most; 99.93% at least | met |
+| points, without the extent: ANEES 0.25 to 1, and 99% inside | 0.32 to 0.52; 99.86% | met |
+| hulls: 99% reach the hull | 99.88% | met |
+| 2% of honest coasts miss alone | 0.6%, and the oracle 11.8%; no gross error | met |
+| 1 faulty coast in 200 has over 1.5% outside its bound | none. Two gross errors, both `unchecked` and inside the bound, in second 3 of 810266, whose loop has two faults | met |
+| missed: 1% of any kind, and of `strait+hulls` | 0.85% at most; 0.79% | met |
+| fleets: 2% missed or doubled | 1.22% on [24 seeds](fleets.md) of `fleet`; 3.0% on `fleet-large` | met; **missed** |
+| doubled: 3% of each honest kind | 5.2 to 6.2% on three kinds with hulls | **missed** |
+| 2% of vessels shown only as a part | 0.5%; 2.04% on faulty anchorages | met but there |
+| faulty coasts: median bound 100 m with two witnesses, and 450 m unchecked | 116 m; 450 m | **missed**; met |
+| 30% of their track-seconds `unchecked` | 56% | **missed** |
+| area without the extent: 1.3 in the strait, 2.5 on small coasts | 1.15 on `strait-relays`; 1.4 to 2.3. `strait+hulls` has 2.8 | met for points |
+| 1% of honest sites ever `suspect` | 0.3% on honest coasts; none in 30 s of `coast+hulls`; 1.6% on faulty coasts | **missed** on the last |
+| Autoferry: sigma 15 m, and ANEES 0.3 to 1 | 5.4 m; 0.65 | met |

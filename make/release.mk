@@ -1,6 +1,6 @@
 .PHONY: release sizing
 
-VERSION ?= $(shell git describe --tags --always --dirty)
+VERSION ?= $(shell sed -n 's/^var version = "\(.*\)"/\1/p' cmd/coastpic/main.go)
 
 release: $(CONSOLE_PAGE) ## Build archives for amd64 and arm64 in out/release, with checksums and the dependencies' licences
 	make/release $(VERSION) out/release

@@ -46,8 +46,8 @@ def free_port():
         return server.getsockname()[1]
 
 
-def fetch(url, token=""):
-    with urlopen(Request(url, headers={"Authorization": f"Bearer {token}"}), timeout=30) as answer:
+def fetch(url, token="", tls=None):
+    with urlopen(Request(url, headers={"Authorization": f"Bearer {token}"}), timeout=30, context=tls) as answer:
         return answer.read().decode()
 
 

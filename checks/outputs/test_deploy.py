@@ -1,7 +1,11 @@
 """The files in deploy/, as far as they can be checked without systemd or Docker running."""
 
+import contextlib
+import json
 import re
 import shutil
+import socket
+import ssl
 
 import pytest
 
@@ -32,9 +36,34 @@ def agent_metrics(busy, tmp_path):
         return fetch(f"http://{address}/metrics")
 
 
-def test_every_series_that_the_alerts_name_is_served(busy, feed, agent_metrics):
+@pytest.fixture
+def optional_metrics(tmp_path):
+    """The metrics of a cluster with what the demo lacks: a second sector, a witness, and a store, which is down."""
+    coast, settings, folder = tmp_path / "coast.json", tmp_path / "settings.yaml", tmp_path / "cluster"
+    coast.write_text(json.dumps(json.loads((ROOT / "examples/coast.json").read_text()) | {"sites_per_sector": 1}))
+    with socket.socket() as store, contextlib.ExitStack() as nodes:
+        store.bind(("127.0.0.1", 0))
+        settings.write_text(json.dumps({"archive": {"url": "s3://history/coast", "endpoint": "http://%s:%d" % store.getsockname(),
+                                                    "access_key_id": "key", "secret_access_key": "secret", "local_days": 2}}))
+        port = free_port()
+        run(COASTPIC, "init", "--coast", coast, "--settings", settings, "--dir", folder,
+            f"--node=n1=127.0.0.2:{port}", f"--node=n2=127.0.0.3:{port}", f"--witness=w=127.0.0.4:{port}")
+        for config in folder.glob("*/node.yaml"):
+            nodes.enter_context(started("node", "--config", config))
+        run(COASTPIC, "found", "--cluster", folder)
+        token = json.loads((folder / "cluster.json").read_text())["console_token"]
+        tls = ssl.create_default_context(cafile=folder / "authority/ca.pem")
+
+        def scrape():
+            return "".join(fetch(f"https://127.0.0.{host}:{port}/metrics", token, tls) for host in (2, 3, 4))
+
+        eventually(lambda: "coastpic_final_age_seconds" in scrape())
+        return scrape()
+
+
+def test_every_series_that_the_alerts_name_is_served(busy, feed, agent_metrics, optional_metrics):
     def unserved():
-        series = (busy.get("/metrics") + feed.metrics + agent_metrics).splitlines()
+        series = (busy.get("/metrics") + feed.metrics + agent_metrics + optional_metrics).splitlines()
         return [(name, matchers) for name, matchers in selectors if not any(selects(name, matchers, line) for line in series)]
 
     def selects(name, matchers, line):

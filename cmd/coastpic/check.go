@@ -35,6 +35,11 @@ faults you like meanwhile, and bring every node back before the end. An interrup
 			if err := f.resolve(); err != nil {
 				return err
 			}
+			if options.Sharing {
+				if options.Admin, err = (&clusterFlags{manifest: clusterFile}).client(); err != nil {
+					return err
+				}
+			}
 			options.Load = f.options
 			options.Load.Progress = func(seconds int, line string) {
 				if seconds%10 == 0 {
@@ -58,10 +63,17 @@ faults you like meanwhile, and bring every node back before the end. An interrup
 	// It reads a tenth of the other nodes' exports. The time saved was not measured; exports are most of an audit of 6 to 9 minutes. Off, since a
 	// replica that differs can go unseen. Turn it on when a run is too large to read from each node (journal/fault-checking.md).
 	flags.BoolVar(&options.OneExport, "one-export", false, "read each stretch of reports from one node in turn, and only a sample from the others")
+	addSharingFlag(cmd, &options.Sharing)
 	flags.Int64Var(&f.options.Simulation.StartMs, "start-ms", 0, "when the sites start, in Unix milliseconds (default: as soon as possible)")
 	cobra.CheckErr(cmd.MarkFlagRequired("cluster"))
 	cmd.AddCommand(explainCommand(), checkHistoryCommand())
 	root.AddCommand(cmd)
+}
+
+// Three rows of the checker examine nothing without it. Off, so that the load compares with earlier runs. Turn it on after a change to
+// marks, scopes or passages (journal/promise-runs.md).
+func addSharingFlag(cmd *cobra.Command, sharing *bool) {
+	cmd.Flags().BoolVar(sharing, "sharing", false, "also class vessels, enter tracks, ask for passages, and read with a scoped token")
 }
 
 func explainCommand() *cobra.Command {

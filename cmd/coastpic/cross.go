@@ -15,8 +15,8 @@ func init() {
 	var coastPath, listPath, from, to string
 	cmd := &cobra.Command{
 		Use:   "cross --coast COAST --credentials LIST --from OLD --to NEW",
-		Short: "Rewrite a backup of the first version, so that this one can restore it",
-		Long: "The first version kept a log for each region. This writes its reports and verdicts as a backup with a log for each\n" +
+		Short: "Rewrite a backup of release 0.1.0, so that this one can restore it",
+		Long: "Release 0.1.0 kept a log for each region. This writes its reports and verdicts as a backup with a log for each\n" +
 			"sector. Pictures do not cross. It changes nothing in OLD, and if it is interrupted it goes on when run again.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -13,8 +13,8 @@ func init() {
 		Use:   "divide --cluster DIR SECTOR",
 		Short: "Divide a running sector in two",
 		Long: "Divide a sector at the next half minute, along the widest gap between its sites that is an edge of its regions.\n" +
-			"Both halves go on with all that it knew. The new one's pictures may pause while its nodes load that. It cannot be undone.\n" +
-			"It is refused while the sector's pictures or history are behind, since the new half could give no verdicts until they caught up.",
+			"Both halves go on with all that it knew, on its nodes, and no verdict waits, even if it is overloaded.\n" +
+			"The new one then moves to the least loaded nodes. It cannot be undone.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			client, err := cluster.client()

@@ -15,8 +15,8 @@ import (
 	"coastpic/internal/coast"
 )
 
-// version is set by make/release.
-var version = "unreleased"
+// version is the newest in CHANGELOG.md. `make release VERSION=…` overrides it.
+var version = "0.5.0"
 
 // root is the program. Each command adds itself from its own file.
 var root = &cobra.Command{

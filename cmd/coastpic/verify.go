@@ -10,11 +10,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"coastpic/internal/cluster/archive"
-	"coastpic/internal/coast"
+	"coastpic/internal/cluster/bucket"
 )
 
 func init() {
-	var coastPath, dir, only, evidencePath string
+	var coastPath, dir, only, evidencePath, storeURL string
 	var cluster clusterFlags
 	fromMs, toMs := timeFlag(0), timeFlag(math.MaxInt64)
 	cmd := &cobra.Command{
@@ -33,14 +33,24 @@ func init() {
 			if err != nil {
 				return err
 			}
-			if layout, _, err = archive.LayOut(archive.In(dir), layout.Coast); err != nil {
-				return err
+			var config archive.Config
+			if storeURL != "" {
+				if config.Store, err = bucket.Open(bucket.Config{URL: storeURL}); err != nil {
+					return err
+				}
 			}
-			return verify(cmd, layout, dir, only, int64(fromMs), int64(toMs))
+			return inPlace(cmd, dir, func(dir string) error {
+				config.Dir = archive.In(dir)
+				if config.Layout, _, err = archive.LayOut(config.Dir, layout.Coast); err != nil {
+					return err
+				}
+				return verify(cmd, config, only, int64(fromMs), int64(toMs))
+			})
 		},
 	}
 	cmd.Flags().StringVar(&coastPath, "coast", "", "the coast `file` that the cluster ran with")
 	cmd.Flags().StringVar(&dir, "dir", "", "a node's data `directory`, or a backup")
+	cmd.Flags().StringVar(&storeURL, "archive", "", "the nodes' archive.url, if that has the older history; the server and keys come from the AWS_* variables")
 	cmd.Flags().StringVar(&only, "sector", "", "the one sector to verify (default: all that are there)")
 	cmd.Flags().Var(&fromMs, "from", "the first picture, in RFC 3339 or Unix milliseconds (default: the oldest)")
 	cmd.Flags().Var(&toMs, "to", "the last picture (default: the newest)")
@@ -52,8 +62,8 @@ func init() {
 	root.AddCommand(cmd)
 }
 
-func verify(cmd *cobra.Command, layout *coast.Layout, dir, only string, fromMs, toMs int64) error {
-	history := archive.Open(archive.Config{Dir: archive.In(dir), Layout: layout})
+func verify(cmd *cobra.Command, config archive.Config, only string, fromMs, toMs int64) error {
+	history := archive.Open(config)
 	var stretches, foreign, problems int
 	for index, s := range history.Layout().Sectors {
 		id, a := s.ID, history.Sector(index)
@@ -72,6 +82,9 @@ func verify(cmd *cobra.Command, layout *coast.Layout, dir, only string, fromMs, 
 		if foreign += v.Foreign; v.Foreign > 0 {
 			fmt.Fprintf(cmd.OutOrStdout(), "%s: %d of those were made under other rules, and only their checksums were verified\n", id, v.Foreign)
 		}
+		if v.Expired > 0 {
+			fmt.Fprintf(cmd.OutOrStdout(), "%s: %d of those need reports that have expired, and only their checksums were verified\n", id, v.Expired)
+		}
 		for _, problem := range v.Problems {
 			fmt.Fprintln(cmd.OutOrStdout(), problem)
 		}
@@ -79,7 +92,7 @@ func verify(cmd *cobra.Command, layout *coast.Layout, dir, only string, fromMs, 
 	}
 	switch {
 	case stretches == 0:
-		return fmt.Errorf("%s holds no closed history of that time and sector: check the flags, or wait a minute", archive.In(dir))
+		return fmt.Errorf("%s holds no closed history of that time and sector: check the flags, or wait a minute", config.Dir)
 	case problems > 0:
 		return fmt.Errorf("%d of %d stretches fail: verify another replica, and see docs/history.md", problems, stretches)
 	case foreign == stretches:

@@ -116,16 +116,21 @@ for (const viewport of [
   });
 }
 
-test("a picture that has stopped is told, with its reason", async ({ page }) => {
-  await page.route("**/v1/nodes", async (route) => {
-    const response = await route.fetch();
-    const stalled = [{ sector: "s1", reason: "a step has panicked" }];
-    await route.fulfill({ response, json: { ...(await response.json()), stalled } });
+for (const [live, state] of [
+  [false, "has stopped"],
+  [true, "is live, but its trails and history are behind"],
+] as const) {
+  test(`a picture that ${state} is told, with its reason`, async ({ page }) => {
+    await page.route("**/v1/nodes", async (route) => {
+      const response = await route.fetch();
+      const stalled = [{ sector: "s1", reason: "a step has panicked", live }];
+      await route.fulfill({ response, json: { ...(await response.json()), stalled } });
+    });
+    await cluster.open(page);
+    await expect(notices(page)).toContainText(`The picture of sector s1 ${state}`);
+    await page.unrouteAll({ behavior: "ignoreErrors" });
   });
-  await cluster.open(page);
-  await expect(notices(page)).toContainText("The picture of sector s1 has stopped");
-  await page.unrouteAll({ behavior: "ignoreErrors" });
-});
+}
 
 test("when every site falls silent the console is not live, though pictures still come", async ({ page }) => {
   await cluster.open(page);

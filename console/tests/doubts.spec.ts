@@ -54,7 +54,11 @@ test("pieces, unheard sectors, former ids, their notes and untimed sites are sho
     const doubts = { flags: ["unchecked", "reacquired", "border"], part_of: "HOST", maybe_was: ["FORMER"] };
     const sizes = { cov: [2500, 0, 0, 0, 2500, 0, 0, 1, 0, 1], extent: [2400, 0, 2400], bound_m: 480, witnesses: 2 };
     await streamInPlaceOfView(page, () => doubtfulFrame(region, tracks[0].id));
-    await amend(/\/pictures\/\d+\/tracks\//, ({ track }) => Object.assign(track, doubts, sizes));
+    await amend(/\/pictures\/\d+\/tracks\//, ({ track, inputs }) => {
+      Object.assign(track, doubts, sizes);
+      for (const { reported } of inputs as { reported: object }[])
+        Object.assign(reported, { cov: [4, 0, 0, 0, 4, 0, 0, 1, 0, 1] });
+    });
     await amend(/\/v1\/sites$/, ({ sites }) => Object.assign(sites[0], { untimed: true }));
     await amend(/\/v1\/notes$/, ({ notes }) =>
       notes.push({ track: "FORMER", text: "Armed", by: "ana", time_ms: Date.now() }),
@@ -72,6 +76,7 @@ test("pieces, unheard sectors, former ids, their notes and untimed sites are sho
     await expect(vesselCard(page)).toContainText(
       /95% within±25 × 25 m.*within 480 m.*sources2.*centre is within±123 × 123 m/,
     );
+    await expect(vesselCard(page)).toContainText("far wider than its reports claim. Its one site may be out of line.");
     await expect(vesselCard(page)).toContainText(/another vessel’s note.\s*Armed/);
     await page.screenshot({ path: test.info().outputPath("doubts.png") });
     await press(page, "It is this vessel’s");

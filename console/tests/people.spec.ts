@@ -63,6 +63,15 @@ test("a token signs in, unless it is a site's, and only until it is revoked", as
   await expect(page.getByRole("alert")).toContainText("revoked");
 });
 
+test("a name is shown whole on a screen of 1,280 pixels", async ({ page }) => {
+  await page.setViewportSize({ width: 1280, height: 720 });
+  await cluster.open(page, "", (await cluster.issue({ role: "operator", name: "margit.andersen" })).token);
+  const me = page.getByTestId("me");
+  await expect(me).toContainText("margit.andersen");
+  await expect(me).toBeInViewport({ ratio: 1 });
+  await expect.poll(() => me.evaluate((element) => element.scrollWidth - element.clientWidth)).toBe(0);
+});
+
 test("a person's groups give the role, and signing out ends the sign-in", async ({ page }) => {
   await signIn(page, "vic", "at=50.6,-1.1,13");
   await expect(page.getByTestId("me")).toHaveText("vic viewer");

@@ -12,7 +12,7 @@ import { Bell } from "../src/picture/bell";
 import { Vessel } from "../src/picture/fleet";
 import { closestApproach, degreeM } from "../src/picture/navigation";
 import { Picture } from "../src/picture/picture";
-import { readPosition } from "../src/picture/reading";
+import { readPosition, readTime } from "../src/picture/reading";
 import * as words from "../src/picture/words";
 
 function emptyFrame(version: number): number[] {
@@ -111,6 +111,16 @@ test("a position is read as it is written at sea, and anything doubtful is refus
   }
   for (const text of ["235000001", "91 0", "50 60N 1W", "-50N 1W", "5045N 00113W", "50.7.5N 1W", "N W", "SEA 2"]) {
     expect(readPosition(text), text).toBeUndefined();
+  }
+});
+
+test("a time is read with or without its date and zone, and an impossible one is refused", () => {
+  const timeMs = Date.UTC(2027, 0, 8, 5, 51);
+  for (const text of ["05:51:00", "5:51", "2027-01-08 05:51:00Z", "2027-01-08T06:51+01:00", "05:51 UTC"]) {
+    expect(readTime(text, timeMs + 3_600_000), text).toBe(timeMs);
+  }
+  for (const text of ["", "noon", "05:61", "2027-02-30 05:51"]) {
+    expect(() => readTime(text, timeMs), text).toThrow("is not a time");
   }
 });
 

@@ -10,6 +10,9 @@ tests:
       - {series: 'coastpic_ready{job="coastpic", instance="n1"}', values: 1x30 stale _x2 1x60}
       - {series: 'coastpic_ready{job="coastpic", instance="n2"}', values: 1x95}
       - {series: 'coastpic_replica_current{instance="n1", sector="s1"}', values: 1x30 stale _x2 1x60}
+      - {series: 'coastpic_replica_current{instance="n2", sector="s2"}', values: 1x95}
+      - {series: 'coastpic_replica_current{instance="n3", sector="s2"}', values: 1x95}
+      - {series: 'coastpic_witness_current{instance="w", sector="s2"}', values: 1x95}
       - {series: 'coastpic_replica_current{instance="n2", sector="s1"}', values: 1x95}
       - {series: 'coastpic_replica_current{instance="n3", sector="s1"}', values: 1x95}
       - {series: 'coastpic_final_age_seconds{instance="n1", sector="s1"}', values: 11x30 50x3 11x60}
@@ -24,6 +27,8 @@ tests:
       - {series: coastpic_watch_delay_seconds_count, values: 0+1000x95}
       - {series: 'coastpic_watch_delay_seconds_bucket{le="2.0"}', values: 0+1000x95}
       - {series: 'coastpic_history_lost_stretches{sector="s1"}', values: 0x95}
+      - {series: 'coastpic_history_store_failing{sector="s1"}', values: 0x30 1x3 0x60}
+      - {series: 'coastpic_mail_failures_total{sector="s1", to="s2"}', values: 0x30 3x64}
       - {series: 'coastpic_history_closed_timestamp_seconds{sector="s1"}', values: 0+10x95}
       - {series: coastpic_history_disk_full_timestamp_seconds, values: 0x95}
       - {series: coastpic_certificate_expiry_timestamp_seconds, values: 100000000x95}
@@ -54,6 +59,8 @@ tests:
       - {series: 'coastpic_picture_delay_seconds_bucket{revision="first", le="+Inf"}', values: 0+100x95}
       - {series: 'coastpic_history_lost_stretches{sector="s1"}', values: 1x95}
       - {series: 'coastpic_history_disputed_stretches{sector="s1"}', values: 1x95}
+      - {series: 'coastpic_history_store_failing{sector="s1"}', values: 1x95}
+      - {series: 'coastpic_mail_failures_total{sector="s1", to="s2"}', values: 0+5x95}
       - {series: 'coastpic_history_closed_timestamp_seconds{sector="s1"}', values: 30x95}
       - {series: coastpic_history_disk_full_timestamp_seconds, values: 86400x95}
       - {series: coastpic_certificate_expiry_timestamp_seconds, values: 86400x95}
@@ -73,12 +80,14 @@ tests:
           - {labels: '{alertname="CoastpicHistoryLost"}', value: 1}
           - {labels: '{alertname="CoastpicHistoryDisputed"}', value: 1}
           - {labels: '{alertname="CoastpicHistoryNotWritten"}', value: 1}
+          - {labels: '{alertname="CoastpicStoreFailing"}', value: 1}
           - {labels: '{alertname="CoastpicDiskWillFill"}', value: 1}
           - {labels: '{alertname="CoastpicCertificateExpires"}', value: 1}
           - {labels: '{alertname="CoastpicTokenExpires"}', value: 1}
           - {labels: '{alertname="CoastpicSiteContradictsItself"}', value: 1}
           - {labels: '{alertname="CoastpicReplicasDisagree"}', value: 1}
           - {labels: '{alertname="CoastpicPicturesStopped"}', value: 1}
+          - {labels: '{alertname="CoastpicMailStopped"}', value: 1}
           - {labels: '{alertname="CoastpicPicturesLate"}', value: 1}
           - {labels: '{alertname="CoastpicPicturesSlow"}', value: 1}
           - {labels: '{alertname="CoastpicSiteRefused"}', value: 1}

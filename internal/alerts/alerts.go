@@ -10,6 +10,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/identity"
+	"coastpic/internal/marks"
 )
 
 // Second is what one step reads, besides a memory.
@@ -18,14 +19,16 @@ type Second struct {
 	Tracks []api.Track      // the live picture of the whole sector, in order of id
 	Events []identity.Event // the tracker's, after the memory's EventsMs
 	Sites  []Site
-	Zones  []api.Zone // the coast file's
-	Acts   []api.Act  // the operators' that take effect now, in the log's order
-	Calls  []Call     // for help, that no step has read
-	Adrift []string   // the ids of the vessels that a neighbour has seen lose command
+	Zones  []api.Zone  // the coast file's
+	Acts   []api.Act   // the operators' that take effect now, in the log's order
+	Marks  marks.Marks // as those acts have left them
+	Calls  []Call      // for help, that no step has read
+	Adrift []string    // the ids of the vessels that a neighbour has seen lose command
 	// SwitchedOff is the same for those that it has heard stop broadcasting.
 	SwitchedOff []string
 	NotedShips  []NotedShip         // that other sectors show
 	Aliases     []identity.Transfer // of the vessels that neighbours claim
+	Answers     []Answer            // that other sectors have logged
 	// Forgotten counts the missing vessels whose ids the tracker has had no room to keep.
 	Forgotten int
 	// DisplacedM has, by MMSI, how far the tracker finds a broadcast from its vessel.
@@ -70,10 +73,14 @@ func (m *Memory) Advance(second Second) (next *Memory, changed []api.Alert) {
 	fleet := followVessels(m, second, sensors)
 	book := m.followingNotes(fleet).withoutNamesakes(second.NotedShips, fleet).withToldLines(second.NotedShips, fleet)
 	book.CoastZones = second.Zones
-	book = book.withActs(second.Acts, fleet)
+	book = book.withActs(second.Acts, fleet).withAnswers(second.Answers)
+	if len(second.Acts) > 0 {
+		book.settleMarks(second.Marks)
+	}
 
 	s := newScene(fleet, sensors, book.Zones(Now))
 	s.calls, s.waters, s.inherited, s.displacedM = second.Calls, second.Within, second.Inherited, second.DisplacedM
+	s.lists = second.Marks.At(second.TimeMs).Of(api.PutList)
 	s.conditions = resume(m.Conditions, fleet)
 	s.reportForgotten(second.Forgotten + fleet.forgotten)
 	for _, detect := range detectors {
@@ -89,5 +96,5 @@ func (m *Memory) Advance(second Second) (next *Memory, changed []api.Alert) {
 
 var detectors = []func(*scene){
 	detectDistress, detectCollisions, detectEntries, detectSwitchOffs, detectSpoofs,
-	detectRendezvous, detectDragging, detectLosses, detectBlindness, detectOverflows,
+	detectRendezvous, detectDragging, detectLosses, detectBlindness, detectListed, detectOverflows,
 }

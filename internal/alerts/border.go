@@ -28,8 +28,13 @@ func (f *fleet) takeAliases(aliases []identity.Transfer) {
 		return shown && (f.vessels[i].ID == id || !f.vessels[i].Foreign)
 	}
 	for _, alias := range aliases {
-		if f.isForeign(alias.ID) {
-			f.register.Adopt(alias, f.timeMs, knownBetter)
+		if !f.isForeign(alias.ID) {
+			continue
+		}
+		f.register.Adopt(alias, f.timeMs, knownBetter)
+		if i, shown := f.place(alias.ID); shown && slices.Contains(alias.Swapped, alias.ID) {
+			const longAgoMs = 1 // the neighbour itself says which notes are older
+			f.vessels[i].SwappedMs = max(f.vessels[i].SwappedMs, longAgoMs)
 		}
 	}
 }

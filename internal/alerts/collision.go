@@ -20,7 +20,7 @@ const (
 	leastClosingMps = 1.5
 	// A pass must have this chance of being too close to raise an alert: the first if both vessels broadcast, since they
 	// can then see each other's course, and often shave it fine on purpose. The third keeps an alert open.
-	heardChance, darkChance, keptChance = 0.45, 0.12, 0.03
+	heardChance, darkChance, keptChance = 0.3, 0.12, 0.03
 	// Where only receivers follow them, fixes are too far apart to show a vessel following a bend.
 	unsightedChance = 0.6
 	// Hulls that will be nearer than this are on course to collide, given their tracks' errors.
@@ -178,7 +178,7 @@ func (s *scene) checkPass(i, j int, l limits) bool {
 	if chance < keptChance && e.way.length() > togetherM+e.reachM(e.along) {
 		return false
 	}
-	alarming := chance >= e.leastChance(a, b, l) && !s.isDoubtful(i) && !s.isDoubtful(j) && !s.isRoutine(&e, l)
+	alarming := chance >= e.leastChance(a, b, l) && !e.looksClear(a, b, l.gapM, e.inS) && !s.isDoubtful(i) && !s.isDoubtful(j) && !s.isRoutine(&e, l)
 	// Nobody can act on a pass that is seconds away, and clear.
 	alarming = alarming && (e.rank() == api.Warning || e.inS >= l.aheadS/3)
 	pair := between(api.AlertCollision, a.ID, b.ID)
@@ -209,7 +209,7 @@ func (s *scene) holdPass(about subject, e encounter, alarming bool, l limits) {
 	} else {
 		s.conditions.ease(about)
 	}
-	s.hold(about, s.proofMs(&e, l), s.position(e.i), func() api.Alert { return s.describe(e) })
+	s.hold(about, s.proofMs(&e), s.position(e.i), func() api.Alert { return s.describe(e) })
 }
 
 func (s *scene) describe(e encounter) api.Alert {
@@ -241,14 +241,11 @@ func (s *scene) areClosing(e *encounter) bool {
 
 // proofMs is how long a pass must be alarming. A wave or a track's error puts two vessels that keep company on a
 // collision course every few minutes, but only for a moment.
-func (s *scene) proofMs(e *encounter, l limits) int64 {
+func (s *scene) proofMs(e *encounter) int64 {
 	const companyMps = 1
 	a, b := s.vessels[e.i].MadeGood, s.vessels[e.j].MadeGood
-	switch {
-	case min(a.length(), b.length()) >= underWayMps && a.minus(b).length() < companyMps:
+	if min(a.length(), b.length()) >= underWayMps && a.minus(b).length() < companyMps {
 		return 6000
-	case e.gapM > l.gapM:
-		return 2000
 	}
 	return 1000
 }

@@ -24,6 +24,30 @@ func TestAPassOnTheLimitIsRaisedInTimeButNotForAMomentAtTheHorizon(t *testing.T)
 	}
 }
 
+func TestAVaguePassThatLooksClearWaitsUnlessAHullMayFillTheGap(t *testing.T) {
+	for name, c := range map[string]struct {
+		apartM, extentM, sheerMps float64
+		want                      []string
+	}{
+		"clear":               {90, 0, 0, nil},
+		"close":               {45, 0, 0, []string{"collision [A B]"}},
+		"clear, then a sheer": {90, 0, 1.5, []string{"collision [A B]"}},
+		"perhaps a ship":      {90, 20, 0, []string{"collision [A B]"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			s.add("A", 235_000_001, vector{-330, 0}, vector{6, 0})
+			dark := s.add("B", 0, vector{330, c.apartM}, vector{-6, 0})
+			dark.Extent[2] = c.extentM * c.extentM
+			dark.Cov[4], dark.Cov[9] = dark.Cov[4]+dark.Extent[2], 2
+			s.run(15)
+			dark.Vn = -c.sheerMps
+			s.run(2)
+			s.expect(c.want...)
+		})
+	}
+}
+
 func TestACourseThatSweepsAcrossANeighbourRaisesNoSecondAlert(t *testing.T) {
 	for sweepsOn, want := range map[bool][]string{true: {"collision [A B]"}, false: {"collision [A B] ended", "collision [A B]"}} {
 		s := newStage(t)

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"coastpic/api"
+	"coastpic/internal/marks"
 )
 
 // The fusion may lose a call for help: it shows one status for a vessel, and only the newest. So the watch is given every
@@ -187,6 +188,9 @@ func (d *distress) describe(call Call, track int, rank api.Rank) api.Alert {
 		if alert.Lat, alert.Lon = t.Lat, t.Lon; !d.vessels[track].Private {
 			alert.Tracks = []string{t.ID}
 		}
+		if call.Kind == "" && !asksForHelp(call.MMSI, call.Status) && marks.HasManual(t) {
+			alert.Caller.Kind, alert.Reason = api.ManualCall, "An operator has entered that "+d.nameOf(call, track)+" is in distress."
+		}
 	}
 	return alert
 }
@@ -286,7 +290,7 @@ func (d *distress) find(caller Caller, track string) (place int, open bool) {
 			reachM = oneNamelessCallerM
 		}
 		anywhere := caller.MMSI != 0 && (caller.Unlocated || c.Caller.Unlocated)
-		if anywhere || c.Caller.at().distanceM(caller.at()) <= reachM {
+		if (anywhere || c.Caller.at().distanceM(caller.at()) <= reachM) && !enteredApart(track, c.Subject.Tracks[0]) {
 			return place, true
 		}
 	}

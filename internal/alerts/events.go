@@ -18,10 +18,6 @@ const (
 	longestShadowMs = 300_000
 )
 
-func (f *fleet) enter(kind identity.Kind, id, other string) {
-	f.register.Apply(identity.Event{Kind: kind, TimeMs: f.timeMs, ID: id, Other: other})
-}
-
 // welcome enters the ids that have come into the picture. One that had ended in a neighbour's track takes its past back.
 func (f *fleet) welcome(born []int) {
 	for _, i := range born {
@@ -32,7 +28,10 @@ func (f *fleet) welcome(born []int) {
 		if host := f.register.Present(id); host != id {
 			f.vessels[i].Host, f.vessels[i].OutMs = host, f.timeMs
 		}
-		f.enter(identity.Born, id, "")
+		if f.mayBeBackOnAnother(i) {
+			f.vessels[i].SwappedMs = f.timeMs
+		}
+		f.register.Apply(identity.Event{Kind: identity.Born, ID: id})
 	}
 }
 
@@ -74,7 +73,7 @@ func (f *fleet) joinMissing(missing []*lost, born []int, second Second) []*lost 
 			h.place, found = f.place(f.register.Present(l.Vessel.Host))
 		}
 		if found {
-			f.join(h.place, &l.Vessel)
+			f.join(h.place, &l.Vessel, !h.sure && f.mayBeAnother(h.place, &l.Vessel))
 		}
 		return found
 	})
@@ -86,7 +85,7 @@ func (f *fleet) joinMissing(missing []*lost, born []int, second Second) []*lost 
 		case shown && f.timeMs-f.vessels[h.place].BornMs <= oldestMs:
 			f.part(e.ID, host, h.place)
 		case present == e.ID && second.Inherited != nil && second.Inherited(e.ID): // a handover has no record of most vessels
-			f.rename(identity.Renamed, e.ID, h.place)
+			f.rename(identity.Renamed, e.ID, h.place, false)
 		}
 	}
 	return missing
@@ -131,20 +130,22 @@ func (f *fleet) joinReturned(events []identity.Event) {
 			f.lost[k] = &lost{l.Vessel, l.LostMs, v.ID}
 			v.absorb(&l.Vessel, f.timeMs)
 			v.reacquire(f.timeMs)
-			f.rename(identity.Joined, l.Vessel.ID, h.place)
+			f.rename(identity.Joined, l.Vessel.ID, h.place, true)
 		}
 	}
 }
 
-func (f *fleet) join(place int, former *vessel) {
+func (f *fleet) join(place int, former *vessel, doubtful bool) {
 	v, kind := &f.vessels[place], identity.Renamed
 	if f.timeMs-v.BornMs > oldestMs {
 		f.swallowed[former.ID], kind = true, identity.Joined
 		v.Swallowed = new(*former)
 		v.Swallowed.Swallowed = nil
 	}
-	v.absorb(former, f.timeMs)
-	f.rename(kind, former.ID, place)
+	if v.absorb(former, f.timeMs); doubtful && former.ID == v.ID { // it is back itself, so no link can say so
+		v.SwappedMs = f.timeMs
+	}
+	f.rename(kind, former.ID, place, doubtful)
 }
 
 // part takes an id and its past from the track that it had ended in, for one that has come out of that.
@@ -153,11 +154,11 @@ func (f *fleet) part(id string, host, place int) {
 		id = v.Swallowed.ID
 		f.vessels[place].absorb(v.giveBack(), f.timeMs)
 	}
-	f.rename(identity.Parted, id, place)
+	f.rename(identity.Parted, id, place, f.register.DoubtedMs(id) != 0 || !broadcasts(&f.tracks[place]))
 }
 
 // rename lets an id lead to a track.
-func (f *fleet) rename(kind identity.Kind, id string, place int) {
+func (f *fleet) rename(kind identity.Kind, id string, place int, doubtful bool) {
 	f.renamed[id] = f.tracks[place].ID
-	f.enter(kind, id, f.tracks[place].ID)
+	f.register.Apply(identity.Event{Kind: kind, TimeMs: f.timeMs, ID: id, Other: f.tracks[place].ID, Doubtful: doubtful})
 }

@@ -73,6 +73,8 @@ func (c copies) covers(a *api.Alert) bool {
 		return false
 	case a.Rank < first.Rank, first.EndedMs != 0 && first.EndedMs <= a.RaisedMs:
 		return false
+	case len(first.Tracks) > 0 && len(a.Tracks) > 0 && enteredApart(first.Tracks[0], a.Tracks[0]):
+		return false
 	case a.Caller.MMSI != 0 && (first.Located.No || a.Located.No):
 		return true
 	}

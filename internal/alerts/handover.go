@@ -66,6 +66,24 @@ func (m *Memory) Handover(within func(lat, lon float64) bool) Handover {
 	return h
 }
 
+// Afresh returns what a skip leaves of a memory: its Handover, and what its ids mean, which no report can teach it again.
+func (m *Memory) Afresh() *Memory {
+	next := m.Handover(func(_, _ float64) bool { return true }).Resume(m.TimeMs)
+	handed := next.Vessels
+	next.Register, next.EventsMs, next.Vessels = m.Register, m.EventsMs, nil
+	for i := range m.Vessels {
+		v := &m.Vessels[i]
+		if _, concerned := placeOf(handed, v.ID); concerned || v.ReacquiredMs != 0 || v.SwappedMs != 0 || m.Register.Former(v.ID) != nil {
+			kept := v.handed().vessel(m.TimeMs)
+			kept.Foreign, kept.Dark, kept.Particulars, kept.MadeGood = v.Foreign, v.Dark, v.Particulars, v.MadeGood
+			kept.ReacquiredMs, kept.EarlierGapMs, kept.Flagged = v.ReacquiredMs, v.EarlierGapMs, v.Flagged
+			kept.SwappedMs, kept.ShownMMSI, kept.Mingles = v.SwappedMs, v.ShownMMSI, v.Mingles
+			next.Vessels = append(next.Vessels, kept)
+		}
+	}
+	return next
+}
+
 func (v *vessel) handed() HandedVessel {
 	h := HandedVessel{ID: v.ID, MMSI: v.MMSI, Fix: v.Fix, SeenMs: v.SeenMs, JumpedMs: v.Jump.TimeMs, ArrivedMs: v.ArrivedMs, NeverUnderCommand: !v.WasUnderCommand}
 	if v.Anchorage.SinceMs != 0 {

@@ -156,13 +156,13 @@ func (b Book) followingNotes(f *fleet) Book {
 func (e *entry) doubt(timeMs int64) { e.DoubtedMs = cmp.Or(e.DoubtedMs, timeMs) }
 
 // doubtedMs returns since when a note is unconfirmed, or 0. It is once its holder has come out of a gap with nothing to prove
-// its id, until that broadcasts the note's MMSI. An operator confirms it by writing it again.
+// its id, or may have changed places with a neighbour, until it broadcasts the note's MMSI. An operator confirms it by writing it again.
 func (f *fleet) doubtedMs(note *entry, holder int) int64 {
 	t, v := &f.tracks[holder], &f.vessels[holder]
 	switch {
 	case note.Restored == nil && note.MMSI != 0 && t.MMSI == note.MMSI && broadcasts(t) && t.Flags&api.MMSIConflict == 0:
 		return 0
-	case v.ReacquiredMs > note.EffectMs:
+	case max(v.ReacquiredMs, v.SwappedMs, f.register.DoubtedMs(note.holderAt(Now)), f.register.DoubtedMs(note.Vessel)) > note.EffectMs:
 		return cmp.Or(note.DoubtedMs, f.timeMs)
 	case v.ReacquiredMs < note.DoubtedMs && v.VouchedMs == f.timeMs && note.Restored == nil:
 		return 0

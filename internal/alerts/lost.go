@@ -97,17 +97,16 @@ func (v *vessel) hasInName(query string) bool {
 }
 
 // Identify finds the vessel that has an id, or once had it. A neighbour answers for its own.
-func (m *Memory) Identify(id string) (api.Identity, bool) {
-	for _, id := range slices.Backward(m.Register.Line(id)) {
+func (m *Memory) Identify(asked string) (api.Identity, bool) {
+	for _, id := range slices.Backward(m.Register.Line(asked)) {
 		found := api.Identity{ID: id, Was: append([]string{}, m.Register.Former(id)...)}
 		if i, shown := placeOf(m.Vessels, id); shown && !m.Vessels[i].Foreign {
-			v := &m.Vessels[i]
-			found.Unconfirmed = v.Flagged || v.Dark && v.ReacquiredMs != 0
+			found.Unconfirmed = m.isUnconfirmed(asked, &m.Vessels[i])
 			return found, true
 		}
 		for _, l := range slices.Backward(m.Lost) {
 			if l.Vessel.ID == id {
-				found.Lost = new(m.public(l))
+				found.Lost, found.Unconfirmed = new(m.public(l)), m.isUnconfirmed(asked, &l.Vessel)
 				return found, true
 			}
 		}

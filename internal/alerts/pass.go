@@ -57,12 +57,34 @@ func (p *pass) inS(aheadS float64) (seconds float64, foreseen bool) {
 	return toM / p.closingMps, toM <= float64(aheadS*p.closingMps)
 }
 
-// chance is that of the hulls' passing within a gap, after some seconds.
-func (p *pass) chance(a, b *api.Track, gapM, inS float64, sighted bool) float64 {
+// sigmaM is the error of the gap, as foreseen some seconds ahead.
+func (p *pass) sigmaM(a, b *api.Track, inS float64) float64 {
 	const helmMps = 0.2 // the sigma of the speed sideways that a pair may pick up unforeseen
 	partA, partB, across, helmM := a.WithoutExtent(), b.WithoutExtent(), p.along.right(), helmMps*inS
-	variance := varianceAlong(&partA, across, inS) + varianceAlong(&partB, across, inS) + float64(helmM*helmM)
-	limitM, sigmaM := gapM+p.reachM(across), math.Sqrt(max(variance, 1))
+	return math.Sqrt(max(varianceAlong(&partA, across, inS)+varianceAlong(&partB, across, inS)+float64(helmM*helmM), 1))
+}
+
+// unknownHullsM is how much of the gap may be filled by hulls whose size nobody states.
+func (p *pass) unknownHullsM(a, b *api.Track) float64 {
+	const sigmas = 3
+	extents := api.State{Cov: [10]float64{0: a.Extent[0] + b.Extent[0], 1: a.Extent[1] + b.Extent[1], 4: a.Extent[2] + b.Extent[2]}}
+	return float64(sigmas * math.Sqrt(max(varianceAlong(&extents, p.along.right(), 0), 0)))
+}
+
+// looksClear reports whether a pass is predicted outside a gap, and may well be outside twice that. Vague velocities give any
+// such pass a fair chance of being too close. It can wait: the prediction sharpens as the vessels come nearer.
+func (p *pass) looksClear(a, b *api.Track, gapM, inS float64) bool {
+	const leastOdds = 3 // of too close, against twice as wide
+	if p.gapM <= gapM+p.unknownHullsM(a, b) {
+		return false
+	}
+	limitM, sigmaM := gapM+p.reachM(p.along.right()), p.sigmaM(a, b, inS)
+	return chanceWithin(limitM, p.missM, sigmaM) < leastOdds*(1-chanceWithin(limitM+gapM, p.missM, sigmaM))
+}
+
+// chance is that of the hulls' passing within a gap, after some seconds.
+func (p *pass) chance(a, b *api.Track, gapM, inS float64, sighted bool) float64 {
+	limitM, sigmaM := gapM+p.reachM(p.along.right()), p.sigmaM(a, b, inS)
 	chance := chanceWithin(limitM, p.missM, sigmaM)
 	// A doubted broadcast widens an ellipse until every pass is unlikely, however close. So a pass that is predicted
 	// within the limit is also judged as between tracks of ordinary errors, unless one is all but lost, or is wide only for want of fixes.

@@ -7,6 +7,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/marks"
 )
 
 // scene is what the detectors look at in one second. They know a vessel by its place among the tracks.
@@ -20,6 +21,7 @@ type scene struct {
 	crowds     []*crowd
 	crowdOf    []*crowd
 	calls      []Call
+	lists      marks.Standing
 	waters     func(lat, lon float64) bool
 	inherited  func(id string) bool // may be nil
 	displacedM map[uint32]float64
@@ -89,7 +91,7 @@ func (s *scene) isDoubtful(i int) bool {
 	const youngMs, leastExistence = 5000, 0.5
 	t := &s.tracks[i]
 	switch {
-	case t.Flags&api.Coasting != 0, t.Existence < leastExistence, t.PartOf != "", s.isAid(i):
+	case t.Flags&(api.Coasting|api.Manual) != 0, t.Existence < leastExistence, t.PartOf != "", s.isAid(i):
 		return true
 	case broadcasts(t):
 		return false

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/marks"
 )
 
 const (
@@ -25,6 +26,10 @@ type vessel struct {
 	ReacquiredMs, EarlierGapMs int64
 	Flagged                    bool  // its track is flagged reacquired
 	VouchedMs                  int64 // when the tracker last settled such a gap
+	// SwappedMs is when its id can last have passed to a neighbour.
+	SwappedMs int64
+	ShownMMSI uint32 // that its track had in the last step
+	Mingles   bool   // that can be happening now
 	// Swallowed is the last vessel that ended in this one's track, as it then was. It may only be hidden.
 	Swallowed *vessel
 	// Host is the track that this one's id had ended in, until it was shown again at OutMs.
@@ -69,6 +74,7 @@ type vessel struct {
 // observe brings a vessel up to date with its track.
 func (v *vessel) observe(t *api.Track, said testimony, timeMs int64) {
 	v.followGaps(t, timeMs)
+	v.followSwaps(t, timeMs)
 	v.ID, v.Dark, v.Listed = t.ID, !broadcasts(t), t.Was
 	if v.Swallowed != nil && timeMs-v.Swallowed.SeenMs > searchMs {
 		v.Swallowed = nil
@@ -89,6 +95,8 @@ func (v *vessel) observe(t *api.Track, said testimony, timeMs int64) {
 		}
 		v.Particulars, v.BroadcastMs, v.CameDark, v.SwitchedOff = cmp.Or(t.Particulars, v.Particulars), timeMs, false, false
 		v.Heard, v.Direct = v.Heard.after(said.heard), v.Direct.after(said.direct)
+	} else if marks.HasManual(t) {
+		v.Particulars = t.Particulars
 	}
 	v.Sighted = v.Sighted.after(said.sighted)
 	if said.masts >= v.Masts || v.SeenMs-v.MastsMs > 2*currentMs {
@@ -136,7 +144,7 @@ func newestSourceMs(t *api.Track) (ms int64) {
 
 // absorb takes another record for one of the same vessel.
 func (v *vessel) absorb(other *vessel, timeMs int64) {
-	id := v.ID
+	id, swappedMs := v.ID, v.SwappedMs
 	switch {
 	case v.BornMs == timeMs: // it has no past of its own
 		if *v = *other; timeMs-other.SeenMs > longestShadowMs {
@@ -146,7 +154,7 @@ func (v *vessel) absorb(other *vessel, timeMs int64) {
 		v.MMSI, v.Particulars, v.NamedMs, v.BroadcastMs, v.Heard = other.MMSI, other.Particulars, other.NamedMs, other.BroadcastMs, other.Heard
 		v.Direct, v.ArrivedMs = other.Direct, other.ArrivedMs
 	}
-	v.ID, v.BornMs = id, min(v.BornMs, other.BornMs)
+	v.ID, v.BornMs, v.SwappedMs = id, min(v.BornMs, other.BornMs), max(v.SwappedMs, swappedMs)
 }
 
 // giveBack undoes the absorbing of the vessel that it has swallowed, and returns that.

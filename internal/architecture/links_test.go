@@ -5,6 +5,7 @@ import (
 	"os"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -14,11 +15,19 @@ var (
 	localLink      = regexp.MustCompile(`\]\(([^):#\s]*)(?:#([^)\s]+))?\)`)
 	heading        = regexp.MustCompile(`(?m)^#+ (.*)$`)
 	notInAnAnchor  = regexp.MustCompile(`[^\pL\pN_ -]`)
+	releasedPaths  = regexp.MustCompile(`git ls-files -z ([^|]+)`)
 	documentPlaces = []string{"*.md", "docs/*.md", "journal/*.md", "journal/*/*.md", "deploy/*.md"}
 )
 
+// The documents are also read in an unpacked release, which lacks the source.
 func TestEveryLinkInTheDocumentsLeadsSomewhere(t *testing.T) {
 	tree := os.DirFS("../..")
+	script, _ := fs.ReadFile(tree, "make/release")
+	listed := releasedPaths.FindSubmatch(script)
+	if listed == nil {
+		t.Fatal("make/release does not list a release's files")
+	}
+	released := strings.Fields(string(listed[1]))
 	for _, place := range documentPlaces {
 		documents, _ := fs.Glob(tree, place)
 		if len(documents) == 0 {
@@ -33,6 +42,9 @@ func TestEveryLinkInTheDocumentsLeadsSomewhere(t *testing.T) {
 				}
 				if !exists(tree, target, link[2]) {
 					t.Errorf("%s links to %s, which is not there", document, link[0][1:])
+				}
+				if !slices.ContainsFunc(released, func(root string) bool { return strings.HasPrefix(target+"/", root+"/") }) {
+					t.Errorf("%s links to %s, which is not in a release: name it without a link", document, target)
 				}
 			}
 		}

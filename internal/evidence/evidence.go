@@ -48,6 +48,8 @@ type Request struct {
 	// AsOfMs is when it was made. What was logged later is left out.
 	AsOfMs int64  `json:"as_of_ms"`
 	By     string `json:"by"`
+	// ReportsFromMs is set if the reports before then had expired, so that only tracks are given of that time.
+	ReportsFromMs int64 `json:"reports_from_ms,omitempty"`
 
 	Signer Signer `json:"-"` // optional
 }

@@ -98,3 +98,18 @@ func TestATamperedExportFails(t *testing.T) {
 		}
 	}
 }
+
+func TestReportsMayBeMissingOnlyIfTheRequestSaysThatTheyHaveExpired(t *testing.T) {
+	onlyTracks := func(ctx context.Context, path string) (*http.Response, error) {
+		if strings.Contains(path, "/reports") {
+			return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
+		}
+		return oneVessel(ctx, path)
+	}
+	for reportsFromMs, made := range map[int64]bool{0: false, 3000: false, 3001: true} {
+		request := Request{Box: coast.Bounds{West: 0, South: 50, East: 1, North: 51}, FromMs: 1000, ToMs: 3000, AsOfMs: 9000, ReportsFromMs: reportsFromMs}
+		if err := Write(t.Context(), new(bytes.Buffer), onlyTracks, request); (err == nil) != made {
+			t.Errorf("with reports from %d, it gives %v", reportsFromMs, err)
+		}
+	}
+}

@@ -86,6 +86,9 @@ func (e *export) listReports(ctx context.Context, to io.Writer) error {
 		err = e.source.read(ctx, path, func(body io.Reader) error {
 			return eachLine(body, func(line []byte) error { return e.writeReport(to, line) })
 		})
+		if errors.Is(err, errNotKept) && e.ToMs < e.ReportsFromMs { // the request says that they have expired
+			err = nil
+		}
 	}
 	return err
 }

@@ -17,8 +17,12 @@ import (
 	"coastpic/api"
 	"coastpic/client"
 	"coastpic/internal/coast"
+	"coastpic/internal/feed/webhook"
 	"coastpic/internal/formats/asterix"
+	"coastpic/internal/sleep"
 )
+
+const listEvery = 3 * time.Second
 
 // Config says what to send, and where. An output with no address is off.
 type Config struct {
@@ -29,19 +33,25 @@ type Config struct {
 	CoTTo     []string // UDP receivers
 	Multicast Multicast
 
+	Webhook webhook.Config
+
 	// Addresses to listen at.
 	NMEAAt, CoTAt, GeoJSONAt, MetricsAt string
 }
 
 // Check says what is wrong with the configuration, if anything.
 func (c Config) Check() error {
-	if len(c.CAT062To)+len(c.CoTTo) == 0 && cmp.Or(c.NMEAAt, c.CoTAt, c.GeoJSONAt) == "" {
+	if !c.sendsPicture() && c.Webhook.URL == "" {
 		return errors.New("every output is off: give at least one an address")
 	}
 	if c.Box != nil {
 		return c.Box.Check()
 	}
 	return nil
+}
+
+func (c Config) sendsPicture() bool {
+	return len(c.CAT062To)+len(c.CoTTo) > 0 || cmp.Or(c.NMEAAt, c.CoTAt, c.GeoJSONAt) != ""
 }
 
 type feed struct {
@@ -65,6 +75,9 @@ func Run(ctx context.Context, console *client.Client, config Config, logger *slo
 	if err := f.startOutputs(running); err != nil {
 		return err
 	}
+	if err := f.startWebhook(running, console); err != nil {
+		return err
+	}
 	if err := f.watch(running, console); ctx.Err() == nil {
 		return fmt.Errorf("watching the cluster: %w", err)
 	}
@@ -74,7 +87,10 @@ func Run(ctx context.Context, console *client.Client, config Config, logger *slo
 // watch takes whole pictures. The compact stream lacks the uncertainty of speed, former ids and names.
 func (f *feed) watch(ctx context.Context, console *client.Client) error {
 	regions, err := f.regions(ctx, console)
-	if err != nil {
+	for err == nil && !f.sendsPicture() && sleep.For(ctx, listEvery) { // only so that a revoked token ends it
+		_, err = f.regions(ctx, console)
+	}
+	if err != nil || !f.sendsPicture() {
 		return err
 	}
 	f.logger.Info("watching", "regions", regions)
@@ -96,7 +112,6 @@ func (f *feed) watch(ctx context.Context, console *client.Client) error {
 
 // followRegions keeps listing the box's regions, since a split can add one, or take the box from one.
 func (f *feed) followRegions(ctx context.Context, console *client.Client, lists chan<- []string) {
-	const listEvery = 3 * time.Second
 	for ticks := time.Tick(listEvery); ; {
 		select {
 		case <-ticks:

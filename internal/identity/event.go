@@ -25,7 +25,9 @@ type Event struct {
 	TimeMs    int64
 	ID, Other string
 	// Ruled means that an operator has joined the two.
-	Ruled      bool
+	Ruled bool
+	// Doubtful means that the Other may be only a neighbour of its vessel.
+	Doubtful   bool
 	Candidates []Candidate // likeliest first
 }
 

@@ -27,10 +27,10 @@ func (r *Register) Apply(e Event) {
 			r.unlink(e.ID)
 		}
 	case Renamed, Joined:
-		r.link(e.ID, Link{Into: e.Other, FromMs: e.TimeMs, Joined: e.Kind == Joined})
+		r.link(e.ID, Link{Into: e.Other, FromMs: e.TimeMs, Joined: e.Kind == Joined, Doubtful: e.Doubtful})
 	case Parted:
 		if r.Entries.get(e.ID).Into != "" {
-			r.link(e.ID, Link{Into: e.Other, FromMs: e.TimeMs})
+			r.link(e.ID, Link{Into: e.Other, FromMs: e.TimeMs, Doubtful: e.Doubtful})
 		}
 	case Lost:
 		if r.Entries.get(e.ID).Into == "" {
@@ -55,6 +55,16 @@ func (r Register) At(id string, timeMs int64) string {
 		id = e.Into
 	}
 	return id
+}
+
+// DoubtedMs returns when an id last passed to what may be another vessel, or 0.
+func (r Register) DoubtedMs(id string) (timeMs int64) {
+	for e := r.Entries.get(id); e.Into != ""; e = r.Entries.get(e.Into) {
+		if e.Doubtful {
+			timeMs = max(timeMs, e.FromMs)
+		}
+	}
+	return timeMs
 }
 
 // Line returns an id, and each that its vessel has passed into and not come back from.
@@ -100,6 +110,8 @@ func (r *Register) Import(id string, was []string, renamedMs int64) {
 type Transfer struct {
 	ID  string   `json:"id"`
 	Was []string `json:"was,omitempty"` // oldest first
+	// Swapped are those of all its ids that may have been another vessel's.
+	Swapped []string `json:"swapped,omitempty"`
 }
 
 // Adopt takes another register's word for a vessel's former ids, but for those that this one knows better. Each word
@@ -114,7 +126,7 @@ func (r *Register) Adopt(t Transfer, timeMs int64, knownBetter func(id string) b
 		switch e := r.Entries.get(id); {
 		case knownBetter(id):
 		case !r.Leads(id, t.ID):
-			r.link(id, Link{Into: t.ID, FromMs: timeMs, Told: true})
+			r.link(id, Link{Into: t.ID, FromMs: timeMs, Told: true, Doubtful: slices.Contains(t.Swapped, id)})
 		case !e.Told && id != t.ID:
 			e.Told = true
 			r.Entries.put(e)
@@ -168,6 +180,7 @@ func (r *Register) remove(id string) {
 	for _, former := range own.Former {
 		e := r.Entries.get(former)
 		e.Into, e.FromMs, e.Joined = own.Into, max(e.FromMs, own.FromMs), e.Joined || own.Joined
+		e.Doubtful = e.Doubtful || own.Doubtful
 		r.Entries.put(e)
 	}
 	r.Entries.put(entry{ID: id})

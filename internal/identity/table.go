@@ -16,10 +16,11 @@ type entry struct {
 
 // Link says where an id's vessel has gone. It is zero for a present id.
 type Link struct {
-	Into   string
-	FromMs int64
-	Joined bool // the two were vessels side by side, so it takes its own former ids back if it is shown again
-	Told   bool // another register has said so, and may unsay it
+	Into     string
+	FromMs   int64
+	Joined   bool // the two were vessels side by side, so it takes its own former ids back if it is shown again
+	Doubtful bool // nothing proves that the two are one vessel
+	Told     bool // another register has said so, and may unsay it
 }
 
 // table is entries in buckets, two levels deep and each in order of id. Every second's register is kept for its readers, so

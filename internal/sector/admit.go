@@ -92,7 +92,8 @@ func (s *Sector) merge(site int, scan *api.Scan, reports []keyed) {
 	if far != nil {
 		s.depart(tracking.Departure{Site: s.sites.idOf(site), TimeMs: scan.TimeMs, Keys: far})
 	}
-	if len(reports) == 0 {
+	// An admitter needs them only for its letters. Those that it lacks at a first division make it tell of more moves, which does no harm.
+	if _, divides := s.NextDivision(); len(reports) == 0 || s.admitsOnly && len(s.layout.Sectors) == 1 && !divides {
 		return
 	}
 	s.directory.Trim()
@@ -104,7 +105,7 @@ func (s *Sector) merge(site int, scan *api.Scan, reports []keyed) {
 		s.addToWaiting(s.sites.idOf(site), batch)
 		return
 	}
-	s.batches = append(s.batches, acceptedBatch{batch, s.now.ClockMs})
+	s.batches = append(s.batches, acceptedBatch{batch, s.now.ClockMs, s.source.remakeOf(batch.Site, scan, reports)})
 }
 
 // judgeFresh judges a report that has not been seen before, by all but its content.

@@ -103,8 +103,8 @@ func TestAVesselUnderWayWithABuoysMMSIRaisesAlerts(t *testing.T) {
 
 func TestACraftThatCrossesAZoneBetweenTwoStepsRaisesAnAlert(t *testing.T) {
 	for _, c := range []struct {
-		widthM  float64
-		hurried bool
+		widthM float64
+		stalls bool
 	}{{100, false}, {12, false}, {90, true}} {
 		f := newDuty(t)
 		f.reports = func(site string, second int) []api.Report {
@@ -116,12 +116,12 @@ func TestACraftThatCrossesAZoneBetweenTwoStepsRaisesAnAlert(t *testing.T) {
 		f.run(2)
 		f.act(api.PutZone, api.Operation{Zone: boxZone("boom", 0, -500, c.widthM, 500)})
 		f.run(18)
-		f.hurried = c.hurried
+		f.stalls = c.stalls
 		f.run(20)
-		f.hurried = false
+		f.stalls = false
 		f.run(20)
 		if len(f.alerts(api.AlertZone)) != 1 {
-			t.Errorf("a craft at 39 knots went straight through a zone %.0f m wide (in a hurry: %v), and raised no alert", c.widthM, c.hurried)
+			t.Errorf("a craft at 39 knots went straight through a zone %.0f m wide (with stalls: %v), and raised no alert", c.widthM, c.stalls)
 		}
 	}
 }
@@ -292,12 +292,12 @@ func TestSitesThatComeUpWithinHalfAMinuteRaiseNoBlackout(t *testing.T) {
 // "An alert ends when its vessel changes hands, and the other sector raises its own."
 func TestAShipThatHasSwitchedOffKeepsItsMMSIAndAnAlertAcrossABorder(t *testing.T) {
 	t.Run("calm", func(t *testing.T) { crossInTheDark(t, "1,ve=8,e=-3000", false) })
-	for second := range 5 { // a hurry has one live step in five
-		t.Run("hurried", func(t *testing.T) { crossInTheDark(t, fmt.Sprint("1,ve=8,e=", -3000+8*second), true) })
+	for second := range 5 { // a log that stalls has one live step in five
+		t.Run("stalls", func(t *testing.T) { crossInTheDark(t, fmt.Sprint("1,ve=8,e=", -3000+8*second), true) })
 	}
 }
 
-func crossInTheDark(t *testing.T, ship string, hurried bool) {
+func crossInTheDark(t *testing.T, ship string, stalls bool) {
 	c := borderedCoast().Coast
 	c.Sites = append(slices.Clone(c.Sites), coast.Site{ID: "ais", Kind: coast.AIS, Lat: originLat, Lon: originLon - 0.05, RangeM: 50_000})
 	c.SitesPerSector, c.Borders = 0, []coast.Border{{Lat: originLat, Lon: originLon, Runs: coast.NorthSouth}}
@@ -308,13 +308,16 @@ func crossInTheDark(t *testing.T, ship string, hurried bool) {
 		if second < 60 {
 			heard = append(heard, parseReports(second, ship+",mmsi=235000001,status=0")...)
 		}
-		p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "ais", TimeMs: nowMs, Tracks: heard}})
+		loggedMs := milliseconds(stalledS(second, stalls && second > 200))
+		p.apply(0, loggedMs, sector.Record{Scan: &api.Scan{Site: "ais", TimeMs: nowMs, Tracks: heard}})
 		for index, site := range []string{"a", "b"} {
-			p.apply(index, nowMs, sector.Record{Scan: &api.Scan{Site: site, TimeMs: nowMs, Tracks: parseReports(second, ship)}})
-			p.apply(index, nowMs, sector.Record{Hurry: hurried && second > 200})
+			p.apply(index, loggedMs, sector.Record{Scan: &api.Scan{Site: site, TimeMs: nowMs, Tracks: parseReports(second, ship)}})
 		}
-		p.tick(nowMs + 100)
-		p.tick(nowMs + 500)
+		for ms := int64(0); ms < 1000 && loggedMs == nowMs; ms += 50 {
+			if stalls || ms == 100 || ms == 500 { // a stall's finals need several rounds of mail
+				p.tick(nowMs + ms)
+			}
+		}
 	}
 	for index, second := range []float64{299, seconds - 1} {
 		cut := cutAt(p.cuts[index], second, 0)

@@ -71,26 +71,16 @@ func TestLateWordOfAGuestsBarringTakesNoOtherSiteFromTheSecondsBefore(t *testing
 	checkResumes(t, layout, entries, cuts)
 }
 
-func TestCheckpointsServeAmongBarringsAndHurriesAtRandom(t *testing.T) {
+func TestCheckpointsServeAmongBarringsAtRandom(t *testing.T) {
 	for seed := range uint64(4) {
 		random, layout := rand.New(rand.NewPCG(seed, 0)), halvedCoast()
 		var entries []logEntry
 		for k, entry := range barringLog() {
 			kind, site := []api.ActKind{api.Quarantine, api.Release}[random.IntN(2)], []string{"a", "b", "added"}[random.IntN(3)]
-			records := []sector.Record{actOn(fmt.Sprint(k), kind, site), {Hurry: seed%2 == 0}, {}, {}, {}}
+			records := []sector.Record{actOn(fmt.Sprint(k), kind, site), {Behind: seed%2 == 0}, {CaughtUp: k%20 == 0}, {}, {}}
 			entries = append(entries, entry, logEntry{entry.stampMs, records[random.IntN(len(records))]})
 		}
-		ahead := replay(sector.New(layout, 0), entries, 0)
-		checkResumes(t, layout, entries, ahead)
-		for i, cut := range ahead {
-			if !cut.Suppliable() {
-				continue
-			}
-			behind := replay(sector.New(layout, 0), entries, 0)
-			if behind[i].Supply(must(sector.Open(layout, 0, cut.Snapshot()))); !slices.Equal(describe(behind[i+1:]), describe(ahead[i+1:])) {
-				t.Errorf("with seed %d, it goes on otherwise once it is supplied with the final of %d", seed, cut.TimeMs)
-			}
-		}
+		checkResumes(t, layout, entries, replay(sector.New(layout, 0), entries, 0))
 	}
 }
 

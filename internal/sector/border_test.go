@@ -263,6 +263,38 @@ func TestADivisionRenamesNoVesselAndForgetsNoReport(t *testing.T) {
 	}
 }
 
+func TestAHalfAtOnceForgetsTheVesselsBeyondItsReach(t *testing.T) {
+	s := sector.New(halvedCoast(), 0)
+	s.Apply(milliseconds(0), sector.Record{Act: &api.Act{ID: "d", Kind: api.Divide, Sector: "s1", EffectMs: milliseconds(45)}})
+	for second := range 48 {
+		for _, cut := range s.Apply(milliseconds(float64(second)), scanOf("a", float64(second))).Cuts {
+			switch dueMs := cut.DueMs(); {
+			case dueMs > milliseconds(45) && cut.Vessels() != 3:
+				t.Errorf("the western half follows %d vessels in revision %d of %d", cut.Vessels(), cut.Revision, cut.TimeMs)
+			case dueMs == milliseconds(44.5) && cut.Halves(halvedCoast(), "s1") != [2]float64{0.75, 1}:
+				t.Errorf("the halves would have %v of the work", cut.Halves(halvedCoast(), "s1"))
+			}
+		}
+	}
+}
+
+// Each half makes them at its own first record, and shows them in all the regions of the whole.
+func TestBothHalvesMakeTheSameCutsOfAnOutageThatSpansTheirDivision(t *testing.T) {
+	old := sector.New(halvedCoast(), 0)
+	old.Apply(milliseconds(0), sector.Record{Act: &api.Act{ID: "d", Kind: api.Divide, Sector: "s1"}})
+	for second := range 28 {
+		old.Apply(milliseconds(float64(second)), scanOf("a", float64(second)))
+	}
+	shared := func(s *sector.Sector, backS float64) []string {
+		return describe(slices.DeleteFunc(s.Apply(milliseconds(backS), sector.Record{}).Cuts, func(c *sector.Cut) bool {
+			return c.PassedOver() || c.DueMs() > milliseconds(30)
+		}))
+	}
+	if heirs, olds := shared(old.Heir(), 40), shared(old, 30.2); len(olds) < 5 || !slices.Equal(olds, heirs) {
+		t.Errorf("the old half has published %d cuts of the whole, and the new one %d, or others", len(olds), len(heirs))
+	}
+}
+
 func TestEachHalfResumesFromAnyCheckpointOfItsOwnOrOfTheWhole(t *testing.T) {
 	p := dividedPair(t)
 	for index, entries := range p.logs {

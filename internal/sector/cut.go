@@ -10,6 +10,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/marks"
 	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
 	"coastpic/internal/tracking/parallel"
@@ -33,10 +34,12 @@ type Cut struct {
 	lack   *lack
 	watch  func() watched // nil but for the revision 0 of a live step's own second
 	after  *state         // nil but for a final
-	supply func(*Sector)  // nil but for the final that ends a round
 	missed bool           // see missedAfterMs
 
+	overlay func() *marks.Overlay // of a live cut; nil if there are no marks
+
 	outOfOrder bool
+	reserveMs  int64 // if so
 
 	// These go with the watch.
 	receipts receipts
@@ -74,12 +77,14 @@ const (
 
 func (s *Sector) finalCut() *Cut {
 	c := s.newCut(s.final.timeMs, FinalRevision, s.final.step)
-	if endsRound(c.TimeMs) && !s.FinalsOnly {
-		c.supply = s.openShortcuts()
-	}
 	c.tracks, c.border, c.after = s.final.tracks, s.final.border, s.state()
-	if s.live.hurried || s.Overtakes() && !endsRound(c.TimeMs) && !s.FinalsOnly { // each that is late would keep a live memory
-		c.after.live, c.after.branches = nil, nil
+	c.tracks = s.marked(s.overlayAt(c.TimeMs, c.step, c.tracks, c.border), c.tracks)
+	closesStretch := (c.TimeMs+LateAfterMs+1000)%StretchMs == 0
+	if s.Overtakes() && !endsRound(c.TimeMs) && !s.FinalsOnly && !s.Ending || s.leavesReportsInLog() && !closesStretch {
+		// Each that is late would keep the memories of a live step and of the watch.
+		c.after = &state{final: c.after.final, sound: c.after.sound, told: s.watch.tellSoon(c.after.told)}
+	} else if s.leavesReportsInLog() {
+		c.after.live = s.live.packSoon()
 	}
 	if c.lack = s.final.lack; len(s.post.Neighbours) > 0 {
 		s.post.keepNotice(c)
@@ -93,8 +98,10 @@ func (s *Sector) liveCut(timeMs int64, revision int) *Cut {
 	c.tracks, c.border, c.lack = s.live.tracks, s.live.border, s.live.lack
 	if timeMs == s.live.timeMs {
 		c.watch, c.receipts, c.rulings, c.heirs = s.watch.step, s.receipts, s.watch.Rulings, s.heirs()
+		c.overlay = s.live.overlay
 		c.tile(s.layout, s.index, c.sortedInto(s.layout, s.index))
 	} else {
+		c.overlay = s.overlayAt(timeMs, c.step, c.tracks, c.border)
 		c.redraw(s.layout, s.index, s.batches)
 	}
 	return c
@@ -130,7 +137,7 @@ func (c *Cut) redraw(layout *coast.Layout, sector int, batches []acceptedBatch) 
 	tracksIn := func(region int) iter.Seq[*api.Track] {
 		return func(yield func(*api.Track) bool) {
 			register := c.border().Register
-			for track := range c.step().Redraw(c.TimeMs, coast.Reach{Layout: layout, Sector: sector, Region: region}) {
+			for track := range c.redrawn(coast.Reach{Layout: layout, Sector: sector, Region: region}) {
 				shown, flag := register.Shows(c.side, c.lack.doubt, c.TimeMs, track)
 				if track.Flags |= flag; shown && !yield(track) {
 					return

@@ -17,11 +17,16 @@ import (
 // each goes on with a log of its own. Nothing is handed over: each has all the state, and uses what concerns its half.
 
 const (
-	// DivisionEveryMs is the grid of the times of divisions. History's files end there, so both halves can share them.
+	// DivisionEveryMs is the grid of the times of divisions, unless the end of another stretch is asked for. So both halves can share history's files.
 	DivisionEveryMs = 30_000
 	// Every vessel gets its title in the finals that are cut in so long before a division, which is logged no later.
 	divisionLeadMs = 4000
 )
+
+// SoonestDivisionMs returns the first time at which a sector can divide that agrees to it by some time.
+func SoonestDivisionMs(agreedMs int64) int64 {
+	return (agreedMs + divisionLeadMs + StretchMs - 1) / StretchMs * StretchMs
+}
 
 // Fork is a division, with the sequence of the first record that the halves do not share.
 type Fork struct {
@@ -143,6 +148,9 @@ func (s *Sector) agreeToDivide(act *api.Act) (effectMs int64, err error) {
 		return 0, errors.New(`a sector of one region cannot divide: lower "sites_per_region" in the coast file`)
 	}
 	effectMs = (max(act.EffectMs, s.now.ClockMs+divisionLeadMs) + DivisionEveryMs - 1) / DivisionEveryMs * DivisionEveryMs
+	if act.EffectMs%StretchMs == 0 && act.EffectMs >= s.now.ClockMs+divisionLeadMs {
+		effectMs = act.EffectMs
+	}
 	d := coast.Division{From: own.ID, To: cmp.Or(act.Heir, s.layout.Heir(own.ID)), AtMs: effectMs}
 	if s.layout.Divided(d) == s.layout {
 		return 0, fmt.Errorf(`sector %s has no heir %.40q: leave "heir" out`, own.ID, act.Heir)
@@ -169,8 +177,17 @@ func (s *Sector) divideBy(timeMs int64) {
 		}
 		s.sites = s.sites.keeping(within, d.AtMs)
 		s.watch.halve(within)
-		s.overtaking = overtaking{} // the live steps need the titles of the last finals
+		s.overtakeThrough(d)
 	}
+}
+
+// cutClockMs is the clock by which a cut is made. If a gap in the log spans a division, each half makes the last cuts of the whole
+// at its own first record, and they must be the same.
+func (s *Sector) cutClockMs() int64 {
+	if d, agreed := s.NextDivision(); agreed {
+		return min(s.now.ClockMs, d.AtMs)
+	}
+	return s.now.ClockMs
 }
 
 // endWaitsBy ends every wait for mail if a division comes by some time. The halves share those finals, but not the later mail.
@@ -191,26 +208,38 @@ func (s Sites) keeping(within func(lat, lon float64) bool, fromMs int64) Sites {
 	return s
 }
 
+// OpenedAsHalf reports whether the sector has yet to replay a division that came before its snapshot. It has no Heir there.
+func (s *Sector) OpenedAsHalf() bool {
+	d, agreed := s.NextDivision()
+	return agreed && d.AtMs <= s.resumedMs
+}
+
 // Heir returns the sector that the next division makes. It must be called just before the first record that the two
 // do not share. To Open the same snapshot as each, and replay the same records, does the same.
 func (s *Sector) Heir() *Sector {
 	d, _ := s.NextDivision()
 	s.endWaitsBy(d.AtMs)
-	heir := *s
-	heir.post.held, heir.post.pasts = slices.Clone(s.post.held), s.post.pasts.clone()
+	heir := s.Clone()
 	heir.line = append(slices.Clip(s.line), d.To)
-	heir.ledger, heir.post.brought, heir.directory = s.ledger.clone(), s.post.brought.clone(), tracking.Directory{}
-	heir.batches, heir.post.letters, heir.receipts = slices.Clip(s.batches), slices.Clip(s.post.letters), slices.Clip(s.receipts)
-	heir.watch.heardMs, heir.overtaking.tentative = slices.Clone(s.watch.heardMs), nil
-	heir.departures, heir.post.whereabouts = slices.Clip(s.departures), s.post.whereabouts.clone()
-	heir.usage, heir.senders = map[int64]map[string]*usage{}, s.senders.clone()
+	return heir
+}
+
+// Clone returns a sector that can be given other records. It runs no step: the two share those that have been cut, and each runs once.
+func (s *Sector) Clone() *Sector {
+	twin := *s
+	twin.post.held, twin.post.pasts = slices.Clone(s.post.held), s.post.pasts.clone()
+	twin.ledger, twin.post.brought, twin.directory = s.ledger.clone(), s.post.brought.clone(), tracking.Directory{}
+	twin.batches, twin.post.letters, twin.receipts = slices.Clip(s.batches), slices.Clip(s.post.letters), slices.Clip(s.receipts)
+	twin.watch.heardMs, twin.overtaking.tentative = slices.Clone(s.watch.heardMs), nil
+	twin.departures, twin.post.whereabouts = slices.Clip(s.departures), s.post.whereabouts.clone()
+	twin.usage, twin.senders = map[int64]map[string]*usage{}, s.senders.clone()
 	for secondMs, bySite := range s.usage {
-		heir.usage[secondMs] = map[string]*usage{}
+		twin.usage[secondMs] = map[string]*usage{}
 		for site, used := range bySite {
-			heir.usage[secondMs][site] = &usage{used.reports, used.textBytes, slices.Clone(used.cells), used.rough, maps.Clone(used.crowds)}
+			twin.usage[secondMs][site] = &usage{used.reports, used.textBytes, slices.Clone(used.cells), used.rough, maps.Clone(used.crowds)}
 		}
 	}
-	return &heir
+	return &twin
 }
 
 func (l *ledger) clone() *ledger {

@@ -1,80 +1,21 @@
 package sector_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
-	"coastpic/api"
-	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
-// A hurry may leave out the revision 0 of its own seconds, and nothing else. At second 25 a craft runs through a zone,
-// and a ship says for three seconds that it is in distress.
-func TestAHurryCostsNoFinalAndNoAlert(t *testing.T) {
-	const fromS, untilS = 20, 35
-	west, east := parseReport("1,e=0,n=-500", 0), parseReport("1,e=60,n=500", 0)
-	c := smallCoast().Coast
-	c.Zones = []api.Zone{{ID: "boom", Polygon: [][2]float64{{west.Lon, west.Lat}, {east.Lon, west.Lat}, {east.Lon, east.Lat}, {west.Lon, east.Lat}}}}
-	run := func(hurried bool) (firsts []int64, finals []string, raised []api.AlertKind) {
-		var entries []logEntry
-		for second := 0.0; second < 60; second++ {
-			nowMs, ship := milliseconds(second), parseReport("1,n=3000,ve=4,mmsi=235000001", second)
-			if ship.Status = api.Some[uint8](0); 25 <= second && second < 28 {
-				ship.Status = api.Some[uint8](14)
-			}
-			entries = append(entries,
-				logEntry{nowMs, sector.Record{Scan: &api.Scan{Site: "ais", TimeMs: nowMs, Tracks: []api.Report{ship}}}},
-				logEntry{nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: []api.Report{parseReport("1,e=-490,ve=20,sigma=3", second)}}}},
-				logEntry{nowMs, sector.Record{Hurry: hurried && fromS <= second && second < untilS}})
-		}
-		for _, cut := range replay(sector.New(coast.NewLayout(c), 0), withEveryTick(entries, 60), 0) {
-			if second := (cut.TimeMs - epochMs) / 1000; cut.Final {
-				finals = append(finals, fmt.Sprint(second, cut.Digest()))
-			} else if cut.Revision == 0 && (second < fromS || second >= untilS) {
-				firsts = append(firsts, second)
-			}
-			if cut.Watched() {
-				_, changed := cut.Watch()
-				for _, alert := range changed {
-					raised = append(raised, alert.Kind)
-				}
-			}
-		}
-		return firsts, finals, raised
+// Earlier releases logged a hurry when every replica was behind, and then left out four live steps in five.
+func TestAnEarlierReleasesHurryCostsNoPictureAndNoAlert(t *testing.T) {
+	hurry := must(sector.DecodeRecord([]byte{'t', 1}))
+	var calm, hurried []logEntry
+	for _, entry := range eventfulLog() {
+		calm, hurried = append(calm, entry, logEntry{stampMs: entry.stampMs}), append(hurried, entry, logEntry{entry.stampMs, hurry})
 	}
-	wantFirsts, wantFinals, wantRaised := run(false)
-	firsts, finals, raised := run(true)
-	if !slices.Equal(firsts, wantFirsts) {
-		t.Errorf("outside the hurry, only the seconds %v have a revision 0", firsts)
-	}
-	if !slices.Equal(finals, wantFinals) {
-		t.Error("the hurry has changed a final, or left one out")
-	}
-	for _, kind := range []api.AlertKind{api.AlertZone, api.AlertDistress} {
-		if !slices.Contains(wantRaised, kind) || !slices.Contains(raised, kind) {
-			t.Errorf("an alert of the kind %s is raised without a hurry: %v, and with one: %v", kind, slices.Contains(wantRaised, kind), slices.Contains(raised, kind))
-		}
-	}
-}
-
-// The contract promises a picture for every second.
-func TestEverySecondHasARevision0InAHurry(t *testing.T) {
-	known.Bug(t, "P-3")
-	var entries []logEntry
-	for second := 0.0; second < 30; second++ {
-		scan := &api.Scan{Site: "a", TimeMs: milliseconds(second), Tracks: []api.Report{parseReport("1,ve=2", second)}}
-		entries = append(entries, logEntry{scan.TimeMs, sector.Record{Scan: scan}}, logEntry{scan.TimeMs, sector.Record{Hurry: second >= 10}})
-	}
-	published := 0
-	for _, cut := range replay(sector.New(smallCoast(), 0), withEveryTick(entries, 30), 0) {
-		if second := (cut.TimeMs - epochMs) / 1000; cut.Revision == 0 && 10 <= second && second < 25 {
-			published++
-		}
-	}
-	if published != 15 {
-		t.Errorf("%d of 15 seconds have a revision 0", published)
+	want := describeStormy(replay(sector.New(halvedCoast(), 0), calm, 0))
+	if got := describeStormy(replay(sector.New(halvedCoast(), 0), hurried, 0)); len(want) == 0 || !slices.Equal(got, want) {
+		t.Error(firstStormyDifference(got, want))
 	}
 }

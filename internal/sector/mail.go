@@ -148,10 +148,10 @@ func (c *Cut) Notice() border.Notice {
 	notice := c.border().notice
 	notice.TimeMs = c.TimeMs
 	if len(notice.Claims) > 0 {
-		notice.Claims = markAlerts(notice.Claims, c.after.watch().memory)
+		notice.Claims = c.after.told().mark(notice.Claims)
 	}
 	if endsRound(notice.TimeMs) {
-		notice.NotedShips = c.after.watch().memory.NotedShips()
+		notice.NotedShips, notice.Answers = c.after.told().notedShips, c.after.told().answers
 	}
 	if notice.From != "" { // it has a neighbour
 		notice.Leaps = orElse(c.after.final, c.after.sound)().Leaps()
@@ -165,9 +165,14 @@ const undeliveredNotices = 2*border.NoticeDueAfterMs/1000 - 1
 
 // keepNotice keeps a final's for the next finals' snapshots.
 func (p *post) keepNotice(final *Cut) {
-	after := state{final: final.after.final, sound: final.after.sound, watch: final.after.watch} // the whole would hold every earlier notice
+	after := state{final: final.after.final, sound: final.after.sound, told: final.after.told} // the whole would hold every earlier notice
 	bare := &Cut{TimeMs: final.TimeMs, border: final.border, after: &after}
 	p.notices = append(slices.Clone(p.notices[max(0, len(p.notices)+1-undeliveredNotices):]), sync.OnceValue(bare.Notice))
+}
+
+// LastNotices returns the means to compute those of the last few finals, but for any that wait for mail.
+func (s *Sector) LastNotices() []func() border.Notice {
+	return s.post.notices[:max(0, len(s.post.notices)-len(s.post.WaitingMs))]
 }
 
 // resumeNotices takes those of a snapshot.
@@ -235,6 +240,7 @@ func (s *Sector) receive(mail *Mail) (tally Tally) {
 	}
 	for _, notice := range mail.Notices {
 		s.post.take(notice)
+		s.changeReserve(func(b *basis) { b.Unread = append(slices.Clip(b.Unread), notice) })
 		s.hearOfAlerts(notice)
 	}
 	for _, word := range mail.Standings {

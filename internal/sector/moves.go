@@ -131,7 +131,7 @@ func (s *Sector) shedFarReports() {
 	for _, b := range s.batches {
 		near, far := b.Part(s.side.Reaches)
 		if len(near.Keys) > 0 {
-			kept = append(kept, acceptedBatch{near, b.acceptedMs})
+			kept = append(kept, acceptedBatch{Batch: near, acceptedMs: b.acceptedMs})
 		}
 		if far != nil {
 			s.departures = append(s.departures, tracking.Departure{Site: s.sites.idAt(b.Site), TimeMs: b.TimeMs, Keys: far})

@@ -5,20 +5,22 @@ import (
 	"slices"
 	"sync"
 
+	"coastpic/internal/marks"
 	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
 )
 
 // A live step reads a final: its ids, its titles, and what it has learned about the sites. That is usually the newest. But the
-// present must not wait for finals that lack their mail, nor for all those of an outage. So the live steps then overtake
-// the finals: they rest on the last one before those, and are handed out first. A replica logs when its finals have caught up.
+// present must not wait for finals that lack their mail, nor for all those of an outage, nor while cores are short. So the
+// live steps then overtake the finals: they rest on the last one before those, and are handed out first.
+// A replica logs when its finals have caught up.
 //
 // Meanwhile there are no revisions in between, since those need the reports that have closed. No final depends on any of this.
 
 const (
 	// A shorter gap in the log leaves so few finals that the present can wait for them, and streams then carry them too.
 	longGapMs = RoundMs
-	// Meanwhile the live steps learn nothing about the sites. So the finals get only so many times their backlog, and this long at most.
+	// After an outage the finals get so many times their backlog, and this long at most, unless a tick then puts them off.
 	catchUpFactor, longestCatchUpMs = 5, 180_000
 )
 
@@ -33,6 +35,8 @@ type basis struct {
 type basisState struct {
 	TimeMs     int64
 	Neighbours neighbours // when the final had stopped waiting
+	// Unread are the notices that have yet to be entered in a reserve's titles.
+	Unread []border.Notice
 }
 
 // overtaking is what lets the live steps go on without the finals.
@@ -48,7 +52,7 @@ type overtaking struct {
 func (s *Sector) Overtakes() bool { return s.overtaking.untilMs != 0 }
 
 func (s *Sector) newestBasis() *basis {
-	return &basis{basisState{s.final.timeMs, s.post.Neighbours}, s.final.memory, s.final.sound, s.final.border}
+	return &basis{basisState{s.final.timeMs, s.post.Neighbours, s.post.Notices}, s.final.memory, s.final.sound, s.final.border}
 }
 
 // reserveBasis comes before any final that may wait or be overtaken.
@@ -77,12 +81,42 @@ func (b basis) reread() basis {
 	return b
 }
 
+// heed lets the live steps take the vessels that neighbours give, which they would otherwise leave to those.
+func (b *basis) heed(side *border.Side) {
+	before, notices := b.reread().border, b.Unread
+	b.Unread, b.border = nil, sync.OnceValue(func() reviewed {
+		heeded := before()
+		heeded.Register = heeded.Heeding(side, notices)
+		return heeded
+	})
+}
+
+// holders returns the neighbours whose titles a live step cannot leave to the finals to judge.
+func (s *Sector) holders() (holders []border.Holder) {
+	clockMs := s.cutClockMs()
+	for _, n := range s.post.Neighbours {
+		h := border.Holder{RestsOnMs: n.RestsOnMs, RestsAlone: n.RestsAloneFromMs != 0 && n.HeardMs > n.RestsAloneFromMs+border.NoticeDueAfterMs}
+		switch {
+		case !s.Overtakes() && n.RestsOnMs == 0:
+			continue
+		case clockMs > max(n.HeardMs, s.post.Outage.ThroughMs)+silentAfterMs:
+			h.DueMs = lastFinalMs(clockMs)
+		case n.RestsOnMs == 0:
+			h.DueMs = n.NoticesMs + border.NoticeDueAfterMs
+		}
+		h.Regions = n.regions(s.layout)
+		holders = append(holders, h)
+	}
+	return holders
+}
+
 // liveBasis returns that of a new live step, which is fixed once its cuts are handed out, and the oldest that it can then be.
 func (s *Sector) liveBasis() (_ *basis, oldest basisState) {
 	o, newest := &s.overtaking, s.newestBasis()
 	switch {
 	case s.Overtakes():
-		return new(o.reserve.reread()), o.reserve.basisState
+		s.changeReserve(func(b *basis) { b.heed(s.side) })
+		return o.reserve, o.reserve.basisState
 	case len(s.post.WaitingMs) > 0:
 		o.tentative = append(o.tentative, newest)
 		return newest, o.reserve.basisState
@@ -90,16 +124,13 @@ func (s *Sector) liveBasis() (_ *basis, oldest basisState) {
 	return newest, newest.basisState
 }
 
-// liveTitles returns those that a live step obeys. A neighbour that overtakes its own finals keeps the vessels that those give
-// away, unless it falls silent: they are then better shown twice, with the flag border, than not at all.
-func (s *Sector) liveTitles(final *basis) func() reviewed {
-	side, all, clockMs := s.side, s.post.Neighbours, s.now.ClockMs
+// liveTitles returns those that a live step obeys.
+func (s *Sector) liveTitles(final *basis, holders []border.Holder) func() reviewed {
+	side, placed := s.side, s.placed
 	return sync.OnceValue(func() reviewed {
 		titles := final.border()
-		for _, n := range all {
-			if n.RestsOnMs != 0 && clockMs <= n.HeardMs+silentAfterMs {
-				titles.Register = titles.WithoutGifts(side, n.Within, n.RestsOnMs)
-			}
+		for _, h := range holders {
+			titles.Register = titles.WithoutGifts(h).WithoutPlaced(side, placed(), h)
 		}
 		return titles
 	})
@@ -107,9 +138,20 @@ func (s *Sector) liveTitles(final *basis) func() reviewed {
 
 // overtakeGap comes before each final's step, so that a sector which resumes within a gap decides the same.
 func (s *Sector) overtakeGap() {
-	if !s.isIdle() && s.now.ClockMs-s.nextCutMs > longGapMs {
+	if !s.isIdle() && s.cutClockMs()-s.nextCutMs > longGapMs {
 		s.overtake()
 	}
+}
+
+// PutsFinalsOff reports whether the live steps overtake the finals for want of cores, and so for however long those take.
+func (s *Sector) PutsFinalsOff() bool { return s.overtaking.untilMs == maxTimeMs }
+
+// putFinalsOff gives the live steps all the cores. A sector can then bear up to twice its capacity, with its pictures on time.
+func (s *Sector) putFinalsOff() {
+	if !s.Overtakes() {
+		s.overtake()
+	}
+	s.overtaking.untilMs = maxTimeMs
 }
 
 // reviewOvertaking comes after a record.
@@ -139,11 +181,20 @@ func (s *Sector) overtake() {
 		}
 		return withdrawn
 	})
-	o.tentative, o.untilMs = nil, s.now.ClockMs+min(catchUpFactor*(lastFinalMs(s.now.ClockMs)-o.reserve.TimeMs), longestCatchUpMs)
+	catchUpMs := min(catchUpFactor*(lastFinalMs(s.now.ClockMs)-o.reserve.TimeMs), longestCatchUpMs)
+	o.tentative, o.untilMs = nil, max(o.untilMs, s.now.ClockMs+catchUpMs)
 }
 
 // OutOfOrder reports whether the cut was handed out while the live steps overtook the finals. The two kinds then need not wait for each other.
 func (c *Cut) OutOfOrder() bool { return c.outOfOrder }
+
+// RestsOnMs is when the newest final was due that a live cut needs.
+func (c *Cut) RestsOnMs() int64 {
+	if c.outOfOrder {
+		return CutMs(c.reserveMs, FinalRevision)
+	}
+	return CutMs(lastFinalMs(c.DueMs()), FinalRevision)
+}
 
 // savedOvertaking is that in a snapshot's cache.
 type savedOvertaking struct {
@@ -152,6 +203,7 @@ type savedOvertaking struct {
 	Imported *tracking.Memory // by a skip since
 	Panic    string
 	Register border.Register
+	Holders  marks.Holders
 	UntilMs  int64
 }
 
@@ -160,7 +212,7 @@ func (o overtaking) save() *savedOvertaking {
 		return nil
 	}
 	b := o.reserve
-	saved := &savedOvertaking{Reserve: b.basisState, Memory: b.sound(), Panic: panicOf(b.memory), Register: b.border().Register, UntilMs: o.untilMs}
+	saved := &savedOvertaking{Reserve: b.basisState, Memory: b.sound(), Panic: panicOf(b.memory), Register: b.border().Register, Holders: b.border().holders, UntilMs: o.untilMs}
 	if saved.Panic == "" && b.memory() != saved.Memory {
 		saved.Imported = b.memory()
 	}
@@ -171,6 +223,6 @@ func (saved *savedOvertaking) resume() overtaking {
 	if saved == nil {
 		return overtaking{}
 	}
-	reserve := &basis{saved.Reserve, resumed(cmp.Or(saved.Imported, saved.Memory), saved.Panic), remembered(saved.Memory), reviewedAs(saved.Register)}
+	reserve := &basis{saved.Reserve, resumed(cmp.Or(saved.Imported, saved.Memory), saved.Panic), remembered(saved.Memory), reviewedAs(saved.Register, saved.Holders...)}
 	return overtaking{reserve: reserve, untilMs: saved.UntilMs}
 }

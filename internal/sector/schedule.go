@@ -21,8 +21,6 @@ const (
 	// This long after the last report, most tracks have ended in the usual way. One step spans the rest of a gap, however long.
 	spannedAfterMs = 15_000
 
-	// HurryForMs after a tick that says hurry, only the last second of a round has a live step and a revision 0.
-	HurryForMs = 1000
 	// A revision 0 that is cut so long after its time is of no use to a console.
 	missedAfterMs = 2500
 
@@ -124,22 +122,14 @@ func endsRound(timeMs int64) bool { return timeMs%RoundMs == RoundMs-1000 }
 
 // cutLive appends a second's revision 0, and the revisions of earlier seconds that its step calls for.
 func (s *Sector) cutLive(cuts []*Cut, timeMs int64) []*Cut {
-	missed := s.now.ClockMs > timeMs+missedAfterMs
+	missed := s.cutClockMs() > timeMs+missedAfterMs
 	if timeMs > s.live.timeMs {
-		if missed && len(s.batches) == 0 && timeMs > s.final.heardMs+spannedAfterMs && !s.live.hurried {
-			return cuts
-		}
-		if s.nextCutMs <= s.hurryUntilMs && !endsRound(timeMs) {
-			s.live.hurried = true
+		if missed && len(s.batches) == 0 && timeMs > s.final.heardMs+spannedAfterMs {
 			return cuts
 		}
 		newestDueMs, endOfRoundMs := (s.now.ClockMs-GraceMs)/1000*1000, timeMs/RoundMs*RoundMs+RoundMs-1000
-		shedMs := timeMs
-		if s.live.hurried {
-			shedMs = max(s.live.timeMs+1000, timeMs/RoundMs*RoundMs)
-		}
 		s.stepLive(timeMs, min(newestDueMs, endOfRoundMs))
-		s.stepWatch(shedMs)
+		s.stepWatch()
 	}
 	first := s.liveCut(timeMs, 0)
 	first.missed = missed
@@ -159,12 +149,9 @@ func (s *Sector) cutFinal(cuts []*Cut, timeMs int64) []*Cut {
 	// A sector resumed from a checkpoint has this final already.
 	if timeMs > s.final.timeMs {
 		s.stepFinal(timeMs)
-		s.post.pasts.close(timeMs)
-		cuts = append(cuts, s.finalCut())
-	}
-	if s.live.hurried && !s.FinalsOnly {
-		closing := slices.DeleteFunc(slices.Clone(s.batches), func(b acceptedBatch) bool { return b.TimeMs > timeMs })
-		s.live.closed = slices.Concat(s.live.closed, closing)
+		if s.post.pasts.close(timeMs); !s.liveOnly {
+			cuts = append(cuts, s.finalCut())
+		}
 	}
 	s.batches = slices.DeleteFunc(slices.Clone(s.batches), func(b acceptedBatch) bool { return b.TimeMs <= timeMs })
 	s.post.forget(min(timeMs, s.settledMs()))

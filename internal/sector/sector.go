@@ -20,6 +20,10 @@ type Sector struct {
 	// A replayed final then took 47 ms, where a revision 0 took 72 (journal/history-replay.md). It is off since a replica
 	// must draw every revision. Turn it on to replay or check finals alone.
 	FinalsOnly bool
+	admitsOnly bool
+	liveOnly   bool
+	// Ending is for rules that may end at any record. Finals that are overtaken then stay Resumable, though each keeps a live memory.
+	Ending bool
 
 	lineage
 
@@ -30,8 +34,7 @@ type Sector struct {
 	// The last silence passed over the finals after the first of these seconds, up to the second.
 	skippedMs [2]int64
 
-	hurryUntilMs int64
-
+	source    source
 	sites     Sites
 	receipts  receipts
 	ledger    *ledger
@@ -49,6 +52,7 @@ type Sector struct {
 	watch      watch
 	post       post
 	overtaking overtaking
+	placed     func() border.Places // see divide_overtaken.go
 
 	veterans func() Veterans
 }
@@ -72,6 +76,7 @@ func (p position) number() int64 { return p.ClockMs<<placeBits + int64(min(p.Pla
 type acceptedBatch struct {
 	*tracking.Batch
 	acceptedMs int64
+	remake     remake // or nil
 }
 
 // Outcome is what came of one record.
@@ -93,6 +98,7 @@ func New(layout *coast.Layout, index int) *Sector {
 	s.final.memory, s.final.sound, s.live.memory = remembered(nil), remembered(nil), remembered(nil)
 	s.veterans = func() Veterans { return Veterans{} }
 	s.watch = newWatch(orders{Zones: layout.Coast.Zones}, new(alerts.Memory))
+	s.placed = placedAs(nil)
 	s.meetNeighbours()
 	return s
 }
@@ -120,19 +126,25 @@ func (s *Sector) Apply(stampMs int64, record Record) Outcome {
 	case record.Scan != nil:
 		outcome.Judgements = s.admit(record.Scan)
 		outcome.Verdicts = verdictsOf(outcome.Judgements)
-	case record.Hurry:
-		s.hurryUntilMs = s.now.ClockMs + HurryForMs
 	case record.Mail != nil:
 		outcome.Tally = s.receive(record.Mail)
 	case s.now.ClockMs < s.resumedMs:
+	case record.Behind:
+		s.putFinalsOff()
 	case record.Act != nil:
 		outcome.Receipt = s.takeAct(record.Act)
 	case record.Sites != nil:
 		s.found(record)
 	}
 	s.post.held = append(s.post.held, outcome.Due...)
+	if s.liveOnly {
+		s.dropFinals()
+	}
 	s.reviewOvertaking(record.CaughtUp)
-	outcome.Cuts = s.release()
+	if outcome.Cuts = s.release(); s.admitsOnly {
+		outcome.Cuts, outcome.Due = nil, nil
+		s.dropSteps()
+	}
 	return outcome
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
+	"coastpic/internal/marks"
 	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
 )
@@ -40,6 +41,7 @@ type Lasting struct {
 	Orders       orders
 	Watch        *alerts.Memory
 	Veterans     Veterans
+	Holders      marks.Holders
 
 	// Without a fleet of its own, the live memory goes on from the final's.
 	FinalFleet, LiveFleet *tracking.Fleet
@@ -60,10 +62,11 @@ type cache struct {
 	FinalPanic, LivePanic string // if so, Final is the last that was sound, and Live is nil
 	Branches              []savedBranch
 	Overtaking            *savedOvertaking
+	Placed                border.Places
 }
 
 // Resumable reports whether the cut has a Snapshot. A final has, unless it lies within a gap that one live step
-// spans, or within a hurry, or was cut while the live steps overtook. The final of the last second of a round never does.
+// spans, or was cut while the live steps overtook. The final of the last second of a round never does.
 func (c *Cut) Resumable() bool {
 	return c.Final && c.after.live != nil && c.after.lasting.LiveMs <= c.TimeMs+LateAfterMs
 }
@@ -75,7 +78,7 @@ func (c *Cut) Snapshot() Snapshot {
 	kept := cache{
 		Final: c.after.soundFinal(), FinalPanic: panicOf(c.after.final),
 		Live: c.after.soundLive(), LivePanic: panicOf(c.after.live), Branches: saveBranches(c.after.branches),
-		Overtaking: c.after.overtaking.save(),
+		Overtaking: c.after.overtaking.save(), Placed: c.after.placed(),
 	}
 	return Snapshot{c.lasting(tracksEach).Snapshot().Lasting, encode(kept)}
 }
@@ -95,7 +98,7 @@ func (c *Cut) LastSnapshot() Snapshot {
 func (c *Cut) lasting(tracksEach int) *Lasting {
 	l, watch := c.after.lasting, c.after.watch()
 	l.Watch, l.Orders, l.Veterans = watch.memory, l.Orders.after(watch.owed), c.after.veterans().at(c.TimeMs)
-	l.Register, l.Notice = c.after.border().Register, c.Notice()
+	l.Register, l.Holders, l.Notice = c.after.border().Register, c.after.border().holders, c.Notice()
 	for _, notice := range c.after.notices {
 		l.EarlierNotices = append(l.EarlierNotices, notice())
 	}
@@ -107,9 +110,11 @@ func (c *Cut) lasting(tracksEach int) *Lasting {
 type state struct {
 	lasting            Lasting // without them
 	overtaking         overtaking
+	placed             func() border.Places
 	final, sound, live func() *tracking.Memory
 	branches           []branch
 	watch              func() watched
+	told               func() told // of that watch
 	veterans           func() Veterans
 	border             func() reviewed
 	notices            []func() border.Notice
@@ -123,6 +128,7 @@ func (s *Sector) state() *state {
 	}
 	return &state{
 		lasting: l, overtaking: overtaking{reserve: s.overtaking.reserve, untilMs: s.overtaking.untilMs}, veterans: s.veterans, notices: s.post.notices,
+		told: s.watch.toldAt(s.final.timeMs), placed: s.placed,
 		final: s.final.memory, sound: s.final.sound, live: s.live.memory, branches: s.live.branches, watch: s.watch.step, border: s.final.border,
 	}
 }
@@ -155,7 +161,7 @@ func Open(layout *coast.Layout, index int, snapshot Snapshot) (*Sector, error) {
 	}
 	s.final.memory, s.final.sound = resumed(kept.Final, kept.FinalPanic), remembered(kept.Final)
 	s.live.memory, s.live.branches = resumed(kept.Live, kept.LivePanic), resumeBranches(kept.Branches)
-	s.overtaking = kept.Overtaking.resume()
+	s.overtaking, s.placed = kept.Overtaking.resume(), placedAs(kept.Placed)
 	return s, nil
 }
 
@@ -171,7 +177,7 @@ func (s *Sector) takeUp(l *Lasting) {
 	}
 	s.resumedMs = CutMs(l.FinalMs, FinalRevision)
 	s.nextCutMs, s.sites, s.receipts, s.senders = s.resumedMs, l.Sites.indexed(), l.Receipts, l.Senders
-	s.final = finalStep{timeMs: l.FinalMs, heardMs: l.HeardMs, border: reviewedAs(l.Register)}
+	s.final = finalStep{timeMs: l.FinalMs, heardMs: l.HeardMs, border: reviewedAs(l.Register, l.Holders...)}
 	s.live = liveStep{timeMs: l.LiveMs}
 	veterans := l.Veterans
 	s.watch, s.veterans = newWatch(l.Orders, cmp.Or(l.Watch, new(alerts.Memory))), func() Veterans { return veterans }
@@ -187,6 +193,7 @@ func (s *Sector) takeUp(l *Lasting) {
 // That then leaves out the fleet's reports.
 func (s *Sector) importFleets(final func() *tracking.Fleet, live *tracking.Fleet, branches ...branchFleet) {
 	s.final.memory, s.final.sound = s.imported(final)
+	s.live.packed = nil
 	if s.live.memory, s.live.branches = s.final.memory, nil; live != nil {
 		s.live.memory = s.memoryOf(func() *tracking.Fleet { return live.TaughtBy(final()) })
 	}

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 )
 
 // falseBroadcast is that of a vessel in open water, which three radars see. It is false from some second, and drifts north.
@@ -43,8 +42,9 @@ func TestABroadcastFarFromItsEchoSoonRaisesAnAlert(t *testing.T) {
 }
 
 func TestABroadcastALittleOffItsEchoSoonRaisesAnAlert(t *testing.T) {
-	known.Bug(t, "W-58")
 	wantSpoofAlerts(t, 120)
+	falseBroadcast{0, 100, 100}.wantAlertWithin(t, 120)
+	falseBroadcast{30, 3, 80}.wantAlertWithin(t, 110)
 }
 
 // wantSpoofAlerts tries a broadcast that was always false, one that leaps, and one that drifts.

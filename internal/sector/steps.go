@@ -1,11 +1,10 @@
 package sector
 
 import (
-	"slices"
 	"sync"
 
 	"coastpic/api"
-	"coastpic/internal/coast"
+	"coastpic/internal/marks"
 	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
 )
@@ -35,34 +34,25 @@ type liveStep struct {
 	firstMs, timeMs int64
 	// revisedMs is the time of the oldest report that no live step has read before.
 	revisedMs int64
-	// If a hurry has left out a step since, the next must read the batches that have closed meanwhile. Some came after this one.
-	hurried  bool
-	closed   []acceptedBatch
-	step     func() *tracking.Step
-	memory   func() *tracking.Memory
-	tracks   func() []api.Track // the neighbours' too
-	border   func() reviewed    // that of the final which it read
-	lack     *lack
-	branches []branch
+	step      func() *tracking.Step
+	memory    func() *tracking.Memory
+	tracks    func() []api.Track    // the neighbours' too
+	border    func() reviewed       // that of the final which it read
+	overlay   func() *marks.Overlay // that the tracks have; nil if there are no marks
+	lack      *lack
+	branches  []branch
+	packed    func() []byte // the memory, if a late final needs it
 }
 
-// redrawn returns the tracks of a second before the step's own, the neighbours' too.
-func (l liveStep) redrawn(timeMs int64) (tracks []api.Track) {
-	for track := range l.drawing(timeMs).step().Redraw(timeMs, coast.Bounds{West: -180, South: -90, East: 180, North: 90}) {
-		track.Sources = slices.Clone(track.Sources)
-		tracks = append(tracks, *track)
-	}
-	return tracks
-}
-
-// reviewed is what came of a final at the borders.
+// reviewed is what came of a final at the borders, and for the marks.
 type reviewed struct {
 	border.Register
-	notice border.Notice
+	notice  border.Notice
+	holders marks.Holders
 }
 
-func reviewedAs(r border.Register) func() reviewed {
-	return func() reviewed { return reviewed{Register: r} }
+func reviewedAs(r border.Register, holders ...marks.Holder) func() reviewed {
+	return func() reviewed { return reviewed{Register: r, holders: holders} }
 }
 
 func tracksOf(step func() *tracking.Step) func() []api.Track {
@@ -110,13 +100,16 @@ func (s *Sector) stepFinal(timeMs int64) {
 		s.final.heardMs = max(s.final.heardMs, b.TimeMs)
 	}
 	input := &finalInput{Second: second, heardMs: s.final.heardMs, lack: new(lack)}
+	if s.leavesReportsInLog() {
+		input.leaveInLog(s.batches)
+	}
 	if s.final.lack = input.lack; s.await(input) || !s.final.silent() {
 		step := link(func() *tracking.Step {
 			if isSilent(timeMs, input.heardMs) {
 				return nil
 			}
 			second := input.Second
-			second.Names = borderBefore().Names
+			second.Batches, second.Names = input.batches(), borderBefore().Names
 			second.Renamings, second.Leaps = borderBefore().Renamings, borderBefore().Leaps
 			return closeFinal(before(), second)
 		})
@@ -132,6 +125,7 @@ func (s *Sector) stepFinal(timeMs int64) {
 	if s.bordered(timeMs) {
 		s.stepBorder(input)
 	}
+	s.followMarks(borderBefore, input)
 	if len(s.post.WaitingMs) == 0 && !s.Overtakes() {
 		s.overtaking = overtaking{}
 	}
@@ -153,10 +147,10 @@ func (f finalStep) silent() bool { return isSilent(f.timeMs, f.heardMs) }
 func isSilent(timeMs, heardMs int64) bool { return timeMs > heardMs+tracking.ForgetAfterMs }
 
 func (s *Sector) stepLive(firstMs, timeMs int64) {
-	batches := slices.Concat(s.live.closed, s.batches)
+	batches := s.batches
 	final, oldest := s.liveBasis()
 	next := liveStep{firstMs: firstMs, timeMs: timeMs, revisedMs: firstMs, lack: s.liveLack(timeMs, oldest)}
-	next.border = s.liveTitles(final)
+	next.border = s.liveTitles(final, s.holders())
 	for _, b := range batches {
 		if b.acceptedMs >= CutMs(s.live.timeMs, 0) {
 			next.revisedMs = min(next.revisedMs, b.TimeMs)
@@ -164,6 +158,9 @@ func (s *Sector) stepLive(firstMs, timeMs int64) {
 	}
 	next.step = s.liveLink(s.live.memory, final, timeMs, maxTimeMs, batches)
 	next.memory, next.tracks = memoryAfter(next.step), tracksOf(next.step)
+	s.placeVessels(timeMs, next.tracks)
+	next.overlay = s.overlayAt(timeMs, next.step, next.tracks, next.border)
+	next.tracks = s.marked(next.overlay, next.tracks)
 	for _, b := range s.branchesAt(timeMs) {
 		step := s.liveLink(b.memory, final, timeMs, b.untilMs, batches)
 		next.branches = append(next.branches, branch{b.untilMs, step, memoryAfter(step)})
@@ -173,10 +170,11 @@ func (s *Sector) stepLive(firstMs, timeMs int64) {
 
 func (s *Sector) liveLink(before func() *tracking.Memory, final *basis, timeMs, standingsUntilMs int64, batches []acceptedBatch) func() *tracking.Step {
 	second, _ := s.second(timeMs, standingsUntilMs, batches)
-	second.Holds = s.side.Holds
+	side, holders, newHalf := s.side, s.holders(), s.live.timeMs < s.forkedMs()
+	titles := s.liveTitles(final, holders)
 	return link(func() *tracking.Step {
-		register := final.border()
-		second.Names, second.Leaps, second.Renamings, second.Lapsed = register.Names, register.Leaps, register.Renamings, register.Lapsed
+		register := titles()
+		second.Names, second.Leaps, second.Renamings, second.Lapsed = register.Names, register.Leaps, register.Renamings, register.Lapses(side, timeMs, holders, newHalf)
 		return advanceLive(before(), final.memory(), second)
 	})
 }

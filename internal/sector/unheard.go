@@ -43,7 +43,8 @@ type lack struct {
 // finalInput is what a final reads. It does not change once the final has stopped waiting.
 type finalInput struct {
 	tracking.Second
-	heardMs int64 // as in finalStep
+	inLog   []remake // the rest of its batches
+	heardMs int64    // as in finalStep
 	notices []border.Notice
 	*lack   // apart, since a cut outlasts its input
 }
@@ -170,7 +171,7 @@ func (s *Sector) release() (free []*Cut) {
 			return false
 		}
 		if free = append(free, c); s.Overtakes() {
-			c.outOfOrder = true
+			c.outOfOrder, c.reserveMs = true, s.overtaking.reserve.TimeMs
 		}
 		return true
 	})

@@ -7,6 +7,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/identity"
+	"coastpic/internal/marks"
 )
 
 // The watch is a third chain of steps, with a link after each live step. No picture waits for it.
@@ -23,9 +24,10 @@ type watch struct {
 
 // orders are what the log has told the watch. Checkpoints share the lists, so they are only appended to or replaced.
 type orders struct {
-	Zones   []api.Zone    `json:"zones"`   // the coast file's
-	Pending []api.Act     `json:"pending"` // operators' acts that no step has read
-	Rulings rulings       `json:"rulings"` // for tracking, which cannot wait for the watch
+	Zones   []api.Zone    `json:"zones"`           // the coast file's
+	Pending []api.Act     `json:"pending"`         // operators' acts that no step has read
+	Rulings rulings       `json:"rulings"`         // for tracking, which cannot wait for the watch
+	Marks   marks.Marks   `json:"marks,omitempty"` // for the pictures, which cannot either
 	Calls   []pendingCall `json:"calls,omitempty"`
 	// CallsTaken has the identities of the newest of scans' calls.
 	CallsTaken []uint64 `json:"calls_taken,omitempty"`
@@ -34,6 +36,7 @@ type orders struct {
 	SwitchedOff []string            `json:"switched_off,omitempty"`
 	NotedShips  []alerts.NotedShip  `json:"noted_ships,omitempty"` // that other sectors show
 	Aliases     []identity.Transfer `json:"aliases,omitempty"`     // of the vessels that they claim
+	Answers     []alerts.Answer     `json:"answers,omitempty"`     // to calls, that they have logged
 	// Skipped means that the next step follows a skip, and so sets aside any act that makes it panic.
 	Skipped bool `json:"skipped,omitempty"`
 }
@@ -54,21 +57,13 @@ func (o orders) after(older arrears) orders {
 	return o
 }
 
-// arrearsIn undoes after.
-func (o orders) arrearsIn(all orders) arrears {
-	owed := arrears{acts: all.Pending[:len(all.Pending)-len(o.Pending)]}
-	for _, call := range all.Calls[:len(all.Calls)-len(o.Calls)] {
-		owed.calls = append(owed.calls, call.Call)
-	}
-	return owed
-}
-
 // takeDue gives a step the acts and the calls that are due by its second.
 func (o *orders) takeDue(second *alerts.Second) {
 	acts, calls := o.Pending, o.Calls
 	second.Adrift, o.Pending, o.Calls, o.Adrift = o.Adrift, nil, nil, nil
 	second.SwitchedOff, o.SwitchedOff = o.SwitchedOff, nil
 	second.NotedShips, o.NotedShips = o.NotedShips, nil
+	second.Answers, o.Answers = o.Answers, nil
 	second.Aliases, o.Aliases = o.Aliases, nil
 	for _, act := range acts {
 		if act.EffectMs <= second.TimeMs {
@@ -91,7 +86,6 @@ type watched struct {
 	memory  *alerts.Memory
 	changed []api.Alert
 	sites   []alerts.Site // as the step read them
-	shed    bool          // its second has no cut, so the next step tells of its changes
 	// If the step panicked, or the live step did, the memory is the one before, and what it was to read is owed to the next step.
 	failure error
 	owed    arrears
@@ -116,20 +110,13 @@ func (s *Sector) operate(act api.Act) (effectMs int64, err error) {
 	act.EffectMs = s.effectOf(&act, s.nextSecondMs())
 	s.watch.Pending = append(slices.Clip(s.watch.Pending), act)
 	s.watch.Rulings = s.watch.Rulings.with(&act)
+	s.watch.Marks = s.watch.Marks.With(act, s.final.timeMs)
 	return act.EffectMs, nil
 }
 
-// stepWatch follows the newest live step. It first reads the seconds from shedMs on, which a hurry has left without a step of their own.
-func (s *Sector) stepWatch(shedMs int64) {
-	live := s.live
-	for timeMs := shedMs; timeMs < live.firstMs; timeMs += 1000 {
-		s.watchSecond(timeMs, func() []api.Track { return live.redrawn(timeMs) })
-	}
-	s.watchSecond(live.timeMs, live.tracks)
-}
-
-func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
-	w, live := &s.watch, s.live
+// stepWatch follows the newest live step.
+func (s *Sector) stepWatch() {
+	w, live, timeMs := &s.watch, s.live, s.live.timeMs
 	second := alerts.Second{TimeMs: timeMs, Zones: w.Zones, Within: s.side.Holds}
 	veterans := s.veterans
 	second.Inherited = func(id string) bool { return veterans().at(timeMs).has(id) }
@@ -139,6 +126,7 @@ func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 		second.Sites = append(second.Sites, alerts.Site{Site: site, HeardMs: w.heardMs[place], Excluded: site.Ignored, Guest: s.sites.isGuest(site.ID, timeMs)})
 	}
 	w.takeDue(&second)
+	second.Marks = w.Marks
 	before, side, skipped := w.step, s.side, w.Skipped
 	w.Skipped = false
 	w.step = sync.OnceValue(func() (next watched) {
@@ -149,10 +137,13 @@ func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 		}
 		if err := try(func() {
 			register := live.border().Register
-			second.Tracks, second.Owns = tracks(), func(t *api.Track) bool { return register.Owns(side, timeMs, t) }
+			second.Tracks, second.Owns = live.tracks(), func(t *api.Track) bool { return register.Owns(side, timeMs, t) }
 			second.Claimed = func(id string) bool { _, titled := register.Titles[id]; return titled }
 			second.Precedes = func(t *api.Track) bool { return register.Precedes(side, timeMs, t) }
 			second.Events, second.Forgotten = live.step().Events(before().memory.EventsMs), live.step().Forgotten()
+			if live.overlay != nil {
+				second.Events = append(second.Events, live.overlay().Merges...)
+			}
 			second.DisplacedM = live.step().DisplacedM()
 			if skipped {
 				second.Acts = setAside(before().memory, second)
@@ -161,10 +152,7 @@ func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 		}); err != nil {
 			next = watched{memory: before().memory, failure: err, owed: arrears{second.Acts, second.Calls}}
 		}
-		if before().shed {
-			next.changed = slices.Concat(before().changed, next.changed)
-		}
-		next.shed, next.sites = timeMs < live.timeMs, second.Sites
+		next.sites = second.Sites
 		return next
 	})
 }
@@ -173,8 +161,7 @@ func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 func (w *watch) beginAnew() {
 	before := w.step
 	w.Skipped, w.step = true, sync.OnceValue(func() watched {
-		memory := before().memory
-		return watched{memory: memory.Handover(func(_, _ float64) bool { return true }).Resume(memory.TimeMs), owed: before().owed}
+		return watched{memory: before().memory.Afresh(), owed: before().owed}
 	})
 }
 

@@ -45,12 +45,16 @@ type neighbour struct {
 	ID string
 	// Within is the sector of the own layout in whose waters it lies. That layout has none of the neighbours' divisions.
 	Within string
+	// Divisions are those that it has been through.
+	Divisions []coast.Division
 	// All its letters and notices up to these seconds have come, or never will.
 	LettersMs, NoticesMs int64
 	// ReadMs is the second up to which the finals have read its notices.
 	ReadMs int64
 	// RestsOnMs is as in its newest watermark.
 	RestsOnMs int64
+	// RestsAloneFromMs is the log's clock since which its watermarks have said so while this sector did not overtake, or 0.
+	RestsAloneFromMs int64
 	// Awaited says that finals wait for it: from when its mail is first on time, until a timeout.
 	Awaited bool
 	// HeardMs is the log's clock at its newest watermark.
@@ -64,6 +68,19 @@ type neighbour struct {
 // covers reports whether the final of a second will get no more from the neighbour.
 func (n *neighbour) covers(timeMs int64) bool {
 	return n.LettersMs >= timeMs && n.NoticesMs+border.NoticeDueAfterMs >= timeMs
+}
+
+// regions returns the neighbour's own, which may be only some of those that it lies Within.
+func (n *neighbour) regions(own *coast.Layout) []int {
+	layout := own.Founding()
+	for _, d := range n.Divisions {
+		layout = layout.Divided(d)
+	}
+	if index, known := layout.SectorIndex(n.ID); known && n.Divisions != nil {
+		return layout.Sectors[index].Regions
+	}
+	index, _ := own.SectorIndex(n.Within)
+	return own.Sectors[index].Regions
 }
 
 // neighbours are in order of id. Checkpoints share the list, so it is only ever replaced.
@@ -114,17 +131,23 @@ func (s *Sector) meetNeighbours() {
 
 // readWatermark comes after the rest of its parcel.
 func (s *Sector) readWatermark(w *Watermark) {
-	for _, d := range w.Divisions {
+	for k, d := range w.Divisions {
 		if place, known := s.post.Neighbours.find(d.From); known && d.To != s.id() {
 			whole := s.post.Neighbours[place]
 			half := halfOf(d, d.To, whole.Within)
-			half.Awaited = whole.Awaited
+			half.Awaited, half.Divisions = whole.Awaited, w.Divisions[:k+1]
 			s.post.Neighbours = s.post.Neighbours.with(half)
 		}
 	}
 	s.post.Neighbours = s.post.Neighbours.changed(w.From, func(n *neighbour) {
+		if len(w.Divisions) > len(n.Divisions) {
+			n.Divisions = w.Divisions
+		}
 		if w.RestsOnMs != 0 || w.Letters.ThroughMs >= n.LettersMs {
 			n.RestsOnMs = w.RestsOnMs
+		}
+		if n.RestsAloneFromMs = cmp.Or(n.RestsAloneFromMs, s.now.ClockMs); n.RestsOnMs == 0 || s.Overtakes() {
+			n.RestsAloneFromMs = 0
 		}
 		n.MissedMs = max(n.MissedMs, advance(&n.LettersMs, w.Letters))
 		if lostMs := advance(&n.NoticesMs, w.Notices); s.side.IsNear(n.Within) {

@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -85,6 +84,7 @@ func Run(ctx context.Context, config Config) (err error) {
 
 	running, stop := context.WithCancel(ctx)
 	defer stop()
+	go a.client.Measure(running)
 	go func() {
 		for sleep.For(running, time.Minute) {
 			logFigures(a.Logger, "running", figures)
@@ -183,15 +183,12 @@ func (a *agent) store(scan *api.Scan) {
 
 // scan stores the reports that are due. With none, and a sensor that is watching, it says so with an empty scan.
 func (a *agent) scan(timeMs int64, watching bool) {
-	const mostReportsInPart = 1000 // some 50 kB, which a thin link can carry in time to count
-	parts := slices.Collect(slices.Chunk(a.plot.reports(timeMs), mostReportsInPart))
-	if len(parts) == 0 && watching {
-		parts = [][]api.Report{nil}
-	}
-	dropped := a.spool.Status().Dropped
+	reports, dropped := a.plot.reports(timeMs), a.spool.Status().Dropped
 	a.scanCalls(timeMs)
-	for _, part := range parts {
-		a.store(&api.Scan{TimeMs: timeMs, Tracks: part})
+	if len(reports) > 0 || watching {
+		for _, part := range a.client.Fit(&api.Scan{TimeMs: timeMs, Tracks: reports}) {
+			a.store(part)
+		}
 	}
 	if a.spool.Lagging() {
 		a.tally.diskFailures.note("the disk is slow, or hangs: scans are sent from memory meanwhile")

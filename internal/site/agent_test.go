@@ -27,8 +27,8 @@ func runAgent(t *testing.T, config Config, status func(*api.Scan) int) <-chan *a
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		packed, _ := io.ReadAll(r.Body)
 		scan := new(api.Scan)
-		if plain, err := unpacker.DecodeAll(packed, nil); err != nil || scan.UnmarshalBinary(plain) != nil {
-			return // the agent was stopped while it sent this
+		if plain, err := unpacker.DecodeAll(packed, nil); err != nil || scan.UnmarshalBinary(plain) != nil || r.Method != http.MethodPost {
+			return // it is a probe, or the agent was stopped while it sent this
 		}
 		code := status(scan)
 		if w.WriteHeader(code); code == http.StatusOK {

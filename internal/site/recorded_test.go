@@ -22,7 +22,7 @@ const startMs = 1_800_000_000_000
 // scansOf replays a recording without waiting for the clock.
 func scansOf(t *testing.T, format Format, recording string) (scans []api.Scan, counts *tally) {
 	t.Helper()
-	a := &agent{Config: Config{Format: format}, plot: newPlot(format), tally: newTally(slog.New(slog.DiscardHandler))}
+	a := &agent{Config: Config{Format: format}, plot: newPlot(format), client: idleClient(), tally: newTally(slog.New(slog.DiscardHandler))}
 	err := a.play(t.Context(), io.NopCloser(strings.NewReader(recording)), startMs, func(timeMs int64) {
 		scans = append(scans, api.Scan{Site: "ais", TimeMs: timeMs, Tracks: a.plot.reports(timeMs), Calls: a.distress.take(timeMs)})
 	})

@@ -15,8 +15,8 @@ const (
 	failurePause = time.Second
 	// The spool is looked at this often even if nothing happens, as scans grow old or are due again.
 	lookAgain = 250 * time.Millisecond
-	// This bounds memory. It is 20 s of the largest site's scans, in their parts.
-	mostAtOnce = 240
+	// This bounds memory. It is 16 s of the largest site's scans, in their smallest parts.
+	mostAtOnce = 2048
 )
 
 type outcome struct{ live, answered bool }

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"coastpic/client"
 	"coastpic/internal/formats/asterix"
 	"coastpic/internal/formats/nmea"
 	"coastpic/internal/formats/radar"
@@ -112,5 +113,10 @@ func lastScans(t *testing.T, format Format, frames func(second int) [][]byte) (s
 }
 
 func agentOf(format Format) *agent {
-	return &agent{Config: Config{Site: "radar", Format: format}, plot: newPlot(format), tally: newTally(slog.New(slog.DiscardHandler))}
+	return &agent{Config: Config{Site: "radar", Format: format}, plot: newPlot(format), client: idleClient(), tally: newTally(slog.New(slog.DiscardHandler))}
+}
+
+func idleClient() *client.Client {
+	c, _ := client.New(client.Config{URLs: []string{"http://unused.invalid"}})
+	return c
 }

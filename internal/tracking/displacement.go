@@ -1,6 +1,7 @@
 package tracking
 
 import (
+	"cmp"
 	"math"
 
 	"coastpic/internal/tracking/gaussian"
@@ -96,25 +97,43 @@ func (q *inquiry) addDisplacedSender(odds *suspicion, g int32) {
 	}
 }
 
-// DisplacedM returns, by MMSI, how far each broadcast lies from the echo that it has left, or has leapt to where radars miss it.
-// Most `disputed` tracks have no such thing against them, and the flag does not say which do.
+// DisplacedM returns, by MMSI, how far each broadcast lies from the echo that it has left, or has leapt to where radars miss it,
+// if no honest one would. Most `disputed` tracks have no such thing against them, and the flag does not say which do.
 func (s *Step) DisplacedM() map[uint32]float64 {
+	// Beyond its hull, an honest broadcast lies up to the first from an echo that is plainly its own, and up to the second from a neighbour's.
+	const fromOwnM, fromNeighboursM = 60, 150
 	displaced := map[uint32]float64{}
 	for k := range s.memory.vessels {
-		var way gaussian.Vector
-		switch v := &s.memory.vessels[k]; {
+		v := &s.memory.vessels[k]
+		note := func(way gaussian.Vector, honestM, lengthM float64) {
+			if apartM := math.Sqrt(way.LengthM2()); apartM > honestM+float64(lengthM/2) {
+				displaced[v.told.mmsi] = max(displaced[v.told.mmsi], apartM)
+			}
+		}
+		switch left := v.left(); {
 		case v.told.mmsi == 0:
 			continue
-		case v.echo != none:
-			echo := &s.memory.vessels[v.echo].fix
-			way = v.fix.wayTo(echo, float64(echo.timeMs-v.fix.timeMs)/1000)
-		case v.hasLeapt() && v.silence > v.sightings:
-			way = v.leap.back()
-		default:
-			continue
+		case left != none:
+			echo := &s.memory.vessels[left]
+			way := v.fix.wayTo(&echo.fix, float64(echo.fix.timeMs-v.fix.timeMs)/1000)
+			lengthM, _ := cmp.Or(v.particulars, echo.particulars).SizeM()
+			if v.isPlainlyOff(echo) {
+				note(way, fromOwnM, 2*max(lengthM, echo.hull.LengthM)) // its antenna may be at one end, and the echo at the other
+			}
+			if v.echo != none {
+				note(way, fromNeighboursM, lengthM)
+			}
 		}
-		mmsi := s.memory.vessels[k].told.mmsi
-		displaced[mmsi] = max(displaced[mmsi], math.Sqrt(way.LengthM2()))
+		if v.echo == none && v.hasLeapt() && v.silence > v.sightings {
+			lengthM, _ := v.particulars.SizeM()
+			note(v.leap.back(), fromNeighboursM, lengthM)
+		}
 	}
 	return displaced
+}
+
+// isPlainlyOff reports whether no mix-up explains that a broadcast is off its echo: several feeds see that echo, with nothing near
+// to take it for, and none of those that look sees anything under the broadcast.
+func (v *vessel) isPlainlyOff(echo *vessel) bool {
+	return v.sightings == 0 && v.silence > unseenVotes && echo.isBorneOut() && echo.host == none && !echo.crowded && !echo.ambiguous
 }

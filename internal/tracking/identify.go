@@ -1,7 +1,10 @@
 package tracking
 
 import (
+	"slices"
+
 	"coastpic/api"
+	"coastpic/internal/coast"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/parallel"
 	"coastpic/internal/tracking/scene"
@@ -31,11 +34,14 @@ func (i *identity) remember(name *Name, nowMs int64) {
 	}
 }
 
-// sender returns a report's MMSI. Some transponders send 0, but their status shows that they are transponders. They get a
-// number that no other has, so that they are never taken for the ship beside them.
-func (r *Reading) sender() uint32 {
+// isNameless reports whether a report has no MMSI, though its status shows that it is a transponder's.
+func (r *Reading) isNameless() bool { return r.MMSI == 0 && r.Status.Given }
+
+// sender returns a report's MMSI. A transponder that sends 0 gets a number that no other has, so that it is never taken for the
+// ship beside it. But a radar's formats drop the MMSI of any broadcast that it repeats.
+func (r *Reading) sender(described *coast.Site) uint32 {
 	const nameless = 1_000_000_000
-	if r.MMSI == 0 && r.Status.Given {
+	if r.isNameless() && described.Kind == coast.AIS {
 		return nameless
 	}
 	return r.MMSI
@@ -92,7 +98,7 @@ func identify(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 	parallel.Each(len(vessels), 512, func(g int) {
 		v, o, group := &vessels[g], &offers[g], &s.Groups[g]
 		switch rival := best[o.mmsi]; {
-		case o.mmsi == 0 && fixes[g] != nil:
+		case o.mmsi == 0 && (fixes[g] != nil || hasNamelessRepeat(group, s)):
 			v.identity = identity{}
 		case o.mmsi == 0:
 			v.identity = identity{dark: true}
@@ -109,6 +115,14 @@ func identify(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 		if v.mmsi != 0 {
 			v.heedCalls(group, s, sites)
 		}
+	})
+}
+
+// hasNamelessRepeat reports whether a radar repeats a broadcast of a group's vessel, without its MMSI.
+func hasNamelessRepeat(g *scene.Group, s *scene.Scene) bool {
+	return slices.ContainsFunc(g.Members, func(i int32) bool {
+		source := &s.Sources[i]
+		return source.Hearsay && source.MMSI == 0 && (source.Standing != scene.Ended || g.Standing == scene.Ended)
 	})
 }
 

@@ -23,6 +23,9 @@ type naming struct {
 	splitOff bool
 	shownAs  ID         // the id of another vessel that it is linked to, and drawn under; or 0
 	took     []takeover // that are not yet among the memory's handings
+	// swappedMs is the last step in which the id can have come to another vessel, and maySwap means that this is recent.
+	swappedMs int64
+	maySwap   bool
 	reacquisition
 }
 
@@ -60,15 +63,17 @@ func (n *naming) describe(track *api.Track, linked []ID) {
 	}
 	list(&track.Was, n.was[2], n.was[1], n.was[0])
 	list(&track.Was, linked...)
-	for _, c := range n.maybeWas {
+	candidates, all := n.shortlist()
+	for _, c := range candidates {
 		list(&track.MaybeWas, c.id)
 	}
-	track.Flags |= flagIf(api.Reacquired, n.reacquired)
+	track.Flags |= flagIf(api.Reacquired, n.reacquired || !all) | flagIf(api.Ambiguous, n.maySwap)
 }
 
 func (n *naming) code(c *codec) {
 	integers(c, &n.id, &n.was[0], &n.was[1], &n.was[2], &n.shownAs, &n.mainlyWas)
-	c.flags(&n.splitOff)
+	integers(c, &n.swappedMs)
+	c.flags(&n.splitOff, &n.maySwap)
 	list(c, &n.took, func(t *takeover) { t.code(c) })
 	n.reacquisition.code(c)
 }
@@ -257,12 +262,17 @@ func noteOrigins(vessels []vessel, s *scene.Scene, nowMs int64) {
 			continue
 		}
 		var votes tally
+		anyNew := false // a strand that has just begun has come from no other, and so settles a tie
 		for _, i := range s.Groups[g].Members {
-			votes.add(s.Sources[i].Former)
+			if former := s.Sources[i].Former; former != none {
+				votes.add(former)
+			} else {
+				anyNew = true
+			}
 		}
 		vessels[g].splitOff = s.Groups[g].Side != 0 && votes.winner() != none
 		switch origin, count := votes.winner(), int(votes.most()); {
-		case origin == none || 2*count <= len(s.Groups[g].Members) || vessels[origin].id == 0:
+		case origin == none, 2*count < len(s.Groups[g].Members), 2*count == len(s.Groups[g].Members) && !anyNew, vessels[origin].id == 0:
 		case vessels[origin].host != none && vessels[g].host == none && count > len(s.Groups[origin].Members):
 			vessels[g].inherit(&vessels[origin], nowMs)
 		default:
@@ -393,12 +403,16 @@ func believeGiven(claims []claim, vessels []vessel, s *scene.Scene) {
 
 // claimForLapsed claims another id for each vessel that has a lapsed one, or is about to be given it back.
 func claimForLapsed(claims []claim, vessels []vessel, s *scene.Scene, now *moment) {
-	if len(now.Lapsed) == 0 {
+	if now.Lapsed == nil {
 		return
 	}
 	for g := range vessels {
-		next, lapsed := now.Lapsed[cmp.Or(claims[g].id, vessels[g].id).String()]
-		if lapsed && vessels[g].shown && now.Holds(now.place(&s.Groups[g].Point)) {
+		id := cmp.Or(claims[g].id, vessels[g].id)
+		if id == 0 || !vessels[g].shown {
+			continue
+		}
+		lat, lon := now.place(&s.Groups[g].Point)
+		if next, lapsed := now.Lapsed(id.String(), lat, lon); lapsed {
 			claims[g] = claim{parseID(next), now.TimeMs - youngMs, byName}
 		}
 	}

@@ -23,3 +23,5 @@ We read the waits of a final, and changed none. It is cut at 10.5 s. A reader as
 **Test.** `TestTheHardLoadMeetsItsDeadlinesWithNoCoreToSpare`, which is marked, and runs only with `-full-load`.
 
 On the last code, after [P-2](P-2-repeats.md)'s two outages on 2 cores a node, pictures were back in 42, 67 and 73 s. The aim is 60.
+
+Later work on this is in [after an outage](../after-an-outage.md) and [a lasting overload](../lasting-overload.md).

@@ -13,7 +13,7 @@ A revision 0 from within an outage, which no console had been shown, took up to 
 
 **Cost.** A hurry saves less, since tracks are drawn and alerts run for every second: that took about a tenth of a recovering node's 2 cores. A second that an outage passed over can no longer be had as revision 0; its final can.
 
-**Tests.** `TestAHurryCostsNoFinalAndNoAlert`, `TestEveryNodeSaysThatARevision0WhichWasShedWasNeverPublished` and `TestASecondThatAnOutagePassedOverIsCountedAndWasNeverPublished`.
+**Tests.** `TestAHurryCostsNoFinalAndNoAlert`, `TestEveryNodeHasEverySecondsRevision0ThoughAllAreTooSlow` and `TestASecondThatAnOutagePassedOverIsCountedAndWasNeverPublished`.
 
 **Still open (P-3).** A hurry still sets in after long outages on busy nodes, and four seconds in five then have no revision 0.
 

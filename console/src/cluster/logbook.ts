@@ -1,8 +1,9 @@
 import type { Locker } from "../locker";
 import { boxText } from "../picture/area";
+import { position } from "../picture/words";
 import type { NoteDraft } from "../tools/drafts";
 import { isFinal, type Link, type Method } from "./link";
-import type { Bounds } from "./messages";
+import type { Bounds, Class } from "./messages";
 import { Poll, type Question } from "./poll";
 import {
   type Act,
@@ -10,7 +11,10 @@ import {
   type AlertKind,
   type Alerts,
   type Gaps,
+  type List,
   type LostVessel,
+  type ManualTrack,
+  type Marks,
   type Note,
   type ReportId,
   type Sighting,
@@ -30,9 +34,11 @@ export interface Reader {
   atMs?: number;
   waters?: Bounds;
   kind?: AlertKind;
+  scoped: boolean;
   needsActs: boolean;
   needsLost: boolean;
   needsRaised: boolean;
+  needsLists: boolean;
 }
 
 /** Something that an operator has asked to be saved. */
@@ -62,6 +68,9 @@ export class Logbook {
   readonly acts: Poll<{ acts: Act[] }>;
   readonly lost: Poll<{ vessels: LostVessel[] }>;
   readonly raised: Poll<Alerts>;
+  /** Only of the present. */
+  readonly marks: Poll<Marks>;
+  readonly vesselLists: Poll<{ lists: List[] }>;
   /** The keys of this desk's latest writes, by name. It may always write over its own. */
   private readonly keys = new Map<string, string[]>();
   /** The writes that are not known to be saved, by name. */
@@ -86,13 +95,17 @@ export class Logbook {
       this.listed === this.other ? alerts({ ...then(), kind: reader().kind }) : undefined,
     );
     this.zones = new Poll(link, 2000, () => ["/v1/zones", then()]);
-    this.notes = new Poll(link, 2000, () => ["/v1/notes", then()]);
+    this.notes = new Poll(link, 2000, () => (reader().scoped ? undefined : ["/v1/notes", then()]));
     const logged = ({ atMs } = reader()) => ({
       from_ms: (Math.floor((atMs ?? link.clock.nowMs()) / hourMs) - actsForHours) * hourMs,
       to_ms: atMs,
     });
     this.acts = new Poll(link, 2000, () => (reader().needsActs ? ["/v1/acts", logged()] : undefined));
     this.raised = new Poll(link, 30_000, () => (reader().needsRaised ? ["/v1/alerts", logged()] : undefined));
+    this.marks = new Poll(link, 2000, () =>
+      reader().atMs === undefined && !reader().scoped ? ["/v1/marks"] : undefined,
+    );
+    this.vesselLists = new Poll(link, 5000, () => (reader().needsLists ? ["/v1/lists"] : undefined));
     this.lost = new Poll(link, 3000, () =>
       reader().needsLost ? ["/v1/lost", { ...waters(), limit: mostLost }] : undefined,
     );
@@ -100,7 +113,7 @@ export class Logbook {
 
   /** Those whose answers depend on the second that is shown. */
   get polls(): Poll<unknown>[] {
-    return [this.other, this.zones, this.notes, this.acts, this.lost, this.raised];
+    return [this.other, this.zones, this.notes, this.acts, this.lost, this.raised, this.marks, this.vesselLists];
   }
 
   /** The alerts at the second that is shown, of the kind that is chosen. */
@@ -187,6 +200,31 @@ export class Logbook {
 
   split(track: string, reports: ReportId[]) {
     return this.act(`The split of ${track}`, ["POST", `/v1/tracks/${encodeURIComponent(track)}/split`, { reports }]);
+  }
+
+  setClass(track: string, identity: Class | "") {
+    return this.act(`The class of ${track}`, ["PUT", `/v1/tracks/${encodeURIComponent(track)}/class`, { identity }], {
+      text: identity,
+    });
+  }
+
+  putList(list: List) {
+    return this.act(`The change to list ${list.id}`, ["PUT", `/v1/lists/${encodeURIComponent(list.id)}`, list]);
+  }
+
+  removeList({ id }: List) {
+    return this.act(`The change to list ${id}`, ["DELETE", `/v1/lists/${encodeURIComponent(id)}`], {
+      text: "Remove it",
+    });
+  }
+
+  /** Tries of one draft have one name, so that it is entered once. */
+  enterTrack(track: Omit<ManualTrack, "id">) {
+    return this.act(`The manual track at ${position(track)}`, ["POST", "/v1/tracks", track], { text: track.name });
+  }
+
+  removeTrack(id: string) {
+    return this.act(`The removal of ${id}`, ["DELETE", `/v1/tracks/${encodeURIComponent(id)}`]);
   }
 
   undo(act: string) {

@@ -42,7 +42,7 @@ export interface NodeAddress {
 export interface Nodes {
   nodes: NodeAddress[];
   down: string[];
-  stalled: { sector: string; reason: string }[];
+  stalled: { sector: string; reason: string; live?: boolean }[];
   now_ms: number;
 }
 
@@ -59,6 +59,8 @@ export interface Credential {
   /** Only a sign-in through the provider has one. */
   subject?: string;
   expires_ms?: number;
+  /** Such a token sees only some vessels, and nothing of the sites or of what operators do. */
+  scope?: { zones?: string[] };
 }
 
 export interface Site extends Position {
@@ -67,6 +69,7 @@ export interface Site extends Position {
   range_m: number;
   state: "ok" | "silent" | "suspect" | "quarantined" | "unknown";
   untimed?: boolean;
+  thinned?: boolean;
   reason: string;
   last_heard_ms: number;
   delay_ms: number;
@@ -82,6 +85,11 @@ export interface Site extends Position {
 export interface Sites {
   sites: Site[];
   groups: string[][];
+}
+
+export interface SiteDay extends Pick<Site, "delay_ms" | "bearing_offset_deg" | "range_offset_m" | "clock_offset_ms"> {
+  day_ms: number;
+  seconds: Record<Site["state"], number>;
 }
 
 export interface Particulars {
@@ -109,7 +117,10 @@ export type FlagName =
   | "unconfirmed"
   | "unchecked"
   | "reacquired"
-  | "border";
+  | "border"
+  | "manual";
+
+export type Class = "own" | "friend" | "neutral" | "suspect" | "unknown";
 
 export interface Source {
   site: string;
@@ -131,6 +142,7 @@ export interface Track extends State {
   flags: FlagName[];
   was?: string[];
   maybe_was?: string[];
+  identity?: Class;
   witnesses?: number;
   bound_m?: number;
   part_of?: string;

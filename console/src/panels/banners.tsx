@@ -35,13 +35,22 @@ export function Banners({ desk }: { desk: Desk }) {
       )}
       <Unconfirmed desk={desk} />
       <UnsavedNote desk={desk} />
-      {!desk.sitesAreKnown && <Banner grave>The state of the sites is not arriving. They may be silent.</Banner>}
+      {desk.me.scope && (
+        <Banner>
+          This is a shared view{desk.me.scope.zones && " of the marked zones alone"}. It may leave out vessels, and does
+          not say whether the sensors work.
+        </Banner>
+      )}
+      {!desk.me.scope && !desk.sitesAreKnown && (
+        <Banner grave>The state of the sites is not arriving. They may be silent.</Banner>
+      )}
       {unasked.length > 0 && (
         <Banner>Notes and zones may be out of date: sector {unasked.join(", ")} does not answer.</Banner>
       )}
-      {link.stalled.map(({ sector, reason }) => (
-        <Banner grave key={sector}>
-          The picture of sector {sector} has stopped. Tell the administrator: {reason}.
+      {link.stalled.map(({ sector, reason, live }) => (
+        <Banner grave={!live} key={sector}>
+          The picture of sector {sector} {live ? "is live, but its trails and history are behind" : "has stopped"}. Tell
+          the administrator: {reason}.
         </Banner>
       ))}
       {link.down.length > 0 && (

@@ -3,6 +3,7 @@ import type { Desk } from "../desk";
 import * as words from "../picture/words";
 import { Fact, IconButton, SiteGlyph } from "./controls";
 import { SiteLinks } from "./site-list";
+import { SiteRecord } from "./site-record";
 
 export function SiteCard({ desk, site }: { desk: Desk; site: Site }) {
   return (
@@ -31,6 +32,11 @@ export function SiteCard({ desk, site }: { desk: Desk; site: Site }) {
           {site.reason}
         </p>
       )}
+      {site.thinned && (
+        <p class="notice warning">
+          <strong>Thinned</strong> Its link cannot carry every report, so each vessel is sent less often.
+        </p>
+      )}
       {site.untimed && (
         <p class="notice warning">
           <strong>Untimed</strong> Its sensor states no times, so its positions may be older than they seem.
@@ -50,6 +56,7 @@ export function SiteCard({ desk, site }: { desk: Desk; site: Site }) {
         </Fact>
       </dl>
       {!desk.picture.replay && <Figures desk={desk} site={site} />}
+      <SiteRecord key={site.id} desk={desk} id={site.id} />
     </section>
   );
 }

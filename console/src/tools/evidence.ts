@@ -2,8 +2,9 @@ import type { Link } from "../cluster/link";
 import type { Bounds } from "../cluster/messages";
 import { finalAfterMs } from "../cluster/replay";
 import { boxText } from "../picture/area";
-import { Mistake, readTime } from "../picture/reading";
+import { readSpan } from "../picture/reading";
 import { dateAndTime } from "../picture/words";
+import { download } from "./download";
 import type { Tool } from "./tool";
 
 const usualSpanMs = 300_000;
@@ -32,10 +33,10 @@ export class EvidenceExport implements Tool {
   }
 
   async save(area: Bounds) {
-    const from_ms = readTime(this.from, Math.min(this.aboutMs, this.link.clock.nowMs()));
-    const to_ms = readTime(this.to, from_ms);
-    if (to_ms < from_ms) throw new Mistake("“To” is before “From”");
-    const query = { bbox: boxText(area), from_ms, to_ms };
+    const query = {
+      bbox: boxText(area),
+      ...readSpan(this.from, this.to, Math.min(this.aboutMs, this.link.clock.nowMs())),
+    };
     const counter = new TransformStream<Uint8Array, Uint8Array>({
       transform: (piece, out) => {
         this.receivedBytes = (this.receivedBytes ?? 0) + piece.length;
@@ -47,9 +48,6 @@ export class EvidenceExport implements Tool {
     const file = await this.link
       .ask("/v1/evidence", query, read, { withinMs: exportWithinMs, signal: this.closing.signal })
       .finally(() => (this.receivedBytes = undefined));
-    const download = `evidence-${dateAndTime(from_ms).replace(" ", "T").replaceAll(":", "")}Z.zip`;
-    const href = URL.createObjectURL(file);
-    Object.assign(document.createElement("a"), { href, download }).click();
-    URL.revokeObjectURL(href);
+    download(file, "evidence", query.from_ms, "zip");
   }
 }

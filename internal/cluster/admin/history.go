@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strconv"
@@ -15,18 +16,22 @@ const dayMs = 86_400_000
 // printHistory prints each disk's room and forecast, and then whatever is wrong with the history on it.
 func printHistory(out io.Writer, status node.Status) {
 	var rows, warnings []string
-	retentions := map[int64]bool{}
+	retentions, stores := map[[2]int64]bool{}, map[string]bool{}
 	for _, n := range status.Nodes {
 		h := n.History
 		if len(h.Sectors) == 0 {
 			continue
 		}
-		retentions[h.RetentionMs] = true
+		h.ReportsForMs, h.TracksForMs = cmp.Or(h.ReportsForMs, h.RetentionMs), cmp.Or(h.TracksForMs, h.RetentionMs) // during an upgrade
+		retentions[[2]int64{h.ReportsForMs, h.TracksForMs}], stores[h.Store] = true, true
 		fromMs, repairs := status.NowMs, 0
 		for _, r := range h.Sectors {
 			fromMs, repairs = min(fromMs, r.FromMs), repairs+r.Repairs
 			if r.Problem != "" {
 				warnings = append(warnings, fmt.Sprintf("%s is NOT ARCHIVING %s: %s", n.Name, r.ID, r.Problem))
+			}
+			if r.StoreProblem != "" {
+				warnings = append(warnings, fmt.Sprintf("%s CANNOT USE THE STORE for %s, and keeps that history on its disk meanwhile: %s", n.Name, r.ID, r.StoreProblem))
 			}
 			if r.Refilling {
 				warnings = append(warnings, fmt.Sprintf("%s is STILL COPYING the history of %s, with %d stretches to go: replace no other disk until it is ready",
@@ -37,15 +42,47 @@ func printHistory(out io.Writer, status node.Status) {
 					n.Name, len(r.LostMs), r.ID, minute(r.LostMs[0])))
 			}
 		}
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%.3g days\t%d\t%.1f GB\t%.2f GB a day\t%s", n.Name, minute(fromMs),
-			float64(h.RetentionMs)/dayMs, repairs, float64(h.FreeBytes)/1e9, float64(h.BytesPerDay)/1e9, forecast(h, status.NowMs)))
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%.1f GB\t%.2f GB a day\t%s", n.Name, minute(fromMs),
+			keptFor(h), repairs, float64(h.FreeBytes)/1e9, float64(h.BytesPerDay)/1e9, forecast(h, status.NowMs)))
 	}
 	if len(retentions) > 1 {
-		warnings = append(warnings, `the nodes' RETENTIONS DIFFER: give all of them the same "retention_days"`)
+		warnings = append(warnings, `the nodes' RETENTIONS DIFFER: give all of them the same "retention_days" and "retention"`)
+	}
+	if len(stores) > 1 {
+		warnings = append(warnings, `the nodes' STORES DIFFER: give all of them the same "archive"`)
 	}
 	printTable(out, "NODE\tHISTORY FROM\tKEPT FOR\tREPAIRS\tFREE\tGROWS BY\tDISK FULL", rows)
+	printStores(out, status)
 	for _, warning := range append(warnings, printCopies(out, status)...) {
 		fmt.Fprintln(out, warning)
+	}
+}
+
+func keptFor(h archive.Status) string {
+	if h.ReportsForMs == h.TracksForMs {
+		return days(h.RetentionMs)
+	}
+	return fmt.Sprintf("reports %s, tracks %s", days(h.ReportsForMs), days(h.TracksForMs))
+}
+
+func days(ms int64) string { return fmt.Sprintf("%.4g days", float64(ms)/dayMs) }
+
+// printStores prints how far each node has found its history in the store, if it has one.
+func printStores(out io.Writer, status node.Status) {
+	var rows []string
+	for _, n := range status.Nodes {
+		for _, s := range n.History.Sectors {
+			stored := "nothing yet"
+			if s.StoredMs > 0 {
+				stored = minute(s.StoredMs)
+			}
+			if n.History.Store != "" && s.LogFrom != 0 {
+				rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%s", n.Name, s.ID, n.History.Store, stored, days(n.History.LocalForMs)))
+			}
+		}
+	}
+	if len(rows) > 0 {
+		printTable(out, "NODE\tHISTORY OF\tSTORE\tSTORED UP TO\tON ITS DISK FOR", rows)
 	}
 }
 

@@ -11,11 +11,11 @@ import (
 	"coastpic/internal/sleep"
 )
 
-// History gives way to the present, so it can be any distance behind, and a restart must not depend on it. If a bookmark is far
-// ahead of the newest closed stretch, the replica begins with the bookmark's own, and reads only the two minutes before that, for its
+// History gives way to the present, so it can be any distance behind, and a restart must not depend on it. If a bookmark is over
+// a stretch ahead of the newest closed one, the replica begins with the bookmark's own, and reads only the two minutes before that, for its
 // ledger. The records between stay in the log, which is trimmed by seals alone, until a writer has replayed them.
 
-// leastAheadMs keeps an ordinary restart from leaving steps to the writer, which would cost more than it saved.
+// leastAheadMs is for another node's bookmark, which no second replica may have checked. So few steps this one computes for itself.
 const leastAheadMs = 2 * stretchMs
 
 // recallAhead returns a replay that has applied the log up to the stretch of a bookmark far ahead of a seal, or nil if there is none to take.
@@ -28,17 +28,17 @@ func (a *Archive) recallAhead(ctx context.Context, seal *shelf.Seal) (*replay, e
 		return nil, nil
 	}
 	var mark shelf.Bookmark
-	state, spared := a.resumeAtBookmark(ctx, func(b *shelf.Bookmark) bool {
+	state, spared := a.resumeAtBookmark(ctx, func(node string, b *shelf.Bookmark) bool {
 		mark = *b
-		return isFarAhead(b, seal)
+		return a.isFarAhead(node, b, seal)
 	})
 	if state == nil {
 		return nil, nil
 	}
 	mark.State, mark.Tracks = nil, nil
 	r, err := a.readToOpening(ctx, state, seal, mark.Openings)
-	// Only a replica that follows the log through a division learns at which record that is.
-	if r == nil || err != nil || slices.ContainsFunc(state.Divisions(), func(d coast.Division) bool { return d.AtMs > seal.ClockMs }) {
+	// Only a replica that follows the log through a division learns at which record that is, and can start the new half.
+	if r == nil || err != nil || state.OpenedAsHalf() || slices.ContainsFunc(state.Divisions(), func(d coast.Division) bool { return d.AtMs > seal.ClockMs }) {
 		return nil, err
 	}
 	a.opening.spared, a.opening.all = spared, mark.Openings[:len(mark.Openings)-1]
@@ -54,12 +54,12 @@ func (a *Archive) recallAhead(ctx context.Context, seal *shelf.Seal) (*replay, e
 func (a *Archive) logIsFarAhead(ctx context.Context, seal *shelf.Seal) bool {
 	first, last, _ := a.config.Log.Span(a.id) // the recovery has just seen that it is held
 	stampMs, _ := a.stampOf(ctx, last, searchTimeout)
-	return first <= seal.LastSequence+1 && last > seal.LastSequence && stampMs > seal.ClockMs+leastAheadMs
+	return first <= seal.LastSequence+1 && last > seal.LastSequence && stampMs > seal.ClockMs+stretchMs
 }
 
-func isFarAhead(b *shelf.Bookmark, seal *shelf.Seal) bool {
+func (a *Archive) isFarAhead(node string, b *shelf.Bookmark, seal *shelf.Seal) bool {
 	followsSeal := slices.ContainsFunc(b.Openings, func(o shelf.Opening) bool { return o.After == seal.LastSequence })
-	return followsSeal && b.After > seal.LastSequence && b.StampMs > seal.ClockMs+leastAheadMs
+	return followsSeal && b.After > seal.LastSequence && (node == a.config.Node || b.StampMs > seal.ClockMs+leastAheadMs)
 }
 
 // readToOpening feeds a resumed sector what it needs to give verdicts from the last of some openings on. It returns nil if a ledger is not to be had.

@@ -182,3 +182,20 @@ func TestARestartDoesNotPassOverRecordsThatAreLost(t *testing.T) {
 		r.requireSameLedger()
 	}
 }
+
+func TestARestartTakesTheNewestBookmarkWhenHistoryIsOnlyOneStretchBehind(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.stopHistory(20)
+	for range 30 {
+		w.runWithBookmarks(1)
+		if finals := r.restart(); finals > 2*bookmarkEveryMs/1000 {
+			t.Errorf("a restart at second %d computed %d finals", (w.nowMs-beginMs)/1000, finals)
+		}
+		r.requireGivenVerdicts()
+	}
+	r.unwritten = false
+	r.restart()
+	r.requireExport(0, endOfTime)
+	r.requireSameLedger()
+}

@@ -16,15 +16,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nats-io/nats.go"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"coastpic/internal/catalogue"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
+	"coastpic/internal/cluster/bucket"
 	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/cluster/log"
+	"coastpic/internal/cluster/transport"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
@@ -63,9 +64,14 @@ type Config struct {
 	Kept    Kept
 	Earlier Earlier
 
-	Retention       time.Duration // 0 for DefaultRetention
-	RepairBytesPerS float64       // 0 for DefaultRepairBytesPerS
-	Store           Blobs         // optional: it is asked for what no node has
+	Retention time.Duration // 0 for DefaultRetention
+	// One of these may be shorter than the Retention. 0 stands for that.
+	ReportsFor, TracksFor time.Duration
+	// Store, if there is one, gets each stretch after some minutes. It alone has those that are older than LocalFor.
+	Store    bucket.Bucket
+	LocalFor time.Duration
+
+	RepairBytesPerS float64 // 0 for DefaultRepairBytesPerS
 	Log             Log
 	Logger          *slog.Logger
 	Queue           *deadline.Queue // optional
@@ -74,8 +80,9 @@ type Config struct {
 	Gateway bool
 
 	Node       string
-	Bus        *nats.Conn
+	Bus        *transport.Transport
 	Cluster    func() (id string, known bool) // optional: history is shared only within one cluster
+	Authority  string                         // of its certificates, which names a cluster that has no id
 	Peers      func() []string                // the other nodes that may hold history
 	Replicas   func(index int) []string       // the nodes whose majority must hold what is trimmed
 	Recovering func(index int) bool           // some replica has yet to read the log up to the present; optional
@@ -86,6 +93,20 @@ type Config struct {
 	// StartAgain is called when only a new process can go on. It is optional.
 	StartAgain func(why string)
 }
+
+func (c *Config) reportsFor() time.Duration { return cmp.Or(c.ReportsFor, c.Retention) }
+
+func (c *Config) tracksFor() time.Duration { return cmp.Or(c.TracksFor, c.Retention) }
+
+// localFor returns for how much of some retention this disk keeps a thing.
+func (c *Config) localFor(retention time.Duration) time.Duration {
+	if c.Store == nil {
+		return retention
+	}
+	return min(retention, c.LocalFor)
+}
+
+const repairBurstBytes = 512 << 10
 
 // History is one node's archives.
 type History struct {
@@ -115,7 +136,7 @@ type Archive struct {
 	index  int
 	id     string
 	origin sector.Fork                   // zero unless the sector came of a division
-	heir   atomic.Pointer[sector.Sector] // its state at the fork, until a recovery takes it
+	heir   atomic.Pointer[sector.Sector] // its state at the fork, until the history of the whole is closed
 	shelf  *shelf.Shelf
 	logger *slog.Logger
 
@@ -148,6 +169,7 @@ type Archive struct {
 	compared        atomic.Pointer[catalogue.Stretch] // as in readCatalogue
 	copies          copies
 	deletesBeforeMs atomic.Int64
+	life            atomic.Pointer[lifeCycle] // nil until this disk has had a stretch
 
 	rounder shown.Rounder
 	recent  recent
@@ -177,7 +199,7 @@ func Open(config Config) *History {
 	config.Queue = cmp.Or(config.Queue, deadline.NewQueue(parallel.Cores))
 	h := &History{
 		config: config, rules: cmp.Or(config.Rules, sector.Rules(config.Layout)), leftovers: newLeftovers(),
-		repairLimit: rate.NewLimiter(rate.Limit(cmp.Or(config.RepairBytesPerS, DefaultRepairBytesPerS)), chunkBytes),
+		repairLimit: rate.NewLimiter(rate.Limit(cmp.Or(config.RepairBytesPerS, DefaultRepairBytesPerS)), repairBurstBytes),
 		encoding:    make(places, max(1, parallel.Cores/4)), packing: make(places, max(1, parallel.Cores/4)),
 		reading: make(places, concurrentPictures), exporting: make(places, concurrentExports), searching: make(places, concurrentSearches),
 	}
@@ -202,7 +224,7 @@ func (h *History) newArchive(index int, id string) *Archive {
 // Sector returns the archive of one of the layout's sectors.
 func (h *History) Sector(index int) *Archive { return h.archives()[index] }
 
-// Start begins to write, list, trim, repair, scrub and expire the archives, and to answer the peers.
+// Start begins to write, list, trim, repair, scrub, age and expire the archives, and to answer the peers.
 // The function that it returns ends all that and waits.
 func (h *History) Start() (stop func(), err error) {
 	for _, a := range h.archives() {
@@ -210,10 +232,7 @@ func (h *History) Start() (stop func(), err error) {
 			return nil, err
 		}
 	}
-	subscription, err := h.answerPeers()
-	if err != nil {
-		return nil, err
-	}
+	stopAnswering := h.answerPeers()
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	h.start = func(a *Archive) {
@@ -226,6 +245,13 @@ func (h *History) Start() (stop func(), err error) {
 		running.Go(func() { repeat(ctx, scrubRest, a.scrub) })
 		running.Go(func() { repeat(ctx, indexEvery, a.newIndexer().pass) })
 		running.Go(func() { a.keepExpiring(ctx) })
+		running.Go(func() { a.keepShedding(ctx) })
+		if a.config.Store != nil {
+			running.Go(func() { a.keepStoring(ctx) })
+		}
+		if a.origin.To != "" {
+			running.Go(func() { repeat(ctx, offerEvery, a.dropHeir) })
+		}
 	}
 	for _, a := range h.archives() {
 		h.start(a)
@@ -233,13 +259,13 @@ func (h *History) Start() (stop func(), err error) {
 	running.Go(func() { repeat(ctx, time.Second, func(context.Context) { h.leftovers.dropIdle(keepIdleFor) }) })
 	return func() {
 		cancel()
-		_ = subscription.Unsubscribe() // fails only if the bus has closed
+		stopAnswering()
 		running.Wait()
 	}, nil
 }
 
 func repeat(ctx context.Context, rest time.Duration, do func(context.Context)) {
-	for sleep.For(ctx, rest) {
+	for sleep.Tick(ctx, rest) {
 		do(ctx)
 	}
 }

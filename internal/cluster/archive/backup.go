@@ -11,10 +11,11 @@ import (
 
 	"coastpic/internal/catalogue"
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/bucket"
 	"coastpic/internal/cluster/disk"
 )
 
-// A backup is a history directory like any node's. Stretches never change, so it can be taken
+// A backup is a history directory like any node's. A stretch only ever loses parts, so it can be taken
 // from a running node, and a later one copies only what is new. It outlives the log and so the catalogue, and
 // keeps what that has let go. So its own stretches are held together by their seals, each of which names the one before.
 
@@ -26,8 +27,9 @@ var errOtherHistory = errors.New("it does not continue the history that is there
 
 const (
 	// recheckedBytes of a sector's backup are read through at each run, from where the last run stopped.
-	recheckedBytes = 512 << 20
-	recheckedFile  = "rechecked"
+	recheckedBytes    = 512 << 20
+	recheckedInBucket = 64 // stretches, however small, since each takes some requests
+	recheckedFile     = "rechecked"
 
 	mostFlawsNamed = 10 // of one sector
 )
@@ -35,6 +37,7 @@ const (
 // Copied counts the stretches that a backup or a restore has dealt with.
 type Copied struct {
 	New, Present int
+	InStore      int   // of the new ones, those that only the cluster's store has, so that just their seals were copied
 	Bytes        int64 // of the new ones
 	ReachesMs    int64 // the copy has every sector up to then; 0 if it is empty
 }
@@ -70,9 +73,11 @@ type sectorBackup struct {
 	from    []*shelf.Shelf
 	to      *shelf.Shelf
 
-	refused map[int64]bool              // the starts of another history's stretches
-	listed  map[int64]catalogue.Stretch // the newest, as the sources last saved their catalogues
-	flaws   []error
+	refused  map[int64]bool              // the starts of another history's stretches
+	settled  map[int64]bool              // see findSettled
+	followed map[int64]uint32            // see followedFile
+	listed   map[int64]catalogue.Stretch // the newest, as the sources last saved their catalogues
+	flaws    []error
 }
 
 func (b *sectorBackup) copy(ctx context.Context, progress func()) error {
@@ -91,6 +96,7 @@ func (b *sectorBackup) copy(ctx context.Context, progress func()) error {
 	if err != nil {
 		return err
 	}
+	save := b.findSettled()
 	for _, startMs := range slices.Compact(slices.Sorted(slices.Values(append(starts, damaged...)))) {
 		err := cmp.Or(ctx.Err(), b.copyStretch(startMs, slices.Contains(damaged, startMs)))
 		if errors.Is(err, shelf.ErrDamaged) || errors.Is(err, errOtherHistory) {
@@ -100,7 +106,7 @@ func (b *sectorBackup) copy(ctx context.Context, progress func()) error {
 		}
 		progress()
 	}
-	return nil
+	return save()
 }
 
 // recheck returns the stretches that it finds damaged in the backup itself, while a node may still have them.
@@ -113,7 +119,10 @@ func (b *sectorBackup) recheck() (damaged []int64, err error) {
 	text, _ := disk.ReadFile(filepath.Join(b.dir, recheckedFile))
 	_, _ = fmt.Sscan(string(text), &lastMs) // otherwise it begins at the oldest
 	next, _ := slices.BinarySearch(starts, lastMs+1)
-	for _, lastMs = range slices.Concat(starts[next:], starts[:next]) {
+	if starts = slices.Concat(starts[next:], starts[:next]); bucket.Serves(b.dir) {
+		starts = starts[:min(len(starts), recheckedInBucket)]
+	}
+	for _, lastMs = range starts {
 		seal, err := b.to.Seal(lastMs)
 		if err == nil {
 			bytes, err = bytes+seal.Bytes(), b.to.Check(seal)
@@ -129,8 +138,14 @@ func (b *sectorBackup) recheck() (damaged []int64, err error) {
 }
 
 func (b *sectorBackup) copyStretch(startMs int64, damaged bool) (problem error) {
-	if kept, err := b.to.Seal(startMs); err == nil && b.to.HasFiles(kept) && !damaged && !b.isOutvoted(kept) {
+	if b.settled[startMs] && !damaged {
 		b.Present++
+		return nil
+	}
+	kept, err := b.to.Seal(startMs)
+	if err == nil && b.to.HasFiles(kept) && !damaged && !b.isOutvoted(kept) && !b.isStale(kept) {
+		b.Present++
+		b.follow(kept)
 		for _, source := range b.from {
 			if seal, err := source.Seal(startMs); err == nil && !seal.Entry().SameRecords(kept.Entry()) {
 				b.refused[startMs] = true
@@ -140,17 +155,23 @@ func (b *sectorBackup) copyStretch(startMs int64, damaged bool) (problem error) 
 		return nil
 	}
 	for _, source := range b.from {
-		if seal, err := source.Seal(startMs); source.Lacks(startMs) || err == nil && b.isOutvoted(seal) {
+		seal, err := source.Seal(startMs)
+		// What is left of a damaged copy may be more than the node still has.
+		if source.Lacks(startMs) || err == nil && (b.isOutvoted(seal) || kept != nil && len(kept.Tables()) > len(seal.Tables())) {
 			continue
 		}
-		var bytes int64
-		accept := func(seal *shelf.Seal) error {
-			bytes = seal.Bytes()
+		accept := func(copied *shelf.Seal) error {
+			seal = copied
 			return b.checkContinues(source, seal)
 		}
-		problem = b.to.Import(source, b.id, startMs, accept)
+		if problem = b.to.Import(source, b.id, startMs, accept); errors.Is(problem, shelf.ErrDamaged) { // it may have aged meanwhile
+			problem = b.to.Import(source, b.id, startMs, accept)
+		}
 		if problem == nil {
-			b.New, b.Bytes = b.New+1, b.Bytes+bytes
+			if b.New, b.Bytes = b.New+1, b.Bytes+seal.Bytes(); seal.StoredIn != "" {
+				b.InStore++
+			}
+			b.follow(seal)
 			delete(b.refused, startMs)
 			return nil
 		}
@@ -224,6 +245,9 @@ func (b *sectorBackup) findGaps() error {
 	}
 	wantedMs, beginsMs := b.wantedFromMs(), int64(0)
 	for _, startMs := range starts {
+		if b.settled[startMs] {
+			continue
+		}
 		seal, err := b.to.Seal(startMs)
 		if err != nil || seal.PreviousMs == 0 {
 			continue // the recheck tells of damage

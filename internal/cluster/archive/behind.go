@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"coastpic/internal/cluster/archive/shelf"
@@ -21,6 +22,8 @@ const (
 	besideSteps, besideCatchUp = 150 * time.Millisecond, 3 * time.Second
 	// But not for ever: what it has yet to write takes memory, and outages that come close together would each begin from the same stretch.
 	givesWayFor = 100 * time.Second
+	// Nor once so much waits for it, which for the coast is 50 s.
+	mostWaitingBytes = 256 << 20
 	// Outages alone can put it further behind than that. Unless it is very far behind, the steps then have this long to
 	// catch up, and after that it takes only what it needs to lose no more ground.
 	catchUpWithin, farBehind = time.Minute, 5 * time.Minute
@@ -80,7 +83,8 @@ func (h *History) givesWay() bool {
 		excused = min(delay, farBehind)
 	}
 	h.excusedDelay.Store(int64(excused))
-	return delay <= max(givesWayFor, excused)
+	holdsMuch := func(a *Archive) bool { return a.recent.bytes() > mostWaitingBytes }
+	return delay <= max(givesWayFor, excused) && !slices.ContainsFunc(h.archives(), holdsMuch) && !h.owesInheritance() // without which neither half can move to free cores
 }
 
 // giveWayToSteps comes before each step that the writer repeats. Those take as much of the cores as the replica's own.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"flag"
 	"io"
+	"os"
 	"path/filepath"
 	"runtime"
 	"syscall"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/coast"
@@ -123,6 +125,37 @@ func BenchmarkCoast(b *testing.B) {
 		must(b, err)
 	})
 	benchmarkStored(b, open)
+	benchmarkThinned(b, open)
+}
+
+// benchmarkThinned works on a copy, of which it thins one whole minute.
+func benchmarkThinned(b *testing.B, original func() *Archive) {
+	const minuteMs = beginMs + 30_000
+	dir := b.TempDir()
+	must(b, os.CopyFS(dir, os.DirFS(filepath.Join(original().config.Dir, "s1"))))
+	open := func() *Archive {
+		a := original()
+		a.shelf = shelf.At(dir)
+		return a
+	}
+	ageTo := func(reached horizons) func(*testing.B, *Archive) {
+		return func(b *testing.B, a *Archive) {
+			a.life.Store(&lifeCycle{inForce: reached})
+			must(b, a.newShedder().pass(b.Context()))
+			var bytes int64
+			for startMs := int64(minuteMs); startMs < minuteMs+thinnedEveryMs; startMs += stretchMs {
+				seal, err := a.shelf.Seal(startMs)
+				must(b, err)
+				bytes += seal.Bytes()
+			}
+			b.ReportMetric(float64(bytes)*dayMs/thinnedEveryMs/1e9, "GB/day")
+		}
+	}
+	measure(b, "aged/not-yet", open, ageTo(horizons{}))
+	measure(b, "aged/thinned", open, ageTo(horizons{thinned: endOfTime}))
+	measure(b, "aged/one-first", open, recompute(0, minuteMs+74_000, 1))
+	measure(b, "aged/one-final", open, recompute(Newest, minuteMs+64_000, 1))
+	measure(b, "aged/without-reports", open, ageTo(horizons{reportsExpired: endOfTime}))
 }
 
 func benchmarkStored(b *testing.B, open func() *Archive) {

@@ -29,8 +29,6 @@ const (
 	bookmarkWithinMs = 5000
 	// But now and then it saves one, or its peers and its own next restart would repeat all its steps.
 	bookmarkBehindEvery = 8 * time.Second
-	// To take a bookmark costs as much as a second or two of steps.
-	leastLeapMs = 3000
 )
 
 // opening is the open stretch, as the replica has added it. It belongs to the replica's goroutine.
@@ -73,15 +71,16 @@ func (o *opening) takeSpared(clockMs int64) []*proof {
 // owe returns the proof of a cut that the replica will compute.
 func (a *Archive) owe(cut *sector.Cut, item *queued) *proof {
 	o := &a.opening
-	p := newProof(cut, o.succession.EndsRules())
+	p := newProof(cut, item.stampMs, o.succession.EndsRules())
 	o.proofs = append(o.proofs, p)
 	if sinceClosingMs := (cut.TimeMs - closingFinalMs) % stretchMs; o.after != 0 && cut.Resumable() && sinceClosingMs%bookmarkEveryMs == 0 {
-		if turn := int(sinceClosingMs / bookmarkEveryMs); turn > 0 {
+		// The stretch of a final that has been overtaken will not be closed soon.
+		if turn := int(sinceClosingMs / bookmarkEveryMs); turn > 0 || p.saves && cut.OutOfOrder() && !p.last {
 			mark := shelf.Bookmark{Rules: a.rules, After: o.after, Openings: o.all, TimeMs: cut.TimeMs, Sequence: item.sequence, StampMs: item.stampMs}
 			p.bookmark = &dueBookmark{Bookmark: mark, turn: turn, proofs: slices.Clip(o.proofs)}
 		}
 	}
-	return a.owed.add(p, cut)
+	return a.owed.add(p)
 }
 
 // offerBookmark never waits: if the last is still being saved, this one is left out.
@@ -138,37 +137,38 @@ func (a *Archive) saveBookmark(ctx context.Context, due dueBookmark) error {
 	return a.shelf.PutBookmark(&due.Bookmark)
 }
 
-// Leap spares the replica the steps up to a bookmark, if a peer has one that is well ahead of them.
-// It returns when the last of those was due. Otherwise that is 0, unless the run began with a leap ahead of history.
-func (a *Archive) Leap(ctx context.Context) (throughMs int64) {
-	var last *sector.Cut
-	state, proofs := a.resumeAtBookmark(ctx, func(b *shelf.Bookmark) bool {
-		throughMs = sector.CutMs(b.TimeMs, sector.FinalRevision)
-		last = a.owed.suppliable(throughMs)
-		return last != nil
-	})
-	if b := a.aheadAt.Load(); state == nil && b != nil {
-		return sector.CutMs(b.TimeMs, sector.FinalRevision)
-	} else if state == nil {
-		return 0
+// HasSnapshotAfter reports whether Recover would now begin at a final that was due after some time.
+func (a *Archive) HasSnapshotAfter(ctx context.Context, dueMs int64) bool {
+	seal, _ := a.newest(ctx) // then it has none
+	if seal == nil || seal.RulesAfter() != a.rules {
+		return false
 	}
-	last.Supply(state)
-	for _, p := range a.owed.takeThrough(throughMs) {
-		// Those of an earlier stretch stay without, and the writer takes that from a peer.
-		if at := slices.IndexFunc(proofs, func(given *proof) bool { return given.cutMs == p.cutMs }); at >= 0 {
-			p.computed, p.borrowed, p.digest, p.tracks = true, true, proofs[at].digest, proofs[at].tracks
-		} else {
-			a.recent.lack(p.cutMs)
+	afterMs := dueMs - sector.CutMs(0, sector.FinalRevision)
+	if checkpointBy(seal, afterMs) < len(seal.Checkpoints)-1 {
+		return true
+	}
+	for node, b := range a.bookmarkHeads(ctx) {
+		if b.TimeMs > afterMs && (b.After == seal.LastSequence || a.isFarAhead(node, b, seal)) && a.upholds(ctx, node, b) {
+			return true
 		}
-		close(p.done)
 	}
-	return throughMs
+	return false
+}
+
+// LeaptMs is when the bookmark was due at which this run began ahead of history, or else 0.
+func (a *Archive) LeaptMs() int64 {
+	if b := a.aheadAt.Load(); b != nil {
+		return sector.CutMs(b.TimeMs, sector.FinalRevision)
+	}
+	return 0
 }
 
 // resumeAtBookmark returns a sector with the newest bookmark that fits, from any node, and the proofs that come with it.
 // If there is none to be had, the sector is nil.
-func (a *Archive) resumeAtBookmark(ctx context.Context, fits func(*shelf.Bookmark) bool) (*sector.Sector, []*proof) {
-	for _, node := range a.bookmarkHolders(ctx, func(b *shelf.Bookmark) bool { return b.Rules == a.rules && fits(b) }) {
+func (a *Archive) resumeAtBookmark(ctx context.Context, fits func(node string, _ *shelf.Bookmark) bool) (*sector.Sector, []*proof) {
+	heads := a.bookmarkHeads(ctx)
+	maps.DeleteFunc(heads, func(node string, b *shelf.Bookmark) bool { return !fits(node, b) })
+	for _, node := range slices.SortedFunc(maps.Keys(heads), func(x, y string) int { return cmp.Compare(heads[y].TimeMs, heads[x].TimeMs) }) {
 		state, proofs, err := a.readBookmark(ctx, node, fits)
 		if err != nil {
 			a.logger.Info("passed over a bookmark", "of", node, "because", err)
@@ -185,20 +185,20 @@ func (a *Archive) resumeAtBookmark(ctx context.Context, fits func(*shelf.Bookmar
 	return nil, nil
 }
 
-// bookmarkHolders lists the nodes whose bookmarks fit, the newest first.
-func (a *Archive) bookmarkHolders(ctx context.Context, fits func(*shelf.Bookmark) bool) []string {
-	key, timesMs := a.key(shelf.BookmarkFile, 0, ""), map[string]int64{}
-	own, _ := a.readShared(request{Key: key, Head: true}) // it may have none
+// bookmarkHeads returns each node's bookmark under this one's rules, without its state and tracks.
+func (a *Archive) bookmarkHeads(ctx context.Context) map[string]*shelf.Bookmark {
+	key, heads := a.key(shelf.BookmarkFile, 0, ""), map[string]*shelf.Bookmark{}
+	own, _ := a.readHead(key) // it may have none
 	for _, reply := range slices.AppendSeq([]reply{{node: a.config.Node, data: own}}, a.replies(ctx, a.config.Peers(), key, searchTimeout)) {
 		var b shelf.Bookmark
-		if json.Unmarshal(reply.data, &b) == nil && fits(&b) {
-			timesMs[reply.node] = b.TimeMs
+		if json.Unmarshal(reply.data, &b) == nil && b.Rules == a.rules {
+			heads[reply.node] = &b
 		}
 	}
-	return slices.SortedFunc(maps.Keys(timesMs), func(x, y string) int { return cmp.Compare(timesMs[y], timesMs[x]) })
+	return heads
 }
 
-func (a *Archive) readBookmark(ctx context.Context, node string, fits func(*shelf.Bookmark) bool) (*sector.Sector, []*proof, error) {
+func (a *Archive) readBookmark(ctx context.Context, node string, fits func(string, *shelf.Bookmark) bool) (*sector.Sector, []*proof, error) {
 	content, err := a.bookmarkOf(ctx, node)
 	if err != nil {
 		return nil, nil, err
@@ -207,7 +207,7 @@ func (a *Archive) readBookmark(ctx context.Context, node string, fits func(*shel
 	if err != nil {
 		return nil, nil, err
 	}
-	if stampMs, _ := a.stampOf(ctx, b.Sequence, searchTimeout); b.Rules != a.rules || !fits(b) || stampMs != b.StampMs {
+	if stampMs, _ := a.stampOf(ctx, b.Sequence, searchTimeout); b.Rules != a.rules || !fits(node, b) || stampMs != b.StampMs {
 		return nil, nil, errors.New("it no longer fits, or is of another log")
 	}
 	if !a.upholds(ctx, node, b) {
@@ -223,7 +223,11 @@ func (a *Archive) readBookmark(ctx context.Context, node string, fits func(*shel
 	if err := cmp.Or(reading.Wait(), err); err != nil {
 		return nil, nil, err
 	}
-	return state, proofsOf(b.Digests, pictures), nil
+	proofs := proofsOf(b.Digests, pictures)
+	if b.TimeMs%stretchMs == closingFinalMs {
+		proofs[len(proofs)-1].checkpoint = b.State
+	}
+	return state, proofs, nil
 }
 
 func (a *Archive) bookmarkOf(ctx context.Context, node string) ([]byte, error) {

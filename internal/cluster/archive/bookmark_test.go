@@ -79,28 +79,26 @@ func (w *world) leapFrom(second int) {
 	w.replicas = all[1:]
 	w.runWithBookmarks(42 - second)
 	w.replicas = all
-	var backlog []*sector.Cut
 	w.must(w.log.Follow(w.Context(), "", r.next, func(entry log.Entry) error {
 		record, err := packed.Decode(entry.Data)
 		outcome := r.state.Apply(entry.StampMs, record)
 		r.Add(entry.Sequence, entry.StampMs, record, outcome)
-		backlog, r.next = append(backlog, outcome.Cuts...), r.next+1
+		r.next++
 		return err
 	}))
-	throughMs := r.Leap(w.Context())
-	if throughMs != beginMs+39_500 {
-		w.Fatalf("it leapt to %d", throughMs-beginMs)
+	if !r.HasSnapshotAfter(w.Context(), beginMs+39_499) || r.HasSnapshotAfter(w.Context(), beginMs+39_500) {
+		w.Fatal("it does not find the peer's bookmark")
 	}
-	for _, cut := range backlog {
-		if cut.Eager() && cut.DueMs() > throughMs {
-			w.requireServed(cut)
-			r.Computed(cut)
-		}
+	var err error
+	r.state, r.next, err = r.Recover(w.Context())
+	if w.must(err); r.state.OpenedMs() != beginMs+39_500 {
+		w.Fatalf("it leapt to %d", r.state.OpenedMs()-beginMs)
 	}
+	r.follow()
 }
 
 func TestAReplicaThatIsBehindLeapsToAPeersBookmark(t *testing.T) {
-	w := newWorld(t, 2)
+	w := newWorld(t, 3)
 	r := w.replicas[0]
 	w.leapFrom(20)
 	w.runWithBookmarks(20)
@@ -109,9 +107,9 @@ func TestAReplicaThatIsBehindLeapsToAPeersBookmark(t *testing.T) {
 }
 
 func TestATrailHasNoHoleWhereAReplicaHasJustLeapt(t *testing.T) {
-	w := newWorld(t, 2)
+	w := newWorld(t, 3)
 	w.leapFrom(16)
-	w.replicas[0].requireTrail(beginMs+5000, beginMs+40_000) // its writer has yet to take the peer's stretch
+	w.replicas[0].requireTrail(beginMs+5000, beginMs+40_000)
 }
 
 func TestABookmarkComesFromAPeerUnlessItIsDamagedOrOfAnotherLog(t *testing.T) {

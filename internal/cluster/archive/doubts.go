@@ -106,5 +106,5 @@ func (k *checker) recomputed(ctx context.Context, startMs int64) (agrees, known 
 		k.logger.Error("a stretch of history does not recompute to what is stored", "start_ms", startMs, "error", err)
 		return false, true, nil
 	}
-	return true, err == nil && v.Foreign == 0, err
+	return true, err == nil && v.Foreign+v.Expired == 0, err
 }

@@ -53,6 +53,23 @@ func TestTheLogIsTrimmedOnlyBehindAMajority(t *testing.T) {
 	}
 }
 
+func TestACopyThatIsDamagedOnceOfferedDoesNotCountTowardsATrim(t *testing.T) {
+	w := newWorld(t, 3)
+	w.replicas[2].stop()
+	w.run(100)
+	w.list()
+	second := w.replicas[1]
+	w.flipBit(second.shelf.Path(beginMs, shelf.TableFile), 0.5)
+	relent := second.refuseNewFiles() // or it would repair that at once
+	if first := w.trim(); first != 1 {
+		t.Fatalf("trimmed to %d with one whole copy and one damaged", first)
+	}
+	relent()
+	if first := w.trim(); first == 1 {
+		t.Fatal("not trimmed with two whole copies")
+	}
+}
+
 func TestTheLogKeepsAListedStretchWhoseCopiesHaveAllBeenDamagedSince(t *testing.T) {
 	w := newWorld(t, 2)
 	w.run(50)

@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"coastpic/internal/catalogue"
@@ -42,6 +44,8 @@ type entries struct {
 	logged     uint64 // the log is known to reach here, though the replica may not have
 	fromLog    bool   // the log goes before the files, since it is twice as quick to read
 	passedLoss bool   // see acceptLoss
+
+	passesExpired bool // or else it fails at a stretch whose reports have expired
 
 	only *shelf.Times // if set, stretches without reports of these times are passed over
 	// sites, if set, says whose scans are wanted. A file gives bare ticks for the others, and what is lost for good is passed over.
@@ -116,12 +120,14 @@ func (e *entries) groupEntries() ([]table.Entry, error) {
 }
 
 func (e *entries) openStretch(ctx context.Context) error {
+	// The last stretch that a new half inherits may be closed during the search, and must not then be taken for lost.
+	isOwed := e.next < e.origin.FirstSequence && e.checkInherited(e.ownNewest()) != nil
 	found, _, err := e.findFrom(ctx, e.stretchMs+stretchMs)
 	if err != nil {
 		return err
 	}
 	seal := found.seal
-	if seal == nil && e.acceptLoss() {
+	if seal == nil && !isOwed && e.acceptLoss() {
 		return nil
 	}
 	if seal != nil && seal.FirstSequence > e.next && seal.AfterLoss && seal.PreviousMs == e.stretchMs && e.only == nil {
@@ -133,10 +139,12 @@ func (e *entries) openStretch(ctx context.Context) error {
 		return fmt.Errorf("stretch %d of %s: %w", e.opened.StartMs, e.id, errStray)
 	}
 	e.next, e.group = max(e.next, seal.FirstSequence), 0
-	if e.only != nil && !seal.MayHold(*e.only) {
+	if e.passesExpired && seal.ReportsExpired || e.only != nil && !seal.MayHold(*e.only) {
 		seal = e.lastUnwanted(ctx, seal)
 		e.next, e.clockMs = max(e.next, seal.LastSequence+1), max(e.clockMs, seal.ClockMs)
-	} else if e.file, err = e.openTable(ctx, seal.StartMs); err != nil {
+	} else if e.file, err = e.openTable(ctx, seal.StartMs); e.passesExpired && errors.Is(err, errReportsExpired) {
+		return nil // they have just done so, and the next look finds that
+	} else if err != nil {
 		return err
 	}
 	if e.stretchMs, e.opened = seal.StartMs, seal; e.standingOf(ctx, seal) == contradicted {
@@ -172,9 +180,6 @@ func (e *entries) acceptLoss() bool {
 	if e.config.Log == nil || e.only != nil { // an export says what it lacks
 		return false
 	}
-	if e.checkInherited(e.ownNewest()) != nil { // it is yet to be closed
-		return false
-	}
 	first, _, err := e.config.Log.Span(e.id)
 	if err != nil || first <= e.next {
 		return false
@@ -198,7 +203,8 @@ func (e *entries) mayPassGap(fromMs int64, after finding) bool {
 
 // lastUnwanted returns the last stretch of a stretch's hour if none from it to there is wanted.
 func (e *entries) lastUnwanted(ctx context.Context, seal *shelf.Seal) *shelf.Seal {
-	if last, _ := e.atOrBefore(ctx, shelf.EndOfHour(seal.StartMs)); last != nil && last.StartMs > seal.StartMs && !last.HourMayHold(*e.only) {
+	if last, _ := e.atOrBefore(ctx, shelf.EndOfHour(seal.StartMs)); last != nil && last.StartMs > seal.StartMs &&
+		(last.ReportsExpired || e.only != nil && !last.HourMayHold(*e.only)) {
 		return last
 	}
 	return seal
@@ -207,12 +213,23 @@ func (e *entries) lastUnwanted(ctx context.Context, seal *shelf.Seal) *shelf.Sea
 // openTable leaves the file to be closed by the collector, since a cursor may be dropped at any time.
 func (a *Archive) openTable(ctx context.Context, startMs int64) (*table.Reader, error) {
 	return readWhole(ctx, a, startMs, func(seal *shelf.Seal) (*table.Reader, error) {
-		file, err := a.shelf.OpenTable(seal)
+		file, err := a.tableFile(ctx, seal)
 		if err != nil {
 			return nil, err
 		}
 		return table.NewReader(file, seal.Table.Bytes)
 	})
+}
+
+func (a *Archive) tableFile(ctx context.Context, seal *shelf.Seal) (io.ReaderAt, error) {
+	switch {
+	case seal.ReportsExpired:
+		return nil, errReportsExpired
+	case seal.StoredIn == "":
+		return a.shelf.OpenTable(seal)
+	}
+	content, err := a.content(ctx, seal, shelf.Content{File: shelf.TableFile, Part: seal.Table})
+	return bytes.NewReader(content), err
 }
 
 // readLog reads no further than the replica has applied.

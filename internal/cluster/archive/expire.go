@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"time"
 
@@ -26,12 +27,14 @@ func (a *Archive) keepExpiring(ctx context.Context) {
 }
 
 func (a *Archive) expire(ctx context.Context) {
-	if len(firstOf(a.shelf.From(0))) == 0 {
+	oldest := firstOf(a.shelf.From(0))
+	if len(oldest) == 0 {
 		return
 	}
-	agreedMs, ownMs := int64(0), stretchOf(time.Now().UnixMilli()-a.keptForMs())
-	if a.config.Log.Holds(a.id) {
-		ownMs = min(ownMs, a.outlivedMs(ctx))
+	holds := a.config.Log.Holds(a.id)
+	a.moveHorizons(ctx, oldest[0], holds)
+	agreedMs, ownMs := int64(0), a.olderThanMs(ctx, a.config.Retention, holds)
+	if holds {
 		a.vote(ctx, ownMs)
 		agreedMs = a.lastRead().FromMs
 	} else { // its stretches have stopped coming, and say nothing of how long the sector has run
@@ -63,12 +66,19 @@ func (a *Archive) vote(ctx context.Context, beforeMs int64) {
 	}
 }
 
-func (a *Archive) keptForMs() int64 {
-	return max(a.config.Retention.Milliseconds(), 0) + expiryMarginMs
+func keptForMs(age time.Duration) int64 { return max(age.Milliseconds(), 0) + expiryMarginMs }
+
+// olderThanMs returns the time before which stretches have passed an age. A node that does not hold the log has only its clock to go by, and no vote.
+func (a *Archive) olderThanMs(ctx context.Context, age time.Duration, holds bool) int64 {
+	byClockMs := stretchOf(time.Now().UnixMilli() - keptForMs(age))
+	if !holds {
+		return byClockMs
+	}
+	return min(byClockMs, a.outlivedMs(ctx, age))
 }
 
-// outlivedMs counts a retention of stretches back from the newest listed snapshot, so whatever that is, a restart has what it needs.
-func (a *Archive) outlivedMs(ctx context.Context) int64 {
+// outlivedMs counts an age's worth of stretches back from the newest listed snapshot, so whatever that is, a restart has what it needs.
+func (a *Archive) outlivedMs(ctx context.Context, age time.Duration) int64 {
 	c, _, err := a.current(ctx)
 	if err != nil || c.Surveys == 0 {
 		return 0
@@ -77,7 +87,7 @@ func (a *Archive) outlivedMs(ctx context.Context) int64 {
 		if seal, err := a.sealOf(ctx, s); err != nil {
 			break
 		} else if len(seal.Checkpoints) > 0 {
-			return a.startBefore(ctx, c, (a.keptForMs()+stretchMs-1)/stretchMs-int64(at))
+			return a.startBefore(ctx, c, (keptForMs(age)+stretchMs-1)/stretchMs-int64(at))
 		}
 	}
 	return 0
@@ -102,12 +112,28 @@ func (a *Archive) startBefore(ctx context.Context, c *catalogue.Catalogue, count
 	return oldestMs - count*stretchMs
 }
 
-// isLetGo reports whether a stretch has expired in every sector that has it: the halves of a division share what came before.
-func (a *Archive) isLetGo(startMs int64) bool {
-	author := a.authorOf(startMs)
-	return !slices.ContainsFunc(a.archives(), func(other *Archive) bool {
-		return other.authorOf(startMs) == author && startMs >= other.keptFromMs()
-	})
+// isLetGo reports whether a stretch has expired in every sector that has it.
+func (a *Archive) isLetGo(startMs int64) bool { return a.isBeforeAll(startMs, (*Archive).keptFromMs) }
+
+func (a *Archive) isBeforeAll(startMs int64, limitMs func(sharer *Archive) int64) bool {
+	for sharer := range a.sharers(startMs) {
+		if startMs >= limitMs(sharer) {
+			return false
+		}
+	}
+	return true
+}
+
+// sharers yields the sectors that have one of this one's stretches: the halves of a division share what came before.
+func (a *Archive) sharers(startMs int64) iter.Seq[*Archive] {
+	return func(yield func(*Archive) bool) {
+		author := a.authorOf(startMs)
+		for _, other := range a.archives() {
+			if other.authorOf(startMs) == author && !yield(other) {
+				return
+			}
+		}
+	}
 }
 
 // keptFromMs is the start of the oldest stretch that this node will not delete just now.

@@ -124,7 +124,7 @@ func Finish(ctx context.Context, config Config, input io.Reader) error {
 	if err != nil {
 		return err
 	}
-	r.logged, r.fromLog = tail.Last, true
+	r.logged, r.fromLog, r.state.Ending = tail.Last, true, true
 	return w.finish(ctx, r, tail.Last)
 }
 

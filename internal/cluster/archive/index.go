@@ -124,7 +124,9 @@ func (x *indexer) pass(ctx context.Context) {
 		x.past.Store(nil)
 	}
 	if c.Surveys == 0 || time.Since(x.surveyed) > surveyAgainAfter && x.listIsFlawed.Swap(false) {
-		err, x.surveyed = x.logSurvey(ctx, c), time.Now()
+		if err, x.surveyed = x.logSurvey(ctx, c), time.Now(); err != nil && c.Surveys > 0 {
+			x.listIsFlawed.Store(true)
+		}
 	} else {
 		err = x.fold(ctx, c)
 	}

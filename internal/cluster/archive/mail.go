@@ -31,7 +31,7 @@ func (a *Archive) mail(ctx context.Context, fromMs, toMs int64, each func(sector
 		return err
 	}
 	pace := a.requestPace()
-	for e.next <= last {
+	for e.passesExpired = true; e.next <= last; {
 		pace.Yield(ctx)
 		entry, err := e.read(ctx)
 		if errors.Is(err, errEnd) {

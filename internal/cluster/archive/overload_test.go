@@ -189,3 +189,16 @@ func TestWhileOneWriterStarvesItsPeersExportAndItGivesNoPart(t *testing.T) {
 		t.Errorf("the starved replica exported %d reports, and said %v", lines, err)
 	}
 }
+
+func TestAWriterStopsGivingWayOnceMuchWaitsForIt(t *testing.T) {
+	a := Open(Config{Dir: t.TempDir(), Layout: testLayout}).Sector(0)
+	for stretch := range int64(6) {
+		a.recent.noteCheckpoint(beginMs+stretch*stretchMs, 55<<20)
+	}
+	if a.givesWay() {
+		t.Error("it gives way with six of the coast's checkpoints in memory")
+	}
+	if a.recent.forgetThrough(beginMs + 3*stretchMs); !a.givesWay() {
+		t.Error("it does not with two")
+	}
+}

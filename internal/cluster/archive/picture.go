@@ -17,7 +17,11 @@ const Newest = -1
 // concurrentPictures bounds the work that old pictures may take from the present ones.
 const concurrentPictures = 2
 
-const recomputeWithin = time.Minute
+// recomputeWithin allows for a minute of the full coast, from a thinned checkpoint. Whoever asks again meanwhile joins the same work.
+const recomputeWithin = 3 * time.Minute
+
+// A replay stops at a final that waits for mail, though the live steps may have overtaken that.
+var errBehindFinal = errors.New("it cannot be made again while an earlier final waits for a neighbour's mail: try again")
 
 // Cut recomputes one revision of a kept second. Its picture has the bytes that were served live.
 func (a *Archive) Cut(ctx context.Context, timeMs int64, revision int) (*sector.Cut, error) {
@@ -38,6 +42,9 @@ func (a *Archive) Cut(ctx context.Context, timeMs int64, revision int) (*sector.
 		return nil, ErrNeverPublished
 	}
 	cut, err := share(ctx, &a.recomputing, fmt.Sprint(want), func(ctx context.Context) (*sector.Cut, error) { return a.recompute(ctx, want) })
+	if errors.Is(err, ErrNotKept) && want.first < want.last && a.hasCut(timeMs, sector.FinalRevision) {
+		return a.Cut(ctx, timeMs, Newest) // older rules began that second, and these have cut its final while the request waited
+	}
 	if errors.Is(err, errMissing) && timeMs < a.wantedFromMs()+expiryMarginMs {
 		return nil, ErrNotKept
 	}
@@ -99,6 +106,9 @@ func (a *Archive) recompute(ctx context.Context, want wanted) (*sector.Cut, erro
 	defer a.leftovers.cursors.put(c)
 	if cut == nil && want.last == 0 && c.reachedMs >= sector.CutMs(want.timeMs, 0) {
 		return nil, ErrNeverPublished
+	}
+	if cut == nil && len(c.ahead) > 0 && !c.foreign && a.hasCut(want.timeMs, want.first) {
+		return nil, errBehindFinal
 	}
 	if cut == nil || cut.Eager() && !cut.HasPictures() {
 		return nil, ErrNotKept

@@ -20,10 +20,14 @@ const firstWithinMs = 2500
 // closingFinalMs into a stretch is the second whose final is cut just before the stretch ends. Its checkpoint keeps a restart short.
 const closingFinalMs = stretchMs - sector.LateAfterMs - 1000
 
+// All the finals of an outage are in one stretch, which is made in memory. So they have a checkpoint only this often, and near their end.
+const inOutageEveryMs = 4 * stretchMs
+
 // proof is what history keeps of a cut. It may be read once done is closed.
 type proof struct {
 	cutMs   int64
 	last    bool // its rules end with its stretch
+	saves   bool // a checkpoint
 	covered bool // earlier rules have stored its tracks
 	done    chan struct{}
 
@@ -35,8 +39,13 @@ type proof struct {
 	bookmark   *dueBookmark // if one is to be saved after it
 }
 
-func newProof(cut *sector.Cut, last bool) *proof {
-	return &proof{last: last, cutMs: cut.DueMs(), done: make(chan struct{})}
+// newProof is for a cut that a record with some stamp has made.
+func newProof(cut *sector.Cut, stampMs int64, last bool) *proof {
+	everyMs := int64(stretchMs)
+	if cut.DueMs() <= stampMs-stretchMs {
+		everyMs = inOutageEveryMs
+	}
+	return &proof{last: last, saves: cut.Resumable() && cut.TimeMs%everyMs == closingFinalMs, cutMs: cut.DueMs(), done: make(chan struct{})}
 }
 
 // fill takes a turn for a checkpoint, since every sector makes one in the same second.
@@ -50,13 +59,14 @@ func (a *Archive) fill(p *proof, cut *sector.Cut) *proof {
 	if cut.Final {
 		a.finals.note(*p.digest)
 	}
-	if cut.Resumable() && cut.TimeMs%stretchMs == closingFinalMs {
+	if p.saves {
 		defer a.packing.await()()
 		if p.last {
 			p.checkpoint = cut.LastSnapshot().Bytes()
 		} else {
 			p.checkpoint = cut.Snapshot().Bytes()
 		}
+		a.recent.noteCheckpoint(p.cutMs, len(p.checkpoint))
 	}
 	close(p.done)
 	return p
@@ -100,13 +110,12 @@ func awaitProofs(ctx context.Context, proofs []*proof) bool {
 type owedProofs struct {
 	mutex  sync.Mutex
 	proofs []*proof
-	cuts   []*sector.Cut // beside them
 }
 
-func (o *owedProofs) add(p *proof, cut *sector.Cut) *proof {
+func (o *owedProofs) add(p *proof) *proof {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.proofs, o.cuts = append(o.proofs, p), append(o.cuts, cut)
+	o.proofs = append(o.proofs, p)
 	return p
 }
 
@@ -119,33 +128,24 @@ func (o *owedProofs) take(cutMs int64) *proof {
 		return nil
 	}
 	p := o.proofs[i]
-	o.proofs, o.cuts = slices.Delete(o.proofs, i, i+1), slices.Delete(o.cuts, i, i+1)
+	o.proofs = slices.Delete(o.proofs, i, i+1)
 	return p
 }
 
-// takeThrough removes the proofs of the cuts up to a time.
-func (o *owedProofs) takeThrough(cutMs int64) []*proof {
+func (o *owedProofs) oldestMs() int64 {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	count := 0
-	for count < len(o.proofs) && o.proofs[count].cutMs <= cutMs {
-		count++
+	if len(o.proofs) == 0 {
+		return endOfTime
 	}
-	taken := slices.Clone(o.proofs[:count])
-	o.proofs, o.cuts = slices.Delete(o.proofs, 0, count), slices.Delete(o.cuts, 0, count)
-	return taken
+	return o.proofs[0].cutMs
 }
 
-// suppliable returns the cut of some time, if it is worth a leap.
-func (o *owedProofs) suppliable(cutMs int64) *sector.Cut {
+func (o *owedProofs) takeAll() (taken []*proof) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	for i, p := range o.proofs {
-		if p.cutMs == cutMs && o.cuts[i].Suppliable() && cutMs-o.proofs[0].cutMs >= leastLeapMs {
-			return o.cuts[i]
-		}
-	}
-	return nil
+	taken, o.proofs = o.proofs, nil
+	return taken
 }
 
 // Computed takes each final and each revision 0 that was given to Add, once the replica has computed it.
@@ -161,7 +161,7 @@ func (a *Archive) Computed(cut *sector.Cut) {
 // beginRun sets aside all that the replica has added so far.
 func (a *Archive) beginRun() {
 	a.run.Add(1)
-	for _, p := range a.owed.takeThrough(endOfTime) {
+	for _, p := range a.owed.takeAll() {
 		close(p.done)
 	}
 	a.opening = opening{}

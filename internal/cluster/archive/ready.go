@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,7 +28,10 @@ type copies struct {
 // holding is what a node tells its peers of its history. Each text says why not, or is empty.
 type holding struct {
 	NotWhole, NotReady string
+	NotMovable         string
 	FromMs             int64 // the catalogue's
+	// It would let the reports, and the tracks, of earlier stretches go.
+	ReportsMs, TracksMs int64
 }
 
 func (a *Archive) holding() (h holding) {
@@ -37,7 +41,11 @@ func (a *Archive) holding() (h holding) {
 	if err := a.ready(); err != nil {
 		h.NotReady = err.Error()
 	}
-	h.FromMs = a.lastRead().FromMs
+	if err := a.checkMovable(); err != nil {
+		h.NotMovable = err.Error()
+	}
+	vote := a.lifeCycle().vote
+	h.FromMs, h.ReportsMs, h.TracksMs = a.lastRead().FromMs, vote[reportsExpired], vote[tracksExpired]
 	return h
 }
 
@@ -116,7 +124,7 @@ func (a *Archive) ReadyOn(ctx context.Context, nodes []string) error {
 
 func (a *Archive) holdsOnAll(ctx context.Context, nodes []string, whyNot func(holding) string) error {
 	for node, h := range a.holdings(ctx, nodes, workTimeout) {
-		if why := whyNot(h); why != "" {
+		if why := cmp.Or(whyNot(h), h.NotMovable); why != "" {
 			return fmt.Errorf("%s: %s", node, why)
 		}
 	}

@@ -19,7 +19,8 @@ type recent struct {
 	pictures map[shown.Moment]*shown.Picture
 	sealedMs int64 // those that were cut up to then are in files
 	// droppedMs is the newest cut that was dropped for want of room, or leapt over. Until it is sealed, some pictures are in neither place.
-	droppedMs int64
+	droppedMs       int64
+	checkpointBytes map[int64]int // of those that wait for the writer too, by their cuts
 }
 
 // RevisionOf returns the revision that a moment stands for.
@@ -48,6 +49,28 @@ func (r *recent) put(p *shown.Picture) {
 		r.droppedMs = max(r.droppedMs, cutMs(oldest.Moment))
 		delete(r.pictures, oldest.Moment)
 	}
+}
+
+func (r *recent) noteCheckpoint(cutMs int64, bytes int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.checkpointBytes == nil {
+		r.checkpointBytes = map[int64]int{}
+	}
+	r.checkpointBytes[cutMs] = bytes
+}
+
+// bytes is the memory that the writer would free.
+func (r *recent) bytes() (bytes int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, p := range r.pictures {
+		bytes += p.Bytes()
+	}
+	for _, checkpoint := range r.checkpointBytes {
+		bytes += checkpoint
+	}
+	return bytes
 }
 
 func (r *recent) sealedThroughMs() int64 {
@@ -91,5 +114,6 @@ func (r *recent) forgetThrough(sealedMs int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.sealedMs = max(r.sealedMs, sealedMs)
+	maps.DeleteFunc(r.checkpointBytes, func(cutMs int64, _ int) bool { return cutMs <= sealedMs })
 	maps.DeleteFunc(r.pictures, func(m shown.Moment, _ *shown.Picture) bool { return cutMs(m) <= sealedMs })
 }

@@ -95,7 +95,7 @@ func (a *Archive) recallAtBookmark(ctx context.Context, seal *shelf.Seal) (*repl
 		lines, err = a.ledgersTo(ctx, seal)
 		return err
 	})
-	state, spared := a.resumeAtBookmark(ctx, func(b *shelf.Bookmark) bool { return b.After == seal.LastSequence })
+	state, spared := a.resumeAtBookmark(ctx, func(_ string, b *shelf.Bookmark) bool { return b.After == seal.LastSequence })
 	if recalling.Wait() != nil || state == nil {
 		return a.recallAfter(ctx, seal)
 	}

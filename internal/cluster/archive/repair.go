@@ -130,12 +130,13 @@ func (r *repair) quickTest(ctx context.Context) func(catalogue.Stretch) bool {
 	}
 	var hourMs int64
 	var named map[int64]bool
+	sealsBeforeMs := time.Now().Add(-min(r.config.localFor(r.config.reportsFor()), r.config.tracksFor())).UnixMilli()
 	return func(s catalogue.Stretch) bool {
 		if s.StartMs > compared.StartMs-catalogue.HourMs {
 			return r.has(s)
 		}
 		if catalogue.HourOf(s.StartMs) != hourMs {
-			hourMs, named = catalogue.HourOf(s.StartMs), r.shelf.Named(s.StartMs)
+			hourMs, named = catalogue.HourOf(s.StartMs), r.shelf.Named(s.StartMs, sealsBeforeMs)
 		}
 		return named[s.StartMs] || r.has(s)
 	}

@@ -15,13 +15,16 @@ import (
 // ErrNotKept says that what was asked for is not in the history: too old, too new, or never made.
 var ErrNotKept = errors.New("it is not kept")
 
-// ErrNeverPublished is ErrNotKept for a revision 0 that an outage passed over, or a hurry left out.
+// ErrNeverPublished is ErrNotKept for a revision 0 that an outage passed over.
 var ErrNeverPublished = fmt.Errorf("%w, and was never published", ErrNotKept)
 
 // errMissing says that records which should be kept cannot be had just now.
 var errMissing = errors.New("no node that answers has that part of the history: try again, and see coastpic status")
 
-var errRepaired = errors.New("a repair has just changed the checkpoints: try again")
+var (
+	errRepaired = errors.New("a repair has just changed the checkpoints: try again")
+	errThinned  = errors.New("the checkpoints have just been thinned: try again")
+)
 
 // replay is a sector that is fed from the history, and does as the replicas did.
 type replay struct {
@@ -60,8 +63,13 @@ const (
 // resume starts a replay at the newest checkpoint, up to a time, in a stretch or those before it.
 func (a *Archive) resume(ctx context.Context, seal *shelf.Seal, byMs int64, d depth) (*replay, error) {
 	for seal != nil {
+		if seal.ReportsExpired {
+			return nil, errReportsExpired
+		}
 		if checkpointBy(seal, byMs) >= 0 {
-			return a.resumeIn(ctx, seal, byMs, d)
+			if r, err := a.resumeIn(ctx, seal, byMs, d); !errors.Is(err, errThinned) {
+				return r, err
+			}
 		}
 		if seal.PreviousMs == 0 {
 			break
@@ -103,10 +111,15 @@ func (a *Archive) resumeIn(ctx context.Context, seal *shelf.Seal, byMs int64, d 
 func (a *Archive) stateIn(ctx context.Context, seal *shelf.Seal, byMs int64) (timeMs int64, saved []byte, err error) {
 	checkpoint, err := readWhole(ctx, a, seal.StartMs, func(present *shelf.Seal) (shelf.Checkpoint, error) {
 		index := checkpointBy(present, byMs)
-		if index < 0 || present.Rules != seal.Rules {
+		switch {
+		case present.ReportsExpired && !seal.ReportsExpired:
+			return shelf.Checkpoint{}, errReportsExpired
+		case len(present.Checkpoints) == 0 && present.Rules == seal.Rules:
+			return shelf.Checkpoint{}, errThinned
+		case index < 0 || present.Rules != seal.Rules:
 			return shelf.Checkpoint{}, errRepaired
 		}
-		return a.shelf.Checkpoint(present, present.Checkpoints[index])
+		return a.checkpoint(ctx, present, present.Checkpoints[index])
 	})
 	if err == nil {
 		saved, err = checkpoint.State()

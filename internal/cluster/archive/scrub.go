@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -69,7 +70,18 @@ func (a *Archive) scrubStretch(ctx context.Context, s catalogue.Stretch) error {
 	defer a.scrubbing.Unlock()
 	_ = a.config.Queue.GiveWay(ctx, deadline.In(deadline.Past)) // the check sees that ctx has ended
 	began := time.Now()
-	err := a.withCopy(ctx, s, a.repairLimit, a.shelf.Check)
+	err := a.withCopy(ctx, s, a.repairLimit, func(seal *shelf.Seal) error { return cmp.Or(a.shelf.Check(seal), a.checkObjects(ctx, seal)) })
+	if err == nil {
+		a.ageOverdue(ctx, s.StartMs)
+	}
 	sleep.For(ctx, min(scrubIdleFactor*time.Since(began), maxScrubIdle))
 	return err
+}
+
+// ageOverdue is for a stretch that came to this disk after the agers had passed its time. They tell of any lasting failure.
+func (a *Archive) ageOverdue(ctx context.Context, startMs int64) {
+	_ = a.visitSeal(ctx, startMs, a.shed)
+	if status := a.health.read(); status.StoreProblem == "" && startMs < max(status.StoredMs, a.origin.AtMs) {
+		_ = a.visitSeal(ctx, startMs, a.store)
+	}
 }

@@ -18,11 +18,17 @@ import (
 // A reader that takes nothing for this long loses its turn.
 const exportStallLimit = 20 * time.Second
 
+var errOnlyTracksLeft = errors.New("the reports of that time have expired, and only its tracks are kept")
+
 // ServeReports answers GET /v1/regions/{region}/reports from this node's replica of the region's sector.
 // A report is listed by the region in which it lies, or by the nearest one of its site's sector.
 func (h *History) ServeReports(w http.ResponseWriter, r *http.Request) {
 	layout := h.Layout()
 	h.serveLines(w, r, layout, func(a *Archive, region int, fromMs, toMs int64, lines *bufio.Writer) error {
+		// Beside that time's pictures, an empty list would pass for silent sites.
+		if keptMs, _ := a.unexpiredFromMs(); keptMs > 0 && a.lastRead().OldestMs() <= toMs && toMs < keptMs {
+			return fmt.Errorf("%w: reports begin at %d", errOnlyTracksLeft, keptMs)
+		}
 		for i, era := range layout.Eras(region) {
 			known := layout
 			wanted := table.Selection{FromMs: fromMs, ToMs: toMs, Within: era.Lists}
@@ -63,6 +69,8 @@ func (h *History) serveLines(w http.ResponseWriter, r *http.Request, layout *coa
 	case client.begun:
 		// Only a broken connection can tell the client that what it has is not all.
 		panic(http.ErrAbortHandler)
+	case errors.Is(err, errOnlyTracksLeft):
+		answer.Errorf(w, http.StatusNotFound, "%v", err)
 	default:
 		answer.Errorf(w, http.StatusServiceUnavailable, "%v", err)
 	}

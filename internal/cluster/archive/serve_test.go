@@ -3,10 +3,12 @@ package archive
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"sync"
 	"testing"
+	"time"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
@@ -52,6 +54,30 @@ func TestAnExportThatWaitsForItsTurnThroughADivisionListsNoReportOfTheOtherHalf(
 		var report api.LoggedReport
 		if w.must(lines.Decode(&report)); report.LoggedMs >= d.AtMs {
 			t.Fatalf("%s lists %+v", east.ID, report)
+		}
+	}
+}
+
+func TestAnExportOfATimeThatHasOnlyTracksLeftSaysSo(t *testing.T) {
+	w := newWorld(t, 1)
+	w.set(func(c *Config) { c.ReportsFor = time.Minute })
+	w.run(340)
+	w.must(w.age())
+	for _, test := range []struct {
+		name         string
+		fromMs, toMs int64
+		status       int
+		empty        bool
+	}{
+		{"an expired time", beginMs + 20_000, beginMs + 30_000, http.StatusNotFound, false},
+		{"a time before the start, with its refused reports", 0, beginMs - 60_000, http.StatusOK, false},
+		{"all times", 0, w.nowMs, http.StatusOK, false},
+		{"a time to come", w.nowMs + 60_000, w.nowMs + 70_000, http.StatusOK, true},
+	} {
+		request, answer := httptest.NewRequest(http.MethodGet, fmt.Sprintf("/?from_ms=%d&to_ms=%d", test.fromMs, test.toMs), nil), httptest.NewRecorder()
+		request.SetPathValue("region", testLayout.Regions[0].ID)
+		if w.replicas[0].ServeReports(answer, request); answer.Code != test.status || (answer.Body.Len() == 0) != test.empty {
+			t.Errorf("%s: it answers %d %.100s", test.name, answer.Code, answer.Body)
 		}
 	}
 }

@@ -102,6 +102,8 @@ func newestStateOn(s *shelf.Shelf) []byte {
 		seal, err := s.Seal(startMs)
 		if err != nil || len(seal.Checkpoints) == 0 {
 			continue
+		} else if seal.StoredIn != "" || seal.ReportsExpired { // and so are all before it
+			return nil
 		}
 		if checkpoint, err := s.Checkpoint(seal, seal.Checkpoints[0]); err == nil {
 			saved, _ := checkpoint.State() // it has passed its checksum

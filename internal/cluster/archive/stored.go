@@ -3,7 +3,6 @@ package archive
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -82,7 +81,7 @@ func (a *Archive) picturesCutAt(ctx context.Context, clockMs int64) ([]*shown.Pi
 	return pictures, err
 }
 
-// readPictures returns nil for a stretch of the first version, which kept no tracks.
+// readPictures returns nil for a stretch that has no tracks.
 func (a *Archive) readPictures(ctx context.Context, seal *shelf.Seal, beforeStep func()) (pictures []*shown.Picture, err error) {
 	err = a.readTracks(ctx, seal.StartMs, func(file io.ReaderAt, bytes int64) (err error) {
 		pictures, err = shown.Read(file, bytes, beforeStep)
@@ -94,18 +93,13 @@ func (a *Archive) readPictures(ctx context.Context, seal *shelf.Seal, beforeStep
 // readTracks calls read with a stretch's tracks, if it has any, and again if they had to be repaired.
 func (a *Archive) readTracks(ctx context.Context, startMs int64, read func(file io.ReaderAt, bytes int64) error) error {
 	_, err := readWhole(ctx, a, startMs, func(seal *shelf.Seal) (*shelf.Seal, error) {
-		if seal.Tracks == nil {
+		switch {
+		case seal.Tracks == nil:
 			return seal, nil
+		case seal.StoredIn != "":
+			return seal, a.readStoredTracks(ctx, seal, read)
 		}
-		file, err := a.shelf.OpenTracks(seal)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		if err := read(file, seal.Tracks.Bytes); err != nil {
-			return nil, errors.Join(err, a.shelf.Check(seal)) // the library does not always pass on why
-		}
-		return seal, nil
+		return seal, a.shelf.ReadTracks(seal, read)
 	})
 	return err
 }

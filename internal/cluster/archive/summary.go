@@ -16,6 +16,9 @@ type Summary struct {
 	Copies       int   `json:"copies"`
 	RecentCopies int   `json:"recent_copies"`
 	RecentFromMs int64 `json:"recent_from_ms"`
+	// If reports and tracks are kept for different times, one of these says from when the shorter-lived are.
+	ReportsFromMs int64 `json:"reports_from_ms,omitempty"`
+	TracksFromMs  int64 `json:"tracks_from_ms,omitempty"`
 
 	Gaps       []catalogue.Gap   `json:"gaps"` // the catalogue's, and the stretches that have been lost since they were listed
 	Unverified []catalogue.Doubt `json:"unverified"`
@@ -45,6 +48,7 @@ func summarize(replicas []SectorStatus) Summary {
 		Gaps: append([]catalogue.Gap{}, newest.Gaps...), Unverified: append([]catalogue.Doubt{}, newest.Unverified...),
 	}
 	for _, r := range replicas {
+		s.ReportsFromMs, s.TracksFromMs = max(s.ReportsFromMs, r.ReportsFromMs), max(s.TracksFromMs, r.TracksFromMs)
 		if !r.Refilling {
 			s.Copies++
 		}

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"coastpic/internal/catalogue"
@@ -35,7 +36,7 @@ func (a *Archive) trim(ctx context.Context) {
 	}
 }
 
-// trimmable returns the sequence before which the log is no longer needed, or 0. It stops at a stretch that it cannot read back from this disk,
+// trimmable returns the sequence before which the log is no longer needed, or 0. It stops at a stretch that this disk and a majority cannot read back,
 // since those that stored it may have lost theirs since.
 func (a *Archive) trimmable(ctx context.Context) (before uint64) {
 	c, first, err := a.current(ctx)
@@ -49,14 +50,37 @@ func (a *Archive) trimmable(ctx context.Context) (before uint64) {
 	if a.standsBy() { // so that one record is usually enough
 		keptMs += 2 * trimEvery.Milliseconds()
 	}
+	doneMs := min(a.clockMs.Load(), a.owed.oldestMs()) // a late final reads its records again
 	for s, err := range a.stretches(ctx, cmp.Or(a.startOf(ctx, first), endOfTime), shelf.Forward) {
-		if err != nil || s.First >= c.Next || s.StartMs+stretchMs+keptMs > a.clockMs.Load() || !a.has(s.Stretch) {
+		if err != nil || s.First >= c.Next || s.StartMs+stretchMs+keptMs > doneMs || !a.has(s.Stretch) {
 			break
 		}
-		if a.withCopy(ctx, s.Stretch, nil, a.shelf.Check) != nil {
+		if a.withCopy(ctx, s.Stretch, nil, a.shelf.Check) != nil || !a.majorityReadsBack(ctx, s.Stretch) {
 			break
 		}
 		before = s.Last + 1
 	}
 	return before
+}
+
+// majorityReadsBack asks the other replicas to read a stretch that this one has just read.
+func (a *Archive) majorityReadsBack(ctx context.Context, s catalogue.Stretch) bool {
+	replicas := a.config.Replicas(a.index)
+	others := slices.DeleteFunc(slices.Clone(replicas), func(node string) bool { return node == a.config.Node })
+	copies := len(replicas) - len(others)
+	for reply := range a.replies(ctx, others, a.key(wholeFile, s.StartMs, s.ID().String()), workTimeout) {
+		var whole bool
+		if reply.decode(&whole) == nil && whole {
+			copies++
+		}
+		if copies > len(replicas)/2 {
+			return true
+		}
+	}
+	return len(others) == 0
+}
+
+func (a *Archive) readsBack(key Key) bool {
+	seal, err := a.shelf.Seal(key.StartMs)
+	return err == nil && seal.Entry().ID().String() == key.Hash && a.shelf.Check(seal) == nil
 }

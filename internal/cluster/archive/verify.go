@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"coastpic/internal/cluster/archive/shelf"
@@ -15,9 +16,9 @@ import (
 type Verification struct {
 	Reports  int64 // whose verdicts were given again
 	Pictures int   // of the whole sector, recomputed and compared
-	// Foreign stretches were made under other rules, so only their checksums were verified.
-	Foreign  int
-	Problems []string
+	// Foreign stretches were made under other rules, and Expired ones need reports that are no longer kept. Only their checksums were verified.
+	Foreign, Expired int
+	Problems         []string
 
 	beforeRecord func() error // optional
 }
@@ -45,13 +46,26 @@ func (a *Archive) Verify(ctx context.Context, starts []int64, progress func()) (
 
 // Stretches lists the starts of the closed stretches that cut the pictures from one time to another.
 func (a *Archive) Stretches(fromMs, toMs int64) (starts []int64) {
-	for startMs := range a.shelf.From(stretchOf(max(fromMs, a.recomputableFromMs()))) {
+	for startMs := range a.shelf.From(stretchOf(max(fromMs, a.verifiableFromMs()))) {
 		if startMs-sector.CutMs(0, sector.FinalRevision) > toMs {
 			break
 		}
 		starts = append(starts, startMs)
 	}
 	return starts
+}
+
+// verifiableFromMs is later than recomputableFromMs where the checkpoints are thinned, since verdicts need two minutes of records before one.
+func (a *Archive) verifiableFromMs() int64 {
+	fromMs := stretchOf(a.recomputableFromMs())
+	for startMs := range a.shelf.From(fromMs - stretchMs) {
+		if seal, err := a.shelf.Seal(startMs); err != nil || startMs >= fromMs+thinnedEveryMs || seal.PreviousMs == 0 {
+			break
+		} else if len(seal.Checkpoints) > 0 {
+			return startMs + stretchMs
+		}
+	}
+	return fromMs
 }
 
 // recomputableFromMs is where history starts or, once some has expired, the end of the margin that
@@ -75,7 +89,7 @@ func (a *Archive) verifyStretch(ctx context.Context, r *replay, startMs int64, v
 	if err != nil {
 		return nil, err
 	}
-	if err := a.shelf.Check(seal); err != nil {
+	if err := a.checkEveryByte(ctx, seal); err != nil {
 		return nil, err
 	}
 	if seal.Rules != a.rules {
@@ -87,7 +101,10 @@ func (a *Archive) verifyStretch(ctx context.Context, r *replay, startMs int64, v
 		return nil, err
 	}
 	if r == nil || r.nextStep() != seal.FirstSequence {
-		if r, err = a.resumeBefore(ctx, seal); err != nil {
+		if r, err = a.resumeBefore(ctx, seal); errors.Is(err, errReportsExpired) || seal.ReportsExpired {
+			v.Expired++
+			return nil, nil
+		} else if err != nil {
 			return nil, fmt.Errorf("it cannot be recomputed: %w", err)
 		}
 		r.entries = &entries{Archive: a, next: r.next, opened: r.opened, stretchMs: startMs - stretchMs} // the log has no verdicts
@@ -106,6 +123,16 @@ func (a *Archive) verifyStretch(ctx context.Context, r *replay, startMs int64, v
 		return nil, nil
 	}
 	return r, check.result()
+}
+
+func (a *Archive) checkEveryByte(ctx context.Context, seal *shelf.Seal) error {
+	err := a.shelf.Check(seal)
+	for _, c := range seal.Contents() {
+		if err == nil && seal.StoredIn != "" {
+			err = a.download(ctx, seal, c, io.Discard)
+		}
+	}
+	return err
 }
 
 func (a *Archive) resumeBefore(ctx context.Context, seal *shelf.Seal) (_ *replay, err error) {

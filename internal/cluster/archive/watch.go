@@ -26,6 +26,10 @@ func (a *Archive) WatchAfter(ctx context.Context, timeMs int64) (*alerts.Memory,
 	if err != nil {
 		return nil, err
 	}
+	return a.watchIn(saved)
+}
+
+func (a *Archive) watchIn(saved []byte) (*alerts.Memory, error) {
 	snapshot, err := sector.ParseSnapshot(saved)
 	if err != nil && a.config.Earlier != nil {
 		return a.config.Earlier.Watch(saved)

@@ -152,7 +152,7 @@ func (w *writer) addReplayed(ctx context.Context, item *applied) error {
 		if cut.Eager() {
 			w.giveWayToSteps(ctx)
 			cut.Prepare() // or the watch would pin every live step until the next checkpoint
-			p := newProof(cut, item.last)
+			p := newProof(cut, item.StampMs, item.last)
 			p.covered = w.joint.covers(cut)
 			proofs = append(proofs, w.fill(p, cut))
 		}

@@ -99,7 +99,7 @@ func (q *Queue) Spread(ctx context.Context, due time.Time, work func()) error {
 func (q *Queue) GiveWay(ctx context.Context, due time.Time) error {
 	waiting, cancel := context.WithDeadline(ctx, due)
 	defer cancel()
-	for q.Lateness() > 0 && sleep.For(waiting, leastNotice) {
+	for (q.Lateness() > 0 || q.IsFarBehind()) && sleep.For(waiting, leastNotice) {
 		continue
 	}
 	_ = q.Do(waiting, due, func() {}) // either way its time has come

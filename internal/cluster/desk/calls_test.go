@@ -141,3 +141,24 @@ func TestTwentyCallersThatTwoSectorsHearHaveTwentyAlerts(t *testing.T) {
 		t.Errorf("all were acknowledged and have ended, and %d are still listed, such as %+v", len(left), left[0])
 	}
 }
+
+// The east hears the call only once the west's alert has been acknowledged, and goes on hearing it after that has ended.
+func TestACallStaysAcknowledgedThoughAnotherSectorRaisesItLater(t *testing.T) {
+	n := newStageNode(t, 1, emptySea)
+	n.mailed, n.key = true, "answered"
+	n.run(15)
+	call := api.Call{Kind: api.BeaconCall, MMSI: 970990001, Lat: api.Some(50.45), Lon: api.Some(0.01)}
+	n.must("POST /v1/alerts/"+n.hear("west", 0, call)[0].ID+"/acknowledge", "")
+	for range 25 {
+		if got := n.hear("east", 0, call); len(got) == 0 || got[0].Caller == nil || got[0].Acknowledged == nil || got[0].Acknowledged.Act != "answered" {
+			t.Fatalf("at %d s, the alerts are %+v", n.second, got)
+		}
+		n.run(30)
+	}
+	n.key = "mistaken"
+	n.must("POST /v1/acts/answered/undo", "")
+	n.run(10)
+	if got := n.hear("east", 0, call); got[0].Acknowledged != nil {
+		t.Errorf("after the undo, the alerts are %+v", got)
+	}
+}

@@ -22,6 +22,7 @@ import (
 	"coastpic/internal/cluster/replica"
 	"coastpic/internal/coast"
 	"coastpic/internal/directory"
+	"coastpic/internal/passage"
 	"coastpic/internal/sector"
 	"coastpic/internal/trail"
 )
@@ -50,15 +51,24 @@ type Node interface {
 
 // Desk answers for the watch of a whole coast.
 type Desk struct {
-	node        Node
-	layout      func() *coast.Layout
-	lists       sync.Map // of *atomic.Pointer[outstanding], by sector
-	rulingTurns chan struct{}
+	// AskNode calls AnswerNode on another node with a current replica.
+	AskNode func(ctx context.Context, index int, question []byte) ([]byte, error)
+	// SyncDirectory returns once the node's directory has every write that was confirmed before the call.
+	SyncDirectory func(ctx context.Context) error
+	// SearchPassages searches the finals that a sector has shown.
+	SearchPassages func(ctx context.Context, index int, q passage.Question) (passage.Found, error)
+
+	node         Node
+	layout       func() *coast.Layout
+	lists        sync.Map // of *atomic.Pointer[outstanding], by sector
+	rulingTurns  chan struct{}
+	sharedAlerts sync.Map // by sector
+	rounds       rounds
 }
 
 // New returns a desk.
 func New(node Node, layout func() *coast.Layout) *Desk {
-	return &Desk{node: node, layout: layout, rulingTurns: make(chan struct{}, rulingsAtOnce)}
+	return &Desk{node: node, rounds: rounds{copied: map[int]string{}}, layout: layout, rulingTurns: make(chan struct{}, rulingsAtOnce)}
 }
 
 // Reads returns the routes that any viewer may use.
@@ -67,9 +77,13 @@ func (d *Desk) Reads() map[string]http.HandlerFunc {
 		"GET /v1/alerts":                 d.getAlerts,
 		"GET /v1/zones":                  d.getZones,
 		"GET /v1/notes":                  d.getNotes,
+		"GET /v1/lists":                  d.getLists,
+		"GET /v1/lists/{id}":             d.getList,
+		"GET /v1/marks":                  d.getMarks,
 		"GET /v1/acts":                   d.getActs,
 		"GET /v1/lost":                   d.getLost,
 		"GET /v1/trail":                  d.getTrail,
+		"GET /v1/passages":               d.getPassages,
 		"GET /v1/tracks/{id}":            d.getTrack,
 		"GET /v1/tracks/{id}/note":       d.getNote,
 		"GET /v1/sectors/{sector}/watch": d.answerPeer,
@@ -83,6 +97,11 @@ func (d *Desk) Writes() map[string]http.HandlerFunc {
 		"PUT /v1/zones/{id}":               d.writing((*write).putZone),
 		"DELETE /v1/zones/{id}":            d.writing((*write).removeZone),
 		"PUT /v1/tracks/{id}/note":         d.writing((*write).putNote),
+		"PUT /v1/tracks/{id}/class":        d.writing((*write).putClass),
+		"PUT /v1/lists/{id}":               d.writing((*write).putList),
+		"DELETE /v1/lists/{id}":            d.writing((*write).removeList),
+		"POST /v1/tracks":                  d.writing((*write).putTrack),
+		"DELETE /v1/tracks/{id}":           d.writing((*write).removeTrack),
 		"POST /v1/tracks/merge":            d.writing(inTurn((*write).merge)),
 		"POST /v1/tracks/{id}/split":       d.writing(inTurn((*write).split)),
 		"POST /v1/acts/{id}/undo":          d.writing((*write).undo),
@@ -92,13 +111,16 @@ func (d *Desk) Writes() map[string]http.HandlerFunc {
 // A sector that does not answer in this time is left out. Reading history takes longer.
 const presentWithin, pastWithin = 3 * time.Second, time.Minute
 
-// ask puts a question to one sector.
-func (d *Desk) ask(r *http.Request, index int, q question) (findings, error) {
+// askWhole is ask, whatever the caller's scope.
+func (d *Desk) askWhole(r *http.Request, index int, q question) (findings, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), q.patience())
 	defer cancel()
 	found, err := d.find(ctx, index, q)
 	if !errors.Is(err, replica.ErrNotCurrent) {
 		return found, err
+	}
+	if q.Scoped || q.Topic == classed || q.Topic == passages {
+		return d.askAsNode(ctx, index, q)
 	}
 	text, _ := json.Marshal(q) // its numbers were checked
 	response, err := d.node.AskPeer(ctx, r, index, fmt.Sprintf("/v1/sectors/%s/watch?question=%s", d.layout().Sectors[index].ID, url.QueryEscape(string(text))))
@@ -116,7 +138,7 @@ func (d *Desk) ask(r *http.Request, index int, q question) (findings, error) {
 func (d *Desk) answerPeer(w http.ResponseWriter, r *http.Request) {
 	index, known := d.layout().SectorIndex(r.PathValue("sector"))
 	var q question
-	if err := json.Unmarshal([]byte(r.FormValue("question")), &q); err != nil || !known {
+	if err := json.Unmarshal([]byte(r.FormValue("question")), &q); err != nil || !known || q.Topic == passages {
 		answer.Errorf(w, http.StatusBadRequest, "this route is for nodes: give a sector and a question")
 		return
 	}

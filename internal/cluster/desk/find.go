@@ -9,27 +9,33 @@ import (
 	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
+	"coastpic/internal/passage"
+	"coastpic/internal/scope"
 	"coastpic/internal/sector"
 	"coastpic/internal/trail"
 )
 
 // findings are one sector's answer to a question.
 type findings struct {
-	Alerts         []api.Alert           `json:",omitempty"`
-	Total          int                   `json:",omitempty"` // of the alerts, before the limit
-	Overlooked     int                   `json:",omitempty"` // outstanding alerts that the book has had to drop
-	Kinds          map[api.AlertKind]int `json:",omitempty"` // of the outstanding alerts, whichever kind was asked for
-	Renamed        map[string]string     `json:",omitempty"` // the present ids of their tracks, where those have changed
-	Zones          []api.Zone            `json:",omitempty"`
-	Notes          []api.Note            `json:",omitempty"`
-	Shown          map[string]bool       `json:",omitempty"` // the tracks of its notes that the sector shows
-	Acts           []api.Act             `json:",omitempty"`
-	Lost           []api.LostVessel      `json:",omitempty"`
-	Identity       *api.Identity         `json:",omitempty"`
-	Reports        []api.ReportID        `json:",omitempty"` // the sources of its track
-	Trail          trail.Found           `json:",omitzero"`
-	CompleteFromMs int64                 `json:",omitempty"`
-	Contacts       map[string]Contact    `json:",omitempty"` // by site
+	Alerts         []api.Alert                 `json:",omitempty"`
+	Total          int                         `json:",omitempty"` // of the alerts, before the limit
+	Overlooked     int                         `json:",omitempty"` // outstanding alerts that the book has had to drop
+	Kinds          map[api.AlertKind]int       `json:",omitempty"` // of the outstanding alerts, whichever kind was asked for
+	Renamed        map[string]string           `json:",omitempty"` // the present ids of their tracks, where those have changed
+	Zones          []api.Zone                  `json:",omitempty"`
+	Notes          []api.Note                  `json:",omitempty"`
+	Shown          map[string]bool             `json:",omitempty"` // the tracks of its notes that the sector shows
+	Acts           []api.Act                   `json:",omitempty"`
+	Lost           []api.LostVessel            `json:",omitempty"`
+	Identity       *api.Identity               `json:",omitempty"`
+	Reports        []api.ReportID              `json:",omitempty"` // the sources of its track
+	Trail          trail.Found                 `json:",omitzero"`
+	Passages       passage.Found               `json:",omitzero"`
+	CompleteFromMs int64                       `json:",omitempty"`
+	Contacts       map[string]Contact          `json:",omitempty"` // by site
+	Marks          foundMarks                  `json:",omitzero"`
+	Classed        map[api.Class]scope.Vessels `json:",omitempty"`
+	Places         map[string]scope.Place      `json:",omitempty"` // of the alerts' tracks
 	// Heirs are the sectors that have divided from this one.
 	Heirs []string `json:",omitempty"`
 	// Settled means that no write of a zone can still be under way.
@@ -40,6 +46,7 @@ type findings struct {
 	NewestOrder int64 `json:",omitempty"`
 
 	// These are for a write.
+	TakesMarks    bool             `json:",omitempty"` // an earlier release does not say so
 	Earlier       *api.Act         `json:",omitempty"` // that has its key as its id
 	UnderWay      bool             `json:",omitempty"` // that act is logged, and not yet in the book
 	MMSI          uint32           `json:",omitempty"` // of its track
@@ -69,9 +76,7 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	if memory, found.CompleteFromMs, err = d.reachBack(ctx, index, memory, q); err != nil {
 		return found, err
 	}
-	inBox := func(a *api.Alert) bool {
-		return q.covers(a.Lat, a.Lon) || a.Latest != nil && q.covers(a.Latest.Lat, a.Latest.Lon) || d.reaches(a, index, *q.Box)
-	}
+	inBox := d.inBox(index, q)
 	switch q.Topic {
 	case outstandingAlerts:
 		found.listFirst(d.outstanding(index, memory, q.AtMs), q, inBox)
@@ -84,6 +89,9 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	case zones:
 		found.Zones, found.Settled = memory.Zones(q.AtMs), q.AtMs == alerts.Now && memory.ZonesChangedMs() <= memory.TimeMs-underWayMs
 		found.NewestOrder = newestOrder(memory)
+	case classed:
+		found.Zones, found.NewestOrder = memory.Zones(alerts.Now), newestOrder(memory)
+		found.Classed, err = findClassed(cut, memory)
 	case notes:
 		found.Notes = memory.NotesApart(q.AtMs) // sectors may differ on which are on one track
 	case acts:
@@ -95,16 +103,30 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	case sightings:
 		found.Trail, err = d.node.Sightings(ctx, index, q.Trail)
 		found.CompleteFromMs = found.Trail.CompleteFromMs
+	case passages:
+		found.Passages, err = d.SearchPassages(ctx, index, q.Passages)
+	case lists, marked:
+		found.NewestOrder, found.NowMs = newestOrder(memory), memory.TimeMs
+		found.Marks, err = findMarks(cut, q)
 	case oneTrack:
 		found.describeTrack(memory, cut.LiveTracks(), q)
 		found.Fixes = cut.Fixes(found.Reports)
+		found.Marks, err = marksOfTrack(cut, cmp.Or(found.Identity, &api.Identity{ID: q.ID}).ID)
 	}
+	found.Places = q.placesOf(memory, found.Alerts)
 	if q.Key != "" {
 		found.prepareWrite(cut, memory, q)
 	}
 	found.markShown(cut, memory, q.AtMs)
 	found.Heirs = cut.Heirs()
 	return found, err
+}
+
+// inBox tells the alerts that concern a question's waters.
+func (d *Desk) inBox(index int, q question) func(*api.Alert) bool {
+	return func(a *api.Alert) bool {
+		return q.covers(a.Lat, a.Lon) || a.Latest != nil && q.covers(a.Latest.Lat, a.Latest.Lon) || d.reaches(a, index, *q.Box)
+	}
 }
 
 // underWayMs after an act has taken effect in one sector, it has in every other that is up.
@@ -120,7 +142,7 @@ func newestOrder(memory *alerts.Memory) (newest int64) {
 }
 
 func (f *findings) prepareWrite(cut *sector.Cut, memory *alerts.Memory, q question) {
-	f.NewestOrder, f.NowMs = newestOrder(memory), memory.TimeMs
+	f.NewestOrder, f.NowMs, f.TakesMarks = newestOrder(memory), memory.TimeMs, true
 	if act, listed := memory.Act(q.Key); listed {
 		f.Earlier = &act
 	} else if receipt, used := cut.Receipt(q.Key); used { // as by an administrator

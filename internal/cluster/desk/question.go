@@ -12,6 +12,7 @@ import (
 	"coastpic/internal/alerts"
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/coast"
+	"coastpic/internal/passage"
 	"coastpic/internal/trail"
 )
 
@@ -33,6 +34,10 @@ const (
 	lostVessels       topic = "lost"
 	contacts          topic = "contacts"
 	sightings         topic = "sightings"
+	lists             topic = "lists"
+	marked            topic = "marks"   // classes and manual tracks
+	classed           topic = "classed" // and the zones: all that scopes are judged by
+	passages          topic = "passages"
 	oneTrack          topic = "track" // its identity, its sources and its note
 )
 
@@ -43,13 +48,16 @@ type question struct {
 	Sure bool
 	// Key is that of a write. It also asks what the key has been used for, and what a new act must know.
 	Key string `json:",omitempty"`
+	// Scoped also asks for what a scope needs to judge the findings.
+	Scoped bool `json:",omitempty"`
 
 	ID, Text           string
 	FromMs, ToMs, AtMs int64
 	Kind               api.AlertKind // empty for all
 	Box                *coast.Bounds
-	Limit              int            // 0 for no limit
-	Trail              trail.Question `json:",omitzero"`
+	Limit              int              // 0 for no limit
+	Trail              trail.Question   `json:",omitzero"`
+	Passages           passage.Question `json:",omitzero"`
 }
 
 func about(t topic, id string) question {
@@ -103,7 +111,7 @@ func readNumber(r *http.Request, name string, into *int64) error {
 func (q question) isRange() bool { return q.Topic == raisedAlerts || q.Topic == acts }
 
 func (q question) patience() time.Duration {
-	if q.isRange() || q.Topic == sightings || q.AtMs != alerts.Now {
+	if q.isRange() || q.Topic == sightings || q.Topic == passages || q.AtMs != alerts.Now {
 		return pastWithin
 	}
 	return presentWithin

@@ -262,7 +262,7 @@ func (d *Desk) getNote(w http.ResponseWriter, r *http.Request) {
 
 // isOnNamesake reports whether a sector has put a note on a track by its MMSI, while another still shows the note's own vessel.
 func (d *Desk) isOnNamesake(r *http.Request, s survey, note api.Note, q question) bool {
-	holders := s.having(func(f findings) bool { return f.Shown[note.Track] })
+	holders := s.having(func(f findings) bool { return f.Shown[note.Track] && f.FoundMs[note.Act] != 0 })
 	if len(s.bySector) == 1 || len(holders) == 0 || q.AtMs != alerts.Now {
 		return false
 	}

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"coastpic/api"
@@ -29,6 +30,7 @@ import (
 const (
 	keyHeader = "Idempotency-Key"
 	bodyBytes = 128 << 10
+	listBytes = 1 << 20
 )
 
 // Digest stands for a request, with its caller and its content.
@@ -48,7 +50,11 @@ type write struct {
 
 func (d *Desk) writing(handle func(*write)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, bodyBytes))
+		mostBytes := int64(bodyBytes)
+		if strings.HasPrefix(r.URL.Path, "/v1/lists/") {
+			mostBytes = listBytes
+		}
+		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, mostBytes))
 		if err != nil {
 			answer.Errorf(w, http.StatusBadRequest, "the body cannot be read: %v", err)
 			return
@@ -141,7 +147,12 @@ func isSameChange(a, b api.Act) bool {
 // the act as the first has it, and with what they all answer to a question.
 func (x *write) save(act api.Act, sectors []int, then question) (first api.Act, after []findings, done bool) {
 	act.EffectMs = 0
-	for reached := len(x.before.bySector); len(sectors) > 0; {
+	// A half that had divided by the step which was asked has only its own alerts. Any other may have taken this one.
+	parted, reached := joined(x.before, func(f findings) []string { return f.Heirs }), slices.Clone(sectors)
+	isSpared := func(index int) bool {
+		return slices.Contains(reached, index) || index < len(x.before.bySector) && slices.Contains(parted, x.layout().Sectors[index].ID)
+	}
+	for ; len(sectors) > 0; reached = append(reached, sectors...) {
 		for _, index := range sectors {
 			logged, done := x.node.Act(x.w, x.r, index, act)
 			if !done {
@@ -157,7 +168,7 @@ func (x *write) save(act api.Act, sectors []int, then question) (first api.Act, 
 			answer.Errorf(x.w, http.StatusServiceUnavailable, "it is logged as act %s, but does not show everywhere yet: %v", first.ID, err)
 			return first, nil, false
 		}
-		after, sectors = append(after, found...), slices.DeleteFunc(heirs, func(index int) bool { return index < reached })
+		after, sectors = append(after, found...), slices.DeleteFunc(heirs, isSpared)
 	}
 	return first, after, true
 }
@@ -187,6 +198,9 @@ func errUnheardOf(sector string) error {
 
 // saveEverywhere makes an act, and saves it in the directory for every sector. What is done to a vessel is too, since it may sail there.
 func (x *write) saveEverywhere(kind api.ActKind, compose func() (api.Operation, bool)) (act api.Act, done bool) {
+	if !x.allTake(kind) {
+		return act, false
+	}
 	if act, done = x.act(kind, compose); !done || act.EffectMs != 0 { // the sectors have one that is older than the directory's
 		return act, done
 	}

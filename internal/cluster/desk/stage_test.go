@@ -144,6 +144,9 @@ func (n *stageNode) notify(from int, mail sector.Mail) {
 }
 
 func (n *stageNode) Watched(_ context.Context, index int, _ bool) (*sector.Cut, error) {
+	if index >= len(n.cuts) {
+		return nil, errors.New("the new half has run no step yet")
+	}
 	return n.cuts[index][n.nowMs()], nil
 }
 

@@ -22,25 +22,42 @@ var (
 	stormSeeds     = flag.Uint64("storm-seeds", 2, "how many storms to try")
 )
 
-// Sites send calls for help, and an operator writes, while sectors go down, hurry, restart, skip, divide, are upgraded and are restored.
+// Sites send calls for help, and an operator writes, while sectors go down, fall behind, restart, skip, divide, are upgraded and are restored.
 // After each squall, every accepted call has its alert, and every confirmed act that nobody has undone is in force in every sector.
 func TestCallsAndActsOutlastAStorm(t *testing.T) {
 	for seed := *stormFirstSeed; seed < *stormFirstSeed+*stormSeeds; seed++ {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			w := newStormWatch(t, seed)
-			w.run(20)
-			for squall := 0; squall < 5 && !t.Failed(); squall++ {
-				w.weatherSquall()
-				w.checkCalls()
-				w.checkAcknowledgements()
-				w.checkZones()
-				w.checkNotes()
-				w.checkRulings()
-			}
-			if t.Failed() {
-				t.Log(strings.Join(w.story, "\n"))
-			}
-		})
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { newStormWatch(t, seed).weather() })
+	}
+}
+
+// The same, with a vessel that crosses a border every few seconds.
+// Revision 0 never has an id twice, nor a vessel twice without the flag border, and it soon has every vessel.
+func TestEachVesselIsShownOnceThroughAStorm(t *testing.T) {
+	for seed := *stormFirstSeed; seed < *stormFirstSeed+*stormSeeds; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { newFerryWatch(t, seed).weather() })
+	}
+}
+
+func newFerryWatch(t *testing.T, seed uint64) *stormWatch {
+	w := newStormWatch(t, seed)
+	w.catchesUp, w.pictures = true, map[int64]map[int][]api.Track{}
+	w.scans = func() []*api.Scan { return w.withFerries(w.look()) }
+	return w
+}
+
+func (w *stormWatch) weather() {
+	w.run(20)
+	for squall := 0; squall < 5 && !w.Failed(); squall++ {
+		w.weatherSquall()
+		w.checkCalls()
+		w.checkAcknowledgements()
+		w.checkZones()
+		w.checkNotes()
+		w.checkRulings()
+		w.checkPictures()
+	}
+	if w.Failed() {
+		w.Log(strings.Join(w.story, "\n"))
 	}
 }
 
@@ -265,11 +282,19 @@ func (w *stormWatch) checkCalls() {
 
 func (w *stormWatch) checkAcknowledgements() {
 	owed := w.standing("alert ")
-	for _, alert := range w.allAlerts() {
-		if _, acknowledged := owed["alert "+alert.ID]; acknowledged != (alert.Acknowledged != nil) {
+	all, acknowledged := w.allAlerts(), map[string]bool{}
+	for _, alert := range all {
+		ids := append([]string{alert.ID}, alert.Folded...) // of one call
+		answered := slices.ContainsFunc(ids, func(id string) bool { return owed["alert "+id] != "" })
+		for _, id := range ids {
+			acknowledged[id] = answered
+			delete(owed, "alert "+id)
+		}
+	}
+	for _, alert := range slices.Concat(all, w.must("GET /v1/alerts", "").Alerts) {
+		if acknowledged[alert.ID] != (alert.Acknowledged != nil) {
 			w.Errorf("at %v s, alert %s has the acknowledgement %+v", w.seconds(), alert.ID, alert.Acknowledged)
 		}
-		delete(owed, "alert "+alert.ID)
 	}
 	for alert, raisedMs := range owed {
 		// An alert that came after a backup's snapshot may be raised again under another id.

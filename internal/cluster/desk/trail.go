@@ -15,7 +15,8 @@ func (d *Desk) getTrail(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	q.Sure, q.Trail = false, trail.Question{FromMs: q.FromMs, ToMs: q.ToMs}
-	if !d.nameVessel(w, r, &q.Trail) {
+	unconfirmed, ok := d.nameVessel(w, r, &q.Trail)
+	if !ok {
 		return
 	}
 	s, ok := d.gather(w, r, q)
@@ -32,23 +33,25 @@ func (d *Desk) getTrail(w http.ResponseWriter, r *http.Request) {
 		}
 		points, holes := found.Trail(q.Trail)
 		return struct {
-			Points []api.TrailPoint `json:"points"`
-			Gaps   []api.TrailGap   `json:"gaps"`
+			Points      []api.TrailPoint `json:"points"`
+			Gaps        []api.TrailGap   `json:"gaps"`
+			Unconfirmed bool             `json:"unconfirmed,omitempty"`
 			gaps
-		}{points, holes, s.gaps}
+		}{points, holes, unconfirmed, s.gaps}
 	})
 }
 
-// nameVessel reads which vessel a request is about, or answers it. The watch knows the other ids of an id's vessel.
-func (d *Desk) nameVessel(w http.ResponseWriter, r *http.Request, q *trail.Question) (ok bool) {
+// nameVessel reads which vessel a request is about, or answers it. The watch knows the other ids of an id's vessel,
+// and whether they may be another's.
+func (d *Desk) nameVessel(w http.ResponseWriter, r *http.Request, q *trail.Question) (unconfirmed, ok bool) {
 	var mmsi int64
 	id := r.FormValue("id")
 	if err := readNumber(r, "mmsi", &mmsi); err != nil || mmsi > math.MaxUint32 || (mmsi == 0) == (id == "") {
 		answer.Errorf(w, http.StatusBadRequest, "give either mmsi, a number such as 235000001, or id, a track's")
-		return false
+		return false, false
 	}
 	if q.MMSI = uint32(mmsi); mmsi != 0 {
-		return true
+		return false, true
 	}
 	identify := about(oneTrack, id)
 	identify.Sure = false
@@ -58,7 +61,8 @@ func (d *Desk) nameVessel(w http.ResponseWriter, r *http.Request, q *trail.Quest
 		if found.Identity != nil {
 			q.Know(found.Identity.ID)
 			q.Know(found.Identity.Was...)
+			unconfirmed = unconfirmed || found.Identity.Unconfirmed
 		}
 	}
-	return ok
+	return unconfirmed, ok
 }

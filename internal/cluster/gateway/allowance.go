@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"coastpic/api/compact"
 )
 
 // A few kilobytes can unpack to megabytes, and two bytes make a report that needs a refusal of a hundred. So
@@ -29,7 +31,8 @@ type allowance struct {
 	turnover  *rate.Limiter
 	// unpacking lets one body grow at a time: eight would share the allowance, and none would fit.
 	unpacking chan struct{}
-	unpacked  debt // the time that it took, which bytes do not bound: a body can be slow to unpack to nothing
+	unpacked  debt          // the time that it took, which bytes do not bound: a body can be slow to unpack to nothing
+	bases     compact.Bases // for whoever is unpacking
 
 	mu        sync.Mutex
 	heldBytes int64

@@ -32,9 +32,9 @@ const unknownHome = -1
 
 // backlog is one sector's at this node.
 type backlog struct {
-	storm  *storm
-	spared func() bool // it is left to the other nodes
-	scans  atomic.Int64
+	storm *storm
+	scans atomic.Int64
+	yield yield
 
 	mu     sync.Mutex
 	parked []parked // in order of arrival
@@ -48,8 +48,7 @@ type parked struct {
 func (g *Gateway) backlogOf(home int) *backlog {
 	b, known := g.backlogs.Load(home)
 	if !known {
-		spared := func() bool { return home != unknownHome && g.Spared != nil && g.Spared(home) }
-		b, _ = g.backlogs.LoadOrStore(home, &backlog{storm: g.storm, spared: spared})
+		b, _ = g.backlogs.LoadOrStore(home, &backlog{storm: g.storm, yield: yield{turn: make(chan struct{}, 1)}})
 	}
 	return b.(*backlog)
 }
@@ -57,7 +56,7 @@ func (g *Gateway) backlogOf(home int) *backlog {
 // enter counts one more scan, and reports whether there is room for it. Either way, the caller must leave.
 func (b *backlog) enter(r *http.Request) bool {
 	scans, c := b.scans.Add(1), throttle.Of(r)
-	if c == nil || !b.storm.rages() || scans <= mostBacklog && !b.spared() {
+	if c == nil || !b.storm.rages() || scans <= mostBacklog {
 		return true
 	}
 	if c.CountRefusal() >= sentOn {
@@ -90,7 +89,7 @@ func (b *backlog) releaseAll() {
 
 // releaseIfDue gives the next site its turn, if there is room. It returns the pause before the one after, or 0 if none is left.
 func (b *backlog) releaseIfDue() (pause time.Duration) {
-	room := b.scans.Load() < ampleBacklog && !b.spared()
+	room := b.scans.Load() < ampleBacklog
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	first, last := b.parked[0], b.parked[len(b.parked)-1]

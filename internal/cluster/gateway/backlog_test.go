@@ -20,19 +20,20 @@ import (
 	"coastpic/internal/cluster/throttle"
 )
 
-// A site repeats its backlog on a timer, at a node that is to be spared it.
+// A site repeats its backlog on a timer, at a node that has all the backlog that it can take.
 func TestAParkedSiteCostsNothingAndHasItsTurnLater(t *testing.T) {
 	const backlog = 100
-	var spared atomic.Bool
+	var full atomic.Bool
 	var received, attempts atomic.Int64
 	g := New(&memoryLogs{running: true, before: func(*api.Scan) error {
-		if spared.Load() {
+		if full.Load() {
 			return errors.New("the node is busy")
 		}
 		return nil
 	}}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
-	g.Spared = func(int) bool { return spared.Load() }
-	spared.Store(true)
+	home, _ := g.logs.Home("west")
+	g.backlogOf(home).scans.Add(mostBacklog)
+	full.Store(true)
 	web := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		received.Add(1)
 		g.storm.note()
@@ -49,7 +50,7 @@ func TestAParkedSiteCostsNothingAndHasItsTurnLater(t *testing.T) {
 		scan.TimeMs = time.Now().UnixMilli() - 30_000 - 1000*age
 		site.Go(func() {
 			for patience := 200 * time.Millisecond; !postWithin(t, web, scan, patience); attempts.Add(1) {
-				if !spared.Load() {
+				if !full.Load() {
 					patience = time.Minute
 				}
 			}
@@ -68,7 +69,8 @@ func TestAParkedSiteCostsNothingAndHasItsTurnLater(t *testing.T) {
 	if !g.InStorm() {
 		t.Error("the storm has ended while a site is parked")
 	}
-	spared.Store(false)
+	full.Store(false)
+	g.backlogOf(home).scans.Add(-mostBacklog)
 	site.Wait()
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"coastpic/api"
+	"coastpic/api/compact"
 )
 
 const (
@@ -53,12 +54,16 @@ func (b *buffer) readBody(w http.ResponseWriter, r *http.Request, limitBytes int
 		err = b.receivePacked(w, r, limitBytes, (*buffer).gunzip)
 	case "zstd":
 		err = b.receivePacked(w, r, limitBytes, (*buffer).unzstd)
+	case compact.PartEncoding:
+		err = b.receivePacked(w, r, limitBytes, (*buffer).restore)
 	default:
 		return &unusable{http.StatusUnsupportedMediaType, fmt.Errorf("the Content-Encoding is %.40q: use gzip, zstd or none", encoding)}
 	}
 	switch {
 	case err == nil:
 		return nil
+	case errors.Is(err, compact.ErrNoBase):
+		return &unusable{http.StatusPreconditionFailed, err}
 	case errors.Is(err, errTooLarge):
 		return &unusable{http.StatusRequestEntityTooLarge, fmt.Errorf("the scan is larger than %d bytes: send it in parts", limitBytes)}
 	case errors.Is(err, errNotReceived), errors.Is(err, errNoRoom), errors.Is(err, errOverAllowance), errors.Is(err, errSlowToUnpack):
@@ -97,6 +102,16 @@ func (b *buffer) receivePacked(w http.ResponseWriter, r *http.Request, limitByte
 	}
 	b.charge.reduceTo(int64(cap(b.data)))
 	return nil
+}
+
+// restore gives a scan of differences its binary form, so that it then meets every limit that others do.
+func (b *buffer) restore(differences []byte, limitBytes int) error {
+	scan, err := b.charge.site.bases.Decode(differences)
+	if err != nil {
+		return err
+	}
+	whole, _ := scan.AppendBinary(nil) // it cannot fail
+	return b.fill(bytes.NewReader(whole), len(whole), limitBytes)
 }
 
 var gunzippers = sync.Pool{New: func() any { return new(gzip.Reader) }}

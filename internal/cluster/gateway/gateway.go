@@ -53,8 +53,8 @@ type Logs interface {
 type Gateway struct {
 	// Cores, if set, is the node's queue of work. A late scan changes no picture, and gives way to what does.
 	Cores *deadline.Queue
-	// Spared, if set, says whether a sector's backlog is left to the other nodes, since they are waiting for this one's steps.
-	Spared func(home int) bool
+	// PictureIsDue, if set, says whether a sector's live steps want the cores.
+	PictureIsDue func(home int) bool
 	// LimitsOf, if set, gives what administrators have allowed a site.
 	LimitsOf func(site string) api.Limits
 	// ClockDoubtMs, if set, says how far the log's clock may be behind.
@@ -78,7 +78,7 @@ type Gateway struct {
 // New returns a gateway.
 func New(logs Logs, bounds coast.Bounds, limits Limits, registry prometheus.Registerer) *Gateway {
 	g := &Gateway{logs: logs, bounds: bounds, limits: limits.orDefaults(), storm: newStorm(), fewLate: rate.NewLimiter(fewLatePerSecond, fewLateAtOnce)}
-	g.queue.perSite, g.queue.nowMs, g.queue.storm = g.limits.ScansAtOnce, logs.NowMs, g.storm
+	g.queue = queue{perSite: g.limits.ScansAtOnce, nowMs: logs.NowMs, storm: g.storm, catchingUp: g.isCatchingUp}
 	g.metrics = newMetrics(g, registry)
 	return g
 }
@@ -154,17 +154,24 @@ func (g *Gateway) awaitTurn(r *http.Request, s *site) (late bool, endTurn func()
 	if err != nil {
 		return false, endTurn, &unusable{http.StatusServiceUnavailable, err}
 	}
-	if late = timeMs != 0 && timeMs < g.logs.NowMs()-backlogAfterMs; !late {
-		endTurn, refusal := s.timely.pass(r)
+	home, _ := g.logs.Home(s.id)
+	ageMs := g.logs.NowMs() - cmp.Or(timeMs, g.logs.NowMs())
+	pass := func(d *door) (leave func(), _ *unusable) {
+		if ageMs > sector.LateAfterMs && throttle.CanWait(r) && !g.yieldToPictures(r.Context(), home) {
+			return func() {}, &unusable{http.StatusServiceUnavailable, errYielding}
+		}
+		return d.pass(r)
+	}
+	if ageMs <= backlogAfterMs {
+		endTurn, refusal := pass(&s.timely)
 		return false, endTurn, refusal
 	}
-	home, _ := g.logs.Home(s.id)
 	backlog := g.backlogOf(home)
 	if !backlog.enter(r) {
 		backlog.leave()
 		return true, endTurn, &unusable{http.StatusServiceUnavailable, errBacklogFull}
 	}
-	leaveDoor, refusal := s.late.pass(r)
+	leaveDoor, refusal := pass(&s.late)
 	return true, func() { leaveDoor(); backlog.leave() }, refusal
 }
 
@@ -202,7 +209,7 @@ func (g *Gateway) takeBody(w http.ResponseWriter, r *http.Request, s *site, late
 func (g *Gateway) takeInTurn(ctx context.Context, s *site, home int, body *buffer, skim api.Skim, reports int, ack *api.Acknowledgement) *unusable {
 	c := &claim{share: &s.share, timeMs: skim.TimeMs(), reports: min(max(reports, leastReportsPerScan, len(skim.Data)/bytesPerReport), mostPerScan)}
 	delayMs := g.logs.NowMs() - c.timeMs
-	if err := g.admit(ctx, s, c, len(skim.Data)); err != nil {
+	if err := g.admit(ctx, s, home, c, len(skim.Data)); err != nil {
 		if g.logs.Reach().Err() != nil {
 			g.stallOf(home).note(false)
 		}
@@ -274,7 +281,7 @@ func (g *Gateway) read(scan *api.Scan, skim api.Skim, reports int, siteID string
 }
 
 // admit waits for a place in the queue, or says why the scan must be sent again.
-func (g *Gateway) admit(request context.Context, s *site, c *claim, bodyBytes int) error {
+func (g *Gateway) admit(request context.Context, s *site, home int, c *claim, bodyBytes int) error {
 	reach, patience := g.logs.Reach(), g.patience()
 	if reach.Err() != nil {
 		return context.Cause(reach)
@@ -289,6 +296,9 @@ func (g *Gateway) admit(request context.Context, s *site, c *claim, bodyBytes in
 		return cmp.Or(context.Cause(reach), err)
 	}
 	err := s.owes(bodyBytes)
+	if err == nil && c.counted.late > 0 && !g.yieldToPictures(request, home) {
+		err = errYielding
+	}
 	if err == nil && g.mustGiveWay(c) {
 		err = g.Cores.GiveWay(request, deadline.In(deadline.LateRecord))
 	}

@@ -8,17 +8,20 @@ import (
 	"sync"
 
 	"coastpic/internal/sector"
+	"coastpic/internal/tracking/parallel"
 )
 
 // A node that took on all that it was offered would answer too late, be sent everything again, and
 // spend its cores on scans that it then refused. So only so many reports are on their way to a verdict
 // at once. The rest wait here unread, where they cost nothing and the most useful can go first.
 //
-// The bounds are fixed. One that narrows when answers are slow cannot tell overload from a slow disk
+// No bound goes by the answers. One that narrows when those are slow cannot tell overload from a slow disk
 // or an election, and is still narrow when they are over. journal/overload.md has the measurements.
 const (
 	// A second of a node's share of the coast, while another node is down.
 	mostInside = 65_536
+	// Beside steps that are catching up, that many would take a second, and the sites would give up on half of them.
+	insidePerCoreCatchingUp = 4096
 	// Sites whose last scan met trouble share half, so a sector without a majority cannot shut the others out.
 	mostTroubled = mostInside / 2
 	// A site with a quarter gets no more, and one scan has at most half. So no site can fill the queue.
@@ -34,9 +37,10 @@ var errOverloaded = errors.New("the node is overloaded")
 type load struct{ all, troubled, late int }
 
 type queue struct {
-	perSite int // the most scans of one site inside
-	nowMs   func() int64
-	storm   *storm
+	perSite    int // the most scans of one site inside
+	nowMs      func() int64
+	storm      *storm
+	catchingUp func() bool
 
 	mu      sync.Mutex
 	inside  load
@@ -96,6 +100,13 @@ func (q *queue) leave(c *claim, troubled bool) {
 	q.grant()
 }
 
+func (q *queue) width() int {
+	if q.storm.rages() && q.catchingUp() {
+		return min(insidePerCoreCatchingUp*parallel.Cores, mostInside)
+	}
+	return mostInside
+}
+
 func (l *load) add(other load, sign int) {
 	l.all, l.troubled, l.late = l.all+sign*other.all, l.troubled+sign*other.troubled, l.late+sign*other.late
 }
@@ -107,7 +118,7 @@ func (q *queue) firstAfter(timeMs int64) int {
 // grant lets in the freshest scan and the one that is nearest to being late, by turns: the live picture
 // keeps half of the logs however long the backlog, and a short stall loses nothing. Late scans go last.
 func (q *queue) grant() {
-	for len(q.waiting) > 0 && q.inside.all < mostInside {
+	for len(q.waiting) > 0 && q.inside.all < q.width() {
 		late := q.firstAfter(q.nowMs() - sector.LateAfterMs - 1)
 		next := q.choose(late, len(q.waiting), q.oldest)
 		if next < 0 && (q.inside.late < mostLate || q.inside.late < mostLateInStorm && q.storm.rages()) {

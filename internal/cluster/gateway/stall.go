@@ -49,11 +49,12 @@ func (s *stall) note(answered bool) {
 	}
 }
 
-// end returns a channel that is closed by the sector's next verdict, or nil if that is not stalled.
+// end returns a channel that is closed by the sector's next verdict, or nil if that is not stalled. It is until its first.
 func (s *stall) end() <-chan struct{} {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.failed.After(s.answered) || time.Since(s.answered) < stalledAfter || time.Since(s.failed) > stormLasts {
+	stopped := s.failed.After(s.answered) && time.Since(s.answered) >= stalledAfter && time.Since(s.failed) <= stormLasts
+	if !stopped && !s.answered.IsZero() {
 		return nil
 	}
 	if s.ended == nil {

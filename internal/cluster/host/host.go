@@ -7,8 +7,6 @@ import (
 	"io"
 	"net"
 	"time"
-
-	"github.com/nats-io/nats.go"
 )
 
 // Host is one node's machine, and the program that runs on it.
@@ -16,8 +14,6 @@ type Host interface {
 	// Listen and Dial use TCP. An address is host:port.
 	Listen(address string) (net.Listener, error)
 	Dial(ctx context.Context, address string, within time.Duration) (net.Conn, error)
-	// Bus returns nil unless the host provides the bus. A NATS server opens its own sockets, so it cannot use a simulated network.
-	Bus() nats.InProcessConnProvider
 
 	// WallClock may be wrong, and may step.
 	WallClock() time.Time
@@ -25,6 +21,11 @@ type Host interface {
 	Uptime() Uptime
 	// MemoryDirs are folders that outlast a process, and do not go back with a disk's snapshot. The best is first. They may have to be made.
 	MemoryDirs() []string
+
+	// Processor has no times if the system does not give them.
+	Processor() Processor
+	// Step comes after each step of the fusion. A simulated machine then lets the time pass that so many vessels would take.
+	Step(vessels func() int)
 
 	// Edition is added to the name of the rules, so that one program can play an older and a newer one. It is empty outside simulations.
 	Edition() string
@@ -41,4 +42,11 @@ type Host interface {
 type Uptime struct {
 	Boot string
 	Up   time.Duration
+}
+
+// Processor is the cores that a node may use. The times are summed over those, and only their differences mean anything.
+type Processor struct {
+	Cores int
+	// UsedS is the node's own time, and IdleS that which no program has used.
+	UsedS, IdleS float64
 }

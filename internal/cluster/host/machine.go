@@ -12,8 +12,6 @@ import (
 	"strings"
 	"syscall"
 	"time"
-
-	"github.com/nats-io/nats.go"
 )
 
 // clockStepVariable lets a fault test step one node's clock on a machine that it shares with others.
@@ -31,8 +29,6 @@ func (machine) Listen(address string) (net.Listener, error) { return net.Listen(
 func (machine) Dial(ctx context.Context, address string, within time.Duration) (net.Conn, error) {
 	return (&net.Dialer{Timeout: within}).DialContext(ctx, "tcp", address)
 }
-
-func (machine) Bus() nats.InProcessConnProvider { return nil }
 
 func (m machine) WallClock() time.Time {
 	if m.clockStepFile == "" {
@@ -62,6 +58,8 @@ func (machine) MemoryDirs() []string {
 	}
 	return dirs
 }
+
+func (machine) Step(func() int) {}
 
 func (machine) Edition() string { return "" }
 

@@ -222,6 +222,12 @@ func (n *Node) Place(o Order, _ *bool) error {
 
 // Relieve starts to move logs unasked, however light they are.
 func (n *Node) Relieve(Order, *bool) error {
-	go Mover{n.log, func(context.Context, string, []string) error { return nil }, func(string) {}}.Relieve(context.Background(), 0)
+	m := Mover{n.log, func(context.Context, string, []string) error { return nil }, func(string) {}}
+	go every(context.Background(), time.Second, func() {
+		ready, centres := n.log.Targets()
+		if move, found := centres.Level(weigh(n.log.Logs()), ready); found && n.log.MayMoveUnasked() {
+			_ = m.MoveUnasked(context.Background(), move)
+		}
+	})
 	return nil
 }

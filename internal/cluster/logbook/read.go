@@ -1,7 +1,6 @@
 package logbook
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -10,16 +9,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nats-io/nats.go"
-
 	"coastpic/internal/cluster/log"
+	"coastpic/internal/cluster/transport"
 )
 
 const (
 	// MaxLimit is the most entries in a page.
-	MaxLimit    = 10_000
-	readSubject = "logbook."
-	readWithin  = 6 * time.Second
+	MaxLimit   = 10_000
+	readWithin = 6 * time.Second
 )
 
 // Question selects entries. Who and Kind select all if they are empty.
@@ -43,48 +40,48 @@ type Page struct {
 	KeptFromMs int64   `json:"kept_from_ms"` // there are no entries from before
 }
 
-type reply struct {
-	Page
-	Error string
-}
+var readCall = transport.Call{Name: "logbook.read", Lane: transport.Files}
 
 // Offer lets the other nodes read the logbook through this one.
-func Offer(ctx context.Context, l *log.Log, node string) error {
-	_, err := l.Conn().Subscribe(readSubject+node, func(m *nats.Msg) {
+func Offer(l *log.Log) {
+	l.Transport().Answer(readCall, func(ctx context.Context, question []byte) ([]byte, error) {
 		var q Question
-		var r reply
-		err := json.Unmarshal(m.Data, &q)
-		if err == nil {
-			r.Page, err = scan(ctx, l, q)
+		if err := json.Unmarshal(question, &q); err != nil {
+			return nil, err
 		}
+		page, err := scan(ctx, l, q)
 		if err != nil {
-			r.Error = err.Error()
+			return nil, err
 		}
-		text, _ := json.Marshal(r) // it has only strings and numbers
-		_ = m.Respond(text)        // the administrator asks again
+		return json.Marshal(page)
 	})
-	return err
 }
 
 // Read asks the log's leader, and gets every entry that was durable before the call.
 func Read(ctx context.Context, l *log.Log, q Question) (Page, error) {
-	logs := l.Logs()
-	leader := logs[slices.IndexFunc(logs, func(s log.State) bool { return s.ID == LogName })].Leader
+	leader := leaderOf(l)
 	if leader == "" {
 		return Page{}, errors.New("the logbook's log has no leader")
 	}
 	ctx, cancel := context.WithTimeout(ctx, readWithin)
 	defer cancel()
 	text, _ := json.Marshal(q) // it has only strings and numbers
-	message, err := l.Conn().RequestWithContext(ctx, readSubject+leader, text)
+	answer, err := l.Transport().Ask(ctx, leader, readCall, text)
 	if err != nil {
 		return Page{}, fmt.Errorf("asking %s for the logbook: %w", leader, err)
 	}
-	var r reply
-	if err := json.Unmarshal(message.Data, &r); err != nil || r.Error != "" {
-		return Page{}, errors.Join(errors.New(r.Error), err)
+	var page Page
+	err = json.Unmarshal(answer, &page)
+	return page, err
+}
+
+func leaderOf(l *log.Log) string {
+	for _, s := range l.Logs() {
+		if s.ID == LogName {
+			return s.Leader
+		}
 	}
-	return r.Page, nil
+	return ""
 }
 
 var errReached = errors.New("the end of the logbook has been reached")
@@ -98,12 +95,15 @@ func scan(ctx context.Context, l *log.Log, q Question) (Page, error) {
 		return Page{}, err
 	}
 	first, _, _ := l.Span(LogName) // if it fails, so does Follow
-	page := Page{Entries: []Entry{}}
+	page, restored := Page{Entries: []Entry{}}, map[string]bool{}
 	err = l.Follow(ctx, LogName, first, func(record log.Entry) error {
 		page.KeptFromMs = cmp.Or(page.KeptFromMs, record.StampMs)
-		var e Entry
-		if text, marked := bytes.CutPrefix(record.Data, []byte(mark)); marked && json.Unmarshal(text, &e) == nil && q.selects(e) {
-			page.Entries = append(page.Entries, e)
+		e, isEntry := parseRecord(record)
+		if isEntry && q.selects(e.Entry) && !restored[e.ID] {
+			page.Entries = append(page.Entries, e.Entry)
+		}
+		if e.ID != "" {
+			restored[e.ID], page.KeptFromMs = true, min(page.KeptFromMs, e.TimeMs)
 		}
 		if len(page.Entries) > 2*MaxLimit {
 			page.keepNewest(q.Limit)

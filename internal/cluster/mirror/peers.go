@@ -66,6 +66,8 @@ type report struct {
 	Span    span        `json:"span"`
 	Records []log.Entry `json:"records,omitempty"`
 	Saved   position    `json:"saved"` // how far the copy on its disk reaches
+	// AllIn is the lineage whose log has all that it knows, if any has.
+	AllIn string `json:"all_in,omitempty"`
 	// Compared means that it was asked for revocations, and has cause to know them. It lists them unless the asker's are the same.
 	Compared bool              `json:"compared,omitempty"`
 	Revoked  []*directory.Fact `json:"revoked,omitempty"`
@@ -166,7 +168,7 @@ func (m *Mirror) nextQuestion() (q question, nodes []string) {
 		}
 	}
 	if m.audience == replicas {
-		return q, m.log.State(log.Directory).Replicas
+		return q, m.log.State(log.Directory).Members
 	}
 	m.audience, q.NowMs = replicas, m.log.NowMs()
 	_, q.Revoked = m.revocations(q.NowMs)
@@ -283,6 +285,9 @@ func (m *Mirror) report(ctx context.Context, q question) report {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.unlogged.Empty() {
+		r.AllIn = m.Lineage
+	}
 	if r.Saved, r.Compared = m.saved.position, q.Revoked != "" && m.informed; q.Revoked != "" {
 		if own, digest := m.revocations(q.NowMs); digest != q.Revoked {
 			r.Revoked = own

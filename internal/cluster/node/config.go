@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"time"
 
 	"sigs.k8s.io/yaml"
 
@@ -31,8 +30,13 @@ type Config struct {
 	Credentials   string  `json:"credentials"`     // the hashes of those that the cluster was set up with
 	Replicas      int     `json:"replicas,omitempty"`
 	RetentionDays float64 `json:"retention_days,omitempty"`              // of history; 30 if zero
-	MoveAbove     int     `json:"move_above_bytes_per_second,omitempty"` // defaultMoveAbove if zero; never if negative
+	MoveAbove     int     `json:"move_above_bytes_per_second,omitempty"` // if negative, nothing moves or divides unasked
 	RepairRate    int     `json:"repair_bytes_per_second,omitempty"`     // at which it copies old history; archive.DefaultRepairBytesPerS if zero
+
+	Retention Retention `json:"retention,omitzero"`
+	// A store takes all but the last days of history off the disks: 93% of a month. It is off since it needs the authority's own
+	// server and keys. Set it where the disks cannot hold the retention (journal/object-store.md).
+	Archive *Archive `json:"archive,omitempty"`
 
 	Nodes  []Member `json:"nodes"` // every node of the cluster, this one too
 	Listen Listen   `json:"listen,omitzero"`
@@ -52,6 +56,8 @@ type Member struct {
 	URL    string `json:"url"`              // for sites and consoles
 	Bus    string `json:"bus"`              // host:port, for the other nodes
 	Log    string `json:"log,omitempty"`    // host:port; without it the node holds no log
+	// A Witness logs and votes, and keeps no fusion or history.
+	Witness bool `json:"witness,omitempty"`
 }
 
 // Listen is where the node binds, if not at the addresses of its Member, as behind address translation.
@@ -136,15 +142,12 @@ func (c Config) Check() error {
 	if c.RepairRate < 0 {
 		return errors.New(`"repair_bytes_per_second" is negative: leave it out for 50 MB a second`)
 	}
-	if c.RetentionDays < 0 {
-		return errors.New(`"retention_days" is negative: leave it out for 30 days`)
-	}
 	if c.SignIn != nil {
 		if err := c.SignIn.Check(); err != nil {
 			return fmt.Errorf(`"sign_in": %w`, err)
 		}
 	}
-	return cmp.Or(c.checkNodes(), c.checkListen(), c.Limits.check())
+	return cmp.Or(c.checkNodes(), c.checkWitnesses(), c.checkListen(), c.checkHistory(), c.Limits.check())
 }
 
 func (c Config) checkNodes() error {
@@ -173,6 +176,22 @@ func (c Config) checkNodes() error {
 		return fmt.Errorf(`"replicas" is %d: use 1, 3 or 5`, c.Replicas)
 	case c.Replicas > logs:
 		return fmt.Errorf(`"replicas" is %d, but only %d nodes hold logs: add nodes, or leave it out`, c.Replicas, logs)
+	}
+	return nil
+}
+
+func (c Config) checkWitnesses() error {
+	full := slices.DeleteFunc(slices.Clone(c.Nodes), func(m Member) bool { return m.Log == "" || m.Witness })
+	for _, m := range c.Nodes {
+		switch needed := max(2, c.Replicas-1); {
+		case !m.Witness:
+		case m.Log == "":
+			return fmt.Errorf(`the witness %s needs a "log" address`, m.Name)
+		case c.Replicas == 1:
+			return fmt.Errorf(`"replicas" is 1, which leaves the witness %s nothing to hold: leave one of them out`, m.Name)
+		case len(full) < needed:
+			return fmt.Errorf("the witness %s keeps no history, so it needs %d full nodes beside it, and there are %d: add nodes", m.Name, needed, len(full))
+		}
 	}
 	return nil
 }
@@ -238,6 +257,9 @@ func (c Config) HistoryDir() string { return archive.In(c.DataDir) }
 
 func (c Config) isGateway() bool { return c.own().Log == "" && len(c.Nodes) > 1 }
 
+// runsSectors is false on a gateway and on a witness.
+func (c Config) runsSectors() bool { return !c.isGateway() && !c.own().Witness }
+
 // own is this node's entry, or an empty one if the configuration is wrong.
 func (c Config) own() Member {
 	if i := slices.IndexFunc(c.Nodes, func(m Member) bool { return m.Name == c.Name }); i >= 0 {
@@ -255,9 +277,3 @@ func (c Config) url() *url.URL {
 }
 
 func (c Config) secure() bool { return c.url().Scheme == "https" }
-
-// retention takes any longer time for 270 years, which is about all that a time.Duration holds.
-func (c Config) retention() time.Duration {
-	const mostDays = 100_000
-	return time.Duration(min(c.RetentionDays, mostDays) * float64(24*time.Hour))
-}

@@ -5,6 +5,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"sigs.k8s.io/yaml"
 )
 
 const goodConfig = `name: n1
@@ -40,9 +43,31 @@ func TestAWrongConfigurationSaysWhatToFix(t *testing.T) {
 		{"nodes:", "replicas: 3\nnodes:", "only 1 nodes hold logs"},
 		{"nodes:", "listen: {http: ':8401'}\nnodes:", "beyond loopback"},
 		{"nodes:", "limits: {site: {scans_at_once: -1}}\nnodes:", "negative"},
+		{"nodes:", "retention: {tracks_days: -1}\nnodes:", "negative"},
+		{"nodes:", "retention: {report_days: 1}\nnodes:", `unknown field "report_days"`},
+		{"nodes:", "archive: {local_days: 2}\nnodes:", "s3://BUCKET"},
+		{"nodes:", "archive: {url: 's3://history', local_days: -2}\nnodes:", "negative"},
+		{"nodes:", "archive: {url: 's3://history', endpoint: '127.0.0.1:9000'}\nnodes:", "https://HOST"},
 	} {
 		if _, err := read(test.old, test.replacement); err == nil || !strings.Contains(err.Error(), test.says) {
 			t.Errorf("with %q for %q: %v, want it to say %q", test.replacement, test.old, err, test.says)
+		}
+	}
+}
+
+func TestRetentionDaysSetsWhatRetentionLeavesOut(t *testing.T) {
+	for settings, want := range map[string][3]time.Duration{
+		"{}":                           {30, 30, 2},
+		"retention_days: 90":           {90, 90, 2},
+		"retention: {reports_days: 7}": {7, 30, 2},
+		"{retention_days: 10, retention: {tracks_days: 365}, archive: {url: 's3://history'}}": {10, 365, 2},
+		"archive: {url: 's3://history', local_days: 0}":                                       {30, 30, 0},
+	} {
+		var c Config
+		err := yaml.UnmarshalStrict([]byte(settings), &c)
+		const day = 24 * time.Hour
+		if reports, tracks := c.retentions(); err != nil || [3]time.Duration{reports / day, tracks / day, c.Archive.localFor() / day} != want {
+			t.Errorf("%s keeps reports for %s, tracks for %s, and either on the disk for %s: %v", settings, reports, tracks, c.Archive.localFor(), err)
 		}
 	}
 }

@@ -3,12 +3,14 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"time"
 
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/replica"
 	"coastpic/internal/coast"
 	"coastpic/internal/evidence"
@@ -43,6 +45,7 @@ type Nodes struct {
 type Stall struct {
 	Sector string `json:"sector"`
 	Reason string `json:"reason"`
+	Live   bool   `json:"live"` // revision 0 is on time, and only the finals are behind
 }
 
 // Address is where sites and consoles reach a node.
@@ -68,6 +71,7 @@ type NodeStatus struct { //nolint:revive // Status is the whole cluster's
 	Address
 	Centre        string         `json:"centre,omitempty"`
 	HoldsLogs     bool           `json:"holds_logs"`
+	Witness       bool           `json:"witness,omitempty"`
 	Reachable     bool           `json:"reachable"`
 	Ready         bool           `json:"ready"`
 	Reason        string         `json:"reason"` // why it is not ready
@@ -81,6 +85,10 @@ type SectorStatus struct {
 	Replicas []string         `json:"replicas"`
 	Leader   string           `json:"leader"` // empty during an election
 	Heard    []replica.Status `json:"heard"`  // the replicas that are running
+	// Witnesses hold its log too, and may lead it.
+	Witnesses []string `json:"witnesses,omitempty"`
+	// Parting says that it has come of a division, and is still moving to nodes of its own.
+	Parting bool `json:"parting,omitempty"`
 
 	Agreement replica.Agreement `json:"agreement"`
 	Spare     float64           `json:"spare"` // the least of those replicas'; 0 if there is none
@@ -105,7 +113,10 @@ func (n *node) nodes(w http.ResponseWriter, r *http.Request) {
 	all := Nodes{Nodes: n.addresses(), Down: []string{}, NowMs: n.log.LatestMs(), Stalled: []Stall{}}
 	for index, s := range n.layout().Sectors {
 		if why := n.replicas.Stalled(index); why != "" {
-			all.Stalled = append(all.Stalled, Stall{s.ID, why})
+			if credential.Caller(r.Context()).Scope != nil { // the words of a panic may name any vessel
+				why = "its steps are not advancing"
+			}
+			all.Stalled = append(all.Stalled, Stall{s.ID, why, slices.ContainsFunc(n.replicas.Serving(index), replica.Status.KeepsUp)})
 		}
 	}
 	for _, state := range n.members() {
@@ -119,8 +130,12 @@ func (n *node) nodes(w http.ResponseWriter, r *http.Request) {
 	answer.JSON(w, http.StatusOK, all)
 }
 
-func (n *node) coast(w http.ResponseWriter, _ *http.Request) {
-	answer.JSON(w, http.StatusOK, n.replicas.Coast())
+func (n *node) coast(w http.ResponseWriter, r *http.Request) {
+	c := n.replicas.Coast()
+	if credential.Caller(r.Context()).Scope != nil {
+		c = coast.Coast{Name: c.Name, Bounds: c.Bounds, Sites: []coast.Site{}}
+	}
+	answer.JSON(w, http.StatusOK, c)
 }
 
 func (n *node) serveLand(w http.ResponseWriter, _ *http.Request) {
@@ -132,8 +147,10 @@ func (n *node) status(w http.ResponseWriter, r *http.Request) {
 	status := Status{Coast: n.layout().Coast.Name, SeenBy: n.config.Name, Unapplied: n.unappliedSites(), NowMs: n.log.NowMs(), Warnings: n.log.Warnings()}
 	returns := n.census.take(r.Context())
 	status.Warnings = append(status.Warnings, warnOfLooseLimits(n.replicas.Terms(), returns)...)
+	_, shortages := n.sample(returns).Advise()
+	status.Warnings = append(status.Warnings, shortages...)
 	for _, state := range n.members() {
-		s := NodeStatus{Address: Address{state.Name, state.URL}, Centre: state.Centre, HoldsLogs: state.HoldsLogs, Reason: "it cannot be heard"}
+		s := NodeStatus{Address: Address{state.Name, state.URL}, Centre: state.Centre, HoldsLogs: state.HoldsLogs, Witness: state.Witness, Reason: "it cannot be heard"}
 		if i := slices.IndexFunc(returns, func(r censusReturn) bool { return r.Node == state.Name }); i >= 0 {
 			s.Reachable, s.Ready, s.Reason, s.ClockOffsetMs = true, returns[i].NotReady == "", returns[i].NotReady, state.ClockOffsetMs
 			s.History = returns[i].History
@@ -152,9 +169,27 @@ func (n *node) status(w http.ResponseWriter, r *http.Request) {
 			s.Spare = slices.MinFunc(heard, func(a, b replica.Status) int { return cmp.Compare(a.Spare, b.Spare) }).Spare
 		}
 		s.Replicas, s.Leader = n.replicas.Placement(index)
+		state := n.log.State(s.ID)
+		s.Parting, s.Witnesses = n.isParting(s.ID), state.Witnesses
+		status.Warnings = append(status.Warnings, s.warnings(state.BytesPerS, status.Nodes)...)
 		status.Sectors = append(status.Sectors, s)
 	}
 	answer.JSON(w, http.StatusOK, status)
+}
+
+// warnings are for a sector that goes on with only half of its full replicas, or whose halves differ.
+func (s SectorStatus) warnings(bytesPerS int64, nodes []NodeStatus) (warnings []string) {
+	running := slices.DeleteFunc(slices.Clone(s.Heard), func(r replica.Status) bool { return !slices.Contains(s.Replicas, r.Node) })
+	if s.Leader != "" && len(s.Witnesses) > 0 && 2*len(running) == len(s.Replicas) {
+		bytesPerHour := float64(bytesPerS) * time.Hour.Seconds()
+		warnings = append(warnings, fmt.Sprintf("only half of the replicas of %s write its history, so its log is not trimmed, and grows by %.2f GB an hour, on the witness too%s: "+
+			"start what is down, or replace it with `coastpic add` and `coastpic drain`", s.ID, bytesPerHour/1e9, s.firstToFill(bytesPerHour, nodes)))
+	}
+	if s.Agreement.Tied {
+		warnings = append(warnings, fmt.Sprintf("the replicas of %s compute different pictures, and no majority can say which are right: "+
+			"restart them in turn, and if that does not help, move the sector off the machine that you suspect", s.ID))
+	}
+	return warnings
 }
 
 // withAgreement adds to an answer about a region how many replicas now bear its sector out.
@@ -171,17 +206,30 @@ func (n *node) withAgreement(serve http.HandlerFunc) http.HandlerFunc {
 
 func (n *node) censusReturn() censusReturn {
 	r := censusReturn{Node: n.config.Name, Up: time.Since(n.startedAt), StartedMs: n.startedAt.UnixMilli(), Traffic: n.gateway.Traffic(), Audits: n.replicas.Audits(), History: n.history.Status()}
+	r.Capacity = n.ownCapacity()
 	if err := n.ready(); err != nil {
 		r.NotReady = err.Error()
 	}
 	return r
 }
 
-func (n *node) reachable() (count int) {
+func (n *node) reachableOthers() (names []string) {
 	for _, state := range n.log.Nodes() {
-		if state.Reachable {
-			count++
+		if state.Reachable && state.Name != n.config.Name {
+			names = append(names, state.Name)
 		}
 	}
-	return count
+	return names
+}
+
+// firstToFill is a clause that says when an untrimmed log stops the sector, or "" if that is not known.
+func (s SectorStatus) firstToFill(bytesPerHour float64, nodes []NodeStatus) (clause string) {
+	leastHours := math.Inf(1)
+	for _, n := range nodes {
+		hours := float64(n.History.FreeBytes) / (bytesPerHour + float64(n.History.BytesPerDay)/24)
+		if slices.Contains(slices.Concat(s.Replicas, s.Witnesses), n.Name) && n.History.TotalBytes > 0 && hours < leastHours {
+			leastHours, clause = hours, fmt.Sprintf(". In about %.1f hours the disk of %s is full, and the sector stops", hours, n.Name)
+		}
+	}
+	return clause
 }

@@ -3,15 +3,20 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"coastpic/api"
 	"coastpic/internal/cluster/answer"
+	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/replica"
 	"coastpic/internal/coast"
+	"coastpic/internal/directory"
 	"coastpic/internal/sector"
+	"coastpic/internal/sleep"
 )
 
 // layout returns the sectors as they are now.
@@ -35,76 +40,78 @@ func (n *node) wasTakenBack(id string) bool {
 	return slices.ContainsFunc(n.history.GivenUp(), func(d coast.Division) bool { return d.To == id })
 }
 
-// A stretch of history is closed a few seconds after its end, so the newest is older than this only if the writers are behind.
-const closedWithinMs = 2 * sector.StretchMs
+var errUpgrading = errors.New("finish the upgrade, and then divide")
 
-// WouldStall begins the refusal of a division that is safe to ask for again.
-const WouldStall = "dividing now would leave the new half's sites without verdicts"
-
-// whyNotDivide says what a sector's new half would have to wait for. It starts from the last stretch of the whole, which
-// is closed only once the steps and the writers have got there.
-func (n *node) whyNotDivide(ctx context.Context, index int) string {
-	id := n.layout().Sectors[index].ID
-	if why := n.replicas.Stalled(index); why != "" {
-		return fmt.Sprintf("the picture of %s is not advancing (%s)", id, why)
+// prepareDivision makes the log that a division will need, and returns the act that agrees to it. If none follows, the log stays
+// empty until one does. With parts, the new half will leave for the least loaded nodes.
+func (n *node) prepareDivision(ctx context.Context, id string, parts bool) (act api.Act, err error) {
+	// The new half could be left on nodes that cannot run the rules under which it began.
+	if other, found := n.replicas.OtherRules(); found {
+		return act, fmt.Errorf("node %s runs the rules %s, and this node others: %w", other.Node, other.Rules, errUpgrading)
 	}
-	var closedMs, beganMs int64
-	for _, other := range n.census.take(ctx) {
-		for _, s := range other.History.Sectors {
-			if s.ID == id {
-				closedMs, beganMs = max(closedMs, s.ClosedMs), max(beganMs, s.FromMs)
-			}
-		}
+	takenBack := n.mostTakenBack(id)
+	act, heir := api.Act{Kind: api.Divide, Sector: id}, coast.Anew(n.layout().Heir(id), takenBack)
+	if heir == "" {
+		return act, nil // the sector says why it cannot divide
 	}
-	nowMs := n.log.NowMs()
-	if behindMs := nowMs - cmp.Or(closedMs, beganMs, nowMs); behindMs > closedWithinMs {
-		return fmt.Sprintf("the history of %s is %d s behind", id, behindMs/1000)
-	}
-	return ""
-}
-
-// createHeir makes the log that a division will need. If none follows, it stays empty until one does.
-func (n *node) createHeir(ctx context.Context, id string) error {
-	if id == "" {
-		return nil // the sector says why it cannot divide
+	if takenBack > 0 {
+		act.Heir = heir
 	}
 	ctx, cancel := context.WithTimeout(ctx, actWithin)
 	defer cancel()
-	if err := n.logRegions(ctx); err != nil {
-		return err
+	if err = n.logRegions(ctx); err == nil {
+		err = n.log.CreateBeside(ctx, heir, id)
 	}
-	return n.log.Create(ctx, id, 1)
+	if err == nil {
+		err = n.setParting(ctx, heir, parts)
+	}
+	return act, err
 }
 
 // divide answers once the division is agreed. It is made up to 34 s later.
 func (n *node) divide(w http.ResponseWriter, r *http.Request) {
-	layout := n.layout()
-	index, known := layout.SectorIndex(r.PathValue("sector"))
+	id := r.PathValue("sector")
+	index, known := n.layout().SectorIndex(id)
 	if !known {
-		answer.Errorf(w, http.StatusNotFound, "there is no sector %.40q: GET /v1/status lists them", r.PathValue("sector"))
+		answer.Errorf(w, http.StatusNotFound, "there is no sector %.40q: GET /v1/status lists them", id)
 		return
 	}
-	whole := layout.Sectors[index]
-	// The new half could be left on nodes that cannot run the rules under which it began.
-	if other, found := n.replicas.OtherRules(); found {
-		answer.Errorf(w, http.StatusConflict, "node %s runs the rules %s, and this node others: finish the upgrade, and then divide", other.Node, other.Rules)
-		return
-	}
-	if why := n.whyNotDivide(r.Context(), index); why != "" {
-		answer.Errorf(w, http.StatusConflict, "%s, since %s. Nothing has changed. Let it catch up first: "+
-			"move other sectors off its nodes, or lower its busiest sites' limits for a while", WouldStall, why)
-		return
-	}
-	takenBack, asked := n.mostTakenBack(whole.ID), api.Act{Kind: api.Divide, Sector: whole.ID}
-	heir := coast.Anew(layout.Heir(whole.ID), takenBack)
-	if takenBack > 0 {
-		asked.Heir = heir
-	}
-	if err := n.createHeir(r.Context(), heir); err != nil {
+	asked, err := n.prepareDivision(r.Context(), id, true)
+	if errors.Is(err, errUpgrading) {
+		answer.Errorf(w, http.StatusConflict, "%v", err)
+	} else if err != nil {
 		answer.Errorf(w, http.StatusServiceUnavailable, "the new sector's log cannot be made just now, so nothing has changed: %v", err)
-		return
+	} else if act, done := n.act(w, r, index, asked); done {
+		answer.JSON(w, http.StatusOK, coast.Division{From: id, To: cmp.Or(act.Heir, n.layout().At(act.EffectMs-1).Heir(id)), AtMs: act.EffectMs})
 	}
-	if act, done := n.act(w, r, index, asked); done {
-		answer.JSON(w, http.StatusOK, coast.Division{From: whole.ID, To: coast.Anew(layout.At(act.EffectMs-1).Heir(whole.ID), takenBack), AtMs: act.EffectMs})
+}
+
+func (n *node) partingRank(id string) int {
+	return cmp.Or(n.directory.Known().Fact(directory.Parting, id), new(directory.Fact)).Rank
+}
+
+func (n *node) isParting(id string) bool { return n.partingRank(id)%2 == 1 }
+
+func (n *node) setParting(ctx context.Context, id string, parting bool) (err error) {
+	if rank := n.partingRank(id); rank%2 == 1 != parting {
+		_, err = n.directory.Write(ctx, directory.Record{Facts: []*directory.Fact{{Kind: directory.Parting, Key: id, Rank: rank + 1}}})
+	}
+	return err
+}
+
+// partHalves moves the new halves that administrators have asked for to nodes of their own, while this one leads the directory.
+func (n *node) partHalves(ctx context.Context) {
+	const lookEvery, tryFor = 500 * time.Millisecond, 30 * time.Second
+	for sleep.For(ctx, lookEvery) {
+		for _, d := range n.layout().Divisions {
+			if !n.isParting(d.To) || n.log.State(log.Directory).Leader != n.config.Name {
+				continue
+			}
+			trying, cancel := context.WithTimeout(ctx, tryFor)
+			if n.mover("moving the new half of a sector").Part(trying, d.To, d.From) == nil {
+				_ = n.setParting(trying, d.To, false) // or the next look does
+			}
+			cancel()
+		}
 	}
 }

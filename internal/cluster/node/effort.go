@@ -123,7 +123,7 @@ func refundHandshake(r *http.Request) {
 // A console leaves a node whose alerts are slow to come.
 var polled = []string{
 	"GET /v1/alerts", "GET /v1/zones", "GET /v1/notes", "GET /v1/acts", "GET /v1/lost", "GET /v1/sites", "GET /v1/nodes", "GET /v1/regions",
-	"GET /v1/sectors/{sector}/watch",
+	"GET /v1/marks", "GET /v1/sectors/{sector}/watch",
 }
 
 var streamed = []string{"GET /v1/watch", "GET /v1/view"}
@@ -146,8 +146,10 @@ func (g *guard) budgeted(next http.HandlerFunc) http.HandlerFunc {
 			all = append(all, g.polled.of(holder, holderBudget(pollCores)), conn.polls)
 		case slices.Contains(streamed, r.Pattern):
 			open := streams.of(holder, func() *atomic.Int64 { return new(atomic.Int64) })
-			open.Add(1)
-			defer open.Add(-1)
+			if r.Pattern == "GET /v1/watch" { // a view is a thirtieth of the bytes, and a failed node's consoles bring a thousand at once
+				open.Add(1)
+				defer open.Add(-1)
+			}
 			// A coast's consoles that read JSON take 2.5 cores. They lose pictures only once those are too late anyway.
 			inForce = func() bool { return c.pressed() && (open.Load() > crowdOfStreams || c.behind()) }
 			all = append(all, g.streamed.of(holder, holderBudget(leastCores)))

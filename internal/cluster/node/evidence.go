@@ -60,8 +60,14 @@ func (n *node) evidenceRequest(r *http.Request) (request evidence.Request, err e
 	request.FromMs, _ = strconv.ParseInt(r.FormValue("from_ms"), 10, 64)
 	request.ToMs, _ = strconv.ParseInt(r.FormValue("to_ms"), 10, 64)
 	request.AsOfMs = request.ToMs
-	if err := cmp.Or(request.Check(), checkCovered(request, n.layout().Coast.Bounds, n.keptSeconds(r.Context()))); err != nil {
+	kept := n.keptSeconds(r.Context())
+	if err := cmp.Or(request.Check(), checkCovered(request, n.layout().Coast.Bounds, kept)); err != nil {
 		return request, err
+	}
+	for _, s := range kept.Sectors {
+		if s.ReportsFromMs > request.FromMs {
+			request.ReportsFromMs = max(request.ReportsFromMs, s.ReportsFromMs)
+		}
 	}
 	settledMs := func() int64 { return (n.log.NowMs() - evidenceSettlesMs) / 1000 * 1000 }
 	ctx, cancel := context.WithTimeout(r.Context(), 2*(evidenceSettlesMs+evidenceAheadMs)*time.Millisecond)

@@ -14,7 +14,6 @@ import (
 
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/host"
-	"coastpic/internal/cluster/replica"
 )
 
 // forwardedHeader marks a request that has been passed on once, so that it cannot go round in circles.
@@ -72,12 +71,12 @@ func (n *node) afterBarrier(w http.ResponseWriter, r *http.Request, region, inde
 	next(w, r)
 }
 
-// currentPeer draws another node with a current replica of a sector, or returns nil.
+// currentPeer draws another node with a current replica of a sector, or returns nil. It prefers those whose pictures are on time.
 func (n *node) currentPeer(index int) *url.URL {
-	statuses, addresses := n.replicas.Statuses(index), n.addresses()
+	statuses, addresses := n.replicas.Serving(index), n.addresses()
 	for _, i := range rand.Perm(len(statuses)) {
 		listed := slices.IndexFunc(addresses, func(a Address) bool { return a.Name == statuses[i].Node })
-		if listed >= 0 && statuses[i].Node != n.config.Name && statuses[i].Phase == replica.Current {
+		if listed >= 0 && statuses[i].Node != n.config.Name {
 			target, _ := url.Parse(addresses[listed].URL) // its node has checked it
 			return target
 		}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -40,7 +39,7 @@ func (n *node) drain(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	n.moveSectors(w, r, func(m log.Mover) error {
-		m.Whole = n.serving((*archive.Archive).CopiedTo) // after a move the old history stays where it was, but this disk will go
+		m.Whole = n.serving(n.areCurrent, (*archive.Archive).CopiedTo) // after a move the old history stays where it was, but this disk will go
 		if !n.holdsNothing(name) {
 			if err := m.Drain(r.Context(), name); err != nil {
 				return err
@@ -66,15 +65,9 @@ func (n *node) members() []log.NodeState {
 	return slices.DeleteFunc(n.log.Nodes(), func(state log.NodeState) bool { return !state.HoldsLogs && n.dismissed(state.Name) })
 }
 
-// defaultMoveAbove is in bytes logged a second: some 50,000 reports. A node with less is not worth relieving.
-const defaultMoveAbove = 3 << 20
-
-func (n *node) relieve(ctx context.Context) error {
-	if n.config.MoveAbove >= 0 {
-		say := func(message string) { n.logger.Info("relieving a crowded node", "progress", message) }
-		log.Mover{Log: n.log, Whole: n.serving((*archive.Archive).ReadyOn), Say: say}.Relieve(ctx, float64(cmp.Or(n.config.MoveAbove, defaultMoveAbove)))
-	}
-	return nil
+// mover returns one that logs its progress.
+func (n *node) mover(purpose string) log.Mover {
+	return log.Mover{Log: n.log, Whole: n.serving(n.replicas.CanCarry, (*archive.Archive).ReadyOn), Say: func(message string) { n.logger.Info(purpose, "progress", message) }}
 }
 
 // moveSectors streams its progress, and begins no more moves once the administrator has gone.
@@ -93,28 +86,39 @@ func (n *node) moveSectors(w http.ResponseWriter, r *http.Request, move func(log
 		tell(Progress{Message: message})
 	}
 	say("node " + n.config.Name + " directs the moves")
-	if err := move(log.Mover{Log: n.log, Whole: n.serving((*archive.Archive).ReadyOn), Say: say}); err != nil {
+	if err := move(log.Mover{Log: n.log, Whole: n.serving(n.areCurrent, (*archive.Archive).ReadyOn), Say: say}); err != nil {
 		tell(Progress{Error: err.Error()})
 		return
 	}
 	tell(Progress{Done: true})
 }
 
-// serving returns a test of whether each of some nodes shows a sector's pictures, and has enough of its history.
-func (n *node) serving(hasHistory func(*archive.Archive, context.Context, []string) error) func(context.Context, string, []string) error {
+// serving returns a test of whether some nodes' replicas of a sector are fit, and have enough of its history.
+func (n *node) serving(areFit func(index int, nodes []string) error, hasHistory func(*archive.Archive, context.Context, []string) error) func(context.Context, string, []string) error {
 	return func(ctx context.Context, id string, nodes []string) error {
+		if d, agreed := n.replicas.Dividing(id); agreed {
+			return fmt.Errorf("%s is about to divide, and %s begins on its nodes", d.From, d.To)
+		}
 		index, known := n.layout().SectorIndex(id)
 		if !known { // the credentials are all in their log
 			return nil
 		}
-		statuses := n.replicas.Statuses(index)
-		for _, name := range nodes {
-			if !slices.ContainsFunc(statuses, func(s replica.Status) bool { return s.Node == name && s.Phase == replica.Current }) {
-				return fmt.Errorf("%s's replica of %s is not current", name, id)
-			}
+		if err := areFit(index, nodes); err != nil {
+			return err
 		}
 		return hasHistory(n.history.Sector(index), ctx, nodes)
 	}
+}
+
+// areCurrent lets a replica that is overloaded pass too, since only a move can relieve it.
+func (n *node) areCurrent(index int, nodes []string) error {
+	statuses := n.replicas.Statuses(index)
+	for _, name := range nodes {
+		if !slices.ContainsFunc(statuses, func(s replica.Status) bool { return s.Node == name && (s.Phase == replica.Current || s.IsOverloaded()) }) {
+			return fmt.Errorf("%s's replica of %s is not current", name, n.layout().Sectors[index].ID)
+		}
+	}
+	return nil
 }
 
 // addresses lists the cluster's nodes as they are now, which the configuration may not.
@@ -127,10 +131,10 @@ func (n *node) addresses() (all []Address) {
 	return all
 }
 
-// logPeers returns the other nodes that hold logs, or did and can still be heard.
+// logPeers returns the other nodes that keep history, or did and can still be heard.
 func (n *node) logPeers() (names []string) {
 	for _, state := range n.log.Nodes() {
-		if state.Name != n.config.Name && state.HoldsLogs {
+		if state.Name != n.config.Name && state.HoldsLogs && !state.Witness {
 			names = append(names, state.Name)
 		}
 	}

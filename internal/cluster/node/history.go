@@ -10,17 +10,22 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/bucket"
+	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/watch"
 	"coastpic/internal/sector"
 )
 
 func (n *node) historyConfig(ctx context.Context) archive.Config {
+	reportsFor, tracksFor := n.config.retentions()
 	return archive.Config{
-		Dir: n.config.HistoryDir(), Layout: n.founding, Rules: n.rules(), Kept: n.programs(), Earlier: n.earlier(), Retention: n.config.retention(),
-		Log: n.sectorLogs(), Queue: n.cores, Logger: n.logger, Node: n.config.Name, Bus: n.log.Conn(), Peers: n.logPeers, Replicas: n.replicasOf,
+		Dir: n.config.HistoryDir(), Layout: n.founding, Rules: n.rules(), Kept: n.programs(), Earlier: n.earlier(),
+		Retention: max(reportsFor, tracksFor), ReportsFor: reportsFor, TracksFor: tracksFor, Store: n.store, LocalFor: n.config.Archive.localFor(),
+		Log: n.sectorLogs(), Queue: n.cores, Logger: n.logger, Node: n.config.Name, Bus: n.log.Transport(), Peers: n.logPeers, Replicas: n.replicasOf,
 		RepairBytesPerS: float64(n.config.RepairRate),
-		Gateway:         n.config.isGateway(),
+		Gateway:         !n.config.runsSectors(),
 		Cluster:         n.log.Cluster,
+		Authority:       n.authorityID(),
 		StartAgain:      func(why string) { n.startAgain(ctx, why) },
 		Recovering:      func(index int) bool { return n.replicas.AnyRecovering(index) },
 		HasTurn:         func(index, turn int) bool { return n.replicas.HasTurn(index, turn) },
@@ -36,7 +41,11 @@ type Kept struct {
 }
 
 func (n *node) kept(w http.ResponseWriter, r *http.Request) {
-	answer.JSON(w, http.StatusOK, n.keptSeconds(r.Context()))
+	kept := n.keptSeconds(r.Context())
+	if credential.Caller(r.Context()).Scope != nil {
+		kept = Kept{FromMs: kept.FromMs, ToMs: kept.ToMs}
+	}
+	answer.JSON(w, http.StatusOK, kept)
 }
 
 func (n *node) keptSeconds(ctx context.Context) Kept {
@@ -117,6 +126,8 @@ func forHub(err error) error {
 		return watch.ErrNotKept
 	case errors.Is(err, archive.ErrBusy):
 		return watch.ErrBusy
+	case errors.Is(err, bucket.ErrFailed):
+		return watch.ErrStoreFailed
 	}
 	return err
 }

@@ -20,7 +20,7 @@ func kindOf(pattern string) logbook.Kind {
 		return ""
 	case "POST /v1/sign-in", "GET /v1/me": // a console asks the second as it opens, also with a token
 		return logbook.SignIn
-	case "GET /v1/evidence", "GET /v1/regions/{region}/reports", "GET /v1/regions/{region}/mail", "GET /debug/pprof/{profile}":
+	case "GET /v1/evidence", "GET /v1/passages", "GET /v1/regions/{region}/reports", "GET /v1/regions/{region}/mail", "GET /debug/pprof/{profile}":
 		return logbook.Export
 	}
 	if strings.HasPrefix(pattern, "GET ") {

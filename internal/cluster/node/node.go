@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"path/filepath"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -27,6 +28,7 @@ import (
 	"coastpic/internal/cluster/mirror"
 	"coastpic/internal/cluster/process"
 	"coastpic/internal/cluster/replica"
+	"coastpic/internal/cluster/sitelog"
 	"coastpic/internal/cluster/watch"
 	"coastpic/internal/coast"
 	"coastpic/internal/migrate"
@@ -56,8 +58,10 @@ type node struct {
 	history   *archive.History
 	census    *census
 	desk      *desk.Desk
+	siteLog   sitelog.Log
 	peers     http.RoundTripper
 	chart     chartFile
+	capacity  capacityGauge
 }
 
 // Run serves until ctx ends.
@@ -102,22 +106,20 @@ func (n *node) logConfig(ctx context.Context) log.Config {
 		TLS:        n.identity.Mutual(n.ledger.CheckPeer),
 		StartAgain: func(why string) { n.startAgain(ctx, why) }, Host: n.host, Logger: n.logger,
 	}
-	c.MayFound = n.mayFound
+	c.MayFound, c.Rules = n.mayFound, n.rules()
 	c.History = func() map[string]log.End { return archive.Ends(n.config.HistoryDir()) }
 	for _, s := range n.founding.Sectors {
 		c.Logs = append(c.Logs, s.ID)
 	}
 	c.Logs, c.Spared = append(c.Logs, logbook.LogName), []string{log.Directory, logbook.LogName}
 	for _, m := range n.config.Nodes {
-		c.Peers = append(c.Peers, log.Peer{Name: m.Name, Centre: m.Centre, URL: m.URL, BusAddress: m.Bus, LogAddress: m.Log})
+		c.Peers = append(c.Peers, log.Peer{Name: m.Name, Centre: m.Centre, URL: m.URL, BusAddress: m.Bus, LogAddress: m.Log, Witness: m.Witness})
 	}
 	return c
 }
 
 func (n *node) serve(ctx context.Context, listener net.Listener) error {
-	if err := n.assemble(ctx); err != nil {
-		return err
-	}
+	n.assemble(ctx)
 	defer n.hub.Close()
 	connections := newConnections(n.config.Limits)
 	connections.pressed, connections.behind = n.pressed, n.cores.IsFarBehind
@@ -137,11 +139,15 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() error { migrate.ImportCredentials(ctx, n.log, n.directory); return nil })
 	tasks.Go(func() error { n.keepProgram(ctx); return nil })
 	tasks.Go(func() error { n.book.Run(parts); return nil })
+	tasks.Go(func() error { logbook.KeepCopy(ctx, n.log, n.config.Name, n.config.DataDir, n.logger); return nil })
 	tasks.Go(func() error { n.followCertificates(ctx); return nil })
 	tasks.Go(func() error { return n.replicas.Run(parts) })
 	tasks.Go(func() error { return n.followShape(ctx) })
 	tasks.Go(func() error { return n.followCoastFile(ctx) })
-	tasks.Go(func() error { return n.relieve(ctx) })
+	tasks.Go(func() error { n.measureCores(ctx); return nil })
+	tasks.Go(func() error { n.plan(ctx); return nil })
+	tasks.Go(func() error { n.partHalves(ctx); return nil })
+	tasks.Go(func() error { n.recordSites(ctx); return nil })
 	tasks.Go(func() error { n.importSectors(ctx); return nil })
 	tasks.Go(func() error {
 		defer stopParts()
@@ -150,35 +156,32 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	return tasks.Wait()
 }
 
-func (n *node) assemble(ctx context.Context) (err error) {
+func (n *node) assemble(ctx context.Context) {
 	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), n.readyGauge())
 	n.cores = deadline.NewQueue(parallel.Cores)
 	n.peers = &peersInTurn{next: peerTransport(n.host, n.authority)}
 	n.book = logbook.New(n.config.Name, n.log, n.logger)
-	if err := errors.Join(n.directory.Join(n.log), logbook.Offer(ctx, n.log, n.config.Name)); err != nil {
-		return err
-	}
+	n.directory.Join(n.log)
+	logbook.Offer(n.log)
 	n.history = archive.Open(n.historyConfig(ctx))
 	n.registry.MustRegister(n.history.Metrics(), n.expiryGauge(), n.ledger.Expiries())
 	n.replicas = replica.NewSet(replica.Config{
 		Node: n.config.Name, Rules: n.rules(), Earlier: n.earlier(), Atlas: n.history, Log: n.sectorLogs(), Show: show{n}, Queue: n.cores, Metrics: n.registry, Logger: n.logger,
-		HearForks: n.history.HearForks, InStorm: func() bool { return n.gateway.InStorm() },
+		HearForks: n.history.HearForks, Step: n.host.Step,
 		Memory: func(index int) replica.Memory { return n.history.Sector(index) }, Shaped: n.shape.settled, Directory: n.directory, Sites: &n.siteList,
 	})
 	n.registry.MustRegister(n.suspectGauges())
 	n.gateway = gateway.New(n.replicas, n.layout().Coast.Bounds, n.config.Limits.Site, n.registry)
-	n.desk = desk.New(deskNode{n, new(turns)}, n.layout)
+	n.openDesk()
+	n.siteLog.Dir = filepath.Join(n.config.DataDir, "site-record")
 	n.gateway.Cores, n.gateway.LimitsOf, n.gateway.ClockDoubtMs = n.cores, n.replicas.LimitsOf, n.log.DoubtMs
-	n.gateway.Spared = n.replicas.StepsForOthers
-	n.census = &census{bus: n.log.Conn(), own: n.censusReturn, reachable: n.reachable}
-	if _, err := n.log.Conn().Subscribe(censusSubject, n.census.answer); err != nil {
-		return fmt.Errorf("listening to the other nodes: %w", err)
-	}
-	n.hub, err = watch.New(watch.Config{
-		Layout: n.layout, Node: n.config.Name, Peers: n.log.Conn(), NowMs: n.log.NowMs, Queue: n.cores, Replicas: n.replicasOf,
+	n.gateway.PictureIsDue = n.replicas.PictureIsDue
+	n.census = &census{transport: n.log.Transport(), own: n.censusReturn, others: n.reachableOthers}
+	n.log.Transport().Answer(censusCall, n.census.answer)
+	n.hub = watch.New(watch.Config{
+		Layout: n.layout, Node: n.config.Name, Peers: n.log.Transport(), NowMs: n.log.NowMs, Queue: n.cores, Replicas: n.replicasOf,
 		Reach: n.replicas.Reach, History: n.pastCut, Stored: n.storedCut, Metrics: n.registry,
 	})
-	return err
 }
 
 func (n *node) replicasOf(index int) []string {

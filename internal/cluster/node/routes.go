@@ -30,7 +30,8 @@ func (n *node) routes() map[string]http.HandlerFunc {
 		"GET /v1/regions/{region}/mail":    g.console(n.atReplica(inTurn(n.history.ServeMail))),
 		"GET /v1/regions/{region}/changes": g.console(n.atReplica(n.changes)),
 
-		"GET /v1/evidence": g.console(inTurn(n.exportEvidence())),
+		"GET /v1/sites/{id}/record": g.console(inTurn(n.siteRecord)),
+		"GET /v1/evidence":          g.console(inTurn(n.exportEvidence())),
 
 		"GET /v1/sign-in":             n.withProvider(n.beginSignIn),
 		"POST /v1/sign-in":            n.withProvider(n.finishSignIn()),

@@ -43,8 +43,7 @@ func (n *node) sites(w http.ResponseWriter, r *http.Request) {
 		n.pastSites(w, r, text)
 		return
 	}
-	returns := n.census.take(r.Context())
-	returns = append(slices.Clip(returns), censusReturn{Traffic: n.census.traffic.besides(returns)})
+	returns := n.siteReturns(r.Context())
 	describe := func() Sites { return describeSites(n.replicas.Coast(), n.replicas.Terms(), returns, n.log.NowMs()) }
 	described := describe()
 	if slices.ContainsFunc(described.Sites, func(s Site) bool { return s.State == "silent" }) {
@@ -52,6 +51,12 @@ func (n *node) sites(w http.ResponseWriter, r *http.Request) {
 		described = describe()
 	}
 	answer.Long(w, r, func() any { return described })
+}
+
+// siteReturns is the census, with the traffic of the nodes that are missing from it.
+func (n *node) siteReturns(ctx context.Context) []censusReturn {
+	returns := n.census.take(ctx)
+	return append(slices.Clip(returns), censusReturn{Traffic: n.census.traffic.besides(returns)})
 }
 
 // loggedTraffic gives when the logs last heard each site, since the gateway that took its last scan may have died.

@@ -40,7 +40,7 @@ func (n *node) earlier() migrate.Folder {
 
 // keepProgram readies the node for its next upgrade, and in time clears up after its last.
 func (n *node) keepProgram(ctx context.Context) {
-	if n.config.isGateway() {
+	if !n.config.runsSectors() {
 		return
 	}
 	for {

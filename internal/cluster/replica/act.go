@@ -16,7 +16,7 @@ func (s *Set) Act(ctx context.Context, index int, act api.Act) (receipt sector.R
 		return receipt, err
 	}
 	if local := s.local(index); local != nil && local.current() {
-		if err := local.awaitApplied(ctx, sequence); err != nil {
+		if err := awaitCount(ctx, &local.applied, sequence); err != nil {
 			return receipt, err
 		}
 	}

@@ -13,6 +13,7 @@ func TestReplicasAgreeOnlyOnTheNewestStepThatBothHaveComputed(t *testing.T) {
 		{[]string{"abx", "abc", "abc"}, "0", Agreement{Agreeing: 1, TimeMs: 3000}},
 		{[]string{"abx", "abc", "abc"}, "a gateway", Agreement{Agreeing: 2, TimeMs: 3000}},
 		{[]string{"", "abc", ""}, "0", Agreement{Agreeing: 1, TimeMs: 3000}},
+		{[]string{"abx", "abc"}, "0", Agreement{Agreeing: 1, TimeMs: 3000, Tied: true}},
 		{nil, "0", Agreement{}},
 	} {
 		var statuses []Status

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"coastpic/internal/cluster/log"
@@ -18,17 +19,25 @@ func (s *Set) CatchUp(ctx context.Context, index int) error {
 	if r == nil {
 		return log.ErrNotHeld
 	}
+	if err := r.answerAll(ctx); err != nil {
+		return err
+	}
+	return awaitCount(ctx, &r.added, r.applied.Load())
+}
+
+// answerAll is CatchUp for what needs neither steps nor history.
+func (r *replica) answerAll(ctx context.Context) error {
 	return r.barrier.pass(ctx, func(ctx context.Context) error {
-		sequence, err := s.Append(ctx, index, sector.Record{})
+		sequence, err := r.Append(ctx, r.index, sector.Record{})
 		if err != nil {
 			return err
 		}
-		return r.awaitApplied(ctx, sequence)
+		return awaitCount(ctx, &r.applied, sequence)
 	})
 }
 
-func (r *replica) awaitApplied(ctx context.Context, sequence uint64) error {
-	for r.applied.Load() < sequence {
+func awaitCount(ctx context.Context, count *atomic.Uint64, sequence uint64) error {
+	for count.Load() < sequence {
 		if !sleep.For(ctx, time.Millisecond) {
 			return ctx.Err()
 		}

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -11,19 +12,16 @@ import (
 	"coastpic/internal/sleep"
 )
 
-// A replica with few cores to spare gains slowly on the present, or not at all, so it does not work off a backlog of steps if
-// it can help it. It leaps to the bookmark of one that is ahead. If none is, it has the log leave out most live steps,
-// whose pictures nobody would see in time. Neither changes any picture that is made.
+// A replica with few cores to spare gains slowly on the present, or not at all. Every replica's steps give the same results,
+// so if another is well ahead, it starts again from that one's snapshot.
 
 const (
 	// Steps are behind when the newest that has run was due this long before the log's clock.
 	stepsBehindMs = 2500
-	// A hurry outlasts its cause by a second or two, so it ends while some steps are left.
-	hurryBehindMs = 4000
-	// All are behind after an outage, but with cores to spare one has caught up within this long, and no second need be shed.
-	hurryAfter = 8 * time.Second
-	hurryEvery = sector.HurryForMs * time.Millisecond / 2
-	leapEvery  = 250 * time.Millisecond
+	// To start again takes 3 s, or 15 on a node with no core to spare, and meanwhile the replica shows nothing.
+	leastLeapMs, longestLeapMs = 6000, 40_000
+	// It may not get the snapshot that it has found. Between its attempts it must have time for its own steps.
+	leapEvery, leapAgainAfter = 500 * time.Millisecond, 10 * time.Second
 	// A replica that gains nothing for so long is overwhelmed, until its writer too has taken what it leapt over.
 	gainWithinMs, overwhelmedForMs = 8000, 60_000
 )
@@ -31,13 +29,11 @@ const (
 func (r *replica) stepsBehind() bool { return r.stepsBehindMs() > stepsBehindMs }
 
 func (r *replica) stepsBehindMs() int64 {
-	if doneMs := r.doneAtMs(); doneMs != 0 {
+	if doneMs := r.doneMs.Load(); doneMs != 0 {
 		return r.clockMs.Load() - doneMs
 	}
 	return 0
 }
-
-func (r *replica) doneAtMs() int64 { return max(r.doneMs.Load(), r.leaptMs.Load()) }
 
 // headway is the least that a replica's steps have been behind the present, and when.
 type headway struct{ leastMs, atMs int64 }
@@ -53,49 +49,40 @@ func (h *headway) stalled(nowMs, doneMs int64) bool {
 	return h.atMs != 0 && nowMs-h.atMs > gainWithinMs
 }
 
-// Overwhelmed reports whether this node's replica of a sector has lately rested, or failed to gain on the present.
+// Overwhelmed reports whether this node's replica of a sector has lately failed to gain on the present.
 func (s *Set) Overwhelmed(index int) bool {
 	r := s.local(index)
 	return r != nil && s.NowMs()-r.overwhelmedMs.Load() < overwhelmedForMs
 }
 
-func (r *replica) leap(ctx context.Context) {
+var errOutrun = errors.New("its steps are far behind another replica's, so it takes that one's snapshot")
+
+// leap ends the run once the next would begin well ahead of it: by twice the time that this one took to come to its first step.
+func (r *replica) leap(ctx context.Context, abort context.CancelCauseFunc, began time.Time) {
+	for r.doneMs.Load() == 0 && sleep.Tick(ctx, leapEvery) {
+		continue
+	}
+	gainMs := min(max(2*time.Since(began).Milliseconds(), leastLeapMs), longestLeapMs)
 	var gains headway
-	for sleep.For(ctx, leapEvery) {
-		if nowMs := r.NowMs(); gains.stalled(nowMs, r.doneAtMs()) || r.resting.Load() {
+	for sleep.Tick(ctx, leapEvery) {
+		nowMs, doneMs := r.NowMs(), r.doneMs.Load()
+		if gains.stalled(nowMs, doneMs) {
 			r.overwhelmedMs.Store(nowMs)
 		}
-		if r.stepsBehind() {
-			r.leaptMs.Store(max(r.leaptMs.Load(), r.memory.Leap(ctx)))
+		isAhead := func(s Status) bool {
+			return s.Rules == r.rules && sector.CutMs(s.FinalMs, sector.FinalRevision) > doneMs+gainMs
+		}
+		if !r.stepsBehind() || time.Since(r.leapt) < leapAgainAfter || !slices.ContainsFunc(r.Statuses(r.index), isAhead) {
+			continue
+		}
+		if r.memory.HasSnapshotAfter(ctx, doneMs+gainMs) && r.doneMs.Load() < doneMs+gainMs { // the search takes time
+			r.leapt = time.Now()
+			abort(errOutrun)
 		}
 	}
 }
 
-func (r *replica) hurry(ctx context.Context) {
-	for keptUp := time.Now(); sleep.For(ctx, hurryEvery); {
-		if !r.stepsBehind() {
-			keptUp = time.Now()
-		}
-		if time.Since(keptUp) > hurryAfter && r.noneKeepsUp() {
-			_ = r.append(ctx, sector.Record{Hurry: true}, hurryEvery) // or the next will do
-		}
-	}
-}
-
-// noteHurry counts and logs the beginning of a hurry.
-func (f *follower) noteHurry(record sector.Record) {
-	if !record.Hurry {
-		return
-	}
-	clockMs := f.clockMs.Load()
-	if clockMs-f.hurryMs > sector.RoundMs {
-		f.metrics.hurries.WithLabelValues(f.id).Inc()
-		f.logger.Warn("every replica is behind, so the log hurries: four seconds in five get no revision 0", "from_ms", clockMs)
-	}
-	f.hurryMs = clockMs
-}
-
-// noteUnpublished counts and logs the seconds that have gone without a revision 0, in a hurry or an outage. Each is a broken promise.
+// noteUnpublished counts and logs the seconds that have gone without a revision 0, in an outage. Each is a broken promise.
 // beforeMs is the log's clock before the record that made the cuts.
 func (f *follower) noteUnpublished(cuts []*sector.Cut, beforeMs int64) {
 	var fromMs, toMs, seconds int64
@@ -117,26 +104,14 @@ func (f *follower) noteUnpublished(cuts []*sector.Cut, beforeMs int64) {
 	}
 }
 
-func (r *replica) noneKeepsUp() bool {
-	statuses := r.Statuses(r.index)
-	keepsUp := func(s Status) bool { return sector.CutMs(s.PictureMs, 0) >= s.SentMs-hurryBehindMs }
-	return len(statuses) > len(r.placement(r.index).Replicas)/2 && !slices.ContainsFunc(statuses, keepsUp)
-}
+// AreLate reports whether some of this node's steps have lately been late.
+func (s *Set) AreLate() bool { return s.Queue.Lateness() > 0 }
 
-// AreLate reports whether some of this node's steps have lately been late, or are being left to another replica.
-func (s *Set) AreLate() bool {
-	for index := range s.Layout().Sectors {
-		if r := s.local(index); r != nil && r.resting.Load() {
-			return true
-		}
-	}
-	return s.Queue.Lateness() > 0
-}
-
-// AnyRecovering reports whether some replica of a sector has yet to read its log up to the present.
+// AnyRecovering reports whether some replica of a sector has yet to read its log up to the present, or its finals have.
 func (s *Set) AnyRecovering(index int) bool {
 	return slices.ContainsFunc(s.Statuses(index), func(status Status) bool {
-		return status.Phase == Recovering || status.Phase == CatchingUp && (status.Applied == 0 || status.LagMs > staleAfterMs)
+		finalsLag := status.FinalMs != 0 && status.SentMs-sector.CutMs(status.FinalMs, sector.FinalRevision) > stalledAfterMs
+		return finalsLag || status.Phase == Recovering || status.Phase == CatchingUp && (status.Applied == 0 || status.LagMs > staleAfterMs)
 	})
 }
 

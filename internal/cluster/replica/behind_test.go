@@ -14,3 +14,16 @@ func TestOnlyAReplicaThatGainsNothingIsStalled(t *testing.T) {
 		}
 	}
 }
+
+func TestHistoryIsLeftToTheReplicaThatRanTheSteps(t *testing.T) {
+	const nowMs = 1_000_000
+	for _, c := range []struct {
+		leaderLeaptMs, otherFinalMs int64
+		writer                      string
+	}{{0, nowMs, "leader"}, {nowMs - 5000, nowMs - 4000, "other"}, {nowMs - 5000, nowMs - 60_000, "leader"}, {nowMs - 600_000, nowMs, "leader"}} {
+		all := []Status{{Node: "other", FinalMs: c.otherFinalMs}, {Node: "leader", FinalMs: nowMs, LeaptMs: c.leaderLeaptMs}}
+		if writer := foremost(leastLeapt(all), "leader")[0]; writer != c.writer {
+			t.Errorf("%+v: %s writes", c, writer)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/sector"
+	"coastpic/internal/sleep"
 )
 
 var errMissed = errors.New("nothing follows a revision 0 that an outage has passed over")
@@ -35,7 +36,7 @@ func (r *replica) compute(ctx context.Context, records <-chan []step) {
 	lanes.Go(func() { r.deal(ctx, records, inOrder, overtaken) })
 	lanes.Go(func() { r.dealOvertaken(ctx, overtaken, late) })
 	lanes.Go(func() { r.runStages(ctx, inOrder) })
-	lanes.Go(func() { r.runStages(ctx, late) })
+	lanes.Go(func() { r.runOvertaken(ctx, late) })
 	lanes.Go(func() { r.reportCaughtUp(ctx, func() int { return len(records) }) })
 	lanes.Wait()
 }
@@ -55,29 +56,44 @@ func (r *replica) runStages(ctx context.Context, steps <-chan step) {
 }
 
 func (r *replica) deal(ctx context.Context, records <-chan []step, inOrder chan<- step, overtaken chan<- []step) {
-	for wasOvertaken := false; ctx.Err() == nil; {
-		var late []step
+	var late []step
+	dealLate := func() {
+		if late == nil {
+			return
+		}
+		r.finalsFull.Store(len(overtaken) >= r.mostOvertaken()*3/4)
+		for len(overtaken) >= r.mostOvertaken() && sleep.For(ctx, backlogEvery) {
+			continue
+		}
+		_, late = give(ctx, overtaken, late), nil
+	}
+	for lateFromMs := int64(0); ctx.Err() == nil; dealLate() { // when the first of the overtaken finals was due, if the last was one
 		steps := take(ctx, records)
 		for i := range steps {
-			r.awaitRested(ctx, steps[i])
-			if cut := steps[i][0]; cut.Final {
-				if isOvertaken(cut) != wasOvertaken {
-					r.awaitBacklog(ctx)
+			cut := steps[i][0]
+			switch changesLane := cut.Final && isOvertaken(cut) != (lateFromMs != 0); {
+			case changesLane:
+				r.awaitBacklog(ctx, cut.DueMs())
+				r.finalsFull.Store(false)
+				if lateFromMs = 0; isOvertaken(cut) {
+					lateFromMs = cut.DueMs()
 				}
-				wasOvertaken = isOvertaken(cut)
+			case !cut.Final && lateFromMs != 0 && cut.RestsOnMs() >= lateFromMs:
+				// It would run all those finals itself, and each would pin its results until it was drawn.
+				dealLate()
+				r.awaitBacklog(ctx, cut.RestsOnMs())
+			}
+			if cut.Final {
 				r.backlog.Add(1)
 			} else {
 				r.liveSteps.Add(1)
 			}
-			if isOvertaken(steps[i][0]) { // and so are all the record's finals
+			if isOvertaken(cut) { // and so are all the record's finals
 				late = append(late, steps[i])
 			} else {
 				_ = give(ctx, inOrder, steps[i])
 			}
 			steps[i] = nil // each pins its results
-		}
-		if late != nil {
-			_ = give(ctx, overtaken, late)
 		}
 	}
 }
@@ -87,7 +103,7 @@ func (r *replica) relay(ctx context.Context, in <-chan step, work func(context.C
 	for ctx.Err() == nil {
 		select {
 		case s := <-in:
-			if s[0].DueMs() > r.leaptMs.Load() && work(ctx, s) == nil && out != nil {
+			if work(ctx, s) == nil && out != nil {
 				_ = give(ctx, out, s)
 			} else if s[0].Final {
 				r.backlog.Add(-1)
@@ -105,7 +121,11 @@ func (r *replica) track(final bool) func(context.Context, step) error {
 		if s[0].Final != final || !s[0].Eager() {
 			return nil
 		}
-		return r.spread(ctx, s[0], s[0].RunStep)
+		return r.spread(ctx, s[0], func() {
+			if s[0].RunStep(); r.Step != nil {
+				r.Step(s[0].Vessels)
+			}
+		})
 	}
 }
 
@@ -115,8 +135,9 @@ func (r *replica) spread(ctx context.Context, cut *sector.Cut, work func()) erro
 		within = deadline.FinalStep
 	}
 	return r.Queue.Spread(ctx, r.due(cut, within), func() {
-		began := time.Now()
+		began, clock := time.Now(), r.Queue.StepClock()
 		work()
+		r.cost.add(cut, r.Queue.StepClock()-clock)
 		r.metrics.fusion.WithLabelValues(r.id, kindOf(cut)).Add(time.Since(began).Seconds())
 	})
 }
@@ -132,8 +153,12 @@ func (r *replica) show(ctx context.Context, s step) error {
 		if s[0].HasPictures() {
 			r.observe(s[0])
 		}
-		for _, cut := range s {
-			r.Show.Publish(cut)
+		for i := 0; i < len(s) && ctx.Err() == nil; i++ { // see rereader
+			r.Show.Publish(s[i])
+		}
+		if !s[0].Final {
+			r.shownMs.Store(s[0].DueMs())
+			r.shownVessels.Store(int64(s[0].Vessels()))
 		}
 	})
 }
@@ -157,12 +182,15 @@ func (r *replica) keep(ctx context.Context, s step) error {
 	return r.Queue.Do(ctx, r.due(cut, deadline.Digest), func() {
 		if cut.Final {
 			r.digests.add(Digest{TimeMs: cut.DueMs(), Digest: cut.Digest()})
-			r.outbox.post(cut)
+			r.outbox.post(cut.Notice())
 			r.final.Store(cut)
 		} else if cut.Watched() && cut.Err() == nil {
 			r.digests.add(Digest{TimeMs: cut.DueMs(), Digest: cut.LiveDigest()})
 		}
-		if r.memory.Computed(cut); !isOvertaken(cut) {
+		if !r.liveOnly.Load() {
+			r.memory.Computed(cut)
+		}
+		if !isOvertaken(cut) {
 			r.doneMs.Store(cut.DueMs())
 		}
 	})

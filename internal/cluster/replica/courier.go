@@ -5,9 +5,11 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"coastpic/internal/sector"
+	"coastpic/internal/sector/border"
 	"coastpic/internal/sleep"
 )
 
@@ -54,8 +56,7 @@ func (o *outbox) read() (sector.Outbox, sector.Roll) {
 	return o.mail, o.roll
 }
 
-func (o *outbox) post(final *sector.Cut) {
-	notice := final.Notice() // which the follower must not wait for
+func (o *outbox) post(notice border.Notice) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.mail.Post(notice)
@@ -81,14 +82,32 @@ func (o *outbox) marks() map[string]sector.Postmark {
 	return o.delivered
 }
 
+// postRecovered sends the notices of the finals that a recovery has passed over, as it does where the rules change, if the next final
+// waits. The neighbour's may be waiting for those, and then neither sector would go on.
+func (r *replica) postRecovered(ctx context.Context, notices []func() border.Notice) {
+	for sleep.Tick(ctx, surveyEvery) && r.final.Load() == nil {
+		if _, waits := r.outbox.finalsLag(); waits && r.backlog.Load() == 0 {
+			for _, notice := range notices {
+				r.outbox.post(notice())
+			}
+			return
+		}
+	}
+}
+
 // carryMail serves each other sector apart, so that one which is down holds up no other's mail.
 func (r *replica) carryMail(ctx context.Context) {
 	var couriers sync.WaitGroup
 	couriers.Go(func() { r.timeOutMail(ctx) })
-	for served := 0; sleep.For(ctx, surveyEvery); {
+	for served, relieved := 0, new(atomic.Bool); sleep.Tick(ctx, checkEvery); {
+		if statuses := r.Statuses(r.index); courierAmong(statuses, r.placement(r.index).Leader) != r.Node && foremostAmong(statuses) != r.Node {
+			relieved.Store(true)
+			served, relieved = 0, new(atomic.Bool)
+			continue
+		}
 		for ; served < len(r.Layout().Sectors); served++ {
-			if to := served; to != r.index {
-				couriers.Go(func() { r.carryTo(ctx, to) })
+			if c := (courier{replica: r, to: served, relieved: relieved}); c.to != r.index {
+				couriers.Go(func() { c.carry(ctx) })
 			}
 		}
 	}
@@ -98,24 +117,21 @@ func (r *replica) carryMail(ctx context.Context) {
 // courier carries a replica's mail to one sector.
 type courier struct {
 	*replica
-	to int
+	to       int
+	relieved *atomic.Bool // it finishes the parcel in hand
 
 	route   sector.Route
 	edition int64 // of the sites, when their standings last were
 	told    time.Time
 }
 
-func (r *replica) carryTo(ctx context.Context, to int) {
-	for c := (courier{replica: r, to: to}); sleep.For(ctx, parcelEvery); {
-		statuses := r.Statuses(r.index)
-		if courierAmong(statuses, r.placement(r.index).Leader) != r.Node && foremostAmong(statuses) != r.Node {
-			c = courier{replica: r, to: to}
-			continue
-		}
-		c.collect(statuses)
+func (c *courier) carry(ctx context.Context) {
+	c.metrics.undelivered.WithLabelValues(c.id, c.idOf(c.to)) // from zero, or Prometheus misses the first failures
+	for ok := true; ok && !c.relieved.Load(); ok = sleep.Tick(ctx, parcelEvery) {
+		c.collect(c.Statuses(c.index))
 		if parcel, after := c.route.Next(); c.deliver(ctx, parcel) == nil {
 			c.route = after
-			r.outbox.mark(r.idOf(to), after.Delivered())
+			c.outbox.mark(c.idOf(c.to), after.Delivered())
 		}
 	}
 }
@@ -129,7 +145,7 @@ func courierAmong(statuses []Status, leader string) (node string) {
 		func(s Status) bool { return s.Phase == CatchingUp },
 	} {
 		for _, s := range statuses {
-			if fit(s) && (node == "" || s.Node == leader) {
+			if fit(s) && !s.LiveOnly && (node == "" || s.Node == leader) {
 				node = s.Node
 			}
 		}
@@ -195,13 +211,13 @@ func (r *replica) timeOutMail(ctx context.Context) {
 	isExcused := func(t sector.Timeout) bool {
 		return time.Since(began) < startWithin || time.Since(upgrading[t.Sector]) < startWithin && r.NowMs()-t.TimeMs < upgradeWithinMs
 	}
-	for sleep.For(ctx, parcelEvery) {
+	for sleep.Tick(ctx, checkEvery) {
 		for index, other := range r.Layout().Sectors {
 			if index != r.index && slices.ContainsFunc(r.Statuses(index), changesRules) {
 				upgrading[other.ID] = time.Now()
 			}
 		}
-		if len(slices.DeleteFunc(r.outbox.timeouts(r.Log.NowMs()), isExcused)) == 0 || r.CatchUp(ctx, r.index) != nil {
+		if len(slices.DeleteFunc(r.outbox.timeouts(r.Log.NowMs()), isExcused)) == 0 || r.answerAll(ctx) != nil {
 			continue
 		}
 		timeouts := slices.DeleteFunc(r.outbox.timeouts(r.clockMs.Load()), isExcused)

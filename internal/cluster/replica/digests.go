@@ -79,9 +79,7 @@ func (r *replica) compareFailures() {
 }
 
 func (r *replica) dissent(timeMs int64) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.abort(fmt.Errorf("%w, at time %d: suspect this machine's memory, disk or build", errDissent, timeMs))
+	r.endRun(fmt.Errorf("%w, at time %d: suspect this machine's memory, disk or build", errDissent, timeMs))
 }
 
 // opposition is the size of the largest group of replicas that agree on another digest than own.

@@ -4,14 +4,17 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
 )
 
-// A replica that reaches a division tells its node, which tells the others. The new
-// sector's log takes scans at once, and its replicas recover from the history of the whole, or copy its state if they share a node with it.
+// A sector divides in place. The new half's log is made on the nodes of the whole, and each replica that reaches the division
+// leaves a copy of its state to the new half's replica beside it. That takes no step and no file, so the new half gives verdicts
+// at once, however far behind those are. A replica that starts again either reaches the division again, or starts from the
+// last stretch of the whole, as the new half then can.
 
 // Atlas is what a node knows of the coast's divisions, and keeps through restarts.
 type Atlas interface {
@@ -26,7 +29,7 @@ type Atlas interface {
 	// Storing returns the divisions whose new halves have history of their own on this node.
 	Storing() []coast.Division
 	// Bequeath offers a new sector's replica its state at the fork.
-	Bequeath(index int, heir *sector.Sector)
+	Bequeath(sector.Fork, *sector.Sector)
 }
 
 // noteDivision comes before each record is applied, so that nothing is done after a fork on a node that could forget it.
@@ -38,19 +41,61 @@ func (f *follower) noteDivision(sequence uint64, stampMs int64) error {
 	if !agreed || stampMs < d.AtMs {
 		return nil
 	}
-	if err := f.learnForks([]sector.Fork{{Division: d, FirstSequence: sequence}}); err != nil {
+	fork := sector.Fork{Division: d, FirstSequence: sequence}
+	if err := f.learnForks([]sector.Fork{fork}); err != nil {
 		return err
 	}
-	if index, known := f.Layout().SectorIndex(d.To); known && f.Log.Holds(d.To) && f.current() {
-		f.Bequeath(index, f.state.Heir())
+	switch {
+	case f.state.OpenedAsHalf():
+	case f.state.AdmitsOnly():
+		f.heir.Store(&heirAdmitter{fork, f.state.Heir()})
+	default:
+		f.Bequeath(fork, f.state.Heir())
 	}
 	return nil
+}
+
+// awaitSharedSteps holds a new half's steps back while the other half's replica has yet to run those of the whole.
+// The first would run them all unseen, and its picture would be out before theirs.
+func (r *replica) awaitSharedSteps(ctx context.Context) {
+	d, divided := r.Layout().Origin(r.id)
+	index, _ := r.Layout().SectorIndex(d.From)
+	for ok := divided; ok; ok = sleep.For(ctx, 10*time.Millisecond) {
+		whole := r.local(index)
+		if whole == nil || sector.NextCutMs(whole.doneMs.Load()) > d.AtMs {
+			return
+		}
+		if phase := whole.status().Phase; phase != Current && phase != CatchingUp || whole.backlog.Load()+whole.liveSteps.Load() == 0 {
+			return // it runs none
+		}
+		if whole.current() && r.behind(r.caughtUpMs()) == nil {
+			r.move(CatchingUp, Current, "") // its pictures are no later than the whole's, and consoles must go on getting them
+		}
+	}
+}
+
+// Dividing returns a division that a sector has agreed to, and that some replica has yet to reach. It takes the id of either half.
+func (s *Set) Dividing(id string) (d coast.Division, agreed bool) {
+	for index := range s.Layout().Sectors {
+		for _, status := range s.Statuses(index) {
+			if p := status.Passed; p != nil && (p.Next.From == id || p.Next.To == id) {
+				return p.Next, true
+			}
+		}
+	}
+	return d, false
 }
 
 // Passed is the divisions that a replica's log had passed at some time of its clock.
 type Passed struct {
 	ClockMs   int64            `json:"clock_ms"`
 	Divisions []coast.Division `json:"divisions,omitempty"`
+	Next      coast.Division   `json:"next,omitzero"` // that it has agreed to
+}
+
+func passedBy(state *sector.Sector) *Passed {
+	next, _ := state.NextDivision()
+	return &Passed{state.ClockMs(), state.Divisions(), next}
 }
 
 // lacks reports whether the log has gone past a division without making it.

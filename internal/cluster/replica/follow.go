@@ -14,11 +14,6 @@ import (
 	"coastpic/internal/sleep"
 )
 
-// stepsQueued is a minute of both memories' steps, and any gaps among them. Each pins its reports. Only a replica whose fusion is this far behind
-// stops reading its log. That must be well beyond the backlog after an outage: without verdicts, sites send everything
-// again and again, which takes the cores that would clear it.
-const stepsQueued = 120
-
 // follower is the state of the one goroutine that reads a replica's log.
 type follower struct {
 	*replica
@@ -26,19 +21,19 @@ type follower struct {
 	first   uint64         // the sequence that it begins with
 	edition int64          // of its sites, as last told
 
-	firstMs, hurryMs int64 // the newest revision 0, and the log's clock at the newest hurry
+	firstMs int64 // the newest revision 0
 
 	succession sector.Succession
 	awaited    atomic.Pointer[sector.Succession] // a copy, while it waits
 
 	sitesChanged chan struct{} // has a token if they are to be listed
 
-	steps chan []step // that have not run, by record
+	steps    chan []step // that have not run, by record
+	admitter *admitter   // nil unless the steps are far behind
 }
 
-func newFollower(r *replica, state *sector.Sector, next uint64) *follower {
-	r.clockMs.Store(0)
-	return &follower{replica: r, state: state, first: next, sitesChanged: make(chan struct{}, 1), steps: make(chan []step, stepsQueued)}
+func newFollower(r *replica) *follower {
+	return &follower{replica: r, sitesChanged: make(chan struct{}, 1), steps: make(chan []step, stepsQueued)}
 }
 
 // decoded is a record of the log, without its bytes.
@@ -50,7 +45,7 @@ type decoded struct {
 }
 
 // follow applies records until that fails or ctx ends. To decode one takes as long, and is done meanwhile.
-func (f *follower) follow(ctx context.Context) error {
+func (f *follower) follow(ctx context.Context, apply func(context.Context, decoded) error) error {
 	const recordsAhead = 32
 	records := make(chan decoded, recordsAhead)
 	tasks, ctx := errgroup.WithContext(ctx)
@@ -59,7 +54,7 @@ func (f *follower) follow(ctx context.Context) error {
 		for err == nil {
 			select {
 			case d := <-records:
-				err = f.apply(ctx, d)
+				err = apply(ctx, d)
 			case <-ctx.Done():
 				err = context.Cause(ctx)
 			}
@@ -92,40 +87,64 @@ func (f *follower) apply(ctx context.Context, d decoded) error {
 		// To skip it would give other pictures than a replica that can read it.
 		return fmt.Errorf("record %d cannot be read: %w", entry.Sequence, d.unreadable)
 	}
+	if f.liveOnly.Load() && beginsOtherRules(f.succession, d) {
+		return f.rejoin(entry.Sequence)
+	}
 	if err := f.obey(ctx, entry, record); err != nil {
 		return err
 	}
-	if err := f.checkNotOutlived(entry.StampMs); err != nil {
+	if err := f.checkForks(d); err != nil {
 		return err
 	}
-	if err := f.noteDivision(entry.Sequence, entry.StampMs); err != nil {
-		return err
-	}
-	defer f.applied.Store(entry.Sequence)
 	if f.state == nil {
-		f.clockMs.Store(max(f.clockMs.Load(), entry.StampMs))
+		if f.leads(entry.Sequence) {
+			f.clockMs.Store(max(f.clockMs.Load(), entry.StampMs))
+			f.applied.Store(entry.Sequence)
+		}
+		f.added.Store(entry.Sequence)
 		return nil
 	}
 	beforeMs := f.state.ClockMs()
-	outcome := f.state.Apply(entry.StampMs, record)
-	f.clockMs.Store(f.state.ClockMs())
-	f.noteSites(f.state.Sites()) // before the answer, whose reader relies on it
-	f.noteAct(outcome.Receipt)
-	f.memory.Add(entry.Sequence, entry.StampMs, record, outcome) // likewise, so that no kill takes a verdict that was given
-	if record.Scan != nil && len(record.Scan.Calls) > 0 {
-		outcome.Judgements = []sector.Judgement{f.state.JudgeCalls(record.Scan.Site)}
+	outcome := f.state.ApplyLogged(entry.StampMs, record, f.rereader(ctx, entry.Sequence))
+	if !f.state.LiveOnly() {
+		f.memory.Add(entry.Sequence, entry.StampMs, record, outcome)
+		f.added.Store(entry.Sequence)
 	}
-	f.answers.add(entry.Sequence, encodeAnswer(outcome))
-	f.outbox.follow(f.state)
-	f.observeMail(outcome.Tally)
-	f.noteHurry(record)
+	if f.leads(entry.Sequence) {
+		f.answer(d, outcome)
+	}
+	if err := f.reviewLiveOnly(entry.Sequence); err != nil {
+		return err
+	}
 	f.noteUnpublished(outcome.Cuts, beforeMs)
 	if len(outcome.Cuts) == 0 {
 		return nil
 	}
-	if f.edition != 0 { // until the log is founded, it says nothing of divisions
-		f.passed.Store(&Passed{f.state.ClockMs(), f.state.Divisions()})
-	}
 	f.doneMs.CompareAndSwap(0, outcome.Cuts[0].DueMs())
-	return give(ctx, f.steps, stepsOf(outcome.Cuts))
+	return f.queue(ctx, entry.Sequence, stepsOf(outcome.Cuts))
+}
+
+func (f *follower) checkForks(d decoded) error {
+	if err := f.checkNotOutlived(d.StampMs); err != nil {
+		return err
+	}
+	return f.noteDivision(d.Sequence, d.StampMs)
+}
+
+// answer gives out all that comes of a record without a step.
+func (f *follower) answer(d decoded, outcome sector.Outcome) {
+	beforeMs := f.clockMs.Swap(f.state.ClockMs())
+	f.noteSites(f.state.Sites()) // before the answer, whose reader relies on it
+	f.noteAct(outcome.Receipt)
+	if scan := d.record.Scan; scan != nil && len(scan.Calls) > 0 {
+		outcome.Judgements = []sector.Judgement{f.state.JudgeCalls(scan.Site)}
+	}
+	f.answers.add(d.Sequence, encodeAnswer(outcome))
+	f.outbox.follow(f.state)
+	f.observeMail(outcome.Tally)
+	// Until the log is founded, it says nothing of divisions.
+	if f.edition != 0 && f.state.ClockMs() >= max(sector.NextCutMs(beforeMs), f.state.OpenedMs()) {
+		f.passed.Store(passedBy(f.state))
+	}
+	f.applied.Store(d.Sequence)
 }

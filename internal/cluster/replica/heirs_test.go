@@ -23,7 +23,7 @@ func TestALogDoesNotPassADivisionThatItLacksWhileTheNewHalfHasHistory(t *testing
 	})
 	d := coast.Division{From: "s1", To: "s2", AtMs: 60_000}
 	set := &Set{Config: Config{Atlas: forked{undivided{layout}, sector.Fork{Division: d, FirstSequence: 100}}}}
-	f := newFollower(&replica{Set: set, id: "s1"}, sector.New(layout, 0), 1)
+	f := &follower{replica: &replica{Set: set, id: "s1"}, state: sector.New(layout, 0)}
 	f.state.Apply(20_000, sector.Record{})
 	if err := f.checkNotOutlived(90_000); err != nil {
 		t.Errorf("nobody has the new half's history, and yet: %v", err)

@@ -64,7 +64,7 @@ func (r *replica) unlisted() []*directory.Fact {
 func (r *replica) relist(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, copiesWithin)
 	defer cancel()
-	if r.CatchUp(ctx, r.index) == nil {
+	if r.answerAll(ctx) == nil {
 		_, _ = r.Directory.Write(ctx, directory.Record{Facts: r.unlisted()}) // the next look tries again
 	}
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -8,13 +10,13 @@ import (
 )
 
 type metrics struct {
-	delay                *prometheus.HistogramVec
-	fusion, mismatches   *prometheus.CounterVec
-	overLimit            *prometheus.CounterVec
-	mail, undelivered    *prometheus.CounterVec
-	hurries, unpublished *prometheus.CounterVec
-	tracks               *prometheus.GaugeVec
-	ticks                prometheus.Counter
+	delay              *prometheus.HistogramVec
+	fusion, mismatches *prometheus.CounterVec
+	overLimit          *prometheus.CounterVec
+	mail, undelivered  *prometheus.CounterVec
+	unpublished        *prometheus.CounterVec
+	tracks             *prometheus.GaugeVec
+	ticks              prometheus.Counter
 }
 
 func newMetrics(s *Set) metrics {
@@ -40,11 +42,8 @@ func newMetrics(s *Set) metrics {
 		undelivered: f.NewCounterVec(prometheus.CounterOpts{
 			Name: "coastpic_mail_failures_total", Help: "Attempts to log mail in a neighbouring sector that failed. While they do, the border may double or drop vessels.",
 		}, []string{"sector", "to"}),
-		hurries: f.NewCounterVec(prometheus.CounterOpts{
-			Name: "coastpic_hurries_total", Help: "Times that every replica was so far behind that the log left live steps out.",
-		}, []string{"sector"}),
 		unpublished: f.NewCounterVec(prometheus.CounterOpts{
-			Name: "coastpic_unpublished_seconds_total", Help: "Seconds that got no revision 0, in a hurry or an outage. Promised: none.",
+			Name: "coastpic_unpublished_seconds_total", Help: "Seconds that got no revision 0, in an outage. Promised: none.",
 		}, []string{"sector"}),
 		tracks: f.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "coastpic_tracks", Help: "Tracks in the region's newest final.",
@@ -55,7 +54,6 @@ func newMetrics(s *Set) metrics {
 	}
 	for _, r := range s.Layout().Sectors {
 		m.mismatches.WithLabelValues(r.ID) // an alert needs to see the zero
-		m.hurries.WithLabelValues(r.ID)
 		m.unpublished.WithLabelValues(r.ID)
 	}
 	s.Metrics.MustRegister(statusCollector{s})
@@ -86,6 +84,7 @@ func (r *replica) observeTracks(final *sector.Cut) {
 
 var (
 	currentGauge    = sectorGauge("coastpic_replica_current", "1 while this node's replica is caught up and answering.")
+	witnessGauge    = sectorGauge("coastpic_witness_current", "1 while this witness has caught up with the sector's log, and is in touch.")
 	lagGauge        = sectorGauge("coastpic_replica_lag_seconds", "Age of the newest record that the replica has applied. Up to 0.6 s is normal.")
 	pictureAgeGauge = sectorGauge("coastpic_picture_age_seconds", "Age of the newest revision 0 that the replica has computed. Up to 2 s is normal.")
 	stalledGauge    = sectorGauge("coastpic_picture_stalled", "1 while the replica's pictures are not advancing.")
@@ -101,6 +100,7 @@ type statusCollector struct{ set *Set }
 
 func (statusCollector) Describe(out chan<- *prometheus.Desc) {
 	out <- currentGauge
+	out <- witnessGauge
 	out <- lagGauge
 	out <- finalAgeGauge
 	out <- pictureAgeGauge
@@ -108,6 +108,11 @@ func (statusCollector) Describe(out chan<- *prometheus.Desc) {
 }
 
 func (c statusCollector) Collect(out chan<- prometheus.Metric) {
+	for id, placed := range *c.set.placements.Load() {
+		if _, current := placed.Lag[c.set.Node]; slices.Contains(placed.Witnesses, c.set.Node) {
+			out <- prometheus.MustNewConstMetric(witnessGauge, prometheus.GaugeValue, oneIf(current && placed.Leader != ""), id)
+		}
+	}
 	for index := range c.set.replicas {
 		r := c.set.local(index)
 		if r == nil {

@@ -14,7 +14,7 @@ import (
 // unless it is itself too busy to tell: to give up all its scans would then only have them logged twice.
 const (
 	unconfirmedFor = 500 * time.Millisecond
-	reachEvery     = 50 * time.Millisecond
+	checkEvery     = 50 * time.Millisecond
 )
 
 var errCutOff = errors.New("the node is cut off from most others: use another")
@@ -42,7 +42,7 @@ func (s *Set) Reach() context.Context { return *s.reach.lasting.Load() }
 
 func (s *Set) watchReach(ctx context.Context) {
 	seen, moved := uint64(0), time.Now()
-	for sleep.For(ctx, reachEvery) {
+	for sleep.Tick(ctx, checkEvery) {
 		if confirmed := s.reach.confirmed.Load(); confirmed != seen || s.Queue.Lateness() > 0 {
 			seen, moved = confirmed, time.Now()
 		}

@@ -36,8 +36,10 @@ type Memory interface {
 	Add(sequence uint64, stampMs int64, record sector.Record, outcome sector.Outcome)
 	// Computed takes the cuts that this node computes unasked, once it has: every final and every revision 0.
 	Computed(cut *sector.Cut)
-	// Leap spares the replica some steps that it has queued, if it can. It returns when the last of those was due, or 0.
-	Leap(ctx context.Context) (throughMs int64)
+	// HasSnapshotAfter reports whether Recover would now begin at a final that was due after some time.
+	HasSnapshotAfter(ctx context.Context, dueMs int64) bool
+	// LeaptMs is when the last step was due that this run has passed over before history had it, or 0.
+	LeaptMs() int64
 	// Distrust makes the next Recover ignore what this node computed, and ask the other replicas.
 	Distrust()
 }
@@ -64,6 +66,7 @@ type replica struct {
 	answers        answerWindow
 	digests        digestWindow
 	firsts, finals progress
+	cost           cost
 	final          atomic.Pointer[sector.Cut] // the newest that has been computed
 	watched        atomic.Pointer[sector.Cut] // likewise, of those that the watch follows
 	copied         atomic.Int64               // the number of the last of the directory's entries that it has applied
@@ -71,19 +74,28 @@ type replica struct {
 	actMs          atomic.Int64 // the second of effect of the newest act that is about to take effect, or has
 
 	passed atomic.Pointer[Passed]
+	heir   atomic.Pointer[heirAdmitter] // nil unless its admitter has passed a fork
 
 	barrier   barrier
-	applied   atomic.Uint64
+	applied   atomic.Uint64 // the newest record that has been answered
+	added     atomic.Uint64 // and that history has been given: see admit.go
 	clockMs   atomic.Int64
 	doneMs    atomic.Int64 // when the newest step that has run was due; before the first, when that is
-	leaptMs   atomic.Int64 // the steps that were due up to then need not run
 	backlog   atomic.Int64 // the finals that are in a lane
 	liveSteps atomic.Int64 // and the live steps
-	resting   atomic.Bool  // it leaves its steps to another replica
+	shownMs   atomic.Int64 // when the newest live step that has been drawn was due
+
+	shownVessels atomic.Int64 // in that step
+
+	finalsFull atomic.Bool // few more finals can be overtaken
+	liveOnly   atomic.Bool // see live_only.go
+	rejoinedAt uint64      // the record that last ended that
 
 	loggedLeftovers atomic.Pointer[time.Time] // when it did
 
+	backlogSeenMs atomic.Int64 // when a storm last brought a late scan
 	overwhelmedMs atomic.Int64 // when it last was
+	leapt         time.Time    // when a run was last ended for another replica's snapshot
 
 	mu      sync.Mutex
 	phase   Phase
@@ -103,7 +115,6 @@ func (r *replica) run(ctx context.Context) {
 			r.enter(StoodDown, err.Error())
 			r.Show.Retract(r.index)
 			r.memory.Distrust()
-			r.final.Store(nil)
 			pause = rerunAfterDissent
 		case errors.Is(err, errBegin):
 			pause = 0
@@ -129,62 +140,92 @@ func (r *replica) runOnce(ctx context.Context) error {
 	r.finals.forget()
 	r.passed.Store(nil)
 	r.applied.Store(0)
+	r.added.Store(0)
 	r.doneMs.Store(0)
-	r.leaptMs.Store(0)
+	r.finalsFull.Store(false)
+	r.liveOnly.Store(false)
 
-	f, err := r.recover(ctx)
+	r.clockMs.Store(0)
+	r.final.Store(nil)
+
+	f, began := newFollower(r), time.Now()
+	var tasks sync.WaitGroup
+	defer func() {
+		abort(nil)
+		f.stopAdmitter()
+		tasks.Wait()
+	}()
+	serveSites := sync.OnceFunc(func() {
+		tasks.Go(func() { r.tick(ctx) })
+		tasks.Go(func() { r.reportBehind(ctx) })
+		tasks.Go(func() { r.carryMail(ctx) })
+		tasks.Go(func() { r.copyEntries(ctx) })
+		tasks.Go(func() { f.listSites(ctx) })
+	})
+	err := f.recover(ctx)
+	for err != nil && (f.admitter != nil || f.inheritAdmitter(ctx)) && ctx.Err() == nil {
+		serveSites()
+		sleep.For(ctx, rerunAfter)
+		err = f.recover(ctx)
+	}
 	if err != nil {
 		return err
 	}
-	var tasks sync.WaitGroup
-	tasks.Go(func() { r.compute(ctx, f.steps) })
-	tasks.Go(func() { r.tick(ctx) })
-	tasks.Go(func() { r.leap(ctx) })
-	tasks.Go(func() { r.rest(ctx, func() int { return len(f.steps) }) })
-	tasks.Go(func() { r.hurry(ctx) })
-	tasks.Go(func() { r.carryMail(ctx) })
-	tasks.Go(func() { r.copyEntries(ctx) })
-	tasks.Go(func() { f.listSites(ctx) })
+	serveSites()
+	if f.state != nil {
+		notices := f.state.LastNotices()
+		tasks.Go(func() { r.postRecovered(ctx, notices) })
+	}
+	tasks.Go(func() { r.awaitSharedSteps(ctx); r.compute(ctx, f.steps) })
+	tasks.Go(func() { r.leap(ctx, abort, began) })
 	tasks.Go(func() { r.supervise(ctx, abort, f) })
-	abort(f.follow(ctx))
-	tasks.Wait()
+	abort(f.follow(ctx, f.apply))
 	return context.Cause(ctx)
 }
 
-// recover returns a follower that starts from what is remembered.
-func (r *replica) recover(ctx context.Context) (*follower, error) {
-	if !r.Log.Holds(r.id) {
-		return nil, log.ErrNotHeld
+func (r *replica) endRun(cause error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.abort != nil {
+		r.abort(cause)
 	}
-	state, next, err := r.memory.Recover(ctx)
+}
+
+// recover has the follower start from what is remembered.
+func (f *follower) recover(ctx context.Context) error {
+	if !f.Log.Holds(f.id) {
+		return log.ErrNotHeld
+	}
+	state, next, err := f.memory.Recover(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("recovering from a checkpoint: %w", err)
+		return fmt.Errorf("recovering from a checkpoint: %w", err)
 	}
-	first, _, err := r.Log.Span(r.id)
+	first, _, err := f.Log.Span(f.id)
 	if err != nil {
-		return nil, fmt.Errorf("opening the log: %w", err)
+		return fmt.Errorf("opening the log: %w", err)
 	}
-	f := newFollower(r, state, next)
-	inForce, succession := r.memory.Resumed()
+	f.state, f.first = state, next
+	f.liveOnly.Store(state != nil && state.LiveOnly()) // as the new half of such a replica's division is
+	inForce, succession := f.memory.Resumed()
 	f.succession = succession
 	switch {
 	case next < first:
 		f.state, f.first = nil, first
-		r.rule("", Waiting, "no replica has offered a snapshot under this node's rules")
+		f.rule("", Waiting, "no replica has offered a snapshot under this node's rules")
 	case state == nil:
-		err = r.wait(ctx, inForce)
+		err = f.wait(ctx, inForce)
 	case next == 1:
-		r.rule("", Founding, "the log does not yet say which rules are in force")
+		f.rule("", Founding, "the log does not yet say which rules are in force")
 	default:
-		r.rule(r.rules, CatchingUp, "replaying the log")
+		f.rule(f.rules, CatchingUp, "replaying the log")
 	}
-	return f, err
+	return err
 }
 
 // supervise moves the replica in and out of service as it keeps up or falls behind.
 func (r *replica) supervise(ctx context.Context, abort context.CancelCauseFunc, f *follower) {
 	rules := ruling{follower: f, since: time.Now()}
-	for sleep.For(ctx, 50*time.Millisecond) {
+	for sleep.Tick(ctx, 50*time.Millisecond) {
 		switch phase := r.status().Phase; phase {
 		case Founding, Waiting:
 			if err := rules.advance(ctx, phase); err != nil {
@@ -197,8 +238,6 @@ func (r *replica) supervise(ctx context.Context, abort context.CancelCauseFunc, 
 		case Current:
 			if err := r.behind(staleAfterMs); err != nil {
 				r.move(Current, CatchingUp, err.Error())
-			} else if r.resting.Load() {
-				r.move(Current, CatchingUp, "it leaves its steps to another replica while the sites' backlog is logged")
 			}
 		}
 	}

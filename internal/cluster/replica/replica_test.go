@@ -65,7 +65,8 @@ func (*witness) Follow(context.Context, uint64, func() bool) error { return erro
 
 func (*witness) Add(uint64, int64, sector.Record, sector.Outcome) {}
 func (w *witness) Distrust()                                      { w.corrupt.Store(false) }
-func (*witness) Leap(context.Context) int64                       { return 0 }
+func (*witness) HasSnapshotAfter(context.Context, int64) bool     { return false }
+func (*witness) LeaptMs() int64                                   { return 0 }
 func (*witness) Computed(*sector.Cut)                             {}
 func (*witness) Publish(*sector.Cut)                              {}
 func (w *witness) Retract(int)                                    {}
@@ -73,13 +74,13 @@ func (w *witness) SetCurrent(_ int, current bool)                 { w.current.St
 
 type undivided struct{ layout *coast.Layout }
 
-func (u undivided) Layout() *coast.Layout      { return u.layout }
-func (undivided) Bequeath(int, *sector.Sector) {}
-func (undivided) Forks() []sector.Fork         { return nil }
-func (undivided) GiveUp(coast.Division) error  { return nil }
-func (undivided) GivenUp() []coast.Division    { return nil }
-func (undivided) Storing() []coast.Division    { return nil }
-func (undivided) Divide(sector.Fork) error     { return nil }
+func (u undivided) Layout() *coast.Layout              { return u.layout }
+func (undivided) Bequeath(sector.Fork, *sector.Sector) {}
+func (undivided) Forks() []sector.Fork                 { return nil }
+func (undivided) GiveUp(coast.Division) error          { return nil }
+func (undivided) GivenUp() []coast.Division            { return nil }
+func (undivided) Storing() []coast.Division            { return nil }
+func (undivided) Divide(sector.Fork) error             { return nil }
 
 func startSets(t *testing.T, layout *coast.Layout, witnesses []*witness) (sets []*Set) {
 	authority, _ := pki.NewAuthority("test")

@@ -172,9 +172,10 @@ func (r *ruling) advance(ctx context.Context, phase Phase) error {
 
 // announce reports whether that has been done, or is about to be. If not, the replica's status says why.
 func (r *ruling) announce(ctx context.Context, read *sector.Succession) bool {
-	const firstFinalMs = 500 // into a stretch. After that, rules that end in it leave a snapshot with every track
+	// Rules that end in a stretch after its first round leave a snapshot with every track, even if their finals have been overtaken.
+	const firstRoundMs = sector.RoundMs - 500
 	running := r.otherRulesRun()
-	if !read.Takes(!running) || r.clockMs.Load() < read.StretchMs()+firstFinalMs {
+	if !read.Takes(!running) || r.clockMs.Load() < read.StretchMs()+firstRoundMs {
 		return true
 	}
 	standIn, err := r.memory.CanFollow(ctx, r.status().InForce, running)
@@ -217,9 +218,10 @@ func (r *replica) propose(ctx context.Context, record sector.Record) {
 }
 
 // majority reports whether most replicas are in this phase under this node's rules, and none under
-// those rules has a sector from which the others could recover.
+// those rules has a sector from which the others could recover. A witness with these rules is for any phase.
 func (r *ruling) majority(phase Phase) bool {
-	alike := 0
+	placed := r.placement(r.index)
+	alike := r.Log.CountUnderOwnRules(placed.Witnesses)
 	for _, s := range r.Statuses(r.index) {
 		switch {
 		case s.Rules != r.rules:
@@ -229,7 +231,7 @@ func (r *ruling) majority(phase Phase) bool {
 			return false
 		}
 	}
-	return alike > len(r.placement(r.index).Replicas)/2
+	return alike > len(placed.Members)/2
 }
 
 func (r *replica) otherRulesRun() bool {

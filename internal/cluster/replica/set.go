@@ -3,14 +3,12 @@ package replica
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/nats-io/nats.go"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"coastpic/api"
@@ -38,9 +36,8 @@ type Config struct {
 	// HearForks is given the divisions that a replica of a sector knows of. It is optional.
 	HearForks func(index int, told []sector.Fork)
 
-	Shaped func() error // says why the layout may not be the cluster's. No replica starts until it is. Optional
-	// InStorm says whether sites are sending this node far more than it can take. Optional.
-	InStorm func() bool
+	Shaped func() error             // says why the layout may not be the cluster's. No replica starts until it is. Optional
+	Step   func(vessels func() int) // as in host.Host. Optional
 
 	Log       Log
 	Show      Show
@@ -57,7 +54,7 @@ type Config struct {
 type Set struct {
 	Config
 	rules      string
-	questions  chan struct{}
+	quickest   sync.Map // by sector: the node whose replica last gave an answer first
 	metrics    metrics
 	roster     roster
 	reach      reach
@@ -78,11 +75,8 @@ func NewSet(config Config) *Set {
 	if config.Shaped == nil {
 		config.Shaped = func() error { return nil }
 	}
-	if config.InStorm == nil {
-		config.InStorm = func() bool { return false }
-	}
 	s := &Set{
-		Config: config, began: time.Now(), rules: cmp.Or(config.Rules, sector.Rules(config.Layout())), questions: make(chan struct{}, questionsAtOnce),
+		Config: config, began: time.Now(), rules: cmp.Or(config.Rules, sector.Rules(config.Layout())),
 		replicas: make([]atomic.Pointer[replica], len(config.Layout().Regions)), // the most sectors that there can be
 	}
 	s.placements.Store(&map[string]log.State{})
@@ -95,16 +89,14 @@ func NewSet(config Config) *Set {
 
 // Run starts and stops replicas as the logs come and go, until ctx ends.
 func (s *Set) Run(ctx context.Context) error {
-	stop, err := s.listen(map[string]nats.MsgHandler{rosterSubject: s.hear, forksSubject: s.hearForks, heirsSubject: s.hearHeirs})
-	if err != nil {
-		return fmt.Errorf("listening to the other replicas: %w", err)
-	}
-	defer stop()
+	defer s.Log.Transport().Hear(rosterTopic, s.hear)()
+	defer s.Log.Transport().Hear(forksTopic, s.hearForks)()
+	defer s.Log.Transport().Hear(heirsTopic, s.hearHeirs)()
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.gossip(ctx) })
 	tasks.Go(func() { s.repeatForks(ctx) })
 	tasks.Go(func() { s.watchReach(ctx) })
-	for kept := 0; sleep.For(ctx, surveyEvery); {
+	for kept := 0; sleep.Tick(ctx, surveyEvery); {
 		for ; kept < len(s.Layout().Sectors) && s.Shaped() == nil; kept++ {
 			index := kept
 			tasks.Go(func() { s.found(ctx, index) })
@@ -125,21 +117,18 @@ func (s *Set) Run(ctx context.Context) error {
 // keep runs a sector's replica whenever this node holds its log.
 func (s *Set) keep(ctx context.Context, index int) {
 	id := s.idOf(index)
-	for sleep.For(ctx, surveyEvery) {
+	for sleep.Tick(ctx, surveyEvery) {
 		if !s.Log.Holds(id) {
 			continue
 		}
 		held, release := context.WithCancel(ctx)
 		go func() {
-			for sleep.For(held, surveyEvery) && s.belongsHere(index) {
+			for sleep.Tick(held, surveyEvery) && s.belongsHere(index) {
 				continue
 			}
 			release()
 		}()
-		if err := s.serve(held, index); err != nil {
-			s.Logger.Error("could not start a replica", "sector", id, "error", err)
-			sleep.For(held, time.Second)
-		}
+		s.serve(held, index)
 		release()
 	}
 }
@@ -150,37 +139,13 @@ func (s *Set) belongsHere(index int) bool {
 	return s.Log.Holds(s.idOf(index)) || len(replicas) == 0 || slices.Contains(replicas, s.Node)
 }
 
-func (s *Set) serve(ctx context.Context, index int) error {
+func (s *Set) serve(ctx context.Context, index int) {
 	id := s.idOf(index)
 	r := &replica{Set: s, index: index, id: id, memory: s.Memory(index), logger: s.Logger.With("sector", id), phase: Recovering}
-	stop, err := s.listen(map[string]nats.MsgHandler{s.answerSubject(index): r.answerQuestion})
-	if err != nil {
-		return err
-	}
-	defer stop()
+	defer s.Log.Transport().Answer(s.answerCall(index), r.answerQuestion)()
 	s.replicas[index].Store(r)
 	r.run(ctx)
 	s.replicas[index].Store(nil)
-	return nil
-}
-
-// listen hands the messages on some subjects to their handlers, until stop is called.
-func (s *Set) listen(handlers map[string]nats.MsgHandler) (stop func(), err error) {
-	var subscriptions []*nats.Subscription
-	stop = func() {
-		for _, subscription := range subscriptions {
-			_ = subscription.Unsubscribe() // it fails only if the connection is closed
-		}
-	}
-	for subject, handle := range handlers {
-		subscription, err := s.Log.Conn().Subscribe(subject, handle)
-		if err != nil {
-			stop()
-			return nil, err
-		}
-		subscriptions = append(subscriptions, subscription)
-	}
-	return stop, nil
 }
 
 // catchingUp reports whether any replica here is behind. A node that has just returned has

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"coastpic/internal/sector"
@@ -90,13 +91,19 @@ func (r *replica) stall() string {
 	return ""
 }
 
+// Serving returns the statuses of a sector's current replicas, and only of those that keep up if any does.
+func (s *Set) Serving(index int) []Status {
+	current := slices.DeleteFunc(s.Statuses(index), func(s Status) bool { return s.Phase != Current })
+	if slices.ContainsFunc(current, Status.KeepsUp) {
+		return slices.DeleteFunc(current, func(s Status) bool { return !s.KeepsUp() })
+	}
+	return current
+}
+
 // Stalled says why no replica's pictures of a sector are advancing, or returns "".
 func (s *Set) Stalled(index int) string {
 	why := "no replica is current"
-	for _, status := range s.Statuses(index) {
-		if status.Phase != Current {
-			continue
-		}
+	for _, status := range s.Serving(index) {
 		if why = status.Stalled; why == "" {
 			break
 		}

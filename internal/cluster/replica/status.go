@@ -40,14 +40,26 @@ type Status struct {
 	Stalled   string `json:"stalled"`
 	// Spare is the share of its node's time that the steps of all that node's sectors leave free.
 	Spare float64 `json:"spare"`
+	// Load is the seconds that its own steps take for each second of the coast. It is 0 until enough have run.
+	Load float64 `json:"load"`
 	// Passed is nil until it has made a cut.
 	Passed *Passed `json:"passed,omitempty"`
 
+	// LiveOnly means that it leaves the finals and history to the others, so as to keep the pictures on time.
+	LiveOnly bool `json:"live_only,omitempty"`
+	// Losing means that its steps are behind, and do not gain on the present.
+	Losing bool `json:"losing,omitempty"`
+
 	LeaptMs int64 `json:"leapt_ms,omitempty"` // the steps that it last leapt over were due up to then
-	Resting bool  `json:"resting,omitempty"`  // it leaves its steps to another replica
 
 	Digests   []Digest                   `json:"digests,omitempty"`
 	Delivered map[string]sector.Postmark `json:"delivered,omitempty"` // the mail that it has carried, by neighbour
+}
+
+// IsOverloaded reports whether the replica gives verdicts on time, and is behind only for want of cores.
+func (s Status) IsOverloaded() bool {
+	const noSpare = 0.05
+	return s.Phase == CatchingUp && s.Applied > 0 && s.LagMs <= staleAfterMs && s.Spare < noSpare
 }
 
 func (r *replica) status() Status {
@@ -56,9 +68,10 @@ func (r *replica) status() Status {
 	s := Status{
 		Node: r.Node, Sector: r.id, SentMs: r.Log.NowMs(), Phase: r.phase, Reason: r.reason, Rules: r.rules, InForce: r.inForce,
 		Applied: r.applied.Load(), Stalled: r.stall(), Delivered: r.outbox.marks(),
-		LeaptMs: r.leaptMs.Load(), Resting: r.resting.Load(),
+		LeaptMs: r.memory.LeaptMs(), LiveOnly: r.liveOnly.Load(), Losing: r.Log.NowMs()-r.overwhelmedMs.Load() < gainWithinMs,
 		Passed: r.passed.Load(), Spare: math.Round(100*r.Queue.Spare()) / 100,
 	}
+	s.Load = r.cost.load()
 	s.PictureMs, _ = r.firsts.read()
 	s.FinalMs, _ = r.finals.read()
 	if clockMs := r.clockMs.Load(); clockMs != 0 {

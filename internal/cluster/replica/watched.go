@@ -31,7 +31,7 @@ func (s *Set) Watched(ctx context.Context, index int, sure bool) (*sector.Cut, e
 	}
 	wantedMs := min(r.actMs.Load(), s.NowMs()/1000*1000)
 	if sure {
-		if err := s.CatchUp(ctx, index); err != nil {
+		if err := r.answerAll(ctx); err != nil {
 			return nil, err
 		}
 		wantedMs = max(r.actMs.Load(), (r.clockMs.Load()-sector.GraceMs)/1000*1000)

@@ -21,6 +21,10 @@ type question struct {
 	RecentOnly bool
 	// Streamed is the revision of that second which the stream has had, if RecentOnly is set.
 	Streamed int
+	// MayBeStored lets a whole picture come rounded and without its sources, as a compact one does.
+	MayBeStored bool `json:",omitempty"`
+	// newestSoFar says that the reader named no revision, and the feed chose one before the final.
+	newestSoFar bool
 
 	Track        string // for an explanation
 	AllRevisions bool
@@ -42,9 +46,17 @@ const (
 
 var errOutOfReach = errors.New("this node can reach no replica of the sector that is up to date: ask another node")
 
+// ErrStoreFailed says that a past picture is kept in a store outside the cluster, which cannot be read.
+var ErrStoreFailed = errors.New("that second is kept in the store, which cannot be read just now: see coastpic status")
+
+var errStillComputing = errors.New("that second is still being fetched or computed from history: ask again now")
+
 // A replica has this long to answer before the next is asked as well. A picture is megabytes, so to ask for it twice
 // takes cores that a busy cluster lacks.
 const shortPatience, longPatience = 250 * time.Millisecond, 800 * time.Millisecond
+
+// oldAfterMs is the least age at which a picture may have to be computed from a minute of reports, or fetched from a store.
+const oldAfterMs = 180_000
 
 type outcome struct {
 	answer []byte
@@ -76,8 +88,14 @@ func (h *Hub) ask(ctx context.Context, q question) ([]byte, error) {
 			waiting, failure = waiting-1, likelier(failure, o.err)
 		case <-impatient:
 		case <-ctx.Done():
+			if q.TimeMs < h.config.NowMs()-oldAfterMs {
+				return nil, errStillComputing
+			}
 			return nil, errOutOfReach
 		}
+	}
+	if q.newestSoFar && errors.Is(failure, ErrNotKept) && !errors.Is(failure, errPanicked) {
+		return nil, errOutOfReach // rules that have just ended cut that revision, and the second has others
 	}
 	return nil, failure
 }
@@ -93,7 +111,7 @@ func (o outcome) settles(q question) bool {
 // likelier chooses what to tell a reader. A replica that is busy may well have what another has not kept,
 // but would only panic as another did.
 func likelier(a, b error) error {
-	for _, known := range []error{errPanicked, ErrBusy, errFinalLate, ErrNotKept} {
+	for _, known := range []error{errPanicked, ErrBusy, errFinalLate, ErrStoreFailed, ErrNotKept} {
 		if errors.Is(a, known) || errors.Is(b, known) {
 			return known
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/share"
+	"coastpic/internal/scope"
 )
 
 const (
@@ -87,7 +88,7 @@ func (f *follower) follow(w http.ResponseWriter, r *http.Request, contentType st
 	for _, region := range f.regions {
 		defer h.audiences[region].join(f)()
 	}
-	h.awaitFirstPicture(r.Context(), f.regions)
+	h.awaitNews(r.Context(), f.regions)
 	if len(f.regions) > 0 && !slices.ContainsFunc(f.regions, h.alive) {
 		return errOutOfReach
 	}
@@ -154,7 +155,7 @@ func (f *follower) sendWhatIsReady(ctx context.Context, out *http.ResponseContro
 			continue
 		}
 		if p.alive {
-			f.prepare(region, p)
+			f.prepare(region, p, scope.Of(ctx))
 		}
 		if p.encoding == nil || !p.encoding.ready() {
 			continue
@@ -174,12 +175,12 @@ func (f *follower) sendWhatIsReady(ctx context.Context, out *http.ResponseContro
 }
 
 // prepare starts on all that is due, so that revisions are drawn side by side, and awaits the first.
-func (f *follower) prepare(region int, p *progress) {
+func (f *follower) prepare(region int, p *progress, sight *scope.Sight) {
 	if p.encoding != nil && !f.revisions {
 		return
 	}
 	for _, s := range f.due(f.hub.sectorOf(region).feed.known(), stamp(f.cursor[region]), p.skip) {
-		if e := f.hub.encode(encodingName{region, s, f.form, p.streamed(s)}, p.encoding == nil); p.encoding == nil {
+		if e := f.hub.encode(encodingName{region, s, f.form, p.streamed(s), sight}, p.encoding == nil); p.encoding == nil {
 			p.awaited, p.encoding, p.skip = s, e, false
 		}
 	}

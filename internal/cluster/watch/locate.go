@@ -12,7 +12,7 @@ const hearWithin = 100 * time.Millisecond
 
 // locate works out which version a moment means.
 func (h *Hub) locate(ctx context.Context, region int, m moment) (question, error) {
-	h.awaitFirstPicture(ctx, []int{region})
+	h.awaitNews(ctx, []int{region})
 	feed, alive := h.sectorOf(region).feed, h.alive(region)
 	known := feed.known()
 	if m.latest {
@@ -28,10 +28,13 @@ func (h *Hub) locate(ctx context.Context, region int, m moment) (question, error
 	if !alive { // a replica can still vouch for what it has cut, but not for what is absent
 		return q, nil
 	}
-	if reach(ctx, feed.current, q.Version, hearWithin).newest() < q.Version {
-		return q, ErrNotKept
+	switch {
+	case reach(ctx, feed.current, q.Version, hearWithin).newest() >= q.Version:
+		return q, nil
+	case q.Version.overdue(h.config.NowMs()) && !feed.follows(h.config.Replicas(h.sectorOf(region).index)):
+		return q, errOutOfReach // another may have served it
 	}
-	return q, nil
+	return q, ErrNotKept
 }
 
 // question says which revision is the newest, where the known versions show that.
@@ -44,7 +47,9 @@ func (m moment) question(region int, known run, alive bool) question {
 	case !alive, q.Version <= known.newest():
 		return q
 	case newest != 0:
-		return about(region, newest)
+		q = about(region, newest)
+		q.newestSoFar = true
+		return q
 	case first > known.newest():
 		return about(region, first)
 	}

@@ -9,8 +9,6 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/nats-io/nats.go"
-
 	"coastpic/api"
 	"coastpic/internal/sector"
 )
@@ -99,6 +97,19 @@ func TestOlderSecondsComeFromHistory(t *testing.T) {
 	}
 }
 
+// Replicas of new rules have cut, and are not current yet. So the feed still names a revision that only the old rules could make.
+func TestASecondIsNotDeniedBecauseItsNewestRevisionHasGone(t *testing.T) {
+	c := startCluster(t, nil)
+	c.publish(c.replicas(), 3, 0)
+	c.publish(c.replicas(), 0, 3)
+	for _, n := range c.replicas() {
+		n.SetCurrent(0, false)
+		n.Retract(0)
+		n.Publish(c.cutsOf(5, 0, func() {}))
+	}
+	c.get(http.StatusServiceUnavailable, c.nodes[0].url+picturePath(0))
+}
+
 func TestAStalledReplicaNeverPassesAnOldRevisionOffAsNewest(t *testing.T) {
 	c := startCluster(t, nil)
 	c.publish(c.replicas(), 0, 0)
@@ -135,12 +146,11 @@ func TestRevisionsOutliveAReplicaThatCannotDraw(t *testing.T) {
 
 // freeze leaves a node's connection open, and its questions unanswered.
 func (c *testCluster) freeze(n *testNode) {
-	_, err := n.bus.Subscribe(questionSubject(n.config.Node), func(*nats.Msg) {})
-	check(c, err)
-	for _, subscription := range n.subscriptions {
-		check(c, subscription.Unsubscribe())
-	}
-	check(c, n.bus.Flush())
+	n.stopHearing()
+	n.config.Peers.Answer(questionCall, func(ctx context.Context, _ []byte) ([]byte, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
 }
 
 func TestADeadReplicaDoesNotHoldUpAReaderWhoAsksEarly(t *testing.T) {

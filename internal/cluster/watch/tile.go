@@ -5,6 +5,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/sector"
+	"coastpic/internal/sleep"
 )
 
 // tile is one region's part of a cut. Its methods may have to draw it.
@@ -17,7 +18,7 @@ type tile struct {
 	binary []byte // nil until then
 	lost   error  // why there is no binary form, once shrunk
 
-	framing sync.Mutex // guards the frame
+	framing sleep.Mutex // guards the frame
 	frame   []byte
 }
 

@@ -38,6 +38,7 @@ type held struct {
 	// lasting says that its binary forms exist whether or not they are read, so that it costs no work to keep them.
 	lasting bool
 	shrunk  bool // to those; this belongs to the sweep
+	added   time.Time
 }
 
 func newWindow() *window {
@@ -60,7 +61,7 @@ func (w *window) add(cuts []Cut) {
 	if w.outOfOrder = cuts[0].OutOfOrder; s.final() {
 		w.finalMs = s.timeMs()
 	}
-	c := &held{tiles: make(map[int]*tile, len(cuts)), lasting: s.final()}
+	c := &held{tiles: make(map[int]*tile, len(cuts)), lasting: s.final(), added: time.Now()}
 	if s.revision() == 0 {
 		c.lasting = w.current
 	}
@@ -81,6 +82,8 @@ func (w *window) forget() {
 		case s.dueMs() < nowMs-w.keepMs:
 			delete(w.held, s)
 		case c.lasting, !w.aged(s):
+		case s.revision() == 0 && s.dueMs() < nowMs-backlogMs-1000: // the replica was catching up, and no stream goes back so far
+			delete(w.held, s)
 		case w.stamps.newestOf(s.timeMs()) != s:
 			delete(w.held, s)
 		}
@@ -110,7 +113,9 @@ func (w *window) unshrunk() (list []*held) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for s, c := range w.held {
-		if c.lasting && !c.shrunk && w.aged(s) {
+		// The log's time passes slowly for steps that are overloaded, and those are the largest.
+		outstayed := s.dueMs() <= w.stamps.newest().dueMs()-1000 && time.Since(c.added) > holdMs*time.Millisecond
+		if c.lasting && !c.shrunk && (w.aged(s) || outstayed) {
 			list = append(list, c)
 		}
 	}

@@ -30,6 +30,16 @@ func TestAWindowLetsGoOfCutsAndThenOfPictures(t *testing.T) {
 	}
 }
 
+func TestAReplicaThatIsCatchingUpPinsFewSteps(t *testing.T) {
+	w := newWindow()
+	for second := range 20 {
+		w.add([]Cut{{Version: versionOf(second, 0), OutOfOrder: true}})
+	}
+	if len(w.held) > backlogMs/1000+2 {
+		t.Errorf("it pins %d", len(w.held))
+	}
+}
+
 func TestRunsAreJoinedOnlyWhereTheyMeet(t *testing.T) {
 	for _, test := range [][3]run{
 		{{1, 2, 4}, {4, 5}, {1, 2, 4, 5}},

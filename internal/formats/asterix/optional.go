@@ -11,11 +11,15 @@ import (
 // longestM is the most that I062/270 can state. It stands for "this or more".
 const longestM = api.OpenEndedLengthM
 
-// readAge takes the time since a radar saw the track, or else since any sensor did.
+// readAge takes the time since a radar saw the track, if one has lately, or else since any sensor did.
 func readAge(f *fix.Fix, record Record) {
 	ages, _, _ := splitItems(updateAges, record[UpdateAges]) // Split has checked it; an absent one gives none
-	if delete(ages, TrackAge); ages[RadarAge] != nil {
-		ages = Record{RadarAge: ages[RadarAge]}
+	delete(ages, TrackAge)
+	switch radar := ages[RadarAge]; {
+	case noRadar.in(record), radar != nil && ageMs(radar) > longestUnseenMs:
+		f.MarkAsRepeated()
+	case radar != nil:
+		ages = Record{RadarAge: radar}
 	}
 	if len(ages) == 0 {
 		f.Coasting = coasting.in(record)
@@ -23,12 +27,15 @@ func readAge(f *fix.Fix, record Record) {
 	}
 	f.UnseenMs = math.MaxInt64
 	for _, age := range ages {
-		units := int64(age[0])
-		if len(age) == 2 {
-			units = int64(binary.BigEndian.Uint16(age))
-		}
-		f.UnseenMs = min(f.UnseenMs, units*AgeMsPerUnit)
+		f.UnseenMs = min(f.UnseenMs, ageMs(age))
 	}
+}
+
+func ageMs(age []byte) int64 {
+	if len(age) == 2 {
+		return int64(binary.BigEndian.Uint16(age)) * AgeMsPerUnit
+	}
+	return int64(age[0]) * AgeMsPerUnit
 }
 
 func readSize(f *fix.Fix, size []byte) {

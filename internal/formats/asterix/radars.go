@@ -136,9 +136,10 @@ func (r *Reader) radarTrack(t *target, arrivedMs int64) (f fix.Fix, given bool, 
 		r.Omit(fix.Unreal)
 	case flies(t.feet, t.speed, t.code):
 		r.Omit(fix.Aircraft)
-	case t.noEcho:
-		r.Omit(fix.Unmeasured)
 	default:
+		if t.noEcho {
+			f.MarkAsRepeated()
+		}
 		err = r.measure(&f, t, s)
 		return f, err == nil, err
 	}

@@ -71,13 +71,21 @@ func TestWhatCannotBePlacedIsRefusedByName(t *testing.T) {
 
 func TestARadarsOtherTargetsAreCounted(t *testing.T) {
 	for why, changes := range map[fix.Reason]Record{
-		fix.Plot: {11: nil}, fix.Unreal: {3: {0x30}}, fix.Aircraft: {6: {0, 80}}, fix.Unmeasured: {3: {0x40}},
+		fix.Plot: {11: nil}, fix.Unreal: {3: {0x30}}, fix.Aircraft: {6: {0, 80}},
 	} {
 		r := readerAt(50, -1)
 		fixtest.One(t, r, dueEast(nil), arrivalMs)
 		if fixes, err := r.Read(dueEast(changes), arrivalMs); len(fixes) > 0 || err != nil || r.Omitted()[why].Load() != 1 {
 			t.Errorf("%v gives %v and %v, and is counted %d times", changes, fixes, err, r.Omitted()[why].Load())
 		}
+	}
+}
+
+func TestATargetWithoutAnEchoIsMarkedAsRepeated(t *testing.T) {
+	r := readerAt(50, -1)
+	echo, reply := fixtest.One(t, r, dueEast(nil), arrivalMs), fixtest.One(t, r, dueEast(Record{3: {0x40}}), arrivalMs)
+	if echo.Status.Given || !reply.Status.Given {
+		t.Errorf("an echo has the status %v, and a transponder's reply %v", echo.Status, reply.Status)
 	}
 }
 

@@ -62,7 +62,7 @@ func (r *Reader) readRecord(category byte, record Record, arrivedMs int64) (f fi
 	return f, !omitted, nil
 }
 
-// omission says why a track is not a vessel that a radar has measured, if it is not. The end of any track is passed on.
+// omission says why a track is not a vessel that some sensor has measured, if it is not. The end of any track is passed on.
 func omission(f *fix.Fix, record Record) (why fix.Reason, omitted bool) {
 	switch {
 	case simulated.in(record):
@@ -72,7 +72,7 @@ func omission(f *fix.Fix, record Record) (why fix.Reason, omitted bool) {
 	case flies(heightFeet(record), math.Hypot(f.Ve, f.Vn), record[ModeThreeCode]):
 		return fix.Aircraft, true
 	}
-	return fix.Unmeasured, noRadar.in(record) || f.UnseenMs > longestUnseenMs
+	return fix.Unmeasured, noRadar.in(record) && f.Coasting || f.UnseenMs > longestUnseenMs
 }
 
 func heightFeet(record Record) (feet float64) {

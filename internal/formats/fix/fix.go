@@ -49,6 +49,13 @@ type Fix struct {
 	Begins, Ends bool
 }
 
+// MarkAsRepeated says that a radar has this from a transponder, and has not seen it. Only a transponder has a status,
+// so the tracker takes no report with one for an echo.
+func (f *Fix) MarkAsRepeated() {
+	const undefined = 15
+	f.Status = api.Some[uint8](undefined)
+}
+
 // Shift moves a fix to another clock.
 func (f *Fix) Shift(byMs int64) {
 	f.TimeMs += byMs

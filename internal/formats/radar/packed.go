@@ -57,14 +57,14 @@ func (r *Reader) unpack(f *fix.Fix, field func(start, width int) uint32) (given 
 	case field(63, 1) == 1:
 		r.Omit(fix.Unreal)
 		return false, nil
-	case heading > 0 && heading < fullCircle: // only a broadcast has one
-		r.Omit(fix.Unmeasured)
-		return false, nil
 	case f.TimeMs-t.trackedMs < holdMs: // its TTM has more digits
 		r.Omit(fix.Superseded)
 		return false, nil
 	case bearing >= fullCircle || distance == noDistance:
 		return false, fmt.Errorf("target %d has no bearing or no distance", number)
+	}
+	if heading > 0 && heading < fullCircle { // only a broadcast has one
+		f.MarkAsRepeated()
 	}
 	tenths := func(value, limit uint32) float64 {
 		if value >= limit || status == acquiring {

@@ -76,16 +76,15 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	switch {
 	case status == "L":
 		f.Ends, *t = true, target{}
-	case s.Type == "TTM" && s.Field(acquisitionField) == "R": // "reported": it is a broadcast, and would seem to be borne out by radar
-		t.trackedMs = f.TimeMs
-		r.Omit(fix.Unmeasured)
-		return nil, in.err
 	case s.Type == "TLL" && status == "Q" && isCoasting(arrivedMs-f.TimeMs):
 		r.Omit(fix.Unmeasured)
 		return nil, in.err
 	case s.Type == "TTM":
 		if r.readTracked(in, &f, status == "Q"); in.err == nil {
 			t.trackedMs = f.TimeMs
+		}
+		if s.Field(acquisitionField) == "R" { // "reported"
+			f.MarkAsRepeated()
 		}
 	case f.TimeMs-max(t.trackedMs, t.packedMs) < holdMs:
 		r.Omit(fix.Superseded)

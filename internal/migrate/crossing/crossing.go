@@ -1,4 +1,4 @@
-// Package crossing rewrites a backup of the first version, which had a log for each region, as one with a log for each sector.
+// Package crossing rewrites a backup of release 0.1.0, which had a log for each region, as one with a log for each sector.
 //
 // Every report crosses with its verdict. Pictures do not: only the program that made them can compute them again. So
 // the new stretches are under rules of their own, and a cluster that is restored from them begins its tracks anew.
@@ -45,7 +45,7 @@ func list(dir string) (regions []*shelf.Shelf, starts []int64, err error) {
 		starts = slices.AppendSeq(starts, shelf.At(folder).From(0))
 	}
 	if len(starts) == 0 {
-		return nil, nil, fmt.Errorf("%s holds no history of regions: give a backup that the first version wrote", dir)
+		return nil, nil, fmt.Errorf("%s holds no history of regions: give a backup that release 0.1.0 wrote", dir)
 	}
 	slices.Sort(starts)
 	return regions, slices.Compact(starts), nil

@@ -42,11 +42,11 @@ func (v *review) lastSight(track *api.Track, entry Entry) *Lost {
 	return &Lost{track.ID, v.timeMs, track.Lat, track.Lon, track.Ve, track.Vn, track.MMSI, labels[:min(len(labels), mostLostLabels)]}
 }
 
-// markKnown notes that some ids need never be told of, since a neighbour has them.
+// markKnown notes that a neighbour has some ids, which so need never be told of.
 func (v *review) markKnown(ids []string) {
 	for _, id := range ids {
-		if entry, titled := v.Titles[id]; titled && !entry.Known {
-			entry.Known, entry.Last = true, nil
+		if entry, titled := v.Titles[id]; titled {
+			entry.Known, entry.Last, entry.FollowedMs = true, nil, v.timeMs
 			v.Titles[id] = entry
 		}
 	}

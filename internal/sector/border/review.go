@@ -2,6 +2,7 @@ package border
 
 import (
 	"maps"
+	"slices"
 
 	"coastpic/api"
 	"coastpic/internal/tracking"
@@ -18,7 +19,7 @@ type review struct {
 // Review returns the register after a final, which has all of a sector's tracks, its neighbours' too. It first takes in
 // the notices that are due. It also returns the sector's own notice, which is yet to be signed.
 func (r Register) Review(side *Side, timeMs int64, tracks []api.Track, notices []Notice) (Register, Notice) {
-	v := review{Register: Register{Titles: make(map[string]Entry, len(r.Titles))}, Side: side, timeMs: timeMs}
+	v := review{Register: Register{TimeMs: timeMs, Titles: make(map[string]Entry, len(r.Titles))}, Side: side, timeMs: timeMs}
 	maps.Copy(v.Titles, r.Titles)
 	maps.DeleteFunc(v.Titles, func(_ string, e Entry) bool {
 		if side.has(e.After) && (e.Last == nil || timeMs-e.SeenMs > lostToldForMs) {
@@ -30,7 +31,7 @@ func (r Register) Review(side *Side, timeMs int64, tracks []api.Track, notices [
 	var heard []Claim
 	var renamings []tracking.Renaming
 	for _, notice := range notices {
-		heard, renamings = append(heard, notice.Claims...), append(renamings, notice.Renamings...)
+		heard, renamings = append(heard, v.claimsOf(notice)...), append(renamings, notice.Renamings...)
 		v.Leaps = append(v.Leaps, notice.Leaps...)
 		v.markKnown(notice.Followed)
 	}
@@ -38,6 +39,7 @@ func (r Register) Review(side *Side, timeMs int64, tracks []api.Track, notices [
 		v.hear(&heard[i])
 	}
 	matched := v.match(heard, tracks)
+	v.noteClaimed(heard)
 
 	var claims []Claim
 	var followed []string
@@ -48,7 +50,7 @@ func (r Register) Review(side *Side, timeMs int64, tracks []api.Track, notices [
 			followed = append(followed, track.ID)
 		}
 		yields := theirs != nil && v.yields(track, theirs)
-		// A live memory in a hurry reads only some registers. It would get the id from the final, but not the MMSI, so that is given again.
+		// A live memory that spans a gap reads only some registers. It would get the id from the final, but not the MMSI, so that is given again.
 		if yields || theirs != nil && theirs.ID == track.ID && (theirs.MMSI != 0 || theirs.Reacquired) {
 			v.rename(track, tracking.Name{ID: theirs.ID, MMSI: theirs.MMSI, Particulars: theirs.Particulars, Reacquired: theirs.Reacquired})
 		}
@@ -67,6 +69,15 @@ func (r Register) Review(side *Side, timeMs int64, tracks []api.Track, notices [
 	}
 	v.takeRenamings(renamings, tracks)
 	return v.Register, Notice{TimeMs: timeMs, Claims: claims, Followed: followed, Renamings: v.renamingsToTell(tracks), Lost: v.lostToTell()}
+}
+
+// claimsOf leaves only the gifts of a notice whose claims would have lapsed. An overloaded neighbour's come ever later, and would
+// hide a vessel that has long since crossed.
+func (v *review) claimsOf(notice Notice) []Claim {
+	if v.timeMs-notice.TimeMs <= NoticeDueAfterMs+lapsesAfterMs {
+		return notice.Claims
+	}
+	return slices.DeleteFunc(slices.Clone(notice.Claims), func(c Claim) bool { return !v.has(c.After) })
 }
 
 // hear takes a claim's title if it is newer than the one that is known.
@@ -169,7 +180,7 @@ func (v *review) enter(track *api.Track) (_ Claim, made bool) {
 	case v.timeMs < entry.FromMs:
 	case own:
 		entry.Title, entry.HeardMs = v.steer(entry.Title, track), v.timeMs
-	case v.timeMs-max(entry.HeardMs, entry.FromMs) > lapsesAfterMs:
+	case entry.hasLapsedBy(v.timeMs):
 		v.lapse(track, entry)
 	}
 	entry.SeenMs, entry.Last = v.timeMs, v.lastSight(track, entry)
@@ -191,10 +202,18 @@ func (v *review) lapse(track *api.Track, entry Entry) {
 	if v.Lapsed == nil {
 		v.Lapsed = map[string]string{}
 	}
-	v.Lapsed[track.ID] = tracking.AnotherID(track.ID, v.Mint, max(entry.HeardMs, entry.FromMs))
+	v.Lapsed[track.ID] = v.successor(track.ID, entry)
 	if v.Holds(track.Lat, track.Lon) {
 		v.rename(track, tracking.Name{ID: v.Lapsed[track.ID]})
 	}
+}
+
+func (e Entry) hasLapsedBy(finalMs int64) bool {
+	return finalMs-max(e.HeardMs, e.FromMs) > lapsesAfterMs
+}
+
+func (s *Side) successor(lapsed string, entry Entry) string {
+	return tracking.AnotherID(lapsed, s.Mint, max(entry.HeardMs, entry.FromMs))
 }
 
 // steer keeps an own title with the region in which its vessel lies, and gives it away if that is about to be a neighbour's.

@@ -10,6 +10,12 @@
 //
 // The clock moves only when every goroutine waits, so work takes no time, and a busy machine changes no outcome.
 // The order of goroutines within one instant is Go's, and is not the same twice.
+//
+// A paused node is silent, but its timers run on. TCP has no congestion control, so loss only delays. Clients use
+// HTTP/1.1 without TLS. Inside Pebble, only writes to the write-ahead log fail.
+//
+// A node's code must reach files through package disk, and a lock that it holds across a wait must be a sleep.Mutex.
+// A run that meets either mistake fails, and says where.
 package bubble
 
 import (

@@ -3,15 +3,20 @@ package bubble_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"coastpic/api"
 	"coastpic/client"
+	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/node"
 	"coastpic/internal/coast"
 	"coastpic/internal/sleep"
 	"coastpic/internal/trial/bubble"
+	"coastpic/internal/trial/virtual"
 )
 
 // rowOf returns a row of sectors with one site and one region each.
@@ -144,5 +149,57 @@ func TestASectorThatStaysDownAfterAnOutageOfAllDelaysNoOthersPictures(t *testing
 		if silence := longestSilence(t, c); silence > 2*time.Second {
 			t.Errorf("the first sector showed nothing for %v", silence)
 		}
+	})
+}
+
+func TestTwoSectorsDoNotWaitForEachOtherWhenRestoredUnderNewRules(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := startFerries(t, 2, 3)
+		time.Sleep(25 * time.Second)
+		backup := t.TempDir()
+		if _, err := archive.Backup(t.Context(), []string{archive.In(c.DataDir(0))}, backup, func() {}); err != nil {
+			t.Fatal(err)
+		}
+		each(c, (*virtual.Machine).CutPower, 0, 1, 2)
+		for i, m := range c.Machines {
+			m.ReplaceDisk(virtual.NewDisk())
+			_, err := archive.Restore(t.Context(), backup, archive.In(c.DataDir(i)), func() {})
+			if err = errors.Join(err, node.PermitFounding(c.DataDir(i))); err != nil {
+				t.Fatal(err)
+			}
+			m.Install("-new")
+			m.Start()
+		}
+		time.Sleep(30 * time.Second)
+		for region := range 2 {
+			pictureAt(t, c, region, fmt.Sprint((time.Now().Unix()-13)*1000, "?revision=10"))
+		}
+		if strings.Contains(c.Trace(), "finals no longer wait") {
+			t.Error("only a timeout ended the wait")
+		}
+	})
+}
+
+func TestAPictureThatOvertookAWaitingFinalIsNotServedWithoutItsSources(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := startFerries(t, 2, 6)
+		each(c, (*virtual.Machine).Kill, 0, 1, 2, 3, 4, 5)
+		time.Sleep(25 * time.Second)
+		each(c, (*virtual.Machine).Start, 0, 1, 2, 3)
+		time.Sleep(8 * time.Second)
+		shown := pictureAt(t, c, 0, "latest")
+		time.Sleep(5 * time.Second)
+		each(c, (*virtual.Machine).Kill, 0, 1, 2) // so that only history has it
+		each(c, (*virtual.Machine).Start, 0, 1, 2)
+		which := fmt.Sprint(shown.TimeMs, "?revision=0")
+		for range 40 {
+			time.Sleep(time.Second)
+			if again, served := get[api.Picture](c, 0, "/v1/regions/r01/pictures/"+which); served && again.Digest != shown.Digest {
+				t.Fatalf("it is served again as %+v", again)
+			}
+		}
+		pictureAt(t, c, 0, which)
 	})
 }

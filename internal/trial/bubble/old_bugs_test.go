@@ -17,6 +17,8 @@ import (
 	"coastpic/internal/trial/rig"
 )
 
+// It shows that the simulation can catch bugs: all five are caught. Off, since each takes a build and a sweep. Turn it on after a change
+// to the simulation or the checker (journal/cluster-simulation.md).
 var putBack = flag.Bool("old-bugs", false, "put old bugs back, one at a time, and sweep until each is caught")
 
 // oldBugs each take the fix of a bug in journal/bugs out of one file under internal. Some test must then say what is wrong.

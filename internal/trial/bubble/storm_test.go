@@ -24,11 +24,13 @@ var (
 	traceDir   = flag.String("traces", "", "the `folder` in which each run that fails leaves its trace")
 )
 
-// shapes are dealt out by seed.
-var shapes = []struct {
+type shape struct {
 	scenario        string
 	nodes, replicas int
-}{
+}
+
+// shapes are dealt out by seed.
+var shapes = []shape{
 	{"one-sector", 3, 3},
 	{"two-sectors", 3, 3},
 	{"one-sector", 3, 3},
@@ -51,7 +53,17 @@ func TestDrawnFaultsBreakNoPromise(t *testing.T) {
 }
 
 func strike(t *testing.T, seed uint64) {
-	shape := shapes[seed%uint64(len(shapes))]
+	strikeShape(t, shapes[seed%uint64(len(shapes))], faults.Options{Seed: seed, Faults: *faultsEach})
+}
+
+// strikeShape first hands the running cluster to any functions that prepare it.
+func strikeShape(t *testing.T, shape shape, o faults.Options, prepare ...func(*bubble.Cluster)) {
+	strikePlan(t, bubble.Plan{}, shape, o, prepare...)
+}
+
+// strikePlan keeps the plan's centres, witnesses and settings.
+func strikePlan(t *testing.T, plan bubble.Plan, shape shape, o faults.Options, prepare ...func(*bubble.Cluster)) *promises.Result {
+	seed := o.Seed
 	sea, err := scenario.Load("testdata/one-sector.yaml+testdata/" + shape.scenario + ".yaml" + *variants)
 	if err != nil {
 		t.Fatal(err)
@@ -60,14 +72,23 @@ func strike(t *testing.T, seed uint64) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	plan := bubble.Plan{Coast: simulator.Coast(), Nodes: shape.nodes, Edition: "-first", Seed: seed}
-	plan.Configure = func(c *node.Config) { c.Replicas = shape.replicas }
+	plan.Coast, plan.Nodes, plan.Edition, plan.Seed = simulator.Coast(), shape.nodes, "-first", seed
+	further := plan.Configure
+	plan.Configure = func(c *node.Config) {
+		if c.Replicas = shape.replicas; further != nil {
+			further(c)
+		}
+	}
 	if *traceDir != "" {
-		plan.TraceFile = filepath.Join(*traceDir, fmt.Sprint("seed-", seed, ".log"))
+		plan.TraceFile = filepath.Join(*traceDir, strings.ReplaceAll(t.Name(), "/", "-")+".log")
 	}
 	began := time.Now()
 	c := bubble.Start(t, plan)
-	result, err := c.Strike(t.Context(), faults.Options{Scenario: sea, Seed: seed, Replicas: shape.replicas, Faults: *faultsEach})
+	for _, do := range prepare {
+		do(c)
+	}
+	o.Scenario, o.Replicas = sea, shape.replicas
+	result, err := c.Strike(t.Context(), o)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -86,4 +107,5 @@ func strike(t *testing.T, seed uint64) {
 			t.Logf("COUNTED: %s, %d times in %d: %s", f.Promise, f.Broken, f.Examined, f.Examples[0])
 		}
 	}
+	return result
 }

@@ -17,6 +17,7 @@ type condition = virtual.Link
 type network struct {
 	callers   callers
 	listeners []net.Listener
+	roundTrip time.Duration // of a sound link
 
 	mutex sync.Mutex
 	links map[[2]int]condition // none is sound
@@ -99,7 +100,7 @@ func (n *network) carry(source, sink net.Conn, ends func() [2]int) {
 		defer close(underWay)
 		for buffer := make([]byte, 64<<10); ; {
 			count, err := source.Read(buffer)
-			underWay <- segment{bytes.Clone(buffer[:count]), time.Now().Add(n.condition(ends).Takes())}
+			underWay <- segment{bytes.Clone(buffer[:count]), time.Now().Add(n.roundTrip/2 + n.condition(ends).Takes())}
 			if err != nil {
 				return
 			}

@@ -65,6 +65,25 @@ func TestANewConnectionCarriesNothingOverACutLink(t *testing.T) {
 	}
 }
 
+func TestALinkThatHealsKeepsItsRoundTrip(t *testing.T) {
+	_, echo := proxiedEcho(t, func() {})
+	far := &network{callers: callers{pids: func() []int { return []int{os.Getpid()} }}, roundTrip: 200 * time.Millisecond, links: map[[2]int]condition{}}
+	address, err := far.proxy(1, echo)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer far.close()
+	far.set(0, 1, condition{Cut: true})
+	far.set(0, 1, condition{})
+	sent := time.Now()
+	for hear(greet(t, address), time.Minute) != nil { // the kernel's list can leave a socket out, which is then closed
+		sent = time.Now()
+	}
+	if took := time.Since(sent); took < far.roundTrip {
+		t.Errorf("the answer came after %v", took)
+	}
+}
+
 func TestConnectionsThatComeTogetherShareTheSearchForTheirCallers(t *testing.T) {
 	const connections = 90
 	var looks atomic.Int64

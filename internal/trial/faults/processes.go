@@ -35,7 +35,7 @@ type process struct {
 
 // start leaves the cluster to be stopped, even if it fails.
 func (c *processes) start(o Options, described coast.Coast) error {
-	c.network = &network{callers: callers{pids: c.pids}, links: map[[2]int]condition{}}
+	c.network = &network{callers: callers{pids: c.pids}, roundTrip: o.RoundTrip, links: map[[2]int]condition{}}
 	plan := setup.Plan{Dir: o.Dir, CoastFile: filepath.Join(o.Dir, "coast.json"), Replicas: o.replicas()}
 	for i := range o.Nodes {
 		m := &process{Member: node.Member{Name: fmt.Sprintf("n%d", i+1), URL: "http://" + ports.ReserveAddress()}, program: o.Program}

@@ -41,9 +41,14 @@ type Options struct {
 	Leaders  bool           // strike only leaders, as they cut a final
 	Sectors  bool           // strike only all the nodes of one sector
 	Divide   bool           // divide a sector, and then others as nodes fail
+	Planned  bool           // in a simulation, strike just after the cluster has divided or moved a sector by itself
+	Centres  bool           // in a simulation, put the data centres 50 ms apart, and strike only whole ones
 	Calm     bool           // strike nothing, for 30 s in place of each fault
+	Sharing  bool           // as in promises.Options
 	// PlainTimeout, if set, has sites and consoles use only the contract's JSON, and sites wait this long for an answer.
 	PlainTimeout time.Duration
+	// RoundTrip is the delay, there and back, between any two real nodes. A fault adds to it.
+	RoundTrip time.Duration
 	// Progress, if set, is told how many more faults are over.
 	Progress func(faults int)
 
@@ -116,7 +121,7 @@ func (c *cluster) ordeal(ctx context.Context, o Options, kinds []kind, whenStuck
 	if o.simulated {
 		consoles = load.Mix{Coast: o.Nodes - 1, Revisions: 1}
 	}
-	result, err = promises.Check(ctx, promises.Options{Enough: enough, Admin: revoker, FewReplays: o.simulated, Load: load.Options{
+	result, err = promises.Check(ctx, promises.Options{Enough: enough, Admin: revoker, Sharing: o.Sharing, FewReplays: o.simulated, Load: load.Options{
 		Cluster: &c.access, Scenario: o.Scenario, Simulation: simulate.Options{Seed: o.Seed, Endless: true, Workers: 1},
 		Consoles: consoles, PlainTimeout: o.PlainTimeout, JSONViews: o.PlainTimeout > 0, NoCosts: o.simulated,
 	}})
@@ -160,6 +165,12 @@ func (d *director) direct(o Options) {
 
 func (d *director) nextSet(o Options) []episode {
 	switch {
+	case o.simulated && o.Divide:
+		return []episode{dividingAmidFaults}
+	case o.simulated && o.Planned:
+		return []episode{whilePlanning}
+	case o.simulated && o.Centres:
+		return d.centreSet()
 	case o.simulated:
 		return []episode{d.draw()}
 	case o.Calm:

@@ -61,8 +61,8 @@ func loseMostNodes(k kind) episode {
 	}
 }
 
-// whileMoving strikes a node of a sector that is moving. It waits for longer than a cluster must be calm
-// before it moves one unasked, and then asks for a rebalance, and then for any move.
+// whileMoving strikes a node of a sector that is moving. It waits for the cluster to move one unasked,
+// and then asks for a rebalance, and then for any move.
 func whileMoving(k kind) episode {
 	return func(d *director) {
 		victim, pick, circumstance := d.victim(), d.chance.Int(), ""

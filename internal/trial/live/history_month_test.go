@@ -1,6 +1,7 @@
 package live_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -8,17 +9,26 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"testing"
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/archive/archivetest"
+	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/bucket/buckettest"
 	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/trial/rig"
 )
 
-var historyDays = flag.Int64("history-days", 0, "time a cluster that has so many days of small files; 30 take about 3 GB")
+// These show what grows with the count of files. They are off since a month takes ten minutes to write, and longer to index
+// from a store. Set them after a change to the catalogue, the repair or trails (journal/catalogue.md, journal/object-store.md).
+var (
+	historyDays    = flag.Int64("history-days", 0, "time a cluster that has so many days of small files; 30 take about 3 GB")
+	historyInStore = flag.Bool("history-in-store", false, "and keep those in an S3 server on this machine")
+)
 
 // unsynced spares the writing of half a million files their syncs.
 type (
@@ -38,14 +48,24 @@ func TestTimesWithALongHistory(t *testing.T) {
 	if *historyDays == 0 {
 		t.Skip("give -history-days")
 	}
-	c := rig.Start(t, sound, 3)
+	var flags []string
+	var server *buckettest.Server
+	if *historyInStore {
+		server = buckettest.Start(t)
+		flags = []string{"--settings", settingsFor(t, server)}
+	}
+	c := rig.Start(t, sound, 3, flags...)
 	c.Kill(0, 1, 2)
 	for n := range c.Nodes {
 		removeData(t, c, n)
 	}
+	defer debug.SetGCPercent(debug.SetGCPercent(2000)) // each small file takes large buffers
 	history := filepath.Join(t.TempDir(), "history")
 	unmount := disk.Mount(history, unsynced{disk.At(history)})
 	fromMs := must(archivetest.Write(filepath.Join(history, "s1"), *historyDays*5760-240, time.Now().UnixMilli()))
+	if server != nil {
+		moveToStore(shelf.At(filepath.Join(history, "s1")), server)
+	}
 	unmount()
 	for _, n := range c.Nodes {
 		must(0, node.PermitFounding(n.DataDir))
@@ -96,4 +116,20 @@ func TestTimesWithALongHistory(t *testing.T) {
 	addNode(t, c, "n4")
 	timed("the sector moves", func() { coastpic(t, "move", "--cluster", c.Dir, "s1", "n3", "n4") })
 	t.Log(coastpic(t, "status", "--cluster", c.Dir))
+}
+
+// moveToStore makes a history's contents into files of the server, since to upload a month takes hours. They lie in another
+// cluster's folder, as after a restore, so the nodes are copying them while they are timed.
+func moveToStore(own *shelf.Shelf, server *buckettest.Server) {
+	for startMs := range own.From(0) {
+		seal := must(own.Seal(startMs))
+		next := *seal
+		next.StoredIn = "cluster-earlier"
+		for _, c := range seal.Contents() {
+			key := archive.Key{Sector: seal.Sector, File: c.File, StartMs: startMs, Hash: c.SHA256}
+			path := filepath.Join(server.Dir, filepath.Base(server.URL), next.StoredIn, key.String())
+			must(0, errors.Join(os.MkdirAll(filepath.Dir(path), 0o750), os.WriteFile(path, must(own.Read(seal, c)), 0o600)))
+		}
+		must(0, own.Reseal(seal, must(own.SealFileFor(seal, next, nil))))
+	}
 }

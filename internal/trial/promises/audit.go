@@ -51,6 +51,8 @@ type Options struct {
 	FewReplays bool
 	// Admin, if set, issues and revokes tokens meanwhile.
 	Admin Administrator
+	// Sharing also marks vessels, reads with a scoped token, and asks for passages. It needs Admin.
+	Sharing bool
 }
 
 // keeper is what the audit needs of a node. Each call keeps trying until its context ends.
@@ -70,6 +72,7 @@ type audit struct {
 	nodes      map[string]keeper
 	oneExport  bool
 	fewReplays bool
+	sharing    bool
 	findings   *findings
 }
 
@@ -93,7 +96,7 @@ func Check(ctx context.Context, options Options) (_ *Result, err error) {
 	if err != nil {
 		return nil, err
 	}
-	a := audit{record: o.record, nodes: map[string]keeper{}, oneExport: options.OneExport, fewReplays: options.FewReplays, findings: newFindings()}
+	a := audit{record: o.record, nodes: map[string]keeper{}, oneExport: options.OneExport, fewReplays: options.FewReplays, sharing: options.Sharing, findings: newFindings()}
 	for _, n := range o.nodes {
 		a.nodes[n.name] = n
 		defer n.Close()
@@ -101,6 +104,9 @@ func Check(ctx context.Context, options Options) (_ *Result, err error) {
 	sleep.Until(ctx, o.record.endMs+closedAfterMs)
 	result := a.run(ctx, o.grader)
 	result.Load = measured
+	if options.Sharing && o.record.leaks.Examined == 0 {
+		result.Break(NothingLeaks, "no scoped request was answered")
+	}
 	return result, ctx.Err()
 }
 
@@ -126,12 +132,15 @@ func (a audit) run(ctx context.Context, g *grader) *Result {
 		tasks.Go(func() { a.revisit(ctx, name, seen) })
 	}
 	tasks.Go(func() { a.checkTokens(ctx) })
+	tasks.Go(func() { a.checkMarks(ctx) })
+	a.findings.add(a.leaks)
 	tasks.Go(func() { a.fetchUnseen(ctx, unseen) })
 	tasks.Wait()
 	for _, c := range recomputed {
+		a.readLateMail(ctx, c)
 		c.check(a.findings)
 	}
-	for _, check := range []func(*findings){a.checkReports, a.checkSources, a.checkContents, a.checkStored, a.checkDrawings, a.checkOrder, a.checkRevisions, a.checkDistress, a.checkFreshExports, a.checkTrails, a.checkDenials} {
+	for _, check := range []func(*findings){a.checkReports, a.checkSources, a.checkContents, a.checkStored, a.checkDrawings, a.checkOrder, a.checkRevisions, a.checkDistress, a.checkFreshExports, a.checkTrails, a.checkPassages, a.checkDenials} {
 		tasks.Go(func() { check(a.findings) })
 	}
 	counted := append(a.checkWholePictures(a.findings), a.countCrossings(a.layout)...)
@@ -139,7 +148,8 @@ func (a audit) run(ctx context.Context, g *grader) *Result {
 	a.addReports(timeline)
 	a.addRevisions(timeline)
 	firsts := a.takeCensus(ctx, timeline)
-	result := &Result{Findings: a.findings.all, Counted: counted, Notes: a.findings.notes, Timeline: timeline, Unshown: a.findings.unshown}
+	result := &Result{Findings: a.findings.all, Counted: counted, Notes: a.findings.notes, Timeline: timeline, Unshown: a.findings.unshown, AheadMs: a.aheadMs}
+	result.judgeStamps()
 	result.judgeUnshown()
 	firsts.addTo(result)
 	return result

@@ -78,8 +78,8 @@ func checkScore(scored *score.Result, f *findings) {
 		}
 		f.examined(Consistent, tracks.Count)
 		f.examined(AboveTheFloor, tracks.Count)
-		figures := fmt.Sprintf("%s: ANEES %.2f in position and %.2f in 4-D, with %.2f%% inside the 99%% ellipse",
-			revision.Name, tracks.PositionANEES(), tracks.StateANEES(), 100*tracks.Coverage())
+		figures := fmt.Sprintf("%s: ANEES %.2f in position and %.2f in 4-D, with %.2f%% inside the 99%% ellipse (the oracle has %.2f%%)",
+			revision.Name, tracks.PositionANEES(), tracks.StateANEES(), 100*tracks.Coverage(), 100*revision.Strata[score.All].InformedOracle().Reference.Coverage())
 		f.note(figures)
 		if honest := max(tracks.PositionANEES(), tracks.StateANEES()) <= highestANEES && tracks.Coverage() >= lowestCoverage; !honest {
 			f.broken(Consistent, "%s, and at worst%s", figures, examples(revision, score.Overconfident))

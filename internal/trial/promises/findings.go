@@ -19,6 +19,7 @@ const (
 	OneContent        Promise = "a version has one content everywhere"
 	NeverBack         Promise = "no console goes back"
 	NothingLeftOut    Promise = "each revision holds what was acknowledged"
+	NeverAhead        Promise = "the log's clock is not ahead of most nodes'"
 	FinalsRecompute   Promise = "finals equal an offline recomputation"
 	EachIDOnce        Promise = "a revision shows each id once"
 	EachVesselOnce    Promise = "a revision shows each vessel once"
@@ -44,15 +45,21 @@ const (
 	WholeExports    Promise = "an export has all that was acknowledged"
 	BordersFlagged  Promise = "border and unheard are said where they are due"
 	RevokedForGood  Promise = "a revoked token stays refused"
+	MarksShown      Promise = "a confirmed class, list or manual track is shown"
+	NothingLeaks    Promise = "a scoped token sees nothing hidden"
+	TruePassages    Promise = "passages agree with the finals"
 )
 
-var owed = []Promise{EverySecond, NoLabelLeftOut, BroadcastsShown, VesselsShown, WholeTrails, IDsLast, DistressAlerted, WholeExports, RevokedForGood, BordersFlagged}
+var owed = []Promise{
+	EverySecond, NoLabelLeftOut, BroadcastsShown, VesselsShown, WholeTrails, IDsLast, DistressAlerted, WholeExports, RevokedForGood, BordersFlagged,
+	MarksShown, NothingLeaks, TruePassages,
+}
 
 // owedAtAnyPace leaves out IDsLast, since a slow machine makes outages, and in those a vessel can change its course or its labels.
-var owedAtAnyPace = []Promise{NoLabelLeftOut, BroadcastsShown, WholeExports, RevokedForGood, BordersFlagged}
+var owedAtAnyPace = []Promise{NoLabelLeftOut, BroadcastsShown, WholeExports, RevokedForGood, BordersFlagged, NothingLeaks, TruePassages}
 
 // occasional are the promises about a fault, a console, a vessel or an administrator that a run need not have.
-var occasional = []Promise{NoneWithoutQuorum, NoLabelLeftOut, BroadcastsShown, WholeTrails, DistressAlerted, RevokedForGood}
+var occasional = []Promise{NoneWithoutQuorum, NoLabelLeftOut, BroadcastsShown, WholeTrails, DistressAlerted, RevokedForGood, MarksShown, NothingLeaks, TruePassages}
 
 // What is counted, and fails no run.
 const (
@@ -69,7 +76,7 @@ var allPromises = slices.Concat(safety, owed)
 
 var safety = []Promise{
 	NoneLost, NoneWithoutQuorum, NoneTwice, NoneRefusedMerged, TrueVerdicts, OneContent,
-	NeverBack, NothingLeftOut, FinalsRecompute, EachIDOnce, EachVesselOnce, EachReportOnce, Consistent, AboveTheFloor,
+	NeverBack, NothingLeftOut, NeverAhead, FinalsRecompute, EachIDOnce, EachVesselOnce, EachReportOnce, Consistent, AboveTheFloor,
 	NoActLost, OneSetOfAlerts, WholeLists, Recovers,
 }
 

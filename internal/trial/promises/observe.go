@@ -47,10 +47,14 @@ type observer struct {
 	texts   sync.Map
 	// vessel is one from a recent picture, for the operator to act on.
 	vessel atomic.Pointer[api.Track]
+	// hidden is the vessel that was last confirmed as own.
+	hidden atomic.Pointer[api.Track]
 	// saved is the scan that was last acknowledged.
 	saved atomic.Pointer[api.Scan]
 
 	fewReplays bool
+	sharing    bool
+	caFile     string
 	shelf      *shelf
 	record     *record
 	grader     *grader
@@ -68,6 +72,7 @@ func observe(ctx context.Context, options Options, shelf *shelf) (*observer, *lo
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	o := &observer{ctx: running, admin: options.Admin, fewReplays: options.FewReplays, shelf: shelf, sites: map[string]*client.Client{}}
+	o.sharing, o.caFile = options.Sharing, options.Load.Cluster.CAFile
 	if err := o.connect(options.Load.Cluster); err != nil {
 		return nil, nil, err
 	}
@@ -122,8 +127,18 @@ func (o *observer) Begin(c coast.Coast, run truth.Run) {
 	o.tasks.Go(o.readTrails)
 	o.tasks.Go(o.exportThePresent)
 	if o.admin != nil {
-		o.tasks.Go(func() { o.revokeTokens(o.admin) })
+		o.tasks.Go(o.administer)
 	}
+}
+
+// administer is the one goroutine that may use the administrator's client.
+func (o *observer) administer() {
+	if o.sharing {
+		o.tasks.Go(o.mark)
+		o.tasks.Go(o.readPassages)
+		o.admitGuests()
+	}
+	o.revokeTokens(o.admin)
 }
 
 // follow reads each second of a region from every node.
@@ -183,7 +198,7 @@ func (o *observer) Drawn(console int, header compact.Header, tracks []byte) {
 
 func (o *observer) served(got *api.Picture, from string, atMs int64) {
 	if o.record.served(got, from, atMs) {
-		o.grader.picture(got)
+		o.grader.picture(withoutManual(got))
 	}
 }
 

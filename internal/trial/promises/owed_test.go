@@ -160,14 +160,14 @@ func TestAQuarantineTakesNoLabelFromTheSecondsBeforeIt(t *testing.T) {
 	}
 }
 
-func TestAHurryIsExcusedOnlyUntilItFirstEnds(t *testing.T) {
+func TestAGapIsExcusedOnlyInAnOutagesAftermath(t *testing.T) {
 	r := &Result{Findings: newFindings().all}
 	for _, second := range []int64{28, 30, 31, 32, 33, 35, 50} {
 		r.Gaps = append(r.Gaps, Gap{TimeMs: 1000 * second, Regions: []string{"r01"}})
 	}
 	r.AddFaults([]Fault{{Kind: "kill", UntilMs: 10_000, NoMajority: true}})
-	if row := r.finding(EverySecond); row.Broken != 1 {
-		t.Errorf("the last gap alone is unexcused, and it found %+v", row)
+	if row := r.finding(EverySecond); row.Broken != 5 {
+		t.Errorf("the last five gaps are unexcused, and it found %+v", row)
 	}
 }
 
@@ -177,7 +177,7 @@ func TestAnOutageExcusesNoGapThatNeverEnds(t *testing.T) {
 		seconds int64
 		broken  bool
 	}{
-		"a hurry of a minute":     {func(second int64) bool { return second%5 != 4 }, 70, false},
+		"a hurry of a minute":     {func(second int64) bool { return second%5 != 4 }, 70, true},
 		"a hurry without end":     {func(second int64) bool { return second%5 != 4 }, 120, true},
 		"no revision 0 ever more": {func(int64) bool { return true }, 40, true},
 	} {

@@ -37,6 +37,7 @@ type story struct {
 	admitsInTheEnd  bool
 	denials         []denial
 	trails          []trail
+	more            func(*record) // adds to the record before its audit
 }
 
 type post struct {
@@ -169,6 +170,9 @@ func (s *story) check(t *testing.T) *Result {
 	r.logbook.listed("n1", watch.Alerts)
 	for _, act := range watch.Acts {
 		r.logbook.confirm(act, new(act.Signature()))
+	}
+	if s.more != nil {
+		s.more(r)
 	}
 	nodes := map[string]keeper{"n1": teller{story: s}, "n2": teller{s, s.secondNodeSkips, s.secondBook}}
 	result := audit{record: r, nodes: nodes, findings: newFindings()}.run(t.Context(), g)

@@ -3,6 +3,7 @@ package shelf
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"hash"
 	"io"
 	"path/filepath"
@@ -89,7 +90,8 @@ func (d *Draft) Discard() {
 // Put seals finished Parquet files. When it returns, the stretch survives a loss of power.
 func (s *Shelf) Put(seal *Seal, table, tracks *Draft, digests []Digest, checkpoints []Checkpoint) error {
 	seal.Table, seal.Tracks, seal.TrackBlocks = table.part(), new(tracks.part()), tracks.blocks
-	content, err := seal.encode(digests, checkpoints)
+	list, _ := json.Marshal(digests) // it has only strings and numbers
+	content, err := seal.encode(packer.EncodeAll(list, nil), checkpoints)
 	if err != nil {
 		return err
 	}

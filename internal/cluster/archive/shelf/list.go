@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"coastpic/internal/cluster/disk"
 )
@@ -43,8 +42,8 @@ func (s *Shelf) List() (starts []int64, err error) {
 	return starts, nil
 }
 
-// Named returns the starts of the stretches that have all three files, in the directory of one.
-func (s *Shelf) Named(startMs int64) map[int64]bool {
+// Named returns the starts of the stretches that have all three files, in the directory of one. Before some time, a seal is enough.
+func (s *Shelf) Named(startMs, sealsBeforeMs int64) map[int64]bool {
 	files, named := map[int64]int{}, map[int64]bool{}
 	for _, file := range []File{SealFile, TracksFile} {
 		entries, _ := disk.ReadDir(filepath.Dir(s.Path(startMs, file))) // then it has none
@@ -52,7 +51,7 @@ func (s *Shelf) Named(startMs int64) map[int64]bool {
 			name, ending, _ := strings.Cut(entry.Name(), ".")
 			if ms, err := strconv.ParseInt(name, 10, 64); err == nil && (ending == string(SealFile[1:]) || ending == string(TableFile[1:])) {
 				files[ms]++
-				named[ms] = files[ms] == 3
+				named[ms] = named[ms] || files[ms] == 3 || ms < sealsBeforeMs && ending == string(SealFile[1:])
 			}
 		}
 	}
@@ -101,8 +100,7 @@ func (s *Shelf) listOwn(ms int64, direction Direction) iter.Seq2[int64, error] {
 			return
 		}
 		for _, hour := range hours {
-			begins, err := time.Parse(hourLayout, hour.Name())
-			if err != nil || isPassed(begins, ms, direction) {
+			if hourMs, isHour := ParseHour(hour.Name()); !isHour || isPassed(hourMs, ms, direction) {
 				continue
 			}
 			files, err := entriesOf(filepath.Join(s.dir, hour.Name()), direction)
@@ -120,11 +118,11 @@ func (s *Shelf) listOwn(ms int64, direction Direction) iter.Seq2[int64, error] {
 }
 
 // isPassed reports whether a whole hour lies behind one who sets out from ms.
-func isPassed(hour time.Time, ms int64, direction Direction) bool {
+func isPassed(hourMs, ms int64, direction Direction) bool {
 	if direction == Forward {
-		return hour.Add(time.Hour).UnixMilli() <= ms
+		return EndOfHour(hourMs) < ms
 	}
-	return hour.UnixMilli() > ms
+	return hourMs > ms
 }
 
 func entriesOf(dir string, direction Direction) ([]fs.DirEntry, error) {

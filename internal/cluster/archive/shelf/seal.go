@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -59,12 +60,16 @@ type Seal struct {
 	HourRanges      Ranges  `json:"hour_ranges,omitempty"` // within HourTimes
 
 	Table       Part   `json:"table"`                  // the whole file of reports
-	Tracks      *Part  `json:"tracks,omitempty"`       // and of tracks, which the first version did not keep
+	Tracks      *Part  `json:"tracks,omitempty"`       // and of tracks, unless they have expired or the first version wrote it
 	TrackBlocks []byte `json:"track_blocks,omitempty"` // see blockSums
 	Digests     Part   `json:"digests"`
 	Checkpoints []Part `json:"checkpoints"`      // oldest first
 	Ledger      *Part  `json:"ledger,omitempty"` // the whole file, which is soon deleted
 	LedgerForm  string `json:"ledger_form,omitempty"`
+
+	// These are set as the stretch ages. Once its reports have expired, its checkpoints hold only alerts and acts.
+	ReportsExpired bool   `json:"reports_expired,omitempty"`
+	StoredIn       string `json:"stored_in,omitempty"` // its Contents are in this folder of a store, and not on the disk
 
 	sum         string // of the header that was read
 	headerBytes int64
@@ -89,7 +94,7 @@ type Digest struct {
 // Checkpoint is a sector's state after a final second, compressed.
 type Checkpoint struct {
 	TimeMs int64
-	packed []byte
+	Packed []byte
 }
 
 // These fail only on wrong options.
@@ -104,7 +109,12 @@ func NewCheckpoint(timeMs int64, state []byte) Checkpoint {
 }
 
 // State returns the bytes that the checkpoint was made from.
-func (c Checkpoint) State() ([]byte, error) { return unpacker.DecodeAll(c.packed, nil) }
+func (c Checkpoint) State() ([]byte, error) { return unpacker.DecodeAll(c.Packed, nil) }
+
+// Part describes the checkpoint in a seal.
+func (c Checkpoint) Part() Part {
+	return Part{TimeMs: c.TimeMs, Bytes: int64(len(c.Packed)), SHA256: checksum(c.Packed)}
+}
 
 // Entry describes the stretch for the catalogue.
 func (s *Seal) Entry() catalogue.Stretch {
@@ -141,16 +151,7 @@ func (s *Seal) RulesAt(cutMs int64) string {
 	return s.Rules
 }
 
-// Tables returns the stretch's Parquet files.
-func (s *Seal) Tables() map[File]Part {
-	tables := map[File]Part{TableFile: s.Table}
-	if s.Tracks != nil {
-		tables[TracksFile] = *s.Tracks
-	}
-	return tables
-}
-
-// Bytes is the size of the whole stretch.
+// Bytes is the size of the stretch on the disk.
 func (s *Seal) Bytes() int64 {
 	bytes := s.SealBytes()
 	for _, part := range s.Tables() {
@@ -161,11 +162,17 @@ func (s *Seal) Bytes() int64 {
 
 // SealBytes is the size of the seal file.
 func (s *Seal) SealBytes() int64 {
-	last := s.Digests
-	if n := len(s.Checkpoints); n > 0 {
-		last = s.Checkpoints[n-1]
-	}
+	parts := s.ownParts()
+	last := parts[len(parts)-1]
 	return s.headerBytes + last.Offset + last.Bytes
+}
+
+// ownParts are those in the seal's own file.
+func (s *Seal) ownParts() []Part {
+	if s.StoredIn != "" {
+		return []Part{s.Digests}
+	}
+	return append([]Part{s.Digests}, s.Checkpoints...)
 }
 
 func checksum(b []byte) string {
@@ -174,20 +181,15 @@ func checksum(b []byte) string {
 }
 
 // encode completes the seal with its parts and returns the file's content.
-func (s *Seal) encode(digests []Digest, checkpoints []Checkpoint) ([]byte, error) {
-	var body []byte
-	add := func(timeMs int64, b []byte) Part {
-		part := Part{TimeMs: timeMs, Offset: int64(len(body)), Bytes: int64(len(b)), SHA256: checksum(b)}
-		body = append(body, b...)
-		return part
+func (s *Seal) encode(packedDigests []byte, checkpoints []Checkpoint) ([]byte, error) {
+	body := slices.Clip(packedDigests)
+	if s.Digests = (Part{Bytes: int64(len(body)), SHA256: checksum(body)}); s.StoredIn == "" {
+		s.Checkpoints = nil
 	}
-	list, err := json.Marshal(digests)
-	if err != nil {
-		return nil, err
-	}
-	s.Digests, s.Checkpoints = add(0, packer.EncodeAll(list, nil)), nil
 	for _, c := range checkpoints {
-		s.Checkpoints = append(s.Checkpoints, add(c.TimeMs, c.packed))
+		part := c.Part()
+		part.Offset = int64(len(body))
+		s.Checkpoints, body = append(s.Checkpoints, part), append(body, c.Packed...)
 	}
 	line, err := json.Marshal(s)
 	header := fmt.Appendf(nil, "%s\n%s\n", checksum(line), line)
@@ -220,6 +222,15 @@ func FirstLines(file io.Reader, count int) (head []byte, err error) {
 // ParseSeal needs only the start of a seal file.
 func ParseSeal(source string, startMs int64, content []byte) (*Seal, error) {
 	return parseSeal(source, startMs, bytes.NewReader(content))
+}
+
+// ParseStoredSeal verifies all of a seal file from a store.
+func ParseStoredSeal(source string, startMs int64, content []byte) (*Seal, error) {
+	seal, err := ParseSeal(source, startMs, content)
+	if err == nil && (!strings.HasPrefix(source, seal.StoredIn+"/") || checksum(content[seal.headerBytes:]) != seal.Digests.SHA256) {
+		return nil, damaged(source, errors.New("it fails its checksum, or belongs elsewhere"))
+	}
+	return seal, err
 }
 
 func parseSeal(path string, startMs int64, file io.Reader) (*Seal, error) {
@@ -266,10 +277,14 @@ func (s *Seal) check(path func(File) string) error {
 	for file, part := range s.Tables() {
 		problems = append(problems, copyPart(io.Discard, path(file), 0, part))
 	}
-	for _, part := range append([]Part{s.Digests}, s.Checkpoints...) {
-		problems = append(problems, copyPart(io.Discard, path(SealFile), s.headerBytes, part))
+	return cmp.Or(append(problems, s.checkOwnFile(path(SealFile)))...)
+}
+
+func (s *Seal) checkOwnFile(path string) (err error) {
+	for _, part := range s.ownParts() {
+		err = cmp.Or(err, copyPart(io.Discard, path, s.headerBytes, part))
 	}
-	return cmp.Or(problems...)
+	return err
 }
 
 func (s *Seal) checkSizes(path func(File) string) error {

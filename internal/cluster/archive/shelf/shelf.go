@@ -1,5 +1,5 @@
 // Package shelf keeps the closed stretches of one sector's log on a disk. A stretch is three
-// immutable files: HOUR/START.parquet with its records, HOUR/tracks/START.parquet with what was shown, and
+// files: HOUR/START.parquet with its records, HOUR/tracks/START.parquet with what was shown, and
 // HOUR/START.seal with its checksums, digests and checkpoints. The seal is written last: a stretch without one does not exist.
 //
 // A shelf has one stretch of each name, so that DuckDB counts nothing twice. Package catalogue says which that should be.
@@ -36,6 +36,8 @@ const (
 	BeginningFile File = "beginning"
 	// CatalogueFile is a copy of the list that is in the log.
 	CatalogueFile File = "catalogue"
+	// CheckpointFile is a file only in a store. On a disk, checkpoints are in the seal's.
+	CheckpointFile File = ".checkpoint"
 	// IndexFile is an hour's: see IndexPath.
 	IndexFile File = ".index"
 )
@@ -72,6 +74,12 @@ func (s *Shelf) Path(startMs int64, file File) string {
 // EndOfHour is the last millisecond of the hour that a time is in.
 func EndOfHour(ms int64) int64 {
 	return time.UnixMilli(ms).Truncate(time.Hour).Add(time.Hour).UnixMilli() - 1
+}
+
+// ParseHour returns the start of the hour that a folder is named for.
+func ParseHour(name string) (startMs int64, isHour bool) {
+	begins, err := time.Parse(hourLayout, name)
+	return begins.UnixMilli(), err == nil
 }
 
 func hourOf(ms int64) string { return time.UnixMilli(ms).UTC().Format(hourLayout) }
@@ -123,7 +131,7 @@ func (s *Shelf) OpenTable(seal *Seal) (disk.File, error) {
 
 // Checkpoint returns one of the seal's checkpoints, verified.
 func (s *Shelf) Checkpoint(seal *Seal, part Part) (Checkpoint, error) {
-	packed, err := readPart(s.Path(seal.StartMs, SealFile), seal.headerBytes, part)
+	packed, err := s.Read(seal, Content{CheckpointFile, part})
 	return Checkpoint{part.TimeMs, packed}, err
 }
 

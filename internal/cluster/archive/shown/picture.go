@@ -3,6 +3,7 @@ package shown
 import (
 	"encoding/json"
 	"math"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -32,6 +33,9 @@ func (p *Picture) Tracks(within func(lat, lon float64) bool) (tracks []api.Track
 	}
 	return tracks
 }
+
+// Bytes is about how much memory the picture takes.
+func (p *Picture) Bytes() int { return len(p.tracks) * int(reflect.TypeFor[track]().Size()) }
 
 // Equal reports whether two pictures keep the same.
 func (p *Picture) Equal(other *Picture) bool {

@@ -25,7 +25,8 @@ func (p *Picture) Search(search *trail.Search) {
 func (t *track) sight(m Moment, search *trail.Search) {
 	point := api.TrailPoint{TimeMs: m.TimeMs, SeenMs: t.seenMs, ID: t.id}
 	point.Lat, point.Lon = t.position()
-	search.Add(trail.Sighting{TrailPoint: point, Final: m.Final, Was: strings.Fields(t.was)})
+	_, class := unpackFlags(*t.at(flagsColumn))
+	search.Add(trail.Sighting{TrailPoint: point, Final: m.Final, Was: strings.Fields(t.was), MMSI: t.mmsi, Class: class, Akin: strings.Fields(t.partOf + " " + t.maybeWas)})
 }
 
 // SearchFile adds the sightings in a file that a trail wants. It reads only the pages that hold them.
@@ -83,6 +84,8 @@ func searchRows(rows *columnar.Rows, s span, search *trail.Search) {
 		}
 		t := track{vessel: &vessel{who: who{id: id, was: was}}, seenMs: rows.Integer(seenColumn, i)}
 		*t.at(latColumn), *t.at(lonColumn) = int32(rows.Integer(latColumn, i)), int32(rows.Integer(lonColumn, i))
+		t.mmsi, *t.at(flagsColumn) = uint32(rows.Integer(mmsiColumn, i)), int32(rows.Integer(flagsColumn, i))
+		t.partOf, t.maybeWas = rows.Text(partOfColumn, i), rows.Text(maybeWasColumn, i)
 		moment := Moment{rows.Integer(timeColumn, i), rows.Integer(finalColumn, i) != 0}
 		if rows.Err() != nil {
 			return

@@ -218,12 +218,26 @@ func (n *node) live(phase int) {
 		n.serveClients()
 	}
 	if phase%(2*stepsPerTick) == 0 {
-		beat := n.group.Beat()
-		hear := func(g *Group) { g.Hear(n.name, beat) }
+		n.beat()
+	}
+}
+
+// beat reaches those who share no log with the node as seldom as in a cluster of sixty, and never sooner for any news.
+func (n *node) beat() {
+	const othersEvery = 30
+	beat, listeners := n.group.Beat(), n.group.Listeners()
+	if n.w.waived == askNewestRoster { // to ask an older one is to be answered by former members
 		for _, other := range n.w.nodes {
-			if other != n {
-				n.w.send(n, other, hear)
-			}
+			listeners = append(listeners, other.name)
+		}
+	}
+	hear := func(g *Group) { g.HearRoster(beat.Roster) }
+	if len(listeners) > 0 {
+		hear = func(g *Group) { g.Hear(n.name, beat) }
+	}
+	for i, other := range n.w.nodes {
+		if other != n && (slices.Contains(listeners, other.name) || (int(beat.Count)+7*i)%othersEvery == 0) {
+			n.w.send(n, other, hear)
 		}
 	}
 }

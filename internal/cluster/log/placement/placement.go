@@ -9,9 +9,13 @@ import (
 
 // Initial returns the replicas of the index-th log of a new cluster, dealt out in turn.
 func (c Centres) Initial(index int, nodes []string, replicas int) []string {
+	return deal(c.Extend, index, nodes, replicas)
+}
+
+func deal(extend func(logs []Log, replicas, nodes []string, more int) []string, index int, nodes []string, replicas int) []string {
 	var dealt []Log
 	for range index + 1 {
-		dealt = append(dealt, Log{Load: 1, Replicas: c.Extend(dealt, nil, nodes, replicas)})
+		dealt = append(dealt, Log{Load: 1, Replicas: extend(dealt, nil, nodes, replicas)})
 	}
 	return dealt[index].Replicas
 }
@@ -52,12 +56,15 @@ func (c Centres) Extend(logs []Log, replicas, nodes []string, more int) []string
 
 // successor returns the best of some nodes to take one replica of a log.
 func (c Centres) successor(logs []Log, r Log, from string, nodes []string) (to string, found bool) {
-	staying := slices.DeleteFunc(slices.Clone(r.Replicas), func(node string) bool { return node == from })
-	others := slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return node == from })
+	staying, others := without(r.Replicas, from), without(nodes, from)
 	if after := c.Extend(logs, staying, others, 1); len(after) > len(staying) {
 		return after[len(staying)], true
 	}
 	return "", false
+}
+
+func without(nodes []string, node string) []string {
+	return slices.DeleteFunc(slices.Clone(nodes), func(other string) bool { return other == node })
 }
 
 // Move replaces one replica of a log.
@@ -78,29 +85,25 @@ func (c Centres) Vacate(logs []Log, node string, targets []string) (Move, bool) 
 	return Move{}, false
 }
 
+// Part returns a move that takes a log off a node which it shares with another, to one that has less else to do.
+func (c Centres) Part(logs []Log, id, other string, nodes []string) (Move, bool) {
+	byID, load := map[string]Log{}, loads(logs)
+	for _, r := range logs {
+		byID[r.ID] = r
+	}
+	r, shared := byID[id], func(node string) bool { return slices.Contains(byID[other].Replicas, node) }
+	for _, from := range r.Replicas {
+		to, found := c.successor(logs, r, from, slices.DeleteFunc(slices.Clone(nodes), shared))
+		if found && shared(from) && load[to]+r.Load <= load[from] && c.Allow(r.Replicas, from, to) {
+			return Move{id, from, to}, true
+		}
+	}
+	return Move{}, false
+}
+
 // Level returns the move between nodes that most lowers the sum of their squared loads, or false if
 // none is worth its cost. That sum falls with every move, so levelling ends.
 func (c Centres) Level(logs []Log, nodes []string) (Move, bool) {
-	return c.level(logs, nodes, func(Log, float64, float64) bool { return true })
-}
-
-// crowded is how far above the mean a node must be for a log to leave it unasked.
-const crowded = 1.15
-
-// Relieve is Level for moves that nobody asked for, each of which copies a log's history. It takes a log
-// only from a node that has more than heavy and well over the mean, and only to one that will then have less.
-func (c Centres) Relieve(logs []Log, nodes []string, heavy float64, mayMove func(id string) bool) (Move, bool) {
-	mean := 0.0
-	for _, load := range loads(logs) {
-		mean += load / float64(len(nodes))
-	}
-	most := max(heavy, crowded*mean)
-	return c.level(logs, nodes, func(r Log, fromLoad, toLoad float64) bool {
-		return fromLoad > most && toLoad+r.Load <= most && r.Load > worthwhile*fromLoad && mayMove(r.ID)
-	})
-}
-
-func (c Centres) level(logs []Log, nodes []string, may func(r Log, fromLoad, toLoad float64) bool) (Move, bool) {
 	load := loads(logs)
 	var best Move
 	bestGain := 0.0
@@ -112,7 +115,7 @@ func (c Centres) level(logs []Log, nodes []string, may func(r Log, fromLoad, toL
 				if gain <= bestGain || saved <= worthwhile*load[from] {
 					continue
 				}
-				if slices.Contains(nodes, from) && !slices.Contains(r.Replicas, to) && c.crowding(r.Replicas, from, to) <= 0 && may(r, load[from], load[to]) {
+				if slices.Contains(nodes, from) && c.Allow(r.Replicas, from, to) {
 					best, bestGain = Move{r.ID, from, to}, gain
 				}
 			}

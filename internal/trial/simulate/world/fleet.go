@@ -19,8 +19,11 @@ func (w *World) launchFleet(s scenario.Scenario) {
 	y := shipyard{world: w, fleet: s.Fleet}
 	const turningRoomM = 200
 	strait := span{-corner.X + turningRoomM, corner.X - turningRoomM}
-	for range s.Strait.Vessels {
-		y.launchAtSea(strait, strait)
+	for i := range s.Strait.Vessels {
+		if y.launchAtSea(strait, strait); i < s.Strait.Latecomers {
+			v, during := &w.vessels[len(w.vessels)-1], s.Strait.Filling
+			v.helm = latecomer{v.helm, 1000*during.FromS + 1000*(during.UntilS-during.FromS)*int64(i)/int64(s.Strait.Latecomers)}
+		}
 	}
 	sides := []span{{-s.Sea.LengthM / 2, -corner.X - turningRoomM}, {corner.X + turningRoomM, s.Sea.LengthM / 2}}
 	for i := range s.Fleet.Vessels - berths {
@@ -33,6 +36,17 @@ func (w *World) launchFleet(s scenario.Scenario) {
 	for i, h := range w.Sea.harbours {
 		y.fill(h, (berths+i)/len(w.Sea.harbours))
 	}
+}
+
+// latecomer is the helm of a vessel that does not exist until some time.
+type latecomer struct {
+	helm
+	fromMs int64
+}
+
+func (l latecomer) steer(nowMs int64) (motion plane.Motion, moored, exists bool) {
+	motion, moored, exists = l.helm.steer(nowMs)
+	return motion, moored, exists && nowMs >= l.fromMs
 }
 
 // shipyard adds vessels to a world.
