@@ -22,6 +22,7 @@ func TestEveryReleasesFoldersOpenWhole(t *testing.T) {
 		if story.Format == 1 { // its nodes cross by a backup
 			t.Skip("the backup's test covers it")
 		}
+		restorePrograms(t, dir, story.Format)
 		var crashesAfter []time.Duration
 		if story.Killed { // as they log their files, about when they convert them, and before they have closed a stretch
 			crashesAfter = []time.Duration{1500 * time.Millisecond, 2500 * time.Millisecond, 4 * time.Second}
@@ -67,7 +68,7 @@ func TestEveryReleasesBackupsOpenWhole(t *testing.T) {
 func eachFixture(t *testing.T, test func(t *testing.T, dir string, story *told)) {
 	t.Parallel()
 	archives, _ := filepath.Glob("testdata/*.tar.gz")
-	if len(archives) < 9 {
+	if len(archives) < 12 {
 		t.Fatalf("there are only the fixtures %q", archives)
 	}
 	for _, archive := range archives {

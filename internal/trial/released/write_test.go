@@ -35,7 +35,7 @@ func TestWrite(t *testing.T) {
 			check(t, os.WriteFile(filepath.Join(dir, "told.json"), text, 0o600))
 			run(t, *program, "backup", "--dir", c.Nodes[0].DataDir, "--to", filepath.Join(dir, "backup"))
 			run(t, "tar", "-czf", fmt.Sprintf("testdata/format-%d-%s.tar.gz", *format, ending),
-				"--exclude=node.log", "--exclude=cluster.log", "--exclude=./cluster/cluster.json", "-C", dir, ".")
+				"--exclude=node.log", "--exclude=coastpic", "--exclude=cluster.log", "--exclude=./cluster/cluster.json", "-C", dir, ".")
 		})
 	}
 }
