@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/log/consensus"
+	"coastpic/internal/trial/mounts"
 )
 
 // The tests run real processes, so that they can kill and freeze them. Each is this test program,
@@ -45,6 +46,7 @@ func TestMain(m *testing.M) {
 		fmt.Fprintln(os.Stderr, runNode(text))
 		os.Exit(1)
 	}
+	mounts.Hide()
 	os.Exit(m.Run())
 }
 

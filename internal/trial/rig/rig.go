@@ -23,6 +23,7 @@ import (
 	"coastpic/client"
 	"coastpic/internal/cluster/launch"
 	"coastpic/internal/coast"
+	"coastpic/internal/trial/mounts"
 )
 
 // Patience is how long the rig waits for anything. It is long, since tests check safety and not speed.
@@ -33,6 +34,7 @@ var Program string
 
 // Main builds the program and runs a package's tests. Call it from TestMain.
 func Main(m *testing.M) {
+	mounts.Hide()
 	// These tests wait on the clock, not on the processor, so more may run at once than there are cores.
 	_ = flag.Set("test.parallel", "6")
 	dir, err := os.MkdirTemp("", "coastpic-rig-")
