@@ -954,8 +954,8 @@ components:
     To: {name: to_ms, in: query, schema: {type: integer}}
     At: {name: at_ms, in: query, description: As things stood then., schema: {type: integer}}
     Limit: {name: limit, in: query, schema: {type: integer}}
-    IfMatch: {name: If-Match, in: header, description: "The versions that the write may replace, or else it gets 412. A version is the id of the act that made it, `none` for no note or zone, or `coast` for a zone as in the coast file.", schema: {type: string}}
-    IdempotencyKey: {name: Idempotency-Key, in: header, description: "The same request with the same key is a repeat, and gets the first answer. Any other request with that key gets 409.", schema: {type: string}}
+    IfMatch: {name: If-Match, in: header, description: "The versions that the write may replace, or else it gets 412. A version is the `act` that the note or zone was served with, `none` for no note or zone, or `coast` for a zone as in the coast file.", schema: {type: string}}
+    IdempotencyKey: {name: Idempotency-Key, in: header, description: "The same request with the same key is a repeat, and gets the first answer. Any other request with that key gets 409. It has at most 256 bytes of UTF-8, holds no token, and is not `none`, `coast` or `*`.", schema: {type: string}}
     Region: {name: region, in: path, required: true, schema: {type: string}, example: r07}
     Time: {name: time, in: path, required: true, description: "A whole second in milliseconds, or `latest`.", schema: {type: string}}
     Revision: {name: revision, in: query, description: The newest if left out., schema: {type: integer, minimum: 0}}
@@ -1199,6 +1199,7 @@ components:
         track: {type: string, description: The vessel's id now.}
         text: {type: string}
         unconfirmed: {type: boolean, description: It may be on another vessel than it was meant for. Write it again to confirm it.}
+        joined: {type: array, items: {type: string}, description: "The acts of the older notes whose texts it holds, since their tracks merged. `act` then ends in a mark of those, and serves whole for `If-Match` and for an undo."}
     ReportId:
       type: object
       properties: {site: {type: string}, label: {type: string}, time_ms: {type: integer}}

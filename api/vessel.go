@@ -6,6 +6,8 @@ type Note struct {
 	Text  string `json:"text"`
 	// Unconfirmed means that it may be on another vessel than it was meant for. An operator confirms it by writing it again.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// Joined lists the acts of the older notes whose texts it holds, since their tracks have merged. Act then ends in a mark of those.
+	Joined []string `json:"joined,omitempty"`
 	Signature
 }
 

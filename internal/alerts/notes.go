@@ -79,6 +79,16 @@ func (b *Book) NoteActs(track string) (ids []string) {
 	return ids
 }
 
+// NoteSighting returns the vessel on which an act wrote a note, as its operator saw that.
+func (b *Book) NoteSighting(id string) api.Sighting {
+	for i := len(b.Entries) - 1; i >= 0; i-- {
+		if e := &b.Entries[i]; e.Kind == api.PutNote && e.ID == id {
+			return e.Tracks[0]
+		}
+	}
+	return api.Sighting{}
+}
+
 // Notes returns each vessel's note as it stood at a time.
 func (b *Book) Notes(atMs int64) []api.Note { return JoinNotes(b.NotesApart(atMs)) }
 
@@ -96,6 +106,7 @@ func JoinNotes(apart []api.Note) []api.Note {
 	for _, note := range apart {
 		if i, merged := places[note.Track]; merged {
 			note.Text, note.Unconfirmed = notes[i].Text+"\n"+note.Text, note.Unconfirmed || notes[i].Unconfirmed
+			note.Joined = append(notes[i].Joined, notes[i].Act)
 			notes[i] = note
 		} else {
 			places[note.Track], notes = len(notes), append(notes, note)

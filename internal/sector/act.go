@@ -11,8 +11,9 @@ import (
 
 const (
 	// receiptsKept is for how many acts a repeat is recognised.
-	receiptsKept  = 4096
-	maxActIDBytes = 256
+	receiptsKept = 4096
+	// MostActIDBytes bounds the id of an act.
+	MostActIDBytes = 256
 )
 
 // Receipt is a sector's answer to an act.
@@ -72,8 +73,8 @@ func (s *Sector) judgeAct(act *api.Act) Receipt {
 
 // perform changes nothing if it returns an error.
 func (s *Sector) perform(act *api.Act) (effectMs int64, err error) {
-	if act.ID == "" || len(act.ID) > maxActIDBytes {
-		return 0, fmt.Errorf(`the act's "id" must have 1 to %d bytes`, maxActIDBytes)
+	if act.ID == "" || len(act.ID) > MostActIDBytes {
+		return 0, fmt.Errorf(`the act's "id" must have 1 to %d bytes`, MostActIDBytes)
 	}
 	if act.EffectMs < 0 || act.EffectMs >= maxTimeMs {
 		return 0, fmt.Errorf("effect_ms is %d: give Unix milliseconds, or leave it out", act.EffectMs)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 
 	"coastpic/api"
 	"coastpic/internal/tracking"
@@ -56,25 +57,35 @@ func (r rulings) following(second *tracking.Second, within func(lat, lon float64
 		bySite[second.Sites[b.Site].ID] = append(bySite[second.Sites[b.Site].ID], b)
 	}
 	r = slices.Clone(r)
+	read := map[api.ReportID][]fix{}
 	for i := range r {
 		if r[i].holdsAt(second.TimeMs) {
-			r[i].follow(bySite, within)
+			r[i].follow(bySite, read, within)
 		}
 	}
 	return r
 }
 
-func (r *ruling) follow(bySite map[string][]*tracking.Batch, within func(lat, lon float64) bool) {
+// follow keeps each label's reports in read, for the other rulings that name it.
+func (r *ruling) follow(bySite map[string][]*tracking.Batch, read map[api.ReportID][]fix, within func(lat, lon float64) bool) {
 	var reports [2][][]fix // by part and label, oldest first
 	for part, labels := range r.Parts {
 		for _, label := range labels {
-			reports[part] = append(reports[part], fixesIn(bySite[label.Site], label.Label))
+			label.TimeMs = 0
+			if _, done := read[label]; !done {
+				read[label] = fixesIn(bySite[label.Site], label.Label)
+			}
+			reports[part] = append(reports[part], read[label])
 		}
 	}
 	for part := range r.Parts {
 		r.Fixes[part] = r.fixesOf(part)
-		others := slices.Concat(reports[1-part]...)
-		expected := slices.ContainsFunc(others, func(other fix) bool { return within(other.State.Lat, other.State.Lon) })
+		others := sync.OnceValue(func() []fix {
+			return slices.Concat(slices.Concat(reports[1-part]...), r.Fixes[1-part], straysOf(r.Fixes[1-part]))
+		})
+		expected := slices.ContainsFunc(reports[1-part], func(fixes []fix) bool {
+			return slices.ContainsFunc(fixes, func(other fix) bool { return within(other.State.Lat, other.State.Lon) })
+		})
 		for k, label := range r.Parts[part] {
 			last := &r.Fixes[part][k]
 			if expected && len(bySite[label.Site]) > 0 {
@@ -83,7 +94,7 @@ func (r *ruling) follow(bySite map[string][]*tracking.Batch, within func(lat, lo
 			for _, next := range reports[part][k] {
 				switch {
 				case next.TimeMs <= last.TimeMs:
-				case last.goesOnAs(&next, slices.Concat(others, r.Fixes[1-part], straysOf(r.Fixes[1-part]))):
+				case last.goesOnAs(&next, others):
 					next.Station, next.EveryMs = last.Station, last.everyMsAfter(&next)
 					*last = next
 				default:
@@ -155,12 +166,12 @@ func fixesIn(batches []*tracking.Batch, label string) (fixes []fix) {
 }
 
 // goesOnAs reports whether a label's next report can be of the same vessel, by its own course or by the other part's reports.
-func (t *fix) goesOnAs(next *fix, others []fix) bool {
-	others = slices.DeleteFunc(others, func(other fix) bool { return !next.isOfATimeWith(other) })
+// It asks for those only after a gap.
+func (t *fix) goesOnAs(next *fix, others func() []fix) bool {
 	if t.leadsTo(next) {
-		return !t.hasGapBefore(next) || !t.isOffStationAs(next, others)
+		return !t.hasGapBefore(next) || !t.isOffStationAs(next, others())
 	}
-	return t.mayReturnAs(next) && next.keepsCompany(others) && !t.isOffStationAs(next, others)
+	return t.mayReturnAs(next) && next.keepsCompany(others()) && !t.isOffStationAs(next, others())
 }
 
 // hasGapBefore reports whether a site may have let a label go before its next report. One that reports slowly has not done so each time.
@@ -213,7 +224,7 @@ func (t *fix) speedMps() float64 { return lengthOf(t.State.Ve, t.State.Vn) }
 // keepsCompany reports whether a report lies beside one of the other part's, and moves as that does.
 func (t *fix) keepsCompany(others []fix) bool {
 	return slices.ContainsFunc(others, func(other fix) bool {
-		return t.missM(&other) <= companyM && t.movesLike(&other)
+		return t.isOfATimeWith(other) && t.missM(&other) <= companyM && t.movesLike(&other)
 	})
 }
 

@@ -54,10 +54,12 @@ func (t *fix) isOfATimeWith(other fix) bool {
 
 // isOffStationAs reports whether a label comes back from a gap somewhere else than the other part's reports say that it should.
 func (t *fix) isOffStationAs(next *fix, others []fix) bool {
-	if t.Station == nil || len(others) == 0 || t.MMSI != 0 && t.MMSI == next.MMSI {
+	if t.Station == nil || !slices.ContainsFunc(others, next.isOfATimeWith) || t.MMSI != 0 && t.MMSI == next.MMSI {
 		return false
 	}
-	return !slices.ContainsFunc(others, func(other fix) bool { return next.movesLike(&other) && t.keepsStation(next, &other) })
+	return !slices.ContainsFunc(others, func(other fix) bool {
+		return next.isOfATimeWith(other) && next.movesLike(&other) && t.keepsStation(next, &other)
+	})
 }
 
 // keepsStation allows for a radar's offset, which keeps its bearing, and for two ends of a hull, which turn with it.

@@ -11,12 +11,21 @@ import (
 
 // JSON answers with a value.
 func JSON(w http.ResponseWriter, status int, value any) {
+	text, err := json.Marshal(value)
+	if err != nil {
+		unwritable(w, err)
+		return
+	}
 	w.Header().Set("Content-Type", "application/json")
 	if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
 		w.Header().Set("Retry-After", "1")
 	}
 	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(value) // it fails only if the client has gone
+	_, _ = w.Write(append(text, '\n')) // it fails only if the client has gone
+}
+
+func unwritable(w http.ResponseWriter, err error) {
+	Errorf(w, http.StatusInternalServerError, "the answer cannot be written as JSON: %v", err)
 }
 
 // Long answers 200 with a value that may take long to make and to write down, which is done on its caller's share of the cores.
@@ -29,10 +38,13 @@ func Long(w http.ResponseWriter, r *http.Request, value func() any) {
 
 // Make returns what Long would send. If it cannot, it answers the request.
 func Make(w http.ResponseWriter, r *http.Request, value func() any) (text []byte, made bool) {
-	if made = share.Compute(r.Context(), func() { text, _ = json.Marshal(value()) }); !made { // its numbers are finite
+	var err error
+	if made = share.Compute(r.Context(), func() { text, err = json.Marshal(value()) }); !made {
 		Errorf(w, http.StatusServiceUnavailable, "the request ended while this credential's others were being answered")
+	} else if err != nil {
+		unwritable(w, err)
 	}
-	return append(text, '\n'), made
+	return append(text, '\n'), made && err == nil
 }
 
 // Problem is the body of an answer that is not a success.

@@ -155,11 +155,7 @@ type gaps struct {
 // askEach puts a question to some sectors at once.
 func (d *Desk) askEach(r *http.Request, sectors []int, q question) ([]findings, []error) {
 	found, problems := make([]findings, len(sectors)), make([]error, len(sectors))
-	var asking sync.WaitGroup
-	for i, index := range sectors {
-		asking.Go(func() { found[i], problems[i] = d.ask(r, index, q) })
-	}
-	asking.Wait()
+	answer.Each(len(sectors), func(i int) { found[i], problems[i] = d.ask(r, sectors[i], q) })
 	return found, problems
 }
 

@@ -180,9 +180,8 @@ func compareID(t api.Track, id string) int { return strings.Compare(t.ID, id) }
 func (f *findings) describeTrack(memory *alerts.Memory, tracks []api.Track, q question) {
 	if note, written := memory.NoteOn(q.ID, q.AtMs); written {
 		f.Notes = []api.Note{note}
-		if act, listed := memory.Act(note.Act); listed { // in case the vessel is forgotten
-			f.MMSI, f.SeenMs = act.Tracks[0].MMSI, act.Tracks[0].SeenMs
-		}
+		seen := memory.NoteSighting(note.Act) // in case the vessel is forgotten
+		f.MMSI, f.SeenMs = seen.MMSI, seen.SeenMs
 	}
 	identity, known := memory.Identify(q.ID)
 	if !known {

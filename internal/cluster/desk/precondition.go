@@ -1,14 +1,18 @@
 package desk
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"math"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
 
 	"coastpic/api"
 	"coastpic/internal/cluster/answer"
+	"coastpic/internal/directory"
 )
 
 // A write of a note or a zone may say, in If-Match, which versions it is meant to replace. A version is the id of the act that
@@ -16,13 +20,40 @@ import (
 const (
 	absentVersion = "none"
 	coastVersion  = "coast" // a zone as the coast file has it
+	anyVersion    = "*"
 )
 
 // expects reports whether the request may replace a version.
 func (x *write) expects(version string) bool {
 	listed := strings.Join(x.r.Header.Values("If-Match"), ",")
-	return listed == "" || listed == "*" && version != absentVersion ||
-		slices.ContainsFunc(strings.Split(listed, ","), func(tag string) bool { return strings.Trim(tag, `" `) == version })
+	return listed == "" || listed == anyVersion && version != absentVersion || lists(listed, version)
+}
+
+// lists looks for a version, and does not split the list, since a key may hold commas and quotes. Either all have quotes, or none has.
+func lists(listed, version string) bool {
+	tag := regexp.QuoteMeta(version)
+	if strings.Contains(listed, `"`) {
+		tag = `"` + tag + `"`
+	}
+	return listed == version || regexp.MustCompile(`(^|,)\s*`+tag+`\s*(,|$)`).MatchString(listed)
+}
+
+// joinedMark ends the version of a note that holds several acts' texts. Whoever read only the newest of them does not know it.
+var joinedMark = regexp.MustCompile(`~joined-[0-9a-f]{16}$`)
+
+func versionOf(note api.Note) string {
+	if len(note.Joined) == 0 {
+		return note.Act
+	}
+	return fmt.Sprintf("%s~joined-%.8x", note.Act, sha256.Sum256(fmt.Appendf(nil, "%q", slices.Sorted(slices.Values(note.Joined)))))
+}
+
+// withVersions makes notes ready to be served.
+func withVersions(notes []api.Note) []api.Note {
+	for i := range notes {
+		notes[i].Act = versionOf(notes[i])
+	}
+	return notes
 }
 
 // isAsRead answers the request if something has been changed since its caller read it.
@@ -42,6 +73,9 @@ func (x *write) isAsRead(what string, last api.Signature) bool {
 }
 
 func (x *write) zoneIsAsRead(id string) bool {
+	if !x.before.anyAnswered() {
+		return x.r.Header.Get("If-Match") == "" || x.zoneIsAsEntered(id)
+	}
 	last, zones := api.Signature{Act: absentVersion}, x.before.zones()
 	if i := slices.IndexFunc(zones, isCalled(id)); i >= 0 && zones[i].Drawn != nil {
 		last = *zones[i].Drawn
@@ -51,18 +85,36 @@ func (x *write) zoneIsAsRead(id string) bool {
 	return x.isAsRead("zone", last)
 }
 
+// zoneIsAsEntered goes by the directory alone. That cannot tell if it has no act of the zone, or an undo has followed the last.
+func (x *write) zoneIsAsEntered(id string) bool {
+	entered := x.node.Directory()
+	last := entered.Rival(&api.Act{Operation: api.Operation{Zone: &api.Zone{ID: id}}}, 0)
+	if last == nil || slices.ContainsFunc(entered.Entries, func(e *directory.Entry) bool { return e.Act.Kind == api.Undo && e.Act.Order > last.Order }) {
+		x.before.unavailable(x.w)
+		return false
+	}
+	if x.checkedOrder = last.Order; last.Kind == api.RemoveZone {
+		return x.isAsRead("zone", api.Signature{Act: absentVersion})
+	}
+	return x.isAsRead("zone", api.Signature{Act: last.ID, By: last.By, TimeMs: last.Order})
+}
+
 func (x *write) noteIsAsRead() bool {
 	last := api.Signature{Act: absentVersion}
 	if _, found := x.before.bestAcquainted(); len(found.Notes) > 0 {
-		last = found.Notes[len(found.Notes)-1].Signature
+		note := found.Notes[len(found.Notes)-1]
+		last = api.Signature{Act: versionOf(note), By: note.By, TimeMs: note.TimeMs}
 	}
 	return x.isAsRead("note", last)
 }
 
 // seenOrder is nil unless the request names versions. Then any change of a higher order than this is one that it has not allowed for.
 func (x *write) seenOrder() *int64 {
-	if listed := x.r.Header.Get("If-Match"); listed == "" || listed == "*" || !x.before.anyAnswered() {
+	if listed := x.r.Header.Get("If-Match"); listed == "" || listed == anyVersion {
 		return nil
+	}
+	if !x.before.anyAnswered() {
+		return &x.checkedOrder
 	}
 	seen := int64(math.MaxInt64)
 	for _, index := range x.before.having(hasAnswered) {

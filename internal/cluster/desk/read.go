@@ -126,7 +126,7 @@ func (d *Desk) getNotes(w http.ResponseWriter, r *http.Request) {
 		answerPoll(w, r, struct {
 			Notes []api.Note `json:"notes"`
 			gaps
-		}{alerts.JoinNotes(s.notes()), s.gaps})
+		}{withVersions(alerts.JoinNotes(s.notes())), s.gaps})
 	}
 }
 
@@ -155,10 +155,11 @@ func (d *Desk) getActs(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		return
 	}
-	listed := map[string]bool{} // a zone's act is in every sector
+	listed := map[[2]string]bool{} // a zone's act is in every sector
 	all := slices.DeleteFunc(joined(s, func(f findings) []api.Act { return f.Acts }), func(act api.Act) bool {
-		twice := listed[act.ID]
-		listed[act.ID] = true
+		name := [2]string{act.ID, act.Request}
+		twice := listed[name]
+		listed[name] = true
 		return twice
 	})
 	slices.SortStableFunc(all, func(a, b api.Act) int { return cmp.Compare(a.EffectMs, b.EffectMs) })
@@ -254,7 +255,7 @@ func (d *Desk) getNote(w http.ResponseWriter, r *http.Request) {
 	}
 	isAnothers := func(note api.Note) bool { return best.disowns(note) || d.isOnNamesake(r, s, note, q) }
 	if written := slices.DeleteFunc(s.notes(), isAnothers); len(written) > 0 {
-		answer.JSON(w, http.StatusOK, slices.MaxFunc(written, func(a, b api.Note) int { return cmp.Compare(a.TimeMs, b.TimeMs) }))
+		answer.JSON(w, http.StatusOK, slices.MaxFunc(withVersions(written), func(a, b api.Note) int { return cmp.Compare(a.TimeMs, b.TimeMs) }))
 	} else {
 		s.notFound(w, "there is no note on %.40q", q.ID)
 	}

@@ -2,6 +2,7 @@ package desk
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math"
 	"net/http"
@@ -38,6 +39,24 @@ func (x *write) ruling(sides ...api.Sighting) (_ api.Operation, ok bool) {
 		return api.Operation{}, false
 	}
 	return api.Operation{Tracks: sides, Replaces: ended}, true
+}
+
+// checkSources says why an operator cannot have seen some reports as a track's sources. A few may have left it since.
+func (f findings) checkSources(reports []api.ReportID) error {
+	const mostDeparted = 8
+	departed := 0
+	for i, report := range reports[:min(len(reports), alerts.MostReports)] {
+		if slices.ContainsFunc(f.Reports, report.SameLabel) && !slices.ContainsFunc(reports[:i], report.SameLabel) {
+			continue
+		}
+		if departed++; departed > mostDeparted {
+			return fmt.Errorf("over %d of the reports are not among the sources of track %s: read it again", mostDeparted, f.Identity.ID)
+		}
+		if max(len(report.Site), len(report.Label)) > textBytes {
+			return fmt.Errorf("label %.40q of %.40q is no source: a site and a label have at most %d bytes", report.Label, report.Site, textBytes)
+		}
+	}
+	return nil
 }
 
 // withFixes says where a side's labels are. Of one that has left the track since the operator saw it, we know only that it was near by.

@@ -26,10 +26,7 @@ import (
 // Every write takes one path. It asks the sectors how things stand, and what its key has been used for. A retry then takes up the
 // act that was logged, and a new request makes one. The act is saved, and is confirmed once the sectors that are up show it.
 
-const (
-	keyHeader = "Idempotency-Key"
-	bodyBytes = 128 << 10
-)
+const bodyBytes = 128 << 10
 
 // Digest stands for a request, with its caller and its content.
 func Digest(r *http.Request, content []byte) string {
@@ -44,6 +41,8 @@ type write struct {
 	r      *http.Request
 	body   []byte
 	before survey
+	// checkedOrder is that of the act against which If-Match was checked, if no sector answered.
+	checkedOrder int64
 }
 
 func (d *Desk) writing(handle func(*write)) http.HandlerFunc {
@@ -203,13 +202,19 @@ func (x *write) saveEverywhere(kind api.ActKind, compose func() (api.Operation, 
 // show returns a saved act once the sectors that are up show it, with its second of effect in the first. The others copy it when they can.
 func (x *write) show(act api.Act) (_ api.Act, done bool) {
 	var copied []int
-	var problem error
+	var problem, refusal error
 	for _, index := range x.before.having(func(f findings) bool { return f.answered || !x.before.anyAnswered() }) {
-		if receipt, err := x.node.Copy(x.r.Context(), index, act.ID); err != nil {
+		switch receipt, err := x.node.Copy(x.r.Context(), index, act.ID); {
+		case err != nil:
 			problem = err
-		} else {
+		case receipt.Verdict == api.Invalid:
+			refusal = errors.New(receipt.Reason)
+		default:
 			copied, act.EffectMs = append(copied, index), cmp.Or(act.EffectMs, receipt.EffectMs)
 		}
+	}
+	if len(copied) == 0 && problem == nil && x.refuse(refusal) {
+		return act, false
 	}
 	_, problems := x.askEach(x.r, copied, about(nothing, ""))
 	if done = slices.Contains(problems, nil); !done {

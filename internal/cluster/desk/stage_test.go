@@ -64,7 +64,8 @@ type stageNode struct {
 	second       int
 	reports      func(site string, second int) []api.Report
 	silent       map[string]bool
-	mailed       bool // the sectors' notices pass. Most of the desk's answers must be right without them
+	down         map[int]bool // the sectors that answer no question
+	mailed       bool         // the sectors' notices pass. Most of the desk's answers must be right without them
 	handler      http.Handler
 	key, ifMatch string // of the next requests
 
@@ -144,6 +145,9 @@ func (n *stageNode) notify(from int, mail sector.Mail) {
 }
 
 func (n *stageNode) Watched(_ context.Context, index int, _ bool) (*sector.Cut, error) {
+	if n.down[index] {
+		return nil, errSectorDown
+	}
 	return n.cuts[index][n.nowMs()], nil
 }
 

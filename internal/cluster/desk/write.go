@@ -47,6 +47,9 @@ func (x *write) acknowledge() {
 		return
 	}
 	copies := x.copiesOf(id)
+	if !x.reachesAll(copies, body.Also) {
+		return
+	}
 	alert := alerts.Folded(copies.alerts())[0]
 	if len(body.Also) > 0 || slices.ContainsFunc(copies.alerts(), func(a api.Alert) bool { return a.Acknowledged == nil }) {
 		others := slices.DeleteFunc(append([]string{alert.ID}, alert.Folded...), func(other string) bool { return other == id })
@@ -64,6 +67,23 @@ func (x *write) acknowledge() {
 		alert.Acknowledged = append(survey{bySector: after}.alerts(), alert)[0].Acknowledged
 	}
 	answer.JSON(x.w, http.StatusOK, alert)
+}
+
+// reachesAll answers the request if one of some alerts may be in a sector that did not answer, where no acknowledgement would be saved.
+func (x *write) reachesAll(reached survey, ids []string) bool {
+	if reached.problem == nil || len(ids) == 0 {
+		return true
+	}
+	found, _ := x.askEach(x.r, reached.having(hasAnswered), about(outstandingAlerts, "")) // one that fails now lists none
+	listed := map[string]bool{}
+	for _, alert := range (survey{bySector: found}).alerts() {
+		listed[alert.ID] = true
+	}
+	if slices.ContainsFunc(ids, func(id string) bool { return !listed[id] }) {
+		reached.unavailable(x.w)
+		return false
+	}
+	return true
 }
 
 func checkAlso(ids []string) error {
@@ -138,7 +158,7 @@ func (x *write) removeZone() {
 		if absent {
 			x.before.notFound(x.w, "there is no zone %.40q", id)
 		}
-		return api.Operation{Zone: &api.Zone{ID: id}}, !absent && (!x.before.anyAnswered() || x.zoneIsAsRead(id))
+		return api.Operation{Zone: &api.Zone{ID: id}}, !absent && x.zoneIsAsRead(id)
 	})
 }
 
@@ -146,8 +166,9 @@ func (x *write) putNote() {
 	var body struct {
 		Text *string `json:"text"`
 		// A note that was read can be sent back.
-		Track       string `json:"track"`
-		Unconfirmed bool   `json:"unconfirmed"`
+		Track       string   `json:"track"`
+		Unconfirmed bool     `json:"unconfirmed"`
+		Joined      []string `json:"joined"`
 		api.Signature
 	}
 	if !x.decode(&body, `a note, such as {"text": "boarded"}`) {
@@ -218,6 +239,9 @@ func (x *write) merge() {
 			if len(body.Tracks[i].Reports) == 0 {
 				body.Tracks[i] = found.sighting()
 			}
+			if x.refuse(found.checkSources(body.Tracks[i].Reports)) {
+				return api.Operation{}, false
+			}
 			body.Tracks[i] = found.withFixes(body.Tracks[i])
 		}
 		if owners[0] != owners[1] {
@@ -238,7 +262,7 @@ func (x *write) split() {
 	}
 	x.answerWithAct(api.Split, func() (api.Operation, bool) {
 		_, found, ok := x.before.locate(x.w, x.r.PathValue("id"))
-		if !ok {
+		if !ok || x.refuse(found.checkSources(body.Reports)) {
 			return api.Operation{}, false
 		}
 		rest := found.sighting()
@@ -248,7 +272,7 @@ func (x *write) split() {
 }
 
 func (x *write) undo() {
-	id := x.r.PathValue("id")
+	id := joinedMark.ReplaceAllString(x.r.PathValue("id"), "")
 	if x.look(oneAct, id); len(x.before.having(func(f findings) bool { return len(f.Acts) > 0 })) == 0 {
 		x.before.notFound(x.w, "there is no operator's act %.40q, or it is too old to be undone", id)
 		return

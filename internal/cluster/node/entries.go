@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"coastpic/api"
@@ -57,15 +56,11 @@ func (n *node) copyToAll(ctx context.Context, id string, enough func(sector.Rece
 	defer cancel()
 	sectors := n.layout().Sectors
 	receipts, problems := make([]sector.Receipt, len(sectors)), make([]error, len(sectors))
-	var copying sync.WaitGroup
-	for index := range sectors {
-		copying.Go(func() {
-			if receipts[index], problems[index] = n.copyTo(ctx, index, id); enough(receipts[index]) {
-				cancel()
-			}
-		})
-	}
-	copying.Wait()
+	answer.Each(len(sectors), func(index int) {
+		if receipts[index], problems[index] = n.copyTo(ctx, index, id); enough(receipts[index]) {
+			cancel()
+		}
+	})
 	return receipts, errors.Join(problems...)
 }
 

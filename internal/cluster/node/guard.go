@@ -16,6 +16,7 @@ import (
 
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/desk"
 	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/cluster/mirror"
 	"coastpic/internal/cluster/share"
@@ -210,6 +211,10 @@ func (g *guard) confirmed(next http.HandlerFunc, confirm func(context.Context, c
 		}
 		if err := confirm(context.WithoutCancel(r.Context()), credential.Caller(r.Context())); err != nil {
 			refuseCaller(w, err)
+			return
+		}
+		if err := desk.CheckNames(r); err != nil {
+			answer.Errorf(w, http.StatusBadRequest, "%v", err)
 			return
 		}
 		r.Body = io.NopCloser(bytes.NewReader(body))

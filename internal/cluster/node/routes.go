@@ -5,10 +5,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"coastpic/api"
 	"coastpic/console"
+	"coastpic/internal/cluster/answer"
 )
 
 // routes returns the whole HTTP interface, by pattern. api/openapi.yaml describes each route.
@@ -73,8 +75,13 @@ func (n *node) routes() map[string]http.HandlerFunc {
 
 func (n *node) handler() http.Handler {
 	mux, page := http.NewServeMux(), console.Handler(console.Options{NodeURLs: n.urls, SignIn: n.config.SignIn != nil, Chart: n.config.Chart != ""})
+	panics := prometheus.NewCounter(prometheus.CounterOpts{Name: "coastpic_request_panics_total", Help: "Requests whose answer panicked."})
+	n.registry.MustRegister(panics)
 	for pattern, handler := range n.routes() {
-		mux.HandleFunc(pattern, n.book.Watch(kindOf(pattern), knownParametersOnly(pattern, handler)))
+		mux.HandleFunc(pattern, n.book.Watch(kindOf(pattern), answer.Recovering(knownParametersOnly(pattern, handler), func(cause any, stack []byte) {
+			panics.Inc()
+			n.logger.Error(answer.Panicked, "route", pattern, "cause", cause, "stack", string(stack))
+		})))
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
