@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"coastpic/client"
+	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/launch"
 	"coastpic/internal/coast"
 	"coastpic/internal/trial/mounts"
@@ -266,13 +267,20 @@ func (c *Cluster) logFile(node int) string {
 }
 
 // ShowLogsOnFailure ends a test that has failed with the last lines of each node's log under a folder.
+// A request that has panicked fails it.
 func ShowLogsOnFailure(t testing.TB, dir string) {
 	t.Cleanup(func() {
+		paths, _ := filepath.Glob(filepath.Join(dir, "*", "node.log"))
+		for _, path := range paths {
+			text, _ := os.ReadFile(path)
+			if _, rest, found := strings.Cut(string(text), answer.Panicked); found {
+				t.Errorf("%s says that %s%.3000s", path, answer.Panicked, rest)
+			}
+		}
 		if !t.Failed() {
 			return
 		}
 		const shownLines = 40
-		paths, _ := filepath.Glob(filepath.Join(dir, "*", "node.log"))
 		for _, path := range paths {
 			text, _ := os.ReadFile(path)
 			lines := strings.Split(string(text), "\n")
