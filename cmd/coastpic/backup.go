@@ -30,19 +30,55 @@ func init() {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var sources []string
 			for _, dir := range dirs {
+				if err := checkSameCluster(dir, to, dirs[0]); err != nil {
+					return err
+				}
 				sources = append(sources, archive.In(dir))
 			}
 			err := copyHistory(cmd, func(progress func()) (archive.Copied, error) {
 				copied, err := archive.Backup(cmd.Context(), sources, archive.In(to), progress)
 				return copied, cmp.Or(err, checkFresh(copied, dirs))
 			})
-			return errors.Join(err, copyDirectory(cmd, dirs, to))
+			if absent := archive.AbsentSectors(archive.In(to)); len(absent) > 0 {
+				cmd.Printf("the copy has NO HISTORY of %v yet: back up the nodes that hold those sectors into the same place\n", absent)
+			}
+			if failed := copyDirectory(cmd, dirs, to); failed != nil {
+				return errors.Join(err, failed)
+			}
+			return errors.Join(err, mirror.KeepSpare(to))
 		},
 	}
 	cmd.Flags().StringArrayVar(&dirs, "dir", nil, "a node's data `directory`; repeat it for more nodes")
 	cmd.Flags().StringVar(&to, "to", "", "the backup's `directory`")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("dir"), cmd.MarkFlagRequired("to")))
 	root.AddCommand(cmd)
+}
+
+// clusterOf returns the cluster of a data directory or a backup, unless that is empty. The earliest releases' have no id.
+func clusterOf(dir string) (id string, found bool) {
+	if kept, _ := mirror.ReadEither(dir); kept.Cluster != "" { // its damage is told when it is copied
+		return kept.Cluster, true
+	}
+	return archive.ClusterOf(archive.In(dir))
+}
+
+// checkSameCluster refuses a data directory whose cluster is not that of some other folders, nor was restored from them.
+func checkSameCluster(dir string, others ...string) error {
+	own, found := clusterOf(dir)
+	for _, other := range others {
+		if theirs, taken := clusterOf(other); found && taken && own != theirs && !archive.GoesOnFrom(archive.In(dir), archive.In(other)) {
+			return fmt.Errorf("nothing was copied: %s is of another cluster, and does not continue the history in %s: back it up into a new directory", dir, other)
+		}
+	}
+	return nil
+}
+
+// checkHasEverySector fails a backup that lacks a whole sector.
+func checkHasEverySector(backup string) error {
+	if absent := archive.AbsentSectors(archive.In(backup)); len(absent) > 0 {
+		return fmt.Errorf("%s has no history of %v: back up a node that holds those sectors into it", backup, absent)
+	}
+	return nil
 }
 
 // checkFresh fails a backup that ends long before the nodes last wrote to their logs: then history is not being written.

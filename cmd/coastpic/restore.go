@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -29,20 +30,44 @@ func init() {
 					return fmt.Errorf("%s holds %s: restore into an empty directory", dir, entry.Name())
 				}
 			}
-			// The directory goes first, so that no node can start with the history and without its revocations.
-			if err := copyDirectory(cmd, []string{from}, dir); err != nil {
-				return err
-			}
-			if err := node.PermitFounding(dir); err != nil {
-				return err
-			}
-			return copyHistory(cmd, func(progress func()) (archive.Copied, error) {
-				return archive.Restore(cmd.Context(), archive.In(from), archive.In(dir), progress)
-			})
+			return restore(cmd, from, dir)
 		},
 	}
 	cmd.Flags().StringVar(&from, "from", "", "the backup's `directory`")
 	cmd.Flags().StringVar(&dir, "dir", "", "the node's data `directory`")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagRequired("dir")))
 	root.AddCommand(cmd)
+}
+
+// restore permits the node to found a cluster last of all, and only if it has the directory and every sector.
+func restore(cmd *cobra.Command, from, dir string) error {
+	if _, found := archive.ClusterOf(archive.In(from)); !found {
+		return fmt.Errorf("%s holds no history: give the directory that coastpic backup wrote", from)
+	}
+	if checkSameCluster(from, dir) != nil {
+		return fmt.Errorf("%s holds another cluster's files: restore into an empty directory", dir)
+	}
+	if err := os.RemoveAll(filepath.Join(dir, node.FoundingPermitFile)); err != nil {
+		return err
+	}
+	// The directory goes first, so that no node can start with the history and without its revocations.
+	lacks := copyDirectory(cmd, []string{from}, dir)
+	if errors.Is(lacks, mirror.ErrNoSoundCopy) {
+		lacks = fmt.Errorf("%w\nWithout it, the tokens that were issued are lost, and those of coastpic init must be revoked again", lacks)
+	} else if lacks != nil {
+		return lacks
+	}
+	flaws := copyHistory(cmd, func(progress func()) (archive.Copied, error) {
+		return archive.Restore(cmd.Context(), archive.In(from), archive.In(dir), progress)
+	})
+	if _, found := archive.ClusterOf(archive.In(dir)); !found || flaws != nil && !errors.Is(flaws, archive.ErrIncomplete) {
+		return errors.Join(lacks, flaws)
+	}
+	if lacks = errors.Join(lacks, checkHasEverySector(from)); lacks != nil {
+		return fmt.Errorf("%w\nThe rest is restored. To go on without what is missing, start the nodes and run coastpic found", errors.Join(lacks, flaws))
+	}
+	if err := node.PermitFounding(dir); err != nil || flaws == nil {
+		return err
+	}
+	return fmt.Errorf("%w\nThe rest is restored, and the node can be started: see docs/history.md", flaws)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/mirror"
 	"coastpic/internal/coast"
 )
 
@@ -36,7 +37,11 @@ func init() {
 			if layout, _, err = archive.LayOut(archive.In(dir), layout.Coast); err != nil {
 				return err
 			}
-			return verify(cmd, layout, dir, only, int64(fromMs), int64(toMs))
+			err = verify(cmd, layout, dir, only, int64(fromMs), int64(toMs))
+			if kept, _ := mirror.ReadEither(dir); kept.Backup && only == "" { // a node need not hold every sector
+				err = errors.Join(err, checkHasEverySector(dir))
+			}
+			return err
 		},
 	}
 	cmd.Flags().StringVar(&coastPath, "coast", "", "the coast `file` that the cluster ran with")

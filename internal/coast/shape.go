@@ -56,6 +56,16 @@ func (s Shape) Text() []byte {
 	return text
 }
 
+// SectorIDs names the shape's sectors.
+func (s Shape) SectorIDs() []string { return s.Whole.withSectors(nil) }
+
+func (p *piece) withSectors(ids []string) []string {
+	if p.Sector {
+		return append(ids, fmt.Sprint("s", len(ids)+1))
+	}
+	return p.Over.withSectors(p.Below.withSectors(ids))
+}
+
 // Regions counts the shape's.
 func (s Shape) Regions() int { return s.Whole.regions() }
 

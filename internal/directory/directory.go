@@ -61,6 +61,9 @@ type Machine struct {
 	parts []*Part // of the snapshot that the last records have begun
 }
 
+// InSnapshot reports whether the last record was a part of a snapshot that has more.
+func (m *Machine) InSnapshot() bool { return m.parts != nil }
+
 // Apply takes the log's next record.
 func (m *Machine) Apply(sequence uint64, stampMs int64, r Record) {
 	if r.Part != nil {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/disk"
+	"coastpic/internal/cluster/wholefile"
 )
 
 // restoredFile, in a restored history, says at which sequence each sector's new log must begin.
@@ -45,19 +47,7 @@ func Restore(ctx context.Context, backup, target string, progress func()) (Copie
 	if err != nil {
 		return copied, err
 	}
-	if err := writeSynced(filepath.Join(target, restoredFile), text); err != nil || flaws == nil {
-		return copied, err
-	}
-	return copied, fmt.Errorf("%w\nThe rest is restored, and the node can be started: see docs/history.md", flaws)
-}
-
-func writeSynced(path string, content []byte) error {
-	file, err := disk.Create(path)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	return errors.Join(err, file.Sync(), file.Close())
+	return copied, cmp.Or(wholefile.Write(filepath.Join(target, restoredFile), text), flaws)
 }
 
 // FirstSequences returns, for a restored history, where each sector's log begins if it is new.

@@ -64,16 +64,7 @@ func copyShape(sources []string, target string) error {
 }
 
 // NewestRules returns those under which the newest stretch of a history was made, or "" if it has none.
-func NewestRules(dir string) string {
-	var newest shelf.Seal
-	sectors, _ := sectorsIn([]string{dir}) // there may be no history yet
-	for _, id := range sectors {
-		if seal := newestOn(shelf.At(filepath.Join(dir, id))); seal != nil && seal.ClockMs > newest.ClockMs {
-			newest = *seal
-		}
-	}
-	return newest.Rules
-}
+func NewestRules(dir string) string { return newestOfAll(dir).Rules }
 
 // CrossedEnds returns the last sequence of each sector whose history ends with a stretch that crossed from the first
 // version. No others name no layout. The sector's own log is founded just after it.

@@ -20,6 +20,9 @@ func (l *Log) Cluster() (id string, known bool) {
 	return d.cluster(), d.begun()
 }
 
+// BeganCluster reports whether this process is one of the voters that founded its cluster.
+func (l *Log) BeganCluster() bool { return l.store != nil && l.sawNoCluster.Load() }
+
 // Lineage names one history of a log within its cluster. Under one lineage, a sequence always holds the same record. It is empty until that is known.
 func (l *Log) Lineage(log string) (lineage string, epoch uint32) {
 	cluster, known := l.Cluster()

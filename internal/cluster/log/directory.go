@@ -127,6 +127,7 @@ func (l *Log) whyNoDirectory() error {
 	if silent := slices.DeleteFunc(l.config.voters(), isHeard); len(silent) > 0 {
 		return fmt.Errorf("its disk is empty, and only %v can say whether the cluster is new: start every node that node.yaml lists", silent)
 	}
+	l.sawNoCluster.Store(true)
 	if _, err := disk.Stat(filepath.Join(l.config.Dir, store.AsideFolder)); err == nil && !l.admitted() {
 		return errors.New("its logs were damaged, and no other node has any: `coastpic admit` goes on from the end of the history")
 	}

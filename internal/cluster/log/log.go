@@ -36,6 +36,8 @@ var (
 
 // Log is one node's part in all the logs. It is safe for concurrent use.
 type Log struct {
+	sawNoCluster atomic.Bool // every voter was heard at once, and none had one
+
 	config Config
 	bus    *broker.Broker
 	mesh   *mesh.Mesh

@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"context"
-	"errors"
 	"hash/crc32"
 	"path/filepath"
 	"slices"
@@ -17,6 +16,9 @@ import (
 // CopyFile holds the directory in a data directory or a backup. A backup is taken from it, and a node that starts
 // refuses a revoked peer by it before it has read the log.
 const CopyFile = "directory.json.gz"
+
+// asideFile holds the last copy that turned out to be another cluster's. Nothing reads it.
+const asideFile = "set-aside-" + CopyFile
 
 // Copy is the content of a CopyFile.
 type Copy struct {
@@ -36,19 +38,23 @@ func ReadCopy(dir string) (c Copy, err error) {
 	return c, err
 }
 
-// Backup joins the copies in some folders, and a further state, to the copy in another. It serves for a restore too.
-// Every node has the whole directory, so damage is an error only if no source's copy is sound.
-func Backup(sources []string, target string, all directory.State) (directory.State, error) {
-	kept, damage := ReadCopy(target)
-	all, sound := directory.Join(kept.State, all), false
-	for _, dir := range sources {
-		c, err := ReadCopy(dir)
-		all, sound, damage = directory.Join(c.State, all), sound || err == nil && !c.Empty(), errors.Join(damage, err)
+// leaveFor sets another cluster's copy aside. Only its revocations stay, since they let nobody in. The process has
+// judged tokens and sites by the rest, so a new one takes its place.
+func (m *Mirror) leaveFor(cluster string) {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	m.mu.Lock()
+	foreign := Copy{State: m.known(), Cluster: m.cluster}
+	m.mu.Unlock()
+	err := wholefile.Write(filepath.Join(m.Dir, asideFile), pack(foreign))
+	if err == nil {
+		err = m.write(Copy{State: directory.State{Facts: directory.Revocations(foreign.Facts, 0)}, Cluster: cluster})
 	}
-	if damage != nil && !sound {
-		return all, damage
+	if err != nil {
+		m.Logger.Error("could not set aside another cluster's copy of the directory, and serves nothing until it can", "error", err)
+		return
 	}
-	return all, wholefile.Write(filepath.Join(target, CopyFile), pack(Copy{State: all, Backup: true}))
+	m.StartAgain("its copy of the directory was another cluster's, and is now in " + asideFile)
 }
 
 // keepSound reads the file back now and then, and has it written anew if it is damaged or gone.
@@ -87,7 +93,7 @@ func (m *Mirror) save() error {
 	m.saving.Lock()
 	defer m.saving.Unlock()
 	m.mu.Lock()
-	unsaved, c, read, edition := m.isUnsaved(), Copy{State: m.known(), Cluster: m.cluster}, m.position, m.edition
+	unsaved, c, read, edition := m.isUnsaved(), Copy{State: m.known(), Cluster: m.cluster}, m.applied, m.edition
 	if m.mu.Unlock(); !unsaved {
 		return nil
 	}

@@ -18,18 +18,23 @@ const holdsEvery = 200 * time.Millisecond
 // checkLineage begins the log again if an admit or a restore may have given its sequences to other records.
 func (m *Mirror) checkLineage() {
 	lineage, _ := m.log.Lineage(log.Directory)
-	cluster, _ := m.log.Cluster()
+	cluster, known := m.log.Cluster()
+	foreign := false
 	m.change(func() {
-		if lineage == "" || lineage == m.Lineage {
+		if !known || lineage == "" || lineage == m.Lineage {
 			return
 		}
-		if m.unlogged = m.known(); m.Gateway && m.cluster != "" && m.cluster != cluster {
-			m.unlogged = directory.State{Facts: directory.Revocations(m.unlogged.Facts, 0)}
-			m.Forget()
+		if foreign = m.cluster != "" && m.cluster != cluster && !m.Founder(); foreign {
+			m.ready.Store(false)
+			return
 		}
+		m.unlogged, m.applied = m.known(), position{Lineage: lineage}
 		m.position, m.machine, m.whole, m.cluster = position{Lineage: lineage}, directory.Machine{}, false, cluster
 		m.edition++
 	})
+	if foreign {
+		m.leaveFor(cluster)
+	}
 }
 
 // span is the records that one replica has.
@@ -86,7 +91,10 @@ func (m *Mirror) take(of span, entry log.Entry) {
 		m.Learn(before.Lacking(slices.Concat(record.Facts, record.Recovered.Facts)))
 	}
 	m.whole = m.whole && entry.Sequence == m.Sequence+1 || entry.Sequence >= of.Sequence
-	m.Sequence, m.movedAt = entry.Sequence, time.Now()
+	m.Sequence, m.movedAt, m.refetches = entry.Sequence, time.Now(), 0
+	if entry.Sequence == m.applied.Sequence+1 || !m.machine.InSnapshot() {
+		m.applied = m.position
+	}
 	m.edition++
 }
 

@@ -32,7 +32,6 @@ const (
 // Config is what a Mirror needs.
 type Config struct {
 	Node, Dir string
-	Gateway   bool // it holds no log, so nothing else ties its disk to one cluster
 	Identity  *pki.Identity
 	CheckPeer func(*x509.Certificate) error // refuses a revoked key
 	Vouchers  int                           // how many replicas must give the same record
@@ -40,9 +39,12 @@ type Config struct {
 	Copied    func(context.Context) int64 // the number of the last entry that every sector is known to have
 	TrimAfter uint64                      // trimAfter if zero
 	// Learn is given each fact before any method shows it, and may be given it again. It must not call the mirror.
-	Learn  func([]*directory.Fact)
-	Forget func() // is called, in the same way, when the facts so far turn out to be another cluster's
-	Logger *slog.Logger
+	Learn func([]*directory.Fact)
+	// Founder reports whether this process has begun the cluster, and so may carry an earlier one's copy into it.
+	Founder func() bool
+	// StartAgain replaces the process, once the facts so far have turned out to be another cluster's.
+	StartAgain func(why string)
+	Logger     *slog.Logger
 }
 
 // Mirror follows the directory. It is safe for concurrent use.
@@ -62,6 +64,7 @@ type Mirror struct {
 	changed chan struct{} // is closed, and replaced, at any change of what follows
 	position
 	machine  directory.Machine
+	applied  position        // as far as the machine shows. After a leap to a snapshot, it stays behind until the last part
 	whole    bool            // the machine has read to what was once the log's end
 	unlogged directory.State // what the node knows, and the log may lack
 	cluster  string          // that it knows it of
@@ -88,6 +91,9 @@ func (p position) reaches(other position) bool {
 func New(config Config, kept Copy) *Mirror {
 	m := &Mirror{Config: config, wanted: make(chan struct{}, 1), inbox: make(chan envelope, inboxMessages), changed: make(chan struct{})}
 	m.cluster, m.informed, m.hearing = kept.Cluster, !kept.Empty(), newHearing()
+	if kept.Backup { // a restored cluster gets a new id
+		m.cluster = ""
+	}
 	m.Offer(kept.State)
 	return m
 }
@@ -168,7 +174,7 @@ func (m *Mirror) tick(ctx context.Context) {
 			m.announce()
 		}
 		m.change(func() {
-			if m.silent() {
+			if m.noteProgress(); m.silent() || m.behind() {
 				m.ask(everyNode)
 			}
 		})

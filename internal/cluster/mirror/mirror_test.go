@@ -262,3 +262,22 @@ func TestARunningNodeMendsItsCopyAndABackupNeedsOnlyOneThatIsSound(t *testing.T)
 		})
 	})
 }
+
+func TestANodeThatLeapsToASnapshotIsNotCurrentBeforeItsLastPart(t *testing.T) {
+	m := listener(nil)
+	m.Dir, m.applied.Lineage, m.refetches = t.TempDir(), "now", 9
+	m.ready.Store(true)
+	parts := directory.Of(revoked, token(strings.Repeat("long", 1<<18), 0)).Snapshot(100)
+	trimmed := span{position{"now", 100 + uint64(len(parts))}, 101}
+	for i, part := range parts {
+		text, _ := json.Marshal(part)
+		m.take(trimmed, log.Entry{Sequence: 101 + uint64(i), Data: text})
+		must(t, m.save())
+		if says, knows := m.saved.reaches(position{"now", 100}), m.Known().Has(revoked); says != knows || len(parts) < 2 {
+			t.Fatalf("after part %d of %d, it says that it has the revocation: %v. It has: %v", i+1, len(parts), says, knows)
+		}
+	}
+	if m.refetches != 0 {
+		t.Error("the next record waits as long as if none had come")
+	}
+}

@@ -66,6 +66,8 @@ type report struct {
 	Span    span        `json:"span"`
 	Records []log.Entry `json:"records,omitempty"`
 	Saved   position    `json:"saved"` // how far the copy on its disk reaches
+	// AllIn is the lineage whose log has all that it knows, if any has.
+	AllIn string `json:"all_in,omitempty"`
 	// Compared means that it was asked for revocations, and has cause to know them. It lists them unless the asker's are the same.
 	Compared bool              `json:"compared,omitempty"`
 	Revoked  []*directory.Fact `json:"revoked,omitempty"`
@@ -99,13 +101,25 @@ type hearing struct {
 	refetches int                // since it last took a record
 	movedAt   time.Time          // when it did, or last took a record
 	heardAt   time.Time          // of the last announcement, or the start
+	ticked    position           // at the last tick
+	stuckFor  time.Duration      // it has been behind, and taken no record
 }
 
 func newHearing() hearing {
 	return hearing{asked: serial{Process: rand.Text()}, reports: map[string]*report{}, compared: map[string]int{}, heardAt: time.Now()}
 }
 
-func (h *hearing) silent() bool { return time.Since(h.heardAt) > silentAfter }
+// silent reports whether no news comes from the directory. To hear one replica is not enough, since a record takes the word of two.
+func (h *hearing) silent() bool { return time.Since(h.heardAt) > silentAfter || h.stuck() }
+
+func (h *hearing) stuck() bool { return h.stuckFor > silentAfter }
+
+// noteProgress comes at each tick.
+func (m *Mirror) noteProgress() {
+	if m.stuckFor += tickEvery; !m.behind() || m.ticked != m.position {
+		m.stuckFor, m.ticked = 0, m.position
+	}
+}
 
 // ask has a question put soon, and returns its number. The caller holds the lock.
 func (m *Mirror) ask(whom audience) (number int) {
@@ -273,6 +287,8 @@ func (m *Mirror) report(ctx context.Context, q question) report {
 	r := report{serial: q.serial, Span: m.ownSpan()}
 	if from := max(q.Read.Sequence+1, r.Span.First); q.Read.Lineage != "" && r.Span.Lineage == q.Read.Lineage && from <= r.Span.Sequence {
 		size := 0
+		ctx, cancel := context.WithTimeout(ctx, silentAfter) // the inbox waits
+		defer cancel()
 		_ = m.log.Follow(ctx, log.Directory, from, func(entry log.Entry) error { // it is asked again for what is left
 			entry.Data, size = bytes.Clone(entry.Data), size+len(entry.Data)
 			if r.Records = append(r.Records, entry); size > reportBytes || entry.Sequence == r.Span.Sequence {
@@ -283,6 +299,9 @@ func (m *Mirror) report(ctx context.Context, q question) report {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.unlogged.Empty() {
+		r.AllIn = m.Lineage
+	}
 	if r.Saved, r.Compared = m.saved.position, q.Revoked != "" && m.informed; q.Revoked != "" {
 		if own, digest := m.revocations(q.NowMs); digest != q.Revoked {
 			r.Revoked = own

@@ -3,6 +3,7 @@ package mirror
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -34,6 +35,16 @@ func (m *Mirror) Ready() error {
 	return nil
 }
 
+// Advancing fails while the node hears of records that it cannot take.
+func (m *Mirror) Advancing() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.stuck() {
+		return errors.New("it hears too few of the directory's replicas to follow that: check its links to the other nodes")
+	}
+	return nil
+}
+
 // mostVoters reports whether a majority of a log's voters pass a test.
 func mostVoters(s log.State, test func(node string) bool) bool {
 	return len(s.Voters) > 0 && 2*count(s.Voters[0], test) > len(s.Voters[0])
@@ -58,7 +69,7 @@ func (m *Mirror) syncTest() func(first int) bool {
 				end = furthest
 			}
 		}
-		synced := end.Lineage != "" && m.reaches(end)
+		synced := end.Lineage != "" && m.applied.reaches(end)
 		m.whole = m.whole || synced // an empty log has no record that could say so
 		return synced
 	}
@@ -92,13 +103,16 @@ func (m *Mirror) startWithout(ctx context.Context) {
 	}
 }
 
-// becomeReady first asks every node, if an admit may have given up revocations that only those still know.
+// becomeReady first waits for every node to log what it knows, if an admit may have given up tokens or revocations that only those still have.
 func (m *Mirror) becomeReady(ctx context.Context) {
 	if m.change(func() { m.informed = true }); m.log.Admits(log.Directory) > 0 && !m.ready.Load() {
 		ctx, cancel := context.WithTimeout(ctx, settlesWithin)
 		defer cancel()
 		_ = m.askUntil(ctx, everyNode, func(first int) bool { // one that does not answer logs its own when it can
-			return !slices.ContainsFunc(m.nodes(reachable), func(node string) bool { return m.reports[node] == nil || m.reports[node].Number < first })
+			return !slices.ContainsFunc(m.nodes(reachable), func(node string) bool {
+				r := m.reports[node]
+				return r == nil || r.Number < first || r.AllIn != m.Lineage
+			})
 		})
 	}
 	for !m.log.HasTime() { // by which tokens expire, and scans are judged

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -13,7 +14,7 @@ import (
 )
 
 // openDirectory starts from the tokens that the cluster was set up with, and what the node has kept of the directory.
-func (n *node) openDirectory() (restored bool) {
+func (n *node) openDirectory(ctx context.Context) (restored bool) {
 	kept, err := mirror.ReadCopy(n.config.DataDir)
 	earlier, earlierErr := migrate.Credentials(n.config.DataDir)
 	if err = errors.Join(err, earlierErr); err != nil {
@@ -24,9 +25,10 @@ func (n *node) openDirectory() (restored bool) {
 	}
 	table := credential.NewTable(n.credentials)
 	n.directory = mirror.New(mirror.Config{
-		Node: n.config.Name, Dir: n.config.DataDir, Gateway: n.config.isGateway(), Identity: n.identity, Vouchers: min(n.config.replicas(), 2),
+		Node: n.config.Name, Dir: n.config.DataDir, Identity: n.identity, Vouchers: min(n.config.replicas(), 2),
 		CheckPeer: table.CheckPeer, Sectors: n.sectorStates, Copied: n.copiedEverywhere, Logger: n.logger,
-		Learn: func(facts []*directory.Fact) { n.siteList.Learn(facts); table.Learn(facts) }, Forget: n.siteList.Forget,
+		Learn:   func(facts []*directory.Fact) { n.siteList.Learn(facts); table.Learn(facts) },
+		Founder: func() bool { return n.log.BeganCluster() }, StartAgain: func(why string) { n.startAgain(ctx, why) },
 	}, kept)
 	n.directory.Offer(earlier.State)
 	n.ledger = &credential.Ledger{Table: table, Directory: n.directory}

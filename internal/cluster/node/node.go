@@ -77,7 +77,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	if err := n.layOut(); err != nil {
 		return err
 	}
-	restored := n.openDirectory()
+	restored := n.openDirectory(ctx)
 	if err := n.ledger.CheckPeer(n.identity.Certificate()); err != nil {
 		return fmt.Errorf("%w: give it the renewed one, or if it was drained, add its machine under a new name", err)
 	}

@@ -32,9 +32,6 @@ func (l *SiteList) Learn(facts []*directory.Fact) {
 	}
 }
 
-// Forget drops all that has been learned.
-func (l *SiteList) Forget() { l.facts.Store(nil) }
-
 var nothingListed directory.State
 
 func (l *SiteList) known() *directory.State { return cmp.Or(l.facts.Load(), &nothingListed) }

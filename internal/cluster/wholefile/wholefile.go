@@ -9,7 +9,7 @@ import (
 	"coastpic/internal/cluster/disk"
 )
 
-// Write replaces a file, and makes its folder if need be. Only its owner can read it.
+// Write replaces a file durably, and makes its folder if need be. Only its owner can read it.
 func Write(path string, content []byte) error {
 	dir, name := filepath.Dir(path), filepath.Base(path)
 	if err := disk.MkdirAll(dir, 0o700); err != nil {
@@ -26,5 +26,5 @@ func Write(path string, content []byte) error {
 	if err != nil {
 		return fmt.Errorf("writing %s in %s: %w", name, dir, errors.Join(err, disk.Remove(draft.Name())))
 	}
-	return nil
+	return disk.SyncDir(dir)
 }

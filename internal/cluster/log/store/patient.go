@@ -121,7 +121,11 @@ func (p *patientFS) Stat(name string) (vfs.FileInfo, error) {
 }
 
 func (p *patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return p.open(failedWrite, func() (vfs.File, error) { return p.FS.Create(name, category) })
+	file, err := p.open(failedWrite, func() (vfs.File, error) { return p.FS.Create(name, category) })
+	if err != nil { // the folder has been set aside, or deleted
+		p.halt(failedWrite(err))
+	}
+	return file, nil
 }
 
 func (p *patientFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
