@@ -178,6 +178,13 @@ func (p *post) resumeNotices(notices []border.Notice) {
 	}
 }
 
+// RepostNotices gives the outbox those of the last finals, which a replay has cut and no replica will compute.
+func (s *Sector) RepostNotices() {
+	for _, notice := range s.post.notices {
+		s.post.resumed = append(s.post.resumed, notice())
+	}
+}
+
 // post is a sector's mail. A replay rebuilds all of it but the inbox, the whereabouts and the pasts.
 type post struct {
 	letters     []Letter // only appended to or shortened
@@ -204,6 +211,9 @@ type inbox struct {
 	WaitingMs  []int64 // the seconds whose finals have been cut, and still take mail
 	Outage     Span    // the last gap in the log's clock
 	StalledMs  int64   // the end of the last that was too short to be an outage
+	// ReleasedMs is the last final before a change of the rules that was made at once. No sector ran, so none could send the mail
+	// of the finals just before. Those say unheard, and the new rules' own owe nothing to them.
+	ReleasedMs int64
 }
 
 // send posts what other sectors need of a scan's newly accepted reports. Its site was last heard at heardMs.

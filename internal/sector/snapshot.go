@@ -161,7 +161,7 @@ func Open(layout *coast.Layout, index int, snapshot Snapshot) (*Sector, error) {
 
 func (s *Sector) takeUp(l *Lasting) {
 	if LayoutOf(l.Rules) != s.layout.Fingerprint() {
-		l.Register, l.Notice, l.EarlierNotices, l.Mailbox.Notices = border.Register{}, border.Notice{}, nil, nil
+		l.Register, l.Notice, l.EarlierNotices, l.Mailbox.Notices = border.Register{}, border.Notice{TimeMs: l.Notice.TimeMs}, nil, nil
 	}
 	if s.canMake(l.Divisions) { // those of another coast file may not fit
 		s.agreed = l.Divisions

@@ -16,6 +16,15 @@ const (
 	restartPrefix = "restart "
 )
 
+// LastRoundEndMs returns when the newest final that ends a round was due. That one is always Resumable.
+func LastRoundEndMs(clockMs int64) int64 {
+	finalMs := lastFinalMs(clockMs)
+	for !endsRound(finalMs) && finalMs > 0 {
+		finalMs -= 1000
+	}
+	return CutMs(finalMs, FinalRevision)
+}
+
 // Change says when and how announced rules begin.
 type Change struct {
 	// StretchMs is the start of the only stretch in which it counts, so that a second announcement of one change does nothing.

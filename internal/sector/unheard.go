@@ -112,6 +112,9 @@ func (s *Sector) settleOldest() {
 			n.LackedMs = timeMs
 		}
 		taint := border.Taint{LackedMs: max(n.LackedMs, n.UnsureMs), MissedMs: max(n.MissedMs, n.MisledMs)}
+		if taint.MissedMs <= p.ReleasedMs {
+			taint.MissedMs = 0
+		}
 		if input.add(n.ID, taint, timeMs); endsSkip {
 			p.skipLack.add(n.ID, taint, p.skipped.AfterMs+1000)
 		}
@@ -182,9 +185,10 @@ func (s *Sector) Holds(c *Cut) bool {
 	return len(s.post.WaitingMs) > 0 && (c.Final || !s.Overtakes()) && c.DueMs() >= CutMs(s.post.WaitingMs[0], FinalRevision)
 }
 
-// Release returns the cuts that are held, with the mail that they have. It is for a sector that will read no more records.
+// Release returns the cuts that are held, with the mail that they have. It is for the end of some rules.
 func (s *Sector) Release() []*Cut {
 	s.stopWaiting()
+	s.post.ReleasedMs = s.final.timeMs
 	return s.release()
 }
 

@@ -42,6 +42,7 @@ func TestTheLogIsTrimmedOnlyBehindAMajority(t *testing.T) {
 	second := w.replicas[1]
 	second.start()
 	second.follow()
+	w.list() // so the catalogue has its offer
 	w.flipBit(second.shelf.Path(beginMs, shelf.TableFile), 0.5)
 	relent := second.refuseNewFiles() // or it would repair that at once
 	if first := w.trim(); first != 1 {

@@ -38,9 +38,10 @@ var searchTimeout = 500 * time.Millisecond
 
 // These files are made when they are asked for, in gob. Each is all head.
 const (
-	listingFile shelf.File = "listing" // a listing up to StartMs
-	holdingFile shelf.File = "holding"
-	finalFile   shelf.File = "final" // the node's own digest of the final of StartMs, under the rules in Hash
+	listingFile  shelf.File = "listing" // a listing up to StartMs
+	holdingFile  shelf.File = "holding"
+	readBackFile shelf.File = "read-back" // the entry of the stretch of StartMs, once its checksums have held
+	finalFile    shelf.File = "final"     // the node's own digest of the final of StartMs, under the rules in Hash
 )
 
 var sharedFiles = []shelf.File{shelf.TableFile, shelf.TracksFile, shelf.SealFile, shelf.LedgerFile, shelf.BookmarkFile, shelf.IndexFile}
@@ -108,13 +109,17 @@ func (a *Archive) describe(key Key) (any, error) {
 		return a.ownListing(key.StartMs)
 	case key.File == holdingFile:
 		return a.holding(), nil
+	case key.File == readBackFile:
+		return a.readBack(key.StartMs)
 	case key.File == finalFile && key.Hash == a.rules:
 		return a.finals.at(key.StartMs), nil
 	case key.File == finalFile:
 		return "", nil
 	}
-	return nil, fmt.Errorf("no file is called %q", key.File)
+	return nil, noSuchFile(key.File)
 }
+
+func noSuchFile(name shelf.File) error { return fmt.Errorf("no file is called %q", name) }
 
 func (a *Archive) readShared(r request) ([]byte, error) {
 	path := a.shelf.Path(r.StartMs, r.File)

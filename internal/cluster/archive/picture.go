@@ -38,6 +38,9 @@ func (a *Archive) Cut(ctx context.Context, timeMs int64, revision int) (*sector.
 		return nil, ErrNeverPublished
 	}
 	cut, err := share(ctx, &a.recomputing, fmt.Sprint(want), func(ctx context.Context) (*sector.Cut, error) { return a.recompute(ctx, want) })
+	if errors.Is(err, ErrNotKept) && want.first < want.last && a.hasCut(timeMs, sector.FinalRevision) {
+		return a.Cut(ctx, timeMs, Newest) // older rules began that second, and these have cut its final while the request waited
+	}
 	if errors.Is(err, errMissing) && timeMs < a.wantedFromMs()+expiryMarginMs {
 		return nil, ErrNotKept
 	}

@@ -67,7 +67,9 @@ func (a *Archive) recallFrom(ctx context.Context, seal *shelf.Seal) (r *replay, 
 		if r, err = a.replayRemains(ctx, &b, seal); err != nil {
 			return nil, err
 		}
-		err = r.finish(ctx, b.Sequence)
+		if err = r.finish(ctx, b.Sequence); err == nil {
+			r.state.RepostNotices()
+		}
 		for _, p := range b.Pictures {
 			a.recent.put(p)
 		}

@@ -3,6 +3,8 @@ package archive
 import (
 	"cmp"
 	"context"
+	"slices"
+	"strings"
 	"time"
 
 	"coastpic/internal/catalogue"
@@ -35,8 +37,8 @@ func (a *Archive) trim(ctx context.Context) {
 	}
 }
 
-// trimmable returns the sequence before which the log is no longer needed, or 0. It stops at a stretch that it cannot read back from this disk,
-// since those that stored it may have lost theirs since.
+// trimmable returns the sequence before which the log is no longer needed, or 0. It stops at a stretch that this disk and
+// a majority cannot read back now, since those that stored it may have lost theirs.
 func (a *Archive) trimmable(ctx context.Context) (before uint64) {
 	c, first, err := a.current(ctx)
 	if err != nil || c.Next <= first || !a.mayLog() {
@@ -53,10 +55,36 @@ func (a *Archive) trimmable(ctx context.Context) (before uint64) {
 		if err != nil || s.First >= c.Next || s.StartMs+stretchMs+keptMs > a.clockMs.Load() || !a.has(s.Stretch) {
 			break
 		}
-		if a.withCopy(ctx, s.Stretch, nil, a.shelf.Check) != nil {
+		if a.withCopy(ctx, s.Stretch, nil, a.shelf.Check) != nil || !a.majorityReadsBack(ctx, s.Stretch) {
 			break
 		}
 		before = s.Last + 1
 	}
 	return before
+}
+
+// majorityReadsBack asks the other replicas about a stretch that this one has just read.
+func (a *Archive) majorityReadsBack(ctx context.Context, s catalogue.Stretch) bool {
+	replicas := a.config.Replicas(a.index)
+	others := slices.DeleteFunc(slices.Clone(replicas), func(node string) bool { return node == a.config.Node })
+	needed := len(replicas)/2 + 1 - (len(replicas) - len(others))
+	for reply := range a.replies(ctx, others, a.key(readBackFile, s.StartMs, ""), workTimeout) {
+		var theirs catalogue.Stretch
+		cannotSay := reply.err != nil && strings.HasSuffix(reply.err.Error(), noSuchFile(readBackFile).Error()) // not upgraded yet, so its offer stands
+		if cannotSay || reply.decode(&theirs) == nil && theirs.SameRecords(s) {
+			needed--
+		}
+		if needed <= 0 {
+			break
+		}
+	}
+	return needed <= 0
+}
+
+func (a *Archive) readBack(startMs int64) (catalogue.Stretch, error) {
+	seal, err := a.shelf.Seal(startMs)
+	if err != nil {
+		return catalogue.Stretch{}, err
+	}
+	return seal.Entry(), a.shelf.Check(seal)
 }

@@ -35,8 +35,10 @@ func (l Log) Append(ctx context.Context, id string, data []byte) (uint64, error)
 // Span is as in log.Log.
 func (l Log) Span(id string) (first, last uint64, err error) {
 	shared, _ := l.originOf(id)
-	first, last, err = l.Log.Span(id)
-	return shared + first, shared + last, err
+	if first, last, err = l.Log.Span(id); err != nil {
+		return 0, 0, err
+	}
+	return shared + first, shared + last, nil
 }
 
 // Follow is as in log.Log. The records before a fork are in history alone.

@@ -82,6 +82,7 @@ type replica struct {
 	resting   atomic.Bool  // it leaves its steps to another replica
 
 	loggedLeftovers atomic.Pointer[time.Time] // when it did
+	othersRanMs     atomic.Int64              // other rules may have served until then
 
 	overwhelmedMs atomic.Int64 // when it last was
 

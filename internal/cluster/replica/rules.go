@@ -153,6 +153,9 @@ type ruling struct {
 
 // advance is called often while the replica is Founding or Waiting.
 func (r *ruling) advance(ctx context.Context, phase Phase) error {
+	if r.othersRanMs.Load() == 0 || r.otherRulesRun() {
+		r.othersRanMs.Store(r.Log.NowMs())
+	}
 	if r.behind(r.caughtUpMs()) != nil {
 		return nil // the answer may lie in the records still to be read
 	}
@@ -172,9 +175,11 @@ func (r *ruling) advance(ctx context.Context, phase Phase) error {
 
 // announce reports whether that has been done, or is about to be. If not, the replica's status says why.
 func (r *ruling) announce(ctx context.Context, read *sector.Succession) bool {
-	const firstFinalMs = 500 // into a stretch. After that, rules that end in it leave a snapshot with every track
 	running := r.otherRulesRun()
-	if !read.Takes(!running) || r.clockMs.Load() < read.StretchMs()+firstFinalMs {
+	// Rules that end at once may have no later snapshot than that of a round's end in the open stretch. One from before they
+	// last served would have the new rules raise those seconds' alerts anew, under other ids.
+	hasSnapshot := sector.LastRoundEndMs(r.clockMs.Load()) >= max(read.StretchMs(), r.othersRanMs.Load())
+	if !read.Takes(!running) || !running && !hasSnapshot {
 		return true
 	}
 	standIn, err := r.memory.CanFollow(ctx, r.status().InForce, running)

@@ -21,6 +21,8 @@ type question struct {
 	RecentOnly bool
 	// Streamed is the revision of that second which the stream has had, if RecentOnly is set.
 	Streamed int
+	// newestSoFar says that the reader named no revision, and the feed chose one before the final.
+	newestSoFar bool
 
 	Track        string // for an explanation
 	AllRevisions bool
@@ -78,6 +80,9 @@ func (h *Hub) ask(ctx context.Context, q question) ([]byte, error) {
 		case <-ctx.Done():
 			return nil, errOutOfReach
 		}
+	}
+	if q.newestSoFar && errors.Is(failure, ErrNotKept) && !errors.Is(failure, errPanicked) {
+		return nil, errOutOfReach // rules that have just ended cut that revision, and the second has others
 	}
 	return nil, failure
 }

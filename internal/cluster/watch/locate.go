@@ -44,7 +44,9 @@ func (m moment) question(region int, known run, alive bool) question {
 	case !alive, q.Version <= known.newest():
 		return q
 	case newest != 0:
-		return about(region, newest)
+		q = about(region, newest)
+		q.newestSoFar = true
+		return q
 	case first > known.newest():
 		return about(region, first)
 	}

@@ -188,3 +188,16 @@ func TestAStepThatPanickedOnOneReplicaHidesNoPicture(t *testing.T) {
 		c.expectVersion(n.url+picturePath(0), 0, sector.FinalRevision)
 	}
 }
+
+// Replicas of new rules have cut, and are not current yet. So the feed still names a revision that only the old rules could make.
+func TestASecondIsNotDeniedBecauseItsNewestRevisionHasGone(t *testing.T) {
+	c := startCluster(t, nil)
+	c.publish(c.replicas(), 3, 0)
+	c.publish(c.replicas(), 0, 3)
+	for _, n := range c.replicas() {
+		n.SetCurrent(0, false)
+		n.Retract(0)
+		n.Publish(c.cutsOf(5, 0, func() {}))
+	}
+	c.get(http.StatusServiceUnavailable, c.nodes[0].url+picturePath(0))
+}
