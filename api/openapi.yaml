@@ -1346,6 +1346,7 @@ components:
             last_refusal: {type: string}
             last_refusal_ms: {type: integer}
             suspect: {type: boolean}
+            hung: {type: boolean, description: "Its scans come, but bring no news. Its waters are as unwatched as a silent site's."}
             evidence: {type: number, description: How many comparisons with other sites the figures below rest on.}
             inflation: {type: number}
             bearing_offset_deg: {type: number}

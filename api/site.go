@@ -5,6 +5,8 @@ type SiteAudit struct {
 	Site    string `json:"site"`
 	Suspect bool   `json:"suspect"`
 	Reason  string `json:"reason"` // in words; empty unless something is wrong
+	// Hung means that its scans come, but bring no news. Its waters are as unwatched as a silent site's.
+	Hung bool `json:"hung,omitempty"`
 	// Evidence is how many recent comparisons with other sites these figures rest on. Where
 	// sectors differ about a site, believe the one with the most.
 	Evidence         float64  `json:"evidence"`

@@ -42,6 +42,8 @@ export function writeAddress({ at, vessel, site, replay }: Address) {
   knownHash = location.hash;
 }
 
+export const hasToken = () => fragment().has("token");
+
 /** Takes a token out of the address, where a demonstration puts it, so that it is never copied with a view. */
 export function takeToken(): string | undefined {
   const fields = fragment();

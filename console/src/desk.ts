@@ -163,6 +163,7 @@ export class Desk {
 
   watch(waters?: Bounds) {
     this.waters = waters;
+    this.logbook.calls.forget();
     this.set();
   }
 
@@ -256,7 +257,8 @@ export class Desk {
     const { link, closing, logbook } = this;
     const { signal } = closing;
     const bell = new Bell();
-    for (const poll of [...logbook.polls, this.survey, this.pastSurvey]) poll.run(() => (this.drawn = ""), signal);
+    for (const poll of [...logbook.polls, logbook.calls, this.survey, this.pastSurvey])
+      poll.run(() => (this.drawn = ""), signal);
     logbook.present.run((answer) => {
       const rank = bell.hear(answer, performance.now());
       if (rank) this.speaker.play(rank);
@@ -265,7 +267,14 @@ export class Desk {
     const tiling = new Poll<{ regions: Region[] }>(link, 5000, () => ["/v1/regions"]);
     tiling.run(({ regions }) => this.picture.retile(regions), signal);
     repeat(tickMs, () => this.tick(), signal);
-    repeat(1000, () => this.selection?.check(logbook.mentionedIds).catch(() => {}), signal); // it is asked again
+    repeat(
+      1000,
+      () =>
+        this.selection
+          ?.check([...logbook.mentionedIds, ...this.drafts.notes.map(({ track }) => track)])
+          .catch(() => {}),
+      signal,
+    ); // it is asked again
     repeat(500, () => writeAddress(this.address()), signal);
     repeat(surveyEveryMs, () => link.survey().catch(() => {}), signal);
     // A node may send pictures and yet have no alerts to give.

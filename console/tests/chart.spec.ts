@@ -86,7 +86,12 @@ test("the keyboard alone goes to a position, and measures from it", async ({ pag
   await expect(card(page, "Ruler")).toContainText("Bearing180°Range1.00 NM");
 
   // At zoom 9, a press of an arrow is 120 pixels, or 0.33° of longitude, which this far north is 12.7 NM.
+  await page.evaluate(() => {
+    const hear = window.onhashchange as () => void;
+    window.onhashchange = () => setTimeout(hear, 500); // as on a busy machine
+  });
   await page.goto(`${cluster.url}/#at=50.35,-1.5,9`);
+  await expect(page).toHaveURL(/at=50\.35000,-1\.50000,9\.00/); // the page writes it so once it has gone there
   for (const key of ["Enter", "ArrowRight", "Enter"]) await page.keyboard.press(key);
   await expect(card(page, "Ruler")).toContainText("Bearing090°Range12.7 NM");
 });

@@ -55,6 +55,8 @@ test("the closest approach of two vessels that cross", () => {
   expect(approach?.rangeM).toBeCloseTo(500 * Math.SQRT2, 1);
   expect(closestApproach(eastbound, { ...northbound, vn: -10 })).toBeUndefined();
   expect(closestApproach(eastbound, { ...northbound, ve: 10, vn: 0 })).toBeUndefined();
+  const ahead = { ...eastbound, lon: eastbound.lon + 248 / degreeM(eastbound.lat).eastM, ve: 3 };
+  expect(closestApproach({ ...eastbound, ve: 3.22 }, ahead)?.inS).toBeCloseTo(248 / 0.22, 0);
 });
 
 test("a view may cross the antimeridian", () => {
@@ -106,10 +108,26 @@ test("a position is read as it is written at sea, and anything doubtful is refus
     "N50-45 W001-13.5",
     "50.75, -1.225",
     "50.75N/1.225W",
+    "5045N 00113.5W",
+    "5045.00N 00113.50W",
+    "504500N 0011330W",
+    "50°45’00”N 1°13’30”W",
+    "50 45,00 N 1 13,50 W",
+    "50.75, −1.225.",
   ]) {
     expect(words.position(readPosition(text) as Position), text).toBe("50°45.000′N  001°13.500′W");
   }
-  for (const text of ["235000001", "91 0", "50 60N 1W", "-50N 1W", "5045N 00113W", "50.7.5N 1W", "N W", "SEA 2"]) {
+  for (const text of [
+    "235000001",
+    "91 0",
+    "50 60N 1W",
+    "-50N 1W",
+    "5045N 0113W",
+    "50.22 30N 1.10 15W",
+    "50.7.5N 1W",
+    "N W",
+    "SEA 2",
+  ]) {
     expect(readPosition(text), text).toBeUndefined();
   }
 });

@@ -40,6 +40,8 @@ export class Stage {
   readonly actors = new Map<string, Actor>();
   /** The sites that send nothing. */
   readonly silent = new Set<string>();
+  /** The sites whose scans repeat the positions of some time. */
+  readonly hungMs = new Map<string, number>();
   private readonly startMs = Date.now();
   private readonly timer: NodeJS.Timeout;
 
@@ -64,7 +66,7 @@ export class Stage {
       .filter(([, { sites }]) => sites.includes(site))
       .map(([label, { lat, lon, ve, broadcast, seen_ms }]) => ({
         label,
-        ...deadReckon({ lat, lon, ve, vn: 0 }, (time_ms - this.startMs) / 1000),
+        ...deadReckon({ lat, lon, ve, vn: 0 }, ((this.hungMs.get(site) ?? time_ms) - this.startMs) / 1000),
         ve,
         vn: 0,
         cov: [400, 0, 0, 0, 400, 0, 0, 0.25, 0, 0.25],

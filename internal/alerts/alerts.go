@@ -45,6 +45,7 @@ type Second struct {
 type Site struct {
 	coast.Site
 	HeardMs  int64 // the time of its newest scan that counted, empty or not. It may be 0 if an earlier step was told
+	Hung     bool  // its scans bring no news, so they are as good as none
 	Excluded bool  // an administrator removed or quarantined it
 	Guest    bool  // it is another sector's, and is heard only while it has tracks near the border
 }

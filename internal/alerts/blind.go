@@ -89,6 +89,9 @@ func (s *scene) checkWaters(place int) {
 	}
 	s.hold(blindAt(site.ID), 0, site.mast(), func() api.Alert {
 		what := fmt.Sprintf("has been silent for %d s", s.quietMs(place)/1000)
+		if site.Hung {
+			what = "seems to have hung: its scans bring no news"
+		}
 		if site.Excluded {
 			what = "has been taken out of the picture by an administrator"
 		}

@@ -46,12 +46,14 @@ func watchSensors(before []sensor, second Second) *sensors {
 	copy(s.all, before)
 	for i, site := range second.Sites {
 		s.places[site.ID] = int32(i)
-		s.all[i].HeardMs = max(s.all[i].HeardMs, site.HeardMs)
+		if !site.Hung {
+			s.all[i].HeardMs = max(s.all[i].HeardMs, site.HeardMs)
+		}
 		if s.all[i].AwaitedMs == 0 || site.Guest || site.Excluded {
 			s.all[i].AwaitedMs = second.TimeMs
 		}
 		switch {
-		case site.Excluded, second.TimeMs-s.all[i].HeardMs > silentMs:
+		case site.Excluded, site.Hung, second.TimeMs-s.all[i].HeardMs > silentMs:
 			s.all[i].WorkingMs = 0
 		case s.all[i].WorkingMs == 0:
 			s.all[i].WorkingMs = second.TimeMs

@@ -154,6 +154,9 @@ func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 			second.Precedes = func(t *api.Track) bool { return register.Precedes(side, timeMs, t) }
 			second.Events, second.Forgotten = live.step().Events(before().memory.EventsMs), live.step().Forgotten()
 			second.DisplacedM = live.step().DisplacedM()
+			for place := range second.Sites {
+				second.Sites[place].Hung = live.step().HasHung(place)
+			}
 			if skipped {
 				second.Acts = setAside(before().memory, second)
 			}

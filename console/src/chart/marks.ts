@@ -3,6 +3,7 @@ import { emergency, latestOf } from "../cluster/records";
 import type { Desk } from "../desk";
 import type { AlertMark } from "../paint/alerts";
 import type { Scene } from "../paint/scene";
+import { clockTime } from "../picture/words";
 import { Ruler } from "../tools/ruler";
 import { Merge } from "../tools/ruling";
 import { ZoneDraft } from "../tools/zone-draft";
@@ -19,9 +20,14 @@ export function marksOf(desk: Desk): Scene["marks"] {
     const [mark, latest] = [{ rank, acknowledged: !!alert.acknowledged }, latestOf(alert)];
     if (kind === "blind" || (ended_ms && (rank !== emergency || mark.acknowledged))) return [];
     const places = placesOf(logbook.tracksOf(alert));
-    if (places.length > 0) return [{ ...mark, places }];
+    const stated = (latest.calls ?? []).flatMap(({ lat, lon, heard_ms }) =>
+      lat === undefined || lon === undefined || (places.length === 0 && lat === latest.lat && lon === latest.lon)
+        ? []
+        : { ...mark, places: [{ lat, lon }], label: `Position in the call of ${clockTime(heard_ms)}` },
+    );
+    if (places.length > 0) return [{ ...mark, places }, ...stated];
     if (latest.located !== false)
-      return [{ ...mark, places: [placeOf(latest)], label: rank === emergency ? "Distress" : undefined }];
+      return [{ ...mark, places: [placeOf(latest)], label: rank === emergency ? "Distress" : undefined }, ...stated];
     const withinM = desk.sites.sites.find(({ id }) => id === witness)?.range_m;
     return [{ ...mark, places: [placeOf(latest)], withinM, label: `Distress, no position: heard by ${witness}` }];
   });
@@ -38,7 +44,7 @@ export function marksOf(desk: Desk): Scene["marks"] {
     evidence: selection?.absent ? undefined : selection?.explanation,
     selected,
     lost: selection?.lost,
-    trail: selection?.trail,
+    trail: picture.replay ? selection?.trail?.filter(({ time_ms }) => time_ms <= picture.nowMs) : selection?.trail,
     pin,
     reading: tool instanceof Ruler ? tool.read(fleet) : undefined,
     draft: tool instanceof ZoneDraft ? tool.outline : undefined,

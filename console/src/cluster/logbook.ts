@@ -9,6 +9,7 @@ import {
   type Alert,
   type AlertKind,
   type Alerts,
+  awaitsHelp,
   type Gaps,
   type LostVessel,
   type Note,
@@ -55,6 +56,10 @@ export interface Write {
 export class Logbook {
   /** The open alerts of the present. They are kept up during a replay too, since the watch goes on. */
   readonly present: Poll<Alerts>;
+  /** The calls for help of the whole coast, while only some waters are watched. */
+  readonly calls: Poll<Alerts>;
+  /** The same, at a replayed second. */
+  private readonly pastCalls: Poll<Alerts>;
   /** Those that are listed instead: of a replayed second, or of one kind. */
   private readonly other: Poll<Alerts>;
   readonly zones: Poll<{ zones: Zone[] } & Gaps>;
@@ -62,6 +67,8 @@ export class Logbook {
   readonly acts: Poll<{ acts: Act[] }>;
   readonly lost: Poll<{ vessels: LostVessel[] }>;
   readonly raised: Poll<Alerts>;
+  /** A write that had been sent when its form was cancelled, until the operator has dismissed the notice of that. */
+  cancelled?: Write;
   /** The keys of this desk's latest writes, by name. It may always write over its own. */
   private readonly keys = new Map<string, string[]>();
   /** The writes that are not known to be saved, by name. */
@@ -85,6 +92,9 @@ export class Logbook {
     this.other = new Poll(link, 1000, () =>
       this.listed === this.other ? alerts({ ...then(), kind: reader().kind }) : undefined,
     );
+    const calls = (when = {}): Question => reader().waters && ["/v1/alerts", { ...when, kind: "distress" }];
+    this.calls = new Poll(link, 1000, calls);
+    this.pastCalls = new Poll(link, 1000, () => (reader().atMs === undefined ? undefined : calls(then())));
     this.zones = new Poll(link, 2000, () => ["/v1/zones", then()]);
     this.notes = new Poll(link, 2000, () => ["/v1/notes", then()]);
     const logged = ({ atMs } = reader()) => ({
@@ -100,7 +110,7 @@ export class Logbook {
 
   /** Those whose answers depend on the second that is shown. */
   get polls(): Poll<unknown>[] {
-    return [this.other, this.zones, this.notes, this.acts, this.lost, this.raised];
+    return [this.other, this.pastCalls, this.zones, this.notes, this.acts, this.lost, this.raised];
   }
 
   /** The alerts at the second that is shown, of the kind that is chosen. */
@@ -114,6 +124,13 @@ export class Logbook {
     return [...new Map(this.lists.flatMap(({ alerts }) => alerts).map((alert) => [alert.id, alert])).values()];
   }
 
+  /** The emergencies of the present that are not in the watched waters' list, and that nobody has acknowledged. */
+  get emergenciesElsewhere(): Alert[] {
+    if (!this.reader().waters || !this.present.answer) return [];
+    const own = new Set(this.present.answer.alerts.map(({ id }) => id));
+    return this.calls.answer?.alerts.filter((alert) => awaitsHelp(alert) && !own.has(alert.id)) ?? [];
+  }
+
   /** The ids by which an alert's tracks may be shown: those that it was raised with, and the present ones. */
   tracksOf(alert: Alert): string[] {
     const tracks = [...(alert.latest?.tracks ?? []), ...alert.tracks];
@@ -123,7 +140,9 @@ export class Logbook {
   }
 
   private get lists(): Alerts[] {
-    const polls = this.reader().atMs === undefined ? [this.present, this.listed] : [this.listed];
+    const { atMs, waters } = this.reader();
+    const polls = atMs === undefined ? [this.present, this.listed] : [this.listed];
+    if (waters) polls.unshift(atMs === undefined ? this.calls : this.pastCalls);
     return [...new Set(polls)].flatMap(({ answer }) => answer ?? []);
   }
 
@@ -196,6 +215,7 @@ export class Logbook {
   /** Sends a write, or sends it again. A later one of the same name takes its place. */
   async send(write: Write) {
     this.newest.set(write.name, write);
+    if (this.cancelled?.name === write.name) this.cancelled = undefined;
     this.changed();
     try {
       await this.deliver(write);
@@ -207,7 +227,7 @@ export class Logbook {
     } finally {
       this.changed();
     }
-    for (const poll of [this.present, ...this.polls]) poll.refresh();
+    for (const poll of [this.present, this.calls, ...this.polls]) poll.refresh();
   }
 
   /** Whichever is saved last stands, so the write that is replaced must have its answer first. Its stray attempts are then repeats. */
@@ -225,6 +245,11 @@ export class Logbook {
   /** The writes that have failed. They are kept here, since the form that made one may be gone by then. */
   get unconfirmed(): Write[] {
     return [...this.newest.values()].filter(({ failure }) => failure);
+  }
+
+  /** Nothing can call back a write that has been sent, so the operator must be told. */
+  cancelTooLate() {
+    this.cancelled = [...this.newest.values()].findLast(({ failure }) => !failure) ?? this.cancelled;
   }
 
   dismiss({ name }: Write) {

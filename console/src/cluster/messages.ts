@@ -66,12 +66,16 @@ export interface Site extends Position {
   kind: "radar" | "camera" | "ais";
   range_m: number;
   state: "ok" | "silent" | "suspect" | "quarantined" | "unknown";
+  /** Its scans come, but bring no news. */
+  hung?: boolean;
   untimed?: boolean;
   reason: string;
   last_heard_ms: number;
   delay_ms: number;
   counts: Record<"accepted" | "duplicate" | "conflict" | "late" | "invalid" | "retry", number>;
   last_refusal: string;
+  /** How many comparisons with other sites the figures below rest on. */
+  evidence: number;
   inflation: number;
   bearing_offset_deg: number;
   range_offset_m: number;

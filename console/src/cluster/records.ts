@@ -21,6 +21,8 @@ export interface Situation extends Position {
   tracks?: string[];
   /** False if a call gave no position, and lies at the site that heard it. */
   located?: boolean;
+  /** The caller's standing calls, each with the position that it stated, if any. */
+  calls?: (Partial<Position> & { heard_ms: number })[];
 }
 
 export const latestOf = (alert: Alert): Situation => alert.latest ?? alert;
@@ -38,6 +40,8 @@ export interface Alert extends Situation {
   ended_ms?: number;
   acknowledged?: Signature;
 }
+
+export const awaitsHelp = ({ rank, acknowledged }: Alert) => rank === emergency && !acknowledged;
 
 export interface Gaps {
   /** Sectors that could not be asked. */

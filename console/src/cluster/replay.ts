@@ -19,6 +19,8 @@ export class Replay {
   playing = false;
   /** Why the wanted second is not on the chart, if it is not. */
   trouble = "";
+  /** The second that was first asked for, if that is not kept. */
+  unkeptMs?: number;
   private keptFromMs?: number;
   private wantedMs: number;
   private area?: Area;
@@ -32,6 +34,7 @@ export class Replay {
     private readonly show: (frames: Frame[], timeMs: number) => void,
   ) {
     this.wantedMs = Math.min(timeMs, this.latestMs);
+    if (timeMs > link.clock.nowMs() + finalAfterMs) this.unkeptMs = timeMs;
     this.run();
     this.learnRange();
   }
@@ -49,6 +52,7 @@ export class Replay {
   }
 
   seek(timeMs: number) {
+    this.unkeptMs = undefined;
     this.wantedMs = Math.max(this.keptFromMs ?? 0, Math.min(timeMs, this.latestMs));
   }
 
@@ -66,7 +70,7 @@ export class Replay {
       const kept = await this.link.json<KeptHistory>("/v1/history").catch(() => undefined);
       if (kept?.from_ms) {
         this.keptFromMs = Math.min(kept.from_ms, this.latestMs);
-        this.seek(this.wantedMs);
+        if (this.wantedMs < this.keptFromMs) [this.unkeptMs, this.wantedMs] = [this.wantedMs, this.keptFromMs];
       }
       await pause(kept ? 60_000 : 2000, signal);
     }

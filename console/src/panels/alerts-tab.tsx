@@ -24,7 +24,7 @@ export function AlertsTab({ desk }: { desk: Desk }) {
   return (
     <>
       <Waters desk={desk} />
-      <Kinds desk={desk} counts={(answer ?? desk.logbook.present.answer)?.kinds ?? {}} />
+      <Kinds desk={desk} known={answer ?? desk.logbook.present.answer} />
       {answer?.complete_from_ms && <p class="notice warning">Some alerts of this time are no longer kept.</p>}
       <ul class="list" aria-label="Alerts" {...holding}>
         {rows.slice(0, mostRows).map((alert) => (
@@ -88,7 +88,8 @@ function Waters({ desk }: { desk: Desk }) {
 }
 
 /** A flood of one kind would otherwise bury the others. */
-function Kinds({ desk, counts }: { desk: Desk; counts: NonNullable<Alerts["kinds"]> }) {
+function Kinds({ desk, known }: { desk: Desk; known?: Alerts }) {
+  const counts = known?.kinds ?? {};
   const kinds = Object.keys(words.alertKinds) as AlertKind[];
   return (
     <fieldset class="kinds" aria-label="List one kind">
@@ -100,7 +101,7 @@ function Kinds({ desk, counts }: { desk: Desk; counts: NonNullable<Alerts["kinds
           aria-pressed={kind === desk.kind}
           onClick={() => desk.list(kind === desk.kind ? undefined : kind)}
         >
-          {words.alertKinds[kind]} <b>{words.count(counts[kind] ?? 0)}</b>
+          {words.alertKinds[kind]} <b>{known ? words.count(counts[kind] ?? 0) : "?"}</b>
         </button>
       ))}
     </fieldset>

@@ -1,6 +1,6 @@
 import type { ComponentChildren } from "preact";
 import { isFinal } from "../cluster/link";
-import { emergency, latestOf } from "../cluster/records";
+import { type Alert, awaitsHelp, latestOf } from "../cluster/records";
 import { beginSignIn } from "../cluster/sign-in";
 import type { Desk } from "../desk";
 import { isBlind } from "../picture/freshness";
@@ -22,10 +22,11 @@ export function Banners({ desk }: { desk: Desk }) {
   const unasked = [...new Set([logbook.notes, logbook.zones].flatMap((poll) => poll.answer?.missing_sectors ?? []))];
   return (
     <section class="banners" aria-label="Notices" aria-live="polite">
-      <Emergency desk={desk} />
+      <Emergency desk={desk} name="Emergency" alerts={answer?.alerts.filter(awaitsHelp) ?? []} />
+      <Emergency desk={desk} name="Outside your waters" alerts={logbook.emergenciesElsewhere} verb="Look there" />
       {desk.freshness[0] === "Blind" && (
         <Banner grave>
-          Every site is silent, or has all that it sends refused. Nothing on the chart is being measured.
+          Every site is silent or hung, or has all that it sends refused. Nothing on the chart is being measured.
         </Banner>
       )}
       {desk.picture.replay && <Then desk={desk} />}
@@ -34,6 +35,7 @@ export function Banners({ desk }: { desk: Desk }) {
         <Banner grave>The alerts of sector {answer.missing_sectors.join(", ")} are missing.</Banner>
       )}
       <Unconfirmed desk={desk} />
+      <Cancelled desk={desk} />
       <UnsavedNote desk={desk} />
       {!desk.sitesAreKnown && <Banner grave>The state of the sites is not arriving. They may be silent.</Banner>}
       {unasked.length > 0 && (
@@ -61,9 +63,18 @@ export function Banners({ desk }: { desk: Desk }) {
   );
 }
 
-function Emergency({ desk }: { desk: Desk }) {
-  const [first, ...others] =
-    desk.logbook.present.answer?.alerts.filter(({ rank, acknowledged }) => rank === emergency && !acknowledged) ?? [];
+function Emergency({
+  desk,
+  name,
+  alerts,
+  verb = "Show",
+}: {
+  desk: Desk;
+  name: string;
+  alerts: Alert[];
+  verb?: string;
+}) {
+  const [first, ...others] = alerts;
   if (!first) return null;
   const show = () => {
     if (desk.picture.replay) desk.travel();
@@ -73,12 +84,12 @@ function Emergency({ desk }: { desk: Desk }) {
   };
   return (
     <Banner grave>
-      <strong>{desk.picture.replay ? "Emergency, now" : "Emergency"}</strong>
+      <strong>{desk.picture.replay ? `${name}, now` : name}</strong>
       <span>
         {latestOf(first).reason} {others.length > 0 && `And ${others.length} more.`}
       </span>
       <button type="button" class="outlined" onClick={show}>
-        Show
+        {verb}
       </button>
     </Banner>
   );
@@ -128,6 +139,23 @@ function Unconfirmed({ desk: { logbook } }: { desk: Desk }) {
       {!isFinal(write.failure) && <DeedButton deed={() => logbook.send(write)}>Send it again</DeedButton>}
       <button type="button" class="outlined" onClick={() => logbook.dismiss(write)}>
         Dismiss
+      </button>
+    </Banner>
+  );
+}
+
+function Cancelled({ desk }: { desk: Desk }) {
+  const { cancelled } = desk.logbook;
+  if (!cancelled) return null;
+  const dismiss = () => {
+    desk.logbook.cancelled = undefined;
+    desk.set();
+  };
+  return (
+    <Banner>
+      {cancelled.name} was sent before you cancelled it, and may be saved. If so, undo it in the Log.
+      <button type="button" class="outlined" onClick={dismiss}>
+        Understood
       </button>
     </Banner>
   );

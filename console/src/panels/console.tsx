@@ -1,5 +1,5 @@
 import { useEffect, useLayoutEffect, useState } from "preact/hooks";
-import { readAddress } from "../address";
+import { hasToken, readAddress } from "../address";
 import type { Desk } from "../desk";
 import { Banners } from "./banners";
 import { ChartView } from "./chart-view";
@@ -24,13 +24,14 @@ function useKeys(desk: Desk) {
     };
     window.onkeydown = (event) => {
       desk.speaker.wake();
+      const key = event.key.length === 1 ? event.key.toLowerCase() : event.key;
       const typing = (event.target as Element).matches("textarea, [type=search], [type=text]");
-      if (typing || event.ctrlKey || event.metaKey || event.altKey || !Object.hasOwn(actions, event.key)) return;
+      if (typing || event.ctrlKey || event.metaKey || event.altKey || !Object.hasOwn(actions, key)) return;
       event.preventDefault();
-      actions[event.key]();
+      actions[key]();
     };
     window.onclick = () => desk.speaker.wake();
-    window.onhashchange = () => desk.goTo(readAddress());
+    window.onhashchange = () => (hasToken() ? location.reload() : desk.goTo(readAddress()));
     return () => {
       window.onkeydown = window.onclick = window.onhashchange = null;
     };

@@ -54,7 +54,8 @@ export function DeedButton(props: { deed: () => Promise<unknown>; children: Comp
 export function DeedForm(props: {
   deed: () => Promise<unknown>;
   verb: string;
-  cancel: () => void;
+  /** It is told whether the deed is under way. */
+  cancel: (busy: boolean) => void;
   children: ComponentChildren;
 }) {
   const { busy, run, complaint } = useDeed(props.deed);
@@ -66,7 +67,7 @@ export function DeedForm(props: {
         <button type="submit" class="primary" aria-busy={busy}>
           {props.verb}
         </button>
-        <button type="button" onClick={props.cancel}>
+        <button type="button" onClick={() => props.cancel(busy)}>
           Cancel
         </button>
       </footer>

@@ -14,7 +14,15 @@ export function VesselNote({ desk, selection }: { desk: Desk; selection: Selecti
   const vessel = selection.lost ?? track;
   const own = logbook.noteOn(selection.lastId);
   const draft = drafts.notes.find((note) => selection.hasBeen(note.track));
-  if (draft && desk.mayAct) return <NoteForm desk={desk} track={selection.id} draft={draft} note={own} />;
+  if (draft && desk.mayAct)
+    return (
+      <NoteForm
+        desk={desk}
+        track={selection.id}
+        draft={draft}
+        note={logbook.noteOn(draft.track) ?? (selection.answersTo(draft.track) ? own : undefined)}
+      />
+    );
   if (!vessel) return null;
   const begin = () => {
     drafts.notes.push({ track: selection.id, name: nameOf(vessel), text: own?.text ?? "", over: noteVersion(own) });
@@ -53,12 +61,14 @@ export function VesselNote({ desk, selection }: { desk: Desk; selection: Selecti
 }
 
 function NoteForm({ desk, track, draft, note }: { desk: Desk; track: string; draft: NoteDraft; note?: Note }) {
-  const cancel = () => {
+  const cancel = (busy: boolean) => {
+    if (busy) desk.logbook.cancelTooLate();
     desk.drafts.end(JSON.stringify(draft));
     desk.set();
   };
   return (
-    <DeedForm verb="Save the note" deed={() => desk.logbook.writeNote(track, draft)} cancel={cancel}>
+    <DeedForm verb="Save the note" deed={() => desk.logbook.writeNote(draft.track, draft)} cancel={cancel}>
+      {track !== draft.track && <p class="note">You began it on {draft.name}, and it goes wherever that vessel is.</p>}
       <Field name="Note, for every operator" rows={3} focused {...bind(desk, draft, "text")} />
       <Overtaken desk={desk} draft={draft} version={desk.logbook.notes.answer && noteVersion(note)}>
         {note ? `${person(note)} wrote “${note.text}”` : "The note has been removed."}

@@ -77,7 +77,11 @@ export function ReplayBar({ desk, replay }: { desk: Desk; replay: Replay }) {
           onInput={(event) => seek(1000 * event.currentTarget.valueAsNumber)}
         />
         <span>{dateAndTime(replay.earliestMs)}</span>
-        <span class="alarm">{complaint || replay.trouble}</span>
+        <span class="alarm">
+          {complaint ||
+            replay.trouble ||
+            (replay.unkeptMs && `${dateAndTime(replay.unkeptMs)} is not kept: this is the nearest time`)}
+        </span>
         <span>{clockTime(replay.latestMs)}</span>
       </label>
       <Choice

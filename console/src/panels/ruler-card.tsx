@@ -20,9 +20,7 @@ const prompts = [
 
 export function RulerCard({ desk, ruler }: { desk: Desk; ruler: Ruler }) {
   const reading = ruler.read(desk.picture.fleet);
-  const hint = reading
-    ? reading.vessels?.map(({ label }) => label).join(" to ")
-    : prompts[Math.min(1, ruler.ends.length)];
+  const hint = reading ? reading.names.join(" to ") : prompts[Math.min(1, ruler.ends.length)];
   return (
     <ToolFrame desk={desk} name="Ruler" hint={hint}>
       {reading && <Figures reading={reading} />}

@@ -9,6 +9,7 @@ import type { Target } from "../tools/tool";
 import { Icon, LostGlyph, VesselGlyph } from "./controls";
 
 const typingPauseMs = 150;
+const searchEveryMs = 3000;
 const limit = 8;
 
 interface Result {
@@ -69,20 +70,24 @@ async function search({ link, picture }: Desk, typed: string): Promise<Found> {
 }
 
 function useSearch(desk: Desk, text: string): Found | undefined {
-  const [last, setLast] = useState<{ text: string; found: Found }>();
+  const [last, setLast] = useState<{ text: string; replay: unknown; found: Found }>();
+  const { replay } = desk.picture;
   useEffect(() => {
     if (!text) return;
     let wanted = true;
-    const timer = setTimeout(async () => {
+    const ask = async () => {
       const found = await search(desk, text);
-      if (wanted) setLast({ text, found });
-    }, typingPauseMs);
+      if (!wanted) return;
+      setLast({ text, replay, found });
+      timer = setTimeout(ask, searchEveryMs);
+    };
+    let timer = setTimeout(ask, typingPauseMs);
     return () => {
       wanted = false;
       clearTimeout(timer);
     };
-  }, [desk, text]);
-  return text && last?.text === text ? last.found : undefined;
+  }, [desk, text, replay]);
+  return text && last?.text === text && last.replay === replay ? last.found : undefined;
 }
 
 export function Search({ desk }: { desk: Desk }) {
@@ -103,7 +108,8 @@ export function Search({ desk }: { desk: Desk }) {
     const typed = () => (field as HTMLInputElement).value.trim();
     if (key === "Enter" && typed()) {
       const asked = typed();
-      const result = found && asked === text.trim() ? results[row] : (await search(desk, asked)).results[0];
+      const result =
+        results.length > 0 && asked === text.trim() ? results[row] : (await search(desk, asked)).results[0];
       if (result && asked === typed()) choose(result.target);
     }
     if (key === "Escape") type("");

@@ -1,5 +1,6 @@
 import type { Site } from "../cluster/messages";
 import type { Desk } from "../desk";
+import { isOut } from "../picture/cover";
 import * as words from "../picture/words";
 import { Fact, IconButton, SiteGlyph } from "./controls";
 import { SiteLinks } from "./site-list";
@@ -57,6 +58,7 @@ export function SiteCard({ desk, site }: { desk: Desk; site: Site }) {
 /** History keeps none of these. */
 function Figures({ desk, site }: { desk: Desk; site: Site }) {
   const { counts } = site;
+  const ifChecked = (figure: string) => (site.evidence >= 1 && !isOut(site) ? figure : "not checked");
   return (
     <>
       <dl>
@@ -72,9 +74,9 @@ function Figures({ desk, site }: { desk: Desk; site: Site }) {
       {site.last_refusal && <p class="note">Most recently: {site.last_refusal}</p>}
       <h3>Against the other sites</h3>
       <dl>
-        <Fact name="Bearing error">{words.signed(site.bearing_offset_deg, 2)}°</Fact>
-        <Fact name="Range error">{words.signed(site.range_offset_m, 0)} m</Fact>
-        <Fact name="Clock error">{words.signed(site.clock_offset_ms / 1000, 1)} s</Fact>
+        <Fact name="Bearing error">{ifChecked(`${words.signed(site.bearing_offset_deg, 2)}°`)}</Fact>
+        <Fact name="Range error">{ifChecked(`${words.signed(site.range_offset_m, 0)} m`)}</Fact>
+        <Fact name="Clock error">{ifChecked(`${words.signed(site.clock_offset_ms / 1000, 1)} s`)}</Fact>
         <Fact name="Ellipses widened" wide>
           {site.inflation > 1 ? `${Math.sqrt(site.inflation).toFixed(1)} times` : "no"}
         </Fact>

@@ -29,9 +29,13 @@ export function ToolForm({ verb, deed, children, ...frame }: Props & { verb: str
   const { desk } = frame;
   const { tool } = desk;
   const putDown = () => desk.putDown(tool);
+  const cancel = (busy: boolean) => {
+    if (busy) desk.logbook.cancelTooLate();
+    putDown();
+  };
   return (
     <ToolFrame {...frame}>
-      <DeedForm verb={verb} deed={() => deed().then(putDown)} cancel={putDown}>
+      <DeedForm verb={verb} deed={() => deed().then(putDown)} cancel={cancel}>
         {children}
       </DeedForm>
     </ToolFrame>

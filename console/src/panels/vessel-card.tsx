@@ -119,7 +119,7 @@ function Lost({ desk, lost }: { desk: Desk; lost: LostVessel }) {
 function Present({ desk, explanation, absent }: { desk: Desk; explanation: Explanation; absent: boolean }) {
   const { track, time_ms } = explanation;
   const { nowMs } = desk.picture;
-  const old = absent || nowMs - time_ms > outOfDateMs;
+  const old = absent || Math.abs(nowMs - time_ms) > outOfDateMs;
   return (
     <>
       {old && (

@@ -3,7 +3,7 @@ import type { Bounds, Position, Site } from "../cluster/messages";
 import { boundsOf, contains, widthDeg, wrapLon } from "./area";
 import { deadReckon, distanceM } from "./navigation";
 
-export const isOut = ({ state }: Site) => state === "silent" || state === "quarantined";
+export const isOut = ({ state, hung }: Site) => state === "silent" || state === "quarantined" || !!hung;
 
 /** Water that is in the range of a site that is out, and of no working site like it. */
 export interface Loss {

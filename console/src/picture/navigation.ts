@@ -45,7 +45,7 @@ export function closestApproach(a: Motion, b: Motion): { inS: number; rangeM: nu
   const { eastM, northM } = offset(a, b);
   const [ve, vn] = [b.ve - a.ve, b.vn - a.vn];
   const inS = -(eastM * ve + northM * vn) / (ve * ve + vn * vn);
-  if (Math.hypot(ve, vn) < underWayMps || inS <= 0) return undefined;
+  if (!(inS > 0)) return undefined;
   return { inS, rangeM: Math.hypot(eastM + ve * inS, northM + vn * inS) };
 }
 

@@ -7,13 +7,18 @@ export class Mistake extends Error {}
 const decimalPair = /^([-+]?\d+(?:\.\d+)?)(?:\s*,\s*|\s+)([-+]?\d+(?:\.\d+)?)$/;
 const hemispheresLast = /^([\d.\s-]+)([NS])[\s,/]*([\d.\s-]+)([EW])$/;
 const hemispheresFirst = /^([NS])([\d.\s-]+)[,/]?\s*([EW])([\d.\s-]+)$/;
+const packedLatitude = /^(\d\d)(\d\d(?:\.\d+)?)(\d\d(?:\.\d+)?)?$/;
+const packedLongitude = /^(\d{3})(\d\d(?:\.\d+)?)(\d\d(?:\.\d+)?)?$/;
 
 /** Reads signed decimal degrees, or degrees, minutes and seconds with their hemispheres. Latitude comes first. */
 export function readPosition(typed: string): Position | undefined {
   const text = typed
     .toUpperCase()
-    .replaceAll(/[°º′″'’"]/g, " ")
+    .replaceAll(/[°º˚′″\p{Quotation_Mark}]/gu, " ")
+    .replaceAll(/[−–]/g, "-")
+    .replace(/\.\s*$/, "")
     .trim()
+    .replaceAll(/(?<=\d),(?=\d)/g, /[NS]/i.test(typed) ? "." : ",") // hemispheres part the two, so a comma does not
     .replace(hemispheresFirst, "$2$1 $4$3");
   const [decimal, nautical] = [decimalPair.exec(text), hemispheresLast.exec(text)];
   let [lat, lon] = [Number(decimal?.[1]), Number(decimal?.[2])];
@@ -23,9 +28,13 @@ export function readPosition(typed: string): Position | undefined {
 
 function degrees(text: string, hemisphere: string): number {
   // A sign as well as a hemisphere could mean either side of the line.
-  const parts = /^\s*-/.test(text) ? [] : (text.match(/[\d.]+/g) ?? []).map(Number);
-  const [whole, minutes = 0, seconds = 0] = parts;
-  if (parts.length > 3 || Math.max(minutes, seconds) >= 60) return Number.NaN;
+  if (/^\s*-/.test(text)) return Number.NaN;
+  const packed = "NS".includes(hemisphere) ? packedLatitude : packedLongitude;
+  const parts = packed.exec(text.trim())?.slice(1).filter(Boolean) ?? text.match(/[\d.]+/g) ?? [];
+  const [whole, minutes = 0, seconds = 0] = parts.map(Number);
+  const earlyFraction = parts.slice(0, -1).some((part) => part.includes("."));
+  if (earlyFraction || /^\d{4}/.test(parts[0] ?? "") || parts.length > 3 || Math.max(minutes, seconds) >= 60)
+    return Number.NaN;
   return (whole + minutes / 60 + seconds / 3600) * ("SW".includes(hemisphere) ? -1 : 1);
 }
 

@@ -3,7 +3,7 @@ import type { Fleet } from "../picture/fleet";
 import { staleAfterMs } from "../picture/freshness";
 import { bearingDeg, closestApproach, deadReckon, ellipseOf, offset, sigmas95 } from "../picture/navigation";
 import type { Selection } from "../picture/selection";
-import { nameOf } from "../picture/words";
+import { nameOf, position } from "../picture/words";
 import type { Target, Tool } from "./tool";
 
 type VesselEnd = Motion & { id: string; label: string; majorM: number };
@@ -13,6 +13,8 @@ const isVessel = (end: Target): end is VesselEnd => "majorM" in end;
 export interface Reading {
   from: Position;
   to: Position;
+  /** What each end is on. */
+  names: string[];
   rangeM: number;
   bearingDeg: number;
   /** The most that the ends' 95% ellipses could add to the range. */
@@ -48,6 +50,7 @@ export class Ruler implements Tool {
     const reading = {
       from,
       to,
+      names: [from, to].map((end) => (isVessel(end) ? end.label : position(end))),
       rangeM: Math.hypot(eastM, northM),
       bearingDeg: bearingDeg(eastM, northM),
       doubtM: doubtM(from) + doubtM(to),

@@ -13,6 +13,7 @@ import (
 type Contact struct {
 	HeardMs  int64 `json:",omitempty"` // the time of its newest scan that counted
 	Excluded bool  `json:",omitempty"` // by an administrator
+	Hung     bool  `json:",omitempty"`
 	Outage   bool  `json:",omitempty"` // the sector was down, and heard nobody
 }
 
@@ -37,7 +38,7 @@ func (d *Desk) findContacts(ctx context.Context, index int, cut *sector.Cut, atM
 		}
 	} else if cut != nil {
 		for _, site := range cut.SitesHeard() {
-			found.Contacts[site.ID] = Contact{HeardMs: site.HeardMs, Excluded: site.Excluded}
+			found.Contacts[site.ID] = Contact{HeardMs: site.HeardMs, Excluded: site.Excluded, Hung: site.Hung}
 		}
 	}
 	return found, err

@@ -80,6 +80,9 @@ func (n *node) pastSites(w http.ResponseWriter, r *http.Request, text string) {
 		case contact.Excluded:
 			site.State, site.Reason = "quarantined", "an administrator had left it out of the picture"
 		default:
+			if site.Reason = ""; contact.Hung {
+				site.Hung, site.Suspect, site.Reason = true, true, "its tracker seemed to have hung"
+			}
 			site.judgeContact(atMs, pastSilentAfterMs)
 		}
 	}
