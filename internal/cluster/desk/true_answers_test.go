@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -143,5 +144,19 @@ func TestARulingNamesOnlyWhatCanHaveBeenSources(t *testing.T) {
 		text, _ := json.Marshal(reports)
 		n.wantStatus(http.StatusBadRequest, "POST /v1/tracks/"+n.trackIn(0, 0)+"/split", fmt.Sprintf(`{"reports": %s}`, text))
 		n.wantStatus(http.StatusBadRequest, "POST /v1/tracks/merge", fmt.Sprintf(`{"tracks": [{"id": %q, "reports": %s}, {"id": %q}]}`, n.trackIn(0, 0), text, n.trackIn(0, 1)))
+	}
+}
+
+func TestOfTwoRequestsWithOneKeyOnlyOneIsSaved(t *testing.T) {
+	known.Bug(t, "A-104")
+	n := newStageNode(t, 2, shipsAtBothSites(1))
+	n.run(20)
+	var receipt *sector.Receipt
+	n.key, n.beforehand = "twice", func() { // the zone is in the directory, and not yet in the sector
+		act := api.Act{ID: "twice", Request: "another", Kind: api.Acknowledge, Operation: api.Operation{Alert: "A"}}
+		receipt = n.sectors[0].Apply(n.nowMs()+600, sector.Record{Act: &act}).Receipt
+	}
+	if status, _ := n.ask("PUT /v1/zones/other", everywhere); status == http.StatusOK && receipt.Verdict == api.Accepted {
+		t.Error("both are saved")
 	}
 }
