@@ -20,7 +20,9 @@ type Alert struct {
 	Sites        []string   `json:"sites,omitempty"` // those whose silence left water unseen
 	// Witness is the site on whose word alone it was raised, if there is one.
 	Witness string  `json:"witness,omitempty"`
-	Caller  *Caller `json:"caller,omitempty"` // of distress
+	Caller  *Caller `json:"caller,omitempty"` // of distress: the call that raised it
+	// Calls are all of scans' calls from that caller that stood then, gravest first.
+	Calls []HeardCall `json:"calls,omitempty"`
 	// Located is false if a call gave no position, so that the alert lies at the site that heard it. Otherwise it is left out.
 	Located Answer `json:"located,omitzero"`
 	// Folded has the ids under which other sectors raised the same call. Each of them acknowledges it too.
@@ -31,11 +33,22 @@ type Alert struct {
 
 // Situation is those of an alert's fields that follow its vessels.
 type Situation struct {
-	Tracks  []string `json:"tracks,omitempty"`
-	Lat     float64  `json:"lat"`
-	Lon     float64  `json:"lon"`
-	Located bool     `json:"located"`
-	Reason  string   `json:"reason"`
+	Tracks  []string    `json:"tracks,omitempty"`
+	Lat     float64     `json:"lat"`
+	Lon     float64     `json:"lon"`
+	Located bool        `json:"located"`
+	Reason  string      `json:"reason"`
+	Calls   []HeardCall `json:"calls,omitempty"`
+}
+
+// HeardCall is a call for help, as it was last repeated. Its position is the one that it stated, wherever its sender is now.
+type HeardCall struct {
+	Kind    string            `json:"kind"`
+	Text    string            `json:"text,omitempty"`
+	Site    string            `json:"site"`
+	HeardMs int64             `json:"heard_ms"`
+	Lat     Optional[float64] `json:"lat,omitzero"`
+	Lon     Optional[float64] `json:"lon,omitzero"`
 }
 
 // AtLatest returns how the alert last stood.
@@ -43,7 +56,7 @@ func (a *Alert) AtLatest() Situation {
 	if a.Latest != nil {
 		return *a.Latest
 	}
-	return Situation{Tracks: a.Tracks, Lat: a.Lat, Lon: a.Lon, Located: !a.Located.No, Reason: a.Reason}
+	return Situation{Tracks: a.Tracks, Lat: a.Lat, Lon: a.Lon, Located: !a.Located.No, Reason: a.Reason, Calls: a.Calls}
 }
 
 // Answer is true unless it says no. In JSON it is a boolean.

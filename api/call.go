@@ -24,6 +24,7 @@ const (
 	BeaconCall = "beacon"
 	DSCCall    = "dsc"
 	TextCall   = "text"
+	CancelCall = "cancel" // its sender takes back its earlier calls
 )
 
 // MaxCalls is the most calls that one scan may have.

@@ -1046,7 +1046,7 @@ components:
       description: A call for help, of any age. A field that cannot be true is dropped, and the call stands.
       type: object
       properties:
-        kind: {enum: [beacon, dsc, text]}
+        kind: {enum: [beacon, dsc, text, cancel]}
         mmsi: {type: integer}
         heard_ms: {type: integer, description: The scan's time by default.}
         lat: {type: number}
@@ -1171,15 +1171,23 @@ components:
         witness: {type: string, description: "The site on whose word alone it was raised, if there is one."}
         caller:
           type: object
-          description: Who called for help, and how.
-          properties: {kind: {enum: [beacon, dsc, text, aground, not_under_command]}, mmsi: {type: integer}, text: {type: string}}
+          description: The call for help that raised it.
+          properties: {kind: {enum: [beacon, dsc, text, cancel, aground, not_under_command]}, mmsi: {type: integer}, text: {type: string}}
+        calls: {$ref: "#/components/schemas/HeardCalls"}
         located: {type: boolean, default: true, description: "False if a call gave no position, so that the alert lies at the site that heard it."}
         folded: {type: array, items: {type: string}, description: The ids under which other sectors raised the same call. Each acknowledges it too.}
         latest:
           type: object
-          description: "How it stands now, or stood when it ended. It is left out while nothing has changed, and from an open alert in a list of the past."
+          description: "How it stands now, or stood when it ended. It is left out while nothing has changed, and from an alert that was open at at_ms."
           required: [lat, lon, located, reason]
-          properties: {tracks: {type: array, items: {type: string}}, lat: {type: number}, lon: {type: number}, located: {type: boolean}, reason: {type: string}}
+          properties: {tracks: {type: array, items: {type: string}}, lat: {type: number}, lon: {type: number}, located: {type: boolean}, reason: {type: string}, calls: {$ref: "#/components/schemas/HeardCalls"}}
+    HeardCalls:
+      type: array
+      description: All of scans' calls from one caller that stand, gravest first. Each is as last repeated, with the position that it stated.
+      items:
+        type: object
+        required: [kind, site, heard_ms]
+        properties: {kind: {enum: [beacon, dsc, text, cancel]}, text: {type: string}, site: {type: string}, heard_ms: {type: integer}, lat: {type: number}, lon: {type: number}}
     Zone:
       type: object
       required: [polygon]

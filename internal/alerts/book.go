@@ -107,15 +107,15 @@ func (b Book) Extended(older Book) Book {
 
 // WithOutcomes returns a book in which some alerts have ended as they say, and which has the acts of a later one too.
 func (b Book) WithOutcomes(alerts []api.Alert, later Book) Book {
-	endedMs := map[string]int64{}
+	outcomes := map[string]api.Alert{}
 	for _, alert := range alerts {
-		endedMs[alert.ID] = alert.EndedMs
+		outcomes[alert.ID] = alert
 	}
 	b.Raised = slices.Clone(b.Raised)
 	for i, raised := range b.Raised {
-		if raised.EndedMs == 0 && endedMs[raised.ID] != 0 {
+		if outcome := outcomes[raised.ID]; raised.EndedMs == 0 && outcome.EndedMs != 0 {
 			b.Raised[i] = new(*raised)
-			b.Raised[i].EndedMs = endedMs[raised.ID]
+			b.Raised[i].EndedMs, b.Raised[i].Latest = outcome.EndedMs, outcome.Latest
 		}
 	}
 	b.Entries = union(b.Entries, later.Entries, entry.idAndTime)

@@ -2,7 +2,6 @@ package alerts
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -49,6 +48,8 @@ type Call struct {
 	// One of a scan's calls has these.
 	Kind string `json:"kind,omitempty"`
 	Text string `json:"text,omitempty"`
+	// Mailed means that another sector accepted it, and raises it.
+	Mailed bool `json:"mailed,omitempty"`
 }
 
 // ReportedCall is the call of a report that IsCall.
@@ -61,7 +62,7 @@ func ReportedCall(scan *api.Scan, r *api.Report) Call {
 func HeardCall(scan *api.Scan, c *api.Call, siteLat, siteLon float64) Call {
 	call := Call{TimeMs: cmp.Or(c.HeardMs, scan.TimeMs), Kind: api.TextCall, Text: strings.Clone(c.Text)}
 	call.Caller = Caller{MMSI: c.MMSI, Site: strings.Clone(scan.Site), Lat: c.Lat.Value, Lon: c.Lon.Value}
-	if c.Kind == api.BeaconCall || c.Kind == api.DSCCall {
+	if c.Kind == api.BeaconCall || c.Kind == api.DSCCall || c.Kind == api.CancelCall {
 		call.Kind = strings.Clone(c.Kind)
 	}
 	if !c.Located() {
@@ -95,7 +96,7 @@ func NewestCalls(calls []Call) (newest []Call) {
 // kind is as in api.Caller.
 func (c Call) kind() string {
 	switch {
-	case isBeacon(c.MMSI):
+	case isBeacon(c.MMSI) && c.Kind != api.CancelCall:
 		return api.BeaconCall
 	case c.Kind != "":
 		return c.Kind
@@ -109,36 +110,5 @@ func (c Call) kind() string {
 
 // gravity orders the kinds of call that have one rank. A status is set once and left, where a message is somebody's act.
 func gravity(kind string) int {
-	return slices.Index([]string{api.AdriftCall, api.AgroundCall, api.BeaconCall, api.TextCall, api.DSCCall}, kind)
-}
-
-// words says what a call tells, of a caller with a name, at a time.
-func (c Call) words(name string, rank api.Rank, nowMs int64) string {
-	var text string
-	switch kind := c.kind(); {
-	case isBeacon(c.MMSI):
-		text = beacons[c.MMSI/1_000_000] + " is active, MMSI " + formatMMSI(c.MMSI)
-	case kind == api.DSCCall:
-		text = name + " calls for help by DSC"
-	case kind == api.TextCall:
-		text = name + " calls for help"
-	case kind == api.AgroundCall && rank == api.Caution:
-		text = name + " has said that it is aground ever since it was first heard, though under way. Its status is probably set wrong"
-	case kind == api.AgroundCall:
-		text = name + " broadcasts that it is aground"
-	case kind == api.AdriftCall:
-		text = name + " broadcasts that it is no longer under command"
-	default:
-		text = name + " broadcasts that it is in distress"
-	}
-	if c.Text != "" {
-		text += `: "` + c.Text + `"`
-	}
-	if minutes := (nowMs - c.TimeMs) / 60_000; minutes > 0 {
-		text += fmt.Sprintf(". It was heard %d min ago", minutes)
-	}
-	if c.Unlocated {
-		text += ". It gave no position, and is marked at " + c.Site + ", which heard it"
-	}
-	return text + "."
+	return slices.Index([]string{api.CancelCall, api.AdriftCall, api.AgroundCall, api.BeaconCall, api.TextCall, api.DSCCall}, kind)
 }

@@ -27,16 +27,19 @@ func between(kind api.AlertKind, a, b string) subject {
 
 // condition is something that is amiss, or was a moment ago.
 type condition struct {
-	Subject   subject
-	SinceMs   int64      // when it began, unless it has been reweighed
-	ProofMs   int64      // how long it must hold to raise its alert
-	HeldMs    int64      // the last second in which it held
-	Alert     *api.Alert // as it now stands; nil until it is raised
-	Site      string     // on whose word alone it began, if on one's
-	Caller    Caller     // of distress, as last heard
-	Message   Call       // the last of scans' calls that its caller made, which came at MessageMs
+	Subject subject
+	SinceMs int64      // when it began, unless it has been reweighed
+	ProofMs int64      // how long it must hold to raise its alert
+	HeldMs  int64      // the last second in which it held
+	Alert   *api.Alert // as it now stands; nil until it is raised
+	Site    string     // on whose word alone it began, if on one's
+	// Distress has these: who calls, where it was at FixMs, and what it has said.
+	Caller Caller
+	FixMs  int64
+	Calls  standingCalls
+	// An earlier release kept only the last of scans' calls, and when it came. See adoptCalls.
+	Message   Call
 	MessageMs int64
-	Texts     []string // that have raised its alerts
 	// It has been graver than its alert says in each step from the first of these times to the second.
 	WorseSinceMs, WorseMs int64
 	EasedMs               int64 // since when it has been milder than its alert says, or 0
@@ -69,6 +72,7 @@ type conditions struct {
 	lone    map[api.AlertKind]int // the sum of the sites' shares
 	byZone  map[string]int
 	changed []api.Alert
+	issued  map[string]bool // ids
 	// overlooked has, for each kind, the place of the first thing that there was no room or time for.
 	overlooked map[api.AlertKind]point
 }
@@ -79,7 +83,7 @@ func resume(before []condition, f *fleet) *conditions {
 	c := &conditions{
 		timeMs: f.timeMs, all: make([]condition, 0, len(before)),
 		places: make(map[subject]int, len(before)), shares: map[share]int{}, lone: map[api.AlertKind]int{}, byZone: map[string]int{},
-		overlooked: map[api.AlertKind]point{},
+		overlooked: map[api.AlertKind]point{}, issued: map[string]bool{},
 	}
 	for _, old := range before {
 		if old.Subject.Kind == api.AlertZone && f.swallowed[old.Subject.Tracks[0]] {
@@ -157,16 +161,9 @@ func (c *conditions) lastedMs(s subject) int64 {
 
 // hold notes that a condition holds in this second, on the word of one site or else of several. Once it has held for proofMs,
 // describe gives its alert's tracks, position, rank and reason, and is asked again in each later second.
-// It returns the condition, or nil if that site has filled its share.
-func (c *conditions) hold(s subject, site string, proofMs int64, describe func() api.Alert) *condition {
-	if _, known := c.places[s]; !known {
-		if s.Place != overflow && !c.hasRoom(s, site) {
-			if _, told := c.overlooked[s.Kind]; !told {
-				c.overlook(s.Kind, latestPlace(new(describe())))
-			}
-			return nil
-		}
-		c.add(condition{Subject: s, SinceMs: c.timeMs, Site: site})
+func (c *conditions) hold(s subject, site string, proofMs int64, describe func() api.Alert) {
+	if !c.begin(s, site, func() point { return latestPlace(new(describe())) }) {
+		return
 	}
 	held := &c.all[c.places[s]]
 	held.HeldMs, held.ProofMs = c.timeMs, proofMs
@@ -174,7 +171,7 @@ func (c *conditions) hold(s subject, site string, proofMs int64, describe func()
 		held.follow(describe())
 	}
 	if held.Alert != nil || c.timeMs-held.SinceMs < proofMs {
-		return held
+		return
 	}
 	alert := describe()
 	if len(alert.Sites) > 0 {
@@ -184,12 +181,36 @@ func (c *conditions) hold(s subject, site string, proofMs int64, describe func()
 		s.Place += fmt.Sprint(alert.Lat, alert.Lon) // or their overflows would
 	}
 	if alert.Caller != nil {
-		s.Place += fmt.Sprint(*alert.Caller, alert.Rank) // or two calls of one caller would
+		s.Place += fmt.Sprint(*alert.Caller, alert.Rank, alert.Calls) // or two calls of one caller would
 	}
-	alert.ID, alert.Kind, alert.RaisedMs, alert.Witness = alertID(s, c.timeMs), s.Kind, c.timeMs, site
+	alert.ID, alert.Kind, alert.RaisedMs, alert.Witness = c.newID(s), s.Kind, c.timeMs, site
 	held.Alert = &alert
 	c.changed = append(c.changed, alert)
-	return held
+}
+
+// begin follows a condition, if it is new. It reports false if there is no room for it.
+func (c *conditions) begin(s subject, site string, at func() point) bool {
+	if c.begun(s) {
+		return true
+	}
+	if s.Place != overflow && !c.hasRoom(s, site) {
+		if _, told := c.overlooked[s.Kind]; !told {
+			c.overlook(s.Kind, at())
+		}
+		return false
+	}
+	c.add(condition{Subject: s, SinceMs: c.timeMs, Site: site})
+	return true
+}
+
+// newID returns an id that no other alert of this step has.
+func (c *conditions) newID(s subject) string {
+	for c.issued[alertID(s, c.timeMs)] {
+		s.Place += "'"
+	}
+	id := alertID(s, c.timeMs)
+	c.issued[id] = true
+	return id
 }
 
 // overflow is the place of the alert which says that a kind has overflowed. No zone or site can have it as an id.
@@ -219,7 +240,8 @@ func detectOverflows(s *scene) {
 func (c *condition) follow(present api.Alert) {
 	const stillM = 25 // so that a list of alerts does not change with every error of a position
 	was, is := c.Alert.AtLatest(), present.AtLatest()
-	if was.Reason != is.Reason || !slices.Equal(was.Tracks, is.Tracks) || latestPlace(c.Alert).distanceM(latestPlace(&present)) > stillM {
+	same := was.Reason == is.Reason && slices.Equal(was.Tracks, is.Tracks) && slices.Equal(was.Calls, is.Calls)
+	if !same || latestPlace(c.Alert).distanceM(latestPlace(&present)) > stillM {
 		c.Alert = new(*c.Alert)
 		c.Alert.Latest = &is
 	}

@@ -28,27 +28,15 @@ func detectDistress(s *scene) {
 	for i := range s.tracks {
 		d.heedTrack(i)
 	}
-	d.awaitRepeats()
+	for place := range s.conditions.all {
+		if s.conditions.all[place].Subject.Kind == api.AlertDistress {
+			d.show(place)
+		}
+	}
 }
 
 func (s *scene) isFirstHand(call Call) bool {
 	return call.Kind != "" || s.sensors.isReceiver(call.Site)
-}
-
-// awaitRepeats keeps open the alerts of scans' calls.
-func (d *distress) awaitRepeats() {
-	for place := range d.conditions.all {
-		c := &d.conditions.all[place]
-		if c.HeldMs == d.timeMs || !c.awaitsRepeat(d.timeMs) {
-			continue
-		}
-		call := c.Message
-		call.Caller = c.Caller
-		track := d.trackOf(call)
-		call = d.placed(call, track)
-		c.HeldMs, c.Caller = d.timeMs, call.Caller
-		c.follow(d.describe(call, track, api.Emergency))
-	}
 }
 
 // distress finds the open alert of each caller. Its maps give places among the conditions.
@@ -57,16 +45,25 @@ type distress struct {
 	byVoice  map[Caller]int
 	byTrack  map[string][]int
 	byNumber map[uint32][]int
+	heard    map[int]hearing // the callers that this step has heard
 	// labelled gives the track that has each calling label.
 	labelled func() map[siteLabel]int
+}
+
+// hearing is how a step last heard a caller: on which track, and on which site's word alone.
+type hearing struct {
+	track int
+	site  string
 }
 
 type siteLabel struct{ site, label string }
 
 func newDistress(s *scene) *distress {
-	d := &distress{scene: s, byVoice: map[Caller]int{}, byTrack: map[string][]int{}, byNumber: map[uint32][]int{}}
+	d := &distress{scene: s, byVoice: map[Caller]int{}, byTrack: map[string][]int{}, byNumber: map[uint32][]int{}, heard: map[int]hearing{}}
 	for place := range s.conditions.all {
-		if s.conditions.all[place].Subject.Kind == api.AlertDistress {
+		if c := &s.conditions.all[place]; c.Subject.Kind == api.AlertDistress && c.Subject.Place != overflow {
+			c.adoptCalls()
+			c.Calls = c.Calls.at(s.timeMs, c.HeldMs)
 			d.index(place)
 		}
 	}
@@ -110,7 +107,7 @@ func (d *distress) heedTrack(i int) {
 	}
 	// A call belongs to the sector in whose waters it lies, and a track changes hands a little beyond the border.
 	shown, within := !v.Foreign, d.within(t.Lat, t.Lon)
-	_, open := d.find(call.Caller, t.ID)
+	_, open := d.find(call, t.ID)
 	if raises := shown && (within || call.kind() == api.AdriftCall); raises || open && (shown || within) {
 		d.heed(call, i, onlySite(t))
 	}
@@ -121,7 +118,7 @@ func (d *distress) heedReport(call Call) {
 	if i != noTrack && call.Kind == "" && !call.Status.Given && hasStatus(&d.tracks[i], statusBeaconTest) {
 		return // a radar passes on the MMSI of a beacon under test, and not its status
 	}
-	d.heed(d.placed(call, i), i, call.Site)
+	d.heed(call, i, call.Site)
 }
 
 // trackOf finds a caller by its label, which may have gone to another vessel since, or by its MMSI.
@@ -140,7 +137,6 @@ func (d *distress) trackOf(call Call) int {
 
 // mayHaveSent allows for a message's position, which may be missing, or old, or in whole minutes as a DSC call's is.
 func (d *distress) mayHaveSent(i int, call Call) bool {
-	const roughM = 3000
 	if call.Unlocated {
 		return len(d.namesakes[call.MMSI]) == 0
 	}
@@ -150,14 +146,14 @@ func (d *distress) mayHaveSent(i int, call Call) bool {
 // placed gives a message the position of its caller's track, if there is one.
 func (d *distress) placed(call Call, track int) Call {
 	if track != noTrack && call.Kind != "" {
-		call.Lat, call.Lon, call.Unlocated = d.tracks[track].Lat, d.tracks[track].Lon, false
+		call.Lat, call.Lon, call.Unlocated, call.TimeMs = d.tracks[track].Lat, d.tracks[track].Lon, false, d.timeMs
 	}
 	return call
 }
 
 // isMisplaced reports whether a radar or a camera has put the MMSI of a known caller on some other track, as they now and then do.
 func (d *distress) isMisplaced(call Call) bool {
-	_, open := d.find(call.Caller, "")
+	_, open := d.find(call, "")
 	return !open && call.MMSI != 0 && len(d.byNumber[call.MMSI]) > 0
 }
 
@@ -172,148 +168,133 @@ func (d *distress) rankOf(call Call, track int) api.Rank {
 	switch kind := call.kind(); {
 	case kind == api.AdriftCall:
 		return api.Warning
-	case kind == api.AgroundCall && stale:
+	case kind == api.AgroundCall && stale, kind == api.CancelCall:
 		return api.Caution
 	}
 	return api.Emergency
 }
 
-func (d *distress) describe(call Call, track int, rank api.Rank) api.Alert {
-	alert := api.Alert{Rank: rank, Lat: call.Lat, Lon: call.Lon, Located: api.Answer{No: call.Unlocated}}
-	alert.Caller = &api.Caller{Kind: call.kind(), MMSI: call.MMSI, Text: call.Text}
-	alert.Reason = call.words(d.nameOf(call, track), rank, d.timeMs)
-	if track != noTrack {
-		t := &d.tracks[track]
-		if alert.Lat, alert.Lon = t.Lat, t.Lon; !d.vessels[track].Private {
-			alert.Tracks = []string{t.ID}
-		}
-	}
-	return alert
-}
-
-// mostTexts bounds the alerts of a caller that keeps changing its words. Its open alert still shows the latest.
-const mostTexts = 8
-
-// isNews reports whether a call needs an alert beside its caller's open one: it is graver, or has new words. A beacon has only one thing to say.
-func (c *condition) isNews(call Call, rank api.Rank) bool {
-	switch {
-	case rank != c.Alert.Rank:
-		return rank < c.Alert.Rank
-	case call.kind() != api.BeaconCall && call.Text != "" && !slices.Contains(c.Texts, call.Text):
-		return len(c.Texts) < mostTexts
-	}
-	stated := call.Status.Given || call.Kind != ""
-	return stated && c.Alert.Caller != nil && gravity(call.kind()) > gravity(c.Alert.Caller.Kind)
-}
-
-// heed holds a caller's condition. The site is the one on whose word alone it rests, if any.
+// heed adds a call to its caller's condition. The site is the one on whose word alone it rests, if any.
 func (d *distress) heed(call Call, track int, site string) {
-	caller, rank, id := call.Caller, d.rankOf(call, track), ""
+	call.TimeMs = min(call.TimeMs, d.timeMs) // or a wrong clock would make it the newest for ever
+	fix, id := d.placed(call, track), ""
 	if track != noTrack {
 		id = d.tracks[track].ID
 	}
-	about := subject{Kind: api.AlertDistress, Tracks: [2]string{id}, Place: formatMMSI(caller.MMSI) + " " + caller.Site + " " + caller.Label}
-	place, open := d.find(caller, id)
-	shown := call
-	if open {
-		c := &d.conditions.all[place]
-		if caller.Unlocated { // its last position is better than none
-			caller, shown.Caller = c.Caller, c.Caller
+	place, open := d.find(fix, id)
+	if !open {
+		about := subject{Kind: api.AlertDistress, Tracks: [2]string{id}, Place: formatMMSI(call.MMSI) + " " + call.Site + " " + call.Label}
+		if call.Mailed { // or its alert could have the id of the other sector's
+			about.Place += " by mail"
 		}
-		switch about = c.Subject; {
-		case c.isNews(call, rank):
-			d.conditions.renew(c)
-		case call.Kind == "" && c.awaitsRepeat(d.timeMs): // a status does not unsay a message
-			shown.Kind, shown.Text, shown.TimeMs = c.Message.Kind, c.Message.Text, c.Message.TimeMs
-		default:
-			d.conditions.worsen(about, rank, 0)
+		if d.conditions.begun(about) { // its track has leapt away, or it is another without a name
+			about.Place += fmt.Sprint(" ", d.timeMs, len(d.conditions.all))
 		}
-	} else if d.conditions.begun(about) { // its track has leapt away, or it is another without a name
-		about.Place += fmt.Sprint(" ", d.timeMs, caller.at())
+		if !d.conditions.begin(about, site, fix.at) {
+			return
+		}
+		place = d.conditions.places[about]
+		d.conditions.all[place].Caller, d.conditions.all[place].FixMs = fix.Caller, fix.TimeMs
+		d.index(place)
 	}
-	held := d.conditions.hold(about, site, 0, func() api.Alert { return d.describe(shown, track, rank) })
-	if held == nil {
+	c := &d.conditions.all[place]
+	c.locate(fix)
+	c.HeldMs, d.heard[place] = d.timeMs, hearing{track, site}
+	if c.Calls = c.Calls.with(call, d.timeMs); len(c.Calls) > mostStanding {
+		if !slices.ContainsFunc(c.Calls[1:], standingCall.isSpare) {
+			d.show(place)
+		}
+		c.Calls = c.Calls.withoutLeast()
+	}
+}
+
+// locate takes what a call tells of who and where its caller is.
+func (c *condition) locate(call Call) {
+	best := betterFix(Call{Caller: c.Caller, TimeMs: c.FixMs}, call)
+	c.Caller.Lat, c.Caller.Lon, c.Caller.Unlocated, c.FixMs = best.Lat, best.Lon, best.Unlocated, best.TimeMs
+	if c.Caller.MMSI = cmp.Or(call.MMSI, c.Caller.MMSI); call.Label != "" {
+		c.Caller.Site, c.Caller.Label = call.Site, call.Label
+	}
+}
+
+// show makes a caller's alert say what its calls do. A call that no alert has had raises a new one, since the open one may be acknowledged.
+func (d *distress) show(place int) {
+	c := &d.conditions.all[place]
+	heard, isHeard := d.heard[place]
+	if !isHeard {
+		if !c.Calls.awaitRepeat(d.timeMs) {
+			return
+		}
+		last := Call{Caller: c.Caller, TimeMs: c.FixMs, Kind: api.TextCall}
+		heard = hearing{d.trackOf(last), c.Site}
+		c.locate(d.placed(last, heard.track))
+	}
+	isOwn := heard.track != noTrack && !d.vessels[heard.track].Foreign || slices.ContainsFunc(c.Calls, func(s standingCall) bool { return !s.Mailed })
+	if c.HeldMs = d.timeMs; c.Alert == nil && !isOwn {
 		return
 	}
-	held.remember(call, d.timeMs)
-	if caller.Label == "" && !caller.Unlocated {
-		caller.Site, caller.Label = cmp.Or(held.Caller.Site, caller.Site), held.Caller.Label
+	alert := d.describe(c, heard.track)
+	if c.Alert != nil && c.Alert.Caller == nil { // the first release raised it, and kept no calls
+		c.Alert, c.Calls = new(*c.Alert), c.Calls.told()
+		c.Alert.Caller = alert.Caller
 	}
-	caller.MMSI = cmp.Or(caller.MMSI, held.Caller.MMSI)
-	if held.Caller = caller; !open {
-		d.index(d.conditions.places[about])
+	isNews := func(s standingCall) bool {
+		return s.Untold && s.Kind != api.CancelCall && d.rankOf(s.Call, heard.track) <= c.Alert.Rank
 	}
-}
-
-func (c *condition) remember(call Call, timeMs int64) {
-	if call.Kind != "" {
-		c.Message, c.MessageMs = call, timeMs
+	if c.Alert != nil && (alert.Rank < c.Alert.Rank || slices.ContainsFunc(c.Calls, isNews)) {
+		d.conditions.renew(c)
 	}
-	if call.Text != "" && len(c.Texts) < mostTexts && !slices.Contains(c.Texts, call.Text) {
-		c.Texts = append(slices.Clip(c.Texts), call.Text)
-	}
-	if c.Alert.Caller == nil { // an earlier release raised it
-		c.Alert = new(*c.Alert)
-		c.Alert.Caller = &api.Caller{Kind: call.kind(), MMSI: call.MMSI}
-	}
-}
-
-// awaitsRepeat reports whether a message still stands. A radio repeats one every four minutes or so, and one repeat may be lost.
-func (c *condition) awaitsRepeat(timeMs int64) bool {
-	const repeatedWithinMs = 540_000
-	return c.Message.Kind != "" && timeMs-c.MessageMs <= repeatedWithinMs
+	c.Calls = c.Calls.told()
+	d.conditions.hold(c.Subject, heard.site, 0, func() api.Alert { return alert })
 }
 
 // Calls that give one MMSI are of one caller within the first distance, and calls that give none within the second.
-const oneCallerM, oneNamelessCallerM = 1000, 100
+// A message's position may be off by the third: a DSC call's is in whole minutes.
+const oneCallerM, oneNamelessCallerM, roughM = 1000, 100, 3000
 
 // find returns the place of a caller's condition: by its label, by its track, or by its MMSI and position.
-func (d *distress) find(caller Caller, track string) (place int, open bool) {
-	if place, open = d.byVoice[caller.voice()]; open && caller.Label != "" {
+func (d *distress) find(call Call, track string) (place int, open bool) {
+	if place, open = d.byVoice[call.voice()]; open && call.Label != "" {
 		return place, true
 	}
 	for _, place := range newest(d.byTrack[track]) {
 		c := &d.conditions.all[place]
-		near := c.Caller.at() == point{} || c.Caller.at().distanceM(caller.at()) <= d.reachM(c) // the first version kept no place
-		if known := c.Caller.MMSI; track != "" && near && (known == caller.MMSI || min(known, caller.MMSI) == 0) {
+		near := c.Caller.at() == point{} || d.isNear(c, call) // the first version kept no place
+		if known := c.Caller.MMSI; track != "" && near && (known == call.MMSI || min(known, call.MMSI) == 0) {
 			return place, true
 		}
 	}
-	for _, place := range newest(d.byNumber[caller.MMSI]) {
+	for _, place := range newest(d.byNumber[call.MMSI]) {
 		c := &d.conditions.all[place]
-		reachM := d.reachM(c)
-		if caller.MMSI == 0 {
-			reachM = oneNamelessCallerM
-		}
-		anywhere := caller.MMSI != 0 && (caller.Unlocated || c.Caller.Unlocated)
-		if anywhere || c.Caller.at().distanceM(caller.at()) <= reachM {
+		if call.MMSI == 0 && c.isNamelessCallerOf(call) || call.MMSI != 0 && (call.Unlocated || c.Caller.Unlocated || d.isNear(c, call)) {
 			return place, true
 		}
 	}
 	return 0, false
 }
 
-// reachM is how far off a condition's caller may be by now. An alert stays where it was raised, so one further off needs its own.
-func (d *distress) reachM(c *condition) float64 {
-	return oneCallerM + float64(fastestMps*secondsOf(d.timeMs-c.HeldMs))
+// isNamelessCallerOf goes by the words too. Nothing else tells two callers apart, least of all when both are marked at a site.
+func (c *condition) isNamelessCallerOf(call Call) bool {
+	alike := len(c.Calls) == 0 && call.Kind == "" ||
+		slices.ContainsFunc(c.Calls, func(s standingCall) bool { return s.says(call) || s.Kind == "" && call.Kind == "" })
+	return alike && c.Caller.Unlocated == call.Unlocated && c.Caller.at().distanceM(call.at()) <= oneNamelessCallerM
+}
+
+// isNear reports whether a call can be of a condition's caller. An alert stays where it was raised, so one further off needs its own.
+func (d *distress) isNear(c *condition, call Call) bool {
+	const driftMps = 5
+	reachM := float64(oneCallerM)
+	if call.isWorded() || slices.ContainsFunc(c.Calls, standingCall.isWorded) {
+		reachM = roughM
+	}
+	if c.FixMs != 0 {
+		reachM += float64(driftMps * secondsOf(min(max(call.TimeMs-c.FixMs, c.FixMs-call.TimeMs), CallLastsMs)))
+	}
+	return c.Caller.at().distanceM(call.at()) <= reachM+float64(fastestMps*secondsOf(d.timeMs-c.HeldMs))
 }
 
 // newest bounds a search among callers that a flood has made alike. To miss one only raises a second alert.
 func newest[T any](places []T) []T {
 	const most = 64
 	return places[max(0, len(places)-most):]
-}
-
-// nameOf goes by the call where its track is another vessel's, as that of a ship's boat may be. An answer by radio needs the MMSI.
-func (d *distress) nameOf(call Call, track int) string {
-	number := "MMSI " + formatMMSI(call.MMSI)
-	switch {
-	case call.MMSI == 0 && track == noTrack:
-		return "A vessel that " + call.Site + " reports"
-	case call.MMSI == 0:
-		return d.vessels[track].name()
-	case track != noTrack && call.MMSI == d.vessels[track].MMSI && d.vessels[track].name() != number:
-		return d.vessels[track].name() + " (" + number + ")"
-	}
-	return number
 }

@@ -65,22 +65,61 @@ func (f *Fold) add(a api.Alert) *copies {
 	return c
 }
 
-// covers reports whether a later alert tells nothing new: the first was still open, as grave, and of the same caller, words and place.
+// covers reports whether a later alert tells nothing new. Either the very same messages raised it, or else the first
+// was still open, as grave, and of the same caller, words and place.
 func (c copies) covers(a *api.Alert) bool {
 	first := &c[0]
+	sameCalls := func(same func(x, y api.HeardCall) bool) bool {
+		return isOfMessage(first) && isOfMessage(a) && len(first.Calls) == len(a.Calls) && !slices.ContainsFunc(a.Calls, func(x api.HeardCall) bool {
+			return !slices.ContainsFunc(first.Calls, func(y api.HeardCall) bool { return same(x, y) })
+		})
+	}
+	sameCause := first.Caller.Kind == a.Caller.Kind && slices.Equal(wordsOf(first), wordsOf(a))
 	switch {
-	case first.Caller.Kind != a.Caller.Kind, first.Caller.Text != a.Caller.Text && a.Caller.Kind != api.BeaconCall:
+	case a.Rank < first.Rank:
 		return false
-	case a.Rank < first.Rank, first.EndedMs != 0 && first.EndedMs <= a.RaisedMs:
-		return false
-	case a.Caller.MMSI != 0 && (first.Located.No || a.Located.No):
+	case sameCalls(func(x, y api.HeardCall) bool { return x == y }):
 		return true
+	case first.EndedMs != 0 && first.EndedMs <= a.RaisedMs:
+		return false
+	case !sameCause && !sameCalls(func(x, y api.HeardCall) bool { return x.Kind == y.Kind && x.Text == y.Text }):
+		return false
 	}
+	return !slices.ContainsFunc(c, func(earlier api.Alert) bool { return !liesWith(&earlier, a) })
+}
+
+// isOfMessage reports whether one of a scan's calls raised an alert, and not a status.
+func isOfMessage(a *api.Alert) bool {
+	return slices.ContainsFunc(a.Calls, func(c api.HeardCall) bool { return c.Kind == a.Caller.Kind })
+}
+
+// wordsOf returns what people have said in an alert's calls, in order.
+func wordsOf(a *api.Alert) (words []string) {
+	for _, c := range append(slices.Clip(a.Calls), api.HeardCall{Kind: a.Caller.Kind, Text: a.Caller.Text}) {
+		if isWorded(c.Kind) {
+			words = append(words, c.Kind+" "+c.Text)
+		}
+	}
+	slices.Sort(words)
+	return slices.Compact(words)
+}
+
+// liesWith reports whether a later alert gives no other position than an earlier one.
+func liesWith(earlier, a *api.Alert) bool {
+	const togetherMs = 60_000
 	reachM := float64(oneCallerM)
-	if a.Caller.MMSI == 0 {
+	switch {
+	case a.Caller.MMSI == 0:
 		reachM = oneNamelessCallerM
+	case !a.AtLatest().Located:
+		return true
+	case !earlier.AtLatest().Located:
+		return len(a.AtLatest().Tracks) > 0 || a.RaisedMs == earlier.RaisedMs
+	case len(wordsOf(a)) > 0:
+		reachM = roughM
 	}
-	return min(point{first.Lat, first.Lon}.distanceM(point{a.Lat, a.Lon}), latestPlace(first).distanceM(latestPlace(a))) <= reachM
+	raisedAlike := a.RaisedMs-earlier.RaisedMs <= togetherMs && point{earlier.Lat, earlier.Lon}.distanceM(point{a.Lat, a.Lon}) <= reachM
+	return raisedAlike || latestPlace(earlier).distanceM(latestPlace(a)) <= reachM
 }
 
 func latestPlace(a *api.Alert) point {
@@ -100,10 +139,34 @@ func (c copies) asOne() api.Alert {
 		if one.Acknowledged = cmp.Or(one.Acknowledged, other.Acknowledged); len(one.Tracks) == 0 {
 			one.Tracks = other.Tracks
 		}
-		if cmp.Or(cmp.Compare(cmp.Or(other.EndedMs, Now), cmp.Or(best.EndedMs, Now)), len(other.AtLatest().Tracks)-len(best.AtLatest().Tracks)) > 0 {
+		if compareKnowledge(other, best) > 0 {
 			best = other
-			one.EndedMs, one.Latest = other.EndedMs, new(other.AtLatest())
+			one.Latest = new(other.AtLatest())
+		}
+		if cmp.Or(other.EndedMs, Now) > cmp.Or(one.EndedMs, Now) {
+			one.EndedMs = other.EndedMs
 		}
 	}
 	return one
+}
+
+// compareKnowledge is positive if the first of two copies knows better where its caller is. Two that ended together both saw it to the last.
+func compareKnowledge(a, b *api.Alert) int {
+	const togetherMs = 5000
+	if laterMs := cmp.Or(a.EndedMs, Now) - cmp.Or(b.EndedMs, Now); max(laterMs, -laterMs) > togetherMs {
+		return cmp.Compare(laterMs, 0)
+	}
+	fixMs := func(s api.Situation) (ms int64) {
+		for _, call := range s.Calls {
+			if call.Lat.Given {
+				ms = max(ms, call.HeardMs)
+			}
+		}
+		if !s.Located {
+			return -1
+		}
+		return ms
+	}
+	x, y := a.AtLatest(), b.AtLatest()
+	return cmp.Or(len(x.Tracks)-len(y.Tracks), cmp.Compare(fixMs(x), fixMs(y)))
 }

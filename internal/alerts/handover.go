@@ -18,12 +18,14 @@ type Handover struct {
 	Linked bool `json:"linked,omitempty"`
 }
 
-// OpenAlert says what an alert that has not ended is about now.
+// OpenAlert says what an alert that has not ended is about now. One without an id has calls that only another sector has raised.
 type OpenAlert struct {
-	ID     string    `json:"id"`
-	Tracks [2]string `json:"tracks"`
-	Place  string    `json:"place,omitempty"`
-	Caller Caller    `json:"caller,omitzero"`
+	ID     string        `json:"id"`
+	Tracks [2]string     `json:"tracks"`
+	Place  string        `json:"place,omitempty"`
+	Caller Caller        `json:"caller,omitzero"`
+	FixMs  int64         `json:"fix_ms,omitempty"`
+	Calls  standingCalls `json:"calls,omitempty"`
 }
 
 // HandedVessel is as much of a vessel's past as keeps its alerts open, and its note its own.
@@ -45,7 +47,7 @@ func (m *Memory) Handover(within func(lat, lon float64) bool) Handover {
 	h.Book.Raised = slices.DeleteFunc(slices.Clone(m.Raised), func(a *api.Alert) bool { return !within(a.Lat, a.Lon) })
 	concerned := map[string]bool{} // tracks' ids, and MMSIs
 	for _, c := range m.Conditions {
-		if c.Alert != nil && within(c.Alert.Lat, c.Alert.Lon) {
+		if c.Alert != nil && within(c.Alert.Lat, c.Alert.Lon) || c.Alert == nil && len(c.Calls) > 0 {
 			h.Open = append(h.Open, c.open())
 			concerned[cmp.Or(c.Subject.Tracks[0], c.Subject.Place)] = true
 		}
@@ -108,10 +110,16 @@ func (h Handover) Resume(timeMs int64) *Memory {
 		m.Lost = append(m.Lost, &lost{Vessel: v, LostMs: l.LostMs, ReturnedAs: l.ReturnedAs})
 	}
 	for _, open := range h.Open {
-		if alert := raised[open.ID]; alert != nil {
-			about := subject{alert.Kind, open.Tracks, open.Place}
-			m.Conditions = append(m.Conditions, condition{Subject: about, HeldMs: timeMs, Alert: alert, Site: alert.Witness, Caller: open.Caller})
+		c := condition{Subject: subject{api.AlertDistress, open.Tracks, open.Place}, HeldMs: timeMs, Caller: open.Caller, FixMs: open.FixMs, Calls: open.Calls}
+		switch c.Alert = raised[open.ID]; {
+		case c.Alert != nil:
+			c.Subject.Kind, c.Site = c.Alert.Kind, c.Alert.Witness
+		case open.ID == "":
+			c.Site = c.Caller.Site
+		default:
+			continue
 		}
+		m.Conditions = append(m.Conditions, c)
 	}
 	for _, handed := range h.Vessels {
 		m.Vessels = append(m.Vessels, handed.vessel(timeMs))
@@ -164,5 +172,5 @@ func (e *entry) link(standing []*entry) []*entry {
 }
 
 func (c *condition) open() OpenAlert {
-	return OpenAlert{c.Alert.ID, c.Subject.Tracks, c.Subject.Place, c.Caller}
+	return OpenAlert{cmp.Or(c.Alert, new(api.Alert)).ID, c.Subject.Tracks, c.Subject.Place, c.Caller, c.FixMs, c.Calls}
 }

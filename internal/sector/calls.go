@@ -1,9 +1,11 @@
 package sector
 
 import (
+	"cmp"
 	"fmt"
 	"hash/fnv"
 	"slices"
+	"strings"
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
@@ -45,24 +47,55 @@ func (s *Sector) JudgeCalls(site string) Judgement {
 	}
 }
 
-// takeHeardCalls keeps a scan's calls for the next step, however late the scan is, unless its site is barred.
+// takeHeardCalls takes a scan's calls, however late the scan is, unless its site is barred. It mails them to the sectors in the
+// site's range, since any of those may have the caller's track, or hear its next call.
 func (s *Sector) takeHeardCalls(scan *api.Scan) {
-	if len(scan.Calls) == 0 || s.FinalsOnly || s.now.ClockMs < s.resumedMs || s.JudgeCalls(scan.Site) != inTime {
+	if len(scan.Calls) == 0 || s.JudgeCalls(scan.Site) != inTime {
 		return
 	}
-	site, pending, taken := s.sites.at(s.sites.places[scan.Site], maxTimeMs), slices.Clip(s.watch.Calls), slices.Clip(s.watch.CallsTaken)
+	site := s.sites.at(s.sites.places[scan.Site], maxTimeMs)
+	dated := &api.Scan{Site: site.ID, TimeMs: scan.TimeMs, Calls: slices.Clone(scan.Calls)}
+	if scan.TimeMs < s.now.ClockMs-LateAfterMs || scan.TimeMs > s.now.ClockMs+FutureMs {
+		dated.TimeMs = s.now.ClockMs
+	}
+	for i := range dated.Calls {
+		c := &dated.Calls[i]
+		c.Kind, c.Text, c.HeardMs = strings.Clone(c.Kind), strings.Clone(c.Text), cmp.Or(c.HeardMs, scan.TimeMs)
+	}
+	letter := Letter{Number: s.now.number(), Site: site, Scan: dated}
+	if len(s.layout.Sectors) > 1 && dated.TimeMs > s.final.timeMs { // replays differ in how much older they read
+		s.post.letters = append(s.post.letters, letter)
+	}
+	s.readCalls(letter, false)
+}
+
+// readCalls keeps a letter's calls for the next step of the watch, and their callers for the pictures.
+func (s *Sector) readCalls(letter Letter, mailed bool) {
+	scan := letter.Scan
+	if len(scan.Calls) == 0 || s.now.ClockMs < s.resumedMs {
+		return
+	}
+	var fresh []alerts.Call
+	pending, taken := slices.Clip(s.watch.Calls), slices.Clip(s.watch.CallsTaken)
 	for i := range scan.Calls {
-		call := alerts.HeardCall(scan, &scan.Calls[i], site.Lat, site.Lon)
+		call := alerts.HeardCall(scan, &scan.Calls[i], letter.Site.Lat, letter.Site.Lon)
+		call.Mailed = mailed
 		if id := identityOf(call); !slices.Contains(taken, id) {
-			pending, taken = append(pending, pendingCall{Call: call}), append(taken, id)
+			fresh, pending, taken = append(fresh, call), append(pending, pendingCall{Call: call}), append(taken, id)
 		}
 	}
-	s.watch.Calls, s.watch.CallsTaken = pending, taken[max(0, len(taken)-callsRemembered):]
+	if s.watch.CallsTaken = taken[max(0, len(taken)-callsRemembered):]; !s.FinalsOnly {
+		s.watch.Calls = pending
+	}
+	s.noteCallers(fresh, scan.TimeMs)
 }
 
 func identityOf(call alerts.Call) uint64 {
 	digest := fnv.New64a()
 	fmt.Fprintf(digest, "%q %d %d %v %v %q", call.Kind, call.MMSI, call.TimeMs, call.Lat, call.Lon, call.Text)
+	if call.Mailed { // the sector must still raise it if one of its own sites hears it
+		fmt.Fprint(digest, " mailed")
+	}
 	return digest.Sum64()
 }
 

@@ -25,16 +25,17 @@ type Cut struct {
 	// Tiles are the sector's regions, in the layout's order.
 	Tiles []*Tile
 
-	sites  Sites
-	step   func() *tracking.Step // nil for a final in a long silence
-	tracks func() []api.Track    // the step's own, and so the neighbours' too
-	side   *border.Side
-	border func() reviewed
-	lack   *lack
-	watch  func() watched // nil but for the revision 0 of a live step's own second
-	after  *state         // nil but for a final
-	supply func(*Sector)  // nil but for the final that ends a round
-	missed bool           // see missedAfterMs
+	sites   Sites
+	step    func() *tracking.Step // nil for a final in a long silence
+	tracks  func() []api.Track    // the step's own, and so the neighbours' too
+	side    *border.Side
+	border  func() reviewed
+	lack    *lack
+	callers *callers
+	watch   func() watched // nil but for the revision 0 of a live step's own second
+	after   *state         // nil but for a final
+	supply  func(*Sector)  // nil but for the final that ends a round
+	missed  bool           // see missedAfterMs
 
 	outOfOrder bool
 
@@ -77,7 +78,7 @@ func (s *Sector) finalCut() *Cut {
 	if endsRound(c.TimeMs) && !s.FinalsOnly {
 		c.supply = s.openShortcuts()
 	}
-	c.tracks, c.border, c.after = s.final.tracks, s.final.border, s.state()
+	c.tracks, c.border, c.after, c.callers = s.final.tracks, s.final.border, s.state(), s.final.callers
 	if s.live.hurried || s.Overtakes() && !endsRound(c.TimeMs) && !s.FinalsOnly { // each that is late would keep a live memory
 		c.after.live, c.after.branches = nil, nil
 	}
@@ -90,7 +91,7 @@ func (s *Sector) finalCut() *Cut {
 
 func (s *Sector) liveCut(timeMs int64, revision int) *Cut {
 	c := s.newCut(timeMs, revision, s.live.drawing(timeMs).step)
-	c.tracks, c.border, c.lack = s.live.tracks, s.live.border, s.live.lack
+	c.tracks, c.border, c.lack, c.callers = s.live.tracks, s.live.border, s.live.lack, new(s.watch.Callers)
 	if timeMs == s.live.timeMs {
 		c.watch, c.receipts, c.rulings, c.heirs = s.watch.step, s.receipts, s.watch.Rulings, s.heirs()
 		c.tile(s.layout, s.index, c.sortedInto(s.layout, s.index))
@@ -119,6 +120,7 @@ func (c *Cut) sortedInto(layout *coast.Layout, sector int) func(region int) []ap
 				byRegion[home] = make([]api.Track, 0, counts[home])
 			}
 			byRegion[home] = append(byRegion[home], tracks[i])
+			c.callers.mark(&byRegion[home][len(byRegion[home])-1], c.TimeMs)
 		}
 		return byRegion
 	})
@@ -132,6 +134,7 @@ func (c *Cut) redraw(layout *coast.Layout, sector int, batches []acceptedBatch) 
 			register := c.border().Register
 			for track := range c.step().Redraw(c.TimeMs, coast.Reach{Layout: layout, Sector: sector, Region: region}) {
 				shown, flag := register.Shows(c.side, c.lack.doubt, c.TimeMs, track)
+				c.callers.mark(track, c.TimeMs)
 				if track.Flags |= flag; shown && !yield(track) {
 					return
 				}

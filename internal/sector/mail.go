@@ -29,7 +29,7 @@ type Mail struct {
 	Timeouts []Timeout `json:"timeouts,omitempty"`
 }
 
-// Letter is accepted reports of one scan.
+// Letter is accepted reports of one scan, or else its calls for help.
 type Letter struct {
 	// Number rises through the sender's log, and is the same on all its replicas.
 	Number int64           `json:"-"`
@@ -82,6 +82,10 @@ type Tally struct {
 func (m Mail) For(layout *coast.Layout, index int) (own Mail) {
 	reach, claimed, approaches := layout.Waters(index, border.ReachM), layout.Waters(index, border.ClaimM), layout.Waters(index, border.ApproachesM)
 	for _, letter := range m.Letters {
+		if len(letter.Scan.Calls) > 0 && isInRange(layout, index, &letter.Site) { // it has nothing else
+			own.Letters = append(own.Letters, letter)
+			continue
+		}
 		letter.Scan = partOf(letter.Scan, func(_ int, r *api.Report) bool { return border.CourseOf(&r.State).Meets(&reach) })
 		if !letter.empty() || letter.signOfLife && isInRange(layout, index, &letter.Site) {
 			own.Letters = append(own.Letters, letter)
@@ -236,6 +240,10 @@ func (s *Sector) receive(mail *Mail) (tally Tally) {
 		s.noteMissed(mail)
 	}
 	for _, letter := range mail.Letters {
+		if len(letter.Scan.Calls) > 0 {
+			s.readCalls(letter, true)
+			continue
+		}
 		s.read(letter, &tally)
 		s.readMoves(letter)
 		s.takeMarks(letter.Site.ID, letter.Marks)

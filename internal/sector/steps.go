@@ -27,6 +27,7 @@ type finalStep struct {
 	border  func() reviewed
 	sound   func() *tracking.Memory // the newest whose step did not panic
 	lack    *lack
+	callers *callers
 }
 
 // liveStep is the newest link of the live memory's chain.
@@ -109,7 +110,8 @@ func (s *Sector) stepFinal(timeMs int64) {
 	for _, b := range second.Batches {
 		s.final.heardMs = max(s.final.heardMs, b.TimeMs)
 	}
-	input := &finalInput{Second: second, heardMs: s.final.heardMs, lack: new(lack)}
+	input := &finalInput{Second: second, heardMs: s.final.heardMs, lack: new(lack), callers: new(s.watch.Callers)}
+	s.final.callers = input.callers
 	if s.final.lack = input.lack; s.await(input) || !s.final.silent() {
 		step := link(func() *tracking.Step {
 			if isSilent(timeMs, input.heardMs) {

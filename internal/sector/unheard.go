@@ -46,6 +46,7 @@ type finalInput struct {
 	heardMs int64 // as in finalStep
 	notices []border.Notice
 	*lack   // apart, since a cut outlasts its input
+	callers *callers
 }
 
 // await has the newest final wait for its mail, and reports whether it must.

@@ -29,6 +29,7 @@ type orders struct {
 	Calls   []pendingCall `json:"calls,omitempty"`
 	// CallsTaken has the identities of the newest of scans' calls.
 	CallsTaken []uint64 `json:"calls_taken,omitempty"`
+	Callers    callers  `json:"callers,omitempty"`
 	Adrift     []string `json:"adrift,omitempty"` // the ids of neighbours' vessels that have lost command
 	// SwitchedOff is the same for those that have stopped broadcasting.
 	SwitchedOff []string            `json:"switched_off,omitempty"`

@@ -17,6 +17,9 @@ import (
 // A beacon sends each message eight times, and many receivers hear it. A call that says nothing new is passed on this often.
 const callAgainMs = 10_000
 
+// A vessel at rest sends its position this often.
+const positionsKeptMs = 180_000
+
 // distressWatch hears the calls for help in a feed of NMEA, whatever the feed's format is said to be. They take no part in the plot,
 // so no test of a fix's age or position can hide one.
 type distressWatch struct {
@@ -24,6 +27,7 @@ type distressWatch struct {
 	dsc     dsc.Listener
 	waiting []api.Call
 	last    map[caller]passedCall
+	age     int64 // the time of the last scan, in units of positionsKeptMs
 }
 
 type caller struct {
@@ -54,6 +58,9 @@ func (w *distressWatch) hear(line []byte) (call api.Call, found bool) {
 // add keeps a call for the next scan, unless it only repeats the last. One that says all that a waiting one does takes its place.
 func (w *distressWatch) add(call api.Call) (news bool) {
 	who := caller{call.Kind, call.MMSI}
+	if call.Kind == api.CancelCall { // so that a call after it is no repeat
+		maps.DeleteFunc(w.last, func(other caller, _ passedCall) bool { return other.mmsi == who.mmsi && other != who })
+	}
 	last, known := w.last[who]
 	switch {
 	case known && last.scanMs == 0 && saysAllOf(&call, &last.Call) && call.HeardMs >= last.HeardMs:
@@ -82,6 +89,10 @@ func (w *distressWatch) take(timeMs int64) (calls []api.Call) {
 		w.last[who] = last
 	}
 	maps.DeleteFunc(w.last, func(_ caller, last passedCall) bool { return timeMs < last.scanMs || timeMs >= last.scanMs+callAgainMs })
+	if age := timeMs / positionsKeptMs; age != w.age {
+		w.age = age
+		w.ais.Forget()
+	}
 	calls, w.waiting = w.waiting, nil
 	for i := range calls {
 		calls[i].HeardMs = min(cmp.Or(calls[i].HeardMs, timeMs), timeMs)

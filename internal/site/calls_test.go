@@ -75,6 +75,18 @@ func TestEveryFormOfCallForHelpIsPassedOnOnce(t *testing.T) {
 		"DSC with no position":         {summed("$CDDSC,12,2359900030,,07,00,9999999999,8888,,,S,"), call("dsc", 235990003, "undesignated distress")},
 		"DSC with a finer position":    {sinking + "\n" + summed("$CDDSE,1,1,A,2359900030,00,60003000"), call("dsc", 235990003, "sinking", 50.46, -1.1383)},
 		"a routine DSC call":           {summed("$CDDSC,20,2359900030,00,21,26,1502700108,1902,,,B,"), nil},
+		"a DSC cancellation":           {summed("$CDDSC,12,2359900030,12,06,00,9999999999,0236,2359900030,,S,"), call("cancel", 235990003, "disabled and adrift")},
+		"that, to all ships":           {summed("$CDDSC,16,2359900030,12,10,00,9999999999,0236,2359900030,05,S,"), call("cancel", 235990003, "sinking")},
+		"a beacon's cancellation":      {text(14, 972990001, "MOB CANCEL"), call("cancel", 972990001, "MOB CANCEL")},
+		"a station's answer": {
+			summed("$CDDSC,12,0023299990,12,05,00,9999999999,0236,2359900030,,S,"), call("dsc", 235990003, "sinking, as another station reports"),
+		},
+		"a relay that names no casualty": {
+			summed("$CDDSC,16,2359900200,12,12,00,9999999999,8888,,10,S,"), call("dsc", 0, "man overboard, as MMSI 235990020 reports"),
+		},
+		"MAYDAY after a position": {
+			"!AIVDM,1,1,,A,13Q3cv@P00ww8EPLqGH00?wp0000,0*64\n!AIVDM,1,1,,A,>3Q3cv@l5T@5T,2*32", call("text", 235990009, "MAYDAY", 50.5, -0.19),
+		},
 		"a DSC relay": {
 			summed("$CDDSC,16,0023200010,12,12,00,2333015115,1902,2359900030,01,S,"), call("dsc", 235990003, "flooding, as another station reports", -33.5, 151.25),
 		},

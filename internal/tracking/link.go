@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"coastpic/api"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -152,10 +153,20 @@ func mergersOf(links []link, vessels []vessel, s *scene.Scene) map[int32]*merger
 			v := &vessels[g]
 			mergers[g], m.others = m, append(append(m.others, v.id), v.was[:]...)
 			m.vessel.sightings, m.vessel.existence = max(m.vessel.sightings, v.sightings), max(m.vessel.existence, v.existence)
+			m.vessel.status = graverStatus(m.vessel.status, v.status)
 		}
 		m.vessel.conflict = m.vessel.conflict && l.hasNamesakeOutside(m.vessel.mmsi, vessels)
 	}
 	return mergers
+}
+
+// graverStatus returns the first, unless only the second tells of a loss of command. A call for help reaches the watch by itself.
+func graverStatus(first, second api.Optional[uint8]) api.Optional[uint8] {
+	const notUnderCommand = 2
+	if !isCall(first) && second == api.Some[uint8](notUnderCommand) {
+		return second
+	}
+	return first
 }
 
 func (l link) hasNamesakeOutside(mmsi uint32, vessels []vessel) bool {

@@ -141,3 +141,64 @@ func TestTwentyCallersThatTwoSectorsHearHaveTwentyAlerts(t *testing.T) {
 		t.Errorf("all were acknowledged and have ended, and %d are still listed, such as %+v", len(left), left[0])
 	}
 }
+
+func TestCallsThatAreAcknowledgedTogetherDoNotComeBackFromAnotherSector(t *testing.T) {
+	n := newStageNode(t, 1, func(site string, _ int) (reports []api.Report) {
+		for k := range 3 {
+			ship := stillShip(fmt.Sprint(site, k), uint32(235_000_000+k), 50.5, 0.1*float64(k))
+			ship.Status = api.Some[uint8](14)
+			reports = append(reports, ship)
+		}
+		return reports
+	})
+	n.run(5)
+	n.reports = emptySea
+	n.run(400)
+	listed := n.must("GET /v1/alerts?kind=distress", "").Alerts
+	if len(listed) != 3 || len(listed[2].Folded) != 1 {
+		t.Fatalf("the alerts are %+v", listed)
+	}
+	n.key = "all"
+	n.must("POST /v1/alerts/"+listed[0].ID+"/acknowledge", fmt.Sprintf(`{"also": [%q, %q]}`, listed[1].ID, listed[2].ID))
+	if left := n.must("GET /v1/alerts?kind=distress", ""); len(left.Alerts)+left.Total+left.Kinds[api.AlertDistress] > 0 {
+		t.Errorf("all were acknowledged, and the list is %+v", left)
+	}
+}
+
+func TestAnAddedSitesCallWithoutAPositionIsListedInItsWaters(t *testing.T) {
+	n := newStageNode(t, 2, emptySea)
+	n.run(2)
+	added := api.Site{ID: "north", Kind: "ais", Lat: 50.95, Lon: 0, RangeM: 20_000}
+	n.sectors[0].Apply(n.nowMs()+600, sector.Record{Act: &api.Act{ID: "add", Kind: api.PutSite, Site: &added}})
+	n.run(15)
+	n.sectors[0].Apply(n.nowMs()+600, sector.Record{Scan: &api.Scan{Site: added.ID, TimeMs: n.nowMs(), Calls: []api.Call{{Text: "MAYDAY"}}}})
+	n.run(1)
+	for box, want := range map[string]int{"-0.1,50.85,0.1,50.9": 1, "-0.1,50.1,0.1,50.2": 0} {
+		if got := n.must("GET /v1/alerts?kind=distress&bbox="+box, "").Alerts; len(got) != want {
+			t.Errorf("%s has the alerts %+v, want %d", box, got, want)
+		}
+	}
+}
+
+func TestAListOfARangeSaysHowAnOpenAlertStands(t *testing.T) {
+	n := newStageNode(t, 2, emptySea)
+	n.run(2)
+	n.hear("west", 0, api.Call{Kind: api.BeaconCall, MMSI: 970990001})
+	n.hear("west", 0, api.Call{Kind: api.BeaconCall, MMSI: 970990001, Lat: api.Some(50.4), Lon: api.Some(-0.3)})
+	if got := n.must("GET /v1/alerts?from_ms=0", "").Alerts; len(got) != 1 || got[0].AtLatest().Lon != -0.3 {
+		t.Errorf("the alerts are %+v", got)
+	}
+}
+
+func TestABeaconsFixFarFromItsLastIsListedApart(t *testing.T) {
+	n := newStageNode(t, 2, emptySea)
+	n.run(2)
+	call := api.Call{Kind: api.BeaconCall, MMSI: 974000001}
+	n.hear("west", 0, call)
+	call.Lat, call.Lon = api.Some(50.4), api.Some(-0.3)
+	n.hear("west", 0, call)
+	call.Lat = api.Some(50.2)
+	if got := n.hear("west", 0, call); len(got) != 2 || got[0].Lat != 50.2 {
+		t.Errorf("the alerts are %+v", got)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
@@ -69,18 +70,19 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	if memory, found.CompleteFromMs, err = d.reachBack(ctx, index, memory, q); err != nil {
 		return found, err
 	}
-	inBox := func(a *api.Alert) bool {
-		return q.covers(a.Lat, a.Lon) || a.Latest != nil && q.covers(a.Latest.Lat, a.Latest.Lon) || d.reaches(a, index, *q.Box)
-	}
+	sites := sync.OnceValue(cut.SitesHeard)
+	inBox := func(a *api.Alert) bool { return q.coversAlert(a) || d.reaches(a, index, sites, *q.Box) }
 	switch q.Topic {
 	case outstandingAlerts:
 		found.listFirst(d.outstanding(index, memory, q.AtMs), q, inBox)
 		found.Overlooked = memory.Overlooked.Count
 	case raisedAlerts:
-		found.Alerts = slices.DeleteFunc(memory.Alerts(q.AtMs), func(a api.Alert) bool { return !q.spans(a.RaisedMs) || !inBox(&a) || !q.wants(a.Kind) })
+		found.Alerts = slices.DeleteFunc(alertsAt(memory, q.AtMs), func(a api.Alert) bool { return !q.spans(a.RaisedMs) || !inBox(&a) || !q.wants(a.Kind) })
 		found.Alerts, found.Total = limited(q, found.Alerts), len(found.Alerts)
 	case oneAlert:
-		found.Alerts = slices.DeleteFunc(memory.Alerts(alerts.Now), func(a api.Alert) bool { return a.ID != q.ID })
+		found.Alerts = slices.DeleteFunc(memory.LatestAlerts(), func(a api.Alert) bool { return a.ID != q.ID })
+	case clearedCalls:
+		found.Alerts = d.outstanding(index, memory, q.AtMs).clearedOf(q.Callers, q.FromMs)
 	case zones:
 		found.Zones, found.Settled = memory.Zones(q.AtMs), q.AtMs == alerts.Now && memory.ZonesChangedMs() <= memory.TimeMs-underWayMs
 		found.NewestOrder = newestOrder(memory)
@@ -144,23 +146,22 @@ func (f *findings) prepareWrite(cut *sector.Cut, memory *alerts.Memory, q questi
 
 // reaches reports whether an alert is of blind water, or of a caller without a position, that may lie in a box though the mast does not.
 // A blackout concerns all its sector's waters, since it also stands for the sites that fall silent later.
-func (d *Desk) reaches(a *api.Alert, index int, box coast.Bounds) bool {
+func (d *Desk) reaches(a *api.Alert, index int, sites func() []alerts.Site, box coast.Bounds) bool {
 	layout := d.layout()
 	overlaps := func(region int) bool { return layout.Regions[region].Bounds.Overlaps(box) }
 	if len(a.Sites) > 1 && slices.ContainsFunc(layout.Sectors[index].Regions, overlaps) {
 		return true
 	}
-	sites := a.Sites
-	if !a.AtLatest().Located {
-		sites = []string{a.Witness}
-	}
-	return slices.ContainsFunc(sites, func(id string) bool {
-		place, known := layout.SiteIndex(id)
-		if !known {
-			return false
+	ids, latest := a.Sites, a.AtLatest()
+	if !latest.Located {
+		ids = []string{a.Witness}
+		for _, call := range latest.Calls {
+			ids = append(ids, call.Site)
 		}
-		site := &layout.Coast.Sites[place]
-		return box.Widened(site.RangeM).Contains(site.Lat, site.Lon)
+	}
+	return len(ids) > 0 && slices.ContainsFunc(sites(), func(site alerts.Site) bool {
+		inRange := box.Widened(site.RangeM) // the site may have been moved since
+		return slices.Contains(ids, site.ID) && (inRange.Contains(site.Lat, site.Lon) || inRange.Contains(a.Lat, a.Lon))
 	})
 }
 
@@ -204,17 +205,28 @@ type outstanding struct {
 	memory  *alerts.Memory
 	alerts  []api.Alert // most urgent first
 	renamed map[string]string
+	cleared map[uint32][]api.Alert // the calls that have ended and are acknowledged, by MMSI
+}
+
+func alertsAt(memory *alerts.Memory, atMs int64) []api.Alert {
+	if atMs == alerts.Now {
+		return memory.LatestAlerts()
+	}
+	return memory.Alerts(atMs)
 }
 
 func (d *Desk) outstanding(index int, memory *alerts.Memory, atMs int64) *outstanding {
 	if kept := d.listOf(index).Load(); atMs == alerts.Now && kept != nil && kept.memory == memory {
 		return kept
 	}
-	listAll := memory.LatestAlerts
-	if atMs != alerts.Now {
-		listAll = func() []api.Alert { return memory.Alerts(atMs) }
+	list := &outstanding{memory: memory, renamed: memory.Renamed(atMs), cleared: map[uint32][]api.Alert{}}
+	for _, a := range alertsAt(memory, atMs) {
+		if a.EndedMs == 0 || a.Acknowledged == nil {
+			list.alerts = append(list.alerts, a)
+		} else if a.Caller != nil {
+			list.cleared[a.Caller.MMSI] = append(list.cleared[a.Caller.MMSI], a)
+		}
 	}
-	list := &outstanding{memory, slices.DeleteFunc(listAll(), func(a api.Alert) bool { return a.EndedMs != 0 && a.Acknowledged != nil }), memory.Renamed(atMs)}
 	slices.SortFunc(list.alerts, byUrgency)
 	if atMs == alerts.Now {
 		d.listOf(index).Store(list)

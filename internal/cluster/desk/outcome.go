@@ -51,6 +51,7 @@ func sortOut(all []api.Alert, memory *alerts.Memory) (kept, dropped []api.Alert)
 			continue
 		}
 		alert.EndedMs, alert.Acknowledged = max(alert.EndedMs, there.EndedMs), cmp.Or(alert.Acknowledged, there.Acknowledged)
+		alert.Latest = cmp.Or(there.Latest, alert.Latest)
 		kept = append(kept, alert)
 	}
 	return kept, dropped
@@ -117,6 +118,7 @@ func onceEach(all []api.Alert) (joined []api.Alert) {
 		n := name{alert.ID, alert.Lat, alert.Lon}
 		if i, listed := places[n]; listed {
 			joined[i].EndedMs, joined[i].Acknowledged = max(joined[i].EndedMs, alert.EndedMs), cmp.Or(joined[i].Acknowledged, alert.Acknowledged)
+			joined[i].Latest = cmp.Or(joined[i].Latest, alert.Latest)
 			continue
 		}
 		places[n] = len(joined)

@@ -25,6 +25,7 @@ const (
 	nothing           topic = ""            // it only waits until the sector shows every act
 	outstandingAlerts topic = "outstanding" // not ended, or not acknowledged
 	raisedAlerts      topic = "raised"
+	clearedCalls      topic = "cleared" // of some callers, that ended from FromMs on
 	oneAlert          topic = "alert"
 	zones             topic = "zones"
 	notes             topic = "notes"
@@ -48,6 +49,7 @@ type question struct {
 	FromMs, ToMs, AtMs int64
 	Kind               api.AlertKind // empty for all
 	Box                *coast.Bounds
+	Callers            []uint32       `json:",omitempty"`
 	Limit              int            // 0 for no limit
 	Trail              trail.Question `json:",omitzero"`
 }
@@ -110,6 +112,13 @@ func (q question) patience() time.Duration {
 }
 
 func (q question) covers(lat, lon float64) bool { return q.Box == nil || q.Box.Contains(lat, lon) }
+
+// coversAlert goes by where it was raised, where it is, and each position that its calls gave.
+func (q question) coversAlert(a *api.Alert) bool {
+	latest := a.AtLatest()
+	return q.covers(a.Lat, a.Lon) || q.covers(latest.Lat, latest.Lon) ||
+		slices.ContainsFunc(latest.Calls, func(c api.HeardCall) bool { return c.Lat.Given && q.covers(c.Lat.Value, c.Lon.Value) })
+}
 
 func (q question) wants(kind api.AlertKind) bool { return q.Kind == "" || q.Kind == kind }
 

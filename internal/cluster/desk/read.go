@@ -33,6 +33,9 @@ func (d *Desk) getAlerts(w http.ResponseWriter, r *http.Request) {
 	}
 	listed := s.alerts()
 	all := alerts.Folded(onceEach(listed))
+	if !q.isRange() {
+		all = d.withoutCleared(r, s.having(hasAnswered), q, all)
+	}
 	total, overlooked := len(all)-len(listed), 0
 	kinds, renamed := map[api.AlertKind]int{}, map[string]string{}
 	if total < 0 && !q.isRange() {

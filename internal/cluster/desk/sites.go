@@ -27,13 +27,13 @@ func (d *Desk) Contacts(r *http.Request, atMs int64) map[string]Contact {
 }
 
 func (d *Desk) findContacts(ctx context.Context, index int, cut *sector.Cut, atMs int64) (found findings, err error) {
-	var outage bool
+	present, outage := cut, false
 	if atMs != alerts.Now {
 		cut, outage, err = d.watchedAt(ctx, index, atMs)
 	}
 	found.Contacts = map[string]Contact{}
 	if outage {
-		for _, site := range d.layout().SitesOf(index) {
+		for _, site := range present.SitesHeard() {
 			found.Contacts[site.ID] = Contact{Outage: true}
 		}
 	} else if cut != nil {

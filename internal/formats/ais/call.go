@@ -34,6 +34,27 @@ func IsCall(line []byte) bool {
 type Listener struct {
 	assembler nmea.Assembler
 	nextMs    int64 // from a $PGHP, for the message that follows it
+	// A text has no position, and its sender may have no track. These are the senders' last, since Forget was called and before that.
+	positions [2]map[uint32][2]float64
+}
+
+// Forget drops the positions that were heard before it was last called.
+func (l *Listener) Forget() { l.positions = [2]map[uint32][2]float64{nil, l.positions[0]} }
+
+// located notes the position in any message, and gives a text its sender's last.
+func (l *Listener) located(call api.Call, found bool) (api.Call, bool) {
+	if l.positions[0] == nil {
+		l.positions[0] = map[uint32][2]float64{}
+	}
+	if call.Located() && call.MMSI != 0 {
+		l.positions[0][call.MMSI] = [2]float64{call.Lat.Value, call.Lon.Value}
+	}
+	for _, positions := range l.positions {
+		if at, known := positions[call.MMSI]; known && call.Kind == api.TextCall && !call.Located() {
+			call.Lat, call.Lon = api.Some(at[0]), api.Some(at[1])
+		}
+	}
+	return call, found
 }
 
 // HeardMs returns the time at which a network says that it received a sentence, or 0. Call it once for each sentence of the feed.
@@ -52,10 +73,10 @@ func (l *Listener) Hear(s *nmea.Sentence) (call api.Call, found bool) {
 		return call, false
 	}
 	if message, _, err := l.assembler.Add(s, 0); message != nil && err == nil {
-		return bits{*message}.call()
+		return l.located(bits{*message}.call())
 	}
 	if part, err := unarmour(s.Field(4), 0); err == nil && s.Field(1) == "1" {
-		return part.call()
+		return l.located(part.call())
 	}
 	return call, false
 }
@@ -63,7 +84,8 @@ func (l *Listener) Hear(s *nmea.Sentence) (call api.Call, found bool) {
 var (
 	distressWords = regexp.MustCompile(`MAY[ -]?DAY|\b(PAN[ -]?PAN|S\.?O\.?S|IN DISTRESS|SINKING|OVER ?BOARD|ABANDON(ING)? (SHIP|VESSEL)|ON FIRE|(NEED|REQUIRE) (IMMEDIATE )?(HELP|ASSISTANCE)|(SART|MOB|EPIRB) ACTIVE)\b|^(DISTRESS|HELP|MOB)\b`)
 	// What a beacon says when it is tested, or switched off (IEC 61097-14).
-	standDownWords = regexp.MustCompile(`\b(TEST|OFF|CANCEL(L?ED)?)\b`)
+	standDownWords = regexp.MustCompile(`\b(TEST|OFF)\b`)
+	cancelWords    = regexp.MustCompile(`\bCANCEL(L?ED)?\b`)
 )
 
 func (b bits) call() (call api.Call, found bool) {
@@ -73,6 +95,9 @@ func (b bits) call() (call api.Call, found bool) {
 	call = api.Call{Kind: api.BeaconCall, MMSI: b.mmsi()}
 	if start, isText := textStarts[b.kind()]; isText {
 		if call.Text = b.Text(start, (b.Length-start)/6); isBeacon(call.MMSI) {
+			if cancelWords.MatchString(call.Text) {
+				call.Kind = api.CancelCall
+			}
 			return call, !standDownWords.MatchString(call.Text)
 		}
 		call.Kind = api.TextCall

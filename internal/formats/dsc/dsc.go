@@ -3,6 +3,7 @@ package dsc
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"strconv"
 
@@ -15,7 +16,10 @@ const (
 	formatField, addressField, categoryField, natureField = 0, 1, 2, 3
 	positionField, casualtyField, relayedNatureField      = 5, 7, 8
 
+	commandField = natureField // in all but a distress alert
+
 	distress, urgency = "12", "10"
+	acknowledgement   = "10"
 )
 
 var natures = map[string]string{
@@ -49,11 +53,15 @@ func (l *Listener) Hear(s *nmea.Sentence) (call api.Call, found bool) {
 
 func read(s *nmea.Sentence) (call api.Call, found bool) {
 	call = api.Call{Kind: api.DSCCall, MMSI: mmsiOf(s.Field(addressField))}
+	sender, casualty := call.MMSI, mmsiOf(s.Field(casualtyField))
 	switch {
 	case s.Field(formatField) == distress:
-		call.MMSI, call.Text = cmp.Or(call.MMSI, mmsiOf(s.Field(casualtyField))), natureOf(cmp.Or(s.Field(natureField), s.Field(relayedNatureField)))
+		if call.Text = natureOf(cmp.Or(s.Field(natureField), s.Field(relayedNatureField))); casualty != 0 {
+			call = about(call, casualty, casualty == sender)
+		}
 	case s.Field(categoryField) == distress:
-		call.MMSI, call.Text = mmsiOf(s.Field(casualtyField)), natureOf(s.Field(relayedNatureField))+", as another station reports"
+		call.Text = natureOf(s.Field(relayedNatureField))
+		call = about(call, casualty, casualty == sender && casualty != 0 && s.Field(commandField) == acknowledgement)
 	case s.Field(categoryField) == urgency:
 		call.Text = "urgency (PAN-PAN)"
 	default:
@@ -61,6 +69,20 @@ func read(s *nmea.Sentence) (call api.Call, found bool) {
 	}
 	call.Lat, call.Lon = positionOf(s.Field(positionField))
 	return call, true
+}
+
+// about turns a sender's call into one about a casualty. A vessel cancels its alert by acknowledging it itself.
+func about(call api.Call, casualty uint32, cancels bool) api.Call {
+	switch sender := call.MMSI; {
+	case cancels:
+		call.Kind = api.CancelCall
+	case casualty == 0 && sender != 0: // only the sender can be called back
+		call.Text += fmt.Sprintf(", as MMSI %09d reports", sender)
+	case sender != 0 && sender != casualty:
+		call.Text += ", as another station reports"
+	}
+	call.MMSI = casualty
+	return call
 }
 
 func natureOf(code string) string { return cmp.Or(natures[code], "undesignated distress") }

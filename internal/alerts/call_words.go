@@ -1,0 +1,96 @@
+package alerts
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"coastpic/api"
+)
+
+// describe returns the alert that a caller would get now.
+func (d *distress) describe(c *condition, track int) api.Alert {
+	alert := api.Alert{Rank: api.Caution, Lat: c.Caller.Lat, Lon: c.Caller.Lon, Located: api.Answer{No: c.Caller.Unlocated}}
+	if track != noTrack {
+		t := &d.tracks[track]
+		if alert.Lat, alert.Lon = t.Lat, t.Lon; !d.vessels[track].Private {
+			alert.Tracks = []string{t.ID}
+		}
+	}
+	calls := c.Calls.current()
+	cause := calls[max(0, slices.IndexFunc(calls, func(s standingCall) bool { return s.Untold }))]
+	alert.Caller = &api.Caller{Kind: cause.kind(), MMSI: cause.MMSI, Text: cause.Text}
+	var sentences []string
+	for i, call := range calls {
+		rank := d.rankOf(call.Call, track)
+		alert.Rank = min(alert.Rank, rank)
+		if call.Kind != "" {
+			alert.Calls = append(alert.Calls, call.public())
+		}
+		name := "It also"
+		if i == 0 {
+			name = d.nameOf(call.Call, track)
+		}
+		sentences = append(sentences, call.words(name, rank, d.timeMs))
+		if call.isWorded() && !call.Unlocated && (track != noTrack || call.at() != c.Caller.at()) {
+			sentences = append(sentences, fmt.Sprintf("That call gave the position %.4f, %.4f.", call.Lat, call.Lon))
+		}
+	}
+	if c.Caller.Unlocated {
+		sentences = append(sentences, "It gave no position, and is marked at "+c.Caller.Site+", which heard it.")
+	}
+	alert.Reason = strings.Join(sentences, " ")
+	return alert
+}
+
+func (c Call) public() api.HeardCall {
+	heard := api.HeardCall{Kind: c.kind(), Text: c.Text, Site: c.Site, HeardMs: c.TimeMs}
+	if !c.Unlocated {
+		heard.Lat, heard.Lon = api.Some(c.Lat), api.Some(c.Lon)
+	}
+	return heard
+}
+
+// words says what a call tells, of a caller with a name, at a time.
+func (c Call) words(name string, rank api.Rank, nowMs int64) string {
+	var text string
+	switch kind := c.kind(); {
+	case kind == api.CancelCall:
+		text = name + " says that its call for help is cancelled"
+	case isBeacon(c.MMSI):
+		text = beacons[c.MMSI/1_000_000] + " is active, MMSI " + formatMMSI(c.MMSI)
+	case kind == api.DSCCall:
+		text = name + " calls for help by DSC"
+	case kind == api.TextCall:
+		text = name + " calls for help"
+	case kind == api.AgroundCall && rank == api.Caution:
+		text = name + " has said that it is aground ever since it was first heard, though under way. Its status is probably set wrong"
+	case kind == api.AgroundCall:
+		text = name + " broadcasts that it is aground"
+	case kind == api.AdriftCall:
+		text = name + " broadcasts that it is no longer under command"
+	default:
+		text = name + " broadcasts that it is in distress"
+	}
+	if c.Text != "" {
+		text += `: "` + c.Text + `"`
+	}
+	if minutes := (nowMs - c.TimeMs) / 60_000; minutes > 0 {
+		text += fmt.Sprintf(". It was heard %d min ago", minutes)
+	}
+	return text + "."
+}
+
+// nameOf goes by the call where its track is another vessel's, as that of a ship's boat may be. An answer by radio needs the MMSI.
+func (d *distress) nameOf(call Call, track int) string {
+	number := "MMSI " + formatMMSI(call.MMSI)
+	switch {
+	case call.MMSI == 0 && track == noTrack:
+		return "A vessel that " + call.Site + " reports"
+	case call.MMSI == 0:
+		return d.vessels[track].name()
+	case track != noTrack && call.MMSI == d.vessels[track].MMSI && d.vessels[track].name() != number:
+		return d.vessels[track].name() + " (" + number + ")"
+	}
+	return number
+}

@@ -1,0 +1,160 @@
+package alerts
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"coastpic/api"
+)
+
+// Calls come repeated, out of order and by several routes. So a caller's alert follows from the set of all that it has lately said.
+// A repeat is merged by the time at which it was heard, and no call takes the place of one that says something else.
+
+// CallLastsMs is how long one of a scan's calls stands. A radio repeats one every four minutes or so, and one repeat may be lost.
+const CallLastsMs = 600_000
+
+// mostStanding bounds one caller's set. A call leaves a full set only once an alert has it, which stays listed until it is acknowledged.
+const mostStanding = 12
+
+// standingCall is all the repeats of one message or status.
+type standingCall struct {
+	Call
+	CameMs int64 `json:"came_ms"`          // the last step that read one
+	FixMs  int64 `json:"fix_ms"`           // when its position was heard
+	Untold bool  `json:"untold,omitempty"` // no alert has had it yet
+}
+
+// standingCalls are one caller's, gravest first and then newest. Memories share them, so they are only ever replaced.
+type standingCalls []standingCall
+
+// says reports whether two calls of one caller tell the same. A beacon sends its words apart from its position.
+func (c Call) says(other Call) bool {
+	return c.kind() == other.kind() && (c.Text == other.Text || c.kind() == api.BeaconCall && min(c.Text, other.Text) == "")
+}
+
+// isWorded tells a person's message from a status or a beacon's signal.
+func (c Call) isWorded() bool { return isWorded(c.kind()) }
+
+func isWorded(kind string) bool {
+	return kind == api.TextCall || kind == api.DSCCall || kind == api.CancelCall
+}
+
+// with returns the set after a step has read a call.
+func (all standingCalls) with(call Call, nowMs int64) standingCalls {
+	all = slices.Clone(all)
+	i := slices.IndexFunc(all, func(s standingCall) bool { return s.says(call) && (s.Kind == "") == (call.Kind == "") })
+	if i < 0 {
+		told := slices.ContainsFunc(all, func(s standingCall) bool { return s.says(call) && !s.Untold })
+		i, all = len(all), append(all, standingCall{Call: call, FixMs: call.TimeMs, Untold: !told})
+	}
+	all[i].repeat(call, nowMs)
+	var calledMs int64
+	for _, s := range all {
+		if s.Kind != "" && s.Kind != api.CancelCall {
+			calledMs = max(calledMs, s.TimeMs)
+		}
+	}
+	isOverruled := func(s standingCall) bool { return s.Kind == api.CancelCall && s.TimeMs < calledMs }
+	all[i].Untold = all[i].Untold || slices.ContainsFunc(all, isOverruled) // to call again after cancelling is news
+	all = slices.DeleteFunc(all, isOverruled)
+	slices.SortStableFunc(all, func(a, b standingCall) int {
+		return cmp.Or(gravity(b.kind())-gravity(a.kind()), cmp.Compare(b.TimeMs, a.TimeMs), cmp.Compare(a.Text, b.Text))
+	})
+	return all
+}
+
+func (s *standingCall) repeat(call Call, nowMs int64) {
+	fix := betterFix(Call{Caller: s.Caller, TimeMs: s.FixMs}, call)
+	text, mailed := cmp.Or(s.Text, call.Text), s.Mailed && call.Mailed
+	if call.TimeMs > s.TimeMs || call.TimeMs == s.TimeMs && call.Site <= s.Site {
+		s.Call = call
+	}
+	s.Lat, s.Lon, s.Unlocated, s.FixMs = fix.Lat, fix.Lon, fix.Unlocated, fix.TimeMs
+	s.Text, s.Mailed, s.CameMs = text, mailed, nowMs
+}
+
+// betterFix returns the call whose position counts: the newer, unless that has none, or only the whole minutes of the other's.
+func betterFix(a, b Call) Call {
+	switch {
+	case b.Unlocated:
+		return a
+	case a.Unlocated:
+		return b
+	case cmp.Or(cmp.Compare(a.TimeMs, b.TimeMs), cmp.Compare(a.Lat, b.Lat), cmp.Compare(a.Lon, b.Lon)) > 0:
+		a, b = b, a
+	}
+	if isWholeMinutesOf(b.Lat, a.Lat) && isWholeMinutesOf(b.Lon, a.Lon) {
+		b.Lat, b.Lon = a.Lat, a.Lon
+	}
+	return b
+}
+
+func isWholeMinutesOf(roughDegrees, fineDegrees float64) bool {
+	const withinMinutes = 0.005 // degrees may have been written with four decimals
+	return math.Abs(float64(roughDegrees*60)-math.Trunc(fineDegrees*60)) < withinMinutes
+}
+
+// at returns those that still stand. A status lapses only by the steps that have missed it, the last of which was at heldMs.
+func (all standingCalls) at(nowMs, heldMs int64) standingCalls {
+	return slices.DeleteFunc(slices.Clone(all), func(s standingCall) bool {
+		return s.Kind == "" && heldMs-s.CameMs > endAfterMs[api.AlertDistress] || s.Kind != "" && nowMs-s.CameMs > CallLastsMs
+	})
+}
+
+// awaitRepeat reports whether a message keeps the alert from beginning to end.
+func (all standingCalls) awaitRepeat(nowMs int64) bool {
+	return slices.ContainsFunc(all, func(s standingCall) bool {
+		return s.Kind != "" && nowMs-s.CameMs <= CallLastsMs-endAfterMs[api.AlertDistress]
+	})
+}
+
+// current leaves out a status that another has followed, or that a message says too.
+func (all standingCalls) current() standingCalls {
+	return slices.DeleteFunc(slices.Clone(all), func(s standingCall) bool {
+		return s.Kind == "" && slices.ContainsFunc(all, func(other standingCall) bool {
+			return other.Kind == "" && other.CameMs > s.CameMs || other.Kind != "" && other.says(s.Call)
+		})
+	})
+}
+
+func (all standingCalls) told() standingCalls {
+	all = slices.Clone(all)
+	for i := range all {
+		all[i].Untold = false
+	}
+	return all
+}
+
+// isSpare reports whether an alert, here or in another sector, has had a message.
+func (s standingCall) isSpare() bool { return s.Kind != "" && (!s.Untold || s.Mailed) }
+
+// withoutLeast drops the mildest and oldest message that an alert has had.
+func (all standingCalls) withoutLeast() standingCalls {
+	for i, s := range slices.Backward(all) {
+		if s.isSpare() {
+			return slices.Concat(all[:i], all[i+1:])
+		}
+	}
+	return all
+}
+
+// adoptCalls gives a set to a condition that an earlier release stored.
+func (c *condition) adoptCalls() {
+	if c.FixMs != 0 || c.Alert == nil || c.Alert.Caller == nil {
+		return
+	}
+	c.FixMs = cmp.Or(c.Message.TimeMs, c.HeldMs)
+	statuses := map[string]uint8{api.AdriftCall: statusNotUnderCommand, api.AgroundCall: statusAground, api.BeaconCall: statusBeaconActive}
+	cause := Call{Caller: c.Caller, TimeMs: c.Alert.RaisedMs, Kind: c.Alert.Caller.Kind, Text: c.Alert.Caller.Text}
+	if status, isStatus := statuses[cause.Kind]; isStatus {
+		c.Calls = c.Calls.with(Call{Caller: c.Caller, TimeMs: c.HeldMs, Status: api.Some(status)}, c.HeldMs)
+	} else if cause.Unlocated = true; !cause.says(c.Message) { // the position that it stated was not kept
+		c.Calls = c.Calls.with(cause, cmp.Or(c.MessageMs, c.HeldMs))
+	}
+	if c.Message.Kind != "" {
+		c.Message.Unlocated = c.Message.Unlocated || len(c.Alert.AtLatest().Tracks) > 0 // likewise: this is its track's
+		c.Calls = c.Calls.with(c.Message, c.MessageMs)
+	}
+	c.Calls, c.Message, c.MessageMs = c.Calls.told(), Call{}, 0
+}
