@@ -1,0 +1,36 @@
+package architecture
+
+import (
+	"io/fs"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestTheReadmeMarksTheBugsThatTestsDo(t *testing.T) {
+	tree := os.DirFS("../..")
+	idsIn := func(pattern string, files ...string) (ids []string) {
+		mark := regexp.MustCompile(pattern)
+		for _, file := range files {
+			text, err := fs.ReadFile(tree, file)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, match := range mark.FindAllSubmatch(text, -1) {
+				ids = append(ids, string(match[1]))
+			}
+		}
+		return slices.Compact(slices.Sorted(slices.Values(ids)))
+	}
+	var tests []string
+	for depth := range 6 {
+		found, _ := fs.Glob(tree, strings.Repeat("*/", depth)+"*_test.go")
+		tests = append(tests, found...)
+	}
+	marked, listed := idsIn(`known\.Bug\(t, "([A-Z]-\d+)"`, tests...), idsIn(`([A-Z]-\d+) †`, "README.md")
+	if !slices.Equal(marked, listed) {
+		t.Errorf("tests are marked for %v, and the README marks %v", marked, listed)
+	}
+}
