@@ -1,0 +1,14 @@
+# P-200: One fast site confirms a wrong leap of 5 to 10 s, against all other sites (open)
+**WRONG, weight 2.** PL9 ("most sites that are sending have leapt too"), PV5, PB8. Script: `P-200.py PROGRAM [--control]` (uses `core/lib.py`; clocks are stepped with `COASTPIC_CLOCK_STEP_FILE`).
+
+**Steps.** Twelve prompt sites, of which one is 3 s fast. Two nodes' clocks of three leap 9 s ahead.
+
+**Expected.** The cluster keeps its time: eleven sites contradict the leap.
+
+**Got.** It follows, and is 9.0 s ahead. A scan that is 2 s old is `late`, for good. The node with the right clock is unready. Without the fast site the leap is held.
+
+**Cause.** `Witness` (`cluster/log/clock/leap.go`) records a site only if `old || ahead`. In a leap of under 10 s, a right and prompt site is neither, so it is never counted `Against`. The vote is 1 to 0. By reading, a quarantined site can cast that vote too, since `Judge` calls `Witness` first.
+
+**Fix.** Count a site whose advancing scans fit the kept time as against.
+
+Found by an independent test of 18c5b366. Its script is not in the project.

@@ -1,0 +1,22 @@
+# Leads: the core, at 18c5b366
+`core/` has the earlier storm and audit, with `Node.clock`, `power_off` (DISKS=1: a loop ext4, shut down without a flush), `loss` and `delay`.
+Run `storm.py PROGRAM @NAME.plan 1 --seconds 150 --sectors 2 --vessels 24 --quarantine` (seed 2 for slow).
+
+## Five audited runs: 57,059 acknowledged reports, none lost or counted twice; no version differed; no stream went back
+| plan | faults | broken rows |
+|---|---|---|
+| power | 10 power cuts that drop unsynced writes, 6 on all nodes | none |
+| one | one wrong clock, with a kill, pause or reboot | lead 3 |
+| loss | 3 and 40% loss | P-104 |
+| slow | round trips of 160 to 360 ms, single faults | P-204, lead 5 |
+| most | most clocks at -4 s, +1 h, -30 s, -1 h | P-203, lead 2 |
+
+## Leads (each seen once, or only read)
+1. **All nodes killed for 40 s, round trips of 600 ms:** n1 was not ready in 90 s ("log directory: it is catching up"), and a roaming console got no further final in 120 s. At 200 ms all was well. `MS=150 core/slow-outage.py PROGRAM` (its exit status judges only mail). Perhaps P-202.
+2. **Most clocks 4 s back:** finals differed from `fuse` and `fuse --mail` from second 27, just after a site was put back. The harness may be at fault: it orders acts and scans by stamps that went back, and one altered repeat was accepted. Also then: trails lacked seconds without `gaps`, overdue finals got 404, and `missed_ms` appeared (also in one run of two of P-203).
+3. PV11: a report timed 0.6 s before a release took effect was `invalid`, and `accepted` when sent again. record.md's lead h2 is alike.
+4. Clutter, in `fuse` (`core/clutter2.py`): a boat with one steady radar label, among 1 to 3 new clutter tracks a second within 300 to 500 m, changes id in 3 runs of 6 (listed in `was`). Once its old id stayed on a clutter track, so a note would too. Once it was missing for 2 s. Near K-12 and K-14. Such clutter raised up to 34 collision alerts in 4 minutes. Thin clutter did no harm.
+5. Slow links with a fault: a quarantined site stayed in a neighbour's revision 0 for one second, without `unheard`.
+6. After the power cuts `status` showed 45 s UNVERIFIED on both sectors, a minute later. `verify` passed.
+7. Read only: `clock.Offset` starts at `wall - answered` and stays nearest to that, so a node over 500 ms from its peers would blame its own right clock.
+8. Not tried: a power cut just after `init`, `backup`, `restore` or a division; clock leaps at a division or upgrade; five replicas; heavy load; delay with loss; clutter that two radars share.
