@@ -211,6 +211,9 @@ func (r *Run) tickTo(toMs int64) error {
 	for !r.started || sector.NextCutMs(r.clockMs) <= toMs {
 		// Both jumps stop short, so that the seconds for which a late scan may still come are cut.
 		if !r.started || r.idle() && toMs-openMs > r.clockMs {
+			if err := r.collect(r.clockMs); err != nil { // the last finals' notices fall due within the jump
+				return err
+			}
 			r.promise(toMs - openMs)
 			r.started, r.clockMs = true, toMs-openMs
 		} else {

@@ -89,7 +89,7 @@ func (s *Sector) second(timeMs, standingsUntilMs int64, batches []acceptedBatch)
 	sites := s.sites
 	sites.list.Standings = sites.list.Standings.before(standingsUntilMs)
 	second := tracking.Second{TimeMs: timeMs, Sites: sites.At(timeMs), Mint: s.side.Mint, MintedFromMs: s.forkedMs()}
-	second.Departures, second.Reaches = s.departures, s.side.Reaches
+	second.Departures, second.Reaches, second.Holds = s.departures, s.side.Reaches, s.side.Holds
 	for _, b := range batches {
 		if b.TimeMs <= timeMs && sites.admits(second.Sites[b.Site].ID, b.TimeMs, timeMs) {
 			second.Batches = append(second.Batches, b.Batch)
@@ -118,7 +118,7 @@ func (s *Sector) stepFinal(timeMs int64) {
 				return nil
 			}
 			second := input.Second
-			second.Names = borderBefore().Names
+			second.Names, second.Lapsed = borderBefore().Names, borderBefore().Lapsed
 			second.Renamings, second.Leaps = borderBefore().Renamings, borderBefore().Leaps
 			return closeFinal(before(), second)
 		})
@@ -155,7 +155,7 @@ func (f finalStep) silent() bool { return isSilent(f.timeMs, f.heardMs) }
 func isSilent(timeMs, heardMs int64) bool { return timeMs > heardMs+tracking.ForgetAfterMs }
 
 func (s *Sector) stepLive(firstMs, timeMs int64) {
-	batches := slices.Concat(s.live.closed, s.batches)
+	batches := slices.Concat(s.live.closed, s.belatedBatches(), s.batches)
 	final, oldest := s.liveBasis()
 	next := liveStep{firstMs: firstMs, timeMs: timeMs, revisedMs: firstMs, lack: s.liveLack(timeMs, oldest)}
 	next.border = s.liveTitles(final)
@@ -170,12 +170,12 @@ func (s *Sector) stepLive(firstMs, timeMs int64) {
 		step := s.liveLink(b.memory, final, timeMs, b.untilMs, batches)
 		next.branches = append(next.branches, branch{b.untilMs, step, memoryAfter(step)})
 	}
-	s.live = next
+	s.live, s.post.Belated = next, belated{}
 }
 
 func (s *Sector) liveLink(before func() *tracking.Memory, final *basis, timeMs, standingsUntilMs int64, batches []acceptedBatch) func() *tracking.Step {
 	second, _ := s.second(timeMs, standingsUntilMs, batches)
-	second.Holds = s.side.Holds
+	second.Departures = slices.Concat(s.post.Belated.Departures, second.Departures)
 	return link(func() *tracking.Step {
 		register := final.border()
 		second.Names, second.Leaps, second.Renamings, second.Lapsed = register.Names, register.Leaps, register.Renamings, register.Lapsed

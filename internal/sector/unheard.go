@@ -241,8 +241,11 @@ func (w Wait) Timeouts(nowMs int64) (due []Timeout) {
 
 func (w Wait) deadlineMs(n *neighbour) int64 {
 	backMs := w.outage.ThroughMs
-	patientMs := returnByMs(w.outage)
-	if n.LettersMs >= lastFinalMs(backMs) { // it has returned
+	patientMs, returned := returnByMs(w.outage), n.LettersMs >= lastFinalMs(backMs)
+	if n.DividedMs > backMs {
+		backMs, patientMs, returned = n.DividedMs, n.DividedMs+longestReturnMs, n.NoticesMs > lastFinalMs(n.DividedMs)
+	}
+	if returned {
 		if n.NoticesMs < lastFinalMs(n.HeardMs)-1000 {
 			patientMs = backMs + catchUpWithinMs
 		}

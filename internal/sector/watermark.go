@@ -53,6 +53,8 @@ type neighbour struct {
 	RestsOnMs int64
 	// Awaited says that finals wait for it: from when its mail is first on time, until a timeout.
 	Awaited bool
+	// DividedMs is when it became a neighbour by a division. It may have had to start on other nodes then.
+	DividedMs int64
 	// HeardMs is the log's clock at its newest watermark.
 	HeardMs int64
 	// LackedMs is the newest final that went without its mail, and MissedMs the newest in which that is known to have mattered.
@@ -93,15 +95,17 @@ func (all neighbours) changed(id string, change func(*neighbour)) neighbours {
 
 // halfOf returns one half of a division. It has no mail of its own for the seconds that were final by then.
 func halfOf(d coast.Division, id, within string) neighbour {
-	return neighbour{ID: id, Within: within, LettersMs: lastFinalMs(d.AtMs), NoticesMs: lastFinalMs(d.AtMs)}
+	return neighbour{ID: id, Within: within, LettersMs: lastFinalMs(d.AtMs), NoticesMs: lastFinalMs(d.AtMs), DividedMs: d.AtMs}
 }
 
 // meetNeighbours lists the other sectors of the own layout.
 func (s *Sector) meetNeighbours() {
-	for _, d := range s.Divisions() {
+	for _, d := range slices.Backward(s.Divisions()) { // a sector that has divided twice parted from this one at the later
 		for _, id := range []string{d.From, d.To} {
 			if id != s.id() {
-				s.post.Neighbours = s.post.Neighbours.with(halfOf(d, id, id))
+				half := halfOf(d, id, id)
+				half.Awaited = true
+				s.post.Neighbours = s.post.Neighbours.with(half)
 			}
 		}
 	}

@@ -29,6 +29,8 @@ const (
 	givenBeyondM = 100
 	// A vessel on the border gets a title on both sides, rather than on neither. The younger soon gives way.
 	titledBeyondM = 5
+	// Further within its waters, a sector that has all its mail leaves the flag to a neighbour that shows a vessel there.
+	flaggedWithinM = 600
 
 	// GivenAfterMs is from a final to the first second that no live step can have drawn without it: they are 11 s ahead,
 	// and 15 after a gap in the log.
@@ -40,7 +42,8 @@ const (
 	// A neighbour that has not claimed a vessel for this long has lost it, or cannot be heard.
 	lapsesAfterMs = 5000
 	// A title is kept this long after its id was last seen. A memory keeps the ids of vessels that it does not
-	// show, and without its title a neighbour's could be shown twice. An own one would only go by its position.
+	// show, and without its title a neighbour's could be shown twice. An own one would only go by its position,
+	// unless a neighbour knows it: that one leaves the vessel to its holder, so both keep the title equally long.
 	ownKeptForMs, foreignKeptForMs = 60_000, 3_600_000
 )
 
@@ -120,7 +123,7 @@ func (n *Notice) Empty() bool {
 
 // ChangesFinals reports whether the notice has anything that can change a track.
 func (n *Notice) ChangesFinals() bool {
-	return len(n.Claims)+len(n.Renamings)+len(n.Lost)+len(n.Leaps) > 0
+	return len(n.Claims)+len(n.Followed)+len(n.Renamings)+len(n.Lost)+len(n.Leaps) > 0
 }
 
 // Side is one sector's place on the coast.
@@ -130,8 +133,8 @@ type Side struct {
 	// Mint is mixed into the ids that the sector makes. It is 0 for the first.
 	Mint uint64
 
-	own, reach, titled, kept, unclaimed, unshared coast.Waters
-	reaches                                       coast.NestedWaters // of every sector that there is or can be
+	own, reach, titled, kept, offing, inland, unclaimed, unshared, remote coast.Waters
+	reaches                                                               coast.NestedWaters // of every sector that there is or can be
 }
 
 // SideOf returns the side of one of a layout's sectors.
@@ -139,6 +142,7 @@ func SideOf(layout *coast.Layout, index int) *Side {
 	return &Side{
 		layout: layout, index: index, Mint: uint64(layout.Sectors[index].Regions[0]), // which no other has, or ever had as its first
 		own: layout.Waters(index, 0), reach: layout.Waters(index, ReachM), titled: layout.Waters(index, titledBeyondM), kept: layout.Waters(index, givenBeyondM),
+		inland: layout.Waters(index, -flaggedWithinM), offing: layout.Waters(index, flaggedWithinM), remote: layout.Waters(index, -ApproachesM),
 		unclaimed: layout.Waters(index, -ClaimM), unshared: layout.Waters(index, -ReachM), reaches: layout.NestedWaters(ReachM),
 	}
 }
@@ -160,6 +164,7 @@ func (s *Side) has(region int) bool { return s.layout.Regions[region].Sector == 
 
 // Register is the titles that a sector knows after one final. It never changes once made.
 type Register struct {
+	TimeMs int64            `json:"time_ms,omitempty"` // of the final
 	Titles map[string]Entry `json:"titles"`
 	// Names are for the next steps of both memories to take over.
 	Names []tracking.Name `json:"-"`
@@ -167,6 +172,8 @@ type Register struct {
 	Renamings []tracking.Renaming `json:"-"`
 	// Leaps are for them to allow for.
 	Leaps []tracking.Distrust `json:"-"`
+	// Claimed has the id under which a neighbour has just claimed each label.
+	Claimed map[tracking.Label]string `json:"-"`
 	// Lapsed has, for each id whose holder has fallen silent, the one that its vessel gets in this sector's waters.
 	Lapsed map[string]string `json:"-"`
 }
@@ -179,6 +186,10 @@ type Entry struct {
 	// Known means that another sector has had the id. Until then, Last is its vessel as it was last seen near a border.
 	Known bool  `json:"known,omitempty"`
 	Last  *Lost `json:"last,omitempty"`
+	// FollowedMs is the last final that had a neighbour's word that it has a track with the id.
+	FollowedMs int64 `json:"followed_ms,omitempty"`
+	// Replaced means that the title has lapsed and its vessel has got another id, which it keeps until the holder speaks again.
+	Replaced bool `json:"replaced,omitempty"`
 	// Gift is the title by which a neighbour last gave it to this sector.
 	Gift *Title `json:"gift,omitempty"`
 }
