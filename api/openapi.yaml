@@ -654,6 +654,7 @@ paths:
                 properties:
                   from_ms: {type: integer}
                   to_ms: {type: integer}
+                  expired_ms: {type: integer, description: Earlier history has been let go.}
                   sectors:
                     type: array
                     items:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"coastpic/internal/cluster/admin"
 	"coastpic/internal/cluster/launch"
 	"coastpic/internal/evidence"
 )
@@ -23,7 +24,7 @@ func verifyEvidence(cmd *cobra.Command, path string, cluster *clusterFlags) erro
 	defer file.Close()
 	v, err := evidence.Verify(file)
 	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return fmt.Errorf("%s: %s", path, admin.Printable(err.Error())) // it quotes the file
 	}
 	out := cmd.OutOrStdout()
 	fmt.Fprintf(out, "It has %d pictures, for %d of the %d seconds from %s. Every checksum and digest holds.\n",
@@ -42,7 +43,7 @@ func verifyEvidence(cmd *cobra.Command, path string, cluster *clusterFlags) erro
 	}
 	fmt.Fprintln(out, describeOrigin(v, key))
 	err = v.Compare(cmd.Context(), source)
-	if errors.Is(err, evidence.ErrUpgraded) && key.Node != "" && !key.Revoked {
+	if (errors.Is(err, evidence.ErrUpgraded) || errors.Is(err, evidence.ErrExpired)) && key.Node != "" && !key.Revoked {
 		_, err = fmt.Fprintf(out, "Its signature shows it to be genuine, though %v.\n", err)
 		return err
 	} else if err != nil {
@@ -56,7 +57,7 @@ func describeOrigin(v evidence.Verified, key evidence.Key) string {
 	if key.Node == "" {
 		return "It is not signed, so nothing shows who exported it, or when. What became of its alerts later may be missing."
 	}
-	origin := fmt.Sprintf("Exported by %s at %s, and signed by node %s.", v.By, time.UnixMilli(v.AsOfMs).UTC().Format(time.RFC3339), key.Node)
+	origin := fmt.Sprintf("Exported by %s at %s, and signed by node %s.", admin.Printable(v.By), time.UnixMilli(v.AsOfMs).UTC().Format(time.RFC3339), key.Node)
 	if key.Revoked {
 		origin += " That key has since been revoked: if it was stolen, the thief could have chosen the name and the time."
 	}

@@ -18,11 +18,20 @@ import (
 // ErrUpgraded says that nothing in an export contradicts the cluster, and that not all of it can be made again.
 var ErrUpgraded = errors.New("the cluster has had an upgrade or new rules since")
 
+// ErrExpired says that the cluster can neither bear an export out nor contradict it.
+var ErrExpired = errors.New("the cluster no longer keeps that time, so it cannot be made again")
+
 // Compare makes the export again from a cluster's own record, and holds every file against that.
 func (v Verified) Compare(ctx context.Context, source Source) error {
 	err := v.compare(ctx, &export{Request: v.Request, source: source})
 	if err == nil || errors.Is(err, ErrUpgraded) {
 		return err
+	}
+	var kept struct {
+		ExpiredMs int64 `json:"expired_ms"`
+	}
+	if source.decode(ctx, "/v1/history", &kept) == nil && v.FromMs < kept.ExpiredMs {
+		return ErrExpired
 	}
 	if again := v.compare(ctx, &export{Request: v.Request, source: source, recut: v.files}); errors.Is(again, ErrUpgraded) {
 		return fmt.Errorf("%w. Nor can its pictures' regions, which are not those that the cluster has now", again)

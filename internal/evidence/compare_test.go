@@ -149,3 +149,32 @@ func TestEvidenceIsComparedAfterTheRegionsAreCutAnew(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportWhoseTimeHasExpiredIsNotCalledAForgery(t *testing.T) {
+	v, err := Verify(exported(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for expiredMs, expired := range map[int64]bool{v.FromMs: false, v.ToMs + 1: true} {
+		err := v.Compare(t.Context(), func(ctx context.Context, path string) (*http.Response, error) {
+			answer := httptest.NewRecorder()
+			if path == "/v1/history" {
+				fmt.Fprintf(answer, `{"expired_ms": %d}`, expiredMs)
+			} else if !strings.Contains(path, "/reports") {
+				return oneVessel(ctx, path)
+			}
+			return answer.Result(), nil
+		})
+		if err == nil || errors.Is(err, ErrExpired) != expired {
+			t.Errorf("with history from %d: %v", expiredMs, err)
+		}
+	}
+}
+
+func TestANameIsNoFormulaWhateverDividesTheCells(t *testing.T) {
+	for name, want := range map[string]string{"ANNA;=1+1;": "ANNA 1+1;", "A;B": "A;B", "A;;\t\"@B": "A B"} {
+		if got := nameOf(&api.Track{Particulars: &api.Particulars{Name: name}}); got != want {
+			t.Errorf("%q becomes %q", name, got)
+		}
+	}
+}

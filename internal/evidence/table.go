@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -65,12 +66,15 @@ func mmsiOf(track *api.Track) string {
 	return fmt.Sprintf("%09d", track.MMSI)
 }
 
+// laterFormula is the start of one for a spreadsheet that divides cells at semicolons or tabs.
+var laterFormula = regexp.MustCompile(`[;\t\r\n][;\s"]*[-=+@]`)
+
 // nameOf drops what would make a spreadsheet run the name as a formula. Anyone can broadcast one.
 func nameOf(track *api.Track) string {
 	if track.Particulars == nil {
 		return ""
 	}
-	return strings.TrimLeft(track.Particulars.Name, "=+-@ \t\r\n")
+	return laterFormula.ReplaceAllString(strings.TrimLeft(track.Particulars.Name, "=+-@ \t\r\n"), " ")
 }
 
 func (t *table) writeTo(to io.Writer) error {

@@ -35,18 +35,27 @@ func (v Veterans) has(id string) bool {
 }
 
 // skip drops the cache, as new rules do, at the first second that is not final. Both memories go on from the fleet of the last
-// final that was sound.
+// final that was sound, unless finals are waiting.
 func (s *Sector) skip() (effectMs int64) {
+	if len(s.overtaking.tentative) > 0 { // those steps could otherwise come to rest on the new reserve, which waits for them
+		s.overtake()
+	}
 	sites, clockMs := s.sites, s.now.ClockMs
 	fleetOf := func(sound func() *tracking.Memory) func() *tracking.Fleet {
 		return sync.OnceValue(func() *tracking.Fleet { return sound().Export(sites.At(maxTimeMs), tracking.EveryTrack) })
 	}
-	fleet := fleetOf(s.final.sound)
+	fleet, live := fleetOf(s.final.sound), s.live.memory
 	s.importFleets(fleet, nil)
 	s.changeReserve(func(b *basis) { // the live memory cannot wait for a later one
-		fleet = fleetOf(b.sound)
+		// No final may have stepped from it since an earlier skip. Its reports are sound all the same, if the live steps have stood them.
+		whole := b.memory
+		fleet = fleetOf(orElse(func() *tracking.Memory {
+			live()
+			return whole()
+		}, b.sound))
 		b.memory, b.sound = s.imported(fleet)
-		s.live.memory = b.memory
+		// Only the live memory has the reports of the seconds that wait.
+		s.live.memory = orElse(s.memoryOf(func() *tracking.Fleet { return fleetOf(live)().TaughtBy(fleet()) }), b.memory)
 	})
 	s.veterans = sync.OnceValue(func() Veterans { return VeteransFrom(clockMs, fleet().IDs()) })
 	s.watch.beginAnew()

@@ -15,7 +15,7 @@ func PrintCredentials(out io.Writer, credentials []credential.Credential, nowMs 
 	var rows []string
 	for _, c := range credentials {
 		rows = append(rows, strings.Join([]string{
-			c.ID, string(c.Role), cmp.Or(c.Site, c.Name, "-"), stateOf(c, nowMs), clockOrDash(c.IssuedMs), clockOrDash(c.ExpiresMs), c.Note,
+			c.ID, string(c.Role), Printable(cmp.Or(c.Site, c.Name, "-")), stateOf(c, nowMs), clockOrDash(c.IssuedMs), clockOrDash(c.ExpiresMs), Printable(c.Note),
 		}, "\t"))
 	}
 	printTable(out, "ID\tROLE\tHOLDER\tSTATE\tISSUED\tEXPIRES\tNOTE", rows)

@@ -26,6 +26,9 @@ func (a *Archive) mail(ctx context.Context, fromMs, toMs int64, each func(sector
 	}
 	defer done()
 	last := a.answeredThrough()
+	if a.applied.Load() >= last && fromMs > a.clockMs.Load() {
+		return nil
+	}
 	e, err := a.entriesFrom(ctx, max(fromMs, a.wantedFromMs()))
 	if err != nil {
 		return err

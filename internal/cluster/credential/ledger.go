@@ -3,6 +3,7 @@ package credential
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -34,7 +35,7 @@ func (l *Ledger) Ready() error {
 
 // Write logs a record in the directory, unless an earlier one has revoked ctx's caller.
 func (l *Ledger) Write(ctx context.Context, record directory.Record) (directory.State, error) {
-	revoked := &directory.Fact{Kind: directory.Credential, Key: Caller(ctx).key(), Rank: directory.Revoked}
+	revoked := revocationOf(Caller(ctx))
 	record.Unless = append(record.Unless, revoked)
 	after, err := l.Directory.Write(ctx, record)
 	if err == nil && after.Has(revoked) {
@@ -43,15 +44,30 @@ func (l *Ledger) Write(ctx context.Context, record directory.Record) (directory.
 	return after, err
 }
 
+func revocationOf(c Credential) *directory.Fact {
+	return &directory.Fact{Kind: directory.Credential, Key: c.key(), Rank: directory.Revoked}
+}
+
+// ErrNoSurvivor refuses a revocation that counted on a credential which has been revoked first.
+var ErrNoSurvivor = errors.New("another administrator's credential has just been revoked, so this may be the last: look again")
+
 // Record makes a new or revoked credential durable. Every node in reach knows of it a moment later.
-// If it fails for a new one, its token must be shown to nobody.
-func (l *Ledger) Record(ctx context.Context, c Credential) error {
+// If it fails for a new one, its token must be shown to nobody. A revocation is made only while all the survivors are unrevoked.
+func (l *Ledger) Record(ctx context.Context, c Credential, survivors ...Credential) error {
 	write := l.Write
 	if c.Revoked { // it may be the caller's own
 		write = l.Directory.Write
 	}
-	if _, err := write(ctx, directory.Record{Facts: Facts(c)}); err != nil {
+	record := directory.Record{Facts: Facts(c)}
+	for _, survivor := range survivors {
+		record.Unless = append(record.Unless, revocationOf(survivor))
+	}
+	after, err := write(ctx, record)
+	if err != nil {
 		return fmt.Errorf("logging the credential: %w", err)
+	}
+	if len(survivors) > 0 && !after.Has(revocationOf(c)) {
+		return ErrNoSurvivor
 	}
 	return nil
 }

@@ -79,6 +79,11 @@ type opening struct {
 
 func (o *opening) Read(b []byte) (int, error) {
 	n, err := o.ReadCloser.Read(b)
-	o.kept = append(o.kept, b[:min(n, 2*textBytes-len(o.kept))]...) // more than is entered, so that no token is cut in two
+	for _, c := range b[:n] {
+		padding := c <= ' ' && (len(o.kept) == 0 || o.kept[len(o.kept)-1] <= ' ') // which would push out what matters
+		if !padding && len(o.kept) < 2*textBytes {                                // more than is entered, so that no token is cut in two
+			o.kept = append(o.kept, c)
+		}
+	}
 	return n, err
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -87,10 +88,15 @@ func (n *node) revokeCredential(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	c, nowMs := all[i], n.log.NowMs()
-	if c.Administers(nowMs) && !slices.ContainsFunc(all, func(other credential.Credential) bool {
-		return other.Administers(nowMs) && other.ID != c.ID
-	}) {
-		answer.Errorf(w, http.StatusConflict, "this is the last administrator's credential: issue another first")
+	if c.Administers(nowMs) {
+		others := slices.DeleteFunc(slices.Insert(all, 0, credential.Caller(r.Context())), func(other credential.Credential) bool {
+			return !other.Administers(nowMs) || other.ID == c.ID
+		})
+		if len(others) == 0 {
+			answer.Errorf(w, http.StatusConflict, "this is the last administrator's credential: issue another first")
+		} else {
+			n.revoke(w, r, c, others[0])
+		}
 		return
 	}
 	if c.Role == credential.Node && !c.Revoked && !slices.ContainsFunc(all, func(other credential.Credential) bool { return other.Renews(c) }) {
@@ -100,9 +106,9 @@ func (n *node) revokeCredential(w http.ResponseWriter, r *http.Request) {
 	n.revoke(w, r, c)
 }
 
-func (n *node) revoke(w http.ResponseWriter, r *http.Request, c credential.Credential) {
+func (n *node) revoke(w http.ResponseWriter, r *http.Request, c credential.Credential, survivors ...credential.Credential) {
 	logbook.Describe(r.Context(), describe(c))
-	if c.Revoked = true; !n.record(w, r, c) {
+	if c.Revoked = true; !n.record(w, r, c, survivors...) {
 		return
 	}
 	// Its own revocation has ended the request.
@@ -116,14 +122,17 @@ func (n *node) revoke(w http.ResponseWriter, r *http.Request, c credential.Crede
 }
 
 // record makes a change durable. If it cannot, it answers the request.
-func (n *node) record(w http.ResponseWriter, r *http.Request, c credential.Credential) bool {
+func (n *node) record(w http.ResponseWriter, r *http.Request, c credential.Credential, survivors ...credential.Credential) bool {
 	ctx := r.Context()
 	if c.ID == credential.Caller(ctx).ID { // its own revocation ends the request
 		ctx = context.WithoutCancel(ctx)
 	}
 	ctx, cancel := context.WithTimeout(ctx, credentialWithin)
 	defer cancel()
-	if err := n.ledger.Record(ctx, c); err != nil {
+	if err := n.ledger.Record(ctx, c, survivors...); errors.Is(err, credential.ErrNoSurvivor) {
+		answer.Errorf(w, http.StatusConflict, "%v", err)
+		return false
+	} else if err != nil {
 		answer.Errorf(w, http.StatusServiceUnavailable, "%v: try again when a majority of the nodes is up", err)
 		return false
 	}

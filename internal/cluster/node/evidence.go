@@ -82,6 +82,8 @@ func checkCovered(request evidence.Request, bounds coast.Bounds, kept Kept) erro
 		return fmt.Errorf("its end, %s, has not come yet: it is now %s UTC", when(request.ToMs), when(kept.ToMs))
 	case request.ToMs < kept.FromMs:
 		return fmt.Errorf("nothing is kept of that time: history begins at %s UTC", when(kept.FromMs))
+	case request.FromMs < kept.ExpiredMs:
+		return fmt.Errorf("its start has expired: begin at %s UTC or later", when(kept.ExpiredMs))
 	}
 	return nil
 }

@@ -145,8 +145,46 @@ func (g *guard) site(next func(w http.ResponseWriter, r *http.Request, site stri
 		if r, ok := g.admit(w, r, credential.Site); ok {
 			noteServed(r)
 			refundHandshake(r)
+			r.Body = guardedBody{r.Body, func() error { return g.stillGood(r.Context()) }}
 			next(w, r, credential.Caller(r.Context()).Site)
 		}
+	}
+}
+
+// guardedBody fails once its sender's token has ended, so that a request which is held open does not outlast that.
+type guardedBody struct {
+	io.ReadCloser
+	check func() error
+}
+
+func (b guardedBody) Read(into []byte) (int, error) {
+	n, err := b.ReadCloser.Read(into)
+	if ended := b.check(); ended != nil {
+		return 0, ended
+	}
+	return n, err
+}
+
+func (g *guard) stillGood(admitted context.Context) error {
+	if validOf(admitted).Err() != nil {
+		return credential.ErrRevoked
+	}
+	if credential.Caller(admitted).Expired(g.nowMs()) {
+		return errors.New("the token has expired: ask the administrator for a new one")
+	}
+	return nil
+}
+
+// current keeps an old copy of the directory from an administrator, whose commands act on what they read.
+func (g *guard) current(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if c := credential.Caller(r.Context()); c.Role == credential.Admin {
+			if err := g.ledger.ConfirmAdmin(context.WithoutCancel(r.Context()), c); err != nil {
+				refuseCaller(w, err)
+				return
+			}
+		}
+		next(w, r)
 	}
 }
 
@@ -209,7 +247,7 @@ func (g *guard) confirmed(next http.HandlerFunc, confirm func(context.Context, c
 			answer.Errorf(w, http.StatusBadRequest, "reading the request: %v", err)
 			return
 		}
-		if err := confirm(context.WithoutCancel(r.Context()), credential.Caller(r.Context())); err != nil {
+		if err := cmp.Or(confirm(context.WithoutCancel(r.Context()), credential.Caller(r.Context())), g.stillGood(r.Context())); err != nil {
 			refuseCaller(w, err)
 			return
 		}

@@ -30,9 +30,11 @@ func (n *node) historyConfig(ctx context.Context) archive.Config {
 
 // Kept is the answer to GET /v1/history: the seconds whose pictures can be fetched.
 type Kept struct {
-	FromMs  int64             `json:"from_ms"`
-	ToMs    int64             `json:"to_ms"`
-	Sectors []archive.Summary `json:"sectors"`
+	FromMs int64 `json:"from_ms"`
+	ToMs   int64 `json:"to_ms"`
+	// ExpiredMs is the time before which some sector has let history go, or 0.
+	ExpiredMs int64             `json:"expired_ms,omitempty"`
+	Sectors   []archive.Summary `json:"sectors"`
 }
 
 func (n *node) kept(w http.ResponseWriter, r *http.Request) {
@@ -43,10 +45,14 @@ func (n *node) keptSeconds(ctx context.Context) Kept {
 	nowMs := n.log.NowMs() / 1000 * 1000
 	returns := n.census.take(ctx)
 	var histories []archive.Status
+	var expiredMs int64
 	for _, other := range returns {
 		histories = append(histories, other.History)
+		for _, s := range other.History.Sectors {
+			expiredMs = max(expiredMs, s.ExpiredMs)
+		}
 	}
-	return Kept{oldestKeptMs(returns, nowMs), nowMs, archive.Summarize(histories)}
+	return Kept{oldestKeptMs(returns, nowMs), nowMs, expiredMs, archive.Summarize(histories)}
 }
 
 // oldestKeptMs passes over expired files, which a node that has been away has yet to delete.

@@ -24,7 +24,7 @@ func (n *node) routes() map[string]http.HandlerFunc {
 		"GET /v1/nodes":   g.console(n.nodes),
 		"GET /v1/status":  g.console(n.status),
 		"GET /v1/history": g.console(n.kept),
-		"GET /v1/coast":   g.console(n.coast),
+		"GET /v1/coast":   g.console(g.current(n.coast)),
 		"GET /v1/land":    g.console(n.serveLand),
 		"GET /v1/chart":   g.console(n.serveChart),
 
@@ -38,7 +38,7 @@ func (n *node) routes() map[string]http.HandlerFunc {
 		"POST /v1/sign-in":            n.withProvider(n.finishSignIn()),
 		"DELETE /v1/sign-in":          g.console(n.signOut()),
 		"GET /v1/me":                  g.console(me),
-		"GET /v1/credentials":         g.admin(n.listCredentials),
+		"GET /v1/credentials":         g.admin(g.current(n.listCredentials)),
 		"POST /v1/credentials":        g.admin(n.issueCredential),
 		"DELETE /v1/credentials/{id}": g.admin(n.revokeCredential),
 		"GET /v1/logbook":             g.admin(n.readLogbook),

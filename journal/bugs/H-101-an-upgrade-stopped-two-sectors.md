@@ -1,0 +1,9 @@
+# H-101 An upgrade stopped two sectors' finals for 90 s
+
+**Found by** an independent test of history.
+
+**Cause.** Replayed finals' notices were never posted.
+
+**Fix.** They are. Finals due during the stop still go without mail, which no longer sets `missed_ms` on later ones.
+
+**Test.** `TestAnUpgradeOfTwoStoppedSectorsHoldsUpNoFinalAndMissesNoMail`.

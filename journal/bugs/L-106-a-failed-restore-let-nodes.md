@@ -1,0 +1,9 @@
+# L-106 A failed restore let nodes found an empty cluster
+
+**Found by** an independent test of the log.
+
+**Cause.** The permit was written first.
+
+**Fix.** It is written last.
+
+**Test.** `backup.txtar`.
