@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"coastpic/api"
 )
@@ -77,16 +78,31 @@ func rankOf(scan *api.Scan) int64 {
 	return scan.TimeMs
 }
 
-// readVerdicts fails unless every report has one. In the binary form even an empty body, such as a proxy may give, is an acknowledgement.
+// readVerdicts fails unless every report has one, in an answer that is a node's own.
 func readVerdicts(body io.Reader, form string, scan *api.Scan, ack *api.Acknowledgement) error {
 	*ack = api.Acknowledgement{}
-	if err := decode(body, form, ack); err != nil {
+	var answer bytes.Buffer
+	if err := decode(io.TeeReader(body, &answer), form, ack); err != nil {
 		return err
+	}
+	if !statesCounts(answer.Bytes(), form) {
+		return errors.New("the answer has no counts of verdicts, so it is not a node's")
 	}
 	if verdicts := ack.Counts.Total() - ack.Counts.Retry; verdicts < len(scan.Tracks) {
 		return fmt.Errorf("the answer has verdicts on %d of %d reports, so it is probably not a node's", verdicts, len(scan.Tracks))
 	}
 	return nil
+}
+
+// statesCounts tells a node's answer from a proxy's empty one, which also decodes. A node states its counts
+// even if all are zero, as they are for a scan that has only calls for help.
+func statesCounts(answer []byte, form string) bool {
+	if form == binaryType {
+		field, kind, _ := protowire.ConsumeTag(answer)
+		return field == 1 && kind == protowire.BytesType
+	}
+	var stated struct{ Counts *api.Counts }
+	return json.Unmarshal(answer, &stated) == nil && stated.Counts != nil
 }
 
 // tellFailure tells the hooks of a failed attempt. Its refusal is nil if no answer came.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 
 	"coastpic/api"
@@ -36,4 +37,15 @@ func TestARefusalThatIsCutShortIsNoAnswer(t *testing.T) {
 		t.Fatal(err)
 	}
 	_, _ = c.Post(ctx, sent)
+}
+
+func TestOnlyANodesOwnAnswerAcknowledgesACall(t *testing.T) {
+	for body, asJSON := range map[string]bool{"": false, "{}": true, "null": true, `{"status":"ok"}`: true} {
+		var reached atomic.Bool
+		c := connect(t, asJSON, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte(body)) },
+			func(w http.ResponseWriter, r *http.Request) { reached.Store(true); accepting(w, r) })
+		if _, err := c.Post(t.Context(), &api.Scan{Site: "a", TimeMs: 1000, Calls: []api.Call{{Kind: api.DSCCall}}}); err != nil || !reached.Load() {
+			t.Errorf("after a proxy's %q the call reached no node: %v", body, err)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package site
 import (
 	"bufio"
 	"bytes"
+	"regexp"
 	"slices"
 
 	"coastpic/internal/formats/ais"
@@ -85,11 +86,17 @@ func unusableBlock(block []byte) sign {
 
 const lineEndings, longestLineBytes = "\r\n", 2048
 
-// scanLines cuts at either line ending, passes over empty lines, and cuts noise that has no ending
+// joint is a sentence's checksum and trailer, and the start of a sentence or tag block that follows with no line ending.
+var joint = regexp.MustCompile(`[$!][A-Z][A-Z0-9]{2,},[^*]*\*[[:xdigit:]]{2}[^$!\\]*([$!][A-Z][A-Z0-9]{2,},|\\\w+:)`)
+
+// scanLines cuts at either line ending or a joint, passes over empty lines, and cuts noise that has no ending
 // into pieces, so that nothing that a feed sends can stop it.
 func scanLines(data []byte, atEOF bool) (advance int, line []byte, err error) {
 	start := len(data) - len(bytes.TrimLeft(data, lineEndings))
 	rest := data[start:min(len(data), start+longestLineBytes)]
+	if at := joint.FindSubmatchIndex(firstLine(rest)); at != nil {
+		return start + at[2], rest[:at[2]], nil
+	}
 	if end := bytes.IndexAny(rest, lineEndings); end >= 0 {
 		return start + end + 1, rest[:end], nil
 	}

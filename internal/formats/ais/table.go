@@ -20,6 +20,7 @@ var synonyms = map[string]string{
 	"basedatetime": "time", "datetime": "time", "timestamp": "time", "timeutc": "time",
 	"latitude": "lat", "latitudedegrees": "lat", "longitude": "lon", "longitudedegrees": "lon", "long": "lon",
 	"sogknots": "sog", "cogdegrees": "cog", "trueheading": "heading", "navstatus": "status",
+	"navigationalstatus": "status", "navigationstatus": "status", "speed": "sog", "speedoverground": "sog", "course": "cog", "courseoverground": "cog",
 	"vesselname": "name", "shipname": "name", "vesseltype": "shiptype", "width": "beam", "draft": "draught", "transceiverclass": "transceiver",
 }
 
@@ -39,7 +40,7 @@ func readHeader(line string) (*table, error) {
 	})}
 	headings, _ := t.split(line) // what cannot be split is no header
 	for _, heading := range headings {
-		name := strings.Join(strings.FieldsFunc(heading, func(r rune) bool { return !unicode.IsLetter(r) }), "")
+		name := lettersOf(heading)
 		t.columns = append(t.columns, cmp.Or(synonyms[name], name))
 	}
 	if !slices.Contains(t.columns, "mmsi") || slices.ContainsFunc(headings, isMMSI) { // a vessel may have that name
@@ -95,13 +96,14 @@ func (t *table) read(line string) (*row, error) {
 	}
 	r.at = position{
 		lat: c.required("lat", -90, 91), lon: c.required("lon", -180, 181), second: uint32(r.timeMs / 1000 % 60),
-		speed: c.below("sog", 102.3) * nmea.MetresPerSecondPerKnot, course: c.below("cog", 360), heading: c.below("heading", 360),
+		speed: c.below("sog", 102.3) * nmea.MetresPerSecondPerKnot, course: c.course(), heading: c.below("heading", 360),
 		classB: c.text("transceiver") == "B", beacon: isBeacon(r.number), aid: isAid(r.number), thinned: true,
 	}
-	if status := c.below("status", 16); !math.IsNaN(status) {
-		r.at.status = api.Some(uint8(status))
-	}
+	r.at.status = c.status()
 	stated := func(column string, limit float64) float64 {
+		if lettersOf(c.text(column)) != "" { // such as a ship's type in words, which is no reason to lose the ship
+			return 0
+		}
 		if value := c.below(column, limit); !math.IsNaN(value) {
 			return value
 		}
@@ -148,6 +150,36 @@ func (c *cells) required(column string, least, most float64) float64 {
 		return 0
 	}
 	return value
+}
+
+// course allows for NOAA's older files, which read its twelve bits as a signed number.
+func (c *cells) course() float64 {
+	const wrap = 409.6
+	if course := math.Round(10*(c.number("cog")+wrap)) / 10; course >= wrap/2 && course < 360 {
+		return course
+	}
+	return c.below("cog", 360)
+}
+
+// statusWords are the navigational statuses as archives spell them, by their letters alone.
+var statusWords = map[string]uint8{
+	"underwayusingengine": 0, "atanchor": 1, "notundercommand": 2, "restrictedmaneuverability": 3, "restrictedmanoeuvrability": 3,
+	"constrainedbyherdraught": 4, "moored": 5, "aground": agroundStatus, "engagedinfishing": 7, "underwaysailing": 8,
+	"aissart": activeStatus, "aissartactive": activeStatus, "undefined": undefinedStatus, "notdefined": undefinedStatus, "unknownvalue": undefinedStatus,
+}
+
+// status is a number or words. Words that are not known leave the vessel without one.
+func (c *cells) status() (status api.Optional[uint8]) {
+	if words := lettersOf(c.text("status")); words != "" {
+		status.Value, status.Given = statusWords[words]
+	} else if number := c.below("status", 16); !math.IsNaN(number) {
+		status = api.Some(uint8(number))
+	}
+	return status
+}
+
+func lettersOf(text string) string {
+	return strings.Join(strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return !unicode.IsLetter(r) }), "")
 }
 
 // below reads a number for which limit and above mean "not available". NOAA's older files write those as negative.

@@ -71,6 +71,17 @@ type Wake struct {
 	legs    legs
 }
 
+// SetMotion is [Sensor.SetMotion], but measures a velocity that the radar does not state whole. Until it can, a stated speed gives the doubt.
+func (t *Wake) SetMotion(s *Sensor, f *fix.Fix, speed, course float64) {
+	measured := *f
+	s.SetMotion(f, speed, course)
+	if math.IsNaN(speed) || math.IsNaN(course) && speed > s.SpeedSigma {
+		if t.EstimateVelocity(&measured); measured.Ve != 0 || measured.Vn != 0 {
+			*f = measured
+		}
+	}
+}
+
 // EstimateVelocity gives a fix the velocity that it lacks: the way made in the last 20 to 40 s. That is the
 // velocity of half that time ago, and a turn since then has moved the true one in proportion to the speed.
 // A harder turn, or a change of speed, shows in the last few seconds' legs.

@@ -49,7 +49,7 @@ func (r *Reader) unpack(f *fix.Fix, field func(start, width int) uint32) (given 
 		return false, nil
 	}
 	f.Label = strconv.Itoa(int(number))
-	t := r.target(f.Label)
+	t := r.target(f)
 	switch {
 	case status == idle || status == lost: // some radars list their free numbers at each turn
 		f.Ends, t.packedMs = t.packedMs != 0, 0
@@ -74,7 +74,7 @@ func (r *Reader) unpack(f *fix.Fix, field func(start, width int) uint32) (given 
 	}
 	f.Lat, f.Lon = r.sensor.Locate(float64(distance)*rangeStepM, float64(bearing)/10)
 	r.sensor.AddPositionError(f, rangeStepM, 0.1)
-	r.sensor.SetMotion(f, tenths(field(24, 12), noSpeed)*nmea.MetresPerSecondPerKnot, tenths(field(36, 12), fullCircle))
+	t.SetMotion(&r.sensor, f, tenths(field(24, 12), noSpeed)*nmea.MetresPerSecondPerKnot, tenths(field(36, 12), fullCircle))
 	f.AddTimeError(fix.ArrivalSigmaS)
 	if f.Existence, t.packedMs = trackedExistence, f.TimeMs; status == acquiring {
 		f.Existence = acquiringExistence

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 
 	"coastpic/api"
@@ -19,14 +20,16 @@ type Reader struct {
 	sensor    Sensor
 	platform  platform
 	calendar  fix.Calendar
-	targets   map[string]*target // by number, so at most 1,024
+	targets   map[string]*target // by number, so at most 100,000
+	pruneAt   int                // so many targets
 	assembler nmea.Assembler
 }
 
 type target struct {
 	trackedMs int64 // of its last TTM
 	packedMs  int64 // of its last TTD
-	Wake            // of its TLLs
+	Wake            // of its fixes that state no course
+	heardMs   int64
 }
 
 // NewReader returns a reader for a radar.
@@ -59,7 +62,7 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	}
 	in := &fields{Sentence: &s}
 	f := fix.Fix{HoldMs: holdMs}
-	f.Label = fmt.Sprint(int(in.required(0, "the target's number", 999)))
+	f.Label = fmt.Sprint(int(in.required(0, "the target's number", 99_999)))
 	if sinceMidnightMs, stated := in.timeOfDay(layout.time); stated {
 		f.TimeMs = r.calendar.Date(sinceMidnightMs, cmp.Or(arrivedMs, receivedMs))
 	}
@@ -70,7 +73,7 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	if f.SentMs = f.TimeMs; f.TimeMs == fix.Untimed {
 		in.fail(fix.ErrUntimed)
 	}
-	t := r.target(f.Label)
+	t := r.target(&f)
 
 	status := s.Field(layout.status)
 	switch {
@@ -84,7 +87,7 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 		r.Omit(fix.Unmeasured)
 		return nil, in.err
 	case s.Type == "TTM":
-		if r.readTracked(in, &f, status == "Q"); in.err == nil {
+		if r.readTracked(in, t, &f, status == "Q"); in.err == nil {
 			t.trackedMs = f.TimeMs
 		}
 	case f.TimeMs-max(t.trackedMs, t.packedMs) < holdMs:
@@ -105,18 +108,24 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	return []fix.Fix{f}, nil
 }
 
-func (r *Reader) target(label string) *target {
-	if r.targets[label] == nil {
-		r.targets[label] = &target{}
+func (r *Reader) target(f *fix.Fix) *target {
+	const fewTargets, forgetAfterMs = 1024, 60_000
+	if r.targets[f.Label] == nil {
+		if len(r.targets) >= r.pruneAt {
+			maps.DeleteFunc(r.targets, func(_ string, t *target) bool { return f.TimeMs-t.heardMs > forgetAfterMs })
+			r.pruneAt = fewTargets + 2*len(r.targets)
+		}
+		r.targets[f.Label] = &target{}
 	}
-	return r.targets[label]
+	r.targets[f.Label].heardMs = f.TimeMs
+	return r.targets[f.Label]
 }
 
 var metresPer = map[string]float64{"N": nmea.MetresPerMile, "K": 1000, "S": 1609.344}
 
 // readTracked reads a TTM: number, distance, bearing, T or R, speed, course, T or R, two fields about
 // collisions, and the unit.
-func (r *Reader) readTracked(in *fields, f *fix.Fix, acquiring bool) {
+func (r *Reader) readTracked(in *fields, t *target, f *fix.Fix, acquiring bool) {
 	const farthest, fastest = 500, 200 // in any of the units
 	unitM, known := metresPer[cmp.Or(in.Field(9), "N")]
 	if !known {
@@ -140,7 +149,7 @@ func (r *Reader) readTracked(in *fields, f *fix.Fix, acquiring bool) {
 	}
 	f.Lat, f.Lon = r.sensor.Locate(rangeM, bearing)
 	r.sensor.AddPositionError(f, in.step(1)*unitM, in.step(2))
-	r.sensor.SetMotion(f, speed, course)
+	t.SetMotion(&r.sensor, f, speed, course)
 }
 
 // readPlace reads a TLL: number, latitude, N or S, longitude, E or W.

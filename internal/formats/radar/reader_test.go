@@ -107,3 +107,14 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestATargetOfAnyNumberWithNoTrueCourseStillMoves(t *testing.T) {
+	for number, motion := range map[int]string{7: "15.0,0.0,R", 999: "15.0,,T", 1000: ",,T", 9999: "15.0,0.0,T"} {
+		reader := NewReader(standingAt(50, 0))
+		var f fix.Fix
+		for second := range int64(20) {
+			f = fixtest.One(t, reader, sentence(fmt.Sprintf("RATTM,%d,%.4f,0.0,T,%s,,,N,,T,", number, 1+float64(second)/240, motion)), midnightMs+1000*second)
+		}
+		fixtest.Near(t, "north speed with "+motion, f.Vn, 15*nmea.MetresPerSecondPerKnot, 0.1)
+	}
+}
