@@ -33,3 +33,10 @@ func TestAScanOfCountlessCallsIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestANullOptionalFieldSpoilsNoScan(t *testing.T) {
+	var scan api.Scan
+	if err := scan.UnmarshalJSON([]byte(`{"site":"a","time_ms":1,"untimed":null,"calls":[{"kind":"dsc"}]}`)); err != nil || len(scan.Calls) != 1 {
+		t.Errorf("got %+v, %v", scan, err)
+	}
+}

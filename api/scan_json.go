@@ -90,7 +90,7 @@ func (s *Scan) read(j *jsonReader, mostTracks int) {
 		case "calls":
 			s.readCalls(j)
 		case "untimed":
-			s.Untimed = j.boolean("untimed")
+			s.Untimed = !j.null() && j.boolean("untimed")
 		default:
 			j.skip()
 		}

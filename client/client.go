@@ -162,6 +162,7 @@ type request struct {
 	form       string // the media type of the body, and of the answer wanted
 	body       []byte
 	packed     bool // with zstd
+	alone      bool // on a connection of its own, so that it waits behind no other
 	lastID     string
 	patience   time.Duration // if not the client's
 	overdue    *overdue      // of a stream
@@ -183,7 +184,12 @@ func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error
 		return err
 	}
 	out.Header = c.header(r)
-	answer, err := c.begin(out, r, p)
+	via := c.http
+	if r.alone {
+		via, out.Close = &http.Client{Transport: c.spare.Clone()}, true
+		defer via.CloseIdleConnections()
+	}
+	answer, err := c.begin(via, out, r, p)
 	if err != nil {
 		return err
 	}
@@ -207,7 +213,7 @@ func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error
 }
 
 // begin waits for an answer to begin. The wait stands still while the pulse is taken, since that time is the link's.
-func (c *Client) begin(out *http.Request, r request, p *pulse) (*http.Response, error) {
+func (c *Client) begin(via *http.Client, out *http.Request, r request, p *pulse) (*http.Response, error) {
 	start, wait := time.Now(), cmp.Or(r.patience, time.Duration(c.wait.Load()))
 	overdueAfter := wait / 5
 	if r.body != nil && wait > c.config.Patience {
@@ -225,7 +231,7 @@ func (c *Client) begin(out *http.Request, r request, p *pulse) (*http.Response, 
 		case <-begun:
 		}
 	}).Stop()
-	answer, err := c.http.Do(out)
+	answer, err := via.Do(out)
 	if p.signs.Add(1); r.overdue != nil {
 		r.overdue.pulse.Store(p)
 	}

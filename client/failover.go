@@ -39,6 +39,19 @@ func refuses(err error) bool {
 	return untrusted || deniesToken(err) || errors.Is(err, errNoNode)
 }
 
+// markNoNode tells a proxy's "not found" from a node's, which would end the request.
+func markNoNode(err error) error {
+	if lasting(err) && lacksRoute(err) && !inNodesWords(err) {
+		return fmt.Errorf("%w: %w", errNoNode, err)
+	}
+	return err
+}
+
+func lacksRoute(err error) bool {
+	e, ok := errors.AsType[*StatusError](err)
+	return ok && (e.Status == http.StatusNotFound || e.Status == http.StatusMethodNotAllowed)
+}
+
 func deniesToken(err error) bool {
 	e, ok := errors.AsType[*StatusError](err)
 	return ok && (e.Status == http.StatusUnauthorized || e.Status == http.StatusForbidden)
@@ -113,7 +126,7 @@ func (c *Client) persistUntil(ctx context.Context, until time.Time, attempt func
 			index += c.step
 		}
 		node := c.node(index)
-		err := attempt(node)
+		err := markNoNode(attempt(node))
 		if lasting(err) && !inNodesWords(err) { // a proxy may refuse what the other nodes would take
 			c.current.CompareAndSwap(index, index+c.step)
 		}

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"sync"
 	"time"
 
@@ -48,19 +47,20 @@ func (c *Client) PostUntil(ctx context.Context, scan *api.Scan, until time.Time)
 		if err != nil {
 			return err
 		}
+		r.alone = place.rank == urgent && place.underWayBytes-place.bytes > leastWindowBytes
 		setOut := time.Now()
 		r.node, r.connected = node, func() { setOut = time.Now() }
 		err = c.send(ctx, r, func(body io.Reader) error { return readVerdicts(body, r.form, scan, ack) })
 		c.window.leave(place, time.Since(setOut), err == nil)
 		leaveTurn()
 		refusal, refused := errors.AsType[*StatusError](err)
-		if refused && (refusal.Status == http.StatusNotFound || refusal.Status == http.StatusMethodNotAllowed) {
+		if lacksRoute(err) {
 			err = fmt.Errorf("%w: %w", errNoNode, err)
 		}
 		if err != nil {
 			c.tellFailure(scan, refusal)
 		}
-		if refused && !lasting(err) && !refuses(err) {
+		if refused && !lasting(err) && !refuses(err) && place.rank != urgent {
 			leaveTurn = c.awaitTurn(ctx)
 		}
 		return err

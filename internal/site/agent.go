@@ -74,7 +74,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if a.spool, err = spool.Open(a.Dir, a.LimitBytes); err != nil {
 		return err
 	}
-	defer a.spool.Close()
+	defer func() { err = errors.Join(err, a.spool.Close()) }()
 
 	figures := a.tally.figures(a.spool, a.Format.reader.Omitted())
 	for _, f := range figures {
@@ -93,9 +93,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	finished := make(chan struct{})
 	go func() {
 		defer close(finished)
-		if failure := a.take(running); failure != nil && ctx.Err() == nil {
+		if failure := a.takeWhileStored(running); failure != nil && ctx.Err() == nil {
 			err = fmt.Errorf("%s: %w", a.From, failure)
-			stop()
 		}
 	}()
 	a.send(running, finished)
@@ -103,9 +102,29 @@ func Run(ctx context.Context, config Config) (err error) {
 	return err
 }
 
+// takeWhileStored opens a live feed that fails again, for as long as scans await their verdicts. Only then does its failure end the agent.
+func (a *agent) takeWhileStored(ctx context.Context) error {
+	for {
+		once := a.From == "-" || a.isRecording()
+		err := a.take(ctx)
+		if err == nil || once || ctx.Err() != nil || a.spool.Status().Scans == 0 {
+			return err
+		}
+		a.tally.feedFailures.note("the feed cannot be read; trying again while stored scans are sent", "feed", a.From, "error", err)
+		if !sleep.For(ctx, redialPause) {
+			return err
+		}
+	}
+}
+
+func (a *agent) isRecording() bool {
+	info, err := os.Stat(a.From)
+	return err == nil && info.Mode().IsRegular()
+}
+
 // take makes scans of the feed.
 func (a *agent) take(ctx context.Context) error {
-	if info, err := os.Stat(a.From); err == nil && info.Mode().IsRegular() {
+	if a.isRecording() {
 		recording, err := os.Open(a.From)
 		if err != nil {
 			return err
@@ -189,6 +208,9 @@ func (a *agent) scan(timeMs int64, watching bool) {
 		parts = [][]api.Report{nil}
 	}
 	dropped := a.spool.Status().Dropped
+	if err := a.spool.StoreCalls(); err != nil {
+		a.tally.diskFailures.note("a call for help still cannot be stored", "error", err)
+	}
 	a.scanCalls(timeMs)
 	for _, part := range parts {
 		a.store(&api.Scan{TimeMs: timeMs, Tracks: part})

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -110,4 +111,28 @@ func TestDatagramsFromASensorWhoseClockIsWrong(t *testing.T) {
 		}
 	}
 	t.Error("no scan has both targets")
+}
+
+func TestStoredScansAreSentThoughTheSensorHasGone(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	earlier, err := spool.Open(dir, 1<<20)
+	if err != nil || earlier.Put(&api.Scan{Site: "radar", TimeMs: 1, Calls: []api.Call{{Kind: api.DSCCall}}}) != nil || earlier.Close() != nil {
+		t.Fatal(err)
+	}
+	var posts atomic.Int64
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if posts.Add(1) < 3 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		_ = new(api.Acknowledgement).WriteBinary(w)
+	}))
+	defer node.Close()
+	err = Run(t.Context(), Config{
+		Site: "radar", From: dir + "/ttyUSB0", Format: AIS(false), Dir: dir, LimitBytes: 1 << 20,
+		Cluster: client.Config{URLs: []string{node.URL}, Patience: time.Minute}, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+	})
+	if err == nil || posts.Load() != 3 {
+		t.Errorf("the agent ended with %v after %d posts", err, posts.Load())
+	}
 }

@@ -1,10 +1,15 @@
 package gateway
 
 import (
+	"bytes"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"time"
+
+	"github.com/klauspost/compress/gzip"
 
 	"coastpic/api"
 )
@@ -31,16 +36,42 @@ func acknowledge(w http.ResponseWriter, r *http.Request, status int, ack *api.Ac
 	if len(ack.Refused) > 0 {
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeWithin)) // every real connection can
 	}
-	if wantsProtobuf(r) {
-		w.Header().Set("Content-Type", "application/x-protobuf")
-		w.WriteHeader(status)
-		_ = ack.WriteBinary(w)
-		return
+	form, write := "application/json", func(to io.Writer) {
+		_ = ack.WriteJSON(to)
+		_, _ = io.WriteString(to, "\n")
 	}
-	w.Header().Set("Content-Type", "application/json")
+	if wantsProtobuf(r) {
+		form, write = "application/x-protobuf", func(to io.Writer) { _ = ack.WriteBinary(to) }
+	}
+	w.Header().Set("Content-Type", form)
+	// Each refusal repeats its reason, so a late scan's answer is five times its size. A packed answer is held whole, hence the bound.
+	const leastPacked, mostPacked = 8, 2048
+	if status == http.StatusOK && len(ack.Refused) >= leastPacked && len(ack.Refused) <= mostPacked && takesGzip(r) {
+		packed := pack(write)
+		w.Header().Set("Content-Encoding", "gzip")
+		write = func(to io.Writer) { _, _ = to.Write(packed) }
+	}
 	w.WriteHeader(status)
-	_ = ack.WriteJSON(w)
-	_, _ = io.WriteString(w, "\n")
+	write(w)
+}
+
+func takesGzip(r *http.Request) bool {
+	return slices.Contains(strings.Split(strings.ReplaceAll(r.Header.Get("Accept-Encoding"), " ", ""), ","), "gzip")
+}
+
+var gzippers = sync.Pool{New: func() any {
+	packer, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // only the level can be wrong
+	return packer
+}}
+
+func pack(write func(io.Writer)) []byte {
+	var packed bytes.Buffer
+	packer := gzippers.Get().(*gzip.Writer)
+	defer gzippers.Put(packer)
+	packer.Reset(&packed)
+	write(packer)
+	_ = packer.Close() // a buffer takes everything
+	return packed.Bytes()
 }
 
 func wantsProtobuf(r *http.Request) bool {

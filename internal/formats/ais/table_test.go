@@ -49,3 +49,14 @@ func TestAWrongRowIsRefusedWithItsCause(t *testing.T) {
 		}
 	}
 }
+
+func TestATablesWordsAndNegativeCoursesAreRead(t *testing.T) {
+	table, err := readHeader("Timestamp,MMSI,Latitude,Longitude,Navigational status,Speed,Course,Ship type")
+	if err != nil {
+		t.Fatal(err)
+	}
+	row, err := table.read("2023-04-06 04:55:00,235990031,50.31,-1.0,Aground,15.0,-139.6,Cargo")
+	if err != nil || row.at.status.Value != agroundStatus || row.at.course != 270 || !(row.at.speed > 7) {
+		t.Errorf("got %+v, %v", row, err)
+	}
+}

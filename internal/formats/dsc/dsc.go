@@ -39,7 +39,7 @@ type Listener struct {
 func (l *Listener) Hear(s *nmea.Sentence) (call api.Call, found bool) {
 	switch s.Type {
 	case "DSC":
-		if call, found = read(s); call != l.stated {
+		if call, found = read(withShortCodes(*s)); call != l.stated {
 			l.stated, l.last = call, call
 		}
 		l.sender = mmsiOf(s.Field(addressField))
@@ -86,6 +86,18 @@ func about(call api.Call, casualty uint32, cancels bool) api.Call {
 }
 
 func natureOf(code string) string { return cmp.Or(natures[code], "undesignated distress") }
+
+// withShortCodes allows for radios that write the whole symbol: 112 for 12.
+func withShortCodes(s nmea.Sentence) *nmea.Sentence {
+	fields := make([]string, len(s.Fields))
+	for i, field := range s.Fields {
+		if fields[i] = field; len(field) == 3 && field[0] == '1' {
+			fields[i] = field[1:]
+		}
+	}
+	s.Fields = fields
+	return &s
+}
 
 // mmsiOf reads an address, which is an MMSI and a tenth digit.
 func mmsiOf(address string) uint32 {

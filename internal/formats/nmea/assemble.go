@@ -43,6 +43,9 @@ func (a *Assembler) Add(s *Sentence, sentMs int64) (message *Bits, firstSentMs i
 	}
 	a.forgetLost()
 	key := messageKey(s, s.Fields[2:payloadField])
+	if number > 1 {
+		key = a.continued(key, number)
+	}
 	p := a.partial[key]
 	delete(a.partial, key)
 	if number == 1 {
@@ -57,6 +60,23 @@ func (a *Assembler) Add(s *Sentence, sentMs int64) (message *Bits, firstSentMs i
 	}
 	whole, err := Unarmour(p.payload, int(fillBits))
 	return &whole, p.sentMs, err
+}
+
+// continued returns the key of the message that a later part belongs to. One that names no station continues the only message that fits.
+func (a *Assembler) continued(key string, number uint64) string {
+	if a.partial[key] != nil || !strings.HasPrefix(key, ",") {
+		return key
+	}
+	var fitting []string
+	for open, p := range a.partial {
+		if strings.HasSuffix(open, key) && p.parts == number-1 {
+			fitting = append(fitting, open)
+		}
+	}
+	if len(fitting) != 1 {
+		return key
+	}
+	return fitting[0]
 }
 
 func (a *Assembler) forgetLost() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -52,29 +53,68 @@ func Open(dir string, limitBytes int64) (*Spool, error) {
 // Close waits for the disk, and lets go of the folder.
 func (s *Spool) Close() error {
 	s.disk.jobs.Wait()
-	return s.folder.Close()
+	err := s.StoreCalls()
+	s.disk.jobs.Wait()
+	return errors.Join(err, s.folder.Close())
 }
 
 func (s *Spool) load() error {
 	if err := unix.Flock(int(s.folder.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return fmt.Errorf("another agent is using %s: give each its own folder (%w)", s.folder.Name(), err)
 	}
-	parent, err := os.Open(s.path(".."))
-	if err == nil { // the folder may be new; one whose parent is closed to us is not
-		err = errors.Join(parent.Sync(), parent.Close())
-	}
-	if err != nil && !errors.Is(err, os.ErrPermission) {
-		return err
+	if parent, err := os.Open(s.path("..")); err == nil { // the folder may be new; one whose parent is closed to us is not
+		_ = errors.Join(parent.Sync(), parent.Close()) // a disk that fails says so at each write, and live scans must still go
 	}
 	files, err := os.ReadDir(s.folder.Name())
 	for _, file := range files {
 		stamp, _, _ := strings.Cut(file.Name(), "-")
 		timeMs, nameErr := strconv.ParseInt(stamp, 10, 64)
 		if info, infoErr := file.Info(); nameErr == nil && infoErr == nil && strings.HasSuffix(file.Name(), suffix) {
-			s.insert(&Entry{TimeMs: timeMs, calls: strings.HasSuffix(file.Name(), callsSuffix), name: file.Name(), bytes: inBlocks(info.Size())})
+			e := &Entry{TimeMs: timeMs, calls: strings.HasSuffix(file.Name(), callsSuffix), name: file.Name(), bytes: inBlocks(info.Size())}
+			if e.calls {
+				packed, _ := s.disk.read(s.path(e.name)) // a failure shows when it is to be sent
+				if scan := e.unpack(packed); scan != nil {
+					e.says = callsIn(scan)
+				}
+			}
+			s.insert(e)
 		}
 	}
 	return err
+}
+
+// writeMakingRoom treats a full disk as a full spool: the oldest reports go. Only a few go for each scan, since another program may be taking the room.
+func (s *Spool) writeMakingRoom(entry *Entry, scan *api.Scan) error {
+	const slackBytes = 16 * blockBytes
+	for freed := int64(0); ; {
+		err := s.write(entry, scan)
+		if !errors.Is(err, unix.ENOSPC) && !errors.Is(err, unix.EDQUOT) || freed > entry.bytes+slackBytes {
+			return err
+		}
+		oldest := s.dropOldestReports(entry.calls)
+		if oldest == nil || os.Remove(s.path(oldest.name)) != nil {
+			return err
+		}
+		freed += oldest.bytes
+	}
+}
+
+// dropOldestReports returns the entry whose file is to go. For a call that may be one under way, which is dropped if it gets no verdict.
+func (s *Spool) dropOldestReports(forCall bool) *Entry {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	at := slices.IndexFunc(s.entries, func(e *Entry) bool { return !e.calls && !e.taken && e.memory == nil })
+	if at >= 0 {
+		s.status.Dropped++
+		return s.forget(at)
+	}
+	for _, e := range s.entries {
+		if forCall && !e.calls && e.memory == nil && !e.displaced {
+			e.displaced = true
+			return e
+		}
+	}
+	return nil
 }
 
 func (s *Spool) write(entry *Entry, scan *api.Scan) error {
@@ -105,8 +145,7 @@ func (s *Spool) Read(e *Entry) (*api.Scan, error) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	scan := new(api.Scan)
-	if plain, err := unpacker.DecodeAll(packed, nil); err == nil && e.nameFor(plain) == e.name && scan.UnmarshalBinary(plain) == nil {
+	if scan := e.unpack(packed); scan != nil {
 		return scan, nil
 	}
 	aside := s.path(e.name + damagedSuffix)
@@ -115,6 +154,15 @@ func (s *Spool) Read(e *Entry) (*api.Scan, error) {
 	defer s.mutex.Unlock()
 	s.status.Dropped++
 	return nil, err
+}
+
+// unpack returns nil if the file is damaged.
+func (e *Entry) unpack(packed []byte) *api.Scan {
+	scan := new(api.Scan)
+	if plain, err := unpacker.DecodeAll(packed, nil); err != nil || e.nameFor(plain) != e.name || scan.UnmarshalBinary(plain) != nil {
+		return nil
+	}
+	return scan
 }
 
 func (e *Entry) nameFor(plain []byte) string {

@@ -31,13 +31,17 @@ type Spool struct {
 type Entry struct {
 	TimeMs int64
 
-	calls  bool // it has a call for help, which counts however late it is
+	calls  bool   // it has a call for help, which counts however late it is
+	says   string // who calls, and in what words
+	repeat bool   // a newer scan says the same
+	copy   *Entry // the file of a call that could be written only later
 	name   string
 	bytes  int64     // of disk
 	memory *api.Scan // set if the scan is not on the disk
 
 	storing   bool // its write has yet to end
 	answered  bool
+	displaced bool // its file made room for a call while it was lent out
 	taken     bool
 	refusals  int
 	notBefore time.Time
@@ -58,12 +62,13 @@ type Status struct {
 func (s *Spool) Put(scan *api.Scan) error {
 	calls := len(scan.Calls) > 0
 	stored, held := &Entry{TimeMs: scan.TimeMs, calls: calls}, &Entry{TimeMs: scan.TimeMs, calls: calls, memory: scan}
+	stored.says, held.says = callsIn(scan), callsIn(scan)
 	if len(scan.Tracks) == 0 && !calls {
 		return s.add(held)
 	}
 	added := make(chan struct{})
 	defer close(added)
-	err := s.disk.do(func() error { return s.write(stored, scan) }, func(err error) {
+	err := s.disk.do(func() error { return s.writeMakingRoom(stored, scan) }, func(err error) {
 		<-added
 		s.settle(held, stored, err)
 	})
@@ -120,19 +125,13 @@ func (s *Spool) add(entry *Entry) (err error) {
 	return err
 }
 
-// TakeLive lends out the oldest call for help, or else the newest scan from sinceMs on, or returns nil.
+// TakeLive lends out the oldest call for help that no newer one repeats, or else any other, or else the newest scan from sinceMs on, or returns nil.
 func (s *Spool) TakeLive(sinceMs int64) *Entry {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	const mostCallsAtOnce = 8 // after a long outage there may be thousands, and live scans must go too
-	lent := 0
-	for _, e := range s.calls {
-		if e.take() {
+	for _, repeats := range []bool{false, true} {
+		if e := s.takeCall(repeats); e != nil {
 			return e
-		} else if e.taken {
-			if lent++; lent == mostCallsAtOnce {
-				break
-			}
 		}
 	}
 	for _, e := range slices.Backward(s.entries) {
@@ -185,6 +184,10 @@ func (s *Spool) Expire(beforeMs int64) {
 func (s *Spool) Return(e *Entry, refused bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if e.displaced {
+		s.forget(slices.Index(s.entries, e))
+		s.status.Dropped++
+	}
 	if e.taken = false; refused {
 		const mostDoublings, mostDoublingsOfCall = 8, 3
 		e.notBefore = time.Now().Add(time.Second << min(e.refusals, mostDoublings))
@@ -198,8 +201,9 @@ func (s *Spool) Return(e *Entry, refused bool) {
 func (s *Spool) Remove(e *Entry) error {
 	s.mutex.Lock()
 	s.forget(slices.Index(s.entries, e)).answered = true
+	file := cmp.Or(e.copy, e)
 	s.mutex.Unlock()
-	return s.unlink(e)
+	return s.unlink(file)
 }
 
 // Lagging reports whether the disk has jobs that nobody could wait for.
@@ -223,6 +227,7 @@ func (s *Spool) insert(entry *Entry) {
 	if !found || entry.memory != nil {
 		s.entries = slices.Insert(s.entries, at, entry)
 		if s.status.Bytes += entry.bytes; entry.calls {
+			s.markRepeats(entry)
 			s.calls = append(s.calls, entry)
 		}
 	}

@@ -111,3 +111,37 @@ func TestWithoutADiskLiveScansStillGo(t *testing.T) {
 	}
 	expect(t, s, s.TakeLive, 0, 2)
 }
+
+func callAt(timeMs int64, mmsi uint32) *api.Scan {
+	return &api.Scan{Site: "s", TimeMs: timeMs, Calls: []api.Call{{Kind: api.DSCCall, MMSI: mmsi}}}
+}
+
+func TestOldReportsMakeRoomOnAFullDiskAndACallIsWrittenOnceItCanBe(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir, 100)
+	put(t, s, 1, 2)
+	if err := os.Symlink("/dev/full", s.path(draftName)); err != nil {
+		t.Fatal(err)
+	}
+	if err := s.Put(callAt(3, 1)); err == nil || s.Status().Dropped != 2 {
+		t.Errorf("a full disk gives %v, and %+v", err, s.Status())
+	}
+	if err := errors.Join(os.Remove(s.path(draftName)), s.Close()); err != nil {
+		t.Fatal(err)
+	}
+	s = open(t, dir, 100)
+	expect(t, s, s.TakeLive, math.MaxInt64, 3)
+}
+
+func TestEachCallersNewestCallGoesBeforeAnyRepeat(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir, 100)
+	for i, mmsi := range []uint32{1, 1, 2, 1, 1, 3} {
+		if err := s.Put(callAt(int64(i+1), mmsi)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.Close()
+	s = open(t, dir, 100)
+	expect(t, s, s.TakeLive, math.MaxInt64, 3, 5, 6, 1, 2, 4)
+}

@@ -1,0 +1,30 @@
+package site
+
+import (
+	"strings"
+	"testing"
+	"testing/iotest"
+)
+
+func TestNoCallIsLostToItsFramingOrItsWords(t *testing.T) {
+	text := func(words string) string { return summed("!AIVDM,1,1,,A," + safetyText(14, 235990004, words) + ",0") }
+	long := safetyText(14, 235990004, "ALL SHIPS WE ARE SINKING")
+	for feed, want := range map[string]int{
+		beaconWithNoFix + sinking + lateBeacon:                      3,
+		beaconWithNoFix + ",1798761602" + sinking:                   2,
+		text("FIRE ON BOARD"):                                       1,
+		text("TAKING ON WATER"):                                     1,
+		text("PERSON IN THE WATER"):                                 1,
+		text("REQUEST IMMEDIATE ASSISTANCE"):                        1,
+		text("BOAT CAPSIZED"):                                       1,
+		text("FIRING RANGE ACTIVE"):                                 0,
+		"$CDDSC,112,2359900100,112,105,100,1502700108,2019,,,S,*2E": 1,
+		`\s:rx1*72\` + summed("!AIVDM,2,1,3,A,"+long[:13]+",0") + summed("!AIVDM,2,2,3,A,"+long[13:]+",0"): 1,
+	} {
+		a := agentOf(AIS(false))
+		err := a.cut(iotest.OneByteReader(strings.NewReader(feed)), func(frame []byte) { a.hearLive(frame, placesBeganMs, true) })
+		if calls := a.distress.take(placesBeganMs); err != nil || len(calls) != want {
+			t.Errorf("%q gives %+v and %v, want %d calls", feed, calls, err, want)
+		}
+	}
+}
