@@ -47,6 +47,7 @@ type Site struct {
 	HeardMs  int64 // the time of its newest scan that counted, empty or not. It may be 0 if an earlier step was told
 	Hung     bool  // its scans bring no news, so they are as good as none
 	Excluded bool  // an administrator removed or quarantined it
+	Removed  bool  // for good, so nobody awaits it
 	Guest    bool  // it is another sector's, and is heard only while it has tracks near the border
 }
 

@@ -1,14 +1,22 @@
 package alerts
 
-import "coastpic/api"
+import (
+	"cmp"
+
+	"coastpic/api"
+)
 
 // settleMs is how long a vessel must lie still, stating that it is at anchor, before its place is taken as its own.
 const settleMs = 30_000
+
+// bringUpMs is how long it may take to stop. An anchor that has not held by then is dragging.
+const bringUpMs = 120_000
 
 // anchorage is where a vessel brought up. It is zero unless the vessel says that it is at anchor.
 type anchorage struct {
 	At      point
 	SinceMs int64
+	SaidMs  int64 // since when it has said so, and not been under way
 }
 
 func (a *anchorage) observe(t *api.Track, timeMs int64) {
@@ -18,8 +26,8 @@ func (a *anchorage) observe(t *api.Track, timeMs int64) {
 	case !hasStatus(t, statusAtAnchor), speed > underWayMps+sigmaMps(&t.State): // crews forget to change their status
 		*a = anchorage{}
 	case settled:
-	case a.SinceMs == 0, speed > stoppedMps:
-		*a = anchorage{positionOf(&t.State), timeMs}
+	case a.SinceMs == 0, speed > stoppedMps && timeMs-cmp.Or(a.SaidMs, timeMs) < bringUpMs:
+		*a = anchorage{positionOf(&t.State), timeMs, cmp.Or(a.SaidMs, timeMs)}
 	}
 }
 

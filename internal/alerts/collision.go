@@ -179,8 +179,6 @@ func (s *scene) checkPass(i, j int, l limits) bool {
 		return false
 	}
 	alarming := chance >= e.leastChance(a, b, l) && !s.isDoubtful(i) && !s.isDoubtful(j) && !s.isRoutine(&e, l)
-	// Nobody can act on a pass that is seconds away, and clear.
-	alarming = alarming && (e.rank() == api.Warning || e.inS >= l.aheadS/3)
 	pair := between(api.AlertCollision, a.ID, b.ID)
 	if !alarming && !s.conditions.raised(pair) || s.isNeighbours(pair) {
 		return false
@@ -260,7 +258,7 @@ func (s *scene) isRoutine(e *encounter, l limits) bool {
 	i, j := e.i, e.j
 	a, b := &s.tracks[i], &s.tracks[j]
 	switch {
-	case hasStatus(a, statusMoored) && s.isStopped(i), hasStatus(b, statusMoored) && s.isStopped(j):
+	case e.gapM > 0 && (hasStatus(a, statusMoored) && s.isStopped(i) || hasStatus(b, statusMoored) && s.isStopped(j)):
 		return true
 	case e.closingMps < berthingMps && s.eitherTends(i, j):
 		return true
@@ -295,5 +293,8 @@ func (s *scene) isAmongBerths(place point, witnesses ...string) bool {
 
 // eitherTends reports whether one of two vessels may mean to come alongside the other.
 func (s *scene) eitherTends(i, j int) bool {
-	return s.isStopped(i) || s.isStopped(j) || comesAlongside(&s.tracks[i]) || comesAlongside(&s.tracks[j])
+	return s.isStopped(i) && s.isSlowing(j) || s.isStopped(j) && s.isSlowing(i) || comesAlongside(&s.tracks[i]) || comesAlongside(&s.tracks[j])
 }
+
+// isSlowing reports whether a vessel makes a knot less than it has over the last minute or so.
+func (s *scene) isSlowing(i int) bool { return s.speeds[i] < s.vessels[i].MadeGood.length()-knotMps }

@@ -68,9 +68,10 @@ func (s *scene) findCrowds() (all []*crowd, byTrack []*crowd) {
 			squares[at] = here
 		}
 	}
+	taken := map[string]bool{}
 	for _, seed := range order {
 		if members, dense := s.takeTouching(squares, seed); dense >= leastInCrowd {
-			s.enrol(members)
+			s.enrol(members, taken)
 		}
 	}
 	byName, byTrack := map[string]*crowd{}, make([]*crowd, len(s.tracks))
@@ -109,14 +110,16 @@ func (s *scene) takeTouching(squares map[gridSquare]smallCraft, seed gridSquare)
 	return members, dense
 }
 
-// enrol gives some vessels the name of the oldest crowd that any of them is of, or a new one.
-func (s *scene) enrol(members []int) {
+// enrol gives some vessels the name of the oldest crowd that any of them is of, or a new one. A name goes to one group
+// in a step, so that each part of a crowd that has parted gets an alert where it is.
+func (s *scene) enrol(members []int, taken map[string]bool) {
 	name := fmt.Sprintf("crowd %015d %s", s.timeMs, s.tracks[members[0]].ID)
 	for _, i := range members {
-		if m := s.vessels[i].Membership; m.Crowd != "" && s.timeMs-m.TimeMs <= belongsForMs {
+		if m := s.vessels[i].Membership; m.Crowd != "" && s.timeMs-m.TimeMs <= belongsForMs && !taken[m.Crowd] {
 			name = min(name, m.Crowd)
 		}
 	}
+	taken[name] = true
 	for _, i := range members {
 		s.vessels[i].Membership = membership{name, s.timeMs}
 	}

@@ -1,6 +1,7 @@
 package alerts
 
 import (
+	"cmp"
 	"slices"
 
 	"coastpic/api"
@@ -67,14 +68,18 @@ func (f *fleet) joinMissing(missing []*lost, born []int, second Second) []*lost 
 	heirs := f.heirsOf(second.Events, born)
 	missing = slices.DeleteFunc(missing, func(l *lost) bool {
 		h, found := heirs[l.Vessel.ID]
-		if !found || !h.sure && f.ranTogetherUnseen(h.place, l) {
-			h.place, found = f.heirByMMSI(l)
-		}
-		if !found && l.LostMs == f.timeMs && f.timeMs-l.Vessel.OutMs <= flickerMs {
-			h.place, found = f.place(f.register.Present(l.Vessel.Host))
-		}
-		if found {
+		if found = found && (h.sure || !f.ranTogetherUnseen(h.place, l)); found {
 			f.join(h.place, &l.Vessel)
+		}
+		return found
+	})
+	missing = slices.DeleteFunc(f.joinByMMSI(missing), func(l *lost) bool {
+		if l.LostMs != f.timeMs || f.timeMs-l.Vessel.OutMs > flickerMs {
+			return false
+		}
+		host, found := f.place(f.register.Present(l.Vessel.Host))
+		if found {
+			f.join(host, &l.Vessel)
 		}
 		return found
 	})
@@ -90,6 +95,25 @@ func (f *fleet) joinMissing(missing []*lost, born []int, second Second) []*lost 
 		}
 	}
 	return missing
+}
+
+// joinByMMSI comes after ids have given tracks their pasts, and takes the nearest first. Only its past shows a track to be a namesake.
+func (f *fleet) joinByMMSI(missing []*lost) []*lost {
+	var claimants []*lost
+	offM, joined := map[*lost]float64{}, map[*lost]bool{}
+	for _, l := range missing {
+		if heir, found := f.heirByMMSI(l); found {
+			claimants, offM[l] = append(claimants, l), l.Vessel.expected(f.timeMs).distanceM(positionOf(&f.tracks[heir].State))
+		}
+	}
+	slices.SortStableFunc(claimants, func(a, b *lost) int { return cmp.Compare(offM[a], offM[b]) })
+	for _, l := range claimants {
+		if heir, found := f.heirByMMSI(l); found {
+			f.join(heir, &l.Vessel)
+			joined[l] = true
+		}
+	}
+	return slices.DeleteFunc(missing, func(l *lost) bool { return joined[l] })
 }
 
 // ranTogetherUnseen reports whether a vessel ended in an established neighbour's track while nothing measured either, or as

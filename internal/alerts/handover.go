@@ -133,7 +133,7 @@ func (h HandedVessel) vessel(timeMs int64) vessel {
 		ArrivedMs: cmp.Or(h.ArrivedMs, timeMs), WasUnderCommand: !h.NeverUnderCommand,
 	}
 	if h.Anchorage != nil {
-		v.Anchorage = anchorage{point{h.Anchorage[1], h.Anchorage[0]}, timeMs - settleMs}
+		v.Anchorage = anchorage{At: point{h.Anchorage[1], h.Anchorage[0]}, SinceMs: timeMs - settleMs}
 	}
 	return v
 }

@@ -19,14 +19,14 @@ const (
 // detectLosses finds vessels that are no longer measured, though sensors that held them well still work.
 func detectLosses(s *scene) {
 	for i := range s.vessels {
-		s.checkLoss(&s.vessels[i]) // a receiver may reckon on for minutes
+		s.checkLoss(&s.vessels[i], Now) // a receiver may reckon on for minutes
 	}
 	for _, l := range slices.Backward(s.lost) {
 		if s.timeMs-l.LostMs > searchMs {
 			break
 		}
 		if l.ReturnedAs == "" {
-			s.checkLoss(&l.Vessel)
+			s.checkLoss(&l.Vessel, l.LostMs)
 		}
 	}
 }
@@ -43,15 +43,19 @@ func (s *scene) reportForgotten(count int) {
 	})
 }
 
-func (s *scene) checkLoss(v *vessel) {
-	unseenMs := s.timeMs - v.SeenMs
-	if unseenMs < overdueMs || unseenMs > searchMs || v.Piece {
+// checkLoss takes a vessel, and when it left the picture.
+func (s *scene) checkLoss(v *vessel, lostMs int64) {
+	unseenMs, dueMs := s.timeMs-v.SeenMs, int64(overdueMs)
+	if v.Resting { // while a receiver holds it, it may only be between two broadcasts
+		dueMs = max(dueMs, min(lostMs-v.SeenMs, restingGapMs+overdueMs))
+	}
+	if unseenMs < dueMs || unseenMs > searchMs || v.Piece {
 		return
 	}
 	loss := about(api.AlertLost, v.ID)
 	if !s.conditions.raised(loss) {
 		const chanceMs = 10_000 // after this the place where it vanished says little
-		if unseenMs > overdueMs+chanceMs || !s.isMissed(v) {
+		if unseenMs > dueMs+chanceMs || !s.isMissed(v) {
 			return
 		}
 	}
@@ -73,7 +77,8 @@ func (s *scene) isMissed(v *vessel) bool {
 	}
 	if v.isNamed() && v.SeenMs-v.BroadcastMs <= reckonedMs {
 		// At a berth, a vessel is out of the radar's sight and may switch off.
-		return speedOf(&v.Fix) > stoppedMps && v.SeenMs-v.Sighted.TimeMs <= reckonedMs && s.sensors.wouldStillHold(v.Heard, at)
+		berthed := speedOf(&v.Fix) <= stoppedMps && (v.Moored || s.isAmongBerths(at))
+		return !berthed && v.SeenMs-v.Sighted.TimeMs <= reckonedMs && s.sensors.wouldStillHold(v.Heard, at)
 	}
 	// What only a few of the sites in range ever saw was most likely a false echo, passed from one to another.
 	enough := min(max(s.sensors.covering(at, coast.Radar), 2), enoughRadars)

@@ -8,6 +8,9 @@ import (
 // steadyMs is how long a vessel must have broadcast an MMSI for that to be taken as its own.
 const steadyMs = 10_000
 
+// restingGapMs is how often a vessel at rest broadcasts.
+const restingGapMs = 180_000
+
 // detectSwitchOffs finds vessels that fell silent although a working receiver should hear them.
 // The tracker calls a vessel dark once its broadcast is overdue, and leaves it its MMSI.
 func detectSwitchOffs(s *scene) {
@@ -17,7 +20,7 @@ func detectSwitchOffs(s *scene) {
 			continue
 		}
 		silence := subject{Kind: api.AlertAISOff, Place: formatMMSI(v.MMSI)}
-		if v.SwitchedOff = v.SwitchedOff || s.conditions.raised(silence); !v.SwitchedOff && !v.CameDark && !s.sensors.wouldStillHold(v.Heard, s.position(i)) {
+		if v.SwitchedOff = v.SwitchedOff || s.conditions.raised(silence); !v.SwitchedOff && !v.CameDark && !s.wouldBeHeard(i) {
 			continue
 		}
 		if !v.SwitchedOff && s.timeMs < v.ExcusedUntilMs {
@@ -41,6 +44,15 @@ func detectSwitchOffs(s *scene) {
 			return alert
 		})
 	}
+}
+
+// wouldBeHeard reports whether a vessel's last receiver has worked ever since, or else for long enough to hear it again.
+func (s *scene) wouldBeHeard(i int) bool {
+	last := s.vessels[i].Heard
+	if last.TimeMs != 0 {
+		last.TimeMs = max(last.TimeMs, s.timeMs-longestGapMs(&s.tracks[i]))
+	}
+	return s.sensors.wouldStillHold(last, s.position(i))
 }
 
 // trustInherited takes the MMSIs that earlier rules have handed over for their vessels' own. Nothing says which receiver heard
@@ -69,7 +81,7 @@ func (f *fleet) trustInherited(inherited func(id string) bool, sensors *sensors)
 // longestGapMs is how long a transponder may take to send again.
 func longestGapMs(t *api.Track) int64 {
 	if speedOf(&t.State) < underWayMps {
-		return 180_000
+		return restingGapMs
 	}
 	return 30_000
 }

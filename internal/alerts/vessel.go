@@ -60,6 +60,9 @@ type vessel struct {
 	UnderWayMs      int64 // when it was last surely under way
 	WasUnderCommand bool  // it has stated some other status than "not under command"
 	WasAfloat       bool  // it has broadcast without saying "aground"
+	Moored          bool  // it last said so
+	Resting         bool  // it is stopped, and of a class or a status that then broadcasts seldom
+	HadNamesake     bool  // another track has had its MMSI at the same time
 	Anchorage       anchorage
 	MadeGood        vector // its velocity over the last minute or so
 	Membership      membership
@@ -88,6 +91,8 @@ func (v *vessel) observe(t *api.Track, said testimony, timeMs int64) {
 			v.ConfirmedS++
 		}
 		v.Particulars, v.BroadcastMs, v.CameDark, v.SwitchedOff = cmp.Or(t.Particulars, v.Particulars), timeMs, false, false
+		v.Moored, v.HadNamesake = hasStatus(t, statusMoored), v.HadNamesake || t.Flags&api.MMSIConflict != 0
+		v.Resting = speedOf(&v.Fix) <= stoppedMps && (v.Moored || hasStatus(t, statusAtAnchor) || !t.Status.Given)
 		v.Heard, v.Direct = v.Heard.after(said.heard), v.Direct.after(said.direct)
 	}
 	v.Sighted = v.Sighted.after(said.sighted)
@@ -139,7 +144,7 @@ func (v *vessel) absorb(other *vessel, timeMs int64) {
 	id := v.ID
 	switch {
 	case v.BornMs == timeMs: // it has no past of its own
-		if *v = *other; timeMs-other.SeenMs > longestShadowMs {
+		if *v = *other; timeMs-other.SeenMs > longestShadowMs && !v.HadNamesake {
 			v.ArrivedMs = timeMs
 		}
 	case v.MMSI == 0:

@@ -137,7 +137,10 @@ func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 	for place := range s.sites.list.Histories {
 		site := s.sites.at(place, timeMs)
 		w.hear(place, 0)
-		second.Sites = append(second.Sites, alerts.Site{Site: site, HeardMs: w.heardMs[place], Excluded: site.Ignored, Guest: s.sites.isGuest(site.ID, timeMs)})
+		second.Sites = append(second.Sites, alerts.Site{
+			Site: site, HeardMs: w.heardMs[place], Excluded: site.Ignored, Guest: s.sites.isGuest(site.ID, timeMs),
+			Removed: s.sites.list.Standings.of(site.ID, timeMs, s.now) == Removed,
+		})
 	}
 	w.takeDue(&second)
 	before, side, skipped := w.step, s.side, w.Skipped

@@ -37,8 +37,9 @@ type findings struct {
 	Settled bool             `json:",omitempty"`
 	FoundMs map[string]int64 `json:",omitempty"` // as NotesFoundMs gives
 	Abroad  map[string]bool  `json:",omitempty"` // as NotesAbroad gives
-	// NewestOrder is the highest among the acts that the sector shows.
+	// NewestOrder is the highest among the acts that the sector shows, or with Past among those that it showed at the time asked for.
 	NewestOrder int64 `json:",omitempty"`
+	Past        bool  `json:",omitempty"`
 
 	// These are for a write.
 	Earlier       *api.Act         `json:",omitempty"` // that has its key as its id
@@ -85,7 +86,6 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 		found.Alerts = d.outstanding(index, memory, q.AtMs).clearedOf(q.Callers, q.FromMs)
 	case zones:
 		found.Zones, found.Settled = memory.Zones(q.AtMs), q.AtMs == alerts.Now && memory.ZonesChangedMs() <= memory.TimeMs-underWayMs
-		found.NewestOrder = newestOrder(memory)
 	case notes:
 		found.Notes = memory.NotesApart(q.AtMs) // sectors may differ on which are on one track
 	case acts:
@@ -101,6 +101,9 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 		found.describeTrack(memory, cut.LiveTracks(), q)
 		found.Fixes = cut.Fixes(found.Reports)
 	}
+	if q.Topic == zones || q.AtMs != alerts.Now {
+		found.NewestOrder, found.Past = newestOrder(memory, q.AtMs), q.AtMs != alerts.Now
+	}
 	if q.Key != "" {
 		found.prepareWrite(cut, memory, q)
 	}
@@ -112,9 +115,9 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 // underWayMs after an act has taken effect in one sector, it has in every other that is up.
 const underWayMs = 3000
 
-func newestOrder(memory *alerts.Memory) (newest int64) {
+func newestOrder(memory *alerts.Memory, atMs int64) (newest int64) {
 	for i := range memory.Entries {
-		if e := &memory.Entries[i]; e.Kind != api.Acknowledge {
+		if e := &memory.Entries[i]; e.Kind != api.Acknowledge && e.EffectMs <= atMs {
 			newest = max(newest, e.Order)
 		}
 	}
@@ -122,7 +125,7 @@ func newestOrder(memory *alerts.Memory) (newest int64) {
 }
 
 func (f *findings) prepareWrite(cut *sector.Cut, memory *alerts.Memory, q question) {
-	f.NewestOrder, f.NowMs = newestOrder(memory), memory.TimeMs
+	f.NewestOrder, f.NowMs = newestOrder(memory, alerts.Now), memory.TimeMs
 	if act, listed := memory.Act(q.Key); listed {
 		f.Earlier = &act
 	} else if receipt, used := cut.Receipt(q.Key); used { // as by an administrator

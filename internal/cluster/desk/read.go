@@ -111,9 +111,14 @@ func (s survey) lackingZones() []int {
 
 func signatureOf(z api.Zone) api.Signature { return *cmp.Or(z.Drawn, new(api.Signature)) }
 
+// foremost returns the findings of a sector that has copied the most acts.
+func (s survey) foremost() findings {
+	return slices.MaxFunc(s.bySector, func(a, b findings) int { return cmp.Compare(a.NewestOrder, b.NewestOrder) })
+}
+
 // zones gives each once, though every sector has them all. It passes over a sector that has yet to copy some act.
 func (s survey) zones() []api.Zone {
-	newest := slices.MaxFunc(s.bySector, func(a, b findings) int { return cmp.Compare(a.NewestOrder, b.NewestOrder) }).NewestOrder
+	newest := s.foremost().NewestOrder
 	all := joined(s, func(f findings) []api.Zone {
 		if f.NewestOrder < newest {
 			return nil
@@ -138,8 +143,15 @@ func (d *Desk) getNotes(w http.ResponseWriter, r *http.Request) {
 func (s survey) notes() []api.Note {
 	all, places, shownMs := []api.Note{}, map[string]int{}, map[string]int64{}
 	unsure := map[string]bool{} // the listed copy is on a neighbour's vessel, under an id that may never have been shown
+	foremost, stood := s.foremost(), map[string]bool{}
+	for _, note := range foremost.Notes {
+		stood[note.Act] = true
+	}
 	for _, f := range s.bySector {
 		for _, note := range f.Notes {
+			if f.Past && f.NewestOrder < foremost.NewestOrder && !stood[note.Act] { // the sector was down, and had yet to learn of its end
+				continue
+			}
 			if place, listed := places[note.Act]; !listed {
 				places[note.Act], all, unsure[note.Act] = len(all), append(all, note), f.Abroad[note.Act]
 			} else if _, shown := shownMs[note.Act]; !shown && unsure[note.Act] && !f.Abroad[note.Act] {
@@ -159,13 +171,14 @@ func (d *Desk) getActs(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	listed := map[[2]string]bool{} // a zone's act is in every sector
-	all := slices.DeleteFunc(joined(s, func(f findings) []api.Act { return f.Acts }), func(act api.Act) bool {
+	all := joined(s, func(f findings) []api.Act { return f.Acts })
+	slices.SortStableFunc(all, func(a, b api.Act) int { return cmp.Compare(a.EffectMs, b.EffectMs) })
+	all = slices.DeleteFunc(all, func(act api.Act) bool {
 		name := [2]string{act.ID, act.Request}
 		twice := listed[name]
 		listed[name] = true
 		return twice
 	})
-	slices.SortStableFunc(all, func(a, b api.Act) int { return cmp.Compare(a.EffectMs, b.EffectMs) })
 	answerPoll(w, r, struct {
 		Acts []api.Act `json:"acts"`
 		gaps

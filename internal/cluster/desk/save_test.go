@@ -234,3 +234,25 @@ func TestARetryThatMeetsItsFirstTryIsNotRefused(t *testing.T) {
 	n.wantStatus(http.StatusServiceUnavailable, "PUT /v1/zones/all", everywhere)
 	n.wantStatus(http.StatusConflict, "PUT /v1/zones/other", everywhere)
 }
+
+func TestAReplayPassesOverASectorThatWasDown(t *testing.T) {
+	n := newStageNode(t, 1, shipsAtBothSites(1))
+	n.run(20)
+	note := "PUT /v1/tracks/" + n.trackIn(0, 0) + "/note"
+	n.must("PUT /v1/zones/gone", everywhere)
+	n.must(note, `{"text": "old"}`)
+	n.refusing = 2
+	n.must("DELETE /v1/zones/gone", "")
+	n.must(note, `{"text": "new"}`)
+	at := fmt.Sprint("?at_ms=", n.nowMs())
+	n.run(10)
+	n.refusing = 0
+	newest, _ := n.lacking(n.sectors[1])
+	if _, err := n.Copy(t.Context(), 1, newest); err != nil {
+		t.Fatal(err)
+	}
+	n.run(5)
+	if zones, notes := n.must("GET /v1/zones"+at, "").Zones, n.must("GET /v1/notes"+at, "").Notes; len(zones) > 0 || len(notes) != 1 || notes[0].Text != "new" {
+		t.Errorf("the replay has the zones %+v and the notes %+v", zones, notes)
+	}
+}
