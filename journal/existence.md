@@ -50,3 +50,34 @@ We then moved the factors by whole runs, since hiding a track changes what is le
 ## Fields of view
 Each radar and camera has 32 bearings by 6 rings, in which we count how often it reported vessels that others vouch for. A cell with no traffic expects nothing,
 so silence there costs nothing. How far a track has travelled, and how many sites list it, added almost nothing to the fit.
+
+## A shown track stays
+A shown craft could be hidden again for half a minute ([T-90](bugs/T-90-finals-that-lacked-tracks.md)). We held each hidden second of a track that had been shown against the truth, in 19 runs of seven scenarios.
+
+| while its site stated over 0.45 | true craft | clutter |
+| --- | --- | --- |
+| all, but for likely second tracks | 344 | 4,026 |
+| of those, with no echo for over 5 s | 3 | 1,617 |
+| with over 1.5 feeds silent | 32 | 3,130 |
+
+So a track stays while a site gets echoes and states 0.45, or 0.9 against several silent feeds (`keep.go`). It states its low existence. One that has been sure also outlasts up to 10 s of its own site's doubt.
+A plain reflection goes: it lies straight behind a ship from its one radar. A likely second track is listed with `part_of`, and a plain one goes and flags its neighbour.
+
+| false tracks in revision 0, seeds 1 and 2 | `patchy` | `harbour` | `small+real` | seconds vanished in `patchy` |
+| --- | --- | --- | --- | --- |
+| before | 0.56% | 1.98% | 1.94% | 42 |
+| keep all that a site believes in | 0.67% | 2.66% | 3.18% | 40 |
+| but for reflections of known ships, and plain second tracks | 0.67% | 2.32% | 2.62% | 40 |
+| and ask for echoes, allow for dark ships' reflections, and give the 10 s | 0.72% | 2.12% | 2.21% | 15 |
+| **as kept:** and ask for 0.9 against silent feeds, to enter young or to stay | 0.72% | 2.08% | 2.12% | 15 |
+
+The last row came from a test: `echo` had 0.52% false tracks against a limit of 0.3, since relays' copies of clutter pass for three feeds. It is back at 0.29%.
+Another test had 1.19999 times the oracle's area against 1.2, and one kept second failed it. The budget of dark vessels went from 1.17 to 1.168.
+
+| fresh seeds 9101 to 9103, before and after | seconds vanished | missed | false | ANEES | area |
+| --- | --- | --- | --- | --- | --- |
+| `patchy` | 90; 8 | 0.27%; 0.17% | 0.57%; 0.77% | 0.56; 0.56 | +0.4% |
+| `small+real` | 38; 27 | 0.98%; 0.91% | 2.46%; 2.60% | 0.25; 0.25 | +0.7% |
+| `small+hulls+dark` | 15; 14 | 1.68%; 1.69% | 1.99%; 2.24% | 0.13; 0.13 | +0.7% |
+
+Of what was left on seeds 1 and 2, most were craft that their radar had dropped and begun again, so that they waited as new tracks. In a few the site itself had given up, and for 2 s a craft was taken for a reflection.

@@ -114,7 +114,7 @@ Fresh seeds still read an ANEES of up to 47. We traced the gross errors of seeds
 
 **What nothing can tell.** A false fix that lies on another dark vessel from its first message, and moves as that one does, gives the reports of an honest ship. On `hull-spoofers` 613 it is 3 m from a moored boat that three radars hold.
 No flag can say so without being on every ship. The track is then at a real vessel, under the wrong name, and the sender is shown too, as dark. The scorer gives the track to the sender and excuses nothing:
-`hull-spoofers` 602 and 613 read 11.6 and 9.6 (two seeds of 40), and `patchy-spoofers` 604 reads 2.2 (one of 50). A lone false broadcast outside cover cannot be told either, and is `unconfirmed` from its first second.
+`hull-spoofers` 613 reads 9.6 (one seed of 40; [the check](false-witnesses.md#what-no-report-can-show)), and `patchy-spoofers` 604 reads 2.2 (one of 50). A lone false broadcast outside cover cannot be told either, and is `unconfirmed` from its first second.
 
 **The price** is area: 1.197 to 1.223 times the oracle's on `patchy` (seeds 601 to 604), whose limit is 1.2; 3% on `small+hulls`, 6% on `harbour`, and none on `bay`.
 
@@ -122,3 +122,44 @@ No flag can say so without being on every ship. The track is then at a real vess
 - **Not widening for odds under 0.15,** unless the broadcast is unmatched (fa49684c). `patchy` was back at 1.197, but liars had 23% more gross errors, all excused. We keep the width.
 - **A thinner ellipse towards each sender,** 0.002 for 0.01 across it. It saved 0.004 of area.
 - **Counting a fix that is set aside as unmatched.** It changed no ANEES, and cost 4% of area under an area spoof.
+
+## A fix that creeps over a long hull
+We had taken `hull-spoofers` 602 for a case that nothing can tell, and were wrong. The false fix is an 11 m boat's. It wanders at 1.6 m/s over a dark ship of 377 m at anchor.
+By the 11th second the tracker had itself found the echoes too large for it, and listed them as a part. Yet it went on counting them as sightings.
+A broadcast that is drawn without its echoes is now `unconfirmed`. To widen it too costs area, since an honest launch beside a ship looks the same.
+
+| it counts as unmatched if | 602: ANEES of revision 0; of the final | area on 602 | on `harbour` 601 |
+| --- | --- | --- | --- |
+| (never) | 11.9; 8.1 | 5.28 | 5.58 |
+| it is a boat's, and its echoes fit badly (3e96f578) | 0.25; not read | 5.90 | 6.19 |
+| and it is surely under way, by its covariance | 11.9; not read | 5.68 | 5.88 |
+| its echoes fit badly, and make under half its way | 5.3; 6.8 | 5.30 | 5.59 |
+| any echoes make under half its way | 0.24; 6.6 | 5.41 | 5.75 |
+| the same, unless they fit and have long been its own (4702ab08) | 0.24; 6.8 | 5.32 | 5.66 |
+| **it is a boat's at 1 to 3 m/s, and its echoes fit badly** | 0.26; 0.25 | 5.46 | 5.67 |
+
+Velocity looked like the cheap sign, but radars' tracks slide along a long hull, and in the finals they kept pace with the fix for 25 s. The rule was chosen on this one seed.
+Seeds 1201 to 1212 have no such case, and read 0.28 at worst with it or without; there it costs up to 4.5% of area, and under 2% on average.
+Its first 22 s are still gross errors, which the scorer excuses as a new fault.
+
+## A dragged track that reaches another vessel
+A dragged track was widened only while it was alone. On another vessel's hull it fitted well, was the sharpest, and took over half the weight ([T-64](bugs/T-64-faint-part-far-off.md)).
+Nothing in that second tells it from a sound track, and the doubt was kept on its group, which it had left. So each local track now remembers the vessel that other feeds bore it out on.
+While it is over 150 m from that one's hull, it gets no weight. If its site has no other track there, its ellipse also reaches back.
+
+| gross errors of revision 0; final; in between | `attack-all` 1102 | 1106 | `small+hulls+drag` for 240 s: 1204 | 1208 |
+| --- | --- | --- | --- | --- |
+| before | 1; 0; 5 | 9; 7; 8 | 5; 1; not read | 22; 11; not read |
+| a track is held to a vessel after 10 s in its group | 0; 0; 0 | 5; 4; 5 | | |
+| after 5 s in it or in its pieces | 0; 0; 0 | 0; 0; 0 | 5; 0; 2 | 18; 21; 17 |
+| another track of its site there does not clear it, until it has been borne out for 20 s | | | 5; 0; 2 | 10; 12; 8 |
+| a site with two tracks 300 m off gets no weight for any track of under two minutes' standing | | | 0; 0; 0 | 6; 7; 4 |
+| **one that must be fused all the same is widened as far as others miss it, and is `unchecked`** | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
+
+We first thought that the third row had closed it, since both known seeds were clean. Two fresh seeds of eight said otherwise. The radar had dropped its dragged tracks and started them again 400 to 600 m out, with no past.
+**On `small+hulls+drag` 1401 to 1416, which nothing was tuned on, 44 gross errors on five seeds became none.** `attack-all` 1401 and 1402 have none either.
+Tracks of three feeds that leave together are cleared: on `attack-all` 8001 all twelve of a ship's had been set aside at once, in favour of a copy of a false fix.
+The last two rows cost 3% of area under a drag, and 0.1% on `harbour` and `small+hulls`.
+
+**What failed:** letting a new track take on the past of a dropped one nearby, even 20 s later (ccb2eb16). It mended no case, and we did not trace why.
+**What is left:** a site that drags a single track and starts it again. Such a track is a new one, with nothing against it or its site.

@@ -24,7 +24,7 @@ type Mark struct {
 }
 
 // depart supersedes the strands whose labels have gone elsewhere, of those within the fusion's reach. It has others
-// only from before a division. It is not sure to hear where those go, so they just lapse.
+// only from before a division, and forgets those.
 func (l siteList) depart(now *moment) {
 	if len(now.Departures) == 0 {
 		return
@@ -72,7 +72,7 @@ func (m *Memory) WithFirstSites(count int) *Memory {
 	}
 	next := *m
 	next.sites = slices.Clip(m.sites[:count])
-	if len(m.known.sites) > count { // a live memory learns only for a few seconds, until the final can tell it
+	if len(m.known.sites) > count { // a live memory learns only until the final can tell it
 		next.known = knowledge{}
 	}
 	return &next

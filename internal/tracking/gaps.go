@@ -24,6 +24,8 @@ type gap struct {
 	backMs int64 // when a vessel with the id was first reported again, or 0
 	again  bool  // an earlier gap of the id was never proven
 	proven bool
+	// fits means that the id came back about where its vessel should be, and held that a track has it in this step.
+	fits, held bool
 }
 
 // reacquisition is what a vessel shows of gaps, and what it has to settle them.
@@ -56,8 +58,13 @@ func followGaps(before, final *Memory, cutOff []gone, vessels []vessel, s *scene
 		gaps.open(g)
 		awaited[g.id] = true
 	}
+	gaps.openForUnheard(before.vessels, vessels, before.lentIDs(), now.TimeMs)
 	for g := range vessels {
 		gaps.review(&vessels[g], &s.Groups[g], s, sites, now)
+	}
+	carryCandidates(before, final, vessels, now.TimeMs)
+	for g := range vessels {
+		gaps.reviewCandidates(&vessels[g], now.TimeMs)
 	}
 	gaps.listCandidates(vessels, s, sites, now)
 	kept := slices.DeleteFunc(gaps.all, func(g gap) bool {
@@ -84,6 +91,7 @@ func (l *gapList) of(id ID) *gap {
 
 func (l *gapList) add(g gap) {
 	if l.of(g.id) == nil {
+		g.held = false
 		l.places[g.id], l.all = len(l.all), append(l.all, g)
 	}
 }
@@ -92,12 +100,39 @@ func (l *gapList) open(g gone) {
 	switch earlier := l.of(g.id); {
 	case earlier == nil:
 		l.add(gap{gone: g})
+	case g.timeMs == earlier.timeMs && earlier.absorbed && earlier.marks == nil: // more is known of it now
+		earlier.gone = g
 	case g.timeMs <= earlier.timeMs:
 	case earlier.proven:
 		*earlier = gap{gone: g}
 	default:
 		g.mmsi = earlier.mmsi
 		*earlier = gap{gone: g, again: true}
+	}
+}
+
+// openForUnheard opens a gap for each id that has left the picture while nothing reported its vessel. As the sites' last reports
+// age, neighbours run together or hide each other, and that says nothing of who they are. So it does for each track that has faded away.
+func (l *gapList) openForUnheard(before, vessels []vessel, lent []ID, nowMs int64) {
+	const unheardMs = 2000
+	moved := map[ID]bool{} // to another group
+	for _, id := range lent {
+		moved[id] = true
+	}
+	for g := range vessels {
+		if v := &vessels[g]; v.shown && (g >= len(before) || v.id != before[g].id) {
+			moved[v.id] = true
+		}
+	}
+	for g := range before {
+		then, v := &before[g], &vessels[g]
+		switch {
+		case !then.shown, then.id == v.id && v.shown, moved[then.id]:
+		case v.fix.timeMs == then.fix.timeMs && nowMs-then.fix.timeMs > unheardMs:
+			l.open(gone{id: then.id, fix: then.fix, darkMMSI: then.mmsi, absorbed: true})
+		case then.isFading(nowMs):
+			l.open(then.asLost())
+		}
 	}
 }
 
@@ -118,6 +153,9 @@ func (l *gapList) review(v *vessel, group *scene.Group, s *scene.Scene, sites si
 				v.borneOutMs = now.TimeMs
 			}
 		}
+		if id == v.id {
+			g.noteHolder(v, now.TimeMs)
+		}
 		if proven := g.isProvenBy(v, newestBroadcast(group, s, sites)); proven || id == v.id && v.renamedMs == now.TimeMs {
 			g.proven = proven
 		}
@@ -126,8 +164,17 @@ func (l *gapList) review(v *vessel, group *scene.Group, s *scene.Scene, sites si
 			v.awaitSecondSite(g, g.backMs, group, s, now.TimeMs)
 		}
 	}
-	l.reviewCandidates(v, now.TimeMs)
 }
+
+// noteHolder goes on judging the fit for as long as a new track's velocity takes.
+func (g *gap) noteHolder(v *vessel, nowMs int64) {
+	if g.held = true; nowMs-max(g.backMs, v.renamedMs) <= youngMs {
+		g.fits = g.oddsByMotion(&v.fix, float64(v.fix.timeMs-g.timeMs)/1000) >= 1
+	}
+}
+
+// isMissing reports whether the id's vessel is yet to be found: no track has the id, or only one that its labels have led it to.
+func (g *gap) isMissing() bool { return !g.proven && (!g.held || !g.fits) }
 
 // isUsualFor reports whether a gap was only the time between two scans of a slow site, which was not yet known to be so.
 func (g *gap) isUsualFor(group *scene.Group, s *scene.Scene, sites siteList, now *moment) bool {
@@ -141,11 +188,12 @@ func (g *gap) isUsualFor(group *scene.Group, s *scene.Scene, sites siteList, now
 }
 
 // isProvenBy reports whether a vessel has broadcast the MMSI again, or two sites have each followed it through a short gap.
+// The latter says nothing of a neighbour whose id it only lists.
 func (g *gap) isProvenBy(v *vessel, broadcast *strand) bool {
 	if mmsi := cmp.Or(g.mmsi, g.darkMMSI); mmsi != 0 && broadcast != nil && broadcast.timeMs > g.timeMs {
 		return broadcast.report.MMSI == mmsi && !v.conflict
 	}
-	return !g.again && g.backMs-g.timeMs <= goneAfterMs && v.borneOutMs >= g.backMs
+	return g.id == v.id && !g.again && g.backMs-g.timeMs <= goneAfterMs && v.borneOutMs >= g.backMs
 }
 
 // awaitSecondSite keeps a vessel's id open while one site alone reports it, if more did before. That site may be a poor one.
@@ -174,7 +222,7 @@ func (g *gone) isBorneOutBy(r *returner) bool {
 func (g *gap) code(c *codec) {
 	g.gone.code(c)
 	integers(c, &g.backMs)
-	c.flags(&g.again, &g.proven)
+	c.flags(&g.again, &g.proven, &g.fits, &g.held)
 }
 
 func (r *reacquisition) code(c *codec) {

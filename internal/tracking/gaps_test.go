@@ -2,6 +2,7 @@ package tracking_test
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 
 	"coastpic/api"
@@ -121,4 +122,34 @@ func TestACraftThatComesOutOfAShipsTrackGetsItsIDBack(t *testing.T) {
 	s.run(130, nil)
 	sail(20, craft.called("7"), liner)
 	s.wantID(craft, id)
+}
+
+// The labels lead the craft's id to a stranger far off its course, while it comes back under others.
+func TestANewIDListsOneThatItsLabelsHaveLedElsewhere(t *testing.T) {
+	s, craft := newSea(t), ship{label: "1", ve: 12}
+	s.steadily(30, radars, craft)
+	former := s.trackOf(craft).ID
+	s.run(100, nil)
+	turned, stranger := ship{label: "2", e: 720, ve: -12}, ship{label: "1", n: 900}
+	s.steadily(25, radars, turned, stranger)
+	s.wantID(stranger, former)
+	if track := s.trackOf(turned); !slices.Contains(track.MaybeWas, former) {
+		t.Errorf("the craft was %s, and lists %v", former, track.MaybeWas)
+	}
+}
+
+func TestANewIDWithMoreCandidatesThanItListsIsReacquired(t *testing.T) {
+	for missing, cutShort := range map[int]bool{10: false, 11: true} {
+		s, newcomer := newSea(t), ship{label: "new", n: -1500, vn: 10}
+		var boats []ship
+		for k := range missing {
+			boats = append(boats, ship{label: strconv.Itoa(k), e: 100 * float64(k-5)})
+		}
+		s.steadily(30, radars, boats...)
+		s.run(60, nil)
+		s.steadily(20, radars, newcomer)
+		if s.wantReacquired(newcomer, cutShort); len(s.trackOf(newcomer).MaybeWas) != 10 {
+			t.Errorf("of %d boats it lists %v", missing, s.trackOf(newcomer).MaybeWas)
+		}
+	}
 }

@@ -20,11 +20,31 @@ func flagHiders(vessels []vessel, s *scene.Scene, now *moment) {
 		if v.host != none && v.mayBeAVessel(&s.Groups[g], &vessels[v.host], now) {
 			vessels[v.host].ambiguous = true
 		}
-		if v.dwarfsItsBroadcast() {
+		if v.dwarfsItsBroadcast() || v.mayBeTwoBoats(&s.Groups[g], s) {
 			v.ambiguous = true
 		}
 		if v.shown && v.dark && v.feeds < corroborated && isUnderWay(&s.Groups[g]) {
 			flagAlongside(int32(g), vessels, s)
+		}
+	}
+}
+
+// mayBeTwoBoats reports whether a sensor has two echoes of a dark vessel in a crowd. The others may only fail to resolve two berths.
+func (v *vessel) mayBeTwoBoats(g *scene.Group, s *scene.Scene) bool {
+	return v.shown && v.dark && v.crowded && weightOfDoubles(g, s) > 0
+}
+
+// flagForLeftovers marks the vessel nearest to each group that is hidden as a second track, though a site goes on getting echoes of it.
+func flagForLeftovers(vessels []vessel, s *scene.Scene, now *moment) {
+	for g := range int32(len(vessels)) {
+		v, group := &vessels[g], &s.Groups[g]
+		if v.shown || v.host != none || v.leftOver <= likelyLeftOver || group.Standing == scene.Ended || group.Voices == 0 {
+			continue
+		}
+		if e := evidenceOf(v, group, s, now); e.isFollowed(group.Standing) {
+			if nearest := nearestShown(g, vessels, s); nearest != none {
+				vessels[nearest].ambiguous = true
+			}
 		}
 	}
 }

@@ -11,6 +11,9 @@ import (
 // verdict is whether a vessel is believed in.
 type verdict struct {
 	existence        float64
+	leftOver         float64 // the chance that it is only a second track of its neighbours, which existence allows for
+	graceS           int32   // the seconds for which it has been sure, less those for which it has not since. It is kept for so long
+	firmMs           int64   // the last step in which it was a vessel of its own, with all the grace that there is
 	shown, everShown bool
 	wholeID          ID      // of the vessel that it is listed as a part of, or 0
 	mostFeeds        float64 // that have reported it at once, fading slowly
@@ -20,9 +23,12 @@ type verdict struct {
 // A vessel is shown from the first probability, and hidden again below the second. A missed one is worse than a false one.
 const showAbove, hideBelow = 0.5, 0.45
 
+// From this probability a vessel is sure.
+const sureFrom = 0.9
+
 // judge decides how likely each vessel is to exist, and which are shown.
 func judge(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
-	watchers := watchersOf(sites, now)
+	watchers, vouches := watchersOf(sites, now), make([]bool, len(vessels))
 	s.Each(func(g int) {
 		v, group := &vessels[g], &s.Groups[g]
 		if group.Voices == 0 {
@@ -42,18 +48,53 @@ func judge(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 			v.silence = silence(group, s, watchers, e.broadcast && e.underWay)
 		}
 		v.mostFeeds = max(v.feeds, float64(0.97*v.mostFeeds))
-		unseen := v.silence / (v.silence + v.feeds)
-		leftOver := near.leftOver(unseen, e.area)
-		v.existence = probability(v.logOdds(&e, unseen)) * (1 - leftOver)
+		unseen := near.unseen(v.silence, v.feeds)
+		v.leftOver = near.leftOver(unseen, e.area)
+		notClutter := probability(v.logOdds(&e, unseen))
+		v.existence = notClutter * (1 - v.leftOver)
+		v.countGrace(now.TimeMs)
 		if v.confusion = (gaussian.Plane{}); group.Voices > 1 {
-			v.confusion = near.crossing(leftOver)
+			v.confusion = near.crossing(v.leftOver)
 		}
 		// A call for help, and what an operator has parted from another vessel, are shown however doubtful.
 		wanted := v.inDistress() || isCall(v.status) || group.Side != 0
-		v.shown = v.host == none && (wanted || v.existence >= showAbove || v.shown && v.existence >= hideBelow)
+		believed := wanted || v.existence >= showAbove && !v.mustWait(&e, notClutter) || v.shown && v.existence >= hideBelow
+		v.shown, vouches[g] = believed && v.host == none, believed && v.host != none
 		v.everShown = v.everShown || v.shown
 	})
+	// A guest is listed only with its host. Judged by itself, that may even be hidden as the guest's own leftover.
+	for g := range vessels {
+		if !vouches[g] {
+			continue
+		}
+		if h := vessels[g].host; !vessels[h].shown && s.Groups[h].Standing == scene.Current {
+			vessels[h].existence, vessels[h].shown, vessels[h].everShown = max(vessels[h].existence, vessels[g].existence), true, true
+		}
+	}
+	showUnexplained(vessels, s)
 }
+
+// mustWait reports whether a young group that several feeds do not see is held back, since it may still be clutter. Once shown it
+// would be kept. Such groups are mostly one radar's, with its relays' copies for further feeds.
+func (v *vessel) mustWait(e *evidence, notClutter float64) bool {
+	return !v.everShown && !e.broadcast && v.silence >= unseenVotes && e.ageS < youngMs/secondMs && notClutter < sureFrom
+}
+
+// countGrace lets a track that has been sure outlast a few missed echoes, for no longer than it would coast.
+func (v *vessel) countGrace(nowMs int64) {
+	const mostS = coastMs / secondMs
+	if v.existence >= sureFrom {
+		v.graceS = min(v.graceS+1, mostS)
+	} else {
+		v.graceS = max(v.graceS-1, 0)
+	}
+	if v.graceS == mostS && v.shown && v.wholeID == 0 {
+		v.firmMs = nowMs
+	}
+}
+
+// No radar is expected to take longer than this to turn.
+const slowTurnMs = 5000
 
 // evidence is what a vessel's sources say for its existence.
 type evidence struct {
@@ -105,7 +146,7 @@ func isUnderWay(g *scene.Group) bool {
 func (v *vessel) logOdds(e *evidence, unseen float64) float64 {
 	const (
 		leastDoubt, credibleOdds, perDoubt   = 0.005, 3, 0.2
-		perReckonedMs, slowTurnMs            = 0.0005, 5000
+		perReckonedMs                        = 0.0005
 		perClutter, clutterLastsS, perUnseen = 22, 15, 9
 		underWay, oldAge, oldAgeS            = 1.7, 4.6, 60
 		perFeed, mostFeeds                   = 3, 4
@@ -127,10 +168,12 @@ func (v *vessel) logOdds(e *evidence, unseen float64) float64 {
 
 func probability(logOdds float64) float64 { return 1 / (1 + portable.Exp(-logOdds)) }
 
+// A vessel coasts only from this existence, and beyond a missed turn only from this age.
+const coastsFrom, establishedS = 0.65, 5
+
 // coasts reports whether a vessel that no site reports now is still shown.
 func (v *vessel) coasts(e *evidence, standing scene.Standing) bool {
-	const sure, establishedS = 0.65, 5
-	if !v.everShown || v.existence < sure {
+	if !v.everShown || v.existence < coastsFrom {
 		return false
 	}
 	return standing == scene.Missed || e.unheardMs <= coastMs && e.ageS >= establishedS

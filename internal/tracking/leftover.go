@@ -14,10 +14,12 @@ import (
 
 // company is how a group without a broadcast lies among its neighbours.
 type company struct {
-	spread    gaussian.Plane // of a vessel about its consensus, if only one of its sources were of that vessel
-	tenureS   float64        // for how long its sources have been in it, on average
-	distance  float64        // squared, in that spread, to the nearest group with more feeds
-	toldApart float64        // from that group
+	spread   gaussian.Plane // of a vessel about its consensus, if only one of its sources were of that vessel
+	tenureS  float64        // for how long its sources have been in it, on average
+	distance float64        // squared, in that spread, to the nearest group with more feeds
+	// Where radars mix boats, the sharpest is the one to count them. mixed is how plainly, from 0 to 1, they mix its neighbours
+	// with more feeds, and counted is the share of those whose sharpest site reports this group too, or less if its own sharpest echo is mixed.
+	mixed, counted float64
 }
 
 // A group has no company beyond this squared distance.
@@ -30,33 +32,36 @@ func companyOf(g int32, vessels []vessel, s *scene.Scene) company {
 		total, c.tenureS = total+worth, c.tenureS+float64(worth*float64(source.TenureS))
 	}
 	c.tenureS /= total
+	var neighbours, mixing, counted float64
 	for h := range s.Around(&group.Point, group.Scale, math.Sqrt(companyGate*c.spread.EE), math.Sqrt(companyGate*c.spread.NN)) {
-		if other := &s.Groups[h]; vessels[h].feeds > vessels[g].feeds {
-			d := other.From(&group.Point, group.Scale)
-			if distance := c.spread.Plus(1, other.Cov.Position()).Distance(d.E, d.N); distance < c.distance {
-				c.distance, c.toldApart = distance, toldApart(group, other, s)
+		if vessels[h].feeds <= vessels[g].feeds {
+			continue
+		}
+		other := &s.Groups[h]
+		d := other.From(&group.Point, group.Scale)
+		if distance := c.spread.Plus(1, other.Cov.Position()).Distance(d.E, d.N); distance < c.distance {
+			c.distance = distance
+		}
+		if echo := s.SharpestEcho(other); echo != nil {
+			neighbours, mixing = neighbours+1, mixing+min(1, float64(other.Mixing))
+			if s.Reports(group, echo.Site) {
+				counted++
 			}
 		}
+	}
+	if echo := s.SharpestEcho(group); echo != nil && mixing > 0 {
+		const plainlyMixed, halvedByMixing = 0.05, 4
+		c.mixed = ramp(mixing/neighbours, 0, plainlyMixed)
+		c.counted = counted / neighbours * halvedByMixing / (halvedByMixing + float64(echo.Mixing))
 	}
 	return c
 }
 
-// toldApart returns up to 1 if the site that sees a neighbour most clearly reports a group too.
-// That site is the one to count the boats, as far as the others mix them more.
-func toldApart(g, neighbour *scene.Group, s *scene.Scene) float64 {
-	if neighbour.Mixing == 0 {
-		return 0
-	}
-	site, least := int32(none), neighbour.Mixing
-	for source := range s.Voices(neighbour) {
-		if isSighting(source) && source.Mixing < least {
-			site, least = source.Site, source.Mixing
-		}
-	}
-	if !s.Reports(g, site) {
-		return 0
-	}
-	return min(1, float64(neighbour.Mixing-least))
+// unseen returns the share of the feeds that should see a group and do not. Radars that mix boats also lose them,
+// so their silence says less against one that the sharpest radar counts.
+func (c *company) unseen(silence, feeds float64) float64 {
+	const excused = 0.6
+	return float64(silence / (silence + feeds) * (1 - float64(excused*c.mixed*c.counted)))
 }
 
 // spreadOf returns the covariance of a vessel about a group's consensus, if only one of the sources were of that vessel.
@@ -72,14 +77,14 @@ func spreadOf(g *scene.Group, s *scene.Scene) gaussian.Plane {
 // leftOver returns the probability that a group is only what is left over of its neighbours, given the share of the feeds that
 // should see it and do not, and the area of its sharpest source. The factors are a logistic regression's (journal/existence.md).
 func (c *company) leftOver(unseen, area float64) float64 {
-	const usual, perUnseen, perTenure, perDistance, perToldApart = 0.5, 7.3, 1.25, 1.25, 3
+	const usual, perUnseen, perTenure, perDistance, perCounted = 0.5, 7.3, 1.25, 1.25, 6
 	const mostTenureS, usualM2, sharpM2, vagueM2 = 30, 100, 50, 2000
 	if c.distance >= companyGate {
 		return 0
 	}
 	odds := float64(perUnseen*unseen) + portable.Log(max(sharpM2, min(vagueM2, area))/usualM2) + usual
 	odds -= float64(perTenure*portable.Log(1+min(c.tenureS, mostTenureS))) + float64(perDistance*portable.Log(1+c.distance))
-	return probability(odds - float64(perToldApart*c.toldApart))
+	return probability(odds - float64(perCounted*c.mixed*(c.counted-0.5)))
 }
 
 // crossing returns what the chance of being left over adds to the covariance of each of a group's sources. A new group has not shown that it lasts.

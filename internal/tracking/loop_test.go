@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 	"coastpic/internal/tracking"
 	"coastpic/internal/tracking/geo"
 )
@@ -73,7 +72,6 @@ func TestALoopIsNotBelievedInTheFirstSecondsAfterABreak(t *testing.T) {
 }
 
 func TestThreeRadarsOfOneMetreGiveASmallExtent(t *testing.T) {
-	known.Bug(t, "T-62")
 	y := newVoyage(newSea(t), loop{sigmaM: 1, radars: 3, ships: 20}, 1)
 	y.watch(30)
 	if h := y.watch(100); h.sigmaM > 12 {

@@ -80,7 +80,7 @@ func measureCrowding(vessels []vessel, s *scene.Scene, sites siteList, now *mome
 }
 
 // appendWaysToCompanions appends the ways from a group to the shown vessels around it that move alike, while there is room.
-// A group that is not shown may be only a sliding track, so its motion rules out none.
+// A group that is not shown may be only a sliding track, so its motion rules out none. Nor does that of one with few feeds rule out a mixed fleet's boats.
 func appendWaysToCompanions(ways []gaussian.Vector, g int32, vessels []vessel, s *scene.Scene) []gaussian.Vector {
 	const reachM = 150
 	group := &s.Groups[g]
@@ -88,7 +88,9 @@ func appendWaysToCompanions(ways []gaussian.Vector, g int32, vessels []vessel, s
 		if h == g || !vessels[h].shown || len(ways) == cap(ways) {
 			continue
 		}
-		if d := s.Groups[h].From(&group.Point, group.Scale); !vessels[g].shown || moveAlike(d, &group.Cov, &s.Groups[h].Cov) {
+		other := &s.Groups[h]
+		maySlide := !vessels[g].shown || vessels[g].feeds < 2*corroborated && other.Mixing > 0 && s.Sources[other.Members[0]].InCrowd && isUnderWay(other)
+		if d := other.From(&group.Point, group.Scale); maySlide || moveAlike(d, &group.Cov, &other.Cov) {
 			ways = append(ways, d)
 		}
 	}
@@ -130,7 +132,7 @@ func slides(source *scene.Source, speed gaussian.Plane, ways []gaussian.Vector, 
 	return speed.Plus(1, others.Cov.Speed()).Distance(source.Ve-others.Ve, source.Vn-others.Vn) > gate
 }
 
-// discountForMixing widens an input as far as it is more mixed than the vessel's clearest, and returns the share of its worth that is left.
+// discountForMixing widens a mixed input's velocity, and returns the share of its worth that is left beside the vessel's clearest.
 // Otherwise the tracks of two neighbours would each be made of both, and be drawn together.
 func (p *painter) discountForMixing(e *estimate, in *input) float64 {
 	if in.mixing == 0 {
@@ -142,8 +144,6 @@ func (p *painter) discountForMixing(e *estimate, in *input) float64 {
 			least = min(least, other.mixing)
 		}
 	}
-	factor := float64((1 + in.mixing) / (1 + least))
 	scene.AllowForSliding(&e.cov, (*gaussian.Matrix)(&in.report.Cov).Position(), in.mixing)
-	e.cov.Scale(factor)
-	return 1 / (factor * factor)
+	return float64((1 + least) / (1 + in.mixing))
 }

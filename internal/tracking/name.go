@@ -60,10 +60,11 @@ func (n *naming) describe(track *api.Track, linked []ID) {
 	}
 	list(&track.Was, n.was[2], n.was[1], n.was[0])
 	list(&track.Was, linked...)
-	for _, c := range n.maybeWas {
+	candidates, all := n.shortlist()
+	for _, c := range candidates {
 		list(&track.MaybeWas, c.id)
 	}
-	track.Flags |= flagIf(api.Reacquired, n.reacquired)
+	track.Flags |= flagIf(api.Reacquired, n.reacquired || !all)
 }
 
 func (n *naming) code(c *codec) {
@@ -257,12 +258,17 @@ func noteOrigins(vessels []vessel, s *scene.Scene, nowMs int64) {
 			continue
 		}
 		var votes tally
+		anyNew := false // a strand that has just begun has come from no other, and so settles a tie
 		for _, i := range s.Groups[g].Members {
-			votes.add(s.Sources[i].Former)
+			if former := s.Sources[i].Former; former != none {
+				votes.add(former)
+			} else {
+				anyNew = true
+			}
 		}
 		vessels[g].splitOff = s.Groups[g].Side != 0 && votes.winner() != none
 		switch origin, count := votes.winner(), int(votes.most()); {
-		case origin == none || 2*count <= len(s.Groups[g].Members) || vessels[origin].id == 0:
+		case origin == none, 2*count < len(s.Groups[g].Members), 2*count == len(s.Groups[g].Members) && !anyNew, vessels[origin].id == 0:
 		case vessels[origin].host != none && vessels[g].host == none && count > len(s.Groups[origin].Members):
 			vessels[g].inherit(&vessels[origin], nowMs)
 		default:

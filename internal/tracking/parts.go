@@ -13,13 +13,20 @@ import (
 // vessel in ten in a busy strait, and to show each as a vessel doubles the ships. So a group in doubt is listed as a part: it has
 // a track and an id of its own, and part_of names the whole that it may belong to. See journal/parts.md.
 
-// listedPart is a group, its whole, and the host that it had, or none.
+// From these odds of being a vessel of its own, a group has lain on no other's hull of late.
+const clearOfHulls = 3
+
+// listedPart is a group, its whole, and the host that it had, or none. A piece that is more likely a vessel has no whole.
 type listedPart struct{ group, whole, host int32 }
 
 // listParts finds the parts, and shows them. Some are new vessels. They are no guests until nameWholes, so that they get ids as other vessels do.
-func listParts(vessels []vessel, s *scene.Scene, now *moment) (all []vessel, parts []listedPart) {
+func listParts(vessels []vessel, s *scene.Scene, sites siteList, now *moment) (all []vessel, parts []listedPart) {
+	proven := now.known.solidity.proven() >= 0.5
 	for g := range vessels {
-		vessels[g].toCentre, vessels[g].asPart = gaussian.Vector{}, gaussian.Plane{}
+		v := &vessels[g]
+		if v.toCentre, v.asPart = (gaussian.Vector{}), (gaussian.Plane{}); !proven {
+			v.foreignOdds, v.lacksEchoes = detachedDownTo, false
+		}
 	}
 	if now.known.solidity.suspected() == 0 {
 		return vessels, nil
@@ -30,17 +37,21 @@ func listParts(vessels []vessel, s *scene.Scene, now *moment) (all []vessel, par
 			parts = append(parts, listedPart{g, whole, vessels[g].host})
 		}
 	}
-	for _, p := range parts {
+	for k, p := range parts {
 		v := &vessels[p.group]
 		v.shareDoubts(&vessels[p.whole])
 		if v.shown, v.host = true, none; v.piece { // the whole is now drawn without it, and may lie off its centre
 			const beyondItsHull = 0.25
 			vessels[p.whole].widenEnd(towards(&s.Groups[p.group], &s.Groups[p.whole], beyondItsHull*v.asPiece.chance()))
 			vessels[p.whole].leanTowards(v, &s.Groups[p.group], &s.Groups[p.whole])
+			established := v.everShown && v.feeds >= corroborated && v.existence >= showAbove
+			if established && !v.isLikelyAPart(v.asPiece, &s.Groups[p.group], &s.Groups[p.whole], now.TimeMs) {
+				parts[k].whole = none
+			}
 		}
 	}
-	if now.known.solidity.proven() >= 0.5 {
-		parts, vessels = detachEchoes(parts, vessels, s, now)
+	if proven {
+		parts, vessels = detachEchoes(parts, vessels, s, sites, now)
 	}
 	return vessels, parts
 }
@@ -79,7 +90,9 @@ func nameWholes(parts []listedPart, vessels []vessel) {
 		vessels[g].wholeID = 0
 	}
 	for _, p := range parts {
-		vessels[p.group].wholeID, vessels[p.group].host = cmp.Or(vessels[p.whole].shownAs, vessels[p.whole].id), p.host
+		if vessels[p.group].host = p.host; p.whole != none {
+			vessels[p.group].wholeID = cmp.Or(vessels[p.whole].shownAs, vessels[p.whole].id)
+		}
 	}
 }
 
@@ -88,15 +101,13 @@ func possibleWholeOf(g int32, vessels []vessel, s *scene.Scene, now *moment) int
 	switch v, group := &vessels[g], &s.Groups[g]; {
 	case group.Voices == 0, group.MMSI != 0, group.Passed != 0:
 		return none
-	case v.shown && v.isLikelyAnEnd(group):
-		// One radar alone gives the same reports of a ship and of two boats in line.
-		if whole, _ := wholeOf(g, vessels, s, true, now.TimeMs); whole != none && vessels[whole].feeds >= corroborated && !vessels[whole].crowded {
-			return whole
-		}
-		return none
-	case v.shown, !v.isWorthListing(group):
+	case v.shown:
+		return shipOfEnd(g, vessels, s, now)
+	case !v.isWorthListing(group):
 		return none
 	case v.host != none && v.isOnBoat(group, &vessels[v.host], &s.Groups[v.host]):
+		return none
+	case v.piece && v.host != none && v.isPlainlyAPiece(group, &vessels[v.host], &s.Groups[v.host]):
 		return none
 	case v.host != none:
 		return v.host
@@ -104,11 +115,18 @@ func possibleWholeOf(g int32, vessels []vessel, s *scene.Scene, now *moment) int
 	return nearestShown(g, vessels, s) // radars that do not see it may only fail to tell it from that one
 }
 
-// isLikelyAnEnd reports whether a vessel that is shown may well be one end of a ship. Boats lie in line at rest far more
-// often than under way, and in a crowd nearly all such are boats.
-func (v *vessel) isLikelyAnEnd(g *scene.Group) bool {
-	const underWay, atRest = 0, -1
-	return !v.crowded && !v.inDistress() && (v.asEnd.ownOdds < atRest || v.asEnd.ownOdds < underWay && isUnderWay(g))
+// shipOfEnd returns the ship that a vessel which is shown is likely to be one end of, or none. In a crowd nearly all such are boats,
+// and one radar alone gives the same reports of a ship and of two boats in line.
+func shipOfEnd(g int32, vessels []vessel, s *scene.Scene, now *moment) int32 {
+	v := &vessels[g]
+	if v.crowded || v.inDistress() || v.asEnd.weighedS == 0 || v.asEnd.ownOdds >= clearOfHulls {
+		return none
+	}
+	ship, _ := wholeOf(g, vessels, s, true, now.TimeMs)
+	if ship == none || vessels[ship].feeds < corroborated || vessels[ship].crowded || !v.isLikelyAPart(v.asEnd, &s.Groups[g], &s.Groups[ship], now.TimeMs) {
+		return none
+	}
+	return ship
 }
 
 // isOnBoat reports whether one feed's guest lies within a boat's length of its host. A sharp sensor often holds a bow, a stern
@@ -120,18 +138,53 @@ func (v *vessel) isOnBoat(g *scene.Group, host *vessel, hosts *scene.Group) bool
 // isWorthListing reports whether a hidden group may be a vessel. One that is listed is held to less, so that it does not come and go.
 func (v *vessel) isWorthListing(g *scene.Group) bool {
 	const leastExistence = 0.0001
-	worst, leastOdds, plainlyAPiece := scene.Current, -2.3, -6.5
+	worst, leastOdds := scene.Current, -2.3
 	if v.wholeID != 0 {
-		worst, leastOdds, plainlyAPiece = scene.Missed, leastOdds-0.5, plainlyAPiece-1
+		worst, leastOdds = scene.Missed, leastOdds-0.5
 	}
 	drifted := v.parent != none && v.strayS == 0 // it is then one feed's wrong idea of its parent, wherever it lies
 	switch {
 	case g.Standing > worst, v.existence < leastExistence, v.oddsAgainstClutter(g) < leastOdds, v.disputed() && v.feeds < corroborated:
 		return false
 	case v.piece:
-		return v.asPiece.ownOdds >= plainlyAPiece && (!drifted || v.host == v.parent)
+		return !drifted || v.host == v.parent
 	}
 	return !drifted
+}
+
+// isPlainlyAPiece reports whether a piece has under one chance in twenty of being a vessel with no other track. Silence
+// says little here, since the ship hides such a craft from most radars. The factors are a logistic regression's.
+func (v *vessel) isPlainlyAPiece(g *scene.Group, host *vessel, hosts *scene.Group) bool {
+	const perOwnOdds, perDrift, perAside, perFurtherFeed, inACrowd, onceShown, listed = 0.56, 0.79, 0.46, 0.76, 2, 0.86, 0.7
+	d := g.From(&hosts.Point, g.Scale)
+	_, aside := host.hull.Place(d.E, d.N, g.Cov.Position())
+	odds := float64(perOwnOdds*v.asPiece.ownOdds) + damped(perDrift, driftBetween(g, hosts)) + damped(perAside, aside) + damped(perFurtherFeed, v.mostFeeds-1)
+	if host.crowded { // moored boats do not drift apart
+		odds += inACrowd
+	}
+	if v.everShown {
+		odds += onceShown
+	}
+	if v.wholeID != 0 {
+		odds += listed
+	}
+	return odds < 0
+}
+
+// isLikelyAPart reports whether a group that lies on another's hull is to have part_of, given the sites' testimony. A ship's end
+// is mostly young and vague, moves just as the ship does, and is unseen by the radars that do not split the hull.
+func (v *vessel) isLikelyAPart(testimony ownness, g, whole *scene.Group, nowMs int64) bool {
+	const usual, perOwnOdds, perDrift, perUnseen, perAgeS, oldS, perVariance, kept = 1.35, 0.72, 0.92, 2.86, 0.47, 60, 0.44, 0.4
+	const mostByLooks = 0.3 // sharp radars may hold a ship's ends apart for good
+	byLooks := usual - float64(perUnseen*v.shareUnseen()) + damped(perAgeS, min(oldS, float64(nowMs-v.foundedMs)/1000))
+	byLooks -= damped(perVariance, g.Cov[gaussian.EE]+g.Cov[gaussian.NN])
+	odds := float64(perOwnOdds*testimony.ownOdds) + damped(perDrift, driftBetween(g, whole)) + min(byLooks, mostByLooks)
+	return odds < 0 || v.wholeID != 0 && odds < kept
+}
+
+// driftBetween returns the squared Mahalanobis distance between two groups' velocities.
+func driftBetween(a, b *scene.Group) float64 {
+	return a.Cov.Speed().Plus(1, b.Cov.Speed()).Distance(a.Ve-b.Ve, a.Vn-b.Vn)
 }
 
 // oddsAgainstClutter returns the log odds that a hidden group is a vessel with no other track, and not clutter. Beside a ship its

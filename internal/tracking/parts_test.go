@@ -63,3 +63,13 @@ func TestMooredBoatsAreNotListedAsTheEndsOfAShip(t *testing.T) {
 		}
 	}
 }
+
+// Two radars have a track at each end of the stated hull, and both move just as the ship does. The third sees its middle.
+func TestThePlainEndsOfAShipAreFusedAndNotListed(t *testing.T) {
+	s, heard, ends := newSea(t), []ship{tanker.broadcast(bridgeAft)}, []ship{tanker.moved(-84, 0), tanker.moved(84, 0).called("bow")}
+	s.amongHulls(30, heard, wholeHull, wholeHull, wholeHull)
+	for range 20 {
+		s.amongHulls(1, heard, ends, ends, wholeHull)
+		s.wantTracks(2)
+	}
+}

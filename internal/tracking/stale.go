@@ -181,18 +181,18 @@ func (t *strand) isStale() bool { return t.timeMs <= t.staleUntilMs }
 // markCopiesOfHung finds the strands that only repeat those of a hung site. They may be new, and so have no past to show it.
 func (l siteList) markCopiesOfHung(now *moment) {
 	hung := l.hungStrands(now)
-	for number := 0; number < len(l) && len(hung.strands) > 0; number++ {
+	for number := range l {
 		s, passesOn := &l[number], false
-		for k := 0; k < len(s.strands) && !s.motion.frozen; k++ {
+		for k := 0; k < len(s.strands) && len(hung.strands) > 0 && !s.motion.frozen; k++ {
 			t := &s.strands[k]
 			if !t.isStale() && (!t.slip.hasMoved() || t.treadsWater() || t.liesUnchanged()) {
-				for original := range hung.near(t, now) {
-					t.markIfCopyOf(original)
+				if original := hung.originalOf(t, now); original != nil {
+					t.markAsCopyOf(original, s.passesOnHung)
 				}
 			}
 			passesOn = passesOn || t.isStale()
 		}
-		if passesOn {
+		if s.passesOnHung = passesOn; passesOn {
 			s.markBlends(&hung, now)
 		}
 	}
@@ -201,18 +201,18 @@ func (l siteList) markCopiesOfHung(now *moment) {
 // markBlends finds a relay's strands that may be partly made of a hung one. When a vessel passes the place of that, and moves alike,
 // the relay fuses the two. The copy then goes missing, and the vessel's track is held back.
 func (s *site) markBlends(hung *hungStrands, now *moment) {
-	const alikeMps = 3
+	const reachM, alikeMps = 200, 3
 	copied := map[*strand]bool{}
 	for k := range s.strands {
 		if t := &s.strands[k]; t.isStale() && t.timeMs > s.newestMs-secondMs {
-			for original := range hung.near(t, now) {
-				copied[original] = copied[original] || t.report.changeMps(original.report) <= roundingMps
+			if original := hung.originalOf(t, now); original != nil {
+				copied[original] = true
 			}
 		}
 	}
 	for k := range s.strands {
 		if t := &s.strands[k]; !t.isStale() {
-			for original := range hung.near(t, now) {
+			for original := range hung.near(t, reachM, now) {
 				if !copied[original] && t.report.changeMps(original.report) < alikeMps && t.mayHaveMet(original, now) {
 					t.blendedUntilMs, t.blendedForMs = t.timeMs, max(t.blendedForMs, original.slip.stuckMs)
 				}
@@ -236,17 +236,33 @@ type hungStrands struct {
 	index   nearby.Index
 }
 
-// near yields the first few that lie near a strand.
-func (h *hungStrands) near(t *strand, now *moment) iter.Seq[*strand] {
-	const reachM, mostTried = 200, 16
+// near yields those that lie within some reach of a strand.
+func (h *hungStrands) near(t *strand, reachM float64, now *moment) iter.Seq[*strand] {
 	return func(yield func(*strand) bool) {
-		point, tried := now.pointOf(t.report, 0, 0), 0
+		point := now.pointOf(t.report, 0, 0)
 		for at := range h.index.Within(&point, geo.ScaleAt(t.report.Lat), reachM, reachM) {
-			if tried++; tried > mostTried || !yield(h.strands[at]) {
+			if !yield(h.strands[at]) {
 				return
 			}
 		}
 	}
+}
+
+// originalOf returns the nearest of those whose velocity a strand repeats, or nil. A relay whose bearings are off turns a copy
+// about its mast, which keeps the speed, and moves it aside by the turn times its range.
+func (h *hungStrands) originalOf(t *strand, now *moment) (nearest *strand) {
+	const carriedM, furthestM, rangeM, widestTurn = 200, 1000, 40_000, 0.05 // the last in radians
+	point, scale, speedMps, leastM := now.pointOf(t.report, 0, 0), geo.ScaleAt(t.report.Lat), math.Sqrt(t.report.speed2()), math.Inf(1)
+	for original := range h.near(t, furthestM, now) {
+		if math.Abs(math.Sqrt(original.report.speed2())-speedMps) > roundingMps {
+			continue
+		}
+		other, turn := now.pointOf(original.report, 0, 0), max(0, t.report.changeMps(original.report)-roundingMps)/max(speedMps, roundingMps)
+		if apartM := math.Sqrt(other.From(&point, scale).LengthM2()); turn <= widestTurn && apartM < min(leastM, carriedM+float64(turn*rangeM)) {
+			nearest, leastM = original, apartM
+		}
+	}
+	return nearest
 }
 
 func (l siteList) hungStrands(now *moment) (hung hungStrands) {
@@ -270,11 +286,13 @@ func (r *Reading) isAtRest() bool { return r.speed2() <= creepMps*creepMps }
 // liesUnchanged reports whether a strand is at rest, and has had no news for longer than a radar takes to look.
 func (t *strand) liesUnchanged() bool { return t.report.isAtRest() && t.slip.steadyMs > coastMs }
 
-// markIfCopyOf makes a strand as old as a hung one with just its velocity. A sound receiver has the same fix until the next is sent.
-// Every vessel at rest has that velocity, so there it must claim as much too, and is only widened.
-func (t *strand) markIfCopyOf(hung *strand) {
+// markAsCopyOf makes a strand as old as a hung one with just its velocity. A sound receiver has the same fix until the next is sent.
+// Every vessel at rest may have that velocity, so there it must claim as much too, and is only widened. But an echo's velocity
+// has noise, which a site that passes on hung tracks does not repeat by chance.
+func (t *strand) markAsCopyOf(hung *strand, passesOnHung bool) {
 	switch {
-	case t.report.changeMps(hung.report) > roundingMps:
+	case passesOnHung && t.liesUnchanged() && t.report.MMSI == 0 && t.report.speed2() > roundingMps*roundingMps:
+		t.staleUntilMs = t.timeMs
 	case hung.report.isAtRest():
 		if t.liesUnchanged() && math.Abs(t.report.claimedM2()/hung.report.claimedM2()-1) < 0.1 {
 			t.slip.stuckMs = t.slip.steadyMs

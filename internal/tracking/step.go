@@ -8,6 +8,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/tracking/associate"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
 	"coastpic/internal/tracking/parallel"
@@ -41,12 +42,13 @@ type listing struct {
 
 // member is one of a vessel's strands, or one of its guests'.
 type member struct {
-	site, at int32
-	worth    float32 // as in scene.Source
-	guest    bool    // and not of a piece of its hull, which is fused with the rest
+	site, at        int32
+	worth, discount float32 // as in scene.Source
+	guest           bool    // and not of a piece of its hull, which is fused with the rest
 }
 
 func newStep(memory, final *Memory, places []int32, mergers map[int32]*merger, s *scene.Scene, now *moment) *Step {
+	associate.DiscountOverlaps(s, func(g int32) bool { return places[g] != none && memory.vessels[places[g]].shown })
 	step := &Step{memory: memory, final: final, now: now}
 	step.scans = sync.OnceValue(func() []openScans { return openScansOf(now.Batches, len(now.Sites)) })
 	step.departures = sync.OnceValue(now.departuresBySite)
@@ -95,7 +97,7 @@ func newStep(memory, final *Memory, places []int32, mergers map[int32]*merger, s
 					source := &s.Sources[i]
 					of := &memory.vessels[places[source.Group]]
 					guest := part == 1 && (!of.piece || of.host != places[g])
-					members = append(members, member{source.Site, source.Strand - memory.sites[source.Site].first, source.Worth, guest})
+					members = append(members, member{source.Site, source.Strand - memory.sites[source.Site].first, source.Worth, source.Discount, guest})
 				}
 			}
 			l := listing{s.Groups[g].Point, &memory.vessels[places[g]], members[start:], nil}

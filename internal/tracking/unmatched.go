@@ -24,7 +24,7 @@ func (q *inquiry) countUnmatched(g int32) {
 	offM2, told, second := fix.From(&group.Point, group.Scale).LengthM2(), &v.told, q.now.TimeMs/secondMs
 	isOffHull := v.sightings >= corroborated && !fix.Discredited && offM2 > offHullM*offHullM
 	switch {
-	case isOffHull, v.silence > max(unseenVotes, v.sightings+1), told.isInDoubt(), v.sightings == 0 && told.ownEchoMs == 0 && q.isWatched(g):
+	case isOffHull, v.creepsOverAHull(fix), v.silence > max(unseenVotes, v.sightings+1), told.isInDoubt(), v.sightings == 0 && told.ownEchoMs == 0 && q.isWatched(g):
 		told.unmatchedS = min(told.unmatchedS+1, 3*unmatchedForS)
 	case told.unmatchedS == 0, offM2 >= onHullM*onHullM:
 	case v.sightings > 0 && isUnderWay(group) && v.hasOwnEchoes(group, q.Scene, fix):
@@ -32,6 +32,13 @@ func (q *inquiry) countUnmatched(g int32) {
 	case second%borrowedS == 0, second%makeUpS == 0 && (v.sightings == 0 || told.ownEchoMs != 0 || !told.isUnmatched()):
 		told.unmatchedS--
 	}
+}
+
+// creepsOverAHull reports whether a boat's fix has echoes that are too large for it, and moves too slowly for radars to tell whether
+// they go with it. At speed they can: an echo that keeps pace is a tug's ship, and passesOver finds one that does not.
+func (v *vessel) creepsOverAHull(fix *scene.Source) bool {
+	const underWayMps, plainMps = 1, 3
+	return v.lacksEchoes && v.stated && v.hull.LengthM < shipM && fix.Speed2() > underWayMps*underWayMps && fix.Speed2() < plainMps*plainMps
 }
 
 // hasOwnEchoes reports whether most of the tracks that see a broadcast began on it, as on coming out of a shadow.

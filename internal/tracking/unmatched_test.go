@@ -77,3 +77,16 @@ func TestAFixThatIsALittleOffAfterMinutesIsBelieved(t *testing.T) {
 		t.Errorf("the tracks are %+v", s.tracks)
 	}
 }
+
+// The radars see only the dark ship that the tug lies beside.
+func TestABroadcastWhoseEchoesAreListedApartIsUnconfirmed(t *testing.T) {
+	for abeamM, want := range map[float64]api.Flags{0: 0, 45: api.Unconfirmed} {
+		s, tug := newSea(t), tanker.moved(0, abeamM).broadcast(&api.Particulars{LengthM: 12, BeamM: 4})
+		tug.e = tanker.e
+		echo := []ship{{ve: tanker.ve, sigma: 20}}
+		s.amongHulls(60, []ship{tug}, echo, echo, echo)
+		if track := s.trackOf(tug); track.MMSI == 0 || track.Flags&api.Unconfirmed != want {
+			t.Errorf("%.0f m from the echoes, the track is %+v", abeamM, track)
+		}
+	}
+}

@@ -22,7 +22,9 @@ func monitorOf(sites siteList, now *moment) *integrity.Monitor {
 		site := &now.Sites[number]
 		mast := now.mastOf(number)
 		described[number] = integrity.NewSite(site, gaussian.Point{Lat: mast.Lat, Lon: mast.Lon}, &now.known.site(number, site).alignment)
-		if looped[number] = sites[number].lagging() > 0; site.Independent {
+		looped[number] = sites[number].lagging() > 0
+		described[number].Suspect = now.mayBeInFaultyLoop(number, &sites[number])
+		if site.Independent {
 			declared = append(declared, number)
 		}
 	}
@@ -33,7 +35,8 @@ func monitorOf(sites siteList, now *moment) *integrity.Monitor {
 		for _, peer := range now.known.site(a, first).record.Peers {
 			b, second := peer.Number, &now.Sites[peer.Number]
 			mayFollow := looped[a] && !second.Independent || looped[b] && !first.Independent // a follower's own noise makes it look unlike the loop
-			if peer.Count >= enoughComparisons && !mayFollow && !families.join(a, b) {
+			shareHung := sites[a].passesOnHung && b < len(sites) && sites[b].passesOnHung
+			if peer.Count >= enoughComparisons && !mayFollow && !shareHung && !families.join(a, b) {
 				m.SetApart(a, b)
 			}
 		}
@@ -46,6 +49,12 @@ func monitorOf(sites siteList, now *moment) *integrity.Monitor {
 		}
 	}
 	return m
+}
+
+// mayBeInFaultyLoop reports whether a site passes on a hung tracker's tracks, or shows a sign of counting its own again.
+func (m *moment) mayBeInFaultyLoop(number int, s *site) bool {
+	const likely = 0.5
+	return s.passesOnHung || s.lagging() > 0 || m.distrustOf(number, s) > likely || s.sluggishness.tracks > 0 && s.multiplying() > likely
 }
 
 // families are the sites that one sensor's fault may reach. A relay passes on what it was passed, so that is all to which a chain of related sites
@@ -187,7 +196,7 @@ func (p *painter) verdictAt(v *vessel, way gaussian.Vector) integrity.Verdict {
 		most = 1
 	}
 	verdict := p.judge.Verdict(p.now.monitor, p.sightings, most)
-	if verdict.Witnesses <= 2 && slices.ContainsFunc(p.sightings, p.isMovedOntoOnlyPeer) {
+	if verdict.Witnesses <= 2 && slices.ContainsFunc(p.sightings, p.isMovedOntoOnlyPeer) || p.restsOnDragged() {
 		verdict.Witnesses, verdict.Unchecked = 1, true
 	}
 	return verdict
@@ -200,4 +209,9 @@ func (p *painter) isMovedOntoOnlyPeer(s integrity.Sighting) bool {
 	}
 	record := &p.now.known.site(int(s.Site), &p.now.Sites[s.Site]).record
 	return record.IsContested() || record.IsRegisteredOnOneWord() || record.MayBeFramed()
+}
+
+// isDrawnWithoutEchoes reports whether all of a broadcast's echoes fit it so badly that they are listed apart. They then bear nothing out.
+func (p *painter) isDrawnWithoutEchoes(v *vessel) bool {
+	return v.lacksEchoes && !v.dark && !slices.ContainsFunc(p.sightings, func(s integrity.Sighting) bool { return !s.Named })
 }

@@ -1,7 +1,7 @@
 # T-25 A multiplying loop with slow links was believed
 
 **How it showed.** Three radars feed each other's tracks back into their filters, 5 to 15 s late, and have done so since before the picture began. Their claims settle at 3 to 14 m, as an honest radar's may.
-Of 36 such rings of [the tests' own generator](../../internal/tracking/loop_test.go), 23 missed promise 5, with ANEES of up to 12 and as little as 44% inside.
+Of 36 such rings of the tests' own generator (`internal/tracking/loop_test.go`), 23 missed promise 5, with ANEES of up to 12 and as little as 44% inside.
 
 **Cause.** [The checks for loops](T-19-loop-with-no-witness.md) rested on claims that shrink, or are sharp. These are neither. Their corrections are small for their covariances, but so are those of honest relays that intersect.
 

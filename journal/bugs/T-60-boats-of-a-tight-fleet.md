@@ -1,10 +1,10 @@
-# T-60 Boats of a tight fleet are missed or doubled (open)
+# T-60 Boats of a tight fleet are missed or doubled (within the limit on average; open for single fleets)
 
-**How it shows.** On 7 of 16 fresh seeds of `fleet`, over 2% of the dark boats have no track or two: 2.5% on average, and 13% at worst. Seed 103 has about 22%.
-Four in five of the missed boats lie inside the ellipse of a track that is counted as a neighbour's double.
+**How it shows.** On 24 fresh seeds of `fleet`, 1.2% of the dark boats have no track or two, where the limit is 2%. But six of those seeds are over it, the worst with 7%, and one of `fleet-large` has 3%. Seed 103 has 18%.
+A track that is `ambiguous` stands for nearly all of them: 64 boat-seconds on those 24 seeds had none. The flag is on 2 to 80% of a fleet's dark boats.
 
-**Cause.** The radars' own trackers pass from boat to boat, and lose some. Where one radar tells the boats apart, it now decides. Where none does, their tracks are still grouped crosswise.
-An assignment that is told the true positions gets about half of our figure, and misses 2% on three of those seeds. [fleets.md](../fleets.md) has what was mended and tried.
+**Cause.** Boats pass closer than the radars' noise, and the radars' own trackers then follow one boat twice and lose the next. Nearly every such boat has a track on it, made of its neighbour's echoes.
+An assignment that is told the true positions gets two thirds of our figure on seeds 601 to 616, and misses 2% on four of them. [fleets.md](../fleets.md) has what was mended and tried.
 
-**Tests.** `TestFewBoatsAreMissedOrDoubledThoughEveryRadarMixesThem` is marked as expected to fail. `TestRadarsThatMixAFleetsBoatsDoNotOutvoteOneThatTellsThemApart` and
-`TestAFleetDoesNotMeltAsItsBoatsDrawTogether` hold what was mended.
+**Tests.** `TestFewBoatsAreMissedOrDoubledThoughEveryRadarMixesThem` is marked as expected to fail, on a seed where that assignment fails too.
+`TestEveryBoatThatIsMissedOrDoubledHasAnAmbiguousTrack` holds the flag, and limits how many carry it. The other tests of `tight_fleet_test.go` hold what was mended.

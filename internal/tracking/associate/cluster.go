@@ -2,6 +2,7 @@ package associate
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"coastpic/internal/tracking/nearby"
@@ -80,13 +81,7 @@ func (c *cluster) load(numbers []int32) {
 		}
 	}
 	slices.SortFunc(c.reported, c.byStrand)
-	for rest := c.reported; len(rest) > 0; {
-		count := 1
-		for count < len(rest) && c.Sources[rest[count]].Site == c.Sources[rest[0]].Site {
-			count++
-		}
-		c.turns, rest = append(c.turns, rest[:count]), rest[count:]
-	}
+	c.turns = slices.AppendSeq(c.turns, runs(c.reported, func(i int32) int32 { return c.Sources[i].Site }))
 	const groupsPerFresh = 8 // a large cluster always has a few new sources
 	order, fresh := -1, 0
 	for g := range c.groups {
@@ -98,6 +93,20 @@ func (c *cluster) load(numbers []int32) {
 		order = 1
 	}
 	slices.SortStableFunc(c.turns, func(a, b []int32) int { return order * cmp.Compare(c.Sources[a[0]].Area, c.Sources[b[0]].Area) })
+}
+
+// runs yields the stretches of a list that have one key.
+func runs[T any](list []T, key func(T) int32) iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
+		for first, end := 0, 1; first < len(list); end++ {
+			if end == len(list) || key(list[end]) != key(list[first]) {
+				if !yield(list[first:end]) {
+					return
+				}
+				first = end
+			}
+		}
+	}
 }
 
 func (c *cluster) byStrand(i, j int32) int { return int(c.Sources[i].Strand - c.Sources[j].Strand) }

@@ -74,11 +74,11 @@ func (e *examination) comparePeers() {
 }
 
 // difference returns that of a sample and another site's source. A misaligned radar and its copies are alike as they were sent,
-// however differently they are corrected.
+// however differently they are corrected. Sharp ones that agree as they claim to would seem copies if we raised all their claims, and then never be believed.
 func (e *examination) difference(s *sample, i int32) float64 {
 	own, other := &e.Scene.Sources[s.source], &e.Scene.Sources[i]
 	d, ours, theirs := own.From(&other.Point, own.Scale), own.Cov.Position(), other.Cov.Position()
-	if e.site.mayBeDisplaced() || e.Sites[other.Site].mayBeDisplaced() {
+	if e.site.mayBeDisplaced() || e.Sites[other.Site].mayBeDisplaced() || e.site.onlyRaises(own) && !other.Broadcast && e.areAllRaised(own.Group) {
 		point, cov := e.Uncorrected(i)
 		d, ours, theirs = s.point.From(&point, own.Scale), s.cov.Position(), cov.Position()
 	}

@@ -15,6 +15,8 @@ type Estimate struct {
 	// Worth is the weight that it would deserve if only accuracy mattered: 1 for a report of its own,
 	// less for one of several copies.
 	Worth float64
+	// Discount is the part of its share, under 1, that it gives up because it may be of another vessel.
+	Discount float64
 	// Extent is the part of its covariance that is only for where on the hull it lies.
 	Extent gaussian.Plane
 }

@@ -189,3 +189,13 @@ func TestABearingDoesNotOutweighTheEchoThatPlacesItsVessel(t *testing.T) {
 		t.Errorf("the mean went from %v to %v, and the area grew %.3f times", plainMean, mean, area)
 	}
 }
+
+func TestADiscountMovesTheMeanWithTheWeightAndKeepsTheFloor(t *testing.T) {
+	var unit gaussian.Matrix
+	unit.AddRound(1, 1)
+	estimates := []fuse.Estimate{{Info: &unit, Worth: 1}, {Mean: gaussian.Vector{E: 1}, Info: &unit, Worth: 1, Discount: 0.75}}
+	mean, cov, weights := new(fuse.Fuser).Fuse(estimates, 1.17)
+	if math.Abs(mean.E-0.2) > 1e-3 || math.Abs(weights[1]-0.2) > 1e-3 || cov[gaussian.EE] < 1 {
+		t.Errorf("the mean is %.3f, its variance %.3f, and the weights %v", mean.E, cov[gaussian.EE], weights)
+	}
+}

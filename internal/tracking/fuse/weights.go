@@ -49,6 +49,7 @@ func (f *Fuser) Fuse(estimates []Estimate, budget float64) (mean gaussian.Vector
 	if area, most := f.trade(budget*least), float64(slack*budget*least); area > most {
 		f.retreat((area - most) / (area - least))
 	}
+	f.discount()
 	if f.Anchors {
 		f.anchor()
 	}
@@ -128,6 +129,20 @@ func (f *Fuser) retreat(way float64) {
 		f.shares[i] += float64(way * (f.sharpest[i] - f.shares[i]))
 	}
 	f.measure()
+}
+
+// discount takes each estimate's Discount off its share, whatever that costs in area. Any shares give a valid bound.
+func (f *Fuser) discount() {
+	total, changed := 0.0, false
+	for i := range f.shares {
+		discount := f.estimates[i].Discount
+		f.shares[i] = float64(f.shares[i] * (1 - discount))
+		total, changed = total+f.shares[i], changed || discount > 0
+	}
+	if changed {
+		normalise(f.shares, total)
+		f.measure()
+	}
 }
 
 // measure returns the area, over π, of the bound that the shares give with their best weights.

@@ -17,6 +17,9 @@ import (
 
 // Site is what is known of one site's offsets.
 type Site struct {
+	// Suspect means that it may be handing on tracks that no sensor has any more. That its other tracks are in line then checks nothing.
+	Suspect bool
+
 	mast      gaussian.Point
 	receiver  bool
 	tolerance offsets // as variances
@@ -161,6 +164,8 @@ func (j *Judge) byTolerances(m *Monitor) Verdict {
 		leftM2 := gaussian.Vector{E: east + r.MovedE, N: north + r.MovedN}.LengthM2() // of an offset that is too doubtful to be removed
 		v.Unchecked = v.Unchecked || r.Fused && max(unknown.Major(), leftM2/4) >= uncheckedM*uncheckedM
 	}
+	vouches := func(r ranked) bool { return r.Fused && (r.Named || !m.Sites[r.Site].Suspect) }
+	v.Unchecked = v.Unchecked || !slices.ContainsFunc(j.ranked, vouches)
 	return v
 }
 

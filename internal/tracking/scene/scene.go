@@ -66,7 +66,11 @@ type Source struct {
 	InCrowd bool
 	// Mixing is about how many other vessels' echoes its site's tracker has mixed into it.
 	Mixing float32
-	Area   float64 // of its position's ellipse, over π
+	// Discount is the part of its share in fusion that it gives up, because a neighbour's track may rest on the same boat.
+	Discount float32
+	// ClaimM2 is the variance of position that its report states, which no delay or doubt has widened.
+	ClaimM2 float32
+	Area    float64 // of its position's ellipse, over π
 
 	gaussian.Point
 	Scale     geo.Scale
@@ -153,6 +157,16 @@ func (s *Scene) Reports(g *Group, site int32) bool {
 		}
 	}
 	return false
+}
+
+// SharpestEcho returns the current radar or camera track of a group that claims most, or nil.
+func (s *Scene) SharpestEcho(g *Group) (sharpest *Source) {
+	for _, i := range g.Members {
+		if source := &s.Sources[i]; !source.Hearsay && source.Standing == Current && (sharpest == nil || source.ClaimM2 < sharpest.ClaimM2) {
+			sharpest = source
+		}
+	}
+	return sharpest
 }
 
 // MembersFrom returns those of a settled group's members that are one site's.

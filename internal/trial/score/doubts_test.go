@@ -58,6 +58,22 @@ func TestOnlyATrackThatNoVesselFedHalfOfIsMatchedByDistance(t *testing.T) {
 	}
 }
 
+func TestAMissAndADoubleAreUnflaggedUnlessAnAmbiguousTrackStandsForThem(t *testing.T) {
+	for _, c := range []struct {
+		flags           api.Flags
+		boundM          float64
+		missed, doubled int
+	}{{0, 50, 1, 1}, {api.Ambiguous, 50, 0, 0}, {api.Ambiguous, 30, 1, 0}} {
+		all := once(func(track *api.Track) {
+			track.State, track.Sources[0].Label, track.Sources[1].Label = moved(toyTruth(7), 0, 40), "8", "8"
+			track.Flags, track.BoundM = c.flags, c.boundM
+		}).score().Revisions[0].Strata[All]
+		if all.Missed != 1 || all.Doubled != 1 || all.MissedUnflagged != c.missed || all.DoubledUnflagged != c.doubled {
+			t.Errorf("%+v: %d of %d misses and %d of %d doubles are unflagged", c, all.MissedUnflagged, all.Missed, all.DoubledUnflagged, all.Doubled)
+		}
+	}
+}
+
 func TestCrossedSourcesAreToldApartButStillMiss(t *testing.T) {
 	for offM, want := range map[float64]int{0: 1, 100: 0} {
 		all := once(func(track *api.Track) {

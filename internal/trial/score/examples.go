@@ -13,6 +13,7 @@ type Defect string
 // The defects. The last five break the contract, so that one is too many.
 const (
 	Missed        Defect = "missed"
+	Vanished      Defect = "vanished"
 	Doubled       Defect = "doubled"
 	TakenForPart  Defect = "taken for a part"
 	OutOfBound    Defect = "outside the bound"
@@ -38,7 +39,7 @@ const (
 
 // Defects lists them all, in the order in which they are reported.
 var Defects = []Defect{
-	Missed, Doubled, TakenForPart, OutOfBound, ShortOfHull, False, Renamed, RenamedLate, WrongMMSI, NeedlessFlag, Misleading, GhostShown,
+	Missed, Vanished, Doubled, TakenForPart, OutOfBound, ShortOfHull, False, Renamed, RenamedLate, WrongMMSI, NeedlessFlag, Misleading, GhostShown,
 	Gross, Wide, Inflated, Overconfident, Inaccurate, BelowFloor, BadWeights, UnknownSource, StaleSource, RepeatedID,
 }
 
@@ -109,6 +110,7 @@ func (g *grader) offerExamples(v *vessel, one *Tally) {
 		count  int
 	}{
 		{Missed, one.Missed},
+		{Vanished, one.Vanished},
 		{Doubled, one.Doubled},
 		{TakenForPart, one.TakenForPart},
 		{ShortOfHull, one.Tracks.Count - one.Reaching},

@@ -65,6 +65,7 @@ var gauges = []gauge{
 	ofTally(DarkInStrait, "areaDS", "dark in the strait: area / oracle's", Ratio, areaRatio),
 	ofTally(All, "miss", "missed", Share, missed),
 	ofTally(All, "crossed", "missed, though a neighbour's spare track lies on it", Share, func(t *Tally) float64 { return t.Share(t.Crossed) }),
+	ofTally(All, "vanish", "missed after being shown, with no report listed", Share, func(t *Tally) float64 { return t.Share(t.Vanished) }),
 	ofTally(Strait, "missS", "missed in the strait", Share, missed),
 	ofTally(Dark, "missD", "dark vessels missed", Share, missed),
 	ofTally(Broadcasting, "missB", "broadcasting vessels missed", Share, missed),

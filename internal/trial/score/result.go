@@ -41,7 +41,8 @@ type Tally struct {
 	Due          int     `json:"due"`     // vessels that some site had reported for 5 s
 	Excused      int     `json:"excused"` // due too, but excused; counted in All alone
 	Missed       int     `json:"missed"`
-	Crossed      int     `json:"crossed"` // of the missed, those on which a neighbour's spare track lies
+	Crossed      int     `json:"crossed"`  // of the missed, those on which a neighbour's spare track lies
+	Vanished     int     `json:"vanished"` // of the missed, those that have been shown, and whose reports no track lists
 	Doubled      int     `json:"doubled"`
 	Parts        int     `json:"parts"`          // further tracks that say that they may be a part, and so are not doubles
 	TakenForPart int     `json:"taken_for_part"` // vessels shown only as a part of another
@@ -54,6 +55,9 @@ type Tally struct {
 	Flagged      int     `json:"flagged"`    // with a warning of deceit: disputed, or an MMSI in two places
 	Misleading   int     `json:"misleading"` // outside the ellipse of a track that is not flagged
 	Inflation    float64 `json:"inflation"`  // the greatest, of any source with weight
+	// Of the missed, those outside the bound of every ambiguous track. Of the doubled, those that are left if such tracks do not count.
+	MissedUnflagged  int `json:"missed_unflagged"`
+	DoubledUnflagged int `json:"doubled_unflagged"`
 	// Tracks covers every track of a real vessel, doubles too: an operator believes them all.
 	Tracks        Accuracy                   `json:"tracks"`
 	Bare          Accuracy                   `json:"without_extent"` // the same tracks, as are those counted next
@@ -61,6 +65,7 @@ type Tally struct {
 	OutOfBound    int                        `json:"out_of_bound"`
 	Unchecked     int                        `json:"unchecked"`
 	CheckedInside int                        `json:"checked_inside"` // not unchecked, and inside the 99% ellipse
+	CheckedBeyond int                        `json:"checked_beyond"` // not unchecked, and outside the bound
 	Mixed         int                        `json:"mixed"`          // no one vessel fed half of their weight
 	Against       [ReferenceCount]Comparison `json:"against"`
 }
@@ -198,7 +203,10 @@ func (t *Tally) merge(other *Tally) {
 	t.Excused += other.Excused
 	t.Missed += other.Missed
 	t.Crossed += other.Crossed
+	t.Vanished += other.Vanished
 	t.Doubled += other.Doubled
+	t.MissedUnflagged += other.MissedUnflagged
+	t.DoubledUnflagged += other.DoubledUnflagged
 	t.Parts += other.Parts
 	t.TakenForPart += other.TakenForPart
 	t.False += other.False
@@ -216,6 +224,7 @@ func (t *Tally) merge(other *Tally) {
 	t.OutOfBound += other.OutOfBound
 	t.Unchecked += other.Unchecked
 	t.CheckedInside += other.CheckedInside
+	t.CheckedBeyond += other.CheckedBeyond
 	t.Mixed += other.Mixed
 	for k := range t.Against {
 		t.Against[k].Reference.merge(&other.Against[k].Reference)

@@ -14,6 +14,7 @@ import (
 func (g *grader) tally() {
 	var second Tally
 	g.markCrossed()
+	g.markCovered()
 	for _, v := range g.present {
 		g.follow(v)
 		if !v.truth.Strata.Has(truth.Fixed) {
@@ -32,6 +33,7 @@ func (g *grader) tally() {
 
 func (g *grader) tallyVessel(v *vessel, second *Tally) {
 	one, firstStratum := v.tally(), All+1
+	one.Vanished = oneIf(g.hasVanished(v))
 	if v.isExcused() {
 		second.Excused += one.Due
 		firstStratum = SpoofedFar
@@ -45,6 +47,12 @@ func (g *grader) tallyVessel(v *vessel, second *Tally) {
 			g.result.Strata[stratum].merge(&one)
 		}
 	}
+}
+
+// hasVanished reports whether a vessel that has been shown has left no trace in the picture, though it is still reported.
+func (g *grader) hasVanished(v *vessel) bool {
+	isListed := func(r *report) bool { return r.listedMs[g.kind.index] == g.timeMs }
+	return v.due && v.id != "" && len(v.tracks) == 0 && !slices.ContainsFunc(v.reports, isListed)
 }
 
 func (g *grader) tallyTrack(t *track, second *Tally) {
@@ -94,6 +102,7 @@ func (v *vessel) tally() (t Tally) {
 		t.OutOfBound += oneIf(shown.isOutOfBound())
 		t.Unchecked += oneIf(shown.isUnchecked())
 		t.CheckedInside += oneIf(!shown.isUnchecked() && shown.sample.isInside())
+		t.CheckedBeyond += oneIf(!shown.isUnchecked() && shown.isOutOfBound())
 		t.Mixed += oneIf(shown.mixed)
 		t.WrongMMSI += oneIf(shown.MMSI != 0 && shown.MMSI != v.mmsi)
 		t.Inflation = max(t.Inflation, shown.inflation())
@@ -102,17 +111,17 @@ func (v *vessel) tally() (t Tally) {
 		t.Parts += oneIf(further.isPart())
 		t.Doubled += oneIf(!further.isPart())
 	}
-	if !v.due {
+	if t.DoubledUnflagged = v.unflaggedDoubles(); !v.due {
 		return t
 	}
 	t.Due = 1
 	if len(v.tracks) == 0 {
-		t.Missed, t.Crossed = 1, oneIf(v.crossed)
+		t.Missed, t.Crossed, t.MissedUnflagged = 1, oneIf(v.crossed), oneIf(!v.covered)
 		return t
 	}
 	t.TakenForPart = oneIf(v.tracks[0].isPart())
 	if v.truth.Hull.LengthM == 0 { // where vessels are points, there is no ship that it could be a part of
-		t.Missed = t.TakenForPart
+		t.Missed, t.MissedUnflagged = t.TakenForPart, t.TakenForPart*oneIf(!v.covered)
 	}
 	t.Renamed, t.RenamedLate = oneIf(v.formerID != ""), oneIf(v.renamedLate)
 	t.Disputed, t.Ambiguous, t.Flagged = oneIf(flags&api.Disputed != 0), oneIf(flags&api.Ambiguous != 0), oneIf(flags&Warnings != 0)

@@ -112,3 +112,38 @@ func TestTwoRadarsThatAreAlignedOnlyWithEachOtherAreUnchecked(t *testing.T) {
 		wantWarned(t, seed, revision)
 	}
 }
+
+// Two loops multiply, and hand round a camera's lost tracks. Nothing says which of their tracks those are.
+func TestWhatOnlyAFaultyLoopHoldsIsUnchecked(t *testing.T) {
+	t.Parallel()
+	for _, revision := range revisionsOf(t, "extends: random\n", 71058) {
+		if all := &revision.Strata[score.Unexcused]; all.CheckedBeyond > 0 || all.Tracks.Gross > 0 {
+			t.Errorf("%s: %d are outside their bounds and not unchecked; %d gross errors", revision.Name, all.CheckedBeyond, all.Tracks.Gross)
+		}
+	}
+}
+
+func TestHonestLoopsLeaveFewTracksUnchecked(t *testing.T) {
+	t.Parallel()
+	for _, revision := range revisionsOf(t, "extends: small\nrelays: {loops: 2}\n", 1) {
+		if all := &revision.Strata[score.Unexcused]; all.TrackShare(all.Unchecked) > 0.05 {
+			t.Errorf("%s: %.1f%% are unchecked", revision.Name, 100*all.TrackShare(all.Unchecked))
+		}
+	}
+}
+
+// A tracker hangs with a fleet in view, and the next relay but one turns its copies.
+func TestTurnedCopiesOfAHungTrackersFleetAreLeftOut(t *testing.T) {
+	t.Parallel()
+	const seed = 120571
+	for _, revision := range revisionsOf(t, "extends: varied\n", seed) {
+		wantBounded(t, seed, revision)
+		if all := &revision.Strata[score.Unexcused]; all.Tracks.Gross > 0 || all.Share(all.Doubled) > 0.1 {
+			t.Errorf("%s: %d gross errors, and %.1f%% doubled", revision.Name, all.Tracks.Gross, 100*all.Share(all.Doubled))
+		}
+		// Some boats were at rest when it hung, and have sailed since.
+		if inside := revision.Strata[score.All].Tracks.Coverage(); inside < 0.985 {
+			t.Errorf("%s: %.2f%% are inside their ellipses", revision.Name, 100*inside)
+		}
+	}
+}

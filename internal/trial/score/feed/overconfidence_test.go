@@ -414,3 +414,21 @@ func TestVesselsThatOneOfTwoRadarsPullsAreDisputedThoughItIsRealigned(t *testing
 func TestAFaintPartOfADisputedTrackIsNoGrossError(t *testing.T) {
 	wantPromiseFive(t, "extends: attack-all\n", 8001)
 }
+
+// A radar drags both its tracks of a ship 600 m, onto the end of another, where they would have most of the weight.
+func TestADraggedTrackAmongAnotherVesselsSourcesIsNoGrossError(t *testing.T) {
+	t.Parallel()
+	wantPromiseFive(t, "extends: attack-all\n", 1106)
+}
+
+// For a minute the false fix of an 11 m boat wanders over a dark ship of 377 m at anchor, whose echoes are grouped with it.
+func TestAFalseFixThatCreepsOverALongHullReachesItsSender(t *testing.T) {
+	t.Parallel()
+	wantPromiseFive(t, "extends: hull-spoofers\n", 602)
+}
+
+// The radar drops its dragged tracks, and starts them again 400 m or more from their vessels.
+func TestADraggedTrackThatIsStartedAgainIsNoGrossError(t *testing.T) {
+	t.Parallel()
+	wantPromiseFive(t, "extends: small+hulls+drag\nduration_s: 240\n", 1208)
+}

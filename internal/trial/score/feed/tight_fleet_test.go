@@ -49,6 +49,41 @@ func TestAFleetDoesNotMeltAsItsBoatsDrawTogether(t *testing.T) {
 	}
 }
 
+// On 103 every radar mixes the boats, on 414 one does, and on 402 none. The flag must not simply mark every fleet.
+func TestEveryBoatThatIsMissedOrDoubledHasAnAmbiguousTrack(t *testing.T) {
+	for seed, mostFlagged := range map[uint64]float64{103: 0.85, 414: 0.6, 402: 0.03} {
+		dark := darkBoatsOfFleet(t, 30, seed)
+		if dark.MissedUnflagged+dark.DoubledUnflagged > 0 || dark.Share(dark.Ambiguous) > mostFlagged {
+			t.Errorf("seed %d: %d of %d misses and %d of %d doubles are unflagged, and %.1f%% of the dark boats are ambiguous",
+				seed, dark.MissedUnflagged, dark.Missed, dark.DoubledUnflagged, dark.Doubled, 100*dark.Share(dark.Ambiguous))
+		}
+	}
+}
+
+// Two radars each have a spare track for every seventh boat. Where two such cross, the third radar shows that there is no boat.
+func TestTracksThatOnlyMixingRadarsAgreeOnAreNotShownAsBoats(t *testing.T) {
+	if dark := darkBoatsOfFleet(t, 40, 409); dark.Share(dark.Doubled) > 0.008 {
+		t.Errorf("%.1f%% of the dark boats are doubled", 100*dark.Share(dark.Doubled))
+	}
+}
+
+// Two radars are about as sharp, so each would have most of the weight in one of two neighbours.
+func TestNeighboursDoNotRestOnOneBoatThroughDifferentRadars(t *testing.T) {
+	t.Parallel()
+	if dark := darkBoatsOfFleet(t, 60, 414); dark.Share(dark.Missed+dark.Doubled) > 0.026 {
+		t.Errorf("%.1f%% of the dark boats are missed or doubled", 100*dark.Share(dark.Missed+dark.Doubled))
+	}
+}
+
+// The sharpest radar's tracks slide far through the fleet. If it lost its weight for that, the vaguest would place the boats.
+func TestARadarWhoseTracksSlideThroughAFleetIsNotTakenToDragThem(t *testing.T) {
+	t.Parallel()
+	dark := darkBoatsOfFleet(t, 70, 103)
+	if oracle := dark.InformedOracle(); oracle.RMSERatio() > 1.4 || oracle.AreaRatio() > 2 {
+		t.Errorf("the error is %.2f times the oracle's, and the area %.2f times", oracle.RMSERatio(), oracle.AreaRatio())
+	}
+}
+
 func TestFewBoatsAreMissedOrDoubledThoughEveryRadarMixesThem(t *testing.T) {
 	known.Bug(t, "T-60")
 	if dark := darkBoatsOfFleet(t, 20, 103); dark.Share(dark.Missed+dark.Doubled) > 0.02 {

@@ -1,0 +1,83 @@
+package tracking
+
+import (
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/scene"
+)
+
+// Doubt decides when a track enters the picture. It must not take one out: an operator who has seen a craft would take it to have gone.
+// So a track that has been shown stays while one of its own sites believes in it, and states its low existence. See journal/existence.md.
+
+// From the first chance of being only a neighbour's second track, it is listed as a part. From the second, that neighbour is flagged instead.
+const likelyLeftOver, plainlyLeftOver = 0.5, 0.9
+
+// showDoubtful adds the parts and those tracks to the picture, after the stages that must not build on them.
+func showDoubtful(vessels []vessel, s *scene.Scene, sites siteList, now *moment) ([]vessel, []listedPart) {
+	vessels, parts := listParts(vessels, s, sites, now)
+	parts = keepShown(parts, vessels, s, now)
+	flagForLeftovers(vessels, s, now)
+	return vessels, parts
+}
+
+// keepShown shows the hidden tracks that are to stay. It appends them to the parts, most with no whole.
+func keepShown(parts []listedPart, vessels []vessel, s *scene.Scene, now *moment) []listedPart {
+	first := len(parts)
+	for g := range int32(len(vessels)) {
+		v, group := &vessels[g], &s.Groups[g]
+		if !v.isHidden() || group.Voices == 0 || group.Standing == scene.Ended {
+			continue
+		}
+		e := evidenceOf(v, group, s, now)
+		outvoted := v.silence >= unseenVotes && e.claimed < sureFrom
+		if v.graceS == 0 && (outvoted || !e.isFollowed(group.Standing) || isReflection(g, vessels, s, now)) {
+			continue
+		}
+		whole := int32(none)
+		if v.leftOver > likelyLeftOver || !v.everShown {
+			whole = nearestShown(g, vessels, s)
+		}
+		if whole != none && v.leftOver <= plainlyLeftOver || whole == none && v.everShown { // what was only ever a part does not become a vessel
+			parts = append(parts, listedPart{g, whole, none})
+		}
+	}
+	for _, p := range parts[first:] {
+		vessels[p.group].shown = true
+	}
+	return parts
+}
+
+// isFollowed reports whether some site still gets echoes of a vessel, and believes in it. To miss a turn takes what coasting does.
+func (e *evidence) isFollowed(standing scene.Standing) bool {
+	if standing == scene.Missed && (e.claimed < coastsFrom || e.ageS < establishedS) {
+		return false
+	}
+	return e.claimed >= hideBelow && e.reckonedMs <= slowTurnMs
+}
+
+// isReflection reports whether a group is plainly a ship's second bounce: it lies straight behind the ship as its one radar
+// sees them, it moves with the ship, and the other radars see nothing there.
+func isReflection(g int32, vessels []vessel, s *scene.Scene, now *moment) bool {
+	const reachM, gate = 1000, 9
+	v, group := &vessels[g], &s.Groups[g]
+	if v.mostFeeds >= corroborated || v.silence <= v.feeds {
+		return false
+	}
+	for h := range s.Around(&group.Point, group.Scale, reachM, reachM) {
+		ship, other := &vessels[h], &s.Groups[h]
+		d := group.From(&other.Point, group.Scale)
+		if !ship.shown || ship.longestM() < shipM || !moveAlike(d, &group.Cov, &other.Cov) {
+			continue
+		}
+		spread := group.Cov.Position().Plus(1, other.Cov.Position()).Plus(1, ship.hull.Echo())
+		for source := range s.Voices(group) {
+			mast := now.mastOf(int(source.Site))
+			sight := other.From(&gaussian.Point{Lat: mast.Lat, Lon: mast.Lon}, other.Scale)
+			behind, aside := float64(d.E*sight.E)+float64(d.N*sight.N), float64(d.E*sight.N)-float64(d.N*sight.E)
+			if now.Sites[source.Site].Kind == coast.Radar && behind > 0 && aside*aside < gate*spread.Quadratic(sight.N, -sight.E) {
+				return true
+			}
+		}
+	}
+	return false
+}
