@@ -43,7 +43,7 @@ func (c *codec) signed(x int64) int64 {
 	return int64(folded>>1) ^ -int64(folded&1)
 }
 
-func integers[T ~int | ~int32 | ~int64 | ~uint8 | ~uint32 | ~uint64](c *codec, places ...*T) {
+func integers[T ~int | ~int16 | ~int32 | ~int64 | ~uint8 | ~uint32 | ~uint64](c *codec, places ...*T) {
 	for _, place := range places {
 		set(c, place, T(c.signed(int64(*place))))
 	}

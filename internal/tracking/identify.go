@@ -31,10 +31,12 @@ func (i *identity) remember(name *Name, nowMs int64) {
 	}
 }
 
+// nameless stands for the MMSI of a transponder that sends 0.
+const nameless = 1_000_000_000
+
 // sender returns a report's MMSI. Some transponders send 0, but their status shows that they are transponders. They get a
 // number that no other has, so that they are never taken for the ship beside them.
 func (r *Reading) sender() uint32 {
-	const nameless = 1_000_000_000
 	if r.MMSI == 0 && r.Status.Given {
 		return nameless
 	}
@@ -108,6 +110,7 @@ func identify(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 		}
 		if v.mmsi != 0 {
 			v.heedCalls(group, s, sites)
+			v.borrowParticulars(group, s, sites)
 		}
 	})
 }
@@ -195,7 +198,7 @@ func (i *identity) hear(fix *strand, nowMs int64) {
 	i.heardUntilMs, i.dark = nowMs, nowMs-fix.measuredMs() > 2*fix.report.broadcastGapMs()+secondMs
 }
 
-// borrowParticulars takes the particulars that a guest with the vessel's MMSI gives, if it has none. They are sent
+// borrowParticulars takes the particulars that any source with the vessel's MMSI gives, if it has none. They are sent
 // only every six minutes, so the receiver with the newest fix may not have them yet.
 func (i *identity) borrowParticulars(g *scene.Group, s *scene.Scene, sites siteList) {
 	for _, k := range g.Members {

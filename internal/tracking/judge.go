@@ -47,6 +47,9 @@ func judge(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 		if v.silence = 0; v.feeds < 2*corroborated || v.sightings == 0 || near.distance < companyGate {
 			v.silence = silence(group, s, watchers, e.broadcast && e.underWay)
 		}
+		if v.silence > 0 && v.told.ownEchoMs != 0 && isAlongside(group, vessels, s) {
+			v.silence = 0
+		}
 		v.mostFeeds = max(v.feeds, float64(0.97*v.mostFeeds))
 		unseen := near.unseen(v.silence, v.feeds)
 		v.leftOver = near.leftOver(unseen, e.area)

@@ -182,7 +182,7 @@ func wholeOf(g int32, vessels []vessel, s *scene.Scene, solid bool, nowMs int64)
 		if lone && !cameFirst && d.LengthM2() < boatM*boatM && !vessels[g].keepsAbeam(&vessels[h], group, other, d, nowMs) { // however it moves, since it may be the wake
 			const splitChance = 0.3
 			odds = onBoat + associate.Poll(s, group, other, splitChance)
-		} else if byPlace, possible := vessels[h].offHull(group, other, d); solid && possible {
+		} else if byPlace, possible := vessels[h].offHull(group, other, d); solid && possible && !vessels[g].partsFrom(&vessels[h].course) {
 			odds = byPlace + testimony(group, other, d, s)
 		}
 		if odds < least {

@@ -1,6 +1,7 @@
 package tracking
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -22,6 +23,7 @@ const mostStrayS = 10
 
 // tether finds each vessel's host. No host has a host.
 func tether(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
+	followPartings(vessels, s, now.TimeMs)
 	hosts := make([]int32, len(vessels))
 	parallel.Each(len(vessels), 256, func(g int) {
 		v := &vessels[g]
@@ -37,11 +39,48 @@ func tether(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 	tetherPieces(hosts, vessels, s, now)
 	tetherStale(hosts, vessels, s, sites)
 	tetherDisplaced(hosts, vessels, s)
+	freeSenders(hosts, s)
 	for g := range int32(len(vessels)) {
 		if vessels[g].host = hostAtEnd(hosts, g); vessels[g].host == g {
 			vessels[g].host = none
 		}
 	}
+}
+
+// freeSenders undoes the ties that would leave a transponder with no track, since a track bears one MMSI, or move a call for help to an echo.
+func freeSenders(hosts []int32, s *scene.Scene) {
+	borne := map[int32]uint32{}
+	for g := range int32(len(hosts)) {
+		if hosts[g] == none {
+			continue
+		}
+		group, host := &s.Groups[g], hostAtEnd(hosts, g)
+		own, hostsOwn := cmp.Or(group.MMSI, group.Passed), s.Groups[host].MMSI
+		switch {
+		case hasCall(group, s) && own != cmp.Or(hostsOwn, s.Groups[host].Passed), group.MMSI != 0 && own != cmp.Or(hostsOwn, borne[host], own):
+			hosts[g] = none
+		case group.MMSI != 0:
+			borne[host] = own
+		}
+	}
+}
+
+// hasCall reports whether one of a group's own sources asks for help. A guest has no identity to say so.
+func hasCall(g *scene.Group, s *scene.Scene) bool {
+	return g.Beacon || slices.ContainsFunc(g.Members, func(i int32) bool { return s.Sources[i].Calling && s.Sources[i].Standing != scene.Ended })
+}
+
+// areHeardApart reports whether one receiver has held a broadcast of each of two groups at the same time, and gone on reporting both.
+func areHeardApart(a, b *scene.Group, s *scene.Scene) bool {
+	for one := range s.Voices(a) {
+		for _, i := range s.MembersFrom(b, one.Site) {
+			if other := &s.Sources[i]; one.Broadcast && other.Broadcast && other.Standing != scene.Ended &&
+				min(one.AgeMs+one.HeldMs, other.AgeMs+other.HeldMs) > max(one.AgeMs, other.AgeMs) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // tetherStale finds the groups that are only an old fix of a vessel, reckoned on by receivers that have missed its newer ones;
@@ -50,7 +89,7 @@ func tetherStale(hosts []int32, vessels []vessel, s *scene.Scene, sites siteList
 	freshest := make(map[uint32]int32, len(hosts))
 	for g := range int32(len(hosts)) {
 		group := &s.Groups[g]
-		if group.MMSI == 0 || group.Standing == scene.Ended {
+		if group.MMSI == 0 || group.MMSI == nameless || group.Standing == scene.Ended {
 			continue
 		}
 		h, known := freshest[group.MMSI]
@@ -63,12 +102,14 @@ func tetherStale(hosts []int32, vessels []vessel, s *scene.Scene, sites siteList
 			stale, fresh, gapMs = h, g, -gapMs
 		}
 		freshest[group.MMSI] = fresh
-		reachM := max(mixedUpM, runM(group, gapMs)+max(vessels[g].hull.LengthM, vessels[h].hull.LengthM))
-		if group.From(&s.Groups[h].Point, group.Scale).LengthM2() > reachM*reachM {
-			continue
-		}
-		if onlyBroadcasts(&s.Groups[stale], s) && hostAtEnd(hosts, fresh) != hostAtEnd(hosts, stale) {
+		lengthM, apartM := max(vessels[g].hull.LengthM, vessels[h].hull.LengthM), math.Sqrt(group.From(&s.Groups[h].Point, group.Scale).LengthM2())
+		switch {
+		case apartM > max(mixedUpM, runM(group, gapMs)+lengthM), hostAtEnd(hosts, fresh) == hostAtEnd(hosts, stale):
+		case apartM > max(mixedUpM, lengthM) && areHeardApart(group, &s.Groups[h], s):
+		case onlyBroadcasts(&s.Groups[stale], s):
 			hosts[stale] = fresh
+		case onlyBroadcasts(&s.Groups[fresh], s) && apartM < lengthM:
+			hosts[fresh] = stale
 		}
 	}
 }
@@ -116,7 +157,7 @@ func outranks(vessels []vessel, s *scene.Scene, a, b int32) bool {
 // sees it, it keeps station, and its sites do not see the parent besides, unless they are only passing on a broadcast.
 func hasDrifted(vessels []vessel, s *scene.Scene, g int32) bool {
 	v, group := &vessels[g], &s.Groups[g]
-	if v.parent == none || group.Voices == 0 || v.feeds >= corroborated {
+	if v.parent == none || group.Voices == 0 || v.feeds >= corroborated || v.hasSailedFrom(v.parent) || hasCall(group, s) {
 		return false
 	}
 	parent := &s.Groups[v.parent]

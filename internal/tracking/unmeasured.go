@@ -45,6 +45,32 @@ func (m *moment) widenForUnmeasuredHull(cov *gaussian.Matrix, v *vessel, echoes 
 	return extent
 }
 
+// endOn returns what a bound must allow for a hull of unknown length that points at all the masts that see it. Each then follows the
+// near end, so their agreeing says nothing of its length, and nor do the coast's other vessels. One mast abeam sees its middle.
+func (p *painter) endOn(v *vessel, speed gaussian.Plane) gaussian.Plane {
+	const sigmas = 1.7 // in the way to the end, so that the bound holds the echo's wandering and its noise as well
+	if v.stated {
+		return gaussian.Plane{}
+	}
+	axis, turned, sine := v.trustedAxis(speed), 1.0, 0.0
+	for k := range p.sightings {
+		seen := &p.sightings[k]
+		if !seen.Fused || seen.Named || seen.Relayed {
+			continue
+		}
+		sight := p.now.sightOf(seen.Origin, &seen.Place, seen.Scale)
+		rangeM := max(1, math.Sqrt(sight.LengthM2()))
+		if !axis.IsKnown() { // at worst it points between the masts
+			axis, turned = hull.Axis{East: sight.E / rangeM, North: sight.N / rangeM}, 0.5
+		}
+		sine = max(sine, turned*math.Abs(float64(sight.E*axis.North)-float64(sight.N*axis.East))/rangeM)
+	}
+	longest := axis.Of(v.longestM())
+	shownM := float64(longest.LengthM*sine) + float64(longest.BeamM*math.Sqrt(max(0, 1-float64(sine*sine))))
+	sigmaM := max(0, longest.LengthM/shownM-1) * longest.BeamM / 2 / sigmas
+	return gaussian.Plane{}.Plus(p.now.known.solidity.share(), gaussian.Outer(sigmaM*axis.East, sigmaM*axis.North))
+}
+
 // A ship that has bow for stern is shown beyond its own end. Its antenna lies half of the way to its true centre, so this share of
 // the variance for that is needed to reach the hull at all, and is no extent.
 const offHull = 0.25
@@ -137,6 +163,6 @@ func (v *vessel) longestM() float64 {
 	case v.crowded: // the crowd may be the ends of ships
 		return atAnchorM
 	}
-	speedMps := math.Sqrt(gaussian.Vector{E: v.meanVe, N: v.meanVn}.LengthM2())
+	speedMps := math.Sqrt(v.course.speed2())
 	return fastCraftM + float64((hull.LongestM-fastCraftM)*ramp(speedMps, craftMps, shipMps))
 }

@@ -7,6 +7,7 @@ import (
 	"coastpic/internal/coast"
 	"coastpic/internal/tracking/audit"
 	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/geo"
 	"coastpic/internal/tracking/integrity"
 	"coastpic/internal/tracking/scene"
 )
@@ -117,9 +118,21 @@ func (m *moment) sighting(e *estimate, t *strand, site int32, broadcast bool, v 
 		cov = cov.Plus(stuckS*stuckS/4, gaussian.Round(t.report.speed2()))
 	}
 	return integrity.Sighting{
-		Site: site, Place: e.Point, Scale: e.scale, E: d.E, N: d.N, MovedE: e.corrected.E, MovedN: e.corrected.N, Cov: cov.Plus(1, e.onHull),
-		Named: t.report.MMSI != 0, Noisy: t.report.growthM2() > 0, Relayed: t.report.MMSI == 0 && m.Sites[site].Kind == coast.AIS,
+		Site: site, Origin: t.origin(site, m), Place: e.Point, Scale: e.scale, E: d.E, N: d.N, MovedE: e.corrected.E, MovedN: e.corrected.N, Cov: cov.Plus(1, e.onHull),
+		Named: t.report.MMSI != 0, Noisy: t.report.growthM2() > 0, Relayed: t.report.MMSI == 0 && m.Sites[site].Kind == coast.AIS || m.isFarBeyond(site, &e.Point, e.scale),
 	}
+}
+
+// sightOf returns the way from a site's mast to a point.
+func (m *moment) sightOf(site int32, p *gaussian.Point, scale geo.Scale) gaussian.Vector {
+	mast := m.mastOf(int(site))
+	return p.From(&gaussian.Point{Lat: mast.Lat, Lon: mast.Lon}, scale)
+}
+
+// isFarBeyond reports whether a radar or a camera cannot have seen a point for itself, by the range that the coast file gives it.
+func (m *moment) isFarBeyond(site int32, p *gaussian.Point, scale geo.Scale) bool {
+	reachM := 2 * m.Sites[site].RangeM
+	return m.Sites[site].Kind != coast.AIS && reachM > 0 && m.sightOf(site, p, scale).LengthM2() > reachM*reachM
 }
 
 // alignmentAfter returns a site's alignment, with a sample of its tracks held against their sharpest witnesses.
@@ -178,7 +191,8 @@ func (m *moment) sharpestWitness(own *scene.Source, g *scene.Group, s *scene.Sce
 	for _, i := range g.Members[:min(len(g.Members), mostTried)] {
 		other := &s.Sources[i]
 		sound := other.Standing == scene.Current && !other.Discredited && !other.Stuck
-		if sound && (own.MMSI == 0 || other.MMSI == 0) && m.monitor.SitesApart(own.Site, other.Site) && (sharpest == nil || other.Area < sharpest.Area) {
+		if sound && (own.MMSI == 0 || other.MMSI == 0) && (sharpest == nil || other.Area < sharpest.Area) &&
+			m.monitor.ChainsApart(own.Site, own.Origin, other.Site, other.Origin) && !m.isFarBeyond(other.Site, &other.Point, other.Scale) {
 			sharpest = other
 		}
 	}

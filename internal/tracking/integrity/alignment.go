@@ -47,6 +47,14 @@ type Alignment struct {
 	Pull        offsets
 	// Paired and Parted are fading counts of its tracks that have a witness, and of those that lie beside one which lacks the site.
 	Paired, Parted float64
+	// UncheckedS is the time since it was last compared with a witness.
+	UncheckedS float64
+}
+
+// hasLapsed reports whether a fault may have begun unseen. That is no random walk: it can take up the whole tolerance at once.
+func (a *Alignment) hasLapsed() bool {
+	const latelyS = 10
+	return a.UncheckedS > latelyS
 }
 
 // Review takes in those counts for one look. Association pairs only tracks that agree, so a site that is far out is compared only where it
@@ -65,6 +73,7 @@ func (a *Alignment) Age(seconds float64, site *coast.Site) {
 	tolerance, drift := toleranceOf(site), offsets{}
 	drift.add(seconds/driftS, &tolerance)
 	a.blur(&drift)
+	a.UncheckedS += seconds
 }
 
 // blur adds noise of some variances to the offsets: Y ← (Y⁻¹ + Q)⁻¹, one offset at a time, which holds for a singular Y too.
@@ -81,6 +90,7 @@ func (a *Alignment) blur(variances *offsets) {
 
 // Compare takes in the way from a witness's sighting to the site's own, which counts as some share of an independent sample.
 func (a *Alignment) Compare(site *Site, own, witness *Sighting, share float64) {
+	a.UncheckedS = 0
 	east, north := site.effectsOn(own)
 	precision := gaussian.Plane{}.Plus(share, own.Cov.Plus(1, witness.Cov).Plus(1, gaussian.Round(1)).Inverse())
 	for k := range east {

@@ -30,24 +30,27 @@ type Site struct {
 // NewSite returns a site that stands at a mast, with what has been learned of it.
 func NewSite(described *coast.Site, mast gaussian.Point, learned *Alignment) Site {
 	s := Site{mast: mast, receiver: described.Kind == coast.AIS, tolerance: toleranceOf(described)}
-	s.mean, s.cov = learned.estimate(s.tolerance)
+	if s.mean, s.cov = learned.estimate(s.tolerance); learned.hasLapsed() {
+		s.cov = [3]offsets{{0: s.tolerance[0]}, {1: s.tolerance[1]}, {2: s.tolerance[2]}}
+	}
 	return s
 }
 
 // Sighting is one source of a track, as it was sent, at the picture's time.
 type Sighting struct {
-	Site  int32
-	Place gaussian.Point
-	Scale geo.Scale
-	E, N  float64        // the way to it from the track
-	Cov   gaussian.Plane // as claimed, with the hull that is known
+	// Origin is the site whose track it repeats, or else its own.
+	Site, Origin int32
+	Place        gaussian.Point
+	Scale        geo.Scale
+	E, N         float64        // the way to it from the track
+	Cov          gaussian.Plane // as claimed, with the hull that is known
 	// MovedE and MovedN are how far the audit moved it before it was fused.
 	MovedE, MovedN float64
 	// Named means that it bears an MMSI, and so may rest on the vessel's transponder.
 	Named bool
 	// Noisy means that its velocity is a filter's estimate, which no other filter would match exactly.
 	Noisy bool
-	// Relayed means that its site cannot have sensed it, as a receiver cannot a vessel with no MMSI.
+	// Relayed means that its site cannot have sensed it, as a receiver cannot a vessel with no MMSI, nor a radar one far beyond its range.
 	Relayed bool
 	// Fused means that the track rests on it. One that has been set aside bears nothing out, but may yet be the right one.
 	Fused bool
@@ -75,11 +78,15 @@ func (m *Monitor) SetApart(a, b int) {
 // one track of this one, and a copy keeps its original's velocity.
 func (m *Monitor) Apart(a, b *Sighting) bool {
 	copies := a.Place.Ve == b.Place.Ve && a.Place.Vn == b.Place.Vn && a.Noisy && b.Noisy
-	return (!a.Named || !b.Named) && !copies && !a.Relayed && !b.Relayed && m.SitesApart(a.Site, b.Site)
+	return (!a.Named || !b.Named) && !copies && !a.Relayed && !b.Relayed && m.ChainsApart(a.Site, a.Origin, b.Site, b.Origin)
 }
 
-// SitesApart reports whether two sites share no input.
-func (m *Monitor) SitesApart(a, b int32) bool {
+// ChainsApart reports whether two tracks, each from a site that may have it from another, share no input.
+func (m *Monitor) ChainsApart(a, aOrigin, b, bOrigin int32) bool {
+	return m.sitesApart(a, b) && m.sitesApart(a, bOrigin) && m.sitesApart(aOrigin, b) && m.sitesApart(aOrigin, bOrigin)
+}
+
+func (m *Monitor) sitesApart(a, b int32) bool {
 	pair := uint(a)*uint(len(m.Sites)) + uint(b)
 	return m.apart[pair/64]>>(pair%64)&1 == 1
 }

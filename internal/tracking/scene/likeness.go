@@ -85,6 +85,9 @@ func (s *Scene) Copies(source *Source, among []*Source) (copies float64) {
 	const few = 6
 	for _, other := range among {
 		kin := min(1, s.Likeness.Alike(source, other)/relatedFeed)
+		if source.Origin == other.Origin || source.Origin == other.Site || source.Site == other.Origin {
+			kin = 1
+		}
 		if kin < 1 && (len(among) <= few || source.MMSI != 0 && source.MMSI == other.MMSI) && source.Distance(other) < copyDistance {
 			kin = 1
 		}

@@ -64,6 +64,8 @@ type Source struct {
 	Calling bool
 	// InCrowd means that it is under way, close to several vessels that move alike.
 	InCrowd bool
+	// Origin is the site whose track it repeats, or else its own.
+	Origin int32
 	// Mixing is about how many other vessels' echoes its site's tracker has mixed into it.
 	Mixing float32
 	// Discount is the part of its share in fusion that it gives up, because a neighbour's track may rest on the same boat.

@@ -1,0 +1,97 @@
+package tracking
+
+import (
+	"math"
+
+	"coastpic/internal/tracking/scene"
+)
+
+// A relay may pass on a few of a neighbour's tracks, seconds late and carried on. Their positions then differ as two sensors' do,
+// and the two sites' other tracks really are their own. But carrying a track on leaves its velocity as it was, and no two filters
+// come to the same velocities again and again. So each strand's newest is sought among the recent ones of its vessel's other strands.
+
+// copying is a strand's recent velocities, and whose it repeats.
+type copying struct {
+	recent  [16]velocityMark // that differ, the newest first
+	of      int32            // the site that had them first, while there are any matches
+	matches uint8            // of its new velocities, less those that had none
+	isNew   bool             // the newest has not been sought yet
+}
+
+// velocityMark is a velocity in units of roundingMps, which wrap around. The zero mark matches nothing.
+type velocityMark [2]int16
+
+func (m velocityMark) matches(other velocityMark) bool {
+	return uint16(m[0]-other[0]+1) <= 2 && uint16(m[1]-other[1]+1) <= 2 && other != velocityMark{}
+}
+
+func (c *copying) note(r *Reading) {
+	mark := velocityMark{int16(int64(math.Round(r.Ve / roundingMps))), int16(int64(math.Round(r.Vn / roundingMps)))}
+	if mark == c.recent[0] || mark == (velocityMark{}) {
+		return
+	}
+	c.isNew = c.recent[0] != velocityMark{} || r.growthM2() > 0 // a velocity that never changes may be simply true
+	copy(c.recent[1:], c.recent[:])
+	c.recent[0] = mark
+}
+
+// origin returns the site whose track a strand of some site repeats, or else that site. One match may be chance, but a new strand has shown nothing else.
+func (t *strand) origin(site int32, now *moment) int32 {
+	if c := &t.copying; (c.matches > 1 || c.matches == 1 && t.timeMs-t.sinceMs < settledMs) && uint(c.of) < uint(len(now.Sites)) {
+		return c.of
+	}
+	return site
+}
+
+// findCopies brings each source's Origin up to date.
+func findCopies(s *scene.Scene, sites siteList, now *moment) {
+	const mostTried, mostMatches = 32, 8
+	s.Each(func(g int) {
+		members := s.Groups[g].Members
+		members = members[:min(len(members), mostTried)]
+		for _, i := range members {
+			source := &s.Sources[i]
+			if source.Broadcast { // all of those are one witness anyway
+				continue
+			}
+			t := sites.strandOf(source)
+			c := &t.copying
+			if !c.isNew || c.matches == 0 && source.TenureS*secondMs > settledMs && !now.isTurnOf(int64(g)) {
+				continue
+			}
+			if site := firstToReport(c.recent[0], source.Site, members, s, sites); site != none {
+				c.of, c.matches = site, min(c.matches+1, mostMatches)
+			} else if c.matches > 0 {
+				c.matches--
+			}
+			c.isNew, source.Origin = false, t.origin(source.Site, now)
+		}
+	})
+}
+
+// firstToReport returns the other site that had a velocity longest ago, among some sources, or none.
+func firstToReport(mark velocityMark, own int32, members []int32, s *scene.Scene, sites siteList) int32 {
+	first, longest := int32(none), -1
+	for _, i := range members {
+		other := &s.Sources[i]
+		if other.Site == own {
+			continue
+		}
+		recent := &sites.strandOf(other).copying.recent
+		for age := len(recent) - 1; age > longest; age-- {
+			if mark.matches(recent[age]) {
+				first, longest = other.Site, age
+			}
+		}
+	}
+	return first
+}
+
+func (c *copying) code(to *codec) {
+	for k := range c.recent {
+		integers(to, &c.recent[k][0], &c.recent[k][1])
+	}
+	integers(to, &c.of)
+	integers(to, &c.matches)
+	to.flags(&c.isNew)
+}
