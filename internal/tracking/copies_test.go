@@ -1,0 +1,79 @@
+package tracking_test
+
+import (
+	"maps"
+	"math"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking/gaussian"
+)
+
+// Independence and alignment must have been shown, and lately. A copy, however late or partial, adds no witness and shrinks no bound.
+
+func TestALateCopyIsNoWitness(t *testing.T) {
+	for name, ownBoats := range map[string]int{"of every track": 0, "among a radar's own": 8} {
+		t.Run(name, func(t *testing.T) {
+			onSeeds(t, func(w *waters) {
+				for k := range ownBoats {
+					w.launch(200*float64(k)-700, 150*float64(k%3)-2500, 0, 0)
+				}
+				for k := range 10 - ownBoats {
+					w.launch(1500*float64(k-2), w.between(9000, 15_000), w.between(3, 8), 0)
+				}
+				own, copied, lateS, degrees := w.boats[:ownBoats], w.boats[ownBoats:], 4+w.random.IntN(6), w.between(0.5, 1.2)
+				first, second := w.radar(0, w.boats...), newSensor()
+				first.everyS, second.everyS, first.offset = 1, 1, func(b *boat) gaussian.Vector { return turned(b, 0, degrees) }
+				var heard []map[*boat]filter
+				w.site(coast.Radar, 2000, -3000, func() []api.Report {
+					reports := w.look(second, own)
+					if heard = append(heard, maps.Clone(first.tracks)); len(heard) > lateS {
+						for _, b := range copied {
+							reports = append(reports, heard[len(heard)-1-lateS][b].carried(float64(lateS), first.noise).report(b.label))
+						}
+					}
+					return reports
+				})
+				w.sail(40)
+				w.want("one witness, and a bound that holds", 80, 0.01, copied, w.hasTrack(func(b *boat, track *api.Track) bool {
+					return track.Witnesses == 1 && isBounding(b, track)
+				}))
+			})
+		})
+	}
+}
+
+func TestARadarThatSlipsAfterItsLastCheckKeepsItsBound(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		for k := range 4 {
+			w.launch(2500*float64(k)-4000, w.between(7000, 9000), w.between(4, 8), 0)
+		}
+		slipping, witness := w.radar(-3000, w.boats...), w.radar(3000, w.boats...)
+		slipping.noise = 0.5
+		w.sail(100)
+		witness.everyS = math.MaxInt64
+		w.sail(20)
+		slipping.offset = func(b *boat) gaussian.Vector { return turned(b, -3000, 1.2*min(1, float64(w.nowS-120)/60)) }
+		w.want("a bound that holds", 120, 0.01, w.boats, w.hasTrack(isBounding))
+	})
+}
+
+func TestTwoRadarsAheadOfALongDarkShipDoNotShrinkItsBound(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		long := w.launch(0, 14_000, 0, -5)
+		for k := range 4 + w.random.IntN(37) {
+			w.launch(1700*float64(k%8)-6000, 1000+600*float64(k/8), w.between(3, 8), 0)
+		}
+		for _, mastE := range []float64{-2000, 2000} {
+			w.radar(mastE, w.boats...).offset = func(b *boat) (toBow gaussian.Vector) {
+				if b == long {
+					toBow.N = -90
+				}
+				return toBow
+			}
+		}
+		w.sail(60)
+		w.want("a bound that holds", 120, 0.015, []*boat{long}, w.hasTrack(isBounding))
+	})
+}

@@ -1,0 +1,228 @@
+package tracking_test
+
+import (
+	"slices"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+)
+
+// No rule hides a vessel for long: a sure, lasting local track that moves as it states, and lies clear of every shown track, is shown.
+
+func TestWhateverSlowlyPassesABuoyIsShownOnceItIsClear(t *testing.T) {
+	for name, watch := range map[string]func(w *waters, craft, buoy *boat){
+		"a call for help": func(w *waters, craft, buoy *boat) {
+			craft.status = api.Some[uint8](14)
+			w.receiver(10, craft.sending(mmsi1, 10))
+			w.radar(-3000, buoy)
+			w.radar(2000, buoy)
+		},
+		"a yacht": func(w *waters, craft, buoy *boat) {
+			w.receiver(30, craft.sending(mmsi1, 10))
+			w.radar(-3000, buoy)
+			w.radar(2000, buoy)
+		},
+		"a dark boat and its net": func(w *waters, craft, buoy *boat) {
+			w.receiver(30, buoy.sending(mmsi1, 2))
+			w.radar(-3000, craft)
+		},
+		"one site's dark boat": func(w *waters, craft, buoy *boat) {
+			w.radar(-3000, buoy)
+			w.radar(2000, buoy)
+			w.radar(0, craft)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSeeds(t, func(w *waters) {
+				speed := w.between(0.6, 2.8)
+				watch(w, w.launch(-60*speed, w.between(0, 15), speed, 0), w.launch(0, 0, 0, 0))
+				w.sail(60 + int(200/speed))
+				w.want("a track for each", 100, 0, w.boats, w.hasTrack(isNear))
+			})
+		})
+	}
+}
+
+func TestOneStuckTransponderTakesNoOtherVesselWithIt(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		ferry, everyS := w.launch(0, 2000, 12, 0).sending(mmsi1, 40), 10+w.random.Int64N(170)
+		for k := range uint32(3) {
+			w.launch(400*float64(k), 0, 0, 0).sending(mmsi1+1+k, 60)
+		}
+		var last api.Report
+		w.site(coast.AIS, 0, -1000, func() []api.Report {
+			if w.nowS < 40 {
+				last = w.fix(ferry)
+				last.SeenMs = 0
+			}
+			reports := []api.Report{last}
+			for k := 1; k < len(w.boats) && w.nowS%everyS == 1; k++ {
+				reports = append(reports, w.fix(w.boats[k]))
+			}
+			return reports
+		})
+		w.want("the moored ships", 200, 0, w.boats[1:], w.hasTrack(isNear))
+	})
+}
+
+func TestEachMMSIOnTheMooringsHasATrack(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		var seen []*boat
+		for k := range uint32(48) {
+			if yacht := w.launch(50*float64(k%8), 50*float64(k/8), 0, 0).sending(mmsi1+k, 10); k%2 == 0 {
+				seen = append(seen, yacht)
+			}
+		}
+		held := make([]api.Report, len(w.boats))
+		phases := w.random.Perm(180)
+		w.site(coast.AIS, 0, -1000, func() []api.Report {
+			for k, b := range w.boats {
+				if int(w.nowS)%180 == phases[k] {
+					held[k] = w.fix(b)
+					held[k].State = w.noisy(b.Vector, 15, 0.1).report("").State
+				}
+			}
+			return slices.DeleteFunc(slices.Clone(held), func(r api.Report) bool { return r.SeenMs != msAt(w.nowS) })
+		})
+		w.radar(-3000, seen...)
+		w.radar(2000, seen...)
+		w.sail(185)
+		w.want("each MMSI", 200, 0, w.boats, func(b *boat) bool {
+			return slices.ContainsFunc(w.tracks, func(track api.Track) bool { return track.MMSI == b.mmsi })
+		})
+	})
+}
+
+func TestAMessageThatIsReportedTwiceKeepsItsVesselUntilTheNext(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		yacht := w.launch(0, 0, w.between(0, 3), 0).sending(mmsi1, 10)
+		w.receiver(30, yacht)
+		w.scans = append(w.scans, func() {
+			if w.nowS%30 == 1 {
+				w.batches = append(w.batches, batchOf(0, msAt(w.nowS)+300, []api.Report{w.fix(yacht)}, &w.directory))
+			}
+		})
+		w.want("the yacht", 200, 0, w.boats, w.hasTrack(isNear))
+	})
+}
+
+func TestBoatsThatOneRadarHoldsStayAsTheyPassOthers(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		for k := range 24 {
+			w.launch(170*float64(k%6)-150, 6000+170*float64(k/6), 2.5, 0)
+		}
+		for k := range 8 {
+			w.launch(170*float64(k%4)-65, 5850+200*float64(k/4), 2.5, 3)
+		}
+		for k, sees := range [][]*boat{w.boats[:24], w.boats[:24], w.boats} {
+			radar := w.radar(5000*float64(k-1), sees...)
+			radar.sigmaM, radar.noise = 40, 0.4
+		}
+		w.sail(70)
+		w.want("each boat", 70, 0.1, w.boats[24:], w.hasTrack(isNear))
+	})
+}
+
+func TestABoatThatPassesAnAnchoredOneIsNoPartOfIt(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		w.receiver(2, w.launch(-3000, 9000, 6, 0).sending(mmsi1, 350), w.launch(1000, 9000, 6, 0).sending(mmsi1+1, 350))
+		speed := w.between(1.8, 3)
+		pair := []*boat{w.launch(0, 4000, 0, 0), w.launch(90, 4000-110*speed, 0, speed)}
+		for k := range 3 {
+			w.radar(4000*float64(k-1), w.boats...)
+		}
+		w.sail(50)
+		w.want("two vessels", 120, 0.05, pair, w.hasTrack(isNear))
+	})
+}
+
+func TestTwoSendersOfOneMMSIThatAReceiverKeepsApartAreTwo(t *testing.T) {
+	for name, sent := range map[string]struct {
+		mmsi   uint32
+		apartM float64
+		everyS int64
+	}{"moored": {mmsi1, 800, 180}, "nameless": {0, 150, 10}} {
+		t.Run(name, func(t *testing.T) {
+			onSeeds(t, func(w *waters) {
+				for k := range 2 {
+					w.launch(0, sent.apartM*float64(k), 0, 0).sending(sent.mmsi, 10).status = api.Some[uint8](0)
+				}
+				w.receiver(sent.everyS, w.boats...)
+				w.sail(185)
+				w.want("both", 200, 0, w.boats, w.hasTrack(isNear))
+			})
+		})
+	}
+}
+
+// bareReceiver adds one that gives only the MMSI, in every second.
+func (w *waters) bareReceiver(hears *boat) {
+	w.site(coast.AIS, 2000, -1000, func() []api.Report {
+		fix := w.fix(hears)
+		return []api.Report{{Label: fix.Label, State: fix.State, Existence: fix.Existence, MMSI: fix.MMSI}}
+	})
+}
+
+func TestAShipTakesItsSizeFromWhicheverReceiverGivesIt(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		w.bareReceiver(w.launch(0, 4000, 0, 0).sending(mmsi1, 30))
+		w.sail(30)
+		w.site(coast.AIS, 0, -1000, func() []api.Report {
+			fix := w.fix(w.boats[0])
+			fix.SeenMs -= 2000
+			return []api.Report{fix}
+		})
+		w.sail(10)
+		w.want("its size", 20, 0, w.boats, w.hasTrack(func(_ *boat, track *api.Track) bool { return track.Particulars != nil }))
+	})
+}
+
+func TestAReceiverThatGivesNoSizeMakesNoTwinOfALongShip(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		long := w.launch(0, 4000, w.between(5, 8), 0).sending(mmsi1, 350)
+		long.particulars.ToBowM, long.particulars.ToSternM = 310, 40
+		w.radar(-3000, long)
+		w.radar(3000, long)
+		w.receiver(10, long)
+		w.bareReceiver(long)
+		w.bareReceiver(long)
+		w.sail(30)
+		w.want("one track", 80, 0.02, w.boats, func(b *boat) bool { return len(w.tracksOf(b)) == 1 })
+	})
+}
+
+func TestATugThatRadarsLoseAlongsideItsShipIsNotDisputed(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		w.launch(-500, 4000, 4, 0).sending(mmsi1, 250)
+		tug, seen := w.launch(-440, 3858, 4, 2).sending(mmsi1+1, 30), 2
+		for k := range 3 {
+			radar := newSensor()
+			w.site(coast.Radar, 4000*float64(k-1), -1000, func() []api.Report { return w.look(radar, w.boats[:seen]) })
+		}
+		w.receiver(4, w.boats...)
+		w.sail(45)
+		seen = 1
+		w.sail(15)
+		tug.V = 0
+		w.sail(30)
+		w.want("no dispute", 80, 0.1, w.boats, w.hasTrack(func(_ *boat, track *api.Track) bool { return track.Flags&api.Disputed == 0 }))
+	})
+}
+
+func TestAnInventedVesselStaysDisputed(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		for k := range 3 {
+			w.launch(150+200*float64(k), 5000, 0.3, 0)
+		}
+		inventor := newSensor()
+		w.site(coast.Radar, 0, -1000, func() []api.Report { return w.look(inventor, w.boats) })
+		w.radar(-9000, w.boats...)
+		w.radar(9000, w.boats...)
+		w.sail(30)
+		ghost := w.launch(190, 4800, 2, 0)
+		w.sail(90)
+		isPlain := w.hasTrack(func(_ *boat, track *api.Track) bool { return track.Flags&api.Disputed == 0 })
+		w.want("a dispute", 70, 0.25, []*boat{ghost}, func(b *boat) bool { return !isPlain(b) })
+	})
+}
