@@ -33,7 +33,7 @@ One wrong id is a thin sample. After a gap of over 30 s every dark id is flagged
 - A radar that turns in 12 s flagged all its tracks at its second scan, before it was known to be slow. A gap no longer than its site's usual one is none.
 - The first count had two wrong ids with no flag. They were two ships whose ids revision 0 had exchanged before the outage, and put right during it. The count now begins from vessels on which it and the final agree.
 
-**What is left.** A new id can lack its true candidate, as when a fast craft turned hard among four likelier ones. The tracker also exchanges ids between close vessels with no gap at all: those are [`ambiguous`](swapped-ids.md), and not `reacquired`.
+**What is left.** A new id can lack its true candidate, as when a fast craft turned hard among four likelier ones. The tracker also exchanges ids between close vessels with no gap at all: those are `ambiguous`, and not `reacquired`.
 
 ## Candidates by reach
 

@@ -12,12 +12,16 @@ import (
 type codec struct {
 	data             []byte
 	reading, damaged bool
+	clearing         bool // it writes nothing, and only sets each number that is not finite to 0
 	// Each different set of particulars is written once, and then by its number.
 	numbers map[api.Particulars]int
 	listed  []*api.Particulars
 }
 
 func (c *codec) number(x uint64) uint64 {
+	if c.clearing {
+		return x
+	}
 	if !c.reading {
 		c.data = binary.AppendUvarint(c.data, x)
 		return x
@@ -82,6 +86,12 @@ func (c *codec) floats(places ...*float64) {
 	const raw = 3
 	scales := [raw]float64{1e2, 1e4, 1e7}
 	for _, place := range places {
+		if c.clearing {
+			if !isFinite(*place) {
+				*place = 0
+			}
+			continue
+		}
 		form, whole := uint64(raw), int64(0)
 		for k := 0; k < raw && !c.reading; k++ {
 			scaled := math.RoundToEven(*place * scales[k])
@@ -144,6 +154,9 @@ func list[S ~[]T, T any](c *codec, place *S, code func(*T)) {
 }
 
 func (c *codec) particulars(place **api.Particulars) {
+	if c.clearing {
+		return
+	}
 	number := 0
 	if *place != nil {
 		if number = c.numbers[**place]; number == 0 {

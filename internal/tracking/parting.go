@@ -47,11 +47,11 @@ func followPartings(vessels []vessel, s *scene.Scene, nowMs int64) {
 // note takes in the present difference of the two, its covariance, and the speed that both make.
 func (p *parting) note(d gaussian.Vector, cov gaussian.Plane, commonMps float64, nowMs int64) {
 	const leastM, gate, unexplained = 40, 9, 0.5
-	const ofCommonWay, mostForCommonWayM = 0.2, 400 // two vessels seldom keep station so well by chance
+	const creepMps, mostForCommonWayM = 0.7, 400 // two vessels seldom sail together by chance, and a dragged track may state its drag
 	seconds := float64(nowMs-p.untilMs) / 1000
 	p.sailedM[0], p.sailedM[1], p.untilMs = p.sailedM[0]+float64(seconds*d.U), p.sailedM[1]+float64(seconds*d.V), nowMs
 	grown := gaussian.Vector{E: d.E - p.firstM[0], N: d.N - p.firstM[1]}
-	neededM := leastM + min(mostForCommonWayM, ofCommonWay*commonMps*float64(nowMs-p.sinceMs)/1000)
+	neededM := leastM + min(mostForCommonWayM, max(0, commonMps-creepMps)*float64(nowMs-p.sinceMs)/1000)
 	if grown.LengthM2() < neededM*neededM || cov.Distance(grown.E, grown.N) < gate {
 		return
 	}

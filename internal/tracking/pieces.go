@@ -113,7 +113,8 @@ func (h *shape) mayBeAnEnd() bool {
 
 // widenEnd adds what endOf lacks of a spread along one line.
 func (h *shape) widenEnd(spread gaussian.Plane) {
-	if size := spread.EE + spread.NN; size > 0 {
+	const leastM2 = 1e-9 // so that its square is not 0
+	if size := spread.EE + spread.NN; size > leastM2 {
 		h.endOf = h.endOf.Plus(max(0, 1-h.endOf.TraceWith(spread)/(size*size)), spread)
 	}
 }
@@ -182,7 +183,7 @@ func wholeOf(g int32, vessels []vessel, s *scene.Scene, solid bool, nowMs int64)
 		if lone && !cameFirst && d.LengthM2() < boatM*boatM && !vessels[g].keepsAbeam(&vessels[h], group, other, d, nowMs) { // however it moves, since it may be the wake
 			const splitChance = 0.3
 			odds = onBoat + associate.Poll(s, group, other, splitChance)
-		} else if byPlace, possible := vessels[h].offHull(group, other, d); solid && possible && !vessels[g].partsFrom(&vessels[h].course) {
+		} else if byPlace, possible := vessels[h].offHull(group, other, d); solid && possible && !vessels[g].passes(&vessels[h]) {
 			odds = byPlace + testimony(group, other, d, s)
 		}
 		if odds < least {
@@ -190,6 +191,13 @@ func wholeOf(g int32, vessels []vessel, s *scene.Scene, solid bool, nowMs int64)
 		}
 	}
 	return whole, min(least, surelyOwn)
+}
+
+// passes reports whether several feeds see a group make way past another that lies still, or the other way round. A piece keeps its
+// place on the hull. One feed's echo may wander along that, and under way they all do.
+func (v *vessel) passes(other *vessel) bool {
+	const stillMps = 0.7
+	return v.feeds >= corroborated && min(v.course.speed2(), other.course.speed2()) < stillMps*stillMps && v.partsFrom(&other.course)
 }
 
 // keepsAbeam reports whether a group has outlived a tracker's usual double, and lies plainly to the side of a vessel under way.

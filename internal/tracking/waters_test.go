@@ -55,7 +55,7 @@ func (w *waters) launch(e, n, ve, vn float64) *boat {
 // sending gives a boat a transponder. Its antenna is a third of its length from the stern.
 func (b *boat) sending(mmsi uint32, lengthM float64) *boat {
 	b.mmsi, b.particulars = mmsi, &api.Particulars{
-		LengthM: lengthM, BeamM: lengthM / 7, ToBowM: lengthM * 2 / 3, ToSternM: lengthM / 3, ToPortM: lengthM / 14, ToStarboardM: lengthM / 14,
+		LengthM: uint32(lengthM), BeamM: uint32(lengthM / 7), ToBowM: lengthM * 2 / 3, ToSternM: lengthM / 3, ToPortM: lengthM / 14, ToStarboardM: lengthM / 14,
 	}
 	return b
 }

@@ -149,7 +149,7 @@ func (c *cluster) hasRoom(g int32, source *scene.Source) bool {
 // cost returns what it costs to put a source in a group.
 func (c *cluster) cost(source *scene.Source, g int32) float64 {
 	others, group := c.othersIn(g, source.Site), &c.groups[g]
-	if clashes(source, others) || g != source.Group && isTooVagueToJoin(source, others, group.Known) {
+	if clashes(source, others) || g != source.Group && (isTooVagueToJoin(source, others, group.Known) || others.MMSI != 0 && outlasts(source, group.Members, c.Scene)) {
 		return math.Inf(1)
 	}
 	squared, det := others.Misfit(source, group.Spread)
@@ -168,6 +168,20 @@ func (c *cluster) cost(source *scene.Source, g int32) float64 {
 // isTooVagueToJoin reports whether a broadcast would fit a group only because it fits anything. It stays where it is, unless it is new.
 func isTooVagueToJoin(source *scene.Source, others *scene.Consensus, known uint32) bool {
 	return source.Broadcast && source.Former != none && mmsiCost(source, others, known) == 0 && saysTooLittle(&source.Point, &source.Cov, others)
+}
+
+// outlasts reports whether some sources are only the overdue fixes of a vessel under way, and an echo was already followed elsewhere
+// when those were sent. That they have been reckoned on towards it does not make it their vessel, which may have sunk.
+func outlasts(echo *scene.Source, members []int32, s *scene.Scene) (overdue bool) {
+	const overdueMs = 32_000
+	for _, i := range members {
+		if fix := &s.Sources[i]; fix.Standing != scene.Ended {
+			if overdue = fix.Hearsay && fix.MMSI != echo.MMSI && fix.Speed2() > stillSpeed2 && fix.SeenAgoMs > overdueMs && echo.HeldMs > fix.SeenAgoMs; !overdue {
+				break
+			}
+		}
+	}
+	return overdue
 }
 
 // clashes reports whether a source cannot be of the same vessel as some others, wherever they are.

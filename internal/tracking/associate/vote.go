@@ -35,7 +35,7 @@ func Distinct(a, b *scene.Group) bool {
 
 // apart returns the log odds that two settled groups are different vessels.
 func apart(s *scene.Scene, a, b *scene.Group) float64 {
-	if Distinct(a, b) || isTooVague(a, b) || isTooVague(b, a) {
+	if Distinct(a, b) || isTooVague(a, b) || isTooVague(b, a) || outlasts(&s.Sources[a.Members[0]], b.Members, s) || outlasts(&s.Sources[b.Members[0]], a.Members, s) {
 		return math.Inf(1)
 	}
 	distance, _ := fit(a, b, a.Spread.Plus(1, b.Spread))

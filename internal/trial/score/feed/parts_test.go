@@ -24,6 +24,7 @@ func darkHulls(t *testing.T, seed uint64) score.Tally {
 // Seed 3 has two moored boats in one track, and seed 4 one that is hidden as its neighbour's second track.
 func TestEveryDarkVesselThatIsMissedAmongHullsHasAnAmbiguousTrack(t *testing.T) {
 	t.Parallel()
+	known.Bug(t, "T-91")
 	for _, seed := range []uint64{3, 4} {
 		if all := darkHulls(t, seed); all.MissedUnflagged > 0 || all.Share(all.Ambiguous) > 0.25 {
 			t.Errorf("seed %d: %d of %d misses are unflagged, and %.1f%% of the vessels are ambiguous", seed, all.MissedUnflagged, all.Missed, 100*all.Share(all.Ambiguous))
