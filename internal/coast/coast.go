@@ -73,16 +73,8 @@ func (c Coast) check() error {
 	return cmp.Or(checkZones(c.Zones), c.checkBorders())
 }
 
-// MostSigmaM is the largest min_sigma_m, and mostRangeM goes round the Earth.
-const MostSigmaM, mostRangeM = 1_000_000, 40_000_000
-
-// CheckSize says whether the site's figures are too large to be meant. Check does not, so that a stored site always opens.
-func (s Site) CheckSize() error {
-	if s.RangeM > mostRangeM || s.MinSigmaM > MostSigmaM {
-		return fmt.Errorf(`"range_m" must be at most %d, and "min_sigma_m" at most %d`, mostRangeM, MostSigmaM)
-	}
-	return nil
-}
+// MostSigmaM is the largest min_sigma_m that counts.
+const MostSigmaM = 1_000_000
 
 // Check says what is wrong with the site, if anything.
 func (s Site) Check() error {
