@@ -99,11 +99,31 @@ func (s *told) standWatch(t *testing.T, c *rig.Cluster) {
 		return nil
 	})
 	ask[any](t, c, "POST", "/v1/alerts/"+s.Alerts[0].ID+"/acknowledge", "")
+	if s.Format > 3 {
+		s.callForHelp(t, c)
+	}
 	time.Sleep(2 * time.Second)
 	s.Alerts, s.Notes = alertsOf(t, c, s), ask[struct{ Notes []api.Note }](t, c, "GET", "/v1/notes", "").Notes
 	if len(s.Notes) != vessels {
 		t.Fatalf("the notes are %+v", s.Notes)
 	}
+}
+
+// callForHelp posts the calls of three callers without tracks, and acknowledges one.
+func (s *told) callForHelp(t *testing.T, c *rig.Cluster) {
+	scan := fmt.Appendf(nil, `{"site": "ais-e", "time_ms": %d, "tracks": [], "calls": [{"kind": "beacon", "mmsi": 970000001},
+		{"kind": "dsc", "mmsi": 235000900, "text": "sinking", "lat": 50.3, "lon": 1.3}, {"kind": "text", "text": "MAYDAY yacht Osprey"}]}`, time.Now().UnixMilli())
+	if status, answer := c.Request(0, "POST", "/v1/scans", c.SiteTokens["ais-e"], scan); status != http.StatusOK {
+		t.Fatalf("the calls got %d %s", status, answer)
+	}
+	wanted := len(s.Alerts) + 3
+	rig.Await(t, "the calls' alerts", func() error {
+		if s.Alerts = alertsOf(t, c, s); len(s.Alerts) < wanted {
+			return fmt.Errorf("there are %+v", s.Alerts)
+		}
+		return nil
+	})
+	ask[any](t, c, "POST", "/v1/alerts/"+s.Alerts[len(s.Alerts)-1].ID+"/acknowledge", "")
 }
 
 func (s *told) readPictures(t *testing.T, c *rig.Cluster, untilMs int64) {
