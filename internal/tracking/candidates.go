@@ -17,7 +17,7 @@ import (
 
 const (
 	// More are kept than listed, since most are ruled out as their vessels return.
-	mostCandidates, mostListed = 32, 16
+	mostCandidates, mostListed = 32, 10
 	// leastOdds are asked of a candidate whose id is back on another vessel.
 	leastOdds = 0.01
 )

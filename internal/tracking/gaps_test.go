@@ -139,16 +139,16 @@ func TestANewIDListsOneThatItsLabelsHaveLedElsewhere(t *testing.T) {
 }
 
 func TestANewIDWithMoreCandidatesThanItListsIsReacquired(t *testing.T) {
-	for missing, cutShort := range map[int]bool{16: false, 17: true} {
+	for missing, cutShort := range map[int]bool{10: false, 11: true} {
 		s, newcomer := newSea(t), ship{label: "new", n: -1500, vn: 10}
 		var boats []ship
 		for k := range missing {
-			boats = append(boats, ship{label: strconv.Itoa(k), e: 100 * float64(k%9-4), n: 100 * float64(k/9)})
+			boats = append(boats, ship{label: strconv.Itoa(k), e: 100 * float64(k-5)})
 		}
 		s.steadily(30, radars, boats...)
 		s.run(60, nil)
 		s.steadily(20, radars, newcomer)
-		if s.wantReacquired(newcomer, cutShort); len(s.trackOf(newcomer).MaybeWas) != 16 {
+		if s.wantReacquired(newcomer, cutShort); len(s.trackOf(newcomer).MaybeWas) != 10 {
 			t.Errorf("of %d boats it lists %v", missing, s.trackOf(newcomer).MaybeWas)
 		}
 	}

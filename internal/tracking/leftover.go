@@ -84,8 +84,9 @@ func (c *company) leftOver(unseen, area float64) float64 {
 	}
 	odds := float64(perUnseen*unseen) + portable.Log(max(sharpM2, min(vagueM2, area))/usualM2) + usual
 	odds -= float64(perTenure*portable.Log(1+min(c.tenureS, mostTenureS))) + float64(perDistance*portable.Log(1+c.distance))
-	const lastingS = 50 // no leftover stands by itself for so long, whoever misses it
-	return float64(ramp(c.tenureS, lastingS, mostTenureS) * probability(odds-float64(perCounted*c.mixed*(c.counted-0.5))))
+	const lastingS, mostIfLasting = 50, 0.3 // a group that has stood by itself for so long stays in doubt, but is shown, whoever misses it
+	most := mostIfLasting + float64((1-mostIfLasting)*ramp(c.tenureS, lastingS, mostTenureS))
+	return min(most, probability(odds-float64(perCounted*c.mixed*(c.counted-0.5))))
 }
 
 // crossing returns what the chance of being left over adds to the covariance of each of a group's sources. A new group has not shown that it lasts.
