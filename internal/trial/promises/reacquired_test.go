@@ -73,15 +73,19 @@ func runOutage(t *testing.T, name string, seed uint64, fromS, untilS, endS int64
 	return o
 }
 
+// vesselsOf returns the true vessels that a track's sources follow.
+func (o *outage) vesselsOf(track *api.Track) (vessels []int32) {
+	for _, source := range track.Sources {
+		vessels = append(vessels, o.origins[api.ReportID{Site: source.Site, Label: source.Label, TimeMs: source.TimeMs}])
+	}
+	return slices.Compact(vessels)
+}
+
 // ownersAt returns the tracks of one second whose sources all follow one true vessel, by that vessel. One that is shown twice is left out.
 func (o *outage) ownersAt(second int64, final bool) map[int32]*api.Track {
 	owners, doubled, tracks := map[int32]*api.Track{}, []int32{truth.Clutter}, o.tracks[final][second]
 	for i := range tracks {
-		var vessels []int32
-		for _, source := range tracks[i].Sources {
-			vessels = append(vessels, o.origins[api.ReportID{Site: source.Site, Label: source.Label, TimeMs: source.TimeMs}])
-		}
-		if vessels = slices.Compact(vessels); len(vessels) != 1 || owners[vessels[0]] != nil {
+		if vessels := o.vesselsOf(&tracks[i]); len(vessels) != 1 || owners[vessels[0]] != nil {
 			doubled = append(doubled, vessels...)
 		} else {
 			owners[vessels[0]] = &tracks[i]
@@ -93,29 +97,16 @@ func (o *outage) ownersAt(second int64, final bool) map[int32]*api.Track {
 	return owners
 }
 
-// listedIn returns the former ids of the tracks in some seconds.
-func (o *outage) listedIn(fromS, untilS int64, final bool) map[string]bool {
-	listed := map[string]bool{}
-	for second := fromS; second < untilS; second++ {
-		for _, track := range o.tracks[final][second] {
-			for _, id := range track.Was {
-				listed[id] = true
-			}
-		}
-	}
-	return listed
-}
-
 // idFates counts what became of vessels' ids in an outage.
 type idFates struct {
 	kept, keptFlagged, ships, shipsFlagged int
 	wrong, wrongUnflagged                  int // it has another's id
 	renamed, renamedUnlisted, candidates   int // it has a new one
-	// silent counts the unlisted that are not flagged either, and whose former ids had not ended in a neighbour's track.
+	// silent counts the unlisted that are not flagged either.
 	silent int
 }
 
-func (f *idFates) add(before, after map[int32]*api.Track, merged map[string]bool) {
+func (f *idFates) add(before, after map[int32]*api.Track) {
 	earlier := map[string]bool{}
 	for _, track := range before {
 		earlier[track.ID] = true
@@ -136,7 +127,7 @@ func (f *idFates) add(before, after map[int32]*api.Track, merged map[string]bool
 			count(&f.wrong, &f.wrongUnflagged, now.Flags&api.Reacquired == 0)
 		default:
 			unlisted := !slices.Contains(slices.Concat(now.Was, now.MaybeWas), then.ID)
-			if count(&f.renamed, &f.renamedUnlisted, unlisted); unlisted && now.Flags&api.Reacquired == 0 && !merged[then.ID] {
+			if count(&f.renamed, &f.renamedUnlisted, unlisted); unlisted && now.Flags&api.Reacquired == 0 {
 				f.silent++
 			}
 			f.candidates += len(now.MaybeWas)
@@ -154,6 +145,10 @@ func TestEveryIDThatAnOutagePutsOnAnotherVesselIsFlagged(t *testing.T) {
 	}
 }
 
+func TestACraftThatWasListedAsAPartSaysWhichIDItHad(t *testing.T) {
+	checkOutage(t, "small+real", 26, 16, 0.5)
+}
+
 func checkOutage(t *testing.T, name string, seed uint64, outageS int64, mostFlagged float64) {
 	const fromS, laterS = 30, 20
 	o := runOutage(t, name, seed, fromS, fromS+outageS, fromS+outageS+laterS+12)
@@ -162,7 +157,7 @@ func checkOutage(t *testing.T, name string, seed uint64, outageS int64, mostFlag
 	// Where the two differ, revision 0 is about to take up the final's id, outage or none.
 	maps.DeleteFunc(before, func(vessel int32, t *api.Track) bool { return live[vessel] == nil || live[vessel].ID != t.ID })
 	for _, final := range []bool{false, true} {
-		f.add(before, o.ownersAt(fromS+outageS+laterS, final), o.listedIn(fromS, fromS+outageS, final))
+		f.add(before, o.ownersAt(fromS+outageS+laterS, final))
 	}
 	t.Logf("%+v", f)
 	// With no outage, too, about one vessel in a hundred gets a new id in that time.
