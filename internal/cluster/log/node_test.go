@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -73,15 +71,10 @@ func runNode(text string) error {
 }
 
 func (spec NodeSpec) config(wallClock func() time.Time) (Config, error) {
-	certificate, err := tls.X509KeyPair(spec.CertificatePEM, spec.CertificatePEM)
-	authority := x509.NewCertPool()
-	authority.AppendCertsFromPEM(spec.CertificatePEM)
+	secure, err := mutualTLS(spec.CertificatePEM)
 	return Config{
 		Name: spec.Name, Dir: spec.Dir, Peers: spec.Peers, Listen: spec.Listen, Logs: spec.Logs, Replicas: spec.Replicas,
-		TLS: &tls.Config{
-			MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate},
-			RootCAs: authority, ClientCAs: authority, ClientAuth: tls.RequireAndVerifyClientCert,
-		},
+		TLS:        secure,
 		WallClock:  wallClock,
 		StartAgain: func(string) { panic(syscall.Exec(os.Args[0], os.Args, os.Environ())) },
 		Logger:     slog.New(slog.NewTextHandler(os.Stderr, nil)),

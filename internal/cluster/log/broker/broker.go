@@ -55,7 +55,7 @@ func Start(c Config) (*Broker, error) {
 		}
 		return &Broker{Conn: conn, handshakes: handshakes}, nil
 	}
-	c.TLS = handshakes.watch(c.TLS)
+	c.TLS = staggered(handshakes.watch(c.TLS), c.Name)
 	options, err := c.options()
 	if err != nil {
 		return nil, err
