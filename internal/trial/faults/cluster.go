@@ -21,7 +21,8 @@ type cluster struct {
 	setLink    func(from, to int, c condition)
 	access     client.Cluster
 	adminToken string
-	replicas   int // of each sector
+	replicas   int             // of each sector
+	clockSteps []time.Duration // of the clocks that are wrong
 }
 
 // machine is one node's process, disk and clock, real or simulated.

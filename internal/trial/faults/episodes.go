@@ -231,8 +231,9 @@ func (d *director) strike(k kind, circumstance string, nodes ...int) (end func()
 	}
 	if fault.NoMajority || fault.NoMajorityIn != nil {
 		const settleMs = 100 // a signal takes a moment to stop a process
-		fault.FromMs = time.Now().UnixMilli() + settleMs
+		fault.StruckMs = time.Now().UnixMilli() + settleMs
 	}
+	fault.MostAheadMs = d.mostClocksAhead().Milliseconds()
 	return func() {
 		fault.UntilMs = time.Now().UnixMilli()
 		for _, index := range nodes {

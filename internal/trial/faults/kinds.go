@@ -133,6 +133,25 @@ func stepClock(sign int64) func(target) (mend, error) {
 	}
 }
 
+// stepClock notes the step, so that the checker can be told when most clocks are wrong together.
+func (t target) stepClock(step time.Duration) (mend, error) {
+	setRight, err := t.machine.stepClock(step)
+	t.clockSteps = append(t.clockSteps, step)
+	return func() error {
+		at := slices.Index(t.clockSteps, step)
+		t.clockSteps = slices.Delete(t.clockSteps, at, at+1)
+		return setRight()
+	}, err
+}
+
+// mostClocksAhead returns the step that a majority of the clocks have reached.
+func (c *cluster) mostClocksAhead() time.Duration {
+	if spare := len(c.clockSteps) - (len(c.machines)/2 + 1); spare >= 0 {
+		return max(0, slices.Sorted(slices.Values(c.clockSteps))[spare])
+	}
+	return 0
+}
+
 func whileDown(change func(target) error) func(target) (mend, error) {
 	return func(t target) (mend, error) {
 		t.kill()

@@ -129,6 +129,7 @@ func (a audit) run(ctx context.Context, g *grader) *Result {
 	tasks.Go(func() { a.fetchUnseen(ctx, unseen) })
 	tasks.Wait()
 	for _, c := range recomputed {
+		a.readLateMail(ctx, c)
 		c.check(a.findings)
 	}
 	for _, check := range []func(*findings){a.checkReports, a.checkSources, a.checkContents, a.checkStored, a.checkDrawings, a.checkOrder, a.checkRevisions, a.checkDistress, a.checkFreshExports, a.checkTrails, a.checkDenials} {
@@ -139,7 +140,8 @@ func (a audit) run(ctx context.Context, g *grader) *Result {
 	a.addReports(timeline)
 	a.addRevisions(timeline)
 	firsts := a.takeCensus(ctx, timeline)
-	result := &Result{Findings: a.findings.all, Counted: counted, Notes: a.findings.notes, Timeline: timeline, Unshown: a.findings.unshown}
+	result := &Result{Findings: a.findings.all, Counted: counted, Notes: a.findings.notes, Timeline: timeline, Unshown: a.findings.unshown, AheadMs: a.aheadMs}
+	result.judgeStamps()
 	result.judgeUnshown()
 	firsts.addTo(result)
 	return result

@@ -29,6 +29,7 @@ type recomputation struct {
 	digests sync.Map       // by pictureName
 	// From this second on, the finals are of other rules, or rest on a handover.
 	untilMs int64
+	fedMs   int64 // the last argument of feedUntil
 }
 
 // entry is a record of the sector that has a region at some time.
@@ -107,17 +108,17 @@ func (c *recomputation) feedUntil(untilMs int64) {
 	for ; len(c.waiting) > 0 && c.waiting[0].stampMs <= untilMs; c.waiting = c.waiting[1:] {
 		c.apply(c.waiting[0])
 	}
-	c.waiting = slices.Clone(c.waiting)
+	c.waiting, c.fedMs = slices.Clone(c.waiting), untilMs
 	for _, region := range c.regions {
 		c.apply(entry{region: region, stampMs: untilMs})
 	}
 }
 
 func (c *recomputation) apply(e entry) {
-	if e.stampMs > sector.CutMs(c.untilMs, sector.FinalRevision)+stretchMs {
+	own := c.sectors[c.layout.Regions[e.region].Sector]
+	if e.stampMs > sector.CutMs(c.untilMs, sector.FinalRevision)+stretchMs && own.Wait().Empty() {
 		return
 	}
-	own := c.sectors[c.layout.Regions[e.region].Sector]
 	if d, agreed := own.NextDivision(); agreed && d.AtMs <= e.stampMs {
 		heir := own.Heir()
 		c.sectors[len(c.layout.Sectors)], c.layout = heir, c.layout.Divided(d)
@@ -126,7 +127,18 @@ func (c *recomputation) apply(e entry) {
 		c.apply(e)
 		return
 	}
+	c.endRulesBefore(e, own)
 	c.note(own.Apply(e.stampMs, e.Record))
+}
+
+// endRulesBefore does as the replicas did, if an entry is the first after the stretch in which the rules changed. A final that still waits then gets no more mail.
+func (c *recomputation) endRulesBefore(e entry, own *sector.Sector) {
+	for _, change := range c.record.changes[c.record.layout.Regions[e.region].Sector].Changes {
+		if endMs := (change.ReceivedMs/sector.StretchMs + 1) * sector.StretchMs; change.Act.Kind == api.NewRules && own.ClockMs() < endMs && endMs <= e.stampMs {
+			c.note(own.Apply(endMs-1, sector.Record{}))
+			c.note(sector.Outcome{Cuts: own.Release()})
+		}
+	}
 }
 
 func (c *recomputation) note(outcome sector.Outcome) {
@@ -143,21 +155,39 @@ func (c *recomputation) note(outcome sector.Outcome) {
 	}
 }
 
-// check compares the finals that were served, in order of time, since the first that differs says most.
-func (c *recomputation) check(f *findings) {
+// served yields each final that was served with its recomputed digest, or "". They come in order of time, since the first that differs says most.
+func (c *recomputation) served(yield func(*picture, string) bool) {
 	_ = c.drawing.Wait() // none fails
-	if c.untilMs <= c.record.endMs {
-		f.note(fmt.Sprintf("the rules changed at %d, and the later finals are not recomputed", c.untilMs))
-	}
 	for timeMs := c.record.startMs; timeMs < c.untilMs; timeMs += 1000 {
 		for _, region := range c.regions {
 			name := pictureName{c.layout.Regions[region].ID, timeMs, sector.FinalRevision}
 			digest, _ := c.digests.LoadOrStore(name, "")
 			for _, p := range c.record.pictures[name] {
-				if f.examined(FinalsRecompute, 1); p.digest != digest {
-					f.broken(FinalsRecompute, "%v came from %s as %.12s, and recomputes to %.12q", name, p.from, p.digest, digest)
+				if !yield(p, digest.(string)) {
+					return
 				}
 			}
+		}
+	}
+}
+
+// isBehind reports whether a final that was served has yet to be made.
+func (c *recomputation) isBehind() bool {
+	for _, digest := range c.served {
+		if digest == "" {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *recomputation) check(f *findings) {
+	if c.untilMs <= c.record.endMs {
+		f.note(fmt.Sprintf("the rules changed at %d, and the later finals are not recomputed", c.untilMs))
+	}
+	for p, digest := range c.served {
+		if f.examined(FinalsRecompute, 1); p.digest != digest {
+			f.broken(FinalsRecompute, "%v came from %s as %.12s, and recomputes to %.12q", p.pictureName, p.from, p.digest, digest)
 		}
 	}
 }

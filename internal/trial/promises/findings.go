@@ -19,6 +19,7 @@ const (
 	OneContent        Promise = "a version has one content everywhere"
 	NeverBack         Promise = "no console goes back"
 	NothingLeftOut    Promise = "each revision holds what was acknowledged"
+	NeverAhead        Promise = "the log's clock is not ahead of most nodes'"
 	FinalsRecompute   Promise = "finals equal an offline recomputation"
 	EachIDOnce        Promise = "a revision shows each id once"
 	EachVesselOnce    Promise = "a revision shows each vessel once"
@@ -69,7 +70,7 @@ var allPromises = slices.Concat(safety, owed)
 
 var safety = []Promise{
 	NoneLost, NoneWithoutQuorum, NoneTwice, NoneRefusedMerged, TrueVerdicts, OneContent,
-	NeverBack, NothingLeftOut, FinalsRecompute, EachIDOnce, EachVesselOnce, EachReportOnce, Consistent, AboveTheFloor,
+	NeverBack, NothingLeftOut, NeverAhead, FinalsRecompute, EachIDOnce, EachVesselOnce, EachReportOnce, Consistent, AboveTheFloor,
 	NoActLost, OneSetOfAlerts, WholeLists, Recovers,
 }
 

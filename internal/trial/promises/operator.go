@@ -64,11 +64,14 @@ func (d desk) ask(ctx context.Context, method, path, key string, body, into any)
 
 // list adds one list to a book, if every sector answered.
 func (d desk) list(ctx context.Context, path string, into *book) error {
-	into.MissingSectors = nil
-	if err := d.ask(ctx, http.MethodGet, path, "", nil, into); err != nil || len(into.MissingSectors) == 0 {
+	tried := *into // or the next try would decode its alerts over these, and keep the fields that they lack
+	if err := d.ask(ctx, http.MethodGet, path, "", nil, &tried); err != nil {
 		return err
+	} else if len(tried.MissingSectors) > 0 {
+		return fmt.Errorf("%s lacks %v", path, tried.MissingSectors)
 	}
-	return fmt.Errorf("%s lacks %v", path, into.MissingSectors)
+	*into = tried
+	return nil
 }
 
 // Book returns all the acts, and the alerts, notes and zones up to a time.

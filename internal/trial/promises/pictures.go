@@ -152,7 +152,9 @@ func (p *picture) passedOver(label uint64, later []*scan, isOwed func(*report) b
 			break
 		}
 		for _, one := range s.labelled(label) {
-			due := s.timeMs+int64(one.savedMs) < p.timeMs+1000*int64(p.revision) || p.revision == sector.FinalRevision && one.accepted > 0
+			saved := s.timeMs+int64(one.savedMs) < p.timeMs+1000*int64(p.revision)
+			logged := s.timeMs+int64(one.loggedMs) < sector.CutMs(p.timeMs, p.revision) // or else see judgeStamps
+			due := saved && logged || p.revision == sector.FinalRevision && one.accepted > 0
 			if due && isOwed(&one) {
 				return s
 			}

@@ -98,6 +98,18 @@ var breaks = []planted{
 		first := s.picture(0)
 		alter(3, func(p *api.Picture) { p.Tracks = first.Tracks })(s)
 	}},
+	{"a log is ahead with no fault", NeverAhead, logAhead(400, 0)},
+	{"a log is further ahead than most clocks", NeverAhead, logAhead(400, 300)},
+	{"a log follows a leap that no site bears out", NeverAhead, logAhead(400, 30_000)},
+	{"a log stays ahead once the clocks are right", NeverAhead, func(s *story) {
+		logAhead(400, 400)(s)
+		s.faults[0].UntilMs -= 5000
+	}},
+	{"revision 0 is behind while most clocks are ahead", NothingLeftOut, func(s *story) {
+		logAhead(400, 400)(s)
+		before := s.find(s.picture(0).Region, s.picture(0).TimeMs-1000, 0)
+		alter(0, func(p *api.Picture) { p.Tracks = before.Tracks })(s)
+	}},
 	{"two regions have one id in revision 0", EachIDOnce, double(sameID)},
 	{"two regions have one vessel in revision 0", EachVesselOnce, double(otherID)},
 	{"a later revision has an id twice", EachIDOnce, alter(3, func(p *api.Picture) { p.Tracks[1].ID = p.Tracks[0].ID })},
@@ -252,6 +264,24 @@ func acceptAfterStandstill(doubtMs int64) func(*story) {
 		line := *s.line(atHome)
 		line.Label = "old"
 		s.add(line, line.TimeMs+22_000).ack.ClockDoubtMs = doubtMs
+	}
+}
+
+// logAhead has each answer come before its stamp, by the observer's clock.
+func logAhead(aheadMs, mostClocksAheadMs int64) func(*story) {
+	return func(s *story) {
+		for i := range s.posts {
+			s.posts[i].atMs -= aheadMs
+		}
+		s.faults = []Fault{{Kind: "clock ahead", UntilMs: s.run.EndMs, MostAheadMs: mostClocksAheadMs}}
+	}
+}
+
+func TestALogMayBeAsFarAheadAsMostClocks(t *testing.T) {
+	s := perfectStory(t)
+	logAhead(400, 400)(s)
+	if result := s.check(t); !result.Safe() {
+		t.Error(Text(result))
 	}
 }
 

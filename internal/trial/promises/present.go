@@ -38,7 +38,9 @@ func (r *record) exportFresh(ctx context.Context, name string, n keeper, saved *
 	ctx, cancel := context.WithTimeout(ctx, attemptsFor)
 	defer cancel()
 	report := saved.Tracks[rand.IntN(len(saved.Tracks))]
-	fresh := freshExport{node: name, region: r.layout.Locate(report.Lat, report.Lon), scan: r.scanOf(saved.Site, saved.TimeMs), askedMs: askedMs}
+	place, _ := r.layout.SiteIndex(saved.Site)
+	home := r.layout.SectorAt(r.layout.Coast.Sites[place].Lat, r.layout.Coast.Sites[place].Lon) // which lists the report, wherever it lies
+	fresh := freshExport{node: name, region: r.layout.RegionAt(home, report.Lat, report.Lon), scan: r.scanOf(saved.Site, saved.TimeMs), askedMs: askedMs}
 	var e *export
 	err := n.Export(ctx, r.layout.Regions[fresh.region].ID, saved.TimeMs, saved.TimeMs, func(body io.Reader) (err error) {
 		e, err = readExport(body)

@@ -44,7 +44,8 @@ type record struct {
 	trails   []trail
 	// doubtsMs has, by second, how far the answers in it said that the log's clock may be behind.
 	doubtsMs map[int64]int64
-	retries  map[retry]int // reports
+	aheadMs  map[int64]int64 // as in Result
+	retries  map[retry]int   // reports
 	// revisionsDue has, for each revision that late reports call for, when the first of them was acknowledged.
 	revisionsDue map[pictureName]int64
 }
@@ -71,6 +72,7 @@ type report struct {
 	sentMs    int32 // first
 	savedMs   int32 // the first answer that said so
 	refusedMs int32 // the first answer that said so
+	loggedMs  int32 // as accepted
 	refusal   refusal
 	sure      bool // that its vessel exists
 	broadcast bool // it has an MMSI, and is an AIS receiver's
@@ -133,7 +135,8 @@ func newRecord(layout *coast.Layout, startMs int64, shelf *shelf) *record {
 	r := &record{
 		layout: layout, startMs: startMs, logbook: newLogbook(), shelf: shelf, revoked: &revocations{refused: map[attempt]bool{}},
 		streams: map[int]*stream{}, pictures: map[pictureName][]*picture{},
-		calls: map[uint32]call{}, doubtsMs: map[int64]int64{}, retries: map[retry]int{}, revisionsDue: map[pictureName]int64{},
+		calls: map[uint32]call{}, doubtsMs: map[int64]int64{}, aheadMs: map[int64]int64{},
+		retries: map[retry]int{}, revisionsDue: map[pictureName]int64{},
 	}
 	for range layout.Coast.Sites {
 		r.scans = append(r.scans, map[int64]*scan{})

@@ -28,6 +28,7 @@ func (r *record) enter(regionIndex int, lines *run, f *findings) {
 	defer func() {
 		if savedMs != never {
 			r.noteRevisionDue(id, lines, s.timeMs+int64(savedMs))
+			r.noteStamp(lines.LoggedMs, s.timeMs+int64(savedMs), f)
 		}
 	}()
 	for i := range lines.reports {
@@ -43,6 +44,7 @@ func (r *record) enter(regionIndex int, lines *run, f *findings) {
 			fallthrough
 		default:
 			one.accepted, savedMs = one.accepted+1, min(savedMs, one.savedMs)
+			one.loggedMs = int32(lines.LoggedMs - s.timeMs)
 			r.noteCall(lines, &lines.reports[i])
 			one.home = uint16(then.RegionAt(then.Regions[regionIndex].Sector, lines.reports[i].Lat, lines.reports[i].Lon))
 			if int(one.home) != regionIndex {

@@ -19,6 +19,8 @@ type Result struct {
 	Unshown  []*Unshown   `json:"unshown,omitempty"`
 	Timeline Timeline     `json:"timeline"`
 	Load     *load.Result `json:"load,omitempty"`
+	// AheadMs has the stamps that were so far ahead as to cut a picture early, by the time of their answers.
+	AheadMs map[int64]int64 `json:"ahead_ms,omitempty"`
 }
 
 // Fault is something that was done to the cluster, as told by whoever did it.
@@ -27,12 +29,21 @@ type Fault struct {
 	Where   string `json:"where,omitempty"`
 	FromMs  int64  `json:"from_ms"`
 	UntilMs int64  `json:"until_ms"`
-	// NoMajority says that no majority of replicas could reach each other at any time in between.
+	// StruckMs is when it had struck all its nodes, if that took a while.
+	StruckMs int64 `json:"struck_ms,omitempty"`
+	// NoMajority says that no majority of replicas could reach each other from then until its end.
 	NoMajority bool `json:"no_majority,omitempty"`
 	// NoMajorityIn says the same of some regions only.
 	NoMajorityIn []string `json:"no_majority_in,omitempty"`
 	// NotAlone says that another node had failed too, or was still recovering.
 	NotAlone bool `json:"not_alone,omitempty"`
+	// MostAheadMs is how far ahead it left most of the nodes' clocks.
+	MostAheadMs int64 `json:"most_ahead_ms,omitempty"`
+}
+
+// holds reports whether the fault had struck all its nodes by some time, and had not ended.
+func (f Fault) holds(timeMs int64) bool {
+	return max(f.FromMs, f.StruckMs) <= timeMs && timeMs < f.UntilMs
 }
 
 // AddFaults tells the result what struck, and checks that nothing was acknowledged without a majority.
@@ -42,13 +53,16 @@ func (r *Result) AddFaults(faults []Fault) {
 	if r.Gaps != nil {
 		r.judgeGaps()
 	}
+	if r.AheadMs != nil {
+		r.judgeStamps()
+	}
 	if r.Unshown != nil {
 		r.judgeUnshown()
 	}
 	finding := r.finding(NoneWithoutQuorum)
 	for _, fault := range faults {
 		for _, second := range r.Timeline {
-			if !fault.NoMajority && fault.NoMajorityIn == nil || second.TimeMs < fault.FromMs || second.TimeMs >= fault.UntilMs {
+			if !fault.NoMajority && fault.NoMajorityIn == nil || !fault.holds(second.TimeMs) {
 				continue
 			}
 			finding.Examined++

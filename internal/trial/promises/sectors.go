@@ -31,7 +31,7 @@ func (a audit) readMail(ctx context.Context, c *recomputation, fromMs int64) {
 		return
 	}
 	names := slices.Sorted(maps.Keys(a.nodes))
-	for _, s := range a.layout.At(fromMs).Sectors {
+	for _, s := range a.layout.At(fromMs + stretchMs - 1).Sectors {
 		region := s.Regions[0]
 		if !slices.Contains(c.regions, region) {
 			continue
@@ -39,7 +39,8 @@ func (a audit) readMail(ctx context.Context, c *recomputation, fromMs int64) {
 		var mail []sector.Logged
 		name := names[(region+int(fromMs/stretchMs))%len(names)]
 		asking, cancel := context.WithTimeout(ctx, RecoverWithin)
-		err := a.nodes[name].Mail(asking, a.layout.Regions[region].ID, fromMs, fromMs+stretchMs-1, func(body io.Reader) (err error) {
+		origin, _ := a.layout.Origin(s.ID) // what came before that is the other half's too
+		err := a.nodes[name].Mail(asking, a.layout.Regions[region].ID, max(fromMs, origin.AtMs), fromMs+stretchMs-1, func(body io.Reader) (err error) {
 			mail, err = decodeMail(body)
 			return err
 		})
@@ -48,6 +49,14 @@ func (a audit) readMail(ctx context.Context, c *recomputation, fromMs int64) {
 			a.findings.broken(Recovers, "%s did not export the mail of %s from %d: %v", name, s.ID, fromMs, err)
 		}
 		c.addMail(region, mail)
+	}
+}
+
+// readLateMail goes on past the load's end, since the finals of an outage wait for mail until it is over.
+func (a audit) readLateMail(ctx context.Context, c *recomputation) {
+	for untilMs := nowMs(); len(a.layout.Sectors) > 1 && c.fedMs < untilMs && c.isBehind(); {
+		a.readMail(ctx, c, c.fedMs+1)
+		c.feedUntil(c.fedMs + stretchMs)
 	}
 }
 
@@ -75,7 +84,7 @@ func (r *Result) addOutages(faults []Fault) {
 	row := Finding{Promise: outageDelaysNone}
 	for _, fault := range faults {
 		for _, second := range r.Timeline {
-			if fault.NoMajorityIn == nil || second.TimeMs < fault.FromMs || second.TimeMs >= fault.UntilMs {
+			if fault.NoMajorityIn == nil || !fault.holds(second.TimeMs) {
 				continue
 			}
 			for id, waitedMs := range second.RegionMs {
