@@ -197,7 +197,7 @@ func wholeOf(g int32, vessels []vessel, s *scene.Scene, solid bool, nowMs int64)
 // place on the hull. One feed's echo may wander along that, and under way they all do.
 func (v *vessel) passes(other *vessel) bool {
 	const stillMps = 0.7
-	return v.feeds >= corroborated && min(v.course.speed2(), other.course.speed2()) < stillMps*stillMps && v.partsFrom(&other.course)
+	return v.feeds >= corroborated && min(v.meanSpeed2(), other.meanSpeed2()) < stillMps*stillMps && v.partsFrom(&other.course)
 }
 
 // keepsAbeam reports whether a group has outlived a tracker's usual double, and lies plainly to the side of a vessel under way.

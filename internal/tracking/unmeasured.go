@@ -163,6 +163,6 @@ func (v *vessel) longestM() float64 {
 	case v.crowded: // the crowd may be the ends of ships
 		return atAnchorM
 	}
-	speedMps := math.Sqrt(v.course.speed2())
+	speedMps := math.Sqrt(v.meanSpeed2())
 	return fastCraftM + float64((hull.LongestM-fastCraftM)*ramp(speedMps, craftMps, shipMps))
 }
