@@ -13,10 +13,10 @@ import (
 
 // Bounds is a box of latitude and longitude. West > East crosses the antimeridian.
 type Bounds struct {
-	West  float64 `json:"west"`
-	South float64 `json:"south"`
-	East  float64 `json:"east"`
-	North float64 `json:"north"`
+	West  float64 `json:"west" strict:"required"`
+	South float64 `json:"south" strict:"required"`
+	East  float64 `json:"east" strict:"required"`
+	North float64 `json:"north" strict:"required"`
 }
 
 // ParseBox reads a request's bbox.

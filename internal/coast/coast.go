@@ -40,7 +40,7 @@ type Site struct {
 	Kind   Kind    `json:"kind"`
 	Lat    float64 `json:"lat"`
 	Lon    float64 `json:"lon"`
-	RangeM float64 `json:"range_m"`
+	RangeM float64 `json:"range_m" strict:"required"`
 	// MinSigmaM is the best position accuracy that the site can truthfully claim. It is optional.
 	MinSigmaM float64 `json:"min_sigma_m,omitempty"`
 	// Independent means that it has a sensor of its own, and passes on no other site's tracks. It is optional, as Tolerance is.

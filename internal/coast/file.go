@@ -1,41 +1,40 @@
 package coast
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 
-	syntax "go.yaml.in/yaml/v3"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 	"sigs.k8s.io/yaml"
 
 	"coastpic/api"
+	"coastpic/internal/strict"
 )
 
 // Parse reads a coast file, in JSON or YAML. It refuses whatever it does not understand, and places that cannot be meant.
 func Parse(text []byte) (Coast, error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), text)
-	if err == nil && !json.Valid(text) { // YAML lacks some of JSON's escapes, such as \/
-		text, err = yamlToJSON(text)
-	}
-	if err != nil {
+	return parse(text, func(err error) error { return err })
+}
+
+// parse gives judge each error of decoding, and goes on if it returns none.
+func parse(text []byte, judge func(error) error) (Coast, error) {
+	text, err := strict.FileToJSON(text, Coast{})
+	if err != nil && !strict.IsSlip(err) {
 		return Coast{}, fmt.Errorf("the coast file is neither JSON nor YAML: %w", err)
 	}
 	var file struct {
 		Coast
 		Sites []json.RawMessage `json:"sites"`
 	}
-	if err := decodeStrictly(text, &file); err != nil {
+	if err := cmp.Or(judge(err), judge(strict.JSON(text, &file))); err != nil {
 		return Coast{}, fmt.Errorf("the coast file: %w", err)
 	}
 	c, unplaced := file.Coast, error(nil)
 	for i, entry := range file.Sites {
 		site, err := ParseSite(entry)
-		if err != nil {
+		if judge(err) != nil {
 			if unplaced = fmt.Errorf("site %d (%q): %w", i+1, site.ID, err); !errors.Is(err, errNoPlace) {
 				return Coast{}, unplaced
 			}
@@ -50,35 +49,20 @@ func Parse(text []byte) (Coast, error) {
 
 var errNoPlace = errors.New(`give it both "lat" and "lon"`)
 
-// yamlToJSON keeps each id and name as it was typed. YAML alone takes 002320017 for an octal number, and "no" for false.
-func yamlToJSON(text []byte) ([]byte, error) {
-	var document syntax.Node
-	if err := syntax.Unmarshal(text, &document); err != nil {
-		return nil, err
-	}
-	quoteNames(&document)
-	text, err := syntax.Marshal(&document)
-	if err != nil {
-		return nil, err
-	}
-	return yaml.YAMLToJSONStrict(text)
-}
-
-func quoteNames(node *syntax.Node) {
-	for i, child := range node.Content {
-		isValue := node.Kind == syntax.MappingNode && i%2 == 1 && child.Kind == syntax.ScalarNode
-		if isValue && slices.Contains([]string{"id", "name"}, node.Content[i-1].Value) {
-			child.Tag, child.Style = "!!str", syntax.DoubleQuotedStyle
-		}
-		quoteNames(child)
-	}
-}
-
 // ParseStored reads the coast file that a cluster already runs with, which an earlier release accepted with fewer checks.
 // flaw is why Parse refuses it, if it does.
 func ParseStored(text []byte) (c Coast, flaw, err error) {
 	if c, flaw = Parse(text); flaw == nil {
 		return c, nil, nil
+	}
+	c, err = parse(text, func(err error) error {
+		if strict.IsSlip(err) {
+			return nil
+		}
+		return err
+	})
+	if err == nil {
+		return c, flaw, nil
 	}
 	c = Coast{}
 	if json.Unmarshal(text, &c) != nil && yaml.Unmarshal(text, &c) != nil {
@@ -90,19 +74,14 @@ func ParseStored(text []byte) (c Coast, flaw, err error) {
 // ParseSite reads one site's JSON, which must give its place. It does not check the values.
 func ParseSite(text []byte) (site Site, err error) {
 	var place struct{ Lat, Lon *float64 }
-	if err := cmp.Or(decodeStrictly(text, &site), json.Unmarshal(text, &place)); err != nil {
+	err = cmp.Or(strict.JSON(text, &site), json.Unmarshal(text, &place))
+	if err != nil && !strict.IsSlip(err) {
 		return site, fmt.Errorf(`%w: a site has "id", "kind", "lat", "lon" and "range_m", and may have "min_sigma_m", "independent" and "tolerance"`, err)
 	}
 	if place.Lat == nil || place.Lon == nil {
 		return site, errNoPlace
 	}
-	return site, nil
-}
-
-func decodeStrictly(text []byte, into any) error {
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	return decoder.Decode(into)
+	return site, err
 }
 
 func (c Coast) checkPlaces() error {

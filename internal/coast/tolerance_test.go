@@ -8,7 +8,7 @@ import (
 )
 
 func parseSite(fields string) (Coast, error) {
-	return Parse([]byte("bounds: {west: -1, south: -1, east: 1, north: 1}\nsites: [{id: a, lat: 0, lon: 0, " + fields + "}]"))
+	return Parse([]byte("bounds: {west: -1, south: -1, east: 1, north: 1}\nsites: [{id: a, lat: 0, lon: 0, range_m: 1000, " + fields + "}]"))
 }
 
 func TestASitesToleranceAndIndependenceOutlastAnAct(t *testing.T) {

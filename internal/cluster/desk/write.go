@@ -1,9 +1,7 @@
 package desk
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -13,13 +11,12 @@ import (
 	"coastpic/internal/alerts"
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/coast"
+	"coastpic/internal/strict"
 )
 
 // decode reads the request's body, or answers with what it should have been.
 func (x *write) decode(into any, wanted string) bool {
-	decoder := json.NewDecoder(bytes.NewReader(x.body))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(into); err != nil {
+	if err := strict.JSON(x.body, into); err != nil {
 		answer.Errorf(x.w, http.StatusBadRequest, "the body is not %s: %v", wanted, err)
 		return false
 	}

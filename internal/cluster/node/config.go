@@ -12,13 +12,12 @@ import (
 	"slices"
 	"time"
 
-	"sigs.k8s.io/yaml"
-
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/gateway"
 	"coastpic/internal/cluster/host"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/signin"
+	"coastpic/internal/strict"
 )
 
 // Config is the content of a node's configuration file. Paths in the file are relative to it.
@@ -88,7 +87,7 @@ func ReadConfig(path string) (Config, error) {
 	if err != nil {
 		return c, fmt.Errorf("reading the configuration (`coastpic init` writes one): %w", err)
 	}
-	if err := yaml.UnmarshalStrict(text, &c); err != nil {
+	if err := strict.File(text, &c); err != nil {
 		return c, fmt.Errorf("%s: %w; docs/administration.md lists the settings", path, err)
 	}
 	if err := c.Check(); err != nil {

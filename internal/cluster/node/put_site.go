@@ -23,7 +23,7 @@ type PutSite struct {
 }
 
 func (n *node) putSite(w http.ResponseWriter, r *http.Request) {
-	site := api.Site{ID: r.PathValue("id"), Lat: math.NaN(), Lon: math.NaN()} // so that a place which is left out is refused
+	site := api.Site{ID: r.PathValue("id"), Lat: math.NaN(), Lon: math.NaN(), RangeM: math.Inf(1)} // so that what is left out is refused
 	if err := decodeBody(w, r, actBytes, &site); err != nil {
 		answer.Errorf(w, http.StatusBadRequest, "the body is not a site as in the coast file: %v", err)
 		return
@@ -34,6 +34,10 @@ func (n *node) putSite(w http.ResponseWriter, r *http.Request) {
 	}
 	if err := cmp.Or(coast.SiteFrom(site).Check(), n.layout().Coast.Bounds.CheckSite(coast.SiteFrom(site))); err != nil {
 		answer.Errorf(w, http.StatusBadRequest, "site %.80q: %v", site.ID, err)
+		return
+	}
+	if math.IsInf(site.RangeM, 1) {
+		answer.Errorf(w, http.StatusBadRequest, `site %.80q: "range_m" is missing`, site.ID)
 		return
 	}
 	if _, ok := n.hasSite(w, r, site.ID); !ok {

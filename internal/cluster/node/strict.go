@@ -2,7 +2,7 @@ package node
 
 import (
 	"cmp"
-	"encoding/json"
+	"io"
 	"maps"
 	"net/http"
 	"net/url"
@@ -16,6 +16,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/credential"
+	"coastpic/internal/strict"
 )
 
 // A parameter or a field that is passed over gives an answer to another question than the one asked. So each is refused by name.
@@ -73,7 +74,9 @@ func knownParametersOnly(pattern string, next http.HandlerFunc) http.HandlerFunc
 
 // decodeBody reads a request's JSON, and refuses any field that into lacks.
 func decodeBody(w http.ResponseWriter, r *http.Request, mostBytes int64, into any) error {
-	body := json.NewDecoder(http.MaxBytesReader(w, r.Body, mostBytes))
-	body.DisallowUnknownFields()
-	return body.Decode(into)
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, mostBytes))
+	if err != nil {
+		return err
+	}
+	return strict.JSON(body, into)
 }

@@ -22,6 +22,7 @@ import (
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/cluster/pki"
 	"coastpic/internal/coast"
+	"coastpic/internal/strict"
 )
 
 // Plan describes a cluster.
@@ -133,7 +134,7 @@ func (plan Plan) earlierConfig(name string) (node.Config, error) {
 	model := plan.modelFor(name)
 	c, path := fresh, ConfigFile(plan.Dir, model)
 	if old, err := os.ReadFile(path); err == nil {
-		if err := yaml.UnmarshalStrict(old, &c); err != nil {
+		if err := strict.File(old, &c); err != nil {
 			return c, fmt.Errorf("%s: %w", path, err)
 		}
 	}
@@ -172,7 +173,7 @@ func (plan Plan) applySettings(c *node.Config) error {
 	}
 	text, err := os.ReadFile(plan.SettingsFile)
 	if err == nil {
-		err = yaml.UnmarshalStrict(text, c)
+		err = strict.File(text, c)
 	}
 	if err != nil {
 		return fmt.Errorf("reading the settings in %s: %w", plan.SettingsFile, err)

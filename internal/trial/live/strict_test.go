@@ -19,6 +19,9 @@ func TestWhatANodeDoesNotUnderstandIsRefusedByName(t *testing.T) {
 		{"POST", "/v1/credentials", `{"role": "console", "regions": ["r01"]}`, "regions"},
 		{"PUT", "/v1/sites/north", `{"kind": "radar", "lat": 50.3, "long": 0.2}`, "long"},
 		{"PUT", "/v1/sites/north", `{"kind": "radar", "lat": 50.3}`, "lon"},
+		{"PUT", "/v1/sites/north", `{"kind": "radar", "lat": 50.3, "lon": 0.2}`, "range_m"},
+		{"PUT", "/v1/sites/north", `{"kind": "radar", "lat": 50.3, "lat": 0.2}`, "twice"},
+		{"PUT", "/v1/zones/cable", `{"polygon": [[0.1, 50.1], [0.2, 50.1], [0.2, 50,2]]}`, "item 3"},
 		{"PUT", "/v1/sites/north", `{"kind": "radar", "lat": 0.2, "lon": 50.3}`, "exchanged"},
 	} {
 		if status, answer := c.Request(0, r.method, r.path, c.AdminToken, []byte(r.body)); status != http.StatusBadRequest || !strings.Contains(string(answer), r.named) {
