@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"math"
 	"strings"
@@ -92,7 +93,9 @@ func (c *Call) read(j *jsonReader) {
 		case "lon":
 			c.Lon = j.optional("lon")
 		case "text":
-			c.Text = j.text("text")
+			from := j.at
+			j.skip()
+			_ = json.Unmarshal(j.data[from:j.at], &c.Text) // it mends what is not UTF-8, and fails only for what is no text
 		default:
 			j.skip()
 		}

@@ -40,3 +40,11 @@ func TestANullOptionalFieldSpoilsNoScan(t *testing.T) {
 		t.Errorf("got %+v, %v", scan, err)
 	}
 }
+
+func TestACallsWordsOutlastAByteThatIsNotUTF8(t *testing.T) {
+	var scan api.Scan
+	err := scan.UnmarshalJSON([]byte(`{"site": "a", "time_ms": 1, "calls": [{"text": "sinking\noff Troms` + "\xf8" + `"}]}`))
+	if err != nil || len(scan.Calls) != 1 || !strings.HasPrefix(scan.Calls[0].Text, "sinking\noff Troms") {
+		t.Errorf("got %+v and %v", scan.Calls, err)
+	}
+}

@@ -62,3 +62,22 @@ func TestVesselsOverAReceiversLimitAreRefusedAlsoInAReplay(t *testing.T) {
 		}
 	}
 }
+
+func TestOneMMSIUnderEverNewLabelsStaysWithinAReceiversLimit(t *testing.T) {
+	const vessels, perScan = 20, 50
+	s := sector.New(smallCoast(), 0)
+	s.Apply(milliseconds(0), limit("1", "ais", api.Limits{Vessels: vessels}))
+	most := 0
+	for second := 4; second < 30; second++ {
+		record := moored(float64(second), 170*second, perScan)
+		for i := range record.Scan.Tracks {
+			record.Scan.Tracks[i].MMSI = 235_000_000
+		}
+		for _, cut := range s.Apply(milliseconds(float64(second)), record).Cuts {
+			most = max(most, len(cut.Tiles[0].Tracks()))
+		}
+	}
+	if most < perScan || most > 10*vessels {
+		t.Errorf("with a limit of %d vessels, up to %d tracks are shown", vessels, most)
+	}
+}

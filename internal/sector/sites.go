@@ -128,6 +128,9 @@ func (s Sites) At(timeMs int64) []coast.Site {
 func (s Sites) at(place int, timeMs int64) coast.Site {
 	site := s.during(place, timeMs)
 	site.Ignored = timeMs < s.list.Histories[place][0].EffectMs || s.list.Standings.of(site.ID, timeMs, endOfLog) != Admitted
+	if most := s.limitsAt(site.ID, timeMs).Vessels; site.Kind == coast.AIS && most != DefaultLimits.Vessels {
+		site.MostVessels = most
+	}
 	return site
 }
 

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -30,4 +32,30 @@ func TestAScansCallsAreLoggedWhateverBecomesOfItsReportsOrItMustBeSentAgain(t *t
 			}
 		}
 	}
+}
+
+func TestAFloodOfCallsIsRationedAndKeepsOutNoOtherCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		logged := 0
+		logs := &memoryLogs{before: func(part *api.Scan) error { logged += len(part.Calls); return nil }}
+		g := New(logs, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
+		call := func(site string, count int) int {
+			scan := scanOf(site)
+			scan.Calls = slices.Repeat([]api.Call{{Kind: api.DSCCall, MMSI: 235990003}}, count)
+			status, _ := send(t, g, site, scan.AppendJSON(nil))
+			return status
+		}
+		for call("west", api.MaxCalls) == http.StatusOK {
+			if logged > 2*callsPerSecond*burstSeconds {
+				t.Fatalf("%d calls were logged at once", logged)
+			}
+		}
+		if status := call("east", api.MaxCalls); status != http.StatusOK {
+			t.Errorf("another site's calls get %d", status)
+		}
+		time.Sleep(10 * time.Millisecond)
+		if status := call("west", 1); status != http.StatusOK {
+			t.Errorf("the flooding site's single call gets %d", status)
+		}
+	})
 }

@@ -61,10 +61,13 @@ func (g *Gateway) deliver(ration textRation, home int, scan *api.Scan, limit tim
 }
 
 // deliverCalls logs a scan's calls for help. They have no verdicts, so an error must refuse the whole scan.
-func (g *Gateway) deliverCalls(home int, scan *api.Scan, ack *api.Acknowledgement) error {
+func (g *Gateway) deliverCalls(from *lane, home int, scan *api.Scan, ack *api.Acknowledgement) error {
 	calls := sector.CallsOf(scan)
 	if calls == nil {
 		return nil
+	}
+	if !from.calls.AllowN(time.Now(), len(calls.Calls)) {
+		return errManyCalls
 	}
 	logging, stopLogging := context.WithTimeout(g.logs.Reach(), answerWithin)
 	defer stopLogging()

@@ -224,7 +224,7 @@ func (g *Gateway) takeInTurn(ctx context.Context, s *site, home int, body *buffe
 	if body.release(); refusal != nil {
 		return refusal
 	}
-	if err := g.deliverCalls(home, &room.scan, ack); err != nil {
+	if err := g.deliverCalls(s.lane, home, &room.scan, ack); err != nil {
 		return &unusable{http.StatusServiceUnavailable, err}
 	}
 	if sound == nil && len(room.scan.Tracks) == 0 { // it has only calls, which say nothing of the site's waters or delay

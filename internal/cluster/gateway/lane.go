@@ -40,13 +40,16 @@ const (
 	stormPartSeconds = 4
 	// So many of a site's refusals a second are answered at once, so that it can try another node.
 	promptRefusals = 2
+	// No limit on reports may cost a call for help, so calls have their own. It is far more than a radio channel carries.
+	callsPerSecond = 1000
 )
 
 var (
-	errLaneFull = errors.New("this site has too many scans under way at this node: wait for their answers, then send this one again")
-	errTooDear  = errors.New("this site's scans take too long to read: write its numbers plainly, or send them in binary")
-	errTooWordy = errors.New("this site is sending more text a second than its limit")
-	errTooFast  = errors.New("this site is sending more reports a second than its limit")
+	errLaneFull  = errors.New("this site has too many scans under way at this node: wait for their answers, then send this one again")
+	errTooDear   = errors.New("this site's scans take too long to read: write its numbers plainly, or send them in binary")
+	errTooWordy  = errors.New("this site is sending more text a second than its limit")
+	errManyCalls = errors.New("this site is sending more calls a second than any radio hears: send the scan again")
+	errTooFast   = errors.New("this site is sending more reports a second than its limit")
 )
 
 // lane is one site's share of a gateway. A site that floods only ever waits behind itself.
@@ -55,6 +58,7 @@ type lane struct {
 	underWay  atomic.Int64
 	memory    *allowance
 	budget    *rate.Limiter
+	calls     *rate.Limiter
 	refusals  *rate.Limiter // that are answered at once
 	stormPart *rate.Limiter // of its refusals, those that count towards a storm
 
@@ -70,6 +74,7 @@ func newLane(limits Limits) *lane {
 		memory:    newAllowance(limits.ScanBytes),
 		stormPart: rate.NewLimiter(rate.Limit(limits.ScansAtOnce), limits.ScansAtOnce*stormPartSeconds),
 		budget:    rate.NewLimiter(rate.Limit(limits.ReportsPerSecond), limits.ReportsPerSecond*burstSeconds),
+		calls:     rate.NewLimiter(callsPerSecond, callsPerSecond*burstSeconds),
 		refusals:  rate.NewLimiter(promptRefusals, 2*promptRefusals),
 	}
 }

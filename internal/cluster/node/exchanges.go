@@ -14,7 +14,10 @@ import (
 const (
 	// exchangeBytes is for a goroutine, its buffers and the server's record of a stream.
 	exchangeBytes = 24 << 10
-	// bufferedBytes of an answer are among those.
+	// A request beyond those that the console's page has on one connection costs floodBytes more, until it shows a good token. Strangers
+	// can replace their connections as fast as those are closed, and on a busy machine the old ones' stacks and garbage outlast them.
+	pageRequests, floodBytes = 16, 2 * exchangeBytes
+	// bufferedBytes of an answer are among the exchangeBytes.
 	bufferedBytes   = 4 << 10
 	headerLineBytes = 128
 	// trailersBytes is the most that can follow a body whose head announces trailers.
@@ -37,6 +40,8 @@ type exchange struct {
 	sends  func(bytes int) // if set, it is called before each write
 	caller string          // the holder of its token, or empty
 	served bool            // by a route that its token allows
+
+	surcharge int // of its charge, the bytes that only a stranger pays
 }
 
 type exchangeKey struct{}
@@ -53,7 +58,10 @@ func chargeExchanges(next http.Handler) http.HandlerFunc {
 		bytes := exchangeBytes + bytesOfHead(r)
 		x.conn.owner.update(func() {
 			x.conn.endHead(r.ContentLength)
-			x.charge = x.conn.newCharge(bytes)
+			if len(x.conn.charges) > pageRequests {
+				x.surcharge = floodBytes
+			}
+			x.charge = x.conn.newCharge(bytes + x.surcharge)
 			x.charge.noteProgress()
 		})
 		defer x.conn.owner.update(x.charge.release)
@@ -96,7 +104,10 @@ func bytesOfHead(r *http.Request) int {
 func chargeToCaller(r *http.Request) {
 	if x, charged := r.Context().Value(exchangeKey{}).(*exchange); charged {
 		x.valid, x.body, x.caller = validOf(r.Context()), nil, credential.Caller(r.Context()).Holder()
-		x.conn.owner.update(func() { x.charge.moveTo(holder{x.caller, true}) })
+		x.conn.owner.update(func() {
+			x.charge.resize(x.charge.bytes - x.surcharge)
+			x.charge.moveTo(holder{x.caller, true})
+		})
 	}
 }
 

@@ -123,10 +123,15 @@ func (g *guard) admit(w http.ResponseWriter, r *http.Request, roles ...credentia
 		refuseCaller(w, cmp.Or(g.ledger.Ready(), err))
 		return r, false
 	}
-	if ok = slices.Contains(roles, c.Role); !ok {
+	if !slices.Contains(roles, c.Role) {
 		answer.Errorf(w, http.StatusForbidden, "this token's role is %s, and the request needs the role %s", c.Role, roles[0])
+		return r, false
 	}
-	return r, ok
+	flaw := r.Context().Value(queryFlawKey{})
+	if flaw != nil {
+		answer.Errorf(w, http.StatusBadRequest, "%v", flaw)
+	}
+	return r, flaw == nil
 }
 
 // refuseCaller answers 401 only where every node would.

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"net/http"
 	"slices"
@@ -23,7 +24,7 @@ type PutSite struct {
 }
 
 func (n *node) putSite(w http.ResponseWriter, r *http.Request) {
-	site := api.Site{ID: r.PathValue("id"), Lat: math.NaN(), Lon: math.NaN(), RangeM: math.Inf(1)} // so that what is left out is refused
+	site := api.Site{ID: r.PathValue("id"), Lat: math.NaN(), Lon: math.NaN(), RangeM: math.NaN()} // so that what is left out is refused
 	if err := decodeBody(w, r, actBytes, &site); err != nil {
 		answer.Errorf(w, http.StatusBadRequest, "the body is not a site as in the coast file: %v", err)
 		return
@@ -32,12 +33,12 @@ func (n *node) putSite(w http.ResponseWriter, r *http.Request) {
 		answer.Errorf(w, http.StatusBadRequest, "the body is of site %.80q, and the path names %.80q", site.ID, r.PathValue("id"))
 		return
 	}
-	if err := cmp.Or(coast.SiteFrom(site).Check(), n.layout().Coast.Bounds.CheckSite(coast.SiteFrom(site))); err != nil {
-		answer.Errorf(w, http.StatusBadRequest, "site %.80q: %v", site.ID, err)
-		return
+	var noRange error
+	if math.IsNaN(site.RangeM) {
+		site.RangeM, noRange = 0, errors.New(`"range_m" is missing`)
 	}
-	if math.IsInf(site.RangeM, 1) {
-		answer.Errorf(w, http.StatusBadRequest, `site %.80q: "range_m" is missing`, site.ID)
+	if err := cmp.Or(coast.SiteFrom(site).Check(), n.layout().Coast.Bounds.CheckSite(coast.SiteFrom(site)), noRange); err != nil {
+		answer.Errorf(w, http.StatusBadRequest, "site %.80q: %v", site.ID, err)
 		return
 	}
 	if _, ok := n.hasSite(w, r, site.ID); !ok {

@@ -78,7 +78,7 @@ func (n *node) handler() http.Handler {
 	panics := prometheus.NewCounter(prometheus.CounterOpts{Name: "coastpic_request_panics_total", Help: "Requests whose answer panicked."})
 	n.registry.MustRegister(panics)
 	for pattern, handler := range n.routes() {
-		mux.HandleFunc(pattern, n.book.Watch(kindOf(pattern), answer.Recovering(knownParametersOnly(pattern, handler), func(cause any, stack []byte) {
+		mux.HandleFunc(pattern, n.book.Watch(kindOf(pattern), answer.Recovering(noteQueryFlaw(pattern, handler), func(cause any, stack []byte) {
 			panics.Inc()
 			n.logger.Error(answer.Panicked, "route", pattern, "cause", cause, "stack", string(stack))
 		})))

@@ -2,6 +2,8 @@ package node
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -14,8 +16,6 @@ import (
 	"sigs.k8s.io/yaml"
 
 	"coastpic/api"
-	"coastpic/internal/cluster/answer"
-	"coastpic/internal/cluster/credential"
 	"coastpic/internal/strict"
 )
 
@@ -48,28 +48,31 @@ var queryParameters = sync.OnceValue(func() map[string][]string {
 	return names
 })
 
-// knownParametersOnly leaves a request without a good token to be refused for that.
-func knownParametersOnly(pattern string, next http.HandlerFunc) http.HandlerFunc {
+type queryFlawKey struct{}
+
+// noteQueryFlaw leaves the refusal to the guard, so that a caller who may not use the route is refused for that.
+func noteQueryFlaw(pattern string, next http.HandlerFunc) http.HandlerFunc {
 	if !strings.Contains(pattern, " /v1/") {
 		return next
 	}
 	known := queryParameters()[pattern]
 	return func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.RawQuery == "" || credential.Caller(r.Context()).ID == "" {
-			next(w, r)
-			return
+		if flaw := checkQuery(pattern, known, r.URL.RawQuery); flaw != nil {
+			r = r.WithContext(context.WithValue(r.Context(), queryFlawKey{}, flaw))
 		}
-		query, err := url.ParseQuery(r.URL.RawQuery)
-		maps.DeleteFunc(query, func(name string, _ []string) bool { return slices.Contains(known, name) })
-		switch {
-		case err != nil:
-			answer.Errorf(w, http.StatusBadRequest, "the query cannot be read: %.100v", err)
-		case len(query) > 0:
-			answer.Errorf(w, http.StatusBadRequest, "%s has no parameter %.40q: it takes %s", pattern, slices.Min(slices.Collect(maps.Keys(query))), cmp.Or(strings.Join(known, ", "), "none"))
-		default:
-			next(w, r)
-		}
+		next(w, r)
 	}
+}
+
+func checkQuery(pattern string, known []string, text string) error {
+	query, err := url.ParseQuery(text)
+	if err != nil {
+		return fmt.Errorf("the query cannot be read: %.100w", err)
+	}
+	if maps.DeleteFunc(query, func(name string, _ []string) bool { return slices.Contains(known, name) }); len(query) > 0 {
+		return fmt.Errorf("%s has no parameter %.40q: it takes %s", pattern, slices.Min(slices.Collect(maps.Keys(query))), cmp.Or(strings.Join(known, ", "), "none"))
+	}
+	return nil
 }
 
 // decodeBody reads a request's JSON, and refuses any field that into lacks.

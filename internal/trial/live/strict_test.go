@@ -28,6 +28,9 @@ func TestWhatANodeDoesNotUnderstandIsRefusedByName(t *testing.T) {
 			t.Errorf("%s %s %s gave %d: %s", r.method, r.path, r.body, status, answer)
 		}
 	}
+	if status, answer := c.Request(0, "POST", "/v1/credentials?x=1", c.ConsoleToken, []byte(`{"role": "admin"}`)); status != http.StatusForbidden {
+		t.Errorf("a viewer at an administrator's route, with an unknown parameter, gets %d: %s", status, answer)
+	}
 }
 
 func TestASavedLogbookHasEveryEntry(t *testing.T) {
