@@ -2,10 +2,13 @@
 
 **Found by** a run of CI under a load of about 150, where `TestAStrangerCannotTakeANodesMemory` saw 247 MiB. Alone it saw 97 to 122.
 
-**Cause,** by reading. Strangers may hold 96 MiB. A connection's charges are released when it is closed, but its 250 handlers must each still run before their stacks and buffers are free, and new connections take the room meanwhile. The busier the machine, the longer both are alive.
+**Cause.** What strangers hold was bounded, but not the garbage that they make. Each request of the test unpacks to 56 KB of cookies, which are dropped at once: 840 MB in a moment.
+What is allocated during a collection outlives it, so a collection that waits for a core lets the heap run away. That is inferred from the two tries below, and was not traced in the collector.
 
-**Fix.** Beyond 16 on one connection, a request is charged three times as much until it shows a good token. Charging every stranger's request so was rejected: the console's page is loaded without a token, by 400 desks at once.
+**What failed.** Charging such requests three times as much lowered the usual growth to 50 MiB. But 4 runs of 18 still grew by over 110, and one by 280.
 
-**Result.** The node grew by 41, 41 and 47 MiB under a load of about 90. The test is unchanged.
+**Fix.** Beyond 16 open on one connection, all strangers' requests together are read at 16 MiB a second of what they unpack to. The console's page, which 400 desks load without a token, stays below that count.
 
-**Cost.** A client without a token that keeps hundreds of requests open on each connection is cut off sooner.
+**Result.** The node grew by 56 to 78 MiB in 40 runs, eight at a time, under a load of 40 to 70. The test is unchanged.
+
+**Cost.** A client without a token that keeps many requests open on one connection waits.

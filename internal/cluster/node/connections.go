@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"golang.org/x/time/rate"
+
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/share"
 	"coastpic/internal/cluster/throttle"
@@ -32,6 +34,7 @@ const (
 // connections keeps the server's connections within the limits. Each is charged to the holder of the last good token
 // that it has shown. Until then, and once that is revoked, it is a stranger's, and is charged to its address.
 type connections struct {
+	floods *rate.Limiter // of the bytes that strangers' requests make
 	limits Limits
 
 	pressed, behind func() bool
@@ -76,6 +79,7 @@ func newConnections(limits Limits) *connections {
 	limits.HolderBytes = cmp.Or(limits.HolderBytes, defaultHolderBytes)
 	never := func() bool { return false }
 	return &connections{
+		floods: rate.NewLimiter(floodBytesPerSecond, floodBytesPerSecond),
 		limits: limits, open: map[net.Conn]*connection{}, byAddress: map[string]*pool{}, memory: memory{readers: map[sharedBuffer]map[*charge]bool{}},
 		pressed: never, behind: never, handshakes: newHolderBudget(leastCores, handshakesAtOnce*handshakeWork),
 	}

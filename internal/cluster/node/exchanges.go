@@ -14,14 +14,15 @@ import (
 const (
 	// exchangeBytes is for a goroutine, its buffers and the server's record of a stream.
 	exchangeBytes = 24 << 10
-	// A request beyond those that the console's page has on one connection costs floodBytes more, until it shows a good token. Strangers
-	// can replace their connections as fast as those are closed, and on a busy machine the old ones' stacks and garbage outlast them.
-	pageRequests, floodBytes = 16, 2 * exchangeBytes
-	// bufferedBytes of an answer are among the exchangeBytes.
+	// bufferedBytes of an answer are among those.
 	bufferedBytes   = 4 << 10
 	headerLineBytes = 128
 	// trailersBytes is the most that can follow a body whose head announces trailers.
 	trailersBytes = 4 * headerBytes
+
+	// The console's page has fewer than pageRequests open on a connection. Beyond those, all strangers together may make so much garbage.
+	// What is made during a collection outlives it, so without a bound a slow collection lets in far more than any of them holds.
+	pageRequests, floodBytesPerSecond = 16, 16 << 20
 
 	// A link of 20 kbit/s takes a piece in time.
 	pieceBytes  = 128 << 10
@@ -40,8 +41,6 @@ type exchange struct {
 	sends  func(bytes int) // if set, it is called before each write
 	caller string          // the holder of its token, or empty
 	served bool            // by a route that its token allows
-
-	surcharge int // of its charge, the bytes that only a stranger pays
 }
 
 type exchangeKey struct{}
@@ -50,6 +49,7 @@ type exchangeKey struct{}
 // The connections must be attached to its server.
 func chargeExchanges(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
+		madeBytes, floods := exchangeBytes+bytesOfHead(r), false
 		r.Header.Del("Cookie") // nothing here reads any, and the server has joined what may be one, sent once and named many times
 		x := &exchange{ResponseWriter: w, conn: r.Context().Value(connectionKey{}).(*connection), valid: context.Background()}
 		if r.ProtoMajor > 1 {
@@ -58,13 +58,14 @@ func chargeExchanges(next http.Handler) http.HandlerFunc {
 		bytes := exchangeBytes + bytesOfHead(r)
 		x.conn.owner.update(func() {
 			x.conn.endHead(r.ContentLength)
-			if len(x.conn.charges) > pageRequests {
-				x.surcharge = floodBytes
-			}
-			x.charge = x.conn.newCharge(bytes + x.surcharge)
+			x.charge = x.conn.newCharge(bytes)
 			x.charge.noteProgress()
+			floods = len(x.conn.charges) > pageRequests && !x.conn.own.holder.known
 		})
 		defer x.conn.owner.update(x.charge.release)
+		if floods {
+			_ = x.conn.owner.floods.WaitN(r.Context(), madeBytes) // it fails only if the client has gone
+		}
 		throttle.Charged(r)
 		r = r.WithContext(context.WithValue(r.Context(), exchangeKey{}, x))
 		if r.ProtoMajor == 1 && r.ContentLength < 0 {
@@ -104,10 +105,7 @@ func bytesOfHead(r *http.Request) int {
 func chargeToCaller(r *http.Request) {
 	if x, charged := r.Context().Value(exchangeKey{}).(*exchange); charged {
 		x.valid, x.body, x.caller = validOf(r.Context()), nil, credential.Caller(r.Context()).Holder()
-		x.conn.owner.update(func() {
-			x.charge.resize(x.charge.bytes - x.surcharge)
-			x.charge.moveTo(holder{x.caller, true})
-		})
+		x.conn.owner.update(func() { x.charge.moveTo(holder{x.caller, true}) })
 	}
 }
 
