@@ -91,8 +91,9 @@ func (b Bounds) Widened(marginM float64) Bounds {
 	return wide
 }
 
-// strayM allows for a region at the edge of a sector, which also shows what has sailed or coasted beyond it.
-const strayM = 500
+// strayM allows for a region at the edge of a sector, which also shows what has sailed or coasted beyond it:
+// it fuses reports from 2 km further, and a fast craft coasts as far again.
+const strayM = 4000
 
 // MayShow reports whether a region with these bounds can have tracks in a view.
 func (b Bounds) MayShow(view Bounds) bool { return view.Overlaps(b.Widened(strayM)) }

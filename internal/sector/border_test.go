@@ -448,10 +448,13 @@ func TestABroadcastThatHasLeaptIsStillDoubtedBeyondABorder(t *testing.T) {
 				p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: reports}})
 			}
 		}
-		for _, cut := range []*sector.Cut{cutAt(p.cuts[1], 358, 0), cutAt(p.cuts[1], 345, sector.FinalRevision)} {
-			if tracks := cut.Tiles[0].Tracks(); len(tracks) != 1 || tracks[0].Flags&api.Disputed == 0 || tracks[0].Cov[4] < 500*500 {
-				t.Errorf("if it is %s, revision %d beyond the border has %+v", name, cut.Revision, tracks)
+		for revision, tracks := range map[int][]api.Track{0: cutAt(p.cuts[1], 358, 0).Tiles[0].Tracks(), sector.FinalRevision: p.finalsOf(345)} {
+			if len(tracks) != 1 || tracks[0].Flags&api.Disputed == 0 || tracks[0].Cov[4] < 500*500 {
+				t.Errorf("if it is %s, revision %d beyond the border has %+v", name, revision, tracks)
 			}
+		}
+		if tracks := cutAt(p.cuts[1], 348, sector.FinalRevision).Tiles[0].Tracks(); len(tracks) != 1 || tracks[0].Flags&api.Disputed == 0 || tracks[0].Cov[4] < 500*500 {
+			t.Errorf("if it is %s, the east's final has %+v", name, tracks)
 		}
 	}
 }

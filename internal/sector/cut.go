@@ -133,9 +133,10 @@ func (c *Cut) redraw(layout *coast.Layout, sector int, batches []acceptedBatch) 
 		return func(yield func(*api.Track) bool) {
 			register := c.border().Register
 			for track := range c.step().Redraw(c.TimeMs, coast.Reach{Layout: layout, Sector: sector, Region: region}) {
-				shown, flag := register.Shows(c.side, c.lack.doubt, c.TimeMs, track)
-				c.callers.mark(track, c.TimeMs)
-				if track.Flags |= flag; shown && !yield(track) {
+				if !register.Shows(c.side, c.lack.doubt, c.TimeMs, track) {
+					continue
+				}
+				if c.callers.mark(track, c.TimeMs); !yield(track) {
 					return
 				}
 			}

@@ -180,6 +180,13 @@ func (s *Sector) endWaitsBy(timeMs int64) {
 	}
 }
 
+// predatesDivision reports whether a notice is one that the sector itself gave, as part of the whole. The other half's outbox still has those.
+func (s *Sector) predatesDivision(notice border.Notice) bool {
+	return slices.ContainsFunc(s.Divisions(), func(d coast.Division) bool {
+		return notice.From == d.From && notice.TimeMs <= lastFinalMs(d.AtMs)
+	})
+}
+
 // keeping returns the sites once those that stand outside some waters have become guests.
 func (s Sites) keeping(within func(lat, lon float64) bool, fromMs int64) Sites {
 	for _, site := range s.Own() {
@@ -198,6 +205,7 @@ func (s *Sector) Heir() *Sector {
 	s.endWaitsBy(d.AtMs)
 	heir := *s
 	heir.post.held, heir.post.pasts = slices.Clone(s.post.held), s.post.pasts.clone()
+	heir.post.Belated = belated{slices.Clip(s.post.Belated.Scans), slices.Clip(s.post.Belated.Departures)}
 	heir.line = append(slices.Clip(s.line), d.To)
 	heir.ledger, heir.post.brought, heir.directory = s.ledger.clone(), s.post.brought.clone(), tracking.Directory{}
 	heir.batches, heir.post.letters, heir.receipts = slices.Clip(s.batches), slices.Clip(s.post.letters), slices.Clip(s.receipts)

@@ -93,6 +93,7 @@ func (m Mail) For(layout *coast.Layout, index int) (own Mail) {
 	}
 	for _, notice := range m.Notices {
 		notice.Claims = slices.DeleteFunc(slices.Clone(notice.Claims), func(c border.Claim) bool { return !claimed.Contains(c.Lat, c.Lon) })
+		notice.Lost = slices.DeleteFunc(slices.Clone(notice.Lost), func(l border.Lost) bool { return !approaches.Contains(l.Lat, l.Lon) })
 		notice.Leaps = slices.DeleteFunc(slices.Clone(notice.Leaps), func(d tracking.Distrust) bool {
 			return !d.Cleared && !approaches.Contains(d.Lat, d.Lon)
 		})
@@ -213,8 +214,9 @@ type inbox struct {
 	NewestMs   map[string]int64 // by sender, and part
 	Neighbours neighbours
 	WaitingMs  []int64 // the seconds whose finals have been cut, and still take mail
-	Outage     Span    // the last gap in the log's clock
-	StalledMs  int64   // the end of the last that was too short to be an outage
+	Belated    belated
+	Outage     Span  // the last gap in the log's clock
+	StalledMs  int64 // the end of the last that was too short to be an outage
 	// ReleasedMs is the last final before a change of the rules that was made at once. No sector ran, so none could send the mail
 	// of the finals just before. Those say unheard, and the new rules' own owe nothing to them.
 	ReleasedMs int64
@@ -252,7 +254,12 @@ func (s *Sector) receive(mail *Mail) (tally Tally) {
 		return tally
 	}
 	for _, notice := range mail.Notices {
-		s.post.take(notice)
+		if s.predatesDivision(notice) {
+			continue
+		}
+		if s.post.take(notice) {
+			s.changeReserve(func(b *basis) { b.Unread = append(slices.Clip(b.Unread), notice) })
+		}
 		s.hearOfAlerts(notice)
 	}
 	for _, word := range mail.Standings {
@@ -281,7 +288,7 @@ func (s *Sector) noteMissed(mail *Mail) {
 		}
 		for _, notice := range mail.Notices {
 			dueMs := notice.TimeMs + border.NoticeDueAfterMs
-			if notice.TimeMs > n.NoticesMs && dueMs <= s.settledMs() && notice.ChangesFinals() && s.side.IsNear(n.Within) {
+			if notice.TimeMs > n.NoticesMs && dueMs <= s.lastReaderMs() && notice.ChangesFinals() && s.side.IsNear(n.Within) {
 				n.MissedMs = max(n.MissedMs, dueMs)
 			}
 		}
@@ -300,10 +307,14 @@ func (s *Sector) isTooLate(word SiteStandings) bool {
 	})
 }
 
-func (in *inbox) take(notice border.Notice) {
-	if from := fmt.Sprint(notice.From, "/", notice.Part); notice.TimeMs > in.NewestMs[from] {
-		in.Notices, in.NewestMs = append(slices.Clip(in.Notices), notice), with(in.NewestMs, from, notice.TimeMs)
+// take keeps a notice, and reports whether it is news.
+func (in *inbox) take(notice border.Notice) bool {
+	from := fmt.Sprint(notice.From, "/", notice.Part)
+	if notice.TimeMs <= in.NewestMs[from] {
+		return false
 	}
+	in.Notices, in.NewestMs = append(slices.Clip(in.Notices), notice), with(in.NewestMs, from, notice.TimeMs)
+	return true
 }
 
 // isOpen reports whether mail about some time can still count.
@@ -337,6 +348,7 @@ func (s *Sector) read(letter Letter, tally *Tally) {
 	if !known {
 		return // only in a replay, for a second that its checkpoint holds
 	}
+	s.keepBelated(letter)
 	siteID := s.sites.idOf(site)
 	// A site that has moved in a division had some reports accepted here.
 	brought, accepted := s.post.brought.accepted(siteID, scan.TimeMs), s.ledger.accepted(siteID, scan.TimeMs)

@@ -216,6 +216,8 @@ func (s *Sector) readMoves(letter Letter) {
 func (s *Sector) depart(d tracking.Departure) {
 	if d.TimeMs > s.final.timeMs {
 		s.departures = append(s.departures, d)
+	} else if s.isBelated(d.TimeMs) {
+		s.post.Belated.Departures = append(s.post.Belated.Departures, d)
 	}
 	for _, input := range s.post.waiting {
 		if input.TimeMs == secondOf(d.TimeMs) {

@@ -33,6 +33,8 @@ type basis struct {
 type basisState struct {
 	TimeMs     int64
 	Neighbours neighbours // when the final had stopped waiting
+	// Unread are the notices that have yet to be entered in a reserve's titles.
+	Unread []border.Notice
 }
 
 // overtaking is what lets the live steps go on without the finals.
@@ -48,7 +50,7 @@ type overtaking struct {
 func (s *Sector) Overtakes() bool { return s.overtaking.untilMs != 0 }
 
 func (s *Sector) newestBasis() *basis {
-	return &basis{basisState{s.final.timeMs, s.post.Neighbours}, s.final.memory, s.final.sound, s.final.border}
+	return &basis{basisState{s.final.timeMs, s.post.Neighbours, s.post.Notices}, s.final.memory, s.final.sound, s.final.border}
 }
 
 // reserveBasis comes before any final that may wait or be overtaken.
@@ -82,7 +84,8 @@ func (s *Sector) liveBasis() (_ *basis, oldest basisState) {
 	o, newest := &s.overtaking, s.newestBasis()
 	switch {
 	case s.Overtakes():
-		return new(o.reserve.reread()), o.reserve.basisState
+		s.changeReserve(func(b *basis) { b.heed(s.side) })
+		return o.reserve, o.reserve.basisState
 	case len(s.post.WaitingMs) > 0:
 		o.tentative = append(o.tentative, newest)
 		return newest, o.reserve.basisState
@@ -90,16 +93,39 @@ func (s *Sector) liveBasis() (_ *basis, oldest basisState) {
 	return newest, newest.basisState
 }
 
-// liveTitles returns those that a live step obeys. A neighbour that overtakes its own finals keeps the vessels that those give
-// away, unless it falls silent: they are then better shown twice, with the flag border, than not at all.
-func (s *Sector) liveTitles(final *basis) func() reviewed {
-	side, all, clockMs := s.side, s.post.Neighbours, s.now.ClockMs
+// heed lets the live steps take the vessels that neighbours give, which they would otherwise leave to those.
+func (b *basis) heed(side *border.Side) {
+	before, notices := b.reread().border, b.Unread
+	b.Unread, b.border = nil, sync.OnceValue(func() reviewed {
+		heeded := before()
+		heeded.Register = heeded.Heeding(side, notices)
+		return heeded
+	})
+}
+
+func (s *Sector) holders() (holders []border.Holder) {
+	for _, n := range s.post.Neighbours {
+		h := border.Holder{RestsOnMs: n.RestsOnMs}
+		switch {
+		case !s.Overtakes() && n.RestsOnMs == 0:
+			continue
+		case s.now.ClockMs > max(n.HeardMs, s.post.Outage.ThroughMs)+silentAfterMs:
+			h.DueMs = lastFinalMs(s.now.ClockMs)
+		case n.RestsOnMs == 0:
+			h.DueMs = n.NoticesMs + border.NoticeDueAfterMs
+		}
+		h.Regions = n.regions(s.layout)
+		holders = append(holders, h)
+	}
+	return holders
+}
+
+// liveTitles returns those that a live step obeys.
+func liveTitles(final *basis, holders []border.Holder) func() reviewed {
 	return sync.OnceValue(func() reviewed {
 		titles := final.border()
-		for _, n := range all {
-			if n.RestsOnMs != 0 && clockMs <= n.HeardMs+silentAfterMs {
-				titles.Register = titles.WithoutGifts(side, n.Within, n.RestsOnMs)
-			}
+		for _, h := range holders {
+			titles.Register = titles.WithoutGifts(h)
 		}
 		return titles
 	})

@@ -108,6 +108,11 @@ func partsOf(notice border.Notice) (parts []border.Notice) {
 	inParts(notice.Claims, parcelBytes, func(c *border.Claim) int { return jsonBytes(c) }, func(claims []border.Claim, _ int) {
 		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Claims: claims, Followed: notice.Followed})
 	})
+	if len(notice.Claims) == 0 {
+		inParts(notice.Followed, parcelBytes, func(id *string) int { return jsonBytes(id) }, func(followed []string, _ int) {
+			parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Followed: followed})
+		})
+	}
 	inParts(notice.Renamings, parcelBytes, func(r *tracking.Renaming) int { return jsonBytes(r) }, func(renamings []tracking.Renaming, _ int) {
 		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Renamings: renamings})
 	})

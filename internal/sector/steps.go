@@ -103,7 +103,7 @@ func (s *Sector) second(timeMs, standingsUntilMs int64, batches []acceptedBatch)
 // stepFinal runs no step in a long silence. Whether it does depends on the accepted reports alone, so the
 // finals are the same however many of the silent seconds were cut.
 func (s *Sector) stepFinal(timeMs int64) {
-	before, borderBefore := s.final.memory, s.final.border
+	before, borderBefore, side := s.final.memory, s.final.border, s.side
 	s.reserveBasis()
 	second, followed := s.second(timeMs, maxTimeMs, s.batches)
 	s.final.timeMs, s.final.step, s.watch.Rulings = timeMs, nil, followed
@@ -118,7 +118,7 @@ func (s *Sector) stepFinal(timeMs int64) {
 				return nil
 			}
 			second := input.Second
-			second.Names = borderBefore().Names
+			second.Names, second.Lapsed = borderBefore().Names, borderBefore().Lapses(side, timeMs, border.Word{Doubt: input.doubt})
 			second.Renamings, second.Leaps = borderBefore().Renamings, borderBefore().Leaps
 			return closeFinal(before(), second)
 		})
@@ -144,7 +144,7 @@ func (s *Sector) stepBorder(input *finalInput) {
 	before, tracks, side := s.final.border, s.final.tracks, s.side
 	id, timeMs := s.id(), s.final.timeMs
 	s.final.border = orElse(func() (next reviewed) {
-		next.Register, next.notice = before().Review(side, timeMs, tracks(), input.notices)
+		next.Register, next.notice = before().Review(side, input.doubt, timeMs, tracks(), input.notices)
 		next.notice.From, next.notice.LackedMs, next.notice.MissedMs = id, input.LackedMs, input.MissedMs
 		return next
 	}, func() reviewed { return reviewed{Register: before().Register} })
@@ -155,30 +155,36 @@ func (f finalStep) silent() bool { return isSilent(f.timeMs, f.heardMs) }
 func isSilent(timeMs, heardMs int64) bool { return timeMs > heardMs+tracking.ForgetAfterMs }
 
 func (s *Sector) stepLive(firstMs, timeMs int64) {
-	batches := slices.Concat(s.live.closed, s.batches)
+	batches := slices.Concat(s.live.closed, s.belatedBatches(), s.batches)
 	final, oldest := s.liveBasis()
 	next := liveStep{firstMs: firstMs, timeMs: timeMs, revisedMs: firstMs, lack: s.liveLack(timeMs, oldest)}
-	next.border = s.liveTitles(final)
+	word := border.Word{Doubt: next.lack.doubt, Holders: s.holders(), NewHalf: s.live.timeMs < s.forkedMs()}
+	next.border = liveTitles(final, word.Holders)
+	liveLink := s.liveLinker(final, next.border, word, timeMs, batches)
 	for _, b := range batches {
 		if b.acceptedMs >= CutMs(s.live.timeMs, 0) {
 			next.revisedMs = min(next.revisedMs, b.TimeMs)
 		}
 	}
-	next.step = s.liveLink(s.live.memory, final, timeMs, maxTimeMs, batches)
+	next.step = liveLink(s.live.memory, maxTimeMs)
 	next.memory, next.tracks = memoryAfter(next.step), tracksOf(next.step)
 	for _, b := range s.branchesAt(timeMs) {
-		step := s.liveLink(b.memory, final, timeMs, b.untilMs, batches)
+		step := liveLink(b.memory, b.untilMs)
 		next.branches = append(next.branches, branch{b.untilMs, step, memoryAfter(step)})
 	}
-	s.live = next
+	s.live, s.post.Belated = next, belated{}
 }
 
-func (s *Sector) liveLink(before func() *tracking.Memory, final *basis, timeMs, standingsUntilMs int64, batches []acceptedBatch) func() *tracking.Step {
-	second, _ := s.second(timeMs, standingsUntilMs, batches)
-	second.Holds = s.side.Holds
-	return link(func() *tracking.Step {
-		register := final.border()
-		second.Names, second.Leaps, second.Renamings, second.Lapsed = register.Names, register.Leaps, register.Renamings, register.Lapsed
-		return advanceLive(before(), final.memory(), second)
-	})
+// liveLinker returns what makes a second's live step from a memory. The step sees only the standings that take effect before some time.
+func (s *Sector) liveLinker(final *basis, titles func() reviewed, word border.Word, timeMs int64, batches []acceptedBatch) func(func() *tracking.Memory, int64) func() *tracking.Step {
+	side := s.side
+	return func(before func() *tracking.Memory, standingsUntilMs int64) func() *tracking.Step {
+		second, _ := s.second(timeMs, standingsUntilMs, batches)
+		second.Departures = slices.Concat(s.post.Belated.Departures, second.Departures)
+		return link(func() *tracking.Step {
+			register := titles()
+			second.Names, second.Leaps, second.Renamings, second.Lapsed = register.Names, register.Leaps, register.Renamings, register.Lapses(side, timeMs, word)
+			return advanceLive(before(), final.memory(), second)
+		})
+	}
 }

@@ -167,6 +167,14 @@ func (s *Sector) settledMs() int64 {
 	return s.final.timeMs
 }
 
+// lastReaderMs is the newest final that has read its notices. Those that fall due in a skipped silence go to the next.
+func (s *Sector) lastReaderMs() int64 {
+	if s.settledMs() == s.post.skipped.ThroughMs {
+		return s.post.skipped.AfterMs
+	}
+	return s.settledMs()
+}
+
 // release returns the cuts that are no longer held.
 func (s *Sector) release() (free []*Cut) {
 	s.post.held = slices.DeleteFunc(s.post.held, func(c *Cut) bool {
@@ -241,8 +249,11 @@ func (w Wait) Timeouts(nowMs int64) (due []Timeout) {
 
 func (w Wait) deadlineMs(n *neighbour) int64 {
 	backMs := w.outage.ThroughMs
-	patientMs := returnByMs(w.outage)
-	if n.LettersMs >= lastFinalMs(backMs) { // it has returned
+	patientMs, returned := returnByMs(w.outage), n.LettersMs >= lastFinalMs(backMs)
+	if n.DividedMs > backMs {
+		backMs, patientMs, returned = n.DividedMs, n.DividedMs+longestReturnMs, n.NoticesMs > lastFinalMs(n.DividedMs)
+	}
+	if returned {
 		if n.NoticesMs < lastFinalMs(n.HeardMs)-1000 {
 			patientMs = backMs + catchUpWithinMs
 		}

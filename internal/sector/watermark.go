@@ -45,6 +45,8 @@ type neighbour struct {
 	ID string
 	// Within is the sector of the own layout in whose waters it lies. That layout has none of the neighbours' divisions.
 	Within string
+	// Divisions are those that it has been through.
+	Divisions []coast.Division
 	// All its letters and notices up to these seconds have come, or never will.
 	LettersMs, NoticesMs int64
 	// ReadMs is the second up to which the finals have read its notices.
@@ -53,6 +55,8 @@ type neighbour struct {
 	RestsOnMs int64
 	// Awaited says that finals wait for it: from when its mail is first on time, until a timeout.
 	Awaited bool
+	// DividedMs is when it became a neighbour by a division. It may have had to start on other nodes then.
+	DividedMs int64
 	// HeardMs is the log's clock at its newest watermark.
 	HeardMs int64
 	// LackedMs is the newest final that went without its mail, and MissedMs the newest in which that is known to have mattered.
@@ -64,6 +68,19 @@ type neighbour struct {
 // covers reports whether the final of a second will get no more from the neighbour.
 func (n *neighbour) covers(timeMs int64) bool {
 	return n.LettersMs >= timeMs && n.NoticesMs+border.NoticeDueAfterMs >= timeMs
+}
+
+// regions returns the neighbour's own, which may be only some of those that it lies Within.
+func (n *neighbour) regions(own *coast.Layout) []int {
+	layout := own.Founding()
+	for _, d := range n.Divisions {
+		layout = layout.Divided(d)
+	}
+	if index, known := layout.SectorIndex(n.ID); known && n.Divisions != nil {
+		return layout.Sectors[index].Regions
+	}
+	index, _ := own.SectorIndex(n.Within)
+	return own.Sectors[index].Regions
 }
 
 // neighbours are in order of id. Checkpoints share the list, so it is only ever replaced.
@@ -93,15 +110,17 @@ func (all neighbours) changed(id string, change func(*neighbour)) neighbours {
 
 // halfOf returns one half of a division. It has no mail of its own for the seconds that were final by then.
 func halfOf(d coast.Division, id, within string) neighbour {
-	return neighbour{ID: id, Within: within, LettersMs: lastFinalMs(d.AtMs), NoticesMs: lastFinalMs(d.AtMs)}
+	return neighbour{ID: id, Within: within, LettersMs: lastFinalMs(d.AtMs), NoticesMs: lastFinalMs(d.AtMs), DividedMs: d.AtMs}
 }
 
 // meetNeighbours lists the other sectors of the own layout.
 func (s *Sector) meetNeighbours() {
-	for _, d := range s.Divisions() {
+	for _, d := range slices.Backward(s.Divisions()) { // a sector that has divided twice parted from this one at the later
 		for _, id := range []string{d.From, d.To} {
 			if id != s.id() {
-				s.post.Neighbours = s.post.Neighbours.with(halfOf(d, id, id))
+				half := halfOf(d, id, id)
+				half.Awaited = true
+				s.post.Neighbours = s.post.Neighbours.with(half)
 			}
 		}
 	}
@@ -114,15 +133,18 @@ func (s *Sector) meetNeighbours() {
 
 // readWatermark comes after the rest of its parcel.
 func (s *Sector) readWatermark(w *Watermark) {
-	for _, d := range w.Divisions {
+	for k, d := range w.Divisions {
 		if place, known := s.post.Neighbours.find(d.From); known && d.To != s.id() {
 			whole := s.post.Neighbours[place]
 			half := halfOf(d, d.To, whole.Within)
-			half.Awaited = whole.Awaited
+			half.Awaited, half.Divisions = whole.Awaited, w.Divisions[:k+1]
 			s.post.Neighbours = s.post.Neighbours.with(half)
 		}
 	}
 	s.post.Neighbours = s.post.Neighbours.changed(w.From, func(n *neighbour) {
+		if len(w.Divisions) > len(n.Divisions) {
+			n.Divisions = w.Divisions
+		}
 		if w.RestsOnMs != 0 || w.Letters.ThroughMs >= n.LettersMs {
 			n.RestsOnMs = w.RestsOnMs
 		}

@@ -399,13 +399,16 @@ func believeGiven(claims []claim, vessels []vessel, s *scene.Scene) {
 
 // claimForLapsed claims another id for each vessel that has a lapsed one, or is about to be given it back.
 func claimForLapsed(claims []claim, vessels []vessel, s *scene.Scene, now *moment) {
-	if len(now.Lapsed) == 0 {
-		return
-	}
-	for g := range vessels {
-		next, lapsed := now.Lapsed[cmp.Or(claims[g].id, vessels[g].id).String()]
-		if lapsed && vessels[g].shown && now.Holds(now.place(&s.Groups[g].Point)) {
-			claims[g] = claim{parseID(next), now.TimeMs - youngMs, byName}
+	for g := 0; g < len(vessels) && now.Lapsed != nil; g++ {
+		v, id := &vessels[g], cmp.Or(claims[g].id, vessels[g].id)
+		if id == 0 || !v.shown {
+			continue
+		}
+		lat, lon := now.place(&s.Groups[g].Point)
+		if next := parseID(now.Lapsed(id.String(), lat, lon)); next != 0 {
+			if claims[g] = (claim{next, now.TimeMs - youngMs, byName}); next != v.id {
+				v.noteFormer(id, now.TimeMs)
+			}
 		}
 	}
 }

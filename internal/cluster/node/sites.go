@@ -32,7 +32,7 @@ type Sites struct {
 // Site is how one site is doing.
 type Site struct {
 	coast.Site
-	State  string     `json:"state"` // ok, silent, suspect or quarantined; of the past, also unknown
+	State  string     `json:"state"` // ok, silent, suspect, quarantined or unknown
 	Limits api.Limits `json:"limits"`
 	gateway.Traffic
 	api.SiteAudit
@@ -48,10 +48,22 @@ func (n *node) sites(w http.ResponseWriter, r *http.Request) {
 	describe := func() Sites { return describeSites(n.replicas.Coast(), n.replicas.Terms(), returns, n.log.NowMs()) }
 	described := describe()
 	if slices.ContainsFunc(described.Sites, func(s Site) bool { return s.State == "silent" }) {
-		returns = append(returns, n.loggedTraffic(r))
+		logged := n.loggedTraffic(r)
+		returns = append(returns, logged)
 		described = describe()
+		described.doubtSilences(logged)
 	}
 	answer.Long(w, r, func() any { return described })
+}
+
+// doubtSilences calls no site silent whose sector has not answered, since another node may be taking its scans.
+func (s Sites) doubtSilences(answered censusReturn) {
+	for i := range s.Sites {
+		site := &s.Sites[i]
+		if _, known := answered.logged[site.ID]; !known && site.State == "silent" && site.LastRefusalMs <= site.LastHeardMs {
+			site.State, site.Reason = "unknown", "its sector has not told this node when it was last heard"
+		}
+	}
 }
 
 // loggedTraffic gives when the logs last heard each site, since the gateway that took its last scan may have died.

@@ -9,8 +9,6 @@
 package border
 
 import (
-	"maps"
-
 	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
@@ -25,10 +23,14 @@ const (
 	ClaimM = ReachM
 	// ApproachesM is as far as anything in a notice can matter: a liar may cross from there in silence.
 	ApproachesM = 20_000
+	// So far across, a vessel is about to leave the sight of the sector that it came from.
+	unreachedM = ReachM - 100
 	// A vessel is given away only once it will be this far across, so that one on the border does not go to and fro.
 	givenBeyondM = 100
 	// A vessel on the border gets a title on both sides, rather than on neither. The younger soon gives way.
 	titledBeyondM = 5
+	// Further within its waters, a sector that has all its mail leaves the flag to a neighbour that shows a vessel there.
+	flaggedWithinM = 600
 
 	// GivenAfterMs is from a final to the first second that no live step can have drawn without it: they are 11 s ahead,
 	// and 15 after a gap in the log.
@@ -37,10 +39,11 @@ const (
 	NoticeDueAfterMs = 2000
 	// finalAfterMs is the whole seconds from a second to its final.
 	finalAfterMs = 10_000
-	// A neighbour that has not claimed a vessel for this long has lost it, or cannot be heard.
+	// A title lapses this long after its last claim, if its holder cannot be heard.
 	lapsesAfterMs = 5000
 	// A title is kept this long after its id was last seen. A memory keeps the ids of vessels that it does not
-	// show, and without its title a neighbour's could be shown twice. An own one would only go by its position.
+	// show, and without its title a neighbour's could be shown twice. An own one would only go by its position,
+	// unless a neighbour knows it: that one leaves the vessel to its holder, so both keep the title equally long.
 	ownKeptForMs, foreignKeptForMs = 60_000, 3_600_000
 )
 
@@ -120,7 +123,7 @@ func (n *Notice) Empty() bool {
 
 // ChangesFinals reports whether the notice has anything that can change a track.
 func (n *Notice) ChangesFinals() bool {
-	return len(n.Claims)+len(n.Renamings)+len(n.Lost)+len(n.Leaps) > 0
+	return len(n.Claims)+len(n.Followed)+len(n.Renamings)+len(n.Lost)+len(n.Leaps) > 0
 }
 
 // Side is one sector's place on the coast.
@@ -130,8 +133,8 @@ type Side struct {
 	// Mint is mixed into the ids that the sector makes. It is 0 for the first.
 	Mint uint64
 
-	own, reach, titled, kept, unclaimed, unshared coast.Waters
-	reaches                                       coast.NestedWaters // of every sector that there is or can be
+	own, reach, titled, kept, offing, inland, unclaimed, unshared, unreached, remote coast.Waters
+	reaches                                                                          coast.NestedWaters // of every sector that there is or can be
 }
 
 // SideOf returns the side of one of a layout's sectors.
@@ -139,7 +142,9 @@ func SideOf(layout *coast.Layout, index int) *Side {
 	return &Side{
 		layout: layout, index: index, Mint: uint64(layout.Sectors[index].Regions[0]), // which no other has, or ever had as its first
 		own: layout.Waters(index, 0), reach: layout.Waters(index, ReachM), titled: layout.Waters(index, titledBeyondM), kept: layout.Waters(index, givenBeyondM),
-		unclaimed: layout.Waters(index, -ClaimM), unshared: layout.Waters(index, -ReachM), reaches: layout.NestedWaters(ReachM),
+		inland: layout.Waters(index, -flaggedWithinM), offing: layout.Waters(index, flaggedWithinM), remote: layout.Waters(index, -ApproachesM),
+		unclaimed: layout.Waters(index, -ClaimM), unshared: layout.Waters(index, -ReachM), unreached: layout.Waters(index, -unreachedM),
+		reaches: layout.NestedWaters(ReachM),
 	}
 }
 
@@ -160,6 +165,7 @@ func (s *Side) has(region int) bool { return s.layout.Regions[region].Sector == 
 
 // Register is the titles that a sector knows after one final. It never changes once made.
 type Register struct {
+	TimeMs int64            `json:"time_ms,omitempty"` // of the final
 	Titles map[string]Entry `json:"titles"`
 	// Names are for the next steps of both memories to take over.
 	Names []tracking.Name `json:"-"`
@@ -167,7 +173,9 @@ type Register struct {
 	Renamings []tracking.Renaming `json:"-"`
 	// Leaps are for them to allow for.
 	Leaps []tracking.Distrust `json:"-"`
-	// Lapsed has, for each id whose holder has fallen silent, the one that its vessel gets in this sector's waters.
+	// Claimed has the id under which a neighbour has just claimed each label.
+	Claimed map[tracking.Label]string `json:"-"`
+	// Lapsed has the new ids of the final's own tracks whose titles have just lapsed.
 	Lapsed map[string]string `json:"-"`
 }
 
@@ -179,22 +187,10 @@ type Entry struct {
 	// Known means that another sector has had the id. Until then, Last is its vessel as it was last seen near a border.
 	Known bool  `json:"known,omitempty"`
 	Last  *Lost `json:"last,omitempty"`
+	// FollowedMs is the last final that had a neighbour's word that it has a track with the id.
+	FollowedMs int64 `json:"followed_ms,omitempty"`
 	// Gift is the title by which a neighbour last gave it to this sector.
 	Gift *Title `json:"gift,omitempty"`
-}
-
-// WithoutGifts returns the register for a live step, while a neighbour's live steps rest on an old final. Those still show the
-// vessels that its later finals have given away.
-func (r Register) WithoutGifts(side *Side, neighbour string, finalMs int64) Register {
-	index, _ := side.layout.SectorIndex(neighbour)
-	r.Titles = maps.Clone(r.Titles)
-	for id, entry := range r.Titles {
-		if gift := entry.Gift; gift != nil && gift.FromMs > finalMs+GivenAfterMs && side.layout.Regions[gift.Before].Sector == index {
-			entry.Before, entry.After = gift.Before, gift.Before
-			r.Titles[id] = entry
-		}
-	}
-	return r
 }
 
 // Owns reports whether a track is a sector's to show at a second. One that has no title yet goes by its position.
@@ -220,8 +216,14 @@ func (r Register) Precedes(side *Side, timeMs int64, track *api.Track) bool {
 
 // isTold reports whether the neighbour's step of a second knows a title: by a notice, or since they were one sector when it was made.
 func (s *Side) isTold(entry Entry, timeMs int64) bool {
-	dueMs, divisions := entry.SinceMs+NoticeDueAfterMs, s.layout.Divisions
-	return entry.SeenMs >= dueMs && timeMs > dueMs || len(divisions) > 0 && entry.SinceMs+finalAfterMs < divisions[len(divisions)-1].AtMs
+	dueMs := entry.SinceMs + NoticeDueAfterMs
+	return entry.SeenMs >= dueMs && timeMs > dueMs || s.wasWholeAt(entry.SinceMs)
+}
+
+// wasWholeAt reports whether a final was cut before the sector's last division.
+func (s *Side) wasWholeAt(finalMs int64) bool {
+	divisions := s.layout.Divisions
+	return len(divisions) > 0 && finalMs+finalAfterMs < divisions[len(divisions)-1].AtMs
 }
 
 // Own returns those of a second's tracks that a sector owns. It does not change the list.

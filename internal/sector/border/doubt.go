@@ -6,6 +6,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/tracking"
 	"coastpic/internal/tracking/geo"
 )
 
@@ -21,8 +22,10 @@ func (d Doubt) With(side *Side, neighbour string) Doubt {
 	return append(d, side.layout.Waters(index, ReachM))
 }
 
-func (d Doubt) covers(track *api.Track) bool {
-	return slices.ContainsFunc(d, func(w coast.Waters) bool { return CourseOf(&track.State).Meets(&w) })
+func (d Doubt) covers(track *api.Track) bool { return len(d) > 0 && d.meets(CourseOf(&track.State)) }
+
+func (d Doubt) meets(c Course) bool {
+	return slices.ContainsFunc(d, func(w coast.Waters) bool { return c.Meets(&w) })
 }
 
 // straddles reports whether the box around a track's 99% ellipse lies partly in the sector's waters, and partly in another's.
@@ -36,20 +39,64 @@ func (s *Side) straddles(track *api.Track) bool {
 	return s.own.Meets(south, west, north, east) && (!s.own.Contains(south, west) || !s.own.Contains(north, east))
 }
 
-// Shows reports whether a sector shows a track at a second, and with which flag. It shows those that it owns, and those
-// on its border whose titles are not yet known on both sides.
-func (r Register) Shows(side *Side, doubt Doubt, timeMs int64, track *api.Track) (shown bool, flag api.Flags) {
+// noteClaimed keeps the labels of the claimed vessels that can be over the border by the live steps' time.
+func (v *review) noteClaimed(claims []Claim) {
+	for i := range claims {
+		if claim := &claims[i]; v.offing.Contains(claim.Lat, claim.Lon) {
+			if v.Claimed == nil {
+				v.Claimed = map[tracking.Label]string{}
+			}
+			for _, label := range claim.Labels {
+				v.Claimed[label] = claim.ID
+			}
+		}
+	}
+}
+
+// mayHaveTwoIDs reports whether a neighbour may have a vessel under another id, though all its mail has come. After a gap each
+// sector names the vessel for itself, and the live steps hear of the other's name only through the finals, and then hold out for
+// some seconds. So a track is in doubt if the neighbour claims one of its labels under another id. Until the neighbour says that
+// it follows the id, so is one that lies in the neighbour's waters, or lists an older id that the neighbour holds.
+func (r Register) mayHaveTwoIDs(side *Side, timeMs int64, track *api.Track, own Entry) bool {
+	isClaimed := func(s api.Source) bool {
+		id, claimed := r.Claimed[tracking.Label{Site: s.Site, Label: s.Label}]
+		return claimed && id != track.ID && !side.has(r.Titles[id].regionAt(timeMs))
+	}
+	switch {
+	case side.inland.Contains(track.Lat, track.Lon):
+		return false
+	case slices.ContainsFunc(track.Sources, isClaimed):
+		return true
+	case own.FollowedMs != 0 && own.FollowedMs == r.TimeMs:
+		return false
+	}
+	isNeighbours := func(id string) bool {
+		entry, titled := r.Titles[id]
+		return titled && !side.has(entry.regionAt(timeMs)) && (own.SinceMs == 0 || entry.SinceMs < own.SinceMs)
+	}
+	const answeredWithinMs = 2 * (NoticeDueAfterMs + 1000) // a claim goes, a final takes up its id, and the word of that comes back
+	unanswered := !side.Holds(track.Lat, track.Lon) && r.TimeMs-own.SinceMs >= answeredWithinMs
+	return unanswered || slices.ContainsFunc(track.Was, isNeighbours) || slices.ContainsFunc(track.MaybeWas, isNeighbours)
+}
+
+// Shows reports whether a sector shows a track at a second, and makes the track as it is shown. A sector shows those that it owns,
+// those whose titles have just lapsed, and those on its border whose titles are not yet known on both sides.
+func (r Register) Shows(side *Side, doubt Doubt, timeMs int64, track *api.Track) bool {
 	if len(side.layout.Sectors) == 1 {
-		return true, 0
+		return true
 	}
 	entry, titled := r.Titles[track.ID]
-	if (!titled || side.has(entry.regionAt(timeMs)) && !side.isTold(entry, timeMs)) && side.straddles(track) {
-		return true, api.Border
+	switch next := r.Lapsed[track.ID]; {
+	case next != "" && timeMs == r.TimeMs:
+		track.ID, track.Was = next, append(slices.Clip(track.Was), track.ID)
+	case (!titled || side.has(entry.regionAt(timeMs)) && !side.isTold(entry, timeMs)) && side.straddles(track):
+	case !r.Owns(side, timeMs, track):
+		return false
+	case !doubt.covers(track) && !r.mayHaveTwoIDs(side, timeMs, track, entry):
+		return true
 	}
-	if doubt.covers(track) {
-		flag = api.Border
-	}
-	return r.Owns(side, timeMs, track), flag
+	track.Flags |= api.Border
+	return true
 }
 
 // Shown returns those of a second's tracks that a sector shows. It does not change the list.
@@ -59,9 +106,8 @@ func (r Register) Shown(side *Side, doubt Doubt, timeMs int64, tracks []api.Trac
 	}
 	all := make([]api.Track, 0, len(tracks))
 	for i := range tracks {
-		if shown, flag := r.Shows(side, doubt, timeMs, &tracks[i]); shown {
-			all = append(all, tracks[i])
-			all[len(all)-1].Flags |= flag
+		if all = append(all, tracks[i]); !r.Shows(side, doubt, timeMs, &all[len(all)-1]) {
+			all = all[:len(all)-1]
 		}
 	}
 	return all

@@ -10,7 +10,7 @@ import (
 	"coastpic/internal/tracking/geo"
 )
 
-// While mail is stalled, a vessel can sail right out of one sector's sight, and get a new id in the next. No claim then ever
+// While it is unreported or mail is stalled, a vessel can sail right out of one sector's sight, and get a new id in the next. No claim then ever
 // brings the two ids together. So a sector goes on telling of each vessel that it lost before any neighbour had taken up its id.
 
 const (
@@ -35,18 +35,18 @@ type Lost struct {
 
 // lastSight returns what would have to be told of a track if it were lost now, or nil.
 func (v *review) lastSight(track *api.Track, entry Entry) *Lost {
-	if entry.Known || v.timeMs-entry.SinceMs < establishedMs || v.unclaimed.Contains(track.Lat, track.Lon) {
+	if entry.Known || v.timeMs-entry.SinceMs < establishedMs || v.remote.Contains(track.Lat, track.Lon) {
 		return nil
 	}
 	labels := labelsOf(track)
 	return &Lost{track.ID, v.timeMs, track.Lat, track.Lon, track.Ve, track.Vn, track.MMSI, labels[:min(len(labels), mostLostLabels)]}
 }
 
-// markKnown notes that some ids need never be told of, since a neighbour has them.
+// markKnown notes that a neighbour has some ids, which so need never be told of.
 func (v *review) markKnown(ids []string) {
 	for _, id := range ids {
-		if entry, titled := v.Titles[id]; titled && !entry.Known {
-			entry.Known, entry.Last = true, nil
+		if entry, titled := v.Titles[id]; titled {
+			entry.Known, entry.Last, entry.FollowedMs = true, nil, v.timeMs
 			v.Titles[id] = entry
 		}
 	}
@@ -90,6 +90,7 @@ func (v *review) heirsOf(lost *Lost, tracks []api.Track) (heirs []tracking.Renam
 			return []tracking.Renaming{heir}
 		case offM > onCourseM, t.MMSI != 0:
 		case 2*lost.labelsIn(t) > len(lost.Labels):
+			heir.Maybe = !v.reach.Contains(lost.Lat, lost.Lon) // it has come a long way unseen, and labels are reused
 			return []tracking.Renaming{heir}
 		case v.Holds(lost.Lat, lost.Lon) && !v.Titles[t.ID].Known:
 			heir.Maybe = true

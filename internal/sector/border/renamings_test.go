@@ -30,8 +30,8 @@ func TestATrackListsOnlyTheIDOfARivalThatWillGiveWay(t *testing.T) {
 			ship.Sources = append(ship.Sources, api.Source{Site: label.Site, Label: label.Label})
 		}
 		claim := Claim{ID: "0THER000", Title: Title{Before: 1, After: 1, FromMs: 20_000, SinceMs: 20_000}, Lat: 50, Lon: -0.9999, Labels: c.claimed}
-		register, _ := Register{}.Review(west, 10_000, []api.Track{ship}, nil)
-		if register, _ = register.Review(west, 30_000, []api.Track{ship}, []Notice{{Claims: []Claim{claim}, Followed: c.followed}}); len(register.Renamings) != c.want {
+		register, _ := Register{}.Review(west, nil, 10_000, []api.Track{ship}, nil)
+		if register, _ = register.Review(west, nil, 30_000, []api.Track{ship}, []Notice{{Claims: []Claim{claim}, Followed: c.followed}}); len(register.Renamings) != c.want {
 			t.Errorf("%s: it lists %v", name, register.Renamings)
 		}
 	}

@@ -2,6 +2,7 @@ package border
 
 import (
 	"maps"
+	"math"
 
 	"coastpic/api"
 	"coastpic/internal/tracking"
@@ -13,15 +14,16 @@ type review struct {
 	Register
 	*Side
 	timeMs int64
+	doubt  Doubt
 }
 
 // Review returns the register after a final, which has all of a sector's tracks, its neighbours' too. It first takes in
 // the notices that are due. It also returns the sector's own notice, which is yet to be signed.
-func (r Register) Review(side *Side, timeMs int64, tracks []api.Track, notices []Notice) (Register, Notice) {
-	v := review{Register: Register{Titles: make(map[string]Entry, len(r.Titles))}, Side: side, timeMs: timeMs}
+func (r Register) Review(side *Side, doubt Doubt, timeMs int64, tracks []api.Track, notices []Notice) (Register, Notice) {
+	v := review{Register: Register{TimeMs: timeMs, Titles: make(map[string]Entry, len(r.Titles))}, Side: side, timeMs: timeMs, doubt: doubt}
 	maps.Copy(v.Titles, r.Titles)
 	maps.DeleteFunc(v.Titles, func(_ string, e Entry) bool {
-		if side.has(e.After) && (e.Last == nil || timeMs-e.SeenMs > lostToldForMs) {
+		if side.has(e.After) && !e.Known && (e.Last == nil || timeMs-e.SeenMs > lostToldForMs) {
 			return timeMs-e.SeenMs > ownKeptForMs
 		}
 		return timeMs-e.SeenMs > foreignKeptForMs
@@ -38,6 +40,7 @@ func (r Register) Review(side *Side, timeMs int64, tracks []api.Track, notices [
 		v.hear(&heard[i])
 	}
 	matched := v.match(heard, tracks)
+	v.noteClaimed(heard)
 
 	var claims []Claim
 	var followed []string
@@ -125,13 +128,19 @@ func claimsByLabel(claims []Claim) map[tracking.Label]*Claim {
 func mostShared(track *api.Track, byLabel map[tracking.Label]*Claim) (best *Claim, shared int) {
 	counts := map[*Claim]int{}
 	for _, label := range labelsOf(track) {
-		if claim := byLabel[label]; claim != nil {
+		if claim := byLabel[label]; claim != nil && claim.isNear(track) {
 			if counts[claim]++; counts[claim] > shared {
 				best, shared = claim, counts[claim]
 			}
 		}
 	}
 	return best, shared
+}
+
+// isNear reports whether a track can be the claim's vessel. A site may have given the labels to another since.
+func (c *Claim) isNear(track *api.Track) bool {
+	scale := geo.ScaleAt(c.Lat)
+	return math.Abs(track.Lat-c.Lat)*scale.NorthM <= ReachM && math.Abs(geo.WrapLon(track.Lon-c.Lon))*scale.EastM <= ReachM
 }
 
 // yields reports whether a track is to take a claim's id. Both sectors compare the same two titles, so only one does.
@@ -166,11 +175,10 @@ func (v *review) enter(track *api.Track) (_ Claim, made bool) {
 	}
 	own := v.has(entry.regionAt(v.timeMs))
 	switch {
-	case v.timeMs < entry.FromMs:
-	case own:
-		entry.Title, entry.HeardMs = v.steer(entry.Title, track), v.timeMs
-	case v.timeMs-max(entry.HeardMs, entry.FromMs) > lapsesAfterMs:
+	case !own:
 		v.lapse(track, entry)
+	case v.timeMs >= entry.FromMs:
+		entry.Title, entry.HeardMs = v.steer(entry.Title, track), v.timeMs
 	}
 	entry.SeenMs, entry.Last = v.timeMs, v.lastSight(track, entry)
 	v.Titles[track.ID] = entry
@@ -183,18 +191,6 @@ func (v *review) enter(track *api.Track) (_ Claim, made bool) {
 		claim.MMSI, claim.Particulars = track.MMSI, track.Particulars
 	}
 	return claim, true
-}
-
-// lapse ends a title whose holder is silent, once its vessel is in the sector's waters. The holder may still be showing the
-// id, so the vessel needs another. That is fixed beforehand, so that the live memory can take it without waiting for the final.
-func (v *review) lapse(track *api.Track, entry Entry) {
-	if v.Lapsed == nil {
-		v.Lapsed = map[string]string{}
-	}
-	v.Lapsed[track.ID] = tracking.AnotherID(track.ID, v.Mint, max(entry.HeardMs, entry.FromMs))
-	if v.Holds(track.Lat, track.Lon) {
-		v.rename(track, tracking.Name{ID: v.Lapsed[track.ID]})
-	}
 }
 
 // steer keeps an own title with the region in which its vessel lies, and gives it away if that is about to be a neighbour's.

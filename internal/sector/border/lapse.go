@@ -1,0 +1,74 @@
+package border
+
+import (
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/tracking"
+)
+
+// A sector shows what is in its waters, unless it has fresh word that a neighbour does. Without that word the title lapses.
+// Its holder may still be showing the id, so the vessel gets another. Both memories work out the same one.
+
+// Word is what a step knows of the neighbours, besides what its register says.
+type Word struct {
+	Doubt   Doubt
+	Holders []Holder
+	// NewHalf marks the first live step of a sector's new half. The other half has its untitled ids too.
+	NewHalf bool
+}
+
+// Lapses returns what tells a step which id a vessel at some place gets, if its own has lapsed. It is nil for a sector without borders.
+func (r Register) Lapses(side *Side, timeMs int64, word Word) func(id string, lat, lon float64) (next string) {
+	if len(side.layout.Sectors) == 1 {
+		return nil
+	}
+	return func(id string, lat, lon float64) string {
+		entry, titled := r.Titles[id]
+		switch {
+		case !titled && word.NewHalf && side.offing.Contains(lat, lon) && !side.inland.Contains(lat, lon):
+			return tracking.AnotherID(id, side.Mint, timeMs)
+		case !titled || side.has(entry.regionAt(timeMs)) || !side.Holds(lat, lon):
+			return ""
+		case r.isUnclaimed(side, entry, word.Doubt.meets(Course{lat, lon, lat, lon})):
+			return side.successor(id, entry)
+		}
+		for _, h := range word.Holders {
+			if slices.Contains(h.Regions, entry.regionAt(timeMs)) {
+				return h.successor(side, id, entry, lat, lon)
+			}
+		}
+		return ""
+	}
+}
+
+// isUnclaimed reports whether a neighbour's newest notice lacks a title that it could have claimed. While its mail is lacking,
+// the picture says so, and a brief stall is not to rename every vessel on the border.
+func (r Register) isUnclaimed(side *Side, entry Entry, mailLacks bool) bool {
+	if mailLacks {
+		return entry.hasLapsedBy(r.TimeMs)
+	}
+	newestNoticeMs := r.TimeMs - NoticeDueAfterMs
+	wasOwn := side.has(entry.Before) && newestNoticeMs < entry.FromMs || side.wasWholeAt(newestNoticeMs)
+	return entry.HeardMs < r.TimeMs && !wasOwn
+}
+
+func (e Entry) hasLapsedBy(finalMs int64) bool {
+	return finalMs-max(e.HeardMs, e.FromMs) > lapsesAfterMs
+}
+
+func (s *Side) successor(lapsed string, entry Entry) string {
+	return tracking.AnotherID(lapsed, s.Mint, max(entry.HeardMs, entry.FromMs))
+}
+
+// lapse renames a final's track if a neighbour holds its title and does not claim it. That very final shows it under the new id.
+func (v *review) lapse(track *api.Track, entry Entry) {
+	if !v.isUnclaimed(v.Side, entry, v.doubt.covers(track)) || !v.Holds(track.Lat, track.Lon) && (v.doubt.covers(track) || !v.straddles(track)) {
+		return
+	}
+	if v.Lapsed == nil {
+		v.Lapsed = map[string]string{}
+	}
+	v.Lapsed[track.ID] = v.successor(track.ID, entry)
+	v.rename(track, tracking.Name{ID: v.Lapsed[track.ID]})
+}
