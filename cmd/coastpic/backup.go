@@ -12,6 +12,7 @@ import (
 
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/cluster/mirror"
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/directory"
@@ -23,8 +24,8 @@ func init() {
 	var to string
 	cmd := &cobra.Command{
 		Use:   "backup --dir DATA --to BACKUP",
-		Short: "Copy a node's history and directory, checking every byte",
-		Long: "Copy a node's history and directory, checking every byte. The node may be running. A backup into the same place\n" +
+		Short: "Copy a node's history, directory and logbook, checking every byte",
+		Long: "Copy a node's history, directory and logbook, checking every byte. The node may be running. A backup into the same place\n" +
 			"copies only what is new, and deletes nothing. Several nodes may back up into one place.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -41,6 +42,9 @@ func init() {
 			})
 			if absent := archive.AbsentSectors(archive.In(to)); len(absent) > 0 {
 				cmd.Printf("the copy has NO HISTORY of %v yet: back up the nodes that hold those sectors into the same place\n", absent)
+			}
+			for _, dir := range dirs {
+				err = errors.Join(err, logbook.Join(filepath.Join(dir, logbook.CopyDir), filepath.Join(to, logbook.CopyDir)))
 			}
 			if failed := copyDirectory(cmd, dirs, to); failed != nil {
 				return errors.Join(err, failed)

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/cluster/mirror"
 	"coastpic/internal/cluster/node"
 )
@@ -26,7 +27,7 @@ func init() {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			present, _ := os.ReadDir(dir) // it need not exist
 			for _, entry := range present {
-				if !slices.Contains([]string{archive.In(""), mirror.CopyFile, node.FoundingPermitFile}, entry.Name()) { // which an interrupted restore has left
+				if !slices.Contains([]string{archive.In(""), mirror.CopyFile, logbook.RestoredDir, node.FoundingPermitFile}, entry.Name()) { // which an interrupted restore has left
 					return fmt.Errorf("%s holds %s: restore into an empty directory", dir, entry.Name())
 				}
 			}
@@ -56,6 +57,9 @@ func restore(cmd *cobra.Command, from, dir string) error {
 		lacks = fmt.Errorf("%w\nWithout it, the tokens that were issued are lost, and those of coastpic init must be revoked again", lacks)
 	} else if lacks != nil {
 		return lacks
+	}
+	if err := logbook.Join(filepath.Join(from, logbook.CopyDir), filepath.Join(dir, logbook.RestoredDir)); err != nil {
+		return err
 	}
 	flaws := copyHistory(cmd, func(progress func()) (archive.Copied, error) {
 		return archive.Restore(cmd.Context(), archive.In(from), archive.In(dir), progress)

@@ -19,6 +19,7 @@ import (
 
 	"coastpic/internal/alerts"
 	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/archive/loose"
 	"coastpic/internal/sector"
 )
 
@@ -89,7 +90,7 @@ func (f Folder) Convert(id string, checkpoint []byte, tailMs int64, read archive
 
 // conversion is one call of Convert.
 type conversion struct {
-	files    []file
+	files    []loose.File
 	stampsMs map[uint64]int64 // of the records that are in no stretch
 	ids      map[string]bool  // of the vessels in its state; nil if there is none
 	read     archive.Reader

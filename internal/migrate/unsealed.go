@@ -9,13 +9,14 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/archive/loose"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/migrate/unsealed"
 )
 
 // jotted returns the notes in the files of one kind. Each is a line with its checksum and its JSON, and the last may be torn.
-func jotted[Note any](files []file, k kind) (notes []Note) {
+func jotted[Note any](files []loose.File, k loose.Kind) (notes []Note) {
 	for _, f := range files {
 		if f.Kind != k {
 			continue
@@ -71,7 +72,7 @@ func (c *conversion) verdicts() map[uint64][]api.Verdict {
 func (c *conversion) pictures(cluster string) (chosen []*shown.Picture) {
 	copies := map[shown.Moment][]*shown.Picture{}
 	for _, f := range c.files {
-		pictures, mark, err := f.pictures()
+		pictures, mark, err := picturesIn(f)
 		if err == nil && mark != unsealed.MarkOf(cluster) && (mark != 0 || !c.owns(pictures)) {
 			err = errors.New("they are not known to be this cluster's")
 		}
@@ -108,8 +109,8 @@ func (c *conversion) owns(pictures []*shown.Picture) bool {
 
 func everywhere(_, _ float64) bool { return true }
 
-// pictures returns none for a file of another kind. The mark is zero unless the file names its cluster.
-func (f file) pictures() ([]*shown.Picture, unsealed.Mark, error) {
+// picturesIn returns none for a file of another kind. The mark is zero unless the file names its cluster.
+func picturesIn(f loose.File) ([]*shown.Picture, unsealed.Mark, error) {
 	switch f.Kind {
 	case pageFile:
 		return unsealed.ReadPage(f.Bytes), unsealed.MarkOfPage(f.Bytes), nil

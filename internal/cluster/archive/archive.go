@@ -58,6 +58,8 @@ type Config struct {
 	Dir    string
 	Layout *coast.Layout // the coast file's
 
+	SpareDir string // optional: beside the log, for what must outlast the history
+
 	Rules string // if not sector.Rules of the layout
 	// Kept finishes the records of earlier rules, and Earlier reads what the releases before snapshots have stored.
 	Kept    Kept
@@ -148,6 +150,7 @@ type Archive struct {
 	compared        atomic.Pointer[catalogue.Stretch] // as in readCatalogue
 	copies          copies
 	deletesBeforeMs atomic.Int64
+	spareLoggedAt   atomic.Uint64 // where the log began when it did so
 
 	rounder shown.Rounder
 	recent  recent
@@ -219,6 +222,7 @@ func (h *History) Start() (stop func(), err error) {
 	h.start = func(a *Archive) {
 		running.Go(func() { a.keepWriting(ctx) })
 		running.Go(func() { a.keepBookmarks(ctx) })
+		running.Go(func() { a.keepSpare(ctx) })
 		running.Go(func() { repeat(ctx, trimEvery, a.trim) })
 		running.Go(func() { repeat(ctx, repairEvery, (&repair{Archive: a}).pass) })
 		running.Go(func() { repeat(ctx, offerEvery, a.offer) })

@@ -36,6 +36,9 @@ func (a *Archive) Recover(ctx context.Context) (state *sector.Sector, next uint6
 	if err := a.checkInherited(newest); err != nil {
 		return nil, 0, err
 	}
+	if err := a.logSpare(ctx, newest); err != nil {
+		return nil, 0, err
+	}
 	if newest != nil {
 		a.recent.forgetThrough(newest.ClockMs)
 	}

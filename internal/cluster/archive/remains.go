@@ -95,6 +95,8 @@ func (a *Archive) replayRemains(ctx context.Context, b *beginning, seal *shelf.S
 	ledgers, noLedgers := a.ledgersTo(ctx, seal)
 	if seal != nil {
 		fromMs = min(fromMs, sector.OpenFromMs(seal.ClockMs))
+	} else {
+		fromMs = 0 // the whole log has yet to be written, however new the snapshot is
 	}
 	if noLedgers != nil {
 		fromMs = min(fromMs, a.survivingFromMs(ctx, verdictsFromMs))

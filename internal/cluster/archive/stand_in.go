@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"coastpic/internal/alerts"
+	"coastpic/internal/cluster/archive/loose"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/archive/table"
@@ -49,7 +50,11 @@ func (a *Archive) standIn(ctx context.Context, r reign) (err error) {
 		b.ServedMs = max(b.ServedMs, cutMs(p.Moment))
 	}
 	var firstMs int64
+	files := loose.Gathering{}
 	if err := read(tailMs, func(string) bool { return false }, func(entry table.Entry) bool {
+		if file, complete := files.Add(entry.Record); complete && file.Kind == spareKind {
+			b.Snapshot = newerOf(b.Snapshot, sector.Snapshot{Lasting: file.Bytes})
+		}
 		if firstMs, b.ClockMs = cmp.Or(firstMs, entry.StampMs), max(b.ClockMs, entry.StampMs); entry.Unread || entry.Record.Scan != nil {
 			b.ServedMs = max(b.ServedMs, entry.StampMs)
 		}

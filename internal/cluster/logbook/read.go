@@ -1,7 +1,6 @@
 package logbook
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -98,26 +97,40 @@ func scan(ctx context.Context, l *log.Log, q Question) (Page, error) {
 		return Page{}, err
 	}
 	first, _, _ := l.Span(LogName) // if it fails, so does Follow
-	page := Page{Entries: []Entry{}}
-	err = l.Follow(ctx, LogName, first, func(record log.Entry) error {
+	page, restored := Page{Entries: []Entry{}}, map[string]bool{}
+	err = readThrough(ctx, l, first, barrier, func(record log.Entry) {
 		page.KeptFromMs = cmp.Or(page.KeptFromMs, record.StampMs)
-		var e Entry
-		if text, marked := bytes.CutPrefix(record.Data, []byte(mark)); marked && json.Unmarshal(text, &e) == nil && q.selects(e) {
-			page.Entries = append(page.Entries, e)
+		e, isEntry := parseRecord(record)
+		if isEntry && q.selects(e.Entry) && !restored[e.ID] {
+			page.Entries = append(page.Entries, e.Entry)
+		}
+		if e.restored {
+			restored[e.ID], page.KeptFromMs = true, min(page.KeptFromMs, e.TimeMs)
 		}
 		if len(page.Entries) > 2*MaxLimit {
 			page.keepNewest(q.Limit)
 		}
-		if record.Sequence >= barrier {
-			return errReached
-		}
-		return nil
 	})
-	if !errors.Is(err, errReached) {
+	if err != nil {
 		return Page{}, err
 	}
 	page.keepNewest(q.Limit)
 	return page, nil
+}
+
+func readThrough(ctx context.Context, l *log.Log, first, last uint64, each func(log.Entry)) error {
+	ctx, cancel := context.WithTimeout(ctx, readWithin)
+	defer cancel()
+	err := l.Follow(ctx, LogName, first, func(record log.Entry) error {
+		if each(record); record.Sequence >= last {
+			return errReached
+		}
+		return nil
+	})
+	if errors.Is(err, errReached) {
+		return nil
+	}
+	return err
 }
 
 func (p *Page) keepNewest(limit int) {

@@ -5,6 +5,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -40,7 +41,7 @@ type Config struct {
 	TrimAfter uint64                      // trimAfter if zero
 	// Learn is given each fact before any method shows it, and may be given it again. It must not call the mirror.
 	Learn func([]*directory.Fact)
-	// Founder reports whether this process has begun the cluster, and so may carry an earlier one's copy into it.
+	// Founder reports whether this node has begun the cluster, and so may carry an earlier one's copy into it.
 	Founder func() bool
 	// StartAgain replaces the process, once the facts so far have turned out to be another cluster's.
 	StartAgain func(why string)
@@ -91,8 +92,8 @@ func (p position) reaches(other position) bool {
 func New(config Config, kept Copy) *Mirror {
 	m := &Mirror{Config: config, wanted: make(chan struct{}, 1), inbox: make(chan envelope, inboxMessages), changed: make(chan struct{})}
 	m.cluster, m.informed, m.hearing = kept.Cluster, !kept.Empty(), newHearing()
-	if kept.Backup { // a restored cluster gets a new id
-		m.cluster = ""
+	if kept.Backup { // an earlier release's does not say whose it is
+		m.cluster = cmp.Or(kept.Cluster, "unknown")
 	}
 	m.Offer(kept.State)
 	return m

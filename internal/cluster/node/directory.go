@@ -27,8 +27,9 @@ func (n *node) openDirectory(ctx context.Context) (restored bool) {
 	n.directory = mirror.New(mirror.Config{
 		Node: n.config.Name, Dir: n.config.DataDir, Identity: n.identity, Vouchers: min(n.config.replicas(), 2),
 		CheckPeer: table.CheckPeer, Sectors: n.sectorStates, Copied: n.copiedEverywhere, Logger: n.logger,
-		Learn:   func(facts []*directory.Fact) { n.siteList.Learn(facts); table.Learn(facts) },
-		Founder: func() bool { return n.log.BeganCluster() }, StartAgain: func(why string) { n.startAgain(ctx, why) },
+		Learn:      func(facts []*directory.Fact) { n.siteList.Learn(facts); table.Learn(facts) },
+		Founder:    func() bool { return n.log.BeganCluster() || n.restored && n.foundsFromBackup() },
+		StartAgain: func(why string) { n.startAgain(ctx, why) },
 	}, kept)
 	n.directory.Offer(earlier.State)
 	n.ledger = &credential.Ledger{Table: table, Directory: n.directory}

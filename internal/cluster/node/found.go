@@ -27,8 +27,22 @@ func PermitFounding(dataDir string) error {
 	return wholefile.Write(filepath.Join(dataDir, FoundingPermitFile), nil)
 }
 
+// founderFile says that a restored node has heard from every other that there is no cluster. So the one that it then joins goes
+// on from its backup, even if it is killed meanwhile. Without the file, the cluster ran before it came, and takes nothing from it.
+const founderFile = "founder"
+
+// mayFound is asked once every node has said that it knows of no cluster.
 func (n *node) mayFound() bool {
-	_, err := disk.Stat(filepath.Join(n.config.DataDir, FoundingPermitFile))
+	if n.restored && !n.foundsFromBackup() && wholefile.Write(filepath.Join(n.config.DataDir, founderFile), nil) != nil {
+		return false
+	}
+	return n.hasFile(FoundingPermitFile)
+}
+
+func (n *node) foundsFromBackup() bool { return n.hasFile(founderFile) }
+
+func (n *node) hasFile(name string) bool {
+	_, err := disk.Stat(filepath.Join(n.config.DataDir, name))
 	return err == nil
 }
 

@@ -43,6 +43,7 @@ type node struct {
 	logger    *slog.Logger
 	registry  *prometheus.Registry
 	startedAt time.Time
+	restored  bool // it started with a backup's copy of the directory
 
 	cores     *deadline.Queue
 	log       *log.Log
@@ -77,11 +78,11 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	if err := n.layOut(); err != nil {
 		return err
 	}
-	restored := n.openDirectory(ctx)
+	n.restored = n.openDirectory(ctx)
 	if err := n.ledger.CheckPeer(n.identity.Certificate()); err != nil {
 		return fmt.Errorf("%w: give it the renewed one, or if it was drained, add its machine under a new name", err)
 	}
-	if restored {
+	if n.restored {
 		n.config.Nodes = n.restoredMembers()
 	}
 	n.offerOwnKey()
@@ -137,6 +138,10 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() error { migrate.ImportCredentials(ctx, n.log, n.directory); return nil })
 	tasks.Go(func() error { n.keepProgram(ctx); return nil })
 	tasks.Go(func() error { n.book.Run(parts); return nil })
+	tasks.Go(func() error {
+		logbook.KeepCopy(ctx, n.log, n.config.Name, n.config.DataDir, n.foundsFromBackup, n.logger)
+		return nil
+	})
 	tasks.Go(func() error { n.followCertificates(ctx); return nil })
 	tasks.Go(func() error { return n.replicas.Run(parts) })
 	tasks.Go(func() error { return n.followShape(ctx) })

@@ -50,11 +50,17 @@ func TestADamagedCopyOfTheDirectoryStopsNoNodeAndRevivesNoToken(t *testing.T) {
 }
 
 func TestAnotherClustersCopyOfTheDirectoryLetsNobodyIn(t *testing.T) {
+	for name, foreign := range map[string]mirror.Copy{"node": {Cluster: "trial"}, "backup": {Cluster: "trial", Backup: true}, "old backup": {Backup: true}} {
+		t.Run(name, func(t *testing.T) { joinWith(t, foreign) })
+	}
+}
+
+func joinWith(t *testing.T, foreign mirror.Copy) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, bubble.Plan{Coast: sound})
 		const stranger = "a-token-of-another-cluster"
-		foreign := mirror.Copy{Cluster: "trial", State: directory.Of(credential.Facts(credential.Of(stranger, credential.Credential{Role: credential.Admin}))...)}
+		foreign.State = directory.Of(credential.Facts(credential.Of(stranger, credential.Credential{Role: credential.Admin}))...)
 		c.Machines[2].Kill()
 		var file bytes.Buffer
 		packer := gzip.NewWriter(&file)

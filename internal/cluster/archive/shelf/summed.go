@@ -42,3 +42,10 @@ func CutSum(file []byte) (content []byte, err error) {
 	}
 	return content, nil
 }
+
+// WithSum returns such a file.
+func WithSum(content []byte) []byte {
+	var file bytes.Buffer
+	_ = summed(func(to io.Writer) error { _, err := to.Write(content); return err })(&file) // a buffer takes anything
+	return file.Bytes()
+}

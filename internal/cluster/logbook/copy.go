@@ -1,0 +1,171 @@
+package logbook
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"coastpic/internal/cluster/disk"
+	"coastpic/internal/cluster/log"
+	"coastpic/internal/cluster/wholefile"
+	"coastpic/internal/sleep"
+)
+
+// A backup cannot read a running node's logs. So each node that holds the logbook's keeps a copy, in files of JSON Lines.
+
+const (
+	// CopyDir is that copy, in a data directory or a backup.
+	CopyDir = "logbook"
+
+	copyEvery      = 2 * time.Second
+	recordsPerFile = 500
+	suffix         = ".jsonl"
+)
+
+// line is an entry with an id, since two may be alike in all else. In the log, only those from a backup state theirs.
+type line struct {
+	Entry
+	ID string `json:"id"`
+
+	restored bool
+}
+
+func parseRecord(record log.Entry) (l line, isEntry bool) {
+	text, marked := bytes.CutPrefix(record.Data, []byte(mark))
+	isEntry = marked && json.Unmarshal(text, &l) == nil
+	l.ID, l.restored = cmp.Or(l.ID, idOf(record)), l.ID != ""
+	return l, isEntry
+}
+
+func idOf(record log.Entry) string { return fmt.Sprint(record.StampMs, "-", record.Sequence) }
+
+// filesIn returns the names of a copy's files, oldest first.
+func filesIn(dir string) (names []string, _ error) {
+	files, err := disk.ReadDir(dir)
+	for _, file := range files {
+		if strings.HasSuffix(file.Name(), suffix) {
+			names = append(names, file.Name())
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return names, err
+}
+
+// readLines passes over those that are damaged. A file that does not exist has none.
+func readLines(path string) ([]string, error) {
+	text, err := disk.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return slices.DeleteFunc(strings.Split(string(text), "\n"), func(line string) bool { return !json.Valid([]byte(line)) }), err
+}
+
+// addLines gives a file those that it lacks. They begin with their times, and so sort by those.
+func addLines(path string, lines []string) error {
+	kept, err := readLines(path)
+	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(kept, lines))))
+	if err != nil || slices.Equal(all, kept) {
+		return err
+	}
+	return wholefile.Write(path, []byte(strings.Join(all, "\n")+"\n"))
+}
+
+// Join adds one copy's entries to another, and takes none away.
+func Join(from, to string) error {
+	names, err := filesIn(from)
+	for _, name := range names {
+		source, target := filepath.Join(from, name), filepath.Join(to, name)
+		ours, sourceErr := disk.Stat(source)
+		if theirs, err := disk.Stat(target); cmp.Or(sourceErr, err) == nil && ours.Size() == theirs.Size() {
+			continue
+		}
+		lines, readErr := readLines(source)
+		err = cmp.Or(err, readErr, addLines(target, lines))
+	}
+	return err
+}
+
+// copier keeps one node's copy of one lineage of the log.
+type copier struct {
+	log       *log.Log
+	node, dir string
+	lineage   string
+
+	next      uint64            // the first record that it has not copied
+	open      string            // the file that it adds to
+	ends      map[string]uint64 // the last record of each file
+	restoring *restoring        // nil unless a backup's entries are to be logged
+}
+
+// KeepCopy runs until ctx ends. If founder says so, it also logs the entries that have been restored.
+func KeepCopy(ctx context.Context, l *log.Log, node, dataDir string, founder func() bool, logger *slog.Logger) {
+	for c := new(copier); sleep.For(ctx, copyEvery); {
+		first, last, err := l.Span(LogName)
+		lineage, _ := l.Lineage(LogName)
+		if err != nil || lineage == "" {
+			continue // other nodes hold it
+		}
+		if lineage != c.lineage || c.next < first {
+			c = &copier{log: l, node: node, dir: filepath.Join(dataDir, CopyDir), lineage: lineage, next: first, ends: map[string]uint64{}}
+			if founder() {
+				c.restoring = newRestoring(dataDir)
+			}
+		}
+		if err := c.pass(ctx, first, last); err != nil && ctx.Err() == nil {
+			logger.Warn("could not copy or restore the logbook, and will try again", "error", err)
+			sleep.For(ctx, 5*copyEvery)
+		}
+	}
+}
+
+func (c *copier) pass(ctx context.Context, first, last uint64) error {
+	for c.next <= last {
+		if err := c.copyThrough(ctx, min(last, c.next-c.next%recordsPerFile+recordsPerFile-1)); err != nil {
+			return err
+		}
+	}
+	names, err := filesIn(c.dir)
+	for _, name := range names {
+		if c.ends[name] < first {
+			err = cmp.Or(err, disk.Remove(filepath.Join(c.dir, name)))
+			delete(c.ends, name)
+		}
+	}
+	if c.restoring != nil {
+		err = cmp.Or(c.restore(ctx), err)
+	}
+	return err
+}
+
+// copyThrough goes no further than the end of one file.
+func (c *copier) copyThrough(ctx context.Context, last uint64) error {
+	var lines []string
+	err := readThrough(ctx, c.log, c.next, last, func(record log.Entry) {
+		if c.open == "" || record.Sequence%recordsPerFile == 0 {
+			c.open = idOf(record) + suffix
+		}
+		if l, isEntry := parseRecord(record); isEntry {
+			text, _ := json.Marshal(l) // it has only strings and numbers
+			lines = append(lines, string(text))
+			c.restoring.see(l)
+		}
+	})
+	if err == nil {
+		err = addLines(filepath.Join(c.dir, c.open), lines)
+	}
+	if err == nil {
+		c.next, c.ends[c.open] = last+1, last
+	}
+	return err
+}

@@ -1,0 +1,76 @@
+package logbook
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"coastpic/internal/cluster/disk"
+)
+
+const (
+	// RestoredDir has a backup's copy in a data directory, until the new cluster's log has its entries.
+	RestoredDir = "logbook-restored"
+	// The log's leader logs them, so that few are logged twice. Another node does so if none has come for this long.
+	leaderRestoresWithin = 30 * time.Second
+)
+
+// restoring is what the log has, while a backup's entries are to be added.
+type restoring struct {
+	dir    string
+	logged map[string]bool // by id
+	lastAt time.Time       // when one came
+}
+
+func newRestoring(dataDir string) *restoring {
+	dir := filepath.Join(dataDir, RestoredDir)
+	if _, err := disk.Stat(dir); err != nil {
+		return nil
+	}
+	return &restoring{dir, map[string]bool{}, time.Now()}
+}
+
+func (r *restoring) see(l line) {
+	if r == nil {
+		return
+	}
+	if r.logged[l.ID] = true; l.restored {
+		r.lastAt = time.Now()
+	}
+}
+
+// restore goes from the oldest on, so that a trim keeps the newest.
+func (c *copier) restore(ctx context.Context) error {
+	r := c.restoring
+	if c.log.State(LogName).Leader != c.node && time.Since(r.lastAt) < leaderRestoresWithin {
+		return nil
+	}
+	names, err := filesIn(r.dir)
+	for i := 0; i < len(names) && err == nil; i++ {
+		err = c.logLacking(ctx, filepath.Join(r.dir, names[i]))
+	}
+	if err != nil {
+		return err
+	}
+	c.restoring = nil
+	return disk.RemoveAll(r.dir)
+}
+
+func (c *copier) logLacking(ctx context.Context, path string) error {
+	lines, err := readLines(path)
+	logging, ctx := errgroup.WithContext(ctx)
+	logging.SetLimit(writers)
+	for _, text := range lines {
+		if l := new(line); json.Unmarshal([]byte(text), l) == nil && !c.restoring.logged[l.ID] {
+			logging.Go(func() error {
+				_, err := c.log.Append(ctx, LogName, []byte(mark+text))
+				return err
+			})
+		}
+	}
+	return cmp.Or(logging.Wait(), err)
+}

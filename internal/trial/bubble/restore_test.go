@@ -1,0 +1,109 @@
+package bubble_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"reflect"
+	"testing"
+	"time"
+
+	"coastpic/api"
+	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/disk"
+	"coastpic/internal/cluster/logbook"
+	"coastpic/internal/cluster/mirror"
+	"coastpic/internal/cluster/node"
+	"coastpic/internal/directory"
+	"coastpic/internal/trial/bubble"
+	"coastpic/internal/trial/rig"
+	"coastpic/internal/trial/virtual"
+)
+
+// restoreFromFirst kills three nodes, and gives each an empty disk with a backup of the first.
+func restoreFromFirst(t *testing.T, c *bubble.Cluster) {
+	copyAll := func(from, to, book string) error {
+		_, historyErr := archive.Restore(t.Context(), archive.In(from), archive.In(to), func() {})
+		_, err := mirror.Backup([]string{from}, to, directory.State{})
+		return errors.Join(historyErr, err, logbook.Join(filepath.Join(from, logbook.CopyDir), filepath.Join(to, book)))
+	}
+	each(c, (*virtual.Machine).Kill, 0, 1, 2)
+	backup := t.TempDir()
+	err := copyAll(c.DataDir(0), backup, logbook.CopyDir)
+	for n := range c.Machines {
+		err = errors.Join(err, disk.RemoveAll(c.DataDir(n)), copyAll(backup, c.DataDir(n), logbook.RestoredDir), node.PermitFounding(c.DataDir(n)))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestTwoRestoresKeepTheLogbookAndTheTokensThoughKilledAsTheyFound(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay})
+		for range 2 {
+			var token string
+			for range 300 { // so that the second has two files
+				token = ask[credential.Issued](t, c, 0, "POST /v1/credentials", `{"role": "console"}`, http.StatusCreated).Token
+			}
+			time.Sleep(20 * time.Second)
+			before := ask[logbook.Page](t, c, 0, "GET /v1/logbook?kind=change", "", http.StatusOK).Entries
+			restoreFromFirst(t, c)
+			each(c, (*virtual.Machine).Start, 0, 1, 2)
+			rig.Await(t, "the permit to be spent", func() error {
+				if _, err := disk.Stat(filepath.Join(c.DataDir(0), node.FoundingPermitFile)); err == nil {
+					return errors.New("it is there")
+				}
+				return nil
+			})
+			blackOut(c, time.Second)
+			time.Sleep(10 * time.Second)
+			after := ask[logbook.Page](t, c, 1, "GET /v1/logbook?kind=change", "", http.StatusOK)
+			if len(before) < 300 || !reflect.DeepEqual(after.Entries, before) || after.KeptFromMs > before[0].TimeMs {
+				t.Fatalf("the logbook had %d entries, and now has %d from %d", len(before), len(after.Entries), after.KeptFromMs)
+			}
+			if status, said := c.Request(2, http.MethodGet, "/v1/regions", token, nil); status != http.StatusOK {
+				t.Fatalf("a restored token gets %d %s", status, said)
+			}
+		}
+	})
+}
+
+func TestAlertsAndAcknowledgementsOutlastTheLossOfAllHistory(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay})
+		calls := []api.Call{{Kind: api.DSCCall, MMSI: 236_000_001, Text: "sinking"}, {Kind: api.DSCCall, MMSI: 236_000_002, Text: "fire"}}
+		if _, err := c.Client(c.SiteTokens["ais"]).Post(t.Context(), &api.Scan{Site: "ais", TimeMs: time.Now().UnixMilli(), Calls: calls}); err != nil {
+			t.Fatal(err)
+		}
+		reportFor(t, c, 3)
+		ask[any](t, c, 0, "POST /v1/alerts/"+distressAt(t, c, 0)[0].ID+"/acknowledge", "", http.StatusOK)
+		watch := func(at int) (text string) {
+			for _, alert := range distressAt(t, c, at) {
+				text += fmt.Sprintln(alert.ID, alert.Caller, alert.Acknowledged)
+			}
+			return text
+		}
+		for range 2 {
+			reportFor(t, c, 120) // for the log to be trimmed
+			before := watch(0)
+			for n, m := range c.Machines {
+				m.Kill()
+				if err := disk.RemoveAll(archive.In(c.DataDir(n))); err != nil {
+					t.Fatal(err)
+				}
+			}
+			each(c, (*virtual.Machine).Start, 0, 1, 2)
+			c.AwaitReady()
+			for n := range c.Machines {
+				if after := watch(n); len(distressAt(t, c, n)) != len(calls) || after != before {
+					t.Fatalf("the alerts were\n%sand at n%d are\n%s", before, n+1, after)
+				}
+			}
+		}
+	})
+}
