@@ -600,6 +600,11 @@ paths:
       tags: [consoles]
       operationId: getCoast
       summary: The coast file, with the sites that there are now
+      parameters:
+        - name: sites
+          in: query
+          description: For administrators. It needs the directory, and leaves out each site whose last saved change is not in force.
+          schema: {enum: [settled]}
       responses:
         "200":
           description: The coast.
@@ -667,8 +672,8 @@ paths:
                         recent_from_ms: {type: integer}
                         gaps:
                           type: array
-                          description: Times whose records no node has.
-                          items: {type: object, properties: {from_ms: {type: integer}, to_ms: {type: integer}}}
+                          description: Times whose records no node has. With `pictures_only` the records are kept, and some pictures that were made then are not.
+                          items: {type: object, properties: {from_ms: {type: integer}, to_ms: {type: integer}, pictures_only: {type: boolean}}}
                         unverified:
                           type: array
                           description: Times whose pictures no two replicas have computed alike.
@@ -896,6 +901,7 @@ paths:
       summary: Move every sector off another node, running or dead, and remove it from the cluster
       parameters:
         - {name: node, in: path, required: true, schema: {type: string}}
+        - {name: unheard, in: query, description: "Revoke the name's certificates, though no such node has ever joined.", schema: {type: boolean}}
       responses:
         "200": {$ref: "#/components/responses/Moves"}
         default: {$ref: "#/components/responses/Problem"}

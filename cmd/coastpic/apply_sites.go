@@ -35,7 +35,7 @@ func applySites(cmd *cobra.Command, cluster *clusterFlags, coastFile string) err
 		return err
 	}
 	var running coast.Coast
-	if err := cluster.ask(cmd.Context(), http.MethodGet, "/v1/coast", nil, &running); err != nil {
+	if err := cluster.ask(cmd.Context(), http.MethodGet, "/v1/coast?sites=settled", nil, &running); err != nil {
 		return err
 	}
 	for _, site := range layout.Coast.Sites {

@@ -41,7 +41,7 @@ func init() {
 				return copied, cmp.Or(err, checkFresh(copied, dirs))
 			})
 			if absent := archive.AbsentSectors(archive.In(to)); len(absent) > 0 {
-				cmd.Printf("the copy has NO HISTORY of %v yet: back up the nodes that hold those sectors into the same place\n", absent)
+				cmd.Printf("the copy has NO HISTORY of %v yet, or none as late as the others': back up the nodes that hold those sectors into the same place\n", absent)
 			}
 			for _, dir := range dirs {
 				err = errors.Join(err, logbook.Join(filepath.Join(dir, logbook.CopyDir), filepath.Join(to, logbook.CopyDir)))
@@ -77,21 +77,28 @@ func checkSameCluster(dir string, others ...string) error {
 	return nil
 }
 
-// checkHasEverySector fails a backup that lacks a whole sector.
+// checkHasEverySector fails a backup that lacks a whole sector, or cannot say which there are.
 func checkHasEverySector(backup string) error {
+	kept, damage := mirror.ReadEither(backup)
+	has := func(file string) bool { _, err := os.Stat(filepath.Join(backup, file)); return err == nil }
+	if !kept.Backup && damage == nil && !has(mirror.CopyFile) && !has(migrate.CredentialsFile) { // every release writes one, last of all
+		return fmt.Errorf("no backup into %s has run to its end, so it lacks the revocations, and may lack whole sectors: run coastpic backup again", backup)
+	}
+	if _, found := archive.ReadShape(archive.In(backup)); !found && kept.Fact(directory.Shape, "") != nil {
+		return fmt.Errorf("the list of sectors in %s is missing or damaged, so it may lack some: run coastpic backup again", backup)
+	}
 	if absent := archive.AbsentSectors(archive.In(backup)); len(absent) > 0 {
-		return fmt.Errorf("%s has no history of %v: back up a node that holds those sectors into it", backup, absent)
+		return fmt.Errorf("%s has no history of %v, or none as late as the others': back up a node that holds those sectors into it", backup, absent)
 	}
 	return nil
 }
 
 // checkFresh fails a backup that ends long before the nodes last wrote to their logs: then history is not being written.
 func checkFresh(copied archive.Copied, dirs []string) error {
-	const mostBehind = 5 * time.Minute
 	for _, dir := range dirs {
 		files, _ := filepath.Glob(filepath.Join(node.Config{DataDir: dir}.LogDir(), "store", "*.log")) // a backup has none
 		for _, file := range files {
-			if info, err := os.Stat(file); err == nil && copied.ReachesMs > 0 && info.ModTime().Sub(time.UnixMilli(copied.ReachesMs)) > mostBehind {
+			if info, err := os.Stat(file); err == nil && copied.ReachesMs > 0 && info.ModTime().Sub(time.UnixMilli(copied.ReachesMs)) > archive.MostBehind {
 				return fmt.Errorf("the node of %s has run until %s, long after the copy ends: see coastpic status, and back up every node into the same place",
 					dir, info.ModTime().UTC().Format(time.RFC3339))
 			}

@@ -39,7 +39,9 @@ func (c *clusterFlags) connection(choose func(launch.Manifest) string) (client.C
 		}
 		if len(c.urls) == 0 {
 			for _, n := range m.Nodes {
-				config.URLs = append(config.URLs, n.URL)
+				if !launch.IsDrained(c.manifest, n.Name) {
+					config.URLs = append(config.URLs, n.URL)
+				}
 			}
 		}
 		if m.CAFile != nil {

@@ -4,13 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"coastpic/internal/cluster/archive"
-	"coastpic/internal/cluster/mirror"
+	"coastpic/internal/cluster/node"
 	"coastpic/internal/coast"
 )
 
@@ -38,7 +39,7 @@ func init() {
 				return err
 			}
 			err = verify(cmd, layout, dir, only, int64(fromMs), int64(toMs))
-			if kept, _ := mirror.ReadEither(dir); kept.Backup && only == "" { // a node need not hold every sector
+			if _, noLogs := os.Stat(node.Config{DataDir: dir}.LogDir()); noLogs != nil && only == "" { // a node need not hold every sector
 				err = errors.Join(err, checkHasEverySector(dir))
 			}
 			return err
@@ -76,6 +77,9 @@ func verify(cmd *cobra.Command, layout *coast.Layout, dir, only string, fromMs, 
 			id, len(starts), time.UnixMilli(starts[0]).UTC().Format(time.RFC3339), v.Reports, v.Pictures, len(v.Problems))
 		if foreign += v.Foreign; v.Foreign > 0 {
 			fmt.Fprintf(cmd.OutOrStdout(), "%s: %d of those were made under other rules, and only their checksums were verified\n", id, v.Foreign)
+		}
+		if v.Unsettled > 0 {
+			fmt.Fprintf(cmd.OutOrStdout(), "%s: %d more pictures were waiting for mail as a backup ended, and only their checksums were verified\n", id, v.Unsettled)
 		}
 		for _, problem := range v.Problems {
 			fmt.Fprintln(cmd.OutOrStdout(), problem)

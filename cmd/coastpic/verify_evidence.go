@@ -64,7 +64,7 @@ func describeOrigin(v evidence.Verified, key evidence.Key) string {
 	return origin
 }
 
-// evidenceSource reads from the first node that answers.
+// evidenceSource reads from the first node that answers, and is not unavailable.
 func evidenceSource(cluster *clusterFlags) (evidence.Source, error) {
 	config, err := cluster.connection(func(m launch.Manifest) string { return m.ConsoleToken })
 	if err != nil {
@@ -72,16 +72,27 @@ func evidenceSource(cluster *clusterFlags) (evidence.Source, error) {
 	}
 	transport, err := config.Transport()
 	return func(ctx context.Context, path string) (response *http.Response, err error) {
-		for _, node := range config.URLs {
+		for i, node := range config.URLs {
 			var request *http.Request
 			if request, err = http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(node, "/")+path, nil); err != nil {
 				return nil, err
 			}
 			request.Header.Set("Authorization", "Bearer "+config.Token)
-			if response, err = transport.RoundTrip(request); err == nil {
+			given, failure := transport.RoundTrip(request)
+			if err = failure; err != nil {
+				continue
+			}
+			if response != nil {
+				response.Body.Close()
+			}
+			if response = given; given.StatusCode != http.StatusServiceUnavailable {
+				config.URLs[0], config.URLs[i] = node, config.URLs[0]
 				break
 			}
 		}
-		return response, err
+		if response != nil {
+			return response, nil
+		}
+		return nil, err
 	}, err
 }

@@ -19,10 +19,11 @@ type Catalogue struct {
 	Surveys int
 	FromMs  int64 // earlier stretches have expired
 
-	Hours  []Hour    // oldest first
-	Recent []Stretch // those after the last of the hours, oldest first
-	Gaps   []Gap
-	Doubts []Doubt
+	Hours        []Hour    // oldest first
+	Recent       []Stretch // those after the last of the hours, oldest first
+	Gaps         []Gap
+	LostPictures []Gap
+	Doubts       []Doubt
 
 	Offers   []Offer          // stretches from Next on
 	ExpireMs map[string]int64 // by replica, the time before which it would let history go
@@ -32,6 +33,8 @@ type Catalogue struct {
 type Gap struct {
 	FromMs int64 `json:"from_ms"`
 	ToMs   int64 `json:"to_ms"`
+	// PicturesOnly means that its records are kept, and some of the tracks that were shown are not.
+	PicturesOnly bool `json:"pictures_only,omitempty"`
 }
 
 // Clone returns a copy that may be changed.
@@ -39,6 +42,7 @@ func (c *Catalogue) Clone() *Catalogue {
 	next := *c
 	next.Hours, next.Recent, next.Gaps = slices.Clone(c.Hours), slices.Clone(c.Recent), slices.Clone(c.Gaps)
 	next.Doubts, next.Offers, next.ExpireMs = slices.Clone(c.Doubts), slices.Clone(c.Offers), maps.Clone(c.ExpireMs)
+	next.LostPictures = slices.Clone(c.LostPictures)
 	return &next
 }
 
@@ -105,7 +109,7 @@ func (c *Catalogue) noteGap(earlier, later Stretch) {
 		c.Gaps[len(c.Gaps)-1].ToMs = later.BeginMs - 1
 		return
 	}
-	c.Gaps = append(c.Gaps, Gap{max(earlier.ClockMs+1, earlier.StartMs), later.BeginMs - 1})
+	c.Gaps = append(c.Gaps, Gap{FromMs: max(earlier.ClockMs+1, earlier.StartMs), ToMs: later.BeginMs - 1})
 }
 
 // expire takes a replica's vote. History goes when a majority would let it.
@@ -126,6 +130,7 @@ func (c *Catalogue) dropExpired() {
 	c.Hours = slices.DeleteFunc(c.Hours, func(h Hour) bool { return h.LastMs < c.FromMs })
 	c.Recent = slices.DeleteFunc(c.Recent, func(s Stretch) bool { return s.StartMs < c.FromMs })
 	c.Gaps = slices.DeleteFunc(c.Gaps, func(g Gap) bool { return g.ToMs < c.FromMs })
+	c.LostPictures = slices.DeleteFunc(c.LostPictures, func(g Gap) bool { return g.ToMs < c.FromMs })
 	c.Doubts = slices.DeleteFunc(c.Doubts, func(d Doubt) bool { return d.ToMs < c.FromMs })
 }
 

@@ -52,7 +52,7 @@ func (l *testLog) add(r Record) {
 
 func (l *testLog) store(s Stretch, computed bool, nodes ...string) {
 	for _, node := range nodes {
-		l.add(Record{Node: node, Stored: &Stored{s, computed}})
+		l.add(Record{Node: node, Stored: &Stored{Stretch: s, Computed: computed}})
 	}
 }
 
@@ -151,7 +151,7 @@ func TestAMonthIsListedInUnderAHundredKilobytesAndNamesItsGaps(t *testing.T) {
 	}
 	past = slices.Replace(past, 1000, 1010, Stretch{StartMs: nth(1009).StartMs})
 	c := &Catalogue{Recent: []Stretch{nth(month)}}
-	if !c.SetPast(past, nth(month)) || c.Count() != month-8 || !slices.Equal(c.Gaps, []Gap{{nth(1000).StartMs, nth(1009).ClockMs}}) {
+	if !c.SetPast(past, nth(month)) || c.Count() != month-8 || !slices.Equal(c.Gaps, []Gap{{FromMs: nth(1000).StartMs, ToMs: nth(1009).ClockMs}}) {
 		t.Errorf("it lists %d, with the gaps %+v", c.Count(), c.Gaps)
 	}
 	if size := len(Record{Whole: c}.Encode()); size > 100_000 {

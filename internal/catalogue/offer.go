@@ -5,7 +5,8 @@ import "slices"
 // Stored says that a replica has a stretch on its disk, and has read it back.
 type Stored struct {
 	Stretch
-	Computed bool // it has run all the stretch's steps itself, with this result
+	Computed     bool // it has run all the stretch's steps itself, with this result
+	LostPictures Gap  // zero unless it lacks some that were served
 }
 
 // Offer is a stretch that too few replicas store as yet.
@@ -46,6 +47,9 @@ func (c *Catalogue) store(r Record) {
 		if o.StartMs == r.Stored.StartMs {
 			c.Offers[i].Holders, c.Offers[i].ComputedBy = without(o.Holders, r.Node), without(o.ComputedBy, r.Node)
 		}
+	}
+	if gap := r.Stored.LostPictures; gap.PicturesOnly && !slices.Contains(c.LostPictures, gap) {
+		c.LostPictures = append(c.LostPictures, gap)
 	}
 	if c.offerOf(r.Stored.Stretch) < 0 {
 		c.Offers = append(c.Offers, Offer{Stretch: r.Stored.Stretch})

@@ -48,6 +48,8 @@ type Request struct {
 	// AsOfMs is when it was made. What was logged later is left out.
 	AsOfMs int64  `json:"as_of_ms"`
 	By     string `json:"by"`
+	// BothEnds says that it has the notes and zones of its start too. Earlier programs wrote only those of its end.
+	BothEnds bool `json:"both_ends,omitempty"`
 
 	Signer Signer `json:"-"` // optional
 }
@@ -98,6 +100,7 @@ func (s Source) decode(ctx context.Context, path string, into any) error {
 
 // Write makes the zip file.
 func Write(ctx context.Context, to io.Writer, source Source, request Request) error {
+	request.BothEnds = true
 	archive := zip.NewWriter(to)
 	create := func(name string) (io.Writer, error) {
 		return archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Deflate, Modified: time.UnixMilli(request.AsOfMs).UTC()})

@@ -98,3 +98,20 @@ func TestATamperedExportFails(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportHasTheZonesAndNotesThatEndedWithinIt(t *testing.T) {
+	source := func(ctx context.Context, path string) (*http.Response, error) {
+		if !strings.HasSuffix(path, "s?at_ms=1000") {
+			return oneVessel(ctx, path)
+		}
+		answer := httptest.NewRecorder()
+		answer.Body.WriteString(`{"zones": [{"id": "firing", "polygon": [[0, 50], [1, 50], [1, 51]]}], "notes": [{"track": "7K2M9Q", "text": "firing"}]}`)
+		return answer.Result(), nil
+	}
+	files := exportedFrom(t, source, Request{Box: coast.Bounds{South: 50, East: 1, North: 51}, FromMs: 1000, ToMs: 3000, AsOfMs: 9000})
+	for _, name := range []string{zonesFile, notesFile} {
+		if !bytes.Contains(files[name].Data, []byte("firing")) {
+			t.Errorf("%s has only %s", name, files[name].Data)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"reflect"
 	"slices"
 
 	"coastpic/api"
@@ -159,8 +160,25 @@ func (e *export) writeActs(ctx context.Context, to io.Writer) error {
 	return errors.Join(err, writeLines(to, l.Acts))
 }
 
+// listAtEnds returns what stood at the start and not at the end, and then all that stood at the end. The acts have each change between.
+func (e *export) listAtEnds(ctx context.Context, path string) (lists, error) {
+	last, err := e.list(ctx, "%s?at_ms=%d", path, e.ToMs)
+	if err != nil || !e.BothEnds {
+		return last, err
+	}
+	first, err := e.list(ctx, "%s?at_ms=%d", path, e.FromMs)
+	return lists{Notes: union(first.Notes, last.Notes), Zones: union(first.Zones, last.Zones)}, err
+}
+
+func union[T any](first, last []T) []T {
+	stays := func(one T) bool {
+		return slices.ContainsFunc(last, func(other T) bool { return reflect.DeepEqual(one, other) })
+	}
+	return append(slices.DeleteFunc(first, stays), last...)
+}
+
 func (e *export) writeNotes(ctx context.Context, to io.Writer) error {
-	l, err := e.list(ctx, "/v1/notes?at_ms=%d", e.ToMs)
+	l, err := e.listAtEnds(ctx, "/v1/notes")
 	return errors.Join(err, writeLines(to, slices.DeleteFunc(l.Notes, func(n api.Note) bool { return !e.table.ids[n.Track] })))
 }
 
@@ -175,7 +193,7 @@ func writeLines[T any](to io.Writer, values []T) error {
 
 func (e *export) writeZones(ctx context.Context, to io.Writer) error {
 	type object = map[string]any
-	l, err := e.list(ctx, "/v1/zones?at_ms=%d", e.ToMs)
+	l, err := e.listAtEnds(ctx, "/v1/zones")
 	features := []object{}
 	for _, zone := range l.Zones {
 		ring := slices.Compact(append(slices.Clone(zone.Polygon), zone.Polygon[0])) // GeoJSON closes it

@@ -22,6 +22,8 @@ type Client struct {
 	urls  []string
 	token string
 	http  *http.Client
+	// whileAnswering, unless it is nil, runs as a node answers. If it returns first, the answer is given up.
+	whileAnswering func(ctx context.Context, node string)
 }
 
 // NewClient returns a client. caFile may be empty.
@@ -63,6 +65,8 @@ func (c *Client) ask(ctx context.Context, method, path string, body []byte, read
 
 // askNode reports whether there is no point in asking another node.
 func (c *Client) askNode(ctx context.Context, method, url string, body []byte, read func(*json.Decoder) error) (settled bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return true, err
@@ -73,6 +77,12 @@ func (c *Client) askNode(ctx context.Context, method, url string, body []byte, r
 		return false, err
 	}
 	defer response.Body.Close()
+	if c.whileAnswering != nil {
+		go func() {
+			defer cancel()
+			c.whileAnswering(ctx, request.URL.Scheme+"://"+request.URL.Host)
+		}()
+	}
 	if response.StatusCode < http.StatusMultipleChoices {
 		return true, read(json.NewDecoder(response.Body))
 	}

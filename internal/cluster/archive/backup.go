@@ -24,13 +24,7 @@ var ErrIncomplete = errors.New("the copy is not whole")
 var errOtherHistory = errors.New("it does not continue the history that is there, as after an admit, a new beginning or a restore " +
 	"from elsewhere: back this cluster up into a new directory")
 
-const (
-	// recheckedBytes of a sector's backup are read through at each run, from where the last run stopped.
-	recheckedBytes = 512 << 20
-	recheckedFile  = "rechecked"
-
-	mostFlawsNamed = 10 // of one sector
-)
+const mostFlawsNamed = 10 // of one sector
 
 // Copied counts the stretches that a backup or a restore has dealt with.
 type Copied struct {
@@ -46,10 +40,27 @@ func Backup(ctx context.Context, sources []string, target string, progress func(
 	if err != nil {
 		return copied, err
 	}
+	// A run may be cut short, so the target names a new sector as soon as it has the history up to its division.
+	describe := func() error { return errors.Join(copyShape(sources, target), copyForks(sources, target)) }
+	divisionsMs := map[int64]bool{}
+	for _, source := range sources {
+		forks, _ := readForks(source) // as copyForks does
+		for _, fork := range forks {
+			divisionsMs[fork.AtMs] = true
+		}
+	}
+	afterImport := func(seal *shelf.Seal) error {
+		for atMs := range divisionsMs {
+			if seal.PreviousMs < atMs && atMs <= seal.StartMs {
+				return describe()
+			}
+		}
+		return nil
+	}
 	var backups []*sectorBackup
 	for _, id := range sectors {
 		b := &sectorBackup{Copied: &copied, id: id, dir: filepath.Join(target, id), refused: map[int64]bool{}, listed: map[int64]catalogue.Stretch{}}
-		b.to, backups = shelf.At(b.dir), append(backups, b)
+		b.to, b.afterImport, backups = shelf.At(b.dir), afterImport, append(backups, b)
 		for _, source := range sources {
 			b.from = append(b.from, shelf.At(filepath.Join(source, id)))
 		}
@@ -57,7 +68,7 @@ func Backup(ctx context.Context, sources []string, target string, progress func(
 			return copied, fmt.Errorf("copying the history of %s: %w", id, err)
 		}
 	}
-	if err := errors.Join(copyShape(sources, target), copyForks(sources, target)); err != nil {
+	if err := describe(); err != nil {
 		return copied, err
 	}
 	return copied, checkChains(backups, target)
@@ -69,6 +80,9 @@ type sectorBackup struct {
 	id, dir string
 	from    []*shelf.Shelf
 	to      *shelf.Shelf
+	wholeMs int64 // an earlier run has found no flaw before this stretch
+
+	afterImport func(*shelf.Seal) error
 
 	refused map[int64]bool              // the starts of another history's stretches
 	listed  map[int64]catalogue.Stretch // the newest, as the sources last saved their catalogues
@@ -76,9 +90,13 @@ type sectorBackup struct {
 }
 
 func (b *sectorBackup) copy(ctx context.Context, progress func()) error {
+	damaged, err := b.recheck()
+	if err != nil {
+		return err
+	}
 	var starts []int64
 	for _, source := range b.from {
-		listed, err := source.List()
+		listed, err := source.ListFrom(b.wholeMs)
 		if err != nil {
 			return err
 		}
@@ -86,10 +104,6 @@ func (b *sectorBackup) copy(ctx context.Context, progress func()) error {
 		for _, s := range savedOn(source).Recent {
 			b.listed[s.StartMs] = s
 		}
-	}
-	damaged, err := b.recheck()
-	if err != nil {
-		return err
 	}
 	for _, startMs := range slices.Compact(slices.Sorted(slices.Values(append(starts, damaged...)))) {
 		err := cmp.Or(ctx.Err(), b.copyStretch(startMs, slices.Contains(damaged, startMs)))
@@ -101,31 +115,6 @@ func (b *sectorBackup) copy(ctx context.Context, progress func()) error {
 		progress()
 	}
 	return nil
-}
-
-// recheck returns the stretches that it finds damaged in the backup itself, while a node may still have them.
-func (b *sectorBackup) recheck() (damaged []int64, err error) {
-	starts, err := b.to.List()
-	if len(starts) == 0 {
-		return nil, err
-	}
-	var lastMs, bytes int64
-	text, _ := disk.ReadFile(filepath.Join(b.dir, recheckedFile))
-	_, _ = fmt.Sscan(string(text), &lastMs) // otherwise it begins at the oldest
-	next, _ := slices.BinarySearch(starts, lastMs+1)
-	for _, lastMs = range slices.Concat(starts[next:], starts[:next]) {
-		seal, err := b.to.Seal(lastMs)
-		if err == nil {
-			bytes, err = bytes+seal.Bytes(), b.to.Check(seal)
-		}
-		if errors.Is(err, shelf.ErrDamaged) {
-			damaged = append(damaged, lastMs)
-		}
-		if bytes >= recheckedBytes {
-			break
-		}
-	}
-	return damaged, disk.WriteFile(filepath.Join(b.dir, recheckedFile), fmt.Appendln(nil, lastMs), 0o600)
 }
 
 func (b *sectorBackup) copyStretch(startMs int64, damaged bool) (problem error) {
@@ -143,16 +132,16 @@ func (b *sectorBackup) copyStretch(startMs int64, damaged bool) (problem error) 
 		if seal, err := source.Seal(startMs); source.Lacks(startMs) || err == nil && b.isOutvoted(seal) {
 			continue
 		}
-		var bytes int64
+		var taken *shelf.Seal
 		accept := func(seal *shelf.Seal) error {
-			bytes = seal.Bytes()
+			taken = seal
 			return b.checkContinues(source, seal)
 		}
 		problem = b.to.Import(source, b.id, startMs, accept)
 		if problem == nil {
-			b.New, b.Bytes = b.New+1, b.Bytes+bytes
+			b.New, b.Bytes = b.New+1, b.Bytes+taken.Bytes()
 			delete(b.refused, startMs)
-			return nil
+			return b.afterImport(taken)
 		}
 	}
 	if problem == nil && damaged {
@@ -218,7 +207,7 @@ func checkChains(backups []*sectorBackup, target string) error {
 
 // findGaps follows the copy's chain, and notes from when that should be whole. What had expired before it could be copied is no gap.
 func (b *sectorBackup) findGaps() error {
-	starts, err := b.to.List()
+	starts, err := b.to.ListFrom(b.wholeMs)
 	if len(starts) == 0 {
 		return err
 	}
@@ -228,7 +217,7 @@ func (b *sectorBackup) findGaps() error {
 		if err != nil || seal.PreviousMs == 0 {
 			continue // the recheck tells of damage
 		}
-		if _, kept := slices.BinarySearch(starts, seal.PreviousMs); kept {
+		if _, kept := slices.BinarySearch(starts, seal.PreviousMs); kept || startMs == b.wholeMs {
 			continue
 		}
 		if seal.PreviousMs < wantedMs {
@@ -240,7 +229,7 @@ func (b *sectorBackup) findGaps() error {
 	}
 	endMs := starts[len(starts)-1] + stretchMs
 	b.ReachesMs = min(cmp.Or(b.ReachesMs, endMs), endMs)
-	return b.to.Begin(beginsMs)
+	return errors.Join(b.to.Begin(beginsMs), b.noteWhole(endMs))
 }
 
 // wantedFromMs is where the sector's history begins. If no source has noted that, it is at their oldest stretch.

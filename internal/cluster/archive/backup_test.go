@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"coastpic/internal/cluster/archive/archivetest"
 	"coastpic/internal/cluster/archive/shelf"
 )
 
@@ -96,5 +97,23 @@ func TestABackupOfAFaultyReplicaEndsUpWithWhatTheCatalogueLists(t *testing.T) {
 	a := Open(Config{Dir: backup, Layout: testLayout}).Sector(0)
 	if v := a.Verify(t.Context(), a.Stretches(0, endOfTime), func() {}); len(v.Problems) > 0 || v.Pictures == 0 {
 		t.Errorf("verification gives %+v", v)
+	}
+}
+
+func TestABackupComparesOnlyItsLastHourUnlessItFindsAFlaw(t *testing.T) {
+	const stretches = 300
+	source, backup := t.TempDir(), t.TempDir()
+	fromMs, err := archivetest.Write(filepath.Join(source, "s1"), stretches, beginMs)
+	if err := errors.Join(err, os.CopyFS(backup, os.DirFS(source))); err != nil {
+		t.Fatal(err)
+	}
+	for run, want := range [][2]int{{0, stretches}, {0, 240}, {1, stretches - 1}} {
+		if run == 2 {
+			err = shelf.At(filepath.Join(backup, "s1")).Remove(stretchOf(fromMs) + 2*stretchMs)
+		}
+		copied, failure := Backup(t.Context(), []string{source}, backup, func() {})
+		if err := errors.Join(err, failure); err != nil || [2]int{copied.New, copied.Present} != want {
+			t.Errorf("run %d gives %+v, %v", run, copied, err)
+		}
 	}
 }

@@ -20,7 +20,7 @@ func (a *Archive) cursorFor(ctx context.Context, want wanted) (*cursor, error) {
 	dueMs := sector.CutMs(want.timeMs, want.first)
 	c, found := a.leftovers.cursors.take(func(c *cursor) bool {
 		nearby := c.reachedMs < dueMs && dueMs-c.reachedMs <= stretchMs
-		return nearby && c.Archive == a && !c.foreign && c.state.FinalsOnly == want.final()
+		return nearby && c.Archive == a && !c.foreign && !c.diverged && c.state.FinalsOnly == want.final()
 	})
 	if found {
 		return c, nil

@@ -78,7 +78,7 @@ func (a *Archive) offer(ctx context.Context) {
 		}
 		seal, err := a.checkWhole(ctx, s.StartMs)
 		if err == nil {
-			_, _, err = a.logRecord(ctx, catalogue.Record{Stored: &catalogue.Stored{Stretch: s, Computed: a.hasComputed(seal)}})
+			_, _, err = a.logRecord(ctx, catalogue.Record{Stored: &catalogue.Stored{Stretch: s, Computed: a.hasComputed(seal), LostPictures: seal.LostPictures}})
 		}
 		if err != nil {
 			a.logger.Warn("could not offer a stretch of history, and will try again", "start_ms", s.StartMs, "error", err)

@@ -51,7 +51,7 @@ func (a *Archive) Cut(ctx context.Context, timeMs int64, revision int) (*sector.
 func (a *Archive) sealedWithoutFirst(ctx context.Context, timeMs int64) bool {
 	dueMs := sector.CutMs(timeMs, 0)
 	seal, err := a.closingAt(ctx, dueMs)
-	if err != nil || seal == nil || seal.AfterLoss || seal.Tracks == nil {
+	if err != nil || seal == nil || seal.AfterLoss || seal.Tracks == nil || seal.LostPictures.FromMs <= dueMs && dueMs <= seal.LostPictures.ToMs {
 		return false
 	}
 	if seal.BeginMs >= dueMs { // then the stretch before must be known to have ended sooner
@@ -100,7 +100,7 @@ func (a *Archive) recompute(ctx context.Context, want wanted) (*sector.Cut, erro
 		return nil, err
 	}
 	defer a.leftovers.cursors.put(c)
-	if cut == nil && want.last == 0 && c.reachedMs >= sector.CutMs(want.timeMs, 0) {
+	if cut == nil && want.last == 0 && !c.foreign && !c.diverged && c.reachedMs >= sector.CutMs(want.timeMs, 0) {
 		return nil, ErrNeverPublished
 	}
 	if cut == nil || cut.Eager() && !cut.HasPictures() {

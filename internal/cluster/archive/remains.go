@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"coastpic/api"
+	"coastpic/internal/catalogue"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/archive/table"
@@ -39,10 +40,11 @@ type Position struct {
 
 // beginning is the file. A kept program writes it for a later one, in gob, so it only ever gains fields.
 type beginning struct {
-	Rules    string // that begin
-	Position        // of their announcement
-	ClockMs  int64  // the log's, there
-	ServedMs int64  // the old rules may have served the cuts up to then
+	Rules        string        // that begin
+	Position                   // of their announcement
+	ClockMs      int64         // the log's, there
+	ServedMs     int64         // the old rules may have served the cuts up to then
+	LostPictures catalogue.Gap // of those, the ones that no node had stored
 	Remains
 	RestAccepted bool // so Verdicts lists only the records with some other verdict. Otherwise those that it lacks are judged again
 }
@@ -150,6 +152,9 @@ func (w *writer) join() {
 	}
 	within := func(cutMs int64) bool { return w.previous.ClockMs < cutMs && cutMs <= open.seal.ClockMs }
 	open.seal.Rules, open.seal.JoinedMs = jointPrefix+w.rules, b.ClockMs
+	if b.LostPictures.ToMs > w.previous.ClockMs && b.LostPictures.FromMs <= open.seal.ClockMs {
+		open.seal.LostPictures = b.LostPictures
+	}
 	for _, p := range b.Pictures {
 		if within(cutMs(p.Moment)) {
 			open.pictures = append(open.pictures, p)

@@ -38,6 +38,8 @@ type replay struct {
 	checkpointCutMs int64 // when the final that it resumed from was cut
 
 	ahead []*applied // records that have been applied, and not yet returned by step
+	// diverged means that it has left out a cut which the next snapshot may have taken account of. It must not be kept.
+	diverged bool
 }
 
 // applied is an entry of the log, and the cuts that it made.
@@ -46,7 +48,10 @@ type applied struct {
 	cuts         []*sector.Cut // that fell due at it
 	keptVerdicts []api.Verdict // if it is from a file
 	foreign      bool
-	last         bool // its rules end with its stretch
+	last         bool   // its rules end with its stretch
+	cluster      string // that logged it
+	// unsettled cuts were waiting for mail where their cluster's records end, as in a backup. So they cannot be made again.
+	unsettled []*sector.Cut
 }
 
 // depth says how much of the past a replay reads before its checkpoint.
@@ -197,6 +202,10 @@ func (r *replay) apply(ctx context.Context) (*applied, error) {
 	if err != nil {
 		return nil, err
 	}
+	cluster := r.clusterOf(entry)
+	if len(r.ahead) > 0 && r.ahead[len(r.ahead)-1].cluster != cluster {
+		r.leaveUnsettled()
+	}
 	// A checkpoint has taken account of the losses and the rules records before it.
 	news := entry.StampMs >= r.checkpointCutMs
 	if r.passedLoss && news && entry.Sequence > r.begins {
@@ -212,7 +221,7 @@ func (r *replay) apply(ctx context.Context) (*applied, error) {
 		r.state.Release() // as the replicas did
 		r.foreign = r.foreign || !own && entry.Sequence > r.begins
 	}
-	item := &applied{Entry: entry, keptVerdicts: entry.Verdicts, foreign: r.foreign, last: r.succession.EndsRules()}
+	item := &applied{Entry: entry, keptVerdicts: entry.Verdicts, foreign: r.foreign, last: r.succession.EndsRules(), cluster: cluster}
 	if entry.Sequence <= r.begins {
 		if err := r.noteFork(r.state, entry); err != nil {
 			return nil, err
@@ -224,4 +233,25 @@ func (r *replay) apply(ctx context.Context) (*applied, error) {
 		item.cuts = nil
 	}
 	return item, nil
+}
+
+func (r *replay) clusterOf(entry table.Entry) string {
+	if r.opened != nil && entry.Sequence <= r.opened.LastSequence {
+		return r.opened.Cluster
+	}
+	id, _ := r.config.Cluster()
+	return id
+}
+
+// leaveUnsettled gives up the cuts that wait for mail, and reports whether there were any.
+func (r *replay) leaveUnsettled() (left bool) {
+	for _, item := range r.ahead {
+		for _, cut := range item.cuts {
+			if r.state.Holds(cut) {
+				item.unsettled, left, r.diverged = append(item.unsettled, cut), true, true
+			}
+		}
+		item.cuts = slices.DeleteFunc(slices.Clone(item.cuts), r.state.Holds)
+	}
+	return left
 }

@@ -189,7 +189,7 @@ func TestWhateverFilesAreLostAnExportHasEveryAcceptedReportOrFails(t *testing.T)
 	r := w.replicas[0]
 	w.run(200)
 	w.trim()
-	starts, err := r.shelf.List()
+	starts, err := r.shelf.ListFrom(0)
 	w.must(err)
 	var answered, refused int
 	for range 30 {

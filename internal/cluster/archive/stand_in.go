@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"coastpic/internal/alerts"
+	"coastpic/internal/catalogue"
 	"coastpic/internal/cluster/archive/loose"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
@@ -98,6 +99,8 @@ func (a *Archive) tellOfGap(b *beginning, firstMs int64) {
 		}
 	}
 	if len(lostMs) > 0 {
+		beforeMs, afterMs := sector.CutMs(slices.Min(lostMs)-1000, sector.FinalRevision), sector.CutMs(slices.Max(lostMs)+1000, sector.FinalRevision)
+		b.LostPictures = catalogue.Gap{FromMs: beforeMs + 1, ToMs: afterMs - 1, PicturesOnly: true}
 		a.logger.Warn("not carried: some finals from before the upgrade, which no node had stored. Their reports are kept",
 			"seconds", len(lostMs), "from_ms", slices.Min(lostMs), "to_ms", slices.Max(lostMs))
 	}

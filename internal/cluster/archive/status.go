@@ -81,7 +81,7 @@ func (a *Archive) status() SectorStatus {
 	}
 	status.LogFrom, _, _ = a.config.Log.Span(a.id) // 0 without a replica
 	if c := a.lastRead(); status.LogFrom != 0 {
-		status.Edition, status.Stretches, status.Gaps, status.Unverified = c.Edition, c.Count(), c.Gaps, c.Doubts
+		status.Edition, status.Stretches, status.Gaps, status.Unverified = c.Edition, c.Count(), slices.Concat(c.Gaps, c.LostPictures), c.Doubts
 	}
 	for _, startMs := range firstOf(a.shelf.BackFrom(endOfTime)) {
 		status.ClosedMs = startMs + stretchMs

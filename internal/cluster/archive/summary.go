@@ -52,7 +52,7 @@ func summarize(replicas []SectorStatus) Summary {
 			s.RecentCopies, s.RecentFromMs = s.RecentCopies+1, max(s.RecentFromMs, r.LacksBeforeMs)
 		}
 		for _, startMs := range r.LostMs {
-			if !slices.ContainsFunc(s.Gaps, func(g catalogue.Gap) bool { return g.FromMs <= startMs && startMs <= g.ToMs }) {
+			if !slices.ContainsFunc(s.Gaps, func(g catalogue.Gap) bool { return !g.PicturesOnly && g.FromMs <= startMs && startMs <= g.ToMs }) {
 				s.Gaps = append(s.Gaps, catalogue.Gap{FromMs: startMs, ToMs: startMs + stretchMs - 1})
 			}
 		}

@@ -168,6 +168,10 @@ func (s *trailSearch) read(ctx context.Context, stretch catalogue.Stretch) error
 		return err
 	case !hasTracks:
 		s.found.Lack(0, stretch.StartMs+stretchMs, api.NotKept) // the first version wrote it, and all before it
+	case stretch.Rules != catalogue.HashOf([]byte(s.rules)):
+		if seal, err := s.shelf.Seal(stretch.StartMs); err == nil && seal.LostPictures.PicturesOnly {
+			s.lack(seal.LostPictures.FromMs, seal.LostPictures.ToMs)
+		}
 	}
 	return nil
 }

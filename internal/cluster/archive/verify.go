@@ -16,8 +16,10 @@ type Verification struct {
 	Reports  int64 // whose verdicts were given again
 	Pictures int   // of the whole sector, recomputed and compared
 	// Foreign stretches were made under other rules, so only their checksums were verified.
-	Foreign  int
-	Problems []string
+	Foreign int
+	// Unsettled pictures rest on mail from after the end of a backup, so only their checksums were verified.
+	Unsettled int
+	Problems  []string
 
 	beforeRecord func() error // optional
 }
@@ -86,7 +88,7 @@ func (a *Archive) verifyStretch(ctx context.Context, r *replay, startMs int64, v
 	if err != nil {
 		return nil, err
 	}
-	if r == nil || r.nextStep() != seal.FirstSequence {
+	if r == nil || r.diverged || r.nextStep() != seal.FirstSequence {
 		if r, err = a.resumeBefore(ctx, seal); err != nil {
 			return nil, fmt.Errorf("it cannot be recomputed: %w", err)
 		}
@@ -135,6 +137,9 @@ func (c *comparison) compareNext(ctx context.Context, r *replay) error {
 		}
 	}
 	item, err := r.step(ctx)
+	if errors.Is(err, errEnd) && r.config.Log == nil && r.leaveUnsettled() {
+		item, err = r.step(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -145,6 +150,11 @@ func (c *comparison) compareNext(ctx context.Context, r *replay) error {
 	c.v.Reports += int64(len(item.Verdicts))
 	if !slices.Equal(item.Verdicts, item.keptVerdicts) {
 		c.problems = append(c.problems, fmt.Errorf("record %d gets other verdicts than were given", item.Sequence))
+	}
+	for _, cut := range item.unsettled {
+		if index := findDigest(c.unseen, cut); index >= 0 {
+			c.unseen, c.v.Unsettled = slices.Delete(c.unseen, index, index+1), c.v.Unsettled+1
+		}
 	}
 	for _, cut := range item.cuts {
 		c.compareCut(cut)

@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"maps"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"coastpic/internal/cluster/archive/shelf"
 )
@@ -49,18 +51,25 @@ func GoesOnFrom(dir, backup string) (goesOn bool) {
 	return goesOn
 }
 
-// AbsentSectors returns those that a history's shape and divisions name, and of which it has no stretch.
+// MostBehind is how long before the others one sector's backup may end: each node's runs by its own timer.
+const MostBehind = 5 * time.Minute
+
+// AbsentSectors returns those that a history's shape and divisions name, and of which it has nothing, or only what a node
+// keeps of a sector that it no longer holds.
 func AbsentSectors(dir string) []string {
-	newest := newestOfEach(dir)
-	var named []string
+	newest, wantedMs := newestOfEach(dir), map[string]int64{}
+	latestMs := newestOfAll(dir).StartMs - MostBehind.Milliseconds()
 	if shape, found := ReadShape(dir); found {
-		named = shape.SectorIDs()
+		for _, id := range shape.SectorIDs() {
+			wantedMs[id] = latestMs
+		}
 	}
 	forks, _ := readForks(dir) // a copy fails on their damage
 	for _, fork := range forks {
-		if from := newest[fork.From]; from != nil && from.StartMs > fork.AtMs { // or else the new half may have closed none yet
-			named = append(named, fork.To)
+		passed := func(id string) bool { return newest[id] != nil && newest[id].StartMs > fork.AtMs }
+		if passed(fork.From) || passed(fork.To) { // or else the other half may have closed none yet
+			wantedMs[fork.From], wantedMs[fork.To] = max(latestMs, fork.AtMs), max(latestMs, fork.AtMs)
 		}
 	}
-	return slices.DeleteFunc(named, func(id string) bool { return newest[id] != nil })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(wantedMs)), func(id string) bool { return newest[id] != nil && newest[id].StartMs >= wantedMs[id] })
 }

@@ -65,9 +65,20 @@ func (machine) MemoryDirs() []string {
 
 func (machine) Edition() string { return "" }
 
+// runningProgram returns the program's own path, under which the process keeps its name. If another has been put there, it returns the kernel's link.
+func runningProgram() (string, error) {
+	const link = "/proc/self/exe"
+	path, err := os.Executable()
+	named, _ := os.Stat(path) // it may be gone
+	if running, noLink := os.Stat(link); noLink == nil && !os.SameFile(running, named) {
+		return link, nil
+	}
+	return path, err
+}
+
 // StartAgain keeps the process's id, so that a node needs no supervisor.
 func (machine) StartAgain() error {
-	program, err := os.Executable()
+	program, err := runningProgram()
 	if err != nil {
 		return err
 	}
@@ -76,12 +87,8 @@ func (machine) StartAgain() error {
 
 func (machine) Exit() { os.Exit(1) }
 
-// Program prefers the kernel's link, since the file may have been replaced already.
 func (machine) Program() (io.ReadCloser, error) {
-	if running, err := os.Open("/proc/self/exe"); err == nil {
-		return running, nil
-	}
-	program, err := os.Executable()
+	program, err := runningProgram()
 	if err != nil {
 		return nil, err
 	}

@@ -82,13 +82,10 @@ func (p Programs) copyTo(path string) error {
 			err = draft.Sync()
 		}
 	}
-	if errors.Is(err, io.EOF) {
-		err = draft.Sync()
+	if !errors.Is(err, io.EOF) {
+		return errors.Join(err, draft.Close(), disk.Remove(draft.Name()))
 	}
-	if err = errors.Join(err, draft.Close()); err != nil {
-		return errors.Join(err, disk.Remove(path+".draft"))
-	}
-	return disk.Rename(path+".draft", path)
+	return errors.Join(wholefile.Place(draft, path), draft.Close())
 }
 
 func sumOf(file io.ReadCloser, err error) (string, error) {

@@ -3,7 +3,6 @@ package launch
 import (
 	"fmt"
 	"net/url"
-	"slices"
 
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/cluster/setup"
@@ -21,7 +20,7 @@ func Add(dir string, member node.Member) (string, error) {
 		u.Scheme = "http"
 		member.URL = u.String()
 	}
-	if slices.ContainsFunc(m.Nodes, func(n Node) bool { return n.Name == member.Name }) {
+	if Lists(dir, member.Name) || IsDrained(dir, member.Name) {
 		return "", fmt.Errorf("the name %s has been used: choose a new one, even to replace that node", member.Name)
 	}
 	if err := setup.Add(dir, model.Name, member); err != nil {

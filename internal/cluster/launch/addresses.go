@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io/fs"
 	"net/url"
+	"os"
+	"slices"
 	"strconv"
 
 	"coastpic/internal/cluster/node"
@@ -22,7 +24,7 @@ func address(dir string, o Options) ([]node.Member, error) {
 		ports.Claim(o.Port + i) // so that it is not drawn as well; whether it is free is checked below
 	}
 	for i := len(members); i < o.Nodes+o.GatewayNodes; i++ {
-		m := node.Member{Name: "n" + strconv.Itoa(i+1), URL: "http://" + ports.ReserveAddress(), Bus: ports.ReserveAddress()}
+		m := node.Member{Name: nextName(dir, members), URL: "http://" + ports.ReserveAddress(), Bus: ports.ReserveAddress()}
 		if i < o.Nodes {
 			m.Log = ports.ReserveAddress()
 		}
@@ -39,24 +41,50 @@ func address(dir string, o Options) ([]node.Member, error) {
 	return members, nil
 }
 
+func nextName(dir string, members []node.Member) string {
+	for i := 1; ; i++ {
+		name := "n" + strconv.Itoa(i)
+		if !IsDrained(dir, name) && !slices.ContainsFunc(members, func(m node.Member) bool { return m.Name == name }) {
+			return name
+		}
+	}
+}
+
+// listedMembers goes by a node that holds logs and is not drained, since the others' files may be old.
+func listedMembers(dir string) ([]node.Member, error) {
+	folders, _ := os.ReadDir(dir) // there are none the first time
+	for _, folder := range folders {
+		config, err := node.ReadConfig(setup.ConfigFile(dir, folder.Name()))
+		if err != nil && folder.IsDir() && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
+			return nil, err
+		}
+		members := slices.DeleteFunc(config.Nodes, func(m node.Member) bool { return IsDrained(dir, m.Name) })
+		if slices.ContainsFunc(members, func(m node.Member) bool { return m.Name == folder.Name() && m.Log != "" }) {
+			return members, nil
+		}
+	}
+	return nil, nil
+}
+
+// formerMembers puts those that hold logs first.
 func formerMembers(dir string, o Options) ([]node.Member, error) {
-	config, err := node.ReadConfig(setup.ConfigFile(dir, "n1"))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
+	members, err := listedMembers(dir)
+	if members == nil {
 		return nil, err
 	}
-	logs := 0
-	for _, m := range config.Nodes {
+	var holders, gateways []node.Member
+	for _, m := range members {
 		if m.Log != "" {
-			logs++
+			holders = append(holders, m)
+		} else {
+			gateways = append(gateways, m)
 		}
 		if !ports.IsFree(m.Bus) {
 			return nil, fmt.Errorf("node %s of %s seems to be running, as %s is in use: stop it first", m.Name, dir, m.Bus)
 		}
 	}
-	if logs != o.Nodes {
+	if logs := len(holders); logs != o.Nodes {
 		return nil, fmt.Errorf("%s holds a cluster of %d nodes: give --nodes %d, or another --dir", dir, logs, logs)
 	}
-	return config.Nodes[:min(len(config.Nodes), o.Nodes+o.GatewayNodes)], nil
+	return slices.Concat(holders, gateways[:min(len(gateways), o.GatewayNodes)]), nil
 }

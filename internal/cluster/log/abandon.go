@@ -9,7 +9,7 @@ func (l *Log) SetAbandoned(logs []string) { l.abandoned.Store(&logs) }
 
 // inUse lists the configured logs, and then those that have been added and not abandoned.
 func (l *Log) inUse() []string {
-	names := l.peers.directory().names(l.config.Logs)
+	names := slices.DeleteFunc(l.peers.directory().names(l.config.Logs), l.Unfoundable)
 	if abandoned := l.abandoned.Load(); abandoned != nil {
 		return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(*abandoned, name) })
 	}
@@ -32,4 +32,14 @@ func (l *Log) Unused(log string) bool {
 	}
 	_, absent := l.peers.attendance()
 	return l.Admits(Directory) == 0 || len(absent) == 0
+}
+
+func (l *Log) unfounded(log string) bool {
+	return l.peers.directory().added(log) && !l.peers.roster(log).Founded()
+}
+
+// Unfoundable reports whether an added log waits for a first replica that has been drained. Its name is then spent.
+func (l *Log) Unfoundable(log string) bool {
+	d := l.peers.directory()
+	return l.unfounded(log) && slices.ContainsFunc(d.Logs, func(one listing) bool { return one.Name == log && slices.ContainsFunc(one.Nodes, d.drained) })
 }

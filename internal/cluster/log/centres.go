@@ -26,10 +26,10 @@ func (l *Log) warnOfCentres() (warnings []string) {
 			needing[centre] = append(needing[centre], s.ID)
 		}
 	}
-	inUse := map[string]bool{}
+	inUse := map[string]int{}
 	voters, _ := l.peers.attendance()
 	for _, node := range voters {
-		inUse[centres[node]] = true
+		inUse[centres[node]]++
 	}
 	remedy := "run `coastpic rebalance`, and if that is not enough, add a node in another centre"
 	switch len(inUse) {
@@ -41,6 +41,11 @@ func (l *Log) warnOfCentres() (warnings []string) {
 	for _, centre := range slices.Sorted(maps.Keys(needing)) {
 		warnings = append(warnings, fmt.Sprintf("losing the centre %s would stop the logs %s, and could lose what they have acknowledged: %s",
 			centre, strings.Join(needing[centre], ", "), remedy))
+	}
+	for _, centre := range slices.Sorted(maps.Keys(inUse)) {
+		if 2*inUse[centre] >= len(voters) && needing[centre] == nil {
+			warnings = append(warnings, fmt.Sprintf("the centre %s has half of the nodes or more, so while it is lost no other node can restart: add a node in another centre", centre))
+		}
 	}
 	return warnings
 }

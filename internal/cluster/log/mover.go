@@ -26,6 +26,8 @@ type Mover struct {
 	Log *Log
 	// Whole returns nil once these replicas of a log have all that is kept outside it.
 	Whole func(ctx context.Context, log string, replicas []string) error
+	// Unneeded, unless it is nil, reports whether nothing has been written to an added log. It is then not waited for until it is founded.
+	Unneeded func(log string) bool
 	// Say is told of each move, and of what keeps one waiting.
 	Say func(string)
 }
@@ -87,11 +89,14 @@ func (m Mover) Move(ctx context.Context, move placement.Move) error {
 	return m.move(ctx, move)
 }
 
+// NoSuchVoter is in the refusal to drain a node that has not joined.
+const NoSuchVoter = "is not another of the nodes that hold logs"
+
 // Drain moves every log off another node, whether that runs or is dead, and takes away its vote.
 func (m Mover) Drain(ctx context.Context, node string) error {
 	defer m.direct(ctx)()
 	if voters, _ := m.Log.peers.attendance(); !slices.Contains(voters, node) || node == m.Log.config.Name {
-		return fmt.Errorf("%q is not another of the nodes that hold logs, which are %v", node, voters)
+		return fmt.Errorf("%q %s, which are %v", node, NoSuchVoter, voters)
 	}
 	if err := m.resizeDirectory(ctx, node); err != nil {
 		return err
@@ -118,12 +123,12 @@ func (m Mover) vacate(ctx context.Context, node string) error {
 		err := m.moveAll(ctx, m.Log.allLogs, func(logs []placement.Log) (placement.Move, bool) {
 			return m.Log.centres().Vacate(logs, node, m.Log.targets(node))
 		})
-		for _, log := range m.Log.allLogs() {
+		for _, log := range m.movable(m.Log.allLogs()) {
 			if err == nil && !slices.Contains(log.wanted, node) {
 				err = m.await(ctx, func() error { return m.arrived(ctx, log.ID) })
 			}
 		}
-		left := slices.DeleteFunc(m.Log.allLogs(), func(log State) bool { return !slices.Contains(log.wanted, node) })
+		left := slices.DeleteFunc(m.movable(m.Log.allLogs()), func(log State) bool { return !slices.Contains(log.wanted, node) })
 		if err != nil || len(left) == 0 {
 			return err
 		}
@@ -144,7 +149,7 @@ func (m Mover) moveAll(ctx context.Context, states func() []State, next func([]p
 	// The loads are taken once, so that moves cannot chase the traffic for ever.
 	var logs []placement.Log
 	err := m.await(ctx, func() (err error) {
-		logs, err = led(states())
+		logs, err = led(m.movable(states()))
 		return err
 	})
 	for move, more := next(logs); more && err == nil; move, more = next(logs) {
@@ -156,6 +161,10 @@ func (m Mover) moveAll(ctx context.Context, states func() []State, next func([]p
 		}
 	}
 	return err
+}
+
+func (m Mover) movable(states []State) []State {
+	return slices.DeleteFunc(states, func(s State) bool { return m.Unneeded != nil && m.Log.unfounded(s.ID) && m.Unneeded(s.ID) })
 }
 
 func led(states []State) ([]placement.Log, error) {

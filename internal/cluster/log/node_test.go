@@ -203,7 +203,7 @@ func (n *Node) Close(Order, *bool) error { return n.log.Close() }
 func (n *Node) Move(o Order, said *[]string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	mover := Mover{n.log, func(context.Context, string, []string) error { return nil }, func(line string) { *said = append(*said, line) }}
+	mover := Mover{Log: n.log, Whole: func(context.Context, string, []string) error { return nil }, Say: func(line string) { *said = append(*said, line) }}
 	if o.Text == "" {
 		return mover.Rebalance(ctx)
 	}
@@ -217,6 +217,6 @@ func (n *Node) Place(o Order, _ *bool) error {
 
 // Relieve starts to move logs unasked, however light they are.
 func (n *Node) Relieve(Order, *bool) error {
-	go Mover{n.log, func(context.Context, string, []string) error { return nil }, func(string) {}}.Relieve(context.Background(), 0)
+	go Mover{Log: n.log, Whole: func(context.Context, string, []string) error { return nil }, Say: func(string) {}}.Relieve(context.Background(), 0)
 	return nil
 }

@@ -26,7 +26,7 @@ func (m Mover) Relieve(ctx context.Context, heavyBytesPerS float64) {
 			troubledAt = time.Now()
 			continue
 		}
-		states := m.Log.Logs()
+		states := m.movable(m.Log.Logs())
 		logs, err := led(states)
 		if err != nil || slices.ContainsFunc(states, State.moving) || slices.ContainsFunc(m.Log.peers.beats(), func(b heardBeat) bool { return b.Busy && b.fresh() }) {
 			continue

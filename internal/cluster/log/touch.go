@@ -3,14 +3,14 @@ package log
 import "slices"
 
 // inTouch reports whether this node hears enough others to be of use: most of the voters, or most replicas of a log that it holds.
-// So one sector goes on while the nodes of all the others are down. Its clock runs on as it was last agreed.
+// A gateway holds none, and any will do. So one sector goes on while the nodes of all the others are down. Its clock runs on as it was last agreed.
 func (l *Log) inTouch(voters []string, heard func(node string) bool) bool {
 	if mostOf(voters, heard) {
 		return true
 	}
 	return slices.ContainsFunc(l.inUse(), func(log string) bool {
 		roster := l.peers.roster(log)
-		return roster.Founded() && slices.Contains(roster.Voters(), l.config.Name) && len(those(roster.Voters(), heard)) >= max(roster.Majority(), len(roster.Voters())/2+1)
+		return roster.Founded() && (l.store == nil || slices.Contains(roster.Voters(), l.config.Name)) && len(those(roster.Voters(), heard)) >= max(roster.Majority(), len(roster.Voters())/2+1)
 	})
 }
 

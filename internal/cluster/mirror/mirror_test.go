@@ -45,7 +45,7 @@ func loneLog(t *testing.T) *log.Log {
 
 func configOf(identity *pki.Identity, dir string) Config {
 	return Config{
-		Node: "n1", Dir: dir, Identity: identity, Vouchers: 1, TrimAfter: 10, Logger: quiet, Copied: func(context.Context) int64 { return 0 },
+		Node: "n1", Dir: dir, Identity: identity, Founder: func() bool { return true }, Vouchers: 1, TrimAfter: 10, Logger: quiet, Copied: func(context.Context) int64 { return 0 },
 		CheckPeer: func(*x509.Certificate) error { return nil }, Sectors: func() []log.State { return nil }, Learn: func([]*directory.Fact) {},
 	}
 }

@@ -23,12 +23,17 @@ func (n *node) sectorLogs() replica.Log {
 
 // mostTakenBack returns 0 if the usual id of a sector's heir is surely free. Otherwise it returns a number that rises with each
 // division that is taken back, even if only an absent node knows of that.
-func (n *node) mostTakenBack(id string) int {
-	givenUp := len(n.history.GivenUp())
-	if givenUp == 0 && n.log.Unused(n.layout().Heir(id)) {
-		return 0
+func (n *node) mostTakenBack(id string) (count int) {
+	heir := n.layout().Heir(id)
+	if givenUp := len(n.history.GivenUp()); givenUp > 0 || !n.log.Unused(heir) {
+		count = givenUp + n.log.Admits(id)
 	}
-	return givenUp + n.log.Admits(id)
+	for spent := 0; spent <= count; spent++ {
+		if n.log.Unfoundable(coast.Anew(heir, spent)) {
+			count++
+		}
+	}
+	return count
 }
 
 func (n *node) wasTakenBack(id string) bool {

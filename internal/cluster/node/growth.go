@@ -41,7 +41,7 @@ func (n *node) drain(w http.ResponseWriter, r *http.Request) {
 	}
 	n.moveSectors(w, r, func(m log.Mover) error {
 		m.Whole = n.serving((*archive.Archive).CopiedTo) // after a move the old history stays where it was, but this disk will go
-		if !n.holdsNothing(name) {
+		if !n.holdsNothing(name, r.FormValue("unheard") == "true") {
 			if err := m.Drain(r.Context(), name); err != nil {
 				return err
 			}
@@ -50,14 +50,15 @@ func (n *node) drain(w http.ResponseWriter, r *http.Request) {
 	})
 }
 
-// holdsNothing reports whether a node is a gateway, or has lost its vote already.
-func (n *node) holdsNothing(name string) bool {
+// holdsNothing reports whether a node is a gateway, or has lost its vote already. One that has never joined
+// counts only if the caller expects that, since its name may be a slip.
+func (n *node) holdsNothing(name string, unheard bool) bool {
 	for _, state := range n.log.Nodes() {
 		if state.Name == name {
 			return !state.HoldsLogs || state.Drained
 		}
 	}
-	return slices.ContainsFunc(n.config.Nodes, func(m Member) bool { return m.Name == name }) ||
+	return unheard || slices.ContainsFunc(n.config.Nodes, func(m Member) bool { return m.Name == name }) ||
 		slices.ContainsFunc(n.ledger.OfNodes(n.authorityID()), func(c credential.Credential) bool { return c.Name == name })
 }
 
@@ -72,7 +73,7 @@ const defaultMoveAbove = 3 << 20
 func (n *node) relieve(ctx context.Context) error {
 	if n.config.MoveAbove >= 0 {
 		say := func(message string) { n.logger.Info("relieving a crowded node", "progress", message) }
-		log.Mover{Log: n.log, Whole: n.serving((*archive.Archive).ReadyOn), Say: say}.Relieve(ctx, float64(cmp.Or(n.config.MoveAbove, defaultMoveAbove)))
+		n.mover(say).Relieve(ctx, float64(cmp.Or(n.config.MoveAbove, defaultMoveAbove)))
 	}
 	return nil
 }
@@ -93,11 +94,16 @@ func (n *node) moveSectors(w http.ResponseWriter, r *http.Request, move func(log
 		tell(Progress{Message: message})
 	}
 	say("node " + n.config.Name + " directs the moves")
-	if err := move(log.Mover{Log: n.log, Whole: n.serving((*archive.Archive).ReadyOn), Say: say}); err != nil {
+	if err := move(n.mover(say)); err != nil {
 		tell(Progress{Error: err.Error()})
 		return
 	}
 	tell(Progress{Done: true})
+}
+
+func (n *node) mover(say func(string)) log.Mover {
+	noSector := func(id string) bool { _, known := n.layout().SectorIndex(id); return !known }
+	return log.Mover{Log: n.log, Whole: n.serving((*archive.Archive).ReadyOn), Unneeded: noSector, Say: say}
 }
 
 // serving returns a test of whether each of some nodes shows a sector's pictures, and has enough of its history.

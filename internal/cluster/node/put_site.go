@@ -82,3 +82,34 @@ func (n *node) firstToken(ctx context.Context, site string) (token string, err e
 	}
 	return issued.Token, nil
 }
+
+// coastFor answers with this node's own copy of the coast, so that consoles open while the directory is down. A command that
+// skips whatever is as it should be asks for the settled sites: those whose last saved change is in force.
+func (n *node) coastFor(g *guard) http.HandlerFunc {
+	settled := g.admin(g.current(func(w http.ResponseWriter, _ *http.Request) {
+		saved := map[string]coast.Site{}
+		for _, entry := range n.directory.Logged().Entries {
+			if act := entry.Act; act.Kind == api.PutSite {
+				saved[act.Site.ID] = coast.SiteFrom(*act.Site)
+			} else if act.Kind == api.RemoveSite {
+				saved[act.SiteID] = coast.Site{}
+			}
+		}
+		running := n.replicas.Coast()
+		running.Sites = slices.DeleteFunc(running.Sites, func(site coast.Site) bool {
+			last, changed := saved[site.ID]
+			return changed && last != site
+		})
+		answer.JSON(w, http.StatusOK, running)
+	}))
+	return func(w http.ResponseWriter, r *http.Request) {
+		switch sites := r.FormValue("sites"); sites {
+		case "":
+			n.coast(w, r)
+		case "settled":
+			settled(w, r)
+		default:
+			answer.Errorf(w, http.StatusBadRequest, "sites is %.40q: use settled, or leave it out", sites)
+		}
+	}
+}

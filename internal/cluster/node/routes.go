@@ -24,7 +24,7 @@ func (n *node) routes() map[string]http.HandlerFunc {
 		"GET /v1/nodes":   g.console(n.nodes),
 		"GET /v1/status":  g.console(n.status),
 		"GET /v1/history": g.console(n.kept),
-		"GET /v1/coast":   g.console(g.current(n.coast)),
+		"GET /v1/coast":   g.console(n.coastFor(g)),
 		"GET /v1/land":    g.console(n.serveLand),
 		"GET /v1/chart":   g.console(n.serveChart),
 

@@ -17,7 +17,8 @@ import (
 
 const (
 	authorityYears = 20
-	nodeYears      = 5
+	// Apple's systems refuse a server's certificate that is valid for over 825 days, whoever has signed it.
+	nodeDays = 820
 	// A machine whose clock is behind must still accept a certificate made a moment ago.
 	backdating = 24 * time.Hour
 )
@@ -45,7 +46,7 @@ func IssueNode(authority Pair, name string, hosts ...string) (Pair, error) {
 	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: name},
-		NotAfter:    time.Now().AddDate(nodeYears, 0, 0),
+		NotAfter:    time.Now().AddDate(0, 0, nodeDays),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}

@@ -66,3 +66,15 @@ func TestEachCallerIsShownTheCertificateForTheNameItAsked(t *testing.T) {
 		}
 	}
 }
+
+func TestANodesCertificateLastsNoLongerThanAppleAllows(t *testing.T) {
+	authority, err := NewAuthority("test")
+	own, issueErr := IssueNode(authority, "n1", "127.0.0.1")
+	pair, readErr := tls.X509KeyPair(own.Certificate, own.Key)
+	if err := errors.Join(err, issueErr, readErr); err != nil {
+		t.Fatal(err)
+	}
+	if days := pair.Leaf.NotAfter.Sub(pair.Leaf.NotBefore).Hours() / 24; days > 825 {
+		t.Errorf("it lasts %.0f days", days)
+	}
+}

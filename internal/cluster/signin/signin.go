@@ -98,7 +98,7 @@ func (p *Provider) redeem(ctx context.Context, proof Proof) (*oidc.IDToken, erro
 		return nil, err
 	}
 	tokens, err := p.oauth(provider, proof.RedirectURI).Exchange(ctx, proof.Code, oauth2.VerifierOption(proof.Verifier))
-	if refusal, refused := errors.AsType[*oauth2.RetrieveError](err); refused {
+	if refusal, refused := errors.AsType[*oauth2.RetrieveError](err); refused && !isBusy(refusal.Response.StatusCode) {
 		return nil, fmt.Errorf("%w: it answered %s %s", ErrUnproven, refusal.Response.Status, refusal.ErrorCode)
 	}
 	if err != nil {
@@ -138,4 +138,8 @@ func (p *Provider) oauth(provider *oidc.Provider, redirectURI string) *oauth2.Co
 		ClientID: p.config.ClientID, ClientSecret: p.secret, Endpoint: provider.Endpoint(),
 		RedirectURL: redirectURI, Scopes: append([]string{oidc.ScopeOpenID}, scopes...),
 	}
+}
+
+func isBusy(status int) bool {
+	return status >= http.StatusInternalServerError || status == http.StatusTooManyRequests
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"testing"
 	"time"
 
@@ -28,11 +29,16 @@ func newKey(t *testing.T) *rsa.PrivateKey {
 }
 
 // lenientProvider redeems any code for the ID token that the code is, so that only our own checks stand in the way.
+// A number is the status to fail with.
 func lenientProvider(t *testing.T, key *rsa.PrivateKey) *httptest.Server {
 	discovery := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: key.Public(), KeyID: "k", Algorithm: oidc.RS256}}}
 	mux := http.NewServeMux()
 	mux.Handle("/", discovery)
 	mux.HandleFunc("/token", func(w http.ResponseWriter, r *http.Request) {
+		if status, err := strconv.Atoi(r.FormValue("code")); err == nil {
+			w.WriteHeader(status)
+			return
+		}
 		answer.JSON(w, http.StatusOK, map[string]string{"access_token": "unused", "id_token": r.FormValue("code")})
 	})
 	server := httptest.NewServer(mux)
@@ -96,6 +102,18 @@ func TestClaimsGiveTheHighestRole(t *testing.T) {
 		roles := Roles{RolesClaim: test.rolesClaim, Viewers: []string{"staff"}, Operators: []string{"watch"}, Administrators: []string{"it"}}
 		if got, _ := roles.credentialFor("subject", c); got.Role != test.role || got.Name != test.name {
 			t.Errorf("%s: got %s, a %q", test.claims, got.Name, got.Role)
+		}
+	}
+}
+
+func TestAProviderThatIsDownOrBusyHasRefusedNobody(t *testing.T) {
+	provider, err := New(Config{Issuer: lenientProvider(t, newKey(t)).URL, ClientID: "coastpic", Roles: Roles{Operators: []string{"watch"}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for status, refusal := range map[string]bool{"400": true, "429": false, "502": false} {
+		if _, err := provider.Identify(t.Context(), Proof{Code: status, Verifier: oauth2.GenerateVerifier()}); err == nil || errors.Is(err, ErrUnproven) != refusal {
+			t.Errorf("its %s gives %v", status, err)
 		}
 	}
 }

@@ -4,6 +4,7 @@ package wholefile
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 
 	"coastpic/internal/cluster/disk"
@@ -12,19 +13,42 @@ import (
 // Write replaces a file durably, and makes its folder if need be. Only its owner can read it.
 func Write(path string, content []byte) error {
 	dir, name := filepath.Dir(path), filepath.Base(path)
-	if err := disk.MkdirAll(dir, 0o700); err != nil {
+	if err := makeDir(dir); err != nil {
 		return err
 	}
 	draft, err := disk.CreateTemp(dir, "."+name+"-*")
 	if err != nil {
 		return err
 	}
-	_, err = draft.Write(content)
-	if err = errors.Join(err, draft.Sync(), draft.Close()); err == nil {
-		err = disk.Rename(draft.Name(), path)
+	defer draft.Close()
+	if _, err = draft.Write(content); err == nil {
+		err = Place(draft, path)
 	}
 	if err != nil {
-		return fmt.Errorf("writing %s in %s: %w", name, dir, errors.Join(err, disk.Remove(draft.Name())))
+		_ = disk.Remove(draft.Name()) // it may have its new name already
+		return fmt.Errorf("writing %s in %s: %w", name, dir, err)
 	}
-	return disk.SyncDir(dir)
+	return nil
+}
+
+// Place gives a written draft its name, so that both outlast a power cut. The caller closes it.
+func Place(draft disk.File, path string) error {
+	if err := draft.Sync(); err != nil {
+		return err
+	}
+	if err := disk.Rename(draft.Name(), path); err != nil {
+		return err
+	}
+	return disk.SyncDir(filepath.Dir(path))
+}
+
+// makeDir syncs the name of each folder that it makes.
+func makeDir(dir string) error {
+	if _, err := disk.Stat(dir); !errors.Is(err, fs.ErrNotExist) || filepath.Dir(dir) == dir {
+		return err
+	}
+	if err := errors.Join(makeDir(filepath.Dir(dir)), disk.MkdirAll(dir, 0o700)); err != nil {
+		return err
+	}
+	return disk.SyncDir(filepath.Dir(dir))
 }

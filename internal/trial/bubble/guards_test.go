@@ -19,9 +19,10 @@ func TestACutOffNodeGivesAnAdministratorNoOldCopyOfTheDirectory(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, bubble.Plan{Coast: sound})
 		each(c, (*virtual.Machine).Pause, 1, 2)
-		for _, path := range []string{"/v1/coast", "/v1/credentials"} {
+		for _, path := range []string{"/v1/coast?sites=settled", "/v1/credentials"} {
 			ask[any](t, c, 0, "GET "+path, "", http.StatusServiceUnavailable)
 		}
+		ask[any](t, c, 0, "GET /v1/coast", "", http.StatusOK) // which a console needs
 		each(c, (*virtual.Machine).Resume, 1, 2)
 	})
 }

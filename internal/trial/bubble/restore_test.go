@@ -16,28 +16,34 @@ import (
 	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/cluster/mirror"
 	"coastpic/internal/cluster/node"
+	"coastpic/internal/coast"
 	"coastpic/internal/directory"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/rig"
 	"coastpic/internal/trial/virtual"
 )
 
-// restoreFromFirst kills three nodes, and gives each an empty disk with a backup of the first.
-func restoreFromFirst(t *testing.T, c *bubble.Cluster) {
+// restoreAll kills the nodes, and gives each an empty disk with a backup of them all.
+func restoreAll(t *testing.T, c *bubble.Cluster) (backup string) {
 	copyAll := func(from, to, book string) error {
 		_, historyErr := archive.Restore(t.Context(), archive.In(from), archive.In(to), func() {})
 		_, err := mirror.Backup([]string{from}, to, directory.State{})
 		return errors.Join(historyErr, err, logbook.Join(filepath.Join(from, logbook.CopyDir), filepath.Join(to, book)))
 	}
-	each(c, (*virtual.Machine).Kill, 0, 1, 2)
-	backup := t.TempDir()
-	err := copyAll(c.DataDir(0), backup, logbook.CopyDir)
+	backup = t.TempDir()
+	var err error
+	for n, m := range c.Machines {
+		if m.Kill(); archive.NewestRules(archive.In(c.DataDir(n))) != "" {
+			err = errors.Join(err, copyAll(c.DataDir(n), backup, logbook.CopyDir))
+		}
+	}
 	for n := range c.Machines {
 		err = errors.Join(err, disk.RemoveAll(c.DataDir(n)), copyAll(backup, c.DataDir(n), logbook.RestoredDir), node.PermitFounding(c.DataDir(n)))
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
+	return backup
 }
 
 func TestTwoRestoresKeepTheLogbookAndTheTokensThoughKilledAsTheyFound(t *testing.T) {
@@ -51,7 +57,7 @@ func TestTwoRestoresKeepTheLogbookAndTheTokensThoughKilledAsTheyFound(t *testing
 			}
 			time.Sleep(20 * time.Second)
 			before := ask[logbook.Page](t, c, 0, "GET /v1/logbook?kind=change", "", http.StatusOK).Entries
-			restoreFromFirst(t, c)
+			restoreAll(t, c)
 			each(c, (*virtual.Machine).Start, 0, 1, 2)
 			rig.Await(t, "the permit to be spent", func() error {
 				if _, err := disk.Stat(filepath.Join(c.DataDir(0), node.FoundingPermitFile)); err == nil {
@@ -104,6 +110,36 @@ func TestAlertsAndAcknowledgementsOutlastTheLossOfAllHistory(t *testing.T) {
 					t.Fatalf("the alerts were\n%sand at n%d are\n%s", before, n+1, after)
 				}
 			}
+		}
+	})
+}
+
+func TestAFinalThatWaitsForMailAsABackupEndsFailsNoVerifyAndIsStillServed(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := startHalves(t)
+		keepScanning(t, c, "west", -0.5)
+		time.Sleep(15 * time.Second)
+		sleepIntoStretch(13_900)
+		each(c, (*virtual.Machine).Kill, 4, 5)
+		sleepIntoStretch(8000)
+		which := fmt.Sprint(time.Now().UnixMilli()-19_000, "?revision=10")
+		served := pictureAt(t, c, 0, which)
+		verify := func(dir string) {
+			halved := sound
+			halved.SitesPerSector = 1
+			a := archive.Open(archive.Config{Dir: archive.In(dir), Layout: coast.NewLayout(halved)}).Sector(0)
+			if v := a.Verify(t.Context(), a.Stretches(0, time.Now().UnixMilli()), func() {}); v.Problems != nil || v.Pictures == 0 {
+				t.Errorf("%s gives %+v", dir, v)
+			}
+		}
+		verify(restoreAll(t, c))
+		each(c, (*virtual.Machine).Start, 0, 1, 2, 3, 4, 5, 6)
+		c.AwaitReady()
+		time.Sleep(30 * time.Second)
+		verify(c.DataDir(0))
+		if again := pictureAt(t, c, 0, which); len(again.Tracks) != 1 || again.Tracks[0].ID != served.Tracks[0].ID || served.Unheard == nil || !reflect.DeepEqual(again.Unheard, served.Unheard) {
+			t.Errorf("it was served as %+v, and is now %+v", served, again)
 		}
 	})
 }

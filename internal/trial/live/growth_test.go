@@ -61,9 +61,9 @@ func addNode(t *testing.T, c *rig.Cluster, name string) {
 	addNodeRunning(t, c, name, rig.Program)
 }
 
-func addNodeRunning(t *testing.T, c *rig.Cluster, name, program string) {
+func addNodeRunning(t *testing.T, c *rig.Cluster, name, program string, flags ...string) {
 	t.Helper()
-	coastpic(t, "add", "--cluster", c.Dir, fmt.Sprintf("%s=127.0.0.1:%d", name, ports.Reserve(3)))
+	coastpic(t, append([]string{"add", "--cluster", c.Dir, fmt.Sprintf("%s=127.0.0.1:%d", name, ports.Reserve(3))}, flags...)...)
 	manifest, err := launch.ReadManifest(c.Dir)
 	if err != nil {
 		t.Fatal(err)
@@ -73,4 +73,25 @@ func addNodeRunning(t *testing.T, c *rig.Cluster, name, program string) {
 	c.Nodes = append(c.Nodes, added)
 	c.Restart(len(c.Nodes) - 1)
 	c.AwaitReady(len(c.Nodes) - 1)
+}
+
+func TestUpStartsItsClusterAgainWithoutTheDrainedThoughOneNeverStarted(t *testing.T) {
+	t.Parallel()
+	c := rig.Start(t, sound, 3)
+	addNode(t, c, "n4")
+	coastpic(t, "add", "--cluster", c.Dir, fmt.Sprint("n5=127.0.0.1:", ports.Reserve(3)))
+	for _, name := range []string{"n5", "n1"} {
+		coastpic(t, "drain", "--cluster", c.Dir, name)
+	}
+	c.Kill(0)
+	coastpic(t, "found", "--cluster", c.Dir)
+	c.Kill(1, 2, 3)
+	if c.RunUp(); len(c.Nodes) != 3 || c.Nodes[0].Name != "n2" {
+		t.Errorf("it has started %+v", c.Nodes)
+	}
+}
+
+func TestAGatewayJoinsASingleNode(t *testing.T) {
+	t.Parallel()
+	addNodeRunning(t, rig.Start(t, sound, 1), "g1", rig.Program, "--gateway")
 }

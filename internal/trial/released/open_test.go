@@ -35,6 +35,7 @@ func TestEveryReleasesFoldersOpenWhole(t *testing.T) {
 		story.checkPresent(t, c, nowMs, true)
 		story.checkReports(t, c, story.EndMs)
 		story.checkPictures(t, c, shownUntilMs)
+		story.checkLostPictures(t, c, shownUntilMs)
 		story.checkChange(t, c)
 		story.checkWatch(t, c)
 		story.checkTokens(t, c)

@@ -1,6 +1,7 @@
 package released_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math"
@@ -9,6 +10,9 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/catalogue"
+	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/node"
 	"coastpic/internal/trial/rig"
 )
 
@@ -80,10 +84,7 @@ func (s *told) checkReports(t *testing.T, c *rig.Cluster, untilMs int64) {
 // checkPictures checks those that were made before a time.
 func (s *told) checkPictures(t *testing.T, c *rig.Cluster, untilMs int64) {
 	for _, shown := range s.Pictures {
-		path, madeMs := fmt.Sprintf("/v1/regions/%s/pictures/%d", shown.Region, shown.TimeMs), shown.TimeMs+10_500
-		if !shown.Final {
-			path, madeMs = path+"?revision=0", shown.TimeMs
-		}
+		path, madeMs := placeOf(shown)
 		if madeMs > untilMs {
 			continue
 		}
@@ -95,6 +96,34 @@ func (s *told) checkPictures(t *testing.T, c *rig.Cluster, untilMs int64) {
 				t.Fatalf("%s, made %d ms before the end, had %+v among %d tracks, and now has %+v", path, s.EndMs-madeMs, want, len(shown.Tracks), stored)
 			}
 		}
+	}
+}
+
+func placeOf(shown api.Picture) (path string, madeMs int64) {
+	path = fmt.Sprintf("/v1/regions/%s/pictures/%d", shown.Region, shown.TimeMs)
+	if shown.Final {
+		return path, shown.TimeMs + 10_500
+	}
+	return path + "?revision=0", shown.TimeMs
+}
+
+// checkLostPictures wants each that was made after a time, and is gone, to lie in a listed gap, and not to be denied.
+func (s *told) checkLostPictures(t *testing.T, c *rig.Cluster, afterMs int64) {
+	for _, shown := range s.Pictures {
+		path, madeMs := placeOf(shown)
+		if madeMs <= afterMs {
+			continue
+		}
+		rig.Await(t, "a true answer about "+path, func() error {
+			sectors := ask[node.Kept](t, c, "GET", "/v1/history", "").Sectors
+			listed := slices.ContainsFunc(sectors, func(s archive.Summary) bool {
+				return slices.ContainsFunc(s.Gaps, func(g catalogue.Gap) bool { return g.FromMs <= madeMs && madeMs <= g.ToMs })
+			})
+			if status, said := c.Request(0, "GET", path, c.AdminToken, nil); status != http.StatusOK && (!listed || bytes.Contains(said, []byte("never published"))) {
+				return fmt.Errorf("it gets %d %s, and the history is %+v", status, said, sectors)
+			}
+			return nil
+		})
 	}
 }
 

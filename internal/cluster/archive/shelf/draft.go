@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"coastpic/internal/cluster/disk"
+	"coastpic/internal/cluster/wholefile"
 )
 
 const (
@@ -151,12 +152,4 @@ func (s *Shelf) place(seal *Seal, drafts map[File]*Draft) error {
 	return nil
 }
 
-func (d *Draft) rename(path string) error {
-	if err := d.file.Sync(); err != nil {
-		return err
-	}
-	if err := disk.Rename(d.file.Name(), path); err != nil {
-		return err
-	}
-	return disk.SyncDir(filepath.Dir(path))
-}
+func (d *Draft) rename(path string) error { return wholefile.Place(d.file, path) }

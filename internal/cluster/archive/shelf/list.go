@@ -15,7 +15,7 @@ import (
 )
 
 // A directory that cannot be listed is not an empty one. Whoever concludes something from a stretch's absence
-// uses List or Starts, which fail. From and BackFrom are for those who only make use of what they find.
+// uses ListFrom or Starts, which fail. From and BackFrom are for those who only make use of what they find.
 
 // Direction is the order of a listing.
 type Direction int
@@ -32,9 +32,9 @@ func (s *Shelf) From(ms int64) iter.Seq[int64] { return listable(s.Starts(ms, Fo
 // BackFrom lists the stretches that start at ms or earlier, newest first.
 func (s *Shelf) BackFrom(ms int64) iter.Seq[int64] { return listable(s.Starts(ms, Backward)) }
 
-// List returns the starts of all the stretches, oldest first.
-func (s *Shelf) List() (starts []int64, err error) {
-	for startMs, err := range s.Starts(0, Forward) {
+// ListFrom returns the starts of the stretches from a time on, oldest first.
+func (s *Shelf) ListFrom(ms int64) (starts []int64, err error) {
+	for startMs, err := range s.Starts(ms, Forward) {
 		if err != nil {
 			return nil, err
 		}

@@ -58,6 +58,8 @@ type Seal struct {
 	Cells           Cells   `json:"cells,omitempty"`       // within Ranges, if those are too few
 	HourRanges      Ranges  `json:"hour_ranges,omitempty"` // within HourTimes
 
+	LostPictures catalogue.Gap `json:"lost_pictures,omitzero"` // the cuts that other rules may have served, and that no node had stored
+
 	Table       Part   `json:"table"`                  // the whole file of reports
 	Tracks      *Part  `json:"tracks,omitempty"`       // and of tracks, which the first version did not keep
 	TrackBlocks []byte `json:"track_blocks,omitempty"` // see blockSums

@@ -27,7 +27,7 @@ type Config struct {
 	Name    string   // unique in the cluster
 	Listen  string   // host:port to bind
 	Address string   // host:port at which the others dial it
-	Routes  []string // every member's Address, its own too; fewer than two means that it runs alone
+	Routes  []string // every member's Address, its own too. Without any, it opens no port
 	TLS     *tls.Config
 	Logger  *slog.Logger
 	// Provided, unless it is nil, is a server that the host runs. The broker then only connects to it.
@@ -46,6 +46,16 @@ type Broker struct {
 
 // Start returns once the broker listens. It does not wait for its peers.
 func Start(c Config) (*Broker, error) {
+	b, err := start(c)
+	if err != nil && len(c.Routes) == 1 {
+		c.Logger.Warn("this node runs alone, and no gateway can join it", "because", err)
+		c.Routes = nil
+		return start(c)
+	}
+	return b, err
+}
+
+func start(c Config) (*Broker, error) {
 	handshakes := &handshakes{}
 	logger := &logger{to: c.Logger.With("broker", cluster)}
 	if c.Provided != nil {
@@ -134,7 +144,7 @@ func (c Config) options() (*server.Options, error) {
 		NoFastProducerStall:   true, // a frozen peer must not slow what is sent to the others
 		ReconnectErrorReports: 3600,
 	}
-	if len(c.Routes) < 2 {
+	if len(c.Routes) == 0 {
 		return options, nil
 	}
 	host, portText, err := net.SplitHostPort(c.Listen)

@@ -1,0 +1,102 @@
+package bubble_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"coastpic/internal/cluster/admin"
+	"coastpic/internal/cluster/node"
+	"coastpic/internal/coast"
+	"coastpic/internal/trial/bubble"
+	"coastpic/internal/trial/virtual"
+)
+
+func direct(t *testing.T, c *bubble.Cluster, path string) <-chan error {
+	client, err := admin.NewClient([]string{c.Nodes[0].URL}, c.AdminToken, "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- client.Direct(t.Context(), path, io.Discard) }()
+	return ended
+}
+
+func endOf(t *testing.T, command <-chan error) error {
+	t.Helper()
+	select {
+	case err := <-command:
+		return err
+	case <-time.After(time.Minute):
+		t.Fatal("the command has not ended")
+		return nil
+	}
+}
+
+func TestADivisionThatFailsAsAMachineDiesBlocksNeitherItsDrainNorTheNext(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: sound, Nodes: 5})
+		time.Sleep(3 * time.Second)
+		c.Machines[4].Kill() // it holds no sector, and so is chosen
+		ask[any](t, c, 0, "POST /v1/sectors/s1/divide", "", http.StatusServiceUnavailable)
+		if err := endOf(t, direct(t, c, "/v1/nodes/n5/drain")); err != nil {
+			t.Fatal(err)
+		}
+		made := ask[coast.Division](t, c, 0, "POST /v1/sectors/s1/divide", "", http.StatusOK)
+		time.Sleep(time.Until(time.UnixMilli(made.AtMs + 5000)))
+		c.AwaitReady(0, 1, 2, 3)
+		if status := ask[node.Status](t, c, 0, "GET /v1/status", "", http.StatusOK); len(status.Sectors) != 2 || status.Warnings != nil {
+			t.Errorf("there are %d sectors, and the warnings %q", len(status.Sectors), status.Warnings)
+		}
+	})
+}
+
+func TestAMoveSaysSoWhenItsDirectingNodeFreezes(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay, Nodes: 4})
+		command := direct(t, c, "/v1/move?sector=s1&from=n2&to=n4")
+		time.Sleep(500 * time.Millisecond)
+		c.Machines[0].Pause()
+		defer c.Machines[0].Resume()
+		if err := endOf(t, command); !strings.Contains(fmt.Sprint(err), "run the command again") {
+			t.Errorf("it ends with %v", err)
+		}
+	})
+}
+
+func TestAGatewayOutlastsTheLossOfACentreWithHalfOfTheVoters(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{
+			Coast: sound, Nodes: 5, Centres: strings.Fields("north south west north south"), Configure: func(c *node.Config) { c.Nodes[4].Log = "" },
+		})
+		if said := ask[node.Status](t, c, 1, "GET /v1/status", "", http.StatusOK).Warnings; len(said) != 1 || !strings.Contains(said[0], "north has half") {
+			t.Errorf("status says %q", said)
+		}
+		each(c, (*virtual.Machine).CutPower, 0, 3)
+		time.Sleep(10 * time.Second)
+		if status, said := c.Request(4, http.MethodPost, "/v1/scans", c.SiteTokens["west"], scanOf("west", -0.5).AppendJSON(nil)); status != http.StatusOK {
+			t.Errorf("a scan gets %d %s", status, said)
+		}
+		ask[any](t, c, 4, "GET /v1/regions/r01/pictures/latest", "", http.StatusOK)
+	})
+}
+
+func TestASiteWhoseSavedChangeAwaitsItsSectorIsNotSettled(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: sound, Nodes: 5})
+		each(c, (*virtual.Machine).Kill, 0, 1)
+		time.Sleep(3 * time.Second)
+		ask[any](t, c, 4, "PUT /v1/sites/west", `{"kind": "ais", "lat": 50.6, "lon": -0.5, "range_m": 20000}`, http.StatusServiceUnavailable)
+		if sites := ask[coast.Coast](t, c, 4, "GET /v1/coast?sites=settled", "", http.StatusOK).Sites; !slices.Equal(sites, sound.Sites[1:]) {
+			t.Errorf("apply-sites would skip %+v", sites)
+		}
+	})
+}
