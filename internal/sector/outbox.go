@@ -27,6 +27,7 @@ func (o *Outbox) Follow(s *Sector) {
 	if o.complete.Letters.AfterMs, o.complete.RestsOnMs = s.post.droppedMs, 0; s.Overtakes() {
 		o.complete.RestsOnMs = s.overtaking.reserve.TimeMs
 	}
+	o.complete.ReleasedMs = s.post.ReleasedMs
 	o.Promise(s.now.ClockMs)
 	if o.complete.Notices.empty() && o.skipped.AfterMs == 0 {
 		o.complete.Notices = o.skipped

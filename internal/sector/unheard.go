@@ -113,7 +113,7 @@ func (s *Sector) settleOldest() {
 			n.LackedMs = timeMs
 		}
 		taint := border.Taint{LackedMs: max(n.LackedMs, n.UnsureMs), MissedMs: max(n.MissedMs, n.MisledMs)}
-		if taint.MissedMs <= p.ReleasedMs {
+		if taint.MissedMs <= max(p.ReleasedMs, n.ReleasedMs) {
 			taint.MissedMs = 0
 		}
 		if input.add(n.ID, taint, timeMs); endsSkip {

@@ -36,6 +36,8 @@ type Watermark struct {
 	Notices Span   `json:"notices,omitzero"`
 	// RestsOnMs is the final on which its live steps rest, while they overtake the later ones.
 	RestsOnMs int64 `json:"rests_on_ms,omitempty"`
+	// ReleasedMs is the sender's: see inbox. Its rules may have changed seconds after the reader's.
+	ReleasedMs int64 `json:"released_ms,omitempty"`
 	// Divisions are those that the sender's log has passed. They name the new sectors, whose mail is needed too.
 	Divisions []coast.Division `json:"divisions,omitempty"`
 }
@@ -51,8 +53,8 @@ type neighbour struct {
 	LettersMs, NoticesMs int64
 	// ReadMs is the second up to which the finals have read its notices.
 	ReadMs int64
-	// RestsOnMs is as in its newest watermark.
-	RestsOnMs int64
+	// RestsOnMs and ReleasedMs are as in its newest watermark.
+	RestsOnMs, ReleasedMs int64
 	// Awaited says that finals wait for it: from when its mail is first on time, until a timeout.
 	Awaited bool
 	// DividedMs is when it became a neighbour by a division. It may have had to start on other nodes then.
@@ -148,6 +150,7 @@ func (s *Sector) readWatermark(w *Watermark) {
 		if w.RestsOnMs != 0 || w.Letters.ThroughMs >= n.LettersMs {
 			n.RestsOnMs = w.RestsOnMs
 		}
+		n.ReleasedMs = max(n.ReleasedMs, w.ReleasedMs)
 		n.MissedMs = max(n.MissedMs, advance(&n.LettersMs, w.Letters))
 		if lostMs := advance(&n.NoticesMs, w.Notices); s.side.IsNear(n.Within) {
 			n.MissedMs = max(n.MissedMs, lostMs)

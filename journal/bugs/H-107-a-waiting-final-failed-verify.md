@@ -6,8 +6,8 @@
 
 **Cause.** The record that settled the final was in the next stretch, which the backup lacked. After a restore, another cluster's records stood in its place.
 
-**Fix.** A replay gives up the cuts that still wait where their cluster's records end. Seals name their cluster already, so it holds for earlier backups too. `verify` counts those apart, and the node serves their stored tracks.
+**Fix.** Where its cluster's records end, a replay makes the waiting cuts with the mail that they have. Seals name their cluster already, so it holds for earlier backups too. If one then has another digest, `verify` counts it apart, and the node serves its stored tracks.
 
 **Test.** `TestAFinalThatWaitsForMailAsABackupEndsFailsNoVerifyAndIsStillServed`.
 
-**Cost.** That final has no sources, and so another digest. The mail that it took is in no backup, so it cannot be made whole.
+**Cost.** A final that did take later mail has no sources: that mail is in no backup.

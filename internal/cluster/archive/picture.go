@@ -106,7 +106,9 @@ func (a *Archive) recompute(ctx context.Context, want wanted) (*sector.Cut, erro
 	if cut == nil || cut.Eager() && !cut.HasPictures() {
 		return nil, ErrNotKept
 	}
-	if err := a.checkServed(ctx, cut, stretchOf(clockMs)); err != nil {
+	if err := a.checkServed(ctx, cut, stretchOf(clockMs)); err != nil && c.diverged {
+		return nil, ErrNotKept
+	} else if err != nil {
 		return nil, err
 	}
 	a.leftovers.answers.put(answered{a, cut})

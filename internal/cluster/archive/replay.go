@@ -38,7 +38,7 @@ type replay struct {
 	checkpointCutMs int64 // when the final that it resumed from was cut
 
 	ahead []*applied // records that have been applied, and not yet returned by step
-	// diverged means that it has left out a cut which the next snapshot may have taken account of. It must not be kept.
+	// diverged means that it has met unsettled cuts. It makes no later ones, which rest on those.
 	diverged bool
 }
 
@@ -50,7 +50,7 @@ type applied struct {
 	foreign      bool
 	last         bool   // its rules end with its stretch
 	cluster      string // that logged it
-	// unsettled cuts were waiting for mail where their cluster's records end, as in a backup. So they cannot be made again.
+	// unsettled cuts were waiting for mail where their cluster's records end, as in a backup. They are made without it, and may differ from those served.
 	unsettled []*sector.Cut
 }
 
@@ -229,7 +229,7 @@ func (r *replay) apply(ctx context.Context) (*applied, error) {
 	}
 	outcome := r.state.Apply(entry.StampMs, entry.Record)
 	item.Verdicts, item.cuts = outcome.Verdicts, outcome.Due
-	if r.foreign {
+	if r.foreign || r.diverged {
 		item.cuts = nil
 	}
 	return item, nil
@@ -243,7 +243,7 @@ func (r *replay) clusterOf(entry table.Entry) string {
 	return id
 }
 
-// leaveUnsettled gives up the cuts that wait for mail, and reports whether there were any.
+// leaveUnsettled ends the cuts' wait for mail, and reports whether there were any.
 func (r *replay) leaveUnsettled() (left bool) {
 	for _, item := range r.ahead {
 		for _, cut := range item.cuts {
@@ -251,7 +251,9 @@ func (r *replay) leaveUnsettled() (left bool) {
 				item.unsettled, left, r.diverged = append(item.unsettled, cut), true, true
 			}
 		}
-		item.cuts = slices.DeleteFunc(slices.Clone(item.cuts), r.state.Holds)
+	}
+	if left {
+		r.state.Release()
 	}
 	return left
 }

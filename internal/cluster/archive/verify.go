@@ -151,12 +151,11 @@ func (c *comparison) compareNext(ctx context.Context, r *replay) error {
 	if !slices.Equal(item.Verdicts, item.keptVerdicts) {
 		c.problems = append(c.problems, fmt.Errorf("record %d gets other verdicts than were given", item.Sequence))
 	}
-	for _, cut := range item.unsettled {
-		if index := findDigest(c.unseen, cut); index >= 0 {
-			c.unseen, c.v.Unsettled = slices.Delete(c.unseen, index, index+1), c.v.Unsettled+1
-		}
-	}
 	for _, cut := range item.cuts {
+		if index := findDigest(c.unseen, cut); index >= 0 && slices.Contains(item.unsettled, cut) && c.unseen[index].Digest != cut.Digest() {
+			c.unseen, c.v.Unsettled = slices.Delete(c.unseen, index, index+1), c.v.Unsettled+1
+			continue
+		}
 		c.compareCut(cut)
 		c.compareTracks(cut)
 	}

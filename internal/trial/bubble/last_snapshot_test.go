@@ -65,15 +65,34 @@ func TestAnUpgradeOfTwoStoppedSectorsHoldsUpNoFinalAndMissesNoMail(t *testing.T)
 				sleepIntoStretch(stopMs)
 				each(c, func(m *virtual.Machine) { m.Install("-new") }, 0, 1, 2)
 				blackOut(c, 8*time.Second)
-				time.Sleep(10 * time.Second)
-				timeMs := (time.Now().Unix() + 5) * 1000
-				time.Sleep(18 * time.Second)
-				for region := range 2 {
-					if final := pictureAt(t, c, region, fmt.Sprint(timeMs, "?revision=10")); final.Unheard != nil || final.MissedMs != 0 {
-						t.Errorf("the final of %s lacks the mail of %v, since %d", final.Region, final.Unheard, final.MissedMs)
-					}
-				}
+				checkLaterFinalsHaveAllMail(t, c)
 			})
 		})
+	}
+}
+
+func TestAnUpgradeMissesNoMailThoughOneSectorStartsLater(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := startFerries(t, 2, 5)
+		sleepIntoStretch(12_000)
+		each(c, func(m *virtual.Machine) { m.Kill(); m.Install("-new") }, 0, 1, 2, 3, 4)
+		time.Sleep(8 * time.Second)
+		each(c, (*virtual.Machine).Start, 0, 3, 4)
+		time.Sleep(9 * time.Second)
+		each(c, (*virtual.Machine).Start, 1, 2)
+		c.AwaitReady()
+		checkLaterFinalsHaveAllMail(t, c)
+	})
+}
+
+func checkLaterFinalsHaveAllMail(t *testing.T, c *bubble.Cluster) {
+	time.Sleep(10 * time.Second)
+	timeMs := (time.Now().Unix() + 5) * 1000
+	time.Sleep(18 * time.Second)
+	for region := range 2 {
+		if final := pictureAt(t, c, region, fmt.Sprint(timeMs, "?revision=10")); final.Unheard != nil || final.MissedMs != 0 {
+			t.Errorf("the final of %s lacks the mail of %v, since %d", final.Region, final.Unheard, final.MissedMs)
+		}
 	}
 }

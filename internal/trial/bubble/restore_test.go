@@ -138,7 +138,7 @@ func TestAFinalThatWaitsForMailAsABackupEndsFailsNoVerifyAndIsStillServed(t *tes
 		c.AwaitReady()
 		time.Sleep(30 * time.Second)
 		verify(c.DataDir(0))
-		if again := pictureAt(t, c, 0, which); len(again.Tracks) != 1 || again.Tracks[0].ID != served.Tracks[0].ID || served.Unheard == nil || !reflect.DeepEqual(again.Unheard, served.Unheard) {
+		if again := pictureAt(t, c, 0, which); again.Digest != served.Digest || served.Unheard == nil {
 			t.Errorf("it was served as %+v, and is now %+v", served, again)
 		}
 	})
