@@ -40,7 +40,7 @@ func init() {
 				copied, err := archive.Backup(cmd.Context(), sources, archive.In(to), progress)
 				return copied, cmp.Or(err, checkFresh(copied, dirs))
 			})
-			if absent := archive.AbsentSectors(archive.In(to)); len(absent) > 0 {
+			if absent := absentSectors(to); len(absent) > 0 {
 				cmd.Printf("the copy has NO HISTORY of %v yet, or none as late as the others': back up the nodes that hold those sectors into the same place\n", absent)
 			}
 			for _, dir := range dirs {
@@ -77,6 +77,11 @@ func checkSameCluster(dir string, others ...string) error {
 	return nil
 }
 
+func absentSectors(backup string) []string {
+	kept, _ := mirror.ReadEither(backup) // its damage is told when it is copied
+	return archive.AbsentSectors(archive.In(backup), cmp.Or(kept.Fact(directory.Shape, ""), new(directory.Fact)).Value)
+}
+
 // checkHasEverySector fails a backup that lacks a whole sector, or cannot say which there are.
 func checkHasEverySector(backup string) error {
 	kept, damage := mirror.ReadEither(backup)
@@ -84,10 +89,7 @@ func checkHasEverySector(backup string) error {
 	if !kept.Backup && damage == nil && !has(mirror.CopyFile) && !has(migrate.CredentialsFile) { // every release writes one, last of all
 		return fmt.Errorf("no backup into %s has run to its end, so it lacks the revocations, and may lack whole sectors: run coastpic backup again", backup)
 	}
-	if _, found := archive.ReadShape(archive.In(backup)); !found && kept.Fact(directory.Shape, "") != nil {
-		return fmt.Errorf("the list of sectors in %s is missing or damaged, so it may lack some: run coastpic backup again", backup)
-	}
-	if absent := archive.AbsentSectors(archive.In(backup)); len(absent) > 0 {
+	if absent := absentSectors(backup); len(absent) > 0 {
 		return fmt.Errorf("%s has no history of %v, or none as late as the others': back up a node that holds those sectors into it", backup, absent)
 	}
 	return nil

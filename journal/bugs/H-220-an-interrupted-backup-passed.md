@@ -6,7 +6,7 @@
 
 **Cause.** The shape and the directory are copied last, and their absence was read as nothing to miss.
 
-**Fix.** A backup with no copy of the directory, or without the shape that its directory has, fails both commands, and gives no permit to found. That also holds for earlier releases' backups. A division is noted as soon as the copy passes it.
+**Fix.** A backup with no copy of the directory fails both commands, and gives no permit to found. That also holds for earlier releases' backups. The directory's shape stands in for a damaged one. A division is noted as soon as the copy passes it.
 
 **Test.** `cmd/coastpic/testdata/backup.txtar`.
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/coast"
 )
 
 // newestOfEach returns the last stretch of each of a history's sectors that has any.
@@ -55,11 +56,15 @@ func GoesOnFrom(dir, backup string) (goesOn bool) {
 const MostBehind = 5 * time.Minute
 
 // AbsentSectors returns those that a history's shape and divisions name, and of which it has nothing, or only what a node
-// keeps of a sector that it no longer holds.
-func AbsentSectors(dir string) []string {
+// keeps of a sector that it no longer holds. If it has no shape, the one that its cluster logged stands in.
+func AbsentSectors(dir string, loggedShape []byte) []string {
 	newest, wantedMs := newestOfEach(dir), map[string]int64{}
 	latestMs := newestOfAll(dir).StartMs - MostBehind.Milliseconds()
-	if shape, found := ReadShape(dir); found {
+	shape, found := ReadShape(dir)
+	if logged, err := coast.ParseShape(loggedShape); !found && err == nil {
+		shape, found = logged, true
+	}
+	if found {
 		for _, id := range shape.SectorIDs() {
 			wantedMs[id] = latestMs
 		}
