@@ -11,4 +11,7 @@ What is allocated during a collection outlives it, so a collection that waits fo
 
 **Result.** The node grew by 56 to 78 MiB in 40 runs, eight at a time, under a load of 40 to 70. The test is unchanged.
 
-**Cost.** A client without a token that keeps many requests open on one connection waits.
+**The same elsewhere.** A later run of CI on a busy machine failed `TestNoClientGrowsANodeByMoreThanTheAim`: a viewer's streams took 268 MiB, where 256 are allowed. So a token's holder is paced too, for 10 s after it has lost a connection for holding too much.
+In twelve runs each under a load of about 80, that case went from between 220 and 254 MiB to between 169 and 228. A stream takes about twice what it is charged, but charging that would cut off a thousand consoles that share a token.
+
+**Cost.** Such a client that keeps many requests open on one connection waits.

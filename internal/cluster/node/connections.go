@@ -34,7 +34,7 @@ const (
 // connections keeps the server's connections within the limits. Each is charged to the holder of the last good token
 // that it has shown. Until then, and once that is revoked, it is a stranger's, and is charged to its address.
 type connections struct {
-	floods *rate.Limiter // of the bytes that strangers' requests make
+	floods *rate.Limiter // of the bytes that paced holders' requests make
 	limits Limits
 
 	pressed, behind func() bool

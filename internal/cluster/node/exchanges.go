@@ -20,7 +20,7 @@ const (
 	// trailersBytes is the most that can follow a body whose head announces trailers.
 	trailersBytes = 4 * headerBytes
 
-	// The console's page has fewer than pageRequests open on a connection. Beyond those, all strangers together may make so much garbage.
+	// The console's page has fewer than pageRequests open on a connection. Beyond those, all who are paced may together make so much garbage.
 	// What is made during a collection outlives it, so without a bound a slow collection lets in far more than any of them holds.
 	pageRequests, floodBytesPerSecond = 16, 16 << 20
 
@@ -60,7 +60,7 @@ func chargeExchanges(next http.Handler) http.HandlerFunc {
 			x.conn.endHead(r.ContentLength)
 			x.charge = x.conn.newCharge(bytes)
 			x.charge.noteProgress()
-			floods = len(x.conn.charges) > pageRequests && !x.conn.own.holder.known
+			floods = len(x.conn.charges) > pageRequests && x.conn.owner.memory.isPaced(x.conn.own.holder)
 		})
 		defer x.conn.owner.update(x.charge.release)
 		if floods {

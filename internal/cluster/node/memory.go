@@ -1,6 +1,7 @@
 package node
 
 import (
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,8 @@ const (
 	askedWithin = 2 * time.Second
 	// The node keeps a live picture for a moment anyway, so a quick reader pays for it only if it takes longer than this.
 	unchargedFor = time.Second
+	// A holder that has lost a connection for holding too much is paced for this long.
+	pacedFor = 10 * time.Second
 )
 
 // holder is a credential, a person, or else a stranger's address.
@@ -36,6 +39,20 @@ type memory struct {
 	strangers, known share.Account[*charge]
 	readers          map[sharedBuffer]map[*charge]bool
 	line             []waiter // for room, the earliest first
+	overdrawnAt      map[holder]time.Time
+}
+
+// isPaced reports whether a holder's floods are slowed. Otherwise it could replace its connections as fast as they are closed.
+func (m *memory) isPaced(h holder) bool { return !h.known || time.Since(m.overdrawnAt[h]) < pacedFor }
+
+func (m *memory) noteOverdraft(h holder) {
+	if m.overdrawnAt == nil {
+		m.overdrawnAt = map[holder]time.Time{}
+	}
+	maps.DeleteFunc(m.overdrawnAt, func(_ holder, at time.Time) bool { return time.Since(at) > pacedFor })
+	if h.known {
+		m.overdrawnAt[h] = time.Now()
+	}
 }
 
 type waiter struct {
@@ -221,6 +238,7 @@ func (c *connections) update(change func()) {
 	defer c.mu.Unlock()
 	change()
 	for payer := c.memory.overdrawn(c.limits.HolderBytes); payer != nil; payer = c.memory.overdrawn(c.limits.HolderBytes) {
+		c.memory.noteOverdraft(payer.holder)
 		c.close(payer.conn)
 	}
 }
