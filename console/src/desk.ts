@@ -17,6 +17,7 @@ import { Picture } from "./picture/picture";
 import { Selection } from "./picture/selection";
 import { clockTime } from "./picture/words";
 import { Drafts } from "./tools/drafts";
+import { EvidenceExport } from "./tools/evidence";
 import type { Target, Tool } from "./tools/tool";
 import { ZoneDraft } from "./tools/zone-draft";
 
@@ -158,6 +159,7 @@ export class Desk {
       unwatched: this.cover.lostIn(this.sites.sites, this.camera.bounds(), this.coast.bounds),
       sites: replay || this.sitesAreKnown ? this.sites.sites : [],
       onCoast,
+      inRange: this.sites.sites.some((site) => !site.range_m || overlaps(rangeBox(site), this.camera.bounds())),
     });
   }
 
@@ -184,7 +186,7 @@ export class Desk {
   travel(to?: { timeMs: number; hindsight: Hindsight }) {
     this.picture.restart(to);
     for (const poll of [...this.logbook.polls, this.pastSurvey]) poll.forget();
-    this.tool = undefined;
+    if (!(this.inHand instanceof EvidenceExport)) this.tool = undefined;
     if (this.selection) this.select(this.selection.id);
     this.set();
   }
@@ -199,6 +201,12 @@ export class Desk {
     this.selection = undefined;
     this.selectedSite = id;
     this.set();
+  }
+
+  /** Goes back to the selected vessel, from whatever position has been marked since. */
+  centreOn(vessel: Position) {
+    this.camera.lookAt(vessel);
+    this.set({ pin: undefined });
   }
 
   /** Starts to explain a track. */

@@ -4,7 +4,7 @@ import { takeToken } from "./address";
 import { applyPalette, savedPalette } from "./chart/palette";
 import { Link } from "./cluster/link";
 import type { Coast, Credential, Region, Settings } from "./cluster/messages";
-import { beginSignIn, finishSignIn } from "./cluster/sign-in";
+import { beginSignIn, finishSignIn, passRenewalOn, renewSignIn } from "./cluster/sign-in";
 import { Desk } from "./desk";
 import { Console } from "./panels/console";
 import { describeError } from "./panels/deed";
@@ -35,6 +35,10 @@ function seekRefuge({ refuge }: Link) {
   if (refuge) location.assign(refuge);
 }
 
+async function endSignIn({ me, link }: Desk) {
+  if (me.subject) await link.write(crypto.randomUUID(), "DELETE", "/v1/sign-in").catch(() => {}); // at worst it expires
+}
+
 function Page({ settings }: { settings: Settings }) {
   const [desk, setDesk] = useState<Desk>();
   const [problem, setProblem] = useState("");
@@ -52,19 +56,21 @@ function Page({ settings }: { settings: Settings }) {
     leave(from);
     from.locker.empty();
     history.replaceState(null, "", "/");
-    if (from.me.subject) await from.link.write(crypto.randomUUID(), "DELETE", "/v1/sign-in").catch(() => {}); // at worst it expires
+    await endSignIn(from);
     seekRefuge(from.link);
   }
 
-  async function enter(typed: string) {
+  async function enter(typed: string, former?: Desk) {
     const token = readToken(typed);
     const opened = await openDesk(new Link(token), settings);
     opened.link.onRejected = (refusal) => {
       leave(opened, describeError(refusal));
       seekRefuge(opened.link);
     };
+    if (former) leave(former);
     sessionStorage.setItem(tokenKey, token);
     setDesk(opened);
+    if (former) await endSignIn(former);
   }
 
   async function resume() {
@@ -74,7 +80,10 @@ function Page({ settings }: { settings: Settings }) {
 
   useEffect(() => void resume().catch(complain), []);
 
-  if (desk) return <Console desk={desk} signOut={() => signOut(desk)} />;
+  if (desk) {
+    const renew = async () => enter(await renewSignIn(), desk);
+    return <Console key={desk.me.id} desk={desk} signOut={() => signOut(desk)} renew={renew} />;
+  }
   return (
     <SignIn
       problem={problem}
@@ -85,4 +94,4 @@ function Page({ settings }: { settings: Settings }) {
 }
 
 applyPalette(savedPalette());
-render(<Page settings={await (await fetch("/settings.json")).json()} />, document.body);
+if (!passRenewalOn()) render(<Page settings={await (await fetch("/settings.json")).json()} />, document.body);

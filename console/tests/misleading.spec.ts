@@ -50,6 +50,29 @@ test("a call outside the watched waters is told, and marked", async ({ page }) =
   await expect.poll(() => pixelsOf(page, "alarm")).toBeGreaterThan(500);
 });
 
+test("the ruler begins at a vessel that has been centred on since a position was marked", async ({ page }) => {
+  await cluster.open(page, here);
+  await find(page, "steady");
+  await find(page, "50.5 -1.2");
+  await press(page, "Centre the chart on it");
+  await press(page, "Ruler");
+  await find(page, "50.7 -1.0");
+  await expect(card(page, "Ruler")).toContainText("STEADY to");
+});
+
+test("the times of an export outlast a replay, and a complaint about a time ends when it plays", async ({ page }) => {
+  await cluster.open(page, here);
+  await press(page, "Evidence");
+  await page.getByLabel("From").fill("03:04:05");
+  await press(page, "Replay");
+  await expect(page.getByLabel("From")).toHaveValue("03:04:05");
+  await page.getByLabel("Date and time, UTC").fill("teatime");
+  await page.keyboard.press("Enter");
+  await expect(page.locator(".timeline .alarm")).toContainText("teatime");
+  await press(page, "Play");
+  await expect(page.locator(".timeline .alarm")).not.toContainText("teatime");
+});
+
 test("a search finds a vessel that has come since it was typed", async ({ page }) => {
   await cluster.open(page, here);
   await page.getByRole("searchbox").fill("latecomer");

@@ -16,7 +16,9 @@ test.beforeAll(async () => {
     const client_secret_file = `${folder}/secret`;
     writeFileSync(client_secret_file, `${client.client_secret}\n`);
     const roles = { viewers: ["staff"], operators: ["watch"] };
-    return { sign_in: { issuer: provider.issuer, client_id: client.client_id, client_secret_file, ...roles } };
+    return {
+      sign_in: { issuer: provider.issuer, client_id: client.client_id, client_secret_file, hours: 0.9, ...roles },
+    };
   });
   provider.serve(cluster.manifest.nodes.map(({ url }) => url));
   stage = new Stage(cluster);
@@ -30,7 +32,7 @@ test.afterAll(async () => {
 });
 
 async function signIn(page: Page, name: string, address = "") {
-  await page.route(/^https:/, (route) => route.abort()); // the provider's own page asks for a font
+  await page.context().route(/^https:/, (route) => route.abort()); // the provider's own page asks for a font
   await page.goto(`${cluster.url}/#${address}`);
   await page.getByRole("button", { name: "Sign in with your account" }).click();
   await page.locator("[name=login]").fill(name);
@@ -98,6 +100,33 @@ test("a person in none of the groups is told so", async ({ page }) => {
 test("a code that this tab did not ask for is refused", async ({ page }) => {
   await page.goto(`${cluster.url}/?code=theirs&state=theirs`);
   await expect(page.getByRole("alert")).toContainText("not begun in this tab");
+});
+
+test("a renewal that fails leaves the desk at work, and one that succeeds ends the old sign-in", async ({ page }) => {
+  await signIn(page, "ana");
+  await expect(page.getByTestId("me")).toHaveText("ana operator");
+  const first = await tokenOf(page);
+  const renew = async () => {
+    const asked = page.context().waitForEvent("request", (request) => request.url().includes("code_challenge"));
+    const [beside] = await Promise.all([page.waitForEvent("popup"), press(page, "Renew it")]);
+    await expect(beside.locator("[name=login]")).toBeVisible();
+    return { beside, state: new URL((await asked).url()).searchParams.get("state") };
+  };
+
+  const { beside, state } = await renew();
+  const refusal = `${cluster.url}/?error=temporarily_unavailable&state=${state}`;
+  await beside.evaluate((address) => void setTimeout(() => location.assign(address)), refusal);
+  await expect(notices(page)).toContainText("not renewed. The provider says: temporarily_unavailable");
+  await expect(freshness(page)).toContainText("Live");
+
+  const second = (await renew()).beside;
+  await second.locator("[name=login]").fill("ana");
+  await second.locator("[name=password]").fill("any");
+  await second.evaluate(() => void setTimeout(() => document.forms[0].submit()));
+  await expect.poll(async () => (await cluster.request("/v1/me", first)).status).toBe(401);
+  expect((await cluster.request("/v1/me", await tokenOf(page))).status).toBe(200);
+  const renewedMs = Date.now();
+  await expect.poll(() => shownMs(page)).toBeGreaterThan(renewedMs + 3000);
 });
 
 test("a sign-in outlives its node and the provider, and the console says that the node is down", async ({ page }) => {

@@ -238,7 +238,7 @@ test("ended alerts are acknowledged in one act, which the log lists apart", asyn
   await tab(page, "Log");
   await expect(list(page, "Acts").getByRole("listitem").first()).toContainText("Removed the zone");
   await press(page, "Alerts taken on");
-  await expect(list(page, "Acts").getByRole("listitem")).toHaveText([/^Acknowledged “.*” and 1 more/]);
+  await expect(list(page, "Acts").getByRole("listitem")).toHaveText([/^Acknowledged “.*” and 1 more: “.*”/]);
 });
 
 test("a ship keeps its id and its note when its radars are split off", async ({ page }) => {

@@ -1,11 +1,11 @@
 import type { ComponentChildren } from "preact";
+import { useState } from "preact/hooks";
 import { isFinal } from "../cluster/link";
 import { type Alert, awaitsHelp, latestOf } from "../cluster/records";
-import { beginSignIn } from "../cluster/sign-in";
 import type { Desk } from "../desk";
 import { isBlind } from "../picture/freshness";
 import * as words from "../picture/words";
-import { DeedButton } from "./deed";
+import { DeedButton, describeError } from "./deed";
 
 const alertsSilentMs = 5000;
 const signInWarningMs = 3_600_000;
@@ -16,7 +16,7 @@ const Banner = ({ grave, children }: { grave?: boolean; children: ComponentChild
 );
 
 /** What the operator must know, whichever tab is open and whatever second is shown. */
-export function Banners({ desk }: { desk: Desk }) {
+export function Banners({ desk, renew }: { desk: Desk; renew: () => Promise<void> }) {
   const { link, logbook, speaker } = desk;
   const { silentMs, answer } = logbook.present;
   const unasked = [...new Set([logbook.notes, logbook.zones].flatMap((poll) => poll.answer?.missing_sectors ?? []))];
@@ -58,7 +58,7 @@ export function Banners({ desk }: { desk: Desk }) {
         </Banner>
       )}
       {speaker.barred && !speaker.muted && <Banner>Click anywhere to let alerts sound.</Banner>}
-      <Expiry desk={desk} />
+      <Expiry desk={desk} renew={renew} />
     </section>
   );
 }
@@ -161,18 +161,24 @@ function Cancelled({ desk }: { desk: Desk }) {
   );
 }
 
-function Expiry({ desk }: { desk: Desk }) {
+function Expiry({ desk, renew }: { desk: Desk; renew: () => Promise<void> }) {
+  const [problem, setProblem] = useState("");
   const { subject, expires_ms = Infinity } = desk.me;
   const nowMs = desk.link.clock.nowMs();
   if (expires_ms - nowMs > (subject ? signInWarningMs : tokenWarningMs)) return null;
   const when = words.when(expires_ms, nowMs);
   if (!subject) return <Banner>Your token expires at {when}. Ask the administrator for a new one.</Banner>;
+  const begin = () => {
+    setProblem("");
+    if (desk.link.refuge) window.open(desk.link.refuge);
+    else renew().catch((error) => setProblem(`It was not renewed. ${describeError(error)}`));
+  };
   return (
     <Banner>
-      Your sign-in ends at {when}.{" "}
-      <DeedButton deed={async () => (desk.link.refuge ? location.assign(desk.link.refuge) : beginSignIn())}>
+      Your sign-in ends at {when}. {problem}
+      <button type="button" class="outlined" onClick={begin}>
         Renew it
-      </DeedButton>
+      </button>
     </Banner>
   );
 }

@@ -38,7 +38,7 @@ function useKeys(desk: Desk) {
   }, [desk]);
 }
 
-export function Console({ desk, signOut }: { desk: Desk; signOut: () => void }) {
+export function Console({ desk, signOut, renew }: { desk: Desk; signOut: () => void; renew: () => Promise<void> }) {
   const [, setChanges] = useState(0);
   useEffect(() => {
     const changed = () => setChanges((changes) => changes + 1);
@@ -57,7 +57,7 @@ export function Console({ desk, signOut }: { desk: Desk; signOut: () => void }) 
       <Sidebar desk={desk} />
       <main>
         <ChartView desk={desk} />
-        <Banners desk={desk} />
+        <Banners desk={desk} renew={renew} />
       </main>
       <div class="cards">
         <ToolCard desk={desk} />

@@ -60,11 +60,13 @@ function describe(desk: Desk, act: Act): string {
     case "remove_zone":
       return describeZoneAct(desk, act);
     case "acknowledge": {
-      const isIt = ({ id }: Alert) => id === alert;
-      const reason = (
-        desk.logbook.raised.answer?.alerts.findLast(isIt) ?? desk.logbook.listed.answer?.alerts.find(isIt)
-      )?.reason;
-      return `Acknowledged ${reason ? `“${reason}”` : `alert ${alert}`}${also ? ` and ${also.length} more` : ""}`;
+      const named = [alert, ...(also ?? [])].map((taken) => {
+        const isIt = ({ id }: Alert) => id === taken;
+        const found =
+          desk.logbook.raised.answer?.alerts.findLast(isIt) ?? desk.logbook.listed.answer?.alerts.find(isIt);
+        return found ? `“${found.reason}”` : `alert ${taken}`;
+      });
+      return `Acknowledged ${named[0]}${also ? ` and ${also.length} more: ${named.slice(1).join(", ")}` : ""}`;
     }
     case "note":
       return text ? `Noted on ${first}: “${text}”` : `Removed the note on ${first}`;

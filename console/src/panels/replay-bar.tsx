@@ -37,11 +37,12 @@ function TimeField({ timeMs, hold, seek }: { timeMs: number; hold: () => void; s
 }
 
 export function ReplayBar({ desk, replay }: { desk: Desk; replay: Replay }) {
+  const [complaint, setComplaint] = useState("");
   const change = (changes: Partial<Pick<Replay, "playing" | "speed" | "hindsight">>) => {
     Object.assign(replay, changes);
+    if (changes.playing) setComplaint("");
     desk.set();
   };
-  const [complaint, setComplaint] = useState("");
   const seek = (timeMs: number) => {
     replay.seek(timeMs);
     setComplaint("");

@@ -45,7 +45,9 @@ function Figures({ reading }: { reading: Reading }) {
           </Fact>
         )}
       </dl>
-      {reading.adrift && <p class="notice warning">A vessel is not in the picture. Its end is where you placed it.</p>}
+      {reading.adrift && (
+        <p class="notice warning">A vessel is not in the picture. Its end is where it was last shown.</p>
+      )}
       {approach && <p class="note">If both hold course and speed. Errors in either grow with the time to run.</p>}
     </>
   );

@@ -34,9 +34,7 @@ export function VesselCard({ desk, selection }: { desk: Desk; selection: Selecti
           {vessel ? words.nameOf(vessel) : selection.id}
           <small>{vessel ? identity(vessel) : absent ? "Not in the picture" : "Asking the cluster…"}</small>
         </h2>
-        {vessel && (
-          <IconButton icon="centre" label="Centre the chart on it" onClick={() => desk.camera.lookAt(vessel)} />
-        )}
+        {vessel && <IconButton icon="centre" label="Centre the chart on it" onClick={() => desk.centreOn(vessel)} />}
         <IconButton icon="close" label="Close (Esc)" onClick={() => desk.select()} />
       </header>
       {lost && <Lost desk={desk} lost={lost} />}

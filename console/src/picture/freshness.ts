@@ -27,6 +27,8 @@ export interface Evidence {
   unwatched: string[];
   sites: Site[];
   onCoast: boolean;
+  /** Some of the view may be within the range of a site. */
+  inRange: boolean;
 }
 
 export type Freshness = [
@@ -35,13 +37,14 @@ export type Freshness = [
 ];
 
 /** Says the worst that is true. Pictures go on coming when nobody is measuring, so a new one is not enough for Live. */
-export function judge({ replayedMs, ageMs, gaps, unheard, unwatched, sites, onCoast }: Evidence): Freshness {
+export function judge({ replayedMs, ageMs, gaps, unheard, unwatched, sites, onCoast, inRange }: Evidence): Freshness {
   if (replayedMs !== undefined) return ["Replay", replayedMs ? `of ${clockTime(replayedMs)}` : "loading"];
   if (gaps.length > 0) return ["Stale", describeAge(gaps.every((gap) => gap.ageMs) ? ageMs : undefined)];
   if (isBlind(sites)) return ["Blind", "no site is reporting"];
   if (!onCoast) return ["Outside", "the coast: press H"];
   if (ageMs === undefined || sites.length === 0) return ["Waiting", "for the cluster"];
   if (unwatched.length > 0) return ["Partial", "water unwatched"];
+  if (!inRange) return ["Partial", "beyond every site’s range"];
   if (unheard.length > 0) return ["Partial", `${unheard[0]} is unheard`];
   return ["Live", describeAge(ageMs)];
 }

@@ -44,6 +44,10 @@ export class Ruler implements Tool {
 
   read(fleet: Fleet): Reading | undefined {
     const [from, to] = [this.ends[0], this.ends[1] ?? this.pointer].map((end) => end && locate(end, fleet));
+    for (const [i, end] of this.ends.entries()) {
+      const { lat, lon } = [from, to][i] ?? end;
+      Object.assign(end, { lat, lon }); // where it stays if its vessel is lost
+    }
     if (!from || !to || (from.id !== undefined && from.id === to.id)) return undefined;
     const { eastM, northM } = offset(from, to);
     const doubtM = (end: Target) => (isVessel(end) ? sigmas95 * end.majorM : 0);
