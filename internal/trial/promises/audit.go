@@ -140,7 +140,11 @@ func (a audit) run(ctx context.Context, g *grader) *Result {
 	a.addReports(timeline)
 	a.addRevisions(timeline)
 	firsts := a.takeCensus(ctx, timeline)
-	result := &Result{Findings: a.findings.all, Counted: counted, Notes: a.findings.notes, Timeline: timeline, Unshown: a.findings.unshown, AheadMs: a.aheadMs}
+	result := &Result{
+		Findings: a.findings.all, Counted: counted, Notes: a.findings.notes, Timeline: timeline,
+		Unshown: a.findings.unshown, UnheardMs: a.findings.unheardMs, AheadMs: a.aheadMs,
+	}
+	result.judgeUnheard()
 	result.judgeStamps()
 	result.judgeUnshown()
 	firsts.addTo(result)

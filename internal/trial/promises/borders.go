@@ -24,9 +24,37 @@ func (r *record) checkBorderFlags(f *findings) Finding {
 		}
 		if unheard.Examined++; contents[0].unheard != nil {
 			unheard.breach("%v lacks the mail of %v", name, contents[0].unheard)
+			f.unheardMs = append(f.unheardMs, name.timeMs)
 		}
 	}
+	f.examined(FinalsHearAll, unheard.Examined)
+	slices.Sort(f.unheardMs)
+	isBeforeRun := func(timeMs int64) bool { return timeMs < r.startMs } // the cluster may not have been founded then
+	f.unheardMs = slices.DeleteFunc(slices.Compact(f.unheardMs), isBeforeRun)
 	return unheard
+}
+
+// judgeUnheard lets finals begin to say so only in or just after an outage of some sectors, and go on only while missed mail matters.
+// A single fault excuses none, and nor does one that takes every sector's majority at once.
+func (r *Result) judgeUnheard() {
+	const rememberedMs = 451_000
+	row := r.finding(FinalsHearAll)
+	row.Broken, row.Examples = 0, nil
+	var outageMs, excusedMs int64 // the last such finals
+	for _, timeMs := range r.UnheardMs {
+		inOutage := slices.ContainsFunc(r.Faults, func(fault Fault) bool {
+			parts := fault.NoMajorityIn != nil || fault.NotAlone && !fault.NoMajority
+			return parts && fault.FromMs-finalWithinMs <= timeMs && timeMs <= fault.UntilMs+aftermathMs
+		})
+		switch {
+		case inOutage:
+			outageMs, excusedMs = timeMs, timeMs
+		case timeMs == excusedMs+1000 && timeMs <= outageMs+rememberedMs:
+			excusedMs = timeMs
+		default:
+			row.breach("a final of %d says unheard, under %s", timeMs, r.blame(timeMs+finalWithinMs))
+		}
+	}
 }
 
 // checkUnheard holds that a picture lists only other sectors, and flags every track that is plainly within their reach.

@@ -66,3 +66,28 @@ func TestTheFlagsOfABorderExcuseWhatTheySayAndAreOwed(t *testing.T) {
 		}
 	}
 }
+
+func TestFinalsMaySayUnheardOnlyFromAnOutageOnAndNotForGood(t *testing.T) {
+	down := Fault{NoMajorityIn: []string{"r01"}}
+	for name, c := range map[string]struct {
+		fault       Fault
+		first, last int64
+		broken      int
+	}{
+		"a sector is down":          {down, 95, 500, 0},
+		"they never stop":           {down, 95, 600, 19},
+		"they begin long after":     {down, 200, 204, 5},
+		"they begin long before":    {down, 80, 120, 8},
+		"one node is down":          {Fault{}, 100, 104, 5},
+		"all the nodes are at once": {Fault{NotAlone: true, NoMajority: true}, 100, 104, 5},
+	} {
+		result := &Result{Findings: newFindings().all}
+		for second := c.first; second <= c.last; second++ {
+			result.UnheardMs = append(result.UnheardMs, 1000*second)
+		}
+		c.fault.FromMs, c.fault.UntilMs = 100_000, 110_000
+		if result.AddFaults([]Fault{c.fault}); result.finding(FinalsHearAll).Broken != c.broken {
+			t.Errorf("%s: %+v", name, result.finding(FinalsHearAll))
+		}
+	}
+}

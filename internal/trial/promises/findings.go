@@ -39,15 +39,20 @@ const (
 	NoLabelLeftOut  Promise = "no revision leaves a label out"
 	BroadcastsShown Promise = "an accepted broadcast is shown"
 	VesselsShown    Promise = "a vessel with accepted reports is shown"
+	NoneDropped     Promise = "no final drops a vessel for a while"
 	WholeTrails     Promise = "a trail lists each hole in gaps"
 	IDsLast         Promise = "an id stays, or is listed in was"
 	DistressAlerted Promise = "an accepted distress call raises an alert"
 	WholeExports    Promise = "an export has all that was acknowledged"
 	BordersFlagged  Promise = "border and unheard are said where they are due"
+	FinalsHearAll   Promise = "a final says unheard only after an outage"
 	RevokedForGood  Promise = "a revoked token stays refused"
 )
 
-var owed = []Promise{EverySecond, NoLabelLeftOut, BroadcastsShown, VesselsShown, WholeTrails, IDsLast, DistressAlerted, WholeExports, RevokedForGood, BordersFlagged}
+var owed = []Promise{
+	EverySecond, NoLabelLeftOut, BroadcastsShown, VesselsShown, NoneDropped, WholeTrails, IDsLast, DistressAlerted, WholeExports,
+	RevokedForGood, BordersFlagged, FinalsHearAll,
+}
 
 // owedAtAnyPace leaves out IDsLast, since a slow machine makes outages, and in those a vessel can change its course or its labels.
 var owedAtAnyPace = []Promise{NoLabelLeftOut, BroadcastsShown, WholeExports, RevokedForGood, BordersFlagged}
@@ -59,7 +64,6 @@ var occasional = []Promise{NoneWithoutQuorum, NoLabelLeftOut, BroadcastsShown, W
 const (
 	firstRenamesOpenly Promise = "a new id lists the former in revision 0"
 	finalRenamesOpenly Promise = "a new id lists the former in a final"
-	finalLosesNone     Promise = "no final drops a vessel for a while"
 	firstOnOneSide     Promise = "no two sectors share an unflagged label in revision 0"
 	finalOnOneSide     Promise = "no two sectors share an unflagged label in a final"
 	finalHearsAll      Promise = "no final says unheard"
@@ -99,8 +103,9 @@ type findings struct {
 	mutex sync.Mutex
 	all   []Finding // in the order of allPromises
 	notes []string
-	// unshown are judged once the faults are known.
-	unshown []*Unshown
+	// These are judged once the faults are known.
+	unshown   []*Unshown
+	unheardMs []int64
 }
 
 func newFindings() *findings {

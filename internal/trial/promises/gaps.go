@@ -25,6 +25,7 @@ const (
 type succession struct {
 	former, own shownTrack
 	certain     bool // the truth says so too
+	followed    bool // its vessel was owed a place all the while
 }
 
 // predecessor returns the earlier track that last listed most of a track's labels, and half of its own.
@@ -69,14 +70,34 @@ func (c *chart) checkGap(former, own shownTrack, sources []source) {
 		}
 	}
 	for timeMs := fromMs + 1000; timeMs < own.in.timeMs; timeMs += 1000 {
-		owed := c.whole[timeMs] && slices.ContainsFunc(sources, func(one source) bool {
-			return c.byLabel[one.ageless()].shownTrack == former && c.reportedSteadily(one, timeMs)
-		})
-		if !owed {
-			continue
+		if c.whole[timeMs] && c.isOwedAt(timeMs, former, own, sources) {
+			c.missing.breach("no picture of %d shows %v of %d, which is %v of %d", timeMs, former, former.in.timeMs, own, own.in.timeMs)
 		}
-		c.missing.breach("no picture of %d shows %v of %d, which is %v of %d", timeMs, former, former.in.timeMs, own, own.in.timeMs)
 	}
+}
+
+// isOwedAt reports whether a label that two showings share was reported steadily at some time, and reached the sectors that were to show it.
+func (c *chart) isOwedAt(timeMs int64, former, own shownTrack, sources []source) bool {
+	return slices.ContainsFunc(sources, func(one source) bool {
+		return c.byLabel[one.ageless()].shownTrack == former && c.reportedSteadily(one, timeMs) &&
+			c.hears(former.in.region, timeMs, one) && c.hears(own.in.region, timeMs, one)
+	})
+}
+
+// hears is false only if a region's picture says that it lacks the mail of a site's home.
+func (c *chart) hears(region string, timeMs int64, one source) bool {
+	name := pictureName{region, timeMs, c.revision}
+	home := c.layout.Sectors[c.sectorOf(pictureName{c.homeOf(int(one.site)).ID, timeMs, c.revision})].ID
+	return c.pictures[name] == nil || !slices.Contains(c.pictures[name][0].unheard, home)
+}
+
+func (c *chart) isOwedThroughout(former, own shownTrack, sources []source) bool {
+	for timeMs := former.in.timeMs + 1000; timeMs <= own.in.timeMs; timeMs += 1000 {
+		if !c.isOwedAt(timeMs, former, own, sources) {
+			return false
+		}
+	}
+	return true
 }
 
 // reportedSteadily goes by the reports that a second's picture had to take account of.
@@ -110,12 +131,20 @@ func (c *chart) reportedSteadily(label source, timeMs int64) bool {
 func (c *chart) checkRenaming(s succession) {
 	last := c.byID[s.former.id]
 	ended, known := last.in.timeMs == s.former.in.timeMs, last.in.timeMs-last.firstMs >= sector.LateAfterMs
-	if ended && known && c.whole[s.own.in.timeMs] && !slices.Contains(s.own.in.renamings, renaming{s.former.id, s.own.id}) {
+	if ended && known && c.whole[s.own.in.timeMs] && !c.isListed(s) {
 		c.renamed.breach("%v of %d is %v of %d", s.former, s.former.in.timeMs, s.own, s.own.in.timeMs)
 		if s.certain && last.in.timeMs-last.firstMs >= youngMs {
 			c.lostIDs.breach("%v of %d is %v of %d", s.former, s.former.in.timeMs, s.own, s.own.in.timeMs)
 		}
 	}
+}
+
+// isListed takes `maybe_was` for `was` only if the vessel went unreported meanwhile, or the mail that tells of it is lacking.
+func (c *chart) isListed(s succession) bool {
+	lists := func(maybe bool) bool {
+		return slices.Contains(s.own.in.renamings, renaming{s.former.id, s.own.id, maybe})
+	}
+	return lists(false) || lists(true) && !s.followed
 }
 
 // oneVessel reports whether every label of a track follows one true vessel, as it did when the former track listed it.

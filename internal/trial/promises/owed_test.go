@@ -48,6 +48,16 @@ var owedBreaks = []planted{
 		s.trails[0].Gaps[0].Why = api.NotShown
 	}},
 	{"an id changes without was", IDsLast, renameForGood(false)},
+	{"an id changes with no gap, and only maybe_was says so", IDsLast, func(s *story) {
+		renameForGood(true)(s)
+		s.alterTracks(func(_ *api.Picture, t *api.Track) {
+			if t.ID == "ANOTHER" {
+				t.Was, t.MaybeWas = nil, t.Was
+			}
+		})
+	}},
+	{"one final drops a vessel", NoneDropped, vanish},
+	{"a final says unheard with no fault", FinalsHearAll, alter(sector.FinalRevision, func(p *api.Picture) { p.Unheard = []string{"s2"} })},
 	{"a distress call raises no alert", DistressAlerted, func(s *story) { s.callForHelp() }},
 	{"an export of the present is short", WholeExports, func(s *story) { s.freshSkips = len(s.lines[0]) }},
 	{"a track is flagged border with no border near", BordersFlagged, alter(0, func(p *api.Picture) { p.Tracks[0].Flags |= api.Border })},

@@ -21,6 +21,8 @@ type Result struct {
 	Load     *load.Result `json:"load,omitempty"`
 	// AheadMs has the stamps that were so far ahead as to cut a picture early, by the time of their answers.
 	AheadMs map[int64]int64 `json:"ahead_ms,omitempty"`
+	// UnheardMs has the seconds of which some final says unheard, in order.
+	UnheardMs []int64 `json:"unheard_ms,omitempty"`
 }
 
 // Fault is something that was done to the cluster, as told by whoever did it.
@@ -55,6 +57,9 @@ func (r *Result) AddFaults(faults []Fault) {
 	}
 	if r.AheadMs != nil {
 		r.judgeStamps()
+	}
+	if r.UnheardMs != nil {
+		r.judgeUnheard()
 	}
 	if r.Unshown != nil {
 		r.judgeUnshown()

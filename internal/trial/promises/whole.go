@@ -24,16 +24,19 @@ type track struct {
 
 func (t track) String() string { return fmt.Sprintf("%s (%.5f, %.5f)", t.id.Value(), t.lat, t.lon) }
 
-// renaming is one entry of a track's `was`.
-type renaming struct{ was, is trackID }
+// renaming is one entry of a track's `was` or `maybe_was`.
+type renaming struct {
+	was, is trackID
+	maybe   bool
+}
 
 func tracksOf(got *api.Picture) (tracks []track, renamings []renaming) {
 	tracks = make([]track, len(got.Tracks))
 	for i := range got.Tracks {
 		t := &got.Tracks[i]
 		tracks[i] = track{unique.Make(t.ID), float32(t.Lat), float32(t.Lon), int32(len(t.Sources)), t.Flags&api.Border != 0}
-		for _, was := range slices.Concat(t.Was, t.MaybeWas) {
-			renamings = append(renamings, renaming{unique.Make(was), tracks[i].id})
+		for k, was := range slices.Concat(t.Was, t.MaybeWas) {
+			renamings = append(renamings, renaming{unique.Make(was), tracks[i].id, k >= len(t.Was)})
 		}
 	}
 	return tracks, renamings
@@ -103,10 +106,10 @@ func (r *record) checkWholePictures(f *findings) (counted []Finding) {
 	for _, c := range charts {
 		f.add(c.row(EachIDOnce, c.idTwice), c.row(EachVesselOnce, c.vesselTwice), c.row(EachReportOnce, c.reportTwice))
 	}
-	f.add(final.row(IDsLast, final.lostIDs))
+	f.add(final.row(IDsLast, final.lostIDs), final.row(NoneDropped, final.missing))
 	unheard := r.checkBorderFlags(f)
 	f.unshown = append(final.findUnshown(f), final.findUnshownVessels(f)...)
-	counted = []Finding{first.row(firstRenamesOpenly, first.renamed), final.row(finalRenamesOpenly, final.renamed), final.row(finalLosesNone, final.missing)}
+	counted = []Finding{first.row(firstRenamesOpenly, first.renamed), final.row(finalRenamesOpenly, final.renamed)}
 	if len(r.layout.Sectors) > 1 {
 		counted = append(counted, first.row(firstOnOneSide, first.straddling), final.row(finalOnOneSide, final.straddling), unheard)
 	}
@@ -146,9 +149,10 @@ func (c *chart) enterSecond(pictures []*picture) {
 		for i := range p.tracks {
 			own := shownTrack{&p.tracks[i], p}
 			if former, found := c.predecessor(own, sources[:own.sources]); found {
-				c.checkGap(former, own, sources[:own.sources])
+				labels := sources[:own.sources]
+				c.checkGap(former, own, labels)
 				if former.id != own.id {
-					successions = append(successions, succession{former, own, c.oneVessel(former, own, sources[:own.sources])})
+					successions = append(successions, succession{former, own, c.oneVessel(former, own, labels), c.isOwedThroughout(former, own, labels)})
 				}
 			}
 			c.enterID(own)
