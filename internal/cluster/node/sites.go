@@ -142,6 +142,8 @@ func (s *Site) judgeContact(nowMs, mostQuietMs int64) {
 	switch quietMs := nowMs - s.LastHeardMs; {
 	case quietMs > mostQuietMs && s.LastRefusalMs > s.LastHeardMs && nowMs-s.LastRefusalMs <= silentAfterMs:
 		s.State, s.Reason = "silent", fmt.Sprintf("nothing that it sends counts (%s)", s.LastRefusal)
+	case -quietMs > mostQuietMs:
+		s.State, s.Reason = "silent", "the nodes' clocks have been set back, and nothing counts until they reach its last scan"
 	case s.LastHeardMs == 0:
 		s.State, s.Reason = "silent", "no scan from it is known to have counted"
 	case quietMs > mostQuietMs:

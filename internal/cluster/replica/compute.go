@@ -174,7 +174,9 @@ func (r *replica) due(cut *sector.Cut, within time.Duration) time.Time {
 		return deadline.In(deadline.Digest + within)
 	}
 	age := time.Duration(r.NowMs()-cut.DueMs()) * time.Millisecond
-	return deadline.In(within - age)
+	// The cut's record took up to two round trips to be committed and come here, which no core could have saved.
+	const longestJourney = time.Second
+	return deadline.In(within - age + min(2*r.Log.RoundTrip(r.id), longestJourney))
 }
 
 func give[T any](ctx context.Context, queue chan<- T, item T) error {

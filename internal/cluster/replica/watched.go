@@ -39,7 +39,7 @@ func (s *Set) Watched(ctx context.Context, index int, sure bool) (*sector.Cut, e
 	for {
 		cut := r.watched.Load()
 		switch {
-		case cut == nil, s.NowMs()-cut.TimeMs > watchStaleAfterMs:
+		case cut == nil, s.NowMs()-cut.TimeMs > watchStaleAfterMs, cut.TimeMs-s.NowMs() > stalledAfterMs: // a log that is ahead stands still
 			return nil, ErrNotCurrent
 		case cut.TimeMs >= wantedMs:
 			return cut, nil

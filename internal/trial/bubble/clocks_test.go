@@ -1,11 +1,14 @@
 package bubble_test
 
 import (
+	"bytes"
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
 	"coastpic/internal/trial/bubble"
+	"coastpic/internal/trial/virtual"
 )
 
 func TestOnlyMostClocksTogetherCanCutAPictureEarly(t *testing.T) {
@@ -32,6 +35,61 @@ func TestOnlyMostClocksTogetherCanCutAPictureEarly(t *testing.T) {
 			for _, node := range ahead {
 				c.Machines[node].StepClock(0)
 			}
+		}
+	})
+}
+
+func TestWhileMostClocksAreSetBackReportsCountOrTheAnswersSayOtherwise(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay})
+		isWell := func(path, otherwise string) bool {
+			status, answer := c.Request(0, http.MethodGet, path, c.AdminToken, nil)
+			return status == http.StatusOK && !bytes.Contains(answer, []byte(otherwise))
+		}
+		c.Machines[0].StepClock(-time.Hour)
+		c.Machines[1].StepClock(-time.Hour)
+		for range 40 {
+			if ack := post(t, c, time.Now().UnixMilli()); ack.Counts.Accepted != 1 {
+				t.Fatalf("a prompt report got %+v", ack)
+			}
+			time.Sleep(time.Second)
+		}
+		if latest := pictureAt(t, c, 0, "latest"); time.Since(time.UnixMilli(latest.TimeMs)) > 2*time.Second || !isWell("/v1/alerts", "missing_sectors") {
+			t.Errorf("the watch has stopped at %d", latest.TimeMs)
+		}
+		for range 30 { // the site is set back too, so the cluster follows, and its log is ahead
+			post(t, c, time.Now().Add(-time.Hour).UnixMilli())
+			time.Sleep(time.Second)
+		}
+		if isWell("/v1/alerts", "missing_sectors") {
+			t.Error("no call could raise an alert, and the list passes for whole")
+		}
+		if isWell("/v1/sites", `"silent"`) {
+			t.Error("no report counts, and the site is ok")
+		}
+	})
+}
+
+func TestIdleNodesOnSlowLinksServeHistory(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay})
+		for _, from := range c.Machines {
+			for _, to := range c.Machines {
+				if from != to {
+					c.Network.SetLink(from, to, virtual.Link{Delay: 200 * time.Millisecond})
+				}
+			}
+		}
+		fromMs := time.Now().UnixMilli()
+		reportFor(t, c, 40)
+		for i := range 9 {
+			path := fmt.Sprintf("/v1/regions/r01/reports?from_ms=%d&to_ms=%d", fromMs, fromMs+20_000)
+			if status, answer := c.Request(i%3, http.MethodGet, path, c.ConsoleToken, nil); status != http.StatusOK {
+				t.Errorf("n%d answers %d %.200s", i%3+1, status, answer)
+			}
+			reportFor(t, c, 2)
 		}
 	})
 }

@@ -3,7 +3,7 @@
 // A log's clock is the running maximum of its stamps, so one stamp an hour ahead would make every
 // report late for an hour. No stamp is therefore read from a wall clock. It is read from the
 // machine's monotonic clock, which cannot step, plus an offset that a majority of wall clocks confirm.
-// That majority corrects it backwards at once, and forwards by small steps. A leap needs a witness besides.
+// That majority corrects it by small steps. A leap either way needs a witness besides.
 package clock
 
 import (
@@ -29,7 +29,6 @@ type Clock struct {
 	set      bool
 	offset   time.Duration // Unix time minus Elapsed
 	lastMs   int64
-	reached  time.Duration // the offset from which it last leapt back, and to which it may return
 	recalled Memory        // matters until it is set
 	compared time.Duration // its own wall clock's offset, as the last round with a majority had it
 	leap     *leap         // nil unless one is held
@@ -62,7 +61,7 @@ func (c *Clock) StampMs() (int64, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if unset != nil && c.leap != nil {
-		return (c.Elapsed() + c.leap.from).Milliseconds(), nil
+		return (c.Elapsed() + min(c.leap.from, c.leap.to)).Milliseconds(), nil
 	}
 	return nowMs, unset
 }
@@ -80,7 +79,7 @@ func (c *Clock) Offset(wall, asked, answered time.Duration) time.Duration {
 }
 
 // Adjust takes each answering voter's wall clock minus Elapsed, and their memories. It follows the median of a
-// majority that agrees, unless that is a leap forward. Otherwise the clock runs on as it was.
+// majority that agrees, unless that is a leap. Otherwise the clock runs on as it was.
 func (c *Clock) Adjust(offsets []time.Duration, voters int, memories ...Memory) {
 	agreeing := largestAgreement(offsets)
 	c.mu.Lock()
@@ -95,15 +94,12 @@ func (c *Clock) Adjust(offsets []time.Duration, voters int, memories ...Memory) 
 	median := agreeing[(len(agreeing)-1)/2]
 	present, known := c.present(memories)
 	disputed := slices.ContainsFunc(offsets, func(offset time.Duration) bool {
-		return offset < agreeing[0] && present.allows(offset)
+		return !slices.Contains(agreeing, offset) && (offset < median) == (present.Offset < median) && present.allows(offset)
 	})
 	if known && !c.mayFollow(median, present, disputed, memories) {
 		c.hold(median, present, disputed)
 		c.keepBehind(unbroken(memories), voters)
 		return
-	}
-	if known && present.Offset-median > longestStep {
-		c.reached = max(c.reached, present.Offset)
 	}
 	c.leap = nil
 	c.setTo(median)
@@ -129,27 +125,29 @@ func (m Memory) allows(offset time.Duration) bool {
 }
 
 func (c *Clock) mayFollow(to time.Duration, present Memory, disputed bool, memories []Memory) bool {
-	ahead := to - max(present.Offset, c.reached)
+	ahead := to - present.Offset
 	switch {
-	case ahead <= Tolerance:
+	case -longestStepBack <= ahead && ahead <= Tolerance:
 		return true
 	case c.leap.isTo(to) && c.leap.confirmed:
 		return true
 	case slices.ContainsFunc(unbroken(memories), func(kept time.Duration) bool { return (to - kept).Abs() <= Tolerance }):
 		return true // another voter has followed it, or this machine was suspended
+	case ahead < 0:
+		return false
 	case !present.Unbroken:
 		return ahead <= longestStop
 	}
 	return ahead <= longestStep && !disputed
 }
 
-// hold goes on with the time that has been kept, if that is unbroken.
+// hold goes on with the time that has been kept, if that is unbroken. A node that starts takes up no time that is later than every wall clock.
 func (c *Clock) hold(to time.Duration, present Memory, disputed bool) {
 	if !c.leap.isTo(to) {
 		c.leap = &leap{since: c.Elapsed(), quietSince: c.Elapsed(), sites: map[string]sighting{}}
 	}
 	c.leap.from, c.leap.to, c.leap.disputed = present.Offset, to, disputed
-	if present.Unbroken {
+	if present.Unbroken && (disputed || !c.leap.back()) {
 		c.setTo(present.Offset)
 	}
 }

@@ -21,8 +21,8 @@ func TestTheClockFollowsOnlyAMajority(t *testing.T) {
 		{"with no agreement, it runs on", []time.Duration{right, right - hour}, right},
 		{"one objection stops a leap", []time.Duration{right, right + hour, right + hour}, right},
 		{"nor may all leap together", []time.Duration{right + hour, right + hour, right + hour}, right},
-		{"nobody can stop a correction", []time.Duration{right, right - hour, right - hour}, right - hour},
-		{"and it may return to where it was", []time.Duration{right, right}, right},
+		{"nor may most leap back", []time.Duration{right, right - hour, right - hour}, right},
+		{"and they may return to where it was", []time.Duration{right, right}, right},
 	} {
 		c.Adjust(step.offsets, 3)
 		nowMs, err := c.NowMs()

@@ -5,11 +5,13 @@ import (
 	"time"
 )
 
-// The wall clocks may share one time service, and so be wrong together. A stamp cannot be taken back, so a leap
-// forward is held until something else bears it out: the times in the sites' scans, or an administrator.
+// The wall clocks may share one time service, and so be wrong together. A stamp cannot be taken back, and a log
+// stands still while it is ahead. So a leap is held until something else bears it out: the times in the sites' scans, or an administrator.
 const (
 	// longestStep is followed without that. Reports bear as much, since they have 10 s to arrive.
 	longestStep = 5 * time.Second
+	// After longestStepBack, a prompt scan is not yet from the future.
+	longestStepBack = earlyBy - Tolerance
 	// longestStop is the same for a cluster whose machines have all been off, and so have counted no time.
 	longestStop = time.Minute
 
@@ -20,6 +22,7 @@ const (
 
 	// A cluster that has been off for up to longestOutage must resume even if no site can reach it. So it believes
 	// its clocks once no site has contradicted them for quietFor, or for disputedFor if one of its own does.
+	// So does one whose clocks are set back, since every moment that it holds a fast time puts its logs further ahead.
 	longestOutage         = 30 * 24 * time.Hour
 	quietFor, disputedFor = 20 * time.Second, 10 * time.Minute
 )
@@ -43,21 +46,30 @@ type sighting struct {
 // Testimony counts the sites whose scans have lately borne a leap out, and those whose scans have not.
 type Testimony struct{ For, Against int }
 
-func (l *leap) isTo(offset time.Duration) bool { return l != nil && (l.to-offset).Abs() <= longestStep }
-
-func (l *leap) explain() error {
-	return fmt.Errorf("most of the nodes' clocks are %v ahead of the time that the cluster has kept, which follows them once the sites' scans agree: "+
-		"if they are wrong, set them right, and if they are right, you may also run `coastpic confirm-time`", (l.to - l.from).Round(time.Second))
+func (l *leap) isTo(offset time.Duration) bool {
+	return l != nil && (l.to-offset).Abs() <= longestStep && l.back() == (offset < l.from)
 }
 
-// Leap returns how far most wall clocks are ahead of a clock that has not followed them, and says what to do. It returns nil if they are not.
+func (l *leap) back() bool { return l.to < l.from }
+
+func (l *leap) explain() error {
+	side := "ahead of"
+	if l.back() {
+		side = "behind"
+	}
+	return fmt.Errorf("most of the nodes' clocks are %v %s the time that the cluster has kept, which follows them once the sites' scans agree: "+
+		"if they are wrong, set them right, and if they are right, you may also run `coastpic confirm-time`", (l.to - l.from).Abs().Round(time.Second), side)
+}
+
+// Leap returns how far most wall clocks are ahead of a clock that has not followed them, or 0 if they are behind it.
+// The error says what to do, and is nil unless a leap is held.
 func (c *Clock) Leap() (time.Duration, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.leap == nil {
 		return 0, nil
 	}
-	return c.leap.to - c.leap.from, c.leap.explain()
+	return max(0, c.leap.to-c.leap.from), c.leap.explain()
 }
 
 // Doubt returns how far the clock may be behind: by a leap that is held, or by one of this machine's that the voters have yet to be asked about.
@@ -65,7 +77,7 @@ func (c *Clock) Doubt() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.leap != nil {
-		return c.leap.to - c.leap.from
+		return max(0, c.leap.to-c.leap.from)
 	}
 	if own := c.ownOffset(); c.set && own-max(c.compared, c.offset) > Tolerance {
 		return own - c.offset
@@ -78,19 +90,33 @@ func (c *Clock) Witness(site string, timeMs int64) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l, now := c.leap, c.Elapsed()
-	if l == nil || timeMs > (now+l.to+earlyBy).Milliseconds() {
+	if l == nil {
 		return nil
 	}
-	old := timeMs < (now + l.to - lateBy).Milliseconds()
-	ahead := timeMs > (now + l.from + earlyBy).Milliseconds()
-	// An old scan that is sent again and again is a backlog, and tells nothing of the present.
-	if (old || ahead) && timeMs > l.sites[site].timeMs {
-		l.sites[site] = sighting{timeMs, now, !old}
+	after := func(offset time.Duration) bool { return timeMs > (now + offset).Milliseconds() }
+	tooEarly := after(l.to + earlyBy)
+	needsLeap := after(l.from+earlyBy) && !tooEarly
+	switch {
+	case l.back():
+		l.sight(site, sighting{timeMs, now, !tooEarly})
+	case tooEarly:
+		return nil
+	default:
+		l.sight(site, sighting{timeMs, now, needsLeap && after(l.to-lateBy)})
 	}
-	if ahead || !c.set {
+	if needsLeap || !c.set {
 		return l.explain()
 	}
 	return nil
+}
+
+// sight passes over an old scan that is sent again and again: that is a backlog, and tells nothing of the present.
+// But in a leap back, a site that has long sent nothing newer has been set back too.
+func (l *leap) sight(site string, s sighting) {
+	last := l.sites[site]
+	if s.timeMs > last.timeMs || l.back() && s.timeMs < last.timeMs && s.at-last.at > testimonyLasts {
+		l.sites[site] = s
+	}
 }
 
 // Testimony is that of the scans that have come to this node.
@@ -128,8 +154,8 @@ func (c *Clock) Weigh(t Testimony) {
 		wait = disputedFor
 	}
 	borneOut := t.For > t.Against && now-l.since >= settlesIn
-	unopposedOutage := !c.set && l.to-l.from <= longestOutage && now-l.quietSince >= wait
-	l.confirmed = l.confirmed || borneOut || unopposedOutage
+	unopposed := (!c.set || l.back()) && l.to-l.from <= longestOutage && now-l.quietSince >= wait
+	l.confirmed = l.confirmed || borneOut || unopposed
 }
 
 // Confirm lets the next Adjust follow the leap that is held now, if there is one.

@@ -191,3 +191,55 @@ func TestAClockThatRunsOnAloneStaysBehindAMajority(t *testing.T) {
 		t.Errorf("it is %v ahead of the only other voter", memory.Offset-right)
 	}
 }
+
+func TestOneFastSiteDoesNotOutvoteThePromptOnes(t *testing.T) {
+	for leap := 6 * time.Second; leap <= 12*time.Second; leap += time.Second {
+		withVoters(t, func(v *voters) {
+			v.ahead, v.sites = [3]time.Duration{leap, leap, 0}, map[string]time.Duration{"a": 0, "b": 0, "fast": 3 * time.Second}
+			v.run(time.Minute)
+			v.requireAhead("most sites keep the old time", 0)
+		})
+	}
+}
+
+func TestALeapBackIsHeldWhileTheSitesContradictIt(t *testing.T) {
+	for _, back := range []time.Duration{-3 * time.Second, -30 * time.Second, -time.Hour} {
+		for _, ahead := range [][3]time.Duration{all(back), {back, back, 0}} {
+			withVoters(t, func(v *voters) {
+				v.ahead, v.sites = ahead, map[string]time.Duration{"a": 0, "b": 0, "wrong": back}
+				v.run(20 * time.Minute)
+				v.requireAhead("while the clocks are wrong", 0)
+				if _, err := v.clocks[0].Error(); err != nil || v.clocks[0].Witness("a", time.Now().UnixMilli()) != nil || v.clocks[0].Doubt() != 0 {
+					v.t.Errorf("the node does not serve on: %v", err)
+				}
+				v.sites["a"] = back
+				v.run(20 * time.Second)
+				v.requireAhead("most sites have been set back too", back)
+			})
+		}
+	}
+}
+
+func TestClocksThatStartBehindAreNotBelievedAgainstTheSites(t *testing.T) {
+	withVoters(t, func(v *voters) {
+		v.powerCut(day)
+		v.ahead, v.sites = all(-365*day), map[string]time.Duration{"a": 0}
+		v.run(time.Hour)
+		v.requireUnset("their batteries are flat")
+		v.ahead = all(0)
+		v.run(10 * time.Second)
+		v.requireAhead("they have been set", 0)
+	})
+}
+
+func TestACorrectionBackLetsNoLaterLeapPass(t *testing.T) {
+	withVoters(t, func(v *voters) {
+		const right = -20 * time.Second
+		v.ahead = all(right)
+		v.run(30 * time.Second)
+		v.requireAhead("no site objects", right)
+		v.ahead, v.sites = all(right+15*time.Second), map[string]time.Duration{"a": right}
+		v.run(time.Minute)
+		v.requireAhead("the sites have not leapt", right)
+	})
+}

@@ -36,7 +36,7 @@ type saved struct {
 // Save writes the time to a file for Recall, if the clock is set.
 func (c *Clock) Save(path string, now host.Uptime) error {
 	c.mu.Lock()
-	set, offset := c.set, max(c.offset, c.reached)
+	set, offset := c.set, c.offset
 	c.mu.Unlock()
 	if !set {
 		return nil

@@ -1,5 +1,5 @@
-# P-204: Delay between nodes is taken for a lack of cores, and idle nodes refuse history (open)
-**PROMISE, weight 2.** PH1, PH2. Script: `P-204.py PROGRAM [--control]`. `MS="90 90 90"` makes every round trip 360 ms.
+# P-204: Delay between nodes is taken for a lack of cores, and idle nodes refuse history
+**PROMISE, weight 2.** PH1, PH2.
 
 **Steps.** Three nearly idle nodes, with round trips of 160, 280 and 360 ms. No other fault. Export 20 s of reports.
 
@@ -7,11 +7,11 @@
 
 **Cause,** from reading. A step's deadline runs from its cut's time (`cluster/replica/compute.go:176`), so the commit's round trips count against it. `noteOverrun` (`cluster/deadline`) calls 5 s of such lateness `starved`, however quick the steps were.
 
-**Fix.** Judge the lack of cores from when a step was offered.
+**Fix.** A cut's work is due two of its log's round trips later, and 1 s at most.
+To change only `starved` was rejected: the queue would still have been late, and each slice of an export would have waited 3 s.
 
-**Three more runs, with `MS="90 90 90"`:**
-- BUG: 23 of 24 exports got 503, no cores to spare; load 13
-- BUG: 24 of 24 exports got 503, no cores to spare; load 13
-- BUG: 23 of 26 exports got 503, no cores to spare; load 13
+**Test.** `TestIdleNodesOnSlowLinksServeHistory`: 6 exports of 9 were refused before, and none after.
 
-Found by an independent test of 18c5b366. Its script is not in the project.
+**Cost.** Full cores lengthen the measured round trip too, so their lateness counts for up to 1 s less. Round trips of over about 750 ms can still pass for lateness.
+
+Found by an independent test of 18c5b366, whose script was not kept.

@@ -1,5 +1,5 @@
-# P-201: Once clocks have been corrected backwards, later leaps need no witness (open)
-**WRONG, weight 2.** PL9, PV5. Script: `P-201.py PROGRAM [--control]`.
+# P-201: Once clocks have been corrected backwards, later leaps need no witness
+**WRONG, weight 2.** PL9, PV5.
 
 **Steps.** The machines boot with clocks 20 s fast, and are then set right. The cluster recovers. All nodes are restarted. Later two clocks leap 15 s ahead. All twelve sites are right.
 
@@ -9,6 +9,11 @@
 
 **Cause.** `Clock.reached` (`cluster/log/clock/clock.go`) never expires, and `mayFollow` measures from it. `Save` (`memory.go`) writes `max(offset, reached)`, so it outlasts restarts too. The guard is off, by the largest correction ever made.
 
-**Fix.** Remember the *time* that was reached, not the offset, or drop `reached` once sites bear out the corrected time.
+**Fix.** `reached` is deleted. It let clocks return from a wrong step back, and such a step is now [held](P-203-clocks-set-back.md).
+An older program's file may still hold a time that is too late, so a node that starts takes up no time that is later than every wall clock.
 
-Found by an independent test of 18c5b366. Its script is not in the project.
+**Test.** `TestACorrectionBackLetsNoLaterLeapPass`.
+
+**Cost.** If the sites shared a wrong step back, the return takes 5 s.
+
+Found by an independent test of 18c5b366, whose script was not kept.

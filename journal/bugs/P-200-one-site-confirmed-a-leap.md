@@ -1,5 +1,5 @@
-# P-200: One fast site confirms a wrong leap of 5 to 10 s, against all other sites (open)
-**WRONG, weight 2.** PL9 ("most sites that are sending have leapt too"), PV5, PB8. Script: `P-200.py PROGRAM [--control]` (uses `core/lib.py`; clocks are stepped with `COASTPIC_CLOCK_STEP_FILE`).
+# P-200: One fast site confirms a wrong leap of 5 to 10 s, against all other sites
+**WRONG, weight 2.** PL9 ("most sites that are sending have leapt too"), PV5, PB8.
 
 **Steps.** Twelve prompt sites, of which one is 3 s fast. Two nodes' clocks of three leap 9 s ahead.
 
@@ -9,6 +9,10 @@
 
 **Cause.** `Witness` (`cluster/log/clock/leap.go`) records a site only if `old || ahead`. In a leap of under 10 s, a right and prompt site is neither, so it is never counted `Against`. The vote is 1 to 0. By reading, a quarantined site can cast that vote too, since `Judge` calls `Witness` first.
 
-**Fix.** Count a site whose advancing scans fit the kept time as against.
+**Fix.** A site whose scans fit the kept time counts against the leap.
 
-Found by an independent test of 18c5b366. Its script is not in the project.
+**Test.** `TestOneFastSiteDoesNotOutvoteThePromptOnes`.
+
+**Cost.** A true leap of under 10 s waits for `confirm-time` if most sites' scans are late by nearly as much. The two cases give the same scans.
+
+Found by an independent test of 18c5b366, whose script was not kept.
