@@ -58,13 +58,13 @@ var stillBroken = []promises.Promise{promises.NoneDropped, promises.FinalsHearAl
 func TestNoFinalDropsAVesselUnderDrawnFaults(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "K-12")
-	bubble.Test(t, func(t *testing.T) { strike(t, 70003, promises.FinalsHearAll) })
+	bubble.Test(t, func(t *testing.T) { strike(t, 71031, promises.FinalsHearAll) })
 }
 
 func TestNoFinalSaysUnheardAfterABriefOutageOfAllNodes(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "S-230")
-	bubble.Test(t, func(t *testing.T) { strike(t, 70066, promises.NoneDropped) })
+	bubble.Test(t, func(t *testing.T) { strike(t, 71102, promises.NoneDropped) })
 }
 
 // strike fails on a breach of any row but those that it is only to show.
