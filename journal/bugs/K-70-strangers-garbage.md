@@ -7,7 +7,7 @@ What is allocated during a collection outlives it, so a collection that waits fo
 
 **What failed.** Charging such requests three times as much lowered the usual growth to 50 MiB. But 4 runs of 18 still grew by over 110, and one by 280.
 
-**Fix.** Beyond 16 open on one connection, all strangers' requests together are read at 16 MiB a second of what they unpack to. The console's page, which 400 desks load without a token, stays below that count.
+**Fix.** Beyond 16 open on one connection, all strangers' requests together are read at 16 MiB a second of what their heads unpack to. Counting each request's other 24 KiB too slowed a whole watch behind one proxy, and failed `TestAWatchThatSharesATokenMeetsNoBudget` now and then.
 
 **Result.** The node grew by 56 to 78 MiB in 40 runs, eight at a time, under a load of 40 to 70. The test is unchanged.
 

@@ -49,7 +49,7 @@ type exchangeKey struct{}
 // The connections must be attached to its server.
 func chargeExchanges(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		madeBytes, floods := exchangeBytes+bytesOfHead(r), false
+		headBytes, pacedBytes := bytesOfHead(r), 0
 		r.Header.Del("Cookie") // nothing here reads any, and the server has joined what may be one, sent once and named many times
 		x := &exchange{ResponseWriter: w, conn: r.Context().Value(connectionKey{}).(*connection), valid: context.Background()}
 		if r.ProtoMajor > 1 {
@@ -60,11 +60,13 @@ func chargeExchanges(next http.Handler) http.HandlerFunc {
 			x.conn.endHead(r.ContentLength)
 			x.charge = x.conn.newCharge(bytes)
 			x.charge.noteProgress()
-			floods = len(x.conn.charges) > pageRequests && x.conn.owner.memory.isPaced(x.conn.own.holder)
+			if len(x.conn.charges) > pageRequests {
+				pacedBytes = x.conn.owner.memory.pacedBytes(x.conn.own.holder, headBytes)
+			}
 		})
 		defer x.conn.owner.update(x.charge.release)
-		if floods {
-			_ = x.conn.owner.floods.WaitN(r.Context(), madeBytes) // it fails only if the client has gone
+		if pacedBytes > 0 {
+			_ = x.conn.owner.floods.WaitN(r.Context(), pacedBytes) // it fails only if the client has gone
 		}
 		throttle.Charged(r)
 		r = r.WithContext(context.WithValue(r.Context(), exchangeKey{}, x))

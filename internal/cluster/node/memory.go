@@ -42,8 +42,17 @@ type memory struct {
 	overdrawnAt      map[holder]time.Time
 }
 
-// isPaced reports whether a holder's floods are slowed. Otherwise it could replace its connections as fast as they are closed.
-func (m *memory) isPaced(h holder) bool { return !h.known || time.Since(m.overdrawnAt[h]) < pacedFor }
+// pacedBytes is how much of a request in a flood must wait its turn. An overdrawn holder could otherwise replace its connections
+// as fast as they are closed. Of strangers' only the heads count, since a proxy may load the page for a whole watch on one connection.
+func (m *memory) pacedBytes(h holder, headBytes int) int {
+	switch {
+	case !h.known:
+		return headBytes
+	case time.Since(m.overdrawnAt[h]) < pacedFor:
+		return headBytes + exchangeBytes
+	}
+	return 0
+}
 
 func (m *memory) noteOverdraft(h holder) {
 	if m.overdrawnAt == nil {
