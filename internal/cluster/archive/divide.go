@@ -265,6 +265,7 @@ func (a *Archive) takeHeir() *sector.Sector {
 	}
 	a.applied.Store(a.origin.FirstSequence - 1)
 	a.clockMs.Store(heir.ClockMs())
+	a.recent.lack(heir.ClockMs()) // the pictures of the whole are in its files, or soon will be
 	return heir
 }
 

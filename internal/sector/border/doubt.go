@@ -3,6 +3,7 @@ package border
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
@@ -99,7 +100,7 @@ func (r Register) Shows(side *Side, doubt Doubt, timeMs int64, track *api.Track)
 	return true
 }
 
-// Shown returns those of a second's tracks that a sector shows. It does not change the list.
+// Shown returns those of a second's tracks that a sector shows, in order of id. It does not change the list.
 func (r Register) Shown(side *Side, doubt Doubt, timeMs int64, tracks []api.Track) []api.Track {
 	if len(side.layout.Sectors) == 1 {
 		return tracks
@@ -109,6 +110,9 @@ func (r Register) Shown(side *Side, doubt Doubt, timeMs int64, tracks []api.Trac
 		if all = append(all, tracks[i]); !r.Shows(side, doubt, timeMs, &all[len(all)-1]) {
 			all = all[:len(all)-1]
 		}
+	}
+	if len(r.Lapsed) > 0 { // those have taken other ids
+		slices.SortStableFunc(all, func(a, b api.Track) int { return strings.Compare(a.ID, b.ID) })
 	}
 	return all
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/coast"
 	"coastpic/internal/trial/bubble"
 )
 
@@ -85,6 +86,34 @@ func TestOnlyTheReplicasOfADivisionsNewHalfCountAsItsCopies(t *testing.T) {
 		sectors := ask[struct{ Sectors []struct{ Copies int } }](t, c, 0, "GET /v1/history", "", http.StatusOK).Sectors
 		if len(sectors) != 2 || sectors[1].Copies != 3 {
 			t.Errorf("the copies are %+v, after %s", sectors, said)
+		}
+	})
+}
+
+func TestANewHalfNeverDeniesAStoredPictureOfTheWhole(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: sound, Nodes: 1, Edition: "-old"})
+		keepScanning(t, c, "east", 0.5)
+		oldMs := (time.Now().Unix() + 5) * 1000
+		time.Sleep(30 * time.Second)
+		c.Machines[0].Stop()
+		c.Machines[0].Install("-new")
+		c.Machines[0].Start()
+		c.AwaitReady()
+		var division coast.Division
+		if _, said := c.Request(0, http.MethodPost, "/v1/sectors/s1/divide", c.AdminToken, nil); json.Unmarshal(said, &division) != nil || division.AtMs == 0 {
+			t.Fatalf("it does not divide: %s", said)
+		}
+		time.Sleep(time.Until(time.UnixMilli(division.AtMs - 1000)))
+		for i := range 40 {
+			for _, region := range []string{"r01", "r02"} {
+				status, answer := c.Request(0, http.MethodGet, fmt.Sprintf("/v1/regions/%s/pictures/%d", region, oldMs), c.ConsoleToken, nil)
+				if isStarting := i < 10 && status == http.StatusServiceUnavailable; status != http.StatusOK && !isStarting {
+					t.Fatalf("%v after the division, %s gives %d %s", time.Since(time.UnixMilli(division.AtMs)), region, status, answer)
+				}
+			}
+			time.Sleep(500 * time.Millisecond)
 		}
 	})
 }
