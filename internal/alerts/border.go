@@ -2,6 +2,7 @@ package alerts
 
 import (
 	"slices"
+	"sync"
 
 	"coastpic/api"
 	"coastpic/internal/identity"
@@ -30,6 +31,49 @@ func (f *fleet) takeAliases(aliases []identity.Transfer) {
 	for _, alias := range aliases {
 		if f.isForeign(alias.ID) {
 			f.register.Adopt(alias, f.timeMs, knownBetter)
+		}
+	}
+}
+
+// joinFromAbroad lets a neighbour's id lead to the track that its vessel has turned up as, so that its note follows.
+func (f *fleet) joinFromAbroad(second Second) {
+	if second.Shared == nil {
+		return
+	}
+	remembered := sync.OnceValue(f.indexLost)
+	join := func(id, heir string, sure bool) {
+		_, shown := f.place(id)
+		if i, found := f.place(f.register.Present(heir)); found && !shown && f.register.Present(id) == id && remembered()[id] == nil {
+			if f.rename(identity.Renamed, id, i); !sure || f.timeMs-f.vessels[i].BornMs > oldestMs {
+				f.vessels[i].reacquire(f.timeMs)
+			}
+			f.vessels[i].BornMs = min(f.vessels[i].BornMs, f.timeMs-establishedMs) // it has a past, and so is no fleeting echo
+		}
+	}
+	for _, e := range second.Events {
+		if e.Kind == identity.Joined && second.Shared(e.ID) {
+			join(e.ID, e.Other, true)
+		}
+	}
+	for _, e := range f.returns(second.Events) {
+		if second.Shared(e.ID) {
+			join(e.ID, e.Other, false)
+		}
+	}
+	for _, heir := range second.Heirs {
+		join(heir.Was[0], heir.ID, false)
+	}
+}
+
+// markFound ends the search for the lost vessels that have turned up in other sectors.
+func (f *fleet) markFound(found []identity.Transfer) {
+	heirs := map[string]string{}
+	for _, track := range found {
+		heirs[track.Was[0]] = track.ID
+	}
+	for k := 0; k < len(f.lost) && len(heirs) > 0; k++ {
+		if l := f.lost[k]; heirs[l.Vessel.ID] != "" {
+			f.lost[k] = &lost{l.Vessel, l.LostMs, heirs[l.Vessel.ID]}
 		}
 	}
 }

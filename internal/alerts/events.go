@@ -144,7 +144,7 @@ func (f *fleet) heirByMMSI(l *lost) (heir int, found bool) {
 // joinReturned joins each dark vessel that has plainly come out of a shadow to the one that went in. That stays among the lost,
 // since only its motion says so.
 func (f *fleet) joinReturned(events []identity.Event) {
-	heirs := f.heirsOf(identity.Returns(events), nil)
+	heirs := f.heirsOf(f.returns(events), nil)
 	for k := len(f.lost) - 1; k >= 0 && len(heirs) > 0 && f.timeMs-f.lost[k].LostMs <= longestShadowMs; k-- {
 		l := f.lost[k]
 		h, found := heirs[l.Vessel.ID]
@@ -158,6 +158,20 @@ func (f *fleet) joinReturned(events []identity.Event) {
 			f.rename(identity.Joined, l.Vessel.ID, h.place)
 		}
 	}
+}
+
+// returns settles which vessels have returned. An id that has passed into another candidate is no rival to that.
+func (f *fleet) returns(events []identity.Event) []identity.Event {
+	var settled []identity.Event
+	for _, e := range events {
+		all := e.Candidates
+		e.Candidates = slices.DeleteFunc(slices.Clone(all), func(c identity.Candidate) bool {
+			present := f.register.Present(c.ID)
+			return present != c.ID && slices.ContainsFunc(all, func(other identity.Candidate) bool { return other.ID == present })
+		})
+		settled = append(settled, e)
+	}
+	return identity.Returns(settled)
 }
 
 func (f *fleet) join(place int, former *vessel) {

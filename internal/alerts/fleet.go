@@ -45,6 +45,8 @@ func followVessels(before *Memory, second Second, sensors *sensors) *fleet {
 	f.lost = f.joinMissing(slices.Concat(before.Lost, vanished), born, second)
 	f.joinReturned(second.Events)
 	f.trimLost()
+	f.joinFromAbroad(second)
+	f.markFound(second.Found)
 	f.markJumps(before)
 	for i := range f.tracks {
 		f.vessels[i].observe(&f.tracks[i], sensors.testify(&f.tracks[i]), f.timeMs)

@@ -27,3 +27,25 @@ func TestMailThatAWaitingFinalTakesReachesTheLivePictures(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeOfASiteHoldsInTheNextSectorFromItsSecond(t *testing.T) {
+	c := borderedCoast().Coast
+	c.Sites[0].Kind = coast.AIS
+	p, site := newPair(coast.NewLayout(c), promptly), c.Sites[0]
+	for tenth := range 400 {
+		nowMs := milliseconds(float64(tenth) / 10)
+		switch p.tick(nowMs); tenth {
+		case 100:
+			p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: parseReports(0, "1,mmsi=235000001,e=5000")}})
+		case 200:
+			vaguer := &api.Site{ID: site.ID, Kind: "ais", Lat: site.Lat, Lon: site.Lon, RangeM: site.RangeM, MinSigmaM: 300}
+			p.apply(0, nowMs, sector.Record{Act: &api.Act{ID: "1", Kind: api.PutSite, Site: vaguer, EffectMs: milliseconds(25)}})
+			p.apply(1, nowMs, sector.Record{Mail: &sector.Mail{Standings: p.sectors[0].Roll().Standings()}})
+		}
+	}
+	for second, vague := range map[float64]bool{24: false, 25: true} {
+		if track := cutAt(p.cuts[1], second, sector.FinalRevision).Tiles[0].Tracks()[0]; (track.Cov[0] >= 300*300) != vague {
+			t.Errorf("in the east's final of second %v, the variance is %.0f", second, track.Cov[0])
+		}
+	}
+}

@@ -28,6 +28,9 @@ func (s *Sector) hearOfAlerts(notice border.Notice) {
 	if len(notice.NotedShips) > 0 {
 		s.watch.NotedShips = slices.Concat(s.watch.NotedShips, notice.NotedShips)
 	}
+	for _, found := range notice.Found {
+		s.watch.Found = append(slices.Clip(s.watch.Found), identity.Transfer{ID: found.ID, Was: []string{found.Was}})
+	}
 	s.watch.Aliases = slices.Clip(s.watch.Aliases)
 	for _, claim := range notice.Claims {
 		s.watch.Aliases = append(s.watch.Aliases, identity.Transfer{ID: claim.ID, Was: claim.Was})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
@@ -169,8 +170,21 @@ func (s *Sector) divideBy(timeMs int64) {
 		}
 		s.sites = s.sites.keeping(within, d.AtMs)
 		s.watch.halve(within)
+		s.titleMissing()
 		s.overtaking = overtaking{} // the live steps need the titles of the last finals
 	}
+}
+
+// titleMissing comes just after a division.
+func (s *Sector) titleMissing() {
+	before, memory, side, sites := s.final.border, s.final.sound, s.side, s.sites
+	s.final.border = sync.OnceValue(func() reviewed {
+		half := before()
+		if whole := memory().Export(sites.At(maxTimeMs), border.MostLostLabels); whole != nil {
+			half.Register = half.Divided(side, whole)
+		}
+		return half
+	})
 }
 
 // endWaitsBy ends every wait for mail if a division comes by some time. The halves share those finals, but not the later mail.

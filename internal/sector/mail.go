@@ -301,7 +301,10 @@ func (s *Sector) noteMissed(mail *Mail) {
 // isTooLate reports whether some final has been cut without a guest's standing. One that waits has its standings fixed too.
 func (s *Sector) isTooLate(word SiteStandings) bool {
 	list := &s.sites.list
-	return word.AsOf > list.Told[word.Site] && slices.ContainsFunc(word.Changes, func(c StandingChange) bool {
+	if word.AsOf <= list.Told[word.Site] {
+		return false
+	}
+	return s.isDescribedTooLate(word) || slices.ContainsFunc(word.Changes, func(c StandingChange) bool {
 		unknown := c.EffectMs > lastFinalMs(list.Told[word.Site]>>placeBits) && c.Standing != list.Standings.of(word.Site, c.EffectMs, endOfLog)
 		return unknown && c.EffectMs <= s.final.timeMs && s.sites.hasBy(word.Site, s.final.timeMs)
 	})

@@ -119,6 +119,9 @@ func partsOf(notice border.Notice) (parts []border.Notice) {
 	inParts(notice.Lost, parcelBytes, func(l *border.Lost) int { return jsonBytes(l) }, func(lost []border.Lost, _ int) {
 		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Lost: lost})
 	})
+	inParts(notice.Found, parcelBytes, func(r *tracking.Renaming) int { return jsonBytes(r) }, func(found []tracking.Renaming, _ int) {
+		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Found: found})
+	})
 	inParts(notice.NotedShips, parcelBytes, func(s *alerts.NotedShip) int { return jsonBytes(s) }, func(ships []alerts.NotedShip, _ int) {
 		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), NotedShips: ships})
 	})

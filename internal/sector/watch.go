@@ -35,6 +35,7 @@ type orders struct {
 	SwitchedOff []string            `json:"switched_off,omitempty"`
 	NotedShips  []alerts.NotedShip  `json:"noted_ships,omitempty"` // that other sectors show
 	Aliases     []identity.Transfer `json:"aliases,omitempty"`     // of the vessels that they claim
+	Found       []identity.Transfer `json:"found,omitempty"`       // their tracks of lost vessels
 	// Skipped means that the next step follows a skip, and so sets aside any act that makes it panic.
 	Skipped bool `json:"skipped,omitempty"`
 }
@@ -70,7 +71,7 @@ func (o *orders) takeDue(second *alerts.Second) {
 	second.Adrift, o.Pending, o.Calls, o.Adrift = o.Adrift, nil, nil, nil
 	second.SwitchedOff, o.SwitchedOff = o.SwitchedOff, nil
 	second.NotedShips, o.NotedShips = o.NotedShips, nil
-	second.Aliases, o.Aliases = o.Aliases, nil
+	second.Aliases, second.Found, o.Aliases, o.Found = o.Aliases, o.Found, nil, nil
 	for _, act := range acts {
 		if act.EffectMs <= second.TimeMs {
 			second.Acts = append(second.Acts, act)
@@ -155,6 +156,7 @@ func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 			register := live.border().Register
 			second.Tracks, second.Owns = tracks(), func(t *api.Track) bool { return register.Owns(side, timeMs, t) }
 			second.Claimed = func(id string) bool { _, titled := register.Titles[id]; return titled }
+			second.Shared, second.Heirs = func(id string) bool { return register.WasShared(side, id) }, register.Heirs()
 			second.Precedes = func(t *api.Track) bool { return register.Precedes(side, timeMs, t) }
 			second.Events, second.Forgotten = live.step().Events(before().memory.EventsMs), live.step().Forgotten()
 			second.DisplacedM = live.step().DisplacedM()

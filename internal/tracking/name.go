@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/tracking/geo"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -154,7 +155,7 @@ func noteRenamings(vessels []vessel, now *moment) {
 	for g := range vessels {
 		for _, r := range formers[vessels[g].id] {
 			if r.Maybe {
-				vessels[g].noteCandidates(now.TimeMs, candidate{parseID(r.Was), 1})
+				vessels[g].noteCandidates(now.TimeMs, candidate{parseID(r.Was), cmp.Or(r.Odds, 1)})
 			} else {
 				vessels[g].noteFormer(parseID(r.Was), now.TimeMs)
 			}
@@ -378,13 +379,20 @@ func claimGiven(claims []claim, vessels []vessel, links []link, s *scene.Scene, 
 		}
 		id := parseID(name.ID)
 		switch g := bearerOf(id, votes.winner(), links, vessels); {
-		case g == none || id == 0:
+		case g == none || id == 0 || !name.isNear(now.place(&s.Groups[g].Point)):
+		case name.IfNew && vessels[g].id != 0 && !vessels[g].provisional:
 		case byName+votes.most() > claims[g].strength:
 			if claims[g] = (claim{id, now.TimeMs - youngMs, byName + votes.most()}); vessels[g].id != id {
 				vessels[g].remember(&name, now.TimeMs)
 			}
 		}
 	}
+}
+
+// isNear reports whether a vessel can be the one that is meant. Its sites may have given the labels to another since.
+func (n *Name) isNear(lat, lon float64) bool {
+	const furthestM = 1000
+	return n.Lat == 0 && n.Lon == 0 || geo.Within(furthestM, n.Lat, n.Lon, lat, lon)
 }
 
 // believeGiven has a vessel coast that comes with an id and a report which is overdue, since a neighbour has shown it.

@@ -60,7 +60,7 @@ func (n *node) sites(w http.ResponseWriter, r *http.Request) {
 func (s Sites) doubtSilences(answered censusReturn) {
 	for i := range s.Sites {
 		site := &s.Sites[i]
-		if _, known := answered.logged[site.ID]; !known && site.State == "silent" && site.LastRefusalMs <= site.LastHeardMs {
+		if _, known := answered.logged[site.ID]; !known && site.State == "silent" {
 			site.State, site.Reason = "unknown", "its sector has not told this node when it was last heard"
 		}
 	}

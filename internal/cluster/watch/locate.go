@@ -2,6 +2,7 @@ package watch
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"coastpic/internal/sector"
@@ -9,6 +10,8 @@ import (
 
 // hearWithin is how long a version that is next may take to be announced here, after another node has served it.
 const hearWithin = 100 * time.Millisecond
+
+var errOverdue = errors.New("that picture is due, and has not been made yet: ask again shortly")
 
 // locate works out which version a moment means.
 func (h *Hub) locate(ctx context.Context, region int, m moment) (question, error) {
@@ -29,6 +32,9 @@ func (h *Hub) locate(ctx context.Context, region int, m moment) (question, error
 		return q, nil
 	}
 	if reach(ctx, feed.current, q.Version, hearWithin).newest() < q.Version {
+		if sector.CutMs(q.Version.timeMs(), q.Version.revision()) <= h.config.NowMs() {
+			return q, errOverdue
+		}
 		return q, ErrNotKept
 	}
 	return q, nil

@@ -108,8 +108,10 @@ type Notice struct {
 	Followed []string `json:"followed,omitempty"`
 	// Renamings are the sender's ids that have lately ended in other sectors' tracks.
 	Renamings []tracking.Renaming `json:"renamings,omitempty"`
-	// Lost are the vessels that the sender has lost before any neighbour took up their ids. They come with only some notices.
+	// Lost are the vessels that the sender has lost while no neighbour followed them. Each comes with only some notices.
 	Lost []Lost `json:"lost,omitempty"`
+	// Found are the sender's tracks of vessels that any sector had lost.
+	Found []tracking.Renaming `json:"found,omitempty"`
 	// Leaps are of the broadcasts that the sender has lately heard.
 	Leaps []tracking.Distrust `json:"leaps,omitempty"`
 	// NotedShips are for every sector, and come with only some notices.
@@ -123,7 +125,7 @@ func (n *Notice) Empty() bool {
 
 // ChangesFinals reports whether the notice has anything that can change a track.
 func (n *Notice) ChangesFinals() bool {
-	return len(n.Claims)+len(n.Followed)+len(n.Renamings)+len(n.Lost)+len(n.Leaps) > 0
+	return len(n.Claims)+len(n.Followed)+len(n.Renamings)+len(n.Lost)+len(n.Found)+len(n.Leaps) > 0
 }
 
 // Side is one sector's place on the coast.
@@ -167,6 +169,8 @@ func (s *Side) has(region int) bool { return s.layout.Regions[region].Sector == 
 type Register struct {
 	TimeMs int64            `json:"time_ms,omitempty"` // of the final
 	Titles map[string]Entry `json:"titles"`
+	// Sought are the vessels that neighbours have lost.
+	Sought []Lost `json:"-"`
 	// Names are for the next steps of both memories to take over.
 	Names []tracking.Name `json:"-"`
 	// Renamings are for them to list.
@@ -184,7 +188,7 @@ type Entry struct {
 	Title
 	HeardMs int64 `json:"heard_ms"`
 	SeenMs  int64 `json:"seen_ms"`
-	// Known means that another sector has had the id. Until then, Last is its vessel as it was last seen near a border.
+	// Known means that another sector has had the id. Last is its vessel as it was last seen, unless a neighbour followed it.
 	Known bool  `json:"known,omitempty"`
 	Last  *Lost `json:"last,omitempty"`
 	// FollowedMs is the last final that had a neighbour's word that it has a track with the id.
@@ -201,6 +205,12 @@ func (r Register) Owns(side *Side, timeMs int64, track *api.Track) bool {
 		return side.Holds(track.Lat, track.Lon)
 	}
 	return side.has(entry.regionAt(timeMs)) && (side.isTold(entry, timeMs) || side.Holds(track.Lat, track.Lon))
+}
+
+// WasShared reports whether another sector has had an id.
+func (r Register) WasShared(side *Side, id string) bool {
+	entry, titled := r.Titles[id]
+	return entry.Known || titled && side.wasWholeAt(entry.SinceMs)
 }
 
 // Precedes reports whether a sector comes before the owner of a track that it does not own. Sectors go by their first regions,

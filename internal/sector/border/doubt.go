@@ -66,7 +66,7 @@ func (r Register) mayHaveTwoIDs(side *Side, timeMs int64, track *api.Track, own 
 	switch {
 	case side.inland.Contains(track.Lat, track.Lon):
 		return false
-	case slices.ContainsFunc(track.Sources, isClaimed):
+	case !side.offing.Contains(track.Lat, track.Lon), slices.ContainsFunc(track.Sources, isClaimed):
 		return true
 	case own.FollowedMs != 0 && own.FollowedMs == r.TimeMs:
 		return false

@@ -30,12 +30,12 @@ func (r Register) Lapses(side *Side, timeMs int64, word Word) func(id string, la
 			return tracking.AnotherID(id, side.Mint, timeMs)
 		case !titled || side.has(entry.regionAt(timeMs)) || !side.Holds(lat, lon):
 			return ""
-		case r.isUnclaimed(side, entry, word.Doubt.meets(Course{lat, lon, lat, lon})):
+		case side.isOutOfSight(entry.Title, timeMs, lat, lon), r.isUnclaimed(side, entry, word.Doubt.meets(Course{lat, lon, lat, lon})):
 			return side.successor(id, entry)
 		}
 		for _, h := range word.Holders {
 			if slices.Contains(h.Regions, entry.regionAt(timeMs)) {
-				return h.successor(side, id, entry, lat, lon)
+				return h.successor(side, id, entry)
 			}
 		}
 		return ""
@@ -53,6 +53,11 @@ func (r Register) isUnclaimed(side *Side, entry Entry, mailLacks bool) bool {
 	return entry.HeardMs < r.TimeMs && !wasOwn
 }
 
+// isOutOfSight reports whether a vessel is about to leave the reach of the neighbour that holds its title. No claim can then vouch for it.
+func (s *Side) isOutOfSight(title Title, timeMs int64, lat, lon float64) bool {
+	return !s.has(title.regionAt(timeMs)) && s.unreached.Contains(lat, lon)
+}
+
 func (e Entry) hasLapsedBy(finalMs int64) bool {
 	return finalMs-max(e.HeardMs, e.FromMs) > lapsesAfterMs
 }
@@ -63,7 +68,10 @@ func (s *Side) successor(lapsed string, entry Entry) string {
 
 // lapse renames a final's track if a neighbour holds its title and does not claim it. That very final shows it under the new id.
 func (v *review) lapse(track *api.Track, entry Entry) {
-	if !v.isUnclaimed(v.Side, entry, v.doubt.covers(track)) || !v.Holds(track.Lat, track.Lon) && (v.doubt.covers(track) || !v.straddles(track)) {
+	mailLacks, claim := v.doubt.covers(track), v.claims[track.ID]
+	onAnother := claim != nil && !claim.isAt(track) && labelsIn(claim.Labels, track) == 0
+	unclaimed := onAnother || v.isUnclaimed(v.Side, entry, mailLacks)
+	if !unclaimed || !v.Holds(track.Lat, track.Lon) && (mailLacks || !v.straddles(track)) {
 		return
 	}
 	if v.Lapsed == nil {

@@ -1,24 +1,30 @@
 package border
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/identity"
 	"coastpic/internal/tracking"
 	"coastpic/internal/tracking/geo"
 )
 
-// While it is unreported or mail is stalled, a vessel can sail right out of one sector's sight, and get a new id in the next. No claim then ever
-// brings the two ids together. So a sector goes on telling of each vessel that it lost before any neighbour had taken up its id.
+// While it is unreported or mail is stalled, a vessel can sail right out of one sector's sight, and get a new id in the next.
+// No claim then ever brings the two ids together. So a sector tells of each vessel that it loses while no neighbour follows it,
+// and the neighbours seek it among their newcomers.
 
 const (
-	// lostToldForMs is how long a stall may last, and lostToldEveryMs how often the word is repeated.
-	lostToldForMs, lostToldEveryMs = 10 * 60_000, 5000
+	// soughtForMs is as long as the tracker remembers a vessel.
+	soughtForMs = 30 * 60_000
+	// The word is repeated in case it was missed: often for a vessel on the border, which only stalled mail leaves unfollowed.
+	nearToldEveryMs, farToldEveryMs = 5000, 120_000
 	// An id that is younger than this may change without a word.
-	establishedMs  = 15_000
-	mostLostLabels = 8
+	establishedMs = 15_000
+	// MostLostLabels are told of a vessel.
+	MostLostLabels = 8
 )
 
 // Lost is a vessel as its sector last saw it.
@@ -31,19 +37,55 @@ type Lost struct {
 	Vn     float64          `json:"vn"`
 	MMSI   uint32           `json:"mmsi,omitempty"`
 	Labels []tracking.Label `json:"labels"`
+	// Heir is the track that a sector which seeks it has taken for it.
+	Heir string `json:"-"`
 }
 
 // lastSight returns what would have to be told of a track if it were lost now, or nil.
 func (v *review) lastSight(track *api.Track, entry Entry) *Lost {
-	if entry.Known || v.timeMs-entry.SinceMs < establishedMs || v.remote.Contains(track.Lat, track.Lon) {
+	followed := entry.Known && (!v.has(entry.After) || v.timeMs-entry.FollowedMs <= lapsesAfterMs)
+	young := v.timeMs-entry.SinceMs < establishedMs && !v.wasWholeAt(entry.SinceMs)
+	if followed || young || v.remote.Contains(track.Lat, track.Lon) {
 		return nil
 	}
 	labels := labelsOf(track)
-	return &Lost{track.ID, v.timeMs, track.Lat, track.Lon, track.Ve, track.Vn, track.MMSI, labels[:min(len(labels), mostLostLabels)]}
+	return &Lost{track.ID, v.timeMs, track.Lat, track.Lon, track.Ve, track.Vn, track.MMSI, labels[:min(len(labels), MostLostLabels)], ""}
 }
 
-// markKnown notes that a neighbour has some ids, which so need never be told of.
-func (v *review) markKnown(ids []string) {
+// Divided returns one half's register, with titles for the vessels that the whole remembered and did not show. Either half may find those again.
+func (r Register) Divided(side *Side, whole *tracking.Fleet) Register {
+	r.Titles, r.Sought = maps.Collect(maps.All(r.Titles)), slices.Clip(r.Sought)
+	missing := slices.Clip(whole.Vessels)
+	for _, gap := range whole.Gaps {
+		if _, titled := r.Titles[gap.ID]; !titled && gap.BackMs == 0 {
+			missing = append(missing, tracking.Vessel{ID: gap.ID, Absorbed: gap.Absorbed, MMSI: gap.MMSI, Last: gap.Last})
+		}
+	}
+	entered := map[string]bool{}
+	for _, vessel := range missing {
+		entry, titled := r.Titles[vessel.ID]
+		if vessel.ID == "" || vessel.Shown || vessel.Absorbed || entered[vessel.ID] {
+			continue
+		}
+		entered[vessel.ID] = true
+		last := vessel.Last
+		lost := Lost{ID: vessel.ID, TimeMs: last.TimeMs, Lat: last.Lat, Lon: last.Lon, Ve: last.Ve, Vn: last.Vn, MMSI: vessel.MMSI}
+		for _, track := range vessel.Tracks {
+			lost.Labels = append(lost.Labels, tracking.Label{Site: track.Site, Label: track.Label})
+		}
+		if home := side.layout.Locate(last.Lat, last.Lon); !titled {
+			entry.Title = Title{Before: home, After: home, FromMs: last.TimeMs, SinceMs: last.TimeMs}
+		}
+		if entry.SeenMs, entry.Known = whole.TimeMs, true; !side.has(entry.After) {
+			r.Sought, entry.Last = append(r.Sought, lost), nil
+		}
+		r.Titles[vessel.ID] = entry
+	}
+	return r
+}
+
+// markFollowed notes that a neighbour has tracks with some ids, which so need not be told of.
+func (v *review) markFollowed(ids []string) {
 	for _, id := range ids {
 		if entry, titled := v.Titles[id]; titled {
 			entry.Known, entry.Last, entry.FollowedMs = true, nil, v.timeMs
@@ -52,47 +94,124 @@ func (v *review) markKnown(ids []string) {
 	}
 }
 
-func (v *review) lostToTell() (lost []Lost) {
-	if v.timeMs%lostToldEveryMs != 0 {
-		return nil
-	}
-	byID := map[string]*Lost{}
-	for id, entry := range v.Titles {
-		if entry.Last != nil && entry.SeenMs < v.timeMs && v.timeMs-entry.SeenMs <= lostToldForMs {
-			byID[id] = entry.Last
+// markFound notes that the vessels of some ids go on under others.
+func (v *review) markFound(ids ...string) {
+	for _, id := range ids {
+		if entry := v.Titles[id]; entry.Last != nil && entry.SeenMs < v.timeMs {
+			entry.Last = nil
+			v.Titles[id] = entry
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(byID)) {
-		lost = append(lost, *byID[id])
+}
+
+func (v *review) lostToTell() (lost []Lost) {
+	for _, entry := range v.Titles {
+		if entry.Last == nil {
+			continue
+		}
+		everyMs, ageMs := int64(nearToldEveryMs), v.timeMs-entry.SeenMs
+		if v.unclaimed.Contains(entry.Last.Lat, entry.Last.Lon) {
+			everyMs = farToldEveryMs
+		}
+		if ageMs%everyMs == 1000 && ageMs <= soughtForMs {
+			lost = append(lost, *entry.Last)
+		}
 	}
+	slices.SortFunc(lost, func(a, b Lost) int { return cmp.Compare(a.ID, b.ID) })
 	return lost
 }
 
-// heirsOf returns the tracks that may be a neighbour's lost vessel. One that has its MMSI, or most of its labels, is sure.
-func (v *review) heirsOf(lost *Lost, tracks []api.Track) (heirs []tracking.Renaming) {
-	const slackM, fastestMps, nearM, driftMps = 500, 25, 200, 1
-	if _, heardOf := v.Titles[lost.ID]; heardOf {
+// seek brings the sought vessels up to date, and returns the tracks that may be those.
+func (v *review) seek(before []Lost, notices []Notice, tracks []api.Track) (heirs []tracking.Renaming) {
+	var told []Lost
+	outdated := map[string]bool{}
+	for _, notice := range notices {
+		for _, lost := range notice.Lost {
+			told, outdated[lost.ID] = append(told, lost), true
+		}
+		for _, found := range notice.Found {
+			outdated[found.Was] = true
+			v.markFound(found.Was)
+		}
+	}
+	v.Sought = slices.DeleteFunc(slices.Clone(before), func(l Lost) bool {
+		return outdated[l.ID] || v.timeMs-l.TimeMs > soughtForMs || v.Titles[l.ID].SeenMs == v.timeMs
+	})
+	if len(v.Sought)+len(told) == 0 {
+		v.Sought = nil // as it is after a snapshot
 		return nil
 	}
-	scale, seconds := geo.ScaleAt(lost.Lat), float64(v.timeMs-lost.TimeMs)/1000
-	speed := math.Sqrt(float64(lost.Ve*lost.Ve) + float64(lost.Vn*lost.Vn))
-	reachM, onCourseM := slackM+float64(fastestMps*seconds), nearM+float64((driftMps+float64(speed/2))*seconds)
+	var near, young []newcomer
 	for i := range tracks {
-		t := &tracks[i]
+		if entry, titled := v.Titles[tracks[i].ID]; titled && v.has(entry.regionAt(v.timeMs)) && !v.remote.Contains(tracks[i].Lat, tracks[i].Lon) {
+			if near = append(near, newcomer{&tracks[i], entry.SinceMs}); v.timeMs-entry.SinceMs < establishedMs {
+				young = append(young, newcomer{&tracks[i], entry.SinceMs})
+			}
+		}
+	}
+	for i := range v.Sought {
+		heirs = append(heirs, v.find(&v.Sought[i], young)...)
+	}
+	for i := range told {
+		heirs = append(heirs, v.find(&told[i], near)...)
+	}
+	v.Sought = append(v.Sought, told...)
+	return heirs
+}
+
+// find returns a sought vessel's heirs. If there is plainly one, the search ends in every sector.
+func (v *review) find(lost *Lost, tracks []newcomer) []tracking.Renaming {
+	if lost.Heir != "" {
+		return nil
+	}
+	heirs := v.heirsOf(lost, tracks)
+	if len(heirs) == 1 && (!heirs[0].Maybe || heirs[0].Odds != 0) {
+		lost.Heir, v.found = heirs[0].ID, append(v.found, heirs[0])
+	}
+	return heirs
+}
+
+// Heirs returns the sector's tracks that it takes for neighbours' lost vessels.
+func (r Register) Heirs() (heirs []identity.Transfer) {
+	for _, lost := range r.Sought {
+		if lost.Heir != "" {
+			heirs = append(heirs, identity.Transfer{ID: lost.Heir, Was: []string{lost.ID}})
+		}
+	}
+	return heirs
+}
+
+// newcomer is one of the sector's own tracks, with the time of its title.
+type newcomer struct {
+	*api.Track
+	sinceMs int64
+}
+
+// heirsOf returns the tracks that may be a neighbour's lost vessel. One that has its MMSI is sure. So is one on its course that has
+// most of its labels, unless it has come a long way unseen, since labels are reused.
+func (v *review) heirsOf(lost *Lost, tracks []newcomer) (heirs []tracking.Renaming) {
+	const slackM, fastestMps, nearM, driftMps, plainOdds = 500, 25, 200, 1, 1000
+	scale, seconds := geo.ScaleAt(lost.Lat), float64(v.timeMs-lost.TimeMs)/1000
+	speed, inSight := math.Sqrt(float64(lost.Ve*lost.Ve)+float64(lost.Vn*lost.Vn)), v.reach.Contains(lost.Lat, lost.Lon)
+	reachM, onCourseM := slackM+float64(fastestMps*seconds), nearM+float64((driftMps+float64(speed/2))*seconds)
+	for _, t := range tracks {
 		north := float64((t.Lat-lost.Lat)*scale.NorthM) - float64(lost.Vn*seconds)
-		if math.Abs(north) > reachM {
+		if t.MMSI != 0 && t.MMSI != lost.MMSI || math.Abs(north) > reachM || !inSight && t.sinceMs < lost.TimeMs-establishedMs {
 			continue
 		}
 		east := float64(geo.WrapLon(t.Lon-lost.Lon)*scale.EastM) - float64(lost.Ve*seconds)
 		offM, heir := math.Sqrt(float64(east*east)+float64(north*north)), tracking.Renaming{ID: t.ID, Was: lost.ID}
 		switch {
-		case lost.MMSI != 0 && t.MMSI == lost.MMSI && t.Flags&api.MMSIConflict == 0 && offM <= reachM:
+		case t.MMSI != 0 && t.Flags&api.MMSIConflict == 0 && offM <= reachM:
 			return []tracking.Renaming{heir}
 		case offM > onCourseM, t.MMSI != 0:
-		case 2*lost.labelsIn(t) > len(lost.Labels):
-			heir.Maybe = !v.reach.Contains(lost.Lat, lost.Lon) // it has come a long way unseen, and labels are reused
+		case 2*labelsIn(lost.Labels, t.Track) > len(lost.Labels) && (inSight || lost.movesAs(t.Track)):
+			heir.Maybe, heir.Odds = !inSight, plainOdds
 			return []tracking.Renaming{heir}
-		case v.Holds(lost.Lat, lost.Lon) && !v.Titles[t.ID].Known:
+		case offM <= nearM && lost.movesAs(t.Track):
+			heir.Maybe, heir.Odds = true, plainOdds
+			heirs = append(heirs, heir)
+		case (v.Holds(lost.Lat, lost.Lon) || lost.movesAs(t.Track)) && !v.Titles[t.ID].Known:
 			heir.Maybe = true
 			heirs = append(heirs, heir)
 		}
@@ -100,9 +219,14 @@ func (v *review) heirsOf(lost *Lost, tracks []api.Track) (heirs []tracking.Renam
 	return heirs
 }
 
-func (l *Lost) labelsIn(track *api.Track) (count int) {
-	for _, label := range labelsOf(track) {
-		if slices.Contains(l.Labels, label) {
+func (l *Lost) movesAs(track *api.Track) bool {
+	const alikeMps = 2
+	return math.Abs(track.Ve-l.Ve) <= alikeMps && math.Abs(track.Vn-l.Vn) <= alikeMps
+}
+
+func labelsIn(labels []tracking.Label, track *api.Track) (count int) {
+	for _, source := range track.Sources {
+		if slices.Contains(labels, tracking.Label{Site: source.Site, Label: source.Label}) {
 			count++
 		}
 	}

@@ -24,7 +24,7 @@ func (r Register) Heeding(side *Side, notices []Notice) Register {
 				v.hear(&claim)
 			}
 			if !titled && !side.offing.Contains(claim.Lat, claim.Lon) { // a nearer one may yet give way to an id of the sector's own
-				r.Names = append(slices.Clip(r.Names), tracking.Name{ID: claim.ID, Labels: claim.Labels, MMSI: claim.MMSI, Particulars: claim.Particulars})
+				r.Names = append(slices.Clip(r.Names), tracking.Name{ID: claim.ID, Labels: claim.Labels, Lat: claim.Lat, Lon: claim.Lon, IfNew: true, MMSI: claim.MMSI, Particulars: claim.Particulars})
 			}
 		}
 	}
@@ -57,13 +57,13 @@ func (r Register) WithoutGifts(h Holder) Register {
 }
 
 // successor returns the id that one of the holder's vessels gets in the sector's waters, or "" if the holder is showing it.
-// One that rests goes on showing it, unless it has fallen silent, is losing sight of it, or had no title for it.
-func (h Holder) successor(side *Side, id string, entry Entry, lat, lon float64) string {
+// One that rests goes on showing it, unless it has fallen silent, or had no title for it.
+func (h Holder) successor(side *Side, id string, entry Entry) string {
 	untitled := entry.SinceMs > h.RestsOnMs
 	switch {
 	case h.RestsOnMs == 0 && entry.hasLapsedBy(h.DueMs):
 		return side.successor(id, entry)
-	case h.RestsOnMs != 0 && (h.DueMs != 0 || side.unreached.Contains(lat, lon) || untitled):
+	case h.RestsOnMs != 0 && (h.DueMs != 0 || untitled):
 		return tracking.AnotherID(id, side.Mint, entry.FromMs)
 	}
 	return ""

@@ -2,7 +2,6 @@ package border
 
 import (
 	"maps"
-	"math"
 
 	"coastpic/api"
 	"coastpic/internal/tracking"
@@ -15,15 +14,17 @@ type review struct {
 	*Side
 	timeMs int64
 	doubt  Doubt
+	claims map[string]*Claim // the neighbours', by id
+	found  []tracking.Renaming
 }
 
 // Review returns the register after a final, which has all of a sector's tracks, its neighbours' too. It first takes in
 // the notices that are due. It also returns the sector's own notice, which is yet to be signed.
 func (r Register) Review(side *Side, doubt Doubt, timeMs int64, tracks []api.Track, notices []Notice) (Register, Notice) {
-	v := review{Register: Register{TimeMs: timeMs, Titles: make(map[string]Entry, len(r.Titles))}, Side: side, timeMs: timeMs, doubt: doubt}
+	v := review{Register: Register{TimeMs: timeMs, Titles: make(map[string]Entry, len(r.Titles))}, Side: side, timeMs: timeMs, doubt: doubt, claims: map[string]*Claim{}}
 	maps.Copy(v.Titles, r.Titles)
 	maps.DeleteFunc(v.Titles, func(_ string, e Entry) bool {
-		if side.has(e.After) && !e.Known && (e.Last == nil || timeMs-e.SeenMs > lostToldForMs) {
+		if side.has(e.After) && !e.Known && (e.Last == nil || timeMs-e.SeenMs > soughtForMs) {
 			return timeMs-e.SeenMs > ownKeptForMs
 		}
 		return timeMs-e.SeenMs > foreignKeptForMs
@@ -34,10 +35,11 @@ func (r Register) Review(side *Side, doubt Doubt, timeMs int64, tracks []api.Tra
 	for _, notice := range notices {
 		heard, renamings = append(heard, notice.Claims...), append(renamings, notice.Renamings...)
 		v.Leaps = append(v.Leaps, notice.Leaps...)
-		v.markKnown(notice.Followed)
+		v.markFollowed(notice.Followed)
 	}
 	for i := range heard {
 		v.hear(&heard[i])
+		v.claims[heard[i].ID] = &heard[i]
 	}
 	matched := v.match(heard, tracks)
 	v.noteClaimed(heard)
@@ -64,12 +66,12 @@ func (r Register) Review(side *Side, doubt Doubt, timeMs int64, tracks []api.Tra
 	}
 	for _, notice := range notices {
 		renamings = append(renamings, v.rivals(notice, tracks)...)
-		for i := range notice.Lost {
-			renamings = append(renamings, v.heirsOf(&notice.Lost[i], tracks)...)
-		}
 	}
-	v.takeRenamings(renamings, tracks)
-	return v.Register, Notice{TimeMs: timeMs, Claims: claims, Followed: followed, Renamings: v.renamingsToTell(tracks), Lost: v.lostToTell()}
+	for i := range tracks {
+		v.markFound(tracks[i].Was...)
+	}
+	v.takeRenamings(append(renamings, v.seek(r.Sought, notices, tracks)...), tracks)
+	return v.Register, Notice{TimeMs: timeMs, Claims: claims, Followed: followed, Renamings: v.renamingsToTell(tracks), Lost: v.lostToTell(), Found: v.found}
 }
 
 // hear takes a claim's title if it is newer than the one that is known.
@@ -128,7 +130,7 @@ func claimsByLabel(claims []Claim) map[tracking.Label]*Claim {
 func mostShared(track *api.Track, byLabel map[tracking.Label]*Claim) (best *Claim, shared int) {
 	counts := map[*Claim]int{}
 	for _, label := range labelsOf(track) {
-		if claim := byLabel[label]; claim != nil && claim.isNear(track) {
+		if claim := byLabel[label]; claim != nil && claim.isAt(track) { // or its site has given the label to another since
 			if counts[claim]++; counts[claim] > shared {
 				best, shared = claim, counts[claim]
 			}
@@ -137,10 +139,9 @@ func mostShared(track *api.Track, byLabel map[tracking.Label]*Claim) (best *Clai
 	return best, shared
 }
 
-// isNear reports whether a track can be the claim's vessel. A site may have given the labels to another since.
-func (c *Claim) isNear(track *api.Track) bool {
-	scale := geo.ScaleAt(c.Lat)
-	return math.Abs(track.Lat-c.Lat)*scale.NorthM <= ReachM && math.Abs(geo.WrapLon(track.Lon-c.Lon))*scale.EastM <= ReachM
+func (c *Claim) isAt(track *api.Track) bool {
+	const furthestM = 600
+	return geo.Within(furthestM, c.Lat, c.Lon, track.Lat, track.Lon)
 }
 
 // yields reports whether a track is to take a claim's id. Both sectors compare the same two titles, so only one does.
@@ -148,7 +149,7 @@ func (v *review) yields(track *api.Track, claim *Claim) bool {
 	own, titled := v.Titles[track.ID]
 	spokenFor := v.has(own.regionAt(v.timeMs)) || v.has(own.After) || own.HeardMs == v.timeMs
 	switch {
-	case track.ID == claim.ID:
+	case track.ID == claim.ID, v.isOutOfSight(claim.Title, v.timeMs, track.Lat, track.Lon):
 		return false
 	case !titled, !spokenFor:
 		return true
@@ -159,7 +160,7 @@ func (v *review) yields(track *api.Track, claim *Claim) bool {
 }
 
 func (v *review) rename(track *api.Track, name tracking.Name) {
-	name.Labels = labelsOf(track)
+	name.Labels, name.Lat, name.Lon = labelsOf(track), track.Lat, track.Lon
 	v.Names = append(v.Names, name)
 }
 
@@ -179,6 +180,9 @@ func (v *review) enter(track *api.Track) (_ Claim, made bool) {
 		v.lapse(track, entry)
 	case v.timeMs >= entry.FromMs:
 		entry.Title, entry.HeardMs = v.steer(entry.Title, track), v.timeMs
+	}
+	if entry.Last != nil && entry.SeenMs < v.timeMs-1000 {
+		v.found = append(v.found, tracking.Renaming{ID: track.ID, Was: track.ID})
 	}
 	entry.SeenMs, entry.Last = v.timeMs, v.lastSight(track, entry)
 	v.Titles[track.ID] = entry

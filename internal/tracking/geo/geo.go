@@ -55,3 +55,9 @@ func WrapLon(lon float64) float64 {
 	}
 	return lon
 }
+
+// Within reports whether two places lie within a distance of each other, along each axis.
+func Within(distanceM, lat, lon, otherLat, otherLon float64) bool {
+	scale := ScaleAt(lat)
+	return math.Abs(otherLat-lat)*scale.NorthM <= distanceM && math.Abs(WrapLon(otherLon-lon))*scale.EastM <= distanceM
+}
