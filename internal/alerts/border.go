@@ -50,12 +50,16 @@ func (f *fleet) joinFromAbroad(second Second) {
 			f.vessels[i].BornMs = min(f.vessels[i].BornMs, f.timeMs-establishedMs) // it has a past, and so is no fleeting echo
 		}
 	}
+	var events []identity.Event
 	for _, e := range second.Events {
 		if e.Kind == identity.Joined && second.Shared(e.ID) {
 			join(e.ID, e.Other, true)
 		}
+		// An id that only stood in for a neighbour's, and is forgotten, is no rival to that.
+		e.Candidates = slices.DeleteFunc(slices.Clone(e.Candidates), func(c identity.Candidate) bool { return !second.Shared(c.ID) && remembered()[c.ID] == nil })
+		events = append(events, e)
 	}
-	for _, e := range f.returns(second.Events) {
+	for _, e := range f.returns(events) {
 		if second.Shared(e.ID) {
 			join(e.ID, e.Other, false)
 		}
@@ -117,6 +121,17 @@ func (m *Memory) SwitchedOff() map[uint32]bool {
 		}
 	}
 	return mmsis
+}
+
+// Told returns a memory with only what a claim tells of a vessel: its former ids, and whether it is Adrift or SwitchedOff.
+func (m *Memory) Told() *Memory {
+	told := &Memory{Register: m.Register}
+	for _, c := range m.Conditions {
+		if c.Subject.Kind == api.AlertDistress || c.Subject.Kind == api.AlertAISOff {
+			told.Conditions = append(told.Conditions, c)
+		}
+	}
+	return told
 }
 
 // isNeighbours reports whether an alert is another sector's to raise.

@@ -1,6 +1,7 @@
 package offline_test
 
 import (
+	"fmt"
 	"testing"
 
 	"coastpic/api"
@@ -27,7 +28,7 @@ func TestAHalfThatDividesAgainMissesNoMail(t *testing.T) {
 	whole.SitesPerSector, whole.SitesPerRegion = 4, 1
 	var arrivals []*api.Arrival
 	for second := 0; second < 130; second += 2 {
-		arrivals = append(arrivals, broadcast("a", second, 6, 0))
+		arrivals = append(arrivals, broadcast("c", second, 6, 0))
 		if id := map[int]string{2: "s1", 70: "s2"}[second]; id != "" {
 			arrivals = append(arrivals, &api.Arrival{ReceivedMs: startMs + 1000*int64(second), Act: &api.Act{ID: id, Kind: api.Divide, Sector: id}})
 		}
@@ -35,15 +36,16 @@ func TestAHalfThatDividesAgainMissesNoMail(t *testing.T) {
 	checkNoMailMissed(t, coast.NewLayout(whole), arrivals)
 }
 
-// The east goes on telling of a ship that it has lost, while the clock jumps.
+// The east goes on telling of ships that it has lost, one after another, while the clock jumps.
 func TestALongSilenceInARecordingMissesNoMail(t *testing.T) {
-	for firstS := range 5 {
-		var arrivals []*api.Arrival
-		for second := range 610 {
-			if second < 40 || second >= 580 {
-				arrivals = append(arrivals, broadcast("a", firstS+second, 0.1, 1))
-			}
+	var arrivals []*api.Arrival
+	for second := range 140 {
+		for ship := max(0, second-20); ship <= second; ship++ {
+			arrival := broadcast("b", second, []float64{0.01, 0.1}[ship%2], 0)
+			report := &arrival.Scan.Tracks[0]
+			report.Label, report.MMSI, report.Lat = fmt.Sprint(ship), report.MMSI+uint32(ship), report.Lat+float64(ship)/500
+			arrivals = append(arrivals, arrival)
 		}
-		checkNoMailMissed(t, fourSectors, arrivals)
 	}
+	checkNoMailMissed(t, fourSectors, append(arrivals, broadcast("b", 900, 1, 0)))
 }

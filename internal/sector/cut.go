@@ -79,7 +79,10 @@ func (s *Sector) finalCut() *Cut {
 		c.supply = s.openShortcuts()
 	}
 	c.tracks, c.border, c.after, c.callers = s.final.tracks, s.final.border, s.state(), s.final.callers
-	if s.live.hurried || s.Overtakes() && !endsRound(c.TimeMs) && !s.FinalsOnly { // each that is late would keep a live memory
+	if s.Overtakes() && !s.FinalsOnly {
+		c.after = s.lighten(c.after, c.TimeMs)
+	}
+	if s.live.hurried {
 		c.after.live, c.after.branches = nil, nil
 	}
 	if c.lack = s.final.lack; len(s.post.Neighbours) > 0 {

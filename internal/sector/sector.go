@@ -49,6 +49,7 @@ type Sector struct {
 	watch      watch
 	post       post
 	overtaking overtaking
+	packed     packedMemory
 
 	veterans func() Veterans
 }

@@ -156,7 +156,9 @@ func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 			register := live.border().Register
 			second.Tracks, second.Owns = tracks(), func(t *api.Track) bool { return register.Owns(side, timeMs, t) }
 			second.Claimed = func(id string) bool { _, titled := register.Titles[id]; return titled }
-			second.Shared, second.Heirs = func(id string) bool { return register.WasShared(side, id) }, register.Heirs()
+			if len(register.Titles) > 0 {
+				second.Shared, second.Heirs = func(id string) bool { return register.WasShared(side, id) }, register.Heirs()
+			}
 			second.Precedes = func(t *api.Track) bool { return register.Precedes(side, timeMs, t) }
 			second.Events, second.Forgotten = live.step().Events(before().memory.EventsMs), live.step().Forgotten()
 			second.DisplacedM = live.step().DisplacedM()

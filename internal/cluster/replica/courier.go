@@ -22,6 +22,8 @@ const (
 	repeatStandingsEvery = 5 * time.Second
 	// A sector sends no mail while its rules change, or its replicas start, though its log shows no gap. Finals wait for that.
 	startWithin, upgradeWithinMs = 8 * time.Second, 40_000
+	// Over slow links a parcel takes some round trips, and an election with a new courier some more. Finals wait for those too.
+	parcelTrips, electionTrips = 4, 30
 )
 
 // outbox is a replica's mail for all the other sectors. Its lists and its map are only ever replaced.
@@ -173,7 +175,7 @@ func (c *courier) deliver(ctx context.Context, parcel sector.Mail) error {
 	if parcel.Empty() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, parcelWithin)
+	ctx, cancel := context.WithTimeout(ctx, parcelWithin+parcelTrips*c.Log.RoundTrip(c.idOf(c.to)))
 	defer cancel()
 	rules, err := c.rulesOf(c.to)
 	if sector.LayoutOf(rules) != sector.LayoutOf(c.rules) {
@@ -193,6 +195,10 @@ func (c *courier) deliver(ctx context.Context, parcel sector.Mail) error {
 func (r *replica) timeOutMail(ctx context.Context) {
 	began, upgrading := time.Now(), map[string]time.Time{}
 	isExcused := func(t sector.Timeout) bool {
+		roundTrip := max(r.Log.RoundTrip(r.id), r.Log.RoundTrip(t.Sector))
+		if r.NowMs() < sector.CutMs(t.TimeMs, sector.FinalRevision)+(electionTrips*roundTrip).Milliseconds() {
+			return true
+		}
 		return time.Since(began) < startWithin || time.Since(upgrading[t.Sector]) < startWithin && r.NowMs()-t.TimeMs < upgradeWithinMs
 	}
 	for sleep.For(ctx, parcelEvery) {

@@ -25,13 +25,16 @@ func rowOf(sectors int) coast.Coast {
 
 // startFerries runs such a row. Every site reports the ships that cross the borders.
 func startFerries(t *testing.T, sectors, nodes int) *bubble.Cluster {
-	row := rowOf(sectors)
+	return startFerriesOn(t, rowOf(sectors), nodes)
+}
+
+func startFerriesOn(t *testing.T, row coast.Coast, nodes int) *bubble.Cluster {
 	c, began := bubble.Start(t, bubble.Plan{Coast: row, Nodes: nodes}), time.Now()
 	for _, site := range row.Sites {
 		sender := c.Client(c.SiteTokens[site.ID])
 		go func() {
 			for sleep.For(t.Context(), time.Second) {
-				scan := &api.Scan{Site: site.ID, TimeMs: time.Now().UnixMilli(), Tracks: ferriesAfter(time.Since(began), sectors-1)}
+				scan := &api.Scan{Site: site.ID, TimeMs: time.Now().UnixMilli(), Tracks: ferriesAfter(time.Since(began), len(row.Sites)-1)}
 				go func() {
 					ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 					defer cancel()

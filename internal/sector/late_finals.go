@@ -1,0 +1,58 @@
+package sector
+
+import (
+	"sync"
+
+	"coastpic/internal/tracking"
+)
+
+// A final holds the live memory and the watch's, for its snapshot and its notice. After an outage a minute of overtaken finals can
+// be queued, each with other memories. So those keep only what they need, and the next live step makes that, so as to let go of the rest.
+
+// packedMemory is the live memory at one record, which all the finals of an outage share.
+type packedMemory struct {
+	at     position
+	liveMs int64
+	data   func() []byte
+}
+
+// lighten returns what an overtaken final keeps of its state. Only one that ends a round has a snapshot.
+func (s *Sector) lighten(whole *state, finalMs int64) *state {
+	if endsRound(finalMs) {
+		whole.live = s.packLive()
+		return whole
+	}
+	step := s.watch.step
+	told := sync.OnceValue(func() watched { return watched{memory: step().memory.Told()} })
+	s.watch.step = sync.OnceValue(func() watched {
+		told()
+		return step()
+	})
+	return &state{final: whole.final, sound: whole.sound, watch: told}
+}
+
+func (s *Sector) packLive() func() *tracking.Memory {
+	if memory := s.live.memory; s.packed.at != s.now || s.packed.liveMs != s.live.timeMs {
+		data := link(func() (data []byte) {
+			if memory() != nil {
+				data, _ = memory().MarshalBinary() // it cannot fail
+			}
+			return data
+		})
+		s.packed, s.live.memory = packedMemory{s.now, s.live.timeMs, data}, sync.OnceValue(func() *tracking.Memory {
+			data()
+			return memory()
+		})
+	}
+	data := s.packed.data
+	return link(func() *tracking.Memory {
+		if data() == nil {
+			return nil
+		}
+		memory := new(tracking.Memory)
+		if err := memory.UnmarshalBinary(data()); err != nil {
+			panic(err)
+		}
+		return memory
+	})
+}

@@ -1,0 +1,87 @@
+package bubble_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/sector"
+	"coastpic/internal/trial/bubble"
+	"coastpic/internal/trial/virtual"
+)
+
+func TestOverSlowLinksTheLossOfOneNodeMissesNoMail(t *testing.T) {
+	for node := range 3 {
+		t.Run(fmt.Sprint(node), func(t *testing.T) {
+			t.Parallel()
+			bubble.Test(t, func(t *testing.T) {
+				c := startFerries(t, 2, 3)
+				for delay := 20 * time.Millisecond; delay <= 180*time.Millisecond; delay += 40 * time.Millisecond {
+					delayLinks(c, delay)
+					time.Sleep(8 * time.Second)
+				}
+				c.Machines[node].Kill()
+				time.Sleep(2 * time.Second)
+				c.Machines[node].Start()
+				time.Sleep(30 * time.Second)
+				checkNoMailMissed(t, c, 2)
+			})
+		})
+	}
+}
+
+func checkNoMailMissed(t *testing.T, c *bubble.Cluster, regions int) {
+	for region := range regions {
+		if final := pictureAt(t, c, region, fmt.Sprint((time.Now().Unix()-16)*1000, "?revision=10")); final.MissedMs != 0 {
+			t.Errorf("%s missed mail %d s ago", final.Region, time.Now().Unix()-final.MissedMs/1000)
+		}
+	}
+}
+
+// blackOutADivision has all the nodes down from 6 s before the second of two sectors divides, until 9 s after.
+func blackOutADivision(t *testing.T) *bubble.Cluster {
+	row := rowOf(3)
+	row.SitesPerSector, row.SitesPerRegion = 3, 1
+	row.Borders = []coast.Border{{Lat: row.Sites[0].Lat, Lon: (row.Sites[0].Lon + row.Sites[1].Lon) / 2, Runs: coast.NorthSouth}}
+	c := startFerriesOn(t, row, 3)
+	time.Sleep(time.Duration(sector.DivisionEveryMs-time.Now().UnixMilli()%sector.DivisionEveryMs)*time.Millisecond + 10*time.Second)
+	direct(t, c, "/v1/sectors/s2/divide")
+	time.Sleep(14 * time.Second)
+	each(c, (*virtual.Machine).Kill, 0, 1, 2)
+	time.Sleep(15 * time.Second)
+	each(c, (*virtual.Machine).Start, 0, 1, 2)
+	return c
+}
+
+func TestANewHalfStartsSoonAfterAnOutageThatSpansItsDivision(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := blackOutADivision(t)
+		time.Sleep(10 * time.Second)
+		regions := ask[struct{ Regions []struct{ ID, Sector string } }](t, c, 0, "GET /v1/regions", "", http.StatusOK).Regions
+		if len(regions) != 3 || regions[1].Sector == regions[2].Sector {
+			t.Fatalf("the regions are %v", regions)
+		}
+		for _, region := range regions {
+			ask[api.Picture](t, c, 0, "GET /v1/regions/"+region.ID+"/pictures/latest", "", http.StatusOK)
+		}
+	})
+}
+
+func TestACutOffNodeCallsNoSiteSilent(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: sound})
+		keepScanning(t, c, "east", 0.5)
+		time.Sleep(5 * time.Second)
+		each(c, (*virtual.Machine).Pause, 1, 2)
+		time.Sleep(18 * time.Second)
+		if state := stateOf(t, c, 0, "east"); state != "unknown 24000" {
+			t.Errorf("the site is %s", state)
+		}
+		each(c, (*virtual.Machine).Resume, 1, 2)
+	})
+}
