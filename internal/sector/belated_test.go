@@ -49,3 +49,18 @@ func TestAChangeOfASiteHoldsInTheNextSectorFromItsSecond(t *testing.T) {
 		}
 	}
 }
+
+func TestNewRulesStillSayThatMailWasMissed(t *testing.T) {
+	for name, stopped := range map[string]stall{"long before they began": {1, 15, 35}, "as they began": {1, 35, 50.5}} {
+		p := newPair(borderedCoast(), promptly)
+		p.stalls = []stall{stopped}
+		p.sail(0, 50)
+		for index, s := range p.sectors {
+			p.cuts[index] = append(p.cuts[index], s.Release()...)
+		}
+		p.sail(50, 70)
+		if final, _ := cutAt(p.cuts[1], 55, sector.FinalRevision).Tiles[0].Picture(); final.MissedMs == 0 {
+			t.Errorf("letters were missed %s, and a later final does not say so", name)
+		}
+	}
+}

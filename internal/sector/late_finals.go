@@ -1,6 +1,7 @@
 package sector
 
 import (
+	"bytes"
 	"sync"
 
 	"coastpic/internal/tracking"
@@ -37,7 +38,7 @@ func (s *Sector) packLive() func() *tracking.Memory {
 			if memory() != nil {
 				data, _ = memory().MarshalBinary() // it cannot fail
 			}
-			return data
+			return bytes.Clone(data) // which has room to spare
 		})
 		s.packed, s.live.memory = packedMemory{s.now, s.live.timeMs, data}, sync.OnceValue(func() *tracking.Memory {
 			data()

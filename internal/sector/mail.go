@@ -218,7 +218,7 @@ type inbox struct {
 	Outage     Span  // the last gap in the log's clock
 	StalledMs  int64 // the end of the last that was too short to be an outage
 	// ReleasedMs is the last final before a change of the rules that was made at once. No sector ran, so none could send the mail
-	// of the finals just before. Those say unheard, and the new rules' own owe nothing to them.
+	// of the finals just before. Those say unheard. Later ones say missed_ms for them only if a letter proves to have been missed.
 	ReleasedMs int64
 }
 
@@ -259,8 +259,8 @@ func (s *Sector) receive(mail *Mail) (tally Tally) {
 		}
 		if s.post.take(notice) {
 			s.changeReserve(func(b *basis) { b.Unread = append(slices.Clip(b.Unread), notice) })
+			s.hearOfAlerts(notice)
 		}
-		s.hearOfAlerts(notice)
 	}
 	for _, word := range mail.Standings {
 		s.hearStandings(word)
@@ -288,7 +288,8 @@ func (s *Sector) noteMissed(mail *Mail) {
 		}
 		for _, notice := range mail.Notices {
 			dueMs := notice.TimeMs + border.NoticeDueAfterMs
-			if notice.TimeMs > n.NoticesMs && dueMs <= s.lastReaderMs() && notice.ChangesFinals() && s.side.IsNear(n.Within) {
+			released := dueMs <= max(s.post.ReleasedMs, mail.Watermark.ReleasedMs) // the next final reads it
+			if notice.TimeMs > n.NoticesMs && !released && dueMs <= s.lastReaderMs() && notice.ChangesFinals() && s.side.IsNear(n.Within) {
 				n.MissedMs = max(n.MissedMs, dueMs)
 			}
 		}

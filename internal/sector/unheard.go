@@ -113,9 +113,6 @@ func (s *Sector) settleOldest() {
 			n.LackedMs = timeMs
 		}
 		taint := border.Taint{LackedMs: max(n.LackedMs, n.UnsureMs), MissedMs: max(n.MissedMs, n.MisledMs)}
-		if taint.MissedMs <= max(p.ReleasedMs, n.ReleasedMs) {
-			taint.MissedMs = 0
-		}
 		if input.add(n.ID, taint, timeMs); endsSkip {
 			p.skipLack.add(n.ID, taint, p.skipped.AfterMs+1000)
 		}

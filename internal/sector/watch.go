@@ -154,7 +154,7 @@ func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 		}
 		if err := try(func() {
 			register := live.border().Register
-			second.Tracks, second.Owns = tracks(), func(t *api.Track) bool { return register.Owns(side, timeMs, t) }
+			second.Tracks, second.Owns = tracks(), func(t *api.Track) bool { return register.Watches(side, timeMs, t) }
 			second.Claimed = func(id string) bool { _, titled := register.Titles[id]; return titled }
 			if len(register.Titles) > 0 {
 				second.Shared, second.Heirs = func(id string) bool { return register.WasShared(side, id) }, register.Heirs()

@@ -53,8 +53,8 @@ type neighbour struct {
 	LettersMs, NoticesMs int64
 	// ReadMs is the second up to which the finals have read its notices.
 	ReadMs int64
-	// RestsOnMs and ReleasedMs are as in its newest watermark.
-	RestsOnMs, ReleasedMs int64
+	// RestsOnMs is as in its newest watermark.
+	RestsOnMs int64
 	// Awaited says that finals wait for it: from when its mail is first on time, until a timeout.
 	Awaited bool
 	// DividedMs is when it became a neighbour by a division. It may have had to start on other nodes then.
@@ -150,9 +150,11 @@ func (s *Sector) readWatermark(w *Watermark) {
 		if w.RestsOnMs != 0 || w.Letters.ThroughMs >= n.LettersMs {
 			n.RestsOnMs = w.RestsOnMs
 		}
-		n.ReleasedMs = max(n.ReleasedMs, w.ReleasedMs)
-		n.MissedMs = max(n.MissedMs, advance(&n.LettersMs, w.Letters))
-		if lostMs := advance(&n.NoticesMs, w.Notices); s.side.IsNear(n.Within) {
+		lostMs := advance(&n.LettersMs, w.Letters)
+		if noticeMs := advance(&n.NoticesMs, w.Notices); s.side.IsNear(n.Within) {
+			lostMs = max(lostMs, noticeMs)
+		}
+		if lostMs > max(s.post.ReleasedMs, w.ReleasedMs) {
 			n.MissedMs = max(n.MissedMs, lostMs)
 		}
 		n.HeardMs, n.Awaited = s.now.ClockMs, n.Awaited || n.covers(lastFinalMs(s.now.ClockMs))

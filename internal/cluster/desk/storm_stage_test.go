@@ -27,7 +27,9 @@ type storm struct {
 	desk    *Desk
 	clockMs int64
 	members []*member
-	mail    []parcel
+	// catchesUp means that sectors say when their finals have caught up after an outage. Otherwise live steps overtake those for as long as they may.
+	catchesUp bool
+	pictures  map[int64]map[int][]api.Track // revision 0, by second and sector
 	// scans gives what the sites send now.
 	scans func() []*api.Scan
 	// accepted is told of each report that a sector accepts.
@@ -48,20 +50,14 @@ type member struct {
 	log              []logged
 	live             *sector.Cut
 	finals           []*sector.Cut // that can be resumed, under the present rules
-	posted           int64
-	downMs, hurryMs  int64 // until when
+	downMs, hurryMs  int64         // until when
 	newRulesOnReturn bool
+	courier          courier
 }
 
 type logged struct {
 	stampMs int64
 	record  []byte
-}
-
-type parcel struct {
-	dueMs int64
-	to    int
-	mail  sector.Mail
 }
 
 // newStorm has four regions in a row, each with a radar and a receiver, in two sectors that can both divide.
@@ -94,20 +90,7 @@ func (s *storm) apply(index int, record sector.Record) sector.Outcome {
 	m := s.members[index]
 	m.log = append(m.log, logged{s.clockMs, record.Append(nil)})
 	outcome := s.feed(m, m.log[len(m.log)-1])
-	mail := sector.Mail{Letters: sector.LettersAfter(m.Letters(), m.posted)}
-	for _, letter := range mail.Letters {
-		m.posted = letter.Number
-	}
-	for _, cut := range outcome.Cuts {
-		if cut.Final {
-			mail.Notices = append(mail.Notices, cut.Mail().Notices...)
-		}
-	}
-	for to := range s.members {
-		if own := mail.For(s.layout, to); to != index && !own.Empty() {
-			s.mail = append(s.mail, parcel{max(s.clockMs, s.mailStoppedMs), to, own})
-		}
-	}
+	s.notePictures(index, outcome.Cuts)
 	return outcome
 }
 
@@ -115,6 +98,7 @@ func (s *storm) feed(m *member, entry logged) sector.Outcome {
 	record, err := sector.DecodeRecord(entry.record)
 	s.wantNo(err)
 	outcome := m.Apply(entry.stampMs, record)
+	m.courier.follow(m.Sector, outcome.Cuts)
 	for _, cut := range outcome.Cuts {
 		if cut.Watched() {
 			m.live = cut
@@ -149,15 +133,7 @@ func (s *storm) step() {
 			s.tick(index)
 		}
 	}
-	waiting := s.mail
-	s.mail = nil
-	for _, one := range waiting {
-		if one.dueMs > s.clockMs || !s.isUp(one.to) {
-			s.mail = append(s.mail, one)
-		} else {
-			s.apply(one.to, sector.Record{Mail: &one.mail})
-		}
-	}
+	s.carryMail()
 	switch s.clockMs % 1000 {
 	case 0:
 		s.sendScans()
@@ -178,7 +154,7 @@ func (s *storm) tick(index int) {
 	}
 	if d, agreed := m.NextDivision(); agreed && d.AtMs <= s.clockMs {
 		s.tell("sector %d divides", index)
-		heir := &member{Sector: m.Heir(), log: slices.Clone(m.log), live: m.live, finals: slices.Clone(m.finals), posted: m.posted}
+		heir := &member{Sector: m.Heir(), log: slices.Clone(m.log), live: m.live, finals: slices.Clone(m.finals)}
 		s.layout, s.members = s.layout.Divided(d), append(s.members, heir)
 		s.apply(len(s.members)-1, sector.Record{})
 	}
@@ -261,7 +237,7 @@ func (s *storm) takeOver(index int, snapshot sector.Snapshot) {
 }
 
 func (s *storm) replay(m *member, successor *sector.Sector) {
-	m.Sector, m.finals = successor, nil
+	m.Sector, m.finals, m.courier = successor, nil, courier{}
 	_, fromMs := m.ReplayFromMs()
 	for _, entry := range m.log {
 		if entry.stampMs >= fromMs {

@@ -26,21 +26,36 @@ var (
 // After each squall, every accepted call has its alert, and every confirmed act that nobody has undone is in force in every sector.
 func TestCallsAndActsOutlastAStorm(t *testing.T) {
 	for seed := *stormFirstSeed; seed < *stormFirstSeed+*stormSeeds; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { newStormWatch(t, seed).weather() })
+	}
+}
+
+// The same, with a vessel that crosses a border every few seconds.
+// Revision 0 never has an id twice, nor a vessel twice without the flag border, and it soon has every vessel.
+func TestEachVesselIsShownOnceThroughAStorm(t *testing.T) {
+	for seed := *stormFirstSeed; seed < *stormFirstSeed+*stormSeeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			w := newStormWatch(t, seed)
-			w.run(20)
-			for squall := 0; squall < 5 && !t.Failed(); squall++ {
-				w.weatherSquall()
-				w.checkCalls()
-				w.checkAcknowledgements()
-				w.checkZones()
-				w.checkNotes()
-				w.checkRulings()
-			}
-			if t.Failed() {
-				t.Log(strings.Join(w.story, "\n"))
-			}
+			w.catchesUp, w.pictures = true, map[int64]map[int][]api.Track{}
+			w.scans = func() []*api.Scan { return w.withFerries(w.look()) }
+			w.weather()
 		})
+	}
+}
+
+func (w *stormWatch) weather() {
+	w.run(20)
+	for squall := 0; squall < 5 && !w.Failed(); squall++ {
+		w.weatherSquall()
+		w.checkCalls()
+		w.checkAcknowledgements()
+		w.checkZones()
+		w.checkNotes()
+		w.checkRulings()
+		w.checkPictures()
+	}
+	if w.Failed() {
+		w.Log(strings.Join(w.story, "\n"))
 	}
 }
 

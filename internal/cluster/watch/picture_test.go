@@ -55,7 +55,8 @@ func TestATimeNamesItsNewestRevision(t *testing.T) {
 		c.expectVersion(n.url+"/v1/regions/r01/pictures/latest", 2, 0)
 		for path, status := range map[string]int{
 			picturePath(0) + "?revision=1":    http.StatusNotFound,
-			picturePath(3):                    http.StatusNotFound,
+			picturePath(3):                    http.StatusServiceUnavailable, // it is overdue
+			picturePath(10):                   http.StatusNotFound,
 			picturePath(99):                   http.StatusNotFound,
 			picturePath(-99):                  http.StatusNotFound,
 			"/v1/regions/r09/pictures/latest": http.StatusNotFound,

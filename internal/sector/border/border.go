@@ -135,8 +135,8 @@ type Side struct {
 	// Mint is mixed into the ids that the sector makes. It is 0 for the first.
 	Mint uint64
 
-	own, reach, titled, kept, offing, inland, unclaimed, unshared, unreached, remote coast.Waters
-	reaches                                                                          coast.NestedWaters // of every sector that there is or can be
+	own, reach, inSight, titled, kept, offing, inland, unclaimed, unshared, unreached, remote coast.Waters
+	reaches                                                                                   coast.NestedWaters // of every sector that there is or can be
 }
 
 // SideOf returns the side of one of a layout's sectors.
@@ -146,7 +146,7 @@ func SideOf(layout *coast.Layout, index int) *Side {
 		own: layout.Waters(index, 0), reach: layout.Waters(index, ReachM), titled: layout.Waters(index, titledBeyondM), kept: layout.Waters(index, givenBeyondM),
 		inland: layout.Waters(index, -flaggedWithinM), offing: layout.Waters(index, flaggedWithinM), remote: layout.Waters(index, -ApproachesM),
 		unclaimed: layout.Waters(index, -ClaimM), unshared: layout.Waters(index, -ReachM), unreached: layout.Waters(index, -unreachedM),
-		reaches: layout.NestedWaters(ReachM),
+		inSight: layout.Waters(index, unreachedM), reaches: layout.NestedWaters(ReachM),
 	}
 }
 
@@ -205,6 +205,11 @@ func (r Register) Owns(side *Side, timeMs int64, track *api.Track) bool {
 		return side.Holds(track.Lat, track.Lon)
 	}
 	return side.has(entry.regionAt(timeMs)) && (side.isTold(entry, timeMs) || side.Holds(track.Lat, track.Lon))
+}
+
+// Watches reports whether a track's alerts are the sector's. One that is leaving its reach is the neighbour's, and is not lost when it does.
+func (r Register) Watches(side *Side, timeMs int64, track *api.Track) bool {
+	return r.Owns(side, timeMs, track) && (len(side.layout.Sectors) == 1 || side.inSight.Contains(track.Lat, track.Lon))
 }
 
 // WasShared reports whether another sector has had an id.

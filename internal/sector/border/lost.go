@@ -130,8 +130,10 @@ func (v *review) seek(before []Lost, notices []Notice, tracks []api.Track) (heir
 			told, outdated[lost.ID] = append(told, lost), true
 		}
 		for _, found := range notice.Found {
-			outdated[found.Was] = true
-			v.markFound(found.Was)
+			if !found.Maybe {
+				outdated[found.Was] = true
+				v.markFound(found.Was)
+			}
 		}
 	}
 	v.Sought = slices.DeleteFunc(slices.Clone(before), func(l Lost) bool {
@@ -159,7 +161,7 @@ func (v *review) seek(before []Lost, notices []Notice, tracks []api.Track) (heir
 	return heirs
 }
 
-// find returns a sought vessel's heirs. If there is plainly one, the search ends in every sector.
+// find returns a sought vessel's heirs. If there is plainly one, the neighbours are told.
 func (v *review) find(lost *Lost, tracks []newcomer) []tracking.Renaming {
 	if lost.Heir != "" {
 		return nil
