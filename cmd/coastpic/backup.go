@@ -70,7 +70,8 @@ func clusterOf(dir string) (id string, found bool) {
 func checkSameCluster(dir string, others ...string) error {
 	own, found := clusterOf(dir)
 	for _, other := range others {
-		if theirs, taken := clusterOf(other); found && taken && own != theirs && !archive.GoesOnFrom(archive.In(dir), archive.In(other)) {
+		newest, begun := archive.ClusterOf(archive.In(other)) // another node of a restored cluster may be part of the way through
+		if theirs, taken := clusterOf(other); found && taken && own != theirs && (!begun || own != newest) && !archive.GoesOnFrom(archive.In(dir), archive.In(other)) {
 			return fmt.Errorf("nothing was copied: %s is of another cluster, and does not continue the history in %s: back it up into a new directory", dir, other)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/mirror"
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/coast"
 )
@@ -40,7 +41,8 @@ func init() {
 			}
 			err = verify(cmd, layout, dir, only, int64(fromMs), int64(toMs))
 			if _, noLogs := os.Stat(node.Config{DataDir: dir}.LogDir()); noLogs != nil && only == "" { // a node need not hold every sector
-				err = errors.Join(err, checkHasEverySector(dir))
+				_, damage := mirror.ReadEither(dir)
+				err = errors.Join(err, damage, checkHasEverySector(dir), archive.CheckChains(archive.In(dir)))
 			}
 			return err
 		},

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/identity"
 )
 
 // Handover is the least that a watch needs to go on: what a skip leaves of its memory, and what earlier releases
@@ -14,6 +15,8 @@ type Handover struct {
 	Open    []OpenAlert      `json:"open"`
 	Vessels []HandedVessel   `json:"vessels"` // in order of id
 	Lost    []api.LostVessel `json:"lost"`    // oldest first
+	// Renamed has the former ids of the vessels that are shown.
+	Renamed []identity.Transfer `json:"renamed,omitempty"`
 	// Linked means that the book says what each act has replaced. The first version's did not.
 	Linked bool `json:"linked,omitempty"`
 }
@@ -56,7 +59,11 @@ func (m *Memory) Handover(within func(lat, lon float64) bool) Handover {
 		concerned[formatMMSI(note.MMSI)] = true // so that a namesake is still known for one
 	}
 	for i := range m.Vessels {
-		if v := &m.Vessels[i]; v.MMSI != 0 && (concerned[v.ID] || concerned[formatMMSI(v.MMSI)]) {
+		v := &m.Vessels[i]
+		if was := m.Register.Former(v.ID); len(was) > 0 {
+			h.Renamed = append(h.Renamed, identity.Transfer{ID: v.ID, Was: was})
+		}
+		if v.MMSI != 0 && (concerned[v.ID] || concerned[formatMMSI(v.MMSI)]) {
 			h.Vessels = append(h.Vessels, v.handed())
 		}
 	}
@@ -108,6 +115,9 @@ func (h Handover) Resume(timeMs int64) *Memory {
 		v := vessel{ID: l.ID, Fix: l.State, SeenMs: l.SeenMs, Dark: l.Dark, MMSI: l.MMSI, Particulars: l.Particulars}
 		m.Register.Import(l.ID, l.Was, l.LostMs)
 		m.Lost = append(m.Lost, &lost{Vessel: v, LostMs: l.LostMs, ReturnedAs: l.ReturnedAs})
+	}
+	for _, v := range h.Renamed {
+		m.Register.Import(v.ID, v.Was, timeMs)
 	}
 	for _, open := range h.Open {
 		c := condition{Subject: subject{api.AlertDistress, open.Tracks, open.Place}, HeldMs: timeMs, Caller: open.Caller, FixMs: open.FixMs, Calls: open.Calls}

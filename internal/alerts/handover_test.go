@@ -57,3 +57,17 @@ func TestAnAlertAndANoteFollowADarkVesselThatNewRulesRename(t *testing.T) {
 	s.expectNote("B", Now, "B", "suspect")
 	s.expectNote("A", Now, "B", "suspect")
 }
+
+func TestAHandoverKeepsTheFormerIDsOfAVesselWithoutANote(t *testing.T) {
+	s := newStage(t)
+	s.add("A", 0, vector{}, vector{})
+	s.run(20)
+	s.rename("A", "B")
+	s.run(100)
+	handover := s.memory.Handover(func(_, _ float64) bool { return true })
+	s.memory, s.twin, s.tracks["B"].Was = handover.Resume(s.nowMs), handover.Resume(s.nowMs), nil
+	s.run(5)
+	if found, _ := s.memory.Identify("A"); found.ID != "B" {
+		t.Errorf("A leads to %q", found.ID)
+	}
+}

@@ -36,12 +36,13 @@ func must[T any](value T, err error) T {
 type stage struct {
 	migrate.Folder
 	cluster string
+	layout  *coast.Layout
 	entries []table.Entry
 	said    strings.Builder
 }
 
 func newStage(dir string) *stage {
-	s := new(stage)
+	s := &stage{layout: twoRadars}
 	s.Folder = migrate.Folder{Node: "n1", DataDir: dir, HistoryDir: archive.In(dir), Logger: slog.New(slog.NewTextHandler(&s.said, nil))}
 	s.Cluster = func() (string, bool) { return s.cluster, true }
 	return s
@@ -108,7 +109,7 @@ func (s *stage) sail() (last *sector.Cut) {
 	for nowMs := int64(handedMs - 30_500); nowMs < handedMs+20_000; nowMs += 1000 {
 		s.log(nowMs+200, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: []api.Report{reportAt("1", -1.07), reportAt("2", -1), reportAt("4", -0.93)}}})
 	}
-	state := must(sector.Open(twoRadars, 0, s.convert(nil).Snapshot))
+	state := must(sector.Open(s.layout, 0, s.convert(nil).Snapshot))
 	for _, entry := range s.entries {
 		for _, cut := range state.Apply(entry.StampMs, entry.Record).Cuts {
 			if cut.Prepare(); cut.Watched() {
@@ -138,6 +139,16 @@ func TestTheFirstFormOfHandoverIsStillRead(t *testing.T) {
 	}
 	if !strings.Contains(s.said.String(), "ids=1 of=4") {
 		t.Errorf("one vessel has no report left, and it says %q", &s.said)
+	}
+}
+
+func TestIDsStayWithTheirVesselsThoughTheCoastFileNumbersItsSitesOtherwise(t *testing.T) {
+	s, edited := withHandover(t), twoRadars.Coast
+	edited.Sites = slices.Insert(slices.Clone(edited.Sites), 0, coast.Site{ID: "0", Kind: coast.Radar, Lat: 50, Lon: -1.05, RangeM: 30_000})
+	s.layout = coast.NewLayout(edited)
+	got, want := s.sail().LiveTracks(), withHandover(t).sail().LiveTracks()
+	if len(got) != 3 || !slices.EqualFunc(got, want, func(a, b api.Track) bool { return a.ID == b.ID && a.Sources[0].Label == b.Sources[0].Label }) {
+		t.Errorf("the tracks are %+v, and not %+v", got, want)
 	}
 }
 
@@ -216,24 +227,27 @@ func TestAnotherClustersBookmarkIsNotLogged(t *testing.T) {
 
 func TestADamagedFileOfTracksIsNeitherBelievedNorFatal(t *testing.T) {
 	for _, c := range [][2]string{{"format-2-stopped", "unsealed.tracks"}, {"format-3-stopped", "unsealed.tracks"}, {"format-3-killed", "pages/*"}} {
-		s := released(t, c[0])
-		sound := s.convert(nil).Pictures
-		path := slices.Max(must(filepath.Glob(filepath.Join(s.HistoryDir, "s1", c[1]))))
-		content := must(os.ReadFile(path))
-		for _, name := range []string{"unsealed.tracks", "pages", "bookmark"} {
-			must(0, os.RemoveAll(filepath.Join(s.HistoryDir, "s1", name)))
-		}
-		must(0, os.MkdirAll(filepath.Dir(path), 0o700))
-		for at := 0; at < len(content); at += 13 {
-			damaged := slices.Clone(content)
-			damaged[at] ^= 1 << (at % 8)
-			must(0, os.WriteFile(path, damaged, 0o600))
-			for _, p := range s.convert(nil).Pictures {
-				if !slices.ContainsFunc(sound, p.Equal) {
-					t.Errorf("with byte %d of %d of %v changed, it believes a picture that was never shown", at, len(content), c)
-					break
+		t.Run(c[0], func(t *testing.T) {
+			t.Parallel()
+			s := released(t, c[0])
+			sound := s.convert(nil).Pictures
+			path := slices.Max(must(filepath.Glob(filepath.Join(s.HistoryDir, "s1", c[1]))))
+			content := must(os.ReadFile(path))
+			for _, name := range []string{"unsealed.tracks", "pages", "bookmark"} {
+				must(0, os.RemoveAll(filepath.Join(s.HistoryDir, "s1", name)))
+			}
+			must(0, os.MkdirAll(filepath.Dir(path), 0o700))
+			for at := range content {
+				damaged := slices.Clone(content)
+				damaged[at] ^= 1 << (at % 8)
+				must(0, os.WriteFile(path, damaged, 0o600))
+				for _, p := range s.convert(nil).Pictures {
+					if !slices.ContainsFunc(sound, p.Equal) {
+						t.Errorf("with byte %d of %d of %v changed, it believes a picture that was never shown", at, len(content), c)
+						break
+					}
 				}
 			}
-		}
+		})
 	}
 }

@@ -71,7 +71,24 @@ func Backup(ctx context.Context, sources []string, target string, progress func(
 	if err := describe(); err != nil {
 		return copied, err
 	}
-	return copied, checkChains(backups, target)
+	flaws := checkChains(backups, target)
+	for _, b := range backups {
+		if b.endMs != 0 {
+			err = errors.Join(err, b.to.Begin(b.beginsMs), b.noteWhole())
+		}
+	}
+	return copied, cmp.Or(err, flaws)
+}
+
+// CheckChains fails with ErrIncomplete if a backup lacks a stretch that has not expired. It only reads.
+func CheckChains(backup string) error {
+	sectors, err := sectorsIn([]string{backup})
+	var backups []*sectorBackup
+	for _, id := range sectors {
+		dir := filepath.Join(backup, id)
+		backups = append(backups, &sectorBackup{Copied: new(Copied), id: id, from: []*shelf.Shelf{shelf.At(dir)}, to: shelf.At(dir)})
+	}
+	return cmp.Or(err, checkChains(backups, backup))
 }
 
 // sectorBackup is one run's work on one sector.
@@ -81,6 +98,8 @@ type sectorBackup struct {
 	from    []*shelf.Shelf
 	to      *shelf.Shelf
 	wholeMs int64 // an earlier run has found no flaw before this stretch
+
+	beginsMs, endMs int64 // of the copy's chain, once findGaps has followed it
 
 	afterImport func(*shelf.Seal) error
 
@@ -211,7 +230,7 @@ func (b *sectorBackup) findGaps() error {
 	if len(starts) == 0 {
 		return err
 	}
-	wantedMs, beginsMs := b.wantedFromMs(), int64(0)
+	wantedMs := b.wantedFromMs()
 	for _, startMs := range starts {
 		seal, err := b.to.Seal(startMs)
 		if err != nil || seal.PreviousMs == 0 {
@@ -221,15 +240,15 @@ func (b *sectorBackup) findGaps() error {
 			continue
 		}
 		if seal.PreviousMs < wantedMs {
-			beginsMs = startMs
+			b.beginsMs = startMs
 			continue
 		}
 		b.flaws = append(b.flaws, fmt.Errorf("%s lacks the history just before %s: a node that is still copying it, or has lost it, says so in coastpic status",
 			b.id, time.UnixMilli(startMs).UTC().Format(time.RFC3339)))
 	}
-	endMs := starts[len(starts)-1] + stretchMs
-	b.ReachesMs = min(cmp.Or(b.ReachesMs, endMs), endMs)
-	return errors.Join(b.to.Begin(beginsMs), b.noteWhole(endMs))
+	b.endMs = starts[len(starts)-1] + stretchMs
+	b.ReachesMs = min(cmp.Or(b.ReachesMs, b.endMs), b.endMs)
+	return nil
 }
 
 // wantedFromMs is where the sector's history begins. If no source has noted that, it is at their oldest stretch.

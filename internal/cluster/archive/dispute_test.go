@@ -9,6 +9,7 @@ import (
 	"coastpic/internal/catalogue"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/packed"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -263,5 +264,26 @@ func TestARestartBesideASilentReplicaStillTakesItsOwnBookmark(t *testing.T) {
 	w.replicas[1].stop()
 	if finals := w.replicas[0].restart(); finals > bookmarkEveryMs/1000 {
 		t.Errorf("it computed %d finals again", finals)
+	}
+}
+
+func TestAStretchThatTwoReplicasOutvoteIsCorrected(t *testing.T) {
+	known.Bug(t, "H-12")
+	w := newWorld(t, 3)
+	all, faulty, away, sound := w.replicas, w.replicas[0], w.replicas[1], w.replicas[2]
+	w.run(20)
+	away.stop()
+	w.replicas = nil
+	w.runWithFaulty(faulty, 27)
+	w.eventually("it closes its stretch", func() bool { return faulty.shelf.Has(beginMs + 2*stretchMs) })
+	faulty.offer(t.Context())
+	w.replicas = all
+	away.takeOnOneWord()
+	sound.follow()
+	sound.checkWhenCalm()
+	away.checkWhenCalm()
+	away.repair()
+	if v := away.Verify(t.Context(), away.Stretches(0, endOfTime), func() {}); v.Problems != nil {
+		t.Errorf("its history still has %q", v.Problems)
 	}
 }

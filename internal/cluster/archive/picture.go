@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/sector"
 )
 
@@ -35,7 +37,7 @@ func (a *Archive) Cut(ctx context.Context, timeMs int64, revision int) (*sector.
 		return nil, ErrNotKept
 	}
 	if revision == 0 && a.sealedWithoutFirst(ctx, timeMs) {
-		return nil, ErrNeverPublished
+		return nil, a.whyNoFirst(ctx, timeMs)
 	}
 	cut, err := share(ctx, &a.recomputing, fmt.Sprint(want), func(ctx context.Context) (*sector.Cut, error) { return a.recompute(ctx, want) })
 	if errors.Is(err, ErrNotKept) && want.first < want.last && a.hasCut(timeMs, sector.FinalRevision) {
@@ -51,7 +53,7 @@ func (a *Archive) Cut(ctx context.Context, timeMs int64, revision int) (*sector.
 func (a *Archive) sealedWithoutFirst(ctx context.Context, timeMs int64) bool {
 	dueMs := sector.CutMs(timeMs, 0)
 	seal, err := a.closingAt(ctx, dueMs)
-	if err != nil || seal == nil || seal.AfterLoss || seal.Tracks == nil || seal.LostPictures.FromMs <= dueMs && dueMs <= seal.LostPictures.ToMs {
+	if err != nil || seal == nil || seal.AfterLoss || seal.Tracks == nil {
 		return false
 	}
 	if seal.BeginMs >= dueMs { // then the stretch before must be known to have ended sooner
@@ -61,6 +63,18 @@ func (a *Archive) sealedWithoutFirst(ctx context.Context, timeMs int64) bool {
 	}
 	_, err = a.Stored(ctx, timeMs, 0)
 	return errors.Is(err, ErrNotKept)
+}
+
+// whyNoFirst takes a second of which history has no revision 0. Consoles may have got one all the same: before a restore, or before an upgrade that lost it.
+func (a *Archive) whyNoFirst(ctx context.Context, timeMs int64) error {
+	dueMs := sector.CutMs(timeMs, 0)
+	seal, _ := a.atOrBefore(ctx, dueMs)
+	next, _ := a.closingAt(ctx, dueMs)
+	cluster, _ := a.config.Cluster()
+	if next = cmp.Or(next, &shelf.Seal{Cluster: cluster}); seal != nil && seal.Cluster != next.Cluster || next.LostPictures.FromMs <= dueMs && dueMs <= next.LostPictures.ToMs {
+		return ErrNotKept
+	}
+	return ErrNeverPublished
 }
 
 // share does work once for all who want it at once, as a view does for each of its regions. It belongs to none of them, since the first may leave.
@@ -101,7 +115,7 @@ func (a *Archive) recompute(ctx context.Context, want wanted) (*sector.Cut, erro
 	}
 	defer a.leftovers.cursors.put(c)
 	if cut == nil && want.last == 0 && !c.foreign && !c.diverged && c.reachedMs >= sector.CutMs(want.timeMs, 0) {
-		return nil, ErrNeverPublished
+		return nil, a.whyNoFirst(ctx, want.timeMs)
 	}
 	if cut == nil || cut.Eager() && !cut.HasPictures() {
 		return nil, ErrNotKept

@@ -28,6 +28,7 @@ type copies struct {
 type holding struct {
 	NotWhole, NotReady string
 	FromMs             int64 // the catalogue's
+	HasRoom            bool  // to write history
 }
 
 func (a *Archive) holding() (h holding) {
@@ -37,7 +38,7 @@ func (a *Archive) holding() (h holding) {
 	if err := a.ready(); err != nil {
 		h.NotReady = err.Error()
 	}
-	h.FromMs = a.lastRead().FromMs
+	h.FromMs, h.HasRoom = a.lastRead().FromMs, a.checkRoom() == nil
 	return h
 }
 
@@ -92,12 +93,16 @@ func (a *Archive) holdings(ctx context.Context, nodes []string, timeout time.Dur
 }
 
 func (a *Archive) majorityIsWhole(ctx context.Context) bool {
-	replicas, whole := a.config.Replicas(a.index), 0
+	return a.majoritySays(ctx, func(h holding) bool { return h.NotWhole == "" })
+}
+
+func (a *Archive) majoritySays(ctx context.Context, says func(holding) bool) bool {
+	replicas, count := a.config.Replicas(a.index), 0
 	for _, h := range a.holdings(ctx, replicas, workTimeout) {
-		if h.NotWhole == "" {
-			whole++
+		if says(h) {
+			count++
 		}
-		if whole > len(replicas)/2 {
+		if count > len(replicas)/2 {
 			return true
 		}
 	}

@@ -15,7 +15,8 @@ import (
 
 const (
 	// recheckedBytes of a sector's backup are read through at each run, from where the last run stopped.
-	recheckedBytes = 512 << 20
+	recheckedBytes    = 512 << 20
+	leastStretchBytes = 256 << 10 // what to open a stretch's files counts as
 	// Each of these names a stretch. To lose one costs only time.
 	recheckedFile, wholeFile = "rechecked", "whole"
 )
@@ -46,7 +47,7 @@ func (b *sectorBackup) recheck() (damaged []int64, err error) {
 			}
 			seal, err := b.to.Seal(startMs)
 			if lastMs = startMs; err == nil {
-				bytes, err = bytes+seal.Bytes(), b.to.Check(seal)
+				bytes, err = bytes+max(seal.Bytes(), leastStretchBytes), b.to.Check(seal)
 				unbroken = unbroken && (startMs == oldest[0] || b.to.Has(seal.PreviousMs))
 			}
 			if errors.Is(err, shelf.ErrDamaged) {
@@ -63,10 +64,10 @@ func (b *sectorBackup) recheck() (damaged []int64, err error) {
 	return damaged, b.writeMark(recheckedFile, lastMs)
 }
 
-// noteWhole takes the end of the copy. While that has a flaw, every run looks at all of it, and so says so again.
-func (b *sectorBackup) noteWhole(endMs int64) error {
+// noteWhole comes last. While the copy has a flaw, every run looks at all of it, and so says so again.
+func (b *sectorBackup) noteWhole() error {
 	var wholeMs int64
-	if before := firstOf(b.to.BackFrom(endMs - catalogue.HourMs)); before != nil && b.flaws == nil {
+	if before := firstOf(b.to.BackFrom(b.endMs - catalogue.HourMs)); before != nil && b.flaws == nil {
 		wholeMs = before[0]
 	}
 	if wholeMs == b.readMark(wholeFile) {

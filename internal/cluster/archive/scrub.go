@@ -43,10 +43,10 @@ func (a *Archive) scrub(ctx context.Context) {
 	a.health.update(func(s *SectorStatus) { s.ScrubbedMs, s.LostMs = time.Now().UnixMilli(), lost })
 }
 
-// checkBeginning calls for a survey if older files have been put back, or if the last one could not hear every node, and none has more.
+// checkBeginning calls for a survey if older files have been put back, or if the last one could not hear the node that knows the oldest to have expired.
 func (a *Archive) checkBeginning(ctx context.Context, oldest catalogue.Stretch) {
 	if oldest.StartMs != 0 && !oldest.Known() {
-		if _, err := a.sealOf(ctx, oldest); isGone(err) {
+		if all, _ := a.listings(ctx, 0); oldest.StartMs < all.FromMs {
 			a.listIsFlawed.Store(true)
 		}
 	} else if seal, err := a.shelf.Seal(oldest.PreviousMs); err == nil && seal.StartMs >= a.lastRead().FromMs && oldest.CanFollow(seal.Entry()) {

@@ -6,10 +6,10 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"coastpic/internal/catalogue"
+	"coastpic/internal/cluster/disk"
 )
 
 // growthWindowMs is how much of the recent past the forecast rests on.
@@ -104,13 +104,11 @@ func (s *Status) forecast(nowMs, oldestMs int64) (fullAtMs int64) {
 
 // measureDisk looks at the nearest directory that exists.
 func measureDisk(dir string) (Disk, error) {
-	var stat syscall.Statfs_t
-	err := syscall.Statfs(dir, &stat)
+	freeBytes, totalBytes, err := disk.At(dir).Space(dir)
 	if parent := filepath.Dir(dir); err != nil && parent != dir {
 		return measureDisk(parent)
 	}
-	blockBytes := uint64(stat.Bsize)
-	return Disk{FreeBytes: int64(stat.Bavail * blockBytes), TotalBytes: int64(stat.Blocks * blockBytes)}, err
+	return Disk{freeBytes, totalBytes}, err
 }
 
 // growth is the bytes that all sectors wrote for each recent stretch.

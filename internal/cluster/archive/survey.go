@@ -145,13 +145,13 @@ func (s *survey) follow(stretches []catalogue.Stretch) bool {
 }
 
 // crossGap goes on at an earlier stretch, if there is any. It lists the missing one by name, so that the repair looks for it, unless
-// history surely begins here.
+// it has expired.
 func (s *survey) crossGap(earlier catalogue.Stretch, fromMs int64, sure bool) error {
 	switch {
 	case !s.later.Known() && !sure:
 		return fmt.Errorf("no node that answers has the stretch of %s before record %d whole", s.id, s.later.First)
 	case s.endsBefore(fromMs) && !earlier.Known():
-	case s.later.Known() && (earlier.Known() || !sure):
+	case s.later.Known():
 		s.found = append(s.found, catalogue.Stretch{StartMs: s.later.PreviousMs})
 	}
 	if s.done = !earlier.Known(); !s.done {

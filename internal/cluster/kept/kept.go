@@ -51,6 +51,9 @@ func (p Programs) Keep(rules string, layout *coast.Layout) error {
 		return err
 	}
 	if present, _ := sumOf(disk.Open(path)); present != sum {
+		if err := p.checkRoom(); err != nil {
+			return err
+		}
 		if err := p.copyTo(path); err != nil {
 			return err
 		}
@@ -60,6 +63,22 @@ func (p Programs) Keep(rules string, layout *coast.Layout) error {
 		return err
 	}
 	return wholefile.Write(filepath.Join(p.folder(rules), labelFile), text)
+}
+
+// leftBytes must be free beside a copy: what is reserved for the log, and as much for the history that an upgrade must close.
+const leftBytes = 128 << 20
+
+func (p Programs) checkRoom() error {
+	program, err := p.Host.Program()
+	if err != nil {
+		return err
+	}
+	defer program.Close()
+	bytes, err := io.Copy(io.Discard, program)
+	if freeBytes, _, unknown := disk.At(p.Dir).Space(filepath.Dir(p.Dir)); unknown == nil && freeBytes < bytes+leftBytes {
+		return fmt.Errorf("the disk has %d MiB free, and needs %d", freeBytes>>20, (bytes+leftBytes)>>20)
+	}
+	return err
 }
 
 func (p Programs) copyTo(path string) error {

@@ -22,6 +22,9 @@ import (
 func (n *node) commit(w http.ResponseWriter, r *http.Request, record directory.Record) (_ *directory.Entry, ok bool) {
 	act := sign(r, *record.Act)
 	record.Act = &act
+	if n.directory.Logged().Entry(act.ID) != nil { // a repeat adds nothing, and nor may another request with its key
+		record.Facts = nil
+	}
 	after, err := n.ledger.Write(r.Context(), record)
 	switch entry := after.Entry(act.ID); {
 	case errors.Is(err, credential.ErrRevoked) && entry == nil:

@@ -137,6 +137,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() error { n.spendFoundingPermit(ctx); return nil })
 	tasks.Go(func() error { migrate.ImportCredentials(ctx, n.log, n.directory); return nil })
 	tasks.Go(func() error { n.keepProgram(ctx); return nil })
+	tasks.Go(func() error { n.clearAfterUpgrade(ctx); return nil })
 	tasks.Go(func() error { n.book.Run(parts); return nil })
 	tasks.Go(func() error {
 		logbook.KeepCopy(ctx, n.log, n.config.Name, n.config.DataDir, n.foundsFromBackup, n.logger)

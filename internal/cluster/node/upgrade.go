@@ -38,20 +38,21 @@ func (n *node) earlier() migrate.Folder {
 	}
 }
 
-// keepProgram readies the node for its next upgrade, and in time clears up after its last.
+// keepProgram readies the node for its next upgrade.
 func (n *node) keepProgram(ctx context.Context) {
-	if n.config.isGateway() {
-		return
-	}
-	for {
+	for ok := !n.config.isGateway(); ok; ok = sleep.For(ctx, time.Minute) {
 		err := n.programs().Keep(n.rules(), n.founding)
 		if err == nil {
-			break
-		}
-		n.logger.Error("could not keep a copy of this program, so an upgrade needs a node that still runs it", "error", err)
-		if !sleep.For(ctx, settledAfter) {
 			return
 		}
+		n.logger.Error("could not keep a copy of this program, so an upgrade needs a node that still runs it", "error", err)
+	}
+}
+
+// clearAfterUpgrade does not wait for the node's own copy, which may need the room.
+func (n *node) clearAfterUpgrade(ctx context.Context) {
+	if n.config.isGateway() {
+		return
 	}
 	for since := time.Now(); time.Since(since) < settledAfter; {
 		if !sleep.For(ctx, 10*time.Second) {

@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"coastpic/internal/cluster/admin"
+	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/coast"
 	"coastpic/internal/trial/bubble"
@@ -97,6 +99,67 @@ func TestASiteWhoseSavedChangeAwaitsItsSectorIsNotSettled(t *testing.T) {
 		ask[any](t, c, 4, "PUT /v1/sites/west", `{"kind": "ais", "lat": 50.6, "lon": -0.5, "range_m": 20000}`, http.StatusServiceUnavailable)
 		if sites := ask[coast.Coast](t, c, 4, "GET /v1/coast?sites=settled", "", http.StatusOK).Sites; !slices.Equal(sites, sound.Sites[1:]) {
 			t.Errorf("apply-sites would skip %+v", sites)
+		}
+	})
+}
+
+func TestARefusedPutOfASiteDoesNotChooseItsSector(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		halved := sound
+		halved.SitesPerSector = 1
+		c := bubble.Start(t, bubble.Plan{Coast: halved})
+		at := func(lon float64) string {
+			return fmt.Sprintf(`{"kind": "ais", "lat": 50.6, "lon": %g, "range_m": 20000}`, lon)
+		}
+		for i, want := range []int{http.StatusOK, http.StatusConflict} {
+			request, _ := http.NewRequestWithContext(t.Context(), http.MethodPut, fmt.Sprint(c.Nodes[0].URL, "/v1/sites/new-", i), strings.NewReader(at(-0.5)))
+			request.Header = http.Header{"Authorization": {"Bearer " + c.AdminToken}, "Idempotency-Key": {"used twice"}}
+			response, err := http.DefaultClient.Do(request)
+			if err != nil || response.StatusCode != want {
+				t.Fatalf("got %+v, %v", response, err)
+			}
+			response.Body.Close()
+		}
+		if put := ask[node.PutSite](t, c, 0, "PUT /v1/sites/new-1", at(0.5), http.StatusOK); put.Sector != "s2" {
+			t.Errorf("a site in the east joins %s", put.Sector)
+		}
+	})
+}
+
+func TestARollingUpgradeHardlyPausesThePicture(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := startFerries(t, 2, 3)
+		go func() {
+			for n, wait := range []time.Duration{2 * time.Second, 6 * time.Second, 25 * time.Second} {
+				time.Sleep(wait)
+				c.Machines[n].Stop()
+				c.Machines[n].Install("-new")
+				c.Machines[n].Start()
+			}
+		}()
+		if silence := longestSilence(t, c); silence > 3*time.Second {
+			t.Errorf("a console got nothing for %v", silence)
+		}
+	})
+}
+
+func TestAnUpgradeWaitsWhileHistoryHasNoRoomAndNoKeptProgramTakesThat(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay})
+		leave := func(mebibytes int64) {
+			each(c, func(m *virtual.Machine) { m.SetDiskFault(virtual.DiskFault{FreeBytes: mebibytes << 20}) }, 0, 1, 2)
+		}
+		reportFor(t, c, 17)
+		leave(40)
+		each(c, func(m *virtual.Machine) { m.Stop(); m.Install("-new"); m.Start() }, 0, 1)
+		reportFor(t, c, 40)
+		leave(100)
+		c.AwaitReady(0, 1)
+		if kept, err := disk.ReadDir(filepath.Join(c.DataDir(0), "programs")); len(kept) != 1 {
+			t.Errorf("it keeps %d programs: %v", len(kept), err)
 		}
 	})
 }

@@ -6,11 +6,13 @@ import (
 	"net/http"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
 	"coastpic/api"
 	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/logbook"
@@ -18,6 +20,7 @@ import (
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/coast"
 	"coastpic/internal/directory"
+	"coastpic/internal/sector"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/rig"
 	"coastpic/internal/trial/virtual"
@@ -141,5 +144,31 @@ func TestAFinalThatWaitsForMailAsABackupEndsFailsNoVerifyAndIsStillServed(t *tes
 		if again := pictureAt(t, c, 0, which); again.Digest != served.Digest || served.Unheard == nil {
 			t.Errorf("it was served as %+v, and is now %+v", served, again)
 		}
+	})
+}
+
+func TestARestoreCallsNeitherLostHistoryExpiredNorLostPicturesUnpublished(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay, Nodes: 1})
+		firstMs := time.Now().UnixMilli() / sector.StretchMs * sector.StretchMs
+		reportFor(t, c, 200)
+		sleepIntoStretch(8000)
+		shownMs := pictureAt(t, c, 0, "latest").TimeMs
+		restoreAll(t, c)
+		if err := shelf.At(filepath.Join(archive.In(c.DataDir(0)), "s1")).Remove(firstMs); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Minute)
+		c.Machines[0].Start()
+		c.AwaitReady()
+		time.Sleep(time.Minute)
+		if kept := ask[node.Kept](t, c, 0, "GET /v1/history", "", http.StatusOK); kept.ExpiredMs != 0 || len(kept.Sectors[0].Gaps) != 1 {
+			t.Errorf("the history is %+v", kept)
+		}
+		if said := ask[any](t, c, 0, fmt.Sprint("GET /v1/regions/r01/pictures/", shownMs, "?revision=0"), "", http.StatusNotFound); strings.Contains(fmt.Sprint(said), "never published") {
+			t.Errorf("a picture that was shown gets %v", said)
+		}
+		ask[any](t, c, 0, fmt.Sprint("GET /v1/regions/r01/reports?to_ms=", firstMs+sector.StretchMs), "", http.StatusServiceUnavailable)
 	})
 }

@@ -44,7 +44,7 @@ func (s *told) checkPresent(t *testing.T, c *rig.Cluster, nowMs func() int64, wi
 	})
 	for _, track := range tracks {
 		noted := slices.IndexFunc(s.Notes, func(n api.Note) bool { return n.Text == noteAt(track.Lon) })
-		if noted < 0 || !withIDs && track.MMSI == 0 {
+		if noted < 0 {
 			continue
 		}
 		if id := s.Notes[noted].Track; withIDs && track.ID != id && !slices.Contains(track.Was, id) {

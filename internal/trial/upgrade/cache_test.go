@@ -11,6 +11,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
@@ -208,17 +209,24 @@ func simulated(t *testing.T, name string, seed uint64) *world {
 func TestDroppingTheCacheKeepsIDsAndAlerts(t *testing.T) {
 	for name := range strings.SplitSeq(*scenarios, ",") {
 		for k := range *seeds {
-			t.Run(fmt.Sprintf("%s, seed %d", name, *seed+k), func(t *testing.T) { checkDrops(t, simulated(t, name, *seed+k)) })
+			t.Run(fmt.Sprintf("%s, seed %d", name, *seed+k), func(t *testing.T) { checkDrops(t, simulated(t, name, *seed+k), *everyS) })
 		}
 	}
 }
 
-func checkDrops(t *testing.T, sea *world) {
+func TestDroppingTheCacheChangesNoLaterAlert(t *testing.T) {
+	known.Bug(t, "K-58")
+	if c := checkDrops(t, simulated(t, "small+hulls+incidents", 1), 20); c.missed+c.repeated > 0 {
+		t.Errorf("of %d alerts, %d are not raised, and %d others are", c.alerts, c.missed, c.repeated)
+	}
+}
+
+func checkDrops(t *testing.T, sea *world, apartS int64) tally {
 	layout, arrivals, vessels := sea.layout, sea.arrivals, sea.vessels
 	firstMs := arrivals[0].ReceivedMs + 1000*warmS
 	var drops []*sector.Cut
 	want := feed(sector.New(layout, 0), arrivals, 0, alerts.Now, func(cut *sector.Cut) {
-		if since := cut.DueMs() - firstMs; 0 <= since && since < 1000*dropsForS && cut.TimeMs/1000%*everyS == 0 && cut.Resumable() {
+		if since := cut.DueMs() - firstMs; 0 <= since && since < 1000*dropsForS && cut.TimeMs/1000%apartS == 0 && cut.Resumable() {
 			drops = append(drops, cut)
 		}
 	})
@@ -243,4 +251,5 @@ func checkDrops(t *testing.T, sea *world) {
 	if t.Logf("%+v", c); c.ids == 0 || c.moved+c.lost > 0 || 500*c.faded > c.ids || 40*c.listed > c.ids || c.forgotten > 0 || 100*(c.astray-c.astrayUnbroken) > c.tracks {
 		t.Error("the drops lose too much")
 	}
+	return c
 }

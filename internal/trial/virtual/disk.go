@@ -26,6 +26,7 @@ type Disk struct {
 // DiskFault is how a disk fails while its machine runs. The zero value is a sound disk.
 type DiskFault struct {
 	Full         bool          // no file can be made, or grow
+	FreeBytes    int64         // what the disk says that it has left, unless this is 0
 	FailedWrites float64       // the share of changes and syncs that fail
 	FailedReads  float64       // the share of reads that fail
 	SlowerBy     time.Duration // for each sync of the logs

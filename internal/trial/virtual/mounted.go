@@ -257,7 +257,7 @@ func (m mounted) Space(string) (freeBytes, totalBytes int64, err error) {
 	if m.failing().Full {
 		return 0, diskBytes, nil
 	}
-	return diskBytes, diskBytes, nil
+	return cmp.Or(m.failing().FreeBytes, diskBytes), diskBytes, nil
 }
 
 // IsPrivate holds for every folder, as the disk has one user.
