@@ -38,7 +38,7 @@ A reader who had written none of it read the whole difference up to f6ae115d, an
 | a quarantined or limited site | its labels are owed no place | that row was only ever counted |
 | `checks/inputs` | CAT062 has no heights or old ages, and the Danish run no buoys | the agent now reads those otherwise, with tests of its own |
 
-**Not restored.** An earlier release's conversion has no successor to two unit tests: ids through a site's renumbering, and a note on a dark vessel after a restore. Its damaged files are tried at every 13th byte, where it was every byte.
+**Restored later.** An earlier release's conversion is again tested for ids through a site's renumbering, for a note on a dark vessel after a restore, and for damage at every byte.
 
 ## As strict, or stricter
 

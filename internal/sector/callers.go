@@ -25,6 +25,15 @@ func (s *Sector) noteCallers(calls []alerts.Call, fromMs int64) {
 	}
 }
 
+// adoptCallers takes those whose calls an earlier release kept only in the watch.
+func (s *Sector) adoptCallers(watch *alerts.Memory) {
+	for _, c := range watch.Conditions {
+		if c.Message.Kind != "" {
+			s.noteCallers([]alerts.Call{c.Message}, c.MessageMs)
+		}
+	}
+}
+
 // with also forgets those whose calls had lapsed by a final.
 func (c callers) with(calls []alerts.Call, fromMs, finalMs int64) callers {
 	next := callers{}

@@ -143,6 +143,7 @@ func Open(layout *coast.Layout, index int, snapshot Snapshot) (*Sector, error) {
 	}
 	s.takeUp(l)
 	if snapshot.Cache == nil {
+		s.adoptCallers(cmp.Or(l.Watch, new(alerts.Memory)))
 		s.importFleets(func() *tracking.Fleet { return l.FinalFleet }, l.LiveFleet, l.BranchFleets...)
 		if len(s.post.WaitingMs) > 0 {
 			s.reserveBasis()

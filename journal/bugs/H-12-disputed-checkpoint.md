@@ -44,3 +44,5 @@ That shows a picture which rests on one machine. It does not show the two marked
 **Flagged, by the [catalogue](../catalogue.md).** The poll about stretches is gone. A replica logs whether it has computed what it stores, and a stretch is `unverified` until two have. One word is now taken only by a replica that is overwhelmed,
 or has already leapt over those steps, and never while replicas differ about a stretch. So both marked tests pass. Where one word is taken, another replica computes the stretch again once it is calm, and a difference is named in `status`,
 `/v1/history`, a metric and the node's log (`TestAStretchOnOneWordIsUnverifiedUntilAnotherComputesItAndADifferenceIsNamed`). The wrong state is not undone.
+
+**Marked** by `TestAStretchThatTwoReplicasOutvoteIsCorrected`. To correct the stretch would replace pictures and verdicts that were served, and every later snapshot rests on it. So no correction was built.

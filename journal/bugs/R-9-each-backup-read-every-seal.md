@@ -10,4 +10,4 @@
 
 **Test.** `TestABackupComparesOnlyItsLastHourUnlessItFindsAFlaw`.
 
-**Cost.** An old file that is deleted from the backup is missed only when the recheck comes to it. A restore still reads everything.
+**Cost.** An old file that is deleted from the backup is missed only when the recheck comes to it. A restore still reads everything, and so does the first run into an earlier release's backup.

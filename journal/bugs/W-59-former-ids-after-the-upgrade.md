@@ -17,3 +17,5 @@ It also leaves out a vessel that a merge draws under another's id. The one test 
 **Left.** An id that changed after the last checkpoint, and had no note, is in neither file.
 
 **Test.** `TestFormerIDsAndMergedVesselsOutlastAHandover`.
+
+**A `skip`** lost them too, since it made the watch anew from a handover. That now has every shown vessel's former ids (`TestAHandoverKeepsTheFormerIDsOfAVesselWithoutANote`).

@@ -1,0 +1,13 @@
+# K-31 A rolling upgrade paused pictures for 7 s
+
+**Found by** run 140 of the promises, at a load of 160 to 470.
+
+**How it showed.** A sector had no leader for 5 s. With `fifty`, pictures paused for 7 s.
+
+**Cause.** Not traced. The new rules import every vessel before their first step, which takes longer with a larger coast.
+
+**Fix.** None. Three rolls from 18c5b366, with 48 vessels in two sectors, had at most 2.0 s between pictures, and no verdict took over 1.2 s.
+
+**Test.** `TestARollingUpgradeHardlyPausesThePicture` shows that the waits themselves are short, on a simulated clock.
+
+**Cost.** None.
