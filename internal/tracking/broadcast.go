@@ -158,7 +158,8 @@ func hasOnlyMetEchoes(g *scene.Group, s *scene.Scene) bool {
 // isUnseen reports whether sites that should see a vessel do not. Radars miss many moored boats that broadcast, and few under way.
 func (v *vessel) isUnseen(g *scene.Group) bool {
 	if v.dark {
-		return v.silence > unseenVotes && v.mostFeeds < corroborated
+		const keeping = unseenVotes / 3 // or it would clear itself by sailing to where less is known of the others' views
+		return (v.silence > unseenVotes || v.unseenS >= unseenForS/2 && v.silence > keeping) && v.mostFeeds < corroborated
 	}
 	const underWayMps = 1 // an old fix is vague about its speed now, but was sure of it then
 	return v.isOutvoted() && g.Speed2() > underWayMps*underWayMps && !v.callsForHelp(g)

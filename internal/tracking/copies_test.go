@@ -7,7 +7,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/tracking/gaussian"
 )
 
@@ -61,7 +60,6 @@ func TestARadarThatSlipsAfterItsLastCheckKeepsItsBound(t *testing.T) {
 }
 
 func TestTwoRadarsAheadOfALongDarkShipDoNotShrinkItsBound(t *testing.T) {
-	known.Bug(t, "T-105")
 	onSeeds(t, func(w *waters) {
 		long := w.launch(0, 14_000, 0, -5)
 		for k := range 4 + w.random.IntN(37) {

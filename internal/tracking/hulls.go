@@ -16,6 +16,8 @@ type shape struct {
 	hull     hull.Hull
 	excessM2 float64        // the slow mean of its echoes' squared scatter along the hull, beyond what they allow
 	scatter  gaussian.Plane // the same in all directions, which shows how a still ship lies
+	// openedM2 is by how much their velocities have steadily added to that scatter.
+	openedM2 float64
 	// lengthwise is the slow mean of how much more they scatter along the hull than across it, from -1 to 1. A point's is 0, however its sites err.
 	lengthwise float64
 	// scatterRatio is the slow mean of their scatter along the hull, over what a typical one of them states.
@@ -68,7 +70,7 @@ func measureHulls(vessels []vessel, s *scene.Scene, sites siteList, now *moment)
 		v.gauged = twoFeeds && !now.mayBeOneSensor(group, s)
 		v.crowded = !isUnderWay(group) && isCrowded(int32(g), vessels, s) || s.IsInFleet(&group.Consensus)
 		if twoFeeds || len(pieces[int32(g)]) > 0 {
-			v.lengthen(&seen, now)
+			v.lengthen(&seen, isUnderWay(group), now)
 			v.compareScatter(&seen)
 		}
 		if !v.stated && v.compared > 0 && now.isContested(group, s) {
@@ -156,9 +158,13 @@ func isCrowded(g int32, vessels []vessel, s *scene.Scene) bool {
 
 // lengthen takes in one second's echoes, by how much more they are scattered along the hull than a point's would be. That
 // takes more scatter where hulls are in doubt. A hull shows its length only now and then, and keeps it in between.
-func (h *shape) lengthen(seen *echoes, now *moment) {
+func (h *shape) lengthen(seen *echoes, underWay bool, now *moment) {
 	const amongHulls, amongPoints, upGain, downGain, axisGain = 2.0, 3.5, 0.1, 0.03, 0.08
 	h.scatter = h.scatter.Plus(axisGain, seen.scatter.Plus(-1, seen.cov).Plus(-1, h.scatter))
+	if h.isPulledApart(seen) && !underWay {
+		h.excessM2 = min(h.excessM2, 0)
+		return
+	}
 	allowance := amongPoints
 	if !h.crowded {
 		allowance += float64(now.known.solidity.likely() * (amongHulls - amongPoints))
@@ -168,6 +174,14 @@ func (h *shape) lengthen(seen *echoes, now *moment) {
 		gain = upGain
 	}
 	h.excessM2 += float64(gain * news)
+}
+
+// isPulledApart reports whether some echoes have long sailed away from the rest. On a hull they wander to and fro. A boat that
+// leaves a buoy goes on, and the hull would grow just as fast to hold it.
+func (h *shape) isPulledApart(seen *echoes) bool {
+	const plainM, closing = 50, 4 // the first is a scatter, so the echoes are twice as far apart
+	h.openedM2 = max(0, min(h.openedM2+min(seen.opening, closing*seen.opening), seen.scatter.EE+seen.scatter.NN))
+	return !h.stated && h.openedM2 > max(plainM*plainM, 0.8*(seen.scatter.EE+seen.scatter.NN))
 }
 
 // compareScatter takes one second's echoes into lengthwise. That shows a hull which is too short to stand out from their errors.
@@ -259,6 +273,7 @@ func sharpestFix(g *scene.Group, s *scene.Scene) (sharpest *scene.Source) {
 type echoes struct {
 	mean         gaussian.Vector // from the group's consensus
 	scatter, cov gaussian.Plane  // about that mean; and what a typical one of them states
+	opening      float64         // what their velocities add to the scatter in a second
 	feeds        float64
 	sharpFeeds   float64 // the number of equally sharp ones that they amount to
 }
@@ -276,6 +291,7 @@ func echoesOf(g int32, pieces []int32, s *scene.Scene) (e echoes) {
 			say := float64(source.Worth) / spreadM2
 			squaredSays += say / spreadM2
 			e.mean, e.scatter, e.cov = e.mean.Plus(say, d), e.scatter.Plus(say, gaussian.Outer(d.E, d.N)), e.cov.Plus(say, cov)
+			e.opening += float64(say * outwards(d))
 			e.feeds, says = e.feeds+float64(source.Worth), says+say
 		}
 	}
@@ -289,8 +305,12 @@ func echoesOf(g int32, pieces []int32, s *scene.Scene) (e echoes) {
 	e.sharpFeeds = says * says / squaredSays
 	e.mean, e.cov = gaussian.Vector{}.Plus(1/says, e.mean), gaussian.Plane{}.Plus(1/says, e.cov)
 	e.scatter = gaussian.Plane{}.Plus(1/says, e.scatter).Plus(-1, gaussian.Outer(e.mean.E, e.mean.N))
+	e.opening = 2 * (e.opening/says - outwards(e.mean))
 	return e
 }
+
+// outwards returns half the rate at which the squared length of a way grows.
+func outwards(d gaussian.Vector) float64 { return float64(d.E*d.U) + float64(d.N*d.V) }
 
 // newestBroadcast returns the strand with the freshest fix among a group's broadcasts that have not ended, or nil.
 func newestBroadcast(g *scene.Group, s *scene.Scene, sites siteList) *strand {

@@ -47,7 +47,7 @@ func judge(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 		if v.silence = 0; v.feeds < 2*corroborated || v.sightings == 0 || near.distance < companyGate {
 			v.silence = silence(group, s, watchers, e.broadcast && e.underWay)
 		}
-		if v.silence > 0 && v.told.ownEchoMs != 0 && isAlongside(group, vessels, s) {
+		if v.silence > 0 && v.told.ownEchoMs != 0 && v.hull.LengthM < shipM && isAlongside(group, vessels, s) { // a ship would still show
 			v.silence = 0
 		}
 		v.mostFeeds = max(v.feeds, float64(0.97*v.mostFeeds))
@@ -176,6 +176,9 @@ const coastsFrom, establishedS = 0.65, 5
 
 // coasts reports whether a vessel that no site reports now is still shown.
 func (v *vessel) coasts(e *evidence, standing scene.Standing) bool {
+	if standing == scene.Missed && e.broadcast && v.mmsi != 0 && !v.everShown { // its next fix is only now due, and it may just have left another's echoes
+		v.existence, v.everShown = e.claimed, e.claimed >= coastsFrom
+	}
 	if !v.everShown || v.existence < coastsFrom {
 		return false
 	}

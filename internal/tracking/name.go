@@ -238,7 +238,7 @@ func heirsOf(s *scene.Scene) map[int32]*bequest {
 		if former == none || former == source.Group {
 			continue
 		}
-		if left := &s.Groups[former]; len(left.Members) > 0 && left.Standing <= source.Standing {
+		if left := &s.Groups[former]; len(left.Members) > 0 && (left.Standing <= source.Standing || awaitsFix(left, &s.Groups[source.Group])) {
 			continue
 		}
 		if heirs[former] == nil || source.Standing < heirs[former].standing {
@@ -249,6 +249,11 @@ func heirsOf(s *scene.Scene) map[int32]*bequest {
 		}
 	}
 	return heirs
+}
+
+// awaitsFix reports whether a group's transponder is only now due to send again, and another group has not taken its name along.
+func awaitsFix(g, other *scene.Group) bool {
+	return g.Standing == scene.Missed && g.MMSI != 0 && g.MMSI != other.MMSI
 }
 
 // noteOrigins has each new group list the id of the one that most of its strands have come from. That need not be its parent.

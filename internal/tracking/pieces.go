@@ -183,7 +183,7 @@ func wholeOf(g int32, vessels []vessel, s *scene.Scene, solid bool, nowMs int64)
 		if lone && !cameFirst && d.LengthM2() < boatM*boatM && !vessels[g].keepsAbeam(&vessels[h], group, other, d, nowMs) { // however it moves, since it may be the wake
 			const splitChance = 0.3
 			odds = onBoat + associate.Poll(s, group, other, splitChance)
-		} else if byPlace, possible := vessels[h].offHull(group, other, d); solid && possible && !vessels[g].passes(&vessels[h]) {
+		} else if byPlace, possible := vessels[h].offHull(group, other, d); solid && possible && !vessels[g].passes(&vessels[h], h) {
 			odds = byPlace + testimony(group, other, d, s)
 		}
 		if odds < least {
@@ -193,11 +193,12 @@ func wholeOf(g int32, vessels []vessel, s *scene.Scene, solid bool, nowMs int64)
 	return whole, min(least, surelyOwn)
 }
 
-// passes reports whether several feeds see a group make way past another that lies still, or the other way round. A piece keeps its
-// place on the hull. One feed's echo may wander along that, and under way they all do.
-func (v *vessel) passes(other *vessel) bool {
-	const stillMps = 0.7
-	return v.feeds >= corroborated && min(v.meanSpeed2(), other.meanSpeed2()) < stillMps*stillMps && v.partsFrom(&other.course)
+// passes reports whether most feeds see a group make way past another that lies still, or the other way round. A piece keeps its
+// place on the hull. A few feeds' echoes may wander along that, and under way they all do.
+func (v *vessel) passes(other *vessel, its int32) bool {
+	const stillMps, most = 0.7, 0.75
+	makesWay := v.hasSailedFrom(its) || v.feeds >= max(corroborated, most*other.feeds) && v.partsFrom(&other.course)
+	return makesWay && min(v.meanSpeed2(), other.meanSpeed2()) < stillMps*stillMps
 }
 
 // keepsAbeam reports whether a group has outlived a tracker's usual double, and lies plainly to the side of a vessel under way.

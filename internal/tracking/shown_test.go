@@ -6,13 +6,11 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 )
 
 // No rule hides a vessel for long: a sure, lasting local track that moves as it states, and lies clear of every shown track, is shown.
 
 func TestWhateverSlowlyPassesABuoyIsShownOnceItIsClear(t *testing.T) {
-	known.Bug(t, "T-104")
 	for name, watch := range map[string]func(w *waters, craft, buoy *boat){
 		"a call for help": func(w *waters, craft, buoy *boat) {
 			craft.status = api.Some[uint8](14)
@@ -69,7 +67,6 @@ func TestOneStuckTransponderTakesNoOtherVesselWithIt(t *testing.T) {
 }
 
 func TestEachMMSIOnTheMooringsHasATrack(t *testing.T) {
-	known.Bug(t, "T-108")
 	onSeeds(t, func(w *waters) {
 		var seen []*boat
 		for k := range uint32(48) {
@@ -141,7 +138,6 @@ func TestABoatThatPassesAnAnchoredOneIsNoPartOfIt(t *testing.T) {
 }
 
 func TestTwoSendersOfOneMMSIThatAReceiverKeepsApartAreTwo(t *testing.T) {
-	known.Bug(t, "T-107")
 	for name, sent := range map[string]struct {
 		mmsi   uint32
 		apartM float64

@@ -70,12 +70,12 @@ func hasCall(g *scene.Group, s *scene.Scene) bool {
 	return g.Beacon || slices.ContainsFunc(g.Members, func(i int32) bool { return s.Sources[i].Calling && s.Sources[i].Standing != scene.Ended })
 }
 
-// areHeardApart reports whether one receiver has held a broadcast of each of two groups at the same time, and gone on reporting both.
+// areHeardApart reports whether one receiver has reported a broadcast of one group while it held one of another under another label.
 func areHeardApart(a, b *scene.Group, s *scene.Scene) bool {
 	for one := range s.Voices(a) {
 		for _, i := range s.MembersFrom(b, one.Site) {
 			if other := &s.Sources[i]; one.Broadcast && other.Broadcast && other.Standing != scene.Ended &&
-				min(one.AgeMs+one.HeldMs, other.AgeMs+other.HeldMs) > max(one.AgeMs, other.AgeMs) {
+				min(one.AgeMs+one.HeldMs, other.AgeMs+other.HeldMs) >= max(one.AgeMs, other.AgeMs) {
 				return true
 			}
 		}

@@ -3,6 +3,7 @@ package tracking
 import (
 	"math"
 
+	"coastpic/api"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/hull"
 	"coastpic/internal/tracking/scene"
@@ -53,6 +54,7 @@ func (p *painter) endOn(v *vessel, speed gaussian.Plane) gaussian.Plane {
 		return gaussian.Plane{}
 	}
 	axis, turned, sine := v.trustedAxis(speed), 1.0, 0.0
+	steady, steadySine := hull.AxisOf(api.Optional[float64]{}, v.meanVe, v.meanVn), 0.0 // one second's course may be several degrees out
 	for k := range p.sightings {
 		seen := &p.sightings[k]
 		if !seen.Fused || seen.Named || seen.Relayed {
@@ -63,7 +65,11 @@ func (p *painter) endOn(v *vessel, speed gaussian.Plane) gaussian.Plane {
 		if !axis.IsKnown() { // at worst it points between the masts
 			axis, turned = hull.Axis{East: sight.E / rangeM, North: sight.N / rangeM}, 0.5
 		}
-		sine = max(sine, turned*math.Abs(float64(sight.E*axis.North)-float64(sight.N*axis.East))/rangeM)
+		sineTo := func(a hull.Axis) float64 { return math.Abs(float64(sight.E*a.North)-float64(sight.N*a.East)) / rangeM }
+		sine, steadySine = max(sine, turned*sineTo(axis)), max(steadySine, sineTo(steady))
+	}
+	if steady.IsKnown() {
+		sine = min(sine, steadySine)
 	}
 	longest := axis.Of(v.longestM())
 	shownM := float64(longest.LengthM*sine) + float64(longest.BeamM*math.Sqrt(max(0, 1-float64(sine*sine))))
