@@ -62,7 +62,7 @@ func (v *vessel) asLost() gone {
 }
 
 // carryCandidates gives each vessel that has just got an id the candidates that the id has had, in this memory or in the final.
-// A new id also gets those of the ids that it lists.
+// A new id also gets those of the ids that it lists. A dark one that comes out of a track may be any that went into it.
 func carryCandidates(before, final *Memory, vessels []vessel, nowMs int64) {
 	renamed := map[ID][]*vessel{}
 	for g := range vessels {
@@ -77,9 +77,13 @@ func carryCandidates(before, final *Memory, vessels []vessel, nowMs int64) {
 	}
 	for _, m := range slices.Compact([]*Memory{before, final}) {
 		for g := 0; g < len(m.vessels) && len(renamed) > 0; g++ {
-			if then := &m.vessels[g]; then.maybeWas != nil {
-				for _, v := range renamed[then.id] {
-					v.noteCandidates(max(v.guessedMs, then.guessedMs), then.maybeWas...)
+			then := &m.vessels[g]
+			for _, v := range renamed[then.id] {
+				v.noteCandidates(max(v.guessedMs, then.guessedMs), then.maybeWas...)
+				for _, absorbed := range then.was {
+					if absorbed != 0 && v.dark && v.id != then.id {
+						v.noteCandidates(nowMs, candidate{absorbed, leastOdds})
+					}
 				}
 			}
 		}

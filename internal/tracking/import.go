@@ -91,7 +91,7 @@ func (in *importer) addStrands(v *Vessel) (added bool) {
 		h := heard{key: KeyOf(track.Label), batch: NewBatch(number, track.TimeMs, 1), firstMs: track.SinceMs}
 		h.batch.Add(h.key, &report, &in.directory)
 		t := strand{key: h.key, sinceMs: track.SinceMs, seed: seedOf(&in.described[number], &h), idleness: site.motion.idleness()}
-		t.take(&h, &in.described[number])
+		t.take(&h, &in.described[number], false)
 		t.heldOn = none
 		t.vessel, t.gapMs, t.tenureS, t.detached = int32(len(in.vessels)), track.GapMs, track.TenureS, true
 		if t.home = parseID(cmp.Or(track.Home, v.ID)); track.RelabelledMs != 0 {

@@ -1,0 +1,145 @@
+package tracking_test
+
+import (
+	"cmp"
+	"flag"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/known"
+	"coastpic/internal/tracking/gaussian"
+)
+
+var (
+	firstRing = flag.Uint64("first-ring", 0, "the seed of the first random ring")
+	rings     = flag.Uint64("rings", 16, "how many random rings to play")
+)
+
+// ringScore tallies the tracks of one revision in a span of seconds. Vessels are points, so the ellipse is without its extent.
+type ringScore struct{ Due, Shown, Tracks, NEES, Outside, Unbounded, Gross float64 }
+
+func (s *ringScore) add(tracks []api.Track, passages []*passage, timeS float64) {
+	shown := map[int]bool{}
+	for _, track := range tracks {
+		k, _ := strconv.Atoi(slices.MaxFunc(track.Sources, func(a, b api.Source) int { return cmp.Compare(a.Weight, b.Weight) }).Label)
+		if timeS >= passages[k].lostS {
+			continue
+		}
+		truth := boat{Vector: passages[k].at(timeS)}
+		ellipse := (*gaussian.Matrix)(&track.Cov).Position().Plus(-1, gaussian.Plane{EE: track.Extent[0], EN: track.Extent[1], NN: track.Extent[2]})
+		way, offM := truth.wayTo(&track), truth.offM(&track)
+		squared := ellipse.Distance(way.E, way.N)
+		shown[k], s.Tracks, s.NEES = true, s.Tracks+1, s.NEES+squared/2
+		for count, holds := range map[*float64]bool{&s.Outside: squared > 9.21, &s.Unbounded: offM > track.BoundM, &s.Gross: offM > 500 && squared > 100} {
+			if holds {
+				*count++
+			}
+		}
+	}
+	s.Shown += float64(len(shown))
+	for _, v := range passages {
+		if timeS < v.lostS {
+			s.Due++
+		}
+	}
+}
+
+// wantHonest plays a ring, and holds revision 0 and the finals to the limits. Those leave room for chance, since a ring may have
+// three vessels and errors last. A loop that is older than the picture cannot be told from honest relays before its third look.
+// It returns the ANEES of the finals after the first minute.
+func (w *waters) wantHonest(r ring, multiply bool) (anees float64) {
+	passages, lives := w.launchRing(r, multiply), map[int64][]api.Track{}
+	for range ringSeconds {
+		w.sail(1)
+		lives[w.nowS-1] = w.tracks
+	}
+	beginsS, knownS := max(1, r.BeginsS), r.BeginsS
+	if r.BeginsS < 0 {
+		if knownS = 3*r.EveryS + 0.1; r.Late {
+			knownS += r.DelayS
+		}
+	}
+	for name, span := range map[string]struct{ fromS, untilS, anees, outside, unbounded, missing float64 }{
+		"the loop's first minute": {knownS, beginsS + 60, 4, 0.15, 0.05, 1},
+		"the rest":                {beginsS + 60, ringSeconds - finalLagS, 2, 0.05, 0.015, 0.02},
+	} {
+		for revision, pictures := range map[string]map[int64][]api.Track{"revision 0": lives, "the finals": w.finals} {
+			var s ringScore
+			for second := int64(1); float64(second) < span.untilS; second++ {
+				if float64(second) >= span.fromS {
+					s.add(pictures[second], passages, float64(second))
+				}
+			}
+			const enough = 60 // a loop that has run away may leave next to nothing to judge
+			if s.Due >= enough && (s.NEES > span.anees*s.Tracks || s.Outside > span.outside*s.Tracks || s.Unbounded > span.unbounded*s.Tracks || s.Gross > 0) {
+				w.Errorf("overconfident in %s of %s: %+v, for %+v", revision, name, s, r)
+			}
+			if s.Due >= enough && s.Due-s.Shown > span.missing*s.Due {
+				w.Errorf("vessels are missing in %s of %s: %+v, for %+v", revision, name, s, r)
+			}
+			if name == "the rest" && revision == "the finals" {
+				anees = s.NEES / s.Tracks
+			}
+		}
+	}
+	return anees
+}
+
+// playRings plays each both ways, with the same echoes. Doubting every relay would be honest too, so half of those that intersect must stay sharp.
+func playRings(t *testing.T, draw func(*waters) ring, seeds ...uint64) {
+	const leastANEES, several = 0.1, 10
+	var wide atomic.Int64
+	for _, seed := range seeds {
+		for way, multiply := range map[string]bool{"multiply": true, "intersect": false} {
+			t.Run(strconv.FormatUint(seed, 10)+" "+way, func(t *testing.T) {
+				t.Parallel()
+				w := newWaters(t, seed)
+				if w.wantHonest(draw(w), multiply) < leastANEES && !multiply {
+					wide.Add(1)
+				}
+			})
+		}
+	}
+	t.Cleanup(func() {
+		if t.Logf("%d of %d honest rings have an ANEES under %v", wide.Load(), len(seeds), leastANEES); len(seeds) >= several && 2*int(wide.Load()) > len(seeds) {
+			t.Error("too many are wide")
+		}
+	})
+}
+
+func TestRandomRingsAreNotOverconfident(t *testing.T) {
+	t.Parallel()
+	var seeds []uint64
+	for k := range *rings {
+		seeds = append(seeds, *firstRing+k)
+	}
+	playRings(t, (*waters).drawRing, seeds...)
+}
+
+func TestTwoVagueRadarsThatMultiplyDoNotPassForHonestRelays(t *testing.T) {
+	t.Parallel()
+	playRings(t, func(*waters) ring {
+		return ring{Sites: 2, Vessels: 8, SigmaM: 50, Noise: 0.1, EveryS: 2, DelayS: 1, Weight: 1, TurnDeg: 1, FeedsBack: true}
+	}, 0, 1, 2)
+}
+
+// These hardly listen to their sensors, and carry their tracks on between looks. They passed for scripts, or for trackers that had lost their vessels.
+func TestDeafRingsAreWideAndKeepTheirVessels(t *testing.T) {
+	t.Parallel()
+	playRings(t, (*waters).drawRing, 47, 110, 132, 185)
+}
+
+func TestMildAndYoungRingsAreNotOverconfident(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "T-111")
+	playRings(t, (*waters).drawRing, 18, 56, 77, 91, 155)
+}
+
+func TestARingThatRunsAwayKeepsItsVessels(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "T-130")
+	playRings(t, (*waters).drawRing, 172)
+}
