@@ -21,8 +21,19 @@ type copying struct {
 // velocityMark is a velocity in units of roundingMps, which wrap around. The zero mark matches nothing.
 type velocityMark [2]int16
 
-func (m velocityMark) matches(other velocityMark) bool {
-	return uint16(m[0]-other[0]+1) <= 2 && uint16(m[1]-other[1]+1) <= 2 && other != velocityMark{}
+func (m velocityMark) matches(other velocityMark, within int16) bool {
+	return max(uint16(m[0]-other[0]+within), uint16(m[1]-other[1]+within)) <= uint16(2*within) && other != velocityMark{}
+}
+
+// A match counts for this much, and so much goes for each new velocity that has none. One that is only as near as coarse rounding
+// would leave it counts for 1, since that happens by chance.
+const exactMatch = 2
+
+// coarseRounding returns by how many marks a relay may have rounded a report's velocity: to a tenth of a knot, if that is little beside its error.
+func (r *Reading) coarseRounding() int16 {
+	const mostMps, ofSigma = 0.03, 0.04
+	_, sigmaMps := r.sigmas()
+	return int16(min(mostMps, ofSigma*sigmaMps) / roundingMps)
 }
 
 func (c *copying) note(r *Reading) {
@@ -37,7 +48,7 @@ func (c *copying) note(r *Reading) {
 
 // origin returns the site whose track a strand of some site repeats, or else that site. One match may be chance, but a new strand has shown nothing else.
 func (t *strand) origin(site int32, now *moment) int32 {
-	if c := &t.copying; (c.matches > 1 || c.matches == 1 && t.timeMs-t.sinceMs < settledMs) && uint(c.of) < uint(len(now.Sites)) {
+	if c := &t.copying; (c.matches >= 2*exactMatch || c.matches >= exactMatch && t.timeMs-t.sinceMs < settledMs) && uint(c.of) < uint(len(now.Sites)) {
 		return c.of
 	}
 	return site
@@ -45,7 +56,7 @@ func (t *strand) origin(site int32, now *moment) int32 {
 
 // findCopies brings each source's Origin up to date.
 func findCopies(s *scene.Scene, sites siteList, now *moment) {
-	const mostTried, mostMatches = 32, 8
+	const mostTried, mostMatches = 32, 8 * exactMatch
 	s.Each(func(g int) {
 		members := s.Groups[g].Members
 		members = members[:min(len(members), mostTried)]
@@ -59,10 +70,12 @@ func findCopies(s *scene.Scene, sites siteList, now *moment) {
 			if !c.isNew || c.matches == 0 && source.TenureS*secondMs > settledMs && !now.isTurnOf(int64(g)) {
 				continue
 			}
-			if site := firstToReport(c.recent[0], source.Site, members, s, sites); site != none {
+			if site := firstToReport(c.recent[0], 1, source.Site, members, s, sites); site != none {
+				c.of, c.matches = site, min(c.matches+exactMatch, mostMatches)
+			} else if site := firstToReport(c.recent[0], t.report.coarseRounding(), source.Site, members, s, sites); site != none && (c.matches == 0 || site == c.of) {
 				c.of, c.matches = site, min(c.matches+1, mostMatches)
-			} else if c.matches > 0 {
-				c.matches--
+			} else {
+				c.matches -= min(c.matches, exactMatch)
 			}
 			c.isNew, source.Origin = false, t.origin(source.Site, now)
 		}
@@ -70,7 +83,7 @@ func findCopies(s *scene.Scene, sites siteList, now *moment) {
 }
 
 // firstToReport returns the other site that had a velocity longest ago, among some sources, or none.
-func firstToReport(mark velocityMark, own int32, members []int32, s *scene.Scene, sites siteList) int32 {
+func firstToReport(mark velocityMark, within int16, own int32, members []int32, s *scene.Scene, sites siteList) int32 {
 	first, longest := int32(none), -1
 	for _, i := range members {
 		other := &s.Sources[i]
@@ -79,7 +92,7 @@ func firstToReport(mark velocityMark, own int32, members []int32, s *scene.Scene
 		}
 		recent := &sites.strandOf(other).copying.recent
 		for age := len(recent) - 1; age > longest; age-- {
-			if mark.matches(recent[age]) {
+			if mark.matches(recent[age], within) {
 				first, longest = other.Site, age
 			}
 		}

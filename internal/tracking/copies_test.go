@@ -7,6 +7,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/tracking/gaussian"
 )
 
@@ -75,5 +76,60 @@ func TestTwoRadarsAheadOfALongDarkShipDoNotShrinkItsBound(t *testing.T) {
 		}
 		w.sail(60)
 		w.want("a bound that holds", 120, 0.015, []*boat{long}, w.hasTrack(isBounding))
+	})
+}
+
+// relayLate has a site with no sensor repeat a turned radar's tracks 6 s later, with their velocities rounded to some step.
+// The radar's tracker runs every second. If the two take turns, the relay has the tracks that the radar does not send.
+func relayLate(w *waters, stepMps float64, takeTurns bool) {
+	const lateS = 6
+	for k := range 8 {
+		w.launch(1500*float64(k-3), w.between(6000, 7000), w.between(3, 8), 0)
+	}
+	radar := newSensor()
+	radar.everyS, radar.offset = 1, func(b *boat) gaussian.Vector { return turned(b, -3000, 1) }
+	var heard []map[*boat]filter
+	w.site(coast.Radar, -3000, -3000, func() []api.Report {
+		reports := w.look(radar, w.boats)
+		if heard = append(heard, maps.Clone(radar.tracks)); takeTurns && w.nowS%2 == 0 {
+			return nil
+		}
+		return reports
+	})
+	w.site(coast.Radar, 3000, -3000, func() (reports []api.Report) {
+		for k := 0; k < len(w.boats) && len(heard) > lateS && (!takeTurns || w.nowS%2 == 0); k++ {
+			r := heard[len(heard)-1-lateS][w.boats[k]].carried(lateS, radar.noise).report(w.boats[k].label)
+			r.Ve, r.Vn = stepMps*math.Round(r.Ve/stepMps), stepMps*math.Round(r.Vn/stepMps)
+			reports = append(reports, r)
+		}
+		return reports
+	})
+	w.sail(40)
+	w.want("a bound that holds", 80, 0.015, w.boats, w.hasTrack(isBounding))
+}
+
+func TestALateCopyThatIsRoundedIsNoWitness(t *testing.T) {
+	onSeeds(t, func(w *waters) { relayLate(w, w.between(0.01, 0.03), false) })
+}
+
+func TestALateCopyOfTracksThatWereNeverSentIsNoWitness(t *testing.T) {
+	known.Bug(t, "T-240")
+	onSeeds(t, func(w *waters) { relayLate(w, 1e-6, true) })
+}
+
+func TestABuoyNearTheMastDoesNotCheckABearing(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		shared := []*boat{w.launch(w.between(-2700, -1000), -2800, 0, 0)}
+		for k := range 4 {
+			shared = append(shared, w.launch(2500*float64(k)-4000, w.between(7000, 9000), w.between(4, 8), 0))
+		}
+		slipping, witness := w.radar(-3000, w.boats...), newSensor()
+		slipping.noise, witness.noise = 0.5, 0.5
+		w.site(coast.Radar, 3000, -3000, func() []api.Report { return w.look(witness, shared) })
+		w.sail(100)
+		shared = shared[:1]
+		w.sail(20)
+		slipping.offset = func(b *boat) gaussian.Vector { return turned(b, -3000, 1.2*min(1, float64(w.nowS-120)/60)) }
+		w.want("a bound that holds", 120, 0.01, w.boats, w.hasTrack(isBounding))
 	})
 }

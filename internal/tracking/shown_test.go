@@ -6,6 +6,8 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
+	"coastpic/internal/tracking/gaussian"
 )
 
 // No rule hides a vessel for long: a sure, lasting local track that moves as it states, and lies clear of every shown track, is shown.
@@ -224,5 +226,87 @@ func TestAnInventedVesselStaysDisputed(t *testing.T) {
 		w.sail(90)
 		isPlain := w.hasTrack(func(_ *boat, track *api.Track) bool { return track.Flags&api.Disputed == 0 })
 		w.want("a dispute", 70, 0.25, []*boat{ghost}, func(b *boat) bool { return !isPlain(b) })
+	})
+}
+
+// isNamedBy returns a test of whether the track that has a boat's MMSI is one of which something holds.
+func (w *waters) isNamedBy(holds func(*boat, *api.Track) bool) func(*boat) bool {
+	return func(b *boat) bool {
+		return slices.ContainsFunc(w.tracks, func(track api.Track) bool { return track.MMSI == b.mmsi && holds(b, &track) })
+	}
+}
+
+// overtake has a yacht that radars miss slowly pass a dark boat.
+func overtake(w *waters) []*boat {
+	yacht, dark := w.launch(-48, 15, w.between(4.7, 4.9), 0).sending(mmsi1, 10), w.launch(0, 0, 4, 0)
+	w.receiver(30, yacht)
+	w.radar(-3000, dark)
+	w.radar(2000, dark)
+	w.sail(200)
+	return []*boat{yacht}
+}
+
+func TestAYachtThatSlowlyOvertakesADarkBoatStaysInItsBound(t *testing.T) {
+	onSeeds(t, func(w *waters) { w.want("a bound that holds", 150, 0.015, overtake(w), w.isNamedBy(isBounding)) })
+}
+
+func TestAYachtThatSlowlyOvertakesADarkBoatIsShownWhereItIs(t *testing.T) {
+	known.Bug(t, "T-242")
+	onSeeds(t, func(w *waters) { w.want("its own track", 150, 0.05, overtake(w), w.isNamedBy(isNear)) })
+}
+
+func TestANamelessShipGetsNoGhostFromAReceiverThatMissesItsTurn(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		sender := w.launch(0, 3000, 8, 0).sending(0, 10)
+		sender.status = api.Some[uint8](0)
+		for _, deafFromS := range []int64{1000, 40} {
+			var last api.Report
+			var heard filter
+			w.site(coast.AIS, float64(deafFromS), 0, func() []api.Report {
+				if heard = heard.carried(1, 0.05); w.nowS < deafFromS && w.nowS%3 == 1 {
+					last, heard = w.fix(sender), w.noisy(sender.Vector, 5, 0.1)
+				}
+				last.State = heard.report("").State
+				return []api.Report{last}
+			})
+		}
+		w.sail(40)
+		for range 20 {
+			sender.U, sender.V = sender.U-0.4, sender.V+0.4
+			w.sail(1)
+		}
+		w.want("one track", 30, 0, w.boats, func(*boat) bool { return len(w.tracks) == 1 })
+	})
+}
+
+func TestASunkVesselDoesNotTakeItsNeighboursStrayEcho(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		const sinksS = 40
+		sunk, neighbour := w.launch(0, 3000, 8, 0).sending(mmsi1, 10), w.launch(0, w.between(3130, 3200), 8, 0).sending(mmsi1+1, 10)
+		w.receiver(2, neighbour)
+		w.site(coast.AIS, 2000, -1000, func() []api.Report {
+			if w.nowS > sinksS || w.nowS%10 != 0 {
+				return []api.Report{}
+			}
+			return []api.Report{w.fix(sunk)}
+		})
+		w.radar(-3000, neighbour)
+		w.radar(2000, neighbour).offset = func(*boat) gaussian.Vector { return gaussian.Vector{N: -max(0, min(120, 20*float64(w.nowS-sinksS-36)))} }
+		w.sail(sinksS)
+		isSeenSince := w.isNamedBy(func(_ *boat, track *api.Track) bool { return track.SeenMs > msAt(sinksS) })
+		w.want("no sighting after it sank", 70, 0, []*boat{sunk}, func(b *boat) bool { return !isSeenSince(b) })
+	})
+}
+
+func TestPairsThatKeepOneGapAndAreEachSeenByOneRadarAreAllShown(t *testing.T) {
+	known.Bug(t, "K-57")
+	onSeeds(t, func(w *waters) {
+		for k := range 12 {
+			w.launch(1500*float64(k%6-3), 4000+150*float64(k/6), 5, 0)
+		}
+		w.radar(-3000, w.boats[:6]...)
+		w.radar(3000, w.boats[6:]...)
+		w.sail(60)
+		w.want("each boat", 30, 0.05, w.boats, w.hasTrack(isNear))
 	})
 }

@@ -89,29 +89,40 @@ func tetherStale(hosts []int32, vessels []vessel, s *scene.Scene, sites siteList
 	freshest := make(map[uint32]int32, len(hosts))
 	for g := range int32(len(hosts)) {
 		group := &s.Groups[g]
-		if group.MMSI == 0 || group.MMSI == nameless || group.Standing == scene.Ended {
-			continue
-		}
 		h, known := freshest[group.MMSI]
-		if !known {
-			freshest[group.MMSI] = g
-			continue
-		}
-		stale, fresh, gapMs := g, h, newestBroadcast(&s.Groups[h], s, sites).seenMs()-newestBroadcast(group, s, sites).seenMs()
-		if gapMs < 0 {
-			stale, fresh, gapMs = h, g, -gapMs
-		}
-		freshest[group.MMSI] = fresh
-		lengthM, apartM := max(vessels[g].hull.LengthM, vessels[h].hull.LengthM), math.Sqrt(group.From(&s.Groups[h].Point, group.Scale).LengthM2())
 		switch {
-		case apartM > max(mixedUpM, runM(group, gapMs)+lengthM), hostAtEnd(hosts, fresh) == hostAtEnd(hosts, stale):
-		case apartM > max(mixedUpM, lengthM) && areHeardApart(group, &s.Groups[h], s):
-		case onlyBroadcasts(&s.Groups[stale], s):
-			hosts[stale] = fresh
-		case onlyBroadcasts(&s.Groups[fresh], s) && apartM < lengthM:
-			hosts[fresh] = stale
+		case group.MMSI == 0, group.Standing == scene.Ended:
+		case group.MMSI == nameless: // only their having been one vessel says that two such are one
+			for _, h := range [...]int32{vessels[g].host, vessels[g].parent} {
+				if h != none && s.Groups[h].MMSI == nameless && s.Groups[h].Standing != scene.Ended && !areHeardApart(group, &s.Groups[h], s) {
+					tetherNamesakes(g, h, hosts, vessels, s, sites)
+				}
+			}
+		case known:
+			freshest[group.MMSI] = tetherNamesakes(g, h, hosts, vessels, s, sites)
+		default:
+			freshest[group.MMSI] = g
 		}
 	}
+}
+
+// tetherNamesakes makes one of two groups the other's guest, if one transponder may have sent both. It returns the one with the fresher fix.
+func tetherNamesakes(g, h int32, hosts []int32, vessels []vessel, s *scene.Scene, sites siteList) int32 {
+	group := &s.Groups[g]
+	stale, fresh, gapMs := g, h, newestBroadcast(&s.Groups[h], s, sites).seenMs()-newestBroadcast(group, s, sites).seenMs()
+	if gapMs < 0 {
+		stale, fresh, gapMs = h, g, -gapMs
+	}
+	lengthM, apartM := max(vessels[g].hull.LengthM, vessels[h].hull.LengthM), math.Sqrt(group.From(&s.Groups[h].Point, group.Scale).LengthM2())
+	switch {
+	case apartM > max(mixedUpM, runM(group, gapMs)+lengthM), hostAtEnd(hosts, fresh) == hostAtEnd(hosts, stale):
+	case apartM > max(mixedUpM, lengthM) && areHeardApart(group, &s.Groups[h], s):
+	case onlyBroadcasts(&s.Groups[stale], s):
+		hosts[stale] = fresh
+	case onlyBroadcasts(&s.Groups[fresh], s) && apartM < lengthM:
+		hosts[fresh] = stale
+	}
+	return fresh
 }
 
 // runM returns how far a vessel can get in some time from where it would have been, by turning about.

@@ -216,6 +216,23 @@ func (p *painter) verdictAt(v *vessel, way gaussian.Vector) integrity.Verdict {
 	return verdict
 }
 
+// toClaimedPlaceM returns the radius that holds a vessel where it says it is, if its track is drawn on the echoes that its broadcast
+// has slowly left. A lie that creeps away gives the same reports as an unseen yacht that overtakes a dark boat.
+func (p *painter) toClaimedPlaceM(v *vessel, drawn *gaussian.Point) (radiusM float64) {
+	for k := range p.inputs {
+		switch in := &p.inputs[k]; {
+		case !in.broadcast || in.report.MMSI != v.mmsi:
+		case !in.guest:
+			return 0
+		case !in.leap.isPlain():
+			e := p.now.estimate(&in.strand, int(in.site), true, v, p.timeMs)
+			d := e.From(drawn, e.scale)
+			radiusM = max(radiusM, integrity.Radius(d.E, d.N, e.cov.Position()))
+		}
+	}
+	return radiusM
+}
+
 // isMovedOntoOnlyPeer reports whether a sighting's site was aligned with one other feed. Nothing has checked that one, and both may be out.
 func (p *painter) isMovedOntoOnlyPeer(s integrity.Sighting) bool {
 	if !s.Fused || s.MovedE == 0 && s.MovedN == 0 {

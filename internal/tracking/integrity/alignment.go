@@ -47,15 +47,16 @@ type Alignment struct {
 	Pull        offsets
 	// Paired and Parted are fading counts of its tracks that have a witness, and of those that lie beside one which lacks the site.
 	Paired, Parted float64
-	// UncheckedS is the time since it was last compared with a witness.
-	UncheckedS float64
+	// Lately is what the last seconds' comparisons alone say of each offset, over what its tolerance does.
+	Lately offsets
 }
 
 // hasLapsed reports whether a fault may have begun unseen. That is no random walk: it can take up the whole tolerance at once.
-func (a *Alignment) hasLapsed() bool {
-	const latelyS = 10
-	return a.UncheckedS > latelyS
-}
+// A buoy beside the mast checks the range, but neither the bearing nor the clock.
+func (a *Alignment) hasLapsed(offset int) bool { return a.Lately[offset] < 1 }
+
+// Lately fades from its most to a lapse in about this time.
+const mostLately, latelyS = math.E, 10
 
 // Review takes in those counts for one look. Association pairs only tracks that agree, so a site that is far out is compared only where it
 // happens to lie on a neighbour, and seems sound. The comparisons therefore count only while few of its tracks are parted from their peers.
@@ -73,7 +74,7 @@ func (a *Alignment) Age(seconds float64, site *coast.Site) {
 	tolerance, drift := toleranceOf(site), offsets{}
 	drift.add(seconds/driftS, &tolerance)
 	a.blur(&drift)
-	a.UncheckedS += seconds
+	a.Lately.add(-min(1, seconds/latelyS), &a.Lately)
 }
 
 // blur adds noise of some variances to the offsets: Y ← (Y⁻¹ + Q)⁻¹, one offset at a time, which holds for a singular Y too.
@@ -90,7 +91,6 @@ func (a *Alignment) blur(variances *offsets) {
 
 // Compare takes in the way from a witness's sighting to the site's own, which counts as some share of an independent sample.
 func (a *Alignment) Compare(site *Site, own, witness *Sighting, share float64) {
-	a.UncheckedS = 0
 	east, north := site.effectsOn(own)
 	precision := gaussian.Plane{}.Plus(share, own.Cov.Plus(1, witness.Cov).Plus(1, gaussian.Round(1)).Inverse())
 	for k := range east {
@@ -98,6 +98,7 @@ func (a *Alignment) Compare(site *Site, own, witness *Sighting, share float64) {
 		a.Pull[k] += float64(e*(own.E-witness.E)) + float64(n*(own.N-witness.N))
 		a.Information[k].add(e, &east)
 		a.Information[k].add(n, &north)
+		a.Lately[k] = min(mostLately, a.Lately[k]+float64(site.tolerance[k]*precision.Quadratic(east[k], north[k])))
 	}
 }
 

@@ -30,8 +30,11 @@ type Site struct {
 // NewSite returns a site that stands at a mast, with what has been learned of it.
 func NewSite(described *coast.Site, mast gaussian.Point, learned *Alignment) Site {
 	s := Site{mast: mast, receiver: described.Kind == coast.AIS, tolerance: toleranceOf(described)}
-	if s.mean, s.cov = learned.estimate(s.tolerance); learned.hasLapsed() {
-		s.cov = [3]offsets{{0: s.tolerance[0]}, {1: s.tolerance[1]}, {2: s.tolerance[2]}}
+	s.mean, s.cov = learned.estimate(s.tolerance)
+	for k, variance := range s.tolerance {
+		if learned.hasLapsed(k) {
+			s.cov[k][k] = variance
+		}
 	}
 	return s
 }
