@@ -18,8 +18,11 @@ func TestTwoTracksThatAllButCoincideStayFinite(t *testing.T) {
 	for _, mmsi := range []uint32{0, mmsi1} {
 		s := newSea(t)
 		s.sites[0].Lon = seaLon
+		creeping := ship{label: "1", ve: 1e-100, mmsi: mmsi}
+		s.steadily(1, receiver, creeping)
+		s.steadily(1, receiver, ship{label: "2", n: -6, vn: 3, sigma: 3, sigmaMps: 1})
 		for range 30 {
-			s.steadily(1, receiver, ship{label: "1", mmsi: mmsi}, ship{label: "2", ve: 1e-100})
+			s.steadily(1, receiver, creeping)
 			s.wantFinite()
 		}
 		s.trackOf(ship{})

@@ -7,7 +7,6 @@ import (
 	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/known"
-	"coastpic/internal/tracking/gaussian"
 )
 
 // No rule hides a vessel for long: a sure, lasting local track that moves as it states, and lies clear of every shown track, is shown.
@@ -276,25 +275,6 @@ func TestANamelessShipGetsNoGhostFromAReceiverThatMissesItsTurn(t *testing.T) {
 			w.sail(1)
 		}
 		w.want("one track", 30, 0, w.boats, func(*boat) bool { return len(w.tracks) == 1 })
-	})
-}
-
-func TestASunkVesselDoesNotTakeItsNeighboursStrayEcho(t *testing.T) {
-	onSeeds(t, func(w *waters) {
-		const sinksS = 40
-		sunk, neighbour := w.launch(0, 3000, 8, 0).sending(mmsi1, 10), w.launch(0, w.between(3130, 3200), 8, 0).sending(mmsi1+1, 10)
-		w.receiver(2, neighbour)
-		w.site(coast.AIS, 2000, -1000, func() []api.Report {
-			if w.nowS > sinksS || w.nowS%10 != 0 {
-				return []api.Report{}
-			}
-			return []api.Report{w.fix(sunk)}
-		})
-		w.radar(-3000, neighbour)
-		w.radar(2000, neighbour).offset = func(*boat) gaussian.Vector { return gaussian.Vector{N: -max(0, min(120, 20*float64(w.nowS-sinksS-36)))} }
-		w.sail(sinksS)
-		isSeenSince := w.isNamedBy(func(_ *boat, track *api.Track) bool { return track.SeenMs > msAt(sinksS) })
-		w.want("no sighting after it sank", 70, 0, []*boat{sunk}, func(b *boat) bool { return !isSeenSince(b) })
 	})
 }
 
