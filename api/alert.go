@@ -23,9 +23,13 @@ type Alert struct {
 	Caller  *Caller `json:"caller,omitempty"` // of distress: the call that raised it
 	// Calls are all of scans' calls from that caller that stood then, gravest first.
 	Calls []HeardCall `json:"calls,omitempty"`
+	// Statuses are the kinds of call that it was then making by its navigational status, or had been within a minute.
+	Statuses []string `json:"statuses,omitempty"`
+	// AfterMs is when an earlier call of that caller was cancelled or lapsed. No alert from before then is of the same call.
+	AfterMs int64 `json:"after_ms,omitempty"`
 	// Located is false if a call gave no position, so that the alert lies at the site that heard it. Otherwise it is left out.
 	Located Answer `json:"located,omitzero"`
-	// Folded has the ids under which other sectors raised the same call. Each of them acknowledges it too.
+	// Folded has the ids under which other sectors raised the same call. Each that tells as much acknowledges it too.
 	Folded []string `json:"folded,omitempty"`
 	// Latest is how it stands now, or stood when it ended. It is left out while nothing has changed.
 	Latest *Situation `json:"latest,omitempty"`
@@ -33,12 +37,13 @@ type Alert struct {
 
 // Situation is those of an alert's fields that follow its vessels.
 type Situation struct {
-	Tracks  []string    `json:"tracks,omitempty"`
-	Lat     float64     `json:"lat"`
-	Lon     float64     `json:"lon"`
-	Located bool        `json:"located"`
-	Reason  string      `json:"reason"`
-	Calls   []HeardCall `json:"calls,omitempty"`
+	Tracks   []string    `json:"tracks,omitempty"`
+	Lat      float64     `json:"lat"`
+	Lon      float64     `json:"lon"`
+	Located  bool        `json:"located"`
+	Reason   string      `json:"reason"`
+	Calls    []HeardCall `json:"calls,omitempty"`
+	Statuses []string    `json:"statuses,omitempty"`
 }
 
 // HeardCall is a call for help, as it was last repeated. Its position is the one that it stated, wherever its sender is now.
@@ -56,7 +61,7 @@ func (a *Alert) AtLatest() Situation {
 	if a.Latest != nil {
 		return *a.Latest
 	}
-	return Situation{Tracks: a.Tracks, Lat: a.Lat, Lon: a.Lon, Located: !a.Located.No, Reason: a.Reason, Calls: a.Calls}
+	return Situation{Tracks: a.Tracks, Lat: a.Lat, Lon: a.Lon, Located: !a.Located.No, Reason: a.Reason, Calls: a.Calls, Statuses: a.Statuses}
 }
 
 // Answer is true unless it says no. In JSON it is a boolean.

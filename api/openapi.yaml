@@ -1181,13 +1181,19 @@ components:
           description: The call for help that raised it.
           properties: {kind: {enum: [beacon, dsc, text, cancel, aground, not_under_command]}, mmsi: {type: integer}, text: {type: string}}
         calls: {$ref: "#/components/schemas/HeardCalls"}
+        statuses: {$ref: "#/components/schemas/CallingStatuses"}
+        after_ms: {type: integer, description: "When an earlier call of that caller was cancelled or lapsed. No alert from before then is of the same call."}
         located: {type: boolean, default: true, description: "False if a call gave no position, so that the alert lies at the site that heard it."}
-        folded: {type: array, items: {type: string}, description: The ids under which other sectors raised the same call. Each acknowledges it too.}
+        folded: {type: array, items: {type: string}, description: The ids under which other sectors raised the same call. Each that tells as much acknowledges it too.}
         latest:
           type: object
           description: "How it stands now, or stood when it ended. It is left out while nothing has changed, and from an alert that was open at at_ms."
           required: [lat, lon, located, reason]
-          properties: {tracks: {type: array, items: {type: string}}, lat: {type: number}, lon: {type: number}, located: {type: boolean}, reason: {type: string}, calls: {$ref: "#/components/schemas/HeardCalls"}}
+          properties: {tracks: {type: array, items: {type: string}}, lat: {type: number}, lon: {type: number}, located: {type: boolean}, reason: {type: string}, calls: {$ref: "#/components/schemas/HeardCalls"}, statuses: {$ref: "#/components/schemas/CallingStatuses"}}
+    CallingStatuses:
+      type: array
+      description: The kinds of call that one caller makes by its navigational status, or has made within a minute. One that is probably set wrong is left out.
+      items: {enum: [beacon, aground, not_under_command]}
     HeardCalls:
       type: array
       description: All of scans' calls from one caller that stand, gravest first. Each is as last repeated, with the position that it stated.
@@ -1247,7 +1253,7 @@ components:
         folded: {type: array, items: {type: string}, description: The other alerts of an acknowledged call.}
         replaces: {type: array, items: {type: string}, description: "The notes that a note was written over. For a merge or a split, the unused ones that it ended to make room."}
         order: {type: integer, description: "Its place among the whole coast's acts. Of two that change one thing, the higher stands."}
-        also: {type: array, items: {type: string}, description: Further alerts that it acknowledges.}
+        also: {type: array, items: {type: string}, description: Further alerts that it acknowledges and their copies in other sectors.}
         subject: {type: string, description: "The provider's lasting id of a person who signed in, since two may have one name."}
         request: {type: string, description: A digest of the request and its caller.}
         entry: {type: object, description: "Only in the export of mail: its place in the directory, from which every sector copies it."}

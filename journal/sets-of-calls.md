@@ -14,7 +14,7 @@ Most had one cause: the watch kept only a caller's last message, and decided wha
 **The design.** A caller has one entry for each kind and wording, statuses included. A repeat is merged into its entry by `heard_ms`, so the order of arrival changes nothing.
 A step first reads all its calls. If the set then has an entry that no alert has shown, the open alert ends and a new one has the whole set. Acknowledgements stay on ids, so none can cover a call that came later.
 
-Sectors mail scans' calls to those in the site's range, so neighbours hold the same set. Raising every mailed call would have given most calls a copy in each sector.
+Sectors mail scans' calls to [every other](copies-of-a-call.md), so all hold the same set. Raising every mailed call would have given most calls a copy in each sector.
 So a sector keeps a mailed set in silence until it shows the caller's track, or one of its own sites hears the caller.
 
 **What failed.**

@@ -15,6 +15,7 @@ import (
 // Second is what one step reads, besides a memory.
 type Second struct {
 	TimeMs int64
+	Sector string           // its id
 	Tracks []api.Track      // the live picture of the whole sector, in order of id
 	Events []identity.Event // the tracker's, after the memory's EventsMs
 	Sites  []Site
@@ -81,6 +82,7 @@ func (m *Memory) Advance(second Second) (next *Memory, changed []api.Alert) {
 	s := newScene(fleet, sensors, book.Zones(Now))
 	s.calls, s.waters, s.inherited, s.displacedM = second.Calls, second.Within, second.Inherited, second.DisplacedM
 	s.conditions = resume(m.Conditions, fleet)
+	s.conditions.sector = second.Sector
 	s.reportForgotten(second.Forgotten + fleet.forgotten)
 	for _, detect := range detectors {
 		detect(s)

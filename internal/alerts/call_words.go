@@ -18,8 +18,6 @@ func (d *distress) describe(c *condition, track int) api.Alert {
 		}
 	}
 	calls := c.Calls.current()
-	cause := calls[max(0, slices.IndexFunc(calls, func(s standingCall) bool { return s.Untold }))]
-	alert.Caller = &api.Caller{Kind: cause.kind(), MMSI: cause.MMSI, Text: cause.Text}
 	var sentences []string
 	for i, call := range calls {
 		rank := d.rankOf(call.Call, track)
@@ -31,7 +29,7 @@ func (d *distress) describe(c *condition, track int) api.Alert {
 		if i == 0 {
 			name = d.nameOf(call.Call, track)
 		}
-		sentences = append(sentences, call.words(name, rank, d.timeMs))
+		sentences = append(sentences, call.words(name, rank, track != noTrack, d.timeMs))
 		if call.isWorded() && !call.Unlocated && (track != noTrack || call.at() != c.Caller.at()) {
 			sentences = append(sentences, fmt.Sprintf("That call gave the position %.4f, %.4f.", call.Lat, call.Lon))
 		}
@@ -39,8 +37,29 @@ func (d *distress) describe(c *condition, track int) api.Alert {
 	if c.Caller.Unlocated {
 		sentences = append(sentences, "It gave no position, and is marked at "+c.Caller.Site+", which heard it.")
 	}
-	alert.Reason = strings.Join(sentences, " ")
+	cause := d.causeAmong(calls, alert.Rank, track)
+	alert.Caller = &api.Caller{Kind: cause.kind(), MMSI: cause.MMSI, Text: cause.Text}
+	alert.Reason, alert.Statuses, alert.AfterMs = strings.Join(sentences, " "), d.statusesAmong(c.Calls, track), c.AfterMs
 	return alert
+}
+
+// statusesAmong leaves out one that is taken to be set wrong. Another sector may know better.
+func (d *distress) statusesAmong(calls standingCalls, track int) (kinds []string) {
+	for _, s := range calls {
+		if s.Kind == "" && d.rankOf(s.Call, track) != api.Caution {
+			kinds = append(kinds, s.kind())
+		}
+	}
+	return kinds
+}
+
+// causeAmong returns the gravest call that is news. One that only this sector may know of comes first.
+func (d *distress) causeAmong(calls standingCalls, rank api.Rank, track int) Call {
+	isNews := d.isNewsAt(rank, track)
+	if i := slices.IndexFunc(calls, func(s standingCall) bool { return isNews(s) && !s.Mailed }); i >= 0 {
+		return calls[i].Call
+	}
+	return calls[max(0, slices.IndexFunc(calls, isNews))].Call
 }
 
 func (c Call) public() api.HeardCall {
@@ -52,7 +71,7 @@ func (c Call) public() api.HeardCall {
 }
 
 // words says what a call tells, of a caller with a name, at a time.
-func (c Call) words(name string, rank api.Rank, nowMs int64) string {
+func (c Call) words(name string, rank api.Rank, tracked bool, nowMs int64) string {
 	var text string
 	switch kind := c.kind(); {
 	case kind == api.CancelCall:
@@ -63,6 +82,8 @@ func (c Call) words(name string, rank api.Rank, nowMs int64) string {
 		text = name + " calls for help by DSC"
 	case kind == api.TextCall:
 		text = name + " calls for help"
+	case kind == api.AgroundCall && rank == api.Caution && !tracked: // so its past is not known
+		text = name + " broadcasts that it is aground, though under way"
 	case kind == api.AgroundCall && rank == api.Caution:
 		text = name + " has said that it is aground ever since it was first heard, though under way. Its status is probably set wrong"
 	case kind == api.AgroundCall:

@@ -108,7 +108,8 @@ func (c Call) kind() string {
 	return api.BeaconCall
 }
 
-// gravity orders the kinds of call that have one rank. A status is set once and left, where a message is somebody's act.
-func gravity(kind string) int {
-	return slices.Index([]string{api.CancelCall, api.AdriftCall, api.AgroundCall, api.BeaconCall, api.TextCall, api.DSCCall}, kind)
-}
+// kindsOfCall are from the mildest. A status is set once and left, where a message is somebody's act.
+var kindsOfCall = [...]string{api.CancelCall, api.AdriftCall, api.AgroundCall, api.BeaconCall, api.TextCall, api.DSCCall}
+
+// gravity orders the kinds of call that have one rank.
+func gravity(kind string) int { return slices.Index(kindsOfCall[:], kind) }

@@ -34,9 +34,11 @@ type condition struct {
 	Alert   *api.Alert // as it now stands; nil until it is raised
 	Site    string     // on whose word alone it began, if on one's
 	// Distress has these: who calls, where it was at FixMs, and what it has said.
-	Caller Caller
-	FixMs  int64
-	Calls  standingCalls
+	Caller   Caller
+	FixMs    int64
+	Calls    standingCalls
+	CeasedMs ceasings
+	AfterMs  int64 // as in its next alert
 	// An earlier release kept only the last of scans' calls, and when it came. See adoptCalls.
 	Message   Call
 	MessageMs int64
@@ -66,6 +68,7 @@ type share struct {
 // conditions are those of one step.
 type conditions struct {
 	timeMs  int64
+	sector  string
 	all     []condition
 	places  map[subject]int
 	shares  map[share]int
@@ -181,7 +184,7 @@ func (c *conditions) hold(s subject, site string, proofMs int64, describe func()
 		s.Place += fmt.Sprint(alert.Lat, alert.Lon) // or their overflows would
 	}
 	if alert.Caller != nil {
-		s.Place += fmt.Sprint(*alert.Caller, alert.Rank, alert.Calls) // or two calls of one caller would
+		s.Place += fmt.Sprint(*alert.Caller, alert.Rank, alert.Calls, c.sector) // or two calls of one caller would, or two copies of one
 	}
 	alert.ID, alert.Kind, alert.RaisedMs, alert.Witness = c.newID(s), s.Kind, c.timeMs, site
 	held.Alert = &alert
@@ -241,7 +244,7 @@ func (c *condition) follow(present api.Alert) {
 	const stillM = 25 // so that a list of alerts does not change with every error of a position
 	was, is := c.Alert.AtLatest(), present.AtLatest()
 	same := was.Reason == is.Reason && slices.Equal(was.Tracks, is.Tracks) && slices.Equal(was.Calls, is.Calls)
-	if !same || latestPlace(c.Alert).distanceM(latestPlace(&present)) > stillM {
+	if !same || !slices.Equal(was.Statuses, is.Statuses) || latestPlace(c.Alert).distanceM(latestPlace(&present)) > stillM {
 		c.Alert = new(*c.Alert)
 		c.Alert.Latest = &is
 	}

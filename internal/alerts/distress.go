@@ -63,7 +63,7 @@ func newDistress(s *scene) *distress {
 	for place := range s.conditions.all {
 		if c := &s.conditions.all[place]; c.Subject.Kind == api.AlertDistress && c.Subject.Place != overflow {
 			c.adoptCalls()
-			c.Calls = c.Calls.at(s.timeMs, c.HeldMs)
+			c.dropLapsed(s.timeMs)
 			d.index(place)
 		}
 	}
@@ -200,7 +200,7 @@ func (d *distress) heed(call Call, track int, site string) {
 	c := &d.conditions.all[place]
 	c.locate(fix)
 	c.HeldMs, d.heard[place] = d.timeMs, hearing{track, site}
-	if c.Calls = c.Calls.with(call, d.timeMs); len(c.Calls) > mostStanding {
+	if c.take(call, d.timeMs); len(c.Calls) > mostStanding {
 		if !slices.ContainsFunc(c.Calls[1:], standingCall.isSpare) {
 			d.show(place)
 		}
@@ -230,7 +230,9 @@ func (d *distress) show(place int) {
 		c.locate(d.placed(last, heard.track))
 	}
 	isOwn := heard.track != noTrack && !d.vessels[heard.track].Foreign || slices.ContainsFunc(c.Calls, func(s standingCall) bool { return !s.Mailed })
+	c.dateNews()
 	if c.HeldMs = d.timeMs; c.Alert == nil && !isOwn {
+		c.Calls = c.Calls.told() // by the sectors that accepted them
 		return
 	}
 	alert := d.describe(c, heard.track)
@@ -238,14 +240,16 @@ func (d *distress) show(place int) {
 		c.Alert, c.Calls = new(*c.Alert), c.Calls.told()
 		c.Alert.Caller = alert.Caller
 	}
-	isNews := func(s standingCall) bool {
-		return s.Untold && s.Kind != api.CancelCall && d.rankOf(s.Call, heard.track) <= c.Alert.Rank
-	}
-	if c.Alert != nil && (alert.Rank < c.Alert.Rank || slices.ContainsFunc(c.Calls, isNews)) {
+	if c.Alert != nil && (alert.Rank < c.Alert.Rank || slices.ContainsFunc(c.Calls, d.isNewsAt(c.Alert.Rank, heard.track))) {
 		d.conditions.renew(c)
 	}
 	c.Calls = c.Calls.told()
 	d.conditions.hold(c.Subject, heard.site, 0, func() api.Alert { return alert })
+}
+
+// isNewsAt tells the calls that are worth a new alert of some rank.
+func (d *distress) isNewsAt(rank api.Rank, track int) func(standingCall) bool {
+	return func(s standingCall) bool { return s.isNew() && d.rankOf(s.Call, track) <= rank }
 }
 
 // Calls that give one MMSI are of one caller within the first distance, and calls that give none within the second.

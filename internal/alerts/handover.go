@@ -23,12 +23,14 @@ type Handover struct {
 
 // OpenAlert says what an alert that has not ended is about now. One without an id has calls that only another sector has raised.
 type OpenAlert struct {
-	ID     string        `json:"id"`
-	Tracks [2]string     `json:"tracks"`
-	Place  string        `json:"place,omitempty"`
-	Caller Caller        `json:"caller,omitzero"`
-	FixMs  int64         `json:"fix_ms,omitempty"`
-	Calls  standingCalls `json:"calls,omitempty"`
+	ID       string        `json:"id"`
+	Tracks   [2]string     `json:"tracks"`
+	Place    string        `json:"place,omitempty"`
+	Caller   Caller        `json:"caller,omitzero"`
+	FixMs    int64         `json:"fix_ms,omitempty"`
+	Calls    standingCalls `json:"calls,omitempty"`
+	CeasedMs ceasings      `json:"ceased_ms,omitzero"`
+	AfterMs  int64         `json:"after_ms,omitempty"`
 }
 
 // HandedVessel is as much of a vessel's past as keeps its alerts open, and its note its own.
@@ -121,6 +123,7 @@ func (h Handover) Resume(timeMs int64) *Memory {
 	}
 	for _, open := range h.Open {
 		c := condition{Subject: subject{api.AlertDistress, open.Tracks, open.Place}, HeldMs: timeMs, Caller: open.Caller, FixMs: open.FixMs, Calls: open.Calls}
+		c.CeasedMs, c.AfterMs = open.CeasedMs, open.AfterMs
 		switch c.Alert = raised[open.ID]; {
 		case c.Alert != nil:
 			c.Subject.Kind, c.Site = c.Alert.Kind, c.Alert.Witness
@@ -182,5 +185,5 @@ func (e *entry) link(standing []*entry) []*entry {
 }
 
 func (c *condition) open() OpenAlert {
-	return OpenAlert{cmp.Or(c.Alert, new(api.Alert)).ID, c.Subject.Tracks, c.Subject.Place, c.Caller, c.FixMs, c.Calls}
+	return OpenAlert{cmp.Or(c.Alert, new(api.Alert)).ID, c.Subject.Tracks, c.Subject.Place, c.Caller, c.FixMs, c.Calls, c.CeasedMs, c.AfterMs}
 }

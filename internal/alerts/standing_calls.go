@@ -102,6 +102,40 @@ func (all standingCalls) at(nowMs, heldMs int64) standingCalls {
 	})
 }
 
+// ceasings has, by gravity, when a call of each kind last lapsed. For a cancellation it has when one came.
+type ceasings [len(kindsOfCall)]int64
+
+// take adds a call to a condition's set.
+func (c *condition) take(call Call, nowMs int64) {
+	isCancel := func(s standingCall) bool { return s.Kind == api.CancelCall }
+	wasCancelled := slices.ContainsFunc(c.Calls, isCancel)
+	if c.Calls = c.Calls.with(call, nowMs); !wasCancelled && slices.ContainsFunc(c.Calls, isCancel) {
+		c.CeasedMs[gravity(api.CancelCall)] = nowMs
+	}
+}
+
+// dropLapsed leaves a condition the calls that still stand. Without the caller's track, a status may only have passed out of hearing.
+func (c *condition) dropLapsed(nowMs int64) {
+	standing, tracked := c.Calls.at(nowMs, c.HeldMs), c.Alert != nil && len(c.Alert.AtLatest().Tracks) > 0
+	for _, s := range c.Calls {
+		if (tracked || s.Kind != "") && s.Kind != api.CancelCall && !slices.Contains(standing, s) {
+			c.CeasedMs[gravity(s.kind())] = nowMs
+		}
+	}
+	c.Calls = standing
+}
+
+// dateNews notes what a condition's new calls come after, so that no list takes their alert for a copy of one from before.
+func (c *condition) dateNews() {
+	for _, s := range c.Calls {
+		if s.isNew() {
+			c.AfterMs = max(c.AfterMs, c.CeasedMs[gravity(api.CancelCall)], c.CeasedMs[gravity(s.kind())])
+		}
+	}
+}
+
+func (s standingCall) isNew() bool { return s.Untold && s.Kind != api.CancelCall }
+
 // awaitRepeat reports whether a message keeps the alert from beginning to end.
 func (all standingCalls) awaitRepeat(nowMs int64) bool {
 	return slices.ContainsFunc(all, func(s standingCall) bool {

@@ -47,8 +47,8 @@ func (s *Sector) JudgeCalls(site string) Judgement {
 	}
 }
 
-// takeHeardCalls takes a scan's calls, however late the scan is, unless its site is barred. It mails them to the sectors in the
-// site's range, since any of those may have the caller's track, or hear its next call.
+// takeHeardCalls takes a scan's calls, however late the scan is, unless its site is barred. It mails them to every sector: a radio
+// is heard far beyond a site's range, so any may have the caller's track, or hear its next call.
 func (s *Sector) takeHeardCalls(scan *api.Scan) {
 	if len(scan.Calls) == 0 || s.JudgeCalls(scan.Site) != inTime {
 		return
@@ -75,27 +75,26 @@ func (s *Sector) readCalls(letter Letter, mailed bool) {
 	if len(scan.Calls) == 0 || s.now.ClockMs < s.resumedMs {
 		return
 	}
-	var fresh []alerts.Call
+	var calls []alerts.Call
 	pending, taken := slices.Clip(s.watch.Calls), slices.Clip(s.watch.CallsTaken)
 	for i := range scan.Calls {
 		call := alerts.HeardCall(scan, &scan.Calls[i], letter.Site.Lat, letter.Site.Lon)
 		call.Mailed = mailed
+		calls = append(calls, call)
 		if id := identityOf(call); !slices.Contains(taken, id) {
-			fresh, pending, taken = append(fresh, call), append(pending, pendingCall{Call: call}), append(taken, id)
+			pending, taken = append(pending, pendingCall{Call: call}), append(taken, id)
 		}
 	}
 	if s.watch.CallsTaken = taken[max(0, len(taken)-callsRemembered):]; !s.FinalsOnly {
 		s.watch.Calls = pending
 	}
-	s.noteCallers(fresh, scan.TimeMs)
+	s.noteCallers(calls, scan.TimeMs) // repeats too, or finals would depend on which scan came first
 }
 
+// identityOf includes the site, since a call may have found no room in the share of another that sent it.
 func identityOf(call alerts.Call) uint64 {
 	digest := fnv.New64a()
-	fmt.Fprintf(digest, "%q %d %d %v %v %q", call.Kind, call.MMSI, call.TimeMs, call.Lat, call.Lon, call.Text)
-	if call.Mailed { // the sector must still raise it if one of its own sites hears it
-		fmt.Fprint(digest, " mailed")
-	}
+	fmt.Fprintf(digest, "%q %q %d %d %v %v %q", call.Site, call.Kind, call.MMSI, call.TimeMs, call.Lat, call.Lon, call.Text)
 	return digest.Sum64()
 }
 

@@ -82,7 +82,7 @@ type Tally struct {
 func (m Mail) For(layout *coast.Layout, index int) (own Mail) {
 	reach, claimed, approaches := layout.Waters(index, border.ReachM), layout.Waters(index, border.ClaimM), layout.Waters(index, border.ApproachesM)
 	for _, letter := range m.Letters {
-		if len(letter.Scan.Calls) > 0 && isInRange(layout, index, &letter.Site) { // it has nothing else
+		if len(letter.Scan.Calls) > 0 { // it has nothing else
 			own.Letters = append(own.Letters, letter)
 			continue
 		}

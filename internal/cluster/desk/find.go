@@ -82,8 +82,8 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 		found.Alerts, found.Total = limited(q, found.Alerts), len(found.Alerts)
 	case oneAlert:
 		found.Alerts = slices.DeleteFunc(memory.LatestAlerts(), func(a api.Alert) bool { return a.ID != q.ID })
-	case clearedCalls:
-		found.Alerts = d.outstanding(index, memory, q.AtMs).clearedOf(q.Callers, q.FromMs)
+	case callersAlerts:
+		found.Alerts = d.outstanding(index, memory, q.AtMs).ofCallers(q.Callers, q.FromMs)
 	case zones:
 		found.Zones, found.Settled = memory.Zones(q.AtMs), q.AtMs == alerts.Now && memory.ZonesChangedMs() <= memory.TimeMs-underWayMs
 	case notes:
@@ -205,10 +205,10 @@ func (f *findings) describeTrack(memory *alerts.Memory, tracks []api.Track, q qu
 
 // outstanding is the list that every console polls, so the present one is made once a second.
 type outstanding struct {
-	memory  *alerts.Memory
-	alerts  []api.Alert // most urgent first
-	renamed map[string]string
-	cleared map[uint32][]api.Alert // the calls that have ended and are acknowledged, by MMSI
+	memory   *alerts.Memory
+	alerts   []api.Alert // most urgent first
+	renamed  map[string]string
+	byCaller map[uint32][]*api.Alert // cleared ones too, by MMSI
 }
 
 func alertsAt(memory *alerts.Memory, atMs int64) []api.Alert {
@@ -222,12 +222,13 @@ func (d *Desk) outstanding(index int, memory *alerts.Memory, atMs int64) *outsta
 	if kept := d.listOf(index).Load(); atMs == alerts.Now && kept != nil && kept.memory == memory {
 		return kept
 	}
-	list := &outstanding{memory: memory, renamed: memory.Renamed(atMs), cleared: map[uint32][]api.Alert{}}
-	for _, a := range alertsAt(memory, atMs) {
-		if a.EndedMs == 0 || a.Acknowledged == nil {
+	list := &outstanding{memory: memory, renamed: memory.Renamed(atMs), byCaller: map[uint32][]*api.Alert{}}
+	for _, a := range slices.Backward(alertsAt(memory, atMs)) {
+		if !isCleared(a) {
 			list.alerts = append(list.alerts, a)
-		} else if a.Caller != nil {
-			list.cleared[a.Caller.MMSI] = append(list.cleared[a.Caller.MMSI], a)
+		}
+		if a.Caller != nil && (a.Acknowledged != nil || len(list.byCaller[a.Caller.MMSI]) < mostOfACaller) {
+			list.byCaller[a.Caller.MMSI] = append(list.byCaller[a.Caller.MMSI], new(a))
 		}
 	}
 	slices.SortFunc(list.alerts, byUrgency)

@@ -25,7 +25,7 @@ const (
 	nothing           topic = ""            // it only waits until the sector shows every act
 	outstandingAlerts topic = "outstanding" // not ended, or not acknowledged
 	raisedAlerts      topic = "raised"
-	clearedCalls      topic = "cleared" // of some callers, that ended from FromMs on
+	callersAlerts     topic = "callers" // of some callers, unless they ended before FromMs
 	oneAlert          topic = "alert"
 	zones             topic = "zones"
 	notes             topic = "notes"

@@ -20,25 +20,17 @@ func (d *Desk) getAlerts(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	order := func(a, b api.Alert) int { return cmp.Or(cmp.Compare(a.RaisedMs, b.RaisedMs), cmp.Compare(a.ID, b.ID)) }
+	gather := d.gatherRaised
 	if !r.Form.Has("from_ms") && !r.Form.Has("to_ms") {
-		q.Topic, q.Sure, order = outstandingAlerts, false, byUrgency
+		q.Topic, q.Sure, order, gather = outstandingAlerts, false, byUrgency, d.gatherOutstanding
 	}
-	asked := q
-	if q.isRange() && len(d.layout().Sectors) > 1 {
-		asked.Limit = 0 // two sectors may have one alert, so the total can be counted only here
-	}
-	s, ok := d.gather(w, r, asked)
+	s, all, ok := gather(w, r, q)
 	if !ok {
 		return
 	}
-	listed := s.alerts()
-	all := alerts.Folded(onceEach(listed))
-	if !q.isRange() {
-		all = d.withoutCleared(r, s.having(hasAnswered), q, all)
-	}
-	total, overlooked := len(all)-len(listed), 0
+	total, overlooked := len(all)-len(s.alerts()), 0
 	kinds, renamed := map[api.AlertKind]int{}, map[string]string{}
-	if total < 0 && !q.isRange() {
+	if total != 0 && !q.isRange() {
 		kinds[api.AlertDistress] = total
 	}
 	for _, found := range s.bySector {
@@ -57,6 +49,15 @@ func (d *Desk) getAlerts(w http.ResponseWriter, r *http.Request) {
 		Dropped int                   `json:"dropped,omitempty"`
 		gaps
 	}{limited(q, all), total, kinds, renamed, overlooked, s.gaps})
+}
+
+// gatherRaised returns the alerts of a range, folded.
+func (d *Desk) gatherRaised(w http.ResponseWriter, r *http.Request, q question) (s survey, all []api.Alert, ok bool) {
+	if len(d.layout().Sectors) > 1 {
+		q.Limit = 0 // two sectors may have one alert, so the total can be counted only here
+	}
+	s, ok = d.gather(w, r, q)
+	return s, alerts.Folded(onceEach(s.alerts())), ok
 }
 
 // answerPoll spares a client the list that it already has.

@@ -43,15 +43,18 @@ func (x *write) acknowledge() {
 		x.before.notFound(x.w, "there is no alert %.40q, or it ended long ago", id)
 		return
 	}
-	copies := x.copiesOf(id)
+	copies, covered := x.copiesOf(id, body.Also)
 	if !x.reachesAll(copies, body.Also) {
 		return
 	}
 	alert := alerts.Folded(copies.alerts())[0]
 	if len(body.Also) > 0 || slices.ContainsFunc(copies.alerts(), func(a api.Alert) bool { return a.Acknowledged == nil }) {
-		others := slices.DeleteFunc(append([]string{alert.ID}, alert.Folded...), func(other string) bool { return other == id })
 		act, ok := x.act(api.Acknowledge, func() (api.Operation, bool) {
-			return api.Operation{Alert: id, Folded: append([]string(nil), others...), Also: body.Also}, true
+			also := slices.Clip(body.Also)
+			for _, other := range body.Also {
+				also = append(also, covered[other]...)
+			}
+			return api.Operation{Alert: id, Folded: covered[id], Also: also}, true
 		})
 		if !ok {
 			return
@@ -96,22 +99,22 @@ func (s survey) alerts() []api.Alert {
 }
 
 // copiesOf returns, by sector, the alert that has been looked for and any others of the same call.
-func (x *write) copiesOf(id string) survey {
-	if len(x.before.bySector) == 1 || x.before.alerts()[0].Caller == nil {
-		return x.before
+// It also gives the ids of the copies of that one, and of some more.
+func (x *write) copiesOf(id string, also []string) (survey, map[string][]string) {
+	if len(x.before.bySector) == 1 || x.before.alerts()[0].Caller == nil && len(also) == 0 {
+		return x.before, nil
 	}
 	q := about(outstandingAlerts, "")
 	q.Kind = api.AlertDistress
 	s := x.survey(x.r, q)
-	for _, one := range alerts.Folded(s.alerts()) {
-		if ids := append([]string{one.ID}, one.Folded...); slices.Contains(ids, id) {
-			for i := range s.bySector {
-				s.bySector[i].Alerts = slices.DeleteFunc(s.bySector[i].Alerts, func(a api.Alert) bool { return !slices.Contains(ids, a.ID) })
-			}
-			return s
+	covered := alerts.CopiesOf(append([]string{id}, also...), x.withCopies(x.r, s, alerts.Now))
+	for i := range s.bySector {
+		f := &s.bySector[i]
+		if f.Alerts = slices.DeleteFunc(f.Alerts, func(a api.Alert) bool { return !slices.Contains(covered[id], a.ID) }); i < len(x.before.bySector) {
+			f.Alerts = append(f.Alerts, x.before.bySector[i].Alerts...)
 		}
 	}
-	return x.before
+	return s, covered
 }
 
 func (x *write) putZone() {

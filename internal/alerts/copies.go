@@ -1,0 +1,154 @@
+package alerts
+
+import (
+	"cmp"
+	"slices"
+
+	"coastpic/api"
+)
+
+// Sectors may know different parts of what a caller has said: a status reaches only some, and mail may be late or lost.
+// So one alert stands for another only if it says all that the other was raised for. In doubt, both are listed.
+
+// sayings are a caller's messages, and its statuses as calls without words.
+type sayings []api.HeardCall
+
+func sayingsIn(calls []api.HeardCall, statuses []string) sayings {
+	all := slices.Clip(calls)
+	for _, kind := range statuses {
+		all = append(all, api.HeardCall{Kind: kind})
+	}
+	return all
+}
+
+func causeOf(a *api.Alert) api.HeardCall {
+	return api.HeardCall{Kind: a.Caller.Kind, Text: a.Caller.Text}
+}
+
+// saidBy returns all that an alert is known to have shown.
+func saidBy(a *api.Alert) sayings {
+	return slices.Concat(sayingsIn(a.Calls, a.Statuses), standingIn(a), sayings{causeOf(a)})
+}
+
+// standingIn returns what an alert last showed. An earlier release's tells only its cause.
+func standingIn(a *api.Alert) sayings {
+	if latest := a.AtLatest(); len(latest.Calls)+len(latest.Statuses) > 0 {
+		return sayingsIn(latest.Calls, latest.Statuses)
+	}
+	return sayings{causeOf(a)}
+}
+
+// newsOf returns what an alert was raised for. Any other status has had an alert of its own, or was too mild for one.
+// A cancellation only adds words to its caller's alert, until it lapses.
+func newsOf(a *api.Alert) sayings {
+	if isCancel(causeOf(a)) && a.EndedMs != 0 && a.Caller.MMSI != 0 {
+		return nil
+	}
+	return append(slices.DeleteFunc(slices.Clone(a.Calls), isCancel), causeOf(a))
+}
+
+func isCancel(c api.HeardCall) bool { return c.Kind == api.CancelCall }
+
+func (all sayings) include(others sayings) bool {
+	return !slices.ContainsFunc(others, func(other api.HeardCall) bool {
+		return !slices.ContainsFunc(all, func(c api.HeardCall) bool {
+			return Call{Kind: c.Kind, Text: c.Text}.says(Call{Kind: other.Kind, Text: other.Text})
+		})
+	})
+}
+
+// lastHeard returns when the newest call for help was heard, and the newest cancellation. Either may be 0.
+func lastHeard(calls []api.HeardCall) (calledMs, cancelledMs int64) {
+	for _, c := range calls {
+		if isCancel(c) {
+			cancelledMs = max(cancelledMs, c.HeardMs)
+		} else {
+			calledMs = max(calledMs, c.HeardMs)
+		}
+	}
+	return calledMs, cancelledMs
+}
+
+// isOverruled reports whether an alert last showed a cancellation that some calls have followed.
+func isOverruled(a *api.Alert, by []api.HeardCall) bool {
+	_, cancelledMs := lastHeard(a.AtLatest().Calls)
+	calledMs, _ := lastHeard(by)
+	return cancelledMs != 0 && cancelledMs < calledMs
+}
+
+// tells reports whether whoever has seen one alert would learn nothing from the raising of another of its caller.
+// A status that came to the first since has raised nothing there, so it stands only for a milder alert.
+func tells(seen, a *api.Alert) bool {
+	if seen.Rank == a.Rank {
+		return slices.Concat(sayingsIn(seen.Calls, seen.Statuses), seen.AtLatest().Calls, sayings{causeOf(seen)}).include(newsOf(a))
+	}
+	return seen.Rank < a.Rank && saidBy(seen).include(newsOf(a))
+}
+
+// isEchoOf reports whether an alert was raised by messages that an earlier one was raised with, to the millisecond.
+func isEchoOf(earlier, a *api.Alert) bool {
+	return sayings(a.Calls).include(sayings{causeOf(a)}) &&
+		!slices.ContainsFunc(a.Calls, func(c api.HeardCall) bool { return !slices.Contains(earlier.Calls, c) })
+}
+
+func endOf(a *api.Alert) int64 { return cmp.Or(a.EndedMs, Now) }
+
+// liesWith reports whether a later alert gives no other position than an earlier one.
+func liesWith(earlier, a *api.Alert) bool {
+	const togetherMs = 60_000
+	reachM := float64(oneCallerM)
+	switch {
+	case a.Caller.MMSI == 0:
+		reachM = oneNamelessCallerM
+	case !a.AtLatest().Located:
+		return true
+	case !earlier.AtLatest().Located:
+		return len(a.Tracks)+len(a.AtLatest().Tracks) > 0 || a.RaisedMs == earlier.RaisedMs
+	case slices.ContainsFunc(saidBy(a), func(c api.HeardCall) bool { return isWorded(c.Kind) }):
+		reachM = roughM
+	}
+	shareAFix := slices.ContainsFunc(a.AtLatest().Calls, func(c api.HeardCall) bool { return c.Lat.Given && slices.Contains(earlier.AtLatest().Calls, c) })
+	raisedAlike := a.RaisedMs-earlier.RaisedMs <= togetherMs && point{earlier.Lat, earlier.Lon}.distanceM(point{a.Lat, a.Lon}) <= reachM
+	return shareAFix || raisedAlike || latestPlace(earlier).distanceM(latestPlace(a)) <= reachM
+}
+
+func latestPlace(a *api.Alert) point {
+	l := a.AtLatest()
+	return point{l.Lat, l.Lon}
+}
+
+// endTogetherMs is how far apart the ends of two copies may be, if both saw their caller to the last.
+const endTogetherMs = 5000
+
+// compareKnowledge is positive if the first of two copies knows better what its caller says, or else where it is.
+func compareKnowledge(a, b *api.Alert) int {
+	if laterMs := endOf(a) - endOf(b); max(laterMs, -laterMs) > endTogetherMs {
+		return cmp.Compare(laterMs, 0)
+	}
+	fixMs := func(s api.Situation) (ms int64) {
+		for _, call := range s.Calls {
+			if call.Lat.Given {
+				ms = max(ms, call.HeardMs)
+			}
+		}
+		if !s.Located {
+			return -1
+		}
+		return ms
+	}
+	x, y := a.AtLatest(), b.AtLatest()
+	return cmp.Or(missedBy(b, a)-missedBy(a, b), len(x.Tracks)-len(y.Tracks), cmp.Compare(fixMs(x), fixMs(y)))
+}
+
+// missedBy grades what one copy lacks of another: 2 for a call for help, 1 for a cancellation, and 0 for nothing.
+func missedBy(a, other *api.Alert) int {
+	own, others := standingIn(a), other.AtLatest().Calls
+	onlyCancels := a.Caller.Kind == api.CancelCall && other.Caller.Kind != api.CancelCall
+	switch {
+	case onlyCancels, isOverruled(a, others), !own.include(slices.DeleteFunc(slices.Clone(others), isCancel)):
+		return 2
+	case !own.include(others):
+		return 1
+	}
+	return 0
+}
