@@ -1,6 +1,7 @@
 package alerts
 
 import (
+	"math"
 	"slices"
 
 	"coastpic/api"
@@ -10,6 +11,8 @@ import (
 const (
 	// overdueMs without a measurement raises the alert. It ends when the vessel returns, or after searchMs.
 	overdueMs, searchMs = 40_000, 600_000
+	// chanceMs after a loss is due, the place where the vessel vanished says little.
+	chanceMs = 10_000
 	// followedMs is how long a dark vessel must have been followed to be missed. Few false echoes last as long.
 	followedMs = 80_000
 	// reckonedMs is how long a receiver may go on reporting a vessel without saying that its fix is old.
@@ -53,32 +56,50 @@ func (s *scene) checkLoss(v *vessel, lostMs int64) {
 		return
 	}
 	loss := about(api.AlertLost, v.ID)
-	if !s.conditions.raised(loss) {
-		const chanceMs = 10_000 // after this the place where it vanished says little
-		if unseenMs > dueMs+chanceMs || !s.isMissed(v) {
-			return
-		}
+	if !s.conditions.raised(loss) && !s.isMissed(v, dueMs) {
+		return
 	}
 	s.hold(loss, 0, positionOf(&v.Fix), func() api.Alert {
 		if s.conditions.raised(loss) {
 			return reason(api.Warning, "%s was last measured %d s ago, and has not been found.", v.name(), unseenMs/1000)
 		}
 		return reason(api.Warning, "%s was last measured %d s ago, well within the range of %s, which still works.",
-			v.name(), unseenMs/1000, s.sensors.sites[v.Sighted.Site].ID)
+			v.name(), unseenMs/1000, s.sensors.nameOf(v.Sighted, v.expected(s.timeMs)))
 	})
 }
 
-// isMissed reports whether a vessel's absence has no everyday cause. One sensor alone loses
-// vessels all the time, to shadows and to chance, so two must have lost it together.
-func (s *scene) isMissed(v *vessel) bool {
-	at := v.expected(s.timeMs)
-	if !s.sensors.wouldStillHold(v.Sighted, at) {
-		return false
+// missedAtMs is when the silence of a witness's sites about a vessel first counts. A site whose break took that chance
+// has another, once it has worked for as long again, unless the break began before brokeFromMs.
+func (s *scene) missedAtMs(v *vessel, w witness, dueMs, brokeFromMs int64) int64 {
+	atMs := int64(math.MaxInt64)
+	for _, site := range s.sensors.lookouts(w, v.expected(s.timeMs)) {
+		if site.WorkingMs <= w.TimeMs {
+			return v.SeenMs + dueMs
+		}
+		if brokeFromMs <= site.BrokeMs && site.BrokeMs <= v.SeenMs+dueMs {
+			atMs = min(atMs, site.WorkingMs+dueMs)
+		}
 	}
+	return atMs
+}
+
+// isMissed reports whether a vessel's absence has just become due, and has no everyday cause. One sensor alone loses
+// vessels all the time, to shadows and to chance, so two must have lost it together.
+func (s *scene) isMissed(v *vessel, dueMs int64) bool {
+	at := v.expected(s.timeMs)
+	isNow := func(atMs int64) bool { return atMs <= s.timeMs && s.timeMs-atMs <= chanceMs }
 	if v.isNamed() && v.SeenMs-v.BroadcastMs <= reckonedMs {
+		if !isNow(max(s.missedAtMs(v, v.Sighted, dueMs, v.Sighted.TimeMs-silentMs), s.missedAtMs(v, v.Heard, dueMs, v.Heard.TimeMs-silentMs))) {
+			return false
+		}
 		// At a berth, a vessel is out of the radar's sight and may switch off.
 		berthed := speedOf(&v.Fix) <= stoppedMps && (v.Moored || s.isAmongBerths(at))
-		return !berthed && v.SeenMs-v.Sighted.TimeMs <= reckonedMs && s.sensors.wouldStillHold(v.Heard, at)
+		return !berthed && v.SeenMs-v.Sighted.TimeMs <= reckonedMs
+	}
+	// A dark vessel that only went with its sites has most likely come back with them, unrecognised.
+	const someScansMs = 8000
+	if !isNow(s.missedAtMs(v, v.Sighted, dueMs, v.SeenMs+someScansMs)) {
+		return false
 	}
 	// What only a few of the sites in range ever saw was most likely a false echo, passed from one to another.
 	enough := min(max(s.sensors.covering(at, coast.Radar), 2), enoughRadars)

@@ -1,6 +1,7 @@
 package alerts
 
 import (
+	"iter"
 	"slices"
 
 	"coastpic/api"
@@ -18,6 +19,8 @@ const (
 	mostMasts = 8
 	// A receiver that holds this many vessels without an MMSI has them from other sites. Fewer may be the tracker's mix-ups.
 	relaysFrom = 4
+	// usefulRange is the share of its range within which a site seldom loses a vessel.
+	usefulRange = 0.9
 )
 
 // sensor is what the watch remembers of a site.
@@ -25,6 +28,7 @@ type sensor struct {
 	HeardMs   int64
 	AwaitedMs int64 // since when the watch has expected its scans
 	WorkingMs int64 // since when it has worked without a break; 0 while it does not
+	BrokeMs   int64 // when it was last heard before its last break, or run of breaks
 	RelayedMs int64 // when it, a receiver, last passed on other sites' tracks
 	// Waters is the way to the furthest vessel that it has held in each direction. Nothing else tells sea from land.
 	Waters [bearings]vector
@@ -54,12 +58,19 @@ func watchSensors(before []sensor, second Second) *sensors {
 		}
 		switch {
 		case site.Excluded, site.Hung, second.TimeMs-s.all[i].HeardMs > silentMs:
-			s.all[i].WorkingMs = 0
+			s.all[i].stop()
 		case s.all[i].WorkingMs == 0:
 			s.all[i].WorkingMs = second.TimeMs
 		}
 	}
 	return s
+}
+
+func (s *sensor) stop() {
+	if s.WorkingMs != 0 && (s.BrokeMs == 0 || s.HeardMs-s.WorkingMs > overdueMs) {
+		s.BrokeMs = s.HeardMs
+	}
+	s.WorkingMs = 0
 }
 
 func (s *sensors) isReceiver(id string) bool {
@@ -69,9 +80,11 @@ func (s *sensors) isReceiver(id string) bool {
 
 // witness is a site that held a vessel.
 type witness struct {
-	Site   int32
-	TimeMs int64   // of its report; 0 if there is no witness
-	Depth  float64 // how far inside its nominal range the vessel lay, as a share of that range
+	Site     int32
+	TimeMs   int64    // of its report; 0 if there is no witness
+	Depth    float64  // how far inside its nominal range the vessel lay, as a share of that range
+	Others   [3]int32 // further sites of its kind that lately held the vessel, each plus 1; 0 for none
+	OthersMs int64    // when they did
 }
 
 // testimony is who holds a vessel now: the radar or camera, and the receiver, in whose range it lies deepest.
@@ -121,13 +134,24 @@ func (w witness) after(newer witness) witness {
 	if newer.TimeMs == 0 || newer.TimeMs-w.TimeMs < currentMs && w.Depth > newer.Depth && w.Site != newer.Site {
 		return w
 	}
+	if newer.Others[0] == 0 && newer.TimeMs-w.OthersMs < 2*currentMs {
+		newer.Others, newer.OthersMs = w.Others, w.OthersMs
+	}
 	return newer
 }
 
 func deeper(a, b witness) witness {
-	if a.TimeMs == 0 || b.Depth > a.Depth {
+	if a.TimeMs == 0 {
 		return b
 	}
+	others := a.Others
+	if b.Depth > a.Depth {
+		a, b = b, a
+	}
+	if a.Others = others; a.Site != b.Site && b.Depth > 1-usefulRange {
+		a.Others = [...]int32{b.Site + 1, others[0], others[1]}
+	}
+	a.OthersMs = a.TimeMs
 	return a
 }
 
@@ -167,15 +191,34 @@ func (s *sensors) overrule(t *api.Track) (heard bool) {
 	return heard
 }
 
-// wouldStillHold reports whether a witness has a place well inside its range, and has worked ever
-// since it held the vessel. Only then does its silence about the vessel mean something.
-func (s *sensors) wouldStillHold(w witness, at point) bool {
-	const usefulRange = 0.9
-	if w.TimeMs == 0 || s.sites[w.Site].mast().distanceM(at) > usefulRange*s.sites[w.Site].RangeM {
-		return false
+// lookouts yields the sites of a witness that work now, and have a place well inside their range.
+func (s *sensors) lookouts(w witness, at point) iter.Seq2[string, *sensor] {
+	return func(yield func(string, *sensor) bool) {
+		for _, site := range [...]int32{w.Site, w.Others[0] - 1, w.Others[1] - 1, w.Others[2] - 1} {
+			looks := w.TimeMs != 0 && site >= 0 && s.all[site].WorkingMs != 0 && s.sites[site].mast().distanceM(at) <= usefulRange*s.sites[site].RangeM
+			if looks && !yield(s.sites[site].ID, &s.all[site]) {
+				return
+			}
+		}
 	}
-	sinceMs := s.all[w.Site].WorkingMs
-	return sinceMs != 0 && sinceMs <= w.TimeMs
+}
+
+// wouldStillHold reports whether one of those has worked ever since it held the vessel, so that its silence about it means something.
+func (s *sensors) wouldStillHold(w witness, at point) bool {
+	for _, site := range s.lookouts(w, at) {
+		if site.WorkingMs <= w.TimeMs {
+			return true
+		}
+	}
+	return false
+}
+
+// nameOf returns the id of one of those, or else of the witness's own site.
+func (s *sensors) nameOf(w witness, at point) string {
+	for id := range s.lookouts(w, at) {
+		return id
+	}
+	return s.sites[w.Site].ID
 }
 
 // covering counts the working sites that can stand in for a kind, and have a place within their range.

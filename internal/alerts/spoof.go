@@ -15,8 +15,8 @@ const (
 	jumpedMs = 600_000
 	// freshMs is a little over the longest interval of a vessel under way.
 	freshMs, slowLinkMs = 35_000, 10_000
-	// An honest broadcast can lie up to this far beyond its hull from the echo that is taken for it.
-	plainLieM = 150
+	// A tug or a pilot boat is lost in the echo of a ship up to this far off.
+	towM = 150
 	// confirmedS seconds in which radars agreed with a broadcast show that it was true.
 	confirmedS = 15
 	// enoughRadars, or cameras, in range of a place are unlikely all to be blind there.
@@ -60,7 +60,7 @@ func (s *scene) suspicionOf(i int) (why string, proofMs int64) {
 		return "Its MMSI is broadcast from two places at once", 40_000
 	case t.Flags&api.Disputed == 0:
 		return "", 0
-	case displacedM > plainLieM+float64(lengthM(t)/2) && s.timeMs-v.SeenMs <= longestGapMs(t)+slowLinkMs:
+	case displacedM > 0 && (!comesAlongside(t) || displacedM > towM+float64(lengthM(t)/2)) && s.timeMs-v.SeenMs <= longestGapMs(t)+slowLinkMs:
 		return fmt.Sprintf("It says that it is %.0f m from where radars, cameras or its earlier course put it", 50*math.Round(displacedM/50)), 45_000
 	case s.timeMs-v.SeenMs > freshMs:
 		return "", 0
@@ -79,7 +79,10 @@ func (s *scene) suspicionOf(i int) (why string, proofMs int64) {
 // mayBeHidden reports whether a broadcast lies so near a vessel that is seen that radars may take the two for one.
 // If the other is its own echo, the lie is a small one.
 func (s *scene) mayBeHidden(i int) bool {
-	const gapM = 120
+	gapM := 120.0
+	if s.isStopped(i) { // it has no wake, and its fix does not trail
+		gapM = 80
+	}
 	for j := range s.grid.near(s.position(i), gapM+longestM/2) {
 		// Two false broadcasts must not excuse each other.
 		if other := &s.tracks[j]; j != i && !s.isDoubtful(j) && other.Flags&api.Unconfirmed == 0 && offHullM(other, s.position(i)) <= gapM {

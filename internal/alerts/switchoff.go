@@ -34,7 +34,7 @@ func detectSwitchOffs(s *scene) {
 		s.hold(silence, proofMs, s.position(i), func() api.Alert {
 			where := "before it entered this sector"
 			if !v.CameDark {
-				where = "within the range of " + s.sensors.sites[v.Heard.Site].ID
+				where = "within the range of " + s.sensors.nameOf(v.Heard, s.position(i))
 			}
 			alert := reason(api.Caution, "%s has stopped broadcasting, %s. %s still follows it.", v.name(), where, s.sensors.sites[v.Sighted.Site].ID)
 			if s.conditions.raised(silence) {
@@ -46,7 +46,7 @@ func detectSwitchOffs(s *scene) {
 	}
 }
 
-// wouldBeHeard reports whether a vessel's last receiver has worked ever since, or else for long enough to hear it again.
+// wouldBeHeard reports whether one of a vessel's last receivers has worked ever since, or else for long enough to hear it again.
 func (s *scene) wouldBeHeard(i int) bool {
 	last := s.vessels[i].Heard
 	if last.TimeMs != 0 {

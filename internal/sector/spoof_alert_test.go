@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 )
 
 // falseBroadcast is that of a vessel in open water, which three radars see. It is false from some second, and drifts north.
@@ -43,7 +42,6 @@ func TestABroadcastFarFromItsEchoSoonRaisesAnAlert(t *testing.T) {
 }
 
 func TestABroadcastALittleOffItsEchoSoonRaisesAnAlert(t *testing.T) {
-	known.Bug(t, "W-58")
 	wantSpoofAlerts(t, 120)
 }
 

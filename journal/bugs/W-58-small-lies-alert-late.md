@@ -19,6 +19,10 @@ In both, a broadcast with no vessel that lies still and alone had no alert after
 **Cause.** `alerts/spoof.go` asks 400 s of any broadcast within 150 m of its echo, and 900 s of an unseen one within 120 m of a vessel. That took needless alerts among hulls from 38 to 12.
 The drill could not show the cost, since its spoofers all lie by 200 m or more.
 
-**Open.** No fix has been tried. The 150 m might shrink where no hull is near and the radars are sharp. Give the drill small lies first.
+**Fix.** The tracker decides what is displaced (`Step.DisplacedM`): 60 m more than the vessel's length where no mix-up of echoes can explain it, and otherwise 150 m as before. A tug keeps 150 m.
+A broadcast at rest is hidden by a vessel within 80 m, not 120. A plain 80 m in place of 150 was tried first, and raised four needless alerts on seed 702, where this raises one.
 
-**Tests.** `TestABroadcastALittleOffItsEchoSoonRaisesAnAlert` passes at c1e47aeb, and is now expected to fail. `TestABroadcastFarFromItsEchoSoonRaisesAnAlert` holds the rest.
+**Tests.** `TestABroadcastALittleOffItsEchoSoonRaisesAnAlert`, which passes at c1e47aeb, passes again. `TestABroadcastFarFromItsEchoSoonRaisesAnAlert` holds the rest.
+
+**Cost.** More honest craft are accused: 9 for 2 in [four fresh drills](W-224-a-break-cancels-a-loss.md), where the seeds that it was made on had shown no rise. The bay's six lay 50 to 150 m from the echo taken for theirs for 45 s, as a small lie does.
+Nothing that we tried tells the two apart, and a missed lie is worse than a needless caution.
