@@ -173,6 +173,8 @@ paths:
       responses:
         "200":
           description: Server-sent events. The data of each is a Picture.
+          headers:
+            Missing-Regions: {description: "The regions that this node cannot reach as the stream begins. `/v1/view` has it too.", schema: {type: string}}
           content:
             text/event-stream: {}
         default: {$ref: "#/components/responses/Problem"}

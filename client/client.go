@@ -16,6 +16,8 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +28,7 @@ const (
 	jsonType   = "application/json"
 	binaryType = "application/x-protobuf"
 
+	mostSpare       = 32 // idle connections to one node
 	defaultPatience = 1500 * time.Millisecond
 )
 
@@ -61,15 +64,16 @@ type Config struct {
 
 // Client is one site's or one console's connection. It may be used by many goroutines.
 type Client struct {
-	config    Config
-	http      *http.Client
-	transport *http.Transport // of http
-	spare     *http.Transport // never used itself: a copy of it makes a new connection
-	paths     []*path
-	window    *window
-	current   atomic.Int64 // the node in use, modulo their number
-	step      int64        // to the next
-	// wait is how long an answer may take to begin. Were it fixed, a cluster that fell that far behind
+	config   Config
+	model    *http.Transport // never used itself: each pool is made of copies
+	pool     atomic.Pointer[pool]
+	adopting sync.Mutex // so that the pool in use is never retired
+	link     link
+	nodes    []*node
+	window   *window
+	current  atomic.Int64 // the node in use, modulo their number
+	step     int64        // to the next
+	// wait is how long a node may take to begin an answer, beyond the round trip. Were it fixed, a cluster that fell that far behind
 	// would see every request abandoned and sent again, and would never catch up.
 	wait      atomic.Int64
 	repeating chan struct{} // full while a refused scan is being sent again
@@ -114,13 +118,12 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport.DialContext, transport.TLSHandshakeTimeout = dialLines(transport.DialContext), longestSilence
-	c := &Client{
-		config: config, http: &http.Client{Transport: transport}, transport: transport, spare: transport.Clone(),
-		window: newWindow(), repeating: make(chan struct{}, 1),
-	}
-	for i := range config.URLs {
-		c.paths = append(c.paths, &path{node: c.node(int64(i))}, &path{node: c.node(int64(i)), fresh: true})
+	c := &Client{config: config, model: transport, repeating: make(chan struct{}, 1)}
+	transport.DialContext, transport.TLSHandshakeTimeout = dialLines(transport.DialContext, &c.link), longestSilence
+	c.window = newWindow(&c.link)
+	c.pool.Store(newPool(transport))
+	for i, address := range config.URLs {
+		c.nodes = append(c.nodes, &node{url: strings.TrimSuffix(address, "/"), number: int64(i)})
 	}
 	c.current.Store(int64(max(config.First, 0)))
 	// Half go round the other way, or all of a failed node's clients would land on one other.
@@ -134,7 +137,7 @@ func New(config Config) (*Client, error) {
 // Transport makes connections that trust the cluster's certificate authority, for requests of your own.
 func (config Config) Transport() (*http.Transport, error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConnsPerHost, transport.WriteBufferSize, transport.ReadBufferSize = 16, 32<<10, 32<<10
+	transport.MaxIdleConnsPerHost, transport.WriteBufferSize, transport.ReadBufferSize = mostSpare, 32<<10, 32<<10
 	if config.CAFile != "" {
 		pem, err := os.ReadFile(config.CAFile)
 		if err != nil {
@@ -149,7 +152,7 @@ func (config Config) Transport() (*http.Transport, error) {
 }
 
 // Close releases the connections that are not in use.
-func (c *Client) Close() { c.http.CloseIdleConnections() }
+func (c *Client) Close() { c.pool.Load().closeIdle() }
 
 // expect sets the wait for the next answers from how long the last took, or went unanswered.
 func (c *Client) expect(took time.Duration) {
@@ -158,38 +161,36 @@ func (c *Client) expect(took time.Duration) {
 
 // request is one exchange with one node. It is a POST if it has a body.
 type request struct {
-	node, path string
-	form       string // the media type of the body, and of the answer wanted
-	body       []byte
-	packed     bool // with zstd
-	alone      bool // on a connection of its own, so that it waits behind no other
-	lastID     string
-	patience   time.Duration // if not the client's
-	overdue    *overdue      // of a stream
-	connected  func()        // if set, is called when it has a connection
+	node      *node
+	path      string
+	form      string // the media type of the body, and of the answer wanted
+	body      []byte
+	packed    bool // with zstd
+	apart     bool // on a connection of its own, so that it waits behind no other
+	urgent    bool // it has a call for help
+	lastID    string
+	patience  time.Duration            // if not the client's
+	overdue   *overdue                 // of a stream
+	connected func()                   // if set, is called when it has a connection
+	begun     func(http.Header, *line) // if set, is called when a good answer begins
 }
 
 // send makes a request and, unless the status is an error, hands its answer to read.
 func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	p := &pulse{client: c, node: r.node, ctx: ctx, giveUp: cancel}
+	p := &pulse{client: c, node: r.node, ctx: ctx, giveUp: cancel, apart: r.body != nil && !r.urgent && c.link.goesApart()}
 	defer p.checkLine(time.Now())
 	method := http.MethodGet
 	if r.body != nil {
 		method = http.MethodPost
 	}
-	out, err := http.NewRequestWithContext(p.trace(r), method, r.node+r.path, bytes.NewReader(r.body))
+	out, err := http.NewRequestWithContext(p.trace(r), method, r.node.url+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return err
 	}
 	out.Header = c.header(r)
-	via := c.http
-	if r.alone {
-		via, out.Close = &http.Client{Transport: c.spare.Clone()}, true
-		defer via.CloseIdleConnections()
-	}
-	answer, err := c.begin(via, out, r, p)
+	answer, err := c.begin(out, r, p)
 	if err != nil {
 		return err
 	}
@@ -198,9 +199,8 @@ func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error
 	if r.body != nil {
 		patience = time.Duration(c.wait.Load())
 	}
-	alarm := time.AfterFunc(patience, func() { cancel(errSilent) })
-	defer alarm.Stop()
-	body := &watchedReader{answer.Body, alarm, patience, p}
+	body := p.watch(answer.Body, patience)
+	defer body.alarm.Stop()
 	if answer.StatusCode != http.StatusOK {
 		const mostBytes = 16 << 20
 		text, err := io.ReadAll(io.LimitReader(body, mostBytes))
@@ -209,11 +209,14 @@ func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error
 		}
 		return &StatusError{Status: answer.StatusCode, Body: text}
 	}
+	if r.node.noteWork(); r.begun != nil {
+		r.begun(answer.Header, p.line.Load())
+	}
 	return read(body)
 }
 
 // begin waits for an answer to begin. The wait stands still while the pulse is taken, since that time is the link's.
-func (c *Client) begin(via *http.Client, out *http.Request, r request, p *pulse) (*http.Response, error) {
+func (c *Client) begin(out *http.Request, r request, p *pulse) (*http.Response, error) {
 	start, wait := time.Now(), cmp.Or(r.patience, time.Duration(c.wait.Load()))
 	overdueAfter := wait / 5
 	if r.body != nil && wait > c.config.Patience {
@@ -225,17 +228,27 @@ func (c *Client) begin(via *http.Client, out *http.Request, r request, p *pulse)
 		if r.patience == 0 {
 			p.takeWithin(wait)
 		}
+		left := wait - overdueAfter
+		if r.apart && r.patience == 0 { // so the probe did not have to follow it
+			left += 2 * c.link.roundTrip()
+		}
 		select {
-		case <-time.After(wait - overdueAfter):
-			p.giveUp(errSilent)
+		case <-time.After(left):
+			p.abandon()
 		case <-begun:
 		}
 	}).Stop()
-	answer, err := via.Do(out)
+	if r.patience == 0 {
+		defer r.node.whenDead(p.abandon)()
+	}
+	answer, err := c.pool.Load().client(r.apart).Do(out)
 	if p.signs.Add(1); r.overdue != nil {
 		r.overdue.pulse.Store(p)
 	}
-	took := time.Since(start)
+	if connectedAt := p.connectedAt.Load(); err == nil && connectedAt != nil {
+		c.link.noteAnswer(time.Since(*connectedAt))
+	}
+	took := time.Since(start) - c.link.roundTrip()
 	if err != nil && errors.Is(context.Cause(p.ctx), errSilent) {
 		err, took = errSilent, min(took, wait) // HTTP/2 says only that the request was cancelled
 	}
@@ -260,20 +273,4 @@ func (c *Client) header(r request) http.Header {
 		header.Set("Last-Event-ID", r.lastID)
 	}
 	return header
-}
-
-// watchedReader sounds an alarm if one read takes too long. The caller's own time is not held against the node.
-type watchedReader struct {
-	io.Reader
-	alarm    *time.Timer
-	patience time.Duration
-	pulse    *pulse
-}
-
-func (w *watchedReader) Read(b []byte) (int, error) {
-	w.alarm.Reset(w.patience)
-	defer w.alarm.Stop()
-	w.pulse.signs.Add(1)
-	defer w.pulse.signs.Add(1)
-	return w.Reader.Read(b)
 }

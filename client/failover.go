@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -20,6 +19,9 @@ const (
 
 // errNoNode marks a status that no node gives to that request, and so came from something in front of it.
 var errNoNode = errors.New("what answers at this URL is not a node")
+
+// errOneLine marks a failure at a node that is taking other scans.
+var errOneLine = errors.New("one connection of several failed")
 
 // lasting reports whether every node would give the same answer, however often asked.
 func lasting(err error) bool {
@@ -94,41 +96,26 @@ func (r round) hopeless() bool {
 	return refused == len(r) || denied > len(r)/2
 }
 
-func (c *Client) node(index int64) string {
-	return strings.TrimSuffix(c.config.URLs[index%int64(len(c.config.URLs))], "/")
-}
-
-// next is the node to try after one has failed. After a silence, it is the first that has answered a probe meanwhile.
-func (c *Client) next(index int64, since time.Time, failure error) int64 {
-	for steps := int64(1); steps < int64(len(c.config.URLs)) && errors.Is(failure, errSilent); steps++ {
-		for _, p := range c.paths {
-			if _, answered := p.answeredSince(since); answered && p.node == c.node(index+steps*c.step) {
-				return index + steps*c.step
-			}
-		}
-	}
-	return index + c.step
-}
-
-// persist calls attempt with one node's URL after another, until it succeeds or fails for good.
+// persist calls attempt with one node after another, until it succeeds or fails for good.
 // One failure may be one node's, so the next is tried at once. After more it pauses, for longer each time.
-func (c *Client) persist(ctx context.Context, attempt func(node string) error) error {
+func (c *Client) persist(ctx context.Context, attempt func(node *node) error) error {
 	return c.persistUntil(ctx, time.Time{}, attempt)
 }
 
 // persistUntil does not try again after a time, unless that is zero.
-func (c *Client) persistUntil(ctx context.Context, until time.Time, attempt func(node string) error) error {
+func (c *Client) persistUntil(ctx context.Context, until time.Time, attempt func(node *node) error) error {
 	nodes := int64(len(c.config.URLs))
 	failures := make(round, nodes)
 	for pause := time.Duration(0); ; pause = min(max(2*pause, firstPause), longestPause) {
-		index, start := c.current.Load(), time.Now()
+		current, start := c.current.Load(), time.Now()
+		index := current
 		for refuses(failures[index%nodes]) { // other requests have come round to it again
 			index += c.step
 		}
 		node := c.node(index)
 		err := markNoNode(attempt(node))
 		if lasting(err) && !inNodesWords(err) { // a proxy may refuse what the other nodes would take
-			c.current.CompareAndSwap(index, index+c.step)
+			c.current.CompareAndSwap(current, index+c.step)
 		}
 		if err == nil || lasting(err) {
 			return err
@@ -137,10 +124,10 @@ func (c *Client) persistUntil(ctx context.Context, until time.Time, attempt func
 			return errors.Join(cmp.Or(ctx.Err(), context.DeadlineExceeded), err)
 		}
 		// Also at a deadline, or callers with short ones would never leave a dead node.
-		if !errors.Is(ctx.Err(), context.Canceled) {
-			c.current.CompareAndSwap(index, c.next(index, start, err)) // requests that fail together move on by one node, not by one each
+		if !errors.Is(ctx.Err(), context.Canceled) && !errors.Is(err, errOneLine) {
+			c.current.CompareAndSwap(current, index+c.step) // requests that fail together move on by one node, not by one each
 		}
-		if err = fmt.Errorf("%s: %w", node, err); ctx.Err() != nil {
+		if err = fmt.Errorf("%s: %w", node.url, err); ctx.Err() != nil {
 			return errors.Join(ctx.Err(), err, failures.refusal())
 		}
 		if time.Since(start) > historyPatience { // a stream has run, and what went before is out of date

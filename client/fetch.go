@@ -73,7 +73,7 @@ type layout struct {
 }
 
 func (c *Client) layout(ctx context.Context) (answer layout, err error) {
-	err = c.persist(ctx, func(node string) error {
+	err = c.persist(ctx, func(node *node) error {
 		return c.send(ctx, request{node: node, path: "/v1/regions"}, func(body io.Reader) error { return decode(body, jsonType, &answer) })
 	})
 	return answer, err
@@ -81,7 +81,7 @@ func (c *Client) layout(ctx context.Context) (answer layout, err error) {
 
 // Changes lists what administrators have done to a region's sector.
 func (c *Client) Changes(ctx context.Context, region string) (changes api.Changes, err error) {
-	err = c.persist(ctx, func(node string) error {
+	err = c.persist(ctx, func(node *node) error {
 		r := request{node: node, path: "/v1/regions/" + url.PathEscape(region) + "/changes"}
 		return c.send(ctx, r, func(body io.Reader) error { return decode(body, jsonType, &changes) })
 	})
@@ -100,7 +100,7 @@ func (c *Client) Picture(ctx context.Context, region string, timeMs int64, revis
 		path += "?revision=" + strconv.Itoa(revision)
 	}
 	picture := new(api.Picture)
-	err := c.persist(ctx, func(node string) error {
+	err := c.persist(ctx, func(node *node) error {
 		r.node, r.path = node, path
 		return c.send(ctx, r, func(body io.Reader) error { return decode(body, r.form, picture) })
 	})
@@ -143,7 +143,7 @@ func (c *Client) Mail(ctx context.Context, region string, fromMs, toMs int64, re
 }
 
 func (c *Client) export(ctx context.Context, path string, read func(io.Reader) error) error {
-	return c.persist(ctx, func(node string) error {
+	return c.persist(ctx, func(node *node) error {
 		return c.send(ctx, request{node: node, path: path, patience: historyPatience}, read)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync/atomic"
+	"time"
 )
 
 // line is a connection that counts what has crossed it, so that a slow one can be told from a dead one.
@@ -17,12 +18,14 @@ type line struct {
 
 type dialer = func(ctx context.Context, network, address string) (net.Conn, error)
 
-func dialLines(dial dialer) dialer {
+func dialLines(dial dialer, over *link) dialer {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		began := time.Now()
 		conn, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
+		over.noteHandshake(time.Since(began))
 		return &line{Conn: conn}, nil
 	}
 }
@@ -52,21 +55,31 @@ func (l *line) Write(p []byte) (int, error) {
 	return n, err
 }
 
-// delivered is how many bytes the other end has acknowledged. Where the system does not say, it is those written.
-func (l *line) delivered() int64 {
-	bytes := l.written.Load()
-	if tcp, ok := l.Conn.(*net.TCPConn); ok {
-		if raw, err := tcp.SyscallConn(); err == nil {
-			_ = raw.Control(func(socket uintptr) { bytes -= unacknowledgedBytes(socket) }) // a closed one holds none
-		}
-	}
-	return bytes
+// transit is what the system says of a line. It is all zero where the system says nothing.
+type transit struct {
+	unacknowledgedBytes, unsentBytes int64
+	roundTrip                        time.Duration // of late, with any queue
+	// These count packets that arrived beyond a lost one too, so they move while TCP repairs the loss.
+	packetsIn, packetsOut int64
 }
 
-// drop closes the line at once, or what was given up on would still cross the link, ahead of what matters.
-func (l *line) drop() {
+func (l *line) transit() (t transit) {
+	if tcp, ok := l.Conn.(*net.TCPConn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			_ = raw.Control(func(socket uintptr) { t = askSocket(socket) }) // a closed one holds nothing
+		}
+	}
+	return t
+}
+
+// forfeit has the line discard what is unsent when it is closed, or what was given up on would still cross the link, ahead of what matters.
+func (l *line) forfeit() {
 	if tcp, ok := l.Conn.(*net.TCPConn); ok {
 		_ = tcp.SetLinger(0)
 	}
+}
+
+func (l *line) drop() {
+	l.forfeit()
 	_ = l.Close()
 }

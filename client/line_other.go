@@ -2,4 +2,4 @@
 
 package client
 
-func unacknowledgedBytes(uintptr) int64 { return 0 }
+func askSocket(uintptr) transit { return transit{} }

@@ -30,7 +30,7 @@ func (c *Client) Post(ctx context.Context, scan *api.Scan) (*api.Acknowledgement
 // PostUntil is [Client.Post], but stops trying again after a time, with [context.DeadlineExceeded].
 // Unlike a context's deadline, that time does not end an attempt that is still getting through.
 func (c *Client) PostUntil(ctx context.Context, scan *api.Scan, until time.Time) (*api.Acknowledgement, error) {
-	r := request{path: "/v1/scans", form: c.form()}
+	r := request{path: "/v1/scans", form: c.form(), urgent: len(scan.Calls) > 0}
 	if c.config.JSON {
 		r.body = scan.AppendJSON(make([]byte, 0, typicalJSONReportBytes*len(scan.Tracks)))
 	} else {
@@ -40,19 +40,22 @@ func (c *Client) PostUntil(ctx context.Context, scan *api.Scan, until time.Time)
 		r.body = packer().EncodeAll(r.body, nil)
 	}
 	ack := new(api.Acknowledgement)
-	leaveTurn := func() {}
+	leaveTurn, refusals := func() {}, 0
 	defer func() { leaveTurn() }()
-	err := c.persistUntil(ctx, until, func(node string) error {
+	err := c.persistUntil(ctx, until, func(node *node) error {
 		place, err := c.window.enter(ctx, until, rankOf(scan), len(r.body))
 		if err != nil {
 			return err
 		}
-		r.alone = place.rank == urgent && place.underWayBytes-place.bytes > leastWindowBytes
-		setOut := time.Now()
-		r.node, r.connected = node, func() { setOut = time.Now() }
-		err = c.send(ctx, r, func(body io.Reader) error { return readVerdicts(body, r.form, scan, ack) })
-		c.window.leave(place, time.Since(setOut), err == nil)
-		leaveTurn()
+		r.node = node
+		err = c.sendScan(ctx, r, place, until, func(body io.Reader) error { return readVerdicts(body, r.form, scan, ack) })
+		if leaveTurn(); errors.Is(err, errNoRoom) {
+			select {
+			case <-time.After(time.Until(until)): // as if it had waited for room
+			case <-ctx.Done():
+			}
+			return err
+		}
 		refusal, refused := errors.AsType[*StatusError](err)
 		if lacksRoute(err) {
 			err = fmt.Errorf("%w: %w", errNoNode, err)
@@ -60,8 +63,13 @@ func (c *Client) PostUntil(ctx context.Context, scan *api.Scan, until time.Time)
 		if err != nil {
 			c.tellFailure(scan, refusal)
 		}
-		if refused && !lasting(err) && !refuses(err) && place.rank != urgent {
-			leaveTurn = c.awaitTurn(ctx)
+		if refused && !lasting(err) && !refuses(err) && !r.urgent {
+			if refusals++; refusals > freeRepeats || c.link.roundTrip() < farFrom {
+				leaveTurn = c.awaitTurn(ctx)
+			}
+		}
+		if err != nil && !lasting(err) && !r.urgent && c.servesOthers(node, refused) {
+			err = fmt.Errorf("%w: %w", errOneLine, err)
 		}
 		return err
 	})
@@ -116,6 +124,9 @@ func (c *Client) tellFailure(scan *api.Scan, refusal *StatusError) {
 		c.config.OnRetry(scan, partial)
 	}
 }
+
+// freeRepeats is how often a far site's scan goes again without a turn, each of which would last a round trip. It covers an election.
+const freeRepeats = 2
 
 // awaitTurn lets one refused scan be sent again at a time. A node must read a scan to refuse it, so if all
 // of a backlog came again at once, refusing would take the cores that the logs need to catch up.

@@ -11,97 +11,132 @@ import (
 
 // Silence alone cannot tell a dead node from a long, thin or stalled link, and to send a scan again over such a link only makes it
 // later. So the client measures the link while it waits: it probes the other nodes, and then all of them over new connections.
-// It leaves only if one of those answers. journal/long-links.md has the alternatives.
+// It leaves only if one of those answers, and goes on over that probe's connection.
 
-// longestSilence ends a request though no probe is answered. It allows for two handshakes and an answer at a round trip of 8 s.
-const longestSilence = 30 * time.Second
+const (
+	// longestSilence ends a request though no probe is answered. It allows for two handshakes and an answer at a round trip of 8 s.
+	longestSilence = 30 * time.Second
+	// On a long link there is no time to connect and probe once an answer is overdue. So the next node is probed this often beforehand.
+	standbyEvery = 2 * time.Second
+	// keepEvery keeps an idle connection open, at the node and in routers.
+	keepEvery = 30 * time.Second
+)
 
-// path is one way to a node: over the connections in use, or over a new one. All requests share its probes.
+// path is one way to a node. All requests share its probes.
 type path struct {
-	node  string
-	fresh bool
-
-	mu        sync.Mutex
-	probing   bool
-	probedAt  time.Time
-	workedAt  time.Time // when the last probe that was answered set out
-	roundTrip time.Duration
+	mu       sync.Mutex
+	probing  int
+	probedAt time.Time
+	last     echo
 }
 
-// isDead reports whether a silent node should be left, by the probes sent since some time. Call it often: it also starts them.
-func (c *Client) isDead(ctx context.Context, node string, since time.Time, silence, wait time.Duration) bool {
-	allowed := wait / 3
-	var untried []*path
-	works := false
-	for _, p := range c.paths {
-		switch roundTrip, answered := p.answeredSince(since); {
-		case answered && silence >= max(allowed, withRetransmission(roundTrip)):
-			return true
-		case answered:
-			works = true
-		case p.fresh && silence >= allowed, !p.fresh && p.node != node && silence >= allowed/2:
-			untried = append(untried, p)
+// echo is a probe that was answered.
+type echo struct {
+	setOut    time.Time
+	roundTrip time.Duration
+	via       *pool
+}
+
+// findLife returns a node whose probe shows that a silence is not the link's, or nil. Only probes that set out
+// after a time count. Call it often: it also starts them.
+func (c *Client) findLife(ctx context.Context, silent *node, after time.Time, silence, wait time.Duration) (*node, echo) {
+	allowed, works := wait/3, false
+	for _, fresh := range []bool{false, true} {
+		for n := range c.after(silent) {
+			e := n.path(fresh).lastEcho()
+			if !e.setOut.After(after) || e.via.inUse.Err() != nil {
+				continue
+			}
+			if works = true; silence >= max(allowed, withRetransmission(e.roundTrip)) {
+				return n, e
+			}
 		}
 	}
 	if !works {
-		for _, p := range untried {
-			p.probe(ctx, c, wait)
-		}
+		c.probeAround(ctx, silent, silence, wait)
 	}
-	return silence >= max(longestSilence, wait)
+	return nil, echo{}
+}
+
+func (c *Client) probeAround(ctx context.Context, silent *node, silence, wait time.Duration) {
+	roundTrip, standby := c.link.roundTrip(), true
+	overdue, atOnce := silence-roundTrip, 1+int(roundTrip/standbyEvery)
+	for n := range c.after(silent) {
+		every := wait / 6
+		if overdue < wait/6 {
+			every = standbyEvery
+		}
+		if n != silent && (overdue >= wait/6 || standby && silence >= wait/6) && n.pooled.begin(every, atOnce) {
+			go c.probe(context.WithoutCancel(ctx), n, &n.pooled, c.pool.Load(), longestSilence) // later requests need its answer
+		}
+		if overdue >= wait/3 && n.fresh.begin(every, 1) {
+			via := newPool(c.model)
+			context.AfterFunc(ctx, func() { c.discard(via) })
+			// It is soon made again, since one that set out while the link was down may never be answered.
+			go c.probe(ctx, n, &n.fresh, via, 2*wait+3*roundTrip)
+		}
+		standby = false
+	}
+}
+
+// keepSpare opens a connection for requests that go apart, or keeps one open.
+func (c *Client) keepSpare(ctx context.Context, n *node, every time.Duration, atOnce int) {
+	if n.spare.begin(every, atOnce) {
+		go c.probe(context.WithoutCancel(ctx), n, &n.spare, c.pool.Load(), longestSilence)
+	}
 }
 
 // withRetransmission is how long a working connection may be silent, if it loses a packet.
 func withRetransmission(roundTrip time.Duration) time.Duration {
-	return roundTrip + min(3*roundTrip, 3*time.Second)
+	return roundTrip + min(3*roundTrip, 2*time.Second)
 }
 
-func (p *path) answeredSince(since time.Time) (roundTrip time.Duration, answered bool) {
+func (p *path) lastEcho() echo {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.roundTrip, p.workedAt.After(since)
+	return p.last
 }
 
-// probe starts one, unless one is under way or has just been.
-func (p *path) probe(ctx context.Context, c *Client, wait time.Duration) {
+// begin reports whether another probe is due. If so the caller must make it.
+func (p *path) begin(every time.Duration, atOnce int) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.probing || time.Since(p.probedAt) < wait/6 {
-		return
+	if p.probing >= atOnce || time.Since(p.probedAt) < every {
+		return false
 	}
-	p.probing, p.probedAt = true, time.Now()
-	go func() {
-		transport, limit := c.transport, longestSilence
-		if p.fresh { // it is soon made again, since one that set out while the link was down may never be answered
-			transport, limit = c.spare.Clone(), 2*wait
-			defer transport.CloseIdleConnections()
-		}
-		ctx, cancel := context.WithTimeout(ctx, limit)
-		defer cancel()
-		roundTrip, err := c.askAlive(ctx, transport, p.node)
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if p.probing = false; err == nil {
-			p.workedAt, p.roundTrip = p.probedAt, roundTrip
-		}
-	}()
+	p.probing, p.probedAt = p.probing+1, time.Now()
+	return true
+}
+
+func (c *Client) probe(ctx context.Context, n *node, p *path, via *pool, limit time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	defer context.AfterFunc(via.inUse, cancel)()
+	setOut := time.Now()
+	roundTrip, err := c.askAlive(ctx, via.client(p == &n.spare), n)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.probing--; err == nil && setOut.After(p.last.setOut) {
+		p.last = echo{setOut, roundTrip, via}
+	}
 }
 
 // askAlive returns how long a node took to give any answer at all, without the time to connect.
-func (c *Client) askAlive(ctx context.Context, transport *http.Transport, node string) (time.Duration, error) {
+func (c *Client) askAlive(ctx context.Context, via *http.Client, n *node) (time.Duration, error) {
 	asked := time.Now()
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { asked = time.Now() }})
-	question, err := http.NewRequestWithContext(ctx, http.MethodGet, node+"/healthz", http.NoBody)
+	question, err := http.NewRequestWithContext(ctx, http.MethodGet, n.url+"/healthz", http.NoBody)
 	if err != nil {
 		return 0, err
 	}
 	question.Header = c.header(request{})
-	answer, err := transport.RoundTrip(question)
+	answer, err := via.Transport.RoundTrip(question)
 	if err != nil {
 		return 0, err
 	}
 	defer answer.Body.Close()
 	roundTrip := time.Since(asked)
+	c.link.noteAnswer(roundTrip)
 	if answer.ContentLength > 0 {
 		_, _ = io.CopyN(io.Discard, answer.Body, 4<<10) // so that its connection can be used again
 	}

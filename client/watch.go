@@ -49,6 +49,8 @@ func (e Event) Picture() (*api.Picture, error) {
 // Watch hands over each new second's whole pictures, and with allRevisions the revisions of earlier
 // seconds too. If its node fails it resumes on another, and no region's version goes back. It
 // returns when its context ends or the request is refused.
+//
+// A callback that falls 3 s behind skips seconds. With allRevisions only the node skips, once some megabytes are unread.
 func (c *Client) Watch(ctx context.Context, selection Selection, allRevisions bool, receive func(Event)) error {
 	query, lastID, due := selection.query(), "", c.newOverdue()
 	if allRevisions {
@@ -57,20 +59,27 @@ func (c *Client) Watch(ctx context.Context, selection Selection, allRevisions bo
 		defer stop()
 		go due.takeWhileSilent(watching, c.config.Patience/12)
 	}
-	return c.persist(ctx, func(node string) error {
-		r := request{node: node, path: "/v1/watch?" + query.Encode(), form: "text/event-stream", lastID: lastID, overdue: due}
-		return c.send(ctx, r, func(body io.Reader) error {
-			return readEvents(body, func(id string, data []byte) error {
-				header, err := readHeader(data)
-				if err == nil {
-					lastID = id
-					due.hear(header)
-					receive(Event{header, data})
-				}
-				return err
+	read := func(ctx context.Context, receive receiver) error {
+		return c.persist(ctx, func(node *node) error {
+			r := request{node: node, path: "/v1/watch?" + query.Encode(), form: "text/event-stream", lastID: lastID, overdue: due}
+			return c.stream(ctx, r, func(body io.Reader) error {
+				return readEvents(body, func(id string, data []byte) error {
+					header, err := readHeader(data)
+					if err == nil {
+						lastID = id
+						due.hear(header)
+						receive(header, data)
+					}
+					return err
+				})
 			})
 		})
-	})
+	}
+	asEvent := func(header compact.Header, data []byte) { receive(Event{header, data}) }
+	if allRevisions {
+		return read(ctx, asEvent)
+	}
+	return skipping(ctx, read, asEvent)
 }
 
 // readEvents hands over an event only once its blank line has come, so never one that was cut short.
@@ -124,14 +133,18 @@ func readHeader(data []byte) (compact.Header, error) {
 // and near the selection, in the compact form, which [compact.Tracks] decodes.
 // Their bytes are good until the callback returns.
 func (c *Client) View(ctx context.Context, selection Selection, receive func(header compact.Header, tracks []byte)) error {
+	return skipping(ctx, func(ctx context.Context, receive receiver) error { return c.view(ctx, selection, receive) }, receive)
+}
+
+func (c *Client) view(ctx context.Context, selection Selection, receive receiver) error {
 	query, held, due := selection.query(), map[string]int64{}, c.newOverdue()
-	return c.persist(ctx, func(node string) error {
+	return c.persist(ctx, func(node *node) error {
 		var after []string
 		for region, version := range held {
 			after = append(after, fmt.Sprintf("%s:%d", region, version))
 		}
 		query.Set("after", strings.Join(after, ","))
-		return c.send(ctx, request{node: node, path: "/v1/view?" + query.Encode(), overdue: due}, func(body io.Reader) error {
+		return c.stream(ctx, request{node: node, path: "/v1/view?" + query.Encode(), overdue: due}, func(body io.Reader) error {
 			for frames := compact.NewReader(body); ; {
 				header, tracks, err := frames.NextUndecoded()
 				if err != nil {

@@ -21,12 +21,17 @@ const (
 // window limits the bytes of scans that are under way. A long link needs many at once. On a thin one they wait behind each other until
 // all are late. Delay alone does not tell the two apart, so there is no limit until a scan takes too long to count.
 type window struct {
+	link *link
+
 	mu            sync.Mutex
 	limitBytes    int
 	underWayBytes int
+	connecting    []*place
+	onLink        []*place      // those that have set out and that no later one has overtaken, the oldest first
 	waiting       []*place      // the first to go is last
 	best          time.Duration // of the answers since the limit last fell
 	queued        bool          // the last answer was
+	doubtful      bool          // the limit has fallen to its least, which may only mean that the link has grown longer
 }
 
 // place is one scan's, in the window or in the queue for it.
@@ -35,12 +40,16 @@ type place struct {
 	bytes         int
 	underWayBytes int // when it set out, with its own
 	given         chan struct{}
+	setOutAt      time.Time // when it had a connection
+	measures      bool      // it has the link to itself, and should measure the round trip first
 }
 
 // urgent is the rank of a scan that waits for nothing. That of any other is its time: the newest goes first.
 const urgent = math.MaxInt64
 
-func newWindow() *window { return &window{limitBytes: math.MaxInt, best: tooSlow} }
+func newWindow(over *link) *window {
+	return &window{link: over, limitBytes: math.MaxInt, best: tooSlow}
+}
 
 // enter waits for room, but not beyond until, unless that is zero. If it succeeds, the caller must leave.
 func (w *window) enter(ctx context.Context, until time.Time, rank int64, bytes int) (*place, error) {
@@ -59,7 +68,7 @@ func (w *window) enter(ctx context.Context, until time.Time, rank int64, bytes i
 	case <-p.given:
 		return p, nil
 	case <-ctx.Done():
-		w.leave(p, 0, false)
+		w.leave(p, false, false)
 		return nil, errNoRoom
 	}
 }
@@ -77,17 +86,65 @@ func (w *window) join(rank int64, bytes int) *place {
 func (w *window) admit() {
 	for len(w.waiting) > 0 {
 		p := w.waiting[len(w.waiting)-1]
-		if p.rank != urgent && w.underWayBytes > 0 && w.underWayBytes+p.bytes/2 > w.limitBytes {
+		if p.rank != urgent && w.underWayBytes > 0 && (w.underWayBytes+p.bytes/2 > w.limitBytes || w.isTooSlow(w.longestOnLink())) {
 			return
 		}
 		w.waiting, w.underWayBytes = w.waiting[:len(w.waiting)-1], w.underWayBytes+p.bytes
 		p.underWayBytes = w.underWayBytes
+		if w.doubtful && p.rank != urgent && w.underWayBytes == p.bytes {
+			p.measures, w.doubtful = true, false
+		}
+		w.connecting = append(w.connecting, p)
 		close(p.given)
 	}
 }
 
+// setOut starts a scan's time on the link.
+func (w *window) setOut(p *place) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if p.setOutAt.IsZero() {
+		p.setOutAt, w.onLink = time.Now(), append(w.onLink, p)
+		w.connecting = without(w.connecting, p)
+	}
+}
+
+func without(places []*place, p *place) []*place {
+	return slices.DeleteFunc(places, func(other *place) bool { return other == p })
+}
+
+// waitsBeforeNewer reports whether both a scan and a newer one have yet to get a connection.
+func (w *window) waitsBeforeNewer(p *place) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return p.setOutAt.IsZero() && slices.ContainsFunc(w.connecting, func(other *place) bool { return other.rank > p.rank })
+}
+
+func (w *window) open() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.limitBytes = math.MaxInt
+	w.admit()
+}
+
+func (w *window) longestOnLink() time.Duration {
+	if len(w.onLink) == 0 {
+		return 0
+	}
+	return time.Since(w.onLink[0].setOutAt)
+}
+
+// isTooSlow allows for TCP's slow start, which ends by itself, and the sooner the more is sent.
+func (w *window) isTooSlow(took time.Duration) bool {
+	slowStartTrips := 3
+	if w.link.goesApart() {
+		slowStartTrips = 5
+	}
+	return took >= max(tooSlow, time.Duration(slowStartTrips)*w.link.roundTrip())
+}
+
 // leave gives up a place, and learns from how long its scan was on the link.
-func (w *window) leave(p *place, took time.Duration, answered bool) {
+func (w *window) leave(p *place, answered, judged bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	defer w.admit()
@@ -95,12 +152,24 @@ func (w *window) leave(p *place, took time.Duration, answered bool) {
 		w.waiting = slices.Delete(w.waiting, at, at+1)
 		return
 	}
-	w.underWayBytes -= p.bytes
-	switch {
-	case took >= tooSlow: // keep what the link carries in a quarter of that time, so that it may double once in safety
-		w.limitBytes = max(leastWindowBytes, int(float64(p.underWayBytes)*tooSlow.Seconds()/4/took.Seconds()))
-		w.best, w.queued = tooSlow, true
-	case answered:
+	w.underWayBytes, w.connecting = w.underWayBytes-p.bytes, without(w.connecting, p)
+	at := slices.Index(w.onLink, p)
+	if at < 0 {
+		return
+	}
+	w.onLink = slices.Delete(w.onLink, at, at+1)
+	switch took := time.Since(p.setOutAt); {
+	case w.isTooSlow(took) && (answered || !w.link.goesApart()):
+		keepBytes := min(w.limitBytes, p.underWayBytes) // an outage says nothing of the link's width, but what has waited must not all go at once
+		if answered {                                   // keep a queue of a quarter of a scan's time, so that it may double once in safety
+			keepBytes = int(float64(p.underWayBytes) * (w.link.roundTrip() + tooSlow/4).Seconds() / took.Seconds())
+			w.doubtful = keepBytes < max(leastWindowBytes, 2*p.bytes)
+		}
+		w.limitBytes, w.best, w.queued = max(leastWindowBytes, keepBytes), tooSlow, true
+	case judged:
+		if p.rank != urgent { // those before it have met a loss, and no queue
+			w.onLink = slices.Delete(w.onLink, 0, at)
+		}
 		const answersToForget = 256 // the link may have grown longer
 		w.best = min(took, w.best+(took-w.best)/answersToForget)
 		if w.queued = took > w.best+queuedAfter; !w.queued && w.limitBytes < 2*p.underWayBytes {
@@ -111,7 +180,12 @@ func (w *window) leave(p *place, took time.Duration, answered bool) {
 
 // Congested reports whether scans wait for the link, here or on their way. A site should then hold back its backlog.
 func (c *Client) Congested() bool {
-	c.window.mu.Lock()
-	defer c.window.mu.Unlock()
-	return c.window.queued || len(c.window.waiting) > 0
+	full, connecting := c.window.state()
+	return full || connecting > 1
+}
+
+func (w *window) state() (full bool, connecting int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.queued || len(w.waiting) > 0 || w.longestOnLink() > w.best+queuedAfter, len(w.connecting)
 }

@@ -30,7 +30,7 @@ func TestTheWindowFitsTheLink(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var mu sync.Mutex
 			var posts sync.WaitGroup
-			w, counted, free := newWindow(), 0, time.Now().Add(link.stall)
+			w, counted, free := newWindow(linkOf(link.roundTrip(0))), 0, time.Now().Add(link.stall)
 			for second := range seconds {
 				posts.Go(func() {
 					made := time.Now()
@@ -38,6 +38,7 @@ func TestTheWindowFitsTheLink(t *testing.T) {
 					if err != nil {
 						return
 					}
+					w.setOut(p)
 					mu.Lock()
 					free = time.Now().Add(max(time.Until(free), 0) + link.perScan)
 					if free.Sub(made)+link.roundTrip(second)/2 <= tooSlow {
@@ -46,7 +47,7 @@ func TestTheWindowFitsTheLink(t *testing.T) {
 					took := time.Until(free) + link.roundTrip(second)
 					mu.Unlock()
 					time.Sleep(took)
-					w.leave(p, took, true)
+					w.leave(p, true, true)
 				})
 				time.Sleep(time.Second)
 			}
@@ -58,9 +59,11 @@ func TestTheWindowFitsTheLink(t *testing.T) {
 	}
 }
 
+func linkOf(roundTrip time.Duration) *link { return &link{least: roundTrip} }
+
 func TestACallForHelpWaitsForNoRoom(t *testing.T) {
-	w := newWindow()
-	w.leave(w.join(1, 1), tooSlow, false)
+	w := newWindow(new(link))
+	w.limitBytes = leastWindowBytes
 	w.join(2, 2*leastWindowBytes)
 	if _, err := w.enter(t.Context(), time.Now(), 3, 100); err == nil {
 		t.Error("a full window has room")

@@ -46,7 +46,8 @@ func acknowledge(w http.ResponseWriter, r *http.Request, status int, ack *api.Ac
 	w.Header().Set("Content-Type", form)
 	// Each refusal repeats its reason, so a late scan's answer is five times its size. A packed answer is held whole, hence the bound.
 	const leastPacked, mostPacked = 8, 2048
-	if status == http.StatusOK && len(ack.Refused) >= leastPacked && len(ack.Refused) <= mostPacked && takesGzip(r) {
+	// A node that says retry may be short of cores, so it packs that only for a site that saves bytes itself.
+	if (status == http.StatusOK || r.Header.Get("Content-Encoding") == "zstd") && len(ack.Refused) >= leastPacked && len(ack.Refused) <= mostPacked && takesGzip(r) {
 		packed := pack(write)
 		w.Header().Set("Content-Encoding", "gzip")
 		write = func(to io.Writer) { _, _ = to.Write(packed) }

@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// A scan that takes longer than this to arrive is late anyway.
-	readWithin = 12 * time.Second
+	// Each piece of a scan has so long to arrive, and all of it longestRead. A slow one is late, but it must still
+	// be logged, or its site would send it for ever.
+	readWithin, pieceBytes, longestRead = 12 * time.Second, 4 << 10, time.Minute
 	// usualRatio is the first guess at how much a body grows when it is unpacked.
 	usualRatio = 4
 )
@@ -70,13 +71,31 @@ func (b *buffer) readBody(w http.ResponseWriter, r *http.Request, limitBytes int
 func (b *buffer) receive(w http.ResponseWriter, r *http.Request, limitBytes int) error {
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(readWithin)) // every real connection can
-	if err := b.fill(r.Body, int(r.ContentLength), limitBytes); err != nil {
+	if err := b.fill(&arriving{Reader: r.Body, control: control, began: time.Now()}, int(r.ContentLength), limitBytes); err != nil {
 		// A sender that is cut off in the middle sees a broken connection, and not the reason.
 		_, _ = io.CopyN(io.Discard, r.Body, int64(limitBytes))
 		return fmt.Errorf("%w: %w", errNotReceived, err)
 	}
 	_ = control.SetReadDeadline(time.Time{})
 	return nil
+}
+
+// arriving is a body whose deadline moves on as its pieces come.
+type arriving struct {
+	io.Reader
+	control *http.ResponseController
+	began   time.Time
+	bytes   int // since the deadline last moved
+}
+
+func (a *arriving) Read(p []byte) (int, error) {
+	n, err := a.Reader.Read(p)
+	a.bytes += n
+	if took := time.Since(a.began); a.bytes >= pieceBytes && took > time.Second {
+		_ = a.control.SetReadDeadline(a.began.Add(min(took+readWithin, longestRead)))
+		a.bytes = 0
+	}
+	return n, err
 }
 
 // receivePacked unpacks only once it has the whole body, so that a slow sender holds no unpacker's memory.

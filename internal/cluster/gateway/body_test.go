@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -74,4 +76,32 @@ type pause func()
 func (p pause) Read([]byte) (int, error) {
 	p()
 	return 0, io.EOF
+}
+
+// thinLine brings a body at 16 kbit/s, and keeps to a read deadline.
+type thinLine struct {
+	*httptest.ResponseRecorder
+	body     io.Reader
+	deadline time.Time
+}
+
+func (l *thinLine) SetReadDeadline(at time.Time) error { l.deadline = at; return nil }
+
+func (l *thinLine) Read(p []byte) (int, error) {
+	if time.Sleep(time.Second); !l.deadline.IsZero() && time.Now().After(l.deadline) {
+		return 0, os.ErrDeadlineExceeded
+	}
+	return l.body.Read(p[:min(len(p), 2000)])
+}
+
+func TestAScanThatKeepsComingHasAMinuteToArrive(t *testing.T) {
+	for padding, want := range map[int]int{50_000: http.StatusOK, 200_000: http.StatusServiceUnavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			line := &thinLine{ResponseRecorder: httptest.NewRecorder(), body: bytes.NewReader(scanOf("west").AppendJSON(bytes.Repeat([]byte{' '}, padding)))}
+			g := New(&memoryLogs{}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
+			if g.Post(line, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/scans", line), "west"); line.Code != want {
+				t.Errorf("a scan of %d bytes gets %d %s", padding, line.Code, line.Body)
+			}
+		})
+	}
 }

@@ -30,9 +30,9 @@ func (g *Gateway) deliver(ration textRation, home int, scan *api.Scan, limit tim
 		ack.ClockDoubtMs = g.ClockDoubtMs()
 	}
 	if len(scan.Tracks) == 0 {
-		// It says that the site still watches its waters. It has no verdicts, and the next will say the same.
+		// It says that the site still watches its waters. It has no verdicts.
 		if _, err := g.logs.Judge(logging, home, &api.Scan{Site: scan.Site, TimeMs: scan.TimeMs}); err != nil {
-			return fmt.Errorf("%s: %w", api.Retry, err)
+			return fmt.Errorf("%s: %w: %w", api.Retry, err, errEmptyUnlogged)
 		}
 		return untimely
 	}
@@ -81,7 +81,10 @@ func (g *Gateway) deliverCalls(from *lane, home int, scan *api.Scan, ack *api.Ac
 	return nil
 }
 
-var errNoneAccepted = errors.New("none of its reports was accepted")
+var (
+	errNoneAccepted  = errors.New("none of its reports was accepted")
+	errEmptyUnlogged = errors.New("the empty scan was not logged, so send it to another node if you can")
+)
 
 func checkTimely(ageMs int64) error {
 	switch {

@@ -135,7 +135,9 @@ func (g *Gateway) take(w http.ResponseWriter, r *http.Request, siteID string, me
 	}
 	mustRetry := ack.Counts.Retry > 0
 	if refusal != nil {
-		s.countUnusable(refusal.Error())
+		if !errors.Is(refusal.error, errEmptyUnlogged) {
+			s.countUnusable(refusal.Error())
+		}
 		mustRetry = refusal.status == http.StatusServiceUnavailable && !errors.Is(refusal.error, errBacklogFull) // which is not to be held
 	}
 	if mustRetry {
@@ -245,11 +247,15 @@ func (g *Gateway) takeInTurn(ctx context.Context, s *site, home int, body *buffe
 		// The logs are working through a full queue. To give up on them would only have this logged twice.
 		limit *= 2
 	}
-	s.hear(g.deliver(ration, home, sound, limit, ack), g.logs.NowMs())
+	uncounted := g.deliver(ration, home, sound, limit, ack)
+	s.hear(uncounted, g.logs.NowMs())
 	if sound != nil && len(sound.Tracks) > 0 {
 		g.stallOf(home).note(ack.Counts.Retry < len(sound.Tracks))
 	}
 	s.count(delayMs, ack)
+	if errors.Is(uncounted, errEmptyUnlogged) { // or a site with an empty sea would stay at a node that cannot reach its sector
+		return &unusable{http.StatusServiceUnavailable, uncounted}
+	}
 	return nil
 }
 

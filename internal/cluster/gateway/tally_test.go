@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -49,5 +50,12 @@ func TestASiteIsUntimedWhileItsNewestScanSaysSo(t *testing.T) {
 		if send(t, g, "west", scan.AppendJSON(nil)); g.Traffic()["west"].Untimed != c.want {
 			t.Errorf("after %+v, it is not", c)
 		}
+	}
+}
+
+func TestAnEmptyScanThatIsNotLoggedSendsItsSiteToAnotherNode(t *testing.T) {
+	g := New(&memoryLogs{before: func(*api.Scan) error { return errors.New("no majority") }}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
+	if status, _ := send(t, g, "west", scanOf("west").AppendJSON(nil)); status != http.StatusServiceUnavailable {
+		t.Errorf("the status is %d", status)
 	}
 }

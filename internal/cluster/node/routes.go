@@ -28,11 +28,11 @@ func (n *node) routes() map[string]http.HandlerFunc {
 		"GET /v1/land":    g.console(n.serveLand),
 		"GET /v1/chart":   g.console(n.serveChart),
 
-		"GET /v1/regions/{region}/reports": g.console(n.atReplica(inTurn(n.history.ServeReports))),
-		"GET /v1/regions/{region}/mail":    g.console(n.atReplica(inTurn(n.history.ServeMail))),
+		"GET /v1/regions/{region}/reports": g.console(withMarkedEnd(n.atReplica(inTurn(n.history.ServeReports)))),
+		"GET /v1/regions/{region}/mail":    g.console(withMarkedEnd(n.atReplica(inTurn(n.history.ServeMail)))),
 		"GET /v1/regions/{region}/changes": g.console(n.atReplica(n.changes)),
 
-		"GET /v1/evidence": g.console(inTurn(n.exportEvidence())),
+		"GET /v1/evidence": g.console(withMarkedEnd(inTurn(n.exportEvidence()))),
 
 		"GET /v1/sign-in":             n.withProvider(n.beginSignIn),
 		"POST /v1/sign-in":            n.withProvider(n.finishSignIn()),
@@ -108,6 +108,17 @@ func (n *node) urls() (urls []string) {
 		urls = append(urls, address.URL)
 	}
 	return urls
+}
+
+// withMarkedEnd is for an answer whose length is not known beforehand.
+func withMarkedEnd(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.ProtoAtLeast(1, 1) {
+			next(w, r)
+		} else {
+			answer.Errorf(w, http.StatusBadRequest, "over HTTP/1.0 an export that is cut short would look whole: use HTTP/1.1, in any proxy too")
+		}
+	}
 }
 
 // allowOtherOrigins lets a console that one node served carry on at another, and reports whether the

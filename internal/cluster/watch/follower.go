@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"coastpic/api"
 	"coastpic/internal/cluster/share"
 )
 
@@ -97,6 +98,11 @@ func (f *follower) follow(w http.ResponseWriter, r *http.Request, contentType st
 	w.Header().Set("Content-Type", contentType)
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Accel-Buffering", "no") // or a proxy in front would hold pictures back
+	for _, region := range f.regions {
+		if f.progress[region].alive = h.alive(region); !f.progress[region].alive {
+			w.Header().Add(api.MissingRegionsHeader, h.config.Layout().Regions[region].ID)
+		}
+	}
 	w.WriteHeader(http.StatusOK)
 	out := http.NewResponseController(w)
 	if out.Flush() == nil {

@@ -94,3 +94,21 @@ func TestPaddingHidesNoChangeFromTheLogbook(t *testing.T) {
 		}
 	})
 }
+
+func TestNoExportIsSentWithoutAMarkedEnd(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: sound})
+		for _, path := range []string{"/v1/regions/r01/reports?to_ms=1", "/v1/regions/r01/mail?to_ms=1", "/v1/evidence"} {
+			conn, err := c.Network.Dial(t.Context(), "tcp", strings.TrimPrefix(c.Members[0].URL, "http://"))
+			if err != nil {
+				t.Fatal(err)
+			}
+			fmt.Fprintf(conn, "GET %s HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n", path, c.AdminToken)
+			if answer, _ := io.ReadAll(conn); !strings.HasPrefix(string(answer), "HTTP/1.0 400") || !strings.Contains(string(answer), "use HTTP/1.1") {
+				t.Errorf("%s over HTTP/1.0 gives %q", path, answer)
+			}
+			conn.Close()
+		}
+	})
+}

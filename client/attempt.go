@@ -1,0 +1,71 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+)
+
+// sendScan makes one attempt, and gives up its place in the window.
+func (c *Client) sendScan(ctx context.Context, r request, place *place, until time.Time, read func(io.Reader) error) error {
+	if place.measures {
+		c.measure(ctx, r.node)
+	}
+	c.link.noteSize(place.bytes)
+	roundTrip, apart := c.link.roundTrip(), c.link.goesApart()
+	congested, _ := c.window.state()
+	behindOthers := place.underWayBytes > place.bytes && (congested || place.underWayBytes-place.bytes > leastWindowBytes/4)
+	r.apart = apart || r.urgent && behindOthers
+	switch {
+	case apart && r.node.isWarming(roundTrip) && (!r.urgent || !behindOthers):
+		r.apart = false
+		c.keepSpare(ctx, r.node, 0, mostSpare)
+	case !r.apart && (roundTrip >= farFrom || congested): // for a call, since a new one would cross a full link's queue three times
+		c.keepSpare(ctx, r.node, keepEvery, 1)
+	}
+	r.connected = func() { c.window.setOut(place) }
+	r.begun = func(_ http.Header, l *line) {
+		if took := time.Since(place.setOutAt); l != nil && took > roundTrip+queuedAfter {
+			c.link.noteLine(took, l.transit())
+		}
+	}
+	err := c.sendUnlessStale(ctx, r, place, until, read)
+	_, refused := errors.AsType[*StatusError](err)
+	c.window.leave(place, err == nil || refused, err == nil)
+	return err
+}
+
+// sendUnlessStale leaves the next connection to a newer scan, if this one has waited for it until it could no longer count.
+func (c *Client) sendUnlessStale(ctx context.Context, r request, place *place, until time.Time, read func(io.Reader) error) error {
+	roundTrip := c.link.roundTrip()
+	if until.IsZero() || r.urgent || !r.apart {
+		return c.send(ctx, r, read)
+	}
+	attempt, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(time.Until(until)-roundTrip/2-time.Second, func() {
+		if c.window.waitsBeforeNewer(place) {
+			cancel(errNoRoom)
+		}
+	}).Stop()
+	err := c.send(attempt, r, read)
+	if err != nil && errors.Is(context.Cause(attempt), errNoRoom) {
+		return errNoRoom
+	}
+	return err
+}
+
+// measure times a probe, which must have the link to itself. If it fails, so will the scan that follows.
+func (c *Client) measure(ctx context.Context, n *node) {
+	var asked time.Time
+	_ = c.send(ctx, request{node: n, path: "/healthz", connected: func() { asked = time.Now() }}, func(io.Reader) error {
+		took := time.Since(asked)
+		if took >= 2*max(queuedAfter, c.link.roundTrip()) {
+			defer c.window.open() // the link was not full
+		}
+		c.link.measured(took)
+		return nil
+	})
+}
