@@ -73,13 +73,15 @@ func Run(ctx context.Context, console *client.Client, config Config, logger *slo
 
 // watch takes whole pictures. The compact stream lacks the uncertainty of speed, former ids and names.
 func (f *feed) watch(ctx context.Context, console *client.Client) error {
+	pictures, lists := make(chan *api.Picture), make(chan []string, 1)
+	f.metrics.missingRegions.Set(1)
+	f.tasks.Go(func() { newStage([]string{"unknown"}, f.Box).run(ctx, pictures, lists, f.show) }) // so that displays are warned until a node answers
 	regions, err := f.regions(ctx, console)
 	if err != nil {
 		return err
 	}
 	f.logger.Info("watching", "regions", regions)
-	pictures, lists := make(chan *api.Picture), make(chan []string)
-	f.tasks.Go(func() { newStage(regions, f.Box).run(ctx, pictures, lists, f.show) })
+	lists <- regions
 	f.tasks.Go(func() { f.followRegions(ctx, console, lists) })
 	return console.Watch(ctx, client.Selection{Box: (*client.Box)(f.Box)}, false, func(e client.Event) {
 		picture, err := e.Picture()

@@ -77,8 +77,11 @@ func (s *stage) run(ctx context.Context, pictures <-chan *api.Picture, lists <-c
 		case <-due.C:
 		}
 		show(s.scene(time.Now().UnixMilli()))
-		waiting = false
-		due.Reset(min(silence, s.untilStale()))
+		next := time.Second
+		if waiting {
+			next, waiting = silence, false
+		}
+		due.Reset(min(next, s.untilStale()))
 	}
 }
 

@@ -1,0 +1,36 @@
+package feed
+
+import (
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+)
+
+// A serial bridge's usual buffer holds over twenty of these batches, and it would pass each on as if it were new.
+func TestBatchesDoNotPileUpInAReadersOwnBuffer(t *testing.T) {
+	const batchBytes = 5000
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	batches, m := newLatest[[]byte](), newMetrics().meter("")
+	var server sync.WaitGroup
+	t.Cleanup(server.Wait)
+	server.Go(func() { serveStreams(t.Context(), listener, batches, m) })
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	began := time.Now()
+	for set := 0; set < 30 || testutil.ToFloat64(m.bytes) == 0; set++ {
+		batches.set(make([]byte, batchBytes))
+		time.Sleep(50 * time.Millisecond)
+	}
+	if sent, waits := testutil.ToFloat64(m.bytes)/batchBytes, 1+time.Since(began)/writeTimeout; sent > 8*float64(waits) {
+		t.Errorf("%v batches are sent to a reader that has taken none", sent)
+	}
+}

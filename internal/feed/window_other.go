@@ -1,0 +1,7 @@
+//go:build !linux
+
+package feed
+
+import "net"
+
+func offeredBytes(*net.TCPConn) int { return 0 }
