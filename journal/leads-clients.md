@@ -10,12 +10,9 @@
 - After those outages a site at a round trip of 0.6 s lost up to three more scans than local ones. Probably E-156.
 
 ## Read only
-- A late copy of a beacon's position becomes a call heard now (`site/calls.go`), and may move a man overboard back.
-- CAT062 without I062/185 is reported at rest (`asterix/reader.go`, `track`): E-100's mistake.
 - A slow NMEA reader that skips a batch loses its one-off `L`, and can always miss a ship's message 5.
 - Feeds carry neither `unheard` nor silent sites: a blind coast is 200 with no features.
 - A sign-out that fails for 20 s is swallowed (`console/src/main.tsx`), and the token stays good.
-- A ship's own DSC call within 10 s of a relay of it is dropped (`saysAllOf` goes by prefix).
 
 ## Not tried
 Loss on feeds' and consoles' links; bursts of loss; loss with a failover; feeds through `divide`, `move` and border crossings; multicast; a sign-in's expiry; sign-in under node faults.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -47,7 +48,9 @@ func (c *clusterFlags) connection(choose func(launch.Manifest) string) (client.C
 		if m.CAFile != nil {
 			config.CAFile = cmp.Or(config.CAFile, *m.CAFile)
 		}
-		config.Token = cmp.Or(config.Token, choose(m))
+		if config.Token = cmp.Or(config.Token, choose(m)); config.Token == "" {
+			return config, fmt.Errorf("%s has no token of that name: check the spelling, or give a token in $%s", c.manifest, tokenVariable)
+		}
 	}
 	if len(config.URLs) == 0 || config.Token == "" {
 		return config, errors.New("name the cluster with --cluster DIR, or with --url and a token in $" + tokenVariable)

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,7 +22,6 @@ import (
 	"coastpic/api"
 	"coastpic/client"
 	"coastpic/internal/formats/fix"
-	"coastpic/internal/formats/radar"
 	"coastpic/internal/sector"
 	"coastpic/internal/site/spool"
 	"coastpic/internal/sleep"
@@ -60,6 +60,8 @@ type agent struct {
 	watch      stallWatch
 	backlog    atomic.Pointer[backlog] // from the feed, if its next frames may have been waiting for the agent
 	distress   distressWatch
+	storing    sync.WaitGroup
+	dropped    int64 // of the spool's scans, as last logged
 }
 
 // Run runs an agent until the context ends, or until its feed does and every scan has its verdicts.
@@ -124,6 +126,7 @@ func (a *agent) isRecording() bool {
 
 // take makes scans of the feed.
 func (a *agent) take(ctx context.Context) error {
+	defer a.storing.Wait()
 	if a.isRecording() {
 		recording, err := os.Open(a.From)
 		if err != nil {
@@ -159,10 +162,13 @@ func (a *agent) read(frame []byte, arrivedMs int64) ([]fix.Fix, sign) {
 		switch {
 		case errors.Is(err, fix.ErrFragment): // as any receiver gives at the edge of its range
 			return fixes, refused
-		case errors.Is(err, errOtherFormat), errors.Is(err, radar.ErrMoving):
+		case errors.Is(err, errOtherFormat):
 			return fixes, missed
 		}
 		return fixes, a.Format.unusable(frame)
+	}
+	if len(fixes) == 0 && !a.Format.own(frame) {
+		return nil, noSign
 	}
 	return fixes, beating
 }
@@ -189,15 +195,18 @@ func (a *agent) refuse(why error) { a.tally.unusedFixes.note("a fix is not used"
 
 func (a *agent) hasNews() bool { return len(a.distress.waiting) > 0 || a.plot.hasNews() }
 
+// store does not wait for the disk, since the sensor would not wait for it.
 func (a *agent) store(scan *api.Scan) {
 	scan.Site, scan.Untimed = a.Site, a.plot.isUntimed()
-	if err := a.spool.Put(scan); err != nil {
-		a.tally.diskFailures.note("a scan cannot be stored, and is lost unless it is sent in time", "error", err)
-	}
-	select {
-	case a.stored <- struct{}{}:
-	default:
-	}
+	a.storing.Go(func() {
+		if err := a.spool.Put(scan); err != nil {
+			a.tally.diskFailures.note("a scan cannot be stored, and is lost unless it is sent in time", "error", err)
+		}
+		select {
+		case a.stored <- struct{}{}:
+		default:
+		}
+	})
 }
 
 // scan stores the reports that are due. With none, and a sensor that is watching, it says so with an empty scan.
@@ -207,10 +216,11 @@ func (a *agent) scan(timeMs int64, watching bool) {
 	if len(parts) == 0 && watching {
 		parts = [][]api.Report{nil}
 	}
-	dropped := a.spool.Status().Dropped
-	if err := a.spool.StoreCalls(); err != nil {
-		a.tally.diskFailures.note("a call for help still cannot be stored", "error", err)
-	}
+	a.storing.Go(func() {
+		if err := a.spool.StoreCalls(); err != nil {
+			a.tally.diskFailures.note("a call for help still cannot be stored", "error", err)
+		}
+	})
 	a.scanCalls(timeMs)
 	for _, part := range parts {
 		a.store(&api.Scan{TimeMs: timeMs, Tracks: part})
@@ -219,7 +229,8 @@ func (a *agent) scan(timeMs int64, watching bool) {
 		a.tally.diskFailures.note("the disk is slow, or hangs: scans are sent from memory meanwhile")
 	}
 	a.spool.Expire(time.Now().UnixMilli() - sector.LateAfterMs)
-	if a.spool.Status().Dropped > dropped {
+	if dropped := a.spool.Status().Dropped; dropped > a.dropped {
+		a.dropped = dropped
 		a.tally.drops.note("scans are dropped without a verdict: the spool is full, or its disk fails")
 	}
 }

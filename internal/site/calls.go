@@ -43,15 +43,16 @@ type passedCall struct {
 }
 
 // hear returns the call in a line. Its time is the feed's, or else 0.
-func (w *distressWatch) hear(line []byte) (call api.Call, found bool) {
+func (w *distressWatch) hear(line []byte, arrivedMs int64) (call api.Call, found bool) {
 	s, err := nmea.Parse(line)
 	if err != nil { // the sentence may be sound, whatever a relay or a logger has put before it
 		s, _ = nmea.Parse(line[max(0, bytes.LastIndexAny(line, "!$")):])
 	}
-	if call, found = w.ais.Hear(&s); !found {
+	statedMs := w.ais.HeardMs(&s)
+	if call, found = w.ais.Hear(&s, cmp.Or(statedMs, arrivedMs)); call.Kind == "" {
 		call, found = w.dsc.Hear(&s)
 	}
-	call.HeardMs = w.ais.HeardMs(&s)
+	call.HeardMs = statedMs
 	return call, found
 }
 
@@ -60,6 +61,8 @@ func (w *distressWatch) add(call api.Call) (news bool) {
 	who := caller{call.Kind, call.MMSI}
 	if call.Kind == api.CancelCall { // so that a call after it is no repeat
 		maps.DeleteFunc(w.last, func(other caller, _ passedCall) bool { return other.mmsi == who.mmsi && other != who })
+	} else {
+		delete(w.last, caller{api.CancelCall, call.MMSI})
 	}
 	last, known := w.last[who]
 	switch {
@@ -79,7 +82,9 @@ func (w *distressWatch) add(call api.Call) (news bool) {
 func saysAllOf(call, other *api.Call) bool {
 	const nearDegrees = 1.0 / 60 // DSC's step
 	near := call.Located() && max(math.Abs(call.Lat.Value-other.Lat.Value), math.Abs(call.Lon.Value-other.Lon.Value)) < nearDegrees
-	return strings.HasPrefix(call.Text, other.Text) && (near || !other.Located())
+	// Only AIS's texts come in parts. A relay by DSC begins with the words of the vessel's own call, and is another call.
+	sameWords := call.Text == other.Text || call.Kind != api.DSCCall && strings.HasPrefix(call.Text, other.Text)
+	return sameWords && (near || !other.Located())
 }
 
 // take returns the calls for the scan of some time.
@@ -94,10 +99,36 @@ func (w *distressWatch) take(timeMs int64) (calls []api.Call) {
 		w.ais.Forget()
 	}
 	calls, w.waiting = w.waiting, nil
-	for i := range calls {
-		calls[i].HeardMs = min(cmp.Or(calls[i].HeardMs, timeMs), timeMs)
-	}
+	clipTimes(calls, timeMs)
 	return calls
+}
+
+// clipTimes puts no call after its scan. Only its time says whether a call came before or after a cancellation, so those two never get the same.
+func clipTimes(calls []api.Call, timeMs int64) {
+	type following struct {
+		*api.Call
+		heardMs int64 // before it was clipped
+	}
+	next := map[uint32]following{}
+	for i := range slices.Backward(calls) {
+		call, heardMs := &calls[i], cmp.Or(calls[i].HeardMs, timeMs)
+		call.HeardMs = min(heardMs, timeMs)
+		if after, found := next[call.MMSI]; found && after.heardMs >= heardMs {
+			if call.HeardMs = min(call.HeardMs, after.HeardMs); (call.Kind == api.CancelCall) != (after.Kind == api.CancelCall) {
+				call.HeardMs = min(call.HeardMs, after.HeardMs-1)
+			}
+		}
+		next[call.MMSI] = following{call, heardMs}
+	}
+}
+
+// hearCall returns the call in a frame. No list has every word for distress, so any other safety text is logged.
+func (a *agent) hearCall(frame []byte, arrivedMs int64) (api.Call, bool) {
+	call, found := a.distress.hear(frame, arrivedMs)
+	if !found && call.Kind == api.TextCall && call.Text != "" {
+		a.tally.otherTexts.note("a safety text is not taken for a call for help", "mmsi", call.MMSI, "text", call.Text)
+	}
+	return call, found
 }
 
 func (a *agent) noteCall(call api.Call) {

@@ -32,8 +32,12 @@ func safetyText(kind, mmsi int, text string) string {
 	for _, letter := range text {
 		bits = fmt.Appendf(bits, "%06b", letter&63)
 	}
+	return armoured(append(bits, "00000"...))
+}
+
+func armoured(bits []byte) string {
 	var payload []byte
-	for bits = append(bits, "00000"...); len(bits) >= 6; bits = bits[6:] {
+	for ; len(bits) >= 6; bits = bits[6:] {
 		var six byte
 		_, _ = fmt.Sscanf(string(bits[:6]), "%b", &six)
 		payload = append(payload, '0'+six+six/40*8)

@@ -111,7 +111,12 @@ func (a *agent) device(ctx context.Context, deliver func([]byte)) (err error) {
 func (a *agent) readAll(ctx context.Context, source io.ReadCloser, deliver func([]byte)) error {
 	defer source.Close()
 	defer context.AfterFunc(ctx, func() { source.Close() })()
-	return a.cut(source, deliver)
+	if !a.Format.text {
+		return a.cut(source, deliver)
+	}
+	lines := endingLines(source)
+	defer lines.Close()
+	return a.cut(lines, deliver)
 }
 
 // cut hands over the frames of a stream, each in its own memory.

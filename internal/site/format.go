@@ -20,6 +20,8 @@ type Format struct {
 	text   bool
 	// foreign tells a sound frame that is of another kind of sensor, and so no sign of this one's life.
 	foreign func(frame []byte) bool
+	// own tells a sound frame that only the sensor itself sends. A receiver or compass on the same multiplexer outlives it.
+	own func(frame []byte) bool
 	// unusable says what a frame shows that the reader has refused.
 	unusable func(frame []byte) sign
 	// delaySigmaS is the doubt about when a target was seen, if it is timed by its arrival. AIS's own model has that already.
@@ -36,6 +38,7 @@ type Format struct {
 func AIS(withAids bool) Format {
 	return Format{
 		reader: ais.NewReader(withAids), split: scanLines, text: true, foreign: sentenceOf("TTM", "TLL", "TTD"), unusable: unusableOf("VDM", "VDO"),
+		own:        spokenBy([]string{"AI", "AB", "AD", "AN", "AR", "AS", "AT", "AX", "BS", "SA"}, "VDM", "VDO"),
 		leastGapMs: 2000, repeatMs: 5000,
 	}
 }
@@ -44,6 +47,7 @@ func AIS(withAids bool) Format {
 func Radar(sensor radar.Sensor) Format {
 	return Format{
 		reader: radar.NewReader(sensor), split: scanLines, text: true, foreign: sentenceOf("VDM", "VDO"), unusable: unusableOf("TTM", "TLL", "TTD"),
+		own:         spokenBy([]string{"RA"}, "TTM", "TLL", "TTD", "TLB", "RSD"),
 		delaySigmaS: fix.ArrivalSigmaS, repeatMs: 1000, numbered: true,
 	}
 }
@@ -52,6 +56,7 @@ func Radar(sensor radar.Sensor) Format {
 func ASTERIX(sensor asterix.Sensor) Format {
 	return Format{
 		reader: asterix.NewReader(sensor), split: asterix.ScanBlocks, foreign: asterix.Foreign, unusable: unusableBlock,
+		own:         func(block []byte) bool { return !asterix.Foreign(block) },
 		delaySigmaS: fix.ArrivalSigmaS, repeatMs: 1000, numbered: true,
 	}
 }
@@ -60,6 +65,14 @@ func sentenceOf(types ...string) func(line []byte) bool {
 	return func(line []byte) bool {
 		s, err := nmea.Parse(line)
 		return err == nil && slices.Contains(types, s.Type)
+	}
+}
+
+// spokenBy is for a sensor that is one of some talkers, or is alone in sending some types. A sound line that is no sentence is a table's.
+func spokenBy(talkers []string, types ...string) func(line []byte) bool {
+	return func(line []byte) bool {
+		s, err := nmea.Parse(line)
+		return err != nil && !bytes.ContainsAny(line, "$!") || slices.Contains(talkers, s.Talker) || slices.Contains(types, s.Type)
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 
 	"coastpic/internal/formats/ais"
 	"coastpic/internal/formats/fix"
+	"coastpic/internal/formats/nmea"
+	"coastpic/internal/formats/radar"
 )
 
 const (
@@ -66,8 +68,10 @@ func untilWholeSecond() time.Duration {
 }
 
 func (a *agent) hearLive(frame []byte, nowMs int64, prompt bool) sign {
-	a.plot.keepTime(nowMs)
-	if call, found := a.distress.hear(frame); found {
+	if a.plot.keepTime(nowMs); a.OwnClock && a.Format.text {
+		frame = radar.WithoutBadTime(nmea.WithoutBadTimes(frame))
+	}
+	if call, found := a.hearCall(frame, nowMs); found {
 		if a.OwnClock || call.HeardMs == 0 {
 			call.HeardMs = nowMs
 		}

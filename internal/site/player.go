@@ -73,7 +73,7 @@ func (p *player) run(ctx context.Context, recording io.ReadCloser) error {
 }
 
 func (p *player) take(frame []byte, arrivedMs int64) {
-	if call, found := p.distress.hear(frame); found {
+	if call, found := p.hearCall(frame, arrivedMs); found {
 		call.HeardMs = cmp.Or(call.HeardMs, arrivedMs)
 		p.untimed.calls = append(p.untimed.calls, call)
 	}

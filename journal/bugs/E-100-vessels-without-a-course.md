@@ -11,3 +11,5 @@
 **Test.** `TestATargetOfAnyNumberWithNoTrueCourseStillMoves`, `TestATablesWordsAndNegativeCoursesAreRead`.
 
 **Cost.** For its first 10 s such a target still has no velocity, and a wide doubt.
+
+A track of CAT062 without I062/185 had the same fault, and has the same fix: `TestASystemTrackWithoutAVelocityIsNotShownAtRest`.

@@ -6,6 +6,6 @@
 
 **Cause.** A text has no position, and only a track gave it one.
 
-**Fix.** The agent adds the sender's last position, which it keeps for three to six minutes.
+**Fix.** The agent adds the sender's last position, [if that is recent and surely its own](E-220-lent-position.md).
 
 **Test.** `TestEveryFormOfCallForHelpIsPassedOnOnce`.

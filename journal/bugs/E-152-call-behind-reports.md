@@ -4,10 +4,12 @@
 
 **How it showed.** At 32 kbit/s an alert took about 50 s.
 
-**Cause.** The call shared the scans' connection and, once refused, their turn.
+**Cause.** The call shared the scans' connection and, once refused, their turn. The window had no limit until a slow scan had ended.
 
-**Fix.** With over 16 kB under way a call gets its own connection. It never waits for a turn.
+**Fix.** A far or congested site keeps a second connection open for calls. A call never waits for a turn. The window closes while a scan is overdue. The alert now takes 5 to 8 s, of which the link's own queue is 3.
 
-**Test.** `TestACallWaitsNeitherOnTheConnectionNorForTheTurnOfAScan`.
+**What failed.** A new connection for the call. Its handshakes crossed the full queue too, and it still took over 10 s.
 
-**Cost.** Two more round trips for such a call, also on a long link that is not full.
+**Test.** `TestACallCrossesAFullLinksQueueOnlyOnce`, `TestACallWaitsNeitherOnTheConnectionNorForTheTurnOfAScan`.
+
+**Cost.** One more connection, and a probe every 30 s.

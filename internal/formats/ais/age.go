@@ -33,6 +33,7 @@ type mark struct {
 type heardMark struct {
 	mark
 	sentMs int64
+	ve, vn float64
 }
 
 func (p *position) mark() mark { return mark{p.lat, p.lon, p.second, p.status.Value} }
@@ -40,36 +41,84 @@ func (p *position) mark() mark { return mark{p.lat, p.lon, p.second, p.status.Va
 // measured is false for a position that was typed in or reckoned, or is the last of a dead receiver. An aid states its charted one so.
 func (p *position) measured() bool { return p.second <= noSecond || p.aid }
 
-// remember keeps the marks of a vessel under way. One at rest may truly send the same message again.
+// offset is how far east and north of a mark a position lies.
+func (m *mark) offset(p *position) (eastM, northM float64) {
+	return fix.Offset(&api.State{Lat: m.lat, Lon: m.lon}, &api.State{Lat: p.lat, Lon: p.lon})
+}
+
 func (h *holder) remember(p *position, sentMs int64) {
 	const mostMarks = longestLagMs / 2000 // no transponder sends more often
 	for len(h.marks) >= mostMarks || len(h.marks) > 0 && sentMs-h.marks[0].sentMs > longestLagMs {
 		h.marks = h.marks[1:]
 	}
-	if p.speed >= stillSpeed && p.measured() && !p.longRange {
-		h.marks = append(h.marks, heardMark{p.mark(), sentMs})
+	if p.measured() && !p.longRange && !h.hasSent(p, sentMs) {
+		heard := heardMark{mark: p.mark(), sentMs: sentMs}
+		heard.ve, heard.vn = fix.Toward(p.course, p.speed)
+		h.marks = append(h.marks, heard)
 	}
 }
 
-// hasPassed reports whether a position is one of the holder's earlier ones: a copy, or else in its wake and on its course.
+func (h *holder) hasSent(p *position, sentMs int64) bool {
+	own := p.mark()
+	return slices.ContainsFunc(h.marks, func(m heardMark) bool { return m.mark == own && sentMs-m.sentMs <= longestLagMs })
+}
+
+// Within this distance two positions may be of one place.
+const elsewhereM = 50
+
+// hasPassed reports whether a position is one of the holder's earlier ones: a copy, or a message that only a slow relay has heard.
+// The newest fix alone never shows that, since it may be a bad one.
 func (h *holder) hasPassed(p *position, sentMs int64) bool {
-	const leastSpeed, leastAsternM, wakeSpread, sameCourseDegrees = 1, 50, 0.2, 30
 	if h.mistimed {
 		return false
 	}
-	own := p.mark()
-	if slices.ContainsFunc(h.marks, func(m heardMark) bool { return m.mark == own && sentMs-m.sentMs <= longestLagMs }) {
+	repeated, newest := h.hasSent(p, sentMs), h.position.mark()
+	if repeated && p.speed >= stillSpeed {
 		return true
 	}
-	newest := &h.position
-	underWay := min(newest.speed, p.speed) >= leastSpeed && math.Abs(math.Remainder(newest.course-p.course, 360)) <= sameCourseDegrees
-	if !underWay || p.flies || sentMs-h.sentMs > newest.holdMs() || max(newest.sigmaM(), p.sigmaM()) == roughSigmaM {
+	if len(h.marks) == 0 || sentMs-h.sentMs > h.position.holdMs() {
 		return false
 	}
-	eastM, northM := fix.Offset(&api.State{Lat: p.lat, Lon: p.lon}, &api.State{Lat: newest.lat, Lon: newest.lon})
-	east, north := fix.Toward(newest.course, 1)
-	asternM, asideM := eastM*east+northM*north, math.Abs(eastM*north-northM*east)
-	return asternM >= leastAsternM && asternM <= newest.speed*longestLagMs/2000 && asideM <= leastAsternM+wakeSpread*asternM
+	previous := &h.marks[max(0, len(h.marks)-2)].mark
+	switch {
+	case repeated: // a vessel at rest may truly send the same message again, but not once it has left
+		return min(math.Hypot(newest.offset(p)), math.Hypot(previous.offset(p))) > elsewhereM
+	case !h.isInWake(p):
+		return false
+	case p.second < noSecond && newest.second < noSecond && newest.second != previous.second:
+		return h.wasThereThen(p)
+	}
+	return h.asternM(p, previous) > 0
+}
+
+func (h *holder) asternM(p *position, of *mark) float64 {
+	eastM, northM := of.offset(p)
+	east, north := fix.Toward(h.position.course, 1)
+	return -eastM*east - northM*north
+}
+
+// isInWake reports whether a position lies behind the holder, and is on its course.
+func (h *holder) isInWake(p *position) bool {
+	const leastSpeed, wakeSpread, sameCourseDegrees = 1, 0.2, 30
+	newest, of := &h.position, new(h.position.mark())
+	underWay := min(newest.speed, p.speed) >= leastSpeed && math.Abs(math.Remainder(newest.course-p.course, 360)) <= sameCourseDegrees
+	if !underWay || p.flies || max(newest.sigmaM(), p.sigmaM()) == roughSigmaM {
+		return false
+	}
+	asternM, awayM := h.asternM(p, of), math.Hypot(of.offset(p))
+	return asternM >= elsewhereM && asternM <= newest.speed*longestLagMs/2000 && awayM <= math.Hypot(asternM, elsewhereM+wakeSpread*asternM)
+}
+
+// wasThereThen reports whether the holder may have been at a position in its wake at the second that this states, in some minute.
+// It may if that was before it was first heard.
+func (h *holder) wasThereThen(p *position) bool {
+	const sameM, reckoningError = 30, 0.1
+	return h.asternM(p, &h.marks[0].mark) > 0 && h.sentMs-h.marks[0].sentMs < longestLagMs/2 || slices.ContainsFunc(h.marks, func(m heardMark) bool {
+		afterS := math.Remainder(float64(p.second)-float64(m.second), 60)
+		eastM, northM := m.offset(p)
+		offM := math.Hypot(eastM-m.ve*afterS, northM-m.vn*afterS)
+		return m.sentMs+int64(afterS*1000) < h.sentMs && offM <= sameM+reckoningError*math.Abs(afterS)*p.speed
+	})
 }
 
 // knowsBetter reports whether a message in the short form for satellites says less than the newest fix, reckoned on.

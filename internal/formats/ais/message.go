@@ -69,8 +69,18 @@ func (b bits) wanted(withAids bool) (bool, error) {
 	return wanted, nil
 }
 
-// isRealAid is false for a virtual aid, which marks empty water, and for one whose MMSI would pass for a ship's.
-func (b bits) isRealAid() bool { return b.Unsigned(269, 1) == 0 && isAid(b.mmsi()) }
+// isRealAid is false for a virtual aid, which marks empty water.
+func (b bits) isRealAid() bool { return b.Unsigned(269, 1) == 0 }
+
+// misnumbered marks an aid whose MMSI would pass for a ship's, as many platforms' and older lights' do. It is above an MMSI's 30 bits.
+const misnumbered = 1 << 30
+
+func (b bits) sender() uint32 {
+	if b.kind() == aidToNavigation && !isAid(b.mmsi()) {
+		return b.mmsi() | misnumbered
+	}
+	return b.mmsi()
+}
 
 // isAid reports whether an MMSI is that of an aid to navigation, such as a buoy.
 func isAid(mmsi uint32) bool { return mmsi/10_000_000 == 99 }
@@ -158,7 +168,11 @@ func (b bits) describe(h *api.Particulars) {
 	case aircraft:
 		h.Name = cmp.Or(h.Name, "SAR AIRCRAFT")
 	case aidToNavigation:
+		const extensionAt, mostLetters = 272, 14
 		h.Name = b.Text(43, 20)
+		if more := b.Text(extensionAt, max(0, min(mostLetters, (b.Length-extensionAt)/6))); more != "" {
+			h.Name = fmt.Sprintf("%-20s%s", h.Name, more)
+		}
 		b.measure(219, h)
 	case 19:
 		h.Name, h.ShipType = cmp.Or(b.Text(143, 20), h.Name), b.Unsigned(263, 8)

@@ -55,7 +55,7 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	if sentMs == fix.Untimed {
 		return nil, fix.ErrUntimed
 	}
-	fixes := r.hear(message, sentMs)
+	fixes := r.hear(message.sender(), message, sentMs)
 	for i := range fixes {
 		fixes[i].SentMs, fixes[i].ByArrival = sentMs, stampedMs == 0
 	}
@@ -79,7 +79,7 @@ func (r *Reader) readTable(line []byte, noSentence error) ([]fix.Fix, error) {
 		r.Omit(fix.Unreal)
 		return nil, nil
 	}
-	fixes := r.hear(row, row.timeMs)
+	fixes := r.hear(row.number, row, row.timeMs)
 	for i := range fixes {
 		fixes[i].SentMs = row.timeMs
 	}

@@ -33,16 +33,14 @@ type vessel struct {
 
 // message is what a transponder has said, as it came by radio or as a row of a table.
 type message interface {
-	mmsi() uint32
 	describe(*api.Particulars)
 	hasPosition() bool
 	position() (p position, known bool)
 }
 
-func (r *register) hear(message message, sentMs int64) (fixes []fix.Fix) {
+func (r *register) hear(mmsi uint32, message message, sentMs int64) (fixes []fix.Fix) {
 	r.prune(min(sentMs, r.lastMs)) // so that one wrong time forgets nobody
 	r.lastMs = sentMs
-	mmsi := message.mmsi()
 	v := r.vessels[mmsi]
 	if v == nil {
 		v = &vessel{}
@@ -113,6 +111,9 @@ func (v *vessel) fix(mmsi uint32, place int) fix.Fix {
 		f.Particulars = &particulars
 	}
 	f.MMSI, f.Label = mmsi, strconv.Itoa(int(mmsi))
+	if h.position.aid && mmsi&misnumbered != 0 {
+		f.MMSI, f.Label = 0, "aid-"+strconv.Itoa(int(mmsi&^misnumbered))
+	}
 	if place > 0 {
 		f.Label += "-" + strconv.Itoa(place+1)
 	}

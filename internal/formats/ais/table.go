@@ -73,7 +73,6 @@ type row struct {
 	particulars api.Particulars
 }
 
-func (r *row) mmsi() uint32      { return r.number }
 func (r *row) hasPosition() bool { return true }
 
 func (r *row) position() (position, bool) { return r.at, r.at.known() }

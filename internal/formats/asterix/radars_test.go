@@ -111,3 +111,13 @@ func TestTheGivenAntennaIsNotLentOnceARadarHasStatedItAsItsOwn(t *testing.T) {
 	}
 	fixtest.Near(t, "the latitude", fixtest.One(t, r, second, arrivalMs).Lat, 50.2, 0.001)
 }
+
+func TestASystemTrackWithoutAVelocityIsNotShownAtRest(t *testing.T) {
+	reader, f := NewReader(Typical), fix.Fix{}
+	for second := range int64(30) {
+		track := api.Track{State: api.State{Lat: 50 + 8*float64(second)/111_229, Cov: [10]float64{0: 100, 4: 100, 7: 1, 9: 1}}}
+		record := Update{Track: &track, TimeMs: arrivalMs + 1000*second}.record(Identity{})
+		f = fixtest.One(t, reader, blockOf(62, record, Record{Velocity: nil}), arrivalMs+1000*second)
+	}
+	fixtest.Near(t, "north speed", f.Vn, 8, 0.2)
+}

@@ -125,6 +125,9 @@ func (r *Reader) track(record Record, arrivedMs int64) (fix.Fix, error) {
 	if f.Begins, f.Ends = first.in(record), last.in(record); f.Ends || err != nil {
 		return f, err
 	}
+	if f.Begins {
+		delete(r.radars.wakes, f.Label)
+	}
 	position := record[Position]
 	if position == nil {
 		return f, fmt.Errorf("track %s has no I062/105: set the tracker to send WGS84 positions", f.Label)
@@ -136,6 +139,11 @@ func (r *Reader) track(record Record, arrivedMs int64) (fix.Fix, error) {
 		f.Ve, f.Vn = signed16(velocity)*VelocityPerUnit, signed16(velocity[2:])*VelocityPerUnit
 	}
 	r.sensor.assess(&f, record)
+	if measured := f; record[Velocity] == nil {
+		if r.radars.wake(f.Label).EstimateVelocity(&measured); measured.Ve != 0 || measured.Vn != 0 {
+			f = measured
+		}
+	}
 	readAge(&f, record)
 	readSize(&f, record[Size])
 	return f, nil

@@ -44,7 +44,7 @@ func Checksum(text []byte) (sum byte) {
 func Parse(line []byte) (s Sentence, err error) {
 	line = bytes.TrimSpace(line)
 	if start := bytes.IndexAny(line, `\$!`); start > 0 {
-		if s.LoggedMs = fix.ParseTimeMs(string(bytes.Trim(line[:start], " \t,;:|[]\""))); s.LoggedMs != 0 {
+		if s.LoggedMs = loggedMs(line[:start]); s.LoggedMs != 0 {
 			line = line[start:]
 		}
 	}
@@ -76,6 +76,10 @@ func Parse(line []byte) (s Sentence, err error) {
 	s.Start, s.Talker, s.Type = line[0], fields[0][:talkerLength], fields[0][talkerLength:]
 	s.Fields, s.Trailer = fields[1:], trailer
 	return s, nil
+}
+
+func loggedMs(prefix []byte) int64 {
+	return fix.ParseTimeMs(string(bytes.Trim(prefix, " \t,;:|[]\"")))
 }
 
 // Field returns a field, or "" where an older version of the sentence stops short of it.

@@ -67,3 +67,18 @@ func (f *fields) timeOfDay(index int) (sinceMidnightMs int64, stated bool) {
 	}
 	return clock.UnixMilli(), err == nil
 }
+
+// WithoutBadTime returns a line with no time of day, if it is a target's whose time cannot be read.
+func WithoutBadTime(line []byte) []byte {
+	s, err := nmea.Parse(line)
+	layout, isTarget := layouts[s.Type]
+	if err != nil || !isTarget {
+		return line
+	}
+	in := &fields{Sentence: &s}
+	if in.timeOfDay(layout.time); in.err == nil {
+		return line
+	}
+	s.Fields[layout.time] = ""
+	return nmea.Append(nil, "$"+s.Talker+s.Type, s.Fields...)
+}

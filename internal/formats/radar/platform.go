@@ -1,7 +1,6 @@
 package radar
 
 import (
-	"cmp"
 	"errors"
 	"math"
 
@@ -13,10 +12,43 @@ import (
 // ErrMoving refuses a radar whose targets would be measured from a place where it is not.
 var ErrMoving = errors.New("the radar says that it is moving, or is not at --antenna: only a radar that stands there is supported")
 
-// platform is what a radar's own-ship sentences say of it. Each kind's last word stands.
+// A satellite receiver at rest wanders by less than the first two. It may stand some way from the radar, but not the third.
+const leastKnots, wanderM, apartM = 2, 100, 1000
+
+// A receiver gives a few bad fixes as it loses its satellites. So fewer than these count only until it has no fix, or has been silent for a while.
+const sureAfterFixes, lapseAfterMs = 10, 30_000
+
+// platform is what a radar's own-ship sentences say of it.
 type platform struct {
-	underWay, displaced bool
-	first               *api.State // of the positions that it has stated
+	underWay, displaced claim
+
+	first     *api.State // of the positions that it has stated,
+	firstType string     // in a sentence of this type,
+	confirmed bool       // and whether the antenna or the next such sentence bears it out
+}
+
+// claim is that the radar moves.
+type claim struct {
+	inARow map[string]int // by type of sentence, since one fix may come in several
+	lastMs int64
+}
+
+func (c *claim) note(made bool, sentenceType string, nowMs int64) {
+	if !made || c.inARow == nil {
+		c.inARow = map[string]int{}
+	}
+	if c.lastMs = nowMs; made {
+		c.inARow[sentenceType]++
+	}
+}
+
+func (c *claim) lapse() {
+	for _, fixes := range c.inARow {
+		if fixes >= sureAfterFixes {
+			return
+		}
+	}
+	clear(c.inARow)
 }
 
 // Where each sentence has its status, latitude and speed, or -1.
@@ -25,35 +57,48 @@ var ownShipLayouts = map[string]struct{ status, position, speed int }{
 }
 
 // hear takes a sentence, if it is of the radar's own ship, and returns ErrMoving while that moves.
-func (p *platform) hear(s *nmea.Sentence, antenna *api.State) error {
-	// A satellite receiver at rest wanders by less than the first two. It may stand some way from the radar, but not the third.
-	const leastKnots, wanderM, apartM = 2, 100, 1000
+func (p *platform) hear(s *nmea.Sentence, antenna *api.State, nowMs int64) error {
 	layout, ownShip := ownShipLayouts[s.Type]
 	if !ownShip {
 		return nil
 	}
 	if layout.status >= 0 {
 		if status := s.Field(layout.status); status == "V" || status == "0" || status == "N" { // it has no fix
-			return p.refusal()
+			p.underWay.lapse()
+			p.displaced.lapse()
+			return p.refusal(nowMs)
 		}
 	}
 	in := &fields{Sentence: s}
 	if layout.position >= 0 {
 		at := &api.State{Lat: in.angle(layout.position, 90, "N", "S"), Lon: in.angle(layout.position+2, 180, "E", "W")}
 		if in.err == nil && (at.Lat != 0 || at.Lon != 0) {
-			p.first = cmp.Or(p.first, at)
-			awayM := math.Hypot(fix.Offset(antenna, at))
-			p.displaced = awayM > apartM || min(awayM, math.Hypot(fix.Offset(p.first, at))) > wanderM
+			p.displaced.note(p.isAway(at, antenna, s.Type), s.Type, nowMs)
 		}
 	}
 	if layout.speed >= 0 && s.Field(layout.speed) != "" {
-		p.underWay = in.required(layout.speed, "the speed", math.MaxFloat64) > leastKnots // or km/h, in some OSDs
+		p.underWay.note(in.required(layout.speed, "the speed", math.MaxFloat64) > leastKnots, s.Type, nowMs) // or km/h, in some OSDs
 	}
-	return p.refusal()
+	return p.refusal(nowMs)
 }
 
-func (p *platform) refusal() error {
-	if p.underWay || p.displaced {
+func (p *platform) isAway(at, antenna *api.State, sentenceType string) bool {
+	awayM := math.Hypot(fix.Offset(antenna, at))
+	if !p.confirmed && (p.first == nil || sentenceType == p.firstType) {
+		if p.confirmed = p.first != nil && math.Hypot(fix.Offset(p.first, at)) <= wanderM; !p.confirmed {
+			p.first, p.firstType, p.confirmed = at, sentenceType, awayM <= wanderM
+		}
+	}
+	return awayM > apartM || min(awayM, math.Hypot(fix.Offset(p.first, at))) > wanderM
+}
+
+func (p *platform) refusal(nowMs int64) error {
+	for _, c := range []*claim{&p.underWay, &p.displaced} {
+		if c.lastMs != fix.Untimed && nowMs-c.lastMs > lapseAfterMs {
+			c.lapse()
+		}
+	}
+	if len(p.underWay.inARow)+len(p.displaced.inARow) > 0 {
 		return ErrMoving
 	}
 	return nil

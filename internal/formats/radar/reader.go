@@ -49,14 +49,14 @@ func isCoasting(ageMs int64) bool { return ageMs > holdMs && ageMs < 900_000 }
 // Read takes one line.
 func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	s, err := nmea.Parse(line)
+	receivedMs, _ := s.ReceivedMs() // a radar's own time will do
 	layout, wanted := layouts[s.Type]
 	if !wanted && s.Type != "TTD" {
-		return nil, cmp.Or(err, r.platform.hear(&s, &api.State{Lat: r.sensor.Lat, Lon: r.sensor.Lon}))
+		return nil, cmp.Or(err, r.platform.hear(&s, &api.State{Lat: r.sensor.Lat, Lon: r.sensor.Lon}, cmp.Or(arrivedMs, receivedMs)))
 	}
-	if err := r.platform.refusal(); err != nil {
+	if err := r.platform.refusal(cmp.Or(arrivedMs, receivedMs)); err != nil {
 		return nil, err
 	}
-	receivedMs, _ := s.ReceivedMs() // a radar's own time will do
 	if s.Type == "TTD" {
 		return r.readPacked(&s, receivedMs, arrivedMs)
 	}

@@ -1,0 +1,118 @@
+package ais
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/formats/nmea"
+)
+
+// Listener finds the calls for help in a feed. It asks less of a message than a [Reader] does: a call needs no position and no time.
+type Listener struct {
+	assembler nmea.Assembler
+	nextMs    int64 // from a $PGHP, for the message that follows it
+	// A text has no position, and its sender may have no track. These are the senders' last, since Forget was called and before that.
+	positions [2]map[uint32]*whereabouts
+	drifts    [2]map[uint32][]mark // where each beacon has been, oldest first
+}
+
+// Forget drops the positions that were heard before it was last called.
+func (l *Listener) Forget() {
+	l.positions, l.drifts = [2]map[uint32]*whereabouts{nil, l.positions[0]}, [2]map[uint32][]mark{nil, l.drifts[0]}
+}
+
+func (l *Listener) read(message bits, heardMs int64) (api.Call, bool) {
+	call, found := message.call()
+	switch {
+	case call.MMSI == 0:
+	case call.Located():
+		p, _ := message.position()
+		if l.notePosition(call.MMSI, &p, heardMs); found {
+			l.keepFromGoingBack(&call, &p)
+		}
+	case call.Kind == api.TextCall:
+		l.locate(&call, heardMs)
+	}
+	return call, found
+}
+
+// keepFromGoingBack is for a relay's late copy of a beacon's position. That is still a call, but from where the beacon has drifted since.
+func (l *Listener) keepFromGoingBack(call *api.Call, p *position) {
+	const mostMarks, farthestDriftM = 100, 1500
+	if l.drifts[0] == nil {
+		l.drifts[0] = map[uint32][]mark{}
+	}
+	drift := l.drifts[0][call.MMSI]
+	if drift == nil {
+		drift = l.drifts[1][call.MMSI]
+	}
+	if p.second >= noSecond || !slices.Contains(drift, p.mark()) {
+		drift = append(drift[max(0, len(drift)-mostMarks):], p.mark())
+	} else if last := drift[len(drift)-1]; math.Hypot(last.offset(p)) < farthestDriftM { // or it may be a namesake
+		call.Lat, call.Lon = api.Some(last.lat), api.Some(last.lon)
+	}
+	l.drifts[0][call.MMSI] = drift
+}
+
+// whereabouts is a sender's newest position.
+type whereabouts struct {
+	holder
+	namesakeMs int64 // when its MMSI was last heard from somewhere else, if it was
+	shared     bool
+}
+
+func (l *Listener) find(mmsi uint32) *whereabouts {
+	return cmp.Or(l.positions[0][mmsi], l.positions[1][mmsi])
+}
+
+func (l *Listener) notePosition(mmsi uint32, p *position, heardMs int64) {
+	if l.positions[0] == nil {
+		l.positions[0] = map[uint32]*whereabouts{}
+	}
+	w := l.find(mmsi)
+	if w == nil {
+		w = &whereabouts{}
+	} else if !w.couldReach(p, heardMs) {
+		w.namesakeMs, w.shared = max(heardMs, w.sentMs), true
+	}
+	if l.positions[0][mmsi] = w; heardMs >= w.sentMs {
+		w.position, w.sentMs = *p, heardMs
+	}
+}
+
+// locate gives a text its sender's position, reckoned on. The cluster takes that for stated, so it must be recent, and surely the sender's.
+func (l *Listener) locate(call *api.Call, heardMs int64) {
+	w := l.find(call.MMSI)
+	if w == nil || max(heardMs-w.sentMs, w.sentMs-heardMs) > w.position.holdMs() || w.shared && heardMs-w.namesakeMs < longestLagMs {
+		return
+	}
+	f := w.fix()
+	at := f.Reckon(f.TimeMs + heardMs - w.sentMs)
+	call.Lat, call.Lon = api.Some(at.Lat), api.Some(at.Lon)
+}
+
+// HeardMs returns the time at which a network says that it received a sentence, or 0. Call it once for each sentence of the feed.
+func (l *Listener) HeardMs(s *nmea.Sentence) int64 {
+	announcedMs := l.nextMs
+	if l.nextMs = 0; isGatehouseTime(s) {
+		l.nextMs, _ = gatehouseMs(s) // a wrong time must not hide a call
+	}
+	stampedMs, _ := s.ReceivedMs()
+	return cmp.Or(stampedMs, announcedMs)
+}
+
+// Hear returns the call in a sentence, without its time. The first part of a long text is read at once, since the rest may never come.
+func (l *Listener) Hear(s *nmea.Sentence, heardMs int64) (call api.Call, found bool) {
+	if s.Type != "VDM" && s.Type != "VDO" {
+		return call, false
+	}
+	if message, _, err := l.assembler.Add(s, 0); message != nil && err == nil {
+		return l.read(bits{*message}, heardMs)
+	}
+	if part, err := unarmour(s.Field(4), 0); err == nil && s.Field(1) == "1" {
+		return l.read(part, heardMs)
+	}
+	return call, false
+}

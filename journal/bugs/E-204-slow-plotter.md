@@ -1,0 +1,15 @@
+# E-204 A slow plotter stayed over 20 s behind
+
+**Found by** an independent test of the clients and connectors.
+
+**How it showed.** At 38,400 baud, 82% of targets were over 8 s old when read.
+
+**Cause.** The queue was in the reader's own receive buffer.
+
+**Fix.** The next batch waits, for up to 4 s, while the reader's window is over two batches below its greatest. Keep-alives ask for that window each second.
+
+**The limit.** With a buffer of 1 MB the window went on growing while 109 kB lay unread. TCP tells a sender nothing else, so no fix can cover such a reader.
+
+**Test.** `TestBatchesDoNotPileUpInAReadersOwnBuffer`.
+
+**Cost.** A keep-alive a second on an idle connection.
