@@ -22,6 +22,12 @@ Of 125 runs after it, the slowest took 19 s. So that this is what CI met is like
 
 **Cost.** Half of the dials take one round trip more. That test's median rose to 13.0 s.
 
-## Second cause: the bus gives a dial 1 s (open)
-`DEFAULT_ROUTE_DIAL` is a constant of nats-server 2.15.3, and routes take no dialer. So no route is made over a round trip of 1 s or more. This comes from reading.
+## Second cause: a far node blamed its own clock (fixed)
+A starting node takes the earliest time that the others' answers allow, which is half a round trip behind. From 1 s on, its own right clock was then over 500 ms "ahead" for good.
+It now allows for that half. To take a later time was rejected: a stamp that is ahead cuts a picture early.
+
+**Test.** `TestOneNodeOnVerySlowLinksBecomesReady`, with proxies that make the round trip 1.1 s.
+
+## Third cause: the bus gives a dial 1 s (open)
+`DEFAULT_ROUTE_DIAL` is a constant of nats-server 2.15.3, and routes take no dialer. So no route is made over a round trip of 1 s or more. This comes from reading: the tests' proxies do not delay TCP's own handshake, so no test shows it.
 The cures are a patched server, or a relay inside the node that carries all the bus's traffic. Neither was built.

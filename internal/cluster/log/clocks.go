@@ -92,6 +92,7 @@ func (l *Log) adjustClock(answers clockAnswers) {
 	voters, _ := l.peers.attendance()
 	offsets, memories, took := l.readClocks(answers, voters)
 	l.peers.noteRoundTrips(took)
+	l.clock.SetLag(l.peers.majorityRoundTrip(voters) / 2)
 	l.unanswered.Store(!l.inTouch(voters, func(node string) bool { _, heard := took[node]; return heard }))
 	if !listed {
 		return
@@ -107,13 +108,16 @@ func (l *Log) adjustClock(answers clockAnswers) {
 }
 
 func (l *Log) weighLeap() {
-	var all clock.Testimony
+	var all []clock.Testimony
 	for _, b := range l.peers.beats() {
 		if b.fresh() {
-			all.For, all.Against = all.For+b.Testimony.For, all.Against+b.Testimony.Against
+			all = append(all, b.Testimony)
 		}
 	}
-	l.clock.Weigh(all)
+	if l.peers.hearMajority() != nil {
+		l.clock.Adjourn()
+	}
+	l.clock.Weigh(all...)
 	path := filepath.Join(l.config.Dir, confirmFile)
 	if info, err := disk.Stat(path); err == nil && disk.Remove(path) == nil && time.Since(info.ModTime()).Abs() < confirmLasts {
 		l.clock.Confirm()

@@ -97,3 +97,20 @@ func TestANodeWithSlowLinksOfItsOwnStillHandsItsLeadsOver(t *testing.T) {
 		}
 	}
 }
+
+// The others find their links quick, since each has the other.
+func TestOneNodeOnVerySlowLinksBecomesReady(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1, 3)
+	far := c.nodes[2]
+	for _, other := range c.nodes {
+		for _, l := range far.linksWith(other) {
+			l.delay.Store(int64(550 * time.Millisecond))
+		}
+	}
+	kill(far)
+	start(far)
+	awaitReady(far)
+	far.write(3)
+	c.check(c.nodes...)
+}

@@ -2,11 +2,14 @@ package bubble_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
+	"coastpic/api"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/virtual"
 )
@@ -90,6 +93,62 @@ func TestIdleNodesOnSlowLinksServeHistory(t *testing.T) {
 				t.Errorf("n%d answers %d %.200s", i%3+1, status, answer)
 			}
 			reportFor(t, c, 2)
+		}
+	})
+}
+
+func TestASiteThatTriesEveryNodeIsOneWitness(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		three := bay
+		for _, id := range []string{"right", "fast"} {
+			site := bay.Sites[0]
+			site.ID = id
+			three.Sites = append(slices.Clip(three.Sites), site)
+		}
+		c := bubble.Start(t, bubble.Plan{Coast: three})
+		send := func(node int, site string, ahead time.Duration) {
+			ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+			defer cancel()
+			_, _ = c.Client(c.SiteTokens[site], node).Post(ctx, &api.Scan{Site: site, TimeMs: time.Now().Add(ahead).UnixMilli()})
+		}
+		c.Machines[0].StepClock(time.Hour)
+		c.Machines[1].StepClock(time.Hour)
+		for range 15 {
+			time.Sleep(time.Second)
+			send(0, "ais", 0)
+			send(0, "right", 0)
+			for node := range c.Nodes {
+				send(node, "fast", time.Hour)
+			}
+		}
+		if ack := post(t, c, time.Now().UnixMilli()+1); ack.Counts.Accepted != 1 {
+			t.Errorf("a prompt report got %+v", ack)
+		}
+	})
+}
+
+func TestANodeThatIsCutOffTakesNoSilenceForConsent(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay})
+		for _, m := range c.Machines {
+			m.StepClock(-time.Hour)
+		}
+		site := c.Client(c.SiteTokens["ais"], 0)
+		for second := range 50 {
+			link := virtual.Link{Cut: 5 <= second && second < 40}
+			for _, other := range c.Machines[:2] {
+				c.Network.SetLink(other, c.Machines[2], link)
+				c.Network.SetLink(c.Machines[2], other, link)
+			}
+			if _, err := site.Post(t.Context(), &api.Scan{Site: "ais", TimeMs: time.Now().UnixMilli()}); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(time.Second)
+		}
+		if ack := post(t, c, time.Now().UnixMilli()); ack.Counts.Accepted != 1 {
+			t.Errorf("a prompt report got %+v", ack)
 		}
 	})
 }

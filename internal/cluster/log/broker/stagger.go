@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// longestStagger is as long as the server waits for a dial, so no link that it can use has a longer round trip.
-const longestStagger = time.Second
+// longestStagger leaves a caller time for a round trip, since it may give up after 2 s of silence.
+const longestStagger = 750 * time.Millisecond
 
 // staggered returns settings under which two nodes do not go on dialling each other at once.
 //

@@ -29,6 +29,7 @@ type Clock struct {
 	set      bool
 	offset   time.Duration // Unix time minus Elapsed
 	lastMs   int64
+	lag      time.Duration // of the voters' readings, and so perhaps of offset
 	recalled Memory        // matters until it is set
 	compared time.Duration // its own wall clock's offset, as the last round with a majority had it
 	leap     *leap         // nil unless one is held
@@ -186,6 +187,13 @@ func (c *Clock) whyUnset() error {
 	return ErrUnset
 }
 
+// SetLag takes how long the voters' answers are on their way. The clock may be behind by that much, through no fault of this machine's.
+func (c *Clock) SetLag(lag time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lag = lag
+}
+
 // Error returns how far this machine's wall clock is ahead of the agreed time, and says so if too far. One that
 // has leapt with the majority is excused: the nodes must serve on, or no scan could tell them who is right.
 func (c *Clock) Error() (time.Duration, error) {
@@ -196,7 +204,7 @@ func (c *Clock) Error() (time.Duration, error) {
 	}
 	own := c.ownOffset()
 	ahead := own - c.offset
-	if ahead.Abs() > Tolerance && (c.leap == nil || (own-c.leap.to).Abs() > Tolerance) {
+	if (ahead < -Tolerance || ahead > Tolerance+c.lag) && (c.leap == nil || (own-c.leap.to).Abs() > Tolerance) {
 		return ahead, fmt.Errorf("this machine's clock is %+.1f s from the other nodes': set it right, and the node resumes by itself", ahead.Seconds())
 	}
 	return ahead, nil

@@ -43,8 +43,8 @@ type sighting struct {
 	bearsOut bool
 }
 
-// Testimony counts the sites whose scans have lately borne a leap out, and those whose scans have not.
-type Testimony struct{ For, Against int }
+// Testimony names the sites whose scans have lately borne a leap out, and those whose scans have not.
+type Testimony struct{ Agreeing, Objecting []string }
 
 func (l *leap) isTo(offset time.Duration) bool {
 	return l != nil && (l.to-offset).Abs() <= longestStep && l.back() == (offset < l.from)
@@ -97,6 +97,7 @@ func (c *Clock) Witness(site string, timeMs int64) error {
 	tooEarly := after(l.to + earlyBy)
 	needsLeap := after(l.from+earlyBy) && !tooEarly
 	switch {
+	case l.back() && !tooEarly && after(l.from-lateBy): // it may only be late, and so fits both times
 	case l.back():
 		l.sight(site, sighting{timeMs, now, !tooEarly})
 	case tooEarly:
@@ -126,36 +127,60 @@ func (c *Clock) Testimony() (t Testimony) {
 	if c.leap == nil {
 		return t
 	}
-	for _, s := range c.leap.sites {
+	for site, s := range c.leap.sites {
 		switch {
 		case c.Elapsed()-s.at > testimonyLasts:
 		case s.bearsOut:
-			t.For++
+			t.Agreeing = append(t.Agreeing, site)
 		default:
-			t.Against++
+			t.Objecting = append(t.Objecting, site)
 		}
 	}
 	return t
 }
 
-// Weigh takes the testimony of all the nodes, and confirms a leap that it bears out.
-func (c *Clock) Weigh(t Testimony) {
+// tally counts each site once, however many nodes it has tried. One that has said both objects.
+func tally(testimonies []Testimony) (agreeing, objecting int) {
+	all, objectors := map[string]bool{}, map[string]bool{}
+	for _, t := range testimonies {
+		for _, site := range t.Agreeing {
+			all[site] = true
+		}
+		for _, site := range t.Objecting {
+			all[site], objectors[site] = true, true
+		}
+	}
+	return len(all) - len(objectors), len(objectors)
+}
+
+// Weigh takes the testimony of each node, and confirms a leap that most sites bear out.
+func (c *Clock) Weigh(testimonies ...Testimony) {
+	agreeing, objecting := tally(testimonies)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l, now := c.leap, c.Elapsed()
 	if l == nil {
 		return
 	}
-	if t.Against > 0 {
+	if objecting > 0 {
 		l.quietSince = now
 	}
 	wait := quietFor
 	if l.disputed {
 		wait = disputedFor
 	}
-	borneOut := t.For > t.Against && now-l.since >= settlesIn
+	borneOut := agreeing > objecting && now-l.since >= settlesIn
 	unopposed := (!c.set || l.back()) && l.to-l.from <= longestOutage && now-l.quietSince >= wait
 	l.confirmed = l.confirmed || borneOut || unopposed
+}
+
+// Adjourn begins the wait for testimony anew. A node that is cut off cannot know what most sites say.
+func (c *Clock) Adjourn() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.leap != nil {
+		c.leap.since, c.leap.quietSince = c.Elapsed(), c.Elapsed()
+	}
 }
 
 // Confirm lets the next Adjust follow the leap that is held now, if there is one.

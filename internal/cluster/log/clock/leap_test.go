@@ -214,10 +214,20 @@ func TestALeapBackIsHeldWhileTheSitesContradictIt(t *testing.T) {
 				}
 				v.sites["a"] = back
 				v.run(20 * time.Second)
-				v.requireAhead("most sites have been set back too", back)
+				if back < -lateBy { // or else they pass for late
+					v.requireAhead("most sites have been set back too", back)
+				}
 			})
 		}
 	}
+}
+
+func TestLateSitesBearOutNoLeapBack(t *testing.T) {
+	withVoters(t, func(v *voters) {
+		v.ahead, v.sites = all(-4*time.Second), map[string]time.Duration{"prompt": 0, "a": -3 * time.Second, "b": -8 * time.Second}
+		v.run(20 * time.Minute)
+		v.requireAhead("a prompt site rules it out", 0)
+	})
 }
 
 func TestClocksThatStartBehindAreNotBelievedAgainstTheSites(t *testing.T) {
