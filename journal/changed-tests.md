@@ -77,3 +77,9 @@ Again a reader who had written none of it read the whole difference. One change 
 | W-35, T-36, T-60's first test, T-63, T-64, S-70 and H-12 | They lost their marks, and kept their seeds and limits |
 | `TestTheNoteOfAForgottenVessel…` | It waits 720 s, not 120, since no vessel is now forgotten while it is searched for. It still asserts that this one is |
 | `TestNoBodyOfUnstatedLength…` | It allows no lost connection, where it allowed four, but waits for the server between requests. A client that does not wait is no longer tried |
+
+## Three live tests (K-63)
+
+`TestARevocationReachesANodeByWayOfOthers` had come to cut the logs as well as the bus. Its old form passes, and it now runs both.
+The test of an upgrade and a panic waits for a snapshot where it waited for a handover, which no longer exists.
+That of a revoked token after `admit` leaves the command out, since that now returns only after the moment which the test is about.

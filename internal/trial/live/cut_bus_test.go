@@ -52,13 +52,19 @@ func TestARevokedTokenStopsAtANodeWhoseBusAloneIsCut(t *testing.T) {
 func TestARevocationReachesANodeByWayOfOthers(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
+	t.Run("its bus is cut", func(t *testing.T) { revokeBehindACut(t, false) })
+	t.Run("and its logs", func(t *testing.T) { revokeBehindACut(t, true) })
+}
+
+func revokeBehindACut(t *testing.T, logsToo bool) {
+	t.Parallel()
 	s := prepareSecured(t, 5, 0, "")
 	buses, logs := s.linkBuses(1, 0, 3, 4), s.linkLogs(1, 0, 3, 4)
 	s.startAll()
 	viewer, operator := s.issue(`{"role": "console"}`, 1), s.issue(`{"role": "operator"}`, 1)
 
 	buses.set(true)
-	logs.set(true)
+	logs.set(logsToo)
 	s.await(1, http.MethodGet, "/v1/me", "a token that nobody has", "", http.StatusServiceUnavailable)
 	s.revoke(viewer.Token)
 	s.revoke(operator.Token)
