@@ -64,7 +64,7 @@ func TestNoFinalDropsAVesselUnderDrawnFaults(t *testing.T) {
 func TestNoFinalSaysUnheardAfterABriefOutageOfAllNodes(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "S-230")
-	bubble.Test(t, func(t *testing.T) { strike(t, 71102, promises.NoneDropped) })
+	bubble.Test(t, func(t *testing.T) { strike(t, 71154, promises.NoneDropped) })
 }
 
 // strike fails on a breach of any row but those that it is only to show.

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"slices"
 
 	"coastpic/internal/sector"
@@ -24,14 +25,31 @@ func (r *record) checkBorderFlags(f *findings) Finding {
 		}
 		if unheard.Examined++; contents[0].unheard != nil {
 			unheard.breach("%v lacks the mail of %v", name, contents[0].unheard)
-			f.unheardMs = append(f.unheardMs, name.timeMs)
 		}
 	}
 	f.examined(FinalsHearAll, unheard.Examined)
-	slices.Sort(f.unheardMs)
-	isBeforeRun := func(timeMs int64) bool { return timeMs < r.startMs } // the cluster may not have been founded then
-	f.unheardMs = slices.DeleteFunc(slices.Compact(f.unheardMs), isBeforeRun)
+	f.unheardMs = r.unheardSeconds()
 	return unheard
+}
+
+// unheardSeconds returns the run's seconds of which some final says unheard, and those between two of them whose finals were not all read.
+func (r *record) unheardSeconds() (timesMs []int64) {
+	var lastMs int64 // zero once whole finals have heard all
+	for timeMs := (r.startMs + 999) / 1000 * 1000; timeMs <= r.endMs; timeMs += 1000 {
+		says, whole := false, true
+		for _, tile := range r.layout.Regions {
+			contents := r.pictures[pictureName{tile.ID, timeMs, sector.FinalRevision}]
+			says, whole = says || contents != nil && contents[0].unheard != nil, whole && contents != nil
+		}
+		if says {
+			for lastMs = cmp.Or(lastMs, timeMs-1000); lastMs < timeMs; lastMs += 1000 {
+				timesMs = append(timesMs, lastMs+1000)
+			}
+		} else if whole {
+			lastMs = 0
+		}
+	}
+	return timesMs
 }
 
 // judgeUnheard lets finals begin to say so only in or just after an outage of some sectors, and go on only while missed mail matters.

@@ -91,3 +91,15 @@ func TestFinalsMaySayUnheardOnlyFromAnOutageOnAndNotForGood(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAFinalThatWasReadEndsASpellOfUnheard(t *testing.T) {
+	layout := coast.NewLayout(coast.Coast{Bounds: coast.Bounds{West: -1, South: 50, East: 1, North: 51}, Sites: []coast.Site{{ID: "a", Lat: 50.5}}})
+	r := newRecord(layout, 1000, shelfFor(t))
+	r.endMs = 6000
+	for timeMs, unheard := range map[int64][]string{1000: {"s2"}, 3000: {"s2"}, 4000: nil, 5000: {"s2"}} {
+		r.served(&api.Picture{Region: "r01", TimeMs: timeMs, Revision: sector.FinalRevision, Unheard: unheard}, "", 0)
+	}
+	if got := r.unheardSeconds(); !slices.Equal(got, []int64{1000, 2000, 3000, 5000}) {
+		t.Errorf("the seconds are %v", got)
+	}
+}
