@@ -68,3 +68,11 @@ func TestDivisionsGiveTheSameSectorsInEitherOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestARegionMayShowAVesselFarBeyondItsEdge(t *testing.T) {
+	const degreesPerKm = 1 / 71.7
+	region, view := Bounds{West: -1, South: 49.9, North: 50.1}, Bounds{West: 3 * degreesPerKm, South: 49.9, East: 1, North: 50.1}
+	if !region.MayShow(view) {
+		t.Error("a view leaves out a region whose ferry has coasted 3 km into the next sector")
+	}
+}
