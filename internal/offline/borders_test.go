@@ -8,6 +8,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/simulate"
 )
@@ -19,26 +20,37 @@ var (
 
 // The echoes of long ships part and join, and each sector names the pieces for itself.
 func TestBordersHideNoShipAmongHulls(t *testing.T) {
-	for seed := *hullsFirstSeed; seed < *hullsFirstSeed+*hullsSeeds; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			s := must(scenario.Load("borders+real"))
-			s.DurationS, s.Strait.Vessels, s.Fleet.Vessels = 120, 60, 0
-			sim := must(simulate.New(s, simulate.Options{Seed: seed, StartMs: startMs, NoTruth: true}))
-			var arrivals []*api.Arrival
-			for step, more := sim.Next(); more; step, more = sim.Next() {
-				for i := range step.Arrivals {
-					arrivals = append(arrivals, &step.Arrivals[i])
-				}
-			}
-			whole := sim.Coast()
-			whole.Borders = nil
-			finals, firsts := wholeCoastOf(coast.NewLayout(sim.Coast()), arrivals)
-			wholeFinals, wholeFirsts := wholeCoastOf(coast.NewLayout(whole), arrivals)
-			for second := 20; second < s.DurationS; second++ {
-				checkShipsShown(t, fmt.Sprint("the final of second ", second), wholeFinals[second], finals[second])
-				checkShipsShown(t, fmt.Sprint("revision 0 of second ", second), wholeFirsts[second], firsts[second])
-			}
-		})
+	seeds := []uint64{128} // whose live memory has a ship under the id of a piece
+	for k := range *hullsSeeds {
+		seeds = append(seeds, *hullsFirstSeed+k)
+	}
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { compareHulls(t, seed) })
+	}
+}
+
+func TestBordersHideNoShipThoughTheMemoriesDifferOnItsPieces(t *testing.T) {
+	known.Bug(t, "S-242")
+	compareHulls(t, 122)
+}
+
+func compareHulls(t *testing.T, seed uint64) {
+	s := must(scenario.Load("borders+real"))
+	s.DurationS, s.Strait.Vessels, s.Fleet.Vessels = 120, 60, 0
+	sim := must(simulate.New(s, simulate.Options{Seed: seed, StartMs: startMs, NoTruth: true}))
+	var arrivals []*api.Arrival
+	for step, more := sim.Next(); more; step, more = sim.Next() {
+		for i := range step.Arrivals {
+			arrivals = append(arrivals, &step.Arrivals[i])
+		}
+	}
+	whole := sim.Coast()
+	whole.Borders = nil
+	finals, firsts := wholeCoastOf(coast.NewLayout(sim.Coast()), arrivals)
+	wholeFinals, wholeFirsts := wholeCoastOf(coast.NewLayout(whole), arrivals)
+	for second := 20; second < s.DurationS; second++ {
+		checkShipsShown(t, fmt.Sprint("the final of second ", second), wholeFinals[second], finals[second])
+		checkShipsShown(t, fmt.Sprint("revision 0 of second ", second), wholeFirsts[second], firsts[second])
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 	"coastpic/internal/tracking/geo"
 )
@@ -286,31 +287,40 @@ func (s *strait) comparePictures(t *testing.T, one, two *outline, at moment) {
 
 func TestABorderChangesNoVesselLinkNoteOrAlert(t *testing.T) {
 	for seed := *twinsFirstSeed; seed < *twinsFirstSeed+*twinsSeeds; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			s := drawStrait(seed)
-			one, two := s.fuse(false).outline(), s.fuse(true).outline()
-			t.Logf("the outages are %v, finals catch up at %v s, and the division is at %d s", s.outages, s.catchUpS, s.dividesS)
-			for second := int64(notedS); second <= int64(s.endS); second++ {
-				s.comparePictures(t, one, two, moment{second, 0})
-				s.comparePictures(t, one, two, moment{second, sector.FinalRevision})
-			}
-			for lane, v := range s.voyages {
-				if end := (moment{int64(s.endS), 0}); one.isLinked(lane, end) && !two.isLinked(lane, end) {
-					t.Errorf("nothing links the ids in lane %d: %+v", lane, v)
-				}
-				if two.mixesUp(lane) && !one.mixesUp(lane) {
-					t.Errorf("the vessel in lane %d has another's id: %+v", lane, v)
-				}
-				if own := fmt.Sprint(lane); two.notes[lane] != own && (one.notes[lane] == own || two.notes[lane] != "" && two.notes[lane] != one.notes[lane]) {
-					t.Errorf("the note in lane %d is %q, and without a border %q: %+v", lane, two.notes[lane], one.notes[lane], v)
-				}
-			}
-			if !maps.Equal(one.raised, two.raised) || !maps.Equal(one.open, two.open) {
-				t.Errorf("the alerts are %v, with %v open. Without a border they are %v, with %v open", two.raised, two.open, one.raised, one.open)
-			}
-			if two.missed && len(s.outages) != 1 {
-				t.Error("mail was missed, though neither sector was ever away alone")
-			}
-		})
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { compareStrait(t, seed) })
+	}
+}
+
+func TestABorderChangesNothingForADarkVesselThatIsLostTwice(t *testing.T) {
+	known.Bug(t, "S-240")
+	for _, seed := range []uint64{1018, 1061, 1177} {
+		compareStrait(t, seed)
+	}
+}
+
+func compareStrait(t *testing.T, seed uint64) {
+	s := drawStrait(seed)
+	one, two := s.fuse(false).outline(), s.fuse(true).outline()
+	t.Logf("the outages are %v, finals catch up at %v s, and the division is at %d s", s.outages, s.catchUpS, s.dividesS)
+	for second := int64(notedS); second <= int64(s.endS); second++ {
+		s.comparePictures(t, one, two, moment{second, 0})
+		s.comparePictures(t, one, two, moment{second, sector.FinalRevision})
+	}
+	for lane, v := range s.voyages {
+		if end := (moment{int64(s.endS), 0}); one.isLinked(lane, end) && !two.isLinked(lane, end) {
+			t.Errorf("nothing links the ids in lane %d: %+v", lane, v)
+		}
+		if two.mixesUp(lane) && !one.mixesUp(lane) {
+			t.Errorf("the vessel in lane %d has another's id: %+v", lane, v)
+		}
+		if own := fmt.Sprint(lane); two.notes[lane] != own && (one.notes[lane] == own || two.notes[lane] != "" && two.notes[lane] != one.notes[lane]) {
+			t.Errorf("the note in lane %d is %q, and without a border %q: %+v", lane, two.notes[lane], one.notes[lane], v)
+		}
+	}
+	if !maps.Equal(one.raised, two.raised) || !maps.Equal(one.open, two.open) {
+		t.Errorf("the alerts are %v, with %v open. Without a border they are %v, with %v open", two.raised, two.open, one.raised, one.open)
+	}
+	if two.missed && len(s.outages) != 1 {
+		t.Error("mail was missed, though neither sector was ever away alone")
 	}
 }

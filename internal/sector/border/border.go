@@ -193,6 +193,8 @@ type Entry struct {
 	Last  *Lost `json:"last,omitempty"`
 	// FollowedMs is the last final that had a neighbour's word that it has a track with the id.
 	FollowedMs int64 `json:"followed_ms,omitempty"`
+	// Withheld means that the giver still shows the vessel, though it no longer claims it: see WithoutGifts.
+	Withheld bool `json:"-"`
 	// Gift is the title by which a neighbour last gave it to this sector.
 	Gift *Title `json:"gift,omitempty"`
 }

@@ -80,8 +80,24 @@ func (r Register) mayHaveTwoIDs(side *Side, timeMs int64, track *api.Track, own 
 	return unanswered || slices.ContainsFunc(track.Was, isNeighbours) || slices.ContainsFunc(track.MaybeWas, isNeighbours)
 }
 
+// isClaimedForAnother reports whether a live track in the sector's waters has an id that a neighbour claims for other labels.
+// Among hulls, the live memory can have a whole ship under the id that the finals give to a piece of it.
+func (r Register) isClaimedForAnother(side *Side, timeMs int64, track *api.Track, entry Entry) bool {
+	justClaimed := entry.HeardMs == r.TimeMs && !side.has(entry.Before) && !entry.Withheld && !side.wasWholeAt(r.TimeMs)
+	if timeMs == r.TimeMs || !justClaimed || side.has(entry.regionAt(timeMs)) || !side.Holds(track.Lat, track.Lon) {
+		return false
+	}
+	claimed := 0
+	for _, source := range track.Sources {
+		if r.Claimed[tracking.Label{Site: source.Site, Label: source.Label}] == track.ID {
+			claimed++
+		}
+	}
+	return 2*claimed < len(track.Sources)
+}
+
 // Shows reports whether a sector shows a track at a second, and makes the track as it is shown. A sector shows those that it owns,
-// those whose titles have just lapsed, and those on its border whose titles are not yet known on both sides.
+// those for which no claim vouches, under other ids, and those on its border whose titles are not yet known on both sides.
 func (r Register) Shows(side *Side, doubt Doubt, timeMs int64, track *api.Track) bool {
 	if len(side.layout.Sectors) == 1 {
 		return true
@@ -90,6 +106,8 @@ func (r Register) Shows(side *Side, doubt Doubt, timeMs int64, track *api.Track)
 	switch next := r.Lapsed[track.ID]; {
 	case next != "" && timeMs == r.TimeMs:
 		track.ID, track.Was = next, append(slices.Clip(track.Was), track.ID)
+	case titled && r.isClaimedForAnother(side, timeMs, track, entry):
+		track.ID, track.Was = tracking.AnotherID(track.ID, side.Mint, entry.SinceMs-1), append(slices.Clip(track.Was), track.ID)
 	case (!titled || side.has(entry.regionAt(timeMs)) && !side.isTold(entry, timeMs)) && side.straddles(track):
 	case !r.Owns(side, timeMs, track):
 		return false

@@ -49,7 +49,7 @@ func (r Register) WithoutGifts(h Holder) Register {
 	r.Titles = maps.Clone(r.Titles)
 	for id, entry := range r.Titles {
 		if gift := entry.Gift; gift != nil && gift.FromMs > h.RestsOnMs+GivenAfterMs && slices.Contains(h.Regions, gift.Before) {
-			entry.Before, entry.After = gift.Before, gift.Before
+			entry.Before, entry.After, entry.Withheld = gift.Before, gift.Before, true
 			r.Titles[id] = entry
 		}
 	}
