@@ -61,7 +61,7 @@ func init() {
 
 // proposeSectors says how a coast of several sectors will be cut, in a form that can be edited into its file.
 func proposeSectors(out io.Writer, coastFile string) error {
-	layout, err := readLayout(coastFile)
+	layout, err := readStoredLayout(coastFile)
 	if err != nil || len(layout.Sectors) == 1 {
 		return err
 	}

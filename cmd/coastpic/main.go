@@ -61,12 +61,22 @@ func main() {
 }
 
 // readLayout reads a coast file and tiles it.
-func readLayout(path string) (*coast.Layout, error) {
+func readLayout(path string) (*coast.Layout, error) { return readLayoutBy(coast.Parse, path) }
+
+// readStoredLayout is readLayout for the file that a cluster runs with, which may have flaws that an earlier release let pass.
+func readStoredLayout(path string) (*coast.Layout, error) {
+	return readLayoutBy(func(text []byte) (coast.Coast, error) {
+		c, _, err := coast.ParseStored(text)
+		return c, err
+	}, path)
+}
+
+func readLayoutBy(parse func([]byte) (coast.Coast, error), path string) (*coast.Layout, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("reading the coast file: %w", err)
 	}
-	c, err := coast.Parse(text)
+	c, err := parse(text)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

@@ -32,7 +32,7 @@ func init() {
 			if evidencePath != "" {
 				return verifyEvidence(cmd, evidencePath, &cluster)
 			}
-			layout, err := readLayout(coastPath)
+			layout, err := readStoredLayout(coastPath)
 			if err != nil {
 				return err
 			}
