@@ -9,10 +9,13 @@
 
 **Cause.** `Witness` (`cluster/log/clock/leap.go`) records a site only if `old || ahead`. In a leap of under 10 s, a right and prompt site is neither, so it is never counted `Against`. The vote is 1 to 0. By reading, a quarantined site can cast that vote too, since `Judge` calls `Witness` first.
 
-**Fix.** A site whose scans fit the kept time counts against the leap.
+**Fix.** A site whose scans fit the kept time counts against the leap, if some node's clock keeps that time too.
 
 **Test.** `TestOneFastSiteDoesNotOutvoteThePromptOnes`.
 
-**Cost.** A true leap of under 10 s waits for `confirm-time` if most sites' scans are late by nearly as much. The two cases give the same scans.
+**What failed (P-253).** At first such sites always counted against. An independent test of that fix showed that late sites then held a true correction of 6 s for good, while prompt ones got `retry`.
+`TestLateSitesDoNotHoldBackALeapThatEveryClockShows` has that case.
+
+**What remains.** If every node's clock leaps by 5 to 10 s, one fast site still confirms it. A true correction on a coast of late sites and one prompt one gives the same clocks and scans.
 
 Found by an independent test of 18c5b366, whose script was not kept.

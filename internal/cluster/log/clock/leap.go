@@ -102,6 +102,7 @@ func (c *Clock) Witness(site string, timeMs int64) error {
 		l.sight(site, sighting{timeMs, now, !tooEarly})
 	case tooEarly:
 		return nil
+	case !needsLeap && after(l.to-lateBy) && !l.disputed: // it fits both too, and so counts only beside a clock that keeps the old time
 	default:
 		l.sight(site, sighting{timeMs, now, needsLeap && after(l.to-lateBy)})
 	}

@@ -253,3 +253,12 @@ func TestACorrectionBackLetsNoLaterLeapPass(t *testing.T) {
 		v.requireAhead("the sites have not leapt", right)
 	})
 }
+
+func TestLateSitesDoNotHoldBackALeapThatEveryClockShows(t *testing.T) {
+	withVoters(t, func(v *voters) {
+		const right = 6 * time.Second
+		v.ahead, v.sites = all(right), map[string]time.Duration{"prompt": right, "a": right - 5*time.Second, "b": right - 8*time.Second}
+		v.run(10 * time.Second)
+		v.requireAhead("no scan rules it out", right)
+	})
+}
