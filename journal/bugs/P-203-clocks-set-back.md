@@ -15,7 +15,7 @@ The guide says that a step back is followed, and `/readyz` does fail. It does no
 
 **Fix.** A step back of over 1.5 s is held like a leap forward. The limit is not 5 s, since from 2 s on a prompt scan is `invalid`.
 It is followed once most sites' scans fit only that time, or when none has objected for 20 s: a cluster with no sites would otherwise run its logs ever further ahead.
-If it is followed, the log stands still, and the answers now say so: the sector is in `missing_sectors`, and its sites are `silent`. A call is then still saved, and raises its alert only when the log goes on.
+If it is followed, the log stands still, and the answers now say so: the sector is in `missing_sectors`, and its sites are `unknown`. A call is then still saved, and raises its alert only when the log goes on.
 
 **Tests.** `TestALeapBackIsHeldWhileTheSitesContradictIt`, `TestClocksThatStartBehindAreNotBelievedAgainstTheSites` and `TestWhileMostClocksAreSetBackReportsCountOrTheAnswersSayOtherwise`.
 One row of `TestTheClockFollowsOnlyAMajority` demanded the bug, and now demands the opposite.

@@ -68,7 +68,7 @@ func TestWhileMostClocksAreSetBackReportsCountOrTheAnswersSayOtherwise(t *testin
 		if isWell("/v1/alerts", "missing_sectors") {
 			t.Error("no call could raise an alert, and the list passes for whole")
 		}
-		if isWell("/v1/sites", `"silent"`) {
+		if isWell("/v1/sites", `"state":"unknown"`) {
 			t.Error("no report counts, and the site is ok")
 		}
 	})
