@@ -11,3 +11,5 @@
 **Test.** `TestAVesselWhoseCallStandsFromAnEarlierReleaseIsFlagged`.
 
 **Cost.** None.
+
+**Left.** A call that only another sector heard before the upgrade has its alert, but flags no track until it is repeated. Eight such calls showed that in a roll of two sectors, and none that the own sector heard. The likely cause is that 18c5b366 kept nothing of it in the sector of the vessel. No fix has been tried.
