@@ -67,6 +67,12 @@ func TestNoFinalSaysUnheardAfterABriefOutageOfAllNodes(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) { strike(t, 71154, promises.NoneDropped) })
 }
 
+func TestRevisionsHoldWhatWasSavedBetweenADivisionAndAnOutage(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "S-232")
+	bubble.Test(t, func(t *testing.T) { strike(t, 75053, stillBroken...) })
+}
+
 // strike fails on a breach of any row but those that it is only to show.
 func strike(t *testing.T, seed uint64, onlyShown ...promises.Promise) {
 	shape := shapes[seed%uint64(len(shapes))]
