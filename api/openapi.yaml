@@ -314,6 +314,7 @@ paths:
       summary: What became of the vessel that has, or had, an id
       parameters:
         - {$ref: "#/components/parameters/Id"}
+        - {$ref: "#/components/parameters/At"}
       responses:
         "200": {description: Its ids., content: {application/json: {schema: {properties: {id: {type: string}, was: {type: array, items: {type: string}}, unconfirmed: {type: boolean, description: It has crossed a gap with nothing to prove who it is.}, lost: {$ref: "#/components/schemas/LostVessel"}}}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -401,6 +402,7 @@ paths:
       summary: Vessels that have left the picture, newest first
       parameters:
         - {name: q, in: query, description: "An id, a former id, or part of a name or an MMSI.", schema: {type: string, maxLength: 256}}
+        - {$ref: "#/components/parameters/At"}
         - {$ref: "#/components/parameters/Box"}
         - {$ref: "#/components/parameters/Limit"}
       responses:
@@ -1189,7 +1191,7 @@ components:
         folded: {type: array, items: {type: string}, description: The ids under which other sectors raised the same call. Each that tells as much acknowledges it too.}
         latest:
           type: object
-          description: "How it stands now, or stood when it ended. It is left out while nothing has changed, and from an alert that was open at at_ms."
+          description: "How it stands now, or stood when it ended. It is left out while nothing has changed. With at_ms it is of that time, and an open alert may lack it unless it is of a call for help."
           required: [lat, lon, located, reason]
           properties: {tracks: {type: array, items: {type: string}}, lat: {type: number}, lon: {type: number}, located: {type: boolean}, reason: {type: string}, calls: {$ref: "#/components/schemas/HeardCalls"}, statuses: {$ref: "#/components/schemas/CallingStatuses"}}
     CallingStatuses:

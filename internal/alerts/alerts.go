@@ -22,7 +22,8 @@ type Second struct {
 	Zones  []api.Zone // the coast file's
 	Acts   []api.Act  // the operators' that take effect now, in the log's order
 	Calls  []Call     // for help, that no step has read
-	Adrift []string   // the ids of the vessels that a neighbour has seen lose command
+	Merged Merged
+	Adrift []string // the ids of the vessels that a neighbour has seen lose command
 	// SwitchedOff is the same for those that it has heard stop broadcasting.
 	SwitchedOff []string
 	NotedShips  []NotedShip         // that other sectors show
@@ -82,7 +83,7 @@ func (m *Memory) Advance(second Second) (next *Memory, changed []api.Alert) {
 	s := newScene(fleet, sensors, book.Zones(Now))
 	s.calls, s.waters, s.inherited, s.displacedM = second.Calls, second.Within, second.Inherited, second.DisplacedM
 	s.conditions = resume(m.Conditions, fleet)
-	s.conditions.sector = second.Sector
+	s.conditions.sector, s.merged = second.Sector, second.Merged
 	s.reportForgotten(second.Forgotten + fleet.forgotten)
 	for _, detect := range detectors {
 		detect(s)

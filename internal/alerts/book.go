@@ -26,6 +26,8 @@ type Book struct {
 	DroppedMs int64 `json:"dropped_ms"`
 	// ActsDroppedMs is the same for acts alone, which outlast the alerts of a busy coast by far. It is at most DroppedMs.
 	ActsDroppedMs int64 `json:"acts_dropped_ms"`
+	// UnlistedMs is the last time at which an alert that it has dropped was still outstanding.
+	UnlistedMs int64 `json:"unlisted_ms,omitempty"`
 	// DroppedOrder is the highest order of an act that it has dropped, other than an acknowledgement.
 	DroppedOrder int64      `json:"dropped_order,omitempty"`
 	Overlooked   Overlooked `json:"overlooked,omitzero"`
@@ -69,8 +71,13 @@ func (b Book) withAlerts(changed []api.Alert) Book {
 	}
 	acknowledged := b.acknowledgements(Now)
 	for _, alert := range b.Raised {
-		if dropped[alert] && acknowledged[alert.ID] == nil {
+		switch signature := acknowledged[alert.ID]; {
+		case !dropped[alert]:
+		case signature != nil:
+			b.UnlistedMs = max(b.UnlistedMs, signature.TimeMs)
+		default:
 			b.Overlooked = Overlooked{b.Overlooked.Count + 1, alert.Lat, alert.Lon}
+			b.UnlistedMs = max(b.UnlistedMs, changed[0].RaisedMs, changed[0].EndedMs) // the time of this step
 		}
 	}
 	b.Raised = slices.DeleteFunc(b.Raised, func(alert *api.Alert) bool { return dropped[alert] })
@@ -170,6 +177,14 @@ func (m *Memory) Alerts(atMs int64) []api.Alert {
 // LatestAlerts is Alerts at Now, with how each open one stands.
 func (m *Memory) LatestAlerts() []api.Alert {
 	return m.amended(Now, func(listed, open *api.Alert) { listed.Caller, listed.Latest = open.Caller, open.Latest })
+}
+
+// CallsMayDiffer reports whether a call's alert that was open at a time has ever changed. Only that time's memory has how it then stood.
+func (m *Memory) CallsMayDiffer(atMs int64) bool {
+	differs := func(a *api.Alert) bool {
+		return a != nil && a.RaisedMs < atMs && atMs < endOf(a) && a.Caller != nil && a.Latest != nil
+	}
+	return slices.ContainsFunc(m.Raised, differs) || slices.ContainsFunc(m.Conditions, func(c condition) bool { return differs(c.Alert) })
 }
 
 func (m *Memory) amended(atMs int64, amend func(listed, open *api.Alert)) []api.Alert {

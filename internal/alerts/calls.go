@@ -52,6 +52,14 @@ type Call struct {
 	Mailed bool `json:"mailed,omitempty"`
 }
 
+// Merged gives the MMSI of each label that an operator has merged. A merged track shows only one, and any of them may call.
+type Merged map[api.ReportID]uint32 // the keys have no time
+
+// MMSIOf returns that of one of a track's sources, or 0.
+func (m Merged) MMSIOf(source api.Source) uint32 {
+	return m[api.ReportID{Site: source.Site, Label: source.Label}]
+}
+
 // ReportedCall is the call of a report that IsCall.
 func ReportedCall(scan *api.Scan, r *api.Report) Call {
 	caller := Caller{MMSI: r.MMSI, Site: scan.Site, Label: r.Label, Lat: r.Lat, Lon: r.Lon}

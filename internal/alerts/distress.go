@@ -48,6 +48,8 @@ type distress struct {
 	heard    map[int]hearing // the callers that this step has heard
 	// labelled gives the track that has each calling label.
 	labelled func() map[siteLabel]int
+	// mergedInto gives the track of each merged MMSI.
+	mergedInto func() map[uint32]int
 }
 
 // hearing is how a step last heard a caller: on which track, and on which site's word alone.
@@ -67,7 +69,7 @@ func newDistress(s *scene) *distress {
 			d.index(place)
 		}
 	}
-	d.labelled = sync.OnceValue(s.callingTracks)
+	d.labelled, d.mergedInto = sync.OnceValue(s.callingTracks), sync.OnceValue(s.mergedTracks)
 	return d
 }
 
@@ -87,6 +89,18 @@ func (s *scene) callingTracks() map[siteLabel]int {
 		for _, source := range s.tracks[i].Sources {
 			if label := (siteLabel{source.Site, source.Label}); calling[label] {
 				tracks[label] = i
+			}
+		}
+	}
+	return tracks
+}
+
+func (s *scene) mergedTracks() map[uint32]int {
+	tracks := map[uint32]int{}
+	for i := 0; i < len(s.tracks) && len(s.merged) > 0; i++ {
+		for _, source := range s.tracks[i].Sources {
+			if mmsi := s.merged.MMSIOf(source); mmsi != 0 {
+				tracks[mmsi] = i
 			}
 		}
 	}
@@ -129,7 +143,11 @@ func (d *distress) trackOf(call Call) int {
 			return i
 		}
 	}
-	if i, shown := d.byMMSI[call.MMSI]; shown && (isNear(i) || call.Kind != "" && d.mayHaveSent(i, call)) {
+	i, shown := d.byMMSI[call.MMSI]
+	if !shown {
+		i, shown = d.mergedInto()[call.MMSI]
+	}
+	if shown && (isNear(i) || call.Kind != "" && d.mayHaveSent(i, call)) {
 		return i
 	}
 	return noTrack
@@ -190,7 +208,9 @@ func (d *distress) heed(call Call, track int, site string) {
 		if d.conditions.begun(about) { // its track has leapt away, or it is another without a name
 			about.Place += fmt.Sprint(" ", d.timeMs, len(d.conditions.all))
 		}
-		if !d.conditions.begin(about, site, fix.at) {
+		if d.isOwedRoom(call, track, site) {
+			d.conditions.add(condition{Subject: about, SinceMs: d.timeMs, Site: site})
+		} else if !d.conditions.begin(about, site, fix.at) {
 			return
 		}
 		place = d.conditions.places[about]
@@ -206,6 +226,12 @@ func (d *distress) heed(call Call, track int, site string) {
 		}
 		c.Calls = c.Calls.withoutLeast()
 	}
+}
+
+// isOwedRoom reports whether a message is of a vessel that has been in the picture. A flood of made-up callers must not hide that.
+func (d *distress) isOwedRoom(call Call, track int, site string) bool {
+	return call.Kind != "" && track != noTrack && d.timeMs-d.vessels[track].BornMs >= establishedMs &&
+		d.conditions.shares[share{api.AlertDistress, site}] < 2*mostConditions
 }
 
 // locate takes what a call tells of who and where its caller is.

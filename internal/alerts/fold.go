@@ -48,9 +48,18 @@ func CopiesOf(ids []string, all []api.Alert) map[string][]string {
 	return covered
 }
 
+// turnMs puts a doubted grounding after the alert that its letter raises in the sector with the track, which knows better.
+func turnMs(a *api.Alert) int64 {
+	const mailMs = 5000
+	if a.Caller != nil && a.Caller.Kind == api.AgroundCall && a.Rank == api.Caution && len(a.Tracks) == 0 {
+		return a.RaisedMs + mailMs
+	}
+	return a.RaisedMs
+}
+
 func foldOf(all []api.Alert) (f Fold) {
 	slices.SortStableFunc(all, func(a, b api.Alert) int {
-		return cmp.Or(cmp.Compare(a.RaisedMs, b.RaisedMs), cmp.Compare(a.Rank, b.Rank), len(b.Calls)-len(a.Calls), len(b.Tracks)-len(a.Tracks), cmp.Compare(a.ID, b.ID))
+		return cmp.Or(cmp.Compare(turnMs(&a), turnMs(&b)), cmp.Compare(a.Rank, b.Rank), len(b.Calls)-len(a.Calls), len(b.Tracks)-len(a.Tracks), cmp.Compare(a.ID, b.ID))
 	})
 	for _, a := range all {
 		if a.Caller != nil {

@@ -19,6 +19,7 @@ type scene struct {
 	longestM   float64 // of those
 	crowds     []*crowd
 	crowdOf    []*crowd
+	merged     Merged
 	calls      []Call
 	waters     func(lat, lon float64) bool
 	inherited  func(id string) bool // may be nil

@@ -1,7 +1,9 @@
 package sector
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
@@ -9,11 +11,17 @@ import (
 
 // The tracker reads only reports, and no picture waits for the watch. So the sector itself flags the tracks of those who call in a scan's calls.
 
-// mostCallers are flagged at once. Any more still have their alerts.
-const mostCallers = 20_000
+// mostCallers are flagged at once. Even then each site has its reserve, so that a flood costs no other site's caller its flag.
+const mostCallers, reservedCallers = 20_000, 256
 
 // callers has, by MMSI, the time in which each one's calls stand. Cuts and snapshots share it, so it is only ever replaced.
-type callers map[uint32]Span
+type callers map[uint32]calling
+
+// calling is that time, and the site whose reserve it counts against.
+type calling struct {
+	Span
+	Site string `json:"site,omitempty"`
+}
 
 // noteCallers takes calls that count from some time. A final that still waits for mail learns of them too.
 func (s *Sector) noteCallers(calls []alerts.Call, fromMs int64) {
@@ -38,22 +46,50 @@ func (s *Sector) adoptCallers(watch *alerts.Memory) {
 func (c callers) with(calls []alerts.Call, fromMs, finalMs int64) callers {
 	next := callers{}
 	maps.Copy(next, c)
-	maps.DeleteFunc(next, func(_ uint32, stands Span) bool { return stands.ThroughMs < finalMs })
+	maps.DeleteFunc(next, func(_ uint32, stands calling) bool { return stands.ThroughMs < finalMs })
+	bySite := map[string]int{}
+	for _, stands := range next {
+		bySite[stands.Site]++
+	}
 	for _, call := range calls {
 		stands, known := next[call.MMSI]
+		hasRoom := known || len(next) < mostCallers || bySite[call.Site] < reservedCallers
+		if call.MMSI == 0 || call.Kind == api.CancelCall || !hasRoom {
+			continue
+		}
 		if !known {
 			stands.AfterMs = fromMs - 1
+			bySite[call.Site]++
 		}
-		if call.MMSI != 0 && call.Kind != api.CancelCall && (known || len(next) < mostCallers) {
-			next[call.MMSI] = Span{min(stands.AfterMs, fromMs-1), max(stands.ThroughMs, fromMs+alerts.CallLastsMs)}
-		}
+		next[call.MMSI] = calling{Span{min(stands.AfterMs, fromMs-1), max(stands.ThroughMs, fromMs+alerts.CallLastsMs)}, cmp.Or(stands.Site, call.Site)}
 	}
 	return next
 }
 
-// mark flags a track of some second, if its vessel has called.
-func (c callers) mark(t *api.Track, timeMs int64) {
-	if stands := c[t.MMSI]; stands.AfterMs < timeMs && timeMs <= stands.ThroughMs {
+// mark flags a track of some second, if its vessel has called, or one that is merged with it.
+func (c callers) mark(t *api.Track, merged alerts.Merged, timeMs int64) {
+	calls := func(mmsi uint32) bool {
+		stands := c[mmsi]
+		return stands.AfterMs < timeMs && timeMs <= stands.ThroughMs
+	}
+	if calls(t.MMSI) || min(len(c), len(merged)) > 0 && slices.ContainsFunc(t.Sources, func(s api.Source) bool { return calls(merged.MMSIOf(s)) }) {
 		t.Flags |= api.Distress
 	}
+}
+
+func (r rulings) mergedAt(timeMs int64) alerts.Merged {
+	merged := alerts.Merged{}
+	for i := range r {
+		if r[i].Split || !r[i].holdsAt(timeMs) {
+			continue
+		}
+		for part, fixes := range r[i].Fixes {
+			for k := range fixes {
+				if label := r[i].Parts[part][k]; fixes[k].MMSI != 0 && !fixes[k].sequel().Reused {
+					merged[api.ReportID{Site: label.Site, Label: label.Label}] = fixes[k].MMSI
+				}
+			}
+		}
+	}
+	return merged
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"coastpic/api"
+	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
@@ -32,6 +33,7 @@ type Cut struct {
 	border  func() reviewed
 	lack    *lack
 	callers *callers
+	merged  alerts.Merged
 	watch   func() watched // nil but for the revision 0 of a live step's own second
 	after   *state         // nil but for a final
 	supply  func(*Sector)  // nil but for the final that ends a round
@@ -105,7 +107,10 @@ func (s *Sector) liveCut(timeMs int64, revision int) *Cut {
 }
 
 func (s *Sector) newCut(timeMs int64, revision int, step func() *tracking.Step) *Cut {
-	return &Cut{TimeMs: timeMs, Version: Version(timeMs, revision), Revision: revision, Final: revision == FinalRevision, sites: s.sites, step: step, side: s.side}
+	return &Cut{
+		TimeMs: timeMs, Version: Version(timeMs, revision), Revision: revision, Final: revision == FinalRevision,
+		sites: s.sites, step: step, side: s.side, merged: s.watch.Rulings.mergedAt(timeMs),
+	}
 }
 
 // sortedInto deals out the step's own tracks to the regions.
@@ -123,7 +128,7 @@ func (c *Cut) sortedInto(layout *coast.Layout, sector int) func(region int) []ap
 				byRegion[home] = make([]api.Track, 0, counts[home])
 			}
 			byRegion[home] = append(byRegion[home], tracks[i])
-			c.callers.mark(&byRegion[home][len(byRegion[home])-1], c.TimeMs)
+			c.callers.mark(&byRegion[home][len(byRegion[home])-1], c.merged, c.TimeMs)
 		}
 		return byRegion
 	})
@@ -139,7 +144,7 @@ func (c *Cut) redraw(layout *coast.Layout, sector int, batches []acceptedBatch) 
 				if !register.Shows(c.side, c.lack.doubt, c.TimeMs, track) {
 					continue
 				}
-				if c.callers.mark(track, c.TimeMs); !yield(track) {
+				if c.callers.mark(track, c.merged, c.TimeMs); !yield(track) {
 					return
 				}
 			}

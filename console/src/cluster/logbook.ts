@@ -104,7 +104,7 @@ export class Logbook {
     this.acts = new Poll(link, 2000, () => (reader().needsActs ? ["/v1/acts", logged()] : undefined));
     this.raised = new Poll(link, 30_000, () => (reader().needsRaised ? ["/v1/alerts", logged()] : undefined));
     this.lost = new Poll(link, 3000, () =>
-      reader().needsLost ? ["/v1/lost", { ...waters(), limit: mostLost }] : undefined,
+      reader().needsLost ? ["/v1/lost", { ...then(), ...waters(), limit: mostLost }] : undefined,
     );
   }
 

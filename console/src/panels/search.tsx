@@ -49,7 +49,7 @@ async function search({ link, picture }: Desk, typed: string): Promise<Found> {
   const then = replay && { time_ms: moment.timeMs, revision: moment.revision };
   const [matches, gone] = await Promise.all([
     link.json<Matches>("/v1/tracks", { q, limit, ...then }).catch(() => undefined),
-    link.json<{ vessels: LostVessel[] }>("/v1/lost", { q, limit }).catch(() => undefined),
+    link.json<{ vessels: LostVessel[] }>("/v1/lost", { q, limit, at_ms: then?.time_ms }).catch(() => undefined),
   ]);
   const lostByNow = gone?.vessels.filter(({ lost_ms }) => lost_ms <= nowMs) ?? [];
   const returned = await Promise.all(

@@ -14,6 +14,7 @@ export interface Moment {
 interface Shown {
   fleet: Fleet;
   moment: Moment;
+  replay?: unknown;
 }
 
 export const trailMinutes = 60;
@@ -88,10 +89,10 @@ export class Selection {
   }
 
   /** Brings the explanation up to the chart's moment, with one question in flight at most. */
-  async refresh({ fleet, moment }: Shown) {
+  async refresh({ fleet, moment, replay }: Shown) {
     if (moment.timeMs === 0 || JSON.stringify(moment) === this.explained) return;
     this.explained = JSON.stringify(moment);
-    this.wanted = { fleet, moment };
+    this.wanted = { fleet, moment, replay };
     if (this.asking) return;
     this.asking = true;
     while (this.wanted) {
@@ -149,13 +150,16 @@ export class Selection {
     const fate = await this.fateOf(this.id);
     if (!fate) return undefined;
     for (const id of [fate.id, ...fate.was]) this.pastIds.add(id);
-    this.lost = fate.lost && fate.lost.lost_ms <= shown.moment.timeMs ? fate.lost : undefined;
+    const lostThen = ({ lost }: Fate) => (lost && lost.lost_ms <= shown.moment.timeMs ? lost : undefined);
+    const mayHaveReturned = shown.replay && !lostThen(fate);
+    const past = mayHaveReturned ? await this.fateOf(this.id, shown.moment.timeMs).catch(() => undefined) : undefined;
+    this.lost = lostThen(past ?? fate);
     const idThen = fate.was.find((id) => shown.fleet.find(id)) ?? fate.id; // a replay may show a former one
     return this.lost || idThen === this.id ? undefined : this.explain(idThen, shown);
   }
 
-  private fateOf(id: string): Promise<Fate | undefined> {
-    return this.link.json<Fate>(`/v1/tracks/${encodeURIComponent(id)}`).catch(unlessMissing);
+  private fateOf(id: string, atMs?: number): Promise<Fate | undefined> {
+    return this.link.json<Fate>(`/v1/tracks/${encodeURIComponent(id)}`, { at_ms: atMs }).catch(unlessMissing);
   }
 
   private async explain(id: string, { fleet, moment }: Shown): Promise<Explanation | undefined> {

@@ -267,15 +267,18 @@ func TestAcknowledgingTheOnlyCopyInSightCoversNoOtherCall(t *testing.T) {
 }
 
 func TestAGroundingUnderWayHasOneTrueAlert(t *testing.T) {
-	h, call := newHearing(t, 2), api.Call{Kind: api.DSCCall, MMSI: 235000001, Text: "adrift"}
-	h.launch(0.3, "west", "east")
-	h.ships[0].Vn = 3
-	h.run(10)
-	h.hear("west", 0, call)
-	h.acknowledgeAll(h.hear("east", 0, call))
-	h.ships[0].Status = api.Some[uint8](6)
-	h.run(5)
-	if got := h.calls(); len(got) != 1 || got[0].Acknowledged != nil || !strings.HasSuffix(got[0].AtLatest().Reason, "broadcasts that it is aground.") {
-		t.Errorf("the alerts are %+v", got)
+	for _, calledBefore := range []bool{false, true} {
+		h, call := newHearing(t, 2), api.Call{Kind: api.DSCCall, MMSI: 235000001, Text: "adrift"}
+		h.launch(-0.3, "east")
+		h.ships[0].Vn = 3
+		if h.run(10); calledBefore {
+			h.hear("west", 0, call)
+			h.acknowledgeAll(h.hear("east", 0, call))
+		}
+		h.ships[0].Status = api.Some[uint8](6)
+		h.run(5)
+		if got := h.calls(); len(got) != 1 || got[0].Acknowledged != nil || !strings.HasSuffix(got[0].AtLatest().Reason, "broadcasts that it is aground.") {
+			t.Errorf("the alerts are %+v", got)
+		}
 	}
 }

@@ -136,6 +136,8 @@ type reply struct {
 	Drawn   api.Signature
 	Total   int
 	Kinds   map[api.AlertKind]int
+	Vessels []api.LostVessel
+	Lost    *api.LostVessel
 	Text    string
 	Error   string
 	gaps

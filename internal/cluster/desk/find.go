@@ -212,7 +212,7 @@ type outstanding struct {
 }
 
 func alertsAt(memory *alerts.Memory, atMs int64) []api.Alert {
-	if atMs == alerts.Now {
+	if atMs >= memory.TimeMs {
 		return memory.LatestAlerts()
 	}
 	return memory.Alerts(atMs)

@@ -33,14 +33,33 @@ func (d *Desk) reachBack(ctx context.Context, index int, newest *alerts.Memory, 
 		settled, knownFromMs, err := d.settle(ctx, index, extended, newest, q)
 		return settled, max(completeFromMs, knownFromMs), err
 	}
-	if q.AtMs > q.droppedMs(newest) || q.droppedMs(newest) == 0 {
+	knownFromMs := q.knownFromMs(newest)
+	if q.AtMs >= knownFromMs {
 		return newest, 0, nil
 	}
-	then, err := d.memoryAt(ctx, index, q.AtMs)
-	if then == nil {
-		return newest, q.droppedMs(newest) + 1, err
+	then, err := d.memoryAt(ctx, index, q.AtMs/1000*1000)
+	switch {
+	case then != nil:
+		return then, 0, nil
+	case q.AtMs > q.droppedMs(newest): // most of the answer is in the book
+		return newest, knownFromMs, nil
 	}
-	return then, 0, nil
+	return newest, knownFromMs, err
+}
+
+// knownFromMs is the first moment of which a memory can answer the question in full.
+func (q question) knownFromMs(memory *alerts.Memory) int64 {
+	lackedMs, listsAlerts := q.droppedMs(memory), q.Topic == outstandingAlerts || q.Topic == callersAlerts
+	if q.AtMs < memory.TimeMs && (q.Topic == lostVessels || q.Fate || listsAlerts && memory.CallsMayDiffer(q.AtMs)) {
+		return memory.TimeMs
+	}
+	if listsAlerts {
+		lackedMs = max(lackedMs, memory.UnlistedMs)
+	}
+	if lackedMs == 0 {
+		return 0
+	}
+	return lackedMs + 1
 }
 
 // droppedMs is the last time of which a book has lost something that the question needs.

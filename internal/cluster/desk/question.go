@@ -44,6 +44,8 @@ type question struct {
 	Sure bool
 	// Key is that of a write. It also asks what the key has been used for, and what a new act must know.
 	Key string `json:",omitempty"`
+	// Fate asks whether a track was lost at AtMs, and not only for its note.
+	Fate bool `json:",omitempty"`
 
 	ID, Text           string
 	FromMs, ToMs, AtMs int64

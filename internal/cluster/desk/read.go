@@ -30,8 +30,13 @@ func (d *Desk) getAlerts(w http.ResponseWriter, r *http.Request) {
 	}
 	total, overlooked := len(all)-len(s.alerts()), 0
 	kinds, renamed := map[api.AlertKind]int{}, map[string]string{}
-	if total != 0 && !q.isRange() {
-		kinds[api.AlertDistress] = total
+	if !q.isRange() { // the sectors have counted each copy
+		for _, a := range s.alerts() {
+			kinds[a.Kind]--
+		}
+		for _, a := range all {
+			kinds[a.Kind]++
+		}
 	}
 	for _, found := range s.bySector {
 		total, overlooked = total+found.Total, overlooked+found.Overlooked
@@ -198,6 +203,12 @@ func (d *Desk) getLost(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	all := joined(s, func(f findings) []api.LostVessel { return f.Lost })
+	listed := map[string]bool{} // both halves of a divided sector have the past of the whole
+	all = slices.DeleteFunc(all, func(l api.LostVessel) bool {
+		twice := listed[l.ID] && q.AtMs != alerts.Now
+		listed[l.ID] = true
+		return twice
+	})
 	slices.SortStableFunc(all, func(a, b api.LostVessel) int { return cmp.Compare(b.LostMs, a.LostMs) })
 	answerPoll(w, r, struct {
 		Vessels []api.LostVessel `json:"vessels"`
@@ -206,7 +217,12 @@ func (d *Desk) getLost(w http.ResponseWriter, r *http.Request) {
 }
 
 func (d *Desk) getTrack(w http.ResponseWriter, r *http.Request) {
-	s := d.survey(r, about(oneTrack, r.PathValue("id")))
+	q, ok := parse(w, r, oneTrack)
+	if !ok {
+		return
+	}
+	q.Fate = true
+	s := d.survey(r, q)
 	if _, found, ok := s.locate(w, r.PathValue("id")); ok {
 		answer.JSON(w, http.StatusOK, found.Identity)
 	}

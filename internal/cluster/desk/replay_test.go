@@ -1,0 +1,69 @@
+package desk
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+
+	"coastpic/api"
+)
+
+func TestAReplayListsCallsAsConsolesHadThem(t *testing.T) {
+	for sectors := 1; sectors <= 2; sectors++ {
+		h, call := newHearing(t, sectors), api.Call{Kind: api.DSCCall, MMSI: 235000001, Text: "fire"}
+		located, had := call, map[int64][]api.Alert{}
+		located.Lat, located.Lon = api.Some(50.3), api.Some(-0.2)
+		h.run(2)
+		for _, next := range []api.Call{call, located, {Kind: api.CancelCall, MMSI: call.MMSI}, call} {
+			h.hear("west", 0, next)
+			h.run(3)
+			had[h.nowMs()] = h.calls()
+		}
+		h.run(20)
+		for atMs, want := range had {
+			if got := h.must(fmt.Sprint("GET /v1/alerts?at_ms=", atMs+400), "").Alerts; !reflect.DeepEqual(got, want) {
+				t.Errorf("consoles had %q, and the replay has %q", gist(want), gist(got))
+			}
+		}
+	}
+}
+
+func TestAReplayListsAlertsThatTheBookHasDroppedSince(t *testing.T) {
+	h := newHearing(t, 1)
+	h.run(2)
+	everyoneSays := func(text string) int { // which ends each one's last alert
+		calls := make([]api.Call, api.MaxCalls)
+		for k := range calls {
+			calls[k] = api.Call{Kind: api.TextCall, MMSI: uint32(235_000_000 + k), Text: text}
+		}
+		return len(h.hear("west", 0, calls...))
+	}
+	had := 0
+	for round := range 9 {
+		had = everyoneSays(fmt.Sprint(round))
+	}
+	atMs := h.nowMs()
+	everyoneSays("last")
+	if got := h.must(fmt.Sprint("GET /v1/alerts?at_ms=", atMs), ""); len(got.Alerts) != had || got.Dropped != 0 {
+		t.Errorf("consoles had %d alerts. The replay has %d, and %d dropped", had, len(got.Alerts), got.Dropped)
+	}
+}
+
+func TestAReplayKnowsAVesselThatWasLostThen(t *testing.T) {
+	h := newHearing(t, 1)
+	h.launch(-0.5, "west")
+	h.run(20)
+	h.hearers[0] = nil
+	h.run(450)
+	atMs, lost := h.nowMs(), h.must("GET /v1/lost", "").Vessels
+	h.hearers[0] = []string{"west"}
+	if h.run(10); len(lost) != 1 || len(h.must("GET /v1/lost", "").Vessels) != 0 {
+		t.Fatalf("the ship was not lost and found: %+v", lost)
+	}
+	if got := h.must(fmt.Sprint("GET /v1/lost?at_ms=", atMs), "").Vessels; !reflect.DeepEqual(got, lost) {
+		t.Errorf("the replay lists %+v as lost", got)
+	}
+	if got := h.must(fmt.Sprint("GET /v1/tracks/", lost[0].ID, "?at_ms=", atMs), ""); got.Lost == nil {
+		t.Errorf("the replay says %+v of the ship", got)
+	}
+}
