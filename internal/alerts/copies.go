@@ -108,8 +108,11 @@ func liesWith(earlier, a *api.Alert) bool {
 		reachM = roughM
 	}
 	shareAFix := slices.ContainsFunc(a.AtLatest().Calls, func(c api.HeardCall) bool { return c.Lat.Given && slices.Contains(earlier.AtLatest().Calls, c) })
-	raisedAlike := a.RaisedMs-earlier.RaisedMs <= togetherMs && point{earlier.Lat, earlier.Lon}.distanceM(point{a.Lat, a.Lon}) <= reachM
-	return shareAFix || raisedAlike || latestPlace(earlier).distanceM(latestPlace(a)) <= reachM
+	from, to, raised := point{earlier.Lat, earlier.Lon}, latestPlace(earlier), point{a.Lat, a.Lon}
+	raisedAlike := a.RaisedMs-earlier.RaisedMs <= togetherMs && from.distanceM(raised) <= reachM
+	// Once either has ended, the other follows the caller alone.
+	onItsWay := a.Caller.MMSI != 0 && endOf(earlier) != endOf(a) && from.distanceM(raised)+raised.distanceM(to) <= from.distanceM(to)+reachM
+	return shareAFix || raisedAlike || onItsWay || to.distanceM(latestPlace(a)) <= reachM
 }
 
 func latestPlace(a *api.Alert) point {

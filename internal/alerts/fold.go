@@ -124,7 +124,7 @@ func (c copies) covers(a *api.Alert) bool {
 		return false
 	}
 	return slices.ContainsFunc(c, func(one api.Alert) bool { return endOf(&one) > a.RaisedMs && tells(&one, a) }) &&
-		!slices.ContainsFunc(c, func(one api.Alert) bool { return !liesWith(&one, a) }) && !isOverruled(first, a.Calls)
+		!slices.ContainsFunc(c, func(one api.Alert) bool { return endOf(&one) > a.RaisedMs && !liesWith(&one, a) }) && !isOverruled(first, a.Calls)
 }
 
 // takeOver ends another call's copy, if these alerts have all that it still showed. Its sector would have, had it heard what raised them.

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -217,7 +218,7 @@ func TestACallAfterACancellationIsNewsWhicheverLettersAreLost(t *testing.T) {
 }
 
 func TestCopiesOfClearedCallsNeitherComeBackNorFillTheList(t *testing.T) {
-	for _, copiedLate := range []bool{false, true} {
+	for _, late := range []bool{false, true} {
 		h := newHearing(t, 2)
 		h.run(2)
 		h.hear("west", 0, api.Call{Kind: api.CancelCall, MMSI: 236000000}) // a caution, which every emergency comes before
@@ -230,7 +231,7 @@ func TestCopiesOfClearedCallsNeitherComeBackNorFillTheList(t *testing.T) {
 		for k := range 300 {
 			h.launch(0.2 + 0.03*float64(k/30))
 		}
-		if everyShip(6, "east"); !copiedLate {
+		if everyShip(6, "east"); !late {
 			everyShip(6, "east", "west")
 		}
 		h.acknowledgeAll(h.calls()[:300])
@@ -239,10 +240,10 @@ func TestCopiesOfClearedCallsNeitherComeBackNorFillTheList(t *testing.T) {
 		h.run(70)
 		for _, limit := range []int{0, 5, 200} {
 			if got := h.must(fmt.Sprint("GET /v1/alerts?kind=distress&limit=", limit), ""); len(got.Alerts) != 1 || got.Total != 1 || got.Kinds[api.AlertDistress] != 1 {
-				t.Errorf("copied late: %v. With the limit %d, %d are listed, of %d and %v", copiedLate, limit, len(got.Alerts), got.Total, got.Kinds)
+				t.Errorf("copied late: %v. With the limit %d, %d are listed, of %d and %v", late, limit, len(got.Alerts), got.Total, got.Kinds)
 			}
 		}
-		if h.down = map[int]bool{1: true}; !copiedLate && len(h.calls()) != 1 {
+		if h.down = map[int]bool{1: true}; !late && len(h.calls()) != 1 {
 			t.Errorf("the western sector alone lists %d", len(h.calls()))
 		}
 	}
@@ -280,5 +281,36 @@ func TestAGroundingUnderWayHasOneTrueAlert(t *testing.T) {
 		if got := h.calls(); len(got) != 1 || got[0].Acknowledged != nil || !strings.HasSuffix(got[0].AtLatest().Reason, "broadcasts that it is aground.") {
 			t.Errorf("the alerts are %+v", got)
 		}
+	}
+}
+
+// copiedLate has an acknowledged call from a ship under way, of which the western sector has raised a copy since.
+func copiedLate(t *testing.T) *hearing {
+	h := newHearing(t, 2)
+	h.launch(0.3, "east")
+	h.ships[0].Vn, h.ships[0].Status = 5, api.Some[uint8](14)
+	h.run(70)
+	h.acknowledgeAll(h.calls())
+	h.hearers[0] = []string{"east", "west"}
+	h.run(5)
+	h.hearers[0] = []string{"east"}
+	return h
+}
+
+func TestALateCopyDoesNotComeBackAsItsShipSailsOn(t *testing.T) {
+	h := copiedLate(t)
+	h.run(400)
+	if got := h.calls(); len(got) != 1 || got[0].Acknowledged == nil {
+		t.Errorf("the alerts are %q", gist(got))
+	}
+}
+
+func TestALateCopyStaysAcknowledgedWhileTheOtherSectorIsDown(t *testing.T) {
+	known.Bug(t, "W-49")
+	h := copiedLate(t)
+	h.run(30)
+	h.down = map[int]bool{1: true}
+	if got := h.calls(); len(got) != 1 || got[0].Acknowledged == nil {
+		t.Errorf("the alerts are %q", gist(got))
 	}
 }
