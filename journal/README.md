@@ -3,7 +3,7 @@
 One entry for each decision that mattered: the problem, the options with their numbers, and what we guessed wrong.
 An entry's figures are those of its day and its commit. For how things work now, see [the guides](../README.md#guides).
 Words are in [the glossary](../docs/glossary.md).
-[Unmerged fixes](unmerged-fixes.md) lists work that waits. Independent tests left leads on [the core](leads-core.md) and [the clients](leads-clients.md).
+[The runs of CI](ci-runs.md) lists every failure. Independent tests left leads on [the core](leads-core.md), [the fusion](leads-fusion.md), [the clients](leads-clients.md) and [the tools](leads-tools.md).
 
 ### The first version
 

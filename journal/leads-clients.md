@@ -16,3 +16,14 @@
 
 ## Not tried
 Loss on feeds' and consoles' links; bursts of loss; loss with a failover; feeds through `divide`, `move` and border crossings; multicast; a sign-in's expiry; sign-in under node faults.
+
+## At 2d66f941
+
+Old and new agents lost none of 200 calls through kills, a full outage and a rolling upgrade, in one run each. Read, and not tried:
+
+- CAT062 without I062/185 is reported at rest, with a wide error of speed.
+- Across midnight, the console gives a bare "00:03" the date of "From", which is a day early. It takes `5045.07N 113.22W` for 113° west.
+- A call without a position is said to be in range of its site, though a radar's range says nothing of its radio's.
+- A renewal's window that is finished after "Sign out" signs the desk in again.
+
+Nobody has yet tried the console on several sectors or across midnight, feeds on several sectors, or a full disk under the spool.

@@ -20,3 +20,27 @@ Run `storm.py PROGRAM @NAME.plan 1 --seconds 150 --sectors 2 --vessels 24 --quar
 6. After the power cuts `status` showed 45 s UNVERIFIED on both sectors, a minute later. `verify` passed.
 7. Read only: `clock.Offset` starts at `wall - answered` and stays nearest to that, so a node over 500 ms from its peers would blame its own right clock.
 8. Not tried: a power cut just after `init`, `backup`, `restore` or a division; clock leaps at a division or upgrade; five replicas; heavy load; delay with loss; clutter that two radars share.
+
+## A check of clients' records, at 2d66f941
+
+An independent test made five runs on three to six real nodes, with kills, pauses, cuts, divisions, quarantines, packet loss of up to 30%, and 20 power cuts that dropped unsynced writes. Its own checker had 65 rows.
+
+| row | examined | broken |
+| --- | --- | --- |
+| an acknowledged report is exported once, as it was sent | 178,111 | 0 |
+| a version has one content | 191,091 | 0 |
+| no stream goes back | 212,161 | 0 |
+| a final equals `fuse --mail` | 6,581 | 0 |
+| an acknowledgement, note or zone stays | 19,822 | 0 |
+| no mail is missed | 1,272 | 828, in one run: a node was dead for 9 s just after a division. Not repeated |
+| a track is of one vessel, within `bound_m` | 358,447 | 6: vessels 100 m apart, in their first 10 s. Not repeated |
+| a reporting site is not called silent | 12,503 | 20 (P-104) |
+| revision 0 shows a vessel once, or flags it | 46,750 | 3 (S-72) |
+
+Two more rows failed by that checker's own errors, and the rest held. It did not try wrong clocks, delay, heavy load or upgrades.
+
+Read, and not tried:
+- `If-Match: *` is not checked at the commit. Acknowledging an acknowledged alert skips the key's 409.
+- A zone that is crossed during an outage of over 30 s raises nothing.
+- Repeated steps back of the clocks, each under 1.5 s, need no witness. A quarantined site still votes on a leap.
+- A scan over its site's ration of calls has its reports refused too, and failed attempts use that ration up.

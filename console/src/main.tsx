@@ -20,6 +20,9 @@ import "./style/tablet.css";
 // The token is kept for this tab alone, and is forgotten when the tab closes.
 const tokenKey = "coastpic.token";
 
+// A tab that was duplicated for a second screen has the same sign-in, and must get its successor.
+const renewals = new BroadcastChannel("coastpic.renewals");
+
 async function openDesk(link: Link, settings: Settings): Promise<Desk> {
   const [me, coast, { regions }] = await Promise.all([
     link.json<Credential>("/v1/me"),
@@ -70,8 +73,18 @@ function Page({ settings }: { settings: Settings }) {
     if (former) leave(former);
     sessionStorage.setItem(tokenKey, token);
     setDesk(opened);
-    if (former) await endSignIn(former);
   }
+
+  async function renew(former: Desk) {
+    const token = await renewSignIn();
+    renewals.postMessage({ formerId: former.me.id, token });
+    await enter(token, former);
+    await endSignIn(former);
+  }
+
+  renewals.onmessage = ({ data }) => {
+    if (desk && data.formerId === desk.me.id) enter(data.token, desk).catch(complain);
+  };
 
   async function resume() {
     const token = (await finishSignIn()) ?? takeToken() ?? sessionStorage.getItem(tokenKey);
@@ -80,10 +93,7 @@ function Page({ settings }: { settings: Settings }) {
 
   useEffect(() => void resume().catch(complain), []);
 
-  if (desk) {
-    const renew = async () => enter(await renewSignIn(), desk);
-    return <Console key={desk.me.id} desk={desk} signOut={() => signOut(desk)} renew={renew} />;
-  }
+  if (desk) return <Console key={desk.me.id} desk={desk} signOut={() => signOut(desk)} renew={() => renew(desk)} />;
   return (
     <SignIn
       problem={problem}

@@ -37,8 +37,8 @@ async function plainVessels(): Promise<Track[]> {
 
 test("the page's decoder reads the same picture as the JSON holds", async () => {
   const timeMs = Math.min(...(await cluster.pictures()).map((picture) => picture.time_ms));
+  const { body } = await cluster.request(`/v1/view/${timeMs}?revision=0&doubts=all`); // first, since an old view is of rounded tracks
   const tracks = (await cluster.pictures(timeMs, "?revision=0")).flatMap((picture) => picture.tracks);
-  const { body } = await cluster.request(`/v1/view/${timeMs}?revision=0&doubts=all`);
   const vessels: Vessel[] = [];
   for await (const frame of body ? readFrames(body) : []) vessels.push(...decodeTracks(frame, (id) => new Vessel(id)));
   expect(vessels.map(({ id }) => id).sort()).toEqual(tracks.map(({ id }) => id).sort());

@@ -119,6 +119,8 @@ test("a renewal that fails leaves the desk at work, and one that succeeds ends t
   await expect(notices(page)).toContainText("not renewed. The provider says: temporarily_unavailable");
   await expect(freshness(page)).toContainText("Live");
 
+  const otherScreen = await page.context().newPage();
+  await cluster.open(otherScreen, "", first);
   const second = (await renew()).beside;
   await second.locator("[name=login]").fill("ana");
   await second.locator("[name=password]").fill("any");
@@ -127,6 +129,7 @@ test("a renewal that fails leaves the desk at work, and one that succeeds ends t
   expect((await cluster.request("/v1/me", await tokenOf(page))).status).toBe(200);
   const renewedMs = Date.now();
   await expect.poll(() => shownMs(page)).toBeGreaterThan(renewedMs + 3000);
+  await expect.poll(() => tokenOf(otherScreen)).toBe(await tokenOf(page));
 });
 
 test("a sign-in outlives its node and the provider, and the console says that the node is down", async ({ page }) => {

@@ -8,6 +8,8 @@
 
 **Fix.** The provider opens in a second window, which passes its answer back. The desk works throughout, shows a failure in its notice, and revokes the token that it has replaced.
 
+**Attacked (C-250).** Revoking the old token signed out a tab that had been duplicated for a second screen. Such tabs now get the new one. With the page's node down, renewing opens a second desk at another node, and each has its own sign-in to end.
+
 **Cost.** The browser must allow that window. The notice says so if it does not.
 
 **Test.** "a renewal that fails leaves the desk at work…" in `console/tests/people.spec.ts`, with a real provider.

@@ -1,0 +1,13 @@
+# Runs of the full CI since 18c5b366
+
+| commit | load | what failed | cause |
+| --- | --- | --- | --- |
+| a434ef1c | busy | `TestTheCoreGivesTheSameBitsOnEveryProcessor` | T-110's fix had a fused multiply-add. Mended |
+| | | `TestOverSlowLinksLeadersLastAndANodeThatStartsLearnsTheTime` | a real bug: two nodes' dials of the bus undid each other (P-202). Mended |
+| 2d66f941 | 130 | lint; `TestAVagueGroupBesideABetterOneIsLeftOverUnlessAllSeeIt`; `TestEveryIDThatAnOutagePutsOnAnotherVesselIsFlagged` | unfinished fixes of the tracker. Mended |
+| | | `TestNoClientGrowsANodeByMoreThanTheAim` | a real bug, [K-70](bugs/K-70-strangers-garbage.md) for a token's holder. Mended |
+| 70ca806f | 385; stopped after 14 minutes | "the page's decoder reads the same picture…" | by reading: it took 9 s, and an old view is of rounded tracks. It now asks for the view first, with the same assertions |
+| | | "a vessel's card shows no note of another vessel…" | a merge got 503, and that test does not ask again. Why it got that was not traced |
+| | | `TestAGatewayLearnsOfRevocationsAfterAnAdmit` | the test gives nodes 3 s to start, and `admit` rightly refused while one still checked its disk |
+
+The tree of two earlier sets of changes that CI refused is in the history as 86153a0a. Its fixes have been taken singly. Its features have not.
