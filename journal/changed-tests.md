@@ -83,3 +83,33 @@ Again a reader who had written none of it read the whole difference. One change 
 `TestARevocationReachesANodeByWayOfOthers` had come to cut the logs as well as the bus. Its old form passes, and it now runs both.
 The test of an upgrade and a panic waits for a snapshot where it waited for a handover, which no longer exists.
 That of a revoked token after `admit` leaves the command out, since that now returns only after the moment which the test is about.
+
+# Tests that changed after 18c5b366
+
+A reader who had written none of it read the removed and altered lines of about 100 files, up to 4cc9a410. No file of tests was deleted. No scenario, scorer's limit, build rule or lint rule changed,
+and no test that had passed was marked. The verdicts come from reading, except where a run is named.
+
+## Looser
+
+| test or rule | now allowed | verdict |
+| --- | --- | --- |
+| "each revision holds what was acknowledged" | a report that is stamped after the cut | A new row limits that to when most clocks are up to 500 ms ahead. But C10 makes no such exception, and **a run of the strict form fails: [K-5](bugs/K-5-the-checker-timed-cuts.md)** is marked and listed again |
+| a fault of several nodes | it excuses from its first node, not its last | The old form blamed a real outage on nothing ([K-33](bugs/K-33-a-fault-was-dated-from-its-last-node.md)). The row on majorities still goes by the last |
+| "no final drops a vessel for a while" | a label whose home that picture lists as `unheard` | The row was only counted, and now fails a run. **In `TestDrawnFaultsBreakNoPromise` it and the new row on `unheard` are still only logged,** for K-12 and S-230 |
+| `lasting.fields` | a call's `Texts` are not read | They only kept the same words from raising a second alert, and went with that rule. Each alert has its own words |
+
+## Changed, and as strict
+
+| test | verdict |
+| --- | --- |
+| a clock's step back; an overdue picture | They demanded P-203 and P-102, and now demand one other answer each |
+| a broadcast that has leapt and crosses in silence | Final 345 may have it in either sector, but exactly once. Final 348 must have it in the east |
+| the desk's storm, and a restore at any point | Their mail gained timeouts, and the storm's a real outbox. Seeds and comparisons are the same |
+| the client's window | The same links and limits. The test of a call sets a small window, where it caused one |
+| recomputed finals | They get the mail of a division and of a late outage, and end the rules as a replica does. Digests must still be equal |
+| the export of the present; the checker's lists | It asks the site's own sector, and no longer mixes two answers |
+| `mirror`, `log`, `catalogue`, `coast`, and the console's ruler | Only the set-up changed |
+| three tests that are themselves new | One no longer demands that a 3 s step back be followed (P-252). One wants `unknown` for `silent` (P-104). That of S-230 took seed 71154: in one run each, that failed and 71102 passed |
+
+**Stricter:** `maybe_was` stands for `was` only after a gap; an id that was merged in an outage is not excused; trimming is tried with damage after the offer; old files are damaged at every byte;
+a border has 40 outages for 5; dark vessels' notes must outlast a restore; a panic in a request fails a live test. The tests of S-72, T-62 and W-58 lost their marks, and kept their limits.

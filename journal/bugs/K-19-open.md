@@ -6,4 +6,4 @@
 
 **Tried.** Nothing yet.
 
-**Test.** `TestAMergeThatIsUndoneBeyondABorderGivesBothIDsBack`, marked.
+**Test.** `TestAMergeThatIsUndoneBeyondABorderGivesBothIDsBack`, marked. So is `TestASplitOfAMergedTrackGivesBackANoteThatAnEditReplaced`, in which a split leaves one vessel with no note.

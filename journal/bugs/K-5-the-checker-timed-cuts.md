@@ -13,3 +13,5 @@ Plain slack of 500 ms was rejected: it would miss a log that one wrong clock had
 **Tests.** Seed 61016 fails before and passes after. `TestOnlyMostClocksTogetherCanCutAPictureEarly` shows on the nodes that no single clock does it. Five planted breaks fail the two rows.
 
 **Cost.** None to the nodes.
+
+**Still open.** With most clocks ahead, revision 0 does lack a report that was acknowledged before its second, and revision 1 has it. `TestNotEvenMostClocksCutAPictureEarly`, marked, holds the old rule.

@@ -21,5 +21,5 @@ And two ships that share an MMSI and a receiver would leave one doubted for good
 **Tests.** All of `sector/leap_test.go`. Four of them were marked.
 
 **Limits.**
-- The past is of one site. A broadcast that falls silent at one receiver, and appears beyond the border at another that never heard it, is a newcomer. So is one that comes back under another label.
+- The past is of one site. A broadcast that falls silent at one receiver, and appears beyond the border at another that never heard it, is a newcomer. So is one that comes back under another label. `TestALeapOverABorderIsDoubtedUnderAnotherLabelOrAtAnotherReceiver`, marked, shows both. Without a border, too, they are undisputed 30 s later.
 - Leaps of under 2 km, and the other doubts, are still kept by each sector in its strands, vessels and lists, and told by notices.

@@ -10,6 +10,6 @@ Those runs were not repeated. An outage of 115 s in `harbour` had three such tra
 **Fix.** Of two established vessels, one that ends in the other's track unmeasured, or while that is `reacquired`, counts as lost, unless an operator merged them.
 An answer that rests on a guess or an unproven gap says `unconfirmed`, and so does the note.
 
-**Left.** The picture still lists such an id in the neighbour's `was`, for a minute.
+**Left.** The picture still lists such an id in the neighbour's `was`, for a minute. `TestAVesselThatTheWatchHasLostIsNotInItsNeighboursWas`, marked, shows that.
 
 **Tests.** `TestAVesselWhoseTrackRunsIntoAnothersUnmeasuredIsLost` and `TestAVesselThatIsKnownAgainOnlyByItsMotionIsUnconfirmed`.

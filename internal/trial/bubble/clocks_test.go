@@ -10,12 +10,23 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/virtual"
 )
 
 func TestOnlyMostClocksTogetherCanCutAPictureEarly(t *testing.T) {
 	t.Parallel()
+	checkEarlyCuts(t, true)
+}
+
+func TestNotEvenMostClocksCutAPictureEarly(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "K-5")
+	checkEarlyCuts(t, false)
+}
+
+func checkEarlyCuts(t *testing.T, mostCutEarly bool) {
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, bubble.Plan{Coast: bay})
 		for _, ahead := range [][]int{{0}, {1}, {2}, {1, 2}} {
@@ -32,7 +43,7 @@ func TestOnlyMostClocksTogetherCanCutAPictureEarly(t *testing.T) {
 			shows := func(revision int) bool {
 				return pictureAt(t, c, 0, fmt.Sprint(secondMs, "?revision=", revision)).Tracks[0].Sources[0].TimeMs == secondMs-500
 			}
-			if early := len(ahead) > 1; shows(0) == early || early && !shows(1) {
+			if early := mostCutEarly && len(ahead) > 1; shows(0) == early || early && !shows(1) {
 				t.Errorf("with the clocks of %v ahead, the report first shows in the wrong revision", ahead)
 			}
 			for _, node := range ahead {
