@@ -7,10 +7,20 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"coastpic/internal/known"
 )
 
 // A serial bridge's usual buffer holds over twenty of these batches, and it would pass each on as if it were new.
-func TestBatchesDoNotPileUpInAReadersOwnBuffer(t *testing.T) {
+func TestBatchesDoNotPileUpInAReadersOwnBuffer(t *testing.T) { checkPile(t, 8) }
+
+// A third would be over 5 s old by the time that such a bridge had passed it on.
+func TestAtMostTwoBatchesWaitInAReadersOwnBuffer(t *testing.T) {
+	known.Bug(t, "E-204")
+	checkPile(t, 2)
+}
+
+func checkPile(t *testing.T, most float64) {
 	const batchBytes = 5000
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -30,7 +40,7 @@ func TestBatchesDoNotPileUpInAReadersOwnBuffer(t *testing.T) {
 		batches.set(make([]byte, batchBytes))
 		time.Sleep(50 * time.Millisecond)
 	}
-	if sent, waits := testutil.ToFloat64(m.bytes)/batchBytes, 1+time.Since(began)/writeTimeout; sent > 8*float64(waits) {
+	if sent, waits := testutil.ToFloat64(m.bytes)/batchBytes, 1+time.Since(began)/writeTimeout; sent > most*float64(waits) {
 		t.Errorf("%v batches are sent to a reader that has taken none", sent)
 	}
 }
