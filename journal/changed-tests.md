@@ -86,7 +86,7 @@ That of a revoked token after `admit` leaves the command out, since that now ret
 
 # Tests that changed after 18c5b366
 
-A reader who had written none of it read the removed and altered lines of about 100 files, up to 4cc9a410. No file of tests was deleted. No scenario, scorer's limit, build rule or lint rule changed,
+A reader who had written none of it read the removed and altered lines of about 100 files, up to 840ffaeb. No file of tests was deleted. No scenario, scorer's limit, build rule or lint rule changed,
 and no test that had passed was marked. The verdicts come from reading, except where a run is named.
 
 ## Looser
@@ -97,6 +97,7 @@ and no test that had passed was marked. The verdicts come from reading, except w
 | a fault of several nodes | it excuses from its first node, not its last | The old form blamed a real outage on nothing ([K-33](bugs/K-33-a-fault-was-dated-from-its-last-node.md)). The row on majorities still goes by the last |
 | "no final drops a vessel for a while" | a label whose home that picture lists as `unheard` | The row was only counted, and now fails a run. **In `TestDrawnFaultsBreakNoPromise` it and the new row on `unheard` are still only logged,** for K-12 and S-230 |
 | `lasting.fields` | a call's `Texts` are not read | They only kept the same words from raising a second alert, and went with that rule. Each alert has its own words |
+| `TestAGroundingUnderWayHasOneTrueAlert`, itself new | it had dropped the ship that both receivers hear | That case passes, and is restored |
 
 ## Changed, and as strict
 
@@ -106,6 +107,7 @@ and no test that had passed was marked. The verdicts come from reading, except w
 | a broadcast that has leapt and crosses in silence | Final 345 may have it in either sector, but exactly once. Final 348 must have it in the east |
 | the desk's storm, and a restore at any point | Their mail gained timeouts, and the storm's a real outbox. Seeds and comparisons are the same |
 | the client's window | The same links and limits. The test of a call sets a small window, where it caused one |
+| the console's decoder | It asks for the view first, since an old one is read from [rounded tracks](../docs/history.md). Its limits are the same |
 | recomputed finals | They get the mail of a division and of a late outage, and end the rules as a replica does. Digests must still be equal |
 | the export of the present; the checker's lists | It asks the site's own sector, and no longer mixes two answers |
 | `mirror`, `log`, `catalogue`, `coast`, and the console's ruler | Only the set-up changed |

@@ -268,11 +268,15 @@ func TestAcknowledgingTheOnlyCopyInSightCoversNoOtherCall(t *testing.T) {
 }
 
 func TestAGroundingUnderWayHasOneTrueAlert(t *testing.T) {
-	for _, calledBefore := range []bool{false, true} {
+	for _, c := range []struct {
+		lon          float64
+		hearers      []string
+		calledBefore bool
+	}{{-0.3, []string{"east"}, false}, {-0.3, []string{"east"}, true}, {0.3, []string{"west", "east"}, true}} {
 		h, call := newHearing(t, 2), api.Call{Kind: api.DSCCall, MMSI: 235000001, Text: "adrift"}
-		h.launch(-0.3, "east")
+		h.launch(c.lon, c.hearers...)
 		h.ships[0].Vn = 3
-		if h.run(10); calledBefore {
+		if h.run(10); c.calledBefore {
 			h.hear("west", 0, call)
 			h.acknowledgeAll(h.hear("east", 0, call))
 		}
