@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/tracking/associate"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
 	"coastpic/internal/tracking/nearby"
@@ -24,6 +25,7 @@ type returner struct {
 	fix   *fix
 	sent  []uint32 // the MMSIs that it broadcasts
 	marks []mark
+	firm  bool // one of its sources is surely no clutter
 }
 
 // match is a vessel that has gone and a returner, by their places, with the odds that they are one rather than strangers.
@@ -98,7 +100,7 @@ func returnersOf(vessels []vessel, s *scene.Scene, sites siteList, now *moment) 
 		r := returner{group: g, point: &s.Groups[g].Point, fix: &vessels[g].fix}
 		for source := range s.Voices(&s.Groups[g]) {
 			r.marks = append(r.marks, mark{source.Site, sites.strandOf(source).key})
-			if source.Broadcast {
+			if r.firm = r.firm || !associate.MayBeClutter(source); source.Broadcast {
 				r.sent = append(r.sent, source.MMSI)
 			}
 		}

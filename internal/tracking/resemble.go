@@ -32,7 +32,7 @@ func (g *gone) oddsOf(r *returner) float64 {
 		return 0
 	}
 	const longestShadowS = 60
-	if g.isInAShadow() && (seconds > longestShadowS || !within(nearM/2, driftMps+float64(g.speed()/8))) {
+	if g.isInAShadow() && (!r.firm || seconds > longestShadowS || !within(nearM/2, driftMps+float64(g.speed()/8))) {
 		return 0
 	}
 	odds, shared := g.oddsByMotion(then, seconds), g.labelsShared(r)

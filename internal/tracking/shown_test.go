@@ -2,11 +2,13 @@ package tracking_test
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/known"
+	"coastpic/internal/tracking/gaussian"
 )
 
 // No rule hides a vessel for long: a sure, lasting local track that moves as it states, and lies clear of every shown track, is shown.
@@ -288,5 +290,86 @@ func TestPairsThatKeepOneGapAndAreEachSeenByOneRadarAreAllShown(t *testing.T) {
 		w.radar(3000, w.boats[6:]...)
 		w.sail(60)
 		w.want("each boat", 30, 0.05, w.boats, w.hasTrack(isNear))
+	})
+}
+
+func TestAStuckFerryDoesNotBlankAReceiverThatRepeatsItsTable(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		w.launch(0, 2000, 12, 0).sending(mmsi1, 40)
+		for k := range uint32(3) {
+			w.launch(400*float64(k), 0, 0, 0).sending(mmsi1+1+k, 60)
+		}
+		table := make([]api.Report, len(w.boats))
+		w.site(coast.AIS, 0, -1000, func() []api.Report {
+			for k, b := range w.boats {
+				if w.nowS == 1 || k == 0 && w.nowS < 40 {
+					table[k] = w.fix(b)
+				}
+			}
+			table[0].SeenMs = 0
+			return slices.Clone(table)
+		})
+		w.want("the moored ships", 170, 0, w.boats[1:], w.hasTrack(isNear))
+	})
+}
+
+func TestABroadcastThatSailsOffUnseenFromItsAnchoredEchoIsDoubted(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		anchored := w.launch(0, 5000, 0, 0).sending(mmsi1, 30)
+		for k := range uint32(5) {
+			w.launch(2700*float64(k)-6000, 7000, 0, 3).sending(mmsi1+1+k, 10)
+		}
+		w.radar(-3000, w.boats...)
+		lie := w.launch(0, 5000, 0, 0).sending(mmsi1, 30)
+		w.receiver(2, w.boats[1:]...)
+		w.sail(80)
+		lie.U = w.between(0.5, 2.5)
+		w.sail(int(160 / lie.U))
+		w.want("a dispute, and a bound that holds", 100, 0.02, []*boat{anchored}, w.isNamedBy(func(b *boat, track *api.Track) bool {
+			return track.Flags&api.Disputed != 0 && isBounding(b, track)
+		}))
+	})
+}
+
+func TestAShipThatSinksAmidClutterDoesNotSailOnAsThat(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		const sinksS = 40
+		for k := range uint32(6) {
+			w.launch(4000*float64(k)-10_000, 3000, 0, 3).sending(mmsi1+k, 10)
+		}
+		afloat, radars, untilS := w.boats, []*sensor{newSensor(), newSensor()}, map[*boat]int64{}
+		var clutter []*boat
+		w.site(coast.AIS, 0, -1000, func() []api.Report {
+			fixes := []api.Report{}
+			for _, b := range afloat {
+				fixes = append(fixes, w.fix(b))
+			}
+			for _, b := range w.boats {
+				echo := &boat{Vector: w.noisy(b.Vector, 230, 2).mean, label: "c" + strconv.Itoa(len(untilS))}
+				clutter, untilS[echo] = append(clutter, echo), w.nowS+2+w.random.Int64N(10)
+			}
+			clutter = slices.DeleteFunc(clutter, func(b *boat) bool { return untilS[b] < w.nowS })
+			for _, b := range clutter {
+				b.E, b.N = b.E+b.U, b.N+b.V
+			}
+			return fixes
+		})
+		for k, radar := range radars {
+			radar.everyS = 1
+			w.site(coast.Radar, 5000*float64(k), -3000, func() []api.Report {
+				reports := w.look(radar, afloat)
+				for _, b := range clutter {
+					r := filter{b.Vector, gaussian.Matrix{0: 400, 4: 400, 7: 4, 9: 4}}.report(b.label)
+					r.Existence = 0.7
+					reports = append(reports, r)
+				}
+				return reports
+			})
+		}
+		w.sail(sinksS)
+		afloat = nil
+		w.sail(15)
+		sailsOn := w.isNamedBy(func(_ *boat, track *api.Track) bool { return track.SeenMs > msAt(sinksS+15) })
+		w.want("no sighting after it sank", 60, 0, w.boats, func(b *boat) bool { return !sailsOn(b) })
 	})
 }

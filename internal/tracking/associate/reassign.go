@@ -102,7 +102,7 @@ func (c *cluster) addRow(i int32) {
 		if others.Voices == 0 || alone && g == own || !revives && others.Standing == scene.Ended {
 			continue
 		}
-		if !others.Near(source, c.groups[g].Spread, gate) {
+		if !others.Near(source, c.groups[g].Spread, gate) || g != own && MayBeClutter(source) && c.isLostShip(&c.groups[g]) {
 			continue
 		}
 		if compared++; compared > mostCompared && g != own {
@@ -129,6 +129,20 @@ func isNews(source *scene.Source) bool {
 	const newForMs = 2000
 	return source.Former == none || source.Standing == scene.Current && source.AgeMs <= newForMs
 }
+
+// MayBeClutter reports whether a source is young, and doubted by its own site.
+func MayBeClutter(source *scene.Source) bool {
+	const sure, lastingMs = 0.9, 15_000
+	return source.MMSI == 0 && source.Existence < sure && source.HeldMs < lastingMs
+}
+
+// mayAllBeClutter reports whether nothing better still reports a group.
+func (c *cluster) mayAllBeClutter(g *scene.Group) bool {
+	return !slices.ContainsFunc(g.Members, func(i int32) bool { return c.Sources[i].Standing != scene.Ended && !MayBeClutter(&c.Sources[i]) })
+}
+
+// isLostShip reports whether a vessel with an MMSI may have sunk. If clutter could join it, it would sail on.
+func (c *cluster) isLostShip(g *scene.Group) bool { return g.Known != 0 && c.mayAllBeClutter(g) }
 
 // hasRoom reports whether a group can take a source beside others of its site. A receiver's labels are different
 // vessels if their MMSIs are, which matters where no other receiver hears them.

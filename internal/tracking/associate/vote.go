@@ -295,6 +295,9 @@ func (c *cluster) merge() (merged bool) {
 // and must not have been held apart from it by several sites that have since fallen silent about both.
 func (c *cluster) mayMerge(a, b *scene.Group) bool {
 	const several = 2
+	if c.isLostShip(a) && c.mayAllBeClutter(b) || c.isLostShip(b) && c.mayAllBeClutter(a) {
+		return false
+	}
 	if a.Standing == scene.Ended {
 		a, b = b, a
 	}
