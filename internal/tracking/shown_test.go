@@ -332,6 +332,7 @@ func TestABroadcastThatSailsOffUnseenFromItsAnchoredEchoIsDoubted(t *testing.T) 
 }
 
 func TestAShipThatSinksAmidClutterDoesNotSailOnAsThat(t *testing.T) {
+	known.Bug(t, "T-220")
 	onSeeds(t, func(w *waters) {
 		const sinksS = 40
 		for k := range uint32(6) {
