@@ -49,3 +49,5 @@ See `TestAFaultThatNothingWitnessesIsUncheckedAndBounded` and `TestFaultsThatThe
   Most are back within a third of what they had. See `TestStiffFiltersThatErrApartAreNotTakenForALoop`.
 - Receivers that understated three to five times, and claimed 2 m, were missed on seeds 32044, 32316 and 32566. The floor on fixes was set only by receivers that shared a dozen vessels. Now one vessel is enough (`vaguestFixM2`).
   So few seldom include a fresh fix, so on a quiet coast an honest receiver that claims under 3.8 m is mostly shown at that. A receiver that shares no vessel, or still claims over 4 m, gains no floor.
+
+**Still open.** On `random` 32682, up to 2.7% are outside their ellipses without `unchecked`. `TestTwoRadarsThatAreOutAlikeLeaveFewTracksOutsideUnflagged` is marked as expected to fail.

@@ -1,8 +1,11 @@
-# T-92 A few ids still change in silence (open)
+# T-92 A few ids changed in silence
 
-**How it shows.** A dark vessel has a new id that lists the old in neither `was` nor `maybe_was`, and is not `reacquired`.
+**Found by** the test of ids through outages.
 
-**Cause.** A part that rejoins its whole is not sought again, since most parts are only a ship's echoes. If it was a craft, it comes out under a new id.
-[Tracks that fade](../reacquired.md#tracks-that-fade) are mended.
+**How it showed.** A dark vessel had a new id that listed the old in neither `was` nor `maybe_was`, and was not `reacquired`.
 
-**Test.** `TestACraftThatWasListedAsAPartSaysWhichIDItHad` is marked as expected to fail.
+**Cause.** A part that rejoins its whole is not sought again, since most parts are only a ship's echoes. If it was a craft, it came out under a new id.
+
+**Fix.** A dark id that comes out of a track lists in `maybe_was` the ids that went into it.
+
+**Test.** `TestEveryIDThatAnOutagePutsOnAnotherVesselIsFlagged`, which no longer excuses such ids, failed without it. `TestACraftThatWasListedAsAPartSaysWhichIDItHad` has the first case.
