@@ -100,6 +100,7 @@ func name(vessels []vessel, links []link, forgotten []gone, s *scene.Scene, site
 				claims[g] = v.heed(finalName(v, &s.Groups[g], s, sites, final, now), now)
 			}
 		})
+		keepFormerIDsFromParts(claims, vessels)
 	}
 	claimGiven(claims, vessels, links, s, sites, now)
 	matched = claimForgotten(claims, vessels, forgotten, s, sites, now)
@@ -141,6 +142,23 @@ func name(vessels []vessel, links []link, forgotten []gone, s *scene.Scene, site
 		v.rename(id, v.namedMs, now.TimeMs)
 	}
 	return matched
+}
+
+// keepFormerIDsFromParts lets no part take up an id of the final's that revision 0 has shown ending in a whole vessel. Its note has gone with that.
+func keepFormerIDsFromParts(claims []claim, vessels []vessel) {
+	wanting := map[ID]int{}
+	for g := range vessels {
+		if v, id := &vessels[g], claims[g].id; v.wholeID != 0 && id != 0 && id != v.id {
+			wanting[id] = g
+		}
+	}
+	for h := 0; h < len(vessels) && len(wanting) > 0; h++ {
+		for _, former := range vessels[h].was {
+			if g, wanted := wanting[former]; wanted && vessels[h].shown && vessels[h].wholeID == 0 {
+				claims[g] = claim{vessels[g].id, vessels[g].namedMs, 0}
+			}
+		}
+	}
 }
 
 func noteRenamings(vessels []vessel, now *moment) {
