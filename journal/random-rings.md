@@ -11,7 +11,8 @@
 | | and the first four changes below | 5 | 2 | 2 | 32 |
 | second set | 18c5b366 | 27 | 2,993 | 7 | 22 |
 | | the first seven, before this set was read | 7 | 18 | 4 | 32 |
-FINALROW
+| | as kept; the eighth was made for this set | 4 | 0 | 4 | 32 |
+
 No honest ring was overconfident in any row.
 
 ## What was mended
@@ -26,6 +27,15 @@ No honest ring was overconfident in any row.
 8. A loop that had run away before the picture began never showed its gain. Its sensor is taken to be a poor one.
 
 The first four were not swept one by one.
+
+## Cost
+
+Over the second set's honest rings, the geometric mean of the area went from 1.67 to 2.04 times the least. Its median stayed at 1.4. Autoferry's sigma stayed at 5.4 m.
+A caught loop with no witness is far wider: `loop-3-of-3` has 44,000 times the oracle's area, for 85, and a median bound of 5.3 km, for 0.9. Nearly all of that area is the eighth change's.
+To ask it for a drift of 3.5 and a floor of 40 m gave 211 times, but two rings were overconfident again, one with gross errors.
+
+On seeds 7001 to 7003, 17 scenarios were held against 18c5b366, with all of the fusion's other fixes. Two limits are newly missed, and both were before the eight changes. Neither was traced.
+In `strait`, dark vessels have 1.208 times the oracle's area, for a limit of 1.2. In one seed of `loop-3-of-3`, the sites are `suspect` 49% of the time, for a limit of 95.
 
 ## What failed
 

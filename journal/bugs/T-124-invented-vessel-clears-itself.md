@@ -10,6 +10,8 @@
 
 **What failed.** The first half alone passed one seed of three, since it sailed on to where less was known of the others' views.
 
+**What is left.** In one of ten further scenes it was never disputed at all. That was not traced, and has no test yet.
+
 **Test.** `TestAnInventedVesselStaysDisputed`.
 
 **Cost.** A real craft that only one of three radars sees stays `disputed` too.
