@@ -109,9 +109,25 @@ type ceasings [len(kindsOfCall)]int64
 func (c *condition) take(call Call, nowMs int64) {
 	isCancel := func(s standingCall) bool { return s.Kind == api.CancelCall }
 	wasCancelled := slices.ContainsFunc(c.Calls, isCancel)
-	if c.Calls = c.Calls.with(call, nowMs); !wasCancelled && slices.ContainsFunc(c.Calls, isCancel) {
-		c.CeasedMs[gravity(api.CancelCall)] = nowMs
+	c.Calls = c.Calls.with(call, nowMs)
+	switch {
+	case call.Kind != api.CancelCall || wasCancelled:
+		return
+	case slices.ContainsFunc(c.Calls, isCancel):
+	case c.wasRaisedBefore(call): // it comes late, and shows that what passed for a repeat was a new call
+		for i := range c.Calls {
+			s := &c.Calls[i]
+			s.Untold = s.Untold || s.Kind != "" && s.TimeMs > call.TimeMs
+		}
+	default:
+		return
 	}
+	c.CeasedMs[gravity(api.CancelCall)] = nowMs
+}
+
+// wasRaisedBefore reports whether the open alert was raised with no message that was heard after a call.
+func (c *condition) wasRaisedBefore(call Call) bool {
+	return c.Alert != nil && !slices.ContainsFunc(c.Alert.Calls, func(heard api.HeardCall) bool { return heard.HeardMs > call.TimeMs })
 }
 
 // dropLapsed leaves a condition the calls that still stand. Without the caller's track, a status may only have passed out of hearing.

@@ -7,7 +7,8 @@
 **Cause.** Calls were mailed only within the site's range, and a list folded any later alert with the same words into an open one.
 
 **Fix.** Every sector gets every call. An alert has `after_ms`, and is not folded into one from before then, so lost mail does not hide it either. See [the design](../copies-of-a-call.md).
+The call was silent on one sector too, if the cancellation arrived after it. That now raises the new alert.
 
-**Test.** `TestACallAfterACancellationIsNewsWhicheverLettersAreLost`.
+**Test.** `TestACallAfterACancellationIsNewsWhicheverLettersAreLost` and `TestACallAfterACancellationIsNewsThoughTheCancellationComesLast`.
 
 **Cost.** Every sector logs every call, and holds its caller for ten minutes.

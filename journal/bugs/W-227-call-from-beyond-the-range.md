@@ -6,8 +6,8 @@
 
 **Cause.** Calls were mailed by the site's range, which says nothing of its radio's.
 
-**Fix.** Every sector gets every call.
+**Fix.** Every sector gets every call. `?bbox=` made the same mistake for a call without a position, and now allows at least 55 km.
 
-**Test.** `TestRandomCallsAreListedAlikeOnOneSectorAndOnTwo`, whose sites' ranges do not reach the border.
+**Test.** `TestRandomCallsAreListedAlikeOnOneSectorAndOnTwo`, whose sites' ranges do not reach the border, and `TestAnAddedSitesCallWithoutAPositionIsListedInItsWaters`.
 
 **Cost.** As for [W-220](W-220-call-after-a-cancellation.md).

@@ -173,7 +173,7 @@ func TestAnAddedSitesCallWithoutAPositionIsListedInItsWaters(t *testing.T) {
 	n.run(15)
 	n.sectors[0].Apply(n.nowMs()+600, sector.Record{Scan: &api.Scan{Site: added.ID, TimeMs: n.nowMs(), Calls: []api.Call{{Text: "MAYDAY"}}}})
 	n.run(1)
-	for box, want := range map[string]int{"-0.1,50.85,0.1,50.9": 1, "-0.1,50.1,0.1,50.2": 0} {
+	for box, want := range map[string]int{"-0.1,50.85,0.1,50.9": 1, "-0.1,50.55,0.1,50.6": 1, "-0.1,50.1,0.1,50.2": 0} {
 		if got := n.must("GET /v1/alerts?kind=distress&bbox="+box, "").Alerts; len(got) != want {
 			t.Errorf("%s has the alerts %+v, want %d", box, got, want)
 		}

@@ -318,3 +318,23 @@ func TestALateCopyStaysAcknowledgedWhileTheOtherSectorIsDown(t *testing.T) {
 		t.Errorf("the alerts are %q", gist(got))
 	}
 }
+
+func TestACallAfterACancellationIsNewsThoughTheCancellationComesLast(t *testing.T) {
+	for sectors := 1; sectors <= 2; sectors++ {
+		h, mayday := newHearing(t, sectors), api.Call{Kind: api.DSCCall, MMSI: 235000001, Text: "fire"}
+		h.run(2)
+		h.acknowledgeAll(h.hear("west", 0, mayday))
+		cancel := api.Call{Kind: api.CancelCall, MMSI: mayday.MMSI, HeardMs: h.nowMs()}
+		h.run(5)
+		h.hear("east", 0, mayday)
+		for repeats, site := range []string{"west", "east"} {
+			h.hear(site, 0, cancel)
+			h.run(2)
+			got := h.calls()
+			if len(got) != 1 || (got[0].Acknowledged == nil) != (repeats == 0) || len(got[0].AtLatest().Calls) != 1 {
+				t.Errorf("on %d sectors, once %s has sent it, the alerts are %q", sectors, site, gist(got))
+			}
+			h.acknowledgeAll(got)
+		}
+	}
+}

@@ -155,15 +155,16 @@ func (d *Desk) reaches(a *api.Alert, index int, sites func() []alerts.Site, box 
 	if len(a.Sites) > 1 && slices.ContainsFunc(layout.Sectors[index].Regions, overlaps) {
 		return true
 	}
-	ids, latest := a.Sites, a.AtLatest()
+	const radioM = 55_000 // 30 NM, whatever the range of the radar beside it
+	ids, latest, leastRangeM := a.Sites, a.AtLatest(), 0.0
 	if !latest.Located {
-		ids = []string{a.Witness}
+		ids, leastRangeM = []string{a.Witness}, radioM
 		for _, call := range latest.Calls {
 			ids = append(ids, call.Site)
 		}
 	}
 	return len(ids) > 0 && slices.ContainsFunc(sites(), func(site alerts.Site) bool {
-		inRange := box.Widened(site.RangeM) // the site may have been moved since
+		inRange := box.Widened(max(site.RangeM, leastRangeM)) // the site may have been moved since
 		return slices.Contains(ids, site.ID) && (inRange.Contains(site.Lat, site.Lon) || inRange.Contains(a.Lat, a.Lon))
 	})
 }
