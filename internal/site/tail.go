@@ -17,10 +17,11 @@ func endingLines(source io.Reader) io.ReadCloser {
 	lines, to := io.Pipe()
 	go func() {
 		var tail []byte
+		endsLines := false // and so is only stalled, perhaps before a time
 		for piece := make([]byte, mostFrameBytes); ; {
 			came := make(chan struct{})
 			var ending sync.WaitGroup
-			if endOfSentence.Match(tail) {
+			if !endsLines && endOfSentence.Match(tail) {
 				ending.Go(func() {
 					select {
 					case <-came:
@@ -36,7 +37,7 @@ func endingLines(source io.Reader) io.ReadCloser {
 				to.CloseWithError(readErr)
 				return
 			}
-			tail = append(tail, piece[:n]...)
+			tail, endsLines = append(tail, piece[:n]...), endsLines || bytes.ContainsAny(piece[:n], lineEndings)
 			tail = tail[max(bytes.LastIndexAny(tail, lineEndings)+1, len(tail)-longestLineBytes):]
 		}
 	}()

@@ -82,7 +82,9 @@ func (h *holder) hasPassed(p *position, sentMs int64) bool {
 	previous := &h.marks[max(0, len(h.marks)-2)].mark
 	switch {
 	case repeated: // a vessel at rest may truly send the same message again, but not once it has left
-		return min(math.Hypot(newest.offset(p)), math.Hypot(previous.offset(p))) > elsewhereM
+		const heardWithinMs = 35_000
+		leaving := h.position.speed >= stillSpeed && sentMs-h.sentMs < heardWithinMs
+		return leaving && min(math.Hypot(newest.offset(p)), math.Hypot(previous.offset(p))) > elsewhereM
 	case !h.isInWake(p):
 		return false
 	case p.second < noSecond && newest.second < noSecond && newest.second != previous.second:
@@ -110,9 +112,14 @@ func (h *holder) isInWake(p *position) bool {
 }
 
 // wasThereThen reports whether the holder may have been at a position in its wake at the second that this states, in some minute.
-// It may if that was before it was first heard.
+// It may if that was before it was first heard, or while it was not.
 func (h *holder) wasThereThen(p *position) bool {
-	const sameM, reckoningError = 30, 0.1
+	const sameM, reckoningError, gapMs = 30, 0.1, 45_000
+	for i := 1; i < len(h.marks); i++ {
+		if from, to := &h.marks[i-1], &h.marks[i]; to.sentMs-from.sentMs > gapMs && h.asternM(p, &from.mark) <= 0 && h.asternM(p, &to.mark) > 0 {
+			return true
+		}
+	}
 	return h.asternM(p, &h.marks[0].mark) > 0 && h.sentMs-h.marks[0].sentMs < longestLagMs/2 || slices.ContainsFunc(h.marks, func(m heardMark) bool {
 		afterS := math.Remainder(float64(p.second)-float64(m.second), 60)
 		eastM, northM := m.offset(p)

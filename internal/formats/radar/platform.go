@@ -31,11 +31,13 @@ type platform struct {
 type claim struct {
 	inARow map[string]int // by type of sentence, since one fix may come in several
 	lastMs int64
+	// It is doubted only after a fix that denied it, and then only once: one that is made again is no passing fault.
+	doubted bool
 }
 
 func (c *claim) note(made bool, sentenceType string, nowMs int64) {
 	if !made || c.inARow == nil {
-		c.inARow = map[string]int{}
+		c.inARow, c.doubted = map[string]int{}, !made
 	}
 	if c.lastMs = nowMs; made {
 		c.inARow[sentenceType]++
@@ -43,6 +45,10 @@ func (c *claim) note(made bool, sentenceType string, nowMs int64) {
 }
 
 func (c *claim) lapse() {
+	if !c.doubted || len(c.inARow) == 0 {
+		return
+	}
+	c.doubted = false
 	for _, fixes := range c.inARow {
 		if fixes >= sureAfterFixes {
 			return
