@@ -8,6 +8,8 @@
 
 **Fix.** An echo remembers the broadcast that lay at rest on it. If that sails off unseen where a radar watches, both are shown, and the broadcast is `disputed` and reaches the echo (`berth.go`).
 
+**What is left.** In the scene that showed it, no `spoof` alert is raised within 400 m.
+
 **Test.** `TestABroadcastThatSailsOffUnseenFromItsAnchoredEchoIsDoubted`.
 
 **Cost.** So is an honest yacht that radars miss, for up to 3 km from the buoy that it lay at.

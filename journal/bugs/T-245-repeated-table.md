@@ -6,6 +6,8 @@
 
 **Cause.** Any repeated fix was a sign that the receiver had hung.
 
-**Fix.** One counts only if it is overdue, or gives no `seen_ms`.
+**Fix.** That of a vessel at rest counts only if it is overdue, or gives no `seen_ms`.
+
+**What failed.** To excuse slow boats too missed a lone receiver that had really hung, with an ANEES of 6.
 
 **Test.** `TestAStuckFerryDoesNotBlankAReceiverThatRepeatsItsTable`.
