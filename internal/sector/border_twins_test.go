@@ -292,7 +292,7 @@ func TestABorderChangesNoVesselLinkNoteOrAlert(t *testing.T) {
 }
 
 func TestABorderChangesNothingForADarkVesselThatIsLostTwice(t *testing.T) {
-	known.Bug(t, "S-240")
+	known.Bug(t, "S-244")
 	for _, seed := range []uint64{1018, 1061, 1177} {
 		compareStrait(t, seed)
 	}

@@ -1,15 +1,10 @@
-# S-240 A border still changes what becomes of some dark vessels after an outage (open)
+# S-240 A vessel that returns on a border can be in neither live picture (open)
 
-**Found by** `TestABorderChangesNoVesselLinkNoteOrAlert`. Of the fresh seeds 1001 to 1200, 13 fail. None has an unflagged double, an unlinked id or another vessel's id.
+**Found by** an independent test of [S-107](S-107-shown-by-neither-sector.md)'s fix: for 10 s, with no fault. Of 16 fresh scenes of 24 vessels on a border, three hid one for 2 to 4 s, and one of those in finals too.
 
-| seeds | what differs from one sector | cause |
-| --- | --- | --- |
-| 8 | A dark vessel's note stays on its lost id. It had crossed in an outage of many minutes, and was lost again soon after | probably that the watch has forgotten the new track before a final links it |
-| 3, one of them among those | A `lost` alert is not raised | in a seed that we traced, the vessel was lost as it changed hands, so each watch took it for the other's |
-| 3 | A dark vessel that one radar sees again is missing for 1 to 5 s | in one, the sector's own final showed it 5 s later than its neighbour's. In another, its live steps rested on a title that was 229 s old |
+**Cause.** The live memory had given the vessel its old id back. A name from a final of 11 s before then replaced that with the neighbour's, whose own live memory had kept the old one.
 
-Seed 16 of `TestCallsAndActsOutlastAStorm` is alike: two overtaking sectors both show a vessel, and its note is on one of the two tracks.
+**Tried.** Such a name went only to a vessel that still had the id which it replaced. That mended the four scenes of the find, and none of the fresh ones.
+It was tried together with a fix of [S-241](S-241-open.md). A new vessel then stayed doubled for longer than `TestAVesselThatAppearsJustBeforeItCrossesIsShownOnceOrFlagged` allows, so both were taken out.
 
-**Tried.** [Four rounds of fixes](../unclaimed-vessels.md), from 35 straits of 40.
-
-**Test.** `TestABorderChangesNothingForADarkVesselThatIsLostTwice`, marked.
+**Test.** None of its own. [S-242](S-242-open.md)'s shows the same kind.

@@ -4,7 +4,7 @@
 
 **Cause.** In the three that we traced, a live memory had the whole ship under the id that the finals gave to a piece of it, and that id was the neighbour's.
 
-**Tried.** A live track in the sector's waters is now shown, under another id and with `border`, if the claim of its id has under half of its labels. That mended three of the seeds, and left 5 s of the fourth's 12.
+**Tried.** A live track in the sector's waters is now shown, under another id and with `border`, if the claim of its id has under half of its labels. That mended three of the seeds, and left 5 s of the fourth's 12. Of 30 fresh seeds, one then lacked a ship for 4 s, and one in a single final.
 Claims are 13 s older than a live step, so no rule on them can be exact. Live steps would have to tell each other what they show.
 
 **Test.** `TestBordersHideNoShipThoughTheMemoriesDifferOnItsPieces`, marked.
