@@ -364,3 +364,23 @@ Neither failure has been traced, and neither has a marked test.
 
 - **61016 breaks a row of safety,** in five repeats of five: live revisions list a report of ais-001, though a newer one was saved. It fails so at c1e47aeb too.
 - **61078** has no revision 0 of one second in r03, under a division, in three repeats of five. One run at c1e47aeb passed.
+
+## Simulated runs, from 7cafe838 to 242a3828
+
+An author of some of the changes made 943 of the 2,000 runs that were wanted. About 15 repeat a seed. The first rows ran on work in progress, near the commit that is named.
+
+| code | seeds from | runs | failed |
+| --- | --- | --- | --- |
+| after 7cafe838 | 70001 | 193 | 70191. Also 32 on the first form of the two strict rows, mostly for finals from before the cluster was founded |
+| before af7f43b1 | 71001 | 259 | 70191, 71110, 71174, 71247 |
+| af7f43b1 | 72001 | 216 | 72093, 72181 |
+| before 838b069a | 74001 | 26 | none |
+| 60cd33d9 | 75001 | 89 | 75053 |
+| 242a3828 | 76001 | 160 | 76004, 76022 |
+
+- **71110** is [H-230](bugs/H-230-a-new-half-denied-stored-pictures.md), and 72181 has its marks. **71174** is [S-231](bugs/S-231-a-stored-picture-had-another-order.md). Both are fixed.
+- **72093** is [H-231](bugs/H-231-open.md), and **75053** is S-232.
+- **70191, 71247, 76004 and 76022** have 97.9 to 98.3% inside the 99% ellipse, where 98.5 are asked. In the three that were read, the worst track is a beacon's, and the oracle has the same error.
+  The last two fail at 2d66f941 too. The limit is unchanged.
+- From the second row on, breaches of [the two strict rows](bugs/K-51-checks-that-could-not-fail.md) were shown, and are not counted as failures. At 242a3828 one run had any.
+- Seeds 1 to 4, which CI runs, passed 20 times each.

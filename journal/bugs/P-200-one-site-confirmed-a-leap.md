@@ -15,7 +15,9 @@
 
 **What failed (P-253).** At first such sites always counted against. An independent test of that fix showed that late sites then held a true correction of 6 s for good, while prompt ones got `retry`.
 `TestLateSitesDoNotHoldBackALeapThatEveryClockShows` has that case.
+One slow clock then did the same for a step of 3 s (P-271), so they now count only against a leap of over 5 s: `TestOneSlowClockAndLateSitesDoNotHoldBackASmallCorrection`.
 
 **What remains.** If every node's clock leaps by 5 to 10 s, one fast site still confirms it. A true correction on a coast of late sites and one prompt one gives the same clocks and scans.
+And the cost: a true correction of 5 to 10 s on such a coast waits until the last clock is corrected too, or for `confirm-time`.
 
 Found by an independent test of 18c5b366, whose script was not kept.

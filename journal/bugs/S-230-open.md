@@ -8,4 +8,6 @@
 
 Seeds 71030, 71057, 71102 and 71173 broke the row too, and passed after the fixes of divisions and mail. Seed 70019 was the checker's fault: it took a final that it had not read for one that heard all.
 
+Seeds 75017, 75039, 75051 and 76053 broke the row later, and were not read.
+
 **Test.** `TestNoFinalSaysUnheardAfterABriefOutageOfAllNodes`, marked.

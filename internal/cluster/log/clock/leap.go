@@ -102,7 +102,8 @@ func (c *Clock) Witness(site string, timeMs int64) error {
 		l.sight(site, sighting{timeMs, now, !tooEarly})
 	case tooEarly:
 		return nil
-	case !needsLeap && after(l.to-lateBy) && !l.disputed: // it fits both too, and so counts only beside a clock that keeps the old time
+	case !needsLeap && after(l.to-lateBy) && (!l.disputed || l.to-l.from <= longestStep):
+		// It fits both too, and so counts only against a leap that could do harm, and that some clock disputes.
 	default:
 		l.sight(site, sighting{timeMs, now, needsLeap && after(l.to-lateBy)})
 	}

@@ -262,3 +262,12 @@ func TestLateSitesDoNotHoldBackALeapThatEveryClockShows(t *testing.T) {
 		v.requireAhead("no scan rules it out", right)
 	})
 }
+
+func TestOneSlowClockAndLateSitesDoNotHoldBackASmallCorrection(t *testing.T) {
+	withVoters(t, func(v *voters) {
+		const right = 3 * time.Second
+		v.ahead, v.sites = [3]time.Duration{right, right, 0}, map[string]time.Duration{"prompt": right, "a": right - 2*time.Second, "b": right - 6*time.Second}
+		v.run(10 * time.Second)
+		v.requireAhead("no scan rules it out", right)
+	})
+}
