@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"coastpic/internal/sleep"
 )
 
 const (
@@ -56,31 +54,14 @@ func stream(ctx context.Context, conn *net.TCPConn, batches *latest[[]byte], m m
 	go func() { _, _ = io.Copy(io.Discard, conn) }()
 	// A reader tells of room in its buffer only when it is asked.
 	_ = conn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 30})
-	var room readersRoom
+	room := readersRoom{offeredBytes: func() int { return offeredBytes(conn) }}
 	for batch := range coming {
 		_ = conn.SetWriteDeadline(time.Now().Add(writeTimeout))
 		written, err := conn.Write(batch)
 		if m.bytes.Add(float64(written)); err != nil || awaitSent(conn) != nil {
 			return
 		}
-		room.awaitRead(ctx, conn, len(batch))
-	}
-}
-
-// readersRoom follows the window that a reader's TCP offers. That shrinks as batches pile up in its own buffer, which may hold half a minute of them.
-type readersRoom struct{ greatestBytes int }
-
-// awaitRead waits until little more than the last batch is unread. A window may shrink for other reasons, so this drops nobody.
-func (r *readersRoom) awaitRead(ctx context.Context, conn *net.TCPConn, batchBytes int) {
-	const slackBytes, lookEvery = 4 << 10, 100 * time.Millisecond
-	for until := time.Now().Add(writeTimeout); ; {
-		offered := offeredBytes(conn)
-		if offered > r.greatestBytes || time.Now().After(until) {
-			r.greatestBytes = offered
-		}
-		if r.greatestBytes-offered <= 2*batchBytes+slackBytes || !sleep.For(ctx, lookEvery) {
-			return
-		}
+		room.awaitRead(ctx, len(batch))
 	}
 }
 
