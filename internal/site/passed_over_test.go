@@ -3,6 +3,7 @@ package site
 import (
 	"fmt"
 	"io"
+	"math"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -193,6 +194,19 @@ func TestALateCopyOfABeaconsPositionDoesNotMoveItsCallBack(t *testing.T) {
 	}
 	if lats[1] <= lats[0] || lats[2] != lats[1] {
 		t.Errorf("its calls are at %v", lats)
+	}
+}
+
+func TestABeaconsCallsKeepTheirPositionsBesideOneThatIsStampedAsOld(t *testing.T) {
+	var w distressWatch
+	for i := range int64(4) { // fresh, old, and a repeat of each
+		nowMs, old := placesBeganMs+2000*i, i%2
+		at := placeAt(0, -1300*float64(old), 0, 0)
+		tag := fmt.Append(nil, "c:", nowMs/1000-900*old)
+		call, _ := w.hear(fmt.Appendf(nil, `\%s*%02X\%s`, tag, nmea.Checksum(tag), ownWord(broadcastOf(970010001, at, 14, 0, 0), 0)), nowMs)
+		if math.Abs(call.Lat.Value-at.Lat) > 1e-5 {
+			t.Errorf("call %d states %v, and is put at %v", i, at.Lat, call.Lat.Value)
+		}
 	}
 }
 

@@ -15,12 +15,12 @@ type Listener struct {
 	nextMs    int64 // from a $PGHP, for the message that follows it
 	// A text has no position, and its sender may have no track. These are the senders' last, since Forget was called and before that.
 	positions [2]map[uint32]*whereabouts
-	drifts    [2]map[uint32][]mark // where each beacon has been, oldest first
+	drifts    [2]map[uint32][]driftMark // where each beacon has been, oldest first
 }
 
 // Forget drops the positions that were heard before it was last called.
 func (l *Listener) Forget() {
-	l.positions, l.drifts = [2]map[uint32]*whereabouts{nil, l.positions[0]}, [2]map[uint32][]mark{nil, l.drifts[0]}
+	l.positions, l.drifts = [2]map[uint32]*whereabouts{nil, l.positions[0]}, [2]map[uint32][]driftMark{nil, l.drifts[0]}
 }
 
 func (l *Listener) read(message bits, heardMs int64) (api.Call, bool) {
@@ -30,7 +30,7 @@ func (l *Listener) read(message bits, heardMs int64) (api.Call, bool) {
 	case call.Located():
 		p, _ := message.position()
 		if l.notePosition(call.MMSI, &p, heardMs); found {
-			l.keepFromGoingBack(&call, &p)
+			l.keepFromGoingBack(&call, &p, heardMs)
 		}
 	case call.Kind == api.TextCall:
 		l.locate(&call, heardMs)
@@ -38,19 +38,26 @@ func (l *Listener) read(message bits, heardMs int64) (api.Call, bool) {
 	return call, found
 }
 
+// driftMark is a beacon's position, and when it was first heard there.
+type driftMark struct {
+	mark
+	heardMs int64
+}
+
 // keepFromGoingBack is for a relay's late copy of a beacon's position. That is still a call, but from where the beacon has drifted since.
-func (l *Listener) keepFromGoingBack(call *api.Call, p *position) {
+func (l *Listener) keepFromGoingBack(call *api.Call, p *position, heardMs int64) {
 	const mostMarks, farthestDriftM = 100, 1500
 	if l.drifts[0] == nil {
-		l.drifts[0] = map[uint32][]mark{}
+		l.drifts[0] = map[uint32][]driftMark{}
 	}
 	drift := l.drifts[0][call.MMSI]
 	if drift == nil {
 		drift = l.drifts[1][call.MMSI]
 	}
-	if p.second >= noSecond || !slices.Contains(drift, p.mark()) {
-		drift = append(drift[max(0, len(drift)-mostMarks):], p.mark())
-	} else if last := drift[len(drift)-1]; math.Hypot(last.offset(p)) < farthestDriftM { // or it may be a namesake
+	if p.second >= noSecond || !slices.ContainsFunc(drift, func(m driftMark) bool { return m.mark == p.mark() }) {
+		drift = append(drift[max(0, len(drift)-mostMarks):], driftMark{p.mark(), heardMs})
+		slices.SortStableFunc(drift, func(a, b driftMark) int { return cmp.Compare(a.heardMs, b.heardMs) })
+	} else if last := drift[len(drift)-1]; last.heardMs <= heardMs && math.Hypot(last.offset(p)) < farthestDriftM { // or it may be a namesake
 		call.Lat, call.Lon = api.Some(last.lat), api.Some(last.lon)
 	}
 	l.drifts[0][call.MMSI] = drift
