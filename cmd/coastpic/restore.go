@@ -58,8 +58,9 @@ func restore(cmd *cobra.Command, from, dir string) error {
 	} else if lacks != nil {
 		return lacks
 	}
-	if err := logbook.Join(filepath.Join(from, logbook.CopyDir), filepath.Join(dir, logbook.RestoredDir)); err != nil {
-		return err
+	lostEntries := logbook.Join(filepath.Join(from, logbook.CopyDir), filepath.Join(dir, logbook.RestoredDir))
+	if lostEntries != nil && !errors.Is(lostEntries, logbook.ErrDamaged) {
+		return lostEntries
 	}
 	flaws := copyHistory(cmd, func(progress func()) (archive.Copied, error) {
 		return archive.Restore(cmd.Context(), archive.In(from), archive.In(dir), progress)
@@ -67,6 +68,7 @@ func restore(cmd *cobra.Command, from, dir string) error {
 	if _, found := archive.ClusterOf(archive.In(dir)); !found || flaws != nil && !errors.Is(flaws, archive.ErrIncomplete) {
 		return errors.Join(lacks, flaws)
 	}
+	flaws = errors.Join(flaws, lostEntries)
 	if lacks = errors.Join(lacks, checkHasEverySector(from)); lacks != nil {
 		return fmt.Errorf("%w\nThe rest is restored. To go on without what is missing, start the nodes and run coastpic found", errors.Join(lacks, flaws))
 	}

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/cluster/mirror"
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/coast"
@@ -44,7 +46,7 @@ func init() {
 				_, damage := mirror.ReadEither(dir)
 				err = errors.Join(err, damage, checkHasEverySector(dir), archive.CheckChains(archive.In(dir)))
 			}
-			return err
+			return errors.Join(err, logbook.Check(filepath.Join(dir, logbook.CopyDir)))
 		},
 	}
 	cmd.Flags().StringVar(&coastPath, "coast", "", "the coast `file` that the cluster ran with")

@@ -5,18 +5,13 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"path/filepath"
-	"slices"
-	"strings"
 	"time"
 
 	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/log"
-	"coastpic/internal/cluster/wholefile"
 	"coastpic/internal/sleep"
 )
 
@@ -47,54 +42,6 @@ func parseRecord(record log.Entry) (l line, isEntry bool) {
 }
 
 func idOf(record log.Entry) string { return fmt.Sprint(record.StampMs, "-", record.Sequence) }
-
-// filesIn returns the names of a copy's files, oldest first.
-func filesIn(dir string) (names []string, _ error) {
-	files, err := disk.ReadDir(dir)
-	for _, file := range files {
-		if strings.HasSuffix(file.Name(), suffix) {
-			names = append(names, file.Name())
-		}
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
-	return names, err
-}
-
-// readLines passes over those that are damaged. A file that does not exist has none.
-func readLines(path string) ([]string, error) {
-	text, err := disk.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
-	return slices.DeleteFunc(strings.Split(string(text), "\n"), func(line string) bool { return !json.Valid([]byte(line)) }), err
-}
-
-// addLines gives a file those that it lacks. They begin with their times, and so sort by those.
-func addLines(path string, lines []string) error {
-	kept, err := readLines(path)
-	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(kept, lines))))
-	if err != nil || slices.Equal(all, kept) {
-		return err
-	}
-	return wholefile.Write(path, []byte(strings.Join(all, "\n")+"\n"))
-}
-
-// Join adds one copy's entries to another, and takes none away.
-func Join(from, to string) error {
-	names, err := filesIn(from)
-	for _, name := range names {
-		source, target := filepath.Join(from, name), filepath.Join(to, name)
-		ours, sourceErr := disk.Stat(source)
-		if theirs, err := disk.Stat(target); cmp.Or(sourceErr, err) == nil && ours.Size() == theirs.Size() {
-			continue
-		}
-		lines, readErr := readLines(source)
-		err = cmp.Or(err, readErr, addLines(target, lines))
-	}
-	return err
-}
 
 // copier keeps one node's copy of one lineage of the log.
 type copier struct {
@@ -157,7 +104,7 @@ func (c *copier) copyThrough(ctx context.Context, last uint64) error {
 		}
 		if l, isEntry := parseRecord(record); isEntry {
 			text, _ := json.Marshal(l) // it has only strings and numbers
-			lines = append(lines, string(text))
+			lines = append(lines, withSum(string(text[:len(text)-1])))
 			c.restoring.see(l)
 		}
 	})
