@@ -82,6 +82,7 @@ func (m *Memory) Advance(second Second) (next *Memory, changed []api.Alert) {
 
 	s := newScene(fleet, sensors, book.Zones(Now))
 	s.calls, s.waters, s.inherited, s.displacedM = second.Calls, second.Within, second.Inherited, second.DisplacedM
+	s.countOrphans()
 	s.conditions = resume(m.Conditions, fleet)
 	s.conditions.sector, s.merged = second.Sector, second.Merged
 	s.reportForgotten(second.Forgotten + fleet.forgotten)

@@ -15,8 +15,8 @@ type Handover struct {
 	Open    []OpenAlert      `json:"open"`
 	Vessels []HandedVessel   `json:"vessels"` // in order of id
 	Lost    []api.LostVessel `json:"lost"`    // oldest first
-	// Renamed has the former ids of the vessels that are shown.
-	Renamed []identity.Transfer `json:"renamed,omitempty"`
+	// Register is passed on whole. A list of former ids would not say which of two merged vessels had each. No release stored it.
+	Register identity.Register `json:"-"`
 	// Linked means that the book says what each act has replaced. The first version's did not.
 	Linked bool `json:"linked,omitempty"`
 }
@@ -48,7 +48,7 @@ type HandedVessel struct {
 
 // Handover returns the alerts and lost vessels that lie within some waters, and all the acts.
 func (m *Memory) Handover(within func(lat, lon float64) bool) Handover {
-	h := Handover{Book: m.Book, Linked: true}
+	h := Handover{Book: m.Book, Register: m.Register, Linked: true}
 	h.Book.Raised = slices.DeleteFunc(slices.Clone(m.Raised), func(a *api.Alert) bool { return !within(a.Lat, a.Lon) })
 	concerned := map[string]bool{} // tracks' ids, and MMSIs
 	for _, c := range m.Conditions {
@@ -61,11 +61,7 @@ func (m *Memory) Handover(within func(lat, lon float64) bool) Handover {
 		concerned[formatMMSI(note.MMSI)] = true // so that a namesake is still known for one
 	}
 	for i := range m.Vessels {
-		v := &m.Vessels[i]
-		if was := m.Register.Former(v.ID); len(was) > 0 {
-			h.Renamed = append(h.Renamed, identity.Transfer{ID: v.ID, Was: was})
-		}
-		if v.MMSI != 0 && (concerned[v.ID] || concerned[formatMMSI(v.MMSI)]) {
+		if v := &m.Vessels[i]; v.MMSI != 0 && (concerned[v.ID] || concerned[formatMMSI(v.MMSI)]) {
 			h.Vessels = append(h.Vessels, v.handed())
 		}
 	}
@@ -105,7 +101,7 @@ func (h Handover) SwitchedOff() map[string]uint32 {
 
 // Resume returns the memory of a watch that takes over at a time.
 func (h Handover) Resume(timeMs int64) *Memory {
-	m := &Memory{TimeMs: timeMs, Book: h.Book}
+	m := &Memory{TimeMs: timeMs, Book: h.Book, Register: h.Register}
 	if !h.Linked {
 		m.Book = h.Book.linked()
 	}
@@ -117,9 +113,6 @@ func (h Handover) Resume(timeMs int64) *Memory {
 		v := vessel{ID: l.ID, Fix: l.State, SeenMs: l.SeenMs, Dark: l.Dark, MMSI: l.MMSI, Particulars: l.Particulars}
 		m.Register.Import(l.ID, l.Was, l.LostMs)
 		m.Lost = append(m.Lost, &lost{Vessel: v, LostMs: l.LostMs, ReturnedAs: l.ReturnedAs})
-	}
-	for _, v := range h.Renamed {
-		m.Register.Import(v.ID, v.Was, timeMs)
 	}
 	for _, open := range h.Open {
 		c := condition{Subject: subject{api.AlertDistress, open.Tracks, open.Place}, HeldMs: timeMs, Caller: open.Caller, FixMs: open.FixMs, Calls: open.Calls}

@@ -41,12 +41,14 @@ type sensors struct {
 	all     []sensor
 	places  map[string]int32
 	unnamed []int // by site: the vessels without an MMSI that it holds
+	orphans []int // by site: the vessels that other sites let go of too, as it broke
 }
 
 func watchSensors(before []sensor, second Second) *sensors {
 	s := &sensors{timeMs: second.TimeMs, sites: second.Sites, places: make(map[string]int32, len(second.Sites))}
 	s.all = make([]sensor, len(second.Sites))
 	s.unnamed = make([]int, len(second.Sites))
+	s.orphans = make([]int, len(second.Sites))
 	copy(s.all, before)
 	for i, site := range second.Sites {
 		s.places[site.ID] = int32(i)
@@ -191,12 +193,33 @@ func (s *sensors) overrule(t *api.Track) (heard bool) {
 	return heard
 }
 
+// countOrphans notes the vessels that nobody has held since the break of their deepest site.
+func (s *scene) countOrphans() {
+	count := func(v *vessel) {
+		for _, w := range [...]*witness{&v.Sighted, &v.Heard} {
+			if w.Others[0] == 0 || s.timeMs-w.TimeMs <= currentMs {
+				continue
+			}
+			if beforeMs := s.sensors.all[w.Site].BrokeMs - w.TimeMs; -currentMs <= beforeMs && beforeMs <= freshMs {
+				s.sensors.orphans[w.Site]++
+			}
+		}
+	}
+	for i := range s.vessels {
+		count(&s.vessels[i])
+	}
+	for _, l := range s.lost {
+		count(&l.Vessel)
+	}
+}
+
 // lookouts yields the sites of a witness that work now, and have a place well inside their range.
+// If many vessels went with the deepest site, the others were only passing on its tracks.
 func (s *sensors) lookouts(w witness, at point) iter.Seq2[string, *sensor] {
 	return func(yield func(string, *sensor) bool) {
 		for _, site := range [...]int32{w.Site, w.Others[0] - 1, w.Others[1] - 1, w.Others[2] - 1} {
 			looks := w.TimeMs != 0 && site >= 0 && s.all[site].WorkingMs != 0 && s.sites[site].mast().distanceM(at) <= usefulRange*s.sites[site].RangeM
-			if looks && !yield(s.sites[site].ID, &s.all[site]) {
+			if looks && (site == w.Site || s.orphans[w.Site] <= relaysFrom) && !yield(s.sites[site].ID, &s.all[site]) {
 				return
 			}
 		}

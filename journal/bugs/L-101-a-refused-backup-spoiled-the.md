@@ -1,4 +1,4 @@
-# L-101 A refused backup spoiled the good one
+# L-101 (also R-1) A refused backup spoiled the good one
 
 **Found by** an independent test of the log.
 

@@ -1,4 +1,4 @@
-# L-102 A gateway honoured an earlier cluster's tokens
+# L-102 (also R-3) A gateway honoured an earlier cluster's tokens
 
 **Found by** an independent test of the log.
 

@@ -1,4 +1,4 @@
-# L-106 A failed restore let nodes found an empty cluster
+# L-106 (also R-4) A failed restore let nodes found an empty cluster
 
 **Found by** an independent test of the log.
 

@@ -10,6 +10,9 @@
 A dark vessel gets that second chance only if its sites sent 8 s of scans without it before their break. Otherwise each one that came back unrecognised from an outage would be called lost.
 Counting any site in nominal range was rejected: a radar behind a headland would call every vessel lost when its neighbour died.
 
+**Attacked (W-261).** When a receiver died whose feed a neighbour passed on, that neighbour accused every ship of `ais_off`. If over four vessels go with their deepest site, the others now bear no witness, for `lost` too.
+Up to four can still be accused so, since for a few ships the input is that of true switch-offs (`TestASiteThatOnlyPassedOnADeadOnesShipsAccusesNone`).
+
 **Cost.** 72 bytes for each vessel. `coastpic drill` on seeds 9101 and 9102, with the fix of [W-58](W-58-small-lies-alert-late.md) too:
 
 | | before | after |
