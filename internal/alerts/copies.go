@@ -91,6 +91,11 @@ func isEchoOf(earlier, a *api.Alert) bool {
 		!slices.ContainsFunc(a.Calls, func(c api.HeardCall) bool { return !slices.Contains(earlier.Calls, c) })
 }
 
+// areOnNamesakes reports whether two alerts lie at different vessels. Each sector gives a call without a position to its own track of that MMSI.
+func areOnNamesakes(earlier, a *api.Alert) bool {
+	return len(earlier.Tracks) > 0 && len(a.Tracks) > 0 && !liesWith(earlier, a)
+}
+
 func endOf(a *api.Alert) int64 { return cmp.Or(a.EndedMs, Now) }
 
 // liesWith reports whether a later alert gives no other position than an earlier one.

@@ -113,11 +113,11 @@ func (f *Fold) add(a api.Alert) *copies {
 	return c
 }
 
-// covers reports whether a later alert is of the same call: the very same messages raised it, or else it tells nothing
-// beyond a copy that was still open, of the same place, and the caller had not fallen silent or cancelled in between.
+// covers reports whether a later alert is of the same call: the very same messages raised it, and not on another vessel, or else
+// it tells nothing beyond a copy that was still open, of the same place, and the caller had not fallen silent or cancelled in between.
 func (c copies) covers(a *api.Alert) bool {
 	first := &c[0]
-	if first.Rank <= a.Rank && isEchoOf(first, a) {
+	if first.Rank <= a.Rank && isEchoOf(first, a) && !slices.ContainsFunc(c, func(one api.Alert) bool { return areOnNamesakes(&one, a) }) {
 		return true
 	}
 	if first.RaisedMs <= a.AfterMs && first.RaisedMs < a.RaisedMs {

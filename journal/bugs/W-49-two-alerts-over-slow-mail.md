@@ -13,6 +13,8 @@ We also gave both halves of a divided sector every call, for fear that one lay i
 **What is left.** Before it is acknowledged, a call's listed id can change once, as the second sector answers. A copy that is raised after the acknowledgement has none of its own. It is listed as unacknowledged while the other sector does not answer:
 `TestALateCopyStaysAcknowledgedWhileTheOtherSectorIsDown` is expected to fail. Acknowledgements by mail would mend that, and are [not built](../copies-of-a-call.md).
 
+If one sector hears a cancellation, another the next call, and both letters between them are lost, no new alert is raised (W-262): `TestACallAfterACancellationThatOnlyAnotherSectorHeardIsNews` is expected to fail.
+
 **Late copies.** One also came back when it outlasted the first alert ([W-222](W-222-copies-of-cleared-calls.md)), or had ended while its ship sailed a kilometre on. It is now folded if it was raised on the ship's way: `TestALateCopyDoesNotComeBackAsItsShipSailsOn`.
 
 **Tests.** `TestACallHasOneAlertThoughTheMailIsSlow`, `TestTwentyCallersThatTwoSectorsHearHaveTwentyAlerts` and `TestTwentyCallsAreListedWithinTwoSecondsAndOnceEachThroughAPowerCut`.

@@ -217,6 +217,21 @@ func TestACallAfterACancellationIsNewsWhicheverLettersAreLost(t *testing.T) {
 	}
 }
 
+func TestACallAfterACancellationThatOnlyAnotherSectorHeardIsNews(t *testing.T) {
+	known.Bug(t, "W-262")
+	h, mayday := newHearing(t, 2), api.Call{Kind: api.DSCCall, MMSI: 235000001, Text: "fire"}
+	h.launch(0.3, "east")
+	h.run(8)
+	h.hear("west", 0, mayday)
+	h.acknowledgeAll(h.hear("east", 0, mayday))
+	h.hearUnmailed("west", api.Call{Kind: api.CancelCall, MMSI: mayday.MMSI})
+	h.hearUnmailed("east", mayday)
+	h.run(3)
+	if got := h.calls(); !slices.ContainsFunc(got, func(a api.Alert) bool { return a.Acknowledged == nil && a.EndedMs == 0 }) {
+		t.Errorf("the alerts are %q", gist(got))
+	}
+}
+
 func TestCopiesOfClearedCallsNeitherComeBackNorFillTheList(t *testing.T) {
 	for _, late := range []bool{false, true} {
 		h := newHearing(t, 2)
