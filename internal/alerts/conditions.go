@@ -42,6 +42,7 @@ type condition struct {
 	// An earlier release kept only the last of scans' calls, and when it came. See adoptCalls.
 	Message   Call
 	MessageMs int64
+	AdoptedMs int64 `json:",omitzero"` // when that became a set
 	// It has been graver than its alert says in each step from the first of these times to the second.
 	WorseSinceMs, WorseMs int64
 	EasedMs               int64 // since when it has been milder than its alert says, or 0

@@ -64,7 +64,7 @@ func newDistress(s *scene) *distress {
 	d := &distress{scene: s, byVoice: map[Caller]int{}, byTrack: map[string][]int{}, byNumber: map[uint32][]int{}, heard: map[int]hearing{}}
 	for place := range s.conditions.all {
 		if c := &s.conditions.all[place]; c.Subject.Kind == api.AlertDistress && c.Subject.Place != overflow {
-			c.adoptCalls()
+			c.adoptCalls(s.timeMs)
 			c.dropLapsed(s.timeMs)
 			d.index(place)
 		}

@@ -110,6 +110,10 @@ func (c *condition) take(call Call, nowMs int64) {
 	isCancel := func(s standingCall) bool { return s.Kind == api.CancelCall }
 	wasCancelled := slices.ContainsFunc(c.Calls, isCancel)
 	c.Calls = c.Calls.with(call, nowMs)
+	for i := range c.Calls {
+		s := &c.Calls[i]
+		s.Untold = s.Untold && !c.mayHaveHad(s.Call, nowMs)
+	}
 	switch {
 	case call.Kind != api.CancelCall || wasCancelled:
 		return
@@ -189,12 +193,18 @@ func (all standingCalls) withoutLeast() standingCalls {
 	return all
 }
 
+// mayHaveHad reports whether a call is a status that an earlier release would not have kept beside a graver call, and that cannot have lapsed since.
+func (c *condition) mayHaveHad(call Call, nowMs int64) bool {
+	return c.AdoptedMs != 0 && nowMs-c.AdoptedMs <= endAfterMs[api.AlertDistress] &&
+		call.Kind == "" && c.Alert != nil && gravity(call.kind()) < gravity(c.Alert.Caller.Kind)
+}
+
 // adoptCalls gives a set to a condition that an earlier release stored.
-func (c *condition) adoptCalls() {
+func (c *condition) adoptCalls(nowMs int64) {
 	if c.FixMs != 0 || c.Alert == nil || c.Alert.Caller == nil {
 		return
 	}
-	c.FixMs = cmp.Or(c.Message.TimeMs, c.HeldMs)
+	c.FixMs, c.AdoptedMs = cmp.Or(c.Message.TimeMs, c.HeldMs), nowMs
 	statuses := map[string]uint8{api.AdriftCall: statusNotUnderCommand, api.AgroundCall: statusAground, api.BeaconCall: statusBeaconActive}
 	cause := Call{Caller: c.Caller, TimeMs: c.Alert.RaisedMs, Kind: c.Alert.Caller.Kind, Text: c.Alert.Caller.Text}
 	if status, isStatus := statuses[cause.Kind]; isStatus {
