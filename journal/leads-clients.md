@@ -27,3 +27,10 @@ Old and new agents lost none of 200 calls through kills, a full outage and a rol
 - A renewal's window that is finished after "Sign out" signs the desk in again.
 
 Nobody has yet tried the console on several sectors or across midnight, feeds on several sectors, or a full disk under the spool.
+
+## At 4eb16de0
+
+- A ferry that moors and falls quiet during a 40 s break of all sites raises `lost`. That is a price of W-224's fix.
+- By reading: the further words for distress match ships' names, such as SOCORRO, in any safety text.
+- By reading: a reader may switch every 3 s between two nodes that each lack another region. The console ignores `Missing-Regions`.
+- No independent test has tried the client's new window on long or thin links.

@@ -8,3 +8,4 @@ It did not try `skip` on a real panic, gateways, cut links, pauses, expiry or a 
 - Going back to 18c5b366 with every node killed misses mail.
 - One restore of seven was not ready in 50 s, under a load near 600: "only [n3] can say whether the cluster is new".
 - By reading: a gateway keeps its revocations across a restore, but not newer tokens. An administrator's token that was replaced after the backup then leaves none that works there.
+- By reading, at 4eb16de0: a second restore from one folder logs the logbook's older entries twice.

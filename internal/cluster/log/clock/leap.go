@@ -98,6 +98,7 @@ func (c *Clock) Witness(site string, timeMs int64) error {
 	needsLeap := after(l.from+earlyBy) && !tooEarly
 	switch {
 	case l.back() && !tooEarly && after(l.from-lateBy): // it may only be late, and so fits both times
+	case l.back() && c.set && after(l.from+earlyBy): // it fits neither. After a stop, though, the true time is later than both
 	case l.back():
 		l.sight(site, sighting{timeMs, now, !tooEarly})
 	case tooEarly:

@@ -271,3 +271,12 @@ func TestOneSlowClockAndLateSitesDoNotHoldBackASmallCorrection(t *testing.T) {
 		v.requireAhead("no scan rules it out", right)
 	})
 }
+
+func TestASiteThatFitsNeitherTimeDoesNotHoldBackACorrection(t *testing.T) {
+	withVoters(t, func(v *voters) {
+		const right = -4 * time.Second
+		v.ahead, v.sites = [3]time.Duration{right, right, right}, map[string]time.Duration{"prompt": right, "fast": time.Hour}
+		v.run(30 * time.Second)
+		v.requireAhead("no scan speaks for the kept time", right)
+	})
+}
