@@ -9,5 +9,6 @@
 | 70ca806f | 385; stopped after 14 minutes | "the page's decoder reads the same picture…" | by reading: it took 9 s, and an old view is of rounded tracks. It now asks for the view first, with the same assertions |
 | | | "a vessel's card shows no note of another vessel…" | a merge got 503, and that test does not ask again. Why it got that was not traced |
 | | | `TestAGatewayLearnsOfRevocationsAfterAnAdmit` | the test gives nodes 3 s to start, and `admit` rightly refused while one still checked its disk |
+| 7a05eb4d | 140; stopped after 6 minutes | five tests | the disk was full, mostly of Go's cache for a dozen checkouts |
 
 The tree of two earlier sets of changes that CI refused is in the history as 86153a0a. Its fixes have been taken singly. Its features have not.
