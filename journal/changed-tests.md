@@ -105,7 +105,7 @@ and no test that had passed was marked. The verdicts come from reading, except w
 | --- | --- |
 | a clock's step back; an overdue picture | They demanded P-203 and P-102, and now demand one other answer each |
 | a broadcast that has leapt and crosses in silence | Final 345 may have it in either sector, but exactly once. Final 348 must have it in the east |
-| the desk's storm, and a restore at any point | Their mail gained timeouts, and the storm's a real outbox. Seeds and comparisons are the same |
+| the desk's storm, and a restore at any point | Their mail gained timeouts, and the storm's a real outbox. The seeds are the same. The restore now picks the cuts that it expects by version, and still wants them equal |
 | the client's window | The same links and limits. The test of a call sets a small window, where it caused one |
 | the console's decoder | It asks for the view first, since an old one is read from [rounded tracks](../docs/history.md). Its limits are the same |
 | recomputed finals | They get the mail of a division and of a late outage, and end the rules as a replica does. Digests must still be equal |
@@ -115,3 +115,8 @@ and no test that had passed was marked. The verdicts come from reading, except w
 
 **Stricter:** `maybe_was` stands for `was` only after a gap; an id that was merged in an outage is not excused; trimming is tried with damage after the offer; old files are damaged at every byte;
 a border has 40 outages for 5; dark vessels' notes must outlast a restore; a panic in a request fails a live test. The tests of S-72, T-62 and W-58 lost their marks, and kept their limits.
+
+A second review, by reading, covered the rest up to 91c26ba5, and found no limit, timing or seed loosened. Two tests check less:
+
+- `bubble/guards_test.go` wants 200 of a plain `/v1/coast` at a node that is cut off, since 503 was A-220. It still wants 503 of what `apply-sites` reads.
+- `client/window_test.go` hands the window its link's round trip, and so does not check how that is measured.

@@ -6,4 +6,4 @@
 
 **Cause.** `isClaimedForAnother` compares a live track's labels with a claim that is 13 s older. Any turnover of over half of them passes for a piece of a hull.
 
-**Why it stands.** Undoing that fix would hide ships again, and a flagged double is the lesser harm. Not tried: asking that the other labels be claimed under another id, since new labels say nothing. It has no test yet.
+**Why it stands.** Undoing that fix would hide ships again, and a flagged double is the lesser harm. Not tried: asking that the other labels be claimed under another id, since new labels say nothing. `TestABoatThatIsRenumberedAsItCrossesIsShownOnce` is marked.

@@ -7,4 +7,4 @@ The `lost` alert ends, and the boat gets the note, unconfirmed. On one sector th
 
 **Cause.** `heirsOf` in `sector/border/lost.go` takes such a match for 30 minutes, and `hearOfAlerts` drops `Maybe` from what was found.
 
-**Not tried:** bounding both by `longestShadowMs` when the match is only by motion. It has no test yet.
+**Not tried:** bounding both by `longestShadowMs` when the match is only by motion. `TestADarkBoatOverTheBorderEndsNoSearchAfterFiveMinutes` is marked.
