@@ -10,5 +10,7 @@
 | | | "a vessel's card shows no note of another vessel…" | a merge got 503, and that test does not ask again. Why it got that was not traced |
 | | | `TestAGatewayLearnsOfRevocationsAfterAnAdmit` | the test gives nodes 3 s to start, and `admit` rightly refused while one still checked its disk |
 | 7a05eb4d | 140; stopped after 6 minutes | five tests | the disk was full, mostly of Go's cache for a dozen checkouts |
+| e9915401 | 90; stopped after 5 minutes, for a newer commit | nothing by then | |
+| 29d6c79e | alone | nothing | |
 
 The tree of two earlier sets of changes that CI refused is in the history as 86153a0a. Its fixes have been taken singly. Its features have not.
