@@ -26,9 +26,11 @@ func (a indexed) compare(b indexed) int {
 	return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.batch, b.batch))
 }
 
-func openScansOf(batches []*Batch, sites int) []openScans {
+// openScansOf leaves out the batches up to a final. A live step gets only some of those, and the final memory has the newest.
+func openScansOf(batches []*Batch, sites int, finalMs int64) []openScans {
 	all := make([]openScans, sites)
 	for site, own := range bySite(batches, sites) {
+		own = slices.DeleteFunc(own, func(b *Batch) bool { return b.TimeMs <= finalMs })
 		all[site] = openScans{own, sync.OnceValue(func() []indexed { return indexOf(own) })}
 	}
 	return all

@@ -147,3 +147,19 @@ func TestARedrawKeepsLabelsThatAreExchangedAsALateScanComes(t *testing.T) {
 		t.Errorf("second 23 has %d sources, want 6", sources)
 	}
 }
+
+// Belated mail gives a live step reports that have closed, but not the later ones that have closed too.
+func TestARedrawPrefersNoBelatedReportToANewerOne(t *testing.T) {
+	s := newSea(t)
+	s.run(10, func() { s.report(receiver, ship{mmsi: mmsi1}) })
+	s.run(15, nil)
+	s.reportAt(4, "ais", ship{mmsi: mmsi1})
+	s.report(receiver, ship{mmsi: mmsi1})
+	var seconds []int64
+	for track := range tracking.Advance(s.live, s.final, s.second(s.nowS)).Redraw(msAt(20), everywhere) {
+		seconds = append(seconds, (track.Sources[0].TimeMs-msAt(0))/1000)
+	}
+	if !slices.Equal(seconds, []int64{10}) {
+		t.Errorf("second 20 rests on the reports of seconds %v, and the newest is of second 10", seconds)
+	}
+}

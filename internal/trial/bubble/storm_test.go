@@ -69,7 +69,6 @@ func TestNoFinalSaysUnheardAfterABriefOutageOfAllNodes(t *testing.T) {
 
 func TestRevisionsHoldWhatWasSavedBetweenADivisionAndAnOutage(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "S-232")
 	bubble.Test(t, func(t *testing.T) { strike(t, 75053, stillBroken...) })
 }
 
