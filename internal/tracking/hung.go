@@ -1,5 +1,7 @@
 package tracking
 
+import "coastpic/internal/coast"
+
 // hasHung reports whether a site's scans have stopped bringing news. It would not see a vessel come, turn or go.
 func (s *site) hasHung() bool {
 	return s.motion.frozen || s.hasAlwaysHung() || s.motion.idleMs > staleMs/2
@@ -8,4 +10,153 @@ func (s *site) hasHung() bool {
 // HasHung reports that of a site, by its place in the step's sites.
 func (s *Step) HasHung(site int) bool {
 	return site < len(s.memory.sites) && s.memory.sites[site].hasHung()
+}
+
+// motion notices a tracker that has hung, and sends its last tracks again under new times.
+type motion struct {
+	stuck               int32 // the evidence of that, since a track last moved
+	pause               int32 // the most such evidence that it has given in a short pause, and then moved on
+	run                 int32 // the scans in a row in which its tracks moved, before this pause or up to now, up to steadyRun
+	repeatsMs           int32 // the longest that one of its tracks has stood still between two looks
+	idleMs              int32 // for how long most of its tracks have been idle
+	frozenUntilMs       int64 // the time of its last scan that said nothing, which a revision may still read
+	hasMoved, manyMoved bool  // one of its tracks has, and several at once
+	frozen              bool  // its reports say nothing about now
+}
+
+const severalVessels = 3
+
+// A scan in which several vessels are stuck counts for this many in which one or two are. Three such show that a tracker has hung.
+const severalStuck, hungFrom = 5, 3 * 5
+
+// A site may repeat its positions for this long before its first new look.
+const firstLook = 15 * severalStuck
+
+// A site whose tracks do not move in this many scans in a row repeats its positions between looks, or rounds them coarsely.
+const steadyRun = 3
+
+// note takes in a scan: how many of its vessels under way have moved, and how many have not.
+func (m *motion) note(moving, stuck int) {
+	const longestPause, longestLook = 10 * severalStuck, 30 * severalStuck
+	switch {
+	case moving > 0:
+		if m.stuck <= longestPause || m.isFitful() && m.stuck <= longestLook {
+			m.pause = max(m.pause, m.stuck)
+		}
+		if m.stuck > 0 {
+			m.run = 0
+		}
+		m.run = min(m.run+1, steadyRun)
+		m.stuck, m.hasMoved, m.manyMoved = 0, true, m.manyMoved || moving >= severalVessels
+	case stuck >= severalVessels:
+		m.stuck += severalStuck
+	case stuck > 0:
+		m.stuck++
+	}
+}
+
+// noteLook takes in a strand that is about to move on.
+func (m *motion) noteLook(t *strand) {
+	if t.slip.stuckMs <= t.report.pauseMs() {
+		m.repeatsMs = max(m.repeatsMs, t.slip.stuckMs)
+	}
+}
+
+func (m *motion) isFitful() bool { return m.hasMoved && m.run < steadyRun }
+
+// patience is the evidence from which a site is called hung: twice its longest pause. One that moves only by fits may not yet have made that.
+func (m *motion) patience() int32 {
+	if m.isFitful() {
+		return max(firstLook, 2*m.pause)
+	}
+	return max(hungFrom, 2*m.pause)
+}
+
+// judge calls a site frozen only if its own tracks, or the coast's, are known to move. Until then its stuck tracks are widened.
+func (m *motion) judge(tracksMove bool, newestMs int64) {
+	if m.frozen = (tracksMove || m.hasMoved) && m.stuck >= m.patience(); m.frozen {
+		m.frozenUntilMs = newestMs
+	}
+}
+
+// hasFrozen reports whether a strand is left out because its site has hung.
+func (s *site) hasFrozen(t *strand) bool { return s.motion.frozen && !t.livesOn }
+
+// vitality is what one strand says of whether its site has hung.
+type vitality struct {
+	unmoved bool // its newest report has just the place of the one before
+	livesOn bool // it has moved since its site seemed to hang, as a fix does that a hung radar passes on
+}
+
+// note takes in whether a report has a new place. Revisions read a frozen site's reports for a while after it has recovered.
+func (v *vitality) note(moved bool, m *motion, now *moment) {
+	if v.unmoved = !moved; m.stuck > 0 {
+		v.livesOn = v.livesOn || moved
+	} else if m.frozenUntilMs < now.overMs() {
+		v.livesOn = false
+	}
+}
+
+// signsOfLife counts some of a scan's tracks that have a new place.
+type signsOfLife struct {
+	moving int  // those under way
+	stirs  bool // any of the rest
+}
+
+// noteMotion takes in what the reports say of whether the site has hung.
+func (s *stitcher) noteMotion() {
+	var own, fixes signsOfLife
+	stuck, repeats := 0, false
+	for at, k := range s.continues {
+		h, r, life := &s.heard[at], s.heard[at].reading(), &own
+		if k == none {
+			own.stirs = own.stirs || isCall(r.Status) || isBeacon(r.MMSI)
+			continue
+		}
+		if r.MMSI != 0 && s.described.Kind != coast.AIS {
+			life = &fixes
+		}
+		switch t := &s.site.strands[k]; {
+		case r.isStuckAt(t.report):
+			stuck++
+		case !r.isStill():
+			life.moving++
+			s.site.motion.noteLook(t)
+		case h.key == t.key && !r.liesAt(t.report):
+			life.stirs = true
+		case r.Cov == t.report.Cov && (!r.isAtRest() || h.batch.TimeMs-r.SeenMs > patienceMs(mooredBroadcastMs)):
+			repeats = true
+		}
+	}
+	if own != (signsOfLife{}) || fixes != (signsOfLife{}) && !s.hasStuckEchoes() {
+		own = signsOfLife{own.moving + fixes.moving, own.stirs || fixes.stirs}
+	}
+	if own.stirs || s.described.Kind == coast.AIS && !repeats && 0 < stuck && stuck < severalVessels && s.mayStillHear() {
+		stuck = 0
+	}
+	if own.stirs && own.moving == 0 {
+		s.site.motion.stuck = 0
+	}
+	s.site.motion.note(own.moving, stuck)
+}
+
+// hasStuckEchoes reports whether more than one of the site's own tracks is stuck. The fixes that it passes on then say nothing for it.
+func (s *stitcher) hasStuckEchoes() bool {
+	return s.countHeld(func(t *strand) bool { return t.report.MMSI == 0 && t.slip.stuckMs > t.report.pauseMs() }) > 1
+}
+
+// mayStillHear reports whether a receiver has a vessel that is not stuck. A transponder can stick by itself, and its moored
+// neighbours may have nothing new to say for minutes.
+func (s *stitcher) mayStillHear() bool {
+	return s.countHeld(func(t *strand) bool { return !t.unmoved || t.report.isAtRest() }) > 0
+}
+
+// countHeld counts some of the strands that the site still reports. A scan may have only a few of them.
+func (s *stitcher) countHeld(counts func(*strand) bool) (count int) {
+	for k := range s.site.strands {
+		if t := &s.site.strands[k]; counts(t) && !t.superseded && s.site.endMs(t, s.described) >= s.site.newestMs {
+			count++
+		}
+	}
+	return count
 }

@@ -26,10 +26,10 @@ const noisyFrom = 5
 // note takes in a report, which has moved by some step beyond its velocity, after an earlier step at some rate. The last proof of noise is a step that
 // takes back the one before: a filter that settles, and a scripted track that is moved aside, keep one direction.
 func (i *idleness) note(from, to *Reading, stepM [2]float64, lastMps [2]float32, gapMs int32) {
-	const ofClaim, ofWay = 0.1 * 0.1, 0.01 * 0.01 // the last is for another model of the Earth
-	const plainly = 4                             // so that rounding which may pass for idleness is no noise
+	const ofClaim = 0.1 * 0.1
+	const plainly = 4 // so that rounding which may pass for idleness is no noise
 	seconds := float64(gapMs) / 1000
-	slackM2 := min(from.roundingM2(), to.roundingM2()) + float64(ofClaim*min(100, to.claimedM2())) + float64(ofWay*to.speed2()*seconds*seconds)
+	slackM2 := to.reckoningM2(from, seconds) + float64(ofClaim*min(100, to.claimedM2()))
 	backM2 := -seconds * (float64(stepM[0]*float64(lastMps[0])) + float64(stepM[1]*float64(lastMps[1])))
 	switch moved := (gaussian.Vector{E: stepM[0], N: stepM[1]}).LengthM2() > slackM2; {
 	case backM2 > plainly*slackM2, moved && to.isFreshFixAfter(from, lastMps):
@@ -269,6 +269,9 @@ func (l siteList) hungStrands(now *moment) (hung hungStrands) {
 	for number := range l {
 		for k := 0; k < len(l[number].strands) && l[number].motion.frozen; k++ {
 			t := &l[number].strands[k]
+			if t.livesOn {
+				continue
+			}
 			point := now.pointOf(t.report, 0, 0)
 			hung.index.Add(&point, int32(len(hung.strands)))
 			hung.strands = append(hung.strands, t)

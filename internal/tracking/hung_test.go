@@ -1,0 +1,80 @@
+package tracking_test
+
+import (
+	"slices"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+)
+
+func (w *waters) hasNoTrack(b *boat) bool { return len(w.tracksOf(b)) == 0 }
+
+func (w *waters) wantHung(site int, want bool) {
+	w.Helper()
+	if got := w.step.HasHung(site); got != want {
+		w.Errorf("in second %d, that site %d has hung is %v", w.nowS-1, site, got)
+	}
+}
+
+func TestATrackThatCoastsWithASlowlyGrowingEllipseIsDropped(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		sunk, radar, growth := w.launch(0, 3000, w.between(4, 8), w.between(-6, 6)), newSensor(), w.between(1.0005, 1.0015)
+		radar.everyS = 1
+		w.site(coast.Radar, 0, -3000, func() []api.Report {
+			if w.nowS < 60 {
+				return w.look(radar, w.boats)
+			}
+			track := radar.tracks[sunk]
+			track.mean = track.carried(1, 0).mean
+			track.cov.Scale(growth)
+			radar.tracks[sunk] = track
+			return []api.Report{track.report(sunk.label)}
+		})
+		w.sail(100)
+		w.want("no track", 30, 0, w.boats, w.hasNoTrack)
+	})
+}
+
+func TestAReceiverThatRepeatsItsTwoVesselsInTurnHasHung(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		w.launch(0, 3000, 6, 0).sending(mmsi1, 30)
+		w.launch(0, 4000, w.between(1, 6), 0).sending(mmsi1+1, 30)
+		var held [2]api.Report
+		w.site(coast.AIS, 0, -1000, func() []api.Report {
+			k := w.nowS % 2
+			if w.nowS < 40 {
+				held[k] = w.fix(w.boats[k])
+			}
+			return []api.Report{held[k]}
+		})
+		w.sail(80)
+		w.wantHung(0, true)
+		w.want("no track", 20, 0, w.boats, w.hasNoTrack)
+	})
+}
+
+func TestAHungRadarIsCalledSoThoughItPassesOnALiveFix(t *testing.T) {
+	for name, speed := range map[string]float64{"moored": 0, "under way": 5} {
+		t.Run(name, func(t *testing.T) {
+			onSeeds(t, func(w *waters) {
+				seen, radar := []*boat{w.launch(0, 3000, 6, 0), w.launch(0, 4000, 0, 4)}, newSensor()
+				sender := w.launch(0, 6000, speed, 0).sending(mmsi1, 30)
+				radar.everyS = 1
+				var echoes []api.Report
+				w.site(coast.Radar, 0, -3000, func() []api.Report {
+					if live := w.look(radar, seen); w.nowS < 40 || w.nowS > 100 {
+						echoes = live
+					}
+					return append(slices.Clone(echoes), w.fix(sender))
+				})
+				w.sail(10)
+				w.want("the sender", 70, 0, []*boat{sender}, w.hasTrack(isNear))
+				w.wantHung(0, true)
+				w.want("no track", 15, 0, seen, w.hasNoTrack)
+				w.want("the sender", 40, 0, []*boat{sender}, w.hasTrack(isNear))
+				w.wantHung(0, false)
+			})
+		})
+	}
+}
