@@ -23,6 +23,7 @@ type Second struct {
 	Acts   []api.Act  // the operators' that take effect now, in the log's order
 	Calls  []Call     // for help, that no step has read
 	Merged Merged
+	Absent []Absentee
 	Adrift []string // the ids of the vessels that a neighbour has seen lose command
 	// SwitchedOff is the same for those that it has heard stop broadcasting.
 	SwitchedOff []string

@@ -72,7 +72,9 @@ func (b Book) withActs(acts []api.Act, f *fleet) Book {
 			b.writeOver(place, f.register)
 		case act.Kind == api.Undo:
 			b.strikeOut(act.Undoes, act.EffectMs)
-			b.restoreNotes(b.find(act.Undoes))
+			b.restoreUndone(b.find(act.Undoes))
+		case act.Kind == api.Split:
+			b.restoreSplit(e)
 		}
 	}
 	b.dropSpent()

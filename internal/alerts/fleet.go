@@ -24,7 +24,9 @@ type fleet struct {
 	claimed  func(id string) bool
 	// renamed gives the present id for each that went out of use, or was found again, in this step.
 	renamed map[string]string
-	// swallowed has those of them that went to a vessel with a past of its own, which may well be another.
+	// left has the ids that an undone merge has taken from a track in this step, for vessels that are lost.
+	left []string
+	// swallowed has those of the renamed that went to a vessel with a past of its own, which may well be another.
 	swallowed map[string]bool
 	byMMSI    map[uint32]int // a track that has it: one that broadcasts it, if any does
 	// namesakes are some of the other tracks that have it.
@@ -58,6 +60,7 @@ func followVessels(before *Memory, second Second, sensors *sensors) *fleet {
 	f.markSwitchedOff(second.SwitchedOff)
 	f.lostByID = sync.OnceValue(f.indexLost)
 	f.restoreParted(before.partingSides(f.timeMs))
+	f.loseAbsent(second.Absent)
 	return f
 }
 

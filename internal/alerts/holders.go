@@ -183,6 +183,9 @@ func (e *entry) line(register identity.Register) []string {
 // holderOf returns a note's holder after this step. The MMSI goes before the track, so that
 // a note finds its ship again after two tracks were confused, or after weeks at sea.
 func (f *fleet) holderOf(note *entry) (holder string, byMMSI bool) {
+	if id := f.register.Present(note.Vessel); slices.Contains(f.left, id) {
+		return id, false
+	}
 	for _, id := range note.line(f.register) {
 		if i, shown := f.place(id); shown {
 			if note.MMSI == 0 || f.vessels[i].MMSI == note.MMSI {

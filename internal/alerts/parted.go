@@ -1,21 +1,26 @@
 package alerts
 
-import "coastpic/api"
+import (
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/identity"
+)
 
 // Merged vessels keep their own ids, but a neighbouring sector is told only the track's, and so was an earlier release. When
 // such a merge ends, one vessel comes out under an id that nobody knows. The labels in the act say which it is.
 
-// partedForMs is how long it is known by those.
-const partedForMs = 30_000
+// PartedForMs is how long it is known by those.
+const PartedForMs = 30_000
 
 // partingSides returns the two tracks of each merge that has just been undone, or that a split has just followed.
 func (b *Book) partingSides(timeMs int64) (sides []api.Sighting) {
 	split := false
 	for e := range b.inForce(Now, api.Split) {
-		split = split || timeMs-e.EffectMs <= partedForMs
+		split = split || timeMs-e.EffectMs <= PartedForMs
 	}
 	for i := range b.Entries {
-		if e := &b.Entries[i]; e.Kind == api.Merge && (e.UndoneMs == 0 && split || e.UndoneMs != 0 && timeMs-e.UndoneMs <= partedForMs) {
+		if e := &b.Entries[i]; e.Kind == api.Merge && (e.UndoneMs == 0 && split || e.UndoneMs != 0 && timeMs-e.UndoneMs <= PartedForMs) {
 			sides = append(sides, e.Tracks...)
 		}
 	}
@@ -47,7 +52,7 @@ func (f *fleet) partedFrom(merged int, labels []api.ReportID) (place int, parted
 		return labelsShared(&f.tracks[i], labels) > 0 && positionOf(&f.tracks[i].State).distanceM(from) < radiusM
 	}
 	for i := range f.vessels {
-		if f.timeMs-f.vessels[i].BornMs <= partedForMs && takes(i, withinM) {
+		if f.timeMs-f.vessels[i].BornMs <= PartedForMs && takes(i, withinM) {
 			return i, true
 		}
 	}
@@ -57,4 +62,37 @@ func (f *fleet) partedFrom(merged int, labels []api.ReportID) (place int, parted
 		}
 	}
 	return 0, false
+}
+
+// Absentee is a vessel whose reports ended during a merge that has just been undone.
+type Absentee struct {
+	ID       string
+	Labels   []api.ReportID
+	Last     api.Fix
+	UndoneMs int64
+}
+
+// loseAbsent lists each absentee as lost where it was last reported. Until the undo, the merged track has stood for it.
+func (f *fleet) loseAbsent(absent []Absentee) {
+	for _, a := range absent {
+		if host, shown := f.place(f.register.Present(a.ID)); shown && !f.vessels[host].Foreign && !a.isIn(&f.tracks[host]) {
+			gone := &vessel{ID: a.ID, MMSI: a.Last.MMSI, BornMs: a.Last.TimeMs - establishedMs}
+			if v := &f.vessels[host]; v.Swallowed != nil && v.Swallowed.ID == a.ID {
+				gone = v.giveBack()
+			}
+			f.lost, f.left = append(f.lost, &lost{Vessel: *gone, LostMs: f.timeMs}), append(f.left, a.ID)
+			f.enter(identity.Left, a.ID, "")
+		}
+		for k, l := range f.lost {
+			if l.Vessel.ID == a.ID && l.Vessel.SeenMs <= a.UndoneMs && l.Vessel.SeenMs != a.Last.TimeMs {
+				f.lost[k] = new(*l)
+				f.lost[k].Vessel.Fix, f.lost[k].Vessel.SeenMs = a.Last.State, a.Last.TimeMs
+			}
+		}
+	}
+}
+
+// isIn reports whether the tracker itself takes a track for the vessel.
+func (a *Absentee) isIn(t *api.Track) bool {
+	return t.ID == a.ID || slices.Contains(t.Was, a.ID) || labelsShared(t, a.Labels) > 0
 }

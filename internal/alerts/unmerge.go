@@ -7,7 +7,7 @@ import (
 	"coastpic/api"
 )
 
-// A merged track shows both vessels' notes as one text, so an edit replaces both. If the merge is then undone, each vessel has
+// A merged track shows both vessels' notes as one text, so an edit replaces both. If the merge is then undone or split, each vessel has
 // its own note again. What the edit added stays on the track that it was written on, unconfirmed, since it may be about either.
 
 // restored is a note that an edit had replaced, and that stands again.
@@ -17,11 +17,34 @@ type restored struct {
 	FromMs int64  `json:"from_ms"`
 }
 
-// restoreNotes gives back the notes that a merge had brought together, once it is undone.
-func (b *Book) restoreNotes(merge *entry) {
-	if merge == nil || merge.Kind != api.Merge || merge.UndoneMs == 0 {
-		return
+// restoreUndone restores the notes of an act, which may be nil, if it is a merge that has been undone.
+func (b *Book) restoreUndone(act *entry) {
+	if act != nil && act.Kind == api.Merge && act.UndoneMs != 0 {
+		b.restoreNotes(act, act.UndoneMs)
 	}
+}
+
+// restoreSplit restores the notes of each merge whose two tracks a split puts on opposite sides.
+func (b *Book) restoreSplit(split *entry) {
+	leaning := func(merged api.Sighting) (towardsFirst int) {
+		for _, report := range merged.Reports {
+			if slices.ContainsFunc(split.Tracks[0].Reports, report.SameLabel) {
+				towardsFirst++
+			} else if slices.ContainsFunc(split.Tracks[1].Reports, report.SameLabel) {
+				towardsFirst--
+			}
+		}
+		return towardsFirst
+	}
+	for merge := range b.inForce(split.EffectMs, api.Merge) {
+		if leaning(merge.Tracks[0])*leaning(merge.Tracks[1]) < 0 {
+			b.restoreNotes(merge, split.EffectMs)
+		}
+	}
+}
+
+// restoreNotes gives back, from some time, the notes that a merge had brought together.
+func (b *Book) restoreNotes(merge *entry, timeMs int64) {
 	over := map[actKey][]*entry{} // by note: those from before the merge that it stands for
 	for _, e := range b.standingNotes(merge.EffectMs) {
 		over[e.key()] = []*entry{e}
@@ -38,7 +61,7 @@ func (b *Book) restoreNotes(merge *entry) {
 			return id != e.Tracks[0].ID && slices.ContainsFunc(merge.Tracks, func(side api.Sighting) bool { return side.ID == id })
 		}
 		if slices.ContainsFunc(over[e.key()], wasAnothers) {
-			e.restore(over[e.key()], merge.UndoneMs)
+			e.restore(over[e.key()], timeMs)
 		}
 	}
 }

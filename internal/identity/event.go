@@ -17,6 +17,8 @@ const (
 	Returned
 	// Lost means that its vessel is no longer remembered, so that its former ids need not be.
 	Lost
+	// Left means that its vessel is not the one that it had passed into after all, and is not shown.
+	Left
 )
 
 // Event is something that has happened to an id.

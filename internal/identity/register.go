@@ -32,6 +32,8 @@ func (r *Register) Apply(e Event) {
 		if r.Entries.get(e.ID).Into != "" {
 			r.link(e.ID, Link{Into: e.Other, FromMs: e.TimeMs})
 		}
+	case Left:
+		r.unlink(e.ID)
 	case Lost:
 		if r.Entries.get(e.ID).Into == "" {
 			for _, id := range r.Former(e.ID) {

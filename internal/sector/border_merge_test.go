@@ -5,13 +5,11 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
 // Two vessels are merged beyond the east's reach, and the merge is undone once they are in its waters.
 func TestAMergeThatIsUndoneBeyondABorderGivesBothIDsBack(t *testing.T) {
-	known.Bug(t, "K-19")
 	p := newPair(borderedCoast(), promptly)
 	var before []api.Track
 	for tenth := range 2400 {

@@ -59,7 +59,7 @@ func (r rulings) following(second *tracking.Second, within func(lat, lon float64
 	r = slices.Clone(r)
 	read := map[api.ReportID][]fix{}
 	for i := range r {
-		if r[i].holdsAt(second.TimeMs) {
+		if r[i].holdsAt(second.TimeMs) || r[i].isJustUndoneAt(second.TimeMs) {
 			r[i].follow(bySite, read, within)
 		}
 	}

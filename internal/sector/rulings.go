@@ -17,6 +17,8 @@ type ruling struct {
 	FromMs   int64             `json:"from_ms"`
 	UndoneMs int64             `json:"undone_ms"` // 0 unless it has been
 	Order    int64             `json:"order,omitempty"`
+	// IDs are those of a merge's two tracks. Earlier releases kept none.
+	IDs [2]string `json:"ids,omitzero"`
 	// Fixes are beside the parts' reports. If the act had none, they are empty until a final has followed them.
 	Fixes [2][]fix `json:"fixes,omitzero"`
 }
@@ -33,7 +35,11 @@ func (r rulings) with(act *api.Act) rulings {
 		}
 		parts := [2][]api.ReportID{act.Tracks[0].Reports, act.Tracks[1].Reports}
 		r = slices.DeleteFunc(slices.Clone(r), func(one ruling) bool { return slices.Contains(act.Replaces, one.Act) })
-		r = append(r, ruling{Split: act.Kind == api.Split, Parts: parts, Act: act.ID, FromMs: act.EffectMs, Order: act.Order, Fixes: firstFixes(act)})
+		added := ruling{Split: act.Kind == api.Split, Parts: parts, Act: act.ID, FromMs: act.EffectMs, Order: act.Order, Fixes: firstFixes(act)}
+		if !added.Split {
+			added.IDs = [2]string{act.Tracks[0].ID, act.Tracks[1].ID}
+		}
+		r = append(r, added)
 		slices.SortFunc(r, func(a, b ruling) int { return a.act().Compare(b.act()) })
 		return r.withinBound()
 	case api.Undo:
@@ -85,18 +91,50 @@ func (c *Cut) RulingsUsedMs() map[string]int64 {
 	return usedMs
 }
 
-func (r rulings) at(timeMs int64) (inForce []tracking.Ruling) {
-	for _, one := range r {
-		if !one.holdsAt(timeMs) {
+// isJustUndoneAt reports whether it is a merge whose vessels are still to be told apart by its labels.
+func (r *ruling) isJustUndoneAt(timeMs int64) bool {
+	return r.IDs[0] != "" && r.UndoneMs != 0 && r.UndoneMs <= timeMs && timeMs-r.UndoneMs <= alerts.PartedForMs
+}
+
+// at returns the rulings in force at a time, and the merges that have just been undone.
+func (r rulings) at(timeMs int64) (inForce []tracking.Ruling, undone []tracking.Unmerge) {
+	for i := range r {
+		if one := &r[i]; one.holdsAt(timeMs) {
+			inForce = append(inForce, one.forTracking())
+		} else if one.isJustUndoneAt(timeMs) {
+			undone = append(undone, tracking.Unmerge{Ruling: one.forTracking(), IDs: one.IDs})
+		}
+	}
+	return inForce, undone
+}
+
+func (r *ruling) forTracking() tracking.Ruling {
+	ruling := tracking.Ruling{Split: r.Split, Parts: r.Parts}
+	for part, fixes := range r.Fixes {
+		for _, t := range fixes {
+			ruling.Sequels[part] = append(ruling.Sequels[part], t.sequel())
+		}
+	}
+	return ruling
+}
+
+// absentAt returns the vessels of the merges that have just been undone, whose reports had ended while their partners' went on.
+func (r rulings) absentAt(timeMs int64) (absent []alerts.Absentee) {
+	newest := func(fixes []fix) fix {
+		return slices.MaxFunc(fixes, func(a, b fix) int { return cmp.Compare(a.TimeMs, b.TimeMs) })
+	}
+	for i := range r {
+		one := &r[i]
+		if !one.isJustUndoneAt(timeMs) || len(one.Fixes[0]) == 0 || len(one.Fixes[1]) == 0 {
 			continue
 		}
-		ruling := tracking.Ruling{Split: one.Split, Parts: one.Parts}
-		for part, fixes := range one.Fixes {
-			for _, t := range fixes {
-				ruling.Sequels[part] = append(ruling.Sequels[part], t.sequel())
+		for part, id := range one.IDs {
+			last, partners := newest(one.Fixes[part]), newest(one.Fixes[1-part])
+			if last.State != (api.State{}) && last.hasGapBefore(&partners) {
+				at := api.Fix{TimeMs: last.TimeMs, State: last.State, MMSI: last.MMSI}
+				absent = append(absent, alerts.Absentee{ID: id, Labels: one.Parts[part], Last: at, UndoneMs: one.UndoneMs})
 			}
 		}
-		inForce = append(inForce, ruling)
 	}
-	return inForce
+	return absent
 }

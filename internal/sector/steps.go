@@ -96,7 +96,7 @@ func (s *Sector) second(timeMs, standingsUntilMs int64, batches []acceptedBatch)
 		}
 	}
 	followed := s.watch.Rulings.following(&second, s.side.Holds)
-	second.Rulings = followed.at(timeMs)
+	second.Rulings, second.Unmerges = followed.at(timeMs)
 	return second, followed
 }
 

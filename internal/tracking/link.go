@@ -103,6 +103,41 @@ func keepLinkedIDs(links []link, vessels []vessel, awaited []gone, s *scene.Scen
 	}
 }
 
+// giveIDsBack gives each vessel of an undone merge the id that it had. Most have kept it. But one that outlasts its partner
+// has that one's, and one that has come from another sector has an id that was never shown.
+func giveIDsBack(links []link, vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
+	for k := range now.Unmerges {
+		undone := &now.Unmerges[k]
+		votes := [2]tally{undone.groupsOf(0, s, sites, now), undone.groupsOf(1, s, sites, now)}
+		for part := range votes {
+			g, partner := votes[part].winner(), votes[1-part].winner()
+			if g == none || !vessels[g].shown || linkWith(links, g) != none || partner != none && listedUnder(vessels, partner) == g {
+				continue
+			}
+			v, own, partners := &vessels[g], parseID(undone.IDs[part]), parseID(undone.IDs[1-part])
+			if (v.id == partners || v.shownAs != 0) && !slices.ContainsFunc(vessels, func(other vessel) bool { return other.id == own }) {
+				v.takeBack(own, &s.Groups[g], s, sites, now.TimeMs)
+			}
+			v.unlist(partners)
+		}
+	}
+}
+
+// takeBack gives a vessel an id, as if its strands had always been listed under that.
+func (v *vessel) takeBack(id ID, g *scene.Group, s *scene.Scene, sites siteList, nowMs int64) {
+	v.rename(id, v.namedMs, nowMs)
+	v.provisional = false
+	for _, i := range g.Members {
+		sites.strandOf(&s.Sources[i]).home = id
+	}
+}
+
+// unlist takes back the word that a vessel has had an id.
+func (n *naming) unlist(id ID) {
+	_ = slices.DeleteFunc(n.was[:], func(former ID) bool { return former == id }) // which clears the end
+	n.took = append([]takeover(nil), slices.DeleteFunc(slices.Clone(n.took), func(t takeover) bool { return t.id == id })...)
+}
+
 // lentIDs returns the ids that other vessels are drawn under, and so go on with.
 func (m *Memory) lentIDs() (ids []ID) {
 	for g := range m.vessels {

@@ -28,6 +28,14 @@ func (r *Ruling) sourcesOf(part int, s *scene.Scene, sites siteList, now *moment
 	}
 }
 
+// groupsOf counts the sources of one part of a ruling by their groups.
+func (r *Ruling) groupsOf(part int, s *scene.Scene, sites siteList, now *moment) (votes tally) {
+	for source := range r.sourcesOf(part, s, sites, now) {
+		votes.add(source.Group)
+	}
+	return votes
+}
+
 func (m *moment) siteNumber(id string) int {
 	return slices.IndexFunc(m.Sites, func(site coast.Site) bool { return site.ID == id })
 }
@@ -123,9 +131,7 @@ func ruledMerges(s *scene.Scene, sites siteList, now *moment) (merges [][2]int32
 	votes := make([][2]tally, len(now.Rulings)) // for groups
 	for k := range now.Rulings {
 		for part := range votes[k] {
-			for source := range now.Rulings[k].sourcesOf(part, s, sites, now) {
-				votes[k][part].add(source.Group)
-			}
+			votes[k][part] = now.Rulings[k].groupsOf(part, s, sites, now)
 		}
 	}
 	partedSince := func(merge int, a, b int32) bool {
