@@ -2,8 +2,6 @@
 
 An independent test at 137ba65c compared about 240 small scenes with 18c5b366, through `fuse`. It did not try divisions, corners of three sectors, loops, tight fleets or cut links. Each of these was seen on one seed.
 
-- A coasting track whose variance grows by only 0.1 to 0.2% a second passes for a measured one. A sunk vessel then sails on, with no `lost`. 18c5b366 dropped it.
-- A hung receiver with two vessels, or a hung radar that passes on one live fix, is no longer called hung. Its tracks stay for two minutes, within their bounds, with no `blind`.
 - A radar that slips off its only vessel gives a dark double in 99% of finals. It was 2%.
 - Three boats that leave three ships together are outside `bound_m` for 40% of the time. It was 100%.
 - At a border, finals showed a returning boat 12 s later than revision 0 did.

@@ -41,7 +41,7 @@ The reports there have a sigma of 600 m, so only the sites' votes kept the neigh
 The merged track shows both texts, so an edit replaces both. To undo the edit with the merge would lose an operator's words, and to share its lines out would be a guess.
 So both earlier notes stand again, and what the edit added stays on its track as `unconfirmed`. A line that was changed within counts as added. This follows from the acts alone, so every sector does the same.
 
-## What is left
+## When the link was not enough
 
-- A neighbouring sector is told only the track's id. After a crossing, and for a merge that an earlier release stored, the other vessel comes out under a new id, and the watch gives it its note and former id by its labels.
-- A split that parts a merged track gives each side its id, but does not restore notes that were edited meanwhile. An undo does.
+A vessel that outlasts its partner inherits that one's id, and a neighbouring sector is told only the track's. So [an undo gives the act's two ids back](bugs/W-107-vessel-leaves-a-merge.md).
+For a merge that an earlier release stored, the other vessel comes out under a new id, and the watch gives it its note and former id by its labels.
