@@ -88,8 +88,8 @@ type vitality struct {
 	livesOn bool // it has moved since its site seemed to hang, as a fix does that a hung radar passes on
 }
 
-// note takes in whether a report has a new place. Revisions read a frozen site's reports for a while after it has recovered.
-func (v *vitality) note(moved bool, m *motion, now *moment) {
+// noteMove takes in whether a report has a new place. Revisions read a frozen site's reports for a while after it has recovered.
+func (v *vitality) noteMove(moved bool, m *motion, now *moment) {
 	if v.unmoved = !moved; m.stuck > 0 {
 		v.livesOn = v.livesOn || moved
 	} else if m.frozenUntilMs < now.overMs() {
