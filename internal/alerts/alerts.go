@@ -36,6 +36,8 @@ type Second struct {
 	// Owns tells the sector's tracks from its neighbours', and Within its waters from theirs. If they are nil, all are its own.
 	Owns   func(*api.Track) bool
 	Within func(lat, lon float64) bool
+	// Leaves, unless it is nil, tells the tracks that are about to leave the sector's reach.
+	Leaves func(*api.Track) bool
 	// Precedes reports whether the sector comes before the one that owns a neighbour's track. It is needed with Owns.
 	Precedes func(*api.Track) bool
 	// Claimed tells the ids that a neighbour has given for its tracks, from those that only this sector knows. It is needed with Owns.

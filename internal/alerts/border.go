@@ -13,13 +13,20 @@ import (
 // private one here, until a notice has brought its own.
 
 // markForeign notes which vessels are a neighbour's.
-func (f *fleet) markForeign(owns func(*api.Track) bool) {
+func (f *fleet) markForeign(second Second) {
 	for i := range f.tracks {
-		v := &f.vessels[i]
-		v.Foreign = owns != nil && !owns(&f.tracks[i])
-		v.Private = v.Foreign && !f.claimed(v.ID)
+		v, t := &f.vessels[i], &f.tracks[i]
+		seenAbroad := v.wasSeenAbroad()
+		v.Foreign = second.Owns != nil && !second.Owns(t)
+		if t.Flags&api.Coasting == 0 || v.BornMs == f.timeMs {
+			seenAbroad = v.Foreign || second.Leaves != nil && second.Leaves(t)
+		}
+		v.Private, v.ChangesHands = v.Foreign && !f.claimed(v.ID), v.Foreign != seenAbroad
 	}
 }
+
+// wasSeenAbroad reports whether a vessel was a neighbour's when it was last measured, or was leaving the sector's reach. It is then not missed here.
+func (v *vessel) wasSeenAbroad() bool { return v.Foreign != v.ChangesHands }
 
 // takeAliases gives neighbours' vessels the ids that they had beyond this sector's sight, so that those still lead to
 // them once they have changed hands.
@@ -41,9 +48,12 @@ func (f *fleet) joinFromAbroad(second Second) {
 		return
 	}
 	remembered := sync.OnceValue(f.indexLost)
-	join := func(id, heir string, sure bool) {
+	isGone := func(id string) bool {
 		_, shown := f.place(id)
-		if i, found := f.place(f.register.Present(heir)); found && !shown && f.register.Present(id) == id && remembered()[id] == nil {
+		return !shown && f.register.Present(id) == id && remembered()[id] == nil
+	}
+	join := func(id, heir string, sure bool) {
+		if i, found := f.place(f.register.Present(heir)); found && isGone(id) {
 			if f.rename(identity.Renamed, id, i); !sure || f.timeMs-f.vessels[i].BornMs > oldestMs {
 				f.vessels[i].reacquire(f.timeMs)
 			}
@@ -55,8 +65,14 @@ func (f *fleet) joinFromAbroad(second Second) {
 		if e.Kind == identity.Joined && second.Shared(e.ID) {
 			join(e.ID, e.Other, true)
 		}
+		e.Candidates = slices.Clone(e.Candidates)
+		for k, c := range e.Candidates { // an heir may have been too fleeting to be remembered
+			if at := slices.IndexFunc(second.Heirs, func(t identity.Transfer) bool { return t.ID == c.ID }); at >= 0 && remembered()[c.ID] == nil {
+				e.Candidates[k].ID = second.Heirs[at].Was[0]
+			}
+		}
 		// An id that only stood in for a neighbour's, and is forgotten, is no rival to that.
-		e.Candidates = slices.DeleteFunc(slices.Clone(e.Candidates), func(c identity.Candidate) bool { return !second.Shared(c.ID) && remembered()[c.ID] == nil })
+		e.Candidates = slices.DeleteFunc(e.Candidates, func(c identity.Candidate) bool { return !second.Shared(c.ID) && remembered()[c.ID] == nil })
 		events = append(events, e)
 	}
 	for _, e := range f.returns(events) {
@@ -66,18 +82,22 @@ func (f *fleet) joinFromAbroad(second Second) {
 	}
 	for _, heir := range second.Heirs {
 		join(heir.Was[0], heir.ID, false)
+		// After an outage the finals' word can come when the vessel is lost again.
+		if id := heir.Was[0]; remembered()[heir.ID] != nil && isGone(id) {
+			f.enter(identity.Renamed, id, heir.ID)
+		}
 	}
 }
 
-// markFound ends the search for the lost vessels that have turned up in other sectors.
+// markFound ends the search for the lost vessels that have turned up in other sectors since they were last seen.
 func (f *fleet) markFound(found []identity.Transfer) {
-	heirs := map[string]string{}
+	heirs := map[string]identity.Transfer{}
 	for _, track := range found {
-		heirs[track.Was[0]] = track.ID
+		heirs[track.Was[0]] = track
 	}
 	for k := 0; k < len(f.lost) && len(heirs) > 0; k++ {
-		if l := f.lost[k]; heirs[l.Vessel.ID] != "" {
-			f.lost[k] = &lost{l.Vessel, l.LostMs, heirs[l.Vessel.ID]}
+		if l := f.lost[k]; heirs[l.Vessel.ID].TimeMs > l.Vessel.SeenMs+1000 {
+			f.lost[k] = &lost{l.Vessel, l.LostMs, heirs[l.Vessel.ID].ID}
 		}
 	}
 }
@@ -165,6 +185,12 @@ func (m *Memory) Half(within func(lat, lon float64) bool) *Memory {
 	half.Raised = slices.DeleteFunc(slices.Clone(m.Raised), func(a *api.Alert) bool { return !m.isWithin(a, within) })
 	half.Conditions = slices.DeleteFunc(slices.Clone(m.Conditions), func(c condition) bool { return c.Alert != nil && !m.isWithin(c.Alert, within) })
 	half.Lost = forgetLost(slices.Clone(m.Lost), &half.Register, func(l *lost) bool { return !within(l.Vessel.Fix.Lat, l.Vessel.Fix.Lon) })
+	half.Vessels = slices.Clone(m.Vessels)
+	for i := range half.Vessels {
+		if v := &half.Vessels[i]; !within(v.Fix.Lat, v.Fix.Lon) {
+			v.ChangesHands = !v.Foreign
+		}
+	}
 	if !within(m.Overlooked.Lat, m.Overlooked.Lon) {
 		half.Overlooked = Overlooked{}
 	}

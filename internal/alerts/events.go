@@ -15,8 +15,8 @@ const (
 	oldestMs = 15_000
 	// An id that comes out of another track, and lasts no longer than this, has not left it.
 	flickerMs = 5000
-	// longestShadowMs is how long a dark vessel may be out of sight, and still be known by its motion.
-	longestShadowMs = 300_000
+	// LongestShadowMs is how long a dark vessel may be out of sight, and still be known by its motion.
+	LongestShadowMs = 300_000
 )
 
 func (f *fleet) enter(kind identity.Kind, id, other string) {
@@ -145,19 +145,25 @@ func (f *fleet) heirByMMSI(l *lost) (heir int, found bool) {
 // since only its motion says so.
 func (f *fleet) joinReturned(events []identity.Event) {
 	heirs := f.heirsOf(f.returns(events), nil)
-	for k := len(f.lost) - 1; k >= 0 && len(heirs) > 0 && f.timeMs-f.lost[k].LostMs <= longestShadowMs; k-- {
+	for k := len(f.lost) - 1; k >= 0 && len(heirs) > 0 && f.timeMs-f.lost[k].LostMs <= LongestShadowMs; k-- {
 		l := f.lost[k]
 		h, found := heirs[l.Vessel.ID]
-		if !found || l.ReturnedAs != "" || l.Vessel.Foreign || l.LostMs-l.Vessel.BornMs < establishedMs {
+		if !found || l.ReturnedAs != "" || l.Vessel.wasSeenAbroad() || l.LostMs-l.Vessel.BornMs < establishedMs {
 			continue
 		}
 		if v := &f.vessels[h.place]; f.timeMs-v.BornMs <= oldestMs && !f.hasStandIn(&l.Vessel, v.ID) {
-			f.lost[k] = &lost{l.Vessel, l.LostMs, v.ID}
-			v.absorb(&l.Vessel, f.timeMs)
-			v.reacquire(f.timeMs)
-			f.rename(identity.Joined, l.Vessel.ID, h.place)
+			f.returnAs(k, h.place)
 		}
 	}
+}
+
+// returnAs takes a track for one of the lost vessels.
+func (f *fleet) returnAs(k, place int) {
+	l, v := f.lost[k], &f.vessels[place]
+	f.lost[k] = &lost{l.Vessel, l.LostMs, v.ID}
+	v.absorb(&l.Vessel, f.timeMs)
+	v.reacquire(f.timeMs)
+	f.rename(identity.Joined, l.Vessel.ID, place)
 }
 
 // returns settles which vessels have returned. An id that has passed into another candidate is no rival to that.

@@ -53,7 +53,7 @@ func followVessels(before *Memory, second Second, sensors *sensors) *fleet {
 	for i := range f.tracks {
 		f.vessels[i].observe(&f.tracks[i], sensors.testify(&f.tracks[i]), f.timeMs)
 	}
-	f.markForeign(second.Owns)
+	f.markForeign(second)
 	f.takeAliases(second.Aliases)
 	f.trustInherited(second.Inherited, sensors)
 	f.markAdrift(second.Adrift)

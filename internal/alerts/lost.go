@@ -37,7 +37,7 @@ func (f *fleet) trimLost() {
 	slices.Reverse(f.lost)
 	f.lost = forgetLost(f.lost, &f.register, func(l *lost) bool {
 		named := l.Vessel.MMSI != 0
-		if l.Vessel.Foreign || !named && l.LostMs-l.Vessel.BornMs < establishedMs {
+		if l.Vessel.wasSeenAbroad() || !named && l.LostMs-l.Vessel.BornMs < establishedMs {
 			return true
 		}
 		if room[named]--; f.timeMs-l.LostMs > searchMs {

@@ -21,6 +21,8 @@ type vessel struct {
 	BornMs  int64
 	Foreign bool // a neighbouring sector shows it
 	Private bool // and has yet to say under which id
+	// ChangesHands means that one sector shows it, and that the other would miss it.
+	ChangesHands bool
 	// ReacquiredMs is when it last came out of a gap with nothing to prove who it is, and EarlierGapMs when it did so before.
 	ReacquiredMs, EarlierGapMs int64
 	Flagged                    bool  // its track is flagged reacquired
@@ -144,7 +146,7 @@ func (v *vessel) absorb(other *vessel, timeMs int64) {
 	id := v.ID
 	switch {
 	case v.BornMs == timeMs: // it has no past of its own
-		if *v = *other; timeMs-other.SeenMs > longestShadowMs && !v.HadNamesake {
+		if *v = *other; timeMs-other.SeenMs > LongestShadowMs && !v.HadNamesake {
 			v.ArrivedMs = timeMs
 		}
 	case v.MMSI == 0:

@@ -8,7 +8,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/simulate"
 )
@@ -30,7 +29,6 @@ func TestBordersHideNoShipAmongHulls(t *testing.T) {
 }
 
 func TestBordersHideNoShipThoughTheMemoriesDifferOnItsPieces(t *testing.T) {
-	known.Bug(t, "S-242")
 	compareHulls(t, 122)
 }
 

@@ -1,18 +1,22 @@
 package sector_test
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
 // overABorder has a radar in the west and a receiver in the east send what they are told for each second.
 func overABorder(endS int, reports func(second int) (radar, receiver []string)) *outline {
-	c := borderedCoast().Coast
+	return reportTo(borderedCoast().Coast, endS, reports)
+}
+
+func reportTo(c coast.Coast, endS int, reports func(second int) (radar, receiver []string)) *outline {
 	c.Sites = slices.Clone(c.Sites)
 	c.Sites[1].Kind = coast.AIS
 	p := newPair(coast.NewLayout(c), promptly)
@@ -21,7 +25,10 @@ func overABorder(endS int, reports func(second int) (radar, receiver []string)) 
 		if p.tick(nowMs); tenth%10 == 0 {
 			radar, receiver := reports(second)
 			for home, texts := range [][]string{radar, receiver} {
-				p.apply(home, nowMs, sector.Record{Scan: &api.Scan{Site: c.Sites[home].ID, TimeMs: nowMs, Tracks: parseReports(second, texts...)}})
+				p.apply(min(home, len(p.sectors)-1), nowMs, sector.Record{Scan: &api.Scan{Site: c.Sites[home].ID, TimeMs: nowMs, Tracks: parseReports(second, texts...)}})
+			}
+			if second == notedS {
+				p.noteEveryVessel(nowMs)
 			}
 		}
 	}
@@ -29,7 +36,6 @@ func overABorder(endS int, reports func(second int) (radar, receiver []string)) 
 }
 
 func TestABoatThatIsRenumberedAsItCrossesIsShownOnce(t *testing.T) {
-	known.Bug(t, "S-270")
 	o := overABorder(85, func(second int) (radar, receiver []string) {
 		if second < 60 {
 			return []string{"1,e=-30,ve=1"}, nil
@@ -43,18 +49,25 @@ func TestABoatThatIsRenumberedAsItCrossesIsShownOnce(t *testing.T) {
 	}
 }
 
+// A ferry vanishes, and a dark boat turns up beyond the border, 100 m from where the ferry would be.
 func TestADarkBoatOverTheBorderEndsNoSearchAfterFiveMinutes(t *testing.T) {
-	known.Bug(t, "W-270")
-	o := overABorder(390, func(second int) (radar, receiver []string) {
-		switch {
-		case second < 27:
-			return []string{"1,e=-3200,ve=10"}, []string{"1,e=-3200,ve=10,mmsi=235000001"}
-		case second > 350:
-			return []string{"2,e=-3200,n=100,ve=10"}, nil
+	for _, ferry := range []struct{ eastM, ve, backS int }{{-3200, 10, 350}, {-1200, 10, 350}, {-1200, 5, 350}, {-300, 3, 350}, {-2700, 15, 200}, {-1200, 10, 200}} {
+		course := fmt.Sprintf("e=%d,ve=%d", ferry.eastM, ferry.ve)
+		reports := func(second int) (radar, receiver []string) {
+			switch {
+			case second < 27:
+				return []string{"1," + course}, []string{"1,mmsi=235000001," + course}
+			case second > ferry.backS:
+				return []string{"2,n=100," + course}, nil
+			}
+			return nil, nil
 		}
-		return nil, nil
-	})
-	if len(o.open) == 0 {
-		t.Errorf("of the alerts %v, none is still open", o.raised)
+		one, two := reportTo(halvedCoast().Coast, ferry.backS+40, reports), overABorder(ferry.backS+40, reports)
+		if ferry.backS > 330 && len(two.open) == 0 {
+			t.Errorf("%+v: of the alerts %v, none is still open", ferry, two.raised)
+		}
+		if !maps.Equal(one.open, two.open) || one.notes != two.notes {
+			t.Errorf("%+v: %v are open, and the notes are %q. Without a border, %v and %q", ferry, two.open, two.notes, one.open, one.notes)
+		}
 	}
 }

@@ -150,6 +150,9 @@ func (s *strait) fuse(bordered bool) *pair {
 
 func (p *pair) noteEveryVessel(nowMs int64) {
 	for lane, tracks := range p.outline().tracks[moment{notedS - 1, 0}] {
+		if tracks == nil {
+			continue
+		}
 		seen := loggedSighting(tracks[0])
 		seen.MMSI, seen.Lat, seen.Lon, seen.SeenMs = tracks[0].MMSI, tracks[0].Lat, tracks[0].Lon, nowMs-1000
 		note := api.Operation{Text: fmt.Sprint(lane), Tracks: []api.Sighting{seen}}
@@ -291,11 +294,15 @@ func TestABorderChangesNoVesselLinkNoteOrAlert(t *testing.T) {
 	}
 }
 
-func TestABorderChangesNothingForADarkVesselThatIsLostTwice(t *testing.T) {
-	known.Bug(t, "S-244")
-	for _, seed := range []uint64{1018, 1061, 1177} {
-		compareStrait(t, seed)
+func TestABorderChangesNothingForAVesselThatIsLostTwice(t *testing.T) {
+	for _, seed := range []uint64{1012, 1017, 1018, 1036, 1037, 1082, 1087, 1112, 1177} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { compareStrait(t, seed) })
 	}
+}
+
+func TestABorderPutsOffNoDarkVesselsReturn(t *testing.T) {
+	known.Bug(t, "S-244")
+	compareStrait(t, 1061)
 }
 
 func compareStrait(t *testing.T, seed uint64) {

@@ -132,7 +132,7 @@ func (s *Sector) stepWatch(shedMs int64) {
 
 func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 	w, live := &s.watch, s.live
-	second := alerts.Second{TimeMs: timeMs, Sector: s.layout.Sectors[s.index].ID, Zones: w.Zones, Within: s.side.Holds}
+	second := alerts.Second{TimeMs: timeMs, Sector: s.layout.Sectors[s.index].ID, Zones: w.Zones, Within: s.side.Holds, Leaves: s.side.LosesSightOf}
 	second.Merged, second.Absent = s.watch.Rulings.mergedAt(timeMs), s.watch.Rulings.absentAt(timeMs)
 	veterans := s.veterans
 	second.Inherited = func(id string) bool { return veterans().at(timeMs).has(id) }
@@ -155,10 +155,10 @@ func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 		}
 		if err := try(func() {
 			register := live.border().Register
-			second.Tracks, second.Owns = tracks(), func(t *api.Track) bool { return register.Watches(side, timeMs, t) }
+			second.Tracks, second.Owns = tracks(), func(t *api.Track) bool { return register.Watches(side, live.lack.doubt, timeMs, t) }
 			second.Claimed = func(id string) bool { _, titled := register.Titles[id]; return titled }
 			if len(register.Titles) > 0 {
-				second.Shared, second.Heirs = func(id string) bool { return register.WasShared(side, id) }, register.Heirs()
+				second.Shared, second.Heirs = func(id string) bool { return register.WasShared(side, id) }, register.Heirs
 			}
 			second.Precedes = func(t *api.Track) bool { return register.Precedes(side, timeMs, t) }
 			second.Events, second.Forgotten = live.step().Events(before().memory.EventsMs), live.step().Forgotten()

@@ -12,6 +12,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
+	"coastpic/internal/identity"
 	"coastpic/internal/tracking"
 )
 
@@ -171,14 +172,18 @@ type Register struct {
 	Titles map[string]Entry `json:"titles"`
 	// Sought are the vessels that neighbours have lost.
 	Sought []Lost `json:"-"`
+	// Heirs are the sector's tracks that it has lately taken for some of those.
+	Heirs []identity.Transfer `json:"-"`
 	// Names are for the next steps of both memories to take over.
 	Names []tracking.Name `json:"-"`
 	// Renamings are for them to list.
 	Renamings []tracking.Renaming `json:"-"`
 	// Leaps are for them to allow for.
 	Leaps []tracking.Distrust `json:"-"`
-	// Claimed has the id under which a neighbour has just claimed each label.
+	// Claimed has the id under which any sector has claimed each label near the border, in the notices that have just fallen due.
 	Claimed map[tracking.Label]string `json:"-"`
+	// Pledges are the sector's own claims that have yet to fall due.
+	Pledges []pledge `json:"-"`
 	// Lapsed has the new ids of the final's own tracks whose titles have just lapsed.
 	Lapsed map[string]string `json:"-"`
 }
@@ -193,6 +198,8 @@ type Entry struct {
 	Last  *Lost `json:"last,omitempty"`
 	// FollowedMs is the last final that had a neighbour's word that it has a track with the id.
 	FollowedMs int64 `json:"followed_ms,omitempty"`
+	// FoundMs is when the sector last told that the id's vessel is back under another.
+	FoundMs int64 `json:"found_ms,omitempty"`
 	// Withheld means that the giver still shows the vessel, though it no longer claims it: see WithoutGifts.
 	Withheld bool `json:"-"`
 	// Gift is the title by which a neighbour last gave it to this sector.
@@ -209,9 +216,14 @@ func (r Register) Owns(side *Side, timeMs int64, track *api.Track) bool {
 	return side.has(entry.regionAt(timeMs)) && (side.isTold(entry, timeMs) || side.Holds(track.Lat, track.Lon))
 }
 
-// Watches reports whether a track's alerts are the sector's. One that is leaving its reach is the neighbour's, and is not lost when it does.
-func (r Register) Watches(side *Side, timeMs int64, track *api.Track) bool {
-	return r.Owns(side, timeMs, track) && (len(side.layout.Sectors) == 1 || side.inSight.Contains(track.Lat, track.Lon))
+// Watches reports whether a track's alerts are the sector's. One that is leaving its reach is the neighbour's, if that can be heard.
+func (r Register) Watches(side *Side, doubt Doubt, timeMs int64, track *api.Track) bool {
+	return r.Owns(side, timeMs, track) && (!side.LosesSightOf(track) || doubt.covers(track))
+}
+
+// LosesSightOf reports whether a track is about to leave the sector's reach.
+func (s *Side) LosesSightOf(track *api.Track) bool {
+	return len(s.layout.Sectors) > 1 && !s.inSight.Contains(track.Lat, track.Lon)
 }
 
 // WasShared reports whether another sector has had an id.

@@ -40,33 +40,16 @@ func (s *Side) straddles(track *api.Track) bool {
 	return s.own.Meets(south, west, north, east) && (!s.own.Contains(south, west) || !s.own.Contains(north, east))
 }
 
-// noteClaimed keeps the labels of the claimed vessels that can be over the border by the live steps' time.
-func (v *review) noteClaimed(claims []Claim) {
-	for i := range claims {
-		if claim := &claims[i]; v.offing.Contains(claim.Lat, claim.Lon) {
-			if v.Claimed == nil {
-				v.Claimed = map[tracking.Label]string{}
-			}
-			for _, label := range claim.Labels {
-				v.Claimed[label] = claim.ID
-			}
-		}
-	}
-}
-
 // mayHaveTwoIDs reports whether a neighbour may have a vessel under another id, though all its mail has come. After a gap each
 // sector names the vessel for itself, and the live steps hear of the other's name only through the finals, and then hold out for
-// some seconds. So a track is in doubt if the neighbour claims one of its labels under another id. Until the neighbour says that
-// it follows the id, so is one that lies in the neighbour's waters, or lists an older id that the neighbour holds.
+// some seconds. So a track is in doubt if the neighbour must show one of its labels: by a claim, or since an unclaimed one lies in its waters.
+// Until the neighbour says that it follows the id, so is any that lies there, or lists an older id that the neighbour holds.
 func (r Register) mayHaveTwoIDs(side *Side, timeMs int64, track *api.Track, own Entry) bool {
-	isClaimed := func(s api.Source) bool {
-		id, claimed := r.Claimed[tracking.Label{Site: s.Site, Label: s.Label}]
-		return claimed && id != track.ID && !side.has(r.Titles[id].regionAt(timeMs))
-	}
-	switch {
-	case side.inland.Contains(track.Lat, track.Lon):
+	if side.inland.Contains(track.Lat, track.Lon) {
 		return false
-	case !side.offing.Contains(track.Lat, track.Lon), slices.ContainsFunc(track.Sources, isClaimed):
+	}
+	switch owed, others := r.duties(side, timeMs, track); {
+	case !side.offing.Contains(track.Lat, track.Lon), others > 0, owed < len(track.Sources) && !side.Holds(track.Lat, track.Lon) && !side.wasWholeAt(r.TimeMs-NoticeDueAfterMs):
 		return true
 	case own.FollowedMs != 0 && own.FollowedMs == r.TimeMs:
 		return false
@@ -80,22 +63,6 @@ func (r Register) mayHaveTwoIDs(side *Side, timeMs int64, track *api.Track, own 
 	return unanswered || slices.ContainsFunc(track.Was, isNeighbours) || slices.ContainsFunc(track.MaybeWas, isNeighbours)
 }
 
-// isClaimedForAnother reports whether a live track in the sector's waters has an id that a neighbour claims for other labels.
-// Among hulls, the live memory can have a whole ship under the id that the finals give to a piece of it.
-func (r Register) isClaimedForAnother(side *Side, timeMs int64, track *api.Track, entry Entry) bool {
-	justClaimed := entry.HeardMs == r.TimeMs && !side.has(entry.Before) && !entry.Withheld && !side.wasWholeAt(r.TimeMs)
-	if timeMs == r.TimeMs || !justClaimed || side.has(entry.regionAt(timeMs)) || !side.Holds(track.Lat, track.Lon) {
-		return false
-	}
-	claimed := 0
-	for _, source := range track.Sources {
-		if r.Claimed[tracking.Label{Site: source.Site, Label: source.Label}] == track.ID {
-			claimed++
-		}
-	}
-	return 2*claimed < len(track.Sources)
-}
-
 // Shows reports whether a sector shows a track at a second, and makes the track as it is shown. A sector shows those that it owns,
 // those for which no claim vouches, under other ids, and those on its border whose titles are not yet known on both sides.
 func (r Register) Shows(side *Side, doubt Doubt, timeMs int64, track *api.Track) bool {
@@ -106,13 +73,15 @@ func (r Register) Shows(side *Side, doubt Doubt, timeMs int64, track *api.Track)
 	switch next := r.Lapsed[track.ID]; {
 	case next != "" && timeMs == r.TimeMs:
 		track.ID, track.Was = next, append(slices.Clip(track.Was), track.ID)
-	case titled && r.isClaimedForAnother(side, timeMs, track, entry):
-		track.ID, track.Was = tracking.AnotherID(track.ID, side.Mint, entry.SinceMs-1), append(slices.Clip(track.Was), track.ID)
 	case (!titled || side.has(entry.regionAt(timeMs)) && !side.isTold(entry, timeMs)) && side.straddles(track):
-	case !r.Owns(side, timeMs, track):
+	case r.Owns(side, timeMs, track):
+		if !doubt.covers(track) && !r.mayHaveTwoIDs(side, timeMs, track, entry) {
+			return true
+		}
+	case !r.owes(side, timeMs, track):
 		return false
-	case !doubt.covers(track) && !r.mayHaveTwoIDs(side, timeMs, track, entry):
-		return true
+	case titled && !side.has(entry.regionAt(timeMs)):
+		track.ID, track.Was = tracking.AnotherID(track.ID, side.Mint, entry.SinceMs-1), append(slices.Clip(track.Was), track.ID)
 	}
 	track.Flags |= api.Border
 	return true
@@ -129,8 +98,8 @@ func (r Register) Shown(side *Side, doubt Doubt, timeMs int64, tracks []api.Trac
 			all = all[:len(all)-1]
 		}
 	}
-	if len(r.Lapsed) > 0 { // those have taken other ids
-		slices.SortStableFunc(all, func(a, b api.Track) int { return strings.Compare(a.ID, b.ID) })
+	if byID := func(a, b api.Track) int { return strings.Compare(a.ID, b.ID) }; !slices.IsSortedFunc(all, byID) { // some have taken other ids
+		slices.SortStableFunc(all, byID)
 	}
 	return all
 }

@@ -31,11 +31,11 @@ func (r Register) Lapses(side *Side, timeMs int64, word Word) func(id string, la
 		case !titled || side.has(entry.regionAt(timeMs)) || !side.Holds(lat, lon):
 			return ""
 		case side.isOutOfSight(entry.Title, timeMs, lat, lon), r.isUnclaimed(side, entry, word.Doubt.meets(Course{lat, lon, lat, lon})):
-			return side.successor(id, entry)
+			return side.successor(id, entry, timeMs)
 		}
 		for _, h := range word.Holders {
 			if slices.Contains(h.Regions, entry.regionAt(timeMs)) {
-				return h.successor(side, id, entry)
+				return h.successor(side, id, entry, timeMs)
 			}
 		}
 		return ""
@@ -62,8 +62,14 @@ func (e Entry) hasLapsedBy(finalMs int64) bool {
 	return finalMs-max(e.HeardMs, e.FromMs) > lapsesAfterMs
 }
 
-func (s *Side) successor(lapsed string, entry Entry) string {
-	return tracking.AnotherID(lapsed, s.Mint, max(entry.HeardMs, entry.FromMs))
+// successor is another id at each lapse. After a long gap, the live steps rest on a final that lacks the last few claims.
+func (s *Side) successor(lapsed string, entry Entry, timeMs int64) string {
+	const longGapMs, roughlyMs = 60_000, 600_000
+	heardMs := max(entry.HeardMs, entry.FromMs)
+	if timeMs-heardMs > longGapMs {
+		heardMs /= roughlyMs
+	}
+	return tracking.AnotherID(lapsed, s.Mint, heardMs)
 }
 
 // lapse renames a final's track if a neighbour holds its title and does not claim it. That very final shows it under the new id.
@@ -77,6 +83,10 @@ func (v *review) lapse(track *api.Track, entry Entry) {
 	if v.Lapsed == nil {
 		v.Lapsed = map[string]string{}
 	}
-	v.Lapsed[track.ID] = v.successor(track.ID, entry)
-	v.rename(track, tracking.Name{ID: v.Lapsed[track.ID]})
+	next := v.successor(track.ID, entry, v.timeMs)
+	if inUse(next, v.tracks) { // the title has lapsed before, on another vessel
+		next = tracking.AnotherID(next, v.Mint, v.timeMs)
+	}
+	v.Lapsed[track.ID] = next
+	v.rename(track, tracking.Name{ID: next})
 }

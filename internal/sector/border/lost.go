@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/alerts"
 	"coastpic/internal/identity"
 	"coastpic/internal/tracking"
 	"coastpic/internal/tracking/geo"
@@ -104,6 +105,19 @@ func (v *review) markFound(ids ...string) {
 	}
 }
 
+// tellOfReturn ends the neighbours' searches for a track's id, if that is back, and for those of theirs that it has taken over.
+func (v *review) tellOfReturn(track *api.Track, entry Entry) {
+	if entry.SeenMs < v.timeMs-1000 && (entry.Last != nil || v.WasShared(v.Side, track.ID)) {
+		v.found = append(v.found, tracking.Renaming{ID: track.ID, Was: track.ID})
+	}
+	for _, was := range track.Was {
+		if former := v.Titles[was]; former.SeenMs < v.timeMs-1000 && former.FoundMs <= former.SeenMs && v.WasShared(v.Side, was) && !inUse(was, v.tracks) {
+			former.FoundMs = v.timeMs
+			v.Titles[was], v.found = former, append(v.found, tracking.Renaming{ID: track.ID, Was: was})
+		}
+	}
+}
+
 func (v *review) lostToTell() (lost []Lost) {
 	for _, entry := range v.Titles {
 		if entry.Last == nil {
@@ -127,7 +141,9 @@ func (v *review) seek(before []Lost, notices []Notice, tracks []api.Track) (heir
 	outdated := map[string]bool{}
 	for _, notice := range notices {
 		for _, lost := range notice.Lost {
-			told, outdated[lost.ID] = append(told, lost), true
+			if !slices.ContainsFunc(before, func(l Lost) bool { return l.Heir != "" && l.ID == lost.ID && l.TimeMs == lost.TimeMs }) {
+				told, outdated[lost.ID] = append(told, lost), true
+			}
 		}
 		for _, found := range notice.Found {
 			if !found.Maybe {
@@ -169,18 +185,18 @@ func (v *review) find(lost *Lost, tracks []newcomer) []tracking.Renaming {
 	heirs := v.heirsOf(lost, tracks)
 	if len(heirs) == 1 && (!heirs[0].Maybe || heirs[0].Odds != 0) {
 		lost.Heir, v.found = heirs[0].ID, append(v.found, heirs[0])
+		v.Heirs = append(v.Heirs, identity.Transfer{ID: lost.Heir, Was: []string{lost.ID}, TimeMs: v.timeMs})
 	}
 	return heirs
 }
 
-// Heirs returns the sector's tracks that it takes for neighbours' lost vessels.
-func (r Register) Heirs() (heirs []identity.Transfer) {
-	for _, lost := range r.Sought {
-		if lost.Heir != "" {
-			heirs = append(heirs, identity.Transfer{ID: lost.Heir, Was: []string{lost.ID}})
+// keepHeirs keeps each for as long as the watch could still know its vessel again, unless the two prove to be different vessels.
+func (v *review) keepHeirs(before []identity.Transfer) {
+	for _, heir := range before {
+		if v.timeMs-heir.TimeMs <= alerts.LongestShadowMs && min(v.Titles[heir.ID].SeenMs, v.Titles[heir.Was[0]].SeenMs)-heir.TimeMs < establishedMs {
+			v.Heirs = append(v.Heirs, heir)
 		}
 	}
-	return heirs
 }
 
 // newcomer is one of the sector's own tracks, with the time of its title.
@@ -210,7 +226,7 @@ func (v *review) heirsOf(lost *Lost, tracks []newcomer) (heirs []tracking.Renami
 		case 2*labelsIn(lost.Labels, t.Track) > len(lost.Labels) && (inSight || lost.movesAs(t.Track)):
 			heir.Maybe, heir.Odds = !inSight, plainOdds
 			return []tracking.Renaming{heir}
-		case offM <= nearM && lost.movesAs(t.Track):
+		case offM <= nearM && lost.movesAs(t.Track) && v.timeMs-lost.TimeMs <= alerts.LongestShadowMs:
 			heir.Maybe, heir.Odds = true, plainOdds
 			heirs = append(heirs, heir)
 		case (v.Holds(lost.Lat, lost.Lon) || lost.movesAs(t.Track)) && !v.Titles[t.ID].Known:

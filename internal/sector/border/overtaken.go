@@ -58,11 +58,11 @@ func (r Register) WithoutGifts(h Holder) Register {
 
 // successor returns the id that one of the holder's vessels gets in the sector's waters, or "" if the holder is showing it.
 // One that rests goes on showing it, unless it has fallen silent, or had no title for it.
-func (h Holder) successor(side *Side, id string, entry Entry) string {
+func (h Holder) successor(side *Side, id string, entry Entry, timeMs int64) string {
 	untitled := entry.SinceMs > h.RestsOnMs
 	switch {
 	case h.RestsOnMs == 0 && entry.hasLapsedBy(h.DueMs):
-		return side.successor(id, entry)
+		return side.successor(id, entry, timeMs)
 	case h.RestsOnMs != 0 && (h.DueMs != 0 || untitled):
 		return tracking.AnotherID(id, side.Mint, entry.FromMs)
 	}

@@ -14,6 +14,7 @@ type review struct {
 	*Side
 	timeMs int64
 	doubt  Doubt
+	tracks []api.Track
 	claims map[string]*Claim // the neighbours', by id
 	found  []tracking.Renaming
 }
@@ -21,7 +22,7 @@ type review struct {
 // Review returns the register after a final, which has all of a sector's tracks, its neighbours' too. It first takes in
 // the notices that are due. It also returns the sector's own notice, which is yet to be signed.
 func (r Register) Review(side *Side, doubt Doubt, timeMs int64, tracks []api.Track, notices []Notice) (Register, Notice) {
-	v := review{Register: Register{TimeMs: timeMs, Titles: make(map[string]Entry, len(r.Titles))}, Side: side, timeMs: timeMs, doubt: doubt, claims: map[string]*Claim{}}
+	v := review{Register: Register{TimeMs: timeMs, Titles: make(map[string]Entry, len(r.Titles))}, Side: side, timeMs: timeMs, doubt: doubt, tracks: tracks, claims: map[string]*Claim{}}
 	maps.Copy(v.Titles, r.Titles)
 	maps.DeleteFunc(v.Titles, func(_ string, e Entry) bool {
 		if side.has(e.After) && !e.Known && (e.Last == nil || timeMs-e.SeenMs > soughtForMs) {
@@ -42,7 +43,6 @@ func (r Register) Review(side *Side, doubt Doubt, timeMs int64, tracks []api.Tra
 		v.claims[heard[i].ID] = &heard[i]
 	}
 	matched := v.match(heard, tracks)
-	v.noteClaimed(heard)
 
 	var claims []Claim
 	var followed []string
@@ -64,12 +64,14 @@ func (r Register) Review(side *Side, doubt Doubt, timeMs int64, tracks []api.Tra
 			claims = append(claims, claim)
 		}
 	}
+	v.noteClaimed(r.Pledges, claims, heard)
 	for _, notice := range notices {
 		renamings = append(renamings, v.rivals(notice, tracks)...)
 	}
 	for i := range tracks {
 		v.markFound(tracks[i].Was...)
 	}
+	v.keepHeirs(r.Heirs)
 	v.takeRenamings(append(renamings, v.seek(r.Sought, notices, tracks)...), tracks)
 	return v.Register, Notice{TimeMs: timeMs, Claims: claims, Followed: followed, Renamings: v.renamingsToTell(tracks), Lost: v.lostToTell(), Found: v.found}
 }
@@ -181,9 +183,7 @@ func (v *review) enter(track *api.Track) (_ Claim, made bool) {
 	case v.timeMs >= entry.FromMs:
 		entry.Title, entry.HeardMs = v.steer(entry.Title, track), v.timeMs
 	}
-	if entry.Last != nil && entry.SeenMs < v.timeMs-1000 {
-		v.found = append(v.found, tracking.Renaming{ID: track.ID, Was: track.ID})
-	}
+	v.tellOfReturn(track, entry)
 	entry.SeenMs, entry.Last = v.timeMs, v.lastSight(track, entry)
 	v.Titles[track.ID] = entry
 	if !own || v.unclaimed.Contains(track.Lat, track.Lon) {
