@@ -45,7 +45,7 @@ type Second struct {
 	// Shared, unless it is nil, tells the ids that neighbours have had. The watch may have forgotten those vessels on losing them.
 	Shared func(id string) bool
 	// Heirs are own tracks, each with the id of the neighbour's lost vessel that it is taken for. Found are the same of neighbours.
-	Heirs, Found []identity.Transfer
+	Heirs, Found []identity.Finding
 	// Inherited tells the ids that earlier rules had shown, whose tracks are not as young as they seem. It may be nil.
 	Inherited func(id string) bool
 }

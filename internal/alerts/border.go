@@ -65,14 +65,8 @@ func (f *fleet) joinFromAbroad(second Second) {
 		if e.Kind == identity.Joined && second.Shared(e.ID) {
 			join(e.ID, e.Other, true)
 		}
-		e.Candidates = slices.Clone(e.Candidates)
-		for k, c := range e.Candidates { // an heir may have been too fleeting to be remembered
-			if at := slices.IndexFunc(second.Heirs, func(t identity.Transfer) bool { return t.ID == c.ID }); at >= 0 && remembered()[c.ID] == nil {
-				e.Candidates[k].ID = second.Heirs[at].Was[0]
-			}
-		}
 		// An id that only stood in for a neighbour's, and is forgotten, is no rival to that.
-		e.Candidates = slices.DeleteFunc(e.Candidates, func(c identity.Candidate) bool { return !second.Shared(c.ID) && remembered()[c.ID] == nil })
+		e.Candidates = slices.DeleteFunc(withFormerIDs(e.Candidates, second.Heirs, isGone), func(c identity.Candidate) bool { return !second.Shared(c.ID) && remembered()[c.ID] == nil })
 		events = append(events, e)
 	}
 	for _, e := range f.returns(events) {
@@ -89,9 +83,22 @@ func (f *fleet) joinFromAbroad(second Second) {
 	}
 }
 
+// withFormerIDs returns some candidates with each forgotten heir replaced by the vessel that it was taken for.
+func withFormerIDs(candidates []identity.Candidate, heirs []identity.Finding, isGone func(id string) bool) (all []identity.Candidate) {
+	for _, c := range candidates {
+		if at := slices.IndexFunc(heirs, func(f identity.Finding) bool { return f.ID == c.ID }); at >= 0 && isGone(c.ID) {
+			c.ID = heirs[at].Was[0]
+		}
+		if !slices.ContainsFunc(all, func(other identity.Candidate) bool { return other.ID == c.ID }) {
+			all = append(all, c)
+		}
+	}
+	return all
+}
+
 // markFound ends the search for the lost vessels that have turned up in other sectors since they were last seen.
-func (f *fleet) markFound(found []identity.Transfer) {
-	heirs := map[string]identity.Transfer{}
+func (f *fleet) markFound(found []identity.Finding) {
+	heirs := map[string]identity.Finding{}
 	for _, track := range found {
 		heirs[track.Was[0]] = track
 	}

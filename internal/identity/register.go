@@ -102,8 +102,13 @@ func (r *Register) Import(id string, was []string, renamedMs int64) {
 type Transfer struct {
 	ID  string   `json:"id"`
 	Was []string `json:"was,omitempty"` // oldest first
-	// TimeMs is the second that the word is of, where that matters.
-	TimeMs int64 `json:"time_ms,omitempty"`
+}
+
+// Finding is a sector's word that a lost vessel had turned up as a track by some second.
+type Finding struct {
+	ID     string   `json:"id"`
+	Was    []string `json:"was,omitempty"` // only the lost id
+	TimeMs int64    `json:"time_ms,omitempty"`
 }
 
 // Adopt takes another register's word for a vessel's former ids, but for those that this one knows better. Each word

@@ -29,7 +29,7 @@ func (s *Sector) hearOfAlerts(notice border.Notice) {
 		s.watch.NotedShips = slices.Concat(s.watch.NotedShips, notice.NotedShips)
 	}
 	for _, found := range notice.Found {
-		s.watch.Found = append(slices.Clip(s.watch.Found), identity.Transfer{ID: found.ID, Was: []string{found.Was}, TimeMs: notice.TimeMs})
+		s.watch.Found = append(slices.Clip(s.watch.Found), identity.Finding{ID: found.ID, Was: []string{found.Was}, TimeMs: notice.TimeMs})
 	}
 	s.watch.Aliases = slices.Clip(s.watch.Aliases)
 	for _, claim := range notice.Claims {

@@ -295,7 +295,7 @@ func TestABorderChangesNoVesselLinkNoteOrAlert(t *testing.T) {
 }
 
 func TestABorderChangesNothingForAVesselThatIsLostTwice(t *testing.T) {
-	for _, seed := range []uint64{1012, 1017, 1018, 1036, 1037, 1082, 1087, 1112, 1177} {
+	for _, seed := range []uint64{1012, 1017, 1018, 1036, 1037, 1082, 1087, 1112, 1177, 1262, 1327, 1377} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { compareStrait(t, seed) })
 	}
 }

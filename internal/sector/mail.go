@@ -305,10 +305,14 @@ func (s *Sector) isTooLate(word SiteStandings) bool {
 	if word.AsOf <= list.Told[word.Site] {
 		return false
 	}
-	return s.isDescribedTooLate(word) || slices.ContainsFunc(word.Changes, func(c StandingChange) bool {
+	for k, c := range word.Changes {
 		unknown := c.EffectMs > lastFinalMs(list.Told[word.Site]>>placeBits) && c.Standing != list.Standings.of(word.Site, c.EffectMs, endOfLog)
-		return unknown && c.EffectMs <= s.final.timeMs && s.sites.hasBy(word.Site, s.final.timeMs)
-	})
+		overruled := k+1 < len(word.Changes) && word.Changes[k+1].EffectMs <= c.EffectMs // so no step has seen it
+		if unknown && !overruled && c.EffectMs <= s.final.timeMs && s.sites.hasBy(word.Site, s.final.timeMs) {
+			return true
+		}
+	}
+	return s.isDescribedTooLate(word)
 }
 
 // take keeps a notice, and reports whether it is news.

@@ -119,7 +119,7 @@ func (s *Sector) stepFinal(timeMs int64) {
 			}
 			second := input.Second
 			second.Names, second.Lapsed = borderBefore().Names, borderBefore().Lapses(side, timeMs, border.Word{Doubt: input.doubt})
-			second.Renamings, second.Leaps = borderBefore().Renamings, borderBefore().Leaps
+			second.Renamings, second.Leaps, second.Spent = borderBefore().Renamings, borderBefore().Leaps, borderBefore().IsSpent
 			return closeFinal(before(), second)
 		})
 		s.final.step, s.final.memory = step, sync.OnceValue(func() *tracking.Memory {
@@ -184,6 +184,7 @@ func (s *Sector) liveLinker(final *basis, titles func() reviewed, word border.Wo
 		return link(func() *tracking.Step {
 			register := titles()
 			second.Names, second.Leaps, second.Renamings, second.Lapsed = register.Names, register.Leaps, register.Renamings, register.Lapses(side, timeMs, word)
+			second.Spent = register.IsSpent
 			return advanceLive(before(), final.memory(), second)
 		})
 	}

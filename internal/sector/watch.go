@@ -35,7 +35,7 @@ type orders struct {
 	SwitchedOff []string            `json:"switched_off,omitempty"`
 	NotedShips  []alerts.NotedShip  `json:"noted_ships,omitempty"` // that other sectors show
 	Aliases     []identity.Transfer `json:"aliases,omitempty"`     // of the vessels that they claim
-	Found       []identity.Transfer `json:"found,omitempty"`       // their tracks of lost vessels
+	Found       []identity.Finding  `json:"found,omitempty"`       // their tracks of lost vessels
 	// Skipped means that the next step follows a skip, and so sets aside any act that makes it panic.
 	Skipped bool `json:"skipped,omitempty"`
 }

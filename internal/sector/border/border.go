@@ -173,7 +173,7 @@ type Register struct {
 	// Sought are the vessels that neighbours have lost.
 	Sought []Lost `json:"-"`
 	// Heirs are the sector's tracks that it has lately taken for some of those.
-	Heirs []identity.Transfer `json:"-"`
+	Heirs []identity.Finding `json:"-"`
 	// Names are for the next steps of both memories to take over.
 	Names []tracking.Name `json:"-"`
 	// Renamings are for them to list.
@@ -198,7 +198,7 @@ type Entry struct {
 	Last  *Lost `json:"last,omitempty"`
 	// FollowedMs is the last final that had a neighbour's word that it has a track with the id.
 	FollowedMs int64 `json:"followed_ms,omitempty"`
-	// FoundMs is when the sector last told that the id's vessel is back under another.
+	// FoundMs is when any sector last told that the id's vessel is back under another.
 	FoundMs int64 `json:"found_ms,omitempty"`
 	// Withheld means that the giver still shows the vessel, though it no longer claims it: see WithoutGifts.
 	Withheld bool `json:"-"`

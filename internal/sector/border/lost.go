@@ -111,12 +111,15 @@ func (v *review) tellOfReturn(track *api.Track, entry Entry) {
 		v.found = append(v.found, tracking.Renaming{ID: track.ID, Was: track.ID})
 	}
 	for _, was := range track.Was {
-		if former := v.Titles[was]; former.SeenMs < v.timeMs-1000 && former.FoundMs <= former.SeenMs && v.WasShared(v.Side, was) && !inUse(was, v.tracks) {
+		if former := v.Titles[was]; former.SeenMs < v.timeMs-1000 && !v.IsSpent(was) && v.WasShared(v.Side, was) && !inUse(was, v.tracks) {
 			former.FoundMs = v.timeMs
 			v.Titles[was], v.found = former, append(v.found, tracking.Renaming{ID: track.ID, Was: was})
 		}
 	}
 }
+
+// IsSpent reports whether a lost id's vessel has turned up under another. Its labels may then be any vessel's.
+func (r Register) IsSpent(id string) bool { return r.Titles[id].FoundMs > r.Titles[id].SeenMs }
 
 func (v *review) lostToTell() (lost []Lost) {
 	for _, entry := range v.Titles {
@@ -141,11 +144,13 @@ func (v *review) seek(before []Lost, notices []Notice, tracks []api.Track) (heir
 	outdated := map[string]bool{}
 	for _, notice := range notices {
 		for _, lost := range notice.Lost {
-			if !slices.ContainsFunc(before, func(l Lost) bool { return l.Heir != "" && l.ID == lost.ID && l.TimeMs == lost.TimeMs }) {
-				told, outdated[lost.ID] = append(told, lost), true
-			}
+			told, outdated[lost.ID] = append(told, lost), true
 		}
 		for _, found := range notice.Found {
+			if entry, titled := v.Titles[found.Was]; titled && found.ID != found.Was && notice.TimeMs > entry.SeenMs {
+				entry.Known, entry.FoundMs = true, notice.TimeMs
+				v.Titles[found.Was] = entry
+			}
 			if !found.Maybe {
 				outdated[found.Was] = true
 				v.markFound(found.Was)
@@ -185,13 +190,14 @@ func (v *review) find(lost *Lost, tracks []newcomer) []tracking.Renaming {
 	heirs := v.heirsOf(lost, tracks)
 	if len(heirs) == 1 && (!heirs[0].Maybe || heirs[0].Odds != 0) {
 		lost.Heir, v.found = heirs[0].ID, append(v.found, heirs[0])
-		v.Heirs = append(v.Heirs, identity.Transfer{ID: lost.Heir, Was: []string{lost.ID}, TimeMs: v.timeMs})
+		v.Heirs = slices.DeleteFunc(v.Heirs, func(f identity.Finding) bool { return f.ID == lost.Heir && f.Was[0] == lost.ID })
+		v.Heirs = append(v.Heirs, identity.Finding{ID: lost.Heir, Was: []string{lost.ID}, TimeMs: v.timeMs})
 	}
 	return heirs
 }
 
 // keepHeirs keeps each for as long as the watch could still know its vessel again, unless the two prove to be different vessels.
-func (v *review) keepHeirs(before []identity.Transfer) {
+func (v *review) keepHeirs(before []identity.Finding) {
 	for _, heir := range before {
 		if v.timeMs-heir.TimeMs <= alerts.LongestShadowMs && min(v.Titles[heir.ID].SeenMs, v.Titles[heir.Was[0]].SeenMs)-heir.TimeMs < establishedMs {
 			v.Heirs = append(v.Heirs, heir)

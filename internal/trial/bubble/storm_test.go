@@ -63,7 +63,6 @@ func TestNoFinalDropsAVesselUnderDrawnFaults(t *testing.T) {
 
 func TestNoFinalSaysUnheardAfterABriefOutageOfAllNodes(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "S-230")
 	bubble.Test(t, func(t *testing.T) { strike(t, 71154, promises.NoneDropped) })
 }
 
