@@ -81,6 +81,8 @@ func (r Register) owes(side *Side, timeMs int64, track *api.Track) bool {
 	if own, others := r.duties(side, timeMs, track); own+others > 0 {
 		return own >= others
 	}
-	isOwn := func(id string) bool { return r.holdsTitle(side, timeMs, id) && r.Titles[id].SeenMs >= r.TimeMs-NoticeDueAfterMs }
+	isOwn := func(id string) bool {
+		return r.holdsTitle(side, timeMs, id) && r.Titles[id].SeenMs >= r.TimeMs-NoticeDueAfterMs
+	}
 	return slices.ContainsFunc(track.Was, isOwn) || slices.ContainsFunc(track.MaybeWas, isOwn)
 }
