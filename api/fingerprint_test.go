@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 )
 
 // By reflection, so that a field that is added later cannot be forgotten.
@@ -70,5 +71,17 @@ func BenchmarkFingerprint(b *testing.B) {
 	report := api.Report{State: api.State{Lat: 50, Lon: -1, Ve: 3, Vn: 4, Cov: [10]float64{0: 100, 4: 100, 7: 1, 9: 1}}}
 	for b.Loop() {
 		report.Fingerprint()
+	}
+}
+
+// Where a lane's first factor is 0, its second is only rotated and added. So two such lanes can cancel.
+func TestNobodyCanWorkOutTwoReportsWithOneFingerprint(t *testing.T) {
+	known.Bug(t, "S-18")
+	factor := func(value, place uint64) float64 { return math.Float64frombits(value ^ place*0x9e3779b97f4a7c15) }
+	with := func(a, b uint64) *api.Report {
+		return &api.Report{State: api.State{Ve: factor(0, 5), Vn: factor(a, 6), Cov: [10]float64{2: factor(0, 9), 3: factor(b, 10)}}}
+	}
+	if one, other := with(1, 2), with(2, 1); one.Fingerprint() == other.Fingerprint() {
+		t.Errorf("%+v has the fingerprint of %+v", one.State, other.State)
 	}
 }

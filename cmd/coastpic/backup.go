@@ -2,13 +2,16 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/credential"
@@ -17,6 +20,7 @@ import (
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/directory"
 	"coastpic/internal/migrate"
+	"coastpic/internal/sleep"
 )
 
 func init() {
@@ -43,6 +47,11 @@ func init() {
 			if absent := absentSectors(to); len(absent) > 0 {
 				cmd.Printf("the copy has NO HISTORY of %v yet, or none as late as the others': back up the nodes that hold those sectors into the same place\n", absent)
 			}
+			turn, failed := awaitTurn(cmd.Context(), to)
+			if failed != nil {
+				return errors.Join(err, failed)
+			}
+			defer turn.Close()
 			for _, dir := range dirs {
 				err = errors.Join(err, logbook.Join(filepath.Join(dir, logbook.CopyDir), filepath.Join(to, logbook.CopyDir)))
 			}
@@ -56,6 +65,25 @@ func init() {
 	cmd.Flags().StringVar(&to, "to", "", "the backup's `directory`")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("dir"), cmd.MarkFlagRequired("to")))
 	root.AddCommand(cmd)
+}
+
+// awaitTurn keeps other backups from the files that each reads, adds to and replaces, until the result is closed.
+func awaitTurn(ctx context.Context, backup string) (io.Closer, error) {
+	if err := os.MkdirAll(backup, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := os.OpenFile(filepath.Join(backup, "lock"), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		if err = unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
+			return lock, nil
+		}
+		if !errors.Is(err, unix.EWOULDBLOCK) || !sleep.For(ctx, 50*time.Millisecond) {
+			return nil, errors.Join(fmt.Errorf("waiting for other backups at %s: %w", lock.Name(), cmp.Or(ctx.Err(), err)), lock.Close())
+		}
+	}
 }
 
 // clusterOf returns the cluster of a data directory or a backup, unless that is empty. The earliest releases' have no id.

@@ -8,6 +8,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/formats/fix"
 	"coastpic/internal/formats/radar"
+	"coastpic/internal/known"
 )
 
 // ownWord turns one of our position reports into a transponder's, which states the second given.
@@ -123,5 +124,28 @@ func TestARadarThatSaysItIsMovingSendsNoScans(t *testing.T) {
 		if moves != (scans == 0) {
 			t.Errorf("after %s it sends %d scans", ownShip, scans)
 		}
+	}
+}
+
+func TestAFeedThatIsAWholeMinuteLateDoesNotPassForFresh(t *testing.T) {
+	known.Bug(t, "E-23")
+	at := func(second int64) api.State { return placeAt(0, 11*float64(second), 0, 11) }
+	sail(agentOf(AIS(false)), 60, func(second, _ int64) [][]byte { return [][]byte{wordAt(at(second-60), second)} },
+		func(second int64, r *api.Report) {
+			if sigmas, metres := sigmasOff(r, at(second)); sigmas > 4 {
+				t.Fatalf("at %d s the ship is %.0f m out, which is %.0f sigmas", second, metres, sigmas)
+			}
+		})
+}
+
+func TestASatellitesFixIsReported(t *testing.T) {
+	known.Bug(t, "K-61")
+	const lateMs = 600_000
+	reports := 0
+	sail(agentOf(AIS(true)), 60, func(_, nowMs int64) [][]byte {
+		return [][]byte{broadcastOf(235000001, placeAt(0, 0, 0, 5), 0, nowMs-lateMs, nowMs-lateMs)}
+	}, func(int64, *api.Report) { reports++ })
+	if reports == 0 {
+		t.Error("a ship whose fixes come ten minutes late is never reported")
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -91,7 +92,7 @@ func checkExportSparesOldFiles(t *testing.T, seconds, scans int, errorMs func(*r
 		w.must(os.WriteFile(path, content, 0o600))
 	}
 	if opened > 0 {
-		t.Errorf("an export of the last ten seconds reads %d older files of %d, which have no report of those times", opened, all)
+		t.Errorf("an export of the last ten seconds reads %d older files of %d", opened, all)
 	}
 }
 
@@ -231,4 +232,14 @@ func TestWhateverFilesAreLostAnExportHasEveryAcceptedReportOrFails(t *testing.T)
 	if answered == 0 || refused == 0 {
 		t.Errorf("%d exports were answered, and %d refused", answered, refused)
 	}
+}
+
+func TestASiteThatPutsOneTimeIntoEveryStretchDoesNotMakeAnExportReadAllHistory(t *testing.T) {
+	known.Bug(t, "H-16")
+	const seconds = 240
+	aheadMs := int64(1000 * (seconds - 5))
+	checkExportSparesOldFiles(t, seconds, 1, func(*rand.Rand) int64 {
+		aheadMs -= 1000
+		return aheadMs
+	})
 }

@@ -26,10 +26,12 @@ func Machine() Host { return machine{os.Getenv(clockStepVariable)} }
 
 type machine struct{ clockStepFile string }
 
-func (machine) Listen(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+func (machine) Listen(address string) (net.Listener, error) {
+	return (&net.ListenConfig{Control: askForBBR}).Listen(context.Background(), "tcp", address)
+}
 
 func (machine) Dial(ctx context.Context, address string, within time.Duration) (net.Conn, error) {
-	return (&net.Dialer{Timeout: within}).DialContext(ctx, "tcp", address)
+	return (&net.Dialer{Timeout: within, Control: askForBBR}).DialContext(ctx, "tcp", address)
 }
 
 func (machine) Bus() nats.InProcessConnProvider { return nil }

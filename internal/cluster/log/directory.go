@@ -127,12 +127,19 @@ func (l *Log) whyNoDirectory() error {
 	if silent := slices.DeleteFunc(l.config.voters(), isHeard); len(silent) > 0 {
 		return fmt.Errorf("its disk is empty, and only %v can say whether the cluster is new: start every node that node.yaml lists", silent)
 	}
+	permitted := l.config.MayFound == nil || l.config.MayFound()
 	l.sawNoCluster.Store(true)
 	if _, err := disk.Stat(filepath.Join(l.config.Dir, store.AsideFolder)); err == nil && !l.admitted() {
 		return errors.New("its logs were damaged, and no other node has any: `coastpic admit` goes on from the end of the history")
 	}
-	if l.config.MayFound != nil && !l.config.MayFound() && !l.admitted() {
+	if !permitted && !l.admitted() {
 		return errors.New("its disk is empty, and it has heard of no cluster: start the other nodes, or run `coastpic found` if the cluster is new")
+	}
+	// A node that first heard of the cluster would take it for another than its backup's, and carry nothing into it.
+	for _, b := range beats {
+		if b.Undecided && slices.Contains(l.config.voters(), b.Name) {
+			return fmt.Errorf("its disk is empty, and %s has yet to hear from every node that the cluster is new", b.Name)
+		}
 	}
 	return l.whyNotAlone()
 }

@@ -16,6 +16,7 @@ import (
 	"coastpic/internal/cluster/pki"
 	"coastpic/internal/cluster/pki/pkitest"
 	"coastpic/internal/directory"
+	"coastpic/internal/known"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -279,5 +280,17 @@ func TestANodeThatLeapsToASnapshotIsNotCurrentBeforeItsLastPart(t *testing.T) {
 	}
 	if m.refetches != 0 {
 		t.Error("the next record waits as long as if none had come")
+	}
+}
+
+func TestTwoStolenKeysDoNotDeceiveAnEmptiedNode(t *testing.T) {
+	known.Bug(t, "A-6")
+	nodes := pkitest.Identities(t, "emptied", "drained", "also-drained")
+	m := listener(nodes[0])
+	for _, stolen := range nodes[1:] {
+		m.hearFrom(t, stolen, m.reportOf(forged))
+	}
+	if heard := m.Known(); heard.Has(forged) {
+		t.Error("it believes a forged credential")
 	}
 }

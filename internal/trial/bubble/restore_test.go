@@ -172,3 +172,37 @@ func TestARestoreCallsNeitherLostHistoryExpiredNorLostPicturesUnpublished(t *tes
 		ask[any](t, c, 0, fmt.Sprint("GET /v1/regions/r01/reports?to_ms=", firstMs+sector.StretchMs), "", http.StatusServiceUnavailable)
 	})
 }
+
+func TestARestoreKeepsTheTokensAndTheLogbookWhicheverNodeIsLostAsTheClusterForms(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay})
+		for first := range c.Machines {
+			token := ask[credential.Issued](t, c, 0, "POST /v1/credentials", `{"role": "console"}`, http.StatusCreated).Token
+			time.Sleep(20 * time.Second)
+			restoreAll(t, c)
+			second, third := (first+1)%3, (first+2)%3
+			setLinks := func(link virtual.Link) { // so that the first hears of both before they hear of each other
+				c.Network.SetLink(c.Machines[second], c.Machines[third], link)
+				c.Network.SetLink(c.Machines[third], c.Machines[second], link)
+			}
+			setLinks(virtual.Link{Cut: true})
+			time.AfterFunc(3*time.Second, func() { setLinks(virtual.Link{}) })
+			each(c, (*virtual.Machine).Start, 0, 1, 2)
+			for err := error(nil); err == nil; _, err = disk.Stat(filepath.Join(c.DataDir(second), node.FoundingPermitFile)) {
+				time.Sleep(time.Millisecond)
+			}
+			c.Machines[first].ReplaceDisk(virtual.NewDisk())
+			time.Sleep(10 * time.Second)
+			c.Machines[first].Start()
+			c.AwaitReady()
+			time.Sleep(40 * time.Second)
+			if status, said := c.Request(second, http.MethodGet, "/v1/regions", token, nil); status != http.StatusOK {
+				t.Errorf("without n%d, a restored token gets %d %s", first+1, status, said)
+			}
+			if book := ask[logbook.Page](t, c, second, "GET /v1/logbook?kind=change", "", http.StatusOK); len(book.Entries) != first+1 {
+				t.Fatalf("without n%d, the logbook has %d entries of %d", first+1, len(book.Entries), first+1)
+			}
+		}
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/host"
+	"coastpic/internal/known"
 )
 
 const day = 24 * time.Hour
@@ -278,5 +279,14 @@ func TestASiteThatFitsNeitherTimeDoesNotHoldBackACorrection(t *testing.T) {
 		v.ahead, v.sites = [3]time.Duration{right, right, right}, map[string]time.Duration{"prompt": right, "fast": time.Hour}
 		v.run(30 * time.Second)
 		v.requireAhead("no scan speaks for the kept time", right)
+	})
+}
+
+func TestOneFastSiteConfirmsNoLeapOfEveryClock(t *testing.T) {
+	known.Bug(t, "P-200")
+	withVoters(t, func(v *voters) {
+		v.ahead, v.sites = all(9*time.Second), map[string]time.Duration{"a": 0, "b": 0, "fast": 3 * time.Second}
+		v.run(time.Minute)
+		v.requireAhead("most sites keep the old time", 0)
 	})
 }
