@@ -131,13 +131,14 @@ type lists struct {
 	Zones          []api.Zone
 	MissingSectors []string `json:"missing_sectors"`
 	CompleteFromMs int64    `json:"complete_from_ms"`
+	AsRaised       bool     `json:"as_raised"`
 }
 
 func (e *export) list(ctx context.Context, format string, values ...any) (l lists, err error) {
 	if err := e.source.decode(ctx, fmt.Sprintf(format, values...), &l); err != nil {
 		return l, err
 	}
-	if len(l.MissingSectors) > 0 || l.CompleteFromMs > e.FromMs {
+	if len(l.MissingSectors) > 0 || l.CompleteFromMs > e.FromMs && !l.AsRaised {
 		return l, fmt.Errorf("the list is incomplete: sectors %v did not answer, or history begins at %d", l.MissingSectors, l.CompleteFromMs)
 	}
 	return l, nil

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -150,6 +151,8 @@ type gaps struct {
 	MissingSectors []string `json:"missing_sectors,omitempty"`
 	// CompleteFromMs is set if history no longer has all that was asked for.
 	CompleteFromMs int64 `json:"complete_from_ms,omitempty"`
+	// AsRaised means that it lacks no alert for all that, but only how those of calls then stood.
+	AsRaised bool `json:"as_raised,omitempty"`
 }
 
 // askEach puts a question to some sectors at once.
@@ -180,6 +183,7 @@ func (d *Desk) survey(r *http.Request, q question) (s survey) {
 			}
 		}
 	}
+	s.AsRaised = s.CompleteFromMs != 0 && !slices.ContainsFunc(s.bySector, func(f findings) bool { return f.CompleteFromMs != 0 && !f.AsRaised })
 	return s
 }
 

@@ -30,6 +30,7 @@ type findings struct {
 	Reports        []api.ReportID        `json:",omitempty"` // the sources of its track
 	Trail          trail.Found           `json:",omitzero"`
 	CompleteFromMs int64                 `json:",omitempty"`
+	AsRaised       bool                  `json:",omitempty"`
 	Contacts       map[string]Contact    `json:",omitempty"` // by site
 	// Heirs are the sectors that have divided from this one.
 	Heirs []string `json:",omitempty"`
@@ -77,6 +78,7 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	case outstandingAlerts:
 		found.listFirst(d.outstanding(index, memory, q.AtMs), q, inBox)
 		found.Overlooked = memory.Overlooked.Count
+		found.AsRaised = found.CompleteFromMs != 0 && q.AtMs > q.lackedMs(memory)
 	case raisedAlerts:
 		found.Alerts = slices.DeleteFunc(alertsAt(memory, q.AtMs), func(a api.Alert) bool { return !q.spans(a.RaisedMs) || !inBox(&a) || !q.wants(a.Kind) })
 		found.Alerts, found.Total = limited(q, found.Alerts), len(found.Alerts)

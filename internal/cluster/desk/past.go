@@ -38,28 +38,39 @@ func (d *Desk) reachBack(ctx context.Context, index int, newest *alerts.Memory, 
 		return newest, 0, nil
 	}
 	then, err := d.memoryAt(ctx, index, q.AtMs/1000*1000)
-	switch {
-	case then != nil:
+	if then != nil {
 		return then, 0, nil
-	case q.AtMs > q.droppedMs(newest): // most of the answer is in the book
+	}
+	if err == nil && q.AtMs <= q.lackedMs(newest) { // as after an upgrade, which leaves only the checkpoints
+		if then, err = d.node.WatchAfter(ctx, index, q.AtMs); then != nil {
+			return then, q.knownFromMs(then), err
+		}
+	}
+	if q.AtMs > q.droppedMs(newest) { // most of the answer is in the book
 		return newest, knownFromMs, nil
 	}
 	return newest, knownFromMs, err
 }
 
-// knownFromMs is the first moment of which a memory can answer the question in full.
+// knownFromMs is the first moment of which a memory can answer the question in full, or 0 if it can answer this one.
 func (q question) knownFromMs(memory *alerts.Memory) int64 {
-	lackedMs, listsAlerts := q.droppedMs(memory), q.Topic == outstandingAlerts || q.Topic == callersAlerts
-	if q.AtMs < memory.TimeMs && (q.Topic == lostVessels || q.Fate || listsAlerts && memory.CallsMayDiffer(q.AtMs)) {
+	if q.AtMs < memory.TimeMs && (q.Topic == lostVessels || q.Fate || q.listsAlerts() && memory.CallsMayDiffer(q.AtMs)) {
 		return memory.TimeMs
 	}
-	if listsAlerts {
-		lackedMs = max(lackedMs, memory.UnlistedMs)
+	if lackedMs := q.lackedMs(memory); q.AtMs <= lackedMs && lackedMs != 0 {
+		return lackedMs + 1
 	}
-	if lackedMs == 0 {
-		return 0
+	return 0
+}
+
+func (q question) listsAlerts() bool { return q.Topic == outstandingAlerts || q.Topic == callersAlerts }
+
+// lackedMs is droppedMs, with the alerts that a book still has and no longer lists.
+func (q question) lackedMs(memory *alerts.Memory) int64 {
+	if q.listsAlerts() {
+		return max(q.droppedMs(memory), memory.UnlistedMs)
 	}
-	return lackedMs + 1
+	return q.droppedMs(memory)
 }
 
 // droppedMs is the last time of which a book has lost something that the question needs.

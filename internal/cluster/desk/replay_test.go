@@ -67,3 +67,30 @@ func TestAReplayKnowsAVesselThatWasLostThen(t *testing.T) {
 		t.Errorf("the replay says %+v of the ship", got)
 	}
 }
+
+// After an upgrade or an outage, history has only the checkpoints.
+func TestAReplayOfASecondThatCannotBeRecomputedHasEveryAlertAsItWasRaised(t *testing.T) {
+	for _, laterRounds := range []int{0, 14} { // in which the book drops it
+		h, call := newHearing(t, 1), api.Call{Kind: api.DSCCall, MMSI: 236000001, Text: "fire"}
+		h.run(2)
+		h.hear("west", 0, call)
+		h.run(3)
+		atMs := h.nowMs()
+		call.Lat, call.Lon = api.Some(50.3), api.Some(-0.2)
+		h.hear("west", 0, call)
+		h.run(40)
+		for round := range laterRounds {
+			calls := make([]api.Call, api.MaxCalls)
+			for k := range calls {
+				calls[k] = api.Call{Kind: api.TextCall, MMSI: uint32(235_000_000 + k), Text: fmt.Sprint(round)}
+			}
+			h.hear("west", 0, calls...)
+		}
+		for timeMs := atMs; timeMs < atMs+5000; timeMs += 1000 {
+			delete(h.cuts[0], timeMs)
+		}
+		if got := h.must(fmt.Sprint("GET /v1/alerts?at_ms=", atMs), ""); len(got.Alerts) != 1 || got.Alerts[0].Latest != nil || !got.AsRaised {
+			t.Errorf("after %d rounds of other calls, the replay is %+v", laterRounds, got)
+		}
+	}
+}
