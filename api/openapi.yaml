@@ -316,7 +316,7 @@ paths:
         - {$ref: "#/components/parameters/Id"}
         - {$ref: "#/components/parameters/At"}
       responses:
-        "200": {description: Its ids., content: {application/json: {schema: {properties: {id: {type: string}, was: {type: array, items: {type: string}}, unconfirmed: {type: boolean, description: It has crossed a gap with nothing to prove who it is.}, lost: {$ref: "#/components/schemas/LostVessel"}}}}}}
+        "200": {description: Its ids., content: {application/json: {schema: {properties: {id: {type: string}, was: {type: array, items: {type: string}}, unconfirmed: {type: boolean, description: It has crossed a gap with nothing to prove who it is.}, complete_from_ms: {type: integer, description: "History lacks the time asked for, so this is how it stood later."}, lost: {$ref: "#/components/schemas/LostVessel"}}}}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/tracks/{id}/note:

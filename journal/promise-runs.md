@@ -379,7 +379,7 @@ An author of some of the changes made 943 of the 2,000 runs that were wanted. Ab
 | 242a3828 | 76001 | 160 | 76004, 76022 |
 
 - **71110** is [H-230](bugs/H-230-a-new-half-denied-stored-pictures.md), and 72181 has its marks. **71174** is [S-231](bugs/S-231-a-stored-picture-had-another-order.md). Both are fixed.
-- **72093** is [H-231](bugs/H-231-open.md), and **75053** is S-232.
+- **72093** is [H-231](bugs/H-231-an-old-picture-was-denied-once.md), and **75053** is S-232.
 - **70191, 71247, 76004 and 76022** have 97.9 to 98.3% inside the 99% ellipse, where 98.5 are asked. In the three that were read, the worst track is a beacon's, and the oracle has the same error.
   The last two fail at 2d66f941 too. The limit is unchanged.
 - From the second row on, breaches of [the two strict rows](bugs/K-51-checks-that-could-not-fail.md) were shown, and are not counted as failures. At 242a3828 one run had any.

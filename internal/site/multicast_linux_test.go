@@ -4,32 +4,22 @@ import (
 	"context"
 	"log/slog"
 	"net"
-	"os"
-	"os/exec"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"coastpic/internal/formats/radar"
+	"coastpic/internal/trial/apart"
 )
 
 // Two radars send to two groups, on the usual port, and one machine runs both their agents.
 // A TTM is a range and a bearing, so an agent that hears the other radar puts its targets around the wrong antenna.
 func TestAnAgentHearsOnlyItsOwnMulticastGroup(t *testing.T) {
-	const inside = "COASTPIC_TEST_HAS_ITS_OWN_NETWORK"
-	if os.Getenv(inside) == "" {
-		const network = `ip link set lo up multicast on && ip route add 224.0.0.0/4 dev lo src 127.0.0.1`
-		if output, err := exec.Command("unshare", "-rn", "sh", "-c", network).CombinedOutput(); err != nil {
-			t.Skipf("the test cannot have a network of its own: %v: %s", err, output)
-		}
-		again := exec.Command("unshare", "-rn", "sh", "-c", network+` && exec "$0" -test.run "^$1\$"`, os.Args[0], t.Name())
-		again.Env = append(os.Environ(), inside+"=yes")
-		if output, err := again.CombinedOutput(); err != nil {
-			t.Errorf("%s", output)
-		}
-		return
-	}
+	apart.Test(t, "ip link set lo multicast on && ip route add 224.0.0.0/4 dev lo src 127.0.0.1", checkGroupsAreApart)
+}
+
+func checkGroupsAreApart(t *testing.T) {
 	groups := []string{"239.192.0.1:10110", "239.192.0.2:10110"}
 	ctx, stop := context.WithCancel(t.Context())
 	var listening sync.WaitGroup

@@ -13,3 +13,5 @@ No place in the log is taken from the bus. Two stolen keys together could still 
 
 **Attacked.** The holder of a drained key signed its answers to the poll, and sent each three times, with a forged administrator and a false revocation. A replica and a gateway each came back on an empty disk, and heard it first.
 Both were ready in about 3 s, refused the forged token and honoured the other.
+
+**What is left is marked** by `TestTwoStolenKeysDoNotDeceiveAnEmptiedNode`.

@@ -16,3 +16,5 @@ for one second, or for as long as frames come under 50 ms apart, up to ten. A fe
 A steady delay of whole minutes cannot be seen at all. The agent marks such a feed's scans, and `/v1/sites` shows the site as `untimed`.
 
 **Test.** `site/backlog_test.go`.
+
+**What is left is marked** by `TestAFeedThatIsAWholeMinuteLateDoesNotPassForFresh`.

@@ -16,3 +16,5 @@ A seal that uses all eight also lists every 4 s in which one of its scans has it
 A hostile site can still put a report of a chosen time into every stretch. An export of that time must then read them all, since it must list those reports.
 
 **Attacked.** 6,000 seals were given up to 3,000 random times each, with the least and greatest that there are. None ruled out a time that it or its hour had.
+
+**What is left is marked** by `TestASiteThatPutsOneTimeIntoEveryStretchDoesNotMakeAnExportReadAllHistory`.

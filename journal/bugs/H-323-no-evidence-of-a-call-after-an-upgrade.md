@@ -12,3 +12,5 @@ A book that had dropped the alerts of that time ended alike, since only a recomp
 **Test.** `TestAReplayOfASecondThatCannotBeRecomputedHasEveryAlertAsItWasRaised`. The finder's script passes, with the upgrade and with the outage.
 
 **Cost.** A new field. Such an export lacks the later positions of a call that was raised before it begins.
+
+**Of the same kind,** `/v1/tracks/ID?at_ms=` gave the present fate of a vessel as that of such a second. It now has `complete_from_ms` (`TestAReplayKnowsAVesselThatWasLostThen`).

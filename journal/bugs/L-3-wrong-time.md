@@ -18,3 +18,5 @@ The first start after an upgrade or a restore has no saved time, and goes by the
 `TestTheClockFollowsOnlyAMajority` demanded the bug, and now demands the opposite. `TestNothingIsDeletedWhenEveryClockLeaps` now confirms its leap, or it would test nothing.
 
 **Attacked.** `make operations` puts every clock 100 days ahead for 8 s and restarts a node meanwhile, between other operations. Reports counted afterwards, and none was lost.
+
+**What is left is marked** by `TestAWrongTimeThatTheSitesSharedMakesNoLaterReportLate`.

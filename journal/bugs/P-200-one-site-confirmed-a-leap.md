@@ -21,3 +21,5 @@ One slow clock then did the same for a step of 3 s (P-271), so they now count on
 And the cost: a true correction of 5 to 10 s on such a coast waits until the last clock is corrected too, or for `confirm-time`.
 
 Found by an independent test of 18c5b366, whose script was not kept.
+
+**What is left is marked** by `TestOneFastSiteConfirmsNoLeapOfEveryClock`.

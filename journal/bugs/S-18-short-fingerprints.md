@@ -14,3 +14,5 @@ A node that finds the old form rebuilds its ledger from the records, so the firs
 **Attacked.** Each value of a report was changed by its least step, and texts and speeds were exchanged. None was called a duplicate.
 With a `ve` of exactly 1.787e-197 the hash ignored `vn`, since it multiplied them. It now adds the factors too (`TestNoValueOfAReportHidesAnotherFromItsFingerprint`), which costs a few nanoseconds a report and gives the ledger's files a new form again.
 A site that searches can still find two of its own reports with one fingerprint, as with any 64 bits that have no secret key. That misleads only the site that does it.
+
+**What is left is marked** by `TestNobodyCanWorkOutTwoReportsWithOneFingerprint`.

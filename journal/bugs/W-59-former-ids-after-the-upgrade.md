@@ -21,3 +21,5 @@ It also leaves out a vessel that a merge draws under another's id. The one test 
 **A `skip`** lost them too, since it made the watch anew from a handover. That now has every shown vessel's former ids (`TestAHandoverKeepsTheFormerIDsOfAVesselWithoutANote`).
 
 **A second try.** The first fix of `skip` handed over a flat list of former ids, and an undone merge then left a note on the wrong vessel (`TestARenamedCraftGetsItsNoteBackFromAMergeAfterASkip`). The register is now handed over whole.
+
+**What is left is marked** by `TestTheUpgradeFromTheThirdFormatKeepsAnIDThatHasJustChanged`, with the real c3c00e42: 5 former ids of 24 led nowhere.

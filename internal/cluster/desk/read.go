@@ -224,7 +224,10 @@ func (d *Desk) getTrack(w http.ResponseWriter, r *http.Request) {
 	q.Fate = true
 	s := d.survey(r, q)
 	if _, found, ok := s.locate(w, r.PathValue("id")); ok {
-		answer.JSON(w, http.StatusOK, found.Identity)
+		answer.JSON(w, http.StatusOK, struct {
+			*api.Identity
+			gaps
+		}{found.Identity, gaps{CompleteFromMs: s.CompleteFromMs}})
 	}
 }
 

@@ -66,6 +66,12 @@ func TestAReplayKnowsAVesselThatWasLostThen(t *testing.T) {
 	if got := h.must(fmt.Sprint("GET /v1/tracks/", lost[0].ID, "?at_ms=", atMs), ""); got.Lost == nil {
 		t.Errorf("the replay says %+v of the ship", got)
 	}
+	for timeMs := atMs; timeMs < atMs+5000; timeMs += 1000 {
+		delete(h.cuts[0], timeMs)
+	}
+	if got := h.must(fmt.Sprint("GET /v1/tracks/", lost[0].ID, "?at_ms=", atMs), ""); got.CompleteFromMs <= atMs {
+		t.Errorf("without that second, the replay does not say that it cannot tell: %+v", got)
+	}
 }
 
 // After an upgrade or an outage, history has only the checkpoints.

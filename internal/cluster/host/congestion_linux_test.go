@@ -2,28 +2,20 @@ package host
 
 import (
 	"net"
-	"os"
-	"os/exec"
 	"strings"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"coastpic/internal/trial/apart"
 )
 
 func TestBothEndsOfANodesConnectionUseBBRWhateverTheMachinePrefers(t *testing.T) {
-	const inside = "COASTPIC_TEST_HAS_ITS_OWN_NETWORK"
-	if os.Getenv(inside) == "" {
-		const network = `grep -qw bbr /proc/sys/net/ipv4/tcp_allowed_congestion_control && unshare -rn sh -c ` +
-			`'ip link set lo up && echo reno >/proc/sys/net/ipv4/tcp_congestion_control && exec "$@"' - "$@"`
-		if output, err := exec.Command("sh", "-c", network, "-", "true").CombinedOutput(); err != nil {
-			t.Skipf("the test needs BBR, and a network of its own: %v: %s", err, output)
-		}
-		if output, err := exec.Command("sh", "-c", network, "-", "env", inside+"=yes", os.Args[0], "-test.run=^"+t.Name()+"$").CombinedOutput(); err != nil {
-			t.Errorf("%s", output)
-		}
-		return
-	}
+	apart.Test(t, "grep -qw bbr /proc/sys/net/ipv4/tcp_allowed_congestion_control && echo reno >/proc/sys/net/ipv4/tcp_congestion_control", checkBothEndsUseBBR)
+}
+
+func checkBothEndsUseBBR(t *testing.T) {
 	check := func(err error) {
 		t.Helper()
 		if err != nil {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/log/consensus"
+	"coastpic/internal/known"
+	"coastpic/internal/trial/apart"
 )
 
 func (c *cluster) delayAllLinks(delay time.Duration) {
@@ -113,4 +115,13 @@ func TestOneNodeOnVerySlowLinksBecomesReady(t *testing.T) {
 	awaitReady(far)
 	far.write(3)
 	c.check(c.nodes...)
+}
+
+// The proxies do not delay TCP's own handshake. To drop each connection's first two packets delays it by two seconds.
+func TestNodesWhoseDialsTakeOverASecondBecomeReady(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "P-202")
+	const slowDials = `for n in 1 2; do nft "table ip slow$n { set seen { type inet_service; flags dynamic; };
+		chain in { type filter hook input priority $n; tcp flags == syn tcp sport != @seen add @seen { tcp sport } drop; }; }"; done`
+	apart.Test(t, slowDials, func(t *testing.T) { startCluster(t, 3, 1, 3).nodes[0].write(1) })
 }

@@ -24,7 +24,8 @@ func restorePrograms(t *testing.T, dir string, format int) {
 	if len(labels) == 0 {
 		return
 	}
-	program := buildRelease(t, commitOfFormat[format])
+	program, err := os.ReadFile(buildRelease(t, commitOfFormat[format]))
+	check(t, err)
 	for _, label := range labels {
 		text, err := os.ReadFile(label)
 		check(t, err)
@@ -34,7 +35,7 @@ func restorePrograms(t *testing.T, dir string, format int) {
 	}
 }
 
-func buildRelease(t *testing.T, commit string) []byte {
+func buildRelease(t *testing.T, commit string) string {
 	if exec.Command("git", "cat-file", "-e", commit).Run() != nil {
 		t.Skipf("it needs a clone that has commit %s", commit)
 	}
@@ -48,7 +49,5 @@ func buildRelease(t *testing.T, commit string) []byte {
 		run(t, "tar", "-xf", source+".tar", "-C", source)
 		run(t, "go", "build", "-C", source, "-trimpath", "-buildvcs=false", "-o", path, "./cmd/coastpic")
 	}
-	program, err := os.ReadFile(path)
-	check(t, err)
-	return program
+	return path
 }

@@ -1,4 +1,4 @@
-# H-231: Under overlapping faults, a node once denied an old picture (open)
+# H-231: Under overlapping faults, a node once denied an old picture
 
 **Found by** simulated seed 72093, in one run of five.
 
@@ -7,4 +7,4 @@ Asked for the newest revision of a second from before the division, n4 answered 
 
 **Cause.** Not traced. That code lacked the fixes of P-102 and [H-230](H-230-a-new-half-denied-stored-pictures.md), each of which removed a wrong 404 on this path.
 
-**Test.** None shows it.
+**It no longer shows.** With those fixes the seed passed 20 runs of 20, and 300 fresh seeds gave no such answer. So one of them probably mended it. We have not shown which, and a seed does not fix a run.
