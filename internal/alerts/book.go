@@ -179,10 +179,10 @@ func (m *Memory) LatestAlerts() []api.Alert {
 	return m.amended(Now, func(listed, open *api.Alert) { listed.Caller, listed.Latest = open.Caller, open.Latest })
 }
 
-// CallsMayDiffer reports whether a call's alert that was open at a time has ever changed. Only that time's memory has how it then stood.
-func (m *Memory) CallsMayDiffer(atMs int64) bool {
+// MayDiffer reports whether an alert, or only a call's, that was open at a time has ever changed. Only that time's memory has how it then stood.
+func (m *Memory) MayDiffer(atMs int64, onlyCalls bool) bool {
 	differs := func(a *api.Alert) bool {
-		return a != nil && a.RaisedMs < atMs && atMs < endOf(a) && a.Caller != nil && a.Latest != nil
+		return a != nil && a.RaisedMs < atMs && atMs < endOf(a) && (a.Caller != nil || !onlyCalls) && a.Latest != nil
 	}
 	return slices.ContainsFunc(m.Raised, differs) || slices.ContainsFunc(m.Conditions, func(c condition) bool { return differs(c.Alert) })
 }

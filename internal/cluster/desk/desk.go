@@ -151,7 +151,7 @@ type gaps struct {
 	MissingSectors []string `json:"missing_sectors,omitempty"`
 	// CompleteFromMs is set if history no longer has all that was asked for.
 	CompleteFromMs int64 `json:"complete_from_ms,omitempty"`
-	// AsRaised means that it lacks no alert for all that, but only how those of calls then stood.
+	// AsRaised means that it lacks no alert for all that, but only how the open ones then stood.
 	AsRaised bool `json:"as_raised,omitempty"`
 }
 

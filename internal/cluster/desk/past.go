@@ -54,7 +54,7 @@ func (d *Desk) reachBack(ctx context.Context, index int, newest *alerts.Memory, 
 
 // knownFromMs is the first moment of which a memory can answer the question in full, or 0 if it can answer this one.
 func (q question) knownFromMs(memory *alerts.Memory) int64 {
-	if q.AtMs < memory.TimeMs && (q.Topic == lostVessels || q.Fate || q.listsAlerts() && memory.CallsMayDiffer(q.AtMs)) {
+	if q.AtMs < memory.TimeMs && (q.Topic == lostVessels || q.Fate || q.listsAlerts() && memory.MayDiffer(q.AtMs, q.Box == nil)) { // any may have moved into a box
 		return memory.TimeMs
 	}
 	if lackedMs := q.lackedMs(memory); q.AtMs <= lackedMs && lackedMs != 0 {

@@ -100,3 +100,18 @@ func TestAReplayOfASecondThatCannotBeRecomputedHasEveryAlertAsItWasRaised(t *tes
 		}
 	}
 }
+
+func TestAReplayOfAnAreaListsAnAlertThatHadSailedIntoIt(t *testing.T) {
+	h := newHearing(t, 1)
+	h.run(2)
+	h.must("PUT /v1/zones/range", `{"polygon": [[-0.6, 50.1], [-0.4, 50.1], [-0.4, 50.3], [-0.6, 50.3]]}`)
+	h.launch(-0.5, "west")
+	h.ships[0].Vn = 10
+	h.run(100)
+	area, atMs := fmt.Sprintf("GET /v1/alerts?bbox=-0.51,%f,-0.49,50.3", h.ship(0).Lat-0.004), h.nowMs()
+	had := h.must(area, "").Alerts
+	h.run(10)
+	if got := h.must(fmt.Sprint(area, "&at_ms=", atMs), "").Alerts; len(had) != 1 || !reflect.DeepEqual(got, had) {
+		t.Errorf("consoles had %+v, and the replay has %+v", had, got)
+	}
+}

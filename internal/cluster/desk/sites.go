@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"coastpic/internal/alerts"
+	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 )
 
@@ -15,6 +16,8 @@ type Contact struct {
 	Excluded bool  `json:",omitempty"` // by an administrator
 	Hung     bool  `json:",omitempty"`
 	Outage   bool  `json:",omitempty"` // the sector was down, and heard nobody
+	// Site is how it was described at a past time, unless it had been removed.
+	Site *coast.Site `json:",omitempty"`
 }
 
 // Contacts gives the sites' contacts at a time, or at alerts.Now. It lacks those of which no log or history can tell.
@@ -38,7 +41,11 @@ func (d *Desk) findContacts(ctx context.Context, index int, cut *sector.Cut, atM
 		}
 	} else if cut != nil {
 		for _, site := range cut.SitesHeard() {
-			found.Contacts[site.ID] = Contact{HeardMs: site.HeardMs, Excluded: site.Excluded, Hung: site.Hung}
+			contact := Contact{HeardMs: site.HeardMs, Excluded: site.Excluded, Hung: site.Hung}
+			if atMs != alerts.Now && !site.Removed {
+				contact.Site = &site.Site
+			}
+			found.Contacts[site.ID] = contact
 		}
 	}
 	return found, err

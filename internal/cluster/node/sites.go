@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -11,6 +12,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/cluster/answer"
+	"coastpic/internal/cluster/desk"
 	"coastpic/internal/cluster/gateway"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
@@ -80,7 +82,8 @@ func (n *node) pastSites(w http.ResponseWriter, r *http.Request, text string) {
 		answer.Errorf(w, http.StatusBadRequest, "at_ms is %.40q: give a time that has passed, in Unix milliseconds", text)
 		return
 	}
-	contacts, then := n.desk.Contacts(r, atMs), describeSites(n.replicas.Coast(), nil, nil, atMs)
+	contacts := n.desk.Contacts(r, atMs)
+	then := describeSites(asContacted(n.replicas.Coast(), contacts), nil, nil, atMs)
 	for i := range then.Sites {
 		site := &then.Sites[i]
 		contact, known := contacts[site.ID]
@@ -99,6 +102,21 @@ func (n *node) pastSites(w http.ResponseWriter, r *http.Request, text string) {
 		}
 	}
 	answer.Long(w, r, func() any { return then })
+}
+
+// asContacted returns a coast with its sites as history describes them, and those that have been removed since.
+func asContacted(c coast.Coast, contacts map[string]desk.Contact) coast.Coast {
+	byID := map[string]coast.Site{}
+	for _, site := range c.Sites {
+		byID[site.ID] = site
+	}
+	for id, contact := range contacts {
+		if contact.Site != nil {
+			byID[id] = *contact.Site
+		}
+	}
+	c.Sites = slices.SortedFunc(maps.Values(byID), func(a, b coast.Site) int { return cmp.Compare(a.ID, b.ID) })
+	return c
 }
 
 func describeSites(c coast.Coast, terms map[string]sector.Terms, returns []censusReturn, nowMs int64) Sites {

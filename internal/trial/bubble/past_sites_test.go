@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"reflect"
 	"testing"
 	"time"
 
@@ -60,4 +61,23 @@ func scatteredEchoes(random *rand.Rand, sailed time.Duration) (reports []api.Rep
 		reports = append(reports, r)
 	}
 	return reports
+}
+
+func TestAReplayListsASiteThatWasRemovedLater(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: sound, Nodes: 1})
+		keepScanning(t, c, "west", -0.5)
+		time.Sleep(30 * time.Second)
+		question := fmt.Sprint("GET /v1/sites?at_ms=", time.Now().UnixMilli()-3000)
+		before := ask[node.Sites](t, c, 0, question, "", http.StatusOK)
+		ask[any](t, c, 0, "DELETE /v1/sites/east", "", http.StatusOK)
+		time.Sleep(20 * time.Second)
+		if after := ask[node.Sites](t, c, 0, question, "", http.StatusOK); !reflect.DeepEqual(after, before) {
+			t.Errorf("the replay had %+v, and now has %+v", before, after)
+		}
+		if later := ask[node.Sites](t, c, 0, fmt.Sprint("GET /v1/sites?at_ms=", time.Now().UnixMilli()-3000), "", http.StatusOK); len(later.Sites) != 1 {
+			t.Errorf("after its removal, the replay has %+v", later)
+		}
+	})
 }
