@@ -44,3 +44,27 @@ Read, and not tried:
 - A zone that is crossed during an outage of over 30 s raises nothing.
 - Repeated steps back of the clocks, each under 1.5 s, need no witness. A quarantined site still votes on a leap.
 - A scan over its site's ration of calls has its reports refused too, and failed attempts use that ration up.
+
+## A check of clients' records, at 42373a56
+
+An independent test made nine runs on three to six real nodes: wrong and leaping clocks, delay with loss, five replicas, six power cuts around divisions, and 7,000 reports a second through four outages. It planted no errors in its new rows.
+
+| row | examined | broken |
+| --- | --- | --- |
+| an acknowledged report is exported once, as it was sent | 791,761 | 0 |
+| a version has one content | 174,147 | 0 |
+| no stream goes back | 192,684 | 0 |
+| a final equals `fuse --mail` | 6,105 | 0 |
+| a confirmed call has one alert | 14,899 | 0 |
+| a vessel is within `bound_m` | 185,103 | 0 |
+| `late` is deserved | 166,170 | 140, with all clocks 4 s ahead (K-5) |
+| a live revision lists each label's newest saved report | 3,687,524 | 5,462, in that same run |
+| a change of site holds from the next second | 58 | 6, in that run too |
+| a barred site leaves the picture | 680 | 1 (S-300) |
+| a replay gives one answer | 894 | 47: W-300 to W-302, sites that are `unknown` during faults, and fields that are documented as today's |
+| an alert is the same everywhere | 28,695 | 54: its `tracks` gained an id as a copy was folded in |
+| an alert stays listed | 11,638 | 93. The three ids that were traced were the checker's errors |
+
+- By reading: steps ahead of under 5 s need no witness, so a slewing time service can take the log any distance ahead.
+- After all nodes were killed with two clocks 40 days ahead, the kept time was over 1 s behind.
+- Not tried: the full coast's load, leaps of sites' clocks, merges, splits, `admit`, `/v1/view` and upgrades.

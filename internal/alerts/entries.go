@@ -36,6 +36,8 @@ type entry struct {
 	Restored []restored `json:"restored,omitempty"`
 	// DoubtedMs is since when a note may be on another vessel than it was meant for, or 0.
 	DoubtedMs int64 `json:"doubted_ms,omitempty"`
+	// Doubts are when earlier ones began and ended.
+	Doubts [][2]int64 `json:"doubts,omitempty"`
 }
 
 // actKey tells acts apart even where a recording uses an id again.

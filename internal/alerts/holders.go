@@ -145,7 +145,7 @@ func (b Book) followingNotes(f *fleet) Book {
 			b.Entries, shared = slices.Clone(b.Entries), false
 		}
 		e = &b.Entries[i]
-		e.DoubtedMs = doubtedMs
+		e.setDoubt(doubtedMs, f.timeMs)
 		if e.moveTo(f, holder, f.timeMs); byMMSI {
 			e.FoundMs = f.timeMs
 		}
@@ -154,6 +154,21 @@ func (b Book) followingNotes(f *fleet) Book {
 }
 
 func (e *entry) doubt(timeMs int64) { e.DoubtedMs = cmp.Or(e.DoubtedMs, timeMs) }
+
+// setDoubt remembers a doubt that it ends. When there are many, the oldest two become one.
+func (e *entry) setDoubt(sinceMs, nowMs int64) {
+	const mostDoubts = 16
+	if e.DoubtedMs != 0 && e.DoubtedMs != sinceMs {
+		if e.Doubts = append(slices.Clone(e.Doubts), [2]int64{e.DoubtedMs, nowMs}); len(e.Doubts) > mostDoubts {
+			e.Doubts[1][0], e.Doubts = e.Doubts[0][0], e.Doubts[1:]
+		}
+	}
+	e.DoubtedMs = sinceMs
+}
+
+func (e *entry) isDoubtedAt(atMs int64) bool {
+	return e.DoubtedMs != 0 && e.DoubtedMs <= atMs || slices.ContainsFunc(e.Doubts, func(d [2]int64) bool { return d[0] <= atMs && atMs < d[1] })
+}
 
 // doubtedMs returns since when a note is unconfirmed, or 0. It is once its holder has come out of a gap with nothing to prove
 // its id, until that broadcasts the note's MMSI. An operator confirms it by writing it again.

@@ -67,6 +67,25 @@ func TestAVesselThatIsKnownAgainOnlyByItsMotionIsUnconfirmed(t *testing.T) {
 	}
 }
 
+func TestANoteThatIsConfirmedLaterWasStillUnconfirmedBefore(t *testing.T) {
+	s := newStage(t)
+	s.add("A", 235000001, vector{}, vector{5, 0})
+	s.run(29)
+	s.do(api.PutNote, api.Operation{Text: "boarded", Tracks: []api.Sighting{{ID: "A"}}})
+	clear(s.tracks)
+	s.run(60)
+	s.add("B", 0, vector{450, 0}, vector{5, 0}).MaybeWas = []string{"A"}
+	s.run(20)
+	darkMs := s.twin.TimeMs
+	s.add("B", 235000001, vector{550, 0}, vector{5, 0})
+	s.run(5)
+	for atMs, unconfirmed := range map[int64]bool{darkMs - 40_000: false, darkMs: true, Now: false} {
+		if notes := s.twin.Notes(atMs); len(notes) != 1 || notes[0].Unconfirmed != unconfirmed {
+			t.Errorf("at %d the notes are %+v", atMs, notes)
+		}
+	}
+}
+
 func TestIDsThatTheTrackerHasNoRoomForRaiseAnAlert(t *testing.T) {
 	s := newStage(t)
 	second := s.next()

@@ -61,7 +61,8 @@ func (b Book) withToldLines(ships []NotedShip, f *fleet) Book {
 			b.Entries, shared = slices.Clone(b.Entries), false
 		}
 		e = &b.Entries[i]
-		e.Vessel, e.DoubtedMs = ship.Vessel, ship.DoubtedMs
+		e.Vessel = ship.Vessel
+		e.setDoubt(ship.DoubtedMs, f.timeMs)
 		moves := ship.Track != e.holderAt(Now)
 		if e.moveTo(f, ship.Track, f.timeMs); moves {
 			e.Holdings[len(e.Holdings)-1].Foreign = true

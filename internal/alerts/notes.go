@@ -95,7 +95,7 @@ func (b *Book) Notes(atMs int64) []api.Note { return JoinNotes(b.NotesApart(atMs
 // NotesApart returns one note for each act that stood at a time, oldest first.
 func (b *Book) NotesApart(atMs int64) (notes []api.Note) {
 	for _, e := range b.standingNotes(atMs) {
-		notes = append(notes, api.Note{Track: e.holderAt(atMs), Text: e.textAt(atMs), Unconfirmed: e.DoubtedMs != 0 && e.DoubtedMs <= atMs, Signature: e.Signature()})
+		notes = append(notes, api.Note{Track: e.holderAt(atMs), Text: e.textAt(atMs), Unconfirmed: e.isDoubtedAt(atMs), Signature: e.Signature()})
 	}
 	return notes
 }
