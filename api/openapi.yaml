@@ -304,7 +304,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/At"}
       responses:
-        "200": {description: The notes., content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Gaps"}], properties: {notes: {type: array, items: {$ref: "#/components/schemas/Note"}}}}}}}
+        "200": {description: The notes., content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Gaps"}], properties: {notes: {type: array, items: {$ref: "#/components/schemas/Note"}}, parts: {description: "The notes that a merge has joined, each with its own text and signature.", type: array, items: {$ref: "#/components/schemas/Note"}}}}}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/tracks/{id}:
@@ -448,7 +448,7 @@ paths:
         - {$ref: "#/components/parameters/From"}
         - {$ref: "#/components/parameters/To"}
       responses:
-        "200": {description: A zip file., content: {application/zip: {}}}
+        "200": {description: "A zip file. Its comment says if some seconds have no picture.", content: {application/zip: {}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/sectors/{sector}/watch:
@@ -468,7 +468,7 @@ paths:
       tags: [consoles]
       operationId: listSites
       summary: How each site is doing
-      description: "With `at_ms`, only `state`, `reason` and `last_heard_ms` are of that time, and the counts are 0. The state is `unknown` if history cannot tell."
+      description: "With `at_ms`, only `state`, `suspect`, `hung`, `reason` and `last_heard_ms` are of that time, and the counts are 0. The state is `unknown` if history cannot tell."
       parameters:
         - {$ref: "#/components/parameters/At"}
       responses:

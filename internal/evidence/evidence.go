@@ -105,8 +105,9 @@ func Write(ctx context.Context, to io.Writer, source Source, request Request) er
 	create := func(name string) (io.Writer, error) {
 		return archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Deflate, Modified: time.UnixMilli(request.AsOfMs).UTC()})
 	}
-	sums, err := (&export{Request: request, source: source}).writeFiles(ctx, create)
-	if err != nil {
+	made := &export{Request: request, source: source}
+	sums, err := made.writeFiles(ctx, create)
+	if err := cmp.Or(err, archive.SetComment(made.describeLack())); err != nil {
 		return err
 	}
 	if request.Signer != nil {
@@ -121,6 +122,16 @@ func Write(ctx context.Context, to io.Writer, source Source, request Request) er
 	}
 	_, err = io.WriteString(file, sums.String())
 	return cmp.Or(err, archive.Close())
+}
+
+// describeLack is the zip file's comment. Without it, an outage would pass for an empty sea.
+func (e *export) describeLack() string {
+	seconds := slices.Compact(slices.Clone(e.unshownMs))
+	if len(seconds) == 0 {
+		return ""
+	}
+	when := func(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.TimeOnly) }
+	return fmt.Sprintf("it lacks pictures of %d s between %s and %s UTC: none was shown then, or none is kept", len(seconds), when(seconds[0]), when(seconds[len(seconds)-1]))
 }
 
 // checksums are SHA-256s in hex, by file.

@@ -26,6 +26,8 @@ type export struct {
 	source Source
 	table  *table
 	later  int // reports that are left out because they were logged after AsOfMs
+	// unshownMs has the time of each picture that is lacking, in order.
+	unshownMs []int64
 
 	claimed *claimed // nil unless it is made to be compared
 	recut   fs.FS    // the files of an export that is compared without regard to regions, or nil
@@ -51,6 +53,7 @@ func (e *export) writePictures(ctx context.Context, to io.Writer) error {
 		for _, region := range regions {
 			picture, err := e.picture(ctx, region, timeMs)
 			if errors.Is(err, errNotKept) {
+				e.unshownMs = append(e.unshownMs, timeMs)
 				continue
 			} else if err != nil {
 				return err

@@ -302,6 +302,14 @@ func (c *Cut) Audit() []api.SiteAudit {
 	return nil
 }
 
+// AuditShown returns the audit that consoles had beside a revision 0: that of the newest final before it.
+func (c *Cut) AuditShown() []api.SiteAudit {
+	if c.step == nil || c.step() == nil || c.step().Final() == nil {
+		return nil
+	}
+	return c.step().Final().Audit(c.sites.At(c.TimeMs))
+}
+
 // Report returns the report, as it was sent, that one of the picture's sources names.
 func (c *Cut) Report(source api.Source) (api.Report, bool) {
 	site, known := c.sites.places[source.Site]

@@ -115,6 +115,9 @@ func (m *Memory) strand(of member) *strand { return &m.sites[of.site].strands[of
 // Memory returns the memory that the step leaves.
 func (s *Step) Memory() *Memory { return s.memory }
 
+// Final returns the final memory that the step follows.
+func (s *Step) Final() *Memory { return s.final }
+
 // Area is a part of the sea. It must be comparable.
 type Area interface{ Overlaps(coast.Bounds) bool }
 

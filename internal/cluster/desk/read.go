@@ -137,11 +137,21 @@ func (s survey) zones() []api.Zone {
 
 func (d *Desk) getNotes(w http.ResponseWriter, r *http.Request) {
 	if s, ok := d.poll(w, r, notes); ok {
+		apart := s.notes()
 		answerPoll(w, r, struct {
 			Notes []api.Note `json:"notes"`
+			Parts []api.Note `json:"parts,omitempty"`
 			gaps
-		}{withVersions(alerts.JoinNotes(s.notes())), s.gaps})
+		}{withVersions(alerts.JoinNotes(apart)), sharingATrack(apart), s.gaps})
 	}
+}
+
+func sharingATrack(apart []api.Note) []api.Note {
+	counts := map[string]int{}
+	for _, note := range apart {
+		counts[note.Track]++
+	}
+	return slices.DeleteFunc(slices.Clone(apart), func(note api.Note) bool { return counts[note.Track] == 1 })
 }
 
 // notes gives each once, though every sector has them all. The one that shows a note's vessel knows its id best.

@@ -18,6 +18,8 @@ type Contact struct {
 	Outage   bool  `json:",omitempty"` // the sector was down, and heard nobody
 	// Site is how it was described at a past time, unless it had been removed.
 	Site *coast.Site `json:",omitempty"`
+	// Suspicion is why the audit held it suspect, if it did. It is given only for the past.
+	Suspicion string `json:",omitempty"`
 }
 
 // Contacts gives the sites' contacts at a time, or at alerts.Now. It lacks those of which no log or history can tell.
@@ -40,8 +42,16 @@ func (d *Desk) findContacts(ctx context.Context, index int, cut *sector.Cut, atM
 			found.Contacts[site.ID] = Contact{Outage: true}
 		}
 	} else if cut != nil {
+		suspicions := map[string]string{}
+		if atMs != alerts.Now {
+			for _, audit := range cut.AuditShown() {
+				if audit.Suspect {
+					suspicions[audit.Site] = audit.Reason
+				}
+			}
+		}
 		for _, site := range cut.SitesHeard() {
-			contact := Contact{HeardMs: site.HeardMs, Excluded: site.Excluded, Hung: site.Hung}
+			contact := Contact{HeardMs: site.HeardMs, Excluded: site.Excluded, Hung: site.Hung, Suspicion: suspicions[site.ID]}
 			if atMs != alerts.Now && !site.Removed {
 				contact.Site = &site.Site
 			}

@@ -75,7 +75,7 @@ func (n *node) loggedTraffic(r *http.Request) censusReturn {
 	return censusReturn{logged: n.desk.Contacts(r.WithContext(ctx), alerts.Now)}
 }
 
-// pastSites answers with the sites as they were at a time. History keeps no counts or audits.
+// pastSites answers with the sites as they were at a time. History keeps no counts, and of an audit only the verdict is given.
 func (n *node) pastSites(w http.ResponseWriter, r *http.Request, text string) {
 	atMs, err := strconv.ParseInt(text, 10, 64)
 	if err != nil || atMs <= 0 || atMs > n.log.NowMs() {
@@ -95,9 +95,10 @@ func (n *node) pastSites(w http.ResponseWriter, r *http.Request, text string) {
 		case contact.Excluded:
 			site.State, site.Reason = "quarantined", "an administrator had left it out of the picture"
 		default:
-			if site.Reason = ""; contact.Hung {
-				site.Hung, site.Suspect, site.Reason = true, true, "its tracker seemed to have hung"
+			if site.Reason = contact.Suspicion; contact.Hung {
+				site.Hung, site.Reason = true, cmp.Or(site.Reason, "its tracker seemed to have hung")
 			}
+			site.Suspect = site.Reason != ""
 			site.judgeContact(atMs, pastSilentAfterMs)
 		}
 	}

@@ -11,14 +11,12 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/bubble"
 )
 
 // The first of four radars puts every ship 67 m too far north.
 func TestASiteThatWasSuspectIsSoInAReplay(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "K-59")
 	bubble.Test(t, func(t *testing.T) {
 		radars := coast.Coast{Name: "radars", Bounds: coast.Bounds{South: 50, East: 0.8, North: 50.2}}
 		for i := range 4 {
