@@ -12,7 +12,6 @@
 ## Read only
 - A slow NMEA reader that skips a batch loses its one-off `L`, and can always miss a ship's message 5.
 - Feeds carry neither `unheard` nor silent sites: a blind coast is 200 with no features.
-- A sign-out that fails for 20 s is swallowed (`console/src/main.tsx`), and the token stays good.
 
 ## Not tried
 Loss on feeds' and consoles' links; bursts of loss; loss with a failover; feeds through `divide`, `move` and border crossings; multicast; a sign-in's expiry; sign-in under node faults.
@@ -22,9 +21,7 @@ Loss on feeds' and consoles' links; bursts of loss; loss with a failover; feeds 
 Old and new agents lost none of 200 calls through kills, a full outage and a rolling upgrade, in one run each. Read, and not tried:
 
 - CAT062 without I062/185 is reported at rest, with a wide error of speed.
-- Across midnight, the console gives a bare "00:03" the date of "From", which is a day early. It takes `5045.07N 113.22W` for 113° west.
 - A call without a position is said to be in range of its site, though a radar's range says nothing of its radio's.
-- A renewal's window that is finished after "Sign out" signs the desk in again.
 
 Nobody has yet tried the console on several sectors or across midnight, feeds on several sectors, or a full disk under the spool.
 
@@ -32,5 +29,5 @@ Nobody has yet tried the console on several sectors or across midnight, feeds on
 
 - A ferry that moors and falls quiet during a 40 s break of all sites raises `lost`. That is a price of W-224's fix.
 - By reading: the further words for distress match ships' names, such as SOCORRO, in any safety text.
-- By reading: a reader may switch every 3 s between two nodes that each lack another region. The console ignores `Missing-Regions`.
+- By reading: a reader may switch every 3 s between two nodes that each lack another region.
 - No independent test has tried the client's new window on long or thin links.

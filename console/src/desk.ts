@@ -148,6 +148,11 @@ export class Desk {
     return this.survey.silentMs < sitesKnownForMs;
   }
 
+  /** The same, of the second that is replayed. */
+  get sitesWereKnown(): boolean {
+    return !this.pastSurvey.failing && this.sites.sites.every(({ state }) => state !== "unknown");
+  }
+
   get freshness(): Freshness {
     const { replay, moment, ageMs, gaps, unheard } = this.picture;
     const onCoast = overlaps(this.coast.bounds, this.camera.bounds());
@@ -203,6 +208,11 @@ export class Desk {
     this.set();
   }
 
+  /** Shows the whole coast, clear of any card. */
+  showCoast() {
+    this.camera.showCoast(!!(this.selection || this.selectedSite || this.tool));
+  }
+
   /** Goes back to the selected vessel, from whatever position has been marked since. */
   centreOn(vessel: Position) {
     this.camera.lookAt(vessel);
@@ -255,7 +265,7 @@ export class Desk {
       clockTime(this.link.clock.nowMs()),
       this.freshness,
       this.picture.gaps.length,
-      this.link.node.name,
+      this.picture.node.name,
     ].join();
     if (due !== this.drawn) this.set();
     this.drawn = due;
@@ -267,13 +277,18 @@ export class Desk {
     const bell = new Bell();
     for (const poll of [...logbook.polls, logbook.calls, this.survey, this.pastSurvey])
       poll.run(() => (this.drawn = ""), signal);
-    logbook.present.run((answer) => {
-      const rank = bell.hear(answer, performance.now());
+    const ring = () => {
+      const { sounding } = logbook;
+      const rank = sounding && bell.hear(sounding, performance.now());
       if (rank) this.speaker.play(rank);
+    };
+    logbook.present.run(() => {
+      ring();
       this.set();
     }, signal);
+    repeat(1000, ring, signal); // an emergency sounds on while no node answers
     const tiling = new Poll<{ regions: Region[] }>(link, 5000, () => ["/v1/regions"]);
-    tiling.run(({ regions }) => this.picture.retile(regions), signal);
+    tiling.run(() => tiling.answer && this.picture.retile(tiling.answer.regions), signal);
     repeat(tickMs, () => this.tick(), signal);
     repeat(
       1000,
@@ -285,8 +300,6 @@ export class Desk {
     ); // it is asked again
     repeat(500, () => writeAddress(this.address()), signal);
     repeat(surveyEveryMs, () => link.survey().catch(() => {}), signal);
-    // A node may send pictures and yet have no alerts to give.
-    repeat(surveyEveryMs, () => logbook.present.silentMs > surveyEveryMs && link.moveOnFrom(link.node), signal);
   }
 
   private address(): Address {

@@ -5,6 +5,7 @@ import { applyPalette, savedPalette } from "./chart/palette";
 import { Link } from "./cluster/link";
 import type { Coast, Credential, Region, Settings } from "./cluster/messages";
 import { beginSignIn, finishSignIn, passRenewalOn, renewSignIn } from "./cluster/sign-in";
+import { endSignIn, owedSignOuts, resumeSignOuts } from "./cluster/sign-out";
 import { Desk } from "./desk";
 import { Console } from "./panels/console";
 import { describeError } from "./panels/deed";
@@ -38,13 +39,19 @@ function seekRefuge({ refuge }: Link) {
   if (refuge) location.assign(refuge);
 }
 
-async function endSignIn({ me, link }: Desk) {
-  if (me.subject) await link.write(crypto.randomUUID(), "DELETE", "/v1/sign-in").catch(() => {}); // at worst it expires
+/** Aborted when somebody signs out or in, so that no renewal which was begun before can undo that. */
+let tenure = new AbortController();
+
+function endTenure() {
+  tenure.abort();
+  tenure = new AbortController();
 }
 
 function Page({ settings }: { settings: Settings }) {
   const [desk, setDesk] = useState<Desk>();
   const [problem, setProblem] = useState("");
+  const [signingOut, setSigningOut] = useState(owedSignOuts().length > 0);
+  const noteSignOuts = () => setSigningOut(owedSignOuts().length > 0);
   const complain = (error: unknown) => setProblem(describeError(error));
 
   function leave(from: Desk, reason = "") {
@@ -56,16 +63,22 @@ function Page({ settings }: { settings: Settings }) {
   }
 
   async function signOut(from: Desk) {
+    endTenure();
     leave(from);
     from.locker.empty();
     history.replaceState(null, "", "/");
-    await endSignIn(from);
+    if (from.me.subject) {
+      setSigningOut(true);
+      await endSignIn(from.link).then(noteSignOuts);
+    }
     seekRefuge(from.link);
   }
 
-  async function enter(typed: string, former?: Desk) {
+  async function enter(typed: string, former?: Desk, { signal } = tenure) {
     const token = readToken(typed);
     const opened = await openDesk(new Link(token), settings);
+    if (signal.aborted) return opened.close();
+    endTenure();
     opened.link.onRejected = (refusal) => {
       leave(opened, describeError(refusal));
       seekRefuge(opened.link);
@@ -73,13 +86,15 @@ function Page({ settings }: { settings: Settings }) {
     if (former) leave(former);
     sessionStorage.setItem(tokenKey, token);
     setDesk(opened);
+    return opened;
   }
 
   async function renew(former: Desk) {
-    const token = await renewSignIn();
-    renewals.postMessage({ formerId: former.me.id, token });
-    await enter(token, former);
-    await endSignIn(former);
+    const begunIn = tenure;
+    const token = await renewSignIn(begunIn.signal);
+    const opened = await enter(token, former, begunIn);
+    if (opened) renewals.postMessage({ formerId: former.me.id, token });
+    await endSignIn(opened ? former.link : new Link(token)).then(noteSignOuts);
   }
 
   renewals.onmessage = ({ data }) => {
@@ -91,12 +106,14 @@ function Page({ settings }: { settings: Settings }) {
     if (token) await enter(token);
   }
 
+  useEffect(() => void resumeSignOuts().then(noteSignOuts), []);
   useEffect(() => void resume().catch(complain), []);
 
   if (desk) return <Console key={desk.me.id} desk={desk} signOut={() => signOut(desk)} renew={() => renew(desk)} />;
   return (
     <SignIn
       problem={problem}
+      signingOut={signingOut}
       withToken={(token) => enter(token).catch(complain)}
       withProvider={settings.sign_in ? () => beginSignIn().catch(complain) : undefined}
     />

@@ -45,12 +45,12 @@ export class Cluster {
   }
 
   /** With no reports but those that the test sends. The settings may name files that they write in the folder. */
-  static up(coast: object, settings = (_folder: string): object => ({})): Promise<Cluster> {
+  static up(coast: object, settings = (_folder: string): object => ({}), flags: string[] = []): Promise<Cluster> {
     return Cluster.start((folder) => {
       const [coastFile, settingsFile] = [join(folder, "coast.json"), join(folder, "settings.json")];
       writeFileSync(coastFile, JSON.stringify(coast));
       writeFileSync(settingsFile, JSON.stringify(settings(folder)));
-      return ["up", "--coast", coastFile, "--settings", settingsFile, "--dir", join(folder, "coastpic-up")];
+      return ["up", "--coast", coastFile, "--settings", settingsFile, "--dir", join(folder, "coastpic-up"), ...flags];
     });
   }
 

@@ -59,3 +59,7 @@ export async function pixelsOf(page: Page, colour: string, square?: Square): Pro
     { bytes: png.toString("base64"), colour, square },
   );
 }
+
+/** Follows a link to a past second. */
+export const replayAt = (page: Page, view: string, timeMs: number) =>
+  page.evaluate((hash) => (location.hash = hash), `${view}&time=${new Date(timeMs).toISOString()}`);

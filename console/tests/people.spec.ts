@@ -1,6 +1,6 @@
 // Signing in, against three real nodes and a real provider. The failures come last.
 import { writeFileSync } from "node:fs";
-import { expect, type Page } from "@playwright/test";
+import { expect, type Page, type Route } from "@playwright/test";
 import { Cluster } from "./cluster";
 import { freshness, list, notices, press, shownMs, tab, test } from "./fixtures";
 import { client, reserveProvider } from "./provider";
@@ -46,6 +46,7 @@ async function signInWith(page: Page, token: string) {
   await page.getByRole("button", { name: "Sign in with the token" }).click();
 }
 
+const statusOf = async (token: string) => (await cluster.request("/v1/me", token)).status;
 const tokenOf = (page: Page) => page.evaluate(() => sessionStorage.getItem("coastpic.token") ?? "");
 
 test("a token signs in, unless it is a site's, and only until it is revoked", async ({ page }) => {
@@ -130,6 +131,50 @@ test("a renewal that fails leaves the desk at work, and one that succeeds ends t
   const renewedMs = Date.now();
   await expect.poll(() => shownMs(page)).toBeGreaterThan(renewedMs + 3000);
   await expect.poll(() => tokenOf(otherScreen)).toBe(await tokenOf(page));
+});
+
+test("a renewal that is finished after signing out does not sign the desk in again", async ({ page }) => {
+  await signIn(page, "ana");
+  const [beside] = await Promise.all([page.waitForEvent("popup"), press(page, "Renew it")]);
+  const redeeming = new Promise<Route>((resolve) =>
+    page.route("**/v1/sign-in", (route) => (route.request().method() === "POST" ? resolve(route) : route.continue())),
+  );
+  await beside.locator("[name=login]").fill("ana");
+  await beside.locator("[name=password]").fill("any");
+  await beside.evaluate(() => void setTimeout(() => document.forms[0].submit()));
+  const route = await redeeming;
+  const response = await route.fetch();
+  const { token } = await response.json();
+  await expect.poll(() => statusOf(token)).toBe(200);
+  await press(page, "Sign out");
+  await route.fulfill({ response });
+  await expect.poll(() => statusOf(token)).toBe(401);
+  expect(await tokenOf(page)).toBe("");
+  await expect(page.getByRole("button", { name: "Sign in with your account" })).toBeVisible();
+});
+
+test("signing out closes a renewal's window", async ({ page }) => {
+  await signIn(page, "ana");
+  const [beside] = await Promise.all([page.waitForEvent("popup"), press(page, "Renew it")]);
+  await expect(beside.locator("[name=login]")).toBeVisible();
+  await press(page, "Sign out");
+  await expect.poll(() => beside.isClosed()).toBe(true);
+});
+
+test("a sign-out that the cluster has not taken is told, and is sent until it has, even over a reload", async ({
+  page,
+}) => {
+  await signIn(page, "ana");
+  await expect(page.getByTestId("me")).toHaveText("ana operator");
+  const token = await tokenOf(page);
+  await page.route("**/v1/sign-in", (route) => route.abort());
+  await press(page, "Sign out");
+  await expect(page.getByRole("status")).toContainText("has not confirmed the sign-out");
+  await page.reload();
+  await expect(page.getByRole("status")).toContainText("has not confirmed the sign-out");
+  await page.unroute("**/v1/sign-in");
+  await expect.poll(() => statusOf(token)).toBe(401);
+  await expect(page.getByRole("status")).toBeHidden();
 });
 
 test("a sign-in outlives its node and the provider, and the console says that the node is down", async ({ page }) => {

@@ -15,6 +15,8 @@ import { Picture } from "../src/picture/picture";
 import { readPosition } from "../src/picture/reading";
 import * as words from "../src/picture/words";
 
+const oneNode = { roundTripMs: 0, after() {}, prefer() {} };
+
 function emptyFrame(version: number): number[] {
   const bytes = new DataView(new ArrayBuffer(22));
   bytes.setUint32(0, 24, true);
@@ -26,7 +28,7 @@ test("a version never goes back, even if a node sends an old one", async () => {
   const nodes = [[5, 6], [4, 7], [8]];
   const [asked, shown]: [string[], number[]] = [[], []];
   const link = {
-    moveOnFrom() {},
+    ...oneNode,
     async open(_: string, { after }: { after: string }) {
       asked.push(after);
       const bytes = nodes[asked.length - 1].flatMap(emptyFrame);
@@ -161,7 +163,7 @@ test("a picture that stops advancing goes stale, even if the cluster's clock has
   const bounds = { west: 0, south: 0, east: 1, north: 1 };
   const link = {
     clock: { nowMs: () => 0 },
-    moveOnFrom() {},
+    ...oneNode,
     json: async () => ({}),
     open: async () => new Response(Uint8Array.from(emptyFrame(1))),
   };

@@ -45,9 +45,12 @@ export class Stage {
   private readonly startMs = Date.now();
   private readonly timer: NodeJS.Timeout;
 
-  constructor(private readonly cluster: Cluster) {
+  constructor(
+    private readonly cluster: Cluster,
+    sites = coast.sites,
+  ) {
     this.timer = setInterval(() => {
-      for (const { id, kind } of coast.sites) if (!this.silent.has(id)) this.scan(id, kind === "ais");
+      for (const { id, kind } of sites) if (!this.silent.has(id)) this.scan(id, kind === "ais");
     }, 1000);
   }
 

@@ -8,6 +8,6 @@
 
 **Fix.** `/v1/lost` and `/v1/tracks/ID` take `at_ms`, and answer from that second's memory. A replay's list, search and card give it.
 
-**Test.** `TestAReplayKnowsAVesselThatWasLostThen`, of the interface. No test in a browser covers it.
+**Test.** `TestAReplayKnowsAVesselThatWasLostThen`, of the interface. In a browser, `slips.spec.ts`.
 
 **Cost.** Each such request recomputes a second from its checkpoint.

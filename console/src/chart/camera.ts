@@ -28,15 +28,15 @@ export class Camera extends Projection {
     else this.showCoast();
   }
 
-  showCoast() {
-    this.showBounds(this.coast);
+  showCoast(besideCard = false) {
+    this.showBounds(this.coast, undefined, besideCard ? this.coveredPx : 0);
   }
 
-  /** Fits a box into a share of the chart's width or height. */
-  showBounds(box: Bounds, share = 0.96) {
+  /** Fits a box into a share of the chart's width or height, but for some pixels at its right. */
+  showBounds(box: Bounds, share = 0.96, sparedPx = 0) {
     const [top, bottom, width] = [northing(box.north), northing(box.south), widthDeg(box)];
-    const pxPerDeg = share * Math.min(this.widthPx / width, this.heightPx / (top - bottom));
-    this.move(box.west + width / 2, (top + bottom) / 2, Math.log2((pxPerDeg * 360) / 256));
+    const pxPerDeg = share * Math.min((this.widthPx - sparedPx) / width, this.heightPx / (top - bottom));
+    this.move(box.west + (width + sparedPx / pxPerDeg) / 2, (top + bottom) / 2, Math.log2((pxPerDeg * 360) / 256));
   }
 
   lookAt({ lat, lon }: Position, zoom = this.zoom) {

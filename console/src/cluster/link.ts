@@ -1,3 +1,4 @@
+import { repeat } from "./beat";
 import { Clock, pause } from "./clock";
 import type { NodeAddress, Nodes } from "./messages";
 
@@ -26,13 +27,22 @@ export type Method = "POST" | "PUT" | "DELETE";
 
 export type Query = Record<string, string | number | undefined>;
 
+/** Without a node, it goes to the link's own. */
+type Asking = RequestInit & { node?: NodeAddress };
+
 const answerWithinMs = 15_000;
+const surveyWithinMs = 8000;
+const askAgainMs = 1500;
+const mostAskedAtOnce = 3;
 const attemptWithinMs = 4000;
 const writeWithinMs = 20_000;
 // A node that lags may not know of a new sign-in yet, so one refusal proves nothing. The others are tried meanwhile.
 const rejectedAfterMs = 2000;
 
-/** The console's way to the cluster: a credential, and whichever node it is using now. */
+/**
+ * The console's way to the cluster: a credential, and the node that last served it well. A request that fails goes round the
+ * nodes by itself, and never disturbs another, since what one sector cannot give another may.
+ */
 export class Link {
   readonly clock = new Clock();
   readonly authorization: string;
@@ -44,21 +54,25 @@ export class Link {
   /** Called when the cluster says that the credential is no longer good. */
   onRejected = (_: Refusal) => {};
   private nodes = [this.node];
-  private clockRead = false;
-  private leaving = new AbortController();
+  private roundTripsMs: number[] = [];
   private rejectedSinceMs?: number;
 
-  constructor(token: string) {
+  constructor(readonly token: string) {
     this.authorization = `Bearer ${token}`;
   }
 
   /** Learns the cluster's nodes and its time. */
   async survey() {
     const startMs = performance.now();
-    const { nodes, down, stalled, now_ms } = await this.json<Nodes>("/v1/nodes");
+    const { node } = this;
+    const asking = this.ask<Nodes>("/v1/nodes", {}, (response) => response.json(), { withinMs: surveyWithinMs });
+    const { nodes, down, stalled, now_ms } = await asking.catch((error) => {
+      if (this.node === node) this.prefer(this.after(node)); // any node that is up can answer this
+      throw error;
+    });
     const roundTripMs = performance.now() - startMs;
-    if (roundTripMs < 500 || !this.clockRead) this.clock.set(now_ms, roundTripMs);
-    this.clockRead = true;
+    if (roundTripMs < 500 || this.roundTripsMs.length === 0) this.clock.set(now_ms, roundTripMs);
+    this.roundTripsMs = [...this.roundTripsMs.slice(-2), roundTripMs];
     this.down = down;
     this.stalled = stalled;
     // The page's own address stays in the list: it may be a proxy, and the only way in.
@@ -73,16 +87,23 @@ export class Link {
     return this.node !== own && this.down.includes(own.name) ? `${this.node.url}/${location.hash}` : undefined;
   }
 
-  /** Leaves a node that has failed for the next, unless that has been done, and gives up on whatever it was asked. */
-  moveOnFrom({ url }: NodeAddress) {
-    if (this.node.url !== url) return;
-    this.leaving.abort();
-    this.leaving = new AbortController();
-    this.node = this.nodes[(this.nodes.indexOf(this.node) + 1) % this.nodes.length];
+  /** The least of late. */
+  get roundTripMs(): number {
+    return this.roundTripsMs.length > 0 ? Math.min(...this.roundTripsMs) : 0;
   }
 
-  async open(path: string, query: Query, request: RequestInit): Promise<Response> {
-    const url = new URL(path, this.node.url);
+  /** The node to try when one has failed. */
+  after({ url }: NodeAddress): NodeAddress {
+    return this.nodes[(this.nodes.findIndex((node) => node.url === url) + 1) % this.nodes.length];
+  }
+
+  /** Sends new requests to a node that has given what another could not. */
+  prefer({ url }: NodeAddress) {
+    this.node = this.nodes.find((node) => node.url === url) ?? this.node;
+  }
+
+  async open(path: string, query: Query, { node = this.node, ...request }: Asking): Promise<Response> {
+    const url = new URL(path, node.url);
     for (const [name, value] of Object.entries(query)) {
       if (value !== undefined) url.searchParams.set(name, String(value));
     }
@@ -105,23 +126,41 @@ export class Link {
     path: string,
     query: Query,
     read: (response: Response) => Promise<T>,
-    { withinMs = answerWithinMs, ...request }: RequestInit & { withinMs?: number } = {},
+    { withinMs = answerWithinMs, ...request }: Asking & { withinMs?: number } = {},
   ) {
     const asking = new AbortController();
     const abort = () => asking.abort();
-    const [timer, leaving] = [setTimeout(abort, withinMs), this.leaving.signal];
-    leaving.addEventListener("abort", abort);
+    const timer = setTimeout(abort, withinMs);
     request.signal?.addEventListener("abort", abort);
     try {
       return await read(await this.open(path, query, { ...request, signal: asking.signal }));
     } finally {
       clearTimeout(timer);
-      leaving.removeEventListener("abort", abort);
+      request.signal?.removeEventListener("abort", abort);
     }
   }
 
   json<T>(path: string, query: Query = {}): Promise<T> {
-    return this.ask(path, query, (response) => response.json());
+    return this.get(path, query, (response) => response.json());
+  }
+
+  /** If the first node has yet to answer, and the link is at another by now, that is asked too. The first answer counts. */
+  get<T>(path: string, query: Query, read: (response: Response) => Promise<T>, first = this.node): Promise<T> {
+    const [settled, asked, startMs] = [new AbortController(), new Set<string>(), performance.now()];
+    const { signal } = settled;
+    return new Promise<T>((resolve, reject) => {
+      const askAt = (node: NodeAddress) => {
+        const { url } = node;
+        if (asked.has(url) || asked.size === mostAskedAtOnce || performance.now() - startMs > answerWithinMs) return;
+        asked.add(url);
+        this.ask(path, query, read, { node, signal }).then(resolve, (error) => {
+          asked.delete(url);
+          if (asked.size === 0 || isFinal(error)) reject(error);
+        });
+      };
+      askAt(first);
+      repeat(askAgainMs, () => askAt(this.node), signal);
+    }).finally(() => settled.abort());
   }
 
   /** Writes through whichever node will take it. Every attempt has the same key, so it counts once. */
@@ -129,13 +168,13 @@ export class Link {
     const condition = over && { "If-Match": over.map((version) => `"${version}"`).join(", ") };
     const headers = { "Content-Type": "application/json", "Idempotency-Key": key, ...condition };
     const request = { method, headers, body: JSON.stringify(body), withinMs: attemptWithinMs };
+    let { node } = this;
     for (const startMs = performance.now(); performance.now() - startMs < writeWithinMs; await pause(300)) {
-      const { node } = this;
       try {
-        return await this.ask(path, {}, (response) => response.json(), request);
+        return await this.ask(path, {}, (response) => response.json(), { ...request, node });
       } catch (error) {
         if (isFinal(error)) throw error;
-        this.moveOnFrom(node);
+        node = this.after(node);
       }
     }
     throw new Refusal(503, "the cluster did not confirm this, so it may not be saved: check the log, and try again");

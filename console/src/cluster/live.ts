@@ -4,10 +4,13 @@ import { pause } from "./clock";
 import { Differences, differencesType } from "./differences";
 import { type Frame, readFrames } from "./frames";
 import type { Link } from "./link";
+import type { NodeAddress } from "./messages";
 
 // Pictures come each second. Moving is cheap and safe, so the console does not wait long.
 const silentNodeMs = 1500;
-// One region may be down for the whole cluster, so that is a reason to move only now and then.
+// To another node, a first picture takes a round trip each for TCP, TLS, the preflight and the request.
+const roundTripsToBegin = 4;
+// A region that a node has not sent for this long is sought at the others.
 const silentRegionMs = 4000;
 const retryMs = 100;
 // A link is thin if it is within a frame for over this share of the time, until it has run up this much more.
@@ -16,6 +19,8 @@ const thinAfterMs = 700;
 
 /** Follows the live pictures of an area, from whichever node has them. */
 export class Live {
+  /** The node that it is reading from, or trying. */
+  node?: NodeAddress;
   /** The highest version shown of each region. It outlasts changes of view, of node, and replays. */
   private readonly versions = new Map<string, number>();
   /** Differences take a fifth of the link, but more of the node, so they are asked for only once the link has proved thin. */
@@ -27,29 +32,41 @@ export class Live {
     private readonly show: (frame: Frame) => void,
   ) {}
 
-  async follow(area: Area) {
+  follow(area: Area) {
     this.stop();
     this.following = new AbortController();
-    const { signal } = this.following;
-    for (let failures = 0; !signal.aborted && area.regions.length > 0; failures++) {
-      const { node } = this.link;
-      const { thin } = this;
-      if (await this.stream(area, signal)) failures = 0;
-      if (signal.aborted) return;
-      if (this.thin === thin) this.link.moveOnFrom(node);
-      await pause(Math.min(failures, 5) * retryMs, signal);
-    }
+    return this.pursue(area, this.link.node, this.following.signal);
   }
 
   stop() {
     this.following.abort();
+    this.node = undefined;
   }
 
-  /** Reads from the present node until it fails or falls silent. Returns whether it had anything new. */
-  private async stream(area: Area, stopped: AbortSignal): Promise<boolean> {
+  private async pursue(area: Area, first: NodeAddress, stopped: AbortSignal) {
+    const { link } = this;
+    const whole = stopped === this.following.signal;
+    for (let [node, failures] = [first, 0]; !stopped.aborted && area.regions.length > 0; failures++) {
+      const { thin } = this;
+      let anyNew = false;
+      if (whole) this.node = node;
+      await this.stream(area, node, stopped, () => {
+        if (whole && !anyNew) link.prefer(node);
+        [anyNew, failures] = [true, 0];
+      });
+      if (stopped.aborted) return;
+      if (this.thin === thin) node = link.after(node);
+      await pause(Math.min(failures, 5) * retryMs, stopped);
+    }
+  }
+
+  /** Reads from a node until it fails or falls silent. Meanwhile the regions that it lacks are pursued at the others. */
+  private async stream(area: Area, node: NodeAddress, stopped: AbortSignal, onNew: () => void) {
     const connection = new AbortController();
     const hangUp = () => connection.abort();
-    const heardMs = new Map(area.regions.map(({ id }) => [id, performance.now()]));
+    const dueMs = performance.now() + roundTripsToBegin * this.link.roundTripMs;
+    const heardMs = new Map(area.regions.map(({ id }) => [id, dueMs]));
+    let elsewhere = { ids: "", pursuit: new AbortController() };
     let [busyMs, weighedMs] = [0, performance.now()];
     // Time on the link is no silence.
     const waited = (ms: number) => {
@@ -60,12 +77,16 @@ export class Live {
       hangUp();
     };
     const checkSilence = () => {
-      const silences = [...heardMs.values()].map((ms) => performance.now() - ms);
-      if (Math.min(...silences) > silentNodeMs || Math.max(...silences) > silentRegionMs) hangUp();
+      if (performance.now() - Math.max(...heardMs.values()) > silentNodeMs) return hangUp();
+      const regions = area.regions.filter(({ id }) => performance.now() - (heardMs.get(id) ?? 0) > silentRegionMs);
+      const ids = regions.map(({ id }) => id).join();
+      if (ids === elsewhere.ids) return;
+      elsewhere.pursuit.abort();
+      elsewhere = { ids, pursuit: new AbortController() };
+      this.pursue({ ...area, regions }, this.link.after(node), elsewhere.pursuit.signal);
     };
     repeat(0, checkSilence, connection.signal);
     stopped.addEventListener("abort", hangUp);
-    let anyNew = false;
     try {
       const query = {
         bbox: boxText(area.box),
@@ -74,13 +95,14 @@ export class Live {
         doubts: "all",
         frames: this.thin ? "differences" : undefined,
       };
-      const { body, headers } = await this.link.open("/v1/view", query, { signal: connection.signal });
+      const { body, headers } = await this.link.open("/v1/view", query, { node, signal: connection.signal });
+      for (const id of headers.get("Missing-Regions")?.split(/,\s*/) ?? []) heardMs.set(id, -Infinity);
       const differences = headers.get("Content-Type") === differencesType ? new Differences() : undefined;
       for await (const sent of body ? readFrames(body, waited) : []) {
         const frame = differences?.restore(sent) ?? sent;
         const shown = this.versions.get(frame.region) ?? 0;
         if (stopped.aborted || frame.version < shown) continue;
-        anyNew ||= frame.version > shown;
+        if (frame.version > shown) onNew();
         heardMs.set(frame.region, performance.now());
         this.versions.set(frame.region, frame.version);
         this.show(frame);
@@ -90,7 +112,7 @@ export class Live {
     }
     hangUp();
     stopped.removeEventListener("abort", hangUp);
-    return anyNew;
+    elsewhere.pursuit.abort();
   }
 
   /** Asks for the versions on show again, since the view may be wider than it was. */

@@ -1,6 +1,7 @@
 import type { Locker } from "../locker";
 import { boxText } from "../picture/area";
 import type { NoteDraft } from "../tools/drafts";
+import { AlertPoll } from "./alert-poll";
 import { isFinal, type Link, type Method } from "./link";
 import type { Bounds } from "./messages";
 import { Poll, type Question } from "./poll";
@@ -10,9 +11,11 @@ import {
   type AlertKind,
   type Alerts,
   awaitsHelp,
+  emergency,
   type Gaps,
-  type LostVessel,
+  type LostVessels,
   type Note,
+  type Notes,
   type ReportId,
   type Sighting,
   type Zone,
@@ -38,7 +41,10 @@ export interface Reader {
 
 /** Something that an operator has asked to be saved. */
 export interface Write {
+  /** What it changes, by id. */
   name: string;
+  /** The same, in the operator's words. */
+  title?: string;
   text?: string;
   /** Every attempt has the same, so it counts once. */
   key: string;
@@ -55,22 +61,25 @@ export interface Write {
 /** What the sector knows besides the picture, now or at a replayed second, and the ways to add to it. */
 export class Logbook {
   /** The open alerts of the present. They are kept up during a replay too, since the watch goes on. */
-  readonly present: Poll<Alerts>;
+  readonly present: AlertPoll;
   /** The calls for help of the whole coast, while only some waters are watched. */
-  readonly calls: Poll<Alerts>;
+  readonly calls: AlertPoll;
   /** The same, at a replayed second. */
   private readonly pastCalls: Poll<Alerts>;
-  /** Those that are listed instead: of a replayed second, or of one kind. */
-  private readonly other: Poll<Alerts>;
+  /** Those that are listed instead: of one kind, or of a replayed second. */
+  private readonly ofKind: AlertPoll;
+  private readonly past: Poll<Alerts>;
   readonly zones: Poll<{ zones: Zone[] } & Gaps>;
-  readonly notes: Poll<{ notes: Note[] } & Gaps>;
-  readonly acts: Poll<{ acts: Act[] }>;
-  readonly lost: Poll<{ vessels: LostVessel[] }>;
+  readonly notes: Poll<Notes>;
+  readonly acts: Poll<{ acts: Act[] } & Gaps>;
+  readonly lost: Poll<LostVessels>;
   readonly raised: Poll<Alerts>;
   /** A write that had been sent when its form was cancelled, until the operator has dismissed the notice of that. */
   cancelled?: Write;
   /** The keys of this desk's latest writes, by name. It may always write over its own. */
   private readonly keys = new Map<string, string[]>();
+  /** The ids of the emergencies that this desk has acknowledged, or tried to. */
+  private readonly takenOn = new Set<string>();
   /** The writes that are not known to be saved, by name. */
   private readonly newest = new Map<string, Write>();
 
@@ -88,12 +97,15 @@ export class Logbook {
     const then = () => ({ at_ms: reader().atMs });
     const waters = ({ waters } = reader()) => ({ bbox: waters && boxText(waters) });
     const alerts = (which = {}): Question => ["/v1/alerts", { ...which, ...waters(), limit: mostAlerts }];
-    this.present = new Poll(link, 1000, alerts);
-    this.other = new Poll(link, 1000, () =>
-      this.listed === this.other ? alerts({ ...then(), kind: reader().kind }) : undefined,
+    this.present = new AlertPoll(link, alerts);
+    this.ofKind = new AlertPoll(link, () =>
+      this.listed === this.ofKind ? alerts({ kind: reader().kind }) : undefined,
+    );
+    this.past = new Poll(link, 1000, () =>
+      this.listed === this.past ? alerts({ ...then(), kind: reader().kind }) : undefined,
     );
     const calls = (when = {}): Question => reader().waters && ["/v1/alerts", { ...when, kind: "distress" }];
-    this.calls = new Poll(link, 1000, calls);
+    this.calls = new AlertPoll(link, calls);
     this.pastCalls = new Poll(link, 1000, () => (reader().atMs === undefined ? undefined : calls(then())));
     this.zones = new Poll(link, 2000, () => ["/v1/zones", then()]);
     this.notes = new Poll(link, 2000, () => ["/v1/notes", then()]);
@@ -110,13 +122,21 @@ export class Logbook {
 
   /** Those whose answers depend on the second that is shown. */
   get polls(): Poll<unknown>[] {
-    return [this.other, this.pastCalls, this.zones, this.notes, this.acts, this.lost, this.raised];
+    return [this.ofKind, this.past, this.pastCalls, this.zones, this.notes, this.acts, this.lost, this.raised];
   }
 
   /** The alerts at the second that is shown, of the kind that is chosen. */
   get listed(): Poll<Alerts> {
     const { atMs, kind } = this.reader();
-    return atMs === undefined && !kind ? this.present : this.other;
+    if (atMs !== undefined) return this.past;
+    return kind ? this.ofKind : this.present;
+  }
+
+  /** What the bell hears. An alert that is out of reach cannot be acknowledged, so to have tried silences it at this desk. */
+  get sounding(): Alerts | undefined {
+    const { answer } = this.present;
+    const sounds = (alert: Alert) => !(this.takenOn.has(alert.id) && this.present.isOutOfReach(alert));
+    return answer && { ...answer, alerts: answer.alerts.filter(sounds) };
   }
 
   /** The alerts at the second that is shown, as far as they have been fetched. */
@@ -170,22 +190,25 @@ export class Logbook {
     );
   }
 
-  acknowledge([{ id, reason }, ...others]: Alert[]) {
+  acknowledge([{ id, reason, rank }, ...others]: Alert[]) {
+    if (rank === emergency) this.takenOn.add(id);
     const body = others.length > 0 ? { also: others.map((other) => other.id) } : undefined;
     const name = `The acknowledgement of alert ${id}${body ? ` and ${others.length} more` : ""}`;
-    return this.act(name, ["POST", `/v1/alerts/${encodeURIComponent(id)}/acknowledge`, body], { text: reason });
+    const title = `The acknowledgement of ${body ? `${others.length + 1} alerts` : "an alert"}`;
+    return this.act(name, ["POST", `/v1/alerts/${encodeURIComponent(id)}/acknowledge`, body], { title, text: reason });
   }
 
-  writeNote(track: string, draft: Pick<NoteDraft, "text" | "over">) {
+  writeNote(track: string, draft: Pick<NoteDraft, "name" | "text" | "over">) {
     const text = draft.text.trim();
     const request: Write["request"] = ["PUT", `/v1/tracks/${encodeURIComponent(track)}/note`, { text }];
-    return this.act(`The note on ${track}`, request, { text, over: [draft.over], draft: JSON.stringify(draft) });
+    const title = `The note on ${draft.name}`;
+    return this.act(`The note on ${track}`, request, { title, text, over: [draft.over], draft: JSON.stringify(draft) });
   }
 
   putZone(zone: Zone, draft: { over: string }) {
     const request: Write["request"] = ["PUT", `/v1/zones/${encodeURIComponent(zone.id)}`, zone];
     return this.act(`The change to zone ${zone.id}`, request, {
-      text: zone.name,
+      title: `The zone “${zone.name ?? zone.id}”`,
       over: [draft.over],
       draft: JSON.stringify(draft),
     });
@@ -193,23 +216,23 @@ export class Logbook {
 
   removeZone(zone: Zone) {
     const request: Write["request"] = ["DELETE", `/v1/zones/${encodeURIComponent(zone.id)}`];
-    return this.act(`The change to zone ${zone.id}`, request, { text: "Remove it", over: [zoneVersion(zone)] });
+    const title = `The removal of the zone “${zone.name ?? zone.id}”`;
+    return this.act(`The change to zone ${zone.id}`, request, { title, over: [zoneVersion(zone)] });
   }
 
-  merge(tracks: Sighting[]) {
-    return this.act(`The merge of ${tracks.map(({ id }) => id).join(" and ")}`, [
-      "POST",
-      "/v1/tracks/merge",
-      { tracks },
-    ]);
+  merge(tracks: Sighting[], names: string[]) {
+    const name = `The merge of ${tracks.map(({ id }) => id).join(" and ")}`;
+    return this.act(name, ["POST", "/v1/tracks/merge", { tracks }], { title: `The merge of ${names.join(" and ")}` });
   }
 
-  split(track: string, reports: ReportId[]) {
-    return this.act(`The split of ${track}`, ["POST", `/v1/tracks/${encodeURIComponent(track)}/split`, { reports }]);
+  split(track: string, name: string, reports: ReportId[]) {
+    const request: Write["request"] = ["POST", `/v1/tracks/${encodeURIComponent(track)}/split`, { reports }];
+    return this.act(`The split of ${track}`, request, { title: `The split of ${name}` });
   }
 
-  undo(act: string) {
-    return this.act(`The undoing of act ${act}`, ["POST", `/v1/acts/${encodeURIComponent(act)}/undo`]);
+  undo(act: string, text: string) {
+    const request: Write["request"] = ["POST", `/v1/acts/${encodeURIComponent(act)}/undo`];
+    return this.act(`The undoing of act ${act}`, request, { title: "The undoing of an act", text });
   }
 
   /** Sends a write, or sends it again. A later one of the same name takes its place. */
@@ -257,7 +280,7 @@ export class Logbook {
     this.changed();
   }
 
-  private act(name: string, request: Write["request"], details: Pick<Write, "text" | "over" | "draft"> = {}) {
+  private act(name: string, request: Write["request"], details: Pick<Write, "title" | "text" | "over" | "draft"> = {}) {
     const write: Write = { name, request, key: crypto.randomUUID(), ...details };
     const own = this.keys.get(name) ?? [];
     write.over?.push(...own);

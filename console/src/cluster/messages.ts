@@ -31,6 +31,7 @@ export interface Coast {
 
 export interface Region {
   id: string;
+  sector?: string;
   bounds: Bounds;
 }
 

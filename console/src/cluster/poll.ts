@@ -7,15 +7,16 @@ export type Question = [path: string, query?: Query] | undefined;
 /** Keeps an answer up to date. It has one request in flight at most, so answers cannot overtake each other. */
 export class Poll<T> {
   answer?: T;
-  private asked = "";
-  private answered = "";
+  protected asked = "";
+  protected answered = "";
   private askedMs = -Infinity;
-  private heardMs = performance.now();
+  protected heardMs = performance.now();
   /** Counts the calls of forget, so that an answer to an older question is known for one. */
-  private era = 0;
+  protected era = 0;
+  private failed = false;
 
   constructor(
-    private readonly link: Link,
+    protected readonly link: Link,
     private readonly everyMs: number,
     private readonly question: () => Question,
   ) {}
@@ -23,6 +24,11 @@ export class Poll<T> {
   /** How long it is since the cluster last answered. */
   get silentMs(): number {
     return performance.now() - this.heardMs;
+  }
+
+  /** The cluster is not answering, so any answer may be out of date, or of another second. */
+  get failing(): boolean {
+    return this.failed;
   }
 
   /** The answer is to another question than the present one, or there is none yet. */
@@ -39,20 +45,29 @@ export class Poll<T> {
   forget() {
     this.answer = undefined;
     this.answered = "";
+    this.failed = false;
     this.era++;
     this.refresh();
   }
 
-  async run(heard: (answer: T) => void, closed: AbortSignal) {
+  async run(changed: () => void, closed: AbortSignal) {
     for (; !closed.aborted; await nextBeat()) {
-      const [question, era] = [this.question(), this.era];
-      const fresh = JSON.stringify(question) === this.asked && performance.now() - this.askedMs < this.everyMs;
-      if (!question || fresh) continue;
-      [this.asked, this.askedMs] = [JSON.stringify(question), performance.now()];
+      const [question, era] = [this.takeDue(), this.era];
+      if (!question) continue;
       const answer = await this.link.json<T>(...question).catch(() => undefined);
-      if (answer === undefined || era !== this.era || closed.aborted) continue;
-      [this.answer, this.answered, this.heardMs] = [answer, this.asked, performance.now()];
-      heard(answer);
+      if (era !== this.era || closed.aborted) continue;
+      this.failed = answer === undefined;
+      if (!this.failed) [this.answer, this.answered, this.heardMs] = [answer, this.asked, performance.now()];
+      changed();
     }
+  }
+
+  /** The question, if it is time to ask it. */
+  protected takeDue(): Question {
+    const question = this.question();
+    const fresh = JSON.stringify(question) === this.asked && performance.now() - this.askedMs < this.everyMs;
+    if (!question || fresh) return undefined;
+    [this.asked, this.askedMs] = [JSON.stringify(question), performance.now()];
+    return question;
   }
 }

@@ -46,6 +46,8 @@ export const awaitsHelp = ({ rank, acknowledged }: Alert) => rank === emergency 
 export interface Gaps {
   /** Sectors that could not be asked. */
   missing_sectors?: string[];
+  /** Set if history cannot give all that was asked for. */
+  complete_from_ms?: number;
 }
 
 export interface Alerts extends Gaps {
@@ -58,8 +60,6 @@ export interface Alerts extends Gaps {
   kinds?: Partial<Record<AlertKind, number>>;
   /** The present ids of their tracks, where those have changed. */
   renamed?: Record<string, string>;
-  /** Set if history no longer has all that was asked for. */
-  complete_from_ms?: number;
 }
 
 export interface Zone {
@@ -79,6 +79,12 @@ export interface Note extends Signature {
   text: string;
   /** Nothing proves that it is still on the vessel that it was written on. */
   unconfirmed?: boolean;
+}
+
+export interface Notes extends Gaps {
+  notes: Note[];
+  /** Those that a merge has joined, each as it was written. */
+  parts?: Note[];
 }
 
 /** The versions by which a write names what it is meant to replace. */
@@ -120,6 +126,10 @@ export interface LostVessel extends State {
   particulars?: Particulars;
   dark: boolean;
   returned_as?: string;
+}
+
+export interface LostVessels extends Gaps {
+  vessels: LostVessel[];
 }
 
 /** What has become of a track. */

@@ -1,12 +1,23 @@
 import { type Area, boxText } from "../picture/area";
 import { pause } from "./clock";
 import { type Frame, readFrames } from "./frames";
-import { isMissing, type Link, Refusal } from "./link";
-import type { KeptHistory } from "./messages";
+import { isMissing, type Link, type Query, Refusal } from "./link";
+import type { KeptHistory, NodeAddress, Region } from "./messages";
 
 /** A second is final by now. */
 export const finalAfterMs = 12_000;
 const stepEveryMs = 200;
+// Once one sector has given a second, it is shown without any that takes this much longer.
+const stragglerMs = 3000;
+
+/** One sector's share of the view. Each is asked for apart, since a node refuses the whole if it lacks a part. */
+interface Share {
+  /** The node to ask, once the link's own has failed. */
+  node?: NodeAddress;
+  asking?: boolean;
+  failure?: string;
+  given?: { wanted: string; frames: Frame[] };
+}
 
 /** What a replay shows: the picture that consoles had at the time, or its last revision. */
 export type Hindsight = "shown" | "final";
@@ -17,7 +28,7 @@ export const revisionFor = (hindsight: Hindsight) => (hindsight === "shown" ? 0 
 export class Replay {
   speed = 1;
   playing = false;
-  /** Why the wanted second is not on the chart, if it is not. */
+  /** Why the wanted second is not all on the chart, if it is not. */
   trouble = "";
   /** The second that was first asked for, if that is not kept. */
   unkeptMs?: number;
@@ -25,6 +36,7 @@ export class Replay {
   private wantedMs: number;
   private area?: Area;
   private shown = "";
+  private readonly shares = new Map<Region["sector"], Share>();
   private readonly stopping = new AbortController();
 
   constructor(
@@ -88,29 +100,46 @@ export class Replay {
 
   private async step() {
     if (!this.area) return;
-    const { timeMs } = this;
-    const query = {
-      bbox: boxText(this.area.box),
-      regions: this.area.regions.map(({ id }) => id).join(),
-      revision: revisionFor(this.hindsight),
-      doubts: "all",
-    };
-    const wanted = JSON.stringify([timeMs, query]);
-    if (wanted === this.shown) return;
-    let frames: Frame[] = [];
-    const { node } = this.link;
+    const { timeMs, area, stopping } = this;
+    const revision = revisionFor(this.hindsight);
+    const wanted = JSON.stringify([timeMs, revision, area]);
+    const awaited: Promise<void>[] = [];
+    const shares = [...new Set(area.regions.map(({ sector }) => sector))].map((sector) => {
+      const share = this.shares.get(sector) ?? {};
+      this.shares.set(sector, share);
+      if (share.asking || share.given?.wanted === wanted) return share;
+      const regions = area.regions.flatMap((region) => (region.sector === sector ? region.id : [])).join();
+      const asking = this.ask(share, wanted, timeMs, { bbox: boxText(area.box), regions, revision, doubts: "all" });
+      if (!share.failure || area.regions.every((region) => this.shares.get(region.sector)?.failure))
+        awaited.push(asking);
+      return share;
+    });
+    await Promise.race([Promise.all(awaited), Promise.race(awaited).then(() => pause(stragglerMs))]);
+    const given = shares.flatMap(({ given }) => (given?.wanted === wanted ? given : []));
+    const lacking = shares.find(({ given }) => given?.wanted !== wanted);
+    this.trouble = lacking ? (lacking.failure ?? "Some of this second has yet to come") : "";
+    if (stopping.signal.aborted || (lacking && given.length === 0) || this.shown === given.length + wanted) return;
+    this.shown = given.length + wanted;
+    this.show(
+      given.flatMap(({ frames }) => frames),
+      timeMs,
+    );
+  }
+
+  private async ask(share: Share, wanted: string, timeMs: number, query: Query) {
+    const node = share.node ?? this.link.node;
+    share.asking = true;
     try {
-      frames = await this.link.ask(`/v1/view/${timeMs}`, query, allFrames);
+      const frames = await this.link
+        .get(`/v1/view/${timeMs}`, query, allFrames, node)
+        .catch((error) => (isMissing(error) ? [] : Promise.reject(error)));
+      if (share.failure) this.link.prefer(node);
+      [share.given, share.failure] = [{ wanted, frames }, undefined];
     } catch (error) {
-      if (!isMissing(error)) {
-        this.trouble = error instanceof Refusal ? "The cluster cannot give this second yet" : "No answer from the node";
-        return this.link.moveOnFrom(node);
-      }
+      share.failure = error instanceof Refusal ? "The cluster cannot give this second yet" : "No answer from the node";
+      share.node = this.link.after(node);
     }
-    if (this.stopping.signal.aborted) return;
-    this.shown = wanted;
-    this.trouble = "";
-    this.show(frames, timeMs);
+    share.asking = false;
   }
 }
 

@@ -59,7 +59,7 @@ export async function beginSignIn() {
 }
 
 /** Gets a new token in a second window, so that the watch goes on whatever becomes of the provider. */
-export async function renewSignIn(): Promise<string> {
+export async function renewSignIn(abandoned: AbortSignal): Promise<string> {
   const beside = window.open("", "_blank", "popup");
   if (!beside) throw new Refusal(400, "the browser has blocked the provider's window: allow it, and try again");
   const begun: Begun = { state: renewalMark + secret(), verifier: secret(), hash: "" };
@@ -69,9 +69,16 @@ export async function renewSignIn(): Promise<string> {
   });
   const channel = new BroadcastChannel(begun.state);
   beside.location.assign(url);
-  const { data } = await new Promise<MessageEvent<string>>((heard) => channel.addEventListener("message", heard));
-  channel.close();
-  return redeem(begun, new URLSearchParams(data));
+  const answer = await new Promise<string>((heard, giveUp) => {
+    const shut = () => {
+      beside.close();
+      giveUp(abandoned.reason);
+    };
+    channel.onmessage = ({ data }) => heard(data);
+    if (abandoned.aborted) shut();
+    else abandoned.addEventListener("abort", shut);
+  }).finally(() => channel.close());
+  return redeem(begun, new URLSearchParams(answer));
 }
 
 /** In that second window, passes the provider's answer to the desk. It says whether this is such a window. */

@@ -5,6 +5,7 @@ import * as words from "../picture/words";
 import { Choice } from "./controls";
 import { DeedButton } from "./deed";
 import { useHeldRows } from "./held-rows";
+import { emptiness, Shortfall, shortfallOf } from "./shortfall";
 
 /** The cluster ranks them. What somebody has taken on goes to the foot, unless it is an emergency. */
 const takenOn = ({ acknowledged, rank }: Alert) => Number(!!acknowledged && rank !== emergency);
@@ -25,7 +26,7 @@ export function AlertsTab({ desk }: { desk: Desk }) {
     <>
       <Waters desk={desk} />
       <Kinds desk={desk} known={answer ?? desk.logbook.present.answer} />
-      {answer?.complete_from_ms && <p class="notice warning">Some alerts of this time are no longer kept.</p>}
+      <Shortfall poll={desk.logbook.listed} />
       <ul class="list" aria-label="Alerts" {...holding}>
         {rows.slice(0, mostRows).map((alert) => (
           <li key={alert.id} inert={!open.has(alert.id)}>
@@ -34,7 +35,7 @@ export function AlertsTab({ desk }: { desk: Desk }) {
         ))}
         {rows.length === 0 && (
           <li class="note empty">
-            {answer ? `No alerts ${desk.kind ? "of this kind " : ""}in these waters.` : "Asking the cluster…"}
+            {emptiness(desk.logbook.listed, `No alerts ${desk.kind ? "of this kind " : ""}in these waters.`)}
           </li>
         )}
         {folded > 0 && (
@@ -90,6 +91,7 @@ function Waters({ desk }: { desk: Desk }) {
 /** A flood of one kind would otherwise bury the others. */
 function Kinds({ desk, known }: { desk: Desk; known?: Alerts }) {
   const counts = known?.kinds ?? {};
+  const whole = known && !shortfallOf(desk.logbook.listed);
   const kinds = Object.keys(words.alertKinds) as AlertKind[];
   return (
     <fieldset class="kinds" aria-label="List one kind">
@@ -101,7 +103,7 @@ function Kinds({ desk, known }: { desk: Desk; known?: Alerts }) {
           aria-pressed={kind === desk.kind}
           onClick={() => desk.list(kind === desk.kind ? undefined : kind)}
         >
-          {words.alertKinds[kind]} <b>{known ? words.count(counts[kind] ?? 0) : "?"}</b>
+          {words.alertKinds[kind]} <b>{whole || counts[kind] ? words.count(counts[kind] ?? 0) : "?"}</b>
         </button>
       ))}
     </fieldset>

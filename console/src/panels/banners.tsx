@@ -6,8 +6,10 @@ import type { Desk } from "../desk";
 import { isBlind } from "../picture/freshness";
 import * as words from "../picture/words";
 import { DeedButton, describeError } from "./deed";
+import { shortfallOf } from "./shortfall";
 
-const alertsSilentMs = 5000;
+// A report may be this late, and still count.
+const lateReportMs = 10_000;
 const signInWarningMs = 3_600_000;
 const tokenWarningMs = 30 * 24 * 3_600_000;
 
@@ -18,8 +20,8 @@ const Banner = ({ grave, children }: { grave?: boolean; children: ComponentChild
 /** What the operator must know, whichever tab is open and whatever second is shown. */
 export function Banners({ desk, renew }: { desk: Desk; renew: () => Promise<void> }) {
   const { link, logbook, speaker } = desk;
-  const { silentMs, answer } = logbook.present;
-  const unasked = [...new Set([logbook.notes, logbook.zones].flatMap((poll) => poll.answer?.missing_sectors ?? []))];
+  const { failing, answer } = logbook.present;
+  const unsure = shortfallOf(logbook.notes) ?? shortfallOf(logbook.zones);
   return (
     <section class="banners" aria-label="Notices" aria-live="polite">
       <Emergency desk={desk} name="Emergency" alerts={answer?.alerts.filter(awaitsHelp) ?? []} />
@@ -30,17 +32,20 @@ export function Banners({ desk, renew }: { desk: Desk; renew: () => Promise<void
         </Banner>
       )}
       {desk.picture.replay && <Then desk={desk} />}
-      {silentMs > alertsSilentMs && <Banner grave>Alerts are not arriving. There may be new ones.</Banner>}
+      {(failing || (desk.waters && logbook.calls.failing)) && (
+        <Banner grave>Alerts are not arriving. There may be new ones.</Banner>
+      )}
       {answer?.missing_sectors && (
-        <Banner grave>The alerts of sector {answer.missing_sectors.join(", ")} are missing.</Banner>
+        <Banner grave>
+          The alerts of sector {answer.missing_sectors.join(", ")} are missing. Any that is still listed is as it was
+          last heard of.
+        </Banner>
       )}
       <Unconfirmed desk={desk} />
       <Cancelled desk={desk} />
       <UnsavedNote desk={desk} />
       {!desk.sitesAreKnown && <Banner grave>The state of the sites is not arriving. They may be silent.</Banner>}
-      {unasked.length > 0 && (
-        <Banner>Notes and zones may be out of date: sector {unasked.join(", ")} does not answer.</Banner>
-      )}
+      {unsure && <Banner>Notes and zones may be out of date: {unsure}.</Banner>}
       {link.stalled.map(({ sector, reason }) => (
         <Banner grave key={sector}>
           The picture of sector {sector} has stopped. Tell the administrator: {reason}.
@@ -96,16 +101,26 @@ function Emergency({
 }
 
 /** What an empty sea means, in a replay. */
-function Then({ desk: { picture, sites } }: { desk: Desk }) {
-  if (picture.gaps.length > 0 && picture.moment.timeMs > 0 && picture.replay?.hindsight === "shown")
+function Then({ desk: { picture, sites, sitesWereKnown } }: { desk: Desk }) {
+  const { replay, fleet, nowMs } = picture;
+  if (picture.gaps.length > 0 && replay?.trouble)
+    return (
+      <Banner grave>The cluster cannot now give the picture of the hatched water. Vessels may have been there.</Banner>
+    );
+  if (picture.gaps.length > 0 && picture.moment.timeMs > 0 && replay?.hindsight === "shown")
     return <Banner grave>No picture of the hatched water was shown then, or none is kept.</Banner>;
+  const isRestored = () => fleet.vessels.some(({ seenMs = 0 }) => nowMs - seenMs < lateReportMs);
+  if (isBlind(sites.sites) && replay?.hindsight === "final" && isRestored())
+    return (
+      <Banner>No site was being heard then. This picture has the reports that came late, and may lack vessels.</Banner>
+    );
   if (isBlind(sites.sites))
     return (
       <Banner grave>
         <strong>Blind</strong> No site was being heard then. Nothing on the chart was being measured.
       </Banner>
     );
-  if (sites.sites.some(({ state }) => state === "unknown"))
+  if (!sitesWereKnown)
     return <Banner>It is not known which sites were reporting then. An empty sea may have been unwatched.</Banner>;
   return null;
 }
@@ -133,7 +148,8 @@ function Unconfirmed({ desk: { logbook } }: { desk: Desk }) {
   return (
     <Banner grave key={write.key}>
       <span>
-        {write.name} {isFinal(write.failure) ? `was refused (${write.failure?.message})` : "may not be saved"}
+        {write.title ?? write.name}{" "}
+        {isFinal(write.failure) ? `was refused (${write.failure?.message})` : "may not be saved"}
         {write.text ? `: “${write.text}”` : "."} {others.length > 0 && `And ${others.length} more.`}
       </span>
       {!isFinal(write.failure) && <DeedButton deed={() => logbook.send(write)}>Send it again</DeedButton>}
@@ -153,7 +169,7 @@ function Cancelled({ desk }: { desk: Desk }) {
   };
   return (
     <Banner>
-      {cancelled.name} was sent before you cancelled it, and may be saved. If so, undo it in the Log.
+      {cancelled.title ?? cancelled.name} was sent before you cancelled it, and may be saved. If so, undo it in the Log.
       <button type="button" class="outlined" onClick={dismiss}>
         Understood
       </button>

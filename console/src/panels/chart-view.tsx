@@ -46,7 +46,7 @@ export function ChartView({ desk }: { desk: Desk }) {
       <div class="zoom">
         <IconButton icon="plus" label="Zoom in (+)" onClick={() => camera.zoomBy(1)} />
         <IconButton icon="minus" label="Zoom out (−)" onClick={() => camera.zoomBy(-1)} />
-        <IconButton icon="whole" label="Whole coast (H)" onClick={() => camera.showCoast()} />
+        <IconButton icon="whole" label="Whole coast (H)" onClick={() => desk.showCoast()} />
       </div>
       <div class="margin-notes">
         <ScaleBar camera={camera} />

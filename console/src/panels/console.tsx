@@ -18,7 +18,7 @@ function useKeys(desk: Desk) {
       "+": () => desk.camera.zoomBy(0.5),
       "=": () => desk.camera.zoomBy(0.5),
       "-": () => desk.camera.zoomBy(-0.5),
-      h: () => desk.camera.showCoast(),
+      h: () => desk.showCoast(),
       r: () => toggleRuler(desk),
       Escape: () => (desk.tool && desk.tool !== desk.drafts.zone ? desk.set({ tool: undefined }) : desk.select()),
     };

@@ -5,6 +5,7 @@ import { person, when } from "../picture/words";
 import { Choice } from "./controls";
 import { DeedButton } from "./deed";
 import { useHeldRows } from "./held-rows";
+import { emptiness, Shortfall } from "./shortfall";
 
 const mostRows = 300;
 
@@ -28,8 +29,9 @@ export function LogTab({ desk }: { desk: Desk }) {
           choose={(logsAcknowledgements) => desk.set({ logsAcknowledgements })}
         />
       </div>
+      <Shortfall poll={desk.logbook.acts} />
       <ActList desk={desk} acts={acts ?? []} />
-      {!acts?.length && <p class="note empty">{acts ? "Nothing." : "Asking the cluster…"}</p>}
+      {!acts?.length && <p class="note empty">{emptiness(desk.logbook.acts, "Nothing.")}</p>}
     </div>
   );
 }
@@ -107,7 +109,7 @@ export function ActList({ desk, acts }: { desk: Desk; acts: Act[] }) {
         </small>
       </p>
       {desk.mayAct && act.kind !== "undo" && !fateOf(act) && (
-        <DeedButton deed={() => desk.logbook.undo(act.id)}>Undo</DeedButton>
+        <DeedButton deed={() => desk.logbook.undo(act.id, describe(desk, act))}>Undo</DeedButton>
       )}
     </li>
   );

@@ -34,18 +34,30 @@ export function VesselNote({ desk, selection }: { desk: Desk; selection: Selecti
     </button>
   );
   const notes = own ? [own] : (track?.maybe_was?.flatMap((id) => logbook.noteOn(id) ?? []) ?? []);
+  const partsOf = (note: Note) => {
+    const parts = logbook.notes.answer?.parts?.filter((part) => part.track === note.track);
+    return parts?.length ? parts : [note];
+  };
   const doubted = !own || own.unconfirmed;
   return (
     <>
       {notes.map((note) => (
         <div class="notice written" key={note.track}>
           {doubted && <strong>Unconfirmed: this may be another vessel’s note.{"\n"}</strong>}
-          {note.text}
-          <small>
-            {person(note)}, {when(note.time_ms, desk.picture.nowMs)} {own && write}
-          </small>
+          {partsOf(note).map((part, i, all) => (
+            <div key={part.act}>
+              {part.text}
+              <small>
+                {person(part)}, {when(part.time_ms, desk.picture.nowMs)} {own && i === all.length - 1 && write}
+              </small>
+            </div>
+          ))}
           {doubted && desk.mayAct && (
-            <DeedButton deed={() => logbook.writeNote(selection.id, { text: note.text, over: noteVersion(own) })}>
+            <DeedButton
+              deed={() =>
+                logbook.writeNote(selection.id, { name: nameOf(vessel), text: note.text, over: noteVersion(own) })
+              }
+            >
               It is this vessel’s
             </DeedButton>
           )}

@@ -50,7 +50,7 @@ export function ReplayBar({ desk, replay }: { desk: Desk; replay: Replay }) {
   };
   const seekTyped = (typed: string) => {
     try {
-      const timeMs = readTime(typed, replay.timeMs);
+      const timeMs = readTime(typed, replay.timeMs, desk.link.clock.nowMs());
       seek(timeMs);
       if (Math.abs(replay.timeMs - timeMs) >= 1000)
         setComplaint(`${dateAndTime(timeMs)} is not in the history. This is the nearest.`);

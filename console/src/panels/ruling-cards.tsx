@@ -32,7 +32,7 @@ export function MergeCard({ desk, merge }: { desk: Desk; merge: Merge }) {
   const deed = async () => {
     if (!other) throw new Mistake("choose the other track first");
     if (warnings.length > 0 && !merge.insisted) throw new Mistake("read the warning, and tick the box if you are sure");
-    await desk.logbook.merge([merge.track, other].map(sighting));
+    await desk.logbook.merge([merge.track, other].map(sighting), [merge.track, other].map(words.nameOf));
   };
   return (
     <ToolForm
@@ -69,7 +69,7 @@ export function SplitCard({ desk, split: { explanation, parted } }: { desk: Desk
   };
   const deed = async () => {
     if (parted.size % track.sources.length === 0) throw new Mistake("choose some of the sources, and leave some");
-    await desk.logbook.split(track.id, [...parted].map(reportId));
+    await desk.logbook.split(track.id, words.nameOf(track), [...parted].map(reportId));
   };
   const part = (source: Source, on: boolean) => {
     if (on) parted.add(source);

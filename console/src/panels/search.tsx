@@ -1,12 +1,13 @@
 import type { ComponentChildren } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import type { Match, Matches } from "../cluster/messages";
-import type { LostVessel } from "../cluster/records";
+import type { LostVessel, LostVessels } from "../cluster/records";
 import type { Desk } from "../desk";
 import { readPosition, readVessel } from "../picture/reading";
 import * as words from "../picture/words";
 import type { Target } from "../tools/tool";
 import { Icon, LostGlyph, VesselGlyph } from "./controls";
+import { describeGaps } from "./shortfall";
 
 const typingPauseMs = 150;
 const searchEveryMs = 3000;
@@ -49,7 +50,7 @@ async function search({ link, picture }: Desk, typed: string): Promise<Found> {
   const then = replay && { time_ms: moment.timeMs, revision: moment.revision };
   const [matches, gone] = await Promise.all([
     link.json<Matches>("/v1/tracks", { q, limit, ...then }).catch(() => undefined),
-    link.json<{ vessels: LostVessel[] }>("/v1/lost", { q, limit, at_ms: then?.time_ms }).catch(() => undefined),
+    link.json<LostVessels>("/v1/lost", { q, limit, at_ms: then?.time_ms }).catch(() => undefined),
   ]);
   const lostByNow = gone?.vessels.filter(({ lost_ms }) => lost_ms <= nowMs) ?? [];
   const returned = await Promise.all(
@@ -65,7 +66,8 @@ async function search({ link, picture }: Desk, typed: string): Promise<Found> {
   ];
   if (!matches || !gone) return { results, caveat: "The cluster cannot search everything just now." };
   if (matches.unsearched.length > 0) return { results, caveat: `Could not search ${matches.unsearched.join(", ")}.` };
-  if (matches.more) return { results, caveat: "There are more. Keep typing." };
+  if (describeGaps(gone)) return { results, caveat: `Could not search all the lost: ${describeGaps(gone)}.` };
+  if (matches.more || gone.vessels.length === limit) return { results, caveat: "There are more. Keep typing." };
   return { results, caveat: results.length === 0 ? "No such vessel is in the picture, or lately lost." : undefined };
 }
 

@@ -1,6 +1,11 @@
 import { useState } from "preact/hooks";
 
-export function SignIn(props: { problem: string; withToken: (token: string) => void; withProvider?: () => void }) {
+export function SignIn(props: {
+  problem: string;
+  signingOut: boolean;
+  withToken: (token: string) => void;
+  withProvider?: () => void;
+}) {
   const [token, setToken] = useState("");
   const submit = (event: Event) => {
     event.preventDefault();
@@ -29,6 +34,9 @@ export function SignIn(props: { problem: string; withToken: (token: string) => v
       <button type="submit" class={props.withProvider ? "outlined" : "primary"}>
         Sign in with the token
       </button>
+      {props.signingOut && (
+        <p role="status">The cluster has not confirmed the sign-out yet. Leave this tab open until it has.</p>
+      )}
       {props.problem && <p role="alert">{props.problem}</p>}
     </form>
   );

@@ -13,11 +13,7 @@ export function SiteList({ desk }: { desk: Desk }) {
       {troubled.map((site) => (
         <SiteRow key={site.id} desk={desk} site={site} />
       ))}
-      {desk.picture.replay ? (
-        <p class="note">History tells which sites were silent or hung, but not which others were suspect.</p>
-      ) : (
-        <Sharing desk={desk} />
-      )}
+      {!desk.picture.replay && <Sharing desk={desk} />}
       <h2>Reporting {!desk.picture.replay && <span>delay</span>}</h2>
       {sites.map((site) => site.state === "ok" && <SiteRow key={site.id} desk={desk} site={site} />)}
     </div>

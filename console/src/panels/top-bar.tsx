@@ -63,7 +63,7 @@ function Freshness({ desk }: { desk: Desk }) {
       <span>{detail}</span>
       <span class="node" title="The node that this console is reading from" data-testid="node">
         {state === "Stale" && "trying "}
-        {desk.link.node.name}
+        {desk.picture.node.name}
       </span>
     </p>
   );

@@ -13,6 +13,7 @@ import { Evidence } from "./evidence";
 import { ActList } from "./log-tab";
 import { VesselNote } from "./note";
 import { Revisions } from "./revisions";
+import { describeGaps, Shortfall, shortfallOf } from "./shortfall";
 
 const outOfDateMs = 3000;
 const mostAlerts = 3;
@@ -26,6 +27,7 @@ export function VesselCard({ desk, selection }: { desk: Desk; selection: Selecti
   );
   const acts =
     desk.logbook.acts.answer?.acts.filter(({ tracks }) => tracks?.some(({ id }) => selection.answersTo(id))) ?? [];
+  const trailLacks = describeGaps(selection.trailGaps);
   return (
     <section class="card" aria-label="Selected vessel">
       <header>
@@ -41,6 +43,7 @@ export function VesselCard({ desk, selection }: { desk: Desk; selection: Selecti
       {explanation && !lost && <Present desk={desk} explanation={explanation} absent={absent} />}
       <VesselNote desk={desk} selection={selection} />
       {explanation && !absent && <Tools desk={desk} selection={selection} explanation={explanation} />}
+      {trailLacks && <p class="notice warning">Its trail may be incomplete: {trailLacks}.</p>}
       {alerts.length > 0 && (
         <h3>Alerts {alerts.length > mostAlerts && <span>{`${mostAlerts} of ${alerts.length}`}</span>}</h3>
       )}
@@ -49,7 +52,8 @@ export function VesselCard({ desk, selection }: { desk: Desk; selection: Selecti
       ))}
       {explanation && !lost && <Evidence desk={desk} explanation={explanation} />}
       {explanation && !lost && <Revisions selection={selection} />}
-      {acts.length > 0 && <h3>What operators did</h3>}
+      {(acts.length > 0 || shortfallOf(desk.logbook.acts)) && <h3>What operators did</h3>}
+      <Shortfall poll={desk.logbook.acts} />
       {acts.length > 0 && <ActList desk={desk} acts={acts} />}
     </section>
   );

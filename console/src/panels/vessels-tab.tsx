@@ -4,6 +4,7 @@ import { contains } from "../picture/area";
 import type { AttentionList, Entry } from "../picture/attention";
 import * as words from "../picture/words";
 import { Choice, LostGlyph, VesselGlyph } from "./controls";
+import { emptiness, Shortfall } from "./shortfall";
 
 const rowsAtFirst = 40;
 
@@ -37,6 +38,7 @@ export function VesselsTab({ desk }: { desk: Desk }) {
             : `In view. ${words.flags[list.concern].meaning}`}
         </p>
       </div>
+      {list === "lost" && <Shortfall poll={desk.logbook.lost} />}
       {list === "lost" ? <LostList desk={desk} /> : <FlaggedList desk={desk} list={list} />}
     </>
   );
@@ -58,7 +60,13 @@ function FlaggedList({ desk, list }: { desk: Desk; list: AttentionList }) {
       {entries.map((entry) => (
         <Row key={entry.vessel.id} desk={desk} entry={entry} />
       ))}
-      {entries.length === 0 && <li class="note empty">None in this view.</li>}
+      {entries.length === 0 && (
+        <li class="note empty">
+          {desk.picture.gaps.length > 0
+            ? "Not known under the hatching. None elsewhere in view."
+            : "None in this view."}
+        </li>
+      )}
       {list.rows.size > rows && (
         <li class="note">
           <button type="button" class="link" onClick={() => setRows(2 * rows)}>
@@ -109,7 +117,7 @@ function LostList({ desk }: { desk: Desk }) {
           </button>
         </li>
       ))}
-      {!vessels?.length && <li class="note empty">{vessels ? "None." : "Asking the cluster…"}</li>}
+      {!vessels?.length && <li class="note empty">{emptiness(desk.logbook.lost, "None.")}</li>}
     </ul>
   );
 }

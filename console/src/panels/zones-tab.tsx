@@ -7,6 +7,7 @@ import { ZoneDraft } from "../tools/zone-draft";
 import { Icon } from "./controls";
 import { DeedButton } from "./deed";
 import { useHeldRows } from "./held-rows";
+import { emptiness, Shortfall } from "./shortfall";
 
 export function ZonesTab({ desk }: { desk: Desk }) {
   const zones = desk.logbook.zones.answer?.zones;
@@ -23,11 +24,12 @@ export function ZonesTab({ desk }: { desk: Desk }) {
           <Icon name="plus" /> Draw a zone
         </button>
       )}
+      <Shortfall poll={desk.logbook.zones} />
       <ul class="list" aria-label="Zones" {...holding}>
         {rows.map((zone) => (
           <Row key={zone.id} desk={desk} zone={zone} gone={!zones?.includes(zone)} />
         ))}
-        {!zones?.length && <li class="note empty">{zones ? "No zones." : "Asking the cluster…"}</li>}
+        {!zones?.length && <li class="note empty">{emptiness(desk.logbook.zones, "No zones.")}</li>}
       </ul>
     </>
   );

@@ -2,7 +2,7 @@ import type { Camera } from "../chart/camera";
 import { type Frame, isPiece } from "../cluster/frames";
 import type { Link } from "../cluster/link";
 import { Live } from "../cluster/live";
-import type { Matches, Region } from "../cluster/messages";
+import type { Matches, NodeAddress, Region } from "../cluster/messages";
 import { type Hindsight, Replay, revisionFor } from "../cluster/replay";
 import { type Area, areaAround, boxText, contains, overlaps, suits } from "./area";
 import { AttentionList, concerns } from "./attention";
@@ -30,6 +30,8 @@ export class Picture {
   private waiting?: ReturnType<typeof setTimeout>;
   private settling?: ReturnType<typeof setTimeout>;
   private namedMs = 0;
+  /** The ids of the vessels whose names were last asked for. */
+  private named = new Set<string>();
 
   constructor(
     private readonly link: Link,
@@ -67,12 +69,17 @@ export class Picture {
     }, settleMs);
   }
 
-  /** The regions change if the cluster is started again on another coast file. */
+  /** The regions change if a sector is divided, or the cluster is started again on another coast file. */
   retile(regions: Region[]) {
-    const tiling = (all: Region[]) => JSON.stringify(all.map(({ id, bounds }) => [id, bounds]));
+    const tiling = (all: Region[]) => JSON.stringify(all.map(({ id, sector, bounds }) => [id, sector, bounds]));
     if (tiling(regions) === tiling(this.regions)) return;
     this.regions = regions;
     this.subscribe();
+  }
+
+  /** The node that the picture is read from. */
+  get node(): NodeAddress {
+    return this.live.node ?? this.link.node;
   }
 
   /** The second on the chart. */
@@ -144,6 +151,7 @@ export class Picture {
     this.fleet.keepOnly([]);
     for (const frame of frames) this.fleet.apply(frame);
     this.replayedMs = timeMs;
+    if (!this.replay?.playing && this.fleet.vessels.some(({ id }) => !this.named.has(id))) this.namedMs = 0;
     this.pictureChanged();
   }
 
@@ -167,6 +175,7 @@ export class Picture {
     const { area, fleet, moment } = this;
     if (!area || Date.now() - this.namedMs < 30_000 || fleet.vessels.length > mostNames) return;
     this.namedMs = Date.now();
+    this.named = new Set(fleet.vessels.map(({ id }) => id));
     const query = { bbox: boxText(area.box), limit: mostNames, time_ms: moment.timeMs, revision: moment.revision };
     const found = await this.link.json<Matches>("/v1/tracks", query).catch(() => undefined);
     for (const { id, particulars } of found?.tracks ?? []) {

@@ -22,8 +22,14 @@ export function readPosition(typed: string): Position | undefined {
     .replace(hemispheresFirst, "$2$1 $4$3");
   const [decimal, nautical] = [decimalPair.exec(text), hemispheresLast.exec(text)];
   let [lat, lon] = [Number(decimal?.[1]), Number(decimal?.[2])];
+  if (nautical && isHalfPacked(nautical[1].trim(), nautical[3].trim())) return undefined;
   if (nautical) [lat, lon] = [degrees(nautical[1], nautical[2]), degrees(nautical[3], nautical[4])];
   return Math.abs(lat) <= 90 && Math.abs(lon) <= 180 ? { lat, lon } : undefined;
+}
+
+/** Beside 5045.07N, 113.22W may be 1°13.22′ without its zeros, as well as 113.22°. */
+function isHalfPacked(lat: string, lon: string): boolean {
+  return !/[\s-]/.test(lat + lon) && packedLatitude.test(lat) !== packedLongitude.test(lon);
 }
 
 function degrees(text: string, hemisphere: string): number {
@@ -40,16 +46,24 @@ function degrees(text: string, hemisphere: string): number {
 
 const dateAndTime = /^(?:(\d{4}-\d\d-\d\d)[T\s]+)?(\d\d?):(\d\d)(:\d\d(?:\.\d+)?)?\s*(?:Z|UTC|([-+]\d\d:\d\d))?$/i;
 
-/** Reads a time of day, UTC unless it has an offset. Without a date, it has that of `aboutMs`. */
-export function readTime(typed: string, aboutMs: number): number {
+const hourMs = 3_600_000;
+const dayMs = 24 * hourMs;
+
+/**
+ * Reads a time of day, UTC unless it has an offset. Without a date, it is the one nearest to `aboutMs` that has passed.
+ * One within the coming hour is more likely a slip than yesterday's, and is left to be refused.
+ */
+export function readTime(typed: string, aboutMs: number, nowMs: number): number {
   const dateOf = (ms: number) => new Date(ms).toJSON()?.slice(0, 10);
-  const [, date = dateOf(aboutMs), hours = "", minutes, seconds = "", offset = "Z"] =
-    dateAndTime.exec(typed.trim()) ?? [];
+  const [, stated, hours = "", minutes, seconds = "", offset = "Z"] = dateAndTime.exec(typed.trim()) ?? [];
+  const date = stated ?? dateOf(aboutMs);
   const timeMs = Date.parse(`${date}T${hours.padStart(2, "0")}:${minutes}${seconds}${offset}`);
   // Browsers take 30 February for a day in March.
   if (Number.isNaN(timeMs) || dateOf(Date.parse(date)) !== date)
     throw new Mistake(`“${typed}” is not a time: write it like 23:59:00 or 2027-01-31 23:59:00`);
-  return timeMs;
+  if (stated) return timeMs;
+  const nearestMs = timeMs + dayMs * Math.round((aboutMs - timeMs) / dayMs);
+  return nearestMs > nowMs + hourMs ? nearestMs - dayMs : nearestMs;
 }
 
 /** Reads a token, without the quotes that a mail or a document has put round it. */

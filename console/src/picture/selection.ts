@@ -1,6 +1,6 @@
 import { isMissing, type Link } from "../cluster/link";
 import type { Explanation, Input, Matches, Position, Source, State, TrackRevision } from "../cluster/messages";
-import type { Fate, LostVessel, TrailPoint } from "../cluster/records";
+import type { Fate, Gaps, LostVessel, TrailPoint } from "../cluster/records";
 import { finalAfterMs } from "../cluster/replay";
 import type { Fleet } from "./fleet";
 import { distanceM, ellipseOf, sigmas95 } from "./navigation";
@@ -37,6 +37,7 @@ export class Selection {
   lost?: LostVessel;
   revisions?: { timeMs: number; list?: TrackRevision[]; failed?: boolean };
   trail?: TrailPoint[];
+  trailGaps?: Gaps;
   /** The id by which it was selected. */
   readonly firstId: string;
   /** Called once, when it is first known where the vessel is, or was. */
@@ -125,7 +126,8 @@ export class Selection {
   /** Fetches where the vessel was shown, up to a time. */
   async loadTrail(toMs: number) {
     const query = { id: this.id, from_ms: Math.round(toMs) - trailMinutes * 60_000, to_ms: Math.round(toMs) };
-    this.trail = (await this.link.json<{ points: TrailPoint[] }>("/v1/trail", query)).points;
+    const { points, ...gaps } = await this.link.json<{ points: TrailPoint[] } & Gaps>("/v1/trail", query);
+    [this.trail, this.trailGaps] = [points, gaps];
     this.changed();
   }
 
@@ -142,7 +144,7 @@ export class Selection {
       this.onFound?.(position);
       this.onFound = undefined;
     }
-    if (this.lost && !this.trail) await this.loadTrail(this.lost.lost_ms);
+    if (this.lost && (!this.trail || this.trailGaps?.missing_sectors)) await this.loadTrail(this.lost.lost_ms);
   }
 
   /** Asks what has become of a track that is not in the picture: it may be lost, or go on under another id. */

@@ -32,8 +32,9 @@ export class EvidenceExport implements Tool {
   }
 
   async save(area: Bounds) {
-    const from_ms = readTime(this.from, Math.min(this.aboutMs, this.link.clock.nowMs()));
-    const to_ms = readTime(this.to, from_ms);
+    const nowMs = this.link.clock.nowMs();
+    const from_ms = readTime(this.from, Math.min(this.aboutMs, nowMs), nowMs);
+    const to_ms = readTime(this.to, from_ms, Infinity);
     if (to_ms < from_ms) throw new Mistake("“To” is before “From”");
     const query = { bbox: boxText(area), from_ms, to_ms };
     const counter = new TransformStream<Uint8Array, Uint8Array>({
@@ -51,5 +52,13 @@ export class EvidenceExport implements Tool {
     const href = URL.createObjectURL(file);
     Object.assign(document.createElement("a"), { href, download }).click();
     URL.revokeObjectURL(href);
+    const lack = await commentOf(file);
+    if (lack) throw new Mistake(`the file is saved, but ${lack}`);
   }
+}
+
+/** A zip file's comment follows its last record, which has 22 bytes. */
+async function commentOf(zip: Blob): Promise<string> {
+  const tail = String.fromCharCode(...new Uint8Array(await zip.slice(-1000).arrayBuffer()));
+  return tail.slice(tail.lastIndexOf("PK\x05\x06") + 22);
 }
