@@ -269,7 +269,7 @@ test("two vessels have their own notes again once a merge is undone", async ({ p
   await page.getByLabel("I am sure").check();
   await press(page, "Merge them");
   const note = vesselCard(page).locator(".written");
-  await expect(note).toContainText(/Red\s+Green/);
+  await expect(note).toContainText(/^Redadmin, [\d:\s-]+Greenadmin, /);
   await typeNote(page, "Red\nGreen\nBoarded");
   await press(page, "Save the note");
   await expect(note).toContainText("Boarded");
