@@ -68,6 +68,7 @@ type Memory struct {
 	Lost       []*lost  // oldest first
 	Sensors    []sensor // one for each site, in the same order
 	Conditions []condition
+	Flood      flood `json:",omitempty"`
 	// Register leads each former id to one of the Vessels or the Lost. It has read the tracker's events up to EventsMs.
 	Register identity.Register
 	EventsMs int64
@@ -87,7 +88,7 @@ func (m *Memory) Advance(second Second) (next *Memory, changed []api.Alert) {
 	s.calls, s.waters, s.inherited, s.displacedM = second.Calls, second.Within, second.Inherited, second.DisplacedM
 	s.countOrphans()
 	s.conditions = resume(m.Conditions, fleet)
-	s.conditions.sector, s.merged = second.Sector, second.Merged
+	s.conditions.sector, s.merged, s.flood = second.Sector, second.Merged, m.Flood
 	s.reportForgotten(second.Forgotten + fleet.forgotten)
 	for _, detect := range detectors {
 		detect(s)
@@ -96,7 +97,7 @@ func (m *Memory) Advance(second Second) (next *Memory, changed []api.Alert) {
 
 	return &Memory{
 		TimeMs: second.TimeMs, Vessels: fleet.vessels, Lost: fleet.lost, Sensors: sensors.all,
-		Conditions: s.conditions.all, Register: fleet.register, EventsMs: second.TimeMs, Book: book.withAlerts(changed),
+		Conditions: s.conditions.all, Flood: s.flood, Register: fleet.register, EventsMs: second.TimeMs, Book: book.withAlerts(changed),
 	}, changed
 }
 

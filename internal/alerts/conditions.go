@@ -33,6 +33,7 @@ type condition struct {
 	HeldMs  int64      // the last second in which it held
 	Alert   *api.Alert // as it now stands; nil until it is raised
 	Site    string     // on whose word alone it began, if on one's
+	Surplus bool       `json:",omitzero"` // there was no room for it, but it is a call for help
 	// Distress has these: who calls, where it was at FixMs, and what it has said.
 	Caller   Caller
 	FixMs    int64
@@ -315,6 +316,7 @@ func (c *conditions) conclude() []api.Alert {
 		}
 	}
 	c.all, c.places = kept, nil
+	c.endSurplus()
 	return c.changed
 }
 

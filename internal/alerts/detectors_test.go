@@ -546,7 +546,7 @@ func TestAFullTableOfConditionsSaysSo(t *testing.T) {
 		second.Calls = append(second.Calls, Call{Caller: Caller{MMSI: uint32(972_000_000 + k), Site: "ais", Lat: 50}, Kind: api.BeaconCall})
 	}
 	_, raised := new(Memory).Advance(second)
-	if last := raised[len(raised)-1]; len(raised) != mostConditions+1 || last.Lat != 50 || !strings.Contains(last.Reason, "distress alerts may be missing") {
+	if last := raised[len(raised)-1]; len(raised) != mostConditions+2 || last.Lat != 50 || !strings.Contains(last.Reason, "distress alerts may be missing") {
 		t.Errorf("the last of %d alerts is %+v", len(raised), last)
 	}
 }

@@ -33,6 +33,7 @@ func detectDistress(s *scene) {
 			d.show(place)
 		}
 	}
+	s.flood = s.flood.with(d.surplus, s.timeMs)
 }
 
 func (s *scene) isFirstHand(call Call) bool {
@@ -46,6 +47,7 @@ type distress struct {
 	byTrack  map[string][]int
 	byNumber map[uint32][]int
 	heard    map[int]hearing // the callers that this step has heard
+	surplus  map[uint64]bool // what it adds to the flood
 	// labelled gives the track that has each calling label.
 	labelled func() map[siteLabel]int
 	// mergedInto gives the track of each merged MMSI.
@@ -62,6 +64,7 @@ type siteLabel struct{ site, label string }
 
 func newDistress(s *scene) *distress {
 	d := &distress{scene: s, byVoice: map[Caller]int{}, byTrack: map[string][]int{}, byNumber: map[uint32][]int{}, heard: map[int]hearing{}}
+	d.surplus = map[uint64]bool{}
 	for place := range s.conditions.all {
 		if c := &s.conditions.all[place]; c.Subject.Kind == api.AlertDistress && c.Subject.Place != overflow {
 			c.adoptCalls(s.timeMs)
@@ -208,9 +211,13 @@ func (d *distress) heed(call Call, track int, site string) {
 		if d.conditions.begun(about) { // its track has leapt away, or it is another without a name
 			about.Place += fmt.Sprint(" ", d.timeMs, len(d.conditions.all))
 		}
-		if d.isOwedRoom(call, track, site) {
+		switch {
+		case d.isOwedRoom(call, track, site):
 			d.conditions.add(condition{Subject: about, SinceMs: d.timeMs, Site: site})
-		} else if !d.conditions.begin(about, site, fix.at) {
+		case d.conditions.begin(about, site, fix.at):
+		case d.admitsSurplus(call, track):
+			d.conditions.add(condition{Subject: about, SinceMs: d.timeMs, Site: site, Surplus: true})
+		default:
 			return
 		}
 		place = d.conditions.places[about]
@@ -228,7 +235,7 @@ func (d *distress) heed(call Call, track int, site string) {
 	}
 }
 
-// isOwedRoom reports whether a message is of a vessel that has been in the picture. A flood of made-up callers must not hide that.
+// isOwedRoom reports whether a message is of a vessel that has been in the picture. A flood of made-up callers must not end its alert.
 func (d *distress) isOwedRoom(call Call, track int, site string) bool {
 	return call.Kind != "" && track != noTrack && d.timeMs-d.vessels[track].BornMs >= establishedMs &&
 		d.conditions.shares[share{api.AlertDistress, site}] < 2*mostConditions

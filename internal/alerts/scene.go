@@ -21,6 +21,7 @@ type scene struct {
 	crowdOf    []*crowd
 	merged     Merged
 	calls      []Call
+	flood      flood
 	waters     func(lat, lon float64) bool
 	inherited  func(id string) bool // may be nil
 	displacedM map[uint32]float64

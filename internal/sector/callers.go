@@ -12,7 +12,8 @@ import (
 // The tracker reads only reports, and no picture waits for the watch. So the sector itself flags the tracks of those who call in a scan's calls.
 
 // mostCallers are flagged at once. Even then each site has its reserve, so that a flood costs no other site's caller its flag.
-const mostCallers, reservedCallers = 20_000, 256
+// Of the callers beyond both, the newest surplusCallers are flagged.
+const mostCallers, reservedCallers, surplusCallers = 20_000, 256, 4096
 
 // callers has, by MMSI, the time in which each one's calls stand. Cuts and snapshots share it, so it is only ever replaced.
 type callers map[uint32]calling
@@ -20,7 +21,8 @@ type callers map[uint32]calling
 // calling is that time, and the site whose reserve it counts against.
 type calling struct {
 	Span
-	Site string `json:"site,omitempty"`
+	Site    string `json:"site,omitempty"`
+	Surplus bool   `json:"surplus,omitempty"`
 }
 
 // noteCallers takes calls that count from some time. A final that still waits for mail learns of them too.
@@ -38,6 +40,7 @@ func (s *Sector) adoptCallers(watch *alerts.Memory) {
 	for _, c := range watch.Conditions {
 		if c.Message.Kind != "" {
 			s.noteCallers([]alerts.Call{c.Message}, c.MessageMs)
+			s.remind([]alerts.Call{c.Message}, c.MessageMs) // it told only some sectors
 		}
 	}
 }
@@ -53,17 +56,30 @@ func (c callers) with(calls []alerts.Call, fromMs, finalMs int64) callers {
 	}
 	for _, call := range calls {
 		stands, known := next[call.MMSI]
-		hasRoom := known || len(next) < mostCallers || bySite[call.Site] < reservedCallers
-		if call.MMSI == 0 || call.Kind == api.CancelCall || !hasRoom {
+		if call.MMSI == 0 || call.Kind == api.CancelCall {
 			continue
 		}
 		if !known {
-			stands.AfterMs = fromMs - 1
+			stands.AfterMs, stands.Surplus = fromMs-1, len(next) >= mostCallers && bySite[call.Site] >= reservedCallers
 			bySite[call.Site]++
 		}
-		next[call.MMSI] = calling{Span{min(stands.AfterMs, fromMs-1), max(stands.ThroughMs, fromMs+alerts.CallLastsMs)}, cmp.Or(stands.Site, call.Site)}
+		next[call.MMSI] = calling{Span{min(stands.AfterMs, fromMs-1), max(stands.ThroughMs, fromMs+alerts.CallLastsMs)}, cmp.Or(stands.Site, call.Site), stands.Surplus}
 	}
+	next.dropSurplus()
 	return next
+}
+
+func (c callers) dropSurplus() {
+	var surplus []uint32
+	for mmsi, stands := range c {
+		if stands.Surplus {
+			surplus = append(surplus, mmsi)
+		}
+	}
+	slices.SortFunc(surplus, func(a, b uint32) int { return cmp.Or(cmp.Compare(c[a].ThroughMs, c[b].ThroughMs), cmp.Compare(a, b)) })
+	for _, mmsi := range surplus[:max(0, len(surplus)-surplusCallers)] {
+		delete(c, mmsi)
+	}
 }
 
 // mark flags a track of some second, if its vessel has called, or one that is merged with it.

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -51,11 +50,19 @@ func TestAFloodOfCallsHidesNoneThatAnotherSiteOrATrackBearsOut(t *testing.T) {
 }
 
 func TestAFloodOfCallsHidesNoCallerWithoutATrack(t *testing.T) {
-	known.Bug(t, "K-22")
 	l := newListeners(1)
 	l.flood()
 	if l.hear(0, callFrom("e=9000", api.DSCCall, 235000001, "sinking")); !hasOpenEmergency(l.open(), "sinking") {
 		t.Error("the call raised no alert")
+	}
+}
+
+func TestAShipThatOnlyAFloodingSiteHearsIsFlagged(t *testing.T) {
+	l := newListeners(1)
+	l.ship = "1,mmsi=235000002,status=0"
+	l.flood()
+	if l.hear(0, api.Call{Kind: api.DSCCall, MMSI: 235000002, Text: "fire"}); countFlagged(l.live(0)) != 1 || !hasOpenEmergency(l.open(), "fire") {
+		t.Errorf("%d tracks are flagged, or no alert says that there is a fire", countFlagged(l.live(0)))
 	}
 }
 

@@ -66,29 +66,37 @@ func (s *Sector) takeHeardCalls(scan *api.Scan) {
 	if len(s.layout.Sectors) > 1 && dated.TimeMs > s.final.timeMs { // replays differ in how much older they read
 		s.post.letters = append(s.post.letters, letter)
 	}
-	s.readCalls(letter, false)
+	s.remind(s.readCalls(letter, false), dated.TimeMs)
 }
 
-// readCalls keeps a letter's calls for the next step of the watch, and their callers for the pictures.
-func (s *Sector) readCalls(letter Letter, mailed bool) {
+// readCalls is keepCalls, for those of a letter.
+func (s *Sector) readCalls(letter Letter, mailed bool) (news []alerts.Call) {
 	scan := letter.Scan
 	if len(scan.Calls) == 0 || s.now.ClockMs < s.resumedMs {
-		return
+		return nil
 	}
 	var calls []alerts.Call
-	pending, taken := slices.Clip(s.watch.Calls), slices.Clip(s.watch.CallsTaken)
 	for i := range scan.Calls {
 		call := alerts.HeardCall(scan, &scan.Calls[i], letter.Site.Lat, letter.Site.Lon)
 		call.Mailed = mailed
 		calls = append(calls, call)
+	}
+	return s.keepCalls(calls, scan.TimeMs)
+}
+
+// keepCalls keeps calls for the next step of the watch, and their callers for the pictures from some time. It returns those that are no repeats.
+func (s *Sector) keepCalls(calls []alerts.Call, fromMs int64) (news []alerts.Call) {
+	pending, taken := slices.Clip(s.watch.Calls), slices.Clip(s.watch.CallsTaken)
+	for _, call := range calls {
 		if id := identityOf(call); !slices.Contains(taken, id) {
-			pending, taken = append(pending, pendingCall{Call: call}), append(taken, id)
+			pending, taken, news = append(pending, pendingCall{Call: call}), append(taken, id), append(news, call)
 		}
 	}
 	if s.watch.CallsTaken = taken[max(0, len(taken)-callsRemembered):]; !s.FinalsOnly {
 		s.watch.Calls = pending
 	}
-	s.noteCallers(calls, scan.TimeMs) // repeats too, or finals would depend on which scan came first
+	s.noteCallers(calls, fromMs) // repeats too, or finals would depend on which scan came first
+	return news
 }
 
 // identityOf includes the site, since a call may have found no room in the share of another that sent it.

@@ -159,6 +159,7 @@ func (c *Cut) Notice() border.Notice {
 		notice.NotedShips = c.after.watch().memory.NotedShips()
 	}
 	if notice.From != "" { // it has a neighbour
+		notice.Reminders = inTurn(c.after.lasting.Orders.Reminders.standingAt(CutMs(c.TimeMs, FinalRevision)), remindersAtOnce, c.TimeMs/1000)
 		notice.Leaps = orElse(c.after.final, c.after.sound)().Leaps()
 	}
 	return notice
@@ -171,6 +172,7 @@ const undeliveredNotices = 2*border.NoticeDueAfterMs/1000 - 1
 // keepNotice keeps a final's for the next finals' snapshots.
 func (p *post) keepNotice(final *Cut) {
 	after := state{final: final.after.final, sound: final.after.sound, watch: final.after.watch} // the whole would hold every earlier notice
+	after.lasting.Orders.Reminders = final.after.lasting.Orders.Reminders
 	bare := &Cut{TimeMs: final.TimeMs, border: final.border, after: &after}
 	p.notices = append(slices.Clone(p.notices[max(0, len(p.notices)+1-undeliveredNotices):]), sync.OnceValue(bare.Notice))
 }
@@ -260,6 +262,7 @@ func (s *Sector) receive(mail *Mail) (tally Tally) {
 		if s.post.take(notice) {
 			s.changeReserve(func(b *basis) { b.Unread = append(slices.Clip(b.Unread), notice) })
 			s.hearOfAlerts(notice)
+			s.readReminders(notice)
 		}
 	}
 	for _, word := range mail.Standings {

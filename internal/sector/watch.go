@@ -28,9 +28,10 @@ type orders struct {
 	Rulings rulings       `json:"rulings"` // for tracking, which cannot wait for the watch
 	Calls   []pendingCall `json:"calls,omitempty"`
 	// CallsTaken has the identities of the newest of scans' calls.
-	CallsTaken []uint64 `json:"calls_taken,omitempty"`
-	Callers    callers  `json:"callers,omitempty"`
-	Adrift     []string `json:"adrift,omitempty"` // the ids of neighbours' vessels that have lost command
+	CallsTaken []uint64  `json:"calls_taken,omitempty"`
+	Callers    callers   `json:"callers,omitempty"`
+	Reminders  reminders `json:"reminders,omitempty"`
+	Adrift     []string  `json:"adrift,omitempty"` // the ids of neighbours' vessels that have lost command
 	// SwitchedOff is the same for those that have stopped broadcasting.
 	SwitchedOff []string            `json:"switched_off,omitempty"`
 	NotedShips  []alerts.NotedShip  `json:"noted_ships,omitempty"` // that other sectors show

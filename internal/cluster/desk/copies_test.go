@@ -218,7 +218,6 @@ func TestACallAfterACancellationIsNewsWhicheverLettersAreLost(t *testing.T) {
 }
 
 func TestACallAfterACancellationThatOnlyAnotherSectorHeardIsNews(t *testing.T) {
-	known.Bug(t, "W-262")
 	h, mayday := newHearing(t, 2), api.Call{Kind: api.DSCCall, MMSI: 235000001, Text: "fire"}
 	h.launch(0.3, "east")
 	h.run(8)
@@ -267,7 +266,7 @@ func TestCopiesOfClearedCallsNeitherComeBackNorFillTheList(t *testing.T) {
 func TestAcknowledgingTheOnlyCopyInSightCoversNoOtherCall(t *testing.T) {
 	h, fire := newHearing(t, 2), api.Call{Kind: api.DSCCall, MMSI: 235000001, Text: "fire", Lat: api.Some(50.5), Lon: api.Some(0.3)}
 	sinking := fire
-	sinking.Text = "sinking"
+	sinking.Text, h.mailed = "sinking", false // a notice would tell of the calls too
 	h.run(2)
 	h.hearUnmailed("east", fire)
 	h.hearUnmailed("east", sinking)

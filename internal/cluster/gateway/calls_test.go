@@ -59,3 +59,23 @@ func TestAFloodOfCallsIsRationedAndKeepsOutNoOtherCall(t *testing.T) {
 		}
 	})
 }
+
+func TestTheRationOfCallsCostsNoReportAndIsNotSpentOnFailures(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		failure := errors.New("no leader")
+		g := New(&memoryLogs{before: func(*api.Scan) error { return failure }}, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry())
+		scan := scanOf("west", -0.5)
+		scan.Calls = slices.Repeat([]api.Call{{Kind: api.DSCCall, MMSI: 235990003}}, api.MaxCalls)
+		ration := g.site("west").calls
+		ration.SetLimit(1)
+		ration.AllowN(time.Now(), ration.Burst()-api.MaxCalls)
+		send(t, g, "west", scan.AppendJSON(nil))
+		failure = nil
+		for _, want := range []int{http.StatusOK, http.StatusServiceUnavailable} {
+			scan.TimeMs++
+			if status, ack := send(t, g, "west", scan.AppendJSON(nil)); status != want || ack.Counts.Accepted != 1 {
+				t.Errorf("the answer is %d, %+v; want %d, and the report accepted", status, ack, want)
+			}
+		}
+	})
+}

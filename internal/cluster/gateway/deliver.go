@@ -60,7 +60,7 @@ func (g *Gateway) deliver(ration textRation, home int, scan *api.Scan, limit tim
 	return errNoneAccepted
 }
 
-// deliverCalls logs a scan's calls for help. They have no verdicts, so an error must refuse the whole scan.
+// deliverCalls logs a scan's calls for help. They have no verdicts, so after an error the whole scan must be sent again.
 func (g *Gateway) deliverCalls(from *lane, home int, scan *api.Scan, ack *api.Acknowledgement) error {
 	calls := sector.CallsOf(scan)
 	if calls == nil {
@@ -73,6 +73,7 @@ func (g *Gateway) deliverCalls(from *lane, home int, scan *api.Scan, ack *api.Ac
 	defer stopLogging()
 	judgements, err := g.logs.Judge(logging, home, calls)
 	if err != nil {
+		from.calls.AllowN(time.Now(), -len(calls.Calls)) // or an outage would use up the ration
 		return fmt.Errorf("the scan's calls may not be saved: send it again, to another node if you can: %w", err)
 	}
 	for _, judgement := range judgements {

@@ -227,12 +227,19 @@ func (g *Gateway) takeInTurn(ctx context.Context, s *site, home int, body *buffe
 		return refusal
 	}
 	if err := g.deliverCalls(s.lane, home, &room.scan, ack); err != nil {
-		return &unusable{http.StatusServiceUnavailable, err}
+		if refusal = (&unusable{http.StatusServiceUnavailable, err}); !errors.Is(err, errManyCalls) { // the reports would turn late while the calls wait
+			return refusal
+		}
 	}
 	if sound == nil && len(room.scan.Tracks) == 0 { // it has only calls, which say nothing of the site's waters or delay
-		return nil
+		return refusal
 	}
 	s.noteTiming(&room.scan, g.logs.NowMs())
+	return cmp.Or(g.takeReports(s, home, c, sound, delayMs, ack), refusal)
+}
+
+// takeReports delivers the sound part of a scan, which is nil if there is none.
+func (g *Gateway) takeReports(s *site, home int, c *claim, sound *api.Scan, delayMs int64, ack *api.Acknowledgement) *unusable {
 	ration := s.longTextRation(c.counted.late > 0)
 	if sound != nil { // the log and history hold the text of reports that the sector refuses, too
 		if err := ration.pay(sound); err != nil {

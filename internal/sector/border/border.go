@@ -117,11 +117,19 @@ type Notice struct {
 	Leaps []tracking.Distrust `json:"leaps,omitempty"`
 	// NotedShips are for every sector, and come with only some notices.
 	NotedShips []alerts.NotedShip `json:"noted_ships,omitempty"`
+	// Reminders are for every sector too.
+	Reminders []Reminder `json:"reminders,omitempty"`
+}
+
+// Reminder is a call for help that the sender has accepted, and has already sent in a letter.
+type Reminder struct {
+	alerts.Call
+	FromMs int64 `json:"from_ms"` // the time of that letter
 }
 
 // Empty reports whether the notice has nothing to tell.
 func (n *Notice) Empty() bool {
-	return !n.ChangesFinals() && len(n.NotedShips) == 0 && n.LackedMs == 0 && n.MissedMs == 0
+	return !n.ChangesFinals() && len(n.NotedShips)+len(n.Reminders) == 0 && n.LackedMs == 0 && n.MissedMs == 0
 }
 
 // ChangesFinals reports whether the notice has anything that can change a track.
