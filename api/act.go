@@ -21,6 +21,8 @@ type Act struct {
 	Order int64 `json:"order,omitempty"`
 	// Request is a digest of the request that made it, and of its caller. Another request with the same id is refused.
 	Request string `json:"request,omitempty"`
+	// Credential is a digest of that caller's credential, or of the person who signed in, since two callers may have one name.
+	Credential string `json:"credential,omitempty"`
 	// SetAside says why the act is listed but has no effect: it made a step panic, and that was skipped.
 	SetAside string `json:"set_aside,omitempty"`
 	// Entry is only in a sector's log, and in the export of its mail.
@@ -44,6 +46,11 @@ type ActEntry struct {
 // Compare gives the coast's order of two acts. One that has no Order goes by its second of effect.
 func (a *Act) Compare(b *Act) int {
 	return cmp.Or(cmp.Compare(cmp.Or(a.Order, a.EffectMs), cmp.Or(b.Order, b.EffectMs)), cmp.Compare(a.ID, b.ID))
+}
+
+// Retries reports whether an act is of the same request and caller as an earlier one with its id. Earlier releases kept no Credential.
+func (a *Act) Retries(earlier *Act) bool {
+	return a.Request == earlier.Request && (a.Credential == earlier.Credential || min(a.Credential, earlier.Credential) == "")
 }
 
 func (a *Act) text() []byte {

@@ -29,6 +29,8 @@ type Alert struct {
 	AfterMs int64 `json:"after_ms,omitempty"`
 	// Located is false if a call gave no position, so that the alert lies at the site that heard it. Otherwise it is left out.
 	Located Answer `json:"located,omitzero"`
+	// Distant means that its calls gave no position, and that its track lay beyond the usual reach of the sites that heard them.
+	Distant bool `json:"distant,omitempty"`
 	// Folded has the ids under which other sectors raised the same call. Each that tells as much acknowledges it too.
 	Folded []string `json:"folded,omitempty"`
 	// Latest is how it stands now, or stood when it ended. It is left out while nothing has changed.
@@ -41,6 +43,7 @@ type Situation struct {
 	Lat      float64     `json:"lat"`
 	Lon      float64     `json:"lon"`
 	Located  bool        `json:"located"`
+	Distant  bool        `json:"distant,omitempty"`
 	Reason   string      `json:"reason"`
 	Calls    []HeardCall `json:"calls,omitempty"`
 	Statuses []string    `json:"statuses,omitempty"`
@@ -61,7 +64,7 @@ func (a *Alert) AtLatest() Situation {
 	if a.Latest != nil {
 		return *a.Latest
 	}
-	return Situation{Tracks: a.Tracks, Lat: a.Lat, Lon: a.Lon, Located: !a.Located.No, Reason: a.Reason, Calls: a.Calls, Statuses: a.Statuses}
+	return Situation{Tracks: a.Tracks, Lat: a.Lat, Lon: a.Lon, Located: !a.Located.No, Distant: a.Distant, Reason: a.Reason, Calls: a.Calls, Statuses: a.Statuses}
 }
 
 // Answer is true unless it says no. In JSON it is a boolean.

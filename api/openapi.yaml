@@ -1189,12 +1189,13 @@ components:
         statuses: {$ref: "#/components/schemas/CallingStatuses"}
         after_ms: {type: integer, description: "When an earlier call of that caller was cancelled or lapsed. No alert from before then is of the same call."}
         located: {type: boolean, default: true, description: "False if a call gave no position, so that the alert lies at the site that heard it."}
+        distant: {type: boolean, description: "Its calls gave no position, and its track lay beyond the usual reach of the sites that heard them."}
         folded: {type: array, items: {type: string}, description: The ids under which other sectors raised the same call. Each that tells as much acknowledges it too.}
         latest:
           type: object
           description: "How it stands now, or stood when it ended. It is left out while nothing has changed. With at_ms it is of that time, and an open alert may lack it unless it is of a call for help."
           required: [lat, lon, located, reason]
-          properties: {tracks: {type: array, items: {type: string}}, lat: {type: number}, lon: {type: number}, located: {type: boolean}, reason: {type: string}, calls: {$ref: "#/components/schemas/HeardCalls"}, statuses: {$ref: "#/components/schemas/CallingStatuses"}}
+          properties: {tracks: {type: array, items: {type: string}}, lat: {type: number}, lon: {type: number}, located: {type: boolean}, distant: {type: boolean}, reason: {type: string}, calls: {$ref: "#/components/schemas/HeardCalls"}, statuses: {$ref: "#/components/schemas/CallingStatuses"}}
     CallingStatuses:
       type: array
       description: The kinds of call that one caller makes by its navigational status, or has made within a minute. One that is probably set wrong is left out.
@@ -1261,6 +1262,7 @@ components:
         also: {type: array, items: {type: string}, description: Further alerts that it acknowledges and their copies in other sectors.}
         subject: {type: string, description: "The provider's lasting id of a person who signed in, since two may have one name."}
         request: {type: string, description: A digest of the request and its caller.}
+        credential: {type: string, description: "A digest of that caller's credential, or of the person who signed in."}
         entry: {type: object, description: "Only in the export of mail: its place in the directory, from which every sector copies it."}
         set_aside: {type: string, description: "Why it has no effect: it made a step panic, and that was skipped."}
         site: {$ref: "#/components/schemas/Site"}

@@ -26,9 +26,10 @@ type Second struct {
 	Absent []Absentee
 	Adrift []string // the ids of the vessels that a neighbour has seen lose command
 	// SwitchedOff is the same for those that it has heard stop broadcasting.
-	SwitchedOff []string
-	NotedShips  []NotedShip         // that other sectors show
-	Aliases     []identity.Transfer // of the vessels that neighbours claim
+	SwitchedOff  []string
+	NotedShips   []NotedShip         // that other sectors show
+	Aliases      []identity.Transfer // of the vessels that neighbours claim
+	Acknowledged []api.Alert         // some of the other sectors' AcknowledgedCalls
 	// Forgotten counts the missing vessels whose ids the tracker has had no room to keep.
 	Forgotten int
 	// DisplacedM has, by MMSI, how far the tracker finds a broadcast from its vessel.
@@ -69,6 +70,8 @@ type Memory struct {
 	Sensors    []sensor // one for each site, in the same order
 	Conditions []condition
 	Flood      flood `json:",omitempty"`
+	// Covers has, by an alert's id, the acknowledgement of its call that only another sector has.
+	Covers map[string]api.Signature `json:",omitempty"`
 	// Register leads each former id to one of the Vessels or the Lost. It has read the tracker's events up to EventsMs.
 	Register identity.Register
 	EventsMs int64
@@ -95,10 +98,12 @@ func (m *Memory) Advance(second Second) (next *Memory, changed []api.Alert) {
 	}
 	changed = s.conditions.conclude()
 
-	return &Memory{
+	next = &Memory{
 		TimeMs: second.TimeMs, Vessels: fleet.vessels, Lost: fleet.lost, Sensors: sensors.all,
 		Conditions: s.conditions.all, Flood: s.flood, Register: fleet.register, EventsMs: second.TimeMs, Book: book.withAlerts(changed),
-	}, changed
+	}
+	next.Covers = next.covers(m.Covers, second)
+	return next, changed
 }
 
 var detectors = []func(*scene){

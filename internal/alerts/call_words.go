@@ -17,6 +17,7 @@ func (d *distress) describe(c *condition, track int) api.Alert {
 			alert.Tracks = []string{t.ID}
 		}
 	}
+	alert.Distant = d.isDistant(c, point{alert.Lat, alert.Lon})
 	calls := c.Calls.current()
 	var sentences []string
 	for i, call := range calls {

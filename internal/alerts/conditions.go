@@ -35,11 +35,12 @@ type condition struct {
 	Site    string     // on whose word alone it began, if on one's
 	Surplus bool       `json:",omitzero"` // there was no room for it, but it is a call for help
 	// Distress has these: who calls, where it was at FixMs, and what it has said.
-	Caller   Caller
-	FixMs    int64
-	Calls    standingCalls
-	CeasedMs ceasings
-	AfterMs  int64 // as in its next alert
+	Caller    Caller
+	FixMs     int64
+	Calls     standingCalls
+	CeasedMs  ceasings
+	AfterMs   int64 // as in its next alert
+	HeardNear bool  `json:",omitzero"` // a repeat has borne out its track, though the set may have kept another's site
 	// An earlier release kept only the last of scans' calls, and when it came. See adoptCalls.
 	Message   Call
 	MessageMs int64
@@ -245,7 +246,7 @@ func detectOverflows(s *scene) {
 func (c *condition) follow(present api.Alert) {
 	const stillM = 25 // so that a list of alerts does not change with every error of a position
 	was, is := c.Alert.AtLatest(), present.AtLatest()
-	same := was.Reason == is.Reason && slices.Equal(was.Tracks, is.Tracks) && slices.Equal(was.Calls, is.Calls)
+	same := was.Reason == is.Reason && was.Distant == is.Distant && slices.Equal(was.Tracks, is.Tracks) && slices.Equal(was.Calls, is.Calls)
 	if !same || !slices.Equal(was.Statuses, is.Statuses) || latestPlace(c.Alert).distanceM(latestPlace(&present)) > stillM {
 		c.Alert = new(*c.Alert)
 		c.Alert.Latest = &is

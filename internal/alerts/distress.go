@@ -226,6 +226,7 @@ func (d *distress) heed(call Call, track int, site string) {
 	}
 	c := &d.conditions.all[place]
 	c.locate(fix)
+	c.HeardNear = c.HeardNear || track != noTrack && d.bearsOut(call, d.position(track))
 	c.HeldMs, d.heard[place] = d.timeMs, hearing{track, site}
 	if c.take(call, d.timeMs); len(c.Calls) > mostStanding {
 		if !slices.ContainsFunc(c.Calls[1:], standingCall.isSpare) {

@@ -14,6 +14,9 @@ import (
 type Fold struct {
 	byCaller map[uint32][]*copies // by MMSI
 	byID     map[string]*copies
+	// bystanders has, for a call, the copies on its caller's distant namesakes. Those are not listed apart.
+	bystanders map[*copies][]*copies
+	unlisted   map[*copies]bool
 }
 
 // copies are the alerts of one call, in the order in which they were raised.
@@ -22,10 +25,16 @@ type copies []api.Alert
 // Folded returns a list in which each call has one alert. It sorts the given one.
 func Folded(all []api.Alert) []api.Alert {
 	f := foldOf(all)
-	all = slices.DeleteFunc(all, func(a api.Alert) bool { return a.Caller != nil && (*f.byID[a.ID])[0].ID != a.ID })
+	all = slices.DeleteFunc(all, func(a api.Alert) bool {
+		return a.Caller != nil && ((*f.byID[a.ID])[0].ID != a.ID || f.unlisted[f.byID[a.ID]])
+	})
 	for i := range all {
 		if all[i].Caller != nil {
-			all[i] = f.byID[all[i].ID].asOne()
+			c := f.byID[all[i].ID]
+			all[i] = c.asOne()
+			for _, bystander := range f.bystanders[c] {
+				all[i] = withBystander(all[i], bystander.asOne())
+			}
 		}
 	}
 	return all
@@ -68,6 +77,7 @@ func foldOf(all []api.Alert) (f Fold) {
 	}
 	for _, calls := range f.byCaller {
 		for i, earlier := range calls {
+			f.noteBystander(earlier)
 			for _, later := range calls[i+1:] {
 				for k := range *earlier {
 					later.takeOver(&(*earlier)[k])
@@ -85,18 +95,30 @@ func (f *Fold) Change(a api.Alert) (_ api.Alert, changed bool) {
 	}
 	c := f.byID[a.ID]
 	if a.EndedMs == 0 || c == nil {
-		return a, len(*f.add(a)) == 1
+		if c = f.add(a); len(*c) > 1 && !f.unlisted[c] {
+			return a, false
+		}
+		f.noteBystander(c)
+		return a, !f.unlisted[c]
 	}
 	if i := slices.IndexFunc(*c, func(open api.Alert) bool { return open.ID == a.ID && open.EndedMs == 0 }); i >= 0 {
 		(*c)[i] = a
 	}
 	one := c.asOne()
-	return one, one.EndedMs != 0
+	return one, one.EndedMs != 0 && !f.unlisted[c]
+}
+
+func (f *Fold) noteBystander(c *copies) {
+	caller := f.trueCallerFor(*c)
+	if f.unlisted[c] = caller != nil; caller != nil {
+		f.bystanders[caller] = append(f.bystanders[caller], c)
+	}
 }
 
 func (f *Fold) add(a api.Alert) *copies {
 	if f.byID == nil {
 		f.byCaller, f.byID = map[uint32][]*copies{}, map[string]*copies{}
+		f.bystanders, f.unlisted = map[*copies][]*copies{}, map[*copies]bool{}
 	}
 	known := newest(f.byCaller[a.Caller.MMSI])
 	c := new(copies)

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 )
 
 func zone(id, name string) *api.Act {
@@ -67,14 +66,6 @@ func TestARecordWhoseConditionFailsChangesNothing(t *testing.T) {
 		if after := s.With(200, test.Record); (after.Entry("second") != nil) != test.made || (after.Fact(Home, "van") != nil) != test.made {
 			t.Errorf("%s: %s", name, textOf(after))
 		}
-	}
-}
-
-func TestAnUndoOfAZoneFailsAConditionOnIt(t *testing.T) {
-	known.Bug(t, "W-223")
-	s := State{}.withActs(100, zone("first", "range"), &api.Act{ID: "back", Kind: api.Undo, Operation: api.Operation{Undoes: "first"}})
-	if !s.Refuses(Record{SeenOrder: new(int64(100)), Act: zone("second", "range")}) {
-		t.Error("an edit of the version that was undone is taken")
 	}
 }
 

@@ -56,6 +56,20 @@ func (s State) Rival(act *api.Act, seenOrder int64) *api.Act {
 	return nil
 }
 
+// Predecessor returns the newest other act that changes the same zone or note as an act, and that no undo up to an order has struck out.
+func (s State) Predecessor(act *api.Act, seenOrder int64) *api.Act {
+	undone := map[string]bool{}
+	for _, e := range slices.Backward(s.Entries) {
+		if e.Act.Kind == api.Undo && e.Act.Order <= seenOrder {
+			undone[e.Act.Undoes] = true
+		}
+		if e.Act.ID != act.ID && !undone[e.Act.ID] && haveOneSubject(&e.Act, act) {
+			return &e.Act
+		}
+	}
+	return nil
+}
+
 func haveOneSubject(a, b *api.Act) bool {
 	if a.Zone != nil && b.Zone != nil {
 		return a.Zone.ID == b.Zone.ID

@@ -18,6 +18,8 @@ const (
 	Listing    Kind = "listing"     // by sector: the facts of the kind Site have all of its own
 	Shape      Kind = "shape"       // of the coast, with no key; its rank is its number of regions
 	Imported   Kind = "imported"    // by log: the directory has what that held before there was a directory
+	Key        Kind = "key"         // by an act's id: see KeyFact
+	Undone     Kind = "undone"      // likewise: see UndoneFact
 )
 
 // Revoked is the rank of a credential that has been.

@@ -22,10 +22,16 @@ type Receipt struct {
 	Verdict  api.Verdict `json:"verdict"` // accepted, duplicate or invalid; or retry, for a copy out of its turn
 	EffectMs int64       `json:"effect_ms,omitempty"`
 	Reason   string      `json:"reason,omitempty"` // why it is invalid
-	// Request is the act's. Taken means that it is invalid because its id is another request's.
-	Request string `json:"request,omitempty"`
-	Taken   bool   `json:"taken,omitempty"`
-	Copied  int64  `json:"copied,omitempty"` // for a copy of the directory's entry: the number of the last that the sector has
+	// Request and Credential are the act's. Taken means that it is invalid because its id is another request's.
+	Request    string `json:"request,omitempty"`
+	Credential string `json:"credential,omitempty"`
+	Taken      bool   `json:"taken,omitempty"`
+	Copied     int64  `json:"copied,omitempty"` // for a copy of the directory's entry: the number of the last that the sector has
+}
+
+// Act returns as much of its act as a receipt has.
+func (r Receipt) Act() *api.Act {
+	return &api.Act{ID: r.ID, Request: r.Request, Credential: r.Credential}
 }
 
 // KeyTaken is the reason of a receipt that is Taken.
@@ -51,7 +57,7 @@ func (s *Sector) takeAct(act *api.Act) *Receipt {
 	switch first, repeated := s.receipts.find(act.ID); {
 	case act.Entry != nil:
 		return new(s.takeEntry(*act))
-	case repeated && first.Request != act.Request:
+	case repeated && !act.Retries(first.Act()):
 		return &Receipt{ID: act.ID, Verdict: api.Invalid, Taken: true, Reason: KeyTaken}
 	case repeated:
 		return &Receipt{ID: act.ID, Verdict: api.Duplicate, EffectMs: first.EffectMs}
@@ -68,7 +74,7 @@ func (s *Sector) judgeAct(act *api.Act) Receipt {
 	if err != nil {
 		return Receipt{ID: act.ID, Verdict: api.Invalid, Reason: err.Error(), Request: act.Request}
 	}
-	return Receipt{ID: act.ID, Verdict: api.Accepted, EffectMs: effectMs, Request: act.Request}
+	return Receipt{ID: act.ID, Verdict: api.Accepted, EffectMs: effectMs, Request: act.Request, Credential: act.Credential}
 }
 
 // perform changes nothing if it returns an error.

@@ -28,6 +28,7 @@ func (s *Sector) hearOfAlerts(notice border.Notice) {
 	if len(notice.NotedShips) > 0 {
 		s.watch.NotedShips = slices.Concat(s.watch.NotedShips, notice.NotedShips)
 	}
+	s.watch.Acknowledged = append(slices.Clip(s.watch.Acknowledged), notice.Acknowledged...)
 	for _, found := range notice.Found {
 		s.watch.Found = append(slices.Clip(s.watch.Found), identity.Finding{ID: found.ID, Was: []string{found.Was}, TimeMs: notice.TimeMs})
 	}

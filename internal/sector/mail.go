@@ -160,6 +160,9 @@ func (c *Cut) Notice() border.Notice {
 	}
 	if notice.From != "" { // it has a neighbour
 		notice.Reminders = inTurn(c.after.lasting.Orders.Reminders.standingAt(CutMs(c.TimeMs, FinalRevision)), remindersAtOnce, c.TimeMs/1000)
+		if endsRound(notice.TimeMs) {
+			notice.Acknowledged = inTurn(c.after.watch().memory.AcknowledgedCalls(), remindersAtOnce, c.TimeMs/RoundMs)
+		}
 		notice.Leaps = orElse(c.after.final, c.after.sound)().Leaps()
 	}
 	return notice

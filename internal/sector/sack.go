@@ -128,8 +128,8 @@ func partsOf(notice border.Notice) (parts []border.Notice) {
 	inParts(notice.Leaps, parcelBytes, func(d *tracking.Distrust) int { return jsonBytes(d) }, func(leaps []tracking.Distrust, _ int) {
 		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Leaps: leaps})
 	})
-	if len(notice.Reminders) > 0 {
-		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Reminders: notice.Reminders})
+	if len(notice.Reminders)+len(notice.Acknowledged) > 0 {
+		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Reminders: notice.Reminders, Acknowledged: notice.Acknowledged})
 	}
 	if len(parts) == 0 && !notice.Empty() {
 		parts = []border.Notice{{From: notice.From, TimeMs: notice.TimeMs}}

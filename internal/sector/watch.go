@@ -33,10 +33,11 @@ type orders struct {
 	Reminders  reminders `json:"reminders,omitempty"`
 	Adrift     []string  `json:"adrift,omitempty"` // the ids of neighbours' vessels that have lost command
 	// SwitchedOff is the same for those that have stopped broadcasting.
-	SwitchedOff []string            `json:"switched_off,omitempty"`
-	NotedShips  []alerts.NotedShip  `json:"noted_ships,omitempty"` // that other sectors show
-	Aliases     []identity.Transfer `json:"aliases,omitempty"`     // of the vessels that they claim
-	Found       []identity.Finding  `json:"found,omitempty"`       // their tracks of lost vessels
+	SwitchedOff  []string            `json:"switched_off,omitempty"`
+	NotedShips   []alerts.NotedShip  `json:"noted_ships,omitempty"`  // that other sectors show
+	Aliases      []identity.Transfer `json:"aliases,omitempty"`      // of the vessels that they claim
+	Found        []identity.Finding  `json:"found,omitempty"`        // their tracks of lost vessels
+	Acknowledged []api.Alert         `json:"acknowledged,omitempty"` // their alerts of calls
 	// Skipped means that the next step follows a skip, and so sets aside any act that makes it panic.
 	Skipped bool `json:"skipped,omitempty"`
 }
@@ -72,6 +73,7 @@ func (o *orders) takeDue(second *alerts.Second) {
 	second.Adrift, o.Pending, o.Calls, o.Adrift = o.Adrift, nil, nil, nil
 	second.SwitchedOff, o.SwitchedOff = o.SwitchedOff, nil
 	second.NotedShips, o.NotedShips = o.NotedShips, nil
+	second.Acknowledged, o.Acknowledged = o.Acknowledged, nil
 	second.Aliases, second.Found, o.Aliases, o.Found = o.Aliases, o.Found, nil, nil
 	for _, act := range acts {
 		if act.EffectMs <= second.TimeMs {

@@ -2,10 +2,10 @@ package desk
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 )
 
 // namesakesCalling has some western ships that have called without a position. Each has a namesake in the eastern sector.
@@ -36,8 +36,23 @@ func TestANamesakeInAnotherSectorHidesNoCaller(t *testing.T) {
 }
 
 func TestACallersFarNamesakeGetsNoAlert(t *testing.T) {
-	known.Bug(t, "W-260")
-	if got := namesakesCalling(t, 1).calls(); slices.ContainsFunc(got, liesEast) {
+	if got := namesakesCalling(t, 1).calls(); slices.ContainsFunc(got, liesEast) || !strings.Contains(got[0].AtLatest().Reason, "50.2200, 0.5000") {
 		t.Errorf("the alerts are %q", gist(got))
+	}
+}
+
+func TestAFarNamesakeGetsAnAlertOnceItMayBeTheCaller(t *testing.T) {
+	for _, site := range []string{"west", "east"} {
+		h := namesakesCalling(t, 1)
+		h.acknowledgeAll(h.calls())
+		repeat := api.Call{Kind: api.DSCCall, MMSI: h.ships[1].MMSI, Text: "sinking"}
+		if site == "west" {
+			repeat.Lat, repeat.Lon = api.Some(h.ships[1].Lat), api.Some(h.ships[1].Lon)
+		}
+		h.hear(site, 0, repeat)
+		h.run(3)
+		if got := h.calls(); !slices.ContainsFunc(got, func(a api.Alert) bool { return liesEast(a) && a.Acknowledged == nil && a.EndedMs == 0 }) {
+			t.Errorf("once %s has heard %+v, the alerts are %q", site, repeat, gist(got))
+		}
 	}
 }

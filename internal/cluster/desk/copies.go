@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"maps"
 	"net/http"
 	"slices"
 
@@ -48,7 +49,7 @@ func (d *Desk) gatherOutstanding(w http.ResponseWriter, r *http.Request, q quest
 			listed[a.ID] = true
 		}
 		whole := len(s.having(func(f findings) bool { return f.Total > len(f.Alerts) })) == 0
-		all = slices.DeleteFunc(alerts.Folded(d.withCopies(r, s, q.AtMs)), func(a api.Alert) bool {
+		all = slices.DeleteFunc(alerts.Folded(s.covered(d.withCopies(r, s, q.AtMs))), func(a api.Alert) bool {
 			isListed := listed[a.ID] || slices.ContainsFunc(a.Folded, func(id string) bool { return listed[id] })
 			if isListed && isCleared(a) {
 				cleared += 1 + len(a.Folded)
@@ -61,6 +62,26 @@ func (d *Desk) gatherOutstanding(w http.ResponseWriter, r *http.Request, q quest
 		}
 		asked.Limit = q.Limit + 2*cleared
 	}
+}
+
+// covered gives copies the acknowledgements that their sectors were told of by one which does not answer now.
+func (s survey) covered(all []api.Alert) []api.Alert {
+	if s.problem == nil {
+		return all
+	}
+	covers, present := map[string]api.Signature{}, map[string]bool{}
+	for _, found := range s.bySector {
+		maps.Copy(covers, found.Covers)
+	}
+	for i := range all {
+		present[all[i].ID] = true
+	}
+	for i := range all {
+		if cover, covered := covers[all[i].ID]; covered && !present[cover.Via] && all[i].Acknowledged == nil {
+			all[i].Acknowledged = &cover
+		}
+	}
+	return all
 }
 
 func isCleared(a api.Alert) bool { return a.EndedMs != 0 && a.Acknowledged != nil }

@@ -5,12 +5,13 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -324,12 +325,28 @@ func TestALateCopyDoesNotComeBackAsItsShipSailsOn(t *testing.T) {
 }
 
 func TestALateCopyStaysAcknowledgedWhileTheOtherSectorIsDown(t *testing.T) {
-	known.Bug(t, "W-49")
 	h := copiedLate(t)
 	h.run(30)
 	h.down = map[int]bool{1: true}
 	if got := h.calls(); len(got) != 1 || got[0].Acknowledged == nil {
 		t.Errorf("the alerts are %q", gist(got))
+	}
+}
+
+func TestAnAcknowledgementByMailCoversNoNewCallAndCanBeUndone(t *testing.T) {
+	for _, undone := range []bool{false, true} {
+		h := copiedLate(t)
+		if h.run(30); undone {
+			h.key = ""
+			h.must("POST /v1/acts/"+url.PathEscape(h.calls()[0].Acknowledged.Act)+"/undo", "")
+		} else {
+			h.hearUnmailed("west", api.Call{Kind: api.DSCCall, MMSI: 235000001, Text: "sinking"})
+		}
+		h.run(12)
+		h.down = map[int]bool{1: true}
+		if got := h.calls(); !slices.ContainsFunc(got, func(a api.Alert) bool { return a.Acknowledged == nil && a.EndedMs == 0 }) {
+			t.Errorf("undone: %v. The alerts are %q", undone, gist(got))
+		}
 	}
 }
 
@@ -349,6 +366,23 @@ func TestACallAfterACancellationIsNewsThoughTheCancellationComesLast(t *testing.
 				t.Errorf("on %d sectors, once %s has sent it, the alerts are %q", sectors, site, gist(got))
 			}
 			h.acknowledgeAll(got)
+		}
+	}
+}
+
+func TestAnAcknowledgementThatFailsHalfWayIsOnTheAlertThatItNames(t *testing.T) {
+	h := newHearing(t, 2)
+	h.launch(0.3, "west", "east")
+	h.ships[0].Status = api.Some[uint8](14)
+	h.run(8)
+	for named := range h.sectors {
+		own := func() api.Alert {
+			memory, _ := h.cuts[named][h.nowMs()].Watch()
+			return memory.LatestAlerts()[0]
+		}
+		h.refusing = 2 - named
+		if h.wantStatus(http.StatusServiceUnavailable, "POST /v1/alerts/"+own().ID+"/acknowledge", ""); own().Acknowledged == nil {
+			t.Errorf("sector %d works, and its alert is not acknowledged", named)
 		}
 	}
 }

@@ -41,6 +41,8 @@ type Node interface {
 	AskPeer(ctx context.Context, r *http.Request, index int, path string) (*http.Response, error)
 	// Act logs an act, or answers the request with why it could not.
 	Act(w http.ResponseWriter, r *http.Request, index int, act api.Act) (logged api.Act, done bool)
+	// Claim keeps other requests from the key of an act that is no entry, or answers the request if one has it.
+	Claim(w http.ResponseWriter, r *http.Request, act api.Act) (ok bool)
 	// Directory returns that, with every write that was confirmed before the request came.
 	Directory() directory.State
 	// Commit makes an act an entry there, unless the record's conditions fail, or answers the request with why it could not.

@@ -16,22 +16,23 @@ import (
 
 // findings are one sector's answer to a question.
 type findings struct {
-	Alerts         []api.Alert           `json:",omitempty"`
-	Total          int                   `json:",omitempty"` // of the alerts, before the limit
-	Overlooked     int                   `json:",omitempty"` // outstanding alerts that the book has had to drop
-	Kinds          map[api.AlertKind]int `json:",omitempty"` // of the outstanding alerts, whichever kind was asked for
-	Renamed        map[string]string     `json:",omitempty"` // the present ids of their tracks, where those have changed
-	Zones          []api.Zone            `json:",omitempty"`
-	Notes          []api.Note            `json:",omitempty"`
-	Shown          map[string]bool       `json:",omitempty"` // the tracks of its notes that the sector shows
-	Acts           []api.Act             `json:",omitempty"`
-	Lost           []api.LostVessel      `json:",omitempty"`
-	Identity       *api.Identity         `json:",omitempty"`
-	Reports        []api.ReportID        `json:",omitempty"` // the sources of its track
-	Trail          trail.Found           `json:",omitzero"`
-	CompleteFromMs int64                 `json:",omitempty"`
-	AsRaised       bool                  `json:",omitempty"`
-	Contacts       map[string]Contact    `json:",omitempty"` // by site
+	Alerts         []api.Alert              `json:",omitempty"`
+	Total          int                      `json:",omitempty"` // of the alerts, before the limit
+	Overlooked     int                      `json:",omitempty"` // outstanding alerts that the book has had to drop
+	Kinds          map[api.AlertKind]int    `json:",omitempty"` // of the outstanding alerts, whichever kind was asked for
+	Renamed        map[string]string        `json:",omitempty"` // the present ids of their tracks, where those have changed
+	Zones          []api.Zone               `json:",omitempty"`
+	Notes          []api.Note               `json:",omitempty"`
+	Shown          map[string]bool          `json:",omitempty"` // the tracks of its notes that the sector shows
+	Acts           []api.Act                `json:",omitempty"`
+	Lost           []api.LostVessel         `json:",omitempty"`
+	Identity       *api.Identity            `json:",omitempty"`
+	Reports        []api.ReportID           `json:",omitempty"` // the sources of its track
+	Trail          trail.Found              `json:",omitzero"`
+	CompleteFromMs int64                    `json:",omitempty"`
+	AsRaised       bool                     `json:",omitempty"`
+	Contacts       map[string]Contact       `json:",omitempty"` // by site
+	Covers         map[string]api.Signature `json:",omitempty"` // as the watch's memory has them, of the listed alerts
 	// Heirs are the sectors that have divided from this one.
 	Heirs []string `json:",omitempty"`
 	// Settled means that no write of a zone can still be under way.
@@ -131,7 +132,7 @@ func (f *findings) prepareWrite(cut *sector.Cut, memory *alerts.Memory, q questi
 	if act, listed := memory.Act(q.Key); listed {
 		f.Earlier = &act
 	} else if receipt, used := cut.Receipt(q.Key); used { // as by an administrator
-		f.Earlier, f.UnderWay = &api.Act{ID: q.Key, Request: receipt.Request}, receipt.EffectMs > memory.TimeMs
+		f.Earlier, f.UnderWay = receipt.Act(), receipt.EffectMs > memory.TimeMs
 	}
 	if q.Topic == oneTrack {
 		f.RulingsUsedMs = cut.RulingsUsedMs()
@@ -157,10 +158,9 @@ func (d *Desk) reaches(a *api.Alert, index int, sites func() []alerts.Site, box 
 	if len(a.Sites) > 1 && slices.ContainsFunc(layout.Sectors[index].Regions, overlaps) {
 		return true
 	}
-	const radioM = 55_000 // 30 NM, whatever the range of the radar beside it
 	ids, latest, leastRangeM := a.Sites, a.AtLatest(), 0.0
 	if !latest.Located {
-		ids, leastRangeM = []string{a.Witness}, radioM
+		ids, leastRangeM = []string{a.Witness}, alerts.RadioM
 		for _, call := range latest.Calls {
 			ids = append(ids, call.Site)
 		}
@@ -242,7 +242,7 @@ func (d *Desk) outstanding(index int, memory *alerts.Memory, atMs int64) *outsta
 }
 
 func (f *findings) listFirst(o *outstanding, q question, inBox func(*api.Alert) bool) {
-	f.Kinds, f.Renamed = map[api.AlertKind]int{}, map[string]string{}
+	f.Kinds, f.Renamed, f.Covers = map[api.AlertKind]int{}, map[string]string{}, map[string]api.Signature{}
 	for i := range o.alerts {
 		a := &o.alerts[i]
 		if !inBox(a) {
@@ -258,6 +258,9 @@ func (f *findings) listFirst(o *outstanding, q question, inBox func(*api.Alert) 
 		}
 	}
 	for _, a := range f.Alerts {
+		if cover, covered := o.memory.Covers[a.ID]; covered && cover.TimeMs <= q.AtMs {
+			f.Covers[a.ID] = cover
+		}
 		for _, id := range a.Tracks {
 			if present, changed := o.renamed[id]; changed {
 				f.Renamed[id] = present

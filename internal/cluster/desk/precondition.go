@@ -77,6 +77,7 @@ func (x *write) zoneIsAsRead(id string) bool {
 		return x.r.Header.Get("If-Match") == "" || x.zoneIsAsEntered(id)
 	}
 	last, zones := api.Signature{Act: absentVersion}, x.before.zones()
+	x.checkedOrder = x.before.foremost().NewestOrder
 	if i := slices.IndexFunc(zones, isCalled(id)); i >= 0 && zones[i].Drawn != nil {
 		last = *zones[i].Drawn
 	} else if i >= 0 {
@@ -101,20 +102,56 @@ func (x *write) zoneIsAsEntered(id string) bool {
 
 func (x *write) noteIsAsRead() bool {
 	last := api.Signature{Act: absentVersion}
-	if _, found := x.before.bestAcquainted(); len(found.Notes) > 0 {
+	_, found := x.before.bestAcquainted()
+	if x.checkedOrder = found.NewestOrder; len(found.Notes) > 0 {
 		note := found.Notes[len(found.Notes)-1]
 		last = api.Signature{Act: versionOf(note), By: note.By, TimeMs: note.TimeMs}
 	}
 	return x.isAsRead("note", last)
 }
 
-// seenOrder is nil unless the request names versions. Then any change of a higher order than this is one that it has not allowed for.
-func (x *write) seenOrder() *int64 {
-	if listed := x.r.Header.Get("If-Match"); listed == "" || listed == anyVersion {
-		return nil
+// commitIfAsRead is Commit, but makes no entry if If-Match has ceased to hold since it was checked.
+func (x *write) commitIfAsRead(record directory.Record) (entry *directory.Entry, ok bool) {
+	const mostRivals = 16
+	switch x.r.Header.Get("If-Match") {
+	case "":
+		return x.node.Commit(x.w, x.r, record)
+	case anyVersion:
+	default:
+		return x.commitAfter(record, x.seenOrder())
 	}
+	for range mostRivals { // any of which will do, but for a removal
+		seen := x.checkedOrder
+		if rival := x.node.Directory().Rival(record.Act, seen); rival != nil && x.node.Directory().Entry(x.r.Header.Get(keyHeader)) == nil {
+			if seen = rival.Order; rival.Kind == api.RemoveZone || rival.Kind == api.PutNote && rival.Text == "" {
+				break
+			}
+		}
+		if entry, ok = x.commitAfter(record, seen); entry != nil || !ok {
+			return entry, ok
+		}
+	}
+	return nil, true
+}
+
+// commitAfter makes no entry if an act above some order has changed the same thing, or if what stood has been undone.
+func (x *write) commitAfter(record directory.Record, seenOrder int64) (*directory.Entry, bool) {
+	if last := x.node.Directory().Predecessor(record.Act, x.checkedOrder); last != nil {
+		record.Unless = append(record.Unless, directory.UndoneFact(last.ID, 0))
+	}
+	if record.Act.Kind == api.PutNote {
+		for _, id := range record.Act.Replaces {
+			record.Unless = append(record.Unless, directory.UndoneFact(id, 0))
+		}
+	}
+	record.SeenOrder = &seenOrder
+	return x.node.Commit(x.w, x.r, record)
+}
+
+// seenOrder is for a request that names versions. Any change of a higher order than this is one that it has not allowed for.
+func (x *write) seenOrder() int64 {
 	if !x.before.anyAnswered() {
-		return &x.checkedOrder
+		return x.checkedOrder
 	}
 	seen := int64(math.MaxInt64)
 	for _, index := range x.before.having(hasAnswered) {
@@ -125,5 +162,5 @@ func (x *write) seenOrder() *int64 {
 			seen = max(seen, e.Act.Order)
 		}
 	}
-	return &seen
+	return seen
 }

@@ -28,9 +28,19 @@ import (
 
 const bodyBytes = 128 << 10
 
-// Digest stands for a request, with its caller and its content.
+// Digest stands for a request, with its caller's name and its content.
 func Digest(r *http.Request, content []byte) string {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %s", credential.Caller(r.Context()).Who(), r.Method, r.URL.Path, content))
+	return digest("%q %q %q %s", credential.Caller(r.Context()).Who(), r.Method, r.URL.Path, content)
+}
+
+// CredentialDigest tells callers of one name apart. A person who signs in again stays the same caller.
+func CredentialDigest(r *http.Request) string {
+	caller := credential.Caller(r.Context())
+	return digest("%s", cmp.Or(caller.Subject, caller.ID))
+}
+
+func digest(format string, values ...any) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, format, values...))
 	return base64.RawURLEncoding.EncodeToString(sum[:16])
 }
 
@@ -41,7 +51,8 @@ type write struct {
 	r      *http.Request
 	body   []byte
 	before survey
-	// checkedOrder is that of the act against which If-Match was checked, if no sector answered.
+	keyed  bool // its caller has given the key
+	// checkedOrder is that of the newest act which was known as If-Match was checked.
 	checkedOrder int64
 }
 
@@ -52,10 +63,11 @@ func (d *Desk) writing(handle func(*write)) http.HandlerFunc {
 			answer.Errorf(w, http.StatusBadRequest, "the body cannot be read: %v", err)
 			return
 		}
-		if r.Header.Get(keyHeader) == "" {
+		keyed := r.Header.Get(keyHeader) != ""
+		if !keyed {
 			r.Header.Set(keyHeader, rand.Text()) // one id in every sector
 		}
-		handle(&write{Desk: d, w: w, r: r, body: bytes.TrimSpace(body)})
+		handle(&write{Desk: d, w: w, r: r, body: bytes.TrimSpace(body), keyed: keyed})
 	}
 }
 
@@ -100,20 +112,20 @@ func (s *survey) knowsBest(w http.ResponseWriter) bool {
 
 // act returns the act that an earlier try has logged, or else a new one.
 func (x *write) act(kind api.ActKind, compose func() (api.Operation, bool)) (act api.Act, ok bool) {
-	act = api.Act{Kind: kind, Request: Digest(x.r, x.body)}
+	act = api.Act{Kind: kind, Request: Digest(x.r, x.body), Credential: CredentialDigest(x.r)}
 	var earlier *api.Act
-	if entry := x.node.Directory().Entry(x.r.Header.Get(keyHeader)); entry != nil && entry.Act.Request == act.Request {
+	if entry := x.node.Directory().Entry(x.r.Header.Get(keyHeader)); entry != nil && act.Retries(&entry.Act) {
 		return entry.Act, true
 	}
 	for _, found := range x.before.bySector {
-		if found.UnderWay && found.Earlier.Request == act.Request {
+		if found.UnderWay && act.Retries(found.Earlier) {
 			answer.Errorf(x.w, http.StatusServiceUnavailable, "an earlier try of this request is just being saved: send it again")
 			return act, false
 		}
 		earlier, act.Order = cmp.Or(earlier, found.Earlier), max(act.Order, found.NewestOrder+1, found.NowMs+1)
 	}
 	switch {
-	case earlier != nil && earlier.Request == act.Request && earlier.Kind == kind:
+	case earlier != nil && act.Retries(earlier) && earlier.Kind == kind:
 		return *earlier, true
 	case earlier == nil || earlier.Request == "": // the first version kept no digests, so only the content can tell
 		if act.Operation, ok = compose(); !ok || x.refuse(alerts.Check(&act)) {
@@ -189,7 +201,11 @@ func (x *write) saveEverywhere(kind api.ActKind, compose func() (api.Operation, 
 	if act, done = x.act(kind, compose); !done || act.EffectMs != 0 { // the sectors have one that is older than the directory's
 		return act, done
 	}
-	entry, done := x.node.Commit(x.w, x.r, directory.Record{Act: &act, SeenOrder: x.seenOrder()})
+	record := directory.Record{Act: &act}
+	if kind == api.Undo {
+		record.Facts = []*directory.Fact{directory.UndoneFact(act.Undoes, act.Order)}
+	}
+	entry, done := x.commitIfAsRead(record)
 	if entry != nil {
 		return x.show(entry.Act)
 	}

@@ -23,11 +23,20 @@ import (
 const stageStartMs = 1_800_000_000_000
 
 // stageDirectory is a directory that is always up.
-type stageDirectory struct{ state directory.State }
+type stageDirectory struct {
+	state directory.State
+	rival func() // is called once, just before the next commit
+}
 
 func (d *stageDirectory) Directory() directory.State { return d.state }
 
+func (*stageDirectory) Claim(http.ResponseWriter, *http.Request, api.Act) bool { return true }
+
 func (d *stageDirectory) Commit(w http.ResponseWriter, r *http.Request, record directory.Record) (*directory.Entry, bool) {
+	if rival := d.rival; rival != nil {
+		d.rival = nil
+		rival()
+	}
 	record.Act.ID, record.Act.By = r.Header.Get(keyHeader), "jo"
 	d.state = d.state.With(0, record)
 	entry := d.state.Entry(record.Act.ID)

@@ -284,6 +284,11 @@ func (w *stormWatch) checkAcknowledgements() {
 		if _, acknowledged := owed["alert "+alert.ID]; acknowledged != (alert.Acknowledged != nil) {
 			w.Errorf("at %v s, alert %s has the acknowledgement %+v", w.seconds(), alert.ID, alert.Acknowledged)
 		}
+		for _, id := range alert.Folded { // a call that was acknowledged under two of its ids is listed under one
+			if _, twice := owed["alert "+alert.ID]; twice && w.isAcknowledgedAtHome(id) {
+				delete(owed, "alert "+id)
+			}
+		}
 		delete(owed, "alert "+alert.ID)
 	}
 	for alert, raisedMs := range owed {
@@ -292,6 +297,16 @@ func (w *stormWatch) checkAcknowledgements() {
 			w.Errorf("at %v s, %s was acknowledged and is gone", w.seconds(), alert)
 		}
 	}
+}
+
+// isAcknowledgedAtHome reports whether a sector that has an alert has its acknowledgement too.
+func (w *stormWatch) isAcknowledgedAtHome(id string) bool {
+	for index := range w.members {
+		if slices.ContainsFunc(w.memoryOf(index).Alerts(alerts.Now), func(a api.Alert) bool { return a.ID == id && a.Acknowledged != nil }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *stormWatch) checkZones() {

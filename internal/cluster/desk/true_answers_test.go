@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -147,16 +146,39 @@ func TestARulingNamesOnlyWhatCanHaveBeenSources(t *testing.T) {
 	}
 }
 
-func TestOfTwoRequestsWithOneKeyOnlyOneIsSaved(t *testing.T) {
-	known.Bug(t, "A-104")
-	n := newStageNode(t, 2, shipsAtBothSites(1))
-	n.run(20)
-	var receipt *sector.Receipt
-	n.key, n.beforehand = "twice", func() { // the zone is in the directory, and not yet in the sector
-		act := api.Act{ID: "twice", Request: "another", Kind: api.Acknowledge, Operation: api.Operation{Alert: "A"}}
-		receipt = n.sectors[0].Apply(n.nowMs()+600, sector.Record{Act: &act}).Receipt
-	}
-	if status, _ := n.ask("PUT /v1/zones/other", everywhere); status == http.StatusOK && receipt.Verdict == api.Accepted {
-		t.Error("both are saved")
+// The rival's write comes after the sectors have been asked, and before the commit.
+func TestIfMatchHoldsAtTheCommit(t *testing.T) {
+	for _, ofNote := range []bool{false, true} {
+		for _, c := range []struct {
+			before, version, rival string
+			want                   int
+		}{
+			{"put", "before", "undo", http.StatusPreconditionFailed},
+			{"put", "before", "undo the first", http.StatusOK},
+			{"remove", absentVersion, "undo", http.StatusPreconditionFailed},
+			{"put", anyVersion, "remove", http.StatusPreconditionFailed},
+			{"put", anyVersion, "put", http.StatusOK},
+			{"", anyVersion, "undo the first", http.StatusPreconditionFailed},
+			{"undo the first", absentVersion, "", http.StatusOK},
+		} {
+			n := newStageNode(t, 2, shipsAtBothSites(1))
+			n.run(10)
+			requests := map[string][2]string{"put": {"PUT /v1/zones/z", everywhere}, "remove": {"DELETE /v1/zones/z"}}
+			if line := "PUT /v1/tracks/" + n.trackIn(0, 0) + "/note"; ofNote {
+				requests = map[string][2]string{"put": {line, `{"text": "boarded"}`}, "remove": {line, `{"text": ""}`}}
+			}
+			requests["undo"], requests["undo the first"] = [2]string{"POST /v1/acts/before/undo"}, [2]string{"POST /v1/acts/first/undo"}
+			send := func(key, name string) {
+				if n.key, n.ifMatch = key, ""; name != "" {
+					n.must(requests[name][0], requests[name][1])
+				}
+			}
+			send("first", "put")
+			send("before", c.before)
+			n.key, n.ifMatch, n.rival = "edit", c.version, func() { send("rival", c.rival) }
+			if status, _ := n.ask(requests["put"][0], requests["put"][1]); status != c.want || (n.state.Entry("edit") != nil) != (status == http.StatusOK) {
+				t.Errorf("of a note: %v. The answer is %d, for %+v", ofNote, status, c)
+			}
+		}
 	}
 }

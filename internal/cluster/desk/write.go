@@ -48,18 +48,22 @@ func (x *write) acknowledge() {
 		return
 	}
 	alert := alerts.Folded(copies.alerts())[0]
-	if len(body.Also) > 0 || slices.ContainsFunc(copies.alerts(), func(a api.Alert) bool { return a.Acknowledged == nil }) {
-		act, ok := x.act(api.Acknowledge, func() (api.Operation, bool) {
-			also := slices.Clip(body.Also)
-			for _, other := range body.Also {
-				also = append(also, covered[other]...)
-			}
-			return api.Operation{Alert: id, Folded: covered[id], Also: also}, true
-		})
-		if !ok {
-			return
+	act, ok := x.act(api.Acknowledge, func() (api.Operation, bool) {
+		also := slices.Clip(body.Also)
+		for _, other := range body.Also {
+			also = append(also, covered[other]...)
 		}
-		act, after, done := x.save(act, copies.having(func(f findings) bool { return len(f.Alerts) > 0 || f.answered && len(body.Also) > 0 }), about(oneAlert, id))
+		return api.Operation{Alert: id, Folded: covered[id], Also: also}, true
+	})
+	if !ok || x.keyed && !x.node.Claim(x.w, x.r, act) {
+		return
+	}
+	if len(body.Also) > 0 || slices.ContainsFunc(copies.alerts(), func(a api.Alert) bool { return a.Acknowledged == nil }) {
+		// The alert's own sectors come first, or a write that fails half way would acknowledge only a copy.
+		own := x.before.having(func(f findings) bool { return len(f.Alerts) > 0 })
+		others := copies.having(func(f findings) bool { return len(f.Alerts) > 0 || f.answered && len(body.Also) > 0 })
+		others = slices.DeleteFunc(others, func(index int) bool { return slices.Contains(own, index) })
+		act, after, done := x.save(act, slices.Concat(own, others), about(oneAlert, id))
 		if !done {
 			return
 		}

@@ -12,23 +12,48 @@ import (
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/desk"
+	"coastpic/internal/directory"
+	"coastpic/internal/sector"
 )
 
 const (
-	actWithin = 5 * time.Second
-	actBytes  = 64 << 10
+	actWithin   = 5 * time.Second
+	claimWithin = 2 * time.Second
+	actBytes    = 64 << 10
 )
 
 // act is logAct, for what an administrator does to one sector.
 func (n *node) act(w http.ResponseWriter, r *http.Request, sector int, act api.Act) (_ api.Act, done bool) {
-	return n.logAct(w, r, sector, digested(r, act))
+	if act = digested(r, act); act.Request != "" && !n.claim(w, r, act) {
+		return act, false
+	}
+	return n.logAct(w, r, sector, act)
+}
+
+// claim tells the directory of the key of an act that only sectors log, and answers the request if another has that key.
+// Such acts must work without the directory, so it is not awaited for long.
+func (n *node) claim(w http.ResponseWriter, r *http.Request, act api.Act) bool {
+	act = sign(r, act)
+	ctx, cancel := context.WithTimeout(r.Context(), claimWithin)
+	defer cancel()
+	state, claim := n.directory.Logged(), directory.KeyFact(&act, n.log.NowMs())
+	if !state.Has(claim) && state.Entry(act.ID) == nil {
+		if after, err := n.ledger.Write(ctx, directory.Record{Facts: []*directory.Fact{claim}}); err == nil {
+			state = after
+		}
+	}
+	taken := state.KeyIsTaken(&act)
+	if taken {
+		answer.Errorf(w, http.StatusConflict, "%s", sector.KeyTaken)
+	}
+	return !taken
 }
 
 // digested lets an administrator's act be told from another with the same key.
 func digested(r *http.Request, act api.Act) api.Act {
 	if r.Header.Get("Idempotency-Key") != "" {
 		content, _ := json.Marshal(act) // it came as JSON
-		act.Request = desk.Digest(r, content)
+		act.Request, act.Credential = desk.Digest(r, content), desk.CredentialDigest(r)
 	}
 	return act
 }

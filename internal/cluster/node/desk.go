@@ -76,6 +76,10 @@ func (n deskNode) Act(w http.ResponseWriter, r *http.Request, index int, act api
 	return n.logAct(w, r, index, act)
 }
 
+func (n deskNode) Claim(w http.ResponseWriter, r *http.Request, act api.Act) bool {
+	return n.claim(w, r, act)
+}
+
 func (n deskNode) Directory() directory.State { return n.directory.Logged() }
 
 func (n deskNode) Commit(w http.ResponseWriter, r *http.Request, record directory.Record) (*directory.Entry, bool) {

@@ -21,7 +21,7 @@ import (
 // There is none if the record's conditions fail. If it cannot tell, it answers the request.
 func (n *node) commit(w http.ResponseWriter, r *http.Request, record directory.Record) (_ *directory.Entry, ok bool) {
 	act := sign(r, *record.Act)
-	record.Act = &act
+	record.Act, record.Unless = &act, append(record.Unless, directory.KeyFact(&act, 0))
 	if n.directory.Logged().Entry(act.ID) != nil { // a repeat adds nothing, and nor may another request with its key
 		record.Facts = nil
 	}
@@ -31,10 +31,10 @@ func (n *node) commit(w http.ResponseWriter, r *http.Request, record directory.R
 		refuseCaller(w, err)
 	case err != nil:
 		answer.Errorf(w, http.StatusServiceUnavailable, "it may or may not be in the directory: send it again, to another node if you can: %v", err)
+	case after.KeyIsTaken(&act):
+		answer.Errorf(w, http.StatusConflict, "%s", sector.KeyTaken)
 	case entry == nil:
 		return nil, true
-	case entry.Act.Request != act.Request:
-		answer.Errorf(w, http.StatusConflict, "%s", sector.KeyTaken)
 	default:
 		n.logger.Info("logged an act", "id", credential.Redact(act.ID), "kind", act.Kind, "by", act.By, "entry", entry.Number)
 		return entry, true

@@ -117,6 +117,8 @@ type Notice struct {
 	Leaps []tracking.Distrust `json:"leaps,omitempty"`
 	// NotedShips are for every sector, and come with only some notices.
 	NotedShips []alerts.NotedShip `json:"noted_ships,omitempty"`
+	// Acknowledged are likewise some of the sender's alerts of calls for help.
+	Acknowledged []api.Alert `json:"acknowledged,omitempty"`
 	// Reminders are for every sector too.
 	Reminders []Reminder `json:"reminders,omitempty"`
 }
@@ -129,7 +131,7 @@ type Reminder struct {
 
 // Empty reports whether the notice has nothing to tell.
 func (n *Notice) Empty() bool {
-	return !n.ChangesFinals() && len(n.NotedShips)+len(n.Reminders) == 0 && n.LackedMs == 0 && n.MissedMs == 0
+	return !n.ChangesFinals() && len(n.NotedShips)+len(n.Reminders)+len(n.Acknowledged) == 0 && n.LackedMs == 0 && n.MissedMs == 0
 }
 
 // ChangesFinals reports whether the notice has anything that can change a track.
