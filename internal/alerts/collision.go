@@ -144,12 +144,14 @@ func (e *encounter) rank() api.Rank {
 }
 
 // leastChance is what raises an alert. Two broadcasts that have only just come within the look ahead must be more likely too close
-// than not, since a pass that stays on the limit is still raised in good time.
+// than not, since a pass that stays on the limit is still raised in good time. One that is predicted outside the limit waits likewise.
 func (e *encounter) leastChance(a, b *api.Track, l limits) float64 {
-	const earlyShare, earlyChance = 0.89, 0.5
+	const earlyShare, earlyChance, wideShare = 0.89, 0.5, 0.8
 	switch {
 	case !e.sighted:
 		return unsightedChance
+	case e.gapM > l.gapM && e.inS > wideShare*l.aheadS:
+		return earlyChance
 	case !broadcasts(a) || !broadcasts(b):
 		return darkChance
 	case e.inS > earlyShare*l.aheadS:
@@ -255,6 +257,7 @@ func (s *scene) proofMs(e *encounter, l limits) int64 {
 // harbours are, but the vessels that lie in them do.
 func (s *scene) isRoutine(e *encounter, l limits) bool {
 	const berthingMps, riverMps = 4, 11
+	const clearS = 2.5 // the faster two vessels close, the more water they need between them
 	i, j := e.i, e.j
 	a, b := &s.tracks[i], &s.tracks[j]
 	switch {
@@ -264,11 +267,30 @@ func (s *scene) isRoutine(e *encounter, l limits) bool {
 		return true
 	case max(s.speeds[i], s.speeds[j]) > harbourMps:
 		return false
-	case !e.sighted && l == defaultLimits && e.closingMps < riverMps && e.gapM > touchingM/2 && areParallel(a, b):
+	case !e.sighted && l == defaultLimits && e.closingMps < riverMps && e.gapM > max(touchingM/2, clearS*e.closingMps) && areParallel(a, b):
 		return true // as all must on a river or a canal
+	case s.isNoBerthing(e):
+		return false
 	}
 	meeting := s.position(i).moved(velocityOf(&a.State).times(e.inS))
 	return s.isAmongBerths(meeting, onlySite(a), onlySite(b))
+}
+
+// isNoBerthing reports whether a pass is a danger even among berths. Vessels lie close there, but those that are both
+// under way, or cannot hear each other, have no cause to touch, and none runs at a hull without slowing.
+func (s *scene) isNoBerthing(e *encounter) bool {
+	const rammingMps = 3
+	faster, slower := e.i, e.j
+	if s.speeds[faster] < s.speeds[slower] {
+		faster, slower = slower, faster
+	}
+	switch {
+	case !broadcasts(&s.tracks[e.i]) || !broadcasts(&s.tracks[e.j]):
+		return e.gapM <= touchingM
+	case s.speeds[slower] >= underWayMps:
+		return e.gapM <= touchingM/2
+	}
+	return e.gapM <= 0 && e.closingMps >= rammingMps && !s.isSlowing(faster)
 }
 
 // areParallel reports whether two courses are within 30° of the same, or of opposite.

@@ -19,7 +19,7 @@ func detectEntries(s *scene) {
 		around, known := zone.ring.Bounds.Widened(fastestMps*straightMs/1000), inside[zone.ID]
 		for i := range s.tracks {
 			t := &s.tracks[i]
-			if !around.Contains(t.Lat, t.Lon) || zone.admits(t) {
+			if !around.Contains(t.Lat, t.Lon) && !s.mayHaveCrossedUnseen(zone, i) || zone.admits(t) {
 				continue
 			}
 			// Zones that all cover the coast hold millions of vessels between them, so no time goes on those that would find no room.
@@ -55,6 +55,8 @@ const (
 	widestMarginM = 500
 	// A vessel is taken to have kept a straight course between two steps that are up to this far apart.
 	straightMs = 30_000
+	// After a longer gap, up to this, it may have.
+	unseenCourseMs = 1_800_000
 )
 
 func (z *zone) admits(t *api.Track) bool {
@@ -76,7 +78,9 @@ func (s *scene) checkEntry(z *zone, i int) {
 	case s.isDoubtful(i):
 		return
 	case z.ring.Contains(t.Lat, t.Lon):
-	case s.hasCrossed(z, i):
+	case s.mayHaveCrossedUnseen(z, i):
+		what = "was out of sight, and may have passed through"
+	case s.timeMs-s.vessels[i].WakeMs <= straightMs && s.hasCrossed(z, i, s.speeds[i]):
 		what = "has passed through"
 	default:
 		return
@@ -88,17 +92,23 @@ func (s *scene) checkEntry(z *zone, i int) {
 	})
 }
 
-// hasCrossed reports whether a vessel that is outside a zone has sailed through it from its wake. A track that jumps has not.
-func (s *scene) hasCrossed(z *zone, i int) bool {
+// mayHaveCrossedUnseen is hasCrossed, after a gap such as an outage. The vessel may have stopped since.
+func (s *scene) mayHaveCrossedUnseen(z *zone, i int) bool {
+	gapMs := s.timeMs - s.vessels[i].WakeMs
+	return straightMs < gapMs && gapMs <= unseenCourseMs && !s.isDoubtful(i) && s.hasCrossed(z, i, fastestMps/2.0)
+}
+
+// hasCrossed reports whether a vessel that is outside a zone has sailed through it from its wake, at about some speed. A track that jumps has not.
+func (s *scene) hasCrossed(z *zone, i int, speedMps float64) bool {
 	const slackM = 20
 	t, v := &s.tracks[i], &s.vessels[i]
-	if s.timeMs-v.WakeMs > straightMs || !z.ring.Crosses(v.Wake.Lat, v.Wake.Lon, t.Lat, t.Lon) {
+	if !z.ring.Crosses(v.Wake.Lat, v.Wake.Lon, t.Lat, t.Lon) {
 		return false
 	}
 	if v.WakeMs > v.BornMs && z.ring.Contains(v.Wake.Lat, v.Wake.Lon) { // it was judged there, as a new track may not have been
 		return false
 	}
-	runM := float64(2 * s.speeds[i] * secondsOf(s.timeMs-v.WakeMs))
+	runM := float64(2 * speedMps * secondsOf(s.timeMs-v.WakeMs))
 	return v.Wake.distanceM(s.position(i)) <= runM+slackM+float64(3*sigmaM(&t.State))
 }
 

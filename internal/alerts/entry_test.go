@@ -56,3 +56,27 @@ func TestAnAlertOfALostNeighbourDoesNotHideAnEntry(t *testing.T) {
 	s.run(10)
 	s.expect("zone [A] ended", "zone [B]")
 }
+
+func TestAZoneThatIsCrossedInAnOutageRaisesAnAlert(t *testing.T) {
+	for _, outageS := range []int{60, 600} {
+		for _, watchRuns := range []bool{false, true} {
+			s := newStage(t, square("range", 200))
+			ships := []*api.Track{s.add("A", 235_000_001, vector{-400, 0}, vector{10, 0}), s.add("B", 235_000_002, vector{-400, 600}, vector{10, 0})}
+			s.run(20)
+			clear(s.tracks)
+			if s.silent = (map[string]bool{"radar-1": true, "radar-2": true, "ais": true}); watchRuns {
+				s.run(outageS)
+			} else {
+				s.nowMs += 1000 * int64(outageS)
+			}
+			for _, ship := range ships {
+				at := positionOf(&ship.State).moved(vector{10 * float64(outageS), 0})
+				ship.Lat, ship.Lon, s.tracks[ship.ID] = at.Lat, at.Lon, ship
+			}
+			clear(s.silent)
+			if s.run(3); len(s.raised(api.AlertZone)) != 1 || s.raised(api.AlertZone)[0].Tracks[0] != "A" {
+				t.Errorf("after %d s, in which the watch ran: %v, the alerts are %+v", outageS, watchRuns, s.raised(api.AlertZone))
+			}
+		}
+	}
+}

@@ -140,3 +140,38 @@ func TestANamesakeThatComesBackFromAGapIsNotTakenForALostShip(t *testing.T) {
 		}
 	}
 }
+
+func TestBerthsExcuseNoCollision(t *testing.T) {
+	for name, c := range map[string]struct {
+		mmsi                     uint32
+		speedMps, otherMps, offM float64
+		alerts                   int
+	}{
+		"two meet head on":             {235_000_002, 2, -2, 0, 1},
+		"one runs at a dark boat":      {0, 2, 0, 0, 1},
+		"one rams a stopped ship":      {235_000_002, 5, 0, 0, 1},
+		"one creeps up to its berth":   {235_000_002, 2, 0, 0, 0},
+		"one passes a dark boat clear": {0, 5, 0, 35, 0},
+	} {
+		s := newStage(t)
+		s.add("A", 235_000_001, vector{-70 * c.speedMps, 0}, vector{c.speedMps, 0})
+		s.add("B", c.mmsi, vector{-70 * c.otherMps, c.offM}, vector{c.otherMps, 0})
+		for k := range 2 {
+			s.add(fmt.Sprint("N", k), uint32(235_000_003+k), vector{100 * float64(k), -200}, vector{})
+		}
+		if s.run(40); len(s.raised(api.AlertCollision)) != c.alerts {
+			t.Errorf("%s: the alerts are %+v", name, s.raised(api.AlertCollision))
+		}
+	}
+}
+
+func TestADarkPassThatIsPredictedWideIsNotRaisedSoonerThanItMustBe(t *testing.T) {
+	s := newStage(t)
+	_, b := headOn(s, 58)
+	b.MMSI = 0
+	switchOff(b)
+	s.run(62)
+	s.expect()
+	s.run(7)
+	s.expect("collision [A B]")
+}

@@ -71,21 +71,23 @@ func TestASecondReceiverTellsOfASwitchOffWhenTheNearestDies(t *testing.T) {
 }
 
 func TestASiteThatOnlyPassedOnADeadOnesShipsAccusesNone(t *testing.T) {
-	s := newStage(t)
-	relay := s.sites[2]
-	relay.ID, relay.RangeM = "relay", 10_000
-	s.sites = append(s.sites, relay)
-	for i := range 8 {
-		ship := s.add(fmt.Sprint(i), 235000001+uint32(i), vector{0, float64(500 * i)}, vector{5, 0})
-		ship.Sources = append(ship.Sources, api.Source{Site: "relay", Label: ship.ID})
+	for _, rangeM := range []float64{10_000, 90_000} {
+		s := newStage(t)
+		relay := s.sites[2]
+		relay.ID, relay.RangeM = "relay", rangeM
+		s.sites = append(s.sites, relay)
+		for i := range 8 {
+			ship := s.add(fmt.Sprint(i), 235000001+uint32(i), vector{0, float64(500 * i)}, vector{5, 0})
+			ship.Sources = append(ship.Sources, api.Source{Site: "relay", Label: ship.ID})
+		}
+		s.run(60)
+		for _, ship := range s.tracks {
+			switchOff(ship)
+		}
+		s.silent["ais"] = true
+		s.run(90)
+		s.expect()
 	}
-	s.run(60)
-	for _, ship := range s.tracks {
-		switchOff(ship)
-	}
-	s.silent["ais"] = true
-	s.run(90)
-	s.expect()
 }
 
 func countOf(s *stage, kind api.AlertKind) int {

@@ -193,15 +193,17 @@ func (s *sensors) overrule(t *api.Track) (heard bool) {
 	return heard
 }
 
-// countOrphans notes the vessels that nobody has held since the break of their deepest site.
+// countOrphans notes the vessels that nobody has held since the break of one of their sites.
 func (s *scene) countOrphans() {
 	count := func(v *vessel) {
 		for _, w := range [...]*witness{&v.Sighted, &v.Heard} {
 			if w.Others[0] == 0 || s.timeMs-w.TimeMs <= currentMs {
 				continue
 			}
-			if beforeMs := s.sensors.all[w.Site].BrokeMs - w.TimeMs; -currentMs <= beforeMs && beforeMs <= freshMs {
-				s.sensors.orphans[w.Site]++
+			for _, site := range w.sites() {
+				if s.sensors.wentWith(*w, site) {
+					s.sensors.orphans[site]++
+				}
 			}
 		}
 	}
@@ -213,13 +215,25 @@ func (s *scene) countOrphans() {
 	}
 }
 
+// sites has -1 for none.
+func (w witness) sites() [4]int32 {
+	return [...]int32{w.Site, w.Others[0] - 1, w.Others[1] - 1, w.Others[2] - 1}
+}
+
+// wentWith reports whether the sites of a witness last held its vessel together as one of them broke.
+func (s *sensors) wentWith(w witness, site int32) bool {
+	return site >= 0 && w.OthersMs-currentMs <= s.all[site].BrokeMs && s.all[site].BrokeMs <= w.OthersMs+freshMs
+}
+
 // lookouts yields the sites of a witness that work now, and have a place well inside their range.
-// If many vessels went with the deepest site, the others were only passing on its tracks.
+// If many vessels went with one of them, the others were only passing on its tracks.
 func (s *sensors) lookouts(w witness, at point) iter.Seq2[string, *sensor] {
 	return func(yield func(string, *sensor) bool) {
-		for _, site := range [...]int32{w.Site, w.Others[0] - 1, w.Others[1] - 1, w.Others[2] - 1} {
+		sites, isOrigin := w.sites(), func(site int32) bool { return s.wentWith(w, site) && s.orphans[site] > relaysFrom }
+		relayed := slices.ContainsFunc(sites[:], isOrigin)
+		for _, site := range sites {
 			looks := w.TimeMs != 0 && site >= 0 && s.all[site].WorkingMs != 0 && s.sites[site].mast().distanceM(at) <= usefulRange*s.sites[site].RangeM
-			if looks && (site == w.Site || s.orphans[w.Site] <= relaysFrom) && !yield(s.sites[site].ID, &s.all[site]) {
+			if looks && (!relayed || isOrigin(site)) && !yield(s.sites[site].ID, &s.all[site]) {
 				return
 			}
 		}

@@ -43,3 +43,23 @@ func TestAVesselWhoseCallStandsFromAnEarlierReleaseIsFlagged(t *testing.T) {
 		t.Errorf("its flags are %v", track.Flags)
 	}
 }
+
+func TestACallThatOnlyAnotherSectorKeptFromAnEarlierReleaseFlagsItsVessel(t *testing.T) {
+	l := newListeners(2)
+	l.ship = "1,e=9000,mmsi=235000001,status=0"
+	l.hear(0, api.Call{Kind: api.DSCCall, MMSI: 235000001})
+	l.run(40)
+	for index := range l.sectors {
+		stored := must(cutAt(l.cuts[index], 30, sector.FinalRevision).LastSnapshot().Read())
+		open := &stored.Watch.Conditions[0]
+		open.Message, open.MessageMs, open.Calls, open.FixMs = open.Calls[0].Call, open.Calls[0].CameMs, nil, 0
+		stored.Rules, stored.Orders.Callers, stored.Orders.Reminders = "earlier "+stored.Rules, nil, nil
+		if stored.Notice.Reminders, stored.EarlierNotices = nil, nil; index == 1 {
+			stored.Watch.Conditions, stored.Watch.Raised, stored.Orders.CallsTaken = nil, nil, nil
+		}
+		l.sectors[index] = must(sector.Open(l.layout, index, stored.Snapshot()))
+	}
+	if l.run(20); countFlagged(l.live(1)) != 1 || len(l.open()) != 1 {
+		t.Errorf("%d tracks are flagged, and the alerts are %s", countFlagged(l.live(1)), asJSON(l.open()))
+	}
+}

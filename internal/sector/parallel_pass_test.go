@@ -4,12 +4,10 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 )
 
 // Two ships meet in open water at 10 knots each, and pass 25 m apart.
 func TestAClosePassOnParallelCoursesRaisesAnAlertWithoutRadar(t *testing.T) {
-	known.Bug(t, "K-16")
 	for _, withRadar := range []bool{true, false} {
 		f := newDuty(t)
 		f.reports = func(site string, second int) []api.Report {
