@@ -44,6 +44,7 @@ type Situation struct {
 	Lon      float64     `json:"lon"`
 	Located  bool        `json:"located"`
 	Distant  bool        `json:"distant,omitempty"`
+	SeenMs   int64       `json:"seen_ms,omitempty"` // of a caller whose track has gone: the time of this position
 	Reason   string      `json:"reason"`
 	Calls    []HeardCall `json:"calls,omitempty"`
 	Statuses []string    `json:"statuses,omitempty"`

@@ -1195,7 +1195,7 @@ components:
           type: object
           description: "How it stands now, or stood when it ended. It is left out while nothing has changed. With at_ms it is of that time, and an open alert may lack it unless it is of a call for help."
           required: [lat, lon, located, reason]
-          properties: {tracks: {type: array, items: {type: string}}, lat: {type: number}, lon: {type: number}, located: {type: boolean}, distant: {type: boolean}, reason: {type: string}, calls: {$ref: "#/components/schemas/HeardCalls"}, statuses: {$ref: "#/components/schemas/CallingStatuses"}}
+          properties: {tracks: {type: array, items: {type: string}}, lat: {type: number}, lon: {type: number}, located: {type: boolean}, distant: {type: boolean}, seen_ms: {type: integer, description: "Of a caller whose track has gone: the time of this position."}, reason: {type: string}, calls: {$ref: "#/components/schemas/HeardCalls"}, statuses: {$ref: "#/components/schemas/CallingStatuses"}}
     CallingStatuses:
       type: array
       description: The kinds of call that one caller makes by its navigational status, or has made within a minute. One that is probably set wrong is left out.

@@ -16,7 +16,7 @@ const RadioM = 55_000
 
 // isDistant is as in api.Alert, for a caller that is shown at some place.
 func (d *distress) isDistant(c *condition, at point) bool {
-	return !c.HeardNear && !slices.ContainsFunc(c.Calls, func(s standingCall) bool { return d.bearsOut(s.Call, at) })
+	return !c.HeardNear && !c.Caller.Unlocated && !slices.ContainsFunc(c.Calls, func(s standingCall) bool { return d.bearsOut(s.Call, at) })
 }
 
 // bearsOut reports whether a call gave its caller's position, or was heard within reach of it.
@@ -29,12 +29,14 @@ func (d *distress) bearsOut(call Call, at point) bool {
 }
 
 func (c copies) areOnANearTrack() bool {
-	return slices.ContainsFunc(c, func(a api.Alert) bool { return len(a.Tracks) > 0 && (!a.Distant || !a.AtLatest().Distant) })
+	return slices.ContainsFunc(c, func(a api.Alert) bool {
+		return len(a.Tracks) > 0 && !a.Distant || hadATrack(&a) && !a.AtLatest().Distant
+	})
 }
 
 // trueCallerFor returns the alerts that the very same messages raised on a likelier vessel than that of some copies, or nil.
 func (f *Fold) trueCallerFor(c copies) *copies {
-	distant := slices.IndexFunc(c, func(a api.Alert) bool { return a.Distant })
+	distant := slices.IndexFunc(c, func(a api.Alert) bool { return a.AtLatest().Distant })
 	if distant < 0 || c.areOnANearTrack() {
 		return nil
 	}

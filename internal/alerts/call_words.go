@@ -38,6 +38,9 @@ func (d *distress) describe(c *condition, track int) api.Alert {
 	if c.Caller.Unlocated {
 		sentences = append(sentences, "It gave no position, and is marked at "+c.Caller.Site+", which heard it.")
 	}
+	if alert.Distant {
+		sentences = append(sentences, "It gave no position, and the vessel with that MMSI is far from "+c.Caller.Site+", which heard it.")
+	}
 	cause := d.causeAmong(calls, alert.Rank, track)
 	alert.Caller = &api.Caller{Kind: cause.kind(), MMSI: cause.MMSI, Text: cause.Text}
 	alert.Reason, alert.Statuses, alert.AfterMs = strings.Join(sentences, " "), d.statusesAmong(c.Calls, track), c.AfterMs

@@ -93,7 +93,19 @@ func isEchoOf(earlier, a *api.Alert) bool {
 
 // areOnNamesakes reports whether two alerts lie at different vessels. Each sector gives a call without a position to its own track of that MMSI.
 func areOnNamesakes(earlier, a *api.Alert) bool {
-	return len(earlier.Tracks) > 0 && len(a.Tracks) > 0 && !liesWith(earlier, a)
+	return hadATrack(earlier) && hadATrack(a) && !liesWith(earlier, a)
+}
+
+func tracksOf(a *api.Alert) []string { return slices.Concat(a.Tracks, a.AtLatest().Tracks) }
+
+func hadATrack(a *api.Alert) bool { return len(tracksOf(a)) > 0 || a.AtLatest().SeenMs != 0 }
+
+// wasHandedOn reports whether a later alert was raised on an earlier one's track, which can have sailed there from where that lost sight of it.
+func wasHandedOn(earlier, a *api.Alert) bool {
+	seenMs := earlier.AtLatest().SeenMs
+	reachM := roughM + float64(fastestMps*secondsOf(max(a.RaisedMs-seenMs, seenMs-a.RaisedMs)))
+	return slices.ContainsFunc(a.Tracks, func(id string) bool { return slices.Contains(tracksOf(earlier), id) }) &&
+		(seenMs == 0 || latestPlace(earlier).distanceM(point{a.Lat, a.Lon}) <= reachM)
 }
 
 func endOf(a *api.Alert) int64 { return cmp.Or(a.EndedMs, Now) }
@@ -117,7 +129,7 @@ func liesWith(earlier, a *api.Alert) bool {
 	raisedAlike := a.RaisedMs-earlier.RaisedMs <= togetherMs && from.distanceM(raised) <= reachM
 	// Once either has ended, the other follows the caller alone.
 	onItsWay := a.Caller.MMSI != 0 && endOf(earlier) != endOf(a) && from.distanceM(raised)+raised.distanceM(to) <= from.distanceM(to)+reachM
-	return shareAFix || raisedAlike || onItsWay || to.distanceM(latestPlace(a)) <= reachM
+	return wasHandedOn(earlier, a) || shareAFix || raisedAlike || onItsWay || to.distanceM(latestPlace(a)) <= reachM
 }
 
 func latestPlace(a *api.Alert) point {
@@ -142,7 +154,7 @@ func compareKnowledge(a, b *api.Alert) int {
 		if !s.Located {
 			return -1
 		}
-		return ms
+		return max(ms, s.SeenMs)
 	}
 	x, y := a.AtLatest(), b.AtLatest()
 	return cmp.Or(missedBy(b, a)-missedBy(a, b), len(x.Tracks)-len(y.Tracks), cmp.Compare(fixMs(x), fixMs(y)))

@@ -147,8 +147,10 @@ func (d *distress) trackOf(call Call) int {
 		}
 	}
 	i, shown := d.byMMSI[call.MMSI]
-	if !shown {
-		i, shown = d.mergedInto()[call.MMSI]
+	if merged, isMerged := d.mergedInto()[call.MMSI]; isMerged && shown && merged != i && call.Unlocated {
+		return noTrack // it may be either's
+	} else if isMerged && (!shown || call.at().distanceM(d.position(merged)) < call.at().distanceM(d.position(i))) {
+		i, shown = merged, true
 	}
 	if shown && (isNear(i) || call.Kind != "" && d.mayHaveSent(i, call)) {
 		return i
@@ -277,7 +279,10 @@ func (d *distress) show(place int) {
 	if c.Alert != nil && (alert.Rank < c.Alert.Rank || slices.ContainsFunc(c.Calls, d.isNewsAt(c.Alert.Rank, heard.track))) {
 		d.conditions.renew(c)
 	}
-	c.Calls = c.Calls.told()
+	if c.Calls = c.Calls.told(); heard.track == noTrack && c.Alert != nil && hadATrack(c.Alert) {
+		alert.Latest = new(alert.AtLatest())
+		alert.Latest.SeenMs = c.FixMs
+	}
 	d.conditions.hold(c.Subject, heard.site, 0, func() api.Alert { return alert })
 }
 

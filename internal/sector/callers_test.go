@@ -1,6 +1,7 @@
 package sector_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -66,6 +67,34 @@ func TestAShipThatOnlyAFloodingSiteHearsIsFlagged(t *testing.T) {
 	}
 }
 
+func (l *listeners) mergeBoth() {
+	merge := api.Act{ID: "merge", Kind: api.Merge}
+	for _, track := range l.live(0).LiveTracks() {
+		side := loggedSighting(track)
+		side.Fixes = l.live(0).Fixes(side.Reports)
+		merge.Tracks = append(merge.Tracks, side)
+	}
+	l.apply(0, l.nowMs(), sector.Record{Act: &merge})
+}
+
+func TestAMergedShipsCallIsNotPutOnItsNamesake(t *testing.T) {
+	for _, mmsi := range []uint32{235000001, 235000002} {
+		l := newListeners(1)
+		for second := range 45 {
+			l.post(0, api.Scan{Tracks: parseReports(l.second, "1,e=9000,vn=2,mmsi=235000001,status=0", "2,e=9300,vn=2,mmsi=235000002,status=0")})
+			if second > 24 {
+				l.post(1, api.Scan{Tracks: parseReports(l.second, fmt.Sprint("1,e=-20000,mmsi=", mmsi))})
+			}
+			if l.run(1); second == 20 {
+				l.mergeBoth()
+			}
+		}
+		if l.hear(0, api.Call{Kind: api.DSCCall, MMSI: mmsi}); len(l.open()) != 1 || l.open()[0].AtLatest().Located {
+			t.Errorf("%d has called, and the alerts are %s", mmsi, asJSON(l.open()))
+		}
+	}
+}
+
 func TestEitherShipOfAMergedTrackIsFoundAndFlaggedWhenItCalls(t *testing.T) {
 	for _, mmsi := range []uint32{235000001, 235000002} {
 		l := newListeners(1)
@@ -76,13 +105,7 @@ func TestEitherShipOfAMergedTrackIsFoundAndFlaggedWhenItCalls(t *testing.T) {
 			}
 		}
 		sail(20)
-		merge := api.Act{ID: "merge", Kind: api.Merge}
-		for _, track := range l.live(0).LiveTracks() {
-			side := loggedSighting(track)
-			side.Fixes = l.live(0).Fixes(side.Reports)
-			merge.Tracks = append(merge.Tracks, side)
-		}
-		l.apply(0, l.nowMs(), sector.Record{Act: &merge})
+		l.mergeBoth()
 		sail(4)
 		l.post(0, api.Scan{Calls: []api.Call{{Kind: api.DSCCall, MMSI: mmsi}}})
 		sail(15)

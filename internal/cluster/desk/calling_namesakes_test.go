@@ -56,3 +56,41 @@ func TestAFarNamesakeGetsAnAlertOnceItMayBeTheCaller(t *testing.T) {
 		}
 	}
 }
+
+func TestANamesakeHidesNoCallerWhoseTrackComesLateOrGoes(t *testing.T) {
+	for _, namesakeLon := range []float64{0.1, 0.5} {
+		h := newHearing(t, 2)
+		h.launch(namesakeLon, "east")
+		h.launch(-0.5)
+		h.ships[1].MMSI = h.ships[0].MMSI
+		h.run(8)
+		h.hear("west", 0, api.Call{Kind: api.DSCCall, MMSI: h.ships[0].MMSI})
+		for _, h.hearers[1] = range [][]string{{"west"}, nil} {
+			h.run(200)
+			if got := h.calls(); !slices.ContainsFunc(got, func(a api.Alert) bool { return !liesEast(a) && a.AtLatest().Located }) {
+				t.Errorf("with a namesake at %v, and the caller heard by %v, the alerts are %+v", namesakeLon, h.hearers[1], got)
+			}
+		}
+	}
+}
+
+func TestACallerThatCrossesABorderHasOneAlertWhereItWasLastSeen(t *testing.T) {
+	for _, located := range []bool{false, true} {
+		h, call := newHearing(t, 2), api.Call{Kind: api.DSCCall, MMSI: 235000001}
+		h.launch(-0.03, "west", "east")
+		h.ships[0].Ve = 20
+		if h.run(20); located {
+			call.Lat, call.Lon = api.Some(h.ship(0).Lat), api.Some(h.ship(0).Lon)
+		}
+		h.acknowledgeAll(h.hear("west", 0, call))
+		h.run(360)
+		sunkLon := h.ship(0).Lon
+		for _, seconds := range []int{0, 200} {
+			h.hearers[0] = nil
+			h.run(seconds)
+			if got := h.calls(); len(got) != 1 || got[0].Acknowledged == nil || got[0].AtLatest().Lon < sunkLon-0.002 {
+				t.Errorf("located: %v. %d s after it sank at %.3f, the alerts are %q, the first at %.3f", located, seconds, sunkLon, gist(got), got[0].AtLatest().Lon)
+			}
+		}
+	}
+}

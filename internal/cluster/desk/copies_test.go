@@ -44,10 +44,11 @@ func (h *hearing) launch(lon float64, hearers ...string) {
 	h.ships[k].Status = api.Some[uint8](0)
 }
 
-// ship returns one as it is now. Any that is under way sails north.
+// ship returns one as it is now.
 func (h *hearing) ship(k int) api.Report {
 	ship := h.ships[k]
 	ship.Lat += ship.Vn * float64(h.second) / 111_200
+	ship.Lon += ship.Ve * float64(h.second) / 71_400
 	return ship
 }
 

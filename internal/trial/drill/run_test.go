@@ -1,9 +1,11 @@
 package drill
 
 import (
+	"math"
 	"slices"
 	"testing"
 
+	"coastpic/internal/known"
 	"coastpic/internal/trial/realdata"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/score/recorded"
@@ -52,11 +54,30 @@ func TestAFishingFleetBringsFewAlerts(t *testing.T) {
 	}
 }
 
+func TestAHarboursClosePassesAreForeseen(t *testing.T) {
+	known.Bug(t, "K-16")
+	if r := drilledFor(t, "harbour+real+incidents", 701, 100); 100*r.Met[ClosePasses] < 80*r.Owed[ClosePasses] {
+		t.Errorf("%d close passes of %d had an alert 30 s ahead", r.Met[ClosePasses], r.Owed[ClosePasses])
+	}
+}
+
+func TestAHarboursNeedlessAlertsStayWithinTheirAllowance(t *testing.T) {
+	known.Bug(t, "K-17")
+	if r := drilled(t, "harbour+real+incidents", 701); r.NeedlessRate() > 1 {
+		t.Errorf("there are %.1f in ten minutes for 500 vessels: %s", r.NeedlessRate(), ByKind(r.Needless))
+	}
+}
+
 func drilled(t *testing.T, name string, seed uint64) Result {
+	return drilledFor(t, name, seed, math.MaxInt)
+}
+
+func drilledFor(t *testing.T, name string, seed uint64, mostS int) Result {
 	loaded, err := scenario.Load(name)
 	if err != nil {
 		t.Fatal(err)
 	}
+	loaded.DurationS = min(loaded.DurationS, mostS)
 	simulator, err := simulate.New(loaded, simulate.Options{Seed: seed})
 	if err != nil {
 		t.Fatal(err)
