@@ -23,7 +23,7 @@ With no fault, a new MAYDAY was folded into an acknowledged one (W-220), and und
 - A cancellation's copy came back as a caution once its words had lapsed from the open alert.
 - We first let any status in `latest` stand for a later alert. A sector without the track takes "aground" under way for a caution, and only adds its words. That hid the true emergency. The load on real nodes found it, since the test's ships lay still.
 
-**Limits.** Only one sector may hear a cancellation, and only another the next call. If both letters are lost, the alert ceases to say "cancelled", but no new one is raised.
+**Lost letters.** Only one sector may hear a cancellation, and only another the next call. So notices [repeat the calls that stand](bugs/W-262.md).
 
 **Tests.** `TestRandomCallsAreListedAlikeOnOneSectorAndOnTwo` gives both the same calls, cancellations, statuses and acknowledgements, and compares the lists after each.
 `TestWhateverMailIsLostEachCallIsListedUntilItIsAcknowledged` loses letters at random. `-call-seeds` says how many stories each tries.

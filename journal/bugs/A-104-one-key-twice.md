@@ -1,4 +1,4 @@
-# A-104 Two requests with one key are both saved (open)
+# A-104 Two requests with one key are both saved
 
 **Found by** an independent test of limits and roles.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The directory and the sector each check only their own ids.
 
-**Fix.** Both acts are now listed. Neither gets 409: that would need acknowledgements to pass through the directory, and they must work while it is down.
+**Fix.** An acknowledgement, a division or a skip first claims its key as a fact in the directory, which refuses any entry with it for an hour. So does the acknowledgement of an acknowledged alert, which skipped the check of its key.
 
-**Test.** `TestOfTwoRequestsWithOneKeyOnlyOneIsSaved` is marked as expected to fail.
+**Cost.** One more commit for each acknowledgement with a key. Without the directory it waits 2 s and goes on, since it must work then. Two requests with one key on both sides of such a cut can still both be saved.
+
+**Tests.** `TestOfTwoRequestsWithOneKeyOnlyOneIsSaved`, `TestAUsedKeyServesOnlyItsOwnRequestAndCredential`.

@@ -1,4 +1,4 @@
-# W-223 `If-Match` passes on a version that was just undone (open)
+# W-223 `If-Match` passes on a version that was just undone
 
 **Found by** an independent test of the core.
 
@@ -7,6 +7,10 @@
 **Cause.** `directory.State.Rival` does not take an undo for a change of its act's zone or note.
 
 **What was tried.** Ten lines there mend it, and were taken back. That function decides which records of the directory's log count. Old and new nodes would disagree in a rolling upgrade, and a replay would drop an edit that had got 200.
-It needs a condition of a new kind, used only once every node knows it.
 
-**Test.** `TestAnUndoOfAZoneFailsAConditionOnIt` is marked as expected to fail.
+**Fix.** Facts already make such a condition, and every release judges them alike. An undo logs the fact that its act is undone, and a write with `If-Match` is refused by that fact of what it replaces.
+`If-Match: *` was not checked at the commit at all. It now fails after a removal or an undo, and tries again after any other rival.
+
+**Cost.** One fact for an hour. An undo through a node that has yet to be upgraded logs none.
+
+**Test.** `TestIfMatchHoldsAtTheCommit`.

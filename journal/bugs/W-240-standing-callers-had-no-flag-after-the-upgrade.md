@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** A call that only another sector heard before the upgrade has its alert, but flags no track until it is repeated. Eight such calls showed that in a roll of two sectors, and none that the own sector heard. The likely cause is that 18c5b366 kept nothing of it in the sector of the vessel. No fix has been tried.
+**In another sector.** A call that only another sector had heard flagged no track, since 18c5b366 told only some sectors. Adopted calls are now [repeated in notices](W-262.md): `TestACallThatOnlyAnotherSectorKeptFromAnEarlierReleaseFlagsItsVessel`.

@@ -9,7 +9,12 @@
 **Fix.** Alerts that were raised on tracks in different places are not folded, so acknowledging one leaves the other.
 We did not bound the distance from the site: a radio is heard far beyond a site's range, and a nearer namesake would still hide the caller.
 
-**Cost, and what is left.** The bystander has an alert too. To drop it, an alert would have to say whether the site that heard the call holds its track, which was not tried.
-`TestACallersFarNamesakeGetsNoAlert` is expected to fail.
+**The bystander's alert.** An alert is `distant` if its track is beyond 55 km from every site that heard the call. A list folds it into a namesake's that is not, and says there where it lies.
+No acknowledgement covers it, so it is listed anew if a repeat gives its position, or is heard near it.
 
-**Test.** `TestANamesakeInAnotherSectorHidesNoCaller`.
+**What failed.** We first raised a new alert when one ceased to be distant. The random test showed that this sounded twice for any far ship that a second site heard.
+It also found that a repeat with the same `heard_ms` left no trace of its site, and that a caller's own earlier alert passed for a namesake's.
+
+**Cost.** Two namesakes that are both near, or both far, each have an alert, since nothing says which called.
+
+**Tests.** `TestANamesakeInAnotherSectorHidesNoCaller`, `TestACallersFarNamesakeGetsNoAlert`, `TestAFarNamesakeGetsAnAlertOnceItMayBeTheCaller`.

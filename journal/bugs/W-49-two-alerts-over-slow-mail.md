@@ -10,10 +10,10 @@
 **Wrong guesses.** We first listed a call under its earliest id. The storm test showed that this changes when a sector that was down comes back, after an operator has acknowledged the other. It now keeps the id that was acknowledged.
 We also gave both halves of a divided sector every call, for fear that one lay in neither. A division gives every place to one half, so that was undone.
 
-**What is left.** Before it is acknowledged, a call's listed id can change once, as the second sector answers. A copy that is raised after the acknowledgement has none of its own. It is listed as unacknowledged while the other sector does not answer:
-`TestALateCopyStaysAcknowledgedWhileTheOtherSectorIsDown` is expected to fail. Acknowledgements by mail would mend that, and are [not built](../copies-of-a-call.md).
+**The id.** Before it is acknowledged, a call's listed id can change as the second sector answers. Only waiting for that sector could prevent it. The earlier id is in `folded`, and acknowledges the call.
 
-If one sector hears a cancellation, another the next call, and both letters between them are lost, no new alert is raised (W-262): `TestACallAfterACancellationThatOnlyAnotherSectorHeardIsNews` is expected to fail.
+**Acknowledgements by mail.** A copy that was raised after the acknowledgement was listed as unacknowledged while the other sector did not answer. Every fifth notice now tells of up to 8 acknowledged calls, and the receiver notes which of its copies those cover.
+A list uses that only while the other's alert is missing, and an undo strikes it out: `TestALateCopyStaysAcknowledgedWhileTheOtherSectorIsDown`, `TestAnAcknowledgementByMailCoversNoNewCallAndCanBeUndone`. A sector that fails before its next such notice has told nobody.
 
 **Late copies.** One also came back when it outlasted the first alert ([W-222](W-222-copies-of-cleared-calls.md)), or had ended while its ship sailed a kilometre on. It is now folded if it was raised on the ship's way: `TestALateCopyDoesNotComeBackAsItsShipSailsOn`.
 
