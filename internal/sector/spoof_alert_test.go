@@ -1,6 +1,7 @@
 package sector_test
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"testing"
 
@@ -50,4 +51,28 @@ func wantSpoofAlerts(t *testing.T, offsetM float64) {
 	falseBroadcast{0, offsetM, offsetM}.wantAlertWithin(t, 110)
 	falseBroadcast{30, offsetM, offsetM}.wantAlertWithin(t, 60)
 	falseBroadcast{30, 3, offsetM}.wantAlertWithin(t, 110)
+}
+
+func TestABroadcastThatSailsFromItsAnchoredEchoUnderOneRadarRaisesAnAlert(t *testing.T) {
+	const sailsS, speedMps = 80, 1.5
+	f, random, radar := newDuty(t), rand.New(rand.NewPCG(1, 1)), ""
+	f.reports = func(site string, second int) []api.Report {
+		switch {
+		case isRadar(site) && site == cmp.Or(radar, site):
+			radar = site
+			return []api.Report{noisyReport(random, "1", [4]float64{}, 15, 0.3)}
+		case site == "ais":
+			state := [4]float64{}
+			if second > sailsS {
+				state = [4]float64{speedMps * float64(second-sailsS), 0, speedMps, 0}
+			}
+			fix := noisyReport(random, "1", state, 5, 0.1)
+			fix.MMSI = 235_000_001
+			return []api.Report{fix}
+		}
+		return nil
+	}
+	if f.run(sailsS + 240/speedMps); len(f.alerts(api.AlertSpoof)) != 1 {
+		t.Errorf("the alerts are %+v", f.alerts(api.AlertSpoof))
+	}
 }

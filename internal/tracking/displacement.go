@@ -99,17 +99,23 @@ func (q *inquiry) addDisplacedSender(odds *suspicion, g int32) {
 // DisplacedM returns, by MMSI, how far each broadcast lies from the echo that it has left, or has leapt to where radars miss it.
 // Most `disputed` tracks have no such thing against them, and the flag does not say which do.
 func (s *Step) DisplacedM() map[uint32]float64 {
-	displaced := map[uint32]float64{}
+	displaced, berths := map[uint32]float64{}, map[uint32]*vessel{}
+	for k := range s.memory.vessels {
+		if v := &s.memory.vessels[k]; v.restedMMSI != 0 && v.dark && v.shown {
+			berths[v.restedMMSI] = v
+		}
+	}
 	for k := range s.memory.vessels {
 		var way gaussian.Vector
 		switch v := &s.memory.vessels[k]; {
 		case v.told.mmsi == 0:
 			continue
 		case v.echo != none:
-			echo := &s.memory.vessels[v.echo].fix
-			way = v.fix.wayTo(echo, float64(echo.timeMs-v.fix.timeMs)/1000)
+			way = v.wayTo(&s.memory.vessels[v.echo])
 		case v.hasLeapt() && v.silence > v.sightings:
 			way = v.leap.back()
+		case berths[v.told.mmsi] != nil && v.isSuspect() && v.sightings == 0:
+			way = v.wayTo(berths[v.told.mmsi])
 		default:
 			continue
 		}
@@ -117,4 +123,8 @@ func (s *Step) DisplacedM() map[uint32]float64 {
 		displaced[mmsi] = max(displaced[mmsi], math.Sqrt(way.LengthM2()))
 	}
 	return displaced
+}
+
+func (v *vessel) wayTo(other *vessel) gaussian.Vector {
+	return v.fix.wayTo(&other.fix, float64(other.fix.timeMs-v.fix.timeMs)/1000)
 }
