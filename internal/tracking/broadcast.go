@@ -159,7 +159,7 @@ func hasOnlyMetEchoes(g *scene.Group, s *scene.Scene) bool {
 func (v *vessel) isUnseen(g *scene.Group) bool {
 	if v.dark {
 		const keeping = unseenVotes / 3 // or it would clear itself by sailing to where less is known of the others' views
-		return (v.silence > unseenVotes || v.unseenS >= unseenForS/2 && v.silence > keeping) && v.mostFeeds < corroborated
+		return (v.mostSilence > unseenVotes || v.unseenS >= unseenForS/2 && v.mostSilence > keeping) && v.mostFeeds < corroborated
 	}
 	const underWayMps = 1 // an old fix is vague about its speed now, but was sure of it then
 	return v.isOutvoted() && g.Speed2() > underWayMps*underWayMps && !v.callsForHelp(g)

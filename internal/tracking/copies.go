@@ -3,6 +3,7 @@ package tracking
 import (
 	"math"
 
+	"coastpic/internal/coast"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -15,6 +16,7 @@ type copying struct {
 	recent  [16]velocityMark // that differ, the newest first
 	of      int32            // the site that had them first, while there are any matches
 	matches uint8            // of its new velocities, less those that had none
+	late    bool             // it had already been carried on when its velocity last changed
 	isNew   bool             // the newest has not been sought yet
 }
 
@@ -42,6 +44,7 @@ func (c *copying) note(r *Reading) {
 		return
 	}
 	c.isNew = c.recent[0] != velocityMark{} || r.growthM2() > 0 // a velocity that never changes may be simply true
+	c.late = r.correlation() > lateFrom
 	copy(c.recent[1:], c.recent[:])
 	c.recent[0] = mark
 }
@@ -52,6 +55,16 @@ func (t *strand) origin(site int32, now *moment) int32 {
 		return c.of
 	}
 	return site
+}
+
+// A filter that has just had an echo has a correlation of position and velocity of at most 1/√2, once it has settled.
+// Carrying it on until its variance has nearly doubled gives this. A fresher copy lies so near its original that their sites seem alike.
+const lateFrom = 0.75
+
+// mayBeLateCopy reports whether a strand's news is old by the time that its site has it. If so, it may be any sharper track's,
+// though no velocity matches: a site may pass its neighbour tracks that it never sends here.
+func (t *strand) mayBeLateCopy(described *coast.Site) bool {
+	return t.copying.late && t.report.MMSI == 0 && !described.Independent
 }
 
 // findCopies brings each source's Origin up to date.
@@ -106,5 +119,5 @@ func (c *copying) code(to *codec) {
 	}
 	integers(to, &c.of)
 	integers(to, &c.matches)
-	to.flags(&c.isNew)
+	to.flags(&c.isNew, &c.late)
 }

@@ -7,7 +7,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/tracking/gaussian"
 )
 
@@ -113,7 +112,6 @@ func TestALateCopyThatIsRoundedIsNoWitness(t *testing.T) {
 }
 
 func TestALateCopyOfTracksThatWereNeverSentIsNoWitness(t *testing.T) {
-	known.Bug(t, "T-240")
 	onSeeds(t, func(w *waters) { relayLate(w, 1e-6, true) })
 }
 

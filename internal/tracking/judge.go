@@ -18,6 +18,7 @@ type verdict struct {
 	wholeID          ID      // of the vessel that it is listed as a part of, or 0
 	mostFeeds        float64 // that have reported it at once, fading slowly
 	silence          float64 // the number of unrelated feeds that would be expected to see it, and do not
+	mostSilence      float64 // the most that that may be. It can flag a vessel, and never hides one
 }
 
 // A vessel is shown from the first probability, and hidden again below the second. A missed one is worse than a false one.
@@ -44,11 +45,14 @@ func judge(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 		if !e.broadcast {
 			near = companyOf(int32(g), vessels, s)
 		}
-		if v.silence = 0; v.feeds < 2*corroborated || v.sightings == 0 || near.distance < companyGate {
-			v.silence = silence(group, s, watchers, e.broadcast && e.underWay)
+		if v.silence, v.mostSilence = 0, 0; v.feeds < 2*corroborated || v.sightings == 0 || near.distance < companyGate {
+			v.silence, v.mostSilence = silence(group, s, watchers, e.broadcast && e.underWay)
 		}
 		if v.silence > 0 && v.told.ownEchoMs != 0 && v.hull.LengthM < shipM && isAlongside(group, vessels, s) { // a ship would still show
 			v.silence = 0
+		}
+		if !e.broadcast && hasSwungOff(group, s, sites) {
+			v.silence, e.clutter = 0, 0
 		}
 		v.mostFeeds = max(v.feeds, float64(0.97*v.mostFeeds))
 		unseen := near.unseen(v.silence, v.feeds)

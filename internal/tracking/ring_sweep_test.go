@@ -132,14 +132,25 @@ func TestDeafRingsAreWideAndKeepTheirVessels(t *testing.T) {
 	playRings(t, (*waters).drawRing, 47, 110, 132, 185)
 }
 
+// Old news shook these as echoes would, or their gain fell faster than it was measured.
+func TestYoungAndSwingingRingsAreNotOverconfident(t *testing.T) {
+	t.Parallel()
+	playRings(t, (*waters).drawRing, 18, 77, 270, 407, 497, 595, 686, 778, 786)
+}
+
 func TestMildAndYoungRingsAreNotOverconfident(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "T-111")
-	playRings(t, (*waters).drawRing, 18, 56, 77, 91, 155)
+	playRings(t, (*waters).drawRing, 56, 91, 155, 645, 1071, 1312)
 }
 
 func TestARingThatRunsAwayKeepsItsVessels(t *testing.T) {
 	t.Parallel()
+	playRings(t, (*waters).drawRing, 172, 312, 516, 605, 1123)
+}
+
+func TestARingThatRunsAwayOntoANeighbourKeepsBothVessels(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "T-130")
-	playRings(t, (*waters).drawRing, 172)
+	playRings(t, (*waters).drawRing, 650)
 }

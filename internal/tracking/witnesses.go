@@ -120,6 +120,7 @@ func (m *moment) sighting(e *estimate, t *strand, site int32, broadcast bool, v 
 	return integrity.Sighting{
 		Site: site, Origin: t.origin(site, m), Place: e.Point, Scale: e.scale, E: d.E, N: d.N, MovedE: e.corrected.E, MovedN: e.corrected.N, Cov: cov.Plus(1, e.onHull),
 		Named: t.report.MMSI != 0, Noisy: t.report.growthM2() > 0, Relayed: t.report.MMSI == 0 && m.Sites[site].Kind == coast.AIS || m.isFarBeyond(site, &e.Point, e.scale),
+		Late: t.mayBeLateCopy(&m.Sites[site]), SharpestM2: float64(t.claims.sharpestM2),
 	}
 }
 
@@ -155,8 +156,10 @@ func (m *moment) alignmentAfter(number int, vessels []vessel, s *scene.Scene, si
 			continue
 		}
 		if witness := m.sharpestWitness(own, &s.Groups[own.Group], s); witness != nil {
-			alignment.Compare(&m.monitor.Sites[number], sight(own), sight(witness), float64(reviewEveryS)/lastingS)
-			paired++
+			if ours, theirs := sight(own), sight(witness); !ours.MayRepeat(theirs) && !theirs.MayRepeat(ours) {
+				alignment.Compare(&m.monitor.Sites[number], ours, theirs, float64(reviewEveryS)/lastingS)
+				paired++
+			}
 		} else if m.isParted(own, s) {
 			parted++
 		}

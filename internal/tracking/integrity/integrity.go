@@ -55,8 +55,18 @@ type Sighting struct {
 	Noisy bool
 	// Relayed means that its site cannot have sensed it, as a receiver cannot a vessel with no MMSI, nor a radar one far beyond its range.
 	Relayed bool
+	// Late means that it was already old when its site had it, as a relay's copy is.
+	Late bool
+	// SharpestM2 is the least variance of position that its local track has lately claimed.
+	SharpestM2 float64
 	// Fused means that the track rests on it. One that has been set aside bears nothing out, but may yet be the right one.
 	Fused bool
+}
+
+// MayRepeat reports whether a sighting may be an earlier state of another's filter, carried on.
+func (s *Sighting) MayRepeat(other *Sighting) bool {
+	const grown = 1.5
+	return s.Late && other.Noisy && !other.Named && s.SharpestM2 > grown*other.SharpestM2
 }
 
 // Monitor knows each site's alignment, and which sites err each by itself. It does not change once its pairs are set.
@@ -80,7 +90,7 @@ func (m *Monitor) SetApart(a, b int) {
 // Apart reports whether no one fault can spoil both of two sightings. Sites that differ on most vessels may still both pass on
 // one track of this one, and a copy keeps its original's velocity.
 func (m *Monitor) Apart(a, b *Sighting) bool {
-	copies := a.Place.Ve == b.Place.Ve && a.Place.Vn == b.Place.Vn && a.Noisy && b.Noisy
+	copies := a.Place.Ve == b.Place.Ve && a.Place.Vn == b.Place.Vn && a.Noisy && b.Noisy || a.MayRepeat(b) || b.MayRepeat(a)
 	return (!a.Named || !b.Named) && !copies && !a.Relayed && !b.Relayed && m.ChainsApart(a.Site, a.Origin, b.Site, b.Origin)
 }
 

@@ -1,0 +1,100 @@
+package tracking
+
+import (
+	"math"
+
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/portable"
+	"coastpic/internal/tracking/scene"
+)
+
+// Old news that goes round a loop shakes its tracks as echoes would. So a young or a swinging loop seems to have all the gain that it
+// states, and response.go finds no lag. But its drift has a residual: a part that no Kalman filter of positions has.
+// Honest trackers of other makes have residuals too, but those lie any way, and are new at each look. A loop's has a pattern.
+// Either it holds back the velocity that the drift of position asks for, or it lasts from look to look.
+
+// circulation pools the residuals of a site's tracks that have no MMSI. A broadcast measures velocity too, so its residual says nothing.
+type circulation struct {
+	tracks, logResidual, heldBack, lasting float64 // the rest are sums over the first, and the last two are of cosines
+	// size is the usual residual's, and share how plainly, from 0 to 1, they have a loop's size and pattern.
+	size, share float64
+}
+
+// cosine returns that between two vectors' east and north, or 0 if either has no length.
+func cosine(a, b gaussian.Vector) float64 {
+	if size := math.Sqrt(a.LengthM2() * b.LengthM2()); size > 0 && size < math.Inf(1) {
+		return (float64(a.E*b.E) + float64(a.N*b.N)) / size
+	}
+	return 0
+}
+
+// addTrack takes in a strand. Sizes are averaged by their logarithms, since any site has a few wild tracks.
+func (c *circulation) addTrack(t *strand) {
+	const least, most = 1e-4, 0.3
+	if t.report.MMSI != 0 {
+		return
+	}
+	drift, residual := vectorOf(t.response.drift), gaussian.Vector{E: float64(t.response.residual[0]), N: float64(t.response.residual[1])}
+	way := gaussian.Vector{}.Plus(t.report.followsInS(), residual)
+	size := max(least, most*ramp((*gaussian.Matrix)(&t.report.Cov).Speed().Distance(way.E, way.N), 0, most))
+	c.tracks, c.logResidual, c.lasting = c.tracks+1, c.logResidual+portable.Log(size), c.lasting+float64(t.response.lasting)
+	c.heldBack -= cosine(residual, gaussian.Vector{E: drift.U - residual.E, N: drift.V - residual.N})
+}
+
+// add pools one scan's, beside some share of the earlier ones.
+func (c *circulation) add(now circulation, keep float64) {
+	const few, ofLasting, honest, plain = 5, 1.3, 0.0005, 0.007
+	c.tracks, c.logResidual = float64(keep*c.tracks)+now.tracks, float64(keep*c.logResidual)+now.logResidual
+	c.heldBack, c.lasting = float64(keep*c.heldBack)+now.heldBack, float64(keep*c.lasting)+now.lasting
+	if now.tracks > 0 {
+		pattern := max(0, c.heldBack, ofLasting*c.lasting) / (c.tracks + few)
+		c.size = portable.Exp(c.logResidual / c.tracks)
+		c.share = ramp(float64(c.size*pattern*pattern*pattern), honest, plain)
+	}
+}
+
+// circulating returns how surely, from 0 to 1, old news goes round through a site. Errors that only wander have the pattern too, but are no filter's.
+func (s *site) circulating() float64 {
+	if s.slippage.isFlagrant() {
+		return s.responses.circulation.share
+	}
+	return s.responses.circulation.share * max(s.responses.filtering(), s.surprise.filtering(), s.slippage.distrust)
+}
+
+// swing returns how far old news may have swung a track of some drift, in the same units. Much more drift than goes with the residuals has another cause.
+func (s *site) swing(drift float64) float64 {
+	const ofResidual = 40
+	drift = min(drift, ofResidual*s.responses.circulation.size)
+	return s.circulating() * drift * (1 + float64(2*drift))
+}
+
+// blending returns how surely, from 0 to 1, a site's tracks may be made of several. Its single corrections are slow to show
+// a loop that has just begun, and cease to show one that has gone deaf.
+func (s *site) blending() float64 {
+	return max(s.surprise.blending(), s.circulating(), deafnessAt(s.responses.slowness))
+}
+
+// swinging returns how surely, from 0 to 1, old news swings a site's tracks by more than their own ellipses.
+func (s *site) swinging() float64 {
+	const plain = 2
+	return s.circulating() * ramp(s.responses.drift/s.responses.tracks, swingsFrom, plain)
+}
+
+// A site whose tracks drift by more than this, in their own variances, may be swinging.
+const swingsFrom = 1
+
+func (s *site) isSwinging() bool { return s.swinging() > 0.5 }
+
+// caught returns how surely, from 0 to 1, a site that is so far distrusted has been shown to be in a loop that multiplies.
+func (s *site) caught(distrust float64) float64 { return max(distrust*s.blending(), s.swinging()) }
+
+// hasSwungOff reports whether a group has a lasting track of a swinging loop. That may lie far from its vessel, at any speed,
+// so neither its speed nor other sites' silence there makes it clutter.
+func hasSwungOff(g *scene.Group, s *scene.Scene, sites siteList) bool {
+	for source := range s.Voices(g) {
+		if source.HeldMs > youngMs && sites[source.Site].isSwinging() {
+			return true
+		}
+	}
+	return false
+}
