@@ -43,7 +43,7 @@ func (c *circulation) addTrack(t *strand) {
 
 // add pools one scan's, beside some share of the earlier ones.
 func (c *circulation) add(now circulation, keep float64) {
-	const few, ofLasting, honest, plain = 5, 1.3, 0.0005, 0.007
+	const few, ofLasting, honest, plain = 5, 1.6, 0.0005, 0.007
 	c.tracks, c.logResidual = float64(keep*c.tracks)+now.tracks, float64(keep*c.logResidual)+now.logResidual
 	c.heldBack, c.lasting = float64(keep*c.heldBack)+now.heldBack, float64(keep*c.lasting)+now.lasting
 	if now.tracks > 0 {
@@ -55,7 +55,7 @@ func (c *circulation) add(now circulation, keep float64) {
 
 // circulating returns how surely, from 0 to 1, old news goes round through a site. Errors that only wander have the pattern too, but are no filter's.
 func (s *site) circulating() float64 {
-	if s.slippage.isFlagrant() {
+	if s.probation.sharp && s.probation.scans < probationScans { // a wide swing drowns the signs of a filter
 		return s.responses.circulation.share
 	}
 	return s.responses.circulation.share * max(s.responses.filtering(), s.surprise.filtering(), s.slippage.distrust)

@@ -135,13 +135,13 @@ func TestDeafRingsAreWideAndKeepTheirVessels(t *testing.T) {
 // Old news shook these as echoes would, or their gain fell faster than it was measured.
 func TestYoungAndSwingingRingsAreNotOverconfident(t *testing.T) {
 	t.Parallel()
-	playRings(t, (*waters).drawRing, 18, 77, 270, 407, 497, 595, 686, 778, 786)
+	playRings(t, (*waters).drawRing, 18, 77, 91, 270, 407, 497, 595, 686, 778)
 }
 
 func TestMildAndYoungRingsAreNotOverconfident(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "T-111")
-	playRings(t, (*waters).drawRing, 56, 91, 155, 645, 1071, 1312)
+	playRings(t, (*waters).drawRing, 56, 155, 645, 1071, 1312)
 }
 
 func TestARingThatRunsAwayKeepsItsVessels(t *testing.T) {

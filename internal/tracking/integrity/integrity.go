@@ -184,8 +184,9 @@ func (j *Judge) byTolerances(m *Monitor) Verdict {
 		leftM2 := gaussian.Vector{E: east + r.MovedE, N: north + r.MovedN}.LengthM2() // of an offset that is too doubtful to be removed
 		v.Unchecked = v.Unchecked || r.Fused && max(unknown.Major(), leftM2/4) >= uncheckedM*uncheckedM
 	}
-	vouches := func(r ranked) bool { return r.Fused && (r.Named || !m.Sites[r.Site].Suspect) }
-	v.Unchecked = v.Unchecked || !slices.ContainsFunc(j.ranked, vouches)
+	isSuspect := func(r ranked) bool { return r.Fused && m.Sites[r.Site].Suspect } // the rest may have the track from that one
+	vouches := func(r ranked) bool { return r.Fused && r.Named }
+	v.Unchecked = v.Unchecked || slices.ContainsFunc(j.ranked, isSuspect) && !slices.ContainsFunc(j.ranked, vouches)
 	return v
 }
 

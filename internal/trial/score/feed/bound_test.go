@@ -3,7 +3,6 @@ package feed
 import (
 	"testing"
 
-	"coastpic/internal/known"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/score"
 )
@@ -117,7 +116,6 @@ func TestTwoRadarsThatAreAlignedOnlyWithEachOtherAreUnchecked(t *testing.T) {
 // Two loops multiply, and hand round a camera's lost tracks. Nothing says which of their tracks those are.
 func TestWhatOnlyAFaultyLoopHoldsIsUnchecked(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "K-9")
 	for _, revision := range revisionsOf(t, "extends: random\n", 71058) {
 		if all := &revision.Strata[score.Unexcused]; all.CheckedBeyond > 0 || all.Tracks.Gross > 0 {
 			t.Errorf("%s: %d are outside their bounds and not unchecked; %d gross errors", revision.Name, all.CheckedBeyond, all.Tracks.Gross)
