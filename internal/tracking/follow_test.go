@@ -3,6 +3,8 @@ package tracking_test
 import (
 	"slices"
 	"testing"
+
+	"coastpic/internal/known"
 )
 
 var slowRing, fastRing = loop{ships: 8, power: 1, delayS: 5, noise: 0.15, sigmaM: 50}, loop{ships: 8, power: 1, delayS: 1, noise: 0.05, sigmaM: 15}
@@ -39,6 +41,15 @@ func TestARadarThatHasJustBegunToFollowARingIsNoWitness(t *testing.T) {
 	l := fastRing
 	l.ships = 3
 	if h := (fourthSite{honestUntilS: 60, addsM: 15, sigmaM: 15, noise: 0.15}).watchBeside(t, l); h.unbounded > 0 || h.unwarned > 0 {
+		t.Errorf("%+v", h)
+	}
+}
+
+func TestARadarThatHasJustBegunToFollowARingLeavesTheEllipsesHonest(t *testing.T) {
+	known.Bug(t, "T-44")
+	l := fastRing
+	l.ships = 3
+	if h := (fourthSite{honestUntilS: 60, addsM: 15, sigmaM: 15, noise: 0.15}).watchBeside(t, l); !h.keepsPromiseFive() {
 		t.Errorf("%+v", h)
 	}
 }

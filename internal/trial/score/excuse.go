@@ -14,7 +14,8 @@ import (
 func (v *vessel) excuse(timeMs int64) {
 	v.strata[NewFault] = v.lyingSinceMs != 0 && timeMs-v.lyingSinceMs < graceMs ||
 		slices.ContainsFunc(v.reports, func(r *report) bool { return r.label.site.isNewlyWrong(timeMs) })
-	v.strata[Undetectable] = !v.strata[NewFault] && v.isOwnedUpTo()
+	v.strata[Undetectable] = !v.strata[NewFault] && v.isOwnedUpTo((*track).hidesALie)
+	v.strata[Strict] = !v.strata[NewFault] && !v.isOwnedUpTo(func(t *track) bool { return !t.sample.isInside() })
 }
 
 func (v *vessel) isExcused() bool { return v.strata[NewFault] || v.strata[Undetectable] }
@@ -31,7 +32,7 @@ func (s *site) isNewlyWrong(timeMs int64) bool {
 
 // isOwnedUpTo reports whether no tracker could place a spoofing vessel, and the picture says as much.
 // A lie that began after the truth was heard is never such a case, since the broadcast has leapt or slid.
-func (v *vessel) isOwnedUpTo() bool {
+func (v *vessel) isOwnedUpTo(needsFlag func(*track) bool) bool {
 	if !v.truth.Strata.Has(truth.Spoofing) || v.heardTrue || len(v.tracks) == 0 {
 		return false
 	}
@@ -44,7 +45,7 @@ func (v *vessel) isOwnedUpTo() bool {
 	default:
 		return false
 	}
-	return !slices.ContainsFunc(v.tracks, func(t *track) bool { return t.Flags&owed == 0 && t.hidesALie() })
+	return !slices.ContainsFunc(v.tracks, func(t *track) bool { return t.Flags&owed == 0 && needsFlag(t) })
 }
 
 // hidesALie reports whether a spoofing vessel's track would need a flag. One that has no false report is outside its ellipse one second

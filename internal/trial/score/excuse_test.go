@@ -78,8 +78,12 @@ func TestAnHonestTracksBadLuckDoesNotEndAnExcuse(t *testing.T) {
 				p.Tracks = append(p.Tracks, other)
 			}
 		}
-		if gross := y.score().Revisions[0].Strata[All].Tracks.Gross; (gross == 0) != test.excused {
+		strata := &y.score().Revisions[0].Strata
+		if gross := strata[All].Tracks.Gross; (gross == 0) != test.excused {
 			t.Errorf("%s: there are %d gross errors", name, gross)
+		}
+		if strata[Strict].Tracks.Gross == 0 {
+			t.Errorf("%s: the strict rule excuses it", name)
 		}
 	}
 }

@@ -32,6 +32,7 @@ const (
 	DraggedFar
 	NewFault     // excused: a fault or a lie that touches it began in the last 20 s
 	Undetectable // excused: its broadcast was always false, no tracker could place it, and its flags say so
+	Strict       // all, where any unflagged track outside its ellipse ends a lie's excuse
 	Unexcused    // all, with nothing excused
 	StratumCount
 )
@@ -40,7 +41,7 @@ var stratumNames = [StratumCount]string{
 	"all", "honest", "broadcasting", "dark", "strait", "dark in the strait", "open sea", "turning", "moored", "anchored",
 	"over 100 m", "alongside", "shadowing", "weaving", "misdescribed", "stealthy", "relayed",
 	"wrong site", "site recovering", "spoofing", "pulled", "spoofed over 150 m", "dragged over 150 m",
-	"excused: new fault", "excused: undetectable", "all, with nothing excused",
+	"excused: new fault", "excused: undetectable", "all, strictly excused", "all, with nothing excused",
 }
 
 // farM is the displacement beyond which a spoof or a drag must be noticed.

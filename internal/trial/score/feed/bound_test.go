@@ -147,3 +147,12 @@ func TestTurnedCopiesOfAHungTrackersFleetAreLeftOut(t *testing.T) {
 		}
 	}
 }
+
+// They swing so far apart that they seem unrelated.
+func TestALoopsMembersDoNotClearEachOther(t *testing.T) {
+	t.Parallel()
+	sites := must(Scenario(t.Context(), must(scenario.Load("loop-3-of-3")), 7002, "", score.Options{SkipTimeline: true}, func() {})).Sites
+	if 20*sites.CaughtSeconds < 19*sites.WrongSeconds {
+		t.Errorf("they are suspect in %d of %d seconds", sites.CaughtSeconds, sites.WrongSeconds)
+	}
+}

@@ -47,3 +47,12 @@ func TestEachUnluckyQuietCoastThatTheOracleKeepsIsConsistent(t *testing.T) {
 	known.Bug(t, "K-50")
 	wantPromiseFive(t, "extends: random-honest\n", 18, 3954, 31215, 67971, 69725)
 }
+
+// This is one of the rows that make trial fails.
+func TestAQuietCoastWithHullsMeetsTheTrialsLimits(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "K-38")
+	for _, check := range must(Simulated(t.Context(), seeded("few+hulls", 120, 7001), score.Options{SkipTimeline: true}, func() {})).Misses() {
+		t.Errorf("%+v", check)
+	}
+}
