@@ -83,18 +83,17 @@ func (s *site) swinging() float64 {
 // A site whose tracks drift by more than this, in their own variances, may be swinging.
 const swingsFrom = 1
 
-func (s *site) isSwinging() bool { return s.swinging() > 0.5 }
+func (s *site) isSwinging() bool { return s.responses.circulation.share > 0 && s.swinging() > 0.5 }
 
 // caught returns how surely, from 0 to 1, a site that is so far distrusted has been shown to be in a loop that multiplies.
 func (s *site) caught(distrust float64) float64 { return max(distrust*s.blending(), s.swinging()) }
 
-// hasSwungOff reports whether a group has a lasting track of a swinging loop. That may lie far from its vessel, at any speed,
-// so neither its speed nor other sites' silence there makes it clutter.
-func hasSwungOff(g *scene.Group, s *scene.Scene, sites siteList) bool {
+// allowForSwing drops what is held against a group that has a lasting track of a swinging loop. That may lie far from its vessel,
+// at any speed, so neither its speed nor other sites' silence there makes it clutter.
+func (v *vessel) allowForSwing(e *evidence, g *scene.Group, s *scene.Scene, sites siteList) {
 	for source := range s.Voices(g) {
-		if source.HeldMs > youngMs && sites[source.Site].isSwinging() {
-			return true
+		if !e.broadcast && source.HeldMs > youngMs && sites[source.Site].isSwinging() {
+			v.silence, e.clutter = 0, 0
 		}
 	}
-	return false
 }

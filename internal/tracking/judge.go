@@ -51,9 +51,7 @@ func judge(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 		if v.silence > 0 && v.told.ownEchoMs != 0 && v.hull.LengthM < shipM && isAlongside(group, vessels, s) { // a ship would still show
 			v.silence = 0
 		}
-		if !e.broadcast && hasSwungOff(group, s, sites) {
-			v.silence, e.clutter = 0, 0
-		}
+		v.allowForSwing(&e, group, s, sites)
 		v.mostFeeds = max(v.feeds, float64(0.97*v.mostFeeds))
 		unseen := near.unseen(v.silence, v.feeds)
 		v.leftOver = near.leftOver(unseen, e.area)
