@@ -39,6 +39,8 @@ type Second struct {
 	Within func(lat, lon float64) bool
 	// Leaves, unless it is nil, tells the tracks that are about to leave the sector's reach.
 	Leaves func(*api.Track) bool
+	// HasNamesake, unless it is nil, tells the tracks whose MMSIs another sector shows beyond that reach.
+	HasNamesake func(*api.Track) bool
 	// Precedes reports whether the sector comes before the one that owns a neighbour's track. It is needed with Owns.
 	Precedes func(*api.Track) bool
 	// Claimed tells the ids that a neighbour has given for its tracks, from those that only this sector knows. It is needed with Owns.

@@ -20,8 +20,9 @@ type fleet struct {
 	// forgotten counts the vessels that are still searched for, and that there was no room for.
 	forgotten int
 
-	precedes func(*api.Track) bool // as in Second
-	claimed  func(id string) bool
+	precedes    func(*api.Track) bool // as in Second
+	claimed     func(id string) bool
+	hasNamesake func(*api.Track) bool
 	// renamed gives the present id for each that went out of use, or was found again, in this step.
 	renamed map[string]string
 	// left has the ids that an undone merge has taken from a track in this step, for vessels that are lost.
@@ -40,6 +41,7 @@ func followVessels(before *Memory, second Second, sensors *sensors) *fleet {
 		timeMs: second.TimeMs, tracks: second.Tracks, vessels: make([]vessel, len(second.Tracks)),
 		grid: newGrid(second.Tracks), renamed: map[string]string{}, byMMSI: make(map[uint32]int, len(second.Tracks)),
 		namesakes: map[uint32][]int{}, swallowed: map[string]bool{}, register: before.Register, precedes: second.Precedes, claimed: second.Claimed,
+		hasNamesake: second.HasNamesake,
 	}
 	born, vanished := f.matchIDs(before.Vessels)
 	f.indexMMSIs()

@@ -94,6 +94,9 @@ func (s *scene) mayBeHidden(i int) bool {
 
 // hasRival reports whether another track, which is still reported, broadcasts the same MMSI.
 func (s *scene) hasRival(i int) bool {
+	if s.hasNamesake != nil && s.hasNamesake(&s.tracks[i]) {
+		return true
+	}
 	other := s.byMMSI[s.tracks[i].MMSI]
 	if !s.isSighted(i) && !s.isSighted(other) && shareAWake(&s.vessels[i].Fix, &s.vessels[other].Fix) {
 		return false

@@ -97,6 +97,7 @@ func (m Mail) For(layout *coast.Layout, index int) (own Mail) {
 		notice.Leaps = slices.DeleteFunc(slices.Clone(notice.Leaps), func(d tracking.Distrust) bool {
 			return !d.Cleared && !approaches.Contains(d.Lat, d.Lon)
 		})
+		notice.Ships, notice.MMSIs = nil, border.MMSIsOutside(&reach, notice.Ships)
 		own.Notices = append(own.Notices, partsOf(notice)...)
 	}
 	own.Standings = m.Standings

@@ -131,6 +131,9 @@ func partsOf(notice border.Notice) (parts []border.Notice) {
 	if len(notice.Reminders)+len(notice.Acknowledged) > 0 {
 		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Reminders: notice.Reminders, Acknowledged: notice.Acknowledged})
 	}
+	if len(notice.MMSIs) > 0 {
+		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), MMSIs: notice.MMSIs})
+	}
 	if len(parts) == 0 && !notice.Empty() {
 		parts = []border.Notice{{From: notice.From, TimeMs: notice.TimeMs}}
 	}

@@ -163,6 +163,7 @@ func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 			if len(register.Titles) > 0 {
 				second.Shared, second.Heirs = func(id string) bool { return register.WasShared(side, id) }, register.Heirs
 			}
+			second.HasNamesake = func(t *api.Track) bool { return register.HasNamesake(side, timeMs, t) }
 			second.Precedes = func(t *api.Track) bool { return register.Precedes(side, timeMs, t) }
 			second.Events, second.Forgotten = live.step().Events(before().memory.EventsMs), live.step().Forgotten()
 			second.DisplacedM = live.step().DisplacedM()

@@ -117,7 +117,10 @@ type Notice struct {
 	Leaps []tracking.Distrust `json:"leaps,omitempty"`
 	// NotedShips are for every sector, and come with only some notices.
 	NotedShips []alerts.NotedShip `json:"noted_ships,omitempty"`
-	// Acknowledged are likewise some of the sender's alerts of calls for help.
+	// Ships are the sender's own, in only some notices. Each neighbour is sent the MMSIs of those beyond its reach.
+	Ships []Ship `json:"-"`
+	MMSIs MMSIs  `json:"mmsis,omitempty"`
+	// Acknowledged are some of the sender's alerts of calls for help, for every sector.
 	Acknowledged []api.Alert `json:"acknowledged,omitempty"`
 	// Reminders are for every sector too.
 	Reminders []Reminder `json:"reminders,omitempty"`
@@ -131,10 +134,10 @@ type Reminder struct {
 
 // Empty reports whether the notice has nothing to tell.
 func (n *Notice) Empty() bool {
-	return !n.ChangesFinals() && len(n.NotedShips)+len(n.Reminders)+len(n.Acknowledged) == 0 && n.LackedMs == 0 && n.MissedMs == 0
+	return !n.ChangesFinals() && len(n.NotedShips)+len(n.Ships)+len(n.MMSIs)+len(n.Reminders)+len(n.Acknowledged) == 0 && n.LackedMs == 0 && n.MissedMs == 0
 }
 
-// ChangesFinals reports whether the notice has anything that can change a track.
+// ChangesFinals reports whether the notice has anything that can change a track for good.
 func (n *Notice) ChangesFinals() bool {
 	return len(n.Claims)+len(n.Followed)+len(n.Renamings)+len(n.Lost)+len(n.Found)+len(n.Leaps) > 0
 }
@@ -194,6 +197,8 @@ type Register struct {
 	Claimed map[tracking.Label]string `json:"-"`
 	// Pledges are the sector's own claims that have yet to fall due.
 	Pledges []pledge `json:"-"`
+	// Namesakes has the MMSIs that other sectors show too, each with the second of the newest word.
+	Namesakes map[uint32]int64 `json:"-"`
 	// Lapsed has the new ids of the final's own tracks whose titles have just lapsed.
 	Lapsed map[string]string `json:"-"`
 }

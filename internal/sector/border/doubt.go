@@ -69,6 +69,9 @@ func (r Register) Shows(side *Side, doubt Doubt, timeMs int64, track *api.Track)
 	if len(side.layout.Sectors) == 1 {
 		return true
 	}
+	if r.HasNamesake(side, timeMs, track) {
+		track.Flags |= api.MMSIConflict
+	}
 	entry, titled := r.Titles[track.ID]
 	switch next := r.Lapsed[track.ID]; {
 	case next != "" && timeMs == r.TimeMs:

@@ -71,9 +71,12 @@ func (r Register) Review(side *Side, doubt Doubt, timeMs int64, tracks []api.Tra
 	for i := range tracks {
 		v.markFound(tracks[i].Was...)
 	}
+	v.noteNamesakes(r.Namesakes, notices)
 	v.keepHeirs(r.Heirs)
 	v.takeRenamings(append(renamings, v.seek(r.Sought, notices, tracks)...), tracks)
-	return v.Register, Notice{TimeMs: timeMs, Claims: claims, Followed: followed, Renamings: v.renamingsToTell(tracks), Lost: v.lostToTell(), Found: v.found}
+	return v.Register, Notice{
+		TimeMs: timeMs, Claims: claims, Followed: followed, Renamings: v.renamingsToTell(tracks), Lost: v.lostToTell(), Found: v.found, Ships: v.shipsToList(),
+	}
 }
 
 // hear takes a claim's title if it is newer than the one that is known.
