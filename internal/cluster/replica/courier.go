@@ -114,11 +114,27 @@ func (r *replica) carryTo(ctx context.Context, to int) {
 			c = courier{replica: r, to: to}
 			continue
 		}
-		c.collect(statuses)
-		if parcel, after := c.route.Next(); c.deliver(ctx, parcel) == nil {
-			c.route = after
-			r.outbox.mark(r.idOf(to), after.Delivered())
+		c.carry(ctx, statuses)
+	}
+}
+
+// carryLast delivers what is left as the replica's rules end. The next rules have no letters of the seconds that were final by then.
+func (r *replica) carryLast(ctx context.Context) {
+	var couriers sync.WaitGroup
+	for to := range r.Layout().Sectors {
+		if to != r.index {
+			couriers.Go(func() { (&courier{replica: r, to: to}).carry(ctx, r.Statuses(r.index)) })
 		}
+	}
+	couriers.Wait()
+}
+
+// carry delivers one parcel.
+func (c *courier) carry(ctx context.Context, statuses []Status) {
+	c.collect(statuses)
+	if parcel, after := c.route.Next(); c.deliver(ctx, parcel) == nil {
+		c.route = after
+		c.outbox.mark(c.idOf(c.to), after.Delivered())
 	}
 }
 

@@ -97,6 +97,7 @@ func (f *follower) end(ctx context.Context, first log.Entry, successor string) e
 			return err
 		}
 	}
+	f.carryLast(ctx)
 	return f.memory.End(ctx, first.Sequence, first.StampMs)
 }
 

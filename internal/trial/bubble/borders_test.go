@@ -85,3 +85,24 @@ func TestACutOffNodeCallsNoSiteSilent(t *testing.T) {
 		each(c, (*virtual.Machine).Resume, 1, 2)
 	})
 }
+
+// The first sector's last node of the old rules is its courier. Its links to the other sector slow down as each stretch ends.
+func TestARollingUpgradeMissesNoMailThatIsStillToGoAsTheRulesEnd(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := startFerries(t, 2, 6)
+		delayAt := func(intoStretchMs int64, delay time.Duration) {
+			time.Sleep(time.Duration(sector.StretchMs-(time.Now().UnixMilli()-intoStretchMs)%sector.StretchMs) * time.Millisecond)
+			each(c, func(m *virtual.Machine) { c.Network.SetLink(c.Machines[2], m, virtual.Link{Delay: delay}) }, 3, 4, 5)
+		}
+		for node := range 4 {
+			if node < 2 {
+				each(c, func(m *virtual.Machine) { m.Stop(); m.Install("-new"); m.Start() }, node)
+			}
+			delayAt(13_900, 2300*time.Millisecond)
+			delayAt(14_200, 0)
+		}
+		time.Sleep(20 * time.Second)
+		checkNoMailMissed(t, c, 2)
+	})
+}
