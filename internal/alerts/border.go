@@ -18,7 +18,8 @@ func (f *fleet) markForeign(second Second) {
 		v, t := &f.vessels[i], &f.tracks[i]
 		seenAbroad := v.wasSeenAbroad()
 		v.Foreign = second.Owns != nil && !second.Owns(t)
-		if t.Flags&api.Coasting == 0 || v.BornMs == f.timeMs {
+		const wordWithinMs = 3000 // after an outage, the neighbour may have let go of it so much earlier
+		if t.Flags&api.Coasting == 0 || v.BornMs == f.timeMs || !v.Foreign && f.timeMs-v.SeenMs <= wordWithinMs {
 			seenAbroad = v.Foreign || second.Leaves != nil && second.Leaves(t)
 		}
 		v.Private, v.ChangesHands = v.Foreign && !f.claimed(v.ID), v.Foreign != seenAbroad

@@ -78,7 +78,7 @@ func (m *Memory) SearchLost(query string) []api.LostVessel {
 	line := m.Register.Line(query)
 	for _, l := range slices.Backward(m.Lost) {
 		v := &l.Vessel
-		if slices.Contains(line, v.ID) || v.hasInName(query) {
+		if abroad := l.ReturnedAs == v.ID; !abroad && (slices.Contains(line, v.ID) || v.hasInName(query)) {
 			found = append(found, m.public(l))
 		}
 	}

@@ -49,6 +49,20 @@ func TestABoatThatIsRenumberedAsItCrossesIsShownOnce(t *testing.T) {
 	}
 }
 
+func TestABoatThatGetsTheLabelOfOneBeyondTheBorderIsShownOnce(t *testing.T) {
+	o := overABorder(70, func(second int) (radar, receiver []string) {
+		if second < 40 {
+			return []string{"1,e=-200", "2,e=200,n=1500"}, nil
+		}
+		return []string{"2,e=-200"}, nil
+	})
+	for at, byLane := range o.tracks {
+		if count := len(byLane[lanes/2]); count > 1 && at.second > 30 {
+			t.Errorf("%+v has %d tracks", at, count)
+		}
+	}
+}
+
 // A ferry vanishes, and a dark boat turns up beyond the border, 100 m from where the ferry would be.
 func TestADarkBoatOverTheBorderEndsNoSearchAfterFiveMinutes(t *testing.T) {
 	for _, ferry := range []struct{ eastM, ve, backS int }{{-3200, 10, 350}, {-1200, 10, 350}, {-1200, 5, 350}, {-300, 3, 350}, {-2700, 15, 200}, {-1200, 10, 200}} {

@@ -169,6 +169,7 @@ type outline struct {
 	unheard map[moment]bool
 	missed  bool
 	links   map[string][]string // between ids, both ways
+	listed  map[string]bool     // by any track, as a former id
 	lanes   map[string]int      // in which each id was first shown
 	raised  map[string]bool     // kinds of alert, with their lanes
 	open    map[string]bool     // in the end
@@ -177,7 +178,7 @@ type outline struct {
 
 func (p *pair) outline() *outline {
 	o := &outline{
-		tracks: map[moment][lanes][]api.Track{}, regions: map[moment]int{}, unheard: map[moment]bool{},
+		tracks: map[moment][lanes][]api.Track{}, regions: map[moment]int{}, unheard: map[moment]bool{}, listed: map[string]bool{},
 		links: map[string][]string{}, lanes: map[string]int{}, raised: map[string]bool{}, open: map[string]bool{},
 	}
 	for _, cuts := range p.cuts {
@@ -224,6 +225,7 @@ func (o *outline) take(cut *sector.Cut) {
 			}
 			byLane[lane] = append(byLane[lane], track)
 			for _, former := range slices.Concat(track.Was, track.MaybeWas) {
+				o.listed[former] = true
 				o.links[track.ID], o.links[former] = append(o.links[track.ID], former), append(o.links[former], track.ID)
 			}
 		}
@@ -267,6 +269,24 @@ func (o *outline) mixesUp(lane int) bool {
 	return false
 }
 
+// unlisted returns the ids that leave the picture while their vessels stay in it, and that no track ever lists.
+func (o *outline) unlisted(revision int, endS int64) map[string]moment {
+	ids := map[string]moment{}
+	for at, byLane := range o.tracks {
+		for lane, tracks := range byLane {
+			next := moment{at.second + 1, at.revision}
+			for _, track := range tracks {
+				stays := slices.ContainsFunc(o.tracks[next][lane], func(t api.Track) bool { return t.Flags&api.Coasting == 0 })
+				keepsID := slices.ContainsFunc(o.tracks[next][lane], func(t api.Track) bool { return t.ID == track.ID })
+				if stays && !keepsID && !o.listed[track.ID] && o.regions[next] == 2 && at.revision == revision && at.second < endS {
+					ids[track.ID] = at
+				}
+			}
+		}
+	}
+	return ids
+}
+
 func (s *strait) comparePictures(t *testing.T, one, two *outline, at moment) {
 	t.Helper()
 	for lane, want := range one.tracks[at] {
@@ -295,7 +315,7 @@ func TestABorderChangesNoVesselLinkNoteOrAlert(t *testing.T) {
 }
 
 func TestABorderChangesNothingForAVesselThatIsLostTwice(t *testing.T) {
-	for _, seed := range []uint64{1012, 1017, 1018, 1036, 1037, 1082, 1087, 1112, 1177, 1262, 1327, 1377} {
+	for _, seed := range []uint64{1012, 1017, 1018, 1036, 1037, 1082, 1087, 1112, 1177, 1262, 1327, 1377, 3106} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { compareStrait(t, seed) })
 	}
 }
@@ -303,6 +323,16 @@ func TestABorderChangesNothingForAVesselThatIsLostTwice(t *testing.T) {
 func TestABorderPutsOffNoDarkVesselsReturn(t *testing.T) {
 	known.Bug(t, "S-244")
 	compareStrait(t, 1061)
+}
+
+func TestAnIDThatAFinalShowedWithoutATitleIsListedInWas(t *testing.T) { compareStrait(t, 3001) }
+
+func TestAnIDThatOnlyLiveStepsShowedAtABorderIsListedInWas(t *testing.T) {
+	known.Bug(t, "K-15")
+	s := drawStrait(3005)
+	if ids := s.fuse(true).outline().unlisted(0, int64(s.endS)-5); len(ids) > 0 {
+		t.Errorf("no track lists %v", ids)
+	}
 }
 
 func compareStrait(t *testing.T, seed uint64) {
@@ -323,6 +353,9 @@ func compareStrait(t *testing.T, seed uint64) {
 		if own := fmt.Sprint(lane); two.notes[lane] != own && (one.notes[lane] == own || two.notes[lane] != "" && two.notes[lane] != one.notes[lane]) {
 			t.Errorf("the note in lane %d is %q, and without a border %q: %+v", lane, two.notes[lane], one.notes[lane], v)
 		}
+	}
+	for id, at := range two.unlisted(sector.FinalRevision, int64(s.endS)-5) {
+		t.Errorf("at %v, %s in lane %d ends, and no track lists it", at, id, two.lanes[id])
 	}
 	if !maps.Equal(one.raised, two.raised) || !maps.Equal(one.open, two.open) {
 		t.Errorf("the alerts are %v, with %v open. Without a border they are %v, with %v open", two.raised, two.open, one.raised, one.open)

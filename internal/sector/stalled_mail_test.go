@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -88,11 +89,7 @@ func TestAnIDThatGivesWayToANeighboursIsListedInWas(t *testing.T) {
 // The vessel is 3 km into the east's waters, and out of the west's sight, before any mail comes.
 func TestAnIDIsListedThoughItsSectorLostTheVesselBeforeTheMailResumed(t *testing.T) {
 	for _, vessel := range []string{"1,e=-600,ve=15", "1,e=-600,ve=15,mmsi=235000001"} {
-		p := sailWithStalls(vessel, [2]float64{}, 290, stall{0, 0, 250}, stall{1, 0, 250})
-		id, tracks := p.finalsOf(10)[0].ID, p.finalsOf(275)
-		if len(tracks) != 1 || !slices.Contains(tracks[0].Was, id) {
-			t.Errorf("%s was %s, and the tracks are now %+v", vessel, id, tracks)
-		}
+		checkListedAfterStall(t, vessel, 250)
 	}
 }
 
@@ -172,4 +169,22 @@ func TestStalledMailFlagsNoVesselFarFromTheBorder(t *testing.T) {
 	if s := p.sailOne("1,e=2100", [2]float64{}, 40, nil).sightingAt(20, 0); s != (sighting{tracks: 1, unheard: 2}) {
 		t.Errorf("the pictures have %+v", s)
 	}
+}
+
+func checkListedAfterStall(t *testing.T, vessel string, stallS int) {
+	p := sailWithStalls(vessel, [2]float64{}, stallS+40, stall{0, 0, float64(stallS)}, stall{1, 0, float64(stallS)})
+	if id, tracks := p.finalsOf(10)[0].ID, p.finalsOf(stallS+25); len(tracks) != 1 || !slices.Contains(tracks[0].Was, id) {
+		t.Errorf("%s was %s, and the tracks are now %+v", vessel, id, tracks)
+	}
+}
+
+func TestAShipsIDIsListedAfterALongStall(t *testing.T) {
+	checkListedAfterStall(t, "1,e=-600,ve=10,mmsi=235000001", 1200)
+	checkListedAfterStall(t, "1,e=-600,ve=20,mmsi=235000001", 1500) // it is 29 km from the border by then
+	checkListedAfterStall(t, "1,e=-600,ve=4,mmsi=235000001", 3600)
+}
+
+func TestAShipsIDIsListedAfterAStallOfHours(t *testing.T) {
+	known.Bug(t, "S-25")
+	checkListedAfterStall(t, "1,e=-600,ve=8,mmsi=235000001", 4200)
 }

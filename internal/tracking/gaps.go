@@ -61,6 +61,7 @@ func followGaps(before, final *Memory, cutOff []gone, vessels []vessel, s *scene
 	gaps.openForUnheard(before.vessels, vessels, before.lentIDs(), now.TimeMs)
 	for g := range vessels {
 		gaps.review(&vessels[g], &s.Groups[g], s, sites, now)
+		gaps.doubtFormerIDs(&vessels[g], now.TimeMs)
 	}
 	carryCandidates(before, final, vessels, now.TimeMs)
 	for g := range vessels {
@@ -164,6 +165,25 @@ func (l *gapList) review(v *vessel, group *scene.Group, s *scene.Scene, sites si
 			v.awaitSecondSite(g, g.backMs, group, s, now.TimeMs)
 		}
 	}
+}
+
+// doubtFormerIDs makes a mere candidate of each former id whose vessel went into a gap beside this one. Either may have come out.
+func (l *gapList) doubtFormerIDs(v *vessel, nowMs int64) {
+	if v.was[0] == 0 || !v.reacquired {
+		return
+	}
+	own := l.of(v.id)
+	if own == nil || own.proven || own.backMs == 0 {
+		return
+	}
+	_ = slices.DeleteFunc(v.was[:], func(id ID) bool { // which clears the end
+		g := l.of(id)
+		wereTwo := g != nil && !g.proven && g.fix != own.fix && max(g.timeMs-own.timeMs, own.timeMs-g.timeMs) < cutOffAfterMs
+		if wereTwo {
+			v.noteCandidates(nowMs, candidate{id, leastOdds})
+		}
+		return wereTwo
+	})
 }
 
 // noteHolder goes on judging the fit for as long as a new track's velocity takes.

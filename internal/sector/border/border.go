@@ -195,6 +195,10 @@ type Register struct {
 	Leaps []tracking.Distrust `json:"-"`
 	// Claimed has the id under which any sector has claimed each label near the border, in the notices that have just fallen due.
 	Claimed map[tracking.Label]string `json:"-"`
+	// ClaimedAt has the latitudes and longitudes of those claims.
+	ClaimedAt map[string][2]float64 `json:"-"`
+	// Untitled has the ids that finals have lately shown without titles, each with the last such second.
+	Untitled map[string]int64 `json:"-"`
 	// Pledges are the sector's own claims that have yet to fall due.
 	Pledges []pledge `json:"-"`
 	// Namesakes has the MMSIs that other sectors show too, each with the second of the newest word.

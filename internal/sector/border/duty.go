@@ -1,10 +1,12 @@
 package border
 
 import (
+	"math"
 	"slices"
 
 	"coastpic/api"
 	"coastpic/internal/tracking"
+	"coastpic/internal/tracking/geo"
 )
 
 // Titles go by ids, and two sectors' trackers can put an id on different vessels. Each would then leave one vessel to the other.
@@ -13,9 +15,10 @@ import (
 
 // pledge is the part of a claim that duties rest on.
 type pledge struct {
-	ID     string
-	TimeMs int64 // of its notice
-	Labels []tracking.Label
+	ID       string
+	TimeMs   int64 // of its notice
+	Lat, Lon float64
+	Labels   []tracking.Label
 }
 
 // noteClaimed gives each label near the border to one claim, of those that the neighbours' finals of this second read too.
@@ -24,30 +27,37 @@ func (v *review) noteClaimed(earlier []pledge, own, heard []Claim) {
 		if p.TimeMs+NoticeDueAfterMs > v.timeMs {
 			v.Pledges = append(v.Pledges, p)
 		} else {
-			v.claim(p.ID, p.Labels)
+			v.claim(p)
 		}
 	}
 	for _, c := range heard {
-		if v.offing.Contains(c.Lat, c.Lon) {
-			v.claim(c.ID, c.Labels)
-		}
+		v.claim(c.pledge(v.timeMs))
 	}
 	for _, c := range own {
 		if !v.inland.Contains(c.Lat, c.Lon) {
-			v.Pledges = append(v.Pledges, pledge{c.ID, v.timeMs, c.Labels})
+			v.Pledges = append(v.Pledges, c.pledge(v.timeMs))
 		}
 	}
 }
 
-func (v *review) claim(id string, labels []tracking.Label) {
-	for _, label := range labels {
+func (c *Claim) pledge(timeMs int64) pledge { return pledge{c.ID, timeMs, c.Lat, c.Lon, c.Labels} }
+
+func (v *review) claim(p pledge) {
+	for _, label := range p.Labels {
 		if v.Claimed == nil {
-			v.Claimed = map[tracking.Label]string{}
+			v.Claimed, v.ClaimedAt = map[tracking.Label]string{}, map[string][2]float64{}
 		}
-		if rival, contested := v.Claimed[label]; !contested || v.isOlder(id, rival) {
-			v.Claimed[label] = id
+		if rival, contested := v.Claimed[label]; !contested || v.isOlder(p.ID, rival) {
+			v.Claimed[label], v.ClaimedAt[p.ID] = p.ID, [2]float64{p.Lat, p.Lon}
 		}
 	}
+}
+
+// canBe reports whether a claim's vessel can have got to a track. If not, its site has given the label to another.
+func (r Register) canBe(id string, timeMs int64, track *api.Track) bool {
+	const slackM, slackMps = 300, 10
+	at, seconds := r.ClaimedAt[id], float64(timeMs-r.TimeMs+NoticeDueAfterMs)/1000
+	return geo.Within(slackM+float64(seconds*(slackMps+math.Abs(track.Ve)+math.Abs(track.Vn))), at[0], at[1], track.Lat, track.Lon)
 }
 
 // isOlder reports whether one id stands, if two are claimed for one vessel.
@@ -60,7 +70,7 @@ func (r Register) isOlder(id, rival string) bool {
 func (r Register) duties(side *Side, timeMs int64, track *api.Track) (own, others int) {
 	for _, source := range track.Sources {
 		switch id, claimed := r.Claimed[tracking.Label{Site: source.Site, Label: source.Label}]; {
-		case !claimed:
+		case !claimed, !r.canBe(id, timeMs, track):
 		case r.holdsTitle(side, timeMs, id):
 			own++
 		default:

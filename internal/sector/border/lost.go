@@ -18,8 +18,8 @@ import (
 // and the neighbours seek it among their newcomers.
 
 const (
-	// soughtForMs is as long as the tracker remembers a vessel.
-	soughtForMs = 30 * 60_000
+	// rememberedMs is as long as the tracker remembers a vessel.
+	rememberedMs = 30 * 60_000
 	// The word is repeated in case it was missed: often for a vessel on the border, which only stalled mail leaves unfollowed.
 	nearToldEveryMs, farToldEveryMs = 5000, 120_000
 	// An id that is younger than this may change without a word.
@@ -40,6 +40,14 @@ type Lost struct {
 	Labels []tracking.Label `json:"labels"`
 	// Heir is the track that a sector which seeks it has taken for it.
 	Heir string `json:"-"`
+}
+
+// soughtForMs is longer for an MMSI, which can be known again for as long as any title is kept.
+func (l *Lost) soughtForMs() int64 {
+	if l.MMSI != 0 {
+		return foreignKeptForMs
+	}
+	return rememberedMs
 }
 
 // lastSight returns what would have to be told of a track if it were lost now, or nil.
@@ -130,7 +138,7 @@ func (v *review) lostToTell() (lost []Lost) {
 		if v.unclaimed.Contains(entry.Last.Lat, entry.Last.Lon) {
 			everyMs = farToldEveryMs
 		}
-		if ageMs%everyMs == 1000 && ageMs <= soughtForMs {
+		if ageMs%everyMs == 1000 && ageMs <= entry.Last.soughtForMs() {
 			lost = append(lost, *entry.Last)
 		}
 	}
@@ -158,15 +166,20 @@ func (v *review) seek(before []Lost, notices []Notice, tracks []api.Track) (heir
 		}
 	}
 	v.Sought = slices.DeleteFunc(slices.Clone(before), func(l Lost) bool {
-		return outdated[l.ID] || v.timeMs-l.TimeMs > soughtForMs || v.Titles[l.ID].SeenMs == v.timeMs
+		return outdated[l.ID] || v.timeMs-l.TimeMs > l.soughtForMs() || v.Titles[l.ID].SeenMs == v.timeMs
 	})
 	if len(v.Sought)+len(told) == 0 {
 		v.Sought = nil // as it is after a snapshot
 		return nil
 	}
+	mmsis := map[uint32]bool{}
+	for i := range told {
+		mmsis[told[i].MMSI] = told[i].MMSI != 0
+	}
 	var near, young []newcomer
 	for i := range tracks {
-		if entry, titled := v.Titles[tracks[i].ID]; titled && v.has(entry.regionAt(v.timeMs)) && !v.remote.Contains(tracks[i].Lat, tracks[i].Lon) {
+		inReach := mmsis[tracks[i].MMSI] || !v.remote.Contains(tracks[i].Lat, tracks[i].Lon)
+		if entry, titled := v.Titles[tracks[i].ID]; titled && v.has(entry.regionAt(v.timeMs)) && inReach {
 			if near = append(near, newcomer{&tracks[i], entry.SinceMs}); v.timeMs-entry.SinceMs < establishedMs {
 				young = append(young, newcomer{&tracks[i], entry.SinceMs})
 			}
@@ -228,7 +241,7 @@ func (v *review) heirsOf(lost *Lost, tracks []newcomer) (heirs []tracking.Renami
 		switch {
 		case t.MMSI != 0 && t.Flags&api.MMSIConflict == 0 && offM <= reachM:
 			return []tracking.Renaming{heir}
-		case offM > onCourseM, t.MMSI != 0:
+		case offM > onCourseM, t.MMSI != 0, v.timeMs-lost.TimeMs > rememberedMs:
 		case 2*labelsIn(lost.Labels, t.Track) > len(lost.Labels) && (inSight || lost.movesAs(t.Track)):
 			heir.Maybe, heir.Odds = !inSight, plainOdds
 			return []tracking.Renaming{heir}

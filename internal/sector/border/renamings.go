@@ -14,12 +14,33 @@ import (
 func (v *review) renamingsToTell(tracks []api.Track) (renamings []tracking.Renaming) {
 	for i := range tracks {
 		for _, was := range tracks[i].Was {
-			if former, titled := v.Titles[was]; titled && v.has(former.Before) && !v.Owns(v.Side, v.timeMs, &tracks[i]) && !inUse(was, tracks) {
+			if former, titled := v.Titles[was]; (titled && v.has(former.Before) || v.Untitled[was] != 0) && !v.Owns(v.Side, v.timeMs, &tracks[i]) && !inUse(was, tracks) {
 				renamings = append(renamings, tracking.Renaming{ID: tracks[i].ID, Was: was})
 			}
 		}
 	}
 	return renamings
+}
+
+// noteUntitled keeps each id that the sector shows without a claim, for as long as a track can list it.
+func (v *review) noteUntitled(before map[string]int64) {
+	note := func(id string, shownMs int64) {
+		if v.Untitled == nil {
+			v.Untitled = map[string]int64{}
+		}
+		v.Untitled[id] = shownMs
+	}
+	for id, shownMs := range before {
+		if v.timeMs-shownMs <= ownKeptForMs {
+			note(id, shownMs)
+		}
+	}
+	for i := range v.tracks {
+		t := &v.tracks[i]
+		if _, titled := v.Titles[t.ID]; !titled && (v.Holds(t.Lat, t.Lon) || v.straddles(t) || v.owes(v.Side, v.timeMs, t)) {
+			note(t.ID, v.timeMs)
+		}
+	}
 }
 
 // takeRenamings takes those that concern the sector's own tracks, and that these do not list yet.

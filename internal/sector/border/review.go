@@ -25,7 +25,7 @@ func (r Register) Review(side *Side, doubt Doubt, timeMs int64, tracks []api.Tra
 	v := review{Register: Register{TimeMs: timeMs, Titles: make(map[string]Entry, len(r.Titles))}, Side: side, timeMs: timeMs, doubt: doubt, tracks: tracks, claims: map[string]*Claim{}}
 	maps.Copy(v.Titles, r.Titles)
 	maps.DeleteFunc(v.Titles, func(_ string, e Entry) bool {
-		if side.has(e.After) && !e.Known && (e.Last == nil || timeMs-e.SeenMs > soughtForMs) {
+		if side.has(e.After) && !e.Known && (e.Last == nil || timeMs-e.SeenMs > e.Last.soughtForMs()) {
 			return timeMs-e.SeenMs > ownKeptForMs
 		}
 		return timeMs-e.SeenMs > foreignKeptForMs
@@ -72,6 +72,7 @@ func (r Register) Review(side *Side, doubt Doubt, timeMs int64, tracks []api.Tra
 		v.markFound(tracks[i].Was...)
 	}
 	v.noteNamesakes(r.Namesakes, notices)
+	v.noteUntitled(r.Untitled)
 	v.keepHeirs(r.Heirs)
 	v.takeRenamings(append(renamings, v.seek(r.Sought, notices, tracks)...), tracks)
 	return v.Register, Notice{
