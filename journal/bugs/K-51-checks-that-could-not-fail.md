@@ -13,7 +13,7 @@
 **Tests.** Three planted breaks in `TestEachPlantedOmissionIsCaught`, and `TestFinalsMaySayUnheardOnlyFromAnOutageOnAndNotForGood`.
 
 **What then failed.** A few simulated runs break each new row ([counts](../promise-runs.md)). They fail `coastpic check` and `coastpic faults`.
-`TestDrawnFaultsBreakNoPromise` only shows them, and each has a marked test: K-12's and [S-230's](S-230-open.md).
+`TestDrawnFaultsBreakNoPromise` only shows them, and each has a marked test: K-12's and [S-230's](S-230-overruled-quarantine.md).
 In K-12's seed 71031, a vessel with one source leaves the finals at a quarantine of 4 s, and returns only 12 s after the release.
 
 **Still excused:** `clock_doubt_ms`, a quarantined site's labels, and the finals after an upgrade, which are not recomputed.

@@ -10,4 +10,4 @@
 
 **Test.** `TestBordersHideNoShipAmongHulls`. On three real nodes the same reports now leave no gap.
 
-**Cost.** An id changes when its holder drops a vessel for even a second. `was` links the two. Live pictures can still have a gap: [S-242](S-242-open.md).
+**Cost.** An id changes when its holder drops a vessel for even a second. `was` links the two. Live pictures can still have a gap: [S-242](S-242-missing-among-hulls.md).

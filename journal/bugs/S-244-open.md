@@ -12,4 +12,26 @@ Seed 16 of `TestCallsAndActsOutlastAStorm` is alike: two overtaking sectors both
 
 **Tried.** [Four rounds of fixes](../unclaimed-vessels.md), from 35 straits of 40.
 
-**Test.** `TestABorderChangesNothingForADarkVesselThatIsLostTwice`, marked.
+## The fifth round
+
+By then 16 of those seeds failed. We traced most of them.
+
+| cause | fix |
+| --- | --- |
+| A vessel changed hands while it coasted, and each watch forgot it | The sector that held it when it was last measured misses it. At a division, that goes by where it was |
+| Word that a vessel was found came after it had been lost again | The word has its second, and ends only an earlier loss |
+| Nobody told of the return of a vessel that both sectors had followed | A final tells of any shared id that is back |
+| The finals named an heir after the watch had lost it, or had forgotten it as fleeting | Heirs are kept for five minutes, and joined to lost vessels and candidates too |
+| After a long gap, the live and final memories gave a lapsed id different successors | Those no longer depend on the very second of the last claim. We first blamed the strands' seeds, and to change those did nothing |
+| A sector gave an id back, by a reused label, though the neighbour had found its vessel | An id that has been found is spent |
+
+A track 1.9 km over the border now also keeps its alerts while the neighbour is unheard.
+
+**Cost.** A ship that is lost within 3 s of changing hands can have a `lost` alert in both sectors.
+
+**Left.** About 3 in 100 fresh straits still differ: 6 of seeds 2001 to 2200, and 3 of 3001 to 3120.
+- A dark vessel that one radar sees again is shown up to 5 s later than on one sector. Each sector learns its own rate of clutter. To show what the neighbour does not believe in yet would double every newcomer within 2 km.
+- A dark vessel that crossed in an outage, and is lost again within seconds, leaves its note behind.
+- A sector that was down alone raises no `lost` for a ship that vanishes just as it returns.
+
+**Tests.** `TestABorderChangesNothingForAVesselThatIsLostTwice`. `TestABorderPutsOffNoDarkVesselsReturn` is marked.

@@ -42,3 +42,6 @@ The fault run that followed had four changes of id without `was`. Three were [S-
 A run of seed 3131 had two more. We replayed one: a sector that had been frozen gave way as soon as it heard its neighbour, whose `was` had the id 3 s later. To wait for that would only show the vessel twice for those seconds.
 
 **Second reader.** The checker's *an accepted broadcast is shown* now excuses a second only if the broadcast lay in another sector, and one of the two had no majority then or within a second. That is within the contract's "what a neighbour's mail has brought in time". It allows nothing for the time after the fault.
+
+**Long stalls.** A ship was sought for 30 minutes, and only within 20 km of the border. By its MMSI it is now sought anywhere in the sector, for the hour that titles are kept (`TestAShipsIDIsListedAfterALongStall`).
+That doubles the notices about lost ships. After a longer stall the id is still listed nowhere: `TestAShipsIDIsListedAfterAStallOfHours` is marked.

@@ -23,3 +23,6 @@ And two ships that share an MMSI and a receiver would leave one doubted for good
 **Limits.**
 - The past is of one site. A broadcast that falls silent at one receiver, and appears beyond the border at another that never heard it, is a newcomer. So is one that comes back under another label. `TestALeapOverABorderIsDoubtedUnderAnotherLabelOrAtAnotherReceiver`, marked, shows both. Without a border, too, they are undisputed 30 s later.
 - Leaps of under 2 km, and the other doubts, are still kept by each sector in its strands, vessels and lists, and told by notices.
+
+**Tried since.** To let a past go on under another label mends that case, and breaks no test of leaps. We left it out, since two ships with one MMSI that are heard by turns would both count as having leapt.
+The other receiver's case stayed: its home has no past. The [lists of MMSIs](K-57-one-mmsi-in-two-sectors.md) flag it only while both tracks are shown.

@@ -1,4 +1,4 @@
-# W-270 A dark boat in the next sector ends a lost ship's alert (open)
+# W-270 A dark boat in the next sector ends a lost ship's alert
 
 **Found by** an independent test of the fix of P-101, which caused it.
 
@@ -7,4 +7,6 @@ The `lost` alert ends, and the boat gets the note, unconfirmed. On one sector th
 
 **Cause.** `heirsOf` in `sector/border/lost.go` takes such a match for 30 minutes, and `hearOfAlerts` drops `Maybe` from what was found.
 
-**Not tried:** bounding both by `longestShadowMs` when the match is only by motion. `TestADarkBoatOverTheBorderEndsNoSearchAfterFiveMinutes` is marked.
+**Fix.** A match by motion alone makes an heir for only the five minutes that the watch allows. Later the boat only lists the id in `maybe_was`. It costs nothing.
+
+**Test.** `TestADarkBoatOverTheBorderEndsNoSearchAfterFiveMinutes` compares the alerts and notes of six such ferries with those of one sector.

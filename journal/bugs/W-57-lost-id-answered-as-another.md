@@ -10,6 +10,7 @@ Those runs were not repeated. An outage of 115 s in `harbour` had three such tra
 **Fix.** Of two established vessels, one that ends in the other's track unmeasured, or while that is `reacquired`, counts as lost, unless an operator merged them.
 An answer that rests on a guess or an unproven gap says `unconfirmed`, and so does the note.
 
-**Left.** The picture still lists such an id in the neighbour's `was`, for a minute. `TestAVesselThatTheWatchHasLostIsNotInItsNeighboursWas`, marked, shows that.
+**The picture** still listed such an id in the neighbour's `was`, for a minute. Now, if two ids went into a gap together and one track comes out, the other is in its `maybe_was`.
+The cost is that two tracks of one vessel which join across a gap are linked only so. `TestAVesselThatTheWatchHasLostIsNotInItsNeighboursWas` shows it. Tracks that run together as they coast still say `was` until they end.
 
 **Tests.** `TestAVesselWhoseTrackRunsIntoAnothersUnmeasuredIsLost` and `TestAVesselThatIsKnownAgainOnlyByItsMotionIsUnconfirmed`.

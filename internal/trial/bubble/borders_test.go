@@ -8,6 +8,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/virtual"
@@ -104,5 +105,15 @@ func TestARollingUpgradeMissesNoMailThatIsStillToGoAsTheRulesEnd(t *testing.T) {
 		}
 		time.Sleep(20 * time.Second)
 		checkNoMailMissed(t, c, 2)
+	})
+}
+
+func TestAnOutageThatSpansADivisionMissesNoMail(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "S-332")
+	bubble.Test(t, func(t *testing.T) {
+		c := blackOutADivision(t)
+		time.Sleep(40 * time.Second)
+		checkNoMailMissed(t, c, 3)
 	})
 }

@@ -1,0 +1,14 @@
+# K-15 Some ids end, and no `was` lists them (partly open)
+
+**Found by** fault runs: three in the upgrade from c3c00e42, and one of revision 0 as an outage ended. We did not run that upgrade again.
+
+**How it showed.** We looked for such ids in 120 random straits with a border. About 50 had one, many with no fault. Those that we traced were the second tracks of vessels that were shown twice, with `border`.
+
+**Cause.** A sector told which of its ids had ended in a neighbour's track only if they had titles. It also shows untitled ones on its border.
+
+**Fix.** It keeps those for a minute, and tells of them too. No final of the 120 straits now has such an id; there were 14. It costs a small map in each register.
+
+**Test.** `TestAnIDThatAFinalShowedWithoutATitleIsListedInWas`, and every seed of `TestABorderChangesNoVesselLinkNoteOrAlert`.
+
+**Left.** Ids that only live steps showed: 42 in those straits. Notices come from finals, which must not depend on live steps. To tell of every untitled id near the border instead would push real ones out of the three places in `was`.
+`TestAnIDThatOnlyLiveStepsShowedAtABorderIsListedInWas` is marked.
