@@ -297,7 +297,7 @@ func (s *Sector) noteMissed(mail *Mail) {
 			dueMs := notice.TimeMs + border.NoticeDueAfterMs
 			released := dueMs <= max(s.post.ReleasedMs, mail.Watermark.ReleasedMs) // the next final reads it
 			if notice.TimeMs > n.NoticesMs && !released && dueMs <= s.lastReaderMs() && notice.ChangesFinals() && s.side.IsNear(n.Within) {
-				n.UnreadMs = max(n.UnreadMs, dueMs)
+				n.MissedMs = max(n.MissedMs, dueMs)
 			}
 		}
 		if slices.ContainsFunc(mail.Standings, s.isTooLate) {

@@ -109,11 +109,12 @@ func (s *Sector) settleOldest() {
 	for i := range p.Neighbours {
 		n := &p.Neighbours[i]
 		n.ReadMs = min(n.NoticesMs, timeMs-border.NoticeDueAfterMs)
-		if !n.covers(timeMs) || timeMs <= max(n.MissedMs, n.UnreadMs) {
+		if !n.covers(timeMs) || timeMs <= n.MissedMs {
 			n.LackedMs = timeMs
 		}
-		if input.add(n, timeMs); endsSkip {
-			p.skipLack.add(n, p.skipped.AfterMs+1000)
+		taint := border.Taint{LackedMs: max(n.LackedMs, n.UnsureMs), MissedMs: max(n.MissedMs, n.MisledMs)}
+		if input.add(n.ID, taint, timeMs); endsSkip {
+			p.skipLack.add(n.ID, taint, p.skipped.AfterMs+1000)
 		}
 		if n.hasUnsettledTitles(timeMs) {
 			input.doubt = input.doubt.With(s.side, n.Within)
@@ -122,12 +123,10 @@ func (s *Sector) settleOldest() {
 }
 
 // add takes what a final has from one neighbour. It rests on all the reports that its memory still has, and so lacks a missed
-// one for as long as that. Notices repeat what still holds, so a missed or misled one hides no vessel for long. What any memory
-// has made of either, such as ids, differs for good: MissedMs says so.
-func (l *lack) add(n *neighbour, finalMs int64) {
-	taint := border.Taint{LackedMs: max(n.LackedMs, n.UnsureMs), MissedMs: max(n.MissedMs, n.UnreadMs, n.MisledMs)}
-	if taint.LackedMs != 0 && finalMs <= taint.LackedMs+titlesMendWithinMs || n.MissedMs != 0 && finalMs <= n.MissedMs+tracking.ForgetAfterMs {
-		l.unheard = append(l.unheard, n.ID)
+// one for as long as that. What the memory has made of them, such as ids, differs for good: MissedMs says so.
+func (l *lack) add(neighbour string, taint border.Taint, finalMs int64) {
+	if taint.LackedMs != 0 && finalMs <= taint.LackedMs+titlesMendWithinMs || taint.MissedMs != 0 && finalMs <= taint.MissedMs+tracking.ForgetAfterMs {
+		l.unheard = append(l.unheard, neighbour)
 	}
 	l.Taint = l.With(taint)
 }

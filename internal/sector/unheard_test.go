@@ -100,37 +100,26 @@ func TestLateMailLeavesFinalsUnheardOnlyIfItCanHaveChangedThem(t *testing.T) {
 	lifted := quarantine(15)
 	lifted.Standings[0].Changes = append(lifted.Standings[0].Changes, sector.StandingChange{Standing: sector.Admitted, EffectMs: milliseconds(15)})
 	for name, c := range map[string]struct {
-		from            string
-		late            sector.Mail
-		missed, unheard bool
+		from    string
+		late    sector.Mail
+		matters bool
 	}{
-		"the next sector's notice":          {"s2", notice("s2"), true, false},
-		"a far sector's notice":             {"s3", notice("s3"), false, false},
-		"a quarantine of final seconds":     {"s2", quarantine(15), true, true},
-		"a quarantine of an open second":    {"s2", quarantine(25), false, false},
-		"a quarantine that is lifted again": {"s2", lifted, false, false},
+		"the next sector's notice":          {"s2", notice("s2"), true},
+		"a far sector's notice":             {"s3", notice("s3"), false},
+		"a quarantine of final seconds":     {"s2", quarantine(15), true},
+		"a quarantine of an open second":    {"s2", quarantine(25), false},
+		"a quarantine that is lifted again": {"s2", lifted, false},
 	} {
-		if got := finalAfter(c.from, c.late); (got.Unheard != nil) != c.unheard || (got.MissedMs != 0) != c.missed {
+		if got := finalAfter(c.from, c.late); (got.Unheard != nil) != c.matters || (got.MissedMs != 0) != c.matters {
 			t.Errorf("after %s, a final lacks %v, and has missed %d", name, got.Unheard, got.MissedMs)
 		}
 	}
 }
 
-// stallTheEastsMail has the west miss the east's reports of a vessel on their border. The east gets all its mail.
-func stallTheEastsMail() *pair {
-	return sailWithStalls("1,e=-300,ve=5", [2]float64{}, 140, stall{0, 30, 70})
-}
-
-func TestASectorThatMissedNoReportSoonHearsAllAgain(t *testing.T) {
-	p := stallTheEastsMail()
-	if west, east := p.finalAt(0, 85), p.finalAt(1, 85); west.Unheard == nil || east.Unheard != nil || west.MissedMs == 0 || east.MissedMs == 0 {
-		t.Errorf("the west lacks %v since %d, and the east %v since %d", west.Unheard, west.MissedMs, east.Unheard, east.MissedMs)
-	}
-}
-
+// The west misses the east's reports of a vessel on their border.
 func TestUnheardEndsOnceNewerReportsHaveReplacedTheMissedOnes(t *testing.T) {
 	known.Bug(t, "K-11")
-	if west := stallTheEastsMail().finalAt(0, 125); west.Unheard != nil {
+	if west := sailWithStalls("1,e=-300,ve=5", [2]float64{}, 140, stall{0, 30, 70}).finalAt(0, 125); west.Unheard != nil {
 		t.Errorf("a minute later, the west still lacks %v", west.Unheard)
 	}
 }

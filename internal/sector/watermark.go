@@ -61,9 +61,8 @@ type neighbour struct {
 	DividedMs int64
 	// HeardMs is the log's clock at its newest watermark.
 	HeardMs int64
-	// LackedMs is the newest final that went without its mail, and MissedMs the newest that is known to have missed a report or a
-	// standing. UnreadMs is the same for a notice.
-	LackedMs, MissedMs, UnreadMs int64
+	// LackedMs is the newest final that went without its mail, and MissedMs the newest in which that is known to have mattered.
+	LackedMs, MissedMs int64
 	// UnsureMs and MisledMs are the newest LackedMs and MissedMs of its notices, if it is near.
 	UnsureMs, MisledMs int64
 }
@@ -151,12 +150,12 @@ func (s *Sector) readWatermark(w *Watermark) {
 		if w.RestsOnMs != 0 || w.Letters.ThroughMs >= n.LettersMs {
 			n.RestsOnMs = w.RestsOnMs
 		}
-		releasedMs := max(s.post.ReleasedMs, w.ReleasedMs)
-		if lostMs := advance(&n.LettersMs, w.Letters); lostMs > releasedMs {
-			n.MissedMs = max(n.MissedMs, lostMs)
+		lostMs := advance(&n.LettersMs, w.Letters)
+		if noticeMs := advance(&n.NoticesMs, w.Notices); s.side.IsNear(n.Within) {
+			lostMs = max(lostMs, noticeMs)
 		}
-		if lostMs := advance(&n.NoticesMs, w.Notices); lostMs > releasedMs && s.side.IsNear(n.Within) {
-			n.UnreadMs = max(n.UnreadMs, lostMs)
+		if lostMs > max(s.post.ReleasedMs, w.ReleasedMs) {
+			n.MissedMs = max(n.MissedMs, lostMs)
 		}
 		n.HeardMs, n.Awaited = s.now.ClockMs, n.Awaited || n.covers(lastFinalMs(s.now.ClockMs))
 	})

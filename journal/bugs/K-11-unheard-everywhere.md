@@ -1,12 +1,13 @@
-# K-11 Missed mail made every near sector say `unheard` for 451 s (partly open)
+# K-11 Missed mail makes every near sector say `unheard` for 451 s (open)
 
 **Found by** a fault run that struck single sectors: 657 finals of 687.
 
-**Cause.** A missed notice, and a neighbour's word that it had missed something, counted like a missed report.
+**Cause.** A missed notice, and a neighbour's word that it has missed something, count like a missed report. That counts for as long as any report is remembered.
 
-**Fix.** Only a missed report or standing keeps `unheard` for 451 s, and only in the sector that missed it. Notices repeat what holds, so the others can hide no vessel after 8 s. They still give `missed_ms`. It costs one number for each neighbour.
+**Tried, and undone.** Only a missed report or standing kept `unheard` for 451 s, and only in the sector that missed it. The others gave `missed_ms` alone after 8 s.
+`TestEveryFinalThatAnOutageOfOneSectorChangesSaysUnheard` then failed: five finals differed from `fuse` without `unheard`. So that flag is not needless, and to drop it would only weaken it.
 
-**Test.** `TestASectorThatMissedNoReportSoonHearsAllAgain`. `TestLateMailLeavesFinalsUnheardOnlyIfItCanHaveChangedThem` demanded `unheard` 30 s after a late notice. It now demands `missed_ms` without it.
+**Considered.** To end it once newer reports have replaced the missed ones, a sector would have to keep each missed label. It never sees those of mail that was given up.
+That finals differ for good [cannot be mended](../waiting-for-mail.md).
 
-**Left.** The sector that did miss reports says so even when newer ones have replaced them all. To end that sooner it would have to keep each missed label, and it never sees those of mail that was given up.
-`TestUnheardEndsOnceNewerReportsHaveReplacedTheMissedOnes` is marked. That finals differ for good [cannot be mended](../waiting-for-mail.md).
+**Test.** `TestUnheardEndsOnceNewerReportsHaveReplacedTheMissedOnes`, marked.
