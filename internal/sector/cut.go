@@ -36,6 +36,7 @@ type Cut struct {
 	merged  alerts.Merged
 	watch   func() watched // nil but for the revision 0 of a live step's own second
 	after   *state         // nil but for a final
+	input   *finalInput    // likewise
 	supply  func(*Sector)  // nil but for the final that ends a round
 	missed  bool           // see missedAfterMs
 
@@ -81,7 +82,7 @@ func (s *Sector) finalCut() *Cut {
 		c.supply = s.openShortcuts()
 	}
 	c.tracks, c.border, c.after, c.callers = s.final.tracks, s.final.border, s.state(), s.final.callers
-	if s.Overtakes() && !s.FinalsOnly {
+	if c.input = s.final.input; s.Overtakes() && !s.FinalsOnly {
 		c.after = s.lighten(c.after, c.TimeMs)
 	}
 	if s.live.hurried {

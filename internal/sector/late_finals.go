@@ -3,8 +3,10 @@ package sector
 import (
 	"bytes"
 	"sync"
+	"sync/atomic"
 
 	"coastpic/internal/tracking"
+	"coastpic/internal/tracking/parked"
 )
 
 // A final holds the live memory and the watch's, for its snapshot and its notice. After an outage a minute of overtaken finals can
@@ -14,13 +16,15 @@ import (
 type packedMemory struct {
 	at     position
 	liveMs int64
-	data   func() []byte
+	data   func() *parked.Slice[byte]
+	made   *atomic.Pointer[parked.Slice[byte]] // the same, once the live step has run
 }
 
 // lighten returns what an overtaken final keeps of its state. Only one that ends a round has a snapshot.
 func (s *Sector) lighten(whole *state, finalMs int64) *state {
 	if endsRound(finalMs) {
 		whole.live = s.packLive()
+		whole.packedLive = s.packed.made
 		return whole
 	}
 	step := s.watch.step
@@ -34,13 +38,15 @@ func (s *Sector) lighten(whole *state, finalMs int64) *state {
 
 func (s *Sector) packLive() func() *tracking.Memory {
 	if memory := s.live.memory; s.packed.at != s.now || s.packed.liveMs != s.live.timeMs {
-		data := link(func() (data []byte) {
+		made := new(atomic.Pointer[parked.Slice[byte]])
+		data := link(func() *parked.Slice[byte] {
 			if memory() != nil {
-				data, _ = memory().MarshalBinary() // it cannot fail
+				data, _ := memory().MarshalBinary()      // it cannot fail
+				made.Store(parked.Of(bytes.Clone(data))) // which has room to spare
 			}
-			return bytes.Clone(data) // which has room to spare
+			return made.Load()
 		})
-		s.packed, s.live.memory = packedMemory{s.now, s.live.timeMs, data}, sync.OnceValue(func() *tracking.Memory {
+		s.packed, s.live.memory = packedMemory{s.now, s.live.timeMs, data, made}, sync.OnceValue(func() *tracking.Memory {
 			data()
 			return memory()
 		})
@@ -51,7 +57,7 @@ func (s *Sector) packLive() func() *tracking.Memory {
 			return nil
 		}
 		memory := new(tracking.Memory)
-		if err := memory.UnmarshalBinary(data()); err != nil {
+		if err := memory.UnmarshalBinary(data().Get()); err != nil {
 			panic(err)
 		}
 		return memory

@@ -2,6 +2,7 @@ package sector_test
 
 import (
 	"fmt"
+	"log/slog"
 	"runtime"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
+	"coastpic/internal/cluster/spill"
 	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
@@ -53,9 +55,14 @@ func TestOnlyTheOvertakenFinalsThatEndRoundsKeepTheWatchsMemory(t *testing.T) {
 }
 
 func TestOvertakenFinalsDoNotDoubleASectorsMemory(t *testing.T) {
-	known.Bug(t, "K-24")
 	heapAfter := func(seconds int) uint64 {
 		s, late := overtakeFor(seconds, 500, func(*sector.Cut) {})
+		folder := spill.In(t.TempDir(), slog.Default())
+		for _, final := range late {
+			if err := final.Baggage().Park(folder.Put); err != nil { // as a replica does
+				t.Fatal(err)
+			}
+		}
 		var stats runtime.MemStats
 		runtime.GC()
 		runtime.ReadMemStats(&stats)

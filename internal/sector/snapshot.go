@@ -8,11 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
+	"coastpic/internal/tracking/parked"
 )
 
 // Snapshot is a sector just after a final. It is the only state that is saved. The ledger and the open seconds' reports are
@@ -108,6 +110,7 @@ type state struct {
 	lasting            Lasting // without them
 	overtaking         overtaking
 	final, sound, live func() *tracking.Memory
+	packedLive         *atomic.Pointer[parked.Slice[byte]] // if live decodes that
 	branches           []branch
 	watch              func() watched
 	veterans           func() Veterans

@@ -26,6 +26,7 @@ type finalStep struct {
 	tracks  func() []api.Track // the neighbours' too
 	border  func() reviewed
 	sound   func() *tracking.Memory // the newest whose step did not panic
+	input   *finalInput
 	lack    *lack
 	callers *callers
 }
@@ -111,7 +112,7 @@ func (s *Sector) stepFinal(timeMs int64) {
 		s.final.heardMs = max(s.final.heardMs, b.TimeMs)
 	}
 	input := &finalInput{Second: second, heardMs: s.final.heardMs, lack: new(lack), callers: new(s.watch.Callers)}
-	s.final.callers = input.callers
+	s.final.input, s.final.callers = input, input.callers
 	if s.final.lack = input.lack; s.await(input) || !s.final.silent() {
 		step := link(func() *tracking.Step {
 			if isSilent(timeMs, input.heardMs) {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"coastpic/api"
+	"coastpic/internal/tracking/parked"
 )
 
 // Batch is accepted reports of one site at one time, in order of key. It is never changed once made.
@@ -17,14 +18,14 @@ type Batch struct {
 	TimeMs int64
 	Keys   []Key
 
-	readings   []Reading
+	readings   *parked.Slice[Reading]
 	longLabels []string        // beside the keys, but only as far as the last report that needs it
 	letters    strings.Builder // of the long labels
 	// directory is as it stood after the last report was added.
 	directory []*api.Particulars
 }
 
-// Reading is the numbers of a report.
+// Reading is the numbers of a report. It must hold no pointer, since it can be parked.
 type Reading struct {
 	api.State
 	Existence  float64
@@ -37,7 +38,7 @@ type Reading struct {
 
 // NewBatch returns an empty batch with room for some reports.
 func NewBatch(site int, timeMs int64, room int) *Batch {
-	return &Batch{Site: site, TimeMs: timeMs, Keys: make([]Key, 0, room), readings: make([]Reading, 0, room)}
+	return &Batch{Site: site, TimeMs: timeMs, Keys: make([]Key, 0, room), readings: parked.Of(make([]Reading, 0, room))}
 }
 
 // Add appends a report whose key is greater than any so far. All of a batch's reports need the same directory.
@@ -45,14 +46,20 @@ func (b *Batch) Add(key Key, report *api.Report, directory *Directory) {
 	if key.hashed() {
 		b.addLongLabel(report.Label)
 	}
-	b.Keys, b.readings = append(b.Keys, key), slices.Grow(b.readings, 1)[:len(b.readings)+1]
-	reading := &b.readings[len(b.readings)-1]
+	var reading Reading
 	reading.State, reading.Existence, reading.MMSI = report.State, report.Existence, report.MMSI
 	reading.HeadingDeg, reading.Status, reading.SeenMs = report.HeadingDeg, report.Status, report.SeenMs
 	if reading.entry = directory.enter(report); reading.entry > 0 {
 		b.directory = directory.entries
 	}
+	b.Keys = append(b.Keys, key)
+	b.readings.Append(reading)
 }
+
+// Bulk returns the part of a batch that can wait outside the heap.
+func (b *Batch) Bulk() *parked.Slice[Reading] { return b.readings }
+
+func (b *Batch) reading(k int) *Reading { return &b.readings.Get()[k] }
 
 func (b *Batch) addLongLabel(label string) {
 	if b.longLabels == nil {
@@ -84,7 +91,7 @@ func (b *Batch) particularsOf(r *Reading) *api.Particulars {
 func (b *Batch) States() iter.Seq2[Key, *api.State] {
 	return func(yield func(Key, *api.State) bool) {
 		for k, key := range b.Keys {
-			if !yield(key, &b.readings[k].State) {
+			if !yield(key, &b.reading(k).State) {
 				return
 			}
 		}
@@ -93,16 +100,17 @@ func (b *Batch) States() iter.Seq2[Key, *api.State] {
 
 // Part returns a batch with only some of the reports, and the keys of the rest.
 func (b *Batch) Part(wanted func(*api.State) bool) (part *Batch, rest []Key) {
-	part = &Batch{Site: b.Site, TimeMs: b.TimeMs, directory: b.directory}
+	part = &Batch{Site: b.Site, TimeMs: b.TimeMs, readings: parked.Of[Reading](nil), directory: b.directory}
 	for k, key := range b.Keys {
-		if !wanted(&b.readings[k].State) {
+		if !wanted(&b.reading(k).State) {
 			rest = append(rest, key)
 			continue
 		}
 		if key.hashed() {
 			part.longLabels = append(padded(part.longLabels, len(part.Keys)), b.longLabels[k])
 		}
-		part.Keys, part.readings = append(part.Keys, key), append(part.readings, b.readings[k])
+		part.Keys = append(part.Keys, key)
+		part.readings.Append(*b.reading(k))
 	}
 	return part, rest
 }
@@ -113,7 +121,7 @@ func (b *Batch) Report(key Key) (api.Report, bool) {
 	if !found {
 		return api.Report{}, false
 	}
-	return b.readings[k].report(key.label(b.longLabel(k)), b.particularsOf(&b.readings[k])), true
+	return b.reading(k).report(key.label(b.longLabel(k)), b.particularsOf(b.reading(k))), true
 }
 
 func (r *Reading) report(label string, particulars *api.Particulars) api.Report {

@@ -19,7 +19,7 @@ type heard struct {
 	overtaken           bool
 }
 
-func (h *heard) reading() *Reading { return &h.batch.readings[h.at] }
+func (h *heard) reading() *Reading { return h.batch.reading(int(h.at)) }
 
 // firstAfter returns the time of the oldest of those reports that is known to be after a time. The newest is.
 func (h *heard) firstAfter(timeMs int64) int64 {

@@ -283,7 +283,7 @@ func (s *instant) plainPlaces(site int32) []int32 {
 }
 
 func (in *input) takeFrom(b *Batch, at int) {
-	in.report, in.batch, in.longLabel, in.timeMs = &b.readings[at], b, b.longLabel(at), b.TimeMs
+	in.report, in.batch, in.longLabel, in.timeMs = b.reading(at), b, b.longLabel(at), b.TimeMs
 }
 
 // lookUp gives an input the newest report with its key, and reports whether there is one.

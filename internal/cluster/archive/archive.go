@@ -29,6 +29,7 @@ import (
 	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
 	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/parked"
 )
 
 const (
@@ -71,6 +72,7 @@ type Config struct {
 	Log             Log
 	Logger          *slog.Logger
 	Queue           *deadline.Queue // optional
+	Spill           parked.Store    // optional
 
 	// Gateway means that the node holds no logs. It is not restored with the rest, so it must remember no division.
 	Gateway bool

@@ -8,7 +8,9 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
+	"coastpic/internal/cluster/spill"
 	"coastpic/internal/sector"
+	"coastpic/internal/tracking/parked"
 )
 
 // A cut pins its reports and its picture, which for a coast are 50 MB a second. All that history needs of it is
@@ -31,8 +33,8 @@ type proof struct {
 	borrowed   bool           // from a bookmark
 	tracks     *shown.Picture // nil if its step panicked
 	digest     *shelf.Digest
-	checkpoint []byte       // the writer compresses it, unless it takes a peer's stretch
-	bookmark   *dueBookmark // if one is to be saved after it
+	checkpoint *parked.Slice[byte] // the writer compresses it, unless it takes a peer's stretch
+	bookmark   *dueBookmark        // if one is to be saved after it
 }
 
 func newProof(cut *sector.Cut, last bool) *proof {
@@ -53,13 +55,21 @@ func (a *Archive) fill(p *proof, cut *sector.Cut) *proof {
 	if cut.Resumable() && cut.TimeMs%stretchMs == closingFinalMs {
 		defer a.packing.await()()
 		if p.last {
-			p.checkpoint = cut.LastSnapshot().Bytes()
+			p.checkpoint = parked.Of(cut.LastSnapshot().Bytes())
 		} else {
-			p.checkpoint = cut.Snapshot().Bytes()
+			p.checkpoint = parked.Of(cut.Snapshot().Bytes())
 		}
+		a.parkCheckpoint(p)
 	}
 	close(p.done)
 	return p
+}
+
+// parkCheckpoint keeps one out of the heap if the writer has earlier stretches to close first. It may be minutes behind.
+func (a *Archive) parkCheckpoint(p *proof) {
+	if a.config.Spill != nil && p.checkpoint.Bytes() >= spill.WorthBytes && p.cutMs > a.recent.sealedThroughMs()+stretchMs {
+		_ = p.checkpoint.Park(a.config.Spill) // or it stays where it is
+	}
 }
 
 func (a *Archive) keepTracks(cut *sector.Cut) *shown.Picture {

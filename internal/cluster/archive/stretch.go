@@ -133,7 +133,7 @@ func (w *writer) addProof(ctx context.Context, p *proof) {
 	}
 	if p.checkpoint != nil {
 		w.encodeMore(ctx)
-		w.open.checkpoints = append(w.open.checkpoints, shelf.NewCheckpoint(p.digest.TimeMs, p.checkpoint))
+		w.open.checkpoints = append(w.open.checkpoints, shelf.NewCheckpoint(p.digest.TimeMs, p.checkpoint.Get()))
 		p.checkpoint = nil
 	}
 }

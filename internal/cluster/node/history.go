@@ -20,6 +20,7 @@ func (n *node) historyConfig(ctx context.Context) archive.Config {
 		Log: n.sectorLogs(), Queue: n.cores, Logger: n.logger, Node: n.config.Name, Bus: n.log.Conn(), Peers: n.logPeers, Replicas: n.replicasOf,
 		RepairBytesPerS: float64(n.config.RepairRate),
 		SpareDir:        n.config.LogDir(),
+		Spill:           n.spill.Put,
 		Gateway:         n.config.isGateway(),
 		Cluster:         n.log.Cluster,
 		StartAgain:      func(why string) { n.startAgain(ctx, why) },

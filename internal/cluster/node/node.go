@@ -27,6 +27,7 @@ import (
 	"coastpic/internal/cluster/mirror"
 	"coastpic/internal/cluster/process"
 	"coastpic/internal/cluster/replica"
+	"coastpic/internal/cluster/spill"
 	"coastpic/internal/cluster/watch"
 	"coastpic/internal/coast"
 	"coastpic/internal/migrate"
@@ -46,6 +47,7 @@ type node struct {
 	restored  bool // it started with a backup's copy of the directory
 
 	cores     *deadline.Queue
+	spill     *spill.Folder
 	log       *log.Log
 	ledger    *credential.Ledger
 	directory *mirror.Mirror
@@ -159,6 +161,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 func (n *node) assemble(ctx context.Context) (err error) {
 	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), n.readyGauge())
 	n.cores = deadline.NewQueue(parallel.Cores)
+	n.spill = spill.In(n.config.DataDir, n.logger)
 	n.peers = &peersInTurn{next: peerTransport(n.host, n.authority)}
 	n.book = logbook.New(n.config.Name, n.log, n.logger)
 	if err := errors.Join(n.directory.Join(n.log), logbook.Offer(ctx, n.log, n.config.Name)); err != nil {
@@ -168,7 +171,7 @@ func (n *node) assemble(ctx context.Context) (err error) {
 	n.registry.MustRegister(n.history.Metrics(), n.expiryGauge(), n.ledger.Expiries())
 	n.replicas = replica.NewSet(replica.Config{
 		Node: n.config.Name, Rules: n.rules(), Earlier: n.earlier(), Atlas: n.history, Log: n.sectorLogs(), Show: show{n}, Queue: n.cores, Metrics: n.registry, Logger: n.logger,
-		HearForks: n.history.HearForks, InStorm: func() bool { return n.gateway.InStorm() },
+		HearForks: n.history.HearForks, InStorm: func() bool { return n.gateway.InStorm() }, Spill: n.spill.Put,
 		Memory: func(index int) replica.Memory { return n.history.Sector(index) }, Shaped: n.shape.settled, Directory: n.directory, Sites: &n.siteList,
 	})
 	n.registry.MustRegister(n.suspectGauges())

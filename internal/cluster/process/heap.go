@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"time"
 )
 
@@ -28,14 +29,26 @@ const (
 	shortFor                                     = time.Minute
 )
 
+// A snapshot or a leap needs half a gigabyte for a moment, and a collection counts all of that as alive. Such a peak earns no room:
+// the whole process keeps to a ceiling, which rises only with what has stayed alive.
+const (
+	ceilingPercent, ceilingOverLastingPercent = 215, 145
+	lastingFor                                = 15 * time.Second
+)
+
 // PaceCollector holds the heap near a budget until ctx ends, unless GOGC or GOMEMLIMIT say otherwise.
 func PaceCollector(ctx context.Context, budgetBytes int64, isShortOfCores func() bool, hoardedBytes func() int) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
 	live, inForce, p := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, mostRoomPercent, pacer{budgetBytes: budgetBytes}
+	var ceilingInForce int64
 	for ticks := time.Tick(100 * time.Millisecond); ctx.Err() == nil; <-ticks {
 		metrics.Read(live)
+		if ceiling := p.ceiling(time.Now(), int64(live[0].Value.Uint64())); ceiling != ceilingInForce {
+			debug.SetMemoryLimit(ceiling)
+			ceilingInForce = ceiling
+		}
 		if percent := p.percent(time.Now(), int64(live[0].Value.Uint64()), int64(hoardedBytes()), isShortOfCores()); percent != inForce {
 			debug.SetGCPercent(percent)
 			inForce = percent
@@ -46,6 +59,18 @@ func PaceCollector(ctx context.Context, budgetBytes int64, isShortOfCores func()
 type pacer struct {
 	budgetBytes int64
 	shortUntil  time.Time
+	lows        []heapSample // of the last while: each is less than all after it
+}
+
+type heapSample struct {
+	at        time.Time
+	liveBytes int64
+}
+
+func (p *pacer) ceiling(now time.Time, liveBytes int64) int64 {
+	p.lows = slices.DeleteFunc(p.lows, func(s heapSample) bool { return s.liveBytes >= liveBytes || now.Sub(s.at) > lastingFor })
+	p.lows = append(p.lows, heapSample{now, liveBytes})
+	return max(p.budgetBytes*ceilingPercent, p.lows[0].liveBytes*ceilingOverLastingPercent) / 100
 }
 
 // percent returns the room for garbage. What one client hoards earns none, or it would take twice what it is allowed.

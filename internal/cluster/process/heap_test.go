@@ -35,3 +35,12 @@ func TestANodeThatIsShortOfCoresKeepsItsLargerBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyWhatStaysAliveRaisesTheCeiling(t *testing.T) {
+	p, began := pacer{budgetBytes: 1000}, time.Now()
+	for _, c := range []struct{ second, live, want int64 }{{0, 1000, 2150}, {1, 2000, 2150}, {14, 2000, 2150}, {16, 4000, 2900}, {17, 1200, 2150}} {
+		if got := p.ceiling(began.Add(time.Duration(c.second)*time.Second), c.live); got != c.want {
+			t.Errorf("%+v: the ceiling is %d", c, got)
+		}
+	}
+}

@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/sector"
+	"coastpic/internal/sleep"
+	"coastpic/internal/tracking/parallel"
 )
 
 var errMissed = errors.New("nothing follows a revision 0 that an outage has passed over")
@@ -43,15 +46,29 @@ func (r *replica) compute(ctx context.Context, records <-chan []step) {
 // runStages takes steps through its stages. Each stage takes them in order, and they overlap, so a
 // replica that is behind uses all its cores. Few cuts wait between the stages, since each pins its step.
 func (r *replica) runStages(ctx context.Context, steps <-chan step) {
-	closed, advanced, shown := make(chan step), make(chan step), make(chan step)
+	begun, closed, advanced, shown := make(chan step), make(chan step), make(chan step), make(chan step)
 	concluded := make(chan step, 2) // a checkpoint takes as long as several steps
 	var stages sync.WaitGroup
-	stages.Go(func() { r.relay(ctx, steps, r.track(true), closed) })
-	stages.Go(func() { r.relay(ctx, closed, r.track(false), advanced) })
-	stages.Go(func() { r.relay(ctx, advanced, r.show, shown) })
-	stages.Go(func() { r.relay(ctx, shown, r.conclude, concluded) })
-	stages.Go(func() { r.relay(ctx, concluded, r.keep, nil) })
+	var underWay atomic.Int64
+	stages.Go(func() { r.letIn(ctx, &underWay, steps, begun) })
+	stages.Go(func() { r.relay(ctx, &underWay, begun, r.track(true), closed) })
+	stages.Go(func() { r.relay(ctx, &underWay, closed, r.track(false), advanced) })
+	stages.Go(func() { r.relay(ctx, &underWay, advanced, r.show, shown) })
+	stages.Go(func() { r.relay(ctx, &underWay, shown, r.conclude, concluded) })
+	stages.Go(func() { r.relay(ctx, &underWay, concluded, r.keep, nil) })
 	stages.Wait()
+}
+
+// letIn keeps a backlog from filling every stage. More steps than cores would be no quicker, and each holds 100 MB of a coast.
+func (r *replica) letIn(ctx context.Context, underWay *atomic.Int64, steps <-chan step, begun chan<- step) {
+	most := int64(max(2, parallel.Cores))
+	for s := take(ctx, steps); s != nil; s = take(ctx, steps) {
+		for underWay.Load() >= most && (isOvertaken(s[0]) || r.stepsBehind()) && sleep.For(ctx, backlogEvery) {
+			continue
+		}
+		underWay.Add(1)
+		_ = give(ctx, begun, s)
+	}
 }
 
 func (r *replica) deal(ctx context.Context, records <-chan []step, inOrder chan<- step, overtaken chan<- []step) {
@@ -83,13 +100,15 @@ func (r *replica) deal(ctx context.Context, records <-chan []step, inOrder chan<
 }
 
 // relay is one stage. A step goes no further if its work fails.
-func (r *replica) relay(ctx context.Context, in <-chan step, work func(context.Context, step) error, out chan<- step) {
+func (r *replica) relay(ctx context.Context, underWay *atomic.Int64, in <-chan step, work func(context.Context, step) error, out chan<- step) {
 	for ctx.Err() == nil {
 		select {
 		case s := <-in:
 			if s[0].DueMs() > r.leaptMs.Load() && work(ctx, s) == nil && out != nil {
 				_ = give(ctx, out, s)
-			} else if s[0].Final {
+				continue
+			}
+			if underWay.Add(-1); s[0].Final {
 				r.backlog.Add(-1)
 			} else {
 				r.liveSteps.Add(-1)
@@ -159,6 +178,7 @@ func (r *replica) keep(ctx context.Context, s step) error {
 			r.digests.add(Digest{TimeMs: cut.DueMs(), Digest: cut.Digest()})
 			r.outbox.post(cut)
 			r.final.Store(cut)
+			r.waiting.forgetThrough(cut.DueMs())
 		} else if cut.Watched() && cut.Err() == nil {
 			r.digests.add(Digest{TimeMs: cut.DueMs(), Digest: cut.LiveDigest()})
 		}

@@ -119,6 +119,7 @@ func (f *follower) apply(ctx context.Context, d decoded) error {
 	f.outbox.follow(f.state)
 	f.observeMail(outcome.Tally)
 	f.noteHurry(record)
+	f.waiting.add(outcome.Due)
 	f.noteUnpublished(outcome.Cuts, beforeMs)
 	if len(outcome.Cuts) == 0 {
 		return nil

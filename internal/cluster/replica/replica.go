@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,6 +62,7 @@ type replica struct {
 	logger *slog.Logger
 
 	outbox         outbox
+	waiting        waitingFinals
 	answers        answerWindow
 	digests        digestWindow
 	firsts, finals progress
@@ -98,6 +100,7 @@ func (r *replica) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		err := r.runOnce(ctx)
 		r.answers.forget()
+		r.waiting.forgetThrough(math.MaxInt64)
 		pause := rerunAfter
 		switch {
 		case errors.Is(err, errDissent):
@@ -141,6 +144,7 @@ func (r *replica) runOnce(ctx context.Context) error {
 	tasks.Go(func() { r.compute(ctx, f.steps) })
 	tasks.Go(func() { r.tick(ctx) })
 	tasks.Go(func() { r.leap(ctx) })
+	tasks.Go(func() { r.keepParking(ctx) })
 	tasks.Go(func() { r.rest(ctx, func() int { return len(f.steps) }) })
 	tasks.Go(func() { r.hurry(ctx) })
 	tasks.Go(func() { r.carryMail(ctx) })

@@ -18,6 +18,7 @@ import (
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
+	"coastpic/internal/tracking/parked"
 )
 
 // Show takes the pictures to their readers. No method may block.
@@ -46,9 +47,10 @@ type Config struct {
 	Show      Show
 	Queue     *deadline.Queue
 	Memory    func(index int) Memory
-	Earlier   Earlier   // optional
-	Directory Directory // optional
-	Sites     *SiteList // which that must keep up to date
+	Spill     parked.Store // optional
+	Earlier   Earlier      // optional
+	Directory Directory    // optional
+	Sites     *SiteList    // which that must keep up to date
 	Metrics   prometheus.Registerer
 	Logger    *slog.Logger
 }

@@ -1,0 +1,65 @@
+// Package parked has a slice that can wait outside the heap until it is needed. Its readers cannot tell whether it has.
+package parked
+
+import (
+	"sync/atomic"
+	"unsafe"
+)
+
+// Store keeps a copy of some bytes. The function that it returns must fill a buffer with exactly those, as often as it is called.
+type Store func(data []byte) (fetch func(into []byte), err error)
+
+// Slice is safe on any goroutine. T must hold no pointer.
+type Slice[T any] struct {
+	length int
+	held   atomic.Pointer[[]T]               // nil while it is parked
+	fetch  atomic.Pointer[func(into []byte)] // nil until it has been
+}
+
+// Of takes items that nobody else will change.
+func Of[T any](items []T) *Slice[T] {
+	s := &Slice[T]{length: len(items)}
+	s.held.Store(&items)
+	return s
+}
+
+// Append is only for a slice that has not been shared or parked yet.
+func (s *Slice[T]) Append(item T) {
+	held := s.held.Load()
+	*held, s.length = append(*held, item), s.length+1
+}
+
+// Get returns the items, which then stay in memory until they are parked again.
+func (s *Slice[T]) Get() []T {
+	if held := s.held.Load(); held != nil {
+		return *held
+	}
+	return s.load()
+}
+
+func (s *Slice[T]) load() []T {
+	items := make([]T, s.length)
+	(*s.fetch.Load())(bytesOf(items))
+	s.held.Store(&items)
+	return items
+}
+
+// Park lets go of the items, and stores them if this is the first time. If that fails, they stay.
+func (s *Slice[T]) Park(store Store) error {
+	if s.fetch.Load() == nil {
+		fetch, err := store(bytesOf(s.Get()))
+		if err != nil {
+			return err
+		}
+		s.fetch.Store(&fetch)
+	}
+	s.held.Store(nil)
+	return nil
+}
+
+// Bytes is the size of the items, wherever they are.
+func (s *Slice[T]) Bytes() int { return s.length * int(unsafe.Sizeof(*new(T))) }
+
+func bytesOf[T any](items []T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(items))), len(items)*int(unsafe.Sizeof(*new(T))))
+}
