@@ -57,13 +57,6 @@ type Lasting struct {
 	Pasts       closedPasts
 }
 
-type cache struct {
-	Final, Live           *tracking.Memory
-	FinalPanic, LivePanic string // if so, Final is the last that was sound, and Live is nil
-	Branches              []savedBranch
-	Overtaking            *savedOvertaking
-}
-
 // Resumable reports whether the cut has a Snapshot. A final has, unless it lies within a gap that one live step
 // spans, or within a hurry, or was cut while the live steps overtook. The final of the last second of a round never does.
 func (c *Cut) Resumable() bool {
@@ -79,7 +72,7 @@ func (c *Cut) Snapshot() Snapshot {
 		Live: c.after.soundLive(), LivePanic: panicOf(c.after.live), Branches: saveBranches(c.after.branches),
 		Overtaking: c.after.overtaking.save(),
 	}
-	return Snapshot{c.lasting(tracksEach).Snapshot().Lasting, encode(kept)}
+	return Snapshot{c.lasting(tracksEach).Snapshot().Lasting, kept.encode()}
 }
 
 // LastSnapshot is for the last final under some rules. It has no cache, and every track of both memories.
@@ -154,7 +147,7 @@ func Open(layout *coast.Layout, index int, snapshot Snapshot) (*Sector, error) {
 		return s, nil
 	}
 	var kept cache
-	if err := decode(snapshot.Cache, &kept); err != nil {
+	if err := kept.decode(snapshot.Cache); err != nil {
 		return nil, err
 	}
 	s.final.memory, s.final.sound = resumed(kept.Final, kept.FinalPanic), remembered(kept.Final)

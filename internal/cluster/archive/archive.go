@@ -87,6 +87,8 @@ type Config struct {
 	HasTurn func(index, turn int) bool
 	// Overwhelmed reports whether this node's replica has lately been unable to catch up by its own steps. It is optional.
 	Overwhelmed func(index int) bool
+	// StepsBehind reports whether it has a backlog of steps now. It is optional.
+	StepsBehind func(index int) bool
 	// StartAgain is called when only a new process can go on. It is optional.
 	StartAgain func(why string)
 }

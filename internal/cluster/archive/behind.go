@@ -83,6 +83,20 @@ func (h *History) givesWay() bool {
 	return delay <= max(givesWayFor, excused)
 }
 
+// awaitReplicasSteps comes before a replay, which holds a second sector. Beside a replica that is behind, it would take that
+// memory and then get no cores. Meanwhile a peer may close the stretches. It returns the one that the writer then follows.
+func (w *writer) awaitReplicasSteps(ctx context.Context, newest *shelf.Seal, sequence uint64) *shelf.Seal {
+	behind := func() bool { return w.config.StepsBehind != nil && w.config.StepsBehind(w.index) }
+	before, began := w.next, time.Now()
+	for w.next < sequence && behind() && time.Since(began) < farBehind && sleep.For(ctx, askPeersEvery) {
+		w.adopt(ctx)
+	}
+	if w.next == before {
+		return newest
+	}
+	return new(w.previous)
+}
+
 // giveWayToSteps comes before each step that the writer repeats. Those take as much of the cores as the replica's own.
 func (w *writer) giveWayToSteps(ctx context.Context) {
 	for w.config.Queue.Lateness() > 0 && w.givesWay() && sleep.For(ctx, besideSteps) {

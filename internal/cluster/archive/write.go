@@ -125,6 +125,9 @@ func (w *writer) reach(ctx context.Context, sequence uint64) error {
 	if newest = w.leaveGap(ctx, newest); w.next >= sequence {
 		return nil
 	}
+	if newest = w.awaitReplicasSteps(ctx, newest, sequence); w.next >= sequence {
+		return nil
+	}
 	replay, err := w.replayAfter(ctx, newest)
 	if err != nil {
 		return err

@@ -53,6 +53,12 @@ func (h *headway) stalled(nowMs, doneMs int64) bool {
 	return h.atMs != 0 && nowMs-h.atMs > gainWithinMs
 }
 
+// StepsBehind reports whether this node's replica of a sector has a backlog of steps.
+func (s *Set) StepsBehind(index int) bool {
+	r := s.local(index)
+	return r != nil && r.stepsBehind()
+}
+
 // Overwhelmed reports whether this node's replica of a sector has lately rested, or failed to gain on the present.
 func (s *Set) Overwhelmed(index int) bool {
 	r := s.local(index)

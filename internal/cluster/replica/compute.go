@@ -63,7 +63,7 @@ func (r *replica) runStages(ctx context.Context, steps <-chan step) {
 func (r *replica) letIn(ctx context.Context, underWay *atomic.Int64, steps <-chan step, begun chan<- step) {
 	most := int64(max(2, parallel.Cores))
 	for s := take(ctx, steps); s != nil; s = take(ctx, steps) {
-		for underWay.Load() >= most && (isOvertaken(s[0]) || r.stepsBehind()) && sleep.For(ctx, backlogEvery) {
+		for underWay.Load() >= most && s[0].DueMs() > r.leaptMs.Load() && (isOvertaken(s[0]) || r.stepsBehind()) && sleep.For(ctx, backlogEvery) {
 			continue
 		}
 		underWay.Add(1)
