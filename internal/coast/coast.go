@@ -48,8 +48,8 @@ type Site struct {
 	Tolerance   api.Tolerance `json:"tolerance,omitzero"`
 	// Ignored means that it has been removed or quarantined, and so has no part in the picture. No coast file says so.
 	Ignored bool `json:"-"`
-	// MostVessels is a receiver's limit on different vessels, if an administrator has set one. No coast file gives it.
-	MostVessels int `json:"-"`
+	// MostTracks bounds the tracks that are kept of it, if its limits call for another bound than the usual. No coast file gives it.
+	MostTracks int `json:"-"`
 }
 
 func (c Coast) check() error {

@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/alerts"
+	"coastpic/internal/coast"
 	"coastpic/internal/tracking"
 	"coastpic/internal/tracking/gaussian"
 )
@@ -17,20 +19,41 @@ import (
 // backlog is judged as it would have been had it come on time, and a repeat uses up nothing. And since no count
 // spans two seconds, a resumed sector rebuilds the counts from the records that it replays anyway.
 
-// DefaultLimits admit two scans of 12,000 tracks in a second, a marina's boats side by side, and a slow feed of an ocean's vessels.
-var DefaultLimits = api.Limits{Reports: 24_000, Crowd: 256, TextBytes: 4 << 20, Vessels: 200_000}
+// DefaultLimits admit two scans of 12,000 tracks in a second, a marina's boats side by side, and a slow feed of as many
+// vessels as four cores can show in time (journal/bugs/K-21-a-receiver-overloads-its-sector.md).
+var DefaultLimits = api.Limits{Reports: 24_000, Crowd: 256, TextBytes: 4 << 20, Vessels: 50_000}
+
+// Rules before this algorithm had a higher default. What they accepted must be accepted again in a replay.
+const formerVessels, fewerVesselsFrom = 200_000, 97
 
 // everySite stands for a site in the limits that hold for all.
 const everySite = ""
 
 func (s Sites) limitsAt(site string, secondMs int64) api.Limits {
 	own, all := s.list.Limits.of(site, secondMs, endOfLog), s.list.Limits.of(everySite, secondMs, endOfLog)
+	if secondMs < s.list.FormerLimitsUntilMs {
+		all.Vessels = cmp.Or(all.Vessels, formerVessels)
+	}
 	return api.Limits{
 		Reports:   cmp.Or(own.Reports, all.Reports, DefaultLimits.Reports),
 		Crowd:     cmp.Or(own.Crowd, all.Crowd, DefaultLimits.Crowd),
 		TextBytes: cmp.Or(own.TextBytes, all.TextBytes, DefaultLimits.TextBytes),
 		Vessels:   cmp.Or(own.Vessels, all.Vessels, DefaultLimits.Vessels),
 	}
+}
+
+// mostTracks is the tracker's bound for a site whose labels keep changing, which no verdict can count. It is 0 for the usual bound.
+// A track outlasts a period of the limit on vessels, so a receiver has room for some more.
+func mostTracks(kind coast.Kind, limits api.Limits) int {
+	const tracksPerVessel = 4
+	most := max(limits.Vessels*3/2, 3*min(limits.Reports, tracking.MostTracksOfSite), tracking.UsualTracksOfSite)
+	if kind == coast.AIS {
+		most = min(most, tracksPerVessel*limits.Vessels)
+	}
+	if most == tracking.UsualTracksOfSite {
+		return 0
+	}
+	return most
 }
 
 // CheckLimits says what is wrong with those of an act, if anything.
@@ -121,7 +144,7 @@ func (q quota) take(report *api.Report) Judgement {
 		return overTextBytes
 	case q.isFull(place):
 		return overCrowd
-	case q.senders != nil && report.MMSI != 0 && !q.senders.admit(report.MMSI, q.limits.Vessels, q.replayed):
+	case q.senders != nil && report.MMSI != 0 && !q.senders.admit(report.MMSI, q.mostSenders(report), q.replayed):
 		return overVessels
 	}
 	q.reports++
@@ -133,6 +156,15 @@ func (q quota) take(report *api.Report) Judgement {
 		q.rough[place>>26]++
 	}
 	return inTime
+}
+
+// mostSenders leaves room for calls for help. A beacon's MMSI is always new, so a full receiver would never hear one.
+func (q quota) mostSenders(report *api.Report) int {
+	const callersBeyond = 1000
+	if alerts.IsCall(report) {
+		return q.limits.Vessels + callersBeyond
+	}
+	return q.limits.Vessels
 }
 
 // cell is a hash of a square of latitude and longitude. A vague report could be of any vessel within its ellipse, so

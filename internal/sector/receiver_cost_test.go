@@ -4,13 +4,11 @@ import (
 	"runtime"
 	"testing"
 
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
 // The aim is that of the live tests of a hostile site. This test stops at the first scan that passes it.
 func TestAReceiverWithinItsLimitsGrowsASectorByNoMoreThanTheAim(t *testing.T) {
-	known.Bug(t, "K-21")
 	const perScan, aimMiB = 12_000, 256
 	heldMiB := func() int {
 		var stats runtime.MemStats

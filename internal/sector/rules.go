@@ -15,6 +15,13 @@ func Rules(layout *coast.Layout) string {
 	return fmt.Sprintf("fusion-%d/coast-%s", algorithm, layout.Fingerprint())
 }
 
+// isBefore reports whether some rules have an earlier algorithm.
+func isBefore(rules string, number int) bool {
+	var theirs int
+	_, _ = fmt.Sscanf(rules, "fusion-%d", &theirs) // the oldest have none
+	return theirs < number
+}
+
 // LayoutOf returns the fingerprint of the layout that some rules name, if any.
 func LayoutOf(rules string) string {
 	_, fingerprint, _ := strings.Cut(rules, "/coast-")

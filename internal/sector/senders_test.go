@@ -81,3 +81,46 @@ func TestOneMMSIUnderEverNewLabelsStaysWithinAReceiversLimit(t *testing.T) {
 		t.Errorf("with a limit of %d vessels, up to %d tracks are shown", vessels, most)
 	}
 }
+
+func TestAFullReceiverStillHearsACallForHelp(t *testing.T) {
+	s := sector.New(smallCoast(), 0)
+	s.Apply(milliseconds(0), limit("1", "ais", api.Limits{Vessels: 20}))
+	s.Apply(milliseconds(4), moored(4, 0, 30))
+	call := &api.Scan{Site: "ais", TimeMs: milliseconds(5), Tracks: parseReports(5, "overboard,mmsi=972000001,status=14")}
+	if got := counted(s.Apply(call.TimeMs, sector.Record{Scan: call})); got["accepted"] != 1 {
+		t.Errorf("the call is %v", got)
+	}
+}
+
+func TestEverNewLabelsDoNotPileUpAtTheDefaultLimits(t *testing.T) {
+	perScan := sector.DefaultLimits.Reports
+	for _, mmsi := range []uint32{0, 235_012_345} {
+		s := sector.New(smallCoast(), 0)
+		for second := range 3 {
+			record := moored(float64(second), second*perScan, perScan)
+			for i := range record.Scan.Tracks {
+				record.Scan.Tracks[i].MMSI = mmsi
+			}
+			s.Apply(milliseconds(float64(second)), record)
+		}
+		if shown := len(s.Apply(milliseconds(2.2), sector.Record{}).Cuts[0].Tiles[0].Tracks()); shown < perScan || shown > perScan*5/4 {
+			t.Errorf("with MMSI %d, scans of %d leave %d tracks", mmsi, perScan, shown)
+		}
+	}
+}
+
+func TestWhatEarlierRulesAcceptedByTheirDefaultIsAcceptedAgain(t *testing.T) {
+	lasting := sector.Blank(smallCoast(), 0, milliseconds(0), sector.Record{})
+	lasting.Rules = "fusion-96/coast-" + smallCoast().Fingerprint()
+	s := must(sector.Open(smallCoast(), 0, lasting.Snapshot()))
+	for _, c := range []struct{ second, want int }{{1, 60_000}, {721, sector.DefaultLimits.Vessels}} {
+		accepted := 0
+		for k := range 3 {
+			second := float64(c.second + k)
+			accepted += counted(s.Apply(milliseconds(second), moored(second, k*20_000, 20_000)))["accepted"]
+		}
+		if accepted != c.want {
+			t.Errorf("%d s after the upgrade, %d vessels are accepted", c.second, accepted)
+		}
+	}
+}

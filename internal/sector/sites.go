@@ -32,6 +32,8 @@ type siteList struct {
 	Told map[string]int64 `json:"told,omitempty"`
 	// Copied is the number of the last of the directory's entries that the sector has, about a site or not.
 	Copied int64 `json:"copied,omitempty"`
+	// FormerLimitsUntilMs is past every second that earlier rules may have judged by their own defaults.
+	FormerLimitsUntilMs int64 `json:"former_limits_until_ms,omitempty"`
 }
 
 // siteHistory is one site's versions, in order of effect. It has at least one.
@@ -128,9 +130,7 @@ func (s Sites) At(timeMs int64) []coast.Site {
 func (s Sites) at(place int, timeMs int64) coast.Site {
 	site := s.during(place, timeMs)
 	site.Ignored = timeMs < s.list.Histories[place][0].EffectMs || s.list.Standings.of(site.ID, timeMs, endOfLog) != Admitted
-	if most := s.limitsAt(site.ID, timeMs).Vessels; site.Kind == coast.AIS && most != DefaultLimits.Vessels {
-		site.MostVessels = most
-	}
+	site.MostTracks = mostTracks(site.Kind, s.limitsAt(site.ID, timeMs))
 	return site
 }
 

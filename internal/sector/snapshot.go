@@ -175,6 +175,9 @@ func (s *Sector) takeUp(l *Lasting) {
 	s.watch.heardMs, s.post.whereabouts, s.post.pasts = l.SitesHeardMs, l.Whereabouts.clone(), l.Pasts.opened()
 	s.post.droppedMs = l.FinalMs
 	s.post.resumeNotices(append(l.EarlierNotices, l.Notice))
+	if isBefore(l.Rules, fewerVesselsFrom) {
+		s.sites.list.FormerLimitsUntilMs = s.resumedMs + sendersPeriodMs
+	}
 	if l.Rules != Rules(s.layout) && s.sites.Edition() != 0 {
 		s.noteNewRules()
 	}

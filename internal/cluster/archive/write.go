@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -157,11 +158,12 @@ func (w *writer) addReplayed(ctx context.Context, item *applied) error {
 	w.writingMs.Store(item.StampMs)
 	w.pace.Yield(ctx)
 	var proofs []*proof
+	var fromMs int64
 	for i, cut := range item.cuts {
-		if cut.Eager() {
+		if fromMs = cmp.Or(fromMs, cut.DueMs()); cut.Eager() {
 			w.giveWayToSteps(ctx)
 			cut.Prepare() // or the watch would pin every live step until the next checkpoint
-			p := newProof(cut, item.last)
+			p := newProof(cut, item.last, fromMs, item.StampMs)
 			p.covered = w.joint.covers(cut)
 			proofs = append(proofs, w.fill(p, cut))
 		}

@@ -177,10 +177,11 @@ func checksum(b []byte) string {
 
 // encode completes the seal with its parts and returns the file's content.
 func (s *Seal) encode(digests []Digest, checkpoints []Checkpoint) ([]byte, error) {
-	var body []byte
+	var body [][]byte
+	var bodyBytes int64
 	add := func(timeMs int64, b []byte) Part {
-		part := Part{TimeMs: timeMs, Offset: int64(len(body)), Bytes: int64(len(b)), SHA256: checksum(b)}
-		body = append(body, b...)
+		part := Part{TimeMs: timeMs, Offset: bodyBytes, Bytes: int64(len(b)), SHA256: checksum(b)}
+		body, bodyBytes = append(body, b), bodyBytes+part.Bytes
 		return part
 	}
 	list, err := json.Marshal(digests)
@@ -194,7 +195,7 @@ func (s *Seal) encode(digests []Digest, checkpoints []Checkpoint) ([]byte, error
 	line, err := json.Marshal(s)
 	header := fmt.Appendf(nil, "%s\n%s\n", checksum(line), line)
 	s.headerBytes = int64(len(header))
-	return append(header, body...), err
+	return bytes.Join(append([][]byte{header}, body...), nil), err
 }
 
 func readSeal(path string, startMs int64) (*Seal, error) {

@@ -1,0 +1,56 @@
+package tracking
+
+import "coastpic/internal/coast"
+
+// A site whose labels are new in every scan leaves strands that no limit counts: broadcasts whose MMSI has a newer strand, which
+// would be kept for minutes, and single reports of a site that scans every second. One with manyStrands keeps only so many of those.
+const mostLitter = 4000
+
+// litter returns the places of those strands.
+func (s *site) litter(described *coast.Site) (places []int) {
+	if len(s.strands) < manyStrands {
+		return nil
+	}
+	newest := map[uint32]*strand{}
+	for k := range s.strands {
+		if t := &s.strands[k]; newest[t.report.MMSI] == nil || t.timeMs > newest[t.report.MMSI].timeMs {
+			newest[t.report.MMSI] = t
+		}
+	}
+	for k := range s.strands {
+		t := &s.strands[k]
+		isLitter := t.sinceMs == t.timeMs && s.gapMs <= steadyGapMs
+		if t.report.isBroadcast(described) {
+			isLitter = !t.superseded && newest[t.report.MMSI] != t
+		}
+		if isLitter {
+			places = append(places, k)
+		}
+	}
+	return places
+}
+
+// dropLitter forgets what is beyond the bound, of that which has no new report.
+func (s *stitcher) dropLitter() {
+	if len(s.heard) == 0 { // its next scan may only be late
+		return
+	}
+	kept := 0
+	for _, k := range s.site.litter(s.described) {
+		if !s.taken[k] {
+			kept++
+			s.taken[k] = kept > mostLitter
+		}
+	}
+}
+
+// isLittered reports whether the site has reached that bound. The strands of its last second may still be continued.
+func (s *site) isLittered(described *coast.Site) bool {
+	old := 0
+	for _, k := range s.litter(described) {
+		if s.strands[k].timeMs <= s.newestMs-secondMs {
+			old++
+		}
+	}
+	return old >= mostLitter
+}
