@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"coastpic/internal/tracking/parallel"
+)
+
+func farBehind() (*replica, []step) {
+	r, steps := new(replica), stepsOf(backlogOf(int64(20+parallel.Cores), 1))
+	r.doneMs.Store(steps[0][0].DueMs())
+	r.clockMs.Store(steps[len(steps)-1][0].DueMs())
+	return r, steps
+}
+
+func TestABacklogHasNoMoreStepsUnderWayThanCores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, steps := farBehind()
+		in, begun := make(chan step, len(steps)), make(chan step, len(steps))
+		for _, s := range steps {
+			in <- s
+		}
+		go r.letIn(t.Context(), new(atomic.Int64), in, begun)
+		if time.Sleep(time.Second); len(begun) != max(2, parallel.Cores) {
+			t.Errorf("%d have begun", len(begun))
+		}
+	})
+}
+
+func TestOvertakenFinalsThatWereLeaptOverAreLetGoAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const leapt = 5
+		r, steps := farBehind()
+		overtaken, out := make(chan []step, 1), make(chan step, len(steps))
+		overtaken <- slices.Clone(steps)
+		r.liveSteps.Store(1)
+		r.leaptMs.Store(steps[leapt-1][0].DueMs())
+		go r.dealOvertaken(t.Context(), overtaken, out)
+		if time.Sleep(time.Second); len(out) != leapt {
+			t.Errorf("%d have gone on", len(out))
+		}
+	})
+}
