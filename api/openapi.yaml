@@ -1357,7 +1357,7 @@ components:
         reports: {type: integer, default: 24000}
         crowd: {type: integer, default: 256, description: "Reports in one place: a square of about 50 m, or of at least twice their sigma."}
         text_bytes: {type: integer, default: 4194304, description: Of labels and particulars.}
-        vessels: {type: integer, default: 200000, maximum: 300000, description: Different MMSIs from a receiver in six minutes.}
+        vessels: {type: integer, default: 50000, maximum: 300000, description: Different MMSIs from a receiver in six minutes.}
     SiteState:
       description: The counts are those of the nodes that are running, since each started.
       allOf:

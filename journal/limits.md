@@ -91,7 +91,7 @@ These were settled by argument. The tracker keeps a last bound of 300,000, and a
 In one run each on a busy machine, `churn` then costs 3.9 core-seconds a second, where c3c00e42 takes 2.4. But `memory` costs 15 in place of 1.8, since 248,000 of its false tracks are now shown.
 
 Of 210,000 vessels, 200,000 were accepted and shown, and 10,000 refused. Offline, ten seconds took 78 core-seconds and 3.8 GiB. One live node, on five busy cores, showed them all, but fell 44 s behind in 72 s and grew to 6.7 GiB.
-So a hostile receiver can now do the same. An administrator should lower `vessels` for receivers that hear only their own waters.
+So a hostile receiver can now do the same. The default was later [lowered to 50,000](bugs/K-21-a-receiver-overloads-its-sector.md).
 
 The search for neighbours had a silent bound too. It stopped after 192 entries, from the south-west, so in a marina of 1,296 boats 15 m apart, 136 had no track. It now keeps those nearest in longitude in each strip, and all are shown.
 The other bounds on the work of association leave a source in a group of its own, and drop none.
