@@ -25,18 +25,20 @@ The outages themselves are 36% of a run. In the last, the load lacked cores too,
 | 1 GB | trackers' memories: each of two lanes held up to seven steps | a lane with a backlog has as many as there are cores |
 | 1.4 GB | bookmarks. Finals that had been leapt over still gave way to the live steps, and held on to them. Gob also copied each memory | those finals go at once, and the memories are outside the gob |
 | 0.8 GB | the writer's replay, a second sector, which then got one step in 3 s | it begins once the replica has caught up, or after five minutes. Meanwhile the writer takes its peers' stretches |
-| 1.1 GB | closing the stretch that has the outage, with a checkpoint for each 15 s of it | an outage has three at most, and the file is made at its size. This came after the last run above |
+| 1.1 GB | closing the stretch that has the outage, with a checkpoint for each 15 s of it | the file is made at its size. This came after the last run above |
 
 The collector also gave 40% of room on top of each brief peak. The process now has a ceiling of 3,655 MiB, which rises only with what has been alive for 15 s.
 
 **What the last fixes had added.** We did not profile 18c5b366. In 20d1e383's profiles, the encoded live memories are theirs: that was the first attempt at this bug, and each is decoded again for its snapshot.
 
+**Taken back:** three checkpoints at most for an outage. A final from the middle of a long one would have taken minutes to fetch.
+
 **Not built.** To stop reading the log bounds memory too, but stops the verdicts, and the sites' repeats then take the cores. To read the reports from the log again needs a second sector, to judge them.
 
 **Cost.** A replica that is over 18 s behind writes about 20 MB a second more, to files without names in `data_dir`. With under 2 GiB free it keeps its backlog in memory, and says so. A node that cannot read such a file back for 10 s ends.
-History can be later after a leap. An exact final from the middle of a long outage takes longer to fetch, since it is computed from an earlier checkpoint.
+History can be later after a leap.
 
-**Not bounded by this:** the keys and long labels of queued reports stay in memory, and after five minutes a replay does begin beside late steps. No run was that long.
+**Not bounded by this:** an outage's checkpoints are in memory together. The keys and long labels of queued reports stay in memory, and after five minutes a replay does begin beside late steps. No run was that long.
 
 **Tests.** `TestABacklogWaitsOnDiskAndGivesTheSamePictures`, `TestABacklogHasNoMoreStepsUnderWayThanCores`, `TestOvertakenFinalsThatWereLeaptOverAreLetGoAtOnce`, `TestAWriterReplaysNothingWhileItsReplicasStepsAreBehind`,
-`TestAnOutageLeavesFewCheckpointsHoweverLongItIs`, `TestOnlyWhatStaysAliveRaisesTheCeiling`. `TestOvertakenFinalsDoNotDoubleASectorsMemory` now parks its finals, as a replica does, and keeps its limit.
+`TestOnlyWhatStaysAliveRaisesTheCeiling`. `TestOvertakenFinalsDoNotDoubleASectorsMemory` now parks its finals, as a replica does, and keeps its limit.

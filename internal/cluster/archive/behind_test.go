@@ -5,23 +5,6 @@ import (
 	"testing"
 )
 
-func TestAnOutageLeavesFewCheckpointsHoweverLongItIs(t *testing.T) {
-	w := newWorld(t, 1)
-	r := w.replicas[0]
-	w.run(20)
-	w.nowMs += 400_000
-	backMs := w.nowMs
-	w.run(20)
-	seal, err := r.seal(t.Context(), stretchOf(backMs))
-	w.must(err)
-	if count := len(seal.Checkpoints); count > 4 {
-		t.Errorf("its stretch has %d", count)
-	}
-	if finals := r.restart(); finals > stretchMs/1000 {
-		t.Errorf("a restart computes %d finals", finals)
-	}
-}
-
 func TestAWriterReplaysNothingWhileItsReplicasStepsAreBehind(t *testing.T) {
 	w := newWorld(t, 1)
 	r := w.replicas[0]

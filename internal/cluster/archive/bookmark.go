@@ -71,9 +71,9 @@ func (o *opening) takeSpared(clockMs int64) []*proof {
 }
 
 // owe returns the proof of a cut that the replica will compute.
-func (a *Archive) owe(cut *sector.Cut, item *queued, fromMs int64) *proof {
+func (a *Archive) owe(cut *sector.Cut, item *queued) *proof {
 	o := &a.opening
-	p := newProof(cut, o.succession.EndsRules(), fromMs, item.stampMs)
+	p := newProof(cut, o.succession.EndsRules())
 	o.proofs = append(o.proofs, p)
 	if sinceClosingMs := (cut.TimeMs - closingFinalMs) % stretchMs; o.after != 0 && cut.Resumable() && sinceClosingMs%bookmarkEveryMs == 0 {
 		if turn := int(sinceClosingMs / bookmarkEveryMs); turn > 0 {

@@ -26,7 +26,6 @@ const closingFinalMs = stretchMs - sector.LateAfterMs - 1000
 type proof struct {
 	cutMs   int64
 	last    bool // its rules end with its stretch
-	midGap  bool // it needs no checkpoint
 	covered bool // earlier rules have stored its tracks
 	done    chan struct{}
 
@@ -38,11 +37,8 @@ type proof struct {
 	bookmark   *dueBookmark        // if one is to be saved after it
 }
 
-// newProof takes one of the cuts that a record made, from some time to another. Those of an outage are all in one stretch, whose
-// checkpoints are held in memory together. So only the first two are made, while the last reports close and alerts end, and the last.
-func newProof(cut *sector.Cut, last bool, fromMs, toMs int64) *proof {
-	midGap := fromMs+2*stretchMs <= cut.DueMs() && cut.DueMs()+stretchMs <= toMs
-	return &proof{last: last, midGap: midGap, cutMs: cut.DueMs(), done: make(chan struct{})}
+func newProof(cut *sector.Cut, last bool) *proof {
+	return &proof{last: last, cutMs: cut.DueMs(), done: make(chan struct{})}
 }
 
 // fill takes a turn for a checkpoint, since every sector makes one in the same second.
@@ -56,7 +52,7 @@ func (a *Archive) fill(p *proof, cut *sector.Cut) *proof {
 	if cut.Final {
 		a.finals.note(*p.digest)
 	}
-	if cut.Resumable() && cut.TimeMs%stretchMs == closingFinalMs && !p.midGap {
+	if cut.Resumable() && cut.TimeMs%stretchMs == closingFinalMs {
 		defer a.packing.await()()
 		if p.last {
 			p.checkpoint = parked.Of(cut.LastSnapshot().Bytes())

@@ -61,7 +61,7 @@ func (a *Archive) Add(sequence uint64, stampMs int64, record sector.Record, outc
 	}
 	for _, cut := range outcome.Due {
 		if cut.Eager() {
-			item.proofs = append(item.proofs, a.owe(cut, item, outcome.Due[0].DueMs()))
+			item.proofs = append(item.proofs, a.owe(cut, item))
 		}
 	}
 	if len(a.queue.items) == cap(a.queue.items) { // only this goroutine adds to it

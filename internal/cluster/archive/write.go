@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -158,12 +157,11 @@ func (w *writer) addReplayed(ctx context.Context, item *applied) error {
 	w.writingMs.Store(item.StampMs)
 	w.pace.Yield(ctx)
 	var proofs []*proof
-	var fromMs int64
 	for i, cut := range item.cuts {
-		if fromMs = cmp.Or(fromMs, cut.DueMs()); cut.Eager() {
+		if cut.Eager() {
 			w.giveWayToSteps(ctx)
 			cut.Prepare() // or the watch would pin every live step until the next checkpoint
-			p := newProof(cut, item.last, fromMs, item.StampMs)
+			p := newProof(cut, item.last)
 			p.covered = w.joint.covers(cut)
 			proofs = append(proofs, w.fill(p, cut))
 		}

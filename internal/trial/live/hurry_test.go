@@ -2,6 +2,7 @@ package live_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"net/http"
 	"os"
@@ -11,12 +12,18 @@ import (
 	"testing"
 	"time"
 
+	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
+func withSlowSteps(t *testing.T) (program string) {
+	return rig.BuildWith(t, map[string][]byte{must(filepath.Abs("../../sector/slow_steps.go")): must(os.ReadFile("testdata/slow_steps.go"))})
+}
+
 // startWithSlowSteps runs testdata/slow_steps.go on some nodes, and sets it off for 12 s. It returns the seconds from then to 20 s later.
 func startWithSlowSteps(t *testing.T, nodes ...int) (c *rig.Cluster, secondsMs []int64) {
-	program := rig.BuildWith(t, map[string][]byte{must(filepath.Abs("../../sector/slow_steps.go")): must(os.ReadFile("testdata/slow_steps.go"))})
+	program := withSlowSteps(t)
 	c = rig.Start(t, sitesInARow(1, 0), 3)
 	upgrade(c, program, syscall.SIGTERM, nodes...)
 	c.AwaitReady(0, 1, 2)
@@ -88,5 +95,24 @@ func TestOneSlowReplicaCostsNoSecondItsRevision0(t *testing.T) {
 		if status, answer := firstRevisionAt(t, c, 1, secondMs); status != http.StatusOK {
 			t.Errorf("revision 0 of %d: %d %s", secondMs, status, answer)
 		}
+	}
+}
+
+func TestANewHalfGivesVerdictsThoughTheWholeFellBehindAfterAgreeing(t *testing.T) {
+	needsFullLoad(t)
+	known.Bug(t, "K-26")
+	program, c, all := withSlowSteps(t), rig.Start(t, sitesInARow(2, 0), 6), []int{0, 1, 2, 3, 4, 5}
+	upgrade(c, program, syscall.SIGTERM, all...)
+	c.AwaitReady(all...)
+	made := decode[coast.Division](t, administer(t, c, http.MethodPost, "/v1/sectors/s1/divide", ""))
+	for site := c.Client(c.SiteTokens["a"]); time.Now().UnixMilli() < made.AtMs; time.Sleep(500 * time.Millisecond) {
+		scan := mooredAlongTheRow("a", time.Now().UnixMilli(), 0.2)
+		scan.Tracks[0].Label = "slow"
+		post(t, site, scan)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	if _, err := c.Client(c.SiteTokens["b"]).Post(ctx, mooredAlongTheRow("b", time.Now().UnixMilli(), 0.6)); err != nil {
+		t.Errorf("a site of the new half has no verdict after 5 s: %v", err)
 	}
 }
