@@ -25,7 +25,7 @@ The outages themselves are 36% of a run. In the last, the load lacked cores too,
 | 1 GB | trackers' memories: each of two lanes held up to seven steps | a lane with a backlog has as many as there are cores |
 | 1.4 GB | bookmarks. Finals that had been leapt over still gave way to the live steps, and held on to them. Gob also copied each memory | those finals go at once, and the memories are outside the gob |
 | 0.8 GB | the writer's replay, a second sector, which then got one step in 3 s | it begins once the replica has caught up, or after five minutes. Meanwhile the writer takes its peers' stretches |
-| 1.1 GB | closing the stretch that has the outage, with a checkpoint for each 15 s of it | the file is made at its size. This came after the last run above |
+| 1.1 GB | closing the stretch that has the outage, with a checkpoint for each 15 s of it | they wait on disk, and are written one by one. This came after the last run above |
 
 The collector also gave 40% of room on top of each brief peak. The process now has a ceiling of 3,655 MiB, which rises only with what has been alive for 15 s.
 
@@ -38,7 +38,7 @@ The collector also gave 40% of room on top of each brief peak. The process now h
 **Cost.** A replica that is over 18 s behind writes about 20 MB a second more, to files without names in `data_dir`. With under 2 GiB free it keeps its backlog in memory, and says so. A node that cannot read such a file back for 10 s ends.
 History can be later after a leap.
 
-**Not bounded by this:** an outage's checkpoints are in memory together. The keys and long labels of queued reports stay in memory, and after five minutes a replay does begin beside late steps. No run was that long.
+**Not bounded by this:** the keys and long labels of queued reports stay in memory, and after five minutes a replay does begin beside late steps. No run was that long.
 
 **Tests.** `TestABacklogWaitsOnDiskAndGivesTheSamePictures`, `TestABacklogHasNoMoreStepsUnderWayThanCores`, `TestOvertakenFinalsThatWereLeaptOverAreLetGoAtOnce`, `TestAWriterReplaysNothingWhileItsReplicasStepsAreBehind`,
 `TestOnlyWhatStaysAliveRaisesTheCeiling`. `TestOvertakenFinalsDoNotDoubleASectorsMemory` now parks its finals, as a replica does, and keeps its limit.

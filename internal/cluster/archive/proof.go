@@ -59,16 +59,18 @@ func (a *Archive) fill(p *proof, cut *sector.Cut) *proof {
 		} else {
 			p.checkpoint = parked.Of(cut.Snapshot().Bytes())
 		}
-		a.parkCheckpoint(p)
+		if p.cutMs > a.recent.sealedThroughMs()+stretchMs { // the writer may be minutes behind
+			a.park(p.checkpoint)
+		}
 	}
 	close(p.done)
 	return p
 }
 
-// parkCheckpoint keeps one out of the heap if the writer has earlier stretches to close first. It may be minutes behind.
-func (a *Archive) parkCheckpoint(p *proof) {
-	if a.config.Spill != nil && p.checkpoint.Bytes() >= spill.WorthBytes && p.cutMs > a.recent.sealedThroughMs()+stretchMs {
-		_ = p.checkpoint.Park(a.config.Spill) // or it stays where it is
+// park keeps a large checkpoint out of the heap, while it waits to be written.
+func (a *Archive) park(checkpoint *parked.Slice[byte]) {
+	if a.config.Spill != nil && checkpoint.Bytes() >= spill.WorthBytes {
+		_ = checkpoint.Park(a.config.Spill) // or it stays where it is
 	}
 }
 

@@ -133,6 +133,9 @@ func (w *writer) addProof(ctx context.Context, p *proof) {
 	}
 	if p.checkpoint != nil {
 		w.encodeMore(ctx)
+		if count := len(w.open.checkpoints); count > 0 { // a stretch has all of an outage's
+			w.park(w.open.checkpoints[count-1].Bulk())
+		}
 		w.open.checkpoints = append(w.open.checkpoints, shelf.NewCheckpoint(p.digest.TimeMs, p.checkpoint.Get()))
 		p.checkpoint = nil
 	}

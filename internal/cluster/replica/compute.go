@@ -9,7 +9,6 @@ import (
 
 	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/sector"
-	"coastpic/internal/sleep"
 	"coastpic/internal/tracking/parallel"
 )
 
@@ -49,24 +48,38 @@ func (r *replica) runStages(ctx context.Context, steps <-chan step) {
 	begun, closed, advanced, shown := make(chan step), make(chan step), make(chan step), make(chan step)
 	concluded := make(chan step, 2) // a checkpoint takes as long as several steps
 	var stages sync.WaitGroup
-	var underWay atomic.Int64
-	stages.Go(func() { r.letIn(ctx, &underWay, steps, begun) })
-	stages.Go(func() { r.relay(ctx, &underWay, begun, r.track(true), closed) })
-	stages.Go(func() { r.relay(ctx, &underWay, closed, r.track(false), advanced) })
-	stages.Go(func() { r.relay(ctx, &underWay, advanced, r.show, shown) })
-	stages.Go(func() { r.relay(ctx, &underWay, shown, r.conclude, concluded) })
-	stages.Go(func() { r.relay(ctx, &underWay, concluded, r.keep, nil) })
+	l := &lane{left: make(chan struct{}, 1)}
+	stages.Go(func() { r.letIn(ctx, l, steps, begun) })
+	stages.Go(func() { r.relay(ctx, l, begun, r.track(true), closed) })
+	stages.Go(func() { r.relay(ctx, l, closed, r.track(false), advanced) })
+	stages.Go(func() { r.relay(ctx, l, advanced, r.show, shown) })
+	stages.Go(func() { r.relay(ctx, l, shown, r.conclude, concluded) })
+	stages.Go(func() { r.relay(ctx, l, concluded, r.keep, nil) })
 	stages.Wait()
 }
 
+// lane counts the steps that are in the stages.
+type lane struct {
+	underWay atomic.Int64
+	left     chan struct{} // has a token once one has left
+}
+
+func (l *lane) leave() {
+	l.underWay.Add(-1)
+	select {
+	case l.left <- struct{}{}:
+	default:
+	}
+}
+
 // letIn keeps a backlog from filling every stage. More steps than cores would be no quicker, and each holds 100 MB of a coast.
-func (r *replica) letIn(ctx context.Context, underWay *atomic.Int64, steps <-chan step, begun chan<- step) {
+func (r *replica) letIn(ctx context.Context, l *lane, steps <-chan step, begun chan<- step) {
 	most := int64(max(2, parallel.Cores))
 	for s := take(ctx, steps); s != nil; s = take(ctx, steps) {
-		for underWay.Load() >= most && s[0].DueMs() > r.leaptMs.Load() && (isOvertaken(s[0]) || r.stepsBehind()) && sleep.For(ctx, backlogEvery) {
-			continue
+		for l.underWay.Load() >= most && s[0].DueMs() > r.leaptMs.Load() && (isOvertaken(s[0]) || r.stepsBehind()) && ctx.Err() == nil {
+			take(ctx, l.left)
 		}
-		underWay.Add(1)
+		l.underWay.Add(1)
 		_ = give(ctx, begun, s)
 	}
 }
@@ -100,7 +113,7 @@ func (r *replica) deal(ctx context.Context, records <-chan []step, inOrder chan<
 }
 
 // relay is one stage. A step goes no further if its work fails.
-func (r *replica) relay(ctx context.Context, underWay *atomic.Int64, in <-chan step, work func(context.Context, step) error, out chan<- step) {
+func (r *replica) relay(ctx context.Context, l *lane, in <-chan step, work func(context.Context, step) error, out chan<- step) {
 	for ctx.Err() == nil {
 		select {
 		case s := <-in:
@@ -108,7 +121,7 @@ func (r *replica) relay(ctx context.Context, underWay *atomic.Int64, in <-chan s
 				_ = give(ctx, out, s)
 				continue
 			}
-			if underWay.Add(-1); s[0].Final {
+			if l.leave(); s[0].Final {
 				r.backlog.Add(-1)
 			} else {
 				r.liveSteps.Add(-1)

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,7 +23,7 @@ func TestABacklogHasNoMoreStepsUnderWayThanCores(t *testing.T) {
 		for _, s := range steps {
 			in <- s
 		}
-		go r.letIn(t.Context(), new(atomic.Int64), in, begun)
+		go r.letIn(t.Context(), new(lane), in, begun)
 		if time.Sleep(time.Second); len(begun) != max(2, parallel.Cores) {
 			t.Errorf("%d have begun", len(begun))
 		}

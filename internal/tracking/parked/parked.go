@@ -38,9 +38,18 @@ func (s *Slice[T]) Get() []T {
 }
 
 func (s *Slice[T]) load() []T {
+	items := s.Peek()
+	s.held.Store(&items)
+	return items
+}
+
+// Peek returns the items, and leaves them parked if they are.
+func (s *Slice[T]) Peek() []T {
+	if held := s.held.Load(); held != nil {
+		return *held
+	}
 	items := make([]T, s.length)
 	(*s.fetch.Load())(bytesOf(items))
-	s.held.Store(&items)
 	return items
 }
 

@@ -99,8 +99,10 @@ func (s *Shelf) Put(seal *Seal, table, tracks *Draft, digests []Digest, checkpoi
 		return err
 	}
 	defer draft.Discard()
-	if _, err := draft.Write(content); err != nil {
-		return err
+	for _, piece := range content {
+		if _, err := draft.Write(piece.Peek()); err != nil {
+			return err
+		}
 	}
 	return s.place(seal, map[File]*Draft{TableFile: table, TracksFile: tracks, SealFile: draft})
 }

@@ -17,6 +17,7 @@ import (
 
 	"coastpic/internal/catalogue"
 	"coastpic/internal/cluster/disk"
+	"coastpic/internal/tracking/parked"
 )
 
 // A seal file is a line with the SHA-256 of the next line, a line with the Seal in JSON, and then
@@ -91,7 +92,7 @@ type Digest struct {
 // Checkpoint is a sector's state after a final second, compressed.
 type Checkpoint struct {
 	TimeMs int64
-	packed []byte
+	packed *parked.Slice[byte]
 }
 
 // These fail only on wrong options.
@@ -102,11 +103,18 @@ var (
 
 // NewCheckpoint compresses a sector's checkpoint.
 func NewCheckpoint(timeMs int64, state []byte) Checkpoint {
-	return Checkpoint{timeMs, packer.EncodeAll(state, make([]byte, 0, len(state)*2/3))}
+	return packedCheckpoint(timeMs, packer.EncodeAll(state, make([]byte, 0, len(state)*2/3)))
 }
 
+func packedCheckpoint(timeMs int64, packed []byte) Checkpoint {
+	return Checkpoint{timeMs, parked.Of(packed)}
+}
+
+// Bulk returns the part of a checkpoint that can wait outside the heap.
+func (c Checkpoint) Bulk() *parked.Slice[byte] { return c.packed }
+
 // State returns the bytes that the checkpoint was made from.
-func (c Checkpoint) State() ([]byte, error) { return unpacker.DecodeAll(c.packed, nil) }
+func (c Checkpoint) State() ([]byte, error) { return unpacker.DecodeAll(c.packed.Peek(), nil) }
 
 // Entry describes the stretch for the catalogue.
 func (s *Seal) Entry() catalogue.Stretch {
@@ -175,12 +183,12 @@ func checksum(b []byte) string {
 	return hex.EncodeToString(sum[:])
 }
 
-// encode completes the seal with its parts and returns the file's content.
-func (s *Seal) encode(digests []Digest, checkpoints []Checkpoint) ([]byte, error) {
-	var body [][]byte
+// encode completes the seal with its parts and returns the file's content, in pieces.
+func (s *Seal) encode(digests []Digest, checkpoints []Checkpoint) ([]*parked.Slice[byte], error) {
+	var body []*parked.Slice[byte]
 	var bodyBytes int64
-	add := func(timeMs int64, b []byte) Part {
-		part := Part{TimeMs: timeMs, Offset: bodyBytes, Bytes: int64(len(b)), SHA256: checksum(b)}
+	add := func(timeMs int64, b *parked.Slice[byte]) Part {
+		part := Part{TimeMs: timeMs, Offset: bodyBytes, Bytes: int64(b.Bytes()), SHA256: checksum(b.Peek())}
 		body, bodyBytes = append(body, b), bodyBytes+part.Bytes
 		return part
 	}
@@ -188,14 +196,14 @@ func (s *Seal) encode(digests []Digest, checkpoints []Checkpoint) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
-	s.Digests, s.Checkpoints = add(0, packer.EncodeAll(list, nil)), nil
+	s.Digests, s.Checkpoints = add(0, parked.Of(packer.EncodeAll(list, nil))), nil
 	for _, c := range checkpoints {
 		s.Checkpoints = append(s.Checkpoints, add(c.TimeMs, c.packed))
 	}
 	line, err := json.Marshal(s)
 	header := fmt.Appendf(nil, "%s\n%s\n", checksum(line), line)
 	s.headerBytes = int64(len(header))
-	return bytes.Join(append([][]byte{header}, body...), nil), err
+	return append([]*parked.Slice[byte]{parked.Of(header)}, body...), err
 }
 
 func readSeal(path string, startMs int64) (*Seal, error) {

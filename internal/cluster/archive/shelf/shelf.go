@@ -124,7 +124,7 @@ func (s *Shelf) OpenTable(seal *Seal) (disk.File, error) {
 // Checkpoint returns one of the seal's checkpoints, verified.
 func (s *Shelf) Checkpoint(seal *Seal, part Part) (Checkpoint, error) {
 	packed, err := readPart(s.Path(seal.StartMs, SealFile), seal.headerBytes, part)
-	return Checkpoint{part.TimeMs, packed}, err
+	return packedCheckpoint(part.TimeMs, packed), err
 }
 
 // Digests returns the record of the pictures that a stretch cut.
