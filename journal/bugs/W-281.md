@@ -10,4 +10,4 @@
 
 **Test.** `TestAnAcknowledgementThatFailsHalfWayIsOnTheAlertThatItNames`.
 
-**Others.** In seeds 29 and 41 the storm's operator acknowledged one call under both its ids, and its check wanted both listed. It now takes the second from `folded`, if that id's own sector has its acknowledgement. Seed 16 loses a note to a vessel that two sectors show (S-244).
+**Others.** In seeds 29 and 41 the storm's operator acknowledged one call under both its ids, and its check wanted both listed. It now takes the second from `folded`, if that id's own sector has its acknowledgement. Seed 16 is [W-283](W-283.md).

@@ -310,7 +310,7 @@ func (d *Desk) getNote(w http.ResponseWriter, r *http.Request) {
 // isOnNamesake reports whether a sector has put a note on a track by its MMSI, while another still shows the note's own vessel.
 func (d *Desk) isOnNamesake(r *http.Request, s survey, note api.Note, q question) bool {
 	holders := s.having(func(f findings) bool { return f.Shown[note.Track] })
-	if len(s.bySector) == 1 || len(holders) == 0 || q.AtMs != alerts.Now {
+	if len(s.bySector) == 1 || len(holders) == 0 || q.AtMs != alerts.Now || s.bySector[holders[0]].FoundMs[note.Act] == 0 {
 		return false
 	}
 	all := d.survey(r, question{Topic: notes, AtMs: alerts.Now})

@@ -30,7 +30,14 @@ func TestCallsAndActsOutlastAStorm(t *testing.T) {
 	}
 }
 
-// The same, with a vessel that crosses a border every few seconds.
+// In the first, two sectors show one vessel, and both its ids must give its note. In the others an acknowledgement meets copies of its call.
+func TestStormsThatHaveFoundFaults(t *testing.T) {
+	for _, seed := range []uint64{16, 37, 41} {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { newStormWatch(t, seed).weather() })
+	}
+}
+
+// A storm with a vessel that crosses a border every few seconds.
 // Revision 0 never has an id twice, nor a vessel twice without the flag border, and it soon has every vessel.
 func TestEachVesselIsShownOnceThroughAStorm(t *testing.T) {
 	for seed := *stormFirstSeed; seed < *stormFirstSeed+*stormSeeds; seed++ {
