@@ -40,10 +40,7 @@ An independent test made five runs on three to six real nodes, with kills, pause
 Two more rows failed by that checker's own errors, and the rest held. It did not try wrong clocks, delay, heavy load or upgrades.
 
 Read, and not tried:
-- `If-Match: *` is not checked at the commit. Acknowledging an acknowledged alert skips the key's 409.
-- A zone that is crossed during an outage of over 30 s raises nothing.
 - Repeated steps back of the clocks, each under 1.5 s, need no witness. A quarantined site still votes on a leap.
-- A scan over its site's ration of calls has its reports refused too, and failed attempts use that ration up.
 
 ## A check of clients' records, at 42373a56
 

@@ -11,4 +11,3 @@ At 4cc9a410:
 
 - A vessel that crosses unseen for 100 to 170 s is shown twice for up to 13 s, with `border`. 18c5b366 did not show it for that time.
 - A dark boat at a lost ferry's reckoned place becomes that ferry after 178 s, and `/v1/lost` is empty. The guide says that it stays listed, with `returned_as`.
-- `TestCallsAndActsOutlastAStorm` fails on seed 37, and `TestEachVesselIsShownOnceThroughAStorm` on 3 and 29, which CI does not run. In each an acknowledged id is in `folded`, so the test may be at fault. One more seed of 40 failed on a note.
