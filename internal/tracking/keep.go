@@ -47,6 +47,31 @@ func keepShown(parts []listedPart, vessels []vessel, s *scene.Scene, now *moment
 	return parts
 }
 
+// showReturned shows each new group that has a label of a vessel which was cut off, and lies on its course. A site that has been
+// quarantined or long silent comes back with new strands, and those must not wait as clutter does.
+func showReturned(cutOff []gone, vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
+	waiting := map[mark]int{}
+	for g := 0; g < len(vessels) && len(cutOff) > 0; g++ {
+		v, group := &vessels[g], &s.Groups[g]
+		if v.shown || v.id != 0 || v.host != none || group.Standing != scene.Current || now.TimeMs-v.foundedMs > youngMs || v.leftOver > likelyLeftOver {
+			continue
+		}
+		for source := range s.Voices(group) {
+			if source.Existence >= sureFrom {
+				waiting[mark{source.Site, sites.strandOf(source).key}] = g
+			}
+		}
+	}
+	for k := 0; k < len(cutOff) && len(waiting) > 0; k++ {
+		then := &cutOff[k]
+		for _, label := range then.marks {
+			if g, found := waiting[label]; found && !then.absorbed && then.oddsByMotion(&vessels[g].fix, float64(vessels[g].fix.timeMs-then.timeMs)/1000) >= 1 {
+				vessels[g].shown, vessels[g].everShown = true, true
+			}
+		}
+	}
+}
+
 // isFollowed reports whether some site still gets echoes of a vessel, and believes in it. To miss a turn takes what coasting does.
 func (e *evidence) isFollowed(standing scene.Standing) bool {
 	if standing == scene.Missed && (e.claimed < coastsFrom || e.ageS < establishedS) {

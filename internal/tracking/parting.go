@@ -16,6 +16,7 @@ type parting struct {
 	sinceMs, untilMs int64
 	firstM, sailedM  [2]float64 // the way between them at first, and the sum of their relative velocity since. Both are east and north
 	parted           bool
+	steers           bool // the way has grown as they say, though not yet by enough for them to have parted
 }
 
 // hasSailedFrom reports whether a vessel has left another under its own way, and so is no wrong idea of that.
@@ -51,18 +52,23 @@ func (p *parting) note(d gaussian.Vector, cov gaussian.Plane, commonMps float64,
 	seconds := float64(nowMs-p.untilMs) / 1000
 	p.sailedM[0], p.sailedM[1], p.untilMs = p.sailedM[0]+float64(seconds*d.U), p.sailedM[1]+float64(seconds*d.V), nowMs
 	grown := gaussian.Vector{E: d.E - p.firstM[0], N: d.N - p.firstM[1]}
-	neededM := leastM + min(mostForCommonWayM, max(0, commonMps-creepMps)*float64(nowMs-p.sinceMs)/1000)
-	if grown.LengthM2() < neededM*neededM || cov.Distance(grown.E, grown.N) < gate {
+	if grown.LengthM2() < leastM*leastM || cov.Distance(grown.E, grown.N) < gate {
 		return
 	}
 	slipped := grown.Plus(-1, gaussian.Vector{E: p.sailedM[0], N: p.sailedM[1]})
-	parted := p.parted || slipped.LengthM2() < unexplained*unexplained*grown.LengthM2() && d.LengthM2() > grown.LengthM2()
-	*p = parting{from: p.from, sinceMs: nowMs, untilMs: nowMs, firstM: [2]float64{d.E, d.N}, parted: parted}
+	p.steers = slipped.LengthM2() < unexplained*unexplained*grown.LengthM2() && d.LengthM2() > grown.LengthM2()
+	neededM := leastM + min(mostForCommonWayM, max(0, commonMps-creepMps)*float64(nowMs-p.sinceMs)/1000)
+	if grown.LengthM2() >= neededM*neededM {
+		*p = parting{from: p.from, sinceMs: nowMs, untilMs: nowMs, firstM: [2]float64{d.E, d.N}, steers: p.steers, parted: p.parted || p.steers}
+	}
 }
+
+// steersFrom reports whether a vessel draws away from another as fast as it states, which a careful lie may do too.
+func (v *vessel) steersFrom(other int32) bool { return v.parting.steers && v.parting.from == other }
 
 func (p *parting) code(c *codec) {
 	integers(c, &p.from)
 	integers(c, &p.sinceMs, &p.untilMs)
 	c.floats(&p.firstM[0], &p.firstM[1], &p.sailedM[0], &p.sailedM[1])
-	c.flags(&p.parted)
+	c.flags(&p.parted, &p.steers)
 }

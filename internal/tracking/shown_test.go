@@ -252,7 +252,6 @@ func TestAYachtThatSlowlyOvertakesADarkBoatStaysInItsBound(t *testing.T) {
 }
 
 func TestAYachtThatSlowlyOvertakesADarkBoatIsShownWhereItIs(t *testing.T) {
-	known.Bug(t, "T-242")
 	onSeeds(t, func(w *waters) { w.want("its own track", 150, 0.05, overtake(w), w.isNamedBy(isNear)) })
 }
 
@@ -332,7 +331,6 @@ func TestABroadcastThatSailsOffUnseenFromItsAnchoredEchoIsDoubted(t *testing.T) 
 }
 
 func TestAShipThatSinksAmidClutterDoesNotSailOnAsThat(t *testing.T) {
-	known.Bug(t, "T-220")
 	onSeeds(t, func(w *waters) {
 		const sinksS = 40
 		for k := range uint32(6) {
@@ -372,5 +370,64 @@ func TestAShipThatSinksAmidClutterDoesNotSailOnAsThat(t *testing.T) {
 		w.sail(15)
 		sailsOn := w.isNamedBy(func(_ *boat, track *api.Track) bool { return track.SeenMs > msAt(sinksS+15) })
 		w.want("no sighting after it sank", 60, 0, w.boats, func(b *boat) bool { return !sailsOn(b) })
+	})
+}
+
+func TestAYachtThatRadarsMissIsShownBesideADarkCompanion(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		speed := w.between(1, 6)
+		yacht, dark := w.launch(0, 3000, speed, 0).sending(mmsi1, 10), w.launch(w.between(-300, 300), 3000+w.between(130, 300), speed, 0)
+		w.receiver(10, yacht)
+		w.radar(-3000, dark)
+		w.radar(2000, dark)
+		w.sail(10)
+		w.want("a track for each", 150, 0, w.boats, w.hasTrack(isNear))
+	})
+}
+
+func TestAYachtThatRadarsMissIsShownThoughADarkShipKeepsPaceFarOff(t *testing.T) {
+	known.Bug(t, "T-285")
+	onSeeds(t, func(w *waters) {
+		yacht, dark := w.launch(0, 3000, 5, 0).sending(mmsi1, 10), w.launch(0, 3800, 5, 0)
+		w.receiver(10, yacht)
+		w.radar(-3000, dark)
+		w.radar(2000, dark)
+		w.sail(10)
+		w.want("a track for each", 100, 0, w.boats, w.hasTrack(isNear))
+	})
+}
+
+func TestACraftThatOneRadarSeesClearOfAVesselThatItMissesIsShown(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		for k := range uint32(16) {
+			w.launch(w.between(-8000, 8000), w.between(5000, 9000), w.between(3, 7), 0).sending(mmsi1+k, 10)
+		}
+		traffic := slices.Clip(w.boats)
+		craft, other := w.launch(0, 3000, 5, 0), w.launch(0, 3150, 5, 0)
+		w.receiver(6, traffic...)
+		for k, sees := range []*boat{other, other, craft} {
+			w.radar(4000*float64(k-1), append(traffic, sees)...).sigmaM = 25
+		}
+		w.sail(90)
+		w.want("its own track", 120, 0.05, []*boat{craft}, w.hasTrack(isNear))
+	})
+}
+
+func TestADarkBoatThatAppearsClearOfAMooredOneIsNotTakenForItsEcho(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		moored, radar := w.launch(0, 3000, 0, 0).sending(mmsi1, 10), newSensor()
+		w.site(coast.AIS, 0, -1000, func() []api.Report {
+			if w.nowS%180 != 1 {
+				return []api.Report{}
+			}
+			fix := w.fix(moored)
+			fix.Cov[gaussian.UU], fix.Cov[gaussian.VV] = 0.2, 0.2
+			return []api.Report{fix}
+		})
+		w.site(coast.Radar, 0, -3000, func() []api.Report { return w.look(radar, w.boats[1:]) })
+		w.sail(int(w.between(90, 150)))
+		w.launch(130, 3000, 0, 0)
+		w.sail(5)
+		w.want("a track for each", 250, 0, w.boats, w.hasTrack(isNear))
 	})
 }

@@ -172,7 +172,7 @@ func hasDrifted(vessels []vessel, s *scene.Scene, g int32) bool {
 		return false
 	}
 	parent := &s.Groups[v.parent]
-	if parent.Standing != scene.Current || outranks(vessels, s, g, v.parent) || associate.Distinct(group, parent) {
+	if parent.Standing != scene.Current || outranks(vessels, s, g, v.parent) || associate.Distinct(group, parent) || group.MMSI != 0 && v.steersFrom(v.parent) {
 		return false
 	}
 	if vessels[v.parent].sightings == 0 && group.MMSI == parent.MMSI && v.latest.fromMs < vessels[v.parent].latest.fromMs {
@@ -196,7 +196,7 @@ func hasDrifted(vessels []vessel, s *scene.Scene, g int32) bool {
 func doubled(vessels []vessel, s *scene.Scene, g int32, now *moment) int32 {
 	// One feed's track is held against its neighbours up to this squared distance.
 	const shadowGate, longestHalfM, typicalM2 = 120, 250, 10 * 10
-	// But a double soon dies or comes back. What a site goes on holding beyond this, beside its own track of the neighbour, is a small craft.
+	// But a double soon dies or comes back. What a site goes on holding beyond this, well clear of the neighbour or beside its own track of that, is a small craft.
 	const apartGate = 10
 	group := &s.Groups[g]
 	if group.Voices == 0 || group.MMSI != 0 || vessels[g].feeds >= corroborated {
@@ -220,7 +220,8 @@ func doubled(vessels []vessel, s *scene.Scene, g int32, now *moment) int32 {
 		if distance >= least {
 			continue
 		}
-		if distance > apartGate && now.TimeMs-vessels[g].foundedMs > youngMs && s.Reports(other, s.Sources[group.Members[0]].Site) {
+		isClear := now.known.solidity.suspected() == 0 && vessels[g].isApart(&vessels[h], d) // among hulls it is listed as a part
+		if distance > apartGate && now.TimeMs-vessels[g].foundedMs > youngMs && (isClear || s.Reports(other, s.Sources[group.Members[0]].Site)) {
 			continue
 		}
 		if distance < shadowGate && associate.Poll(s, group, other, 0) < 0 {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/portable"
 	"coastpic/internal/tracking/scene"
 )
@@ -102,7 +103,7 @@ func (c *cluster) addRow(i int32) {
 		if others.Voices == 0 || alone && g == own || !revives && others.Standing == scene.Ended {
 			continue
 		}
-		if !others.Near(source, c.groups[g].Spread, gate) || g != own && MayBeClutter(source) && c.isLostShip(&c.groups[g]) {
+		if !others.Near(source, c.groups[g].Spread, gate) || g != own && isLostShip(c.Scene, &c.groups[g]) && !mayTakeOver(c.Scene, source, &c.groups[g]) {
 			continue
 		}
 		if compared++; compared > mostCompared && g != own {
@@ -130,20 +131,6 @@ func isNews(source *scene.Source) bool {
 	return source.Former == none || source.Standing == scene.Current && source.AgeMs <= newForMs
 }
 
-// MayBeClutter reports whether a source is young, and doubted by its own site.
-func MayBeClutter(source *scene.Source) bool {
-	const sure, lastingMs = 0.9, 15_000
-	return source.MMSI == 0 && source.Existence < sure && source.HeldMs < lastingMs
-}
-
-// mayAllBeClutter reports whether nothing better still reports a group.
-func (c *cluster) mayAllBeClutter(g *scene.Group) bool {
-	return !slices.ContainsFunc(g.Members, func(i int32) bool { return c.Sources[i].Standing != scene.Ended && !MayBeClutter(&c.Sources[i]) })
-}
-
-// isLostShip reports whether a vessel with an MMSI may have sunk. If clutter could join it, it would sail on.
-func (c *cluster) isLostShip(g *scene.Group) bool { return g.Known != 0 && c.mayAllBeClutter(g) }
-
 // hasRoom reports whether a group can take a source beside others of its site. A receiver's labels are different
 // vessels if their MMSIs are, which matters where no other receiver hears them.
 func (c *cluster) hasRoom(g int32, source *scene.Source) bool {
@@ -163,7 +150,10 @@ func (c *cluster) hasRoom(g int32, source *scene.Source) bool {
 // cost returns what it costs to put a source in a group.
 func (c *cluster) cost(source *scene.Source, g int32) float64 {
 	others, group := c.othersIn(g, source.Site), &c.groups[g]
-	if clashes(source, others) || g != source.Group && (isTooVagueToJoin(source, others, group.Known) || others.MMSI != 0 && outlasts(source, group.Members, c.Scene)) {
+	if clashes(source, others) || g != source.Group && (isTooVagueToJoin(source, others, group.Known) || others.MMSI != 0 && fitsOnlyByAge(source, group, c.Scene)) {
+		return math.Inf(1)
+	}
+	if g != source.Group && source.MMSI != group.Known && others.MMSI == 0 && restsClearOf(source, &others.Point, others.Cov.Position().Plus(1, group.Spread).Plus(1, c.groups[source.Group].Spread)) {
 		return math.Inf(1)
 	}
 	squared, det := others.Misfit(source, group.Spread)
@@ -182,6 +172,25 @@ func (c *cluster) cost(source *scene.Source, g int32) float64 {
 // isTooVagueToJoin reports whether a broadcast would fit a group only because it fits anything. It stays where it is, unless it is new.
 func isTooVagueToJoin(source *scene.Source, others *scene.Consensus, known uint32) bool {
 	return source.Broadcast && source.Former != none && mmsiCost(source, others, known) == 0 && saysTooLittle(&source.Point, &source.Cov, others)
+}
+
+// fitsOnlyByAge reports whether a group is only old fixes, which would fit an echo for no better reason than that they have grown vague.
+func fitsOnlyByAge(echo *scene.Source, g *scene.Group, s *scene.Scene) bool {
+	mayBeItsFix := func(i int32) bool {
+		return s.Sources[i].Standing != scene.Ended && !restsClearOf(&s.Sources[i], &echo.Point, echo.Cov.Position().Plus(1, g.Spread))
+	}
+	return outlasts(echo, g.Members, s) || echo.MMSI == 0 && g.Standing != scene.Ended && !slices.ContainsFunc(g.Members, mayBeItsFix)
+}
+
+// restsClearOf reports whether a source is an old fix of a vessel at rest, and a new one there would not fit a place with some spread.
+// Its transponder would have sent again on getting under way.
+func restsClearOf(fix *scene.Source, place *gaussian.Point, spread gaussian.Plane) bool {
+	const oldMs, swingM, clearFrom = 20_000, 20, 14 // the last is a squared distance
+	if !fix.Broadcast || fix.SeenAgoMs < oldMs || fix.Speed2() > stillSpeed2 {
+		return false
+	}
+	d := place.From(&fix.Point, fix.Scale)
+	return spread.Plus(1, gaussian.Round(float64(fix.ClaimM2)+swingM*swingM)).Distance(d.E, d.N) > clearFrom
 }
 
 // outlasts reports whether some sources are only the overdue fixes of a vessel under way, and an echo was already followed elsewhere

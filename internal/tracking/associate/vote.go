@@ -35,7 +35,7 @@ func Distinct(a, b *scene.Group) bool {
 
 // apart returns the log odds that two settled groups are different vessels.
 func apart(s *scene.Scene, a, b *scene.Group) float64 {
-	if Distinct(a, b) || isTooVague(a, b) || isTooVague(b, a) || outlasts(&s.Sources[a.Members[0]], b.Members, s) || outlasts(&s.Sources[b.Members[0]], a.Members, s) {
+	if Distinct(a, b) || isTooVague(a, b) || isTooVague(b, a) || fitsOnlyByAge(&s.Sources[a.Members[0]], b, s) || fitsOnlyByAge(&s.Sources[b.Members[0]], a, s) {
 		return math.Inf(1)
 	}
 	distance, _ := fit(a, b, a.Spread.Plus(1, b.Spread))
@@ -295,7 +295,7 @@ func (c *cluster) merge() (merged bool) {
 // and must not have been held apart from it by several sites that have since fallen silent about both.
 func (c *cluster) mayMerge(a, b *scene.Group) bool {
 	const several = 2
-	if c.isLostShip(a) && c.mayAllBeClutter(b) || c.isLostShip(b) && c.mayAllBeClutter(a) {
+	if wouldSailOnAs(c.Scene, a, b) || wouldSailOnAs(c.Scene, b, a) {
 		return false
 	}
 	if a.Standing == scene.Ended {

@@ -1,0 +1,58 @@
+package associate
+
+import (
+	"slices"
+
+	"coastpic/internal/tracking/scene"
+)
+
+// MayBeClutter reports whether a source is young, and doubted by its own site.
+func MayBeClutter(source *scene.Source) bool {
+	const lastingMs = 15_000
+	return isDoubted(source) && source.HeldMs < lastingMs
+}
+
+func isDoubted(source *scene.Source) bool {
+	const sure = 0.9
+	return source.MMSI == 0 && source.Existence < sure
+}
+
+// mayTakeOver reports whether a source may be all that reports a lost ship. A doubted one must have begun since the ship's last report, and lasted.
+func mayTakeOver(s *scene.Scene, source *scene.Source, ship *scene.Group) bool {
+	wasBeside := func(i int32) bool {
+		return source.AgeMs+source.HeldMs >= s.Sources[i].AgeMs && !isDoubted(&s.Sources[i])
+	}
+	return !isDoubted(source) || !MayBeClutter(source) && !slices.ContainsFunc(ship.Members, wasBeside)
+}
+
+// wouldSailOnAs reports whether one group is a lost ship, and nothing that reports another may take that over.
+func wouldSailOnAs(s *scene.Scene, ship, other *scene.Group) bool {
+	takesOver := func(i int32) bool { return s.Sources[i].Standing != scene.Ended && mayTakeOver(s, &s.Sources[i], ship) }
+	return isLostShip(s, ship) && !slices.ContainsFunc(other.Members, takesOver)
+}
+
+// isLostShip reports whether nothing better than clutter reports a vessel with an MMSI, which may have sunk.
+func isLostShip(s *scene.Scene, g *scene.Group) bool {
+	isAfloat := func(i int32) bool { return s.Sources[i].Standing != scene.Ended && !MayBeClutter(&s.Sources[i]) }
+	return g.Known != 0 && !slices.ContainsFunc(g.Members, isAfloat)
+}
+
+// ShedClutter makes new sources of the clutter that is left in the group of a ship whose own sources have ended, and returns them.
+// It may have joined while the ship was still reported. It comes before Associate.
+func ShedClutter(s *scene.Scene) (shed []int32) {
+	hasEnded := func(i int32) bool { return s.Sources[i].Standing == scene.Ended }
+	for g := range s.Groups {
+		group := &s.Groups[g]
+		if !isLostShip(s, group) || !slices.ContainsFunc(group.Members, func(i int32) bool { return !MayBeClutter(&s.Sources[i]) }) {
+			continue
+		}
+		shed = append(shed, slices.DeleteFunc(slices.Clone(group.Members), hasEnded)...)
+		group.Members = slices.DeleteFunc(group.Members, func(i int32) bool { return !hasEnded(i) })
+	}
+	for _, i := range shed {
+		source := &s.Sources[i]
+		source.Group, source.Former, source.TenureS = int32(len(s.Groups)), none, 0
+		s.Groups = append(s.Groups, scene.Group{Members: []int32{i}, Parent: none, Fresh: true})
+	}
+	return shed
+}
