@@ -156,16 +156,32 @@ func TestAnUnseenBroadcastIsDoubtedOnlyOnEvidence(t *testing.T) {
 	}
 }
 
-func TestATwinThatKeepsStationIsTakenForTheSender(t *testing.T) {
+// lieBeside has a boat that radars see broadcast a place some way to the south. It returns both.
+func lieBeside(t *testing.T, apartM float64) (s *sea, boat, lie ship) {
 	s, traffic := watched(t)
-	boat := ship{ve: 4}
+	boat = ship{ve: 4}
+	lie = boat.sending(mmsi1).moved(0, -apartM)
 	s.run(30, func() {
 		traffic()
 		s.report(radars, boat)
-		s.report(receiver, boat.sending(mmsi1).moved(0, -400))
+		s.report(receiver, lie)
 	})
+	return s, boat, lie
+}
+
+func TestATwinThatKeepsStationIsTakenForTheSender(t *testing.T) {
+	s, boat, lie := lieBeside(t, 600)
 	s.wantFlags(boat, api.Disputed)
-	if s.trackOf(boat).MMSI != mmsi1 || s.shows(boat.moved(0, -400)) {
+	if s.trackOf(boat).MMSI != mmsi1 || s.shows(lie) {
+		t.Errorf("the tracks are %+v", s.tracks)
+	}
+}
+
+// An honest yacht that radars miss, in company with a dark boat, gives the same reports.
+func TestABroadcastCloseToItsTwinIsShownDisputedAndReachesThat(t *testing.T) {
+	s, boat, lie := lieBeside(t, 400)
+	s.wantFlags(lie, api.Disputed)
+	if !s.covers(s.trackOf(lie), boat) || !s.covers(s.trackOf(boat), boat) {
 		t.Errorf("the tracks are %+v", s.tracks)
 	}
 }

@@ -293,12 +293,27 @@ func noteOrigins(vessels []vessel, s *scene.Scene, nowMs int64) {
 		vessels[g].splitOff = s.Groups[g].Side != 0 && votes.winner() != none
 		switch origin, count := votes.winner(), int(votes.most()); {
 		case origin == none, 2*count < len(s.Groups[g].Members), 2*count == len(s.Groups[g].Members) && !anyNew, vessels[origin].id == 0:
-		case vessels[origin].host != none && vessels[g].host == none && count > len(s.Groups[origin].Members):
+		case vessels[origin].host != none && vessels[g].host == none && count > len(s.Groups[origin].Members),
+			vessels[g].host == none && vessels[origin].mmsi == 0 && carriesOn(&s.Groups[g], origin, s):
 			vessels[g].inherit(&vessels[origin], nowMs)
 		default:
 			vessels[g].noteFormer(vessels[origin].id, nowMs)
 		}
 	}
+}
+
+// carriesOn reports whether a new group has far more of another's past than is left in that: its strands, each for as long as it was there.
+// Association moves strands one by one, so a vessel's own can all leave a newcomer behind. An operator's split says itself which side stays.
+func carriesOn(g *scene.Group, origin int32, s *scene.Scene) bool {
+	pastS := func(of *scene.Group) (seconds int32) {
+		for _, i := range of.Members {
+			if source := &s.Sources[i]; source.Former == origin {
+				seconds += source.FormerS
+			}
+		}
+		return seconds
+	}
+	return g.Side == 0 && 2*pastS(g) > 3*pastS(&s.Groups[origin])
 }
 
 // inherit takes over another vessel's id, as its own or as a former one.

@@ -168,11 +168,11 @@ func outranks(vessels []vessel, s *scene.Scene, a, b int32) bool {
 // sees it, it keeps station, and its sites do not see the parent besides, unless they are only passing on a broadcast.
 func hasDrifted(vessels []vessel, s *scene.Scene, g int32) bool {
 	v, group := &vessels[g], &s.Groups[g]
-	if v.parent == none || group.Voices == 0 || v.feeds >= corroborated || v.hasSailedFrom(v.parent) || hasCall(group, s) {
+	if v.parent == none || v.passerBy || group.Voices == 0 || v.feeds >= corroborated || v.hasSailedFrom(v.parent) || hasCall(group, s) {
 		return false
 	}
 	parent := &s.Groups[v.parent]
-	if parent.Standing != scene.Current || outranks(vessels, s, g, v.parent) || associate.Distinct(group, parent) || group.MMSI != 0 && v.steersFrom(v.parent) {
+	if parent.Standing != scene.Current || outranks(vessels, s, g, v.parent) || associate.Distinct(group, parent) || v.steersFrom(v.parent) {
 		return false
 	}
 	if vessels[v.parent].sightings == 0 && group.MMSI == parent.MMSI && v.latest.fromMs < vessels[v.parent].latest.fromMs {

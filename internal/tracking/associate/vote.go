@@ -192,7 +192,7 @@ func (c *cluster) standsFor(g, part, other *scene.Group) bool {
 
 func (c *cluster) tenureOf(g *scene.Group) (seconds int32) {
 	for _, i := range g.Members {
-		seconds += c.Sources[i].TenureS
+		seconds += min(c.Sources[i].TenureS, c.Sources[i].FormerS)
 	}
 	return seconds
 }

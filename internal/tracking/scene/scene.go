@@ -66,6 +66,8 @@ type Source struct {
 	InCrowd bool
 	// Origin is the site whose track it repeats, or else its own.
 	Origin int32
+	// FormerS is for how long it had been in its Former group, or 0 if it had lately come from another track.
+	FormerS int32
 	// Mixing is about how many other vessels' echoes its site's tracker has mixed into it.
 	Mixing float32
 	// Discount is the part of its share in fusion that it gives up, because a neighbour's track may rest on the same boat.
