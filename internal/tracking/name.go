@@ -303,7 +303,8 @@ func noteOrigins(vessels []vessel, s *scene.Scene, nowMs int64) {
 }
 
 // carriesOn reports whether a new group has far more of another's past than is left in that: its strands, each for as long as it was there.
-// Association moves strands one by one, so a vessel's own can all leave a newcomer behind. An operator's split says itself which side stays.
+// Association moves strands one by one, so a vessel's own can all leave a newcomer behind.
+// Strands that have jumped take no id along, and an operator's split says itself which side stays.
 func carriesOn(g *scene.Group, origin int32, s *scene.Scene) bool {
 	pastS := func(of *scene.Group) (seconds int32) {
 		for _, i := range of.Members {
@@ -313,7 +314,8 @@ func carriesOn(g *scene.Group, origin int32, s *scene.Scene) bool {
 		}
 		return seconds
 	}
-	return g.Side == 0 && 2*pastS(g) > 3*pastS(&s.Groups[origin])
+	left := &s.Groups[origin]
+	return g.Side == 0 && 2*pastS(g) > 3*pastS(left) && g.From(&left.Point, g.Scale).LengthM2() < plainlyApartM*plainlyApartM
 }
 
 // inherit takes over another vessel's id, as its own or as a former one.

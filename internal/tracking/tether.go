@@ -172,7 +172,11 @@ func hasDrifted(vessels []vessel, s *scene.Scene, g int32) bool {
 		return false
 	}
 	parent := &s.Groups[v.parent]
-	if parent.Standing != scene.Current || outranks(vessels, s, g, v.parent) || associate.Distinct(group, parent) || v.steersFrom(v.parent) {
+	if parent.Standing != scene.Current || outranks(vessels, s, g, v.parent) || associate.Distinct(group, parent) {
+		return false
+	}
+	const latelyMs = 300_000 // a dragged track may state its drag, but has not come from another track
+	if v.steersFrom(v.parent) && (group.MMSI != 0 || v.foundedMs-vessels[v.parent].renamedMs < latelyMs) {
 		return false
 	}
 	if vessels[v.parent].sightings == 0 && group.MMSI == parent.MMSI && v.latest.fromMs < vessels[v.parent].latest.fromMs {
