@@ -70,7 +70,7 @@ func measureHulls(vessels []vessel, s *scene.Scene, sites siteList, now *moment)
 		v.gauged = twoFeeds && !now.mayBeOneSensor(group, s)
 		v.crowded = !isUnderWay(group) && isCrowded(int32(g), vessels, s) || s.IsInFleet(&group.Consensus)
 		if twoFeeds || len(pieces[int32(g)]) > 0 {
-			v.lengthen(&seen, now)
+			v.lengthen(&seen, !isUnderWay(group) || v.mayHoldTwo(now.TimeMs), now)
 			v.compareScatter(&seen)
 		}
 		if !v.stated && v.compared > 0 && now.isContested(group, s) {
@@ -158,10 +158,10 @@ func isCrowded(g int32, vessels []vessel, s *scene.Scene) bool {
 
 // lengthen takes in one second's echoes, by how much more they are scattered along the hull than a point's would be. That
 // takes more scatter where hulls are in doubt. A hull shows its length only now and then, and keeps it in between.
-func (h *shape) lengthen(seen *echoes, now *moment) {
+func (h *shape) lengthen(seen *echoes, mayPart bool, now *moment) {
 	const amongHulls, amongPoints, upGain, downGain, axisGain = 2.0, 3.5, 0.1, 0.03, 0.08
 	h.scatter = h.scatter.Plus(axisGain, seen.scatter.Plus(-1, seen.cov).Plus(-1, h.scatter))
-	if h.isPulledApart(seen) {
+	if h.isPulledApart(seen) && mayPart {
 		h.excessM2 = min(h.excessM2, 0)
 		return
 	}

@@ -6,6 +6,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/tracking/geo"
+	"coastpic/internal/tracking/hull"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -315,11 +316,14 @@ func carriesOn(g *scene.Group, origin int32, s *scene.Scene) bool {
 		return seconds
 	}
 	left := &s.Groups[origin]
-	return g.Side == 0 && 2*pastS(g) > 3*pastS(left) && g.From(&left.Point, g.Scale).LengthM2() < plainlyApartM*plainlyApartM
+	return g.Side == 0 && 2*pastS(g) > 3*pastS(left) && g.From(&left.Point, g.Scale).LengthM2() < hull.LongestM*hull.LongestM
 }
 
 // inherit takes over another vessel's id, as its own or as a former one.
 func (v *vessel) inherit(from *vessel, nowMs int64) {
+	if v.metMs = max(v.metMs, from.metMs); v.id != 0 && nowMs-max(v.foundedMs, from.foundedMs) >= 2*youngMs {
+		v.metMs = nowMs
+	}
 	// An established broadcast that joins a dark neighbour's echoes keeps its id, since they may yet be listed apart from it.
 	brings := from.mmsi != 0 && from.mmsi == v.mmsi && v.heardFromMs > from.heardFromMs && nowMs-from.heardFromMs >= youngMs
 	if v.id == 0 || brings || from.namedMs < v.namedMs && (nowMs-v.namedMs < youngMs || v.splitOff) {

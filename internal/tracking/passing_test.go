@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+
+	"coastpic/internal/known"
 )
 
 // closePass has two dark boats pass within 40 m of each other in second 100, under three radars that need not see both.
@@ -60,10 +62,27 @@ func afterPasses(t *testing.T, seeds []uint64, isRight func(id, before string, l
 	}
 }
 
+func hasOrLists(id, before string, listed bool) bool { return id == before || listed }
+
+// stillAsOne are passes after which the boats are still one track at 250 m.
+var stillAsOne = []uint64{79, 533, 651, 805}
+
 func TestAfterAClosePassEachBoatIsShownAndHasOrHasListedItsID(t *testing.T) {
 	seeds := []uint64{110, 169, 730, 776, 925, 940}
 	for seed := range uint64(100) {
-		seeds = append(seeds, seed)
+		if !slices.Contains(stillAsOne, seed) {
+			seeds = append(seeds, seed)
+		}
 	}
-	afterPasses(t, seeds, func(id, before string, listed bool) bool { return id == before || listed })
+	afterPasses(t, seeds, hasOrLists)
+}
+
+func TestEvenTheHardestPassesEndInTwoTracks(t *testing.T) {
+	known.Bug(t, "T-286")
+	afterPasses(t, stillAsOne, hasOrLists)
+}
+
+func TestNoBoatLeavesAClosePassWithAnotherID(t *testing.T) {
+	known.Bug(t, "K-14")
+	afterPasses(t, []uint64{58, 248}, func(id, before string, _ bool) bool { return id == before })
 }

@@ -27,7 +27,7 @@ func tether(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
 	hosts := make([]int32, len(vessels))
 	parallel.Each(len(vessels), 256, func(g int) {
 		v := &vessels[g]
-		if hosts[g] = none; hasDrifted(vessels, s, int32(g)) {
+		if hosts[g] = none; hasDrifted(vessels, s, int32(g), now.TimeMs) {
 			hosts[g], v.strayS = v.parent, 0
 		} else if v.strayS++; v.strayS > mostStrayS {
 			v.parent, v.strayS = none, 0
@@ -166,17 +166,16 @@ func outranks(vessels []vessel, s *scene.Scene, a, b int32) bool {
 
 // hasDrifted reports whether a group is still best explained as one feed's wrong idea of its parent: nobody else
 // sees it, it keeps station, and its sites do not see the parent besides, unless they are only passing on a broadcast.
-func hasDrifted(vessels []vessel, s *scene.Scene, g int32) bool {
+func hasDrifted(vessels []vessel, s *scene.Scene, g int32, nowMs int64) bool {
 	v, group := &vessels[g], &s.Groups[g]
-	if v.parent == none || v.passerBy || group.Voices == 0 || v.feeds >= corroborated || v.hasSailedFrom(v.parent) || hasCall(group, s) {
+	if v.parent == none || v.passerBy && nowMs-v.foundedMs > youngMs || group.Voices == 0 || v.feeds >= corroborated || v.hasSailedFrom(v.parent) || hasCall(group, s) {
 		return false
 	}
 	parent := &s.Groups[v.parent]
 	if parent.Standing != scene.Current || outranks(vessels, s, g, v.parent) || associate.Distinct(group, parent) {
 		return false
 	}
-	const latelyMs = 300_000 // a dragged track may state its drag, but has not come from another track
-	if v.steersFrom(v.parent) && (group.MMSI != 0 || v.foundedMs-vessels[v.parent].renamedMs < latelyMs) {
+	if v.steersFrom(v.parent) && (group.MMSI != 0 || vessels[v.parent].mayHoldTwo(v.foundedMs)) { // a dragged track may state its drag
 		return false
 	}
 	if vessels[v.parent].sightings == 0 && group.MMSI == parent.MMSI && v.latest.fromMs < vessels[v.parent].latest.fromMs {

@@ -86,3 +86,20 @@ func TestACraftThatItsTrackerLosesInATurnListsItsFormerID(t *testing.T) {
 		})
 	}
 }
+
+func TestACraftThatOneRadarSeesIsBackAsSoonAsThatIsReleased(t *testing.T) {
+	s, boat := newSea(t), ship{label: "boat", e: 700}
+	scans := func() {
+		s.report([]string{"b", "c"}, traffic()...)
+		s.report(radarA, append(traffic(), boat)...)
+	}
+	s.run(90, scans)
+	id := s.trackOf(boat).ID
+	s.sites[s.number("a")].Ignored = true
+	s.run(4, scans)
+	s.sites[s.number("a")].Ignored = false
+	for range 30 {
+		s.run(1, scans)
+		s.wantID(boat, id)
+	}
+}

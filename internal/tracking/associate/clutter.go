@@ -6,15 +6,22 @@ import (
 	"coastpic/internal/tracking/scene"
 )
 
+// Little clutter lasts this long.
+const lastingMs = 15_000
+
 // MayBeClutter reports whether a source is young, and doubted by its own site.
 func MayBeClutter(source *scene.Source) bool {
-	const lastingMs = 15_000
 	return isDoubted(source) && source.HeldMs < lastingMs
 }
 
 func isDoubted(source *scene.Source) bool {
 	const sure = 0.9
 	return source.MMSI == 0 && source.Existence < sure
+}
+
+// isStranger reports whether a source is doubted, and has not long been in its group.
+func isStranger(source *scene.Source) bool {
+	return isDoubted(source) && 1000*source.TenureS < lastingMs
 }
 
 // mayTakeOver reports whether a source may be all that reports a lost ship. A doubted one must have begun since the ship's last report, and lasted.
@@ -33,7 +40,7 @@ func wouldSailOnAs(s *scene.Scene, ship, other *scene.Group) bool {
 
 // isLostShip reports whether nothing better than clutter reports a vessel with an MMSI, which may have sunk.
 func isLostShip(s *scene.Scene, g *scene.Group) bool {
-	isAfloat := func(i int32) bool { return s.Sources[i].Standing != scene.Ended && !MayBeClutter(&s.Sources[i]) }
+	isAfloat := func(i int32) bool { return s.Sources[i].Standing != scene.Ended && !isStranger(&s.Sources[i]) }
 	return g.Known != 0 && !slices.ContainsFunc(g.Members, isAfloat)
 }
 
@@ -43,7 +50,7 @@ func ShedClutter(s *scene.Scene) (shed []int32) {
 	hasEnded := func(i int32) bool { return s.Sources[i].Standing == scene.Ended }
 	for g := range s.Groups {
 		group := &s.Groups[g]
-		if !isLostShip(s, group) || !slices.ContainsFunc(group.Members, func(i int32) bool { return !MayBeClutter(&s.Sources[i]) }) {
+		if !isLostShip(s, group) || !slices.ContainsFunc(group.Members, func(i int32) bool { return !isStranger(&s.Sources[i]) }) {
 			continue
 		}
 		shed = append(shed, slices.DeleteFunc(slices.Clone(group.Members), hasEnded)...)

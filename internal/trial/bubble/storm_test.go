@@ -57,7 +57,6 @@ var stillBroken = []promises.Promise{promises.NoneDropped, promises.FinalsHearAl
 
 func TestNoFinalDropsAVesselUnderDrawnFaults(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "K-12")
 	bubble.Test(t, func(t *testing.T) { strike(t, 71031, promises.FinalsHearAll) })
 }
 
