@@ -5,7 +5,6 @@ An independent test at 137ba65c compared about 240 small scenes with 18c5b366, t
 - A radar that slips off its only vessel gives a dark double in 99% of finals. It was 2%.
 - Three boats that leave three ships together are outside `bound_m` for 40% of the time. It was 100%.
 - At a border, finals showed a returning boat 12 s later than revision 0 did.
-- A still dark boat 130 m from a moored one was only that one's source for 142 s, as in 18c5b366.
 
 At 4cc9a410:
 

@@ -330,47 +330,52 @@ func TestABroadcastThatSailsOffUnseenFromItsAnchoredEchoIsDoubted(t *testing.T) 
 	})
 }
 
-func TestAShipThatSinksAmidClutterDoesNotSailOnAsThat(t *testing.T) {
-	onSeeds(t, func(w *waters) {
-		const sinksS = 40
-		for k := range uint32(6) {
-			w.launch(4000*float64(k)-10_000, 3000, 0, 3).sending(mmsi1+k, 10)
+func TestAShipThatSinksAmidClutterDoesNotSailOnAsThat(t *testing.T) { onSeeds(t, sinkAmidClutter) }
+
+func TestAShipThatSinksWithClutterOnItDoesNotSailOnAsThat(t *testing.T) {
+	known.Bug(t, "T-220")
+	sinkAmidClutter(newWaters(t, 42))
+}
+
+func sinkAmidClutter(w *waters) {
+	const sinksS = 40
+	for k := range uint32(6) {
+		w.launch(4000*float64(k)-10_000, 3000, 0, 3).sending(mmsi1+k, 10)
+	}
+	afloat, radars, untilS := w.boats, []*sensor{newSensor(), newSensor()}, map[*boat]int64{}
+	var clutter []*boat
+	w.site(coast.AIS, 0, -1000, func() []api.Report {
+		fixes := []api.Report{}
+		for _, b := range afloat {
+			fixes = append(fixes, w.fix(b))
 		}
-		afloat, radars, untilS := w.boats, []*sensor{newSensor(), newSensor()}, map[*boat]int64{}
-		var clutter []*boat
-		w.site(coast.AIS, 0, -1000, func() []api.Report {
-			fixes := []api.Report{}
-			for _, b := range afloat {
-				fixes = append(fixes, w.fix(b))
-			}
-			for _, b := range w.boats {
-				echo := &boat{Vector: w.noisy(b.Vector, 230, 2).mean, label: "c" + strconv.Itoa(len(untilS))}
-				clutter, untilS[echo] = append(clutter, echo), w.nowS+2+w.random.Int64N(10)
-			}
-			clutter = slices.DeleteFunc(clutter, func(b *boat) bool { return untilS[b] < w.nowS })
-			for _, b := range clutter {
-				b.E, b.N = b.E+b.U, b.N+b.V
-			}
-			return fixes
-		})
-		for k, radar := range radars {
-			radar.everyS = 1
-			w.site(coast.Radar, 5000*float64(k), -3000, func() []api.Report {
-				reports := w.look(radar, afloat)
-				for _, b := range clutter {
-					r := filter{b.Vector, gaussian.Matrix{0: 400, 4: 400, 7: 4, 9: 4}}.report(b.label)
-					r.Existence = 0.7
-					reports = append(reports, r)
-				}
-				return reports
-			})
+		for _, b := range w.boats {
+			echo := &boat{Vector: w.noisy(b.Vector, 230, 2).mean, label: "c" + strconv.Itoa(len(untilS))}
+			clutter, untilS[echo] = append(clutter, echo), w.nowS+2+w.random.Int64N(10)
 		}
-		w.sail(sinksS)
-		afloat = nil
-		w.sail(15)
-		sailsOn := w.isNamedBy(func(_ *boat, track *api.Track) bool { return track.SeenMs > msAt(sinksS+15) })
-		w.want("no sighting after it sank", 60, 0, w.boats, func(b *boat) bool { return !sailsOn(b) })
+		clutter = slices.DeleteFunc(clutter, func(b *boat) bool { return untilS[b] < w.nowS })
+		for _, b := range clutter {
+			b.E, b.N = b.E+b.U, b.N+b.V
+		}
+		return fixes
 	})
+	for k, radar := range radars {
+		radar.everyS = 1
+		w.site(coast.Radar, 5000*float64(k), -3000, func() []api.Report {
+			reports := w.look(radar, afloat)
+			for _, b := range clutter {
+				r := filter{b.Vector, gaussian.Matrix{0: 400, 4: 400, 7: 4, 9: 4}}.report(b.label)
+				r.Existence = 0.7
+				reports = append(reports, r)
+			}
+			return reports
+		})
+	}
+	w.sail(sinksS)
+	afloat = nil
+	w.sail(15)
+	sailsOn := w.isNamedBy(func(_ *boat, track *api.Track) bool { return track.SeenMs > msAt(sinksS+15) })
+	w.want("no sighting after it sank", 60, 0, w.boats, func(b *boat) bool { return !sailsOn(b) })
 }
 
 func TestAYachtThatRadarsMissIsShownBesideADarkCompanion(t *testing.T) {

@@ -6,4 +6,6 @@
 
 **What is left.** Not traced. On seeds 7001 to 7003, 18c5b366 doubles 12.8%. The first form of [T-125](T-125-passing-boat-is-a-part.md)'s fix had 13.6%, and the narrower one 13.1 to 13.3%.
 
+[T-286's fix](T-286-close-pass.md) adds to it: on seeds 21 to 24, from 14.2 to 14.4%, and in `few+hulls+dark` from 6.9 to 9.0%. A ship's two ends and two boats give much the same reports, and a missing boat is worse.
+
 **Test.** `TestFewLongDarkShipsAreDoubled` is marked as expected to fail.

@@ -8,6 +8,9 @@
 
 **Fix.** An echo under 15 s old, whose site gives it under 0.9, no longer joins a ship that nothing better reports, nor takes the id of one that has switched off. Nor does a doubtful report continue a sure track that its site has dropped.
 
-**What is left.** One random scene in ten still shows it, for 11 s. Before the third rule it was seven in sixteen. Clutter that joins in the first seconds is the likely way.
+That left 4 scenes in 40. Clutter that had joined while the ship was afloat carried it on, or a chain of clutter grew 15 s old and then joined.
+So a lost ship now sheds doubted sources that came lately, and a doubted echo that was there beside it never takes it over.
 
-**Test.** `TestAShipThatSinksAmidClutterDoesNotSailOnAsThat` is marked as expected to fail.
+**What is left.** One scene in 150. To let no doubtful report continue any dropped track mended that one too. But it changes every site's tracks, and put off a finding in `wrong-strait` beyond its limit, so it was not kept.
+
+**Tests.** `TestAShipThatSinksAmidClutterDoesNotSailOnAsThat`. `TestAShipThatSinksWithClutterOnItDoesNotSailOnAsThat` is marked as expected to fail.

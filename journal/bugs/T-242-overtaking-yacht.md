@@ -1,4 +1,4 @@
-# T-242 A yacht that slowly overtakes a dark boat is shown on it (partly open)
+# T-242 A yacht that slowly overtakes a dark boat was shown on it
 
 **Found by** an independent test of the fusion's fixes.
 
@@ -8,6 +8,6 @@
 
 **Fix.** `bound_m` now reaches a broadcast that has left its echoes without a leap.
 
-**What is left.** The track is still drawn on the boat. Parting them sooner was not tried, since it would free such lies.
+Such a broadcast is also shown where it is, once it has drawn 40 m away as its velocity says. It stays tied to the echo and doubted, so no lie is freed.
 
-**Test.** `TestAYachtThatSlowlyOvertakesADarkBoatStaysInItsBound`. `TestAYachtThatSlowlyOvertakesADarkBoatIsShownWhereItIs` is marked as expected to fail.
+**Tests.** `TestAYachtThatSlowlyOvertakesADarkBoatStaysInItsBound` and `TestAYachtThatSlowlyOvertakesADarkBoatIsShownWhereItIs`.

@@ -6,5 +6,7 @@ A track that is `ambiguous` stands for nearly all of them: 64 boat-seconds on th
 **Cause.** Boats pass closer than the radars' noise, and the radars' own trackers then follow one boat twice and lose the next. Nearly every such boat has a track on it, made of its neighbour's echoes.
 An assignment that is told the true positions gets two thirds of our figure on seeds 601 to 616, and misses 2% on four of them. [fleets.md](../fleets.md) has what was mended and tried.
 
+To choose the number of a crowd's tracks from each radar's count was not built, since the count is already nearly right. On seed 11, 0.38 of the 0.44% that are missed have a track that rests on a neighbour's echoes.
+
 **Tests.** `TestFewBoatsAreMissedOrDoubledThoughEveryRadarMixesThem` is marked as expected to fail, on a seed where that assignment fails too.
 `TestEveryBoatThatIsMissedOrDoubledHasAnAmbiguousTrack` holds the flag, and limits how many carry it. The other tests of `tight_fleet_test.go` hold what was mended.
