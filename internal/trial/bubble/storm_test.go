@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/node"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/faults"
 	"coastpic/internal/trial/promises"

@@ -60,7 +60,7 @@ func TestAQuietCoastWithHullsMeetsTheTrialsLimits(t *testing.T) {
 func TestNoVesselVanishesFromTheFinalsOfAnHonestCoast(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "K-12")
-	if seconds := revisionsOf(t, "extends: small+real\n", 22)[1].Strata[score.All].Vanished; seconds > 0 {
+	if seconds := revisionsOf(t, "extends: small+real\n", 21)[1].Strata[score.All].Vanished; seconds > 0 {
 		t.Errorf("vessels that had been shown are missing for %d s", seconds)
 	}
 }
