@@ -6,7 +6,7 @@
 A sure track that has the label of a vessel which was cut off, and lies on its course, is now shown at once (`showReturned`).
 `TestACraftThatOneRadarSeesIsBackAsSoonAsThatIsReleased` and `TestNoFinalDropsAVesselUnderDrawnFaults` hold that.
 
-**With no fault (open).** On seeds 21 and 22 of `small+real`, seven vessels vanish for 40 s in all. We traced the two longest: each had been listed only as a part, lies straight behind a ship from its one radar, and is taken for a reflection.
-Two others are craft at 21 m/s whose trackers have lost them in a turn. [To keep reflections](../existence.md#a-shown-track-stays) was measured before, and adds far more false tracks than it saves true ones.
+**With no fault (open).** On seeds 21 to 23 of `small+real`, three vessels vanish for 14 s in all. We traced the longest: it had been listed only as a part, lies straight behind a ship from its one radar, and is taken for a reflection.
+[To keep reflections](../existence.md#a-shown-track-stays) was measured before, and adds far more false tracks than it saves true ones.
 
 **Test.** `TestNoVesselVanishesFromTheFinalsOfAnHonestCoast` is marked as expected to fail.
