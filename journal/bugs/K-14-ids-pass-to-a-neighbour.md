@@ -10,5 +10,6 @@
 The 14 became 3, all listed. On 1,000 fresh passes, part of the way through, the first rule took 13 to 9.
 
 **What is left.** After 30 s in one track, sources no longer remember whose they were. The missing `maybe_was` after an outage was not worked on.
+Before other changes were merged, `TestANoteStaysOnAVesselThatKeepsItsID` lost one note of 128 with these rules. It passes since, and we did not trace why.
 
 **Test.** `TestNoBoatLeavesAClosePassWithAnotherID` is marked as expected to fail.
