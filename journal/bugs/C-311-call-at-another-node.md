@@ -13,4 +13,4 @@ An alert does not name its sector. So it is dropped only by an answer that lacks
 
 **Cost.** While a sector is down, each console asks for alerts twice a second. A held emergency cannot be acknowledged: trying silences it at that desk, and a viewer can only mute it. One that was cleared in the very second in which another sector failed is held until that sector is back.
 
-**Limit.** Across a partition, the other lists come from one node, and say what they lack.
+**Limit.** Across a partition, the other lists come from one node, and say what they lack. The notices of stopped sectors and of nodes that are down are that node's word too, even while another gives the picture.
