@@ -53,12 +53,17 @@ func (c *circulation) add(now circulation, keep float64) {
 	}
 }
 
-// circulating returns how surely, from 0 to 1, old news goes round through a site. Errors that only wander have the pattern too, but are no filter's.
+// circulating returns how surely, from 0 to 1, old news goes round through a site. Two honest kinds have the pattern too: errors that
+// only wander, which are no filter's, and one filter's tracks carried on, which are no blend.
 func (s *site) circulating() float64 {
-	if s.probation.sharp && s.probation.scans < probationScans { // a wide swing drowns the signs of a filter
-		return s.responses.circulation.share
+	const wide, wider = 2, 3
+	p := &s.responses
+	filtering := max(p.filtering(), s.surprise.filtering())
+	if s.probation.sharp && s.probation.scans < probationScans { // a wide swing drowns the signs of a filter, as it does those of a blend
+		filtering = 1
 	}
-	return s.responses.circulation.share * max(s.responses.filtering(), s.surprise.filtering(), s.slippage.distrust)
+	blending := max(s.surprise.blending(), ramp(p.drift/p.tracks, wide, wider))
+	return p.circulation.share * max(filtering*blending, s.slippage.distrust)
 }
 
 // swing returns how far old news may have swung a track of some drift, in the same units. Much more drift than goes with the residuals has another cause.
