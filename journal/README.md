@@ -31,6 +31,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [false-broadcasts](false-broadcasts.md) | How is a spoofed position told from an honest vessel that radars miss? |
 | [bound](bound.md) | What do the ellipse, the extent and the bound each say, and which margins could go? |
 | [random-rings](random-rings.md) | Which multiplying loops were still overconfident, and what did catching them cost? |
+| [circulation](circulation.md) | What gives away a loop whose gain seems whole? |
 | [honest-relays](honest-relays.md) | How is an honest relay told from a loop that multiplies? |
 | [false-witnesses](false-witnesses.md) | When are two sources only one witness? |
 | [fleets](fleets.md) | Why did the audit move and melt a fleet? |

@@ -2,7 +2,7 @@
 
 An independent test at 137ba65c compared about 240 small scenes with 18c5b366, through `fuse`. It did not try divisions, corners of three sectors, loops, tight fleets or cut links. Each of these was seen on one seed.
 
-- A radar that slips off its only vessel gives a dark double in 99% of finals. It was 2%.
+- A radar that slips off its only vessel gives a dark double in 99% of finals. It was 2%. This is [T-246](bugs/T-246-slipping-radar-gives-a-double.md).
 - Three boats that leave three ships together are outside `bound_m` for 40% of the time. It was 100%.
 - At a border, finals showed a returning boat 12 s later than revision 0 did.
 

@@ -6,6 +6,7 @@
 
 **Cause.** They disagree with their peers no more than honest sites can ([figures](../accusations.md)).
 
-**What is left.** The work on [random rings](../random-rings.md) went to their ellipses. No new rule for the verdict was tried.
+**Tried.** Two of its sites do slip too much at times, and unrelated sensors then clear them. Accusing every site whose [residuals swing](../circulation.md) caught neither: the plainer reads 0.1 to 0.4, as an honest relay of `patchy` can.
+That rule, with no clearing by sites that slip themselves, accused 8.9% of the honest sites of `foreign-trackers`, for 1.1. Both were dropped. The picture's ANEES there is 0.36.
 
 **Test.** `TestAMildLoopIsSuspectHalfOfTheTime` is marked as expected to fail.

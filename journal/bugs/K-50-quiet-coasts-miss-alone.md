@@ -4,6 +4,8 @@
 
 **How it showed.** They have 96.6 to 98.5% inside the 99% ellipse, and pass only when pooled with others.
 
-**What is left.** No fix was tried. The strict form is back beside the pooled one.
+**Cause.** On the four coasts that were read, one vessel gives most of it, with an error that lasts. Three of those are dark ships of 80 to 150 m.
+
+**Tried.** A margin for tails of 30%, for 20, mended none. At 60%, which is a third more area for every dark vessel, three of the five still miss.
 
 **Test.** `TestEachUnluckyQuietCoastThatTheOracleKeepsIsConsistent` is marked as expected to fail.

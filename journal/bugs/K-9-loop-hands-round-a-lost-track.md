@@ -1,4 +1,4 @@
-# K-9 A loop hands round a lost track (partly open)
+# K-9 A loop hands round a lost track
 
 **Found by** the sweep of random coasts.
 
@@ -6,6 +6,9 @@
 
 **Fix.** What only a suspect loop holds is `unchecked`, and turned copies of a hung tracker are left out ([details](../false-witnesses.md)).
 
-**What is left.** 71058 has no gross error, but one track is outside its bound for one second without the flag. That second was not traced.
+**The last second** outside its bound was of a track that two receivers and two radars passed on. It was flagged only if every source was suspect. But sources that are one witness may all have the track from one of them,
+so one suspect source is now enough, unless a broadcast vouches.
 
-**Test.** `TestTurnedCopiesOfAHungTrackersFleetAreLeftOut`. `TestWhatOnlyAFaultyLoopHoldsIsUnchecked` is marked as expected to fail.
+**Cost.** `patchy` has 3.6% `unchecked`, for 2.5, and `few+hulls` 0.8 for 0.4.
+
+**Test.** `TestTurnedCopiesOfAHungTrackersFleetAreLeftOut` and `TestWhatOnlyAFaultyLoopHoldsIsUnchecked`.

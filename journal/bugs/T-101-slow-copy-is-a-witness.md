@@ -8,7 +8,7 @@
 
 **Fix.** Carrying a track on leaves its velocity as it was. Each local track keeps its last 16 velocities, and one that repeats another's is taken for that site's (`copies.go`).
 
-**What is left.** [T-240](T-240-copies-that-differ.md).
+**What followed.** [T-240](T-240-copies-that-differ.md).
 
 **Test.** `TestALateCopyIsNoWitness`.
 

@@ -10,8 +10,9 @@
 
 **What failed.** The first half alone passed one seed of three, since it sailed on to where less was known of the others' views.
 
-**What is left.** In one of ten further scenes it was never disputed at all. That was not traced, and has no test yet.
+**One scene in twenty** had another cause. The two radars that missed it seemed related, by chance, on their three boats. Their silence was one vote, where 1.5 are needed.
+For the flag, only sites that plainly share a feed are now one. Existence goes by the old count, so nothing more is hidden. `harbour` disputes 1.26% of honest vessels, for 1.24.
 
-**Test.** `TestAnInventedVesselStaysDisputed`.
+**Test.** `TestAnInventedVesselStaysDisputed` and `TestAnInventedVesselIsDisputedByTwoCautiousRadars`.
 
 **Cost.** A real craft that only one of three radars sees stays `disputed` too.

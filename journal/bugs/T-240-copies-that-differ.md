@@ -1,4 +1,4 @@
-# T-240 A late copy that differs a little is a second witness (partly open)
+# T-240 A late copy that differs a little is a second witness
 
 **Found by** an independent test of the fusion's fixes.
 
@@ -8,6 +8,9 @@
 
 **Fix.** A match within 4% of the stated sigma, up to 0.03 m/s, counts half as much.
 
-**What is left.** A copy of states that never reach us matches nothing. Its difference from the original has the variance P₂ − P₁, where two sensors' has P₂ + P₁, but so small a difference is also what two cautious sensors give. No test of that was built.
+**A copy of states that never reach us** matches nothing. But a filter that has just had an echo has a correlation of position and velocity of at most 0.71, and a track that has been carried on has more.
+One with over 0.75 when its velocity changes is now no witness beside a plainly sharper track, and checks no alignment. A relay that rewrites its covariances would hide that.
 
-**Test.** `TestALateCopyThatIsRoundedIsNoWitness`. `TestALateCopyOfTracksThatWereNeverSentIsNoWitness` is marked as expected to fail.
+**Cost.** Young tracks have such a correlation too. `echo` has 1.9% `unchecked`, for 1.4.
+
+**Test.** `TestALateCopyThatIsRoundedIsNoWitness` and `TestALateCopyOfTracksThatWereNeverSentIsNoWitness`.

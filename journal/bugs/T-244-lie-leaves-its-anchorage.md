@@ -8,8 +8,8 @@
 
 **Fix.** An echo remembers the broadcast that lay at rest on it. If that sails off unseen where a radar watches, both are shown, and the broadcast is `disputed` and reaches the echo (`berth.go`).
 
-**What is left.** In the scene that showed it, no `spoof` alert is raised within 400 m.
+**The alert** then took 400 s, since the detector was not told of the echo that was left. That way now counts as a displacement (`Step.DisplacedM`), which takes 45 s.
 
-**Test.** `TestABroadcastThatSailsOffUnseenFromItsAnchoredEchoIsDoubted`.
+**Test.** `TestABroadcastThatSailsOffUnseenFromItsAnchoredEchoIsDoubted` and `TestABroadcastThatSailsFromItsAnchoredEchoUnderOneRadarRaisesAnAlert`.
 
-**Cost.** So is an honest yacht that radars miss, for up to 3 km from the buoy that it lay at.
+**Cost.** An honest yacht that radars miss is disputed too, and raises that caution, for up to 3 km from the buoy that it lay at.

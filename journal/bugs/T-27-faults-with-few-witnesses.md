@@ -51,3 +51,5 @@ See `TestAFaultThatNothingWitnessesIsUncheckedAndBounded` and `TestFaultsThatThe
   So few seldom include a fresh fix, so on a quiet coast an honest receiver that claims under 3.8 m is mostly shown at that. A receiver that shares no vessel, or still claims over 4 m, gains no floor.
 
 **Still open.** On `random` 32682, up to 2.7% are outside their ellipses without `unchecked`. `TestTwoRadarsThatAreOutAlikeLeaveFewTracksOutsideUnflagged` is marked as expected to fail.
+
+It is now just over the limit of 1.5%, and only in the revisions in between. A margin for tails of 30%, for 20, passes this one seed. That is 8% more area for every dark vessel, and finds no fault, so it was left out.

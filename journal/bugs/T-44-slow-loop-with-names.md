@@ -27,3 +27,6 @@ A site that filters an honest relay's tracks again, and claims more than they do
 **Closed by [the bound](../bound.md).** Beside a loop that lags, a site is a witness only if the coast file calls it `independent`. In `TestARadarThatHasJustBegunToFollowARingIsNoWitness`, every ship that is outside its ellipse is `unchecked`, and none is outside its bound.
 
 **Second reader.** Both of the follower's old cases are in `follow_test.go`, with the same ring, noise and limits, and neither is marked.
+
+**Still open.** That follower's ellipses have an ANEES of 5.6, and 91% inside. Until its ships turn it gives an honest radar's reports, and [the pattern of residuals](../circulation.md) cannot show it, since it is one plain filter.
+`TestARadarThatHasJustBegunToFollowARingLeavesTheEllipsesHonest` is marked as expected to fail.
