@@ -14,7 +14,7 @@ If the id is the neighbour's, the track is shown under another, with `border`. A
 | a duty for any one label | 13 | 4 s | 98,322 | 43,549 |
 | **a duty for at least half of the claimed labels** | 13 | 4 s | 98,172 | 43,400 |
 
-Of those 13, two showed an id twice ([S-330](bugs/S-330-one-successor-for-two.md)). Most others lacked a new echo for its first second, since each sector learns its own rate of clutter.
+Of those 13, two showed an id twice ([S-333](bugs/S-333-one-successor-for-two.md)). Most others lacked a new echo for its first second, since each sector learns its own rate of clutter.
 The test now allows for that second, as its twin for straits does. Then 3 seeds of 160 fail, for 1 to 3 s: in each the owner's tracker does not believe in the vessel yet.
 
 **Wrong guesses.**

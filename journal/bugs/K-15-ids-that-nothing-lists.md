@@ -6,7 +6,7 @@
 
 **Cause.** A sector told which of its ids had ended in a neighbour's track only if they had titles. It also shows untitled ones on its border.
 
-**Fix.** It keeps those for a minute, and tells of them too. No final of the 120 straits now has such an id; there were 14. It costs a small map in each register.
+**Fix.** It keeps those for a minute, and tells of them too. No final of the 120 straits now has such an id; there were 14. Of 200 fresh straits, one has. It costs a small map in each register.
 
 **Test.** `TestAnIDThatAFinalShowedWithoutATitleIsListedInWas`, and every seed of `TestABorderChangesNoVesselLinkNoteOrAlert`.
 

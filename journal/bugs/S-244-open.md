@@ -29,7 +29,7 @@ A track 1.9 km over the border now also keeps its alerts while the neighbour is 
 
 **Cost.** A ship that is lost within 3 s of changing hands can have a `lost` alert in both sectors.
 
-**Left.** About 3 in 100 fresh straits still differ: 6 of seeds 2001 to 2200, and 3 of 3001 to 3120.
+**Left.** Of the fresh seeds 5001 to 5200, 9 still differ: 3 lack a vessel in 2 to 4 finals, 2 differ in a note, 3 in a `lost` alert, and one has an id that nothing lists. We did not trace those. Earlier ones were of these kinds:
 - A dark vessel that one radar sees again is shown up to 5 s later than on one sector. Each sector learns its own rate of clutter. To show what the neighbour does not believe in yet would double every newcomer within 2 km.
 - A dark vessel that crossed in an outage, and is lost again within seconds, leaves its note behind.
 - A sector that was down alone raises no `lost` for a ship that vanishes just as it returns.

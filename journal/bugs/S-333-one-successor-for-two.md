@@ -1,4 +1,4 @@
-# S-330 One final showed an id twice
+# S-333 One final showed an id twice
 
 **Found by** our own test of vessels that loiter on a border, on 2 seeds of 120.
 

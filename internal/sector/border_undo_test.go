@@ -1,0 +1,38 @@
+package sector_test
+
+import (
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/known"
+	"coastpic/internal/sector"
+)
+
+// undoBeyondABorder has two boats merged in the west at second 25, and that undone in the east at second 135.
+func undoBeyondABorder() *pair {
+	p := newPair(borderedCoast(), promptly)
+	for tenth := range 1700 {
+		nowMs := milliseconds(float64(tenth) / 10)
+		if p.tick(nowMs); tenth%10 == 0 {
+			p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: parseReports(tenth/10, "1,e=-500,ve=10", "2,e=-500,n=200,ve=10")}})
+		}
+		for index := range p.sectors {
+			switch tenth {
+			case 250:
+				tracks := cutAt(p.cuts[0], 24, 0).Tiles[0].Tracks()
+				sides := []api.Sighting{loggedSighting(tracks[0]), loggedSighting(tracks[1])}
+				p.apply(index, nowMs, sector.Record{Act: &api.Act{ID: "merge", Kind: api.Merge, Operation: api.Operation{Tracks: sides}}})
+			case 1350:
+				p.apply(index, nowMs, sector.Record{Act: &api.Act{ID: "undo", Kind: api.Undo, Operation: api.Operation{Undoes: "merge"}}})
+			}
+		}
+	}
+	return p
+}
+
+func TestAMergeThatIsUndoneBeyondABorderLeavesTwoTracks(t *testing.T) {
+	known.Bug(t, "S-330")
+	if tracks := undoBeyondABorder().outline().tracks[moment{142, 0}][lanes/2]; len(tracks) != 2 {
+		t.Errorf("there are %d tracks", len(tracks))
+	}
+}
