@@ -1154,7 +1154,7 @@ components:
       properties:
         missing_sectors: {type: array, items: {type: string}, description: "Sectors that did not answer, so that the list lacks theirs."}
         complete_from_ms: {type: integer, description: The list may lack what is older than this.}
-        as_raised: {type: boolean, description: "With complete_from_ms: no alert is lacking, but those that were open are as they were raised, without the latest of that time."}
+        as_raised: {type: boolean, description: "With complete_from_ms: no alert is lacking, but those that were open are as they were raised, without the latest of that time. They may then lie outside the bbox."}
     Signature:
       type: object
       properties:

@@ -14,3 +14,5 @@ A book that had dropped the alerts of that time ended alike, since only a recomp
 **Cost.** A new field. Such an export lacks the later positions of a call that was raised before it begins.
 
 **Of the same kind,** `/v1/tracks/ID?at_ms=` gave the present fate of a vessel as that of such a second. It now has `complete_from_ms` (`TestAReplayKnowsAVesselThatWasLostThen`).
+
+**A bug of that fix (H-330),** found by an independent test of it. A call that was raised outside an area, and repeated from inside, was silently left out of its evidence. A list with `as_raised` now ignores the area (`TestAReplayOfAnAreaListsAnAlertThatHadSailedIntoIt`), so such an export has alerts that it does not need.

@@ -77,9 +77,11 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	inBox := func(a *api.Alert) bool { return q.coversAlert(a) || d.reaches(a, index, sites, *q.Box) }
 	switch q.Topic {
 	case outstandingAlerts:
+		if found.AsRaised = found.CompleteFromMs != 0 && q.AtMs > q.lackedMs(memory); found.AsRaised {
+			q.Box = nil // any of them may then have been in it
+		}
 		found.listFirst(d.outstanding(index, memory, q.AtMs), q, inBox)
 		found.Overlooked = memory.Overlooked.Count
-		found.AsRaised = found.CompleteFromMs != 0 && q.AtMs > q.lackedMs(memory)
 	case raisedAlerts:
 		found.Alerts = slices.DeleteFunc(alertsAt(memory, q.AtMs), func(a api.Alert) bool { return !q.spans(a.RaisedMs) || !inBox(&a) || !q.wants(a.Kind) })
 		found.Alerts, found.Total = limited(q, found.Alerts), len(found.Alerts)

@@ -66,9 +66,7 @@ func TestAReplayKnowsAVesselThatWasLostThen(t *testing.T) {
 	if got := h.must(fmt.Sprint("GET /v1/tracks/", lost[0].ID, "?at_ms=", atMs), ""); got.Lost == nil {
 		t.Errorf("the replay says %+v of the ship", got)
 	}
-	for timeMs := atMs; timeMs < atMs+5000; timeMs += 1000 {
-		delete(h.cuts[0], timeMs)
-	}
+	h.forgetRoundAt(atMs)
 	if got := h.must(fmt.Sprint("GET /v1/tracks/", lost[0].ID, "?at_ms=", atMs), ""); got.CompleteFromMs <= atMs {
 		t.Errorf("without that second, the replay does not say that it cannot tell: %+v", got)
 	}
@@ -92,9 +90,7 @@ func TestAReplayOfASecondThatCannotBeRecomputedHasEveryAlertAsItWasRaised(t *tes
 			}
 			h.hear("west", 0, calls...)
 		}
-		for timeMs := atMs; timeMs < atMs+5000; timeMs += 1000 {
-			delete(h.cuts[0], timeMs)
-		}
+		h.forgetRoundAt(atMs)
 		if got := h.must(fmt.Sprint("GET /v1/alerts?at_ms=", atMs), ""); len(got.Alerts) != 1 || got.Alerts[0].Latest != nil || !got.AsRaised {
 			t.Errorf("after %d rounds of other calls, the replay is %+v", laterRounds, got)
 		}
@@ -113,5 +109,16 @@ func TestAReplayOfAnAreaListsAnAlertThatHadSailedIntoIt(t *testing.T) {
 	h.run(10)
 	if got := h.must(fmt.Sprint(area, "&at_ms=", atMs), "").Alerts; len(had) != 1 || !reflect.DeepEqual(got, had) {
 		t.Errorf("consoles had %+v, and the replay has %+v", had, got)
+	}
+	h.forgetRoundAt(atMs)
+	if got := h.must(fmt.Sprint(area, "&at_ms=", atMs), ""); len(got.Alerts) != 1 || !got.AsRaised {
+		t.Errorf("without that second, the replay is %+v", got)
+	}
+}
+
+// forgetRoundAt leaves history unable to recompute a second.
+func (h *hearing) forgetRoundAt(atMs int64) {
+	for timeMs := atMs; timeMs < atMs+5000; timeMs += 1000 {
+		delete(h.cuts[0], timeMs)
 	}
 }
