@@ -24,12 +24,12 @@ func TestTheReadmeMarksTheBugsThatTestsDo(t *testing.T) {
 		}
 		return slices.Compact(slices.Sorted(slices.Values(ids)))
 	}
-	var tests []string
+	tests, _ := fs.Glob(tree, "console/tests/*.spec.ts")
 	for depth := range 6 {
 		found, _ := fs.Glob(tree, strings.Repeat("*/", depth)+"*_test.go")
 		tests = append(tests, found...)
 	}
-	marked, listed := idsIn(`known\.Bug\(t, "([A-Z]-\d+)"`, tests...), idsIn(`([A-Z]-\d+) †`, "README.md")
+	marked, listed := idsIn(`(?:known\.Bug\(t|test\.fail\(true), "([A-Z]-\d+)`, tests...), idsIn(`([A-Z]-\d+) †`, "README.md")
 	if !slices.Equal(marked, listed) {
 		t.Errorf("tests are marked for %v, and the README marks %v", marked, listed)
 	}

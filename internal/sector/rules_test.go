@@ -2,6 +2,7 @@ package sector_test
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -31,7 +32,9 @@ func TestTheRulesHaveNotChangedUnderTheirNumber(t *testing.T) {
 		fmt.Fprintln(hash, cut.Digest())
 		if cut.Watched() {
 			_, changed := cut.Watch()
-			fmt.Fprintln(hash, changed)
+			if err := json.NewEncoder(hash).Encode(changed); err != nil {
+				t.Fatal(err)
+			}
 		}
 	}
 	number, _, _ := strings.Cut(sector.Rules(p.layout), "/")
