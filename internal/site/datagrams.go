@@ -26,9 +26,24 @@ type sender struct {
 
 func (d *datagrams) take(from netip.AddrPort, datagram []byte, nowMs int64, deliver func([]byte)) {
 	if d.Format.text {
+		d.endOverdue(nowMs, deliver)
 		datagram = d.sender(from, deliver).join(bytes.TrimPrefix(datagram, sentencesHeader), nowMs)
 	}
 	_ = d.cut(bytes.NewReader(datagram), deliver) // memory cannot fail to be read
+}
+
+// endOverdue hands over the whole sentences whose endings have not come in time.
+func (d *datagrams) endOverdue(nowMs int64, deliver func([]byte)) {
+	for _, s := range d.senders {
+		if nowMs-s.tailMs > endingWithin.Milliseconds() && endOfSentence.Match(s.tail) {
+			s.end(deliver)
+		}
+	}
+}
+
+func (s *sender) end(deliver func([]byte)) {
+	deliver(slices.Concat(s.tail, []byte(cutShort)))
+	s.tail = nil
 }
 
 func (d *datagrams) sender(from netip.AddrPort, deliver func([]byte)) *sender {
@@ -38,8 +53,8 @@ func (d *datagrams) sender(from netip.AddrPort, deliver func([]byte)) *sender {
 	}
 	if d.senders == nil || len(d.senders) >= mostSenders {
 		for _, s := range d.senders {
-			if len(s.tail) > 0 && !isSentence(s.tail) {
-				deliver(s.tail) // so that it is counted
+			if len(s.tail) > 0 {
+				s.end(deliver)
 			}
 		}
 		d.senders = map[netip.AddrPort]*sender{}
@@ -50,19 +65,19 @@ func (d *datagrams) sender(from netip.AddrPort, deliver func([]byte)) *sender {
 
 // join returns the lines that are whole once a datagram has come.
 func (s *sender) join(datagram []byte, nowMs int64) []byte {
-	const restWithinMs = 2000
+	restWithinMs := endingWithin.Milliseconds()
 	text := slices.Concat(s.tail, datagram)
 	switch {
 	case len(s.tail) == 0:
-	case nowMs-s.tailMs > restWithinMs && isSentence(s.tail):
-		text = slices.Clone(datagram) // it would pass for new
 	case nowMs-s.tailMs <= restWithinMs && isSentence(firstLine(text)) && !isSentence(s.tail):
 		s.cuts = true
 	case nowMs-s.tailMs > restWithinMs || isSentence(firstLine(datagram)): // the rest is lost
 		text = slices.Concat(s.tail, []byte{'\n'}, datagram)
 	}
-	ended := bytes.LastIndexAny(text, lineEndings) + 1
-	if tail := text[ended:]; len(tail) >= longestLineBytes || !s.cuts && (isSentence(tail) || bytes.ContainsFunc(tail, isNoise)) {
+	var last tail
+	last.add(text)
+	ended := len(text) - len(last.text)
+	if !s.cuts && (isSentence(last.text) || bytes.ContainsFunc(last.text, isNoise)) {
 		ended = len(text)
 	}
 	s.tail, s.tailMs = text[ended:], nowMs

@@ -82,8 +82,12 @@ func (a *agent) listen(address string) (feed, error) {
 	return func(ctx context.Context, deliver func([]byte)) error {
 		defer context.AfterFunc(ctx, func() { socket.Close() })()
 		for datagram, feed := make([]byte, mostFrameBytes), (datagrams{agent: a}); ; {
+			_ = socket.SetReadDeadline(time.Now().Add(trailerWithin)) // if the socket is closed, the read says so
 			length, from, err := socket.ReadFromUDPAddrPort(datagram)
-			if err != nil {
+			if errors.Is(err, os.ErrDeadlineExceeded) {
+				feed.endOverdue(time.Now().UnixMilli(), deliver)
+				continue
+			} else if err != nil {
 				return err
 			}
 			feed.take(from, datagram[:length], time.Now().UnixMilli(), deliver)

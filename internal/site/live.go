@@ -1,6 +1,7 @@
 package site
 
 import (
+	"bytes"
 	"context"
 	"math"
 	"time"
@@ -68,6 +69,10 @@ func untilWholeSecond() time.Duration {
 }
 
 func (a *agent) hearLive(frame []byte, nowMs int64, prompt bool) sign {
+	waited := a.watch.away
+	if bytes.HasSuffix(frame, []byte(cutShort)) {
+		prompt, waited = false, longestWait
+	}
 	if a.plot.keepTime(nowMs); a.OwnClock && a.Format.text {
 		frame = radar.WithoutBadTime(nmea.WithoutBadTimes(frame))
 	}
@@ -97,7 +102,7 @@ func (a *agent) hearLive(frame []byte, nowMs int64, prompt bool) sign {
 		if f.ByArrival {
 			a.plot.makeWayFor(f)
 			if heldUpCall {
-				a.allowForWait(f)
+				a.allowForWait(f, waited)
 			}
 		}
 	}
@@ -105,8 +110,8 @@ func (a *agent) hearLive(frame []byte, nowMs int64, prompt bool) sign {
 }
 
 // allowForWait widens a call for help by the way that its vessel may have made, on any course, while nobody read the feed.
-func (a *agent) allowForWait(f *fix.Fix) {
-	seconds := min(a.watch.away, longestWait).Seconds()
+func (a *agent) allowForWait(f *fix.Fix, waited time.Duration) {
+	seconds := min(waited, longestWait).Seconds()
 	wayM := seconds * math.Hypot(f.Ve, f.Vn)
 	f.AddTimeError(seconds)
 	f.AddPositionError(0, wayM, wayM)

@@ -8,25 +8,58 @@ import (
 	"time"
 )
 
+// A sentence is whole at its checksum, but its time may follow that. No sentence waits long for its ending, since a DSC radio may
+// not send another for hours. If an ending was due, the feed may only have stalled, so the sentence goes on as one of unknown age.
+const (
+	trailerWithin, endingWithin = 400 * time.Millisecond, 2 * time.Second
+	// cutShort takes the place of the time that may be missing.
+	cutShort = ",cut short"
+)
+
 // endOfSentence is a checksum, and any trailer.
 var endOfSentence = regexp.MustCompile(`[$!][^$!\\*\r\n]+\*[[:xdigit:]]{2}[^$!\\\r\n]*$`)
 
-// endingLines ends a whole sentence that has no line ending, once its stream is quiet. A DSC radio may not send another for hours.
+// tail is the last frame of a stream, while it has not ended.
+type tail struct {
+	text      []byte
+	endingDue bool // the sentence before it had a line ending
+}
+
+func (t *tail) add(piece []byte) {
+	for t.text = append(t.text, piece...); ; {
+		advance, frame, _ := scanLines(t.text, false) // it never fails
+		if bytes.IndexByte(frame, '*') > 0 && bytes.ContainsAny(frame, "$!") {
+			t.endingDue = bytes.ContainsAny(t.text[advance-1:advance], lineEndings)
+		}
+		if t.text = t.text[advance:]; frame == nil {
+			return
+		}
+	}
+}
+
+// ending is what ends the tail once its stream has been quiet for a while.
+func (t *tail) ending() (text string, after time.Duration) {
+	if t.endingDue {
+		return cutShort + "\n", endingWithin
+	}
+	return "\n", trailerWithin
+}
+
+// endingLines ends each whole sentence that its stream does not.
 func endingLines(source io.Reader) io.ReadCloser {
-	const trailerWithin = 400 * time.Millisecond
 	lines, to := io.Pipe()
 	go func() {
-		var tail []byte
-		endsLines := false // and so is only stalled, perhaps before a time
+		var last tail
 		for piece := make([]byte, mostFrameBytes); ; {
 			came := make(chan struct{})
 			var ending sync.WaitGroup
-			if !endsLines && endOfSentence.Match(tail) {
+			if endOfSentence.Match(last.text) {
+				text, after := last.ending()
 				ending.Go(func() {
 					select {
 					case <-came:
-					case <-time.After(trailerWithin):
-						_, _ = io.WriteString(to, "\n") // if the reader has gone, the next write says so
+					case <-time.After(after):
+						_, _ = io.WriteString(to, text) // if the reader has gone, the next write says so
 					}
 				})
 			}
@@ -37,8 +70,7 @@ func endingLines(source io.Reader) io.ReadCloser {
 				to.CloseWithError(readErr)
 				return
 			}
-			tail, endsLines = append(tail, piece[:n]...), endsLines || bytes.ContainsAny(piece[:n], lineEndings)
-			tail = tail[max(bytes.LastIndexAny(tail, lineEndings)+1, len(tail)-longestLineBytes):]
+			last.add(piece[:n])
 		}
 	}()
 	return lines

@@ -32,8 +32,8 @@ type mark struct {
 
 type heardMark struct {
 	mark
-	sentMs int64
-	ve, vn float64
+	sentMs, lastMs int64 // when it was first and last heard
+	speed, ve, vn  float64
 }
 
 func (p *position) mark() mark { return mark{p.lat, p.lon, p.second, p.status.Value} }
@@ -48,49 +48,92 @@ func (m *mark) offset(p *position) (eastM, northM float64) {
 
 func (h *holder) remember(p *position, sentMs int64) {
 	const mostMarks = longestLagMs / 2000 // no transponder sends more often
-	for len(h.marks) >= mostMarks || len(h.marks) > 0 && sentMs-h.marks[0].sentMs > longestLagMs {
-		h.marks = h.marks[1:]
-	}
-	if p.measured() && !p.longRange && !h.hasSent(p, sentMs) {
-		heard := heardMark{mark: p.mark(), sentMs: sentMs}
+	h.marks = slices.DeleteFunc(h.marks[max(0, len(h.marks)+1-mostMarks):], func(m heardMark) bool { return sentMs-m.lastMs > longestLagMs })
+	if earlier := h.earlier(p, sentMs); earlier != nil {
+		earlier.lastMs = max(earlier.lastMs, sentMs)
+	} else if p.measured() && !p.longRange {
+		heard := heardMark{mark: p.mark(), sentMs: sentMs, lastMs: sentMs, speed: p.speed}
 		heard.ve, heard.vn = fix.Toward(p.course, p.speed)
 		h.marks = append(h.marks, heard)
 	}
 }
 
-func (h *holder) hasSent(p *position, sentMs int64) bool {
+// earlier returns the mark of the same message, or nil.
+func (h *holder) earlier(p *position, sentMs int64) *heardMark {
 	own := p.mark()
-	return slices.ContainsFunc(h.marks, func(m heardMark) bool { return m.mark == own && sentMs-m.sentMs <= longestLagMs })
+	if i := slices.IndexFunc(h.marks, func(m heardMark) bool { return m.mark == own && sentMs-m.lastMs <= longestLagMs }); i >= 0 {
+		return &h.marks[i]
+	}
+	return nil
 }
 
 // Within this distance two positions may be of one place.
 const elsewhereM = 50
 
 // hasPassed reports whether a position is one of the holder's earlier ones: a copy, or a message that only a slow relay has heard.
-// The newest fix alone never shows that, since it may be a bad one.
+// The newest fix alone shows no wake, since it may be a bad one.
 func (h *holder) hasPassed(p *position, sentMs int64) bool {
 	if h.mistimed {
 		return false
 	}
-	repeated, newest := h.hasSent(p, sentMs), h.position.mark()
-	if repeated && p.speed >= stillSpeed {
-		return true
+	if h.earlier(p, sentMs) != nil {
+		return p.speed >= stillSpeed || h.hasLeft(p, sentMs)
 	}
-	if len(h.marks) == 0 || sentMs-h.sentMs > h.position.holdMs() {
+	if len(h.marks) == 0 || !h.holdsAt(sentMs) {
 		return false
 	}
-	previous := &h.marks[max(0, len(h.marks)-2)].mark
+	newest, previous := h.position.mark(), &h.marks[max(0, len(h.marks)-2)].mark
 	switch {
-	case repeated: // a vessel at rest may truly send the same message again, but not once it has left
-		const heardWithinMs = 35_000
-		leaving := h.position.speed >= stillSpeed && sentMs-h.sentMs < heardWithinMs
-		return leaving && min(math.Hypot(newest.offset(p)), math.Hypot(previous.offset(p))) > elsewhereM
 	case !h.isInWake(p):
 		return false
 	case p.second < noSecond && newest.second < noSecond && newest.second != previous.second:
 		return h.wasThereThen(p)
 	}
 	return h.asternM(p, previous) > 0
+}
+
+func (h *holder) holdsAt(timeMs int64) bool { return timeMs-h.sentMs <= h.position.holdMs() }
+
+// hasLeft is for a repeated message of a vessel at rest, which may truly send the same again. If its newest fix says otherwise, either
+// that is a bad one, or this is a copy. A copy comes at the wrong second, unless it is whole minutes late. Bad fixes leap, and a vessel sails.
+func (h *holder) hasLeft(p *position, sentMs int64) bool {
+	newest := h.position.mark()
+	elsewhere := newest.isElsewhere(p)
+	if h.isUntimely(p, sentMs) {
+		return elsewhere || h.position.speed >= stillSpeed
+	}
+	return elsewhere && h.holdsAt(sentMs) && h.hasSailedFrom(p)
+}
+
+func (m *mark) isElsewhere(p *position) bool { return math.Hypot(m.offset(p)) > elsewhereM }
+
+// isUntimely reports whether a message's second fits neither our clock, nor its transponder's as the newest fix shows that.
+func (h *holder) isUntimely(p *position, sentMs int64) bool {
+	const sameDelayS = 5
+	clockRuns := slices.ContainsFunc(h.marks, func(m heardMark) bool { return m.second != p.second })
+	if !clockRuns || max(p.second, h.position.second) >= noSecond {
+		return false
+	}
+	delayS, newestDelayS := float64(sentMs)/1000-float64(p.second), float64(h.sentMs)/1000-float64(h.position.second)
+	return min(math.Abs(math.Remainder(delayS, 60)), math.Abs(math.Remainder(delayS-newestDelayS, 60))) > sameDelayS
+}
+
+// hasSailedFrom reports whether the first fix since the holder was last at a place states a speed that could have brought it from there.
+func (h *holder) hasSailedFrom(p *position) bool {
+	var thereMs int64
+	var next *heardMark
+	for i := range h.marks {
+		if m := &h.marks[i]; !m.isElsewhere(p) {
+			thereMs, next = max(thereMs, m.lastMs), nil
+		} else if next == nil {
+			next = m
+		}
+	}
+	if next == nil {
+		return false
+	}
+	sinceMs := max(0, next.sentMs-thereMs) + h.position.holdMs()/2 // what was last heard from there may have been a copy
+	return next.speed >= stillSpeed && math.Hypot(next.offset(p)) <= elsewhereM+1.5*next.speed*float64(sinceMs)/1000
 }
 
 func (h *holder) asternM(p *position, of *mark) float64 {

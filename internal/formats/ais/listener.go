@@ -12,16 +12,13 @@ import (
 // Listener finds the calls for help in a feed. It asks less of a message than a [Reader] does: a call needs no position and no time.
 type Listener struct {
 	assembler nmea.Assembler
-	nextMs    int64 // from a $PGHP, for the message that follows it
-	// A text has no position, and its sender may have no track. These are the senders' last, since Forget was called and before that.
-	positions [2]map[uint32]*whereabouts
+	nextMs    int64                     // from a $PGHP, for the message that follows it
+	senders   register                  // a text has no position, and its sender may have no track
 	drifts    [2]map[uint32][]driftMark // where each beacon has been, oldest first
 }
 
-// Forget drops the positions that were heard before it was last called.
-func (l *Listener) Forget() {
-	l.positions, l.drifts = [2]map[uint32]*whereabouts{nil, l.positions[0]}, [2]map[uint32][]driftMark{nil, l.drifts[0]}
-}
+// Forget drops the beacons that have not been heard since it was last called.
+func (l *Listener) Forget() { l.drifts = [2]map[uint32][]driftMark{nil, l.drifts[0]} }
 
 func (l *Listener) read(message bits, heardMs int64) (api.Call, bool) {
 	call, found := message.call()
@@ -29,7 +26,7 @@ func (l *Listener) read(message bits, heardMs int64) (api.Call, bool) {
 	case call.MMSI == 0:
 	case call.Located():
 		p, _ := message.position()
-		if l.notePosition(call.MMSI, &p, heardMs); found {
+		if l.notePosition(message, &p, heardMs); found {
 			l.keepFromGoingBack(&call, &p, heardMs)
 		}
 	case call.Kind == api.TextCall:
@@ -63,41 +60,24 @@ func (l *Listener) keepFromGoingBack(call *api.Call, p *position, heardMs int64)
 	l.drifts[0][call.MMSI] = drift
 }
 
-// whereabouts is a sender's newest position.
-type whereabouts struct {
-	holder
-	namesakeMs int64 // when its MMSI was last heard from somewhere else, if it was
-	shared     bool
-}
-
-func (l *Listener) find(mmsi uint32) *whereabouts {
-	return cmp.Or(l.positions[0][mmsi], l.positions[1][mmsi])
-}
-
-func (l *Listener) notePosition(mmsi uint32, p *position, heardMs int64) {
-	if l.positions[0] == nil {
-		l.positions[0] = map[uint32]*whereabouts{}
-	}
-	w := l.find(mmsi)
-	if w == nil {
-		w = &whereabouts{}
-	} else if !w.couldReach(p, heardMs) {
-		w.namesakeMs, w.shared = max(heardMs, w.sentMs), true
-	}
-	if l.positions[0][mmsi] = w; heardMs >= w.sentMs {
-		w.position, w.sentMs = *p, heardMs
+// notePosition passes over a position that is stamped as older than its sender's newest.
+func (l *Listener) notePosition(message bits, p *position, heardMs int64) {
+	if !slices.ContainsFunc(l.senders.holdersOf(message.sender()), func(h holder) bool { return h.sentMs > heardMs && h.couldReach(p, heardMs) }) {
+		l.senders.hear(message.sender(), message, heardMs)
 	}
 }
 
 // locate gives a text its sender's position, reckoned on. The cluster takes that for stated, so it must be recent, and surely the sender's.
 func (l *Listener) locate(call *api.Call, heardMs int64) {
-	w := l.find(call.MMSI)
-	if w == nil || max(heardMs-w.sentMs, w.sentMs-heardMs) > w.position.holdMs() || w.shared && heardMs-w.namesakeMs < longestLagMs {
+	heard := slices.DeleteFunc(slices.Clone(l.senders.holdersOf(call.MMSI)), func(h holder) bool { return heardMs-h.sentMs >= longestLagMs })
+	if len(heard) != 1 {
 		return
 	}
-	f := w.fix()
-	at := f.Reckon(f.TimeMs + heardMs - w.sentMs)
-	call.Lat, call.Lon = api.Some(at.Lat), api.Some(at.Lon)
+	if h := &heard[0]; max(heardMs-h.sentMs, h.sentMs-heardMs) <= h.position.holdMs() {
+		f := h.fix()
+		at := f.Reckon(f.TimeMs + heardMs - h.sentMs)
+		call.Lat, call.Lon = api.Some(at.Lat), api.Some(at.Lon)
+	}
 }
 
 // HeardMs returns the time at which a network says that it received a sentence, or 0. Call it once for each sentence of the feed.

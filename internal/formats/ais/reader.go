@@ -19,7 +19,7 @@ type Reader struct {
 
 // NewReader returns a reader that has heard nothing. It passes over aids to navigation unless it is asked for them.
 func NewReader(withAids bool) *Reader {
-	return &Reader{withAids: withAids, register: register{vessels: map[uint32]*vessel{}}}
+	return &Reader{withAids: withAids}
 }
 
 // Read takes one line. A message that changes a vessel's particulars gives its last fix again, with them.

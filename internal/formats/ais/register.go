@@ -62,6 +62,13 @@ func (r *register) hear(mmsi uint32, message message, sentMs int64) (fixes []fix
 	return fixes
 }
 
+func (r *register) holdersOf(mmsi uint32) []holder {
+	if v := r.vessels[mmsi]; v != nil {
+		return v.holders
+	}
+	return nil
+}
+
 // hearPosition returns the holder's newest fix. That is the one from before, while it holds, if this position is not a new one.
 func (r *register) hearPosition(v *vessel, mmsi uint32, p *position, sentMs int64) []fix.Fix {
 	if p.relayed && p.second == byDeadReckoning && !p.aid { // another system's guess, which may rest on our own
@@ -121,8 +128,8 @@ func (v *vessel) fix(mmsi uint32, place int) fix.Fix {
 }
 
 func (r *register) prune(nowMs int64) {
-	if len(r.vessels) >= mostVessels {
-		clear(r.vessels)
+	if r.vessels == nil || len(r.vessels) >= mostVessels {
+		r.vessels = map[uint32]*vessel{}
 	}
 	if nowMs-r.prunedMs < rememberMs/10 {
 		return

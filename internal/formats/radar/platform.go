@@ -1,6 +1,7 @@
 package radar
 
 import (
+	"cmp"
 	"errors"
 	"math"
 
@@ -15,46 +16,64 @@ var ErrMoving = errors.New("the radar says that it is moving, or is not at --ant
 // A satellite receiver at rest wanders by less than the first two. It may stand some way from the radar, but not the third.
 const leastKnots, wanderM, apartM = 2, 100, 1000
 
-// A receiver gives a few bad fixes as it loses its satellites. So fewer than these count only until it has no fix, or has been silent for a while.
-const sureAfterFixes, lapseAfterMs = 10, 30_000
+// A receiver gives a few bad fixes as it loses its satellites: fewer than these, and all within this time.
+const sureAfterFixes, sureAfterMs = 10, 30_000
+
+// A receiver that is quiet for this long has failed.
+const lapseAfterMs = 30_000
 
 // platform is what a radar's own-ship sentences say of it.
 type platform struct {
 	underWay, displaced claim
+	placed              bool // it has stated a position since it last had no fix
 
 	first     *api.State // of the positions that it has stated,
 	firstType string     // in a sentence of this type,
 	confirmed bool       // and whether the antenna or the next such sentence bears it out
 }
 
-// claim is that the radar moves.
+// claim is that the radar moves. It holds all the evidence since a fix last denied that.
 type claim struct {
-	inARow map[string]int // by type of sentence, since one fix may come in several
-	lastMs int64
-	// It is doubted only after a fix that denied it, and then only once: one that is made again is no passing fault.
-	doubted bool
+	fixes           map[string]int // by type of sentence, since one fix may come in several
+	firstMs, lastMs int64
+	denied          bool // ever
+	failed          bool // the receiver has had no fix since
 }
 
 func (c *claim) note(made bool, sentenceType string, nowMs int64) {
-	if !made || c.inARow == nil {
-		c.inARow, c.doubted = map[string]int{}, !made
-	}
-	if c.lastMs = nowMs; made {
-		c.inARow[sentenceType]++
-	}
-}
-
-func (c *claim) lapse() {
-	if !c.doubted || len(c.inARow) == 0 {
+	if !made {
+		*c = claim{denied: true}
 		return
 	}
-	c.doubted = false
-	for _, fixes := range c.inARow {
+	if c.fixes == nil {
+		c.fixes = map[string]int{}
+	}
+	c.fixes[sentenceType]++
+	c.firstMs, c.lastMs, c.failed = cmp.Or(c.firstMs, nowMs), cmp.Or(nowMs, c.lastMs), false
+}
+
+// isSure reports whether there is more to the claim than a failing receiver explains.
+func (c *claim) isSure() bool {
+	for _, fixes := range c.fixes {
 		if fixes >= sureAfterFixes {
-			return
+			return true
 		}
 	}
-	clear(c.inARow)
+	return !c.denied || max(c.lastMs-c.firstMs, c.firstMs-c.lastMs) >= sureAfterMs
+}
+
+// stands is false for a claim that is not sure, while its receiver has failed.
+func (c *claim) stands(nowMs int64) bool {
+	failed := c.failed || c.lastMs != fix.Untimed && nowMs-c.lastMs > lapseAfterMs
+	return c.fixes != nil && (c.isSure() || !failed)
+}
+
+// loseFix forgets a doubtful speed that came with a position. If the radar does move, its next position will show that.
+func (p *platform) loseFix() {
+	if p.placed && !p.underWay.isSure() {
+		p.underWay = claim{denied: true}
+	}
+	p.underWay.failed, p.displaced.failed, p.placed = true, true, false
 }
 
 // Where each sentence has its status, latitude and speed, or -1.
@@ -70,8 +89,7 @@ func (p *platform) hear(s *nmea.Sentence, antenna *api.State, nowMs int64) error
 	}
 	if layout.status >= 0 {
 		if status := s.Field(layout.status); status == "V" || status == "0" || status == "N" { // it has no fix
-			p.underWay.lapse()
-			p.displaced.lapse()
+			p.loseFix()
 			return p.refusal(nowMs)
 		}
 	}
@@ -79,6 +97,7 @@ func (p *platform) hear(s *nmea.Sentence, antenna *api.State, nowMs int64) error
 	if layout.position >= 0 {
 		at := &api.State{Lat: in.angle(layout.position, 90, "N", "S"), Lon: in.angle(layout.position+2, 180, "E", "W")}
 		if in.err == nil && (at.Lat != 0 || at.Lon != 0) {
+			p.placed = true
 			p.displaced.note(p.isAway(at, antenna, s.Type), s.Type, nowMs)
 		}
 	}
@@ -99,12 +118,7 @@ func (p *platform) isAway(at, antenna *api.State, sentenceType string) bool {
 }
 
 func (p *platform) refusal(nowMs int64) error {
-	for _, c := range []*claim{&p.underWay, &p.displaced} {
-		if c.lastMs != fix.Untimed && nowMs-c.lastMs > lapseAfterMs {
-			c.lapse()
-		}
-	}
-	if len(p.underWay.inARow)+len(p.displaced.inARow) > 0 {
+	if p.underWay.stands(nowMs) || p.displaced.stands(nowMs) {
 		return ErrMoving
 	}
 	return nil
