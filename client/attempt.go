@@ -6,9 +6,34 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"coastpic/api"
 )
 
-// sendScan makes one attempt, and gives up its place in the window.
+// attempt sends a scan to one node once the window has room, and again if it had to give way.
+func (c *Client) attempt(ctx context.Context, r request, scan *api.Scan, until time.Time, read func(io.Reader) error) error {
+	for {
+		place, err := c.window.enter(ctx, until, rankOf(scan), len(r.body))
+		if err != nil {
+			return err
+		}
+		sending, end := context.WithCancelCause(ctx)
+		stop := context.AfterFunc(place.held, func() { end(errGaveWay) })
+		if r.urgent && c.callers.hasNews(scan.Calls) {
+			if r.reserved = c.keepWayClear(sending); c.copyCall(ctx, r) {
+				c.tellFailure(scan, nil)
+			}
+		}
+		err = c.sendScan(sending, r, place, until, read)
+		stop()
+		if end(nil); err == nil || !errors.Is(context.Cause(sending), errGaveWay) {
+			return err
+		}
+		c.tellFailure(scan, nil)
+	}
+}
+
+// sendScan chooses a scan's connection, sends it, and gives up its place in the window.
 func (c *Client) sendScan(ctx context.Context, r request, place *place, until time.Time, read func(io.Reader) error) error {
 	if place.measures {
 		c.measure(ctx, r.node)
@@ -17,13 +42,15 @@ func (c *Client) sendScan(ctx context.Context, r request, place *place, until ti
 	roundTrip, apart := c.link.roundTrip(), c.link.goesApart()
 	congested, _ := c.window.state()
 	behindOthers := place.underWayBytes > place.bytes && (congested || place.underWayBytes-place.bytes > leastWindowBytes/4)
-	r.apart = apart || r.urgent && behindOthers
-	switch {
-	case apart && r.node.isWarming(roundTrip) && (!r.urgent || !behindOthers):
+	// Reports that go apart leave a connection free each second, unless they are held up.
+	r.reserved = r.reserved || r.urgent && behindOthers && (!apart || congested && r.node.reserve.isIdle(c.pool.Load()))
+	r.apart = apart || r.reserved
+	if apart && r.node.isWarming(roundTrip) && !r.reserved && (!r.urgent || !behindOthers) {
 		r.apart = false
-		c.keepSpare(ctx, r.node, 0, mostSpare)
-	case !r.apart && (roundTrip >= farFrom || congested): // for a call, since a new one would cross a full link's queue three times
-		c.keepSpare(ctx, r.node, keepEvery, 1)
+		c.openSpare(place.held, r.node)
+	}
+	if !r.reserved && (roundTrip >= farFrom || congested) { // a new connection would cross a full link's queue three times
+		c.keepReserve(ctx, r.node, congested)
 	}
 	r.connected = func() { c.window.setOut(place) }
 	r.begun = func(_ http.Header, l *line) {

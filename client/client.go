@@ -71,6 +71,7 @@ type Client struct {
 	link     link
 	nodes    []*node
 	window   *window
+	callers  callers
 	current  atomic.Int64 // the node in use, modulo their number
 	step     int64        // to the next
 	// wait is how long a node may take to begin an answer, beyond the round trip. Were it fixed, a cluster that fell that far behind
@@ -167,6 +168,7 @@ type request struct {
 	body      []byte
 	packed    bool // with zstd
 	apart     bool // on a connection of its own, so that it waits behind no other
+	reserved  bool // and on one that is kept for calls
 	urgent    bool // it has a call for help
 	lastID    string
 	patience  time.Duration            // if not the client's
@@ -241,7 +243,7 @@ func (c *Client) begin(out *http.Request, r request, p *pulse) (*http.Response, 
 	if r.patience == 0 {
 		defer r.node.whenDead(p.abandon)()
 	}
-	answer, err := c.pool.Load().client(r.apart).Do(out)
+	answer, err := c.pool.Load().client(r.apart, r.reserved).Do(out)
 	if p.signs.Add(1); r.overdue != nil {
 		r.overdue.pulse.Store(p)
 	}

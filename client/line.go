@@ -55,6 +55,15 @@ func (l *line) Write(p []byte) (int, error) {
 	return n, err
 }
 
+// Close discards what has not crossed, unless that is no more than TLS's farewell.
+func (l *line) Close() error {
+	const farewellBytes = 100
+	if l.transit().unacknowledgedBytes > farewellBytes {
+		l.forfeit()
+	}
+	return l.Conn.Close()
+}
+
 // transit is what the system says of a line. It is all zero where the system says nothing.
 type transit struct {
 	unacknowledgedBytes, unsentBytes int64

@@ -21,6 +21,21 @@ type link struct {
 	least      time.Duration
 	answered   bool
 	apartUntil time.Time
+	promptAt   time.Time // when a handshake or an answer last took little more than the round trip
+}
+
+// hasQueue reports whether nothing has been prompt of late. It means something only while scans are being sent.
+func (l *link) hasQueue() bool {
+	const lately = 5 * time.Second
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return time.Since(l.promptAt) > lately
+}
+
+func (l *link) notePrompt(took time.Duration) {
+	if took < l.least+queuedAfter {
+		l.promptAt = time.Now()
+	}
 }
 
 func (l *link) roundTrip() time.Duration {
@@ -60,7 +75,7 @@ func (l *link) noteLine(took time.Duration, t transit) {
 func (l *link) noteHandshake(took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.answered {
+	if l.notePrompt(took); !l.answered {
 		l.least = max(l.least, took)
 	}
 }
@@ -69,7 +84,7 @@ func (l *link) noteHandshake(took time.Duration) {
 func (l *link) noteAnswer(took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.answered || took < l.least {
+	if l.notePrompt(took); !l.answered || took < l.least {
 		l.least, l.answered = took, true
 	}
 }

@@ -11,8 +11,8 @@ import (
 type node struct {
 	url    string
 	number int64
-	// The paths to it: over the connection in use, over a new one, and over the spare ones.
-	pooled, fresh, spare path
+	// The paths to it: over the connection in use, over a new one, over the spare ones, and over the one for calls.
+	pooled, fresh, spare, reserve path
 
 	mu                sync.Mutex
 	workedAt          time.Time // when it last took a connection, or answered well

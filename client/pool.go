@@ -11,6 +11,7 @@ import (
 type pool struct {
 	shared *http.Client // one to each node, if that speaks HTTP/2
 	apart  *http.Client // one for each request under way, so that it waits behind no other
+	calls  *http.Client // likewise, and no report takes them
 	inUse  context.Context
 	endUse context.CancelFunc
 }
@@ -22,13 +23,16 @@ func newPool(model *http.Transport) *pool {
 	apart.TLSClientConfig = cmp.Or(apart.TLSClientConfig, &tls.Config{})
 	// A new connection may send ten packets, so they had better be full.
 	apart.TLSClientConfig.NextProtos, apart.TLSClientConfig.DynamicRecordSizingDisabled = nil, true
-	p := &pool{shared: &http.Client{Transport: model.Clone()}, apart: &http.Client{Transport: apart}}
+	p := &pool{shared: &http.Client{Transport: model.Clone()}, apart: &http.Client{Transport: apart}, calls: &http.Client{Transport: apart.Clone()}}
 	p.inUse, p.endUse = context.WithCancel(context.Background())
 	return p
 }
 
-func (p *pool) client(apart bool) *http.Client {
-	if apart {
+func (p *pool) client(apart, reserved bool) *http.Client {
+	switch {
+	case reserved:
+		return p.calls
+	case apart:
 		return p.apart
 	}
 	return p.shared
@@ -43,6 +47,7 @@ func (p *pool) retire() {
 func (p *pool) closeIdle() {
 	p.shared.CloseIdleConnections()
 	p.apart.CloseIdleConnections()
+	p.calls.CloseIdleConnections()
 }
 
 // adopt reports whether it has put a pool in the place of another.

@@ -43,12 +43,8 @@ func (c *Client) PostUntil(ctx context.Context, scan *api.Scan, until time.Time)
 	leaveTurn, refusals := func() {}, 0
 	defer func() { leaveTurn() }()
 	err := c.persistUntil(ctx, until, func(node *node) error {
-		place, err := c.window.enter(ctx, until, rankOf(scan), len(r.body))
-		if err != nil {
-			return err
-		}
 		r.node = node
-		err = c.sendScan(ctx, r, place, until, func(body io.Reader) error { return readVerdicts(body, r.form, scan, ack) })
+		err := c.attempt(ctx, r, scan, until, func(body io.Reader) error { return readVerdicts(body, r.form, scan, ack) })
 		if leaveTurn(); errors.Is(err, errNoRoom) {
 			select {
 			case <-time.After(time.Until(until)): // as if it had waited for room
@@ -75,6 +71,9 @@ func (c *Client) PostUntil(ctx context.Context, scan *api.Scan, until time.Time)
 	})
 	if err != nil {
 		return nil, err
+	}
+	if r.urgent {
+		c.callers.note(scan.Calls)
 	}
 	return ack, nil
 }

@@ -20,6 +20,8 @@ const (
 	standbyEvery = 2 * time.Second
 	// keepEvery keeps an idle connection open, at the node and in routers.
 	keepEvery = 30 * time.Second
+	// Neither end closes an idle connection sooner than this.
+	idleKeptFor = 80 * time.Second
 )
 
 // path is one way to a node. All requests share its probes.
@@ -79,10 +81,10 @@ func (c *Client) probeAround(ctx context.Context, silent *node, silence, wait ti
 	}
 }
 
-// keepSpare opens a connection for requests that go apart, or keeps one open.
-func (c *Client) keepSpare(ctx context.Context, n *node, every time.Duration, atOnce int) {
-	if n.spare.begin(every, atOnce) {
-		go c.probe(context.WithoutCancel(ctx), n, &n.spare, c.pool.Load(), longestSilence)
+// openSpare opens a connection for requests that go apart.
+func (c *Client) openSpare(ctx context.Context, n *node) {
+	if n.spare.begin(0, mostSpare) {
+		go c.probe(ctx, n, &n.spare, c.pool.Load(), longestSilence)
 	}
 }
 
@@ -95,6 +97,13 @@ func (p *path) lastEcho() echo {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.last
+}
+
+// isIdle reports whether the last probe has left a connection open in a pool.
+func (p *path) isIdle(in *pool) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.probing == 0 && p.last.via == in && !p.last.setOut.Before(p.probedAt) && time.Since(p.probedAt) < idleKeptFor
 }
 
 // begin reports whether another probe is due. If so the caller must make it.
@@ -113,7 +122,7 @@ func (c *Client) probe(ctx context.Context, n *node, p *path, via *pool, limit t
 	defer cancel()
 	defer context.AfterFunc(via.inUse, cancel)()
 	setOut := time.Now()
-	roundTrip, err := c.askAlive(ctx, via.client(p == &n.spare), n)
+	roundTrip, err := c.askAlive(ctx, via.client(p == &n.spare, p == &n.reserve), n)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.probing--; err == nil && setOut.After(p.last.setOut) {
@@ -134,11 +143,16 @@ func (c *Client) askAlive(ctx context.Context, via *http.Client, n *node) (time.
 	if err != nil {
 		return 0, err
 	}
-	defer answer.Body.Close()
+	defer discard(answer)
 	roundTrip := time.Since(asked)
 	c.link.noteAnswer(roundTrip)
-	if answer.ContentLength > 0 {
-		_, _ = io.CopyN(io.Discard, answer.Body, 4<<10) // so that its connection can be used again
-	}
 	return roundTrip, nil
+}
+
+// discard reads a short answer to its end, so that its connection can be used again.
+func discard(answer *http.Response) {
+	defer answer.Body.Close()
+	if answer.ContentLength > 0 {
+		_, _ = io.CopyN(io.Discard, answer.Body, 4<<10)
+	}
 }

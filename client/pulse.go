@@ -175,6 +175,9 @@ func (g *progress) silentSince(roundTrip time.Duration) time.Time {
 // restarts. HTTP/1.1 closes a connection when its request is given up, but HTTP/2 would go on using it for minutes.
 func (p *pulse) checkLine(began time.Time) {
 	cause, l := context.Cause(p.ctx), p.line.Load()
+	if l != nil && errors.Is(cause, errGaveWay) { // or the scan would still cross the link, if that line is shared
+		l.drop()
+	}
 	unanswered := errors.Is(cause, errSilent) || errors.Is(cause, context.DeadlineExceeded)
 	if !unanswered || l == nil || !l.shared.Load() || !l.checking.CompareAndSwap(false, true) {
 		return

@@ -26,6 +26,11 @@ type window struct {
 	mu            sync.Mutex
 	limitBytes    int
 	underWayBytes int
+	reports       []*place        // all that are under way but calls, the oldest first
+	tenure        context.Context // of those
+	endTenure     context.CancelFunc
+	behindAt      time.Time
+	evictions     int // by calls that are still under way
 	connecting    []*place
 	onLink        []*place      // those that have set out and that no later one has overtaken, the oldest first
 	waiting       []*place      // the first to go is last
@@ -40,15 +45,19 @@ type place struct {
 	bytes         int
 	underWayBytes int // when it set out, with its own
 	given         chan struct{}
-	setOutAt      time.Time // when it had a connection
-	measures      bool      // it has the link to itself, and should measure the round trip first
+	givenAt       time.Time
+	held          context.Context // ends if it must give way to a call
+	setOutAt      time.Time       // when it had a connection
+	measures      bool            // it has the link to itself, and should measure the round trip first
 }
 
 // urgent is the rank of a scan that waits for nothing. That of any other is its time: the newest goes first.
 const urgent = math.MaxInt64
 
 func newWindow(over *link) *window {
-	return &window{link: over, limitBytes: math.MaxInt, best: tooSlow}
+	w := &window{link: over, limitBytes: math.MaxInt, best: tooSlow}
+	w.tenure, w.endTenure = context.WithCancel(context.Background())
+	return w
 }
 
 // enter waits for room, but not beyond until, unless that is zero. If it succeeds, the caller must leave.
@@ -76,7 +85,7 @@ func (w *window) enter(ctx context.Context, until time.Time, rank int64, bytes i
 func (w *window) join(rank int64, bytes int) *place {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	p := &place{rank: rank, bytes: bytes, given: make(chan struct{})}
+	p := &place{rank: rank, bytes: bytes, given: make(chan struct{}), held: context.Background()}
 	at, _ := slices.BinarySearchFunc(w.waiting, rank, func(other *place, rank int64) int { return cmp.Compare(other.rank, rank) })
 	w.waiting = slices.Insert(w.waiting, at, p)
 	w.admit()
@@ -86,8 +95,11 @@ func (w *window) join(rank int64, bytes int) *place {
 func (w *window) admit() {
 	for len(w.waiting) > 0 {
 		p := w.waiting[len(w.waiting)-1]
-		if p.rank != urgent && w.underWayBytes > 0 && (w.underWayBytes+p.bytes/2 > w.limitBytes || w.isTooSlow(w.longestOnLink())) {
-			return
+		if p.rank != urgent {
+			if !w.hasRoom(p) {
+				return
+			}
+			p.givenAt, p.held, w.reports = time.Now(), w.tenure, append(w.reports, p)
 		}
 		w.waiting, w.underWayBytes = w.waiting[:len(w.waiting)-1], w.underWayBytes+p.bytes
 		p.underWayBytes = w.underWayBytes
@@ -97,6 +109,32 @@ func (w *window) admit() {
 		w.connecting = append(w.connecting, p)
 		close(p.given)
 	}
+}
+
+func (w *window) hasRoom(p *place) bool {
+	return w.evictions == 0 && (w.underWayBytes == 0 || w.underWayBytes+p.bytes/2 <= w.limitBytes && !w.isTooSlow(w.longestOnLink()))
+}
+
+// evict ends the attempts of all reports, and admits no more until readmit is called.
+func (w *window) evict() (readmit func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.evictions++
+	w.endTenure()
+	w.tenure, w.endTenure = context.WithCancel(context.Background())
+	return func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.evictions--
+		w.admit()
+	}
+}
+
+// isBehind reports whether a report is under way for too long to count, with its wait for a connection, or lately was.
+func (w *window) isBehind() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.reports) > 0 && (time.Since(w.reports[0].givenAt) > tooSlow || time.Since(w.behindAt) < tooSlow)
 }
 
 // setOut starts a scan's time on the link.
@@ -152,7 +190,10 @@ func (w *window) leave(p *place, answered, judged bool) {
 		w.waiting = slices.Delete(w.waiting, at, at+1)
 		return
 	}
-	w.underWayBytes, w.connecting = w.underWayBytes-p.bytes, without(w.connecting, p)
+	w.underWayBytes, w.connecting, w.reports = w.underWayBytes-p.bytes, without(w.connecting, p), without(w.reports, p)
+	if p.rank != urgent && time.Since(p.givenAt) > tooSlow {
+		w.behindAt = time.Now()
+	}
 	at := slices.Index(w.onLink, p)
 	if at < 0 {
 		return

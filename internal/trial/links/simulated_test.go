@@ -25,6 +25,8 @@ type network struct {
 	roundTrip time.Duration
 	kbit      int // 0 for any rate
 	loss      float64
+	// queue is how much the link holds before it drops packets, or 0 for any amount. With one, a closed connection sends no more.
+	queue time.Duration
 	// drops says whether a packet to or from a node vanishes, given the times since the start of its connection and of itself.
 	drops func(node string, born, at time.Duration) bool
 
@@ -99,8 +101,24 @@ func (n *network) cross(node string, born time.Time, direction, bytes int) (arri
 	return at.Add(n.roundTrip / 2), lost
 }
 
+// awaitRoom offers a packet to a full queue again and again, as TCP backs off.
+func (n *network) awaitRoom(open context.Context, direction int) bool {
+	for wait := n.roundTrip + n.queue; n.queue > 0; wait *= 2 {
+		n.mu.Lock()
+		full := time.Until(n.freeAt[direction]) > n.queue
+		n.mu.Unlock()
+		if !full || !n.sleepUntil(open, time.Now().Add(wait)) {
+			return !full && open.Err() == nil
+		}
+	}
+	return true
+}
+
 func (n *network) dial(ctx context.Context, _, address string) (net.Conn, error) {
 	node, born := address[:2], time.Now()
+	if !n.awaitRoom(ctx, 0) {
+		return nil, net.ErrClosed
+	}
 	if arrives, _ := n.cross(node, born, 0, 0); !n.sleepUntil(ctx, arrives.Add(n.roundTrip/2)) {
 		return nil, net.ErrClosed
 	}
@@ -122,7 +140,9 @@ func (n *network) carry(node string, born time.Time, direction int, from, to net
 		arrives time.Time
 	}
 	unsent, sent := make(chan []byte, 4000), make(chan packet, 1000)
+	open, closed := context.WithCancel(context.Background())
 	go func() {
+		defer closed()
 		defer close(unsent)
 		for {
 			bytes := make([]byte, 1448)
@@ -149,6 +169,9 @@ func (n *network) carry(node string, born time.Time, direction int, from, to net
 		for len(flying) > 0 && float64(flyingBytes+len(bytes)) > window {
 			n.sleepUntil(context.Background(), flying[0].arrives.Add(n.roundTrip/2))
 			window, flyingBytes, flying = window+growth*float64(len(flying[0].bytes)), flyingBytes-len(flying[0].bytes), flying[1:]
+		}
+		if !n.awaitRoom(open, direction) {
+			return
 		}
 		arrives, lost := n.cross(node, born, direction, len(bytes))
 		if lost && time.Since(narrowedAt) > n.roundTrip {

@@ -3,6 +3,7 @@ package links_test
 import (
 	"context"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"sync"
@@ -139,6 +140,25 @@ func TestACallCrossesAFullLinksQueueOnlyOnce(t *testing.T) {
 	}
 	if took := runSite(t, link, 500, nil).callTook; took > 9*sec {
 		t.Errorf("the call took %v", took)
+	}
+}
+
+// At worst the call needs a new connection: two and a half round trips, behind one queue each way.
+func TestReportsGiveWayToACallOnALongLinkThatTurnsThin(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		link := &network{roundTrip: time.Duration(4+random.IntN(5)) * sec, queue: 3 * sec}
+		kbit, targets, thinAt := 16<<random.IntN(3), 400+random.IntN(600), faultAt-time.Duration(random.IntN(15))*sec
+		link.drops = func(_ string, _, at time.Duration) bool {
+			if at >= thinAt {
+				link.kbit = kbit
+			}
+			return false
+		}
+		took := runSite(t, link, targets, nil).callTook
+		if t.Log(link.roundTrip, kbit, targets, took); took > 5*link.roundTrip/2+2*link.queue {
+			t.Errorf("seed %d: the call took %v", seed, took)
+		}
 	}
 }
 
