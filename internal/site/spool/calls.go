@@ -8,11 +8,11 @@ import (
 	"coastpic/api"
 )
 
-// callsIn says who calls in a scan, and in what words.
+// callsIn says who calls in a scan, in what words, and whether with a position.
 func callsIn(scan *api.Scan) string {
 	var says []byte
 	for _, call := range scan.Calls {
-		says = fmt.Appendf(says, "%s %d %q\n", call.Kind, call.MMSI, call.Text)
+		says = fmt.Appendf(says, "%s %d %q %t\n", call.Kind, call.MMSI, call.Text, call.Located())
 	}
 	return string(says)
 }

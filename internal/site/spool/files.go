@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -91,7 +90,7 @@ func (s *Spool) writeMakingRoom(entry *Entry, scan *api.Scan) error {
 		if !errors.Is(err, unix.ENOSPC) && !errors.Is(err, unix.EDQUOT) || freed > entry.bytes+slackBytes {
 			return err
 		}
-		oldest := s.dropOldestReports(entry.calls)
+		oldest := s.dropForFullDisk(entry.calls)
 		if oldest == nil || os.Remove(s.path(oldest.name)) != nil {
 			return err
 		}
@@ -99,11 +98,11 @@ func (s *Spool) writeMakingRoom(entry *Entry, scan *api.Scan) error {
 	}
 }
 
-// dropOldestReports returns the entry whose file is to go. For a call that may be one under way, which is dropped if it gets no verdict.
-func (s *Spool) dropOldestReports(forCall bool) *Entry {
+// dropForFullDisk returns the entry whose file is to go. For a call that may be one under way, which is dropped if it gets no verdict.
+func (s *Spool) dropForFullDisk(forCall bool) *Entry {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	at := slices.IndexFunc(s.entries, func(e *Entry) bool { return !e.calls && !e.taken && e.memory == nil })
+	at := s.leastNeeded(&Entry{calls: forCall})
 	if at >= 0 {
 		s.status.Dropped++
 		return s.forget(at)

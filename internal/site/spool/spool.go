@@ -107,10 +107,9 @@ func (s *Spool) add(entry *Entry) (err error) {
 	s.mutex.Lock()
 	s.insert(entry)
 	for s.status.Bytes > s.limitBytes {
-		canGo := func(e *Entry) bool { return !e.taken && e.memory == nil && e != entry }
-		oldest := slices.IndexFunc(s.entries, func(e *Entry) bool { return !e.calls && canGo(e) })
+		oldest := s.leastNeeded(entry)
 		if oldest < 0 && entry.calls {
-			oldest = slices.IndexFunc(s.entries, canGo)
+			oldest = s.oldestOnDisk(func(e *Entry) bool { return e != entry })
 		}
 		if oldest < 0 {
 			break
@@ -123,6 +122,19 @@ func (s *Spool) add(entry *Entry) (err error) {
 		err = errors.Join(err, s.unlink(e))
 	}
 	return err
+}
+
+// leastNeeded finds what can make room for an entry: the oldest reports, or for a call the oldest call that a newer one repeats. It returns -1 if nothing can.
+func (s *Spool) leastNeeded(entry *Entry) int {
+	at := s.oldestOnDisk(func(e *Entry) bool { return e != entry && !e.calls })
+	if at < 0 && entry.calls {
+		at = s.oldestOnDisk(func(e *Entry) bool { return e != entry && e.repeat })
+	}
+	return at
+}
+
+func (s *Spool) oldestOnDisk(fits func(*Entry) bool) int {
+	return slices.IndexFunc(s.entries, func(e *Entry) bool { return !e.taken && e.memory == nil && fits(e) })
 }
 
 // TakeLive lends out the oldest call for help that no newer one repeats, or else any other, or else the newest scan from sinceMs on, or returns nil.

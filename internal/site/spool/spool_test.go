@@ -145,3 +145,16 @@ func TestEachCallersNewestCallGoesBeforeAnyRepeat(t *testing.T) {
 	s = open(t, dir, 100)
 	expect(t, s, s.TakeLive, math.MaxInt64, 3, 5, 6, 1, 2, 4)
 }
+
+func TestABeaconsRepeatsDisplaceNoOtherCallersOnlyCall(t *testing.T) {
+	s := open(t, t.TempDir(), 3)
+	for timeMs := range int64(6) {
+		if err := s.Put(&api.Scan{TimeMs: timeMs, Calls: []api.Call{{Kind: api.BeaconCall, MMSI: 970000001 + uint32(min(timeMs, 1))}}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if e := s.dropForFullDisk(true); e == nil || e.TimeMs != 4 {
+		t.Errorf("on a full disk, %+v makes room for a call", e)
+	}
+	expect(t, s, s.TakeLive, 0, 0, 5)
+}
