@@ -73,14 +73,14 @@ func Run(ctx context.Context, console *client.Client, config Config, logger *slo
 
 // watch takes whole pictures. The compact stream lacks the uncertainty of speed, former ids and names.
 func (f *feed) watch(ctx context.Context, console *client.Client) error {
-	pictures, lists := make(chan *api.Picture), make(chan []string, 1)
+	pictures, lists := make(chan *api.Picture), make(chan list, 1)
 	f.metrics.missingRegions.Set(1)
 	f.tasks.Go(func() { newStage([]string{"unknown"}, f.Box).run(ctx, pictures, lists, f.show) }) // so that displays are warned until a node answers
 	regions, err := f.regions(ctx, console)
 	if err != nil {
 		return err
 	}
-	f.logger.Info("watching", "regions", regions)
+	f.logger.Info("watching", "regions", regions.all())
 	lists <- regions
 	f.tasks.Go(func() { f.followRegions(ctx, console, lists) })
 	return console.Watch(ctx, client.Selection{Box: (*client.Box)(f.Box)}, false, func(e client.Event) {
@@ -97,7 +97,7 @@ func (f *feed) watch(ctx context.Context, console *client.Client) error {
 }
 
 // followRegions keeps listing the box's regions, since a split can add one, or take the box from one.
-func (f *feed) followRegions(ctx context.Context, console *client.Client, lists chan<- []string) {
+func (f *feed) followRegions(ctx context.Context, console *client.Client, lists chan<- list) {
 	const listEvery = 3 * time.Second
 	for ticks := time.Tick(listEvery); ; {
 		select {
@@ -114,14 +114,9 @@ func (f *feed) followRegions(ctx context.Context, console *client.Client, lists 
 	}
 }
 
-func (f *feed) regions(ctx context.Context, console *client.Client) (ids []string, err error) {
+func (f *feed) regions(ctx context.Context, console *client.Client) (ids list, err error) {
 	regions, err := console.Regions(ctx)
-	for _, r := range regions {
-		if f.Box == nil || coast.Bounds(r.Bounds).MayShow(*f.Box) {
-			ids = append(ids, r.ID)
-		}
-	}
-	if err == nil && len(ids) == 0 {
+	if ids = listOf(regions, f.Box); err == nil && ids.within == nil {
 		err = errors.New("the box is off the coast: give it as west,south,east,north")
 	}
 	return ids, err

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/client"
 	"coastpic/internal/coast"
 )
 
@@ -24,7 +25,7 @@ const (
 type scene struct {
 	sightings []sighting // in order of id
 	missing   []string   // the regions with no current picture
-	blind     bool       // all of them are missing
+	blind     bool       // all that the box overlaps are missing, and there is nothing to show
 }
 
 // sighting is a track, and the time of its picture. A region that straggles is a second behind the rest.
@@ -37,25 +38,45 @@ type sighting struct {
 type stage struct {
 	box    *coast.Bounds           // nil for everywhere
 	newest map[string]*api.Picture // by region; an empty picture until its first comes
+	within []string                // the regions that the box overlaps
 }
+
+// list is the regions whose pictures must come. One that only lies beside the box may show a vessel that has strayed into it.
+type list struct{ within, beside []string }
+
+func listOf(regions []client.Region, box *coast.Bounds) (l list) {
+	for _, r := range regions {
+		if bounds := coast.Bounds(r.Bounds); box == nil || bounds.Overlaps(*box) {
+			l.within = append(l.within, r.ID)
+		} else if bounds.MayShow(*box) {
+			l.beside = append(l.beside, r.ID)
+		}
+	}
+	if l.within == nil { // the box is just off the coast
+		return list{within: l.beside}
+	}
+	return l
+}
+
+func (l list) all() []string { return slices.Concat(l.within, l.beside) }
 
 func newStage(regions []string, box *coast.Bounds) *stage {
 	s := &stage{box: box}
-	s.expect(regions)
+	s.expect(list{within: regions})
 	return s
 }
 
 // expect sets the regions whose pictures must come.
-func (s *stage) expect(regions []string) {
+func (s *stage) expect(regions list) {
 	known := s.newest
-	s.newest = map[string]*api.Picture{}
-	for _, region := range regions {
+	s.newest, s.within = map[string]*api.Picture{}, regions.within
+	for _, region := range regions.all() {
 		s.newest[region] = cmp.Or(known[region], &api.Picture{})
 	}
 }
 
 // run shows a scene each second, until its context ends. If no picture comes, the scenes go on, and soon are empty.
-func (s *stage) run(ctx context.Context, pictures <-chan *api.Picture, lists <-chan []string, show func(*scene)) {
+func (s *stage) run(ctx context.Context, pictures <-chan *api.Picture, lists <-chan list, show func(*scene)) {
 	const silence = 1500 * time.Millisecond
 	due, waiting := time.NewTimer(silence), false
 	defer due.Stop()
@@ -123,6 +144,6 @@ func (s *stage) scene(nowMs int64) *scene {
 	// A vessel that has just crossed a seam is also in the older picture of a straggler.
 	slices.SortStableFunc(made.sightings, func(a, b sighting) int { return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(b.timeMs, a.timeMs)) })
 	made.sightings = slices.CompactFunc(made.sightings, func(a, b sighting) bool { return a.ID == b.ID })
-	made.blind = len(made.missing) == len(s.newest)
+	made.blind = len(made.sightings) == 0 && !slices.ContainsFunc(s.within, func(region string) bool { return !slices.Contains(made.missing, region) })
 	return made
 }

@@ -9,13 +9,14 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/client"
 	"coastpic/internal/coast"
 )
 
 func TestScenesThroughAStraggleAndAnOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start, pictures, scenes := time.Now(), make(chan *api.Picture), newLatest[*scene]()
-		lists := make(chan []string)
+		lists := make(chan list)
 		scenes.set(&scene{blind: true})
 		go newStage([]string{"r01", "r02"}, &coast.Bounds{West: 179, South: -1, East: -179, North: 1}).run(t.Context(), pictures, lists, scenes.set)
 		cut := func(region string, second int64, ids ...string) {
@@ -51,10 +52,22 @@ func TestScenesThroughAStraggleAndAnOutage(t *testing.T) {
 		cut("r01", 7, "A")
 		expect(stragglerWait, "A7 [r02] 200")
 		expect(7*time.Second, "[r01 r02] 503")
-		lists <- []string{"r01", "r03"} // a split has given r02's part of the box to r03
+		lists <- list{within: []string{"r01", "r03"}} // a split has given r02's part of the box to r03
 		cut("r01", 16, "A")
 		expect(stragglerWait, "A16 [r03] 200")
 		cut("r03", 16, "B")
 		expect(0, "A16 B16 [] 200")
 	})
+}
+
+func TestABoxIsBlindThoughARegionBesideItIsCurrent(t *testing.T) {
+	box := &coast.Bounds{West: 0.9, East: 0.99, North: 1}
+	s := newStage(nil, box)
+	s.expect(listOf([]client.Region{{ID: "own", Bounds: client.Box{East: 1, North: 1}}, {ID: "beside", Bounds: client.Box{West: 1, East: 2, North: 1}}}, box))
+	for _, strays := range [][]api.Track{nil, {{State: api.State{Lon: 0.98}}}} {
+		s.newest["beside"] = &api.Picture{TimeMs: 60_000, Tracks: strays}
+		if got := s.scene(60_000); got.blind != (strays == nil) {
+			t.Errorf("got %+v", got)
+		}
+	}
 }
