@@ -13,17 +13,13 @@ import (
 // attempt sends a scan to one node once the window has room, and again if it had to give way.
 func (c *Client) attempt(ctx context.Context, r request, scan *api.Scan, until time.Time, read func(io.Reader) error) error {
 	for {
+		c.link.noteSize(len(r.body))
 		place, err := c.window.enter(ctx, until, rankOf(scan), len(r.body))
 		if err != nil {
 			return err
 		}
 		sending, end := context.WithCancelCause(ctx)
 		stop := context.AfterFunc(place.held, func() { end(errGaveWay) })
-		if r.urgent && c.callers.hasNews(scan.Calls) {
-			if r.reserved = c.keepWayClear(sending); c.copyCall(ctx, r) {
-				c.tellFailure(scan, nil)
-			}
-		}
 		err = c.sendScan(sending, r, place, until, read)
 		stop()
 		if end(nil); err == nil || !errors.Is(context.Cause(sending), errGaveWay) {
@@ -38,7 +34,6 @@ func (c *Client) sendScan(ctx context.Context, r request, place *place, until ti
 	if place.measures {
 		c.measure(ctx, r.node)
 	}
-	c.link.noteSize(place.bytes)
 	roundTrip, apart := c.link.roundTrip(), c.link.goesApart()
 	congested, _ := c.window.state()
 	behindOthers := place.underWayBytes > place.bytes && (congested || place.underWayBytes-place.bytes > leastWindowBytes/4)

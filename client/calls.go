@@ -48,27 +48,30 @@ func (k *callers) note(calls []api.Call) {
 	}
 }
 
-// isJammed reports whether reports that go apart are late for a queue. Slow start and lost packets make some late too, but leave other exchanges prompt.
+// isJammed reports whether reports that go apart are late for a queue. Slow start leaves small exchanges prompt, and random loss leaves some reports so.
 func (c *Client) isJammed() bool {
 	return c.link.goesApart() && c.link.hasQueue() && c.window.isBehind()
 }
 
-// keepWayClear clears the link if it is jammed, now or before the context ends. Reports then wait for that end.
-func (c *Client) keepWayClear(ctx context.Context) (cleared bool) {
+// keepWayClear clears the link for a call if it is jammed, now or before release is called. Reports then wait for that, or for a minute.
+func (c *Client) keepWayClear(ctx context.Context, r request) (cleared bool, release func()) {
 	const lookEvery = 250 * time.Millisecond
+	ctx, release = context.WithTimeout(ctx, 2*longestSilence)
+	defer c.copyToFormer(ctx, r)
 	if c.isJammed() {
 		c.clearWay(ctx)
-		return true
+		return true, release
 	}
 	go func() {
 		for pause(ctx, lookEvery) {
 			if c.isJammed() {
 				c.clearWay(ctx)
+				c.sendCopy(ctx, r, c.node(c.current.Load())) // since the call's own connection may have backed off
 				return
 			}
 		}
 	}()
-	return false
+	return false, release
 }
 
 // clearWay returns once even the thinnest link's queue has room for a packet.
@@ -89,25 +92,26 @@ func pause(ctx context.Context, length time.Duration) (whole bool) {
 	}
 }
 
-// copyCall is for a client that has just left a node, perhaps only for a jam's silence, and has no connection for calls to the next yet.
-// It sends the call to the former too, and reports so. Nobody waits for that answer.
-func (c *Client) copyCall(ctx context.Context, r request) bool {
+// copyToFormer is for a client that has just left a node, perhaps only for a jam's silence, and has no connection for calls to the next yet.
+func (c *Client) copyToFormer(ctx context.Context, r request) {
 	via := c.pool.Load()
 	i := slices.IndexFunc(c.nodes, func(n *node) bool { return n.reserve.isIdle(via) })
-	if i < 0 || r.node.reserve.isIdle(via) {
-		return false
+	if i >= 0 && !c.node(c.current.Load()).reserve.isIdle(via) {
+		go c.sendCopy(ctx, r, c.nodes[i])
 	}
-	go func() {
-		ctx, cancel := context.WithTimeout(ctx, 2*longestSilence)
-		defer cancel()
-		if out, err := http.NewRequestWithContext(ctx, http.MethodPost, c.nodes[i].url+r.path, bytes.NewReader(r.body)); err == nil {
-			out.Header = c.header(r)
-			if answer, err := via.calls.Do(out); err == nil {
-				discard(answer)
-			}
-		}
-	}()
-	return true
+}
+
+// sendCopy sends a call once more. Nobody waits for that answer.
+func (c *Client) sendCopy(ctx context.Context, r request, to *node) {
+	out, err := http.NewRequestWithContext(ctx, http.MethodPost, to.url+r.path, bytes.NewReader(r.body))
+	if err != nil {
+		return // the call itself fails so too
+	}
+	out.Header = c.header(r)
+	if answer, err := c.pool.Load().calls.Do(out); err == nil {
+		defer answer.Body.Close()
+		drain(answer)
+	}
 }
 
 // keepReserve opens the connection for calls, or keeps it open. A probe may be stuck in a queue when a call comes, so there they are rare.

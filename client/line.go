@@ -26,6 +26,7 @@ func dialLines(dial dialer, over *link) dialer {
 			return nil, err
 		}
 		over.noteHandshake(time.Since(began))
+		over.noteSmall(time.Since(began))
 		return &line{Conn: conn}, nil
 	}
 }

@@ -17,24 +17,28 @@ const (
 
 // link knows the round trip to the cluster, without queues or the nodes' own time.
 type link struct {
-	mu         sync.Mutex
-	least      time.Duration
-	answered   bool
-	apartUntil time.Time
-	promptAt   time.Time // when a handshake or an answer last took little more than the round trip
+	mu               sync.Mutex
+	least            time.Duration
+	answered         bool
+	apartUntil       time.Time
+	promptAt, slowAt time.Time // when a small exchange last was
 }
 
-// hasQueue reports whether nothing has been prompt of late. It means something only while scans are being sent.
+// hasQueue reports whether some small exchange has been slow of late, or none prompt. It means something only while scans are being sent.
 func (l *link) hasQueue() bool {
-	const lately = 5 * time.Second
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return time.Since(l.promptAt) > lately
+	return time.Since(l.slowAt) < tooSlow || time.Since(l.promptAt) > tooSlow/2
 }
 
-func (l *link) notePrompt(took time.Duration) {
+// noteSmall is told how long a probe or TCP's handshake took.
+func (l *link) noteSmall(took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if took < l.least+queuedAfter {
 		l.promptAt = time.Now()
+	} else {
+		l.slowAt = time.Now()
 	}
 }
 
@@ -52,7 +56,9 @@ func (l *link) goesApart() bool {
 	return l.least >= apartFrom || time.Now().Before(l.apartUntil)
 }
 
-// noteSize is told of each scan as it sets out.
+func (l *link) sharesLongLine() bool { return l.roundTrip() >= farFrom && !l.goesApart() }
+
+// noteSize is told of each scan.
 func (l *link) noteSize(bytes int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -75,7 +81,7 @@ func (l *link) noteLine(took time.Duration, t transit) {
 func (l *link) noteHandshake(took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.notePrompt(took); !l.answered {
+	if !l.answered {
 		l.least = max(l.least, took)
 	}
 }
@@ -84,7 +90,7 @@ func (l *link) noteHandshake(took time.Duration) {
 func (l *link) noteAnswer(took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.notePrompt(took); !l.answered || took < l.least {
+	if !l.answered || took < l.least {
 		l.least, l.answered = took, true
 	}
 }

@@ -39,6 +39,11 @@ func (c *Client) PostUntil(ctx context.Context, scan *api.Scan, until time.Time)
 	if r.packed = c.config.Compress; r.packed {
 		r.body = packer().EncodeAll(r.body, nil)
 	}
+	releaseWay := func() {}
+	if len(scan.Tracks) == 0 && c.callers.hasNews(scan.Calls) { // a copy would turn the verdicts of reports into duplicates
+		r.reserved, releaseWay = c.keepWayClear(ctx, r)
+		defer releaseWay()
+	}
 	ack := new(api.Acknowledgement)
 	leaveTurn, refusals := func() {}, 0
 	defer func() { leaveTurn() }()
@@ -53,6 +58,9 @@ func (c *Client) PostUntil(ctx context.Context, scan *api.Scan, until time.Time)
 			return err
 		}
 		refusal, refused := errors.AsType[*StatusError](err)
+		if r.reserved = false; refused { // so the link is not what holds it up
+			releaseWay()
+		}
 		if lacksRoute(err) {
 			err = fmt.Errorf("%w: %w", errNoNode, err)
 		}

@@ -143,15 +143,16 @@ func (c *Client) askAlive(ctx context.Context, via *http.Client, n *node) (time.
 	if err != nil {
 		return 0, err
 	}
-	defer discard(answer)
+	defer answer.Body.Close()
+	defer drain(answer)
 	roundTrip := time.Since(asked)
 	c.link.noteAnswer(roundTrip)
+	c.link.noteSmall(roundTrip)
 	return roundTrip, nil
 }
 
-// discard reads a short answer to its end, so that its connection can be used again.
-func discard(answer *http.Response) {
-	defer answer.Body.Close()
+// drain reads a short answer to its end, so that its connection can be used again.
+func drain(answer *http.Response) {
 	if answer.ContentLength > 0 {
 		_, _ = io.CopyN(io.Discard, answer.Body, 4<<10)
 	}

@@ -23,32 +23,32 @@ const (
 type window struct {
 	link *link
 
-	mu            sync.Mutex
-	limitBytes    int
-	underWayBytes int
-	reports       []*place        // all that are under way but calls, the oldest first
-	tenure        context.Context // of those
-	endTenure     context.CancelFunc
-	behindAt      time.Time
-	evictions     int // by calls that are still under way
-	connecting    []*place
-	onLink        []*place      // those that have set out and that no later one has overtaken, the oldest first
-	waiting       []*place      // the first to go is last
-	best          time.Duration // of the answers since the limit last fell
-	queued        bool          // the last answer was
-	doubtful      bool          // the limit has fallen to its least, which may only mean that the link has grown longer
+	mu                 sync.Mutex
+	limitBytes         int
+	underWayBytes      int
+	reports            []*place        // all that are under way but calls, the oldest first
+	tenure             context.Context // of those
+	endTenure          context.CancelFunc
+	behindAt, timelyAt time.Time
+	evictions          int // by calls that are still under way
+	connecting         []*place
+	onLink             []*place      // those that have set out and that no later one has overtaken, the oldest first
+	waiting            []*place      // the first to go is last
+	best               time.Duration // of the answers since the limit last fell
+	queued             bool          // the last answer was
+	doubtful           bool          // the limit has fallen to its least, which may only mean that the link has grown longer
 }
 
 // place is one scan's, in the window or in the queue for it.
 type place struct {
-	rank          int64
-	bytes         int
-	underWayBytes int // when it set out, with its own
-	given         chan struct{}
-	givenAt       time.Time
-	held          context.Context // ends if it must give way to a call
-	setOutAt      time.Time       // when it had a connection
-	measures      bool            // it has the link to itself, and should measure the round trip first
+	rank              int64
+	bytes             int
+	underWayBytes     int // when it set out, with its own
+	given             chan struct{}
+	joinedAt, givenAt time.Time
+	held              context.Context // ends if it must give way to a call
+	setOutAt          time.Time       // when it had a connection
+	measures          bool            // it has the link to itself, and should measure the round trip first
 }
 
 // urgent is the rank of a scan that waits for nothing. That of any other is its time: the newest goes first.
@@ -85,7 +85,7 @@ func (w *window) enter(ctx context.Context, until time.Time, rank int64, bytes i
 func (w *window) join(rank int64, bytes int) *place {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	p := &place{rank: rank, bytes: bytes, given: make(chan struct{}), held: context.Background()}
+	p := &place{rank: rank, bytes: bytes, given: make(chan struct{}), held: context.Background(), joinedAt: time.Now()}
 	at, _ := slices.BinarySearchFunc(w.waiting, rank, func(other *place, rank int64) int { return cmp.Compare(other.rank, rank) })
 	w.waiting = slices.Insert(w.waiting, at, p)
 	w.admit()
@@ -111,8 +111,18 @@ func (w *window) admit() {
 	}
 }
 
+// hasRoom lets no pile of scans loose on a shared connection. On a nearly full link their queue would make every new scan late for a minute.
 func (w *window) hasRoom(p *place) bool {
-	return w.evictions == 0 && (w.underWayBytes == 0 || w.underWayBytes+p.bytes/2 <= w.limitBytes && !w.isTooSlow(w.longestOnLink()))
+	const mostConnecting, betweenScans = 2, time.Second
+	switch {
+	case w.evictions > 0:
+		return false
+	case w.underWayBytes == 0:
+		return true
+	case w.link.sharesLongLine() && (len(w.connecting) >= mostConnecting || (w.queued || w.best == tooSlow) && time.Since(p.joinedAt) >= betweenScans):
+		return false
+	}
+	return w.underWayBytes+p.bytes/2 <= w.limitBytes && !w.isTooSlow(w.longestOnLink())
 }
 
 // evict ends the attempts of all reports, and admits no more until readmit is called.
@@ -130,11 +140,11 @@ func (w *window) evict() (readmit func()) {
 	}
 }
 
-// isBehind reports whether a report is under way for too long to count, with its wait for a connection, or lately was.
+// isBehind reports whether a report is under way for too long to count, with its wait for a connection, or lately was, and none is getting through.
 func (w *window) isBehind() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return len(w.reports) > 0 && (time.Since(w.reports[0].givenAt) > tooSlow || time.Since(w.behindAt) < tooSlow)
+	return len(w.reports) > 0 && time.Since(w.timelyAt) > tooSlow/4 && (time.Since(w.reports[0].givenAt) > tooSlow || time.Since(w.behindAt) < tooSlow)
 }
 
 // setOut starts a scan's time on the link.
@@ -191,7 +201,11 @@ func (w *window) leave(p *place, answered, judged bool) {
 		return
 	}
 	w.underWayBytes, w.connecting, w.reports = w.underWayBytes-p.bytes, without(w.connecting, p), without(w.reports, p)
-	if p.rank != urgent && time.Since(p.givenAt) > tooSlow {
+	switch took := time.Since(p.givenAt); {
+	case p.rank == urgent:
+	case answered && took < w.link.roundTrip()+queuedAfter:
+		w.timelyAt = time.Now()
+	case took > tooSlow:
 		w.behindAt = time.Now()
 	}
 	at := slices.Index(w.onLink, p)

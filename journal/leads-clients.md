@@ -31,3 +31,7 @@ Nobody has yet tried the console on several sectors or across midnight, feeds on
 - By reading: the further words for distress match ships' names, such as SOCORRO, in any safety text.
 - By reading: a reader may switch every 3 s between two nodes that each lack another region.
 - No independent test has tried the client's new window on long or thin links.
+
+## At 42373a56
+
+Two leads became E-330 and E-331. This one was read and left: our own NMEA feed, if it is returned to an agent, repeats a beacon's call after its cancellation. A repeater or another coast's feed looks the same, and may be all that hears a real one.

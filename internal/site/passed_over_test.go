@@ -292,3 +292,10 @@ func TestAShipThatOnlyARadarsAISHearsIsReported(t *testing.T) {
 		t.Error("it is passed over")
 	}
 }
+
+func TestACallInWordsThatAreNotListedIsPassedOn(t *testing.T) {
+	known.Bug(t, "K-18")
+	if _, found := agentOf(readAIS()).hearCall([]byte(summed("!AIVDM,1,1,,A,"+safetyText(14, 235990004, "ALL HANDS IN LIFERAFT")+",0")), placesBeganMs); !found {
+		t.Error("it is only logged")
+	}
+}

@@ -164,7 +164,9 @@ func TestReportsGiveWayToACallOnALongLinkThatTurnsThin(t *testing.T) {
 
 func TestALongLinkThatIsNearlyFullSoonCarriesEveryScanAfterAnOutage(t *testing.T) {
 	known.Bug(t, "K-37")
-	if got := runSite(t, &network{roundTrip: 4 * sec, kbit: 64, drops: outage}, 250, nil).timelyFrom(100); got < 50 {
-		t.Errorf("from 25 s after the outage, %d of 50 scans count", got)
+	for _, roundTrip := range []time.Duration{4 * sec, 5 * sec} {
+		if got := runSite(t, &network{roundTrip: roundTrip, kbit: 64, drops: outage}, 250, nil).timelyFrom(100); got < 50 {
+			t.Errorf("at %v, from 25 s after the outage, %d of 50 scans count", roundTrip, got)
+		}
 	}
 }
