@@ -45,6 +45,7 @@ All of the above was measured with one target, behind a proxy. With 500 on real 
 - **Probes are the way out.** The next node's connection is kept warm by them, all requests leave a dead node together, and a new connection that answers replaces the old ones.
 - **Scans go apart,** one to a connection as a plain client's do, from a round trip of 5.5 s; from 1.8 s with over 32 kB in a round trip; or when TCP holds back that much with no queue.
 - **The window** closes while a scan is overdue, allows for slow start, and ignores a scan that a later one has overtaken.
+- **Calls** have their own connection, and [clear a jammed link](bugs/E-312-call-on-a-jammed-link.md).
 - **Turns** are for near sites, and for a far site's third refusal.
 
 Scans accepted of 160, from the agent's start, over CUBIC with a queue of 3 s. An outage begins at 80 s. Each figure is one run. The plain client posts each scan once, on an idle connection or a new one; its scans were up to a fifth smaller.

@@ -13,3 +13,19 @@
 **Test.** `TestALinkThatCouldCarryTheScansDoes`; `TestALongLinkThatIsNearlyFullSoonCarriesEveryScanAfterAnOutage` is marked.
 
 **Cost.** At 4 s and 64 kbit/s, four fifths full, fewer scans count than before: 44 to 64 of 160, against 68 to 93.
+
+## A second attempt
+Scans that count, of 18,000, on simulated links of 64 kbit/s and 0.6 to 5 s, with 150 to 400 targets and outages of 8 to 32 s:
+
+| rule | |
+| --- | --- |
+| as it was | 10,603 |
+| send no scan that must come late | 10,669 to 10,727 |
+| a least window that grows with the round trip | 10,549 |
+| a scan that has waited goes only while there is no queue | 10,728 |
+| that, and close the window once a scan is 2 s overdue | 10,392, and a failover loses scans |
+| that first one, and only two scans wait for a shared connection | 11,695 |
+| the same on long or unmeasured links only, with a site's size noted sooner | 11,095 |
+
+The last was kept, for long links alone: a near site must not wait. On real TCP, eleven links with an outage had 1,189 of 1,760 scans accepted, against 1,131 before and 620 at 18c5b366, in one run each.
+At 4 s and 64 kbit/s, 150 targets rose from 81 and 83 to 105 and 112. With 200 nothing changed, so it is still open.
