@@ -45,7 +45,7 @@ func (c *Client) sendScan(ctx context.Context, r request, place *place, until ti
 		c.openSpare(place.held, r.node)
 	}
 	if !r.reserved && (roundTrip >= farFrom || congested) { // a new connection would cross a full link's queue three times
-		c.keepReserve(ctx, r.node, congested)
+		c.keepReserve(ctx, r.node)
 	}
 	r.connected = func() { c.window.setOut(place) }
 	r.begun = func(_ http.Header, l *line) {

@@ -114,10 +114,10 @@ func (c *Client) sendCopy(ctx context.Context, r request, to *node) {
 	}
 }
 
-// keepReserve opens the connection for calls, or keeps it open. A probe may be stuck in a queue when a call comes, so there they are rare.
-func (c *Client) keepReserve(ctx context.Context, n *node, congested bool) {
+// keepReserve opens the connection for calls, or keeps it open. A probe may be stuck in a queue when a call comes, so they are as rare as can be.
+func (c *Client) keepReserve(ctx context.Context, n *node) {
 	every := keepEvery
-	if congested && n.reserve.isIdle(c.pool.Load()) {
+	if n.reserve.isIdle(c.pool.Load()) {
 		every = idleKeptFor
 	}
 	if n.reserve.begin(every, 1) {

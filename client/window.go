@@ -140,7 +140,7 @@ func (w *window) evict() (readmit func()) {
 	}
 }
 
-// isBehind reports whether a report is under way for too long to count, with its wait for a connection, or lately was, and none is getting through.
+// isBehind reports whether a report is under way for too long to count, with its wait for a connection, or one has lately been late or given up, and none is getting through.
 func (w *window) isBehind() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -205,7 +205,7 @@ func (w *window) leave(p *place, answered, judged bool) {
 	case p.rank == urgent:
 	case answered && took < w.link.roundTrip()+queuedAfter:
 		w.timelyAt = time.Now()
-	case took > tooSlow:
+	case took > tooSlow || !answered && took > w.link.roundTrip()+queuedAfter:
 		w.behindAt = time.Now()
 	}
 	at := slices.Index(w.onLink, p)

@@ -13,8 +13,10 @@
 | also ending their spare handshakes and shared lines, and the copy | 6 to 21 | 5 to 7 | 8 to 9 |
 | also seeing a jam across a change of node | 6 to 7 | 6 to 8 | 7 to 9 |
 
+**What failed.** Probing that connection every 30 s. In simulation a probe that was stuck in the jam often held it, and a call took up to 26 s. It is now every 80 s.
+
 **Not built.** Clearing the link for every call. A beacon calls every 10 s, and would keep its site dark.
 
 **Test.** `TestReportsGiveWayToACallOnALongLinkThatTurnsThin` (19 of 20 seeds failed).
 
-**Cost.** After such a call the reports need new connections, which takes three to five round trips. One more connection for a site whose scans go apart. If that is not open yet, a call takes two and a half round trips. A call in a scan that also has reports clears no link: the agent sends none such.
+**Cost.** After such a call the reports need new connections, which takes three to five round trips. One more connection for a site whose scans go apart. If that is not open yet, or its probe is under way, a call takes two and a half round trips and the queue. A call in a scan that also has reports clears no link: the agent sends none such.
