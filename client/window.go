@@ -154,6 +154,7 @@ func (w *window) setOut(p *place) {
 	if p.setOutAt.IsZero() {
 		p.setOutAt, w.onLink = time.Now(), append(w.onLink, p)
 		w.connecting = without(w.connecting, p)
+		w.admit()
 	}
 }
 

@@ -29,3 +29,4 @@ Scans that count, of 18,000, on simulated links of 64 kbit/s and 0.6 to 5 s, wit
 
 The last was kept, for long links alone: a near site must not wait. On real TCP, eleven links with an outage had 1,189 of 1,760 scans accepted, against 1,131 before and 620 at 18c5b366, in one run each.
 At 4 s and 64 kbit/s, 150 targets rose from 81 and 83 to 105 and 112. With 200 nothing changed, so it is still open.
+At first a scan that got its connection admitted no other, and 5 of 360 simulated failovers lost a scan.
