@@ -21,6 +21,8 @@
 - A full receiver refused a beacon, whose MMSI is always new. Calls for help now have 1,000 places beyond the limit.
 - For six minutes after an upgrade the old default holds. A replay would otherwise refuse reports that the old rules had accepted.
 
+The feed of 100,000 then had half of its reports refused. The oldest picture was 2 s old, and the node took 3.0 GiB.
+
 | `siege --attack memory` | core-seconds a second | tracks shown | heap, MiB |
 | --- | --- | --- | --- |
 | before | 14.2 | 270,180 | 1,344 |

@@ -16,6 +16,9 @@ In every run the pictures were late from second 16, before any outage, and never
 
 The outages themselves are 36% of a run. In the last, the load lacked cores too, and sent a hundredth of its scans over 11 s late. So the last column says little.
 
+Three later runs, at a load of over 100, reached 3,698, 3,755 and 3,695 MiB. The first had four cores a node, and the last `--own-addresses`. Their loads were so starved that over 90% of the reports were refused, so they prove less.
+A fifth of the coast ran beside 20d1e383, with one outage of 25 s. Both had pictures back in 6 s and acknowledgements in 3 s, at 1,716 MiB against its 1,824.
+
 **Causes,** from profiles of the heap, and what was done about each.
 
 | alive | what it was | now |
