@@ -120,3 +120,33 @@ A second review, by reading, covered the rest up to 91c26ba5, and found no limit
 
 - `bubble/guards_test.go` wants 200 of a plain `/v1/coast` at a node that is cut off, since 503 was A-220. It still wants 503 of what `apply-sites` reads.
 - `client/window_test.go` hands the window its link's round trip, and so does not check how that is measured.
+
+## Changes since 20d1e383
+
+A reviewer who wrote none of them read every test, checker and scorer that lost a line, and the known issues that were removed. Only the cases that say so were run, and none on real nodes.
+
+| removed from the known issues | verdict |
+| --- | --- |
+| **T-240** | **Listed again, with a test that was run and fails.** The fix reads the copy's covariance, so a relay that leaves that alone is still a witness |
+| **K-22** | **Likewise.** A call amid a flood now raises its alert, but the flood ends it and pushes it off the list. That had become a limit in the promises, and is taken out. D78 already had a quarantined site's refusal |
+| **W-49** | **Likewise.** The late copy is mended. The changing id had become a limit in the promises, and is taken out |
+| **A-104** | **Likewise.** The test that was replaced still fails, and stands for a node that cannot reach the directory. Both tests are kept |
+| **K-27** | **Listed again, without a test.** It is mended only where the kernel has BBR, and the rest had moved into a guide |
+| K-21 | Stands: the limit now admits what a node carries, and refuses the rest aloud. But its test follows the default, so it passes (run) on 48,000 vessels where it had up to 192,000. The four cores that are left are in E-9 |
+| K-24 | Stands, on thin evidence: one run that was not starved, at 3,819 MiB of 4,096. Its test now parks the finals itself, so it no longer shows that a replica does. `park_test.go` is for that. K-25 has the rest of D59 |
+| K-34, H-231 | Stand as "no longer shows", not as fixed. Their first cases were run again by their authors, and no cause was traced |
+| W-260 | Stands. Namesakes that nothing tells apart each keep an alert, as the guide already said |
+| S-230, K-19 | What is left of them is listed and marked, as S-332 and S-330 |
+| the other tests that lost their marks | They keep their seeds and limits. Those of W-57, W-107, W-260 and W-270 demand more |
+
+| changed test | verdict |
+| --- | --- |
+| a twin that keeps station: 400 m became 600 | The old form demanded T-284. The case at 400 m stays, and demands what D50 does: `disputed`, and an ellipse that reaches the sender |
+| acknowledging the only copy in sight loses notices too | Sound. We ran the old form: the operator now sees both calls before acknowledging, so its premise had gone |
+| the storm's acknowledgements | Sound. A folded id counts only if its own sector has the acknowledgement |
+| a full table of conditions; a joined note | They demanded K-22 and C-21, and now demand one other answer each |
+| the tests of A-109 and W-223, replaced | Stricter: they judge the answer to a request, in more cases |
+| the seeds of S-244, T-111 and T-130 | None was dropped. Those that pass are unmarked, and new ones that fail are marked |
+| the scorer | It gains strict figures, which have no limits. The old excuse is unchanged |
+| the rules' digest, the marks' check, the fixtures' count, K-37's links, a relay's range, the border twins' ids | Stricter |
+| multicast, the outages' helpers, the feed's lists, the console's stand-ins, an export's message | Only the set-up or the wording changed |

@@ -3,9 +3,11 @@ package sector_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -21,11 +23,13 @@ func countFlagged(cut *sector.Cut) (count int) {
 }
 
 // flood has the first site send more callers than there is room for.
-func (l *listeners) flood() {
+func (l *listeners) flood() { l.floodFrom(240_000_000) }
+
+func (l *listeners) floodFrom(firstMMSI int) {
 	for scan := range 21 {
 		calls := make([]api.Call, api.MaxCalls)
 		for k := range calls {
-			calls[k] = api.Call{Kind: api.DSCCall, MMSI: uint32(240_000_000 + scan*api.MaxCalls + k)}
+			calls[k] = api.Call{Kind: api.DSCCall, MMSI: uint32(firstMMSI + scan*api.MaxCalls + k)}
 		}
 		l.post(0, api.Scan{Calls: calls})
 	}
@@ -133,5 +137,17 @@ func TestFinalsFlagACallerAlikeWhicheverScanComesFirst(t *testing.T) {
 	}
 	if !slices.Equal(flagged[0], flagged[1]) || !slices.Contains(flagged[0], 1) {
 		t.Errorf("the finals flag %v", flagged)
+	}
+}
+
+func TestACallAmidAFloodStaysListedUntilItIsAcknowledged(t *testing.T) {
+	known.Bug(t, "K-22")
+	l := newListeners(1)
+	l.flood()
+	l.hear(0, callFrom("e=9000", api.DSCCall, 235000001, "sinking"))
+	l.floodFrom(250_000_000)
+	l.floodFrom(260_000_000)
+	if !slices.ContainsFunc(l.alerts(), func(a api.Alert) bool { return strings.Contains(a.Reason, "sinking") }) {
+		t.Error("the call is no longer listed, even as ended")
 	}
 }

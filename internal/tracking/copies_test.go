@@ -7,6 +7,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/tracking/gaussian"
 )
 
@@ -80,7 +81,7 @@ func TestTwoRadarsAheadOfALongDarkShipDoNotShrinkItsBound(t *testing.T) {
 
 // relayLate has a site with no sensor repeat a turned radar's tracks 6 s later, with their velocities rounded to some step.
 // The radar's tracker runs every second. If the two take turns, the relay has the tracks that the radar does not send.
-func relayLate(w *waters, stepMps float64, takeTurns bool) {
+func relayLate(w *waters, stepMps float64, takeTurns, keepsCovariance bool) {
 	const lateS = 6
 	for k := range 8 {
 		w.launch(1500*float64(k-3), w.between(6000, 7000), w.between(3, 8), 0)
@@ -99,6 +100,9 @@ func relayLate(w *waters, stepMps float64, takeTurns bool) {
 		for k := 0; k < len(w.boats) && len(heard) > lateS && (!takeTurns || w.nowS%2 == 0); k++ {
 			r := heard[len(heard)-1-lateS][w.boats[k]].carried(lateS, radar.noise).report(w.boats[k].label)
 			r.Ve, r.Vn = stepMps*math.Round(r.Ve/stepMps), stepMps*math.Round(r.Vn/stepMps)
+			if keepsCovariance {
+				r.Cov = heard[len(heard)-1-lateS][w.boats[k]].report("").Cov
+			}
 			reports = append(reports, r)
 		}
 		return reports
@@ -108,11 +112,20 @@ func relayLate(w *waters, stepMps float64, takeTurns bool) {
 }
 
 func TestALateCopyThatIsRoundedIsNoWitness(t *testing.T) {
-	onSeeds(t, func(w *waters) { relayLate(w, w.between(0.01, 0.03), false) })
+	onSeeds(t, func(w *waters) { relayLate(w, w.between(0.01, 0.03), false, false) })
 }
 
 func TestALateCopyOfTracksThatWereNeverSentIsNoWitness(t *testing.T) {
-	onSeeds(t, func(w *waters) { relayLate(w, 1e-6, true) })
+	onSeeds(t, func(w *waters) { relayLate(w, 1e-6, true, false) })
+}
+
+func TestALateCopyThatKeepsItsCovarianceIsNoWitness(t *testing.T) {
+	onSeeds(t, func(w *waters) { relayLate(w, 1e-6, false, true) })
+}
+
+func TestALateCopyOfUnsentTracksThatKeepsItsCovarianceIsNoWitness(t *testing.T) {
+	known.Bug(t, "T-240")
+	onSeeds(t, func(w *waters) { relayLate(w, 1e-6, true, true) })
 }
 
 func TestABuoyNearTheMastDoesNotCheckABearing(t *testing.T) {

@@ -1,4 +1,4 @@
-# A-104 Two requests with one key are both saved
+# A-104 Two requests with one key are both saved (partly open)
 
 **Found by** an independent test of limits and roles.
 
@@ -11,3 +11,5 @@
 **Cost.** One more commit for each acknowledgement with a key. Without the directory it waits 2 s and goes on, since it must work then. Two requests with one key on both sides of such a cut can still both be saved.
 
 **Tests.** `TestOfTwoRequestsWithOneKeyOnlyOneIsSaved`, `TestAUsedKeyServesOnlyItsOwnRequestAndCredential`.
+
+**Still open:** that cut. `TestOfTwoRequestsWithOneKeyOnlyOneIsSavedThoughOneMissesTheDirectory` is marked as expected to fail.

@@ -1,4 +1,4 @@
-# K-22 A flooding site hid calls that only it heard
+# K-22 A flooding site hid calls that only it heard (partly open)
 
 **Found by** a review of the limits on alerts.
 
@@ -13,3 +13,5 @@ We did not refuse the calls: the site would have kept the true one until the flo
 **Cost.** A flood fills the list of ended alerts, so its own oldest pass into history, and `dropped` counts them. No finite list can avoid that. A quarantined site's calls are still refused, and it is told so.
 
 **Tests.** `TestAFloodOfCallsHidesNoCallerWithoutATrack`, `TestAShipThatOnlyAFloodingSiteHearsIsFlagged`, `TestEachCallerOfAFloodRaisesOneAlertAndEndsNoneFromBefore`.
+
+**Still open.** A review found that the flood itself ends a true call which comes amid it, and then pushes that off the list, though nobody has acknowledged it. `TestACallAmidAFloodStaysListedUntilItIsAcknowledged` is marked as expected to fail.

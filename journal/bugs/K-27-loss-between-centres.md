@@ -1,4 +1,4 @@
-# K-27: A little packet loss between centres stopped the pictures
+# K-27: A little packet loss between centres stopped the pictures (partly open)
 
 **Found by** an independent test of scale, at c3c00e42.
 
@@ -18,3 +18,5 @@ That is one run each. The full coast was not tried.
 **Test.** `TestBothEndsOfANodesConnectionUseBBRWhateverTheMachinePrefers`.
 
 **Cost.** None measured. BBR can take more than its share of a link that others use with CUBIC.
+
+**Still open** on a kernel without BBR. No test shows that: it needs such a kernel, and a lossy link under load.

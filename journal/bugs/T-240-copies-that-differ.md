@@ -1,4 +1,4 @@
-# T-240 A late copy that differs a little is a second witness
+# T-240 A late copy that differs a little is a second witness (partly open)
 
 **Found by** an independent test of the fusion's fixes.
 
@@ -14,3 +14,6 @@ One with over 0.75 when its velocity changes is now no witness beside a plainly 
 **Cost.** Young tracks have such a correlation too. `echo` has 1.9% `unchecked`, for 1.4.
 
 **Test.** `TestALateCopyThatIsRoundedIsNoWitness` and `TestALateCopyOfTracksThatWereNeverSentIsNoWitness`.
+
+**Still open.** A review found that a relay need only pass on the radar's covariance as it is. The bound then fails in up to 640 of 640 boat-seconds, and holds if the radar sends every state.
+`TestALateCopyOfUnsentTracksThatKeepsItsCovarianceIsNoWitness` is marked as expected to fail.

@@ -1,4 +1,4 @@
-# W-49 Over slow mail, a caller in another sector's waters got two alerts
+# W-49 Over slow mail, a caller in another sector's waters got two alerts (partly open)
 
 **Found by** the tester of the promises, in run 100: 6 of 76 callers, over links of 300 ms each way.
 
@@ -20,3 +20,5 @@ A list uses that only while the other's alert is missing, and an undo strikes it
 **Tests.** `TestACallHasOneAlertThoughTheMailIsSlow`, `TestTwentyCallersThatTwoSectorsHearHaveTwentyAlerts` and `TestTwentyCallsAreListedWithinTwoSecondsAndOnceEachThroughAPowerCut`.
 
 **In an upgrade.** From 46b7790, on busy cores, `TestAnUpgradeFromAnEarlierVersionKeepsWhatTheWatchHas` (which needs `-earlier`) failed both in turn and by a power cut: 20 ships had 26 alerts. The six second ones were of just those callers that lay in one sector's waters and were heard by the other's site. They had no track, and ended after a minute. That looks like this bug, but its cause was not traced.
+
+**Still open:** the id. `TestACallKeepsItsListedIDWhenASecondSectorAnswers` is marked as expected to fail.

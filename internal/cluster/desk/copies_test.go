@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -384,6 +385,24 @@ func TestAnAcknowledgementThatFailsHalfWayIsOnTheAlertThatItNames(t *testing.T) 
 		h.refusing = 2 - named
 		if h.wantStatus(http.StatusServiceUnavailable, "POST /v1/alerts/"+own().ID+"/acknowledge", ""); own().Acknowledged == nil {
 			t.Errorf("sector %d works, and its alert is not acknowledged", named)
+		}
+	}
+}
+
+func TestACallKeepsItsListedIDWhenASecondSectorAnswers(t *testing.T) {
+	known.Bug(t, "W-49")
+	h := newHearing(t, 2)
+	h.launch(0.3, "west", "east")
+	h.ships[0].Status = api.Some[uint8](14)
+	h.run(8)
+	for silent := range h.sectors {
+		h.down = map[int]bool{silent: true}
+		before := h.calls()
+		h.down = nil
+		if after := h.calls(); len(before) != 1 || len(after) != 1 {
+			t.Errorf("the alerts were %q, and are %q", gist(before), gist(after))
+		} else if before[0].ID != after[0].ID {
+			t.Errorf("the call was listed as %s, and now as %s", before[0].ID, after[0].ID)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -180,5 +181,20 @@ func TestIfMatchHoldsAtTheCommit(t *testing.T) {
 				t.Errorf("of a note: %v. The answer is %d, for %+v", ofNote, status, c)
 			}
 		}
+	}
+}
+
+// The acknowledgement goes straight to its sector, as one does whose node cannot reach the directory.
+func TestOfTwoRequestsWithOneKeyOnlyOneIsSavedThoughOneMissesTheDirectory(t *testing.T) {
+	known.Bug(t, "A-104")
+	n := newStageNode(t, 2, shipsAtBothSites(1))
+	n.run(20)
+	var receipt *sector.Receipt
+	n.key, n.beforehand = "twice", func() { // the zone is in the directory, and not yet in the sector
+		act := api.Act{ID: "twice", Request: "another", Kind: api.Acknowledge, Operation: api.Operation{Alert: "A"}}
+		receipt = n.sectors[0].Apply(n.nowMs()+600, sector.Record{Act: &act}).Receipt
+	}
+	if status, _ := n.ask("PUT /v1/zones/other", everywhere); status == http.StatusOK && receipt.Verdict == api.Accepted {
+		t.Error("both are saved")
 	}
 }
