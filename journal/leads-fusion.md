@@ -10,3 +10,12 @@ At 4cc9a410:
 
 - A vessel that crosses unseen for 100 to 170 s is shown twice for up to 13 s, with `border`. 18c5b366 did not show it for that time.
 - A dark boat at a lost ferry's reckoned place becomes that ferry after 178 s, and `/v1/lost` is empty. The guide says that it stays listed, with `returned_as`.
+
+At ca4da2b3 and abfd160d, on real nodes. None of these has been traced, or checked on later code:
+
+- With one side's sites 5 s late, one or two dark boats of 64 vessels came out of a gap of 19 or 31 s at a border without their notes, and stayed lost. 20d1e383 and one sector did not show it, nor did a run of 48 such boats. It may be a regression of 0c1681d9.
+- Once, when the true boat returned after [W-334](bugs/W-334-lost-boat-erased-over-a-border.md), the stranger had two tracks 40 s later. 20d1e383 had one.
+- Once, a dark boat beyond a border ended a ferry's `lost` alert after 310 s. `returned_as` named an id that was not shown, and the boat had no note. On one sector, and on 20d1e383, it gets both.
+- Once, a merged dark boat returned under a new label after 35 s, and got a new id. The undo then listed it as lost while it was shown.
+- Once, a merge's first track had no MMSI when an undo listed it as lost.
+- By reading: `heirsOf` bounds a match by motion to five minutes, but not one by a reused label. An outage or upgrade may skip the 30 s in which an undo gives ids back. `backup` checks whose the place is before it takes the lock.

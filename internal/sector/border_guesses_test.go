@@ -17,6 +17,10 @@ func overABorder(endS int, reports func(second int) (radar, receiver []string)) 
 }
 
 func reportTo(c coast.Coast, endS int, reports func(second int) (radar, receiver []string)) *outline {
+	return pairTold(c, endS, reports).outline()
+}
+
+func pairTold(c coast.Coast, endS int, reports func(second int) (radar, receiver []string)) *pair {
 	c.Sites = slices.Clone(c.Sites)
 	c.Sites[1].Kind = coast.AIS
 	p := newPair(coast.NewLayout(c), promptly)
@@ -32,7 +36,7 @@ func reportTo(c coast.Coast, endS int, reports func(second int) (radar, receiver
 			}
 		}
 	}
-	return p.outline()
+	return p
 }
 
 func TestABoatThatIsRenumberedAsItCrossesIsShownOnce(t *testing.T) {

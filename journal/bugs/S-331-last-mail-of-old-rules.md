@@ -8,6 +8,6 @@
 
 **Cost.** One more round trip in the upgrade's pause, or up to 1.5 s if a neighbour is down.
 
-**Left.** From about 140 ms, a final that still waits as the rules end goes without its watermark. The next 8 s then say `unheard`, though nothing was missed.
+**Left.** From about 140 ms, a final that still waits as the rules end goes without its watermark. The next 8 s then say `unheard`, though nothing was missed. That is [S-335](S-335-upgrade-says-unheard.md).
 
 **Test.** `TestARollingUpgradeMissesNoMailThatIsStillToGoAsTheRulesEnd` failed 4 times in 6 without the fix, and passed 20 times with it.

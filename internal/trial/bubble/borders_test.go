@@ -117,3 +117,40 @@ func TestAnOutageThatSpansADivisionMissesNoMail(t *testing.T) {
 		checkNoMailMissed(t, c, 3)
 	})
 }
+
+// About half of such upgrades have a final that still waits as the rules end.
+func TestARollingUpgradeOverSlowLinksLeavesNoSectorUnheard(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "S-335")
+	for attempt := range 6 {
+		t.Run(fmt.Sprint(attempt), func(t *testing.T) {
+			t.Parallel()
+			bubble.Test(t, upgradeOverSlowLinks)
+		})
+	}
+}
+
+func upgradeOverSlowLinks(t *testing.T) {
+	c := startFerries(t, 2, 5)
+	delayLinks(c, 180*time.Millisecond)
+	time.Sleep(20 * time.Second)
+	began := time.Now().Unix()
+	for _, m := range c.Machines {
+		m.Stop()
+		m.Install("-new")
+		m.Start()
+		time.Sleep(20 * time.Second)
+	}
+	time.Sleep(40 * time.Second)
+	for region := range 2 {
+		var unheard []int64
+		for second := range int64(120) {
+			if len(pictureAt(t, c, region, fmt.Sprint((began+second)*1000, "?revision=10")).Unheard) > 0 {
+				unheard = append(unheard, second)
+			}
+		}
+		if len(unheard) > 0 {
+			t.Errorf("region %d says unheard in the finals of seconds %v", region, unheard)
+		}
+	}
+}
