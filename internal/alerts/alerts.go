@@ -14,17 +14,17 @@ import (
 
 // Second is what one step reads, besides a memory.
 type Second struct {
-	TimeMs int64
-	Sector string           // its id
-	Tracks []api.Track      // the live picture of the whole sector, in order of id
-	Events []identity.Event // the tracker's, after the memory's EventsMs
-	Sites  []Site
-	Zones  []api.Zone // the coast file's
-	Acts   []api.Act  // the operators' that take effect now, in the log's order
-	Calls  []Call     // for help, that no step has read
-	Merged Merged
-	Absent []Absentee
-	Adrift []string // the ids of the vessels that a neighbour has seen lose command
+	TimeMs   int64
+	Sector   string           // its id
+	Tracks   []api.Track      // the live picture of the whole sector, in order of id
+	Events   []identity.Event // the tracker's, after the memory's EventsMs
+	Sites    []Site
+	Zones    []api.Zone // the coast file's
+	Acts     []api.Act  // the operators' that take effect now, in the log's order
+	Calls    []Call     // for help, that no step has read
+	Merged   Merged
+	Unmerged [][2]Unmerged
+	Adrift   []string // the ids of the vessels that a neighbour has seen lose command
 	// SwitchedOff is the same for those that it has heard stop broadcasting.
 	SwitchedOff  []string
 	NotedShips   []NotedShip         // that other sectors show

@@ -62,7 +62,7 @@ func followVessels(before *Memory, second Second, sensors *sensors) *fleet {
 	f.markSwitchedOff(second.SwitchedOff)
 	f.lostByID = sync.OnceValue(f.indexLost)
 	f.restoreParted(before.partingSides(f.timeMs))
-	f.loseAbsent(second.Absent)
+	f.loseAbsent(second.Unmerged)
 	return f
 }
 

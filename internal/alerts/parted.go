@@ -1,11 +1,6 @@
 package alerts
 
-import (
-	"slices"
-
-	"coastpic/api"
-	"coastpic/internal/identity"
-)
+import "coastpic/api"
 
 // Merged vessels keep their own ids, but a neighbouring sector is told only the track's, and so was an earlier release. When
 // such a merge ends, one vessel comes out under an id that nobody knows. The labels in the act say which it is.
@@ -62,37 +57,4 @@ func (f *fleet) partedFrom(merged int, labels []api.ReportID) (place int, parted
 		}
 	}
 	return 0, false
-}
-
-// Absentee is a vessel whose reports ended during a merge that has just been undone.
-type Absentee struct {
-	ID       string
-	Labels   []api.ReportID
-	Last     api.Fix
-	UndoneMs int64
-}
-
-// loseAbsent lists each absentee as lost where it was last reported. Until the undo, the merged track has stood for it.
-func (f *fleet) loseAbsent(absent []Absentee) {
-	for _, a := range absent {
-		if host, shown := f.place(f.register.Present(a.ID)); shown && !f.vessels[host].Foreign && !a.isIn(&f.tracks[host]) {
-			gone := &vessel{ID: a.ID, MMSI: a.Last.MMSI, BornMs: a.Last.TimeMs - establishedMs}
-			if v := &f.vessels[host]; v.Swallowed != nil && v.Swallowed.ID == a.ID {
-				gone = v.giveBack()
-			}
-			f.lost, f.left = append(f.lost, &lost{Vessel: *gone, LostMs: f.timeMs}), append(f.left, a.ID)
-			f.enter(identity.Left, a.ID, "")
-		}
-		for k, l := range f.lost {
-			if l.Vessel.ID == a.ID && l.Vessel.SeenMs <= a.UndoneMs && l.Vessel.SeenMs != a.Last.TimeMs {
-				f.lost[k] = new(*l)
-				f.lost[k].Vessel.Fix, f.lost[k].Vessel.SeenMs = a.Last.State, a.Last.TimeMs
-			}
-		}
-	}
-}
-
-// isIn reports whether the tracker itself takes a track for the vessel.
-func (a *Absentee) isIn(t *api.Track) bool {
-	return t.ID == a.ID || slices.Contains(t.Was, a.ID) || labelsShared(t, a.Labels) > 0
 }

@@ -118,23 +118,34 @@ func (r *ruling) forTracking() tracking.Ruling {
 	return ruling
 }
 
-// absentAt returns the vessels of the merges that have just been undone, whose reports had ended while their partners' went on.
-func (r rulings) absentAt(timeMs int64) (absent []alerts.Absentee) {
-	newest := func(fixes []fix) fix {
-		return slices.MaxFunc(fixes, func(a, b fix) int { return cmp.Compare(a.TimeMs, b.TimeMs) })
-	}
+// unmergedAt returns the two vessels of each merge that has just been undone, if it is known where both were last reported.
+func (r rulings) unmergedAt(timeMs int64) (pairs [][2]alerts.Unmerged) {
 	for i := range r {
 		one := &r[i]
-		if !one.isJustUndoneAt(timeMs) || len(one.Fixes[0]) == 0 || len(one.Fixes[1]) == 0 {
+		if !one.isJustUndoneAt(timeMs) {
 			continue
 		}
-		for part, id := range one.IDs {
-			last, partners := newest(one.Fixes[part]), newest(one.Fixes[1-part])
-			if last.State != (api.State{}) && last.hasGapBefore(&partners) {
-				at := api.Fix{TimeMs: last.TimeMs, State: last.State, MMSI: last.MMSI}
-				absent = append(absent, alerts.Absentee{ID: id, Labels: one.Parts[part], Last: at, UndoneMs: one.UndoneMs})
-			}
+		newest := [2]fix{newestOf(one.Fixes[0]), newestOf(one.Fixes[1])}
+		if newest[0].State == (api.State{}) || newest[1].State == (api.State{}) {
+			continue
 		}
+		var pair [2]alerts.Unmerged
+		for part, last := range newest {
+			at := api.Fix{TimeMs: last.TimeMs, State: last.State, MMSI: last.MMSI}
+			pair[part] = alerts.Unmerged{ID: one.IDs[part], Labels: one.Parts[part], Last: at, Outlasted: last.hasGapBefore(&newest[1-part])}
+		}
+		pairs = append(pairs, pair)
 	}
-	return absent
+	return pairs
+}
+
+// newestOf returns the newest of a part's fixes, with an MMSI if any of them has one.
+func newestOf(fixes []fix) (newest fix) {
+	for _, t := range fixes {
+		if t.TimeMs > newest.TimeMs {
+			newest, t = t, newest
+		}
+		newest.MMSI = cmp.Or(newest.MMSI, t.MMSI)
+	}
+	return newest
 }

@@ -136,7 +136,7 @@ func (s *Sector) stepWatch(shedMs int64) {
 func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 	w, live := &s.watch, s.live
 	second := alerts.Second{TimeMs: timeMs, Sector: s.layout.Sectors[s.index].ID, Zones: w.Zones, Within: s.side.Holds, Leaves: s.side.LosesSightOf}
-	second.Merged, second.Absent = s.watch.Rulings.mergedAt(timeMs), s.watch.Rulings.absentAt(timeMs)
+	second.Merged, second.Unmerged = s.watch.Rulings.mergedAt(timeMs), s.watch.Rulings.unmergedAt(timeMs)
 	veterans := s.veterans
 	second.Inherited = func(id string) bool { return veterans().at(timeMs).has(id) }
 	for place := range s.sites.list.Histories {

@@ -1,0 +1,130 @@
+package alerts
+
+import (
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/identity"
+)
+
+// A merged track stands for both vessels, even after the reports of one have ended. Once the merge is undone, each is shown or is lost.
+
+// Unmerged is one of the two vessels of a merge that has just been undone.
+type Unmerged struct {
+	ID     string
+	Labels []api.ReportID
+	// Last is the newest report under those labels. The vessel may have gone on under others.
+	Last api.Fix
+	// Outlasted means that its partner's labels went on after that.
+	Outlasted bool
+}
+
+// loseAbsent lists as lost each vessel that has gone, and that the merged track has stood for until now.
+func (f *fleet) loseAbsent(pairs [][2]Unmerged) {
+	for _, pair := range pairs {
+		for k := range pair {
+			f.leaveHost(&pair[k], &pair[1-k])
+		}
+		for k := range pair {
+			f.placeLost(&pair[k], &pair[1-k])
+		}
+	}
+}
+
+// placeLost gives a lost vessel its own last report, if that is newer, or if its track was last measured as its partner.
+func (f *fleet) placeLost(u, partner *Unmerged) {
+	i := f.lostPlace(u.ID)
+	if i < 0 {
+		return
+	}
+	v, other := &f.lost[i].Vessel, f.shownOrLost(partner.ID)
+	stoodFor := other != nil && other.Host == u.ID && other.OutMs >= v.SeenMs
+	if stoodFor && other.BornMs == f.timeMs { // or it would be forgotten as fleeting, if it is going too
+		other.BornMs = v.BornMs
+	}
+	if u.Outlasted && (stoodFor || v.SeenMs < u.Last.TimeMs) {
+		f.editLost(i).placeAt(u.Last)
+	}
+}
+
+// leaveHost takes a vessel that has gone from the one that its id leads to, whether that is shown or lost.
+func (f *fleet) leaveHost(u, partner *Unmerged) {
+	id := f.register.Present(u.ID)
+	if id == u.ID {
+		return
+	}
+	if host, shown := f.place(id); shown {
+		if u.Outlasted && !f.vessels[host].Foreign && !u.isIn(&f.tracks[host]) {
+			f.lose(u.takeFrom(&f.vessels[host]))
+		}
+		return
+	}
+	i := f.lostPlace(id)
+	if i < 0 || f.lost[i].ReturnedAs != "" || f.register.Present(partner.ID) != id || partner.Outlasted && id != partner.ID {
+		return
+	}
+	host := f.editLost(i)
+	gone := u.takeFrom(host)
+	if partner.Outlasted && host.SeenMs-u.Last.TimeMs <= currentMs {
+		// The track ended as this vessel, under its partner's id.
+		*gone = *host
+		gone.ID = u.ID
+		gone.dropNameOf(partner, u)
+		host.dropNameOf(u, partner)
+		host.placeAt(partner.Last)
+		f.renamed[id] = u.ID
+	}
+	f.lose(gone)
+}
+
+func (f *fleet) shownOrLost(id string) *vessel {
+	if i, shown := f.place(id); shown {
+		return &f.vessels[i]
+	}
+	if i := f.lostPlace(id); i >= 0 {
+		return &f.lost[i].Vessel
+	}
+	return nil
+}
+
+func (f *fleet) lose(v *vessel) {
+	f.lost, f.left = append(f.lost, &lost{Vessel: *v, LostMs: f.timeMs}), append(f.left, v.ID)
+	f.enter(identity.Left, v.ID, "")
+}
+
+// lostPlace returns the index of the lost vessel with an id, or -1.
+func (f *fleet) lostPlace(id string) int {
+	return slices.IndexFunc(f.lost, func(l *lost) bool { return l.Vessel.ID == id })
+}
+
+// editLost returns a lost vessel that earlier steps do not share.
+func (f *fleet) editLost(i int) *vessel {
+	f.lost[i] = new(*f.lost[i])
+	return &f.lost[i].Vessel
+}
+
+// takeFrom returns what is known of the vessel itself, which its host then forgets.
+func (u *Unmerged) takeFrom(host *vessel) *vessel {
+	v := &vessel{ID: u.ID, MMSI: u.Last.MMSI, BornMs: u.Last.TimeMs - establishedMs}
+	if host.Swallowed != nil && host.Swallowed.ID == u.ID {
+		*v = *host.giveBack()
+	}
+	if v.SeenMs <= u.Last.TimeMs {
+		v.placeAt(u.Last)
+	}
+	return v
+}
+
+// isIn reports whether the tracker itself takes a track for the vessel.
+func (u *Unmerged) isIn(t *api.Track) bool {
+	return slices.Contains(t.Was, u.ID) || labelsShared(t, u.Labels) > 0
+}
+
+func (v *vessel) placeAt(last api.Fix) { v.Fix, v.SeenMs = last.State, last.TimeMs }
+
+// dropNameOf gives a vessel its own MMSI, if it has its partner's.
+func (v *vessel) dropNameOf(partner, own *Unmerged) {
+	if v.MMSI == partner.Last.MMSI && v.MMSI != own.Last.MMSI {
+		v.MMSI, v.Particulars = own.Last.MMSI, nil
+	}
+}

@@ -1,0 +1,14 @@
+# W-331 An undo moved a sunken ship's last position back
+
+**Found by** an independent test of W-107's fix, which caused it.
+
+**How it showed.** A merged ship returned from a gap under new labels, sailed on alone, and sank. The undo moved its last position 700 m back, and no `lost` alert came.
+
+**Cause.** `loseAbsent` took the end of the act's labels for the end of the vessel.
+
+**Fix.** A last sighting is replaced only by a newer one, or if it was the partner's: that is, the partner came out of the track after it. No cost is known.
+
+**Test.** `TestUndoingAMergeLeavesTheLossOfAShipThatHadSailedOnAlone`. On a running node the place stays within 3 m, and the alert comes.
+
+**Still open.** A vessel that is renumbered with no gap stays in the merged track. If it then goes, it is listed where its old labels ended: `TestAShipThatIsRenumberedWhileMergedIsLostWhereItSank`.
+The fix left that at 4 of 4, since nothing keeps its own later reports. The ruling would have to follow the new labels.
