@@ -10,8 +10,8 @@ import (
 	"coastpic/internal/sector"
 )
 
-// crossMerged merges two vessels beyond the east's reach, and undoes that once they are in its waters. The second is reported until goneS.
-func crossMerged(goneS int) (p *pair, before []api.Track) {
+// crossMerged merges two vessels beyond the east's reach, and undoes that once they are in its waters. One is reported only until goneS.
+func crossMerged(gone, goneS int) (p *pair, before []api.Track) {
 	p = newPair(borderedCoast(), promptly)
 	for tenth := range 2400 {
 		second, nowMs := tenth/10, epochMs+100*int64(tenth)
@@ -20,7 +20,7 @@ func crossMerged(goneS int) (p *pair, before []api.Track) {
 		}
 		reports := parseReports(second, "1,e=-3500,ve=20", "2,e=-3500,n=300,ve=20")
 		if second >= goneS {
-			reports = reports[:1]
+			reports = slices.Delete(reports, gone, gone+1)
 		}
 		p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: reports}})
 		for index := range p.sectors {
@@ -38,7 +38,7 @@ func crossMerged(goneS int) (p *pair, before []api.Track) {
 }
 
 func TestAMergeThatIsUndoneBeyondABorderGivesBothIDsBack(t *testing.T) {
-	p, before := crossMerged(math.MaxInt)
+	p, before := crossMerged(0, math.MaxInt)
 	if after := idsOf(cutAt(p.cuts[1], 238, 0)); !slices.Equal(after, []string{before[0].ID, before[1].ID}) {
 		t.Errorf("the vessels were %s and %s, and are %v", before[0].ID, before[1].ID, after)
 	}
@@ -46,13 +46,15 @@ func TestAMergeThatIsUndoneBeyondABorderGivesBothIDsBack(t *testing.T) {
 
 func TestAVesselThatLeftAMergeBeyondABorderIsLostOnceThatIsUndone(t *testing.T) {
 	known.Bug(t, "W-330")
-	p, before := crossMerged(190)
-	var lost []api.LostVessel
-	for index := range p.sectors {
-		watch, _ := cutAt(p.cuts[index], 238, 0).Watch()
-		lost = append(lost, watch.SearchLost("")...)
-	}
-	if len(lost) != 1 {
-		t.Errorf("one of %s and %s has gone, and the lost are %v", before[0].ID, before[1].ID, lost)
+	for gone := range 2 {
+		p, before := crossMerged(gone, 60)
+		var lost []api.LostVessel
+		for index := range p.sectors {
+			watch, _ := cutAt(p.cuts[index], 238, 0).Watch()
+			lost = append(lost, watch.SearchLost("")...)
+		}
+		if len(lost) != 1 {
+			t.Errorf("one of %s and %s has gone, and the lost are %v", before[0].ID, before[1].ID, lost)
+		}
 	}
 }
