@@ -1,6 +1,7 @@
 package sector_test
 
 import (
+	"slices"
 	"testing"
 
 	"coastpic/api"
@@ -8,13 +9,15 @@ import (
 	"coastpic/internal/sector"
 )
 
-// undoBeyondABorder has two boats merged in the west at second 25, and that undone in the east at second 135.
-func undoBeyondABorder() *pair {
+// undoBeyondABorder has two boats merged in the west at second 25, and that undone in the east at second 135. Some labels go at 100.
+func undoBeyondABorder(gone ...string) *pair {
 	p := newPair(borderedCoast(), promptly)
 	for tenth := range 1700 {
 		nowMs := milliseconds(float64(tenth) / 10)
 		if p.tick(nowMs); tenth%10 == 0 {
-			p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: parseReports(tenth/10, "1,e=-500,ve=10", "2,e=-500,n=200,ve=10")}})
+			reports := parseReports(tenth/10, "1,e=-500,ve=10", "2,e=-500,n=200,ve=10")
+			reports = slices.DeleteFunc(reports, func(r api.Report) bool { return tenth >= 1000 && slices.Contains(gone, r.Label) })
+			p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: reports}})
 		}
 		for index := range p.sectors {
 			switch tenth {
@@ -34,5 +37,19 @@ func TestAMergeThatIsUndoneBeyondABorderLeavesTwoTracks(t *testing.T) {
 	known.Bug(t, "S-330")
 	if tracks := undoBeyondABorder().outline().tracks[moment{142, 0}][lanes/2]; len(tracks) != 2 {
 		t.Errorf("there are %d tracks", len(tracks))
+	}
+}
+
+func TestAVesselThatLeftAMergeBeyondABorderIsLostOnceThatIsUndone(t *testing.T) {
+	known.Bug(t, "W-330")
+	for _, gone := range []string{"1", "2"} {
+		var lost []api.LostVessel
+		for _, cuts := range undoBeyondABorder(gone).cuts {
+			watch, _ := cutAt(cuts, 168, 0).Watch()
+			lost = append(lost, watch.SearchLost("")...)
+		}
+		if len(lost) == 0 {
+			t.Errorf("boat %s has gone, and none is lost", gone)
+		}
 	}
 }
