@@ -19,3 +19,14 @@ At ca4da2b3 and abfd160d, on real nodes. None of these has been traced, or check
 - Once, a merged dark boat returned under a new label after 35 s, and got a new id. The undo then listed it as lost while it was shown.
 - Once, a merge's first track had no MMSI when an undo listed it as lost.
 - By reading: `heirsOf` bounds a match by motion to five minutes, but not one by a reused label. An outage or upgrade may skip the 30 s in which an undo gives ids back. `backup` checks whose the place is before it takes the lock.
+
+From the test that found T-343 to T-345, each on one seed through `fuse`. None has been checked on later code. The first three are new since 20d1e383:
+
+- A radar that states an existence of 0.85 gets a ship 7 s before its AIS goes off. The ship is doubled for 6 s, and shown under three ids. The cause seems to be that `ShedClutter` drops a new source under 0.9.
+- `livesOn` is never taken back while a site is frozen. A fix that sticks 15 s after its radar hung stays for two minutes more, widened.
+- Under two radars, a lie that creeps 100 m and stops doubles its ship for 145 s. Before the fix of [T-242](bugs/T-242-overtaking-yacht.md) it was 1 or 2 s.
+- A broadcast that draws 300 m off its echo, at a stated 3 m/s, raises no `spoof` in 240 s (PA7).
+- A moored ship of 200 m with no particulars is doubled for the whole run.
+- By reading: `alerts.IsCall` leaves out loss of command, so a full receiver refuses that report (PA4). No call has room beyond `reports` or `crowd`. With `vessels` under 333, the 1,000 extra callers exceed the tracker's bound of four times `vessels`.
+
+It did not try kills, pauses or partitions under load, K-24's spill under disk faults, the heap's ceiling, A-25, random loops, or `FormerLimitsUntilMs` across a real upgrade.
