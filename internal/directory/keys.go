@@ -1,6 +1,10 @@
 package directory
 
-import "coastpic/api"
+import (
+	"strings"
+
+	"coastpic/api"
+)
 
 // Two conditions of a write are facts, which every release judges alike.
 
@@ -20,7 +24,11 @@ func (s State) KeyIsTaken(act *api.Act) bool {
 		return !act.Retries(&entry.Act)
 	}
 	claim := s.Fact(Key, act.ID)
-	return claim != nil && claim.Text() != KeyFact(act, 0).Text()
+	if claim == nil {
+		return false
+	}
+	request, credential, _ := strings.Cut(claim.Text(), " ")
+	return !act.Retries(&api.Act{Request: request, Credential: credential})
 }
 
 // UndoneFact is logged with the undo of an act, and refuses any write that has counted on that act.
