@@ -26,6 +26,9 @@ var DefaultLimits = api.Limits{Reports: 24_000, Crowd: 256, TextBytes: 4 << 20, 
 // Rules before this algorithm had a higher default. What they accepted must be accepted again in a replay.
 const formerVessels, fewerVesselsFrom = 200_000, 97
 
+// callersBeyond is how many MMSIs that call for help are admitted beyond the limit on vessels.
+const callersBeyond = 1000
+
 // everySite stands for a site in the limits that hold for all.
 const everySite = ""
 
@@ -43,12 +46,13 @@ func (s Sites) limitsAt(site string, secondMs int64) api.Limits {
 }
 
 // mostTracks is the tracker's bound for a site whose labels keep changing, which no verdict can count. It is 0 for the usual bound.
-// A track outlasts a period of the limit on vessels, so a receiver has room for some more.
+// A track outlasts a period of the limit on vessels, so a receiver has room for those of every period that it can still remember.
 func mostTracks(kind coast.Kind, limits api.Limits) int {
-	const tracksPerVessel = 4
+	const tracksPerVessel, periodsHeld = 4, tracking.ForgetAfterMs/sendersPeriodMs + 2
 	most := max(limits.Vessels*3/2, 3*min(limits.Reports, tracking.MostTracksOfSite), tracking.UsualTracksOfSite)
 	if kind == coast.AIS {
-		most = min(most, tracksPerVessel*limits.Vessels)
+		admitted := periodsHeld * (limits.Vessels + callersBeyond)
+		most = min(max(most, admitted+1), tracksPerVessel*limits.Vessels) // a site is suspect at the bound itself
 	}
 	if most == tracking.UsualTracksOfSite {
 		return 0
@@ -160,7 +164,6 @@ func (q quota) take(report *api.Report) Judgement {
 
 // mostSenders leaves room for calls for help. A beacon's MMSI is always new, so a full receiver would never hear one.
 func (q quota) mostSenders(report *api.Report) int {
-	const callersBeyond = 1000
 	if alerts.IsCall(report) {
 		return q.limits.Vessels + callersBeyond
 	}

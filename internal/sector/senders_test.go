@@ -124,3 +124,20 @@ func TestWhatEarlierRulesAcceptedByTheirDefaultIsAcceptedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryAcceptedVesselOfSuccessivePeriodsIsShown(t *testing.T) {
+	const perScan, scans, periodMs = 20_000, 4, 360_000
+	s := sector.New(smallCoast(), 0)
+	first := float64(periodMs-milliseconds(0)%periodMs)/1000 - scans/2
+	for k := range scans {
+		second := first + float64(k)
+		if got := counted(s.Apply(milliseconds(second), moored(second, k*perScan, perScan))); got["accepted"] != perScan {
+			t.Fatalf("scan %d has %v", k, got)
+		}
+	}
+	cuts := s.Apply(milliseconds(first+scans+0.9), sector.Record{}).Cuts
+	last := cuts[slices.IndexFunc(cuts, func(c *sector.Cut) bool { return c.TimeMs == milliseconds(first+scans) })]
+	if shown := len(last.Tiles[0].Tracks()); shown != perScan*scans {
+		t.Errorf("%d of %d vessels are shown", shown, perScan*scans)
+	}
+}

@@ -16,7 +16,7 @@
 **Fix.**
 
 - The default is 50,000. The rest are `invalid`, with the reason.
-- The tracker's last bound follows a site's limits, and is 75,000 at the defaults. It was 300,000.
+- The tracker's last bound follows a site's limits, and is 75,000 at the defaults. It was 300,000. That was too few for a receiver: see [T-340](T-340-accepted-vessels-not-shown.md).
 - A site with 24,000 tracks keeps only 4,000 that had a single report, or whose MMSI has a newer track (`tracking/litter.go`). It is then `suspect`.
 - A full receiver refused a beacon, whose MMSI is always new. Calls for help now have 1,000 places beyond the limit.
 - For six minutes after an upgrade the old default holds. A replay would otherwise refuse reports that the old rules had accepted.
