@@ -18,6 +18,9 @@ const (
 	secondSiteWaitMs = 60_000
 )
 
+// For so long after a gap, neighbours' strands still change places. A proof lapses if the broadcast leaves its id meanwhile.
+const settlingMs = 30_000
+
 // gap is a time in which the vessel with some id went unreported.
 type gap struct {
 	gone         // as it was before
@@ -69,7 +72,8 @@ func followGaps(before, final *Memory, cutOff []gone, vessels []vessel, s *scene
 	}
 	gaps.listCandidates(vessels, s, sites, now)
 	kept := slices.DeleteFunc(gaps.all, func(g gap) bool {
-		return !awaited[g.id] && (g.proven || now.TimeMs-max(g.timeMs, g.backMs) > doubtListedMs)
+		agoMs := now.TimeMs - max(g.timeMs, g.backMs)
+		return !awaited[g.id] && (g.proven && (g.mmsi == 0 || agoMs > settlingMs) || agoMs > doubtListedMs)
 	})
 	return append([]gap(nil), kept...)
 }
@@ -157,7 +161,7 @@ func (l *gapList) review(v *vessel, group *scene.Group, s *scene.Scene, sites si
 		if id == v.id {
 			g.noteHolder(v, now.TimeMs)
 		}
-		if proven := g.isProvenBy(v, newestBroadcast(group, s, sites)); proven || id == v.id && v.renamedMs == now.TimeMs {
+		if proven := g.isProvenBy(v, newestBroadcast(group, s, sites)); proven || id == v.id && (v.renamedMs == now.TimeMs || g.mmsi != 0 && g.mmsi != v.mmsi) {
 			g.proven = proven
 		}
 		if !g.proven {
@@ -169,11 +173,11 @@ func (l *gapList) review(v *vessel, group *scene.Group, s *scene.Scene, sites si
 
 // doubtFormerIDs makes a mere candidate of each former id whose vessel went into a gap beside this one. Either may have come out.
 func (l *gapList) doubtFormerIDs(v *vessel, nowMs int64) {
-	if v.was[0] == 0 || !v.reacquired {
+	if v.was[0] == 0 || !v.reacquired || nowMs-v.renamedMs <= cutOffAfterMs { // readers must first see which track has become which
 		return
 	}
 	own := l.of(v.id)
-	if own == nil || own.proven || own.backMs == 0 {
+	if own == nil || own.backMs == 0 {
 		return
 	}
 	_ = slices.DeleteFunc(v.was[:], func(id ID) bool { // which clears the end

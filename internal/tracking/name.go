@@ -279,7 +279,10 @@ func awaitsFix(g, other *scene.Group) bool {
 // If the few that are left there have become another vessel's guests, it takes the id, which would otherwise go to that one.
 func noteOrigins(vessels []vessel, s *scene.Scene, nowMs int64) {
 	for g := range vessels {
-		if vessels[g].foundedMs != nowMs {
+		if v := &vessels[g]; v.foundedMs != nowMs {
+			if v.id == 0 && v.shown {
+				v.noteDonor(int32(g), vessels, s, nowMs)
+			}
 			continue
 		}
 		var votes tally
@@ -299,6 +302,23 @@ func noteOrigins(vessels []vessel, s *scene.Scene, nowMs int64) {
 			vessels[g].inherit(&vessels[origin], nowMs)
 		default:
 			vessels[g].noteFormer(vessels[origin].id, nowMs)
+		}
+	}
+}
+
+// noteDonor has an older group that is first shown list the id of a vessel that has just given it half of what reported that.
+func (v *vessel) noteDonor(g int32, vessels []vessel, s *scene.Scene, nowMs int64) {
+	formersIn := func(group int32) (votes tally) {
+		for _, i := range s.Groups[group].Members {
+			if source := &s.Sources[i]; source.Former != none && source.Former != g && source.Standing != scene.Ended {
+				votes.add(source.Former)
+			}
+		}
+		return votes
+	}
+	if given := formersIn(g); given.winner() != none {
+		if left := formersIn(given.winner()); given.most() >= left.of(given.winner()) {
+			v.noteFormer(vessels[given.winner()].id, nowMs)
 		}
 	}
 }

@@ -13,7 +13,7 @@ func TestANodeStartsAgainAsItselfThoughANewProgramIsInPlace(t *testing.T) {
 	switch os.Getenv(stage) {
 	case "":
 		program := filepath.Join(t.TempDir(), "coastpic")
-		for _, command := range [][]string{{"cp", os.Args[0], program}, {"env", stage + "=first", program}} {
+		for _, command := range [][]string{{"cp", os.Args[0], program}, {"env", stage + "=first", program, "-test.run=^" + t.Name() + "$"}} {
 			if said, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput(); err != nil {
 				t.Fatalf("%v: %s", err, said)
 			}
