@@ -35,3 +35,14 @@ Nobody has yet tried the console on several sectors or across midnight, feeds on
 ## At 42373a56
 
 Two leads became E-330 and E-331. This one was read and left: our own NMEA feed, if it is returned to an agent, repeats a beacon's call after its cancellation. A repeater or another coast's feed looks the same, and may be all that hears a real one.
+
+## At 42373a56
+
+An independent test found C-310 to C-312, E-310 to E-314, and W-310 to W-314. Full spool disks, feeds through a division, and 409 calls through a division and kills held, in one run each.
+
+No independent test has yet tried the fixes of those. Their authors suggest:
+
+- The console: an emergency that lingers or doubles across a partition; a division during a replay; signing out with two tabs. Across a partition it can still say falsely that a sector has stopped.
+- The agent: many callers as a long link starts; a call to a hung sector on a jammed link, which may hold reports for 60 s; mixed line endings over UDP.
+- Calls: repeats under floods and divisions; namesakes in three sectors; keys while the directory is slow.
+- Late replicas: disk faults while one keeps its backlog on disk, and overload for over five minutes.

@@ -6,4 +6,4 @@
 
 **Cause.** The conversion took 24 s, and the finals of that time had then to be caught up. Both need speed, and nothing has been tried.
 
-**Test.** None: it needs the full coast and a quiet machine.
+**Test.** `TestTheFullCoastsUpgradeFromTheThirdFormatTakesAMinuteAtMost`, marked, with `-full-coast`. It needs an idle machine, and has not been run yet.
