@@ -12,5 +12,10 @@
 | 7a05eb4d | 140; stopped after 6 minutes | five tests | the disk was full, mostly of Go's cache for a dozen checkouts |
 | e9915401 | 90; stopped after 5 minutes, for a newer commit | nothing by then | |
 | 29d6c79e | alone | nothing | |
+| 20d1e383 | alone | nothing | |
+| abfd160d | 140; only lint and the tests that compute | `TestAVesselThatCrossesInAnOutageIsShownOnceOrFlagged` | a fix at the borders flagged a vessel needlessly. It passes since the next ones; which of them mended it was not traced |
+| | | `TestTheRulesHaveNotChangedUnderTheirNumber` | it hashed the addresses of alerts' fields. It now hashes their values |
+| e2906743 | 60; only `make test` | two tests of ids after outages | real bugs, [T-360](bugs/T-360-ids-after-an-outage-in-a-harbour.md). Mended |
+| | | `TestANodeStartsAgainAsItselfThoughANewProgramIsInPlace` | its copy of the program ran the package's new test too, after its file had been replaced. It now runs only itself |
 
 The tree of two earlier sets of changes that CI refused is in the history as 86153a0a. Its fixes have been taken singly. Its features have not.

@@ -384,3 +384,8 @@ An author of some of the changes made 943 of the 2,000 runs that were wanted. Ab
   The last two fail at 2d66f941 too. The limit is unchanged.
 - From the second row on, breaches of [the two strict rows](bugs/K-51-checks-that-could-not-fail.md) were shown, and are not counted as failures. At 242a3828 one run had any.
 - Seeds 1 to 4, which CI runs, passed 20 times each.
+
+### At 4a3069b0
+
+Seeds 80000 to 80503 make 504 more simulated runs, and 1,447 in all. One failed: seed 80000 had 97.9% inside the 99% ellipse, with an ANEES of 0.49. Its worst track was one broadcast, where the oracle erred alike, so we take it for K-50.
+Another 38 runs repeated seeds 75053 and 72093, and passed.
