@@ -97,52 +97,34 @@ func (v *vitality) noteMove(moved bool, m *motion, now *moment) {
 	}
 }
 
-// signsOfLife counts some of a scan's tracks that have a new place.
-type signsOfLife struct {
-	moving int  // those under way
-	stirs  bool // any of the rest
-}
-
 // noteMotion takes in what the reports say of whether the site has hung.
 func (s *stitcher) noteMotion() {
-	var own, fixes signsOfLife
-	stuck, repeats := 0, false
+	moving, stuck, stirs, repeats := 0, 0, false, false
 	for at, k := range s.continues {
-		h, r, life := &s.heard[at], s.heard[at].reading(), &own
+		h, r := &s.heard[at], s.heard[at].reading()
 		if k == none {
-			own.stirs = own.stirs || isCall(r.Status) || isBeacon(r.MMSI)
+			stirs = stirs || isCall(r.Status) || isBeacon(r.MMSI)
 			continue
-		}
-		if r.MMSI != 0 && s.described.Kind != coast.AIS {
-			life = &fixes
 		}
 		switch t := &s.site.strands[k]; {
 		case r.isStuckAt(t.report):
 			stuck++
 		case !r.isStill():
-			life.moving++
+			moving++
 			s.site.motion.noteLook(t)
 		case h.key == t.key && !r.liesAt(t.report):
-			life.stirs = true
+			stirs = true
 		case r.Cov == t.report.Cov && (!r.isAtRest() || h.batch.TimeMs-r.SeenMs > patienceMs(mooredBroadcastMs)):
 			repeats = true
 		}
 	}
-	if own != (signsOfLife{}) || fixes != (signsOfLife{}) && !s.hasStuckEchoes() {
-		own = signsOfLife{own.moving + fixes.moving, own.stirs || fixes.stirs}
-	}
-	if own.stirs || s.described.Kind == coast.AIS && !repeats && 0 < stuck && stuck < severalVessels && s.mayStillHear() {
+	if stirs || s.described.Kind == coast.AIS && !repeats && 0 < stuck && stuck < severalVessels && s.mayStillHear() {
 		stuck = 0
 	}
-	if own.stirs && own.moving == 0 {
+	if stirs && moving == 0 {
 		s.site.motion.stuck = 0
 	}
-	s.site.motion.note(own.moving, stuck)
-}
-
-// hasStuckEchoes reports whether more than one of the site's own tracks is stuck. The fixes that it passes on then say nothing for it.
-func (s *stitcher) hasStuckEchoes() bool {
-	return s.countHeld(func(t *strand) bool { return t.report.MMSI == 0 && t.slip.stuckMs > t.report.pauseMs() }) > 1
+	s.site.motion.note(moving, stuck)
 }
 
 // mayStillHear reports whether a receiver has a vessel that is not stuck. A transponder can stick by itself, and its moored

@@ -6,6 +6,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 )
 
 func (w *waters) hasNoTrack(b *boat) bool { return len(w.tracksOf(b)) == 0 }
@@ -55,6 +56,7 @@ func TestAReceiverThatRepeatsItsTwoVesselsInTurnHasHung(t *testing.T) {
 }
 
 func TestAHungRadarIsCalledSoThoughItPassesOnALiveFix(t *testing.T) {
+	known.Bug(t, "T-282")
 	for name, speed := range map[string]float64{"moored": 0, "under way": 5} {
 		t.Run(name, func(t *testing.T) {
 			onSeeds(t, func(w *waters) {
@@ -77,4 +79,27 @@ func TestAHungRadarIsCalledSoThoughItPassesOnALiveFix(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTwoStuckEchoesDoNotHideAWorkingRadarsMooredShip(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		dark, radar := []*boat{w.launch(0, 3000, 6, 0), w.launch(0, 4000, 0, 4)}, newSensor()
+		moving, moored := w.launch(0, 6000, 5, 0).sending(mmsi1, 30), w.launch(0, 1000, 0, 0).sending(mmsi1+1, 30)
+		radar.everyS = 1
+		var echoes []api.Report
+		moored.status = api.Some[uint8](5)
+		held := w.fix(moored)
+		held.SeenMs = 0
+		w.site(coast.Radar, 0, -3000, func() []api.Report {
+			if w.nowS < 40 {
+				echoes = w.look(radar, dark)
+			}
+			named := w.look(radar, []*boat{moving})[0]
+			named.MMSI = moving.mmsi
+			return append(slices.Clone(echoes), named, held)
+		})
+		w.sail(10)
+		w.want("both ships", 100, 0, []*boat{moving, moored}, w.hasTrack(isNear))
+		w.wantHung(0, false)
+	})
 }

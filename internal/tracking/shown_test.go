@@ -436,3 +436,54 @@ func TestADarkBoatThatAppearsClearOfAMooredOneIsNotTakenForItsEcho(t *testing.T)
 		w.want("a track for each", 250, 0, w.boats, w.hasTrack(isNear))
 	})
 }
+
+func TestADarkShipIsShownAsItPassesToARadarThatDoubtsIt(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		ship, first, second := w.launch(0, 3000, 6, 0).sending(mmsi1, 30), newSensor(), newSensor()
+		first.everyS, second.everyS = 1, 1
+		during := func(kind coast.Kind, e float64, fromS, untilS int64, report func() api.Report) {
+			w.site(kind, e, -3000, func() []api.Report {
+				if w.nowS < fromS || w.nowS >= untilS {
+					return []api.Report{}
+				}
+				return []api.Report{report()}
+			})
+		}
+		during(coast.AIS, 0, 0, 20, func() api.Report { return w.fix(ship) })
+		during(coast.Radar, -5000, 0, 100, func() api.Report { return w.look(first, w.boats)[0] })
+		during(coast.Radar, 5000, 91, 200, func() api.Report {
+			r := w.look(second, w.boats)[0]
+			r.Existence = 0.7
+			return r
+		})
+		w.sail(30)
+		w.want("the ship by its MMSI", 130, 0, w.boats, w.isNamedBy(isNear))
+	})
+}
+
+func TestAShipThatDragsItsAnchorIsShownOnce(t *testing.T) {
+	known.Bug(t, "T-346")
+	for seed := range uint64(6) {
+		w := newWaters(t, seed)
+		ship, radar := w.launch(0, 3000, 0, 0).sending(mmsi1, 40), newSensor()
+		ship.status, radar.everyS = api.Some[uint8](1), 1
+		w.site(coast.AIS, 0, -1000, func() []api.Report {
+			if w.nowS != 2 {
+				return []api.Report{}
+			}
+			fix := w.fix(ship)
+			fix.Cov[gaussian.UU], fix.Cov[gaussian.VV] = 0.16, 0.16
+			return []api.Report{fix}
+		})
+		w.site(coast.Radar, 0, -3000, func() []api.Report {
+			if w.nowS <= 130 {
+				return []api.Report{}
+			}
+			return w.look(radar, w.boats)
+		})
+		w.sail(5)
+		ship.U = 0.8
+		w.sail(135)
+		w.want("one track", 40, 0, w.boats, func(*boat) bool { return len(w.tracks) == 1 })
+	}
+}

@@ -43,23 +43,3 @@ func isLostShip(s *scene.Scene, g *scene.Group) bool {
 	isAfloat := func(i int32) bool { return s.Sources[i].Standing != scene.Ended && !isStranger(&s.Sources[i]) }
 	return g.Known != 0 && !slices.ContainsFunc(g.Members, isAfloat)
 }
-
-// ShedClutter makes new sources of the clutter that is left in the group of a ship whose own sources have ended, and returns them.
-// It may have joined while the ship was still reported. It comes before Associate.
-func ShedClutter(s *scene.Scene) (shed []int32) {
-	hasEnded := func(i int32) bool { return s.Sources[i].Standing == scene.Ended }
-	for g := range s.Groups {
-		group := &s.Groups[g]
-		if !isLostShip(s, group) || !slices.ContainsFunc(group.Members, func(i int32) bool { return !isStranger(&s.Sources[i]) }) {
-			continue
-		}
-		shed = append(shed, slices.DeleteFunc(slices.Clone(group.Members), hasEnded)...)
-		group.Members = slices.DeleteFunc(group.Members, func(i int32) bool { return !hasEnded(i) })
-	}
-	for _, i := range shed {
-		source := &s.Sources[i]
-		source.Group, source.Former, source.TenureS = int32(len(s.Groups)), none, 0
-		s.Groups = append(s.Groups, scene.Group{Members: []int32{i}, Parent: none, Fresh: true})
-	}
-	return shed
-}
