@@ -103,3 +103,14 @@ func TestTwoStuckEchoesDoNotHideAWorkingRadarsMooredShip(t *testing.T) {
 		w.wantHung(0, false)
 	})
 }
+
+func TestAMooredFixThatARadarPassesOnIsShownUntilTheNextIsDue(t *testing.T) {
+	known.Bug(t, "T-399")
+	w := newWaters(t, 0)
+	moored := w.launch(0, 1000, 0, 0).sending(mmsi1, 30)
+	moored.status = api.Some[uint8](5)
+	held := w.fix(moored)
+	w.site(coast.Radar, 0, -3000, func() []api.Report { return []api.Report{held} })
+	w.sail(10)
+	w.want("the ship", 160, 0, w.boats, w.hasTrack(isNear))
+}

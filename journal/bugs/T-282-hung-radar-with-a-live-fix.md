@@ -1,14 +1,12 @@
-# T-282 A hung radar that passed on a live fix was not called hung
+# T-282 A hung radar that passes on a live fix is not called hung (open)
 
 **Found by** an independent test of the fusion's fixes.
 
 **How it showed.** Its vessels stayed for two minutes, and its water looked watched for good.
 
-**Cause.** Any changed position was a sign of life, though a fix needs no working radar.
+**Cause.** Any changed position is a sign of life, though a fix needs no working radar.
 
-**Fix.** Once two of a site's tracks without an MMSI are stuck, those with one say nothing for it. A hung site's tracks that still move stay in the picture, so the fix is not hidden with the rest.
-Through `fuse`, the stuck tracks go after 10 to 22 s, and `blind` is raised.
+**What failed.** Once two of a site's tracks without an MMSI were stuck, those with one said nothing for it. The stuck tracks then went after 10 to 22 s, and `blind` was raised.
+But a radar may give its own echoes an MMSI too. Working radars were called hung, which hid a ship in distress ([T-341](T-341.md)), so the rule was undone.
 
-**What is left.** A single stuck echo among live tracks with MMSIs is blamed alone.
-
-**Test.** `TestAHungRadarIsCalledSoThoughItPassesOnALiveFix`.
+**Test.** `TestAHungRadarIsCalledSoThoughItPassesOnALiveFix` is marked as expected to fail.

@@ -8,4 +8,6 @@
 
 **Fix.** A transponder at rest sends again on getting under way. So its old fix joins only an echo that a new one would fit, give or take a swing (`restsClearOf`).
 
+**Cost.** A ship that drags its anchor can be shown twice ([T-346](T-346.md)).
+
 **Test.** `TestADarkBoatThatAppearsClearOfAMooredOneIsNotTakenForItsEcho`.

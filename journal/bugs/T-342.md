@@ -1,6 +1,6 @@
 # T-342 A dark ship vanished at a handover between radars
 
-**Found by** an independent test of the second fix for [T-220](T-220.md).
+**Found by** an independent test of the second fix for [T-220](T-220-sunk-amid-clutter.md).
 
 **How it showed.** A ship that had switched off passed, with 10 s of overlap, to a radar that stated an existence under 0.9. It was in no final for 3 to 19 s.
 

@@ -1,6 +1,6 @@
 # T-346 A ship that drags its anchor gets a dark double (open)
 
-**Found by** an independent test of the fix for [T-283](T-283.md).
+**Found by** an independent test of the fix for [T-283](T-283-dark-boat-by-an-old-fix.md).
 
 **How it showed.** It sent a fix each 3 minutes and drifted at 0.8 m/s. A radar first had it 128 s after a fix. On 7 seeds of 16 it had two tracks until the next.
 
