@@ -17,5 +17,6 @@
 | | | `TestTheRulesHaveNotChangedUnderTheirNumber` | it hashed the addresses of alerts' fields. It now hashes their values |
 | e2906743 | 60; only `make test` | two tests of ids after outages | real bugs, [T-360](bugs/T-360-ids-after-an-outage-in-a-harbour.md). Mended |
 | | | `TestANodeStartsAgainAsItselfThoughANewProgramIsInPlace` | its copy of the program ran the package's new test too, after its file had been replaced. It now runs only itself |
+| f74c4fe4 | alone | nothing, in two runs | |
 
 The tree of two earlier sets of changes that CI refused is in the history as 86153a0a. Its fixes have been taken singly. Its features have not.
