@@ -33,6 +33,10 @@ type Alert struct {
 	Distant bool `json:"distant,omitempty"`
 	// Folded has the ids under which other sectors raised the same call. Each that tells as much acknowledges it too.
 	Folded []string `json:"folded,omitempty"`
+	// Holds is set on the alert into which a site's calls are folded when there are too many to list. They were raised in this period.
+	Holds Period `json:"holds,omitzero"`
+	// FoldedInto is the id of that alert, on a call that still stood when it was folded, at EndedMs.
+	FoldedInto string `json:"folded_into,omitempty"`
 	// Latest is how it stands now, or stood when it ended. It is left out while nothing has changed.
 	Latest *Situation `json:"latest,omitempty"`
 }
@@ -48,6 +52,13 @@ type Situation struct {
 	Reason   string      `json:"reason"`
 	Calls    []HeardCall `json:"calls,omitempty"`
 	Statuses []string    `json:"statuses,omitempty"`
+	Holds    Period      `json:"holds,omitzero"`
+}
+
+// Period includes both its ends.
+type Period struct {
+	FromMs int64 `json:"from_ms"`
+	ToMs   int64 `json:"to_ms"`
 }
 
 // HeardCall is a call for help, as it was last repeated. Its position is the one that it stated, wherever its sender is now.
@@ -65,7 +76,10 @@ func (a *Alert) AtLatest() Situation {
 	if a.Latest != nil {
 		return *a.Latest
 	}
-	return Situation{Tracks: a.Tracks, Lat: a.Lat, Lon: a.Lon, Located: !a.Located.No, Distant: a.Distant, Reason: a.Reason, Calls: a.Calls, Statuses: a.Statuses}
+	return Situation{
+		Tracks: a.Tracks, Lat: a.Lat, Lon: a.Lon, Located: !a.Located.No, Distant: a.Distant,
+		Reason: a.Reason, Calls: a.Calls, Statuses: a.Statuses, Holds: a.Holds,
+	}
 }
 
 // Answer is true unless it says no. In JSON it is a boolean.

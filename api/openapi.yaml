@@ -1191,11 +1191,18 @@ components:
         located: {type: boolean, default: true, description: "False if a call gave no position, so that the alert lies at the site that heard it."}
         distant: {type: boolean, description: "Its calls gave no position, and its track lay beyond the usual reach of the sites that heard them."}
         folded: {type: array, items: {type: string}, description: The ids under which other sectors raised the same call. Each that tells as much acknowledges it too.}
+        holds: {$ref: "#/components/schemas/HeldCalls"}
+        folded_into: {type: string, description: "The alert that took this call over at ended_ms, though the call still stood."}
         latest:
           type: object
           description: "How it stands now, or stood when it ended. It is left out while nothing has changed. With at_ms it is of that time, and an open alert may lack it unless it is of a call for help."
           required: [lat, lon, located, reason]
-          properties: {tracks: {type: array, items: {type: string}}, lat: {type: number}, lon: {type: number}, located: {type: boolean}, distant: {type: boolean}, seen_ms: {type: integer, description: "Of a caller whose track has gone: the time of this position."}, reason: {type: string}, calls: {$ref: "#/components/schemas/HeardCalls"}, statuses: {$ref: "#/components/schemas/CallingStatuses"}}
+          properties: {tracks: {type: array, items: {type: string}}, lat: {type: number}, lon: {type: number}, located: {type: boolean}, distant: {type: boolean}, holds: {$ref: "#/components/schemas/HeldCalls"}, seen_ms: {type: integer, description: "Of a caller whose track has gone: the time of this position."}, reason: {type: string}, calls: {$ref: "#/components/schemas/HeardCalls"}, statuses: {$ref: "#/components/schemas/CallingStatuses"}}
+    HeldCalls:
+      type: object
+      description: The alert stands for calls of its witness that there is no room to list. Ask for the alerts of this range to read them.
+      required: [from_ms, to_ms]
+      properties: {from_ms: {type: integer}, to_ms: {type: integer}}
     CallingStatuses:
       type: array
       description: The kinds of call that one caller makes by its navigational status, or has made within a minute. One that is probably set wrong is left out.

@@ -41,6 +41,25 @@ test("a vessel that called from outside the waters is listed once it has sailed 
   await expect(row(page, "235000010").first()).toContainText("Distress");
 });
 
+test("a quarantined site's flood is folded, and each of its calls can be read", async ({ page }) => {
+  const own = await Cluster.up(coast);
+  const { admin_token, site_tokens } = own.manifest;
+  expect((await own.request("/v1/sites/ais-1/quarantine", admin_token, "POST")).status).toBe(200);
+  await expect.poll(async () => JSON.stringify(await own.json("/v1/sites"))).toContain("quarantined");
+  const calls = Array.from({ length: 166 }, (_, k) => ({ kind: "dsc", mmsi: 240000000 + k, text: `call ${k}` }));
+  const scan = { site: "ais-1", time_ms: Date.now(), tracks: [], calls };
+  expect((await own.request("/v1/scans", site_tokens["ais-1"], "POST", scan)).status).toBe(200);
+  await page.goto(`${own.url}/#token=${admin_token}`);
+  const held = row(page, "than can be listed").getByText("calls for help by DSC");
+  await press(page, "Read its calls");
+  await expect(held).toHaveCount(100);
+  await press(page, "Read the next");
+  await expect(held).toHaveCount(50);
+  await expect(row(page, "which is quarantined")).toHaveCount(17);
+  await page.close();
+  await own.stop();
+});
+
 test("a graver call is a new emergency, though the first was acknowledged", async ({ page }) => {
   const say = (status: number) =>
     stage.actors.set("wreck", { ...beacon(0, -0.9), broadcast: { mmsi: 235000011, status } });

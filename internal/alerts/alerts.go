@@ -7,6 +7,8 @@
 package alerts
 
 import (
+	"sync"
+
 	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/identity"
@@ -88,9 +90,11 @@ func (m *Memory) Advance(second Second) (next *Memory, changed []api.Alert) {
 	book := m.followingNotes(fleet).withoutNamesakes(second.NotedShips, fleet).withToldLines(second.NotedShips, fleet)
 	book.CoastZones = second.Zones
 	book = book.withActs(second.Acts, fleet)
+	book, unlisted := book.withRoomForCalls(second.TimeMs)
 
 	s := newScene(fleet, sensors, book.Zones(Now))
 	s.calls, s.waters, s.inherited, s.displacedM = second.Calls, second.Within, second.Inherited, second.DisplacedM
+	s.unlisted, s.acknowledged = unlisted, sync.OnceValue(func() map[string]*api.Signature { return book.acknowledgements(Now) })
 	s.countOrphans()
 	s.conditions = resume(m.Conditions, fleet)
 	s.conditions.sector, s.merged, s.flood = second.Sector, second.Merged, m.Flood
@@ -109,6 +113,6 @@ func (m *Memory) Advance(second Second) (next *Memory, changed []api.Alert) {
 }
 
 var detectors = []func(*scene){
-	detectDistress, detectCollisions, detectEntries, detectSwitchOffs, detectSpoofs,
+	detectDistress, detectFolds, detectCollisions, detectEntries, detectSwitchOffs, detectSpoofs,
 	detectRendezvous, detectDragging, detectLosses, detectBlindness, detectOverflows,
 }

@@ -60,28 +60,59 @@ func (b Book) withAlerts(changed []api.Alert) Book {
 			over[alert.Kind] = append(over[alert.Kind], b.Raised[i])
 		}
 	}
-	dropped := map[*api.Alert]bool{}
-	for _, ofKind := range over {
-		for _, alert := range b.excess(ofKind) {
-			dropped[alert], b.DroppedMs = true, max(b.DroppedMs, alert.EndedMs)
+	var excess []*api.Alert
+	for kind, ofKind := range over {
+		if kind != api.AlertDistress {
+			excess = append(excess, b.excess(ofKind)...)
 		}
 	}
-	if len(dropped) == 0 {
-		return b
+	b, _ = b.without(excess, max(changed[0].RaisedMs, changed[0].EndedMs))
+	return b
+}
+
+// withRoomForCalls drops calls as a step begins. So the step can fold those that nobody has acknowledged, and each call is in
+// the book of the second in which it ended, where history finds it. Neither cleared nor folded calls take the room of outstanding ones.
+func (b Book) withRoomForCalls(nowMs int64) (_ Book, outstanding []*api.Alert) {
+	if len(b.Raised) <= mostEnded {
+		return b, nil
+	}
+	type room struct{ folded, acknowledged bool }
+	acknowledged, rooms := b.acknowledgements(Now), map[room][]*api.Alert{}
+	for _, alert := range b.Raised {
+		if alert.Kind == api.AlertDistress && alert.EndedMs != 0 {
+			r := room{alert.FoldedInto != "", acknowledged[alert.ID] != nil}
+			rooms[r] = append(rooms[r], alert)
+		}
+	}
+	var excess []*api.Alert
+	for _, ended := range rooms {
+		excess = append(excess, b.excess(ended)...)
+	}
+	return b.without(excess, nowMs)
+}
+
+// without drops some ended alerts, and returns those that were still outstanding.
+func (b Book) without(excess []*api.Alert, nowMs int64) (_ Book, outstanding []*api.Alert) {
+	if len(excess) == 0 {
+		return b, nil
+	}
+	dropped := map[*api.Alert]bool{}
+	for _, alert := range excess {
+		dropped[alert], b.DroppedMs = true, max(b.DroppedMs, alert.EndedMs)
 	}
 	acknowledged := b.acknowledgements(Now)
 	for _, alert := range b.Raised {
 		switch signature := acknowledged[alert.ID]; {
-		case !dropped[alert]:
+		case !dropped[alert], alert.FoldedInto != "":
 		case signature != nil:
 			b.UnlistedMs = max(b.UnlistedMs, signature.TimeMs)
 		default:
 			b.Overlooked = Overlooked{b.Overlooked.Count + 1, alert.Lat, alert.Lon}
-			b.UnlistedMs = max(b.UnlistedMs, changed[0].RaisedMs, changed[0].EndedMs) // the time of this step
+			b.UnlistedMs, outstanding = max(b.UnlistedMs, nowMs), append(outstanding, alert)
 		}
 	}
-	b.Raised = slices.DeleteFunc(b.Raised, func(alert *api.Alert) bool { return dropped[alert] })
-	return b
+	b.Raised = slices.DeleteFunc(slices.Clone(b.Raised), func(alert *api.Alert) bool { return dropped[alert] })
+	return b, outstanding
 }
 
 // excess returns those of one kind's ended alerts for which there is no room. Those that ended first go first, but each site
@@ -122,7 +153,7 @@ func (b Book) WithOutcomes(alerts []api.Alert, later Book) Book {
 	for i, raised := range b.Raised {
 		if outcome := outcomes[raised.ID]; raised.EndedMs == 0 && outcome.EndedMs != 0 {
 			b.Raised[i] = new(*raised)
-			b.Raised[i].EndedMs, b.Raised[i].Latest = outcome.EndedMs, outcome.Latest
+			b.Raised[i].EndedMs, b.Raised[i].Latest, b.Raised[i].FoldedInto = outcome.EndedMs, outcome.Latest, outcome.FoldedInto
 		}
 	}
 	b.Entries = union(b.Entries, later.Entries, entry.idAndTime)
@@ -160,7 +191,7 @@ func (b *Book) Alerts(atMs int64) []api.Alert {
 		}
 		alert := *raised
 		if alert.EndedMs > atMs {
-			alert.EndedMs, alert.Latest = 0, nil
+			alert.EndedMs, alert.Latest, alert.FoldedInto = 0, nil, ""
 		}
 		alert.Tracks = append([]string{}, alert.Tracks...) // a checkpoint does not tell none from nil
 		alert.Acknowledged = acknowledged[alert.ID]

@@ -31,6 +31,9 @@ func (d *distress) describe(c *condition, track int) api.Alert {
 			name = d.nameOf(call.Call, track)
 		}
 		sentences = append(sentences, call.words(name, rank, track != noTrack, d.timeMs))
+		if call.Quarantined {
+			sentences = append(sentences, "That came from "+call.Site+", which is quarantined.")
+		}
 		if call.isWorded() && !call.Unlocated && (track != noTrack || call.at() != c.Caller.at()) {
 			sentences = append(sentences, fmt.Sprintf("That call gave the position %.4f, %.4f.", call.Lat, call.Lon))
 		}

@@ -50,6 +50,8 @@ type Call struct {
 	Text string `json:"text,omitempty"`
 	// Mailed means that another sector accepted it, and raises it.
 	Mailed bool `json:"mailed,omitempty"`
+	// Quarantined means that its site is. It then flags no track, and no other sector is told of it.
+	Quarantined bool `json:"quarantined,omitempty"`
 }
 
 // Merged gives the MMSI of each label that an operator has merged. A merged track shows only one, and any of them may call.

@@ -247,7 +247,7 @@ func (c *condition) follow(present api.Alert) {
 	const stillM = 25 // so that a list of alerts does not change with every error of a position
 	was, is := c.Alert.AtLatest(), present.AtLatest()
 	same := was.Reason == is.Reason && was.Distant == is.Distant && slices.Equal(was.Tracks, is.Tracks) && slices.Equal(was.Calls, is.Calls)
-	if !same || !slices.Equal(was.Statuses, is.Statuses) || latestPlace(c.Alert).distanceM(latestPlace(&present)) > stillM {
+	if !same || was.Holds != is.Holds || !slices.Equal(was.Statuses, is.Statuses) || latestPlace(c.Alert).distanceM(latestPlace(&present)) > stillM {
 		c.Alert = new(*c.Alert)
 		c.Alert.Latest = &is
 	}
@@ -317,7 +317,6 @@ func (c *conditions) conclude() []api.Alert {
 		}
 	}
 	c.all, c.places = kept, nil
-	c.endSurplus()
 	return c.changed
 }
 

@@ -29,7 +29,7 @@ func detectDistress(s *scene) {
 		d.heedTrack(i)
 	}
 	for place := range s.conditions.all {
-		if s.conditions.all[place].Subject.Kind == api.AlertDistress {
+		if s.conditions.all[place].isCallers() {
 			d.show(place)
 		}
 	}
@@ -66,7 +66,7 @@ func newDistress(s *scene) *distress {
 	d := &distress{scene: s, byVoice: map[Caller]int{}, byTrack: map[string][]int{}, byNumber: map[uint32][]int{}, heard: map[int]hearing{}}
 	d.surplus = map[uint64]bool{}
 	for place := range s.conditions.all {
-		if c := &s.conditions.all[place]; c.Subject.Kind == api.AlertDistress && c.Subject.Place != overflow {
+		if c := &s.conditions.all[place]; c.isCallers() {
 			c.adoptCalls(s.timeMs)
 			c.dropLapsed(s.timeMs)
 			d.index(place)
@@ -214,6 +214,9 @@ func (d *distress) heed(call Call, track int, site string) {
 			about.Place += fmt.Sprint(" ", d.timeMs, len(d.conditions.all))
 		}
 		switch {
+		case call.Quarantined:
+			full := d.conditions.shares[share{api.AlertDistress, site}] >= mostQuarantined
+			d.conditions.add(condition{Subject: about, SinceMs: d.timeMs, Site: site, Surplus: full})
 		case d.isOwedRoom(call, track, site):
 			d.conditions.add(condition{Subject: about, SinceMs: d.timeMs, Site: site})
 		case d.conditions.begin(about, site, fix.at):
@@ -227,7 +230,9 @@ func (d *distress) heed(call Call, track int, site string) {
 		d.index(place)
 	}
 	c := &d.conditions.all[place]
-	c.locate(fix)
+	if c.locate(fix); !call.Quarantined {
+		d.conditions.promote(c, site)
+	}
 	c.HeardNear = c.HeardNear || track != noTrack && d.bearsOut(call, d.position(track))
 	c.HeldMs, d.heard[place] = d.timeMs, hearing{track, site}
 	if c.take(call, d.timeMs); len(c.Calls) > mostStanding {

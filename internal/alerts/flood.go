@@ -5,13 +5,15 @@ import (
 	"hash/fnv"
 	"maps"
 	"slices"
+
+	"coastpic/api"
 )
 
 // A site that floods may also hear a true call, and nothing tells the two apart. So a caller for whom there is no room gets its
-// alert all the same, but is followed only until enough others have come. The alert then ends, and stays listed like any other.
+// alert all the same, but is followed only until enough others have come. It is then folded: see detectFolds.
 
-// mostSurplus such callers are followed at once.
-const mostSurplus = 4096
+// mostSurplus such callers are followed at once. A quarantined site has room for mostQuarantined callers, and its others are folded as they come.
+const mostSurplus, mostQuarantined = 4096, 16
 
 // flood has a hash of each status that has raised an alert beyond the room. Reports repeat one every second, and must not raise it as often.
 // Its sorted parts are oldest first. Memories share them, so they are only ever replaced.
@@ -66,20 +68,30 @@ func (d *distress) admitsSurplus(call Call, track int) bool {
 	return true
 }
 
-// endSurplus ends all but the newest of the conditions for which there was no room.
-func (c *conditions) endSurplus() {
-	excess := -mostSurplus
-	for i := range c.all {
-		if c.all[i].Surplus {
-			excess++
+// excessSurplus returns the places of the alerts to fold: a quarantined site's, and those beyond mostSurplus.
+// The calls whose words most others share go first, since they tell an operator least, and of those the oldest.
+func (c *conditions) excessSurplus() (excess []int) {
+	var surplus []int
+	alike, words, sites := map[[2]string]int{}, map[int][2]string{}, map[string]bool{}
+	for place := range c.all {
+		switch one := &c.all[place]; {
+		case !one.Surplus || one.Alert == nil:
+		case one.Calls.areQuarantined():
+			excess = append(excess, place)
+		default:
+			surplus, words[place] = append(surplus, place), [2]string{one.Site, one.Alert.Caller.Text}
+			alike[words[place]]++
+			sites[one.Site] = true
 		}
 	}
-	c.all = slices.DeleteFunc(c.all, func(one condition) bool {
-		if !one.Surplus || excess <= 0 {
-			return false
-		}
-		excess--
-		c.end(one)
-		return true
-	})
+	slices.SortStableFunc(surplus, func(a, b int) int { return alike[words[b]] - alike[words[a]] })
+	return append(excess, surplus[:max(0, len(surplus)+len(sites)-mostSurplus)]...) // each site's fold needs room too
+}
+
+// promote gives a caller for whom there was no room a place in the share of another site that hears it.
+func (c *conditions) promote(one *condition, site string) {
+	if one.Surplus && site != one.Site && c.hasRoom(one.Subject, site) {
+		one.Surplus, one.Site = false, site
+		c.shares[share{api.AlertDistress, site}]++
+	}
 }

@@ -180,6 +180,9 @@ func (c copies) asOne() api.Alert {
 		if one.Acknowledged == nil && isAcknowledged(*other) {
 			one.Acknowledged = other.Acknowledged
 		}
+		if other.FoldedInto == "" {
+			one.FoldedInto = ""
+		}
 		if len(one.Tracks) == 0 {
 			one.Tracks = other.Tracks
 		}

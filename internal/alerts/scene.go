@@ -26,6 +26,9 @@ type scene struct {
 	inherited  func(id string) bool // may be nil
 	displacedM map[uint32]float64
 	conditions *conditions
+	// unlisted are the calls that the book has just dropped, though nobody had acknowledged them.
+	unlisted     []*api.Alert
+	acknowledged func() map[string]*api.Signature
 }
 
 type zone struct {

@@ -66,12 +66,12 @@ func (all standingCalls) with(call Call, nowMs int64) standingCalls {
 
 func (s *standingCall) repeat(call Call, nowMs int64) {
 	fix := betterFix(Call{Caller: s.Caller, TimeMs: s.FixMs}, call)
-	text, mailed := cmp.Or(s.Text, call.Text), s.Mailed && call.Mailed
+	text, mailed, quarantined := cmp.Or(s.Text, call.Text), s.Mailed && call.Mailed, s.Quarantined && call.Quarantined
 	if call.TimeMs > s.TimeMs || call.TimeMs == s.TimeMs && call.Site <= s.Site {
 		s.Call = call
 	}
 	s.Lat, s.Lon, s.Unlocated, s.FixMs = fix.Lat, fix.Lon, fix.Unlocated, fix.TimeMs
-	s.Text, s.Mailed, s.CameMs = text, mailed, nowMs
+	s.Text, s.Mailed, s.Quarantined, s.CameMs = text, mailed, quarantined, nowMs
 }
 
 // betterFix returns the call whose position counts: the newer, unless that has none, or only the whole minutes of the other's.
@@ -170,6 +170,10 @@ func (all standingCalls) current() standingCalls {
 			return other.Kind == "" && other.CameMs > s.CameMs || other.Kind != "" && other.says(s.Call)
 		})
 	})
+}
+
+func (all standingCalls) areQuarantined() bool {
+	return len(all) > 0 && !slices.ContainsFunc(all, func(s standingCall) bool { return !s.Quarantined })
 }
 
 func (all standingCalls) told() standingCalls {

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -141,7 +140,6 @@ func TestFinalsFlagACallerAlikeWhicheverScanComesFirst(t *testing.T) {
 }
 
 func TestACallAmidAFloodStaysListedUntilItIsAcknowledged(t *testing.T) {
-	known.Bug(t, "K-22")
 	l := newListeners(1)
 	l.flood()
 	l.hear(0, callFrom("e=9000", api.DSCCall, 235000001, "sinking"))

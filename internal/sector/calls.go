@@ -37,17 +37,17 @@ func (s *Sector) JudgeCalls(site string) Judgement {
 	if _, known := s.sites.places[site]; !known {
 		return beforeItsSite
 	}
-	switch s.sites.list.Standings.of(site, s.nextSecondMs(), s.now) {
-	case Removed:
+	if s.standingOf(site) == Removed {
 		return ofRemovedSite
-	case Quarantined:
-		return ofQuarantinedSite
-	default:
-		return inTime
 	}
+	return inTime
 }
 
-// takeHeardCalls takes a scan's calls, however late the scan is, unless its site is barred. It mails them to every sector: a radio
+func (s *Sector) standingOf(site string) Standing {
+	return s.sites.list.Standings.of(site, s.nextSecondMs(), s.now)
+}
+
+// takeHeardCalls takes a scan's calls, however late the scan is, unless its site is removed. It mails them to every sector: a radio
 // is heard far beyond a site's range, so any may have the caller's track, or hear its next call.
 func (s *Sector) takeHeardCalls(scan *api.Scan) {
 	if len(scan.Calls) == 0 || s.JudgeCalls(scan.Site) != inTime {
@@ -63,14 +63,18 @@ func (s *Sector) takeHeardCalls(scan *api.Scan) {
 		c.Kind, c.Text, c.HeardMs = strings.Clone(c.Kind), strings.Clone(c.Text), cmp.Or(c.HeardMs, scan.TimeMs)
 	}
 	letter := Letter{Number: s.now.number(), Site: site, Scan: dated}
+	if s.standingOf(scan.Site) == Quarantined {
+		s.readCalls(letter, alerts.Call{Quarantined: true})
+		return
+	}
 	if len(s.layout.Sectors) > 1 && dated.TimeMs > s.final.timeMs { // replays differ in how much older they read
 		s.post.letters = append(s.post.letters, letter)
 	}
-	s.remind(s.readCalls(letter, false), dated.TimeMs)
+	s.remind(s.readCalls(letter, alerts.Call{}), dated.TimeMs)
 }
 
-// readCalls is keepCalls, for those of a letter.
-func (s *Sector) readCalls(letter Letter, mailed bool) (news []alerts.Call) {
+// readCalls is keepCalls, for those of a letter. They get the marks of how it came.
+func (s *Sector) readCalls(letter Letter, marks alerts.Call) (news []alerts.Call) {
 	scan := letter.Scan
 	if len(scan.Calls) == 0 || s.now.ClockMs < s.resumedMs {
 		return nil
@@ -78,7 +82,7 @@ func (s *Sector) readCalls(letter Letter, mailed bool) (news []alerts.Call) {
 	var calls []alerts.Call
 	for i := range scan.Calls {
 		call := alerts.HeardCall(scan, &scan.Calls[i], letter.Site.Lat, letter.Site.Lon)
-		call.Mailed = mailed
+		call.Mailed, call.Quarantined = marks.Mailed, marks.Quarantined
 		calls = append(calls, call)
 	}
 	return s.keepCalls(calls, scan.TimeMs)

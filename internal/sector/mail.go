@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"coastpic/api"
+	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
@@ -249,7 +250,7 @@ func (s *Sector) receive(mail *Mail) (tally Tally) {
 	}
 	for _, letter := range mail.Letters {
 		if len(letter.Scan.Calls) > 0 {
-			s.readCalls(letter, true)
+			s.readCalls(letter, alerts.Call{Mailed: true})
 			continue
 		}
 		s.read(letter, &tally)

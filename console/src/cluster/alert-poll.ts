@@ -26,7 +26,8 @@ interface Listing {
 }
 
 const isCurrent = ({ heardMs }: Reply) => performance.now() - heardMs < currentMs;
-const tier = ({ ended_ms, rank }: Alert) => Number(!!ended_ms && rank !== emergency);
+const tier = ({ ended_ms, rank, holds, acknowledged }: Alert) =>
+  holds && !acknowledged ? -1 : Number(!!ended_ms && rank !== emergency);
 const byUrgency = (a: Alert, b: Alert) =>
   tier(a) - tier(b) || a.rank - b.rank || b.raised_ms - a.raised_ms || (a.id < b.id ? -1 : 1);
 

@@ -23,6 +23,13 @@ export interface Situation extends Position {
   located?: boolean;
   /** The caller's standing calls, each with the position that it stated, if any. */
   calls?: (Partial<Position> & { heard_ms: number })[];
+  /** When the calls were raised that have been folded into this alert, since their site sent too many to list. */
+  holds?: Period;
+}
+
+export interface Period {
+  from_ms: number;
+  to_ms: number;
 }
 
 export const latestOf = (alert: Alert): Situation => alert.latest ?? alert;

@@ -4,6 +4,7 @@ import type { Desk } from "../desk";
 import * as words from "../picture/words";
 import { Choice } from "./controls";
 import { DeedButton } from "./deed";
+import { HeldCalls } from "./held-calls";
 import { useHeldRows } from "./held-rows";
 import { emptiness, Shortfall, shortfallOf } from "./shortfall";
 
@@ -148,6 +149,7 @@ function Row({ desk, alert, current }: { desk: Desk; alert: Alert; current: bool
           <DeedButton deed={() => desk.logbook.acknowledge([alert])}>Acknowledge</DeedButton>
         )}
       </footer>
+      {latest.holds && <HeldCalls key={latest.holds.from_ms} desk={desk} site={alert.witness} period={latest.holds} />}
     </div>
   );
 }

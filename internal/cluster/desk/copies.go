@@ -84,7 +84,10 @@ func (s survey) covered(all []api.Alert) []api.Alert {
 	return all
 }
 
-func isCleared(a api.Alert) bool { return a.EndedMs != 0 && a.Acknowledged != nil }
+// isCleared reports whether an alert needs no row of its own.
+func isCleared(a api.Alert) bool {
+	return a.EndedMs != 0 && a.Acknowledged != nil || a.FoldedInto != ""
+}
 
 func (o *outstanding) ofCallers(callers []uint32, fromMs int64) (all []api.Alert) {
 	for _, mmsi := range slices.Compact(slices.Sorted(slices.Values(callers))) {

@@ -277,7 +277,10 @@ func byUrgency(a, b api.Alert) int {
 }
 
 func tier(a api.Alert) int {
-	if a.EndedMs == 0 || a.Rank == api.Emergency {
+	switch {
+	case isFold(&a) && a.Acknowledged == nil: // or its flood would push it beyond any limit
+		return -1
+	case a.EndedMs == 0 || a.Rank == api.Emergency:
 		return 0
 	}
 	return 1

@@ -64,23 +64,32 @@ func TestTwentyCallsAreListedWithinTwoSecondsAndOnceEachThroughAPowerCut(t *test
 	})
 }
 
-func TestAQuarantinedSiteIsToldThatItsCallsRaiseNothing(t *testing.T) {
+func TestAQuarantinedSitesCallIsRaisedAndARemovedSiteIsToldThatItsIsNot(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, bubble.Plan{Coast: bay})
-		for raised, order := range []string{"quarantine", "release"} {
-			if status, body := c.Request(0, "POST", "/v1/sites/ais/"+order, c.AdminToken, nil); status != 200 {
+		for k, order := range []struct {
+			method, path string
+			raised       int
+		}{{"POST", "/quarantine", 1}, {"POST", "/release", 2}, {"DELETE", "", 2}} {
+			if status, body := c.Request(0, order.method, "/v1/sites/ais"+order.path, c.AdminToken, nil); status != 200 {
 				t.Fatalf("%d %s", status, body)
 			}
 			time.Sleep(2 * time.Second)
-			scan := api.Scan{Site: "ais", TimeMs: time.Now().UnixMilli(), Calls: []api.Call{{Kind: api.DSCCall, MMSI: 236_000_000}}}
+			scan := api.Scan{Site: "ais", TimeMs: time.Now().UnixMilli(), Calls: []api.Call{{Kind: api.DSCCall, MMSI: uint32(236_000_000 + k)}}}
 			ack, err := c.Client(c.SiteTokens["ais"]).Post(t.Context(), &scan)
-			if err != nil {
-				t.Fatal(err)
+			if told := err != nil || ack.CallsRefused != ""; told != (order.method == "DELETE") {
+				t.Errorf("after %v, a call was answered with %+v, %v", order, ack, err)
 			}
 			time.Sleep(2 * time.Second)
-			if got := distressAt(t, c, 0); len(got) != raised || strings.Contains(ack.CallsRefused, "quarantined") != (raised == 0) {
-				t.Errorf("after the %s, a call was answered with %+v, and the alerts are %+v", order, ack, got)
+			got := distressAt(t, c, 0)
+			if len(got) != order.raised {
+				t.Errorf("after %v, the alerts are %+v", order, got)
+			}
+			for _, a := range got {
+				if strings.Contains(a.Reason, "quarantined") != (a.Caller.MMSI == 236_000_000) {
+					t.Errorf("after %v, an alert says %q", order, a.Reason)
+				}
 			}
 		}
 	})

@@ -1,0 +1,112 @@
+package alerts
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"coastpic/api"
+)
+
+// floodWatch checks after each step that every call which has been raised is listed, or held by an open alert.
+type floodWatch struct {
+	*stage
+	calls []api.Alert
+}
+
+func (w *floodWatch) step(afterMs int64, calls ...Call) {
+	w.Helper()
+	w.nowMs += afterMs - 1000
+	second := w.next()
+	for _, call := range calls {
+		call.TimeMs = second.TimeMs
+		second.Calls = append(second.Calls, call)
+	}
+	var changed []api.Alert
+	w.memory, changed = w.memory.Advance(second)
+	listed, folds := map[string]api.Alert{}, w.openFolds()
+	for _, a := range w.memory.LatestAlerts() {
+		listed[a.ID] = a
+	}
+	for _, a := range changed {
+		if _, inBook := listed[a.ID]; !inBook {
+			w.Fatalf("no second's book has %+v", a)
+		}
+		if a.Caller != nil && a.EndedMs == 0 {
+			w.calls = append(w.calls, a)
+		}
+	}
+	for _, call := range w.calls {
+		holds := func(fold api.Alert) bool {
+			period := fold.AtLatest().Holds
+			return fold.Witness == call.Witness && period.FromMs <= call.RaisedMs && call.RaisedMs <= period.ToMs
+		}
+		a, inBook := listed[call.ID]
+		if cutShort := a.EndedMs != 0 && a.EndedMs < a.RaisedMs+CallLastsMs; (!inBook || cutShort) && !slices.ContainsFunc(folds, holds) {
+			w.Fatalf("nothing stands for %+v; the folds are %+v", call, folds)
+		}
+	}
+}
+
+func (w *floodWatch) openFolds() []api.Alert {
+	return slices.DeleteFunc(w.memory.LatestAlerts(), func(a api.Alert) bool {
+		return a.Holds.FromMs == 0 || a.EndedMs != 0 || a.Acknowledged != nil || a.Rank != api.Emergency
+	})
+}
+
+func callers(site string, first, count int) (calls []Call) {
+	for k := first; k < first+count; k++ {
+		calls = append(calls, Call{Caller: Caller{MMSI: uint32(235_000_000 + k), Site: site, Lat: 50}, Kind: api.DSCCall, Text: fmt.Sprint(k)})
+	}
+	return calls
+}
+
+func TestAnOpenAlertHoldsEveryCallThatAFloodEndsOrPushesOffTheList(t *testing.T) {
+	w := floodWatch{stage: newStage(t)}
+	w.step(1000, callers("ais", 0, 35_000)...)
+	w.step(1000, callers("radar-1", 40_000, 9000)...)
+	w.step(CallLastsMs + 2000)
+	w.step(1000)
+	w.step(3_600_000)
+	folds := w.openFolds()
+	if len(folds) != 2 {
+		t.Fatalf("two sites have flooded, and the folds are %+v", folds)
+	}
+	for _, fold := range folds {
+		w.acts = append(w.acts, api.Act{ID: fold.ID, Kind: api.Acknowledge, EffectMs: w.nowMs + 1000, Operation: api.Operation{Alert: fold.ID}})
+	}
+	w.calls = nil
+	w.step(1000)
+	if w.step(70_000); len(w.memory.Conditions) > 0 {
+		t.Errorf("after their acknowledgements, %d alerts are open", len(w.memory.Conditions))
+	}
+}
+
+func TestAnAcknowledgementCoversNoCallThatIsFoldedLater(t *testing.T) {
+	w := floodWatch{stage: newStage(t)}
+	for round := range 3 {
+		calls := callers("ais", 100*round, 100)
+		for i := range calls {
+			calls[i].Quarantined = true
+		}
+		w.step(1000, calls...)
+		w.step(10_000)
+		id := w.openFolds()[0].ID
+		w.acts = []api.Act{{ID: id, Kind: api.Acknowledge, EffectMs: w.nowMs + 1000, Operation: api.Operation{Alert: id}}}
+	}
+	if open := len(w.memory.Conditions); open != mostQuarantined+1 {
+		t.Errorf("a quarantined site has %d open alerts", open)
+	}
+}
+
+func TestACallAmidAFloodIsNotFoldedOnceAnotherSiteHasHeardIt(t *testing.T) {
+	w := floodWatch{stage: newStage(t)}
+	w.step(1000, callers("ais", 0, mostConditions+1)...)
+	w.step(1000, callers("radar-1", mostConditions, 1)...)
+	w.step(1000, callers("ais", 30_000, 2*mostSurplus)...)
+	if !slices.ContainsFunc(w.memory.LatestAlerts(), func(a api.Alert) bool {
+		return a.Caller != nil && a.Caller.MMSI == 235_000_000+mostConditions && a.EndedMs == 0
+	}) {
+		t.Error("the call has no open alert")
+	}
+}
