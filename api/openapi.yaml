@@ -711,7 +711,7 @@ paths:
                   now_ms: {type: integer, description: "The cluster's clock, or the machines' if they have leapt ahead of it. Tell a picture's age by this."}
                   stalled:
                     type: array
-                    description: The sectors whose picture is not advancing on any node.
+                    description: The sectors whose picture is not advancing on any node that this one can hear. Those in down may know better.
                     items: {type: object, properties: {sector: {type: string}, reason: {type: string}}}
                   keys:
                     type: array

@@ -42,7 +42,7 @@ An independent test found C-310 to C-312, E-310 to E-314, and W-310 to W-314. Fu
 
 No independent test has yet tried the fixes of those. Their authors suggest:
 
-- The console: an emergency that lingers or doubles across a partition; a division during a replay; signing out with two tabs. Across a partition it can still say falsely that a sector has stopped.
+- The console: an emergency that lingers or doubles across a partition; a division during a replay; signing out with two tabs.
 - The agent: many callers as a long link starts; a call to a hung sector on a jammed link, which may hold reports for 60 s; mixed line endings over UDP.
 - Calls: repeats under floods and divisions; namesakes in three sectors; keys while the directory is slow.
 - Late replicas: disk faults while one keeps its backlog on disk, and overload for over five minutes.

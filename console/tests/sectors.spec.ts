@@ -106,6 +106,27 @@ test("the picture stays live, though no one node has every region", async ({ pag
   await expect(page.getByTestId("tally")).toHaveText("3 vessels");
 });
 
+test("across a partition, no sector is said to have stopped, and no node to be down", async ({ page }) => {
+  let [surveys, beyondReach] = [0, false];
+  await page.route("**/v1/nodes", async (route) => {
+    const { origin } = new URL(route.request().url());
+    if (beyondReach && origin !== cluster.url) return route.abort();
+    const response = await route.fetch();
+    const down = cluster.manifest.nodes.filter(({ url }) => (url === cluster.url) !== (origin === cluster.url));
+    const stalled = [{ sector: origin === cluster.url ? "s2" : "s1", reason: "no replica is current" }];
+    if (origin === cluster.url) surveys++;
+    await route.fulfill({
+      response,
+      json: { ...(await response.json()), stalled, down: down.map(({ name }) => name) },
+    });
+  });
+  await cluster.open(page, both);
+  await expect.poll(() => surveys).toBeGreaterThan(2);
+  await expect(notices(page)).not.toContainText(/stopped|down/);
+  beyondReach = true;
+  await expect(notices(page)).toContainText("sector s2 has stopped, or is cut off from here");
+});
+
 test("pictures come over a round trip of two seconds", async ({ page }) => {
   await delay(page, 2000);
   await cluster.open(page, both);

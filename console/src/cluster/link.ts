@@ -1,5 +1,6 @@
 import { repeat } from "./beat";
 import { Clock, pause } from "./clock";
+import { Health } from "./health";
 import type { NodeAddress, Nodes } from "./messages";
 
 /** An answer other than success. */
@@ -47,10 +48,7 @@ export class Link {
   readonly clock = new Clock();
   readonly authorization: string;
   node: NodeAddress = { name: location.host, url: location.origin };
-  /** The names of the nodes that the others cannot hear. */
-  down: string[] = [];
-  /** The sectors whose picture is not advancing on any node. */
-  stalled: Nodes["stalled"] = [];
+  readonly health = new Health();
   /** Called when the cluster says that the credential is no longer good. */
   onRejected = (_: Refusal) => {};
   private nodes = [this.node];
@@ -65,16 +63,16 @@ export class Link {
   async survey() {
     const startMs = performance.now();
     const { node } = this;
-    const asking = this.ask<Nodes>("/v1/nodes", {}, (response) => response.json(), { withinMs: surveyWithinMs });
-    const { nodes, down, stalled, now_ms } = await asking.catch((error) => {
+    const askAt = (node: NodeAddress) =>
+      this.ask<Nodes>("/v1/nodes", {}, (response) => response.json(), { node, withinMs: surveyWithinMs });
+    const { nodes, down, stalled, now_ms } = await askAt(node).catch((error) => {
       if (this.node === node) this.prefer(this.after(node)); // any node that is up can answer this
       throw error;
     });
     const roundTripMs = performance.now() - startMs;
     if (roundTripMs < 500 || this.roundTripsMs.length === 0) this.clock.set(now_ms, roundTripMs);
     this.roundTripsMs = [...this.roundTripsMs.slice(-2), roundTripMs];
-    this.down = down;
-    this.stalled = stalled;
+    this.health.take({ down, stalled }, nodes, askAt);
     // The page's own address stays in the list: it may be a proxy, and the only way in.
     const own = nodes.find((node) => node.url === location.origin) ?? { name: location.host, url: location.origin };
     this.nodes = [own, ...nodes.filter((node) => node !== own)];
@@ -84,7 +82,7 @@ export class Link {
   /** The address of this page at a node that is up, if the one that served it is not. */
   get refuge(): string | undefined {
     const [own] = this.nodes;
-    return this.node !== own && this.down.includes(own.name) ? `${this.node.url}/${location.hash}` : undefined;
+    return this.node !== own && this.health.down.includes(own.name) ? `${this.node.url}/${location.hash}` : undefined;
   }
 
   /** The least of late. */

@@ -21,6 +21,7 @@ const Banner = ({ grave, children }: { grave?: boolean; children: ComponentChild
 export function Banners({ desk, renew }: { desk: Desk; renew: () => Promise<void> }) {
   const { link, logbook, speaker } = desk;
   const { failing, answer } = logbook.present;
+  const { down } = link.health;
   const unsure = shortfallOf(logbook.notes) ?? shortfallOf(logbook.zones);
   return (
     <section class="banners" aria-label="Notices" aria-live="polite">
@@ -46,14 +47,15 @@ export function Banners({ desk, renew }: { desk: Desk; renew: () => Promise<void
       <UnsavedNote desk={desk} />
       {!desk.sitesAreKnown && <Banner grave>The state of the sites is not arriving. They may be silent.</Banner>}
       {unsure && <Banner>Notes and zones may be out of date: {unsure}.</Banner>}
-      {link.stalled.map(({ sector, reason }) => (
+      {link.health.stalled.map(({ sector, reason }) => (
         <Banner grave key={sector}>
-          The picture of sector {sector} has stopped. Tell the administrator: {reason}.
+          The picture of sector {sector} has stopped{down.length > 0 && ", or is cut off from here"}. Tell the
+          administrator: {reason}.
         </Banner>
       ))}
-      {link.down.length > 0 && (
+      {down.length > 0 && (
         <Banner>
-          {link.down.length > 1 ? `Nodes ${link.down.join(", ")} are` : `Node ${link.down[0]} is`} down. Tell the
+          {down.length > 1 ? `Nodes ${down.join(", ")} are` : `Node ${down[0]} is`} down, or cut off from here. Tell the
           administrator.
           {link.refuge && (
             <a href={link.refuge} target="_blank" rel="noreferrer">

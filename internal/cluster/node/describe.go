@@ -39,7 +39,7 @@ type Nodes struct {
 	Keys []evidence.Key `json:"keys,omitempty"` // only when they are asked for
 }
 
-// Stall is a sector whose picture is not advancing on any node.
+// Stall is a sector whose picture is not advancing on any node that this one can hear.
 type Stall struct {
 	Sector string `json:"sector"`
 	Reason string `json:"reason"`

@@ -92,7 +92,7 @@ func (r *replica) stall() string {
 
 // Stalled says why no replica's pictures of a sector are advancing, or returns "".
 func (s *Set) Stalled(index int) string {
-	why := "no replica is current"
+	why := "no replica that " + s.Node + " can hear is current"
 	for _, status := range s.Statuses(index) {
 		if status.Phase != Current {
 			continue
