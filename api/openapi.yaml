@@ -129,7 +129,7 @@ paths:
       operationId: exportReports
       summary: The logged reports that lie in a region
       description: |
-        Refused and repeated reports are listed too. The list
+        Refused and repeated reports are listed too, but for those refused for their own content, which reach no log. The list
         holds everything that was acknowledged before the request. If it cannot be completed, the connection is broken.
       parameters:
         - $ref: "#/components/parameters/Region"
@@ -655,7 +655,7 @@ paths:
       summary: The range of seconds whose pictures can be fetched
       responses:
         "200":
-          description: Seconds in which the cluster was down have no revision 0, and may have no picture at all.
+          description: Seconds in which the cluster was down have a final, but no revision 0.
           content:
             application/json:
               schema:
