@@ -17,7 +17,6 @@ import (
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/cluster/mirror"
-	"coastpic/internal/cluster/node"
 	"coastpic/internal/directory"
 	"coastpic/internal/migrate"
 	"coastpic/internal/sleep"
@@ -33,16 +32,17 @@ func init() {
 			"copies only what is new, and deletes nothing. Several nodes may back up into one place.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			var sources []string
 			for _, dir := range dirs {
 				if err := checkSameCluster(dir, to, dirs[0]); err != nil {
 					return err
 				}
-				sources = append(sources, archive.In(dir))
+			}
+			// A run may be cut short, and no history may be there without the revocations that came before it.
+			if err := mirror.Deposit(dirs, to); err != nil {
+				return err
 			}
 			err := copyHistory(cmd, func(progress func()) (archive.Copied, error) {
-				copied, err := archive.Backup(cmd.Context(), sources, archive.In(to), progress)
-				return copied, cmp.Or(err, checkFresh(copied, dirs))
+				return backUpHistory(cmd.Context(), dirs, to, progress)
 			})
 			if absent := absentSectors(to); len(absent) > 0 {
 				cmd.Printf("the copy has NO HISTORY of %v yet, or none as late as the others': back up the nodes that hold those sectors into the same place\n", absent)
@@ -69,9 +69,8 @@ func init() {
 
 // awaitTurn keeps other backups from the files that each reads, adds to and replaces, until the result is closed.
 func awaitTurn(ctx context.Context, backup string) (io.Closer, error) {
-	if err := os.MkdirAll(backup, 0o700); err != nil {
-		return nil, err
-	}
+	ctx, cancel := context.WithTimeoutCause(ctx, backupPatience, errors.New("one keeps its turn, so the logbook was not copied: end it if it hangs"))
+	defer cancel()
 	lock, err := os.OpenFile(filepath.Join(backup, "lock"), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
@@ -81,14 +80,14 @@ func awaitTurn(ctx context.Context, backup string) (io.Closer, error) {
 			return lock, nil
 		}
 		if !errors.Is(err, unix.EWOULDBLOCK) || !sleep.For(ctx, 50*time.Millisecond) {
-			return nil, errors.Join(fmt.Errorf("waiting for other backups at %s: %w", lock.Name(), cmp.Or(ctx.Err(), err)), lock.Close())
+			return nil, errors.Join(fmt.Errorf("waiting for other backups at %s: %w", lock.Name(), cmp.Or(context.Cause(ctx), err)), lock.Close())
 		}
 	}
 }
 
 // clusterOf returns the cluster of a data directory or a backup, unless that is empty. The earliest releases' have no id.
 func clusterOf(dir string) (id string, found bool) {
-	if kept, _ := mirror.ReadEither(dir); kept.Cluster != "" { // its damage is told when it is copied
+	if kept, _ := mirror.ReadWhole(dir); kept.Cluster != "" { // its damage is told when it is copied
 		return kept.Cluster, true
 	}
 	return archive.ClusterOf(archive.In(dir))
@@ -120,20 +119,6 @@ func checkHasEverySector(backup string) error {
 	}
 	if absent := absentSectors(backup); len(absent) > 0 {
 		return fmt.Errorf("%s has no history of %v, or none as late as the others': back up a node that holds those sectors into it", backup, absent)
-	}
-	return nil
-}
-
-// checkFresh fails a backup that ends long before the nodes last wrote to their logs: then history is not being written.
-func checkFresh(copied archive.Copied, dirs []string) error {
-	for _, dir := range dirs {
-		files, _ := filepath.Glob(filepath.Join(node.Config{DataDir: dir}.LogDir(), "store", "*.log")) // a backup has none
-		for _, file := range files {
-			if info, err := os.Stat(file); err == nil && copied.ReachesMs > 0 && info.ModTime().Sub(time.UnixMilli(copied.ReachesMs)) > archive.MostBehind {
-				return fmt.Errorf("the node of %s has run until %s, long after the copy ends: see coastpic status, and back up every node into the same place",
-					dir, info.ModTime().UTC().Format(time.RFC3339))
-			}
-		}
 	}
 	return nil
 }

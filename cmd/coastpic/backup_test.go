@@ -1,24 +1,42 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"coastpic/internal/cluster/archive"
 )
 
 func TestABackupThatEndsLongBeforeItsNodeLastRanFails(t *testing.T) {
-	dir := t.TempDir()
-	store := filepath.Join(dir, "log", "store")
-	if err := errors.Join(os.MkdirAll(store, 0o750), os.WriteFile(filepath.Join(store, "000002.log"), nil, 0o600)); err != nil {
+	dir, began := t.TempDir(), time.Now()
+	file := filepath.Join(dir, "log", "store", "000002.log")
+	if err := errors.Join(os.MkdirAll(filepath.Dir(file), 0o750), os.WriteFile(file, nil, 0o600), os.Chtimes(file, began, began.Add(time.Hour))); err != nil {
 		t.Fatal(err)
 	}
-	for age, fails := range map[time.Duration]bool{time.Minute: false, time.Hour: true} {
-		if err := checkFresh(archive.Copied{ReachesMs: time.Now().Add(-age).UnixMilli()}, []string{dir}); (err != nil) != fails {
+	for age, fails := range map[time.Duration]bool{time.Second: false, 16 * time.Second: true, time.Minute: true, time.Hour: true} {
+		if _, err := checkFresh(archive.Copied{ReachesMs: began.Add(-age).UnixMilli()}, []string{dir}, began); (err != nil) != fails {
 			t.Errorf("a backup that is %s old gives %v", age, err)
 		}
 	}
+}
+
+func TestABackupDoesNotWaitForEverForOneThatHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		hung, err := awaitTurn(t.Context(), dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer hung.Close()
+		untilTheNext, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := awaitTurn(untilTheNext, dir); err == nil || untilTheNext.Err() != nil {
+			t.Error(err)
+		}
+	})
 }

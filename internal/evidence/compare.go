@@ -61,7 +61,7 @@ func (v Verified) compare(ctx context.Context, e *export) error {
 	lasting := func(name string) bool {
 		return slices.Contains([]string{requestFile, picturesFile, tracksFile, reportsFile}, name)
 	}
-	switch upgraded := e.claimed.stored > 0; {
+	switch upgraded := e.claimed.stored > 0 || e.claimed.older && len(differing) > 0; {
 	case len(genuine) != len(v.sums), slices.ContainsFunc(differing, lasting), !upgraded && len(differing) > 0:
 		return fmt.Errorf("it is not what the cluster has: %v differ, or a file was added", differing)
 	case upgraded && len(differing) > 0:
@@ -75,10 +75,11 @@ func (v Verified) compare(ctx context.Context, e *export) error {
 // claimed reads an export's pictures in step with the cluster's.
 type claimed struct {
 	lines  *bufio.Reader
-	stored int // of them, those of which the cluster now has only the rounded tracks
+	stored int  // of them, those that are whole on one side and rounded on the other
+	older  bool // some are of other rules than the cluster runs now
 }
 
-// standIn returns the export's next picture in the place of a stored one, if it rounds to that. The tracks and the reports
+// standIn returns the export's next picture in the place of the cluster's, if either rounds to the other. The tracks and the reports
 // are then made from it, and so are checked too. Otherwise it returns the cluster's.
 func (c *claimed) standIn(genuine *api.Picture) (_ *api.Picture, line []byte) {
 	genuineLine := append(genuine.AppendJSON(nil), '\n')
@@ -87,7 +88,8 @@ func (c *claimed) standIn(genuine *api.Picture) (_ *api.Picture, line []byte) {
 	}
 	line, _ = c.lines.ReadBytes('\n') // if there is none, the checksums differ
 	var own api.Picture
-	if !genuine.Stored || bytes.Equal(line, genuineLine) || json.Unmarshal(line, &own) != nil || !roundsTo(own, genuine) {
+	c.older = c.older || genuine.Stored
+	if bytes.Equal(line, genuineLine) || json.Unmarshal(line, &own) != nil || !roundsTo(own, genuine) && !roundsTo(*genuine, &own) {
 		return genuine, genuineLine
 	}
 	c.stored++
@@ -107,5 +109,5 @@ func roundsTo(whole api.Picture, stored *api.Picture) bool {
 		Unheard: whole.Unheard, MissedMs: whole.MissedMs,
 	}
 	made.Seal()
-	return made.Digest == stored.Digest
+	return stored.Stored && made.Digest == stored.Digest
 }

@@ -178,3 +178,35 @@ func TestANameIsNoFormulaWhateverDividesTheCells(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportOfStoredPicturesIsGenuineWhateverRulesTheClusterRunsLater(t *testing.T) {
+	otherActs := func(ctx context.Context, path string) (*http.Response, error) {
+		if !strings.HasPrefix(path, "/v1/acts") {
+			return upgraded(0)(ctx, path)
+		}
+		answer := httptest.NewRecorder()
+		fmt.Fprint(answer, `{"acts": [{"id": "as other rules list it"}]}`)
+		return answer.Result(), nil
+	}
+	whole, err := Verify(exported(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, test := range map[string]struct {
+		northDeg float64
+		cluster  Source
+	}{
+		"gone back":                     {cluster: oneVessel},
+		"upgraded again":                {cluster: otherActs},
+		"gone back, a track moved":      {northDeg: 1e-5, cluster: oneVessel},
+		"upgraded again, a track moved": {northDeg: 1e-5, cluster: otherActs},
+	} {
+		v, err := Verify(exportedFrom(t, upgraded(test.northDeg), whole.Request))
+		if err == nil {
+			err = v.Compare(t.Context(), test.cluster)
+		}
+		if err == nil || errors.Is(err, ErrUpgraded) != (test.northDeg == 0) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

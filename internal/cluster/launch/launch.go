@@ -58,7 +58,7 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	c := &Cluster{dir: dir}
 	c.Tokens, err = setup.Write(setup.Plan{
 		Dir: dir, CoastFile: o.CoastFile, LandFile: o.LandFile, SettingsFile: o.SettingsFile,
-		Nodes: members, Replicas: o.Replicas, Retention: o.Retention,
+		Nodes: members, Replicas: o.Replicas, Retention: o.Retention, RenewExpired: true,
 	})
 	if err != nil {
 		return nil, err

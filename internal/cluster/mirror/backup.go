@@ -21,16 +21,20 @@ var ErrNoSoundCopy = errors.New("there is no sound copy of the directory")
 // The caller has checked that the sources continue the target's cluster.
 func Backup(sources []string, target string, all directory.State) (directory.State, error) {
 	kept, damage := ReadEither(target)
-	all, sound := directory.Join(kept.State, all), false
+	deposited, taken, _ := readDeposits(target) // the nodes have what a damaged one had
+	all, sound := directory.Join(deposited.State, directory.Join(kept.State, all)), false
 	for _, dir := range sources {
-		c, err := ReadEither(dir)
+		c, err := ReadWhole(dir)
 		all, sound, damage = directory.Join(c.State, all), sound || err == nil && !c.Empty(), errors.Join(damage, err)
 		kept.Cluster = cmp.Or(c.Cluster, kept.Cluster)
 	}
 	if damage != nil && !sound {
 		return all, fmt.Errorf("%w: %w", ErrNoSoundCopy, damage)
 	}
-	return all, wholefile.Write(filepath.Join(target, CopyFile), pack(Copy{State: all, Cluster: kept.Cluster, Backup: true}))
+	if err := wholefile.Write(filepath.Join(target, CopyFile), pack(Copy{State: all, Cluster: kept.Cluster, Backup: true})); err != nil {
+		return all, err
+	}
+	return all, removeDeposits(taken)
 }
 
 // KeepSpare writes a backup's copy a second time.

@@ -37,6 +37,8 @@ type Plan struct {
 
 	// Renew names the roles whose tokens of set-up are replaced. Nothing here can know that one has been revoked.
 	Renew []credential.Role
+	// RenewExpired is only for a caller that then starts every node. A running node could neither list nor revoke the new tokens.
+	RenewExpired bool
 
 	added, model string // a new node, which alone gets a certificate, and the node whose settings it takes
 }
@@ -75,7 +77,7 @@ func Write(plan Plan) (Tokens, error) {
 	if err != nil {
 		return Tokens{}, err
 	}
-	tokens, credentials, err := keepTokens(plan.Dir, c, time.Now(), plan.Renew...)
+	tokens, credentials, err := plan.keepTokens(c, time.Now())
 	if err != nil {
 		return Tokens{}, err
 	}

@@ -29,10 +29,10 @@ type tokensFile struct {
 	ExpiresMs map[string]int64 `json:"expires_ms"` // by the credential's id
 }
 
-// keepTokens issues the tokens that are missing, expired or of a role to renew, and returns them all with their credentials.
-func keepTokens(dir string, c coast.Coast, now time.Time, renew ...credential.Role) (Tokens, []credential.Credential, error) {
+// keepTokens issues the tokens that are missing, or that the plan renews, and returns them all with their credentials.
+func (plan Plan) keepTokens(c coast.Coast, now time.Time) (Tokens, []credential.Credential, error) {
 	file := tokensFile{Tokens{SiteTokens: map[string]string{}}, map[string]int64{}}
-	path := filepath.Join(dir, "tokens.json")
+	path := filepath.Join(plan.Dir, "tokens.json")
 	text, err := os.ReadFile(path)
 	if err == nil {
 		err = json.Unmarshal(text, &file)
@@ -45,7 +45,7 @@ func keepTokens(dir string, c coast.Coast, now time.Time, renew ...credential.Ro
 		wanted := credential.Credential{Role: role, Site: site, Name: cmp.Or(site, string(role)), Note: "from set-up"}
 		kept := credential.Of(token, wanted)
 		kept.ExpiresMs = file.ExpiresMs[kept.ID]
-		if token == "" || kept.Expired(now.UnixMilli()) || slices.Contains(renew, role) {
+		if token == "" || plan.RenewExpired && kept.Expired(now.UnixMilli()) || slices.Contains(plan.Renew, role) {
 			token = credential.NewToken()
 			kept = credential.Of(token, wanted)
 		}

@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 func TestSettingUpAgainKeepsATokenAndItsExpiryUntilItExpires(t *testing.T) {
 	dir, start := t.TempDir(), time.Now()
 	adminAfter := func(age time.Duration) credential.Credential {
-		_, credentials, err := keepTokens(dir, coast.Coast{}, start.Add(age))
+		_, credentials, err := Plan{Dir: dir, RenewExpired: true}.keepTokens(coast.Coast{}, start.Add(age))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -28,12 +29,21 @@ func TestSettingUpAgainKeepsATokenAndItsExpiryUntilItExpires(t *testing.T) {
 
 func TestOnlyTheAdministratorsTokenIsReplacedWhenThatIsAskedFor(t *testing.T) {
 	dir := t.TempDir()
-	first, _, errFirst := keepTokens(dir, coast.Coast{}, time.Now())
-	second, credentials, err := keepTokens(dir, coast.Coast{}, time.Now(), credential.Admin)
+	first, _, errFirst := Plan{Dir: dir}.keepTokens(coast.Coast{}, time.Now())
+	second, credentials, err := Plan{Dir: dir, Renew: []credential.Role{credential.Admin}}.keepTokens(coast.Coast{}, time.Now())
 	if errFirst != nil || err != nil || second.AdminToken == first.AdminToken || second.ConsoleToken != first.ConsoleToken {
 		t.Fatalf("%+v became %+v: %v, %v", first, second, errFirst, err)
 	}
 	if c, _, err := credential.NewTable(credentials).Identify(second.AdminToken, 0); err != nil || c.Role != credential.Admin {
 		t.Errorf("the nodes would take the new token for %+v: %v", c, err)
+	}
+}
+
+func TestNoTokenIsMadeUnaskedBesideARunningCluster(t *testing.T) {
+	plan, c := Plan{Dir: t.TempDir()}, coast.Coast{Sites: []coast.Site{{ID: "radar"}}}
+	_, first, errFirst := plan.keepTokens(c, time.Now())
+	_, later, err := plan.keepTokens(c, time.Now().Add(2*credential.Lifetime))
+	if errFirst != nil || err != nil || len(first) != 4 || !slices.Equal(first, later) {
+		t.Errorf("%+v became %+v: %v, %v", first, later, errFirst, err)
 	}
 }
