@@ -8,6 +8,6 @@
 
 **Fix.** Only `up` and `demo` replace expired tokens, since they start every node.
 
-**Test.** `TestNoTokenIsMadeUnaskedBesideARunningCluster`.
+**Test.** `TestNoTokenIsMadeUnaskedBesideARunningCluster`. Without the fix that fails. With it, the finder's script passes on the real programs.
 
 **Cost.** To found a new cluster from a folder that is over a year old, `init` needs `--new-admin-token`, and the other tokens must be issued.

@@ -10,6 +10,6 @@
 
 **Not chosen.** To take the turn first: one hung run would then stop the copying of history too.
 
-**Tests.** `backups-at-once.txtar` and `TestABackupDoesNotWaitForEverForOneThatHangs`.
+**Tests.** `backups-at-once.txtar` and `TestABackupDoesNotWaitForEverForOneThatHangs`. Without the fix that fails. With it, the finder's script passes on the real programs.
 
 **Cost.** One more small file is written in each run. An older program's `restore` passes over a deposit.

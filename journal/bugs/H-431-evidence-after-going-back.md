@@ -8,6 +8,6 @@
 
 **Fix.** Either picture may round to the other. Lists that differ are named, and not held against a signed export, whenever its time is of other rules.
 
-**Test.** `TestAnExportOfStoredPicturesIsGenuineWhateverRulesTheClusterRunsLater`.
+**Test.** `TestAnExportOfStoredPicturesIsGenuineWhateverRulesTheClusterRunsLater`. Without the fix that fails. With it, the finder's script passes on the real programs.
 
 **Cost.** In those cases the tracks' sources and the lists rest on the signature alone.
