@@ -50,6 +50,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [sectors](sectors.md) | Why does a coast have one log and one fusion, and what fixes the steps of its two memories? |
 | [unclaimed vessels](unclaimed-vessels.md) | A neighbour holds the title of a vessel, and does not show it. Who does, and under which id? |
 | [duties](duties.md) | Two sectors have one id on different vessels. Who shows which? |
+| [merges that travel](merges-that-travel.md) | A merge is undone far from where it was made. How does that sector know the two vessels? |
 | [borders](borders.md) | Two sectors see one vessel, and cannot wait for each other. Which shows it, and how does a running sector divide? |
 | [raft](raft.md) | Why did the log leave JetStream, what keeps Raft safe on bad disks, and what did its simulation find? |
 | [crossing](crossing.md) | What of an existing cluster reaches the new version, and how? |

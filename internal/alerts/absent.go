@@ -38,6 +38,7 @@ func (f *fleet) placeLost(u, partner *Unmerged) {
 		return
 	}
 	v, other := &f.lost[i].Vessel, f.shownOrLost(partner.ID)
+	f.left = append(f.left, u.ID) // until the neighbours' word on its note has caught up
 	stoodFor := other != nil && other.Host == u.ID && other.OutMs >= v.SeenMs
 	if stoodFor && other.BornMs == f.timeMs { // or it would be forgotten as fleeting, if it is going too
 		other.BornMs = v.BornMs
@@ -54,7 +55,7 @@ func (f *fleet) leaveHost(u, partner *Unmerged) {
 		return
 	}
 	if host, shown := f.place(id); shown {
-		if u.Outlasted && !f.vessels[host].Foreign && !u.isIn(&f.tracks[host]) {
+		if u.Outlasted && !u.isIn(&f.tracks[host]) {
 			f.lose(u.takeFrom(&f.vessels[host]))
 		}
 		return
@@ -106,8 +107,11 @@ func (f *fleet) editLost(i int) *vessel {
 // takeFrom returns what is known of the vessel itself, which its host then forgets.
 func (u *Unmerged) takeFrom(host *vessel) *vessel {
 	v := &vessel{ID: u.ID, MMSI: u.Last.MMSI, BornMs: u.Last.TimeMs - establishedMs}
-	if host.Swallowed != nil && host.Swallowed.ID == u.ID {
-		*v = *host.giveBack()
+	if host.WasShown = nil; host.Swallowed != nil && host.Swallowed.ID == u.ID {
+		if own := host.giveBack(); !host.Foreign { // or both sectors would raise its alert
+			*v = *own
+			v.Foreign, v.Private, v.ChangesHands = false, false, false
+		}
 	}
 	if v.SeenMs <= u.Last.TimeMs {
 		v.placeAt(u.Last)

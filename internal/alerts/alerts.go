@@ -39,6 +39,8 @@ type Second struct {
 	// Owns tells the sector's tracks from its neighbours', and Within its waters from theirs. If they are nil, all are its own.
 	Owns   func(*api.Track) bool
 	Within func(lat, lon float64) bool
+	// ShownAs, unless it is nil, gives the id under which the picture has a track near a border, or "".
+	ShownAs func(*api.Track) string
 	// Leaves, unless it is nil, tells the tracks that are about to leave the sector's reach.
 	Leaves func(*api.Track) bool
 	// HasNamesake, unless it is nil, tells the tracks whose MMSIs another sector shows beyond that reach.
@@ -49,8 +51,12 @@ type Second struct {
 	Claimed func(id string) bool
 	// Shared, unless it is nil, tells the ids that neighbours have had. The watch may have forgotten those vessels on losing them.
 	Shared func(id string) bool
-	// Heirs are own tracks, each with the id of the neighbour's lost vessel that it is taken for. Found are the same of neighbours.
-	Heirs, Found []identity.Finding
+	// Established, unless it is nil, tells those of them that were no fleeting echoes.
+	Established func(id string) bool
+	// Heirs are own tracks, each with the id of the neighbour's lost vessel that the finals take it for. Matches are the same by that neighbour's word.
+	Heirs, Matches []identity.Finding
+	// Found are the ids that neighbours keep.
+	Found []identity.Finding
 	// Inherited tells the ids that earlier rules had shown, whose tracks are not as young as they seem. It may be nil.
 	Inherited func(id string) bool
 }

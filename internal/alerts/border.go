@@ -75,7 +75,7 @@ func (f *fleet) joinFromAbroad(second Second) {
 			join(e.ID, e.Other, false)
 		}
 	}
-	for _, heir := range second.Heirs {
+	for _, heir := range slices.Concat(second.Heirs, second.Matches) {
 		join(heir.Was[0], heir.ID, false)
 		// After an outage the finals' word can come when the vessel is lost again.
 		if id := heir.Was[0]; remembered()[heir.ID] != nil && isGone(id) {
@@ -95,19 +95,6 @@ func withFormerIDs(candidates []identity.Candidate, heirs []identity.Finding, is
 		}
 	}
 	return all
-}
-
-// markFound ends the search for the lost vessels that have turned up in other sectors since they were last seen.
-func (f *fleet) markFound(found []identity.Finding) {
-	heirs := map[string]identity.Finding{}
-	for _, track := range found {
-		heirs[track.Was[0]] = track
-	}
-	for k := 0; k < len(f.lost) && len(heirs) > 0; k++ {
-		if l := f.lost[k]; heirs[l.Vessel.ID].TimeMs > l.Vessel.SeenMs+1000 {
-			f.lost[k] = &lost{l.Vessel, l.LostMs, heirs[l.Vessel.ID].ID}
-		}
-	}
 }
 
 // markAdrift takes a neighbour's word for what happened beyond this sector's sight, so that the alert is raised again when a vessel changes hands.

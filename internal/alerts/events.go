@@ -69,7 +69,7 @@ func (f *fleet) joinMissing(missing []*lost, born []int, second Second) []*lost 
 	missing = slices.DeleteFunc(missing, func(l *lost) bool {
 		h, found := heirs[l.Vessel.ID]
 		if found = found && (h.sure || !f.ranTogetherUnseen(h.place, l)); found {
-			f.join(h.place, &l.Vessel)
+			f.join(h.place, l)
 		}
 		return found
 	})
@@ -79,7 +79,7 @@ func (f *fleet) joinMissing(missing []*lost, born []int, second Second) []*lost 
 		}
 		host, found := f.place(f.register.Present(l.Vessel.Host))
 		if found {
-			f.join(host, &l.Vessel)
+			f.join(host, l)
 		}
 		return found
 	})
@@ -109,7 +109,7 @@ func (f *fleet) joinByMMSI(missing []*lost) []*lost {
 	slices.SortStableFunc(claimants, func(a, b *lost) int { return cmp.Compare(offM[a], offM[b]) })
 	for _, l := range claimants {
 		if heir, found := f.heirByMMSI(l); found {
-			f.join(heir, &l.Vessel)
+			f.join(heir, l)
 			joined[l] = true
 		}
 	}
@@ -121,7 +121,8 @@ func (f *fleet) joinByMMSI(missing []*lost) []*lost {
 func (f *fleet) ranTogetherUnseen(heir int, l *lost) bool {
 	const unseenMs = 5000
 	v, t := &f.vessels[heir], &f.tracks[heir]
-	wereTwo := min(v.SeenMs, l.Vessel.SeenMs)-max(v.BornMs, l.Vessel.BornMs) >= establishedMs
+	wasTakenForIt := func(own *lost) bool { return own.Vessel.ID == v.ID && own.ReturnedAs == l.Vessel.ID } // and so has the same past
+	wereTwo := min(v.SeenMs, l.Vessel.SeenMs)-max(v.BornMs, l.Vessel.BornMs) >= establishedMs && !slices.ContainsFunc(f.ended, wasTakenForIt)
 	return wereTwo && f.timeMs-l.Vessel.SeenMs >= unseenMs && (f.timeMs-seenMsOf(t) >= unseenMs || t.Flags&api.Reacquired != 0)
 }
 
@@ -161,6 +162,7 @@ func (f *fleet) joinReturned(events []identity.Event) {
 func (f *fleet) returnAs(k, place int) {
 	l, v := f.lost[k], &f.vessels[place]
 	f.lost[k] = &lost{l.Vessel, l.LostMs, v.ID}
+	f.ended = append(f.ended, f.lost[k])
 	v.absorb(&l.Vessel, f.timeMs)
 	v.reacquire(f.timeMs)
 	f.rename(identity.Joined, l.Vessel.ID, place)
@@ -180,12 +182,13 @@ func (f *fleet) returns(events []identity.Event) []identity.Event {
 	return identity.Returns(settled)
 }
 
-func (f *fleet) join(place int, former *vessel) {
-	v, kind := &f.vessels[place], identity.Renamed
+func (f *fleet) join(place int, l *lost) {
+	v, former, kind := &f.vessels[place], &l.Vessel, identity.Renamed
+	f.ended = append(f.ended, l)
 	if f.timeMs-v.BornMs > oldestMs {
 		f.swallowed[former.ID], kind = true, identity.Joined
 		v.Swallowed = new(*former)
-		v.Swallowed.Swallowed = nil
+		v.Swallowed.Swallowed, v.Swallowed.Missed = nil, nil
 	}
 	v.absorb(former, f.timeMs)
 	f.rename(kind, former.ID, place)

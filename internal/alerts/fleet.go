@@ -25,8 +25,10 @@ type fleet struct {
 	hasNamesake func(*api.Track) bool
 	// renamed gives the present id for each that went out of use, or was found again, in this step.
 	renamed map[string]string
-	// left has the ids that an undone merge has taken from a track in this step, for vessels that are lost.
+	// left has the ids that have just been taken back from a track, for vessels that are lost.
 	left []string
+	// ended has the missing vessels that have joined a track in this step.
+	ended []*lost
 	// swallowed has those of the renamed that went to a vessel with a past of its own, which may well be another.
 	swallowed map[string]bool
 	byMMSI    map[uint32]int // a track that has it: one that broadcasts it, if any does
@@ -48,14 +50,17 @@ func followVessels(before *Memory, second Second, sensors *sensors) *fleet {
 	f.welcome(born)
 	f.lost = f.joinMissing(slices.Concat(before.Lost, vanished), born, second)
 	f.joinReturned(second.Events)
-	f.trimLost()
+	f.missAgain()
+	f.trimLost(second.Established)
 	f.joinFromAbroad(second)
-	f.markFound(second.Found)
 	f.markJumps(before)
 	for i := range f.tracks {
 		f.vessels[i].observe(&f.tracks[i], sensors.testify(&f.tracks[i]), f.timeMs)
 	}
 	f.markForeign(second)
+	f.noteShownIDs(second.ShownAs)
+	f.missAbroad()
+	f.markFound(second.Found)
 	f.takeAliases(second.Aliases)
 	f.trustInherited(second.Inherited, sensors)
 	f.markAdrift(second.Adrift)

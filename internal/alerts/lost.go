@@ -32,12 +32,16 @@ func (l *lost) couldHaveReached(t *api.Track, timeMs int64) bool {
 }
 
 // trimLost forgets neighbours' vessels, fleeting tracks, and the oldest vessels beyond the bounds.
-func (f *fleet) trimLost() {
+func (f *fleet) trimLost(established func(id string) bool) {
+	isFleeting := func(l *lost) bool {
+		id := l.Vessel.ID
+		return l.LostMs == f.timeMs && l.LostMs-l.Vessel.BornMs < establishedMs && (established == nil || !slices.ContainsFunc(append(f.register.Former(id), id), established))
+	}
 	room := map[bool]int{true: mostLostNamed, false: mostLostDark}
 	slices.Reverse(f.lost)
 	f.lost = forgetLost(f.lost, &f.register, func(l *lost) bool {
 		named := l.Vessel.MMSI != 0
-		if l.Vessel.wasSeenAbroad() || !named && l.LostMs-l.Vessel.BornMs < establishedMs {
+		if l.Vessel.wasSeenAbroad() || !named && isFleeting(l) {
 			return true
 		}
 		if room[named]--; f.timeMs-l.LostMs > searchMs {
@@ -75,8 +79,13 @@ func (m *Memory) public(l *lost) api.LostVessel {
 func (m *Memory) SearchLost(query string) []api.LostVessel {
 	query = strings.ToUpper(strings.TrimSpace(query))
 	var found []api.LostVessel
-	line := m.Register.Line(query)
-	for _, l := range slices.Backward(m.Lost) {
+	line, all := m.Register.Line(query), slices.Clip(m.Lost)
+	for i := range m.Vessels {
+		if v := &m.Vessels[i]; v.isMissedAsAnother() && v.Missed.ReturnedAs == "" && m.TimeMs-v.Missed.LostMs > establishedMs {
+			all = append(all, v.Missed)
+		}
+	}
+	for _, l := range slices.Backward(all) {
 		v := &l.Vessel
 		if abroad := l.ReturnedAs == v.ID; !abroad && (slices.Contains(line, v.ID) || v.hasInName(query)) {
 			found = append(found, m.public(l))
@@ -110,6 +119,11 @@ func (m *Memory) Identify(id string) (api.Identity, bool) {
 				found.Lost = new(m.public(l))
 				return found, true
 			}
+		}
+	}
+	if i, followed := placeOf(m.Vessels, m.Register.Present(id)); followed {
+		if l := m.Vessels[i].Missed; l != nil && m.Register.Leads(id, l.Vessel.ID) {
+			return api.Identity{ID: l.Vessel.ID, Was: append([]string{}, m.Register.Former(l.Vessel.ID)...), Lost: new(m.public(l))}, true
 		}
 	}
 	return api.Identity{}, false

@@ -50,7 +50,7 @@ func (b Book) withToldLines(ships []NotedShip, f *fleet) Book {
 	}
 	for i, shared := 0, true; i < len(b.Entries) && len(told) > 0; i++ {
 		e := &b.Entries[i]
-		if e.Kind != api.PutNote {
+		if e.Kind != api.PutNote || slices.Contains(f.left, f.register.Present(e.Vessel)) {
 			continue
 		}
 		ship, heard := told[e.hash()]

@@ -8,6 +8,16 @@ import "coastpic/api"
 // PartedForMs is how long it is known by those.
 const PartedForMs = 30_000
 
+// MergeActs returns the merges that the book has, undone or not.
+func (b *Book) MergeActs() (acts []api.Act) {
+	for i := range b.Entries {
+		if e := &b.Entries[i]; e.Kind == api.Merge {
+			acts = append(acts, e.Act)
+		}
+	}
+	return acts
+}
+
 // partingSides returns the two tracks of each merge that has just been undone, or that a split has just followed.
 func (b *Book) partingSides(timeMs int64) (sides []api.Sighting) {
 	split := false

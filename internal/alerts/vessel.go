@@ -32,6 +32,11 @@ type vessel struct {
 	// Host is the track that this one's id had ended in, until it was shown again at OutMs.
 	Host  string
 	OutMs int64
+	// Missed is the loss that it has ended, if it is a neighbour's and that has yet to say that it keeps the id.
+	Missed *lost
+	// ShownAs is its id in the sector's live picture, if it is there and near a border.
+	ShownAs  string
+	WasShown []shownID
 
 	Fix         api.State // as it was shown when a sensor last measured it
 	SeenMs      int64
@@ -143,7 +148,7 @@ func newestSourceMs(t *api.Track) (ms int64) {
 
 // absorb takes another record for one of the same vessel.
 func (v *vessel) absorb(other *vessel, timeMs int64) {
-	id := v.ID
+	id, shownAs, wasShown := v.ID, v.ShownAs, slices.Concat(v.WasShown, other.shownIDsUntil(min(timeMs, other.SeenMs+establishedMs)))
 	switch {
 	case v.BornMs == timeMs: // it has no past of its own
 		if *v = *other; timeMs-other.SeenMs > LongestShadowMs && !v.HadNamesake {
@@ -153,7 +158,8 @@ func (v *vessel) absorb(other *vessel, timeMs int64) {
 		v.MMSI, v.Particulars, v.NamedMs, v.BroadcastMs, v.Heard = other.MMSI, other.Particulars, other.NamedMs, other.BroadcastMs, other.Heard
 		v.Direct, v.ArrivedMs = other.Direct, other.ArrivedMs
 	}
-	v.ID, v.BornMs = id, min(v.BornMs, other.BornMs)
+	v.ID, v.BornMs, v.Missed = id, min(v.BornMs, other.BornMs), cmp.Or(v.Missed, other.Missed)
+	v.ShownAs, v.WasShown = shownAs, wasShown
 }
 
 // giveBack undoes the absorbing of the vessel that it has swallowed, and returns that.

@@ -107,7 +107,7 @@ type Transfer struct {
 // Finding is a sector's word that a lost vessel had turned up as a track by some second.
 type Finding struct {
 	ID     string   `json:"id"`
-	Was    []string `json:"was,omitempty"` // only the lost id
+	Was    []string `json:"was,omitempty"` // the ids under which it may be sought
 	TimeMs int64    `json:"time_ms,omitempty"`
 }
 

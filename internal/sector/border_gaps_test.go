@@ -10,20 +10,14 @@ import (
 
 // lostInTheEnd returns the vessels that each sector lists as lost.
 func (p *pair) lostInTheEnd() (lost []api.LostVessel) {
-	for _, cuts := range p.cuts {
-		for _, cut := range slices.Backward(cuts) {
-			if cut.Watched() {
-				memory, _ := cut.Watch()
-				lost = append(lost, memory.SearchLost("")...)
-				break
-			}
-		}
+	for _, cut := range p.newestWatched() {
+		memory, _ := cut.Watch()
+		lost = append(lost, memory.SearchLost("")...)
 	}
 	return lost
 }
 
 func TestALostBoatIsNotErasedByOneThatTurnsUpOverTheBorder(t *testing.T) {
-	known.Bug(t, "W-334")
 	p := pairTold(borderedCoast().Coast, 230, func(second int) (radar, receiver []string) {
 		switch {
 		case second < 35:

@@ -328,7 +328,6 @@ func TestABorderPutsOffNoDarkVesselsReturn(t *testing.T) {
 func TestAnIDThatAFinalShowedWithoutATitleIsListedInWas(t *testing.T) { compareStrait(t, 3001) }
 
 func TestAnIDThatOnlyLiveStepsShowedAtABorderIsListedInWas(t *testing.T) {
-	known.Bug(t, "K-15")
 	s := drawStrait(3005)
 	if ids := s.fuse(true).outline().unlisted(0, int64(s.endS)-5); len(ids) > 0 {
 		t.Errorf("no track lists %v", ids)

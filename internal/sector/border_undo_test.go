@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -34,14 +33,12 @@ func undoBeyondABorder(gone ...string) *pair {
 }
 
 func TestAMergeThatIsUndoneBeyondABorderLeavesTwoTracks(t *testing.T) {
-	known.Bug(t, "S-330")
 	if tracks := undoBeyondABorder().outline().tracks[moment{142, 0}][lanes/2]; len(tracks) != 2 {
 		t.Errorf("there are %d tracks", len(tracks))
 	}
 }
 
 func TestAVesselThatLeftAMergeBeyondABorderIsLostOnceThatIsUndone(t *testing.T) {
-	known.Bug(t, "W-330")
 	for _, gone := range []string{"1", "2"} {
 		var lost []api.LostVessel
 		for _, cuts := range undoBeyondABorder(gone).cuts {

@@ -3,13 +3,10 @@ package sector_test
 import (
 	"fmt"
 	"testing"
-
-	"coastpic/internal/known"
 )
 
 // Earlier releases stored a merge without its tracks' ids.
 func TestAVesselThatLeftAnEarlierReleasesMergeIsLostOnceThatIsUndone(t *testing.T) {
-	known.Bug(t, "H-351")
 	for k := range 2 {
 		t.Run(fmt.Sprint("vessel ", k), func(t *testing.T) {
 			c := mergedConvoy(t, false)

@@ -154,13 +154,11 @@ func (c *Cut) Mail() (m Mail) {
 func (c *Cut) Notice() border.Notice {
 	notice := c.border().notice
 	notice.TimeMs = c.TimeMs
-	if len(notice.Claims) > 0 {
-		notice.Claims = markAlerts(notice.Claims, c.after.watch().memory)
-	}
 	if endsRound(notice.TimeMs) {
 		notice.NotedShips = c.after.watch().memory.NotedShips()
 	}
 	if notice.From != "" { // it has a neighbour
+		addWatch(&notice, c.border().Register, c.after.watch().memory)
 		notice.Reminders = inTurn(c.after.lasting.Orders.Reminders.standingAt(CutMs(c.TimeMs, FinalRevision)), remindersAtOnce, c.TimeMs/1000)
 		if endsRound(notice.TimeMs) {
 			notice.Acknowledged = inTurn(c.after.watch().memory.AcknowledgedCalls(), remindersAtOnce, c.TimeMs/RoundMs)

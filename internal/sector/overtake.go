@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"coastpic/internal/identity"
 	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
 )
@@ -121,9 +122,10 @@ func (s *Sector) holders() (holders []border.Holder) {
 }
 
 // liveTitles returns those that a live step obeys.
-func liveTitles(final *basis, holders []border.Holder) func() reviewed {
+func liveTitles(final *basis, holders []border.Holder, shown []identity.Finding) func() reviewed {
 	return sync.OnceValue(func() reviewed {
 		titles := final.border()
+		titles.Register = titles.Listing(shown)
 		for _, h := range holders {
 			titles.Register = titles.WithoutGifts(h)
 		}

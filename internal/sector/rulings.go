@@ -17,7 +17,7 @@ type ruling struct {
 	FromMs   int64             `json:"from_ms"`
 	UndoneMs int64             `json:"undone_ms"` // 0 unless it has been
 	Order    int64             `json:"order,omitempty"`
-	// IDs are those of a merge's two tracks. Earlier releases kept none.
+	// IDs are those of a merge's two tracks.
 	IDs [2]string `json:"ids,omitzero"`
 	// Fixes are beside the parts' reports. If the act had none, they are empty until a final has followed them.
 	Fixes [2][]fix `json:"fixes,omitzero"`
@@ -46,6 +46,17 @@ func (r rulings) with(act *api.Act) rulings {
 		if i := slices.IndexFunc(r, func(one ruling) bool { return one.Act == act.Undoes && one.UndoneMs == 0 }); i >= 0 {
 			r = slices.Clone(r)
 			r[i].UndoneMs = act.EffectMs
+		}
+	}
+	return r
+}
+
+// withIDs gives an earlier release's merges the ids in their acts, which the watch has or is about to read.
+func (r rulings) withIDs(watch *alerts.Memory, pending []api.Act) rulings {
+	r = slices.Clone(r)
+	for _, act := range slices.Concat(watch.MergeActs(), pending) {
+		if i := slices.IndexFunc(r, func(one ruling) bool { return one.Act == act.ID && one.IDs[0] == "" }); i >= 0 && act.Kind == api.Merge {
+			r[i].IDs = [2]string{act.Tracks[0].ID, act.Tracks[1].ID}
 		}
 	}
 	return r
@@ -97,19 +108,19 @@ func (r *ruling) isJustUndoneAt(timeMs int64) bool {
 }
 
 // at returns the rulings in force at a time, and the merges that have just been undone.
-func (r rulings) at(timeMs int64) (inForce []tracking.Ruling, undone []tracking.Unmerge) {
+func (r rulings) at(timeMs int64) (inForce, undone []tracking.Ruling) {
 	for i := range r {
 		if one := &r[i]; one.holdsAt(timeMs) {
-			inForce = append(inForce, one.forTracking())
+			inForce = append(inForce, one.forTracking(timeMs))
 		} else if one.isJustUndoneAt(timeMs) {
-			undone = append(undone, tracking.Unmerge{Ruling: one.forTracking(), IDs: one.IDs})
+			undone = append(undone, one.forTracking(timeMs))
 		}
 	}
 	return inForce, undone
 }
 
-func (r *ruling) forTracking() tracking.Ruling {
-	ruling := tracking.Ruling{Split: r.Split, Parts: r.Parts}
+func (r *ruling) forTracking(timeMs int64) tracking.Ruling {
+	ruling := tracking.Ruling{Split: r.Split, Parts: r.Parts, Act: r.Act, IDs: r.IDs, Undone: timeMs >= r.untilMs()}
 	for part, fixes := range r.Fixes {
 		for _, t := range fixes {
 			ruling.Sequels[part] = append(ruling.Sequels[part], t.sequel())
@@ -119,33 +130,38 @@ func (r *ruling) forTracking() tracking.Ruling {
 }
 
 // unmergedAt returns the two vessels of each merge that has just been undone, if it is known where both were last reported.
-func (r rulings) unmergedAt(timeMs int64) (pairs [][2]alerts.Unmerged) {
+func (r rulings) unmergedAt(timeMs int64, merges tracking.Merges) (pairs [][2]alerts.Unmerged) {
 	for i := range r {
 		one := &r[i]
 		if !one.isJustUndoneAt(timeMs) {
 			continue
 		}
-		newest := [2]fix{newestOf(one.Fixes[0]), newestOf(one.Fixes[1])}
+		sides := [2]tracking.Side{merges.Side(one.Act, 0, one.IDs[0]), merges.Side(one.Act, 1, one.IDs[1])}
+		newest := [2]fix{newestOf(one.Fixes[0], sides[0].Last), newestOf(one.Fixes[1], sides[1].Last)}
 		if newest[0].State == (api.State{}) || newest[1].State == (api.State{}) {
 			continue
 		}
 		var pair [2]alerts.Unmerged
 		for part, last := range newest {
 			at := api.Fix{TimeMs: last.TimeMs, State: last.State, MMSI: last.MMSI}
-			pair[part] = alerts.Unmerged{ID: one.IDs[part], Labels: one.Parts[part], Last: at, Outlasted: last.hasGapBefore(&newest[1-part])}
+			labels := slices.Concat(one.Parts[part], sides[part].Ruled, sides[part].Later)
+			pair[part] = alerts.Unmerged{ID: one.IDs[part], Labels: labels, Last: at, Outlasted: last.hasGapBefore(&newest[1-part])}
 		}
 		pairs = append(pairs, pair)
 	}
 	return pairs
 }
 
-// newestOf returns the newest of a part's fixes, with an MMSI if any of them has one.
-func newestOf(fixes []fix) (newest fix) {
+// newestOf returns the newest of a part's fixes and its vessel's last report, with an MMSI if any of them has one.
+func newestOf(fixes []fix, last api.Fix) (newest fix) {
 	for _, t := range fixes {
 		if t.TimeMs > newest.TimeMs {
 			newest, t = t, newest
 		}
 		newest.MMSI = cmp.Or(newest.MMSI, t.MMSI)
+	}
+	if newest.MMSI = cmp.Or(newest.MMSI, last.MMSI); last.TimeMs > newest.TimeMs {
+		newest.TimeMs, newest.State = last.TimeMs, last.State
 	}
 	return newest
 }

@@ -7,6 +7,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
+	"coastpic/internal/identity"
 	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
 )
@@ -99,6 +100,15 @@ func inParts[T any](list []T, most int, bytesOf func(*T) int, each func(part []T
 	}
 }
 
+// withList adds the parts that one of a notice's lists makes.
+func withList[T any](parts []border.Notice, notice *border.Notice, listOf func(*border.Notice) *[]T) []border.Notice {
+	inParts(*listOf(notice), parcelBytes, func(item *T) int { return jsonBytes(item) }, func(list []T, _ int) {
+		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts)})
+		*listOf(&parts[len(parts)-1]) = list
+	})
+	return parts
+}
+
 // partsOf returns a notice in parts that each fit in a parcel, or none if it is empty.
 func partsOf(notice border.Notice) (parts []border.Notice) {
 	for i := range notice.Claims {
@@ -113,21 +123,14 @@ func partsOf(notice border.Notice) (parts []border.Notice) {
 			parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Followed: followed})
 		})
 	}
-	inParts(notice.Renamings, parcelBytes, func(r *tracking.Renaming) int { return jsonBytes(r) }, func(renamings []tracking.Renaming, _ int) {
-		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Renamings: renamings})
-	})
-	inParts(notice.Lost, parcelBytes, func(l *border.Lost) int { return jsonBytes(l) }, func(lost []border.Lost, _ int) {
-		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Lost: lost})
-	})
-	inParts(notice.Found, parcelBytes, func(r *tracking.Renaming) int { return jsonBytes(r) }, func(found []tracking.Renaming, _ int) {
-		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Found: found})
-	})
-	inParts(notice.NotedShips, parcelBytes, func(s *alerts.NotedShip) int { return jsonBytes(s) }, func(ships []alerts.NotedShip, _ int) {
-		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), NotedShips: ships})
-	})
-	inParts(notice.Leaps, parcelBytes, func(d *tracking.Distrust) int { return jsonBytes(d) }, func(leaps []tracking.Distrust, _ int) {
-		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Leaps: leaps})
-	})
+	parts = withList(parts, &notice, func(n *border.Notice) *[]tracking.Renaming { return &n.Renamings })
+	parts = withList(parts, &notice, func(n *border.Notice) *[]border.Lost { return &n.Lost })
+	parts = withList(parts, &notice, func(n *border.Notice) *[]tracking.Renaming { return &n.Found })
+	parts = withList(parts, &notice, func(n *border.Notice) *[]identity.Finding { return &n.Kept })
+	parts = withList(parts, &notice, func(n *border.Notice) *[]identity.Finding { return &n.Matches })
+	parts = withList(parts, &notice, func(n *border.Notice) *[]identity.Finding { return &n.Shown })
+	parts = withList(parts, &notice, func(n *border.Notice) *[]alerts.NotedShip { return &n.NotedShips })
+	parts = withList(parts, &notice, func(n *border.Notice) *[]tracking.Distrust { return &n.Leaps })
 	if len(notice.Reminders)+len(notice.Acknowledged) > 0 {
 		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Reminders: notice.Reminders, Acknowledged: notice.Acknowledged})
 	}

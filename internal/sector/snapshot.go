@@ -172,6 +172,7 @@ func (s *Sector) takeUp(l *Lasting) {
 	s.live = liveStep{timeMs: l.LiveMs}
 	veterans := l.Veterans
 	s.watch, s.veterans = newWatch(l.Orders, cmp.Or(l.Watch, new(alerts.Memory))), func() Veterans { return veterans }
+	s.watch.Rulings = s.watch.Rulings.withIDs(s.watch.step().memory, s.watch.Pending)
 	s.watch.heardMs, s.post.whereabouts, s.post.pasts = l.SitesHeardMs, l.Whereabouts.clone(), l.Pasts.opened()
 	s.post.droppedMs = l.FinalMs
 	s.post.resumeNotices(append(l.EarlierNotices, l.Notice))

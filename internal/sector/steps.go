@@ -121,6 +121,7 @@ func (s *Sector) stepFinal(timeMs int64) {
 			second := input.Second
 			second.Names, second.Lapsed = borderBefore().Names, borderBefore().Lapses(side, timeMs, border.Word{Doubt: input.doubt})
 			second.Renamings, second.Leaps, second.Spent = borderBefore().Renamings, borderBefore().Leaps, borderBefore().IsSpent
+			second.Merges = borderBefore().MergesWith(input.notices)
 			return closeFinal(before(), second)
 		})
 		s.final.step, s.final.memory = step, sync.OnceValue(func() *tracking.Memory {
@@ -134,18 +135,31 @@ func (s *Sector) stepFinal(timeMs int64) {
 	s.final.tracks = tracksOf(s.final.step)
 	if s.bordered(timeMs) {
 		s.stepBorder(input)
+	} else if len(followed) > 0 {
+		s.final.border = orElse(withMerges(s.final.border, s.final.step), s.final.border)
 	}
 	if len(s.post.WaitingMs) == 0 && !s.Overtakes() {
 		s.overtaking = overtaking{}
 	}
 }
 
+// withMerges returns a register with the merges after a final's step.
+func withMerges(before func() reviewed, step func() *tracking.Step) func() reviewed {
+	return func() reviewed {
+		register := before().Register
+		if step != nil && step() != nil {
+			register.Merges = step().Merges()
+		}
+		return reviewed{Register: register}
+	}
+}
+
 // stepBorder follows the newest final step. While that panics, the titles stay as they were.
 func (s *Sector) stepBorder(input *finalInput) {
 	before, tracks, side := s.final.border, s.final.tracks, s.side
-	id, timeMs := s.id(), s.final.timeMs
+	id, timeMs, merged := s.id(), s.final.timeMs, withMerges(before, s.final.step)
 	s.final.border = orElse(func() (next reviewed) {
-		next.Register, next.notice = before().Review(side, input.doubt, timeMs, tracks(), input.notices)
+		next.Register, next.notice = merged().Review(side, input.doubt, timeMs, tracks(), input.notices)
 		next.notice.From, next.notice.LackedMs, next.notice.MissedMs = id, input.LackedMs, input.MissedMs
 		return next
 	}, func() reviewed { return reviewed{Register: before().Register} })
@@ -160,7 +174,7 @@ func (s *Sector) stepLive(firstMs, timeMs int64) {
 	final, oldest := s.liveBasis()
 	next := liveStep{firstMs: firstMs, timeMs: timeMs, revisedMs: firstMs, lack: s.liveLack(timeMs, oldest)}
 	word := border.Word{Doubt: next.lack.doubt, Holders: s.holders(), NewHalf: s.live.timeMs < s.forkedMs()}
-	next.border = liveTitles(final, word.Holders)
+	next.border = liveTitles(final, word.Holders, s.watch.shownAt(timeMs))
 	liveLink := s.liveLinker(final, next.border, word, timeMs, batches)
 	for _, b := range batches {
 		if b.acceptedMs >= CutMs(s.live.timeMs, 0) {
@@ -185,7 +199,7 @@ func (s *Sector) liveLinker(final *basis, titles func() reviewed, word border.Wo
 		return link(func() *tracking.Step {
 			register := titles()
 			second.Names, second.Leaps, second.Renamings, second.Lapsed = register.Names, register.Leaps, register.Renamings, register.Lapses(side, timeMs, word)
-			second.Spent = register.IsSpent
+			second.Spent, second.Merges = register.IsSpent, register.Merges
 			return advanceLive(before(), final.memory(), second)
 		})
 	}

@@ -8,7 +8,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
-	"coastpic/internal/known"
 	"coastpic/internal/tracking/geo"
 )
 
@@ -125,7 +124,6 @@ func TestBothVesselsOfAMergeThatHaveGoneAreLostOnceItIsUndone(t *testing.T) {
 }
 
 func TestAShipThatIsRenumberedWhileMergedIsLostWhereItSank(t *testing.T) {
-	known.Bug(t, "W-331")
 	c := mergedConvoy(t, true)
 	c.labels[1] = "9"
 	c.run(35)

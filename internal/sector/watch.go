@@ -37,6 +37,8 @@ type orders struct {
 	NotedShips   []alerts.NotedShip  `json:"noted_ships,omitempty"`  // that other sectors show
 	Aliases      []identity.Transfer `json:"aliases,omitempty"`      // of the vessels that they claim
 	Found        []identity.Finding  `json:"found,omitempty"`        // their tracks of lost vessels
+	Matches      []identity.Finding  `json:"matches,omitempty"`      // own tracks that they take for those
+	Shown        []identity.Finding  `json:"shown,omitempty"`        // and those that they have shown under other ids. The live steps read these
 	Acknowledged []api.Alert         `json:"acknowledged,omitempty"` // their alerts of calls
 	// Skipped means that the next step follows a skip, and so sets aside any act that makes it panic.
 	Skipped bool `json:"skipped,omitempty"`
@@ -74,6 +76,7 @@ func (o *orders) takeDue(second *alerts.Second) {
 	second.SwitchedOff, o.SwitchedOff = o.SwitchedOff, nil
 	second.NotedShips, o.NotedShips = o.NotedShips, nil
 	second.Acknowledged, o.Acknowledged = o.Acknowledged, nil
+	second.Matches, o.Matches = o.Matches, nil
 	second.Aliases, second.Found, o.Aliases, o.Found = o.Aliases, o.Found, nil, nil
 	for _, act := range acts {
 		if act.EffectMs <= second.TimeMs {
@@ -136,8 +139,8 @@ func (s *Sector) stepWatch(shedMs int64) {
 func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 	w, live := &s.watch, s.live
 	second := alerts.Second{TimeMs: timeMs, Sector: s.layout.Sectors[s.index].ID, Zones: w.Zones, Within: s.side.Holds, Leaves: s.side.LosesSightOf}
-	second.Merged, second.Unmerged = s.watch.Rulings.mergedAt(timeMs), s.watch.Rulings.unmergedAt(timeMs)
-	veterans := s.veterans
+	rulings, veterans := s.watch.Rulings, s.veterans
+	second.Merged = rulings.mergedAt(timeMs)
 	second.Inherited = func(id string) bool { return veterans().at(timeMs).has(id) }
 	for place := range s.sites.list.Histories {
 		site := s.sites.at(place, timeMs)
@@ -159,10 +162,13 @@ func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 		if err := try(func() {
 			register := live.border().Register
 			second.Tracks, second.Owns = tracks(), func(t *api.Track) bool { return register.Watches(side, live.lack.doubt, timeMs, t) }
+			second.Unmerged = rulings.unmergedAt(timeMs, register.Merges)
 			second.Claimed = func(id string) bool { _, titled := register.Titles[id]; return titled }
 			if len(register.Titles) > 0 {
 				second.Shared, second.Heirs = func(id string) bool { return register.WasShared(side, id) }, register.Heirs
+				second.Established = func(id string) bool { return register.WasEstablished(side, id) }
 			}
+			second.ShownAs = func(t *api.Track) string { return register.ShownNearABorder(side, live.lack.doubt, timeMs, t) }
 			second.HasNamesake = func(t *api.Track) bool { return register.HasNamesake(side, timeMs, t) }
 			second.Precedes = func(t *api.Track) bool { return register.Precedes(side, timeMs, t) }
 			second.Events, second.Forgotten = live.step().Events(before().memory.EventsMs), live.step().Forgotten()

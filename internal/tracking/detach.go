@@ -43,7 +43,7 @@ func detachEchoes(parts []listedPart, vessels []vessel, s *scene.Scene, sites si
 		s.Transfer(members, part)
 		s.Settle(&s.Groups[g])
 		s.Settle(&s.Groups[part])
-		vessels[part].takeEchoes(&vessels[g], &s.Groups[part], &s.Groups[g], s, now)
+		vessels[part].takeEchoes(&vessels[g], &s.Groups[part], &s.Groups[g], s, sites, now)
 		vessels[g].leanTowardsEchoes(&s.Groups[part], &s.Groups[g])
 		whole, isPart := wholes[int32(g)]
 		if !isPart {
@@ -65,8 +65,8 @@ func formerPartOf(members []int32, vessels []vessel, s *scene.Scene) int32 {
 }
 
 // takeEchoes gives a part what the stages before would have found of its group. It shares the doubts of its whole.
-func (v *vessel) takeEchoes(whole *vessel, own, wholes *scene.Group, s *scene.Scene, now *moment) {
-	v.fix.follow(own, s, now)
+func (v *vessel) takeEchoes(whole *vessel, own, wholes *scene.Group, s *scene.Scene, sites siteList, now *moment) {
+	v.fix.follow(own, s, sites, now)
 	v.detached, v.shown, v.dark, v.ambiguous = true, true, true, true
 	v.existence, v.feeds, v.latest = whole.existence, s.Feeds(own), latestOf(own, s, now.TimeMs)
 	v.hull, v.gauged, v.partOf = whole.hull, v.feeds >= corroborated, towards(own, wholes, 1)

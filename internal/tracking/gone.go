@@ -37,20 +37,32 @@ type fix struct {
 }
 
 // follow takes up the consensus of a group that has a newer report.
-func (f *fix) follow(g *scene.Group, s *scene.Scene, now *moment) {
+func (f *fix) follow(g *scene.Group, s *scene.Scene, sites siteList, now *moment) {
 	if g.Standing == scene.Ended {
 		return
 	}
-	ageMs := int32(goneKeptMs)
+	ageMs, newest := int32(goneKeptMs), (*scene.Source)(nil)
 	for source := range s.Voices(g) {
-		ageMs = min(ageMs, source.AgeMs)
+		if source.AgeMs < ageMs {
+			ageMs, newest = source.AgeMs, source
+		}
 	}
 	if timeMs := now.TimeMs - int64(ageMs); timeMs > f.timeMs {
 		point := g.Point
 		point.Advance(-float64(ageMs)/1000, g.Scale)
 		lat, lon := now.place(&point)
 		*f = fix{timeMs, lat, lon, g.Ve, g.Vn, (g.Cov[gaussian.EE] + g.Cov[gaussian.NN]) / 2, (g.Cov[gaussian.UU] + g.Cov[gaussian.VV]) / 2}
+		if newest != nil && ageMs > secondMs {
+			f.setBack(sites.strandOf(newest).report, secondMs/float64(ageMs))
+		}
 	}
+}
+
+// setBack takes out the doubt that has grown since a late report, but for some share of its age. It grows with the square of that.
+func (f *fix) setBack(report *Reading, share float64) {
+	then := func(grown, stated float64) float64 { return min(grown, stated+float64((grown-stated)*share*share)) }
+	f.varianceM2 = then(f.varianceM2, float64((report.Cov[gaussian.EE]+report.Cov[gaussian.NN])/2))
+	f.speedVariance = then(f.speedVariance, float64((report.Cov[gaussian.UU]+report.Cov[gaussian.VV])/2))
 }
 
 // gone is a vessel as it was when it was cut off, or lost its last strand.

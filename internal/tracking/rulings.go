@@ -1,7 +1,6 @@
 package tracking
 
 import (
-	"iter"
 	"slices"
 
 	"coastpic/api"
@@ -9,28 +8,67 @@ import (
 	"coastpic/internal/tracking/scene"
 )
 
-// sourcesOf yields the sources of one part of a ruling.
-func (r *Ruling) sourcesOf(part int, s *scene.Scene, sites siteList, now *moment) iter.Seq[*scene.Source] {
-	return func(yield func(*scene.Source) bool) {
-		for i, report := range r.Parts[part] {
-			number := now.siteNumber(report.Site)
-			if number == none {
-				continue
-			}
-			sequel := Sequel{NewestMs: report.TimeMs}
-			if i < len(r.Sequels[part]) {
-				sequel = r.Sequels[part][i]
-			}
-			if k, found := sites[number].ruled(report, sequel); found && !yield(&s.Sources[s.Sites[number].Sources[k]]) {
-				return
-			}
+// ruledSources returns the sources of one part of a ruling.
+func (r *Ruling) ruledSources(part int, s *scene.Scene, sites siteList, now *moment) []*scene.Source {
+	sources := r.sourcesWith(part, now.Merges.Side(r.Act, part, r.IDs[part]).Ruled, s, sites, now)
+	for i, report := range r.Parts[part] {
+		number := now.siteNumber(report.Site)
+		if number == none {
+			continue
+		}
+		if k, found := sites[number].ruled(report, r.sequel(part, i)); found {
+			sources = withSource(sources, s, number, k)
 		}
 	}
+	return sources
+}
+
+// sourcesWith returns the sources that have had some of a part's later reports, but for those whose labels prove to be another vessel's.
+func (r *Ruling) sourcesWith(part int, reports []api.ReportID, s *scene.Scene, sites siteList, now *moment) (sources []*scene.Source) {
+	for _, report := range reports {
+		number := now.siteNumber(report.Site)
+		if number == none {
+			continue
+		}
+		k, found := sites[number].holder(KeyOf(report.Label), report.TimeMs)
+		if i := slices.IndexFunc(r.Parts[part], report.SameLabel); found && i != none {
+			// A label that the sector first sees long after the act also looks reused.
+			sequel := r.sequel(part, i)
+			found = !sequel.Reused || sites[number].strands[k].sinceMs > sequel.NewestMs
+		}
+		if found {
+			sources = withSource(sources, s, number, k)
+		}
+	}
+	return sources
+}
+
+func withSource(sources []*scene.Source, s *scene.Scene, site, strand int) []*scene.Source {
+	if source := &s.Sources[s.Sites[site].Sources[strand]]; !slices.Contains(sources, source) {
+		return append(sources, source)
+	}
+	return sources
+}
+
+func (r *Ruling) sequel(part, i int) Sequel {
+	if i < len(r.Sequels[part]) {
+		return r.Sequels[part][i]
+	}
+	return Sequel{NewestMs: r.Parts[part][i].TimeMs}
+}
+
+// sourcesOf returns those too that a merge's vessel has got since, once it is undone.
+func (r *Ruling) sourcesOf(part int, s *scene.Scene, sites siteList, now *moment) []*scene.Source {
+	sources := r.ruledSources(part, s, sites, now)
+	if r.Undone {
+		return append(sources, r.sourcesWith(part, now.Merges.Side(r.Act, part, r.IDs[part]).Later, s, sites, now)...)
+	}
+	return sources
 }
 
 // groupsOf counts the sources of one part of a ruling by their groups.
 func (r *Ruling) groupsOf(part int, s *scene.Scene, sites siteList, now *moment) (votes tally) {
-	for source := range r.sourcesOf(part, s, sites, now) {
+	for _, source := range r.sourcesOf(part, s, sites, now) {
 		votes.add(source.Group)
 	}
 	return votes
@@ -78,7 +116,7 @@ func markSplits(s *scene.Scene, sites siteList, now *moment) {
 		var parts [2][]*scene.Source
 		var taken scene.Sides
 		for part := range parts {
-			for source := range ruling.sourcesOf(part, s, sites, now) {
+			for _, source := range ruling.sourcesOf(part, s, sites, now) {
 				parts[part], taken = append(parts[part], source), taken|source.Side
 			}
 		}

@@ -23,6 +23,7 @@ type Step struct {
 	final  *Memory // that its batches follow
 	now    *moment
 	shown  []listing // in order of id
+	merges Merges
 	// scans are the moment's batches, by site.
 	scans func() []openScans
 	// holders and departures are by site.

@@ -1,4 +1,4 @@
-# K-15 Some ids end, and no `was` lists them (partly open)
+# K-15 Some ids end, and no `was` lists them
 
 **Found by** fault runs: three in the upgrade from c3c00e42, and one of revision 0 as an outage ended. We did not run that upgrade again.
 
@@ -10,5 +10,6 @@
 
 **Test.** `TestAnIDThatAFinalShowedWithoutATitleIsListedInWas`, and every seed of `TestABorderChangesNoVesselLinkNoteOrAlert`.
 
-**Left.** Ids that only live steps showed: 42 in those straits. Notices come from finals, which must not depend on live steps. To tell of every untitled id near the border instead would push real ones out of the three places in `was`.
-`TestAnIDThatOnlyLiveStepsShowedAtABorderIsListedInWas` is marked.
+**Ids that only live steps showed** were 42 in those straits. Finals must not depend on live steps, but the watch follows them all. It now notes the ids that it has shown near a border, and notices tell the neighbour for a minute (`alerts/shown_ids.go`).
+That one adds them to `was` as it draws a live picture, so they take none of the tracker's three places. In 60 straits, 14 ids still left the picture unlisted. The three that we traced were back on the same vessel within 11 s.
+It costs a list in notices. `TestAnIDThatOnlyLiveStepsShowedAtABorderIsListedInWas` shows it.

@@ -1,12 +1,12 @@
 # W-330 An undo beyond a border does not list the vessel that has gone
 
-**Found by** an independent test of W-107's fix. **Open.**
+**Found by** an independent test of W-107's fix.
 
 **How it showed.** A merged pair crosses, the vessel whose id the track lacks vanishes, and the merge is undone. It is not listed as lost, and its partner keeps its note.
 If the other vanishes, and is dark, that can be listed twice.
 
-**Cause, by reading.** `leaveHost` needs the id to lead to a vessel of its own sector. The new sector never learned of the link, and in the old one the host is foreign.
+**Cause.** The new sector knew the merge only by its act. It had no last report of a vessel that went beyond its reach, and no title for the hidden id. And the neighbour's word on former ids and notes, from before the undo, joined the two again.
 
-**Tried.** Only W-332's fix, which does not reach it. The sector that shows the partner would have to list the vessel from the act alone, and move its note.
+**Fix.** [Both vessels travel with the track](../merges-that-travel.md), which has the cost.
 
-**Test.** `TestAVesselThatLeftAMergeBeyondABorderIsLostOnceThatIsUndone`, marked.
+**Tests.** `TestAVesselThatLeftAMergeBeyondABorderIsLostOnceThatIsUndone`, `TestEachBoatOfAnUndoneMergeIsShownOrLostWithItsOwnNote`.

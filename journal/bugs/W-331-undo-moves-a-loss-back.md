@@ -10,5 +10,4 @@
 
 **Test.** `TestUndoingAMergeLeavesTheLossOfAShipThatHadSailedOnAlone`. On a running node the place stays within 3 m, and the alert comes.
 
-**Still open.** A vessel that is renumbered with no gap stays in the merged track. If it then goes, it is listed where its old labels ended: `TestAShipThatIsRenumberedWhileMergedIsLostWhereItSank`.
-The fix left that at 4 of 4, since nothing keeps its own later reports. The ruling would have to follow the new labels.
+**Renumbered with no gap,** a vessel stayed in the merged track, and was still listed where its old labels ended. [The finals now follow the vessel itself](../merges-that-travel.md): `TestAShipThatIsRenumberedWhileMergedIsLostWhereItSank`.

@@ -212,26 +212,12 @@ func (d *Desk) getLost(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		return
 	}
-	all := lastLosses(joined(s, func(f findings) []api.LostVessel { return f.Lost }))
+	all := alerts.LastLosses(joined(s, func(f findings) []api.LostVessel { return f.Lost }))
 	slices.SortStableFunc(all, func(a, b api.LostVessel) int { return cmp.Compare(b.LostMs, a.LostMs) })
 	answerPoll(w, r, struct {
 		Vessels []api.LostVessel `json:"vessels"`
 		gaps
 	}{limited(q, all), s.gaps})
-}
-
-// lastLosses keeps the last sight of each id. Two sectors have lost a vessel if both showed it when it vanished,
-// and both halves of a divided sector have the past of the whole.
-func lastLosses(all []api.LostVessel) []api.LostVessel {
-	kept, places := all[:0], map[string]int{}
-	for _, l := range all {
-		if at, listed := places[l.ID]; !listed {
-			places[l.ID], kept = len(kept), append(kept, l)
-		} else if l.SeenMs > kept[at].SeenMs {
-			kept[at] = l
-		}
-	}
-	return kept
 }
 
 func (d *Desk) getTrack(w http.ResponseWriter, r *http.Request) {

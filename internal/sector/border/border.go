@@ -74,6 +74,10 @@ type Claim struct {
 	Labels []tracking.Label `json:"labels"`
 	// Was is the former ids that the watch knows for it.
 	Was []string `json:"was,omitempty"`
+	// Merges are those that its vessel is a side of.
+	Merges []tracking.Merge `json:"merges,omitempty"`
+	// Kept means that the watch has the id too, and so answers for its former ones.
+	Kept bool `json:"kept,omitempty"`
 	// Reacquired means that it is being given away with that flag, and has no broadcast to settle it.
 	Reacquired bool `json:"reacquired,omitempty"`
 	// Adrift means that it has an open alert for having lost command, which the neighbour may not have seen happen.
@@ -113,6 +117,12 @@ type Notice struct {
 	Lost []Lost `json:"lost,omitempty"`
 	// Found are the sender's tracks of vessels that any sector had lost.
 	Found []tracking.Renaming `json:"found,omitempty"`
+	// Kept are those of the last minutes that the sender's watch has too. Only they end a neighbour's loss.
+	Kept []identity.Finding `json:"kept,omitempty"`
+	// Matches are other sectors' tracks that the sender's watch takes for vessels which it had lost.
+	Matches []identity.Finding `json:"matches,omitempty"`
+	// Shown are other sectors' tracks, with the ids that the sender's live pictures have had for them.
+	Shown []identity.Finding `json:"shown,omitempty"`
 	// Leaps are of the broadcasts that the sender has lately heard.
 	Leaps []tracking.Distrust `json:"leaps,omitempty"`
 	// NotedShips are for every sector, and come with only some notices.
@@ -134,7 +144,7 @@ type Reminder struct {
 
 // Empty reports whether the notice has nothing to tell.
 func (n *Notice) Empty() bool {
-	return !n.ChangesFinals() && len(n.NotedShips)+len(n.Ships)+len(n.MMSIs)+len(n.Reminders)+len(n.Acknowledged) == 0 && n.LackedMs == 0 && n.MissedMs == 0
+	return !n.ChangesFinals() && len(n.Kept)+len(n.Matches)+len(n.Shown)+len(n.NotedShips)+len(n.Ships)+len(n.MMSIs)+len(n.Reminders)+len(n.Acknowledged) == 0 && n.LackedMs == 0 && n.MissedMs == 0
 }
 
 // ChangesFinals reports whether the notice has anything that can change a track for good.
@@ -183,10 +193,14 @@ func (s *Side) has(region int) bool { return s.layout.Regions[region].Sector == 
 type Register struct {
 	TimeMs int64            `json:"time_ms,omitempty"` // of the final
 	Titles map[string]Entry `json:"titles"`
+	// Merges are the final's. A sector without borders keeps them too.
+	Merges tracking.Merges `json:"-"`
 	// Sought are the vessels that neighbours have lost.
 	Sought []Lost `json:"-"`
 	// Heirs are the sector's tracks that it has lately taken for some of those.
 	Heirs []identity.Finding `json:"-"`
+	// Returns are what its notices have lately told of as Found.
+	Returns []identity.Finding `json:"-"`
 	// Names are for the next steps of both memories to take over.
 	Names []tracking.Name `json:"-"`
 	// Renamings are for them to list.
@@ -205,6 +219,8 @@ type Register struct {
 	Namesakes map[uint32]int64 `json:"-"`
 	// Lapsed has the new ids of the final's own tracks whose titles have just lapsed.
 	Lapsed map[string]string `json:"-"`
+
+	shownAbroad map[string][]string // see Listing
 }
 
 // Entry is a title, with the last seconds in which its holder spoke for it, and in which anybody saw its vessel.
@@ -249,6 +265,11 @@ func (s *Side) LosesSightOf(track *api.Track) bool {
 func (r Register) WasShared(side *Side, id string) bool {
 	entry, titled := r.Titles[id]
 	return entry.Known || titled && side.wasWholeAt(entry.SinceMs)
+}
+
+// WasEstablished reports whether an id WasShared, and has lasted longer than a false echo does.
+func (r Register) WasEstablished(side *Side, id string) bool {
+	return r.WasShared(side, id) && r.Titles[id].SeenMs-r.Titles[id].SinceMs >= establishedMs
 }
 
 // Precedes reports whether a sector comes before the owner of a track that it does not own. Sectors go by their first regions,

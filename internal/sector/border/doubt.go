@@ -72,6 +72,11 @@ func (r Register) Shows(side *Side, doubt Doubt, timeMs int64, track *api.Track)
 	if r.HasNamesake(side, timeMs, track) {
 		track.Flags |= api.MMSIConflict
 	}
+	for _, id := range r.shownAbroad[track.ID] {
+		if !slices.Contains(track.Was, id) {
+			track.Was = append(slices.Clip(track.Was), id)
+		}
+	}
 	entry, titled := r.Titles[track.ID]
 	switch next := r.Lapsed[track.ID]; {
 	case next != "" && timeMs == r.TimeMs:
@@ -88,6 +93,17 @@ func (r Register) Shows(side *Side, doubt Doubt, timeMs int64, track *api.Track)
 	}
 	track.Flags |= api.Border
 	return true
+}
+
+// ShownNearABorder returns the id under which a sector shows a track that a neighbour may have too, or "".
+func (r Register) ShownNearABorder(side *Side, doubt Doubt, timeMs int64, track *api.Track) string {
+	if len(side.layout.Sectors) == 1 || !side.Shares(&track.State) {
+		return ""
+	}
+	if shown := *track; r.Shows(side, doubt, timeMs, &shown) {
+		return shown.ID
+	}
+	return ""
 }
 
 // Shown returns those of a second's tracks that a sector shows, in order of id. It does not change the list.

@@ -77,7 +77,7 @@ func (v *review) lapse(track *api.Track, entry Entry) {
 	mailLacks, claim := v.doubt.covers(track), v.claims[track.ID]
 	onAnother := claim != nil && !claim.isAt(track) && labelsIn(claim.Labels, track) == 0
 	unclaimed := onAnother || v.isUnclaimed(v.Side, entry, mailLacks)
-	if !unclaimed || !v.Holds(track.Lat, track.Lon) && (mailLacks || !v.straddles(track)) {
+	if !unclaimed || isHidden(track) || !v.Holds(track.Lat, track.Lon) && (mailLacks || !v.straddles(track)) {
 		return
 	}
 	if v.Lapsed == nil {

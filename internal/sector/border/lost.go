@@ -54,7 +54,7 @@ func (l *Lost) soughtForMs() int64 {
 func (v *review) lastSight(track *api.Track, entry Entry) *Lost {
 	followed := entry.Known && (!v.has(entry.After) || v.timeMs-entry.FollowedMs <= lapsesAfterMs)
 	young := v.timeMs-entry.SinceMs < establishedMs && !v.wasWholeAt(entry.SinceMs)
-	if followed || young || v.remote.Contains(track.Lat, track.Lon) {
+	if followed || young || isHidden(track) || v.remote.Contains(track.Lat, track.Lon) {
 		return nil
 	}
 	labels := labelsOf(track)
@@ -121,9 +121,32 @@ func (v *review) tellOfReturn(track *api.Track, entry Entry) {
 	for _, was := range track.Was {
 		if former := v.Titles[was]; former.SeenMs < v.timeMs-1000 && !v.IsSpent(was) && v.WasShared(v.Side, was) && !inUse(was, v.tracks) {
 			former.FoundMs = v.timeMs
-			v.Titles[was], v.found = former, append(v.found, tracking.Renaming{ID: track.ID, Was: was})
+			v.Titles[was] = former
+			v.tellOfHeir(tracking.Renaming{ID: track.ID, Was: was})
 		}
 	}
+}
+
+// keepReturns keeps each for as long as live steps can be ahead of the finals, and so take to learn of it.
+func (v *review) keepReturns(before []identity.Finding) {
+	isNew := map[string]bool{}
+	for _, found := range v.found {
+		v.Returns, isNew[found.Was] = append(v.Returns, identity.Finding{ID: found.ID, Was: []string{found.Was}, TimeMs: v.timeMs}), true
+	}
+	for _, found := range before {
+		if v.timeMs-found.TimeMs <= alerts.LongestShadowMs && !isNew[found.Was[0]] {
+			v.Returns = append(v.Returns, found)
+		}
+	}
+}
+
+func (v *review) returnsToTell() (returns []identity.Finding) {
+	for _, found := range v.Returns {
+		if v.timeMs-found.TimeMs <= establishedMs || v.timeMs%nearToldEveryMs == 0 {
+			returns = append(returns, found)
+		}
+	}
+	return returns
 }
 
 // IsSpent reports whether a lost id's vessel has turned up under another. Its labels may then be any vessel's.
@@ -202,11 +225,16 @@ func (v *review) find(lost *Lost, tracks []newcomer) []tracking.Renaming {
 	}
 	heirs := v.heirsOf(lost, tracks)
 	if len(heirs) == 1 && (!heirs[0].Maybe || heirs[0].Odds != 0) {
-		lost.Heir, v.found = heirs[0].ID, append(v.found, heirs[0])
-		v.Heirs = slices.DeleteFunc(v.Heirs, func(f identity.Finding) bool { return f.ID == lost.Heir && f.Was[0] == lost.ID })
-		v.Heirs = append(v.Heirs, identity.Finding{ID: lost.Heir, Was: []string{lost.ID}, TimeMs: v.timeMs})
+		lost.Heir = heirs[0].ID
+		v.tellOfHeir(heirs[0])
 	}
 	return heirs
+}
+
+// tellOfHeir tells the neighbours, and the sector's own watch.
+func (v *review) tellOfHeir(heir tracking.Renaming) {
+	v.Heirs = slices.DeleteFunc(v.Heirs, func(f identity.Finding) bool { return f.ID == heir.ID && f.Was[0] == heir.Was })
+	v.found, v.Heirs = append(v.found, heir), append(v.Heirs, identity.Finding{ID: heir.ID, Was: []string{heir.Was}, TimeMs: v.timeMs})
 }
 
 // keepHeirs keeps each for as long as the watch could still know its vessel again, unless the two prove to be different vessels.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/identity"
 	"coastpic/internal/tracking"
 )
 
@@ -20,6 +21,15 @@ func (v *review) renamingsToTell(tracks []api.Track) (renamings []tracking.Renam
 		}
 	}
 	return renamings
+}
+
+// Listing returns the register for a live step, whose tracks also list the ids that neighbours' live pictures have had for them.
+func (r Register) Listing(shown []identity.Finding) Register {
+	r.shownAbroad = make(map[string][]string, len(shown))
+	for _, track := range shown {
+		r.shownAbroad[track.ID] = track.Was
+	}
+	return r
 }
 
 // noteUntitled keeps each id that the sector shows without a claim, for as long as a track can list it.
@@ -54,7 +64,10 @@ func (v *review) takeRenamings(renamings []tracking.Renaming, tracks []api.Track
 	}
 	for _, r := range renamings {
 		track := byID[r.ID]
-		if track != nil && byID[r.Was] == nil && v.Owns(v.Side, v.timeMs, track) && !slices.Contains(track.Was, r.Was) && (!r.Maybe || !slices.Contains(track.MaybeWas, r.Was)) {
+		if track == nil || v.areParted(r.ID, r.Was) {
+			continue
+		}
+		if byID[r.Was] == nil && v.Owns(v.Side, v.timeMs, track) && !slices.Contains(track.Was, r.Was) && (!r.Maybe || !slices.Contains(track.MaybeWas, r.Was)) {
 			v.Renamings = append(v.Renamings, r)
 		}
 	}

@@ -22,7 +22,7 @@ type review struct {
 // Review returns the register after a final, which has all of a sector's tracks, its neighbours' too. It first takes in
 // the notices that are due. It also returns the sector's own notice, which is yet to be signed.
 func (r Register) Review(side *Side, doubt Doubt, timeMs int64, tracks []api.Track, notices []Notice) (Register, Notice) {
-	v := review{Register: Register{TimeMs: timeMs, Titles: make(map[string]Entry, len(r.Titles))}, Side: side, timeMs: timeMs, doubt: doubt, tracks: tracks, claims: map[string]*Claim{}}
+	v := review{Register: Register{TimeMs: timeMs, Merges: r.Merges, Titles: make(map[string]Entry, len(r.Titles))}, Side: side, timeMs: timeMs, doubt: doubt, tracks: tracks, claims: map[string]*Claim{}}
 	maps.Copy(v.Titles, r.Titles)
 	maps.DeleteFunc(v.Titles, func(_ string, e Entry) bool {
 		if side.has(e.After) && !e.Known && (e.Last == nil || timeMs-e.SeenMs > e.Last.soughtForMs()) {
@@ -64,6 +64,7 @@ func (r Register) Review(side *Side, doubt Doubt, timeMs int64, tracks []api.Tra
 			claims = append(claims, claim)
 		}
 	}
+	claims = v.enterMerges(claims)
 	v.noteClaimed(r.Pledges, claims, heard)
 	for _, notice := range notices {
 		renamings = append(renamings, v.rivals(notice, tracks)...)
@@ -75,8 +76,10 @@ func (r Register) Review(side *Side, doubt Doubt, timeMs int64, tracks []api.Tra
 	v.noteUntitled(r.Untitled)
 	v.keepHeirs(r.Heirs)
 	v.takeRenamings(append(renamings, v.seek(r.Sought, notices, tracks)...), tracks)
+	v.keepReturns(r.Returns)
 	return v.Register, Notice{
-		TimeMs: timeMs, Claims: claims, Followed: followed, Renamings: v.renamingsToTell(tracks), Lost: v.lostToTell(), Found: v.found, Ships: v.shipsToList(),
+		TimeMs: timeMs, Claims: claims, Followed: followed, Renamings: v.renamingsToTell(tracks), Lost: v.lostToTell(),
+		Found: v.found, Kept: v.returnsToTell(), Ships: v.shipsToList(),
 	}
 }
 
@@ -155,7 +158,7 @@ func (v *review) yields(track *api.Track, claim *Claim) bool {
 	own, titled := v.Titles[track.ID]
 	spokenFor := v.has(own.regionAt(v.timeMs)) || v.has(own.After) || own.HeardMs == v.timeMs
 	switch {
-	case track.ID == claim.ID, v.isOutOfSight(claim.Title, v.timeMs, track.Lat, track.Lon):
+	case track.ID == claim.ID, v.areParted(track.ID, claim.ID), v.isOutOfSight(claim.Title, v.timeMs, track.Lat, track.Lon):
 		return false
 	case !titled, !spokenFor:
 		return true

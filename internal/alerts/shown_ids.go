@@ -1,0 +1,53 @@
+package alerts
+
+import (
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/identity"
+)
+
+// Live pictures can show a vessel near a border under an id that no final has, and so no claim. The watch follows every live step,
+// so it tells the neighbour of those ids, for the `was` of that one's live pictures.
+
+// shownID is an id that the sector's live pictures have shown a vessel under, until some time.
+type shownID struct {
+	ID      string
+	UntilMs int64
+}
+
+func (f *fleet) noteShownIDs(shownAs func(*api.Track) string) {
+	const listedMs, most = 60_000, 3
+	for i := 0; i < len(f.tracks) && shownAs != nil; i++ {
+		v := &f.vessels[i]
+		if id := shownAs(&f.tracks[i]); id != v.ShownAs {
+			v.ShownAs, v.WasShown = id, v.shownIDsUntil(f.timeMs)
+		}
+		for len(v.WasShown) > most || len(v.WasShown) > 0 && f.timeMs-v.WasShown[0].UntilMs > listedMs {
+			v.WasShown = append([]shownID(nil), v.WasShown[1:]...) // nil if empty, as it is after a snapshot
+		}
+	}
+}
+
+func (v *vessel) shownIDsUntil(timeMs int64) []shownID {
+	if v.ShownAs == "" {
+		return v.WasShown
+	}
+	return append(slices.Clip(v.WasShown), shownID{v.ShownAs, timeMs})
+}
+
+// ShownAbroad returns the neighbours' tracks, each with the other ids that the sector has lately shown its vessel under.
+func (m *Memory) ShownAbroad() (tracks []identity.Finding) {
+	for i := range m.Vessels {
+		v, was := &m.Vessels[i], []string(nil)
+		for _, former := range v.WasShown {
+			if _, inUse := placeOf(m.Vessels, former.ID); v.Foreign && !v.Private && !inUse && former.ID != v.ShownAs {
+				was = append(was, former.ID)
+			}
+		}
+		if was != nil {
+			tracks = append(tracks, identity.Finding{ID: v.ID, Was: was, TimeMs: m.TimeMs})
+		}
+	}
+	return tracks
+}
