@@ -16,6 +16,7 @@ type Beat struct {
 	Current bool     `json:",omitempty"`
 	Next    uint64   `json:",omitempty"` // the sequence after its last record
 	Saved   uint64   `json:",omitempty"` // from the leader of a Short roster
+	Old     bool     `json:",omitempty"` // its Trust is
 	// Leaving is sent in place of ID by a replica that asks to be removed. So a leader of any version takes it for lost.
 	Leaving uint64 `json:",omitempty"`
 
@@ -47,7 +48,7 @@ func (g *Group) Beat() Beat {
 	g.count++
 	b := Beat{
 		Life: g.life, Count: g.count, Roster: g.state.Roster, ID: g.state.ID, Term: g.state.Term, Last: g.state.Last,
-		Leads: g.leading != nil, Current: g.current, Next: g.state.next(),
+		Leads: g.leading != nil, Current: g.current, Next: g.state.next(), Old: g.state.Trust == Old,
 	}
 	if g.leaving {
 		b.ID, b.Leaving = 0, g.state.ID

@@ -109,8 +109,8 @@ func (g *Group) findFloor(roster *Roster, answers map[string]Beat) {
 			floor = b.Last
 		}
 	}
-	if g.state.Trust == Old && (len(answers) == 0 || remembered > max(floor.Index, g.state.Last.Index)) {
-		return // nobody can make good what it has lost, so it waits for an administrator
+	if g.state.Trust == Old && (len(answers) == 0 || remembered > max(floor.Index, g.state.Last.Index) || g.mostForgot(roster, answers)) {
+		return // it may be that nobody can make good what it has lost, so it waits for an administrator
 	}
 	if !g.floored && g.keeps(abstainInTerm) {
 		g.state.Term, g.state.Vote = term, g.state.ID // it may have voted in this term, and in none after
@@ -119,6 +119,16 @@ func (g *Group) findFloor(roster *Roster, answers map[string]Beat) {
 	if !g.floored || floor.compare(g.floor) < 0 {
 		g.floored, g.floor = true, floor
 	}
+}
+
+// mostForgot reports whether this Old replica, and the voters that are known to have lost writes too, could have saved a record by themselves.
+func (g *Group) mostForgot(roster *Roster, answers map[string]Beat) bool {
+	forgot := 0
+	for _, node := range roster.Voters() {
+		b, answered := answers[node]
+		forgot += count(node == g.config.Node || answered && (b.Old || !roster.hasVoter(node, b.ID)))
+	}
+	return roster.Founded() && forgot >= roster.Majority()
 }
 
 // catchUp makes a replica current once it is a sound voter, and has all that was committed before it started.
@@ -159,7 +169,7 @@ func (g *Group) WhyNotCurrent() error {
 	case !roster.Founded() && silent != "" && g.raft == nil:
 		return fmt.Errorf("it cannot begin without %v", silent)
 	case g.state.Trust == Old && !g.floored && silent == "":
-		return errors.New("its disk has lost writes, and no other replica has them: `coastpic admit` goes on without them")
+		return errors.New("its disk has lost writes, and no other replica has them for sure: `coastpic admit` goes on with what is left")
 	case g.state.Trust == Old && g.floored:
 		return errors.New("its disk is older than it should be, or damaged: it has no vote until it has caught up")
 	case g.state.Trust == Old:

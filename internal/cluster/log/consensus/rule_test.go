@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"maps"
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -76,7 +77,15 @@ func TestAnOldDiskCatchesUpWithOrWithoutALeader(t *testing.T) {
 		w.node("b").images = w.node("b").images[1:] // the first is empty
 		w.spoil("empty", w.node("a"))
 		w.spoil("restore", w.node("b"))
+		saved := maps.Clone(w.records)
+		w.play(". . . .")
+		w.node("c").do(func(g *Group) { g.Admit(firstSequence) }) // nothing shows that c has them all
 		w.recover()
+		for sequence, id := range saved {
+			if w.records[sequence] != id {
+				t.Fatalf("with seed %d, record %d is lost", seed, sequence)
+			}
+		}
 	}
 }
 
@@ -104,6 +113,24 @@ func TestTwoBadDisksDoNotGoOnWithoutRecordsThatAreKnownToBeLost(t *testing.T) {
 	before := len(w.leaders)
 	if w.play("heal . . ."); len(w.leaders) > before {
 		t.Error("a leader was elected")
+	}
+}
+
+func TestMostDisksKnownToBeBadDoNotGoOnWithoutRecordsThatNobodyRemembers(t *testing.T) {
+	for _, first := range []string{"empty", "shorten"} {
+		for seed := range uint64(20) {
+			w := newWorld(seed, 3, 0)
+			w.play(ledByA + "image:a image:b cut:c .") // c hears of no record
+			for _, name := range []string{"a", "b"} {
+				w.node(name).images = w.node(name).images[1:]
+			}
+			w.spoil(first, w.node("a"))
+			w.spoil("shorten", w.node("b"))
+			before := len(w.leaders)
+			if w.play("heal . . ."); len(w.leaders) > before {
+				t.Errorf("after %s, with seed %d, a leader was elected", first, seed)
+			}
+		}
 	}
 }
 
