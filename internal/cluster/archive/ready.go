@@ -9,11 +9,10 @@ import (
 	"time"
 )
 
-// A node's history of a sector is whole when its disk has all that is listed, but for what no node has. A month takes days to copy.
-// So a node is ready before that, once it has the last minutes and a majority of the replicas are whole without it.
-// Disks that are replaced one by one, each when the last is ready, therefore never take the last copy of anything.
+// A node's history of a sector is whole when its disk has all that is listed, but for what no node has. Only then is it ready.
+// A month takes days to copy. So a move ends sooner, once the new node has the last minutes and a majority of the replicas are whole without it.
 
-// wholeWithin is how long a node waits to be whole in any case. A short history then has every copy before the next disk is touched.
+// wholeWithin is how long a move waits for the whole in any case. A short history then has every copy before the next move.
 const wholeWithin = 15 * time.Second
 
 var errNotHeld = errors.New("its replica of the log is not current")
@@ -26,16 +25,17 @@ type copies struct {
 
 // holding is what a node tells its peers of its history. Each text says why not, or is empty.
 type holding struct {
-	NotWhole, NotReady string
-	FromMs             int64 // the catalogue's
-	HasRoom            bool  // to write history
+	NotWhole string
+	NotReady string // for a move to end
+	FromMs   int64  // the catalogue's
+	HasRoom  bool   // to write history
 }
 
 func (a *Archive) holding() (h holding) {
 	if err := a.whole(); err != nil {
 		h.NotWhole = err.Error()
 	}
-	if err := a.ready(); err != nil {
+	if err := a.movedIn(); err != nil {
 		h.NotReady = err.Error()
 	}
 	h.FromMs, h.HasRoom = a.lastRead().FromMs, a.checkRoom() == nil
@@ -45,14 +45,14 @@ func (a *Archive) holding() (h holding) {
 // Ready returns nil if another disk may be replaced, for every sector whose log this node holds.
 func (h *History) Ready() error {
 	for _, a := range h.archives() {
-		if err := a.ready(); err != nil && !errors.Is(err, errNotHeld) {
+		if err := a.whole(); err != nil && !errors.Is(err, errNotHeld) {
 			return fmt.Errorf("it serves, but %w: replace no other disk until that has passed", err)
 		}
 	}
 	return nil
 }
 
-func (a *Archive) ready() error {
+func (a *Archive) movedIn() error {
 	if a.copies.covered.Load() {
 		return nil
 	}

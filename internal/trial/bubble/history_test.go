@@ -16,7 +16,7 @@ import (
 	"coastpic/internal/trial/bubble"
 )
 
-func TestAnEmptiedNodeIsReadyBeforeOldHistoryHasFollowedButASecondIsNot(t *testing.T) {
+func TestEmptiedNodesServeButAreNotReadyUntilOldHistoryHasFollowed(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		const stretches = 500
@@ -43,7 +43,7 @@ func TestAnEmptiedNodeIsReadyBeforeOldHistoryHasFollowedButASecondIsNot(t *testi
 			return kept.Sectors[0], launch.Ready(t.Context(), c.Nodes[n].URL)
 		}
 
-		if s, err := emptyFor(2, 30*time.Second); err != nil || s.Copies != 2 || s.RecentCopies != 3 || s.Stretches < stretches {
+		if s, err := emptyFor(2, 30*time.Second); err == nil || s.Copies != 2 || s.RecentCopies != 3 || s.Stretches < stretches {
 			t.Fatalf("after 30 s the history is %+v, and the node says: %v", s, err)
 		}
 		if got, _ := get[trail](c, 2, fmt.Sprintf("/v1/trail?mmsi=%d&from_ms=%d", archivetest.VisitorMMSI, fromMs)); len(got.Points) != 1 {
