@@ -3,6 +3,7 @@ package log
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"path/filepath"
 	"slices"
 	"time"
@@ -130,7 +131,13 @@ func ConfirmTime(dir string) error {
 }
 
 // Witness takes the time in a site's scan as evidence of the present. After an error the scan must be sent again.
-func (l *Log) Witness(site string, timeMs int64) error { return l.clock.Witness(site, timeMs) }
+// A call for help is never held up because it may be late.
+func (l *Log) Witness(site string, timeMs int64, isCall bool) error {
+	if err := l.clock.Witness(site, timeMs); !isCall || !errors.Is(err, clock.ErrMayBeLate) {
+		return err
+	}
+	return nil
+}
 
 // DoubtMs is how far NowMs may be behind, since the wall clocks have leapt. It is 0 unless they have.
 func (l *Log) DoubtMs() int64 { return l.clock.Doubt().Milliseconds() }

@@ -7,6 +7,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/disk"
+	"coastpic/internal/cluster/launch"
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/known"
 	"coastpic/internal/trial/bubble"
@@ -72,7 +73,6 @@ func TestAWrongTimeThatTheSitesSharedMakesNoLaterReportLate(t *testing.T) {
 
 func TestAfterAStandstillNoLateReportIsAccepted(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "K-40")
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, bubble.Plan{Coast: bay})
 		each(c, func(m *virtual.Machine) { m.StepClock(20 * time.Second) }, 0, 1, 2)
@@ -84,13 +84,16 @@ func TestAfterAStandstillNoLateReportIsAccepted(t *testing.T) {
 
 func TestAnEmptiedNodeIsReadyOnlyWithItsHistory(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "K-65")
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, bubble.Plan{Coast: bay, Configure: func(c *node.Config) { c.RepairRate = 1000 }})
 		reportFor(t, c, 1800)
 		c.Machines[2].ReplaceDisk(virtual.NewDisk())
 		c.Machines[2].Start()
-		c.AwaitReady()
+		for began := time.Now(); launch.Ready(t.Context(), c.Nodes[2].URL) != nil; time.Sleep(time.Second) {
+			if time.Since(began) > time.Hour {
+				t.Fatal("it never becomes ready")
+			}
+		}
 		if has, whole := filesIn(filepath.Join(c.DataDir(2), "history")), filesIn(filepath.Join(c.DataDir(0), "history")); has < whole*9/10 {
 			t.Errorf("it is ready with %d files of %d", has, whole)
 		}

@@ -56,7 +56,7 @@ func TestAReportOutlastsAPowerCutOnAllNodesAsItIsAcknowledged(t *testing.T) {
 	})
 }
 
-// The machines stand still for 20 s, so that their wall clocks leap and their monotonic ones do not.
+// The wall clocks leap by 20 s and the monotonic ones do not, as after a standstill.
 func TestAnAcknowledgementSaysWhileTheClockIsInDoubt(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
@@ -72,6 +72,7 @@ func TestAnAcknowledgementSaysWhileTheClockIsInDoubt(t *testing.T) {
 		for _, m := range c.Machines {
 			m.StepClock(leapMs * time.Millisecond)
 		}
+		time.Sleep(2 * time.Second) // a site that still keeps the old time then casts doubt on the leap
 		for range 20 {
 			if ack := post(t, c, time.Now().UnixMilli()); ack.Counts.Accepted != 1 || ack.ClockDoubtMs < leapMs-500 {
 				t.Errorf("a report that may be 20 s late got %+v", ack)

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"errors"
 	"fmt"
 	"time"
 )
@@ -17,6 +18,8 @@ const (
 
 	// A leap must last for settlesIn, as the sites may share the time service too.
 	settlesIn = 5 * time.Second
+	// Every clock also leaps after a standstill. For at least opposedAfter, scans of the old time may be those that waited it out.
+	opposedAfter = time.Second
 	// A scan bears a time out if it is at most lateBy before it, or earlyBy after. It counts for testimonyLasts.
 	lateBy, earlyBy, testimonyLasts = 10 * time.Second, 2 * time.Second, 10 * time.Second
 
@@ -27,12 +30,17 @@ const (
 	quietFor, disputedFor = 20 * time.Second, 10 * time.Minute
 )
 
+// ErrMayBeLate is for a scan that is timely by the cluster's time, and late by that to which every clock has leapt.
+var ErrMayBeLate = errors.New("the nodes' clocks have leapt ahead, and the scan is late if they are right: send it again, and the next scans too")
+
 // leap is a time that a majority of the wall clocks show, and that the clock has not followed.
 type leap struct {
 	from, to          time.Duration // offsets
 	disputed          bool          // by a wall clock
 	since, quietSince time.Duration // by Elapsed
 	sites             map[string]sighting
+	opposed           bool // some site has gone on with the old time
+	favoured          bool // by most sites, just now
 	confirmed         bool
 }
 
@@ -79,6 +87,10 @@ func (c *Clock) Doubt() time.Duration {
 	if c.leap != nil {
 		return max(0, c.leap.to-c.leap.from)
 	}
+	return c.unaskedLeap()
+}
+
+func (c *Clock) unaskedLeap() time.Duration {
 	if own := c.ownOffset(); c.set && own-max(c.compared, c.offset) > Tolerance {
 		return own - c.offset
 	}
@@ -90,12 +102,17 @@ func (c *Clock) Witness(site string, timeMs int64) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l, now := c.leap, c.Elapsed()
+	after := func(offset time.Duration) bool { return timeMs > (now + offset).Milliseconds() }
 	if l == nil {
+		if ahead := c.unaskedLeap(); ahead > longestStep && after(c.offset-lateBy) && !after(c.offset+ahead-lateBy) {
+			return ErrMayBeLate
+		}
 		return nil
 	}
-	after := func(offset time.Duration) bool { return timeMs > (now + offset).Milliseconds() }
 	tooEarly := after(l.to + earlyBy)
 	needsLeap := after(l.from+earlyBy) && !tooEarly
+	lateByLeap := !needsLeap && after(l.from-lateBy) && !after(l.to-lateBy)
+	l.opposed = l.opposed || lateByLeap && now-l.since >= opposedAfter && l.isNew(site, timeMs)
 	switch {
 	case l.back() && !tooEarly && after(l.from-lateBy): // it may only be late, and so fits both times
 	case l.back() && c.set && after(l.from+earlyBy): // it fits neither. After a stop, though, the true time is later than both
@@ -111,7 +128,16 @@ func (c *Clock) Witness(site string, timeMs int64) error {
 	if needsLeap || !c.set {
 		return l.explain()
 	}
+	if lateByLeap && !l.disputed && (l.favoured || !l.opposed) {
+		return ErrMayBeLate
+	}
 	return nil
+}
+
+// isNew reports whether a scan is later than its site's last, or too late to have been made before the leap.
+func (l *leap) isNew(site string, timeMs int64) bool {
+	last, seen := l.sites[site]
+	return seen && timeMs > last.timeMs || timeMs > (l.since+l.from+opposedAfter).Milliseconds()
 }
 
 // sight passes over an old scan that is sent again and again: that is a backlog, and tells nothing of the present.
@@ -172,7 +198,8 @@ func (c *Clock) Weigh(testimonies ...Testimony) {
 	if l.disputed {
 		wait = disputedFor
 	}
-	borneOut := agreeing > objecting && now-l.since >= settlesIn
+	l.favoured = agreeing > objecting
+	borneOut := l.favoured && now-l.since >= settlesIn
 	unopposed := (!c.set || l.back()) && l.to-l.from <= longestOutage && now-l.quietSince >= wait
 	l.confirmed = l.confirmed || borneOut || unopposed
 }

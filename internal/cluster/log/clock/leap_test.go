@@ -120,6 +120,30 @@ func TestSitesOrAnAdministratorBearALeapOut(t *testing.T) {
 	})
 }
 
+func TestAScanThatALeapOfEveryClockMakesLateWaitsUntilSitesGoOnWithTheOldTime(t *testing.T) {
+	const leap = 20 * time.Second
+	for name, c := range map[string]struct {
+		ahead [3]time.Duration
+		sites map[string]time.Duration
+		waits [2]bool // at first, and two seconds later
+	}{
+		"no site has news":         {all(leap), nil, [2]bool{true, true}},
+		"most sites have leapt":    {all(leap), map[string]time.Duration{"a": leap, "b": leap, "c": leap, "slow": 0}, [2]bool{true, true}},
+		"a far site has not":       {all(leap), map[string]time.Duration{"a": -8 * time.Second}, [2]bool{true, false}},
+		"one node's clock has not": {[3]time.Duration{leap, leap, 0}, nil, [2]bool{false, false}},
+	} {
+		withVoters(t, func(v *voters) {
+			beforeMs := time.Now().UnixMilli()
+			v.ahead, v.sites = c.ahead, c.sites
+			for i, lasts := range []time.Duration{400 * time.Millisecond, 2 * time.Second} {
+				if v.run(lasts); (v.clocks[0].Witness("other", beforeMs) != nil) != c.waits[i] {
+					v.t.Errorf("if %s, then at look %d it should wait: %v", name, i, c.waits[i])
+				}
+			}
+		})
+	}
+}
+
 func TestAClusterResumesUnaidedAfterDaysWithoutPower(t *testing.T) {
 	withVoters(t, func(v *voters) {
 		v.powerCut(30 * time.Second)
