@@ -861,7 +861,7 @@ paths:
         - {name: sector, in: path, required: true, schema: {type: string}}
       responses:
         "200":
-          description: A majority has logged it.
+          description: A majority has logged it. If the sector's finals wait for mail at that time, it divides at a later half minute.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Division"}}
         "409": {$ref: "#/components/responses/Problem", description: "An upgrade is under way, or the sector is behind. Nothing has changed."}

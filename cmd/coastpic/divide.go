@@ -14,6 +14,7 @@ func init() {
 		Short: "Divide a running sector in two",
 		Long: "Divide a sector at the next half minute, along the widest gap between its sites that is an edge of its regions.\n" +
 			"Both halves go on with all that it knew. The new one's pictures may pause while its nodes load that. It cannot be undone.\n" +
+			"It is put off to a later half minute if its finals then wait for another sector's mail.\n" +
 			"It is refused while the sector's pictures or history are behind, since the new half could give no verdicts until they caught up.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -50,8 +50,8 @@ func (r *Run) notify(final *sector.Cut) {
 // divideDue forks each sector whose division the clock has reached, before that has any record of the time.
 func (r *Run) divideDue() {
 	for index, whole := range r.sectors {
-		d, agreed := whole.NextDivision()
-		if !agreed || d.AtMs > r.clockMs {
+		d, due := whole.DivisionBy(r.clockMs)
+		if !due {
 			continue
 		}
 		heir := len(r.sectors)

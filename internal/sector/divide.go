@@ -92,8 +92,7 @@ func (l *lineage) canMake(divisions []coast.Division) bool {
 
 func (l *lineage) id() string { return l.layout.Sectors[l.index].ID }
 
-// NextDivision returns the division that the log has agreed on and not yet reached, if there is one.
-// The record that is stamped with its time or later is the first that the two halves do not share.
+// NextDivision returns the division that the log has agreed on and not yet reached, if there is one. It may yet be put off.
 func (l *lineage) NextDivision() (d coast.Division, agreed bool) {
 	if made := len(l.layout.Divisions); made < len(l.agreed) {
 		return l.agreed[made], true
@@ -148,7 +147,7 @@ func (s *Sector) agreeToDivide(act *api.Act) (effectMs int64, err error) {
 	if s.layout.Divided(d) == s.layout {
 		return 0, fmt.Errorf(`sector %s has no heir %.40q: leave "heir" out`, own.ID, act.Heir)
 	}
-	s.agreed = append(slices.Clip(s.agreed), d)
+	s.agreed, s.post.AgreedForMs = append(slices.Clip(s.agreed), d), effectMs
 	return effectMs, nil
 }
 

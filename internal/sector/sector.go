@@ -114,6 +114,7 @@ func (s *Sector) Apply(stampMs int64, record Record) Outcome {
 		}
 		s.now = position{ClockMs: clockMs}
 	}
+	s.putOffDivision()
 	s.endWaitsBy(s.now.ClockMs)
 	outcome := Outcome{Due: s.cutDue(record.CaughtUp)}
 	s.divideBy(s.now.ClockMs)

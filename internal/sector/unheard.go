@@ -77,10 +77,7 @@ func returnByMs(outage Span) int64 {
 
 // settle ends the wait of each final that has all the mail which it can expect.
 func (s *Sector) settle() {
-	for len(s.post.WaitingMs) > 0 {
-		if slices.ContainsFunc(s.post.Neighbours, func(n neighbour) bool { return n.Awaited && !n.covers(s.post.WaitingMs[0]) }) {
-			return
-		}
+	for len(s.post.WaitingMs) > 0 && !s.post.Neighbours.awaitedFor(s.post.WaitingMs[0]) {
 		s.settleOldest()
 	}
 }

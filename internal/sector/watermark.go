@@ -92,6 +92,11 @@ func (all neighbours) find(id string) (place int, found bool) {
 	return slices.BinarySearchFunc(all, id, func(n neighbour, id string) int { return cmp.Compare(n.ID, id) })
 }
 
+// awaitedFor reports whether the final of a second would wait for any of them.
+func (all neighbours) awaitedFor(timeMs int64) bool {
+	return slices.ContainsFunc(all, func(n neighbour) bool { return n.Awaited && !n.covers(timeMs) })
+}
+
 // with returns the list with one more, unless it has that already.
 func (all neighbours) with(n neighbour) neighbours {
 	place, found := all.find(n.ID)

@@ -10,4 +10,4 @@
 
 **Test.** `TestANewHalfStartsSoonAfterAnOutageThatSpansItsDivision`. On real nodes the verdict now takes 2 s, and no scan is refused.
 
-**Cost.** None. Such an outage still misses mail: [S-332](S-332-outage-across-a-division-misses-mail.md).
+**Cost.** None. Such an outage also missed mail: [S-332](S-332-outage-across-a-division-misses-mail.md).

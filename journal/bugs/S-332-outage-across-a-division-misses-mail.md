@@ -1,9 +1,15 @@
-# S-332 An outage of all nodes that spans a division misses mail (open)
+# S-332 An outage of all nodes that spanned a division missed mail
 
-**Found by** the fix of [S-104](S-104-outage-across-a-division.md), and again by an independent test of the core. It was listed with S-230, whose cause proved to be another.
+**Found by** the fix of [S-104](S-104-outage-across-a-division.md), and again by an independent test of the core.
 
-**Cause.** Both halves cut the whole's last finals, after their logs have parted. Those must be the same in both, so they cannot wait for a third sector's mail (`endWaitsBy`).
+**Cause.** Both halves cut the whole's last finals, after their logs have parted. Those must be the same in both, so they could not wait for a third sector's mail.
 
-**Considered, and not built.** To put the division off past the outage needs the directory to agree on a new time while the log runs on. To let one half make those finals needs a handover in place of the fork.
+**Fix.** If those finals lack an awaited neighbour's mail when the time comes, the sector puts the division off to the next half minute (`sector/division_time.go`).
+We had thought that the directory must agree on the new time. But nothing outside the sector's own log learns of a division until it is made.
+The rule reads only logged mail, so `fuse --mail` decides alike. A gap in the stamps would have been simpler, but exports have no ticks.
+A later try lets the mail be 3 s behind, or very slow links could put it off for ever. A division that earlier rules agreed on keeps its time.
 
-**Test.** `TestAnOutageThatSpansADivisionMissesNoMail`, marked.
+**Tests.** `TestAnOutageThatSpansADivisionMissesNoMail`. Sixteen more simulated outages missed none: they began within 2.5 s of a division, and lasted 1 to 35 s, over delays of up to 180 ms.
+S-104's test demanded the division straight after the outage, and so now has a coast of one sector.
+
+**Cost.** A division can come a half minute or more after the `at_ms` of its answer. Snapshots have one more field.

@@ -219,8 +219,8 @@ func (a *Archive) learnForks(ctx context.Context, state *sector.Sector) error {
 // noteFork comes before a sector applies a record from before its own rules. The log may have reached
 // a division while every replica waited for new rules, and then no node knows of it.
 func (a *Archive) noteFork(state *sector.Sector, entry table.Entry) error {
-	d, agreed := state.NextDivision()
-	if lastMs := state.ClockMs(); !agreed || lastMs == 0 || lastMs >= d.AtMs || entry.StampMs < d.AtMs {
+	d, due := state.DivisionBy(entry.StampMs)
+	if lastMs := state.ClockMs(); !due || lastMs == 0 || lastMs >= d.AtMs {
 		return nil
 	}
 	return a.Divide(sector.Fork{Division: d, FirstSequence: entry.Sequence})

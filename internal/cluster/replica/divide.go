@@ -34,8 +34,8 @@ func (f *follower) noteDivision(sequence uint64, stampMs int64) error {
 	if f.state == nil {
 		return nil
 	}
-	d, agreed := f.state.NextDivision()
-	if !agreed || stampMs < d.AtMs {
+	d, due := f.state.DivisionBy(stampMs)
+	if !due {
 		return nil
 	}
 	if err := f.learnForks([]sector.Fork{{Division: d, FirstSequence: sequence}}); err != nil {

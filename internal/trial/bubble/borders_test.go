@@ -42,14 +42,14 @@ func checkNoMailMissed(t *testing.T, c *bubble.Cluster, regions int) {
 	}
 }
 
-// blackOutADivision has all the nodes down from 6 s before the second of two sectors divides, until 9 s after.
-func blackOutADivision(t *testing.T) *bubble.Cluster {
+// blackOutADivision has all the nodes down from 6 s before the last of one or two sectors is to divide, until 9 s after.
+func blackOutADivision(t *testing.T, sectors int) *bubble.Cluster {
 	row := rowOf(3)
 	row.SitesPerSector, row.SitesPerRegion = 3, 1
-	row.Borders = []coast.Border{{Lat: row.Sites[0].Lat, Lon: (row.Sites[0].Lon + row.Sites[1].Lon) / 2, Runs: coast.NorthSouth}}
+	row.Borders = []coast.Border{{Lat: row.Sites[0].Lat, Lon: (row.Sites[0].Lon + row.Sites[1].Lon) / 2, Runs: coast.NorthSouth}}[:sectors-1]
 	c := startFerriesOn(t, row, 3)
 	time.Sleep(time.Duration(sector.DivisionEveryMs-time.Now().UnixMilli()%sector.DivisionEveryMs)*time.Millisecond + 10*time.Second)
-	direct(t, c, "/v1/sectors/s2/divide")
+	direct(t, c, fmt.Sprintf("/v1/sectors/s%d/divide", sectors))
 	time.Sleep(14 * time.Second)
 	each(c, (*virtual.Machine).Kill, 0, 1, 2)
 	time.Sleep(15 * time.Second)
@@ -60,16 +60,23 @@ func blackOutADivision(t *testing.T) *bubble.Cluster {
 func TestANewHalfStartsSoonAfterAnOutageThatSpansItsDivision(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
-		c := blackOutADivision(t)
+		c := blackOutADivision(t, 1)
 		time.Sleep(10 * time.Second)
-		regions := ask[struct{ Regions []struct{ ID, Sector string } }](t, c, 0, "GET /v1/regions", "", http.StatusOK).Regions
-		if len(regions) != 3 || regions[1].Sector == regions[2].Sector {
-			t.Fatalf("the regions are %v", regions)
-		}
-		for _, region := range regions {
-			ask[api.Picture](t, c, 0, "GET /v1/regions/"+region.ID+"/pictures/latest", "", http.StatusOK)
-		}
+		checkSectorsShow(t, c, 2)
 	})
+}
+
+func checkSectorsShow(t *testing.T, c *bubble.Cluster, want int) {
+	t.Helper()
+	regions := ask[struct{ Regions []struct{ ID, Sector string } }](t, c, 0, "GET /v1/regions", "", http.StatusOK).Regions
+	sectors := map[string]bool{}
+	for _, region := range regions {
+		ask[api.Picture](t, c, 0, "GET /v1/regions/"+region.ID+"/pictures/latest", "", http.StatusOK)
+		sectors[region.Sector] = true
+	}
+	if len(regions) != 3 || len(sectors) != want {
+		t.Fatalf("the regions are %v", regions)
+	}
 }
 
 func TestACutOffNodeCallsNoSiteSilent(t *testing.T) {
@@ -110,11 +117,15 @@ func TestARollingUpgradeMissesNoMailThatIsStillToGoAsTheRulesEnd(t *testing.T) {
 
 func TestAnOutageThatSpansADivisionMissesNoMail(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "S-332")
 	bubble.Test(t, func(t *testing.T) {
-		c := blackOutADivision(t)
-		time.Sleep(40 * time.Second)
+		c := blackOutADivision(t, 2)
+		fromMs := time.Now().Unix()*1000 - 30_000
+		time.Sleep(10 * time.Second)
+		checkSectorsShow(t, c, 2)
+		time.Sleep(30 * time.Second)
+		checkSectorsShow(t, c, 3)
 		checkNoMailMissed(t, c, 3)
+		checkNoneUnheard(t, c, 3, fromMs)
 	})
 }
 

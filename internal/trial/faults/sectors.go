@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"coastpic/client"
+	"coastpic/internal/coast"
+	"coastpic/internal/sector"
 	"coastpic/internal/trial/promises"
 )
 
@@ -49,7 +51,22 @@ func dividing(meanwhile episode) episode {
 		d.recover()
 		fault.UntilMs = time.Now().UnixMilli()
 		d.faults = append(d.faults, fault)
+		d.awaitPutOff(division)
 		d.rest(20, 25)
+	}
+}
+
+// awaitPutOff notes when a division is made, if its sector lacked mail at the agreed time.
+func (d *director) awaitPutOff(division coast.Division) {
+	const mostTries = 3
+	isMade := func() bool {
+		return slices.ContainsFunc(d.regionsAtRest(), func(r client.Region) bool { return r.Sector == division.To })
+	}
+	for try := 0; try < mostTries && !d.over() && !isMade(); try++ {
+		atMs := (time.Now().UnixMilli()/sector.DivisionEveryMs + 1) * sector.DivisionEveryMs
+		d.sleep(time.Until(time.UnixMilli(atMs).Add(time.Second)))
+		d.recover()
+		d.faults = append(d.faults, promises.Fault{Kind: "division", Where: division.From, FromMs: atMs, UntilMs: time.Now().UnixMilli()})
 	}
 }
 

@@ -119,7 +119,7 @@ func (c *recomputation) apply(e entry) {
 	if e.stampMs > sector.CutMs(c.untilMs, sector.FinalRevision)+stretchMs && own.Wait().Empty() {
 		return
 	}
-	if d, agreed := own.NextDivision(); agreed && d.AtMs <= e.stampMs {
+	if d, due := own.DivisionBy(e.stampMs); due {
 		heir := own.Heir()
 		c.sectors[len(c.layout.Sectors)], c.layout = heir, c.layout.Divided(d)
 		c.note(own.Apply(d.AtMs, sector.Record{}))
