@@ -93,7 +93,7 @@ func (p *pair) apply(index int, nowMs int64, record sector.Record) sector.Outcom
 }
 
 func (p *pair) tick(nowMs int64) {
-	if d, agreed := p.sectors[0].NextDivision(); agreed && d.AtMs <= nowMs {
+	if d, due := p.sectors[0].DivisionBy(nowMs); due {
 		p.layout, p.sectors, p.logs[1] = p.layout.Divided(d), append(p.sectors, p.sectors[0].Heir()), slices.Clone(p.logs[0])
 	}
 	for index := range p.sectors {

@@ -113,7 +113,7 @@ func (n *stageNode) nowMs() int64 { return stageStartMs + 1000*int64(n.second) }
 func (n *stageNode) run(seconds int) {
 	for range seconds {
 		n.second++
-		if d, agreed := n.sectors[0].NextDivision(); agreed && d.AtMs <= n.nowMs() {
+		if d, due := n.sectors[0].DivisionBy(n.nowMs()); due {
 			n.layout, n.sectors, n.cuts = n.layout.Divided(d), append(n.sectors, n.sectors[0].Heir()), append(n.cuts, map[int64]*sector.Cut{})
 			// both halves have the history of the whole
 			maps.Copy(n.cuts[1], n.cuts[0])

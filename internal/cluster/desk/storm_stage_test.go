@@ -152,7 +152,7 @@ func (s *storm) tick(index int) {
 		m.newRulesOnReturn = false
 		s.takeOver(index, s.lastSnapshot(index))
 	}
-	if d, agreed := m.NextDivision(); agreed && d.AtMs <= s.clockMs {
+	if d, due := m.DivisionBy(s.clockMs); due {
 		s.tell("sector %d divides", index)
 		heir := &member{Sector: m.Heir(), log: slices.Clone(m.log), live: m.live, finals: slices.Clone(m.finals)}
 		s.layout, s.members = s.layout.Divided(d), append(s.members, heir)
