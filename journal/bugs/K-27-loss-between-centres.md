@@ -19,4 +19,13 @@ That is one run each. The full coast was not tried.
 
 **Cost.** None measured. BBR can take more than its share of a link that others use with CUBIC.
 
-**Still open** on a kernel without BBR. No test shows that: it needs such a kernel, and a lossy link under load.
+**Still open** on a kernel without BBR. `TestALossyLinkCarriesTheFullCoastsLogWithoutBBR`, marked, shows that with sockets that keep Reno.
+It sends the full coast's 8 MiB a second for 10 s, through a tunnel with a round trip of 60 ms and 0.1% loss. We also shared that traffic among several connections, in one run each:
+
+| connections | frames that took over 2 s |
+| --- | --- |
+| one, with BBR | none |
+| one, with Reno | 94% |
+| 4; 8; 16, with Reno | 59%; 16%; none |
+
+So a fix needs at least 16 connections to each peer, and a new protocol that puts their frames in order again. The bus would still have its own. That was not built.
