@@ -40,6 +40,9 @@ func (o *Outbox) Promise(clockMs int64) {
 	o.complete.Letters.ThroughMs = (clockMs - LateAfterMs - 1) / 1000 * 1000
 }
 
+// LettersThroughMs is the newest second whose letters are all there.
+func (o *Outbox) LettersThroughMs() int64 { return o.complete.Letters.ThroughMs }
+
 // Post takes the notice of each final in turn.
 func (o *Outbox) Post(notice border.Notice) {
 	if notice.TimeMs <= o.complete.Notices.ThroughMs {

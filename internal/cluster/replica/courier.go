@@ -91,6 +91,7 @@ func (r *replica) carryMail(ctx context.Context) {
 		for ; served < len(r.Layout().Sectors); served++ {
 			if to := served; to != r.index {
 				couriers.Go(func() { r.carryTo(ctx, to) })
+				couriers.Go(func() { r.carryBeforeRulesEnd(ctx, to) })
 			}
 		}
 	}
@@ -115,6 +116,23 @@ func (r *replica) carryTo(ctx context.Context, to int) {
 			continue
 		}
 		c.carry(ctx, statuses)
+	}
+}
+
+// carryBeforeRulesEnd serves the last final of another sector's rules, which cannot wait beyond the end of its stretch. Every replica
+// sends the watermark for it at once, since the courier may be the last to have that, or still await the answer to an earlier parcel.
+func (r *replica) carryBeforeRulesEnd(ctx context.Context, to int) {
+	for servedMs := int64(0); sleep.For(ctx, parcelEvery); {
+		mail, _ := r.outbox.read()
+		throughMs := mail.LettersThroughMs()
+		if throughMs <= servedMs || sector.CutMs(throughMs, sector.FinalRevision)%sector.StretchMs != sector.ClosingMs {
+			continue
+		}
+		servedMs = throughMs
+		readers := r.Statuses(to)
+		if r.current() && slices.ContainsFunc(readers, changesRules) && slices.ContainsFunc(readers, func(s Status) bool { return s.Phase == Current }) {
+			(&courier{replica: r, to: to}).carry(ctx, r.Statuses(r.index))
+		}
 	}
 }
 

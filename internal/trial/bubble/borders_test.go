@@ -129,21 +129,26 @@ func TestAnOutageThatSpansADivisionMissesNoMail(t *testing.T) {
 	})
 }
 
-// About half of such upgrades have a final that still waits as the rules end.
+// In about half of such upgrades, the usual courier is too late for the last final of the old rules.
 func TestARollingUpgradeOverSlowLinksLeavesNoSectorUnheard(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "S-335")
 	for attempt := range 6 {
 		t.Run(fmt.Sprint(attempt), func(t *testing.T) {
 			t.Parallel()
-			bubble.Test(t, upgradeOverSlowLinks)
+			bubble.Test(t, func(t *testing.T) { upgradeOverSlowLinks(t, 180*time.Millisecond) })
 		})
 	}
 }
 
-func upgradeOverSlowLinks(t *testing.T) {
+func TestARollingUpgradeOverVerySlowLinksLeavesNoSectorUnheard(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "S-335")
+	bubble.Test(t, func(t *testing.T) { upgradeOverSlowLinks(t, 300*time.Millisecond) })
+}
+
+func upgradeOverSlowLinks(t *testing.T, delay time.Duration) {
 	c := startFerries(t, 2, 5)
-	delayLinks(c, 180*time.Millisecond)
+	delayLinks(c, delay)
 	time.Sleep(20 * time.Second)
 	began := time.Now().Unix()
 	for _, m := range c.Machines {
