@@ -1,6 +1,6 @@
 # A-25 Beside the full coast, one client's flood makes the pictures late
 
-**This bug is open in part:** for a viewer's streams, and the memory of its requests for past pictures.
+**This bug is open in part:** a viewer's streams take whatever is to spare, and its requests for past pictures take memory.
 
 **How it showed.** One secured node on six cores carried the full coast and its 400 consoles (4ad2467). A stranger's, a viewer's and a site's floods then came in turn, with no pause, on a busy machine.
 Pictures became 47 s late, and the node grew from 2,006 to 5,557 MiB. No timely report was refused, and no version went back.
@@ -70,3 +70,21 @@ That lets a flood of reads have half a core where it had a fifth, and a flood of
 A stream that could afford one picture a second spent it on its first region each time, and sent none of the others. Its regions now take turns (`TestAStreamThatCanAffordOnePictureASecondStarvesNoRegion`).
 With two nodes of three paused for 12 s under a small coast, 400 consoles of JSON were on time again 1 to 6 s later, and 1 to 4 s with the first budgets, in four runs of each.
 All the tests of floods then passed on four cores (7a8cd47e), except E-9's, which is marked. The most that a client of `TestNoClientGrowsANodeByMoreThanTheAim` grew a node was 197 MiB.
+
+## One lane for a holder's long writes
+Budgets cannot tell 900 greedy streams from a coast's consoles. But the harm came from their number: whatever else wanted a core waited behind every stream.
+Now a holder's long writes at a route begin one by one, each after a yield to whatever waits (`share/lane.go`). That needs no threshold, and refuses nothing.
+
+One real node on two cores of a busy machine carried 12,000 vessels, and one token's streams of every revision in JSON for 25 s. One run each. A picture is late at an age of 3 s.
+
+| streams | | another viewer's greatest age in each 5 s | a site's slowest answer | all streams, MB/s |
+| --- | --- | --- | --- | --- |
+| 990 | before | 3.7, 4.9, 4.3, 4.0, 4.6 s | 1.0 to 1.3 s | 1,280 |
+| 990 | with the lane | 2.9, 2.0, 1.7, 1.7, 1.7 s | 1.3 s as they opened, later 0.3 s | 1,350 |
+| 100 | before | up to 1.5 s | 0.3 s | 830 |
+| 100 | with the lane | up to 1.7 s | 0.3 s | 840 |
+
+**Test.** `TestOtherWorkDoesNotQueueBehindEachOfATokensStreams`. **Cost.** None was measured.
+
+**Replays are still open.** In `TestAViewersReplaysGrowANodeByNoMoreThanTheAim`, which is marked, past pictures of 12,000 vessels grew a node by 1,408 MiB.
+With one replay at a time in place of two it was 1,164, so that was not kept. A replay is a second copy of the sector, and one honest request needs it.

@@ -38,3 +38,17 @@ The charge is now given back for `retry`, and for a `duplicate` that is timely (
 
 **Attacked.** With every timely duplicate given back, a site that repeated one scan of long text at three nodes grew a replica from 69 to 391 MiB in 35 s. Each gateway logged as much as the whole sector may accept.
 Such duplicates now have a ration of their own, eight times as large, and beyond it they are not given back. The replica then grew to 220 MiB (`TestAFloodOfDuplicatesWithLongTextIsRationed`).
+
+## A ration for the cores
+We measured what a ration could gain, by varying `siege --attack memory`. One run of 14 s each:
+
+| 24,000 reports a second, with | core-seconds a second | heap, MiB |
+| --- | --- | --- |
+| new labels in every scan, for ten MMSIs that call for help | 3.9 | 608 |
+| steady labels | 0.9 | 255 |
+| new labels, but only 4,000 reports a second | 0.7 | 167 |
+| new labels, and one report of each of 12,000 MMSIs in a scan | 3.0 | 546 |
+| the same, all calling for help | 3.6 | 610 |
+
+So the cost is in the new labels, and a ration of 4,000 would cut it to a fifth. But the fourth row is also what an honest receiver sends if it numbers its messages, and no limit may refuse the fifth.
+A ration that spares both leaves a hostile site 3.6 cores of its 3.9, and so none was added. `coastpic limits` gives a site the third row's bound.

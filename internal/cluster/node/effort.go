@@ -133,6 +133,7 @@ var streamed = []string{"GET /v1/watch", "GET /v1/view"}
 func (g *guard) budgeted(next http.HandlerFunc) http.HandlerFunc {
 	var route budgets
 	var streams byHolder[atomic.Int64]
+	var lanes byHolder[share.Lane]
 	return func(w http.ResponseWriter, r *http.Request) {
 		conn, counted := r.Context().Value(connectionKey{}).(*connection)
 		if !counted {
@@ -140,6 +141,7 @@ func (g *guard) budgeted(next http.HandlerFunc) http.HandlerFunc {
 			return
 		}
 		holder, c := credential.Caller(r.Context()).Holder(), conn.owner
+		sendBy(r, lanes.of(holder, func() *share.Lane { return new(share.Lane) }))
 		all, inForce := share.Budgets{route.of(holder, func() *share.Budget { return share.NewBudget(0.1, 500*time.Millisecond) })}, c.pressed
 		switch {
 		case slices.Contains(polled, r.Pattern):

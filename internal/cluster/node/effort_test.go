@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -202,6 +203,48 @@ func TestOneTokensStreamsGiveWayWhileStepsAreLate(t *testing.T) {
 func TestHundredsOfStreamsGiveWayBeforePicturesAreLate(t *testing.T) {
 	known.Bug(t, "A-25")
 	checkStreams(t, streamsCase{streams: 900, giveWay: true})
+}
+
+// countedWrites takes an answer, and only counts its pieces.
+type countedWrites struct {
+	httptest.ResponseRecorder
+	pieces *atomic.Int64
+}
+
+func (c *countedWrites) Write(piece []byte) (int, error) {
+	c.pieces.Add(1)
+	return len(piece), nil
+}
+
+func TestOtherWorkDoesNotQueueBehindEachOfATokensStreams(t *testing.T) {
+	const streams, piecesEach = 900, 10
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	c, picture, published := newConnections(Limits{}), make([]byte, piecesEach*pieceBytes), make(chan struct{})
+	var open, all sync.WaitGroup
+	watch := chargeExchanges(readRoute(new(guard), func(w http.ResponseWriter, _ *http.Request) {
+		_ = http.NewResponseController(w).Flush()
+		open.Done()
+		<-published
+		_, _ = w.Write(picture)
+	}))
+	var pieces atomic.Int64
+	for range streams {
+		r := httptest.NewRequestWithContext(newCaller(t, c, "greedy").ctx, http.MethodGet, "/", nil)
+		r.Pattern = "GET /v1/watch"
+		open.Add(1)
+		all.Go(func() { watch(&countedWrites{pieces: &pieces}, r) })
+	}
+	open.Wait()
+	close(published)
+	turns := 0
+	for seen := int64(0); seen < streams*piecesEach; runtime.Gosched() {
+		if now := pieces.Load(); now > seen {
+			seen, turns = now, turns+1
+		}
+	}
+	if all.Wait(); turns < streams {
+		t.Errorf("other work had the core %d times while %d streams each sent a picture", turns, streams)
+	}
 }
 
 type streamsCase struct {

@@ -27,6 +27,8 @@ const (
 	// A link of 20 kbit/s takes a piece in time.
 	pieceBytes  = 128 << 10
 	pieceWithin = time.Minute
+	// A piece that is shorter than lanedBytes costs too little to wait in its holder's lane.
+	lanedBytes = 32 << 10
 	// lastWordWithin is for the answer to a request that has revoked its own token.
 	lastWordWithin = 3 * time.Second
 )
@@ -39,6 +41,7 @@ type exchange struct {
 	body   io.Closer       // a stranger's, over HTTP/2. Over HTTP/1, what is unread stays in the socket
 	valid  context.Context // ends when its token is revoked
 	sends  func(bytes int) // if set, it is called before each write
+	lane   *share.Lane     // if set, each long piece passes it
 	caller string          // the holder of its token, or empty
 	served bool            // by a route that its token allows
 }
@@ -132,6 +135,12 @@ func beforeEachWrite(r *http.Request, sends func(bytes int)) {
 	}
 }
 
+func sendBy(r *http.Request, lane *share.Lane) {
+	if x, charged := r.Context().Value(exchangeKey{}).(*exchange); charged {
+		x.lane = lane
+	}
+}
+
 func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }
 
 func (x *exchange) Write(answer []byte) (written int, err error) {
@@ -141,6 +150,9 @@ func (x *exchange) Write(answer []byte) (written int, err error) {
 	stalled, done := x.await(len(answer))
 	defer done()
 	for {
+		if x.lane != nil && len(answer)-written >= lanedBytes {
+			x.lane.Pass()
+		}
 		n, err := x.ResponseWriter.Write(answer[written:min(written+pieceBytes, len(answer))])
 		if written += n; err != nil || written == len(answer) {
 			return written, err

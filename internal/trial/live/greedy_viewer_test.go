@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 )
 
 // keepAsking keeps some requests of one token open at each of some nodes, until stop is called or two minutes have passed.
@@ -185,5 +186,32 @@ func TestAViewersUnreadAnswersCannotTakeANodesMemory(t *testing.T) {
 	if heapMiB := int(heapBytes) >> 20; heapMiB > mostMiB {
 		t.Errorf("%d unread answers of %d KiB still hold %d MiB after 80 s and the token's revocation; the node grew from %d to %d MiB",
 			unread, len(list)>>10, heapMiB, before, s.residentMiB(0))
+	}
+}
+
+func TestAViewersReplaysGrowANodeByNoMoreThanTheAim(t *testing.T) {
+	floods(t)
+	known.Bug(t, "A-25")
+	s, scan, fromMs := startSecured(t, 1, 0, ""), anchorage(12_000), time.Now().Unix()*1000
+	for range 100 {
+		scan.TimeMs = time.Now().UnixMilli()
+		s.ask(0, http.MethodPost, "/v1/scans", s.SiteTokens["west"], string(scan.AppendJSON(nil)))
+		time.Sleep(time.Until(time.UnixMilli(scan.TimeMs + 500)))
+	}
+	time.Sleep(45 * time.Second) // for the tracks to end
+	s.kill(0)
+	s.start(0)
+	s.awaitReady(0)
+	before := s.residentMiB(0)
+	for second := int64(5); second < 50; second += 4 {
+		s.keepAsking([]int{0}, 1, fmt.Sprintf("/v1/regions/r01/pictures/%d?revision=0", fromMs+1000*second), s.ConsoleToken)
+	}
+	most := before
+	for range 200 {
+		time.Sleep(100 * time.Millisecond)
+		most = max(most, s.residentMiB(0))
+	}
+	if most > before+256 {
+		t.Errorf("one viewer has grown the node from %d to %d MiB", before, most)
 	}
 }
