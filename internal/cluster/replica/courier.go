@@ -122,6 +122,7 @@ func (r *replica) carryTo(ctx context.Context, to int) {
 // carryBeforeRulesEnd serves the last final of another sector's rules, which cannot wait beyond the end of its stretch. Every replica
 // sends the watermark for it at once, since the courier may be the last to have that, or still await the answer to an earlier parcel.
 func (r *replica) carryBeforeRulesEnd(ctx context.Context, to int) {
+	sleep.For(ctx, startWithin) // or its watermark could give up mail that only the courier still has
 	for servedMs := int64(0); sleep.For(ctx, parcelEvery); {
 		mail, _ := r.outbox.read()
 		throughMs := mail.LettersThroughMs()

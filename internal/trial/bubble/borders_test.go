@@ -143,13 +143,15 @@ func TestARollingUpgradeOverSlowLinksLeavesNoSectorUnheard(t *testing.T) {
 func TestARollingUpgradeOverVerySlowLinksLeavesNoSectorUnheard(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "S-335")
-	bubble.Test(t, func(t *testing.T) { upgradeOverSlowLinks(t, 300*time.Millisecond) })
+	bubble.Test(t, func(t *testing.T) { upgradeOverSlowLinks(t, 100*time.Millisecond, 200*time.Millisecond, 300*time.Millisecond) })
 }
 
-func upgradeOverSlowLinks(t *testing.T, delay time.Duration) {
+func upgradeOverSlowLinks(t *testing.T, delays ...time.Duration) {
 	c := startFerries(t, 2, 5)
-	delayLinks(c, delay)
-	time.Sleep(20 * time.Second)
+	for _, delay := range delays { // a sudden long one would itself stall the mail
+		delayLinks(c, delay)
+		time.Sleep(20 * time.Second)
+	}
 	began := time.Now().Unix()
 	for _, m := range c.Machines {
 		m.Stop()
