@@ -62,7 +62,7 @@ func (s *site) circulating() float64 {
 	if s.probation.sharp && s.probation.scans < probationScans { // a wide swing drowns the signs of a filter, as it does those of a blend
 		filtering = 1
 	}
-	blending := max(s.surprise.blending(), ramp(p.drift/p.tracks, wide, wider))
+	blending := max(s.surprise.blending(), ramp(p.drift/p.tracks, wide, wider), p.runningAway())
 	return p.circulation.share * max(filtering*blending, s.slippage.distrust)
 }
 
@@ -76,7 +76,7 @@ func (s *site) swing(drift float64) float64 {
 // blending returns how surely, from 0 to 1, a site's tracks may be made of several. Its single corrections are slow to show
 // a loop that has just begun, and cease to show one that has gone deaf.
 func (s *site) blending() float64 {
-	return max(s.surprise.blending(), s.circulating(), deafnessAt(s.responses.slowness))
+	return max(s.surprise.blending(), s.circulating(), deafnessAt(s.responses.slowness), s.responses.runningAway())
 }
 
 // swinging returns how surely, from 0 to 1, old news swings a site's tracks by more than their own ellipses.

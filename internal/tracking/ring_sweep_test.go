@@ -140,8 +140,13 @@ func TestYoungAndSwingingRingsAreNotOverconfident(t *testing.T) {
 
 func TestMildAndYoungRingsAreNotOverconfident(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "T-111")
 	playRings(t, (*waters).drawRing, 56, 155, 645, 1071, 1312)
+}
+
+// In these, one member passed for a witness or for a lone filter, or a wide swing hid that they were filters at all.
+func TestRingsOnFewVesselsAreNotBelievedThroughTheirLuckiestMember(t *testing.T) {
+	t.Parallel()
+	playRings(t, (*waters).drawRing, 830, 2617, 3795, 3898, 5298, 7064, 7470)
 }
 
 func TestARingThatRunsAwayKeepsItsVessels(t *testing.T) {
