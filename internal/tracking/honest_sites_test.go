@@ -1,13 +1,13 @@
 package tracking_test
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/tracking/gaussian"
 )
 
@@ -20,7 +20,6 @@ func (w *waters) launchBystanders() (boats []*boat) {
 }
 
 func TestAMooredShipThatOnlyARadarSitePassesOnIsShownBetweenItsFixes(t *testing.T) {
-	known.Bug(t, "T-343")
 	onSeeds(t, func(w *waters) {
 		others, radar := w.launchBystanders(), newSensor()
 		radar.everyS = 1
@@ -39,7 +38,6 @@ func TestAMooredShipThatOnlyARadarSitePassesOnIsShownBetweenItsFixes(t *testing.
 
 // Class B sends each three minutes at under two knots.
 func TestABoatThatCreepsOffItsMooringBetweenTwoFixesIsNotDisputed(t *testing.T) {
-	known.Bug(t, "T-344")
 	onSeeds(t, func(w *waters) {
 		w.launchBystanders()
 		yacht := w.launch(0, 5000, 0, 0).sending(mmsi1, 12)
@@ -55,7 +53,6 @@ func TestABoatThatCreepsOffItsMooringBetweenTwoFixesIsNotDisputed(t *testing.T) 
 
 // The radar measures the craft at every look. Its error across the beam grows with the range.
 func TestACraftThatLeavesARadarWhichRoundsVelocitiesToAKnotIsShown(t *testing.T) {
-	known.Bug(t, "T-345")
 	const everyS, unitMps, rangeM, bearing = 3, 0.5, 8.0, 0.15 * math.Pi / 180
 	onSeeds(t, func(w *waters) {
 		others, radar := w.launchBystanders(), newSensor()
@@ -77,4 +74,63 @@ func TestACraftThatLeavesARadarWhichRoundsVelocitiesToAKnotIsShown(t *testing.T)
 		w.sail(30)
 		w.want("a track", 116, 0.02, []*boat{craft}, w.hasTrack(isNear))
 	})
+}
+
+// A boat sends each three minutes at under two knots, and a ship at anchor at under three.
+func TestAVesselThatCreepsAnyWayBetweenTwoFixesKeepsOneUndisputedTrack(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		w := newWaters(t, seed)
+		w.launchBystanders()
+		yacht, radars, speed := w.launch(0, 5000, 0, 0).sending(mmsi1, oneOf(w, 12., 40)), 1+w.random.IntN(3), w.between(0.4, 1.5)
+		sin, cos := math.Sincos(w.between(0, 2*math.Pi))
+		for k := range radars {
+			radar := w.radar(5000*float64(k-1), w.boats...)
+			radar.everyS, radar.sigmaM = oneOf[int64](w, 1, 2, 3), w.between(5, 20)
+		}
+		w.receiver(180, yacht)
+		fromS := int64(w.between(10, 240))
+		untilS := fromS + oneOf[int64](w, 100, 1000)
+		t.Run(fmt.Sprintf("%d %d radars %.1f m/s from %d to %d", seed, radars, speed, fromS, untilS), func(t *testing.T) {
+			w.T = t
+			w.sail(9)
+			id := w.tracksOf(yacht)[0].ID
+			w.want("its one track", 420, 0.02, []*boat{yacht}, func(*boat) bool {
+				if yacht.U, yacht.V = 0, 0; fromS <= w.nowS && w.nowS < untilS {
+					yacht.U, yacht.V = speed*sin, speed*cos
+				}
+				own := w.tracksOf(yacht)
+				return len(own) == 1 && own[0].ID == id && own[0].MMSI == mmsi1 && own[0].Flags&api.Disputed == 0 && isBounding(yacht, &own[0])
+			})
+		})
+	}
+}
+
+func TestATenderThatCreepsOffDoesNotTakeItsYachtsName(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		w := newWaters(t, seed)
+		others := w.launchBystanders()
+		yacht, tender := w.launch(0, 5000, 0, 0).sending(mmsi1, 12), w.launch(0, 5000, 0, 0)
+		radars, speed, resolvedM, followed := 1+w.random.IntN(3), w.between(0.5, 2), w.between(30, 90), oneOf(w, yacht, tender)
+		for k := range radars {
+			radar := newSensor()
+			w.site(coast.Radar, 5000*float64(k-1), -3000, func() []api.Report {
+				if tender.E < resolvedM {
+					return w.look(radar, append(slices.Clip(others), followed))
+				}
+				return w.look(radar, w.boats)
+			})
+		}
+		w.receiver(180, yacht)
+		t.Run(fmt.Sprintf("%d %d radars %.1f m/s %.0f m %s", seed, radars, speed, resolvedM, followed.label), func(t *testing.T) {
+			w.T = t
+			w.sail(int(w.between(20, 200)))
+			tender.U = speed
+			w.sail(int(max(resolvedM, 80)/speed) + 20)
+			w.want("both, and the yacht by its name", 100, 0.02, []*boat{yacht}, func(*boat) bool {
+				return w.isNamedBy(isNear)(yacht) && w.hasTrack(func(b *boat, track *api.Track) bool { return track.MMSI == 0 && isNear(b, track) })(tender)
+			})
+		})
+	}
 }

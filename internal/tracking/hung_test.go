@@ -105,7 +105,6 @@ func TestTwoStuckEchoesDoNotHideAWorkingRadarsMooredShip(t *testing.T) {
 }
 
 func TestAMooredFixThatARadarPassesOnIsShownUntilTheNextIsDue(t *testing.T) {
-	known.Bug(t, "T-399")
 	w := newWaters(t, 0)
 	moored := w.launch(0, 1000, 0, 0).sending(mmsi1, 30)
 	moored.status = api.Some[uint8](5)

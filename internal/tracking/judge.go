@@ -107,7 +107,7 @@ type evidence struct {
 	clutter    float64 // the worst of their sites' records
 	ageS       float64 // for how long it has been reported
 	unheardMs  int32   // since its newest report
-	reckonedMs int32   // for how long all its sites have only carried it on
+	reckonedMs int32   // for how long all its sites have plainly only carried it on
 	area       float64 // of its sharpest source
 	broadcast  bool
 	underWay   bool
@@ -124,7 +124,7 @@ func evidenceOf(v *vessel, g *scene.Group, s *scene.Scene, now *moment) evidence
 		if v.feeds >= corroborated || source.AgeMs-e.unheardMs <= copyLagMs {
 			e.claimed = max(e.claimed, float64(source.Existence))
 		}
-		e.reckonedMs = min(e.reckonedMs, source.SeenAgoMs-source.AgeMs)
+		e.reckonedMs = min(e.reckonedMs, source.CoastedMs)
 		heldMs = max(heldMs, source.HeldMs+source.AgeMs-e.unheardMs)
 		e.clutter = max(e.clutter, now.known.site(int(source.Site), &now.Sites[source.Site]).clutter)
 		e.area, e.broadcast = min(e.area, source.Area), e.broadcast || source.Broadcast

@@ -49,13 +49,16 @@ func (r *Reading) isFreshFixAfter(old *Reading, lastMps [2]float32) bool {
 	return r.MMSI != 0 && r.claimedM2() < old.claimedM2() && length2(lastMps) < old.roundingM2()
 }
 
+// Any position may have been rounded by this much.
+const fineRoundingM = 0.1
+
 // roundingM2 returns the squared step that the rounding of positions like a report's can make. Five decimals are common, and coarse.
 func (r *Reading) roundingM2() float64 {
-	const fineM, coarseM, parts = 0.1, 1.2, 1e5
+	const coarseM, parts = 1.2, 1e5
 	if r.Lat == rounded(r.Lat, parts) && r.Lon == rounded(r.Lon, parts) {
 		return coarseM * coarseM
 	}
-	return fineM * fineM
+	return fineRoundingM * fineRoundingM
 }
 
 // idleness returns that of a site's new strand, which is no better than the rest.

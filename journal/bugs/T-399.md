@@ -1,4 +1,4 @@
-# T-399 A moored ship's fix that only a radar passes on is soon hidden (open)
+# T-399 A moored ship's fix that only a radar passes on is soon hidden
 
 **Found by** a developer, while writing the test for [T-341](T-341.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** `logOdds` lowers the existence of any track that radars have only carried on, even a fix whose successor is not yet due.
 
-**To try.** No fix has been tried. `evidenceOf` could leave a transponder's interval out of `reckonedMs`, but must not keep the echoes with an MMSI that a radar has lost.
+**Fix** and cost are [T-343](T-343-moored-ship-from-a-radar-site.md)'s.
 
-**Test.** `TestAMooredFixThatARadarPassesOnIsShownUntilTheNextIsDue` is marked as expected to fail.
+**Test.** `TestAMooredFixThatARadarPassesOnIsShownUntilTheNextIsDue`.

@@ -68,6 +68,8 @@ type Source struct {
 	Origin int32
 	// FormerS is for how long it had been in its Former group, or 0 if it had lately come from another track.
 	FormerS int32
+	// CoastedMs is for how long its site had plainly gone without news of it that was due, at its report.
+	CoastedMs int32
 	// Mixing is about how many other vessels' echoes its site's tracker has mixed into it.
 	Mixing float32
 	// Discount is the part of its share in fusion that it gives up, because a neighbour's track may rest on the same boat.
