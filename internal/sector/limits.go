@@ -26,6 +26,9 @@ var DefaultLimits = api.Limits{Reports: 24_000, Crowd: 256, TextBytes: 4 << 20, 
 // Rules before this algorithm had a higher default. What they accepted must be accepted again in a replay.
 const formerVessels, fewerVesselsFrom = 200_000, 97
 
+// mostVessels is the highest limit on vessels, and the most tracks that are kept of a radar or a camera.
+const mostVessels = 300_000
+
 // callersBeyond is how many MMSIs that call for help are admitted beyond the limit on vessels.
 const callersBeyond = 1000
 
@@ -49,7 +52,7 @@ func (s Sites) limitsAt(site string, secondMs int64) api.Limits {
 // A track outlasts a period of the limit on vessels, so a receiver has room for those of every period that it can still remember.
 func mostTracks(kind coast.Kind, limits api.Limits) int {
 	const tracksPerVessel, periodsHeld = 4, tracking.ForgetAfterMs/sendersPeriodMs + 2
-	most := max(limits.Vessels*3/2, 3*min(limits.Reports, tracking.MostTracksOfSite), tracking.UsualTracksOfSite)
+	most := min(max(limits.Vessels*3/2, 3*min(limits.Reports, mostVessels), tracking.UsualTracksOfSite), mostVessels)
 	if kind == coast.AIS {
 		admitted := periodsHeld * (limits.Vessels + callersBeyond)
 		most = min(max(most, admitted+1), tracksPerVessel*limits.Vessels) // a site is suspect at the bound itself
@@ -65,8 +68,8 @@ func CheckLimits(limits *api.Limits) error {
 	if limits == nil || min(limits.Reports, limits.Crowd, limits.TextBytes, limits.Vessels) < 0 {
 		return errors.New(`a limits act needs "limits", none of them negative`)
 	}
-	if limits.Vessels > tracking.MostTracksOfSite {
-		return fmt.Errorf(`"vessels" can be at most %d`, tracking.MostTracksOfSite)
+	if limits.Vessels > mostVessels {
+		return fmt.Errorf(`"vessels" can be at most %d`, mostVessels)
 	}
 	return nil
 }

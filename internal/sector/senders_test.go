@@ -129,15 +129,36 @@ func TestEveryAcceptedVesselOfSuccessivePeriodsIsShown(t *testing.T) {
 	const perScan, scans, periodMs = 20_000, 4, 360_000
 	s := sector.New(smallCoast(), 0)
 	first := float64(periodMs-milliseconds(0)%periodMs)/1000 - scans/2
+	var records []sector.Record
 	for k := range scans {
-		second := first + float64(k)
-		if got := counted(s.Apply(milliseconds(second), moored(second, k*perScan, perScan))); got["accepted"] != perScan {
-			t.Fatalf("scan %d has %v", k, got)
+		records = append(records, moored(first+float64(k), k*perScan, perScan))
+	}
+	wantShown(t, s, records...)
+}
+
+// wantShown sends each scan in its second, and checks that all are accepted, and shown a second after the last.
+func wantShown(t *testing.T, s *sector.Sector, scans ...sector.Record) {
+	t.Helper()
+	sent, lastMs := 0, int64(0)
+	for _, record := range scans {
+		if got := counted(s.Apply(record.Scan.TimeMs, record)); got["accepted"] != len(record.Scan.Tracks) {
+			t.Fatalf("after %d vessels, a scan has %v", sent, got)
 		}
+		sent, lastMs = sent+len(record.Scan.Tracks), record.Scan.TimeMs
 	}
-	cuts := s.Apply(milliseconds(first+scans+0.9), sector.Record{}).Cuts
-	last := cuts[slices.IndexFunc(cuts, func(c *sector.Cut) bool { return c.TimeMs == milliseconds(first+scans) })]
-	if shown := len(last.Tiles[0].Tracks()); shown != perScan*scans {
-		t.Errorf("%d of %d vessels are shown", shown, perScan*scans)
+	cuts := s.Apply(lastMs+1900, sector.Record{}).Cuts
+	last := cuts[slices.IndexFunc(cuts, func(c *sector.Cut) bool { return c.TimeMs == lastMs+1000 })]
+	if shown := len(last.Tiles[0].Tracks()); shown != sent {
+		t.Errorf("%d of %d vessels are shown", shown, sent)
 	}
+}
+
+func TestEveryCallerBeyondALowLimitIsShown(t *testing.T) {
+	s := sector.New(smallCoast(), 0)
+	s.Apply(milliseconds(0), limit("1", "ais", api.Limits{Vessels: 20}))
+	aground := moored(5, 20, 150)
+	for i := range aground.Scan.Tracks {
+		aground.Scan.Tracks[i].Status = api.Some[uint8](6)
+	}
+	wantShown(t, s, moored(4, 0, 20), aground)
 }

@@ -67,6 +67,7 @@ func followGaps(before, final *Memory, cutOff []gone, vessels []vessel, s *scene
 		gaps.doubtFormerIDs(&vessels[g], now.TimeMs)
 	}
 	carryCandidates(before, final, vessels, now.TimeMs)
+	listFormerBearers(before.vessels, vessels, now.TimeMs)
 	for g := range vessels {
 		gaps.reviewCandidates(&vessels[g], now.TimeMs)
 	}
@@ -76,6 +77,22 @@ func followGaps(before, final *Memory, cutOff []gone, vessels []vessel, s *scene
 		return !awaited[g.id] && (g.proven && (g.mmsi == 0 || agoMs > settlingMs) || agoMs > doubtListedMs)
 	})
 	return append([]gap(nil), kept...)
+}
+
+// listFormerBearers gives a track that has just taken an MMSI from another the id of that as a candidate. A broadcast that leaves
+// a neighbour's echoes is outnumbered by them, and so can leave its id behind.
+func listFormerBearers(before, vessels []vessel, nowMs int64) {
+	takers := map[uint32]*vessel{}
+	for g := range vessels {
+		if v := &vessels[g]; v.shown && v.mmsi != 0 && !v.dark && !v.conflict && (g >= len(before) || before[g].mmsi != v.mmsi) {
+			takers[v.mmsi] = v
+		}
+	}
+	for g := 0; g < len(before) && len(takers) > 0; g++ {
+		if then, v := &before[g], takers[before[g].mmsi]; v != nil && then.shown && then.isSteady() && then.id != v.id && !slices.Contains(v.was[:], then.id) {
+			v.noteCandidates(nowMs, candidate{then.id, plainOdds})
+		}
+	}
 }
 
 // gapList has one gap for each id, oldest first.

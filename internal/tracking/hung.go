@@ -4,7 +4,7 @@ import "coastpic/internal/coast"
 
 // hasHung reports whether a site's scans have stopped bringing news. It would not see a vessel come, turn or go.
 func (s *site) hasHung() bool {
-	return s.motion.frozen || s.hasAlwaysHung() || s.motion.idleMs > staleMs/2
+	return s.motion.frozen || s.motion.echoesStuck || s.hasAlwaysHung() || s.motion.idleMs > staleMs/2
 }
 
 // HasHung reports that of a site, by its place in the step's sites.
@@ -22,6 +22,7 @@ type motion struct {
 	frozenUntilMs       int64 // the time of its last scan that said nothing, which a revision may still read
 	hasMoved, manyMoved bool  // one of its tracks has, and several at once
 	frozen              bool  // its reports say nothing about now
+	echoesStuck         bool  // its own tracks have all stopped, though it may still pass on fixes
 }
 
 const severalVessels = 3
@@ -141,4 +142,28 @@ func (s *stitcher) countHeld(counts func(*strand) bool) (count int) {
 		}
 	}
 	return count
+}
+
+// isPassedOnFix reports whether a strand repeats a broadcast, and is no filter's track. A radar may give its own echoes an MMSI too.
+func (t *strand) isPassedOnFix() bool {
+	return t.report.sender() != 0 && t.repeatsBroadcast() && !t.claims.filtered
+}
+
+// isPlainlyStuck reports whether a strand under way has stood still for longer than any look of its sensor can take.
+func (t *strand) isPlainlyStuck() bool {
+	const longestLookMs = 30_000
+	return t.slip.stuckMs >= staleMs || t.slip.hasMoved() && t.slip.stuckMs > max(longestLookMs, int32(2*secondMs*t.claims.lastS))
+}
+
+// judgeEchoes notices a hung radar or camera that seems alive because it passes on fixes, which need no working sensor. It may be
+// wrong about which tracks are fixes, so only those that are stuck themselves are left out.
+func (s *stitcher) judgeEchoes() {
+	isStuck := func(t *strand) bool { return t.isPlainlyStuck() && !t.isPassedOnFix() }
+	isAlive := func(t *strand) bool { return !t.unmoved && !t.isPassedOnFix() }
+	s.site.motion.echoesStuck = s.described.Kind != coast.AIS && s.site.origin.tracker && s.site.motion.hasMoved && s.countHeld(isStuck) > 0 && s.countHeld(isAlive) == 0
+	for k := 0; k < len(s.site.strands) && s.site.motion.echoesStuck; k++ {
+		if t := &s.site.strands[k]; isStuck(t) {
+			t.staleUntilMs = t.timeMs
+		}
+	}
 }

@@ -6,7 +6,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 )
 
 func (w *waters) hasNoTrack(b *boat) bool { return len(w.tracksOf(b)) == 0 }
@@ -56,7 +55,6 @@ func TestAReceiverThatRepeatsItsTwoVesselsInTurnHasHung(t *testing.T) {
 }
 
 func TestAHungRadarIsCalledSoThoughItPassesOnALiveFix(t *testing.T) {
-	known.Bug(t, "T-282")
 	for name, speed := range map[string]float64{"moored": 0, "under way": 5} {
 		t.Run(name, func(t *testing.T) {
 			onSeeds(t, func(w *waters) {
@@ -112,4 +110,20 @@ func TestAMooredFixThatARadarPassesOnIsShownUntilTheNextIsDue(t *testing.T) {
 	w.site(coast.Radar, 0, -3000, func() []api.Report { return []api.Report{held} })
 	w.sail(10)
 	w.want("the ship", 160, 0, w.boats, w.hasTrack(isNear))
+}
+
+func TestASlowRadarThatRepeatsItsLooksBesideALiveFixHasNotHung(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		dark, radar := w.launchBystanders(), newSensor()
+		sender := w.launch(0, 6000, 5, 0).sending(mmsi1, 30)
+		radar.everyS, radar.noise = oneOf[int64](w, 10, 20, 45, 60), 0.001
+		var echoes []api.Report
+		w.site(coast.Radar, 0, -3000, func() []api.Report {
+			if look := w.look(radar, dark); look != nil {
+				echoes = look
+			}
+			return append(slices.Clone(echoes), w.fix(sender))
+		})
+		w.want("a working site", 250, 0, dark[:1], func(*boat) bool { return !w.step.HasHung(0) })
+	})
 }

@@ -1,6 +1,10 @@
 package tracking
 
-import "coastpic/internal/coast"
+import (
+	"slices"
+
+	"coastpic/internal/coast"
+)
 
 // A site whose labels are new in every scan leaves strands that no limit counts: broadcasts whose MMSI has a newer strand, which
 // would be kept for minutes, and single reports of a site that scans every second. One with manyStrands keeps only so many of those.
@@ -11,12 +15,7 @@ func (s *site) litter(described *coast.Site) (places []int) {
 	if len(s.strands) < manyStrands {
 		return nil
 	}
-	newest := map[uint32]*strand{}
-	for k := range s.strands {
-		if t := &s.strands[k]; newest[t.report.MMSI] == nil || t.timeMs > newest[t.report.MMSI].timeMs {
-			newest[t.report.MMSI] = t
-		}
-	}
+	newest := s.newestByMMSI()
 	for k := range s.strands {
 		t := &s.strands[k]
 		isLitter := t.sinceMs == t.timeMs && s.gapMs <= steadyGapMs
@@ -53,4 +52,44 @@ func (s *site) isLittered(described *coast.Site) bool {
 		}
 	}
 	return old >= mostLitter
+}
+
+func (s *site) newestByMMSI() map[uint32]*strand {
+	newest := map[uint32]*strand{}
+	for k := range s.strands {
+		if t := &s.strands[k]; newest[t.report.MMSI] == nil || t.timeMs > newest[t.report.MMSI].timeMs {
+			newest[t.report.MMSI] = t
+		}
+	}
+	return newest
+}
+
+// uncounted returns the places of the strands that no limit counts: all but a receiver's newest of each MMSI.
+func (s *site) uncounted(described *coast.Site) (places []int) {
+	newest := s.newestByMMSI()
+	for k := range s.strands {
+		if t := &s.strands[k]; described.Kind != coast.AIS || t.report.MMSI == 0 || newest[t.report.MMSI] != t {
+			places = append(places, k)
+		}
+	}
+	return places
+}
+
+// dropUncounted forgets up to so many of those, if they have no new report, and returns how many. A vessel that was admitted stays.
+func (s *stitcher) dropUncounted(most int) (dropped int) {
+	if most <= 0 {
+		return 0
+	}
+	for _, k := range slices.Backward(s.site.uncounted(s.described)) {
+		if !s.taken[k] && dropped < most {
+			s.taken[k] = true
+			dropped++
+		}
+	}
+	return dropped
+}
+
+// isOverfull reports whether the site has reached the bound from which such strands are forgotten.
+func (s *site) isOverfull(described *coast.Site) bool {
+	return len(s.strands) >= mostTracksOf(described) && len(s.uncounted(described)) > 0
 }

@@ -1,4 +1,4 @@
-# T-282 A hung radar that passes on a live fix is not called hung (open)
+# T-282 A hung radar that passes on a live fix is not called hung
 
 **Found by** an independent test of the fusion's fixes.
 
@@ -9,4 +9,9 @@
 **What failed.** Once two of a site's tracks without an MMSI were stuck, those with one said nothing for it. The stuck tracks then went after 10 to 22 s, and `blind` was raised.
 But a radar may give its own echoes an MMSI too. Working radars were called hung, which hid a ship in distress ([T-341](T-341.md)), so the rule was undone.
 
-**Test.** `TestAHungRadarIsCalledSoThoughItPassesOnALiveFix` is marked as expected to fail.
+**Fix.** A second, milder verdict (`judgeEchoes`). A track counts as a fix only if it has a broadcast's status, heading or particulars, and no filter's covariance.
+If every other track has stopped, and one under way has done so for 30 s and twice its last interval, the site is called hung. Only those stuck tracks are left out, so a wrong verdict hides nothing that moves or lies at rest.
+
+**Cost.** A radar whose only echo sticks, while it passes on fixes, is called hung, as it would be without them. A bare MMSI is still taken for an echo's, and so for a sign of life.
+
+**Tests.** `TestAHungRadarIsCalledSoThoughItPassesOnALiveFix`, and `TestASlowRadarThatRepeatsItsLooksBesideALiveFixHasNotHung`. Through `fuse`, neither of T-341's scenes hides a vessel.

@@ -13,6 +13,8 @@ The same input now shows all 80,001, with the beacon.
 
 **Cost.** A receiver whose vessels all change in each period can again hold more than four cores show in time. Its picture is then late, which is better than a hidden vessel.
 
-**What is left,** from reading: two older caps stand, 300,000 tracks and four times `vessels`. They are below three full periods if `vessels` is set over 99,000, or under 3,000 with a third as many callers beyond it.
+**Other limits.** Two older caps stood: 300,000 tracks, and four times `vessels`. With `vessels` at 20, a receiver that heard 150 ships aground lost its 20 others.
+Now the bound never forgets a receiver's newest track of an MMSI, since the limit has counted those. Other tracks get only the room that is left, so the bound at the defaults is as it was.
+The cap of 300,000 is left for radars and cameras. A receiver with the highest `vessels` can hold three times that, which was not run.
 
-**Test.** `TestEveryAcceptedVesselOfSuccessivePeriodsIsShown`.
+**Tests.** `TestEveryAcceptedVesselOfSuccessivePeriodsIsShown`, `TestEveryCallerBeyondALowLimitIsShown`.
