@@ -88,9 +88,15 @@ func listFormerBearers(before, vessels []vessel, nowMs int64) {
 			takers[v.mmsi] = v
 		}
 	}
+	takenFrom := map[ID]*vessel{}
 	for g := 0; g < len(before) && len(takers) > 0; g++ {
 		if then, v := &before[g], takers[before[g].mmsi]; v != nil && then.shown && then.isSteady() && then.id != v.id && !slices.Contains(v.was[:], then.id) {
-			v.noteCandidates(nowMs, candidate{then.id, plainOdds})
+			takenFrom[then.id] = v
+		}
+	}
+	for g := 0; g < len(vessels) && len(takenFrom) > 0; g++ {
+		if left, v := &vessels[g], takenFrom[vessels[g].id]; v != nil && left.shown && left.sightings > 0 {
+			v.noteCandidates(nowMs, candidate{left.id, plainOdds})
 		}
 	}
 }

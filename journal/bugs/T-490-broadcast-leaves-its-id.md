@@ -6,7 +6,9 @@
 
 **Cause.** A track lists an id only if it takes most of that id's local tracks. The echoes that stayed outnumbered the broadcast.
 
-**Fix.** A track that takes a steady MMSI from another has that one's id in `maybe_was` (`listFormerBearers`). It is only a candidate, since a false broadcast moves in the same way.
+**Fix.** A track that takes a steady MMSI from echoes that are still shown has their id in `maybe_was` (`listFormerBearers`). It is only a candidate, since a false broadcast moves in the same way.
+
+**What failed.** To list the id whether or not it is still shown. A broadcast that leapt about a border was then in two sectors' finals.
 
 **Cost.** None that we saw.
 
