@@ -147,7 +147,7 @@ func (s *Sector) agreeToDivide(act *api.Act) (effectMs int64, err error) {
 	if s.layout.Divided(d) == s.layout {
 		return 0, fmt.Errorf(`sector %s has no heir %.40q: leave "heir" out`, own.ID, act.Heir)
 	}
-	s.agreed, s.post.AgreedForMs = append(slices.Clip(s.agreed), d), effectMs
+	s.agreed, s.post.Tries = append(slices.Clip(s.agreed), d), divisionTries{MayPutOff: true}
 	return effectMs, nil
 }
 

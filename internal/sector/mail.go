@@ -225,8 +225,7 @@ type inbox struct {
 	// ReleasedMs is the last final before a change of the rules that was made at once. No sector ran, so none could send the mail
 	// of the finals just before. Those say unheard. Later ones say missed_ms for them only if a letter proves to have been missed.
 	ReleasedMs int64
-	// AgreedForMs is the time for which the last division was first agreed. It is 0 if that was under rules which put none off.
-	AgreedForMs int64
+	Tries      divisionTries
 }
 
 // send posts what other sectors need of a scan's newly accepted reports. Its site was last heard at heardMs.

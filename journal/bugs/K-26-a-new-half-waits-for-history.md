@@ -8,5 +8,6 @@
 
 **Tried.** From the agreement on, history no longer gave way to the steps. The wait was then 33 s, in one run on a machine that was twice as busy. That shows no gain, so it was taken back.
 The cure is for the new half to give verdicts from the whole's log alone, and to take the memories later. That was not built.
+A division can now be [put off](S-332-outage-across-a-division-misses-mail.md), and could be here too. We chose not to: the sector would then stay overloaded, with all its pictures and alerts stalled, where it now recovers unaided.
 
 **Test.** `TestANewHalfGivesVerdictsThoughTheWholeFellBehindAfterAgreeing`, which is marked, and needs `-full-load`.
