@@ -14,4 +14,4 @@ On three real nodes, all three sectors said `missed_ms` and `unheard` before the
 **Tests.** `TestAnOutageThatSpansADivisionMissesNoMail`, `TestADivisionWaitsForItsNeighboursMailUnlessThatIsAlwaysSlow`. Sixteen more simulated outages missed none: they began within 2.5 s of a division, and lasted 1 to 35 s, over delays of up to 180 ms.
 S-104's test demanded the division straight after the outage, and so now has a coast of one sector.
 
-**Cost.** A division can come a half minute or more after the `at_ms` of its answer. Snapshots have one more field.
+**Cost.** A division can come a half minute or more after the `at_ms` of its answer, and over slow links a minute later with no fault. Snapshots have one more field.
