@@ -26,6 +26,7 @@ const (
 	DSCCall    = "dsc"
 	TextCall   = "text"
 	CancelCall = "cancel" // its sender takes back its earlier calls
+	SafetyText = "safety" // a safety text with none of the usual words for distress
 )
 
 // MaxCalls is the most calls that one scan may have.

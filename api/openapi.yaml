@@ -1057,7 +1057,7 @@ components:
       description: A call for help, of any age. A field that cannot be true is dropped, and the call stands.
       type: object
       properties:
-        kind: {enum: [beacon, dsc, text, cancel]}
+        kind: {enum: [beacon, dsc, text, cancel, safety]}
         mmsi: {type: integer}
         heard_ms: {type: integer, description: The scan's time by default.}
         lat: {type: number}
@@ -1092,6 +1092,7 @@ components:
               reason: {type: string}
         error: {type: string, description: Why the scan as a whole was not taken.}
         clock_doubt_ms: {type: integer, description: "How far the log's clock may be behind, while a leap of the nodes' clocks is held."}
+        vocabulary: {type: integer, description: "From 1, every sector understands labels that begin via-ais:, and calls of the kind safety."}
         calls_refused: {type: string, description: "Why the scan's calls for help raise no alert, if they do not."}
     LoggedReport:
       allOf:

@@ -2,6 +2,8 @@
 // Times are Unix milliseconds, UTC. Positions are WGS84 degrees.
 package api
 
+import "strings"
+
 // State is where a vessel is and how it moves, with the uncertainty of both.
 type State struct {
 	Lat float64 `json:"lat"`
@@ -46,6 +48,12 @@ type Report struct {
 	// still count. It is never sent.
 	Malformed string `json:"-"`
 }
+
+// ViaAIS begins the label of a target that a radar or a camera has only from a broadcast, and has not seen.
+const ViaAIS = "via-ais:"
+
+// IsViaAIS reports whether the report's label says so.
+func (r *Report) IsViaAIS() bool { return strings.HasPrefix(r.Label, ViaAIS) }
 
 // Arrival is one line of a recording.
 type Arrival struct {

@@ -32,7 +32,12 @@ type Acknowledgement struct {
 	ClockDoubtMs int64 `json:"clock_doubt_ms,omitempty"`
 	// CallsRefused says why the scan's calls for help raise no alert, if they do not.
 	CallsRefused string `json:"calls_refused,omitempty"`
+	// Vocabulary is the one that every sector understands.
+	Vocabulary int64 `json:"vocabulary,omitempty"`
 }
+
+// Vocabulary is raised when a scan can say something that older clusters would misread. The first has ViaAIS and SafetyText.
+const Vocabulary = 1
 
 // Counts is the number of reports with each verdict.
 type Counts struct {

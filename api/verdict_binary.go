@@ -22,7 +22,7 @@ func (a *Acknowledgement) WriteBinary(w io.Writer) error {
 		b = putInteger(b, protowire.Number(i+1), *count)
 	}
 	tail := putString(putInteger(putString(nil, 3, a.Error), 4, a.ClockDoubtMs), 5, a.CallsRefused)
-	return a.writeInPieces(w, closeNested(b, start), "", (*Refusal).put, tail)
+	return a.writeInPieces(w, closeNested(b, start), "", (*Refusal).put, putInteger(tail, 6, a.Vocabulary))
 }
 
 func (r *Refusal) put(b []byte) []byte {
@@ -51,6 +51,8 @@ func (a *Acknowledgement) UnmarshalBinary(data []byte) error {
 			a.ClockDoubtMs = w.integer()
 		case 5:
 			a.CallsRefused = w.text(&words, "calls_refused")
+		case 6:
+			a.Vocabulary = w.integer()
 		}
 	}
 	if w.err != nil {

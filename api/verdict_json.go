@@ -17,6 +17,7 @@ func (a *Acknowledgement) WriteJSON(w io.Writer) error {
 	head := append(writeAny(nil, `{"counts":`, a.Counts), `,"refused":[`...)
 	tail := writeKnown([]byte("]"), `,"error":`, a.Error, writeString)
 	tail = writeKnown(tail, `,"calls_refused":`, a.CallsRefused, writeString)
+	tail = writeKnown(tail, `,"vocabulary":`, a.Vocabulary, writeInteger)
 	tail = append(writeKnown(tail, `,"clock_doubt_ms":`, a.ClockDoubtMs, writeInteger), '}')
 	return a.writeInPieces(w, head, ",", (*Refusal).write, tail)
 }

@@ -72,7 +72,7 @@ func ReportedCall(scan *api.Scan, r *api.Report) Call {
 func HeardCall(scan *api.Scan, c *api.Call, siteLat, siteLon float64) Call {
 	call := Call{TimeMs: cmp.Or(c.HeardMs, scan.TimeMs), Kind: api.TextCall, Text: strings.Clone(c.Text)}
 	call.Caller = Caller{MMSI: c.MMSI, Site: strings.Clone(scan.Site), Lat: c.Lat.Value, Lon: c.Lon.Value}
-	if c.Kind == api.BeaconCall || c.Kind == api.DSCCall || c.Kind == api.CancelCall {
+	if c.Kind == api.BeaconCall || c.Kind == api.DSCCall || c.Kind == api.CancelCall || c.Kind == api.SafetyText {
 		call.Kind = strings.Clone(c.Kind)
 	}
 	if !c.Located() {

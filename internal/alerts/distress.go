@@ -16,7 +16,9 @@ import (
 func detectDistress(s *scene) {
 	d := newDistress(s)
 	for _, call := range s.calls {
-		if s.isFirstHand(call) {
+		if call.Kind == api.SafetyText {
+			d.heedSafetyText(call)
+		} else if s.isFirstHand(call) {
 			d.heedReport(call)
 		}
 	}
@@ -29,8 +31,10 @@ func detectDistress(s *scene) {
 		d.heedTrack(i)
 	}
 	for place := range s.conditions.all {
-		if s.conditions.all[place].isCallers() {
+		if c := &s.conditions.all[place]; c.isCallers() {
 			d.show(place)
+		} else if c.isSafetyText() {
+			c.awaitRepeat(s.timeMs)
 		}
 	}
 	s.flood = s.flood.with(d.surplus, s.timeMs)

@@ -19,7 +19,7 @@ func foldFor(site string) subject { return subject{Kind: api.AlertDistress, Plac
 func (c *condition) isFold() bool { return strings.HasPrefix(c.Subject.Place, foldPlace) }
 
 func (c *condition) isCallers() bool {
-	return c.Subject.Kind == api.AlertDistress && c.Subject.Place != overflow && !c.isFold()
+	return c.Subject.Kind == api.AlertDistress && c.Subject.Place != overflow && !c.isFold() && !c.isSafetyText()
 }
 
 // detectFolds folds the calls that the book has let go, and the open ones that can no longer be followed.

@@ -83,7 +83,9 @@ func (s *Sector) readCalls(letter Letter, marks alerts.Call) (news []alerts.Call
 	for i := range scan.Calls {
 		call := alerts.HeardCall(scan, &scan.Calls[i], letter.Site.Lat, letter.Site.Lon)
 		call.Mailed, call.Quarantined = marks.Mailed, marks.Quarantined
-		calls = append(calls, call)
+		if !call.Mailed || call.Kind != api.SafetyText { // which only the sector that accepts it raises
+			calls = append(calls, call)
+		}
 	}
 	return s.keepCalls(calls, scan.TimeMs)
 }

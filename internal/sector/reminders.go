@@ -3,6 +3,7 @@ package sector
 import (
 	"slices"
 
+	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/sector/border"
 )
@@ -56,7 +57,7 @@ func inTurn[T any](list []T, most int, turn int64) []T {
 // remind keeps calls that the sector has accepted, if it has others to tell.
 func (s *Sector) remind(calls []alerts.Call, fromMs int64) {
 	if len(s.layout.Sectors) > 1 {
-		s.watch.Reminders = s.watch.Reminders.with(calls, fromMs)
+		s.watch.Reminders = s.watch.Reminders.with(slices.DeleteFunc(calls, func(c alerts.Call) bool { return c.Kind == api.SafetyText }), fromMs)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"coastpic/api"
 	"coastpic/internal/coast"
 )
 
@@ -20,6 +21,15 @@ func isBefore(rules string, number int) bool {
 	var theirs int
 	_, _ = fmt.Sscanf(rules, "fusion-%d", &theirs) // the oldest have none
 	return theirs < number
+}
+
+// VocabularyOf returns the api.Vocabulary that some rules understand.
+func VocabularyOf(rules string) int64 {
+	const firstWithViaAIS = 98
+	if isBefore(rules, firstWithViaAIS) {
+		return 0
+	}
+	return api.Vocabulary
 }
 
 // LayoutOf returns the fingerprint of the layout that some rules name, if any.

@@ -60,6 +60,7 @@ type agent struct {
 	watch      stallWatch
 	backlog    atomic.Pointer[backlog] // from the feed, if its next frames may have been waiting for the agent
 	distress   distressWatch
+	understood atomic.Bool // the cluster has the agent's vocabulary
 	storing    sync.WaitGroup
 	dropped    int64 // of the spool's scans, as last logged
 }

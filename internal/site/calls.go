@@ -59,6 +59,9 @@ func (w *distressWatch) hear(line []byte, arrivedMs int64) (call api.Call, found
 // add keeps a call for the next scan, unless it only repeats the last. One that says all that a waiting one does takes its place.
 func (w *distressWatch) add(call api.Call) (news bool) {
 	who := caller{call.Kind, call.MMSI}
+	if call.Kind == api.SafetyText { // it may be the first part of a call
+		who.kind = api.TextCall
+	}
 	if call.Kind == api.CancelCall { // so that a call after it is no repeat
 		maps.DeleteFunc(w.last, func(other caller, _ passedCall) bool { return other.mmsi == who.mmsi && other != who })
 	} else {
@@ -69,6 +72,7 @@ func (w *distressWatch) add(call api.Call) (news bool) {
 	case known && last.scanMs == 0 && saysAllOf(&call, &last.Call) && call.HeardMs >= last.HeardMs:
 		w.waiting[last.place], w.last[who] = call, passedCall{Call: call, place: last.place}
 		return false
+	case last.Kind == api.SafetyText && call.Kind == api.TextCall:
 	case known && saysAllOf(&last.Call, &call) && (call.Kind == api.BeaconCall || call.Lat == last.Lat && call.Lon == last.Lon):
 		return false
 	case w.last == nil:
@@ -122,17 +126,21 @@ func clipTimes(calls []api.Call, timeMs int64) {
 	}
 }
 
-// hearCall returns the call in a frame. No list has every word for distress, so any other safety text is logged.
+// hearCall returns the call in a frame. No list has every word for distress, so any other safety text is passed on as such.
 func (a *agent) hearCall(frame []byte, arrivedMs int64) (api.Call, bool) {
 	call, found := a.distress.hear(frame, arrivedMs)
 	if !found && call.Kind == api.TextCall && call.Text != "" {
-		a.tally.otherTexts.note("a safety text is not taken for a call for help", "mmsi", call.MMSI, "text", call.Text)
+		call.Kind, found = api.SafetyText, true
 	}
 	return call, found
 }
 
 func (a *agent) noteCall(call api.Call) {
-	if a.distress.add(call) {
+	switch {
+	case !a.distress.add(call):
+	case call.Kind == api.SafetyText:
+		a.tally.otherTexts.note("a safety text is passed on", "mmsi", call.MMSI, "text", call.Text)
+	default:
 		a.tally.calls.note("a call for help is passed on", "kind", call.Kind, "mmsi", call.MMSI, "text", call.Text)
 	}
 }

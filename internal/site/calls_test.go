@@ -74,7 +74,7 @@ func TestEveryFormOfCallForHelpIsPassedOnOnce(t *testing.T) {
 		"PAN PAN, to one station":      {text(12, 235990004, "PAN-PAN NO ENGINE"), call("text", 235990004, "PAN-PAN NO ENGINE")},
 		"MAYDAY in two parts":          {firstPart + summed("!AIVDM,2,2,3,A,"+long[13:]+",0"), call("text", 235990004, "MAYDAY TAKING WATER")},
 		"that, with its end lost":      {firstPart, call("text", 235990004, "MAYDAY")},
-		"other text":                   {text(14, 235990004, "THANKS FOR YOUR HELP, MOBILE CRANE"), nil},
+		"other text":                   {text(14, 235990004, "THANKS FOR YOUR HELP, MOBILE CRANE"), call("safety", 235990004, "THANKS FOR YOUR HELP, MOBILE CRANE")},
 		"DSC":                          {sinking, call("dsc", 235990003, "sinking", 50.45, -1.1333)},
 		"DSC with no position":         {summed("$CDDSC,12,2359900030,,07,00,9999999999,8888,,,S,"), call("dsc", 235990003, "undesignated distress")},
 		"DSC with a finer position":    {sinking + "\n" + summed("$CDDSE,1,1,A,2359900030,00,60003000"), call("dsc", 235990003, "sinking", 50.46, -1.1383)},
@@ -104,7 +104,7 @@ func TestEveryFormOfCallForHelpIsPassedOnOnce(t *testing.T) {
 				}
 				got = append(got, a.distress.take(placesBeganMs+1000*second+1000)...)
 			}
-			if difference := cmp.Diff(c.want, got, cmpopts.EquateApprox(0, 1e-4)); difference != "" || a.tally.calls.Load() != int64(len(got)) {
+			if difference := cmp.Diff(c.want, got, cmpopts.EquateApprox(0, 1e-4)); difference != "" || a.tally.calls.Load()+a.tally.otherTexts.Load() != int64(len(got)) {
 				t.Errorf("%s, counted %d times: %s", name, a.tally.calls.Load(), difference)
 			}
 		}

@@ -93,12 +93,12 @@ func TestAPositionFromADeadReceiverGrowsOld(t *testing.T) {
 	}
 }
 
-func TestARadarDoesNotReportTheBroadcastsThatItRepeats(t *testing.T) {
+func TestARadarMarksTheBroadcastsThatItRepeats(t *testing.T) {
 	a := agentOf(Radar(radar.Typical))
 	for _, line := range []string{"$RATTM,07,2.7,20.0,T,5,0,T,,,N,,T,,,R", "$RATLL,07,0002.54,N,00000.92,E,,,T,", "$RATTM,08,2.7,90.0,T,5,0,T,,,N,,T,,,A"} {
 		a.hearLive([]byte(summed(line)), placesBeganMs, true)
 	}
-	if got := a.plot.reports(placesBeganMs); len(got) != 1 || got[0].Label[0] != '8' || a.Format.reader.Omitted()[fix.Unmeasured].Load() != 1 {
+	if got := a.plot.reports(placesBeganMs); len(got) != 2 || got[0].Label[0] != '8' || !got[1].IsViaAIS() {
 		t.Errorf("it reports %+v", got)
 	}
 }

@@ -11,7 +11,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/formats/nmea"
-	"coastpic/internal/known"
 )
 
 func TestOtherEquipmentOnTheFeedIsNoSignOfTheSensorsLife(t *testing.T) {
@@ -285,7 +284,6 @@ func TestCallsAndCancellationsThatAreReadTogetherKeepTheirOrder(t *testing.T) {
 }
 
 func TestAShipThatOnlyARadarsAISHearsIsReported(t *testing.T) {
-	known.Bug(t, "K-18")
 	a := agentOf(readRadar())
 	a.hearLive([]byte(summed("$RATTM,07,2.7,20.0,T,5,0,T,,,N,,T,,,R")), placesBeganMs, true)
 	if len(a.plot.reports(placesBeganMs)) == 0 {
@@ -294,7 +292,6 @@ func TestAShipThatOnlyARadarsAISHearsIsReported(t *testing.T) {
 }
 
 func TestACallInWordsThatAreNotListedIsPassedOn(t *testing.T) {
-	known.Bug(t, "K-18")
 	if _, found := agentOf(readAIS()).hearCall([]byte(summed("!AIVDM,1,1,,A,"+safetyText(14, 235990004, "ALL HANDS IN LIFERAFT")+",0")), placesBeganMs); !found {
 		t.Error("it is only logged")
 	}

@@ -71,8 +71,7 @@ func (a *agent) post(ctx context.Context, entry *spool.Entry) (answered bool) {
 		return false
 	}
 	countsFor := min(time.Until(time.UnixMilli(entry.TimeMs)), 0) + sector.LateAfterMs*time.Millisecond
-	ack, err := a.client.PostUntil(ctx, scan, time.Now().Add(max(countsFor, a.Cluster.Patience)))
-	if err != nil {
+	if err := a.postUnderstood(ctx, scan, time.Now().Add(max(countsFor, a.Cluster.Patience))); err != nil {
 		// A wrong token or certificate is mended by a person, so the scan is kept for then.
 		refused := ctx.Err() == nil && !errors.Is(err, context.DeadlineExceeded)
 		if refused {
@@ -82,7 +81,6 @@ func (a *agent) post(ctx context.Context, entry *spool.Entry) (answered bool) {
 		a.spool.Return(entry, refused)
 		return false
 	}
-	a.tally.count(ack)
 	if err := a.spool.Remove(entry); err != nil {
 		a.tally.diskFailures.note("a scan that has its verdicts cannot be removed", "error", err)
 	}

@@ -15,10 +15,10 @@ import (
 
 // tally counts what happens. The same figures go to the log and to Prometheus.
 type tally struct {
-	frames, otherFrames, accepted, duplicate, late atomic.Int64
-	badFrames, unusedFixes, refusedReports         trouble
-	feedFailures, linkFailures, diskFailures       trouble
-	drops, calls, refusedCalls, otherTexts         trouble
+	frames, otherFrames, accepted, duplicate, late   atomic.Int64
+	badFrames, unusedFixes, refusedReports           trouble
+	feedFailures, linkFailures, diskFailures         trouble
+	drops, calls, refusedCalls, otherTexts, withheld trouble
 }
 
 // trouble counts every case of something, and logs a few, so that a broken feed cannot fill the disk.
@@ -31,7 +31,7 @@ type trouble struct {
 func newTally(logger *slog.Logger) *tally {
 	const atOnce, thenEvery = 10, 10 * time.Second
 	t := &tally{}
-	for _, kind := range []*trouble{&t.badFrames, &t.unusedFixes, &t.refusedReports, &t.feedFailures, &t.linkFailures, &t.diskFailures, &t.drops, &t.calls, &t.refusedCalls, &t.otherTexts} {
+	for _, kind := range []*trouble{&t.badFrames, &t.unusedFixes, &t.refusedReports, &t.feedFailures, &t.linkFailures, &t.diskFailures, &t.drops, &t.calls, &t.refusedCalls, &t.otherTexts, &t.withheld} {
 		kind.logger, kind.budget = logger, rate.NewLimiter(rate.Every(thenEvery), atOnce)
 	}
 	return t
@@ -70,7 +70,8 @@ func (t *tally) figures(store *spool.Spool, omitted *fix.Omissions) []figure {
 		{name: "other_frames", help: "Those that were sound, and gave no fix.", value: t.otherFrames.Load},
 		{name: "calls", help: "Calls for help that were passed on.", value: t.calls.Load},
 		{name: "refused_calls", help: "Scans whose calls for help the cluster refused.", value: t.refusedCalls.Load},
-		{name: "other_texts", help: "Safety texts that were not taken for calls for help.", value: t.otherTexts.Load},
+		{name: "other_texts", help: "Safety texts that were passed on as cautions.", value: t.otherTexts.Load},
+		{name: "withheld_scans", help: "Scans of which an older cluster could not be sent all.", value: t.withheld.Load},
 		{name: "omitted_aircraft", help: "Radars' tracks of aircraft.", value: omitted[fix.Aircraft].Load},
 		{name: "omitted_unreal", help: "Positions of simulated tracks, and of aids that are virtual or not asked for.", value: omitted[fix.Unreal].Load},
 		{name: "omitted_no_position", help: "Messages of transponders that have no position.", value: omitted[fix.NoPosition].Load},

@@ -33,6 +33,7 @@ type Reading struct {
 	SeenMs     int64
 	MMSI       uint32
 	Status     api.Optional[uint8]
+	viaAIS     bool
 	entry      uint32 // of its particulars in its batch's directory, from 1
 }
 
@@ -46,7 +47,7 @@ func (b *Batch) Add(key Key, report *api.Report, directory *Directory) {
 	if key.hashed() {
 		b.addLongLabel(report.Label)
 	}
-	var reading Reading
+	reading := Reading{viaAIS: report.IsViaAIS()}
 	reading.State, reading.Existence, reading.MMSI = report.State, report.Existence, report.MMSI
 	reading.HeadingDeg, reading.Status, reading.SeenMs = report.HeadingDeg, report.Status, report.SeenMs
 	if reading.entry = directory.enter(report); reading.entry > 0 {

@@ -283,7 +283,7 @@ func echoesOf(g int32, pieces []int32, s *scene.Scene) (e echoes) {
 	group, says, squaredSays := &s.Groups[g], 0.0, 0.0
 	add := func(part *scene.Group) {
 		for source := range s.Voices(part) {
-			if source.MMSI != 0 || source.Broadcast || source.Mixed || source.Standing == scene.Ended {
+			if source.MMSI != 0 || source.Hearsay || source.Mixed || source.Standing == scene.Ended {
 				continue
 			}
 			d, cov := source.From(&group.Point, group.Scale), source.Cov.Position()

@@ -59,6 +59,8 @@ type Gateway struct {
 	LimitsOf func(site string) api.Limits
 	// ClockDoubtMs, if set, says how far the log's clock may be behind.
 	ClockDoubtMs func() int64
+	// Vocabulary, if set, gives that of the acknowledgements.
+	Vocabulary func() int64
 
 	logs     Logs
 	limits   Limits
@@ -195,6 +197,9 @@ func (g *Gateway) takeBody(w http.ResponseWriter, r *http.Request, s *site, late
 	skim, reports, refusal := g.receive(w, r, body)
 	if refusal == nil {
 		refusal = g.takeInTurn(r.Context(), s, home, body, skim, reports, ack)
+	}
+	if g.Vocabulary != nil {
+		ack.Vocabulary = g.Vocabulary()
 	}
 	memory.reduceTo(answerBytes(ack))
 	return refusal

@@ -7,10 +7,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nats-io/nats.go"
 
+	"coastpic/api"
+	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
 )
 
@@ -25,6 +28,7 @@ const (
 type roster struct {
 	mu       sync.RWMutex
 	bySector map[string]map[string]word // by sector, then node
+	upToDate atomic.Bool                // every sector has had this program's vocabulary
 }
 
 type word struct {
@@ -105,6 +109,23 @@ func (s *Set) furthest(index int) (newest Status) {
 		}
 	}
 	return newest
+}
+
+// Vocabulary returns the api.Vocabulary that every sector understands. One that cannot be heard is taken to be as new as this node.
+func (s *Set) Vocabulary() int64 {
+	if s.roster.upToDate.Load() {
+		return api.Vocabulary
+	}
+	least, allHeard := int64(api.Vocabulary), true
+	for index := range s.Layout().Sectors {
+		if rules := s.InForce(index); rules != "" {
+			least = min(least, sector.VocabularyOf(rules))
+		} else {
+			allHeard = false
+		}
+	}
+	s.roster.upToDate.Store(allHeard && least == api.Vocabulary)
+	return least
 }
 
 // InForce returns the rules of a sector's log, or "" if no replica that knows them can be heard.

@@ -13,10 +13,31 @@ const longestM = api.OpenEndedLengthM
 
 // readAge takes the time since a radar saw the track, or else since any sensor did.
 func readAge(f *fix.Fix, record Record) {
-	ages, _, _ := splitItems(updateAges, record[UpdateAges]) // Split has checked it; an absent one gives none
-	if delete(ages, TrackAge); ages[RadarAge] != nil {
+	ages := agesOf(record)
+	if ages[RadarAge] != nil {
 		ages = Record{RadarAge: ages[RadarAge]}
 	}
+	takeLeastAge(f, ages, record)
+}
+
+// isHeard reports whether some other sensor than a radar keeps a track up, and takes that one's age.
+func isHeard(f *fix.Fix, record Record) bool {
+	ages := agesOf(record)
+	if len(ages) == 0 {
+		return !f.Coasting
+	}
+	delete(ages, RadarAge)
+	takeLeastAge(f, ages, record)
+	return len(ages) > 0 && f.UnseenMs <= longestUnheardMs
+}
+
+func agesOf(record Record) Record {
+	ages, _, _ := splitItems(updateAges, record[UpdateAges]) // Split has checked it; an absent one gives none
+	delete(ages, TrackAge)
+	return ages
+}
+
+func takeLeastAge(f *fix.Fix, ages, record Record) {
 	if len(ages) == 0 {
 		f.Coasting = coasting.in(record)
 		return

@@ -136,10 +136,12 @@ func (r *Reader) radarTrack(t *target, arrivedMs int64) (f fix.Fix, given bool, 
 		r.Omit(fix.Unreal)
 	case flies(t.feet, t.speed, t.code):
 		r.Omit(fix.Aircraft)
-	case t.noEcho:
+	case t.noEcho && !t.broadcast:
 		r.Omit(fix.Unmeasured)
 	default:
-		err = r.measure(&f, t, s)
+		if err = r.measure(&f, t, s); t.broadcast {
+			markViaAIS(&f)
+		}
 		return f, err == nil, err
 	}
 	return f, false, nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 
+	"coastpic/api"
 	"coastpic/internal/formats/fix"
 )
 
@@ -56,10 +57,23 @@ func (r *Reader) readRecord(category byte, record Record, arrivedMs int64) (f fi
 		return f, false, err
 	}
 	why, omitted := omission(&f, record)
+	if omitted && why == fix.Unmeasured {
+		if omitted = !isHeard(&f, record); !omitted {
+			markViaAIS(&f)
+		}
+	}
 	if omitted {
 		r.Omit(why)
 	}
 	return f, !omitted, nil
+}
+
+// longestUnheardMs is just under the most that I062/290 can state of most sensors.
+const longestUnheardMs = 60_000
+
+func markViaAIS(f *fix.Fix) {
+	f.Label = api.ViaAIS + f.Label
+	f.AllowForRelay()
 }
 
 // omission says why a track is not a vessel that a radar has measured, if it is not. The end of any track is passed on.

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"maps"
 	"math"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -123,8 +124,10 @@ func TestOnlyVesselsThatARadarHasMeasuredAreRead(t *testing.T) {
 		"a helicopter":               {Record{Velocity: fast, ModeThreeCode: code, FlightLevel: {0, 80}}, fix.Aircraft},
 		"one that hovers":            {Record{FlightLevel: {0, 20}}, fix.Aircraft},
 		"one that states no height":  {Record{Velocity: fast, ModeThreeCode: code}, fix.Aircraft},
-		"a broadcast, by its status": {Record{Status: {1, 1, 1, 0x40}}, fix.Unmeasured},
-		"a broadcast, by its ages":   {Record{UpdateAges: Record{RadarAge: {255}, 5: {0, 2}}.join()}, fix.Unmeasured},
+		"a broadcast, by its status": {Record{Status: {1, 1, 1, 0x40}}, read},
+		"one that only coasts":       {Record{Status: {1, 1, 1, 0xc0}}, fix.Unmeasured},
+		"one that nothing has seen":  {Record{UpdateAges: Record{RadarAge: {255}, 5: {2, 0}}.join()}, fix.Unmeasured},
+		"a broadcast, by its ages":   {Record{UpdateAges: Record{RadarAge: {255}, 5: {0, 2}}.join()}, read},
 		"one that radar bears out":   {Record{UpdateAges: Record{RadarAge: {10}, 5: {0, 2}}.join()}, read},
 	} {
 		record := Update{Track: &api.Track{State: api.State{Cov: [10]float64{0: 100, 4: 100, 7: 1, 9: 1}}}, TimeMs: arrivalMs}.record(Identity{})
@@ -133,6 +136,8 @@ func TestOnlyVesselsThatARadarHasMeasuredAreRead(t *testing.T) {
 		fixes, err := reader.Read(append([]byte{Category, 0, byte(headerBytes + len(bytes))}, bytes...), arrivalMs)
 		if err != nil || (len(fixes) == 1) != (c.want == read) || c.want != read && reader.Omissions[c.want].Load() != 1 {
 			t.Errorf("%s gives %d fixes and %v", name, len(fixes), err)
+		} else if c.want == read && fixes[0].IsViaAIS() != strings.HasPrefix(name, "a broadcast") {
+			t.Errorf("%s has the label %s", name, fixes[0].Label)
 		}
 	}
 }

@@ -44,7 +44,7 @@ type target struct {
 	feet            float64
 
 	tentative, coasting, ends bool
-	unreal, noEcho            bool
+	unreal, noEcho, broadcast bool
 }
 
 func newTarget(source, number, clock []byte) *target {
@@ -80,6 +80,7 @@ func readSurfaceTarget(record Record) *target {
 	}
 	if kind := record[descriptor]; kind != nil {
 		sensor := kind[0] >> 5
+		t.broadcast = sensor == 2
 		t.noEcho = sensor != 3 && sensor < 6 // 3 is a primary radar, and 6 and 7 leave it open
 	}
 	t.degrees, t.size, t.code, t.feet = record[degrees], record[size], record[code], feet14(record[level])

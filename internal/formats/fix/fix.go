@@ -55,6 +55,15 @@ func (f *Fix) Shift(byMs int64) {
 	f.SentMs += byMs
 }
 
+// AllowForRelay widens a fix that its sender has only from a broadcast, of an age that it does not state.
+func (f *Fix) AllowForRelay() {
+	const ageSigmaS, fixSigmaM = 10, 30
+	if f.IsViaAIS() {
+		f.AddTimeError(ageSigmaS)
+		f.AddPositionError(0, fixSigmaM, fixSigmaM)
+	}
+}
+
 // Reckon returns the fix as a report for another time, by dead reckoning.
 func (f *Fix) Reckon(timeMs int64) api.Report {
 	report, seconds := f.Report, float64(timeMs-f.TimeMs)/1000

@@ -6,6 +6,7 @@ import (
 	"math"
 	"strconv"
 
+	"coastpic/api"
 	"coastpic/internal/formats/fix"
 	"coastpic/internal/formats/nmea"
 )
@@ -57,9 +58,6 @@ func (r *Reader) unpack(f *fix.Fix, field func(start, width int) uint32) (given 
 	case field(63, 1) == 1:
 		r.Omit(fix.Unreal)
 		return false, nil
-	case heading > 0 && heading < fullCircle: // only a broadcast has one
-		r.Omit(fix.Unmeasured)
-		return false, nil
 	case f.TimeMs-t.trackedMs < holdMs: // its TTM has more digits
 		r.Omit(fix.Superseded)
 		return false, nil
@@ -75,7 +73,10 @@ func (r *Reader) unpack(f *fix.Fix, field func(start, width int) uint32) (given 
 	f.Lat, f.Lon = r.sensor.Locate(float64(distance)*rangeStepM, float64(bearing)/10)
 	r.sensor.AddPositionError(f, rangeStepM, 0.1)
 	t.SetMotion(&r.sensor, f, tenths(field(24, 12), noSpeed)*nmea.MetresPerSecondPerKnot, tenths(field(36, 12), fullCircle))
-	f.AddTimeError(fix.ArrivalSigmaS)
+	if f.AddTimeError(fix.ArrivalSigmaS); heading > 0 && heading < fullCircle { // only a broadcast has one
+		f.Label = api.ViaAIS + f.Label
+	}
+	f.AllowForRelay()
 	if f.Existence, t.packedMs = trackedExistence, f.TimeMs; status == acquiring {
 		f.Existence = acquiringExistence
 	}

@@ -28,7 +28,7 @@ func TestATTDPlacesItsTargetsAsATTMDoes(t *testing.T) {
 		t.Fatal(fixes, err)
 	}
 	fixes, err := r.Read(nmea.Append(nil, "!RATTD", "02", "02", "3", payload[40:], "0"), midnightMs)
-	if err != nil || len(fixes) != 2 || fixes[0].Label != "7" || fixes[1].Label != "1023" || r.Omitted()[fix.Unmeasured].Load() != 1 {
+	if err != nil || len(fixes) != 3 || fixes[0].Label != "7" || fixes[1].Label != "via-ais:8" || fixes[2].Label != "1023" {
 		t.Fatal(fixes, err)
 	}
 	fixtest.Near(t, "the distance", math.Hypot(fix.Offset(&want.State, &fixes[0].State)), 0, 1e-3)

@@ -74,15 +74,15 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 		in.fail(fix.ErrUntimed)
 	}
 	t := r.target(&f)
+	if s.Type == "TTM" && s.Field(acquisitionField) == "R" { // "reported"
+		t.trackedMs, f.Label = f.TimeMs, api.ViaAIS+f.Label // its TLL does not say so
+		t = r.target(&f)
+	}
 
 	status := s.Field(layout.status)
 	switch {
 	case status == "L":
 		f.Ends, *t = true, target{}
-	case s.Type == "TTM" && s.Field(acquisitionField) == "R": // "reported": it is a broadcast, and would seem to be borne out by radar
-		t.trackedMs = f.TimeMs
-		r.Omit(fix.Unmeasured)
-		return nil, in.err
 	case s.Type == "TLL" && status == "Q" && isCoasting(arrivedMs-f.TimeMs):
 		r.Omit(fix.Unmeasured)
 		return nil, in.err
@@ -102,6 +102,7 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 		return nil, in.err
 	}
 	f.AddTimeError(timeSigmaS)
+	f.AllowForRelay()
 	if f.Existence = trackedExistence; status == "Q" {
 		f.Existence = acquiringExistence
 	}

@@ -1,0 +1,36 @@
+package alerts
+
+import (
+	"strings"
+
+	"coastpic/api"
+)
+
+// No list has every way to ask for help, so a person must read the other safety texts. Most are of unlit buoys and the like.
+// So each is only a caution, and has no part in its sender's calls.
+
+// textPlace, and then an MMSI and its words, is the place of such an alert. Its condition's FixMs is when they last came.
+const textPlace = "\x00text of "
+
+func (c *condition) isSafetyText() bool { return strings.HasPrefix(c.Subject.Place, textPlace) }
+
+func (d *distress) heedSafetyText(text Call) {
+	about, track := subject{Kind: api.AlertDistress, Place: textPlace + formatMMSI(text.MMSI) + " " + text.Text}, d.trackOf(text)
+	if !d.conditions.begin(about, text.Site, text.at) {
+		return
+	}
+	d.conditions.all[d.conditions.places[about]].FixMs = d.timeMs
+	d.conditions.hold(about, text.Site, 0, func() api.Alert {
+		alert := reason(api.Caution, `%s sends a safety text, with no word that is known for a call for help: "%s".`, d.nameOf(text, track), text.Text)
+		fix := d.placed(text, track)
+		alert.Lat, alert.Lon, alert.Located = fix.Lat, fix.Lon, api.Answer{No: fix.Unlocated}
+		return alert
+	})
+}
+
+// awaitRepeat keeps a text's alert open for as long as a call's, so that its repeats raise no other.
+func (c *condition) awaitRepeat(nowMs int64) {
+	if nowMs-c.FixMs <= CallLastsMs-endAfterMs[api.AlertDistress] {
+		c.HeldMs = nowMs
+	}
+}
