@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"embed"
 	"encoding/json"
+	"html"
+	"io"
 	"io/fs"
 	"mime"
 	"net/http"
@@ -45,6 +47,11 @@ func serve(page fs.FS, options Options) http.Handler {
 		case r.URL.Path == "/settings.json":
 			w.Header().Set("Content-Type", "application/json")
 			_ = json.NewEncoder(w).Encode(map[string]bool{"sign_in": options.SignIn, "chart": options.Chart}) // fails only if the browser has gone
+		case r.URL.Path == "/reach.html": // see src/cluster/reach.ts
+			nodes := sources(options.NodeURLs())
+			w.Header().Set("Content-Security-Policy", "default-src 'none'; frame-ancestors 'self'; connect-src "+nodes)
+			w.Header().Set("Content-Type", "text/html; charset=utf-8")
+			_, _ = io.WriteString(w, "<!doctype html><title>"+html.EscapeString(nodes)+"</title>") // fails only if the browser has gone
 		case assets()[r.URL.Path] != nil:
 			sendAsset(w, r.URL.Path, assets()[r.URL.Path])
 		default:
@@ -78,7 +85,7 @@ func sendAsset(w http.ResponseWriter, name string, asset []byte) {
 func securityPolicy(options Options) string {
 	return strings.Join([]string{
 		"default-src 'none'", "script-src 'self'", "style-src 'self'", "font-src 'self'",
-		"img-src 'self' data:", "connect-src " + sources(options.NodeURLs()),
+		"img-src 'self' data:", "frame-src 'self'", "connect-src " + sources(options.NodeURLs()),
 		"base-uri 'none'", "form-action 'none'", "frame-ancestors 'none'",
 		"require-trusted-types-for 'script'", "trusted-types painter",
 	}, "; ")

@@ -4,6 +4,7 @@ import { takeToken } from "./address";
 import { applyPalette, savedPalette } from "./chart/palette";
 import { Link } from "./cluster/link";
 import type { Coast, Credential, Region, Settings } from "./cluster/messages";
+import { reach } from "./cluster/reach";
 import { beginSignIn, finishSignIn, passRenewalOn, renewSignIn } from "./cluster/sign-in";
 import { endSignIn, owedSignOuts, resumeSignOuts } from "./cluster/sign-out";
 import { Desk } from "./desk";
@@ -83,7 +84,10 @@ function Page({ settings }: { settings: Settings }) {
       leave(opened, describeError(refusal));
       seekRefuge(opened.link);
     };
-    if (former) leave(former);
+    if (former) {
+      opened.logbook.takeOver(former.logbook);
+      leave(former);
+    }
     sessionStorage.setItem(tokenKey, token);
     setDesk(opened);
     return opened;
@@ -121,4 +125,8 @@ function Page({ settings }: { settings: Settings }) {
 }
 
 applyPalette(savedPalette());
-if (!passRenewalOn()) render(<Page settings={await (await fetch("/settings.json")).json()} />, document.body);
+if (!passRenewalOn()) {
+  const settings = await fetch("/settings.json");
+  reach.begin(settings.headers.get("Content-Security-Policy") ?? "");
+  render(<Page settings={await settings.json()} />, document.body);
+}

@@ -127,6 +127,58 @@ test("across a partition, no sector is said to have stopped, and no node to be d
   await expect(notices(page)).toContainText("sector s2 has stopped, or is cut off from here");
 });
 
+/** Lists one call of s2, with a copy in s1. What it returns takes s2 down, and has the list give something else. */
+async function listThenLose(page: Page) {
+  const call = { id: "X", kind: "distress", rank: 1, tracks: [], ...centre, raised_ms: Date.now(), reason: "Adrift." };
+  let json: object = { alerts: [{ ...call, folded: ["Y"] }], total: 1 };
+  await page.route("**/v1/alerts?*", async (route) =>
+    route.fulfill({ response: await route.fetch(), status: 200, json }),
+  );
+  await cluster.open(page, both);
+  await expect(notices(page)).toContainText("Adrift");
+  return async (...copies: object[]) => {
+    json = { alerts: copies.map((copy) => ({ ...call, ...copy })), total: copies.length, missing_sectors: ["s2"] };
+    await expect(notices(page)).toContainText("The alerts of sector s2 are missing");
+  };
+}
+
+test("a call whose sector is down is not kept beside its copy", async ({ page }) => {
+  const lose = await listThenLose(page);
+  await lose({ id: "Y", acknowledged: { by: "jo", time_ms: Date.now() } });
+  await expect(notices(page)).not.toContainText("Adrift");
+  await expect(list(page, "Alerts").getByText("Adrift")).toHaveCount(1);
+});
+
+test("a call whose sector is down outlasts the renewal of a sign-in", async ({ page }) => {
+  await (await listThenLose(page))();
+  const { id } = await (await cluster.request("/v1/me", cluster.manifest.console_token)).json();
+  const renewal = { formerId: id, token: cluster.manifest.operator_token };
+  await page.evaluate((renewal) => new BroadcastChannel("coastpic.renewals").postMessage(renewal), renewal);
+  await expect(list(page, "Alerts").getByRole("button", { name: "Acknowledge" })).toBeVisible();
+});
+
+test("a node that was added after the page was loaded is reached", async ({ page }) => {
+  await page.route(/:\d+\/(settings.json)?$/, async (route) => {
+    const response = await route.fetch();
+    const policy = response.headers()["content-security-policy"].replace(/connect-src[^;]*/, "connect-src 'self'");
+    await route.fulfill({ response, headers: { ...response.headers(), "content-security-policy": policy } });
+  });
+  await part(page, (isFirst) => (isFirst ? "s2" : undefined));
+  await cluster.open(page, onlyWest);
+  await call(east, 235000015, "capsized");
+  await expect(list(page, "Alerts")).toContainText("capsized");
+});
+
+test("on a long link, one slow answer does not leave the clock wrong", async ({ page }) => {
+  await delay(page, 600);
+  await page.route("**/v1/nodes", (route) => setTimeout(() => route.continue(), 5000), { times: 1 });
+  await cluster.open(page, both);
+  await expect(async () => {
+    for (const untilMs = Date.now() + 3000; Date.now() < untilMs; )
+      expect(await freshness(page).getByRole("status").innerText()).toMatch(/live/i);
+  }).toPass({ timeout: 60_000 });
+});
+
 test("pictures come over a round trip of two seconds", async ({ page }) => {
   await delay(page, 2000);
   await cluster.open(page, both);

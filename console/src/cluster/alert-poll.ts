@@ -25,6 +25,8 @@ interface Listing {
   despite: Map<string, string[]>;
 }
 
+/** A call has a copy in each sector that raised it, and may be listed under any. */
+const idsOf = ({ id, folded = [] }: Alert) => [id, ...folded];
 const isCurrent = ({ heardMs }: Reply) => performance.now() - heardMs < currentMs;
 const tier = ({ ended_ms, rank, holds, acknowledged }: Alert) =>
   holds && !acknowledged ? -1 : Number(!!ended_ms && rank !== emergency);
@@ -55,6 +57,10 @@ export class AlertPoll extends Poll<Alerts> {
   isOutOfReach({ id }: Alert): boolean {
     const listing = this.listings.get(id);
     return !!listing && !isCurrent(listing.reply);
+  }
+
+  takeOver(former: AlertPoll) {
+    for (const [id, listing] of former.listings) if (!this.listings.has(id)) this.listings.set(id, listing);
   }
 
   override forget() {
@@ -121,8 +127,11 @@ export class AlertPoll extends Poll<Alerts> {
       listing.despite.set(reply.missing.join(), reply.missing);
       listings.set(alert.id, listing.reply.askedMs > reply.askedMs ? listing : { ...listing, alert, reply });
     }
+    const given = new Set(reply.answer.alerts.flatMap(idsOf));
     for (const [id, { alert, reply: last, despite }] of listings) {
-      const wouldHaveIt = [...despite.values()].some((lacked) => reply.missing.every((one) => lacked.includes(one)));
+      const wouldHaveIt =
+        idsOf(alert).some((copy) => given.has(copy)) ||
+        [...despite.values()].some((lacked) => reply.missing.every((one) => lacked.includes(one)));
       if ((wouldHaveIt && last.heardMs < reply.askedMs) || !(isCurrent(last) || awaitsHelp(alert))) listings.delete(id);
     }
   }

@@ -2,6 +2,7 @@ import { repeat } from "./beat";
 import { Clock, pause } from "./clock";
 import { Health } from "./health";
 import type { NodeAddress, Nodes } from "./messages";
+import { reach } from "./reach";
 
 /** An answer other than success. */
 export class Refusal extends Error {
@@ -33,6 +34,8 @@ type Asking = RequestInit & { node?: NodeAddress };
 
 const answerWithinMs = 15_000;
 const surveyWithinMs = 8000;
+// An answer that takes this much longer than the quickest says too little of the time.
+const heldUpMs = 500;
 const askAgainMs = 1500;
 const mostAskedAtOnce = 3;
 const attemptWithinMs = 4000;
@@ -53,6 +56,7 @@ export class Link {
   onRejected = (_: Refusal) => {};
   private nodes = [this.node];
   private roundTripsMs: number[] = [];
+  private quickestMs = Infinity;
   private rejectedSinceMs?: number;
 
   constructor(readonly token: string) {
@@ -70,8 +74,10 @@ export class Link {
       throw error;
     });
     const roundTripMs = performance.now() - startMs;
-    if (roundTripMs < 500 || this.roundTripsMs.length === 0) this.clock.set(now_ms, roundTripMs);
+    this.quickestMs = Math.min(this.quickestMs, roundTripMs);
+    if (roundTripMs < this.quickestMs + heldUpMs) this.clock.set(now_ms, roundTripMs);
     this.roundTripsMs = [...this.roundTripsMs.slice(-2), roundTripMs];
+    reach.extendTo(nodes);
     this.health.take({ down, stalled }, nodes, askAt);
     // The page's own address stays in the list: it may be a proxy, and the only way in.
     const own = nodes.find((node) => node.url === location.origin) ?? { name: location.host, url: location.origin };
@@ -106,7 +112,7 @@ export class Link {
       if (value !== undefined) url.searchParams.set(name, String(value));
     }
     const headers = { ...request.headers, Authorization: this.authorization };
-    const response = await fetch(url, { ...request, headers });
+    const response = await reach.fetch(url, { ...request, headers });
     if (response.ok) {
       this.rejectedSinceMs = undefined;
       return response;

@@ -120,6 +120,13 @@ export class Logbook {
     );
   }
 
+  /** Keeps the emergencies that the desk had under its last sign-in, since their sectors may be down. */
+  takeOver(former: Logbook) {
+    this.present.takeOver(former.present);
+    this.calls.takeOver(former.calls);
+    for (const id of former.takenOn) this.takenOn.add(id);
+  }
+
   /** Those whose answers depend on the second that is shown. */
   get polls(): Poll<unknown>[] {
     return [this.ofKind, this.past, this.pastCalls, this.zones, this.notes, this.acts, this.lost, this.raised];

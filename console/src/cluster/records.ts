@@ -40,6 +40,8 @@ export interface Alert extends Situation {
   rank: Rank;
   tracks: string[];
   witness?: string;
+  /** The ids under which other sectors raised the same call. */
+  folded?: string[];
   latest?: Situation;
   sites?: string[];
   zone?: string;
