@@ -17,17 +17,21 @@ import (
 // A beacon sends each message eight times, and many receivers hear it. A call that says nothing new is passed on this often.
 const callAgainMs = 10_000
 
+// To have been heard so much later than the last is news.
+const muchNewerMs = 60_000
+
 // A vessel at rest sends its position this often.
 const positionsKeptMs = 180_000
 
 // distressWatch hears the calls for help in a feed of NMEA, whatever the feed's format is said to be. They take no part in the plot,
 // so no test of a fix's age or position can hide one.
 type distressWatch struct {
-	ais     ais.Listener
-	dsc     dsc.Listener
-	waiting []api.Call
-	last    map[caller]passedCall
-	age     int64 // the time of the last scan, in units of positionsKeptMs
+	ais      ais.Listener
+	dsc      dsc.Listener
+	waiting  []api.Call
+	last     map[caller]passedCall
+	ownClock bool  // the feed's times are not believed
+	age      int64 // the time of the last scan, in units of positionsKeptMs
 }
 
 type caller struct {
@@ -49,10 +53,13 @@ func (w *distressWatch) hear(line []byte, arrivedMs int64) (call api.Call, found
 		s, _ = nmea.Parse(line[max(0, bytes.LastIndexAny(line, "!$")):])
 	}
 	statedMs := w.ais.HeardMs(&s)
+	if w.ownClock {
+		statedMs = 0
+	}
 	if call, found = w.ais.Hear(&s, cmp.Or(statedMs, arrivedMs)); call.Kind == "" {
 		call, found = w.dsc.Hear(&s)
 	}
-	call.HeardMs = statedMs
+	call.HeardMs = cmp.Or(call.HeardMs, statedMs)
 	return call, found
 }
 
@@ -73,6 +80,7 @@ func (w *distressWatch) add(call api.Call) (news bool) {
 		w.waiting[last.place], w.last[who] = call, passedCall{Call: call, place: last.place}
 		return false
 	case last.Kind == api.SafetyText && call.Kind == api.TextCall:
+	case known && call.HeardMs > last.HeardMs+muchNewerMs:
 	case known && saysAllOf(&last.Call, &call) && (call.Kind == api.BeaconCall || call.Lat == last.Lat && call.Lon == last.Lon):
 		return false
 	case w.last == nil:
@@ -80,6 +88,17 @@ func (w *distressWatch) add(call api.Call) (news bool) {
 	}
 	w.last[who], w.waiting = passedCall{Call: call, place: len(w.waiting)}, append(w.waiting, call)
 	return true
+}
+
+// backdate gives a cancellation that has waited the earliest time that it can have, so that it cancels no later call that
+// another site has heard. The calls that came before it can be no later.
+func (w *distressWatch) backdate(cancellation *api.Call, earliestMs int64) {
+	cancellation.HeardMs = earliestMs
+	for i := range w.waiting {
+		if call := &w.waiting[i]; call.MMSI == cancellation.MMSI {
+			call.HeardMs = min(call.HeardMs, earliestMs)
+		}
+	}
 }
 
 // saysAllOf compares two calls that give one MMSI. If they lie apart, they may be of two callers.

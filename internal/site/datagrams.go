@@ -19,9 +19,10 @@ type datagrams struct {
 }
 
 type sender struct {
-	tail   []byte // a line that has not ended
-	tailMs int64
-	cuts   bool // it has cut a sentence, so only a line ending shows that one is whole
+	tail      []byte // a line that has not ended
+	tailMs    int64
+	cuts      bool // it has cut a sentence, so only a line ending shows that one is whole
+	endsLines bool // it has sent a line ending. Until then, one that does not come is not awaited again
 }
 
 func (d *datagrams) take(from netip.AddrPort, datagram []byte, nowMs int64, deliver func([]byte)) {
@@ -42,8 +43,11 @@ func (d *datagrams) endOverdue(nowMs int64, deliver func([]byte)) {
 }
 
 func (s *sender) end(deliver func([]byte)) {
-	deliver(slices.Concat(s.tail, []byte(cutShort)))
-	s.tail = nil
+	if s.endsLines {
+		s.tail = slices.Concat(s.tail, []byte(cutShort))
+	}
+	deliver(s.tail)
+	s.tail, s.cuts = nil, s.cuts && s.endsLines
 }
 
 func (d *datagrams) sender(from netip.AddrPort, deliver func([]byte)) *sender {
@@ -67,12 +71,14 @@ func (d *datagrams) sender(from netip.AddrPort, deliver func([]byte)) *sender {
 func (s *sender) join(datagram []byte, nowMs int64) []byte {
 	restWithinMs := endingWithin.Milliseconds()
 	text := slices.Concat(s.tail, datagram)
+	s.endsLines = s.endsLines || bytes.ContainsAny(datagram, lineEndings)
 	switch {
 	case len(s.tail) == 0:
 	case nowMs-s.tailMs <= restWithinMs && isSentence(firstLine(text)) && !isSentence(s.tail):
 		s.cuts = true
 	case nowMs-s.tailMs > restWithinMs || isSentence(firstLine(datagram)): // the rest is lost
 		text = slices.Concat(s.tail, []byte{'\n'}, datagram)
+		s.cuts = s.cuts && s.endsLines
 	}
 	var last tail
 	last.add(text)

@@ -2,10 +2,12 @@ package site
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math"
 	"time"
 
+	"coastpic/api"
 	"coastpic/internal/formats/ais"
 	"coastpic/internal/formats/fix"
 	"coastpic/internal/formats/nmea"
@@ -76,10 +78,12 @@ func (a *agent) hearLive(frame []byte, nowMs int64, prompt bool) sign {
 	if a.plot.keepTime(nowMs); a.OwnClock && a.Format.text {
 		frame = radar.WithoutBadTime(nmea.WithoutBadTimes(frame))
 	}
+	a.distress.ownClock = a.OwnClock
 	if call, found := a.hearCall(frame, nowMs); found {
-		if a.OwnClock || call.HeardMs == 0 {
-			call.HeardMs = nowMs
+		if call.HeardMs == 0 && !prompt && call.Kind == api.CancelCall {
+			a.distress.backdate(&call, nowMs-min(waited, longestWait).Milliseconds())
 		}
+		call.HeardMs = cmp.Or(call.HeardMs, nowMs)
 		a.noteCall(call)
 	}
 	heldUpCall := !prompt && ais.IsCall(frame)

@@ -41,6 +41,9 @@ func (p *position) mark() mark { return mark{p.lat, p.lon, p.second, p.status.Va
 // measured is false for a position that was typed in or reckoned, or is the last of a dead receiver. An aid states its charted one so.
 func (p *position) measured() bool { return p.second <= noSecond || p.aid }
 
+// isGuess reports whether another system has reckoned a position on, perhaps from our own.
+func (p *position) isGuess() bool { return p.relayed && p.second == byDeadReckoning && !p.aid }
+
 // offset is how far east and north of a mark a position lies.
 func (m *mark) offset(p *position) (eastM, northM float64) {
 	return fix.Offset(&api.State{Lat: m.lat, Lon: m.lon}, &api.State{Lat: p.lat, Lon: p.lon})
@@ -48,8 +51,10 @@ func (m *mark) offset(p *position) (eastM, northM float64) {
 
 func (h *holder) remember(p *position, sentMs int64) {
 	const mostMarks = longestLagMs / 2000 // no transponder sends more often
+	const sameSecondAgainMs = 55_000
 	h.marks = slices.DeleteFunc(h.marks[max(0, len(h.marks)+1-mostMarks):], func(m heardMark) bool { return sentMs-m.lastMs > longestLagMs })
 	if earlier := h.earlier(p, sentMs); earlier != nil {
+		h.copied = h.copied || sentMs-earlier.lastMs < sameSecondAgainMs
 		earlier.lastMs = max(earlier.lastMs, sentMs)
 	} else if p.measured() && !p.longRange {
 		heard := heardMark{mark: p.mark(), sentMs: sentMs, lastMs: sentMs, speed: p.speed}
@@ -129,7 +134,7 @@ func (h *holder) hasSailedFrom(p *position) bool {
 			next = m
 		}
 	}
-	if next == nil {
+	if next == nil || next == &h.marks[len(h.marks)-1] && !h.copied { // one bad fix is likelier than the first copy ever
 		return false
 	}
 	sinceMs := max(0, next.sentMs-thereMs) + h.position.holdMs()/2 // what was last heard from there may have been a copy

@@ -26,7 +26,9 @@ func (l *Listener) read(message bits, heardMs int64) (api.Call, bool) {
 	case call.MMSI == 0:
 	case call.Located():
 		p, _ := message.position()
-		if l.notePosition(message, &p, heardMs); found {
+		if l.notePosition(message, &p, heardMs); found && p.isGuess() { // it may be all that tells of the call, but must overrule nothing
+			call.HeardMs = max(0, heardMs-longestLagMs)
+		} else if found {
 			l.keepFromGoingBack(&call, &p, heardMs)
 		}
 	case call.Kind == api.TextCall:
@@ -90,7 +92,8 @@ func (l *Listener) HeardMs(s *nmea.Sentence) int64 {
 	return cmp.Or(stampedMs, announcedMs)
 }
 
-// Hear returns the call in a sentence, without its time. The first part of a long text is read at once, since the rest may never come.
+// Hear returns the call in a sentence. It has a time only if it may be much older than heardMs.
+// The first part of a long text is read at once, since the rest may never come.
 func (l *Listener) Hear(s *nmea.Sentence, heardMs int64) (call api.Call, found bool) {
 	if s.Type != "VDM" && s.Type != "VDO" {
 		return call, false

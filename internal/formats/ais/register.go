@@ -71,7 +71,7 @@ func (r *register) holdersOf(mmsi uint32) []holder {
 
 // hearPosition returns the holder's newest fix. That is the one from before, while it holds, if this position is not a new one.
 func (r *register) hearPosition(v *vessel, mmsi uint32, p *position, sentMs int64) []fix.Fix {
-	if p.relayed && p.second == byDeadReckoning && !p.aid { // another system's guess, which may rest on our own
+	if p.isGuess() {
 		r.Omit(fix.Unmeasured)
 		return nil
 	}

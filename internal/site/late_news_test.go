@@ -1,0 +1,72 @@
+package site
+
+import (
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"coastpic/api"
+	"coastpic/internal/formats/ais"
+)
+
+func TestABeaconThatAnotherSystemReckonsOnIsACallButNoNews(t *testing.T) {
+	beacon := api.Track{State: placeAt(0, 0, 1, 0), MMSI: 972990001, Status: api.Some[uint8](14), SeenMs: placesBeganMs - 100_000, Flags: api.Coasting | api.Distress}
+	for _, ownClock := range []bool{false, true} {
+		a := agentOf(readAIS())
+		a.OwnClock = ownClock
+		a.hearLive(new(ais.Writer).AppendPosition(nil, &beacon, placesBeganMs), placesBeganMs, true)
+		if calls := a.distress.take(placesBeganMs); len(calls) != 1 || !calls[0].Located() || calls[0].HeardMs > beacon.SeenMs {
+			t.Errorf("the echo gives %+v", calls)
+		}
+		a.hearLive(broadcastOf(beacon.MMSI, beacon.State, 14, placesBeganMs+1000, 0), placesBeganMs+1000, true)
+		if calls := a.distress.take(placesBeganMs + 1000); len(calls) != 1 || calls[0].HeardMs != placesBeganMs+1000 {
+			t.Errorf("the beacon itself then gives %+v", calls)
+		}
+	}
+}
+
+func TestACancellationThatHasWaitedIsNoNewerThanTheWait(t *testing.T) {
+	const waitedMs = 40_000
+	a := agentOf(readAIS())
+	a.watch.away = waitedMs * time.Millisecond
+	for _, line := range []string{sinking, summed("$CDDSC,12,2359900030,12,06,00,9999999999,0236,2359900030,,S,"), sinking} {
+		a.hearLive([]byte(line), placesBeganMs, false)
+	}
+	calls := a.distress.take(placesBeganMs)
+	if len(calls) != 3 || calls[0].HeardMs >= calls[1].HeardMs || calls[1].HeardMs != placesBeganMs-waitedMs || calls[2].HeardMs != placesBeganMs {
+		t.Errorf("the calls are %+v", calls)
+	}
+}
+
+func TestOneCutSentenceCostsASenderWithoutLineEndingsNoOther(t *testing.T) {
+	whole := strings.TrimSpace(string(wordAt(placeAt(0, 0, 0, 8), 0)))
+	for _, gapMs := range []int64{100, 3300} {
+		port, got := datagrams{agent: agentOf(readAIS())}, ""
+		for i, datagram := range []string{whole[:20], whole[20:], whole, whole} {
+			port.take(netip.AddrPort{}, []byte(datagram), gapMs*int64(max(1, i)), func(line []byte) { got += string(line) })
+		}
+		if got != strings.Repeat(whole, 3) {
+			t.Errorf("with gaps of %d ms it gives %q", gapMs, got)
+		}
+	}
+}
+
+func TestOneBadFixWithASpeedIsNoDeparture(t *testing.T) {
+	berth := placeAt(0, 0, 0, 0)
+	for _, bad := range []api.State{placeAt(150, 0, 2, 0), placeAt(300, 0, 5, 0)} {
+		sail(agentOf(AIS(false)), 200, func(second, _ int64) [][]byte {
+			switch {
+			case second%10 != 0:
+				return nil
+			case second == 90:
+				return [][]byte{wordAt(bad, second)}
+			}
+			return [][]byte{wordAt(berth, second)}
+		}, func(second int64, r *api.Report) {
+			if _, metres := sigmasOff(r, berth); second > 100 && metres > 5 {
+				t.Fatalf("at %d s it is %.0f m out", second, metres)
+			}
+		})
+	}
+}
