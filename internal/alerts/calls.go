@@ -103,6 +103,28 @@ func NewestCalls(calls []Call) (newest []Call) {
 	return newest
 }
 
+// notAfter returns calls with none from the future, which would be the newest for ever. Each caller's messages keep their order.
+func notAfter(calls []Call, nowMs int64) []Call {
+	ahead := map[uint32][]int64{}
+	for _, call := range calls {
+		if call.TimeMs >= nowMs && call.Kind != "" {
+			ahead[call.MMSI] = append(ahead[call.MMSI], call.TimeMs)
+		}
+	}
+	for mmsi, times := range ahead {
+		slices.Sort(times)
+		ahead[mmsi] = slices.Compact(times)
+	}
+	calls = slices.Clone(calls)
+	for i, call := range calls {
+		calls[i].TimeMs = min(call.TimeMs, nowMs)
+		if rank, found := slices.BinarySearch(ahead[call.MMSI], call.TimeMs); found && call.Kind != "" {
+			calls[i].TimeMs -= int64(len(ahead[call.MMSI]) - 1 - rank)
+		}
+	}
+	return calls
+}
+
 // kind is as in api.Caller.
 func (c Call) kind() string {
 	switch {

@@ -15,6 +15,7 @@ import (
 // detectDistress asks for no proof: one report is enough, however doubtful its track, and no zone mutes it.
 func detectDistress(s *scene) {
 	d := newDistress(s)
+	s.calls = notAfter(s.calls, s.timeMs)
 	for _, call := range s.calls {
 		if call.Kind == api.SafetyText {
 			d.heedSafetyText(call)
@@ -203,7 +204,6 @@ func (d *distress) rankOf(call Call, track int) api.Rank {
 
 // heed adds a call to its caller's condition. The site is the one on whose word alone it rests, if any.
 func (d *distress) heed(call Call, track int, site string) {
-	call.TimeMs = min(call.TimeMs, d.timeMs) // or a wrong clock would make it the newest for ever
 	fix, id := d.placed(call, track), ""
 	if track != noTrack {
 		id = d.tracks[track].ID

@@ -149,3 +149,13 @@ func TestACallAmidAFloodStaysListedUntilItIsAcknowledged(t *testing.T) {
 		t.Error("the call is no longer listed, even as ended")
 	}
 }
+
+func TestCallsFromAClockThatIsAheadKeepTheirOrder(t *testing.T) {
+	l, call := newListeners(1), callFrom("e=9000", api.DSCCall, 235000001, "sinking")
+	l.hear(0, call)
+	cancellation := api.Call{Kind: api.CancelCall, MMSI: call.MMSI, HeardMs: l.nowMs() + 55_000}
+	call.HeardMs = l.nowMs() + 60_000
+	if l.hear(0, cancellation, call); len(l.alerts()) != 2 || strings.Contains(l.open()[0].AtLatest().Reason, "cancelled") {
+		t.Errorf("the alerts are %s", asJSON(l.alerts()))
+	}
+}

@@ -94,3 +94,19 @@ func TestAQuarantinedSitesCallIsRaisedAndARemovedSiteIsToldThatItsIsNot(t *testi
 		}
 	})
 }
+
+func TestACallIsRaisedWhileALeapOfTheClocksIsHeld(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay})
+		for _, m := range c.Machines {
+			m.StepClock(time.Hour)
+		}
+		time.Sleep(time.Second)
+		scan := api.Scan{Site: "ais", TimeMs: time.Now().Add(time.Hour).UnixMilli(), Calls: []api.Call{{Kind: api.DSCCall, MMSI: 236_000_000}}}
+		status, body := c.Request(0, "POST", "/v1/scans", c.SiteTokens["ais"], scan.AppendJSON(nil))
+		if time.Sleep(2 * time.Second); status != 200 || len(distressAt(t, c, 0)) != 1 {
+			t.Errorf("the call got %d %s, and the alerts are %+v", status, body, distressAt(t, c, 0))
+		}
+	})
+}
