@@ -6,7 +6,7 @@
 
 **Cause.** The plot passes over another system's dead reckoning, but the listener for calls took it as just heard.
 
-**Fix.** It is still a call, since it may be all that tells of a real beacon. But it is dated ten minutes back, the longest that a relay may lag, so it overrules no cancellation and no true position.
+**Fix.** It is still a call, since it may be all that tells of a real beacon. But it is dated ten minutes back, the longest that a relay may lag, so it overrules no cancellation and no true position. A true fix that a relay repeats is dated by the second that it states.
 
 **Test.** `TestABeaconThatAnotherSystemReckonsOnIsACallButNoNews`.
 

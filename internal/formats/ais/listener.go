@@ -29,7 +29,9 @@ func (l *Listener) read(message bits, heardMs int64) (api.Call, bool) {
 		if l.notePosition(message, &p, heardMs); found && p.isGuess() { // it may be all that tells of the call, but must overrule nothing
 			call.HeardMs = max(0, heardMs-longestLagMs)
 		} else if found {
-			l.keepFromGoingBack(&call, &p, heardMs)
+			if l.keepFromGoingBack(&call, &p, heardMs); p.relayed {
+				call.HeardMs = max(0, min(heardMs, p.seenMs(heardMs)))
+			}
 		}
 	case call.Kind == api.TextCall:
 		l.locate(&call, heardMs)
