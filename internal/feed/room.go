@@ -25,6 +25,9 @@ func (r *readersRoom) awaitRead(ctx context.Context, batchBytes int) {
 		lookEvery   = 100 * time.Millisecond
 		behindAfter = 1500 * time.Millisecond // a keep-alive has been answered by then
 	)
+	if offered := r.offeredBytes(); r.greatestBytes == 0 && offered > 0 { // the first batch has not been read either
+		r.greatestBytes = offered + batchBytes
+	}
 	if 2*batchBytes < r.keptUpBytes {
 		r.greatestBytes = 0
 	}
@@ -39,7 +42,7 @@ func (r *readersRoom) awaitRead(ctx context.Context, batchBytes int) {
 			clear(r.recentBytes[:])
 			r.keptUpBytes = 0
 		}
-		if r.greatestBytes-offered <= 2*batchBytes+slackBytes || !sleep.For(ctx, lookEvery) {
+		if r.greatestBytes-offered <= max(batchBytes, slackBytes)+slackBytes/2 || !sleep.For(ctx, lookEvery) {
 			break
 		}
 	}

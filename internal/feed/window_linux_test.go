@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
-
-	"coastpic/internal/known"
 )
 
 // A serial bridge's usual buffer holds over twenty of these batches, and it would pass each on as if it were new.
@@ -16,7 +14,6 @@ func TestBatchesDoNotPileUpInAReadersOwnBuffer(t *testing.T) { checkPile(t, 8) }
 
 // A third would be over 5 s old by the time that such a bridge had passed it on.
 func TestAtMostTwoBatchesWaitInAReadersOwnBuffer(t *testing.T) {
-	known.Bug(t, "E-204")
 	checkPile(t, 2)
 }
 
