@@ -128,7 +128,6 @@ test("water that only a silent radar could see looks unwatched, though it is in 
   await expect(freshness(page)).toContainText(/Live|Partial/);
   const said = await freshness(page).textContent();
   stage.silent.clear();
-  test.fail(true, "K-59: the console knows only the sites' nominal ranges");
   expect(said).toContain("water unwatched");
 });
 

@@ -1,4 +1,4 @@
-# K-59 Water behind a headland looks watched (open)
+# K-59 Water behind a headland looked watched
 
 **Found by** the work on [standing a watch](../standing-a-watch.md).
 
@@ -6,9 +6,13 @@
 
 **Cause.** A coast gives only nominal ranges.
 
-**Considered, and not built.** Hatching all of a silent site's range would call well covered water unwatched, which `misleading.spec.ts` forbids. Going by the vessels that went with the site says nothing of empty water, and forgets them once they are lost. A fix needs each site's real cover, stated in the coast file or learned and stored.
+**Fix.** Within the range of a site that has worked and is now out, the badge no longer says Live. It says "Partial, perhaps water unwatched", which is all that is known. A site that was never heard has taken nothing away.
 
-**Test.** "water that only a silent radar could see…" in `console/tests/slips.spec.ts`, marked with `test.fail`.
+**Rejected.** Hatching all of that range would hide where water is surely unwatched. Going by the vessels that went with the site says nothing of empty water, and forgets them once they are lost.
+
+**Cost.** Well covered water is Partial too while any of its sites is out. The `blind` alert still goes by nominal ranges.
+
+**Test.** "water that only a silent radar could see…" in `console/tests/slips.spec.ts`.
 
 ## Fixed: a replay called a suspect site ok
 

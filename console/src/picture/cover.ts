@@ -1,6 +1,6 @@
 // Which water has lost its sensors. It goes by the sites' nominal ranges, since nothing else is known of their cover.
 import type { Bounds, Position, Site } from "../cluster/messages";
-import { boundsOf, contains, widthDeg, wrapLon } from "./area";
+import { boundsOf, contains, overlaps, widthDeg, wrapLon } from "./area";
 import { deadReckon, distanceM } from "./navigation";
 
 export const isOut = ({ state, hung }: Site) => state === "silent" || state === "quarantined" || !!hung;
@@ -38,6 +38,10 @@ export function placesOf({ out, working }: Loss, view: Bounds, coast: Bounds): P
 
 export const rangeBox = (site: Site) =>
   boundsOf([-1, 1].map((way) => deadReckon({ ...site, ve: way, vn: way }, site.range_m)));
+
+/** Whether a view is in the range of a site that has worked, and is out. It may have been the only one to see behind a headland. */
+export const isWeakened = (sites: Site[], view: Bounds) =>
+  sites.some((site) => isOut(site) && site.last_heard_ms > 0 && overlaps(rangeBox(site), view));
 
 /** Remembers its last answer, since the badge asks many times a second. */
 export class Cover {

@@ -25,6 +25,8 @@ export interface Evidence {
   unheard: string[];
   /** The kinds of sensor that some of the view has lost. */
   unwatched: string[];
+  /** Some of it has lost a site, for which others stand in only by their nominal ranges. */
+  weakened: boolean;
   sites: Site[];
   onCoast: boolean;
   /** Some of the view may be within the range of a site. */
@@ -37,7 +39,17 @@ export type Freshness = [
 ];
 
 /** Says the worst that is true. Pictures go on coming when nobody is measuring, so a new one is not enough for Live. */
-export function judge({ replayedMs, ageMs, gaps, unheard, unwatched, sites, onCoast, inRange }: Evidence): Freshness {
+export function judge({
+  replayedMs,
+  ageMs,
+  gaps,
+  unheard,
+  unwatched,
+  weakened,
+  sites,
+  onCoast,
+  inRange,
+}: Evidence): Freshness {
   if (replayedMs !== undefined) return ["Replay", replayedMs ? `of ${clockTime(replayedMs)}` : "loading"];
   if (gaps.length > 0) return ["Stale", describeAge(gaps.every((gap) => gap.ageMs) ? ageMs : undefined)];
   if (isBlind(sites)) return ["Blind", "no site is reporting"];
@@ -46,6 +58,7 @@ export function judge({ replayedMs, ageMs, gaps, unheard, unwatched, sites, onCo
   if (unwatched.length > 0) return ["Partial", "water unwatched"];
   if (!inRange) return ["Partial", "beyond every site’s range"];
   if (unheard.length > 0) return ["Partial", `${unheard[0]} is unheard`];
+  if (weakened) return ["Partial", "perhaps water unwatched"];
   return ["Live", describeAge(ageMs)];
 }
 
