@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 )
 
 // falseBroadcast is that of a vessel in open water, which three radars see. It is false from some second, and drifts north.
@@ -14,8 +15,9 @@ type falseBroadcast struct {
 	driftMps, offsetM float64
 }
 
-func (b falseBroadcast) wantAlertWithin(t *testing.T, seconds int) {
-	const speedMps = 4
+func (b falseBroadcast) wantAlertWithin(t *testing.T, seconds int) { b.wantAlertAtSpeed(t, 4, seconds) }
+
+func (b falseBroadcast) wantAlertAtSpeed(t *testing.T, speedMps float64, seconds int) {
 	f, random := newDuty(t), rand.New(rand.NewPCG(1, 1))
 	f.reports = func(site string, second int) []api.Report {
 		eastM := speedMps * float64(second)
@@ -44,6 +46,20 @@ func TestABroadcastFarFromItsEchoSoonRaisesAnAlert(t *testing.T) {
 
 func TestABroadcastALittleOffItsEchoSoonRaisesAnAlert(t *testing.T) {
 	wantSpoofAlerts(t, 120)
+}
+
+// The limits end with the second in which commit c1e47aeb raised each alert.
+func TestTheSmallestLiesRaiseAnAlertAsSoonAsTheyEverDid(t *testing.T) {
+	falseBroadcast{30, 3, 80}.wantAlertWithin(t, 71)
+	falseBroadcast{30, 3, 120}.wantAlertWithin(t, 71)
+	falseBroadcast{30, 3, 500}.wantAlertWithin(t, 71)
+	falseBroadcast{30, 120, 120}.wantAlertWithin(t, 50)
+	falseBroadcast{0, 100, 100}.wantAlertWithin(t, 105)
+}
+
+func TestASmallLieAtRestRaisesAnAlertAsSoonAsItEverDid(t *testing.T) {
+	known.Bug(t, "W-58")
+	falseBroadcast{0, 100, 100}.wantAlertAtSpeed(t, 0, 416)
 }
 
 // wantSpoofAlerts tries a broadcast that was always false, one that leaps, and one that drifts.

@@ -22,3 +22,5 @@ A list uses that only while the other's alert is missing, and an undo strikes it
 **In an upgrade.** From 46b7790, on busy cores, `TestAnUpgradeFromAnEarlierVersionKeepsWhatTheWatchHas` (which needs `-earlier`) failed both in turn and by a power cut: 20 ships had 26 alerts. The six second ones were of just those callers that lay in one sector's waters and were heard by the other's site. They had no track, and ended after a minute. That looks like this bug, but its cause was not traced.
 
 **Still open:** the id. `TestACallKeepsItsListedIDWhenASecondSectorAnswers` is marked as expected to fail.
+
+**Why it stays.** Two sectors that cannot hear each other would have to give a call one id. All that they share is the caller and its words, since they may hear different repeats. An id made of those is also that of the caller's next call, which an old acknowledgement would then hide. This was reasoned, and not built.

@@ -26,3 +26,19 @@ A broadcast at rest is hidden by a vessel within 80 m, not 120. A plain 80 m in 
 
 **Cost.** More honest craft are accused: 9 for 2 in [four fresh drills](W-224-a-break-cancels-a-loss.md), where the seeds that it was made on had shown no rise. The bay's six lay 50 to 150 m from the echo taken for theirs for 45 s, as a small lie does.
 Nothing that we tried tells the two apart, and a missed lie is worse than a needless caution.
+
+## Can both be had? (partly open)
+
+The same scenes were run on both commits. Under way, lies of 80 to 120 m raise their alerts in the very second that c1e47aeb did: after 70 s by drifting, 49 by leaping, and 104 if always false. `TestTheSmallestLiesRaiseAnAlertAsSoonAsTheyEverDid` holds that.
+A lie of 100 m at rest takes 438 s, where it took 415. We did not shorten its 400 s of proof to fit that one scene. `TestASmallLieAtRestRaisesAnAlertAsSoonAsItEverDid` is marked.
+
+We then logged every displaced second of the four drills, with the proof cut to 37 s so as to see near misses too. Six honest craft's alerts came of displacement:
+
+| what might tell them from liars | why not |
+| --- | --- |
+| the distance | they lay 57 to 160 m off, and the small lies are 80 to 120 |
+| a longer proof | four lasted 57 to 95 s, and every small lie would wait as long |
+| another broadcast within 300 m | four had one. So had 17 of the 31 displaced broadcasts that were not called needless, and a liar could choose to |
+| lying within the hull | true of only one, a ship of 261 m |
+
+Each rule that clears most of them delays some small lies, so the alert stays. With the usual 45 s, the two bays now raise 3 needless `spoof` alerts, where they raised 6, and 0 before the fix.
