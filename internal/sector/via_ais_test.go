@@ -51,7 +51,9 @@ func TestAShipThatOnlyRadarsAISHearIsShownOnceAndUnconfirmed(t *testing.T) {
 
 func TestARadarsAISAddsNothingToAShipThatIsReportedOtherwise(t *testing.T) {
 	for seed := range uint64(9) {
-		reports := func(site string, _ int) bool { return slices.Contains([][]string{{"ais"}, {"a"}, {"ais", "a"}}[seed/3], site) }
+		reports := func(site string, _ int) bool {
+			return slices.Contains([][]string{{"ais"}, {"a"}, {"ais", "a"}}[seed/3], site)
+		}
 		with, raised := sailViaAIS(t, seed, []string{"a", "b"}, reports)
 		without, wanted := sailViaAIS(t, seed, nil, reports)
 		for second := 15; second < len(with); second++ {

@@ -3,7 +3,6 @@ package log
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"path/filepath"
 	"slices"
 	"time"
@@ -131,9 +130,9 @@ func ConfirmTime(dir string) error {
 }
 
 // Witness takes the time in a site's scan as evidence of the present. After an error the scan must be sent again.
-// A call for help is never held up because it may be late.
+// A call for help is never held up, since it counts whatever its time.
 func (l *Log) Witness(site string, timeMs int64, isCall bool) error {
-	if err := l.clock.Witness(site, timeMs); !isCall || !errors.Is(err, clock.ErrMayBeLate) {
+	if err := l.clock.Witness(site, timeMs); !isCall {
 		return err
 	}
 	return nil
