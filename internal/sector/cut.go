@@ -227,12 +227,15 @@ func (c *Cut) tile(layout *coast.Layout, sector int, tracksIn func(region int) [
 func (c *Cut) header(layout *coast.Layout, region int) *api.Picture {
 	return &api.Picture{
 		Region: layout.Regions[region].ID, TimeMs: c.TimeMs, Version: c.Version, Revision: c.Revision, Final: c.Final,
-		Unheard: c.Unheard(), MissedMs: c.lack.MissedMs,
+		Unheard: c.Unheard(), MissedMs: c.MissedMs(),
 	}
 }
 
 // Unheard returns the sectors whose mail the cut lacks.
 func (c *Cut) Unheard() []string { return c.lack.unheard }
+
+// MissedMs returns the newest second whose mail is known to have been missed, or 0.
+func (c *Cut) MissedMs() int64 { return c.lack.MissedMs }
 
 // RegionAt returns the region in which the cut shows a track that lies at a point.
 func (c *Cut) RegionAt(lat, lon float64) int { return c.side.RegionAt(lat, lon) }

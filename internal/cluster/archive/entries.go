@@ -39,9 +39,12 @@ type entries struct {
 	waiting   []table.Entry
 	clockMs   int64 // the log's, at the entry that was last read
 
-	logged     uint64 // the log is known to reach here, though the replica may not have
-	fromLog    bool   // the log goes before the files, since it is twice as quick to read
-	passedLoss bool   // see acceptLoss
+	logged  uint64 // the log is known to reach here, though the replica may not have
+	fromLog bool   // the log goes before the files, since it is twice as quick to read
+	// formerTo is the last record that other rules have closed. Their program left out of its files whatever it did not know,
+	// as from a neighbour that was upgraded first. Every later replay has only those files, so the first must read them too.
+	formerTo   uint64
+	passedLoss bool // see acceptLoss
 
 	only *shelf.Times // if set, stretches without reports of these times are passed over
 	// sites, if set, says whose scans are wanted. A file gives bare ticks for the others, and what is lost for good is passed over.
@@ -95,7 +98,14 @@ func (e *entries) refill(ctx context.Context) (err error) {
 		e.group++
 		return err
 	}
-	if e.file = nil; e.fromLog && e.readLog(ctx) == nil {
+	if e.file = nil; e.next <= e.formerTo {
+		if filed := *e; filed.openStretch(ctx) == nil && !filed.passedLoss {
+			*e = filed
+			return nil
+		}
+		e.formerTo = 0 // the present must not wait for a file that nobody gives
+	}
+	if e.fromLog && e.readLog(ctx) == nil {
 		return nil
 	}
 	if following, err := e.nearest(ctx, e.stretchMs+1, shelf.Forward); following.StartMs == 0 || e.shelf.Lacks(following.StartMs) {

@@ -89,7 +89,7 @@ func round(rounder *shown.Rounder, cut *sector.Cut) *shown.Picture {
 		regions[i] = shown.Within(tile.Tracks(), func(lat, lon float64) bool { return cut.RegionAt(lat, lon) == tile.Region })
 	}
 	rounded := rounder.Round(shown.Moment{TimeMs: cut.TimeMs, Final: cut.Final}, regions)
-	rounded.Unheard = cut.Unheard()
+	rounded.Unheard, rounded.MissedMs = cut.Unheard(), cut.MissedMs()
 	return rounded
 }
 

@@ -100,6 +100,8 @@ func (a *Archive) resumeIn(ctx context.Context, seal *shelf.Seal, byMs int64, d 
 	r := &replay{entries: entries, state: state, foreign: seal.RulesAfter() != a.rules, checkpointCutMs: state.OpenedMs()}
 	if seal.Rules == jointPrefix+a.rules {
 		r.foreign, r.begins = false, seal.LastSequence
+	} else if seal.Rules != a.rules && err == nil {
+		r.formerTo = seal.LastSequence
 	}
 	return r, err
 }

@@ -12,6 +12,7 @@ import (
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
+	"coastpic/internal/sector/border"
 	"coastpic/internal/trail"
 )
 
@@ -129,5 +130,30 @@ func TestARevision0ThatAnOutagePassedOverIsNotGivenAsShown(t *testing.T) {
 	_, stored := w.replicas[0].Stored(t.Context(), missedMs, 0)
 	if _, err := w.replicas[0].Cut(t.Context(), missedMs, 0); err == nil && errors.Is(stored, ErrNotKept) {
 		t.Error("it was never shown, and history gives it like any other")
+	}
+}
+
+func TestAStoredFinalSaysThatMailWasMissed(t *testing.T) {
+	divided := halvedLayout().Coast
+	divided.SitesPerSector = 1
+	layout := coast.NewLayout(divided)
+	state := sector.New(layout, 0)
+	state.Apply(beginMs, sector.Record{Rules: sector.Rules(layout)})
+	var final *sector.Cut
+	for nowMs := int64(beginMs); nowMs < beginMs+40_000; nowMs += 1000 {
+		all := sector.Span{ThroughMs: nowMs}
+		mail := &sector.Mail{
+			Notices:   []border.Notice{{From: "s2", TimeMs: nowMs - 11_000, MissedMs: beginMs}},
+			Watermark: &sector.Watermark{From: "s2", Letters: all, Notices: all},
+		}
+		for _, cut := range state.Apply(nowMs, sector.Record{Mail: mail}).Cuts {
+			if cut.Final {
+				final = cut
+			}
+		}
+	}
+	served, _ := final.Tiles[0].Picture()
+	if stored := round(new(shown.Rounder), final); served.MissedMs == 0 || stored.MissedMs != served.MissedMs {
+		t.Errorf("it was served with %d, and is stored with %d", served.MissedMs, stored.MissedMs)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"testing"
 
+	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 )
@@ -150,6 +151,33 @@ func TestRulesThatStillRunEndWithTheirStretch(t *testing.T) {
 			upgraded[0].requireAllKept()
 		})
 	}
+}
+
+func TestNewRulesBeginFromWhatTheOldProgramFiledAndNotFromTheLog(t *testing.T) {
+	w := newWorld(t, 3)
+	old, upgraded := w.replicas[2], w.replicas[:2]
+	w.run(35)
+	w.changeLayout()
+	for _, r := range upgraded {
+		r.stop()
+		r.start()
+	}
+	w.append(w.nowMs-100, sector.Announce(sector.Rules(w.layout), sector.Change{StretchMs: stretchOf(w.nowMs)}))
+	w.run(10)
+
+	// A field that only the new program can read is imitated by adding it to the log, once the old one has read that.
+	fuller := scan("b", w.nowMs-700)
+	fuller.Scan.Tracks[0].Status = api.Some(uint8(14))
+	w.log.mutex.Lock()
+	w.log.entries[len(w.log.entries)-1].Data = fuller.Append(nil)
+	w.log.mutex.Unlock()
+
+	w.log.append(w.nowMs, sector.Record{})
+	w.must(old.End(t.Context(), old.next, w.nowMs))
+	old.state = nil
+	w.begin(old.next, upgraded...)
+	w.run(40)
+	upgraded[0].requireAllKept()
 }
 
 func TestAnUpgradeThatCouldLoseSomethingIsRefused(t *testing.T) {

@@ -110,7 +110,7 @@ func (n *node) storedCut(ctx context.Context, region int, timeMs int64, revision
 	cut.Picture = sync.OnceValues(func() (*api.Picture, []byte) {
 		picture := &api.Picture{
 			Region: layout.Regions[region].ID, TimeMs: timeMs, Version: cut.Version, Revision: revision, Final: stored.Final, Stored: true, Tracks: cut.Tracks(),
-			Unheard: stored.Unheard,
+			Unheard: stored.Unheard, MissedMs: stored.MissedMs,
 		}
 		return picture, picture.Seal()
 	})

@@ -19,8 +19,9 @@ type Moment struct {
 // Picture is a whole sector's tracks at one moment. It never changes.
 type Picture struct {
 	Moment
-	Unheard []string `json:"unheard,omitempty"` // set before the picture is shared
-	tracks  []track  // in order of id
+	Unheard  []string `json:"unheard,omitempty"`   // set before the picture is shared
+	MissedMs int64    `json:"missed_ms,omitempty"` // likewise
+	tracks   []track  // in order of id
 }
 
 // Tracks returns those in some waters, in order of id.
@@ -35,7 +36,7 @@ func (p *Picture) Tracks(within func(lat, lon float64) bool) (tracks []api.Track
 
 // Equal reports whether two pictures keep the same.
 func (p *Picture) Equal(other *Picture) bool {
-	return p.Moment == other.Moment && slices.Equal(p.Unheard, other.Unheard) && slices.EqualFunc(p.tracks, other.tracks, func(a, b track) bool {
+	return p.Moment == other.Moment && p.MissedMs == other.MissedMs && slices.Equal(p.Unheard, other.Unheard) && slices.EqualFunc(p.tracks, other.tracks, func(a, b track) bool {
 		return a.who == b.who && a.seenMs == b.seenMs && a.numbers == b.numbers
 	})
 }

@@ -65,7 +65,7 @@ func TestAPictureComesBackRounded(t *testing.T) {
 	}
 	var rounder Rounder
 	written := []*Picture{rounder.Round(Moment{1000, false}, [][]api.Track{{full}, {{ID: "A"}}}), rounder.Round(Moment{1000, true}, nil)}
-	written[1].Unheard = []string{"s2"}
+	written[1].Unheard, written[1].MissedMs = []string{"s2"}, 500
 	read := readBack(t, written)
 	if !slices.EqualFunc(read, written, (*Picture).Equal) {
 		t.Fatal("the file gives other pictures than it was given")
