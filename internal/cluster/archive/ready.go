@@ -96,6 +96,11 @@ func (a *Archive) majorityIsWhole(ctx context.Context) bool {
 	return a.majoritySays(ctx, func(h holding) bool { return h.NotWhole == "" })
 }
 
+// MostHaveRoom reports whether a majority of the sector's replicas say that they can write history.
+func (a *Archive) MostHaveRoom(ctx context.Context) bool {
+	return a.majoritySays(ctx, func(h holding) bool { return h.HasRoom })
+}
+
 func (a *Archive) majoritySays(ctx context.Context, says func(holding) bool) bool {
 	replicas, count := a.config.Replicas(a.index), 0
 	for _, h := range a.holdings(ctx, replicas, workTimeout) {

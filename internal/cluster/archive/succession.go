@@ -42,7 +42,7 @@ func (a *Archive) End(ctx context.Context, sequence uint64, stampMs int64) error
 // CanFollow returns an error if to announce this program's rules now would lose something, or stop the sector for long.
 // Otherwise it says whether this program must stand in for the rules in force, which another replica may still be running.
 func (a *Archive) CanFollow(ctx context.Context, inForce string, running bool) (standIn bool, err error) {
-	if !a.majoritySays(ctx, func(h holding) bool { return h.HasRoom }) {
+	if !a.MostHaveRoom(ctx) {
 		return false, errors.New("the upgrade waits until most replicas have room to write history: see coastpic status")
 	}
 	newest, err := a.atOrBefore(ctx, endOfTime)

@@ -53,6 +53,9 @@ func (n *node) whyNotDivide(ctx context.Context, index int) string {
 	if why := n.replicas.Stalled(index); why != "" {
 		return fmt.Sprintf("the picture of %s is not advancing (%s)", id, why)
 	}
+	if !n.history.Sector(index).MostHaveRoom(ctx) {
+		return fmt.Sprintf("most replicas of %s have no room to write history, or do not answer", id)
+	}
 	var closedMs, beganMs int64
 	for _, other := range n.census.take(ctx) {
 		for _, s := range other.History.Sectors {

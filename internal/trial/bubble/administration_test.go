@@ -152,3 +152,14 @@ func TestDivideIsRefusedWhileHistoryIsBehind(t *testing.T) {
 		divide(http.StatusOK, `"s2"`)
 	})
 }
+
+func TestDivideIsRefusedWhileHistoryHasNoRoom(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: sound})
+		each(c, func(m *virtual.Machine) { m.SetDiskFault(virtual.DiskFault{FreeBytes: 60 << 20}) }, 1, 2)
+		ask[any](t, c, 0, "POST /v1/sectors/s1/divide", "", http.StatusConflict)
+		c.Machines[1].SetDiskFault(virtual.DiskFault{})
+		ask[any](t, c, 0, "POST /v1/sectors/s1/divide", "", http.StatusOK)
+	})
+}
