@@ -4,11 +4,12 @@ import { Camera } from "../src/chart/camera";
 import { flagBits } from "../src/cluster/frames";
 import type { Link } from "../src/cluster/link";
 import { Live } from "../src/cluster/live";
-import type { Position } from "../src/cluster/messages";
+import type { Position, Site } from "../src/cluster/messages";
 import { type Alert, caution, emergency, warning } from "../src/cluster/records";
 import { areaAround, contains, suits } from "../src/picture/area";
 import { AttentionList } from "../src/picture/attention";
 import { Bell } from "../src/picture/bell";
+import { Cover } from "../src/picture/cover";
 import { Vessel } from "../src/picture/fleet";
 import { closestApproach, degreeM } from "../src/picture/navigation";
 import { Picture } from "../src/picture/picture";
@@ -173,4 +174,12 @@ test("a picture that stops advancing goes stale, even if the cluster's clock has
   picture.restart();
   await expect.poll(() => picture.gaps[0]?.ageMs).toBeGreaterThan(2500);
   picture.close();
+});
+
+test("one silent radar is found wherever it lies on a long coast", () => {
+  const coast = { west: 0, south: 40, east: 24, north: 60 };
+  for (let lon = 1; lon < 2; lon += 0.1) {
+    const site = { id: "radar", kind: "radar", state: "silent", lat: 50, lon, range_m: 22_000 } as Site;
+    expect(new Cover().lostIn([site], coast, coast)).toEqual(["radar or camera"]);
+  }
 });

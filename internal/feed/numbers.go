@@ -32,6 +32,7 @@ type numbered struct {
 	begun, ended bool // this is the first news of it, or the last
 	seenMs       int64
 	seenTurn     int
+	formerID     string // from which it has inherited the number
 }
 
 func newNumbering(numbers int) *numbering {
@@ -42,9 +43,15 @@ func newNumbering(numbers int) *numbering {
 // It also counts the tracks for which there is no number.
 func (n *numbering) update(sightings []sighting, nowMs int64) (news []numbered, unnumbered int) {
 	n.turn++
+	for _, s := range sightings {
+		if known := n.byID[s.ID]; known != nil {
+			known.seenTurn = n.turn
+		}
+	}
 	var strangers []sighting
 	for _, s := range sightings {
 		if known := n.byID[s.ID]; known != nil {
+			n.takeBack(known, s)
 			news = n.see(news, known, s, nowMs)
 		} else {
 			strangers = append(strangers, s)
@@ -82,11 +89,21 @@ func (n *numbering) inherit(s sighting) *numbered {
 	for _, id := range slices.Backward(s.Was) {
 		if former := n.byID[id]; former != nil && former.seenTurn != n.turn {
 			delete(n.byID, id)
-			n.byID[s.ID], former.Track = former, s.Track
+			n.byID[s.ID], former.Track, former.formerID = former, s.Track, id
 			return former
 		}
 	}
 	return nil
+}
+
+// takeBack gives a track its first number again, once it has absorbed the id that stood in for it. The number that it had meanwhile ends.
+func (n *numbering) takeBack(t *numbered, s sighting) {
+	for _, id := range s.Was {
+		if heir := n.byID[id]; heir != nil && heir.formerID == s.ID && heir.seenTurn != n.turn {
+			t.number, t.ended, heir.number, heir.ended, heir.formerID = heir.number, heir.ended, t.number, t.ended, ""
+			n.byNumber[t.number-1], n.byNumber[heir.number-1] = t, heir
+		}
+	}
 }
 
 // release frees the numbers whose reservation is over, and as many more, the oldest first, as are wanted.

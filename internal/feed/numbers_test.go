@@ -99,3 +99,15 @@ func TestMostTracksHaveTheSameNumberAfterARestart(t *testing.T) {
 		t.Error("too few")
 	}
 }
+
+func TestATrackTakesItsNumberBackFromTheIDThatStoodInForIt(t *testing.T) {
+	n := newNumbering(9)
+	first, _ := n.update(seen(1000, "A"), 1000)
+	var news []numbered
+	for i, ids := range []string{"B<A", "A B<A", "A<B", "A<B", "A<B"} {
+		news, _ = n.update(seen(int64(i+2)*1000, ids), int64(i+2)*1000)
+	}
+	if len(news) != 2 || news[0].number != first[0].number || news[0].ended || !news[1].ended {
+		t.Errorf("it began as %d, and the last news is %+v", first[0].number, news)
+	}
+}

@@ -31,6 +31,7 @@ type distressWatch struct {
 	waiting  []api.Call
 	last     map[caller]passedCall
 	ownClock bool  // the feed's times are not believed
+	behind   bool  // the last frame had waited
 	age      int64 // the time of the last scan, in units of positionsKeptMs
 }
 
@@ -61,6 +62,14 @@ func (w *distressWatch) hear(line []byte, arrivedMs int64) (call api.Call, found
 	}
 	call.HeardMs = cmp.Or(call.HeardMs, statedMs)
 	return call, found
+}
+
+// keepTime forgets the positions of a backlog once that is over, since they were taken for new.
+func (w *distressWatch) keepTime(prompt, ownClock bool) {
+	if prompt && w.behind {
+		w.ais.ForgetPositions()
+	}
+	w.behind, w.ownClock = !prompt, ownClock
 }
 
 // add keeps a call for the next scan, unless it only repeats the last. One that says all that a waiting one does takes its place.

@@ -70,3 +70,12 @@ func TestOneBadFixWithASpeedIsNoDeparture(t *testing.T) {
 		})
 	}
 }
+
+func TestANewTextIsNotLentAPositionThatHadWaited(t *testing.T) {
+	a := agentOf(readAIS())
+	a.hearLive(broadcastOf(235990004, placeAt(0, 0, 12, 0), 0, placesBeganMs, 0), placesBeganMs, false)
+	a.hearLive([]byte(summed("!AIVDM,1,1,,A,"+safetyText(14, 235990004, "MAYDAY")+",0")), placesBeganMs+5000, true)
+	if calls := a.distress.take(placesBeganMs + 5000); len(calls) != 1 || calls[0].Located() {
+		t.Errorf("the calls are %+v", calls)
+	}
+}

@@ -78,7 +78,7 @@ func (a *agent) hearLive(frame []byte, nowMs int64, prompt bool) sign {
 	if a.plot.keepTime(nowMs); a.OwnClock && a.Format.text {
 		frame = radar.WithoutBadTime(nmea.WithoutBadTimes(frame))
 	}
-	a.distress.ownClock = a.OwnClock
+	a.distress.keepTime(prompt, a.OwnClock)
 	if call, found := a.hearCall(frame, nowMs); found {
 		if call.HeardMs == 0 && !prompt && call.Kind == api.CancelCall {
 			a.distress.backdate(&call, nowMs-min(waited, longestWait).Milliseconds())

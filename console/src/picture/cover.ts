@@ -24,14 +24,18 @@ export function lossesOf(sites: Site[]): Loss[] {
   });
 }
 
-const samplesAcross = 24;
+const [samplesAcrossView, samplesAcrossRange] = [24, 7];
 
-/** Some places of a loss, evenly spread over a view. */
-export function placesOf({ out, working }: Loss, view: Bounds, coast: Bounds): Position[] {
-  const grid = Array.from({ length: samplesAcross ** 2 }, (_, i) => ({
-    lat: view.south + ((Math.floor(i / samplesAcross) + 0.5) / samplesAcross) * (view.north - view.south),
-    lon: wrapLon(view.west + (((i % samplesAcross) + 0.5) / samplesAcross) * widthDeg(view)),
+const gridOver = (box: Bounds, across: number) =>
+  Array.from({ length: across ** 2 }, (_, i) => ({
+    lat: box.south + ((Math.floor(i / across) + 0.5) / across) * (box.north - box.south),
+    lon: wrapLon(box.west + (((i % across) + 0.5) / across) * widthDeg(box)),
   }));
+
+/** Some places of a loss in a view. In a wide one, a site's whole range can lie between the view's own samples. */
+export function placesOf({ out, working }: Loss, view: Bounds, coast: Bounds): Position[] {
+  const nearSites = out.flatMap((site) => gridOver(rangeBox(site), samplesAcrossRange));
+  const grid = [...gridOver(view, samplesAcrossView), ...nearSites.filter((place) => contains(view, place))];
   const reach = (sites: Site[], place: Position) => sites.some((site) => distanceM(site, place) <= site.range_m);
   return grid.filter((place) => contains(coast, place) && reach(out, place) && !reach(working, place));
 }

@@ -20,6 +20,9 @@ type Listener struct {
 // Forget drops the beacons that have not been heard since it was last called.
 func (l *Listener) Forget() { l.drifts = [2]map[uint32][]driftMark{nil, l.drifts[0]} }
 
+// ForgetPositions has no text be lent any that has been heard so far.
+func (l *Listener) ForgetPositions() { l.senders.vessels = nil }
+
 func (l *Listener) read(message bits, heardMs int64) (api.Call, bool) {
 	call, found := message.call()
 	switch {
