@@ -10,4 +10,4 @@
 
 **Test.** `TestATrackTakesItsNumberBackFromTheIDThatStoodInForIt`.
 
-**Cost.** None. Both numbers are still sent while the picture has both tracks.
+**Limit.** While the picture has both tracks, they need two numbers. On real nodes the vessel had the second for 1 to 3 s, and then its first again.
