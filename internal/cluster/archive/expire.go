@@ -39,8 +39,12 @@ func (a *Archive) expire(ctx context.Context) {
 			agreedMs = max(agreedMs, h.FromMs)
 		}
 	}
-	if agreedMs > 0 {
-		_ = a.shelf.Begin(agreedMs) // a full disk must still be given room, and the next pass tries again
+	if a.checkRoom() != nil {
+		unwantedMs := a.unwantedByAllMs(ctx)
+		agreedMs, ownMs = max(agreedMs, unwantedMs), max(ownMs, unwantedMs)
+	}
+	if agreedMs > 0 && a.shelf.Begin(agreedMs) != nil { // a full disk must still be given room
+		defer func() { _ = a.shelf.Begin(agreedMs) }() // or else the next pass tries again
 	}
 	a.deletesBeforeMs.Store(max(min(agreedMs, ownMs), 0))
 	for startMs := range a.shelf.From(0) {
@@ -54,6 +58,34 @@ func (a *Archive) expire(ctx context.Context) {
 	}
 }
 
+// unwantedByAllMs is for a full disk, whose log may have no room for votes, nor say who the replicas are. So every node
+// must answer, the longest retention counts, and its stretches are counted on this disk. It returns 0 if none can go.
+func (a *Archive) unwantedByAllMs(ctx context.Context) int64 {
+	keptForMs := a.keptForMs()
+	for reply := range a.replies(ctx, a.config.Peers(), a.key(keptForFile, 0, ""), searchTimeout) {
+		var otherMs int64
+		if reply.decode(&otherMs) != nil {
+			return 0
+		}
+		keptForMs = max(keptForMs, otherMs)
+	}
+	var followingMs int64 // up to the newest snapshot
+	for startMs := range a.shelf.BackFrom(endOfTime) {
+		if followingMs >= keptForMs {
+			return min(startMs, stretchOf(time.Now().UnixMilli()-keptForMs))
+		}
+		if followingMs > 0 || a.hasOwnSnapshot(startMs) {
+			followingMs += stretchMs
+		}
+	}
+	return 0
+}
+
+func (a *Archive) hasOwnSnapshot(startMs int64) bool {
+	seal, err := a.shelf.Seal(startMs)
+	return err == nil && len(seal.Checkpoints) > 0
+}
+
 // vote also takes back an earlier one, if the retention has been made longer since.
 func (a *Archive) vote(ctx context.Context, beforeMs int64) {
 	c := a.lastRead()
@@ -63,8 +95,8 @@ func (a *Archive) vote(ctx context.Context, beforeMs int64) {
 	}
 }
 
-func (a *Archive) keptForMs() int64 {
-	return max(a.config.Retention.Milliseconds(), 0) + expiryMarginMs
+func (h *History) keptForMs() int64 {
+	return max(h.config.Retention.Milliseconds(), 0) + expiryMarginMs
 }
 
 // outlivedMs counts a retention of stretches back from the newest listed snapshot, so whatever that is, a restart has what it needs.

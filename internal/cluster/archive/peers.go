@@ -42,6 +42,7 @@ const (
 	holdingFile  shelf.File = "holding"
 	readBackFile shelf.File = "read-back" // the entry of the stretch of StartMs, once its checksums have held
 	finalFile    shelf.File = "final"     // the node's own digest of the final of StartMs, under the rules in Hash
+	keptForFile  shelf.File = "kept-for"  // its retention in milliseconds, with the margin
 )
 
 var sharedFiles = []shelf.File{shelf.TableFile, shelf.TracksFile, shelf.SealFile, shelf.LedgerFile, shelf.BookmarkFile, shelf.IndexFile}
@@ -84,6 +85,9 @@ func (h *History) answer(question []byte) ([]byte, error) {
 	if err := json.Unmarshal(question, &r); err != nil {
 		return nil, err
 	}
+	if r.File == keptForFile { // which is not on its disk, and is needed while that is too full to open
+		return encodeAnswer(h.keptForMs())
+	}
 	if cluster, known := h.config.Cluster(); !known || cluster != r.Cluster {
 		return nil, errors.New("its disk is not known to be of this cluster")
 	}
@@ -98,8 +102,12 @@ func (h *History) answer(question []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return encodeAnswer(content)
+}
+
+func encodeAnswer(content any) ([]byte, error) {
 	var file bytes.Buffer
-	err = gob.NewEncoder(&file).Encode(content)
+	err := gob.NewEncoder(&file).Encode(content)
 	return file.Bytes(), err
 }
 

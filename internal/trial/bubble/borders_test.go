@@ -143,7 +143,9 @@ func TestARollingUpgradeOverSlowLinksLeavesNoSectorUnheard(t *testing.T) {
 func TestARollingUpgradeOverVerySlowLinksLeavesNoSectorUnheard(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "S-335")
-	bubble.Test(t, func(t *testing.T) { upgradeOverSlowLinks(t, 100*time.Millisecond, 200*time.Millisecond, 300*time.Millisecond) })
+	bubble.Test(t, func(t *testing.T) {
+		upgradeOverSlowLinks(t, 100*time.Millisecond, 200*time.Millisecond, 300*time.Millisecond)
+	})
 }
 
 func upgradeOverSlowLinks(t *testing.T, delays ...time.Duration) {
