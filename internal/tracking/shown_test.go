@@ -333,8 +333,14 @@ func TestABroadcastThatSailsOffUnseenFromItsAnchoredEchoIsDoubted(t *testing.T) 
 func TestAShipThatSinksAmidClutterDoesNotSailOnAsThat(t *testing.T) { onSeeds(t, sinkAmidClutter) }
 
 func TestAShipThatSinksWithClutterOnItDoesNotSailOnAsThat(t *testing.T) {
+	for _, seed := range []uint64{23, 42, 62, 65} {
+		sinkAmidClutter(newWaters(t, seed))
+	}
+}
+
+func TestAShipThatSinksIsNotFoundAgainInLaterClutter(t *testing.T) {
 	known.Bug(t, "T-220")
-	sinkAmidClutter(newWaters(t, 42))
+	sinkAmidClutter(newWaters(t, 68))
 }
 
 func sinkAmidClutter(w *waters) {
@@ -391,9 +397,17 @@ func TestAYachtThatRadarsMissIsShownBesideADarkCompanion(t *testing.T) {
 }
 
 func TestAYachtThatRadarsMissIsShownThoughADarkShipKeepsPaceFarOff(t *testing.T) {
+	keepPaceFarOff(t, 10)
+}
+
+func TestAShipThatRadarsMissIsShownThoughADarkShipKeepsPaceFarOff(t *testing.T) {
 	known.Bug(t, "T-285")
+	keepPaceFarOff(t, 40)
+}
+
+func keepPaceFarOff(t *testing.T, lengthM float64) {
 	onSeeds(t, func(w *waters) {
-		yacht, dark := w.launch(0, 3000, 5, 0).sending(mmsi1, 10), w.launch(0, 3800, 5, 0)
+		yacht, dark := w.launch(0, 3000, 5, 0).sending(mmsi1, lengthM), w.launch(0, 3800, 5, 0)
 		w.receiver(10, yacht)
 		w.radar(-3000, dark)
 		w.radar(2000, dark)

@@ -8,4 +8,6 @@
 
 **Tried.** That rule lets half of the way go unexplained. With a quarter, five seeds of six still had the double, and with a tenth two. Both hid real dark boats beside buoys, and a hidden vessel is worse than a double.
 
+A dark boat that leaves a ship which the radar misses, across the beam, gives the same reports. So any rule that removes this double hides that boat.
+
 **Test.** `TestARadarThatSlipsOffItsOnlyVesselGivesNoDarkDouble` is marked as expected to fail.

@@ -5,4 +5,11 @@
 **Tried.** To hide no such broadcast at any distance. On seeds 11 to 13, doubles rose from 0.78 to 1.25% in `wrong-identity`, whose limit is 1, and from 4.2 to 5.0% in `hull-spoofers`.
 Seed 321 of `wrong-all` got a gross error, also when the doubt was kept and only the hiding dropped. So it was not kept.
 
-**Test.** `TestAYachtThatRadarsMissIsShownThoughADarkShipKeepsPaceFarOff` is marked as expected to fail. A lie gives the same reports, and `TestATwinThatKeepsStationIsTakenForTheSender` asks the opposite of those.
+**Fix for small craft.** A broadcast that states a length under 20 m, and has neither leapt nor lain on the echo, is shown at any distance. Radars often miss such a boat, so their silence is weak proof of a lie.
+
+**Cost.** A small craft that does lie is shown twice. Over seeds 11 to 13 and 321, doubles rose from 0.78 to 0.91% in `wrong-identity`, from 4.6 to 4.7% in `hull-spoofers`, and from 0.98 to 1.09% in `wrong-all`, whose limit is 1.
+Gross errors and missed vessels did not rise. A hidden vessel is worse than a double.
+
+**What is left.** A longer vessel, or one that states no length. A lie gives the same reports, and `TestATwinThatKeepsStationIsTakenForTheSender` asks the opposite of those.
+
+**Tests.** `TestAYachtThatRadarsMissIsShownThoughADarkShipKeepsPaceFarOff`. `TestAShipThatRadarsMissIsShownThoughADarkShipKeepsPaceFarOff` is marked as expected to fail.

@@ -9,4 +9,7 @@
 **What failed.** Letting the echo also fit where its velocity puts it at the time of the fix mended only two of the test's four failing seeds, and was not kept.
 T-283's rule stays, since without it a dark boat is hidden, which is worse than a double.
 
+[T-344](T-344-slow-boat-called-a-spoofer.md)'s fix lets a fix follow an echo that it already has. It changes nothing here, on three seeds through `fuse`, since this echo is new.
+Only the echo's drift tells this case from T-283's. With 15 m of noise in each second, a straight fit needs 34 s to show 0.8 m/s at three sigmas. An earlier join would hide dark boats.
+
 **Test.** `TestAShipThatDragsItsAnchorIsShownOnce` is marked as expected to fail.

@@ -35,11 +35,11 @@ func mayTakeOver(s *scene.Scene, source *scene.Source, ship *scene.Group) bool {
 // wouldSailOnAs reports whether one group is a lost ship, and nothing that reports another may take that over.
 func wouldSailOnAs(s *scene.Scene, ship, other *scene.Group) bool {
 	takesOver := func(i int32) bool { return s.Sources[i].Standing != scene.Ended && mayTakeOver(s, &s.Sources[i], ship) }
-	return isLostShip(s, ship) && !slices.ContainsFunc(other.Members, takesOver)
+	return IsLostShip(s, ship) && !slices.ContainsFunc(other.Members, takesOver)
 }
 
-// isLostShip reports whether nothing better than clutter reports a vessel with an MMSI, which may have sunk.
-func isLostShip(s *scene.Scene, g *scene.Group) bool {
+// IsLostShip reports whether nothing better than clutter reports a vessel with an MMSI, which may have sunk.
+func IsLostShip(s *scene.Scene, g *scene.Group) bool {
 	isAfloat := func(i int32) bool { return s.Sources[i].Standing != scene.Ended && !isStranger(&s.Sources[i]) }
 	return g.Known != 0 && !slices.ContainsFunc(g.Members, isAfloat)
 }

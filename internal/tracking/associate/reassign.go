@@ -103,7 +103,7 @@ func (c *cluster) addRow(i int32) {
 		if others.Voices == 0 || alone && g == own || !revives && others.Standing == scene.Ended {
 			continue
 		}
-		if !others.Near(source, c.groups[g].Spread, gate) || g != own && isLostShip(c.Scene, &c.groups[g]) && !mayTakeOver(c.Scene, source, &c.groups[g]) {
+		if !others.Near(source, c.groups[g].Spread, gate) || g != own && IsLostShip(c.Scene, &c.groups[g]) && !mayTakeOver(c.Scene, source, &c.groups[g]) {
 			continue
 		}
 		if compared++; compared > mostCompared && g != own {
