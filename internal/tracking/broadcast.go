@@ -139,9 +139,11 @@ func (v *vessel) borrowsEchoes(g *scene.Group, s *scene.Scene, now *moment) bool
 	return older >= corroborated
 }
 
+// A vessel is past another within the first time, and a slow one within the second.
+const justMetS, slowlyMetS = 60, 120
+
 // hasOnlyMetEchoes reports whether a group has a broadcast, and every track that sees it was elsewhere until lately.
-func hasOnlyMetEchoes(g *scene.Group, s *scene.Scene) bool {
-	const latelyS = 60
+func hasOnlyMetEchoes(g *scene.Group, s *scene.Scene, latelyS int32) bool {
 	fix := newestFix(g, s)
 	if fix == nil {
 		return false

@@ -20,6 +20,7 @@ type creep struct {
 	firstM   [2]float32 // as much of that as was plain when the fix was new, and so is a radar's misalignment
 	plainly  float32    // how surely, from 0 to 1, the rest is more than noise
 	compared bool       // it has had an echo since it was sent
+	passing  bool       // its echoes had then only just come from elsewhere, so they may be a passer-by
 }
 
 // followCreep brings the creep of a group's slow broadcasts up to date.
@@ -28,8 +29,9 @@ func followCreep(g *scene.Group, s *scene.Scene, sites siteList) {
 		if fix := &s.Sources[i]; fix.Hearsay && fix.Speed2() < stillBelowMps*stillBelowMps {
 			if echo := nearestEcho(fix, g, s); echo != nil {
 				c := &sites.strandOf(fix).creep
+				c.passing = c.passing || hasOnlyMetEchoes(g, s, slowlyMetS)
 				sentCov := fix.Cov.Position().Plus(-1, c.spread())
-				if c.follow(fix, echo, sentCov.Plus(1, echo.Cov.Position()).Plus(1, g.Spread)); c.plainly > 0 && hasEchoLeftAt(fix, sentCov, s) {
+				if c.follow(fix, echo, sentCov.Plus(1, echo.Cov.Position()).Plus(1, g.Spread)); c.passing || c.plainly > 0 && hasEchoLeftAt(fix, sentCov, s) {
 					c.plainly = 0
 				}
 			}

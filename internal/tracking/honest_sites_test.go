@@ -3,11 +3,14 @@ package tracking_test
 import (
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"testing"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
+	"coastpic/internal/tracking"
 	"coastpic/internal/tracking/gaussian"
 )
 
@@ -132,5 +135,46 @@ func TestATenderThatCreepsOffDoesNotTakeItsYachtsName(t *testing.T) {
 				return w.isNamedBy(isNear)(yacht) && w.hasTrack(func(b *boat, track *api.Track) bool { return track.MMSI == 0 && isNear(b, track) })(tender)
 			})
 		})
+	}
+}
+
+func TestASlowBoatThatPassesAnUnseenYachtLeavesItsTrackBehind(t *testing.T) { passUnseenYacht(t, 0.05) }
+
+func TestASlowBoatThatPassesAnUnseenYachtNeverDisplacesIt(t *testing.T) {
+	known.Bug(t, "T-491")
+	passUnseenYacht(t, 0)
+}
+
+func passUnseenYacht(t *testing.T, excused float64) {
+	onSeeds(t, func(w *waters) {
+		speed := w.between(1, 1.8)
+		w.radar(-5000, append(w.launchBystanders(), w.launch(-190*speed, 5010, speed, 0))...).everyS = 1
+		yacht := w.launch(0, 5000, 0, 0).sending(mmsi1, 12)
+		w.receiver(180, yacht)
+		w.sail(20)
+		w.want("the yacht at its anchor", 400, excused, []*boat{yacht}, w.isNamedBy(isNear))
+	})
+}
+
+func TestACreepIsTheSameAfterEveryCheckpoint(t *testing.T) {
+	var finals [2]map[int64][]api.Track
+	for k := range finals {
+		w := newWaters(t, 1)
+		yacht := w.launch(0, 5000, 0, 0).sending(mmsi1, 12)
+		w.radar(-5000, yacht)
+		w.receiver(180, yacht)
+		w.sail(15)
+		yacht.U = 0.9
+		for range 120 {
+			if w.sail(1); k == 1 {
+				saved := must(w.final.MarshalBinary())
+				w.final = new(tracking.Memory)
+				must(0, w.final.UnmarshalBinary(saved))
+			}
+		}
+		finals[k] = w.finals
+	}
+	if !reflect.DeepEqual(finals[0], finals[1]) {
+		t.Error("checkpoints change the finals")
 	}
 }

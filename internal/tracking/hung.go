@@ -20,6 +20,7 @@ type motion struct {
 	repeatsMs           int32 // the longest that one of its tracks has stood still between two looks
 	idleMs              int32 // for how long most of its tracks have been idle
 	frozenUntilMs       int64 // the time of its last scan that said nothing, which a revision may still read
+	echoMovedMs         int64 // of its last report that had a new place, and was no fix
 	hasMoved, manyMoved bool  // one of its tracks has, and several at once
 	frozen              bool  // its reports say nothing about now
 	echoesStuck         bool  // its own tracks have all stopped, though it may still pass on fixes
@@ -149,19 +150,27 @@ func (t *strand) isPassedOnFix() bool {
 	return t.report.sender() != 0 && t.repeatsBroadcast() && !t.claims.filtered
 }
 
-// isPlainlyStuck reports whether a strand under way has stood still for longer than any look of its sensor can take.
-func (t *strand) isPlainlyStuck() bool {
+// isPlainlyStuck reports whether a strand under way has stood still for longer than any look of its sensor can take, within some time.
+func (t *strand) isPlainlyStuck(withinMs int32) bool {
 	const longestLookMs = 30_000
-	return t.slip.stuckMs >= staleMs || t.slip.hasMoved() && t.slip.stuckMs > max(longestLookMs, int32(2*secondMs*t.claims.lastS))
+	stuckMs := min(t.slip.stuckMs, withinMs)
+	return stuckMs >= staleMs || t.slip.hasMoved() && stuckMs > max(longestLookMs, int32(2*secondMs*t.claims.lastS))
 }
 
 // judgeEchoes notices a hung radar or camera that seems alive because it passes on fixes, which need no working sensor. It may be
 // wrong about which tracks are fixes, so only those that are stuck themselves are left out.
 func (s *stitcher) judgeEchoes() {
-	isStuck := func(t *strand) bool { return t.isPlainlyStuck() && !t.isPassedOnFix() }
-	isAlive := func(t *strand) bool { return !t.unmoved && !t.isPassedOnFix() }
-	s.site.motion.echoesStuck = s.described.Kind != coast.AIS && s.site.origin.tracker && s.site.motion.hasMoved && s.countHeld(isStuck) > 0 && s.countHeld(isAlive) == 0
-	for k := 0; k < len(s.site.strands) && s.site.motion.echoesStuck; k++ {
+	m := &s.site.motion
+	for k := range s.site.strands {
+		if t := &s.site.strands[k]; !t.unmoved && !t.isPassedOnFix() {
+			m.echoMovedMs = max(m.echoMovedMs, t.timeMs)
+		}
+	}
+	isStuck := func(t *strand) bool {
+		return t.isPlainlyStuck(span(m.echoMovedMs, s.site.newestMs)) && !t.isPassedOnFix()
+	}
+	m.echoesStuck = s.described.Kind != coast.AIS && s.site.origin.tracker && m.hasMoved && s.countHeld(isStuck) > 0
+	for k := 0; k < len(s.site.strands) && m.echoesStuck; k++ {
 		if t := &s.site.strands[k]; isStuck(t) {
 			t.staleUntilMs = t.timeMs
 		}

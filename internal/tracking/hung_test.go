@@ -18,18 +18,26 @@ func (w *waters) wantHung(site int, want bool) {
 }
 
 func TestATrackThatCoastsWithASlowlyGrowingEllipseIsDropped(t *testing.T) {
+	coastSlowly(t, format{seenMs: 1})
+}
+
+func TestASlowlyCoastingTrackIsDroppedThoughItsPlacesAreRounded(t *testing.T) {
+	coastSlowly(t, format{degrees: 1e-5, seenMs: 1})
+}
+
+func coastSlowly(t *testing.T, f format) {
 	onSeeds(t, func(w *waters) {
 		sunk, radar, growth := w.launch(0, 3000, w.between(4, 8), w.between(-6, 6)), newSensor(), w.between(1.0005, 1.0015)
 		radar.everyS = 1
 		w.site(coast.Radar, 0, -3000, func() []api.Report {
 			if w.nowS < 60 {
-				return w.look(radar, w.boats)
+				return []api.Report{f.sent(w.look(radar, w.boats)[0])}
 			}
 			track := radar.tracks[sunk]
 			track.mean = track.carried(1, 0).mean
 			track.cov.Scale(growth)
 			radar.tracks[sunk] = track
-			return []api.Report{track.report(sunk.label)}
+			return []api.Report{f.sent(track.report(sunk.label))}
 		})
 		w.sail(100)
 		w.want("no track", 30, 0, w.boats, w.hasNoTrack)
@@ -125,5 +133,23 @@ func TestASlowRadarThatRepeatsItsLooksBesideALiveFixHasNotHung(t *testing.T) {
 			return append(slices.Clone(echoes), w.fix(sender))
 		})
 		w.want("a working site", 250, 0, dark[:1], func(*boat) bool { return !w.step.HasHung(0) })
+	})
+}
+
+func TestOneStuckTrackDoesNotHangARadarThatRepeatsItsLooks(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		dark, radar := w.launchBystanders(), newSensor()
+		radar.everyS = oneOf[int64](w, 2, 3)
+		var table []api.Report
+		w.site(coast.Radar, 0, -3000, func() []api.Report {
+			if look := w.look(radar, dark); look != nil {
+				if w.nowS > 50 {
+					look[0] = table[0]
+				}
+				table = look
+			}
+			return table
+		})
+		w.want("a working site", 150, 0, dark[:1], func(*boat) bool { return !w.step.HasHung(0) })
 	})
 }

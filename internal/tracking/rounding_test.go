@@ -28,6 +28,9 @@ func (f format) sent(r api.Report) api.Report {
 		if unit == 0 {
 			return x
 		}
+		if parts := math.Round(1 / unit); unit < 0.01 { // as a decimal is parsed
+			return math.Round(x*parts) / parts
+		}
 		return unit * math.Round(x/unit)
 	}
 	cov, unitM, speed, unitMps := (*gaussian.Matrix)(&r.Cov), 111_000*f.degrees, math.Hypot(r.Ve, r.Vn), f.mps

@@ -10,6 +10,7 @@
 That stops if a dark echo lies where the fix was sent. A fix that replaces one over 30 s old no longer inherits its offset from the other sources, which gave a short dispute.
 
 **What failed.** Summing the echo's velocities in place of its way: a young track's sum was 30 m out. Without the rule for an echo that stays, a tender took its yacht's MMSI along in 3 scenes of 100.
+Checkpoints at first lacked two of its fields, which `TestACreepIsTheSameAfterEveryCheckpoint` now holds.
 More process noise for every fix at rest was not tried, since [T-283](T-283-dark-boat-by-an-old-fix.md) shows that a vague fix swallows its neighbours.
 
 **Cost.** A tender that creeps away from a yacht which no radar ever sees gives the same reports. It bears the yacht's MMSI until the next fix, with an ellipse that reaches the yacht.

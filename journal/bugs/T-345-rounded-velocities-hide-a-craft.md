@@ -12,7 +12,7 @@ Such a report is not widened either, if it is a filter's and jolts by more than 
 
 **What failed.** A prediction grows ever more slowly, so after 40 s a coasted track passed for a receding one and came back. After 10 s of plain coasting the excuse no longer holds.
 
-**Cost.** A site that coasts a track with hardly any growth of its ellipse, rounds its positions and gives no `seen_ms`, has that track shown, widened, for as long as it sends it.
+**Cost.** A site that coasts a track with hardly any growth of its ellipse, rounds its positions and velocities coarsely, and gives no `seen_ms`, can have that track shown for as long as it sends it ([T-441](T-441-coasted-with-rounded-places.md)).
 
 **Tests.** `TestACraftThatLeavesARadarWhichRoundsVelocitiesToAKnotIsShown`. `TestAMeasuredCraftIsShownHoweverItsSiteRounds` draws radars, cameras and formats: 20 scenes of 400 lost their craft, and now none does.
 `TestACoastedTrackIsDroppedWithinAMinuteHoweverItsSiteRounds` holds the other side. Through `fuse`, the first case misses no final on three seeds.

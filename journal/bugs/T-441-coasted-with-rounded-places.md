@@ -1,0 +1,15 @@
+# T-441 A coasted track with rounded places stayed for good
+
+**Found by** an independent test of [T-345](T-345-rounded-velocities-hide-a-craft.md)'s fix, which caused it. No release had it.
+
+**How it showed.** Radars carried a sunk boat on, to five decimals, with an ellipse that grew more slowly than a prediction's. It stayed shown, and raised no `lost`.
+
+**Cause.** Rounding kept it off its exact line, so every report passed for perhaps measured.
+
+**Fix.** Once 15 looks in a row have each changed a track's velocity or jolted it, a report that does neither is not excused (`noteSigns`). Through `fuse`, the boat goes after about 30 s, with `lost`, on three seeds.
+
+**What failed.** To know five decimals by their digits: the case had rounded them in its own plane. A jolt must now be over 3 m in any format.
+
+**Cost.** Of 900 random formats, none hides a measured craft. One keeps a coasted track for over a minute, with four decimals and sigmas only.
+
+**Test.** `TestASlowlyCoastingTrackIsDroppedThoughItsPlacesAreRounded`.
