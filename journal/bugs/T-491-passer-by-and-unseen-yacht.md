@@ -10,6 +10,6 @@
 
 **Cost.** A boat that creeps off within two minutes of its fix's joining its echo is not helped by T-344's fix.
 
-**What is left.** Those 659 s, in 33 scenes, and up to 72 s in one. They have not been traced.
+**What is left.** Those 659 s, in 33 scenes, and up to 72 s in one. In the two that we read, `bound_m` held the yacht. In one its fix had grown vague by age. In the other it was listed with the echo, `disputed`. No fix has been tried for those.
 
 **Tests.** `TestASlowBoatThatPassesAnUnseenYachtLeavesItsTrackBehind`. `TestASlowBoatThatPassesAnUnseenYachtNeverDisplacesIt` is marked as expected to fail.
