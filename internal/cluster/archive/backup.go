@@ -35,7 +35,11 @@ type Copied struct {
 
 // Backup copies each stretch that the target lacks from the first source that has it whole. It goes on past
 // one that is damaged, missing or of another history, and then fails with ErrIncomplete.
-func Backup(ctx context.Context, sources []string, target string, progress func()) (copied Copied, err error) {
+func Backup(ctx context.Context, sources []string, target string, progress func()) (Copied, error) {
+	return backupFrom(ctx, sources, target, 0, progress)
+}
+
+func backupFrom(ctx context.Context, sources []string, target string, fromMs int64, progress func()) (copied Copied, err error) {
 	sectors, err := sectorsIn(sources)
 	if err != nil {
 		return copied, err
@@ -60,7 +64,7 @@ func Backup(ctx context.Context, sources []string, target string, progress func(
 	var backups []*sectorBackup
 	for _, id := range sectors {
 		b := &sectorBackup{Copied: &copied, id: id, dir: filepath.Join(target, id), refused: map[int64]bool{}, listed: map[int64]catalogue.Stretch{}}
-		b.to, b.afterImport, backups = shelf.At(b.dir), afterImport, append(backups, b)
+		b.to, b.fromMs, b.afterImport, backups = shelf.At(b.dir), fromMs, afterImport, append(backups, b)
 		for _, source := range sources {
 			b.from = append(b.from, shelf.At(filepath.Join(source, id)))
 		}
@@ -97,6 +101,7 @@ type sectorBackup struct {
 	id, dir string
 	from    []*shelf.Shelf
 	to      *shelf.Shelf
+	fromMs  int64 // what is older is left out
 	wholeMs int64 // an earlier run has found no flaw before this stretch
 
 	beginsMs, endMs int64 // of the copy's chain, once findGaps has followed it
@@ -115,7 +120,7 @@ func (b *sectorBackup) copy(ctx context.Context, progress func()) error {
 	}
 	var starts []int64
 	for _, source := range b.from {
-		listed, err := source.ListFrom(b.wholeMs)
+		listed, err := source.ListFrom(max(b.wholeMs, b.fromMs))
 		if err != nil {
 			return err
 		}
@@ -230,7 +235,7 @@ func (b *sectorBackup) findGaps() error {
 	if len(starts) == 0 {
 		return err
 	}
-	wantedMs := b.wantedFromMs()
+	wantedMs := max(b.wantedFromMs(), b.fromMs)
 	for _, startMs := range starts {
 		seal, err := b.to.Seal(startMs)
 		if err != nil || seal.PreviousMs == 0 {

@@ -9,6 +9,7 @@ import (
 
 	"coastpic/internal/cluster/archive/archivetest"
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/disk"
 )
 
 // One flipped bit in a month of backup must cost 15 s of it at most, and not the whole restore.
@@ -115,5 +116,31 @@ func TestABackupComparesOnlyItsLastHourUnlessItFindsAFlaw(t *testing.T) {
 		if err := errors.Join(err, failure); err != nil || [2]int{copied.New, copied.Present} != want {
 			t.Errorf("run %d gives %+v, %v", run, copied, err)
 		}
+	}
+}
+
+// smallDisk says that it has only so much room.
+type smallDisk struct {
+	disk.FileSystem
+	freeBytes int64
+}
+
+func (d smallDisk) Space(string) (freeBytes, totalBytes int64, err error) {
+	return d.freeBytes, d.freeBytes, nil
+}
+
+func TestTheNewestOfABackupThatHasOutgrownTheDiskIsRestored(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(600)
+	backup, target := t.TempDir(), t.TempDir()
+	whole, err := Backup(t.Context(), []string{w.replicas[0].dir}, backup, func() {})
+	w.must(err)
+	t.Cleanup(disk.Mount(target, smallDisk{disk.At(target), minFreeBytes + whole.Bytes/2}))
+
+	copied, said := Restore(t.Context(), backup, target, func() {})
+	firsts, err := FirstSequences(target)
+	w.must(errors.Join(err, CheckChains(target)))
+	if !errors.Is(said, ErrIncomplete) || copied.Bytes > whole.Bytes/2 || copied.Bytes < whole.Bytes/3 || firsts["s1"] != w.replicas[0].ownNewest().LastSequence+1 {
+		t.Errorf("of %+v, it restores %+v up to %v, and says: %v", whole, copied, firsts, said)
 	}
 }

@@ -7,7 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/disk"
@@ -19,11 +22,19 @@ const restoredFile = "restored.json"
 
 // Restore copies a backup into the history of a node that has no log yet, and notes where each
 // sector's log must go on. Every node of the new cluster must be restored from the same backup.
-// If the backup has flaws, it restores the rest, and then fails with ErrIncomplete.
+// If the backup has flaws, or its oldest history finds no room, it restores the rest, and then fails with ErrIncomplete.
 func Restore(ctx context.Context, backup, target string, progress func()) (Copied, error) {
-	copied, flaws := Backup(ctx, []string{backup}, target, progress)
+	fromMs, err := fitsFromMs(backup, target)
+	if err != nil {
+		return Copied{}, err
+	}
+	copied, flaws := backupFrom(ctx, []string{backup}, target, fromMs, progress)
 	if flaws != nil && !errors.Is(flaws, ErrIncomplete) {
 		return copied, flaws
+	}
+	if fromMs > 0 {
+		flaws = errors.Join(flaws, fmt.Errorf("%w: the disk has no room for the history before %s, which stays in the backup",
+			ErrIncomplete, time.UnixMilli(fromMs).UTC().Format(time.RFC3339)))
 	}
 	if copied.New+copied.Present == 0 {
 		return copied, errors.Join(fmt.Errorf("%s holds no history: give the directory that coastpic backup wrote", backup), flaws)
@@ -48,6 +59,35 @@ func Restore(ctx context.Context, backup, target string, progress func()) (Copie
 		return copied, err
 	}
 	return copied, cmp.Or(wholefile.Write(filepath.Join(target, restoredFile), text), flaws)
+}
+
+// fitsFromMs returns 0 if a disk has room for a whole backup, which never deletes, and so outgrows any. Otherwise it returns
+// the time from which history fits. A tenth of the room is left for the node to run in.
+func fitsFromMs(backup, target string) (int64, error) {
+	sectors, err := sectorsIn([]string{backup})
+	if err = cmp.Or(err, disk.MkdirAll(target, 0o700)); err != nil {
+		return 0, err
+	}
+	room, _, err := disk.At(target).Space(target)
+	bytesAt := map[int64]int64{}
+	for _, id := range sectors {
+		from, to := shelf.At(filepath.Join(backup, id)), shelf.At(filepath.Join(target, id))
+		for startMs := range from.From(0) {
+			if seal, damage := from.Seal(startMs); damage == nil { // the copy tells of that
+				if bytesAt[startMs] += seal.Bytes(); to.Has(startMs) { // from an interrupted restore
+					room += seal.Bytes()
+				}
+			}
+		}
+	}
+	room = (room - minFreeBytes) / 10 * 9
+	starts := slices.Sorted(maps.Keys(bytesAt))
+	for _, startMs := range slices.Backward(starts) {
+		if room -= bytesAt[startMs]; room < 0 && startMs < starts[len(starts)-1]-expiryMarginMs {
+			return startMs + stretchMs, err
+		}
+	}
+	return 0, err
 }
 
 // FirstSequences returns, for a restored history, where each sector's log begins if it is new.
