@@ -38,7 +38,6 @@ func (f *fleet) placeLost(u, partner *Unmerged) {
 		return
 	}
 	v, other := &f.lost[i].Vessel, f.shownOrLost(partner.ID)
-	f.left = append(f.left, u.ID) // until the neighbours' word on its note has caught up
 	stoodFor := other != nil && other.Host == u.ID && other.OutMs >= v.SeenMs
 	if stoodFor && other.BornMs == f.timeMs { // or it would be forgotten as fleeting, if it is going too
 		other.BornMs = v.BornMs
@@ -56,6 +55,9 @@ func (f *fleet) leaveHost(u, partner *Unmerged) {
 	}
 	if host, shown := f.place(id); shown {
 		if u.Outlasted && !u.isIn(&f.tracks[host]) {
+			if f.register.Leads(partner.ID, u.ID) { // the track has since got a third id
+				f.rename(identity.Parted, partner.ID, host)
+			}
 			f.lose(u.takeFrom(&f.vessels[host]))
 		}
 		return

@@ -55,8 +55,8 @@ type Second struct {
 	Established func(id string) bool
 	// Heirs are own tracks, each with the id of the neighbour's lost vessel that the finals take it for. Matches are the same by that neighbour's word.
 	Heirs, Matches []identity.Finding
-	// Found are the ids that neighbours keep.
-	Found []identity.Finding
+	// Found are the ids that neighbours keep, and Sighted those that their finals have had back.
+	Found, Sighted []identity.Finding
 	// Inherited tells the ids that earlier rules had shown, whose tracks are not as young as they seem. It may be nil.
 	Inherited func(id string) bool
 }
@@ -95,7 +95,7 @@ func (m *Memory) Advance(second Second) (next *Memory, changed []api.Alert) {
 	fleet := followVessels(m, second, sensors)
 	book := m.followingNotes(fleet).withoutNamesakes(second.NotedShips, fleet).withToldLines(second.NotedShips, fleet)
 	book.CoastZones = second.Zones
-	book = book.withActs(second.Acts, fleet)
+	book = book.withActs(second.Acts, fleet).withPartedNotes(fleet)
 	book, unlisted := book.withRoomForCalls(second.TimeMs)
 
 	s := newScene(fleet, sensors, book.Zones(Now))

@@ -19,7 +19,9 @@ func (f *fleet) markForeign(second Second) {
 		seenAbroad := v.wasSeenAbroad()
 		v.Foreign = second.Owns != nil && !second.Owns(t)
 		const wordWithinMs = 3000 // after an outage, the neighbour may have let go of it so much earlier
-		if t.Flags&api.Coasting == 0 || v.BornMs == f.timeMs || !v.Foreign && f.timeMs-v.SeenMs <= wordWithinMs {
+		// A neighbour's sites send nothing while they have no track near the border, so its vessel is slower to coast here than there.
+		unsure := v.Foreign && v.MeasuredMs != f.timeMs && f.timeMs-v.MeasuredMs <= establishedMs
+		if t.Flags&api.Coasting == 0 && !unsure || v.BornMs == f.timeMs || !v.Foreign && f.timeMs-v.SeenMs <= wordWithinMs {
 			seenAbroad = v.Foreign || second.Leaves != nil && second.Leaves(t)
 		}
 		v.Private, v.ChangesHands = v.Foreign && !f.claimed(v.ID), v.Foreign != seenAbroad
@@ -38,7 +40,7 @@ func (f *fleet) takeAliases(aliases []identity.Transfer) {
 	}
 	for _, alias := range aliases {
 		if f.isForeign(alias.ID) {
-			f.register.Adopt(alias, f.timeMs, knownBetter)
+			f.register.Adopt(alias, f.timeMs, func(id string) bool { return knownBetter(id) || f.isOutdated(id, alias.ID, alias.ToldMs) })
 		}
 	}
 }
@@ -59,19 +61,25 @@ func (f *fleet) joinFromAbroad(second Second) {
 				f.vessels[i].reacquire(f.timeMs)
 			}
 			f.vessels[i].BornMs = min(f.vessels[i].BornMs, f.timeMs-establishedMs) // it has a past, and so is no fleeting echo
+			f.vessels[i].CameNamed = broadcasts(&f.tracks[i])
 		}
 	}
+	inherited := map[string]bool{}
+	for _, heir := range second.Heirs {
+		inherited[heir.Was[0]] = true
+	}
+	isNeighbours := func(id string) bool { return inherited[id] || second.Shared(id) }
 	var events []identity.Event
 	for _, e := range second.Events {
 		if e.Kind == identity.Joined && second.Shared(e.ID) {
 			join(e.ID, e.Other, true)
 		}
 		// An id that only stood in for a neighbour's, and is forgotten, is no rival to that.
-		e.Candidates = slices.DeleteFunc(withFormerIDs(e.Candidates, second.Heirs, isGone), func(c identity.Candidate) bool { return !second.Shared(c.ID) && remembered()[c.ID] == nil })
+		e.Candidates = slices.DeleteFunc(withFormerIDs(e.Candidates, second.Heirs, isGone), func(c identity.Candidate) bool { return !isNeighbours(c.ID) && remembered()[c.ID] == nil })
 		events = append(events, e)
 	}
 	for _, e := range f.returns(events) {
-		if second.Shared(e.ID) {
+		if isNeighbours(e.ID) {
 			join(e.ID, e.Other, false)
 		}
 	}
@@ -80,6 +88,14 @@ func (f *fleet) joinFromAbroad(second Second) {
 		// After an outage the finals' word can come when the vessel is lost again.
 		if id := heir.Was[0]; remembered()[heir.ID] != nil && isGone(id) {
 			f.enter(identity.Renamed, id, heir.ID)
+			v := f.editLost(f.lostPlace(heir.ID))
+			v.CameNamed = !v.Dark
+		}
+	}
+	for _, match := range second.Matches { // both sectors may have lost the vessel
+		i, shown := f.place(match.ID)
+		if l := remembered()[f.register.Present(match.Was[0])]; shown && l != nil && l.ReturnedAs == "" && f.vessels[i].BornMs > l.Vessel.SeenMs {
+			f.returnAs(f.lostPlace(l.Vessel.ID), i)
 		}
 	}
 }

@@ -52,7 +52,7 @@ func (f *fleet) markFound(found []identity.Finding) {
 	heirs := map[string]identity.Finding{}
 	for _, track := range found {
 		for _, id := range track.Was {
-			if track.TimeMs > heirs[id].TimeMs {
+			if track.TimeMs > heirs[id].TimeMs && !f.isOutdated(id, track.ID, track.ToldMs) {
 				heirs[id] = track
 			}
 		}
@@ -63,8 +63,25 @@ func (f *fleet) markFound(found []identity.Finding) {
 		}
 	}
 	for i := range f.vessels {
-		if v := &f.vessels[i]; v.Missed != nil && heirs[v.Missed.Vessel.ID].ID != "" {
+		v := &f.vessels[i]
+		if v.Missed == nil {
+			continue
+		}
+		if heir := heirs[v.Missed.Vessel.ID]; heir.ID == v.ID || heir.TimeMs > v.Missed.LostMs {
 			v.Missed = nil
+		}
+	}
+}
+
+// markSighted takes the word of a neighbour's finals that some lost vessels are back. After an outage its watch can take minutes more.
+func (f *fleet) markSighted(sighted []identity.Finding) {
+	backMs := map[string]int64{}
+	for _, track := range sighted {
+		backMs[track.Was[0]] = track.TimeMs
+	}
+	for k := 0; k < len(f.lost) && len(sighted) > 0; k++ {
+		if v := &f.lost[k].Vessel; backMs[v.ID] > v.SeenMs+1000 {
+			f.editLost(k).AbroadMs = backMs[v.ID]
 		}
 	}
 }

@@ -34,6 +34,8 @@ type entry struct {
 	Over []actKey `json:"over,omitempty"`
 	// Restored is those that it was written over until a merge was undone.
 	Restored []restored `json:"restored,omitempty"`
+	// OnEither means that it was written on a merged track whose vessels have since been parted.
+	OnEither bool `json:"on_either,omitempty"`
 	// DoubtedMs is since when a note may be on another vessel than it was meant for, or 0.
 	DoubtedMs int64 `json:"doubted_ms,omitempty"`
 	// Doubts are when earlier ones began and ended.

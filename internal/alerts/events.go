@@ -40,7 +40,7 @@ func (f *fleet) welcome(born []int) {
 // heir is the track that goes on for an id.
 type heir struct {
 	place int
-	sure  bool // an operator says so
+	sure  bool // an operator says so, or it has the id itself
 }
 
 // heirsOf returns the heirs of the ids that have joined a track, and of those that are back themselves.
@@ -58,7 +58,7 @@ func (f *fleet) heirsOf(events []identity.Event, born []int) map[string]heir {
 		}
 	}
 	for _, i := range born {
-		heirs[f.vessels[i].ID] = heir{place: i}
+		heirs[f.vessels[i].ID] = heir{place: i, sure: true}
 	}
 	return heirs
 }

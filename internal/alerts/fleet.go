@@ -25,7 +25,7 @@ type fleet struct {
 	hasNamesake func(*api.Track) bool
 	// renamed gives the present id for each that went out of use, or was found again, in this step.
 	renamed map[string]string
-	// left has the ids that have just been taken back from a track, for vessels that are lost.
+	// left has the ids that have been taken back from a track in this step, for vessels that are lost.
 	left []string
 	// ended has the missing vessels that have joined a track in this step.
 	ended []*lost
@@ -34,6 +34,7 @@ type fleet struct {
 	byMMSI    map[uint32]int // a track that has it: one that broadcasts it, if any does
 	// namesakes are some of the other tracks that have it.
 	namesakes map[uint32][]int
+	partedMs  func() map[string]int64
 	lostByID  func() map[string]*lost // made when a note first needs it
 }
 
@@ -43,7 +44,7 @@ func followVessels(before *Memory, second Second, sensors *sensors) *fleet {
 		timeMs: second.TimeMs, tracks: second.Tracks, vessels: make([]vessel, len(second.Tracks)),
 		grid: newGrid(second.Tracks), renamed: map[string]string{}, byMMSI: make(map[uint32]int, len(second.Tracks)),
 		namesakes: map[uint32][]int{}, swallowed: map[string]bool{}, register: before.Register, precedes: second.Precedes, claimed: second.Claimed,
-		hasNamesake: second.HasNamesake,
+		hasNamesake: second.HasNamesake, partedMs: sync.OnceValue(func() map[string]int64 { return before.partedMs(second.Acts) }),
 	}
 	born, vanished := f.matchIDs(before.Vessels)
 	f.indexMMSIs()
@@ -61,6 +62,7 @@ func followVessels(before *Memory, second Second, sensors *sensors) *fleet {
 	f.noteShownIDs(second.ShownAs)
 	f.missAbroad()
 	f.markFound(second.Found)
+	f.markSighted(second.Sighted)
 	f.takeAliases(second.Aliases)
 	f.trustInherited(second.Inherited, sensors)
 	f.markAdrift(second.Adrift)

@@ -175,11 +175,11 @@ func (e *entry) isDoubtedAt(atMs int64) bool {
 func (f *fleet) doubtedMs(note *entry, holder int) int64 {
 	t, v := &f.tracks[holder], &f.vessels[holder]
 	switch {
-	case note.Restored == nil && note.MMSI != 0 && t.MMSI == note.MMSI && broadcasts(t) && t.Flags&api.MMSIConflict == 0:
+	case !note.mayBeAnothers() && note.MMSI != 0 && t.MMSI == note.MMSI && broadcasts(t) && t.Flags&api.MMSIConflict == 0:
 		return 0
 	case v.ReacquiredMs > note.EffectMs:
 		return cmp.Or(note.DoubtedMs, f.timeMs)
-	case v.ReacquiredMs < note.DoubtedMs && v.VouchedMs == f.timeMs && note.Restored == nil:
+	case v.ReacquiredMs < note.DoubtedMs && v.VouchedMs == f.timeMs && !note.mayBeAnothers():
 		return 0
 	}
 	return note.DoubtedMs

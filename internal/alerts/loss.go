@@ -56,7 +56,7 @@ func (s *scene) checkLoss(v *vessel, lostMs int64) {
 		return
 	}
 	loss := about(api.AlertLost, v.ID)
-	if !s.conditions.raised(loss) && !s.isMissed(v, dueMs) {
+	if !s.conditions.raised(loss) && (v.AbroadMs > v.SeenMs || !s.isMissed(v, dueMs)) {
 		return
 	}
 	s.hold(loss, 0, positionOf(&v.Fix), func() api.Alert {
@@ -88,7 +88,7 @@ func (s *scene) missedAtMs(v *vessel, w witness, dueMs, brokeFromMs int64) int64
 func (s *scene) isMissed(v *vessel, dueMs int64) bool {
 	at := v.expected(s.timeMs)
 	isNow := func(atMs int64) bool { return atMs <= s.timeMs && s.timeMs-atMs <= chanceMs }
-	if v.isNamed() && v.SeenMs-v.BroadcastMs <= reckonedMs {
+	if (v.isNamed() || v.CameNamed) && v.SeenMs-v.BroadcastMs <= reckonedMs {
 		if !isNow(max(s.missedAtMs(v, v.Sighted, dueMs, v.Sighted.TimeMs-silentMs), s.missedAtMs(v, v.Heard, dueMs, v.Heard.TimeMs-silentMs))) {
 			return false
 		}

@@ -44,13 +44,13 @@ func (m *Memory) NotedShips() (ships []NotedShip) {
 func (b Book) withToldLines(ships []NotedShip, f *fleet) Book {
 	told := map[uint64]NotedShip{}
 	for _, ship := range ships {
-		if ship.Vessel != "" && ship.SeenMs >= told[ship.Note].SeenMs {
+		if ship.Vessel != "" && ship.SeenMs >= told[ship.Note].SeenMs && !f.isOutdated(ship.Vessel, ship.Track, ship.SeenMs) {
 			told[ship.Note] = ship
 		}
 	}
 	for i, shared := 0, true; i < len(b.Entries) && len(told) > 0; i++ {
 		e := &b.Entries[i]
-		if e.Kind != api.PutNote || slices.Contains(f.left, f.register.Present(e.Vessel)) {
+		if e.Kind != api.PutNote {
 			continue
 		}
 		ship, heard := told[e.hash()]
@@ -63,12 +63,16 @@ func (b Book) withToldLines(ships []NotedShip, f *fleet) Book {
 		e = &b.Entries[i]
 		e.Vessel = ship.Vessel
 		e.setDoubt(ship.DoubtedMs, f.timeMs)
-		moves := ship.Track != e.holderAt(Now)
-		if e.moveTo(f, ship.Track, f.timeMs); moves {
-			e.Holdings[len(e.Holdings)-1].Foreign = true
-		}
+		e.moveAbroad(f, ship.Track)
 	}
 	return b
+}
+
+func (e *entry) moveAbroad(f *fleet, id string) {
+	if id != e.holderAt(Now) {
+		e.moveTo(f, id, f.timeMs)
+		e.Holdings[len(e.Holdings)-1].Foreign = true
+	}
 }
 
 // hasOwnedSince reports whether the sector shows a vessel, or has lost it after seeing it at a time or later.

@@ -69,6 +69,23 @@ func (b *Book) NotesAbroad(atMs int64) map[string]bool {
 	return abroad
 }
 
+// NotesChangedMs gives, by its act's id, when each note had last moved, or come into or out of doubt, by a time.
+func (b *Book) NotesChangedMs(atMs int64) map[string]int64 {
+	changedMs := map[string]int64{}
+	for _, e := range b.standingNotes(atMs) {
+		times := []int64{e.holdingAt(atMs).FromMs, e.DoubtedMs}
+		for _, doubt := range e.Doubts {
+			times = append(times, doubt[:]...)
+		}
+		for _, timeMs := range times {
+			if e.EffectMs < timeMs && timeMs <= atMs {
+				changedMs[e.ID] = max(changedMs[e.ID], timeMs)
+			}
+		}
+	}
+	return changedMs
+}
+
 // NoteActs returns the ids of the acts that make up a track's note.
 func (b *Book) NoteActs(track string) (ids []string) {
 	for _, e := range b.standingNotes(Now) {

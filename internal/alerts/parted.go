@@ -1,6 +1,10 @@
 package alerts
 
-import "coastpic/api"
+import (
+	"slices"
+
+	"coastpic/api"
+)
 
 // Merged vessels keep their own ids, but a neighbouring sector is told only the track's, and so was an earlier release. When
 // such a merge ends, one vessel comes out under an id that nobody knows. The labels in the act say which it is.
@@ -16,6 +20,30 @@ func (b *Book) MergeActs() (acts []api.Act) {
 		}
 	}
 	return acts
+}
+
+// partedMs gives, for the ids of each merge that has been undone, by when every sector has parted the two.
+func (b *Book) partedMs(unread []api.Act) map[string]int64 {
+	partedMs := map[string]int64{}
+	for i := range b.Entries {
+		e := &b.Entries[i]
+		if e.Kind != api.Merge {
+			continue
+		}
+		undoneMs := e.UndoneMs
+		if k := slices.IndexFunc(unread, func(act api.Act) bool { return act.Undoes == e.ID }); k >= 0 {
+			undoneMs = unread[k].EffectMs
+		}
+		for k := 0; k < len(e.Tracks) && undoneMs != 0; k++ {
+			partedMs[e.Tracks[k].ID] = max(partedMs[e.Tracks[k].ID], undoneMs+PartedForMs)
+		}
+	}
+	return partedMs
+}
+
+// isOutdated reports whether a neighbour's word that an id leads to another may be from before an undo. Mail can be held up for long.
+func (f *fleet) isOutdated(id, heir string, toldMs int64) bool {
+	return len(f.partedMs()) > 0 && slices.ContainsFunc(f.register.Line(id), func(id string) bool { return toldMs < f.partedMs()[id] }) && !f.register.Leads(id, heir)
 }
 
 // partingSides returns the two tracks of each merge that has just been undone, or that a split has just followed.

@@ -24,6 +24,30 @@ func (b *Book) restoreUndone(act *entry) {
 	}
 }
 
+// withPartedNotes moves back the notes that only another sector's word keeps on a track whose merge has just been undone.
+// No word comes of a vessel that is lost.
+func (b Book) withPartedNotes(f *fleet) Book {
+	entries := b.Entries
+	for m := range entries {
+		merge := &entries[m]
+		if merge.Kind != api.Merge || merge.UndoneMs == 0 || f.timeMs-merge.UndoneMs > PartedForMs {
+			continue
+		}
+		for i := range entries {
+			if entries[i].Holdings == nil {
+				continue
+			}
+			own, holder := b.Entries[i].holderAt(merge.EffectMs-1), b.Entries[i].holdingAt(Now)
+			wasMerged := slices.ContainsFunc(merge.Tracks, func(side api.Sighting) bool { return side.ID == own })
+			if wasMerged && holder.Foreign && !f.register.Leads(own, holder.ID) {
+				b.Entries = slices.Clone(b.Entries)
+				b.Entries[i].moveAbroad(f, own)
+			}
+		}
+	}
+	return b
+}
+
 // restoreSplit restores the notes of each merge whose two tracks a split puts on opposite sides.
 func (b *Book) restoreSplit(split *entry) {
 	leaning := func(merged api.Sighting) (towardsFirst int) {
@@ -63,8 +87,20 @@ func (b *Book) restoreNotes(merge *entry, timeMs int64) {
 		if slices.ContainsFunc(over[e.key()], wasAnothers) {
 			e.restore(over[e.key()], timeMs)
 		}
+		if e.EffectMs <= timeMs && slices.ContainsFunc(merge.Tracks, e.wasWrittenOn) {
+			e.OnEither = true
+			e.doubt(timeMs)
+		}
 	}
 }
+
+func (e *entry) wasWrittenOn(side api.Sighting) bool {
+	hadLabel := func(report api.ReportID) bool { return slices.ContainsFunc(side.Reports, report.SameLabel) }
+	return e.Tracks[0].ID == side.ID || slices.ContainsFunc(e.Tracks[0].Reports, hadLabel)
+}
+
+// mayBeAnothers reports whether a note stays in doubt though its vessel proves who it is.
+func (e *entry) mayBeAnothers() bool { return e.OnEither || e.Restored != nil }
 
 func (e *entry) restore(older []*entry, timeMs int64) {
 	for _, note := range older {

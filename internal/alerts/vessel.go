@@ -40,6 +40,8 @@ type vessel struct {
 
 	Fix         api.State // as it was shown when a sensor last measured it
 	SeenMs      int64
+	AbroadMs    int64 // when a neighbour's final last had it back
+	MeasuredMs  int64 // the step that first knew of SeenMs
 	FirstSeenMs int64 // or since its broadcast last jumped
 	Dark        bool
 	Origin      point // where it was first shown
@@ -52,6 +54,7 @@ type vessel struct {
 	Particulars          *api.Particulars
 	NamedMs, BroadcastMs int64
 	ArrivedMs            int64 // since when it has had that MMSI, without being away for long
+	CameNamed            bool  // it took over a neighbour's id while it broadcast, so its MMSI is no passing error
 	CameDark             bool  // it has its MMSI only on a neighbour's word that it switched off
 	SwitchedOff          bool  // its silence has raised an alert, which an outage may have ended
 	ExcusedUntilMs       int64 // a stop for new rules may have swallowed its broadcasts, so its silence says nothing until then
@@ -88,7 +91,7 @@ func (v *vessel) observe(t *api.Track, said testimony, timeMs int64) {
 	}
 	if seenMs := seenMsOf(t); seenMs > v.SeenMs {
 		v.FirstSeenMs = cmp.Or(v.FirstSeenMs, seenMs)
-		v.Fix, v.SeenMs = t.State, seenMs
+		v.Fix, v.SeenMs, v.MeasuredMs = t.State, seenMs, timeMs
 	}
 	if !v.Dark {
 		if t.MMSI != v.MMSI {

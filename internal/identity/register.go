@@ -102,6 +102,8 @@ func (r *Register) Import(id string, was []string, renamedMs int64) {
 type Transfer struct {
 	ID  string   `json:"id"`
 	Was []string `json:"was,omitempty"` // oldest first
+	// ToldMs is the second of the notice that it came in.
+	ToldMs int64 `json:"-"`
 }
 
 // Finding is a sector's word that a lost vessel had turned up as a track by some second.
@@ -109,6 +111,7 @@ type Finding struct {
 	ID     string   `json:"id"`
 	Was    []string `json:"was,omitempty"` // the ids under which it may be sought
 	TimeMs int64    `json:"time_ms,omitempty"`
+	ToldMs int64    `json:"-"` // as a Transfer's
 }
 
 // Adopt takes another register's word for a vessel's former ids, but for those that this one knows better. Each word

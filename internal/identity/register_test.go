@@ -57,7 +57,7 @@ func TestAnIDMeansWhatItHadComeToByATime(t *testing.T) {
 
 func TestEachTransferReplacesTheLast(t *testing.T) {
 	r := after("C>D")
-	r.Adopt(Transfer{"D", []string{"A", "B"}}, 0, func(id string) bool { return id == "B" })
+	r.Adopt(Transfer{ID: "D", Was: []string{"A", "B"}}, 0, func(id string) bool { return id == "B" })
 	told := meanings(r)
 	if r.Adopt(Transfer{ID: "D"}, 0, nil); told != "DBDD" || meanings(r) != "ABDD" {
 		t.Errorf("ABCD mean %s, and then %s", told, meanings(r))
@@ -104,7 +104,7 @@ func TestRandomEventsLeaveEarlierRegistersAloneAndNothingBehind(t *testing.T) {
 		before, twin := r, restored(t, r)
 		kind := []Kind{Born, Renamed, Renamed, Joined, Joined, Joined, Parted, Lost}[chance.IntN(8)]
 		if r.Apply(Event{Kind: kind, ID: some(), Other: some()}); step%5 == 0 {
-			r.Adopt(Transfer{some(), []string{some(), some()}}, 0, func(string) bool { return false })
+			r.Adopt(Transfer{ID: some(), Was: []string{some(), some()}}, 0, func(string) bool { return false })
 		}
 		if !reflect.DeepEqual(before, twin) {
 			t.Fatalf("step %d has changed the register before it", step)

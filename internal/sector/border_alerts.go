@@ -37,12 +37,20 @@ func (s *Sector) hearOfAlerts(notice border.Notice) {
 		s.watch.NotedShips = slices.Concat(s.watch.NotedShips, notice.NotedShips)
 	}
 	s.watch.Acknowledged = append(slices.Clip(s.watch.Acknowledged), notice.Acknowledged...)
-	s.watch.Found, s.watch.Matches = slices.Concat(s.watch.Found, notice.Kept), slices.Concat(s.watch.Matches, notice.Matches)
+	s.watch.Found, s.watch.Matches = slices.Clip(s.watch.Found), slices.Concat(s.watch.Matches, notice.Matches)
+	s.watch.Sighted = slices.Clip(s.watch.Sighted)
+	for _, found := range notice.Found {
+		s.watch.Sighted = append(s.watch.Sighted, identity.Finding{ID: found.ID, Was: []string{found.Was}, TimeMs: notice.TimeMs})
+	}
+	for _, kept := range notice.Kept {
+		kept.ToldMs = notice.TimeMs
+		s.watch.Found = append(s.watch.Found, kept)
+	}
 	s.watch.Aliases, s.watch.Shown = slices.Clip(s.watch.Aliases), slices.Concat(s.watch.Shown, notice.Shown)
 	for _, claim := range notice.Claims {
-		s.watch.Aliases = append(s.watch.Aliases, identity.Transfer{ID: claim.ID, Was: claim.Was})
+		s.watch.Aliases = append(s.watch.Aliases, identity.Transfer{ID: claim.ID, Was: claim.Was, ToldMs: notice.TimeMs})
 		if claim.Kept {
-			s.watch.Found = append(s.watch.Found, identity.Finding{ID: claim.ID, Was: append(slices.Clip(claim.Was), claim.ID), TimeMs: claim.SinceMs})
+			s.watch.Found = append(s.watch.Found, identity.Finding{ID: claim.ID, Was: append(slices.Clip(claim.Was), claim.ID), TimeMs: claim.SinceMs, ToldMs: notice.TimeMs})
 		}
 		if claim.Adrift {
 			s.watch.Adrift = append(slices.Clip(s.watch.Adrift), claim.ID)

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 )
 
 // lostInTheEnd returns the vessels that each sector lists as lost.
@@ -37,7 +36,6 @@ func TestALostBoatIsNotErasedByOneThatTurnsUpOverTheBorder(t *testing.T) {
 }
 
 func TestAShipWithAGapJustAfterItCrossesIsShownOnce(t *testing.T) {
-	known.Bug(t, "S-334")
 	o := overABorder(100, func(second int) (radar, receiver []string) {
 		if 50 <= second && second < 70 {
 			return nil, nil

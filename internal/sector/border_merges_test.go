@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 )
 
 // mistake is two boats that are merged, and what befalls one of them before that is undone.
@@ -19,7 +20,7 @@ const mergedS = 35
 
 func drawMistake(chance *rand.Rand, lane, longestS int) (m mistake) {
 	m.crossesS, m.which = 60+chance.IntN(longestS-100), chance.IntN(2)
-	m.undoneS = max(80, m.crossesS-20+chance.IntN(longestS-m.crossesS+20))
+	m.undoneS = max(80, m.crossesS-20+chance.IntN(longestS-m.crossesS+20)-150*(lane/6))
 	first := drawBoat(chance, lane, m.crossesS)
 	second := *first
 	if second.label, second.northM = first.label+"b", first.northM+200; first.mmsi != 0 {
@@ -96,5 +97,96 @@ func TestEachBoatOfAnUndoneMergeIsShownOrLostWithItsOwnNote(t *testing.T) {
 		t.Run(fmt.Sprint("bordered ", bordered), func(t *testing.T) {
 			eachChannelSeed(t, func(t *testing.T, seed uint64) { undoMistakes(t, seed, bordered) })
 		})
+	}
+}
+
+func (c *channel) mergeAndUndo(m *mistake, untilS int) {
+	c.boats = m.boats[:]
+	c.runUntil(30)
+	for c.noteAll(); c.second < untilS; c.runUntil(c.second + 1) {
+		m.befall(c, "merge")
+	}
+}
+
+func darkBoats(eastM, ve, apartM float64) [2]*boat {
+	return [2]*boat{{eastM: eastM, ve: ve, sites: channelSites, label: "1"}, {eastM: eastM, northM: apartM, ve: ve, sites: channelSites, label: "2"}}
+}
+
+func TestMailFromBeforeAnUndoJoinsNothingAgain(t *testing.T) {
+	for _, ve := range []float64{2, 6, 20} {
+		for _, undoneS := range []int{172, 194} {
+			c, m := newChannel(true), mistake{boats: darkBoats(-175*ve, ve, 200), which: 1, goneS: 109, undoneS: undoneS}
+			c.stalls = []stall{{0, 151, 200}, {1, 151, 200}}
+			c.mergeAndUndo(&m, 260)
+			if fault := m.fault(c, m.boats[0]) + m.fault(c, m.boats[1]); fault != "" {
+				t.Errorf("at %v m/s, and undone at %d s, %s", ve, undoneS, fault)
+			}
+		}
+	}
+}
+
+func TestAnOldMergeOfTracksFarApartHoldsAcrossABorder(t *testing.T) {
+	c := newChannel(true)
+	c.mergeAndUndo(&mistake{boats: darkBoats(-4500, 10, 600)}, 520)
+	for at, byLane := range c.outline().tracks {
+		if count := len(byLane[lanes/2]); count != 1 && at.second > mergedS {
+			t.Fatalf("%+v has %d tracks", at, count)
+		}
+	}
+}
+
+func TestABoatThatCrossesLongAfterAnUndoHasOnlyItsOwnNote(t *testing.T) {
+	for which := range 2 {
+		c, m := newChannel(true), mistake{boats: darkBoats(-5000, 20, 200), which: which, goneS: 50, undoneS: 80}
+		c.mergeAndUndo(&m, 280)
+		if fault := m.fault(c, m.boats[0]) + m.fault(c, m.boats[1]); fault != "" {
+			t.Errorf("boat %d has gone, and %s", which, fault)
+		}
+	}
+}
+
+func TestAMergeThatIsUndoneJustAfterAnOutageLeavesTheBoatThatHasGoneLost(t *testing.T) {
+	c, m := newChannel(false), mistake{boats: darkBoats(0, 2, 200), goneS: 64, undoneS: 169}
+	c.outages = []stall{{0, 126, 159}}
+	c.mergeAndUndo(&m, 210)
+	if fault := m.fault(c, m.boats[0]) + m.fault(c, m.boats[1]); fault != "" {
+		t.Error(fault)
+	}
+}
+
+func TestAMergedBoatThatHasComeOutOfAGapHasItsNoteOnceThatIsUndone(t *testing.T) {
+	known.Bug(t, "W-401")
+	c, m := newChannel(false), mistake{boats: darkBoats(0, 10, 200), which: 1, goneS: 50, renumberedS: 60, undoneS: 150}
+	c.mergeAndUndo(&m, 85)
+	for m.boats[1].unseen = false; c.second < 190; c.runUntil(c.second + 1) {
+		m.befall(c, "merge")
+	}
+	if fault := c.fault(m.boats[1], 0); fault != "" {
+		t.Error(fault)
+	}
+}
+
+func TestAMergeThatIsUndoneInALongStallStaysUndone(t *testing.T) {
+	c, m := newChannel(true), mistake{boats: darkBoats(384, -2, 200), goneS: 90, undoneS: 183}
+	for _, b := range m.boats {
+		b.sites = []string{"radar-e"}
+	}
+	c.stalls = []stall{{0, 164, 209}, {1, 164, 209}}
+	c.mergeAndUndo(&m, 270)
+	if fault := m.fault(c, m.boats[0]) + m.fault(c, m.boats[1]); fault != "" {
+		t.Error(fault)
+	}
+}
+
+func TestAMergeThatIsUndoneWhileAStallHidesBothBoatsStaysUndone(t *testing.T) {
+	known.Bug(t, "W-402")
+	c, m := newChannel(true), mistake{boats: darkBoats(2460, -20, 200), goneS: 57, undoneS: 80}
+	for _, b := range m.boats {
+		b.sites = []string{"radar-w"}
+	}
+	c.stalls = []stall{{0, 59, 99}, {1, 59, 99}}
+	c.mergeAndUndo(&m, 200)
+	if fault := m.fault(c, m.boats[0]) + m.fault(c, m.boats[1]); fault != "" {
+		t.Error(fault)
 	}
 }

@@ -315,7 +315,7 @@ func TestABorderChangesNoVesselLinkNoteOrAlert(t *testing.T) {
 }
 
 func TestABorderChangesNothingForAVesselThatIsLostTwice(t *testing.T) {
-	for _, seed := range []uint64{1012, 1017, 1018, 1036, 1037, 1082, 1087, 1112, 1177, 1262, 1327, 1377, 3106} {
+	for _, seed := range []uint64{1012, 1017, 1018, 1036, 1037, 1082, 1087, 1112, 1177, 1262, 1327, 1377, 3106, 5007, 5062, 7007, 7032, 7142, 9017, 9058, 9087, 9112} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { compareStrait(t, seed) })
 	}
 }
@@ -323,6 +323,12 @@ func TestABorderChangesNothingForAVesselThatIsLostTwice(t *testing.T) {
 func TestABorderPutsOffNoDarkVesselsReturn(t *testing.T) {
 	known.Bug(t, "S-244")
 	compareStrait(t, 1061)
+	compareStrait(t, 5002)
+}
+
+func TestNoVesselIsMissingAsOneSectorsFinalsCatchUp(t *testing.T) {
+	known.Bug(t, "S-244")
+	compareStrait(t, 7107)
 }
 
 func TestAnIDThatAFinalShowedWithoutATitleIsListedInWas(t *testing.T) { compareStrait(t, 3001) }

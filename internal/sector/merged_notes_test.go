@@ -108,3 +108,23 @@ func TestAShipKeepsItsNoteWhenItsRadarsAreSplitOff(t *testing.T) {
 	f.wantNoteAt(alerts.Now, ship.ID, "boarded", false)
 	f.wantNoteAt(alerts.Now, f.trackOf("a", "1").ID, "", false)
 }
+
+func TestANoteThatIsFirstWrittenOnAMergedTrackIsUnconfirmedOnceThatIsUndone(t *testing.T) {
+	c := newChannel(false)
+	m := mistake{undoneS: mergedS + 10}
+	for k := range m.boats {
+		m.boats[k] = &boat{northM: float64(200 * k), ve: 5, mmsi: uint32(235_000_100 + k), sites: channelSites, label: labelPairs[0][k]}
+	}
+	for c.boats = m.boats[:]; c.second < m.undoneS+20; c.runUntil(c.second + 1) {
+		if c.second > 0 {
+			m.befall(c, "merge")
+		}
+		if c.second == mergedS+5 {
+			c.act(api.Act{ID: "note", Kind: api.PutNote, Operation: api.Operation{Text: "armed", Tracks: c.sightings(m.boats[1])}})
+		}
+	}
+	memory, _ := c.newestWatched()[0].Watch()
+	if notes := memory.Notes(alerts.Now); len(notes) != 1 || !notes[0].Unconfirmed {
+		t.Errorf("the notes are %+v", notes)
+	}
+}

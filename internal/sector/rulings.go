@@ -21,6 +21,8 @@ type ruling struct {
 	IDs [2]string `json:"ids,omitzero"`
 	// Fixes are beside the parts' reports. If the act had none, they are empty until a final has followed them.
 	Fixes [2][]fix `json:"fixes,omitzero"`
+
+	behindMs int64 // see liveRulings
 }
 
 // rulings are in the coast's order, and so the same in whatever order they were logged.
@@ -104,7 +106,19 @@ func (c *Cut) RulingsUsedMs() map[string]int64 {
 
 // isJustUndoneAt reports whether it is a merge whose vessels are still to be told apart by its labels.
 func (r *ruling) isJustUndoneAt(timeMs int64) bool {
-	return r.IDs[0] != "" && r.UndoneMs != 0 && r.UndoneMs <= timeMs && timeMs-r.UndoneMs <= alerts.PartedForMs
+	return r.IDs[0] != "" && r.UndoneMs != 0 && r.UndoneMs <= timeMs && timeMs-r.UndoneMs <= alerts.PartedForMs+r.behindMs
+}
+
+// liveRulings returns those for a live step. It goes on parting an undone merge for as long as its final, which may be old, has yet to.
+func (s *Sector) liveRulings(timeMs int64) rulings {
+	if s.overtaking.reserve == nil {
+		return s.watch.Rulings
+	}
+	r := slices.Clone(s.watch.Rulings)
+	for i := range r {
+		r[i].behindMs = timeMs - s.overtaking.reserve.TimeMs
+	}
+	return r
 }
 
 // at returns the rulings in force at a time, and the merges that have just been undone.

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -185,6 +184,13 @@ func TestAShipsIDIsListedAfterALongStall(t *testing.T) {
 }
 
 func TestAShipsIDIsListedAfterAStallOfHours(t *testing.T) {
-	known.Bug(t, "S-25")
 	checkListedAfterStall(t, "1,e=-600,ve=8,mmsi=235000001", 4200)
+}
+
+func TestADarkBoatsIDIsACandidateAfterALongStall(t *testing.T) {
+	const stallS = 2500
+	p := sailWithStalls("1,e=-600,ve=6", [2]float64{}, stallS+40, stall{0, 0, stallS}, stall{1, 0, stallS})
+	if id, tracks := p.finalsOf(10)[0].ID, p.finalsOf(stallS+25); len(tracks) != 1 || !slices.Contains(tracks[0].MaybeWas, id) {
+		t.Errorf("it was %s, and the tracks are now %+v", id, tracks)
+	}
 }

@@ -86,7 +86,7 @@ func memoryAfter(step func() *tracking.Step) func() *tracking.Memory {
 }
 
 // second returns what a step reads, and the rulings after it. It sees only the standings that take effect before some time.
-func (s *Sector) second(timeMs, standingsUntilMs int64, batches []acceptedBatch) (tracking.Second, rulings) {
+func (s *Sector) second(timeMs, standingsUntilMs int64, batches []acceptedBatch, before rulings) (tracking.Second, rulings) {
 	sites := s.sites
 	sites.list.Standings = sites.list.Standings.before(standingsUntilMs)
 	second := tracking.Second{TimeMs: timeMs, Sites: sites.At(timeMs), Mint: s.side.Mint, MintedFromMs: s.forkedMs()}
@@ -96,7 +96,7 @@ func (s *Sector) second(timeMs, standingsUntilMs int64, batches []acceptedBatch)
 			second.Batches = append(second.Batches, b.Batch)
 		}
 	}
-	followed := s.watch.Rulings.following(&second, s.side.Holds)
+	followed := before.following(&second, s.side.Holds)
 	second.Rulings, second.Unmerges = followed.at(timeMs)
 	return second, followed
 }
@@ -106,7 +106,7 @@ func (s *Sector) second(timeMs, standingsUntilMs int64, batches []acceptedBatch)
 func (s *Sector) stepFinal(timeMs int64) {
 	before, borderBefore, side := s.final.memory, s.final.border, s.side
 	s.reserveBasis()
-	second, followed := s.second(timeMs, maxTimeMs, s.batches)
+	second, followed := s.second(timeMs, maxTimeMs, s.batches, s.watch.Rulings)
 	s.final.timeMs, s.final.step, s.watch.Rulings = timeMs, nil, followed
 	for _, b := range second.Batches {
 		s.final.heardMs = max(s.final.heardMs, b.TimeMs)
@@ -194,7 +194,7 @@ func (s *Sector) stepLive(firstMs, timeMs int64) {
 func (s *Sector) liveLinker(final *basis, titles func() reviewed, word border.Word, timeMs int64, batches []acceptedBatch) func(func() *tracking.Memory, int64) func() *tracking.Step {
 	side := s.side
 	return func(before func() *tracking.Memory, standingsUntilMs int64) func() *tracking.Step {
-		second, _ := s.second(timeMs, standingsUntilMs, batches)
+		second, _ := s.second(timeMs, standingsUntilMs, batches, s.liveRulings(timeMs))
 		second.Departures = slices.Concat(s.post.Belated.Departures, second.Departures)
 		return link(func() *tracking.Step {
 			register := titles()

@@ -37,6 +37,7 @@ type orders struct {
 	NotedShips   []alerts.NotedShip  `json:"noted_ships,omitempty"`  // that other sectors show
 	Aliases      []identity.Transfer `json:"aliases,omitempty"`      // of the vessels that they claim
 	Found        []identity.Finding  `json:"found,omitempty"`        // their tracks of lost vessels
+	Sighted      []identity.Finding  `json:"sighted,omitempty"`      // and their finals' word of the same
 	Matches      []identity.Finding  `json:"matches,omitempty"`      // own tracks that they take for those
 	Shown        []identity.Finding  `json:"shown,omitempty"`        // and those that they have shown under other ids. The live steps read these
 	Acknowledged []api.Alert         `json:"acknowledged,omitempty"` // their alerts of calls
@@ -76,7 +77,7 @@ func (o *orders) takeDue(second *alerts.Second) {
 	second.SwitchedOff, o.SwitchedOff = o.SwitchedOff, nil
 	second.NotedShips, o.NotedShips = o.NotedShips, nil
 	second.Acknowledged, o.Acknowledged = o.Acknowledged, nil
-	second.Matches, o.Matches = o.Matches, nil
+	second.Matches, second.Sighted, o.Matches, o.Sighted = o.Matches, o.Sighted, nil, nil
 	second.Aliases, second.Found, o.Aliases, o.Found = o.Aliases, o.Found, nil, nil
 	for _, act := range acts {
 		if act.EffectMs <= second.TimeMs {
@@ -139,7 +140,7 @@ func (s *Sector) stepWatch(shedMs int64) {
 func (s *Sector) watchSecond(timeMs int64, tracks func() []api.Track) {
 	w, live := &s.watch, s.live
 	second := alerts.Second{TimeMs: timeMs, Sector: s.layout.Sectors[s.index].ID, Zones: w.Zones, Within: s.side.Holds, Leaves: s.side.LosesSightOf}
-	rulings, veterans := s.watch.Rulings, s.veterans
+	rulings, veterans := s.liveRulings(timeMs), s.veterans
 	second.Merged = rulings.mergedAt(timeMs)
 	second.Inherited = func(id string) bool { return veterans().at(timeMs).has(id) }
 	for place := range s.sites.list.Histories {

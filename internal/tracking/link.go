@@ -104,8 +104,9 @@ func keepLinkedIDs(links []link, vessels []vessel, awaited []gone, s *scene.Scen
 }
 
 // giveIDsBack gives each vessel of an undone merge the id that it had. Most have kept it. But one that outlasts its partner
-// has that one's, and one that has come from another sector has an id that was never shown.
-func giveIDsBack(links []link, vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
+// has that one's, and one that has come from another sector has an id that was never shown. It returns their partners' ids, by group.
+func giveIDsBack(links []link, vessels []vessel, s *scene.Scene, sites siteList, now *moment) (parted map[int32]ID) {
+	parted = map[int32]ID{}
 	for k := range now.Unmerges {
 		undone := &now.Unmerges[k]
 		votes := [2]tally{undone.groupsOf(0, s, sites, now), undone.groupsOf(1, s, sites, now)}
@@ -118,8 +119,43 @@ func giveIDsBack(links []link, vessels []vessel, s *scene.Scene, sites siteList,
 			if (v.id == partners || v.shownAs != 0) && !slices.ContainsFunc(vessels, func(other vessel) bool { return other.id == own }) {
 				v.takeBack(own, &s.Groups[g], s, sites, now.TimeMs)
 			}
-			v.unlist(partners)
+			if v.unlist(partners); v.id != partners {
+				parted[g] = partners
+			}
 		}
+	}
+	return parted
+}
+
+// refusePartners drops the claims of parted vessels to their partners' ids. Those rest on word from before the undo.
+func refusePartners(claims []claim, parted map[int32]ID) {
+	for g, partners := range parted {
+		if claims[g].id == partners {
+			claims[g] = claim{}
+		}
+	}
+}
+
+// withoutBorrowedIDs has a vessel of an undone merge sought under its own id, if it went under its partner's.
+func withoutBorrowedIDs(list []gone, now *moment) []gone {
+	for _, undone := range now.Unmerges {
+		for part, id := range undone.IDs {
+			lender, borrower := now.Merges.Side(undone.Act, part, id), now.Merges.Side(undone.Act, 1-part, undone.IDs[1-part])
+			lent := parseID(id)
+			k := slices.IndexFunc(list, func(g gone) bool { return g.id == lent })
+			if k != none && lender.Last.TimeMs != 0 && list[k].timeMs-lender.Last.TimeMs > youngMs && list[k].timeMs <= borrower.Last.TimeMs {
+				list[k].id = parseID(borrower.ID)
+				list = newestOfEach(list)
+			}
+		}
+	}
+	return list
+}
+
+func ruleOutPartners(vessels []vessel, parted map[int32]ID) {
+	for g, partners := range parted {
+		others := slices.DeleteFunc(slices.Clone(vessels[g].maybeWas), func(c candidate) bool { return c.id == partners })
+		vessels[g].maybeWas = append([]candidate(nil), others...)
 	}
 }
 

@@ -92,7 +92,7 @@ const (
 
 // name gives every shown vessel an id of its own. A group keeps its id for as long as it lives, so this has only to
 // give back the ids of vessels that have returned, take up those that are given from outside, and make new ones. It returns those that it has given back.
-func name(vessels []vessel, links []link, forgotten []gone, s *scene.Scene, sites siteList, final *Memory, now *moment) (matched []ID) {
+func name(vessels []vessel, links []link, parted map[int32]ID, forgotten []gone, s *scene.Scene, sites siteList, final *Memory, now *moment) (matched []ID) {
 	live := now.closedMs < now.TimeMs
 	claims := make([]claim, len(vessels))
 	if live {
@@ -105,6 +105,7 @@ func name(vessels []vessel, links []link, forgotten []gone, s *scene.Scene, site
 	}
 	claimGiven(claims, vessels, links, s, sites, now)
 	matched = claimForgotten(claims, vessels, forgotten, s, sites, now)
+	refusePartners(claims, parted)
 	claimForLapsed(claims, vessels, s, now)
 	believeGiven(claims, vessels, s)
 	taken := grant(claims, vessels, now.TimeMs)

@@ -50,7 +50,7 @@ func claimForgotten(claims []claim, vessels []vessel, forgotten []gone, s *scene
 	ids, formers := make([]ID, len(returners)), make([]Name, len(returners))
 	for _, m := range plainMatches(indexReturners(returners).matches(forgotten, now), len(forgotten), len(returners)) {
 		g, r := &forgotten[m.gone], &returners[m.returner]
-		if now.Spent != nil && now.Spent(g.id.String()) {
+		if now.Spent != nil && now.Spent(g.id.String(), g.timeMs, g.mmsi == 0) {
 			continue
 		}
 		if v := &vessels[r.group]; v.id == g.id && g.isBorneOutBy(r) {

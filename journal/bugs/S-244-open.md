@@ -35,3 +35,21 @@ A track 1.9 km over the border now also keeps its alerts while the neighbour is 
 - A sector that was down alone raises no `lost` for a ship that vanishes just as it returns.
 
 **Tests.** `TestABorderChangesNothingForAVesselThatIsLostTwice`. `TestABorderPutsOffNoDarkVesselsReturn` is marked.
+
+## The sixth round
+
+| cause | fix |
+| --- | --- |
+| A ship's track coasts later in the sector that only has letters of it, so each took it for the other's, and neither listed it | A vessel counts as seen abroad only once it is measured there |
+| A neighbour that had glimpsed a vessel for a second counted as following it, so its loss was not told | That takes 15 s |
+| An heir was forgotten before the finals named it, and its lost id had no title here | An inherited id counts as a neighbour's |
+| A ship that came from a neighbour, and broadcast for 4 s, was not missed | It counts as named |
+| A reused label got an id that the neighbour had shown since | That id is spent |
+
+**Left.** On the fresh seeds 11001 to 11200, 9 differed, and we then mended two. Four lack a vessel, all as before this round:
+- A dark vessel is believed 1 to 4 s later than on one sector.
+- A vessel that changed hands in overtaken finals is missing from one live picture, if its holder catches up just before a second. Both sectors would have to agree on that second beforehand: `TestNoVesselIsMissingAsOneSectorsFinalsCatchUp`, marked.
+- A ship that nothing reports leaves the live picture of a sector that was down 17 s before one sector flags it `coasting`.
+- After a division within an outage, two live pictures are empty where one sector still draws its unreported vessels.
+
+One has ids that nothing links, one lacks a `lost` alert, and one has a needless one, which is new. None has an unflagged double.

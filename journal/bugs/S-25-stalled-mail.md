@@ -44,4 +44,6 @@ A run of seed 3131 had two more. We replayed one: a sector that had been frozen 
 **Second reader.** The checker's *an accepted broadcast is shown* now excuses a second only if the broadcast lay in another sector, and one of the two had no majority then or within a second. That is within the contract's "what a neighbour's mail has brought in time". It allows nothing for the time after the fault.
 
 **Long stalls.** A ship was sought for 30 minutes, and only within 20 km of the border. By its MMSI it is now sought anywhere in the sector, for the hour that titles are kept (`TestAShipsIDIsListedAfterALongStall`).
-That doubles the notices about lost ships. After a longer stall the id is still listed nowhere: `TestAShipsIDIsListedAfterAStallOfHours` is marked.
+That doubles the notices about lost ships.
+A loss now also outlasts any stall, and is told for a minute after it, unless the sector has 100,000 titles. A dark vessel that was lost over 30 minutes before is known only by its labels and course, and only in `maybe_was`.
+The tests are `TestAShipsIDIsListedAfterAStallOfHours` and `TestADarkBoatsIDIsACandidateAfterALongStall`.

@@ -36,9 +36,10 @@ type findings struct {
 	// Heirs are the sectors that have divided from this one.
 	Heirs []string `json:",omitempty"`
 	// Settled means that no write of a zone can still be under way.
-	Settled bool             `json:",omitempty"`
-	FoundMs map[string]int64 `json:",omitempty"` // as NotesFoundMs gives
-	Abroad  map[string]bool  `json:",omitempty"` // as NotesAbroad gives
+	Settled   bool             `json:",omitempty"`
+	FoundMs   map[string]int64 `json:",omitempty"` // as NotesFoundMs gives
+	Abroad    map[string]bool  `json:",omitempty"` // as NotesAbroad gives
+	ChangedMs map[string]int64 `json:",omitempty"` // as NotesChangedMs gives
 	// NewestOrder is the highest among the acts that the sector shows, or with Past among those that it showed at the time asked for.
 	NewestOrder int64 `json:",omitempty"`
 	Past        bool  `json:",omitempty"`
@@ -179,6 +180,7 @@ func (f *findings) markShown(cut *sector.Cut, memory *alerts.Memory, atMs int64)
 	}
 	tracks := cut.LiveTracks()
 	f.Shown, f.FoundMs, f.Abroad = map[string]bool{}, memory.NotesFoundMs(), memory.NotesAbroad(atMs)
+	f.ChangedMs = memory.NotesChangedMs(atMs)
 	for _, note := range f.Notes {
 		_, f.Shown[note.Track] = slices.BinarySearchFunc(tracks, note.Track, compareID)
 	}

@@ -176,6 +176,27 @@ func TestTheNoteOfAVesselThatIsLostNearABorderIsListedUnderItsShownID(t *testing
 	}
 }
 
+func TestANoteStaysWhereItsOwnSectorPutItOnceItsVesselHasGone(t *testing.T) {
+	n := newStageNode(t, 1, func(site string, second int) []api.Report {
+		if site == "west" || second > 30 {
+			return nil
+		}
+		return []api.Report{stillShip("1", 0, 50.5, 0.3), stillShip("2", 0, 50.503, 0.3)}
+	})
+	n.run(22)
+	first, second := n.trackIn(1, 0), n.trackIn(1, 1)
+	n.must("PUT /v1/tracks/"+second+"/note", `{"text": "armed"}`)
+	n.must("POST /v1/tracks/merge", fmt.Sprintf(`{"tracks": [{"id": %q}, {"id": %q}]}`, first, second))
+	n.run(5)
+	mergedMs := n.nowMs()
+	n.run(40)
+	for _, query := range []string{"", fmt.Sprint("?at_ms=", mergedMs)} {
+		if notes := n.must("GET /v1/notes"+query, "").Notes; len(notes) != 1 || notes[0].Track != first {
+			t.Errorf("it was last on %s, and /v1/notes%s has %+v", first, query, notes)
+		}
+	}
+}
+
 // More dark vessels come and go after it than the watch remembers.
 func TestTheNoteOfAForgottenVesselCanBeChangedAndRemoved(t *testing.T) {
 	n := newStageNode(t, 1, func(site string, second int) []api.Report {

@@ -155,10 +155,11 @@ func sharingATrack(apart []api.Note) []api.Note {
 }
 
 // notes gives each once, though every sector has them all. The one that shows a note's vessel knows its id best.
-// If two do, then the one that found it later by its MMSI shows only a namesake.
+// If two do, then the one that found it later by its MMSI shows only a namesake. If none does, the one that has followed it longest knows best.
 func (s survey) notes() []api.Note {
 	all, places, shownMs := []api.Note{}, map[string]int{}, map[string]int64{}
 	unsure := map[string]bool{} // the listed copy is on a neighbour's vessel, under an id that may never have been shown
+	changedMs := map[string]int64{}
 	foremost, stood := s.foremost(), map[string]bool{}
 	for _, note := range foremost.Notes {
 		stood[note.Act] = true
@@ -170,8 +171,9 @@ func (s survey) notes() []api.Note {
 			}
 			if place, listed := places[note.Act]; !listed {
 				places[note.Act], all, unsure[note.Act] = len(all), append(all, note), f.Abroad[note.Act]
-			} else if _, shown := shownMs[note.Act]; !shown && unsure[note.Act] && !f.Abroad[note.Act] {
-				all[place], unsure[note.Act] = note, false
+				changedMs[note.Act] = f.ChangedMs[note.Act]
+			} else if _, shown := shownMs[note.Act]; !shown && !f.Abroad[note.Act] && (unsure[note.Act] || f.ChangedMs[note.Act] > changedMs[note.Act]) {
+				all[place], unsure[note.Act], changedMs[note.Act] = note, false, f.ChangedMs[note.Act]
 			}
 			if firstMs, shown := shownMs[note.Act]; f.Shown[note.Track] && (!shown || f.FoundMs[note.Act] < firstMs) {
 				all[places[note.Act]], shownMs[note.Act] = note, f.FoundMs[note.Act]

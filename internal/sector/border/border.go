@@ -231,8 +231,13 @@ type Entry struct {
 	// Known means that another sector has had the id. Last is its vessel as it was last seen, unless a neighbour followed it.
 	Known bool  `json:"known,omitempty"`
 	Last  *Lost `json:"last,omitempty"`
+	// BackMs is when its vessel last came out of a gap, and StalledMs the last final whose word of its loss may not have been heard.
+	BackMs    int64 `json:"back_ms,omitempty"`
+	StalledMs int64 `json:"stalled_ms,omitempty"`
 	// FollowedMs is the last final that had a neighbour's word that it has a track with the id.
 	FollowedMs int64 `json:"followed_ms,omitempty"`
+	// MetMs is the first such final. A neighbour that has only glimpsed a vessel would not know it again.
+	MetMs int64 `json:"met_ms,omitempty"`
 	// FoundMs is when any sector last told that the id's vessel is back under another.
 	FoundMs int64 `json:"found_ms,omitempty"`
 	// Withheld means that the giver still shows the vessel, though it no longer claims it: see WithoutGifts.

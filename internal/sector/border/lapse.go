@@ -77,7 +77,9 @@ func (v *review) lapse(track *api.Track, entry Entry) {
 	mailLacks, claim := v.doubt.covers(track), v.claims[track.ID]
 	onAnother := claim != nil && !claim.isAt(track) && labelsIn(claim.Labels, track) == 0
 	unclaimed := onAnother || v.isUnclaimed(v.Side, entry, mailLacks)
-	if !unclaimed || isHidden(track) || !v.Holds(track.Lat, track.Lon) && (mailLacks || !v.straddles(track)) {
+	// The holder believes a broadcast as soon as this sector does, so its claim is on the way. So is a title that is being given.
+	justBack := (broadcasts(track) || v.has(entry.After)) && v.timeMs-entry.BackMs < NoticeDueAfterMs
+	if !unclaimed || isHidden(track) || !v.Holds(track.Lat, track.Lon) && (mailLacks || justBack || !v.straddles(track)) {
 		return
 	}
 	if v.Lapsed == nil {

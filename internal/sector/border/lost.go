@@ -52,7 +52,7 @@ func (l *Lost) soughtForMs() int64 {
 
 // lastSight returns what would have to be told of a track if it were lost now, or nil.
 func (v *review) lastSight(track *api.Track, entry Entry) *Lost {
-	followed := entry.Known && (!v.has(entry.After) || v.timeMs-entry.FollowedMs <= lapsesAfterMs)
+	followed := entry.Known && (!v.has(entry.After) || v.timeMs-entry.FollowedMs <= lapsesAfterMs && entry.isFamiliar())
 	young := v.timeMs-entry.SinceMs < establishedMs && !v.wasWholeAt(entry.SinceMs)
 	if followed || young || isHidden(track) || v.remote.Contains(track.Lat, track.Lon) {
 		return nil
@@ -97,11 +97,15 @@ func (r Register) Divided(side *Side, whole *tracking.Fleet) Register {
 func (v *review) markFollowed(ids []string) {
 	for _, id := range ids {
 		if entry, titled := v.Titles[id]; titled {
-			entry.Known, entry.Last, entry.FollowedMs = true, nil, v.timeMs
+			if entry.Known, entry.FollowedMs, entry.MetMs = true, v.timeMs, cmp.Or(entry.MetMs, v.timeMs); entry.isFamiliar() {
+				entry.Last = nil
+			}
 			v.Titles[id] = entry
 		}
 	}
 }
+
+func (e Entry) isFamiliar() bool { return e.Gift != nil || e.FollowedMs-e.MetMs >= establishedMs }
 
 // markFound notes that the vessels of some ids go on under others.
 func (v *review) markFound(ids ...string) {
@@ -119,7 +123,7 @@ func (v *review) tellOfReturn(track *api.Track, entry Entry) {
 		v.found = append(v.found, tracking.Renaming{ID: track.ID, Was: track.ID})
 	}
 	for _, was := range track.Was {
-		if former := v.Titles[was]; former.SeenMs < v.timeMs-1000 && !v.IsSpent(was) && v.WasShared(v.Side, was) && !inUse(was, v.tracks) {
+		if former := v.Titles[was]; former.SeenMs < v.timeMs-1000 && !former.isFound() && v.WasShared(v.Side, was) && !inUse(was, v.tracks) {
 			former.FoundMs = v.timeMs
 			v.Titles[was] = former
 			v.tellOfHeir(tracking.Renaming{ID: track.ID, Was: was})
@@ -149,8 +153,32 @@ func (v *review) returnsToTell() (returns []identity.Finding) {
 	return returns
 }
 
-// IsSpent reports whether a lost id's vessel has turned up under another. Its labels may then be any vessel's.
-func (r Register) IsSpent(id string) bool { return r.Titles[id].FoundMs > r.Titles[id].SeenMs }
+// IsSpent reports whether the vessel of an id that went at some time has turned up under another or, if it is dark, has been claimed
+// long since. Its labels may then be any vessel's.
+func (r Register) IsSpent(id string, goneMs int64, dark bool) bool {
+	entry := r.Titles[id]
+	return entry.isFound() || dark && entry.Known && entry.HeardMs-goneMs > alerts.LongestShadowMs
+}
+
+func (e Entry) isFound() bool { return e.FoundMs > e.SeenMs }
+
+// noteStalls keeps each loss for as long as a neighbour that may have the vessel cannot be heard, while there is room.
+func (v *review) noteStalls() {
+	const mostTitles = 100_000
+	if len(v.doubt) == 0 || len(v.Titles) > mostTitles {
+		return
+	}
+	for id, entry := range v.Titles {
+		if l := entry.Last; l != nil && v.timeMs-max(entry.SeenMs, entry.StalledMs) <= l.soughtForMs() && v.doubt.meets(Course{l.Lat, l.Lon, l.Lat, l.Lon}) {
+			entry.StalledMs = v.timeMs
+			v.Titles[id] = entry
+		}
+	}
+}
+
+func (e Entry) isUntoldAt(timeMs int64) bool {
+	return e.Last != nil && e.StalledMs != 0 && timeMs-e.StalledMs <= ownKeptForMs
+}
 
 func (v *review) lostToTell() (lost []Lost) {
 	for _, entry := range v.Titles {
@@ -161,7 +189,7 @@ func (v *review) lostToTell() (lost []Lost) {
 		if v.unclaimed.Contains(entry.Last.Lat, entry.Last.Lon) {
 			everyMs = farToldEveryMs
 		}
-		if ageMs%everyMs == 1000 && ageMs <= entry.Last.soughtForMs() {
+		if ageMs%everyMs == 1000 && (ageMs <= entry.Last.soughtForMs() || entry.isUntoldAt(v.timeMs)) {
 			lost = append(lost, *entry.Last)
 		}
 	}
@@ -195,13 +223,17 @@ func (v *review) seek(before []Lost, notices []Notice, tracks []api.Track) (heir
 		v.Sought = nil // as it is after a snapshot
 		return nil
 	}
-	mmsis := map[uint32]bool{}
+	mmsis, labels := map[uint32]bool{}, map[tracking.Label]bool{}
 	for i := range told {
 		mmsis[told[i].MMSI] = told[i].MMSI != 0
+		for _, label := range told[i].Labels {
+			labels[label] = true
+		}
 	}
+	isTold := func(s api.Source) bool { return labels[tracking.Label{Site: s.Site, Label: s.Label}] }
 	var near, young []newcomer
 	for i := range tracks {
-		inReach := mmsis[tracks[i].MMSI] || !v.remote.Contains(tracks[i].Lat, tracks[i].Lon)
+		inReach := mmsis[tracks[i].MMSI] || !v.remote.Contains(tracks[i].Lat, tracks[i].Lon) || len(labels) > 0 && tracks[i].MMSI == 0 && slices.ContainsFunc(tracks[i].Sources, isTold)
 		if entry, titled := v.Titles[tracks[i].ID]; titled && v.has(entry.regionAt(v.timeMs)) && inReach {
 			if near = append(near, newcomer{&tracks[i], entry.SinceMs}); v.timeMs-entry.SinceMs < establishedMs {
 				young = append(young, newcomer{&tracks[i], entry.SinceMs})
@@ -259,6 +291,7 @@ func (v *review) heirsOf(lost *Lost, tracks []newcomer) (heirs []tracking.Renami
 	scale, seconds := geo.ScaleAt(lost.Lat), float64(v.timeMs-lost.TimeMs)/1000
 	speed, inSight := math.Sqrt(float64(lost.Ve*lost.Ve)+float64(lost.Vn*lost.Vn)), v.reach.Contains(lost.Lat, lost.Lon)
 	reachM, onCourseM := slackM+float64(fastestMps*seconds), nearM+float64((driftMps+float64(speed/2))*seconds)
+	longAgo := v.timeMs-lost.TimeMs > rememberedMs
 	for _, t := range tracks {
 		north := float64((t.Lat-lost.Lat)*scale.NorthM) - float64(lost.Vn*seconds)
 		if t.MMSI != 0 && t.MMSI != lost.MMSI || math.Abs(north) > reachM || !inSight && t.sinceMs < lost.TimeMs-establishedMs {
@@ -269,10 +302,13 @@ func (v *review) heirsOf(lost *Lost, tracks []newcomer) (heirs []tracking.Renami
 		switch {
 		case t.MMSI != 0 && t.Flags&api.MMSIConflict == 0 && offM <= reachM:
 			return []tracking.Renaming{heir}
-		case offM > onCourseM, t.MMSI != 0, v.timeMs-lost.TimeMs > rememberedMs:
+		case offM > onCourseM, t.MMSI != 0:
 		case 2*labelsIn(lost.Labels, t.Track) > len(lost.Labels) && (inSight || lost.movesAs(t.Track)):
-			heir.Maybe, heir.Odds = !inSight, plainOdds
+			if heir.Maybe = !inSight || longAgo; !longAgo {
+				heir.Odds = plainOdds
+			}
 			return []tracking.Renaming{heir}
+		case longAgo:
 		case offM <= nearM && lost.movesAs(t.Track) && v.timeMs-lost.TimeMs <= alerts.LongestShadowMs:
 			heir.Maybe, heir.Odds = true, plainOdds
 			heirs = append(heirs, heir)

@@ -31,6 +31,9 @@ func (v *review) enterMerges(claims []Claim) []Claim {
 		merge := v.Merges[act]
 		for _, side := range merge.Sides {
 			if side.Track != "" && side.Track != side.ID && !merge.Undone && claimOf(claims, side.ID) < 0 && !inUse(side.ID, v.tracks) {
+				if v.Titles[side.Track].FollowedMs == v.timeMs {
+					v.markFollowed([]string{side.ID})
+				}
 				if claim, made := v.enter(v.hiddenTrack(side)); made {
 					claims = append(claims, claim)
 				}
@@ -49,10 +52,10 @@ func (v *review) enterMerges(claims []Claim) []Claim {
 
 // hiddenTrack goes where the shown one does, unless that is far off, so that both titles change hands in the same second.
 func (v *review) hiddenTrack(side tracking.Side) *api.Track {
-	hidden := &api.Track{ID: side.ID, State: side.Last.State}
+	hidden := &api.Track{ID: side.ID, State: side.Last.State, SeenMs: side.Last.TimeMs}
 	for i := range v.tracks {
 		if t := &v.tracks[i]; t.ID == side.Track && geo.Within(flaggedWithinM, t.Lat, t.Lon, hidden.Lat, hidden.Lon) {
-			hidden.State = t.State
+			hidden.State, hidden.SeenMs, hidden.Flags = t.State, t.SeenMs, t.Flags&api.Coasting
 		}
 	}
 	return hidden

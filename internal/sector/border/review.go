@@ -24,7 +24,11 @@ type review struct {
 func (r Register) Review(side *Side, doubt Doubt, timeMs int64, tracks []api.Track, notices []Notice) (Register, Notice) {
 	v := review{Register: Register{TimeMs: timeMs, Merges: r.Merges, Titles: make(map[string]Entry, len(r.Titles))}, Side: side, timeMs: timeMs, doubt: doubt, tracks: tracks, claims: map[string]*Claim{}}
 	maps.Copy(v.Titles, r.Titles)
+	v.noteStalls()
 	maps.DeleteFunc(v.Titles, func(_ string, e Entry) bool {
+		if e.isUntoldAt(timeMs) {
+			return false
+		}
 		if side.has(e.After) && !e.Known && (e.Last == nil || timeMs-e.SeenMs > e.Last.soughtForMs()) {
 			return timeMs-e.SeenMs > ownKeptForMs
 		}
@@ -183,12 +187,15 @@ func (v *review) enter(track *api.Track) (_ Claim, made bool) {
 		home := v.layout.RegionAt(v.index, track.Lat, track.Lon)
 		entry.Title = Title{Before: home, After: home, FromMs: v.timeMs, SinceMs: v.timeMs}
 	}
+	if titled && entry.SeenMs < v.timeMs-1000 {
+		entry.BackMs = v.timeMs
+	}
 	own := v.has(entry.regionAt(v.timeMs))
 	switch {
 	case !own:
 		v.lapse(track, entry)
 	case v.timeMs >= entry.FromMs:
-		entry.Title, entry.HeardMs = v.steer(entry.Title, track), v.timeMs
+		entry.Title, entry.HeardMs = v.steer(entry.Title, track, entry.FollowedMs == v.timeMs), v.timeMs
 	}
 	v.tellOfReturn(track, entry)
 	entry.SeenMs, entry.Last = v.timeMs, v.lastSight(track, entry)
@@ -205,13 +212,19 @@ func (v *review) enter(track *api.Track) (_ Claim, made bool) {
 }
 
 // steer keeps an own title with the region in which its vessel lies, and gives it away if that is about to be a neighbour's.
-func (v *review) steer(title Title, track *api.Track) Title {
+func (v *review) steer(title Title, track *api.Track, followed bool) Title {
 	title.Before = v.layout.RegionAt(v.index, track.Lat, track.Lon)
 	title.After = title.Before
-	const aheadS = GivenAfterMs / 1000
+	const givenS, holdsCourseS = GivenAfterMs / 1000, 80
 	scale := geo.ScaleAt(track.Lat)
-	lat, lon := track.Lat+float64(aheadS*track.Vn)/scale.NorthM, geo.WrapLon(track.Lon+float64(aheadS*track.Ve)/scale.EastM)
-	if !v.kept.Contains(lat, lon) {
+	after := func(seconds float64) (lat, lon float64) {
+		return track.Lat + float64(seconds*track.Vn)/scale.NorthM, geo.WrapLon(track.Lon + float64(seconds*track.Ve)/scale.EastM)
+	}
+	// One that is lost beyond the border will most likely return there. Both sectors would then show it, if the title stayed.
+	lat, lon := after(givenS)
+	sailsOn := v.timeMs-track.SeenMs <= NoticeDueAfterMs && !v.kept.Contains(after(holdsCourseS))
+	leaves := followed && !v.titled.Contains(lat, lon) && (track.Flags&api.Coasting != 0 || sailsOn)
+	if leaves || !v.kept.Contains(lat, lon) {
 		title.After, title.FromMs = v.layout.Locate(lat, lon), v.timeMs+GivenAfterMs
 	}
 	return title
