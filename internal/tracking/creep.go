@@ -107,5 +107,5 @@ func (p *painter) wayCrept() (widest gaussian.Plane) {
 			}
 		}
 	}
-	return widest
+	return widest.Plus(1, widest) // with room for the errors of both ends
 }

@@ -1,6 +1,6 @@
 # T-491 A slow boat that passes an unseen yacht takes its track along (partly open)
 
-**Found by** a developer, from a tester's idea for breaking [T-344](T-344-slow-boat-called-a-spoofer.md)'s fix.
+**Found by** an independent test of [T-344](T-344-slow-boat-called-a-spoofer.md)'s fix. The part that this fix had caused is T-446, and is mended.
 
 **How it showed.** The yacht sends each three minutes, and has no echo. A dark boat passes 10 m off, at 1 to 1.8 m/s. In 60 scenes, no track within 100 m bore the yacht's MMSI for 6,489 s in all.
 
