@@ -32,7 +32,7 @@ func (d *distress) describe(c *condition, track int) api.Alert {
 		}
 		sentences = append(sentences, call.words(name, rank, track != noTrack, d.timeMs))
 		if call.Quarantined {
-			sentences = append(sentences, "That came from "+call.Site+", which is quarantined.")
+			sentences = append(sentences, call.doubt())
 		}
 		if call.isWorded() && !call.Unlocated && (track != noTrack || call.at() != c.Caller.at()) {
 			sentences = append(sentences, fmt.Sprintf("That call gave the position %.4f, %.4f.", call.Lat, call.Lon))
@@ -68,6 +68,8 @@ func (d *distress) causeAmong(calls standingCalls, rank api.Rank, track int) Cal
 	}
 	return calls[max(0, slices.IndexFunc(calls, isNews))].Call
 }
+
+func (c Call) doubt() string { return "That came from " + c.Site + ", which is quarantined." }
 
 func (c Call) public() api.HeardCall {
 	heard := api.HeardCall{Kind: c.kind(), Text: c.Text, Site: c.Site, HeardMs: c.TimeMs}

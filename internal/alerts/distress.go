@@ -234,8 +234,13 @@ func (d *distress) heed(call Call, track int, site string) {
 		d.index(place)
 	}
 	c := &d.conditions.all[place]
-	if c.locate(fix); !call.Quarantined {
-		d.conditions.promote(c, site)
+	if !call.Quarantined {
+		if d.conditions.promote(c, site); c.Calls.areQuarantined() {
+			c.Caller, c.FixMs = fix.Caller, fix.TimeMs
+		}
+	}
+	if !call.Quarantined || c.Calls.areQuarantined() { // a quarantined site moves no caller that a sound one has heard
+		c.locate(fix)
 	}
 	c.HeardNear = c.HeardNear || track != noTrack && d.bearsOut(call, d.position(track))
 	c.HeldMs, d.heard[place] = d.timeMs, hearing{track, site}

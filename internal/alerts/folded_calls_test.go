@@ -110,3 +110,31 @@ func TestACallAmidAFloodIsNotFoldedOnceAnotherSiteHasHeardIt(t *testing.T) {
 		t.Error("the call has no open alert")
 	}
 }
+
+func TestAQuarantinedSiteDoesNotMoveACallThatASoundOneHears(t *testing.T) {
+	sound, doubted := callers("ais", 0, 1)[0], callers("radar-1", 0, 1)[0]
+	doubted.Lat, doubted.Quarantined = 50.02, true
+	for _, order := range [][]Call{{sound, doubted}, {doubted, sound, doubted}} {
+		w := floodWatch{stage: newStage(t)}
+		for _, call := range order {
+			w.calls = nil
+			w.step(1000, call)
+		}
+		all := w.memory.LatestAlerts()
+		if last := all[len(all)-1].AtLatest(); len(all) != len(order)-1 || last.Lat != sound.Lat || len(last.Calls) != 2 {
+			t.Errorf("there are %d alerts, and the last says %+v", len(all), last)
+		}
+	}
+}
+
+func TestAQuarantinedSitesSafetyTextsLeaveRoomForItsCalls(t *testing.T) {
+	w, calls := floodWatch{stage: newStage(t)}, callers("ais", 0, 600)
+	for i := range calls {
+		if calls[i].Quarantined = true; i < len(calls)-1 {
+			calls[i].Kind = api.SafetyText
+		}
+	}
+	if w.step(1000, calls...); len(w.memory.Raised) > mostQuarantined || len(w.openFolds()) > 0 {
+		t.Errorf("there are %d alerts, with the folds %+v", len(w.memory.Raised), w.openFolds())
+	}
+}

@@ -16,12 +16,22 @@ func (c *condition) isSafetyText() bool { return strings.HasPrefix(c.Subject.Pla
 
 func (d *distress) heedSafetyText(text Call) {
 	about, track := subject{Kind: api.AlertDistress, Place: textPlace + formatMMSI(text.MMSI) + " " + text.Text}, d.trackOf(text)
+	if text.Quarantined {
+		about.Place += "\x00quarantined"
+	}
+	if text.Quarantined && !d.conditions.begun(about) && d.conditions.shares[share{about.Kind, text.Site}] >= mostQuarantined/2 {
+		d.conditions.overlook(about.Kind, text.at())
+		return
+	}
 	if !d.conditions.begin(about, text.Site, text.at) {
 		return
 	}
 	d.conditions.all[d.conditions.places[about]].FixMs = d.timeMs
 	d.conditions.hold(about, text.Site, 0, func() api.Alert {
 		alert := reason(api.Caution, `%s sends a safety text, with no word that is known for a call for help: "%s".`, d.nameOf(text, track), text.Text)
+		if text.Quarantined {
+			alert.Reason += " " + text.doubt()
+		}
 		fix := d.placed(text, track)
 		alert.Lat, alert.Lon, alert.Located = fix.Lat, fix.Lon, api.Answer{No: fix.Unlocated}
 		return alert

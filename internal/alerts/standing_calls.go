@@ -43,9 +43,11 @@ func isWorded(kind string) bool {
 // with returns the set after a step has read a call.
 func (all standingCalls) with(call Call, nowMs int64) standingCalls {
 	all = slices.Clone(all)
-	i := slices.IndexFunc(all, func(s standingCall) bool { return s.says(call) && (s.Kind == "") == (call.Kind == "") })
+	i := slices.IndexFunc(all, func(s standingCall) bool {
+		return s.says(call) && (s.Kind == "") == (call.Kind == "") && s.Quarantined == call.Quarantined
+	})
 	if i < 0 {
-		told := slices.ContainsFunc(all, func(s standingCall) bool { return s.says(call) && !s.Untold })
+		told := slices.ContainsFunc(all, func(s standingCall) bool { return s.says(call) && !s.Untold && !s.Quarantined })
 		i, all = len(all), append(all, standingCall{Call: call, FixMs: call.TimeMs, Untold: !told})
 	}
 	all[i].repeat(call, nowMs)
@@ -66,12 +68,12 @@ func (all standingCalls) with(call Call, nowMs int64) standingCalls {
 
 func (s *standingCall) repeat(call Call, nowMs int64) {
 	fix := betterFix(Call{Caller: s.Caller, TimeMs: s.FixMs}, call)
-	text, mailed, quarantined := cmp.Or(s.Text, call.Text), s.Mailed && call.Mailed, s.Quarantined && call.Quarantined
+	text, mailed := cmp.Or(s.Text, call.Text), s.Mailed && call.Mailed
 	if call.TimeMs > s.TimeMs || call.TimeMs == s.TimeMs && call.Site <= s.Site {
 		s.Call = call
 	}
 	s.Lat, s.Lon, s.Unlocated, s.FixMs = fix.Lat, fix.Lon, fix.Unlocated, fix.TimeMs
-	s.Text, s.Mailed, s.Quarantined, s.CameMs = text, mailed, quarantined, nowMs
+	s.Text, s.Mailed, s.CameMs = text, mailed, nowMs
 }
 
 // betterFix returns the call whose position counts: the newer, unless that has none, or only the whole minutes of the other's.
@@ -187,10 +189,11 @@ func (all standingCalls) told() standingCalls {
 // isSpare reports whether an alert, here or in another sector, has had a message.
 func (s standingCall) isSpare() bool { return s.Kind != "" && (!s.Untold || s.Mailed) }
 
-// withoutLeast drops the mildest and oldest message that an alert has had.
+// withoutLeast drops the mildest and oldest message that an alert has had, and a quarantined site's before any other.
 func (all standingCalls) withoutLeast() standingCalls {
+	doubted := slices.ContainsFunc(all, func(s standingCall) bool { return s.isSpare() && s.Quarantined })
 	for i, s := range slices.Backward(all) {
-		if s.isSpare() {
+		if s.isSpare() && s.Quarantined == doubted {
 			return slices.Concat(all[:i], all[i+1:])
 		}
 	}

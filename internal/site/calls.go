@@ -26,13 +26,14 @@ const positionsKeptMs = 180_000
 // distressWatch hears the calls for help in a feed of NMEA, whatever the feed's format is said to be. They take no part in the plot,
 // so no test of a fix's age or position can hide one.
 type distressWatch struct {
-	ais      ais.Listener
-	dsc      dsc.Listener
-	waiting  []api.Call
-	last     map[caller]passedCall
-	ownClock bool  // the feed's times are not believed
-	behind   bool  // the last frame had waited
-	age      int64 // the time of the last scan, in units of positionsKeptMs
+	ais       ais.Listener
+	dsc       dsc.Listener
+	waiting   []api.Call
+	last      map[caller]passedCall
+	ownClock  bool                // the feed's times are not believed
+	behind    bool                // the last frame had waited
+	backdated map[uint32]api.Call // cancellations, by MMSI, with the latest time that each can have
+	age       int64               // the time of the last scan, in units of positionsKeptMs
 }
 
 type caller struct {
@@ -81,6 +82,7 @@ func (w *distressWatch) add(call api.Call) (news bool) {
 	if call.Kind == api.CancelCall { // so that a call after it is no repeat
 		maps.DeleteFunc(w.last, func(other caller, _ passedCall) bool { return other.mmsi == who.mmsi && other != who })
 	} else {
+		w.restateCancellation(&call)
 		delete(w.last, caller{api.CancelCall, call.MMSI})
 	}
 	last, known := w.last[who]
@@ -101,12 +103,29 @@ func (w *distressWatch) add(call api.Call) (news bool) {
 
 // backdate gives a cancellation that has waited the earliest time that it can have, so that it cancels no later call that
 // another site has heard. The calls that came before it can be no later.
-func (w *distressWatch) backdate(cancellation *api.Call, earliestMs int64) {
+func (w *distressWatch) backdate(cancellation *api.Call, earliestMs, latestMs int64) {
+	if w.backdated == nil {
+		w.backdated = map[uint32]api.Call{}
+	}
+	cancellation.HeardMs = latestMs
+	w.backdated[cancellation.MMSI] = *cancellation
 	cancellation.HeardMs = earliestMs
 	for i := range w.waiting {
 		if call := &w.waiting[i]; call.MMSI == cancellation.MMSI {
 			call.HeardMs = min(call.HeardMs, earliestMs)
 		}
+	}
+}
+
+// restateCancellation puts a backdated one before the caller's next call, at its latest time. Or that call would pass for a repeat.
+func (w *distressWatch) restateCancellation(next *api.Call) {
+	if cancellation, found := w.backdated[next.MMSI]; found && next.Kind != api.SafetyText && next.HeardMs >= cancellation.HeardMs {
+		if last, known := w.last[caller{api.CancelCall, next.MMSI}]; known && last.scanMs == 0 {
+			w.waiting[last.place] = cancellation
+		} else {
+			w.waiting = append(w.waiting, cancellation)
+		}
+		delete(w.backdated, next.MMSI)
 	}
 }
 
@@ -129,6 +148,7 @@ func (w *distressWatch) take(timeMs int64) (calls []api.Call) {
 	if age := timeMs / positionsKeptMs; age != w.age {
 		w.age = age
 		w.ais.Forget()
+		maps.DeleteFunc(w.backdated, func(_ uint32, c api.Call) bool { return timeMs-c.HeardMs > longestWait.Milliseconds() })
 	}
 	calls, w.waiting = w.waiting, nil
 	clipTimes(calls, timeMs)

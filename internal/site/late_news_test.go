@@ -30,11 +30,11 @@ func TestACancellationThatHasWaitedIsNoNewerThanTheWait(t *testing.T) {
 	const waitedMs = 40_000
 	a := agentOf(readAIS())
 	a.watch.away = waitedMs * time.Millisecond
-	for _, line := range []string{sinking, summed("$CDDSC,12,2359900030,12,06,00,9999999999,0236,2359900030,,S,"), sinking} {
+	for _, line := range []string{sinking, summed("$CDDSC,12,2359900030,12,06,00,9999999999,0236,2359900030,,S,")} {
 		a.hearLive([]byte(line), placesBeganMs, false)
 	}
 	calls := a.distress.take(placesBeganMs)
-	if len(calls) != 3 || calls[0].HeardMs >= calls[1].HeardMs || calls[1].HeardMs != placesBeganMs-waitedMs || calls[2].HeardMs != placesBeganMs {
+	if len(calls) != 2 || calls[0].HeardMs >= calls[1].HeardMs || calls[1].HeardMs != placesBeganMs-waitedMs {
 		t.Errorf("the calls are %+v", calls)
 	}
 }
@@ -76,6 +76,17 @@ func TestANewTextIsNotLentAPositionThatHadWaited(t *testing.T) {
 	a.hearLive(broadcastOf(235990004, placeAt(0, 0, 12, 0), 0, placesBeganMs, 0), placesBeganMs, false)
 	a.hearLive([]byte(summed("!AIVDM,1,1,,A,"+safetyText(14, 235990004, "MAYDAY")+",0")), placesBeganMs+5000, true)
 	if calls := a.distress.take(placesBeganMs + 5000); len(calls) != 1 || calls[0].Located() {
+		t.Errorf("the calls are %+v", calls)
+	}
+}
+
+func TestACallAfterACancellationThatHadWaitedStillFollowsIt(t *testing.T) {
+	a := agentOf(readAIS())
+	a.watch.away = time.Hour
+	a.hearLive([]byte(summed("$CDDSC,12,2359900030,12,06,00,9999999999,0236,2359900030,,S,")), placesBeganMs, false)
+	a.distress.take(placesBeganMs)
+	a.hearLive([]byte(sinking), placesBeganMs+8000, true)
+	if calls := a.distress.take(placesBeganMs + 8000); len(calls) != 2 || calls[0].Kind != api.CancelCall || calls[0].HeardMs != placesBeganMs {
 		t.Errorf("the calls are %+v", calls)
 	}
 }

@@ -81,7 +81,7 @@ func (a *agent) hearLive(frame []byte, nowMs int64, prompt bool) sign {
 	a.distress.keepTime(prompt, a.OwnClock)
 	if call, found := a.hearCall(frame, nowMs); found {
 		if call.HeardMs == 0 && !prompt && call.Kind == api.CancelCall {
-			a.distress.backdate(&call, nowMs-min(waited, longestWait).Milliseconds())
+			a.distress.backdate(&call, nowMs-min(waited, longestWait).Milliseconds(), nowMs)
 		}
 		call.HeardMs = cmp.Or(call.HeardMs, nowMs)
 		a.noteCall(call)

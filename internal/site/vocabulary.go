@@ -17,7 +17,7 @@ func (a *agent) postUnderstood(ctx context.Context, scan *api.Scan, until time.T
 		ack, err := a.client.PostUntil(ctx, part, until)
 		if err == nil {
 			a.tally.count(ack)
-			a.understood.CompareAndSwap(false, ack.Vocabulary >= api.Vocabulary)
+			a.understood.Store(ack.Vocabulary >= api.Vocabulary)
 		}
 		return err
 	}

@@ -38,4 +38,8 @@ func TestOnlyAClusterThatUnderstandsThemIsSentARadarsAISAndSafetyTexts(t *testin
 			t.Errorf("a cluster with the vocabulary %d is sent %d reports and calls: %v", understood, got, err)
 		}
 	}
+	vocabulary.Store(0)
+	if err := a.postUnderstood(t.Context(), new(api.Scan), time.Now().Add(time.Minute)); err != nil || a.understood.Load() {
+		t.Errorf("a cluster that has gone back is still taken to understand them: %v", err)
+	}
 }

@@ -28,7 +28,8 @@ const (
 type roster struct {
 	mu       sync.RWMutex
 	bySector map[string]map[string]word // by sector, then node
-	upToDate atomic.Bool                // every sector has had this program's vocabulary
+	// upToDate is when every sector last had this program's vocabulary. Every scan asks.
+	upToDate atomic.Pointer[time.Time]
 }
 
 type word struct {
@@ -113,18 +114,18 @@ func (s *Set) furthest(index int) (newest Status) {
 
 // Vocabulary returns the api.Vocabulary that every sector understands. One that cannot be heard is taken to be as new as this node.
 func (s *Set) Vocabulary() int64 {
-	if s.roster.upToDate.Load() {
+	if at := s.roster.upToDate.Load(); at != nil && time.Since(*at) < gossipEvery {
 		return api.Vocabulary
 	}
-	least, allHeard := int64(api.Vocabulary), true
+	least := int64(api.Vocabulary)
 	for index := range s.Layout().Sectors {
 		if rules := s.InForce(index); rules != "" {
 			least = min(least, sector.VocabularyOf(rules))
-		} else {
-			allHeard = false
 		}
 	}
-	s.roster.upToDate.Store(allHeard && least == api.Vocabulary)
+	if least == api.Vocabulary {
+		s.roster.upToDate.Store(new(time.Now()))
+	}
 	return least
 }
 
