@@ -13,12 +13,21 @@ import (
 
 // copying is a strand's recent velocities, and whose it repeats.
 type copying struct {
-	recent  [16]velocityMark // that differ, the newest first
-	of      int32            // the site that had them first, while there are any matches
-	matches uint8            // of its new velocities, less those that had none
-	late    bool             // it had already been carried on when its velocity last changed
-	isNew   bool             // the newest has not been sought yet
+	recent  [recentMarks]velocityMark // that differ, the newest first
+	tenths  [recentMarks]int16        // the times at which it first had them
+	of      int32                     // the site that had them first, while there are any matches
+	matches uint8                     // of its new velocities, less those that had none
+	late    bool                      // it had already been carried on when its velocity last changed
+	isNew   bool                      // the newest has not been sought yet
+	// shadowed is the site whose track it wanders after, while shadowing is over 0. See shadow.go.
+	shadowing uint8
+	shadowed  int32
 }
+
+const recentMarks = 16
+
+// tenthOf returns a time in tenths of a second, which wrap around.
+func tenthOf(timeMs int64) int16 { return int16(timeMs / 100) }
 
 // velocityMark is a velocity in units of roundingMps, which wrap around. The zero mark matches nothing.
 type velocityMark [2]int16
@@ -38,7 +47,7 @@ func (r *Reading) coarseRounding() int16 {
 	return int16(min(mostMps, ofSigma*sigmaMps) / roundingMps)
 }
 
-func (c *copying) note(r *Reading) {
+func (c *copying) note(r *Reading, timeMs int64) {
 	mark := velocityMark{int16(int64(math.Round(r.Ve / roundingMps))), int16(int64(math.Round(r.Vn / roundingMps)))}
 	if mark == c.recent[0] || mark == (velocityMark{}) {
 		return
@@ -46,13 +55,17 @@ func (c *copying) note(r *Reading) {
 	c.isNew = c.recent[0] != velocityMark{} || r.growthM2() > 0 // a velocity that never changes may be simply true
 	c.late = r.correlation() > lateFrom
 	copy(c.recent[1:], c.recent[:])
-	c.recent[0] = mark
+	copy(c.tenths[1:], c.tenths[:])
+	c.recent[0], c.tenths[0] = mark, tenthOf(timeMs)
 }
 
 // origin returns the site whose track a strand of some site repeats, or else that site. One match may be chance, but a new strand has shown nothing else.
 func (t *strand) origin(site int32, now *moment) int32 {
 	if c := &t.copying; (c.matches >= 2*exactMatch || c.matches >= exactMatch && t.timeMs-t.sinceMs < settledMs) && uint(c.of) < uint(len(now.Sites)) {
 		return c.of
+	}
+	if c := &t.copying; c.shadowing > 0 && uint(c.shadowed) < uint(len(now.Sites)) {
+		return c.shadowed
 	}
 	return site
 }
@@ -73,6 +86,9 @@ func findCopies(s *scene.Scene, sites siteList, now *moment) {
 	s.Each(func(g int) {
 		members := s.Groups[g].Members
 		members = members[:min(len(members), mostTried)]
+		if len(members) > 1 && now.isTurnOf(int64(g)) {
+			findShadows(members, s, sites, now)
+		}
 		for _, i := range members {
 			source := &s.Sources[i]
 			if source.Broadcast { // all of those are one witness anyway
@@ -116,8 +132,9 @@ func firstToReport(mark velocityMark, within int16, own int32, members []int32, 
 func (c *copying) code(to *codec) {
 	for k := range c.recent {
 		integers(to, &c.recent[k][0], &c.recent[k][1])
+		integers(to, &c.tenths[k])
 	}
-	integers(to, &c.of)
-	integers(to, &c.matches)
+	integers(to, &c.of, &c.shadowed)
+	integers(to, &c.matches, &c.shadowing)
 	to.flags(&c.isNew, &c.late)
 }

@@ -7,7 +7,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/tracking/gaussian"
 )
 
@@ -124,8 +123,53 @@ func TestALateCopyThatKeepsItsCovarianceIsNoWitness(t *testing.T) {
 }
 
 func TestALateCopyOfUnsentTracksThatKeepsItsCovarianceIsNoWitness(t *testing.T) {
-	known.Bug(t, "T-240")
 	onSeeds(t, func(w *waters) { relayLate(w, 1e-6, true, true) })
+}
+
+// The radar sends one state in several. The relay has others, of some of its boats, and states what covariance it likes.
+func TestACopyOfUnsentStatesIsNoWitnessWhateverItsDelayAndCovariance(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		for k := range 8 {
+			w.launch(1500*float64(k-3), w.between(6000, 7000), w.between(3, 8), 0)
+		}
+		lateS, everyS, scale, copied := 3+w.random.IntN(6), oneOf[int64](w, 2, 3), oneOf(w, 0.8, 1, 1.3), w.boats[:oneOf(w, 2, 8)]
+		radar := newSensor()
+		radar.everyS, radar.noise, radar.offset = 1, w.spread(0.03, 0.3), func(b *boat) gaussian.Vector { return turned(b, -3000, 1) }
+		var heard []map[*boat]filter
+		w.site(coast.Radar, -3000, -3000, func() []api.Report {
+			reports := w.look(radar, w.boats)
+			if heard = append(heard, maps.Clone(radar.tracks)); w.nowS%everyS != 0 {
+				return nil
+			}
+			return reports
+		})
+		w.site(coast.Radar, 3000, -3000, func() (reports []api.Report) {
+			for k := 0; k < len(copied) && len(heard) > lateS && (w.nowS-int64(lateS))%everyS == 1; k++ {
+				old := heard[len(heard)-1-lateS][copied[k]]
+				old.mean = old.carried(float64(lateS), 0).mean
+				old.cov.Scale(scale)
+				reports = append(reports, old.report(copied[k].label))
+			}
+			return reports
+		})
+		w.sail(60)
+		w.want("a bound that holds", 100, 0.015, copied, w.hasTrack(isBounding))
+	})
+}
+
+func TestTwoRadarsThatErrApartStayTwoWitnesses(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		for k := range 8 {
+			w.launch(1500*float64(k-3), w.between(6000, 7000), w.between(3, 8), 0)
+		}
+		everyS, noise := oneOf[int64](w, 1, 2, 3), w.spread(0.03, 1)
+		for _, mastE := range []float64{-3000, 3000} {
+			radar := w.radar(mastE, w.boats...)
+			radar.everyS, radar.noise = everyS, noise
+		}
+		w.sail(40)
+		w.want("two witnesses", 160, 0.02, w.boats, w.hasTrack(func(_ *boat, track *api.Track) bool { return track.Witnesses == 2 }))
+	})
 }
 
 func TestABuoyNearTheMastDoesNotCheckABearing(t *testing.T) {

@@ -18,12 +18,12 @@ func monitorOf(sites siteList, now *moment) *integrity.Monitor {
 	const enoughComparisons = 8
 	described := make([]integrity.Site, len(sites))
 	var declared []int
-	looped := make([]bool, len(sites))
+	looped, shadowed := make([]bool, len(sites)), make([]int, len(sites))
 	for number := range sites {
 		site := &now.Sites[number]
 		mast := now.mastOf(number)
 		described[number] = integrity.NewSite(site, gaussian.Point{Lat: mast.Lat, Lon: mast.Lon}, &now.known.site(number, site).alignment)
-		looped[number] = sites[number].lagging() > 0
+		looped[number], shadowed[number] = sites[number].lagging() > 0, sites[number].mostlyShadows()
 		described[number].Suspect = now.mayBeInFaultyLoop(number, &sites[number])
 		if site.Independent {
 			declared = append(declared, number)
@@ -37,7 +37,8 @@ func monitorOf(sites siteList, now *moment) *integrity.Monitor {
 			b, second := peer.Number, &now.Sites[peer.Number]
 			mayFollow := looped[a] && !second.Independent || looped[b] && !first.Independent // a follower's own noise makes it look unlike the loop
 			shareHung := sites[a].passesOnHung && b < len(sites) && sites[b].passesOnHung
-			if peer.Count >= enoughComparisons && !mayFollow && !shareHung && !families.join(a, b) {
+			shadows := shadowed[a] == b || b < len(sites) && shadowed[b] == a
+			if peer.Count >= enoughComparisons && !mayFollow && !shareHung && !shadows && !families.join(a, b) {
 				m.SetApart(a, b)
 			}
 		}

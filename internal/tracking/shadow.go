@@ -1,0 +1,113 @@
+package tracking
+
+import (
+	"math"
+
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/scene"
+)
+
+// A site may pass its neighbour the states of its tracker that it never sends here. No velocity of the copy then matches, and its
+// covariance may say anything. But a filter's velocity wanders, so each unsent state lies between two that were sent, and lies nearer
+// to them than it does to the copy's own last and next. Two filters of different echoes do not wander alike, at any delay.
+
+// wander is a strand's recent velocities, the newest first, in marks from some reference.
+type wander struct {
+	ageS  [recentMarks]float64
+	marks [recentMarks]gaussian.Vector
+	count int
+	// rate is the variance that they gain in a second, beyond a steady turn's.
+	rate float64
+}
+
+// So many velocities must be compared for a likeness to be more than chance.
+const fewestCompared = 10
+
+func (w *wander) set(c *copying, reference velocityMark, nowMs int64) {
+	w.count, w.rate = 0, 0
+	for k, mark := range c.recent {
+		ageS := float64(uint16(tenthOf(nowMs)-c.tenths[k])) / 10
+		if mark == (velocityMark{}) || k > 0 && ageS <= w.ageS[k-1] {
+			break
+		}
+		w.ageS[k], w.marks[k], w.count = ageS, gaussian.Vector{E: float64(mark[0] - reference[0]), N: float64(mark[1] - reference[1])}, k+1
+	}
+	for k := 1; k < w.count-1; k++ {
+		miss := w.marks[k].Plus(-1, w.between(k-1, k+1, w.ageS[k])).LengthM2()
+		w.rate += miss * (1/(w.ageS[k]-w.ageS[k-1]) + 1/(w.ageS[k+1]-w.ageS[k])) / float64(w.count-2)
+	}
+}
+
+// between returns the velocity at some age, on the line through two.
+func (w *wander) between(newer, older int, ageS float64) gaussian.Vector {
+	share := (ageS - w.ageS[newer]) / (w.ageS[older] - w.ageS[newer])
+	return w.marks[newer].Plus(share, w.marks[older].Plus(-1, w.marks[newer]))
+}
+
+// missAfter returns the mean squared way from the velocities that another strand had some seconds earlier, if enough can be compared.
+func (w *wander) missAfter(other *wander, delayS float64) (miss float64, enough bool) {
+	compared, older := 0, 1
+	for k := range w.count {
+		ageS := w.ageS[k] + delayS
+		for older < other.count && other.ageS[older] < ageS {
+			older++
+		}
+		if older < other.count && ageS >= other.ageS[0] {
+			miss, compared = miss+w.marks[k].Plus(-1, other.between(older-1, older, ageS)).LengthM2(), compared+1
+		}
+	}
+	return miss / float64(compared), compared >= fewestCompared
+}
+
+// shadows reports whether a strand wanders as another did some seconds earlier. Half way between two states, a random walk
+// is off their mean by a quarter of the variance that it gains from one to the other.
+func (w *wander) shadows(other *wander) bool {
+	const longestS, byChance, contrast = 12, 1.8, 4
+	if min(w.count, other.count) < fewestCompared {
+		return false
+	}
+	least, most := math.Inf(1), 0.0
+	for delayS := 0.0; delayS <= longestS; delayS++ {
+		if miss, enough := w.missAfter(other, delayS); enough {
+			least, most = min(least, miss), max(most, miss)
+		}
+	}
+	gapS := (other.ageS[other.count-1] - other.ageS[0]) / float64(other.count-1)
+	return least < byChance*min(w.rate, other.rate)*gapS/4 && contrast*least < most // errors that are new each time miss alike at any delay
+}
+
+// findShadows looks for the original of one of a group's members. They take turns, since each is held against all the others.
+func findShadows(members []int32, s *scene.Scene, sites siteList, now *moment) {
+	const found, most = 2, 8
+	source := &s.Sources[members[now.TimeMs/secondMs/reviewEveryS%int64(len(members))]]
+	isFilters := func(source *scene.Source) bool { return source.MMSI == 0 && source.Standing != scene.Ended }
+	if !isFilters(source) || now.Sites[source.Site].Independent {
+		return
+	}
+	c := &sites.strandOf(source).copying
+	var own, theirs wander
+	own.set(c, c.recent[0], now.TimeMs)
+	for _, i := range members {
+		if other := &s.Sources[i]; other.Site != source.Site && isFilters(other) {
+			if theirs.set(&sites.strandOf(other).copying, c.recent[0], now.TimeMs); own.shadows(&theirs) {
+				c.shadowed, c.shadowing = other.Site, min(c.shadowing+found, most)
+				return
+			}
+		}
+	}
+	c.shadowing -= min(c.shadowing, 1)
+}
+
+// mostlyShadows returns the site that over a third of a site's tracks shadow, or none. Its new tracks are likely that one's too.
+func (s *site) mostlyShadows() int {
+	stride := len(s.strands)/enoughToPool + 1
+	counts := map[int32]int{}
+	for k := 0; k < len(s.strands); k += stride {
+		if c := &s.strands[k].copying; c.shadowing > 0 {
+			if counts[c.shadowed]++; 3*counts[c.shadowed]*stride > len(s.strands) {
+				return int(c.shadowed)
+			}
+		}
+	}
+	return none
+}
