@@ -149,6 +149,13 @@ func TestRingsOnFewVesselsAreNotBelievedThroughTheirLuckiestMember(t *testing.T)
 	playRings(t, (*waters).drawRing, 830, 2617, 3795, 3898, 5298, 7064, 7470)
 }
 
+// The first two had run away before the picture began, and are caught some seconds late. The rest are mild, and lag in one hard turn.
+func TestRingsAreNotOverconfidentBeforeTheirLagCanShow(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "T-111")
+	playRings(t, (*waters).drawRing, 10921, 11694, 11054, 11205, 12296, 12573)
+}
+
 func TestARingThatRunsAwayKeepsItsVessels(t *testing.T) {
 	t.Parallel()
 	playRings(t, (*waters).drawRing, 172, 312, 516, 605, 1123)
