@@ -53,13 +53,17 @@ func (p *Past) IsForgotten(timeMs int64) bool {
 	return timeMs-p.TimeMs > distrustKeptMs || timeMs-p.TimeMs > ForgetAfterMs && p.LeapM == [2]float32{}
 }
 
-// Then returns the past after one more fix, and the leap to that, if it is one. Under another label it may be a namesake's.
+// Then returns the past after one more fix, and the leap to that, if it is one. Under another label it may be a namesake's,
+// which shows once the first is heard again.
 func (p *Past) Then(next Past) (Past, *FarLeap) {
-	if next.Key != p.Key || p.IsForgotten(next.TimeMs) {
+	if p.TimeMs == 0 || p.IsForgotten(next.TimeMs) {
 		return next, nil
 	}
 	next.LeapM, next.LeaptMs, next.FromFirst, next.Followed, next.Returned = p.LeapM, p.LeaptMs, p.FromFirst, true, p.Returned
 	step, far := p.stepTo(&next)
+	if next.Key != p.Key && step.LengthM2() > doubtedWithinM*doubtedWithinM {
+		return PastOf(next.Key, next.state(), next.TimeMs), nil
+	}
 	if !far {
 		return next, nil
 	}
@@ -71,7 +75,7 @@ func (p *Past) Then(next Past) (Past, *FarLeap) {
 	switch {
 	case isAbout(p.LeapM, [2]float32{-float32(step.E), -float32(step.N)}):
 		mark.Ends, next.LeapM, next.Returned = p.LeapM, [2]float32{}, true
-	case p.Returned && length2(next.LeapM) > doubtedWithinM*doubtedWithinM: // two ships that share an MMSI are heard by turns
+	case p.Returned && (next.Key != p.Key || length2(next.LeapM) > doubtedWithinM*doubtedWithinM): // two ships that share an MMSI are heard by turns
 		mark.Ends = next.LeapM
 	}
 	mark.To = next
@@ -128,10 +132,15 @@ func (l siteList) followFarLeaps(list []Distrust, now *moment) []Distrust {
 			ends[end.MMSI], list = len(list), append(list, end)
 		}
 		number, known := numbers[d.Site]
-		if !known || now.Reaches(far.From.state()) || !now.Reaches(far.To.state()) {
+		key, arrives := far.To.Key, !now.Reaches(far.From.state()) && now.Reaches(far.To.state())
+		isNamesake := far.From.Key != far.To.Key && end.hasLeapt()
+		if isNamesake && !arrives { // the other label was taken to have leapt
+			key = far.From.Key
+		}
+		if !known || !arrives && !isNamesake {
 			continue
 		}
-		if k, found := l[number].find(far.To.Key); found {
+		if k, found := l[number].find(key); found {
 			l[number].strands[k].takeFarLeap(far, d.Mark.MMSI)
 		}
 	}
