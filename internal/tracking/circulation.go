@@ -90,6 +90,11 @@ const swingsFrom = 1
 
 func (s *site) isSwinging() bool { return s.responses.circulation.share > 0 && s.swinging() > 0.5 }
 
+// isDeaf reports whether a site may take in an echo with no correction that shows. Old news hides that from its slowness.
+func (s *site) isDeaf() bool {
+	return deafnessAt(s.responses.slowness) > 0 || s.responses.circulation.share > 0 && s.responses.runningAway()*s.circulating() > 0
+}
+
 // caught returns how surely, from 0 to 1, a site that is so far distrusted has been shown to be in a loop that multiplies.
 func (s *site) caught(distrust float64) float64 { return max(distrust*s.blending(), s.swinging()) }
 

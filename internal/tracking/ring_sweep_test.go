@@ -163,6 +163,18 @@ func TestARingThatRunsAwayKeepsItsVessels(t *testing.T) {
 
 func TestARingThatRunsAwayOntoANeighbourKeepsBothVessels(t *testing.T) {
 	t.Parallel()
+	playRings(t, (*waters).drawRing, 650, 3152, 7144)
+}
+
+// Their echoes move their velocities by less than rounding would, and their ellipses have settled.
+func TestRingsWhoseCorrectionsDoNotShowKeepTheirVessels(t *testing.T) {
+	t.Parallel()
+	playRings(t, (*waters).drawRing, 913, 10351)
+}
+
+// Its tracks of two vessels that pass are each grouped with a sound radar's of the other.
+func TestARingThatLagsAsTwoVesselsPassKeepsBoth(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "T-130")
-	playRings(t, (*waters).drawRing, 650)
+	playRings(t, (*waters).drawRing, 11832)
 }
