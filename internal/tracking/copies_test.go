@@ -7,6 +7,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/tracking/gaussian"
 )
 
@@ -81,6 +82,12 @@ func TestTwoRadarsAheadOfALongDarkShipDoNotShrinkItsBound(t *testing.T) {
 // relayLate has a site with no sensor repeat a turned radar's tracks 6 s later, with their velocities rounded to some step.
 // The radar's tracker runs every second. If the two take turns, the relay has the tracks that the radar does not send.
 func relayLate(w *waters, stepMps float64, takeTurns, keepsCovariance bool) {
+	launchLateRelay(w, stepMps, takeTurns, keepsCovariance)
+	w.sail(40)
+	w.want("a bound that holds", 80, 0.015, w.boats, w.hasTrack(isBounding))
+}
+
+func launchLateRelay(w *waters, stepMps float64, takeTurns, keepsCovariance bool) {
 	const lateS = 6
 	for k := range 8 {
 		w.launch(1500*float64(k-3), w.between(6000, 7000), w.between(3, 8), 0)
@@ -106,8 +113,6 @@ func relayLate(w *waters, stepMps float64, takeTurns, keepsCovariance bool) {
 		}
 		return reports
 	})
-	w.sail(40)
-	w.want("a bound that holds", 80, 0.015, w.boats, w.hasTrack(isBounding))
 }
 
 func TestALateCopyThatIsRoundedIsNoWitness(t *testing.T) {
@@ -124,6 +129,15 @@ func TestALateCopyThatKeepsItsCovarianceIsNoWitness(t *testing.T) {
 
 func TestALateCopyOfUnsentTracksThatKeepsItsCovarianceIsNoWitness(t *testing.T) {
 	onSeeds(t, func(w *waters) { relayLate(w, 1e-6, true, true) })
+}
+
+func TestANewRelayOfUnsentTracksIsNoWitness(t *testing.T) {
+	known.Bug(t, "T-240")
+	onSeeds(t, func(w *waters) {
+		launchLateRelay(w, 1e-6, true, true)
+		w.sail(10)
+		w.want("a bound that holds", 30, 0.015, w.boats, w.hasTrack(isBounding))
+	})
 }
 
 // The radar sends one state in several. The relay has others, of some of its boats, and states what covariance it likes.

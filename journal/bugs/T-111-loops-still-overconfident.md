@@ -1,12 +1,13 @@
-# T-111 A few multiplying loops are still overconfident (open)
+# T-111 A few multiplying loops are still overconfident (partly open)
 
 **Found by** a sweep of random loops.
 
-**How it showed.** After T-110's fix, 15 of 200 missed a limit, and then 3 in 100. About 1 in 100 still does.
+**How it showed.** After T-110's fix, 15 of 200 missed a limit, then 3 in 100, and then 1.
 
-**Cause and fix.** [Random rings](../random-rings.md) and [old news going round](../circulation.md) have what was mended, and what failed.
+**Cause and fix.** [Random rings](../random-rings.md), [old news going round](../circulation.md) and [unproven blends](../unproven-blends.md) have what was mended, what it cost, and what failed.
 
-**What is left.** Mild loops on three to five vessels (rings 56, 1071 and 1312) drift no more than honest relays can. Others are caught too late in their first minute (155 and 645).
-Doubting every young blend would cost honest rings 20 to 60% more area in that minute. By their sites' figures, it would not have mended 645.
+**What is left.** Two kinds, which the last release missed too.
+- A loop that had run away before the picture began is caught some seconds late (rings 10921 and 11694). No site is doubted at its very first look, since nothing yet says that it blends.
+- A mild loop on turning vessels has 5 to 8% outside the ellipse, for a limit of 5 (11054, 11205, 12296, 12573). More doubt on a dozen vessels made honest relays up to 1.9 times as wide as they claim, where 1.3 is promised.
 
-**Test.** `TestYoungAndSwingingRingsAreNotOverconfident`. `TestMildAndYoungRingsAreNotOverconfident` is marked as expected to fail.
+**Test.** `TestMildAndYoungRingsAreNotOverconfident` and `TestRingsOnFewVesselsAreNotBelievedThroughTheirLuckiestMember`. `TestRingsAreNotOverconfidentBeforeTheirLagCanShow` is marked as expected to fail.

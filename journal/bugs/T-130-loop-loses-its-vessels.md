@@ -11,6 +11,17 @@
 **A loop that runs away** had another cause. Each look lay too far from the last to continue its strand. So its tracks were always young, at up to 200 m/s, and unseen by the other members: clutter.
 On a swinging site a label now keeps its strand within 2 km, and neither speed nor silence counts against a lasting track. Of the nine rings in 800 that lost vessels, one still does. The members may now be shown side by side, each with a wide ellipse.
 
-**What is left.** In ring 650 the lost vessel's group is shown, but the greatest weight in it is on a source of another vessel. Keeping the strands changed little there: 5.6% are missing, for 8.
+**Three more causes** were traced in further rings.
 
-**Test.** `TestDeafRingsAreWideAndKeepTheirVessels` and `TestARingThatRunsAwayKeepsItsVessels`. `TestARingThatRunsAwayOntoANeighbourKeepsBothVessels` is marked as expected to fail.
+| cause | rings | fix |
+| --- | --- | --- |
+| The loop's tracks had swung onto a neighbour, and its sites' silence hid a sound radar's track | 650, 3152, 7144 | a swinging site's silence does not count |
+| A deaf loop's ellipses had settled, so no report was sharper | 913 | one that has not grown counts as an echo |
+| Old news kept the measured slowness under 35 | 10351 | a circulating site that runs away is deaf too |
+
+So a lost track that a deaf loop hands round may be shown for longer.
+
+**What is left.** In ring 11832 two vessels pass within the loop's lag, and its track of each is grouped with the sound radar's of the other. The sigmas are 1.5 km, and vessels lack their own track in just over 2% of seconds.
+
+**Test.** `TestDeafRingsAreWideAndKeepTheirVessels`, `TestARingThatRunsAwayKeepsItsVessels`, `TestARingThatRunsAwayOntoANeighbourKeepsBothVessels` and `TestRingsWhoseCorrectionsDoNotShowKeepTheirVessels`.
+`TestARingThatLagsAsTwoVesselsPassKeepsBoth` is marked as expected to fail.

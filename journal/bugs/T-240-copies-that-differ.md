@@ -15,5 +15,12 @@ One with over 0.75 when its velocity changes is now no witness beside a plainly 
 
 **Test.** `TestALateCopyThatIsRoundedIsNoWitness` and `TestALateCopyOfTracksThatWereNeverSentIsNoWitness`.
 
-**Still open.** A review found that a relay need only pass on the radar's covariance as it is. The bound then fails in up to 640 of 640 boat-seconds, and holds if the radar sends every state.
-`TestALateCopyOfUnsentTracksThatKeepsItsCovarianceIsNoWitness` is marked as expected to fail.
+**A copy that keeps its covariance.** A review found that a relay need only pass on the radar's covariance as it is. The bound then failed in up to 640 of 640 boat-seconds.
+A filter's velocity is a random walk, so an unsent state lies near the mean of the sent ones around it. Each track's recent velocities are now held against its peers', at delays of up to 12 s (`shadow.go`). No covariance is read.
+If a third of a site's tracks follow one other site's so, its new tracks are no witnesses either.
+
+That costs about 40 bytes for each local track, and one search for each vessel every 3 s. The median bound of `foreign-trackers` went from 55 to 56 m.
+`TestACopyOfUnsentStatesIsNoWitnessWhateverItsDelayAndCovariance` and `TestTwoRadarsThatErrApartStayTwoWitnesses` hold it both ways. Each passed on 40 seeds.
+
+**Still open.** It takes ten looks and the delay to tell, and two sites are set apart after fewer. So such a relay is a witness for about its first half minute.
+`TestANewRelayOfUnsentTracksIsNoWitness` is marked as expected to fail.

@@ -17,5 +17,6 @@
 **A stated limit.** A broadcast that turns false in the outage, by less than its vessel could have strayed, gives the reports of an honest one, so only radars can tell.
 On one simulated coast, a spoofer was 843 m off and unflagged in the first second. Such a track is `unconfirmed` and `unchecked`, with one witness: see `TestABroadcastThatTurnsFalseInALongOutageIsNotVouchedFor`.
 
-**Still open.** If a radar is back too, a broadcast that is 843 m off is `disputed` only from its third second. After two minutes at 10 m/s that is also an honest turn of 40 degrees, so we did not tighten the rule for leaps.
-`TestABroadcastThatTurnsFalseInAnOutageIsDisputedOnceARadarBeliesIt` is marked.
+**With a radar back too,** a broadcast that was 843 m off was `disputed` only from its third second. After two minutes at 10 m/s that is also an honest turn of 40 degrees, so we did not tighten the rule for leaps.
+But the radar still has the ship's label on the ship's course. If nothing sees the broadcast, that echo now gets even odds at once (`belied.go`). They fade as any others do, so a reused label costs a short `disputed`.
+See `TestABroadcastThatTurnsFalseInAnOutageIsDisputedOnceARadarBeliesIt`, and `TestAShipThatStraysInAnOutageIsNotDisputedWhereARadarSeesIt`.

@@ -1,6 +1,6 @@
 # T-52 A broadcast that leapt over a border was trusted
 
-**Found by** a tester of the fix of [T-48](T-48-liar-beyond-a-border.md). **Fixed.**
+**Found by** a tester of the fix of [T-48](T-48-liar-beyond-a-border.md). **Partly open.**
 
 **How it showed.** A ship 2.6 km short of a border leapt 5 or 8 km across it. It was shown with a sigma of 12 m, no flag and no alert, for good. With no border it is `disputed` at once, and has a `spoof` alert in 20 s.
 
@@ -20,9 +20,11 @@ And two ships that share an MMSI and a receiver would leave one doubted for good
 
 **Tests.** All of `sector/leap_test.go`. Four of them were marked.
 
-**Limits.**
-- The past is of one site. A broadcast that falls silent at one receiver, and appears beyond the border at another that never heard it, is a newcomer. So is one that comes back under another label. `TestALeapOverABorderIsDoubtedUnderAnotherLabelOrAtAnotherReceiver`, marked, shows both. Without a border, too, they are undisputed 30 s later.
-- Leaps of under 2 km, and the other doubts, are still kept by each sector in its strands, vessels and lists, and told by notices.
+**Under another label, or at another receiver,** a leap was undisputed 30 s later, even without a border. The new track was there before the old one was known to have gone, and the two were compared only in its first second.
+It is now compared whenever it was first heard after the other's last fix. And a home's past goes on under another label, for a step of up to 20 km. If the first label is heard again, they are namesakes, and the leap ends on both sides.
+So a namesake that is first heard within 20 km of one that has just fallen silent is `disputed`. The tests are in `sector/leap_in_disguise_test.go`.
 
-**Tried since.** To let a past go on under another label mends that case, and breaks no test of leaps. We left it out, since two ships with one MMSI that are heard by turns would both count as having leapt.
-The other receiver's case stayed: its home has no past. The [lists of MMSIs](K-57-one-mmsi-in-two-sectors.md) flag it only while both tracks are shown.
+Leaps of under 2 km, and the other doubts, are still kept by each sector in its strands, vessels and lists, and told by notices.
+
+**Still open.** A broadcast that falls silent at one receiver, and appears beyond the border at another, is a newcomer: no home has both fixes. The [lists of MMSIs](K-57-one-mmsi-in-two-sectors.md) flag it only while both tracks are shown.
+A fix needs notices to tell of each broadcast that falls silent, which was not tried. `TestALeapOverABorderIsDoubtedAtAnotherReceiver` is marked as expected to fail.
