@@ -45,6 +45,26 @@ func (f *fleet) placeLost(u, partner *Unmerged) {
 	if u.Outlasted && (stoodFor || v.SeenMs < u.Last.TimeMs) {
 		f.editLost(i).placeAt(u.Last)
 	}
+	if u.Outlasted && other != nil && !other.Foreign && v.PartedMs == 0 && f.lost[i].LostMs+PartedForMs >= f.timeMs {
+		f.editLost(i).takeWitnesses(other, u.Last.MMSI, f.timeMs)
+	}
+}
+
+// takeWitnesses lets a vessel be missed that the watch could not follow while it was merged. It lay among its partner's sites.
+func (v *vessel) takeWitnesses(partner *vessel, mmsi uint32, timeMs int64) {
+	v.PartedMs, v.BornMs, v.Masts = timeMs, min(v.BornMs, partner.BornMs), max(v.Masts, partner.Masts)
+	if v.SeenMs-v.Sighted.TimeMs > currentMs {
+		v.Sighted = partner.Sighted
+	}
+	if v.SeenMs-v.Heard.TimeMs > currentMs && partner.Heard.TimeMs > v.Heard.TimeMs {
+		v.Heard = partner.Heard
+	}
+	if v.Sighted.TimeMs, v.Heard.TimeMs = min(v.Sighted.TimeMs, v.SeenMs), min(v.Heard.TimeMs, v.SeenMs); mmsi != 0 {
+		if v.MMSI != mmsi {
+			v.Particulars = nil
+		}
+		v.MMSI, v.NamedMs, v.BroadcastMs = mmsi, v.BornMs, v.SeenMs
+	}
 }
 
 // leaveHost takes a vessel that has gone from the one that its id leads to, whether that is shown or lost.

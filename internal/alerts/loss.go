@@ -87,7 +87,7 @@ func (s *scene) missedAtMs(v *vessel, w witness, dueMs, brokeFromMs int64) int64
 // vessels all the time, to shadows and to chance, so two must have lost it together.
 func (s *scene) isMissed(v *vessel, dueMs int64) bool {
 	at := v.expected(s.timeMs)
-	isNow := func(atMs int64) bool { return atMs <= s.timeMs && s.timeMs-atMs <= chanceMs }
+	isNow := func(atMs int64) bool { return atMs <= s.timeMs && s.timeMs-max(atMs, v.PartedMs) <= chanceMs }
 	if (v.isNamed() || v.CameNamed) && v.SeenMs-v.BroadcastMs <= reckonedMs {
 		if !isNow(max(s.missedAtMs(v, v.Sighted, dueMs, v.Sighted.TimeMs-silentMs), s.missedAtMs(v, v.Heard, dueMs, v.Heard.TimeMs-silentMs))) {
 			return false

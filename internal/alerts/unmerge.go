@@ -24,7 +24,7 @@ func (b *Book) restoreUndone(act *entry) {
 	}
 }
 
-// withPartedNotes moves back the notes that only another sector's word keeps on a track whose merge has just been undone.
+// withPartedNotes moves back the notes on another sector's track whose merge has just been undone, if no link of ids keeps them there.
 // No word comes of a vessel that is lost.
 func (b Book) withPartedNotes(f *fleet) Book {
 	entries := b.Entries
@@ -37,9 +37,9 @@ func (b Book) withPartedNotes(f *fleet) Book {
 			if entries[i].Holdings == nil {
 				continue
 			}
-			own, holder := b.Entries[i].holderAt(merge.EffectMs-1), b.Entries[i].holdingAt(Now)
+			own, holder := b.Entries[i].holderAt(merge.EffectMs-1), b.Entries[i].holderAt(Now)
 			wasMerged := slices.ContainsFunc(merge.Tracks, func(side api.Sighting) bool { return side.ID == own })
-			if wasMerged && holder.Foreign && !f.register.Leads(own, holder.ID) {
+			if wasMerged && !f.hasOwnedSince(holder, 0) && !f.register.Leads(own, holder) && entries[i].FoundMs < merge.EffectMs {
 				b.Entries = slices.Clone(b.Entries)
 				b.Entries[i].moveAbroad(f, own)
 			}

@@ -40,6 +40,7 @@ type vessel struct {
 
 	Fix         api.State // as it was shown when a sensor last measured it
 	SeenMs      int64
+	PartedMs    int64 // when an undo showed that it had gone
 	AbroadMs    int64 // when a neighbour's final last had it back
 	MeasuredMs  int64 // the step that first knew of SeenMs
 	FirstSeenMs int64 // or since its broadcast last jumped

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/alerts"
 	"coastpic/internal/known"
 )
 
@@ -188,5 +189,35 @@ func TestAMergeThatIsUndoneWhileAStallHidesBothBoatsStaysUndone(t *testing.T) {
 	c.mergeAndUndo(&m, 200)
 	if fault := m.fault(c, m.boats[0]) + m.fault(c, m.boats[1]); fault != "" {
 		t.Error(fault)
+	}
+}
+
+func TestAMergedPairThatVanishesBeyondABorderHasItsOwnNotesOnceThatIsUndone(t *testing.T) {
+	for _, goneS := range []int{60, 80} {
+		c, m := newChannel(true), mistake{boats: darkBoats(-450, 10, 150), undoneS: 110}
+		c.mergeAndUndo(&m, goneS)
+		for m.boats[0].unseen, m.boats[1].unseen = true, true; c.second < 155; c.runUntil(c.second + 1) {
+			m.befall(c, "merge")
+		}
+		for index, cut := range c.newestWatched() {
+			memory, _ := cut.Watch()
+			if notes := memory.Notes(alerts.Now); len(notes) != 2 || notes[0].Text != notes[0].Track || notes[1].Text != notes[1].Track {
+				t.Errorf("they went at %d s, and sector %d has %+v", goneS, index, notes)
+			}
+		}
+	}
+}
+
+func TestEitherShipThatSinksWhileMergedIsMissedOnceThatIsUndone(t *testing.T) {
+	for k := range 2 {
+		for _, afterS := range []int{4, 20, 70} {
+			c := mergedConvoy(t, true)
+			c.run(110)
+			c.vanish(k)
+			c.run(afterS)
+			c.undo()
+			c.wantLostWhereItVanished(k)
+			c.wantMissed(k)
+		}
 	}
 }
