@@ -13,6 +13,9 @@ import (
 // From this length a hull may give a radar two echoes.
 const shipM = 60
 
+// A dark track is ambiguous for this long after it has taken in another vessel, which may still be there.
+const justMetMs = 30_000
+
 // flagHiders marks the vessels that may be hiding another.
 func flagHiders(vessels []vessel, s *scene.Scene, now *moment) {
 	for g := range vessels {
@@ -20,7 +23,10 @@ func flagHiders(vessels []vessel, s *scene.Scene, now *moment) {
 		if v.host != none && v.mayBeAVessel(&s.Groups[g], &vessels[v.host], now) {
 			vessels[v.host].ambiguous = true
 		}
-		if v.dwarfsItsBroadcast() || v.mayBeTwoBoats(&s.Groups[g], s) {
+		if v.dwarfsItsBroadcast() || v.mayBeTwoBoats(&s.Groups[g], s) || v.dark && now.TimeMs-v.metMs < justMetMs {
+			v.ambiguous = true
+		}
+		if v.mayBeAShiftedDouble(&s.Groups[g], s, now) {
 			v.ambiguous = true
 		}
 		if v.shown && v.dark && v.feeds < corroborated && isUnderWay(&s.Groups[g]) {
@@ -32,6 +38,15 @@ func flagHiders(vessels []vessel, s *scene.Scene, now *moment) {
 // mayBeTwoBoats reports whether a sensor has two echoes of a dark vessel in a crowd. The others may only fail to resolve two berths.
 func (v *vessel) mayBeTwoBoats(g *scene.Group, s *scene.Scene) bool {
 	return v.shown && v.dark && v.crowded && weightOfDoubles(g, s) > 0
+}
+
+// mayBeAShiftedDouble reports whether a dark vessel rests on one site, whose tracks may be another site's vessels out of line.
+func (v *vessel) mayBeAShiftedDouble(g *scene.Group, s *scene.Scene, now *moment) bool {
+	if !v.shown || !v.dark || v.feeds >= corroborated {
+		return false
+	}
+	echo := s.SharpestEcho(g)
+	return echo != nil && now.known.site(int(echo.Site), &now.Sites[echo.Site]).record.IsLeftApart()
 }
 
 // flagForLeftovers marks the vessel nearest to each group that is hidden as a second track, though a site goes on getting echoes of it.

@@ -1,6 +1,8 @@
 package tracking
 
 import (
+	"slices"
+
 	"coastpic/internal/coast"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/scene"
@@ -25,7 +27,11 @@ func keepShown(parts []listedPart, vessels []vessel, s *scene.Scene, now *moment
 	first := len(parts)
 	for g := range int32(len(vessels)) {
 		v, group := &vessels[g], &s.Groups[g]
-		if !v.isHidden() || group.Voices == 0 || group.Standing == scene.Ended {
+		if v.shown || v.host != none || group.Voices == 0 || group.Standing == scene.Ended {
+			continue
+		}
+		past := pastOf(g, vessels, s)
+		if past.id == 0 {
 			continue
 		}
 		e := evidenceOf(v, group, s, now)
@@ -34,10 +40,10 @@ func keepShown(parts []listedPart, vessels []vessel, s *scene.Scene, now *moment
 			continue
 		}
 		whole := int32(none)
-		if v.leftOver > likelyLeftOver || !v.everShown {
+		if v.leftOver > likelyLeftOver || !past.everShown {
 			whole = nearestShown(g, vessels, s)
 		}
-		if whole != none && v.leftOver <= plainlyLeftOver || whole == none && v.everShown { // what was only ever a part does not become a vessel
+		if whole != none && v.leftOver <= plainlyLeftOver || whole == none && past.everShown { // what was only ever a part does not become a vessel
 			parts = append(parts, listedPart{g, whole, none})
 		}
 	}
@@ -45,6 +51,18 @@ func keepShown(parts []listedPart, vessels []vessel, s *scene.Scene, now *moment
 		vessels[p.group].shown = true
 	}
 	return parts
+}
+
+// pastOf returns the vessel whose id a group will bear. Association may empty a group into its neighbour, and split the same sources
+// off again, within one step. They are then a new group, which inherits the id only after the picture has been chosen.
+func pastOf(g int32, vessels []vessel, s *scene.Scene) *vessel {
+	members := s.Groups[g].Members
+	former := s.Sources[members[0]].Former
+	isOfAnother := func(i int32) bool { return s.Sources[i].Former != former }
+	if vessels[g].id != 0 || former == none || len(s.Groups[former].Members) > 0 || slices.ContainsFunc(members, isOfAnother) {
+		return &vessels[g]
+	}
+	return &vessels[former]
 }
 
 // showReturned shows each new group that has a label of a vessel which was cut off, and lies on its course. A site that has been

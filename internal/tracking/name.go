@@ -205,6 +205,9 @@ func bequeath(vessels []vessel, s *scene.Scene, nowMs int64) {
 		v, heir := &vessels[g], g
 		if votes := heirs[g]; votes != nil {
 			heir, v.shown = votes.winner(), false
+			if v.parent == none && votes.standing == scene.Current { // even a guest, which has no id
+				vessels[heir].noteMeeting(v, nowMs)
+			}
 		}
 		if host := vessels[heir].host; host != none {
 			heir = host
@@ -342,8 +345,8 @@ func carriesOn(g *scene.Group, origin int32, s *scene.Scene) bool {
 
 // inherit takes over another vessel's id, as its own or as a former one.
 func (v *vessel) inherit(from *vessel, nowMs int64) {
-	if v.metMs = max(v.metMs, from.metMs); v.id != 0 && nowMs-max(v.foundedMs, from.foundedMs) >= 2*youngMs {
-		v.metMs = nowMs
+	if v.metMs = max(v.metMs, from.metMs); v.id != 0 {
+		v.noteMeeting(from, nowMs)
 	}
 	// An established broadcast that joins a dark neighbour's echoes keeps its id, since they may yet be listed apart from it.
 	brings := from.mmsi != 0 && from.mmsi == v.mmsi && v.heardFromMs > from.heardFromMs && nowMs-from.heardFromMs >= youngMs

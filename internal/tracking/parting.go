@@ -66,6 +66,23 @@ func (p *parting) note(d gaussian.Vector, cov gaussian.Plane, commonMps float64,
 // steersFrom reports whether a vessel draws away from another as fast as it states, which a careful lie may do too.
 func (v *vessel) steersFrom(other int32) bool { return v.parting.steers && v.parting.from == other }
 
+// noteMeeting notes that a vessel takes in another, if the two had long been apart.
+func (v *vessel) noteMeeting(other *vessel, nowMs int64) {
+	if nowMs-max(v.foundedMs, other.foundedMs) >= 2*youngMs {
+		v.metMs = nowMs
+	}
+}
+
+// leavesAfterMeeting reports whether a vessel has come out of a track in which two had lately met, and its stated velocity has
+// carried it away. That is expected of it, so it need not wait until its positions have proved the move.
+func (v *vessel) leavesAfterMeeting(other *vessel, its int32) bool {
+	const leastM = 20
+	p := &v.parting
+	first := gaussian.Vector{E: p.firstM[0], N: p.firstM[1]}
+	away := float64(p.sailedM[0]*first.E)+float64(p.sailedM[1]*first.N) > leastM*math.Sqrt(first.LengthM2())
+	return p.from == its && (p.steers || away) && other.mayHoldTwo(v.foundedMs)
+}
+
 func (p *parting) code(c *codec) {
 	integers(c, &p.from)
 	integers(c, &p.sinceMs, &p.untilMs)

@@ -194,11 +194,11 @@ func wholeOf(g int32, vessels []vessel, s *scene.Scene, solid bool, nowMs int64)
 }
 
 // passes reports whether most feeds see a group make way past another that lies still, or the other way round. A piece keeps its
-// place on the hull. A few feeds' echoes may wander along that, and under way they all do.
+// place on the hull. A few feeds' echoes may wander along that, and under way they all do. So there it takes two that had met, and now part.
 func (v *vessel) passes(other *vessel, its int32) bool {
 	const stillMps, most = 0.7, 0.75
 	makesWay := v.hasSailedFrom(its) || v.feeds >= max(corroborated, most*other.feeds) && v.partsFrom(&other.course)
-	return makesWay && min(v.meanSpeed2(), other.meanSpeed2()) < stillMps*stillMps
+	return makesWay && min(v.meanSpeed2(), other.meanSpeed2()) < stillMps*stillMps || v.steersFrom(its) && other.mayHoldTwo(v.foundedMs)
 }
 
 // keepsAbeam reports whether a group has outlived a tracker's usual double, and lies plainly to the side of a vessel under way.

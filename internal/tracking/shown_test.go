@@ -280,7 +280,6 @@ func TestANamelessShipGetsNoGhostFromAReceiverThatMissesItsTurn(t *testing.T) {
 }
 
 func TestPairsThatKeepOneGapAndAreEachSeenByOneRadarAreAllShown(t *testing.T) {
-	known.Bug(t, "K-57")
 	onSeeds(t, func(w *waters) {
 		for k := range 12 {
 			w.launch(1500*float64(k%6-3), 4000+150*float64(k/6), 5, 0)

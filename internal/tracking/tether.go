@@ -175,7 +175,7 @@ func hasDrifted(vessels []vessel, s *scene.Scene, g int32, nowMs int64) bool {
 	if parent.Standing != scene.Current || outranks(vessels, s, g, v.parent) || associate.Distinct(group, parent) {
 		return false
 	}
-	if v.steersFrom(v.parent) && (group.MMSI != 0 || vessels[v.parent].mayHoldTwo(v.foundedMs)) { // a dragged track may state its drag
+	if group.MMSI != 0 && v.steersFrom(v.parent) || v.leavesAfterMeeting(&vessels[v.parent], v.parent) { // a dragged track may state its drag
 		return false
 	}
 	if vessels[v.parent].sightings == 0 && group.MMSI == parent.MMSI && v.latest.fromMs < vessels[v.parent].latest.fromMs {
@@ -200,7 +200,8 @@ func doubled(vessels []vessel, s *scene.Scene, g int32, now *moment) int32 {
 	// One feed's track is held against its neighbours up to this squared distance.
 	const shadowGate, longestHalfM, typicalM2 = 120, 250, 10 * 10
 	// But a double soon dies or comes back. What a site goes on holding beyond this, well clear of the neighbour or beside its own track of that, is a small craft.
-	const apartGate = 10
+	// Beyond the second it is clear however near it lies.
+	const apartGate, plainlyApartGate = 10, 20
 	group := &s.Groups[g]
 	if group.Voices == 0 || group.MMSI != 0 || vessels[g].feeds >= corroborated {
 		return none
@@ -223,7 +224,8 @@ func doubled(vessels []vessel, s *scene.Scene, g int32, now *moment) int32 {
 		if distance >= least {
 			continue
 		}
-		isClear := now.known.solidity.suspected() == 0 && vessels[g].isApart(&vessels[h], d) // among hulls it is listed as a part
+		isOff := distance > plainlyApartGate || vessels[g].isApart(&vessels[h], d)
+		isClear := vessels[g].hasSailedFrom(h) || isOff && now.known.solidity.suspected() == 0 // among hulls it is listed as a part
 		if distance > apartGate && now.TimeMs-vessels[g].foundedMs > youngMs && (isClear || s.Reports(other, s.Sources[group.Members[0]].Site)) {
 			continue
 		}

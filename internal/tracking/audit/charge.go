@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"coastpic/internal/coast"
+	"coastpic/internal/tracking/gaussian"
 )
 
 // charge is what one look has against a site.
@@ -32,6 +33,7 @@ func (e *examination) chargeByPeers(all comparisons) charge {
 	all.turnAbout(c.mast)
 	if c.each, c.best = all.explain(shapesOf(e.site)); c.best.logOdds > 0 && !e.onlyPassesOn() {
 		c.verdict, c.general = e.blame(all, &c.best), all.isGeneral(&c.best.Distortion)
+		c.general = c.general && (c.verdict != contested || !all.mayBeOneFormation(&c.best.Distortion))
 		c.pair = e.likeliestPair(all, &c.best.Distortion)
 		e.cleared = c.verdict == acquitted && e.isWordAgainstWord() || c.verdict == unresolved && c.best.isTranslation()
 	}
@@ -61,6 +63,22 @@ func (all comparisons) isGeneral(d *Distortion) bool {
 		}
 	}
 	return vessels >= enough
+}
+
+// mayBeOneFormation reports whether all the vessels that show a distortion are under way together. If it is also one site's word
+// against another's, each may see one file of a formation, and to join their tracks would hide half of it.
+func (all comparisons) mayBeOneFormation(d *Distortion) bool {
+	const telling, scatterMps = 1, 2 // which allows for the noise of young tracks
+	var sum gaussian.Vector
+	var count, squares float64
+	for k := range all {
+		if c := &all[k]; c.gain(d) > telling {
+			sum, squares, count = sum.Plus(1, gaussian.Vector{E: c.point.Ve, N: c.point.Vn}), squares+c.point.Speed2(), count+1
+		}
+	}
+	count = max(1, count)
+	common2 := sum.LengthM2() / (count * count)
+	return common2 > 1 && squares/count-common2 < scatterMps*scatterMps
 }
 
 // carriersOf returns the sites that may pass on a distorted site's tracks: its kin, and those that often have a track just

@@ -135,6 +135,9 @@ func (s *Site) hasDisplacedFixes() bool {
 // IsContested reports whether the site plainly disagrees with another feed, and nothing says which is wrong.
 func (c *Correction) IsContested() bool { return c.Own.isPlain() && c.Own.Contested }
 
+// IsLeftApart reports whether the site seems to disagree with another feed, and its tracks are not moved to meet that one's.
+func (c *Correction) IsLeftApart() bool { return c.Own.holds() && c.Own.Contested && !c.Own.isPlain() }
+
 // MayBeFramed reports whether the site is moved on one feed's word.
 func (c *Correction) MayBeFramed() bool { return c.Own.isPlain() && c.Own.OnOneWord }
 

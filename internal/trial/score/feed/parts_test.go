@@ -38,3 +38,12 @@ func TestFewVesselsAmongHullsAreMissedThoughNoneBroadcasts(t *testing.T) {
 		t.Errorf("%.2f%% are missed", 100*all.Share(all.Missed))
 	}
 }
+
+// From second 68, association passes a moored boat's only echo through its neighbour's group in every step.
+func TestAMooredBoatDoesNotVanishBesideANeighbour(t *testing.T) {
+	t.Parallel()
+	result := must(Simulated(t.Context(), seeded("small+real", 74, 24), score.Options{SkipTimeline: true}, func() {}))
+	if seconds := result.Revisions[1].Strata[score.All].Vanished; seconds > 0 {
+		t.Errorf("vessels that had been shown are missing from the finals for %d s", seconds)
+	}
+}

@@ -1,0 +1,57 @@
+package tracking_test
+
+import (
+	"slices"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/tracking/gaussian"
+)
+
+func TestACraftThatOneSharpRadarSeesNearAVesselThatItMissesIsShown(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		for k := range uint32(8) {
+			w.launch(w.between(-8000, 8000), w.between(5000, 9000), w.between(3, 7), 0).sending(mmsi1+k, 10)
+		}
+		traffic := slices.Clip(w.boats)
+		craft, other := w.launch(0, 3000, 5, 0), w.launch(0, 3055, 5, 0)
+		w.receiver(6, traffic...)
+		for k, sees := range []*boat{other, other, craft} {
+			w.radar(4000*float64(k-1), append(traffic, sees)...).sigmaM = 8
+		}
+		w.sail(90)
+		w.want("its own track", 90, 0.05, []*boat{craft}, w.hasTrack(isNear))
+	})
+}
+
+func TestADarkTrackIsAmbiguousOnceItHasTakenInAnotherBoat(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		one, other := w.launch(0, 3000, 4, 0), w.launch(0, 3200, 4, -2)
+		w.radar(-3000, one)
+		w.radar(3000, one)
+		w.radar(-1000, other)
+		w.radar(1000, other)
+		w.sail(100)
+		other.V = 0
+		for s := 0; s < 60 && len(w.tracks) > 1; s++ {
+			w.sail(1)
+		}
+		w.want("a flag", 10, 0, w.boats[:1], func(*boat) bool { return w.tracks[0].Flags&api.Ambiguous != 0 })
+	})
+}
+
+// These are the reports of six pairs that each radar sees one of, so all twelve tracks may be shown.
+func TestEveryTrackOfAConvoyBetweenTwoShiftedRadarsBoundsItsVessel(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		for k := range 6 {
+			w.launch(1500*float64(k-3), 4000, 5, 0)
+		}
+		w.radar(-3000, w.boats...)
+		w.radar(3000, w.boats...).offset = func(*boat) gaussian.Vector { return gaussian.Vector{N: 150} }
+		w.sail(60)
+		w.want("flags, and bounds that hold", 60, 0, w.boats, func(b *boat) bool {
+			tracks := w.tracksOf(b)
+			return len(tracks) > 0 && !slices.ContainsFunc(tracks, func(track api.Track) bool { return !isBounding(b, &track) || track.Flags&api.Ambiguous == 0 })
+		})
+	})
+}
