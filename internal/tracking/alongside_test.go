@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 	"coastpic/internal/tracking/gaussian"
 )
 
@@ -54,4 +55,16 @@ func TestEveryTrackOfAConvoyBetweenTwoShiftedRadarsBoundsItsVessel(t *testing.T)
 			return len(tracks) > 0 && !slices.ContainsFunc(tracks, func(track api.Track) bool { return !isBounding(b, &track) || track.Flags&api.Ambiguous == 0 })
 		})
 	})
+}
+
+func TestPairsOnOppositeCoursesThatKeepOneGapAreAllShown(t *testing.T) {
+	known.Bug(t, "K-57")
+	w := newWaters(t, 0)
+	for k := range 12 {
+		w.launch(1500*float64(k%6-3), 4000+150*float64(k/6), float64(5-10*(k%2)), 0)
+	}
+	w.radar(-3000, w.boats[:6]...)
+	w.radar(3000, w.boats[6:]...)
+	w.sail(60)
+	w.want("each boat", 30, 0.05, w.boats, w.hasTrack(isNear))
 }

@@ -1,15 +1,21 @@
-# K-57 Pairs that all keep one gap are shown as one (open)
+# K-57 Pairs that all keep one gap were shown as one (mended for a formation)
 
 **Found by** a review of the recorded results.
 
 **How it showed.** Two radars each see one boat of six pairs, 150 m apart.
 
-**Cause.** Six boats and a shifted radar give the same reports, and are taken to be likelier.
+**Cause.** Six boats and a shifted radar give the same reports, and were taken to be likelier.
 
-**Tried.** To move no site while nothing says which of two is wrong. All twelve boats are then shown. But two radars that really are shifted apart double their vessels, with no `disputed`, and two tests of that fail.
-To count vessels in formation for nothing changed nothing.
+**Fix.** No site is moved while it is one's word against another's, and all the vessels that show the shift sail together (`mayBeOneFormation`).
 
-**A craft that one feed sees beside a vessel (mended if it lies clear).** If its radar missed that vessel, it passed for a double of it, or for a track that had drifted, for good.
-It is now shown after 15 s if it lies over 80 m off, unless it had been in that vessel's track for 15 s. `TestACraftThatOneRadarSeesClearOfAVesselThatItMissesIsShown` holds that.
+**Cost.** Two radars that really are shifted apart, and share only a convoy, double it. Each track is then `ambiguous`, and its bound holds. They are joined once other traffic shows the shift.
 
-**Test.** `TestPairsThatKeepOneGapAndAreEachSeenByOneRadarAreAllShown` is marked as expected to fail.
+**What failed.** To move no site whenever nothing says which is wrong: two tests of shifted radars fail. To ask every boat to match the others' velocity: young tracks are too noisy, and one look that sees no formation moves the site for good. The scatter of all is used instead.
+
+**A craft that one feed sees beside a vessel.** If its radar missed that vessel, it passed for a double of it, or for a track that had drifted, for good.
+It is now shown after 15 s if it lies over 80 m off, or at a squared distance of over 20, unless it had been in that vessel's track for 15 s. At 55 m under sharp radars it was hidden for a third of the time, and now for under 5%.
+
+**What is left.** Pairs with one gap are still joined if they lie at rest, or each pair has its own course. A craft within the radars' noise of a vessel stays hidden. A shifted or noisy radar gives those same reports, and far more often.
+
+**Tests.** `TestPairsThatKeepOneGapAndAreEachSeenByOneRadarAreAllShown`, `TestACraftThatOneRadarSeesClearOfAVesselThatItMissesIsShown` and `alongside_test.go`.
+`TestPairsOnOppositeCoursesThatKeepOneGapAreAllShown` is marked as expected to fail.

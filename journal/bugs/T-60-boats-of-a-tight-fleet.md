@@ -8,5 +8,7 @@ An assignment that is told the true positions gets two thirds of our figure on s
 
 To choose the number of a crowd's tracks from each radar's count was not built, since the count is already nearly right. On seed 11, 0.38 of the 0.44% that are missed have a track that rests on a neighbour's echoes.
 
+To let a group keep its age when association passes it through a neighbour took the first 30 s of seed 103 only from 27.9 to 27.4%, and [harmed other coasts](K-12-finals-drop-a-vessel.md).
+
 **Tests.** `TestFewBoatsAreMissedOrDoubledThoughEveryRadarMixesThem` is marked as expected to fail, on a seed where that assignment fails too.
 `TestEveryBoatThatIsMissedOrDoubledHasAnAmbiguousTrack` holds the flag, and limits how many carry it. The other tests of `tight_fleet_test.go` hold what was mended.
