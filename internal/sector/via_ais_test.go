@@ -8,6 +8,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
+	"coastpic/internal/known"
 )
 
 // sailViaAIS sails a ship for 100 s, and returns each second's tracks. The radars in relays pass on its broadcast.
@@ -83,5 +84,59 @@ func TestASafetyTextRaisesOneCautionAndLeavesItsSendersCallAlone(t *testing.T) {
 		if len(l.open()) != 2 || !hasOpenEmergency(l.open(), "sinking") {
 			t.Errorf("the alerts are %s", asJSON(l.alerts()))
 		}
+	}
+}
+
+// oneRadar has a radar list some targets, and no other site speak. It counts the tracks of the last seconds.
+func oneRadar(t *testing.T, seconds int, targets func(second int) map[string][4]float64) (everHung bool, mostTracks int) {
+	f := newDuty(t)
+	f.reports = func(site string, second int) (all []api.Report) {
+		for label, state := range targets(second) {
+			if site == "a" { // a target that stands still keeps its error
+				all = append(all, noisyReport(rand.New(rand.NewPCG(uint64(state[0]), uint64(state[1]))), label, state, 10, 0.1))
+			}
+		}
+		return all
+	}
+	for range seconds {
+		f.run(1)
+		everHung = everHung || slices.ContainsFunc(f.live.SitesHeard(), func(s alerts.Site) bool { return s.Hung })
+		if f.second > seconds-5 {
+			mostTracks = max(mostTracks, len(f.live.LiveTracks()))
+		}
+	}
+	return everHung, mostTracks
+}
+
+func TestARadarsAISSaysNothingOfWhetherItHasHung(t *testing.T) {
+	for _, stuck := range []string{"", api.ViaAIS} {
+		hung, _ := oneRadar(t, 55, func(second int) map[string][4]float64 {
+			targets := map[string][4]float64{}
+			for k := range 4 {
+				targets[fmt.Sprint(stuck, k)] = [4]float64{6 * float64(min(second, 25)), 700 * float64(k), 6, 0}
+			}
+			if stuck == "" {
+				targets[api.ViaAIS+"9"] = [4]float64{5 * float64(second), 4000, 5, 0}
+			}
+			return targets
+		})
+		if hung != (stuck == "") {
+			t.Errorf("the targets whose labels begin %q are stuck, and it is called hung: %v", stuck, hung)
+		}
+	}
+}
+
+func TestABoatThatTurnsHardIsNotDoubledByItsRadarsAIS(t *testing.T) {
+	known.Bug(t, "T-455")
+	_, most := oneRadar(t, 90, func(second int) map[string][4]float64 {
+		reckoned := [4]float64{7 * float64(second), 0, 7, 0}
+		echo := reckoned
+		if second > 62 {
+			echo = [4]float64{7 * 62, 7 * float64(second-62), 0, 7}
+		}
+		return map[string][4]float64{"1": echo, api.ViaAIS + "1": reckoned}
+	})
+	if most != 1 {
+		t.Errorf("it has %d tracks", most)
 	}
 }

@@ -104,6 +104,9 @@ func (s *stitcher) noteMotion() {
 	moving, stuck, stirs, repeats := 0, 0, false, false
 	for at, k := range s.continues {
 		h, r := &s.heard[at], s.heard[at].reading()
+		if r.viaAIS { // it moves, or stands, whatever the radar does
+			continue
+		}
 		if k == none {
 			stirs = stirs || isCall(r.Status) || isBeacon(r.MMSI)
 			continue
@@ -147,7 +150,7 @@ func (s *stitcher) countHeld(counts func(*strand) bool) (count int) {
 
 // isPassedOnFix reports whether a strand repeats a broadcast, and is no filter's track. A radar may give its own echoes an MMSI too.
 func (t *strand) isPassedOnFix() bool {
-	return t.report.sender() != 0 && t.repeatsBroadcast() && !t.claims.filtered
+	return t.report.viaAIS || t.report.sender() != 0 && t.repeatsBroadcast() && !t.claims.filtered
 }
 
 // isPlainlyStuck reports whether a strand under way has stood still for longer than any look of its sensor can take, within some time.
