@@ -65,3 +65,32 @@ An independent test made nine runs on three to six real nodes: wrong and leaping
 - By reading: steps ahead of under 5 s need no witness, so a slewing time service can take the log any distance ahead.
 - After all nodes were killed with two clocks 40 days ahead, the kept time was over 1 s behind.
 - Not tried: the full coast's load, leaps of sites' clocks, merges, splits, `admit`, `/v1/view` and upgrades.
+
+## A check of clients' records, at c398e67f
+
+An independent test made eleven runs on three to six real nodes, with merges, splits, `/v1/view`, `admit`, divisions, upgrades and leaps of sites' clocks. It found H-410, H-411, P-410, S-410 and W-410 to W-412. It planted no errors in its new rows.
+Eight runs are counted here. Two more were upgrades from 18c5b366, which lost no report or act. The last was an `admit` onto an old disk, which gave up 4,711 reports (K-4).
+
+| row | examined | broken |
+| --- | --- | --- |
+| an acknowledged report is exported once, as it was sent | 1,019,968 | 0 |
+| a version has one content | 158,329 | 0 |
+| no stream or view goes back | 185,073 | 0 |
+| a confirmed call has one alert | 17,351 | 0 |
+| a vessel is within `bound_m` | 97,724 | 0 |
+| a merge, a split or its undo holds | 11,262 | 11. Some were a label that had ended, or an outage. Those among leaps of the clocks were not traced |
+| a replay gives one answer | 3,788 | 39: W-412, and some of the leads below |
+| an alert is the same everywhere | 71,451 | 88: its `tracks` gained an id as a copy was folded in |
+| an alert stays listed | 52,891 | 731. The 17 ids that were traced were the checker's errors |
+| an honest site is not `suspect` | 17,445 | 142, in samples all of sites whose clocks had been set wrong |
+
+Seen, with no script or control:
+
+- As a vessel's sector went down, its note came from another sector with 200, and with half of a merged text.
+- `/v1/sites?at_ms=` lists a site that was removed then, once it has been put back.
+- A split and its undo at a border gave a ship four ids in 14 s.
+- The seconds that a true leap of the clocks passes over have no final.
+- A node of 18c5b366 that waits in an upgrade still answers `/v1/alerts`, without `calls`.
+- At 1c4f0105, a change of every node's program with a division pending gave 8 to 13 s of `unheard`, three times of three. In two such runs `fuse` differed, and not every difference was traced.
+
+Not tried: the full coast's load, `frames=differences`, and a true leap back.

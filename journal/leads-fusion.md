@@ -30,3 +30,13 @@ From the test that found T-343 to T-345, each on one seed through `fuse`. None h
 - By reading: `alerts.IsCall` leaves out loss of command, so a full receiver refuses that report (PA4). No call has room beyond `reports` or `crowd`. With `vessels` under 333, the 1,000 extra callers exceed the tracker's bound of four times `vessels`.
 
 It did not try kills, pauses or partitions under load, K-24's spill under disk faults, the heap's ceiling, A-25, random loops, or `FormerLimitsUntilMs` across a real upgrade.
+
+## At ad30e5bb
+
+A test of the fixes of T-343 to T-345, T-282 and undone merges found T-440, T-441, T-445, T-446 and W-442 to W-444. It did not try loops, limits, divisions or cuts. Seen, and not isolated:
+
+- In one rolling upgrade, an undo 20 s after it left a sunk ship's note on its partner. An undo 2 s before it gave one ship two `lost` alerts.
+- A merged dark pair that vanished 2 s after crossing had only one `lost` alert after the undo.
+- T-344 remains if the receiver repeats its last fix each second without `seen_ms`.
+- A boat that creeps from its fix past dark moored boats 20 to 30 m off is doubled for 100 s, and outside `bound_m` for over 80. So it is at f74c4fe4.
+- A radar that coasts a slow track with an MMSI, without `seen_ms`, puts off `lost` by seven minutes. So it does at f74c4fe4.

@@ -13,6 +13,7 @@ import (
 	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/cluster/mirror"
 	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/wholefile"
 )
 
 func init() {
@@ -27,7 +28,8 @@ func init() {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			present, _ := os.ReadDir(dir) // it need not exist
 			for _, entry := range present {
-				if !slices.Contains([]string{archive.In(""), mirror.CopyFile, logbook.RestoredDir, node.FoundingPermitFile}, entry.Name()) { // which an interrupted restore has left
+				is := func(name string) bool { return entry.Name() == name || wholefile.IsDraftOf(entry.Name(), name) }
+				if !slices.ContainsFunc([]string{archive.In(""), mirror.CopyFile, logbook.RestoredDir, node.FoundingPermitFile}, is) { // which an interrupted restore has left
 					return fmt.Errorf("%s holds %s: restore into an empty directory", dir, entry.Name())
 				}
 			}

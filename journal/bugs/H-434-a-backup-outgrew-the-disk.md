@@ -10,6 +10,6 @@
 
 **Not chosen.** To stop at the retention: `restore` does not read a node's settings.
 
-**Test.** `TestTheNewestOfABackupThatHasOutgrownTheDiskIsRestored`.
+**Test.** `TestTheNewestOfABackupThatHasOutgrownTheDiskIsRestored`. In the finder's script, the real program now restores the newest six minutes. The script still exits 1, since it passes on `restore`'s status for a copy that is not whole.
 
 **Cost.** Each seal is read once more.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"strings"
 
 	"coastpic/internal/cluster/disk"
 )
@@ -16,7 +17,7 @@ func Write(path string, content []byte) error {
 	if err := makeDir(dir); err != nil {
 		return err
 	}
-	draft, err := disk.CreateTemp(dir, "."+name+"-*")
+	draft, err := disk.CreateTemp(dir, draftPrefix(name)+"*")
 	if err != nil {
 		return err
 	}
@@ -30,6 +31,11 @@ func Write(path string, content []byte) error {
 	}
 	return nil
 }
+
+func draftPrefix(name string) string { return "." + name + "-" }
+
+// IsDraftOf reports whether a name is one that an interrupted Write of another leaves behind.
+func IsDraftOf(draft, name string) bool { return strings.HasPrefix(draft, draftPrefix(name)) }
 
 // Place gives a written draft its name, so that both outlast a power cut. The caller closes it.
 func Place(draft disk.File, path string) error {
