@@ -11,5 +11,6 @@
 **Cost.** A boat that creeps off within two minutes of its fix's joining its echo is not helped by T-344's fix.
 
 **What is left.** Those 659 s, in 33 scenes, and up to 72 s in one. In the two that we read, `bound_m` held the yacht. In one its fix had grown vague by age. In the other it was listed with the echo, `disputed`. No fix has been tried for those.
+Through `fuse`, six seeds of the first case now give just what f74c4fe4 does. The yacht is at most 62 m off, but outside its 99% ellipse for 15 to 51 finals, and two seeds raise a false `lost`.
 
 **Tests.** `TestASlowBoatThatPassesAnUnseenYachtLeavesItsTrackBehind`. `TestASlowBoatThatPassesAnUnseenYachtNeverDisplacesIt` is marked as expected to fail.
