@@ -37,7 +37,8 @@ func (n *node) shapedOr(ofLogs error) error {
 
 // ready also wants every log, the pictures to advance, and the history to be whole. It is what to wait for before the next node is touched.
 func (n *node) ready() error {
-	return cmp.Or(n.answersOr(n.log.Ready()), n.replicas.Advancing(), n.directory.Advancing(), n.knowsItsSectors(), n.history.Ready())
+	return cmp.Or(n.answersOr(n.log.Ready()), n.replicas.Advancing(), n.directory.Advancing(), n.knowsItsSectors(), n.history.Ready(),
+		n.replicas.HaveCopied(n.directory.Known()))
 }
 
 // knowsItsSectors fails while an emptied node holds the log of a division's new half, and has yet to hear of the division.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"coastpic/api"
@@ -17,6 +18,8 @@ const (
 	// writerCopiesWithin is how long an entry is left to its writer.
 	writerCopiesWithin = 500 * time.Millisecond
 	copiesWithin       = 5 * time.Second
+	// A copy is in force, and listed, once the next live step has run.
+	inForceWithinMs = 2000
 )
 
 // Directory is as in mirror.Mirror.
@@ -60,4 +63,30 @@ func (r *replica) copyEntries(ctx context.Context) {
 			sleep.For(ctx, time.Second)
 		}
 	}
+}
+
+func (s *Set) predatesStart(entry int64) bool {
+	return entry < s.NowMs()-time.Since(s.began).Milliseconds()
+}
+
+func (f *follower) noteCopied(entry int64) {
+	if began := f.edition != 0; began && entry > f.copied.Load() && f.predatesStart(entry) {
+		f.copiedOldMs.Store(f.clockMs.Load())
+	}
+	f.copied.Store(entry)
+}
+
+// HaveCopied fails while a node has just started, as after a restore, and one of its sectors lacks an earlier entry.
+func (s *Set) HaveCopied(from directory.State) error {
+	for index := range s.Layout().Sectors {
+		r := s.local(index)
+		if r == nil || time.Since(s.began) > startingFor {
+			continue
+		}
+		lacking := from.After(r.copied.Load())
+		if len(lacking) > 0 && s.predatesStart(lacking[0].Number) || r.clockMs.Load() < r.copiedOldMs.Load()+inForceWithinMs {
+			return fmt.Errorf("sector %s is still copying the last changes of zones, notes and sites", r.id)
+		}
+	}
+	return nil
 }

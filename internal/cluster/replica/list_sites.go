@@ -18,7 +18,7 @@ type ownSites struct {
 
 // noteSites takes the sector's sites after each record.
 func (f *follower) noteSites(sites sector.Sites) {
-	if f.copied.Store(sites.Copied()); sites.Edition() == f.edition {
+	if f.noteCopied(sites.Copied()); sites.Edition() == f.edition {
 		return
 	}
 	f.edition = sites.Edition()

@@ -15,11 +15,13 @@ import (
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/disk"
+	"coastpic/internal/cluster/launch"
 	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/cluster/mirror"
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/coast"
 	"coastpic/internal/directory"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/rig"
@@ -203,6 +205,45 @@ func TestARestoreKeepsTheTokensAndTheLogbookWhicheverNodeIsLostAsTheClusterForms
 			if book := ask[logbook.Page](t, c, second, "GET /v1/logbook?kind=change", "", http.StatusOK); len(book.Entries) != first+1 {
 				t.Fatalf("without n%d, the logbook has %d entries of %d", first+1, len(book.Entries), first+1)
 			}
+		}
+	})
+}
+
+// justRestored returns as soon as the first node is ready, after a restore from a backup that closely followed five zones.
+func justRestored(t *testing.T, delay time.Duration) *bubble.Cluster {
+	c := bubble.Start(t, bubble.Plan{Coast: bay})
+	reportFor(t, c, 32)
+	for zone := range 5 {
+		ask[any](t, c, 0, fmt.Sprint("PUT /v1/zones/z", zone), `{"polygon": [[-1.4, 50.6], [-1.3, 50.6], [-1.3, 50.65]]}`, http.StatusOK)
+	}
+	time.Sleep(3 * time.Second)
+	restoreAll(t, c)
+	time.Sleep(12 * time.Second)
+	delayLinks(c, delay)
+	each(c, (*virtual.Machine).Start, 0, 1, 2)
+	for began := time.Now(); launch.Ready(t.Context(), c.Nodes[0].URL) != nil; time.Sleep(5 * time.Millisecond) {
+		if time.Since(began) > 30*time.Second {
+			t.Fatal("it is not ready")
+		}
+	}
+	return c
+}
+
+func TestARestoredNodeIsReadyOnlyWithTheLastZones(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		if got := ask[struct{ Zones []any }](t, justRestored(t, 100*time.Millisecond), 0, "GET /v1/zones", "", http.StatusOK); len(got.Zones) != 5 {
+			t.Errorf("it has %d zones of 5", len(got.Zones))
+		}
+	})
+}
+
+func TestARestoredNodeIsReadyOnlyWithItsLogbook(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "H-435")
+	bubble.Test(t, func(t *testing.T) {
+		if got := ask[logbook.Page](t, justRestored(t, 0), 0, "GET /v1/logbook?kind=change", "", http.StatusOK); len(got.Entries) == 0 {
+			t.Error("its logbook is empty")
 		}
 	})
 }
