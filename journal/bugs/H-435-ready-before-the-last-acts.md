@@ -8,7 +8,7 @@
 
 **Fix.** In its first minute, a node is not ready until its sectors have copied every entry from before it started, and 2 s of their logs have passed.
 
-**Test.** `TestARestoredNodeIsReadyOnlyWithTheLastZones`.
+**Test.** `TestARestoredNodeIsReadyOnlyWithTheLastZones`. The first case no longer shows on real nodes.
 
 **Cost.** Such a node is ready 2 to 3 s later.
 

@@ -209,14 +209,14 @@ func TestARestoreKeepsTheTokensAndTheLogbookWhicheverNodeIsLostAsTheClusterForms
 	})
 }
 
-// justRestored returns as soon as the first node is ready, after a restore from a backup that closely followed five zones.
-func justRestored(t *testing.T, delay time.Duration) *bubble.Cluster {
+// justRestored returns as soon as the first node is ready, after a restore from a backup that was made some time after five zones.
+func justRestored(t *testing.T, after, delay time.Duration) *bubble.Cluster {
 	c := bubble.Start(t, bubble.Plan{Coast: bay})
 	reportFor(t, c, 32)
 	for zone := range 5 {
 		ask[any](t, c, 0, fmt.Sprint("PUT /v1/zones/z", zone), `{"polygon": [[-1.4, 50.6], [-1.3, 50.6], [-1.3, 50.65]]}`, http.StatusOK)
 	}
-	time.Sleep(3 * time.Second)
+	time.Sleep(after)
 	restoreAll(t, c)
 	time.Sleep(12 * time.Second)
 	delayLinks(c, delay)
@@ -232,7 +232,7 @@ func justRestored(t *testing.T, delay time.Duration) *bubble.Cluster {
 func TestARestoredNodeIsReadyOnlyWithTheLastZones(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
-		if got := ask[struct{ Zones []any }](t, justRestored(t, 100*time.Millisecond), 0, "GET /v1/zones", "", http.StatusOK); len(got.Zones) != 5 {
+		if got := ask[struct{ Zones []any }](t, justRestored(t, 3*time.Second, 100*time.Millisecond), 0, "GET /v1/zones", "", http.StatusOK); len(got.Zones) != 5 {
 			t.Errorf("it has %d zones of 5", len(got.Zones))
 		}
 	})
@@ -242,7 +242,7 @@ func TestARestoredNodeIsReadyOnlyWithItsLogbook(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "H-435")
 	bubble.Test(t, func(t *testing.T) {
-		if got := ask[logbook.Page](t, justRestored(t, 0), 0, "GET /v1/logbook?kind=change", "", http.StatusOK); len(got.Entries) == 0 {
+		if got := ask[logbook.Page](t, justRestored(t, 35*time.Second, 0), 0, "GET /v1/logbook?kind=change", "", http.StatusOK); len(got.Entries) == 0 {
 			t.Error("its logbook is empty")
 		}
 	})
