@@ -126,12 +126,15 @@ func (s *scene) hasTurnedAway(v *vessel) bool {
 // hasStandIn reports whether some track but one is where a missing vessel should be, and moves as it did.
 // The vessel was then a second track of that one, or is hidden in its echo.
 func (f *fleet) hasStandIn(v *vessel, except string) bool {
-	const radiusM = 300
+	const radiusM, clearM = 300, 45
 	for j := range f.grid.near(v.expected(f.timeMs), radiusM) {
 		t := &f.tracks[j]
 		// A broadcast says just where its hull is, so one that is clear of the place is only passing.
 		passing := broadcasts(t) && positionOf(&t.State).distanceM(v.expected(f.timeMs)) > float64(lengthM(t)/2)+alongsideM/2
-		if t.ID != except && !passing && v.fits(&t.State, f.timeMs) {
+		// A dark boat that has long been shown beside it, and still lies clear of the place, is neither.
+		companion := !broadcasts(t) && v.SeenMs-max(v.BornMs, f.vessels[j].BornMs) >= followedMs &&
+			positionOf(&t.State).distanceM(v.expected(f.timeMs)) > clearM
+		if t.ID != except && !passing && !companion && v.fits(&t.State, f.timeMs) {
 			return true
 		}
 	}
