@@ -4,10 +4,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 )
 
 func (s *stage) standing() string {
@@ -36,14 +38,32 @@ func TestSectorsAgreeInWhateverOrderTheyLogSomeActs(t *testing.T) {
 	}
 }
 
-func TestAnUndoThatCouldNotBringBackWhatWasThereIsRefused(t *testing.T) {
-	s := newStage(t)
+// redrawLongAgo redraws a zone, and then has more acts done than the book keeps.
+func redrawLongAgo(t *testing.T) (s *stage, old string) {
+	s = newStage(t)
 	s.do(api.PutZone, api.Operation{Zone: new(square("range", 100))})
-	old := s.do(api.PutZone, api.Operation{Zone: new(square("range", 200))})
+	old = s.do(api.PutZone, api.Operation{Zone: new(square("range", 200))})
 	for i := range mostSpent + 1 {
 		s.acts = append(s.acts, api.Act{ID: fmt.Sprint(i), Kind: api.PutZone, EffectMs: s.nowMs, Operation: api.Operation{Zone: new(square("busy", 100))}})
 	}
 	s.run(1)
+	return s, old
+}
+
+func TestAnActCanBeUndoneHoweverManyHaveFollowed(t *testing.T) {
+	known.Bug(t, "W-479")
+	s, old := redrawLongAgo(t)
+	book, err := s.memory.Without(old)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if zones := book.Zones(Now); !slices.ContainsFunc(zones, func(z api.Zone) bool { return reflect.DeepEqual(z, square("range", 100)) }) {
+		t.Errorf("the zones would be %+v", zones)
+	}
+}
+
+func TestAnUndoThatCouldNotBringBackWhatWasThereIsRefused(t *testing.T) {
+	s, old := redrawLongAgo(t)
 	want := s.standing()
 	s.do(api.Undo, api.Operation{Undoes: s.do(api.RemoveZone, api.Operation{Zone: &api.Zone{ID: "range"}})})
 	if _, err := s.memory.Without(old); err == nil {

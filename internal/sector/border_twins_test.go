@@ -41,6 +41,7 @@ type strait struct {
 	outages        []stall // of a site and its sector
 	catchUpS       float64
 	dividesS, endS int
+	slowToBelieve  bool // so that a dark vessel may be missing in its first second
 }
 
 func drawStrait(seed uint64) (s strait) {
@@ -294,7 +295,7 @@ func (s *strait) comparePictures(t *testing.T, one, two *outline, at moment) {
 			continue
 		}
 		got := two.tracks[at][lane]
-		isNew := want[0].MMSI == 0 && one.tracks[moment{at.second - 1, at.revision}][lane] == nil // how soon an echo is believed depends on all the others
+		isNew := s.slowToBelieve && want[0].MMSI == 0 && one.tracks[moment{at.second - 1, at.revision}][lane] == nil
 		// No id is shown twice, so one can be missing while word is on its way that its holder's finals have caught up.
 		excused := two.unheard[at] && (len(s.outages) == 1 || at == moment{int64(s.catchUpS), 0})
 		switch {
@@ -314,9 +315,23 @@ func TestABorderChangesNoVesselLinkNoteOrAlert(t *testing.T) {
 	}
 }
 
+// In these straits, two sectors show a dark vessel a second later than one does.
+var aSecondLate = []uint64{1262, 1377}
+
 func TestABorderChangesNothingForAVesselThatIsLostTwice(t *testing.T) {
 	for _, seed := range []uint64{1012, 1017, 1018, 1036, 1037, 1082, 1087, 1112, 1177, 1262, 1327, 1377, 3106, 5007, 5062, 7007, 7032, 7142, 9017, 9058, 9087, 9112} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { compareStrait(t, seed) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := drawStrait(seed)
+			s.slowToBelieve = slices.Contains(aSecondLate, seed)
+			s.compare(t)
+		})
+	}
+}
+
+func TestABorderCostsNoDarkVesselItsFirstSecond(t *testing.T) {
+	known.Bug(t, "S-244")
+	for _, seed := range aSecondLate {
+		compareStrait(t, seed)
 	}
 }
 
@@ -342,6 +357,10 @@ func TestAnIDThatOnlyLiveStepsShowedAtABorderIsListedInWas(t *testing.T) {
 
 func compareStrait(t *testing.T, seed uint64) {
 	s := drawStrait(seed)
+	s.compare(t)
+}
+
+func (s *strait) compare(t *testing.T) {
 	one, two := s.fuse(false).outline(), s.fuse(true).outline()
 	t.Logf("the outages are %v, finals catch up at %v s, and the division is at %d s", s.outages, s.catchUpS, s.dividesS)
 	for second := int64(notedS); second <= int64(s.endS); second++ {

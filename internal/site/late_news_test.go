@@ -39,6 +39,18 @@ func TestACancellationThatHasWaitedIsNoNewerThanTheWait(t *testing.T) {
 	}
 }
 
+func TestACallThatHasWaitedBehindACancellationIsDatedAtTheEndOfTheWait(t *testing.T) {
+	a := agentOf(readAIS())
+	a.watch.away = 40 * time.Second
+	for _, line := range []string{sinking, summed("$CDDSC,12,2359900030,12,06,00,9999999999,0236,2359900030,,S,"), sinking} {
+		a.hearLive([]byte(line), placesBeganMs, false)
+	}
+	calls := a.distress.take(placesBeganMs)
+	if last := len(calls) - 1; last < 2 || calls[last].Kind != calls[0].Kind || calls[last].HeardMs != placesBeganMs || calls[last-1].HeardMs >= placesBeganMs {
+		t.Errorf("the calls are %+v", calls)
+	}
+}
+
 func TestOneCutSentenceCostsASenderWithoutLineEndingsNoOther(t *testing.T) {
 	whole := strings.TrimSpace(string(wordAt(placeAt(0, 0, 0, 8), 0)))
 	for _, gapMs := range []int64{100, 3300} {

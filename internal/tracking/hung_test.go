@@ -6,6 +6,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 )
 
 func (w *waters) hasNoTrack(b *boat) bool { return len(w.tracksOf(b)) == 0 }
@@ -62,7 +63,18 @@ func TestAReceiverThatRepeatsItsTwoVesselsInTurnHasHung(t *testing.T) {
 	})
 }
 
-func TestAHungRadarIsCalledSoThoughItPassesOnALiveFix(t *testing.T) {
+func TestAHungRadarIsCalledSoThoughItPassesOnALiveFix(t *testing.T) { hangBeside(t, (*waters).fix) }
+
+func TestAHungRadarIsCalledSoThoughItsLiveFixHasOnlyAnMMSI(t *testing.T) {
+	known.Bug(t, "T-282")
+	hangBeside(t, func(w *waters, b *boat) api.Report {
+		fix := w.fix(b)
+		fix.Status, fix.Particulars, fix.HeadingDeg = api.Optional[uint8]{}, nil, api.Optional[float64]{}
+		return fix
+	})
+}
+
+func hangBeside(t *testing.T, fix func(*waters, *boat) api.Report) {
 	for name, speed := range map[string]float64{"moored": 0, "under way": 5} {
 		t.Run(name, func(t *testing.T) {
 			onSeeds(t, func(w *waters) {
@@ -74,7 +86,7 @@ func TestAHungRadarIsCalledSoThoughItPassesOnALiveFix(t *testing.T) {
 					if live := w.look(radar, seen); w.nowS < 40 || w.nowS > 100 {
 						echoes = live
 					}
-					return append(slices.Clone(echoes), w.fix(sender))
+					return append(slices.Clone(echoes), fix(w, sender))
 				})
 				w.sail(10)
 				w.want("the sender", 70, 0, []*boat{sender}, w.hasTrack(isNear))

@@ -7,6 +7,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/tracking/gaussian"
 )
 
@@ -90,15 +91,19 @@ func (m *mast) echoOf(b *boat, w *waters) (echo gaussian.Vector, info *gaussian.
 func onMasts(t *testing.T, test func(w *waters, m *mast)) {
 	t.Parallel()
 	for seed := range uint64(240) {
-		w := newWaters(t, seed)
-		sin, cos := math.Sincos(w.between(-1.5, 1.5))
-		speed := oneOf(w, 0.3, 2, 6, 12, 22) * w.between(0.8, 1.2)
-		m := w.anyMast(w.launch(0, w.between(800, 3000), speed*sin, speed*cos))
-		t.Run(fmt.Sprintf("%d %.1f m/s %+v", seed, speed, *m), func(t *testing.T) {
-			w.T = t
-			test(w, m)
-		})
+		onMast(t, seed, test)
 	}
+}
+
+func onMast(t *testing.T, seed uint64, test func(w *waters, m *mast)) {
+	w := newWaters(t, seed)
+	sin, cos := math.Sincos(w.between(-1.5, 1.5))
+	speed := oneOf(w, 0.3, 2, 6, 12, 22) * w.between(0.8, 1.2)
+	m := w.anyMast(w.launch(0, w.between(800, 3000), speed*sin, speed*cos))
+	t.Run(fmt.Sprintf("%d %.1f m/s %+v", seed, speed, *m), func(t *testing.T) {
+		w.T = t
+		test(w, m)
+	})
 }
 
 func TestAMeasuredCraftIsShownHoweverItsSiteRounds(t *testing.T) {
@@ -109,12 +114,19 @@ func TestAMeasuredCraftIsShownHoweverItsSiteRounds(t *testing.T) {
 }
 
 func TestACoastedTrackIsDroppedWithinAMinuteHoweverItsSiteRounds(t *testing.T) {
-	onMasts(t, func(w *waters, m *mast) {
-		w.sail(60)
-		m.lost = true
-		w.sail(60)
-		w.want("no track", 20, 0, w.boats, w.hasNoTrack)
-	})
+	onMasts(t, loseCraft)
+}
+
+func TestACoastedTrackIsDroppedThoughItHasFourDecimalsAndOnlySigmas(t *testing.T) {
+	known.Bug(t, "T-441")
+	onMast(t, 676, loseCraft)
+}
+
+func loseCraft(w *waters, m *mast) {
+	w.sail(60)
+	m.lost = true
+	w.sail(60)
+	w.want("no track", 20, 0, w.boats, w.hasNoTrack)
 }
 
 func TestAFixThatAnySiteKeepsPassingOnIsShownUntilTheNextIsDue(t *testing.T) {

@@ -1,4 +1,4 @@
-# K-40 After a standstill, reports 21.8 s late were accepted
+# K-40 After a standstill, reports 21.8 s late were accepted (partly open)
 
 **Found by** run 135 of [the promises](../promise-runs.md).
 
@@ -17,3 +17,5 @@ On three real nodes, a report 21.8 s late was accepted in 14 ms before, and is n
 If the only site sends no new scan until the last has its verdict, that scan ends `late`.
 
 **Left.** Scans that were on a slow link as everything stood still, the sites too, look like those after a wrong leap. They are accepted with `clock_doubt_ms` unless most sites have leapt.
+
+That breaks B10, so a second reader listed it again. Over a link of 2 s, two reports were accepted 22 s late: `TestScansThatASlowLinkBringsAfterAStandstillAreLate` is marked as expected to fail.

@@ -1,4 +1,4 @@
-# T-282 A hung radar that passes on a live fix is not called hung
+# T-282 A hung radar that passes on a live fix is not called hung (partly open)
 
 **Found by** an independent test of the fusion's fixes.
 
@@ -15,3 +15,5 @@ If every other track has stopped, and one under way has done so for 30 s and twi
 **Cost.** A radar whose only echo sticks, while it passes on fixes, is called hung, as it would be without them. A bare MMSI is still taken for an echo's, and so for a sign of life.
 
 **Tests.** `TestAHungRadarIsCalledSoThoughItPassesOnALiveFix`, and `TestASlowRadarThatRepeatsItsLooksBesideALiveFixHasNotHung`. Through `fuse`, neither of T-341's scenes hides a vessel.
+
+**Still open.** With a bare MMSI the bug shows as before, so a second reader listed it again. `TestAHungRadarIsCalledSoThoughItsLiveFixHasOnlyAnMMSI` fails in 12 scenes of 12, and is marked.

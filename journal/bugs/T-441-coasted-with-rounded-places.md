@@ -1,4 +1,4 @@
-# T-441 A coasted track with rounded places stayed for good
+# T-441 A coasted track with rounded places stayed for good (partly open)
 
 **Found by** an independent test of [T-345](T-345-rounded-velocities-hide-a-craft.md)'s fix, which caused it. No release had it.
 
@@ -13,3 +13,5 @@
 **Cost.** Of 900 random formats, none hides a measured craft. One keeps a coasted track for over a minute, with four decimals and sigmas only.
 
 **Test.** `TestASlowlyCoastingTrackIsDroppedThoughItsPlacesAreRounded`.
+
+**Still open.** That format shows a vessel that is not there, so a second reader listed it. It is one of the first 1,200: `TestACoastedTrackIsDroppedThoughItHasFourDecimalsAndOnlySigmas` is marked as expected to fail.

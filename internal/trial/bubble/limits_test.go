@@ -2,6 +2,7 @@ package bubble_test
 
 import (
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -79,6 +80,26 @@ func TestAfterAStandstillNoLateReportIsAccepted(t *testing.T) {
 		if ack := post(t, c, time.Now().UnixMilli()); ack.Counts.Accepted != 0 {
 			t.Errorf("a report from before a standstill of 20 s got %+v", ack)
 		}
+	})
+}
+
+func TestScansThatASlowLinkBringsAfterAStandstillAreLate(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "K-40")
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay})
+		stoppedMs := time.Now().UnixMilli()
+		each(c, func(m *virtual.Machine) { m.StepClock(20 * time.Second) }, 0, 1, 2)
+		var sending sync.WaitGroup
+		for _, madeMs := range []int64{stoppedMs - 1000, stoppedMs} { // the link takes two seconds
+			time.Sleep(time.Second)
+			sending.Go(func() {
+				if ack := post(t, c, madeMs); ack.Counts.Accepted != 0 {
+					t.Errorf("a report that is 22 s late got %+v", ack)
+				}
+			})
+		}
+		sending.Wait()
 	})
 }
 

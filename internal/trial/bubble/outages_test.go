@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/virtual"
 )
@@ -59,6 +60,29 @@ func TestASecondOfALongOutageOfAnEmptySectorHasAFinal(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		if status, answer := c.Request(0, http.MethodGet, path, c.ConsoleToken, nil); status != http.StatusOK {
 			t.Errorf("the second has no final: %d %s", status, answer)
+		}
+	})
+}
+
+func TestTheEmptyFinalsOfALongOutageOutlastAnUpgrade(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "H-479")
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay})
+		request := fmt.Sprint("GET /v1/regions/r01/pictures/", (time.Now().Unix()+300)*1000)
+		blackOut(c, 10*time.Minute)
+		time.Sleep(time.Minute)
+		before := ask[api.Picture](t, c, 0, request, "", http.StatusOK)
+		t.Logf("before the upgrade, %d has a final: %v", before.TimeMs, before.Final)
+		for _, m := range c.Machines {
+			m.Stop()
+			m.Install("-new")
+			m.Start()
+			time.Sleep(20 * time.Second)
+		}
+		c.AwaitReady()
+		if after := ask[api.Picture](t, c, 0, request, "", http.StatusOK); !after.Final || after.TimeMs != before.TimeMs {
+			t.Errorf("%+v has become %+v", before, after)
 		}
 	})
 }

@@ -58,7 +58,7 @@ func dividing(meanwhile episode) episode {
 
 // awaitPutOff notes when a division is made, if its sector lacked mail at the agreed time.
 func (d *director) awaitPutOff(division coast.Division) {
-	const mostTries = 3
+	const mostTries, knownWithin = 3, 10 * time.Second
 	isMade := func() bool {
 		return slices.ContainsFunc(d.regionsAtRest(), func(r client.Region) bool { return r.Sector == division.To })
 	}
@@ -66,7 +66,13 @@ func (d *director) awaitPutOff(division coast.Division) {
 		atMs := (time.Now().UnixMilli()/sector.DivisionEveryMs + 1) * sector.DivisionEveryMs
 		d.sleep(time.Until(time.UnixMilli(atMs).Add(time.Second)))
 		d.recover()
-		d.faults = append(d.faults, promises.Fault{Kind: "division", Where: division.From, FromMs: atMs, UntilMs: time.Now().UnixMilli()})
+		fault := promises.Fault{Kind: "division", Where: division.From, FromMs: atMs, UntilMs: time.Now().UnixMilli()}
+		if !isMade() {
+			d.sleep(time.Until(time.UnixMilli(atMs).Add(knownWithin)))
+		}
+		if isMade() { // a try that is put off again excuses nothing
+			d.faults = append(d.faults, fault)
+		}
 	}
 }
 
