@@ -150,3 +150,42 @@ A reviewer who wrote none of them read every test, checker and scorer that lost 
 | the scorer | It gains strict figures, which have no limits. The old excuse is unchanged |
 | the rules' digest, the marks' check, the fixtures' count, K-37's links, a relay's range, the border twins' ids | Stricter |
 | multicast, the outages' helpers, the feed's lists, the console's stand-ins, an export's message | Only the set-up or the wording changed |
+
+## Changes since c088f858
+
+A reviewer who wrote none of them read every test and checker that lost a line, commit by commit, and the known issues that were removed since f74c4fe4. No test file was deleted, and the scorer and its limits are unchanged.
+Only the cases that say so were run, and none on real nodes.
+
+| removed from the known issues, or softened | verdict |
+| --- | --- |
+| **K-40** | **Listed again, with a test that was run and fails.** Late scans are still accepted over a slow link |
+| **K-18** | **Likewise.** A ship that only a radar's AIS hears is left out beside a companion |
+| **T-282** | **Likewise.** A fix with a bare MMSI still hides that its radar has hung |
+| **T-345** | Stands. But its fix caused T-441, and one format of 1,200 still has that, where f74c4fe4 passes. **T-441 is listed and marked** |
+| **T-285** | Its row is true. But the old marked test passes only since its yacht is short, and by its page `wrong-all` now has 1.09% doubles for a limit of 1. **K-38's row now says so** |
+| K-15 | Stands. We ran straits 3001 to 3060: 14 ids leave a live picture unlisted, and all come back. In the three that we read, a flagged double ended with the other id for one second. The upgrade from c3c00e42 was not run again, and is W-59's |
+| S-334, E-204 | Stand. What is left, a flagged double after an unreported crossing and a buffer of megabytes, was in the guides before |
+| K-22 | Stands. A folded call leaves the list, but an open emergency stands for it. The guide had allowed it to end |
+| K-59 | Stands for the badge, which is what its test asked. Nothing is hatched, and `blind` goes by nominal ranges |
+| T-344 | Stands, though one scene of 100 is `disputed` for 5 s |
+| W-330, W-331 | What is left is listed and marked, as W-401 and W-402 |
+| S-335 | Its test of 180 ms lost its mark, and kept its timing |
+| the others | Their tests lost their marks, and kept their seeds and limits |
+
+Two older limits in the guides break promises, and are now listed and marked: [W-479](bugs/W-479-old-acts-cannot-be-undone.md) and [H-479](bugs/H-479-empty-finals-and-an-upgrade.md).
+Three promises now give less, each as the recorded cost of a fix: a division can come after its `at_ms`, two disks that are known to be bad need `admit`, and a quarantine does not stop calls.
+Two were narrowed to what another guide already said (K-45, rows 3 and 7): four cores miss deadlines, and an export lacks the reports that reach no log.
+
+| changed test | verdict |
+| --- | --- |
+| **the border twins excused a dark vessel's first second** | **Too loose, since that is S-244. It is taken out.** Seeds 1262 and 1377 then fail, and are marked. Only those two keep the excuse, so that their other checks still count |
+| **the fault run waits for a division that is put off** | **It noted a fault at every try,** which excuses skipped seconds. It now notes one only if the sector has divided. The agreed time is still noted, as before |
+| **a cancellation that has waited** | **It lost a call from the same backlog,** and the new test has only a live one. That case passes, and is restored |
+| the clock in doubt begins 2 s into the leap | Sound: its first scan and K-40's are one input, and cannot have both verdicts. So nothing now demands that a lone site's first scan after a wrong leap is accepted, and K-40's row says that it may not be |
+| two bad disks get `admit` | Sound. It demanded K-4, the promise never covered two, and it now compares the records |
+| an emptied node's readiness, twice | Sound. One demanded K-65. The other waits up to a simulated hour, but still counts the files in the first second of readiness |
+| a new half after an outage has one sector | Sound. It demanded S-332. With two, every region must still have a picture after 10 s |
+| a quarantined site's call; a radar's AIS; other safety texts | They demanded K-22 and K-18, and now demand one other answer each. A removed site may be told by any error, where the words were checked |
+| the seeds of S-244, T-111, T-130, T-220 and T-286 | None was dropped. Those that pass are unmarked, but for 1061, which shares a marked test |
+| a backup's age, the fixtures' count, undos far before a border | Stricter |
+| the stages and the recomputation ask whether a division is due; tokens; T-52's cases; a node's restart | Only the set-up changed |

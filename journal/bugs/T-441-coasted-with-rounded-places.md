@@ -14,4 +14,4 @@
 
 **Test.** `TestASlowlyCoastingTrackIsDroppedThoughItsPlacesAreRounded`.
 
-**Still open.** That format shows a vessel that is not there, so a second reader listed it. It is one of the first 1,200: `TestACoastedTrackIsDroppedThoughItHasFourDecimalsAndOnlySigmas` is marked as expected to fail.
+**Still open.** That format shows a vessel that is not there, so a second reader listed it. It is one of the first 1,200, and f74c4fe4 drops that track: `TestACoastedTrackIsDroppedThoughItHasFourDecimalsAndOnlySigmas` is marked as expected to fail.
