@@ -2,6 +2,7 @@ package site
 
 import (
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -64,7 +65,11 @@ func TestOneCutSentenceCostsASenderWithoutLineEndingsNoOther(t *testing.T) {
 	}
 }
 
-func TestOneBadFixWithASpeedIsNoDeparture(t *testing.T) {
+func TestOneBadFixWithASpeedIsNoDeparture(t *testing.T) { checkOneBadFix(t, 1) }
+
+func TestOneBadFixIsNoDepartureThoughEachSentenceComesTwice(t *testing.T) { checkOneBadFix(t, 2) }
+
+func checkOneBadFix(t *testing.T, copies int) {
 	berth := placeAt(0, 0, 0, 0)
 	for _, bad := range []api.State{placeAt(150, 0, 2, 0), placeAt(300, 0, 5, 0)} {
 		sail(agentOf(AIS(false)), 200, func(second, _ int64) [][]byte {
@@ -72,9 +77,9 @@ func TestOneBadFixWithASpeedIsNoDeparture(t *testing.T) {
 			case second%10 != 0:
 				return nil
 			case second == 90:
-				return [][]byte{wordAt(bad, second)}
+				return slices.Repeat([][]byte{wordAt(bad, second)}, copies)
 			}
-			return [][]byte{wordAt(berth, second)}
+			return slices.Repeat([][]byte{wordAt(berth, second)}, copies)
 		}, func(second int64, r *api.Report) {
 			if _, metres := sigmasOff(r, berth); second > 100 && metres > 5 {
 				t.Fatalf("at %d s it is %.0f m out", second, metres)

@@ -10,4 +10,4 @@
 
 **Test.** `TestOneBadFixWithASpeedIsNoDeparture`.
 
-**Cost.** None. On a feed that does give copies, the two cases have the same input, and E-311's cost remains.
+**Cost.** None. On a feed that gives late copies, E-311's cost remains. See also [E-458](E-458.md).

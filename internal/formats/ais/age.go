@@ -34,6 +34,7 @@ type heardMark struct {
 	mark
 	sentMs, lastMs int64 // when it was first and last heard
 	speed, ve, vn  float64
+	copied         bool // a copy of it has been passed over
 }
 
 func (p *position) mark() mark { return mark{p.lat, p.lon, p.second, p.status.Value} }
@@ -134,7 +135,8 @@ func (h *holder) hasSailedFrom(p *position) bool {
 			next = m
 		}
 	}
-	if next == nil || next == &h.marks[len(h.marks)-1] && !h.copied { // one bad fix is likelier than the first copy ever
+	// One bad fix is likelier than a late copy, if the feed gives no copies, or has given that fix's at once.
+	if next == nil || next == &h.marks[len(h.marks)-1] && (!h.copied || next.copied) {
 		return false
 	}
 	sinceMs := max(0, next.sentMs-thereMs) + h.position.holdMs()/2 // what was last heard from there may have been a copy

@@ -79,6 +79,8 @@ func (r *register) hearPosition(v *vessel, mmsi uint32, p *position, sentMs int6
 	passed := i >= 0
 	if !passed {
 		i = v.place(p, sentMs)
+	} else if original := v.holders[i].earlier(p, sentMs); original != nil {
+		original.copied = true
 	}
 	switch h := &v.holders[i]; {
 	case passed || h.knowsBetter(p, sentMs):
