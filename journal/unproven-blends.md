@@ -17,8 +17,14 @@ A lag is found from figures that are pooled over a site's tracks and about a min
 
 Each was tried on the 82 hardest rings, of which 17 failed in the first minute and 17 later. The assumed drift with the shrinking claims left 11 and 16; with the least lag, 6 and 15. The excess drift alone left 13 and 7. All together leave none.
 
+## Result
+
+On 200 fresh rings of the independent generator, through `coastpic fuse`, none is overconfident, and none has a gross error or a missing vessel. The worst ANEES is 1.2.
+Of 2,809 further rings of `ring_sweep_test.go`, with up to 14 vessels, eleven missed a limit with the first form of these rules. Seven of those still do.
+
 ## Cost
 
+- Of those 200 rings' honest twins, 43 are too wide. With f74c4fe4, 33 of the same 43 are.
 - On 84 honest rings of up to 14 vessels, the geometric mean of the area rose by 47% in the first minute and 7% later. The medians did not move. One ring in ten has 4.5 times the area at first.
 - Of the honest twins of the twelve rings in the two new tests, seven have an ANEES under 0.1, for five.
 - On seed 7001, `bay` and `echo` are as they were. `foreign-trackers` has 1.23 times the oracle's dark area, for 1.17, and so misses its limit of 1.2. That comes from the second row above.

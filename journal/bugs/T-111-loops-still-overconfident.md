@@ -8,6 +8,6 @@
 
 **What is left.** Two kinds, which the last release missed too.
 - A loop that had run away before the picture began is caught some seconds late (rings 10921 and 11694). No site is doubted at its very first look, since nothing yet says that it blends.
-- A mild loop on turning vessels has 5 to 8% outside the ellipse, for a limit of 5 (11054, 11205, 12296, 12573). More doubt on a dozen vessels made honest relays up to 1.9 times as wide as they claim, where 1.3 is promised.
+- A mild loop on turning vessels has 5 to 8% outside the ellipse, for a limit of 5 (10438, 11054, 11205, 12296, 12573). More doubt on a dozen vessels made honest relays up to 1.9 times as wide as they claim, where 1.3 is promised.
 
 **Test.** `TestMildAndYoungRingsAreNotOverconfident` and `TestRingsOnFewVesselsAreNotBelievedThroughTheirLuckiestMember`. `TestRingsAreNotOverconfidentBeforeTheirLagCanShow` is marked as expected to fail.
