@@ -40,6 +40,7 @@ func backUpHistory(ctx context.Context, dirs []string, to string, progress func(
 }
 
 // checkFresh fails a copy that lacks more than the open stretch of what the nodes had logged when the backup began.
+// A sector that has moved away is left to its new nodes' timers.
 func checkFresh(copied archive.Copied, dirs []string, began time.Time) (running bool, _ error) {
 	var wroteMs int64
 	for _, dir := range dirs {
@@ -50,11 +51,13 @@ func checkFresh(copied archive.Copied, dirs []string, began time.Time) (running 
 			}
 		}
 	}
-	lacksMs := min(wroteMs, began.UnixMilli()) - copied.ReachesMs
+	loggedMs := min(wroteMs, began.UnixMilli())
+	lacks := func(reachesMs, allowedMs int64) bool { return reachesMs > 0 && loggedMs-reachesMs > allowedMs }
+	allowedMs := int64(unsealedMs)
 	if running = time.Since(time.UnixMilli(wroteMs)) < 3*time.Second; !running {
-		lacksMs -= unsealedMs // it may have stopped as it sealed one
+		allowedMs += unsealedMs // it may have stopped as it sealed one
 	}
-	if copied.ReachesMs == 0 || lacksMs <= unsealedMs {
+	if !lacks(copied.HeldReachesMs, allowedMs) && !lacks(copied.ReachesMs, archive.MostBehind.Milliseconds()) {
 		return running, nil
 	}
 	return running, fmt.Errorf("the node has run until %s, long after the copy ends: see coastpic status, and back up every node into the same place",

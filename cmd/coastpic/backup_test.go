@@ -19,7 +19,11 @@ func TestABackupThatEndsLongBeforeItsNodeLastRanFails(t *testing.T) {
 		t.Fatal(err)
 	}
 	for age, fails := range map[time.Duration]bool{time.Second: false, 16 * time.Second: true, time.Minute: true, time.Hour: true} {
-		if _, err := checkFresh(archive.Copied{ReachesMs: began.Add(-age).UnixMilli()}, []string{dir}, began); (err != nil) != fails {
+		endMs := began.Add(-age).UnixMilli()
+		if _, err := checkFresh(archive.Copied{ReachesMs: endMs}, []string{dir}, began); (err != nil) != (age == time.Hour) {
+			t.Errorf("one of a sector that has moved, and is %s old, gives %v", age, err)
+		}
+		if _, err := checkFresh(archive.Copied{ReachesMs: endMs, HeldReachesMs: endMs}, []string{dir}, began); (err != nil) != fails {
 			t.Errorf("a backup that is %s old gives %v", age, err)
 		}
 	}

@@ -28,9 +28,10 @@ const mostFlawsNamed = 10 // of one sector
 
 // Copied counts the stretches that a backup or a restore has dealt with.
 type Copied struct {
-	New, Present int
-	Bytes        int64 // of the new ones
-	ReachesMs    int64 // the copy has every sector up to then; 0 if it is empty
+	New, Present  int
+	Bytes         int64 // of the new ones
+	ReachesMs     int64 // the copy has every sector up to then; 0 if it is empty
+	HeldReachesMs int64 // likewise, of the sectors that the sources still hold
 }
 
 // Backup copies each stretch that the target lacks from the first source that has it whole. It goes on past
@@ -253,6 +254,9 @@ func (b *sectorBackup) findGaps() error {
 	}
 	b.endMs = starts[len(starts)-1] + stretchMs
 	b.ReachesMs = min(cmp.Or(b.ReachesMs, b.endMs), b.endMs)
+	if slices.ContainsFunc(b.from, func(s *shelf.Shelf) bool { return firstOf(s.From(0)) != nil && !s.HasMoved() }) {
+		b.HeldReachesMs = min(cmp.Or(b.HeldReachesMs, b.endMs), b.endMs)
+	}
 	return nil
 }
 

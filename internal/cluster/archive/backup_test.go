@@ -144,3 +144,25 @@ func TestTheNewestOfABackupThatHasOutgrownTheDiskIsRestored(t *testing.T) {
 		t.Errorf("of %+v, it restores %+v up to %v, and says: %v", whole, copied, firsts, said)
 	}
 }
+
+type logHeldIf struct {
+	*memoryLog
+	held bool
+}
+
+func (l logHeldIf) Holds(string) bool { return l.held }
+
+func TestABackupKnowsWhetherItsNodeStillHoldsASector(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(50)
+	a := w.replicas[0].Archive
+	w.replicas[0].stop()
+	for _, moved := range []bool{false, true, false} {
+		a.config.Log = logHeldIf{w.log, !moved}
+		a.expire(t.Context())
+		copied, err := Backup(t.Context(), []string{w.replicas[0].dir}, t.TempDir(), func() {})
+		if w.must(err); copied.ReachesMs == 0 || (copied.HeldReachesMs == copied.ReachesMs) == moved {
+			t.Errorf("moved is %t, and the backup gives %+v", moved, copied)
+		}
+	}
+}

@@ -30,7 +30,9 @@ func (a *Archive) expire(ctx context.Context) {
 		return
 	}
 	agreedMs, ownMs := int64(0), stretchOf(time.Now().UnixMilli()-a.keptForMs())
-	if a.config.Log.Holds(a.id) {
+	held := a.config.Log.Holds(a.id)
+	_ = a.shelf.NoteMoved(!held) // for backups; the next pass tries again
+	if held {
 		ownMs = min(ownMs, a.outlivedMs(ctx))
 		a.vote(ctx, ownMs)
 		agreedMs = a.lastRead().FromMs

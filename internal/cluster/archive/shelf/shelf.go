@@ -36,6 +36,8 @@ const (
 	BeginningFile File = "beginning"
 	// CatalogueFile is a copy of the list that is in the log.
 	CatalogueFile File = "catalogue"
+	// MovedFile says that other nodes hold the sector, so that no more stretches will come.
+	MovedFile File = "moved"
 	// IndexFile is an hour's: see IndexPath.
 	IndexFile File = ".index"
 )
@@ -59,7 +61,7 @@ func At(dir string) *Shelf { return &Shelf{dir: dir} }
 func (s *Shelf) Path(startMs int64, file File) string {
 	name, dir := strconv.FormatInt(startMs, 10), s.keeper(startMs).dir
 	switch file {
-	case BookmarkFile, RemainsFile, BeginningFile, CatalogueFile:
+	case BookmarkFile, RemainsFile, BeginningFile, CatalogueFile, MovedFile:
 		return filepath.Join(s.dir, string(file))
 	case LedgerFile:
 		return filepath.Join(dir, ledgerDir, name+string(file))
