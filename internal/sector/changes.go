@@ -12,6 +12,18 @@ func (s *Sector) noteChange(act api.Act, effectMs int64) {
 	s.sites.list = s.sites.list.withChange(act, s.now.ClockMs)
 }
 
+// redateDivision gives the last one's act the time to which it has been put off.
+func (s *Sector) redateDivision(effectMs int64) {
+	for at, change := range slices.Backward(s.sites.list.Changes) {
+		if change.Act.Kind == api.Divide {
+			s.sites.list = s.sites.list.nextEdition(s.now.ClockMs)
+			s.sites.list.Changes = slices.Clone(s.sites.list.Changes)
+			s.sites.list.Changes[at].Act.EffectMs = effectMs
+			return
+		}
+	}
+}
+
 // noteNewRules is for a sector that has just opened a snapshot of other rules, which may have dated the change already.
 func (s *Sector) noteNewRules() {
 	if !slices.ContainsFunc(s.sites.list.Changes, func(c api.Change) bool { return c.Act.Kind == api.NewRules && c.ReceivedMs >= s.resumedMs }) {

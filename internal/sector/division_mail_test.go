@@ -67,5 +67,8 @@ func TestADivisionWaitsForItsNeighboursMailUnlessThatIsAlwaysSlow(t *testing.T) 
 		if s.Apply(wantMs, sector.Record{}); !due || foreseen.AtMs != wantMs || !slices.Contains(s.Divisions(), foreseen) {
 			t.Errorf("with mail %v s behind, it foresaw %v, %v, and made %v", behindS, foreseen, due, s.Divisions())
 		}
+		if changes := s.Sites().Changes().Changes; len(changes) != 1 || changes[0].Act.EffectMs != wantMs {
+			t.Errorf("with mail %v s behind, the changes are %+v", behindS, changes)
+		}
 	}
 }

@@ -45,5 +45,6 @@ func (s *Sector) putOffDivision() {
 		}
 		s.agreed = slices.Clone(s.agreed)
 		s.agreed[len(s.Divisions())].AtMs = (afterMs/DivisionEveryMs + 1) * DivisionEveryMs
+		s.redateDivision(s.agreed[len(s.Divisions())].AtMs)
 	}
 }
