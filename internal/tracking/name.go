@@ -205,9 +205,6 @@ func bequeath(vessels []vessel, s *scene.Scene, nowMs int64) {
 		v, heir := &vessels[g], g
 		if votes := heirs[g]; votes != nil {
 			heir, v.shown = votes.winner(), false
-			if v.parent == none && votes.standing == scene.Current { // even a guest, which has no id
-				vessels[heir].noteMeeting(v, nowMs)
-			}
 		}
 		if host := vessels[heir].host; host != none {
 			heir = host

@@ -8,7 +8,7 @@ A sure track that has the label of a vessel which was cut off, and lies on its c
 
 **Beside a neighbour (mended).** Within one step, association moved a moored boat's only echo into its neighbour's group, and split it off again.
 The new group inherited its id only after `keepShown` had passed it over, in every second. `pastOf` now looks to the group that it was.
-On 120 s of `small+real` 21 to 23, revision 0 and the finals together lose 10 vessel-seconds, for 23. `TestAMooredBoatDoesNotVanishBesideANeighbour` holds that.
+On 120 s of `small+real` 21 to 23, revision 0 and the finals together lose 11 vessel-seconds, for 23. `TestAMooredBoatDoesNotVanishBesideANeighbour` holds that.
 
 **What is left (open).** We traced every case in the finals of a dozen runs. The long ones were a ship taken for a reflection (19 s), a moored boat taken for its neighbour's second track (26 s),
 and one whose echo left a neighbour's group and waited as clutter (24 s). The short ones had mostly lost their echoes. On seed 21 the vessel had been listed only as a part, lies straight behind a ship from its one radar, and is taken for a reflection.

@@ -10,13 +10,14 @@
 
 **What failed.** Both rules for every vessel under way. Doubled long ships rose from 6.9 to 10.9% in `few+hulls+dark`, and a dragged track that states its drag was shown.
 
-**Three more causes.**
-- A boat that was already a guest had no id to hand over, so its joining was not noted (`noteMeeting`).
+**Two more causes.**
 - The leaver had to prove 40 m of travel by its positions. After a meeting, 20 m by its stated velocity now does (`leavesAfterMeeting`).
 - One that had sailed off was taken back as a double, or as one end of a hull.
 
-On the fresh seeds 3000 to 3399, 3 passes fail for 6: two lack a track, and one has a wrong id. With the other changes of that commit, `small+real` has 2 to 5% more doubles.
+On the fresh seeds 3000 to 3399, 3 passes fail for 6: two lack a track, and one has a wrong id.
 
-**What is left.** On seed 163 the boats are one track from the first scan. The one that leaves then gives the reports of a dragged track that states its drag. To show every such track fails the two tests of dragging.
+**What is left.** On seeds 79 and 533 one boat is already a guest, with no id, so its joining is not noted. To note it mended both, and no fresh seed.
+But the bay's drill then raised five needless alerts, where four are allowed, so that was undone.
+On seed 163 the boats are one track from the first scan. The one that leaves then gives the reports of a dragged track that states its drag. To show every such track fails the two tests of dragging.
 
 **Tests.** `TestAfterAClosePassEachBoatIsShownAndHasOrHasListedItsID`. `TestEvenTheHardestPassesEndInTwoTracks` is marked as expected to fail.

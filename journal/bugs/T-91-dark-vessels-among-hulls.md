@@ -20,7 +20,7 @@ None meets the limit on every seed. On 16 seeds, half held out, boosted trees on
 Missed vessels outside the bound of every such track fell from 0.030 to 0.003% on seeds 1 to 6, but only from 0.029 to 0.015% on the fresh seeds. 18.2% of the vessels are flagged there, for 17.7%.
 
 Most of the rest had just been taken into a neighbour's track, under way. A dark track is now `ambiguous` for 30 s after that (`TestADarkTrackIsAmbiguousOnceItHasTakenInAnotherBoat`).
-On seeds 21 to 23, unflagged misses fell from 43 vessel-seconds to 7, and 16% of the vessels are flagged, for 12%.
+On seeds 21 to 23, unflagged misses fell from 43 vessel-seconds to 12, and 16% of the vessels are flagged, for 12%.
 To flag every dark track with two echoes of one sensor left 21, and flagged 29%. To flag those whose hulls overlap left 38.
 
-**Tests.** `TestEveryDarkVesselThatIsMissedAmongHullsHasAnAmbiguousTrack` (5 of 297 misses on seed 3 are unflagged) and `TestFewVesselsAmongHullsAreMissedThoughNoneBroadcasts` (1.9%) are marked as expected to fail.
+**Tests.** `TestEveryDarkVesselThatIsMissedAmongHullsHasAnAmbiguousTrack` and `TestFewVesselsAmongHullsAreMissedThoughNoneBroadcasts` (1.9%) are marked as expected to fail.
