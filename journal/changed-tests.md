@@ -189,3 +189,6 @@ Two were narrowed to what another guide already said (K-45, rows 3 and 7): four 
 | the seeds of S-244, T-111, T-130, T-220 and T-286 | None was dropped. Those that pass are unmarked, but for 1061, which shares a marked test |
 | a backup's age, the fixtures' count, undos far before a border | Stricter |
 | the stages and the recomputation ask whether a division is due; tokens; T-52's cases; a node's restart | Only the set-up changed |
+| the newly marked seeds 163, 68 and 11832, of T-286, T-220 and T-130 | No regressions: we ran them, and each fails at f74c4fe4 too. Passes 79 and 533 are marked again, as they were then |
+| seven new rings have a test of their own | Pooled with the five old ones, over half of their honest twins were too wide, and that check needs ten. It stands, since these were chosen as the hardest, and the random rings keep the check |
+| a backup of a sector that has moved may be five minutes old | That is H-400's old allowance, for such sectors only. The backups of their new nodes must meet the 15 s |
