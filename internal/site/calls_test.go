@@ -78,6 +78,7 @@ func TestEveryFormOfCallForHelpIsPassedOnOnce(t *testing.T) {
 		"DSC":                          {sinking, call("dsc", 235990003, "sinking", 50.45, -1.1333)},
 		"DSC with no position":         {summed("$CDDSC,12,2359900030,,07,00,9999999999,8888,,,S,"), call("dsc", 235990003, "undesignated distress")},
 		"DSC with a finer position":    {sinking + "\n" + summed("$CDDSE,1,1,A,2359900030,00,60003000"), call("dsc", 235990003, "sinking", 50.46, -1.1383)},
+		"DSC with a position of zeros": {summed("$CDDSC,12,2359900030,12,05,00,0000000000,8888,,,S,"), call("dsc", 235990003, "sinking")},
 		"a routine DSC call":           {summed("$CDDSC,20,2359900030,00,21,26,1502700108,1902,,,B,"), nil},
 		"a DSC cancellation":           {summed("$CDDSC,12,2359900030,12,06,00,9999999999,0236,2359900030,,S,"), call("cancel", 235990003, "disabled and adrift")},
 		"that, to all ships":           {summed("$CDDSC,16,2359900030,12,10,00,9999999999,0236,2359900030,05,S,"), call("cancel", 235990003, "sinking")},

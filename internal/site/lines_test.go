@@ -1,10 +1,13 @@
 package site
 
 import (
+	"io"
 	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
+	"time"
 
 	"coastpic/api"
 )
@@ -30,5 +33,31 @@ func TestNoCallIsLostToItsFramingOrItsWords(t *testing.T) {
 		if err != nil || len(calls) != want {
 			t.Errorf("%q gives %+v and %v, want %d calls", feed, calls, err, want)
 		}
+	}
+}
+
+func TestACallDoesNotWaitForWhatHasOnlyBegunAfterIt(t *testing.T) {
+	for begun, rest := range map[string]string{`\`: `s:rx1*72\` + beaconWithNoFix, "!AI": beaconWithNoFix[3:], "$CD": beaconWithNoFix} {
+		synctest.Test(t, func(t *testing.T) {
+			source, feed := io.Pipe()
+			go func() {
+				_, _ = io.WriteString(feed, sinking+",1798761590"+begun)
+				time.Sleep(time.Hour)
+				_, _ = io.WriteString(feed, rest+"\n")
+				feed.Close()
+			}()
+			a, began := agentOf(AIS(false)), time.Now()
+			var waits []time.Duration
+			err := a.cut(endingLines(source), func(frame []byte) {
+				if call, found := a.hearCall(frame, placesBeganMs); found {
+					if waits = append(waits, time.Since(began)); call.Kind == api.DSCCall && call.HeardMs != 1798761590_000 {
+						t.Errorf("with %q, the call's time is %d", begun, call.HeardMs)
+					}
+				}
+			})
+			if err != nil || !slices.Equal(waits, []time.Duration{trailerWithin, time.Hour}) {
+				t.Errorf("with %q, the calls came after %v: %v", begun, waits, err)
+			}
+		})
 	}
 }

@@ -16,8 +16,8 @@ const (
 	cutShort = ",cut short"
 )
 
-// endOfSentence is a checksum, and any trailer.
-var endOfSentence = regexp.MustCompile(`[$!][^$!\\*\r\n]+\*[[:xdigit:]]{2}[^$!\\\r\n]*$`)
+// endOfSentence is a checksum, any trailer, and anything after that which is too little for a joint.
+var endOfSentence = regexp.MustCompile(`[$!][^$!\\*\r\n]+\*[[:xdigit:]]{2}[^$!\\\r\n]*([$!\\][^,*\r\n]*)?$`)
 
 // tail is the last frame of a stream, while it has not ended.
 type tail struct {
@@ -53,8 +53,9 @@ func endingLines(source io.Reader) io.ReadCloser {
 		for piece := make([]byte, mostFrameBytes); ; {
 			came := make(chan struct{})
 			var ending sync.WaitGroup
-			if endOfSentence.Match(last.text) {
+			if end := endOfSentence.FindSubmatch(last.text); end != nil {
 				text, after := last.ending()
+				text += string(end[1]) // it may begin the next line
 				ending.Go(func() {
 					select {
 					case <-came:

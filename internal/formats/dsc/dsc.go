@@ -106,10 +106,11 @@ func mmsiOf(address string) uint32 {
 }
 
 // positionOf reads a quadrant (NE, NW, SE or SW, from 0), ddmm and dddmm. Ten nines mean that it is not known.
+// Ten zeros are taken for a radio that has had no fix.
 func positionOf(text string) (lat, lon api.Optional[float64]) {
 	digits, err := strconv.ParseUint(text, 10, 64)
 	quadrant, latDigits, lonDigits := digits/1e9, digits/1e5%1e4, digits%1e5
-	if err != nil || len(text) != 10 || quadrant > 3 || latDigits > 9000 || lonDigits > 18000 || max(latDigits%100, lonDigits%100) >= 60 {
+	if err != nil || len(text) != 10 || digits == 0 || quadrant > 3 || latDigits > 9000 || lonDigits > 18000 || max(latDigits%100, lonDigits%100) >= 60 {
 		return lat, lon
 	}
 	degrees := func(digits, negative uint64) api.Optional[float64] {

@@ -74,6 +74,9 @@ func Parse(line []byte) (s Sentence, err error) {
 		return Sentence{}, errors.New("the sentence has no type")
 	}
 	s.Start, s.Talker, s.Type = line[0], fields[0][:talkerLength], fields[0][talkerLength:]
+	if next := strings.IndexAny(trailer, `\$!`); next >= 0 { // a stalled feed may have begun another line
+		trailer = trailer[:next]
+	}
 	s.Fields, s.Trailer = fields[1:], trailer
 	return s, nil
 }

@@ -53,7 +53,7 @@ func (r *Reader) unpack(f *fix.Fix, field func(start, width int) uint32) (given 
 	t := r.target(f)
 	switch {
 	case status == idle || status == lost: // some radars list their free numbers at each turn
-		f.Ends, t.packedMs = t.packedMs != 0, 0
+		f.Ends, f.Label, t.packedMs = t.packedMs != 0, t.packedAs, 0
 		return f.Ends, nil
 	case field(63, 1) == 1:
 		r.Omit(fix.Unreal)
@@ -77,7 +77,7 @@ func (r *Reader) unpack(f *fix.Fix, field func(start, width int) uint32) (given 
 		f.Label = api.ViaAIS + f.Label
 	}
 	f.AllowForRelay()
-	if f.Existence, t.packedMs = trackedExistence, f.TimeMs; status == acquiring {
+	if f.Existence, t.packedMs, t.packedAs = trackedExistence, f.TimeMs, f.Label; status == acquiring {
 		f.Existence = acquiringExistence
 	}
 	return true, nil

@@ -39,6 +39,17 @@ func TestATTDPlacesItsTargetsAsATTMDoes(t *testing.T) {
 	}
 }
 
+func TestALostTargetEndsUnderTheLabelThatItHad(t *testing.T) {
+	r := NewReader(standingAt(50, 0))
+	for _, heading := range []int{900, 4095} {
+		tracked := fixtest.One(t, r, nmea.Append(nil, "!RATTD", "01", "01", "", packed(8, heading, 4), "0"), midnightMs)
+		lost := fixtest.One(t, r, nmea.Append(nil, "!RATTD", "01", "01", "", packed(8, 4095, 2), "0"), midnightMs)
+		if !lost.Ends || lost.Label != tracked.Label {
+			t.Errorf("%s is lost, which gives %+v", tracked.Label, lost)
+		}
+	}
+}
+
 func FuzzPacked(f *testing.F) {
 	f.Add(packed(7, 4095, 4)+"CUwwowt", uint8(0))
 	f.Fuzz(func(t *testing.T, payload string, fillBits uint8) {

@@ -26,9 +26,10 @@ type Reader struct {
 }
 
 type target struct {
-	trackedMs int64 // of its last TTM
-	packedMs  int64 // of its last TTD
-	Wake            // of its fixes that state no course
+	trackedMs int64  // of its last TTM
+	packedMs  int64  // of its last TTD
+	packedAs  string // the label that its last TTD gave
+	Wake             // of its fixes that state no course
 	heardMs   int64
 }
 

@@ -2,17 +2,23 @@ package spool
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"slices"
 
 	"coastpic/api"
 )
 
-// callsIn says who calls in a scan, in what words, and whether with a position.
+// callsIn says who calls in a scan, in what words, and from about where. Callers may share an MMSI, or have none.
 func callsIn(scan *api.Scan) string {
 	var says []byte
 	for _, call := range scan.Calls {
-		says = fmt.Appendf(says, "%s %d %q %t\n", call.Kind, call.MMSI, call.Text, call.Located())
+		cellDegrees := 0.005 // the watch takes the calls within one cell for one caller's
+		if call.MMSI == 0 {
+			cellDegrees /= 10
+		}
+		row, column := int(math.Round(call.Lat.Value/cellDegrees)), int(math.Round(call.Lon.Value/cellDegrees))
+		says = fmt.Appendf(says, "%s %d %q %t %d %d\n", call.Kind, call.MMSI, call.Text, call.Located(), row, column)
 	}
 	return string(says)
 }

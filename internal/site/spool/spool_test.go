@@ -158,3 +158,16 @@ func TestABeaconsRepeatsDisplaceNoOtherCallersOnlyCall(t *testing.T) {
 	}
 	expect(t, s, s.TakeLive, 0, 0, 5)
 }
+
+func TestCallersThatLieApartAreNoRepeatsOfEachOther(t *testing.T) {
+	for mmsi, apart := range map[uint32]float64{0: 0.002, 235000001: 0.1} {
+		s := open(t, t.TempDir(), 3)
+		for i, lat := range []float64{50, 50 + apart, 50.00001 + apart, 50.00002 + apart} {
+			call := api.Call{Kind: api.DSCCall, MMSI: mmsi, Text: "sinking", Lat: api.Some(lat), Lon: api.Some(1.0)}
+			if err := s.Put(&api.Scan{TimeMs: int64(i + 1), Calls: []api.Call{call}}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		expect(t, s, s.TakeLive, 0, 1, 4, 3)
+	}
+}
