@@ -51,16 +51,12 @@ No independent test has yet tried the fixes of those. Their authors suggest:
 
 An independent test found C-420 to C-424 and E-420 to E-425. Twenty calls reached two consoles through ten rounds of kills and pauses, and consoles failed over at round trips of 3 s, in one run each. Seen once:
 
-- A call that is followed by a stray `\` or `$CD`, and by no line ending, waits for the feed's next line.
-- A DSC position of ten zeros is put at 0°N 0°E, outside any desk's waters.
 - On a jammed link of 4 s and 32 kbit/s, a call took 27 to 51 s after a node fell silent or the agent restarted.
 
-By reading: a dead sector's emergency outlasts a change of waters, and a full spool takes two callers with one MMSI and the same words for repeats.
+By reading: a dead sector's emergency outlasts a change of waters.
 
 ## At 1c4f0105
 
 A test of those fixes, and of K-18 and K-22, found E-452, E-457, E-458, S-459, T-453 to T-455, W-450 and W-451. All but E-458 had come with a fix. It did not try the console, E-204, E-420, E-422, P-410, W-411, K-4, K-40 or large floods.
 
-- Seen once: two safety texts without an MMSI, with the same words and 32 km apart, were one alert.
-- By reading: a radar's AIS target is not ended by a TTD that says it is lost.
 - By reading: the fix of K-40 holds scans for a second or more, which may make late those of a site with 8 s of delay.

@@ -1,6 +1,7 @@
 package alerts
 
 import (
+	"fmt"
 	"strings"
 
 	"coastpic/api"
@@ -16,6 +17,9 @@ func (c *condition) isSafetyText() bool { return strings.HasPrefix(c.Subject.Pla
 
 func (d *distress) heedSafetyText(text Call) {
 	about, track := subject{Kind: api.AlertDistress, Place: textPlace + formatMMSI(text.MMSI) + " " + text.Text}, d.trackOf(text)
+	if text.MMSI == 0 { // nothing else tells two senders apart
+		about.Place += fmt.Sprintf("\x00%.3f %.3f", text.Lat, text.Lon)
+	}
 	if text.Quarantined {
 		about.Place += "\x00quarantined"
 	}

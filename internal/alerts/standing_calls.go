@@ -107,8 +107,15 @@ func (all standingCalls) at(nowMs, heldMs int64) standingCalls {
 // ceasings has, by gravity, when a call of each kind last lapsed. For a cancellation it has when one came.
 type ceasings [len(kindsOfCall)]int64
 
-// take adds a call to a condition's set.
+func (c Call) isDoubtedCancellation() bool { return c.Quarantined && c.Kind == api.CancelCall }
+
+// take adds a call to a condition's set. A quarantined site's cancellation never stands beside what a sound site has heard.
 func (c *condition) take(call Call, nowMs int64) {
+	if doubted := c.Calls.areQuarantined(); doubted && !call.Quarantined {
+		c.Calls = slices.DeleteFunc(slices.Clone(c.Calls), standingCall.isDoubtedCancellation)
+	} else if !doubted && len(c.Calls) > 0 && call.isDoubtedCancellation() {
+		return
+	}
 	isCancel := func(s standingCall) bool { return s.Kind == api.CancelCall }
 	wasCancelled := slices.ContainsFunc(c.Calls, isCancel)
 	c.Calls = c.Calls.with(call, nowMs)

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 )
 
 // seen makes sightings from words such as "A", or "B<A" for a B that was A.
@@ -109,5 +110,15 @@ func TestATrackTakesItsNumberBackFromTheIDThatStoodInForIt(t *testing.T) {
 	}
 	if len(news) != 2 || news[0].number != first[0].number || news[0].ended || !news[1].ended {
 		t.Errorf("it began as %d, and the last news is %+v", first[0].number, news)
+	}
+}
+
+func TestATrackThatReturnsBesideItsStandInHasItsNumberAtOnce(t *testing.T) {
+	known.Bug(t, "E-489")
+	n := newNumbering(9)
+	first, _ := n.update(seen(1000, "A"), 1000)
+	n.update(seen(2000, "B<A"), 2000)
+	if n.update(seen(3000, "A B<A"), 3000); n.byID["A"].number != first[0].number {
+		t.Errorf("it began as %d, and returns as %d", first[0].number, n.byID["A"].number)
 	}
 }

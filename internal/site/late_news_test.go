@@ -9,6 +9,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/formats/ais"
+	"coastpic/internal/known"
 )
 
 func TestABeaconThatAnotherSystemReckonsOnIsACallButNoNews(t *testing.T) {
@@ -104,6 +105,20 @@ func TestACallAfterACancellationThatHadWaitedStillFollowsIt(t *testing.T) {
 	a.distress.take(placesBeganMs)
 	a.hearLive([]byte(sinking), placesBeganMs+8000, true)
 	if calls := a.distress.take(placesBeganMs + 8000); len(calls) != 2 || calls[0].Kind != api.CancelCall || calls[0].HeardMs != placesBeganMs {
+		t.Errorf("the calls are %+v", calls)
+	}
+}
+
+func TestACallThatHasWaitedStaysBeforeItsCancellationAcrossAScan(t *testing.T) {
+	known.Bug(t, "E-487")
+	a := agentOf(readAIS())
+	a.watch.away = 40 * time.Second
+	var calls []api.Call
+	for i, line := range []string{sinking, summed("$CDDSC,12,2359900030,12,06,00,9999999999,0236,2359900030,,S,")} {
+		a.hearLive([]byte(line), placesBeganMs+int64(i), false)
+		calls = append(calls, a.distress.take(placesBeganMs+1000*int64(i))...)
+	}
+	if len(calls) != 2 || calls[0].HeardMs >= calls[1].HeardMs {
 		t.Errorf("the calls are %+v", calls)
 	}
 }

@@ -11,4 +11,4 @@
 **Test.** `TestACancellationThatHasWaitedIsNoNewerThanTheWait`.
 
 **Cost.** A true cancellation that has waited may be ignored, if another site heard the call meanwhile or its sentence was cut short.
-If a scan is made between a waited call and its cancellation, that call keeps the time of the waking, and can still come first in its alert.
+If a scan is made between a waited call and its cancellation, that call keeps the time of the waking, and can still come first in its alert (E-487).

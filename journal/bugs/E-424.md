@@ -10,4 +10,4 @@
 
 **Test.** `TestATrackTakesItsNumberBackFromTheIDThatStoodInForIt`.
 
-**Limit.** While the picture has both tracks, they need two numbers. On real nodes the vessel had the second for 1 to 3 s, and then its first again.
+**Limit.** While the picture has both tracks, they need two numbers. On real nodes the vessel had the second for 1 to 3 s, and then its first again (E-489).

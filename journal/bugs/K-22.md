@@ -29,6 +29,6 @@ The same run now finds all 60,031, also after all nodes were killed. Four more o
 Calls with the commonest words are folded first. That keeps a true call in its own row when a faulty site repeats itself. A hostile site can vary its words, and then only the fold helps.
 
 **Cost.** A quarantine no longer silences a site: removing it does. A sector can keep three or four times 8,192 ended calls. Reading 8,000 folded calls took up to 4 s, and needs history.
-A quarantined site's reports stay `invalid`, so a ship that only says "aground" by its status raises nothing through it.
+A quarantined site's reports stay `invalid`, so a ship that only says "aground" by its status raises nothing through it (W-488).
 
 **Tests.** `alerts/folded_calls_test.go`, `TestACallAmidAFloodStaysListedUntilItIsAcknowledged`, `TestAQuarantinedSitesCallIsRaisedAndARemovedSiteIsToldThatItsIsNot`, and "a quarantined site's flood is folded" in `console/tests/calls.spec.ts`.

@@ -10,4 +10,4 @@
 
 **Test.** `TestCallsFromAClockThatIsAheadKeepTheirOrder`.
 
-**Cost.** None. A clock that leaps back between the two still hides the call, since that is the same input as a late copy of the first call.
+**Cost.** None. A clock that leaps back between the two still hides the call, since that is the same input as a late copy of the first call (W-486).

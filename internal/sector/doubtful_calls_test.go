@@ -1,0 +1,65 @@
+package sector_test
+
+import (
+	"strings"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/known"
+	"coastpic/internal/sector"
+)
+
+// withQuarantine returns listeners of which the second is quarantined.
+func withQuarantine() *listeners {
+	l := newListeners(1)
+	l.apply(0, l.nowMs(), sector.Record{Act: &api.Act{ID: "bar", Kind: api.Quarantine, SiteID: "b"}})
+	l.run(2)
+	return l
+}
+
+func TestSafetyTextsWithNoMMSIAreToldApartByTheirPlaces(t *testing.T) {
+	l := newListeners(1)
+	for _, place := range []string{"e=-16000", "e=16000", "e=-16000"} {
+		l.hear(0, callFrom(place, api.SafetyText, 0, "ALL HANDS IN LIFERAFT"))
+	}
+	if len(l.open()) != 2 {
+		t.Errorf("the alerts are %s", asJSON(l.alerts()))
+	}
+}
+
+func TestAQuarantinedSiteCancelsNoCallThatASoundOneHears(t *testing.T) {
+	for _, order := range [][]int{{0, 1}, {1, 0}} {
+		l := withQuarantine()
+		calls := []api.Call{{Kind: api.DSCCall, MMSI: 235000001, Text: "sinking", HeardMs: l.nowMs() - 1000}, {Kind: api.CancelCall, MMSI: 235000001}}
+		for _, site := range order {
+			l.hear(site, calls[site])
+		}
+		if open := l.open(); len(open) != 1 || !hasOpenEmergency(open, "sinking") || strings.Contains(open[0].AtLatest().Reason, "cancelled") {
+			t.Errorf("in the order %v, the open alerts are %s", order, asJSON(open))
+		}
+	}
+}
+
+func TestAShipThatOnlyAQuarantinedSiteHearsAgroundIsRaised(t *testing.T) {
+	known.Bug(t, "W-488")
+	for site := range 2 {
+		l := withQuarantine()
+		l.post(site, api.Scan{Tracks: parseReports(l.second, "1,e=9000,mmsi=235000001,status=6")})
+		if l.run(3); len(l.open()) != 1 {
+			t.Errorf("through site %d, the alerts are %s", site, asJSON(l.alerts()))
+		}
+	}
+}
+
+func TestACallThatIsRenewedAfterItsSitesClockLeapsBackIsRaised(t *testing.T) {
+	known.Bug(t, "W-486")
+	for _, leapMs := range []int64{0, 60_000} {
+		l, call := newListeners(1), callFrom("e=9000", api.DSCCall, 235000001, "sinking")
+		l.hear(0, call)
+		l.hear(0, api.Call{Kind: api.CancelCall, MMSI: call.MMSI})
+		call.HeardMs = l.nowMs() - leapMs
+		if l.hear(0, call); len(l.alerts()) != 2 || strings.Contains(l.open()[0].AtLatest().Reason, "cancelled") {
+			t.Errorf("after a leap of %d ms, the alerts are %s", leapMs, asJSON(l.alerts()))
+		}
+	}
+}

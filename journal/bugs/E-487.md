@@ -1,0 +1,11 @@
+# E-487 A call that has waited can be dated after its own cancellation
+
+**Found by** the author of the fix of E-421.
+
+**How it showed.** An agent woke after 40 s, read a call, made a scan, and read its cancellation. The call was dated 40 s after that. The watch then ignores the cancellation, and puts the call before newer ones.
+
+**Cause.** A call that has waited gets the latest time that it can have, and a cancellation the earliest. Only calls that are in no scan yet are moved back.
+
+**Still open.** No change was tried. Dating the cancellation later is E-421 again. Dating every such call earlier could hide it behind another site's cancellation, and holding it until the backlog ends delays it. As it is, no call is hidden.
+
+**Test.** `TestACallThatHasWaitedStaysBeforeItsCancellationAcrossAScan`, which is marked as expected to fail.
