@@ -57,3 +57,21 @@ func TestNamesakesWithTheirOwnLabelsThatAreHeardByTurnsHaveNotLeapt(t *testing.T
 		wantDisputed(t, p.cuts[1], second, false)
 	}
 }
+
+func TestNamesakesThatAreAtTimesHeardInOneSecondHaveNotLeapt(t *testing.T) {
+	for _, c := range []struct{ westS, eastS, eastFromS int }{{3, 10, 10}, {10, 3, 3}, {10, 2, 4}, {2, 5, 5}} {
+		p := heardAtABorder(150, func(second int) (reports string) {
+			if second%c.westS == 0 {
+				reports = "e=-6000"
+			}
+			if second%c.eastS == 0 && second >= c.eastFromS {
+				reports += " 2,mmsi=235000001,e=6000"
+			}
+			return reports
+		})
+		for second := 30; second < 130 && !t.Failed(); second++ {
+			wantDisputed(t, p.cuts[0], second, false)
+			wantDisputed(t, p.cuts[1], second, false)
+		}
+	}
+}

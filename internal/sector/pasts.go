@@ -32,7 +32,7 @@ type past struct {
 type openFix struct {
 	fix, after tracking.Past
 	leap       *tracking.FarLeap
-	shared     bool // two labels had the MMSI in this second, so nothing says which ship leapt
+	rival      tracking.Past // the newest under another label, if two had the MMSI in this second
 }
 
 // markLeaps follows a scan's newly accepted broadcasts, and returns the marks that change.
@@ -82,15 +82,32 @@ func (p *past) add(fix tracking.Past, mark func(timeMs int64, leap *tracking.Far
 	if at == len(p.open) || secondOf(p.open[at].fix.TimeMs) != secondOf(fix.TimeMs) {
 		p.open = slices.Insert(p.open, at, openFix{fix: fix})
 	}
-	own := &p.open[at]
-	own.shared = own.shared || own.fix.Key != fix.Key
-	if fix.TimeMs > own.fix.TimeMs {
-		if own.leap != nil {
-			mark(own.fix.TimeMs, nil)
-		}
-		own.fix, own.leap = fix, nil
-	}
+	p.open[at].take(fix)
 	p.followFrom(at, mark)
+}
+
+func (o *openFix) take(fix tracking.Past) {
+	if isNewerFix(&fix, &o.fix) {
+		fix, o.fix = o.fix, fix
+	}
+	if fix.Key != o.fix.Key && isNewerFix(&fix, &o.rival) {
+		o.rival = fix
+	}
+}
+
+func isNewerFix(a, b *tracking.Past) bool {
+	return cmp.Or(cmp.Compare(a.TimeMs, b.TimeMs), cmp.Compare(a.Key, b.Key)) > 0
+}
+
+// follow takes, of two labels, one that the past was not on. That shows a leap to the other to have been a namesake's first fix.
+func (o *openFix) follow(before *tracking.Past) (tracking.Past, *tracking.FarLeap) {
+	switch {
+	case o.rival.TimeMs == 0:
+		return before.Then(o.fix)
+	case o.fix.Key == before.Key:
+		return before.ThenNamesake(o.rival)
+	}
+	return before.ThenNamesake(o.fix)
 }
 
 // followFrom works out the past anew from one of the open fixes on.
@@ -101,12 +118,11 @@ func (p *past) followFrom(at int, mark func(timeMs int64, leap *tracking.FarLeap
 	}
 	for ; at < len(p.open); at++ {
 		own := &p.open[at]
-		marked := own.leap != nil
-		if own.after, own.leap = before.Then(own.fix); own.shared {
-			own.after, own.leap = tracking.Past{}, nil
+		if own.leap != nil {
+			mark(own.leap.To.TimeMs, nil)
 		}
-		if marked || own.leap != nil {
-			mark(own.fix.TimeMs, own.leap)
+		if own.after, own.leap = own.follow(before); own.leap != nil {
+			mark(own.leap.To.TimeMs, own.leap)
 		}
 		before = &own.after
 	}

@@ -79,6 +79,7 @@ type gone struct {
 	guessed  bool
 	absorbed bool // it has ended in a neighbour's track
 	leapt    bool // so its fix may be a stray
+	once     bool // its broadcast had only one fix
 	swerve   swerve
 }
 
@@ -200,6 +201,7 @@ func (m *Memory) describe(chosen []bool, now *moment) iter.Seq2[int32, gone] {
 		}
 		g, site, described := found[t.vessel], &m.sites[number], &now.Sites[number]
 		if t.report.isBroadcast(described) && (g.mmsi == 0 || t.report.MMSI == m.vessels[t.vessel].mmsi) {
+			g.once = (g.once || g.mmsi == 0) && t.measuredMs() <= min(t.sinceMs, m.vessels[t.vessel].heardFromMs)
 			g.mmsi = t.report.MMSI
 		}
 		g.leapt = g.leapt || t.leap.isPlain()
@@ -297,7 +299,7 @@ func (g *gone) code(c *codec) {
 	integers(c, &g.id)
 	integers(c, &g.mmsi, &g.darkMMSI)
 	c.particulars(&g.particulars)
-	c.flags(&g.absorbed, &g.leapt)
+	c.flags(&g.absorbed, &g.leapt, &g.once)
 	g.fix.code(c)
 	g.swerve.code(c)
 	list(c, &g.marks, func(m *mark) {

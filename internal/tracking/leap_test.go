@@ -149,3 +149,14 @@ func TestAReceiverThatHeardOnlyTheLastStepDoesNotShortenALeap(t *testing.T) {
 		s.wantNamesTrue(mmsi1, v)
 	}
 }
+
+func TestALeapFromAnotherReceiversFixLapsesOnlyIfThatWasTheFirst(t *testing.T) {
+	for fixes, stands := range map[int]bool{1: false, 20: true} {
+		s, v := newSea(t), ship{ve: 5, sigma: 4, mmsi: mmsi1}
+		s.steadily(fixes, []string{"ais2"}, v.movedNorth(3000))
+		s.steadily(400, []string{"ais"}, v)
+		if len(s.tracks) != 1 || s.tracks[0].Flags&api.Disputed != 0 != stands {
+			t.Errorf("after %d fixes elsewhere, the tracks are %+v", fixes, s.tracks)
+		}
+	}
+}

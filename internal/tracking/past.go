@@ -82,6 +82,15 @@ func (p *Past) Then(next Past) (Past, *FarLeap) {
 	return next, mark
 }
 
+// ThenNamesake is Then for a fix under another label, in a second in which two had the MMSI. It can end a leap, but begins none.
+func (p *Past) ThenNamesake(next Past) (Past, *FarLeap) {
+	shared := *p
+	if _, far := p.stepTo(&next); far {
+		shared.Returned = true
+	}
+	return shared.Then(next)
+}
+
 // stepTo returns the way to a fix from where the past's course leads, and whether that is beyond any vessel and any turn.
 func (p *Past) stepTo(next *Past) (step gaussian.Vector, far bool) {
 	from, to, spanMs := p.fix(), next.fix(), next.TimeMs-p.TimeMs
