@@ -321,13 +321,22 @@ func (d *distress) find(call Call, track string) (place int, open bool) {
 			return place, true
 		}
 	}
+	return d.findByNumber(call)
+}
+
+// findByNumber gives a sound site's call to a caller that only quarantined sites have heard, only if no other fits.
+func (d *distress) findByNumber(call Call) (doubted int, open bool) {
 	for _, place := range newest(d.byNumber[call.MMSI]) {
 		c := &d.conditions.all[place]
-		if call.MMSI == 0 && c.isNamelessCallerOf(call) || call.MMSI != 0 && (call.Unlocated || c.Caller.Unlocated || d.isNear(c, call)) {
+		fits := call.MMSI == 0 && c.isNamelessCallerOf(call) || call.MMSI != 0 && (call.Unlocated || c.Caller.Unlocated || d.isNear(c, call))
+		if fits && (call.Quarantined || !c.Calls.areQuarantined()) {
 			return place, true
 		}
+		if fits && !open {
+			doubted, open = place, true
+		}
 	}
-	return 0, false
+	return doubted, open
 }
 
 // isNamelessCallerOf goes by the words too. Nothing else tells two callers apart, least of all when both are marked at a site.

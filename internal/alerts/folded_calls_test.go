@@ -138,3 +138,19 @@ func TestAQuarantinedSitesSafetyTextsLeaveRoomForItsCalls(t *testing.T) {
 		t.Errorf("there are %d alerts, with the folds %+v", len(w.memory.Raised), w.openFolds())
 	}
 }
+
+func TestACallWithNoPositionKeepsTheOneThatASoundSiteHeard(t *testing.T) {
+	sound := callers("ais", 0, 1)[0]
+	doubted, text := sound, sound
+	doubted.Site, doubted.Lat, doubted.Quarantined = "radar-1", 50.4, true
+	text.Kind, text.Text, text.Lat, text.Unlocated = api.TextCall, "MAYDAY 5 in water", 50.1, true
+	w := floodWatch{stage: newStage(t)}
+	for _, call := range []Call{doubted, sound, text} {
+		w.calls = nil
+		w.step(1000, call)
+	}
+	all := w.memory.LatestAlerts()
+	if last := all[len(all)-1].AtLatest(); last.Lat != sound.Lat {
+		t.Errorf("the newest alert says %+v", last)
+	}
+}
