@@ -45,11 +45,21 @@ func (f *fleet) takeAliases(aliases []identity.Transfer) {
 	}
 }
 
+// markReacquiredFromAbroad marks the vessels that the tracker itself has given a neighbour's id back.
+func (f *fleet) markReacquiredFromAbroad(second Second) {
+	for i := range f.tracks {
+		if v := &f.vessels[i]; f.tracks[i].Flags&api.Reacquired != 0 && second.Shared(v.ID) {
+			v.CameOver = true
+		}
+	}
+}
+
 // joinFromAbroad lets a neighbour's id lead to the track that its vessel has turned up as, so that its note follows.
 func (f *fleet) joinFromAbroad(second Second) {
 	if second.Shared == nil {
 		return
 	}
+	f.markReacquiredFromAbroad(second)
 	remembered := sync.OnceValue(f.indexLost)
 	isGone := func(id string) bool {
 		_, shown := f.place(id)
@@ -61,7 +71,7 @@ func (f *fleet) joinFromAbroad(second Second) {
 				f.vessels[i].reacquire(f.timeMs)
 			}
 			f.vessels[i].BornMs = min(f.vessels[i].BornMs, f.timeMs-establishedMs) // it has a past, and so is no fleeting echo
-			f.vessels[i].CameNamed = broadcasts(&f.tracks[i])
+			f.vessels[i].CameOver, f.vessels[i].CameNamed = true, broadcasts(&f.tracks[i])
 		}
 	}
 	inherited := map[string]bool{}

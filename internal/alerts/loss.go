@@ -103,7 +103,7 @@ func (s *scene) isMissed(v *vessel, dueMs int64) bool {
 	}
 	// What only a few of the sites in range ever saw was most likely a false echo, passed from one to another.
 	enough := min(max(s.sensors.covering(at, coast.Radar), 2), enoughRadars)
-	return v.SeenMs-v.BornMs >= followedMs && v.Masts >= enough && !s.hasStandIn(v, v.ID) && !s.hasTurnedAway(v)
+	return (v.CameOver || v.SeenMs-v.BornMs >= followedMs) && v.Masts >= enough && !s.hasStandIn(v, v.ID) && !s.hasTurnedAway(v)
 }
 
 // hasTurnedAway reports whether a fast craft's trackers have only lost it in a turn. They then carry its track straight on for

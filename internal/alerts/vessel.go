@@ -55,6 +55,7 @@ type vessel struct {
 	Particulars          *api.Particulars
 	NamedMs, BroadcastMs int64
 	ArrivedMs            int64 // since when it has had that MMSI, without being away for long
+	CameOver             bool  // it came out of a gap with a neighbour's id, and may long have been followed there
 	CameNamed            bool  // it took over a neighbour's id while it broadcast, so its MMSI is no passing error
 	CameDark             bool  // it has its MMSI only on a neighbour's word that it switched off
 	SwitchedOff          bool  // its silence has raised an alert, which an outage may have ended
