@@ -77,17 +77,27 @@ func Write(plan Plan) (Tokens, error) {
 	if err != nil {
 		return Tokens{}, err
 	}
-	tokens, credentials, err := plan.keepTokens(c, time.Now())
+	tokens, credentials, err := plan.credentialsFile(c)
 	if err != nil {
 		return Tokens{}, err
 	}
-	shared["ca.pem"], shared["credentials.json"] = authority.Certificate, indented(node.Credentials{Credentials: credentials})
+	shared["ca.pem"], shared["credentials.json"] = authority.Certificate, credentials
 	for i, config := range configs {
 		if err := plan.writeNode(config, plan.Nodes[i], authority, shared); err != nil {
 			return Tokens{}, err
 		}
 	}
 	return tokens, nil
+}
+
+// credentialsFile makes no token for a node that is added. The running ones could neither list nor revoke it.
+func (plan Plan) credentialsFile(c coast.Coast) (Tokens, []byte, error) {
+	if plan.added != "" {
+		text, err := os.ReadFile(filepath.Join(plan.Dir, plan.model, "credentials.json"))
+		return Tokens{}, text, err
+	}
+	tokens, credentials, err := plan.keepTokens(c, time.Now())
+	return tokens, indented(node.Credentials{Credentials: credentials}), err
 }
 
 // hasCoast reports whether a node in the folder already runs with this very coast file.
