@@ -123,6 +123,7 @@ test("across a partition, no sector is said to have stopped, and no node to be d
   await cluster.open(page, both);
   await expect.poll(() => surveys).toBeGreaterThan(2);
   await expect(notices(page)).not.toContainText(/stopped|down/);
+  await expect(notices(page)).toContainText("cut off from other nodes");
   beyondReach = true;
   await expect(notices(page)).toContainText("sector s2 has stopped, or is cut off from here");
 });

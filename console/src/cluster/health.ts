@@ -14,6 +14,12 @@ export class Health {
     return this.own.down.filter((name) => this.allSay(({ down }) => down.includes(name)));
   }
 
+  /** The names of the nodes that are up, but that the one which was asked cannot hear. */
+  get cutOff(): string[] {
+    const { down } = this;
+    return this.own.down.filter((name) => !down.includes(name));
+  }
+
   /** The sectors whose picture none of them sees advancing. */
   get stalled(): Nodes["stalled"] {
     return this.own.stalled.filter((one) =>

@@ -13,6 +13,8 @@ const lateReportMs = 10_000;
 const signInWarningMs = 3_600_000;
 const tokenWarningMs = 30 * 24 * 3_600_000;
 
+const nodesAre = (names: string[]) => (names.length > 1 ? `Nodes ${names.join(", ")} are` : `Node ${names[0]} is`);
+
 const Banner = ({ grave, children }: { grave?: boolean; children: ComponentChildren }) => (
   <p class={grave ? "banner grave" : "banner"}>{children}</p>
 );
@@ -21,7 +23,7 @@ const Banner = ({ grave, children }: { grave?: boolean; children: ComponentChild
 export function Banners({ desk, renew }: { desk: Desk; renew: () => Promise<void> }) {
   const { link, logbook, speaker } = desk;
   const { failing, answer } = logbook.present;
-  const { down } = link.health;
+  const { down, cutOff } = link.health;
   const unsure = shortfallOf(logbook.notes) ?? shortfallOf(logbook.zones);
   return (
     <section class="banners" aria-label="Notices" aria-live="polite">
@@ -53,10 +55,10 @@ export function Banners({ desk, renew }: { desk: Desk; renew: () => Promise<void
           administrator: {reason}.
         </Banner>
       ))}
+      {cutOff.length > 0 && <Banner>{nodesAre(cutOff)} cut off from other nodes. Tell the administrator.</Banner>}
       {down.length > 0 && (
         <Banner>
-          {down.length > 1 ? `Nodes ${down.join(", ")} are` : `Node ${down[0]} is`} down, or cut off from here. Tell the
-          administrator.
+          {nodesAre(down)} down, or cut off from here. Tell the administrator.
           {link.refuge && (
             <a href={link.refuge} target="_blank" rel="noreferrer">
               Use this address to reload or share
