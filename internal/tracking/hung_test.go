@@ -165,3 +165,24 @@ func TestOneStuckTrackDoesNotHangARadarThatRepeatsItsLooks(t *testing.T) {
 		w.want("a working site", 150, 0, dark[:1], func(*boat) bool { return !w.step.HasHung(0) })
 	})
 }
+
+func TestACoastedTrackIsDroppedThoughItsPlacesAndVelocitiesAreRounded(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		sunk, radar, f := w.launch(0, 3000, 7.8, 1.4), newSensor(), format{degrees: 1e-5, mps: 0.25, seenMs: 1}
+		radar.everyS = 1
+		var last api.Report
+		w.site(coast.Radar, 0, -3000, func() []api.Report {
+			if w.nowS < 60 {
+				last = w.look(radar, w.boats)[0]
+			} else {
+				track := radar.tracks[sunk]
+				track.mean = track.carried(1, 0).mean
+				track.cov.Scale(1 + 1/float64(w.nowS-40))
+				radar.tracks[sunk], last = track, track.report(sunk.label)
+			}
+			return []api.Report{f.sent(last)}
+		})
+		w.sail(110)
+		w.want("no track", 30, 0, w.boats, w.hasNoTrack)
+	})
+}
