@@ -68,3 +68,19 @@ func TestPairsOnOppositeCoursesThatKeepOneGapAreAllShown(t *testing.T) {
 	w.sail(60)
 	w.want("each boat", 30, 0.05, w.boats, w.hasTrack(isNear))
 }
+
+func TestBoatsAtRestAndUnderWayAreNoFormationBetweenShiftedRadars(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		for k := range 12 {
+			w.launch(1000*float64(k-6), 2000+700*float64(k%4), 3*float64(k%2), 0)
+		}
+		sound, shifted := w.radar(-5000, w.boats...), w.radar(5000, w.boats...)
+		sound.noise, shifted.noise = 0.002, 0.002
+		shifted.offset = func(*boat) gaussian.Vector { return gaussian.Vector{N: 400} }
+		for _, b := range w.boats { // the noise of young tracks would part them anyway
+			sound.tracks[b], shifted.tracks[b] = w.noisy(b.Vector, 10, 0.3), w.noisy(b.Plus(1, shifted.offset(b)), 10, 0.3)
+		}
+		w.sail(40)
+		w.want("few doubles", 40, 0, w.boats[:1], func(*boat) bool { return len(w.tracks) <= 18 })
+	})
+}

@@ -78,7 +78,14 @@ func (all comparisons) mayBeOneFormation(d *Distortion) bool {
 	}
 	count = max(1, count)
 	common2 := sum.LengthM2() / (count * count)
-	return common2 > 1 && squares/count-common2 < scatterMps*scatterMps
+	const restingShare, fewestResting, ofTheSpeed = 0.2, 2, 1. / 3
+	resting := 0.
+	for k := range all {
+		if c := &all[k]; c.point.Speed2() < ofTheSpeed*ofTheSpeed*common2 && c.gain(d) > telling {
+			resting++
+		}
+	}
+	return common2 > 1 && resting < max(fewestResting, restingShare*count) && squares/count-common2 < scatterMps*scatterMps
 }
 
 // carriersOf returns the sites that may pass on a distorted site's tracks: its kin, and those that often have a track just
