@@ -178,3 +178,26 @@ func TestACreepIsTheSameAfterEveryCheckpoint(t *testing.T) {
 		t.Error("checkpoints change the finals")
 	}
 }
+
+func TestACreepingBoatThatARadarFirstSeesBetweenFixesIsNotDisputedLater(t *testing.T) {
+	known.Bug(t, "T-472")
+	for seed := range uint64(3) {
+		w := newWaters(t, seed)
+		others := w.launchBystanders()
+		yacht, radar := w.launch(0, 5000, 0, 0).sending(mmsi1, 12), newSensor()
+		radar.everyS = 1
+		w.receiver(180, yacht)
+		w.site(coast.Radar, -5000, 0, func() []api.Report {
+			if w.nowS <= 100 {
+				return w.look(radar, others)
+			}
+			return w.look(radar, w.boats)
+		})
+		w.want("no dispute after its second fix", 720, 0.03, []*boat{yacht}, func(*boat) bool {
+			if yacht.U = 0.9; (w.nowS+5)%180 < 15 {
+				yacht.U = 0
+			}
+			return w.nowS <= 185 || !slices.ContainsFunc(w.tracks, func(track api.Track) bool { return track.Flags&api.Disputed != 0 })
+		})
+	}
+}

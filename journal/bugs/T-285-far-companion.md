@@ -10,6 +10,17 @@ Seed 321 of `wrong-all` got a gross error, also when the doubt was kept and only
 **Cost.** A small craft that does lie is shown twice. Over seeds 11 to 13 and 321, doubles rose from 0.78 to 0.91% in `wrong-identity`, from 4.6 to 4.7% in `hull-spoofers`, and from 0.98 to 1.09% in `wrong-all`, whose limit is 1.
 Gross errors and missed vessels did not rise. A hidden vessel is worse than a double.
 
+**Why it was kept.** That 1.09% is a mean, whereas a row of the trial is its worst seed. By that, f74c4fe4 already misses the limit. These are the worst doubles, in percent:
+
+| scenario | seeds from 8001 | f74c4fe4 | with the fix |
+| --- | --- | --- | --- |
+| `wrong-all` | 4 | 1.22 | 1.30 |
+| `wrong-identity` | 4 | 1.06 | 1.13 |
+| `wrong-all+dark` | 4 | 0.13 | 0.13 |
+| `patchy-spoofers`, `patchy-jumps`, `patchy-drifts` | 5 | 0.55 | 0.56 |
+
+In each of these, both builds miss the same limits. With only this fix undone, `wrong-all` still has 1.09 to 1.17% on seeds 11, 12 and 321. So to undo it would hide yachts again, and meet no limit.
+
 **What is left.** A longer vessel, or one that states no length. A lie gives the same reports, and `TestATwinThatKeepsStationIsTakenForTheSender` asks the opposite of those.
 
 **Tests.** `TestAYachtThatRadarsMissIsShownThoughADarkShipKeepsPaceFarOff`. `TestAShipThatRadarsMissIsShownThoughADarkShipKeepsPaceFarOff` is marked as expected to fail.

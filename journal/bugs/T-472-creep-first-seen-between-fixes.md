@@ -1,0 +1,12 @@
+# T-472 A creeping boat that a radar first sees between two fixes is called a spoofer again and again (open)
+
+**Found by** an independent test of T-344's fix, through `fuse` on three seeds. f74c4fe4 has it too. It breaks PF14 and PB15.
+
+**How it shows.** A boat makes 0.9 m/s, sends each three minutes, and lies still for 15 s about each fix. A radar has it from 100 s on. After its second fix it is `disputed` in 190 to 284 finals, with two or three `spoof` alerts.
+Nothing shows if the radar has it from the start, or its fixes state its speed.
+
+**Cause.** Not traced. Perhaps each new fix has only just met its echo, so no creep is allowed for, and they part again.
+
+**Tried.** No fix has been tried yet.
+
+**Test.** `TestACreepingBoatThatARadarFirstSeesBetweenFixesIsNotDisputedLater` is marked as expected to fail. It has 225 to 280 disputed seconds.

@@ -1,0 +1,15 @@
+# W-469 A ship that switches off under a doubting radar loses its MMSI (open)
+
+**Found by** an independent test of T-220's fix, through `fuse`. f74c4fe4 has it too, a little less. It breaks PA8 and PF13.
+
+**How it shows.** Its one radar gives an existence of 0.85, and breaks its track for 3 s in every 14. All 14 ships stay shown, but only 5 raise `ais_off`. At 0.95 all do.
+
+**Cause.** A doubted echo may take over a lost ship only once it has lasted 15 s, or a sunk ship would sail on as clutter. These tracks never last as long.
+
+**Tried.** To undo the part of T-220's fix that keeps a doubted report from continuing a dropped, doubted track (`offerOthers`). In three runs 6, 9 and 11 ships then raise the alert, as in f74c4fe4, for 5, 5 and 7.
+Most still lose their MMSI. And a ship that sinks amid clutter is again said to be seen after it sank, on three of that test's four seeds.
+That puts off its `lost` alert and misplaces the search, which is worse than a missing alert for a ship that is still shown. So it was not kept.
+
+**Left to try.** To judge an existence against what its radar gives to known ships.
+
+**Test.** `TestAShipThatSwitchesOffKeepsItsNameThroughBreaksOfADoubtedTrack` is marked as expected to fail.
