@@ -5,8 +5,10 @@
 **How it shows.** A boat makes 0.9 m/s, sends each three minutes, and lies still for 15 s about each fix. A radar has it from 100 s on. After its second fix it is `disputed` in 190 to 284 finals, with two or three `spoof` alerts.
 Nothing shows if the radar has it from the start, or its fixes state its speed.
 
-**Cause.** Not traced. Perhaps each new fix has only just met its echo, so no creep is allowed for, and they part again.
+**Cause.** The echo is apart from the old fix, so each new fix has only just met it. It is then taken for a passer-by (`creep.passing`), no creep is allowed for, and they part again.
 
-**Tried.** No fix has been tried yet.
+**Tried.** To allow for creep after such a meeting too. The test then passes. But a slow boat that passes an unseen yacht takes its track along for two minutes, and a misplaced vessel is worse.
+
+**Left to try.** To allow it only when the new fix has itself moved from the last one to the echo.
 
 **Test.** `TestACreepingBoatThatARadarFirstSeesBetweenFixesIsNotDisputedLater` is marked as expected to fail. It has 225 to 280 disputed seconds.
