@@ -154,3 +154,17 @@ The same command with seed 5813, three runs of each in turn, and pictures unscor
 | the busiest node's cores | 2.09, 1.69, 1.81 | 1.97, 2.05, 2.12 |
 | the largest node's peak MiB | 2,437, 2,054, 2,053 | 2,132, 2,111, 2,124 |
 | picture p99, ms | 495, 335, 352 | 419, 484, 426 |
+
+## The fixes since 18c5b366
+
+The same command with seed 6101, on an idle AMD EPYC of 32 cores, three runs of each in turn, and pictures unscored. No picture was missed, and no timely report refused. The changes were not timed one by one.
+
+| | 18c5b366 | 47ede992 |
+| --- | --- | --- |
+| the busiest node's cores | 2.60, 2.27, 2.26 | **3.30, 3.00, 2.79** |
+| the largest node's peak MiB | 2,692, 2,673, 2,103 | **3,449, 3,338, 3,298** |
+| picture p99, ms | 1,036, 489, 436 | 1,158, 999, 635 |
+| final p99, ms | 11,276, 10,842, 10,923 | **11,836, 11,402, 11,436** |
+| times that a reader changed nodes | 132, 0, 0 | 2,198, 886, 804 |
+
+On 4 cores, finals are now close to their deadline of 12 s. In two runs, the first change of node followed a 503 for an overdue picture, which was a 404 before. We have not traced the rest.

@@ -60,3 +60,7 @@ By reading: a dead sector's emergency outlasts a change of waters.
 A test of those fixes, and of K-18 and K-22, found E-452, E-457, E-458, S-459, T-453 to T-455, W-450 and W-451. All but E-458 had come with a fix. It did not try the console, E-204, E-420, E-422, P-410, W-411, K-4, K-40 or large floods.
 
 - By reading: the fix of K-40 holds scans for a second or more, which may make late those of a site with 8 s of delay.
+
+## At 4b81efff
+
+A test of later fixes found W-470 and C-474. Seen once: a console whose link slows from 0 to 0.7 s never sets its clock again, since `quickestMs` never rises. Nobody has tested the fixes of C-421 to C-424, K-59, E-204 or E-480 to W-485.

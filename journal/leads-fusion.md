@@ -40,3 +40,13 @@ A test of the fixes of T-343 to T-345, T-282 and undone merges found T-440, T-44
 - T-344 remains if the receiver repeats its last fix each second without `seen_ms`.
 - A boat that creeps from its fix past dark moored boats 20 to 30 m off is doubled for 100 s, and outside `bound_m` for over 80. So it is at f74c4fe4.
 - A radar that coasts a slow track with an MMSI, without `seen_ms`, puts off `lost` by seven minutes. So it does at f74c4fe4.
+
+## At 4e3e0665 and 4b81efff
+
+Two tests of later fixes found T-464, T-465, W-466, W-469 and T-471 to T-473. Nobody has tested the fixes of T-111, T-130, T-240, T-340, S-25, S-410, W-410 or W-412. Seen, and not followed:
+
+- Boats that stop or turn at a border have up to five more ids than at f74c4fe4.
+- A doubted ship that had switched off and changed label raised a false `lost` in 2 scenes of 200, where f74c4fe4 raised `ais_off`.
+- If a third sharp radar begins a track 35 m off a vessel that two others hold, it is doubled for 134 to 158 s of 175. Before the fix of K-57 that was 0 to 56 s.
+- A radar's display that hangs while it lists only AIS targets stays `ok`.
+- Missed seconds of vessels on `small+real`, seeds 21 to 23, rose from 1,266 to 1,334 over these fixes. That was not traced.

@@ -38,3 +38,7 @@ An independent test found H-430, H-431, A-432 and H-433 to H-436. Nothing else w
 - By reading: `init` after `apply-sites` writes a token for the new site that no running node knows.
 
 Not tried: `--new-admin-token` after a restore, a kill as a restored cluster forms, and `skip` of a real panic.
+
+## At 4e3e0665
+
+A test of those fixes found H-460, H-461, H-467 and A-468. By reading, `backup` holds its machine's clock against the log's, so it fails on a machine that is 35 s ahead.

@@ -236,7 +236,7 @@ func (b *sectorBackup) findGaps() error {
 	if len(starts) == 0 {
 		return err
 	}
-	wantedMs := max(b.wantedFromMs(), b.fromMs)
+	wantedMs := b.wantedFromMs()
 	for _, startMs := range starts {
 		seal, err := b.to.Seal(startMs)
 		if err != nil || seal.PreviousMs == 0 {

@@ -135,13 +135,20 @@ func TestTheNewestOfABackupThatHasOutgrownTheDiskIsRestored(t *testing.T) {
 	backup, target := t.TempDir(), t.TempDir()
 	whole, err := Backup(t.Context(), []string{w.replicas[0].dir}, backup, func() {})
 	w.must(err)
-	t.Cleanup(disk.Mount(target, smallDisk{disk.At(target), minFreeBytes + whole.Bytes/2}))
-
+	enlarge := disk.Mount(target, smallDisk{disk.At(target), minFreeBytes + whole.Bytes/2})
 	copied, said := Restore(t.Context(), backup, target, func() {})
+	enlarge()
 	firsts, err := FirstSequences(target)
-	w.must(errors.Join(err, CheckChains(target)))
+	w.must(err)
 	if !errors.Is(said, ErrIncomplete) || copied.Bytes > whole.Bytes/2 || copied.Bytes < whole.Bytes/3 || firsts["s1"] != w.replicas[0].ownNewest().LastSequence+1 {
 		t.Errorf("of %+v, it restores %+v up to %v, and says: %v", whole, copied, firsts, said)
+	}
+	if beginsMs, _ := shelf.At(filepath.Join(target, "s1")).Beginning(); beginsMs != 0 {
+		t.Errorf("it takes what it left out before %d for expired", beginsMs)
+	}
+	rest, err := Restore(t.Context(), backup, target, func() {})
+	if w.must(errors.Join(err, CheckChains(target))); copied.New+rest.New != whole.New {
+		t.Errorf("with room, it adds %+v", rest)
 	}
 }
 
