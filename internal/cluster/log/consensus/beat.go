@@ -22,7 +22,7 @@ type Beat struct {
 
 	// A beat that answers a Question was sent after it was asked. Nothing else shows that a beat is fresh.
 	Question uint64            `json:",omitempty"`
-	Answers  map[string]Answer `json:",omitempty"` // by the node that asked
+	Answers  map[string]Answer `json:",omitempty"` // by node; without a Question for one that did not ask
 }
 
 // Answer also gives the highest Commit that the asker's replica has ever been heard to have.
@@ -62,17 +62,29 @@ func (g *Group) Beat() Beat {
 	if g.asking() || g.leading != nil {
 		b.Question = g.question
 	}
-	for node, h := range g.heard {
-		if h.Question == 0 || !g.present(node) {
-			continue
-		}
-		if b.Answers == nil {
-			b.Answers = map[string]Answer{}
-		}
-		b.Answers[node] = Answer{h.Question, h.highestCommit}
-	}
+	b.Answers = g.giveAnswers()
 	return b
 }
+
+// giveAnswers also tells a closed replica what is remembered of the others, who may not know yet that they are old.
+func (g *Group) giveAnswers() map[string]Answer {
+	ofAll := false
+	for node, h := range g.heard {
+		ofAll = ofAll || h.closed() && g.present(node)
+	}
+	answers := map[string]Answer{}
+	for node, h := range g.heard {
+		if h.Question != 0 && g.present(node) {
+			answers[node] = Answer{h.Question, h.highestCommit}
+		} else if ofAll && h.highestCommit > 0 {
+			answers[node] = Answer{Commit: h.highestCommit}
+		}
+	}
+	return answers
+}
+
+// closed reports whether the sender's replica has yet to open Raft. Only those and leaders ask.
+func (b Beat) closed() bool { return b.Question != 0 && !b.Leads }
 
 // Hear takes another node's beat.
 func (g *Group) Hear(node string, b Beat) {

@@ -88,22 +88,19 @@ func (g *Group) recall(answers map[string]Beat) {
 	if g.floored || g.state.Trust == Old || !g.keeps(rememberCommits) {
 		return
 	}
-	for _, b := range answers {
-		if b.Answers[g.config.Node].Commit > g.state.Commit {
-			g.say("its disk is older than another node remembers")
-			g.state.Trust = Old
-			g.save()
-			return
-		}
+	if rememberedOf(g.config.Node, answers) > g.state.Commit {
+		g.say("its disk is older than another node remembers")
+		g.state.Trust = Old
+		g.save()
 	}
 }
 
 // findFloor may be called again, since the entries that made a floor may never be committed. Any round is enough.
 func (g *Group) findFloor(roster *Roster, answers map[string]Beat) {
 	var floor Position
-	term, remembered := g.state.Term, uint64(0)
+	term, remembered := g.state.Term, rememberedOf(g.config.Node, answers)
 	for node, b := range answers {
-		term, remembered = max(term, b.Term), max(remembered, b.Answers[g.config.Node].Commit)
+		term = max(term, b.Term)
 		votes := roster.hasVoter(node, b.ID) || !roster.Founded() // a member of a charter may have yet to take it up
 		if votes && b.Last.compare(floor) > 0 {
 			floor = b.Last
@@ -126,9 +123,23 @@ func (g *Group) mostForgot(roster *Roster, answers map[string]Beat) bool {
 	forgot := 0
 	for _, node := range roster.Voters() {
 		b, answered := answers[node]
-		forgot += count(node == g.config.Node || answered && (b.Old || !roster.hasVoter(node, b.ID)))
+		forgot += count(node == g.config.Node || answered && (b.Old || !roster.hasVoter(node, b.ID) || g.wentBack(node, answers)))
 	}
 	return roster.Founded() && forgot >= roster.Majority()
+}
+
+// wentBack reports whether another replica has fewer commits than are remembered of it. An open one may just have moved on since its beat.
+func (g *Group) wentBack(node string, answers map[string]Beat) bool {
+	b := answers[node]
+	return b.closed() && b.Commit < max(g.heard[node].highestCommit, rememberedOf(node, answers))
+}
+
+// rememberedOf is the highest Commit that any of the answering nodes has heard from a node.
+func rememberedOf(node string, answers map[string]Beat) (commit uint64) {
+	for _, b := range answers {
+		commit = max(commit, b.Answers[node].Commit)
+	}
+	return commit
 }
 
 // catchUp makes a replica current once it is a sound voter, and has all that was committed before it started.

@@ -134,6 +134,24 @@ func TestMostDisksKnownToBeBadDoNotGoOnWithoutRecordsThatNobodyRemembers(t *test
 	}
 }
 
+// Only c can tell either that it is old, and it may tell one long before the other.
+func TestMostDisksThatAPeerKnowsToBeOldDoNotGoOn(t *testing.T) {
+	for _, mending := range []string{"heal", "heal apart:bc . . . heal"} {
+		for seed := range uint64(20) {
+			w := newWorld(seed, 3, 0)
+			w.play(ledByA + "image:a image:b . cut:c . .")
+			for _, n := range w.named("ab") {
+				n.images = n.images[1:]
+				w.spoil("restore", n)
+			}
+			before := len(w.leaders)
+			if w.play(mending + " . . ."); len(w.leaders) > before {
+				t.Errorf("after %q, with seed %d, a leader was elected", mending, seed)
+			}
+		}
+	}
+}
+
 func TestALogOfAnotherClusterReplacesNothing(t *testing.T) {
 	w := newWorld(1, 3, 0)
 	w.play(ledByA)
