@@ -134,9 +134,10 @@ func (n *node) addresses() (all []Address) {
 }
 
 // logPeers returns the other nodes that hold logs, or did and can still be heard.
+// While no log is open, only its dismissal shows that a founder was drained.
 func (n *node) logPeers() (names []string) {
 	for _, state := range n.log.Nodes() {
-		if state.Name != n.config.Name && state.HoldsLogs {
+		if state.Name != n.config.Name && state.HoldsLogs && (state.Reachable || !n.dismissed(state.Name)) {
 			names = append(names, state.Name)
 		}
 	}

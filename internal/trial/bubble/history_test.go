@@ -67,37 +67,51 @@ func TestEmptiedNodesServeButAreNotReadyUntilOldHistoryHasFollowed(t *testing.T)
 
 func TestAShorterRetentionOnEveryNodeMakesRoomThoughTheLogsHaveNone(t *testing.T) {
 	t.Parallel()
-	bubble.Test(t, func(t *testing.T) {
-		var shortened sync.Map
-		c := bubble.Start(t, bubble.Plan{Coast: bay, Configure: func(c *node.Config) {
-			if _, is := shortened.Load(c.Name); is {
-				c.RetentionDays = 0.0001
-			}
-		}})
-		reportFor(t, c, 300)
-		each(c, func(m *virtual.Machine) { m.SetDiskFault(virtual.DiskFault{Full: true, FreeBytes: 1}) }, 0, 1, 2)
-		time.Sleep(5 * time.Second)
-		files := func(n int) int { return filesIn(archive.In(c.DataDir(n))) }
-		before := files(0)
-		for n, m := range c.Machines {
-			if files(0) < before*9/10 {
-				t.Fatalf("with %d short retentions, n1 has %d files of %d", n, files(0), before)
-			}
-			shortened.Store(c.Nodes[n].Name, true)
-			m.Kill()
-			m.Start()
-			time.Sleep(30 * time.Second)
+	bubble.Test(t, func(t *testing.T) { shortenRetentionOnFullDisks(t, 3) })
+}
+
+func TestAShorterRetentionMakesRoomThoughAFounderWasDrained(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) { shortenRetentionOnFullDisks(t, 4) })
+}
+
+// shortenRetentionOnFullDisks first drains all but three of the nodes.
+func shortenRetentionOnFullDisks(t *testing.T, nodes int) {
+	var shortened sync.Map
+	c := bubble.Start(t, bubble.Plan{Coast: bay, Nodes: nodes, Configure: func(c *node.Config) {
+		if _, is := shortened.Load(c.Name); is {
+			c.RetentionDays = 0.0001
 		}
-		for n, m := range c.Machines {
-			if files(n) > before*9/10 {
-				t.Fatalf("n%d still has %d files of %d", n+1, files(n), before)
-			}
-			m.SetDiskFault(virtual.DiskFault{})
+	}})
+	for n := 3; n < nodes; n++ {
+		if err := endOf(t, direct(t, c, "/v1/nodes/"+c.Nodes[n].Name+"/drain")); err != nil {
+			t.Fatal(err)
 		}
-		c.AwaitReady()
-		reportFor(t, c, 45)
-		if kept, _ := get[node.Kept](c, 0, "/v1/history"); kept.Sectors[0].Copies != 3 || len(kept.Sectors[0].Gaps) > 0 {
-			t.Errorf("in the end the history is %+v", kept.Sectors)
+		c.Machines[n].Kill()
+	}
+	reportFor(t, c, 300)
+	each(c, func(m *virtual.Machine) { m.SetDiskFault(virtual.DiskFault{Full: true, FreeBytes: 1}) }, 0, 1, 2)
+	time.Sleep(5 * time.Second)
+	files := func(n int) int { return filesIn(archive.In(c.DataDir(n))) }
+	before := files(0)
+	for n, m := range c.Machines[:3] {
+		if files(0) < before*9/10 {
+			t.Fatalf("with %d short retentions, n1 has %d files of %d", n, files(0), before)
 		}
-	})
+		shortened.Store(c.Nodes[n].Name, true)
+		m.Kill()
+		m.Start()
+		time.Sleep(30 * time.Second)
+	}
+	for n, m := range c.Machines[:3] {
+		if files(n) > before*9/10 {
+			t.Fatalf("n%d still has %d files of %d", n+1, files(n), before)
+		}
+		m.SetDiskFault(virtual.DiskFault{})
+	}
+	c.AwaitReady(0, 1, 2)
+	reportFor(t, c, 45)
+	if kept, _ := get[node.Kept](c, 0, "/v1/history"); kept.Sectors[0].Copies != 3 || len(kept.Sectors[0].Gaps) > 0 {
+		t.Errorf("in the end the history is %+v", kept.Sectors)
+	}
 }
