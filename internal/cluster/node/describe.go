@@ -145,7 +145,7 @@ func (n *node) status(w http.ResponseWriter, r *http.Request) {
 	for index := range n.layout().Sectors {
 		heard := n.replicas.Statuses(index)
 		for i := range heard {
-			heard[i].Digests = nil
+			heard[i].Digests, heard[i].Copied = nil, nil
 		}
 		s := SectorStatus{ID: n.layout().Sectors[index].ID, Heard: heard, Agreement: n.replicas.Agreement(index)}
 		if len(heard) > 0 {

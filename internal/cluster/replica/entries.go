@@ -76,16 +76,30 @@ func (f *follower) noteCopied(entry int64) {
 	f.copied.Store(entry)
 }
 
-// HaveCopied fails while a node has just started, as after a restore, and one of its sectors lacks an earlier entry.
+// Copied is how far a replica has come with the directory's entries.
+type Copied struct {
+	Entry   int64 `json:"entry"`
+	Pending bool  `json:"pending,omitempty"` // one from before its node started may not be in force yet
+}
+
+func (r *replica) copiedSoFar() *Copied {
+	return &Copied{Entry: r.copied.Load(), Pending: r.clockMs.Load() < r.copiedOldMs.Load()+inForceWithinMs}
+}
+
+// HaveCopied fails while a node has just started, as after a restore, and a replica that it answers from lacks an earlier entry.
 func (s *Set) HaveCopied(from directory.State) error {
+	if time.Since(s.began) > startingFor {
+		return nil
+	}
 	for index := range s.Layout().Sectors {
-		r := s.local(index)
-		if r == nil || time.Since(s.began) > startingFor {
-			continue
-		}
-		lacking := from.After(r.copied.Load())
-		if len(lacking) > 0 && s.predatesStart(lacking[0].Number) || r.clockMs.Load() < r.copiedOldMs.Load()+inForceWithinMs {
-			return fmt.Errorf("sector %s is still copying the last changes of zones, notes and sites", r.id)
+		for _, status := range s.Statuses(index) {
+			answers := status.Node == s.Node || s.local(index) == nil && status.Phase == Current
+			if !answers || status.Copied == nil {
+				continue
+			}
+			if lacking := from.After(status.Copied.Entry); status.Copied.Pending || len(lacking) > 0 && s.predatesStart(lacking[0].Number) {
+				return fmt.Errorf("sector %s is still copying the last changes of zones, notes and sites", status.Sector)
+			}
 		}
 	}
 	return nil

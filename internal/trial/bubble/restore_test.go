@@ -209,9 +209,9 @@ func TestARestoreKeepsTheTokensAndTheLogbookWhicheverNodeIsLostAsTheClusterForms
 	})
 }
 
-// justRestored returns as soon as the first node is ready, after a restore from a backup that was made some time after five zones.
-func justRestored(t *testing.T, after, delay time.Duration) *bubble.Cluster {
-	c := bubble.Start(t, bubble.Plan{Coast: bay})
+// justRestored returns as soon as the awaited node is ready, after a restore from a backup that was made some time after five zones.
+func justRestored(t *testing.T, nodes, awaited int, after, delay time.Duration) *bubble.Cluster {
+	c := bubble.Start(t, bubble.Plan{Coast: bay, Nodes: nodes})
 	reportFor(t, c, 32)
 	for zone := range 5 {
 		ask[any](t, c, 0, fmt.Sprint("PUT /v1/zones/z", zone), `{"polygon": [[-1.4, 50.6], [-1.3, 50.6], [-1.3, 50.65]]}`, http.StatusOK)
@@ -220,8 +220,10 @@ func justRestored(t *testing.T, after, delay time.Duration) *bubble.Cluster {
 	restoreAll(t, c)
 	time.Sleep(12 * time.Second)
 	delayLinks(c, delay)
-	each(c, (*virtual.Machine).Start, 0, 1, 2)
-	for began := time.Now(); launch.Ready(t.Context(), c.Nodes[0].URL) != nil; time.Sleep(5 * time.Millisecond) {
+	for _, m := range c.Machines {
+		m.Start()
+	}
+	for began := time.Now(); launch.Ready(t.Context(), c.Nodes[awaited].URL) != nil; time.Sleep(5 * time.Millisecond) {
 		if time.Since(began) > 30*time.Second {
 			t.Fatal("it is not ready")
 		}
@@ -232,7 +234,17 @@ func justRestored(t *testing.T, after, delay time.Duration) *bubble.Cluster {
 func TestARestoredNodeIsReadyOnlyWithTheLastZones(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
-		if got := ask[struct{ Zones []any }](t, justRestored(t, 3*time.Second, 100*time.Millisecond), 0, "GET /v1/zones", "", http.StatusOK); len(got.Zones) != 5 {
+		if got := ask[struct{ Zones []any }](t, justRestored(t, 3, 0, 3*time.Second, 100*time.Millisecond), 0, "GET /v1/zones", "", http.StatusOK); len(got.Zones) != 5 {
+			t.Errorf("it has %d zones of 5", len(got.Zones))
+		}
+	})
+}
+
+func TestARestoredNodeWithoutAReplicaIsReadyOnlyWithTheLastZones(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := justRestored(t, 5, 4, 3*time.Second, 100*time.Millisecond)
+		if got := ask[struct{ Zones []any }](t, c, 4, "GET /v1/zones", "", http.StatusOK); len(got.Zones) != 5 {
 			t.Errorf("it has %d zones of 5", len(got.Zones))
 		}
 	})
@@ -242,7 +254,7 @@ func TestARestoredNodeIsReadyOnlyWithItsLogbook(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "H-435")
 	bubble.Test(t, func(t *testing.T) {
-		if got := ask[logbook.Page](t, justRestored(t, 35*time.Second, 0), 0, "GET /v1/logbook?kind=change", "", http.StatusOK); len(got.Entries) == 0 {
+		if got := ask[logbook.Page](t, justRestored(t, 3, 0, 35*time.Second, 0), 0, "GET /v1/logbook?kind=change", "", http.StatusOK); len(got.Entries) == 0 {
 			t.Error("its logbook is empty")
 		}
 	})
