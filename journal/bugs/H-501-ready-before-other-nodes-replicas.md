@@ -8,6 +8,6 @@
 
 **Fix.** Each replica tells the other nodes how far it has copied the directory. In its first minute, a node that has no replica of a sector waits for every current one.
 
-**Test.** `TestARestoredNodeWithoutAReplicaIsReadyOnlyWithTheLastZones`.
+**Test.** `TestARestoredNodeWithoutAReplicaIsReadyOnlyWithTheLastZones`. On five real nodes the case no longer showed, in two runs.
 
 **Cost.** After a restore such a node is ready as late as the replicas are. Their word to other nodes has one more field, and a replica of an earlier release, which lacks it, is not waited for.
