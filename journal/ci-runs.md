@@ -18,5 +18,8 @@
 | e2906743 | 60; only `make test` | two tests of ids after outages | real bugs, [T-360](bugs/T-360-ids-after-an-outage-in-a-harbour.md). Mended |
 | | | `TestANodeStartsAgainAsItselfThoughANewProgramIsInPlace` | its copy of the program ran the package's new test too, after its file had been replaced. It now runs only itself |
 | f74c4fe4 | alone | nothing, in two runs | |
+| 1797e3a2 | up to 310; stopped after 30 minutes, for a newer commit | lint, for one file's format | mended |
+| 4e19e535 | only the drill | `TestABayThatNoRuleWasTunedOnRaisesNoMoreNeedlessAlertsThanItDid` | a rule that came with the fixes for close pairs. It was undone |
+| 47ede992 | busy; only lint and the tests that compute | lint: `take` had grown too long | split |
 
 The tree of two earlier sets of changes that CI refused is in the history as 86153a0a. Its fixes have been taken singly. Its features have not.

@@ -94,3 +94,14 @@ Seen, with no script or control:
 - At 1c4f0105, a change of every node's program with a division pending gave 8 to 13 s of `unheard`, three times of three. In two such runs `fuse` differed, and not every difference was traced.
 
 Not tried: the full coast's load, `frames=differences`, and a true leap back.
+
+## At e7c359f2
+
+A test of the cluster's fixes found L-500 and H-501. Three rolling upgrades of three sectors under load, two from 18c5b366 and one from f74c4fe4, kept all 35,752 acknowledged reports, and `verify` passed 30 times of 30. None was validly compared with `fuse`. Unconfirmed:
+
+- `status` called healthy nodes down at round trips of 600 ms.
+- Killing all nodes during an upgrade left 10 s of finals `unheard`.
+- Replays differed between requests during upgrades from 18c5b366.
+- While a log is stopped for old disks, `/readyz` calls their running nodes silent.
+
+No independent test has tried the fixes of L-500, H-501, H-460, H-461, H-467, A-468, T-464, T-465, W-466, W-470, T-471, T-473 or C-474.

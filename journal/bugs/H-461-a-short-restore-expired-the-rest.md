@@ -8,4 +8,4 @@
 
 **Fix.** What is left out is a gap like any other: another node or another restore fills it, and otherwise it counts as lost until it expires.
 
-**Test.** `TestTheNewestOfABackupThatHasOutgrownTheDiskIsRestored`. It had required the short copy to pass for whole, which was the bug. It now requires that of the second restore.
+**Test.** `TestTheNewestOfABackupThatHasOutgrownTheDiskIsRestored`. It had required the short copy to pass for whole, which was the bug. It now requires that of the second restore. The finder's script passes in both its forms. With all three disks too small, the cluster became ready, and listed a gap.
