@@ -1,4 +1,4 @@
-# H-467 On full disks, a shorter retention freed nothing if a founder had been drained
+# H-467 On full disks, a shorter retention freed nothing if a founder had been drained (partly open)
 
 **Found by** an independent test of the fix for H-433.
 
@@ -11,3 +11,7 @@
 **Test.** `TestAShorterRetentionMakesRoomThoughAFounderWasDrained`.
 
 **Cost.** None. A drain that failed before it revoked the name must be repeated, as it says.
+
+**Still open.** In one rerun on real nodes, all three deleted their seven oldest stretches. Yet 70 s after the restarts two again had 0 MiB free, the third had 36, and scans still got 503.
+The finder saw one such node in a cluster that never had a drain. What took the room was not traced, and no fix was tried.
+No test shows this part: a simulated disk is declared full, and does not fill.
