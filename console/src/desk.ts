@@ -57,6 +57,7 @@ export class Desk {
   private readonly closing = new AbortController();
   /** What time alone could change, as it stood when the page was last drawn, or nothing if it must be drawn again. */
   private drawn = "";
+  private chosen = "";
 
   constructor(
     readonly link: Link,
@@ -114,6 +115,7 @@ export class Desk {
     for (const item of ["waters", "filters", "layers"] as const) this.locker.put(item, this[item]);
     this.drafts.keep();
     this.logbook.keep();
+    this.keepChoice();
     for (const watcher of this.watchers) watcher();
   }
 
@@ -301,6 +303,13 @@ export class Desk {
     ); // it is asked again
     repeat(500, () => writeAddress(this.address()), signal);
     repeat(surveyEveryMs, () => link.survey().catch(() => {}), signal);
+  }
+
+  /** The view moves all the time, and can wait for its turn. What was chosen must outlast a reload at once. */
+  private keepChoice() {
+    const chosen = [this.selection?.id, this.selectedSite, this.picture.replay?.hindsight].join();
+    if (chosen !== this.chosen) queueMicrotask(() => this.closing.signal.aborted || writeAddress(this.address()));
+    this.chosen = chosen;
   }
 
   private address(): Address {

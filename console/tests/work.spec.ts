@@ -138,6 +138,20 @@ test("drafts and settings outlast other tools, a failed save and a reload", asyn
   expect(await cluster.json(await notePath(235000001))).toMatchObject({ text: "Half a thought" });
 });
 
+test("a reload just after a choice keeps that choice", async ({ page }) => {
+  await openOnSteady(page);
+  await typeNote(page, "Half a thought");
+  await find(page, "faraway");
+  const ids = new Map((await cluster.tracks()).map(({ mmsi, id }) => [mmsi, id]));
+  await expect(page).toHaveURL(new RegExp(`vessel=${ids.get(235000002)}`));
+  const hash = await page.getByRole("button", { name: "Back to it" }).evaluate(async (button: HTMLElement) => {
+    button.click();
+    await Promise.resolve(); // no timer can run in between
+    return location.hash;
+  });
+  expect(hash).toContain(`vessel=${ids.get(235000001)}`);
+});
+
 test("a zone that is sent again under another name is still one", async ({ page }) => {
   await openOnSteady(page);
   await tab(page, "Zones");
