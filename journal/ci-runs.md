@@ -21,5 +21,7 @@
 | 1797e3a2 | up to 310; stopped after 30 minutes, for a newer commit | lint, for one file's format | mended |
 | 4e19e535 | only the drill | `TestABayThatNoRuleWasTunedOnRaisesNoMoreNeedlessAlertsThanItDid` | a rule that came with the fixes for close pairs. It was undone |
 | 47ede992 | busy; only lint and the tests that compute | lint: `take` had grown too long | split |
+| 759cbbfd | busy; only the tests on real time, and stopped after ten minutes | nothing by then | |
+| cd309608 | beside three small clusters and another browser | "drafts and settings outlast other tools, a failed save and a reload" | a real bug, [C-401](bugs/C-401-a-reload-reopened-the-vessel-before.md). Mended |
 
 The tree of two earlier sets of changes that CI refused is in the history as 86153a0a. Its fixes have been taken singly. Its features have not.

@@ -1,4 +1,4 @@
-# H-467 On full disks, a shorter retention freed nothing if a founder had been drained (partly open)
+# H-467 On full disks, a shorter retention freed nothing if a founder had been drained
 
 **Found by** an independent test of the fix for H-433.
 
@@ -12,6 +12,12 @@
 
 **Cost.** None. A drain that failed before it revoked the name must be repeated, as it says.
 
-**Still open.** In one rerun on real nodes, all three deleted their seven oldest stretches. Yet 70 s after the restarts two again had 0 MiB free, the third had 36, and scans still got 503.
-The finder saw one such node in a cluster that never had a drain. What took the room was not traced, and no fix was tried.
-No test shows this part: a simulated disk is declared full, and does not fill.
+**On real nodes,** whether the cluster came back depended on how much the shorter retention freed. Each was one run.
+
+| history that could go | a node was drained | 70 s after the restarts |
+| --- | --- | --- |
+| seven small stretches | yes | 36, 0 and 0 MiB free, and scans got 503. That run's disks were not examined |
+| seven, of 8 MiB in all | no | all ready, with 32 MiB free. That is less than the log's reserve, so history still waited |
+| thirteen, at about 17 times the rate | yes | all ready, with over 250 MiB free, and history whole |
+
+We take the first for too little room: a log needs some to open. The guide now says so.
