@@ -86,6 +86,7 @@ type replica struct {
 
 	loggedLeftovers atomic.Pointer[time.Time] // when it did
 	othersRanMs     atomic.Int64              // other rules may have served until then
+	metBefore       atomic.Pointer[obstacle]  // by the run before this one
 
 	overwhelmedMs atomic.Int64 // when it last was
 
@@ -176,7 +177,7 @@ func (r *replica) recover(ctx context.Context) (*follower, error) {
 	switch {
 	case next < first:
 		f.state, f.first = nil, first
-		r.rule("", Waiting, "no replica has offered a snapshot under this node's rules")
+		r.enterWaiting("", "no replica has offered a snapshot under this node's rules")
 	case state == nil:
 		err = r.wait(ctx, inForce)
 	case next == 1:
@@ -190,6 +191,7 @@ func (r *replica) recover(ctx context.Context) (*follower, error) {
 // supervise moves the replica in and out of service as it keeps up or falls behind.
 func (r *replica) supervise(ctx context.Context, abort context.CancelCauseFunc, f *follower) {
 	rules := ruling{follower: f, since: time.Now()}
+	defer func() { r.metBefore.Store(rules.met) }()
 	for sleep.For(ctx, 50*time.Millisecond) {
 		switch phase := r.status().Phase; phase {
 		case Founding, Waiting:

@@ -108,8 +108,20 @@ func (r *replica) wait(ctx context.Context, inForce string) error {
 			return fmt.Errorf("logging the files of an earlier release: %w", err)
 		}
 	}
-	r.rule(inForce, Waiting, differentRules(inForce, r.rules).Error())
+	r.enterWaiting(inForce, differentRules(inForce, r.rules).Error())
 	return nil
+}
+
+// obstacle is why this node's rules could not be announced while others were in force.
+type obstacle struct{ inForce, reason string }
+
+// enterWaiting gives the obstacle that the run before has met as its reason, if there was one. Each look for a snapshot
+// begins a run, which takes a second or more to meet it again.
+func (r *replica) enterWaiting(inForce, reason string) {
+	if met := r.metBefore.Load(); met != nil && met.inForce == inForce {
+		reason = met.reason
+	}
+	r.rule(inForce, Waiting, reason)
 }
 
 // logLeftovers first waits for the release's last replica to stop. That would give way to replicas that are Waiting,
@@ -150,6 +162,7 @@ func (s *Set) OtherRules() (other Status, found bool) {
 type ruling struct {
 	*follower
 	since time.Time
+	met   *obstacle // by its last try to announce
 }
 
 // advance is called often while the replica is Founding or Waiting.
@@ -183,16 +196,22 @@ func (r *ruling) announce(ctx context.Context, read *sector.Succession) bool {
 	if !read.Takes(!running) || !running && !hasSnapshot {
 		return true
 	}
-	standIn, err := r.memory.CanFollow(ctx, r.status().InForce, running)
+	inForce := r.status().InForce
+	standIn, err := r.memory.CanFollow(ctx, inForce, running)
 	if err = cmp.Or(err, r.checkLeftovers()); err != nil {
 		err = fmt.Errorf("this node's rules cannot begin yet: %w", err)
-		if err.Error() != r.status().Reason && ctx.Err() == nil {
+		if ctx.Err() != nil {
+			return false
+		}
+		if err.Error() != r.status().Reason {
 			r.logger.Warn("the upgrade waits", "because", err)
 		}
+		r.met = &obstacle{inForce, err.Error()}
 		r.move(Waiting, Waiting, err.Error())
 		sleep.For(ctx, announceAfter)
 		return false
 	}
+	r.met = nil
 	r.propose(ctx, sector.Announce(r.rules, sector.Change{StretchMs: read.StretchMs(), AtOnce: !running, StandIn: standIn}))
 	return true
 }

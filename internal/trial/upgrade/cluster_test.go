@@ -196,22 +196,43 @@ func TestGoingBackAtOnceLosesNothing(t *testing.T) {
 	})
 }
 
+func (w *watched) upgradeWithoutKeptPrograms() {
+	for node := range w.Machines {
+		w.Machines[node].Kill()
+		if err := disk.RemoveAll(filepath.Join(w.DataDir(node), "programs")); err != nil || disk.SyncDir(w.DataDir(node)) != nil {
+			w.t.Fatal(err)
+		}
+	}
+	w.upgrade("b", 0, 1, 2)
+	time.Sleep(7 * time.Second)
+}
+
+func (w *watched) checkNamesTheProgram() {
+	if _, said := w.Request(0, http.MethodGet, "/readyz", "", nil); !strings.Contains(string(said), "no whole copy of the program of fusion-") {
+		w.t.Fatalf("the node says %s", said)
+	}
+}
+
 func TestWithoutAKeptProgramAnUpgradeWaitsAndNamesTheOneToStart(t *testing.T) {
 	checkThrough(t, func(w *watched) {
-		for node := range w.Machines {
-			w.Machines[node].Kill()
-			if err := disk.RemoveAll(filepath.Join(w.DataDir(node), "programs")); err != nil || disk.SyncDir(w.DataDir(node)) != nil {
-				w.t.Fatal(err)
-			}
-		}
-		w.upgrade("b", 0, 1, 2)
-		time.Sleep(7 * time.Second)
-		if _, said := w.Request(0, http.MethodGet, "/readyz", "", nil); !strings.Contains(string(said), "no whole copy of the program of fusion-") {
-			w.t.Errorf("the node says %s", said)
-		}
+		w.upgradeWithoutKeptPrograms()
+		w.checkNamesTheProgram()
 		w.upgrade("", 2)
 		time.Sleep(25 * time.Second)
 		w.upgrade("b", 2)
+	})
+}
+
+func TestANodeSaysWhyAnUpgradeWaitsForAsLongAsItDoes(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		w := startWatched(t, bay)
+		time.Sleep(32 * time.Second)
+		w.upgradeWithoutKeptPrograms()
+		for range 150 { // through three looks for a snapshot
+			w.checkNamesTheProgram()
+			time.Sleep(100 * time.Millisecond)
+		}
 	})
 }
 
