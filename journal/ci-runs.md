@@ -23,5 +23,7 @@
 | 47ede992 | busy; only lint and the tests that compute | lint: `take` had grown too long | split |
 | 759cbbfd | busy; only the tests on real time, and stopped after ten minutes | nothing by then | |
 | cd309608 | beside three small clusters and another browser | "drafts and settings outlast other tools, a failed save and a reload" | a real bug, [C-401](bugs/C-401-a-reload-reopened-the-vessel-before.md). Mended |
+| c6dd09d8 | alone, with 300 simulated runs of seeds 97000 to 97299 | nothing | |
+| | a second run | `TestWithoutAKeptProgramAnUpgradeWaitsAndNamesTheOneToStart` | a real bug, [H-510](bugs/H-510-why-an-upgrade-waits-came-and-went.md). Mended |
 
 The tree of two earlier sets of changes that CI refused is in the history as 86153a0a. Its fixes have been taken singly. Its features have not.
