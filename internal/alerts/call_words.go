@@ -30,7 +30,11 @@ func (d *distress) describe(c *condition, track int) api.Alert {
 		if i == 0 {
 			name = d.nameOf(call.Call, track)
 		}
-		sentences = append(sentences, call.words(name, rank, track != noTrack, d.timeMs))
+		if call.isCancellation() && slices.ContainsFunc(calls, standingCall.isOutOfOrder) {
+			sentences = append(sentences, doubtedCancellation)
+		} else {
+			sentences = append(sentences, call.words(name, rank, track != noTrack, d.timeMs))
+		}
 		if call.Quarantined {
 			sentences = append(sentences, call.doubt())
 		}

@@ -23,6 +23,8 @@ type standingCall struct {
 	CameMs int64 `json:"came_ms"`          // the last step that read one
 	FixMs  int64 `json:"fix_ms"`           // when its position was heard
 	Untold bool  `json:"untold,omitempty"` // no alert has had it yet
+	// OutOfOrder means that it came after a cancellation, and is dated before that.
+	OutOfOrder bool `json:"out_of_order,omitempty"`
 }
 
 // standingCalls are one caller's, gravest first and then newest. Memories share them, so they are only ever replaced.
@@ -42,13 +44,15 @@ func isWorded(kind string) bool {
 
 // with returns the set after a step has read a call.
 func (all standingCalls) with(call Call, nowMs int64) standingCalls {
-	all = slices.Clone(all)
+	all = all.settledBy(call)
+	outOfOrder := all.isOutOfOrder(call, nowMs)
+	repeats := func(s standingCall) bool { return s.says(call) && (s.OutOfOrder || !outOfOrder) }
 	i := slices.IndexFunc(all, func(s standingCall) bool {
-		return s.says(call) && (s.Kind == "") == (call.Kind == "") && s.Quarantined == call.Quarantined
+		return repeats(s) && (s.Kind == "") == (call.Kind == "") && s.Quarantined == call.Quarantined
 	})
 	if i < 0 {
-		told := slices.ContainsFunc(all, func(s standingCall) bool { return s.says(call) && !s.Untold && !s.Quarantined })
-		i, all = len(all), append(all, standingCall{Call: call, FixMs: call.TimeMs, Untold: !told})
+		told := slices.ContainsFunc(all, func(s standingCall) bool { return repeats(s) && !s.Untold && !s.Quarantined })
+		i, all = len(all), append(all, standingCall{Call: call, FixMs: call.TimeMs, Untold: !told, OutOfOrder: outOfOrder})
 	}
 	all[i].repeat(call, nowMs)
 	var calledMs int64
@@ -116,8 +120,7 @@ func (c *condition) take(call Call, nowMs int64) {
 	} else if !doubted && len(c.Calls) > 0 && call.isDoubtedCancellation() {
 		return
 	}
-	isCancel := func(s standingCall) bool { return s.Kind == api.CancelCall }
-	wasCancelled := slices.ContainsFunc(c.Calls, isCancel)
+	wasCancelled := slices.ContainsFunc(c.Calls, standingCall.isCancellation)
 	c.Calls = c.Calls.with(call, nowMs)
 	for i := range c.Calls {
 		s := &c.Calls[i]
@@ -126,7 +129,7 @@ func (c *condition) take(call Call, nowMs int64) {
 	switch {
 	case call.Kind != api.CancelCall || wasCancelled:
 		return
-	case slices.ContainsFunc(c.Calls, isCancel):
+	case slices.ContainsFunc(c.Calls, standingCall.isCancellation):
 	case c.wasRaisedBefore(call): // it comes late, and shows that what passed for a repeat was a new call
 		for i := range c.Calls {
 			s := &c.Calls[i]
@@ -159,6 +162,9 @@ func (c *condition) dateNews() {
 	for _, s := range c.Calls {
 		if s.isNew() {
 			c.AfterMs = max(c.AfterMs, c.CeasedMs[gravity(api.CancelCall)], c.CeasedMs[gravity(s.kind())])
+		}
+		if i := slices.IndexFunc(c.Calls, standingCall.isCancellation); i >= 0 && s.isNew() && s.OutOfOrder {
+			c.AfterMs = max(c.AfterMs, c.Calls[i].CameMs)
 		}
 	}
 }

@@ -52,7 +52,6 @@ func TestAShipThatOnlyAQuarantinedSiteHearsAgroundIsRaised(t *testing.T) {
 }
 
 func TestACallThatIsRenewedAfterItsSitesClockLeapsBackIsRaised(t *testing.T) {
-	known.Bug(t, "W-486")
 	for _, leapMs := range []int64{0, 60_000} {
 		l, call := newListeners(1), callFrom("e=9000", api.DSCCall, 235000001, "sinking")
 		l.hear(0, call)
