@@ -57,7 +57,7 @@ func (d *distress) describe(c *condition, track int) api.Alert {
 // statusesAmong leaves out one that is taken to be set wrong. Another sector may know better.
 func (d *distress) statusesAmong(calls standingCalls, track int) (kinds []string) {
 	for _, s := range calls {
-		if s.Kind == "" && d.rankOf(s.Call, track) != api.Caution {
+		if s.Kind == "" && d.rankOf(s.Call, track) != api.Caution && !slices.Contains(kinds, s.kind()) {
 			kinds = append(kinds, s.kind())
 		}
 	}

@@ -38,7 +38,7 @@ type Caller struct {
 	Unlocated bool `json:"unlocated,omitempty"`
 }
 
-// Call is an accepted report that asks for help, or one of a scan's calls.
+// Call is a report that asks for help, or one of a scan's calls.
 type Call struct {
 	Caller
 	TimeMs int64 `json:"time_ms"` // when the site heard it

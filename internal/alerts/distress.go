@@ -182,7 +182,8 @@ func (d *distress) placed(call Call, track int) Call {
 // isMisplaced reports whether a radar or a camera has put the MMSI of a known caller on some other track, as they now and then do.
 func (d *distress) isMisplaced(call Call) bool {
 	_, open := d.find(call, "")
-	return !open && call.MMSI != 0 && len(d.byNumber[call.MMSI]) > 0
+	isSound := func(place int) bool { return !d.conditions.all[place].Calls.areQuarantined() }
+	return !open && call.MMSI != 0 && slices.ContainsFunc(newest(d.byNumber[call.MMSI]), isSound)
 }
 
 const noTrack = -1
@@ -220,6 +221,9 @@ func (d *distress) heed(call Call, track int, site string) {
 		switch {
 		case call.Quarantined:
 			full := d.conditions.shares[share{api.AlertDistress, site}] >= mostQuarantined
+			if full && !d.admitsSurplus(call, track) {
+				return
+			}
 			d.conditions.add(condition{Subject: about, SinceMs: d.timeMs, Site: site, Surplus: full})
 		case d.isOwedRoom(call, track, site):
 			d.conditions.add(condition{Subject: about, SinceMs: d.timeMs, Site: site})

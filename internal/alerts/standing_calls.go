@@ -182,6 +182,9 @@ func (all standingCalls) awaitRepeat(nowMs int64) bool {
 func (all standingCalls) current() standingCalls {
 	return slices.DeleteFunc(slices.Clone(all), func(s standingCall) bool {
 		return s.Kind == "" && slices.ContainsFunc(all, func(other standingCall) bool {
+			if s.Quarantined != other.Quarantined { // a sound site's word stands for a quarantined one's, and never the reverse
+				return s.Quarantined && other.says(s.Call)
+			}
 			return other.Kind == "" && other.CameMs > s.CameMs || other.Kind != "" && other.says(s.Call)
 		})
 	})

@@ -34,6 +34,9 @@ func (s *Sector) admit(scan *api.Scan) []Judgement {
 	siteID := s.sites.idOf(site) // the scan's own shares its memory with the labels
 	fresh := s.judgeFresh(siteID, scan.TimeMs)
 	judgements := slices.Repeat([]Judgement{fresh}, len(scan.Tracks))
+	if fresh == ofQuarantinedSite {
+		s.takeQuarantinedCalls(scan)
+	}
 	before, room := s.ledger.accepted(siteID, scan.TimeMs), 0
 	if fresh != inTime && before == nil { // as is most of a backlog, which need not be read
 		return judgements
@@ -115,6 +118,12 @@ func (s *Sector) judgeFresh(site string, timeMs int64) Judgement {
 		return ofRemovedSite
 	case now == Quarantined || then == Quarantined:
 		return ofQuarantinedSite
+	}
+	return s.judgeTime(timeMs)
+}
+
+func (s *Sector) judgeTime(timeMs int64) Judgement {
+	switch {
 	case timeMs < s.now.ClockMs-LateAfterMs:
 		return tooLate
 	case timeMs > s.now.ClockMs+FutureMs:

@@ -55,7 +55,7 @@ func (s *Sector) takeHeardCalls(scan *api.Scan) {
 	}
 	site := s.sites.at(s.sites.places[scan.Site], maxTimeMs)
 	dated := &api.Scan{Site: site.ID, TimeMs: scan.TimeMs, Calls: slices.Clone(scan.Calls)}
-	if scan.TimeMs < s.now.ClockMs-LateAfterMs || scan.TimeMs > s.now.ClockMs+FutureMs {
+	if s.judgeTime(scan.TimeMs) != inTime {
 		dated.TimeMs = s.now.ClockMs
 	}
 	for i := range dated.Calls {
@@ -132,6 +132,30 @@ func (s *Sector) takeCalls(scan *api.Scan, calls []api.Report) {
 		pending = append(pending, pendingCall{Call: alerts.ReportedCall(scan, &calls[i]), DueMs: scan.TimeMs})
 	}
 	s.watch.Calls = pending
+}
+
+// takeQuarantinedCalls takes the calls among reports that are refused only for their site's quarantine.
+// A step reads no more of them than the site's limit of reports.
+func (s *Sector) takeQuarantinedCalls(scan *api.Scan) {
+	var calls []api.Report
+	for i := range scan.Tracks {
+		if alerts.IsCall(&scan.Tracks[i]) {
+			calls = append(calls, scan.Tracks[i])
+		}
+	}
+	if len(calls) == 0 || s.judgeTime(scan.TimeMs) != inTime || scan.TimeMs <= s.final.timeMs {
+		return
+	}
+	room, before := s.sites.limitsAt(scan.Site, secondOf(scan.TimeMs)).Reports, len(s.watch.Calls)
+	for i := range s.watch.Calls {
+		if call := &s.watch.Calls[i]; call.Site == scan.Site && call.Kind == "" {
+			room--
+		}
+	}
+	s.takeCalls(scan, calls[:min(len(calls), max(0, room))])
+	for i := before; i < len(s.watch.Calls); i++ {
+		s.watch.Calls[i].Quarantined = true
+	}
 }
 
 // takeMailedCalls takes those among a letter's new reports that lie in the sector's waters.

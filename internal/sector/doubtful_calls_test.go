@@ -1,6 +1,7 @@
 package sector_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -41,7 +42,6 @@ func TestAQuarantinedSiteCancelsNoCallThatASoundOneHears(t *testing.T) {
 }
 
 func TestAShipThatOnlyAQuarantinedSiteHearsAgroundIsRaised(t *testing.T) {
-	known.Bug(t, "W-488")
 	for site := range 2 {
 		l := withQuarantine()
 		l.post(site, api.Scan{Tracks: parseReports(l.second, "1,e=9000,mmsi=235000001,status=6")})
@@ -60,5 +60,52 @@ func TestACallThatIsRenewedAfterItsSitesClockLeapsBackIsRaised(t *testing.T) {
 		if l.hear(0, call); len(l.alerts()) != 2 || strings.Contains(l.open()[0].AtLatest().Reason, "cancelled") {
 			t.Errorf("after a leap of %d ms, the alerts are %s", leapMs, asJSON(l.alerts()))
 		}
+	}
+}
+
+func TestAQuarantinedSitesStatusesAreRaisedOnceHoweverManyThereAre(t *testing.T) {
+	l, ships := withQuarantine(), []string(nil)
+	for k := range 40 {
+		ships = append(ships, fmt.Sprintf("%d,e=9000,n=%d,mmsi=%d,status=6", k, 200*k, 235000001+k))
+	}
+	for second := range 40 {
+		l.post(1, api.Scan{Tracks: parseReports(l.second, ships...)})
+		if l.run(1); second == 30 {
+			l.restart(0)
+		}
+	}
+	if all, open := len(l.alerts()), len(l.open()); all != 40+1 || open != 16+1 {
+		t.Errorf("there are %d alerts, of which %d are open", all, open)
+	}
+	for _, tile := range l.live(0).Tiles {
+		if len(tile.Tracks()) > 0 {
+			t.Errorf("the picture has %s", asJSON(tile.Tracks()))
+		}
+	}
+}
+
+func TestAQuarantinedSitesStatusTakesThePlaceOfNoneThatASoundOneHeard(t *testing.T) {
+	l := withQuarantine()
+	l.post(0, api.Scan{Tracks: parseReports(l.second, "1,e=9000,mmsi=235000001,status=14")})
+	for range 40 {
+		l.run(1)
+		l.post(0, api.Scan{})
+		l.post(1, api.Scan{Tracks: parseReports(l.second, "1,e=9500,mmsi=235000001,status=6")})
+	}
+	if open := l.open(); len(open) != 1 || !strings.Contains(open[0].AtLatest().Reason, "in distress") {
+		t.Errorf("the open alerts are %s", asJSON(open))
+	}
+}
+
+func TestARenewedCallFromASlowClockIsRaisedThoughItOvertakesTheCancellation(t *testing.T) {
+	known.Bug(t, "W-520")
+	l, call := newListeners(1), callFrom("e=9000", api.DSCCall, 235000001, "sinking")
+	l.hear(0, call)
+	cancellation := api.Call{Kind: api.CancelCall, MMSI: call.MMSI, HeardMs: l.nowMs()}
+	l.run(5)
+	call.HeardMs = l.nowMs() - 60_000
+	l.hear(1, call)
+	if l.hear(0, cancellation); len(l.alerts()) != 2 {
+		t.Errorf("the alerts are %s", asJSON(l.alerts()))
 	}
 }

@@ -1,0 +1,12 @@
+# W-520 A renewed call is hidden if both its date and its arrival put it before the cancellation (open)
+
+**Found by** the author of the fix of [W-486](W-486.md), of which it is the rest.
+
+**How it shows.** A ship cancels through a site whose link is down, and calls again through one whose clock is behind. The call arrives first. The alert then says that it is cancelled, until the call is repeated.
+A beacon whose site's clock is 9 minutes or more behind raises no new alert after its cancellation either, since agents date a reckoned echo so (E-420).
+
+**Cause.** Each is the same input, in times and in order, as a true repeat or echo with a true cancellation.
+
+**Why it stays.** To raise these would be to doubt every cancellation. The site would have to prove its clock against the cluster's for each call, which changes the protocol.
+
+**Test.** `TestARenewedCallFromASlowClockIsRaisedThoughItOvertakesTheCancellation`, which is marked as expected to fail.
