@@ -53,7 +53,7 @@ An independent test found C-420 to C-424 and E-420 to E-425. Twenty calls reache
 
 - On a jammed link of 4 s and 32 kbit/s, a call took 27 to 51 s after a node fell silent or the agent restarted.
 
-By reading: a dead sector's emergency outlasts a change of waters.
+By reading: a dead sector's emergency outlasts a change of waters. That became [C-522](bugs/C-522.md).
 
 ## At 1c4f0105
 
@@ -63,4 +63,4 @@ A test of those fixes, and of K-18 and K-22, found E-452, E-457, E-458, S-459, T
 
 ## At 4b81efff
 
-A test of later fixes found W-470 and C-474. Seen once: a console whose link slows from 0 to 0.7 s never sets its clock again, since `quickestMs` never rises. Nobody has tested the fixes of C-421 to C-424, K-59, E-204 or E-480 to W-485.
+A test of later fixes found W-470 and C-474. Seen once: a console whose link slows from 0 to 0.7 s never sets its clock again, since `quickestMs` never rises ([C-521](bugs/C-521.md)). Nobody has tested the fixes of C-421 to C-424, K-59, E-204 or E-480 to W-485.

@@ -173,7 +173,7 @@ export class Desk {
 
   watch(waters?: Bounds) {
     this.waters = waters;
-    this.logbook.calls.forget();
+    this.logbook.changeWaters(waters);
     this.set();
   }
 

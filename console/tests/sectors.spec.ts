@@ -129,13 +129,13 @@ test("across a partition, no sector is said to have stopped, and no node to be d
 });
 
 /** Lists one call of s2, with a copy in s1. What it returns takes s2 down, and has the list give something else. */
-async function listThenLose(page: Page) {
+async function listThenLose(page: Page, view = both) {
   const call = { id: "X", kind: "distress", rank: 1, tracks: [], ...centre, raised_ms: Date.now(), reason: "Adrift." };
   let json: object = { alerts: [{ ...call, folded: ["Y"] }], total: 1 };
   await page.route("**/v1/alerts?*", async (route) =>
     route.fulfill({ response: await route.fetch(), status: 200, json }),
   );
-  await cluster.open(page, both);
+  await cluster.open(page, view);
   await expect(notices(page)).toContainText("Adrift");
   return async (...copies: object[]) => {
     json = { alerts: copies.map((copy) => ({ ...call, ...copy })), total: copies.length, missing_sectors: ["s2"] };
@@ -158,6 +158,17 @@ test("a call whose sector is down outlasts the renewal of a sign-in", async ({ p
   await expect(list(page, "Alerts").getByRole("button", { name: "Acknowledge" })).toBeVisible();
 });
 
+test("a call whose sector is down follows a change of waters", async ({ page }) => {
+  await (await listThenLose(page, onlyWest))();
+  for (let changes = 0; changes < 2; changes++) {
+    await press(page, "Waters in view");
+    await expect(notices(page)).toContainText(/Outside your waters.*Adrift/);
+    await expect(list(page, "Alerts").getByText("Adrift")).toHaveCount(0);
+    await press(page, "Whole coast");
+    await expect(list(page, "Alerts").getByText("Adrift")).toHaveCount(1);
+  }
+});
+
 test("a node that was added after the page was loaded is reached", async ({ page }) => {
   await page.route(/:\d+\/(settings.json)?$/, async (route) => {
     const response = await route.fetch();
@@ -178,6 +189,25 @@ test("on a long link, one slow answer does not leave the clock wrong", async ({ 
     for (const untilMs = Date.now() + 3000; Date.now() < untilMs; )
       expect(await freshness(page).getByRole("status").innerText()).toMatch(/live/i);
   }).toPass({ timeout: 60_000 });
+});
+
+test("a clock that goes wrong is set again, though the link has slowed", async ({ page }) => {
+  await cluster.open(page, both);
+  await expect(freshness(page)).toContainText("Live");
+  let slowed = 0;
+  await page.route("**/v1/nodes", async (route) => {
+    await new Promise((done) => setTimeout(done, 1500));
+    slowed++;
+    await route.continue();
+  });
+  await expect.poll(() => slowed).toBeGreaterThan(0);
+  await page.evaluate(() => {
+    const { now } = Date;
+    Date.now = () => now() + 600_000;
+  });
+  const before = slowed;
+  await expect.poll(() => slowed).toBeGreaterThan(before + 1);
+  await expect(freshness(page).getByRole("status")).toContainText(/live/i);
 });
 
 test("pictures come over a round trip of two seconds", async ({ page }) => {

@@ -63,6 +63,11 @@ export class AlertPoll extends Poll<Alerts> {
     for (const [id, listing] of former.listings) if (!this.listings.has(id)) this.listings.set(id, listing);
   }
 
+  /** Drops some alerts. Those that a node still gives come back. */
+  drop(unwanted: (alert: Alert) => boolean) {
+    for (const [id, { alert }] of this.listings) if (unwanted(alert)) this.listings.delete(id);
+  }
+
   override forget() {
     super.forget();
     this.replies.clear();

@@ -1,3 +1,6 @@
+// A sound clock may be this far out, as the nodes' own differ.
+const slackMs = 250;
+
 /** The cluster's time. A desk's own clock may be wrong, and would make a stale picture look fresh. */
 export class Clock {
   private clusterMs = Date.now();
@@ -9,6 +12,12 @@ export class Clock {
     this.clusterMs = clusterMs + roundTripMs / 2;
     this.wallMs = Date.now();
     this.steadyMs = performance.now();
+  }
+
+  /** Whether such a reading proves this clock wrong, at whatever moment of its round trip it was taken. */
+  isRefutedBy(clusterMs: number, roundTripMs: number): boolean {
+    const aheadMs = this.nowMs() - clusterMs;
+    return aheadMs < -slackMs || aheadMs > roundTripMs + slackMs;
   }
 
   /** The steady clock stops while the computer sleeps, and the wall clock can be set back: believe the later. */

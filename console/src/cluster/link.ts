@@ -74,6 +74,7 @@ export class Link {
       throw error;
     });
     const roundTripMs = performance.now() - startMs;
+    if (this.clock.isRefutedBy(now_ms, roundTripMs)) this.quickestMs = Infinity;
     this.quickestMs = Math.min(this.quickestMs, roundTripMs);
     if (roundTripMs < this.quickestMs + heldUpMs) this.clock.set(now_ms, roundTripMs);
     this.roundTripsMs = [...this.roundTripsMs.slice(-2), roundTripMs];

@@ -1,5 +1,5 @@
 import type { Locker } from "../locker";
-import { boxText } from "../picture/area";
+import { boxText, contains } from "../picture/area";
 import type { NoteDraft } from "../tools/drafts";
 import { AlertPoll } from "./alert-poll";
 import { isFinal, type Link, type Method } from "./link";
@@ -14,6 +14,7 @@ import {
   emergency,
   type Gaps,
   type LostVessels,
+  latestOf,
   type Note,
   type Notes,
   type ReportId,
@@ -56,6 +57,13 @@ export interface Write {
   /** The write that this one replaces, while an attempt of that may yet be saved. */
   after?: Write;
   failure?: Error;
+}
+
+/** Folded calls, and one without a position, may lie in any waters. */
+function liesOutside(waters: Bounds, alert: Alert): boolean {
+  const latest = latestOf(alert);
+  const isWithin = ({ lat = NaN, lon = NaN }) => contains(waters, { lat, lon });
+  return !alert.holds && latest.located !== false && ![alert, latest, ...(latest.calls ?? [])].some(isWithin);
 }
 
 /** What the sector knows besides the picture, now or at a replayed second, and the ways to add to it. */
@@ -125,6 +133,16 @@ export class Logbook {
     this.present.takeOver(former.present);
     this.calls.takeOver(former.calls);
     for (const id of former.takenOn) this.takenOn.add(id);
+  }
+
+  /** Sorts the known emergencies anew when the waters have changed, since their sectors may be down. */
+  changeWaters(waters?: Bounds) {
+    const { present, calls } = this;
+    present.takeOver(calls);
+    calls.forget();
+    if (!waters) return;
+    calls.takeOver(present);
+    present.drop((alert) => liesOutside(waters, alert));
   }
 
   /** Those whose answers depend on the second that is shown. */
