@@ -140,6 +140,11 @@ func (d *distress) heedReport(call Call) {
 	if i != noTrack && call.Kind == "" && !call.Status.Given && hasStatus(&d.tracks[i], statusBeaconTest) {
 		return // a radar passes on the MMSI of a beacon under test, and not its status
 	}
+	if i != noTrack && !d.bearsOut(call, d.position(i)) {
+		if _, likelier := d.findInReach(call); likelier {
+			i = noTrack
+		}
+	}
 	d.heed(call, i, call.Site)
 }
 
@@ -325,7 +330,27 @@ func (d *distress) find(call Call, track string) (place int, open bool) {
 			return place, true
 		}
 	}
+	if place, open = d.findInReach(call); open {
+		return place, true
+	}
 	return d.findByNumber(call)
+}
+
+// findInReach gives a message without a position to a caller with its MMSI that its site can hear, and first to one that it has heard.
+func (d *distress) findInReach(call Call) (found int, open bool) {
+	if !call.Unlocated || call.MMSI == 0 {
+		return 0, false
+	}
+	for _, place := range newest(d.byNumber[call.MMSI]) {
+		switch c := &d.conditions.all[place]; {
+		case c.Caller.Unlocated, c.Calls.areQuarantined(), !d.bearsOut(call, c.Caller.at()):
+		case slices.ContainsFunc(c.Calls, func(s standingCall) bool { return s.Site == call.Site }):
+			return place, true
+		case !open:
+			found, open = place, true
+		}
+	}
+	return found, open
 }
 
 // findByNumber gives a sound site's call to a caller that only quarantined sites have heard, only if no other fits.

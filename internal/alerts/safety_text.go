@@ -23,6 +23,8 @@ func (d *distress) heedSafetyText(text Call) {
 	if text.Quarantined {
 		about.Place += "\x00quarantined"
 	}
+	fix := d.placed(text, track)
+	about = d.senderAmong(about, fix)
 	if text.Quarantined && !d.conditions.begun(about) && d.conditions.shares[share{about.Kind, text.Site}] >= mostQuarantined/2 {
 		d.conditions.overlook(about.Kind, text.at())
 		return
@@ -30,16 +32,37 @@ func (d *distress) heedSafetyText(text Call) {
 	if !d.conditions.begin(about, text.Site, text.at) {
 		return
 	}
-	d.conditions.all[d.conditions.places[about]].FixMs = d.timeMs
+	c := &d.conditions.all[d.conditions.places[about]]
+	if c.FixMs = d.timeMs; c.Alert != nil && fix.Unlocated {
+		return // it adds nothing, and must not take the place of a position
+	}
 	d.conditions.hold(about, text.Site, 0, func() api.Alert {
 		alert := reason(api.Caution, `%s sends a safety text, with no word that is known for a call for help: "%s".`, d.nameOf(text, track), text.Text)
 		if text.Quarantined {
 			alert.Reason += " " + text.doubt()
 		}
-		fix := d.placed(text, track)
 		alert.Lat, alert.Lon, alert.Located = fix.Lat, fix.Lon, api.Answer{No: fix.Unlocated}
 		return alert
 	})
+}
+
+// senderAmong tells apart the vessels that send one text under one MMSI, by where they are. Any beyond the first few share an alert.
+func (d *distress) senderAmong(namesakes subject, fix Call) subject {
+	const most = 8
+	free := namesakes
+	for k := most - 1; k >= 0; k-- {
+		about := subject{Kind: namesakes.Kind, Place: namesakes.Place + strings.Repeat("\x00namesake", k)}
+		if !d.conditions.raised(about) {
+			free = about
+			continue
+		}
+		c := &d.conditions.all[d.conditions.places[about]]
+		reachM := roughM + float64(fastestMps*secondsOf(d.timeMs-c.FixMs))
+		if fix.Unlocated || !c.Alert.AtLatest().Located || latestPlace(c.Alert).distanceM(fix.at()) <= reachM {
+			return about
+		}
+	}
+	return free
 }
 
 // awaitRepeat keeps a text's alert open for as long as a call's, so that its repeats raise no other.

@@ -2,6 +2,7 @@ package sector_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -107,5 +108,35 @@ func TestARenewedCallFromASlowClockIsRaisedThoughItOvertakesTheCancellation(t *t
 	l.hear(1, call)
 	if l.hear(0, cancellation); len(l.alerts()) != 2 {
 		t.Errorf("the alerts are %s", asJSON(l.alerts()))
+	}
+}
+
+func TestAMessageWithNoPositionGoesToTheNamesakeThatItsSiteCanHear(t *testing.T) {
+	for _, ship := range []string{"", "1,e=-52000,mmsi=235000001"} {
+		for _, kind := range []string{api.CancelCall, api.TextCall} {
+			l, east := newListeners(1), callFrom("e=30000", api.DSCCall, 235000001, "fire")
+			l.ship = ship
+			l.run(5)
+			l.hear(0, callFrom("e=-52000", api.DSCCall, east.MMSI, "fire"), east)
+			l.hear(1, api.Call{Kind: kind, MMSI: east.MMSI, Text: "NEWS"})
+			told := slices.DeleteFunc(l.open(), func(a api.Alert) bool { return !strings.Contains(a.AtLatest().Reason, "NEWS") })
+			if len(l.open()) != 2 || len(told) != 1 || told[0].AtLatest().Lon != east.Lon.Value {
+				t.Errorf("after a %s, with the ship %q, the open alerts are %s", kind, ship, asJSON(l.open()))
+			}
+		}
+	}
+}
+
+func TestASafetyTextKeepsItsPlaceThoughAnotherSiteOrANamesakeRepeatsIt(t *testing.T) {
+	l, text := newListeners(1), callFrom("e=-30000", api.SafetyText, 235000001, "ENGINE DEAD")
+	bare := api.Call{Kind: text.Kind, MMSI: text.MMSI, Text: text.Text}
+	l.hear(1, bare)
+	l.hear(0, text)
+	l.hear(1, bare)
+	for range 2 {
+		l.hear(1, callFrom("e=30000", text.Kind, text.MMSI, text.Text))
+	}
+	if all := l.alerts(); len(all) != 2 || all[0].AtLatest().Lon != text.Lon.Value || !all[0].AtLatest().Located {
+		t.Errorf("the alerts are %s", asJSON(all))
 	}
 }
