@@ -112,12 +112,12 @@ func TestARenewedCallFromASlowClockIsRaisedThoughItOvertakesTheCancellation(t *t
 }
 
 func TestAMessageWithNoPositionGoesToTheNamesakeThatItsSiteCanHear(t *testing.T) {
-	for _, ship := range []string{"", "1,e=-52000,mmsi=235000001"} {
+	for _, ship := range []string{"", "1,e=-58000,mmsi=235000001"} {
 		for _, kind := range []string{api.CancelCall, api.TextCall} {
 			l, east := newListeners(1), callFrom("e=30000", api.DSCCall, 235000001, "fire")
 			l.ship = ship
 			l.run(5)
-			l.hear(0, callFrom("e=-52000", api.DSCCall, east.MMSI, "fire"), east)
+			l.hear(0, callFrom("e=-58000", api.DSCCall, east.MMSI, "fire"), east)
 			l.hear(1, api.Call{Kind: kind, MMSI: east.MMSI, Text: "NEWS"})
 			told := slices.DeleteFunc(l.open(), func(a api.Alert) bool { return !strings.Contains(a.AtLatest().Reason, "NEWS") })
 			if len(l.open()) != 2 || len(told) != 1 || told[0].AtLatest().Lon != east.Lon.Value {
