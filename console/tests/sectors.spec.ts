@@ -150,6 +150,15 @@ test("a call whose sector is down is not kept beside its copy", async ({ page })
   await expect(list(page, "Alerts").getByText("Adrift")).toHaveCount(1);
 });
 
+for (const id of ["X", "Y"]) {
+  test(`a call whose sector is down is kept beside its copy ${id}, which lies elsewhere`, async ({ page }) => {
+    const lose = await listThenLose(page);
+    await lose({ id, lon: west.lon, reason: "A namesake." });
+    await expect(list(page, "Alerts").getByText("A namesake")).toHaveCount(1);
+    await expect(list(page, "Alerts").getByText("Adrift")).toHaveCount(1);
+  });
+}
+
 test("a call whose sector is down outlasts the renewal of a sign-in", async ({ page }) => {
   await (await listThenLose(page))();
   const { id } = await (await cluster.request("/v1/me", cluster.manifest.console_token)).json();

@@ -189,6 +189,9 @@ func (c *conditions) hold(s subject, site string, proofMs int64, describe func()
 	if alert.Caller != nil {
 		s.Place += fmt.Sprint(*alert.Caller, alert.Rank, alert.Calls, c.sector) // or two calls of one caller would, or two copies of one
 	}
+	if held.isSafetyText() {
+		s.Place += c.sector
+	}
 	alert.ID, alert.Kind, alert.RaisedMs, alert.Witness = c.newID(s), s.Kind, c.timeMs, site
 	held.Alert = &alert
 	c.changed = append(c.changed, alert)

@@ -140,3 +140,12 @@ func TestASafetyTextKeepsItsPlaceThoughAnotherSiteOrANamesakeRepeatsIt(t *testin
 		t.Errorf("the alerts are %s", asJSON(all))
 	}
 }
+
+func TestTwoSectorsAlertsOfOneSafetyTextHaveTwoIDs(t *testing.T) {
+	l, text := newListeners(2), callFrom("e=-9000", api.SafetyText, 235000001, "ENGINE DEAD")
+	l.post(0, api.Scan{Calls: []api.Call{text}})
+	l.hear(1, api.Call{Kind: text.Kind, MMSI: text.MMSI, Text: text.Text})
+	if all := l.alerts(); len(all) != 2 || all[0].ID == all[1].ID {
+		t.Errorf("the alerts are %s", asJSON(all))
+	}
+}

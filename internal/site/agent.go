@@ -222,7 +222,9 @@ func (a *agent) scan(timeMs int64, watching bool) {
 			a.tally.diskFailures.note("a call for help still cannot be stored", "error", err)
 		}
 	})
-	a.scanCalls(timeMs)
+	if !a.distress.awaitsBacklog(timeMs) {
+		a.scanCalls(timeMs)
+	}
 	for _, part := range parts {
 		a.store(&api.Scan{TimeMs: timeMs, Tracks: part})
 	}

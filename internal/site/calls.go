@@ -17,6 +17,12 @@ import (
 // A beacon sends each message eight times, and many receivers hear it. A call that says nothing new is passed on this often.
 const callAgainMs = 10_000
 
+// Copies of one transmission come within this time.
+const oneTransmissionMs = 2000
+
+// A call that has waited for the agent waits this much longer, for a cancellation in the same backlog.
+const backlogReadMs = 500
+
 // To have been heard so much later than the last is news.
 const muchNewerMs = 60_000
 
@@ -33,6 +39,7 @@ type distressWatch struct {
 	ownClock  bool                // the feed's times are not believed
 	behind    bool                // the last frame had waited
 	backdated map[uint32]api.Call // cancellations, by MMSI, with the latest time that each can have
+	heldToMs  int64               // no scan before this takes the waiting calls
 	age       int64               // the time of the last scan, in units of positionsKeptMs
 }
 
@@ -46,6 +53,8 @@ type passedCall struct {
 	api.Call
 	scanMs int64 // 0 while it waits
 	place  int   // among those that wait
+	// repeat is the newest that has been held back. It goes later, since another site may have heard a cancellation in between.
+	repeat *api.Call
 }
 
 // hear returns the call in a line. Its time is the feed's, or else 0.
@@ -93,6 +102,10 @@ func (w *distressWatch) add(call api.Call) (news bool) {
 	case last.Kind == api.SafetyText && call.Kind == api.TextCall:
 	case known && call.HeardMs > last.HeardMs+muchNewerMs:
 	case known && saysAllOf(&last.Call, &call) && (call.Kind == api.BeaconCall || call.Lat == last.Lat && call.Lon == last.Lon):
+		if call.Kind != api.BeaconCall && call.HeardMs > last.HeardMs+oneTransmissionMs { // a beacon repeats itself soon enough
+			last.repeat = new(last.Call)
+			last.repeat.HeardMs, w.last[who] = call.HeardMs, last
+		}
 		return false
 	case w.last == nil:
 		w.last = map[caller]passedCall{}
@@ -140,6 +153,7 @@ func saysAllOf(call, other *api.Call) bool {
 
 // take returns the calls for the scan of some time.
 func (w *distressWatch) take(timeMs int64) (calls []api.Call) {
+	w.releaseRepeats(timeMs)
 	for who, last := range w.last {
 		last.scanMs = cmp.Or(last.scanMs, timeMs)
 		w.last[who] = last
@@ -150,9 +164,27 @@ func (w *distressWatch) take(timeMs int64) (calls []api.Call) {
 		w.ais.Forget()
 		maps.DeleteFunc(w.backdated, func(_ uint32, c api.Call) bool { return timeMs-c.HeardMs > longestWait.Milliseconds() })
 	}
-	calls, w.waiting = w.waiting, nil
+	calls, w.waiting, w.heldToMs = w.waiting, nil, 0
 	clipTimes(calls, timeMs)
 	return calls
+}
+
+// releaseRepeats has those wait for a scan that have been held back for long enough.
+func (w *distressWatch) releaseRepeats(timeMs int64) {
+	first := len(w.waiting)
+	for who, last := range w.last {
+		if last.repeat != nil && last.scanMs != 0 && timeMs >= last.scanMs+callAgainMs {
+			w.last[who], w.waiting = passedCall{Call: *last.repeat, scanMs: timeMs}, append(w.waiting, *last.repeat)
+		}
+	}
+	slices.SortFunc(w.waiting[first:], func(a, b api.Call) int {
+		return cmp.Or(cmp.Compare(a.HeardMs, b.HeardMs), cmp.Compare(a.MMSI, b.MMSI), cmp.Compare(a.Kind, b.Kind))
+	})
+}
+
+// awaitsBacklog reports whether the scan of some second leaves the calls to the next. A clock that leaps back ends the wait.
+func (w *distressWatch) awaitsBacklog(timeMs int64) bool {
+	return timeMs < w.heldToMs && w.heldToMs < timeMs+1000+backlogReadMs
 }
 
 // clipTimes puts no call after its scan. Only its time says whether a call came before or after a cancellation, so those two never get the same.

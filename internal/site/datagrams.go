@@ -3,6 +3,7 @@ package site
 import (
 	"bytes"
 	"net/netip"
+	"regexp"
 	"slices"
 
 	"coastpic/internal/formats/nmea"
@@ -83,11 +84,23 @@ func (s *sender) join(datagram []byte, nowMs int64) []byte {
 	var last tail
 	last.add(text)
 	ended := len(text) - len(last.text)
-	if !s.cuts && (isSentence(last.text) || bytes.ContainsFunc(last.text, isNoise)) {
-		ended = len(text)
-	}
 	s.tail, s.tailMs = text[ended:], nowMs
+	if !s.cuts && (isSentence(last.text) || bytes.ContainsFunc(last.text, isNoise)) {
+		ended, s.tail = len(text), possibleCallIn(last.text)
+	}
 	return text[:ended]
+}
+
+// begunSentence matches the start of one that has no checksum yet.
+var begunSentence = regexp.MustCompile(`[!$][ -#%-)+-~]{0,200}(\*[0-9A-Fa-f]?)?$`)
+
+// possibleCallIn returns the sentence that has only begun at the end of a line, or nil. It may have lost a tag block with its time,
+// so it is marked as noise, in which only a call for help is heeded.
+func possibleCallIn(line []byte) []byte {
+	if begun := begunSentence.Find(line); begun != nil {
+		return slices.Concat([]byte{0}, begun)
+	}
+	return nil
 }
 
 func firstLine(text []byte) []byte {

@@ -10,6 +10,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/formats/ais"
 	"coastpic/internal/known"
+	"coastpic/internal/site/spool"
 )
 
 func TestABeaconThatAnotherSystemReckonsOnIsACallButNoNews(t *testing.T) {
@@ -120,5 +121,55 @@ func TestACallThatHasWaitedStaysBeforeItsCancellationAcrossAScan(t *testing.T) {
 	}
 	if len(calls) != 2 || calls[0].HeardMs >= calls[1].HeardMs {
 		t.Errorf("the calls are %+v", calls)
+	}
+}
+
+func TestTheScanThatIsOverdueAfterAPauseDoesNotPartACallFromItsCancellation(t *testing.T) {
+	a, nowMs := agentOf(readAIS()), time.Now().Unix()*1000
+	var err error
+	if a.spool, err = spool.Open(t.TempDir(), 1<<20); err != nil {
+		t.Fatal(err)
+	}
+	defer a.spool.Close()
+	a.watch.away = 40 * time.Second
+	for i, line := range []string{sinking, summed("$CDDSC,12,2359900030,12,06,00,9999999999,0236,2359900030,,S,")} {
+		a.hearLive([]byte(line), nowMs+int64(i), false)
+		a.scan(nowMs+1000*int64(i), false)
+	}
+	a.storing.Wait()
+	scan, err := a.spool.Read(a.spool.TakeLive(0))
+	if err != nil || len(scan.Calls) != 2 || scan.Calls[0].HeardMs >= scan.Calls[1].HeardMs {
+		t.Errorf("it stored %+v: %v", scan, err)
+	}
+}
+
+func TestARepeatIsPassedOnLaterSinceAnotherSiteMayHaveHeardACancellation(t *testing.T) {
+	a, heardMs := agentOf(readAIS()), []int64(nil)
+	for second := range int64(30) {
+		if second == 0 || second == 1 || second == 8 {
+			a.hearLive([]byte(sinking), placesBeganMs+1000*second, true)
+		}
+		for _, call := range a.distress.take(placesBeganMs + 1000*second) {
+			heardMs = append(heardMs, call.HeardMs-placesBeganMs)
+		}
+	}
+	if !slices.Equal(heardMs, []int64{0, 8000}) {
+		t.Errorf("the calls were heard at %v", heardMs)
+	}
+}
+
+func TestACallThatIsCutAcrossDatagramsIsHeardWhateverPrecedesIt(t *testing.T) {
+	call := strings.TrimSpace(sinking)
+	for _, around := range [][2]string{{"\x00", "\r\n"}, {"\x00", ""}, {strings.TrimSpace(summed("$AITXT,01,01,01,OK")), ""}} {
+		for cut := range len(call) {
+			port := datagrams{agent: agentOf(readAIS())}
+			for _, piece := range []string{around[0] + call[:cut], call[cut:] + around[1]} {
+				port.take(netip.AddrPort{}, []byte(piece), placesBeganMs, func(line []byte) { port.hearLive(line, placesBeganMs, true) })
+			}
+			port.endOverdue(placesBeganMs+3000, func(line []byte) { port.hearLive(line, placesBeganMs, true) })
+			if calls := port.distress.take(placesBeganMs); len(calls) != 1 {
+				t.Fatalf("within %q, a cut at byte %d gives %+v", around, cut, calls)
+			}
+		}
 	}
 }

@@ -71,7 +71,7 @@ func untilWholeSecond() time.Duration {
 }
 
 func (a *agent) hearLive(frame []byte, nowMs int64, prompt bool) sign {
-	waited := a.watch.away
+	waited, inBacklog := a.watch.away, !prompt
 	if bytes.HasSuffix(frame, []byte(cutShort)) {
 		prompt, waited = false, longestWait
 	}
@@ -82,6 +82,8 @@ func (a *agent) hearLive(frame []byte, nowMs int64, prompt bool) sign {
 	if call, found := a.hearCall(frame, nowMs); found {
 		if call.HeardMs == 0 && !prompt && call.Kind == api.CancelCall {
 			a.distress.backdate(&call, nowMs-min(waited, longestWait).Milliseconds(), nowMs)
+		} else if call.HeardMs == 0 && inBacklog {
+			a.distress.heldToMs = cmp.Or(a.distress.heldToMs, nowMs+backlogReadMs)
 		}
 		call.HeardMs = cmp.Or(call.HeardMs, nowMs)
 		a.noteCall(call)

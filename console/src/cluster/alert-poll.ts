@@ -2,7 +2,7 @@ import { nextBeat } from "./beat";
 import type { Link } from "./link";
 import type { NodeAddress } from "./messages";
 import { Poll, type Question } from "./poll";
-import { type Alert, type Alerts, awaitsHelp, emergency } from "./records";
+import { type Alert, type Alerts, awaitsHelp, emergency, latestOf } from "./records";
 
 const everyMs = 1000;
 const overdueMs = 2500;
@@ -27,6 +27,13 @@ interface Listing {
 
 /** A call has a copy in each sector that raised it, and may be listed under any. */
 const idsOf = ({ id, folded = [] }: Alert) => [id, ...folded];
+/** Whether a copy gives an alert's place, if that has one. */
+function liesWith(alert: Alert, copy: Alert): boolean {
+  const withinDeg = 0.005;
+  const [at, other] = [latestOf(alert), latestOf(copy)];
+  const isNear = Math.hypot(at.lat - other.lat, at.lon - other.lon) < withinDeg;
+  return at.located === false || (other.located !== false && isNear);
+}
 const isCurrent = ({ heardMs }: Reply) => performance.now() - heardMs < currentMs;
 const tier = ({ ended_ms, rank, holds, acknowledged }: Alert) =>
   holds && !acknowledged ? -1 : Number(!!ended_ms && rank !== emergency);
@@ -127,6 +134,7 @@ export class AlertPoll extends Poll<Alerts> {
   private take(reply: Reply) {
     const { listings } = this;
     this.replies.set(reply.node.url, reply);
+    if (reply.missing.length > 0) this.partFromCopies(reply);
     for (const alert of reply.answer.alerts) {
       const listing = listings.get(alert.id) ?? { alert, reply, despite: new Map() };
       listing.despite.set(reply.missing.join(), reply.missing);
@@ -138,6 +146,19 @@ export class AlertPoll extends Poll<Alerts> {
         idsOf(alert).some((copy) => given.has(copy)) ||
         [...despite.values()].some((lacked) => reply.missing.every((one) => lacked.includes(one)));
       if ((wouldHaveIt && last.heardMs < reply.askedMs) || !(isCurrent(last) || awaitsHelp(alert))) listings.delete(id);
+    }
+  }
+
+  /** Lists a call apart from the copy that a reply still has, if its place was known only to a sector that the reply lacks. */
+  private partFromCopies({ answer }: Reply) {
+    const given = new Map(answer.alerts.flatMap((copy) => idsOf(copy).map((id) => [id, copy])));
+    for (const { alert, reply } of [...this.listings.values()]) {
+      const copies = idsOf(alert).flatMap((id) => given.get(id) ?? []);
+      const [id, ...folded] = idsOf(alert).filter((id) => !given.has(id));
+      if (!id || !awaitsHelp(alert) || copies.length === 0 || copies.some((copy) => liesWith(alert, copy))) continue;
+      const despite = new Map([[reply.missing.join(), reply.missing]]);
+      this.listings.delete(alert.id);
+      this.listings.set(id, { alert: { ...alert, id, folded }, reply, despite });
     }
   }
 
