@@ -57,7 +57,9 @@ func TestAnActCanBeUndoneHoweverManyHaveFollowed(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if zones := book.Zones(Now); !slices.ContainsFunc(zones, func(z api.Zone) bool { return reflect.DeepEqual(z, square("range", 100)) }) {
+	if zones := book.Zones(Now); !slices.ContainsFunc(zones, func(z api.Zone) bool {
+		return z.ID == "range" && reflect.DeepEqual(z.Polygon, square("range", 100).Polygon)
+	}) {
 		t.Errorf("the zones would be %+v", zones)
 	}
 }

@@ -6,7 +6,7 @@
 
 **Cause.** A call that has waited gets the latest time that it can have, and a cancellation the earliest. Only calls that are in no scan yet are moved back.
 
-**Mostly fixed.** A scan is always overdue when the agent wakes, so this was common: a real agent with 6,000 sentences between the two had 7 cancellations of 10 ignored. A call that has waited now goes in no scan for another 0.5 s, which is what that costs. `TestTheScanThatIsOverdueAfterAPauseDoesNotPartACallFromItsCancellation` shows it.
+**Mostly fixed.** A scan is always overdue when the agent wakes, so this was common: a real agent with 6,000 sentences between the two had 7 cancellations of 10 ignored. A call that has waited now goes in no scan for another 0.5 s, which is what that costs, and the same run has none. `TestTheScanThatIsOverdueAfterAPauseDoesNotPartACallFromItsCancellation` shows it.
 
 **Still open** if the backlog takes longer than that to read. Dating the cancellation later is E-421 again. Dating every such call earlier could hide it behind another site's cancellation, and holding it until the backlog ends delays it. As it is, no call is hidden.
 

@@ -6,6 +6,7 @@
 
 **Cause.** The picture has both tracks for that time, and the interim one has inherited the number.
 
-**Still open.** No change was tried. Giving the number back at once would change the interim track's instead, and leaving either out could hide a vessel after a true split. The cure is a picture without the double.
+**Still open.** We tried giving the number back at once. That passed the marked test, but the feed still had two numbers for the same seconds, since the interim track took the new one. And if the interim id then survived, the vessel kept the new number for good (9 became 1), which is E-424 again. So it was undone.
+Leaving either out could hide a vessel after a true split. The cure is a picture without the double.
 
 **Test.** `TestATrackThatReturnsBesideItsStandInHasItsNumberAtOnce`, which is marked as expected to fail.

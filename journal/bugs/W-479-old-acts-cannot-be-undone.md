@@ -6,7 +6,8 @@
 
 **Cause.** A sector's book keeps only 4,096 acts that have ceased to matter (`mostSpent` in `alerts/entries.go`). The first drawing has gone, so nothing can bring it back.
 
-**Tried.** No fix has been built. To keep only the act that each standing one replaced would put the refusal off by one undo. To keep all would let a client grow every snapshot without bound.
+**Tried.** We kept the act that each last one had replaced. After 6,000 zones had been drawn and removed, 1,904 of them came back, since their removals were dropped first.
+Keeping it only for a zone or note that stands held the book at 4,098 acts, and let the first undo through, but the second was refused. That only moves the limit, and doubles what standing notes take, so it was undone. To keep all would let a client grow every snapshot without bound.
 A fix must read the replaced act from storage, and carry it in the undo.
 
-**Test.** `TestAnActCanBeUndoneHoweverManyHaveFollowed` is marked as expected to fail. It was not run on real nodes.
+**Test.** `TestAnActCanBeUndoneHoweverManyHaveFollowed` is marked as expected to fail. It compared the zone's signature too, so that no fix could have passed it, and now compares the id and corners. It was not run on real nodes.
