@@ -86,8 +86,6 @@ Eight runs are counted here. Two more were upgrades from 18c5b366, which lost no
 
 Seen, with no script or control:
 
-- As a vessel's sector went down, its note came from another sector with 200, and with half of a merged text.
-- `/v1/sites?at_ms=` lists a site that was removed then, once it has been put back.
 - A split and its undo at a border gave a ship four ids in 14 s.
 - The seconds that a true leap of the clocks passes over have no final.
 - A node of 18c5b366 that waits in an upgrade still answers `/v1/alerts`, without `calls`.

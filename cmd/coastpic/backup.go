@@ -55,6 +55,9 @@ func init() {
 			for _, dir := range dirs {
 				err = errors.Join(err, logbook.Join(filepath.Join(dir, logbook.CopyDir), filepath.Join(to, logbook.CopyDir)))
 			}
+			if lacks := checkHasLogbook(to); lacks != nil { // another node's run may bring it
+				cmd.Println(lacks)
+			}
 			if failed := copyDirectory(cmd, dirs, to); failed != nil {
 				return errors.Join(err, failed)
 			}
@@ -119,6 +122,13 @@ func checkHasEverySector(backup string) error {
 	}
 	if absent := absentSectors(backup); len(absent) > 0 {
 		return fmt.Errorf("%s has no history of %v, or none as late as the others': back up a node that holds those sectors into it", backup, absent)
+	}
+	return nil
+}
+
+func checkHasLogbook(backup string) error {
+	if !logbook.Exists(filepath.Join(backup, logbook.CopyDir)) {
+		return fmt.Errorf("%s has NO LOGBOOK: back up a node that holds it into the same place", backup)
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
@@ -42,16 +43,18 @@ func backUpHistory(ctx context.Context, dirs []string, to string, progress func(
 // checkFresh fails a copy that lacks more than the open stretch of what the nodes had logged when the backup began.
 // A sector that has moved away is left to its new nodes' timers.
 func checkFresh(copied archive.Copied, dirs []string, began time.Time) (running bool, _ error) {
-	var wroteMs int64
+	var wroteMs, loggedMs int64 // by the machine's clock, and by the log's
 	for _, dir := range dirs {
-		files, _ := filepath.Glob(filepath.Join(node.Config{DataDir: dir}.LogDir(), "store", "*.log")) // a backup has none
+		logs := node.Config{DataDir: dir}.LogDir()
+		aheadMs := log.WallAhead(logs).Milliseconds()
+		files, _ := filepath.Glob(filepath.Join(logs, "store", "*.log")) // a backup has none
 		for _, file := range files {
 			if info, err := os.Stat(file); err == nil {
 				wroteMs = max(wroteMs, info.ModTime().UnixMilli())
+				loggedMs = max(loggedMs, min(info.ModTime().UnixMilli(), began.UnixMilli())-aheadMs)
 			}
 		}
 	}
-	loggedMs := min(wroteMs, began.UnixMilli())
 	lacks := func(reachesMs, allowedMs int64) bool { return reachesMs > 0 && loggedMs-reachesMs > allowedMs }
 	allowedMs := int64(unsealedMs)
 	if running = time.Since(time.UnixMilli(wroteMs)) < 3*time.Second; !running {
@@ -61,5 +64,5 @@ func checkFresh(copied archive.Copied, dirs []string, began time.Time) (running 
 		return running, nil
 	}
 	return running, fmt.Errorf("the node has run until %s, long after the copy ends: see coastpic status, and back up every node into the same place",
-		time.UnixMilli(wroteMs).UTC().Format(time.RFC3339))
+		time.UnixMilli(loggedMs).UTC().Format(time.RFC3339))
 }

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/host"
+	"coastpic/internal/cluster/log/clock"
 )
 
 func TestABackupThatEndsLongBeforeItsNodeLastRanFails(t *testing.T) {
@@ -43,4 +45,22 @@ func TestABackupDoesNotWaitForEverForOneThatHangs(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+func TestABackupGoesByTheLogsClockAndNotItsMachines(t *testing.T) {
+	for _, ahead := range []time.Duration{35 * time.Second, -time.Hour} {
+		dir, began := t.TempDir(), time.Now()
+		agreed := clock.New(time.Now)
+		agreed.Adjust([]time.Duration{agreed.Wall() - agreed.Elapsed() - ahead}, 1)
+		file := filepath.Join(dir, "log", "store", "000002.log")
+		if err := errors.Join(os.MkdirAll(filepath.Dir(file), 0o750), os.WriteFile(file, nil, 0o600), agreed.Save(filepath.Join(dir, "log", "clock"), host.Uptime{})); err != nil {
+			t.Fatal(err)
+		}
+		for age, fails := range map[time.Duration]bool{time.Second: false, time.Minute: true} {
+			endMs := began.Add(-ahead - age).UnixMilli()
+			if _, err := checkFresh(archive.Copied{ReachesMs: endMs, HeldReachesMs: endMs}, []string{dir}, began); (err != nil) != fails {
+				t.Errorf("with a clock that is %s ahead, a backup that is %s old gives %v", ahead, age, err)
+			}
+		}
+	}
 }

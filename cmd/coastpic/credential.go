@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -51,8 +53,8 @@ func issueCredential(cluster *clusterFlags) *cobra.Command {
 				wanted.Site = args[1]
 			}
 			wanted.ExpiresMs = time.Now().AddDate(0, 0, days).UnixMilli()
-			var issued credential.Issued
-			if err := cluster.ask(cmd.Context(), http.MethodPost, "/v1/credentials", wanted, &issued); err != nil {
+			issued, err := issueOnce(cmd.Context(), cluster, wanted)
+			if err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.ErrOrStderr(), "Issued credential %s. Its token:\n", issued.ID)
@@ -64,6 +66,23 @@ func issueCredential(cluster *clusterFlags) *cobra.Command {
 	command.Flags().StringVar(&wanted.Note, "note", "", "what it is for")
 	command.Flags().IntVar(&days, "days", int(credential.Lifetime.Hours()/24), "how long it lasts")
 	return command
+}
+
+// issueOnce finds a node that can reach the directory, and asks only that. No key could make a retry safe, since no node keeps the token.
+func issueOnce(ctx context.Context, cluster *clusterFlags, wanted credential.Credential) (issued credential.Issued, _ error) {
+	client, err := cluster.client()
+	if err != nil {
+		return issued, err
+	}
+	if err := client.Ask(ctx, http.MethodGet, "/v1/credentials", nil, new(node.Credentials)); err != nil {
+		return issued, err
+	}
+	if err := client.Pinned().Ask(ctx, http.MethodPost, "/v1/credentials", wanted, &issued); errors.Is(err, admin.ErrNoAnswer) {
+		return issued, fmt.Errorf("%w\nIt may have been issued all the same: if `coastpic credential list` shows it, revoke it", err)
+	} else if err != nil {
+		return issued, err
+	}
+	return issued, nil
 }
 
 func revokeCredential(cluster *clusterFlags) *cobra.Command {

@@ -60,6 +60,9 @@ func restore(cmd *cobra.Command, from, dir string) error {
 	} else if lacks != nil {
 		return lacks
 	}
+	if absent := checkHasLogbook(from); absent != nil { // the backups of earlier releases may have none
+		cmd.Println(absent)
+	}
 	lostEntries := logbook.Join(filepath.Join(from, logbook.CopyDir), filepath.Join(dir, logbook.RestoredDir))
 	if lostEntries != nil && !errors.Is(lostEntries, logbook.ErrDamaged) {
 		return lostEntries

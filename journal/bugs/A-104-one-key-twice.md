@@ -15,3 +15,5 @@
 **Still open:** that cut. `TestOfTwoRequestsWithOneKeyOnlyOneIsSavedThoughOneMissesTheDirectory` is marked as expected to fail.
 
 **Why it stays.** Across a cut, neither the sector nor the directory can know what the other has saved. So one of them must refuse every keyed write while it cannot hear the other. That is either the acknowledgement of a call for help, or every zone and note while any sector is down, and both are promised to work. Saving both loses nothing, and needs a client that reuses a key.
+
+**Tried.** We had an acknowledgement fail unless the directory had noted its key. With the directory down, the acknowledgement of a distress alert then got 503, in `TestASectorRestartsAndWorksWhileTheDirectoryIsDownAndNoRevokedTokenReturns`. We undid it.

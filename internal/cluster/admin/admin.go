@@ -17,6 +17,9 @@ import (
 
 const askWithin = 7 * time.Second
 
+// ErrNoAnswer leaves it open whether a request has taken effect.
+var ErrNoAnswer = errors.New("no node could answer")
+
 // Client asks whichever of a cluster's nodes answers.
 type Client struct {
 	urls  []string
@@ -50,6 +53,13 @@ func (c *Client) Ask(ctx context.Context, method, path string, question, reply a
 	return c.ask(ctx, method, path, body, func(answer *json.Decoder) error { return answer.Decode(reply) })
 }
 
+// Pinned returns a client that asks only the node which last answered. It is for a request that must not be made twice.
+func (c *Client) Pinned() *Client {
+	pinned := *c
+	pinned.urls = []string{c.urls[0]}
+	return &pinned
+}
+
 func (c *Client) ask(ctx context.Context, method, path string, body []byte, read func(*json.Decoder) error) error {
 	var failures []error
 	for i, url := range c.urls {
@@ -60,7 +70,7 @@ func (c *Client) ask(ctx context.Context, method, path string, body []byte, read
 		}
 		failures = append(failures, err)
 	}
-	return fmt.Errorf("no node could answer:\n%w", errors.Join(failures...))
+	return fmt.Errorf("%w:\n%w", ErrNoAnswer, errors.Join(failures...))
 }
 
 // askNode reports whether there is no point in asking another node.

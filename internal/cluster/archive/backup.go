@@ -79,7 +79,7 @@ func backupFrom(ctx context.Context, sources []string, target string, fromMs int
 	flaws := checkChains(backups, target)
 	for _, b := range backups {
 		if b.endMs != 0 {
-			err = errors.Join(err, b.to.Begin(b.beginsMs), b.noteWhole())
+			err = errors.Join(err, b.to.Begin(b.beginsMs), b.noteWhole(), b.noteUnbroken())
 		}
 	}
 	return copied, cmp.Or(err, flaws)
@@ -91,7 +91,7 @@ func CheckChains(backup string) error {
 	var backups []*sectorBackup
 	for _, id := range sectors {
 		dir := filepath.Join(backup, id)
-		backups = append(backups, &sectorBackup{Copied: new(Copied), id: id, from: []*shelf.Shelf{shelf.At(dir)}, to: shelf.At(dir)})
+		backups = append(backups, &sectorBackup{Copied: new(Copied), id: id, dir: dir, from: []*shelf.Shelf{shelf.At(dir)}, to: shelf.At(dir)})
 	}
 	return cmp.Or(err, checkChains(backups, backup))
 }
@@ -106,6 +106,7 @@ type sectorBackup struct {
 	wholeMs int64 // an earlier run has found no flaw before this stretch
 
 	beginsMs, endMs int64 // of the copy's chain, once findGaps has followed it
+	unbroken        span  // as earlier runs have found it
 
 	afterImport func(*shelf.Seal) error
 
@@ -237,12 +238,18 @@ func (b *sectorBackup) findGaps() error {
 		return err
 	}
 	wantedMs := b.wantedFromMs()
+	b.unbroken = b.readUnbroken()
 	for _, startMs := range starts {
 		seal, err := b.to.Seal(startMs)
 		if err != nil || seal.PreviousMs == 0 {
 			continue // the recheck tells of damage
 		}
 		if _, kept := slices.BinarySearch(starts, seal.PreviousMs); kept || startMs == b.wholeMs {
+			continue
+		}
+		if seal.PreviousMs < wantedMs && startMs != starts[0] && b.unbroken.has(seal.PreviousMs) { // the oldest may be deleted to make room
+			b.flaws = append(b.flaws, fmt.Errorf("the backup has lost the history of %s just before %s, which the nodes no longer keep: put it back from another copy, or remove %s to do without",
+				b.id, time.UnixMilli(startMs).UTC().Format(time.RFC3339), filepath.Join(b.dir, unbrokenFile)))
 			continue
 		}
 		if seal.PreviousMs < wantedMs {

@@ -173,3 +173,28 @@ func TestABackupKnowsWhetherItsNodeStillHoldsASector(t *testing.T) {
 		}
 	}
 }
+
+func TestAStretchThatVanishesFromABackupIsNotTakenForExpired(t *testing.T) {
+	w := newWorld(t, 1)
+	r, backup := w.replicas[0], t.TempDir()
+	backUp := func() error {
+		_, err := Backup(t.Context(), []string{r.dir}, backup, func() {})
+		return err
+	}
+	r.config.Retention = time.Second
+	for range 8 {
+		w.run(60)
+		w.must(backUp())
+		w.expire()
+	}
+	kept := shelf.At(filepath.Join(backup, "s1"))
+	starts, err := kept.ListFrom(0)
+	w.must(errors.Join(err, kept.Remove(starts[1])))
+	for range 2 {
+		if err := backUp(); !errors.Is(err, ErrIncomplete) || !errors.Is(CheckChains(backup), ErrIncomplete) {
+			t.Fatalf("the backup gives %v, and its check %v", err, CheckChains(backup))
+		}
+	}
+	w.must(kept.Remove(starts[0])) // to delete the oldest is to make room
+	w.must(errors.Join(backUp(), CheckChains(backup)))
+}

@@ -31,6 +31,8 @@ import (
 type Node interface {
 	// Watched is as in replica.Set.
 	Watched(ctx context.Context, index int, sure bool) (*sector.Cut, error)
+	// Restoring fails while a sector has yet to copy the last acts of the backup that the node has started from.
+	Restoring(index int) error
 	// WatchAfter reads the watch's memory from a checkpoint soon after a time, or returns nil if there is none.
 	WatchAfter(ctx context.Context, index int, timeMs int64) (*alerts.Memory, error)
 	// Past recomputes a second's revision 0, as the archive's Cut does.

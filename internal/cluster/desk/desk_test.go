@@ -188,7 +188,10 @@ func TestOneNodeAnswersForEverySector(t *testing.T) {
 	if list = n.request(200, "GET /v1/alerts", ""); list.Total != 2 || len(list.MissingSectors) != 1 {
 		t.Errorf("without a sector the alerts are %+v", list)
 	}
-	n.request(200, "GET /v1/tracks/"+eastern.Tracks[0]+"/note", "") // the west has it, in case the vessel sails there
+	if list = n.request(200, "GET /v1/notes", ""); len(list.Notes) != 1 || list.Notes[0].Track != eastern.Tracks[0] { // the west has it, in case the vessel sails there
+		t.Errorf("without a sector the notes are %+v", list)
+	}
+	n.request(503, "GET /v1/tracks/"+eastern.Tracks[0]+"/note", "")
 	n.request(503, "GET /v1/tracks/"+eastern.Tracks[0], "")
 	n.request(200, "PUT /v1/zones/all", everywhere)
 }

@@ -63,8 +63,12 @@ type findings struct {
 
 // find answers a question from this node's replica.
 func (d *Desk) find(ctx context.Context, index int, q question) (found findings, err error) {
+	var restoring error
+	if q.readsEntries() { // before the cut is taken, which could otherwise be from before they came
+		restoring = d.node.Restoring(index)
+	}
 	cut, err := d.node.Watched(ctx, index, q.Sure)
-	if err != nil {
+	if err = cmp.Or(err, restoring); err != nil {
 		return found, err
 	}
 	if q.Topic == contacts {

@@ -106,6 +106,11 @@ func readNumber(r *http.Request, name string, into *int64) error {
 
 func (q question) isRange() bool { return q.Topic == raisedAlerts || q.Topic == acts }
 
+// readsEntries reports whether the answer is made of acts that a sector copies from the directory.
+func (q question) readsEntries() bool {
+	return slices.Contains([]topic{zones, notes, acts, oneAct, oneTrack}, q.Topic)
+}
+
 func (q question) patience() time.Duration {
 	if q.isRange() || q.Topic == sightings || q.AtMs != alerts.Now {
 		return pastWithin

@@ -285,8 +285,8 @@ func (d *Desk) getNote(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		return
 	}
-	s, ok := d.gather(w, r, q)
-	if !ok {
+	s := d.survey(r, q)
+	if !s.knowsBest(w) { // the other sectors have every note, but cannot tell which are now on this vessel
 		return
 	}
 	index, best := s.bestAcquainted()

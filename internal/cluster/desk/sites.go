@@ -2,7 +2,6 @@ package desk
 
 import (
 	"context"
-	"maps"
 	"net/http"
 
 	"coastpic/internal/alerts"
@@ -16,6 +15,7 @@ type Contact struct {
 	Excluded bool  `json:",omitempty"` // by an administrator
 	Hung     bool  `json:",omitempty"`
 	Outage   bool  `json:",omitempty"` // the sector was down, and heard nobody
+	Absent   bool  `json:",omitempty"` // at a past time: it had been removed, or was yet to be added
 	// Site is how it was described at a past time, unless it had been removed.
 	Site *coast.Site `json:",omitempty"`
 	// Suspicion is why the audit held it suspect, if it did. It is given only for the past.
@@ -26,7 +26,11 @@ type Contact struct {
 func (d *Desk) Contacts(r *http.Request, atMs int64) map[string]Contact {
 	all := map[string]Contact{}
 	for _, found := range d.survey(r, question{Topic: contacts, AtMs: atMs}).bySector {
-		maps.Copy(all, found.Contacts)
+		for id, contact := range found.Contacts {
+			if _, told := all[id]; !told || !contact.Absent { // it may then have been another sector's
+				all[id] = contact
+			}
+		}
 	}
 	return all
 }
@@ -44,6 +48,9 @@ func (d *Desk) findContacts(ctx context.Context, index int, cut *sector.Cut, atM
 	} else if cut != nil {
 		suspicions := map[string]string{}
 		if atMs != alerts.Now {
+			for _, site := range present.SitesHeard() {
+				found.Contacts[site.ID] = Contact{Absent: true}
+			}
 			for _, audit := range cut.AuditShown() {
 				if audit.Suspect {
 					suspicions[audit.Site] = audit.Reason
@@ -55,6 +62,7 @@ func (d *Desk) findContacts(ctx context.Context, index int, cut *sector.Cut, atM
 			if atMs != alerts.Now && !site.Removed {
 				contact.Site = &site.Site
 			}
+			contact.Absent = atMs != alerts.Now && site.Removed
 			found.Contacts[site.ID] = contact
 		}
 	}

@@ -30,6 +30,8 @@ type stageDirectory struct {
 
 func (d *stageDirectory) Directory() directory.State { return d.state }
 
+func (*stageDirectory) Restoring(int) error { return nil }
+
 func (*stageDirectory) Claim(http.ResponseWriter, *http.Request, api.Act) bool { return true }
 
 func (d *stageDirectory) Commit(w http.ResponseWriter, r *http.Request, record directory.Record) (*directory.Entry, bool) {

@@ -198,3 +198,22 @@ func TestOfTwoRequestsWithOneKeyOnlyOneIsSavedThoughOneMissesTheDirectory(t *tes
 		t.Error("both are saved")
 	}
 }
+
+func TestHalfOfAMergedNoteIsNotServedWhileItsSectorIsDown(t *testing.T) {
+	n := newStageNode(t, 1, shipsAtBothSites(2))
+	n.run(20)
+	ids, eastern := []string{n.trackIn(0, 0), n.trackIn(0, 1)}, n.trackIn(1, 0)
+	for _, id := range append(ids, eastern) {
+		n.must("PUT /v1/tracks/"+id+"/note", fmt.Sprintf(`{"text": %q}`, id))
+	}
+	n.must("POST /v1/tracks/merge", fmt.Sprintf(`{"tracks": [{"id": %q}, {"id": %q}]}`, ids[0], ids[1]))
+	n.run(15)
+	whole := n.must("GET /v1/tracks/"+ids[0]+"/note", "").Text
+	n.down = map[int]bool{0: true}
+	for _, id := range ids {
+		if status, got := n.ask("GET /v1/tracks/"+id+"/note", ""); status != http.StatusServiceUnavailable && got.Text != whole {
+			t.Errorf("the note is %q, and %s gets %d %q", whole, id, status, got.Text)
+		}
+	}
+	n.must("GET /v1/tracks/"+eastern+"/note", "")
+}

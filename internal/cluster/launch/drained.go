@@ -11,8 +11,8 @@ import (
 // A drained node's folder stays, with a mark, so that nothing starts it, waits for it, or uses its name again.
 func drainedMark(dir, name string) string { return filepath.Join(dir, name, "drained") }
 
-// folderOf takes a cluster.json, or its folder.
-func folderOf(manifest string) string {
+// FolderOf takes a cluster.json, or its folder.
+func FolderOf(manifest string) string {
 	if info, err := os.Stat(manifest); err == nil && !info.IsDir() {
 		return filepath.Dir(manifest)
 	}
@@ -27,7 +27,7 @@ func Lists(manifest, name string) bool {
 
 // MarkDrained does so if the node's folder is beside the manifest.
 func MarkDrained(manifest, name string) error {
-	mark := drainedMark(folderOf(manifest), name)
+	mark := drainedMark(FolderOf(manifest), name)
 	if _, err := os.Stat(filepath.Dir(mark)); err == nil && Lists(manifest, name) {
 		return wholefile.Write(mark, nil)
 	}
@@ -36,6 +36,6 @@ func MarkDrained(manifest, name string) error {
 
 // IsDrained reports whether MarkDrained has marked a node.
 func IsDrained(manifest, name string) bool {
-	_, err := os.Stat(drainedMark(folderOf(manifest), name))
+	_, err := os.Stat(drainedMark(FolderOf(manifest), name))
 	return err == nil
 }

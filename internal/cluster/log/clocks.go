@@ -162,6 +162,9 @@ func (l *Log) saveClock(ctx context.Context) {
 	})
 }
 
+// WallAhead is clock.WallAhead, for the logs in a directory. Their node need not be running.
+func WallAhead(dir string) time.Duration { return clock.WallAhead(filepath.Join(dir, clockFile)) }
+
 // stampedAhead keeps out a record from a node whose clock has run fast while it heard nobody. It is sent again, with a new stamp.
 func (l *Log) stampedAhead(p consensus.Proposal) bool {
 	body, isRecord := p.Body()

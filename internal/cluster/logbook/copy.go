@@ -82,6 +82,9 @@ func (c *copier) pass(ctx context.Context, first, last uint64) error {
 			return err
 		}
 	}
+	if err := disk.MkdirAll(c.dir, 0o700); err != nil { // so that an empty logbook can be told from none
+		return err
+	}
 	names, err := filesIn(c.dir)
 	for _, name := range names {
 		if c.ends[name] < first {

@@ -106,7 +106,16 @@ func Join(from, to string) error {
 			}
 		}
 	}
+	if err == nil && Exists(from) {
+		err = disk.MkdirAll(to, 0o700)
+	}
 	return cmp.Or(err, damage)
+}
+
+// Exists reports whether there is a copy, if only an empty one.
+func Exists(dir string) bool {
+	_, err := disk.Stat(dir)
+	return err == nil
 }
 
 // Check names each damaged file of a copy.

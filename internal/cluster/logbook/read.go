@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -47,14 +49,18 @@ type reply struct {
 	Error string
 }
 
-// Offer lets the other nodes read the logbook through this one.
-func Offer(ctx context.Context, l *log.Log, node string) error {
+// Offer lets the other nodes read the logbook through this one. Its arguments are as for KeepCopy.
+func Offer(ctx context.Context, l *log.Log, node, dataDir string, founder func() bool) error {
 	_, err := l.Conn().Subscribe(readSubject+node, func(m *nats.Msg) {
 		var q Question
 		var r reply
 		err := json.Unmarshal(m.Data, &q)
 		if err == nil {
-			r.Page, err = scan(ctx, l, q)
+			var awaited []string
+			if founder() {
+				awaited = append(awaited, filepath.Join(dataDir, RestoredDir))
+			}
+			r.Page, err = scan(ctx, l, q, awaited)
 		}
 		if err != nil {
 			r.Error = err.Error()
@@ -89,19 +95,13 @@ func Read(ctx context.Context, l *log.Log, q Question) (Page, error) {
 var errReached = errors.New("the end of the logbook has been reached")
 
 // scan reads up to a record of its own, so that a replica which lags cannot leave anything out.
-func scan(ctx context.Context, l *log.Log, q Question) (Page, error) {
+// It first reads the copies that are yet to be logged, since one is removed once it has been.
+func scan(ctx context.Context, l *log.Log, q Question, awaited []string) (Page, error) {
 	ctx, cancel := context.WithTimeout(ctx, readWithin)
 	defer cancel()
-	barrier, err := l.Append(ctx, LogName, []byte("{}"))
-	if err != nil {
-		return Page{}, err
-	}
-	first, _, _ := l.Span(LogName) // if it fails, so does Follow
-	page, restored := Page{Entries: []Entry{}}, map[string]bool{}
-	err = readThrough(ctx, l, first, barrier, func(record log.Entry) {
-		page.KeptFromMs = cmp.Or(page.KeptFromMs, record.StampMs)
-		e, isEntry := parseRecord(record)
-		if isEntry && q.selects(e.Entry) && !restored[e.ID] {
+	page, restored := Page{Entries: []Entry{}, KeptFromMs: math.MaxInt64}, map[string]bool{}
+	take := func(e line) {
+		if q.selects(e.Entry) && !restored[e.ID] {
 			page.Entries = append(page.Entries, e.Entry)
 		}
 		if e.restored {
@@ -110,10 +110,28 @@ func scan(ctx context.Context, l *log.Log, q Question) (Page, error) {
 		if len(page.Entries) > 2*MaxLimit {
 			page.keepNewest(q.Limit)
 		}
+	}
+	for _, dir := range awaited {
+		if err := readRestored(ctx, dir, take); err != nil {
+			return Page{}, err
+		}
+	}
+	barrier, err := l.Append(ctx, LogName, []byte("{}"))
+	if err != nil {
+		return Page{}, err
+	}
+	first, _, _ := l.Span(LogName) // if it fails, so does Follow
+	var firstMs int64
+	err = readThrough(ctx, l, first, barrier, func(record log.Entry) {
+		firstMs = cmp.Or(firstMs, record.StampMs)
+		if e, isEntry := parseRecord(record); isEntry {
+			take(e)
+		}
 	})
 	if err != nil {
 		return Page{}, err
 	}
+	page.KeptFromMs = min(page.KeptFromMs, firstMs)
 	page.keepNewest(q.Limit)
 	return page, nil
 }

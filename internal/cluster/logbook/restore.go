@@ -28,7 +28,7 @@ type restoring struct {
 
 func newRestoring(dataDir string) *restoring {
 	dir := filepath.Join(dataDir, RestoredDir)
-	if _, err := disk.Stat(dir); err != nil {
+	if !Exists(dir) {
 		return nil
 	}
 	return &restoring{dir, map[string]bool{}, time.Now()}
@@ -73,4 +73,19 @@ func (c *copier) logLacking(ctx context.Context, path string) error {
 		}
 	}
 	return cmp.Or(logging.Wait(), err)
+}
+
+// readRestored gives the entries of a backup's copy, as the log will have them.
+func readRestored(ctx context.Context, dir string, each func(line)) error {
+	names, err := filesIn(dir)
+	for i := 0; i < len(names) && err == nil; i++ {
+		lines, readErr := readLines(filepath.Join(dir, names[i]))
+		for _, text := range lines {
+			if l := (line{restored: true}); json.Unmarshal([]byte(text), &l) == nil {
+				each(l)
+			}
+		}
+		err = cmp.Or(readErr, ctx.Err())
+	}
+	return err
 }

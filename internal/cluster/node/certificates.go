@@ -56,6 +56,18 @@ func (n *node) dismiss(ctx context.Context, name string) error {
 	return nil
 }
 
+// spreadDismissal waits as a revocation does, but longer, since a drain is in no hurry. The log of a division that failed does not count.
+func (n *node) spreadDismissal(ctx context.Context, name string) error {
+	const tries = 5
+	var untold []string
+	for range tries {
+		if untold = slices.DeleteFunc(n.directory.Spread(ctx), n.isNoSector); len(untold) == 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s holds nothing and is revoked, but most nodes of %v have not heard of that: drain it again once they are back", name, untold)
+}
+
 // restoredMembers returns the nodes that a backup knew. A configuration lists those that there were when it was
 // written, and the nodes of a restored cluster must agree on who founds its logs.
 // If the backup does not know this node's key, `coastpic init` has been run since, and its list stands.

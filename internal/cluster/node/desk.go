@@ -31,6 +31,13 @@ func (n deskNode) Watched(ctx context.Context, index int, sure bool) (*sector.Cu
 	return n.replicas.Watched(ctx, index, sure)
 }
 
+func (n deskNode) Restoring(index int) error {
+	if !n.restored {
+		return nil
+	}
+	return n.replicas.HasCopied(index, n.directory.Known())
+}
+
 func (n deskNode) WatchAfter(ctx context.Context, index int, timeMs int64) (*alerts.Memory, error) {
 	return n.history.Sector(index).WatchAfter(ctx, timeMs)
 }

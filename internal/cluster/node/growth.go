@@ -46,7 +46,10 @@ func (n *node) drain(w http.ResponseWriter, r *http.Request) {
 				return err
 			}
 		}
-		return n.dismiss(r.Context(), name)
+		if err := n.dismiss(r.Context(), name); err != nil {
+			return err
+		}
+		return n.spreadDismissal(r.Context(), name)
 	})
 }
 
@@ -101,9 +104,13 @@ func (n *node) moveSectors(w http.ResponseWriter, r *http.Request, move func(log
 	tell(Progress{Done: true})
 }
 
+func (n *node) isNoSector(id string) bool {
+	_, known := n.layout().SectorIndex(id)
+	return !known
+}
+
 func (n *node) mover(say func(string)) log.Mover {
-	noSector := func(id string) bool { _, known := n.layout().SectorIndex(id); return !known }
-	return log.Mover{Log: n.log, Whole: n.serving((*archive.Archive).ReadyOn), Unneeded: noSector, Say: say}
+	return log.Mover{Log: n.log, Whole: n.serving((*archive.Archive).ReadyOn), Unneeded: n.isNoSector, Say: say}
 }
 
 // serving returns a test of whether each of some nodes shows a sector's pictures, and has enough of its history.

@@ -20,11 +20,11 @@ func (n *node) routes() map[string]http.HandlerFunc {
 		"POST /v1/scans": n.gateway.OnceReady(n.ledger.Ready, g.site(n.gateway.Post)),
 
 		"GET /v1/regions": g.console(n.regions),
-		"GET /v1/sites":   g.console(n.sites),
+		"GET /v1/sites":   g.console(n.onceRestored(n.sites)),
 		"GET /v1/nodes":   g.console(n.nodes),
 		"GET /v1/status":  g.console(n.status),
 		"GET /v1/history": g.console(n.kept),
-		"GET /v1/coast":   g.console(n.coastFor(g)),
+		"GET /v1/coast":   g.console(n.onceRestored(n.coastFor(g))),
 		"GET /v1/land":    g.console(n.serveLand),
 		"GET /v1/chart":   g.console(n.serveChart),
 

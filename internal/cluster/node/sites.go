@@ -40,6 +40,19 @@ type Site struct {
 	api.SiteAudit
 }
 
+// onceRestored holds back a list of sites that may lack the last changes of the backup that the node has started from.
+func (n *node) onceRestored(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if n.restored {
+			if err := n.replicas.HaveListed(n.directory.Known()); err != nil {
+				answer.Errorf(w, http.StatusServiceUnavailable, "the node has just been restored: try again: %v", err)
+				return
+			}
+		}
+		next(w, r)
+	}
+}
+
 func (n *node) sites(w http.ResponseWriter, r *http.Request) {
 	if text := r.FormValue("at_ms"); text != "" {
 		n.pastSites(w, r, text)
@@ -105,7 +118,7 @@ func (n *node) pastSites(w http.ResponseWriter, r *http.Request, text string) {
 	answer.Long(w, r, func() any { return then })
 }
 
-// asContacted returns a coast with its sites as history describes them, and those that have been removed since.
+// asContacted returns a coast with the sites that history describes, and those of today of which it cannot tell.
 func asContacted(c coast.Coast, contacts map[string]desk.Contact) coast.Coast {
 	byID := map[string]coast.Site{}
 	for _, site := range c.Sites {
@@ -114,6 +127,8 @@ func asContacted(c coast.Coast, contacts map[string]desk.Contact) coast.Coast {
 	for id, contact := range contacts {
 		if contact.Site != nil {
 			byID[id] = *contact.Site
+		} else if contact.Absent {
+			delete(byID, id)
 		}
 	}
 	c.Sites = slices.SortedFunc(maps.Values(byID), func(a, b coast.Site) int { return cmp.Compare(a.ID, b.ID) })
@@ -138,7 +153,7 @@ func describeSites(c coast.Coast, terms map[string]sector.Terms, returns []censu
 			}
 		}
 	}
-	described := Sites{Groups: groups(shares)}
+	described := Sites{Sites: []Site{}, Groups: groups(shares)}
 	for _, s := range c.Sites {
 		site := Site{Site: s, Limits: terms[s.ID].Limits, Traffic: traffic[s.ID], SiteAudit: audits[s.ID]}
 		site.SiteAudit.Site, site.Inflation = s.ID, max(1, site.Inflation)

@@ -88,19 +88,37 @@ func (r *replica) copiedSoFar() *Copied {
 
 // HaveCopied fails while a node has just started, as after a restore, and a replica that it answers from lacks an earlier entry.
 func (s *Set) HaveCopied(from directory.State) error {
-	if time.Since(s.began) > startingFor {
-		return nil
-	}
 	for index := range s.Layout().Sectors {
-		for _, status := range s.Statuses(index) {
-			answers := status.Node == s.Node || s.local(index) == nil && status.Phase == Current
-			if !answers || status.Copied == nil {
-				continue
-			}
-			if lacking := from.After(status.Copied.Entry); status.Copied.Pending || len(lacking) > 0 && s.predatesStart(lacking[0].Number) {
-				return fmt.Errorf("sector %s is still copying the last changes of zones, notes and sites", status.Sector)
-			}
+		if err := s.HasCopied(index, from); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// HasCopied is HaveCopied for one sector.
+func (s *Set) HasCopied(index int, from directory.State) error {
+	if time.Since(s.began) > startingFor {
+		return nil
+	}
+	for _, status := range s.Statuses(index) {
+		answers := status.Node == s.Node || s.local(index) == nil && status.Phase == Current
+		if !answers || status.Copied == nil {
+			continue
+		}
+		if lacking := from.After(status.Copied.Entry); status.Copied.Pending || len(lacking) > 0 && s.predatesStart(lacking[0].Number) {
+			return fmt.Errorf("sector %s is still copying the last changes of zones, notes and sites", status.Sector)
+		}
+	}
+	return nil
+}
+
+// HaveListed is HaveCopied for the list of sites, which every sector adds to. So it also fails until each has first been heard.
+func (s *Set) HaveListed(from directory.State) error {
+	if s.isStarting() {
+		if err := s.Ready(); err != nil {
+			return err
+		}
+	}
+	return s.HaveCopied(from)
 }

@@ -173,6 +173,8 @@ func (s *Set) ranAt(clockMs int64) bool {
 // startingFor is how long a node that has just started waits to hear of the sectors that it does not hold.
 const startingFor = time.Minute
 
+func (s *Set) isStarting() bool { return !s.wasReady.Load() && time.Since(s.began) < startingFor }
+
 // Ready says why the node should not be sent requests, if it should not: each of its own replicas must be current, and some
 // sector must have one that is. At first all must, but later one that is down must not take every node out of service.
 func (s *Set) Ready() error {
@@ -189,8 +191,7 @@ func (s *Set) Ready() error {
 			problems = append(problems, err)
 		}
 	}
-	starting := !s.wasReady.Load() && time.Since(s.began) < startingFor
-	if len(problems) > 0 && (starting || len(problems) == len(sectors)) {
+	if len(problems) > 0 && (s.isStarting() || len(problems) == len(sectors)) {
 		return problems[0]
 	}
 	s.wasReady.Store(true)

@@ -29,16 +29,40 @@ type tokensFile struct {
 	ExpiresMs map[string]int64 `json:"expires_ms"` // by the credential's id
 }
 
-// keepTokens issues the tokens that are missing, or that the plan renews, and returns them all with their credentials.
-func (plan Plan) keepTokens(c coast.Coast, now time.Time) (Tokens, []credential.Credential, error) {
+func tokensPath(dir string) string { return filepath.Join(dir, "tokens.json") }
+
+func readTokens(path string) (tokensFile, error) {
 	file := tokensFile{Tokens{SiteTokens: map[string]string{}}, map[string]int64{}}
-	path := filepath.Join(plan.Dir, "tokens.json")
 	text, err := os.ReadFile(path)
 	if err == nil {
 		err = json.Unmarshal(text, &file)
 	}
+	if err != nil {
+		return file, fmt.Errorf("reading %s: %w", path, err)
+	}
+	return file, nil
+}
+
+// KeepSiteToken notes the token that a running cluster has just issued to a new site, if the folder is one that Write wrote.
+// Otherwise the next Write would make the site another, which no running node knows.
+func KeepSiteToken(dir, site, token string) error {
+	file, err := readTokens(tokensPath(dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	file.SiteTokens[site] = token
+	file.ExpiresMs[credential.Of(token, credential.Credential{}).ID] = time.Now().Add(credential.Lifetime).UnixMilli()
+	return WriteJSON(tokensPath(dir), file)
+}
+
+// keepTokens issues the tokens that are missing, or that the plan renews, and returns them all with their credentials.
+func (plan Plan) keepTokens(c coast.Coast, now time.Time) (Tokens, []credential.Credential, error) {
+	path := tokensPath(plan.Dir)
+	file, err := readTokens(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return Tokens{}, nil, fmt.Errorf("reading %s: %w", path, err)
+		return Tokens{}, nil, err
 	}
 	var credentials []credential.Credential
 	keep := func(token string, role credential.Role, site string) string {

@@ -12,8 +12,10 @@ import (
 
 	"coastpic/internal/cluster/admin"
 	"coastpic/internal/cluster/disk"
+	"coastpic/internal/cluster/mirror"
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/coast"
+	"coastpic/internal/directory"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/virtual"
 )
@@ -160,6 +162,26 @@ func TestAnUpgradeWaitsWhileHistoryHasNoRoomAndNoKeptProgramTakesThat(t *testing
 		c.AwaitReady(0, 1)
 		if kept, err := disk.ReadDir(filepath.Join(c.DataDir(0), "programs")); len(kept) != 1 {
 			t.Errorf("it keeps %d programs: %v", len(kept), err)
+		}
+	})
+}
+
+func TestADrainEndsOnlyOnceEveryNodeInReachHasSavedItsRevocations(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay, Nodes: 5})
+		time.Sleep(5 * time.Second)
+		for _, from := range c.Machines[:3] {
+			c.Network.SetLink(from, c.Machines[3], virtual.Link{Delay: 100 * time.Millisecond})
+		}
+		if _, said := c.Request(0, http.MethodPost, "/v1/nodes/n5/drain", c.AdminToken, nil); !strings.Contains(string(said), `"done":true`) {
+			t.Fatalf("the drain says %s", said)
+		}
+		for n := range 4 {
+			kept, err := mirror.ReadCopy(c.DataDir(n))
+			if !slices.ContainsFunc(kept.Facts, func(f *directory.Fact) bool { return f.Kind == directory.Credential && f.Rank == directory.Revoked }) {
+				t.Errorf("n%d has saved no revocation: %v", n+1, err)
+			}
 		}
 	})
 }

@@ -79,3 +79,26 @@ func TestAReplayListsASiteThatWasRemovedLater(t *testing.T) {
 		}
 	})
 }
+
+func TestAReplayListsNoSiteThatWasAddedOrPutBackLater(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: sound, Nodes: 1})
+		keepScanning(t, c, "west", -0.5)
+		ask[any](t, c, 0, "DELETE /v1/sites/east", "", http.StatusOK)
+		time.Sleep(30 * time.Second)
+		replay := func() string { return fmt.Sprint("GET /v1/sites?at_ms=", time.Now().UnixMilli()-3000) }
+		question := replay()
+		before := ask[node.Sites](t, c, 0, question, "", http.StatusOK)
+		for i, site := range []string{"east", "new"} {
+			ask[any](t, c, 0, "PUT /v1/sites/"+site, `{"kind": "ais", "lat": 50.5, "lon": 0.5, "range_m": 30000}`, http.StatusOK)
+			time.Sleep(20 * time.Second)
+			if after := ask[node.Sites](t, c, 0, question, "", http.StatusOK); !reflect.DeepEqual(after, before) {
+				t.Errorf("the replay had %+v, and with %s has %+v", before, site, after)
+			}
+			if later := ask[node.Sites](t, c, 0, replay(), "", http.StatusOK); len(later.Sites) != 2+i {
+				t.Errorf("once %s has come, the replay has %+v", site, later)
+			}
+		}
+	})
+}

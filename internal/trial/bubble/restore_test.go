@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,7 +22,6 @@ import (
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/coast"
 	"coastpic/internal/directory"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/rig"
@@ -252,10 +252,41 @@ func TestARestoredNodeWithoutAReplicaIsReadyOnlyWithTheLastZones(t *testing.T) {
 
 func TestARestoredNodeIsReadyOnlyWithItsLogbook(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "H-435")
 	bubble.Test(t, func(t *testing.T) {
 		if got := ask[logbook.Page](t, justRestored(t, 3, 0, 35*time.Second, 0), 0, "GET /v1/logbook?kind=change", "", http.StatusOK); len(got.Entries) == 0 {
 			t.Error("its logbook is empty")
 		}
+	})
+}
+
+func TestARestoredNodeNeverAnswersWithoutTheLastActs(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay, Nodes: 4})
+		reportFor(t, c, 32)
+		sleepIntoStretch(1000)
+		ask[any](t, c, 0, "PUT /v1/zones/newest", `{"polygon": [[-1.4, 50.6], [-1.3, 50.6], [-1.3, 50.65]]}`, http.StatusOK)
+		ask[any](t, c, 0, "PUT /v1/sites/newest", `{"kind": "ais", "lat": 50.6, "lon": -1.3, "range_m": 30000}`, http.StatusOK)
+		time.Sleep(3 * time.Second)
+		restoreAll(t, c)
+		time.Sleep(12 * time.Second)
+		delayLinks(c, 50*time.Millisecond)
+		var asking sync.WaitGroup
+		for n, m := range c.Machines {
+			m.Start()
+			for _, path := range []string{"/v1/zones", "/v1/acts", "/v1/sites", "/v1/coast", "/v1/logbook"} {
+				asking.Go(func() {
+					var status int
+					var said []byte
+					for began := time.Now(); status != http.StatusOK && time.Since(began) < time.Minute; time.Sleep(200 * time.Millisecond) {
+						status, said = c.Request(n, http.MethodGet, path, c.AdminToken, nil)
+					}
+					if !strings.Contains(string(said), `newest"`) {
+						t.Errorf("%s at n%d gives %d %.200s", path, n+1, status, said)
+					}
+				})
+			}
+		}
+		asking.Wait()
 	})
 }

@@ -62,6 +62,7 @@ func newRecomputation(r *record, index int) *recomputation {
 	}
 	c.apply(founding)
 	c.addAdmissions()
+	c.addSkips()
 	return c
 }
 
@@ -89,6 +90,15 @@ func (c *recomputation) addAdmissions() {
 			if slices.Contains(c.regions, s.Regions[0]) && slices.Contains(admitting, change.Act.Kind) {
 				c.waiting = append(c.waiting, entry{s.Regions[0], firstReportMs(change.Act), sector.Record{Act: &change.Act}})
 			}
+		}
+	}
+}
+
+// addSkips is for a lone sector, whose mail is not read. Any other's skips come with that.
+func (c *recomputation) addSkips() {
+	for _, change := range c.record.changes[0].Changes {
+		if len(c.record.layout.Sectors) == 1 && change.Act.Kind == api.Skip {
+			c.waiting = append(c.waiting, entry{c.regions[0], change.ReceivedMs, sector.Record{Act: &change.Act}})
 		}
 	}
 }

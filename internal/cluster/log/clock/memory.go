@@ -47,8 +47,8 @@ func (c *Clock) Save(path string, now host.Uptime) error {
 
 // Recall reads what an earlier process saved. Without that, the node goes by the others' memories.
 func (c *Clock) Recall(path string, now host.Uptime) {
-	var then saved
-	if text, err := disk.ReadFile(path); err != nil || json.Unmarshal(text, &then) != nil {
+	then, found := readSaved(path)
+	if !found {
 		return
 	}
 	unbroken := now.Boot != "" && now.Boot == then.Boot && now.Up >= then.Up
@@ -58,4 +58,29 @@ func (c *Clock) Recall(path string, now host.Uptime) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.recalled = Memory{then.Time - c.Elapsed(), unbroken}
+}
+
+func readSaved(path string) (then saved, found bool) {
+	text, err := disk.ReadFile(path)
+	found = err == nil && json.Unmarshal(text, &then) == nil
+	return then, found
+}
+
+// WallAhead returns how far the machine's wall clock was ahead of the agreed time at the last Save. It is 0 if they agreed, or nothing says.
+func WallAhead(path string) time.Duration {
+	for {
+		before, err := disk.Stat(path)
+		then, found := readSaved(path)
+		after, errAfter := disk.Stat(path)
+		if err != nil || errAfter != nil || !found {
+			return 0
+		}
+		if !after.ModTime().Equal(before.ModTime()) {
+			continue // it has just been saved again
+		}
+		if ahead := after.ModTime().Sub(time.Unix(0, 0).Add(then.Time)); ahead.Abs() > Tolerance {
+			return ahead
+		}
+		return 0
+	}
 }
