@@ -57,6 +57,8 @@ func restore(cmd *cobra.Command, from, dir string) error {
 	lacks := copyDirectory(cmd, []string{from}, dir)
 	if errors.Is(lacks, mirror.ErrNoSoundCopy) {
 		lacks = fmt.Errorf("%w\nWithout it, the tokens that were issued are lost, and those of coastpic init must be revoked again", lacks)
+	} else if errors.Is(lacks, mirror.ErrMayLack) {
+		lacks = fmt.Errorf("%w\nCheck the credentials that were lately issued or revoked", lacks)
 	} else if lacks != nil {
 		return lacks
 	}

@@ -43,7 +43,7 @@ func init() {
 			}
 			err = verify(cmd, layout, dir, only, int64(fromMs), int64(toMs))
 			if _, noLogs := os.Stat(node.Config{DataDir: dir}.LogDir()); noLogs != nil && only == "" { // a node need not hold every sector
-				_, damage := mirror.ReadEither(dir)
+				_, damage := mirror.ReadWhole(dir)
 				err = errors.Join(err, damage, checkHasEverySector(dir), checkHasLogbook(dir), archive.CheckChains(archive.In(dir)))
 			}
 			return errors.Join(err, logbook.Check(filepath.Join(dir, logbook.CopyDir)))

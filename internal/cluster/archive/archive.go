@@ -77,12 +77,14 @@ type Config struct {
 	// Gateway means that the node holds no logs. It is not restored with the rest, so it must remember no division.
 	Gateway bool
 
-	Node       string
-	Bus        *nats.Conn
-	Cluster    func() (id string, known bool) // optional: history is shared only within one cluster
-	Peers      func() []string                // the other nodes that may hold history
-	Replicas   func(index int) []string       // the nodes whose majority must hold what is trimmed
-	Recovering func(index int) bool           // some replica has yet to read the log up to the present; optional
+	Node    string
+	Bus     *nats.Conn
+	Cluster func() (id string, known bool) // optional: history is shared only within one cluster
+	Peers   func() []string                // the other nodes that may hold history
+	// Keepers lists the Peers, and every other node that may keep history, though it has never been heard. It is Peers if nil.
+	Keepers    func() []string
+	Replicas   func(index int) []string // the nodes whose majority must hold what is trimmed
+	Recovering func(index int) bool     // some replica has yet to read the log up to the present; optional
 	// HasTurn shares out some work among the replicas, by its number. Turn 0 is to write the stretches. It is optional.
 	HasTurn func(index, turn int) bool
 	// Overwhelmed reports whether this node's replica has lately been unable to catch up by its own steps. It is optional.
@@ -173,6 +175,9 @@ func Open(config Config) *History {
 	config.Retention = cmp.Or(config.Retention, DefaultRetention)
 	if config.Peers == nil {
 		config.Peers = func() []string { return nil }
+	}
+	if config.Keepers == nil {
+		config.Keepers = config.Peers
 	}
 	if config.Cluster == nil {
 		config.Cluster = func() (string, bool) { return "", true }

@@ -64,7 +64,7 @@ func (a *Archive) expire(ctx context.Context) {
 // must answer, the longest retention counts, and its stretches are counted on this disk. It returns 0 if none can go.
 func (a *Archive) unwantedByAllMs(ctx context.Context) int64 {
 	keptForMs := a.keptForMs()
-	for reply := range a.replies(ctx, a.config.Peers(), a.key(keptForFile, 0, ""), searchTimeout) {
+	for reply := range a.replies(ctx, a.config.Keepers(), a.key(keptForFile, 0, ""), searchTimeout) {
 		var otherMs int64
 		if reply.decode(&otherMs) != nil {
 			return 0

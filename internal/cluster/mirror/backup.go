@@ -16,6 +16,9 @@ const spareFile = "spare-" + CopyFile
 // ErrNoSoundCopy says that every copy of the directory which could be taken is damaged.
 var ErrNoSoundCopy = errors.New("there is no sound copy of the directory")
 
+// ErrMayLack says that the sound files of a backup have been copied, and that a damaged one may have had more.
+var ErrMayLack = errors.New("the directory may lack its last changes")
+
 // Backup joins the copies in some folders, and a further state, to the copy in another. It serves for a restore too.
 // Every node has the whole directory, so damage is an error only if no source's copy is sound.
 // The caller has checked that the sources continue the target's cluster.
@@ -23,9 +26,13 @@ func Backup(sources []string, target string, all directory.State) (directory.Sta
 	kept, damage := ReadEither(target)
 	deposited, taken, _ := readDeposits(target) // the nodes have what a damaged one had
 	all, sound := directory.Join(deposited.State, directory.Join(kept.State, all)), false
+	var doubt error
 	for _, dir := range sources {
-		c, err := ReadWhole(dir)
-		all, sound, damage = directory.Join(c.State, all), sound || err == nil && !c.Empty(), errors.Join(damage, err)
+		c, anySound, err := readWhole(dir)
+		if anySound && err != nil {
+			doubt = fmt.Errorf("%w: %w", ErrMayLack, err)
+		}
+		all, sound, damage = directory.Join(c.State, all), sound || anySound, errors.Join(damage, err)
 		kept.Cluster = cmp.Or(c.Cluster, kept.Cluster)
 	}
 	if damage != nil && !sound {
@@ -34,7 +41,7 @@ func Backup(sources []string, target string, all directory.State) (directory.Sta
 	if err := wholefile.Write(filepath.Join(target, CopyFile), pack(Copy{State: all, Cluster: kept.Cluster, Backup: true})); err != nil {
 		return all, err
 	}
-	return all, removeDeposits(taken)
+	return all, cmp.Or(removeDeposits(taken), doubt)
 }
 
 // KeepSpare writes a backup's copy a second time.

@@ -32,10 +32,17 @@ func Deposit(sources []string, backup string) error {
 
 // ReadWhole is ReadEither, with a backup's deposits.
 func ReadWhole(dir string) (Copy, error) {
+	c, _, err := readWhole(dir)
+	return c, err
+}
+
+// readWhole also reports whether any file that it has taken was sound.
+func readWhole(dir string) (_ Copy, anySound bool, _ error) {
 	deposited, _, damage := readDeposits(dir) // first, since one may move into the copy meanwhile
 	c, err := ReadEither(dir)
+	anySound = err == nil && !c.Empty() || !deposited.Empty()
 	c.State, c.Cluster = directory.Join(deposited.State, c.State), cmp.Or(c.Cluster, deposited.Cluster)
-	return c, errors.Join(err, damage)
+	return c, anySound, errors.Join(err, damage)
 }
 
 func (c Copy) over(older Copy) Copy {

@@ -150,3 +150,14 @@ func (n *node) logPeers() (names []string) {
 	}
 	return names
 }
+
+// keepers adds to logPeers the nodes with logs that the directory knows. While no log is open, nothing else names a silent one that was added.
+func (n *node) keepers() []string {
+	names := n.logPeers()
+	for _, c := range n.ledger.OfNodes(n.authorityID()) {
+		if c.Member.Log != "" && c.Name != n.config.Name && !n.dismissed(c.Name) && !slices.Contains(names, c.Name) {
+			names = append(names, c.Name)
+		}
+	}
+	return names
+}

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -73,6 +74,37 @@ func TestAShorterRetentionOnEveryNodeMakesRoomThoughTheLogsHaveNone(t *testing.T
 func TestAShorterRetentionMakesRoomThoughAFounderWasDrained(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) { shortenRetentionOnFullDisks(t, 4) })
+}
+
+// Its node.yaml is from before the last two nodes replaced the second and the third.
+func TestOneFullNodesRetentionExpiresNothingThoughItHearsNoOtherNode(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		var shortened atomic.Bool
+		c := bubble.Start(t, bubble.Plan{Coast: bay, Nodes: 5, Configure: func(c *node.Config) {
+			if shortened.Load() && c.Name == "n1" {
+				c.RetentionDays, c.Nodes = 0.0001, c.Nodes[:3]
+			}
+		}})
+		for _, n := range []int{1, 2} {
+			c.AwaitReady(0)
+			if err := endOf(t, direct(t, c, "/v1/nodes/"+c.Nodes[n].Name+"/drain")); err != nil {
+				t.Fatal(err)
+			}
+			c.Machines[n].Kill()
+		}
+		time.Sleep(5 * time.Minute)
+		c.Machines[0].SetDiskFault(virtual.DiskFault{Full: true, FreeBytes: 1})
+		time.Sleep(5 * time.Second)
+		each(c, (*virtual.Machine).Kill, 0, 3, 4)
+		shortened.Store(true)
+		before := filesIn(archive.In(c.DataDir(0)))
+		c.Machines[0].Start()
+		time.Sleep(30 * time.Second)
+		if after := filesIn(archive.In(c.DataDir(0))); after < before*9/10 {
+			t.Errorf("it has %d files of %d", after, before)
+		}
+	})
 }
 
 // shortenRetentionOnFullDisks first drains all but three of the nodes.
