@@ -153,7 +153,7 @@ test("a call whose sector is down is not kept beside its copy", async ({ page })
 for (const id of ["X", "Y"]) {
   test(`a call whose sector is down is kept beside its copy ${id}, which lies elsewhere`, async ({ page }) => {
     const lose = await listThenLose(page);
-    await lose({ id, lon: west.lon, reason: "A namesake." });
+    await lose({ id, latest: { ...centre, lon: west.lon, reason: "A namesake." } });
     await expect(list(page, "Alerts").getByText("A namesake")).toHaveCount(1);
     await expect(list(page, "Alerts").getByText("Adrift")).toHaveCount(1);
   });
