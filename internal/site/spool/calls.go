@@ -23,6 +23,10 @@ func callsIn(scan *api.Scan) string {
 	return string(says)
 }
 
+func isRoutine(scan *api.Scan) bool {
+	return len(scan.Calls) > 0 && !slices.ContainsFunc(scan.Calls, func(c api.Call) bool { return c.Kind != api.SafetyText })
+}
+
 func (s *Spool) markRepeats(entry *Entry) {
 	for _, e := range slices.Backward(s.calls) {
 		if e.says == entry.says && !e.repeat {

@@ -73,7 +73,7 @@ func (s *Spool) load() error {
 			if e.calls {
 				packed, _ := s.disk.read(s.path(e.name)) // a failure shows when it is to be sent
 				if scan := e.unpack(packed); scan != nil {
-					e.says = callsIn(scan)
+					e.says, e.routine = callsIn(scan), isRoutine(scan)
 				}
 			}
 			s.insert(e)

@@ -31,13 +31,14 @@ type Spool struct {
 type Entry struct {
 	TimeMs int64
 
-	calls  bool   // it has a call for help, which counts however late it is
-	says   string // who calls, and in what words
-	repeat bool   // a newer scan says the same
-	copy   *Entry // the file of a call that could be written only later
-	name   string
-	bytes  int64     // of disk
-	memory *api.Scan // set if the scan is not on the disk
+	calls   bool   // it has a call for help, which counts however late it is
+	says    string // who calls, and in what words
+	repeat  bool   // a newer scan says the same
+	routine bool   // its calls are all safety texts
+	copy    *Entry // the file of a call that could be written only later
+	name    string
+	bytes   int64     // of disk
+	memory  *api.Scan // set if the scan is not on the disk
 
 	storing   bool // its write has yet to end
 	answered  bool
@@ -63,6 +64,7 @@ func (s *Spool) Put(scan *api.Scan) error {
 	calls := len(scan.Calls) > 0
 	stored, held := &Entry{TimeMs: scan.TimeMs, calls: calls}, &Entry{TimeMs: scan.TimeMs, calls: calls, memory: scan}
 	stored.says, held.says = callsIn(scan), callsIn(scan)
+	stored.routine = isRoutine(scan)
 	if len(scan.Tracks) == 0 && !calls {
 		return s.add(held)
 	}
@@ -108,6 +110,9 @@ func (s *Spool) add(entry *Entry) (err error) {
 	s.insert(entry)
 	for s.status.Bytes > s.limitBytes {
 		oldest := s.leastNeeded(entry)
+		if oldest < 0 && entry.calls {
+			oldest = s.oldestOnDisk(func(e *Entry) bool { return e.routine })
+		}
 		if oldest < 0 && entry.calls {
 			oldest = s.oldestOnDisk(func(e *Entry) bool { return e != entry })
 		}

@@ -171,3 +171,17 @@ func TestCallersThatLieApartAreNoRepeatsOfEachOther(t *testing.T) {
 		expect(t, s, s.TakeLive, 0, 1, 4, 3)
 	}
 }
+
+func TestSafetyTextsPushNoCallOutOfAFullSpool(t *testing.T) {
+	s := open(t, t.TempDir(), 3)
+	for i := range uint32(6) {
+		scan := callAt(int64(i+1), i+1)
+		if i > 0 {
+			scan.Calls[0].Kind = api.SafetyText
+		}
+		if err := s.Put(scan); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expect(t, s, s.TakeLive, math.MaxInt64, 1, 5, 6)
+}
