@@ -167,4 +167,5 @@ The same command with seed 6101, on an idle AMD EPYC of 32 cores, three runs of 
 | final p99, ms | 11,276, 10,842, 10,923 | **11,836, 11,402, 11,436** |
 | times that a reader changed nodes | 132, 0, 0 | 2,198, 886, 804 |
 
-On 4 cores, finals are now close to their deadline of 12 s. In two runs, the first change of node followed a 503 for an overdue picture, which was a 404 before. We have not traced the rest.
+On 4 cores, finals are now close to their deadline of 12 s.
+By reading, the changes of node are those of the load's own fetcher of finals. It asks as each is cut, and a node that is still computing now answers 503, where it said 404. The client then tries the next node, with a growing pause that counts in the final's time.
