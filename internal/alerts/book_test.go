@@ -64,6 +64,22 @@ func TestAMergeKeepsBothNotesUntilOneIsWrittenOverThem(t *testing.T) {
 	s.expectNote("A", Now, "A", "one\ntwo")
 }
 
+func TestANoteThatIsWrittenAsTwoTracksJoinLeavesTheOthersNote(t *testing.T) {
+	for noted, edited := range map[string]string{"A": "B", "B": "A"} {
+		s := newStage(t)
+		s.add("A", 0, vector{}, vector{})
+		s.add("B", 0, vector{20, 0}, vector{})
+		s.write(noted, "armed")
+		draft := s.write(edited, "draft")
+		seen := api.Sighting{ID: edited, SeenMs: s.nowMs}
+		s.write(edited, "a rival's edit")
+		s.rename("B", "A")
+		s.run(1)
+		s.do(api.PutNote, api.Operation{Text: "edit", Tracks: []api.Sighting{seen}, Replaces: []string{draft}})
+		s.expectNote("A", Now, "A", "armed\nedit")
+	}
+}
+
 func TestTheBookSaysHowThingsStood(t *testing.T) {
 	s := newStage(t, square("old", 10))
 	s.add("A", 235_000_001, vector{100, 0}, vector{})

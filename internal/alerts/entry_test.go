@@ -80,3 +80,19 @@ func TestAZoneThatIsCrossedInAnOutageRaisesAnAlert(t *testing.T) {
 		}
 	}
 }
+
+func TestAZoneThatADarkBoatCrossesInAGapRaisesAnAlert(t *testing.T) {
+	for northM, want := range map[float64]int{0: 1, 600: 0} {
+		s := newStage(t, square("range", 200))
+		s.add("A", 0, vector{-800, northM}, vector{10, 0})
+		s.run(60)
+		delete(s.tracks, "A")
+		s.run(45)
+		boat := s.add("B", 0, vector{250, northM}, vector{10, 0})
+		s.run(5)
+		boat.MaybeWas = []string{"A"}
+		if s.run(20); len(s.raised(api.AlertZone)) != want {
+			t.Errorf("%v m north of the zone's middle, the alerts are %+v", northM, s.raised(api.AlertZone))
+		}
+	}
+}

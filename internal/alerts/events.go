@@ -164,6 +164,7 @@ func (f *fleet) returnAs(k, place int) {
 	f.lost[k] = &lost{l.Vessel, l.LostMs, v.ID}
 	f.ended = append(f.ended, f.lost[k])
 	v.absorb(&l.Vessel, f.timeMs)
+	v.Wake, v.WakeMs = l.Vessel.Wake, l.Vessel.WakeMs // no zone has yet been held against its way across the gap
 	v.reacquire(f.timeMs)
 	f.rename(identity.Joined, l.Vessel.ID, place)
 }

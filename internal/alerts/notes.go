@@ -1,6 +1,7 @@
 package alerts
 
 import (
+	"cmp"
 	"slices"
 
 	"coastpic/api"
@@ -34,7 +35,14 @@ func (b *Book) writeOver(place int, register identity.Register) {
 // isWrittenOver reports whether a note's act names an older one, or else that was on the track that the operator saw.
 // One on a track with which it has merged since was never seen.
 func (e *entry) isWrittenOver(older *entry, register identity.Register) bool {
-	return slices.Contains(e.Replaces, older.ID) || older.holderAt(Now) == e.holderAt(Now) && slices.Contains(older.line(register), e.Vessel)
+	return slices.Contains(e.Replaces, older.ID) ||
+		older.holderAt(Now) == e.holderAt(Now) && older.hadReached(e.Vessel, cmp.Or(e.Tracks[0].SeenMs, Now), register)
+}
+
+// hadReached reports whether a note had come to an id by a time.
+func (e *entry) hadReached(id string, timeMs int64, register identity.Register) bool {
+	line := e.line(register)
+	return slices.Contains(line[:slices.Index(line, e.holderAt(timeMs))+1], id)
 }
 
 // standingNotes returns the notes that nobody had written over by a time, oldest first.
