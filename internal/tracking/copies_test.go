@@ -7,7 +7,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/tracking/gaussian"
 )
 
@@ -132,7 +131,6 @@ func TestALateCopyOfUnsentTracksThatKeepsItsCovarianceIsNoWitness(t *testing.T) 
 }
 
 func TestANewRelayOfUnsentTracksIsNoWitness(t *testing.T) {
-	known.Bug(t, "T-240")
 	onSeeds(t, func(w *waters) {
 		launchLateRelay(w, 1e-6, true, true)
 		w.sail(10)
@@ -140,34 +138,53 @@ func TestANewRelayOfUnsentTracksIsNoWitness(t *testing.T) {
 	})
 }
 
-// The radar sends one state in several. The relay has others, of some of its boats, and states what covariance it likes.
+// launchRelayOfUnsent has a radar send one state in several. From some second, a relay has others, of some of its boats,
+// and states what covariance it likes. It may see some boats itself too. The copied ones are returned.
+func launchRelayOfUnsent(w *waters, fromS int64, own []*boat, gapsS ...int64) []*boat {
+	var seen []*boat
+	for k := range 8 {
+		seen = append(seen, w.launch(1500*float64(k-3), w.between(6000, 7000), w.between(3, 8), 0))
+	}
+	lateS, everyS, scale, copied := 3+w.random.IntN(6), oneOf(w, gapsS...), oneOf(w, 0.8, 1, 1.3), seen[:oneOf(w, 2, 8)]
+	radar, relays := newSensor(), newSensor()
+	radar.everyS, radar.noise, radar.offset = 1, w.spread(0.03, 0.3), func(b *boat) gaussian.Vector { return turned(b, -3000, 1) }
+	var heard []map[*boat]filter
+	w.site(coast.Radar, -3000, -3000, func() []api.Report {
+		reports := w.look(radar, seen)
+		if heard = append(heard, maps.Clone(radar.tracks)); w.nowS%everyS != 0 {
+			return nil
+		}
+		return reports
+	})
+	w.site(coast.Radar, 3000, -3000, func() (reports []api.Report) {
+		for k := 0; k < len(copied) && len(heard) > lateS && w.nowS >= fromS && (w.nowS-int64(lateS))%everyS == 1; k++ {
+			old := heard[len(heard)-1-lateS][copied[k]]
+			old.mean = old.carried(float64(lateS), 0).mean
+			old.cov.Scale(scale)
+			reports = append(reports, old.report(copied[k].label))
+		}
+		return append(reports, w.look(relays, own)...)
+	})
+	return copied
+}
+
 func TestACopyOfUnsentStatesIsNoWitnessWhateverItsDelayAndCovariance(t *testing.T) {
 	onSeeds(t, func(w *waters) {
-		for k := range 8 {
-			w.launch(1500*float64(k-3), w.between(6000, 7000), w.between(3, 8), 0)
-		}
-		lateS, everyS, scale, copied := 3+w.random.IntN(6), oneOf[int64](w, 2, 3), oneOf(w, 0.8, 1, 1.3), w.boats[:oneOf(w, 2, 8)]
-		radar := newSensor()
-		radar.everyS, radar.noise, radar.offset = 1, w.spread(0.03, 0.3), func(b *boat) gaussian.Vector { return turned(b, -3000, 1) }
-		var heard []map[*boat]filter
-		w.site(coast.Radar, -3000, -3000, func() []api.Report {
-			reports := w.look(radar, w.boats)
-			if heard = append(heard, maps.Clone(radar.tracks)); w.nowS%everyS != 0 {
-				return nil
-			}
-			return reports
-		})
-		w.site(coast.Radar, 3000, -3000, func() (reports []api.Report) {
-			for k := 0; k < len(copied) && len(heard) > lateS && (w.nowS-int64(lateS))%everyS == 1; k++ {
-				old := heard[len(heard)-1-lateS][copied[k]]
-				old.mean = old.carried(float64(lateS), 0).mean
-				old.cov.Scale(scale)
-				reports = append(reports, old.report(copied[k].label))
-			}
-			return reports
-		})
+		copied := launchRelayOfUnsent(w, 0, nil, 2, 3)
 		w.sail(60)
 		w.want("a bound that holds", 100, 0.015, copied, w.hasTrack(isBounding))
+	})
+}
+
+func TestACopyOfUnsentStatesIsNoWitnessFromItsFirstSeconds(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		fromS := oneOf(w, 0, 70)
+		if w.random.IntN(2) == 0 {
+			w.launch(4000, -1000, 3, 0)
+		}
+		copied := launchRelayOfUnsent(w, int64(fromS), w.boats, 2, 3, 5)
+		w.sail(fromS + 10)
+		w.want("a bound that holds", 50, 0.015, copied, w.hasTrack(isBounding))
 	})
 }
 

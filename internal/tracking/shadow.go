@@ -23,6 +23,9 @@ type wander struct {
 // So many velocities must be compared for a likeness to be more than chance.
 const fewestCompared = 10
 
+// A shadow is sought at delays of up to this.
+const longestDelayS = 12
+
 func (w *wander) set(c *copying, reference velocityMark, nowMs int64) {
 	w.count, w.rate = 0, 0
 	for k, mark := range c.recent {
@@ -62,12 +65,12 @@ func (w *wander) missAfter(other *wander, delayS float64) (miss float64, enough 
 // shadows reports whether a strand wanders as another did some seconds earlier. Half way between two states, a random walk
 // is off their mean by a quarter of the variance that it gains from one to the other.
 func (w *wander) shadows(other *wander) bool {
-	const longestS, byChance, contrast = 12, 1.8, 4
+	const byChance, contrast = 1.8, 4
 	if min(w.count, other.count) < fewestCompared {
 		return false
 	}
 	least, most := math.Inf(1), 0.0
-	for delayS := 0.0; delayS <= longestS; delayS++ {
+	for delayS := 0.0; delayS <= longestDelayS; delayS++ {
 		if miss, enough := w.missAfter(other, delayS); enough {
 			least, most = min(least, miss), max(most, miss)
 		}
@@ -110,4 +113,10 @@ func (s *site) mostlyShadows() int {
 		}
 	}
 	return none
+}
+
+// hasWandered reports whether a strand has lasted long enough for a shadow to show. A vessel at rest may never give so many velocities.
+func (t *strand) hasWandered() bool {
+	const lookMs = 3000 // a site may report more often than it looks
+	return t.copying.recent[recentMarks-1] != velocityMark{} || t.timeMs-t.sinceMs >= (fewestCompared-1)*int64(max(lookMs, t.gapMs))+longestDelayS*secondMs
 }

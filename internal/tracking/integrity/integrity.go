@@ -57,6 +57,10 @@ type Sighting struct {
 	Relayed bool
 	// Late means that it was already old when its site had it, as a relay's copy is.
 	Late bool
+	// New means that its local track is too short to be told from a copy of another, or another from a copy of it.
+	New bool
+	// Independent means that the coast file says its site passes on no other's tracks.
+	Independent bool
 	// SharpestM2 is the least variance of position that its local track has lately claimed.
 	SharpestM2 float64
 	// Fused means that the track rests on it. One that has been set aside bears nothing out, but may yet be the right one.
@@ -66,7 +70,8 @@ type Sighting struct {
 // MayRepeat reports whether a sighting may be an earlier state of another's filter, carried on.
 func (s *Sighting) MayRepeat(other *Sighting) bool {
 	const grown = 1.5
-	return s.Late && other.Noisy && !other.Named && s.SharpestM2 > grown*other.SharpestM2
+	untold := (s.New || other.New) && !s.Independent && !s.Named && !other.Named
+	return untold || s.Late && other.Noisy && !other.Named && s.SharpestM2 > grown*other.SharpestM2
 }
 
 // Monitor knows each site's alignment, and which sites err each by itself. It does not change once its pairs are set.
