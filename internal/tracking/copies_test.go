@@ -7,6 +7,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/tracking/gaussian"
 )
 
@@ -185,6 +186,31 @@ func TestACopyOfUnsentStatesIsNoWitnessFromItsFirstSeconds(t *testing.T) {
 		copied := launchRelayOfUnsent(w, int64(fromS), w.boats, 2, 3, 5)
 		w.sail(fromS + 10)
 		w.want("a bound that holds", 50, 0.015, copied, w.hasTrack(isBounding))
+	})
+}
+
+func TestACopyOfAFewSeldomSentTracksStaysNoWitness(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "T-240")
+	w := newWaters(t, 7203)
+	copied := launchRelayOfUnsent(w, 0, nil, 5)
+	w.sail(10)
+	w.want("a bound that holds", 70, 0.015, copied, w.hasTrack(isBounding))
+}
+
+func TestTwoRadarsThatHaveLongBeenOutAlikeAreUnchecked(t *testing.T) {
+	known.Bug(t, "T-27")
+	onSeeds(t, func(w *waters) {
+		for k := range 8 {
+			w.launch(1500*float64(k-3), w.between(6000, 7000), w.between(3, 8), 0)
+		}
+		for _, mastE := range []float64{-500, 500} {
+			w.radar(mastE, w.boats...).offset = func(b *boat) gaussian.Vector { return turned(b, mastE, 1) }
+		}
+		w.sail(60)
+		w.want("a bound that holds, or a warning", 60, 0.015, w.boats, w.hasTrack(func(b *boat, track *api.Track) bool {
+			return isBounding(b, track) || track.Flags&api.Unchecked != 0
+		}))
 	})
 }
 

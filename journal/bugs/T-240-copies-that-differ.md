@@ -22,5 +22,19 @@ If a third of a site's tracks follow one other site's so, its new tracks are no 
 That costs about 40 bytes for each local track, and one search for each vessel every 3 s. The median bound of `foreign-trackers` went from 55 to 56 m.
 `TestACopyOfUnsentStatesIsNoWitnessWhateverItsDelayAndCovariance` and `TestTwoRadarsThatErrApartStayTwoWitnesses` hold it both ways. Each passed on 40 seeds.
 
-**Still open.** It takes ten looks and the delay to tell, and two sites are set apart after fewer. So such a relay is a witness for about its first half minute.
-`TestANewRelayOfUnsentTracksIsNoWitness` is marked as expected to fail.
+**A new copy.** It takes ten looks and the delay to tell, and two sites were set apart after fewer. So such a relay was a witness for its first half minute, and confirmed its original's alignment too.
+Two tracks without an MMSI are now one witness until both have lasted that long (`hasWandered`), unless both sites are `independent`. Only `witnesses`, `bound_m` and `unchecked` change.
+
+| on 120 fresh scenes, the bound fails in | before | after |
+| --- | --- | --- |
+| 60 whose relay begins with the picture | 32 | 4 |
+| 60 whose relay begins at 70 s | 49 | 4 |
+
+The test is `TestACopyOfUnsentStatesIsNoWitnessFromItsFirstSeconds`, beside `TestANewRelayOfUnsentTracksIsNoWitness`.
+Doubting only a site whose tracks are all new would miss a relay that has vessels of its own. Doubting only tracks with a filter's covariance missed their first reports, which have none.
+
+**Its cost.** In `score sweep --quick --honest 25 --faulty 25 --from 555001`, whose runs are short, 39% of the honest coasts' tracks are `unchecked`, for 32, and 76% of the faulty ones', for 73. No ellipse, miss or double changed.
+Dark vessels that only radars check have the wider bound for about 40 s after each start from an empty memory, as in an upgrade.
+
+**Still open.** Those 8 scenes. In the four that we traced, an older copy of two boats was taken for a witness after about 70 s. Six of the 8 have a report only every 5 s.
+`TestACopyOfAFewSeldomSentTracksStaysNoWitness` is marked as expected to fail.

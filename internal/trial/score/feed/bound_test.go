@@ -63,6 +63,7 @@ func TestFaultsThatTheEllipseJustMissesAreBounded(t *testing.T) {
 	const seed = 32682
 	for _, revision := range revisionsOf(t, "extends: random\n", seed) {
 		wantBounded(t, seed, revision)
+		wantWarned(t, seed, revision)
 	}
 }
 

@@ -32,15 +32,6 @@ func TestFewLongDarkShipsAreDoubled(t *testing.T) {
 	}
 }
 
-func TestTwoRadarsThatAreOutAlikeLeaveFewTracksOutsideUnflagged(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "T-27")
-	const seed = 32682
-	for _, revision := range revisionsOf(t, "extends: random\n", seed) {
-		wantWarned(t, seed, revision)
-	}
-}
-
 // The oracle keeps promise 5 on each of these by itself, so bad luck is no excuse.
 func TestEachUnluckyQuietCoastThatTheOracleKeepsIsConsistent(t *testing.T) {
 	t.Parallel()
