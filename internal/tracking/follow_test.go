@@ -3,8 +3,6 @@ package tracking_test
 import (
 	"slices"
 	"testing"
-
-	"coastpic/internal/known"
 )
 
 var slowRing, fastRing = loop{ships: 8, power: 1, delayS: 5, noise: 0.15, sigmaM: 50}, loop{ships: 8, power: 1, delayS: 1, noise: 0.05, sigmaM: 15}
@@ -46,11 +44,12 @@ func TestARadarThatHasJustBegunToFollowARingIsNoWitness(t *testing.T) {
 }
 
 func TestARadarThatHasJustBegunToFollowARingLeavesTheEllipsesHonest(t *testing.T) {
-	known.Bug(t, "T-44")
 	l := fastRing
 	l.ships = 3
-	if h := (fourthSite{honestUntilS: 60, addsM: 15, sigmaM: 15, noise: 0.15}).watchBeside(t, l); !h.keepsPromiseFive() {
-		t.Errorf("%+v", h)
+	for _, fromS := range []int64{45, 60} {
+		if h := (fourthSite{honestUntilS: fromS, addsM: 15, sigmaM: 15, noise: 0.15}).watchBeside(t, l); !h.keepsPromiseFive() {
+			t.Errorf("from %d s: %+v", fromS, h)
+		}
 	}
 }
 
