@@ -156,6 +156,21 @@ func TestRingsAreNotOverconfidentBeforeTheirLagCanShow(t *testing.T) {
 	playRings(t, (*waters).drawRing, 10921, 11694, 11054, 11205, 12296, 12573)
 }
 
+// Each site's own echo has a ninth of the weight, so its ellipses grow for some looks after it begins to intersect.
+func TestVagueRadarsThatBeginToIntersectKeepTheirVessels(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "T-555")
+	w := newWaters(t, 0)
+	r := ring{Sites: 5, Vessels: 6, SigmaM: 145, Noise: 0.11, EveryS: 6, DelayS: 0.7, Weight: 2, BeginsS: 70, Mesh: true, FeedsBack: true}
+	w.launchRing(r, false)
+	w.sail(60)
+	for range 120 {
+		if w.sail(1); len(w.tracks) < r.Vessels {
+			t.Fatalf("%d of %d vessels are shown at %d s", len(w.tracks), r.Vessels, w.nowS)
+		}
+	}
+}
+
 func TestARingThatRunsAwayKeepsItsVessels(t *testing.T) {
 	t.Parallel()
 	playRings(t, (*waters).drawRing, 172, 312, 516, 605, 1123)

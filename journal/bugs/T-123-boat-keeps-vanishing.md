@@ -11,3 +11,6 @@
 **What failed.** A chance of 0 gave a vague second track an `existence` of 0.999, and failed `TestAVagueGroupBesideABetterOneIsLeftOverUnlessAllSeeIt`.
 
 **Test.** `TestBoatsThatOneRadarHoldsStayAsTheyPassOthers`.
+
+**What is left** is listed as [K-12](K-12-finals-drop-a-vessel.md). On one fresh scene of ten, the boats lack a track in just over 10% of their finals; with 18c5b366 it is 40%.
+Most of that is one boat. Its echo joined a passing vessel's group, and was then in no track for about 50 s.
