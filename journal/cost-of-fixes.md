@@ -169,3 +169,25 @@ The same command with seed 6101, on an idle AMD EPYC of 32 cores, three runs of 
 
 On 4 cores, finals are now close to their deadline of 12 s.
 By reading, the changes of node are those of the load's own fetcher of finals. It asks as each is cut, and a node that is still computing now answers 503, where it said 404. The client then tries the next node, with a growing pause that counts in the final's time.
+
+On 4 cores, finals are now close to their deadline of 12 s. In two runs, the first change of node followed a 503 for an overdue picture, which was a 404 before. We have not traced the rest.
+
+## Accuracy since 18c5b366
+
+These are 62 of the 67 simulated rows of `make trial`, on **seeds 8001 and 8002 alone,** by c6dd09d8's scorer. One seed of them takes about half a core-hour for each program, and the whole has 5 or 32.
+Not run: `coast`, `wrong-strait`, `strait+labels+makes`, `bay+labels+makes+long`, `harbour+long` and the real recordings. The figures are of revision 0, over the 124 runs.
+
+| | 18c5b366 | c6dd09d8 |
+| --- | --- | --- |
+| worst ANEES; least share inside; gross errors | 0.64; 98.8%; 0 | 0.63; 98.8%; 0 |
+| median error and area, over the oracle's | 0.883; 1.273 | 0.874; 1.282 |
+| mean share missed | 0.22% | 0.18% |
+| mean share doubled | 0.58% | **0.75%** |
+| mean share false | 2.0% | **2.4%** |
+| mean changes of id a vessel-hour | 2.1 | 2.3 |
+| `strait`'s dark error, in each seed's worst revision | 0.754; 0.770 | 0.757; 0.779 |
+
+[K-38](bugs/K-38-the-trial-misses-limits.md) has the rows that miss a limit.
+
+Of 200 fresh multiplying loops of the independent generator, 26 miss a limit after their first minute with 18c5b366, and none does now. **30 of their honest twins are too wide, for 17,** and the median area is 1.42, for 1.38.
+[T-240's last fix](bugs/T-240-copies-that-differ.md) flags more new tracks `unchecked`: 39% on short honest coasts, for 32.
