@@ -34,7 +34,7 @@ func TestARingIsNotBelievedThroughAFilterThatAddsMoreNoiseThanItStates(t *testin
 	}
 }
 
-// Until its ships turn, it gives the reports of an honest radar. So the ellipse may miss, and the track must say not to rely on that.
+// Until its ships turn, it gives the reports of an honest radar. So the track must say not to rely on its ellipse.
 func TestARadarThatHasJustBegunToFollowARingIsNoWitness(t *testing.T) {
 	l := fastRing
 	l.ships = 3
