@@ -14,7 +14,7 @@ import (
 	"coastpic/internal/formats/nmea"
 )
 
-// A beacon sends each message eight times, and many receivers hear it. A call that says nothing new is passed on this often.
+// A beacon sends each message eight times, and many receivers hear it. A repeat that is not sent anew is passed on this often.
 const callAgainMs = 10_000
 
 // Copies of one transmission come within this time.
@@ -53,8 +53,6 @@ type passedCall struct {
 	api.Call
 	scanMs int64 // 0 while it waits
 	place  int   // among those that wait
-	// repeat is the newest that has been held back. It goes later, since another site may have heard a cancellation in between.
-	repeat *api.Call
 }
 
 // hear returns the call in a line. Its time is the feed's, or else 0.
@@ -102,16 +100,22 @@ func (w *distressWatch) add(call api.Call) (news bool) {
 	case last.Kind == api.SafetyText && call.Kind == api.TextCall:
 	case known && call.HeardMs > last.HeardMs+muchNewerMs:
 	case known && saysAllOf(&last.Call, &call) && (call.Kind == api.BeaconCall || call.Lat == last.Lat && call.Lon == last.Lon):
-		if call.Kind != api.BeaconCall && call.HeardMs > last.HeardMs+oneTransmissionMs { // a beacon repeats itself soon enough
-			last.repeat = new(last.Call)
-			last.repeat.HeardMs, w.last[who] = call.HeardMs, last
+		if !isSentAnew(&call, &last.Call) {
+			return false
 		}
-		return false
+		last.HeardMs = call.HeardMs
+		call = last.Call // which may say more
 	case w.last == nil:
 		w.last = map[caller]passedCall{}
 	}
 	w.last[who], w.waiting = passedCall{Call: call, place: len(w.waiting)}, append(w.waiting, call)
 	return true
+}
+
+// isSentAnew reports whether a repeat is a transmission of its own, which may follow a cancellation that only another site has heard.
+// It must not be held back, or it would pass what other sites hear next. A beacon repeats itself soon enough.
+func isSentAnew(repeat, last *api.Call) bool {
+	return repeat.Kind != api.BeaconCall && last.Kind != api.SafetyText && repeat.HeardMs > last.HeardMs+oneTransmissionMs
 }
 
 // backdate gives a cancellation that has waited the earliest time that it can have, so that it cancels no later call that
@@ -153,7 +157,6 @@ func saysAllOf(call, other *api.Call) bool {
 
 // take returns the calls for the scan of some time.
 func (w *distressWatch) take(timeMs int64) (calls []api.Call) {
-	w.releaseRepeats(timeMs)
 	for who, last := range w.last {
 		last.scanMs = cmp.Or(last.scanMs, timeMs)
 		w.last[who] = last
@@ -167,19 +170,6 @@ func (w *distressWatch) take(timeMs int64) (calls []api.Call) {
 	calls, w.waiting, w.heldToMs = w.waiting, nil, 0
 	clipTimes(calls, timeMs)
 	return calls
-}
-
-// releaseRepeats has those wait for a scan that have been held back for long enough.
-func (w *distressWatch) releaseRepeats(timeMs int64) {
-	first := len(w.waiting)
-	for who, last := range w.last {
-		if last.repeat != nil && last.scanMs != 0 && timeMs >= last.scanMs+callAgainMs {
-			w.last[who], w.waiting = passedCall{Call: *last.repeat, scanMs: timeMs}, append(w.waiting, *last.repeat)
-		}
-	}
-	slices.SortFunc(w.waiting[first:], func(a, b api.Call) int {
-		return cmp.Or(cmp.Compare(a.HeardMs, b.HeardMs), cmp.Compare(a.MMSI, b.MMSI), cmp.Compare(a.Kind, b.Kind))
-	})
 }
 
 // awaitsBacklog reports whether the scan of some second leaves the calls to the next. A clock that leaps back ends the wait.

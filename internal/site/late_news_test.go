@@ -143,7 +143,7 @@ func TestTheScanThatIsOverdueAfterAPauseDoesNotPartACallFromItsCancellation(t *t
 	}
 }
 
-func TestARepeatIsPassedOnLaterSinceAnotherSiteMayHaveHeardACancellation(t *testing.T) {
+func TestARepeatIsPassedOnSinceAnotherSiteMayHaveHeardACancellation(t *testing.T) {
 	a, heardMs := agentOf(readAIS()), []int64(nil)
 	for second := range int64(30) {
 		if second == 0 || second == 1 || second == 8 {
@@ -155,6 +155,26 @@ func TestARepeatIsPassedOnLaterSinceAnotherSiteMayHaveHeardACancellation(t *test
 	}
 	if !slices.Equal(heardMs, []int64{0, 8000}) {
 		t.Errorf("the calls were heard at %v", heardMs)
+	}
+}
+
+func TestARepeatGoesInTheScanOfItsOwnSecond(t *testing.T) {
+	for _, line := range []string{sinking, summed("$CDDSC,12,2359900030,12,06,00,9999999999,0236,2359900030,,S,")} {
+		a, scanned := agentOf(readAIS()), []int64(nil)
+		for second := range int64(30) {
+			nowMs := placesBeganMs + 1000*second
+			if slices.Contains([]int64{0, 1, 3, 4, 8}, second) {
+				a.hearLive([]byte(line), nowMs, true)
+			}
+			for _, call := range a.distress.take(nowMs) {
+				if scanned = append(scanned, second); call.HeardMs != nowMs {
+					t.Errorf("a %s was held back for %d ms", call.Kind, nowMs-call.HeardMs)
+				}
+			}
+		}
+		if !slices.Equal(scanned, []int64{0, 3, 8}) {
+			t.Errorf("%q was passed on in the seconds %v", line, scanned)
+		}
 	}
 }
 

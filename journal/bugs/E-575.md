@@ -6,8 +6,10 @@
 
 **Cause.** A repeat within 10 s was dropped for good.
 
-**Fix.** The newest goes once the 10 s are over, with its own time (`releaseRepeats`). So does a cancellation's.
+**Fix.** A repeat that is heard over 2 s after the last that went goes at once (`isSentAnew`). So does a cancellation's.
 
-**Cost.** Its alert comes up to 8 s late. Repeats within 2 s are still taken for one transmission.
+**What failed.** Holding it back until the 10 s were over: [E-590](E-590.md), [W-591](W-591.md), [E-592](E-592.md).
 
-**Test.** `TestARepeatIsPassedOnLaterSinceAnotherSiteMayHaveHeardACancellation`.
+**Cost.** A radio that repeats without pause gives up to five times as many calls. Repeats within 2 s are still taken for one transmission.
+
+**Test.** `TestARepeatIsPassedOnSinceAnotherSiteMayHaveHeardACancellation`.

@@ -1,0 +1,13 @@
+# E-592 A held-back renewed call was lost
+
+**Found by** an independent test of the fixes for calls.
+
+**How it showed.** A ship called, cancelled through another site, and called again within 10 s. If it then sent another text, or the agent was restarted, no new alert came.
+
+**Cause.** The first fix of [E-575](E-575.md) kept the repeat only in memory, in an entry that the ship's next text replaced.
+
+**Fix.** The agent holds no repeat back (`isSentAnew`).
+
+**Cost.** That of E-575.
+
+**Test.** `TestARepeatGoesInTheScanOfItsOwnSecond`. The case also passes on real agents and a node.
