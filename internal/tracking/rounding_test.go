@@ -7,7 +7,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/tracking/gaussian"
 )
 
@@ -118,7 +117,6 @@ func TestACoastedTrackIsDroppedWithinAMinuteHoweverItsSiteRounds(t *testing.T) {
 }
 
 func TestACoastedTrackIsDroppedThoughItHasFourDecimalsAndOnlySigmas(t *testing.T) {
-	known.Bug(t, "T-441")
 	onMast(t, 676, loseCraft)
 }
 
