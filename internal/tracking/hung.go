@@ -148,9 +148,10 @@ func (s *stitcher) countHeld(counts func(*strand) bool) (count int) {
 	return count
 }
 
-// isPassedOnFix reports whether a strand repeats a broadcast, and is no filter's track. A radar may give its own echoes an MMSI too.
-func (t *strand) isPassedOnFix() bool {
-	return t.report.viaAIS || t.report.sender() != 0 && t.repeatsBroadcast() && !t.claims.filtered
+// isPassedOnFix reports whether a strand repeats a broadcast, and is no filter's track. A radar may give its own echoes an MMSI too,
+// so a bare MMSI is enough only at a site whose own tracks state a filter's covariance.
+func (t *strand) isPassedOnFix(siteFilters bool) bool {
+	return t.report.viaAIS || t.report.sender() != 0 && !t.claims.filtered && (t.repeatsBroadcast() || siteFilters && t.report.growthM2() == 0)
 }
 
 // isPlainlyStuck reports whether a strand under way has stood still for longer than any look of its sensor can take, within some time.
@@ -164,13 +165,14 @@ func (t *strand) isPlainlyStuck(withinMs int32) bool {
 // wrong about which tracks are fixes, so only those that are stuck themselves are left out.
 func (s *stitcher) judgeEchoes() {
 	m := &s.site.motion
+	filters := s.countHeld(func(t *strand) bool { return t.unmoved && t.claims.filtered }) > 0
 	for k := range s.site.strands {
-		if t := &s.site.strands[k]; !t.unmoved && !t.isPassedOnFix() {
+		if t := &s.site.strands[k]; !t.unmoved && !t.isPassedOnFix(filters) {
 			m.echoMovedMs = max(m.echoMovedMs, t.timeMs)
 		}
 	}
 	isStuck := func(t *strand) bool {
-		return t.isPlainlyStuck(span(m.echoMovedMs, s.site.newestMs)) && !t.isPassedOnFix()
+		return t.isPlainlyStuck(span(m.echoMovedMs, s.site.newestMs)) && !t.isPassedOnFix(filters)
 	}
 	m.echoesStuck = s.described.Kind != coast.AIS && s.site.origin.tracker && m.hasMoved && s.countHeld(isStuck) > 0
 	for k := 0; k < len(s.site.strands) && m.echoesStuck; k++ {

@@ -6,7 +6,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 )
 
 func (w *waters) hasNoTrack(b *boat) bool { return len(w.tracksOf(b)) == 0 }
@@ -66,7 +65,6 @@ func TestAReceiverThatRepeatsItsTwoVesselsInTurnHasHung(t *testing.T) {
 func TestAHungRadarIsCalledSoThoughItPassesOnALiveFix(t *testing.T) { hangBeside(t, (*waters).fix) }
 
 func TestAHungRadarIsCalledSoThoughItsLiveFixHasOnlyAnMMSI(t *testing.T) {
-	known.Bug(t, "T-282")
 	hangBeside(t, func(w *waters, b *boat) api.Report {
 		fix := w.fix(b)
 		fix.Status, fix.Particulars, fix.HeadingDeg = api.Optional[uint8]{}, nil, api.Optional[float64]{}
