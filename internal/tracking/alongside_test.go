@@ -25,6 +25,24 @@ func TestACraftThatOneSharpRadarSeesNearAVesselThatItMissesIsShown(t *testing.T)
 	})
 }
 
+// These are also the reports of a craft that only the third radar sees.
+func TestAVesselIsNotDoubledByAThirdSharpRadarsTrackThatBeginsBesideIt(t *testing.T) {
+	known.Bug(t, "T-530")
+	onSeeds(t, func(w *waters) {
+		others, third := w.launchBystanders(), newSensor()
+		vessel := w.launch(0, 3000, 5, 0)
+		w.radar(-4000, w.boats...).sigmaM = 5
+		w.radar(0, w.boats...).sigmaM = 5
+		third.sigmaM = 5
+		third.offset = func(b *boat) gaussian.Vector { return map[*boat]gaussian.Vector{vessel: {N: 35}}[b] }
+		seen := others
+		w.site(coast.Radar, 4000, -3000, func() []api.Report { return w.look(third, seen) })
+		w.sail(60)
+		seen = w.boats
+		w.want("no double", 175, 0.1, []*boat{vessel}, func(*boat) bool { return len(w.tracks) == len(w.boats) })
+	})
+}
+
 func TestADarkTrackIsAmbiguousOnceItHasTakenInAnotherBoat(t *testing.T) {
 	onSeeds(t, func(w *waters) {
 		one, other := w.launch(0, 3000, 4, 0), w.launch(0, 3200, 4, -2)

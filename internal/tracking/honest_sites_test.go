@@ -41,11 +41,29 @@ func TestAMooredShipThatOnlyARadarSitePassesOnIsShownBetweenItsFixes(t *testing.
 
 // Class B sends each three minutes at under two knots.
 func TestABoatThatCreepsOffItsMooringBetweenTwoFixesIsNotDisputed(t *testing.T) {
+	creepOffMooring(t, func(w *waters, yacht *boat) { w.receiver(180, yacht) })
+}
+
+func TestACreepingBoatIsNotDisputedThoughItsReceiverRepeatsItsFixUndated(t *testing.T) {
+	known.Bug(t, "T-531")
+	creepOffMooring(t, func(w *waters, yacht *boat) {
+		var held api.Report
+		w.site(coast.AIS, 0, -1000, func() []api.Report {
+			if w.nowS%180 == 1 {
+				held = w.fix(yacht)
+				held.SeenMs = 0
+			}
+			return []api.Report{held}
+		})
+	})
+}
+
+func creepOffMooring(t *testing.T, hear func(*waters, *boat)) {
 	onSeeds(t, func(w *waters) {
 		w.launchBystanders()
 		yacht := w.launch(0, 5000, 0, 0).sending(mmsi1, 12)
 		w.radar(-5000, w.boats...).everyS = 1
-		w.receiver(180, yacht)
+		hear(w, yacht)
 		w.sail(10)
 		yacht.U = 0.9
 		w.want("no dispute", 200, 0.1, []*boat{yacht}, func(*boat) bool {
@@ -153,6 +171,23 @@ func passUnseenYacht(t *testing.T, excused float64) {
 		w.receiver(180, yacht)
 		w.sail(20)
 		w.want("the yacht at its anchor", 400, excused, []*boat{yacht}, w.isNamedBy(isNear))
+	})
+}
+
+func TestAnUnseenYachtStaysInItsEllipseWhileSeveralRadarsFollowAPasserBy(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		speed := w.between(0.5, 1)
+		seen := append(w.launchBystanders(), w.launch(-230*speed, 5010, speed, 0))
+		for k := range 3 {
+			w.radar(5000*float64(k-1), seen...)
+		}
+		yacht := w.launch(0, 5000, 0, 0).sending(mmsi1, 12)
+		w.receiver(180, yacht)
+		w.sail(200)
+		w.want("the yacht within five sigmas, and its bound", 250, 0, []*boat{yacht}, w.isNamedBy(func(b *boat, track *api.Track) bool {
+			d := b.wayTo(track)
+			return isBounding(b, track) && (*gaussian.Matrix)(&track.Cov).Position().Distance(d.E, d.N) < 5*5
+		}))
 	})
 }
 
