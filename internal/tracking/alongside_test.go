@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/coast"
 	"coastpic/internal/known"
 	"coastpic/internal/tracking/gaussian"
 )
