@@ -37,7 +37,7 @@ A test of the fixes of T-343 to T-345, T-282 and undone merges found T-440, T-44
 
 - In one rolling upgrade, an undo 20 s after it left a sunk ship's note on its partner. An undo 2 s before it gave one ship two `lost` alerts.
 - A merged dark pair that vanished 2 s after crossing had only one `lost` alert after the undo.
-- T-344 remains if the receiver repeats its last fix each second without `seen_ms`.
+- T-344 remains if the receiver repeats its last fix each second without `seen_ms`. This is [T-531](bugs/T-531-creep-from-a-repeated-fix.md).
 - A boat that creeps from its fix past dark moored boats 20 to 30 m off is doubled for 100 s, and outside `bound_m` for over 80. So it is at f74c4fe4.
 - A radar that coasts a slow track with an MMSI, without `seen_ms`, puts off `lost` by seven minutes. So it does at f74c4fe4.
 
@@ -47,6 +47,6 @@ Two tests of later fixes found T-464, T-465, W-466, W-469 and T-471 to T-473. No
 
 - Boats that stop or turn at a border have up to five more ids than at f74c4fe4.
 - A doubted ship that had switched off and changed label raised a false `lost` in 2 scenes of 200, where f74c4fe4 raised `ais_off`.
-- If a third sharp radar begins a track 35 m off a vessel that two others hold, it is doubled for 134 to 158 s of 175. Before the fix of K-57 that was 0 to 56 s.
+- If a third sharp radar begins a track 35 m off a vessel that two others hold, it is doubled for 134 to 158 s of 175. Before the fix of K-57 that was 0 to 56 s. This is [T-530](bugs/T-530-third-radar-doubles-a-vessel.md).
 - A radar's display that hangs while it lists only AIS targets stays `ok`.
 - Missed seconds of vessels on `small+real`, seeds 21 to 23, rose from 1,266 to 1,334 over these fixes. That was not traced.

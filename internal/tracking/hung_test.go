@@ -6,6 +6,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 )
 
 func (w *waters) hasNoTrack(b *boat) bool { return len(w.tracksOf(b)) == 0 }
@@ -62,17 +63,26 @@ func TestAReceiverThatRepeatsItsTwoVesselsInTurnHasHung(t *testing.T) {
 	})
 }
 
-func TestAHungRadarIsCalledSoThoughItPassesOnALiveFix(t *testing.T) { hangBeside(t, (*waters).fix) }
-
-func TestAHungRadarIsCalledSoThoughItsLiveFixHasOnlyAnMMSI(t *testing.T) {
-	hangBeside(t, func(w *waters, b *boat) api.Report {
-		fix := w.fix(b)
-		fix.Status, fix.Particulars, fix.HeadingDeg = api.Optional[uint8]{}, nil, api.Optional[float64]{}
-		return fix
-	})
+func TestAHungRadarIsCalledSoThoughItPassesOnALiveFix(t *testing.T) {
+	hangBeside(t, format{seenMs: 1}, (*waters).fix)
 }
 
-func hangBeside(t *testing.T, fix func(*waters, *boat) api.Report) {
+func TestAHungRadarIsCalledSoThoughItsLiveFixHasOnlyAnMMSI(t *testing.T) {
+	hangBeside(t, format{seenMs: 1}, (*waters).bareFix)
+}
+
+func TestAHungRadarWithOnlySigmasIsCalledSoThoughItsLiveFixHasOnlyAnMMSI(t *testing.T) {
+	known.Bug(t, "T-282")
+	hangBeside(t, format{seenMs: 1, sigmasOnly: true}, (*waters).bareFix)
+}
+
+func (w *waters) bareFix(b *boat) api.Report {
+	fix := w.fix(b)
+	fix.Status, fix.Particulars, fix.HeadingDeg = api.Optional[uint8]{}, nil, api.Optional[float64]{}
+	return fix
+}
+
+func hangBeside(t *testing.T, f format, fix func(*waters, *boat) api.Report) {
 	for name, speed := range map[string]float64{"moored": 0, "under way": 5} {
 		t.Run(name, func(t *testing.T) {
 			onSeeds(t, func(w *waters) {
@@ -82,7 +92,7 @@ func hangBeside(t *testing.T, fix func(*waters, *boat) api.Report) {
 				var echoes []api.Report
 				w.site(coast.Radar, 0, -3000, func() []api.Report {
 					if live := w.look(radar, seen); w.nowS < 40 || w.nowS > 100 {
-						echoes = live
+						echoes = []api.Report{f.sent(live[0]), f.sent(live[1])}
 					}
 					return append(slices.Clone(echoes), fix(w, sender))
 				})

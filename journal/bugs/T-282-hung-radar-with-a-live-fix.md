@@ -12,8 +12,11 @@ But a radar may give its own echoes an MMSI too. Working radars were called hung
 **Fix.** A second, milder verdict (`judgeEchoes`). A track counts as a fix only if it has a broadcast's status, heading or particulars, and no filter's covariance.
 If every other track has stopped, and one under way has done so for 30 s and twice its last interval, the site is called hung. Only those stuck tracks are left out, so a wrong verdict hides nothing that moves or lies at rest.
 
-**Cost.** A radar whose only echo sticks, while it passes on fixes, is called hung, as it would be without them. A bare MMSI is still taken for an echo's, and so for a sign of life.
+**Cost.** A radar whose only echo sticks, while it passes on fixes, is called hung, as it would be without them.
 
 **Tests.** `TestAHungRadarIsCalledSoThoughItPassesOnALiveFix`, and `TestASlowRadarThatRepeatsItsLooksBesideALiveFixHasNotHung`. Through `fuse`, neither of T-341's scenes hides a vessel.
 
-**Still open.** With a bare MMSI the bug shows as before, so a second reader listed it again. `TestAHungRadarIsCalledSoThoughItsLiveFixHasOnlyAnMMSI` fails in 12 scenes of 12, and is marked.
+**A bare MMSI.** If the stopped tracks have a filter's covariance, a track with an MMSI and none is not that filter's, and counts as a fix too. `TestAHungRadarIsCalledSoThoughItsLiveFixHasOnlyAnMMSI` shows it.
+Through `fuse`, 24 hung radars of 24 raise `blind`, where none did. None of 48 working radars with two stuck echoes does, and no vessel is newly missed.
+
+**Still open.** At a radar that states only sigmas, nothing tells a bare fix from an echo with an MMSI. `TestAHungRadarWithOnlySigmasIsCalledSoThoughItsLiveFixHasOnlyAnMMSI` is marked as expected to fail.

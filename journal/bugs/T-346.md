@@ -7,6 +7,7 @@
 **Cause.** `restsClearOf` assumes that a transponder sends again on moving. At anchor it does not, under 3 knots.
 
 **What failed.** Letting the echo also fit where its velocity puts it at the time of the fix mended only two of the test's four failing seeds, and was not kept.
+Letting the fix drift at 0.2 m/s in `restsClearOf` cut the doubled seconds of 30 scenes from 920 to 80, through `fuse`. But it hid a dark boat 90 to 160 m off for longer in 14 scenes of 30.
 T-283's rule stays, since without it a dark boat is hidden, which is worse than a double.
 
 [T-344](T-344-slow-boat-called-a-spoofer.md)'s fix lets a fix follow an echo that it already has. It changes nothing here, on three seeds through `fuse`, since this echo is new.

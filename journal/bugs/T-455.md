@@ -6,6 +6,7 @@
 
 **Cause.** Each second decides anew whether an echo accounts for the target, and after the turn it does not.
 
-**To try.** Remember the pairing until the next message is due. That would also hide, for as long, a companion that parts from the boat. It was not tried, for lack of time. A short double is better than the missing ships of K-18, so that fix stays.
+**Tried.** To let an echo of the same radar account for the target if their lines met in the last 30 s. In 30 turns through `fuse`, the doubled seconds fell from 348 to none.
+But a boat that turns away from a companion gives the same reports, and all 30 such companions were hidden for about 19 s more. It was not kept. A short double is better than the missing ships of K-18, so that fix stays.
 
 **Test.** `TestABoatThatTurnsHardIsNotDoubledByItsRadarsAIS` is marked as expected to fail.

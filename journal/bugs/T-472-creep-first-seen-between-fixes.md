@@ -9,6 +9,7 @@ Nothing shows if the radar has it from the start, or its fixes state its speed.
 
 **Tried.** To allow for creep after such a meeting too. The test then passes. But a slow boat that passes an unseen yacht takes its track along for two minutes, and a misplaced vessel is worse.
 
-**Left to try.** To allow it only when the new fix has itself moved from the last one to the echo.
+**Also tried.** To allow it only when the new fix has itself moved from the last one to the echo. In 24 scenes through `fuse`, 12 `spoof` alerts and 1,706 disputed finals fell to none and 2.
+But where an unseen yacht had just shifted its berth as a dark boat passed, that boat was hidden for 93 s more in 1 scene of 24. A hidden vessel is worse, so it was not kept.
 
 **Test.** `TestACreepingBoatThatARadarFirstSeesBetweenFixesIsNotDisputedLater` is marked as expected to fail. It has 225 to 280 disputed seconds.

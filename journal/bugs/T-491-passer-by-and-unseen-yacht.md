@@ -10,7 +10,13 @@
 
 **Cost.** A boat that creeps off within two minutes of its fix's joining its echo is not helped by T-344's fix.
 
-**What is left.** Those 659 s, in 33 scenes, and up to 72 s in one. In the two that we read, `bound_m` held the yacht. In one its fix had grown vague by age. In the other it was listed with the echo, `disputed`. No fix has been tried for those.
-Through `fuse`, six seeds of the first case now give just what f74c4fe4 does. The yacht is at most 62 m off, but outside its 99% ellipse for 15 to 51 finals, and two seeds raise a false `lost`.
+**A second fix.** Echoes that outweighed or outvoted a slow fix drew the track off it, and kept their own small ellipse. The ellipse now holds the nearest fix, if that is slow and has not leapt (`wayDrawnOff`). Association is unchanged.
+In 24 random passes under one to three radars, through `fuse`, the yacht was outside its 99% ellipse in 1,219 finals of 11,400, and outside `bound_m` in 308. Now it is in 80 and none.
 
-**Tests.** `TestASlowBoatThatPassesAnUnseenYachtLeavesItsTrackBehind`. `TestASlowBoatThatPassesAnUnseenYachtNeverDisplacesIt` is marked as expected to fail.
+**What failed.** To widen only for echoes that are known to be passing, or only for a fix that is no guest. Those left 55% and 28% of the finals outside.
+
+**Its cost.** Ellipses in `harbour` and `small+real` are about 1% larger. A track that is drawn on its echo also reaches a slow lie, as its bound did already.
+
+**What is left.** The track still follows the passer-by: it is over 100 m from the yacht in 418 of those finals, and five scenes raise a false `spoof`.
+
+**Tests.** `TestAnUnseenYachtStaysInItsEllipseWhileSeveralRadarsFollowAPasserBy` and `TestASlowBoatThatPassesAnUnseenYachtLeavesItsTrackBehind`. `TestASlowBoatThatPassesAnUnseenYachtNeverDisplacesIt` is marked as expected to fail.

@@ -10,6 +10,9 @@
 Most still lose their MMSI. And a ship that sinks amid clutter is again said to be seen after it sank, on three of that test's four seeds.
 That puts off its `lost` alert and misplaces the search, which is worse than a missing alert for a ship that is still shown. So it was not kept.
 
+**Also tried.** To let a doubted track take over at once if its radar had held one on that ship for 8 s, no surer, until at most 5 s before. Through `fuse`, 20 ships then lacked their MMSI for no second, where it was 2,662.
+But 1 of 100 ships that sank amid clutter raised `ais_off` in place of `lost`, where none had. So that was not kept either.
+
 **Left to try.** To judge an existence against what its radar gives to known ships.
 
 **Test.** `TestAShipThatSwitchesOffKeepsItsNameThroughBreaksOfADoubtedTrack` is marked as expected to fail.
