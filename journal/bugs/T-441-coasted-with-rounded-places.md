@@ -17,6 +17,6 @@
 **A second cause.** One format of the first 1,200, with four decimals and only sigmas, still kept its coasted track. Its allowance for rounding was three quarters of its ellipse, which so grew by too small a share.
 
 **Its fix.** Where a site states only sigmas, the variance of speed must also grow no faster than a longer range makes it (`mayBeMeasured`). In a steady filter that is as the fourth root of the echoes' variance. A cube root, tried first, still kept the track.
-Of about 750 new random formats with only sigmas and little process noise, none hides its measured craft, and none keeps its coasted track for a minute. `fuse` was not shown to repeat the one failing scene.
+Of about 750 new random formats with only sigmas and little process noise, none hides its measured craft, and none keeps its coasted track for a minute. Through `fuse`, the failing scene has no track left after a minute, as at f74c4fe4.
 
 **Its test.** `TestACoastedTrackIsDroppedThoughItHasFourDecimalsAndOnlySigmas`.
