@@ -49,4 +49,12 @@ func TestInitKeepsTheTokenThatApplySitesGot(t *testing.T) {
 	if tokens, err := setup.Write(plan); err != nil || tokens.SiteTokens["added"] != token {
 		t.Errorf("the site has been given another token: %v", err)
 	}
+
+	writeCoast("set-up-first")
+	before, err := setup.Write(plan)
+	must(err)
+	must(applySites(command, &clusterFlags{manifest: launch.ManifestFile(plan.Dir), urls: []string{server.URL}}, plan.CoastFile))
+	if after, err := setup.Write(plan); err != nil || after.SiteTokens["set-up-first"] != before.SiteTokens["set-up-first"] {
+		t.Errorf("the site has lost the token that init gave it: %v", err)
+	}
 }

@@ -44,12 +44,12 @@ func readTokens(path string) (tokensFile, error) {
 }
 
 // KeepSiteToken notes the token that a running cluster has just issued to a new site, if the folder is one that Write wrote.
-// Otherwise the next Write would make the site another, which no running node knows.
+// Otherwise the next Write would make the site another, which no running node knows. One that Write has made already may be in use, and stays.
 func KeepSiteToken(dir, site, token string) error {
 	file, err := readTokens(tokensPath(dir))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
+	} else if err != nil || file.SiteTokens[site] != "" {
 		return err
 	}
 	file.SiteTokens[site] = token
