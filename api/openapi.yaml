@@ -324,7 +324,7 @@ paths:
       tags: [consoles]
       operationId: getNote
       summary: The note on a vessel
-      description: A former id finds it too. 404 if there is none.
+      description: A former id finds it too. 404 if there is none, and 503 while a sector that may show the vessel does not answer.
       parameters:
         - {$ref: "#/components/parameters/Id"}
         - {$ref: "#/components/parameters/At"}

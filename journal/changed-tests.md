@@ -192,3 +192,22 @@ Two were narrowed to what another guide already said (K-45, rows 3 and 7): four 
 | the newly marked seeds 163, 68 and 11832, of T-286, T-220 and T-130 | No regressions: we ran them, and each fails at f74c4fe4 too. Passes 79 and 533 are marked again, as they were then |
 | seven new rings have a test of their own | Pooled with the five old ones, over half of their honest twins were too wide, and that check needs ten. It stands, since these were chosen as the hardest, and the random rings keep the check |
 | a backup of a sector that has moved may be five minutes old | That is H-400's old allowance, for such sectors only. The backups of their new nodes must meet the 15 s |
+
+## Changes since 47ede992
+
+A reviewer who wrote none of them read every change to a test, checker or scorer. The scorer and its limits are unchanged, and no test that used to pass was marked.
+Only the cases that say so were run, and none on real nodes.
+
+| changed test | verdict |
+| --- | --- |
+| **the undo of an old act (W-479)** | No fix could pass it, since it demanded a zone without a signature. **But it then compared only the id and corners.** It now compares all but the signature |
+| seed 32682 lost its mark (T-27) | It moved to another test, with its limit. It passes because more tracks are `unchecked`, so T-27 rightly stays open, with a new test |
+| the new marked tests of T-27, T-240, T-282, T-530, T-531 and T-555 | We ran them, and each fails at c6dd09d8 too |
+| a note while its sector is down gets 503, for 200 | Sound. It demanded W-540, and now also demands that `/v1/notes` has the note |
+| a restore that lacks room need not pass for whole | Sound. It demanded H-461. A second restore must now add the rest, and pass that check |
+| the far namesake lies 6 km further off (W-570) | We ran the old form, and it fails. Both ships were within the site's range, where the guide says that the oldest gets the message |
+| the checker applies a lone sector's skips | Sound. It had called right finals wrong (H-546), and compares them as before |
+| the tests of H-435, T-44, T-240, T-282, T-441, W-486 and W-488 that lost their marks | They keep their seeds and limits. T-44's has one more case |
+| a partition's notice; a DSC position of zeros; the backup's script; a site's token | Stricter |
+| copies of unsent states, full disks, late mail, restored nodes, a creeping boat, an upgrade that waits, the console's copy of a call | Only the set-up changed |
+| a hung radar's echoes pass through a format | We ran the old form, and it passes |

@@ -58,7 +58,8 @@ func TestAnActCanBeUndoneHoweverManyHaveFollowed(t *testing.T) {
 		t.Fatal(err)
 	}
 	if zones := book.Zones(Now); !slices.ContainsFunc(zones, func(z api.Zone) bool {
-		return z.ID == "range" && reflect.DeepEqual(z.Polygon, square("range", 100).Polygon)
+		z.Drawn = nil
+		return reflect.DeepEqual(z, square("range", 100))
 	}) {
 		t.Errorf("the zones would be %+v", zones)
 	}

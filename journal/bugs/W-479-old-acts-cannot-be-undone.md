@@ -10,4 +10,4 @@
 Keeping it only for a zone or note that stands held the book at 4,098 acts, and let the first undo through, but the second was refused. That only moves the limit, and doubles what standing notes take, so it was undone. To keep all would let a client grow every snapshot without bound.
 A fix must read the replaced act from storage, and carry it in the undo.
 
-**Test.** `TestAnActCanBeUndoneHoweverManyHaveFollowed` is marked as expected to fail. It compared the zone's signature too, so that no fix could have passed it, and now compares the id and corners. It was not run on real nodes.
+**Test.** `TestAnActCanBeUndoneHoweverManyHaveFollowed` is marked as expected to fail. It compared the zone's signature too, so that no fix could have passed it, and now compares all the rest. It was not run on real nodes.
