@@ -194,6 +194,12 @@ func (f *fleet) isForeign(id string) bool {
 	return shown && f.vessels[i].Foreign
 }
 
+// FollowsAbroad reports whether an id leads to a vessel that the watch follows as a neighbour's.
+func (m *Memory) FollowsAbroad(id string) bool {
+	i, followed := placeOf(m.Vessels, m.Register.Present(id))
+	return followed && m.Vessels[i].Foreign
+}
+
 // isPrivate reports whether no console shows a track under this id.
 func (f *fleet) isPrivate(id string) bool {
 	i, followed := f.place(id)

@@ -105,6 +105,16 @@ func (s *Sector) keepCalls(calls []alerts.Call, fromMs int64) (news []alerts.Cal
 	return news
 }
 
+// callOfHalf returns an unread call as one half of a dividing sector keeps it. The half in whose waters it lies raises it.
+// The other takes it as it would a neighbour's letter, since it may have the caller's track.
+func callOfHalf(call alerts.Call, within func(lat, lon float64) bool) (_ alerts.Call, kept bool) {
+	if within(call.Lat, call.Lon) {
+		return call, true
+	}
+	call.Mailed = true
+	return call, call.Kind != "" && call.Kind != api.SafetyText && !call.Quarantined
+}
+
 // identityOf includes the site, since a call may have found no room in the share of another that sent it.
 func identityOf(call alerts.Call) uint64 {
 	digest := fnv.New64a()

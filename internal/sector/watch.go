@@ -201,13 +201,22 @@ func (w *watch) beginAnew() {
 	})
 }
 
-// halve leaves the watch with the alerts and the calls within the waters of one half of a sector that divides.
+// halve leaves the watch with the alerts within the waters of one half of a sector that divides, and with that half's calls.
 func (w *watch) halve(within func(lat, lon float64) bool) {
-	w.Calls = slices.DeleteFunc(slices.Clone(w.Calls), func(c pendingCall) bool { return !within(c.Lat, c.Lon) })
-	before := w.step
+	before, calls := w.step, w.Calls
+	w.Calls = nil
+	for _, pending := range calls {
+		if call, kept := callOfHalf(pending.Call, within); kept {
+			w.Calls = append(w.Calls, pendingCall{call, pending.DueMs})
+		}
+	}
 	w.step = sync.OnceValue(func() watched {
-		owed := before().owed
-		owed.calls = slices.DeleteFunc(slices.Clone(owed.calls), func(c alerts.Call) bool { return !within(c.Lat, c.Lon) })
+		owed := arrears{acts: before().owed.acts}
+		for _, call := range before().owed.calls {
+			if call, kept := callOfHalf(call, within); kept {
+				owed.calls = append(owed.calls, call)
+			}
+		}
 		return watched{memory: before().memory.Half(within), owed: owed}
 	})
 }

@@ -175,6 +175,7 @@ func (d *Desk) survey(r *http.Request, q question) (s survey) {
 	}
 	var problems []error
 	s.bySector, problems = d.askEach(r, all, q)
+	d.awaitNewOwner(r, q, s.bySector, problems)
 	for index, err := range problems {
 		found := &s.bySector[index]
 		s.CompleteFromMs = max(s.CompleteFromMs, found.CompleteFromMs)

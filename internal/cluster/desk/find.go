@@ -33,6 +33,8 @@ type findings struct {
 	AsRaised       bool                     `json:",omitempty"`
 	Contacts       map[string]Contact       `json:",omitempty"` // by site
 	Covers         map[string]api.Signature `json:",omitempty"` // as the watch's memory has them, of the listed alerts
+	// ForeignMs is the second of the sector's newest step, if that has the vessel as a neighbour's.
+	ForeignMs int64 `json:",omitempty"`
 	// Heirs are the sectors that have divided from this one.
 	Heirs []string `json:",omitempty"`
 	// Settled means that no write of a zone can still be under way.
@@ -67,7 +69,7 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	if q.readsEntries() { // before the cut is taken, which could otherwise be from before they came
 		restoring = d.node.Restoring(index)
 	}
-	cut, err := d.node.Watched(ctx, index, q.Sure)
+	cut, err := d.awaitStep(ctx, index, q)
 	if err = cmp.Or(err, restoring); err != nil {
 		return found, err
 	}
@@ -197,6 +199,9 @@ func (f *findings) describeTrack(memory *alerts.Memory, tracks []api.Track, q qu
 		f.Notes = []api.Note{note}
 		seen := memory.NoteSighting(note.Act) // in case the vessel is forgotten
 		f.MMSI, f.SeenMs = seen.MMSI, seen.SeenMs
+	}
+	if q.AtMs == alerts.Now && memory.FollowsAbroad(q.ID) {
+		f.ForeignMs = memory.TimeMs
 	}
 	identity, known := memory.Identify(q.ID)
 	if !known {

@@ -46,6 +46,8 @@ type question struct {
 	Key string `json:",omitempty"`
 	// Fate asks whether a track was lost at AtMs, and not only for its note.
 	Fate bool `json:",omitempty"`
+	// StepMs asks the sector to wait for its step of that second.
+	StepMs int64 `json:",omitempty"`
 
 	ID, Text           string
 	FromMs, ToMs, AtMs int64
