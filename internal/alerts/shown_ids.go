@@ -36,6 +36,16 @@ func (v *vessel) shownIDsUntil(timeMs int64) []shownID {
 	return append(slices.Clip(v.WasShown), shownID{v.ShownAs, timeMs})
 }
 
+// ShowsAtABorder reports whether the sector's live picture has an id near a border, whoever owns its vessel.
+func (m *Memory) ShowsAtABorder(id string) bool {
+	for i := range m.Vessels {
+		if id != "" && m.Vessels[i].ShownAs == id {
+			return true
+		}
+	}
+	return false
+}
+
 // ShownAbroad returns the neighbours' tracks, each with the other ids that the sector has lately shown its vessel under.
 func (m *Memory) ShownAbroad() (tracks []identity.Finding) {
 	for i := range m.Vessels {

@@ -9,6 +9,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -52,6 +53,51 @@ func TestAShipIsFoundAsItChangesHandsThoughOneSectorIsBehind(t *testing.T) {
 		t.Error("the ship has not changed hands")
 	}
 	h.wantStatus(http.StatusNotFound, "GET /v1/tracks/NOBODY", "")
+}
+
+// eachNewcomer has a ship appear on the border, and gives the ids that each second's live pictures show.
+func eachNewcomer(t *testing.T, check func(h *hearing, shown, ever []string)) {
+	for _, lon := range []float64{-0.004, -0.0006, -0.0001, 0.0001} {
+		t.Run(fmt.Sprint(lon), func(t *testing.T) {
+			h, ever := newHearing(t, 2), []string{}
+			h.run(20)
+			h.launch(lon-8*20/71_400.0, "west", "east")
+			h.ships[0].Lat, h.ships[0].Ve = 50.5, 8
+			for range 40 {
+				var shown []string
+				h.run(1)
+				for _, cuts := range h.cuts {
+					for _, track := range cuts[h.nowMs()].Tiles[0].Tracks() {
+						shown = append(shown, track.ID)
+					}
+				}
+				ever = slices.Compact(slices.Sorted(slices.Values(append(ever, shown...))))
+				check(h, shown, ever)
+			}
+		})
+	}
+}
+
+func TestNoIDThatIsShownAtABorderIsUnknown(t *testing.T) {
+	eachNewcomer(t, func(h *hearing, shown, _ []string) {
+		for _, id := range shown {
+			h.must("GET /v1/tracks/"+id, "")
+			if status, got := h.ask("POST /v1/tracks/"+id+"/split", `{"reports": []}`); status == http.StatusNotFound {
+				h.Errorf("in second %d a write gets %q", h.second, got.Error)
+			}
+		}
+	})
+}
+
+func TestNoIDThatWasLatelyShownAtABorderIsUnknown(t *testing.T) {
+	known.Bug(t, "S-584")
+	eachNewcomer(t, func(h *hearing, _, ever []string) {
+		for _, id := range ever {
+			if status, _ := h.ask("GET /v1/tracks/"+id, ""); status != http.StatusOK {
+				h.Errorf("in second %d, %s gets %d", h.second, id, status)
+			}
+		}
+	})
 }
 
 func TestACallJustBeforeADivisionIsListedAsWithoutOne(t *testing.T) {

@@ -35,6 +35,8 @@ type findings struct {
 	Covers         map[string]api.Signature `json:",omitempty"` // as the watch's memory has them, of the listed alerts
 	// ForeignMs is the second of the sector's newest step, if that has the vessel as a neighbour's.
 	ForeignMs int64 `json:",omitempty"`
+	// Unsettled means that the sector's picture has the id at a border, though it does not answer for that vessel.
+	Unsettled bool `json:",omitempty"`
 	// Heirs are the sectors that have divided from this one.
 	Heirs []string `json:",omitempty"`
 	// Settled means that no write of a zone can still be under way.
@@ -205,6 +207,7 @@ func (f *findings) describeTrack(memory *alerts.Memory, tracks []api.Track, q qu
 	}
 	identity, known := memory.Identify(q.ID)
 	if !known {
+		f.Unsettled = q.AtMs == alerts.Now && memory.ShowsAtABorder(q.ID)
 		return
 	}
 	if f.Identity = &identity; identity.Lost != nil {

@@ -229,7 +229,9 @@ func (d *Desk) getTrack(w http.ResponseWriter, r *http.Request) {
 	}
 	q.Fate = true
 	s := d.survey(r, q)
-	if _, found, ok := s.locate(w, r.PathValue("id")); ok {
+	if s.isUnsettled() {
+		answer.JSON(w, http.StatusOK, api.Identity{ID: q.ID, Was: []string{}})
+	} else if _, found, ok := s.locate(w, q.ID); ok {
 		answer.JSON(w, http.StatusOK, struct {
 			*api.Identity
 			gaps
@@ -239,10 +241,18 @@ func (d *Desk) getTrack(w http.ResponseWriter, r *http.Request) {
 
 // locate finds the vessel that was asked about, in the sector that shows it or else in one that has lost it. If none knows it, it answers the request.
 func (s *survey) locate(w http.ResponseWriter, id string) (index int, found findings, ok bool) {
-	if index, found = s.bestAcquainted(); found.Identity == nil {
+	if index, found = s.bestAcquainted(); s.isUnsettled() {
+		answer.Errorf(w, http.StatusServiceUnavailable, "the track %.40q is new at a border, and no sector answers for it yet: try again in some seconds", id)
+	} else if found.Identity == nil {
 		s.notFound(w, "no vessel has, or lately had, the id %.40q", id)
 	}
 	return index, found, found.Identity != nil
+}
+
+// isUnsettled reports whether a picture has the id, while every sector says that the vessel is not its own.
+func (s *survey) isUnsettled() bool {
+	_, best := s.bestAcquainted()
+	return best.Identity == nil && s.problem == nil && slices.ContainsFunc(s.bySector, func(f findings) bool { return f.Unsettled })
 }
 
 func (s *survey) bestAcquainted() (index int, found findings) {
