@@ -607,7 +607,7 @@ paths:
       parameters:
         - name: sites
           in: query
-          description: For administrators. It needs the directory, and leaves out each site whose last saved change is not in force.
+          description: For administrators. It needs the directory, and leaves out each site whose last saved change is not in force, or that has never had a credential.
           schema: {enum: [settled]}
       responses:
         "200":

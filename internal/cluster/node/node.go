@@ -171,7 +171,7 @@ func (n *node) assemble(ctx context.Context) (err error) {
 	n.registry.MustRegister(n.history.Metrics(), n.expiryGauge(), n.ledger.Expiries())
 	n.replicas = replica.NewSet(replica.Config{
 		Node: n.config.Name, Rules: n.rules(), Earlier: n.earlier(), Atlas: n.history, Log: n.sectorLogs(), Show: show{n}, Queue: n.cores, Metrics: n.registry, Logger: n.logger,
-		HearForks: n.history.HearForks, InStorm: func() bool { return n.gateway.InStorm() }, Spill: n.spill.Put,
+		HearForks: n.history.HearForks, InStorm: func() bool { return n.gateway.InStorm() }, Spill: n.spill.Put, Restored: n.restored,
 		Memory: func(index int) replica.Memory { return n.history.Sector(index) }, Shaped: n.shape.settled, Directory: n.directory, Sites: &n.siteList,
 	})
 	n.registry.MustRegister(n.suspectGauges())

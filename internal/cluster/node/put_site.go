@@ -69,9 +69,13 @@ func (n *node) homeFor(site api.Site) *directory.Fact {
 	return home
 }
 
+func anyIsFor(credentials []credential.Credential, site string) bool {
+	return slices.ContainsFunc(credentials, func(c credential.Credential) bool { return c.Site == site })
+}
+
 // firstToken issues one to a site that has never had any. Of two requests at once, only one gets it.
 func (n *node) firstToken(ctx context.Context, site string) (token string, err error) {
-	if slices.ContainsFunc(n.ledger.List(), func(c credential.Credential) bool { return c.Site == site }) {
+	if anyIsFor(n.ledger.List(), site) {
 		return "", nil
 	}
 	issued := credential.Issue(credential.Credential{Role: credential.Site, Site: site}, n.log.NowMs())
@@ -84,7 +88,7 @@ func (n *node) firstToken(ctx context.Context, site string) (token string, err e
 }
 
 // coastFor answers with this node's own copy of the coast, so that consoles open while the directory is down. A command that
-// skips whatever is as it should be asks for the settled sites: those whose last saved change is in force.
+// skips whatever is as it should be asks for the settled sites: those whose last saved change is in force, and that have had a credential.
 func (n *node) coastFor(g *guard) http.HandlerFunc {
 	settled := g.admin(g.current(func(w http.ResponseWriter, _ *http.Request) {
 		saved := map[string]coast.Site{}
@@ -95,10 +99,10 @@ func (n *node) coastFor(g *guard) http.HandlerFunc {
 				saved[act.SiteID] = coast.Site{}
 			}
 		}
-		running := n.replicas.Coast()
+		running, credentials := n.replicas.Coast(), n.ledger.List()
 		running.Sites = slices.DeleteFunc(running.Sites, func(site coast.Site) bool {
 			last, changed := saved[site.ID]
-			return changed && last != site
+			return changed && last != site || !anyIsFor(credentials, site.ID)
 		})
 		answer.JSON(w, http.StatusOK, running)
 	}))

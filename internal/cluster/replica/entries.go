@@ -98,7 +98,7 @@ func (s *Set) HaveCopied(from directory.State) error {
 
 // HasCopied is HaveCopied for one sector.
 func (s *Set) HasCopied(index int, from directory.State) error {
-	if time.Since(s.began) > startingFor {
+	if !s.stillWaits() {
 		return nil
 	}
 	for _, status := range s.Statuses(index) {

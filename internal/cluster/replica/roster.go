@@ -63,6 +63,7 @@ func (r *roster) note(statuses []Status, nowMs int64) {
 // gossip tells every node how this one's replicas are, and checks their digests against the others'.
 func (s *Set) gossip(ctx context.Context) {
 	for sleep.For(ctx, gossipEvery) {
+		s.noteFirstCurrent()
 		s.tellHeirs()
 		var statuses []Status
 		for index := range s.replicas {
@@ -173,7 +174,25 @@ func (s *Set) ranAt(clockMs int64) bool {
 // startingFor is how long a node that has just started waits to hear of the sectors that it does not hold.
 const startingFor = time.Minute
 
-func (s *Set) isStarting() bool { return !s.wasReady.Load() && time.Since(s.began) < startingFor }
+// stillWaits counts startingFor from the node's start, or on a restored node from when it first knows of a current replica.
+func (s *Set) stillWaits() bool {
+	from := s.waitsFrom.Load()
+	return from == nil || time.Since(*from) < startingFor
+}
+
+func (s *Set) noteFirstCurrent() {
+	for index := range s.Layout().Sectors {
+		if s.waitsFrom.Load() == nil && s.hasCurrent(index) {
+			s.waitsFrom.Store(new(time.Now()))
+		}
+	}
+}
+
+func (s *Set) hasCurrent(index int) bool {
+	return slices.ContainsFunc(s.Statuses(index), func(s Status) bool { return s.Phase == Current })
+}
+
+func (s *Set) isStarting() bool { return !s.wasReady.Load() && s.stillWaits() }
 
 // Ready says why the node should not be sent requests, if it should not: each of its own replicas must be current, and some
 // sector must have one that is. At first all must, but later one that is down must not take every node out of service.
@@ -207,7 +226,7 @@ func (s *Set) serves(index int) error {
 	if err := s.agrees(index); err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(s.Statuses(index), func(s Status) bool { return s.Phase == Current }) {
+	if !s.hasCurrent(index) {
 		return fmt.Errorf("sector %s has no current replica", s.idOf(index))
 	}
 	return nil

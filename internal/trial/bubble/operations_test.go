@@ -17,6 +17,7 @@ import (
 	"coastpic/internal/coast"
 	"coastpic/internal/directory"
 	"coastpic/internal/trial/bubble"
+	"coastpic/internal/trial/rig"
 	"coastpic/internal/trial/virtual"
 )
 
@@ -101,6 +102,37 @@ func TestASiteWhoseSavedChangeAwaitsItsSectorIsNotSettled(t *testing.T) {
 		ask[any](t, c, 4, "PUT /v1/sites/west", `{"kind": "ais", "lat": 50.6, "lon": -0.5, "range_m": 20000}`, http.StatusServiceUnavailable)
 		if sites := ask[coast.Coast](t, c, 4, "GET /v1/coast?sites=settled", "", http.StatusOK).Sites; !slices.Equal(sites, sound.Sites[1:]) {
 			t.Errorf("apply-sites would skip %+v", sites)
+		}
+	})
+}
+
+func TestANewSiteIsNotSettledUntilItHasHadAToken(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		const site = `{"kind": "ais", "lat": 50.6, "lon": -0.5, "range_m": 20000}`
+		c := bubble.Start(t, bubble.Plan{Coast: sound, Nodes: 5})
+		each(c, (*virtual.Machine).Kill, 0, 1)
+		time.Sleep(3 * time.Second)
+		ask[any](t, c, 4, "PUT /v1/sites/newest", site, http.StatusServiceUnavailable)
+		each(c, (*virtual.Machine).Start, 0, 1)
+		c.AwaitReady()
+		rig.Await(t, "the site to be in force", func() error {
+			if status, said := c.Request(4, http.MethodGet, "/v1/coast", c.AdminToken, nil); !strings.Contains(string(said), `"newest"`) {
+				return fmt.Errorf("%d %s", status, said)
+			}
+			return nil
+		})
+		settled := func() []coast.Site {
+			return ask[coast.Coast](t, c, 4, "GET /v1/coast?sites=settled", "", http.StatusOK).Sites
+		}
+		if sites := settled(); len(sites) != len(sound.Sites) {
+			t.Errorf("apply-sites would skip %+v", sites)
+		}
+		if ask[node.PutSite](t, c, 4, "PUT /v1/sites/newest", site, http.StatusOK).Token == "" {
+			t.Error("it gets no token")
+		}
+		if sites := settled(); len(sites) != len(sound.Sites)+1 {
+			t.Errorf("apply-sites would skip only %+v", sites)
 		}
 	})
 }

@@ -22,6 +22,7 @@ import (
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/coast"
 	"coastpic/internal/directory"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/rig"
@@ -261,6 +262,15 @@ func TestARestoredNodeIsReadyOnlyWithItsLogbook(t *testing.T) {
 
 func TestARestoredNodeNeverAnswersWithoutTheLastActs(t *testing.T) {
 	t.Parallel()
+	checkFirstAnswersAfterRestore(t, 0)
+}
+
+func TestARestoredNodeThatWaitedLongForAnotherNeverAnswersWithoutTheLastActs(t *testing.T) {
+	t.Parallel()
+	checkFirstAnswersAfterRestore(t, 65*time.Second)
+}
+
+func checkFirstAnswersAfterRestore(t *testing.T, lastStartsAfter time.Duration) {
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, bubble.Plan{Coast: bay, Nodes: 4})
 		reportFor(t, c, 32)
@@ -273,12 +283,15 @@ func TestARestoredNodeNeverAnswersWithoutTheLastActs(t *testing.T) {
 		delayLinks(c, 50*time.Millisecond)
 		var asking sync.WaitGroup
 		for n, m := range c.Machines {
+			if n == len(c.Machines)-1 {
+				time.Sleep(lastStartsAfter)
+			}
 			m.Start()
 			for _, path := range []string{"/v1/zones", "/v1/acts", "/v1/sites", "/v1/coast", "/v1/logbook"} {
 				asking.Go(func() {
 					var status int
 					var said []byte
-					for began := time.Now(); status != http.StatusOK && time.Since(began) < time.Minute; time.Sleep(200 * time.Millisecond) {
+					for began := time.Now(); status != http.StatusOK && time.Since(began) < lastStartsAfter+time.Minute; time.Sleep(200 * time.Millisecond) {
 						status, said = c.Request(n, http.MethodGet, path, c.AdminToken, nil)
 					}
 					if !strings.Contains(string(said), `newest"`) {
@@ -288,5 +301,30 @@ func TestARestoredNodeNeverAnswersWithoutTheLastActs(t *testing.T) {
 			}
 		}
 		asking.Wait()
+	})
+}
+
+func TestANodeFromWhichTheLogbookHasMovedDoesNotPassForOneThatHoldsIt(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "H-601")
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay, Nodes: 4})
+		holds := func(n int) bool { return logbook.Exists(filepath.Join(c.DataDir(n), logbook.CopyDir)) } // as backup and verify judge it
+		time.Sleep(10 * time.Second)
+		var from, to int
+		for n := range c.Machines {
+			if holds(n) {
+				from = n
+			} else {
+				to = n
+			}
+		}
+		if err := endOf(t, direct(t, c, fmt.Sprintf("/v1/move?sector=%s&from=n%d&to=n%d", logbook.LogName, from+1, to+1))); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(20 * time.Second)
+		if holds(from) {
+			t.Error("a backup of it would pass, with a logbook that ends at the move")
+		}
 	})
 }
