@@ -207,7 +207,7 @@ Only the cases that say so were run, and none on real nodes.
 | a restore that lacks room need not pass for whole | Sound. It demanded H-461. A second restore must now add the rest, and pass that check |
 | the far namesake lies 6 km further off (W-570) | We ran the old form, and it fails. Both ships were within the site's range, where the guide says that the oldest gets the message |
 | the checker applies a lone sector's skips | Sound. It had called right finals wrong (H-546), and compares them as before |
-| the tests of H-435, T-44, T-240, T-282, T-441, W-486 and W-488 that lost their marks | They keep their seeds and limits. T-44's has one more case |
+| the tests of H-435, T-44, T-240, T-282, W-486 and W-488 that lost their marks | They keep their seeds and limits. T-44's has one more case |
 | a partition's notice; a DSC position of zeros; the backup's script; a site's token | Stricter |
 | copies of unsent states, full disks, late mail, restored nodes, a creeping boat, an upgrade that waits, the console's copy of a call | Only the set-up changed |
 | a hung radar's echoes pass through a format | We ran the old form, and it passes |

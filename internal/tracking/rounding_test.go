@@ -7,6 +7,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/tracking/gaussian"
 )
 
@@ -112,11 +113,34 @@ func TestAMeasuredCraftIsShownHoweverItsSiteRounds(t *testing.T) {
 	})
 }
 
+// Its variance of speed grows as its echoes' does, which is far faster than a Kalman filter's.
+func TestACraftIsShownAsItLeavesACameraWithFixedGains(t *testing.T) {
+	const gain, speedGain = 0.1, 0.01 / 1.9
+	const divisor = gain * (4 - 2*gain - speedGain)
+	const ofPlace, ofSpeed = 2 * (2*gain*gain + 2*speedGain - 3*gain*speedGain) / divisor, 4 * speedGain * speedGain / divisor
+	onSeeds(t, func(w *waters) {
+		craft := w.launch(0, 1000, 0, 8.25)
+		track := filter{mean: craft.Vector}
+		w.site(coast.Camera, 0, 0, func() []api.Report {
+			acrossM, alongM := 0.001*craft.N, 1e-6*craft.N*craft.N+1
+			at := track.carried(1, 0).mean
+			e, n := craft.E+acrossM*w.random.NormFloat64()-at.E, craft.N+alongM*w.random.NormFloat64()-at.N
+			track.mean = at.Plus(gain, gaussian.Vector{E: e, N: n}).Plus(speedGain, gaussian.Vector{U: e, V: n})
+			acrossM2, alongM2 := acrossM*acrossM, alongM*alongM
+			track.cov = gaussian.Matrix{0: ofPlace * acrossM2, 4: ofPlace * alongM2, 7: ofSpeed * acrossM2, 9: ofSpeed * alongM2}
+			return []api.Report{format{mps: 0.25, seenMs: 1, polar: true}.sent(track.report(craft.label))}
+		})
+		w.sail(20)
+		w.want("a track", 400, 0, w.boats, func(b *boat) bool { return len(w.tracksOf(b)) == 1 })
+	})
+}
+
 func TestACoastedTrackIsDroppedWithinAMinuteHoweverItsSiteRounds(t *testing.T) {
 	onMasts(t, loseCraft)
 }
 
 func TestACoastedTrackIsDroppedThoughItHasFourDecimalsAndOnlySigmas(t *testing.T) {
+	known.Bug(t, "T-441")
 	onMast(t, 676, loseCraft)
 }
 

@@ -1,4 +1,4 @@
-# T-441 A coasted track with rounded places stayed for good
+# T-441 A coasted track with rounded places stayed for good (partly open)
 
 **Found by** an independent test of [T-345](T-345-rounded-velocities-hide-a-craft.md)'s fix, which caused it. No release had it.
 
@@ -10,13 +10,12 @@
 
 **What failed.** To know five decimals by their digits: the case had rounded them in its own plane. A jolt must now be over 3 m in any format.
 
-**Cost.** Of 900 random formats, none hides a measured craft.
+**Cost.** Of 900 random formats, none hides a measured craft. One keeps a coasted track for over a minute, with four decimals and sigmas only.
 
 **Test.** `TestASlowlyCoastingTrackIsDroppedThoughItsPlacesAreRounded`.
 
-**A second cause.** One format of the first 1,200, with four decimals and only sigmas, still kept its coasted track. Its allowance for rounding was three quarters of its ellipse, which so grew by too small a share.
+**Still open.** That format shows a vessel that is not there, so a second reader listed it. It is one of the first 1,200, and f74c4fe4 drops that track: `TestACoastedTrackIsDroppedThoughItHasFourDecimalsAndOnlySigmas` is marked as expected to fail.
+Its allowance for rounding is three quarters of its ellipse, which so grows by too small a share.
 
-**Its fix.** Where a site states only sigmas, the variance of speed must also grow no faster than a longer range makes it (`mayBeMeasured`). In a steady filter that is as the fourth root of the echoes' variance. A cube root, tried first, still kept the track.
-Of about 750 new random formats with only sigmas and little process noise, none hides its measured craft, and none keeps its coasted track for a minute. Through `fuse`, the failing scene has no track left after a minute, as at f74c4fe4.
-
-**Its test.** `TestACoastedTrackIsDroppedThoughItHasFourDecimalsAndOnlySigmas`.
+**A fix that was undone.** Where a site states only sigmas, the variance of speed had to grow no faster than the fourth root of the echoes' variance, as a steady Kalman filter's does. A cube root still kept the track.
+Of about 750 random formats, none hid its measured craft or kept its coasted track. But all were Kalman filters, and the rule hid a boat that a filter with fixed gains measured ([T-610](T-610-fixed-gains-seem-to-coast.md)). A hidden vessel is worse.
