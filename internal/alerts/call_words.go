@@ -73,7 +73,10 @@ func (d *distress) causeAmong(calls standingCalls, rank api.Rank, track int) Cal
 	return calls[max(0, slices.IndexFunc(calls, isNews))].Call
 }
 
-func (c Call) doubt() string { return "That came from " + c.Site + ", which is quarantined." }
+// quarantinedWords are an alert's only mark of a quarantine, so stored alerts are read by them.
+const quarantinedWords = ", which is quarantined."
+
+func (c Call) doubt() string { return "That came from " + c.Site + quarantinedWords }
 
 func (c Call) public() api.HeardCall {
 	heard := api.HeardCall{Kind: c.kind(), Text: c.Text, Site: c.Site, HeardMs: c.TimeMs}

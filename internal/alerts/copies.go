@@ -3,6 +3,7 @@ package alerts
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"coastpic/api"
 )
@@ -85,9 +86,17 @@ func tells(seen, a *api.Alert) bool {
 	return seen.Rank < a.Rank && saidBy(seen).include(newsOf(a))
 }
 
+// mayConfirm reports whether a status raised an alert, and an earlier one was raised with a quarantined site's word.
+// An operator may have dismissed the earlier one for that.
+func mayConfirm(earlier, a *api.Alert) bool {
+	return strings.Contains(earlier.Reason, quarantinedWords) && !wasRaisedByMessage(a)
+}
+
+func wasRaisedByMessage(a *api.Alert) bool { return sayings(a.Calls).include(sayings{causeOf(a)}) }
+
 // isEchoOf reports whether an alert was raised by messages that an earlier one was raised with, to the millisecond.
 func isEchoOf(earlier, a *api.Alert) bool {
-	return sayings(a.Calls).include(sayings{causeOf(a)}) &&
+	return wasRaisedByMessage(a) &&
 		!slices.ContainsFunc(a.Calls, func(c api.HeardCall) bool { return !slices.Contains(earlier.Calls, c) })
 }
 

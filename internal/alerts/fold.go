@@ -145,7 +145,7 @@ func (c copies) covers(a *api.Alert) bool {
 	if first.RaisedMs <= a.AfterMs && first.RaisedMs < a.RaisedMs {
 		return false
 	}
-	return slices.ContainsFunc(c, func(one api.Alert) bool { return endOf(&one) > a.RaisedMs && tells(&one, a) }) &&
+	return slices.ContainsFunc(c, func(one api.Alert) bool { return endOf(&one) > a.RaisedMs && tells(&one, a) && !mayConfirm(&one, a) }) &&
 		!slices.ContainsFunc(c, func(one api.Alert) bool { return endOf(&one) > a.RaisedMs && !liesWith(&one, a) }) && !isOverruled(first, a.Calls)
 }
 

@@ -149,3 +149,47 @@ func TestTwoSectorsAlertsOfOneSafetyTextHaveTwoIDs(t *testing.T) {
 		t.Errorf("the alerts are %s", asJSON(all))
 	}
 }
+
+func TestACallIsRaisedAfterACancellationFromASlowClock(t *testing.T) {
+	known.Bug(t, "W-594")
+	l, call := newListeners(1), callFrom("e=9000", api.DSCCall, 235000001, "sinking")
+	l.hear(0, call)
+	l.run(3)
+	l.hear(1, api.Call{Kind: api.CancelCall, MMSI: call.MMSI, HeardMs: l.nowMs() - 45_000})
+	l.run(12)
+	if l.hear(0, call); len(l.alerts()) != 2 {
+		t.Errorf("the alerts are %s", asJSON(l.alerts()))
+	}
+}
+
+func TestAFarNamesakeWithNoPositionRaisesItsOwnAlert(t *testing.T) {
+	known.Bug(t, "W-596")
+	l, west := newListeners(1), callFrom("e=-58000", api.DSCCall, 235000001, "fire")
+	l.hear(0, west)
+	if l.hear(1, api.Call{Kind: west.Kind, MMSI: west.MMSI, Text: west.Text}); len(l.open()) != 2 {
+		t.Errorf("the open alerts are %s", asJSON(l.open()))
+	}
+}
+
+func TestASoundSitesStatusIsRaisedOnceThoughAQuarantinedOneGaveItFirst(t *testing.T) {
+	for _, sectors := range []int{1, 2} {
+		for _, place := range []string{"e=-5000", "e=-100", "e=5000"} {
+			l, ship := newListeners(sectors), "1,mmsi=235000001,"+place
+			for index := range sectors {
+				l.apply(index, l.nowMs(), sector.Record{Act: &api.Act{ID: "bar", Kind: api.Quarantine, SiteID: "b"}})
+			}
+			l.run(2)
+			for raised, statuses := range [][2]string{{"0", "0"}, {"0", "6"}, {"6", "6"}} {
+				for range 15 {
+					for site, status := range statuses {
+						l.post(site, api.Scan{Tracks: parseReports(l.second, ship+",status="+status)})
+					}
+					l.run(1)
+				}
+				if len(l.alerts()) != raised || len(l.open()) != min(raised, 1) {
+					t.Errorf("in %d sectors, at %s, the statuses %v give %s", sectors, place, statuses, asJSON(l.alerts()))
+				}
+			}
+		}
+	}
+}

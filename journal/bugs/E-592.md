@@ -10,4 +10,4 @@
 
 **Cost.** That of E-575.
 
-**Test.** `TestARepeatGoesInTheScanOfItsOwnSecond`. The case also passes on real agents and a node.
+**Test.** `TestARepeatGoesInTheScanOfItsOwnSecond`. On real agents and a node, the case passed 13 runs of 14. The other, on an overloaded machine, kept no logs. A pause of the agent that hears the cancellation gives the same result: that is [W-594](W-594.md).
