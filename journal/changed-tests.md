@@ -195,7 +195,7 @@ Two were narrowed to what another guide already said (K-45, rows 3 and 7): four 
 
 ## Changes since 47ede992
 
-A reviewer who wrote none of them read every change to a test, checker or scorer up to 193f3c8e. The scorer and its limits are unchanged, and no test that used to pass was marked.
+A reviewer who wrote none of them read every change to a test, checker or scorer up to ad68407b. The scorer and its limits are unchanged.
 Only the cases that say so were run, and none on real nodes.
 
 | changed test | verdict |
@@ -212,3 +212,4 @@ Only the cases that say so were run, and none on real nodes.
 | copies of unsent states, full disks, late mail, restored nodes, a creeping boat, an upgrade that waits, the console's copy of a call | Only the set-up changed |
 | a hung radar's echoes pass through a format | We ran the old form, and it passes |
 | a restored node's first answers may wait longer | Only in the new case, whose last node starts 65 s late. The old one keeps its minute |
+| T-441's test is marked again | Sound. Its fix hid a boat (T-610), and was undone. No other test that used to pass was marked |
