@@ -193,3 +193,20 @@ func TestASoundSitesStatusIsRaisedOnceThoughAQuarantinedOneGaveItFirst(t *testin
 		}
 	}
 }
+
+func TestASlowSitesCopiesOfARepeatedCallLeaveItCancelled(t *testing.T) {
+	known.Bug(t, "E-621")
+	l, call := newListeners(1), callFrom("e=9000", api.DSCCall, 235000001, "sinking")
+	messages := []api.Call{call, call, {Kind: api.CancelCall, MMSI: call.MMSI}}
+	for i := range messages {
+		messages[i].HeardMs = l.nowMs()
+		l.hear(0, messages[i])
+		l.run(1)
+	}
+	for _, message := range messages {
+		l.hear(1, message)
+	}
+	if len(l.alerts()) != 1 {
+		t.Errorf("the alerts are %s", asJSON(l.alerts()))
+	}
+}
