@@ -210,3 +210,16 @@ func TestASlowSitesCopiesOfARepeatedCallLeaveItCancelled(t *testing.T) {
 		t.Errorf("the alerts are %s", asJSON(l.alerts()))
 	}
 }
+
+func TestASitesOwnCancellationHoldsThoughItsBacklogBringsARepeatLate(t *testing.T) {
+	known.Bug(t, "E-623")
+	l, call := newListeners(1), callFrom("e=9000", api.DSCCall, 235000001, "sinking")
+	l.hear(0, call)
+	repeat := api.Scan{Site: "a", TimeMs: l.nowMs(), Calls: []api.Call{call}}
+	l.run(3)
+	l.hear(0, api.Call{Kind: api.CancelCall, MMSI: call.MMSI})
+	l.apply(0, l.nowMs(), sector.Record{Scan: &repeat})
+	if l.run(2); len(l.alerts()) != 1 {
+		t.Errorf("the alerts are %s", asJSON(l.alerts()))
+	}
+}

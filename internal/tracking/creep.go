@@ -109,23 +109,3 @@ func (p *painter) wayCrept() (widest gaussian.Plane) {
 	}
 	return widest.Plus(1, widest) // with room for the errors of both ends
 }
-
-// wayDrawnOff returns what lets a track's ellipse hold its nearest fix, if that is slow and echoes have drawn the track off it.
-// Radars miss many a yacht, so the echoes may all be a passer-by's, even once they have outvoted the fix or made it their guest.
-func (p *painter) wayDrawnOff(v *vessel, mean gaussian.Vector) gaussian.Plane {
-	const misfit, noiseM, plainM = 4, 10, 25 // the last two are beyond half its length
-	var nearest *input
-	var way gaussian.Vector
-	for k := range p.inputs {
-		if in := &p.inputs[k]; in.broadcast && in.report.MMSI == v.mmsi {
-			if d := in.place.Plus(-1, mean); nearest == nil || d.LengthM2() < way.LengthM2() {
-				nearest, way = in, d
-			}
-		}
-	}
-	if nearest == nil || !nearest.report.isStill() || nearest.leap.isPlain() {
-		return gaussian.Plane{}
-	}
-	plainly := ramp(math.Sqrt(way.LengthM2())-float64(v.hull.LengthM/2), noiseM, plainM)
-	return gaussian.Plane{}.Plus(plainly, nearest.claimed.Plus(1./misfit, gaussian.Outer(way.E, way.N)))
-}

@@ -1,8 +1,12 @@
 package tracking_test
 
 import (
+	"math"
 	"slices"
 	"testing"
+
+	"coastpic/internal/known"
+	"coastpic/internal/tracking/gaussian"
 )
 
 var slowRing, fastRing = loop{ships: 8, power: 1, delayS: 5, noise: 0.15, sigmaM: 50}, loop{ships: 8, power: 1, delayS: 1, noise: 0.05, sigmaM: 15}
@@ -74,6 +78,34 @@ func TestAnHonestRadarDoesNotTakeOnTheLagOfARing(t *testing.T) {
 	}
 }
 
+func TestAnHonestRadarBesideARingForeseesMostPasses(t *testing.T) { foreseeBesideARing(t, 5) }
+
+func TestAnHonestRadarForeseesPassesHoweverFarARingLags(t *testing.T) {
+	known.Bug(t, "W-620")
+	foreseeBesideARing(t, 1)
+}
+
+// A collision alert takes a pair for all but lost if the sigma of its pass is 700 m.
+func foreseeBesideARing(t *testing.T, excusedPercent int) {
+	const aheadS, lostM = 45, 700
+	y := fourthSite{honestUntilS: 1000, addsM: 10, sigmaM: 10, noise: 0.15}.sailBeside(t, fastRing)
+	y.watch(150)
+	lost, all := 0, 0
+	for range 100 {
+		y.watch(1)
+		for _, track := range y.tracks {
+			cov := gaussian.Matrix(track.Cov)
+			cov.Predict(aheadS, gaussian.Acceleration{})
+			if all++; math.Sqrt(cov[gaussian.EE]+cov[gaussian.NN]) >= lostM {
+				lost++
+			}
+		}
+	}
+	if 100*lost > excusedPercent*all {
+		t.Errorf("%d of %d tracks are too wide to foresee a pass", lost, all)
+	}
+}
+
 // fourthSite is a Kalman filter beside a ring of three. It takes one member's tracks for its echoes, once it is no longer honest.
 type fourthSite struct {
 	honestUntilS  int64
@@ -82,6 +114,12 @@ type fourthSite struct {
 }
 
 func (f fourthSite) watchBeside(t *testing.T, l loop) honesty {
+	y := f.sailBeside(t, l)
+	y.watch(20)
+	return y.watch(130)
+}
+
+func (f fourthSite) sailBeside(t *testing.T, l loop) *voyage {
 	l.radars, l.members, l.filtered, l.feedsBack, l.fromS = 3, 3, true, true, -60
 	y := newVoyage(newSea(t), l, 0)
 	tracks := slices.Clone(y.said[0][0])
@@ -100,6 +138,5 @@ func (f fourthSite) watchBeside(t *testing.T, l loop) honesty {
 		}
 		y.say(y.number("copy"), tracks)
 	}
-	y.watch(20)
-	return y.watch(130)
+	return y
 }

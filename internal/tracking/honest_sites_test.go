@@ -174,7 +174,27 @@ func passUnseenYacht(t *testing.T, excused float64) {
 	})
 }
 
+// No collision with it would be foreseen.
+func TestAStoppedShipsEllipseDoesNotReachItsFalseBroadcast(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		w.launchBystanders()
+		ship := w.launch(0, 5000, 0, 0).sending(mmsi1, 30)
+		for k := range 3 {
+			w.radar(5000*float64(k-1), w.boats...)
+		}
+		claimed := *ship
+		w.receiver(180, &claimed)
+		w.sail(200)
+		claimed.N += 1500
+		w.sail(200)
+		w.want("a sharp track", 80, 0, []*boat{ship}, w.hasTrack(func(b *boat, track *api.Track) bool {
+			return isNear(b, track) && track.Cov[gaussian.NN] < 300*300
+		}))
+	})
+}
+
 func TestAnUnseenYachtStaysInItsEllipseWhileSeveralRadarsFollowAPasserBy(t *testing.T) {
+	known.Bug(t, "T-491")
 	onSeeds(t, func(w *waters) {
 		speed := w.between(0.5, 1)
 		seen := append(w.launchBystanders(), w.launch(-230*speed, 5010, speed, 0))

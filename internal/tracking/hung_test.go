@@ -194,3 +194,44 @@ func TestACoastedTrackIsDroppedThoughItsPlacesAndVelocitiesAreRounded(t *testing
 		w.want("no track", 30, 0, w.boats, w.hasNoTrack)
 	})
 }
+
+func TestAHungRadarsStuckTrackIsLeftOutThoughItHasABareMMSI(t *testing.T) {
+	known.Bug(t, "T-612")
+	w := newWaters(t, 0)
+	dark, radar := w.launch(0, 3000, 5, 0), newSensor()
+	live, stuck := w.launch(0, 7000, 6, 0).sending(mmsi1, 30), w.launch(0, 8000, 6, 0).sending(mmsi1+1, 30)
+	radar.everyS = 1
+	var own []api.Report
+	w.site(coast.Radar, 0, 0, func() []api.Report {
+		if w.nowS <= 80 {
+			own = append(w.look(radar, []*boat{dark}), w.bareFix(stuck))
+			own[1].SeenMs = 0
+		}
+		return append(slices.Clone(own), w.fix(live))
+	})
+	w.sail(130)
+	w.want("no track", 40, 0, []*boat{stuck}, w.hasNoTrack)
+}
+
+func TestARadarThatRepeatsLiveFixesHasNotHungWhenItsLastEchoEnds(t *testing.T) {
+	known.Bug(t, "T-613")
+	w := newWaters(t, 0)
+	ferry, radar := w.launch(0, 3000, 13, 0), newSensor()
+	radar.everyS = 1
+	held := make([]api.Report, 3)
+	for k := range held {
+		w.launch(0, 7000+500*float64(k), 6, 0).sending(mmsi1+uint32(k), 30)
+	}
+	w.site(coast.Radar, 0, 0, func() (echoes []api.Report) {
+		for k := 0; k < len(held) && w.nowS%10 == 1; k++ {
+			held[k] = w.fix(w.boats[1+k])
+			held[k].SeenMs = 0
+		}
+		if w.nowS <= 41 {
+			echoes = w.look(radar, []*boat{ferry})
+		}
+		return append(echoes, held...)
+	})
+	w.sail(50)
+	w.want("the ships", 60, 0, w.boats[1:], w.hasTrack(isNear))
+}

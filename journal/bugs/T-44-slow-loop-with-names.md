@@ -29,7 +29,7 @@ A site that filters an honest relay's tracks again, and claims more than they do
 **Second reader.** Both of the follower's old cases are in `follow_test.go`, with the same ring, noise and limits, and neither is marked.
 
 **A new follower's ellipse** had an ANEES of 5.6, and 91% inside. Until its ships turn it gives an honest radar's reports, so it stayed cleared.
-Now only a site that the coast file calls `independent` is wholly cleared. Any other that may be following keeps 2% of the variance of the loop's lag.
+Now only a site that the coast file calls `independent` is wholly cleared. Any other that may be following keeps 2% of the variance of the loop's lag, in its position only ([W-620](W-620-late-collision-beside-a-loop.md)).
 Of 18 other followers, beside two rings on 3 to 12 ships, six broke promise 5, at worst with an ANEES of 9.8. Now none does. `TestARadarThatHasJustBegunToFollowARingLeavesTheEllipsesHonest` holds that.
 To forget a site's lead three times as fast only brought the ANEES to 3.7.
 

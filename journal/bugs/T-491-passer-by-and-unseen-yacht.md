@@ -10,13 +10,13 @@
 
 **Cost.** A boat that creeps off within two minutes of its fix's joining its echo is not helped by T-344's fix.
 
-**A second fix.** Echoes that outweighed or outvoted a slow fix drew the track off it, and kept their own small ellipse. The ellipse now holds the nearest fix, if that is slow and has not leapt (`wayDrawnOff`). Association is unchanged.
-In 24 random passes under one to three radars, through `fuse`, the yacht was outside its 99% ellipse in 1,219 finals of 11,400, and outside `bound_m` in 308. Now it is in 80 and none.
+**A second fix, undone** since it silenced a collision alert ([W-611](W-611-false-fix-silences-a-collision.md)). Echoes that outweighed or outvoted a slow fix drew the track off it, and kept their own small ellipse. It made the ellipse hold the nearest fix, if that was slow and had not leapt.
+In 24 random passes under one to three radars, through `fuse`, the yacht was outside its 99% ellipse in 1,219 finals of 11,400, and outside `bound_m` in 308. With that fix it was in 80 and none.
 
 **What failed.** To widen only for echoes that are known to be passing, or only for a fix that is no guest. Those left 55% and 28% of the finals outside.
 
-**Its cost.** Ellipses in `harbour` and `small+real` are about 1% larger. A track that is drawn on its echo also reaches a slow lie, as its bound did already.
+**Its cost.** Ellipses in `harbour` and `small+real` were about 1% larger. A track that was drawn on its echo also reached a slow lie, as its bound did already.
 
-**What is left.** The track still follows the passer-by: it is over 100 m from the yacht in 418 of those finals, and five scenes raise a false `spoof`.
+**What is left.** The yacht is outside its ellipse and bound as often as before that fix. The track follows the passer-by: it is over 100 m from the yacht in 418 of those finals, and five scenes raise a false `spoof`.
 
-**Tests.** `TestAnUnseenYachtStaysInItsEllipseWhileSeveralRadarsFollowAPasserBy` and `TestASlowBoatThatPassesAnUnseenYachtLeavesItsTrackBehind`. `TestASlowBoatThatPassesAnUnseenYachtNeverDisplacesIt` is marked as expected to fail.
+**Tests.** `TestASlowBoatThatPassesAnUnseenYachtLeavesItsTrackBehind`. `TestASlowBoatThatPassesAnUnseenYachtNeverDisplacesIt` and `TestAnUnseenYachtStaysInItsEllipseWhileSeveralRadarsFollowAPasserBy` are marked as expected to fail.
