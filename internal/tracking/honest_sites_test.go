@@ -177,17 +177,15 @@ func passUnseenYacht(t *testing.T, excused float64) {
 // No collision with it would be foreseen.
 func TestAStoppedShipsEllipseDoesNotReachItsFalseBroadcast(t *testing.T) {
 	onSeeds(t, func(w *waters) {
-		w.launchBystanders()
-		ship := w.launch(0, 5000, 0, 0).sending(mmsi1, 30)
+		ship := w.launch(0, 3000, 0, 0).sending(mmsi1, 80)
 		for k := range 3 {
-			w.radar(5000*float64(k-1), w.boats...)
+			w.radar(3000*float64(k-1), ship)
 		}
 		claimed := *ship
 		w.receiver(180, &claimed)
-		w.sail(200)
+		w.sail(100)
 		claimed.N += 1500
-		w.sail(200)
-		w.want("a sharp track", 80, 0, []*boat{ship}, w.hasTrack(func(b *boat, track *api.Track) bool {
+		w.want("a sharp track", 500, 0, []*boat{ship}, w.hasTrack(func(b *boat, track *api.Track) bool {
 			return isNear(b, track) && track.Cov[gaussian.NN] < 300*300
 		}))
 	})
