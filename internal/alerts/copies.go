@@ -86,10 +86,11 @@ func tells(seen, a *api.Alert) bool {
 	return seen.Rank < a.Rank && saidBy(seen).include(newsOf(a))
 }
 
-// mayConfirm reports whether a status raised an alert, and an earlier one was raised with a quarantined site's word.
+// mayConfirm reports whether a status raised an alert, and an earlier one was raised, or last stood, with a quarantined site's word.
 // An operator may have dismissed the earlier one for that.
 func mayConfirm(earlier, a *api.Alert) bool {
-	return strings.Contains(earlier.Reason, quarantinedWords) && !wasRaisedByMessage(a)
+	doubted := strings.Contains(earlier.Reason, quarantinedWords) || strings.Contains(earlier.AtLatest().Reason, quarantinedWords)
+	return doubted && !wasRaisedByMessage(a)
 }
 
 func wasRaisedByMessage(a *api.Alert) bool { return sayings(a.Calls).include(sayings{causeOf(a)}) }

@@ -223,3 +223,39 @@ func TestASitesOwnCancellationHoldsThoughItsBacklogBringsARepeatLate(t *testing.
 		t.Errorf("the alerts are %s", asJSON(l.alerts()))
 	}
 }
+
+func TestOneSitesBacklogLeavesACallCancelled(t *testing.T) {
+	known.Bug(t, "E-623")
+	l, call := newListeners(1), callFrom("e=9000", api.DSCCall, 235000001, "sinking")
+	l.hear(0, call)
+	l.run(20)
+	call.HeardMs = l.nowMs() - 15_000
+	l.hear(0, api.Call{Kind: api.CancelCall, MMSI: call.MMSI, HeardMs: call.HeardMs + 5000})
+	if l.hear(0, call); len(l.alerts()) != 1 {
+		t.Errorf("the alerts are %s", asJSON(l.alerts()))
+	}
+}
+
+func TestASoundSitesStatusIsRaisedThoughASiteWasQuarantinedForGivingIt(t *testing.T) {
+	for _, sectors := range []int{1, 2} {
+		l := newListeners(sectors)
+		report := func(seconds int, statuses ...string) {
+			for range seconds {
+				for site, status := range statuses {
+					l.post(site, api.Scan{Tracks: parseReports(l.second, "1,e=-5000,mmsi=235000001,status="+status)})
+				}
+				l.run(1)
+			}
+		}
+		report(6, "0")
+		report(5, "0", "6")
+		for index := range sectors {
+			l.apply(index, l.nowMs(), sector.Record{Act: &api.Act{ID: "bar", Kind: api.Quarantine, SiteID: "b"}})
+		}
+		report(75, "0", "6")
+		before := len(l.alerts())
+		if report(10, "6", "6"); len(l.alerts()) != before+1 || len(l.open()) != 1 {
+			t.Errorf("in %d sectors, %d alerts became %s", sectors, before, asJSON(l.alerts()))
+		}
+	}
+}

@@ -1,0 +1,11 @@
+# E-623 One site's backlog turns cancelled calls into false emergencies (open)
+
+**Found by** an independent test of the fixes for calls.
+
+**How it shows.** An agent hears 150 ships call, repeat and cancel while its link is down for 20 s. Of 72 that last cancelled, 6 to 14 get a new alert that doubts the cancellation. Nothing is hidden.
+
+**Cause,** by reading. A spool sends repeats last, and since [W-486](W-486.md) a call that arrives after a cancellation is raised.
+
+**Why it stays.** No fix has been tried. It is the same input as a renewed call after that site's clock leaps back, and to hide that is worse.
+
+**Test.** `TestOneSitesBacklogLeavesACallCancelled`, which is marked as expected to fail.
