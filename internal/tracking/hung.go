@@ -108,6 +108,9 @@ func (s *stitcher) noteMotion() {
 			continue
 		}
 		if k == none {
+			k = s.repeatedFixBefore(h)
+		}
+		if k == none {
 			stirs = stirs || isCall(r.Status) || isBeacon(r.MMSI)
 			continue
 		}
@@ -130,6 +133,16 @@ func (s *stitcher) noteMotion() {
 		s.site.motion.stuck = 0
 	}
 	s.site.motion.note(moving, stuck)
+}
+
+// repeatedFixBefore returns the strand in which a site has been repeating a sender's last fix, or none. The next fix
+// can be too far on to continue that, and is a sign of life all the same.
+func (s *stitcher) repeatedFixBefore(h *heard) int32 {
+	k, known := s.site.find(h.key)
+	if mmsi := h.reading().MMSI; !known || mmsi == 0 || s.site.strands[k].report.MMSI != mmsi || !s.site.strands[k].unmoved {
+		return none
+	}
+	return int32(k)
 }
 
 // mayStillHear reports whether a receiver has a vessel that is not stuck. A transponder can stick by itself, and its moored
