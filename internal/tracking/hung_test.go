@@ -214,8 +214,15 @@ func TestAHungRadarsStuckTrackIsLeftOutThoughItHasABareMMSI(t *testing.T) {
 }
 
 func TestARadarThatRepeatsLiveFixesHasNotHungWhenItsLastEchoEnds(t *testing.T) {
+	wantRepeatedFixesShownFrom(newWaters(t, 0), 50)
+}
+
+func TestARadarsRepeatedFixesStayShownBetweenItsLastEchoAndItsNextFix(t *testing.T) {
 	known.Bug(t, "T-613")
-	w := newWaters(t, 0)
+	wantRepeatedFixesShownFrom(newWaters(t, 0), 41)
+}
+
+func wantRepeatedFixesShownFrom(w *waters, second int) {
 	ferry, radar := w.launch(0, 3000, 13, 0), newSensor()
 	radar.everyS = 1
 	held := make([]api.Report, 3)
@@ -232,6 +239,6 @@ func TestARadarThatRepeatsLiveFixesHasNotHungWhenItsLastEchoEnds(t *testing.T) {
 		}
 		return append(echoes, held...)
 	})
-	w.sail(50)
+	w.sail(second)
 	w.want("the ships", 60, 0, w.boats[1:], w.hasTrack(isNear))
 }
