@@ -142,6 +142,10 @@ func TestANewRelayOfUnsentTracksIsNoWitness(t *testing.T) {
 // launchRelayOfUnsent has a radar send one state in several. From some second, a relay has others, of some of its boats,
 // and states what covariance it likes. It may see some boats itself too. The copied ones are returned.
 func launchRelayOfUnsent(w *waters, fromS int64, own []*boat, gapsS ...int64) []*boat {
+	return launchEditedRelayOfUnsent(w, fromS, own, gapsS, func(int, *api.Report) {})
+}
+
+func launchEditedRelayOfUnsent(w *waters, fromS int64, own []*boat, gapsS []int64, edit func(k int, copied *api.Report)) []*boat {
 	var seen []*boat
 	for k := range 8 {
 		seen = append(seen, w.launch(1500*float64(k-3), w.between(6000, 7000), w.between(3, 8), 0))
@@ -163,6 +167,7 @@ func launchRelayOfUnsent(w *waters, fromS int64, own []*boat, gapsS ...int64) []
 			old.mean = old.carried(float64(lateS), 0).mean
 			old.cov.Scale(scale)
 			reports = append(reports, old.report(copied[k].label))
+			edit(k, &reports[k])
 		}
 		return append(reports, w.look(relays, own)...)
 	})
@@ -196,6 +201,15 @@ func TestACopyOfAFewSeldomSentTracksStaysNoWitness(t *testing.T) {
 	copied := launchRelayOfUnsent(w, 0, nil, 5)
 	w.sail(10)
 	w.want("a bound that holds", 70, 0.015, copied, w.hasTrack(isBounding))
+}
+
+func TestACopyOfUnsentStatesIsNoWitnessThoughItAddsAnMMSI(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "T-622")
+	w := newWaters(t, 1)
+	copied := launchEditedRelayOfUnsent(w, 0, nil, []int64{2}, func(k int, r *api.Report) { r.MMSI = mmsi1 + uint32(k) })
+	w.sail(10)
+	w.want("a bound that holds", 100, 0.015, copied, w.hasTrack(isBounding))
 }
 
 func TestTwoRadarsThatHaveLongBeenOutAlikeAreUnchecked(t *testing.T) {

@@ -8,4 +8,4 @@
 
 **Why it stays.** No fix has been tried. It is the same input as a renewed call after that site's clock leaps back, and to hide that is worse.
 
-**Test.** `TestOneSitesBacklogLeavesACallCancelled`, which is marked as expected to fail.
+**Tests.** `TestOneSitesBacklogLeavesACallCancelled` and `TestASitesOwnCancellationHoldsThoughItsBacklogBringsARepeatLate`, which are marked as expected to fail.

@@ -19,3 +19,5 @@ that is about to give way, without its reports, and nothing has shown that such 
 **Tests.** `TestNoIDThatIsShownAtABorderIsUnknown`, and `TestNoIDThatWasLatelyShownAtABorderIsUnknown`, which is marked.
 
 **Cost.** Nodes' answers have one more optional field.
+
+**S-631,** from a test of that fix, is a further case that stays open: with `at_ms`, such an id gets 404 though that second's picture has it. `describeTrack` allows for it only in the present. No fix of that was tried.

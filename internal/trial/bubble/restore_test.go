@@ -270,7 +270,13 @@ func TestARestoredNodeThatWaitedLongForAnotherNeverAnswersWithoutTheLastActs(t *
 	checkFirstAnswersAfterRestore(t, 65*time.Second)
 }
 
-func checkFirstAnswersAfterRestore(t *testing.T, lastStartsAfter time.Duration) {
+func TestAnEmptyNodeAmongRestoredOnesNeverAnswersWithoutTheLastActs(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "H-632")
+	checkFirstAnswersAfterRestore(t, 0, 1)
+}
+
+func checkFirstAnswersAfterRestore(t *testing.T, lastStartsAfter time.Duration, leftEmpty ...int) {
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, bubble.Plan{Coast: bay, Nodes: 4})
 		reportFor(t, c, 32)
@@ -279,6 +285,11 @@ func checkFirstAnswersAfterRestore(t *testing.T, lastStartsAfter time.Duration) 
 		ask[any](t, c, 0, "PUT /v1/sites/newest", `{"kind": "ais", "lat": 50.6, "lon": -1.3, "range_m": 30000}`, http.StatusOK)
 		time.Sleep(3 * time.Second)
 		restoreAll(t, c)
+		for _, n := range leftEmpty {
+			if err := disk.RemoveAll(c.DataDir(n)); err != nil {
+				t.Fatal(err)
+			}
+		}
 		time.Sleep(12 * time.Second)
 		delayLinks(c, 50*time.Millisecond)
 		var asking sync.WaitGroup
