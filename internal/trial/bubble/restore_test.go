@@ -273,7 +273,7 @@ func TestARestoredNodeThatWaitedLongForAnotherNeverAnswersWithoutTheLastActs(t *
 func TestAnEmptyNodeAmongRestoredOnesNeverAnswersWithoutTheLastActs(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "H-632")
-	checkFirstAnswersAfterRestore(t, 0, 1)
+	checkFirstAnswersAfterRestore(t, 0, 3)
 }
 
 func checkFirstAnswersAfterRestore(t *testing.T, lastStartsAfter time.Duration, leftEmpty ...int) {
