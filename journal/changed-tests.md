@@ -195,7 +195,7 @@ Two were narrowed to what another guide already said (K-45, rows 3 and 7): four 
 
 ## Changes since 47ede992
 
-A reviewer who wrote none of them read every change to a test, checker or scorer up to ad68407b. The scorer and its limits are unchanged.
+A reviewer who wrote none of them read every change to a test, checker or scorer up to 7a6a6e15. The scorer and its limits are unchanged.
 Only the cases that say so were run, and none on real nodes.
 
 | changed test | verdict |
