@@ -212,4 +212,4 @@ Only the cases that say so were run, and none on real nodes.
 | copies of unsent states, full disks, late mail, restored nodes, a creeping boat, an upgrade that waits, the console's copy of a call | Only the set-up changed |
 | a hung radar's echoes pass through a format | We ran the old form, and it passes |
 | a restored node's first answers may wait longer | Only in the new case, whose last node starts 65 s late. The old one keeps its minute |
-| T-441's test is marked again | Sound. Its fix hid a boat (T-610), and was undone. No other test that used to pass was marked |
+| T-441's and T-491's tests are marked again | Sound. Their fixes hid a boat (T-610) and silenced an alert (W-611), and were undone. No other test that used to pass was marked |

@@ -25,5 +25,10 @@
 | cd309608 | beside three small clusters and another browser | "drafts and settings outlast other tools, a failed save and a reload" | a real bug, [C-401](bugs/C-401-a-reload-reopened-the-vessel-before.md). Mended |
 | c6dd09d8 | alone, with 300 simulated runs of seeds 97000 to 97299 | nothing | |
 | | a second run | `TestWithoutAKeptProgramAnUpgradeWaitsAndNamesTheOneToStart` | a real bug, [H-510](bugs/H-510-why-an-upgrade-waits-came-and-went.md). Mended |
+| f3330567 | up to 500; stopped after 12 minutes | `TestAWriteThatStoppedHalfwayIsFinishedWhenItsSectorReturns` | its port was taken, in a range that other clusters on the machine were using |
+| | | `TestADividedSectorKeepsItsPastThroughRestartsNewNodesAndARestore`; `TestCredentials` | starved nodes: one was over 2.5 s behind and answered 503, and one could not be heard |
+| | | "a call that has no track is marked on the chart…" | a scan got 503, probably for the same reason. That was not traced |
+| 06637c7e | busy; only lint and the tests that compute | nothing | |
+| 193f3c8e | up to 265; stopped after 19 minutes, for a newer commit | nothing by then | |
 
 The tree of two earlier sets of changes that CI refused is in the history as 86153a0a. Its fixes have been taken singly. Its features have not.

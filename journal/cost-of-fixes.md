@@ -167,10 +167,18 @@ The same command with seed 6101, on an idle AMD EPYC of 32 cores, three runs of 
 | final p99, ms | 11,276, 10,842, 10,923 | **11,836, 11,402, 11,436** |
 | times that a reader changed nodes | 132, 0, 0 | 2,198, 886, 804 |
 
+| | 18c5b366 | 7f7373cf, with every fix |
+| --- | --- | --- |
+| the busiest node's cores | 2.47, 2.33, 2.31 | **2.88, 2.91, 3.41** |
+| the largest node's peak MiB | 2,814, 2,105, 2,695 | **3,444, 3,430, 3,587** |
+| picture p99, ms | 752, 451, 582 | 663, 665, **2,207** |
+| final p99, ms | 10,907, 10,870, 10,905 | 11,524, 11,050, **12,734** |
+| times that a reader changed nodes | 0, 0, 0 | 919, 898, 2,031 |
+
+**The last run missed both deadlines.** Its virtual cores waited 52 s for the host's, and those of the other five at most 2.2 s.
+
 On 4 cores, finals are now close to their deadline of 12 s.
 By reading, the changes of node are those of the load's own fetcher of finals. It asks as each is cut, and a node that is still computing now answers 503, where it said 404. The client then tries the next node, with a growing pause that counts in the final's time.
-
-On 4 cores, finals are now close to their deadline of 12 s. In two runs, the first change of node followed a 503 for an overdue picture, which was a 404 before. We have not traced the rest.
 
 ## Accuracy since 18c5b366
 

@@ -237,6 +237,15 @@ func TestOneSitesBacklogLeavesACallCancelled(t *testing.T) {
 }
 
 func TestASoundSitesStatusIsRaisedThoughASiteWasQuarantinedForGivingIt(t *testing.T) {
+	checkSoundStatusAfterQuarantine(t, 75)
+}
+
+func TestASoundSitesStatusIsRaisedSoonAfterASiteWasQuarantinedForGivingIt(t *testing.T) {
+	known.Bug(t, "W-641")
+	checkSoundStatusAfterQuarantine(t, 20)
+}
+
+func checkSoundStatusAfterQuarantine(t *testing.T, afterS int) {
 	for _, sectors := range []int{1, 2} {
 		l := newListeners(sectors)
 		report := func(seconds int, statuses ...string) {
@@ -252,7 +261,7 @@ func TestASoundSitesStatusIsRaisedThoughASiteWasQuarantinedForGivingIt(t *testin
 		for index := range sectors {
 			l.apply(index, l.nowMs(), sector.Record{Act: &api.Act{ID: "bar", Kind: api.Quarantine, SiteID: "b"}})
 		}
-		report(75, "0", "6")
+		report(afterS, "0", "6")
 		before := len(l.alerts())
 		if report(10, "6", "6"); len(l.alerts()) != before+1 || len(l.open()) != 1 {
 			t.Errorf("in %d sectors, %d alerts became %s", sectors, before, asJSON(l.alerts()))

@@ -10,6 +10,6 @@
 
 **Still open.** The site is frozen once, until its next fix. More patience from the start would also put off noticing a true hang, and was not tried.
 
-**Cost.** Such a site then has a longer `pause`, so a later hang is noticed later: by arithmetic after 18 s, for 3.
+**Cost.** A true hang of such a site is noticed later, or not at all: [T-640](T-640-a-repeated-fix-hides-a-hang.md).
 
 **Tests.** `TestARadarThatRepeatsLiveFixesHasNotHungWhenItsLastEchoEnds`. `TestARadarsRepeatedFixesStayShownBetweenItsLastEchoAndItsNextFix` is marked as expected to fail.
