@@ -30,5 +30,7 @@
 | | | "a call that has no track is marked on the chart…" | a scan got 503, probably for the same reason. That was not traced |
 | 06637c7e | busy; only lint and the tests that compute | nothing | |
 | 193f3c8e | up to 265; stopped after 19 minutes, for a newer commit | nothing by then | |
+| 7f7373cf | beside a check of clients' records and simulated runs | nothing | |
+| b695ca21 | the machine was shut down, and the log lost | nothing in its first 11 minutes; the rest is unknown | |
 
 The tree of two earlier sets of changes that CI refused is in the history as 86153a0a. Its fixes have been taken singly. Its features have not.
