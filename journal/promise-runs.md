@@ -389,3 +389,13 @@ An author of some of the changes made 943 of the 2,000 runs that were wanted. Ab
 
 Seeds 80000 to 80503 make 504 more simulated runs, and 1,447 in all. One failed: seed 80000 had 97.9% inside the 99% ellipse, with an ANEES of 0.49. Its worst track was one broadcast, where the oracle erred alike, so we take it for K-50.
 Another 38 runs repeated seeds 75053 and 72093, and passed.
+
+## At 7f7373cf
+
+An independent check of clients' records made six runs on real nodes, with 35 faults. Its files were lost with its machine.
+
+- All 108,591 acknowledged reports were kept, and 4,702 finals equalled `fuse --mail`.
+- **Two rows broke, once each.** One final of 3,923 without `unheard` differed from plain `fuse`, during a power cut. One merge of 103 got 400, "one has 0 reports", around an outage.
+- Seven light rolling upgrades, three from 18c5b366 and four from f74c4fe4, lost nothing. In one, two streamed versions had differing digests. They may have been stored pictures; that was not traced.
+
+Simulated seeds from 99000 were cut off before 300 had run, and their count is lost. Seed 99017 had 97.8% inside the 99% ellipse, with an ANEES of 0.40. The oracle erred alike, so we take it for K-50.
