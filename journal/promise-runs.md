@@ -399,3 +399,8 @@ An independent check of clients' records made six runs on real nodes, with 35 fa
 - Seven light rolling upgrades, three from 18c5b366 and four from f74c4fe4, lost nothing. In one, two streamed versions had differing digests. They may have been stored pictures; that was not traced.
 
 Simulated seeds from 99000 were cut off before 300 had run, and their count is lost. Seed 99017 had 97.8% inside the 99% ellipse, with an ANEES of 0.40. The oracle erred alike, so we take it for K-50.
+
+## At b695ca21
+
+- From a fresh clone, `make run` streamed live pictures of its three regions.
+- **`make outages` failed,** as [K-25](../README.md#known-issues) says, on a machine with a load of up to 66. Its nodes stayed under 4 GiB, at 3,702 MiB. No picture was on time from second 16, which is before the first outage, and acknowledgements were late for 50 s after the last. Its second half did not run.
