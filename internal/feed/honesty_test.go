@@ -120,7 +120,7 @@ func TestCoTNeverShrinksAnUncertainty(t *testing.T) {
 }
 
 func sentencesOf(t rapid.TB, s *scene) (sentences []nmea.Sentence) {
-	for line := range strings.Lines(string(newPlotter(newMetrics().meter("")).sentences(s))) {
+	for line := range strings.Lines(string(newPlotter(newMetrics().meter("")).sentences(s).bytes)) {
 		sentence, err := nmea.Parse([]byte(line))
 		if err != nil || len(line) > 82 {
 			t.Fatalf("%v in %q", err, line)

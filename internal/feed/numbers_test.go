@@ -122,13 +122,3 @@ func TestATrackThatReturnsBesideItsStandInHasItsNumberAtOnce(t *testing.T) {
 		t.Errorf("it began as %d, and returns as %d", first[0].number, n.byID["A"].number)
 	}
 }
-
-func TestAReaderThatSkipsABatchStillLearnsThatATrackHasEnded(t *testing.T) {
-	known.Bug(t, "E-576")
-	n := newNumbering(9)
-	n.update(seen(1000, "A"), 1000)
-	n.update(nil, 1000+endAfterMs)
-	if news, _ := n.update(nil, 2000+endAfterMs); len(news) != 1 || !news[0].ended {
-		t.Errorf("the batch after its end has %+v", news)
-	}
-}

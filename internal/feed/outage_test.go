@@ -27,7 +27,7 @@ func TestAFeedThatHasNeverReachedANodeWarnsEachSecond(t *testing.T) {
 		scenes, plotter, warnings := f.scenes.follow(ctx), newPlotter(f.metrics.meter("")), 0
 		go func() { _ = f.watch(ctx, console) }()
 		for s := range scenes {
-			warnings += bytes.Count(plotter.sentences(s), []byte("NO PICTURE"))
+			warnings += bytes.Count(plotter.sentences(s).bytes, []byte("NO PICTURE"))
 		}
 		if missing := testutil.ToFloat64(f.metrics.missingRegions); warnings < 14 || missing == 0 {
 			t.Errorf("in 15 s it warns %d times, and counts %v missing regions", warnings, missing)

@@ -23,7 +23,7 @@ func (f *feed) startOutputs(ctx context.Context) error {
 		f.sendTo(ctx, "CAT062", f.CAT062To, cat062, systemTracks(f.Identity, cat062)),
 		f.sendTo(ctx, "Cursor-on-Target", f.CoTTo, events, cotEvents),
 		f.streamAt(ctx, "NMEA", f.NMEAAt, nmea, newPlotter(nmea).sentences),
-		f.streamAt(ctx, "Cursor-on-Target", f.CoTAt, events, func(s *scene) []byte { return slices.Concat(cotEvents(s)...) }),
+		f.streamAt(ctx, "Cursor-on-Target", f.CoTAt, events, func(s *scene) batch { return batch{bytes: slices.Concat(cotEvents(s)...)} }),
 		f.serveAt(ctx, "GeoJSON", f.GeoJSONAt, &mapLayer{scenes: f.scenes, meter: f.metrics.meter("geojson")}),
 		f.serveAt(ctx, "metrics", f.MetricsAt, metricsPage),
 	)
@@ -69,9 +69,9 @@ func (f *feed) sendTo(ctx context.Context, format string, receivers []string, m 
 	return nil
 }
 
-func (f *feed) streamAt(ctx context.Context, format, address string, m meter, encode func(*scene) []byte) error {
+func (f *feed) streamAt(ctx context.Context, format, address string, m meter, encode func(*scene) batch) error {
 	return f.listenAt(format, address, func(listener net.Listener) {
-		batches := newLatest[[]byte]()
+		batches := newLatest[batch]()
 		f.tasks.Go(func() { serveStreams(ctx, listener, batches, m) })
 		for scene := range f.scenes.follow(ctx) {
 			batches.set(encode(scene))

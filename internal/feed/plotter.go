@@ -2,6 +2,7 @@ package feed
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"coastpic/api"
@@ -19,13 +20,15 @@ type plotter struct {
 	targets *numbering
 	writer  ais.Writer
 	meter   meter
+	last    batch
 }
 
 func newPlotter(m meter) *plotter {
 	return &plotter{targets: newNumbering(radar.TargetNumbers), meter: m}
 }
 
-func (p *plotter) sentences(s *scene) (b []byte) {
+func (p *plotter) sentences(s *scene) batch {
+	var b []byte
 	holders := make(map[uint32]int, len(s.sightings))
 	for _, t := range s.sightings {
 		holders[t.MMSI]++
@@ -46,8 +49,12 @@ func (p *plotter) sentences(s *scene) (b []byte) {
 	}
 	news, unnumbered := p.targets.update(targets, time.Now().UnixMilli())
 	p.meter.unnumbered.Set(float64(unnumbered))
+	made := p.last.next(news)
 	for _, t := range news {
-		b = radar.AppendTarget(b, t.number, t.Track, t.timeMs, t.ended)
+		from := len(b)
+		if b = radar.AppendTarget(b, t.number, t.Track, t.timeMs, t.ended); t.ended {
+			made.ends = append(made.ends, end{t.number, made.turn, slices.Clone(b[from:])})
+		}
 	}
 	if unnumbered > 0 {
 		b = nmea.AppendText(b, fmt.Sprintf("%d RADAR TARGETS NOT SHOWN", unnumbered))
@@ -55,5 +62,6 @@ func (p *plotter) sentences(s *scene) (b []byte) {
 	if len(s.missing) > 0 {
 		b = nmea.AppendText(b, fmt.Sprintf("NO PICTURE OF %d REGIONS", len(s.missing)))
 	}
-	return b
+	made.bytes, p.last = b, made
+	return made
 }

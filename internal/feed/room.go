@@ -13,13 +13,19 @@ import (
 type readersRoom struct {
 	offeredBytes  func() int
 	greatestBytes int
+	seenBytes     int // the same, without the guess that the first batch was unread
+	largestBytes  int // of its batches
 
 	recentBytes [5]int // the last batches since it fell behind
 	keptUpBytes int    // the greatest size that all of those have had at once
 }
 
-// awaitRead waits until little more than the last batch is unread. A window may shrink for other reasons, so this drops nobody.
-func (r *readersRoom) awaitRead(ctx context.Context, batchBytes int) {
+// pileTimeout is writeTimeout for each batch that can lie in a reader's buffer by the time that its window shows them.
+const pileTimeout = 4 * writeTimeout
+
+// awaitRead waits until little more than the last batch is unread, and reports whether that came in time.
+// Once the batches have got much smaller, the window proves nothing against the reader, which is only held back for a while.
+func (r *readersRoom) awaitRead(ctx context.Context, batchBytes int) (inTime bool) {
 	const (
 		slackBytes  = 4 << 10
 		lookEvery   = 100 * time.Millisecond
@@ -29,14 +35,17 @@ func (r *readersRoom) awaitRead(ctx context.Context, batchBytes int) {
 		r.greatestBytes = offered + batchBytes
 	}
 	if 2*batchBytes < r.keptUpBytes {
-		r.greatestBytes = 0
+		r.greatestBytes, r.seenBytes = 0, 0
 	}
 	copy(r.recentBytes[1:], r.recentBytes[:])
-	r.recentBytes[0] = batchBytes
+	r.recentBytes[0], r.largestBytes = batchBytes, max(r.largestBytes, batchBytes)
 	for began := time.Now(); ; {
 		offered, waited := r.offeredBytes(), time.Since(began)
-		if offered > r.greatestBytes || waited > writeTimeout {
-			r.greatestBytes = offered
+		if offered > r.seenBytes || waited > writeTimeout && 2*batchBytes < r.largestBytes {
+			r.seenBytes = offered
+		}
+		if r.seenBytes > r.greatestBytes || waited > writeTimeout {
+			r.greatestBytes = r.seenBytes
 		}
 		if waited > behindAfter {
 			clear(r.recentBytes[:])
@@ -45,6 +54,10 @@ func (r *readersRoom) awaitRead(ctx context.Context, batchBytes int) {
 		if r.greatestBytes-offered <= max(batchBytes, slackBytes)+slackBytes/2 || !sleep.For(ctx, lookEvery) {
 			break
 		}
+		if waited > pileTimeout {
+			return false
+		}
 	}
 	r.keptUpBytes = max(r.keptUpBytes, slices.Min(r.recentBytes[:]))
+	return true
 }

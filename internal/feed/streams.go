@@ -19,7 +19,7 @@ const (
 )
 
 // serveStreams sends the newest batch to each reader that connects, until its context ends.
-func serveStreams(ctx context.Context, listener net.Listener, batches *latest[[]byte], m meter) {
+func serveStreams(ctx context.Context, listener net.Listener, batches *latest[batch], m meter) {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	var readers sync.WaitGroup
 	defer readers.Wait()
@@ -43,7 +43,7 @@ func serveStreams(ctx context.Context, listener net.Listener, batches *latest[[]
 	}
 }
 
-func stream(ctx context.Context, conn *net.TCPConn, batches *latest[[]byte], m meter) {
+func stream(ctx context.Context, conn *net.TCPConn, batches *latest[batch], m meter) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	coming := batches.follow(ctx)
@@ -55,13 +55,15 @@ func stream(ctx context.Context, conn *net.TCPConn, batches *latest[[]byte], m m
 	// A reader tells of room in its buffer only when it is asked.
 	_ = conn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 30})
 	room := readersRoom{offeredBytes: func() int { return offeredBytes(conn) }}
-	for batch := range coming {
+	turn := 0
+	for newest := range coming {
+		bytes := newest.after(turn)
+		turn = newest.turn
 		_ = conn.SetWriteDeadline(time.Now().Add(writeTimeout))
-		written, err := conn.Write(batch)
-		if m.bytes.Add(float64(written)); err != nil || awaitSent(conn) != nil {
+		written, err := conn.Write(bytes)
+		if m.bytes.Add(float64(written)); err != nil || awaitSent(conn) != nil || !room.awaitRead(ctx, len(bytes)) {
 			return
 		}
-		room.awaitRead(ctx, len(batch))
 	}
 }
 

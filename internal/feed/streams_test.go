@@ -22,7 +22,7 @@ func TestAStalledReaderSlowsNobodyAndSkipsToTheNewest(t *testing.T) {
 		t.Fatal(err)
 	}
 	ctx, stop := context.WithCancel(t.Context())
-	batches, m := newLatest[[]byte](), newMetrics().meter("")
+	batches, m := newLatest[batch](), newMetrics().meter("")
 	var server sync.WaitGroup
 	server.Go(func() { serveStreams(ctx, listener, batches, m) })
 	defer server.Wait()
@@ -49,7 +49,7 @@ func TestAStalledReaderSlowsNobodyAndSkipsToTheNewest(t *testing.T) {
 	}
 	const last = 20
 	for i := 1; i <= last; i++ {
-		batches.set(fmt.Appendf(nil, "%d%s\n", i, bytes.Repeat([]byte{' '}, 512<<10)))
+		batches.set(batch{bytes: fmt.Appendf(nil, "%d%s\n", i, bytes.Repeat([]byte{' '}, 512<<10))})
 		if got := quick(); got != i {
 			t.Fatalf("the quick reader got batch %d for %d", got, i)
 		}
@@ -67,14 +67,14 @@ func TestAReaderWithoutCredentialsGetsNoFeed(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	batches, m := newLatest[[]byte](), newMetrics().meter("")
+	batches, m := newLatest[batch](), newMetrics().meter("")
 	go serveStreams(t.Context(), listener, batches, m)
 	stranger, err := net.Dial("tcp", listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer stranger.Close()
-	defer time.AfterFunc(time.Second, func() { batches.set([]byte("a vessel\n")) }).Stop()
+	defer time.AfterFunc(time.Second, func() { batches.set(batch{bytes: []byte("a vessel\n")}) }).Stop()
 	_ = stranger.SetDeadline(time.Now().Add(10 * time.Second))
 	if line, _ := bufio.NewReader(stranger).ReadString('\n'); line != "" {
 		t.Errorf("a stranger reads %q", line)

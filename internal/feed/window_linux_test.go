@@ -23,7 +23,7 @@ func checkPile(t *testing.T, most float64) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	batches, m := newLatest[[]byte](), newMetrics().meter("")
+	batches, m := newLatest[batch](), newMetrics().meter("")
 	var server sync.WaitGroup
 	t.Cleanup(server.Wait)
 	server.Go(func() { serveStreams(t.Context(), listener, batches, m) })
@@ -34,7 +34,7 @@ func checkPile(t *testing.T, most float64) {
 	defer conn.Close()
 	began := time.Now()
 	for set := 0; set < 30 || testutil.ToFloat64(m.bytes) == 0; set++ {
-		batches.set(make([]byte, batchBytes))
+		batches.set(batch{bytes: make([]byte, batchBytes)})
 		time.Sleep(50 * time.Millisecond)
 	}
 	if sent, waits := testutil.ToFloat64(m.bytes)/batchBytes, 1+time.Since(began)/writeTimeout; sent > most*float64(waits) {
