@@ -46,6 +46,7 @@ type Cut struct {
 	receipts receipts
 	rulings  rulings
 	heirs    []string
+	backMs   int64 // when the log's last outage ended
 }
 
 // Tile is one region's part of a cut: the tracks whose positions lie in it.
@@ -82,7 +83,7 @@ func (s *Sector) finalCut() *Cut {
 		c.supply = s.openShortcuts()
 	}
 	c.tracks, c.border, c.after, c.callers = s.final.tracks, s.final.border, s.state(), s.final.callers
-	if c.input = s.final.input; s.Overtakes() && !s.FinalsOnly {
+	if c.input, c.merged = s.final.input, s.final.input.merged; s.Overtakes() && !s.FinalsOnly {
 		c.after = s.lighten(c.after, c.TimeMs)
 	}
 	if s.live.hurried {
@@ -99,7 +100,7 @@ func (s *Sector) liveCut(timeMs int64, revision int) *Cut {
 	c := s.newCut(timeMs, revision, s.live.drawing(timeMs).step)
 	c.tracks, c.border, c.lack, c.callers = s.live.tracks, s.live.border, s.live.lack, new(s.watch.Callers)
 	if timeMs == s.live.timeMs {
-		c.watch, c.receipts, c.rulings, c.heirs = s.watch.step, s.receipts, s.watch.Rulings, s.heirs()
+		c.watch, c.receipts, c.rulings, c.heirs, c.backMs = s.watch.step, s.receipts, s.watch.Rulings, s.heirs(), s.post.Outage.ThroughMs
 		c.tile(s.layout, s.index, c.sortedInto(s.layout, s.index))
 	} else {
 		c.redraw(s.layout, s.index, s.batches)

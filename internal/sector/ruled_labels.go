@@ -47,6 +47,13 @@ func (t *fix) sequel() tracking.Sequel {
 	return tracking.Sequel{NewestMs: t.TimeMs, Reused: t.State != api.State{} && t.StrayMs-t.TimeMs > strayForMs}
 }
 
+// reading is what one step has for a ruling, by part and label.
+type reading struct {
+	TimeMs  int64      `json:"time_ms"`
+	Reports [2][][]fix `json:"reports"` // oldest first
+	Spoke   [2][]bool  `json:"spoke"`   // the label's site has a scan in it
+}
+
 // following returns the rulings once they have read the batches of a step. Only the finals' are kept, so the order of arrival has no part in them.
 func (r rulings) following(second *tracking.Second, within func(lat, lon float64) bool) rulings {
 	if len(r) == 0 {
@@ -60,24 +67,31 @@ func (r rulings) following(second *tracking.Second, within func(lat, lon float64
 	read := map[api.ReportID][]fix{}
 	for i := range r {
 		if r[i].holdsAt(second.TimeMs) || r[i].isJustUndoneAt(second.TimeMs) {
-			r[i].follow(bySite, read, within)
+			news := r[i].read(second.TimeMs, bySite, read)
+			r[i].keepUnsettled(news)
+			r[i].follow(news, within)
 		}
 	}
 	return r
 }
 
-// follow keeps each label's reports in read, for the other rulings that name it.
-func (r *ruling) follow(bySite map[string][]*tracking.Batch, read map[api.ReportID][]fix, within func(lat, lon float64) bool) {
-	var reports [2][][]fix // by part and label, oldest first
+// read keeps each label's reports in read, for the other rulings that name it.
+func (r *ruling) read(timeMs int64, bySite map[string][]*tracking.Batch, read map[api.ReportID][]fix) reading {
+	news := reading{TimeMs: timeMs}
 	for part, labels := range r.Parts {
 		for _, label := range labels {
 			label.TimeMs = 0
 			if _, done := read[label]; !done {
 				read[label] = fixesIn(bySite[label.Site], label.Label)
 			}
-			reports[part] = append(reports[part], read[label])
+			news.Reports[part], news.Spoke[part] = append(news.Reports[part], read[label]), append(news.Spoke[part], len(bySite[label.Site]) > 0)
 		}
 	}
+	return news
+}
+
+func (r *ruling) follow(news reading, within func(lat, lon float64) bool) {
+	reports := news.Reports
 	for part := range r.Parts {
 		r.Fixes[part] = r.fixesOf(part)
 		others := sync.OnceValue(func() []fix {
@@ -86,9 +100,9 @@ func (r *ruling) follow(bySite map[string][]*tracking.Batch, read map[api.Report
 		expected := slices.ContainsFunc(reports[1-part], func(fixes []fix) bool {
 			return slices.ContainsFunc(fixes, func(other fix) bool { return within(other.State.Lat, other.State.Lon) })
 		})
-		for k, label := range r.Parts[part] {
+		for k := range r.Parts[part] {
 			last := &r.Fixes[part][k]
-			if expected && len(bySite[label.Site]) > 0 {
+			if expected && news.Spoke[part][k] {
 				last.Missed++
 			}
 			for _, next := range reports[part][k] {

@@ -21,6 +21,9 @@ type ruling struct {
 	IDs [2]string `json:"ids,omitzero"`
 	// Fixes are beside the parts' reports. If the act had none, they are empty until a final has followed them.
 	Fixes [2][]fix `json:"fixes,omitzero"`
+	// Unsettled is what it has read in the finals that still take mail, and Settled its fixes before those.
+	Unsettled []reading `json:"unsettled,omitempty"`
+	Settled   [2][]fix  `json:"settled,omitzero"`
 
 	behindMs int64 // see liveRulings
 }

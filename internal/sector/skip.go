@@ -16,9 +16,14 @@ type Veterans struct {
 	UntilMs int64
 }
 
+// slowestToShowMs is how long a sector that begins again may take to show the vessels that are reported to it.
+const slowestToShowMs = 30_000
+
+// FollowsAnOutage reports whether a cut that is Watched may lack vessels only because their reports have yet to resume.
+func (c *Cut) FollowsAnOutage() bool { return c.TimeMs <= c.backMs+slowestToShowMs }
+
 // VeteransFrom returns those of a watch that begins again at some time.
 func VeteransFrom(timeMs int64, ids []string) Veterans {
-	const slowestToShowMs = 30_000
 	return Veterans{slices.Sorted(slices.Values(ids)), timeMs + slowestToShowMs}
 }
 

@@ -112,6 +112,7 @@ func (s *Sector) stepFinal(timeMs int64) {
 		s.final.heardMs = max(s.final.heardMs, b.TimeMs)
 	}
 	input := &finalInput{Second: second, heardMs: s.final.heardMs, lack: new(lack), callers: new(s.watch.Callers)}
+	input.rulings, input.merged = followed, followed.mergedAt(timeMs)
 	s.final.input, s.final.callers = input, input.callers
 	if s.final.lack = input.lack; s.await(input) || !s.final.silent() {
 		step := link(func() *tracking.Step {

@@ -3,6 +3,7 @@ package sector
 import (
 	"slices"
 
+	"coastpic/internal/alerts"
 	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
 )
@@ -47,6 +48,8 @@ type finalInput struct {
 	notices []border.Notice
 	*lack   // apart, since a cut outlasts its input
 	callers *callers
+	rulings rulings       // as at its cut
+	merged  alerts.Merged // which its cut shares
 }
 
 // await has the newest final wait for its mail, and reports whether it must.
@@ -96,6 +99,7 @@ func (s *Sector) settleOldest() {
 		input, p.waiting = p.waiting[0], slices.Clone(p.waiting[1:])
 	}
 	p.WaitingMs, p.Neighbours, input.notices = p.WaitingMs[1:], slices.Clone(p.Neighbours), p.takeNotices(timeMs)
+	s.settleRulings(timeMs, input)
 	for _, notice := range input.notices {
 		if i, known := p.Neighbours.find(notice.From); known && s.side.IsNear(p.Neighbours[i].Within) {
 			n := &p.Neighbours[i]
@@ -202,6 +206,9 @@ func (s *Sector) addToWaiting(site string, batch *tracking.Batch) {
 		return
 	}
 	s.final.heardMs = max(s.final.heardMs, batch.TimeMs)
+	if s.now.ClockMs >= s.resumedMs { // a snapshot has what came before it
+		s.watch.Rulings = s.watch.Rulings.withMailed(site, batch)
+	}
 	for _, input := range s.post.waiting {
 		if input.TimeMs == secondMs {
 			input.Batches = append(input.Batches, batch)
