@@ -1258,7 +1258,7 @@ components:
         id: {type: string}
         kind: {enum: [put_zone, remove_zone, acknowledge, note, merge, split, undo, put_site, remove_site, quarantine, release, limits, divide, skip, rules]}
         by: {type: string}
-        effect_ms: {type: integer}
+        effect_ms: {type: integer, description: "The first second whose pictures see it. Sectors can differ: for a merge, a split or its undo, this is the sector where it was made."}
         zone: {$ref: "#/components/schemas/Zone"}
         alert: {type: string}
         text: {type: string}

@@ -36,14 +36,22 @@ func (v *vessel) shownIDsUntil(timeMs int64) []shownID {
 	return append(slices.Clip(v.WasShown), shownID{v.ShownAs, timeMs})
 }
 
-// ShowsAtABorder reports whether the sector's live picture has an id near a border, whoever owns its vessel.
-func (m *Memory) ShowsAtABorder(id string) bool {
-	for i := range m.Vessels {
-		if id != "" && m.Vessels[i].ShownAs == id {
-			return true
+// ShownAtABorder reports whether the sector's live pictures have, or lately had, an id near a border, whoever owns its vessel.
+// If no track has that id any more, it also returns the vessel's present one.
+func (m *Memory) ShownAtABorder(id string) (presentID string, shown bool) {
+	_, inUse := placeOf(m.Vessels, id)
+	for i := 0; i < len(m.Vessels) && id != ""; i++ {
+		v := &m.Vessels[i]
+		if v.ShownAs == id {
+			return "", true
+		}
+		if slices.ContainsFunc(v.WasShown, func(former shownID) bool { return former.ID == id }) {
+			if shown = true; !inUse {
+				presentID = v.ID
+			}
 		}
 	}
-	return false
+	return presentID, shown
 }
 
 // ShownAbroad returns the neighbours' tracks, each with the other ids that the sector has lately shown its vessel under.

@@ -6,5 +6,9 @@
 
 **Considered, and not built.** To take effect a second later would hide it on quick links only. It would also keep a bad site in its own sector's picture for that second, where the next one is promised.
 To wait for mail would make every revision 0 depend on the slowest neighbour.
+To hold back a request that comes late in a second is the first of those again: no picture would lose the site any sooner.
+To have the neighbour read the act from the directory would only shorten the gap, since each log takes its copy in its own time ([W-751](W-751-second-of-effect.md) has two that were 2 s apart).
+
+**Why it stays open.** An act can be logged just before a second, and word of it takes some time to reach another log. So the act must take effect later, or the neighbour's cut must wait. Each breaks another promise.
 
 **Test.** `TestAQuarantinedSiteLeavesANeighboursFirstRevisionAtItsSecondOfEffect`, marked.

@@ -9,7 +9,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -90,11 +89,35 @@ func TestNoIDThatIsShownAtABorderIsUnknown(t *testing.T) {
 }
 
 func TestNoIDThatWasLatelyShownAtABorderIsUnknown(t *testing.T) {
-	known.Bug(t, "S-584")
 	eachNewcomer(t, func(h *hearing, _, ever []string) {
 		for _, id := range ever {
 			if status, _ := h.ask("GET /v1/tracks/"+id, ""); status != http.StatusOK {
 				h.Errorf("in second %d, %s gets %d", h.second, id, status)
+			}
+		}
+	})
+}
+
+func TestAnIDThatWasShownAtABorderIsKnownAtThatTime(t *testing.T) {
+	shownAt := map[int64][]string{}
+	eachNewcomer(t, func(h *hearing, shown, _ []string) {
+		shownAt[h.nowMs()] = shown
+		for _, atMs := range []int64{h.nowMs(), h.nowMs() - 15_000} {
+			for _, id := range shownAt[atMs] {
+				h.must(fmt.Sprintf("GET /v1/tracks/%s?at_ms=%d", id, atMs), "")
+			}
+		}
+	})
+}
+
+func TestANoteOnAnIDThatWasLatelyShownAtABorderReachesItsVessel(t *testing.T) {
+	eachNewcomer(t, func(h *hearing, shown, ever []string) {
+		for i := 0; h.second == 55 && i < len(ever); i++ {
+			h.must("PUT /v1/tracks/"+ever[i]+"/note", fmt.Sprintf(`{"text": %q}`, ever[i]))
+			for _, id := range ever {
+				if got := h.must("GET /v1/tracks/"+id+"/note", ""); got.Text != ever[i] {
+					h.Errorf("the ship is shown as %v, and after a note on %s, %s has %q", shown, ever[i], id, got.Text)
+				}
 			}
 		}
 	})

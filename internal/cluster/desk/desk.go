@@ -167,7 +167,25 @@ func (d *Desk) askEach(r *http.Request, sectors []int, q question) ([]findings, 
 }
 
 // survey asks all the sectors.
-func (d *Desk) survey(r *http.Request, q question) (s survey) {
+// If none knows an id, but one has lately shown a vessel under it, the answers are about that vessel.
+func (d *Desk) survey(r *http.Request, q question) survey {
+	s := d.surveyAsAsked(r, q)
+	present := s.having(func(f findings) bool { return f.ShownNowAs != "" })
+	if len(present) == 0 || s.problem != nil || slices.ContainsFunc(s.bySector, func(f findings) bool { return f.acquaintance() > 0 }) {
+		return s
+	}
+	formerID := q.ID
+	q.ID = s.bySector[present[0]].ShownNowAs
+	again := d.surveyAsAsked(r, q)
+	_, best := again.bestAcquainted()
+	if best.Identity == nil {
+		return s
+	}
+	best.Identity.Was = append(best.Identity.Was, formerID)
+	return again
+}
+
+func (d *Desk) surveyAsAsked(r *http.Request, q question) (s survey) {
 	layout := d.layout()
 	all := make([]int, len(layout.Sectors))
 	for index := range all {

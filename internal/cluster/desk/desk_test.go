@@ -127,19 +127,20 @@ func (n *twoSectors) Copy(_ context.Context, index int, id string) (sector.Recei
 
 // reply has the fields of every answer that the tests read.
 type reply struct {
-	ID      string
-	Dropped int
-	Alerts  []api.Alert
-	Zones   []api.Zone
-	Acts    []api.Act
-	Notes   []api.Note
-	Drawn   api.Signature
-	Total   int
-	Kinds   map[api.AlertKind]int
-	Vessels []api.LostVessel
-	Lost    *api.LostVessel
-	Text    string
-	Error   string
+	ID       string
+	Dropped  int
+	Alerts   []api.Alert
+	Zones    []api.Zone
+	Acts     []api.Act
+	Notes    []api.Note
+	Drawn    api.Signature
+	Total    int
+	Kinds    map[api.AlertKind]int
+	Vessels  []api.LostVessel
+	Lost     *api.LostVessel
+	Text     string
+	Error    string
+	EffectMs int64 `json:"effect_ms"`
 	gaps
 }
 

@@ -35,8 +35,12 @@ type findings struct {
 	Covers         map[string]api.Signature `json:",omitempty"` // as the watch's memory has them, of the listed alerts
 	// ForeignMs is the second of the sector's newest step, if that has the vessel as a neighbour's.
 	ForeignMs int64 `json:",omitempty"`
-	// Unsettled means that the sector's picture has the id at a border, though it does not answer for that vessel.
+	// Unsettled means that the sector's picture has, or lately had, the id at a border, though it does not answer for that vessel.
 	Unsettled bool `json:",omitempty"`
+	// ShownNowAs is the present id of the vessel that the sector's picture lately had under the id, at a border.
+	ShownNowAs string `json:",omitempty"`
+	// Recovering means that the sector has just had an outage, so that a vessel which it has lost may be about to return.
+	Recovering bool `json:",omitempty"`
 	// Heirs are the sectors that have divided from this one.
 	Heirs []string `json:",omitempty"`
 	// Settled means that no write of a zone can still be under way.
@@ -113,7 +117,7 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 		found.CompleteFromMs = found.Trail.CompleteFromMs
 	case oneTrack:
 		found.describeTrack(memory, cut.LiveTracks(), q)
-		found.Fixes = cut.Fixes(found.Reports)
+		found.Fixes, found.Recovering = cut.Fixes(found.Reports), cut.FollowsAnOutage()
 	}
 	if q.Topic == zones || q.AtMs != alerts.Now {
 		found.NewestOrder, found.Past = newestOrder(memory, q.AtMs), q.AtMs != alerts.Now
@@ -207,7 +211,7 @@ func (f *findings) describeTrack(memory *alerts.Memory, tracks []api.Track, q qu
 	}
 	identity, known := memory.Identify(q.ID)
 	if !known {
-		f.Unsettled = q.AtMs == alerts.Now && memory.ShowsAtABorder(q.ID)
+		f.ShownNowAs, f.Unsettled = memory.ShownAtABorder(q.ID)
 		return
 	}
 	if f.Identity = &identity; identity.Lost != nil {

@@ -188,19 +188,10 @@ func (d *Desk) getActs(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		return
 	}
-	listed := map[[2]string]bool{} // a zone's act is in every sector
-	all := joined(s, func(f findings) []api.Act { return f.Acts })
-	slices.SortStableFunc(all, func(a, b api.Act) int { return cmp.Compare(a.EffectMs, b.EffectMs) })
-	all = slices.DeleteFunc(all, func(act api.Act) bool {
-		name := [2]string{act.ID, act.Request}
-		twice := listed[name]
-		listed[name] = true
-		return twice
-	})
 	answerPoll(w, r, struct {
 		Acts []api.Act `json:"acts"`
 		gaps
-	}{all, s.gaps})
+	}{d.acts(s), s.gaps})
 }
 
 func (d *Desk) getLost(w http.ResponseWriter, r *http.Request) {
@@ -249,7 +240,7 @@ func (s *survey) locate(w http.ResponseWriter, id string) (index int, found find
 	return index, found, found.Identity != nil
 }
 
-// isUnsettled reports whether a picture has the id, while every sector says that the vessel is not its own.
+// isUnsettled reports whether a picture has or lately had the id, while every sector says that the vessel is not its own.
 func (s *survey) isUnsettled() bool {
 	_, best := s.bestAcquainted()
 	return best.Identity == nil && s.problem == nil && slices.ContainsFunc(s.bySector, func(f findings) bool { return f.Unsettled })

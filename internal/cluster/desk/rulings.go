@@ -41,6 +41,19 @@ func (x *write) ruling(sides ...api.Sighting) (_ api.Operation, ok bool) {
 	return api.Operation{Tracks: sides, Replaces: ended}, true
 }
 
+// hasSources answers the request if the vessel that a sector has found is not in its newest picture.
+func (s *survey) hasSources(w http.ResponseWriter, found findings) bool {
+	switch {
+	case len(found.Reports) > 0:
+		return true
+	case found.Identity.Lost == nil || slices.ContainsFunc(s.bySector, func(f findings) bool { return f.Recovering || f.Unsettled }):
+		answer.Errorf(w, http.StatusServiceUnavailable, "no sector has the sources of track %s just now, as after an outage or at a border: try again in some seconds", found.Identity.ID)
+	default:
+		answer.Errorf(w, http.StatusBadRequest, "track %s is lost, so it has no sources: choose one that is in the picture", found.Identity.ID)
+	}
+	return false
+}
+
 // checkSources says why an operator cannot have seen some reports as a track's sources. A few may have left it since.
 func (f findings) checkSources(reports []api.ReportID) error {
 	const mostDeparted = 8

@@ -135,3 +135,29 @@ func TestAMergeSaysWhereTheLabelsOfBothItsTracksAre(t *testing.T) {
 		}
 	}
 }
+
+// The first steps after an outage have lost every vessel, since no report has come yet.
+func TestAMergeOrASplitJustAfterAnOutageIsToBeSentAgain(t *testing.T) {
+	for _, outageS := range []int{40, 300} {
+		n := newStageNode(t, 0, shipsAtBothSites(2))
+		n.run(20)
+		ids := []string{n.trackIn(0, 0), n.trackIn(0, 1)}
+		merge := fmt.Sprintf(`{"tracks": [{"id": %q}, {"id": %q}]}`, ids[0], ids[1])
+		want := func(status int) {
+			t.Helper()
+			merged, why := n.ask("POST /v1/tracks/merge", merge)
+			split, _ := n.ask("POST /v1/tracks/"+ids[0]+"/split", `{"reports": [{"site": "west", "label": "0", "time_ms": 1}]}`)
+			if merged != status || split != status {
+				t.Fatalf("in second %d, a merge gets %d %q, and a split %d", n.second, merged, why.Error, split)
+			}
+		}
+		n.second, n.silent = n.second+outageS, map[string]bool{"west": true, "east": true}
+		n.run(1)
+		want(http.StatusServiceUnavailable)
+		n.run(35)
+		want(http.StatusBadRequest)
+		n.silent = nil
+		n.run(5)
+		n.must("POST /v1/tracks/merge", merge)
+	}
+}

@@ -215,7 +215,7 @@ func (x *write) saveEverywhere(kind api.ActKind, compose func() (api.Operation, 
 	return act, false
 }
 
-// show returns a saved act once the sectors that are up show it, with its second of effect in the first. The others copy it when they can.
+// show returns a saved act once the sectors that are up show it, with its second of effect in the first, or as rulesIn says. The others copy it when they can.
 func (x *write) show(act api.Act) (_ api.Act, done bool) {
 	var copied []int
 	var problem, refusal error
@@ -226,7 +226,9 @@ func (x *write) show(act api.Act) (_ api.Act, done bool) {
 		case receipt.Verdict == api.Invalid:
 			refusal = errors.New(receipt.Reason)
 		default:
-			copied, act.EffectMs = append(copied, index), cmp.Or(act.EffectMs, receipt.EffectMs)
+			if copied = append(copied, index); act.EffectMs == 0 || receipt.EffectMs != 0 && x.rulesIn(index, act, x.before.bySector[index].Acts) {
+				act.EffectMs = receipt.EffectMs
+			}
 		}
 	}
 	if len(copied) == 0 && problem == nil && x.refuse(refusal) {

@@ -241,6 +241,9 @@ func (x *write) merge() {
 				return api.Operation{}, false
 			}
 			if len(body.Tracks[i].Reports) == 0 {
+				if !s.hasSources(x.w, found) {
+					return api.Operation{}, false
+				}
 				body.Tracks[i] = found.sighting()
 			}
 			if x.refuse(found.checkSources(body.Tracks[i].Reports)) {
@@ -266,7 +269,7 @@ func (x *write) split() {
 	}
 	x.answerWithAct(api.Split, func() (api.Operation, bool) {
 		_, found, ok := x.before.locate(x.w, x.r.PathValue("id"))
-		if !ok || x.refuse(found.checkSources(body.Reports)) {
+		if !ok || !x.before.hasSources(x.w, found) || x.refuse(found.checkSources(body.Reports)) {
 			return api.Operation{}, false
 		}
 		rest := found.sighting()

@@ -1,0 +1,25 @@
+package desk
+
+import (
+	"fmt"
+	"testing"
+)
+
+// The stage has the west take up each act a second before the east.
+func TestARulingsSecondOfEffectIsThatOfItsVesselsSector(t *testing.T) {
+	for index := range 2 {
+		n := newStageNode(t, 1, shipsAtBothSites(2))
+		n.run(20)
+		merge := n.must("POST /v1/tracks/merge", fmt.Sprintf(`{"tracks": [{"id": %q}, {"id": %q}]}`, n.trackIn(index, 0), n.trackIn(index, 1)))
+		n.run(5)
+		undo := n.must("POST /v1/acts/"+merge.ID+"/undo", "")
+		n.run(5)
+		listed := n.must("GET /v1/acts", "").Acts
+		for k, effectMs := range []int64{merge.EffectMs, undo.EffectMs} {
+			before, after := len(n.cuts[index][effectMs-1000].LiveTracks()), len(n.cuts[index][effectMs].LiveTracks())
+			if before == after || listed[k].EffectMs != effectMs {
+				t.Errorf("in sector %d, the %s takes effect at %d, is listed at %d, and makes %d tracks of %d", index, listed[k].Kind, effectMs, listed[k].EffectMs, after, before)
+			}
+		}
+	}
+}
