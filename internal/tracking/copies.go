@@ -77,7 +77,7 @@ const lateFrom = 0.75
 // mayBeLateCopy reports whether a strand's news is old by the time that its site has it. If so, it may be any sharper track's,
 // though no velocity matches: a site may pass its neighbour tracks that it never sends here.
 func (t *strand) mayBeLateCopy(described *coast.Site) bool {
-	return t.copying.late && t.report.MMSI == 0 && !described.Independent
+	return t.copying.late && !described.Independent
 }
 
 // findCopies brings each source's Origin up to date.

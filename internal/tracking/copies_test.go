@@ -142,10 +142,13 @@ func TestANewRelayOfUnsentTracksIsNoWitness(t *testing.T) {
 // launchRelayOfUnsent has a radar send one state in several. From some second, a relay has others, of some of its boats,
 // and states what covariance it likes. It may see some boats itself too. The copied ones are returned.
 func launchRelayOfUnsent(w *waters, fromS int64, own []*boat, gapsS ...int64) []*boat {
-	return launchEditedRelayOfUnsent(w, fromS, own, gapsS, func(int, *api.Report) {})
+	return launchNamedRelayOfUnsent(w, fromS, own, gapsS, naming{})
 }
 
-func launchEditedRelayOfUnsent(w *waters, fromS int64, own []*boat, gapsS []int64, edit func(k int, copied *api.Report)) []*boat {
+// naming says which of a radar and its relay give MMSIs, and whether the coast file calls the relay a receiver.
+type naming struct{ radar, relay, receiver bool }
+
+func launchNamedRelayOfUnsent(w *waters, fromS int64, own []*boat, gapsS []int64, names naming) []*boat {
 	var seen []*boat
 	for k := range 8 {
 		seen = append(seen, w.launch(1500*float64(k-3), w.between(6000, 7000), w.between(3, 8), 0))
@@ -159,19 +162,29 @@ func launchEditedRelayOfUnsent(w *waters, fromS int64, own []*boat, gapsS []int6
 		if heard = append(heard, maps.Clone(radar.tracks)); w.nowS%everyS != 0 {
 			return nil
 		}
-		return reports
+		return named(reports, names.radar)
 	})
-	w.site(coast.Radar, 3000, -3000, func() (reports []api.Report) {
+	kind := coast.Radar
+	if names.receiver {
+		kind = coast.AIS
+	}
+	w.site(kind, 3000, -3000, func() (reports []api.Report) {
 		for k := 0; k < len(copied) && len(heard) > lateS && w.nowS >= fromS && (w.nowS-int64(lateS))%everyS == 1; k++ {
 			old := heard[len(heard)-1-lateS][copied[k]]
 			old.mean = old.carried(float64(lateS), 0).mean
 			old.cov.Scale(scale)
 			reports = append(reports, old.report(copied[k].label))
-			edit(k, &reports[k])
 		}
-		return append(reports, w.look(relays, own)...)
+		return append(named(reports, names.relay), w.look(relays, own)...)
 	})
 	return copied
+}
+
+func named(reports []api.Report, gives bool) []api.Report {
+	for k := 0; k < len(reports) && gives; k++ {
+		reports[k].MMSI = mmsi1 + uint32(k)
+	}
+	return reports
 }
 
 func TestACopyOfUnsentStatesIsNoWitnessWhateverItsDelayAndCovariance(t *testing.T) {
@@ -196,20 +209,68 @@ func TestACopyOfUnsentStatesIsNoWitnessFromItsFirstSeconds(t *testing.T) {
 
 func TestACopyOfAFewSeldomSentTracksStaysNoWitness(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "T-240")
 	w := newWaters(t, 7203)
 	copied := launchRelayOfUnsent(w, 0, nil, 5)
 	w.sail(10)
 	w.want("a bound that holds", 70, 0.015, copied, w.hasTrack(isBounding))
 }
 
-func TestACopyOfUnsentStatesIsNoWitnessThoughItAddsAnMMSI(t *testing.T) {
+// On these seeds two boats are copied, and no look at either is plain for a minute: at first, or later on.
+func TestAFaintLikenessKeepsACopyInDoubt(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "T-622")
-	w := newWaters(t, 1)
-	copied := launchEditedRelayOfUnsent(w, 0, nil, []int64{2}, func(k int, r *api.Report) { r.MMSI = mmsi1 + uint32(k) })
-	w.sail(10)
+	for _, seed := range []uint64{7227, 7259, 8003, 8031} {
+		relayBesideItsOwnBoat(newWaters(t, seed), 5)
+	}
+}
+
+func TestACopyOfTwoTracksStaysNoWitnessThoughBothSeemUnlikeAtOnce(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "T-240")
+	relayBesideItsOwnBoat(newWaters(t, 7267), 3)
+}
+
+func relayBesideItsOwnBoat(w *waters, gapS int64) {
+	w.launch(4000, -1000, 3, 0)
+	copied := launchRelayOfUnsent(w, 70, w.boats, gapS)
+	w.sail(80)
+	w.want("a bound that holds", 200, 0.015, copied, w.hasTrack(isBounding))
+}
+
+func TestACopyOfUnsentStatesIsNoWitnessThoughItAddsAnMMSI(t *testing.T) {
+	onSeeds(t, func(w *waters) { relayNamed(w, 0, naming{relay: true}) })
+}
+
+func TestACopyOfUnsentStatesIsNoWitnessThoughItDropsTheMMSI(t *testing.T) {
+	onSeeds(t, func(w *waters) { relayNamed(w, oneOf[int64](w, 0, 70), naming{radar: true}) })
+}
+
+func TestACopyOfUnsentStatesIsNoWitnessThoughAReceiverNamesIt(t *testing.T) {
+	onSeeds(t, func(w *waters) { relayNamed(w, 70, naming{relay: true, receiver: true}) })
+}
+
+// A filter's first states have the covariance of a fix.
+func TestAReceiversCopyOfNewTracksIsNoWitness(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "T-740")
+	relayNamed(newWaters(t, 8012), 0, naming{relay: true, receiver: true})
+}
+
+func relayNamed(w *waters, fromS int64, names naming) {
+	copied := launchNamedRelayOfUnsent(w, fromS, nil, []int64{2}, names)
+	w.sail(int(fromS) + 10)
 	w.want("a bound that holds", 100, 0.015, copied, w.hasTrack(isBounding))
+}
+
+func TestANewFixAndANewEchoAreTwoWitnesses(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		for k := range 8 {
+			w.launch(1500*float64(k-3), w.between(6000, 7000), w.between(3, 8), 0).sending(mmsi1+uint32(k), 20)
+		}
+		w.radar(-3000, w.boats...)
+		w.receiver(2, w.boats...)
+		w.sail(15)
+		w.want("two witnesses", 60, 0.02, w.boats, w.hasTrack(func(_ *boat, track *api.Track) bool { return track.Witnesses == 2 }))
+	})
 }
 
 func TestTwoRadarsThatHaveLongBeenOutAlikeAreUnchecked(t *testing.T) {

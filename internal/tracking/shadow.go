@@ -62,12 +62,23 @@ func (w *wander) missAfter(other *wander, delayS float64) (miss float64, enough 
 	return miss / float64(compared), compared >= fewestCompared
 }
 
-// shadows reports whether a strand wanders as another did some seconds earlier. Half way between two states, a random walk
+// shadow is what one look says of whether a strand wanders as another did.
+type shadow int
+
+const (
+	noShadow shadow = iota
+	unlikelyShadow
+	faintShadow
+	plainShadow
+)
+
+// shadows says whether a strand wanders as another did some seconds earlier. Half way between two states, a random walk
 // is off their mean by a quarter of the variance that it gains from one to the other.
-func (w *wander) shadows(other *wander) bool {
+func (w *wander) shadows(other *wander) shadow {
 	const byChance, contrast = 1.8, 4
+	const seldom, faintContrast, never = 2.5, 2.5, 4 // a copy passes the first two at one look in 50, and the last at one in 500
 	if min(w.count, other.count) < fewestCompared {
-		return false
+		return unlikelyShadow
 	}
 	least, most := math.Inf(1), 0.0
 	for delayS := 0.0; delayS <= longestDelayS; delayS++ {
@@ -76,29 +87,58 @@ func (w *wander) shadows(other *wander) bool {
 		}
 	}
 	gapS := (other.ageS[other.count-1] - other.ageS[0]) / float64(other.count-1)
-	return least < byChance*min(w.rate, other.rate)*gapS/4 && contrast*least < most // errors that are new each time miss alike at any delay
+	switch usual := min(w.rate, other.rate) * gapS / 4; {
+	case least < byChance*usual && contrast*least < most: // errors that are new each time miss alike at any delay
+		return plainShadow
+	case least < seldom*usual && faintContrast*least < most:
+		return faintShadow
+	case least > never*usual && most > 0:
+		return noShadow
+	}
+	return unlikelyShadow
 }
 
 // findShadows looks for the original of one of a group's members. They take turns, since each is held against all the others.
+// A relay may add an MMSI or drop one. Two tracks that both have one are one witness anyway.
+//
+// Each look shares most of its velocities with the last, so a copy can go for a minute with no plain one. A faint one
+// keeps a doubt that stands: of a shadow, or of a track that is too new to have been cleared.
 func findShadows(members []int32, s *scene.Scene, sites siteList, now *moment) {
 	const found, most = 2, 8
 	source := &s.Sources[members[now.TimeMs/secondMs/reviewEveryS%int64(len(members))]]
-	isFilters := func(source *scene.Source) bool { return source.MMSI == 0 && source.Standing != scene.Ended }
-	if !isFilters(source) || now.Sites[source.Site].Independent {
+	if source.Standing == scene.Ended || now.Sites[source.Site].Independent {
 		return
 	}
-	c := &sites.strandOf(source).copying
+	t := sites.strandOf(source)
+	c, doubted, cleared := &t.copying, int32(none), uint8(1)
 	var own, theirs wander
 	own.set(c, c.recent[0], now.TimeMs)
 	for _, i := range members {
-		if other := &s.Sources[i]; other.Site != source.Site && isFilters(other) {
-			if theirs.set(&sites.strandOf(other).copying, c.recent[0], now.TimeMs); own.shadows(&theirs) {
-				c.shadowed, c.shadowing = other.Site, min(c.shadowing+found, most)
-				return
-			}
+		other := &s.Sources[i]
+		if other.Site == source.Site || source.MMSI != 0 && other.MMSI != 0 || other.Standing == scene.Ended {
+			continue
+		}
+		original := sites.strandOf(other)
+		if other.Broadcast && original.isPlainlyUnfiltered() { // its errors do not wander, and any radar follows its turns
+			continue
+		}
+		theirs.set(&original.copying, c.recent[0], now.TimeMs)
+		suspected := c.shadowing > 0 && c.shadowed == other.Site
+		switch look := own.shadows(&theirs); {
+		case look == plainShadow:
+			c.shadowed, c.shadowing = other.Site, min(c.shadowing+found, most)
+			return
+		case look == faintShadow && (suspected || c.shadowing == 0 && (!t.hasWandered() || !original.hasWandered())):
+			doubted = other.Site
+		case look == noShadow && suspected:
+			cleared = found
 		}
 	}
-	c.shadowing -= min(c.shadowing, 1)
+	if doubted != none {
+		c.shadowed, c.shadowing = doubted, max(c.shadowing, found)
+	} else {
+		c.shadowing -= min(c.shadowing, cleared)
+	}
 }
 
 // mostlyShadows returns the site that over a third of a site's tracks shadow, or none. Its new tracks are likely that one's too.
@@ -119,4 +159,9 @@ func (s *site) mostlyShadows() int {
 func (t *strand) hasWandered() bool {
 	const lookMs = 3000 // a site may report more often than it looks
 	return t.copying.recent[recentMarks-1] != velocityMark{} || t.timeMs-t.sinceMs >= (fewestCompared-1)*int64(max(lookMs, t.gapMs))+longestDelayS*secondMs
+}
+
+// isPlainlyUnfiltered reports whether a strand can be no filter's. Its first report has no earlier one to have grown from.
+func (t *strand) isPlainlyUnfiltered() bool {
+	return t.seemsUnfiltered() && (t.claims.sharpestM2 > 0 || t.report.filtering() == 0)
 }

@@ -36,5 +36,18 @@ Doubting only a site whose tracks are all new would miss a relay that has vessel
 **Its cost.** In `score sweep --quick --honest 25 --faulty 25 --from 555001`, whose runs are short, 39% of the honest coasts' tracks are `unchecked`, for 32, and 76% of the faulty ones', for 73. No ellipse, miss or double changed.
 Dark vessels that only radars check have the wider bound for about 40 s after each start from an empty memory, as in an upgrade.
 
-**Still open.** Those 8 scenes. In the four that we traced, an older copy of two boats was taken for a witness after about 70 s. Six of the 8 have a report only every 5 s.
-`TestACopyOfAFewSeldomSentTracksStaysNoWitness` is marked as expected to fail.
+**Those 8 scenes** had two copied boats, mostly with a report every 5 s. A look asked for a plain likeness, and anything less counted against one. At 5 s, 23% of a true copy's looks are not plain, and they come in runs, since each shares most of its velocities with the last.
+Now a faint likeness keeps a doubt that stands, of a shadow or of a new track. It raises none. A look that is plainly unlike clears twice as fast.
+
+| reports apart | of 100 scenes, the bound failed in | now |
+| --- | --- | --- |
+| 2 s | 6 | 3 |
+| 3 s | 6 | 1 |
+| 5 s | 9 | 0 |
+
+The limits were chosen on those scenes. Through `fuse`, on 40 others at 5 s, it fails in none, for 3. Two honest radars lose a witness for over 2% of the time in 6 scenes of 100, for 7.
+`TestACopyOfAFewSeldomSentTracksStaysNoWitness` and `TestAFaintLikenessKeepsACopyInDoubt` hold it.
+
+**What failed.** To keep only a shadow's doubt left 13 of the 300. Without the faster clearing, honest radars lost a witness in 11 scenes, and `TestTwoRadarsThatErrApartStayTwoWitnesses` failed. So it did with a fainter limit, which left 2 of the 300.
+
+**Still open.** Those 4 scenes, all of two copied boats. `TestACopyOfTwoTracksStaysNoWitnessThoughBothSeemUnlikeAtOnce` is marked as expected to fail.

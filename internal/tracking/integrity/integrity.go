@@ -51,6 +51,8 @@ type Sighting struct {
 	MovedE, MovedN float64
 	// Named means that it bears an MMSI, and so may rest on the vessel's transponder.
 	Named bool
+	// Fix means that it is a receiver's, and no filter has been at it. An MMSI alone does not show that, since a relay may add one.
+	Fix bool
 	// Noisy means that its velocity is a filter's estimate, which no other filter would match exactly.
 	Noisy bool
 	// Relayed means that its site cannot have sensed it, as a receiver cannot a vessel with no MMSI, nor a radar one far beyond its range.
@@ -70,8 +72,8 @@ type Sighting struct {
 // MayRepeat reports whether a sighting may be an earlier state of another's filter, carried on.
 func (s *Sighting) MayRepeat(other *Sighting) bool {
 	const grown = 1.5
-	untold := (s.New || other.New) && !s.Independent && !s.Named && !other.Named
-	return untold || s.Late && other.Noisy && !other.Named && s.SharpestM2 > grown*other.SharpestM2
+	untold := (s.New || other.New) && !s.Independent
+	return !s.Fix && !other.Fix && (untold || s.Late && other.Noisy && s.SharpestM2 > grown*other.SharpestM2)
 }
 
 // Monitor knows each site's alignment, and which sites err each by itself. It does not change once its pairs are set.
