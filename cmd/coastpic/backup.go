@@ -127,10 +127,7 @@ func checkHasEverySector(backup string) error {
 }
 
 func checkHasLogbook(backup string) error {
-	if !logbook.Exists(filepath.Join(backup, logbook.CopyDir)) {
-		return fmt.Errorf("%s has NO LOGBOOK: back up a node that holds it into the same place", backup)
-	}
-	return nil
+	return logbook.CheckReaches(filepath.Join(backup, logbook.CopyDir), archive.DueMs(archive.In(backup)))
 }
 
 func copyHistory(cmd *cobra.Command, run func(progress func()) (archive.Copied, error)) error {

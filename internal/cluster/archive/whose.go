@@ -55,11 +55,14 @@ func GoesOnFrom(dir, backup string) (goesOn bool) {
 // MostBehind is how long before the others one sector's backup may end: each node's runs by its own timer.
 const MostBehind = 5 * time.Minute
 
+// DueMs is how far every part of a backup should reach, going by the newest of its history.
+func DueMs(dir string) int64 { return newestOfAll(dir).StartMs - MostBehind.Milliseconds() }
+
 // AbsentSectors returns those that a history's shape and divisions name, and of which it has nothing, or only what a node
 // keeps of a sector that it no longer holds. If it has no shape, the one that its cluster logged stands in.
 func AbsentSectors(dir string, loggedShape []byte) []string {
 	newest, wantedMs := newestOfEach(dir), map[string]int64{}
-	latestMs := newestOfAll(dir).StartMs - MostBehind.Milliseconds()
+	latestMs := DueMs(dir)
 	shape, found := ReadShape(dir)
 	if logged, err := coast.ParseShape(loggedShape); !found && err == nil {
 		shape, found = logged, true

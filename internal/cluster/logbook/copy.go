@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"coastpic/internal/cluster/disk"
@@ -57,19 +58,27 @@ type copier struct {
 
 // KeepCopy runs until ctx ends. If founder says so, it also logs the entries that have been restored.
 func KeepCopy(ctx context.Context, l *log.Log, node, dataDir string, founder func() bool, logger *slog.Logger) {
+	dir := filepath.Join(dataDir, CopyDir)
 	for c := new(copier); sleep.For(ctx, copyEvery); {
-		first, last, err := l.Span(LogName)
-		lineage, _ := l.Lineage(LogName)
-		if err != nil || lineage == "" {
-			continue // other nodes hold it
-		}
-		if lineage != c.lineage || c.next < first {
-			c = &copier{log: l, node: node, dir: filepath.Join(dataDir, CopyDir), lineage: lineage, next: first, ends: map[string]uint64{}}
-			if founder() {
-				c.restoring = newRestoring(dataDir)
+		nowMs, state := l.NowMs(), l.State(LogName)
+		first, last, notHeld := l.Span(LogName)
+		var err error
+		switch lineage, _ := l.Lineage(LogName); {
+		case lineage == "":
+		case !slices.Contains(state.Replicas, node):
+			err = noteMoved(dir)
+		case notHeld == nil:
+			if lineage != c.lineage || c.next < first {
+				c = &copier{log: l, node: node, dir: dir, lineage: lineage, next: first, ends: map[string]uint64{}}
+				if founder() {
+					c.restoring = newRestoring(dataDir)
+				}
+			}
+			if err = c.pass(ctx, first, last); err == nil && state.Leader != "" && last >= state.Last {
+				err = extend(dir, reach{UntilMs: nowMs})
 			}
 		}
-		if err := c.pass(ctx, first, last); err != nil && ctx.Err() == nil {
+		if err != nil && ctx.Err() == nil {
 			logger.Warn("could not copy or restore the logbook, and will try again", "error", err)
 			sleep.For(ctx, 5*copyEvery)
 		}
@@ -106,8 +115,7 @@ func (c *copier) copyThrough(ctx context.Context, last uint64) error {
 			c.open = idOf(record) + suffix
 		}
 		if l, isEntry := parseRecord(record); isEntry {
-			text, _ := json.Marshal(l) // it has only strings and numbers
-			lines = append(lines, withSum(string(text[:len(text)-1])))
+			lines = append(lines, sealed(l))
 			c.restoring.see(l)
 		}
 	})

@@ -2,6 +2,7 @@ package logbook
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -22,6 +23,12 @@ const sumField = `,"crc32":`
 // withSum closes a JSON object with a checksum of all that comes before it.
 func withSum(open string) string {
 	return fmt.Sprintf("%s%s%d}", open, sumField, crc32.ChecksumIEEE([]byte(open)))
+}
+
+// sealed returns a value as a line with a checksum.
+func sealed(value any) string {
+	text, _ := json.Marshal(value) // it has no field that could fail
+	return withSum(string(text[:len(text)-1]))
 }
 
 // filesIn returns the names of a copy's files, oldest first.
@@ -96,6 +103,7 @@ func addLines(path string, lines []string) error {
 // Join adds one copy's entries to another, and takes none away. It mends the second, and names damage in the first that the second does not make good.
 func Join(from, to string) error {
 	var damage error
+	reached, _ := readReach(from) // first, since a running node's copy grows. A damaged one adds nothing
 	names, err := filesIn(from)
 	for _, name := range names {
 		source, target := filepath.Join(from, name), filepath.Join(to, name)
@@ -107,7 +115,7 @@ func Join(from, to string) error {
 		}
 	}
 	if err == nil && Exists(from) {
-		err = disk.MkdirAll(to, 0o700)
+		err = cmp.Or(disk.MkdirAll(to, 0o700), extend(to, reached))
 	}
 	return cmp.Or(err, damage)
 }

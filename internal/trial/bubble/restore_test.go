@@ -317,25 +317,49 @@ func checkFirstAnswersAfterRestore(t *testing.T, lastStartsAfter time.Duration, 
 
 func TestANodeFromWhichTheLogbookHasMovedDoesNotPassForOneThatHoldsIt(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "H-601")
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, bubble.Plan{Coast: bay, Nodes: 4})
-		holds := func(n int) bool { return logbook.Exists(filepath.Join(c.DataDir(n), logbook.CopyDir)) } // as backup and verify judge it
+		backup := t.TempDir()
+		passes := func(into string, n int) bool { // as backup and verify judge it
+			if err := logbook.Join(filepath.Join(c.DataDir(n), logbook.CopyDir), filepath.Join(into, logbook.CopyDir)); err != nil {
+				t.Fatal(err)
+			}
+			return logbook.CheckReaches(filepath.Join(into, logbook.CopyDir), time.Now().Add(-archive.MostBehind).UnixMilli()) == nil
+		}
 		time.Sleep(10 * time.Second)
 		var from, to int
 		for n := range c.Machines {
-			if holds(n) {
+			if passes(t.TempDir(), n) {
 				from = n
 			} else {
 				to = n
 			}
 		}
+		if !passes(backup, from) {
+			t.Fatal("a backup of a holder fails")
+		}
 		if err := endOf(t, direct(t, c, fmt.Sprintf("/v1/move?sector=%s&from=n%d&to=n%d", logbook.LogName, from+1, to+1))); err != nil {
 			t.Fatal(err)
 		}
-		time.Sleep(20 * time.Second)
-		if holds(from) {
-			t.Error("a backup of it would pass, with a logbook that ends at the move")
+		time.Sleep(5 * time.Second)
+		if passes(t.TempDir(), from) || passes(backup, from) {
+			t.Error("a backup of it passes, with a logbook that ends at the move")
+		}
+		if !passes(backup, to) || !passes(backup, from) {
+			t.Error("a backup of the new holder too fails")
+		}
+		time.Sleep(archive.MostBehind + 10*time.Second)
+		if passes(backup, from) {
+			t.Error("a backup passes long after that of the new holder has stopped")
+		}
+		if !passes(backup, to) {
+			t.Error("a quiet logbook fails")
+		}
+		if err := endOf(t, direct(t, c, fmt.Sprintf("/v1/move?sector=%s&from=n%d&to=n%d", logbook.LogName, to+1, from+1))); err != nil {
+			t.Fatal(err)
+		}
+		if time.Sleep(5 * time.Second); !passes(t.TempDir(), from) {
+			t.Error("a node to which the logbook has come back fails")
 		}
 	})
 }
