@@ -47,13 +47,15 @@ type Page struct {
 type reply struct {
 	Page
 	Error string
+	// MayLack says that other nodes may have a backup's entries, which are yet to be logged.
+	MayLack bool `json:",omitempty"`
 }
 
-// Offer lets the other nodes read the logbook through this one. Its arguments are as for KeepCopy.
-func Offer(ctx context.Context, l *log.Log, node, dataDir string, founder func() bool) error {
+// Offer lets the other nodes read the logbook through this one. mayLack is as in a reply, and the rest as for KeepCopy.
+func Offer(ctx context.Context, l *log.Log, node, dataDir string, founder, mayLack func() bool) error {
 	_, err := l.Conn().Subscribe(readSubject+node, func(m *nats.Msg) {
 		var q Question
-		var r reply
+		r := reply{MayLack: mayLack()}
 		err := json.Unmarshal(m.Data, &q)
 		if err == nil {
 			var awaited []string
@@ -71,25 +73,40 @@ func Offer(ctx context.Context, l *log.Log, node, dataDir string, founder func()
 	return err
 }
 
-// Read asks the log's leader, and gets every entry that was durable before the call.
+// Read gets every entry that was durable before the call. It asks the log's leader, and the other replicas if that may lack a backup's.
 func Read(ctx context.Context, l *log.Log, q Question) (Page, error) {
-	logs := l.Logs()
-	leader := logs[slices.IndexFunc(logs, func(s log.State) bool { return s.ID == LogName })].Leader
-	if leader == "" {
+	state := l.State(LogName)
+	if state.Leader == "" {
 		return Page{}, errors.New("the logbook's log has no leader")
 	}
+	leaders, err := ask(ctx, l, state.Leader, q)
+	if err != nil || !leaders.MayLack {
+		return leaders.Page, err
+	}
+	for _, node := range l.Nodes() {
+		if node.Reachable && node.Name != state.Leader && slices.Contains(state.Replicas, node.Name) {
+			r, failed := ask(ctx, l, node.Name, q)
+			if failed == nil && !r.MayLack {
+				return r.Page, nil
+			}
+			err = cmp.Or(err, failed)
+		}
+	}
+	return leaders.Page, err
+}
+
+func ask(ctx context.Context, l *log.Log, node string, q Question) (r reply, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, readWithin)
 	defer cancel()
 	text, _ := json.Marshal(q) // it has only strings and numbers
-	message, err := l.Conn().RequestWithContext(ctx, readSubject+leader, text)
+	message, err := l.Conn().RequestWithContext(ctx, readSubject+node, text)
 	if err != nil {
-		return Page{}, fmt.Errorf("asking %s for the logbook: %w", leader, err)
+		return r, fmt.Errorf("asking %s for the logbook: %w", node, err)
 	}
-	var r reply
 	if err := json.Unmarshal(message.Data, &r); err != nil || r.Error != "" {
-		return Page{}, errors.Join(errors.New(r.Error), err)
+		return reply{}, errors.Join(errors.New(r.Error), err)
 	}
-	return r.Page, nil
+	return r, nil
 }
 
 var errReached = errors.New("the end of the logbook has been reached")

@@ -32,7 +32,7 @@ func (n deskNode) Watched(ctx context.Context, index int, sure bool) (*sector.Cu
 }
 
 func (n deskNode) Restoring(index int) error {
-	if !n.restored {
+	if !n.followsBackup() {
 		return nil
 	}
 	return n.replicas.HasCopied(index, n.directory.Known())

@@ -176,14 +176,17 @@ const startingFor = time.Minute
 
 // stillWaits counts startingFor from the node's start, or on a restored node from when it first knows of a current replica.
 func (s *Set) stillWaits() bool {
-	from := s.waitsFrom.Load()
+	from := &s.began
+	if s.Restored != nil && s.Restored() {
+		from = s.currentAt.Load()
+	}
 	return from == nil || time.Since(*from) < startingFor
 }
 
 func (s *Set) noteFirstCurrent() {
 	for index := range s.Layout().Sectors {
-		if s.waitsFrom.Load() == nil && s.hasCurrent(index) {
-			s.waitsFrom.Store(new(time.Now()))
+		if s.currentAt.Load() == nil && s.hasCurrent(index) {
+			s.currentAt.Store(new(time.Now()))
 		}
 	}
 }

@@ -42,8 +42,8 @@ type Config struct {
 	Shaped func() error // says why the layout may not be the cluster's. No replica starts until it is. Optional
 	// InStorm says whether sites are sending this node far more than it can take. Optional.
 	InStorm func() bool
-	// Restored says that the node has started from a backup, so it may wait for any time for the cluster to be founded.
-	Restored bool
+	// Restored reports whether the node has started from a backup or beside one, so it may have waited for any time for the cluster to be founded.
+	Restored func() bool
 
 	Log       Log
 	Show      Show
@@ -70,7 +70,7 @@ type Set struct {
 	copying    sync.Map // by sector: a channel that has a token while entries are copied to it
 	began      time.Time
 	wasReady   atomic.Bool
-	waitsFrom  atomic.Pointer[time.Time] // see stillWaits
+	currentAt  atomic.Pointer[time.Time] // when it first knew of a current replica
 
 	replicas   []atomic.Pointer[replica] // by sector; nil where this node has none
 	placements atomic.Pointer[map[string]log.State]
@@ -91,9 +91,6 @@ func NewSet(config Config) *Set {
 		replicas: make([]atomic.Pointer[replica], len(config.Layout().Regions)), // the most sectors that there can be
 	}
 	s.placements.Store(&map[string]log.State{})
-	if !s.Restored {
-		s.waitsFrom.Store(&s.began)
-	}
 	s.reach.set(true)
 	s.Sites = cmp.Or(s.Sites, new(SiteList))
 	s.sectorsMet.Store(int32(len(config.Layout().Sectors)))

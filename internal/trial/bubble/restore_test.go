@@ -22,7 +22,6 @@ import (
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/coast"
 	"coastpic/internal/directory"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/rig"
@@ -272,8 +271,17 @@ func TestARestoredNodeThatWaitedLongForAnotherNeverAnswersWithoutTheLastActs(t *
 
 func TestAnEmptyNodeAmongRestoredOnesNeverAnswersWithoutTheLastActs(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "H-632")
-	checkFirstAnswersAfterRestore(t, 0, 3)
+	for n := range 4 { // whichever leads the sector and the logbook
+		t.Run(fmt.Sprint("n", n+1), func(t *testing.T) {
+			t.Parallel()
+			checkFirstAnswersAfterRestore(t, 0, n)
+		})
+	}
+}
+
+func TestAnEmptyNodeThatWaitedLongForARestoredOneNeverAnswersWithoutTheLastActs(t *testing.T) {
+	t.Parallel()
+	checkFirstAnswersAfterRestore(t, 65*time.Second, 0, 1)
 }
 
 func checkFirstAnswersAfterRestore(t *testing.T, lastStartsAfter time.Duration, leftEmpty ...int) {
