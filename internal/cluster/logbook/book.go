@@ -2,8 +2,9 @@ package logbook
 
 import (
 	"context"
-	"encoding/json"
+	"crypto/rand"
 	"log/slog"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -41,13 +42,18 @@ type Book struct {
 	log     Appender
 	logger  *slog.Logger
 	waiting chan draft
+	path    string   // of the waitingFile
+	saved   []string // its lines
 
-	mu      sync.Mutex
-	sources map[source]*ration
+	mu       sync.Mutex
+	sources  map[source]*ration
+	unlogged map[string]draft // by id
 }
 
 type draft struct {
-	Entry
+	line
+	text    string
+	madeAt  time.Time // zero if by an earlier process
 	durable chan struct{}
 }
 
@@ -61,9 +67,17 @@ type ration struct {
 	beyond Entry // its Count is 0 if there is nothing
 }
 
+func (r *ration) take() draft {
+	l := line{Entry: r.beyond, ID: rand.Text()}
+	r.beyond = Entry{}
+	return draft{l, sealed(l), time.Now(), make(chan struct{})}
+}
+
 // New returns a book, whose entries wait until it is Run.
-func New(node string, log Appender, logger *slog.Logger) *Book {
-	return &Book{node: node, log: log, logger: logger, waiting: make(chan draft, maxWaiting), sources: map[source]*ration{}}
+func New(node, dataDir string, log Appender, logger *slog.Logger) *Book {
+	b := &Book{node: node, log: log, logger: logger, path: filepath.Join(dataDir, waitingFile), sources: map[source]*ration{}, unlogged: map[string]draft{}}
+	b.takeUp()
+	return b
 }
 
 // note returns a channel that is closed once the entry is durable, or nil if it has only been counted.
@@ -96,9 +110,12 @@ func (b *Book) release(r *ration) <-chan struct{} {
 	if r.beyond.Count == 0 || len(b.waiting) == cap(b.waiting) || !r.Allow() {
 		return nil
 	}
-	d := draft{r.beyond, make(chan struct{})}
+	return b.queue(r.take())
+}
+
+func (b *Book) queue(d draft) <-chan struct{} {
+	b.unlogged[d.ID] = d
 	b.waiting <- d
-	r.beyond = Entry{}
 	return d.durable
 }
 
@@ -109,7 +126,15 @@ func (b *Book) Run(ctx context.Context) {
 	for range writers {
 		running.Go(func() { b.write(ctx) })
 	}
-	for sleep.For(ctx, time.Second) {
+	failed := false
+	report := func(err error) {
+		if err != nil && !failed {
+			b.logger.Error("could not save the entries of the logbook that wait for a majority", "error", err)
+		}
+		failed = err != nil
+	}
+	for sleep.For(ctx, saveEvery) {
+		report(b.save(saveEvery))
 		b.mu.Lock()
 		for s, r := range b.sources {
 			if b.release(r); r.beyond.Count == 0 && r.Tokens() >= float64(r.Burst()) {
@@ -118,6 +143,7 @@ func (b *Book) Run(ctx context.Context) {
 		}
 		b.mu.Unlock()
 	}
+	report(b.saveAll())
 }
 
 func (b *Book) write(ctx context.Context) {
@@ -127,9 +153,11 @@ func (b *Book) write(ctx context.Context) {
 			return
 		case d := <-b.waiting:
 			b.logger.Info("logbook", "entry", d.Entry)
-			text, _ := json.Marshal(d.Entry) // it has only strings and numbers
 			for ok := true; ok; ok = sleep.For(ctx, time.Second) {
-				if _, err := b.log.Append(ctx, LogName, append([]byte(mark), text...)); err == nil {
+				if _, err := b.log.Append(ctx, LogName, []byte(mark+d.text)); err == nil {
+					b.mu.Lock()
+					delete(b.unlogged, d.ID)
+					b.mu.Unlock()
 					close(d.durable)
 					break
 				}

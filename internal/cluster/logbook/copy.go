@@ -27,18 +27,18 @@ const (
 	suffix         = ".jsonl"
 )
 
-// line is an entry with an id, since two may be alike in all else. In the log, only those from a backup state theirs.
+// line is an entry with an id, since two may be alike in all else. One may be logged again, but under the same id.
 type line struct {
 	Entry
 	ID string `json:"id"`
 
-	restored bool
+	stated bool // by its record. Earlier releases stated only those from a backup
 }
 
 func parseRecord(record log.Entry) (l line, isEntry bool) {
 	text, marked := bytes.CutPrefix(record.Data, []byte(mark))
 	isEntry = marked && json.Unmarshal(text, &l) == nil
-	l.ID, l.restored = cmp.Or(l.ID, idOf(record)), l.ID != ""
+	l.ID, l.stated = cmp.Or(l.ID, idOf(record)), l.ID != ""
 	return l, isEntry
 }
 
@@ -71,7 +71,7 @@ func KeepCopy(ctx context.Context, l *log.Log, node, dataDir string, founder fun
 			if lineage != c.lineage || c.next < first {
 				c = &copier{log: l, node: node, dir: dir, lineage: lineage, next: first, ends: map[string]uint64{}}
 				if founder() {
-					c.restoring = newRestoring(dataDir)
+					c.restoring = newRestoring(dataDir, nowMs)
 				}
 			}
 			if err = c.pass(ctx, first, last); err == nil && state.Leader != "" && last >= state.Last {

@@ -46,7 +46,7 @@ func (l *memoryLog) read() []Entry {
 
 // run returns a way to make a request as somebody, or as a stranger, that gets a status.
 func run(t *testing.T, l *memoryLog) func(kind Kind, who string, status int) {
-	book := New("n1", l, slog.New(slog.DiscardHandler))
+	book := New("n1", t.TempDir(), l, slog.New(slog.DiscardHandler))
 	var running sync.WaitGroup
 	running.Go(func() { book.Run(t.Context()) })
 	t.Cleanup(running.Wait)

@@ -116,13 +116,13 @@ var errReached = errors.New("the end of the logbook has been reached")
 func scan(ctx context.Context, l *log.Log, q Question, awaited []string) (Page, error) {
 	ctx, cancel := context.WithTimeout(ctx, readWithin)
 	defer cancel()
-	page, restored := Page{Entries: []Entry{}, KeptFromMs: math.MaxInt64}, map[string]bool{}
+	page, taken := Page{Entries: []Entry{}, KeptFromMs: math.MaxInt64}, map[string]bool{}
 	take := func(e line) {
-		if q.selects(e.Entry) && !restored[e.ID] {
+		if q.selects(e.Entry) && !taken[e.ID] {
 			page.Entries = append(page.Entries, e.Entry)
 		}
-		if e.restored {
-			restored[e.ID], page.KeptFromMs = true, min(page.KeptFromMs, e.TimeMs)
+		if e.stated {
+			taken[e.ID], page.KeptFromMs = true, min(page.KeptFromMs, e.TimeMs)
 		}
 		if len(page.Entries) > 2*MaxLimit {
 			page.keepNewest(q.Limit)

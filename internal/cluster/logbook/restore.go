@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"maps"
 	"path/filepath"
 	"time"
 
@@ -24,21 +25,22 @@ type restoring struct {
 	dir    string
 	logged map[string]bool // by id
 	lastAt time.Time       // when one came
+	fromMs int64           // entries from then on are not the backup's
 }
 
-func newRestoring(dataDir string) *restoring {
+func newRestoring(dataDir string, nowMs int64) *restoring {
 	dir := filepath.Join(dataDir, RestoredDir)
 	if !Exists(dir) {
 		return nil
 	}
-	return &restoring{dir, map[string]bool{}, time.Now()}
+	return &restoring{dir, map[string]bool{}, time.Now(), nowMs}
 }
 
 func (r *restoring) see(l line) {
 	if r == nil {
 		return
 	}
-	if r.logged[l.ID] = true; l.restored {
+	if r.logged[l.ID] = true; l.stated && l.TimeMs < r.fromMs {
 		r.lastAt = time.Now()
 	}
 }
@@ -64,15 +66,20 @@ func (c *copier) logLacking(ctx context.Context, path string) error {
 	lines, err := readLines(path)
 	logging, ctx := errgroup.WithContext(ctx)
 	logging.SetLimit(writers)
+	added := map[string]bool{}
 	for _, text := range lines {
 		if l := new(line); json.Unmarshal([]byte(text), l) == nil && !c.restoring.logged[l.ID] {
+			added[l.ID] = true
 			logging.Go(func() error {
 				_, err := c.log.Append(ctx, LogName, []byte(mark+text))
 				return err
 			})
 		}
 	}
-	return cmp.Or(logging.Wait(), err)
+	if err = cmp.Or(logging.Wait(), err); err == nil {
+		maps.Copy(c.restoring.logged, added) // a backup that has served a restored cluster has them again, in a later file
+	}
+	return err
 }
 
 // readRestored gives the entries of a backup's copy, as the log will have them.
@@ -81,7 +88,7 @@ func readRestored(ctx context.Context, dir string, each func(line)) error {
 	for i := 0; i < len(names) && err == nil; i++ {
 		lines, readErr := readLines(filepath.Join(dir, names[i]))
 		for _, text := range lines {
-			if l := (line{restored: true}); json.Unmarshal([]byte(text), &l) == nil {
+			if l := (line{stated: true}); json.Unmarshal([]byte(text), &l) == nil {
 				each(l)
 			}
 		}

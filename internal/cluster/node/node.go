@@ -163,7 +163,7 @@ func (n *node) assemble(ctx context.Context) (err error) {
 	n.cores = deadline.NewQueue(parallel.Cores)
 	n.spill = spill.In(n.config.DataDir, n.logger)
 	n.peers = &peersInTurn{next: peerTransport(n.host, n.authority)}
-	n.book = logbook.New(n.config.Name, n.log, n.logger)
+	n.book = logbook.New(n.config.Name, n.config.DataDir, n.log, n.logger)
 	if err := errors.Join(n.directory.Join(n.log), logbook.Offer(ctx, n.log, n.config.Name, n.config.DataDir, n.foundsFromBackup, n.mayLackBackup)); err != nil {
 		return err
 	}

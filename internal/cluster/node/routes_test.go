@@ -17,7 +17,7 @@ import (
 
 // bare is enough of a node to list its routes, and to refuse requests without a token.
 func bare() *node {
-	book := logbook.New("n1", stoppedLog{}, slog.Default())
+	book := logbook.New("n1", "", stoppedLog{}, slog.Default())
 	return &node{registry: prometheus.NewRegistry(), book: book, config: Config{Name: "n1", Nodes: []Member{{Name: "n1", URL: "https://n1:8401"}}}}
 }
 
