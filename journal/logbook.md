@@ -29,5 +29,5 @@ The first plan summarised only refusals. But a log of fixed length can be erased
 So every credential has a ration for each kind, which refills by one a minute. In the test, 30,000 refusals in ten minutes make about 30 entries whose counts add up exactly, and another holder's one refusal keeps its own entry.
 A flood of strangers at all three nodes would take two months to turn the logbook over.
 
-Strangers share one ration, since addresses are cheap. So under a flood only the first address of each minute is kept. Counts that have not yet been entered are lost if the node stops.
+Strangers share one ration, since addresses are cheap. So under a flood only the first address of each minute is kept. Counts that have not yet been entered are lost if the node is killed ([H-730](bugs/H-730-waiting-entries-are-dropped.md)).
 An administrator can issue credentials to get more rations, and so can erase the logbook. Only a copy outside the cluster guards against that.
