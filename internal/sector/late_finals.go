@@ -33,7 +33,7 @@ func (s *Sector) lighten(whole *state, finalMs int64) *state {
 		told()
 		return step()
 	})
-	return &state{final: whole.final, sound: whole.sound, watch: told}
+	return &state{final: whole.final, sound: whole.sound, watch: told, silence: whole.silence}
 }
 
 func (s *Sector) packLive() func() *tracking.Memory {

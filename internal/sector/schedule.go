@@ -96,23 +96,10 @@ func (s *Sector) skipSilence() {
 		return
 	}
 	if s.now.ClockMs-s.nextCutMs > silenceMs {
-		lastMs := s.final.timeMs
+		settledMs := s.settledMs()
 		s.skipTo(s.now.ClockMs - silenceMs/2)
-		s.post.skipLack = new(lack)
-		s.skippedMs = [2]int64{lastMs, s.final.timeMs}
+		s.beginSilence(s.post.skipped, settledMs)
 	}
-}
-
-// SkippedFinal makes the empty final of a second that the last silence has passed over. It returns nil for any other second.
-func (s *Sector) SkippedFinal(timeMs int64) *Cut {
-	if timeMs <= s.skippedMs[0] || timeMs > s.skippedMs[1] {
-		return nil
-	}
-	c := s.newCut(timeMs, FinalRevision, nil)
-	c.tracks, c.border, c.after = tracksOf(nil), s.final.border, s.state()
-	c.lack = s.post.skipLack
-	c.tile(s.layout, s.index, c.sortedInto(s.layout, s.index))
-	return c
 }
 
 func (s *Sector) skipTo(clockMs int64) {

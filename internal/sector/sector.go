@@ -27,8 +27,7 @@ type Sector struct {
 	resumedMs int64    // the acts that were logged before this clock came with a snapshot
 	nextCutMs int64    // every cut before this time has been made; 0 before the first record
 
-	// The last silence passed over the finals after the first of these seconds, up to the second.
-	skippedMs [2]int64
+	silence *silence // the last, if there has been one
 
 	hurryUntilMs int64
 

@@ -109,6 +109,7 @@ type state struct {
 	veterans           func() Veterans
 	border             func() reviewed
 	notices            []func() border.Notice
+	silence            *silence // that the final has ended. No snapshot has it
 }
 
 func (s *Sector) state() *state {
@@ -120,6 +121,7 @@ func (s *Sector) state() *state {
 	return &state{
 		lasting: l, overtaking: overtaking{reserve: s.overtaking.reserve, untilMs: s.overtaking.untilMs}, veterans: s.veterans, notices: s.post.notices,
 		final: s.final.memory, sound: s.final.sound, live: s.live.memory, branches: s.live.branches, watch: s.watch.step, border: s.final.border,
+		silence: s.endedSilence(),
 	}
 }
 

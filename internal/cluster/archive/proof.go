@@ -90,6 +90,9 @@ func round(rounder *shown.Rounder, cut *sector.Cut) *shown.Picture {
 	}
 	rounded := rounder.Round(shown.Moment{TimeMs: cut.TimeMs, Final: cut.Final}, regions)
 	rounded.Unheard, rounded.MissedMs = cut.Unheard(), cut.MissedMs()
+	if afterMs, unheard, missedMs := cut.Silence(); afterMs != 0 {
+		rounded.Silence = &shown.Silence{AfterMs: afterMs, Unheard: unheard, MissedMs: missedMs}
+	}
 	return rounded
 }
 

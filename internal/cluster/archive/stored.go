@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
@@ -31,8 +30,10 @@ func (a *Archive) Stored(ctx context.Context, timeMs int64, revision int) (*show
 	if err != nil {
 		return nil, err
 	}
-	if i := slices.IndexFunc(pictures, func(p *shown.Picture) bool { return p.Moment == moment }); i >= 0 {
-		return pictures[i], nil
+	for _, p := range pictures {
+		if found := p.At(moment); found != nil {
+			return found, nil
+		}
 	}
 	return nil, ErrNotKept
 }

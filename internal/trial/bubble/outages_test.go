@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/virtual"
 )
@@ -66,7 +66,6 @@ func TestASecondOfALongOutageOfAnEmptySectorHasAFinal(t *testing.T) {
 
 func TestTheEmptyFinalsOfALongOutageOutlastAnUpgrade(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "H-479")
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, bubble.Plan{Coast: bay})
 		request := fmt.Sprint("GET /v1/regions/r01/pictures/", (time.Now().Unix()+300)*1000)
@@ -83,6 +82,42 @@ func TestTheEmptyFinalsOfALongOutageOutlastAnUpgrade(t *testing.T) {
 		c.AwaitReady()
 		if after := ask[api.Picture](t, c, 0, request, "", http.StatusOK); !after.Final || after.TimeMs != before.TimeMs {
 			t.Errorf("%+v has become %+v", before, after)
+		}
+	})
+}
+
+// The neighbour's absence leaves its mark on the outage's finals, and has worn off by the first one after them.
+func TestTheEmptyFinalsOfALongOutageKeepTheirWarningsAcrossAnUpgrade(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := startHalves(t)
+		time.Sleep(20 * time.Second)
+		each(c, (*virtual.Machine).Kill, 4, 5)
+		time.Sleep(40 * time.Second)
+		each(c, (*virtual.Machine).Start, 4, 5)
+		time.Sleep(20 * time.Second)
+		fromS := time.Now().Unix()
+		blackOut(c, 500*time.Second)
+		time.Sleep(time.Minute)
+		finals := func() (all []string) {
+			for s := fromS - 20; s < fromS+520; s += 27 {
+				for _, region := range []string{"r01", "r02"} {
+					p := ask[api.Picture](t, c, 0, fmt.Sprint("GET /v1/regions/", region, "/pictures/", s*1000), "", http.StatusOK)
+					all = append(all, fmt.Sprintln(region, p.TimeMs, p.Version, p.Final, len(p.Tracks), p.Unheard, p.MissedMs))
+				}
+			}
+			return all
+		}
+		before := finals()
+		for _, m := range c.Machines {
+			m.Stop()
+			m.Install("-new")
+			m.Start()
+			time.Sleep(10 * time.Second)
+		}
+		c.AwaitReady()
+		if after := finals(); !slices.Equal(before, after) || !strings.Contains(before[len(before)/2]+before[len(before)/2+1], "[s") {
+			t.Errorf("the finals were\n%sand are\n%s", before, after)
 		}
 	})
 }

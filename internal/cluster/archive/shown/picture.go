@@ -3,6 +3,7 @@ package shown
 import (
 	"encoding/json"
 	"math"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -21,7 +22,26 @@ type Picture struct {
 	Moment
 	Unheard  []string `json:"unheard,omitempty"`   // set before the picture is shared
 	MissedMs int64    `json:"missed_ms,omitempty"` // likewise
+	Silence  *Silence `json:"silence,omitempty"`   // likewise. Earlier releases stored none
 	tracks   []track  // in order of id
+}
+
+// Silence is the empty finals of a long outage, which are all alike. It is stored with the final that follows them.
+type Silence struct {
+	AfterMs  int64    `json:"after_ms"`
+	Unheard  []string `json:"unheard,omitempty"`
+	MissedMs int64    `json:"missed_ms,omitempty"`
+}
+
+// At returns the picture of a moment, if that is this one or is in the silence before it, and otherwise nil.
+func (p *Picture) At(m Moment) *Picture {
+	switch s := p.Silence; {
+	case m == p.Moment:
+		return p
+	case s != nil && m.Final && s.AfterMs < m.TimeMs && m.TimeMs < p.TimeMs:
+		return &Picture{Moment: m, Unheard: s.Unheard, MissedMs: s.MissedMs}
+	}
+	return nil
 }
 
 // Tracks returns those in some waters, in order of id.
@@ -34,8 +54,11 @@ func (p *Picture) Tracks(within func(lat, lon float64) bool) (tracks []api.Track
 	return tracks
 }
 
-// Equal reports whether two pictures keep the same.
+// Equal reports whether two pictures keep the same. Either may do without its silence.
 func (p *Picture) Equal(other *Picture) bool {
+	if p.Silence != nil && other.Silence != nil && !reflect.DeepEqual(p.Silence, other.Silence) {
+		return false
+	}
 	return p.Moment == other.Moment && p.MissedMs == other.MissedMs && slices.Equal(p.Unheard, other.Unheard) && slices.EqualFunc(p.tracks, other.tracks, func(a, b track) bool {
 		return a.who == b.who && a.seenMs == b.seenMs && a.numbers == b.numbers
 	})

@@ -1,0 +1,46 @@
+package sector
+
+// silence is the seconds that skipSilence has passed over. They have no cuts, so the final that follows them speaks for them.
+type silence struct {
+	Span
+	*lack // nil if that final was still waiting for mail when the next silence came, and so never learned it
+}
+
+// beginSilence takes the seconds that have just been passed over. The final after the last silence may have yet to settle.
+func (s *Sector) beginSilence(seconds Span, settledMs int64) {
+	if s.silence != nil && settledMs <= s.silence.ThroughMs {
+		s.silence.lack = nil
+	}
+	s.post.skipLack = new(lack)
+	s.silence = &silence{seconds, s.post.skipLack}
+}
+
+// endedSilence returns the one that the newest final follows, if it does.
+func (s *Sector) endedSilence() *silence {
+	if s.silence == nil || s.final.timeMs != s.silence.ThroughMs+1000 {
+		return nil
+	}
+	return s.silence
+}
+
+// SkippedFinal makes the empty final of a second that the last silence has passed over. It returns nil for any other second.
+func (s *Sector) SkippedFinal(timeMs int64) *Cut {
+	if s.silence == nil || timeMs <= s.silence.AfterMs || timeMs > s.silence.ThroughMs {
+		return nil
+	}
+	c := s.newCut(timeMs, FinalRevision, nil)
+	c.tracks, c.border, c.after = tracksOf(nil), s.final.border, s.state()
+	c.lack = s.silence.lack
+	c.tile(s.layout, s.index, c.sortedInto(s.layout, s.index))
+	return c
+}
+
+// Silence gives the seconds just before a final that were passed over, as the last that was not, and what their empty finals say.
+// It gives zeros if there were none.
+func (c *Cut) Silence() (afterMs int64, unheard []string, missedMs int64) {
+	if !c.Final || c.after.silence == nil || c.after.silence.lack == nil {
+		return 0, nil, 0
+	}
+	s := c.after.silence
+	return s.AfterMs, s.unheard, s.MissedMs
+}
