@@ -8,7 +8,6 @@ It did not try `skip` on a real panic, gateways, cut links, pauses, expiry or a 
 - Going back to 18c5b366 with every node killed misses mail.
 - One restore of seven was not ready in 50 s, under a load near 600: "only [n3] can say whether the cluster is new".
 - By reading: a gateway keeps its revocations across a restore, but not newer tokens. An administrator's token that was replaced after the backup then leaves none that works there.
-- By reading, at 4eb16de0: a second restore from one folder logs the logbook's older entries twice.
 
 ## At 42373a56
 
@@ -16,12 +15,11 @@ An independent test found H-320 to H-323 and A-320. Nothing else was lost in cha
 
 - Zeros that are appended to a backup's logbook file are not mended, so `verify` goes on failing.
 - A backup that paused for longer than the retention, across a division, exits 0. `verify` then cannot recompute 18 stretches of 44.
-- After a restore from the second of a division, `/v1/lost` lists vessels that are shown, with their own ids as `returned_as`.
+- After a restore from the second of a division, `/v1/lost` lists vessels that are shown, with their own ids as `returned_as`. Since b1a0fb3d it leaves out any such vessel. The restore was not run again.
 
 By reading:
 
 - `add` and `init` replace expired tokens of set-up in the cluster's folder, which running nodes do not know.
-- A node that is stopped while the logbook has no majority drops the entries that wait.
 
 Not tried: heavy load, expiry of certificates, sign-ins, `move` alone, delayed links and `skip`.
 

@@ -3,10 +3,13 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/log"
@@ -40,29 +43,49 @@ func backUpHistory(ctx context.Context, dirs []string, to string, progress func(
 	}
 }
 
-// checkFresh fails a copy that lacks more than the open stretch of what the nodes had logged when the backup began.
+// checkFresh fails a copy that lacks more than the open stretch of the time that the nodes had run when the backup began.
 // A sector that has moved away is left to its new nodes' timers.
 func checkFresh(copied archive.Copied, dirs []string, began time.Time) (running bool, _ error) {
-	var wroteMs, loggedMs int64 // by the machine's clock, and by the log's
+	var ranMs int64 // by the log's clock
 	for _, dir := range dirs {
 		logs := node.Config{DataDir: dir}.LogDir()
-		aheadMs := log.WallAhead(logs).Milliseconds()
-		files, _ := filepath.Glob(filepath.Join(logs, "store", "*.log")) // a backup has none
-		for _, file := range files {
-			if info, err := os.Stat(file); err == nil {
-				wroteMs = max(wroteMs, info.ModTime().UnixMilli())
-				loggedMs = max(loggedMs, min(info.ModTime().UnixMilli(), began.UnixMilli())-aheadMs)
-			}
+		if ranAt := lastRan(logs); !ranAt.IsZero() {
+			running = running || time.Since(ranAt) < 3*time.Second
+			ranMs = max(ranMs, min(ranAt.UnixMilli(), began.UnixMilli())-log.WallAhead(logs).Milliseconds())
 		}
 	}
-	lacks := func(reachesMs, allowedMs int64) bool { return reachesMs > 0 && loggedMs-reachesMs > allowedMs }
+	lacks := func(reachesMs, allowedMs int64) bool { return reachesMs > 0 && ranMs-reachesMs > allowedMs }
 	allowedMs := int64(unsealedMs)
-	if running = time.Since(time.UnixMilli(wroteMs)) < 3*time.Second; !running {
+	if !running {
 		allowedMs += unsealedMs // it may have stopped as it sealed one
 	}
 	if !lacks(copied.HeldReachesMs, allowedMs) && !lacks(copied.ReachesMs, archive.MostBehind.Milliseconds()) {
 		return running, nil
 	}
 	return running, fmt.Errorf("the node has run until %s, long after the copy ends: see coastpic status, and back up every node into the same place",
-		time.UnixMilli(loggedMs).UTC().Format(time.RFC3339))
+		time.UnixMilli(ranMs).UTC().Format(time.RFC3339))
+}
+
+// lastRan returns when a node is last known to have run, by its machine's clock, or zero for a backup.
+// One that is cut off logs nothing, but still saves its clock. One that hangs only holds the lock on its logs.
+func lastRan(logs string) (at time.Time) {
+	files, _ := filepath.Glob(filepath.Join(logs, "store", "*.log"))
+	for _, file := range append(files, filepath.Join(logs, "clock")) {
+		if info, err := os.Stat(file); err == nil && info.ModTime().After(at) {
+			at = info.ModTime()
+		}
+	}
+	if now := time.Now(); at.Before(now) && isLocked(logs) {
+		return now
+	}
+	return at
+}
+
+func isLocked(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return errors.Is(unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB), unix.EWOULDBLOCK)
 }

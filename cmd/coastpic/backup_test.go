@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/host"
 	"coastpic/internal/cluster/log/clock"
 )
@@ -29,6 +30,33 @@ func TestABackupThatEndsLongBeforeItsNodeLastRanFails(t *testing.T) {
 			t.Errorf("a backup that is %s old gives %v", age, err)
 		}
 	}
+}
+
+// A node that is cut off, or hangs, logs nothing while the others go on.
+func TestABackupOfANodeThatHasRunWithoutLoggingFails(t *testing.T) {
+	dir, began := t.TempDir(), time.Now()
+	file, loggedAt := filepath.Join(dir, "log", "store", "000002.log"), began.Add(-40*time.Second)
+	if err := errors.Join(os.MkdirAll(filepath.Dir(file), 0o750), os.WriteFile(file, nil, 0o600), os.Chtimes(file, loggedAt, loggedAt)); err != nil {
+		t.Fatal(err)
+	}
+	check := func(which string, runs, fails bool) {
+		running, err := checkFresh(archive.Copied{ReachesMs: loggedAt.UnixMilli(), HeldReachesMs: loggedAt.UnixMilli()}, []string{dir}, began)
+		if running != runs || (err != nil) != fails {
+			t.Errorf("a node that %s gives %v and %v", which, running, err)
+		}
+	}
+	check("stopped as it last logged", false, false)
+	lock, err := disk.Open(filepath.Join(dir, "log")) // as the store does
+	if err != nil || !disk.At(dir).TryLock(lock) {
+		t.Fatal("the store cannot be locked: ", err)
+	}
+	check("still runs", true, true)
+	agreed, saved, stoppedAt := clock.New(time.Now), filepath.Join(dir, "log", "clock"), began.Add(-5*time.Second)
+	agreed.Adjust([]time.Duration{agreed.Wall() - agreed.Elapsed() - 5*time.Second}, 1)
+	if err := errors.Join(lock.Close(), agreed.Save(saved, host.Uptime{}), os.Chtimes(saved, stoppedAt, stoppedAt)); err != nil {
+		t.Fatal(err)
+	}
+	check("stopped much later", false, true)
 }
 
 func TestABackupDoesNotWaitForEverForOneThatHangs(t *testing.T) {

@@ -8,7 +8,7 @@
 
 **Fix.** History makes such a final when it is asked for. The replay says which seconds it has passed over, so every node gives the same bytes.
 
-**Cost.** A replay for each. They are not streamed or stored, so after new rules they are gone: [H-479](H-479-empty-finals-and-an-upgrade.md).
+**Cost.** A replay for each. They are not streamed, and at first were not stored, so after new rules they were gone: [H-479](H-479-empty-finals-and-an-upgrade.md).
 
 **Test.** `TestEverySecondOfALongOutageHasAFinal`. It failed first. `TestHistoryGoesOnAcrossAnOutage` had required the 404, and now requires the empty final.
 
