@@ -158,17 +158,26 @@ func TestRingsAreNotOverconfidentBeforeTheirLagCanShow(t *testing.T) {
 
 // Each site's own echo has a ninth of the weight, so its ellipses grow for some looks after it begins to intersect.
 func TestVagueRadarsThatBeginToIntersectKeepTheirVessels(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "T-555")
-	w := newWaters(t, 0)
-	r := ring{Sites: 5, Vessels: 6, SigmaM: 145, Noise: 0.11, EveryS: 6, DelayS: 0.7, Weight: 2, BeginsS: 70, Mesh: true, FeedsBack: true}
-	w.launchRing(r, false)
-	w.sail(60)
-	for range 120 {
-		if w.sail(1); len(w.tracks) < r.Vessels {
-			t.Fatalf("%d of %d vessels are shown at %d s", len(w.tracks), r.Vessels, w.nowS)
-		}
-	}
+	onSeeds(t, func(w *waters) {
+		w.launchRing(w.vagueMesh(0), false)
+		w.sail(60)
+		w.want("a track", 120, 0, w.boats, func(b *boat) bool { return !w.hasNoTrack(b) })
+	})
+}
+
+func TestVagueRadarsThatBeginToIntersectStillLoseASunkVessel(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		r := w.vagueMesh(w.between(60, 140))
+		w.launchRing(r, false)
+		w.sail(int(r.SinksS) + 60)
+		w.want("no track", 60, 0, []*boat{w.boats[1], w.boats[3], w.boats[5]}, w.hasNoTrack)
+	})
+}
+
+func (w *waters) vagueMesh(sinksS float64) ring {
+	r := ring{Sites: 5, Vessels: 6, SigmaM: 145, Noise: 0.11, EveryS: 6, DelayS: 0.7, Weight: 2, BeginsS: 70, Mesh: true, FeedsBack: true, SinksS: sinksS}
+	r.Format.sigmasOnly = oneOf(w, false, true)
+	return r
 }
 
 func TestARingThatRunsAwayKeepsItsVessels(t *testing.T) {

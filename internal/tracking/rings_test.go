@@ -20,13 +20,19 @@ type ring struct {
 	TurnDeg                   float64 // in a second. With 0, a vessel wanders by the filters' own process noise
 	BeginsS                   float64
 	Mesh, Polar, Receiver     bool
-	FeedsBack                 bool // a site's filter goes on from what it last sent
-	Carries                   bool // between looks, it sends its tracks carried on
-	Late                      bool // its reports to us take up to the link's delay
+	FeedsBack                 bool    // a site's filter goes on from what it last sent
+	Carries                   bool    // between looks, it sends its tracks carried on
+	Late                      bool    // its reports to us take up to the link's delay
+	SinksS                    float64 // unless 0, when every other vessel stops giving echoes. The sites carry its track on
+	Format                    format
 }
 
 // The sites are at work for the first time before the picture begins. A track that is this far off would have been dropped.
 const ringBeforeS, ringSeconds, lostM = 200, 300, 2000
+
+func (r ring) hasSunk(vessel int, timeS float64) bool {
+	return r.SinksS != 0 && timeS >= r.SinksS && vessel%2 == 1
+}
 
 func oneOf[T any](w *waters, options ...T) T { return options[w.random.IntN(len(options))] }
 
@@ -177,7 +183,9 @@ func (w *waters) relay(r ring, passages []*passage, multiply bool) []ringSite {
 			s.own.tracks = make([]filter, len(passages))
 		}
 		for k, v := range passages {
-			s.own.tracks[k] = w.lookAt(r, s.mast, v.at(scan.timeS), s.own.tracks[k])
+			if !r.hasSunk(k, scan.timeS) {
+				s.own.tracks[k] = w.lookAt(r, s.mast, v.at(scan.timeS), s.own.tracks[k])
+			}
 		}
 		sent := r.combine(sites, scan.site, multiply)
 		if s.sent = append(s.sent, sent); r.FeedsBack {
@@ -208,7 +216,7 @@ func (w *waters) launchRing(r ring, multiply bool) (passages []*passage) {
 				var reports []api.Report
 				for k, track := range sent[0].tracks {
 					if sent[0].timeS < passages[k].lostS {
-						reports = append(reports, track.report(w.boats[k].label))
+						reports = append(reports, r.Format.sent(track.report(w.boats[k].label)))
 					}
 				}
 				if sent[0].timeS > 0 {

@@ -35,7 +35,7 @@ func (f format) sent(r api.Report) api.Report {
 		return unit * math.Round(x/unit)
 	}
 	cov, unitM, speed, unitMps := (*gaussian.Matrix)(&r.Cov), 111_000*f.degrees, math.Hypot(r.Ve, r.Vn), f.mps
-	r.Lat, r.Lon, r.SeenMs = round(r.Lat, f.degrees), round(r.Lon, f.degrees), r.SeenMs-r.SeenMs%f.seenMs
+	r.Lat, r.Lon, r.SeenMs = round(r.Lat, f.degrees), round(r.Lon, f.degrees), r.SeenMs-r.SeenMs%max(1, f.seenMs)
 	if f.polar {
 		sin, cos := math.Sincos(round(math.Atan2(r.Ve, r.Vn), math.Pi/180))
 		r.Ve, r.Vn, unitMps = sin*round(speed, f.mps), cos*round(speed, f.mps), max(f.mps, speed*math.Pi/180)
