@@ -1,6 +1,9 @@
 package tracking
 
-import "coastpic/internal/coast"
+import (
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking/scene"
+)
 
 // hasHung reports whether a site's scans have stopped bringing news. It would not see a vessel come, turn or go.
 func (s *site) hasHung() bool {
@@ -74,11 +77,36 @@ func (m *motion) patience() int32 {
 	return max(hungFrom, 2*m.pause)
 }
 
-// judge calls a site frozen only if its own tracks, or the coast's, are known to move. Until then its stuck tracks are widened.
-func (m *motion) judge(tracksMove bool, newestMs int64) {
-	if m.frozen = (tracksMove || m.hasMoved) && m.stuck >= m.patience(); m.frozen {
-		m.frozenUntilMs = newestMs
+// judgeMotion calls a site frozen only if its own tracks, or the coast's, are known to move. Until then its stuck tracks are widened.
+func (s *site) judgeMotion(tracksMove bool, described *coast.Site) {
+	m := &s.motion
+	if m.frozen = (tracksMove || m.hasMoved) && m.stuck >= m.patience() && (m.frozen || !s.awaitsFixes(described)); m.frozen {
+		m.frozenUntilMs = s.newestMs
 	}
+}
+
+// awaitsFixes reports whether a site's stuck tracks are all fixes whose next is not overdue. It has learned no pause
+// from those if some other track has moved in every scan.
+func (s *site) awaitsFixes(described *coast.Site) (awaits bool) {
+	for k := range s.strands {
+		t := &s.strands[k]
+		if t.slip.stuckMs == 0 || t.report.viaAIS || s.standing(t, described, s.newestMs) != scene.Current {
+			continue
+		}
+		if t.report.MMSI == 0 || t.slip.stuckMs > min(movingBroadcastMs, 2*s.lookMs(t)) {
+			return false
+		}
+		awaits = true
+	}
+	return awaits
+}
+
+// lookMs returns the time between a strand's last two places. A fast ship's next fix may begin a new strand, which has only its site to go by.
+func (s *site) lookMs(t *strand) int32 {
+	if !t.slip.hasMoved() {
+		return s.motion.repeatsMs
+	}
+	return int32(secondMs * t.claims.lastS)
 }
 
 // hasFrozen reports whether a strand is left out because its site has hung.
@@ -154,17 +182,45 @@ func (s *stitcher) mayStillHear() bool {
 // countHeld counts some of the strands that the site still reports. A scan may have only a few of them.
 func (s *stitcher) countHeld(counts func(*strand) bool) (count int) {
 	for k := range s.site.strands {
-		if t := &s.site.strands[k]; counts(t) && !t.superseded && s.site.endMs(t, s.described) >= s.site.newestMs {
+		if t := &s.site.strands[k]; counts(t) && s.holds(t) {
 			count++
 		}
 	}
 	return count
 }
 
+func (s *stitcher) holds(t *strand) bool {
+	return !t.superseded && s.site.endMs(t, s.described) >= s.site.newestMs
+}
+
+// stopped is what a site's own tracks were like before they stopped.
+type stopped struct {
+	filtered bool  // one stated a filter's covariance
+	steered  bool  // one was corrected as a filter's is
+	lookMs   int32 // the longest time between two places of one; 0 if that is unknown
+}
+
+// From this steering a track is plainly a filter's, and up to its opposite it is plainly none.
+const plainSteering = 0.3
+
+func (s *stitcher) stoppedTracks() (own stopped) {
+	for k := range s.site.strands {
+		t := &s.site.strands[k]
+		if !t.unmoved || !s.holds(t) {
+			continue
+		}
+		if own.filtered = own.filtered || t.claims.filtered; t.report.sender() == 0 && !t.report.viaAIS && t.slip.stuckMs > 0 && t.slip.hasMoved() {
+			own.steered, own.lookMs = own.steered || t.claims.steering > plainSteering, max(own.lookMs, s.site.lookMs(t))
+		}
+	}
+	return own
+}
+
 // isPassedOnFix reports whether a strand repeats a broadcast, and is no filter's track. A radar may give its own echoes an MMSI too,
-// so a bare MMSI is enough only at a site whose own tracks state a filter's covariance.
-func (t *strand) isPassedOnFix(siteFilters bool) bool {
-	return t.report.viaAIS || t.report.sender() != 0 && !t.claims.filtered && (t.repeatsBroadcast() || siteFilters && t.report.growthM2() == 0)
+// so a bare MMSI is enough only on a track that is unlike the site's own: in its covariance, its corrections or its pace.
+func (s *site) isPassedOnFix(t *strand, own stopped) bool {
+	unlike := own.filtered || own.steered && t.claims.steering < -plainSteering || own.lookMs > 0 && s.lookMs(t) > 2*own.lookMs
+	return t.report.viaAIS || t.report.sender() != 0 && !t.claims.filtered && (t.repeatsBroadcast() || unlike && t.report.growthM2() == 0)
 }
 
 // isPlainlyStuck reports whether a strand under way has stood still for longer than any look of its sensor can take, within some time.
@@ -177,20 +233,23 @@ func (t *strand) isPlainlyStuck(withinMs int32) bool {
 // judgeEchoes notices a hung radar or camera that seems alive because it passes on fixes, which need no working sensor. It may be
 // wrong about which tracks are fixes, so only those that are stuck themselves are left out.
 func (s *stitcher) judgeEchoes() {
-	m := &s.site.motion
-	filters := s.countHeld(func(t *strand) bool { return t.unmoved && t.claims.filtered }) > 0
+	m, own := &s.site.motion, s.stoppedTracks()
 	for k := range s.site.strands {
-		if t := &s.site.strands[k]; !t.unmoved && !t.isPassedOnFix(filters) {
+		if t := &s.site.strands[k]; !t.unmoved && !s.site.isPassedOnFix(t, own) {
 			m.echoMovedMs = max(m.echoMovedMs, t.timeMs)
 		}
 	}
-	isStuck := func(t *strand) bool {
-		return t.isPlainlyStuck(span(m.echoMovedMs, s.site.newestMs)) && !t.isPassedOnFix(filters)
-	}
-	m.echoesStuck = s.described.Kind != coast.AIS && s.site.origin.tracker && m.hasMoved && s.countHeld(isStuck) > 0
+	isStuck := func(t *strand) bool { return t.isPlainlyStuck(span(m.echoMovedMs, s.site.newestMs)) }
+	isStuckEcho := func(t *strand) bool { return isStuck(t) && !s.site.isPassedOnFix(t, own) }
+	m.echoesStuck = s.described.Kind != coast.AIS && s.site.origin.tracker && m.hasMoved && s.countHeld(isStuckEcho) > 0
 	for k := 0; k < len(s.site.strands) && m.echoesStuck; k++ {
-		if t := &s.site.strands[k]; isStuck(t) {
+		if t := &s.site.strands[k]; isStuckEcho(t) || isStuck(t) && s.site.stoppedWithEchoes(t) {
 			t.staleUntilMs = t.timeMs
 		}
 	}
+}
+
+// stoppedWithEchoes reports whether a strand with at most a bare MMSI has not moved since its site's echoes did. It is then no live fix.
+func (s *site) stoppedWithEchoes(t *strand) bool {
+	return !s.isPassedOnFix(t, stopped{}) && t.timeMs-int64(t.slip.stuckMs) <= s.motion.echoMovedMs+patienceMs(int64(t.gapMs))
 }

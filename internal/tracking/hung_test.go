@@ -72,8 +72,16 @@ func TestAHungRadarIsCalledSoThoughItsLiveFixHasOnlyAnMMSI(t *testing.T) {
 }
 
 func TestAHungRadarWithOnlySigmasIsCalledSoThoughItsLiveFixHasOnlyAnMMSI(t *testing.T) {
-	known.Bug(t, "T-282")
 	hangBeside(t, format{seenMs: 1, sigmasOnly: true}, (*waters).bareFix)
+}
+
+func TestAHungRadarWithOnlySigmasIsCalledSoThoughItsBareFixNeverChangesVelocity(t *testing.T) {
+	known.Bug(t, "T-282")
+	hangBeside(t, format{seenMs: 1, sigmasOnly: true}, func(w *waters, b *boat) api.Report {
+		fix := w.bareFix(b)
+		fix.Ve, fix.Vn = b.U, b.V
+		return fix
+	})
 }
 
 func (w *waters) bareFix(b *boat) api.Report {
@@ -196,7 +204,6 @@ func TestACoastedTrackIsDroppedThoughItsPlacesAndVelocitiesAreRounded(t *testing
 }
 
 func TestAHungRadarsStuckTrackIsLeftOutThoughItHasABareMMSI(t *testing.T) {
-	known.Bug(t, "T-612")
 	w := newWaters(t, 0)
 	dark, radar := w.launch(0, 3000, 5, 0), newSensor()
 	live, stuck := w.launch(0, 7000, 6, 0).sending(mmsi1, 30), w.launch(0, 8000, 6, 0).sending(mmsi1+1, 30)
@@ -213,12 +220,58 @@ func TestAHungRadarsStuckTrackIsLeftOutThoughItHasABareMMSI(t *testing.T) {
 	w.want("no track", 40, 0, []*boat{stuck}, w.hasNoTrack)
 }
 
+func TestAHungRadarWithOnlySigmasIsCalledSoThoughItRepeatsAFastShipsBareFixes(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		dark, radar, f := w.launchBystanders(), newSensor(), format{sigmasOnly: true}
+		sender := w.launch(0, 9000, w.between(6, 12), 0).sending(mmsi1, 30)
+		radar.everyS = 1
+		var echoes []api.Report
+		var fix api.Report
+		w.site(coast.Radar, 0, -3000, func() []api.Report {
+			if w.nowS <= 60 {
+				echoes = f.allSent(w.look(radar, dark))
+			}
+			if w.nowS%10 == 1 {
+				fix = w.bareFix(sender)
+				fix.SeenMs = 0
+			}
+			return append(slices.Clone(echoes), fix)
+		})
+		w.sail(95)
+		w.want("the sender, at a hung site", 60, 0, []*boat{sender}, func(b *boat) bool { return w.step.HasHung(0) && !w.hasNoTrack(b) })
+	})
+}
+
+func TestARadarWithOnlySigmasHasNotHungWhileAnEchoWithAnMMSIMoves(t *testing.T) {
+	onSeeds(t, func(w *waters) {
+		dark, radar, f := w.launchBystanders(), newSensor(), format{mps: oneOf(w, 0, 0.05, 0.25), sigmasOnly: true}
+		ship := w.launch(0, 9000, w.between(2, 12), 0).sending(mmsi1, 30)
+		radar.everyS = 1
+		var echoes []api.Report
+		w.site(coast.Radar, 0, -3000, func() []api.Report {
+			if w.nowS <= 60 {
+				echoes = f.allSent(w.look(radar, dark))
+			}
+			named := f.sent(w.look(radar, []*boat{ship})[0])
+			named.MMSI = ship.mmsi
+			return append(slices.Clone(echoes), named)
+		})
+		w.want("a working site", 200, 0, []*boat{ship}, func(*boat) bool { return !w.step.HasHung(0) })
+	})
+}
+
+func (f format) allSent(reports []api.Report) []api.Report {
+	for k := range reports {
+		reports[k] = f.sent(reports[k])
+	}
+	return reports
+}
+
 func TestARadarThatRepeatsLiveFixesHasNotHungWhenItsLastEchoEnds(t *testing.T) {
 	wantRepeatedFixesShownFrom(newWaters(t, 0), 50)
 }
 
 func TestARadarsRepeatedFixesStayShownBetweenItsLastEchoAndItsNextFix(t *testing.T) {
-	known.Bug(t, "T-613")
 	wantRepeatedFixesShownFrom(newWaters(t, 0), 41)
 }
 
