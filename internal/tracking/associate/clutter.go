@@ -15,8 +15,7 @@ func MayBeClutter(source *scene.Source) bool {
 }
 
 func isDoubted(source *scene.Source) bool {
-	const sure = 0.9
-	return source.MMSI == 0 && source.Existence < sure
+	return source.MMSI == 0 && source.Doubted
 }
 
 // isStranger reports whether a source is doubted, and has not long been in its group.
