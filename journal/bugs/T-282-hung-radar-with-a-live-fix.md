@@ -19,4 +19,11 @@ If every other track has stopped, and one under way has done so for 30 s and twi
 **A bare MMSI.** If the stopped tracks have a filter's covariance, a track with an MMSI and none is not that filter's, and counts as a fix too. `TestAHungRadarIsCalledSoThoughItsLiveFixHasOnlyAnMMSI` shows it.
 Through `fuse`, 24 hung radars of 24 raise `blind`, where none did. None of 48 working radars with two stuck echoes does, and no vessel is newly missed.
 
-**Still open.** At a radar that states only sigmas, nothing tells a bare fix from an echo with an MMSI. `TestAHungRadarWithOnlySigmasIsCalledSoThoughItsLiveFixHasOnlyAnMMSI` is marked as expected to fail.
+**Only sigmas** (`TestAHungRadarWithOnlySigmasIsCalledSoThoughItsLiveFixHasOnlyAnMMSI`). Two more things tell a bare fix from an echo with an MMSI. Any filter corrects a velocity the way that it corrects the place, while a fix's errors are apart (`steering`). And a repeated fix moves less often than the echoes did.
+Of 625 random radars that hung, 610 are called so, where 443 were. No working radar is newly called hung, whether or not its dark tracks stick, and no vessel is newly missed.
+Through `fuse`, two such radars raise `blind` after 59 s, where neither did.
+
+We did not take every bare MMSI for a fix. A radar that is wrongly called hung vouches for no `lost` alert.
+
+**Still open.** A bare fix that moves as often as the echoes, and never changes its velocity, shows neither sign. Corrections also need about eight looks to tell, and coarse rounding can blur them.
+`TestAHungRadarWithOnlySigmasIsCalledSoThoughItsBareFixNeverChangesVelocity` is marked as expected to fail.

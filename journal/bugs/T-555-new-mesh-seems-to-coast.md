@@ -1,4 +1,4 @@
-# T-555 Vague radars that begin to intersect lose all their vessels for half a minute (open)
+# T-555 Vague radars that begin to intersect lose all their vessels for half a minute
 
 **Found by** a sweep of 200 fresh random loops, in one honest twin.
 
@@ -7,7 +7,33 @@
 **Cause.** Each site's own echo now has a ninth of the weight, so its ellipses grow by over 5% a look for a while, and its velocities change little.
 `isReckonedTo` takes that for a lost track that a loop hands round. The tracks seem to coast, and are dropped. Without that rule, three such scenes miss no vessel-second, for 191 to 242.
 
-**Tried.** Counting a report as perhaps measured if its velocity changed and its place jolted by over 3 m. That mends those three scenes too.
-But it also lets one echo of clutter make up for a whole gap, and a stirred lost track may jolt as much. It was not shown to be safe for lost ships, so it was left out.
+**Fix.** A report is measured if it changes its velocity, jolts by over 3 m, and has an ellipse that grew by under three quarters of what a prediction must add (`growsLessThanPredicted`).
+A site that states only sigmas is taken to have a settled filter's correlation. Like any echo, such a report makes up for only part of a gap.
 
-**Test.** `TestVagueRadarsThatBeginToIntersectKeepTheirVessels` is marked as expected to fail.
+We judged it on random loops in which half of the vessels sink, and the sites carry their tracks on. Half of the loops were vague meshes like this one, half rounded their reports, and a third had stray echoes.
+The rule was chosen on 600, and then run on 800 others:
+
+| | b695ca21 | now |
+| --- | --- | --- |
+| live vessel-seconds that are missing | 2,438 | 15 |
+| loops that miss over 10 | 47 | 0 |
+| honest loops that never drop a sunk vessel, of 599 | 15 | 15 |
+| the same of loops that multiply, of 201 | 126 | 130 |
+
+Through `fuse`, three such meshes keep all their vessels, where they lost all for 30 s, and raise `lost` for each that sinks. Six other rows of the trial were tried on two seeds. Five finished, and none gains or loses a missed limit.
+
+**Cost.** An honest loop shows a sunk vessel 2 to 4 s longer at the median, and up to 10 s with stray echoes. In those three meshes `lost` comes 9 to 18 s later, since their tracks had begun to fade while afloat.
+A loop that multiplies mostly keeps a sunk vessel for as long as it hands its track round, and now does so a little more often.
+
+**What failed.** On the first 600 loops, where 2,242 vessel-seconds were missing:
+
+| rule | missing | its fault |
+| --- | --- | --- |
+| a jolt with a new velocity excuses the whole gap | 88 | sunk vessels stay 9 s longer on average, and up to 132 |
+| that, if the ellipse grew by less than a prediction's | 365 | they stay 5 s longer |
+| growth alone, under 0.6 of a prediction's | 235 | five loops still miss over 10 |
+| growth alone, under 0.75 | 42 | five more loops that multiply never drop a sunk vessel |
+
+To deny the rule to a distrusted site would have helped one of the two such loops that we read. But a loop that has just been mended is distrusted too, and a hidden vessel is worse.
+
+**Tests.** `TestVagueRadarsThatBeginToIntersectKeepTheirVessels`, and `TestVagueRadarsThatBeginToIntersectStillLoseASunkVessel` for the other side.

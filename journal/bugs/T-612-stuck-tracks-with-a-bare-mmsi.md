@@ -1,4 +1,4 @@
-# T-612 A hung radar's stuck tracks stay if they have a bare MMSI (open)
+# T-612 A hung radar's stuck tracks stay if they have a bare MMSI
 
 **Found by** an independent test of T-282's last fix, which caused it. No earlier release had it.
 
@@ -7,6 +7,8 @@ Those two stayed until 200 s, up to 720 m off, within `bound_m`. They had gone b
 
 **Cause.** `judgeEchoes` takes such a track for a fix that is passed on, and so does not leave it out.
 
-**Why that fix stays.** Without it a hung radar's water looks watched, which is worse. No repair was tried, for lack of time.
+**Fix.** A track with a bare MMSI that has not moved since the echoes stopped is no live fix, and is left out with them (`stoppedWithEchoes`). It still cannot have its site called hung.
 
-**Test.** `TestAHungRadarsStuckTrackIsLeftOutThoughItHasABareMMSI` is marked as expected to fail.
+**Cost.** A true fix that arrived just before the hang is left out too, once it has stood for 30 s and twice its last interval.
+
+**Test.** `TestAHungRadarsStuckTrackIsLeftOutThoughItHasABareMMSI`.

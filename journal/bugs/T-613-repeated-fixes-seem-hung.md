@@ -1,4 +1,4 @@
-# T-613 A radar that repeats fixes is called hung when its last echo ends (mostly fixed)
+# T-613 A radar that repeats fixes is called hung when its last echo ends
 
 **Found by** an independent test of the tracker. 18c5b366 and f74c4fe4 have it too.
 
@@ -8,8 +8,9 @@
 
 **Fix.** A new place under the label and MMSI of a repeated fix counts as motion. Through `fuse`, the ships are now missing for 7 s, or for 1 s if their fixes are staggered, and no `blind` is raised. A radar whose echo does stick still raises it.
 
-**Still open.** The site is frozen once, until its next fix. More patience from the start would also put off noticing a true hang, and was not tried.
+**A second fix.** The site was still frozen until its next fix, and twice if fixes were 30 s apart. It is now not frozen while its stuck tracks all have an MMSI, and none has stood for over twice its last interval, or 30 s (`awaitsFixes`).
+One stuck echo ends that patience, so a radar's true hang is noticed as soon as before. Through `fuse`, two scenes that lacked their ships for 32 and 37 s lack none.
 
-**Cost.** A true hang of such a site is noticed later, or not at all: [T-640](T-640-a-repeated-fix-hides-a-hang.md).
+**Cost.** A site that holds only repeated fixes is called hung up to 27 s later. Their ellipses widen meanwhile. The first fix also brought [T-640](T-640-a-repeated-fix-hides-a-hang.md).
 
-**Tests.** `TestARadarThatRepeatsLiveFixesHasNotHungWhenItsLastEchoEnds`. `TestARadarsRepeatedFixesStayShownBetweenItsLastEchoAndItsNextFix` is marked as expected to fail.
+**Tests.** `TestARadarThatRepeatsLiveFixesHasNotHungWhenItsLastEchoEnds` and `TestARadarsRepeatedFixesStayShownBetweenItsLastEchoAndItsNextFix`.

@@ -1,4 +1,4 @@
-# T-640 A fast ship's repeated fix hides a radar's hang (open, as part of T-282)
+# T-640 A fast ship's repeated fix hides a radar's hang
 
 **Found by** an independent test of T-613's fix, which brought it.
 
@@ -6,6 +6,9 @@
 
 **Cause.** That fix now counts as a sign of life, as a slow ship's always did. So T-282 has more cases.
 
-**Why the fix stays.** Without it the ship is missing for good, which is worse. No repair was tried.
+**Fix.** A track with a bare MMSI is a fix if it moves under half as often as the stuck echoes did. [T-282](T-282-hung-radar-with-a-live-fix.md) has the figures.
+Through `fuse`, such a radar's stuck tracks go after 30 s, and `blind` comes after 59 s.
 
-**Test.** T-282's marked test has the same cause. This scene has none of its own.
+**Cost.** That is still later than before T-613's fix, which hid the ship.
+
+**Test.** `TestAHungRadarWithOnlySigmasIsCalledSoThoughItRepeatsAFastShipsBareFixes`.
