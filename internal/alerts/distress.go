@@ -74,6 +74,7 @@ func newDistress(s *scene) *distress {
 		if c := &s.conditions.all[place]; c.isCallers() {
 			c.adoptCalls(s.timeMs)
 			c.dropLapsed(s.timeMs)
+			d.discredit(c)
 			d.index(place)
 		}
 	}
@@ -253,7 +254,8 @@ func (d *distress) heed(call Call, track int, site string) {
 	}
 	c.HeardNear = c.HeardNear || track != noTrack && d.bearsOut(call, d.position(track))
 	c.HeldMs, d.heard[place] = d.timeMs, hearing{track, site}
-	if c.take(call, d.timeMs); len(c.Calls) > mostStanding {
+	c.take(call, d.timeMs)
+	if d.confirm(c, call); len(c.Calls) > mostStanding {
 		if !slices.ContainsFunc(c.Calls[1:], standingCall.isSpare) {
 			d.show(place)
 		}

@@ -80,6 +80,11 @@ func (s *sensors) isReceiver(id string) bool {
 	return known && s.sites[place].Kind == coast.AIS
 }
 
+func (s *sensors) isExcluded(id string) bool {
+	place, known := s.places[id]
+	return known && s.sites[place].Excluded
+}
+
 // witness is a site that held a vessel.
 type witness struct {
 	Site     int32

@@ -25,6 +25,9 @@ type standingCall struct {
 	Untold bool  `json:"untold,omitempty"` // no alert has had it yet
 	// OutOfOrder means that it came after a cancellation, and is dated before that.
 	OutOfOrder bool `json:"out_of_order,omitempty"`
+	// Sources have lately given it. Discredited means that they have all been excluded since.
+	Sources     []callSource `json:"sources,omitempty"`
+	Discredited bool         `json:"discredited,omitempty"`
 }
 
 // standingCalls are one caller's, gravest first and then newest. Memories share them, so they are only ever replaced.
@@ -78,6 +81,7 @@ func (s *standingCall) repeat(call Call, nowMs int64) {
 	}
 	s.Lat, s.Lon, s.Unlocated, s.FixMs = fix.Lat, fix.Lon, fix.Unlocated, fix.TimeMs
 	s.Text, s.Mailed, s.CameMs = text, mailed, nowMs
+	s.noteSource(call.Site, nowMs)
 }
 
 // betterFix returns the call whose position counts: the newer, unless that has none, or only the whole minutes of the other's.
@@ -101,11 +105,17 @@ func isWholeMinutesOf(roughDegrees, fineDegrees float64) bool {
 	return math.Abs(float64(roughDegrees*60)-math.Trunc(fineDegrees*60)) < withinMinutes
 }
 
-// at returns those that still stand. A status lapses only by the steps that have missed it, the last of which was at heldMs.
+// at returns those that still stand.
 func (all standingCalls) at(nowMs, heldMs int64) standingCalls {
-	return slices.DeleteFunc(slices.Clone(all), func(s standingCall) bool {
-		return s.Kind == "" && heldMs-s.CameMs > endAfterMs[api.AlertDistress] || s.Kind != "" && nowMs-s.CameMs > CallLastsMs
-	})
+	return slices.DeleteFunc(slices.Clone(all), func(s standingCall) bool { return s.hasLapsed(nowMs, heldMs) })
+}
+
+// hasLapsed counts against a status only the steps that have missed it, the last of which was at heldMs.
+func (s standingCall) hasLapsed(nowMs, heldMs int64) bool {
+	if s.Kind == "" {
+		nowMs = heldMs
+	}
+	return nowMs-s.CameMs > s.lastsMs()
 }
 
 // ceasings has, by gravity, when a call of each kind last lapsed. For a cancellation it has when one came.
@@ -150,7 +160,7 @@ func (c *condition) wasRaisedBefore(call Call) bool {
 func (c *condition) dropLapsed(nowMs int64) {
 	standing, tracked := c.Calls.at(nowMs, c.HeldMs), c.Alert != nil && len(c.Alert.AtLatest().Tracks) > 0
 	for _, s := range c.Calls {
-		if (tracked || s.Kind != "") && s.Kind != api.CancelCall && !slices.Contains(standing, s) {
+		if (tracked || s.Kind != "") && s.Kind != api.CancelCall && s.hasLapsed(nowMs, c.HeldMs) {
 			c.CeasedMs[gravity(s.kind())] = nowMs
 		}
 	}
