@@ -26,20 +26,35 @@ func (s standingCall) isOutOfOrder() bool { return s.OutOfOrder }
 // are a backlog, whose order of arrival means nothing.
 func (all standingCalls) isOutOfOrder(call Call, nowMs int64) bool {
 	i := slices.IndexFunc(all, standingCall.isCancellation)
-	switch {
-	case i < 0, call.Kind == "", call.Kind == api.CancelCall, call.TimeMs > all[i].TimeMs, all.haveTransmission(call):
-		return false
-	case call.Kind == api.BeaconCall && nowMs-call.TimeMs >= reckonedAgeMs:
+	if i < 0 || call.TimeMs > all[i].TimeMs || !all.mayLack(call, nowMs) {
 		return false
 	}
 	return all[i].CameMs < nowMs || slices.ContainsFunc(all, func(s standingCall) bool { return !s.Untold })
 }
 
+// mayLack reports whether a call is a message for help that has not surely come already.
+func (all standingCalls) mayLack(call Call, nowMs int64) bool {
+	reckoned := call.Kind == api.BeaconCall && nowMs-call.TimeMs >= reckonedAgeMs
+	return call.Kind != "" && call.Kind != api.CancelCall && !reckoned && !all.haveTransmission(call)
+}
+
+// transmission is a message as one site dated it.
+type transmission struct {
+	Site   string `json:"site"`
+	TimeMs int64  `json:"time_ms"`
+}
+
+func (c Call) transmission() transmission { return transmission{c.Site, c.TimeMs} }
+
+func (t transmission) is(other transmission) bool {
+	apartMs := max(t.TimeMs-other.TimeMs, other.TimeMs-t.TimeMs)
+	return apartMs == 0 || t.Site != other.Site && apartMs <= heardTogetherMs
+}
+
 // haveTransmission reports whether a message is one that has come already, perhaps as another site heard it.
 func (all standingCalls) haveTransmission(call Call) bool {
 	return slices.ContainsFunc(all, func(s standingCall) bool {
-		apartMs := max(s.TimeMs-call.TimeMs, call.TimeMs-s.TimeMs)
-		return s.Kind != "" && s.says(call) && (apartMs == 0 || s.Site != call.Site && apartMs <= heardTogetherMs)
+		return s.Kind != "" && s.says(call) && s.transmission().is(call.transmission())
 	})
 }
 

@@ -26,6 +26,9 @@ func (d *distress) describe(c *condition, track int) api.Alert {
 		if call.Kind != "" {
 			alert.Calls = append(alert.Calls, call.public())
 		}
+		if call.renewal != nil && call.renewal.HeardMs < call.TimeMs {
+			alert.Calls = append(alert.Calls, *call.renewal)
+		}
 		name := "It also"
 		if i == 0 {
 			name = d.nameOf(call.Call, track)
@@ -41,6 +44,9 @@ func (d *distress) describe(c *condition, track int) api.Alert {
 		if call.isWorded() && !call.Unlocated && (track != noTrack || call.at() != c.Caller.at()) {
 			sentences = append(sentences, fmt.Sprintf("That call gave the position %.4f, %.4f.", call.Lat, call.Lon))
 		}
+	}
+	if c.hasUnfitCancellation(d.timeMs) && !slices.ContainsFunc(calls, standingCall.isCancellation) {
+		sentences = append(sentences, unfitCancellation)
 	}
 	if c.Caller.Unlocated {
 		sentences = append(sentences, "It gave no position, and is marked at "+c.Caller.Site+", which heard it.")

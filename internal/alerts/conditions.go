@@ -41,6 +41,8 @@ type condition struct {
 	CeasedMs  ceasings
 	AfterMs   int64 // as in its next alert
 	HeardNear bool  `json:",omitzero"` // a repeat has borne out its track, though the set may have kept another's site
+	// Cancellations include those that do not stand.
+	Cancellations cancellations `json:",omitzero"`
 	// An earlier release kept only the last of scans' calls, and when it came. See adoptCalls.
 	Message   Call
 	MessageMs int64

@@ -31,6 +31,8 @@ type OpenAlert struct {
 	Calls    standingCalls `json:"calls,omitempty"`
 	CeasedMs ceasings      `json:"ceased_ms,omitzero"`
 	AfterMs  int64         `json:"after_ms,omitempty"`
+
+	Cancellations cancellations `json:"cancellations,omitzero"`
 }
 
 // HandedVessel is as much of a vessel's past as keeps its alerts open, and its note its own.
@@ -116,7 +118,7 @@ func (h Handover) Resume(timeMs int64) *Memory {
 	}
 	for _, open := range h.Open {
 		c := condition{Subject: subject{api.AlertDistress, open.Tracks, open.Place}, HeldMs: timeMs, Caller: open.Caller, FixMs: open.FixMs, Calls: open.Calls}
-		c.CeasedMs, c.AfterMs = open.CeasedMs, open.AfterMs
+		c.CeasedMs, c.AfterMs, c.Cancellations = open.CeasedMs, open.AfterMs, open.Cancellations
 		switch c.Alert = raised[open.ID]; {
 		case c.Alert != nil:
 			c.Subject.Kind, c.Site = c.Alert.Kind, c.Alert.Witness
@@ -178,5 +180,5 @@ func (e *entry) link(standing []*entry) []*entry {
 }
 
 func (c *condition) open() OpenAlert {
-	return OpenAlert{cmp.Or(c.Alert, new(api.Alert)).ID, c.Subject.Tracks, c.Subject.Place, c.Caller, c.FixMs, c.Calls, c.CeasedMs, c.AfterMs}
+	return OpenAlert{cmp.Or(c.Alert, new(api.Alert)).ID, c.Subject.Tracks, c.Subject.Place, c.Caller, c.FixMs, c.Calls, c.CeasedMs, c.AfterMs, c.Cancellations}
 }

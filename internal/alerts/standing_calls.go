@@ -28,6 +28,8 @@ type standingCall struct {
 	// Sources have lately given it. Discredited means that they have all been excluded since.
 	Sources     []callSource `json:"sources,omitempty"`
 	Discredited bool         `json:"discredited,omitempty"`
+	// renewal is the repeat that has made it news in this step. Its alert lists that whatever its date, or would pass for a copy of the last.
+	renewal *api.HeardCall
 }
 
 // standingCalls are one caller's, gravest first and then newest. Memories share them, so they are only ever replaced.
@@ -130,15 +132,29 @@ func (c *condition) take(call Call, nowMs int64) {
 	} else if !doubted && len(c.Calls) > 0 && call.isDoubtedCancellation() {
 		return
 	}
-	wasCancelled := slices.ContainsFunc(c.Calls, standingCall.isCancellation)
+	wasCancelled, renewed := slices.ContainsFunc(c.Calls, standingCall.isCancellation), c.mayBeRenewedBy(call, nowMs)
 	c.Calls = c.Calls.with(call, nowMs)
 	for i := range c.Calls {
 		s := &c.Calls[i]
 		s.Untold = s.Untold && !c.mayHaveHad(s.Call, nowMs)
+		if renewed && s.Kind != "" && s.says(call) {
+			s.Untold, s.renewal = true, new(call.public())
+		}
 	}
+	isNew := c.Cancellations.note(call)
+	if renewed || isNew && c.Calls.areCancelled() {
+		c.Cancellations.UnfitMs = 0
+	}
+	if !c.orderCancellation(call, wasCancelled, nowMs) && isNew && !c.Calls.areCancelled() {
+		c.takeAsUnfit(nowMs)
+	}
+}
+
+// orderCancellation reports whether a call that the set has just taken is a first cancellation, with a known place among the calls.
+func (c *condition) orderCancellation(call Call, wasCancelled bool, nowMs int64) bool {
 	switch {
 	case call.Kind != api.CancelCall || wasCancelled:
-		return
+		return false
 	case slices.ContainsFunc(c.Calls, standingCall.isCancellation):
 	case c.wasRaisedBefore(call): // it comes late, and shows that what passed for a repeat was a new call
 		for i := range c.Calls {
@@ -146,9 +162,10 @@ func (c *condition) take(call Call, nowMs int64) {
 			s.Untold = s.Untold || s.Kind != "" && s.TimeMs > call.TimeMs
 		}
 	default:
-		return
+		return false
 	}
 	c.CeasedMs[gravity(api.CancelCall)] = nowMs
+	return true
 }
 
 // wasRaisedBefore reports whether the open alert was raised with no message that was heard after a call.
@@ -207,7 +224,7 @@ func (all standingCalls) areQuarantined() bool {
 func (all standingCalls) told() standingCalls {
 	all = slices.Clone(all)
 	for i := range all {
-		all[i].Untold = false
+		all[i].Untold, all[i].renewal = false, nil
 	}
 	return all
 }

@@ -151,7 +151,6 @@ func TestTwoSectorsAlertsOfOneSafetyTextHaveTwoIDs(t *testing.T) {
 }
 
 func TestACallIsRaisedAfterACancellationFromASlowClock(t *testing.T) {
-	known.Bug(t, "W-594")
 	l, call := newListeners(1), callFrom("e=9000", api.DSCCall, 235000001, "sinking")
 	l.hear(0, call)
 	l.run(3)
