@@ -21,11 +21,7 @@ func (d *distress) isDistant(c *condition, at point) bool {
 
 // bearsOut reports whether a call gave its caller's position, or was heard within reach of it.
 func (d *distress) bearsOut(call Call, at point) bool {
-	reachM := float64(RadioM)
-	if place, known := d.sensors.places[call.Site]; known {
-		reachM = max(reachM, d.sensors.sites[place].RangeM)
-	}
-	return !call.Unlocated || at.distanceM(call.at()) <= reachM
+	return !call.Unlocated || at.distanceM(call.at()) <= d.reachM(call.Caller)
 }
 
 func (c copies) areOnANearTrack() bool {

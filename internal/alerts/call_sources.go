@@ -30,6 +30,10 @@ func (s *standingCall) noteSource(site string, nowMs int64) {
 	}
 }
 
+func (s standingCall) cameFrom(site string) bool {
+	return site != "" && (s.Site == site || slices.ContainsFunc(s.Sources, func(from callSource) bool { return from.Site == site }))
+}
+
 // discredit marks a condition's calls that no sound site bears out any longer. It follows dropLapsed, which leaves it a set of its own.
 func (d *distress) discredit(c *condition) {
 	isExcluded := func(from callSource) bool { return d.sensors.isExcluded(from.Site) }

@@ -49,7 +49,7 @@ func (d *distress) describe(c *condition, track int) api.Alert {
 		sentences = append(sentences, unfitCancellation)
 	}
 	if c.Caller.Unlocated {
-		sentences = append(sentences, "It gave no position, and is marked at "+c.Caller.Site+", which heard it.")
+		sentences = append(sentences, "It gave no position, and is marked at "+c.Caller.Site+", which heard it."+d.namesakeWords(c))
 	}
 	if alert.Distant {
 		sentences = append(sentences, "It gave no position, and the vessel with that MMSI is far from "+c.Caller.Site+", which heard it.")

@@ -120,13 +120,17 @@ func wasHandedOn(earlier, a *api.Alert) bool {
 
 func endOf(a *api.Alert) int64 { return cmp.Or(a.EndedMs, Now) }
 
+// raisedTogetherMs is how far apart two copies may be raised, if their first places are to be compared.
+const raisedTogetherMs = 60_000
+
 // liesWith reports whether a later alert gives no other position than an earlier one.
 func liesWith(earlier, a *api.Alert) bool {
-	const togetherMs = 60_000
 	reachM := float64(oneCallerM)
 	switch {
 	case a.Caller.MMSI == 0:
 		reachM = oneNamelessCallerM
+	case areOutOfEarshot(earlier, a):
+		return false
 	case !a.AtLatest().Located:
 		return true
 	case !earlier.AtLatest().Located:
@@ -136,10 +140,24 @@ func liesWith(earlier, a *api.Alert) bool {
 	}
 	shareAFix := slices.ContainsFunc(a.AtLatest().Calls, func(c api.HeardCall) bool { return c.Lat.Given && slices.Contains(earlier.AtLatest().Calls, c) })
 	from, to, raised := point{earlier.Lat, earlier.Lon}, latestPlace(earlier), point{a.Lat, a.Lon}
-	raisedAlike := a.RaisedMs-earlier.RaisedMs <= togetherMs && from.distanceM(raised) <= reachM
+	raisedAlike := a.RaisedMs-earlier.RaisedMs <= raisedTogetherMs && from.distanceM(raised) <= reachM
 	// Once either has ended, the other follows the caller alone.
 	onItsWay := a.Caller.MMSI != 0 && endOf(earlier) != endOf(a) && from.distanceM(raised)+raised.distanceM(to) <= from.distanceM(to)+reachM
 	return wasHandedOn(earlier, a) || shareAFix || raisedAlike || onItsWay || to.distanceM(latestPlace(a)) <= reachM
+}
+
+// areOutOfEarshot is like isOutOfEarshot, for two alerts. A list does not know the sites' ranges, so it goes by the least.
+func areOutOfEarshot(earlier, a *api.Alert) bool {
+	x, y, reachM := earlier.AtLatest(), a.AtLatest(), 0.0
+	for _, located := range []bool{x.Located, y.Located} {
+		if !located {
+			reachM += RadioM
+		}
+	}
+	shareACall := slices.ContainsFunc(x.Calls, func(c api.HeardCall) bool { return slices.Contains(y.Calls, c) })
+	raisedAlike := earlier.Located.No && a.Located.No && a.RaisedMs-earlier.RaisedMs <= raisedTogetherMs &&
+		point{earlier.Lat, earlier.Lon}.distanceM(point{a.Lat, a.Lon}) <= 2*RadioM
+	return reachM > 0 && !shareACall && !raisedAlike && latestPlace(earlier).distanceM(latestPlace(a)) > reachM
 }
 
 func latestPlace(a *api.Alert) point {

@@ -130,7 +130,7 @@ func (d *distress) heedTrack(i int) {
 	}
 	// A call belongs to the sector in whose waters it lies, and a track changes hands a little beyond the border.
 	shown, within := !v.Foreign, d.within(t.Lat, t.Lon)
-	_, open := d.find(call, t.ID)
+	_, open := d.find(call, i)
 	if raises := shown && (within || call.kind() == api.AdriftCall); raises || open && (shown || within) {
 		d.heed(call, i, onlySite(t))
 	}
@@ -172,7 +172,7 @@ func (d *distress) trackOf(call Call) int {
 // mayHaveSent allows for a message's position, which may be missing, or old, or in whole minutes as a DSC call's is.
 func (d *distress) mayHaveSent(i int, call Call) bool {
 	if call.Unlocated {
-		return len(d.namesakes[call.MMSI]) == 0
+		return len(d.namesakes[call.MMSI]) == 0 && !d.isAnothersTrack(i, call)
 	}
 	return call.at().distanceM(d.position(i)) <= roughM+float64(d.speeds[i]*secondsOf(d.timeMs-call.TimeMs))
 }
@@ -187,12 +187,22 @@ func (d *distress) placed(call Call, track int) Call {
 
 // isMisplaced reports whether a radar or a camera has put the MMSI of a known caller on some other track, as they now and then do.
 func (d *distress) isMisplaced(call Call) bool {
-	_, open := d.find(call, "")
-	isSound := func(place int) bool { return !d.conditions.all[place].Calls.areQuarantined() }
+	_, open := d.find(call, noTrack)
+	isSound := func(place int) bool {
+		c := &d.conditions.all[place]
+		return !c.Calls.areQuarantined() && !c.Caller.Unlocated
+	}
 	return !open && call.MMSI != 0 && slices.ContainsFunc(newest(d.byNumber[call.MMSI]), isSound)
 }
 
 const noTrack = -1
+
+func (d *distress) idOf(track int) string {
+	if track == noTrack {
+		return ""
+	}
+	return d.tracks[track].ID
+}
 
 // rankOf takes "aground" for a status that is set wrong if the vessel has never said anything else, and has been under way.
 func (d *distress) rankOf(call Call, track int) api.Rank {
@@ -211,11 +221,8 @@ func (d *distress) rankOf(call Call, track int) api.Rank {
 
 // heed adds a call to its caller's condition. The site is the one on whose word alone it rests, if any.
 func (d *distress) heed(call Call, track int, site string) {
-	fix, id := d.placed(call, track), ""
-	if track != noTrack {
-		id = d.tracks[track].ID
-	}
-	place, open := d.find(fix, id)
+	fix, id := d.placed(call, track), d.idOf(track)
+	place, open := d.find(call, track)
 	if !open {
 		about := subject{Kind: api.AlertDistress, Tracks: [2]string{id}, Place: formatMMSI(call.MMSI) + " " + call.Site + " " + call.Label}
 		if call.Mailed { // or its alert could have the id of the other sector's
@@ -241,6 +248,7 @@ func (d *distress) heed(call Call, track int, site string) {
 		}
 		place = d.conditions.places[about]
 		d.conditions.all[place].Caller, d.conditions.all[place].FixMs = fix.Caller, fix.TimeMs
+		d.conditions.all[place].AfterMs = d.partedAfterMs(call)
 		d.index(place)
 	}
 	c := &d.conditions.all[place]
@@ -255,6 +263,7 @@ func (d *distress) heed(call Call, track int, site string) {
 	c.HeardNear = c.HeardNear || track != noTrack && d.bearsOut(call, d.position(track))
 	c.HeldMs, d.heard[place] = d.timeMs, hearing{track, site}
 	c.take(call, d.timeMs)
+	d.shareCancellation(c, call)
 	if d.confirm(c, call); len(c.Calls) > mostStanding {
 		if !slices.ContainsFunc(c.Calls[1:], standingCall.isSpare) {
 			d.show(place)
@@ -321,21 +330,22 @@ func (d *distress) isNewsAt(rank api.Rank, track int) func(standingCall) bool {
 const oneCallerM, oneNamelessCallerM, roughM = 1000, 100, 3000
 
 // find returns the place of a caller's condition: by its label, by its track, or by its MMSI and position.
-func (d *distress) find(call Call, track string) (place int, open bool) {
+func (d *distress) find(heard Call, i int) (place int, open bool) {
+	call, track := d.placed(heard, i), d.idOf(i)
 	if place, open = d.byVoice[call.voice()]; open && call.Label != "" {
 		return place, true
 	}
 	for _, place := range newest(d.byTrack[track]) {
 		c := &d.conditions.all[place]
 		near := c.Caller.at() == point{} || d.isNear(c, call) // the first version kept no place
-		if known := c.Caller.MMSI; track != "" && near && (known == call.MMSI || min(known, call.MMSI) == 0) {
+		if known := c.Caller.MMSI; track != "" && near && (known == call.MMSI || min(known, call.MMSI) == 0) && !d.isOutOfEarshot(c, heard) {
 			return place, true
 		}
 	}
 	if place, open = d.findInReach(call); open {
 		return place, true
 	}
-	return d.findByNumber(call)
+	return d.findByNumber(call, heard)
 }
 
 // findInReach gives a message without a position to a caller with its MMSI that its site can hear, and first to one that it has heard.
@@ -345,7 +355,7 @@ func (d *distress) findInReach(call Call) (found int, open bool) {
 	}
 	for _, place := range newest(d.byNumber[call.MMSI]) {
 		switch c := &d.conditions.all[place]; {
-		case c.Caller.Unlocated, c.Calls.areQuarantined(), !d.bearsOut(call, c.Caller.at()):
+		case c.Caller.Unlocated, c.Calls.areQuarantined(), !d.bearsOut(call, c.Caller.at()), d.isOutOfEarshot(c, call):
 		case slices.ContainsFunc(c.Calls, func(s standingCall) bool { return s.Site == call.Site }):
 			return place, true
 		case !open:
@@ -356,10 +366,11 @@ func (d *distress) findInReach(call Call) (found int, open bool) {
 }
 
 // findByNumber gives a sound site's call to a caller that only quarantined sites have heard, only if no other fits.
-func (d *distress) findByNumber(call Call) (doubted int, open bool) {
+func (d *distress) findByNumber(call, heard Call) (doubted int, open bool) {
 	for _, place := range newest(d.byNumber[call.MMSI]) {
 		c := &d.conditions.all[place]
 		fits := call.MMSI == 0 && c.isNamelessCallerOf(call) || call.MMSI != 0 && (call.Unlocated || c.Caller.Unlocated || d.isNear(c, call))
+		fits = fits && !d.isOutOfEarshot(c, heard)
 		if fits && (call.Quarantined || !c.Calls.areQuarantined()) {
 			return place, true
 		}

@@ -58,7 +58,8 @@ func (d *distress) senderAmong(namesakes subject, fix Call) subject {
 		}
 		c := &d.conditions.all[d.conditions.places[about]]
 		reachM := roughM + float64(fastestMps*secondsOf(d.timeMs-c.FixMs))
-		if fix.Unlocated || !c.Alert.AtLatest().Located || latestPlace(c.Alert).distanceM(fix.at()) <= reachM {
+		reachM += d.reachM(fix.Caller) + d.reachM(Caller{Site: c.Site, Unlocated: !c.Alert.AtLatest().Located})
+		if latestPlace(c.Alert).distanceM(fix.at()) <= reachM {
 			return about
 		}
 	}

@@ -162,7 +162,6 @@ func TestACallIsRaisedAfterACancellationFromASlowClock(t *testing.T) {
 }
 
 func TestAFarNamesakeWithNoPositionRaisesItsOwnAlert(t *testing.T) {
-	known.Bug(t, "W-596")
 	l, west := newListeners(1), callFrom("e=-58000", api.DSCCall, 235000001, "fire")
 	l.hear(0, west)
 	if l.hear(1, api.Call{Kind: west.Kind, MMSI: west.MMSI, Text: west.Text}); len(l.open()) != 2 {
