@@ -141,20 +141,15 @@ func (c *condition) take(call Call, nowMs int64) {
 			s.Untold, s.renewal = true, new(call.public())
 		}
 	}
-	isNew := c.Cancellations.note(call)
-	if renewed || isNew && c.Calls.areCancelled() {
+	switch isNew := c.Cancellations.note(call); {
+	case renewed, isNew && c.Calls.areCancelled():
 		c.Cancellations.UnfitMs = 0
-	}
-	if !c.orderCancellation(call, wasCancelled, nowMs) && isNew && !c.Calls.areCancelled() {
+	case isNew:
 		c.takeAsUnfit(nowMs)
 	}
-}
-
-// orderCancellation reports whether a call that the set has just taken is a first cancellation, with a known place among the calls.
-func (c *condition) orderCancellation(call Call, wasCancelled bool, nowMs int64) bool {
 	switch {
 	case call.Kind != api.CancelCall || wasCancelled:
-		return false
+		return
 	case slices.ContainsFunc(c.Calls, standingCall.isCancellation):
 	case c.wasRaisedBefore(call): // it comes late, and shows that what passed for a repeat was a new call
 		for i := range c.Calls {
@@ -162,10 +157,9 @@ func (c *condition) orderCancellation(call Call, wasCancelled bool, nowMs int64)
 			s.Untold = s.Untold || s.Kind != "" && s.TimeMs > call.TimeMs
 		}
 	default:
-		return false
+		return
 	}
 	c.CeasedMs[gravity(api.CancelCall)] = nowMs
-	return true
 }
 
 // wasRaisedBefore reports whether the open alert was raised with no message that was heard after a call.

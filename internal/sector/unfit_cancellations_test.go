@@ -68,3 +68,15 @@ func TestACallIsRaisedAfterASlowerClockHasCancelledOneThatWasInDoubt(t *testing.
 		t.Errorf("the alerts are %s", asJSON(l.alerts()))
 	}
 }
+
+func TestACallIsRaisedAfterASlowClockHasDatedACancellationBetweenTwoRepeats(t *testing.T) {
+	l, call := newListeners(1), callFrom("e=9000", api.DSCCall, 235000001, "sinking")
+	l.hear(0, call)
+	l.run(20)
+	l.hear(0, call)
+	l.hear(1, api.Call{Kind: api.CancelCall, MMSI: call.MMSI, HeardMs: l.nowMs() - 10_000})
+	calledMs := l.nowMs()
+	if l.hear(0, call); len(l.open()) != 1 || l.open()[0].RaisedMs < calledMs {
+		t.Errorf("the alerts are %s", asJSON(l.alerts()))
+	}
+}

@@ -4,6 +4,7 @@
 
 **How it shows.** A ship cancels through a site whose link is down, and calls again through one whose clock is behind. The call arrives first. The alert then says that it is cancelled, until the call is repeated.
 A beacon whose site's clock is 9 minutes or more behind raises no new alert after its cancellation either, since agents date a reckoned echo so (E-420).
+Nor does a renewed call that a slow clock happens to date within 2 s of another site's date for the last call: 3 of 1,064 random calls, with one clock of four slow.
 
 **Cause.** Each is the same input, in times and in order, as a true repeat or echo with a true cancellation.
 

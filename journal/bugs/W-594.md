@@ -1,13 +1,26 @@
-# W-594 A cancellation that is dated before its call vanishes, and the next call raises nothing (open)
+# W-594 A cancellation that was dated before its call vanished, and the next call raised nothing
 
 **Found by** an independent test of the fixes for calls.
 
-**How it shows.** One site hears a call. Another, whose clock is 45 s slow, hears the cancellation. That is never shown, and a new call 12 s later raises no alert. The first stays open. f74c4fe4 has it too.
-An agent that is paused from before the call until after the cancellation has the same effect, since it dates that at the start of the pause.
+**How it showed.** One site heard a call. Another, whose clock was 45 s slow, heard the cancellation. That was never shown, and a new call 12 s later raised no alert. f74c4fe4 has it too.
+An agent that is paused from before the call until after the cancellation had the same effect.
 
-**Cause.** `standingCalls.with` drops a cancellation that is dated before a standing call, and `take` remembers nothing of it.
+**Cause.** `standingCalls.with` drops a cancellation that is dated before a standing call, and nothing remembered it.
 
-**What failed.** Noting its arrival in `ceased_ms`, and taking the next call for news. The test below passed, as did the other tests of calls. But a second site's late copy of a true cancellation then made a plain repeat a new emergency: 3 alerts for 2, with sound clocks.
-To tell those apart, a caller must keep the times of its overruled cancellations, which changes the stored state.
+**Fix.** A caller keeps the times of its last 16 cancellations (`alerts/unfit_cancellations.go`). One that is no copy of those, and cancels nothing, is told of in the alert, and makes the next call news.
 
-**Test.** `TestACallIsRaisedAfterACancellationFromASlowClock`, which is marked as expected to fail.
+**What failed.**
+
+- Noting only its arrival. A second site's late copy of a true cancellation then made a plain repeat a new emergency.
+- At first a renewed call from the slow clock raised an alert that lists folded into the old one, as the two had the same `calls`. The new one now lists that call too.
+- At first a cancellation that was dated between two repeats only raised an alert at once, as before. That left 4 of 1,064 calls hidden.
+
+**Measured** with `coastpic fuse`, on random stories of calls and cancellations through four sites in 1, 2 and 4 sectors. A call is hidden if no alert is raised from then until 9 s after its own cancellation.
+
+TABLE
+
+What is still hidden is [W-520](W-520.md).
+
+**Cost.** One optional field. A true cancellation whose first copy arrives after the next call raises one needless alert.
+
+**Tests.** `TestACallIsRaisedAfterACancellationFromASlowClock`, and those of `unfit_cancellations_test.go`.
