@@ -180,7 +180,7 @@ func (h *holder) wasThereThen(p *position) bool {
 
 // knowsBetter reports whether a message in the short form for satellites says less than the newest fix, reckoned on.
 func (h *holder) knowsBetter(p *position, sentMs int64) bool {
-	if !p.longRange || h.sentMs == 0 || h.mistimed || CallsForHelp(p.status) && p.status != h.position.status {
+	if !p.longRange || h.sentMs == 0 || h.mistimed || h.isInDistress(p.status) && p.status != h.position.status {
 		return false
 	}
 	f := h.fix()
@@ -192,6 +192,11 @@ func (h *holder) knowsBetter(p *position, sentMs int64) bool {
 func (h *holder) isStuckAt(p *position) bool {
 	staysPut := p.still() && (p.second != receiverDead || p.berthed()) || math.IsNaN(p.speed) && p.berthed()
 	return !p.measured() && !staysPut && !h.mistimed && p.lat == h.position.lat && p.lon == h.position.lon
+}
+
+// keepOn takes the status of a message that has no new position, and reckons on from the last.
+func (h *holder) keepOn(status api.Optional[uint8], sentMs int64) {
+	h.position.status, h.stuckMs = status, max(h.stuckMs, sentMs-h.sentMs)
 }
 
 // seenMs is when a measured position was. A relay may have held it up, so its second is then believed however long ago that was.

@@ -53,6 +53,10 @@ func (r *register) hear(mmsi uint32, message message, sentMs int64) (fixes []fix
 		return r.hearPosition(v, mmsi, &p, sentMs)
 	} else if message.hasPosition() {
 		r.Omit(fix.NoPosition)
+		if i, sole := v.soleHolder(sentMs); sole && v.holders[i].isInDistress(p.status) {
+			v.holders[i].keepOn(p.status, sentMs)
+			return v.heldFix(mmsi, i, sentMs)
+		}
 	}
 	for i, h := range v.holders {
 		if v.particulars != before && !h.mistimed && sentMs-h.sentMs < h.position.holdMs() {
@@ -87,14 +91,25 @@ func (r *register) hearPosition(v *vessel, mmsi uint32, p *position, sentMs int6
 		r.Omit(fix.Superseded)
 	case h.isStuckAt(p):
 		r.Omit(fix.Unmeasured)
-		h.position.status, h.stuckMs = p.status, max(h.stuckMs, sentMs-h.sentMs)
+		h.keepOn(p.status, sentMs)
 	default:
 		h.follow(*p, sentMs)
 	}
-	if f := v.fix(mmsi, i); sentMs-f.TimeMs < f.HoldMs {
+	return v.heldFix(mmsi, i, sentMs)
+}
+
+func (v *vessel) heldFix(mmsi uint32, place int, sentMs int64) []fix.Fix {
+	if f := v.fix(mmsi, place); sentMs-f.TimeMs < f.HoldMs {
 		return []fix.Fix{f}
 	}
 	return nil
+}
+
+// soleHolder finds the sender of a message without a position, if only one can still be reckoned on.
+func (v *vessel) soleHolder(sentMs int64) (place int, sole bool) {
+	isRecent := func(h holder) bool { return !h.mistimed && sentMs-h.sentMs < longestWithoutFixMs }
+	place = slices.IndexFunc(v.holders, isRecent)
+	return place, place >= 0 && !slices.ContainsFunc(v.holders[place+1:], isRecent)
 }
 
 // place finds the nearest holder that could have got to a position, or makes one. Under one label, two vessels
