@@ -17,9 +17,15 @@ An agent that is paused from before the call until after the cancellation had th
 
 **Measured** with `coastpic fuse`, on random stories of calls and cancellations through four sites in 1, 2 and 4 sectors. A call is hidden if no alert is raised from then until 9 s after its own cancellation.
 
-TABLE
+| scene | calls | hidden: b695ca21, now | needless alerts: b695ca21, now |
+| --- | --- | --- | --- |
+| sound sites | 1,403 | 0, 0 | 10, 10 |
+| links of up to 7 s | 1,441 | 0, 0 | 21, 21 |
+| one clock 8 to 120 s slow | 1,459 | 41, 1 | 164, 170 |
+| both | 1,453 | 40, 3 | 188, 200 |
+| both, with radios that carry 100 km ([W-596](W-596.md)) | 1,428 | 13, 0 | 216, 299 |
 
-What is still hidden is [W-520](W-520.md).
+No call is hidden that b695ca21 raised. What is still hidden is [W-520](W-520.md).
 
 **Cost.** One optional field. A true cancellation whose first copy arrives after the next call raises one needless alert.
 
