@@ -21,8 +21,11 @@ func TestAStatusOfDistressIsPassedOnThoughItsMessageBringsNoNewPosition(t *testi
 		message      string
 		lastS        int64 // at least
 	}{
-		{0, 6, agroundNowhere, 190}, {0, 2, adriftNowhere, 190}, {0, 2, adriftLongRange, 190},
-		{6, 6, underWayNowhere, 50}, {6, 6, adriftNowhere, 50}, // which may be a namesake's
+		{0, 6, agroundNowhere, 190},
+		{0, 2, adriftNowhere, 190},
+		{0, 2, adriftLongRange, 190},
+		{6, 6, underWayNowhere, 50}, // which may be a namesake's
+		{6, 6, adriftNowhere, 50},
 	} {
 		var last api.Report
 		var lastS int64
