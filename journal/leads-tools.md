@@ -15,7 +15,7 @@ An independent test found H-320 to H-323 and A-320. Nothing else was lost in cha
 
 - Zeros that are appended to a backup's logbook file are not mended, so `verify` goes on failing.
 - A backup that paused for longer than the retention, across a division, exits 0. `verify` then cannot recompute 18 stretches of 44.
-- After a restore from the second of a division, `/v1/lost` lists vessels that are shown, with their own ids as `returned_as`. Since b1a0fb3d it leaves out any such vessel. The restore was not run again.
+- After a restore from the second of a division, `/v1/lost` lists vessels that are shown, with their own ids as `returned_as`. Since b1a0fb3d it leaves out any such vessel. Five simulated restores from around a division then listed none.
 
 By reading:
 
