@@ -225,6 +225,28 @@ type Wait struct {
 	stalledMs  int64
 	outage     Span
 	neighbours neighbours
+	backlog    Span
+}
+
+// Backlog follows the records that a replica gets long after their stamps, as when the disks have stalled. That is an outage too,
+// but it leaves no gap in the log.
+type Backlog struct{ span Span }
+
+// Note takes the stamp of a record, and the time at which it came.
+func (b *Backlog) Note(stampMs, cameMs int64) {
+	if cameMs-stampMs <= outageAfterMs {
+		return
+	}
+	if stampMs > b.span.ThroughMs {
+		b.span.AfterMs = stampMs
+	}
+	b.span.ThroughMs = cameMs
+}
+
+// After returns the wait of a replica that has had some backlog.
+func (w Wait) After(b Backlog) Wait {
+	w.backlog = b.span
+	return w
 }
 
 // Wait returns the present one, which is empty if no final waits.
@@ -232,7 +254,7 @@ func (s *Sector) Wait() Wait {
 	if len(s.post.WaitingMs) == 0 {
 		return Wait{}
 	}
-	return Wait{s.post.WaitingMs[0], s.post.StalledMs, s.post.Outage, s.post.Neighbours}
+	return Wait{timeMs: s.post.WaitingMs[0], stalledMs: s.post.StalledMs, outage: s.post.Outage, neighbours: s.post.Neighbours}
 }
 
 // Empty reports whether no final waits.
@@ -241,16 +263,17 @@ func (w Wait) Empty() bool { return w.timeMs == 0 }
 // Timeouts returns those that the sector should log at some time.
 func (w Wait) Timeouts(nowMs int64) (due []Timeout) {
 	for _, n := range w.neighbours {
-		if n.Awaited && !n.covers(w.timeMs) && nowMs >= w.deadlineMs(&n) {
+		backloggedMs := min(w.deadlineMs(&n, w.backlog), w.timeMs+catchUpWithinMs) // a replica may never cease to be behind
+		if n.Awaited && !n.covers(w.timeMs) && nowMs >= max(w.deadlineMs(&n, w.outage), backloggedMs) {
 			due = append(due, Timeout{n.ID, w.timeMs})
 		}
 	}
 	return due
 }
 
-func (w Wait) deadlineMs(n *neighbour) int64 {
-	backMs := w.outage.ThroughMs
-	patientMs, returned := returnByMs(w.outage), n.LettersMs >= lastFinalMs(backMs)
+func (w Wait) deadlineMs(n *neighbour, outage Span) int64 {
+	backMs := outage.ThroughMs
+	patientMs, returned := returnByMs(outage), n.LettersMs >= lastFinalMs(backMs)
 	if n.DividedMs > backMs {
 		backMs, patientMs, returned = n.DividedMs, n.DividedMs+longestReturnMs, n.NoticesMs > lastFinalMs(n.DividedMs)
 	}

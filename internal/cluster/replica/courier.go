@@ -36,11 +36,11 @@ type outbox struct {
 	delivered map[string]sector.Postmark // by sector
 }
 
-func (o *outbox) follow(state *sector.Sector) {
+func (o *outbox) follow(state *sector.Sector, backlog sector.Backlog) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.mail.Follow(state)
-	o.roll, o.wait, o.overtakes = state.Roll(), state.Wait(), state.Overtakes()
+	o.roll, o.wait, o.overtakes = state.Roll(), state.Wait().After(backlog), state.Overtakes()
 }
 
 // finalsLag reports whether the live steps have overtaken the finals, and whether any of those waits for mail.

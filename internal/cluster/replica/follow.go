@@ -28,6 +28,9 @@ type follower struct {
 
 	firstMs, hurryMs int64 // the newest revision 0, and the log's clock at the newest hurry
 
+	beganMs int64 // the records from before that are a replay, and no backlog
+	backlog sector.Backlog
+
 	succession sector.Succession
 	awaited    atomic.Pointer[sector.Succession] // a copy, while it waits
 
@@ -52,6 +55,7 @@ type decoded struct {
 // follow applies records until that fails or ctx ends. To decode one takes as long, and is done meanwhile.
 func (f *follower) follow(ctx context.Context) error {
 	const recordsAhead = 32
+	f.beganMs = f.Log.NowMs()
 	records := make(chan decoded, recordsAhead)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return f.read(ctx, f.first, records) })
@@ -116,7 +120,10 @@ func (f *follower) apply(ctx context.Context, d decoded) error {
 		outcome.Judgements = []sector.Judgement{f.state.JudgeCalls(record.Scan.Site)}
 	}
 	f.answers.add(entry.Sequence, encodeAnswer(outcome))
-	f.outbox.follow(f.state)
+	if entry.StampMs > f.beganMs {
+		f.backlog.Note(entry.StampMs, f.Log.NowMs())
+	}
+	f.outbox.follow(f.state, f.backlog)
 	f.observeMail(outcome.Tally)
 	f.noteHurry(record)
 	f.waiting.add(outcome.Due)

@@ -12,6 +12,7 @@ import (
 	"coastpic/internal/coast"
 	"coastpic/internal/sleep"
 	"coastpic/internal/trial/bubble"
+	"coastpic/internal/trial/virtual"
 )
 
 // rowOf returns a row of sectors with one site and one region each.
@@ -72,6 +73,25 @@ func TestOutagesOfAllTheNodesInQuickSuccessionLeaveNoFinalUnheard(t *testing.T) 
 		t.Run(fmt.Sprint(down), func(t *testing.T) {
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) { repeatOutages(t, down) })
+		})
+	}
+}
+
+func TestAStallOfAllTheDisksLeavesNoFinalUnheard(t *testing.T) {
+	for _, stall := range []time.Duration{3 * time.Second, 5 * time.Second, 17 * time.Second} {
+		t.Run(fmt.Sprint(stall), func(t *testing.T) {
+			t.Parallel()
+			bubble.Test(t, func(t *testing.T) {
+				c := startFerries(t, 2, 3)
+				delayLinks(c, 20*time.Millisecond)
+				fromMs := time.Now().Unix()*1000 - 12_000
+				for _, m := range c.Machines {
+					m.SetDiskFault(virtual.DiskFault{SlowerBy: stall})
+					time.AfterFunc(time.Second, func() { m.SetDiskFault(virtual.DiskFault{}) })
+				}
+				time.Sleep(stall + 5*time.Second)
+				checkNoneUnheard(t, c, 2, fromMs)
+			})
 		})
 	}
 }
