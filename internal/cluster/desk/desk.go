@@ -81,16 +81,19 @@ func (d *Desk) Reads() map[string]http.HandlerFunc {
 	}
 }
 
+// Acknowledging is the one of the Writes that does not need the directory.
+const Acknowledging = "POST /v1/alerts/{id}/acknowledge"
+
 // Writes returns the routes that need an operator.
 func (d *Desk) Writes() map[string]http.HandlerFunc {
 	return map[string]http.HandlerFunc{
-		"POST /v1/alerts/{id}/acknowledge": d.writing((*write).acknowledge),
-		"PUT /v1/zones/{id}":               d.writing((*write).putZone),
-		"DELETE /v1/zones/{id}":            d.writing((*write).removeZone),
-		"PUT /v1/tracks/{id}/note":         d.writing((*write).putNote),
-		"POST /v1/tracks/merge":            d.writing(inTurn((*write).merge)),
-		"POST /v1/tracks/{id}/split":       d.writing(inTurn((*write).split)),
-		"POST /v1/acts/{id}/undo":          d.writing((*write).undo),
+		Acknowledging:                d.writing((*write).acknowledge),
+		"PUT /v1/zones/{id}":         d.writing((*write).putZone),
+		"DELETE /v1/zones/{id}":      d.writing((*write).removeZone),
+		"PUT /v1/tracks/{id}/note":   d.writing((*write).putNote),
+		"POST /v1/tracks/merge":      d.writing(inTurn((*write).merge)),
+		"POST /v1/tracks/{id}/split": d.writing(inTurn((*write).split)),
+		"POST /v1/acts/{id}/undo":    d.writing((*write).undo),
 	}
 }
 

@@ -111,7 +111,7 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	case oneAct:
 		found.Acts = slices.DeleteFunc(memory.Acts(), func(a api.Act) bool { return a.ID != q.ID })
 	case lostVessels:
-		found.Lost = limited(q, slices.DeleteFunc(memory.SearchLost(q.Text), func(l api.LostVessel) bool { return !q.covers(l.Lat, l.Lon) }))
+		found.Lost = limited(q, slices.DeleteFunc(memory.SearchLost(q.Text), func(l api.LostVessel) bool { return l.LostMs > q.AtMs || !q.covers(l.Lat, l.Lon) }))
 	case sightings:
 		found.Trail, err = d.node.Sightings(ctx, index, q.Trail)
 		found.CompleteFromMs = found.Trail.CompleteFromMs
@@ -213,6 +213,9 @@ func (f *findings) describeTrack(memory *alerts.Memory, tracks []api.Track, q qu
 	if !known {
 		f.ShownNowAs, f.Unsettled = memory.ShownAtABorder(q.ID)
 		return
+	}
+	if identity.Lost != nil && identity.Lost.LostMs > q.AtMs { // the memory is of a later second
+		identity.Lost = nil
 	}
 	if f.Identity = &identity; identity.Lost != nil {
 		f.MMSI, f.SeenMs = identity.Lost.MMSI, identity.Lost.SeenMs

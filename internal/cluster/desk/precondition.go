@@ -61,6 +61,8 @@ func (x *write) isAsRead(what string, last api.Signature) bool {
 	switch {
 	case x.expects(last.Act):
 		return true
+	case x.expectsUncopied():
+		answer.Errorf(x.w, http.StatusServiceUnavailable, "no sector that answers has yet copied that version of the %s: send it again", what)
 	case last.Act == absentVersion:
 		answer.Errorf(x.w, http.StatusPreconditionFailed, "the %s has been removed since you read it", what)
 	case last.Act == coastVersion:
@@ -70,6 +72,14 @@ func (x *write) isAsRead(what string, last api.Signature) bool {
 		answer.Errorf(x.w, http.StatusPreconditionFailed, "the %s has changed since you read it: it is now as %s saved it at %s", what, last.By, at)
 	}
 	return false
+}
+
+// expectsUncopied reports whether the request names a version that is newer than all which it was checked against.
+func (x *write) expectsUncopied() bool {
+	listed := strings.Join(x.r.Header.Values("If-Match"), ",")
+	return slices.ContainsFunc(x.node.Directory().Entries, func(e *directory.Entry) bool {
+		return e.Act.Order > x.checkedOrder && (e.Act.Kind == api.PutZone || e.Act.Kind == api.PutNote) && lists(listed, e.Act.ID)
+	})
 }
 
 func (x *write) zoneIsAsRead(id string) bool {

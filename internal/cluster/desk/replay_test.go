@@ -72,6 +72,30 @@ func TestAReplayKnowsAVesselThatWasLostThen(t *testing.T) {
 	}
 }
 
+func TestAReplayOfASecondThatCannotBeRecomputedHasOnlyTheLossesOfThatTime(t *testing.T) {
+	h := newHearing(t, 1)
+	h.launch(-0.5, "west")
+	h.run(20)
+	shownMs, id := h.nowMs(), h.trackIn(0, 0)
+	h.hearers[0] = nil
+	for len(h.must("GET /v1/lost", "").Vessels) == 0 {
+		h.run(1)
+	}
+	lastShownMs := h.nowMs() - 1000
+	h.run(30)
+	lostMs := h.nowMs()
+	h.run(30)
+	h.hearers[0] = []string{"west"}
+	h.run(20)
+	for atMs, want := range map[int64]int{shownMs: 0, lastShownMs: 0, lostMs: 1} {
+		h.forgetRoundAt(atMs)
+		listed, track := h.must(fmt.Sprint("GET /v1/lost?at_ms=", atMs), "").Vessels, h.must(fmt.Sprint("GET /v1/tracks/", id, "?at_ms=", atMs), "")
+		if len(listed) != want || (track.Lost != nil) != (want == 1) {
+			t.Errorf("at %d, the lost are %+v, and the ship's loss is %+v", atMs, listed, track.Lost)
+		}
+	}
+}
+
 // After an upgrade or an outage, history has only the checkpoints.
 func TestAReplayOfASecondThatCannotBeRecomputedHasEveryAlertAsItWasRaised(t *testing.T) {
 	for _, laterRounds := range []int{0, 14} { // in which the book drops it

@@ -7,6 +7,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
+	"coastpic/internal/cluster/desk"
 	"coastpic/internal/directory"
 	"coastpic/internal/sector"
 	"coastpic/internal/trail"
@@ -17,7 +18,7 @@ func (n *node) deskRoutes(g *guard, routes map[string]http.HandlerFunc) {
 		routes[pattern] = g.console(handler)
 	}
 	for pattern, handler := range n.desk.Writes() {
-		routes[pattern] = g.operator(handler)
+		routes[pattern] = g.operator(handler, pattern != desk.Acknowledging)
 	}
 }
 

@@ -198,8 +198,12 @@ func (g *guard) admin(next http.HandlerFunc) http.HandlerFunc {
 }
 
 // operator guards what people do to the picture.
-func (g *guard) operator(next http.HandlerFunc) http.HandlerFunc {
-	return g.only(g.confirmed(next, g.ledger.ConfirmOperator), credential.Operator, credential.Admin)
+func (g *guard) operator(next http.HandlerFunc, needsDirectory bool) http.HandlerFunc {
+	confirm := g.ledger.ConfirmOperator
+	if needsDirectory { // or it could be refused by what a cut-off node last knew
+		confirm = g.ledger.ConfirmAdmin
+	}
+	return g.only(g.confirmed(next, confirm), credential.Operator, credential.Admin)
 }
 
 // console guards reading.
