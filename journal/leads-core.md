@@ -103,3 +103,10 @@ A test of the cluster's fixes found L-500 and H-501. Three rolling upgrades of t
 - While a log is stopped for old disks, `/readyz` calls their running nodes silent.
 
 No independent test has tried the fixes of L-500, H-501, H-460, H-461, H-467, A-468, T-464, T-465, W-466, W-470, T-471, T-473 or C-474.
+
+## At 7f7373cf
+
+A check of clients' records saw two wrong answers, once each. Both were then repeated on real nodes: an unflagged final that differed from plain `fuse` ([W-751](bugs/W-751-second-of-effect.md)), and a merge that got 400 ([W-752](bugs/W-752-merge-after-an-outage.md)).
+The search for the first also found [S-750](bugs/S-750-merges-and-waiting-finals.md).
+
+Read, and not tried: a sector's doubt about titles lasts as long as its `unheard`, but a neighbour reads its notices 2 s later. If a title lapsed just then, and no mail was missed, an unflagged final might differ.

@@ -10,6 +10,8 @@ So the list said that the vessels were merged while their pictures had two, and 
 
 **Fix.** A merge, a split or an undo of one has the second of the sector in whose waters the ruling was made.
 
+On real nodes, an undo was sent while its vessels' sector was paused. The listed second is now the first whose final has both again; before, that final still had one.
+
 **The limit.** One second cannot describe two sectors that differ, and they must be free to, or a sector that is down would stop every act. So a ruling whose vessel is at a border, or has crossed one before its undo, needs each sector's own act.
 The export of mail has those, and `fuse` takes an act for one `sector`.
 
