@@ -167,7 +167,7 @@ export class Desk {
       weakened: isWeakened(this.sites.sites, this.camera.bounds()),
       sites: replay || this.sitesAreKnown ? this.sites.sites : [],
       onCoast,
-      inRange: this.sites.sites.some((site) => !site.range_m || overlaps(rangeBox(site), this.camera.bounds())),
+      inRange: this.sites.sites.filter((site) => !site.range_m || overlaps(rangeBox(site), this.camera.bounds())),
     });
   }
 

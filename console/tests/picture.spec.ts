@@ -11,6 +11,7 @@ import { AttentionList } from "../src/picture/attention";
 import { Bell } from "../src/picture/bell";
 import { Cover } from "../src/picture/cover";
 import { Vessel } from "../src/picture/fleet";
+import { judge } from "../src/picture/freshness";
 import { closestApproach, degreeM } from "../src/picture/navigation";
 import { Picture } from "../src/picture/picture";
 import { readPosition } from "../src/picture/reading";
@@ -182,4 +183,11 @@ test("one silent radar is found wherever it lies on a long coast", () => {
     const site = { id: "radar", kind: "radar", state: "silent", lat: 50, lon, range_m: 22_000 } as Site;
     expect(new Cover().lostIn([site], coast, coast)).toEqual(["radar or camera"]);
   }
+});
+
+test("the picture is not called live while a site in view may be silent", () => {
+  const [ok, unknown] = [{ state: "ok" }, { state: "unknown" }] as Site[];
+  const sound = { ageMs: 500, gaps: [], unheard: [], unwatched: [], weakened: false, onCoast: true };
+  expect(judge({ ...sound, sites: [ok, unknown], inRange: [ok] })[0]).toBe("Live");
+  expect(judge({ ...sound, sites: [ok, unknown], inRange: [ok, unknown] })[0]).toBe("Waiting");
 });

@@ -29,8 +29,8 @@ export interface Evidence {
   weakened: boolean;
   sites: Site[];
   onCoast: boolean;
-  /** Some of the view may be within the range of a site. */
-  inRange: boolean;
+  /** The sites that may have some of the view within their range. */
+  inRange: Site[];
 }
 
 export type Freshness = [
@@ -56,9 +56,10 @@ export function judge({
   if (!onCoast) return ["Outside", "the coast: press H"];
   if (ageMs === undefined || sites.length === 0) return ["Waiting", "for the cluster"];
   if (unwatched.length > 0) return ["Partial", "water unwatched"];
-  if (!inRange) return ["Partial", "beyond every site’s range"];
+  if (inRange.length === 0) return ["Partial", "beyond every site’s range"];
   if (unheard.length > 0) return ["Partial", `${unheard[0]} is unheard`];
   if (weakened) return ["Partial", "perhaps water unwatched"];
+  if (inRange.some(({ state }) => state === "unknown")) return ["Waiting", "for word of the sites"];
   return ["Live", describeAge(ageMs)];
 }
 

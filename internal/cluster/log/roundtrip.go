@@ -93,6 +93,11 @@ func (l *Log) RoundTrip(log string) time.Duration {
 	return l.peers.bestRoundTrip(log)
 }
 
+// LongestRoundTrip is how long this node usually waits for the furthest node that answers, or zero.
+func (l *Log) LongestRoundTrip() time.Duration {
+	return slices.Max(append(l.peers.usualRoundTrips(func(string) bool { return true }), 0))
+}
+
 // linkSpeed is what a node has found of its links to the others.
 type linkSpeed int32
 

@@ -18,7 +18,8 @@ import (
 
 const (
 	censusSubject = "node.census"
-	censusWithin  = 400 * time.Millisecond
+	// A census waits for the least, and for as many round trips as a new connection takes.
+	leastCensusWait, mostCensusWait, censusRoundTrips = 400 * time.Millisecond, 3 * time.Second, 3
 	// However many consoles ask, the nodes are asked no more often than this.
 	censusFreshFor = 250 * time.Millisecond
 )
@@ -40,7 +41,8 @@ type censusReturn struct {
 type census struct {
 	bus       *nats.Conn
 	own       func() censusReturn
-	reachable func() int // how many nodes to wait for
+	reachable func() int           // how many nodes to wait for
+	roundTrip func() time.Duration // to the furthest of them
 	traffic   trafficMemory
 
 	mu      sleep.Mutex
@@ -73,8 +75,12 @@ func (c *census) take(ctx context.Context) []censusReturn {
 	return c.returns
 }
 
+func (c *census) patience() time.Duration {
+	return min(leastCensusWait+censusRoundTrips*c.roundTrip(), mostCensusWait)
+}
+
 func (c *census) gather(ctx context.Context) []censusReturn {
-	ctx, cancel := context.WithTimeout(ctx, censusWithin)
+	ctx, cancel := context.WithTimeout(ctx, c.patience())
 	defer cancel()
 	returns := []censusReturn{c.own()}
 	inbox, err := c.bus.SubscribeSync(c.bus.NewInbox())

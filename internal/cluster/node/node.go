@@ -179,7 +179,7 @@ func (n *node) assemble(ctx context.Context) (err error) {
 	n.desk = desk.New(deskNode{n, new(turns)}, n.layout)
 	n.gateway.Cores, n.gateway.LimitsOf, n.gateway.ClockDoubtMs = n.cores, n.replicas.LimitsOf, n.log.DoubtMs
 	n.gateway.Spared, n.gateway.Vocabulary = n.replicas.StepsForOthers, n.replicas.Vocabulary
-	n.census = &census{bus: n.log.Conn(), own: n.censusReturn, reachable: n.reachable}
+	n.census = &census{bus: n.log.Conn(), own: n.censusReturn, reachable: n.reachable, roundTrip: n.log.LongestRoundTrip}
 	if _, err := n.log.Conn().Subscribe(censusSubject, n.census.answer); err != nil {
 		return fmt.Errorf("listening to the other nodes: %w", err)
 	}

@@ -83,7 +83,7 @@ func (s Sites) doubtSilences(answered censusReturn) {
 
 // loggedTraffic gives when the logs last heard each site, since the gateway that took its last scan may have died.
 func (n *node) loggedTraffic(r *http.Request) censusReturn {
-	ctx, cancel := context.WithTimeout(r.Context(), censusWithin)
+	ctx, cancel := context.WithTimeout(r.Context(), n.census.patience())
 	defer cancel()
 	return censusReturn{logged: n.desk.Contacts(r.WithContext(ctx), alerts.Now)}
 }
