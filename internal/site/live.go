@@ -93,6 +93,9 @@ func (a *agent) hearLive(frame []byte, nowMs int64, prompt bool) sign {
 	if !prompt && !heldUpCall {
 		arrivedMs = fix.Untimed
 	}
+	if stamped, ok := a.Format.reader.(*ais.Reader); ok {
+		stamped.StampsMustFit = !a.OwnClock
+	}
 	fixes, shown := a.read(frame, arrivedMs)
 	if a.OwnClock && arrivedMs == fix.Untimed && len(fixes) > 0 {
 		a.refuse(fix.ErrUntimed)

@@ -131,7 +131,7 @@ func (p *player) playCalls(ctx context.Context, during interlude, latestMs int64
 func (p *player) strays(sentMs int64) bool {
 	earlier, farLater := 0, 0
 	for _, next := range p.waiting {
-		if next.sentMs < sentMs-aheadMs {
+		if next.sentMs < sentMs-fix.AheadMs {
 			earlier++
 		} else if next.sentMs > sentMs+longestLoneGapMs {
 			farLater++
@@ -144,6 +144,6 @@ func (p *player) strays(sentMs int64) bool {
 	case len(p.waiting) == 0:
 		return leapMs > longestLoneGapMs
 	default:
-		return leapMs > aheadMs && contradicted
+		return leapMs > fix.AheadMs && contradicted
 	}
 }

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// Trackers may state a track for a moment just ahead. Further than this, a clock is wrong.
-	aheadMs = 5000
 	// This bounds memory under a flood of forgeries.
 	mostTargets = 100_000
 	// The plot is told the time every second, rounded down for a scan. Beyond these, the clock was set, or the agent was stopped.
@@ -66,11 +64,14 @@ func (p *plot) keepTime(nowMs int64) {
 // hear takes in a fix. One that is older than the target's newest, or is the same again from a
 // second receiver, changes nothing.
 func (p *plot) hear(f fix.Fix, nowMs int64) error {
-	if age := time.Duration(nowMs-f.TimeMs) * time.Millisecond; f.TimeMs > nowMs+aheadMs || f.TimeMs < nowMs-f.HoldMs {
+	if age := time.Duration(nowMs-f.TimeMs) * time.Millisecond; !f.IsCurrent(nowMs) {
 		return fmt.Errorf("target %s is stated for %v ago: if the feed's clock is wrong, use --own-clock", f.Label, age)
 	}
 	if f.ByArrival {
 		p.untimedMs = nowMs
+	}
+	if heard := p.targets[api.ViaAIS+f.Label]; heard != nil && f.Ends && f.TimeMs >= heard.TimeMs { // an end need not say what kept its target up
+		heard.Ends, heard.news, heard.TimeMs = true, false, f.TimeMs
 	}
 	t := p.targets[f.Label]
 	switch {

@@ -37,7 +37,7 @@ func broadcastOf(mmsi uint32, state api.State, status uint8, timeMs, stampMs int
 		tag := fmt.Sprint("c:", stampMs/1000)
 		line = fmt.Appendf(nil, `\%s*%02X\`, tag, nmea.Checksum([]byte(tag)))
 	}
-	return new(ais.Writer).AppendPosition(line, &api.Track{State: state, MMSI: mmsi, Status: api.Some(status)}, timeMs)
+	return (&ais.Writer{RadioState: 1}).AppendPosition(line, &api.Track{State: state, MMSI: mmsi, Status: api.Some(status)}, timeMs)
 }
 
 // sigmasOff is the distance of the truth from a report's position, in the report's own sigmas.

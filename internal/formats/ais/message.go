@@ -49,6 +49,7 @@ type position struct {
 	flies           bool
 	thinned         bool // it is from an archive, which may keep only a message each minute or two
 	relayed         bool // it is not straight from the transponder
+	fused           bool // no transponder ever sent it: it is of another system's picture, which may rest on a radar, or on ours
 }
 
 func (b bits) kind() uint32 { return b.Unsigned(0, 6) }
@@ -121,7 +122,9 @@ func (b bits) position() (p position, known bool) {
 	default:
 		return position{}, false
 	}
+	const radioAt, radioBits = 149, 19 // a repeater keeps the state of the transponder's radio
 	p.relayed = b.Unsigned(6, 2) == doNotRepeat
+	p.fused = p.relayed && b.kind() == 1 && b.Length >= radioAt+radioBits && b.Unsigned(radioAt, radioBits) == 0
 	return p, p.known()
 }
 

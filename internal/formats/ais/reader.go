@@ -11,6 +11,9 @@ import (
 // Reader reads one feed, which may join many receivers.
 type Reader struct {
 	register
+	// StampsMustFit says that the caller refuses a fix that is not current when it comes, and does not shift it to its own clock.
+	StampsMustFit bool
+
 	assembler nmea.Assembler
 	withAids  bool
 	table     *table // nil until a header has come
@@ -25,7 +28,9 @@ func NewReader(withAids bool) *Reader {
 // Read takes one line. A message that changes a vessel's particulars gives its last fix again, with them.
 func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	announcedMs := r.nextMs
-	r.nextMs = 0
+	if r.nextMs, r.nowMs = 0, fix.Untimed; r.StampsMustFit {
+		r.nowMs = arrivedMs
+	}
 	s, err := nmea.Parse(line)
 	switch {
 	case err != nil:

@@ -23,6 +23,7 @@ type register struct {
 	vessels  map[uint32]*vessel
 	prunedMs int64
 	lastMs   int64 // of the last message
+	nowMs    int64 // when that came, if its time must fit this clock; otherwise fix.Untimed
 }
 
 type vessel struct {
@@ -49,7 +50,8 @@ func (r *register) hear(mmsi uint32, message message, sentMs int64) (fixes []fix
 	before := v.particulars
 	v.heardMs = sentMs
 	message.describe(&v.particulars)
-	if p, known := message.position(); known {
+	p, known := message.position()
+	if known {
 		return r.hearPosition(v, mmsi, &p, sentMs)
 	} else if message.hasPosition() {
 		r.Omit(fix.NoPosition)
@@ -82,6 +84,9 @@ func (r *register) hearPosition(v *vessel, mmsi uint32, p *position, sentMs int6
 	i := slices.IndexFunc(v.holders, func(h holder) bool { return h.hasPassed(p, sentMs) })
 	passed := i >= 0
 	if !passed {
+		if f, astray := r.astray(mmsi, p, sentMs); astray {
+			return []fix.Fix{f}
+		}
 		i = v.place(p, sentMs)
 	} else if original := v.holders[i].earlier(p, sentMs); original != nil {
 		original.copied = true
@@ -112,6 +117,18 @@ func (v *vessel) soleHolder(sentMs int64) (place int, sole bool) {
 	return place, place >= 0 && !slices.ContainsFunc(v.holders[place+1:], isRecent)
 }
 
+// astray returns the fix of a position that is stamped too far from now to be used. It is for the caller to refuse.
+// Its holder does not learn of it, or a rightly stamped copy from another station would be passed over.
+func (r *register) astray(mmsi uint32, p *position, sentMs int64) (f fix.Fix, astray bool) {
+	if r.nowMs == fix.Untimed || r.nowMs == sentMs {
+		return f, false
+	}
+	alone := vessel{holders: make([]holder, 1)}
+	alone.holders[0].follow(*p, sentMs)
+	f = alone.fix(mmsi, 0)
+	return f, !f.IsCurrent(r.nowMs)
+}
+
 // place finds the nearest holder that could have got to a position, or makes one. Under one label, two vessels
 // would make one track that jumps, and the operator would never be told of the conflict.
 func (v *vessel) place(p *position, sentMs int64) int {
@@ -140,6 +157,9 @@ func (v *vessel) fix(mmsi uint32, place int) fix.Fix {
 	}
 	if place > 0 {
 		f.Label += "-" + strconv.Itoa(place+1)
+	}
+	if p := &h.position; p.fused && !p.beacon && !h.isInDistress(p.status) { // hearsay can be left unread, and a call must not
+		f.Label = api.ViaAIS + f.Label
 	}
 	return f
 }

@@ -17,6 +17,9 @@ func CanSend(mmsi uint32) bool { return mmsi > 0 && mmsi <= 999_999_999 && !isAi
 
 // Writer writes tracks as AIVDM sentences. Whatever the picture does not know is sent as "not available".
 type Writer struct {
+	// RadioState is 0 for a picture. A trial that plays a transponder sets another, since readers tell the two apart by it.
+	RadioState int
+
 	series int // tells the parts of one message from those of the next
 	// told gives, by MMSI, the second of the last measurement that has been sent.
 	told     map[uint32]int64
@@ -76,7 +79,8 @@ func (w *Writer) AppendPosition(b []byte, t *api.Track, timeMs int64) []byte {
 	d.put(12, int(math.Round(10*courseDeg))%3600)
 	d.put(9, heading)
 	d.put(6, second)
-	d.put(25, 0) // manoeuvre, spare, integrity monitoring and the radio's state
+	d.put(6, 0) // manoeuvre, spare and integrity monitoring
+	d.put(19, w.RadioState)
 	return w.appendSentences(b, d)
 }
 

@@ -31,6 +31,12 @@ func isHeard(f *fix.Fix, record Record) bool {
 	return len(ages) > 0 && f.UnseenMs <= longestUnheardMs
 }
 
+// hasOnlyOthersAges reports whether a track says when other sensors saw it, and not when a radar did.
+func hasOnlyOthersAges(record Record) bool {
+	ages := agesOf(record)
+	return len(ages) > 0 && ages[RadarAge] == nil
+}
+
 func agesOf(record Record) Record {
 	ages, _, _ := splitItems(updateAges, record[UpdateAges]) // Split has checked it; an absent one gives none
 	delete(ages, TrackAge)

@@ -86,7 +86,7 @@ func omission(f *fix.Fix, record Record) (why fix.Reason, omitted bool) {
 	case flies(heightFeet(record), math.Hypot(f.Ve, f.Vn), record[ModeThreeCode]):
 		return fix.Aircraft, true
 	}
-	return fix.Unmeasured, noRadar.in(record) || f.UnseenMs > longestUnseenMs
+	return fix.Unmeasured, noRadar.in(record) || hasOnlyOthersAges(record) || f.UnseenMs > longestUnseenMs
 }
 
 func heightFeet(record Record) (feet float64) {

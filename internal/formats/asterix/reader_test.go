@@ -141,3 +141,14 @@ func TestOnlyVesselsThatARadarHasMeasuredAreRead(t *testing.T) {
 		}
 	}
 }
+
+func TestATrackWithOnlyAnotherSensorsAgeIsNoEcho(t *testing.T) {
+	track := api.Track{SeenMs: arrivalMs, State: api.State{Cov: [10]float64{0: 100, 4: 100, 7: 1, 9: 1}}}
+	record := Update{Track: &track, TimeMs: arrivalMs}.record(Identity{})
+	const radar, other = 0x40, 0x04
+	for sensor, viaAIS := range map[byte]bool{radar: false, other: true} {
+		if f := fixtest.One(t, NewReader(Typical), blockOf(62, record, Record{UpdateAges: {sensor, 4}}), arrivalMs); f.IsViaAIS() != viaAIS {
+			t.Errorf("the age of sensor %#x gives %s", sensor, f.Label)
+		}
+	}
+}

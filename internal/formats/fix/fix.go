@@ -49,6 +49,14 @@ type Fix struct {
 	Begins, Ends bool
 }
 
+// AheadMs is how far ahead a tracker may state a track. Further than this, a clock is wrong.
+const AheadMs = 5000
+
+// IsCurrent reports whether a fix's time is neither ahead nor overdue.
+func (f *Fix) IsCurrent(nowMs int64) bool {
+	return f.TimeMs <= nowMs+AheadMs && f.TimeMs >= nowMs-f.HoldMs
+}
+
 // Shift moves a fix to another clock.
 func (f *Fix) Shift(byMs int64) {
 	f.TimeMs += byMs

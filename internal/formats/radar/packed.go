@@ -44,6 +44,7 @@ func (r *Reader) readPacked(s *nmea.Sentence, receivedMs, arrivedMs int64) (fixe
 // unpack reads one target of protocol 0, and reports whether that gives a fix.
 func (r *Reader) unpack(f *fix.Fix, field func(start, width int) uint32) (given bool, err error) {
 	const idle, acquiring, lost = 0, 1, 2
+	const echo = 4095 // in place of a heading; a broadcast that has none gives 4094
 	const fullCircle, noSpeed, noDistance, rangeStepM = 3600, 4095, 16383, nmea.MetresPerMile / 100
 	number, bearing, heading, status, distance := field(2, 10), field(12, 12), field(48, 12), field(60, 3), field(64, 14)
 	if number == 0 {
@@ -73,7 +74,8 @@ func (r *Reader) unpack(f *fix.Fix, field func(start, width int) uint32) (given 
 	f.Lat, f.Lon = r.sensor.Locate(float64(distance)*rangeStepM, float64(bearing)/10)
 	r.sensor.AddPositionError(f, rangeStepM, 0.1)
 	t.SetMotion(&r.sensor, f, tenths(field(24, 12), noSpeed)*nmea.MetresPerSecondPerKnot, tenths(field(36, 12), fullCircle))
-	if f.AddTimeError(fix.ArrivalSigmaS); heading > 0 && heading < fullCircle { // only a broadcast has one
+	r.marksEchoes = r.marksEchoes || heading == echo
+	if f.AddTimeError(fix.ArrivalSigmaS); heading != echo && (heading > 0 || r.marksEchoes) {
 		f.Label = api.ViaAIS + f.Label
 	}
 	f.AllowForRelay()

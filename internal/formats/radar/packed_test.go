@@ -39,6 +39,19 @@ func TestATTDPlacesItsTargetsAsATTMDoes(t *testing.T) {
 	}
 }
 
+func TestOnlyTheHeadingOfARadarTargetMakesAnEcho(t *testing.T) {
+	r := NewReader(standingAt(50, 0))
+	for _, c := range []struct {
+		heading int
+		viaAIS  bool
+	}{{0, false}, {900, true}, {4094, true}, {4095, false}, {0, true}} {
+		f := fixtest.One(t, r, nmea.Append(nil, "!RATTD", "01", "01", "", packed(8, c.heading, 4), "0"), midnightMs)
+		if f.IsViaAIS() != c.viaAIS {
+			t.Errorf("heading %d gives %s", c.heading, f.Label)
+		}
+	}
+}
+
 func TestALostTargetEndsUnderTheLabelThatItHad(t *testing.T) {
 	r := NewReader(standingAt(50, 0))
 	for _, heading := range []int{900, 4095} {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"strings"
 
 	"coastpic/api"
 	"coastpic/internal/formats/fix"
@@ -76,10 +77,16 @@ func (p *platform) loseFix() {
 	p.underWay.failed, p.displaced.failed, p.placed = true, true, false
 }
 
-// Where each sentence has its status, latitude and speed, or -1.
-var ownShipLayouts = map[string]struct{ status, position, speed int }{
-	"GLL": {5, 0, -1}, "GGA": {5, 1, -1}, "GNS": {5, 1, -1}, "RMC": {1, 2, 6}, "VTG": {8, -1, 4}, "OSD": {-1, -1, 4},
+// Where each sentence has its latitude and speed, or -1, and its statuses.
+var ownShipLayouts = map[string]struct {
+	position, speed int
+	statuses        []int
+}{
+	"GLL": {0, -1, []int{5, 6}}, "GGA": {1, -1, []int{5}}, "GNS": {1, -1, []int{5}}, "RMC": {2, 6, []int{1, 11}}, "VTG": {-1, 4, []int{8}}, "OSD": {-1, 4, nil},
 }
+
+// saysNoFix is for a status that is void, or estimated. GNS has a letter for each system of satellites.
+func saysNoFix(status string) bool { return status != "" && strings.Trim(status, "VN0E6") == "" }
 
 // hear takes a sentence, if it is of the radar's own ship, and returns ErrMoving while that moves.
 func (p *platform) hear(s *nmea.Sentence, antenna *api.State, nowMs int64) error {
@@ -87,8 +94,8 @@ func (p *platform) hear(s *nmea.Sentence, antenna *api.State, nowMs int64) error
 	if !ownShip {
 		return nil
 	}
-	if layout.status >= 0 {
-		if status := s.Field(layout.status); status == "V" || status == "0" || status == "N" { // it has no fix
+	for _, place := range layout.statuses {
+		if saysNoFix(s.Field(place)) {
 			p.loseFix()
 			return p.refusal(nowMs)
 		}

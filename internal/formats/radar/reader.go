@@ -23,6 +23,8 @@ type Reader struct {
 	targets   map[string]*target // by number, so at most 100,000
 	pruneAt   int                // so many targets
 	assembler nmea.Assembler
+	// marksEchoes means that its TTD has marked one as the standard says, so a heading of 0 is not a field left blank.
+	marksEchoes bool
 }
 
 type target struct {

@@ -105,7 +105,7 @@ func readSolent(file []byte) (sentences []sentence, err error) {
 	if err != nil {
 		return nil, err
 	}
-	var writer ais.Writer
+	writer := ais.Writer{RadioState: 1}
 	for i := 1; i < len(rows); i++ {
 		var mmsi uint32
 		var lat, lon, courseDeg, knots float64

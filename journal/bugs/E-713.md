@@ -1,0 +1,13 @@
+# E-713 A failed receiver's GNS silenced a fixed radar
+
+**Found by** an independent test of the clients and connectors.
+
+**How it showed.** After two bad fixes, GNS said `NN` and held its position. All the radar's targets were refused.
+
+**Cause.** Only one letter was understood as no fix, and only in one field.
+
+**Fix.** A status of nothing but void or estimated letters is no fix, in GNS, GGA, VTG and both fields of RMC and GLL.
+
+**Cost.** A moving radar that only ever states estimated positions is not refused by them.
+
+**Test.** `TestEveryWayToSayNoFixForgivesAFailingReceiver`.
