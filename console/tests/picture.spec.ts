@@ -10,6 +10,7 @@ import { areaAround, contains, suits } from "../src/picture/area";
 import { AttentionList } from "../src/picture/attention";
 import { Bell } from "../src/picture/bell";
 import { Cover } from "../src/picture/cover";
+import { passes, usualFilters } from "../src/picture/filters";
 import { Vessel } from "../src/picture/fleet";
 import { judge } from "../src/picture/freshness";
 import { closestApproach, degreeM } from "../src/picture/navigation";
@@ -190,4 +191,10 @@ test("the picture is not called live while a site in view may be silent", () => 
   const sound = { ageMs: 500, gaps: [], unheard: [], unwatched: [], weakened: false, onCoast: true };
   expect(judge({ ...sound, sites: [ok, unknown], inRange: [ok] })[0]).toBe("Live");
   expect(judge({ ...sound, sites: [ok, unknown], inRange: [ok, unknown] })[0]).toBe("Waiting");
+});
+
+test("no filter hides a ship that is aground or not under command", () => {
+  const stopped = (status: number) => ({ flags: 0, ve: 0, vn: 0, status }) as Vessel;
+  const underWayOnly = { ...usualFilters, stopped: false };
+  expect([2, 5, 6].map((status) => passes(stopped(status), underWayOnly))).toEqual([true, false, true]);
 });

@@ -2,6 +2,7 @@ package site
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -112,5 +113,18 @@ func TestEveryWayToSayNoFixForgivesAFailingReceiver(t *testing.T) {
 		if (err == nil) != c.noFix {
 			t.Errorf("%s gives %v", c.sentence, err)
 		}
+	}
+}
+
+func TestTheLastOfABurstOfUntimedTargetsIsTheOneThatIsReported(t *testing.T) {
+	sensor := radar.Typical
+	sensor.Lat, sensor.Lon = 50, 0
+	a := agentOf(Radar(sensor))
+	for _, miles := range []string{"1.0", "1.1", "1.2"} {
+		a.hearLive(nmea.Append(nil, "$RATTM", "01", miles, "0.0", "T", "30.0", "0.0", "T", "", "", "N", "", "T", "", "", "A"), placesBeganMs, true)
+	}
+	got := a.plot.reports(placesBeganMs)
+	if wantLat := 50 + 1.2*nmea.MetresPerMile/111_229; len(got) != 1 || math.Abs(got[0].Lat-wantLat) > 5e-4 {
+		t.Errorf("it reports %+v, for a boat at %.4f", got, wantLat)
 	}
 }

@@ -102,7 +102,7 @@ func (p *plot) hear(f fix.Fix, nowMs int64) error {
 func (p *plot) makeWayFor(f *fix.Fix) {
 	const burstMs = 1000
 	t := p.targets[f.Label]
-	if t == nil || p.format.numbered || f.SentMs-t.SentMs > burstMs || f.Lat == t.Lat && f.Lon == t.Lon {
+	if t == nil || f.SentMs-t.SentMs > burstMs || f.Lat == t.Lat && f.Lon == t.Lon {
 		return
 	}
 	t.mistimed = t.mistimed || !ais.CallsForHelp(t.Status) || ais.CallsForHelp(f.Status)

@@ -10,9 +10,12 @@ export type Filters = typeof usualFilters;
 export const usualLayers = { labels: true, vectors: true, trails: true, ellipses: true, naive: false };
 export type Layers = typeof usualLayers;
 
+/** The AIS statuses that raise an alert of distress, though their track has no such flag. */
+const [notUnderCommand, aground] = [2, 6];
+
 /** No filter hides a warning. */
-export function passes({ flags, ve, vn }: Vessel, filters: Filters): boolean {
-  if (flags & warningBits) return true;
+export function passes({ flags, status, ve, vn }: Vessel, filters: Filters): boolean {
+  if (flags & warningBits || status === notUnderCommand || status === aground) return true;
   if (!(flags & flagBits.dark ? filters.dark : filters.broadcasting)) return false;
   if (flags & flagBits.coasting && !filters.coasting) return false;
   return filters.stopped || Math.hypot(ve, vn) >= underWayMps;
