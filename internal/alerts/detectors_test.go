@@ -70,6 +70,23 @@ func TestWhatMakesAPassTooClose(t *testing.T) {
 	}
 }
 
+// The first are an honest radar's tracks beside a loop that lags far.
+func TestAPassIsForeseenUnlessItsPlacesOrItsVelocitiesAreAllButLost(t *testing.T) {
+	for _, c := range []struct {
+		sigmaM, sigmaMps float64
+		raised           bool
+	}{{400, 9, true}, {520, 0.2, false}, {5, 20, false}} {
+		s := newStage(t)
+		a, b := headOn(s, 20)
+		a.Cov = [10]float64{0: c.sigmaM * c.sigmaM, 4: c.sigmaM * c.sigmaM, 7: c.sigmaMps * c.sigmaMps, 9: c.sigmaMps * c.sigmaMps}
+		b.Cov = a.Cov
+		s.run(65)
+		if raised := len(s.memory.Raised) > 0; raised != c.raised {
+			t.Errorf("%+v: 35 s before the pass, raised is %v", c, raised)
+		}
+	}
+}
+
 func overtake(a, b *api.Track) { b.Lon, b.Ve = a.Lon+0.004, 3 }
 
 func lieAcross(t *api.Track) {

@@ -66,8 +66,10 @@ func (p *pass) chance(a, b *api.Track, gapM, inS float64, sighted bool) float64 
 	chance := chanceWithin(limitM, p.missM, sigmaM)
 	// A doubted broadcast widens an ellipse until every pass is unlikely, however close. So a pass that is predicted
 	// within the limit is also judged as between tracks of ordinary errors, unless one is all but lost, or is wide only for want of fixes.
+	// The doubts of their places and of their motion are judged apart for that: beside a loop, an honest radar has much of each.
 	const ordinaryM, lostM = 50, 700
-	if sighted && p.missM < limitM && sigmaM > ordinaryM && sigmaM < lostM {
+	ofPlaces := min(variance, varianceAlong(&partA, across, 0)+varianceAlong(&partB, across, 0))
+	if sighted && p.missM < limitM && sigmaM > ordinaryM && max(ofPlaces, variance-ofPlaces) < lostM*lostM {
 		return max(chance, chanceWithin(limitM, p.missM, ordinaryM))
 	}
 	return chance

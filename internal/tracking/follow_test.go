@@ -78,17 +78,22 @@ func TestAnHonestRadarDoesNotTakeOnTheLagOfARing(t *testing.T) {
 	}
 }
 
-func TestAnHonestRadarBesideARingForeseesMostPasses(t *testing.T) { foreseeBesideARing(t, 5) }
-
-func TestAnHonestRadarForeseesPassesHoweverFarARingLags(t *testing.T) {
-	known.Bug(t, "W-620")
-	foreseeBesideARing(t, 1)
+func TestAnHonestRadarBesideARingForeseesMostPasses(t *testing.T) {
+	foreseeBesideARing(t, fastRing, 45, 5)
 }
 
-// A collision alert takes a pair for all but lost if the sigma of its pass is 700 m.
-func foreseeBesideARing(t *testing.T, excusedPercent int) {
-	const aheadS, lostM = 45, 700
-	y := fourthSite{honestUntilS: 1000, addsM: 10, sigmaM: 10, noise: 0.15}.sailBeside(t, fastRing)
+// On three ships, the places alone are too wide.
+func TestAnHonestRadarForeseesPassesHoweverFarARingLags(t *testing.T) {
+	known.Bug(t, "W-620")
+	l := fastRing
+	l.ships = 3
+	foreseeBesideARing(t, l, 0, 1)
+}
+
+// A collision alert may take a pair for all but lost once the sigma of its pass is 700 m.
+func foreseeBesideARing(t *testing.T, l loop, aheadS float64, excusedPercent int) {
+	const lostM = 700
+	y := fourthSite{honestUntilS: 1000, addsM: 10, sigmaM: 10, noise: 0.15}.sailBeside(t, l)
 	y.watch(150)
 	lost, all := 0, 0
 	for range 100 {
