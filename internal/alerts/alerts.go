@@ -32,6 +32,7 @@ type Second struct {
 	NotedShips   []NotedShip         // that other sectors show
 	Aliases      []identity.Transfer // of the vessels that neighbours claim
 	Acknowledged []api.Alert         // some of the other sectors' AcknowledgedCalls
+	FarWaters    []FarWaters         // that no step has read
 	// Forgotten counts the missing vessels whose ids the tracker has had no room to keep.
 	Forgotten int
 	// DisplacedM has, by MMSI, how far the tracker finds a broadcast from its vessel.

@@ -89,9 +89,12 @@ func (s *scene) position(i int) point { return positionOf(&s.tracks[i].State) }
 // ageMs is how long the vessel has been followed.
 func (s *scene) ageMs(i int) int64 { return s.timeMs - s.vessels[i].BornMs }
 
+// leastExistence is that of a track which is taken for a vessel.
+const leastExistence = 0.5
+
 // isDoubtful reports whether a track may well be no vessel, or a second track of one.
 func (s *scene) isDoubtful(i int) bool {
-	const youngMs, leastExistence = 5000, 0.5
+	const youngMs = 5000
 	t := &s.tracks[i]
 	switch {
 	case t.Flags&api.Coasting != 0, t.Existence < leastExistence, t.PartOf != "", s.isAid(i):

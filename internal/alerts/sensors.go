@@ -30,8 +30,23 @@ type sensor struct {
 	WorkingMs int64 // since when it has worked without a break; 0 while it does not
 	BrokeMs   int64 // when it was last heard before its last break, or run of breaks
 	RelayedMs int64 // when it, a receiver, last passed on other sites' tracks
-	// Waters is the way to the furthest vessel that it has held in each direction. Nothing else tells sea from land.
-	Waters [bearings]vector
+	Waters    Waters
+}
+
+// Waters is the way to the furthest vessel that a site has held in each direction. Nothing else tells sea from land.
+type Waters [bearings]vector
+
+// FarWaters are some of a site's waters in which the sector fuses no tracks, since they lie far within another.
+type FarWaters struct {
+	Site   int // its place
+	Waters Waters
+}
+
+// Learn takes a site's report, if that is within its range and likely to be of a vessel.
+func (w *Waters) Learn(site *coast.Site, r *api.Report) {
+	if way := (point{site.Lat, site.Lon}).to(positionOf(&r.State)); way.length() < site.RangeM && r.Existence >= leastExistence {
+		w.learn(way)
+	}
 }
 
 // sensors are the sites in one step.
@@ -50,6 +65,11 @@ func watchSensors(before []sensor, second Second) *sensors {
 	s.unnamed = make([]int, len(second.Sites))
 	s.orphans = make([]int, len(second.Sites))
 	copy(s.all, before)
+	for _, far := range second.FarWaters {
+		for _, way := range far.Waters {
+			s.all[far.Site].Waters.learn(way)
+		}
+	}
 	for i, site := range second.Sites {
 		s.places[site.ID] = int32(i)
 		if !site.Hung {
@@ -114,7 +134,7 @@ func (s *sensors) testify(t *api.Track) (said testimony) {
 		way := site.mast().to(positionOf(&t.State))
 		w := witness{Site: place, TimeMs: source.TimeMs, Depth: 1 - way.length()/max(site.RangeM, 1)}
 		if w.Depth > 0 {
-			s.all[place].learn(way)
+			s.all[place].Waters.learn(way)
 		}
 		if site.Kind == coast.AIS {
 			if said.heard = deeper(said.heard, w); t.MMSI == 0 && !t.Status.Given {
@@ -162,8 +182,8 @@ func deeper(a, b witness) witness {
 	return a
 }
 
-func (s *sensor) learn(way vector) {
-	furthest := &s.Waters[octant(way)]
+func (w *Waters) learn(way vector) {
+	furthest := &w[octant(way)]
 	if way.dot(way) > furthest.dot(*furthest) {
 		*furthest = way
 	}

@@ -76,6 +76,7 @@ func (s *Sector) admit(scan *api.Scan) []Judgement {
 		s.ledger.add(scanID{siteID, scan.TimeMs}, acceptedOf(news, values))
 		if scan.TimeMs > s.final.timeMs { // a replay passes over the seconds that its checkpoint holds
 			s.takeCalls(scan, callsIn(scan, news))
+			s.takeFarWaters(site, scan, news)
 			s.merge(site, scan, news)
 		}
 	}

@@ -42,7 +42,6 @@ func TestAZoneThatAShipCrossesInAGapAtABorderRaisesAnAlert(t *testing.T) {
 }
 
 func TestWaterBeyondABorderIsBlindIfAndOnlyIfItsOneRadarIsSilent(t *testing.T) {
-	known.Bug(t, "W-560")
 	for _, bordered := range []bool{false, true} {
 		for _, silent := range []bool{false, true} {
 			if raised := watchFromOverTheOrigin(bordered, silent).hasRaised(api.AlertBlind); raised != silent {

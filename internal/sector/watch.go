@@ -41,6 +41,7 @@ type orders struct {
 	Matches      []identity.Finding  `json:"matches,omitempty"`      // own tracks that they take for those
 	Shown        []identity.Finding  `json:"shown,omitempty"`        // and those that they have shown under other ids. The live steps read these
 	Acknowledged []api.Alert         `json:"acknowledged,omitempty"` // their alerts of calls
+	FarWaters    []alerts.FarWaters  `json:"far_waters,omitempty"`
 	// Skipped means that the next step follows a skip, and so sets aside any act that makes it panic.
 	Skipped bool `json:"skipped,omitempty"`
 }
@@ -76,6 +77,7 @@ func (o *orders) takeDue(second *alerts.Second) {
 	second.Adrift, o.Pending, o.Calls, o.Adrift = o.Adrift, nil, nil, nil
 	second.SwitchedOff, o.SwitchedOff = o.SwitchedOff, nil
 	second.NotedShips, o.NotedShips = o.NotedShips, nil
+	second.FarWaters, o.FarWaters = o.FarWaters, nil
 	second.Acknowledged, o.Acknowledged = o.Acknowledged, nil
 	second.Matches, second.Sighted, o.Matches, o.Sighted = o.Matches, o.Sighted, nil, nil
 	second.Aliases, second.Found, o.Aliases, o.Found = o.Aliases, o.Found, nil, nil
@@ -115,6 +117,22 @@ func (w *watch) hear(site int, timeMs int64) (beforeMs int64) {
 	w.heardMs = append(w.heardMs, make([]int64, max(0, site+1-len(w.heardMs)))...)
 	beforeMs, w.heardMs[site] = w.heardMs[site], max(w.heardMs[site], timeMs)
 	return beforeMs
+}
+
+// takeFarWaters tells the watch where an own site has reports that only another sector fuses. They go unwatched too if it falls silent.
+func (s *Sector) takeFarWaters(place int, scan *api.Scan, reports []keyed) {
+	if len(s.layout.Sectors) == 1 || s.FinalsOnly || s.now.ClockMs < s.resumedMs {
+		return
+	}
+	site, far := s.sites.during(place, scan.TimeMs), alerts.FarWaters{Site: place}
+	for _, k := range reports {
+		if r := &scan.Tracks[k.place]; !s.side.Reaches(&r.State) {
+			far.Waters.Learn(&site, r)
+		}
+	}
+	if far.Waters != (alerts.Waters{}) {
+		s.watch.FarWaters = append(slices.Clip(s.watch.FarWaters), far)
+	}
 }
 
 // operate takes an operator's act.

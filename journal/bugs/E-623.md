@@ -7,5 +7,6 @@
 **Cause,** by reading. A spool sends repeats last, and since [W-486](W-486.md) a call that arrives after a cancellation is raised.
 
 **Why it stays.** No fix has been tried. It is the same input as a renewed call after that site's clock leaps back, and to hide that is worse.
+In the agent, to hold a cancellation behind its repeats would let it pass a renewed call ([W-591](W-591.md)), and to send the repeats first would delay other ships' calls.
 
 **Tests.** `TestOneSitesBacklogLeavesACallCancelled` and `TestASitesOwnCancellationHoldsThoughItsBacklogBringsARepeatLate`, which are marked as expected to fail.
