@@ -45,8 +45,23 @@ var (
 		`(NEEDS?|REQUIRES?|REQUEST(S|ING)?) (IMMEDIATE |URGENT |MEDICAL )*(HELP|ASSISTANCE)|(IMMEDIATE|URGENT) (HELP|ASSISTANCE)|(PLEASE|SEND) HELP|(SART|MOB|EPIRB) ACTIVE)\b|^(DISTRESS|HELP|MOB|FIRE)\b`)
 	// What a beacon says when it is tested, or switched off (IEC 61097-14).
 	standDownWords = regexp.MustCompile(`\b(TEST|OFF)\b`)
+	standDownText  = regexp.MustCompile(`^(AIS[ -]?)?(SART|MOB|EPIRB)?[ -]?(TEST|OFF)\b`)
 	cancelWords    = regexp.MustCompile(`\bCANCEL(L?ED)?\b`)
 )
+
+// judgeBeaconText passes over only the fixed texts. Any other with TEST or OFF in it is a call, or else is read by a person as a ship's is.
+func judgeBeaconText(text string) (kind string, found bool) {
+	rest := standDownText.ReplaceAllString(text, "")
+	switch standsDown := standDownWords.MatchString(text); {
+	case !standsDown && cancelWords.MatchString(text):
+		return api.CancelCall, true
+	case !standsDown || distressWords.MatchString(rest):
+		return api.BeaconCall, true
+	case rest == "":
+		return api.BeaconCall, false
+	}
+	return api.TextCall, false
+}
 
 func (b bits) call() (call api.Call, found bool) {
 	if b.Length < headerBits {
@@ -55,10 +70,8 @@ func (b bits) call() (call api.Call, found bool) {
 	call = api.Call{Kind: api.BeaconCall, MMSI: b.mmsi()}
 	if start, isText := textStarts[b.kind()]; isText {
 		if call.Text = b.Text(start, (b.Length-start)/6); isBeacon(call.MMSI) {
-			if cancelWords.MatchString(call.Text) {
-				call.Kind = api.CancelCall
-			}
-			return call, !standDownWords.MatchString(call.Text)
+			call.Kind, found = judgeBeaconText(call.Text)
+			return call, found
 		}
 		call.Kind = api.TextCall
 		return call, distressWords.MatchString(call.Text)
