@@ -93,12 +93,17 @@ func (s *site) awaitsFixes(described *coast.Site) (awaits bool) {
 		if t.slip.stuckMs == 0 || t.report.viaAIS || s.standing(t, described, s.newestMs) != scene.Current {
 			continue
 		}
-		if t.report.MMSI == 0 || t.slip.stuckMs > min(movingBroadcastMs, 2*s.lookMs(t)) {
+		if !s.awaitsNextFix(t) {
 			return false
 		}
 		awaits = true
 	}
 	return awaits
+}
+
+// awaitsNextFix reports whether a strand repeats a fix under way, and the next is not overdue.
+func (s *site) awaitsNextFix(t *strand) bool {
+	return t.report.MMSI != 0 && 0 < t.slip.stuckMs && t.slip.stuckMs <= min(movingBroadcastMs, 2*s.lookMs(t))
 }
 
 // lookMs returns the time between a strand's last two places. A fast ship's next fix may begin a new strand, which has only its site to go by.
@@ -110,7 +115,10 @@ func (s *site) lookMs(t *strand) int32 {
 }
 
 // hasFrozen reports whether a strand is left out because its site has hung.
-func (s *site) hasFrozen(t *strand) bool { return s.motion.frozen && !t.livesOn }
+func (s *site) hasFrozen(t *strand) bool { return s.motion.frozen && s.freezes(t) }
+
+// freezes reports whether a strand is one that its site's hanging takes with it.
+func (s *site) freezes(t *strand) bool { return !t.livesOn && !s.awaitsNextFix(t) }
 
 // vitality is what one strand says of whether its site has hung.
 type vitality struct {

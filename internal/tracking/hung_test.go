@@ -237,7 +237,8 @@ func TestAHungRadarWithOnlySigmasIsCalledSoThoughItRepeatsAFastShipsBareFixes(t 
 			}
 			return append(slices.Clone(echoes), fix)
 		})
-		w.sail(95)
+		w.sail(50)
+		w.want("the sender as the site hangs", 45, 0, []*boat{sender}, func(b *boat) bool { return !w.hasNoTrack(b) })
 		w.want("the sender, at a hung site", 60, 0, []*boat{sender}, func(b *boat) bool { return w.step.HasHung(0) && !w.hasNoTrack(b) })
 	})
 }
