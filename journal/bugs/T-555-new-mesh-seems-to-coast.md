@@ -7,8 +7,8 @@
 **Cause.** Each site's own echo now has a ninth of the weight, so its ellipses grow by over 5% a look for a while, and its velocities change little.
 `isReckonedTo` takes that for a lost track that a loop hands round. The tracks seem to coast, and are dropped. Without that rule, three such scenes miss no vessel-second, for 191 to 242.
 
-**Fix.** A report is measured if it changes its velocity, jolts by over 3 m, and has an ellipse that grew by under three quarters of what a prediction must add (`growsLessThanPredicted`).
-A site that states only sigmas is taken to have a settled filter's correlation. Like any echo, such a report makes up for only part of a gap.
+**Fix.** A report is perhaps measured, which keeps its track shown, if it changes its velocity, jolts by over 3 m, and has an ellipse that grew by under three quarters of what a prediction must add (`growsLessThanPredicted`).
+A site that states only sigmas is taken to have a settled filter's correlation. Like any echo, such a report makes up for only part of a gap. Its ellipse is widened as before.
 
 We judged it on random loops in which half of the vessels sink, and the sites carry their tracks on. Half of the loops were vague meshes like this one, half rounded their reports, and a third had stray echoes.
 The rule was chosen on 600, and then run on 800 others:
@@ -20,9 +20,9 @@ The rule was chosen on 600, and then run on 800 others:
 | honest loops that never drop a sunk vessel, of 599 | 15 | 15 |
 | the same of loops that multiply, of 201 | 126 | 130 |
 
-Through `fuse`, three such meshes keep all their vessels, where they lost all for 30 s, and raise `lost` for each that sinks. Six other rows of the trial were tried on two seeds. Five finished, and none gains or loses a missed limit.
+Through `fuse`, three such meshes keep all their vessels, where they lost all for 30 s, and raise `lost` for each that sinks.
 
-**Cost.** An honest loop shows a sunk vessel 2 to 4 s longer at the median, and up to 10 s with stray echoes. In those three meshes `lost` comes 9 to 18 s later, since their tracks had begun to fade while afloat.
+**Cost.** An honest loop shows a sunk vessel 2 to 4 s longer at the median, and up to 7 s with stray echoes. In those three meshes `lost` comes 9 to 18 s later, since their tracks had begun to fade while afloat.
 A loop that multiplies mostly keeps a sunk vessel for as long as it hands its track round, and now does so a little more often.
 
 **What failed.** On the first 600 loops, where 2,242 vessel-seconds were missing:
@@ -33,6 +33,9 @@ A loop that multiplies mostly keeps a sunk vessel for as long as it hands its tr
 | that, if the ellipse grew by less than a prediction's | 365 | they stay 5 s longer |
 | growth alone, under 0.6 of a prediction's | 235 | five loops still miss over 10 |
 | growth alone, under 0.75 | 42 | five more loops that multiply never drop a sunk vessel |
+
+At first such a report also counted as measured for its ellipse. Five rows of the trial hardly changed by that, but a lost track in a loop became a gross error on seed 60286 of `random-honest`.
+`TestTheUnluckiestQuietCoastsAreConsistentTogetherAndEachIsBounded` caught it.
 
 To deny the rule to a distrusted site would have helped one of the two such loops that we read. But a loop that has just been mended is distrusted too, and a hidden vessel is worse.
 
