@@ -125,8 +125,8 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	if q.Key != "" {
 		found.prepareWrite(cut, memory, q)
 	}
-	found.markShown(cut, memory, q.AtMs)
 	found.Heirs = cut.Heirs()
+	err = cmp.Or(err, found.markShown(func() (*sector.Cut, error) { return d.showingAt(ctx, index, cut, q) }, memory, q.AtMs))
 	return found, err
 }
 
@@ -186,16 +186,21 @@ func (d *Desk) reaches(a *api.Alert, index int, sites func() []alerts.Site, box 
 	})
 }
 
-func (f *findings) markShown(cut *sector.Cut, memory *alerts.Memory, atMs int64) {
+func (f *findings) markShown(showing func() (*sector.Cut, error), memory *alerts.Memory, atMs int64) error {
 	if len(f.Notes) == 0 {
-		return
+		return nil
+	}
+	cut, err := showing()
+	if f.Abroad, f.ChangedMs = memory.NotesAbroad(atMs), memory.NotesChangedMs(atMs); cut == nil || err != nil {
+		return err
 	}
 	tracks := cut.LiveTracks()
-	f.Shown, f.FoundMs, f.Abroad = map[string]bool{}, memory.NotesFoundMs(), memory.NotesAbroad(atMs)
-	f.ChangedMs = memory.NotesChangedMs(atMs)
+	then, _ := cut.Watch()
+	f.Shown, f.FoundMs = map[string]bool{}, then.NotesFoundMs()
 	for _, note := range f.Notes {
 		_, f.Shown[note.Track] = slices.BinarySearchFunc(tracks, note.Track, compareID)
 	}
+	return nil
 }
 
 func compareID(t api.Track, id string) int { return strings.Compare(t.ID, id) }

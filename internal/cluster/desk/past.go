@@ -110,6 +110,19 @@ func (d *Desk) extend(ctx context.Context, index int, newest *alerts.Memory, q q
 	return &extended, q.droppedMs(&extended) + 1, nil
 }
 
+// showingAt returns the cut that says which vessels a sector showed at the time asked for, or nil if it was down.
+// If history lacks that, or there is no other sector, it is the newest.
+func (d *Desk) showingAt(ctx context.Context, index int, newest *sector.Cut, q question) (*sector.Cut, error) {
+	if q.AtMs >= newest.TimeMs || q.Fate || len(d.layout().Sectors) == 1 {
+		return newest, nil
+	}
+	then, outage, err := d.watchedAt(ctx, index, q.AtMs/1000*1000)
+	if then == nil && !outage {
+		return newest, err
+	}
+	return then, nil
+}
+
 // memoryAt returns the watch's memory at a time or just after, or nil if history lacks it.
 func (d *Desk) memoryAt(ctx context.Context, index int, timeMs int64) (*alerts.Memory, error) {
 	cut, _, err := d.watchedAt(ctx, index, timeMs)
