@@ -1,0 +1,11 @@
+# P-710 One version has two compact forms (open)
+
+**Found by** an independent test of the clients, whose Go readers compared their frames while nodes were killed and paused. f74c4fe4 has it too.
+
+**How it shows.** A node that had just restarted gave sigmas of 69.12 and 17.628 m, where the others gave 69.05 and 17.605 for the same version. Live streams differed so too, for a second or two after a restart or a pause. Only the sigmas differed, and the JSON was the same everywhere.
+
+**Cause.** A compact frame that is not in a node's window is made from history's stored tracks (`lookUp` in `internal/cluster/watch/answer.go`), so its ellipse is rounded up twice.
+
+**Still open.** No change was tried. Live frames could be made from the same rounded tracks.
+
+**Test.** `TestAStoredTrackHasTheCompactFormThatConsolesGot`, which is marked as expected to fail.
