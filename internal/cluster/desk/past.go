@@ -113,7 +113,7 @@ func (d *Desk) extend(ctx context.Context, index int, newest *alerts.Memory, q q
 // showingAt returns the cut that says which vessels a sector showed at the time asked for, or nil if it was down.
 // If history lacks that, or there is no other sector, it is the newest.
 func (d *Desk) showingAt(ctx context.Context, index int, newest *sector.Cut, q question) (*sector.Cut, error) {
-	if q.AtMs >= newest.TimeMs || q.Fate || len(d.layout().Sectors) == 1 {
+	if q.AtMs >= newest.TimeMs || len(d.layout().Sectors) == 1 {
 		return newest, nil
 	}
 	then, outage, err := d.watchedAt(ctx, index, q.AtMs/1000*1000)

@@ -38,3 +38,32 @@ func TestAReplayHasNotesAsTheSectorThatThenShowedTheirVesselsHadThem(t *testing.
 		t.Errorf("consoles had %+v, and the replay has %+v", had, got)
 	}
 }
+
+func TestAReplayOfOneNoteDoesNotChangeWithALaterMergeOrItsUndo(t *testing.T) {
+	n := newStageNode(t, 0, shipsAtBothSites(2))
+	n.run(20)
+	ids := []string{n.trackIn(0, 0), n.trackIn(0, 1), n.trackIn(0, 2), n.trackIn(0, 3)}
+	for _, id := range ids[:3] {
+		n.must("PUT /v1/tracks/"+id+"/note", fmt.Sprintf(`{"text": %q}`, id))
+	}
+	had := map[string]string{} // by the request that replays it
+	check := func() {
+		n.run(5)
+		for _, id := range ids {
+			_, got := n.ask("GET /v1/tracks/"+id+"/note", "")
+			had[fmt.Sprintf("GET /v1/tracks/%s/note?at_ms=%d", id, n.nowMs())] = got.Text
+		}
+		for line, want := range had {
+			if _, got := n.ask(line, ""); got.Text != want {
+				t.Errorf("in second %d, %s gives %q for %q", n.second, line, got.Text, want)
+			}
+		}
+	}
+	check()
+	for pair := range 2 {
+		merge := n.must("POST /v1/tracks/merge", fmt.Sprintf(`{"tracks": [{"id": %q}, {"id": %q}]}`, ids[2*pair], ids[2*pair+1]))
+		check()
+		n.must("POST /v1/acts/"+merge.ID+"/undo", "")
+		check()
+	}
+}

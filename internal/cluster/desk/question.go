@@ -44,7 +44,7 @@ type question struct {
 	Sure bool
 	// Key is that of a write. It also asks what the key has been used for, and what a new act must know.
 	Key string `json:",omitempty"`
-	// Fate asks whether a track was lost at AtMs, and not only for its note.
+	// Fate asks which vessel had a track's id at AtMs, and whether it was lost then.
 	Fate bool `json:",omitempty"`
 	// StepMs asks the sector to wait for its step of that second.
 	StepMs int64 `json:",omitempty"`

@@ -286,6 +286,7 @@ func (d *Desk) getNote(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		return
 	}
+	q.Fate = true
 	s := d.survey(r, q)
 	if !s.knowsBest(w) { // the other sectors have every note, but cannot tell which are now on this vessel
 		return
