@@ -8,6 +8,6 @@
 
 **Fix.** The question goes to that second's memory, as `GET /v1/tracks/ID?at_ms=` does.
 
-**Test.** `TestAReplayOfOneNoteDoesNotChangeWithALaterMergeOrItsUndo`.
+**Tests.** `TestALaterMergeChangesNoReplayOfAVesselsNote`, `TestAReplayOfOneNoteDoesNotChangeWithALaterMergeOrItsUndo`.
 
 **Cost.** Such a request recomputes its second. An id that a vessel got only later finds no note at that time.

@@ -5,11 +5,9 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 )
 
 func TestALaterMergeChangesNoReplayOfAVesselsNote(t *testing.T) {
-	known.Bug(t, "W-722")
 	n := newStageNode(t, 0, func(site string, _ int) []api.Report {
 		if site == "west" {
 			return nil
