@@ -39,7 +39,7 @@ func (d *distress) discredit(c *condition) {
 	isExcluded := func(from callSource) bool { return d.sensors.isExcluded(from.Site) }
 	for i := range c.Calls {
 		s := &c.Calls[i]
-		vouches := func(from callSource) bool { return !isExcluded(from) && d.timeMs-from.CameMs <= s.lastsMs() }
+		vouches := func(from callSource) bool { return !isExcluded(from) && d.timeMs-from.CameMs <= s.vouchedMs() }
 		if !s.Discredited && !s.Quarantined && !s.isCancellation() && slices.ContainsFunc(s.Sources, isExcluded) && !slices.ContainsFunc(s.Sources, vouches) {
 			s.Discredited, c.CeasedMs[gravity(s.kind())] = true, d.timeMs
 		}
@@ -47,13 +47,42 @@ func (d *distress) discredit(c *condition) {
 }
 
 // confirm makes news of the discredited calls that a sound site has just repeated. It follows take, which leaves a set of its own.
-func (d *distress) confirm(c *condition, call Call) {
-	if call.Site == "" || call.Quarantined || d.sensors.isExcluded(call.Site) {
-		return
-	}
+func (d *distress) confirm(c *condition, call Call, track int) {
+	sites := d.sitesBehind(call, track)
 	for i := range c.Calls {
-		if s := &c.Calls[i]; s.Discredited && s.says(call) {
-			s.Discredited, s.Untold, s.Sources = false, true, []callSource{{call.Site, d.timeMs}}
+		s := &c.Calls[i]
+		if len(sites) == 0 || s.Quarantined || !s.says(call) {
+			continue
+		}
+		renewed := s.Discredited
+		if renewed {
+			s.Discredited, s.Untold, s.Sources = false, true, nil
+		}
+		for _, site := range sites {
+			if renewed || call.Site == "" { // take has noted a report's
+				s.noteSource(site, d.timeMs)
+			}
 		}
 	}
+}
+
+// sitesBehind returns the sound sites that may have given a call. Only a track tells of a loss of command, and not which of its sites did.
+func (d *distress) sitesBehind(call Call, track int) (sites []string) {
+	if call.kind() == api.AdriftCall && track != noTrack {
+		for _, source := range d.tracks[track].Sources {
+			sites = append(sites, source.Site)
+		}
+	} else if call.Site != "" && !call.Quarantined {
+		sites = []string{call.Site}
+	}
+	return slices.DeleteFunc(sites, d.sensors.isExcluded)
+}
+
+// vouchedMs is how long a source bears a call out. The sites of a track do so only while that shows it.
+func (c Call) vouchedMs() int64 {
+	const flickerMs = 5000
+	if c.kind() == api.AdriftCall {
+		return flickerMs
+	}
+	return c.lastsMs()
 }

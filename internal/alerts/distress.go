@@ -264,7 +264,7 @@ func (d *distress) heed(call Call, track int, site string) {
 	c.HeldMs, d.heard[place] = d.timeMs, hearing{track, site}
 	c.take(call, d.timeMs)
 	d.shareCancellation(c, call)
-	if d.confirm(c, call); len(c.Calls) > mostStanding {
+	if d.confirm(c, call, track); len(c.Calls) > mostStanding {
 		if !slices.ContainsFunc(c.Calls[1:], standingCall.isSpare) {
 			d.show(place)
 		}

@@ -23,6 +23,9 @@ func (d *distress) heedSafetyText(text Call) {
 	if text.Quarantined {
 		about.Place += "\x00quarantined"
 	}
+	if track != noTrack && !d.bearsOut(text, d.position(track)) {
+		track = noTrack
+	}
 	fix := d.placed(text, track)
 	about = d.senderAmong(about, fix)
 	if text.Quarantined && !d.conditions.begun(about) && d.conditions.shares[share{about.Kind, text.Site}] >= mostQuarantined/2 {

@@ -77,3 +77,21 @@ func TestAMessageIsNewsOnceOnlyExcludedSitesHaveGivenIt(t *testing.T) {
 		}
 	}
 }
+
+func TestALossOfCommandIsNewsOnceOnlyExcludedSitesHaveGivenIt(t *testing.T) {
+	for _, sectors := range []int{1, 2} {
+		for _, eastM := range []int{-5000, 5000} {
+			for _, meanwhile := range []string{"0", "2"} {
+				l, ship := newListeners(sectors), fmt.Sprint("1,mmsi=235000001,e=", eastM)
+				l.say(6, ship, "0", "0")
+				l.say(20, ship, map[string]string{"2": "2"}[meanwhile], "2")
+				l.exclude(api.Quarantine)
+				l.say(20, ship, meanwhile)
+				had, want := len(l.alerts()), map[string]int{"0": 2, "2": 1}[meanwhile]
+				if l.say(10, ship, "2"); had != 1 || len(l.alerts()) != want || len(l.open()) != 1 {
+					t.Errorf("%d sectors, %d m, status %s meanwhile: %d alerts became %d", sectors, eastM, meanwhile, had, len(l.alerts()))
+				}
+			}
+		}
+	}
+}

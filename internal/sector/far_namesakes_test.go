@@ -70,12 +70,16 @@ func TestASiteThatHasHeardACallerFromAfarCancelsIt(t *testing.T) {
 }
 
 func TestASafetyTextFromOutOfEarshotHasItsOwnAlert(t *testing.T) {
-	l, text := newListeners(1), callFrom(farWest, api.SafetyText, 235000001, "ENGINE DEAD")
-	for range 2 {
-		l.hear(0, text)
-		l.hear(1, api.Call{Kind: text.Kind, MMSI: text.MMSI, Text: text.Text})
-	}
-	if len(l.alerts()) != 2 {
-		t.Errorf("the alerts are %s", asJSON(l.alerts()))
+	for _, ship := range []string{"", "1,mmsi=235000001," + farWest} {
+		l, text := newListeners(1), callFrom(farWest, api.SafetyText, 235000001, "ENGINE DEAD")
+		l.ship = ship
+		l.run(5)
+		for range 2 {
+			l.hear(0, text)
+			l.hear(1, api.Call{Kind: text.Kind, MMSI: text.MMSI, Text: text.Text})
+		}
+		if len(l.alerts()) != 2 {
+			t.Errorf("with the ship %q, the alerts are %s", ship, asJSON(l.alerts()))
+		}
 	}
 }

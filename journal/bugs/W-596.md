@@ -17,6 +17,4 @@ The two may be one caller after all. So the alert at the site says where the oth
 **Cost.** None was measured while sites hear no further than 50 km. If sites with a range of 40 km hear to 100, and over half of the calls have no position, 1,461 calls raised 166 needless emergencies and 40 cautions, where b695ca21 raised 27 and none.
 With ships 64 km from a site, one sector and two list differently on 6 seeds of 100 of `TestRandomCallsAreListedAlikeOnOneSectorAndOnTwo`. In each, one list has one alert more.
 
-A safety text without a position still goes to the only track with its MMSI, however far that is.
-
 **Tests.** `TestAFarNamesakeWithNoPositionRaisesItsOwnAlert`, and those of `far_namesakes_test.go`.
