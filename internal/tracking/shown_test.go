@@ -502,15 +502,7 @@ func TestAShipThatDragsItsAnchorIsShownOnce(t *testing.T) {
 }
 
 func TestAShipThatSwitchesOffKeepsItsNameThroughBreaksOfADoubtedTrack(t *testing.T) {
-	switchOffUnderADoubtingRadar(t, false)
-}
-
-func TestAShipThatSwitchesOffKeepsItsNameThoughItsDoubtingRadarHasClutterElsewhere(t *testing.T) {
 	known.Bug(t, "W-469")
-	switchOffUnderADoubtingRadar(t, true)
-}
-
-func switchOffUnderADoubtingRadar(t *testing.T, hasClutter bool) {
 	onSeeds(t, func(w *waters) {
 		ship, radar := w.launch(0, 3000, 6, 0).sending(mmsi1, 40), newSensor()
 		radar.everyS = 1
@@ -527,11 +519,6 @@ func switchOffUnderADoubtingRadar(t *testing.T, hasClutter bool) {
 			}
 			reports := w.look(radar, w.boats)
 			reports[0].Label, reports[0].Existence = string(rune('A'+w.nowS/14)), 0.85
-			if hasClutter {
-				clutter := w.noisy(gaussian.Vector{N: 9000}, 1000, 2).mean
-				reports = append(reports, filter{clutter, gaussian.Matrix{0: 400, 4: 400, 7: 4, 9: 4}}.report("c"+strconv.FormatInt(w.nowS, 10)))
-				reports[1].Existence = 0.85
-			}
 			return reports
 		})
 		w.sail(260)

@@ -11,7 +11,6 @@ import (
 )
 
 func TestATrackThatSlowsAsItCoastsIsDroppedThoughItsPlacesAreRounded(t *testing.T) {
-	known.Bug(t, "T-780")
 	coastAndSlow(newWaters(t, 0), 3, format{degrees: 1e-4, sigmasOnly: true}, func(track *filter) {
 		track.mean = track.carried(3, 0).mean
 		track.cov.Scale(1.09)
@@ -48,7 +47,6 @@ func coastAndSlow(w *waters, everyS int64, f format, carry func(*filter)) {
 }
 
 func TestClutterIsNoSightingOfASunkShipThoughItsRadarWasOnceUnsureOfShips(t *testing.T) {
-	known.Bug(t, "T-781")
 	sinkBeforeOneEcho(newWaters(t, 0), 1, 0.3)
 }
 

@@ -1,4 +1,4 @@
-# T-780 A sunk vessel is never lost if its radar slows its track and rounds its places (open)
+# T-780 A sunk vessel is never lost if its radar slows its track and rounds its places
 
 **Found by** an independent test of T-555's fix, through `fuse`. That fix brought it: f74c4fe4 and b695ca21 do not have it. It breaks PA8.
 
@@ -7,4 +7,8 @@ On 10 seeds of 10 it stays shown, and raises no `lost`. With five decimals, or a
 
 **Cause.** The rounding passes for a jolt of over 3 m, and the ellipse grows by less than a settled filter's would. So each report counts as measured (`noteSigns`).
 
-**Test.** `TestATrackThatSlowsAsItCoastsIsDroppedThoughItsPlacesAreRounded` is marked as expected to fail.
+**Fix.** Where a place has only four decimals, T-555's rule needs a jolt of over 32 m, which that rounding cannot make.
+
+**Cost.** Meshes that send four decimals get less from that rule. Coarse rounding in some other plane is not recognised.
+
+**Test.** `TestATrackThatSlowsAsItCoastsIsDroppedThoughItsPlacesAreRounded`.

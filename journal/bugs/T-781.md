@@ -1,4 +1,4 @@
-# T-781 Clutter carries a sunk ship on if its radar was unsure of new ships (open)
+# T-781 Clutter carries a sunk ship on if its radar was unsure of new ships
 
 **Found by** an independent test of [W-469](W-469-switched-off-under-a-doubting-radar.md)'s fix, through `fuse`. That fix brought it. It breaks PA8.
 
@@ -7,4 +7,8 @@
 
 **Cause.** `modesty` counts only a track's young and unsure seconds, so such a radar passes for one that is never sure. Clutter that has joined the sunk ship then counts as lying on a vessel.
 
-**Test.** `TestClutterIsNoSightingOfASunkShipThoughItsRadarWasOnceUnsureOfShips` is marked as expected to fail.
+**Fix.** W-469's fix is undone. Counting a track's sure seconds too might have mended this radar, but not one that always gives 0.8, where the same test found 18 late alerts for 8.
+
+**Cost.** W-469 is open again.
+
+**Test.** `TestClutterIsNoSightingOfASunkShipThoughItsRadarWasOnceUnsureOfShips`.

@@ -1,4 +1,4 @@
-# W-469 A ship that switches off under a doubting radar loses its MMSI (partly open)
+# W-469 A ship that switches off under a doubting radar loses its MMSI (open)
 
 **Found by** an independent test of T-220's fix, through `fuse`. f74c4fe4 has it too, a little less. It breaks PA8 and PF13.
 
@@ -13,14 +13,12 @@ That puts off its `lost` alert and misplaces the search, which is worse than a m
 **Also tried.** To let a doubted track take over at once if its radar had held one on that ship for 8 s, no surer, until at most 5 s before. Through `fuse`, 20 ships then lacked their MMSI for no second, where it was 2,662.
 But 1 of 100 ships that sank amid clutter raised `ais_off` in place of `lost`, where none had. So that was not kept either.
 
-**Fix.** An existence is judged against what its site gives to plain vessels (`modesty.go`). If nine in ten of a site's young, unsure tracks lie on named ships or on vessels 30 s old, a track that is about as sure as those is not doubted.
+**A fix that was undone.** An existence was judged against what its site gives to plain vessels. If nine in ten of a site's young, unsure tracks lie on named ships or on vessels 30 s old, a track that is about as sure as those is not doubted.
 A few seconds of clutter anywhere at the site end that.
 
 In 700 random scenes half of the ships switch off and half sink, under radars that break their tracks, with none to dense clutter. Under a doubting radar with no clutter, 612 of 612 keep their MMSI, where 332 did.
 With light clutter around one ship 334 of 373 do, where 193 did. In no scene does one more sunk ship sail on. Through `fuse`, 21 ships of 21 raise `ais_off`, where 19 did, and all that sank raise `lost` in the same second as before.
 
-**What failed.** To count only young strands, in sums that fade each second. A strand outlasts most breaks, so the sums were empty at the one that it did not.
+But those scenes' clutter was there from the start. Where it first came as a ship sank, it carried that ship on, and put off its `lost` alert ([T-781](T-781.md)). That is worse.
 
-**Still open.** A doubting radar that also sends clutter is doubted as before, wherever that lies.
-
-**Tests.** `TestAShipThatSwitchesOffKeepsItsNameThroughBreaksOfADoubtedTrack`. `TestAShipThatSwitchesOffKeepsItsNameThoughItsDoubtingRadarHasClutterElsewhere` is marked as expected to fail.
+**Test.** `TestAShipThatSwitchesOffKeepsItsNameThroughBreaksOfADoubtedTrack` is marked as expected to fail.

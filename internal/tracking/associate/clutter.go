@@ -15,7 +15,8 @@ func MayBeClutter(source *scene.Source) bool {
 }
 
 func isDoubted(source *scene.Source) bool {
-	return source.MMSI == 0 && source.Doubted
+	const sure = 0.9
+	return source.MMSI == 0 && source.Existence < sure
 }
 
 // isStranger reports whether a source is doubted, and has not long been in its group.

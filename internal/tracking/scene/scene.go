@@ -62,8 +62,6 @@ type Source struct {
 	Beacon bool
 	// Calling means that its status asks for help.
 	Calling bool
-	// Doubted means that its site gives it a lower existence than it gives to plain vessels.
-	Doubted bool
 	// InCrowd means that it is under way, close to several vessels that move alike.
 	InCrowd bool
 	// Origin is the site whose track it repeats, or else its own.
