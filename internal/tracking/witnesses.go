@@ -122,7 +122,7 @@ func (m *moment) sighting(e *estimate, t *strand, site int32, broadcast bool, v 
 		Site: site, Origin: t.origin(site, m), Place: e.Point, Scale: e.scale, E: d.E, N: d.N, MovedE: e.corrected.E, MovedN: e.corrected.N, Cov: cov.Plus(1, e.onHull),
 		Named: t.report.MMSI != 0, Noisy: t.report.growthM2() > 0, Relayed: t.report.viaAIS || t.report.MMSI == 0 && m.Sites[site].Kind == coast.AIS || m.isFarBeyond(site, &e.Point, e.scale),
 		Late: t.mayBeLateCopy(&m.Sites[site]), SharpestM2: float64(t.claims.sharpestM2),
-		Fix: broadcast && t.isPlainlyUnfiltered(), New: !t.hasWandered(), Independent: m.Sites[site].Independent,
+		Broadcast: broadcast, Fix: broadcast && t.isPlainlyUnfiltered(), New: !t.hasWandered(), Independent: m.Sites[site].Independent,
 	}
 }
 

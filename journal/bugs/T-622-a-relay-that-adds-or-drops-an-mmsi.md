@@ -19,7 +19,7 @@ In the tests' waters, with reports 2, 3 and 5 s apart, the bound failed in 102 s
 
 **What failed.** `isBareFix` takes any first report for a fix, since it has no earlier claim. One such report let a receiver's copy confirm its original's alignment for ten seconds.
 
-**Cost.** A named track that a filter has been at waits about 40 s to be a witness, as a dark one does. With T-240's last fix, `score sweep --quick --honest 40 --faulty 40 --from 740001` has 44.7% of the honest coasts' tracks `unchecked`, for 42.8, and 55.4% of the faulty ones', for 54.3.
+**Cost.** A named track that a filter has been at waits about 40 s to be a witness, as a dark one does. [T-820](T-820-a-receiver-that-filters-checked-no-new-track.md) has since spared most receivers' tracks. Before that, with T-240's last fix, `score sweep --quick --honest 40 --faulty 40 --from 740001` has 44.7% of the honest coasts' tracks `unchecked`, for 42.8, and 55.4% of the faulty ones', for 54.3.
 Its shares inside and missed changed by 0.01% at most. On two seeds of six of the trial's rows they moved by up to 0.04%, either way, since a copy also loses its vote.
 Forty random loops gave the same verdicts. Ships that broadcast are now searched too, and that time was not measured.
 

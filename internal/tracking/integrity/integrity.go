@@ -51,6 +51,8 @@ type Sighting struct {
 	MovedE, MovedN float64
 	// Named means that it bears an MMSI, and so may rest on the vessel's transponder.
 	Named bool
+	// Broadcast means that it is a receiver's, with an MMSI.
+	Broadcast bool
 	// Fix means that it is a receiver's, and no filter has been at it. An MMSI alone does not show that, since a relay may add one.
 	Fix bool
 	// Noisy means that its velocity is a filter's estimate, which no other filter would match exactly.
@@ -69,10 +71,12 @@ type Sighting struct {
 	Fused bool
 }
 
-// MayRepeat reports whether a sighting may be an earlier state of another's filter, carried on.
+// MayRepeat reports whether a sighting may be an earlier state of another's filter, carried on. Where both tracks are new,
+// as all are after a start, a receiver is taken at its word. Many filter their fixes, and no radar beside one would be checked meanwhile.
 func (s *Sighting) MayRepeat(other *Sighting) bool {
 	const grown = 1.5
-	untold := (s.New || other.New) && !s.Independent
+	begunTogether := s.New && other.New && (s.Broadcast || other.Broadcast)
+	untold := (s.New || other.New) && !s.Independent && !begunTogether
 	return !s.Fix && !other.Fix && (untold || s.Late && other.Noisy && s.SharpestM2 > grown*other.SharpestM2)
 }
 
