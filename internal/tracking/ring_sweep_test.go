@@ -165,6 +165,17 @@ func TestVagueRadarsThatBeginToIntersectKeepTheirVessels(t *testing.T) {
 	})
 }
 
+func TestVagueRadarsThatBeginToIntersectKeepTheirVesselsThoughTheyRoundTheirPlaces(t *testing.T) {
+	known.Bug(t, "T-555")
+	onSeeds(t, func(w *waters) {
+		r := w.vagueMesh(0)
+		r.SigmaM, r.Format = 90, format{degrees: 1e-4, sigmasOnly: true}
+		w.launchRing(r, false)
+		w.sail(60)
+		w.want("a track", 120, 0, w.boats, func(b *boat) bool { return !w.hasNoTrack(b) })
+	})
+}
+
 func TestVagueRadarsThatBeginToIntersectStillLoseASunkVessel(t *testing.T) {
 	onSeeds(t, func(w *waters) {
 		r := w.vagueMesh(w.between(60, 140))

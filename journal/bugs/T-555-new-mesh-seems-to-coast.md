@@ -1,4 +1,4 @@
-# T-555 Vague radars that begin to intersect lose all their vessels for half a minute
+# T-555 Vague radars that begin to intersect lose all their vessels for half a minute (partly open)
 
 **Found by** a sweep of 200 fresh random loops, in one honest twin.
 
@@ -15,8 +15,8 @@ The rule was chosen on 600, and then run on 800 others:
 
 | | b695ca21 | now |
 | --- | --- | --- |
-| live vessel-seconds that are missing | 2,438 | 15 |
-| loops that miss over 10 | 47 | 0 |
+| live vessel-seconds that are missing | 2,438 | 101 |
+| loops that miss over 10 | 47 | 1 |
 | honest loops that never drop a sunk vessel, of 599 | 15 | 15 |
 | the same of loops that multiply, of 201 | 126 | 130 |
 
@@ -38,5 +38,7 @@ At first such a report also counted as measured for its ellipse. Five rows of th
 `TestTheUnluckiestQuietCoastsAreConsistentTogetherAndEachIsBounded` caught it.
 
 To deny the rule to a distrusted site would have helped one of the two such loops that we read. But a loop that has just been mended is distrusted too, and a hidden vessel is worse.
+
+**Still open.** With four decimals a jolt must be over 32 m ([T-780](T-780.md)), so such a mesh can still lose vessels. `TestVagueRadarsThatBeginToIntersectKeepTheirVesselsThoughTheyRoundTheirPlaces` is marked as expected to fail.
 
 **Tests.** `TestVagueRadarsThatBeginToIntersectKeepTheirVessels`, and `TestVagueRadarsThatBeginToIntersectStillLoseASunkVessel` for the other side.
