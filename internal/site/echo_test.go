@@ -21,17 +21,22 @@ type neighbour struct {
 	lostS, shownS int64
 	echoes        int
 	radarUntilS   int64
+	heardUntilS   int64
 	last          api.Track
 	switchedOff   bool
 }
 
 // loseShip runs two clusters whose receivers lose a ship after 100 s. Each feeds the other in a format, unless that is "".
 func loseShip(t *testing.T, format string, delayS, radarUntilS int64) *neighbour {
+	return followShip(t, format, delayS, radarUntilS, [2]int64{100, 100})
+}
+
+func followShip(t *testing.T, format string, delayS, radarUntilS int64, heardUntilS [2]int64) *neighbour {
 	sensor := radar.Typical
 	sensor.Lat, sensor.Lon = 50.48, -1
 	var pair [2]*neighbour
 	for i := range pair {
-		n, kind, writer := &neighbour{agent: agentOf(AIS(false)), inbox: map[int64][][]byte{}, radarUntilS: radarUntilS}, coast.AIS, new(ais.Writer)
+		n, kind, writer := &neighbour{agent: agentOf(AIS(false)), inbox: map[int64][][]byte{}, radarUntilS: radarUntilS, heardUntilS: heardUntilS[i]}, coast.AIS, new(ais.Writer)
 		write := func(track *api.Track, timeMs int64) []byte { return writer.AppendPosition(nil, track, timeMs) }
 		switch format {
 		case "TLL":
@@ -84,7 +89,7 @@ func (n *neighbour) step(t *testing.T, second int64) {
 	scans := []api.Scan{{Site: "ais"}, {Site: "radar"}, {Site: "neighbour", Tracks: n.agent.plot.reports(nowMs)}}
 	state := placeAt(6*float64(second), 0, 6, 0)
 	state.Cov[0], state.Cov[4] = 400, 400
-	if n.echoes += len(scans[2].Tracks); second <= 100 {
+	if n.echoes += len(scans[2].Tracks); second <= n.heardUntilS {
 		scans[0].Tracks = []api.Report{{Label: "1", State: state, Existence: 0.99, MMSI: 235000001}}
 	}
 	if second <= n.radarUntilS {
@@ -144,5 +149,13 @@ func TestAVagueTrackIsNoSharperForHavingPassedThroughNMEA(t *testing.T) {
 		if got := a.plot.reports(placesBeganMs); len(got) != 1 || got[0].Cov[0] < track.Cov[0] {
 			t.Errorf("%s gives %+v", frame, got)
 		}
+	}
+}
+
+func TestAShipThatANeighbourStillHearsHasNotSwitchedOff(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "E-796")
+	if followShip(t, "AIS", 3, 400, [2]int64{100, 400}).switchedOff {
+		t.Error("it raises ais_off")
 	}
 }

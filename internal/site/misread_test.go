@@ -41,9 +41,8 @@ func TestAStationWithAWrongClockHidesNoShipThatASoundOneHears(t *testing.T) {
 		a, reported := agentOf(AIS(false)), 0
 		for second := int64(0); second < 40; second += 2 {
 			nowMs := placesBeganMs + 1000*second
-			for _, stampS := range []int64{nowMs/1000 + skewS, nowMs / 1000} {
-				tags := fmt.Sprintf("c:%d", stampS)
-				a.hearLive(fmt.Appendf(nil, `\%s*%02X\%s`, tags, nmea.Checksum([]byte(tags)), underWay(0, 0, northAt(second), nowMs)), nowMs, true)
+			for _, stampMs := range []int64{nowMs + 1000*skewS, nowMs} {
+				a.hearLive(stampedAt(stampMs, underWay(0, 0, northAt(second), nowMs)), nowMs, true)
 			}
 			reported += len(a.plot.reports(nowMs))
 		}
@@ -97,9 +96,9 @@ func TestEveryWayToSayNoFixForgivesAFailingReceiver(t *testing.T) {
 		noFix    bool
 	}{
 		{"$GNGNS,120000,5000.15,N,00000.00,E,NN,00,,,,,", true},
-		{"$GNGNS,120000,5000.15,N,00000.00,E,NNE,00,,,,,", true},
-		{"$GPGGA,120000,5000.15,N,00000.00,E,6,00,,,M,,M,,", true},
-		{"$GPRMC,120000,A,5000.15,N,00000.00,E,0.0,0.0,010127,,,E", true},
+		{"$GNGNS,120000,5000.15,N,00000.00,E,NNE,00,,,,,", false},
+		{"$GPGGA,120000,5000.15,N,00000.00,E,6,00,,,M,,M,,", false},
+		{"$GPRMC,120000,A,5000.15,N,00000.00,E,0.0,0.0,010127,,,E", false},
 		{"$GPGLL,5000.15,N,00000.00,E,120000,A,N", true},
 		{"$GNGNS,120000,5000.15,N,00000.00,E,NA,05,,,,,", false},
 		{"$GPRMC,120000,A,5000.15,N,00000.00,E,0.0,0.0,010127,,,A", false},
@@ -126,5 +125,33 @@ func TestTheLastOfABurstOfUntimedTargetsIsTheOneThatIsReported(t *testing.T) {
 	got := a.plot.reports(placesBeganMs)
 	if wantLat := 50 + 1.2*nmea.MetresPerMile/111_229; len(got) != 1 || math.Abs(got[0].Lat-wantLat) > 5e-4 {
 		t.Errorf("it reports %+v, for a boat at %.4f", got, wantLat)
+	}
+}
+
+func stampedAt(stampMs int64, sentence []byte) []byte {
+	tags := fmt.Sprintf("c:%d", stampMs/1000)
+	return fmt.Appendf(nil, `\%s*%02X\%s`, tags, nmea.Checksum([]byte(tags)), sentence)
+}
+
+func TestAnOldStatusWithoutAPositionOverrulesNoNewerOne(t *testing.T) {
+	const adrift, nowhere = 2, 91
+	a := agentOf(AIS(false))
+	a.hearLive(stampedAt(placesBeganMs, underWay(0, 0, 50, placesBeganMs)), placesBeganMs, true)
+	a.hearLive(stampedAt(placesBeganMs-300_000, underWay(0, adrift, nowhere, placesBeganMs)), placesBeganMs, true)
+	if got := a.plot.reports(placesBeganMs); len(got) != 1 || got[0].Status.Value != 0 {
+		t.Errorf("it reports %+v", got)
+	}
+}
+
+func TestANeighboursShipIsReportedOnceThroughItsDistress(t *testing.T) {
+	a, writer := agentOf(AIS(false)), new(ais.Writer)
+	for second := range int64(60) {
+		nowMs, status := placesBeganMs+1000*second, []uint8{0, 6, 0}[second/20]
+		a.hearLive(writer.AppendPosition(nil, &api.Track{MMSI: 235000001, Status: api.Some(status), State: placeAt(6*float64(second), 0, 6, 0)}, nowMs), nowMs, true)
+		for _, r := range a.plot.reports(nowMs) {
+			if r.Status.Value != status || r.IsViaAIS() != (second < 20) {
+				t.Fatalf("at %d s it reports %s with the status %d", second, r.Label, r.Status.Value)
+			}
+		}
 	}
 }

@@ -1,10 +1,10 @@
 package site
 
 import (
-	"slices"
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/known"
 )
 
 // Messages of 235000001: three of type 1 with no position, and one of type 27 from 33.5 S 71.25 W.
@@ -45,13 +45,19 @@ func TestAStatusOfDistressIsPassedOnThoughItsMessageBringsNoNewPosition(t *testi
 	}
 }
 
-func TestAShipThatIsAgroundWithNoPositionCalls(t *testing.T) {
-	for message, want := range map[string]bool{agroundNowhere: true, underWayNowhere: false} {
-		a := agentOf(AIS(false))
-		a.hearLive([]byte(summed(message)), placesBeganMs, true)
-		calls := a.distress.take(placesBeganMs)
-		if slices.ContainsFunc(calls, func(c api.Call) bool { return c.Kind == api.TextCall && c.MMSI == 235000001 && !c.Located() }) != want {
-			t.Errorf("%s gives the calls %+v", message, calls)
-		}
+// As a call it would overrule the crew's own cancellation.
+func TestAStatusIsNoPersonsCall(t *testing.T) {
+	a := agentOf(AIS(false))
+	a.hearLive([]byte(summed(agroundNowhere)), placesBeganMs, true)
+	if calls := a.distress.take(placesBeganMs); len(calls) > 0 {
+		t.Errorf("it gives the calls %+v", calls)
+	}
+}
+
+func TestAShipThatHasNeverHadAFixIsHeardToBeAground(t *testing.T) {
+	known.Bug(t, "E-761")
+	a := agentOf(AIS(false))
+	if a.hearLive([]byte(summed(agroundNowhere)), placesBeganMs, true); !a.hasNews() {
+		t.Error("the agent has nothing to send")
 	}
 }

@@ -3,6 +3,7 @@ package site
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"coastpic/api"
@@ -33,8 +34,18 @@ func (a *agent) postUnderstood(ctx context.Context, scan *api.Scan, until time.T
 	if a.understood.Load() {
 		return post(&newer)
 	}
-	a.tally.withheld.note("a radar's AIS targets and safety texts are withheld until the cluster is upgraded")
-	return nil
+	targets, ships := partition(newer.Tracks, func(r api.Report) bool { return r.MMSI != 0 })
+	if len(targets)+len(newer.Calls) > 0 {
+		a.tally.withheld.note("a radar's AIS targets and safety texts are withheld until the cluster is upgraded")
+	}
+	if len(ships) == 0 {
+		return nil
+	}
+	for i := range ships { // of a neighbour's feed, which may be all that has them
+		ships[i].Label = strings.TrimPrefix(ships[i].Label, api.ViaAIS)
+	}
+	newer.Tracks, newer.Calls = ships, nil
+	return post(&newer)
 }
 
 func partition[T any](all []T, is func(T) bool) (others, those []T) {

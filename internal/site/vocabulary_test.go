@@ -30,11 +30,11 @@ func TestOnlyAClusterThatUnderstandsThemIsSentARadarsAISAndSafetyTexts(t *testin
 		t.Fatal(err)
 	}
 	defer a.client.Close()
-	scan := api.Scan{Tracks: []api.Report{{Label: "1"}, {Label: api.ViaAIS + "1"}}, Calls: []api.Call{{Kind: api.DSCCall}, {Kind: api.SafetyText}}}
+	scan := api.Scan{Tracks: []api.Report{{Label: "1"}, {Label: api.ViaAIS + "1"}, {Label: api.ViaAIS + "2", MMSI: 2}}, Calls: []api.Call{{Kind: api.DSCCall}, {Kind: api.SafetyText}}}
 	for _, understood := range []int64{0, 0, 1, 1} {
 		vocabulary.Store(understood)
 		err := a.postUnderstood(t.Context(), &scan, time.Now().Add(time.Minute))
-		if got := received.Swap(0); err != nil || got != 2+2*understood {
+		if got := received.Swap(0); err != nil || got != 3+2*understood {
 			t.Errorf("a cluster with the vocabulary %d is sent %d reports and calls: %v", understood, got, err)
 		}
 	}

@@ -7,8 +7,8 @@
 **Cause.** The register omitted a message without a position whole, and only status 14 was a call without one. `knowsBetter` made no exception for status 2.
 
 **Fix.** Such a status goes on the sender's last fix, which is reckoned on as a stuck one is. A message without a position never takes a status away, since it may be a namesake's.
-"Aground" with no position is also passed on as a `text` call, so it needs no earlier fix. The tester's three cases now raise one alert each, on a real agent and cluster.
+The tester's three cases now raise one alert each, on a real agent and cluster.
 
-**Cost.** A namesake with no position can raise a needless alert on the only vessel that has one. "Not under command" still needs a fix from the last ten minutes, as its warning needs a track.
+**Cost.** A namesake with no position can raise a needless alert on the only vessel that has one. It needs a fix from the last ten minutes: [E-761](E-761.md) is the rest.
 
-**Tests.** `TestAStatusOfDistressIsPassedOnThoughItsMessageBringsNoNewPosition`, `TestAShipThatIsAgroundWithNoPositionCalls`.
+**Tests.** `TestAStatusOfDistressIsPassedOnThoughItsMessageBringsNoNewPosition`.

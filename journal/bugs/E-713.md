@@ -6,8 +6,8 @@
 
 **Cause.** Only one letter was understood as no fix, and only in one field.
 
-**Fix.** A status of nothing but void or estimated letters is no fix, in GNS, GGA, VTG and both fields of RMC and GLL.
+**Fix.** A status of nothing but void letters is no fix, in GNS, GGA, VTG and both fields of RMC and GLL.
 
-**Cost.** A moving radar that only ever states estimated positions is not refused by them.
+**What failed.** Taking an estimate for no fix too ([E-791](E-791.md)).
 
 **Test.** `TestEveryWayToSayNoFixForgivesAFailingReceiver`.

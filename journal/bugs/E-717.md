@@ -14,6 +14,6 @@ A status that may be an alarm keeps the plain label, since hearsay can be left u
 - Send a fix only while the picture is sharp. The loop keeps it sharp.
 - Widen it to 150 m. It would then be taken for any dark vessel within 600 m that moves alike, and left out.
 
-**Cost.** A true neighbour's NMEA feed no longer names a vessel that only our radars have, and K-18 now applies to it. [E-760](E-760.md) is what is left.
+**Cost.** A true neighbour's NMEA feed no longer names a vessel that only our radars have, and K-18 now applies to it. It brought [E-790](E-790.md), [E-795](E-795.md) and [E-796](E-796.md). [E-760](E-760.md) is what is left.
 
 **Test.** `TestAReturnedFeedDoesNotBroadcastForAShipThatHasSwitchedOff` and `TestOnlyAFusedPicturesPositionIsHearsay`. The tests and the trial that play a transponder with our writer now give it a radio's state.

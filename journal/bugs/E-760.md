@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the clients and connectors. It is the rest of [E-717](E-717.md).
 
-**How it shows.** A radar agent that reads the feed's TLL took a dark boat's sigma from 442 to 85 m on no new evidence. A ship that only the feed's AIS has gets 15 m, whatever the picture knew. One that is aground or not under command still loops as in E-717.
+**How it shows.** A radar agent that reads the feed's TLL took a dark boat's sigma from 442 to 85 m on no new evidence. A ship that only the feed's AIS has gets 15 m, whatever the picture knew. One that has been aground or not under command still loops as in E-717.
 
 **Cause.** NMEA has no field for an uncertainty, so the agent supplies a sensor's. Nothing in a TLL says that it is of a picture.
 

@@ -10,9 +10,6 @@ import (
 // Navigational statuses. A beacon under test gives the last.
 const adriftStatus, agroundStatus, activeStatus, undefinedStatus = 2, 6, 14, 15
 
-// agroundText is the words of a call that only a status makes. No report can carry that without a position.
-const agroundText = "AIS status: aground"
-
 // CallsForHelp reports whether a navigational status does.
 func CallsForHelp(status api.Optional[uint8]) bool {
 	return status.Given && (status.Value == agroundStatus || status.Value == activeStatus)
@@ -82,8 +79,6 @@ func (b bits) call() (call api.Call, found bool) {
 	p, known := b.position()
 	if known {
 		call.Lat, call.Lon = api.Some(p.lat), api.Some(p.lon)
-	} else if p.status.Value == agroundStatus && !isBeacon(call.MMSI) {
-		return api.Call{Kind: api.TextCall, MMSI: call.MMSI, Text: agroundText}, true
 	}
 	return call, p.status.Value == activeStatus || isBeacon(call.MMSI) && p.status.Value != undefinedStatus
 }

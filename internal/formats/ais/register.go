@@ -55,7 +55,7 @@ func (r *register) hear(mmsi uint32, message message, sentMs int64) (fixes []fix
 		return r.hearPosition(v, mmsi, &p, sentMs)
 	} else if message.hasPosition() {
 		r.Omit(fix.NoPosition)
-		if i, sole := v.soleHolder(sentMs); sole && v.holders[i].isInDistress(p.status) {
+		if i, sole := v.soleHolder(sentMs); sole && sentMs >= v.holders[i].sentMs && v.holders[i].isInDistress(p.status) {
 			v.holders[i].keepOn(p.status, sentMs)
 			return v.heldFix(mmsi, i, sentMs)
 		}
@@ -158,7 +158,8 @@ func (v *vessel) fix(mmsi uint32, place int) fix.Fix {
 	if place > 0 {
 		f.Label += "-" + strconv.Itoa(place+1)
 	}
-	if p := &h.position; p.fused && !p.beacon && !h.isInDistress(p.status) { // hearsay can be left unread, and a call must not
+	// Hearsay can be left unread, and a call must not. A label that went back would leave its alarm behind as a second ship.
+	if h.hasCalled = h.hasCalled || h.position.fused && (h.position.beacon || h.isInDistress(h.position.status)); h.position.fused && !h.hasCalled {
 		f.Label = api.ViaAIS + f.Label
 	}
 	return f

@@ -85,8 +85,8 @@ var ownShipLayouts = map[string]struct {
 	"GLL": {0, -1, []int{5, 6}}, "GGA": {1, -1, []int{5}}, "GNS": {1, -1, []int{5}}, "RMC": {2, 6, []int{1, 11}}, "VTG": {-1, 4, []int{8}}, "OSD": {-1, 4, nil},
 }
 
-// saysNoFix is for a status that is void, or estimated. GNS has a letter for each system of satellites.
-func saysNoFix(status string) bool { return status != "" && strings.Trim(status, "VN0E6") == "" }
+// saysNoFix is for a status that is void. An estimate still shows motion. GNS has a letter for each system of satellites.
+func saysNoFix(status string) bool { return status != "" && strings.Trim(status, "VN0") == "" }
 
 // hear takes a sentence, if it is of the radar's own ship, and returns ErrMoving while that moves.
 func (p *platform) hear(s *nmea.Sentence, antenna *api.State, nowMs int64) error {
