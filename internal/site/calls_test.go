@@ -73,6 +73,8 @@ func TestEveryFormOfCallForHelpIsPassedOnOnce(t *testing.T) {
 		"a beacon switched off":        {text(14, 972990001, "MOB OFF"), nil},
 		"a beacon's MAYDAY, with OFF":  {text(14, 972990001, "MAYDAY MOB OFF DOVER"), call("beacon", 972990001, "MAYDAY MOB OFF DOVER")},
 		"that, with TEST":              {text(14, 972990001, "MAYDAY NOT A TEST"), call("beacon", 972990001, "MAYDAY NOT A TEST")},
+		"a beacon that was put off":    {text(14, 972990001, "MOB SWITCHED OFF"), call("safety", 972990001, "MOB SWITCHED OFF")},
+		"that, as a cancellation":      {text(14, 972990001, "MOB CANCEL - OFF"), call("cancel", 972990001, "MOB CANCEL - OFF")},
 		"a beacon's doubtful text":     {text(14, 972990001, "MOB OFF DOVER"), call("safety", 972990001, "MOB OFF DOVER")},
 		"MAYDAY":                       {text(14, 235990004, "MAYDAY"), call("text", 235990004, "MAYDAY")},
 		"PAN PAN, to one station":      {text(12, 235990004, "PAN-PAN NO ENGINE"), call("text", 235990004, "PAN-PAN NO ENGINE")},

@@ -10,6 +10,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/formats/ais"
+	"coastpic/internal/formats/asterix"
 	"coastpic/internal/formats/fix"
 	"coastpic/internal/formats/nmea"
 	"coastpic/internal/formats/radar"
@@ -75,7 +76,7 @@ func TestOnlyAFusedPicturesPositionIsHearsay(t *testing.T) {
 }
 
 func TestANumbersEndIsThatOfItsTargetFromABroadcastToo(t *testing.T) {
-	p := newPlot(Radar(radar.Typical))
+	p := newPlot(ASTERIX(asterix.Typical))
 	for i, f := range []fix.Fix{{Report: api.Report{Label: api.ViaAIS + "7"}}, {Report: api.Report{Label: "7"}, Ends: true}} {
 		nowMs := placesBeganMs + 1000*int64(i)
 		f.TimeMs, f.HoldMs = nowMs, 15_000
@@ -153,5 +154,17 @@ func TestANeighboursShipIsReportedOnceThroughItsDistress(t *testing.T) {
 				t.Fatalf("at %d s it reports %s with the status %d", second, r.Label, r.Status.Value)
 			}
 		}
+	}
+}
+
+func TestALostEchoThatStaysListedHidesNoBroadcastOfItsNumber(t *testing.T) {
+	sensor := radar.Typical
+	sensor.Lat, sensor.Lon = 50, 0
+	a := agentOf(Radar(sensor))
+	for _, how := range [][2]string{{"T", "A"}, {"T", "R"}, {"L", "A"}} {
+		a.hearLive(nmea.Append(nil, "$RATTM", "01", "1.0", "0.0", "T", "9.0", "0.0", "T", "", "", "N", "", how[0], "", "", how[1]), placesBeganMs, true)
+	}
+	if got := a.plot.reports(placesBeganMs); len(got) != 1 || !got[0].IsViaAIS() {
+		t.Errorf("it reports %+v", got)
 	}
 }

@@ -70,8 +70,8 @@ func (p *plot) hear(f fix.Fix, nowMs int64) error {
 	if f.ByArrival {
 		p.untimedMs = nowMs
 	}
-	// An end need not say what kept its target up. A ship's own word takes over from hearsay of it.
-	if heard := p.targets[api.ViaAIS+f.Label]; heard != nil && (f.Ends || f.MMSI != 0) && f.TimeMs >= heard.TimeMs {
+	// An end in ASTERIX need not say what kept its target up. A ship's own word takes over from hearsay of it.
+	if heard := p.targets[api.ViaAIS+f.Label]; heard != nil && (f.Ends && !p.format.text || f.MMSI != 0) && f.TimeMs >= heard.TimeMs {
 		heard.Ends, heard.news, heard.TimeMs = true, false, f.TimeMs
 	}
 	t := p.targets[f.Label]

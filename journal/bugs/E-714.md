@@ -11,3 +11,5 @@
 **Cost.** A beacon whose test has other words raises a caution, or an emergency if they are such as "MAN OVERBOARD TEST".
 
 **Test.** Four more cases in the table of `site/calls_test.go`.
+
+**What failed.** An independent test saw the first fix make emergencies of "MOB SWITCHED OFF" and "MOB CANCEL - SWITCHED OFF". A leading MOB now only names the device, and CANCEL goes before the other words.

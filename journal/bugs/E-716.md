@@ -6,6 +6,8 @@
 
 **Cause.** Any sensor's age stood in for the radar's. An end had the plain label.
 
-**Fix.** A track with ages, and none of a radar, is hearsay. In every format, a number's end is also that of its `via-ais:` target.
+**Fix.** A track with ages, and none of a radar, is hearsay. A number's end is also that of its `via-ais:` target.
+
+**What failed.** Doing so for TTM too, whose ends say which they mean. An independent test saw a lost echo that stayed listed hide a live broadcast of its number (`TestALostEchoThatStaysListedHidesNoBroadcastOfItsNumber`).
 
 **Test.** `TestATrackWithOnlyAnotherSensorsAgeIsNoEcho` and `TestANumbersEndIsThatOfItsTargetFromABroadcastToo`.

@@ -2,6 +2,7 @@ package ais
 
 import (
 	"regexp"
+	"strings"
 
 	"coastpic/api"
 	"coastpic/internal/formats/nmea"
@@ -49,10 +50,13 @@ var (
 // judgeBeaconText passes over only the fixed texts. Any other with TEST or OFF in it is a call, or else is read by a person as a ship's is.
 func judgeBeaconText(text string) (kind string, found bool) {
 	rest := standDownText.ReplaceAllString(text, "")
-	switch standsDown := standDownWords.MatchString(text); {
-	case !standsDown && cancelWords.MatchString(text):
+	if strings.HasPrefix(rest, "MOB") { // there it only names the device
+		rest = " " + rest
+	}
+	switch {
+	case cancelWords.MatchString(text):
 		return api.CancelCall, true
-	case !standsDown || distressWords.MatchString(rest):
+	case !standDownWords.MatchString(text) || distressWords.MatchString(rest):
 		return api.BeaconCall, true
 	case rest == "":
 		return api.BeaconCall, false
