@@ -64,3 +64,14 @@ A test of those fixes, and of K-18 and K-22, found E-452, E-457, E-458, S-459, T
 ## At 4b81efff
 
 A test of later fixes found W-470 and C-474. Seen once: a console whose link slows from 0 to 0.7 s never sets its clock again, since `quickestMs` never rises ([C-521](bugs/C-521.md)). Nobody has tested the fixes of C-421 to C-424, K-59, E-204 or E-480 to W-485.
+
+## At b695ca21
+
+An independent test found C-710, C-718, E-711 to E-717, E-719 and P-710. All 61 calls reached three browsers through 41 faults of nodes and 22 kills of agents. Tests of the fixes found E-790 to E-793, E-795, E-796 and W-800 to W-806. Not followed:
+
+- A ship that is aground with a stuck or missing position is reckoned on at its old speed, with its alert: 1.4 km in 170 s, inside its ellipse.
+- A table's rounded positions get a sigma of 15 m.
+- "Not under command" outside a console's waters gets no notice.
+- Exempt MMSIs that are typed with spaces are split.
+
+Not tried: the console across midnight, UTC; partitions; mail that is lost during a quarantine; and real networks that re-encode AIS with no state of a radio.

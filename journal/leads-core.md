@@ -110,3 +110,13 @@ A check of clients' records saw two wrong answers, once each. Both were then rep
 The search for the first also found [S-750](bugs/S-750-merges-and-waiting-finals.md).
 
 Read, and not tried: a sector's doubt about titles lasts as long as its `unheard`, but a neighbour reads its notices 2 s later. If a title lapsed just then, and no mail was missed, an unflagged final might differ.
+
+## A check of clients' records, at b695ca21
+
+An independent test made 17 runs with 140 faults and about 928,000 acknowledged reports: power cuts, frozen, full and old disks, partitions, and outages amid divisions. It lost no report, act or call, and found S-700, W-701 and W-702. It planted no errors in its new rows. Not followed:
+
+- An undo got 200 while its vessel's sector, cut off from the directory, showed the merge for 18 s more.
+- After repeated splits at a border, the broadcast and the dark half swap ids.
+- A replay of a second within an outage lists today's sites.
+
+Not checked: deadlines, `/v1/view`, wrong clocks, slow links, upgrades and the full load.

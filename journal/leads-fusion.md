@@ -50,3 +50,12 @@ Two tests of later fixes found T-464, T-465, W-466, W-469 and T-471 to T-473. No
 - If a third sharp radar begins a track 35 m off a vessel that two others hold, it is doubled for 134 to 158 s of 175. Before the fix of K-57 that was 0 to 56 s. This is [T-530](bugs/T-530-third-radar-doubles-a-vessel.md).
 - A radar's display that hangs while it lists only AIS targets stays `ok`.
 - Missed seconds of vessels on `small+real`, seeds 21 to 23, rose from 1,266 to 1,334 over these fixes. That was not traced.
+
+## At aab19cc7
+
+A test of the fixes of T-622, T-240, T-555, T-613 and W-469 found T-780 to T-783, through `fuse`. In 300 scenes of relays, vessel-seconds outside `bound_m` fell from 10,565 to 281. Not followed:
+
+- A hung receiver that repeats unreckoned fixes raises a false `spoof`, where it raised a false `lost`.
+- Two scenes of relays double more vessels.
+- On 20 short honest coasts, `unchecked` rose from 43.3 to 48.1%. That was before T-820's fix.
+- T-220's 3 scenes of 100 may be far too few if the receiver passes on a fix only every 10 s: 179 sunk ships of 211 were then seen over 15 s after they sank, in the tracker's own tests.

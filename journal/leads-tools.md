@@ -34,3 +34,14 @@ Not tried: `--new-admin-token` after a restore, a kill as a restored cluster for
 ## At 4e3e0665
 
 A test of those fixes found H-460, H-461, H-467 and A-468.
+
+## At b695ca21
+
+An independent test found H-720, H-721, W-722 and S-723, in 27 light runs with about 230,000 reports. Outside a restore's stated window none was lost. A test of the fixes found H-770 and H-771. Not followed:
+
+- An empty node among restored ones briefly gave `/v1/coast` without a site, in 1 restore of 12. That was before the fix of H-632.
+- After a drain, restored nodes wait for good if one is left empty, since it still lists the drained node.
+- Once, in an upgrade with a paused node, a border vessel's overwritten note came back joined to the new one for a second.
+- Finals say `missed_ms` after a restore under newer rules, or from sectors that were backed up at different times.
+- Pictures and replays of a restore's first seconds lack the backup's last acts.
+- By reading: a node that hangs and is then killed passes `backup` far more than 30 s behind. A waiting entry that is logged late can lower `kept_from_ms` below a trimmed logbook's start.
