@@ -86,6 +86,9 @@ func KeepCopy(ctx context.Context, l *log.Log, node, dataDir string, founder fun
 }
 
 func (c *copier) pass(ctx context.Context, first, last uint64) error {
+	if err := c.restoring.lendTo(c.dir); err != nil {
+		return err
+	}
 	for c.next <= last {
 		if err := c.copyThrough(ctx, min(last, c.next-c.next%recordsPerFile+recordsPerFile-1)); err != nil {
 			return err
@@ -94,15 +97,15 @@ func (c *copier) pass(ctx context.Context, first, last uint64) error {
 	if err := disk.MkdirAll(c.dir, 0o700); err != nil { // so that an empty logbook can be told from none
 		return err
 	}
+	if c.restoring != nil { // the files that it has lent stay until a later pass has copied their entries from the log
+		return c.restore(ctx)
+	}
 	names, err := filesIn(c.dir)
 	for _, name := range names {
 		if c.ends[name] < first {
 			err = cmp.Or(err, disk.Remove(filepath.Join(c.dir, name)))
 			delete(c.ends, name)
 		}
-	}
-	if c.restoring != nil {
-		err = cmp.Or(c.restore(ctx), err)
 	}
 	return err
 }

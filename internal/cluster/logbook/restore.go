@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"maps"
 	"path/filepath"
 	"time"
@@ -26,6 +27,7 @@ type restoring struct {
 	logged map[string]bool // by id
 	lastAt time.Time       // when one came
 	fromMs int64           // entries from then on are not the backup's
+	lent   bool
 }
 
 func newRestoring(dataDir string, nowMs int64) *restoring {
@@ -33,7 +35,19 @@ func newRestoring(dataDir string, nowMs int64) *restoring {
 	if !Exists(dir) {
 		return nil
 	}
-	return &restoring{dir, map[string]bool{}, time.Now(), nowMs}
+	return &restoring{dir: dir, logged: map[string]bool{}, lastAt: time.Now(), fromMs: nowMs}
+}
+
+// lendTo puts the backup's files in the node's own copy, so that a backup of that is whole before the log is.
+func (r *restoring) lendTo(dir string) error {
+	if r == nil || r.lent {
+		return nil
+	}
+	err := Join(r.dir, dir)
+	if r.lent = err == nil || errors.Is(err, ErrDamaged); r.lent { // the log does without those entries too
+		return nil
+	}
+	return err
 }
 
 func (r *restoring) see(l line) {

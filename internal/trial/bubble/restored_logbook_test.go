@@ -51,7 +51,6 @@ func TestTheLogbookComesBackFromARestoredNodeThatDoesNotHoldIt(t *testing.T) {
 
 func TestARestoredNodesCopyOfTheLogbookPassesOnlyOnceItIsWhole(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "H-771")
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, bubble.Plan{Coast: bay})
 		restoreAnEntry(t, c)
