@@ -24,19 +24,31 @@ func (d *Desk) rulesIn(index int, act api.Act, earlier []api.Act) bool {
 	return d.layout().SectorAt(at.Lat, at.Lon) == index
 }
 
+// ruledIn returns the ids of those among all a sector's acts that rule in it.
+func (d *Desk) ruledIn(index int, all []api.Act) map[string]bool {
+	ruled := map[string]bool{}
+	for k := 0; k < len(all) && len(d.layout().Sectors) > 1; k++ {
+		if d.rulesIn(index, all[k], all[:k]) {
+			ruled[all[k].ID] = true
+		}
+	}
+	return ruled
+}
+
 // acts gives each once, though every sector has them all.
-func (d *Desk) acts(s survey) []api.Act {
+func (s survey) acts() []api.Act {
 	all, places := []api.Act{}, map[[2]string]int{}
-	inOwnWaters := map[[2]string]bool{}
-	for index, found := range s.bySector {
-		for k, act := range found.Acts {
-			name, own := [2]string{act.ID, act.Request}, d.rulesIn(index, act, found.Acts[:k])
+	for _, found := range s.bySector {
+		for _, act := range found.Acts {
+			if !found.Ruled[act.ID] && slices.ContainsFunc(s.bySector, func(f findings) bool { return f.Ruled[act.ID] }) {
+				continue
+			}
+			name := [2]string{act.ID, act.Request}
 			if place, listed := places[name]; !listed {
 				places[name], all = len(all), append(all, act)
-			} else if !inOwnWaters[name] && (own || act.EffectMs < all[place].EffectMs) {
+			} else if act.EffectMs < all[place].EffectMs {
 				all[place] = act
 			}
-			inOwnWaters[name] = inOwnWaters[name] || own
 		}
 	}
 	slices.SortStableFunc(all, func(a, b api.Act) int { return cmp.Compare(a.EffectMs, b.EffectMs) })

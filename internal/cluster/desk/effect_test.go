@@ -20,6 +20,11 @@ func TestARulingsSecondOfEffectIsThatOfItsVesselsSector(t *testing.T) {
 			if before == after || listed[k].EffectMs != effectMs {
 				t.Errorf("in sector %d, the %s takes effect at %d, is listed at %d, and makes %d tracks of %d", index, listed[k].Kind, effectMs, listed[k].EffectMs, after, before)
 			}
+			for atMs := effectMs - 2000; atMs <= effectMs+2000; atMs += 1000 {
+				if got := n.must(fmt.Sprintf("GET /v1/acts?from_ms=%d&to_ms=%d", atMs, atMs), "").Acts; (len(got) > 0) != (atMs == effectMs) {
+					t.Errorf("in sector %d, the %s takes effect at %d, and the list of %d has %d acts", index, listed[k].Kind, effectMs, atMs, len(got))
+				}
+			}
 		}
 	}
 }

@@ -41,6 +41,8 @@ type findings struct {
 	ShownNowAs string `json:",omitempty"`
 	// Recovering means that the sector has just had an outage, so that a vessel which it has lost may be about to return.
 	Recovering bool `json:",omitempty"`
+	// Ruled has the ids of the acts whose second of effect is the sector's to give, even if that is outside the range asked for.
+	Ruled map[string]bool `json:",omitempty"`
 	// Heirs are the sectors that have divided from this one.
 	Heirs []string `json:",omitempty"`
 	// Settled means that no write of a zone can still be under way.
@@ -107,7 +109,9 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	case notes:
 		found.Notes = memory.NotesApart(q.AtMs) // sectors may differ on which are on one track
 	case acts:
-		found.Acts = slices.DeleteFunc(memory.Acts(), func(a api.Act) bool { return !q.spans(a.EffectMs) })
+		all := memory.Acts()
+		found.Ruled = d.ruledIn(index, all)
+		found.Acts = slices.DeleteFunc(all, func(a api.Act) bool { return !q.spans(a.EffectMs) })
 	case oneAct:
 		found.Acts = slices.DeleteFunc(memory.Acts(), func(a api.Act) bool { return a.ID != q.ID })
 	case lostVessels:

@@ -191,7 +191,7 @@ func (d *Desk) getActs(w http.ResponseWriter, r *http.Request) {
 	answerPoll(w, r, struct {
 		Acts []api.Act `json:"acts"`
 		gaps
-	}{d.acts(s), s.gaps})
+	}{s.acts(), s.gaps})
 }
 
 func (d *Desk) getLost(w http.ResponseWriter, r *http.Request) {

@@ -54,6 +54,16 @@ func (s *survey) hasSources(w http.ResponseWriter, found findings) bool {
 	return false
 }
 
+// areSources answers the request if checkSources refuses some reports. After an outage, their sites may be about to resume.
+func (x *write) areSources(s survey, found findings, reports []api.ReportID) bool {
+	err := found.checkSources(reports)
+	if err != nil && slices.ContainsFunc(s.bySector, func(f findings) bool { return f.Recovering }) {
+		answer.Errorf(x.w, http.StatusServiceUnavailable, "there has just been an outage, so try again in some seconds: %v", err)
+		return false
+	}
+	return !x.refuse(err)
+}
+
 // checkSources says why an operator cannot have seen some reports as a track's sources. A few may have left it since.
 func (f findings) checkSources(reports []api.ReportID) error {
 	const mostDeparted = 8

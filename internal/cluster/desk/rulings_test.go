@@ -143,8 +143,15 @@ func TestAMergeOrASplitJustAfterAnOutageIsToBeSentAgain(t *testing.T) {
 		n.run(20)
 		ids := []string{n.trackIn(0, 0), n.trackIn(0, 1)}
 		merge := fmt.Sprintf(`{"tracks": [{"id": %q}, {"id": %q}]}`, ids[0], ids[1])
+		many := `{"site": "west", "label": "0", "time_ms": 1}`
+		for label := range 8 {
+			many += fmt.Sprintf(`, {"site": "east", "label": "%d", "time_ms": 1}`, label)
+		}
 		want := func(status int) {
 			t.Helper()
+			if got, why := n.ask("POST /v1/tracks/merge", fmt.Sprintf(`{"tracks": [{"id": %q, "reports": [%s]}, {"id": %q}]}`, ids[0], many, ids[1])); got != status {
+				t.Fatalf("in second %d, a merge that names nine sources gets %d %q", n.second, got, why.Error)
+			}
 			merged, why := n.ask("POST /v1/tracks/merge", merge)
 			split, _ := n.ask("POST /v1/tracks/"+ids[0]+"/split", `{"reports": [{"site": "west", "label": "0", "time_ms": 1}]}`)
 			if merged != status || split != status {

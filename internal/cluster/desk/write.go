@@ -237,16 +237,13 @@ func (x *write) merge() {
 				return api.Operation{}, false
 			}
 			var found findings
-			if owners[i], found, ok = s.locate(x.w, body.Tracks[i].ID); !ok {
+			if owners[i], found, ok = s.locate(x.w, body.Tracks[i].ID); !ok || !s.hasSources(x.w, found) {
 				return api.Operation{}, false
 			}
 			if len(body.Tracks[i].Reports) == 0 {
-				if !s.hasSources(x.w, found) {
-					return api.Operation{}, false
-				}
 				body.Tracks[i] = found.sighting()
 			}
-			if x.refuse(found.checkSources(body.Tracks[i].Reports)) {
+			if !x.areSources(s, found, body.Tracks[i].Reports) {
 				return api.Operation{}, false
 			}
 			body.Tracks[i] = found.withFixes(body.Tracks[i])
@@ -269,7 +266,7 @@ func (x *write) split() {
 	}
 	x.answerWithAct(api.Split, func() (api.Operation, bool) {
 		_, found, ok := x.before.locate(x.w, x.r.PathValue("id"))
-		if !ok || !x.before.hasSources(x.w, found) || x.refuse(found.checkSources(body.Reports)) {
+		if !ok || !x.before.hasSources(x.w, found) || !x.areSources(x.before, found, body.Reports) {
 			return api.Operation{}, false
 		}
 		rest := found.sighting()
