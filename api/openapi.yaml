@@ -350,7 +350,7 @@ paths:
       tags: [operators]
       operationId: mergeTracks
       summary: Rule that two tracks are one vessel
-      description: A track's reports, if left out, are its sources in the newest picture.
+      description: A track's reports, if left out, are its sources in the newest picture. A lost track cannot be merged.
       parameters:
         - {$ref: "#/components/parameters/IdempotencyKey"}
       requestBody: {required: true, content: {application/json: {schema: {required: [tracks], properties: {tracks: {type: array, minItems: 2, maxItems: 2, items: {$ref: "#/components/schemas/Sighting"}}}}}}}

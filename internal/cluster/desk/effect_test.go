@@ -3,6 +3,8 @@ package desk
 import (
 	"fmt"
 	"testing"
+
+	"coastpic/internal/known"
 )
 
 // The stage has the west take up each act a second before the east.
@@ -26,5 +28,20 @@ func TestARulingsSecondOfEffectIsThatOfItsVesselsSector(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAnUndoThatIsRepeatedOnceItsSectorIsBackGetsTheSameSecond(t *testing.T) {
+	known.Bug(t, "W-810")
+	n := newStageNode(t, 1, shipsAtBothSites(2))
+	n.run(20)
+	merge := n.must("POST /v1/tracks/merge", fmt.Sprintf(`{"tracks": [{"id": %q}, {"id": %q}]}`, n.trackIn(1, 0), n.trackIn(1, 1)))
+	n.run(5)
+	n.key, n.down = "undo", map[int]bool{1: true}
+	first := n.must("POST /v1/acts/"+merge.ID+"/undo", "")
+	n.down = nil
+	n.run(5)
+	if again := n.must("POST /v1/acts/"+merge.ID+"/undo", ""); again.EffectMs != first.EffectMs {
+		t.Errorf("it got %d, and then %d", first.EffectMs, again.EffectMs)
 	}
 }
