@@ -24,15 +24,15 @@ func (d *Desk) rulesIn(index int, act api.Act, earlier []api.Act) bool {
 	return d.layout().SectorAt(at.Lat, at.Lon) == index
 }
 
-// ruledIn returns the ids of those among all a sector's acts that rule in it.
-func (d *Desk) ruledIn(index int, all []api.Act) map[string]bool {
-	ruled := map[string]bool{}
+// actsOf takes all a sector's acts. It returns those of a question's range, and the ids of all that rule in the sector.
+func (d *Desk) actsOf(index int, all []api.Act, q question) (_ []api.Act, ruled map[string]bool) {
+	ruled = map[string]bool{}
 	for k := 0; k < len(all) && len(d.layout().Sectors) > 1; k++ {
 		if d.rulesIn(index, all[k], all[:k]) {
 			ruled[all[k].ID] = true
 		}
 	}
-	return ruled
+	return slices.DeleteFunc(all, func(a api.Act) bool { return !q.spans(a.EffectMs) }), ruled
 }
 
 // acts gives each once, though every sector has them all.

@@ -109,9 +109,7 @@ func (d *Desk) find(ctx context.Context, index int, q question) (found findings,
 	case notes:
 		found.Notes = memory.NotesApart(q.AtMs) // sectors may differ on which are on one track
 	case acts:
-		all := memory.Acts()
-		found.Ruled = d.ruledIn(index, all)
-		found.Acts = slices.DeleteFunc(all, func(a api.Act) bool { return !q.spans(a.EffectMs) })
+		found.Acts, found.Ruled = d.actsOf(index, memory.Acts(), q)
 	case oneAct:
 		found.Acts = slices.DeleteFunc(memory.Acts(), func(a api.Act) bool { return a.ID != q.ID })
 	case lostVessels:
