@@ -58,6 +58,9 @@ func (d *distress) confirm(c *condition, call Call, track int) {
 		if renewed {
 			s.Discredited, s.Untold, s.Sources = false, true, nil
 		}
+		if renewed && s.Kind != "" && call.Kind != "" {
+			s.renewal = new(call.public())
+		}
 		for _, site := range sites {
 			if renewed || call.Site == "" { // take has noted a report's
 				s.noteSource(site, d.timeMs)
@@ -66,11 +69,13 @@ func (d *distress) confirm(c *condition, call Call, track int) {
 	}
 }
 
-// sitesBehind returns the sound sites that may have given a call. Only a track tells of a loss of command, and not which of its sites did.
+// sitesBehind returns the sound sites that may have given a call. Only a track tells of a loss of command, and not which of its receivers did.
 func (d *distress) sitesBehind(call Call, track int) (sites []string) {
 	if call.kind() == api.AdriftCall && track != noTrack {
 		for _, source := range d.tracks[track].Sources {
-			sites = append(sites, source.Site)
+			if d.sensors.isReceiver(source.Site) {
+				sites = append(sites, source.Site)
+			}
 		}
 	} else if call.Site != "" && !call.Quarantined {
 		sites = []string{call.Site}

@@ -26,7 +26,7 @@ func (d *distress) describe(c *condition, track int) api.Alert {
 		if call.Kind != "" {
 			alert.Calls = append(alert.Calls, call.public())
 		}
-		if call.renewal != nil && call.renewal.HeardMs < call.TimeMs {
+		if call.renewal != nil && (call.renewal.HeardMs < call.TimeMs || call.renewal.Site != call.Site) {
 			alert.Calls = append(alert.Calls, *call.renewal)
 		}
 		name := "It also"

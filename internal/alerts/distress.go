@@ -262,8 +262,9 @@ func (d *distress) heed(call Call, track int, site string) {
 	}
 	c.HeardNear = c.HeardNear || track != noTrack && d.bearsOut(call, d.position(track))
 	c.HeldMs, d.heard[place] = d.timeMs, hearing{track, site}
+	wasCancelled := c.Calls.areCancelled()
 	c.take(call, d.timeMs)
-	d.shareCancellation(c, call)
+	d.shareCancellation(c, call, wasCancelled)
 	if d.confirm(c, call, track); len(c.Calls) > mostStanding {
 		if !slices.ContainsFunc(c.Calls[1:], standingCall.isSpare) {
 			d.show(place)
@@ -335,17 +336,29 @@ func (d *distress) find(heard Call, i int) (place int, open bool) {
 	if place, open = d.byVoice[call.voice()]; open && call.Label != "" {
 		return place, true
 	}
-	for _, place := range newest(d.byTrack[track]) {
-		c := &d.conditions.all[place]
-		near := c.Caller.at() == point{} || d.isNear(c, call) // the first version kept no place
-		if known := c.Caller.MMSI; track != "" && near && (known == call.MMSI || min(known, call.MMSI) == 0) && !d.isOutOfEarshot(c, heard) {
-			return place, true
-		}
+	if place, open = d.findOnTrack(track, call, heard); open {
+		return place, true
 	}
 	if place, open = d.findInReach(call); open {
 		return place, true
 	}
 	return d.findByNumber(call, heard)
+}
+
+// findOnTrack gives a message without a position first to a caller that its site has heard, as findInReach does.
+func (d *distress) findOnTrack(track string, call, heard Call) (found int, open bool) {
+	for _, place := range newest(d.byTrack[track]) {
+		c := &d.conditions.all[place]
+		near := c.Caller.at() == point{} || d.isNear(c, call) // the first version kept no place
+		switch known := c.Caller.MMSI; {
+		case track == "", !near, known != call.MMSI && min(known, call.MMSI) != 0, d.isOutOfEarshot(c, heard):
+		case !heard.Unlocated, slices.ContainsFunc(c.Calls, func(s standingCall) bool { return s.cameFrom(heard.Site) }):
+			return place, true
+		case !open:
+			found, open = place, true
+		}
+	}
+	return found, open
 }
 
 // findInReach gives a message without a position to a caller with its MMSI that its site can hear, and first to one that it has heard.

@@ -69,12 +69,17 @@ func (d *distress) namesakeWords(c *condition) string {
 }
 
 // shareCancellation tells a caller's namesakes of its cancellation, since any of them may be that caller after all.
-func (d *distress) shareCancellation(c *condition, call Call) {
+// A repeat goes only to those that may have sent it, or each would make their next call news.
+func (d *distress) shareCancellation(c *condition, call Call, repeated bool) {
 	if call.Kind != api.CancelCall || call.MMSI == 0 {
 		return
 	}
+	mayBeFrom := func(other *condition) bool {
+		return c.Caller.Unlocated || other.Caller.Unlocated || d.isNear(other, Call{Caller: c.Caller, TimeMs: c.FixMs, Kind: call.Kind}) ||
+			call.Unlocated && d.bearsOut(call, other.Caller.at())
+	}
 	for _, place := range newest(d.byNumber[call.MMSI]) {
-		if other := &d.conditions.all[place]; other != c && other.Cancellations.note(call) {
+		if other := &d.conditions.all[place]; other != c && other.Cancellations.note(call) && (!repeated || mayBeFrom(other)) {
 			other.takeAsUnfit(d.timeMs)
 		}
 	}

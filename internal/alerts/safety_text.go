@@ -36,6 +36,9 @@ func (d *distress) heedSafetyText(text Call) {
 		return
 	}
 	c := &d.conditions.all[d.conditions.places[about]]
+	if c.Alert != nil && !text.Quarantined && d.sensors.isExcluded(c.Alert.Witness) && !d.sensors.isExcluded(text.Site) {
+		d.conditions.renew(c) // an operator may have dismissed it for its site
+	}
 	if c.FixMs = d.timeMs; c.Alert != nil && fix.Unlocated {
 		return // it adds nothing, and must not take the place of a position
 	}

@@ -15,6 +15,6 @@ The two may be one caller after all. So the alert at the site says where the oth
 - Sharing a cancellation only where one of the two had no position. Both can get one later, and 2 of 1,079 renewed calls were then hidden.
 
 **Cost.** None was measured while sites hear no further than 50 km. If sites with a range of 40 km hear to 100, and over half of the calls have no position, 1,461 calls raised 166 needless emergencies and 40 cautions, where b695ca21 raised 27 and none.
-With ships 64 km from a site, one sector and two list differently on 6 seeds of 100 of `TestRandomCallsAreListedAlikeOnOneSectorAndOnTwo`. In each, one list has one alert more.
+With ships 64 km from a site, one sector and two list differently on 6 seeds of 100 of `TestRandomCallsAreListedAlikeOnOneSectorAndOnTwo`. In each, one list has one alert more ([W-830](W-830.md)).
 
 **Tests.** `TestAFarNamesakeWithNoPositionRaisesItsOwnAlert`, and those of `far_namesakes_test.go`.

@@ -8,7 +8,7 @@
 
 **Fix.** It keeps the sites that have lately given it (`alerts/call_sources.go`). Once all are excluded, the next sound site to give it raises a new alert. If a sound site had given it too, nothing is raised.
 We did not just mark it as quarantined: a track repeats a status with no site, and would make it sound again.
-"Not under command" is read from the track, which does not say who gave it. So it counts as given by all the track's sites, for as long as the track shows it.
+"Not under command" is read from the track, which does not say who gave it. So it counts as given by all the track's receivers ([W-806](W-806.md)), for as long as the track shows it.
 
 **Cost.** Two optional fields in a standing call. A call that an earlier release stored has no sites until it is repeated.
 

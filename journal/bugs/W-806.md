@@ -1,10 +1,17 @@
-# W-806 A quarantined site's "not under command" stays on a ship that radars hold, and hides the true one (open)
+# W-806 A quarantined site's "not under command" stays on a ship that radars hold (open in part)
 
 **Found by** an independent test of the fix of [W-641](W-641.md), of which it is the rest. b695ca21 has it too.
 
-**How it shows.** The only receiver that hears a ship says wrongly that it is not under command. The site is quarantined, and the warning acknowledged.
-Radars keep the track, which still shows that status 150 s later. When a sound receiver then gives it, nothing is raised. Without the radars it is.
+**How it showed.** The only receiver that heard a ship said wrongly that it was not under command. The site was quarantined, and the warning acknowledged.
+Radars kept the track, which still showed that status 150 s later. When a sound receiver then gave it, nothing was raised. Without the radars it was.
 
-**Cause.** A track keeps its last status after the receiver is excluded. `sitesBehind` counts all the track's sites as giving it, also those that give no status.
+**Cause.** A track keeps its last status after the receiver is excluded. `sitesBehind` counted all the track's sites as giving it, also those that give no status.
 
-**Test.** `TestALossOfCommandIsNewsThoughASiteWithNoStatusKeptTheTrack`, which is marked as expected to fail.
+**Fix.** Only its AIS receivers count. The sound receiver's status now raises a new warning, on one real sector and on two.
+
+**Cost.** A status that only a radar passes on has no source, so it is raised anew only after a minute's absence.
+
+**What stays.** The track shows the excluded site's status until a receiver gives another, and the first warning stays open meanwhile.
+A site of the kind `ais` that holds the ship and gives no status still counts, and so hides the true warning. A track does not say which of its sources gave its status.
+
+**Tests.** `TestARadarDoesNotVouchForALossOfCommand`. `TestALossOfCommandIsNewsThoughASiteWithNoStatusKeptTheTrack` shows what stays, and is marked as expected to fail.

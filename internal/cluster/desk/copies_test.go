@@ -117,49 +117,59 @@ func forEachSeed(t *testing.T, try func(*testing.T, uint64)) {
 }
 
 func TestRandomCallsAreListedAlikeOnOneSectorAndOnTwo(t *testing.T) {
-	forEachSeed(t, func(t *testing.T, seed uint64) {
-		r, both := rand.New(rand.NewPCG(seed, 0)), []*hearing{newHearing(t, 1), newHearing(t, 2)}
-		var story []string
-		do := func(what string, seconds int, step func(*hearing)) {
-			story = append(story, fmt.Sprint(both[0].second, " s: ", what))
-			for _, h := range both {
-				until := h.second + seconds
-				step(h)
-				h.run(until - h.second)
-			}
-			if one, two := gist(both[0].calls()), gist(both[1].calls()); !slices.Equal(one, two) {
-				t.Fatalf("%s\none sector lists\n%s\nand two\n%s", strings.Join(story, "\n"), strings.Join(one, "\n"), strings.Join(two, "\n"))
-			}
+	forEachSeed(t, listAlike)
+}
+
+func TestCallsThatCarryOutOfEarshotAreListedAlikeOnOneSectorAndOnTwo(t *testing.T) {
+	known.Bug(t, "W-830")
+	for _, seed := range []uint64{47, 50, 56, 61, 69, 74} {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { listAlike(t, seed) })
+	}
+}
+
+// listAlike tells one random story to one sector and to two.
+func listAlike(t *testing.T, seed uint64) {
+	r, both := rand.New(rand.NewPCG(seed, 0)), []*hearing{newHearing(t, 1), newHearing(t, 2)}
+	var story []string
+	do := func(what string, seconds int, step func(*hearing)) {
+		story = append(story, fmt.Sprint(both[0].second, " s: ", what))
+		for _, h := range both {
+			until := h.second + seconds
+			step(h)
+			h.run(until - h.second)
 		}
-		for k := range 3 {
-			lon, hearers, speedMps := []float64{-0.3, -0.004, 0.004, 0.3}[r.IntN(4)], routesOfCalls[r.IntN(5)], 2.5*float64(r.IntN(2))
-			do(fmt.Sprint("a ship at ", lon, " and ", speedMps, " m/s is heard by ", hearers), 8, func(h *hearing) {
-				h.launch(lon, hearers...)
-				h.ships[k].Vn = speedMps
+		if one, two := gist(both[0].calls()), gist(both[1].calls()); !slices.Equal(one, two) {
+			t.Fatalf("%s\none sector lists\n%s\nand two\n%s", strings.Join(story, "\n"), strings.Join(one, "\n"), strings.Join(two, "\n"))
+		}
+	}
+	for k := range 3 {
+		lon, hearers, speedMps := []float64{-0.3, -0.004, 0.004, 0.3}[r.IntN(4)], routesOfCalls[r.IntN(5)], 2.5*float64(r.IntN(2))
+		do(fmt.Sprint("a ship at ", lon, " and ", speedMps, " m/s is heard by ", hearers), 8, func(h *hearing) {
+			h.launch(lon, hearers...)
+			h.ships[k].Vn = speedMps
+		})
+	}
+	for range 60 {
+		k := r.IntN(3)
+		switch choice := r.IntN(20); {
+		case choice < 10:
+			call, sites, laterMs := randomCall(r, both[0].ship(k), both[0].nowMs()), routesOfCalls[r.IntN(4)], r.Int64N(2)
+			do(fmt.Sprint(sites, " hear ", call), 6, func(h *hearing) {
+				for i, site := range sites {
+					heard := call
+					heard.HeardMs += int64(i) * laterMs
+					h.hear(site, 0, heard)
+				}
 			})
+		case choice < 14:
+			status := []uint8{0, 2, 6, 14}[r.IntN(4)]
+			do(fmt.Sprint("ship ", k+1, " has the status ", status), 6, func(h *hearing) { h.ships[k].Status = api.Some(status) })
+		case choice < 19:
+			do("all are acknowledged", 6, func(h *hearing) { h.acknowledgeAll(h.calls()) })
+		default:
+			do("time passes", []int{90, 700}[r.IntN(2)], func(*hearing) {})
 		}
-		for range 60 {
-			k := r.IntN(3)
-			switch choice := r.IntN(20); {
-			case choice < 10:
-				call, sites, laterMs := randomCall(r, both[0].ship(k), both[0].nowMs()), routesOfCalls[r.IntN(4)], r.Int64N(2)
-				do(fmt.Sprint(sites, " hear ", call), 6, func(h *hearing) {
-					for i, site := range sites {
-						heard := call
-						heard.HeardMs += int64(i) * laterMs
-						h.hear(site, 0, heard)
-					}
-				})
-			case choice < 14:
-				status := []uint8{0, 2, 6, 14}[r.IntN(4)]
-				do(fmt.Sprint("ship ", k+1, " has the status ", status), 6, func(h *hearing) { h.ships[k].Status = api.Some(status) })
-			case choice < 19:
-				do("all are acknowledged", 6, func(h *hearing) { h.acknowledgeAll(h.calls()) })
-			default:
-				do("time passes", []int{90, 700}[r.IntN(2)], func(*hearing) {})
-			}
-		}
-	})
+	}
 }
 
 func TestWhateverMailIsLostEachCallIsListedUntilItIsAcknowledged(t *testing.T) {
