@@ -6,6 +6,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -58,5 +59,13 @@ func TestWaterBeyondABorderIsNoBlinderThanInOneSector(t *testing.T) {
 		if one, two := c.raisesBlind(false), c.raisesBlind(true); one != c.want || two != c.want {
 			t.Errorf("%+v: raised in one sector: %v, and in two: %v", c, one, two)
 		}
+	}
+}
+
+func TestARadarWhoseRangeFallsShortOfTheBorderStillCoversItsWaters(t *testing.T) {
+	known.Bug(t, "W-841")
+	w := farWatch{boats: []string{"1,e=11000,n=1000", "2,e=11000,n=-1000"}, eastRangeM: 6000, silent: true}
+	if one, two := w.raisesBlind(false), w.raisesBlind(true); one || two {
+		t.Errorf("raised in one sector: %v, and in two: %v", one, two)
 	}
 }
