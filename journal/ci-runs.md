@@ -32,5 +32,8 @@
 | 193f3c8e | up to 265; stopped after 19 minutes, for a newer commit | nothing by then | |
 | 7f7373cf | beside a check of clients' records and simulated runs | nothing | |
 | b695ca21 | the machine was shut down, and the log lost | nothing in its first 11 minutes; the rest is unknown | |
+| 921682c6 | up to 190 | `TestTheReadmeMarksTheBugsThatTestsDo` | W-560 was fixed, and still listed |
+| | | `TestHonestLoopsLeaveFewTracksUnchecked` | T-622's fix made too many tracks wait: [T-820](bugs/T-820-a-receiver-that-filters-checked-no-new-track.md). Mended |
+| | | `TestTheUnluckiestQuietCoastsAreConsistentTogetherAndEachIsBounded` | T-555's first fix stopped widening tracks that it kept. Mended |
 
 The tree of two earlier sets of changes that CI refused is in the history as 86153a0a. Its fixes have been taken singly. Its features have not.
