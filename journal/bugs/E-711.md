@@ -7,7 +7,7 @@
 **Cause.** The register omitted a message without a position whole, and only status 14 was a call without one. `knowsBetter` made no exception for status 2.
 
 **Fix.** Such a status goes on the sender's last fix, which is reckoned on as a stuck one is. A message without a position never takes a status away, since it may be a namesake's.
-The tester's three cases now raise one alert each, on a real agent and cluster.
+The three cases now raise one alert each, on a real agent and cluster.
 
 **Cost.** A namesake with no position can raise a needless alert on the only vessel that has one. It needs a fix from the last ten minutes: [E-761](E-761.md) is the rest.
 

@@ -1,6 +1,6 @@
 # T-740 A receiver that passes off a radar's tracks as fixes is a witness at first (open)
 
-**Found by** the fixer of [T-622](T-622-a-relay-that-adds-or-drops-an-mmsi.md), of which it is the rest. Earlier releases believed such a site for good.
+**Found by** the author of the fix of [T-622](T-622-a-relay-that-adds-or-drops-an-mmsi.md), of which it is the rest. Earlier releases believed such a site for good.
 
 **How it shows.** A site that the coast file calls a receiver adds MMSIs to a radar's unsent states. While both tracks are new, or the copy's covariance is like a fix's, the two are two witnesses.
 If the radar is a degree out and reports each 2 s, the bound fails in 33 of 60 scenes that begin with new tracks, in up to 14% of their first 110 s. It fails in none of 60 whose relay begins later.
