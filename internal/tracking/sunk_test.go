@@ -22,6 +22,23 @@ func TestATrackThatSlowsAsItsFilterPredictsItIsDropped(t *testing.T) {
 	coastAndSlow(newWaters(t, 0), 1, format{}, func(track *filter) { *track = track.carried(1, 0.3) })
 }
 
+func TestABoatIsShownThoughItsRadarCarriesItsTrackOnBetweenRareEchoes(t *testing.T) {
+	known.Bug(t, "T-850")
+	onSeeds(t, func(w *waters) {
+		craft := w.launch(0, 3000, 6, 2)
+		track := w.noisy(craft.Vector, 10, 0.5)
+		w.site(coast.Radar, 0, -3000, func() []api.Report {
+			track = track.carried(1, 0.002)
+			if w.nowS < 60 || w.nowS%12 == 0 {
+				track = track.times(new(mast).echoOf(craft, w))
+			}
+			return []api.Report{track.report(craft.label)}
+		})
+		w.sail(20)
+		w.want("a track", 200, 0, w.boats, func(*boat) bool { return len(w.tracks) == 1 })
+	})
+}
+
 // coastAndSlow has a radar carry a sunk boat's track on, ever more slowly.
 func coastAndSlow(w *waters, everyS int64, f format, carry func(*filter)) {
 	sunk, radar := w.launch(0, 3000, 6, 2), newSensor()

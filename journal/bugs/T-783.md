@@ -6,4 +6,8 @@
 
 **Cause,** by reading. T-220's guard needs every better source to have ended (`IsLostShip`). A receiver that passes on each message as it comes is allowed a minute.
 
+**An attempt that is not in the code.** `noteSeen` took only fixes for sightings, and set `onClutter`, while all of a ship's other sources were doubted newcomers.
+Through `fuse`, `lost` was then late on 0 seeds of 10 with one echo, for 9, and on 4 with ten echoes, for 10. Sixty live ships with rare fixes and broken, doubted echoes raised no `lost` either way.
+But `onClutter` also decides which labels are stitched, and would be set on any live ship whose echo is new. That was not judged on random scenes.
+
 **Test.** `TestClutterIsNoSightingOfASunkShipWhoseFixesCameSeldom` is marked as expected to fail.
