@@ -158,6 +158,7 @@ func TestRingsAreNotOverconfidentBeforeTheirLagCanShow(t *testing.T) {
 
 // Each site's own echo has a ninth of the weight, so its ellipses grow for some looks after it begins to intersect.
 func TestVagueRadarsThatBeginToIntersectKeepTheirVessels(t *testing.T) {
+	known.Bug(t, "T-555")
 	onSeeds(t, func(w *waters) {
 		w.launchRing(w.vagueMesh(0), false)
 		w.sail(60)

@@ -11,7 +11,18 @@ import (
 )
 
 func TestATrackThatSlowsAsItCoastsIsDroppedThoughItsPlacesAreRounded(t *testing.T) {
-	coastAndSlow(newWaters(t, 0), 3, format{degrees: 1e-4, sigmasOnly: true}, func(track *filter) {
+	for unit, degrees := range map[string]float64{"four decimals": 1e-4, "hundredths of a minute": 1.0 / 6000, "10 m": 1.0 / 11_111} {
+		t.Run(unit, func(t *testing.T) { coastOnGrid(newWaters(t, 0), degrees) })
+	}
+}
+
+func TestATrackThatSlowsAsItCoastsIsDroppedThoughItsPlacesAreRoundedTo70Metres(t *testing.T) {
+	known.Bug(t, "T-782")
+	coastOnGrid(newWaters(t, 0), 1.0/1587)
+}
+
+func coastOnGrid(w *waters, degrees float64) {
+	coastAndSlow(w, 3, format{degrees: degrees, sigmasOnly: true}, func(track *filter) {
 		track.mean = track.carried(3, 0).mean
 		track.cov.Scale(1.09)
 	})

@@ -1,4 +1,4 @@
-# T-555 Vague radars that begin to intersect lose all their vessels for half a minute (partly open)
+# T-555 Vague radars that begin to intersect lose all their vessels for half a minute (open)
 
 **Found by** a sweep of 200 fresh random loops, in one honest twin.
 
@@ -7,23 +7,23 @@
 **Cause.** Each site's own echo now has a ninth of the weight, so its ellipses grow by over 5% a look for a while, and its velocities change little.
 `isReckonedTo` takes that for a lost track that a loop hands round. The tracks seem to coast, and are dropped. Without that rule, three such scenes miss no vessel-second, for 191 to 242.
 
-**Fix.** A report is perhaps measured, which keeps its track shown, if it changes its velocity, jolts by over 3 m, and has an ellipse that grew by under three quarters of what a prediction must add (`growsLessThanPredicted`).
-A site that states only sigmas is taken to have a settled filter's correlation. Like any echo, such a report makes up for only part of a gap. Its ellipse is widened as before.
+**A fix that was undone** (65d43360, 97e9ac95, bf4d4ca0). A report was perhaps measured, which kept its track shown, if it changed its velocity, jolted by over 3 m, and had an ellipse that grew by under three quarters of what a prediction must add.
+A site that states only sigmas was taken to have a settled filter's correlation. Like any echo, such a report made up for only part of a gap. Its ellipse was widened as before.
 
 We judged it on random loops in which half of the vessels sink, and the sites carry their tracks on. Half of the loops were vague meshes like this one, half rounded their reports, and a third had stray echoes.
 The rule was chosen on 600, and then run on 800 others:
 
-| | b695ca21 | now |
+| | b695ca21 | with the rule |
 | --- | --- | --- |
 | live vessel-seconds that are missing | 2,438 | 101 |
 | loops that miss over 10 | 47 | 1 |
 | honest loops that never drop a sunk vessel, of 599 | 15 | 15 |
 | the same of loops that multiply, of 201 | 126 | 130 |
 
-Through `fuse`, three such meshes keep all their vessels, where they lost all for 30 s, and raise `lost` for each that sinks.
+Through `fuse`, three such meshes kept all their vessels, where they had lost all for 30 s, and raised `lost` for each that sank.
 
-**Cost.** An honest loop shows a sunk vessel 2 to 4 s longer at the median, and up to 7 s with stray echoes. In those three meshes `lost` comes 9 to 18 s later, since their tracks had begun to fade while afloat.
-A loop that multiplies mostly keeps a sunk vessel for as long as it hands its track round, and now does so a little more often.
+**Its cost.** An honest loop showed a sunk vessel 2 to 4 s longer at the median, and up to 7 s with stray echoes. In those three meshes `lost` came 9 to 18 s later, since their tracks had begun to fade while afloat.
+A loop that multiplies mostly keeps a sunk vessel for as long as it hands its track round, and did so a little more often.
 
 **What failed.** On the first 600 loops, where 2,242 vessel-seconds were missing:
 
@@ -39,6 +39,10 @@ At first such a report also counted as measured for its ellipse. Five rows of th
 
 To deny the rule to a distrusted site would have helped one of the two such loops that we read. But a loop that has just been mended is distrusted too, and a hidden vessel is worse.
 
-**Still open.** With four decimals a jolt must be over 32 m ([T-780](T-780.md)), so such a mesh can still lose vessels. `TestVagueRadarsThatBeginToIntersectKeepTheirVesselsThoughTheyRoundTheirPlaces` is marked as expected to fail.
+**Why it was undone.** Rounded places jolt too, so a sunk ship whose track slowed as it coasted never raised `lost` ([T-780](T-780.md)). A special case for four decimals left every other rounding ([T-840](T-840.md), which has the other limits that we tried).
+That needs only a radar with no loop and a common format, and lasts for as long as the track is sent. This bug needs a vague mesh at the moment that it begins, and passes in half a minute.
 
-**Tests.** `TestVagueRadarsThatBeginToIntersectKeepTheirVessels`, and `TestVagueRadarsThatBeginToIntersectStillLoseASunkVessel` for the other side.
+**Not tried.** A prediction's variance grows ever faster, and a new mesh's levels off. That owes nothing to places, but each strand would have to store its last growth, and sigmas are rounded too.
+
+**Tests.** `TestVagueRadarsThatBeginToIntersectKeepTheirVessels` and `TestVagueRadarsThatBeginToIntersectKeepTheirVesselsThoughTheyRoundTheirPlaces` are marked as expected to fail.
+`TestVagueRadarsThatBeginToIntersectStillLoseASunkVessel` guards the other side.

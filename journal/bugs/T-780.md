@@ -7,8 +7,8 @@ On 10 seeds of 10 it stays shown, and raises no `lost`. With five decimals, or a
 
 **Cause.** The rounding passes for a jolt of over 3 m, and the ellipse grows by less than a settled filter's would. So each report counts as measured (`noteSigns`).
 
-**Fix.** Where a place has only four decimals, T-555's rule needs a jolt of over 32 m, which that rounding cannot make.
+**Fix.** [T-555](T-555-new-mesh-seems-to-coast.md)'s rule is undone, so that bug is open again.
 
-**Cost.** Meshes that send four decimals get less from that rule. Coarse rounding in some other plane is not recognised.
+**What failed.** To ask for a jolt of over 32 m where a place has only four decimals. Every other rounding still passed ([T-840](T-840.md)).
 
 **Test.** `TestATrackThatSlowsAsItCoastsIsDroppedThoughItsPlacesAreRounded`.

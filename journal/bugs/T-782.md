@@ -36,4 +36,6 @@ In 300 random loops, 27 live vessel-seconds are missing both ways. We did not tr
 | a run takes over any gap | 317 show a sunk craft later, since a rounded velocity breaks the run |
 | a run never takes over a gap | the reported boat stays for 2 minutes or more |
 
-**Test.** `TestATrackThatSlowsAsItsFilterPredictsItIsDropped` is marked as expected to fail.
+A site that rounds to 70 m, and adds that to its covariance, has its slowing track shown for nearly two minutes. The cause is probably the same, since the added variance does not grow. We saw that only in a test, at b695ca21 too.
+
+**Tests.** `TestATrackThatSlowsAsItsFilterPredictsItIsDropped` and `TestATrackThatSlowsAsItCoastsIsDroppedThoughItsPlacesAreRoundedTo70Metres` are marked as expected to fail.
