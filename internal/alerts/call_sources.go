@@ -47,11 +47,16 @@ func (d *distress) discredit(c *condition) {
 }
 
 // confirm makes news of the discredited calls that a sound site has just repeated. It follows take, which leaves a set of its own.
-func (d *distress) confirm(c *condition, call Call, track int) {
-	sites := d.sitesBehind(call, track)
+// The caller was last heard quietMs before.
+func (d *distress) confirm(c *condition, call Call, track int, quietMs int64) {
 	for i := range c.Calls {
 		s := &c.Calls[i]
-		if len(sites) == 0 || s.Quarantined || !s.says(call) {
+		if s.Quarantined || !s.says(call) {
+			continue
+		}
+		leftOver := quietMs <= s.vouchedMs() && slices.ContainsFunc(s.Sources, func(from callSource) bool { return d.sensors.isReceiver(from.Site) })
+		sites := d.sitesBehind(call, track, leftOver)
+		if len(sites) == 0 {
 			continue
 		}
 		renewed := s.Discredited
@@ -69,11 +74,14 @@ func (d *distress) confirm(c *condition, call Call, track int) {
 	}
 }
 
-// sitesBehind returns the sound sites that may have given a call. Only a track tells of a loss of command, and not which of its receivers did.
-func (d *distress) sitesBehind(call Call, track int) (sites []string) {
+// sitesBehind returns the sound sites that may have given a call. Only a track tells of a loss of command, and not which of its sites did.
+// A radar counts only if the track has no receiver, and its status cannot be left over from one.
+func (d *distress) sitesBehind(call Call, track int, leftOver bool) (sites []string) {
 	if call.kind() == api.AdriftCall && track != noTrack {
-		for _, source := range d.tracks[track].Sources {
-			if d.sensors.isReceiver(source.Site) {
+		sources := d.tracks[track].Sources
+		heard := leftOver || slices.ContainsFunc(sources, func(s api.Source) bool { return d.sensors.isReceiver(s.Site) })
+		for _, source := range sources {
+			if !heard || d.sensors.isReceiver(source.Site) {
 				sites = append(sites, source.Site)
 			}
 		}

@@ -261,11 +261,12 @@ func (d *distress) heed(call Call, track int, site string) {
 		c.locate(fix)
 	}
 	c.HeardNear = c.HeardNear || track != noTrack && d.bearsOut(call, d.position(track))
+	quietMs := d.timeMs - c.HeldMs
 	c.HeldMs, d.heard[place] = d.timeMs, hearing{track, site}
 	wasCancelled := c.Calls.areCancelled()
 	c.take(call, d.timeMs)
 	d.shareCancellation(c, call, wasCancelled)
-	if d.confirm(c, call, track); len(c.Calls) > mostStanding {
+	if d.confirm(c, call, track, quietMs); len(c.Calls) > mostStanding {
 		if !slices.ContainsFunc(c.Calls[1:], standingCall.isSpare) {
 			d.show(place)
 		}

@@ -76,7 +76,8 @@ func (d *distress) shareCancellation(c *condition, call Call, repeated bool) {
 	}
 	mayBeFrom := func(other *condition) bool {
 		return c.Caller.Unlocated || other.Caller.Unlocated || d.isNear(other, Call{Caller: c.Caller, TimeMs: c.FixMs, Kind: call.Kind}) ||
-			call.Unlocated && d.bearsOut(call, other.Caller.at())
+			call.Unlocated && d.bearsOut(call, other.Caller.at()) ||
+			slices.ContainsFunc(other.Calls, func(s standingCall) bool { return s.cameFrom(call.Site) })
 	}
 	for _, place := range newest(d.byNumber[call.MMSI]) {
 		if other := &d.conditions.all[place]; other != c && other.Cancellations.note(call) && (!repeated || mayBeFrom(other)) {

@@ -6,11 +6,9 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 )
 
 func TestALossOfCommandIsNewsAfterAQuarantineThoughARadarPassesItOn(t *testing.T) {
-	known.Bug(t, "W-860")
 	for _, kinds := range [][]coast.Kind{{coast.AIS, coast.AIS}, {coast.AIS, coast.Radar}, {coast.Radar, coast.AIS}} {
 		c := halvedCoast().Coast
 		c.Sites, c.SitesPerSector = slices.Clone(c.Sites), len(c.Sites)
@@ -30,7 +28,6 @@ func TestALossOfCommandIsNewsAfterAQuarantineThoughARadarPassesItOn(t *testing.T
 }
 
 func TestEachCancellationThatGivesAStalePositionMakesTheNextCallNews(t *testing.T) {
-	known.Bug(t, "W-861")
 	const mmsi = 235000001
 	l, mayday := newListeners(1), callFrom("e=6000", api.TextCall, mmsi, "MAYDAY FIRE")
 	l.hear(0, callFrom("e=0", api.DSCCall, mmsi, "engine"))

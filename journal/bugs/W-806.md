@@ -9,7 +9,7 @@ Radars kept the track, which still showed that status 150 s later. When a sound 
 
 **Fix.** Only its AIS receivers count. The sound receiver's status now raises a new warning, on one real sector and on two.
 
-**Cost.** A status that only a radar passes on has no source, so it is raised anew only after a minute's absence.
+**What failed.** Never counting a radar: [W-860](W-860.md).
 
 **What stays.** The track shows the excluded site's status until a receiver gives another, and the first warning stays open meanwhile.
 A site of the kind `ais` that holds the ship and gives no status still counts, and so hides the true warning. A track does not say which of its sources gave its status.

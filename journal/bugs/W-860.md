@@ -1,4 +1,4 @@
-# W-860 After a quarantine, a sound site's "not under command" is hidden if either site is a radar (open)
+# W-860 After a quarantine, a sound site's "not under command" is hidden if either site is a radar
 
 **Found by** an independent test of the fix of [W-806](W-806.md), which brought it back. b695ca21 hid it whatever the sites' kinds ([W-641](W-641.md)).
 
@@ -7,4 +7,6 @@ The same happens if the receiver is the false one and the radar the sound one. W
 
 **Cause.** `sitesBehind` counts only AIS receivers. So a radar's status has no source to be discredited by, and confirms nothing.
 
-**Test.** `TestALossOfCommandIsNewsAfterAQuarantineThoughARadarPassesItOn`, which is marked as expected to fail.
+**Fix.** A radar counts if the track has no receiver, unless the status has stood without a break since a receiver gave it.
+
+**Test.** `TestALossOfCommandIsNewsAfterAQuarantineThoughARadarPassesItOn`.

@@ -1,4 +1,4 @@
-# W-861 A ship with two alerts cancels a second time with a position, and its next call is hidden (open)
+# W-861 A ship with two alerts cancels a second time with a position, and its next call is hidden
 
 **Found by** an independent test of the fix of [W-802](W-802.md), which brought it back. b695ca21 hid the call after the first cancellation too.
 
@@ -7,4 +7,6 @@ Only the first of those calls raises an alert. If the cancellations give no posi
 
 **Cause.** `shareCancellation` goes by the site's reach only for a repeat without a position. One with a position must lie with the other caller.
 
-**Test.** `TestEachCancellationThatGivesAStalePositionMakesTheNextCallNews`, which is marked as expected to fail.
+**Fix.** A repeat also goes to any namesake that its site has heard.
+
+**Test.** `TestEachCancellationThatGivesAStalePositionMakesTheNextCallNews`.
