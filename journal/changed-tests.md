@@ -213,3 +213,17 @@ Only the cases that say so were run, and none on real nodes.
 | a hung radar's echoes pass through a format | We ran the old form, and it passes |
 | a restored node's first answers may wait longer | Only in the new case, whose last node starts 65 s late. The old one keeps its minute |
 | T-441's and T-491's tests are marked again | Sound. Their fixes hid a boat (T-610) and silenced an alert (W-611), and were undone. No other test that used to pass was marked |
+
+## Since b695ca21
+
+Each was read by an independent test, unless its row says otherwise.
+
+| change | verdict |
+| --- | --- |
+| the marked test of W-620 held places alone, on three ships | **Weaker.** Its old assertion is back, as a second marked test |
+| W-641's test mails the quarantine | Sound, since real couriers do. Lost mail is not covered |
+| the tests of H-601, H-632, a reader that skips a batch, and the rulings | As strict, or stricter |
+| tests that play a transponder give it a radio's state | Only the set-up changed |
+| three estimated positions must be refused | Reversed on purpose (E-791). They were new since b695ca21 |
+| "aground" without any fix is marked (E-761) | Its fix hid a call (W-800), and was undone |
+| W-469's and T-555's tests are marked again | Their fixes kept sunk ships sailing (T-781, T-840), and were undone. T-555's mark was not read by another |

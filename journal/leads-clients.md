@@ -75,3 +75,5 @@ An independent test found C-710, C-718, E-711 to E-717, E-719 and P-710. All 61 
 - Exempt MMSIs that are typed with spaces are split.
 
 Not tried: the console across midnight, UTC; partitions; mail that is lost during a quarantine; and real networks that re-encode AIS with no state of a radio.
+
+A beacon's "MAYDAY NOT A TEST DO NOT CANCEL" is shown as a cancellation, and "MOB MOB MOB OFF DOVER" only as a caution. b695ca21 dropped both.

@@ -59,3 +59,5 @@ A test of the fixes of T-622, T-240, T-555, T-613 and W-469 found T-780 to T-783
 - Two scenes of relays double more vessels.
 - On 20 short honest coasts, `unchecked` rose from 43.3 to 48.1%. That was before T-820's fix.
 - T-220's 3 scenes of 100 may be far too few if the receiver passes on a fix only every 10 s: 179 sunk ships of 211 were then seen over 15 s after they sank, in the tracker's own tests.
+
+A test of the later fixes found T-840 and W-841. Not followed: T-745's fix adds brief doubles in 4 hangs of 900, and a hung receiver gave more `spoof` alerts in 2 scenes of 700.

@@ -90,6 +90,12 @@ func TestAnHonestRadarForeseesPassesHoweverFarARingLags(t *testing.T) {
 	foreseeBesideARing(t, l, 0, 1)
 }
 
+// On eight, the places and the motion are too wide together.
+func TestAnHonestRadarBesideARingIsSharpEnoughInPlacesAndMotionTogether(t *testing.T) {
+	known.Bug(t, "W-620")
+	foreseeBesideARing(t, fastRing, 45, 1)
+}
+
 // A collision alert may take a pair for all but lost once the sigma of its pass is 700 m.
 func foreseeBesideARing(t *testing.T, l loop, aheadS float64, excusedPercent int) {
 	const lostM = 700
