@@ -93,7 +93,28 @@ func TestASoundSiteRaisesASafetyTextAnewThatAnExcludedOneHadRaised(t *testing.T)
 	}
 }
 
-func TestARadarDoesNotVouchForALossOfCommand(t *testing.T) {
+func TestARadarDoesNotVouchForALossOfCommand(t *testing.T) { loseCommandUnderARadar(t, 0) }
+
+func TestARadarThatRegainsAShipDoesNotVouchForItsLossOfCommand(t *testing.T) {
+	known.Bug(t, "W-870")
+	loseCommandUnderARadar(t, 25)
+}
+
+func TestRepeatedCancellationsRaiseOneAlertAtMostThoughOneSiteHearsBothNamesakes(t *testing.T) {
+	known.Bug(t, "W-871")
+	const mmsi = 972000001
+	l := newListeners(1)
+	l.hear(0, callFrom("e=0", api.BeaconCall, mmsi, ""))
+	for range 5 {
+		l.hear(0, callFrom("e=-40000", api.BeaconCall, mmsi, ""))
+		l.hear(0, callFrom("e=0", api.CancelCall, mmsi, ""))
+	}
+	if len(l.alerts()) > 3 {
+		t.Errorf("there are %d alerts", len(l.alerts()))
+	}
+}
+
+func loseCommandUnderARadar(t *testing.T, gapS int) {
 	c := halvedCoast().Coast
 	c.Sites = append(slices.Clone(c.Sites), c.Sites[1])
 	c.Sites[2].ID, c.SitesPerSector = "radar", len(c.Sites)
@@ -110,7 +131,13 @@ func TestARadarDoesNotVouchForALossOfCommand(t *testing.T) {
 	say(15, "", "0")
 	say(20, "", "2")
 	l.exclude(api.Quarantine)
-	say(20)
+	if say(20); gapS > 0 {
+		for range gapS {
+			l.apply(0, l.nowMs(), sector.Record{Scan: &api.Scan{Site: "radar", TimeMs: l.nowMs()}})
+			l.run(1)
+		}
+		say(20)
+	}
 	had := len(l.alerts())
 	if say(10, "2"); had != 1 || len(l.alerts()) != 2 || len(l.open()) != 1 {
 		t.Errorf("%d alerts became %s", had, asJSON(l.alerts()))

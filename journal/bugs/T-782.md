@@ -8,7 +8,8 @@ With a scan each second it raises no `lost`. A straight track is dropped after 3
 **Cause.** Once the velocity changes, `isReckonedTo` asks for 5% of growth in each report. A prediction grows by less in a second, and by ever less as it ages.
 
 **An attempt that is not in the code.** A dark report is steered if its ellipse grows as a prediction's does, faster than its variance of speed, and it lies where its velocities take it.
-An unbroken run of such reports counts as coasting once it is 30 s long. Any other report makes up for all of it. It needs one more flag in a checkpoint. The tracker's own tests passed with it, but the trial's had not finished in time.
+An unbroken run of such reports counts as coasting once it is 30 s long. Any other report makes up for all of it. It needs one more flag in a checkpoint. The project's tests passed with it.
+An independent test then found it worse where two radars round velocities to 0.1 m/s: 32 scenes of 80 raised `lost`, for 44. In one scene it hid a live craft for 14 s. So it was left out.
 
 Through `fuse`, the boat then went 55 s after it sank or sooner, and raised `lost` on 10 seeds of 10, at most 26 s later than a straight track does.
 
