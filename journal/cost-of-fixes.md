@@ -167,7 +167,7 @@ The same command with seed 6101, on an idle AMD EPYC of 32 cores, three runs of 
 | final p99, ms | 11,276, 10,842, 10,923 | **11,836, 11,402, 11,436** |
 | times that a reader changed nodes | 132, 0, 0 | 2,198, 886, 804 |
 
-| | 18c5b366 | 7f7373cf, with every fix |
+| | 18c5b366 | 7f7373cf |
 | --- | --- | --- |
 | the busiest node's cores | 2.47, 2.33, 2.31 | **2.88, 2.91, 3.41** |
 | the largest node's peak MiB | 2,814, 2,105, 2,695 | **3,444, 3,430, 3,587** |
@@ -176,6 +176,16 @@ The same command with seed 6101, on an idle AMD EPYC of 32 cores, three runs of 
 | times that a reader changed nodes | 0, 0, 0 | 919, 898, 2,031 |
 
 **The last run missed both deadlines.** Its virtual cores waited 52 s for the host's, and those of the other five at most 2.2 s.
+
+| | 18c5b366 | 8bc78c18, the last change of the product |
+| --- | --- | --- |
+| the busiest node's cores | 2.47, 2.04, 2.36 | **3.24, 3.23, 2.95** |
+| the largest node's peak MiB | 2,750, 2,084, 2,109 | **3,605, 3,569, 3,431** |
+| picture p99, ms | 765, 438, 473 | **1,466, 1,049,** 639 |
+| final p99, ms | 11,035, 10,811, 10,865 | **11,767, 11,593, 11,019** |
+| times that a reader changed nodes | 133, 0, 0 | 1,558, 906, 812 |
+
+The first run's slowest final took 12.1 s, which misses its deadline.
 
 On 4 cores, finals are now close to their deadline of 12 s.
 By reading, the changes of node are those of the load's own fetcher of finals. It asks as each is cut, and a node that is still computing now answers 503, where it said 404. The client then tries the next node, with a growing pause that counts in the final's time.
