@@ -404,3 +404,23 @@ Simulated seeds from 99000 were cut off before 300 had run, and their count is l
 
 - From a fresh clone, `make run` streamed live pictures of its three regions.
 - **`make outages` failed,** as [K-25](../README.md#known-issues) says, on a machine with a load of up to 66. Its nodes stayed under 4 GiB, at 3,702 MiB. No picture was on time from second 16, which is before the first outage, and acknowledgements were late for 50 s after the last. Its second half did not run.
+
+## At 0788bd47
+
+The independent checker of clients' records ran again on the last change of the product: ten runs on real nodes, with 92 faults. Its author planted no errors in its new rows, and it judges no deadlines.
+
+| row | examined | broken |
+| --- | --- | --- |
+| an acknowledged report is exported as it was sent | 559,832 | 0 |
+| a version has one content | 250,883 | 0 |
+| no stream goes back | 279,798 | 0 |
+| a final equals `fuse --mail` | 9,045 | 0 |
+| a vessel is within `bound_m` | 681,168 | 0 |
+| a confirmed call has one alert | 23,909 | 0 |
+| a caller has one open alert | 39,869 | 5, each with two (W-891) |
+| a repeated key gets the first answer | 2,616 | 1 (W-890) |
+| a replay of notes does not change | 3,475 | 6 (probably W-892) |
+| a replay's note is on its vessel's id of then | 80,374 | 57: W-892, W-893, and four that were the checker's errors |
+| a pair's vessel has its note | 254 | 5 (W-810) |
+
+The other rows held.
