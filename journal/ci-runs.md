@@ -36,5 +36,6 @@
 | | | `TestHonestLoopsLeaveFewTracksUnchecked` | T-622's fix made too many tracks wait: [T-820](bugs/T-820-a-receiver-that-filters-checked-no-new-track.md). Mended |
 | | | `TestTheUnluckiestQuietCoastsAreConsistentTogetherAndEachIsBounded` | T-555's first fix stopped widening tracks that it kept. Mended |
 | 92e2f956 | busy; stopped after 20 minutes, for a newer commit | `TestTheReadmeMarksTheBugsThatTestsDo` | W-860 and W-861 were marked, and not yet listed |
+| 8bc78c18 | nearly alone | nothing | |
 
 The tree of two earlier sets of changes that CI refused is in the history as 86153a0a. Its fixes have been taken singly. Its features have not.
