@@ -3,7 +3,7 @@
 // Each archive in testdata has a coast.json, a cluster's folder, its backup, and told.json: what the release told its clients.
 // Their keys and tokens belong to no cluster but these. Never rewrite one. At a release that changes a format, add its own:
 //
-//	go test ./internal/trial/released -run TestWrite -args -program /path/to/coastpic -format 7
+//	go test ./internal/trial/released -run TestWrite -args -program /path/to/coastpic -format 8
 package released_test
 
 import (
