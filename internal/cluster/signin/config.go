@@ -17,6 +17,7 @@ type Config struct {
 	Issuer           string   `json:"issuer"`
 	ClientID         string   `json:"client_id"`
 	ClientSecretFile string   `json:"client_secret_file,omitempty"` // none for a public client
+	ClientSecretPost bool     `json:"client_secret_post,omitempty"` // the provider wants the secret in the form, and not by HTTP Basic
 	Authority        string   `json:"authority,omitempty"`          // PEM, if the system does not trust the provider's certificate
 	Scopes           []string `json:"scopes,omitempty"`             // asked for besides openid; profile and email if empty
 	Hours            float64  `json:"hours,omitempty"`              // how long a sign-in lasts

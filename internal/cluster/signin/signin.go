@@ -23,7 +23,11 @@ import (
 	"coastpic/internal/cluster/pki"
 )
 
-const providerWithin = 10 * time.Second
+const (
+	providerWithin = 10 * time.Second
+	// loginWithin is how long a person may take between logging in and the provider's issuing the token, as for a second factor.
+	loginWithin = 5 * time.Minute
+)
 
 // The ways for a sign-in to fail that trying again at once would not mend.
 var (
@@ -71,12 +75,13 @@ func New(config Config) (*Provider, error) {
 // challenge, both as code_challenge and as nonce.
 //
 // Desks are shared, and a person may leave one without signing out. So the provider must always ask who it is.
+// Some ignore prompt, so max_age has them say when they last asked (OpenID Connect Core, 3.1.2.1).
 func (p *Provider) Address(ctx context.Context) (string, error) {
 	provider, err := p.discover(ctx)
 	if err != nil {
 		return "", err
 	}
-	return p.oauth(provider, "").AuthCodeURL("", oauth2.SetAuthURLParam("prompt", "login")), nil
+	return p.oauth(provider, "").AuthCodeURL("", oauth2.SetAuthURLParam("prompt", "login"), oauth2.SetAuthURLParam("max_age", "1")), nil
 }
 
 // Identify redeems a proof, and returns the credential that its person may have.
@@ -89,7 +94,22 @@ func (p *Provider) Identify(ctx context.Context, proof Proof) (credential.Creden
 	if err := token.Claims(&c); err != nil {
 		return credential.Credential{}, fmt.Errorf("%w: %w", ErrUnproven, err)
 	}
+	if err := checkLogin(token.IssuedAt, c); err != nil {
+		return credential.Credential{}, err
+	}
 	return p.config.credentialFor(token.Subject, c)
+}
+
+// checkLogin refuses a token that rests on an earlier login, which may be another person's. Both times are by the provider's clock.
+func checkLogin(issued time.Time, c claims) error {
+	seconds, stated := c["auth_time"].(float64)
+	if !stated {
+		return fmt.Errorf("%w: it did not say when this person logged in: have it put auth_time in the ID token", ErrUnproven)
+	}
+	if age := issued.Sub(time.Unix(int64(seconds), 0)); age.Abs() > loginWithin {
+		return fmt.Errorf("%w: it used a login of %v ago: sign out at the provider, and try again", ErrUnproven, age.Round(time.Minute))
+	}
+	return nil
 }
 
 func (p *Provider) redeem(ctx context.Context, proof Proof) (*oidc.IDToken, error) {
@@ -107,6 +127,8 @@ func (p *Provider) redeem(ctx context.Context, proof Proof) (*oidc.IDToken, erro
 	signed, _ := tokens.Extra("id_token").(string)
 	token, err := provider.Verifier(&oidc.Config{ClientID: p.config.ClientID}).Verify(ctx, signed)
 	switch {
+	case err != nil && strings.Contains(err.Error(), "fetching keys"): // the library keeps only the words of that error
+		return nil, fmt.Errorf("the provider does not give its keys: %w", err)
 	case err != nil:
 		return nil, fmt.Errorf("%w: %w", ErrUnproven, err)
 	case token.Nonce != oauth2.S256ChallengeFromVerifier(proof.Verifier): // which holds even if the provider ignores PKCE
@@ -134,8 +156,14 @@ func (p *Provider) oauth(provider *oidc.Provider, redirectURI string) *oauth2.Co
 	if len(scopes) == 0 {
 		scopes = []string{"profile", "email"}
 	}
+	// Left to find out the style, the library redeems a code twice, and the first try spends it.
+	endpoint := provider.Endpoint()
+	endpoint.AuthStyle = oauth2.AuthStyleInHeader
+	if p.secret == "" || p.config.ClientSecretPost {
+		endpoint.AuthStyle = oauth2.AuthStyleInParams
+	}
 	return &oauth2.Config{
-		ClientID: p.config.ClientID, ClientSecret: p.secret, Endpoint: provider.Endpoint(),
+		ClientID: p.config.ClientID, ClientSecret: p.secret, Endpoint: endpoint,
 		RedirectURL: redirectURI, Scopes: append([]string{oidc.ScopeOpenID}, scopes...),
 	}
 }

@@ -47,8 +47,67 @@ func lenientProvider(t *testing.T, key *rsa.PrivateKey) *httptest.Server {
 	return server
 }
 
+// proofFrom returns what a watch officer brings back from a lenient provider, with some claims changed.
+func proofFrom(server *httptest.Server, signer *rsa.PrivateKey, changes claims) Proof {
+	verifier, now := oauth2.GenerateVerifier(), time.Now()
+	c := claims{
+		"iss": server.URL, "aud": "coastpic", "sub": "17", "iat": now.Unix(), "auth_time": now.Unix(), "exp": now.Add(time.Hour).Unix(),
+		"nonce": oauth2.S256ChallengeFromVerifier(verifier), "groups": []string{"watch"},
+	}
+	maps.Copy(c, changes)
+	text, _ := json.Marshal(c)
+	return Proof{Code: oidctest.SignIDToken(signer, "k", oidc.RS256, string(text)), Verifier: verifier}
+}
+
+type roundTripper func(*http.Request) (*http.Response, error)
+
+func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+func TestAProviderWhoseKeysAreDownHasRefusedNobody(t *testing.T) {
+	key := newKey(t)
+	server := lenientProvider(t, key)
+	provider, err := New(Config{Issuer: server.URL, ClientID: "coastpic", Roles: Roles{Operators: []string{"watch"}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	provider.client.Transport = roundTripper(func(r *http.Request) (*http.Response, error) {
+		if r.URL.Path == "/keys" {
+			return &http.Response{StatusCode: http.StatusServiceUnavailable, Body: http.NoBody}, nil
+		}
+		return http.DefaultTransport.RoundTrip(r)
+	})
+	if _, err := provider.Identify(t.Context(), proofFrom(server, key, nil)); err == nil || errors.Is(err, ErrUnproven) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestACodeIsRedeemedOnceInTheClientsOwnStyle(t *testing.T) {
+	server := lenientProvider(t, newKey(t))
+	for _, test := range []struct {
+		secret          string
+		post, wantBasic bool
+	}{{"", false, false}, {"s", false, true}, {"s", true, false}} {
+		provider, err := New(Config{Issuer: server.URL, ClientID: "coastpic", ClientSecretPost: test.post})
+		if err != nil {
+			t.Fatal(err)
+		}
+		var basic []bool
+		provider.secret = test.secret
+		provider.client.Transport = roundTripper(func(r *http.Request) (*http.Response, error) {
+			if r.URL.Path == "/token" {
+				basic = append(basic, r.Header.Get("Authorization") != "")
+			}
+			return http.DefaultTransport.RoundTrip(r)
+		})
+		_, err = provider.Identify(t.Context(), Proof{Code: "401", Verifier: oauth2.GenerateVerifier()})
+		if !errors.Is(err, ErrUnproven) || len(basic) != 1 || basic[0] != test.wantBasic {
+			t.Errorf("%+v: tries used Basic: %v, and gave %v", test, basic, err)
+		}
+	}
+}
+
 func TestOnlyATokenForThisClientAndBrowserSignsIn(t *testing.T) {
-	key, verifier := newKey(t), oauth2.GenerateVerifier()
+	key := newKey(t)
 	server := lenientProvider(t, key)
 	provider, err := New(Config{Issuer: server.URL, ClientID: "coastpic", Roles: Roles{Operators: []string{"watch"}}})
 	if err != nil {
@@ -67,16 +126,11 @@ func TestOnlyATokenForThisClientAndBrowserSignsIn(t *testing.T) {
 		{"another browser's", claims{"nonce": "theirs"}, key, ErrUnproven},
 		{"an old one", claims{"exp": time.Now().Add(-time.Minute).Unix()}, key, ErrUnproven},
 		{"nobody's", claims{"sub": ""}, key, ErrUnproven},
+		{"the last watch's login", claims{"auth_time": time.Now().Add(-9 * time.Hour).Unix()}, key, ErrUnproven},
+		{"an undated login", claims{"auth_time": nil}, key, ErrUnproven},
 		{"a cook's", claims{"groups": []string{"galley"}}, key, ErrNoRole},
 	} {
-		c := claims{
-			"iss": server.URL, "aud": "coastpic", "sub": "17", "exp": time.Now().Add(time.Hour).Unix(),
-			"nonce": oauth2.S256ChallengeFromVerifier(verifier), "groups": []string{"watch"},
-		}
-		maps.Copy(c, test.changes)
-		text, _ := json.Marshal(c)
-		proof := Proof{Code: oidctest.SignIDToken(test.signer, "k", oidc.RS256, string(text)), Verifier: verifier}
-		if _, err := provider.Identify(t.Context(), proof); !errors.Is(err, test.want) {
+		if _, err := provider.Identify(t.Context(), proofFrom(server, test.signer, test.changes)); !errors.Is(err, test.want) {
 			t.Errorf("%s: got %v, want %v", test.name, err, test.want)
 		}
 	}

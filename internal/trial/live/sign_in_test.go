@@ -44,6 +44,7 @@ func viewersProvider(t *testing.T) (settings string, proofOf func(person string)
 		verifier := oauth2.GenerateVerifier()
 		claims, _ := json.Marshal(map[string]any{
 			"iss": server.URL, "aud": "coastpic", "sub": person, "exp": time.Now().Add(time.Hour).Unix(),
+			"iat": time.Now().Unix(), "auth_time": time.Now().Unix(),
 			"nonce": oauth2.S256ChallengeFromVerifier(verifier), "groups": []string{"staff"},
 		})
 		proof, _ := json.Marshal(signin.Proof{Code: oidctest.SignIDToken(key, "k", oidc.RS256, string(claims)), Verifier: verifier})
