@@ -1,4 +1,4 @@
-# P-710 One version has two compact forms (open)
+# P-710 One version has two compact forms
 
 **Found by** an independent test of the clients, whose Go readers compared their frames while nodes were killed and paused. f74c4fe4 has it too.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A compact frame that is not in a node's window is made from history's stored tracks (`lookUp` in `internal/cluster/watch/answer.go`), so its ellipse is rounded up twice.
 
-**Still open.** No change was tried. Live frames could be made from the same rounded tracks.
+**Fix.** Live frames are made from tracks that are rounded as history's are (`shown.AsKept`).
 
-**Test.** `TestAStoredTrackHasTheCompactFormThatConsolesGot`, which is marked as expected to fail.
+**Cost.** Every sigma in a frame is 0.1% larger. Rounding 12,100 tracks took 7.8 ms on a busy machine (`BenchmarkRoundingAsHistoryDoes`), once for each frame.
+
+**Test.** `TestAVersionHasOneCompactFormLiveAndFromHistory`.

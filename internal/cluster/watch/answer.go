@@ -9,6 +9,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/api/compact"
+	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/sector"
 )
@@ -106,9 +107,19 @@ func (h *Hub) frame(ctx context.Context, region int, t *tile) (frame []byte, err
 		if err != nil {
 			return nil, err
 		}
-		return encodeClusters(header, unheard, tracks), nil
+		return encodeClusters(header, unheard, h.asKept(region, t, tracks)), nil
 	})
 	return t.frame, err
+}
+
+// asKept rounds tracks as history does. A version's frame may be made from either, and must be the same.
+func (h *Hub) asKept(region int, t *tile, tracks []api.Track) []api.Track {
+	if t.recalled && t.cut.Stored {
+		return tracks
+	}
+	layout := h.config.Layout().At(sector.CutMs(t.timeMs(), t.revision()))
+	index := layout.Regions[region].Sector
+	return shown.AsKept(tracks, func(lat, lon float64) bool { return layout.RegionAt(index, lat, lon) == region })
 }
 
 // revise draws a revision for streams, as urgently as its news deserves. A late scan must show within 2 s, so the revision of its own second

@@ -98,6 +98,17 @@ func Within(tracks []api.Track, inRegion func(lat, lon float64) bool) []api.Trac
 	return moved
 }
 
+// AsKept returns a region's tracks as history will give them back, but for particulars, which are not rounded.
+func AsKept(tracks []api.Track, inRegion func(lat, lon float64) bool) []api.Track {
+	kept := slices.Clone(Within(tracks, inRegion))
+	for i := range kept {
+		var row track
+		row.round(&kept[i])
+		row.unround(&kept[i])
+	}
+	return kept
+}
+
 // Round takes the tracks of each of a sector's regions.
 func (r *Rounder) Round(moment Moment, regions [][]api.Track) *Picture {
 	var all []*api.Track

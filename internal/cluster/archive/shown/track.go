@@ -91,9 +91,21 @@ func (t *track) position() (lat, lon float64) {
 	return t.get(latColumn, degreePlaces), t.get(lonColumn, degreePlaces)
 }
 
-// public is the inverse of round.
 func (t *track) public() api.Track {
-	to := api.Track{ID: t.id, MMSI: t.mmsi, SeenMs: t.seenMs, Flags: api.Flags(*t.at(flagsColumn))}
+	to := api.Track{ID: t.id, MMSI: t.mmsi, PartOf: t.partOf, Particulars: t.parsed()}
+	if t.was != "" {
+		to.Was = strings.Fields(t.was)
+	}
+	if t.maybeWas != "" {
+		to.MaybeWas = strings.Fields(t.maybeWas)
+	}
+	t.unround(&to)
+	return to
+}
+
+// unround is the inverse of round.
+func (t *track) unround(to *api.Track) {
+	to.SeenMs, to.Flags = t.seenMs, api.Flags(*t.at(flagsColumn))
 	to.Lat, to.Lon = t.position()
 	to.Ve, to.Vn, to.Existence = t.get(veColumn, speedPlaces), t.get(vnColumn, speedPlaces), t.get(existenceColumn, existencePlaces)
 	if *t.at(headingColumn) != absent {
@@ -110,18 +122,10 @@ func (t *track) public() api.Track {
 	for i, pair := range pairs {
 		to.Cov[pair.place] = t.get(correlationColumns+i, correlationPlaces) * sigmas[pair.a] * sigmas[pair.b]
 	}
-	if t.was != "" {
-		to.Was = strings.Fields(t.was)
-	}
-	if t.maybeWas != "" {
-		to.MaybeWas = strings.Fields(t.maybeWas)
-	}
 	for i := range to.Extent {
 		to.Extent[i] = t.get(extentColumns+i, extentPlaces)
 	}
-	to.BoundM, to.Witnesses, to.PartOf = float64(*t.at(boundColumn)), int(*t.at(witnessesColumn)), t.partOf
-	to.Particulars = t.parsed()
-	return to
+	to.BoundM, to.Witnesses = float64(*t.at(boundColumn)), int(*t.at(witnessesColumn))
 }
 
 func (t *track) fill(row *columnar.Row) {
