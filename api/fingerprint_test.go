@@ -6,13 +6,12 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 )
 
 // By reflection, so that a field that is added later cannot be forgotten.
 func TestEveryValueOfAReportChangesItsFingerprint(t *testing.T) {
 	report := api.Report{HeadingDeg: api.Some(0.0), Status: api.Some[uint8](0), Particulars: &api.Particulars{}}
-	changed := map[uint64]string{report.Fingerprint(): "nothing"}
+	changed := map[uint64]string{report.Fingerprint(0): "nothing"}
 	forEachValue(reflect.ValueOf(&report), "", func(name string, value reflect.Value) {
 		if name == ".Label" || name == ".Malformed" {
 			return
@@ -26,10 +25,10 @@ func TestEveryValueOfAReportChangesItsFingerprint(t *testing.T) {
 		default:
 			value.Set(reflect.ValueOf(7).Convert(value.Type()))
 		}
-		if other, found := changed[report.Fingerprint()]; found {
+		if other, found := changed[report.Fingerprint(0)]; found {
 			t.Errorf("changing %s is the same as changing %s", name, other)
 		}
-		changed[report.Fingerprint()] = name
+		changed[report.Fingerprint(0)] = name
 		value.Set(before)
 	})
 }
@@ -57,7 +56,7 @@ func TestNoValueOfAReportHidesAnotherFromItsFingerprint(t *testing.T) {
 		seen := map[uint64]api.State{}
 		for speed := -20.0; speed <= 20; speed++ {
 			for _, state := range []api.State{{Ve: ve, Vn: speed}, {Ve: speed, Vn: vn}} {
-				sum := (&api.Report{State: state}).Fingerprint()
+				sum := (&api.Report{State: state}).Fingerprint(0)
 				if other, found := seen[sum]; found {
 					t.Fatalf("%+v has the fingerprint of %+v", state, other)
 				}
@@ -70,18 +69,20 @@ func TestNoValueOfAReportHidesAnotherFromItsFingerprint(t *testing.T) {
 func BenchmarkFingerprint(b *testing.B) {
 	report := api.Report{State: api.State{Lat: 50, Lon: -1, Ve: 3, Vn: 4, Cov: [10]float64{0: 100, 4: 100, 7: 1, 9: 1}}}
 	for b.Loop() {
-		report.Fingerprint()
+		report.Fingerprint(0)
 	}
 }
 
 // Where a lane's first factor is 0, its second is only rotated and added. So two such lanes can cancel.
-func TestNobodyCanWorkOutTwoReportsWithOneFingerprint(t *testing.T) {
-	known.Bug(t, "S-18")
+func TestTwoReportsThatAreForgedForOneSecretDifferUnderEveryOther(t *testing.T) {
 	factor := func(value, place uint64) float64 { return math.Float64frombits(value ^ place*0x9e3779b97f4a7c15) }
 	with := func(a, b uint64) *api.Report {
 		return &api.Report{State: api.State{Ve: factor(0, 5), Vn: factor(a, 6), Cov: [10]float64{2: factor(0, 9), 3: factor(b, 10)}}}
 	}
-	if one, other := with(1, 2), with(2, 1); one.Fingerprint() == other.Fingerprint() {
-		t.Errorf("%+v has the fingerprint of %+v", one.State, other.State)
+	one, other := with(1, 2), with(2, 1)
+	for secret := range uint64(1000) {
+		if alike := one.Fingerprint(secret*0x2545f4914f6cdd1d) == other.Fingerprint(secret*0x2545f4914f6cdd1d); alike != (secret == 0) {
+			t.Errorf("under secret %d, alike is %v", secret, alike)
+		}
 	}
 }

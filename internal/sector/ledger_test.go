@@ -21,7 +21,7 @@ func TestTheLedgerHoldsWhatAMapWould(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"add": func(t *rapid.T) {
 				if id, key := drawID(), tracking.Key(rapid.Uint64().Draw(t, "key")); !slices.Contains(twin[id], key) {
-					l.add(id, accepted{[]tracking.Key{key}, []uint64{uint64(key)}})
+					l.add(id, accepted{[]tracking.Key{key}, []uint64{uint64(key)}, uint64(key % 3)})
 					twin[id] = append(twin[id], key)
 				}
 			},
@@ -38,7 +38,7 @@ func TestTheLedgerHoldsWhatAMapWould(t *testing.T) {
 					count += len(run.values)
 				}
 				for _, key := range twin[id] {
-					if value, found := held.find(key); !found || value != uint64(key) {
+					if value, found := held.find(key); !found || value != (fingerprint{uint64(key % 3), uint64(key)}) {
 						t.Fatalf("%v gives %d, %v for %d", id, value, found, key)
 					}
 				}
@@ -73,7 +73,7 @@ func TestTheLedgerFindsWhatAMapWouldHoweverAScanIsParted(t *testing.T) {
 	}
 	for key := range twin {
 		for _, near := range []tracking.Key{key - 1, key, key + 1} {
-			if value, found := held.find(near); value != twin[near] || found != (twin[near] != 0) {
+			if value, found := held.find(near); value.value != twin[near] || found != (twin[near] != 0) {
 				t.Fatalf("key %d gives %d, %v, want %d", near, value, found, twin[near])
 			}
 		}

@@ -76,7 +76,7 @@ func (a *Archive) resume(ctx context.Context, seal *shelf.Seal, byMs int64, d de
 			return nil, fmt.Errorf("%w: %w", errMissing, err)
 		}
 	}
-	return &replay{entries: &entries{Archive: a, next: 1}, state: sector.New(a.Layout(), a.index), founding: true}, nil
+	return &replay{entries: &entries{Archive: a, next: 1}, state: keyed(sector.New(a.Layout(), a.index)), founding: true}, nil
 }
 
 func checkpointBy(seal *shelf.Seal, byMs int64) int {
@@ -131,7 +131,8 @@ func (a *Archive) open(rules string, saved []byte) (*sector.Sector, error) {
 		snapshot.Cache = nil
 		snapshot = a.withEdition(snapshot, rules)
 	}
-	return sector.Open(a.Layout(), a.index, snapshot)
+	state, err := sector.Open(a.Layout(), a.index, snapshot)
+	return keyed(state), err
 }
 
 func (a *Archive) entriesFor(ctx context.Context, state *sector.Sector, d depth) (*entries, error) {

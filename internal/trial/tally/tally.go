@@ -42,7 +42,7 @@ func (t Tally) add(second Second, more Sum) {
 // checksum covers a report's identity within its site, and all its values.
 func checksum(timeMs int64, report *api.Report) uint64 {
 	hash := fnv.New64a()
-	_, _ = hash.Write(fmt.Append(nil, timeMs, report.Fingerprint(), " ", report.Label)) // a hash cannot fail
+	_, _ = hash.Write(fmt.Append(nil, timeMs, report.Fingerprint(0), " ", report.Label)) // a hash cannot fail
 	return hash.Sum64()
 }
 
