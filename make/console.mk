@@ -29,8 +29,8 @@ format-console: $(CONSOLE_PACKAGES)
 browser:
 	@[ -n "$(CHROMIUM)" ] || make/install-missing chromium:chromium
 
-test-console: build browser ## Test the console in a browser, against three nodes
-	cd console && npm test
+test-console: build browser ## Test the console in a browser, against three nodes (FULL=1 for all its tests)
+	cd console && npm test $(if $(FULL),,-- calls.spec console.spec picture.spec)
 
 bench-console: build browser ## Time the console on the whole coast, for MINUTES=10
 	cd console && npm run --silent benchmark

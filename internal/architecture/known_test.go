@@ -29,7 +29,7 @@ func TestTheReadmeMarksTheBugsThatTestsDo(t *testing.T) {
 		found, _ := fs.Glob(tree, strings.Repeat("*/", depth)+"*_test.go")
 		tests = append(tests, found...)
 	}
-	marked, listed := idsIn(`(?:known\.Bug\(t|test\.fail\(true), "([A-Z]-\d+)`, tests...), idsIn(`([A-Z]-\d+) †`, "README.md")
+	marked, listed := idsIn(`(?:known\.Bug\(t|test\.fail\(true), "([A-Z]-\d+)`, tests...), idsIn(`([A-Z]-\d+) †`, "README.md", "docs/limits.md")
 	if !slices.Equal(marked, listed) {
 		t.Errorf("tests are marked for %v, and the README marks %v", marked, listed)
 	}
