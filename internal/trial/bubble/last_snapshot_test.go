@@ -8,6 +8,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/sector"
+	"coastpic/internal/tracking"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/virtual"
 )
@@ -56,7 +57,7 @@ func TestNewRulesRedoNoStepThatOvertookTheFinals(t *testing.T) {
 	})
 }
 
-func TestAnUpgradeOfTwoStoppedSectorsHoldsUpNoFinalAndMissesNoMail(t *testing.T) {
+func TestAnUpgradeOfTwoStoppedSectorsHoldsUpNoFinalAndMissesOnlyTheMailOfItsStop(t *testing.T) {
 	for _, stopMs := range []int64{3000, 7300, 10_700, 14_200} {
 		t.Run(fmt.Sprint(stopMs), func(t *testing.T) {
 			t.Parallel()
@@ -64,26 +65,52 @@ func TestAnUpgradeOfTwoStoppedSectorsHoldsUpNoFinalAndMissesNoMail(t *testing.T)
 				c := startFerries(t, 2, 3)
 				sleepIntoStretch(stopMs)
 				each(c, func(m *virtual.Machine) { m.Install("-new") }, 0, 1, 2)
+				stoppedMs := time.Now().UnixMilli()
 				blackOut(c, 8*time.Second)
-				checkLaterFinalsHaveAllMail(t, c)
+				waits := []time.Duration{10 * time.Second}
+				if stopMs == 10_700 { // once is enough for so long a run
+					waits = append(waits, tracking.ForgetAfterMs*time.Millisecond)
+				}
+				checkOnlyTheStopMissedMail(t, c, stoppedMs, waits...)
 			})
 		})
 	}
 }
 
-func TestAnUpgradeMissesNoMailThoughOneSectorStartsLater(t *testing.T) {
+func TestAnUpgradeMissesOnlyTheMailOfItsStopThoughOneSectorStartsLater(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		c := startFerries(t, 2, 5)
 		sleepIntoStretch(12_000)
+		stoppedMs := time.Now().UnixMilli()
 		each(c, func(m *virtual.Machine) { m.Kill(); m.Install("-new") }, 0, 1, 2, 3, 4)
 		time.Sleep(8 * time.Second)
 		each(c, (*virtual.Machine).Start, 0, 3, 4)
 		time.Sleep(9 * time.Second)
 		each(c, (*virtual.Machine).Start, 1, 2)
 		c.AwaitReady()
-		checkLaterFinalsHaveAllMail(t, c)
+		checkOnlyTheStopMissedMail(t, c, stoppedMs, 10*time.Second)
 	})
+}
+
+// checkOnlyTheStopMissedMail holds that the finals are on time, name no missed second but those that the old rules finished, and say
+// unheard only for as long as a report of those is remembered.
+func checkOnlyTheStopMissedMail(t *testing.T, c *bubble.Cluster, stoppedMs int64, waits ...time.Duration) {
+	readyMs := time.Now().UnixMilli()
+	for _, wait := range waits {
+		time.Sleep(wait)
+		timeMs := (time.Now().Unix() + 5) * 1000
+		time.Sleep(18 * time.Second)
+		for region := range 2 {
+			final := pictureAt(t, c, region, fmt.Sprint(timeMs, "?revision=10"))
+			if final.MissedMs != 0 && (final.MissedMs < stoppedMs-sector.StretchMs || final.MissedMs > readyMs-sector.LateAfterMs) {
+				t.Errorf("the final of %s missed the mail of %d, and the stop was from %d to %d", final.Region, final.MissedMs, stoppedMs, readyMs)
+			}
+			if (final.Unheard != nil) != (final.MissedMs != 0 && timeMs <= final.MissedMs+tracking.ForgetAfterMs) {
+				t.Errorf("the final of %s at %d lacks the mail of %v, and missed that of %d", final.Region, timeMs, final.Unheard, final.MissedMs)
+			}
+		}
+	}
 }
 
 func checkLaterFinalsHaveAllMail(t *testing.T, c *bubble.Cluster) {

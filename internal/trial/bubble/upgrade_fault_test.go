@@ -35,7 +35,6 @@ func TestAnOutageOfMostNodesLosesNoLetterUnsaid(t *testing.T) {
 
 func TestAnUpgradeOfStoppedNodesLosesNoLetterUnsaid(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "W-825")
 	bubble.Test(t, func(t *testing.T) { stopWithALetterUnsent(t, "-new", 1, 2) })
 }
 
