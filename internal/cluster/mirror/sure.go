@@ -25,8 +25,6 @@ const (
 	pausedAfter = 3 * time.Second
 	// A starting node waits so long for the directory.
 	startsWithin = 5 * time.Second
-	// An empty founder waits so long for the others to log a backup.
-	restoresWithin = 20 * time.Second
 )
 
 // Ready fails until the node knows every revocation that was confirmed before it started.
@@ -117,9 +115,6 @@ func (m *Mirror) becomeReady(ctx context.Context) {
 			})
 		})
 	}
-	if m.log.BeganCluster() && !m.hasBackup && !m.ready.Load() {
-		m.awaitBackups(ctx)
-	}
 	for !m.log.HasTime() { // by which tokens expire, and scans are judged
 		if !sleep.For(ctx, questionsApart) {
 			return
@@ -127,31 +122,6 @@ func (m *Mirror) becomeReady(ctx context.Context) {
 	}
 	m.change(func() { m.ready.Store(true) })
 }
-
-// awaitBackups returns once the node has read whatever the other founders of its cluster have from a backup.
-func (m *Mirror) awaitBackups(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, restoresWithin)
-	defer cancel()
-	mayHaveOne := func(node log.NodeState) bool { return node.Reachable && node.HoldsLogs }
-	_ = m.askUntil(ctx, everyNode, func(first int) bool { // one that does not answer logs its own when it can
-		all := true
-		for _, node := range m.nodes(mayHaveOne) {
-			if r := m.reports[node]; r == nil || r.Number < first {
-				all = false
-			} else if r.Restored {
-				m.besideBackups.Store(true)
-				all = all && r.AllIn == m.Lineage
-			}
-		}
-		return all
-	})
-	if m.BesideBackups() {
-		_ = m.Sync(ctx) // as above
-	}
-}
-
-// BesideBackups reports whether the node had no backup, and has founded its cluster with some that had. It knows once it is ready.
-func (m *Mirror) BesideBackups() bool { return m.besideBackups.Load() }
 
 // AfterPause waits for revocations if the process has just been paused, for a moment at most. Otherwise it returns at once.
 func (m *Mirror) AfterPause(ctx context.Context) {

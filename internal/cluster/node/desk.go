@@ -33,7 +33,7 @@ func (n deskNode) Watched(ctx context.Context, index int, sure bool) (*sector.Cu
 }
 
 func (n deskNode) Restoring(index int) error {
-	if !n.followsBackup() {
+	if !n.restored {
 		return nil
 	}
 	return n.replicas.HasCopied(index, n.directory.Known())

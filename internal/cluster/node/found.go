@@ -41,14 +41,6 @@ func (n *node) mayFound() bool {
 
 func (n *node) foundsFromBackup() bool { return n.hasFile(founderFile) }
 
-// followsBackup reports whether this process has started from a backup, or was left empty among nodes that have.
-func (n *node) followsBackup() bool { return n.restored || n.directory.BesideBackups() }
-
-// mayLackBackup reports whether the node was left empty among restored ones, or has yet to find out.
-func (n *node) mayLackBackup() bool {
-	return n.directory.BesideBackups() || n.log.BeganCluster() && !n.restored && n.directory.Ready() != nil
-}
-
 func (n *node) hasFile(name string) bool {
 	_, err := disk.Stat(filepath.Join(n.config.DataDir, name))
 	return err == nil

@@ -43,7 +43,7 @@ type Site struct {
 // onceRestored holds back a list of sites that may lack the last changes of the backup that the node has started from.
 func (n *node) onceRestored(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if n.followsBackup() {
+		if n.restored {
 			if err := n.replicas.HaveListed(n.directory.Known()); err != nil {
 				answer.Errorf(w, http.StatusServiceUnavailable, "the node has just been restored: try again: %v", err)
 				return

@@ -28,28 +28,66 @@ import (
 	"coastpic/internal/trial/virtual"
 )
 
+func copyNode(t *testing.T, from, to, book string) error {
+	_, historyErr := archive.Restore(t.Context(), archive.In(from), archive.In(to), func() {})
+	_, err := mirror.Backup([]string{from}, to, directory.State{})
+	return errors.Join(historyErr, err, logbook.Join(filepath.Join(from, logbook.CopyDir), filepath.Join(to, book)))
+}
+
 // restoreAll kills the nodes, and gives each an empty disk with a backup of them all.
 func restoreAll(t *testing.T, c *bubble.Cluster) (backup string) {
-	copyAll := func(from, to, book string) error {
-		_, historyErr := archive.Restore(t.Context(), archive.In(from), archive.In(to), func() {})
-		_, err := mirror.Backup([]string{from}, to, directory.State{})
-		return errors.Join(historyErr, err, logbook.Join(filepath.Join(from, logbook.CopyDir), filepath.Join(to, book)))
-	}
 	backup = t.TempDir()
-	var err error
 	for n, m := range c.Machines {
-		if m.Kill(); archive.NewestRules(archive.In(c.DataDir(n))) != "" {
-			err = errors.Join(err, copyAll(c.DataDir(n), backup, logbook.CopyDir))
+		if m.Kill(); archive.NewestRules(archive.In(c.DataDir(n))) == "" {
+			continue
+		}
+		if err := copyNode(t, c.DataDir(n), backup, logbook.CopyDir); err != nil {
+			t.Fatal(err)
 		}
 	}
 	for n := range c.Machines {
-		err = errors.Join(err, disk.RemoveAll(c.DataDir(n)), copyAll(backup, c.DataDir(n), logbook.RestoredDir), node.PermitFounding(c.DataDir(n)))
-	}
-	if err != nil {
-		t.Fatal(err)
+		restoreNode(t, c, n, backup)
 	}
 	return backup
 }
+
+func restoreNode(t *testing.T, c *bubble.Cluster, n int, backup string) {
+	dir := c.DataDir(n)
+	if err := errors.Join(disk.RemoveAll(dir), copyNode(t, backup, dir, logbook.RestoredDir), node.PermitFounding(dir)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// restoreLate empties some of the restored nodes, and holds that no node serves for a minute. It then stops all, and restores those.
+func restoreLate(t *testing.T, c *bubble.Cluster, backup string, late ...int) {
+	for _, n := range late {
+		if err := disk.RemoveAll(c.DataDir(n)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, m := range c.Machines {
+		m.Start()
+	}
+	time.Sleep(time.Minute)
+	for n := range c.Machines {
+		if status, said := c.Request(n, http.MethodGet, "/readyz", "", nil); status == http.StatusOK || !strings.Contains(string(said), "on every node") {
+			t.Errorf("with only some nodes restored, n%d says %d %.200s", n+1, status, said)
+		}
+		for _, path := range listsOfActs {
+			if status, said := c.Request(n, http.MethodGet, path, c.AdminToken, nil); status == http.StatusOK && !strings.Contains(string(said), `newest"`) {
+				t.Errorf("with only some nodes restored, %s at n%d gives %.200s", path, n+1, said)
+			}
+		}
+	}
+	for _, m := range c.Machines {
+		m.Kill()
+	}
+	for _, n := range late {
+		restoreNode(t, c, n, backup)
+	}
+}
+
+var listsOfActs = []string{"/v1/zones", "/v1/acts", "/v1/sites", "/v1/coast", "/v1/logbook"}
 
 func TestTwoRestoresKeepTheLogbookAndTheTokensThoughKilledAsTheyFound(t *testing.T) {
 	t.Parallel()
@@ -269,7 +307,7 @@ func TestARestoredNodeThatWaitedLongForAnotherNeverAnswersWithoutTheLastActs(t *
 	checkFirstAnswersAfterRestore(t, 65*time.Second)
 }
 
-func TestAnEmptyNodeAmongRestoredOnesNeverAnswersWithoutTheLastActs(t *testing.T) {
+func TestNoNodeAnswersWithoutTheLastActsThoughOneIsRestoredLate(t *testing.T) {
 	t.Parallel()
 	for n := range 4 { // whichever leads the sector and the logbook
 		t.Run(fmt.Sprint("n", n+1), func(t *testing.T) {
@@ -279,7 +317,7 @@ func TestAnEmptyNodeAmongRestoredOnesNeverAnswersWithoutTheLastActs(t *testing.T
 	}
 }
 
-func TestAnEmptyNodeThatWaitedLongForARestoredOneNeverAnswersWithoutTheLastActs(t *testing.T) {
+func TestNoNodeAnswersWithoutTheLastActsThoughTwoAreRestoredLateAndAnotherStartsLate(t *testing.T) {
 	t.Parallel()
 	checkFirstAnswersAfterRestore(t, 65*time.Second, 0, 1)
 }
@@ -292,11 +330,9 @@ func checkFirstAnswersAfterRestore(t *testing.T, lastStartsAfter time.Duration, 
 		ask[any](t, c, 0, "PUT /v1/zones/newest", `{"polygon": [[-1.4, 50.6], [-1.3, 50.6], [-1.3, 50.65]]}`, http.StatusOK)
 		ask[any](t, c, 0, "PUT /v1/sites/newest", `{"kind": "ais", "lat": 50.6, "lon": -1.3, "range_m": 30000}`, http.StatusOK)
 		time.Sleep(3 * time.Second)
-		restoreAll(t, c)
-		for _, n := range leftEmpty {
-			if err := disk.RemoveAll(c.DataDir(n)); err != nil {
-				t.Fatal(err)
-			}
+		backup := restoreAll(t, c)
+		if leftEmpty != nil {
+			restoreLate(t, c, backup, leftEmpty...)
 		}
 		time.Sleep(12 * time.Second)
 		delayLinks(c, 50*time.Millisecond)
@@ -306,7 +342,7 @@ func checkFirstAnswersAfterRestore(t *testing.T, lastStartsAfter time.Duration, 
 				time.Sleep(lastStartsAfter)
 			}
 			m.Start()
-			for _, path := range []string{"/v1/zones", "/v1/acts", "/v1/sites", "/v1/coast", "/v1/logbook"} {
+			for _, path := range listsOfActs {
 				asking.Go(func() {
 					var status int
 					var said []byte
