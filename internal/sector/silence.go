@@ -1,18 +1,28 @@
 package sector
 
+import "slices"
+
 // silence is the seconds that skipSilence has passed over. They have no cuts, so the final that follows them speaks for them.
 type silence struct {
 	Span
-	*lack // nil if that final was still waiting for mail when the next silence came, and so never learned it
+	*lack // it is filled as that final settles
 }
 
 // beginSilence takes the seconds that have just been passed over. The final after the last silence may have yet to settle.
-func (s *Sector) beginSilence(seconds Span, settledMs int64) {
-	if s.silence != nil && settledMs <= s.silence.ThroughMs {
-		s.silence.lack = nil
+func (s *Sector) beginSilence(seconds Span) {
+	s.silence = &silence{seconds, new(lack)}
+	s.post.silences = append(slices.Clip(s.post.silences), s.silence)
+}
+
+// takeSilence returns the one that ends just before a final which is settling, or nil.
+func (p *post) takeSilence(finalMs int64) (ended *silence) {
+	for len(p.silences) > 0 && p.silences[0].ThroughMs < finalMs {
+		if p.silences[0].ThroughMs+1000 == finalMs {
+			ended = p.silences[0]
+		}
+		p.silences = p.silences[1:]
 	}
-	s.post.skipLack = new(lack)
-	s.silence = &silence{seconds, s.post.skipLack}
+	return ended
 }
 
 // endedSilence returns the one that the newest final follows, if it does.
@@ -38,7 +48,7 @@ func (s *Sector) SkippedFinal(timeMs int64) *Cut {
 // Silence gives the seconds just before a final that were passed over, as the last that was not, and what their empty finals say.
 // It gives zeros if there were none.
 func (c *Cut) Silence() (afterMs int64, unheard []string, missedMs int64) {
-	if !c.Final || c.after.silence == nil || c.after.silence.lack == nil {
+	if !c.Final || c.after.silence == nil {
 		return 0, nil, 0
 	}
 	s := c.after.silence

@@ -122,6 +122,37 @@ func TestTheEmptyFinalsOfALongOutageKeepTheirWarningsAcrossAnUpgrade(t *testing.
 	})
 }
 
+// The west returns alone between the outages, and so its first final still waits for mail when the second begins.
+func TestTheEmptyFinalsOfTwoOutagesInARowOutlastAnUpgrade(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := startHalves(t)
+		time.Sleep(20 * time.Second)
+		fromS := time.Now().Unix()
+		each(c, (*virtual.Machine).Kill, 0, 1, 2, 3, 4, 5, 6)
+		time.Sleep(200 * time.Second)
+		each(c, (*virtual.Machine).Start, 0, 1, 2, 6)
+		time.Sleep(10 * time.Second)
+		blackOut(c, 200*time.Second)
+		time.Sleep(time.Minute)
+		finals := func() (all []string) {
+			for s := fromS; s < fromS+410; s += 27 {
+				p := ask[api.Picture](t, c, 0, fmt.Sprint("GET /v1/regions/r01/pictures/", s*1000), "", http.StatusOK)
+				all = append(all, fmt.Sprintln(p.TimeMs, p.Version, p.Final, len(p.Tracks), p.Unheard, p.MissedMs))
+			}
+			return all
+		}
+		before := finals()
+		for _, m := range c.Machines {
+			m.Install("-new")
+		}
+		blackOut(c, time.Second)
+		if after := finals(); !slices.Equal(before, after) {
+			t.Errorf("the finals were\n%sand are\n%s", before, after)
+		}
+	})
+}
+
 func TestAMooredVesselIsKnownAgainAfterAnOutageOfThreeMinutes(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
