@@ -25,6 +25,7 @@ import (
 func init() {
 	var dirs []string
 	var to string
+	var stopped bool
 	cmd := &cobra.Command{
 		Use:   "backup --dir DATA --to BACKUP",
 		Short: "Copy a node's history, directory and logbook, checking every byte",
@@ -42,7 +43,7 @@ func init() {
 				return err
 			}
 			err := copyHistory(cmd, func(progress func()) (archive.Copied, error) {
-				return backUpHistory(cmd.Context(), dirs, to, progress)
+				return backUpHistory(cmd.Context(), dirs, to, stopped, progress)
 			})
 			if absent := absentSectors(to); len(absent) > 0 {
 				cmd.Printf("the copy has NO HISTORY of %v yet, or none as late as the others': back up the nodes that hold those sectors into the same place\n", absent)
@@ -66,6 +67,8 @@ func init() {
 	}
 	cmd.Flags().StringArrayVar(&dirs, "dir", nil, "a node's data `directory`; repeat it for more nodes")
 	cmd.Flags().StringVar(&to, "to", "", "the backup's `directory`")
+	// No gain was measured: it only accepts an old copy. It is off so that a dead node's timer fails. See journal/unproven-times.md.
+	cmd.Flags().BoolVar(&stopped, "stopped", false, "the whole cluster is stopped, so the copy need only reach the time of its stop")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("dir"), cmd.MarkFlagRequired("to")))
 	root.AddCommand(cmd)
 }

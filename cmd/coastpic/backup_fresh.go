@@ -26,7 +26,7 @@ const (
 )
 
 // backUpHistory copies history until the copy is fresh, or that is no longer worth waiting for.
-func backUpHistory(ctx context.Context, dirs []string, to string, progress func()) (all archive.Copied, _ error) {
+func backUpHistory(ctx context.Context, dirs []string, to string, stopped bool, progress func()) (all archive.Copied, _ error) {
 	var sources []string
 	for _, dir := range dirs {
 		sources = append(sources, archive.In(dir))
@@ -35,7 +35,7 @@ func backUpHistory(ctx context.Context, dirs []string, to string, progress func(
 	for began := time.Now(); ; {
 		copied, err := archive.Backup(ctx, sources, archive.In(to), progress)
 		all = archive.Copied{New: all.New + copied.New, Present: max(0, copied.Present-all.New), Bytes: all.Bytes + copied.Bytes, ReachesMs: copied.ReachesMs}
-		running, stale := checkFresh(copied, dirs, began)
+		running, stale := checkFresh(copied, dirs, began, stopped)
 		waitsUntil = cmp.Or(waitsUntil, time.Now().Add(backupPatience))
 		if err != nil || stale == nil || !running || time.Now().After(waitsUntil) || !sleep.For(ctx, time.Second) {
 			return all, cmp.Or(err, stale)
@@ -43,15 +43,20 @@ func backUpHistory(ctx context.Context, dirs []string, to string, progress func(
 	}
 }
 
-// checkFresh fails a copy that lacks more than the open stretch of the time that the nodes had run when the backup began.
+// checkFresh fails a copy that lacks more than the open stretch of the time until the backup began. A node that hung and was killed
+// cannot be told from one that stopped with its cluster, so only if the administrator says so does the time end at the stop.
 // A sector that has moved away is left to its new nodes' timers.
-func checkFresh(copied archive.Copied, dirs []string, began time.Time) (running bool, _ error) {
+func checkFresh(copied archive.Copied, dirs []string, began time.Time, stopped bool) (running bool, _ error) {
 	var ranMs int64 // by the log's clock
 	for _, dir := range dirs {
 		logs := node.Config{DataDir: dir}.LogDir()
 		if ranAt := lastRan(logs); !ranAt.IsZero() {
 			running = running || time.Since(ranAt) < 3*time.Second
-			ranMs = max(ranMs, min(ranAt.UnixMilli(), began.UnixMilli())-log.WallAhead(logs).Milliseconds())
+			untilMs := began.UnixMilli()
+			if stopped {
+				untilMs = min(untilMs, ranAt.UnixMilli())
+			}
+			ranMs = max(ranMs, untilMs-log.WallAhead(logs).Milliseconds())
 		}
 	}
 	lacks := func(reachesMs, allowedMs int64) bool { return reachesMs > 0 && ranMs-reachesMs > allowedMs }
@@ -61,6 +66,10 @@ func checkFresh(copied archive.Copied, dirs []string, began time.Time) (running 
 	}
 	if !lacks(copied.HeldReachesMs, allowedMs) && !lacks(copied.ReachesMs, archive.MostBehind.Milliseconds()) {
 		return running, nil
+	}
+	if !running && !stopped {
+		return false, errors.New("the node is not running, and the copy is stale: back up a running node into the same place, " +
+			"or give --stopped if the whole cluster stopped when this node did")
 	}
 	return running, fmt.Errorf("the node has run until %s, long after the copy ends: see coastpic status, and back up every node into the same place",
 		time.UnixMilli(ranMs).UTC().Format(time.RFC3339))

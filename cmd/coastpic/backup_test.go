@@ -23,10 +23,10 @@ func TestABackupThatEndsLongBeforeItsNodeLastRanFails(t *testing.T) {
 	}
 	for age, fails := range map[time.Duration]bool{time.Second: false, 16 * time.Second: true, time.Minute: true, time.Hour: true} {
 		endMs := began.Add(-age).UnixMilli()
-		if _, err := checkFresh(archive.Copied{ReachesMs: endMs}, []string{dir}, began); (err != nil) != (age == time.Hour) {
+		if _, err := checkFresh(archive.Copied{ReachesMs: endMs}, []string{dir}, began, false); (err != nil) != (age == time.Hour) {
 			t.Errorf("one of a sector that has moved, and is %s old, gives %v", age, err)
 		}
-		if _, err := checkFresh(archive.Copied{ReachesMs: endMs, HeldReachesMs: endMs}, []string{dir}, began); (err != nil) != fails {
+		if _, err := checkFresh(archive.Copied{ReachesMs: endMs, HeldReachesMs: endMs}, []string{dir}, began, false); (err != nil) != fails {
 			t.Errorf("a backup that is %s old gives %v", age, err)
 		}
 	}
@@ -40,7 +40,7 @@ func TestABackupOfANodeThatHasRunWithoutLoggingFails(t *testing.T) {
 		t.Fatal(err)
 	}
 	check := func(which string, runs, fails bool) {
-		running, err := checkFresh(archive.Copied{ReachesMs: loggedAt.UnixMilli(), HeldReachesMs: loggedAt.UnixMilli()}, []string{dir}, began)
+		running, err := checkFresh(archive.Copied{ReachesMs: loggedAt.UnixMilli(), HeldReachesMs: loggedAt.UnixMilli()}, []string{dir}, began, true)
 		if running != runs || (err != nil) != fails {
 			t.Errorf("a node that %s gives %v and %v", which, running, err)
 		}
@@ -57,6 +57,24 @@ func TestABackupOfANodeThatHasRunWithoutLoggingFails(t *testing.T) {
 		t.Fatal(err)
 	}
 	check("stopped much later", false, true)
+}
+
+// A node that hung and was killed leaves the same files as one that stopped with its cluster.
+func TestAnOldCopyOfANodeThatIsNotRunningPassesOnlyIfItIsSaidToHaveStopped(t *testing.T) {
+	dir, began := t.TempDir(), time.Now()
+	file := filepath.Join(dir, "log", "store", "000002.log")
+	for age, stale := range map[time.Duration]bool{20 * time.Second: false, 31 * time.Second: true, 24 * time.Hour: true} {
+		endedAt := began.Add(-age)
+		if err := errors.Join(os.MkdirAll(filepath.Dir(file), 0o750), os.WriteFile(file, nil, 0o600), os.Chtimes(file, endedAt, endedAt)); err != nil {
+			t.Fatal(err)
+		}
+		for _, stopped := range []bool{false, true} {
+			_, err := checkFresh(archive.Copied{ReachesMs: endedAt.UnixMilli(), HeldReachesMs: endedAt.UnixMilli()}, []string{dir}, began, stopped)
+			if (err != nil) != (stale && !stopped) {
+				t.Errorf("a copy that is %s old, with --stopped=%t, gives %v", age, stopped, err)
+			}
+		}
+	}
 }
 
 func TestABackupDoesNotWaitForEverForOneThatHangs(t *testing.T) {
@@ -86,7 +104,7 @@ func TestABackupGoesByTheLogsClockAndNotItsMachines(t *testing.T) {
 		}
 		for age, fails := range map[time.Duration]bool{time.Second: false, time.Minute: true} {
 			endMs := began.Add(-ahead - age).UnixMilli()
-			if _, err := checkFresh(archive.Copied{ReachesMs: endMs, HeldReachesMs: endMs}, []string{dir}, began); (err != nil) != fails {
+			if _, err := checkFresh(archive.Copied{ReachesMs: endMs, HeldReachesMs: endMs}, []string{dir}, began, false); (err != nil) != fails {
 				t.Errorf("with a clock that is %s ahead, a backup that is %s old gives %v", ahead, age, err)
 			}
 		}
