@@ -19,7 +19,7 @@ import (
 var ErrUpgraded = errors.New("the cluster has had an upgrade or new rules since")
 
 // ErrExpired says that the cluster can neither bear an export out nor contradict it.
-var ErrExpired = errors.New("the cluster no longer keeps that time, so it cannot be made again")
+var ErrExpired = errors.New("the cluster does not keep all of that time, so it cannot be made again")
 
 // Compare makes the export again from a cluster's own record, and holds every file against that.
 func (v Verified) Compare(ctx context.Context, source Source) error {
@@ -27,10 +27,8 @@ func (v Verified) Compare(ctx context.Context, source Source) error {
 	if err == nil || errors.Is(err, ErrUpgraded) {
 		return err
 	}
-	var kept struct {
-		ExpiredMs int64 `json:"expired_ms"`
-	}
-	if source.decode(ctx, "/v1/history", &kept) == nil && v.FromMs < kept.ExpiredMs {
+	var kept keptTimes
+	if source.decode(ctx, "/v1/history", &kept) == nil && kept.mayLack(v.Request) {
 		return ErrExpired
 	}
 	if again := v.compare(ctx, &export{Request: v.Request, source: source, recut: v.files}); errors.Is(again, ErrUpgraded) {
@@ -44,6 +42,31 @@ func (v Verified) Compare(ctx context.Context, source Source) error {
 		return fmt.Errorf("%w. It also lacks what other sectors have of the area: export it again", again)
 	}
 	return err
+}
+
+// keptTimes is what a cluster says of its history.
+type keptTimes struct {
+	FromMs    int64 `json:"from_ms"`
+	ExpiredMs int64 `json:"expired_ms"`
+	Sectors   []struct {
+		Gaps []span `json:"gaps"`
+	} `json:"sectors"`
+	Unproven []span `json:"unproven"`
+}
+
+type span struct {
+	FromMs int64 `json:"from_ms"`
+	ToMs   int64 `json:"to_ms"`
+}
+
+// mayLack reports whether the cluster may have lost any of what an export rests on. Its alerts reach to when it was made.
+func (k keptTimes) mayLack(r Request) bool {
+	missing := k.Unproven
+	for _, sector := range k.Sectors {
+		missing = slices.Concat(missing, sector.Gaps)
+	}
+	overlaps := func(s span) bool { return s.FromMs <= max(r.ToMs, r.AsOfMs) && r.FromMs <= s.ToMs }
+	return r.FromMs < max(k.FromMs, k.ExpiredMs) || slices.ContainsFunc(missing, overlaps)
 }
 
 func (v Verified) compare(ctx context.Context, e *export) error {

@@ -150,23 +150,33 @@ func TestEvidenceIsComparedAfterTheRegionsAreCutAnew(t *testing.T) {
 	}
 }
 
-func TestAnExportWhoseTimeHasExpiredIsNotCalledAForgery(t *testing.T) {
+func TestAnExportWhoseTimeIsNotKeptIsNotCalledAForgery(t *testing.T) {
 	v, err := Verify(exported(t))
 	if err != nil {
 		t.Fatal(err)
 	}
-	for expiredMs, expired := range map[int64]bool{v.FromMs: false, v.ToMs + 1: true} {
+	const gap, unproven = `{"sectors": [{"gaps": [{"from_ms": %d, "to_ms": %d}]}]}`, `{"unproven": [{"from_ms": %d, "to_ms": %d}]}`
+	for history, expired := range map[string]bool{
+		fmt.Sprintf(`{"expired_ms": %d}`, v.FromMs):   false,
+		fmt.Sprintf(`{"expired_ms": %d}`, v.ToMs+1):   true,
+		fmt.Sprintf(`{"from_ms": %d}`, v.FromMs):      false,
+		fmt.Sprintf(`{"from_ms": %d}`, v.ToMs+1):      true,
+		fmt.Sprintf(gap, 0, v.FromMs-1):               false,
+		fmt.Sprintf(gap, 0, v.FromMs):                 true,
+		fmt.Sprintf(unproven, v.AsOfMs+1, v.AsOfMs+9): false,
+		fmt.Sprintf(unproven, v.ToMs, v.ToMs+9):       true,
+	} {
 		err := v.Compare(t.Context(), func(ctx context.Context, path string) (*http.Response, error) {
 			answer := httptest.NewRecorder()
 			if path == "/v1/history" {
-				fmt.Fprintf(answer, `{"expired_ms": %d}`, expiredMs)
+				fmt.Fprint(answer, history)
 			} else if !strings.Contains(path, "/reports") {
 				return oneVessel(ctx, path)
 			}
 			return answer.Result(), nil
 		})
 		if err == nil || errors.Is(err, ErrExpired) != expired {
-			t.Errorf("with history from %d: %v", expiredMs, err)
+			t.Errorf("with the history %s: %v", history, err)
 		}
 	}
 }
