@@ -20,6 +20,7 @@ const (
 	Imported   Kind = "imported"    // by log: the directory has what that held before there was a directory
 	Key        Kind = "key"         // by an act's id: see KeyFact
 	Undone     Kind = "undone"      // likewise: see UndoneFact
+	Unproven   Kind = "unproven"    // by cluster, log and resumption: an UnprovenTime
 )
 
 // Revoked is the rank of a credential that has been.

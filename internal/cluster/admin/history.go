@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strconv"
@@ -42,6 +43,10 @@ func printHistory(out io.Writer, status node.Status) {
 	}
 	if len(retentions) > 1 {
 		warnings = append(warnings, `the nodes' RETENTIONS DIFFER: give all of them the same "retention_days"`)
+	}
+	for _, u := range status.Unproven {
+		warnings = append(warnings, fmt.Sprintf("%s is UNPROVEN from %s to %s (%s), and may lack what was confirmed then: see docs/history.md",
+			cmp.Or(u.Log, "every log"), clock(u.FromMs), clock(u.ToMs), u.Why))
 	}
 	printTable(out, "NODE\tHISTORY FROM\tKEPT FOR\tREPAIRS\tFREE\tGROWS BY\tDISK FULL", rows)
 	for _, warning := range append(warnings, printCopies(out, status)...) {

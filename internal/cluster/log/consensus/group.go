@@ -17,6 +17,8 @@ type Config struct {
 	Node   string
 	Disk   Disk
 	Chance *rand.Rand // its numbers must not recur at another start
+	// StampOf reads the time in a record's body. It is optional.
+	StampOf func(body []byte) int64
 }
 
 // Disk reads entries that have been written.

@@ -7,6 +7,7 @@ type State struct {
 	Writes uint64  // how many this disk has had
 	Roster *Roster // the newest heard of. It outlives the replica, and is never nil beside one
 	Replica
+	Unproven Unproven `json:",omitzero"` // the last that this node has taken part in
 }
 
 // Replica is a node's copy of a log. It is zero if the node has none.

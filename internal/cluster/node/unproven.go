@@ -1,0 +1,75 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/logbook"
+	"coastpic/internal/directory"
+	"coastpic/internal/sector"
+	"coastpic/internal/sleep"
+)
+
+// A log cannot record its own loss. So every node that hears of a resumption which proves nothing puts that in the directory,
+// where it outlasts trims, disks and restores. The first such fact stands.
+
+// unprovenMarginMs allows for reports that were logged late, and for stamps that are not in order.
+const unprovenMarginMs = sector.StretchMs
+
+// backupEndMs is when the first of the sectors' histories ends, or zero if the disk has none.
+func backupEndMs(historyDir string) int64 {
+	ends := archive.Ends(historyDir)
+	if len(ends) == 0 {
+		return 0
+	}
+	endMs := int64(math.MaxInt64)
+	for _, end := range ends {
+		endMs = min(endMs, end.ClockMs)
+	}
+	return endMs
+}
+
+func (n *node) followUnproven(ctx context.Context) {
+	for sleep.For(ctx, time.Second) {
+		n.noteUnproven()
+	}
+}
+
+// noteUnproven waits for the directory, which may have the same already, with an earlier end.
+func (n *node) noteUnproven() {
+	cluster, known := n.log.Cluster()
+	if !known || n.directory.Ready() != nil {
+		return
+	}
+	var facts []*directory.Fact
+	add := func(key, log, why string, afterMs int64) {
+		unproven := directory.UnprovenTime{Log: log, FromMs: max(0, afterMs-unprovenMarginMs), ToMs: n.log.LatestMs(), Why: why}
+		facts = append(facts, unproven.Fact(cluster+"/"+key))
+	}
+	if n.restored && n.foundsFromBackup() {
+		add(directory.AfterRestore, "", directory.AfterRestore, n.backupEndMs)
+	}
+	for _, u := range n.log.Unproven() {
+		name, why := u.Log, directory.AfterBadDisks
+		if name == logbook.LogName {
+			name = "logbook"
+		}
+		if u.Admitted {
+			why = directory.AfterAdmit
+		}
+		add(fmt.Sprintf("%s/%x", name, u.ID), name, why, u.AfterMs)
+	}
+	if len(facts) > 0 {
+		n.directory.Offer(directory.Of(facts...))
+	}
+}
+
+// unprovenTimes lists those whose history has not expired.
+func (n *node) unprovenTimes(expiredMs int64) []directory.UnprovenTime {
+	n.noteUnproven()
+	return slices.DeleteFunc(n.directory.Known().UnprovenTimes(), func(u directory.UnprovenTime) bool { return u.ToMs < expiredMs })
+}
