@@ -138,15 +138,16 @@ func (c *crowd) measure(tracks []api.Track) {
 	c.spreadMps = math.Sqrt(max(0, meanSquare-c.velocity.dot(c.velocity)))
 }
 
-// carries reports whether a member moves with its crowd, and not through it. A crowd that one site alone shows carries only that
+// isCarried reports whether a member moves with its crowd, and not through it. A crowd that one site alone shows carries only that
 // site's tracks, or the site could invent one around a collision that others see.
-func (c *crowd) carries(t *api.Track, v *vessel) bool {
+func (s *scene) isCarried(i int) bool {
 	const leastMps, spreads, settledMs, sure = 5, 3, 30_000, 0.95
+	c, t, v := s.crowdOf[i], &s.tracks[i], &s.vessels[i]
 	if c == nil || c.site != "" && c.site != onlySite(t) {
 		return false
 	}
 	// Among so many echoes a new track's velocity is often wild, and one that few radars share can step from boat to boat for minutes.
-	if !broadcasts(t) && (v.SeenMs-v.BornMs < settledMs || t.Existence < sure) {
+	if !broadcasts(t) && (v.SeenMs-v.BornMs < settledMs || !s.isBelieved(t, sure)) {
 		return true
 	}
 	offMps := min(v.MadeGood.minus(c.velocity).length(), velocityOf(&t.State).minus(c.velocity).length())

@@ -23,7 +23,8 @@ type scene struct {
 	calls      []Call
 	flood      flood
 	waters     func(lat, lon float64) bool
-	inherited  func(id string) bool // may be nil
+	inherited  func(id string) bool    // may be nil
+	belief     func(id string) float64 // may be nil
 	displacedM map[uint32]float64
 	conditions *conditions
 	// unlisted are the calls that the book has just dropped, though nobody had acknowledged them.
@@ -36,8 +37,8 @@ type zone struct {
 	ring coast.Ring
 }
 
-func newScene(f *fleet, sensors *sensors, zones []api.Zone) *scene {
-	s := &scene{fleet: f, sensors: sensors, speeds: make([]float64, len(f.tracks)), hulls: make([]hull, len(f.tracks))}
+func newScene(f *fleet, sensors *sensors, zones []api.Zone, belief func(id string) float64) *scene {
+	s := &scene{fleet: f, sensors: sensors, belief: belief, speeds: make([]float64, len(f.tracks)), hulls: make([]hull, len(f.tracks))}
 	for i := range f.tracks {
 		t := &f.tracks[i]
 		s.speeds[i], s.hulls[i], s.longestM = speedOf(&t.State), hullOf(t), max(s.longestM, lengthM(t))
@@ -92,12 +93,17 @@ func (s *scene) ageMs(i int) int64 { return s.timeMs - s.vessels[i].BornMs }
 // leastExistence is that of a track which is taken for a vessel.
 const leastExistence = 0.5
 
+// isBelieved reports whether a track has some existence. The cap on a young one's is a guess, and may silence no alert.
+func (s *scene) isBelieved(t *api.Track, least float64) bool {
+	return t.Existence >= least || s.belief != nil && s.belief(t.ID) >= least
+}
+
 // isDoubtful reports whether a track may well be no vessel, or a second track of one.
 func (s *scene) isDoubtful(i int) bool {
 	const youngMs = 5000
 	t := &s.tracks[i]
 	switch {
-	case t.Flags&api.Coasting != 0, t.Existence < leastExistence, t.PartOf != "", s.isAid(i):
+	case t.Flags&api.Coasting != 0, !s.isBelieved(t, leastExistence), t.PartOf != "", s.isAid(i):
 		return true
 	case broadcasts(t):
 		return false

@@ -43,3 +43,6 @@ func FailOnStepsThrough(t *testing.T, finalMs int64) {
 		return tracking.Advance(before, closed, second)
 	}
 }
+
+// Belief returns the existence of a track before the cap on a newcomer's.
+func (c *Cut) Belief(id string) float64 { return c.step().Belief(id) }

@@ -161,6 +161,7 @@ func parseReport(text string, second float64) api.Report {
 	}}
 }
 
+// show gives each existence without the cap on newcomers, which would hide it in scripts as short as these.
 func (p *player) show(cut *sector.Cut) {
 	picture, _ := cut.Tiles[0].Picture()
 	fmt.Fprintf(&p.out, "  revision %d: %d tracks\n", picture.Revision, len(picture.Tracks))
@@ -168,7 +169,7 @@ func (p *player) show(cut *sector.Cut) {
 	for _, track := range picture.Tracks {
 		fmt.Fprintf(&p.out, "    %s at %d,%d sigma %.1f existence %.2f %s", p.name(track.ID),
 			int(math.Round((track.Lon-originLon)*scale.EastM)), int(math.Round((track.Lat-originLat)*scale.NorthM)),
-			math.Sqrt(track.Cov[0]), track.Existence, must(track.Flags.MarshalJSON()))
+			math.Sqrt(track.Cov[0]), max(track.Existence, cut.Belief(track.ID)), must(track.Flags.MarshalJSON()))
 		for _, id := range track.Was {
 			fmt.Fprintf(&p.out, " was %s", p.name(id))
 		}

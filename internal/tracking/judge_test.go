@@ -99,8 +99,8 @@ func TestAnEstablishedTrackCoastsAndABriefOneDoesNot(t *testing.T) {
 
 func TestCopiesAreOneFeedFromTheirFirstSecond(t *testing.T) {
 	s := newSea(t)
-	if s.steadily(1, []string{"a", "copy"}, ship{existence: 0.7}); s.tracks[0].Existence > 0.71 {
-		t.Errorf("the existence is %v", s.tracks[0].Existence)
+	if s.steadily(1, []string{"a", "copy"}, ship{existence: 0.7}); s.step.Belief(s.tracks[0].ID) > 0.71 {
+		t.Errorf("the existence is %v", s.step.Belief(s.tracks[0].ID))
 	}
 }
 

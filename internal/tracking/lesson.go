@@ -9,7 +9,7 @@ import (
 
 // A memory that starts from nothing, as under new rules, would trust every site until it had caught the wrong ones again.
 
-// Lesson is what a memory has learned against one site, or one broadcast. As with a finding, no field is ever renamed or given another meaning.
+// Lesson is what a memory has learned of one site, or one broadcast. As with a finding, no field is ever renamed or given another meaning.
 type Lesson struct {
 	Site string `json:"site"`
 	audit.Finding
@@ -18,16 +18,18 @@ type Lesson struct {
 	Understates float64 `json:"understates,omitzero"`
 	IdleMs      int32   `json:"idle_ms,omitzero"`
 	Hung        bool    `json:"hung,omitzero"`
+	OwnFixes    bool    `json:"own_fixes,omitzero"` // it is a receiver that has been told from a relay
 
 	Broadcast Distrust `json:"broadcast,omitzero"` // in place of a site
 }
 
-// Lessons returns what a final memory has learned against the sites and the broadcasts, which may be none.
+// Lessons returns what a final memory has learned of the sites and the broadcasts, which may be none.
 func (m *Memory) Lessons(sites []coast.Site) (lessons []Lesson) {
 	for number := range m.sites {
 		s := &m.sites[number]
 		l := Lesson{SlipFloorM2: s.slippage.floorM2, Distrust: s.slippage.distrust, Understates: s.surprise.factor, IdleMs: s.motion.idleMs, Hung: s.motion.frozen}
-		if l.Finding = m.known.site(number, &sites[number]).record.Finding(sites[0].Lon); l != (Lesson{}) {
+		l.Finding, l.OwnFixes = m.known.site(number, &sites[number]).record.Finding(sites[0].Lon), s.ownFixes
+		if l != (Lesson{}) {
 			l.Site = sites[number].ID
 			lessons = append(lessons, l)
 		}
@@ -51,7 +53,7 @@ func (m *moment) begin(lessons []Lesson) siteList {
 		l := &lessons[k]
 		known[number].record.TakeUp(&l.Finding, m.meridian())
 		sites[number].slippage = slippage{floorM2: l.SlipFloorM2, distrust: l.Distrust}
-		sites[number].surprise.factor = l.Understates
+		sites[number].surprise.factor, sites[number].ownFixes = l.Understates, l.OwnFixes
 		if sites[number].motion.idleMs = l.IdleMs; l.Hung {
 			sites[number].motion = motion{stuck: hungFrom, hasMoved: true}
 		}
