@@ -50,7 +50,8 @@ func TestWhatMakesAPassTooClose(t *testing.T) {
 		"muted":             {20, []api.Zone{muted}, asIs, false},
 		"a tug":             {20, nil, func(a, b *api.Track) { overtake(a, b); a.Particulars = &api.Particulars{ShipType: 52} }, false},
 		"overtaking":        {20, nil, overtake, true},
-		"too vague to tell": {20, nil, func(a, _ *api.Track) { a.Cov[4] = 1e6 }, false},
+		"however vague":     {20, nil, func(a, _ *api.Track) { a.Cov[4] = 1e6 }, true},
+		"vague, and wide":   {100, nil, func(a, _ *api.Track) { a.Cov[4] = 1e6 }, false},
 		"heard, and doubted": {20, nil, func(a, b *api.Track) {
 			a.MMSI, a.Flags, b.MMSI, b.Flags, a.Cov[4] = 235_000_001, 0, 235_000_002, 0, 400*400
 		}, true},
@@ -71,13 +72,13 @@ func TestWhatMakesAPassTooClose(t *testing.T) {
 }
 
 // The first are an honest radar's tracks beside a loop that lags far.
-func TestAPassIsForeseenUnlessItsPlacesOrItsVelocitiesAreAllButLost(t *testing.T) {
+func TestAPassThatIsPredictedTooCloseAlertsHoweverWideItsTracksAre(t *testing.T) {
 	for _, c := range []struct {
-		sigmaM, sigmaMps float64
-		raised           bool
-	}{{400, 9, true}, {520, 0.2, false}, {5, 20, false}} {
+		sigmaM, sigmaMps, missM float64
+		raised                  bool
+	}{{400, 9, 20, true}, {520, 0.2, 20, true}, {5, 20, 20, true}, {3000, 20, 20, true}, {3000, 20, 120, false}} {
 		s := newStage(t)
-		a, b := headOn(s, 20)
+		a, b := headOn(s, c.missM)
 		a.Cov = [10]float64{0: c.sigmaM * c.sigmaM, 4: c.sigmaM * c.sigmaM, 7: c.sigmaMps * c.sigmaMps, 9: c.sigmaMps * c.sigmaMps}
 		b.Cov = a.Cov
 		s.run(65)

@@ -65,11 +65,9 @@ func (p *pass) chance(a, b *api.Track, gapM, inS float64, sighted bool) float64 
 	limitM, sigmaM := gapM+p.reachM(across), math.Sqrt(max(variance, 1))
 	chance := chanceWithin(limitM, p.missM, sigmaM)
 	// A doubted broadcast widens an ellipse until every pass is unlikely, however close. So a pass that is predicted
-	// within the limit is also judged as between tracks of ordinary errors, unless one is all but lost, or is wide only for want of fixes.
-	// The doubts of their places and of their motion are judged apart for that: beside a loop, an honest radar has much of each.
-	const ordinaryM, lostM = 50, 700
-	ofPlaces := min(variance, varianceAlong(&partA, across, 0)+varianceAlong(&partB, across, 0))
-	if sighted && p.missM < limitM && sigmaM > ordinaryM && max(ofPlaces, variance-ofPlaces) < lostM*lostM {
+	// within the limit is also judged as between tracks of ordinary errors, however wide they are, unless that is only for want of fixes.
+	const ordinaryM = 50
+	if sighted && p.missM < limitM && sigmaM > ordinaryM {
 		return max(chance, chanceWithin(limitM, p.missM, ordinaryM))
 	}
 	return chance

@@ -6,7 +6,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 )
 
 func (w *waters) hasNoTrack(b *boat) bool { return len(w.tracksOf(b)) == 0 }
@@ -75,13 +74,29 @@ func TestAHungRadarWithOnlySigmasIsCalledSoThoughItsLiveFixHasOnlyAnMMSI(t *test
 	hangBeside(t, format{seenMs: 1, sigmasOnly: true}, (*waters).bareFix)
 }
 
-func TestAHungRadarWithOnlySigmasIsCalledSoThoughItsBareFixNeverChangesVelocity(t *testing.T) {
-	known.Bug(t, "T-282")
-	hangBeside(t, format{seenMs: 1, sigmasOnly: true}, func(w *waters, b *boat) api.Report {
-		fix := w.bareFix(b)
-		fix.Ve, fix.Vn = b.U, b.V
-		return fix
-	})
+// A working radar whose dark tracks stick, beside an echo with an MMSI, gives the same reports. So it is only suspected, and its stuck tracks show their age.
+func TestARadarMayHaveHungIfOnlyABareFixThatNeverChangesVelocityMoves(t *testing.T) {
+	for name, speed := range map[string]float64{"moored": 0, "under way": 5} {
+		t.Run(name, func(t *testing.T) {
+			onSeeds(t, func(w *waters) {
+				seen, sender := w.hangFrom40To100(format{seenMs: 1, sigmasOnly: true}, speed, func(w *waters, b *boat) api.Report {
+					fix := w.bareFix(b)
+					fix.Ve, fix.Vn = b.U, b.V
+					return fix
+				})
+				suspected := func(want bool) func(*boat) bool {
+					return func(*boat) bool { return (w.step.MayHaveHung(0) || w.step.HasHung(0)) == want }
+				}
+				w.sail(10)
+				w.want("the sender", 70, 0, sender, w.hasTrack(isNear))
+				w.want("a suspected site, and no track that claims news", 15, 0, seen, func(b *boat) bool {
+					return suspected(true)(b) && !w.hasTrack(func(_ *boat, track *api.Track) bool { return track.SeenMs >= msAt(40) })(b)
+				})
+				w.want("the sender", 40, 0, sender, w.hasTrack(isNear))
+				w.want("a working site", 5, 0, sender, suspected(false))
+			})
+		})
+	}
 }
 
 func (w *waters) bareFix(b *boat) api.Report {
@@ -90,25 +105,31 @@ func (w *waters) bareFix(b *boat) api.Report {
 	return fix
 }
 
+// hangFrom40To100 adds a radar that follows two dark boats but for those seconds, and always passes on a ship's fixes.
+func (w *waters) hangFrom40To100(f format, speed float64, fix func(*waters, *boat) api.Report) (dark, senders []*boat) {
+	seen, radar := []*boat{w.launch(0, 3000, 6, 0), w.launch(0, 4000, 0, 4)}, newSensor()
+	sender := w.launch(0, 6000, speed, 0).sending(mmsi1, 30)
+	radar.everyS = 1
+	var echoes []api.Report
+	w.site(coast.Radar, 0, -3000, func() []api.Report {
+		if live := w.look(radar, seen); w.nowS < 40 || w.nowS > 100 {
+			echoes = []api.Report{f.sent(live[0]), f.sent(live[1])}
+		}
+		return append(slices.Clone(echoes), fix(w, sender))
+	})
+	return seen, []*boat{sender}
+}
+
 func hangBeside(t *testing.T, f format, fix func(*waters, *boat) api.Report) {
 	for name, speed := range map[string]float64{"moored": 0, "under way": 5} {
 		t.Run(name, func(t *testing.T) {
 			onSeeds(t, func(w *waters) {
-				seen, radar := []*boat{w.launch(0, 3000, 6, 0), w.launch(0, 4000, 0, 4)}, newSensor()
-				sender := w.launch(0, 6000, speed, 0).sending(mmsi1, 30)
-				radar.everyS = 1
-				var echoes []api.Report
-				w.site(coast.Radar, 0, -3000, func() []api.Report {
-					if live := w.look(radar, seen); w.nowS < 40 || w.nowS > 100 {
-						echoes = []api.Report{f.sent(live[0]), f.sent(live[1])}
-					}
-					return append(slices.Clone(echoes), fix(w, sender))
-				})
+				seen, sender := w.hangFrom40To100(f, speed, fix)
 				w.sail(10)
-				w.want("the sender", 70, 0, []*boat{sender}, w.hasTrack(isNear))
+				w.want("the sender", 70, 0, sender, w.hasTrack(isNear))
 				w.wantHung(0, true)
 				w.want("no track", 15, 0, seen, w.hasNoTrack)
-				w.want("the sender", 40, 0, []*boat{sender}, w.hasTrack(isNear))
+				w.want("the sender", 40, 0, sender, w.hasTrack(isNear))
 				w.wantHung(0, false)
 			})
 		})

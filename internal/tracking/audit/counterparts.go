@@ -124,10 +124,10 @@ func (e *examination) compareWithItself() (all comparisons, tried int) {
 	return all, tried
 }
 
-// isFirm reports whether a source is current, and unlikely to be clutter.
+// isFirm reports whether a source is current, unlikely to be clutter, and has not parted from its likeliest counterpart under way.
 func isFirm(source *scene.Source) bool {
 	const sure = 0.8
-	return source.Standing == scene.Current && source.Existence >= sure
+	return source.Standing == scene.Current && source.Existence >= sure && !source.LeftByEcho
 }
 
 func (e *examination) compareTrack(all comparisons, s *sample) comparisons {
