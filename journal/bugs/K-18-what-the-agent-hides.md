@@ -1,4 +1,4 @@
-# K-18 The agent missed some calls and vessels (partly open)
+# K-18 The agent missed some calls and vessels
 
 **Found by** a reading of [old-positions.md](../old-positions.md).
 
@@ -27,4 +27,6 @@ Letting its track lapse by itself once a receiver spoke also failed: for 15 s it
 
 **Cost.** More reports on a radar's link, and more cautions: one from each sector that hears a text. A ship that only a radar's AIS hears is still left out while it keeps pace within some 200 m of a shown vessel, or more where the radar is vague.
 
-**Still open.** That is a missing vessel, so a second reader listed it again. Two at 150 m have one track, and at 1,000 m two: `TestAShipThatOnlyARadarsAISHearsIsShownBesideACompanion` is marked as expected to fail.
+**What that left.** That is a missing vessel, so a second reader listed it again. Two at 150 m have one track, and at 1,000 m two.
+
+**Fixed by [showing what a site is sure of](../never-hidden.md).** A radar's AIS target under way gets a hull's allowance only along its course. `TestAShipThatOnlyARadarsAISHearsIsShownBesideACompanion` holds that.

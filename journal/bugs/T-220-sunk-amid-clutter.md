@@ -1,4 +1,4 @@
-# T-220 A ship that sinks amid clutter sails on as that (open)
+# T-220 A ship that sinks amid clutter sails on as that
 
 **Found by** an independent test of the core.
 
@@ -16,7 +16,9 @@ Of 300 scenes, 33 had a false sighting, and now 9 have. The first rule alone lef
 
 **Cost.** A ship that has switched off, and passes to a radar that doubts it, has an old `seen_ms` for up to 15 s.
 
-**What is left.** In the six of those nine that we read, the id came back on other clutter, 13 to 47 s after the sinking.
+**What that left.** In the six of those nine that we read, the id came back on other clutter, 13 to 47 s after the sinking.
 To let no doubtful report continue any dropped track changes every site's tracks, and put off a finding in `wrong-strait` beyond its limit, so it was not kept.
 
-**Tests.** `TestAShipThatSinksAmidClutterDoesNotSailOnAsThat`, `TestAShipThatSinksWithClutterOnItDoesNotSailOnAsThat`. `TestAShipThatSinksIsNotFoundAgainInLaterClutter` is marked as expected to fail.
+**Tests.** `TestAShipThatSinksAmidClutterDoesNotSailOnAsThat`, `TestAShipThatSinksWithClutterOnItDoesNotSailOnAsThat`.
+
+**Fixed by [two clocks](../two-clocks.md).** Its id may still be shown on clutter, but `seen_ms` does not move. `TestAShipThatSinksIsNotFoundAgainInLaterClutter` holds that.

@@ -1,4 +1,4 @@
-# T-282 A hung radar that passes on a live fix is not called hung (partly open)
+# T-282 A hung radar that passes on a live fix is not called hung
 
 **Found by** an independent test of the fusion's fixes.
 
@@ -25,5 +25,7 @@ Through `fuse`, two such radars raise `blind` after 59 s, where neither did.
 
 We did not take every bare MMSI for a fix. A radar that is wrongly called hung vouches for no `lost` alert.
 
-**Still open.** A bare fix that moves as often as the echoes, and never changes its velocity, shows neither sign. Corrections also need about eight looks to tell, and coarse rounding can blur them.
-`TestAHungRadarWithOnlySigmasIsCalledSoThoughItsBareFixNeverChangesVelocity` is marked as expected to fail.
+**What that left.** A bare fix that moves as often as the echoes, and never changes its velocity, shows neither sign. Corrections also need about eight looks to tell, and coarse rounding can blur them.
+
+**Fixed by [two clocks](../two-clocks.md).** Such a radar *may have* hung: it raises `blind`, and its stuck tracks show their age. Nothing is left out for that.
+`TestAHungRadarRaisesBlindWhateverFixesItPassesOn` holds that.

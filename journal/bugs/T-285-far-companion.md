@@ -1,4 +1,4 @@
-# T-285 A yacht that radars miss is hidden with a dark ship that keeps pace far off (open)
+# T-285 A yacht that radars miss is hidden with a dark ship that keeps pace far off
 
 **Found by** the work on [T-284](T-284-yacht-and-dark-companion.md). It is the same, from 500 m to 2.5 km.
 
@@ -21,6 +21,8 @@ Gross errors and missed vessels did not rise. A hidden vessel is worse than a do
 
 In each of these, both builds miss the same limits. With only this fix undone, `wrong-all` still has 1.09 to 1.17% on seeds 11, 12 and 321. So to undo it would hide yachts again, and meet no limit.
 
-**What is left.** A longer vessel, or one that states no length. A lie gives the same reports, and `TestATwinThatKeepsStationIsTakenForTheSender` asks the opposite of those.
+**What that left.** A longer vessel, or one that states no length. A lie gives the same reports, and a test asked the opposite of those.
 
-**Tests.** `TestAYachtThatRadarsMissIsShownThoughADarkShipKeepsPaceFarOff`. `TestAShipThatRadarsMissIsShownThoughADarkShipKeepsPaceFarOff` is marked as expected to fail.
+**Tests.** `TestAYachtThatRadarsMissIsShownThoughADarkShipKeepsPaceFarOff`.
+
+**Fixed by [showing what a site is sure of](../never-hidden.md).** Both are shown at any distance, `disputed`. `TestAShipThatRadarsMissIsShownThoughADarkShipKeepsPaceFarOff` holds that.

@@ -1,4 +1,4 @@
-# T-286 Two dark boats stayed one track after a close pass (mostly mended)
+# T-286 Two dark boats stayed one track after a close pass
 
 **Found by** [random close passes](../close-neighbours.md), while looking for [K-14](K-14-ids-pass-to-a-neighbour.md).
 
@@ -16,8 +16,10 @@
 
 On the fresh seeds 3000 to 3399, 3 passes fail for 6: two lack a track, and one has a wrong id.
 
-**What is left.** On seeds 79 and 533 one boat is already a guest, with no id, so its joining is not noted. To note it mended both, and no fresh seed.
+**What that left.** On seeds 79 and 533 one boat is already a guest, with no id, so its joining is not noted. To note it mended both, and no fresh seed.
 But the bay's drill then raised five needless alerts, where four are allowed, so that was undone.
 On seed 163 the boats are one track from the first scan. The one that leaves then gives the reports of a dragged track that states its drag. To show every such track fails the two tests of dragging.
 
-**Tests.** `TestAfterAClosePassEachBoatIsShownAndHasOrHasListedItsID`. `TestEvenTheHardestPassesEndInTwoTracks` is marked as expected to fail.
+**Tests.** `TestAfterAClosePassEachBoatIsShownAndHasOrHasListedItsID`.
+
+**Fixed by [showing what a site is sure of](../never-hidden.md).** The leaver is shown as `ambiguous`, and so is a dragged track. `TestEvenTheHardestPassesEndInTwoTracks` holds that.

@@ -1,4 +1,4 @@
-# T-555 Vague radars that begin to intersect lose all their vessels for half a minute (open)
+# T-555 Vague radars that begin to intersect lose all their vessels for half a minute
 
 **Found by** a sweep of 200 fresh random loops, in one honest twin.
 
@@ -44,5 +44,6 @@ That needs only a radar with no loop and a common format, and lasts for as long 
 
 **Not tried.** A prediction's variance grows ever faster, and a new mesh's levels off. That owes nothing to places, but each strand would have to store its last growth, and sigmas are rounded too.
 
-**Tests.** `TestVagueRadarsThatBeginToIntersectKeepTheirVessels` and `TestVagueRadarsThatBeginToIntersectKeepTheirVesselsThoughTheyRoundTheirPlaces` are marked as expected to fail.
-`TestVagueRadarsThatBeginToIntersectStillLoseASunkVessel` guards the other side.
+**Tests.** `TestVagueRadarsThatBeginToIntersectStillLoseASunkVessel` guards the other side.
+
+**Fixed by [two clocks](../two-clocks.md).** The vessels stay shown. `TestVagueRadarsThatBeginToIntersectKeepTheirVessels` holds that.

@@ -1,4 +1,4 @@
-# T-782 A track that slows or turns as it coasts is never dropped (open)
+# T-782 A track that slows or turns as it coasts is never dropped
 
 **Found by** an independent test of the tracker, through `fuse`. 18c5b366 and f74c4fe4 have it too. It breaks PA8 and PF12.
 
@@ -39,4 +39,4 @@ In 300 random loops, 27 live vessel-seconds are missing both ways. We did not tr
 
 A site that rounds to 70 m, and adds that to its covariance, has its slowing track shown for nearly two minutes. The cause is probably the same, since the added variance does not grow. We saw that only in a test, at b695ca21 too.
 
-**Tests.** `TestATrackThatSlowsAsItsFilterPredictsItIsDropped` and `TestATrackThatSlowsAsItCoastsIsDroppedThoughItsPlacesAreRoundedTo70Metres` are marked as expected to fail.
+**Fixed by [two clocks](../two-clocks.md).** Such a track may stay shown, but its `seen_ms` stops, so `lost` comes after 40 s. `TestAVesselThatMayBeAfloatIsShownAndOneThatMayHaveSunkIsLost` holds that.

@@ -1,4 +1,4 @@
-# T-783 Clutter carries a sunk ship on while its receiver still waits for a fix (open)
+# T-783 Clutter carries a sunk ship on while its receiver still waits for a fix
 
 **Found by** an independent test of the tracker, through `fuse`. 18c5b366 and f74c4fe4 have it too. It breaks PA8.
 
@@ -10,4 +10,4 @@
 Through `fuse`, `lost` was then late on 0 seeds of 10 with one echo, for 9, and on 4 with ten echoes, for 10. Sixty live ships with rare fixes and broken, doubted echoes raised no `lost` either way.
 But `onClutter` also decides which labels are stitched, and would be set on any live ship whose echo is new. That was not judged on random scenes.
 
-**Test.** `TestClutterIsNoSightingOfASunkShipWhoseFixesCameSeldom` is marked as expected to fail.
+**Fixed by [two clocks](../two-clocks.md).** A doubted echo is no sighting of a named ship for its first 30 s. `TestClutterIsNoSightingOfASunkShipWhoseFixesCameSeldom` holds that.

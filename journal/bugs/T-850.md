@@ -1,4 +1,4 @@
-# T-850 A dark boat is hidden if its radar carries it on between echoes that are 10 s apart (open)
+# T-850 A dark boat is hidden if its radar carries it on between echoes that are 10 s apart
 
 **Found by** a sweep of random sites in an attempt at [T-782](T-782.md), and shown through `fuse`. 18c5b366 and f74c4fe4 have it too.
 
@@ -9,4 +9,4 @@
 **What failed.** Letting an echo make up for half of the rest. An independent test then found the boat in every final at 10 and 12 s, and missing from 3 to 12 at 15 s, and from 122 at 20 s.
 But a sunk ship's track that took a clutter echo every 12 to 25 s raised no `lost`, in 16 runs of 16, where it always had. With random clutter at 0.05 a second, that was 5 runs of 20, for 1. The two inputs are nearly the same, so the change was left out.
 
-**Test.** `TestABoatIsShownThoughItsRadarCarriesItsTrackOnBetweenRareEchoes` is marked as expected to fail.
+**Fixed by [two clocks](../two-clocks.md).** The boat stays shown, and from echoes over 10 s apart also raises `lost`. `TestABoatIsShownThoughItsRadarCarriesItsTrackOnBetweenRareEchoes` holds that.

@@ -1,4 +1,4 @@
-# W-469 A ship that switches off under a doubting radar loses its MMSI (open)
+# W-469 A ship that switches off under a doubting radar loses its MMSI
 
 **Found by** an independent test of T-220's fix, through `fuse`. f74c4fe4 has it too, a little less. It breaks PA8 and PF13.
 
@@ -21,4 +21,5 @@ With light clutter around one ship 334 of 373 do, where 193 did. In no scene doe
 
 But those scenes' clutter was there from the start. Where it first came as a ship sank, it carried that ship on, and put off its `lost` alert ([T-781](T-781.md)). That is worse.
 
-**Test.** `TestAShipThatSwitchesOffKeepsItsNameThroughBreaksOfADoubtedTrack` is marked as expected to fail.
+**Fixed by [two clocks](../two-clocks.md).** The ship may still lose its MMSI, since clutter over a sunk ship gives the same reports. But it stays shown, and `lost` or `ais_off` names it within a minute.
+`TestAShipThatSwitchesOffUnderADoubtingRadarIsShownAndRaisesAnAlert` holds that.

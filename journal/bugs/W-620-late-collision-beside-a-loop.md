@@ -1,4 +1,4 @@
-# W-620 Collision alerts came late beside a multiplying loop (partly open)
+# W-620 Collision alerts came late beside a multiplying loop
 
 **Found by** an independent test of [T-44](T-44-slow-loop-with-names.md)'s last fix, which caused it. No earlier release had it.
 
@@ -29,5 +29,6 @@ The test is `TestAPassIsForeseenUnlessItsPlacesOrItsVelocitiesAreAllButLost`.
 **What failed.** To cap the lasting doubt at 100 m met the old marked test, but new followers were overconfident again: one had 93.5% inside, for 100. A cap of 150 m did neither well.
 To keep a loop's members from outvoting the radar changed nothing, since it was not set aside as astray.
 
-**Still open.** Four of the 96 have no alert at all. In one that we traced, the loop had left the radar's track, which became a guest of the loop's. The vessel is then drawn from the loop alone, with a sigma of 3 km.
-`TestAnHonestRadarForeseesPassesHoweverFarARingLags` is marked as expected to fail. It now asks for the places alone, on three ships.
+**What that left.** Four of the 96 have no alert at all. In one that we traced, the loop had left the radar's track, which became a guest of the loop's. The vessel is then drawn from the loop alone, with a sigma of 3 km.
+
+**Fixed by [showing what a site is sure of](../never-hidden.md).** The limit of 700 m is gone. `TestEachCollisionThatAnHonestRadarSeesBesideARingAlertsInGoodTime` holds that.
