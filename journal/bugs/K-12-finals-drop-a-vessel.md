@@ -21,4 +21,7 @@ and one whose echo left a neighbour's group and waited as clutter (24 s). The sh
 | keep it only at rest | saves the 19 s, but a true reflection gives the same reports, and its test fails. `attack-all` has 8% more false tracks |
 | list a plain second track as a part, if its site is sure | 63 s to 50 in `foreign-few`; six times the parts in `foreign-vague`, and a quarter more error |
 
+**The long ones (mended).** A sure track that lies 80 m clear of every hull is now [always shown](../never-hidden.md). Its existence may stay under 0.5 for its first minute, and it then raises no `collision`.
+What remains lies closer than that, or has lost its echoes, and is an error rate.
+
 **Test.** `TestNoVesselVanishesFromTheFinalsOfAnHonestCoast` is marked as expected to fail.
