@@ -664,6 +664,7 @@ paths:
                   from_ms: {type: integer}
                   to_ms: {type: integer}
                   expired_ms: {type: integer, description: Earlier history has been let go.}
+                  unproven: {$ref: "#/components/schemas/UnprovenTimes"}
                   sectors:
                     type: array
                     items:
@@ -849,7 +850,7 @@ paths:
                 properties:
                   entries: {type: array, items: {$ref: "#/components/schemas/LogbookEntry"}}
                   older: {type: integer, description: How many more are selected. Ask for them with `to_ms`.}
-                  kept_from_ms: {type: integer, description: The logbook has nothing from before.}
+                  kept_from_ms: {type: integer, description: Earlier entries may have been let go.}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/sectors/{sector}/divide:
@@ -1392,9 +1393,20 @@ components:
     Address:
       type: object
       properties: {name: {type: string}, url: {type: string}}
+    UnprovenTimes:
+      type: array
+      description: Times of which a log may have lost records that it had confirmed. Absent if there are none.
+      items:
+        type: object
+        properties:
+          log: {type: string, description: "A sector, `logbook` or `directory`. Absent for every log."}
+          from_ms: {type: integer}
+          to_ms: {type: integer}
+          why: {enum: [bad_disks, admit, restore]}
     Status:
       type: object
       properties:
+        unproven: {$ref: "#/components/schemas/UnprovenTimes"}
         coast: {type: string}
         seen_by: {type: string}
         unapplied_sites: {type: array, items: {type: string}, description: Sites whose entries in this node's coast file differ from those in force.}

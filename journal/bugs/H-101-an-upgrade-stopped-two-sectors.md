@@ -6,4 +6,4 @@
 
 **Fix.** They are. Finals due during the stop still go without mail, which no longer sets `missed_ms` on later ones.
 
-**Test.** `TestAnUpgradeOfTwoStoppedSectorsHoldsUpNoFinalAndMissesNoMail`.
+**Test.** `TestAnUpgradeOfTwoStoppedSectorsHoldsUpNoFinalAndMissesOnlyTheMailOfItsStop`. Since [W-825](W-825-an-upgrade-at-once-loses-a-letter.md), only notices are excused.

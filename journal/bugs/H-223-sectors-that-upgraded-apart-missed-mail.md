@@ -8,6 +8,6 @@
 
 **Fix.** A watermark says where its sender's rules changed. The finals that went without those notices still say `unheard`. To send them would be better, but the released program keeps only the last four.
 
-**Test.** `TestAnUpgradeMissesNoMailThoughOneSectorStartsLater`.
+**Test.** `TestAnUpgradeMissesOnlyTheMailOfItsStopThoughOneSectorStartsLater`. Since [W-825](W-825-an-upgrade-at-once-loses-a-letter.md), only notices are excused.
 
 **Cost.** None.

@@ -17,7 +17,9 @@ We undid it: a 404 is better than a final that is surer than it was.
 **Cost.** One optional field in a stretch's list of pictures, once for each long outage. Earlier releases pass over it.
 
 **What no fix can reach.** Earlier releases did not store the flags, so their outages still get 404 after an upgrade, this one included.
-By reading, so does an outage whose next final was still waiting for mail when a second long outage came: the sector never works out its flags.
+
+**Two outages in a row.** If the next final still waited for mail when a second long outage came, the first's finals got 404, even before an upgrade. The sector remembered only one silence.
+We meant to store it with every neighbour `unheard`. To keep a list of them was as short, and gives the true flags: `TestTheEmptyFinalsOfTwoOutagesInARowOutlastAnUpgrade`.
 
 **Tests.** `TestTheEmptyFinalsOfALongOutageOutlastAnUpgrade`, and `TestTheEmptyFinalsOfALongOutageKeepTheirWarningsAcrossAnUpgrade` for the scene that undid the first attempt.
 On three real nodes, after an outage of 100 s and a rolling upgrade, a second that got 404 with b695ca21 now has its final.

@@ -16,3 +16,5 @@ While such a node leads the logbook, that is read from a replica which had the b
 
 **Tests.** `TestAnEmptyNodeAmongRestoredOnesNeverAnswersWithoutTheLastActs` now empties each node in turn, since who leads is a matter of chance. Without the fix it failed 3 runs of 3, on the logbook.
 `TestAnEmptyNodeThatWaitedLongForARestoredOneNeverAnswersWithoutTheLastActs` adds H-602's wait. On three real nodes and a gateway, 20 first answers of 60 lacked the last acts in four restores, and now none does.
+
+**Since replaced.** Such nodes now found no cluster: [H-770](H-770-a-logbook-restored-on-no-holder.md). Both tests demand that, and whole first answers once the rest are restored.

@@ -1,4 +1,4 @@
-# H-770 A logbook that is restored on none of its holders stays empty (open)
+# H-770 A logbook that is restored on none of its holders stays empty
 
 **Found by** an independent test of [H-632](H-632-an-empty-node-among-restored-ones.md)'s fix. b695ca21 has it too.
 
@@ -8,6 +8,7 @@ A new backup of only nodes that were left empty passes without them too, until t
 
 **Cause.** Only a replica of the logbook logs its restored entries. A read gives the leader's page if no replica that had the backup can be reached.
 
-**No fix was tried.** A node that does not hold the log would have to learn what that has already, or every restore of over three nodes would log the entries again.
+**Fix.** Restored and empty nodes found no cluster together, and `/readyz` says to restore all. To have a node log entries of a log that it does not hold would have logged them again at every restore of over three nodes.
+[H-632](H-632-an-empty-node-among-restored-ones.md)'s fix served only such clusters, and is deleted.
 
-**Test.** `TestTheLogbookComesBackFromARestoredNodeThatDoesNotHoldIt` is marked as expected to fail.
+**Test.** `TestRestoredNodesFoundNoClusterWithEmptyOnes`.

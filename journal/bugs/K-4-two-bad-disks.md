@@ -22,4 +22,4 @@ The third cannot know that it has, since the others may have gone on without it.
   The same disks and memories arise if the power failed as the image was taken and n1 alone lost its disk. That is a minority's loss, after which the cluster must resume by itself.
 - **A folder that is put back without a reboot** is only doubted too. The machine sees that another store ran meanwhile, but so it does when a sound disk is put back after an empty one.
 
-`TestAReportOutlastsTheLossOfTheLargerCentre` stays marked.
+Such a time is now [named as unproven](../unproven-times.md). `TestAReportOutlastsTheLossOfTheLargerCentre` stays marked.

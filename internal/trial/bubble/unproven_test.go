@@ -101,6 +101,22 @@ func TestNeitherAPowerCutNorOneBadDiskLeavesATimeUnproven(t *testing.T) {
 	})
 }
 
+func TestAPowerCutThatCostsOneDiskLosesNothingAndCannotProveIt(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay})
+		timeMs := time.Now().UnixMilli()
+		post(t, c, timeMs)
+		each(c, (*virtual.Machine).CutPower, 0, 1, 2)
+		c.Machines[2].ReplaceDisk(virtual.NewDisk())
+		each(c, (*virtual.Machine).Start, 0, 1, 2)
+		c.AwaitReady()
+		if again, times := post(t, c, timeMs), unprovenAt(t, c, 0); again.Counts.Duplicate != 1 || !isNamed(times, "s1", timeMs) {
+			t.Errorf("its repeat got %+v, and the unproven times are %+v", again, times)
+		}
+	})
+}
+
 // confirmedPair is a report in the west's log and an entry in the logbook.
 type confirmedPair struct {
 	reportMs, entryMs int64
