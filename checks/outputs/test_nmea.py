@@ -61,7 +61,7 @@ def before(track, by_ms):
 @pytest.fixture
 def seconds(busy, feed, lines):
     """The lines of each second to check. A second ends with its radar targets, and is known by the times of its measurements."""
-    batches = [[]]
+    batches, lines = [[]], [line for line in lines if not line.startswith("$PCPCU")]
     for last, line in zip([""] + lines, lines):
         if last.startswith("$RATLL") and not line.startswith("$RATLL"):
             batches.append([])

@@ -24,8 +24,9 @@ func TestAReaderThatSkipsABatchStillLearnsThatATrackHasEnded(t *testing.T) {
 					continue
 				}
 				for sentence := range strings.Lines(string(b.after(turn))) {
-					fields := strings.Split(sentence, ",")
-					statuses[fields[6]] = append(statuses[fields[6]], fields[8])
+					if fields := strings.Split(sentence, ","); fields[0] == "$RATLL" {
+						statuses[fields[6]] = append(statuses[fields[6]], fields[8])
+					}
 				}
 				turn = b.turn
 			}

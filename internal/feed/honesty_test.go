@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"coastpic/api"
+	"coastpic/internal/formats/accuracy"
 	"coastpic/internal/formats/asterix"
 	"coastpic/internal/formats/nmea"
 	"coastpic/internal/tracking/geo"
@@ -119,15 +120,35 @@ func TestCoTNeverShrinksAnUncertainty(t *testing.T) {
 	})
 }
 
+// sentencesOf returns the standard sentences, and fails unless each position follows its own statement of accuracy.
 func sentencesOf(t rapid.TB, s *scene) (sentences []nmea.Sentence) {
+	stated := ""
 	for line := range strings.Lines(string(newPlotter(newMetrics().meter("")).sentences(s).bytes)) {
 		sentence, err := nmea.Parse([]byte(line))
 		if err != nil || len(line) > 82 {
 			t.Fatalf("%v in %q", err, line)
 		}
-		sentences = append(sentences, sentence)
+		if accuracy.Is(&sentence) {
+			stated = sentence.Field(0)
+			continue
+		}
+		if target := targetOf(sentence); stated != target {
+			t.Fatalf("%q follows the accuracy of %q", line, stated)
+		}
+		sentences, stated = append(sentences, sentence), ""
 	}
 	return sentences
+}
+
+// targetOf returns the target whose position a sentence gives, or "".
+func targetOf(s nmea.Sentence) string {
+	switch {
+	case s.Type == "TLL" && s.Field(7) != "L":
+		return "T" + strings.TrimPrefix(s.Field(0), "0")
+	case s.Type == "VDM" && s.Field(0) == "1":
+		return strconv.Itoa(field(s, 8, 30) & (1<<30 - 1))
+	}
+	return ""
 }
 
 // field reads bits of an AIS sentence as a signed number.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/formats/accuracy"
 	"coastpic/internal/formats/ais"
 	"coastpic/internal/formats/nmea"
 	"coastpic/internal/formats/radar"
@@ -42,6 +43,7 @@ func (p *plotter) sentences(s *scene) batch {
 			targets = append(targets, t)
 			continue
 		}
+		b = accuracy.Append(b, accuracy.OfMMSI(t.MMSI), t.Track, t.timeMs)
 		b = p.writer.AppendPosition(b, t.Track, t.timeMs)
 		if t.Particulars != nil && (t.timeMs/1000+int64(t.MMSI))%particularsEveryS == 0 {
 			b = p.writer.AppendParticulars(b, t.MMSI, t.Particulars)
@@ -51,6 +53,9 @@ func (p *plotter) sentences(s *scene) batch {
 	p.meter.unnumbered.Set(float64(unnumbered))
 	made := p.last.next(news)
 	for _, t := range news {
+		if !t.ended {
+			b = accuracy.Append(b, accuracy.OfNumber(t.number), t.Track, t.timeMs)
+		}
 		from := len(b)
 		if b = radar.AppendTarget(b, t.number, t.Track, t.timeMs, t.ended); t.ended {
 			made.ends = append(made.ends, end{t.number, made.turn, slices.Clone(b[from:])})

@@ -1,16 +1,20 @@
 package site
 
 import (
+	"math"
+	"math/rand/v2"
 	"testing"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/formats/accuracy"
 	"coastpic/internal/formats/ais"
 	"coastpic/internal/formats/asterix"
 	"coastpic/internal/formats/radar"
 	"coastpic/internal/known"
 	"coastpic/internal/offline"
 	"coastpic/internal/sector"
+	"coastpic/internal/tracking/gaussian"
 )
 
 // neighbour is a cluster with a site that reads the other's feed.
@@ -37,16 +41,14 @@ func followShip(t *testing.T, format string, delayS, radarUntilS int64, heardUnt
 	var pair [2]*neighbour
 	for i := range pair {
 		n, kind, writer := &neighbour{agent: agentOf(AIS(false)), inbox: map[int64][][]byte{}, radarUntilS: radarUntilS, heardUntilS: heardUntilS[i]}, coast.AIS, new(ais.Writer)
-		write := func(track *api.Track, timeMs int64) []byte { return writer.AppendPosition(nil, track, timeMs) }
+		write := func(track *api.Track, timeMs int64) [][]byte { return asAIS(writer, track, timeMs) }
 		switch format {
 		case "TLL":
 			n.agent, kind = agentOf(Radar(sensor)), coast.Radar
-			write = func(track *api.Track, timeMs int64) []byte { return radar.AppendTarget(nil, 1, track, timeMs, false) }
+			write = asTLL
 		case "CAT062":
 			n.agent, kind = agentOf(ASTERIX(asterix.Typical)), coast.Radar
-			write = func(track *api.Track, timeMs int64) []byte {
-				return asterix.Blocks(asterix.Identity{}, []asterix.Update{{Track: track, TimeMs: timeMs}}, 1400)[0]
-			}
+			write = asCAT062
 		}
 		layout := coast.NewLayout(coast.Coast{Bounds: coast.Bounds{West: -2, South: 50, East: 0, North: 51}, Sites: []coast.Site{
 			{ID: "ais", Kind: coast.AIS, Lat: 50.52, Lon: -1, RangeM: 40_000},
@@ -56,7 +58,7 @@ func followShip(t *testing.T, format string, delayS, radarUntilS int64, heardUnt
 		n.run = offline.New(layout, offline.Options{Workers: 1, OnPicture: func(r offline.Result) error {
 			for k := 0; k < len(r.Picture.Tracks) && r.Picture.Revision == 0 && format != ""; k++ {
 				inbox, dueMs := pair[1-i].inbox, r.Picture.TimeMs+1000*delayS
-				inbox[dueMs] = append(inbox[dueMs], write(&r.Picture.Tracks[k], r.Picture.TimeMs))
+				inbox[dueMs] = append(inbox[dueMs], write(&r.Picture.Tracks[k], r.Picture.TimeMs)...)
 			}
 			if len(r.Picture.Tracks) > 0 {
 				n.shownS, n.last = max(n.shownS, (r.Picture.TimeMs-placesBeganMs)/1000), r.Picture.Tracks[0]
@@ -134,20 +136,87 @@ func TestAReturnedFeedDoesNotBroadcastForAShipThatHasSwitchedOff(t *testing.T) {
 	}
 }
 
-func TestAVagueTrackIsNoSharperForHavingPassedThroughNMEA(t *testing.T) {
-	known.Bug(t, "E-760")
-	const sigmaM = 400
+// asAIS and asTLL write a track as our feed does.
+func asAIS(writer *ais.Writer, track *api.Track, timeMs int64) [][]byte {
+	return [][]byte{accuracy.Append(nil, accuracy.OfMMSI(track.MMSI), track, timeMs), writer.AppendPosition(nil, track, timeMs)}
+}
+
+func asTLL(track *api.Track, timeMs int64) [][]byte {
+	return [][]byte{accuracy.Append(nil, accuracy.OfNumber(1), track, timeMs), radar.AppendTarget(nil, 1, track, timeMs, false)}
+}
+
+func asCAT062(track *api.Track, timeMs int64) [][]byte {
+	return asterix.Blocks(asterix.Identity{}, []asterix.Update{{Track: track, TimeMs: timeMs}}, 1400)[:1]
+}
+
+// anyTrack has sigmas of 3 m to 2 km, a thin or round ellipse, and any correlation of position and velocity.
+func anyTrack(random *rand.Rand) *api.Track {
+	track := &api.Track{MMSI: 235000001, State: placeAt(0, 0, 5*random.NormFloat64(), 5*random.NormFloat64()), SeenMs: placesBeganMs - random.Int64N(8000)}
+	track.Status = api.Some([]uint8{0, 1, 2, 6}[random.IntN(4)])
+	sigmaM, sigmaMps := 3*math.Pow(700, random.Float64()), 0.1*math.Pow(50, random.Float64())
+	cov, n := gaussian.Matrix{}, random.NormFloat64
+	cov.AddRound(9, 0.01)
+	for range 1 + random.IntN(4) {
+		cov.AddOuter(0.25, &gaussian.Vector{E: sigmaM * n(), N: sigmaM * n(), U: sigmaMps * n(), V: sigmaMps * n()})
+	}
+	track.Cov = cov
+	return track
+}
+
+func TestNoTrackIsSharperForHavingPassedThroughAFeed(t *testing.T) {
+	t.Parallel()
 	sensor := radar.Typical
 	sensor.Lat, sensor.Lon = 50.48, -1
-	track := &api.Track{MMSI: 235000001, State: placeAt(0, 0, 6, 0)}
-	track.Cov[0], track.Cov[4] = sigmaM*sigmaM, sigmaM*sigmaM
-	for a, frame := range map[*agent][]byte{
-		agentOf(AIS(false)):    new(ais.Writer).AppendPosition(nil, track, placesBeganMs),
-		agentOf(Radar(sensor)): radar.AppendTarget(nil, 1, track, placesBeganMs, false),
-	} {
-		a.hearLive(frame, placesBeganMs, true)
-		if got := a.plot.reports(placesBeganMs); len(got) != 1 || got[0].Cov[0] < track.Cov[0] {
-			t.Errorf("%s gives %+v", frame, got)
+	for seed := range uint64(1000) {
+		track := anyTrack(rand.New(rand.NewPCG(seed, 760)))
+		for _, c := range []struct {
+			name   string
+			agent  *agent
+			frames [][]byte
+		}{
+			{"AIS", agentOf(AIS(false)), asAIS(new(ais.Writer), track, placesBeganMs)},
+			{"TLL", agentOf(Radar(sensor)), asTLL(track, placesBeganMs)},
+			{"CAT062", agentOf(ASTERIX(asterix.Typical)), asCAT062(track, placesBeganMs)},
+		} {
+			for _, frame := range c.frames {
+				c.agent.hearLive(frame, placesBeganMs, true)
+			}
+			got := c.agent.plot.reports(placesBeganMs)
+			if len(got) != 1 {
+				t.Fatalf("seed %d, %s: it gives %+v", seed, c.name, got)
+			}
+			gained := gaussian.Matrix(got[0].Cov)
+			gained.AddScaled(-1, (*gaussian.Matrix)(&track.Cov))
+			if !gained.PositiveDefinite() {
+				t.Fatalf("seed %d, %s: %v comes back as %v", seed, c.name, track.Cov, got[0].Cov)
+			}
+		}
+	}
+}
+
+func TestANeighboursShipIsHearsayAgainAMinuteAfterItsAlarm(t *testing.T) {
+	a, writer := agentOf(AIS(false)), new(ais.Writer)
+	const longestGapS = 5
+	reportedS := int64(0)
+	for second := range int64(200) {
+		nowMs, status := placesBeganMs+1000*second, uint8(0)
+		if second >= 20 && second < 40 {
+			status = 6
+		}
+		for _, frame := range asAIS(writer, &api.Track{MMSI: 235000001, Status: api.Some(status), State: placeAt(6*float64(second), 0, 6, 0)}, nowMs) {
+			a.hearLive(frame, nowMs, true)
+		}
+		got := a.plot.reports(nowMs)
+		if len(got) > 0 {
+			reportedS = second
+		}
+		if len(got) > 1 || second-reportedS > longestGapS {
+			t.Fatalf("at %d s it reports %+v", second, got)
+		}
+		for _, r := range got {
+			if r.Status.Value != status || r.IsViaAIS() != (second < 20 || second >= 99) {
+				t.Fatalf("at %d s it reports %s with the status %d", second, r.Label, r.Status.Value)
+			}
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/formats/accuracy"
 	"coastpic/internal/formats/fix"
 	"coastpic/internal/formats/nmea"
 )
@@ -47,9 +48,10 @@ type position struct {
 	status          api.Optional[uint8]
 	beacon, aid     bool
 	flies           bool
-	thinned         bool // it is from an archive, which may keep only a message each minute or two
-	relayed         bool // it is not straight from the transponder
-	fused           bool // no transponder ever sent it: it is of another system's picture, which may rest on a radar, or on ours
+	thinned         bool               // it is from an archive, which may keep only a message each minute or two
+	relayed         bool               // it is not straight from the transponder
+	fused           bool               // no transponder ever sent it: it is of another system's picture, which may rest on a radar, or on ours
+	stated          accuracy.Statement // how well that picture knew it, if it has said
 }
 
 func (b bits) kind() uint32 { return b.Unsigned(0, 6) }

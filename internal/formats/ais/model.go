@@ -62,6 +62,7 @@ func (h *holder) fix() fix.Fix {
 		f.SetMotion(p.speed, p.course, speedSigma, courseSigmaDegrees)
 	}
 	f.AddPositionError(0, p.sigmaM(), p.sigmaM())
+	p.stated.Widen(&f)
 	f.AddTimeError(timeSigmaS)
 	return f
 }

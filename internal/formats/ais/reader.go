@@ -4,6 +4,7 @@ package ais
 import (
 	"cmp"
 
+	"coastpic/internal/formats/accuracy"
 	"coastpic/internal/formats/fix"
 	"coastpic/internal/formats/nmea"
 )
@@ -38,6 +39,8 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	case isGatehouseTime(&s):
 		r.nextMs, err = gatehouseMs(&s)
 		return nil, err
+	case accuracy.Is(&s):
+		return nil, r.accuracies.Hear(&s)
 	case s.Type != "VDM" && s.Type != "VDO":
 		return nil, nil
 	}

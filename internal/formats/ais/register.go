@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"coastpic/api"
+	"coastpic/internal/formats/accuracy"
 	"coastpic/internal/formats/fix"
 )
 
@@ -20,10 +21,11 @@ const (
 // register remembers what each MMSI has said, since positions and particulars come in separate messages.
 type register struct {
 	fix.Omissions
-	vessels  map[uint32]*vessel
-	prunedMs int64
-	lastMs   int64 // of the last message
-	nowMs    int64 // when that came, if its time must fit this clock; otherwise fix.Untimed
+	vessels    map[uint32]*vessel
+	accuracies accuracy.Pending
+	prunedMs   int64
+	lastMs     int64 // of the last message
+	nowMs      int64 // when that came, if its time must fit this clock; otherwise fix.Untimed
 }
 
 type vessel struct {
@@ -51,6 +53,9 @@ func (r *register) hear(mmsi uint32, message message, sentMs int64) (fixes []fix
 	v.heardMs = sentMs
 	message.describe(&v.particulars)
 	p, known := message.position()
+	if p.fused {
+		p.stated, _ = r.accuracies.Take(accuracy.OfMMSI(mmsi))
+	}
 	if known {
 		return r.hearPosition(v, mmsi, &p, sentMs)
 	} else if message.hasPosition() {
@@ -104,10 +109,27 @@ func (r *register) hearPosition(v *vessel, mmsi uint32, p *position, sentMs int6
 }
 
 func (v *vessel) heldFix(mmsi uint32, place int, sentMs int64) []fix.Fix {
+	ends := v.endCall(mmsi, place)
 	if f := v.fix(mmsi, place); sentMs-f.TimeMs < f.HoldMs {
-		return []fix.Fix{f}
+		return append(ends, f)
 	}
-	return nil
+	return ends
+}
+
+// endCall makes a picture's ship hearsay again, and returns the end of the label that its alarm had. That label first
+// tells of the recovery for a minute, or the cluster would keep the alarm as a second ship.
+func (v *vessel) endCall(mmsi uint32, place int) []fix.Fix {
+	const recoveredMs = 60_000
+	h := &v.holders[place]
+	if h.calledMs == 0 || !h.position.fused {
+		return nil
+	}
+	f := v.fix(mmsi, place)
+	if h.sentMs-h.calledMs < recoveredMs {
+		return nil
+	}
+	f.Ends, f.MMSI, h.calledMs = true, 0, 0
+	return []fix.Fix{f}
 }
 
 // soleHolder finds the sender of a message without a position, if only one can still be reckoned on.
@@ -158,8 +180,11 @@ func (v *vessel) fix(mmsi uint32, place int) fix.Fix {
 	if place > 0 {
 		f.Label += "-" + strconv.Itoa(place+1)
 	}
-	// Hearsay can be left unread, and a call must not. A label that went back would leave its alarm behind as a second ship.
-	if h.hasCalled = h.hasCalled || h.position.fused && (h.position.beacon || h.isInDistress(h.position.status)); h.position.fused && !h.hasCalled {
+	// Hearsay can be left unread, and a call must not.
+	if h.position.fused && (h.position.beacon || h.isInDistress(h.position.status)) {
+		h.calledMs = h.sentMs
+	}
+	if h.position.fused && h.calledMs == 0 {
 		f.Label = api.ViaAIS + f.Label
 	}
 	return f

@@ -10,6 +10,7 @@ import (
 	"math"
 
 	"coastpic/api"
+	"coastpic/internal/formats/accuracy"
 	"coastpic/internal/formats/fix"
 	"coastpic/internal/formats/nmea"
 )
@@ -17,12 +18,13 @@ import (
 // Reader reads the feed of one radar that does not move.
 type Reader struct {
 	fix.Omissions
-	sensor    Sensor
-	platform  platform
-	calendar  fix.Calendar
-	targets   map[string]*target // by number, so at most 100,000
-	pruneAt   int                // so many targets
-	assembler nmea.Assembler
+	sensor     Sensor
+	platform   platform
+	calendar   fix.Calendar
+	targets    map[string]*target // by number, so at most 100,000
+	pruneAt    int                // so many targets
+	assembler  nmea.Assembler
+	accuracies accuracy.Pending
 	// marksEchoes means that its TTD has marked one as the standard says, so a heading of 0 is not a field left blank.
 	marksEchoes bool
 }
@@ -53,6 +55,9 @@ func isCoasting(ageMs int64) bool { return ageMs > holdMs && ageMs < 900_000 }
 func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	s, err := nmea.Parse(line)
 	receivedMs, _ := s.ReceivedMs() // a radar's own time will do
+	if accuracy.Is(&s) {
+		return nil, r.accuracies.Hear(&s)
+	}
 	layout, wanted := layouts[s.Type]
 	if !wanted && s.Type != "TTD" {
 		return nil, cmp.Or(err, r.platform.hear(&s, &api.State{Lat: r.sensor.Lat, Lon: r.sensor.Lon}, cmp.Or(arrivedMs, receivedMs)))
@@ -65,17 +70,10 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	}
 	in := &fields{Sentence: &s}
 	f := fix.Fix{HoldMs: holdMs}
-	f.Label = fmt.Sprint(int(in.required(0, "the target's number", 99_999)))
-	if sinceMidnightMs, stated := in.timeOfDay(layout.time); stated {
-		f.TimeMs = r.calendar.Date(sinceMidnightMs, cmp.Or(arrivedMs, receivedMs))
-	}
-	timeSigmaS := statedTimeSigmaS
-	if f.TimeMs == 0 {
-		f.TimeMs, f.ByArrival, timeSigmaS = cmp.Or(receivedMs, arrivedMs), receivedMs == 0, fix.ArrivalSigmaS
-	}
-	if f.SentMs = f.TimeMs; f.TimeMs == fix.Untimed {
-		in.fail(fix.ErrUntimed)
-	}
+	number := int(in.required(0, "the target's number", 99_999))
+	f.Label = fmt.Sprint(number)
+	stated, isOfPicture := r.accuracies.Take(accuracy.OfNumber(number))
+	timeSigmaS := r.readTime(in, layout.time, &f, receivedMs, arrivedMs)
 	t := r.target(&f)
 	if s.Type == "TTM" && s.Field(acquisitionField) == "R" { // "reported"
 		t.trackedMs, f.Label = f.TimeMs, api.ViaAIS+f.Label // its TLL does not say so
@@ -96,6 +94,10 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	case f.TimeMs-max(t.trackedMs, t.packedMs) < holdMs:
 		r.Omit(fix.Superseded)
 		return nil, in.err // its TTM or TTD says the same, and the velocity too
+	case isOfPicture:
+		r.readPlace(in, &f)
+		f.Ve, f.Vn = stated.Ve, stated.Vn
+		stated.Widen(&f)
 	default:
 		if r.readPlace(in, &f); in.err == nil {
 			t.EstimateVelocity(&f)
@@ -110,6 +112,21 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 		f.Existence = acquiringExistence
 	}
 	return []fix.Fix{f}, nil
+}
+
+// readTime gives a fix the time in some field, or else that of its arrival. It returns the sigma of that.
+func (r *Reader) readTime(in *fields, field int, f *fix.Fix, receivedMs, arrivedMs int64) float64 {
+	if sinceMidnightMs, timed := in.timeOfDay(field); timed {
+		f.TimeMs = r.calendar.Date(sinceMidnightMs, cmp.Or(arrivedMs, receivedMs))
+	}
+	timeSigmaS := statedTimeSigmaS
+	if f.TimeMs == 0 {
+		f.TimeMs, f.ByArrival, timeSigmaS = cmp.Or(receivedMs, arrivedMs), receivedMs == 0, fix.ArrivalSigmaS
+	}
+	if f.SentMs = f.TimeMs; f.TimeMs == fix.Untimed {
+		in.fail(fix.ErrUntimed)
+	}
+	return timeSigmaS
 }
 
 func (r *Reader) target(f *fix.Fix) *target {
