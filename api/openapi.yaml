@@ -1124,7 +1124,7 @@ components:
             mmsi: {type: integer}
             heading_deg: {type: number, description: "True."}
             status: {type: integer, description: The AIS navigational status.}
-            seen_ms: {type: integer, description: When any sensor last measured the vessel.}
+            seen_ms: {type: integer, description: "When any sensor provably last measured the vessel. It can be older than the truth, if echoes are rare or doubted."}
             particulars: {$ref: "#/components/schemas/Particulars"}
             flags: {$ref: "#/components/schemas/Flags"}
             was: {type: array, items: {type: string}, description: "Former ids, after a merge or split."}

@@ -20,6 +20,8 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [the price of doubt](price-of-doubt.md) | Which rules against liars cost honest traffic, and could that be had back? |
 | [turns and crowds](turns-and-crowds.md) | What doubles a vessel or changes its id, on sites that are not our own? |
 | [existence](existence.md) | Which tracks are real, and what does a site's silence say? |
+| [two clocks](two-clocks.md) | Is a track still measured, if a sunk vessel and a live one give the same reports? |
+| [never hidden](never-hidden.md) | What is shown, if a double, a lie and a second vessel give the same reports? |
 | [close neighbours](close-neighbours.md) | What hides or doubles a vessel beside another, and which limits of the trial does that miss? |
 | [weights](weights.md) | Any weights are honest, so which are the most accurate? |
 | [association](association.md) | Which sites' tracks are one vessel, when labels cannot be trusted? |

@@ -31,3 +31,9 @@ So a group with few feeds now follows the gap from its fix to its echo, as they 
 
 The 90 s are for a radar whose bearings are out: its gaps also grow as it states, but slowly. Craft that part at under 0.45 m/s therefore stay one wide track for longer.
 Below a gap of about 110 m, the craft that the track is not drawn on can lie outside its bound: by up to 62 m, in 2 of 18 scenes.
+
+## On random coasts
+
+We took each dark report that its site had been sure of for 30 s, and asked for a track whose `bound_m` holds it, give or take the report's own error.
+On 15 small honest coasts none of 111,419 lacks one, but none did without the rule either: bounds are wide, and the rule's cases are rare. On four large ones 8 of 2.2 million do, each a lone outlier beside 50 or more sources.
+To draw apart the craft that sail apart moved `score sweep --quick` little: doubles from 3.00 to 3.02% on honest coasts, and from 5.31 to 5.36% on faulty ones, with the same misses and gross errors.
