@@ -20,6 +20,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [the price of doubt](price-of-doubt.md) | Which rules against liars cost honest traffic, and could that be had back? |
 | [turns and crowds](turns-and-crowds.md) | What doubles a vessel or changes its id, on sites that are not our own? |
 | [existence](existence.md) | Which tracks are real, and what does a site's silence say? |
+| [newcomers](newcomers.md) | How likely may a young track say that it is, when its site is sure of its clutter? |
 | [two clocks](two-clocks.md) | Is a track still measured, if a sunk vessel and a live one give the same reports? |
 | [never hidden](never-hidden.md) | What is shown, if a double, a lie and a second vessel give the same reports? |
 | [close neighbours](close-neighbours.md) | What hides or doubles a vessel beside another, and which limits of the trial does that miss? |
@@ -32,8 +33,10 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [acceptance-table](acceptance-table.md) | Do the scenarios that showed the tracker's bugs meet their limits now? |
 | [false-broadcasts](false-broadcasts.md) | How is a spoofed position told from an honest vessel that radars miss? |
 | [bound](bound.md) | What do the ellipse, the extent and the bound each say, and which margins could go? |
+| [both-readings](both-readings.md) | What must the bound hold where two truths give the same reports? |
 | [random-rings](random-rings.md) | Which multiplying loops were still overconfident, and what did catching them cost? |
 | [circulation](circulation.md) | What gives away a loop whose gain seems whole? |
+| [headline-loops](headline-loops.md) | Why did honest radars that keep an acceleration pass for loops? |
 | [honest-relays](honest-relays.md) | How is an honest relay told from a loop that multiplies? |
 | [false-witnesses](false-witnesses.md) | When are two sources only one witness? |
 | [fleets](fleets.md) | Why did the audit move and melt a fleet? |

@@ -50,7 +50,7 @@ See `TestAFaultThatNothingWitnessesIsUncheckedAndBounded` and `TestFaultsThatThe
 - Receivers that understated three to five times, and claimed 2 m, were missed on seeds 32044, 32316 and 32566. The floor on fixes was set only by receivers that shared a dozen vessels. Now one vessel is enough (`vaguestFixM2`).
   So few seldom include a fresh fix, so on a quiet coast an honest receiver that claims under 3.8 m is mostly shown at that. A receiver that shares no vessel, or still claims over 4 m, gains no floor.
 
-**Still open.** Two radars that are out alike bear each other out, and give the reports of two sound ones whose vessels lie elsewhere. `TestTwoRadarsThatHaveLongBeenOutAlikeAreUnchecked` is marked as expected to fail.
+**Two radars that are out alike.** Two radars that are out alike bear each other out, and give the reports of two sound ones whose vessels lie elsewhere. Within 1.5 km of each other they are now [one witness](../both-readings.md) (`TestTwoRadarsThatHaveLongBeenOutAlikeAreUnchecked`). For distant ones it is a limit.
 
 On `random` 32682, under 1.5% are now outside their ellipses without `unchecked`, and `TestFaultsThatTheEllipseJustMissesAreBounded` holds it to that. That is no cure: [new tracks are no witnesses](T-240-copies-that-differ.md), so 75% of its short run is flagged, for 55.
 A margin for tails of 30%, for 20, also passed that one seed. That is 8% more area for every dark vessel, and finds no fault, so it was left out.

@@ -1,4 +1,4 @@
-# T-740 A receiver that passes off a radar's tracks as fixes is a witness at first (open)
+# T-740 A receiver that passes off a radar's tracks as fixes was a witness at first
 
 **Found by** the author of the fix of [T-622](T-622-a-relay-that-adds-or-drops-an-mmsi.md), of which it is the rest. Earlier releases believed such a site for good.
 
@@ -7,6 +7,6 @@ If the radar is a degree out and reports each 2 s, the bound fails in 33 of 60 s
 
 **Cause.** An honest receiver gives the same reports, until ten of its velocities can be held against the radar's.
 
-**Why it is left.** Only a wait would cure it, and every true broadcast would have to wait too: 102 s at a fix each 10 s, and 27 minutes for a moored ship. No radar would be checked meanwhile. That was tried only for receivers that filter ([T-820](T-820-a-receiver-that-filters-checked-no-new-track.md)).
+**Fix.** Only a wait cures it. The receiver waits once, and not each broadcast: see [both readings](../both-readings.md). That brings [T-820](T-820-a-receiver-that-filters-checked-no-new-track.md) back for a coast's first 40 s, as width only.
 
-**Test.** `TestAReceiversCopyOfNewTracksIsNoWitness` is marked as expected to fail.
+**Tests.** `TestAReceiversCopyOfNewTracksIsNoWitness`, `TestAReceiverThatWasToldFromARelayNeedNotWaitAgain` and `TestAReceiverThatCopiesARadarIsNotClearedByAnUpgrade`.
