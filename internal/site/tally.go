@@ -73,6 +73,7 @@ func (t *tally) figures(store *spool.Spool, omitted *fix.Omissions) []figure {
 		{name: "other_texts", help: "Safety texts that were passed on as cautions.", value: t.otherTexts.Load},
 		{name: "withheld_scans", help: "Scans of which an older cluster could not be sent all.", value: t.withheld.Load},
 		{name: "omitted_aircraft", help: "Radars' tracks of aircraft.", value: omitted[fix.Aircraft].Load},
+		{name: "omitted_no_vessel", help: "Tracks that a radar calls birds, or vehicles on land.", value: omitted[fix.NoVessel].Load},
 		{name: "omitted_unreal", help: "Positions of simulated tracks, and of aids that are virtual or not asked for.", value: omitted[fix.Unreal].Load},
 		{name: "omitted_no_position", help: "Messages of transponders that have no position.", value: omitted[fix.NoPosition].Load},
 		{name: "omitted_unmeasured", help: "Positions that their sender only repeats, or has reckoned.", value: omitted[fix.Unmeasured].Load},

@@ -28,6 +28,7 @@ const (
 	Altitude         Item = 18 // I062/130: over the ellipsoid, in units of 6.25 feet
 	PressureAltitude Item = 19 // I062/135: in units of 25 feet, in the low 15 bits
 	Size             Item = 22 // I062/270: length, true orientation and width, each in the high seven bits of a byte
+	VehicleFleet     Item = 23 // I062/300: what kind of airport vehicle it is, or 0
 	Accuracies       Item = 27 // I062/500, made of the subitems below
 )
 
@@ -43,6 +44,8 @@ const (
 const (
 	TrackAge Item = 1 // TRK
 	RadarAge Item = 2 // PSR
+	// BroadcastAge is ADS, the only one of two bytes. It can state the three minutes between a moored ship's broadcasts.
+	BroadcastAge Item = 5
 )
 
 // The worth of each item's least bit.

@@ -28,7 +28,11 @@ func isHeard(f *fix.Fix, record Record) bool {
 	}
 	delete(ages, RadarAge)
 	takeLeastAge(f, ages, record)
-	return len(ages) > 0 && f.UnseenMs <= longestUnheardMs
+	limitMs := int64(longestUnheardMs)
+	if ages[BroadcastAge] != nil && len(ages) == 1 {
+		limitMs = longestBetweenBroadcastsMs
+	}
+	return len(ages) > 0 && f.UnseenMs <= limitMs
 }
 
 // hasOnlyOthersAges reports whether a track says when other sensors saw it, and not when a radar did.
@@ -78,8 +82,12 @@ func readSize(f *fix.Fix, size []byte) {
 // addOptional adds the items for what not every track knows.
 func (u Update) addOptional(record Record) {
 	if u.SeenMs != 0 {
-		units := min(max(u.TimeMs-u.SeenMs+AgeMsPerUnit-1, 0)/AgeMsPerUnit, math.MaxUint8)
-		record[UpdateAges] = Record{RadarAge: {byte(units)}}.join()
+		units := float64(max(u.TimeMs-u.SeenMs+AgeMsPerUnit-1, 0) / AgeMsPerUnit)
+		ages := Record{RadarAge: wholeNumbers(1, min(units, math.MaxUint8))}
+		if u.Flags&api.Unconfirmed != 0 { // its status says that no radar holds it, so a reader must be told what does
+			ages[BroadcastAge] = wholeNumbers(2, min(units, math.MaxUint16))
+		}
+		record[UpdateAges] = ages.join()
 	}
 	const more = 1
 	lengthM, beamM := u.Particulars.SizeM()

@@ -37,6 +37,7 @@ type radars struct {
 type station struct {
 	antenna       *api.State // as it first stated
 	moved, tracks bool
+	outOfService  bool // as it last said. The standard then has all its data discarded
 }
 
 func (s *station) standsAt(given radar.Sensor) bool {
@@ -71,7 +72,26 @@ func (r *radars) hearService(record Record) error {
 			}
 		}
 	}
-	if state := record[configuration]; isSet(state, 0, 0x80) && isSet(state, 1, 0x80) {
+	state := record[configuration]
+	return r.noteService(record[Source], isSet(state, 0, 0x80), isSet(state, 1, 0x80))
+}
+
+// hearSurfaceStatus takes a record of category 010 that is no target's.
+func (r *radars) hearSurfaceStatus(record Record) error {
+	const systemStatus = 20
+	return r.noteService(record[Source], record[systemStatus] != nil, isSet(record[systemStatus], 0, 0x80))
+}
+
+// noteService keeps a radar's state until it states another, since not every message has it. Its heartbeat is refused meanwhile too.
+func (r *radars) noteService(source []byte, stated, out bool) error {
+	s := &station{}
+	if source != nil {
+		s = r.station(source)
+	}
+	if stated {
+		s.outOfService = out
+	}
+	if s.outOfService {
 		return errOutOfService
 	}
 	return nil
@@ -132,10 +152,14 @@ func (r *Reader) radarTrack(t *target, arrivedMs int64) (f fix.Fix, given bool, 
 		f.Ends = true
 		delete(r.radars.wakes, f.Label)
 		return f, true, nil
+	case s.outOfService:
+		return f, false, errOutOfService
 	case t.unreal:
 		r.Omit(fix.Unreal)
-	case flies(t.feet, t.speed, t.code):
+	case t.aircraft || flies(t.feet, t.speed, t.code):
 		r.Omit(fix.Aircraft)
+	case t.noVessel:
+		r.Omit(fix.NoVessel)
 	case t.noEcho && !t.broadcast:
 		r.Omit(fix.Unmeasured)
 	default:

@@ -121,3 +121,61 @@ func TestASystemTrackWithoutAVelocityIsNotShownAtRest(t *testing.T) {
 	}
 	fixtest.Near(t, "north speed", f.Vn, 8, 0.2)
 }
+
+func onSurface(changes Record) []byte {
+	return blockOf(surfaceTracks, Record{Source: {1, 2}, 2: {1}, 4: {0, 50, 0}, 7: wholeNumbers(2, 1000, 0), 10: {0, 9}}, changes)
+}
+
+func TestARadarIsNotUsedWhileItIsOutOfService(t *testing.T) {
+	for name, c := range map[string]struct {
+		status func(state []byte) []byte
+		track  func(Record) []byte
+		out    []byte
+		in     []byte
+	}{
+		"034": {func(s []byte) []byte { return blockOf(radarService, Record{Source: {1, 2}}, Record{6: s}) }, dueEast, []byte{0x80, 0x80}, []byte{0x80, 0}},
+		"010": {func(s []byte) []byte { return blockOf(surfaceTracks, Record{Source: {1, 2}, 2: {3}}, Record{20: s}) }, onSurface, []byte{0x80}, []byte{0x40}},
+	} {
+		r := readerAt(50, -1)
+		for k, block := range [][]byte{c.status(c.out), c.track(nil), c.status(nil), c.track(nil)} {
+			if fixes, err := r.Read(block, arrivalMs); len(fixes) > 0 || !errors.Is(err, errOutOfService) {
+				t.Errorf("%s: block %d gives %v and %v", name, k, fixes, err)
+			}
+		}
+		if _, err := r.Read(northMarker(3, 50.2, -1), arrivalMs); err != nil {
+			t.Fatal(err)
+		}
+		fixtest.One(t, r, c.track(Record{Source: {1, 3}}), arrivalMs)
+		if _, err := r.Read(c.status(c.in), arrivalMs); err != nil {
+			t.Fatal(err)
+		}
+		fixtest.One(t, r, c.track(nil), arrivalMs)
+	}
+}
+
+func TestOnlyAClassThatRulesOutAVesselLeavesItsTrackOut(t *testing.T) {
+	const read = fix.Reason(-1)
+	system := Update{Track: &api.Track{}, TimeMs: arrivalMs}.record(Identity{})
+	for name, c := range map[string]struct {
+		block []byte
+		want  fix.Reason
+	}{
+		"birds, in clutter":       {dueEast(Record{16: {13<<1 | 1, 20 << 1}}), fix.NoVessel},
+		"a car":                   {dueEast(Record{16: {6 << 1}}), fix.NoVessel},
+		"a helicopter":            {dueEast(Record{16: {24 << 1}}), fix.Aircraft},
+		"an angel":                {dueEast(Record{16: {5 << 1}}), read},
+		"perhaps a turbine":       {dueEast(Record{16: {23 << 1}}), read},
+		"a helicopter in 010":     {onSurface(Record{3: {0x61, 3 << 1}}), fix.Aircraft},
+		"a ground vehicle":        {onSurface(Record{3: {0x61, 2 << 1}}), read},
+		"a bus":                   {onSurface(Record{16: {9}}), fix.NoVessel},
+		"at 500 feet":             {onSurface(Record{18: {0, 80}}), fix.Aircraft},
+		"a mast":                  {onSurface(Record{18: {0, 16}}), read},
+		"a bus of a whole system": {blockOf(Category, system, Record{VehicleFleet: {9}}), fix.NoVessel},
+	} {
+		r := readerAt(50, -1)
+		fixes, err := r.Read(c.block, arrivalMs)
+		if err != nil || (len(fixes) == 1) != (c.want == read) || c.want != read && r.Omissions[c.want].Load() != 1 {
+			t.Errorf("%s gives %v and %v", name, fixes, err)
+		}
+	}
+}

@@ -126,7 +126,8 @@ func TestOnlyVesselsThatARadarHasMeasuredAreRead(t *testing.T) {
 		"one that states no height":  {Record{Velocity: fast, ModeThreeCode: code}, fix.Aircraft},
 		"a broadcast, by its status": {Record{Status: {1, 1, 1, 0x40}}, read},
 		"one that only coasts":       {Record{Status: {1, 1, 1, 0xc0}}, fix.Unmeasured},
-		"one that nothing has seen":  {Record{UpdateAges: Record{RadarAge: {255}, 5: {2, 0}}.join()}, fix.Unmeasured},
+		"one that nothing has seen":  {Record{UpdateAges: Record{RadarAge: {255}, 5: {10, 0}}.join()}, fix.Unmeasured},
+		"a broadcast from a berth":   {Record{UpdateAges: Record{RadarAge: {255}, 5: {2, 0}}.join()}, read},
 		"a broadcast, by its ages":   {Record{UpdateAges: Record{RadarAge: {255}, 5: {0, 2}}.join()}, read},
 		"one that radar bears out":   {Record{UpdateAges: Record{RadarAge: {10}, 5: {0, 2}}.join()}, read},
 	} {

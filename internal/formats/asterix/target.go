@@ -45,6 +45,7 @@ type target struct {
 
 	tentative, coasting, ends bool
 	unreal, noEcho, broadcast bool
+	aircraft, noVessel        bool // by the class that the radar states
 }
 
 func newTarget(source, number, clock []byte) *target {
@@ -53,7 +54,7 @@ func newTarget(source, number, clock []byte) *target {
 
 func readRadarTarget(record Record) *target {
 	const clock, descriptor, polar, code, level, number, cartesian, velocity, status, quality, height = 2, 3, 4, 5, 6, 11, 12, 13, 14, 15, 19
-	const unitM = nmea.MetresPerMile / 128
+	const classes, unitM = 16, nmea.MetresPerMile / 128
 	t := newTarget(record[Source], record[number], record[clock])
 	t.locate(record[polar], unitM/2, record[cartesian], unitM)
 	t.move(record[velocity])
@@ -67,7 +68,21 @@ func readRadarTarget(record Record) *target {
 	t.code, t.feet = record[code], max(feet14(record[level]), feet14(record[height]))
 	t.tentative, t.ends = isSet(record[status], 0, 0x80), isSet(record[status], 1, 0x80)
 	t.unreal = isSet(record[descriptor], 0, 0x12) || isSet(record[descriptor], 1, 0x80) || isSet(record[status], 1, 0x40) // SIM, RAB; TST; GHO
+	t.classify(record[classes])
 	return t
+}
+
+// classify reads I048/030. A code that only casts doubt, such as "angel" or "perhaps a wind turbine", rules out no vessel.
+func (t *target) classify(codes []byte) {
+	const roadVehicle, bird, flock, helicopter = 6, 19, 20, 24
+	for _, code := range codes {
+		switch code >> 1 {
+		case helicopter:
+			t.aircraft = true
+		case roadVehicle, bird, flock:
+			t.noVessel = true
+		}
+	}
 }
 
 func readSurfaceTarget(record Record) *target {
@@ -86,7 +101,18 @@ func readSurfaceTarget(record Record) *target {
 	t.degrees, t.size, t.code, t.feet = record[degrees], record[size], record[code], feet14(record[level])
 	t.tentative, t.ends, t.coasting = isSet(record[status], 0, 0x80), isSet(record[status], 0, 0x40), isSet(record[status], 0, 0x30)
 	t.unreal = isSet(record[descriptor], 1, 0xE0) || isSet(record[status], 2, 0x80) // SIM, TST, RAB; GHO
+	t.classifyOnSurface(record)
 	return t
+}
+
+// classifyOnSurface reads I010/020, 091 and 300. The format has no class for a vessel, so a plain "ground vehicle" may be one.
+func (t *target) classifyOnSurface(record Record) {
+	const descriptor, fleet, height, feetPerUnit = 3, 16, 18, 6.25
+	t.aircraft = isSet(record[descriptor], 1, 0x02) // TOT is 1 for an aircraft, and 3 for a helicopter
+	t.noVessel = isSet(record[fleet], 0, 0xFF)
+	if record[height] != nil {
+		t.feet = max(t.feet, feetPerUnit*signed16(record[height]))
+	}
 }
 
 // locate prefers the measured range and bearing. Some trackers send zeros for those while they coast.
@@ -117,12 +143,4 @@ func feet14(item []byte) float64 {
 func isSurfaceStatus(record Record) bool {
 	const kind, targetReport = 2, 1
 	return record[kind] != nil && record[kind][0] != targetReport
-}
-
-func surfaceFailure(record Record) error {
-	const systemStatus = 20
-	if isSet(record[systemStatus], 0, 0x80) {
-		return errOutOfService
-	}
-	return nil
 }

@@ -13,6 +13,7 @@ const (
 	Unmeasured        // the sender only repeats a broadcast, or reckons on from a fix that is too old
 	Superseded        // a copy, or a fix that is older or coarser than the one in use
 	Plot              // an echo that the radar has made no track of
+	NoVessel          // the radar says that it is a bird, or a vehicle on land
 	reasons
 )
 
