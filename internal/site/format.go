@@ -45,10 +45,14 @@ func AIS(withAids bool) Format {
 
 // Radar reads TTM, TTD and TLL sentences.
 func Radar(sensor radar.Sensor) Format {
+	ofARadar := spokenBy([]string{"RA"}, "TTM", "TLL", "TTD", "TLB", "RSD")
+	own := func(line []byte) bool {
+		s, _ := nmea.Parse(line) // a line that is no sentence names no source
+		return ofARadar(line) && !sensor.IsAnothers(&s)
+	}
 	return Format{
 		reader: radar.NewReader(sensor), split: scanLines, text: true, foreign: sentenceOf("VDM", "VDO"), unusable: unusableOf("TTM", "TLL", "TTD"),
-		own:         spokenBy([]string{"RA"}, "TTM", "TLL", "TTD", "TLB", "RSD"),
-		delaySigmaS: fix.ArrivalSigmaS, repeatMs: 1000, numbered: true,
+		own: own, delaySigmaS: fix.ArrivalSigmaS, repeatMs: 1000, numbered: true,
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"strconv"
 
 	"coastpic/api"
 	"coastpic/internal/formats/fix"
@@ -50,7 +49,7 @@ func (r *Reader) unpack(f *fix.Fix, field func(start, width int) uint32) (given 
 	if number == 0 {
 		return false, nil
 	}
-	f.Label = strconv.Itoa(int(number))
+	f.Label = r.sources.label(r.sources.newest, int(number)) // only the first part of a message need name it
 	t := r.target(f)
 	switch {
 	case status == idle || status == lost: // some radars list their free numbers at each turn
@@ -65,8 +64,11 @@ func (r *Reader) unpack(f *fix.Fix, field func(start, width int) uint32) (given 
 	case bearing >= fullCircle || distance == noDistance:
 		return false, fmt.Errorf("target %d has no bearing or no distance", number)
 	}
+	r.marksEchoes = r.marksEchoes || heading == echo
+	broadcast := heading != echo && (heading > 0 || r.marksEchoes)
+	unsettled := status == acquiring && !broadcast // of a broadcast, the same code means "sleeping": nobody has selected it
 	tenths := func(value, limit uint32) float64 {
-		if value >= limit || status == acquiring {
+		if value >= limit || unsettled {
 			return math.NaN()
 		}
 		return float64(value) / 10
@@ -74,12 +76,11 @@ func (r *Reader) unpack(f *fix.Fix, field func(start, width int) uint32) (given 
 	f.Lat, f.Lon = r.sensor.Locate(float64(distance)*rangeStepM, float64(bearing)/10)
 	r.sensor.AddPositionError(f, rangeStepM, 0.1)
 	t.SetMotion(&r.sensor, f, tenths(field(24, 12), noSpeed)*nmea.MetresPerSecondPerKnot, tenths(field(36, 12), fullCircle))
-	r.marksEchoes = r.marksEchoes || heading == echo
-	if f.AddTimeError(fix.ArrivalSigmaS); heading != echo && (heading > 0 || r.marksEchoes) {
+	if f.AddTimeError(fix.ArrivalSigmaS); broadcast {
 		f.Label = api.ViaAIS + f.Label
 	}
 	f.AllowForRelay()
-	if f.Existence, t.packedMs, t.packedAs = trackedExistence, f.TimeMs, f.Label; status == acquiring {
+	if f.Existence, t.packedMs, t.packedAs = trackedExistence, f.TimeMs, f.Label; unsettled {
 		f.Existence = acquiringExistence
 	}
 	return true, nil

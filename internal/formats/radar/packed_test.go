@@ -70,3 +70,18 @@ func FuzzPacked(f *testing.F) {
 		fixtest.Sound(t, fixes)
 	})
 }
+
+func TestOnlyAnEchoIsEverBeingAcquired(t *testing.T) {
+	const acquiringOrSleeping = 1
+	for line, settled := range map[string]bool{
+		string(nmea.Append(nil, "!RATTD", "01", "01", "", packed(8, 900, acquiringOrSleeping), "0")):  true,
+		string(nmea.Append(nil, "!RATTD", "01", "01", "", packed(8, 4095, acquiringOrSleeping), "0")): false,
+		string(sentence("RATTM,7,3.25,140.0,T,9.0,90.0,T,,,N,,Q,,,R")):                                true,
+		string(sentence("RATTM,7,3.25,140.0,T,9.0,90.0,T,,,N,,Q,,,A")):                                false,
+	} {
+		f := fixtest.One(t, NewReader(standingAt(50, 0)), []byte(line), midnightMs)
+		if (f.Existence == trackedExistence) != settled || (f.Ve > 4) != settled {
+			t.Errorf("%s gives %+v", line, f)
+		}
+	}
+}

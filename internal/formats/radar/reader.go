@@ -20,6 +20,7 @@ type Reader struct {
 	fix.Omissions
 	sensor     Sensor
 	platform   platform
+	sources    sources
 	calendar   fix.Calendar
 	targets    map[string]*target // by number, so at most 100,000
 	pruneAt    int                // so many targets
@@ -58,20 +59,29 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	if accuracy.Is(&s) {
 		return nil, r.accuracies.Hear(&s)
 	}
-	layout, wanted := layouts[s.Type]
+	_, wanted := layouts[s.Type]
 	if !wanted && s.Type != "TTD" {
 		return nil, cmp.Or(err, r.platform.hear(&s, &api.State{Lat: r.sensor.Lat, Lon: r.sensor.Lon}, cmp.Or(arrivedMs, receivedMs)))
 	}
-	if err := r.platform.refusal(cmp.Or(arrivedMs, receivedMs)); err != nil {
+	if r.sensor.IsAnothers(&s) {
+		return nil, nil
+	}
+	nowMs := cmp.Or(arrivedMs, receivedMs)
+	if err := cmp.Or(r.platform.refusal(nowMs), r.sources.checkAntenna(&s, nowMs)); err != nil {
 		return nil, err
 	}
 	if s.Type == "TTD" {
 		return r.readPacked(&s, receivedMs, arrivedMs)
 	}
-	in := &fields{Sentence: &s}
+	return r.readTarget(&s, receivedMs, arrivedMs)
+}
+
+// readTarget reads a TTM or a TLL.
+func (r *Reader) readTarget(s *nmea.Sentence, receivedMs, arrivedMs int64) ([]fix.Fix, error) {
+	in, layout := &fields{Sentence: s}, layouts[s.Type]
 	f := fix.Fix{HoldMs: holdMs}
 	number := int(in.required(0, "the target's number", 99_999))
-	f.Label = fmt.Sprint(number)
+	f.Label = r.sources.label(s.Tags["s"], number)
 	stated, isOfPicture := r.accuracies.Take(accuracy.OfNumber(number))
 	timeSigmaS := r.readTime(in, layout.time, &f, receivedMs, arrivedMs)
 	t := r.target(&f)
@@ -81,6 +91,7 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	}
 
 	status := s.Field(layout.status)
+	acquiring := status == "Q" && !f.IsViaAIS() // a broadcast needs no settling
 	switch {
 	case status == "L":
 		f.Ends, *t = true, target{}
@@ -88,7 +99,7 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 		r.Omit(fix.Unmeasured)
 		return nil, in.err
 	case s.Type == "TTM":
-		if r.readTracked(in, t, &f, status == "Q"); in.err == nil {
+		if r.readTracked(in, t, &f, acquiring); in.err == nil {
 			t.trackedMs = f.TimeMs
 		}
 	case f.TimeMs-max(t.trackedMs, t.packedMs) < holdMs:
@@ -108,7 +119,7 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	}
 	f.AddTimeError(timeSigmaS)
 	f.AllowForRelay()
-	if f.Existence = trackedExistence; status == "Q" {
+	if f.Existence = trackedExistence; acquiring {
 		f.Existence = acquiringExistence
 	}
 	return []fix.Fix{f}, nil
