@@ -85,7 +85,7 @@ func (s *sender) join(datagram []byte, nowMs int64) []byte {
 	last.add(text)
 	ended := len(text) - len(last.text)
 	s.tail, s.tailMs = text[ended:], nowMs
-	if !s.cuts && (isSentence(last.text) || bytes.ContainsFunc(last.text, isNoise)) {
+	if !s.cuts && (isSentence(last.text) || bytes.ContainsFunc(nmea.TrimNoise(last.text), nmea.IsNoise)) {
 		ended, s.tail = len(text), possibleCallIn(last.text)
 	}
 	return text[:ended]
@@ -95,10 +95,10 @@ func (s *sender) join(datagram []byte, nowMs int64) []byte {
 var begunSentence = regexp.MustCompile(`[!$][ -#%-)+-~]{0,200}(\*[0-9A-Fa-f]?)?$`)
 
 // possibleCallIn returns the sentence that has only begun at the end of a line, or nil. It may have lost a tag block with its time,
-// so it is marked as noise, in which only a call for help is heeded.
+// so it is marked as damaged, and then only a call for help is heeded.
 func possibleCallIn(line []byte) []byte {
 	if begun := begunSentence.Find(line); begun != nil {
-		return slices.Concat([]byte{0}, begun)
+		return slices.Concat([]byte("?"), begun)
 	}
 	return nil
 }
@@ -114,5 +114,3 @@ func isSentence(line []byte) bool {
 	_, err := nmea.Parse(line)
 	return err == nil
 }
-
-func isNoise(r rune) bool { return r != '\t' && (r < ' ' || r > '~') }

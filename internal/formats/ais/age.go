@@ -83,7 +83,7 @@ func (h *holder) hasPassed(p *position, sentMs int64) bool {
 		return false
 	}
 	if h.earlier(p, sentMs) != nil {
-		return p.speed >= stillSpeed || h.hasLeft(p, sentMs)
+		return p.speed >= stillSpeed || h.sailsByItsWake() && h.wake.newest().speed() > slowestWake || h.hasLeft(p, sentMs)
 	}
 	if len(h.marks) == 0 || !h.holdsAt(sentMs) {
 		return false

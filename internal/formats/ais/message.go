@@ -40,6 +40,7 @@ func unarmour(payload string, fillBits int) (bits, error) {
 type position struct {
 	lat, lon        float64
 	speed           float64 // m/s
+	unit            speedUnit
 	course, heading float64
 	second          uint32 // of the minute, UTC; 60 if unknown, and above that if the fix is not a satellite's
 	accurate        bool   // better than 10 m, it claims

@@ -48,6 +48,8 @@ func (h *holder) fix() fix.Fix {
 		f.HeadingDeg = api.Some(p.heading)
 	}
 	switch {
+	case h.sailsByItsWake():
+		h.wake.newest().setMotion(&f)
 	case p.flies:
 		f.SetMotion(p.speed, p.course, flyingSpeedSigma, flyingCourseSigmaDegrees)
 	case p.longRange:

@@ -18,11 +18,17 @@ import (
 
 // Each real fix is reckoned on to the same vessel's later ones, for as long as the agent would hold it.
 // The later fix stands for the truth, and its own error is charged to the model too.
-func TestReckoningIsHonestInTheSolent(t *testing.T) {
+func TestReckoningIsHonestInTheSolent(t *testing.T) { checkReckoning(t, solentFixes(t, true)) }
+
+func TestReckoningByTheWakeIsHonestInTheSolent(t *testing.T) {
+	checkReckoning(t, solentFixes(t, false))
+}
+
+func checkReckoning(t *testing.T, vessels map[string][]fix.Fix) {
 	const inside95 = 5.991 // χ² with two degrees of freedom
 	type stratum struct{ pairs, outside, nees, errorM2, sigmaM2 float64 }
 	strata := map[string]*stratum{}
-	for _, fixes := range solentFixes(t) {
+	for _, fixes := range vessels {
 		for i, from := range fixes {
 			for _, to := range fixes[i+1:] {
 				ageMs := to.TimeMs - from.TimeMs
@@ -63,7 +69,7 @@ func ageBand(ageMs int64) string {
 
 // solentFixes reads rows of time, MMSI, latitude, longitude, course and knots. All are taken for the
 // most accurate kind of fix, since the file does not say.
-func solentFixes(t *testing.T) map[string][]fix.Fix {
+func solentFixes(t *testing.T, withVelocity bool) map[string][]fix.Fix {
 	file, err := os.Open(realdata.Need(t, realdata.Solent))
 	if err != nil {
 		t.Fatal(err)
@@ -85,6 +91,9 @@ func solentFixes(t *testing.T) map[string][]fix.Fix {
 		p := position{
 			lat: number(2, 90), lon: number(3, 0), course: number(4, 360), speed: number(5, 102) * nmea.MetresPerSecondPerKnot,
 			second: uint32(received.Second()), accurate: true,
+		}
+		if !withVelocity {
+			p.speed, p.course = math.NaN(), math.NaN()
 		}
 		if err == nil && !math.IsNaN(p.lat+p.lon) { // one fix is in the Urals
 			h := holders[row[1]]

@@ -52,6 +52,7 @@ func (r *register) hear(mmsi uint32, message message, sentMs int64) (fixes []fix
 	before := v.particulars
 	v.heardMs = sentMs
 	message.describe(&v.particulars)
+	dropAbsurdSize(&v.particulars)
 	p, known := message.position()
 	if p.fused {
 		p.stated, _ = r.accuracies.Take(accuracy.OfMMSI(mmsi))
@@ -176,6 +177,7 @@ func (v *vessel) fix(mmsi uint32, place int) fix.Fix {
 	f.MMSI, f.Label = mmsi, strconv.Itoa(int(mmsi))
 	if h.position.aid && mmsi&misnumbered != 0 {
 		f.MMSI, f.Label = 0, "aid-"+strconv.Itoa(int(mmsi&^misnumbered))
+		f.Status = api.Some[uint8](undefinedStatus) // by which the cluster knows a broadcast that has no MMSI
 	}
 	if place > 0 {
 		f.Label += "-" + strconv.Itoa(place+1)

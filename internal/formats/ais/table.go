@@ -28,6 +28,7 @@ var synonyms = map[string]string{
 type table struct {
 	separator rune
 	columns   []string
+	unit      speedUnit
 }
 
 // readHeader returns nil for a line that has no heading MMSI.
@@ -43,6 +44,9 @@ func readHeader(line string) (*table, error) {
 		name := lettersOf(heading)
 		t.columns = append(t.columns, cmp.Or(synonyms[name], name))
 	}
+	if i := slices.Index(t.columns, "sog"); i >= 0 {
+		t.unit = unitOf(headings[i])
+	}
 	if !slices.Contains(t.columns, "mmsi") || slices.ContainsFunc(headings, isMMSI) { // a vessel may have that name
 		return nil, nil
 	}
@@ -52,6 +56,17 @@ func readHeader(line string) (*table, error) {
 		}
 	}
 	return t, nil
+}
+
+// unitOf goes by the heading of the column of speeds.
+func unitOf(heading string) speedUnit {
+	switch lettersOf(heading) {
+	case "sogknots":
+		return inKnots
+	case "speed":
+		return unstatedUnit
+	}
+	return likelyKnots
 }
 
 func isMMSI(text string) bool {
@@ -98,7 +113,10 @@ func (t *table) read(line string) (*row, error) {
 		speed: c.below("sog", 102.3) * nmea.MetresPerSecondPerKnot, course: c.course(), heading: c.below("heading", 360),
 		classB: c.text("transceiver") == "B", beacon: isBeacon(r.number), aid: isAid(r.number), thinned: true,
 	}
-	r.at.status = c.status()
+	if strings.ContainsAny(c.text("sog"), ".,") { // tenths are whole
+		t.unit = inKnots
+	}
+	r.at.status, r.at.unit = c.status(), t.unit
 	stated := func(column string, limit float64) float64 {
 		if lettersOf(c.text(column)) != "" { // such as a ship's type in words, which is no reason to lose the ship
 			return 0

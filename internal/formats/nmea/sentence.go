@@ -42,7 +42,7 @@ func Checksum(text []byte) (sum byte) {
 
 // Parse reads a line. The checksum is required, since a wrong digit moves a vessel by miles.
 func Parse(line []byte) (s Sentence, err error) {
-	line = bytes.TrimSpace(line)
+	line = TrimNoise(bytes.TrimSpace(line))
 	if start := bytes.IndexAny(line, `\$!`); start > 0 {
 		if s.LoggedMs = loggedMs(line[:start]); s.LoggedMs != 0 {
 			line = line[start:]
@@ -51,6 +51,7 @@ func Parse(line []byte) (s Sentence, err error) {
 	for len(line) > 0 && line[0] == '\\' {
 		var block []byte
 		block, line, _ = bytes.Cut(line[1:], []byte{'\\'})
+		line = TrimNoise(line)
 		if err := s.addTags(block); err != nil {
 			return Sentence{}, fmt.Errorf("in the tag block, %w", err)
 		}
@@ -81,7 +82,22 @@ func Parse(line []byte) (s Sentence, err error) {
 	return s, nil
 }
 
+// IsNoise reports whether a character is one that no sentence has.
+func IsNoise(r rune) bool { return r != '\t' && (r < ' ' || r > '~') }
+
+// TrimNoise drops the few stray bytes that a serial line may put before a sentence. More of them, or any
+// text, may be what is left of its time, and without that an old position would pass for new.
+func TrimNoise(line []byte) []byte {
+	const mostBytes = 8
+	rest := bytes.TrimLeftFunc(line, IsNoise)
+	if len(line)-len(rest) > mostBytes {
+		return line
+	}
+	return rest
+}
+
 func loggedMs(prefix []byte) int64 {
+	prefix = bytes.TrimFunc(prefix, IsNoise)
 	return fix.ParseTimeMs(string(bytes.Trim(prefix, " \t,;:|[]\"")))
 }
 
