@@ -108,6 +108,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [making-scans](making-scans.md) | A sensor speaks of one target at a time. What goes in a scan? |
 | [real-radars](real-radars.md) | How are single radars, serial servers, captures and tables read? |
 | [sensor-models](sensor-models.md) | What is the uncertainty of a format that states none? |
+| [field-inputs](field-inputs.md) | A ship states no speed, a feed may be late, or two radars share a port. What can the agent still say? |
 | [optional-fields](optional-fields.md) | A heading is 511, or a length is negative. Does the report still count? |
 | [agent-outages](agent-outages.md) | How does a site lose nothing in an outage, and yet be live again at once? |
 | [few-alerts](few-alerts.md) | Which alerts are worth reading? |

@@ -53,6 +53,7 @@ func init() {
 	// It saves a feed whose reports would be refused or misplaced; the gain was not measured. Off, since it adds 3 s of doubt to each time of
 	// radar and ASTERIX. Turn it on until the sensor's clock is mended (journal/bugs/E-12-agents-clock.md).
 	flags.BoolVar(&f.OwnClock, "own-clock", false, "time a live feed by its arrival, because its own clock is wrong")
+	flags.DurationVar(&f.ClockBehind, "clock-behind", 0, "ais, csv: how slow the feed's clock is, if --own-clock cannot tell that from a delay; implies it")
 	flags.TimeVar(&f.Start, "start", time.Time{}, []string{time.RFC3339}, "when a recording begins, as 2027-01-31T12:00:00Z, so that agents agree (default now)")
 	flags.DurationVar(&f.patience, "patience", 2*time.Second, "how long a node may take over a scan before the next is tried; time on the link does not count")
 	// It lets a monitor see the backlog; no gain was measured. Off, since it opens a port that asks for no credential. Set it on a trusted network
@@ -70,6 +71,10 @@ func (f *siteFlags) run(cmd *cobra.Command, _ []string) (err error) {
 	if f.spoolMiB <= 0 || f.patience <= 0 {
 		return errors.New("--spool-mib and --patience must be above zero")
 	}
+	if f.ClockBehind < 0 {
+		return errors.New("--clock-behind cannot be negative: for a clock that is fast, give only --own-clock")
+	}
+	f.OwnClock = f.OwnClock || f.ClockBehind > 0
 	if f.Format, err = f.sensor.format(); err != nil {
 		return err
 	}
@@ -106,6 +111,7 @@ func (s *sensorFlags) addTo(flags *pflag.FlagSet) {
 	flags.StringVar(&s.name, "format", "", "ais, csv (a table of AIS), radar (TTM, TTD and TLL) or asterix (categories 010, 048 and 062)")
 	flags.BoolVar(&s.aids, "aids", true, "ais: report buoys and other real aids to navigation, so that their echoes are not taken for dark vessels")
 	flags.Float64SliceVar(&s.antenna, "antenna", nil, "radar, asterix 010 and 048: its LAT,LON")
+	flags.StringVar(&s.radar.Source, "source", "", "radar: its tag s, such as RA0001, if other radars share the feed")
 	flags.Float64Var(&s.radar.Heading, "heading", radar.Typical.Heading, "radar: the true bearing from which relative ones count")
 	flags.Float64Var(&s.radar.RangeSigmaM, "range-sigma", radar.Typical.RangeSigmaM, "radar, asterix 010 and 048: its error in range, in metres")
 	flags.Float64Var(&s.radar.BearingSigmaDegrees, "bearing-sigma", radar.Typical.BearingSigmaDegrees, "radar, asterix 010 and 048: its error in bearing, in degrees")

@@ -35,8 +35,10 @@ type Config struct {
 	Format Format
 	// Interface names the network interface on which to join a multicast group.
 	Interface string
-	// OwnClock times a live feed by when it arrives, whatever it says.
+	// OwnClock times a live feed by when it arrives, unless it is AIS that may be as old as it says.
 	OwnClock bool
+	// ClockBehind is how slow the clock of such a feed is known to be.
+	ClockBehind time.Duration
 	// Start is when a recording begins. It is rounded down to a whole second.
 	Start time.Time
 
@@ -56,7 +58,8 @@ type agent struct {
 	tally  *tally
 	stored chan struct{} // tells the sender of a new scan
 
-	formatFits bool // the feed has given a fix
+	clocks     map[string]stationClock // by station
+	formatFits bool                    // the feed has given a fix
 	watch      stallWatch
 	backlog    atomic.Pointer[backlog] // from the feed, if its next frames may have been waiting for the agent
 	distress   distressWatch
