@@ -25,7 +25,7 @@ type Alert struct {
 	Calls []HeardCall `json:"calls,omitempty"`
 	// Statuses are the kinds of call that it was then making by its navigational status, or had been within a minute.
 	Statuses []string `json:"statuses,omitempty"`
-	// AfterMs is when an earlier call of that caller was cancelled or lapsed. No alert from before then is of the same call.
+	// AfterMs is when a cancellation of that caller came, or an earlier call lapsed. No alert from before then is of the same call.
 	AfterMs int64 `json:"after_ms,omitempty"`
 	// Located is false if a call gave no position, so that the alert lies at the site that heard it. Otherwise it is left out.
 	Located Answer `json:"located,omitzero"`
@@ -69,6 +69,8 @@ type HeardCall struct {
 	HeardMs int64             `json:"heard_ms"`
 	Lat     Optional[float64] `json:"lat,omitzero"`
 	Lon     Optional[float64] `json:"lon,omitzero"`
+	// PositionAgeMs is how old that position was when the call was heard, if it said so.
+	PositionAgeMs int64 `json:"position_age_ms,omitempty"`
 }
 
 // AtLatest returns how the alert last stood.

@@ -18,14 +18,16 @@ type Call struct {
 	Lat     Optional[float64] `json:"lat,omitzero"`       // given together with Lon, or not at all
 	Lon     Optional[float64] `json:"lon,omitzero"`
 	Text    string            `json:"text,omitempty"` // cut to MaxTextBytes
+	// PositionAgeMs is how old the position was when the call was heard. A DSC radio may keep one for a day.
+	PositionAgeMs int64 `json:"position_age_ms,omitempty"`
 }
 
-// The kinds of call.
+// The kinds of call. AgroundCall and AdriftCall are kinds too, for a status that came with no position.
 const (
 	BeaconCall = "beacon"
 	DSCCall    = "dsc"
 	TextCall   = "text"
-	CancelCall = "cancel" // its sender takes back its earlier calls
+	CancelCall = "cancel" // its sender says that it needs no help. Its earlier calls still stand
 	SafetyText = "safety" // a safety text with none of the usual words for distress
 )
 
@@ -39,9 +41,12 @@ var errTooManyCalls = fmt.Errorf("it has over %d calls: send them in several sca
 // Located says whether the call has a position.
 func (c *Call) Located() bool { return c.Lat.Given && c.Lon.Given }
 
+// IsStatus tells a navigational status, which a transponder repeats by itself, from a message.
+func (c *Call) IsStatus() bool { return c.Kind == AgroundCall || c.Kind == AdriftCall }
+
 func (c *Call) tidy() {
 	if onEarth := math.Abs(c.Lat.Value) <= 90 && math.Abs(c.Lon.Value) <= 180; !onEarth || !c.Located() { // AIS says 91 and 181 for none
-		c.Lat, c.Lon = Optional[float64]{}, Optional[float64]{}
+		c.Lat, c.Lon, c.PositionAgeMs = Optional[float64]{}, Optional[float64]{}, 0
 	}
 	for _, text := range [...]*string{&c.Kind, &c.Text} {
 		if len(*text) > MaxTextBytes {
@@ -57,6 +62,7 @@ func (c *Call) write(b []byte) []byte {
 	if c.Located() {
 		b = writeDouble(writeDouble(b, `,"lat":`, c.Lat.Value), `,"lon":`, c.Lon.Value)
 	}
+	b = writeKnown(b, `,"position_age_ms":`, c.PositionAgeMs, writeInteger)
 	return append(writeKnown(b, `,"text":`, c.Text, writeString), '}')
 }
 
@@ -89,6 +95,8 @@ func (c *Call) read(j *jsonReader) {
 			c.MMSI = exactUnsigned(j.optional("mmsi").Value)
 		case "heard_ms":
 			c.HeardMs = int64(min(max(j.optional("heard_ms").Value, 0), maxExact))
+		case "position_age_ms":
+			c.PositionAgeMs = int64(min(max(j.optional("position_age_ms").Value, 0), maxExact))
 		case "lat":
 			c.Lat = j.optional("lat")
 		case "lon":
@@ -113,7 +121,7 @@ func (c *Call) put(b []byte) []byte {
 		b = binary.LittleEndian.AppendUint64(putTag(b, 4, protowire.Fixed64Type), math.Float64bits(c.Lat.Value))
 		b = binary.LittleEndian.AppendUint64(putTag(b, 5, protowire.Fixed64Type), math.Float64bits(c.Lon.Value))
 	}
-	return closeNested(putString(b, 6, c.Text), start)
+	return closeNested(putInteger(putString(b, 6, c.Text), 7, c.PositionAgeMs), start)
 }
 
 // takeCall adds the current field to the scan's calls.
@@ -139,6 +147,8 @@ func (s *Scan) takeCall(scan *wireReader) {
 			c.Lon = Some(w.double())
 		case 6:
 			c.Text = strings.ToValidUTF8(string(w.bytes()), "?")
+		case 7:
+			c.PositionAgeMs = min(max(w.integer(), 0), maxExact)
 		}
 		if w.err != nil {
 			c, w.err = before, nil

@@ -46,6 +46,7 @@ func drawCall(t *rapid.T) api.Call {
 	c := api.Call{Kind: text.Draw(t, "kind"), MMSI: rapid.Uint32().Draw(t, "mmsi"), HeardMs: rapid.Int64Range(0, 1<<50).Draw(t, "heard"), Text: text.Draw(t, "text")}
 	if rapid.Bool().Draw(t, "located") {
 		c.Lat, c.Lon = api.Some(rapid.Float64Range(-90, 90).Draw(t, "lat")), api.Some(rapid.Float64Range(-180, 180).Draw(t, "lon"))
+		c.PositionAgeMs = rapid.Int64Range(0, 86_400_000).Draw(t, "position age")
 	}
 	return c
 }

@@ -1058,11 +1058,12 @@ components:
       description: A call for help, of any age. A field that cannot be true is dropped, and the call stands.
       type: object
       properties:
-        kind: {enum: [beacon, dsc, text, cancel, safety]}
+        kind: {enum: [beacon, dsc, text, cancel, safety, aground, not_under_command], description: The last two are for a status that came with no position.}
         mmsi: {type: integer}
         heard_ms: {type: integer, description: The scan's time by default.}
         lat: {type: number}
         lon: {type: number}
+        position_age_ms: {type: integer, description: How old the position was when the call was heard.}
         text: {type: string, description: Cut to 256 bytes.}
     Verdict:
       description: |
@@ -1093,7 +1094,7 @@ components:
               reason: {type: string}
         error: {type: string, description: Why the scan as a whole was not taken.}
         clock_doubt_ms: {type: integer, description: "How far the log's clock may be behind, while a leap of the nodes' clocks is held."}
-        vocabulary: {type: integer, description: "From 1, every sector understands labels that begin via-ais:, and calls of the kind safety."}
+        vocabulary: {type: integer, description: "From 1, every sector understands labels that begin via-ais:, and calls of the kind safety. From 2, those of the kinds aground and not_under_command too."}
         calls_refused: {type: string, description: "Why the scan's calls for help raise no alert, if they do not."}
     LoggedReport:
       allOf:
@@ -1189,7 +1190,7 @@ components:
           properties: {kind: {enum: [beacon, dsc, text, cancel, aground, not_under_command]}, mmsi: {type: integer}, text: {type: string}}
         calls: {$ref: "#/components/schemas/HeardCalls"}
         statuses: {$ref: "#/components/schemas/CallingStatuses"}
-        after_ms: {type: integer, description: "When an earlier call of that caller was cancelled or lapsed. No alert from before then is of the same call."}
+        after_ms: {type: integer, description: "When a cancellation of that caller came, or an earlier call lapsed. No alert from before then is of the same call."}
         located: {type: boolean, default: true, description: "False if a call gave no position, so that the alert lies at the site that heard it."}
         distant: {type: boolean, description: "Its calls gave no position, and its track lay beyond the usual reach of the sites that heard them."}
         folded: {type: array, items: {type: string}, description: The ids under which other sectors raised the same call. Each that tells as much acknowledges it too.}
@@ -1215,7 +1216,7 @@ components:
       items:
         type: object
         required: [kind, site, heard_ms]
-        properties: {kind: {enum: [beacon, dsc, text, cancel]}, text: {type: string}, site: {type: string}, heard_ms: {type: integer}, lat: {type: number}, lon: {type: number}}
+        properties: {kind: {enum: [beacon, dsc, text, cancel, aground, not_under_command]}, text: {type: string}, site: {type: string}, heard_ms: {type: integer}, lat: {type: number}, lon: {type: number}, position_age_ms: {type: integer}}
     Zone:
       type: object
       required: [polygon]

@@ -36,8 +36,14 @@ type Acknowledgement struct {
 	Vocabulary int64 `json:"vocabulary,omitempty"`
 }
 
-// Vocabulary is raised when a scan can say something that older clusters would misread. The first has ViaAIS and SafetyText.
-const Vocabulary = 1
+// Vocabulary is raised when a scan can say something that older clusters would misread.
+const Vocabulary = StatusCallsVocabulary
+
+// The vocabularies. Each includes those before it.
+const (
+	ViaAISVocabulary      = 1 // labels that begin with ViaAIS, and calls of the kind SafetyText
+	StatusCallsVocabulary = 2 // calls of the kinds AgroundCall and AdriftCall
+)
 
 // Counts is the number of reports with each verdict.
 type Counts struct {

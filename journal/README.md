@@ -115,6 +115,8 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [standing-a-watch](standing-a-watch.md) | Where did the console mislead an operator? |
 | [long-links](long-links.md) | When does a client give up on a node over a slow link? |
 | [old-positions](old-positions.md) | How did old positions pass for new, and calls for help go unheard? |
+| [cancellations](cancellations.md) | Why does a cancellation cancel nothing, and how many alerts does that cost? |
+| [statuses](statuses.md) | Whose word is "aground", and how does it travel with no position? |
 | [feeds](feeds.md) | How is the picture rounded into other formats without looking surer than it is? |
 
 ## Evidence

@@ -4,12 +4,10 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 )
 
 // A ship stops dead and loses its positioning. Its echo keeps the id, and its broadcast is reckoned on under a new one.
 func TestAShipThatLosesCommandAsItsBroadcastLeavesItsEchoRaisesAnAlert(t *testing.T) {
-	known.Bug(t, "E-792")
 	for _, statusAfterS := range []int{2, 0} {
 		s := newStage(t)
 		s.add("ECHO", 235_000_001, vector{-240, 0}, vector{6, 0}).Status = api.Some[uint8](0)

@@ -70,11 +70,11 @@ func lastHeard(calls []api.HeardCall) (calledMs, cancelledMs int64) {
 	return calledMs, cancelledMs
 }
 
-// isOverruled reports whether an alert last showed a cancellation that some calls have followed.
+// isOverruled reports whether an alert last showed a cancellation, and lacks a call that is dated after that.
 func isOverruled(a *api.Alert, by []api.HeardCall) bool {
-	_, cancelledMs := lastHeard(a.AtLatest().Calls)
+	shownMs, cancelledMs := lastHeard(a.AtLatest().Calls)
 	calledMs, _ := lastHeard(by)
-	return cancelledMs != 0 && cancelledMs < calledMs
+	return cancelledMs != 0 && max(shownMs, cancelledMs) < calledMs
 }
 
 // tells reports whether whoever has seen one alert would learn nothing from the raising of another of its caller.

@@ -155,6 +155,9 @@ func (c copies) takeOver(a *api.Alert) {
 	if a.Caller.MMSI == 0 || endOf(a) <= first.RaisedMs || a.Rank < first.Rank {
 		return
 	}
+	if a.EndedMs == 0 && len(a.AtLatest().Tracks) > 0 && !slices.ContainsFunc(c, func(one api.Alert) bool { return hadATrack(&one) }) {
+		return // it alone names the vessel
+	}
 	calledMs, cancelledMs := lastHeard(a.AtLatest().Calls)
 	heardMs := max(calledMs, cancelledMs)
 	if heardMs == 0 || len(a.AtLatest().Statuses) > 0 {

@@ -234,15 +234,14 @@ func TestAPositionInWholeMinutesDoesNotDisplaceAFinerOne(t *testing.T) {
 	}
 }
 
-func TestACancellationIsAddedToItsAlertAndALaterCallRaisesAnother(t *testing.T) {
+func TestACancellationRaisesItsAlertAnewAndSoDoesALaterCall(t *testing.T) {
 	l, call := newListeners(1), api.Call{Kind: api.DSCCall, MMSI: 235000001, Text: "sinking"}
 	l.hear(0, call)
-	l.hear(0, api.Call{Kind: api.CancelCall, MMSI: call.MMSI}, api.Call{Kind: api.CancelCall, MMSI: 235000002})
-	if all := l.alerts(); len(all) != 2 || !strings.Contains(all[0].AtLatest().Reason, "cancelled") || all[1].Rank != api.Caution {
-		t.Fatalf("the alerts are %s", asJSON(all))
-	}
-	if l.hear(0, call); len(l.alerts()) != 3 || strings.Contains(l.alerts()[2].Reason, "cancelled") {
-		t.Errorf("after it called again, the alerts are %s", asJSON(l.alerts()))
+	l.hearAnew(t, 0, api.Call{Kind: api.CancelCall, MMSI: call.MMSI})
+	l.hearAnew(t, 0, call)
+	l.hear(0, api.Call{Kind: api.CancelCall, MMSI: 235000002})
+	if alone := l.openWith("235000002", "is cancelled"); len(l.alerts()) != 4 || len(alone) != 1 || alone[0].Rank != api.Caution {
+		t.Errorf("after a cancellation of no call, the alerts are %s", asJSON(l.alerts()))
 	}
 }
 

@@ -2,12 +2,10 @@ package sector_test
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -36,7 +34,7 @@ func TestAQuarantinedSiteCancelsNoCallThatASoundOneHears(t *testing.T) {
 		for _, site := range order {
 			l.hear(site, calls[site])
 		}
-		if open := l.open(); len(open) != 1 || !hasOpenEmergency(open, "sinking") || strings.Contains(open[0].AtLatest().Reason, "cancelled") {
+		if open := l.open(); len(open) != 1 || !hasOpenEmergency(open, "sinking") || strings.Contains(open[0].AtLatest().Reason, "cancel") {
 			t.Errorf("in the order %v, the open alerts are %s", order, asJSON(open))
 		}
 	}
@@ -56,11 +54,9 @@ func TestACallThatIsRenewedAfterItsSitesClockLeapsBackIsRaised(t *testing.T) {
 	for _, leapMs := range []int64{0, 60_000} {
 		l, call := newListeners(1), callFrom("e=9000", api.DSCCall, 235000001, "sinking")
 		l.hear(0, call)
-		l.hear(0, api.Call{Kind: api.CancelCall, MMSI: call.MMSI})
+		l.hearAnew(t, 0, api.Call{Kind: api.CancelCall, MMSI: call.MMSI})
 		call.HeardMs = l.nowMs() - leapMs
-		if l.hear(0, call); len(l.alerts()) != 2 || strings.Contains(l.open()[0].AtLatest().Reason, "cancelled") {
-			t.Errorf("after a leap of %d ms, the alerts are %s", leapMs, asJSON(l.alerts()))
-		}
+		l.hearAnew(t, 0, call)
 	}
 }
 
@@ -99,16 +95,13 @@ func TestAQuarantinedSitesStatusTakesThePlaceOfNoneThatASoundOneHeard(t *testing
 }
 
 func TestARenewedCallFromASlowClockIsRaisedThoughItOvertakesTheCancellation(t *testing.T) {
-	known.Bug(t, "W-520")
 	l, call := newListeners(1), callFrom("e=9000", api.DSCCall, 235000001, "sinking")
 	l.hear(0, call)
 	cancellation := api.Call{Kind: api.CancelCall, MMSI: call.MMSI, HeardMs: l.nowMs()}
 	l.run(5)
 	call.HeardMs = l.nowMs() - 60_000
 	l.hear(1, call)
-	if l.hear(0, cancellation); len(l.alerts()) != 2 {
-		t.Errorf("the alerts are %s", asJSON(l.alerts()))
-	}
+	l.hearAnew(t, 0, cancellation)
 }
 
 func TestAMessageWithNoPositionGoesToTheNamesakeThatItsSiteCanHear(t *testing.T) {
@@ -119,7 +112,7 @@ func TestAMessageWithNoPositionGoesToTheNamesakeThatItsSiteCanHear(t *testing.T)
 			l.run(5)
 			l.hear(0, callFrom("e=-58000", api.DSCCall, east.MMSI, "fire"), east)
 			l.hear(1, api.Call{Kind: kind, MMSI: east.MMSI, Text: "NEWS"})
-			told := slices.DeleteFunc(l.open(), func(a api.Alert) bool { return !strings.Contains(a.AtLatest().Reason, "NEWS") })
+			told := l.openWith("NEWS")
 			if len(l.open()) != 2 || len(told) != 1 || told[0].AtLatest().Lon != east.Lon.Value {
 				t.Errorf("after a %s, with the ship %q, the open alerts are %s", kind, ship, asJSON(l.open()))
 			}
@@ -154,11 +147,9 @@ func TestACallIsRaisedAfterACancellationFromASlowClock(t *testing.T) {
 	l, call := newListeners(1), callFrom("e=9000", api.DSCCall, 235000001, "sinking")
 	l.hear(0, call)
 	l.run(3)
-	l.hear(1, api.Call{Kind: api.CancelCall, MMSI: call.MMSI, HeardMs: l.nowMs() - 45_000})
+	l.hearAnew(t, 1, api.Call{Kind: api.CancelCall, MMSI: call.MMSI, HeardMs: l.nowMs() - 45_000})
 	l.run(12)
-	if l.hear(0, call); len(l.alerts()) != 2 {
-		t.Errorf("the alerts are %s", asJSON(l.alerts()))
-	}
+	l.hearAnew(t, 0, call)
 }
 
 func TestAFarNamesakeWithNoPositionRaisesItsOwnAlert(t *testing.T) {
@@ -192,8 +183,7 @@ func TestASoundSitesStatusIsRaisedOnceThoughAQuarantinedOneGaveItFirst(t *testin
 	}
 }
 
-func TestASlowSitesCopiesOfARepeatedCallLeaveItCancelled(t *testing.T) {
-	known.Bug(t, "E-621")
+func TestASlowSitesCopiesOfARepeatedCallEachRaiseItAnewAfterItsCancellation(t *testing.T) {
 	l, call := newListeners(1), callFrom("e=9000", api.DSCCall, 235000001, "sinking")
 	messages := []api.Call{call, call, {Kind: api.CancelCall, MMSI: call.MMSI}}
 	for i := range messages {
@@ -201,37 +191,32 @@ func TestASlowSitesCopiesOfARepeatedCallLeaveItCancelled(t *testing.T) {
 		l.hear(0, messages[i])
 		l.run(1)
 	}
-	for _, message := range messages {
-		l.hear(1, message)
-	}
-	if len(l.alerts()) != 1 {
+	l.hearAnew(t, 1, messages[0])
+	l.hearAnew(t, 1, messages[1])
+	if l.hear(1, messages[2]); len(l.alerts()) != 4 {
 		t.Errorf("the alerts are %s", asJSON(l.alerts()))
 	}
 }
 
-func TestASitesOwnCancellationHoldsThoughItsBacklogBringsARepeatLate(t *testing.T) {
-	known.Bug(t, "E-623")
+func TestARepeatFromASitesBacklogRaisesTheCallAnewAfterItsOwnCancellation(t *testing.T) {
 	l, call := newListeners(1), callFrom("e=9000", api.DSCCall, 235000001, "sinking")
 	l.hear(0, call)
 	repeat := api.Scan{Site: "a", TimeMs: l.nowMs(), Calls: []api.Call{call}}
 	l.run(3)
-	l.hear(0, api.Call{Kind: api.CancelCall, MMSI: call.MMSI})
+	l.hearAnew(t, 0, api.Call{Kind: api.CancelCall, MMSI: call.MMSI})
 	l.apply(0, l.nowMs(), sector.Record{Scan: &repeat})
-	if l.run(2); len(l.alerts()) != 1 {
+	if l.run(2); len(l.alerts()) != 3 || len(l.openWith("sinking", callStands)) != 1 {
 		t.Errorf("the alerts are %s", asJSON(l.alerts()))
 	}
 }
 
-func TestOneSitesBacklogLeavesACallCancelled(t *testing.T) {
-	known.Bug(t, "E-623")
+func TestOneSitesBacklogLeavesACallStandingWhateverItsDates(t *testing.T) {
 	l, call := newListeners(1), callFrom("e=9000", api.DSCCall, 235000001, "sinking")
 	l.hear(0, call)
 	l.run(20)
 	call.HeardMs = l.nowMs() - 15_000
-	l.hear(0, api.Call{Kind: api.CancelCall, MMSI: call.MMSI, HeardMs: call.HeardMs + 5000})
-	if l.hear(0, call); len(l.alerts()) != 1 {
-		t.Errorf("the alerts are %s", asJSON(l.alerts()))
-	}
+	l.hearAnew(t, 0, api.Call{Kind: api.CancelCall, MMSI: call.MMSI, HeardMs: call.HeardMs + 5000})
+	l.hearAnew(t, 0, call)
 }
 
 func TestASoundSitesStatusIsRaisedThoughASiteWasQuarantinedForGivingIt(t *testing.T) {

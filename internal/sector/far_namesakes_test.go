@@ -3,7 +3,6 @@ package sector_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"coastpic/api"
@@ -11,6 +10,11 @@ import (
 
 // The first site can hear that place, and the second cannot.
 const farWest = "e=-58000"
+
+// lacksCancellation tells an alert that does not list one among its caller's own calls.
+func lacksCancellation(a api.Alert) bool {
+	return !slices.ContainsFunc(a.AtLatest().Calls, func(c api.HeardCall) bool { return c.Kind == api.CancelCall })
+}
 
 func TestANamesakeOutOfEarshotHasItsOwnAlertAndCancelsNoOther(t *testing.T) {
 	const mmsi = 972000001
@@ -35,8 +39,8 @@ func TestANamesakeOutOfEarshotHasItsOwnAlertAndCancelsNoOther(t *testing.T) {
 					t.Errorf("%s, the alerts are %s", name, asJSON(l.alerts()))
 				}
 				l.hear(1, api.Call{Kind: api.CancelCall, MMSI: mmsi})
-				cancelled := slices.DeleteFunc(l.open(), func(a api.Alert) bool { return !strings.Contains(a.AtLatest().Reason, "cancelled") })
-				if len(l.open()) != 2 || len(cancelled) != 1 || cancelled[0].AtLatest().Located {
+				cancelled := slices.DeleteFunc(l.open(), lacksCancellation)
+				if len(l.openWith("is active", callStands)) != 2 || len(l.open()) != 2 || len(cancelled) != 1 || cancelled[0].AtLatest().Located {
 					t.Errorf("%s, a cancellation leaves %s", name, asJSON(l.open()))
 				}
 			}
@@ -57,13 +61,13 @@ func TestACallIsRaisedAgainAfterACancellationThatCarriedOutOfEarshot(t *testing.
 	}
 }
 
-func TestASiteThatHasHeardACallerFromAfarCancelsIt(t *testing.T) {
+func TestASiteThatHasHeardACallerFromAfarBringsItsCancellationToItsAlert(t *testing.T) {
 	for _, sectors := range []int{1, 2} {
 		l, call := newListeners(sectors), callFrom(farWest, api.DSCCall, 235000001, "fire")
 		l.hear(1, call)
 		l.hear(0, call)
-		l.hear(1, api.Call{Kind: api.CancelCall, MMSI: call.MMSI})
-		if all := l.alerts(); len(all) != 1 || !strings.Contains(all[0].AtLatest().Reason, "cancelled") {
+		l.hearAnew(t, 1, api.Call{Kind: api.CancelCall, MMSI: call.MMSI})
+		if all := l.alerts(); len(all) != 2 || slices.ContainsFunc(l.open(), lacksCancellation) {
 			t.Errorf("in %d sectors, the alerts are %s", sectors, asJSON(all))
 		}
 	}

@@ -7,7 +7,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -35,7 +34,7 @@ func TestASoundSiteConfirmsADiscreditedCallWhateverItsDate(t *testing.T) {
 	}
 }
 
-func TestAFarNamesakesRepeatedCancellationRaisesOneAlertAtMost(t *testing.T) {
+func TestAFarNamesakesRepeatedCancellationRaisesOnlyItsOwnAlertEachTime(t *testing.T) {
 	const mmsi = 972000001
 	for _, sectors := range []int{1, 2} {
 		l := newListeners(sectors)
@@ -44,8 +43,9 @@ func TestAFarNamesakesRepeatedCancellationRaisesOneAlertAtMost(t *testing.T) {
 			l.hear(0, callFrom(farWest, api.BeaconCall, mmsi, ""))
 			l.hear(1, api.Call{Kind: api.CancelCall, MMSI: mmsi})
 		}
-		if len(l.alerts()) > 3 || len(l.open()) != 2 {
-			t.Errorf("in %d sectors, there are %d alerts, with %d open", sectors, len(l.alerts()), len(l.open()))
+		far := slices.DeleteFunc(l.alerts(), func(a api.Alert) bool { return a.Lon > -1.5 })
+		if len(far) != 2 || len(l.alerts()) != 2+1+8 || len(l.open()) != 2 {
+			t.Errorf("in %d sectors, there are %d alerts, with %d open and %d of the far beacon", sectors, len(l.alerts()), len(l.open()), len(far))
 		}
 	}
 }
@@ -74,7 +74,8 @@ func TestOfTwoCallersOnATrackACancellationGoesToTheOneThatItsSiteHeard(t *testin
 		l.hear(1, api.Call{Kind: api.DSCCall, MMSI: mmsi, Text: "sinking"})
 		l.hear(0, callFrom(farWest, api.DSCCall, mmsi, "fire"))
 		l.hear(0, api.Call{Kind: api.CancelCall, MMSI: mmsi})
-		if len(l.open()) != 2 || len(l.openWith("sinking", "is cancelled")) != 0 || len(l.openWith("fire", "is cancelled")) != 1 {
+		sinking, fire := l.openWith("sinking"), l.openWith("fire", callStands)
+		if len(l.open()) != 2 || len(sinking) != 1 || !lacksCancellation(sinking[0]) || len(fire) != 1 || lacksCancellation(fire[0]) {
 			t.Errorf("in %d sectors, the alerts are %s", sectors, asJSON(l.open()))
 		}
 	}
@@ -96,12 +97,10 @@ func TestASoundSiteRaisesASafetyTextAnewThatAnExcludedOneHadRaised(t *testing.T)
 func TestARadarDoesNotVouchForALossOfCommand(t *testing.T) { loseCommandUnderARadar(t, 0) }
 
 func TestARadarThatRegainsAShipDoesNotVouchForItsLossOfCommand(t *testing.T) {
-	known.Bug(t, "W-870")
 	loseCommandUnderARadar(t, 25)
 }
 
-func TestRepeatedCancellationsRaiseOneAlertAtMostThoughOneSiteHearsBothNamesakes(t *testing.T) {
-	known.Bug(t, "W-871")
+func TestEachCancellationRaisesBothNamesakesAnewIfOneSiteHearsBoth(t *testing.T) {
 	const mmsi = 972000001
 	l := newListeners(1)
 	l.hear(0, callFrom("e=0", api.BeaconCall, mmsi, ""))
@@ -109,8 +108,8 @@ func TestRepeatedCancellationsRaiseOneAlertAtMostThoughOneSiteHearsBothNamesakes
 		l.hear(0, callFrom("e=-40000", api.BeaconCall, mmsi, ""))
 		l.hear(0, callFrom("e=0", api.CancelCall, mmsi, ""))
 	}
-	if len(l.alerts()) > 3 {
-		t.Errorf("there are %d alerts", len(l.alerts()))
+	if open := l.openWith("is active", callStands); len(l.alerts()) != 2+5+4 || len(open) != 2 {
+		t.Errorf("there are %d alerts, and %d say that the call stands", len(l.alerts()), len(open))
 	}
 }
 
@@ -144,12 +143,16 @@ func loseCommandUnderARadar(t *testing.T, gapS int) {
 	}
 }
 
-func TestAFarNamesakesMessageDoesNotGoToAShipThatCallsByItsStatus(t *testing.T) {
-	known.Bug(t, "W-804")
-	l := newListeners(1)
-	l.ship = "1,mmsi=235000001," + farWest + ",status=6"
-	l.run(8)
-	if l.hear(1, api.Call{Kind: api.CancelCall, MMSI: 235000001}); len(l.openWith("aground", "is cancelled")) != 0 {
-		t.Errorf("the alerts are %s", asJSON(l.alerts()))
+func TestAFarMessageToAShipThatCallsByItsStatusSaysThatItMayBeANamesakes(t *testing.T) {
+	for _, kind := range []string{api.CancelCall, api.DSCCall} {
+		for site := range 2 { // only the second is out of reach
+			l := newListeners(1)
+			l.ship = "1,mmsi=235000001," + farWest + ",status=6"
+			l.run(8)
+			l.hear(site, api.Call{Kind: kind, MMSI: 235000001})
+			if len(l.openWith("aground")) != 1 || len(l.openWith("is cancelled")) != 0 || len(l.openWith("aground", "may be a namesake's")) != site {
+				t.Errorf("after a %s through site %d, the alerts are %s", kind, site, asJSON(l.alerts()))
+			}
+		}
 	}
 }

@@ -63,7 +63,7 @@ type agent struct {
 	watch      stallWatch
 	backlog    atomic.Pointer[backlog] // from the feed, if its next frames may have been waiting for the agent
 	distress   distressWatch
-	understood atomic.Bool // the cluster has the agent's vocabulary
+	vocabulary atomic.Int64 // the cluster's, as it last said
 	storing    sync.WaitGroup
 	dropped    int64 // of the spool's scans, as last logged
 }
@@ -225,9 +225,7 @@ func (a *agent) scan(timeMs int64, watching bool) {
 			a.tally.diskFailures.note("a call for help still cannot be stored", "error", err)
 		}
 	})
-	if !a.distress.awaitsBacklog(timeMs) {
-		a.scanCalls(timeMs)
-	}
+	a.scanCalls(timeMs)
 	for _, part := range parts {
 		a.store(&api.Scan{TimeMs: timeMs, Tracks: part})
 	}

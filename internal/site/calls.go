@@ -20,9 +20,6 @@ const callAgainMs = 10_000
 // Copies of one transmission come within this time.
 const oneTransmissionMs = 2000
 
-// A call that has waited for the agent waits this much longer, for a cancellation in the same backlog.
-const backlogReadMs = 500
-
 // To have been heard so much later than the last is news.
 const muchNewerMs = 60_000
 
@@ -32,15 +29,13 @@ const positionsKeptMs = 180_000
 // distressWatch hears the calls for help in a feed of NMEA, whatever the feed's format is said to be. They take no part in the plot,
 // so no test of a fix's age or position can hide one.
 type distressWatch struct {
-	ais       ais.Listener
-	dsc       dsc.Listener
-	waiting   []api.Call
-	last      map[caller]passedCall
-	ownClock  bool                // the feed's times are not believed
-	behind    bool                // the last frame had waited
-	backdated map[uint32]api.Call // cancellations, by MMSI, with the latest time that each can have
-	heldToMs  int64               // no scan before this takes the waiting calls
-	age       int64               // the time of the last scan, in units of positionsKeptMs
+	ais      ais.Listener
+	dsc      dsc.Listener
+	waiting  []api.Call
+	last     map[caller]passedCall
+	ownClock bool  // the feed's times are not believed
+	behind   bool  // the last frame had waited
+	age      int64 // the time of the last scan, in units of positionsKeptMs
 }
 
 type caller struct {
@@ -66,7 +61,7 @@ func (w *distressWatch) hear(line []byte, arrivedMs int64) (call api.Call, found
 		statedMs = 0
 	}
 	if call, found = w.ais.Hear(&s, cmp.Or(statedMs, arrivedMs)); call.Kind == "" {
-		call, found = w.dsc.Hear(&s)
+		call, found = w.dsc.Hear(&s, cmp.Or(statedMs, arrivedMs))
 	}
 	call.HeardMs = cmp.Or(call.HeardMs, statedMs)
 	return call, found
@@ -88,8 +83,7 @@ func (w *distressWatch) add(call api.Call) (news bool) {
 	}
 	if call.Kind == api.CancelCall { // so that a call after it is no repeat
 		maps.DeleteFunc(w.last, func(other caller, _ passedCall) bool { return other.mmsi == who.mmsi && other != who })
-	} else {
-		w.restateCancellation(&call)
+	} else if !call.IsStatus() {
 		delete(w.last, caller{api.CancelCall, call.MMSI})
 	}
 	last, known := w.last[who]
@@ -104,6 +98,9 @@ func (w *distressWatch) add(call api.Call) (news bool) {
 			return false
 		}
 		last.HeardMs = call.HeardMs
+		if call.Located() {
+			last.PositionAgeMs = call.PositionAgeMs
+		}
 		call = last.Call // which may say more
 	case w.last == nil:
 		w.last = map[caller]passedCall{}
@@ -113,37 +110,9 @@ func (w *distressWatch) add(call api.Call) (news bool) {
 }
 
 // isSentAnew reports whether a repeat is a transmission of its own, which may follow a cancellation that only another site has heard.
-// It must not be held back, or it would pass what other sites hear next. A beacon repeats itself soon enough.
+// It must not be held back, or it would pass what other sites hear next. A beacon or a status repeats itself soon enough.
 func isSentAnew(repeat, last *api.Call) bool {
-	return repeat.Kind != api.BeaconCall && last.Kind != api.SafetyText && repeat.HeardMs > last.HeardMs+oneTransmissionMs
-}
-
-// backdate gives a cancellation that has waited the earliest time that it can have, so that it cancels no later call that
-// another site has heard. The calls that came before it can be no later.
-func (w *distressWatch) backdate(cancellation *api.Call, earliestMs, latestMs int64) {
-	if w.backdated == nil {
-		w.backdated = map[uint32]api.Call{}
-	}
-	cancellation.HeardMs = latestMs
-	w.backdated[cancellation.MMSI] = *cancellation
-	cancellation.HeardMs = earliestMs
-	for i := range w.waiting {
-		if call := &w.waiting[i]; call.MMSI == cancellation.MMSI {
-			call.HeardMs = min(call.HeardMs, earliestMs)
-		}
-	}
-}
-
-// restateCancellation puts a backdated one before the caller's next call, at its latest time. Or that call would pass for a repeat.
-func (w *distressWatch) restateCancellation(next *api.Call) {
-	if cancellation, found := w.backdated[next.MMSI]; found && next.Kind != api.SafetyText && next.HeardMs >= cancellation.HeardMs {
-		if last, known := w.last[caller{api.CancelCall, next.MMSI}]; known && last.scanMs == 0 {
-			w.waiting[last.place] = cancellation
-		} else {
-			w.waiting = append(w.waiting, cancellation)
-		}
-		delete(w.backdated, next.MMSI)
-	}
+	return repeat.Kind != api.BeaconCall && !repeat.IsStatus() && last.Kind != api.SafetyText && repeat.HeardMs > last.HeardMs+oneTransmissionMs
 }
 
 // saysAllOf compares two calls that give one MMSI. If they lie apart, they may be of two callers.
@@ -165,19 +134,13 @@ func (w *distressWatch) take(timeMs int64) (calls []api.Call) {
 	if age := timeMs / positionsKeptMs; age != w.age {
 		w.age = age
 		w.ais.Forget()
-		maps.DeleteFunc(w.backdated, func(_ uint32, c api.Call) bool { return timeMs-c.HeardMs > longestWait.Milliseconds() })
 	}
-	calls, w.waiting, w.heldToMs = w.waiting, nil, 0
+	calls, w.waiting = w.waiting, nil
 	clipTimes(calls, timeMs)
 	return calls
 }
 
-// awaitsBacklog reports whether the scan of some second leaves the calls to the next. A clock that leaps back ends the wait.
-func (w *distressWatch) awaitsBacklog(timeMs int64) bool {
-	return timeMs < w.heldToMs && w.heldToMs < timeMs+1000+backlogReadMs
-}
-
-// clipTimes puts no call after its scan. Only its time says whether a call came before or after a cancellation, so those two never get the same.
+// clipTimes puts no call after its scan. A call and its cancellation keep their order, for the operator who reads their times.
 func clipTimes(calls []api.Call, timeMs int64) {
 	type following struct {
 		*api.Call

@@ -9,7 +9,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/formats/ais"
-	"coastpic/internal/known"
 	"coastpic/internal/site/spool"
 )
 
@@ -29,15 +28,14 @@ func TestABeaconThatAnotherSystemReckonsOnIsACallButNoNews(t *testing.T) {
 	}
 }
 
-func TestACancellationThatHasWaitedIsNoNewerThanTheWait(t *testing.T) {
-	const waitedMs = 40_000
+func TestACancellationThatHasWaitedIsDatedAsACallIs(t *testing.T) {
 	a := agentOf(readAIS())
-	a.watch.away = waitedMs * time.Millisecond
+	a.watch.away = 40 * time.Second
 	for _, line := range []string{sinking, summed("$CDDSC,12,2359900030,12,06,00,9999999999,0236,2359900030,,S,")} {
 		a.hearLive([]byte(line), placesBeganMs, false)
 	}
 	calls := a.distress.take(placesBeganMs)
-	if len(calls) != 2 || calls[0].HeardMs >= calls[1].HeardMs || calls[1].HeardMs != placesBeganMs-waitedMs {
+	if len(calls) != 2 || calls[0].HeardMs >= calls[1].HeardMs || calls[1].HeardMs != placesBeganMs {
 		t.Errorf("the calls are %+v", calls)
 	}
 }
@@ -103,15 +101,15 @@ func TestACallAfterACancellationThatHadWaitedStillFollowsIt(t *testing.T) {
 	a := agentOf(readAIS())
 	a.watch.away = time.Hour
 	a.hearLive([]byte(summed("$CDDSC,12,2359900030,12,06,00,9999999999,0236,2359900030,,S,")), placesBeganMs, false)
-	a.distress.take(placesBeganMs)
+	calls := a.distress.take(placesBeganMs)
 	a.hearLive([]byte(sinking), placesBeganMs+8000, true)
-	if calls := a.distress.take(placesBeganMs + 8000); len(calls) != 2 || calls[0].Kind != api.CancelCall || calls[0].HeardMs != placesBeganMs {
+	calls = append(calls, a.distress.take(placesBeganMs+8000)...)
+	if len(calls) != 2 || calls[0].Kind != api.CancelCall || calls[0].HeardMs != placesBeganMs || calls[1].HeardMs != placesBeganMs+8000 {
 		t.Errorf("the calls are %+v", calls)
 	}
 }
 
 func TestACallThatHasWaitedStaysBeforeItsCancellationAcrossAScan(t *testing.T) {
-	known.Bug(t, "E-487")
 	a := agentOf(readAIS())
 	a.watch.away = 40 * time.Second
 	var calls []api.Call
@@ -124,7 +122,7 @@ func TestACallThatHasWaitedStaysBeforeItsCancellationAcrossAScan(t *testing.T) {
 	}
 }
 
-func TestTheScanThatIsOverdueAfterAPauseDoesNotPartACallFromItsCancellation(t *testing.T) {
+func TestACallThatHasWaitedGoesInTheScanThatIsOverdue(t *testing.T) {
 	a, nowMs := agentOf(readAIS()), time.Now().Unix()*1000
 	var err error
 	if a.spool, err = spool.Open(t.TempDir(), 1<<20); err != nil {
@@ -132,13 +130,11 @@ func TestTheScanThatIsOverdueAfterAPauseDoesNotPartACallFromItsCancellation(t *t
 	}
 	defer a.spool.Close()
 	a.watch.away = 40 * time.Second
-	for i, line := range []string{sinking, summed("$CDDSC,12,2359900030,12,06,00,9999999999,0236,2359900030,,S,")} {
-		a.hearLive([]byte(line), nowMs+int64(i), false)
-		a.scan(nowMs+1000*int64(i), false)
-	}
+	a.hearLive([]byte(sinking), nowMs, false)
+	a.scan(nowMs, false)
 	a.storing.Wait()
 	scan, err := a.spool.Read(a.spool.TakeLive(0))
-	if err != nil || len(scan.Calls) != 2 || scan.Calls[0].HeardMs >= scan.Calls[1].HeardMs {
+	if err != nil || len(scan.Calls) != 1 || scan.TimeMs != nowMs {
 		t.Errorf("it stored %+v: %v", scan, err)
 	}
 }

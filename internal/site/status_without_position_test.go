@@ -1,10 +1,10 @@
 package site
 
 import (
+	"slices"
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 )
 
 // Messages of 235000001: three of type 1 with no position, and one of type 27 from 33.5 S 71.25 W.
@@ -45,17 +45,27 @@ func TestAStatusOfDistressIsPassedOnThoughItsMessageBringsNoNewPosition(t *testi
 	}
 }
 
-// As a call it would overrule the crew's own cancellation.
-func TestAStatusIsNoPersonsCall(t *testing.T) {
-	a := agentOf(AIS(false))
-	a.hearLive([]byte(summed(agroundNowhere)), placesBeganMs, true)
-	if calls := a.distress.take(placesBeganMs); len(calls) > 0 {
-		t.Errorf("it gives the calls %+v", calls)
+func TestAStatusWithNoPositionIsACallOfItsOwnKindEveryTenSeconds(t *testing.T) {
+	for message, kinds := range map[string][]string{
+		agroundNowhere:  {api.AgroundCall, api.AgroundCall},
+		adriftNowhere:   {api.AdriftCall, api.AdriftCall},
+		underWayNowhere: nil,
+		adriftLongRange: nil, // which has a position, and so is a report
+	} {
+		a, got := agentOf(AIS(false)), []string(nil)
+		for nowMs := int64(placesBeganMs); nowMs < placesBeganMs+20_000; nowMs += 3000 {
+			a.hearLive([]byte(summed(message)), nowMs, true)
+			for _, call := range a.distress.take(nowMs) {
+				got = append(got, call.Kind)
+			}
+		}
+		if !slices.Equal(got, kinds) {
+			t.Errorf("%s gives the calls %v", message, got)
+		}
 	}
 }
 
 func TestAShipThatHasNeverHadAFixIsHeardToBeAground(t *testing.T) {
-	known.Bug(t, "E-761")
 	a := agentOf(AIS(false))
 	if a.hearLive([]byte(summed(agroundNowhere)), placesBeganMs, true); !a.hasNews() {
 		t.Error("the agent has nothing to send")

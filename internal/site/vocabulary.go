@@ -9,8 +9,19 @@ import (
 	"coastpic/api"
 )
 
-// An older cluster would take a radar's AIS for its echoes, and any safety text for an emergency.
+// An older cluster would take a radar's AIS for its echoes, and a safety text or a status for a person's call for help.
 // So those are sent only once an acknowledgement has said that they are understood.
+
+// vocabularyOf is the least that a cluster needs for a call.
+func vocabularyOf(call api.Call) int64 {
+	switch {
+	case call.IsStatus():
+		return api.StatusCallsVocabulary
+	case call.Kind == api.SafetyText:
+		return api.ViaAISVocabulary
+	}
+	return 0
+}
 
 // postUnderstood posts as much of a scan as the cluster understands, and counts the verdicts.
 func (a *agent) postUnderstood(ctx context.Context, scan *api.Scan, until time.Time) error {
@@ -18,34 +29,38 @@ func (a *agent) postUnderstood(ctx context.Context, scan *api.Scan, until time.T
 		ack, err := a.client.PostUntil(ctx, part, until)
 		if err == nil {
 			a.tally.count(ack)
-			a.understood.Store(ack.Vocabulary >= api.Vocabulary)
+			a.vocabulary.Store(ack.Vocabulary)
 		}
 		return err
 	}
-	if a.understood.Load() {
+	known := a.vocabulary.Load()
+	if known >= api.Vocabulary {
 		return post(scan)
 	}
-	older, newer := *scan, *scan
-	older.Tracks, newer.Tracks = partition(scan.Tracks, func(r api.Report) bool { return r.IsViaAIS() })
-	older.Calls, newer.Calls = partition(scan.Calls, func(c api.Call) bool { return c.Kind == api.SafetyText })
-	if err := post(&older); err != nil || len(newer.Tracks)+len(newer.Calls) == 0 {
+	first, rest := splitByVocabulary(scan, known)
+	if err := post(&first); err != nil || len(rest.Tracks)+len(rest.Calls) == 0 {
 		return err
 	}
-	if a.understood.Load() {
-		return post(&newer)
+	second, withheld := splitByVocabulary(&rest, a.vocabulary.Load()) // the answer may have told of a newer one
+	targets, ships := partition(withheld.Tracks, func(r api.Report) bool { return r.MMSI != 0 })
+	if len(targets)+len(withheld.Calls) > 0 {
+		a.tally.withheld.note("a radar's AIS targets, safety texts or statuses with no position are withheld until the cluster is upgraded")
 	}
-	targets, ships := partition(newer.Tracks, func(r api.Report) bool { return r.MMSI != 0 })
-	if len(targets)+len(newer.Calls) > 0 {
-		a.tally.withheld.note("a radar's AIS targets and safety texts are withheld until the cluster is upgraded")
+	for _, ship := range ships { // of a neighbour's feed, which may be all that has them
+		ship.Label = strings.TrimPrefix(ship.Label, api.ViaAIS)
+		second.Tracks = append(second.Tracks, ship)
 	}
-	if len(ships) == 0 {
+	if len(second.Tracks)+len(second.Calls) == 0 {
 		return nil
 	}
-	for i := range ships { // of a neighbour's feed, which may be all that has them
-		ships[i].Label = strings.TrimPrefix(ships[i].Label, api.ViaAIS)
-	}
-	newer.Tracks, newer.Calls = ships, nil
-	return post(&newer)
+	return post(&second)
+}
+
+func splitByVocabulary(scan *api.Scan, vocabulary int64) (understood, rest api.Scan) {
+	understood, rest = *scan, *scan
+	understood.Tracks, rest.Tracks = partition(scan.Tracks, func(r api.Report) bool { return r.IsViaAIS() && vocabulary < api.ViaAISVocabulary })
+	understood.Calls, rest.Calls = partition(scan.Calls, func(c api.Call) bool { return vocabularyOf(c) > vocabulary })
+	return understood, rest
 }
 
 func partition[T any](all []T, is func(T) bool) (others, those []T) {

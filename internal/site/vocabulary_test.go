@@ -12,7 +12,7 @@ import (
 	"coastpic/client"
 )
 
-func TestOnlyAClusterThatUnderstandsThemIsSentARadarsAISAndSafetyTexts(t *testing.T) {
+func TestOnlyAClusterThatUnderstandsThemIsSentARadarsAISSafetyTextsAndStatuses(t *testing.T) {
 	var vocabulary, received atomic.Int64
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
@@ -30,16 +30,16 @@ func TestOnlyAClusterThatUnderstandsThemIsSentARadarsAISAndSafetyTexts(t *testin
 		t.Fatal(err)
 	}
 	defer a.client.Close()
-	scan := api.Scan{Tracks: []api.Report{{Label: "1"}, {Label: api.ViaAIS + "1"}, {Label: api.ViaAIS + "2", MMSI: 2}}, Calls: []api.Call{{Kind: api.DSCCall}, {Kind: api.SafetyText}}}
-	for _, understood := range []int64{0, 0, 1, 1} {
+	scan := api.Scan{Tracks: []api.Report{{Label: "1"}, {Label: api.ViaAIS + "1"}, {Label: api.ViaAIS + "2", MMSI: 2}}, Calls: []api.Call{{Kind: api.DSCCall}, {Kind: api.SafetyText}, {Kind: api.AgroundCall}}}
+	for _, understood := range []int64{0, 0, 1, 1, 2, 2} {
 		vocabulary.Store(understood)
 		err := a.postUnderstood(t.Context(), &scan, time.Now().Add(time.Minute))
-		if got := received.Swap(0); err != nil || got != 3+2*understood {
+		if got := received.Swap(0); err != nil || got != []int64{3, 5, 6}[understood] {
 			t.Errorf("a cluster with the vocabulary %d is sent %d reports and calls: %v", understood, got, err)
 		}
 	}
 	vocabulary.Store(0)
-	if err := a.postUnderstood(t.Context(), new(api.Scan), time.Now().Add(time.Minute)); err != nil || a.understood.Load() {
+	if err := a.postUnderstood(t.Context(), new(api.Scan), time.Now().Add(time.Minute)); err != nil || a.vocabulary.Load() != 0 {
 		t.Errorf("a cluster that has gone back is still taken to understand them: %v", err)
 	}
 }

@@ -1,4 +1,4 @@
-# E-487 A call that has waited can be dated after its own cancellation
+# E-487 A call that has waited can be dated after its own cancellation (a limit)
 
 **Found by** the author of the fix of E-421.
 
@@ -8,6 +8,6 @@
 
 **Mostly fixed.** A scan is always overdue when the agent wakes, so this was common: a real agent with 6,000 sentences between the two had 7 cancellations of 10 ignored. A call that has waited now goes in no scan for another 0.5 s, which is what that costs, and the same run has none. `TestTheScanThatIsOverdueAfterAPauseDoesNotPartACallFromItsCancellation` shows it.
 
-**Still open** if the backlog takes longer than that to read. Dating the cancellation later is E-421 again. Dating every such call earlier could hide it behind another site's cancellation, and holding it until the backlog ends delays it. As it is, no call is hidden.
+**Now a limit.** [A cancellation cancels nothing](../cancellations.md), so the agent neither backdates one nor holds a call back.
 
-**Test.** `TestACallThatHasWaitedStaysBeforeItsCancellationAcrossAScan`, which is marked as expected to fail.
+**Test.** `TestACallThatHasWaitedStaysBeforeItsCancellationAcrossAScan`.

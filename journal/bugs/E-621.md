@@ -1,4 +1,4 @@
-# E-621 A repeated call, truly cancelled, raises a false emergency over a slow link (open)
+# E-621 A repeated call, truly cancelled, raises a false emergency over a slow link (a limit)
 
 **Found by** an independent test of the fix of [E-590](E-590.md), which brought it.
 
@@ -10,4 +10,6 @@
 Taking the newest time alone for a copy already hides 3 of 1,064 random calls where one clock is slow ([W-520](W-520.md)), and each time kept adds such a window. So that was not built. Links of up to 7 s give 21 needless alerts for 1,441 calls, and prompt ones 10 for 1,403.
 To undo the agent's change would hide renewed calls again ([E-592](E-592.md), [W-591](W-591.md)), which is worse.
 
-**Test.** `TestASlowSitesCopiesOfARepeatedCallLeaveItCancelled`, which is marked as expected to fail.
+**Now a limit.** [A cancellation cancels nothing](../cancellations.md), and each message after it raises the alert anew.
+
+**Test.** `TestASlowSitesCopiesOfARepeatedCallEachRaiseItAnewAfterItsCancellation`.

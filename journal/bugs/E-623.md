@@ -1,4 +1,4 @@
-# E-623 One site's backlog turns cancelled calls into false emergencies (open)
+# E-623 One site's backlog turns cancelled calls into false emergencies (a limit)
 
 **Found by** an independent test of the fixes for calls.
 
@@ -9,4 +9,6 @@
 **Why it stays.** No fix has been tried. It is the same input as a renewed call after that site's clock leaps back, and to hide that is worse.
 In the agent, to hold a cancellation behind its repeats would let it pass a renewed call ([W-591](W-591.md)), and to send the repeats first would delay other ships' calls.
 
-**Tests.** `TestOneSitesBacklogLeavesACallCancelled` and `TestASitesOwnCancellationHoldsThoughItsBacklogBringsARepeatLate`, which are marked as expected to fail.
+**Now a limit.** [A cancellation cancels nothing](../cancellations.md), and each message after it raises the alert anew.
+
+**Test.** `TestOneSitesBacklogLeavesACallStandingWhateverItsDates`, `TestARepeatFromASitesBacklogRaisesTheCallAnewAfterItsOwnCancellation`.

@@ -1,4 +1,4 @@
-# E-761 "Aground" from a ship with no fix in ten minutes raises nothing (open)
+# E-761 "Aground" from a ship with no fix in ten minutes raises nothing
 
 **Found by** the author of the fix of [E-711](E-711.md), of which it is the rest.
 
@@ -6,4 +6,6 @@
 
 **What failed.** Sending it as a `text` call. That overruled the crew's cancellation and hid their next call ([W-800](W-800.md)), and made emergencies of stale statuses. A new kind of call would change the protocol.
 
-**Test.** `TestAShipThatHasNeverHadAFixIsHeardToBeAground`, which is marked as expected to fail.
+**Fix.** Such a status is [a call of its own kind](../statuses.md).
+
+**Test.** `TestAShipThatHasNeverHadAFixIsHeardToBeAground`, `TestAStatusWithNoPositionRaisesOneAlertThatStandsForTenMinutes`.

@@ -1,4 +1,4 @@
-# E-792 A loss of command raises nothing if the broadcast leaves its echo in that second (open)
+# E-792 A loss of command raises nothing if the broadcast leaves its echo in that second
 
 **Found by** an independent test of the fix of [E-711](E-711.md), of which it is the rest.
 
@@ -7,4 +7,6 @@ With "aground" the alert came, but said that the status was probably set wrong. 
 
 **Cause.** The agent reckons the last fix on, so the tracker parts it from the stopped echo, which keeps the id. `WasUnderCommand` and `WasAfloat` go by track, so the broadcast's new record has never said anything else.
 
-**Test.** `TestAShipThatLosesCommandAsItsBroadcastLeavesItsEchoRaisesAnAlert`, which is marked as expected to fail.
+**Fix.** [Statuses are read from reports](../statuses.md), which name their site. What a transponder has said goes with its MMSI.
+
+**Test.** `TestAShipThatLosesCommandAsItsBroadcastLeavesItsEchoRaisesAnAlert`.

@@ -1,4 +1,4 @@
-# W-520 A renewed call is hidden if both its date and its arrival put it before the cancellation (open)
+# W-520 A renewed call is hidden if both its date and its arrival put it before the cancellation
 
 **Found by** the author of the fix of [W-486](W-486.md), of which it is the rest.
 
@@ -10,4 +10,6 @@ Nor does a renewed call that a slow clock happens to date within 2 s of another 
 
 **Why it stays.** To raise these would be to doubt every cancellation. The site would have to prove its clock against the cluster's for each call, which changes the protocol.
 
-**Test.** `TestARenewedCallFromASlowClockIsRaisedThoughItOvertakesTheCancellation`, which is marked as expected to fail.
+**Fix.** [A cancellation cancels nothing](../cancellations.md), and raises the alert anew.
+
+**Test.** `TestARenewedCallFromASlowClockIsRaisedThoughItOvertakesTheCancellation`, `TestARenewedCallSoundsWhateverTheClocksAndLinks`.

@@ -4,6 +4,6 @@
 
 **Cause.** The agent sent each such status as a `text` call, which the cluster takes for a person's act.
 
-**Fix.** That part is undone, which leaves [E-761](E-761.md). The status still goes with the last fix.
+**Fix.** That part is undone, and [E-761](E-761.md) has since given such a status its own kind of call.
 
-**Test.** `TestAStatusIsNoPersonsCall`.
+**Test.** `TestAStatusWithNoPositionIsNoMessage`.

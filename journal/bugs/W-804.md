@@ -1,4 +1,4 @@
-# W-804 A far namesake's message with no position goes to a ship that calls only by its status (open)
+# W-804 A far namesake's message with no position goes to a ship that calls only by its status
 
 **Found by** an independent test of the fix of [W-596](W-596.md). b695ca21 has it too.
 
@@ -10,4 +10,6 @@ Its DSC call raises an alert, but on the aground ship, and without `distant`. On
 **What failed.** Measuring from a caller that has only a status. It was tried on top of the third attempt at [W-830](W-830.md), with one other change. One sector and two then listed differently on 9 seeds of 100, where they had on 2.
 In most, one ship's calls were split between two alerts.
 
-**Test.** `TestAFarNamesakesMessageDoesNotGoToAShipThatCallsByItsStatus`, which is marked as expected to fail.
+**Fix.** The alert says that the message may be a namesake's. [A cancellation cancels nothing](../cancellations.md).
+
+**Test.** `TestAFarMessageToAShipThatCallsByItsStatusSaysThatItMayBeANamesakes`.

@@ -1,4 +1,4 @@
-# W-806 A quarantined site's "not under command" stays on a ship that radars hold (open in part)
+# W-806 A quarantined site's "not under command" stays on a ship that radars hold
 
 **Found by** an independent test of the fix of [W-641](W-641.md), of which it is the rest. b695ca21 has it too.
 
@@ -14,4 +14,6 @@ Radars kept the track, which still showed that status 150 s later. When a sound 
 **What stays.** The track shows the excluded site's status until a receiver gives another, and the first warning stays open meanwhile.
 A site of the kind `ais` that holds the ship and gives no status still counts, and so hides the true warning. A track does not say which of its sources gave its status.
 
-**Tests.** `TestARadarDoesNotVouchForALossOfCommand`. `TestALossOfCommandIsNewsThoughASiteWithNoStatusKeptTheTrack` shows what stays, and is marked as expected to fail.
+**Fix.** [Statuses are read from reports](../statuses.md), which name their site. A track drops the status of a barred site.
+
+**Test.** `TestALossOfCommandIsNewsThoughASiteWithNoStatusKeptTheTrack`, `TestATrackDropsItsStatusOnceTheSiteThatGaveItIsBarred`.

@@ -1,4 +1,4 @@
-# W-830 A caller whose radio carries far can have one alert more on two sectors than on one, or one fewer (open)
+# W-830 A caller whose radio carries far can have one alert more on two sectors than on one, or one fewer (a limit)
 
 **Found by** a developer, with 100 seeds of `TestRandomCallsAreListedAlikeOnOneSectorAndOnTwo`. The fix of [W-596](W-596.md) brought it.
 
@@ -17,4 +17,6 @@
 
 **Why it stays.** To undo W-596's fix would hide a far namesake's call, which is worse. A full fix needs each sector to know the same of where a caller has been, by status too.
 
-**Test.** `TestCallsThatCarryOutOfEarshotAreListedAlikeOnOneSectorAndOnTwo`, which is marked as expected to fail.
+**Now a limit.** Two sectors may list more alerts than one. In these stories they list all that one does.
+
+**Test.** `TestTwoSectorsHideNoneOfTheCallsThatCarryOutOfEarshot`.

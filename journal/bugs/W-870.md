@@ -1,4 +1,4 @@
-# W-870 After a radar's gap, a discredited "not under command" is raised anew, and the true one is not (open)
+# W-870 After a radar's gap, a discredited "not under command" is raised anew, and the true one is not
 
 **Found by** an independent test of the fix of [W-860](W-860.md), which brought the false warning. b695ca21 hid the true one too.
 
@@ -8,4 +8,6 @@
 
 **Why it stays.** A track does not say which source gave its status, and [W-806](W-806.md) and W-860 each guess at that. Another guess would be a third special case. The fix is kept, since without it a radar's true status raises nothing at all.
 
-**Test.** `TestARadarThatRegainsAShipDoesNotVouchForItsLossOfCommand`, which is marked as expected to fail.
+**Fix.** [Statuses are read from reports](../statuses.md), which name their site.
+
+**Test.** `TestARadarThatRegainsAShipDoesNotVouchForItsLossOfCommand`.

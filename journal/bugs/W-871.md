@@ -1,4 +1,4 @@
-# W-871 Each cancellation raises another emergency for a namesake that the same site hears (open)
+# W-871 Each cancellation raises another emergency for a namesake that the same site hears (a limit)
 
 **Found by** an independent test of the fix of [W-861](W-861.md), which brought this part of [W-802](W-802.md) back.
 
@@ -8,4 +8,6 @@
 
 **Why it stays.** A hidden call is worse than a needless alert.
 
-**Test.** `TestRepeatedCancellationsRaiseOneAlertAtMostThoughOneSiteHearsBothNamesakes`, which is marked as expected to fail.
+**Now a limit.** [A cancellation cancels nothing](../cancellations.md), and either beacon may have sent it.
+
+**Test.** `TestEachCancellationRaisesBothNamesakesAnewIfOneSiteHearsBoth`.

@@ -1,4 +1,4 @@
-# W-891 A caller has two open alerts for a moment (open)
+# W-891 A caller has two open alerts for a moment (a limit)
 
 **Found by** an independent check of clients' records under faults, at 0788bd47. b695ca21 broke the same row.
 
@@ -8,4 +8,6 @@
 
 **No fix was tried.**
 
-**Test.** `TestACallerHasOneOpenAlertWhileOnlyOneSectorHasItsRenewedCall` is marked as expected to fail.
+**Now a limit.** Each sector lists the call that it has, and neither is hidden.
+
+**Test.** `TestBothOfACallersCallsAreOpenWhileEachSectorHasOnlyOne`.

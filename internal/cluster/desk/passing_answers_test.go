@@ -3,6 +3,7 @@ package desk
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 
 	"coastpic/api"
@@ -30,8 +31,7 @@ func TestARepeatedAcknowledgementGetsTheSameAlertOnceItsCopyIsListed(t *testing.
 	}
 }
 
-func TestACallerHasOneOpenAlertWhileOnlyOneSectorHasItsRenewedCall(t *testing.T) {
-	known.Bug(t, "W-891")
+func TestBothOfACallersCallsAreOpenWhileEachSectorHasOnlyOne(t *testing.T) {
 	h := newHearing(t, 2)
 	h.launch(0.3, "west", "east")
 	h.run(8)
@@ -40,19 +40,20 @@ func TestACallerHasOneOpenAlertWhileOnlyOneSectorHasItsRenewedCall(t *testing.T)
 	h.run(10)
 	h.hearUnmailed("west", api.Call{Kind: api.CancelCall, MMSI: call.MMSI, HeardMs: h.nowMs()})
 	h.run(10)
-	if listed := h.calls(); len(listed) != 1 {
-		t.Fatalf("the first call has the alerts %q", gist(listed))
-	}
+	h.soundsAnew("the first call, and its cancellation")
 	call.Kind, call.Text, call.HeardMs = api.DSCCall, "MAYDAY, on fire", h.nowMs()
 	h.hearUnmailed("east", call)
-	listed, open := h.calls(), 0
-	for _, a := range listed {
-		if a.EndedMs == 0 {
-			open++
+	listed := h.calls()
+	for _, text := range []string{"MAYDAY", call.Text} {
+		shows := func(a api.Alert) bool {
+			return a.EndedMs == 0 && slices.ContainsFunc(a.AtLatest().Calls, func(c api.HeardCall) bool { return c.Text == text })
+		}
+		if !slices.ContainsFunc(listed, shows) {
+			t.Errorf("no open alert has %q: %q", text, gist(listed))
 		}
 	}
-	if open != 1 {
-		t.Errorf("%d alerts are open: %q", open, gist(listed))
+	if got := sounding(slices.Clone(listed)); len(listed) > 2 || len(got) != 1 || got[0].Caller.Text != call.Text {
+		t.Errorf("the alerts are %q", gist(listed))
 	}
 }
 

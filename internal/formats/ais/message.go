@@ -12,21 +12,19 @@ import (
 	"coastpic/internal/formats/nmea"
 )
 
-// The layouts here are those of ITU-R M.1371-5, annex 8. Offsets and widths are in bits.
+// The layouts here are those of ITU-R M.1371-5, annex 8, and of M.1371-6 for type 28. Offsets and widths are in bits.
 
 const (
 	headerBits                = 38 // the type, the repeat indicator and the MMSI
 	aircraft, aidToNavigation = 9, 21
+	shortAid                  = 28 // an aid's report in one slot, with no name
 	// doNotRepeat is the last value of the repeat indicator. A feed of a fused picture, such as ours, sets it.
 	doNotRepeat = 3
 )
 
-// textStarts gives where the text begins in a safety message, addressed or broadcast.
-var textStarts = map[uint32]int{12: 72, 14: 40}
-
 // neededBits has an entry for each type of message that tells of something afloat. It stops at the last field
 // that is read, since many transponders leave off the end.
-var neededBits = map[uint32]int{1: 143, 2: 143, 3: 143, 5: 270, aircraft: 134, 18: 139, 19: 301, aidToNavigation: 270, 24: 160, 27: 95}
+var neededBits = map[uint32]int{1: 143, 2: 143, 3: 143, 5: 270, aircraft: 134, 18: 139, 19: 301, aidToNavigation: 270, 24: 160, 27: 95, shortAid: 104}
 
 // bits is a message.
 type bits struct{ nmea.Bits }
@@ -67,20 +65,32 @@ func (b bits) wanted(withAids bool) (bool, error) {
 	if b.Length < needed {
 		return false, fmt.Errorf("a message of type %d has only %d bits", b.kind(), b.Length)
 	}
-	if b.kind() == aidToNavigation {
+	if b.isOfAid() {
 		return withAids && b.isRealAid(), nil
 	}
 	return wanted, nil
 }
 
+func (b bits) isOfAid() bool { return b.kind() == aidToNavigation || b.kind() == shortAid }
+
+// The types of station in a short aid's report that need care. The rest lie still.
+const virtualAid, mobileAid = 4, 5
+
+func (b bits) stationType() uint32 { return b.Unsigned(101, 3) }
+
 // isRealAid is false for a virtual aid, which marks empty water.
-func (b bits) isRealAid() bool { return b.Unsigned(269, 1) == 0 }
+func (b bits) isRealAid() bool {
+	if b.kind() == shortAid {
+		return b.stationType() != virtualAid
+	}
+	return b.Unsigned(269, 1) == 0
+}
 
 // misnumbered marks an aid whose MMSI would pass for a ship's, as many platforms' and older lights' do. It is above an MMSI's 30 bits.
 const misnumbered = 1 << 30
 
 func (b bits) sender() uint32 {
-	if b.kind() == aidToNavigation && !isAid(b.mmsi()) {
+	if b.isOfAid() && !isAid(b.mmsi()) {
 		return b.mmsi() | misnumbered
 	}
 	return b.mmsi()
@@ -93,7 +103,7 @@ func isAid(mmsi uint32) bool { return mmsi/10_000_000 == 99 }
 func isBeacon(mmsi uint32) bool { return slices.Contains([]uint32{970, 972, 974}, mmsi/1_000_000) }
 
 func (b bits) hasPosition() bool {
-	return slices.Contains([]uint32{1, 2, 3, aircraft, 18, 19, aidToNavigation, 27}, b.kind())
+	return slices.Contains([]uint32{1, 2, 3, aircraft, 18, 19, aidToNavigation, 27, shortAid}, b.kind())
 }
 
 // position returns the position in a message, if it has one and the transponder knows it.
@@ -115,6 +125,14 @@ func (b bits) position() (p position, known bool) {
 		p = position{
 			lon: float64(b.Signed(164, 28)) / 600_000, lat: float64(b.Signed(192, 27)) / 600_000, heading: math.NaN(),
 			accurate: b.Unsigned(163, 1) == 1, second: b.Unsigned(253, 6), aid: true,
+		}
+	case shortAid:
+		p = position{
+			lon: float64(b.Signed(44, 28)) / 600_000, lat: float64(b.Signed(72, 27)) / 600_000, heading: math.NaN(),
+			second: b.Unsigned(38, 6), aid: true,
+		}
+		if b.stationType() == mobileAid {
+			p.speed, p.course = math.NaN(), math.NaN()
 		}
 	case 27:
 		p = position{

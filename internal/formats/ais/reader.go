@@ -54,7 +54,7 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	}
 	message := bits{*whole}
 	if wanted, err := message.wanted(r.withAids); !wanted {
-		if err == nil && message.kind() == aidToNavigation {
+		if err == nil && message.isOfAid() {
 			r.Omit(fix.Unreal)
 		}
 		return nil, err

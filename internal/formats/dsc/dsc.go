@@ -13,8 +13,8 @@ import (
 
 // The fields of a DSC sentence. Each code is the last two digits of the standard's symbol.
 const (
-	formatField, addressField, categoryField, natureField = 0, 1, 2, 3
-	positionField, casualtyField, relayedNatureField      = 5, 7, 8
+	formatField, addressField, categoryField, natureField       = 0, 1, 2, 3
+	positionField, timeField, casualtyField, relayedNatureField = 5, 6, 7, 8
 
 	commandField = natureField // in all but a distress alert
 
@@ -32,23 +32,45 @@ var natures = map[string]string{
 type Listener struct {
 	stated, last api.Call // the last call, and the same as a DSE may have refined it
 	sender       uint32
+	fixTime      string // of the last call's position
 }
 
 // Hear returns the call in a sentence, without its time: a distress alert, its relay or acknowledgement, or an urgency call.
-// A field that cannot be read is left out, and the call stands.
-func (l *Listener) Hear(s *nmea.Sentence) (call api.Call, found bool) {
+// A field that cannot be read is left out, and the call stands. Without heardMs, which is then 0, its position has no age.
+func (l *Listener) Hear(s *nmea.Sentence, heardMs int64) (call api.Call, found bool) {
 	switch s.Type {
 	case "DSC":
 		if call, found = read(withShortCodes(*s)); call != l.stated {
 			l.stated, l.last = call, call
 		}
-		l.sender = mmsiOf(s.Field(addressField))
+		l.sender, l.fixTime = mmsiOf(s.Field(addressField)), s.Field(timeField)
 	case "DSE":
 		if call, found = l.refine(s); found {
 			l.last = call
 		}
 	}
-	return l.last, found
+	call = l.last
+	if call.Located() && heardMs > 0 {
+		call.PositionAgeMs = ageMs(l.fixTime, heardMs)
+	}
+	return call, found
+}
+
+// ageMs reads the hhmm, in UTC, at which a position was valid. 8888 means that it is not known. The age is in whole minutes.
+// A radio keeps a position for up to 23.5 hours, so a time that seems older than that is of a clock that is ahead.
+func ageMs(hhmm string, heardMs int64) int64 {
+	const minuteMs, minutesPerDay = 60_000, 24 * 60
+	const freshMinutes, oldestMinutes = 1, minutesPerDay - 30 // a fresh position may be of the minute before
+	digits, err := strconv.ParseUint(hhmm, 10, 16)
+	hour, minute := int64(digits/100), int64(digits%100)
+	if err != nil || len(hhmm) != 4 || hour >= 24 || minute >= 60 {
+		return 0
+	}
+	minutes := (heardMs/minuteMs + minutesPerDay - 60*hour - minute) % minutesPerDay
+	if minutes <= freshMinutes || minutes > oldestMinutes {
+		return 0
+	}
+	return minutes * minuteMs
 }
 
 func read(s *nmea.Sentence) (call api.Call, found bool) {
