@@ -8,6 +8,6 @@
 
 **Fix.** It names the casualty. A cancellation, a beacon's too, is a call of the kind `cancel`. It adds its words and ends nothing, since anybody can send one.
 
-**Test.** `TestEveryFormOfCallForHelpIsPassedOnOnce` and `TestACancellationIsAddedToItsAlertAndALaterCallRaisesAnother`.
+**Test.** `TestEveryFormOfCallForHelpIsPassedOnOnce` and `TestACancellationRaisesItsAlertAnewAndSoDoesALaterCall`.
 
 **Cost.** Older nodes take the new kind for a text.

@@ -8,6 +8,6 @@
 
 **Fix.** The agent goes by each acknowledgement, and a node looks again every 250 ms.
 
-**Test.** `TestOnlyAClusterThatUnderstandsThemIsSentARadarsAISAndSafetyTexts`.
+**Test.** `TestOnlyAClusterThatUnderstandsThemIsSentARadarsAISSafetyTextsAndStatuses`.
 
 **Cost.** Scans that are sent before the first older acknowledgement has come are still misread.

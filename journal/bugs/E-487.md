@@ -6,7 +6,7 @@
 
 **Cause.** A call that has waited gets the latest time that it can have, and a cancellation the earliest. Only calls that are in no scan yet are moved back.
 
-**Mostly fixed.** A scan is always overdue when the agent wakes, so this was common: a real agent with 6,000 sentences between the two had 7 cancellations of 10 ignored. A call that has waited now goes in no scan for another 0.5 s, which is what that costs, and the same run has none. `TestTheScanThatIsOverdueAfterAPauseDoesNotPartACallFromItsCancellation` shows it.
+**Mostly fixed.** A scan is always overdue when the agent wakes, so this was common: a real agent with 6,000 sentences between the two had 7 cancellations of 10 ignored. A call that has waited now goes in no scan for another 0.5 s, which is what that costs, and the same run has none.
 
 **Now a limit.** [A cancellation cancels nothing](../cancellations.md), so the agent neither backdates one nor holds a call back.
 

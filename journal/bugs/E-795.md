@@ -6,4 +6,4 @@
 
 **Fix.** Those with an MMSI go under their plain labels, as they did. E-717 therefore lasts until the cluster is upgraded.
 
-**Test.** `TestOnlyAClusterThatUnderstandsThemIsSentARadarsAISAndSafetyTexts`.
+**Test.** `TestOnlyAClusterThatUnderstandsThemIsSentARadarsAISSafetyTextsAndStatuses`.

@@ -14,4 +14,6 @@ We did not order by arrival: a spool sends repeats last, so that would drop true
 
 **Cost.** An older repeat that arrives after a true cancellation, as from a backlog, raises one needless alert. A standing call has one more optional field, `out_of_order`. What is left is [W-520](W-520.md).
 
-**Tests.** `TestACallThatIsRenewedAfterItsSitesClockLeapsBackIsRaised`, `TestEachCallAfterACancellationSoundsOnceWhateverItsSitesClockSays` (150 seeds once), `TestWhatIsSurelyOlderLeavesACancellationStanding`.
+**Tests.** `TestACallThatIsRenewedAfterItsSitesClockLeapsBackIsRaised`, `TestEachCancellationAndEachCallAfterItSoundsOnceWhateverItsSitesClockSays` (150 seeds once), `TestACancelledBeaconSoundsAgainOnceAMinuteWhateverItsDate`.
+
+**Since replaced.** [A cancellation cancels nothing](../cancellations.md), and those tests now state that rule.

@@ -10,4 +10,6 @@
 
 **Cost.** Those namesakes still get an alert for each repeat. To drop all repeats would hide the renewed calls of one caller that has two alerts.
 
-**Test.** `TestAFarNamesakesRepeatedCancellationRaisesOneAlertAtMost`. `TestEachCancellationThatCarriesOutOfEarshotMakesTheNextCallNews` guards the other side.
+**Test.** `TestAFarNamesakesRepeatedCancellationRaisesOnlyItsOwnAlertEachTime`. `TestEachCancellationThatCarriesOutOfEarshotMakesTheNextCallNews` guards the other side.
+
+**Since replaced.** [A cancellation cancels nothing](../cancellations.md), and those tests now state that rule.
