@@ -54,6 +54,23 @@ func (c *Client) Regions(ctx context.Context) ([]Region, error) {
 	return answer.Regions, err
 }
 
+// SiteState is a site, and whether it is ok, silent, suspect, quarantined or unknown.
+type SiteState struct {
+	api.Site
+	State string `json:"state"`
+}
+
+// Sites lists the sites.
+func (c *Client) Sites(ctx context.Context) ([]SiteState, error) {
+	var answer struct {
+		Sites []SiteState `json:"sites"`
+	}
+	err := c.persist(ctx, func(node *node) error {
+		return c.send(ctx, request{node: node, path: "/v1/sites"}, func(body io.Reader) error { return decode(body, jsonType, &answer) })
+	})
+	return answer.Sites, err
+}
+
 // Division is the parting of a sector in two, of which the second is new.
 type Division struct {
 	From string `json:"from"`

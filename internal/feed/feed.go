@@ -50,6 +50,8 @@ type feed struct {
 	metrics metrics
 	scenes  *latest[*scene]
 	tasks   sync.WaitGroup
+
+	knownSites []client.SiteState
 }
 
 // Run sends the cluster's picture until its context ends, or the cluster refuses its token.
@@ -119,7 +121,20 @@ func (f *feed) regions(ctx context.Context, console *client.Client) (ids list, e
 	if ids = listOf(regions, f.Box); err == nil && ids.within == nil {
 		err = errors.New("the box is off the coast: give it as west,south,east,north")
 	}
+	if err == nil {
+		ids.silent = silentRegions(regions, f.sites(ctx, console))
+	}
 	return ids, err
+}
+
+// sites returns the last list that came. The pictures must not wait long for a new one.
+func (f *feed) sites(ctx context.Context, console *client.Client) []client.SiteState {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	if sites, err := console.Sites(ctx); err == nil {
+		f.knownSites = sites
+	}
+	return f.knownSites
 }
 
 func (f *feed) show(s *scene) {
@@ -132,5 +147,6 @@ func (f *feed) show(s *scene) {
 	}
 	f.metrics.tracks.Set(float64(len(s.sightings)))
 	f.metrics.missingRegions.Set(float64(len(s.missing)))
+	f.metrics.unwatchedRegions.Set(float64(len(s.unwatched)))
 	f.scenes.set(s)
 }

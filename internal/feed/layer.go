@@ -40,7 +40,7 @@ func (l *mapLayer) encode(s *scene) ([]byte, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.encoded != s {
-		collection := geojson.NewCollection(s.missing)
+		collection := geojson.NewCollection(s.missing, s.unwatched)
 		for _, t := range s.sightings {
 			collection.Add(t.Track, t.timeMs)
 		}

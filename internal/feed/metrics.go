@@ -6,8 +6,8 @@ import (
 )
 
 type metrics struct {
-	registry               *prometheus.Registry
-	tracks, missingRegions prometheus.Gauge
+	registry                                 *prometheus.Registry
+	tracks, missingRegions, unwatchedRegions prometheus.Gauge
 }
 
 // meter measures one format.
@@ -23,6 +23,9 @@ func newMetrics() metrics {
 		registry:       registry,
 		tracks:         with.NewGauge(prometheus.GaugeOpts{Name: "coastpic_feed_tracks", Help: "Tracks in the newest second."}),
 		missingRegions: with.NewGauge(prometheus.GaugeOpts{Name: "coastpic_feed_missing_regions", Help: "Regions with no current picture."}),
+		unwatchedRegions: with.NewGauge(prometheus.GaugeOpts{
+			Name: "coastpic_feed_unwatched_regions", Help: "Regions whose pictures may lack vessels, for want of a neighbour's mail or of a working site.",
+		}),
 	}
 }
 

@@ -67,6 +67,9 @@ func (p *plotter) sentences(s *scene) batch {
 	if len(s.missing) > 0 {
 		b = nmea.AppendText(b, fmt.Sprintf("NO PICTURE OF %d REGIONS", len(s.missing)))
 	}
+	if len(s.unwatched) > 0 {
+		b = nmea.AppendText(b, fmt.Sprintf("%d REGIONS MAY LACK VESSELS", len(s.unwatched)))
+	}
 	made.bytes, p.last = b, made
 	return made
 }

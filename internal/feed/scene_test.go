@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -69,5 +70,28 @@ func TestABoxIsBlindThoughARegionBesideItIsCurrent(t *testing.T) {
 		if got := s.scene(60_000); got.blind != (strays == nil) {
 			t.Errorf("got %+v", got)
 		}
+	}
+}
+
+func TestARegionThatIsUnheardOrHasNoWorkingSiteIsNamedInEachFeed(t *testing.T) {
+	var regions []client.Region
+	var sites []client.SiteState
+	for i, state := range []string{"ok", "silent", "quarantined", "suspect", "ok"} {
+		regions = append(regions, client.Region{ID: fmt.Sprint("r", i), Bounds: client.Box{West: float64(i), East: float64(i + 1), North: 1}})
+		sites = append(sites, client.SiteState{Site: api.Site{Lat: 0.5, Lon: float64(i) + 0.5, RangeM: 30_000}, State: state})
+	}
+	s, l := newStage(nil, nil), listOf(regions, nil)
+	l.silent = silentRegions(regions, sites)
+	s.expect(l)
+	for _, r := range regions {
+		s.newest[r.ID] = &api.Picture{TimeMs: 60_000}
+	}
+	s.newest["r4"].Unheard = []string{"s2"}
+	made, meter := s.scene(60_000), newMetrics().meter("")
+	if text, _ := (&mapLayer{}).encode(made); !bytes.Contains(text, []byte(`"unwatched_regions":["r1","r2","r4"]`)) {
+		t.Errorf("the map layer is %s", text)
+	}
+	if text := newPlotter(meter).sentences(made).bytes; !bytes.Contains(text, []byte("3 REGIONS MAY LACK VESSELS")) {
+		t.Errorf("a plotter gets %s", text)
 	}
 }

@@ -13,9 +13,10 @@ const ContentType = "application/geo+json"
 
 // Collection is a FeatureCollection of tracks. It is written by encoding/json.
 type Collection struct {
-	Type           string    `json:"type"`
-	MissingRegions []string  `json:"missing_regions"` // whose tracks should be here, but have no current picture
-	Features       []Feature `json:"features"`
+	Type             string    `json:"type"`
+	MissingRegions   []string  `json:"missing_regions"`   // whose tracks should be here, but have no current picture
+	UnwatchedRegions []string  `json:"unwatched_regions"` // whose pictures may lack vessels
+	Features         []Feature `json:"features"`
 }
 
 // Feature is one track, as a point.
@@ -54,8 +55,11 @@ type properties struct {
 }
 
 // NewCollection returns a collection with no tracks yet.
-func NewCollection(missingRegions []string) *Collection {
-	return &Collection{Type: "FeatureCollection", MissingRegions: append([]string{}, missingRegions...), Features: []Feature{}}
+func NewCollection(missingRegions, unwatchedRegions []string) *Collection {
+	return &Collection{
+		Type: "FeatureCollection", Features: []Feature{},
+		MissingRegions: append([]string{}, missingRegions...), UnwatchedRegions: append([]string{}, unwatchedRegions...),
+	}
 }
 
 // Add adds a track of the picture for timeMs.
