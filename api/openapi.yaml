@@ -1236,6 +1236,7 @@ components:
         track: {type: string, description: The vessel's id now.}
         text: {type: string}
         unconfirmed: {type: boolean, description: It may be on another vessel than it was meant for. Write it again to confirm it.}
+        complete_from_ms: {type: integer, description: "In a replay of one note, if that second cannot be recomputed. Only a note on that very id is then given."}
         joined: {type: array, items: {type: string}, description: "The acts of the older notes whose texts it holds, since their tracks merged. `act` then ends in a mark of those, and serves whole for `If-Match` and for an undo."}
     ReportId:
       type: object

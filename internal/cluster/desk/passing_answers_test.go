@@ -7,11 +7,9 @@ import (
 	"testing"
 
 	"coastpic/api"
-	"coastpic/internal/known"
 )
 
 func TestARepeatedAcknowledgementGetsTheSameAlertOnceItsCopyIsListed(t *testing.T) {
-	known.Bug(t, "W-890")
 	h := newHearing(t, 2)
 	h.mailed = false
 	h.launch(0.3, "west", "east")
@@ -59,7 +57,6 @@ func TestBothOfACallersCallsAreOpenWhileEachSectorHasOnlyOne(t *testing.T) {
 
 // The boats have crossed to the east. The west hears of each undo late, and moves its copy of a note to and fro.
 func TestAReplayOfNotesOutlastsLaterMergesThatAreUndoneWhileMailIsStopped(t *testing.T) {
-	known.Bug(t, "W-892")
 	n := newStageNode(t, 1, func(_ string, second int) (boats []api.Report) {
 		for k := range 2 {
 			eastM := min(12*second-500, 600)

@@ -4,12 +4,9 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
-
-	"coastpic/internal/known"
 )
 
 func TestAnIDThatWasLatelyShownAtABorderLeadsToItsLostVessel(t *testing.T) {
-	known.Bug(t, "S-814")
 	for _, lon := range []float64{-0.004, -0.0006, -0.0001, 0.0001} {
 		h, shownAt := newHearing(t, 2), map[string]int{}
 		h.run(20)
@@ -34,7 +31,6 @@ func TestAnIDThatWasLatelyShownAtABorderLeadsToItsLostVessel(t *testing.T) {
 }
 
 func TestAReplayThatCannotBeRecomputedGivesEachVesselItsOwnNote(t *testing.T) {
-	known.Bug(t, "W-811")
 	n := newStageNode(t, 0, shipsAtBothSites(2))
 	n.run(28)
 	ids := []string{n.trackIn(0, 0), n.trackIn(0, 1)}

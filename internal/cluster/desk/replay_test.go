@@ -141,8 +141,8 @@ func TestAReplayOfAnAreaListsAnAlertThatHadSailedIntoIt(t *testing.T) {
 }
 
 // forgetRoundAt leaves history unable to recompute a second.
-func (h *hearing) forgetRoundAt(atMs int64) {
+func (n *stageNode) forgetRoundAt(atMs int64) {
 	for timeMs := atMs; timeMs < atMs+5000; timeMs += 1000 {
-		delete(h.cuts[0], timeMs)
+		delete(n.cuts[0], timeMs)
 	}
 }

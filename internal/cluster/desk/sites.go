@@ -42,10 +42,9 @@ func (d *Desk) findContacts(ctx context.Context, index int, cut *sector.Cut, atM
 	}
 	found.Contacts = map[string]Contact{}
 	if outage {
-		for _, site := range present.SitesHeard() {
-			found.Contacts[site.ID] = Contact{Outage: true}
-		}
-	} else if cut != nil {
+		return d.findContactsInOutage(ctx, index, present, atMs)
+	}
+	if cut != nil {
 		suspicions := map[string]string{}
 		if atMs != alerts.Now {
 			for _, site := range present.SitesHeard() {
@@ -67,4 +66,26 @@ func (d *Desk) findContacts(ctx context.Context, index int, cut *sector.Cut, atM
 		}
 	}
 	return found, err
+}
+
+// findContactsInOutage lists the sites of the next second that is stored, since none of the outage's is.
+func (d *Desk) findContactsInOutage(ctx context.Context, index int, present *sector.Cut, atMs int64) (found findings, err error) {
+	next := present
+	memory, err := d.node.WatchAfter(ctx, index, atMs)
+	if memory != nil {
+		next, _, err = d.watchedAt(ctx, index, memory.TimeMs)
+	}
+	found.Contacts = map[string]Contact{}
+	if next == nil || err != nil {
+		return found, err
+	}
+	for _, site := range present.SitesHeard() {
+		found.Contacts[site.ID] = Contact{Absent: true}
+	}
+	for _, site := range next.SitesHeard() {
+		if !site.Removed {
+			found.Contacts[site.ID] = Contact{Outage: true, Site: &site.Site}
+		}
+	}
+	return found, nil
 }
