@@ -44,6 +44,9 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [parts](parts.md) | Which vessels were hidden among hulls, and when is a piece listed? |
 | [merges](merges.md) | How does undo give two merged vessels their ids back? |
 | [identity-register](identity-register.md) | Who says which vessel an id means? |
+| [guessed identity](guessed-identity.md) | What is said when two dark boats may have changed places, or an undone merge may be joined again? |
+| [telling what was lost](telling-what-was-lost.md) | How does a sector know where its neighbour last had a vessel? |
+| [answering the past](answering-the-past.md) | Why did replays change, and what do feeds say of blind water? |
 | [reacquired](reacquired.md) | What can be said of an id that crossed a gap? |
 | [versions](versions.md) | How can a final have the same bytes under any order of arrival, on any processor? |
 | [offline](offline.md) | Which of a recording's seconds are written, so that delays change no final? |

@@ -28,6 +28,34 @@ func (f *fleet) loseAbsent(pairs [][2]Unmerged) {
 		for k := range pair {
 			f.placeLost(&pair[k], &pair[1-k])
 		}
+		for k := range pair {
+			f.seekAbsent(&pair[k])
+		}
+	}
+}
+
+// seekAbsent takes a track for a dark vessel that an undo has just lost, if it alone began on that vessel's course since its last sight.
+// Nobody sought the vessel then, since the merged track stood for it.
+func (f *fleet) seekAbsent(u *Unmerged) {
+	const nearM, driftMps = 100, 1
+	k := f.lostPlace(u.ID)
+	if k < 0 || !slices.Contains(f.left, u.ID) || f.lost[k].Vessel.MMSI != 0 {
+		return
+	}
+	var heirs []int
+	gone := &f.lost[k].Vessel
+	for i := range f.vessels {
+		v := &f.vessels[i]
+		gapMs := v.BornMs - gone.SeenMs
+		if gapMs <= 0 || gapMs > LongestShadowMs || v.MMSI != 0 || v.Foreign {
+			continue
+		}
+		if v.Origin.distanceM(gone.expected(v.BornMs)) <= nearM+float64(driftMps*secondsOf(gapMs)) {
+			heirs = append(heirs, i)
+		}
+	}
+	if len(heirs) == 1 {
+		f.returnAs(k, heirs[0])
 	}
 }
 
@@ -70,7 +98,7 @@ func (v *vessel) takeWitnesses(partner *vessel, mmsi uint32, timeMs int64) {
 // leaveHost takes a vessel that has gone from the one that its id leads to, whether that is shown or lost.
 func (f *fleet) leaveHost(u, partner *Unmerged) {
 	id := f.register.Present(u.ID)
-	if id == u.ID {
+	if k := f.lostPlace(u.ID); id == u.ID || k >= 0 && f.lost[k].ReturnedAs != "" {
 		return
 	}
 	if host, shown := f.place(id); shown {

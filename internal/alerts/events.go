@@ -158,9 +158,12 @@ func (f *fleet) joinReturned(events []identity.Event) {
 	}
 }
 
-// returnAs takes a track for one of the lost vessels.
+// returnAs takes a track for one of the lost vessels, unless an operator has said that they are two.
 func (f *fleet) returnAs(k, place int) {
 	l, v := f.lost[k], &f.vessels[place]
+	if f.wouldRejoin(l.Vessel.ID, v.ID) {
+		return
+	}
 	f.lost[k] = &lost{l.Vessel, l.LostMs, v.ID}
 	f.ended = append(f.ended, f.lost[k])
 	v.absorb(&l.Vessel, f.timeMs)

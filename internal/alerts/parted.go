@@ -41,6 +41,27 @@ func (b *Book) partedMs(unread []api.Act) map[string]int64 {
 	return partedMs
 }
 
+// partners gives, for the ids of each merge that has been undone, the ids that they were merged with.
+func (b *Book) partners() map[string][]string {
+	partners := map[string][]string{}
+	for i := range b.Entries {
+		if e := &b.Entries[i]; e.Kind == api.Merge && e.UndoneMs != 0 {
+			one, other := e.Tracks[0].ID, e.Tracks[1].ID
+			partners[one], partners[other] = append(partners[one], other), append(partners[other], one)
+		}
+	}
+	return partners
+}
+
+// wouldRejoin reports whether to take a track for a vessel would give it both ids of an undone merge. No guess may do that.
+func (f *fleet) wouldRejoin(id, heir string) bool {
+	if len(f.partners()) == 0 {
+		return false
+	}
+	leadsToHeir := func(partner string) bool { return f.register.Leads(partner, heir) }
+	return slices.ContainsFunc(append(f.register.Former(id), id), func(own string) bool { return slices.ContainsFunc(f.partners()[own], leadsToHeir) })
+}
+
 // isOutdated reports whether a neighbour's word that an id leads to another may be from before an undo. Mail can be held up for long.
 func (f *fleet) isOutdated(id, heir string, toldMs int64) bool {
 	return len(f.partedMs()) > 0 && slices.ContainsFunc(f.register.Line(id), func(id string) bool { return toldMs < f.partedMs()[id] }) && !f.register.Leads(id, heir)

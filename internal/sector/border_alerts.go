@@ -16,6 +16,7 @@ import (
 func addWatch(notice *border.Notice, register border.Register, memory *alerts.Memory) {
 	adrift, switchedOff, keeper, returns := memory.Adrift(), memory.SwitchedOff(), memory.Keeper(), notice.Kept
 	notice.Claims, notice.Matches, notice.Shown = slices.Clone(notice.Claims), memory.Matches(), memory.ShownAbroad()
+	notice.Wakes = memory.LatestWakes()
 	notice.Kept = memory.LatelyLost(func(id string) bool { return register.Titles[id].Known })
 	for i := range notice.Claims {
 		claim := &notice.Claims[i]
@@ -38,7 +39,7 @@ func (s *Sector) hearOfAlerts(notice border.Notice) {
 	}
 	s.watch.Acknowledged = append(slices.Clip(s.watch.Acknowledged), notice.Acknowledged...)
 	s.watch.Found, s.watch.Matches = slices.Clip(s.watch.Found), slices.Concat(s.watch.Matches, notice.Matches)
-	s.watch.Sighted = slices.Clip(s.watch.Sighted)
+	s.watch.Sighted, s.watch.Wakes = slices.Clip(s.watch.Sighted), append(slices.Clip(s.watch.Wakes), notice.Wakes...)
 	for _, found := range notice.Found {
 		s.watch.Sighted = append(s.watch.Sighted, identity.Finding{ID: found.ID, Was: []string{found.Was}, TimeMs: notice.TimeMs})
 	}

@@ -8,7 +8,6 @@ import (
 	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -21,7 +20,6 @@ func (p *pair) hasRaised(kind api.AlertKind) bool {
 
 // The ship is last seen 400 m before the origin, and next 2.6 km beyond it. The sooner it vanishes, the less the east knows of it.
 func TestAZoneThatAShipCrossesInAGapAtABorderRaisesAnAlert(t *testing.T) {
-	known.Bug(t, "W-562")
 	zone := api.Zone{ID: "z"}
 	for _, corner := range []string{"e=550,n=-1000", "e=750,n=-1000", "e=750,n=1000", "e=550,n=1000"} {
 		at := parseReport("x,"+corner, 0)

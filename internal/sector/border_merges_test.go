@@ -7,7 +7,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
-	"coastpic/internal/known"
 )
 
 // mistake is two boats that are merged, and what befalls one of them before that is undone.
@@ -156,7 +155,6 @@ func TestAMergeThatIsUndoneJustAfterAnOutageLeavesTheBoatThatHasGoneLost(t *test
 }
 
 func TestAMergedBoatThatHasComeOutOfAGapHasItsNoteOnceThatIsUndone(t *testing.T) {
-	known.Bug(t, "W-401")
 	c, m := newChannel(false), mistake{boats: darkBoats(0, 10, 200), which: 1, goneS: 50, renumberedS: 60, undoneS: 150}
 	c.mergeAndUndo(&m, 85)
 	for m.boats[1].unseen = false; c.second < 190; c.runUntil(c.second + 1) {
@@ -180,7 +178,6 @@ func TestAMergeThatIsUndoneInALongStallStaysUndone(t *testing.T) {
 }
 
 func TestAMergeThatIsUndoneWhileAStallHidesBothBoatsStaysUndone(t *testing.T) {
-	known.Bug(t, "W-402")
 	c, m := newChannel(true), mistake{boats: darkBoats(2460, -20, 200), goneS: 57, undoneS: 80}
 	for _, b := range m.boats {
 		b.sites = []string{"radar-w"}

@@ -6,7 +6,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 )
 
@@ -44,7 +43,6 @@ func TestALeapWithinASectorIsDoubtedUnderAnotherLabelOrAtAnotherReceiver(t *test
 }
 
 func TestALeapOverABorderIsDoubtedAtAnotherReceiver(t *testing.T) {
-	known.Bug(t, "T-52")
 	wantDoubtedAs(t, 1, "1,e=2600", 1)
 }
 

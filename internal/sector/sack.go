@@ -131,6 +131,8 @@ func partsOf(notice border.Notice) (parts []border.Notice) {
 	parts = withList(parts, &notice, func(n *border.Notice) *[]identity.Finding { return &n.Shown })
 	parts = withList(parts, &notice, func(n *border.Notice) *[]alerts.NotedShip { return &n.NotedShips })
 	parts = withList(parts, &notice, func(n *border.Notice) *[]tracking.Distrust { return &n.Leaps })
+	parts = withList(parts, &notice, func(n *border.Notice) *[]tracking.Silence { return &n.Silences })
+	parts = withList(parts, &notice, func(n *border.Notice) *[]alerts.Wake { return &n.Wakes })
 	if len(notice.Reminders)+len(notice.Acknowledged) > 0 {
 		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Reminders: notice.Reminders, Acknowledged: notice.Acknowledged})
 	}

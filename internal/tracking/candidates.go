@@ -100,6 +100,9 @@ func (l *gapList) reviewCandidates(v *vessel, nowMs int64) {
 	}
 	isRuledOut := func(c candidate) bool {
 		g := l.of(c.id)
+		if g != nil && g.mmsi == 0 && v.isUnsure(nowMs) { // labels prove nothing once two have shared an echo
+			g = nil
+		}
 		return c.id == v.id || nowMs-v.guessedMs > doubtListedMs || g != nil && (g.proven || !g.isMissing() && c.odds < leastOdds)
 	}
 	if slices.ContainsFunc(v.maybeWas, isRuledOut) {
@@ -130,6 +133,9 @@ func (l *gapList) listCandidates(vessels []vessel, s *scene.Scene, sites siteLis
 		return
 	}
 	newcomers := slices.DeleteFunc(returnersOf(vessels, s, sites, now), func(r returner) bool { return l.of(vessels[r.group].id) != nil })
+	if missing != nil {
+		doubtNewcomers(newcomers, vessels, sites, now.TimeMs)
+	}
 	x, found := indexReturners(newcomers), make([][]candidate, len(newcomers))
 	add := func(among []gone, matches []match, overlapMs int64) {
 		for _, m := range matches {

@@ -70,6 +70,7 @@ type Vessel struct {
 	Was                []string  // newest first
 	MaybeWas           []string  // likeliest first
 	Odds               []float64 // beside those
+	UnsureMs           int64     // when it last may have changed places with another
 	GuessedMs          int64     // when the last of those was added
 	ShownAs            string    // the id that a merge has it drawn under, if that is not its own
 	SplitOff           bool      // by an operator, from a vessel that keeps its id if they join again
@@ -240,7 +241,7 @@ func (v *vessel) export() Vessel {
 	for _, c := range v.maybeWas {
 		out.MaybeWas, out.Odds = append(out.MaybeWas, c.id.String()), append(out.Odds, c.odds)
 	}
-	out.Was, out.GuessedMs, out.SplitOff = spell(v.was[:]), v.guessedMs, v.splitOff
+	out.Was, out.GuessedMs, out.UnsureMs, out.SplitOff = spell(v.was[:]), v.guessedMs, v.unsureMs, v.splitOff
 	return out
 }
 

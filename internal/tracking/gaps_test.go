@@ -140,13 +140,13 @@ func TestANewIDListsOneThatItsLabelsHaveLedElsewhere(t *testing.T) {
 
 func TestANewIDWithMoreCandidatesThanItListsIsReacquired(t *testing.T) {
 	for missing, cutShort := range map[int]bool{10: false, 11: true} {
-		s, newcomer := newSea(t), ship{label: "new", n: -1500, vn: 10}
+		s, newcomer := newSea(t), ship{label: "new", n: -900, vn: 14}
 		var boats []ship
 		for k := range missing {
-			boats = append(boats, ship{label: strconv.Itoa(k), e: 100 * float64(k-5)})
+			boats = append(boats, ship{label: strconv.Itoa(k), e: 100 * float64(k-5), n: 200})
 		}
 		s.steadily(30, radars, boats...)
-		s.run(60, nil)
+		s.steadily(20, radars) // they scan on, since after an outage any newcomer is flagged
 		s.steadily(20, radars, newcomer)
 		if s.wantReacquired(newcomer, cutShort); len(s.trackOf(newcomer).MaybeWas) != 10 {
 			t.Errorf("of %d boats it lists %v", missing, s.trackOf(newcomer).MaybeWas)

@@ -1,4 +1,6 @@
-# K-14 Ids pass to a neighbour (open)
+# K-14 Ids pass to a neighbour
+
+**Ended** by [a rule for guesses about identity](../guessed-identity.md). What follows is how it stood before.
 
 **Found by** a review of [the register's measurements](../identity-register.md).
 

@@ -1,4 +1,6 @@
-# S-814 An id that was lately shown at a border gets 404 once its vessel is lost (open)
+# S-814 An id that was lately shown at a border gets 404 once its vessel is lost
+
+**Ended** by [answering the past from its own second](../answering-the-past.md). What follows is how it stood before.
 
 **Found by** an independent test of the fix of [S-584](S-584-new-id-at-a-border.md).
 

@@ -1,5 +1,7 @@
 # T-52 A broadcast that leapt over a border was trusted
 
+**Ended** by [telling neighbours what was lost](../telling-what-was-lost.md). What follows is how it stood before.
+
 **Found by** a tester of the fix of [T-48](T-48-liar-beyond-a-border.md). **Partly open.**
 
 **How it showed.** A ship 2.6 km short of a border leapt 5 or 8 km across it. It was shown with a sigma of 12 m, no flag and no alert, for good. With no border it is `disputed` at once, and has a `spoof` alert in 20 s.

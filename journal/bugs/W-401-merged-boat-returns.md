@@ -1,4 +1,6 @@
-# W-401 A merged dark boat that comes out of a gap is not known again (open)
+# W-401 A merged dark boat that comes out of a gap is not known again
+
+**Ended** by [a rule for guesses about identity](../guessed-identity.md). What follows is how it stood before.
 
 **Found by** an independent test of undone merges, as a lead, and seen again on real nodes. One of two merged dark boats is unreported for 35 s, and returns under a new label. It gets a new id. The undo lists its old id as lost, with its note, while it is shown.
 

@@ -1,4 +1,6 @@
-# W-402 A merge that is undone while stalled mail hides its vessels can be joined again (open)
+# W-402 A merge that is undone while stalled mail hides its vessels can be joined again
+
+**Ended** by [a rule for guesses about identity](../guessed-identity.md). What follows is how it stood before.
 
 **Found by** our random test of undone merges, with faults: 2 pairs of 320 whose mail stalled.
 

@@ -1,5 +1,7 @@
 # W-562 A vessel that passes a zone in a gap raises no alert if it returns under another id
 
+**Ended** by [telling neighbours what was lost](../telling-what-was-lost.md). What follows is how it stood before.
+
 It is fixed within a sector, and open across a border.
 
 **Found by** an independent check of clients' records.

@@ -1,4 +1,6 @@
-# W-810 One undo had two seconds of effect (partly open)
+# W-810 One undo had two seconds of effect
+
+**Ended** by [answering the past from its own second](../answering-the-past.md). What follows is how it stood before.
 
 **Found by** an independent test of [W-751](W-751-second-of-effect.md)'s fix, which brought it. Before that, every answer had the wrong second.
 

@@ -1,4 +1,6 @@
-# W-811 After an upgrade, a replay of one vessel's note can give another's (open)
+# W-811 After an upgrade, a replay of one vessel's note can give another's
+
+**Ended** by [answering the past from its own second](../answering-the-past.md). What follows is how it stood before.
 
 **Found by** an independent test of the fix of [W-722](W-722-one-note-in-a-replay.md).
 

@@ -1,4 +1,6 @@
-# W-890 A repeated acknowledgement gets another answer (open)
+# W-890 A repeated acknowledgement gets another answer
+
+**Ended** by [answering the past from its own second](../answering-the-past.md). What follows is how it stood before.
 
 **Found by** an independent check of clients' records under faults, at 0788bd47.
 

@@ -1,4 +1,6 @@
-# W-892 A replay of notes changes after later merges are undone (open)
+# W-892 A replay of notes changes after later merges are undone
+
+**Ended** by [answering the past from its own second](../answering-the-past.md). What follows is how it stood before.
 
 **Found by** an independent check of clients' records under faults, at 0788bd47. b695ca21 broke the same rows, but [W-702](W-702-notes-in-a-replay.md) would explain that.
 

@@ -1,4 +1,6 @@
-# W-893 A note is listed under a former id (open)
+# W-893 A note is listed under a former id
+
+**Ended** by [a rule for guesses about identity](../guessed-identity.md). What follows is how it stood before.
 
 **Found by** an independent check of clients' records under faults, at 0788bd47. b695ca21 broke the same row.
 

@@ -125,6 +125,9 @@ type Notice struct {
 	Shown []identity.Finding `json:"shown,omitempty"`
 	// Leaps are of the broadcasts that the sender has lately heard.
 	Leaps []tracking.Distrust `json:"leaps,omitempty"`
+	// Silences are of those that it has lately lost, and Wakes of all the vessels that its watch has. Each comes with only some notices.
+	Silences []tracking.Silence `json:"silences,omitempty"`
+	Wakes    []alerts.Wake      `json:"wakes,omitempty"`
 	// NotedShips are for every sector, and come with only some notices.
 	NotedShips []alerts.NotedShip `json:"noted_ships,omitempty"`
 	// Ships are the sender's own, in only some notices. Each neighbour is sent the MMSIs of those beyond its reach.
@@ -144,12 +147,12 @@ type Reminder struct {
 
 // Empty reports whether the notice has nothing to tell.
 func (n *Notice) Empty() bool {
-	return !n.ChangesFinals() && len(n.Kept)+len(n.Matches)+len(n.Shown)+len(n.NotedShips)+len(n.Ships)+len(n.MMSIs)+len(n.Reminders)+len(n.Acknowledged) == 0 && n.LackedMs == 0 && n.MissedMs == 0
+	return !n.ChangesFinals() && len(n.Wakes)+len(n.Kept)+len(n.Matches)+len(n.Shown)+len(n.NotedShips)+len(n.Ships)+len(n.MMSIs)+len(n.Reminders)+len(n.Acknowledged) == 0 && n.LackedMs == 0 && n.MissedMs == 0
 }
 
 // ChangesFinals reports whether the notice has anything that can change a track for good.
 func (n *Notice) ChangesFinals() bool {
-	return len(n.Claims)+len(n.Followed)+len(n.Renamings)+len(n.Lost)+len(n.Found)+len(n.Leaps) > 0
+	return len(n.Claims)+len(n.Followed)+len(n.Renamings)+len(n.Lost)+len(n.Found)+len(n.Leaps)+len(n.Silences) > 0
 }
 
 // Side is one sector's place on the coast.
@@ -205,8 +208,9 @@ type Register struct {
 	Names []tracking.Name `json:"-"`
 	// Renamings are for them to list.
 	Renamings []tracking.Renaming `json:"-"`
-	// Leaps are for them to allow for.
-	Leaps []tracking.Distrust `json:"-"`
+	// Leaps and Silences are for them to allow for.
+	Leaps    []tracking.Distrust `json:"-"`
+	Silences []tracking.Silence  `json:"-"`
 	// Claimed has the id under which any sector has claimed each label near the border, in the notices that have just fallen due.
 	Claimed map[tracking.Label]string `json:"-"`
 	// ClaimedAt has the latitudes and longitudes of those claims.

@@ -39,7 +39,7 @@ func (r Register) Review(side *Side, doubt Doubt, timeMs int64, tracks []api.Tra
 	var renamings []tracking.Renaming
 	for _, notice := range notices {
 		heard, renamings = append(heard, notice.Claims...), append(renamings, notice.Renamings...)
-		v.Leaps = append(v.Leaps, notice.Leaps...)
+		v.Leaps, v.Silences = append(v.Leaps, notice.Leaps...), append(v.Silences, notice.Silences...)
 		v.markFollowed(notice.Followed)
 	}
 	for i := range heard {

@@ -1,0 +1,58 @@
+package alerts
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A vessel that is lost in one sector and returns in the next may have crossed a zone meanwhile. So a watch tells its neighbours
+// where it last had each vessel that it loses, and they draw the way across the gap from there.
+
+// mostWakes of the neighbours' are kept: the newest.
+const mostWakes = 16_384
+
+// Wake is where a watch was last sure of a vessel that it has lost.
+type Wake struct {
+	ID     string  `json:"id"`
+	MMSI   uint32  `json:"mmsi,omitempty"`
+	TimeMs int64   `json:"time_ms"`
+	Lat    float64 `json:"lat"`
+	Lon    float64 `json:"lon"`
+}
+
+// LatestWakes returns those of the vessels that have just been lost.
+func (m *Memory) LatestWakes() (wakes []Wake) {
+	const toldForMs = 5000
+	for _, l := range slices.Backward(m.Lost) {
+		if m.TimeMs-l.LostMs > toldForMs {
+			break
+		}
+		if v := &l.Vessel; l.ReturnedAs == "" {
+			wakes = append(wakes, Wake{v.ID, v.MMSI, v.WakeMs, v.Wake.Lat, v.Wake.Lon})
+		}
+	}
+	return wakes
+}
+
+// takeWakes gives each vessel that has come out of a neighbour's gap its wake, and returns those that are yet to be used, oldest first.
+func (f *fleet) takeWakes(kept, told []Wake) (unused []Wake) {
+	if len(told) > 0 {
+		kept = slices.Concat(kept, told)
+		slices.SortStableFunc(kept, func(a, b Wake) int { return cmp.Or(cmp.Compare(a.TimeMs, b.TimeMs), cmp.Compare(a.ID, b.ID)) })
+		kept = slices.Compact(kept)
+	}
+	for _, w := range kept[max(0, len(kept)-mostWakes):] {
+		i, back := f.place(f.register.Present(w.ID))
+		if !back {
+			i, back = f.byMMSI[w.MMSI]
+		}
+		switch {
+		case f.timeMs-w.TimeMs > unseenCourseMs:
+		case back && f.vessels[i].FirstSeenMs > w.TimeMs:
+			f.vessels[i].Wake, f.vessels[i].WakeMs = point{w.Lat, w.Lon}, w.TimeMs
+		default:
+			unused = append(unused, w)
+		}
+	}
+	return unused
+}

@@ -1,0 +1,78 @@
+package sector_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+)
+
+// gapAtABorder has a boat sail east through the origin unseen, past a zone that is on its way or beside it.
+func gapAtABorder(seed uint64, bordered bool) (c *channel, crosses bool) {
+	chance := rand.New(rand.NewPCG(seed, 31))
+	speed, goneS, gapS := 8+12*chance.Float64(), 30+chance.IntN(60), 60+chance.IntN(150)
+	runM, northM := speed*float64(gapS), []float64{0, 0, 3000}[chance.IntN(3)]
+	lastM := -runM * (0.2 + 0.6*chance.Float64())
+	zoneM, zone := lastM+runM*(0.2+0.4*chance.Float64()), api.Zone{ID: "z"}
+	for _, corner := range [][2]float64{{0, -1000}, {100, -1000}, {100, 1000}, {0, 1000}} {
+		at := parseReport(fmt.Sprintf("x,e=%f,n=%f", zoneM+corner[0], northM+corner[1]), 0)
+		zone.Polygon = append(zone.Polygon, [2]float64{at.Lon, at.Lat})
+	}
+	c = newChannel(bordered)
+	zoned := c.layout.Coast
+	zoned.Zones = []api.Zone{zone}
+	c.pair = newPair(coast.NewLayout(zoned), promptly)
+	c.boats = []*boat{{eastM: lastM - speed*float64(goneS), ve: speed, mmsi: []uint32{0, 235000100}[chance.IntN(2)], sites: channelSites, label: "1"}}
+	c.sail([]absence{{goneS: goneS, backS: goneS + gapS}}, goneS+gapS+45)
+	return c, northM == 0
+}
+
+func TestAZoneThatIsCrossedInAGapAlertsOnTwoSectorsWheneverItDoesOnOne(t *testing.T) {
+	t.Parallel()
+	raised := 0
+	for seed := range uint64(40) {
+		whole, crosses := gapAtABorder(seed, false)
+		halves, _ := gapAtABorder(seed, true)
+		one, two := whole.hasRaised(api.AlertZone), halves.hasRaised(api.AlertZone)
+		if one && !two || two && !crosses {
+			t.Errorf("seed %d: it crosses: %v. One sector alerts: %v. Two do: %v. %+v", seed, crosses, one, two, *halves.boats[0])
+		}
+		if one {
+			raised++
+		}
+	}
+	if raised < 15 {
+		t.Errorf("only %d scenes alert on one sector", raised)
+	}
+}
+
+// isDoubtedAtTheEnd has a ship fall silent at the western receiver, and be heard by the eastern one: far off, or on its course.
+func isDoubtedAtTheEnd(seed uint64, bordered bool) (doubted, leaps bool) {
+	chance, c := rand.New(rand.NewPCG(seed, 32)), newChannel(bordered)
+	ship := &boat{eastM: -3500 - 5000*chance.Float64(), ve: 1 + 5*chance.Float64(), mmsi: 235000100, sites: []string{"ais-w"}, label: "1"}
+	c.boats, leaps = []*boat{ship}, chance.IntN(3) > 0
+	c.runUntil(30)
+	ship.sites = nil
+	c.runUntil(30 + chance.IntN(30))
+	if ship.sites, ship.label = []string{"ais-e"}, "2"; leaps {
+		ship.eastM = 3000 + 5000*chance.Float64() - ship.ve*float64(c.second)
+	}
+	c.runUntil(c.second + 45)
+	for _, cut := range c.newestWatched() {
+		doubted = doubted || slices.ContainsFunc(cut.LiveTracks(), func(t api.Track) bool { return t.Flags&(api.Disputed|api.MMSIConflict) != 0 })
+	}
+	return doubted, leaps
+}
+
+func TestALeapToAnotherReceiverIsDoubtedAlikeOnOneSectorAndOnTwo(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		one, leaps := isDoubtedAtTheEnd(seed, false)
+		if two, _ := isDoubtedAtTheEnd(seed, true); one != leaps || two != leaps {
+			t.Errorf("seed %d: it leaps: %v. One sector doubts it: %v. Two do: %v", seed, leaps, one, two)
+		}
+	}
+}
