@@ -103,7 +103,7 @@ func (a *Archive) replayRemains(ctx context.Context, b *beginning, seal *shelf.S
 	if noLedgers != nil {
 		fromMs = min(fromMs, a.survivingFromMs(ctx, verdictsFromMs))
 	}
-	r := &replay{state: state, checkpointCutMs: state.OpenedMs(), begins: b.Sequence}
+	r := &replay{state: keyed(state), checkpointCutMs: state.OpenedMs(), begins: b.Sequence}
 	if r.entries, err = a.entriesFrom(ctx, fromMs); err != nil {
 		return nil, err
 	}
