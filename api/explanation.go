@@ -31,7 +31,8 @@ type TrackRevision struct {
 	Revision int  `json:"revision"`
 	Final    bool `json:"final"`
 	State
-	Sources int `json:"sources"` // how many
+	Extent  [3]float64 `json:"extent,omitzero"` // as in a track
+	Sources int        `json:"sources"`         // how many
 }
 
 // Matches is the answer to a search.

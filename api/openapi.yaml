@@ -1313,7 +1313,7 @@ components:
               items:
                 allOf:
                   - $ref: "#/components/schemas/State"
-                  - properties: {revision: {type: integer}, final: {type: boolean}, sources: {type: integer}}
+                  - properties: {revision: {type: integer}, final: {type: boolean}, extent: {type: array, items: {type: number}}, sources: {type: integer}}
     Matches:
       type: object
       properties:

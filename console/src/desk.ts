@@ -10,7 +10,7 @@ import type { Hindsight } from "./cluster/replay";
 import { Locker } from "./locker";
 import { overlaps } from "./picture/area";
 import { Bell, Speaker } from "./picture/bell";
-import { Cover, isWeakened, rangeBox } from "./picture/cover";
+import { Cover, isWeakened, rangeBox, reaches } from "./picture/cover";
 import { usualFilters, usualLayers } from "./picture/filters";
 import { type Freshness, judge } from "./picture/freshness";
 import { Picture } from "./picture/picture";
@@ -167,7 +167,7 @@ export class Desk {
       weakened: isWeakened(this.sites.sites, this.camera.bounds()),
       sites: replay || this.sitesAreKnown ? this.sites.sites : [],
       onCoast,
-      inRange: this.sites.sites.filter((site) => !site.range_m || overlaps(rangeBox(site), this.camera.bounds())),
+      inRange: this.sites.sites.filter((site) => reaches(site, this.camera.bounds())),
     });
   }
 

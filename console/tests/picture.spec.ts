@@ -6,10 +6,11 @@ import type { Link } from "../src/cluster/link";
 import { Live } from "../src/cluster/live";
 import type { Position, Site } from "../src/cluster/messages";
 import { type Alert, caution, emergency, warning } from "../src/cluster/records";
+import { packFleet } from "../src/paint/scene";
 import { areaAround, contains, suits } from "../src/picture/area";
 import { AttentionList } from "../src/picture/attention";
 import { Bell } from "../src/picture/bell";
-import { Cover } from "../src/picture/cover";
+import { Cover, reaches } from "../src/picture/cover";
 import { passes, usualFilters } from "../src/picture/filters";
 import { Vessel } from "../src/picture/fleet";
 import { judge } from "../src/picture/freshness";
@@ -17,6 +18,7 @@ import { closestApproach, degreeM } from "../src/picture/navigation";
 import { Picture } from "../src/picture/picture";
 import { readPosition } from "../src/picture/reading";
 import * as words from "../src/picture/words";
+import { readMmsis } from "../src/tools/zone-draft";
 
 const oneNode = { roundTripMs: 0, after() {}, prefer() {} };
 
@@ -197,4 +199,28 @@ test("no filter hides a ship that is aground or not under command", () => {
   const stopped = (status: number) => ({ flags: 0, ve: 0, vn: 0, status }) as Vessel;
   const underWayOnly = { ...usualFilters, stopped: false };
   expect([2, 5, 6].map((status) => passes(stopped(status), underWayOnly))).toEqual([true, false, true]);
+});
+
+test("water that lies diagonally beyond a site's range is out of it", () => {
+  const site = { lat: 50, lon: 179.9, range_m: 30_000 } as Site;
+  const { eastM, northM } = degreeM(50);
+  const viewAt = (awayM: number) => {
+    const [west, south] = [179.9 + awayM / eastM - 360, 50 + awayM / northM];
+    return { west, south, east: west + 0.01, north: south + 0.01 };
+  };
+  expect(reaches(site, viewAt(27_000))).toBe(false);
+  expect(reaches(site, viewAt(20_000))).toBe(true);
+  expect(reaches(site, { west: 170, east: -170, south: 40, north: 60 })).toBe(true);
+});
+
+test("an MMSI that is typed in threes is one ship, and a short one is refused", () => {
+  expect(readMmsis("235 000 001, 235000002 002 320 001")).toEqual([235000001, 235000002, 2320001]);
+  expect(readMmsis(" ")).toBeUndefined();
+  for (const typed of ["235 0 1", "23500001", "235 000 0011"]) expect(() => readMmsis(typed)).toThrow("nine digits");
+});
+
+test("a label says its age from 15 s, though the track is not coasting", () => {
+  const aged = (seconds: number) =>
+    Object.assign(new Vessel("A"), { seenMs: 100_000, picture: { timeMs: 100_000 + 1000 * seconds } });
+  expect([...packFleet([aged(14), aged(15)], true).labels.values()]).toEqual(["A", "A · 15 s"]);
 });

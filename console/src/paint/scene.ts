@@ -60,10 +60,13 @@ export interface Plot extends Omit<CompactTrack, "id" | "mmsi"> {
 
 const numbersEach = 11;
 
-/** A position that is only reckoned says how long ago it was measured. */
+const oldFromMs = 15_000;
+
+/** A position that is only reckoned, or is old, says how long ago it was measured. */
 function labelOf({ label, flags, seenMs, picture }: Vessel): string {
   if (isPiece(flags)) return "";
-  if (!(flags & flagBits.coasting) || !seenMs || !picture) return label;
+  if (!seenMs || !picture) return label;
+  if (!(flags & flagBits.coasting) && picture.timeMs - seenMs < oldFromMs) return label;
   return `${label} · ${duration(picture.timeMs - seenMs, 0)}`;
 }
 

@@ -33,7 +33,10 @@ export function VesselNote({ desk, selection }: { desk: Desk; selection: Selecti
       {own ? "Change the note" : "Write a note"}
     </button>
   );
-  const notes = own ? [own] : (track?.maybe_was?.flatMap((id) => logbook.noteOn(id) ?? []) ?? []);
+  // A note can lag behind a change of id. But one under a former id may also be that of a vessel which has its id back.
+  const lagging = track?.was?.filter((id) => !desk.picture.fleet.find(id)) ?? [];
+  const formerIds = [...lagging, ...(track?.maybe_was ?? [])];
+  const notes = own ? [own] : formerIds.flatMap((id) => logbook.noteOn(id) ?? []);
   const partsOf = (note: Note) => {
     const parts = logbook.notes.answer?.parts?.filter((part) => part.track === note.track);
     return parts?.length ? parts : [note];

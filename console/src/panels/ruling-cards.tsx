@@ -23,8 +23,7 @@ function TrackRow({ track }: { track: Track }) {
 }
 
 export function MergeCard({ desk, merge }: { desk: Desk; merge: Merge }) {
-  const other = merge.other?.explanation?.track;
-  const { warnings } = merge;
+  const { other, warnings } = merge;
   const insist = (on: boolean) => {
     merge.insisted = on;
     desk.set();

@@ -43,6 +43,13 @@ export function placesOf({ out, working }: Loss, view: Bounds, coast: Bounds): P
 export const rangeBox = (site: Site) =>
   boundsOf([-1, 1].map((way) => deadReckon({ ...site, ve: way, vn: way }, site.range_m)));
 
+/** Whether any of a view is in a site's range. A site that states none may see anywhere. */
+export function reaches(site: Site, view: Bounds): boolean {
+  const lat = Math.min(Math.max(site.lat, view.south), view.north);
+  const lons = contains(view, { lat, lon: site.lon }) ? [site.lon] : [view.west, view.east];
+  return !site.range_m || lons.some((lon) => distanceM(site, { lat, lon }) <= site.range_m);
+}
+
 /** Whether a view is in the range of a site that has worked, and is out. It may have been the only one to see behind a headland. */
 export const isWeakened = (sites: Site[], view: Bounds) =>
   sites.some((site) => isOut(site) && site.last_heard_ms > 0 && overlaps(rangeBox(site), view));

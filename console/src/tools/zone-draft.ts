@@ -26,7 +26,7 @@ export class ZoneDraft implements Tool {
     this.corners = original?.polygon.map(([lon, lat]) => `${position({ lat, lon })}\n`).join("") ?? "";
     this.entry = original?.entry ?? "any";
     this.mute = original?.mute ?? [];
-    this.exempt = original?.exempt_mmsi?.join(" ") ?? "";
+    this.exempt = original?.exempt_mmsi?.map((mmsi) => String(mmsi).padStart(9, "0")).join(", ") ?? "";
     this.collisionM = String(original?.collision_m ?? "");
     this.collisionS = String(original?.collision_s ?? "");
   }
@@ -57,7 +57,7 @@ export class ZoneDraft implements Tool {
       polygon: this.outline.map(({ lat, lon }) => [lon, lat]),
       entry: this.entry,
       mute: this.mute,
-      exempt_mmsi: this.exempt.match(/[^\s,]+/g)?.map(readMmsi),
+      exempt_mmsi: readMmsis(this.exempt),
       collision_m: readLimit(this.collisionM),
       collision_s: readLimit(this.collisionS),
     };
@@ -68,9 +68,13 @@ export class ZoneDraft implements Tool {
   }
 }
 
-function readMmsi(text: string): number {
-  if (!/^\d{1,9}$/.test(text)) throw new Mistake(`“${text}” is not an MMSI`);
-  return Number(text);
+/** Each has nine digits, which may be typed in threes. */
+export function readMmsis(text: string): number[] | undefined {
+  return text.match(/\b\d{3} \d{3} \d{3}\b|[^\s,;]+/g)?.map((typed) => {
+    const digits = typed.replaceAll(" ", "");
+    if (!/^\d{9}$/.test(digits)) throw new Mistake(`“${typed}” is not an MMSI, which has nine digits`);
+    return Number(digits);
+  });
 }
 
 function readLimit(text: string): number {
