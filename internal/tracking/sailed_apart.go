@@ -28,7 +28,7 @@ func (v *vessel) followOpening(g *scene.Group, s *scene.Scene, sites siteList, n
 	if g.MMSI == 0 || v.feeds >= judgedFromFeeds {
 		return
 	}
-	fix, echo := newestFix(g, s), heldEcho(g, s)
+	fix, echo := g.NewestFix(), heldEcho(g, s)
 	if fix == nil || echo == nil { // association may part them for a second or two, and join them again
 		return
 	}
@@ -110,7 +110,7 @@ func showSailedApart(parts []listedPart, vessels []vessel, s *scene.Scene, sites
 
 // echoesThatLeft returns a group's echoes that lie nearer to its sharpest than to its broadcast.
 func echoesThatLeft(g *scene.Group, s *scene.Scene, sites siteList, now *moment) []int32 {
-	fix, echo := newestFix(g, s), heldEcho(g, s)
+	fix, echo := g.NewestFix(), heldEcho(g, s)
 	if fix == nil || echo == nil { // they have just been listed as a part
 		return nil
 	}
