@@ -50,7 +50,7 @@ The nodes and the load share this machine's disk and, unless --cores-per-node pa
 	f.addTo(cmd)
 	local.addTo(cmd)
 	cmd.Flags().IntVar(&cores, "cores-per-node", 0, "pin each node to this many cores of its own, and the load to the rest (needs taskset)")
-	cmd.AddCommand(benchAllCommand())
+	cmd.AddCommand(benchAllCommand(), benchCoreCommand())
 	root.AddCommand(cmd)
 }
 
