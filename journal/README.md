@@ -3,7 +3,7 @@
 One entry for each decision that mattered: the problem, the options with their numbers, and what we guessed wrong.
 An entry's figures are those of its day and its commit. For how things work now, see [the guides](../README.md#guides).
 Words are in [the glossary](../docs/glossary.md).
-[The runs of CI](ci-runs.md) lists every failure. Independent tests left leads on [the core](leads-core.md), [the fusion](leads-fusion.md), [the clients](leads-clients.md) and [the tools](leads-tools.md).
+[The runs of CI](ci-runs.md) lists every failure, and [a quick `make test`](test-time.md) says what that leaves out. Independent tests left leads on [the core](leads-core.md), [the fusion](leads-fusion.md), [the clients](leads-clients.md) and [the tools](leads-tools.md).
 
 ### The first version
 
@@ -47,6 +47,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [guessed identity](guessed-identity.md) | What is said when two dark boats may have changed places, or an undone merge may be joined again? |
 | [telling what was lost](telling-what-was-lost.md) | How does a sector know where its neighbour last had a vessel? |
 | [answering the past](answering-the-past.md) | Why did replays change, and what do feeds say of blind water? |
+| [the same bytes](speed-same-bytes.md) | What could be taken off the core and the node without changing a picture? |
 | [reacquired](reacquired.md) | What can be said of an id that crossed a gap? |
 | [versions](versions.md) | How can a final have the same bytes under any order of arrival, on any processor? |
 | [offline](offline.md) | Which of a recording's seconds are written, so that delays change no final? |

@@ -1,0 +1,58 @@
+# The same bytes, for less
+
+**Problem.** Three rounds of fixes and no speed work had taken the core from 7,700 ns a report to 14,300 on `coast`, and three nodes from 5.7 cores to 8.9. The aim is a third of that.
+This page has the first step: all that changes no picture.
+
+## The core
+
+A profile showed work that was done for each source and needed doing once a step, and strands that were copied to be read.
+The gains below were measured one by one on 4f62cb78, before that commit's wrong answers were mended, on one core of a busy 2.1 GHz Xeon. Differences under 5% of a total are noise.
+
+| change | own gain on `coast`, ns a report |
+| --- | --- |
+| each site's traits once a step | 1,280 |
+| a cheaper search among neighbours' velocities | 520 |
+| drawing: estimate each source once; copy no strands; leave out what cannot change a track | 390; 200; 200 |
+| give up early on a shadow | 350 |
+| stitch with less copying | 350 |
+| `Settle` notes what later stages ask | 330 |
+| fetch less memory for each vessel; allowances once a step | 230; 130 |
+| alerts: a map and a radix sort; a parallel sieve | 130; 50 |
+| run the codec only over figures that are not finite; `strandsOf` | 110; 75 |
+| reuse the solver's consensus; prefetch ids | 50; 0 (with hulls: 350; 150) |
+
+| stage, on 4f62cb78 | before | after | floor, with vectors |
+| --- | --- | --- | --- |
+| stitch | 1,780 | 1,420 | 100 |
+| predict | 680 | 560 | 16 |
+| copies, follow | 2,120 | 890 | 8 |
+| settle, screen; solve | 510; 430 | 500; 390 | 8; 30 |
+| other rules | 2,610 | 1,900 | 22 |
+| audit | 410 | 410 | 5 |
+| drawing | 4,420 | 2,370 | 46 |
+| alerts | 770 | 510 | 8 |
+| `Apply`, sealing | 520 | 520 | |
+| **all** | **14,300** | **9,500** | 250 |
+
+**No gain:** another index in `nearby`, and a consensus without sorting. A profile-guided build gave 2.5%. The profile is now flat, so the rest must come from running the rules on fewer vessels.
+
+**On the mended tracker.** The changes were carried over the fixes. One early exit had to learn of a new clock (`darkMovedMs`), or hung radars would have been judged otherwise.
+The digests of pictures, alerts, audits and snapshots are equal before and after on twelve small scenarios of 95 s, and those of pictures and alerts on `coast`, `coast+hulls` and `fleet`.
+`coastpic bench core` prints that digest.
+
+## The node
+
+These gains were measured on 4f62cb78 too, mostly between two nodes of one run.
+
+| change | own gain, in thousandths of a core |
+| --- | --- |
+| wait for a picture that is being made | consoles' changes of node: 1,232 to 0 |
+| write a snapshot in one buffer, with plain loops | 58 to 39 |
+| size its compressed buffer; unpack only the spare's part | 80 to 67 |
+| hold cuts for 1 s | 144 MiB |
+| let the scrub rest | 53 to 26 |
+| write the ledger's file from admission's work | 15 to 2 |
+| end polling pauses on one grid | idle: 71 to 63 |
+| park the ledger's old seconds on disk | 153 MiB. An old repeat reads the disk |
+
+**No gain worth having:** varints without branches (2%), timer slack, S2 for checkpoints (four times as fast, 15% larger), and batching scans on idle nodes (7 ms more for each acknowledgement).
