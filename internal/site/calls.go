@@ -50,18 +50,27 @@ type passedCall struct {
 	place  int   // among those that wait
 }
 
-// hear returns the call in a line. Its time is the feed's, or else 0.
-func (w *distressWatch) hear(line []byte, arrivedMs int64) (call api.Call, found bool) {
+// hear returns the call in a line. Its time is the feed's, or else 0. If the feed's times are not believed, a late call is still new,
+// since its stamp may only be wrong. Its position is as old as lateBy says.
+func (w *distressWatch) hear(line []byte, arrivedMs int64, lateBy func(s *nmea.Sentence, stampMs, nowMs int64) int64) (call api.Call, found bool) {
 	s, err := nmea.Parse(line)
 	if err != nil { // the sentence may be sound, whatever a relay or a logger has put before it
 		s, _ = nmea.Parse(line[max(0, bytes.LastIndexAny(line, "!$")):])
 	}
 	statedMs := w.ais.HeardMs(&s)
+	var lateMs int64
 	if w.ownClock {
-		statedMs = 0
+		lateMs, statedMs = lateBy(&s, statedMs, arrivedMs), 0
 	}
-	if call, found = w.ais.Hear(&s, cmp.Or(statedMs, arrivedMs)); call.Kind == "" {
+	call, found = w.ais.Hear(&s, cmp.Or(statedMs, arrivedMs-lateMs))
+	if call.HeardMs != 0 {
+		call.HeardMs += lateMs
+	}
+	if call.Kind == "" {
 		call, found = w.dsc.Hear(&s, cmp.Or(statedMs, arrivedMs))
+	}
+	if call.Located() {
+		call.PositionAgeMs = max(call.PositionAgeMs, lateMs)
 	}
 	call.HeardMs = cmp.Or(call.HeardMs, statedMs)
 	return call, found
@@ -161,7 +170,7 @@ func clipTimes(calls []api.Call, timeMs int64) {
 
 // hearCall returns the call in a frame. No list has every word for distress, so any other safety text is passed on as such.
 func (a *agent) hearCall(frame []byte, arrivedMs int64) (api.Call, bool) {
-	call, found := a.distress.hear(frame, arrivedMs)
+	call, found := a.distress.hear(frame, arrivedMs, a.callLateMs)
 	if !found && call.Kind == api.TextCall && call.Text != "" {
 		call.Kind, found = api.SafetyText, true
 	}

@@ -194,6 +194,36 @@ func TestNoTrackIsSharperForHavingPassedThroughAFeed(t *testing.T) {
 	}
 }
 
+func TestALostStatementOfAccuracyMakesNoTrackSharper(t *testing.T) {
+	const sigmaM = 400
+	sensor := radar.Typical
+	sensor.Lat, sensor.Lon = 50.48, -1
+	named := func(track *api.Track, timeMs int64) [][]byte { return asAIS(new(ais.Writer), track, timeMs) }
+	for a, write := range map[*agent]func(*api.Track, int64) [][]byte{agentOf(AIS(false)): named, agentOf(Radar(sensor)): asTLL} {
+		reports := 0
+		for second := range int64(60) {
+			nowMs, track := placesBeganMs+1000*second, &api.Track{MMSI: 235000001, State: placeAt(6*float64(second), 0, 6, 0)}
+			track.Cov = [10]float64{gaussian.EE: sigmaM * sigmaM, gaussian.NN: sigmaM * sigmaM, gaussian.UU: 1, gaussian.VV: 1}
+			frames := write(track, nowMs)
+			if second%3 == 2 {
+				frames = frames[1:]
+			}
+			for _, frame := range frames {
+				a.hearLive(frame, nowMs, true)
+			}
+			for _, r := range a.plot.reports(nowMs) {
+				if reports++; min(r.Cov[gaussian.EE], r.Cov[gaussian.NN]) < sigmaM*sigmaM {
+					t.Errorf("at %d s %s has a sigma of %.0f m", second, r.Label, math.Sqrt(r.Cov[gaussian.NN]))
+					break
+				}
+			}
+		}
+		if reports < 25 {
+			t.Errorf("it gives %d reports", reports)
+		}
+	}
+}
+
 func TestANeighboursShipIsHearsayAgainAMinuteAfterItsAlarm(t *testing.T) {
 	a, writer := agentOf(AIS(false)), new(ais.Writer)
 	const longestGapS = 5

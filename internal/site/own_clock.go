@@ -44,24 +44,49 @@ func (c *stationClock) hear(stampMs, nowMs, second int64, stated bool) {
 	}
 }
 
-// clockBehindMs returns how far behind ours the clock is that has stamped a frame of AIS.
-func (a *agent) clockBehindMs(frame []byte, stampMs, nowMs int64) int64 {
+// lateMs returns how long a message has been held up, by its lag and by how slow its clock is said to be. It is 0 for a prompt one.
+func (c *stationClock) lateMs(lagMs, toldMs int64) int64 {
+	behindMs := toldMs
+	if toldMs == 0 && c.votes > 0 {
+		behindMs = c.behindMs
+	}
+	if lagMs <= max(promptMs, behindMs/2) { // a sound station may share the feed, and have no tag
+		behindMs = min(behindMs, 0)
+	}
+	if max(lagMs, -lagMs) <= promptMs || lagMs-behindMs <= promptMs {
+		return 0
+	}
+	return lagMs - behindMs
+}
+
+// clockAfter returns the station that has stamped a sentence, and what that shows of its clock. It keeps nothing.
+func (a *agent) clockAfter(s *nmea.Sentence, stampMs, nowMs int64) (station string, clock stationClock) {
+	station = s.Tags["s"]
+	clock = a.clocks[station]
+	second, stated := ais.StatedSecond(s)
+	clock.hear(stampMs, nowMs, second, stated)
+	return station, clock
+}
+
+// learnLateMs returns how long a frame of AIS has been held up, and keeps what it shows of its station's clock.
+func (a *agent) learnLateMs(frame []byte, stampMs, nowMs int64) int64 {
 	const mostStations = 10_000
 	s, _ := nmea.Parse(frame) // a table's row has no station, and no second apart from its stamp
 	if a.clocks == nil || len(a.clocks) >= mostStations {
 		a.clocks = map[string]stationClock{}
 	}
-	clock := a.clocks[s.Tags["s"]]
-	second, stated := ais.StatedSecond(&s)
-	clock.hear(stampMs, nowMs, second, stated)
-	a.clocks[s.Tags["s"]] = clock
-	if max(nowMs-stampMs, stampMs-nowMs) <= promptMs { // a sound station may share the feed, and have no tag
+	station, clock := a.clockAfter(&s, stampMs, nowMs)
+	a.clocks[station] = clock
+	return clock.lateMs(nowMs-stampMs, a.ClockBehind.Milliseconds())
+}
+
+// callLateMs returns how long a sentence that may be a call has been held up, as far as the feed can show that.
+func (a *agent) callLateMs(s *nmea.Sentence, stampMs, nowMs int64) int64 {
+	if _, isAIS := a.Format.reader.(*ais.Reader); !isAIS || stampMs == 0 {
 		return 0
 	}
-	if clock.votes > 0 && a.ClockBehind == 0 {
-		return clock.behindMs
-	}
-	return a.ClockBehind.Milliseconds()
+	_, clock := a.clockAfter(s, stampMs, nowMs)
+	return clock.lateMs(nowMs-stampMs, a.ClockBehind.Milliseconds())
 }
 
 // useOwnClock moves a frame's fixes from the feed's clock to ours. A radar states nothing that could tell a delay from a wrong clock.
@@ -69,19 +94,16 @@ func (a *agent) useOwnClock(frame []byte, fixes []fix.Fix, nowMs int64) {
 	if len(fixes) == 0 || fixes[0].ByArrival {
 		return
 	}
-	var behindMs int64
-	_, isAIS := a.Format.reader.(*ais.Reader)
-	if isAIS {
-		behindMs = a.clockBehindMs(frame, fixes[0].SentMs, nowMs)
+	var lateMs int64
+	if _, isAIS := a.Format.reader.(*ais.Reader); isAIS {
+		lateMs = a.learnLateMs(frame, fixes[0].SentMs, nowMs)
 	}
 	for i := range fixes {
 		f := &fixes[i]
-		if isAIS && nowMs-f.SentMs > behindMs+promptMs {
-			f.Shift(behindMs)
-			continue
+		f.Shift(nowMs - lateMs - f.SentMs)
+		if lateMs == 0 {
+			f.ByArrival = true
+			f.AddTimeError(a.Format.delaySigmaS)
 		}
-		f.ByArrival = true
-		f.Shift(nowMs - f.SentMs)
-		f.AddTimeError(a.Format.delaySigmaS)
 	}
 }

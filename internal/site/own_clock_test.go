@@ -47,3 +47,58 @@ func TestAWrongClockIsCorrectedThoughSomeMessagesAreLate(t *testing.T) {
 		}
 	}
 }
+
+// One station's clock is slow, and another's is sound. Neither has a tag, and the sound one's messages are ten minutes late.
+func TestASlowClockExcusesNoOtherStationsDelay(t *testing.T) {
+	const lateMs = 600_000
+	for _, c := range []struct{ slow, told time.Duration }{{6 * time.Hour, 6 * time.Hour}, {6*time.Hour + 17*time.Second, 0}} {
+		a, reports := agentOf(readAIS()), 0
+		a.OwnClock, a.ClockBehind = true, c.told
+		for second := range int64(60) {
+			nowMs := placesBeganMs + 1000*second
+			a.hearLive(broadcastOf(235000001, placeAt(6*float64(second), 0, 6, 0), 0, nowMs, nowMs-c.slow.Milliseconds()), nowMs, true)
+			if second%10 == 9 {
+				a.hearLive(broadcastOf(235000002, placeAt(6*float64(second), 5000, 6, 0), 0, nowMs-lateMs, nowMs-lateMs), nowMs, true)
+			}
+			for _, r := range a.plot.reports(nowMs) {
+				if reports++; r.MMSI != 235000001 {
+					t.Fatalf("%+v: at %d s an old fix passes for new: %+v", c, second, r)
+				}
+			}
+		}
+		if reports < 25 {
+			t.Errorf("%+v gives %d reports", c, reports)
+		}
+	}
+}
+
+// A late feed and a slow clock may look alike, so the call itself is always new.
+func TestWithItsOwnClockTheAgentGivesTheAgeOfALateCallsPosition(t *testing.T) {
+	const odd = 17 * time.Second
+	for _, c := range []struct{ slow, late, told time.Duration }{
+		{0, 0, 0}, {0, 6 * time.Hour, 0}, {0, 333 * time.Second, 0}, {-time.Hour, 0, 0}, {time.Hour + odd, 0, 0},
+		{time.Hour, 0, time.Hour}, {time.Hour, 10 * time.Minute, time.Hour},
+	} {
+		a, takenMs := agentOf(readAIS()), placesBeganMs-c.late.Milliseconds()
+		a.OwnClock, a.ClockBehind = true, c.told
+		a.hearLive(broadcastOf(970990001, placeAt(0, 0, 1, 0), 14, takenMs, takenMs-c.slow.Milliseconds()), placesBeganMs, true)
+		calls := a.distress.take(placesBeganMs)
+		if len(calls) != 1 || !calls[0].Located() || calls[0].HeardMs != placesBeganMs || calls[0].PositionAgeMs != c.late.Milliseconds() {
+			t.Errorf("%+v gives %+v", c, calls)
+		}
+	}
+}
+
+func TestWithItsOwnClockTheAgentLendsANewTextNoOldPosition(t *testing.T) {
+	const mmsi = 235000001
+	for lateMs, located := range map[int64]bool{0: true, 3_600_000: false} {
+		a, takenMs := agentOf(readAIS()), placesBeganMs-lateMs
+		a.OwnClock = true
+		a.hearLive(broadcastOf(mmsi, placeAt(0, 0, 6, 0), 0, takenMs, takenMs), placesBeganMs, true)
+		mayday := onAir(6, 14, 2, 0, 30, mmsi, 2, 0, 6, 'M'&63, 6, 'A'&63, 6, 'Y'&63, 6, 'D'&63, 6, 'A'&63, 6, 'Y'&63, 2, 0)
+		a.hearLive(stampedAt(placesBeganMs, mayday), placesBeganMs, true)
+		if calls := a.distress.take(placesBeganMs); len(calls) != 1 || calls[0].Located() != located {
+			t.Errorf("after a position that is %d ms late, the calls are %+v", lateMs, calls)
+		}
+	}
+}

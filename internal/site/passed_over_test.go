@@ -202,7 +202,7 @@ func TestABeaconsCallsKeepTheirPositionsBesideOneThatIsStampedAsOld(t *testing.T
 		nowMs, old := placesBeganMs+2000*i, i%2
 		at := placeAt(0, -1300*float64(old), 0, 0)
 		tag := fmt.Append(nil, "c:", nowMs/1000-900*old)
-		call, _ := w.hear(fmt.Appendf(nil, `\%s*%02X\%s`, tag, nmea.Checksum(tag), ownWord(broadcastOf(970010001, at, 14, 0, 0), 0)), nowMs)
+		call, _ := w.hear(fmt.Appendf(nil, `\%s*%02X\%s`, tag, nmea.Checksum(tag), ownWord(broadcastOf(970010001, at, 14, 0, 0), 0)), nowMs, nil)
 		if math.Abs(call.Lat.Value-at.Lat) > 1e-5 {
 			t.Errorf("call %d states %v, and is put at %v", i, at.Lat, call.Lat.Value)
 		}

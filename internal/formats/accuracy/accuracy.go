@@ -43,6 +43,7 @@ type Statement struct {
 	Ve, Vn   float64
 	position gaussian.Plane
 	sigmaMps float64
+	taken    bool
 }
 
 // Widen adds the stated errors to a fix. However they go together, twice each would hold. But the velocity's counts
@@ -56,7 +57,7 @@ func (s *Statement) Widen(f *fix.Fix) {
 // Is reports whether a sentence is of this kind.
 func Is(s *nmea.Sentence) bool { return s.Talker == talker && s.Type == kind }
 
-// Pending holds the statements whose targets' own sentences have yet to come. Other feeds' lines may come in between.
+// Pending holds each target's last statement, for that target's own sentence. Other feeds' lines may come in between.
 type Pending struct{ byTarget map[string]Statement }
 
 var errUnsound = errors.New("$PCPCU must give a target, a covariance in m² (ee, en, nn), and a velocity with its sigma in m/s")
@@ -83,9 +84,13 @@ func (p *Pending) Hear(s *nmea.Sentence) error {
 	return nil
 }
 
-// Take returns a target's statement, once.
-func (p *Pending) Take(target string) (stated Statement, found bool) {
-	stated, found = p.byTarget[target]
-	delete(p.byTarget, target)
-	return stated, found
+// Take returns a target's last statement, which is new only once. An old one still serves to widen a position whose own was lost.
+func (p *Pending) Take(target string) (stated Statement, isNew bool) {
+	stated, found := p.byTarget[target]
+	if !found || stated.taken {
+		return stated, false
+	}
+	stated.taken = true
+	p.byTarget[target] = stated
+	return stated, true
 }

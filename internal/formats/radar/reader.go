@@ -112,6 +112,7 @@ func (r *Reader) readTarget(s *nmea.Sentence, receivedMs, arrivedMs int64) ([]fi
 	default:
 		if r.readPlace(in, &f); in.err == nil {
 			t.EstimateVelocity(&f)
+			stated.Widen(&f)
 		}
 	}
 	if in.err != nil {
