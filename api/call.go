@@ -22,7 +22,7 @@ type Call struct {
 	PositionAgeMs int64 `json:"position_age_ms,omitempty"`
 }
 
-// The kinds of call. AgroundCall and AdriftCall are kinds too, for a status that came with no position.
+// The kinds of call. AgroundCall and AdriftCall are kinds too, for a status that came with no position that can be reported.
 const (
 	BeaconCall = "beacon"
 	DSCCall    = "dsc"

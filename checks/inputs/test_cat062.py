@@ -12,6 +12,7 @@ from random_items import some_of
 from running import Cluster, offset_m, wait_for
 
 DAY_S = 86400
+BUS = 9
 COAST = {
     "name": "solent", "bounds": {"west": -2, "south": 50, "east": 0, "north": 51},
     "sites": [{"id": site, "kind": "radar", "lat": 50.7, "lon": -1.3, "range_m": 30000} for site in ("live", "recorded")],
@@ -40,10 +41,10 @@ def block(*records):
 
 
 def afloat(items):
-    """Keep the same items, with the heights and ages of a vessel that a radar sees."""
-    items.update({height: 0 for height in ("130", "135", "136") if height in items})
+    """Keep the same items, with the heights, class and ages of a vessel that a radar sees."""
+    items.update({name: 0 for name in ("130", "135", "136", "300") if name in items})
     if "290" in items:
-        items["290"] = {sensor: age % 20 for sensor, age in items["290"].items()}
+        items["290"] = {sensor: age % 20 for sensor, age in {"PSR": 0, **items["290"]}.items()}
     return items
 
 
@@ -63,6 +64,7 @@ def test_live_tracks_are_read_among_every_other_item_of_the_edition(cluster):
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
         sender.sendto(b"\x3e\x00\x09noise!", address)
         sender.sendto(block(track(900, second, 50.95, -1.0, simulated=1), track(901, second, 50.95, -1.2, ve=200.0)), address)
+        sender.sendto(block(track(902, second, 50.95, -1.4, **{"300": BUS})), address)
         for at in range(0, len(records), 4):  # two blocks to a datagram, behind one of another category
             sender.sendto(b"\x41\x00\x04\x00" + block(*records[at:at + 2]) + block(*records[at + 2:at + 4]), address)
 
@@ -70,7 +72,7 @@ def test_live_tracks_are_read_among_every_other_item_of_the_edition(cluster):
     agent.terminate()
     agent.wait()
     assert cluster.agent_log("live")[-1]["bad_frames"] == 1
-    assert [cluster.agent_log("live")[-1][f"omitted_{why}"] for why in ("aircraft", "unreal", "unmeasured")] == [1, 1, 0]
+    assert [cluster.agent_log("live")[-1][f"omitted_{why}"] for why in ("aircraft", "unreal", "unmeasured", "no_vessel")] == [1, 1, 0, 1]
     assert len(shown) == len(truth)
     for fused in shown:
         lat, lon, ve, vn = truth[int(fused["sources"][0]["label"].split("@")[0].removeprefix("25.3."))]

@@ -130,14 +130,23 @@ def antenna_from(heard, track):
     return east_m - ahead_m * math.sin(heading) - aside_m * math.cos(heading), north_m - ahead_m * math.cos(heading) + aside_m * math.sin(heading)
 
 
+def motion(last, fixes):
+    """Return a fix's speed in m/s, and its course in radians. If it states none, they are those made good since a fix 9 s or more before."""
+    if last.message.speed < 102.3 and last.message.course < 360:
+        return last.message.speed * KNOT, math.radians(last.message.course)
+    legs = [(last.after_s - last.lag_s - (heard.after_s - heard.lag_s), heard.place()) for heard in fixes]
+    seconds, start = min((leg for leg in legs if leg[0] >= 9), default=(1, last.place()))
+    east_m, north_m = offset_m(start, last.place())
+    return math.hypot(east_m, north_m) / seconds, math.atan2(east_m, north_m)
+
+
 @pytest.mark.parametrize("agents", ["one", "five"])
 def test_each_vessel_is_where_pyais_says(run, agents):
     shown, distances = by_mmsi(getattr(run, agents)[run.end]), []
     for mmsi, holders in run.vessels.items():
         for fixes in holders:
             last = max(fixes, key=lambda heard: heard.after_s - heard.lag_s)  # and not a late copy of an older one
-            known = last.message.speed < 102.3 and last.message.course < 360
-            speed, course = last.message.speed * KNOT * known, math.radians(last.message.course)
+            speed, course = motion(last, fixes)
             way_m = speed * (run.end - run.start - last.after_s)
             reckoned = way_m * math.sin(course), way_m * math.cos(course)
             distances.append(min(math.dist(reckoned, antenna_from(last, t)) for t in shown[mmsi]))

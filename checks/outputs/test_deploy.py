@@ -1,11 +1,12 @@
 """The files in deploy/, as far as they can be checked without systemd or Docker running."""
 
+import json
 import re
 import shutil
 
 import pytest
 
-from running import COASTPIC, ROOT, eventually, fetch, free_port, run, started
+from running import COASTPIC, ROOT, Cluster, eventually, fetch, free_port, run, started
 
 PROMETHEUS = ROOT / "deploy/prometheus"
 
@@ -32,9 +33,19 @@ def agent_metrics(busy, tmp_path):
         return fetch(f"http://{address}/metrics")
 
 
-def test_every_series_that_the_alerts_name_is_served(busy, feed, agent_metrics):
+@pytest.fixture
+def divided(tmp_path):
+    """Two sectors, since one alone has no mail."""
+    sites = [{"id": name, "kind": "radar", "lat": 50.5, "lon": lon, "range_m": 20000} for name, lon in (("west", -3), ("east", -1))]
+    coast = {"name": "divided", "bounds": {"west": -4, "south": 50, "east": 0, "north": 51}, "sites": sites, "sites_per_sector": 1}
+    (tmp_path / "coast.json").write_text(json.dumps(coast))
+    with started("up", "--coast", tmp_path / "coast.json", "--nodes", 3, "--dir", tmp_path / "divided"):
+        yield Cluster(tmp_path / "divided")
+
+
+def test_every_series_that_the_alerts_name_is_served(busy, divided, feed, agent_metrics):
     def unserved():
-        series = (busy.get("/metrics") + feed.metrics + agent_metrics).splitlines()
+        series = (busy.get("/metrics") + divided.get("/metrics") + feed.metrics + agent_metrics).splitlines()
         return [(name, matchers) for name, matchers in selectors if not any(selects(name, matchers, line) for line in series)]
 
     def selects(name, matchers, line):
@@ -42,6 +53,7 @@ def test_every_series_that_the_alerts_name_is_served(busy, feed, agent_metrics):
 
     selectors = set(re.findall(r"(coastpic_\w+)(\{.*?\})?", (PROMETHEUS / "alerts.yaml").read_text()))
     eventually(lambda: "coastpic_final_age_seconds" in busy.get("/metrics"))
+    eventually(lambda: "coastpic_final_age_seconds" in divided.get("/metrics"))
     assert len(selectors) > 15 and unserved() == []
 
 

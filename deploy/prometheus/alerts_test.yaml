@@ -21,6 +21,7 @@ tests:
       - {series: 'coastpic_site_heard_timestamp_seconds{instance="n2", site="a"}', values: _x31 310+10x64}
       - {series: 'coastpic_site_suspect{site="a"}', values: 0x95}
       - {series: 'coastpic_digest_mismatches_total{sector="s1"}', values: 0x95}
+      - {series: 'coastpic_mail_failures_total{sector="s1", to="s2"}', values: 0x30 4x64}
       - {series: coastpic_watch_delay_seconds_count, values: 0+1000x95}
       - {series: 'coastpic_watch_delay_seconds_bucket{le="2.0"}', values: 0+1000x95}
       - {series: 'coastpic_history_lost_stretches{sector="s1"}', values: 0x95}
@@ -47,6 +48,7 @@ tests:
       - {series: 'coastpic_site_heard_timestamp_seconds{site="a"}', values: 5x95}
       - {series: 'coastpic_site_suspect{site="never-heard"}', values: 0x95}
       - {series: 'coastpic_digest_mismatches_total{sector="s1"}', values: 0x10 1x84}
+      - {series: 'coastpic_mail_failures_total{sector="s1", to="s2"}', values: 0+5x95}
       - {series: coastpic_watch_delay_seconds_count, values: 0+1000x95}
       - {series: 'coastpic_watch_delay_seconds_bucket{le="2"}', values: 0+980x95}
       - {series: 'coastpic_picture_delay_seconds_bucket{revision="first", le="1"}', values: 0+90x95}
@@ -79,6 +81,7 @@ tests:
           - {labels: '{alertname="CoastpicSiteContradictsItself"}', value: 1}
           - {labels: '{alertname="CoastpicReplicasDisagree"}', value: 1}
           - {labels: '{alertname="CoastpicPicturesStopped"}', value: 1}
+          - {labels: '{alertname="CoastpicMailStopped"}', value: 1}
           - {labels: '{alertname="CoastpicPicturesLate"}', value: 1}
           - {labels: '{alertname="CoastpicPicturesSlow"}', value: 1}
           - {labels: '{alertname="CoastpicSiteRefused"}', value: 1}

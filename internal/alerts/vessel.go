@@ -107,6 +107,9 @@ func (v *vessel) observe(t *api.Track, said testimony, timeMs int64) {
 		v.Resting = speedOf(&v.Fix) <= stoppedMps && (v.Moored || hasStatus(t, statusAtAnchor) || !t.Status.Given)
 		v.Heard, v.Direct = v.Heard.after(said.heard), v.Direct.after(said.direct)
 	}
+	if t.MMSI == 0 && v.MMSI == 0 && t.Flags&api.Dark == 0 { // a transponder without an MMSI may still have a name
+		v.Particulars = t.Particulars
+	}
 	v.Sighted = v.Sighted.after(said.sighted)
 	if said.masts >= v.Masts || v.SeenMs-v.MastsMs > 2*currentMs {
 		v.Masts, v.MastsMs = said.masts, timeMs

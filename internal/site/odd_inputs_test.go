@@ -69,8 +69,13 @@ func TestATablesSpeedsInTenthsAreNotTakenForKnots(t *testing.T) {
 
 func TestASizeThatNoShipHasIsLeftUnstated(t *testing.T) {
 	for _, c := range []struct{ shipType, bow, stern, side, lengthM, beamM int }{
-		{70, 511, 511, 63, 0, 0}, {70, 511, 20, 10, 0, 20}, {70, 400, 88, 62, 488, 124}, {32, 20, 511, 5, 531, 10}, {32, 511, 511, 63, 0, 0},
-		{52, 20, 511, 5, 531, 10}, {52, 511, 511, 63, 0, 0},
+		{70, 511, 511, 63, 0, 0},
+		{70, 511, 20, 10, 0, 20},
+		{70, 400, 88, 62, 488, 124},
+		{32, 20, 511, 5, 531, 10},
+		{32, 511, 511, 63, 0, 0},
+		{52, 20, 511, 5, 531, 10},
+		{52, 511, 511, 63, 0, 0},
 	} {
 		a := agentOf(readAIS())
 		a.hearLive(onAir(6, 24, 2, 0, 30, 235000001, 2, 1, 8, c.shipType, 42, 0, 42, 0, 9, c.bow, 9, c.stern, 6, c.side, 6, c.side, 6, 0), placesBeganMs, true)

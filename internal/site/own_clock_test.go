@@ -1,9 +1,13 @@
 package site
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
+
+	"coastpic/api"
 )
 
 // followWithOwnClock sails a ship past a station whose clock is slow, and whose feed is late. Every tenth message is later by lateMore.
@@ -76,8 +80,13 @@ func TestASlowClockExcusesNoOtherStationsDelay(t *testing.T) {
 func TestWithItsOwnClockTheAgentGivesTheAgeOfALateCallsPosition(t *testing.T) {
 	const odd = 17 * time.Second
 	for _, c := range []struct{ slow, late, told time.Duration }{
-		{0, 0, 0}, {0, 6 * time.Hour, 0}, {0, 333 * time.Second, 0}, {-time.Hour, 0, 0}, {time.Hour + odd, 0, 0},
-		{time.Hour, 0, time.Hour}, {time.Hour, 10 * time.Minute, time.Hour},
+		{0, 0, 0},
+		{0, 6 * time.Hour, 0},
+		{0, 333 * time.Second, 0},
+		{-time.Hour, 0, 0},
+		{time.Hour + odd, 0, 0},
+		{time.Hour, 0, time.Hour},
+		{time.Hour, 10 * time.Minute, time.Hour},
 	} {
 		a, takenMs := agentOf(readAIS()), placesBeganMs-c.late.Milliseconds()
 		a.OwnClock, a.ClockBehind = true, c.told
@@ -99,6 +108,37 @@ func TestWithItsOwnClockTheAgentLendsANewTextNoOldPosition(t *testing.T) {
 		a.hearLive(stampedAt(placesBeganMs, mayday), placesBeganMs, true)
 		if calls := a.distress.take(placesBeganMs); len(calls) != 1 || calls[0].Located() != located {
 			t.Errorf("after a position that is %d ms late, the calls are %+v", lateMs, calls)
+		}
+	}
+}
+
+// A table's rows are no sentences, so only their fixes tell of a call.
+func TestAStatusThatCallsForHelpIsPassedOnThoughItsFixIsRefused(t *testing.T) {
+	const lateMs = 6 * 3_600_000
+	const takenMs = placesBeganMs - lateMs
+	row := func(status int) string {
+		return fmt.Sprintf("MMSI,BaseDateTime,LAT,LON,SOG,COG,Status\n235000001,%s,50.5,-1,0.0,0,%d", time.UnixMilli(takenMs).UTC().Format(time.RFC3339), status)
+	}
+	sentence := func(status uint8, timeMs int64) string {
+		return strings.TrimSpace(string(broadcastOf(235000001, placeAt(0, 0, 0, 0), status, timeMs, timeMs)))
+	}
+	for text, kind := range map[string]string{
+		sentence(6, takenMs): api.AgroundCall, row(6): api.AgroundCall, row(14): api.BeaconCall,
+		sentence(0, takenMs): "", sentence(6, placesBeganMs): "",
+	} {
+		for _, own := range []bool{false, true} {
+			a := agentOf(readAIS())
+			a.OwnClock = own
+			for line := range strings.Lines(text) {
+				a.hearLive([]byte(strings.TrimSpace(line)), placesBeganMs, true)
+			}
+			calls := a.distress.take(placesBeganMs)
+			if kind == "" && len(calls) == 0 {
+				continue
+			}
+			if len(calls) != 1 || calls[0].Kind != kind || !calls[0].Located() || calls[0].PositionAgeMs < lateMs {
+				t.Errorf("%q, with --own-clock=%v, gives %+v", text, own, calls)
+			}
 		}
 	}
 }

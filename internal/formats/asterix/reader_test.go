@@ -128,6 +128,7 @@ func TestOnlyVesselsThatARadarHasMeasuredAreRead(t *testing.T) {
 		"one that only coasts":       {Record{Status: {1, 1, 1, 0xc0}}, fix.Unmeasured},
 		"one that nothing has seen":  {Record{UpdateAges: Record{RadarAge: {255}, 5: {10, 0}}.join()}, fix.Unmeasured},
 		"a broadcast from a berth":   {Record{UpdateAges: Record{RadarAge: {255}, 5: {2, 0}}.join()}, read},
+		"a transponder long unheard": {Record{UpdateAges: Record{RadarAge: {255}, 3: {255}}.join()}, fix.Unmeasured},
 		"a broadcast, by its ages":   {Record{UpdateAges: Record{RadarAge: {255}, 5: {0, 2}}.join()}, read},
 		"one that radar bears out":   {Record{UpdateAges: Record{RadarAge: {10}, 5: {0, 2}}.join()}, read},
 	} {
