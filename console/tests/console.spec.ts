@@ -37,7 +37,7 @@ async function plainVessels(): Promise<Track[]> {
 
 test("the page's decoder reads the same picture as the JSON holds", async () => {
   const timeMs = Math.min(...(await cluster.pictures()).map((picture) => picture.time_ms));
-  const { body } = await cluster.request(`/v1/view/${timeMs}?revision=0&doubts=all`); // first, since an old view is of rounded tracks
+  const { body } = await cluster.request(`/v1/view/${timeMs}?revision=0&doubts=all`);
   const tracks = (await cluster.pictures(timeMs, "?revision=0")).flatMap((picture) => picture.tracks);
   const vessels: Vessel[] = [];
   for await (const frame of body ? readFrames(body) : []) vessels.push(...decodeTracks(frame, (id) => new Vessel(id)));
@@ -47,10 +47,15 @@ test("the page's decoder reads the same picture as the JSON holds", async () => 
     const exact = ellipseOf(track);
     expect(distanceM(track, vessel)).toBeLessThan(0.01);
     expect(Math.hypot(track.ve - vessel.ve, track.vn - vessel.vn)).toBeLessThan(0.01);
-    expect(Math.abs(Math.sin(vessel.angleRad - exact.angleRad))).toBeLessThan(0.001);
-    for (const growth of [vessel.majorM / exact.majorM, vessel.minorM / exact.minorM]) {
-      expect(growth).toBeGreaterThanOrEqual(1);
-      expect(growth).toBeLessThan(1.03);
+    // A frame's tracks are rounded as history's are. That adds a share of the whole covariance, extent and all.
+    const wholeM2 = Math.max(track.cov[0], track.cov[4]);
+    const roundingM2 = 0.003 * wholeM2 + 0.02 * Math.sqrt(wholeM2) + 0.4;
+    for (let angleRad = 0; angleRad < Math.PI; angleRad += Math.PI / 32) {
+      const [drawnM2, exactM2] = [vessel, exact].map(
+        (e) => (e.majorM * Math.cos(angleRad - e.angleRad)) ** 2 + (e.minorM * Math.sin(angleRad - e.angleRad)) ** 2,
+      );
+      expect(drawnM2).toBeGreaterThanOrEqual(exactM2);
+      expect(drawnM2).toBeLessThan(1.03 ** 2 * (exactM2 + roundingM2));
     }
     expect([vessel.mmsi, vessel.flags]).toEqual([
       track.mmsi ?? 0,
