@@ -17,6 +17,8 @@ type filter struct {
 	size      float64
 	spreadM   float64
 
+	acceleration plane.Acceleration // zero, unless its tracker has six states
+
 	trend     plane.Vector // a fading mean of its innovations, which a turn pulls away from zero
 	manoeuvre float64      // a factor on its process noise
 	// doubt is added to the covariance that it reports. A Kalman filter takes its detections to be
@@ -56,7 +58,7 @@ const (
 func (f *filter) take(d Detection, timeMs int64) {
 	const sizeMemory = 10
 	innovation := d.Position.Minus(f.Position)
-	f.Update(innovation, f.inverse)
+	f.acceleration.Update(&f.Estimate, innovation, f.inverse)
 	f.adapt(innovation)
 	f.hits = min(f.hits+1, sizeMemory)
 	f.size += (d.Size - f.size) / f.hits

@@ -55,6 +55,7 @@ const (
 
 	gate                         = 16.0 // squared sigmas, which hold all but 0.03% of a track's own detections
 	birthSigmaMps, hastySigmaMps = 5.0, 10.0
+	birthSigmaMps2               = 0.1
 )
 
 // New returns a tracker without tracks.
@@ -69,7 +70,7 @@ func (t *Tracker) Look(timeMs int64, detections []Detection) {
 	t.matching.reset(len(t.filters), len(detections))
 	for i := range t.filters {
 		f := &t.filters[i]
-		f.Predict(seconds(timeMs-t.timeMs), t.processNoise(f))
+		f.Estimate, f.acceleration = t.predicted(f, timeMs)
 		t.offerDetections(i, detections)
 	}
 	t.timeMs = timeMs
@@ -90,6 +91,17 @@ func (t *Tracker) Look(timeMs int64, detections []Detection) {
 			t.start(detections[d])
 		}
 	}
+}
+
+func (t *Tracker) predicted(f *filter, timeMs int64) (plane.Estimate, plane.Acceleration) {
+	const jerkPerNoise = 0.02 // in 1/s², which makes it about as quick in a turn as a filter of four states
+	e, a := f.Estimate, f.acceleration
+	if t.tuning.Habit.SixStates {
+		a.Predict(&e, seconds(timeMs-t.timeMs), t.processNoise(f).Times(jerkPerNoise))
+	} else {
+		e.Predict(seconds(timeMs-t.timeMs), t.processNoise(f))
+	}
+	return e, a
 }
 
 func (t *Tracker) processNoise(f *filter) plane.Matrix {
@@ -154,12 +166,16 @@ func (t *Tracker) start(d Detection) {
 	if t.tuning.Habit.Hasty {
 		score, sigmaMps = hastyScore, hastySigmaMps
 	}
+	var acceleration plane.Acceleration
+	if t.tuning.Habit.SixStates {
+		acceleration.AA = plane.Round(birthSigmaMps2 * birthSigmaMps2)
+	}
 	t.filters = append(t.filters, filter{
 		Estimate: plane.Estimate{
 			Motion: plane.Motion{Position: d.Position},
 			Cov:    plane.Blocks{PP: t.noise(d.Position).Plus(plane.Round(d.SpreadM * d.SpreadM)), VV: plane.Round(sigmaMps * sigmaMps)},
 		},
-		id: t.lastID, score: score, seenMs: t.timeMs, hits: 1, size: d.Size, spreadM: d.SpreadM, manoeuvre: 1,
+		id: t.lastID, score: score, seenMs: t.timeMs, hits: 1, size: d.Size, spreadM: d.SpreadM, manoeuvre: 1, acceleration: acceleration,
 		feeders: [2]feeder{{d.Vessel, feederGain, d.Echo}, {vessel: truth.Clutter}},
 	})
 }
@@ -171,8 +187,7 @@ func (t *Tracker) Tracks(tracks []Track, timeMs int64) []Track {
 		if !f.confirmed {
 			continue
 		}
-		e := f.Estimate
-		e.Predict(seconds(timeMs-t.timeMs), t.processNoise(f))
+		e, _ := t.predicted(f, timeMs)
 		e.Cov.PP = e.Cov.PP.Plus(f.doubt)
 		e.Cov = t.stated(e)
 		tracks = append(tracks, Track{
