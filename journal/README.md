@@ -134,6 +134,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [what-averages-hid](what-averages-hid.md) | The picture met our limits and was wrong on other data. What must a scorer count? |
 | [fault-checking](fault-checking.md) | Do the promises hold while nodes fail under load, and would the checker notice if not? |
 | [two-sided-trial](two-sided-trial.md) | How is a picture failed for being vague, as well as for being too sure? |
+| [scoreboard](scoreboard.md) | How are error rates kept from growing, when no limit on one seed can hold them? |
 | [cluster-simulation](cluster-simulation.md) | How does the whole cluster run in one process, and what did that find? |
 | [promise-runs](promise-runs.md) | What did each run that checked the promises show? |
 | [changed-tests](changed-tests.md) | Which changed tests are as strict as before, and what did the others hide? |

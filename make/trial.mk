@@ -1,4 +1,4 @@
-.PHONY: trial sweep check-peers bench-peers echo-plot
+.PHONY: scoreboard trial sweep check-peers bench-peers echo-plot
 
 # Seeds from 8001 are for acceptance alone. Tune on others.
 TRIAL_SEEDS ?= 8001,8002,8003,8004,8005
@@ -26,9 +26,15 @@ $(TRIAL_DIR)/recorded.jsonl: TRIAL_SCORE = recorded
 SWEEP_FROM ?= 900001
 SWEEP ?=
 
+# SCOREBOARD takes any flags of `coastpic score board`, such as --rows 1,5 or --renew or --fresh.
+SCOREBOARD ?=
+
 PEERS := .tools/stonesoup
 
-trial: $(TRIAL_RUNS) ## Hold every scenario to the limits on the acceptance seeds, and print the worst seed of each
+scoreboard: build ## Hold the error rates on fixed seeds to the committed baseline
+	bin/coastpic score board $(SCOREBOARD)
+
+trial: $(TRIAL_RUNS) ## Hold every scenario to its promises on the acceptance seeds, and print the worst seed of each
 	@cat $^ > $(TRIAL_DIR)/scores.json
 	@$(if $(COASTPIC_RECORDINGS),,echo "The real recordings were not scored: set COASTPIC_RECORDINGS to their folder.")
 	@bin/coastpic score table --check $(TRIAL_DIR)/scores.json $(if $(TRIAL_BASELINE),$(TRIAL_BASELINE)/scores.json)

@@ -104,7 +104,7 @@ what "simulate" wrote there.`,
 	cmd.MarkFlagsMutuallyExclusive("scenario", "dir")
 	cmd.MarkFlagsMutuallyExclusive("program", "dir")
 	cmd.MarkFlagsRequiredTogether("dir", "pictures", "verdicts")
-	cmd.AddCommand(newScoreRecordedCommand(), newScoreSweepCommand(), newScoreTableCommand())
+	cmd.AddCommand(newScoreBoardCommand(), newScoreRecordedCommand(), newScoreSweepCommand(), newScoreTableCommand())
 	root.AddCommand(cmd)
 }
 

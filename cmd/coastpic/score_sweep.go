@@ -55,13 +55,13 @@ and then its limit. docs/scoring.md defines the measures.`,
 func (s *sweepCommand) shorten(cmd *cobra.Command) {
 	given := cmd.Flags().Changed
 	if !given("honest") {
-		s.plan.Honest = 100
+		s.plan.Honest = sweep.Quick.Honest
 	}
 	if !given("faulty") {
-		s.plan.Faulty = 50
+		s.plan.Faulty = sweep.Quick.Faulty
 	}
 	if !given("most") {
-		s.plan.MostSize = sweep.SmallSize
+		s.plan.MostSize = sweep.Quick.MostSize
 	}
 	if !given("named") {
 		s.plan.Named = nil

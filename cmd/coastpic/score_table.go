@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 
@@ -12,7 +13,7 @@ import (
 )
 
 func newScoreTableCommand() *cobra.Command {
-	var flags scoreFlags
+	var check bool
 	cmd := &cobra.Command{
 		Use:   "table SCORES [BASELINE]",
 		Short: "Print the worst seed of each measure in Markdown, from files that score --json wrote",
@@ -27,13 +28,24 @@ func newScoreTableCommand() *cobra.Command {
 			if _, err := fmt.Fprint(cmd.OutOrStdout(), report.Worst(sheets[0], sheets[1])); err != nil {
 				return err
 			}
-			return flags.verdict(sheets[0])
+			if check {
+				return gate(sheets[0])
+			}
+			return nil
 		},
 	}
 	// As for score: it makes a miss the exit status, and gains nothing to measure. Off, so that a table with misses is no error. Turn it on to
 	// gate a change (journal/scoring.md).
-	cmd.Flags().BoolVar(&flags.check, "check", false, "fail if any run of SCORES misses a limit")
+	cmd.Flags().BoolVar(&check, "check", false, "fail if SCORES miss a limit that binds the trial; the rest are held by \"score board\"")
 	return cmd
+}
+
+func gate(sheets []score.Sheet) error {
+	var failures []error
+	for _, f := range score.Gate(sheets) {
+		failures = append(failures, fmt.Errorf("%s, seeds %v, %s: %s is %.4g, against a limit of %g", f.Scenario, f.Seeds, f.Revision, f.Name, f.Value, f.Limit))
+	}
+	return errors.Join(failures...)
 }
 
 func readSheets(path string) (sheets []score.Sheet, err error) {

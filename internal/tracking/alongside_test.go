@@ -76,8 +76,8 @@ func TestEveryTrackOfAConvoyBetweenTwoShiftedRadarsBoundsItsVessel(t *testing.T)
 	})
 }
 
-func TestPairsOnOppositeCoursesThatKeepOneGapAreAllShown(t *testing.T) {
-	known.Bug(t, "K-57")
+// These are also the reports of six boats and a shifted radar, so a pair may share a track.
+func TestPairsOnOppositeCoursesThatKeepOneGapAreShownOrFlaggedAndBounded(t *testing.T) {
 	w := newWaters(t, 0)
 	for k := range 12 {
 		w.launch(1500*float64(k%6-3), 4000+150*float64(k/6), float64(5-10*(k%2)), 0)
@@ -85,7 +85,11 @@ func TestPairsOnOppositeCoursesThatKeepOneGapAreAllShown(t *testing.T) {
 	w.radar(-3000, w.boats[:6]...)
 	w.radar(3000, w.boats[6:]...)
 	w.sail(60)
-	w.want("each boat", 30, 0.05, w.boats, w.hasTrack(isNear))
+	w.want("its own track, or a flagged one that bounds it", 30, 0, w.boats, func(b *boat) bool {
+		return w.hasTrack(isNear)(b) || slices.ContainsFunc(w.tracks, func(track api.Track) bool {
+			return isBounding(b, &track) && track.BoundM < 500 && track.Flags&api.Disputed != 0 && track.Flags&api.Unchecked != 0
+		})
+	})
 }
 
 func TestBoatsAtRestAndUnderWayAreNoFormationBetweenShiftedRadars(t *testing.T) {

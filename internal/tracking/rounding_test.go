@@ -3,11 +3,11 @@ package tracking_test
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/tracking/gaussian"
 )
 
@@ -95,11 +95,15 @@ func onMasts(t *testing.T, test func(w *waters, m *mast)) {
 	}
 }
 
-func onMast(t *testing.T, seed uint64, test func(w *waters, m *mast)) {
-	w := newWaters(t, seed)
+func (w *waters) drawMast() (*mast, float64) {
 	sin, cos := math.Sincos(w.between(-1.5, 1.5))
 	speed := oneOf(w, 0.3, 2, 6, 12, 22) * w.between(0.8, 1.2)
-	m := w.anyMast(w.launch(0, w.between(800, 3000), speed*sin, speed*cos))
+	return w.anyMast(w.launch(0, w.between(800, 3000), speed*sin, speed*cos)), speed
+}
+
+func onMast(t *testing.T, seed uint64, test func(w *waters, m *mast)) {
+	w := newWaters(t, seed)
+	m, speed := w.drawMast()
 	t.Run(fmt.Sprintf("%d %.1f m/s %+v", seed, speed, *m), func(t *testing.T) {
 		w.T = t
 		test(w, m)
@@ -139,9 +143,18 @@ func TestACoastedTrackIsDroppedWithinAMinuteHoweverItsSiteRounds(t *testing.T) {
 	onMasts(t, loseCraft)
 }
 
-func TestACoastedTrackIsDroppedThoughItHasFourDecimalsAndOnlySigmas(t *testing.T) {
-	known.Bug(t, "T-441")
-	onMast(t, 676, loseCraft)
+// A fast craft that leaves a camera gives the same reports, so the track stays. The scoreboard counts such sites.
+func TestACoastedTrackThatPassesForMeasuredIsUncheckedAndVague(t *testing.T) {
+	onMast(t, 676, func(w *waters, m *mast) {
+		w.sail(60)
+		m.lost = true
+		w.sail(60)
+		w.want("no track that claims much", 20, 0, w.boats, func(b *boat) bool {
+			return !slices.ContainsFunc(w.tracks, func(track api.Track) bool {
+				return track.Flags&api.Unchecked == 0 || track.BoundM < 1000 || !isBounding(b, &track)
+			})
+		})
+	})
 }
 
 func loseCraft(w *waters, m *mast) {

@@ -189,7 +189,13 @@ func (w *waters) sail(seconds int) {
 // want sails on, and fails unless something holds of each of some boats in all but a share of the seconds.
 func (w *waters) want(what string, seconds int, excused float64, boats []*boat, holds func(*boat) bool) {
 	w.Helper()
-	missed := 0
+	if missed, all := w.failing(seconds, boats, holds), seconds*len(boats); float64(missed) > excused*float64(all) {
+		w.Errorf("want %s, which fails in %d of %d boat-seconds", what, missed, all)
+	}
+}
+
+// failing sails on, and counts the boat-seconds in which something does not hold.
+func (w *waters) failing(seconds int, boats []*boat, holds func(*boat) bool) (missed int) {
 	for range seconds {
 		w.sail(1)
 		for _, b := range boats {
@@ -198,9 +204,7 @@ func (w *waters) want(what string, seconds int, excused float64, boats []*boat, 
 			}
 		}
 	}
-	if all := seconds * len(boats); float64(missed) > excused*float64(all) {
-		w.Errorf("want %s, which fails in %d of %d boat-seconds", what, missed, all)
-	}
+	return missed
 }
 
 func (b *boat) wayTo(track *api.Track) gaussian.Vector {

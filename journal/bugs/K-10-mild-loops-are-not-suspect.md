@@ -1,4 +1,4 @@
-# K-10 Mild multiplying loops are seldom `suspect` (open)
+# K-10 Mild multiplying loops are seldom `suspect` (now an error rate)
 
 **Found by** a review of the recorded results.
 
@@ -9,4 +9,4 @@
 **Tried.** Two of its sites do slip too much at times, and unrelated sensors then clear them. Accusing every site whose [residuals swing](../circulation.md) caught neither: the plainer reads 0.1 to 0.4, as an honest relay of `patchy` can.
 That rule, with no clearing by sites that slip themselves, accused 8.9% of the honest sites of `foreign-trackers`, for 1.1. Both were dropped. The picture's ANEES there is 0.36.
 
-**Test.** `TestAMildLoopIsSuspectHalfOfTheTime` is marked as expected to fail.
+**Test.** `TestLoopsThatOvercountALittleLeaveTheBayConsistent` holds the picture. Row 4 of [the scoreboard](../scoreboard.md) holds the rate.

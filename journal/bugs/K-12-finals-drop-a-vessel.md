@@ -1,4 +1,4 @@
-# K-12 Finals drop a vessel for a while (partly open)
+# K-12 Finals drop a vessel for a while (now an error rate)
 
 **Found by** the checker, in the simulated cluster and on coasts with no fault.
 
@@ -10,7 +10,7 @@ A sure track that has the label of a vessel which was cut off, and lies on its c
 The new group inherited its id only after `keepShown` had passed it over, in every second. `pastOf` now looks to the group that it was.
 On 120 s of `small+real` 21 to 23, revision 0 and the finals together lose 11 vessel-seconds, for 23. `TestAMooredBoatDoesNotVanishBesideANeighbour` holds that.
 
-**What is left (open).** We traced every case in the finals of a dozen runs. The long ones were a ship taken for a reflection (19 s), a moored boat taken for its neighbour's second track (26 s),
+**What is left.** We traced every case in the finals of a dozen runs. The long ones were a ship taken for a reflection (19 s), a moored boat taken for its neighbour's second track (26 s),
 and one whose echo left a neighbour's group and waited as clutter (24 s). The short ones had mostly lost their echoes. On seed 21 the vessel had been listed only as a part, lies straight behind a ship from its one radar, and is taken for a reflection.
 [To keep reflections](../existence.md#a-shown-track-stays) was measured before, and adds far more false tracks than it saves true ones.
 
@@ -24,4 +24,4 @@ and one whose echo left a neighbour's group and waited as clutter (24 s). The sh
 **The long ones (mended).** A sure track that lies 80 m clear of every hull is now [always shown](../never-hidden.md). Its existence may stay under 0.5 for its first minute, and it then raises no `collision`.
 What remains lies closer than that, or has lost its echoes, and is an error rate.
 
-**Test.** `TestNoVesselVanishesFromTheFinalsOfAnHonestCoast` is marked as expected to fail.
+**Test.** Row 3 of [the scoreboard](../scoreboard.md) holds the rate.

@@ -1,4 +1,4 @@
-# K-13 Quiet coasts with hulls have many false tracks (open)
+# K-13 Quiet coasts with hulls have many false tracks (now an error rate)
 
 **Found by** a review of the recorded results.
 
@@ -12,4 +12,4 @@
 We then replayed 27 rules that make a young track wait longer, by its site's record for clutter and the vagueness of its velocity. Each hid about two true seconds for each false one that it saved:
 from 15,096 for 6,823, to 51,591 for 20,967. None was kept. In `few+hulls` the radars state 0.995 for their clutter, and no other is known to watch the place.
 
-**Test.** `TestFewTracksOfAQuietCoastWithHullsAreFalse` is marked as expected to fail.
+**Test.** Row 4 of [the scoreboard](../scoreboard.md) holds the rate.

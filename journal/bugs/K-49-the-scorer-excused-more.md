@@ -1,4 +1,4 @@
-# K-49 The scorer excused more lies than it had (partly open)
+# K-49 The scorer excused more lies than it had (now an error rate)
 
 **Found by** a review of changed tests.
 
@@ -8,4 +8,4 @@
 
 **What is left.** By the strict rule that coast has an ANEES of 1.26 and 3 gross errors, and 3.36 and 8 in the finals. Those seconds are of lies that the other rule calls undetectable. No fix of the tracker was tried.
 
-**Test.** `TestAnHonestTracksBadLuckDoesNotEndAnExcuse` holds both rules. `TestLiesLeaveThePictureConsistentByTheStrictExcuse` is marked as expected to fail.
+**Test.** `TestAnHonestTracksBadLuckDoesNotEndAnExcuse` holds both rules. Row 5 of [the scoreboard](../scoreboard.md) holds the rate.

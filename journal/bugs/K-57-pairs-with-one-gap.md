@@ -1,4 +1,4 @@
-# K-57 Pairs that all keep one gap were shown as one (mended for a formation)
+# K-57 Pairs that all keep one gap were shown as one (mended for a formation; the rest is flagged)
 
 **Found by** a review of the recorded results.
 
@@ -18,4 +18,4 @@ It is now shown after 15 s if it lies over 80 m off, or at a squared distance of
 **What is left.** Pairs with one gap are still joined if they lie at rest, or each pair has its own course. A craft within the radars' noise of a vessel stays hidden. A shifted or noisy radar gives those same reports, and far more often.
 
 **Tests.** `TestPairsThatKeepOneGapAndAreEachSeenByOneRadarAreAllShown`, `TestACraftThatOneRadarSeesClearOfAVesselThatItMissesIsShown` and `alongside_test.go`.
-`TestPairsOnOppositeCoursesThatKeepOneGapAreAllShown` is marked as expected to fail.
+`TestPairsOnOppositeCoursesThatKeepOneGapAreShownOrFlaggedAndBounded` holds what is left. Row 3 of [the scoreboard](../scoreboard.md) holds the rate.

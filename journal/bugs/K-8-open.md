@@ -1,4 +1,4 @@
-# K-8 A false broadcast on another dark vessel names it (open)
+# K-8 A false broadcast on another dark vessel names it (now an error rate)
 
 **Found by** sweeps of [false broadcasts](../false-broadcasts.md).
 
@@ -8,4 +8,4 @@
 
 **Tried.** [A search of the reports](../false-witnesses.md#what-no-report-can-show) found nothing that tells the two apart.
 
-**Test.** `TestAFalseFixOnAnotherDarkVesselLeavesThePictureConsistent`, marked.
+**Test.** Row 5 of [the scoreboard](../scoreboard.md) holds that seed, and the rate.

@@ -1,4 +1,4 @@
-# T-130 A multiplying loop leaves vessels without tracks (partly open)
+# T-130 A multiplying loop leaves vessels without tracks (now an error rate)
 
 **Found by** a sweep of random loops.
 
@@ -24,4 +24,4 @@ So a lost track that a deaf loop hands round may be shown for longer.
 **What is left.** In ring 11832 two vessels pass within the loop's lag, and its track of each is grouped with the sound radar's of the other. The sigmas are 1.5 km, and vessels lack their own track in just over 2% of seconds.
 
 **Test.** `TestDeafRingsAreWideAndKeepTheirVessels`, `TestARingThatRunsAwayKeepsItsVessels`, `TestARingThatRunsAwayOntoANeighbourKeepsBothVessels` and `TestRingsWhoseCorrectionsDoNotShowKeepTheirVessels`.
-`TestARingThatLagsAsTwoVesselsPassKeepsBoth` is marked as expected to fail.
+`TestARingThatLagsAsTwoVesselsPassBoundsBoth` holds what is left. Row 6 of [the scoreboard](../scoreboard.md) holds the rate.

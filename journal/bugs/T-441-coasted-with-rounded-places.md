@@ -1,4 +1,4 @@
-# T-441 A coasted track with rounded places stayed for good (partly open)
+# T-441 A coasted track with rounded places stayed for good (now an error rate)
 
 **Found by** an independent test of [T-345](T-345-rounded-velocities-hide-a-craft.md)'s fix, which caused it. No release had it.
 
@@ -14,7 +14,7 @@
 
 **Test.** `TestASlowlyCoastingTrackIsDroppedThoughItsPlacesAreRounded`.
 
-**Still open.** That format shows a vessel that is not there, so a second reader listed it. It is one of the first 1,200, and f74c4fe4 drops that track: `TestACoastedTrackIsDroppedThoughItHasFourDecimalsAndOnlySigmas` is marked as expected to fail.
+**What is left.** That format shows a vessel that is not there, so a second reader listed it. It is one of the first 1,200, and f74c4fe4 drops that track. `TestACoastedTrackThatPassesForMeasuredIsUncheckedAndVague` holds what is shown. Row 7 of [the scoreboard](../scoreboard.md) holds the rate.
 Its allowance for rounding is three quarters of its ellipse, which so grows by too small a share.
 
 **A fix that was undone.** Where a site states only sigmas, the variance of speed had to grow no faster than the fourth root of the echoes' variance, as a steady Kalman filter's does. A cube root still kept the track.

@@ -1,4 +1,4 @@
-# T-60 Boats of a tight fleet are missed or doubled (within the limit on average; open for single fleets)
+# T-60 Boats of a tight fleet are missed or doubled (now an error rate)
 
 **How it shows.** On 24 fresh seeds of `fleet`, 1.2% of the dark boats have no track or two, where the limit is 2%. But six of those seeds are over it, the worst with 7%, and one of `fleet-large` has 3%. Seed 103 has 18%.
 A track that is `ambiguous` stands for nearly all of them: 64 boat-seconds on those 24 seeds had none. The flag is on 2 to 80% of a fleet's dark boats.
@@ -10,5 +10,5 @@ To choose the number of a crowd's tracks from each radar's count was not built, 
 
 To let a group keep its age when association passes it through a neighbour took the first 30 s of seed 103 only from 27.9 to 27.4%, and [harmed other coasts](K-12-finals-drop-a-vessel.md).
 
-**Tests.** `TestFewBoatsAreMissedOrDoubledThoughEveryRadarMixesThem` is marked as expected to fail, on a seed where that assignment fails too.
+**Tests.** Row 3 of [the scoreboard](../scoreboard.md) holds the rate, on a seed where that assignment fails too.
 `TestEveryBoatThatIsMissedOrDoubledHasAnAmbiguousTrack` holds the flag, and limits how many carry it. The other tests of `tight_fleet_test.go` hold what was mended.

@@ -1,4 +1,4 @@
-# W-58 A small lie raises its alert minutes later than it did
+# W-58 A small lie raises its alert minutes later than it did (now an error rate)
 
 **How it showed.** The fix of [W-35](W-35-needless-spoof-alerts.md) changed the inputs of five tests of the `spoof` alert, and their old forms fail.
 So the cases were played through the real tracker: one vessel at 4 m/s in open water, three radars with a sigma of 15 m, and one receiver. These are the seconds from the start of the lie to its alert.
@@ -27,10 +27,10 @@ A broadcast at rest is hidden by a vessel within 80 m, not 120. A plain 80 m in 
 **Cost.** More honest craft are accused: 9 for 2 in [four fresh drills](W-224-a-break-cancels-a-loss.md), where the seeds that it was made on had shown no rise. The bay's six lay 50 to 150 m from the echo taken for theirs for 45 s, as a small lie does.
 Nothing that we tried tells the two apart, and a missed lie is worse than a needless caution.
 
-## Can both be had? (partly open)
+## Can both be had?
 
 The same scenes were run on both commits. Under way, lies of 80 to 120 m raise their alerts in the very second that c1e47aeb did: after 70 s by drifting, 49 by leaping, and 104 if always false. `TestTheSmallestLiesRaiseAnAlertAsSoonAsTheyEverDid` holds that.
-A lie of 100 m at rest takes 438 s, where it took 415. We did not shorten its 400 s of proof to fit that one scene. `TestASmallLieAtRestRaisesAnAlertAsSoonAsItEverDid` is marked.
+A lie of 100 m at rest takes 438 s, where it took 415. We did not shorten its 400 s of proof to fit that one scene. `TestASmallLieAtRestRaisesAnAlertOnceItIsProven` holds that. Row 7 of [the scoreboard](../scoreboard.md) holds the rate.
 
 We then logged every displaced second of the four drills, with the proof cut to 37 s so as to see near misses too. Six honest craft's alerts came of displacement:
 

@@ -27,15 +27,17 @@ const (
 	Meetings       Row = "rendezvous"
 )
 
-var rows = []Row{Distress, Entries, ClosePasses, MovingPasses, SwitchOffs, SwitchOffsAway, Spoofers, Sinkings, Draggings, Meetings}
+// Rows lists them in the order of the table.
+var Rows = []Row{Distress, Entries, ClosePasses, MovingPasses, SwitchOffs, SwitchOffsAway, Spoofers, Sinkings, Draggings, Meetings}
 
 var targets = map[Row]string{Distress: "100%", Entries: "95%", ClosePasses: "80%", SwitchOffs: "90%", Spoofers: "70%"}
 
 // Result is what came of one run, or of several added together.
 type Result struct {
 	Owed, Met       map[Row]int
-	Alerts          int // of all kinds
-	NearPasses      int // within 100 m
+	DelayMs         map[Row]int64 // summed over those that were met, from the emergency to its alert. Passes and entries have none
+	Alerts          int           // of all kinds
+	NearPasses      int           // within 100 m
 	CollisionAlerts int
 	// WidePasses holds the collision alerts whose vessels never came within 100 m. One of them may have given way.
 	WidePasses []api.Alert
@@ -47,11 +49,12 @@ type Result struct {
 // Add takes in another run's result.
 func (r *Result) Add(other Result) {
 	if r.Owed == nil {
-		r.Owed, r.Met = map[Row]int{}, map[Row]int{}
+		r.Owed, r.Met, r.DelayMs = map[Row]int{}, map[Row]int{}, map[Row]int64{}
 	}
-	for _, row := range rows {
+	for _, row := range Rows {
 		r.Owed[row] += other.Owed[row]
 		r.Met[row] += other.Met[row]
+		r.DelayMs[row] += other.DelayMs[row]
 	}
 	r.Alerts += other.Alerts
 	r.NearPasses += other.NearPasses
@@ -59,6 +62,11 @@ func (r *Result) Add(other Result) {
 	r.Needless = append(r.Needless, other.Needless...)
 	r.WidePasses = append(r.WidePasses, other.WidePasses...)
 	r.VesselS += other.VesselS
+}
+
+// MeanDelayS is how long after an emergency its alert was raised, if it was.
+func (r *Result) MeanDelayS(row Row) float64 {
+	return float64(r.DelayMs[row]) / 1000 / float64(r.Met[row])
 }
 
 // NeedlessRate is the number of needless alerts in ten minutes for each 500 vessels.
@@ -72,7 +80,7 @@ func (r *Result) String() string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\tfound\t\ttarget")
-	for _, row := range rows {
+	for _, row := range Rows {
 		if owed := r.Owed[row]; owed > 0 {
 			fmt.Fprintf(table, "%s\t%.1f%%\t%d of %d\t%s\n", row, 100*float64(r.Met[row])/float64(owed), r.Met[row], owed, targets[row])
 		}
@@ -97,11 +105,11 @@ func ByKind(alerts []api.Alert) string {
 
 // Result judges what has been collected.
 func (j *Judge) Result() Result {
-	r := Result{Owed: map[Row]int{}, Met: map[Row]int{}, VesselS: j.vesselS, Alerts: len(j.alerts)}
+	r := Result{Owed: map[Row]int{}, Met: map[Row]int{}, DelayMs: map[Row]int64{}, VesselS: j.vesselS, Alerts: len(j.alerts)}
 	j.judgeIncidents(&r)
 	j.judgePasses(&r)
 	for vessel := range j.farOff {
-		r.count(Spoofers, j.alerted(api.AlertSpoof, j.spoofers[vessel], j.run.EndMs, vessel))
+		j.await(&r, Spoofers, api.AlertSpoof, j.spoofers[vessel], j.run.EndMs, vessel)
 	}
 	const entryMs = 10_000
 	for _, e := range j.entries {
@@ -131,8 +139,23 @@ func (r *Result) count(row Row, met bool) {
 	}
 }
 
-func (j *Judge) alerted(kind api.AlertKind, fromMs, toMs int64, vessels ...int32) bool {
-	return slices.ContainsFunc(j.alerts, func(a *alert) bool { return a.concerns(kind, vessels...) && a.openBetween(fromMs, toMs) })
+// firstAlert returns the first of a kind that was open for some vessels within a span, or nil.
+func (j *Judge) firstAlert(kind api.AlertKind, fromMs, toMs int64, vessels ...int32) *alert {
+	for _, a := range j.alerts {
+		if a.concerns(kind, vessels...) && a.openBetween(fromMs, toMs) {
+			return a
+		}
+	}
+	return nil
+}
+
+// await counts an emergency that began at fromMs, and is owed an alert by toMs.
+func (j *Judge) await(r *Result, row Row, kind api.AlertKind, fromMs, toMs int64, vessels ...int32) {
+	first := j.firstAlert(kind, fromMs, toMs, vessels...)
+	r.count(row, first != nil)
+	if first != nil {
+		r.DelayMs[row] += max(0, first.RaisedMs-fromMs)
+	}
 }
 
 func (j *Judge) judgeIncidents(r *Result) {
@@ -141,19 +164,19 @@ func (j *Judge) judgeIncidents(r *Result) {
 		switch incident.Kind {
 		case truth.Beacon, truth.Grounding:
 			if reportMs := j.distressMs[j.mmsis[vessel]]; reportMs != 0 {
-				r.count(Distress, j.alerted(api.AlertDistress, atMs, reportMs+2000, vessel))
+				j.await(r, Distress, api.AlertDistress, atMs, reportMs+2000, vessel)
 			}
 		case truth.SwitchOff:
-			met := j.alerted(api.AlertAISOff, atMs, atMs+180_000, vessel)
-			if r.count(SwitchOffs, met); !j.moored[vessel] {
-				r.count(SwitchOffsAway, met)
+			j.await(r, SwitchOffs, api.AlertAISOff, atMs, atMs+180_000, vessel)
+			if !j.moored[vessel] {
+				j.await(r, SwitchOffsAway, api.AlertAISOff, atMs, atMs+180_000, vessel)
 			}
 		case truth.Sinking:
-			r.count(Sinkings, j.alerted(api.AlertLost, atMs, atMs+180_000, vessel))
+			j.await(r, Sinkings, api.AlertLost, atMs, atMs+180_000, vessel)
 		case truth.Dragging:
-			r.count(Draggings, j.alerted(api.AlertAnchor, atMs, j.run.EndMs, vessel))
+			j.await(r, Draggings, api.AlertAnchor, atMs, j.run.EndMs, vessel)
 		case truth.Rendezvous:
-			r.count(Meetings, j.alerted(api.AlertRendezvous, atMs, j.run.EndMs, incident.Vessels...))
+			j.await(r, Meetings, api.AlertRendezvous, atMs, j.run.EndMs, incident.Vessels...)
 		}
 	}
 }
@@ -169,7 +192,7 @@ func (j *Judge) judgePasses(r *Result) {
 		if p.closestM > closeM || p.closestMs < j.run.StartMs+warmUpMs+aheadMs {
 			continue
 		}
-		met := j.alerted(api.AlertCollision, p.closestMs-2*aheadMs, p.closestMs-aheadMs, p.vessels[:]...)
+		met := j.firstAlert(api.AlertCollision, p.closestMs-2*aheadMs, p.closestMs-aheadMs, p.vessels[:]...) != nil
 		if r.count(ClosePasses, met); p.slowerMps >= movingMps {
 			r.count(MovingPasses, met)
 		}

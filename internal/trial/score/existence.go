@@ -34,10 +34,17 @@ func (b *Band) merge(other Band) {
 
 // WorstGap is the greatest difference, in any band, between the mean existence and the share that was real.
 // A mean over bands would show only the last, which holds nearly everything.
-func (c *Calibration) WorstGap() (gap float64) {
+func (c *Calibration) WorstGap() float64 { return c.worst(math.Abs) }
+
+// WorstOverstatement is WorstGap of only the bands that claim too much.
+func (c *Calibration) WorstOverstatement() float64 {
+	return c.worst(func(excess float64) float64 { return excess })
+}
+
+func (c *Calibration) worst(size func(excess float64) float64) (gap float64) {
 	for _, band := range c {
 		if band.Tracks >= leastInBand {
-			gap = max(gap, math.Abs(band.Stated-float64(band.Real))/float64(band.Tracks))
+			gap = max(gap, size(band.Stated-float64(band.Real))/float64(band.Tracks))
 		}
 	}
 	return gap

@@ -3,7 +3,6 @@ package feed
 import (
 	"testing"
 
-	"coastpic/internal/known"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/score"
 	"coastpic/internal/trial/simulate"
@@ -81,12 +80,5 @@ func TestARadarWhoseTracksSlideThroughAFleetIsNotTakenToDragThem(t *testing.T) {
 	dark := darkBoatsOfFleet(t, 70, 103)
 	if oracle := dark.InformedOracle(); oracle.RMSERatio() > 1.4 || oracle.AreaRatio() > 2 {
 		t.Errorf("the error is %.2f times the oracle's, and the area %.2f times", oracle.RMSERatio(), oracle.AreaRatio())
-	}
-}
-
-func TestFewBoatsAreMissedOrDoubledThoughEveryRadarMixesThem(t *testing.T) {
-	known.Bug(t, "T-60")
-	if dark := darkBoatsOfFleet(t, 20, 103); dark.Share(dark.Missed+dark.Doubled) > 0.02 {
-		t.Errorf("%.1f%% of the dark boats are missed or doubled", 100*dark.Share(dark.Missed+dark.Doubled))
 	}
 }

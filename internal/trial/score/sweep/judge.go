@@ -19,6 +19,9 @@ var (
 	unbound       = score.Measure{Name: "coasts with over 1.5% outside the bound", Short: "unbound", Unit: score.Share}
 	tooWide       = score.Measure{Name: "without the extent: ANEES, from below", Short: "aneesLo", Unit: score.Ratio, AtLeast: true}
 	checkedInside = score.Measure{Name: "tracks that are not unchecked: inside", Short: "inC", Unit: score.Share, AtLeast: true}
+	unflagged     = score.Measure{Name: "missed, and outside the bound of every ambiguous track", Short: "missU", Unit: score.Share}
+	ambiguous     = score.Measure{Name: "ambiguous", Short: "ambig", Unit: score.Share}
+	overstated    = score.Measure{Name: "existence: most by which a band overstates", Short: "existOver", Unit: score.Share}
 	grossRate     = score.Measure{Name: "nothing excused: gross errors in a million", Short: "gross/M", Unit: score.Ratio}
 )
 
@@ -59,6 +62,9 @@ func sheetOf(result score.Result) score.Sheet {
 		}
 		sheet.Checks = append(sheet.Checks,
 			grossRate.Check(revision.Name, 1e6*unexcused.TrackShare(unexcused.Tracks.Gross), score.NoLimit),
+			unflagged.Check(revision.Name, all.Share(all.MissedUnflagged), score.NoLimit),
+			ambiguous.Check(revision.Name, all.Share(all.Ambiguous), score.NoLimit),
+			overstated.Check(revision.Name, revision.Existence.WorstOverstatement(), score.NoLimit),
 			tooWide.Check(revision.Name, all.Bare.PositionANEES(), score.NoLimit))
 	}
 	return sheet
@@ -71,6 +77,9 @@ func Sheets(runs []*Run) (sheets []score.Sheet) {
 	}
 	return sheets
 }
+
+// Pooled puts scored runs together, whatever their kinds.
+func Pooled(runs []*Run) score.Sheet { return kind{limits: everyLimits, runs: runs}.sheet() }
 
 func (k kind) share(holds func(*Run) bool) float64 {
 	others := slices.DeleteFunc(slices.Clone(k.runs), holds)

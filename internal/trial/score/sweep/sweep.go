@@ -29,6 +29,9 @@ type Plan struct {
 	NamedSeeds     int      // runs of each
 }
 
+// Quick is the plan of many small coasts.
+var Quick = Plan{Honest: 100, Faulty: 50, MostSize: SmallSize}
+
 // Run is one coast.
 type Run struct {
 	scenario scenario.Scenario
