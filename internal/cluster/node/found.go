@@ -33,6 +33,9 @@ const founderFile = "founder"
 
 // mayFound is asked once every node has said that it knows of no cluster.
 func (n *node) mayFound() bool {
+	if n.saveOldHistory() != nil {
+		return false
+	}
 	if n.restored && !n.foundsFromBackup() && wholefile.Write(filepath.Join(n.config.DataDir, founderFile), nil) != nil {
 		return false
 	}

@@ -3,11 +3,9 @@ package node
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
-	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/directory"
 	"coastpic/internal/sector"
@@ -20,22 +18,10 @@ import (
 // unprovenMarginMs allows for reports that were logged late, and for stamps that are not in order.
 const unprovenMarginMs = sector.StretchMs
 
-// backupEndMs is when the first of the sectors' histories ends, or zero if the disk has none.
-func backupEndMs(historyDir string) int64 {
-	ends := archive.Ends(historyDir)
-	if len(ends) == 0 {
-		return 0
-	}
-	endMs := int64(math.MaxInt64)
-	for _, end := range ends {
-		endMs = min(endMs, end.ClockMs)
-	}
-	return endMs
-}
-
 func (n *node) followUnproven(ctx context.Context) {
 	for sleep.For(ctx, time.Second) {
 		n.noteUnproven()
+		n.forgetOldHistory()
 	}
 }
 
@@ -50,8 +36,8 @@ func (n *node) noteUnproven() {
 		unproven := directory.UnprovenTime{Log: log, FromMs: max(0, afterMs-unprovenMarginMs), ToMs: n.log.LatestMs(), Why: why}
 		facts = append(facts, unproven.Fact(cluster+"/"+key))
 	}
-	if n.restored && n.foundsFromBackup() {
-		add(directory.AfterRestore, "", directory.AfterRestore, n.backupEndMs)
+	if old := n.oldHistory.Load(); old != nil {
+		add(old.key(), "", old.Why, old.EndMs)
 	}
 	for _, u := range n.log.Unproven() {
 		name, why := u.Log, directory.AfterBadDisks
