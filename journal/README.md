@@ -79,6 +79,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [directory](directory.md) | Where are the facts about the whole coast kept? |
 | [saying-what-is-missing](saying-what-is-missing.md) | Where did trails, `admit` and `divide` claim too much? |
 | [unproven-times](unproven-times.md) | What does a cluster say when it cannot prove that it has lost nothing? |
+| [first-list-review](first-list-review.md) | Were the restated tests as strict as the old, and what did real nodes still lose unsaid? |
 | [strict-input](strict-input.md) | How is unknown input refused, while stored files and old decoders still work? |
 | [client-patience](client-patience.md) | How long should a client wait for a silent node? |
 | [pictures-to-consoles](pictures-to-consoles.md) | How does a picture reach 400 consoles, and never go back? |
