@@ -50,7 +50,12 @@ test("the page's decoder reads the same picture as the JSON holds", async () => 
     // A frame's tracks are rounded as history's are. That adds a share of the whole covariance, extent and all.
     const wholeM2 = Math.max(track.cov[0], track.cov[4]);
     const roundingM2 = 0.003 * wholeM2 + 0.02 * Math.sqrt(wholeM2) + 0.4;
-    for (let angleRad = 0; angleRad < Math.PI; angleRad += Math.PI / 32) {
+    // The direction in which the drawn ellipse has least to spare may lie between any that are sampled.
+    const [drawnSkew, exactSkew] = [vessel, exact].map((e) =>
+      [Math.sin, Math.cos].map((part) => (e.majorM ** 2 - e.minorM ** 2) * part(2 * e.angleRad)),
+    );
+    const tightestRad = Math.atan2(exactSkew[0] - drawnSkew[0], exactSkew[1] - drawnSkew[1]) / 2;
+    for (const angleRad of [tightestRad, ...Array.from({ length: 32 }, (_, k) => (k * Math.PI) / 32)]) {
       const [drawnM2, exactM2] = [vessel, exact].map(
         (e) => (e.majorM * Math.cos(angleRad - e.angleRad)) ** 2 + (e.minorM * Math.sin(angleRad - e.angleRad)) ** 2,
       );
