@@ -24,6 +24,9 @@ A count of seconds has no slack but its 5%, so one gross error where there was n
 It now takes 1,345, on a machine whose load was three times its cores.
 
 **Six states.** With `+accelerating`, seeds 1 and 2 of `strait-accelerating` have a headline of 0.819 and 0.897 at 4f62cb78, and 0.788 and 0.744 now. So row 5 would have caught that loss.
+With that loss put back, by making `repeating` always 1, 12 figures of row 5 fail. All are of `strait-accelerating`, whose headline goes from 0.785 to 0.852. The older straits pass.
+
+**It repeats.** Runs on 12 cores and on 9 gave the same 363 figures.
 
 ## What replaces each marked test
 Each of these tests failed, and was skipped. What replaces it runs. It asks for less than the old test did, and for no less than the tracker gives today.
