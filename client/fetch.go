@@ -58,6 +58,8 @@ func (c *Client) Regions(ctx context.Context) ([]Region, error) {
 type SiteState struct {
 	api.Site
 	State string `json:"state"`
+	// Hung means that its scans come, but bring no news.
+	Hung bool `json:"hung"`
 }
 
 // Sites lists the sites.

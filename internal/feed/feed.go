@@ -122,7 +122,7 @@ func (f *feed) regions(ctx context.Context, console *client.Client) (ids list, e
 		err = errors.New("the box is off the coast: give it as west,south,east,north")
 	}
 	if err == nil {
-		ids.silent = silentRegions(regions, f.sites(ctx, console))
+		ids.silent = silentRegions(regions, f.sites(ctx, console), f.Box)
 	}
 	return ids, err
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -81,7 +82,7 @@ func TestARegionThatIsUnheardOrHasNoWorkingSiteIsNamedInEachFeed(t *testing.T) {
 		sites = append(sites, client.SiteState{Site: api.Site{Lat: 0.5, Lon: float64(i) + 0.5, RangeM: 30_000}, State: state})
 	}
 	s, l := newStage(nil, nil), listOf(regions, nil)
-	l.silent = silentRegions(regions, sites)
+	l.silent = silentRegions(regions, sites, nil)
 	s.expect(l)
 	for _, r := range regions {
 		s.newest[r.ID] = &api.Picture{TimeMs: 60_000}
@@ -93,5 +94,30 @@ func TestARegionThatIsUnheardOrHasNoWorkingSiteIsNamedInEachFeed(t *testing.T) {
 	}
 	if text := newPlotter(meter).sentences(made).bytes; !bytes.Contains(text, []byte("3 REGIONS MAY LACK VESSELS")) {
 		t.Errorf("a plotter gets %s", text)
+	}
+}
+
+func TestNeitherAHungSiteNorOneThatOnlyReachesSomeOtherPartVouchesForARegion(t *testing.T) {
+	regions := []client.Region{{ID: "west", Bounds: client.Box{West: 0, East: 2, North: 1}}, {ID: "east", Bounds: client.Box{West: 2, East: 4, North: 1}}}
+	site := func(lon float64, state string) client.SiteState {
+		return client.SiteState{Site: api.Site{Lat: 0.5, Lon: lon, RangeM: 30_000}, State: state}
+	}
+	hung, harbour := site(1, "suspect"), &coast.Bounds{West: 0.1, East: 0.3, North: 1}
+	hung.Hung = true
+	for name, c := range map[string]struct {
+		sites  []client.SiteState
+		box    *coast.Bounds
+		silent bool
+	}{
+		"a hung radar":                     {[]client.SiteState{hung}, nil, true},
+		"only its neighbour's site works":  {[]client.SiteState{site(1, "silent"), site(2.2, "ok")}, nil, true},
+		"it has only its neighbour's site": {[]client.SiteState{site(2.2, "ok")}, nil, false},
+		"one of its two sites works":       {[]client.SiteState{site(0.2, "silent"), site(1.8, "ok")}, nil, false},
+		"that one is far from the box":     {[]client.SiteState{site(0.2, "silent"), site(1.8, "ok")}, harbour, true},
+		"that one is in the box":           {[]client.SiteState{site(0.2, "ok"), site(1.8, "silent")}, harbour, false},
+	} {
+		if got := silentRegions(regions, c.sites, c.box); slices.Contains(got, "west") != c.silent {
+			t.Errorf("%s: the silent regions are %v", name, got)
+		}
 	}
 }
