@@ -27,20 +27,42 @@ func (m *Memory) LatestWakes() (wakes []Wake) {
 		if m.TimeMs-l.LostMs > toldForMs {
 			break
 		}
-		if v := &l.Vessel; l.ReturnedAs == "" {
-			wakes = append(wakes, Wake{v.ID, v.MMSI, v.WakeMs, v.Wake.Lat, v.Wake.Lon})
+		if l.ReturnedAs == "" {
+			wakes = append(wakes, l.wake())
 		}
 	}
 	return wakes
 }
 
+func (l *lost) wake() Wake {
+	v := &l.Vessel
+	return Wake{v.ID, v.MMSI, v.WakeMs, v.Wake.Lat, v.Wake.Lon}
+}
+
+// wakesBeyond returns those that one half of a dividing sector keeps. The vessels lost in the other half are a neighbour's from now on.
+func (m *Memory) wakesBeyond(within func(lat, lon float64) bool) []Wake {
+	var left []Wake
+	for _, l := range m.Lost {
+		if l.ReturnedAs == "" && !within(l.Vessel.Fix.Lat, l.Vessel.Fix.Lon) {
+			left = append(left, l.wake())
+		}
+	}
+	return joinWakes(m.Wakes, left)
+}
+
+// joinWakes returns each wake of two lists once, oldest first.
+func joinWakes(kept, told []Wake) []Wake {
+	if len(told) == 0 {
+		return kept
+	}
+	all := slices.Concat(kept, told)
+	slices.SortStableFunc(all, func(a, b Wake) int { return cmp.Or(cmp.Compare(a.TimeMs, b.TimeMs), cmp.Compare(a.ID, b.ID)) })
+	return slices.Compact(all)
+}
+
 // takeWakes gives each vessel that has come out of a neighbour's gap its wake, and returns those that are yet to be used, oldest first.
 func (f *fleet) takeWakes(kept, told []Wake) (unused []Wake) {
-	if len(told) > 0 {
-		kept = slices.Concat(kept, told)
-		slices.SortStableFunc(kept, func(a, b Wake) int { return cmp.Or(cmp.Compare(a.TimeMs, b.TimeMs), cmp.Compare(a.ID, b.ID)) })
-		kept = slices.Compact(kept)
-	}
+	kept = joinWakes(kept, told)
 	for _, w := range kept[max(0, len(kept)-mostWakes):] {
 		i, back := f.place(f.register.Present(w.ID))
 		if !back {
