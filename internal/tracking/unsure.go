@@ -1,6 +1,9 @@
 package tracking
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Two dark boats that have lain in one echo send the same reports whichever of them leaves it. And a dark track that begins as its
 // site returns may be any vessel that went missing. No odds can settle either, so such tracks are flagged `reacquired`.
@@ -12,15 +15,28 @@ func (r *reacquisition) isUnsure(nowMs int64) bool {
 	return r.unsureMs != 0 && nowMs-r.unsureMs <= doubtListedMs
 }
 
+// UnsureMs returns when the track with some id last may have changed places with another, or 0. Its flag may have been up before.
+func (s *Step) UnsureMs(id string) int64 {
+	k, found := slices.BinarySearchFunc(s.shown, parseID(id), func(l listing, id ID) int { return cmp.Compare(l.vessel.id, id) })
+	if !found {
+		return 0
+	}
+	return s.shown[k].vessel.unsureMs
+}
+
 // doubtLeavers flags each dark vessel that has just come out of a track in which two had met, and that track. Each lists the other.
-func doubtLeavers(vessels []vessel, nowMs int64) {
+// One that is hidden as it leaves counts once it is shown with a missing id.
+func (l *gapList) doubtLeavers(vessels []vessel, nowMs int64) {
 	mayBeEither := func(v *vessel) bool { return v.shown && v.id != 0 && v.mmsi == 0 && v.wholeID == 0 && !v.splitOff }
 	hasMet := func(v *vessel) bool { return v.metMs != 0 && nowMs-v.metMs <= doubtListedMs }
+	hasLeft := func(v *vessel) bool { return v.renamedMs == nowMs || v.unsureMs < v.renamedMs && l.of(v.id) != nil }
 	leavers := map[ID][]*vessel{}
 	for g := range vessels {
-		if v := &vessels[g]; v.renamedMs == nowMs && mayBeEither(v) {
+		if v := &vessels[g]; hasLeft(v) && mayBeEither(v) {
 			for _, origin := range v.was {
-				leavers[origin] = append(leavers[origin], v)
+				if origin != 0 {
+					leavers[origin] = append(leavers[origin], v)
+				}
 			}
 		}
 	}
