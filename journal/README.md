@@ -115,6 +115,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [sensor-models](sensor-models.md) | What is the uncertainty of a format that states none? |
 | [field-inputs](field-inputs.md) | A ship states no speed, a feed may be late, or two radars share a port. What can the agent still say? |
 | [first-list-review-inputs](first-list-review-inputs.md) | Could the new refusals of inputs hide a call, or let an old position pass for new? |
+| [first-list-review-watch](first-list-review-watch.md) | Could the new rules for calls, identity and wakes still hide a call, or leave a note on the wrong boat? |
 | [optional-fields](optional-fields.md) | A heading is 511, or a length is negative. Does the report still count? |
 | [agent-outages](agent-outages.md) | How does a site lose nothing in an outage, and yet be live again at once? |
 | [few-alerts](few-alerts.md) | Which alerts are worth reading? |

@@ -16,7 +16,7 @@ Better guesses had been tried for three rounds. Two boats that have lain in one 
 ## What it costs
 
 In 202 random close passes, 3 boats ended with the other's id. All 3 are flagged, and name their own.
-Of the 350 that kept theirs, 70 are flagged. Their notes turn unconfirmed until an operator writes them again.
+Of the 350 that kept theirs, 70 were flagged, and 110 since [a review](first-list-review-watch.md). Their notes turn unconfirmed until an operator writes them again.
 
 ## What failed
 

@@ -58,6 +58,10 @@ func TestAnotherSitesCopyOfACancellationRaisesNothingInASectorThatHasTheAlert(t 
 		if l.hear(1, cancellation); len(l.alerts()) != 2+sectors || len(l.openWith("sinking", callStands)) != 1 {
 			t.Errorf("in %d sectors, the alerts are %s", sectors, asJSON(l.alerts()))
 		}
+		if memory, _ := l.live(0).Watch(); len(memory.LatestAlerts()) != 3 || len(l.open()) != 1 || l.open()[0].Rank != api.Emergency {
+			t.Errorf("of %d sectors, the first has %s, and the list %s", sectors, asJSON(memory.LatestAlerts()), asJSON(l.open()))
+		}
+		l.hearAnew(t, 0, call)
 	}
 }
 

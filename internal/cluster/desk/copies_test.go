@@ -118,19 +118,43 @@ func forEachSeed(t *testing.T, try func(*testing.T, uint64)) {
 
 func TestRandomCallsAreListedAlikeOnOneSectorAndOnTwo(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, seed uint64) {
-		tellBoth(t, seed, false, func(one, two []api.Alert) bool { return slices.Equal(gist(one), gist(two)) })
+		tellBoth(t, seed, false, listAlike)
 	})
 }
 
 // Each sector raises its own alert anew for a cancellation, and a list cannot always tell that two of those are one.
+// The lists of a caller that has never cancelled must be alike.
 func TestTwoSectorsHideNoneOfTheRandomCallsAndCancellationsThatOneLists(t *testing.T) {
-	forEachSeed(t, func(t *testing.T, seed uint64) { tellBoth(t, seed, true, hidesNone) })
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		cancelled := map[uint32]bool{}
+		ofTheRest := func(listed []api.Alert) []api.Alert {
+			return slices.DeleteFunc(slices.Clone(listed), func(a api.Alert) bool { return cancelled[a.Caller.MMSI] })
+		}
+		tellBoth(t, seed, true, func(one, two []api.Alert) bool {
+			for _, a := range one {
+				if slices.ContainsFunc(a.AtLatest().Calls, func(c api.HeardCall) bool { return c.Kind == api.CancelCall }) {
+					cancelled[a.Caller.MMSI] = true
+				}
+			}
+			return hidesNone(one, two) && addsOneAtMost(one, two) && listAlike(ofTheRest(one), ofTheRest(two))
+		})
+	})
 }
 
 func TestTwoSectorsHideNoneOfTheCallsThatCarryOutOfEarshot(t *testing.T) {
 	for _, seed := range []uint64{47, 50, 56, 61, 69, 74} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { tellBoth(t, seed, true, hidesNone) })
 	}
+}
+
+func listAlike(one, two []api.Alert) bool { return slices.Equal(gist(one), gist(two)) }
+
+// addsOneAtMost reports whether two sectors have at most one more open alert for each caller than one sector has.
+func addsOneAtMost(one, two []api.Alert) bool {
+	open := func(listed []api.Alert, mmsi uint32) int {
+		return len(slices.DeleteFunc(slices.Clone(listed), func(a api.Alert) bool { return a.EndedMs != 0 || a.Caller.MMSI != mmsi }))
+	}
+	return !slices.ContainsFunc(two, func(a api.Alert) bool { return open(two, a.Caller.MMSI) > open(one, a.Caller.MMSI)+1 })
 }
 
 // hidesNone reports whether two sectors list all that one does. For each of its alerts they have one of that caller that is as grave,
