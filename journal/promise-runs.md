@@ -2,6 +2,45 @@
 
 Each run records what clients sent and got while real nodes failed, and holds that to [the promises](../docs/promise-list.md). Every run is here, the bad ones too. The newest come first.
 
+## From run 160: parked ledgers, keyed fingerprints, short cuts and one compact form
+
+Somebody who wrote none of these changes made the runs. *Load* is the whole machine's, of 32 cores. Each ran once. `borders` is `borders+incidents`, with 120 in the strait unless it says so.
+**No row of safety broke on real nodes,** and one did in one simulated run. Three runs failed a row that is also owed, and the probe found [one bug](bugs/H-950-an-explanation-dropped-inputs.md). The full coast was not run.
+
+| run | commit | case | load | reports examined | what was broken |
+| --- | --- | --- | --- | --- | --- |
+| 160 | 72aad12b | `faults --seed 9401 --faults 24` | 207 to 321 | 122,059 | only deadlines, under overlapping faults or with no majority |
+| 161 | 72aad12b | `faults --seed 9402 --faults 7 --divide --nodes 5` on `borders` | 207 to 506 | 614,635 | **failed:** the load's first three finals said `unheard`, with no fault. One sector's lead had just moved, and its mail missed the timeout. Deadlines were missed too |
+| 162 | 72aad12b | the probe, on `strait` with 2,000 vessels, seed 9403: 8 faults | 222 to 506 | 6,411,346 | **144 of 580 explanations lacked inputs** (H-950). Deadlines were missed, mostly after the two kills of all |
+| 163 | 4d20c580, with H-950's fix | `faults --seed 9404 --faults 6 --outages --plain-clients 2s` on `borders` | 72 to 506 | 645,596 | **failed:** each sector has one second with no revision 0. The logs hurried 46 s after an outage, and only 20 are excused. A picture took 29 s between faults. Only counted: 6 of 17 crossings were missing from finals with no flag; the five named went missing 10 s into an outage, as in run 156 |
+| 164 | 9e179da4 | the probe, with 1,700 vessels, seed 9405: a division, and 5 faults | 13 to 297 | | only deadlines, after the kill of all. **Its tally was not finished:** see below |
+| 165 | 9e179da4 | `faults --seed 9406 --faults 12 --leaders` on `faults+incidents` | 273 to 297 | 117,012 | nothing. The worst picture took 0.7 s |
+| 166 | 9e179da4 | `check --one-export` on `strait` with 1,700, seed 9407: one killed, one frozen, all killed | 131 to 284 | 2,443,714 | **failed:** finals dropped a vessel in 2 of 254,684 vessel-seconds. See below. Deadlines were missed only when all were killed |
+| 167 | 66c8f7de | the probe, with 1,700 vessels, seed 9408: 5 faults | 58 to 258 | 3,630,668 | nothing that the probe checks. Deadlines were not read |
+| 168 | 66c8f7de | `faults --seed 9409 --faults 3 --sectors --nodes 9` on `borders`, with 60 | 32 to 47 | 278,592 | only the lost sectors' deadlines. Only counted: one id of revision 0 changed without `was`, and 2 of 5 crossings, both flagged |
+
+**Run 166** dropped a dark boat from the second to the seventh second of its track, 67 m from a ship, before any fault. `fuse` does the same offline, at 4f62cb78 too. We take it for [K-12](bugs/K-12-finals-drop-a-vessel.md).
+
+**Run 164's export was slow,** and was stopped after 13 minutes with 215 of 375 s read. Five seconds of one of five regions took 4 to 10 s, even at a load under 50. Run 167's one region gave 275 s in 70. That was not traced.
+
+**The probe** was a script beside `coastpic load --tally`, and is not kept. It killed and froze leaders, killed all the nodes, and in runs 162 and 164 emptied a disk. Every node had spill files open from before the first fault.
+Three more sites sent scans in two parts, and again after 20 to 110 s to any node: half the reports unchanged, half with one figure changed in its last bit, and one new label.
+It also read every node's compact stream, asked each for views 2 to 120 s old, and asked for the same explanation at ages of 1.5 to 90 s. Its own sites' reports were left out of the tally.
+
+| | run 162 | run 164 | run 167 | wrong |
+| --- | --- | --- | --- | --- |
+| old reports that were sent again and judged | 9,464 | 9,019 | 5,486 | 0 |
+| their scans; those after a restart or the division | 728; 605 | 695; 464 | 422; 315 | |
+| scans that had no answer, or were still waiting as the probe ended | 154 | 135 | 128 | |
+| frames compared between nodes, live and past | 870 | 4,907 | 832 | 0 |
+| whole explanations compared between nodes and ages | 263 | 206 | 345 | 0 |
+| explanations answered; of those, lacking inputs | 580; **144** | 308; 0 | 477; 0 | |
+| explanations that got 503; that got no answer | 57; 121 | 53; 62 | 14; 24 | |
+
+**Simulated runs.** Seeds 120000 to 120059 at 72aad12b, and 121000 to 121109 and 122000 to 122129 at 9e179da4, make 300. All but one passed, and none broke the two rows that are only shown.
+**Seed 122095 broke *the uncertainty is consistent*:** 97.95% of revision 0 and 97.13% of the finals were inside the 99% ellipse, with an ANEES of 0.54 and 0.51.
+Its worst track is a beacon that one receiver hears, where the oracle has the same error. It fails at 4f62cb78 too, with 97.99%, so we take it for [K-50](bugs/K-50-quiet-coasts-miss-alone.md). The limit is unchanged.
+
 ## From run 151: the catalogue, the directory, the register and overtaking
 
 They shared five cores, but for the full coast. *Load* is the whole machine's, of 32 cores. Each ran once, unless it says so. Disks were in memory, but for those of runs 151 and 158.
