@@ -39,3 +39,14 @@
 | 8bc78c18 | nearly alone | nothing | |
 
 The tree of two earlier sets of changes that CI refused is in the history as 86153a0a. Its fixes have been taken singly. Its features have not.
+
+## Since 4f62cb78
+
+| commit | load | what failed | cause |
+| --- | --- | --- | --- |
+| 69eb26d2 | 90; only the browser | "the page's decoder reads the same picture…" | the cost of [P-710's fix](bugs/P-710.md). The test was restated, found weaker by another, and tightened |
+| 5deff199, with the branch `node-lulls` | up to 500; 48 minutes | `TestOnlyALivelySiteThatDoesNotSlipAndIsUnlikeALoopEscapesItsLag` | it built a painter by hand, without the sites' traits that a step now works out. Its set-up is mended |
+| | | `TestAnOutageIsReplayedWithNoPictureAndNoSite` | a real bug, new: the sites of an outage were sought in a snapshot of that outage. Mended |
+| | | `TestEveryLinkInTheDocumentsLeadsSomewhere` | a link to the scoreboard, which came later |
+| | | `TestOneSitesLongTextsDoNotStopItsSectorsMail` | its posts timed out, at a load of several hundred. It passes alone; we did not trace it further |
+| | | `TestNoClientGrowsANodeByMoreThanTheAim` | 284 MiB for 256. It passes without that branch, whose collector allows more room, and which [was not taken](speed-same-bytes.md) |

@@ -56,3 +56,26 @@ These gains were measured on 4f62cb78 too, mostly between two nodes of one run.
 | park the ledger's old seconds on disk | 153 MiB. An old repeat reads the disk |
 
 **No gain worth having:** varints without branches (2%), timer slack, S2 for checkpoints (four times as fast, 15% larger), and batching scans on idle nodes (7 ms more for each acknowledgement).
+
+## Not taken: fewer bookmarks, and collecting between steps
+
+Three more changes were to follow: save bookmarks only while a replica needs one (86 thousandths of a core), collect in the lull between two steps, and give the collector more room only for lasting lateness. They are on the branch `node-lulls`.
+They first had to be no worse after outages. Three runs each, in turn, on an EPYC with nothing else on it:
+
+    CORES_PER_NODE=4 OUTAGES="25:20:n1,n2,n3 70:20:n1,n2" make/outages out/o
+
+| | without | with |
+| --- | --- | --- |
+| pictures missed, of 70,000 (the outages alone cost about 23,000) | 31,600; 29,600; 29,600 | 65,200; 66,400; 66,550 |
+| the last late picture, seconds after the last outage (of 100) | 93; 21; 98 | 100; 100; 100 |
+| the largest node, MiB | 4,962; 3,693; 4,561 | 4,364; 4,403; 4,435 |
+| seconds that the machine's cores waited for its host | 1; 18; 4 | 285; 503; 313 |
+
+With them pictures never returned. The host held the cores back far more in just those runs, which we cannot explain, so the three may not be all to blame. We did not try them singly.
+With them, too, a stranger's flood grew a node by 284 MiB, where its test allows 256.
+**Even without them two runs of three fail `make outages`.** 4f62cb78 was not run so.
+
+## Next
+
+`trial-rest` has the prototype in which settled vessels rest, and `trial-node` the recorder, both on 4f62cb78.
+`transport` replaces NATS, and is whole but for its floods and a review. It waits since the full CI has not run on it.

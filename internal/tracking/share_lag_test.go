@@ -3,6 +3,7 @@ package tracking
 import (
 	"testing"
 
+	"coastpic/internal/coast"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/scene"
 )
@@ -21,10 +22,13 @@ func lagSharedWith(other site, likeness float64) float64 {
 	for k, lagM2 := range []float64{10_000, 10_000, 0} {
 		in := &p.inputs[k]
 		sites[k].strands = make([]strand, 20)
+		in.strand = new(strand)
 		in.report, in.site, in.fused, in.lagM2 = new(Reading), int32(k), k, lagM2
 		in.report.Cov = cov
 		in.info.SetInverse(&cov)
 	}
+	now.Sites = make([]coast.Site, len(sites))
+	p.traits = traitsOf(sites, now)
 	p.shareLag(100)
 	cov.SetInverse(&p.inputs[2].info)
 	return cov[gaussian.EE]

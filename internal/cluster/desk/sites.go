@@ -70,11 +70,7 @@ func (d *Desk) findContacts(ctx context.Context, index int, cut *sector.Cut, atM
 
 // findContactsInOutage lists the sites of the next second that is stored, since none of the outage's is.
 func (d *Desk) findContactsInOutage(ctx context.Context, index int, present *sector.Cut, atMs int64) (found findings, err error) {
-	next := present
-	memory, err := d.node.WatchAfter(ctx, index, atMs)
-	if memory != nil {
-		next, _, err = d.watchedAt(ctx, index, memory.TimeMs)
-	}
+	next, err := d.firstStoredAfter(ctx, index, present, atMs)
 	found.Contacts = map[string]Contact{}
 	if next == nil || err != nil {
 		return found, err
@@ -88,4 +84,22 @@ func (d *Desk) findContactsInOutage(ctx context.Context, index int, present *sec
 		}
 	}
 	return found, nil
+}
+
+// firstStoredAfter returns the cut of an early snapshot after a time, or nil if none can be recomputed.
+// The first snapshots may be of the outage's own seconds, which have no cut.
+func (d *Desk) firstStoredAfter(ctx context.Context, index int, present *sector.Cut, timeMs int64) (*sector.Cut, error) {
+	const mostSnapshots = 8
+	for range mostSnapshots {
+		memory, err := d.node.WatchAfter(ctx, index, timeMs)
+		if memory == nil {
+			return present, err
+		}
+		cut, _, err := d.watchedAt(ctx, index, memory.TimeMs)
+		if cut != nil || err != nil {
+			return cut, err
+		}
+		timeMs = max(timeMs, memory.TimeMs) + sector.RoundMs
+	}
+	return nil, nil
 }
