@@ -65,3 +65,10 @@ Those are from profiles. Run alternately on the second, 4f62cb78 took 52.7, 54.3
 - A reflection's ellipse reaches its ship only if the two were one track, or lie within 300 m (by reading).
 - If `admit` is run on several nodes at once after all logs are lost, one can say "had no need to give anything up", since another's word founded the cluster.
 - The feeds' warnings and sign-in were read, and not run against real programs.
+
+## The last checks, at bdc2ce84
+
+- The scoreboard's 363 figures are those of its baseline. Nobody else has yet checked that it is as strict as the limits that it replaced.
+- The scripts of 19 earlier bugs of the tracker pass on five fresh seeds, as do the ten field inputs.
+- Of 200 fresh loops, none is overconfident, or misses its limit for `bound_m`. 39 are too wide when their sites are honest, and one that multiplies lacks a track for a tenth of its vessels' seconds.
+- `make test` has not been timed on four cores since it was made quick.

@@ -57,6 +57,22 @@ These gains were measured on 4f62cb78 too, mostly between two nodes of one run.
 
 **No gain worth having:** varints without branches (2%), timer slack, S2 for checkpoints (four times as fast, 15% larger), and batching scans on idle nodes (7 ms more for each acknowledgement).
 
+## Together, beside 4f62cb78
+
+`coastpic bench --scenario coast --seed 7311 --seconds 75 --warm-up 15 --cores-per-node 4 --score`, three runs each in turn, on an idle EPYC. bdc2ce84 has the fixes of the wrong answers too, so this is their cost and these savings together.
+
+| each run | 4f62cb78 | bdc2ce84 | ratio of medians | target |
+| --- | --- | --- | --- | --- |
+| cores, all three nodes | 8.72; 7.92; 8.04 | 6.91; 6.52; 6.86 | 0.85 | 0.30 |
+| cores, the busiest | 3.07; 2.66; 2.72 | 2.33; 2.25; 2.41 | 0.86 | 0.36 |
+| the largest node, MiB | 3,498; 3,465; 3,375 | 2,931; 3,162; 2,169 | 0.85 | 0.40 |
+| picture, median, ms | 452; 414; 419 | 349; 342; 349 | 0.83 | |
+| picture, p99, ms | 2,722; 595; 575 | 474; 480; 479 | 0.81 | 0.40 |
+| dark error in the strait, over the oracle's | 0.791 in each | 0.789; 0.791; 0.793 | | 0.75 |
+
+No picture was missed. Revision 0 has an ANEES of 0.36 in all six, with 99.96% inside, and 0.06 to 0.07% of vessels missed. All six miss the limit of 1.2 on the dark area in the strait, at 1.22 to 1.23.
+The core alone, in one run each on a busy machine, went from 19,440 ns a report to 13,860 on `coast`, from 36,370 to 27,310 with hulls, and from 24,810 to 18,540 on `fleet`. That is before and after these changes, both on the mended tracker.
+
 ## Not taken: fewer bookmarks, and collecting between steps
 
 Three more changes were to follow: save bookmarks only while a replica needs one (86 thousandths of a core), collect in the lull between two steps, and give the collector more room only for lasting lateness. They are on the branch `node-lulls`.
