@@ -50,3 +50,4 @@ The tree of two earlier sets of changes that CI refused is in the history as 861
 | | | `TestEveryLinkInTheDocumentsLeadsSomewhere` | a link to the scoreboard, which came later |
 | | | `TestOneSitesLongTextsDoNotStopItsSectorsMail` | its posts timed out, at a load of several hundred. It passes alone; we did not trace it further |
 | | | `TestNoClientGrowsANodeByMoreThanTheAim` | 284 MiB for 256. It passes without that branch, whose collector allows more room, and which [was not taken](speed-same-bytes.md) |
+| bdc2ce84 | beside the scoreboard and some scripts, for seven minutes; 34 minutes | nothing | |
