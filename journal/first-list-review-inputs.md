@@ -29,8 +29,11 @@ The third costs an alert for each late copy of "aground", though the ship may be
 
 - With `--own-clock`, a radar that was five minutes late was shown 1.9 km out, with a bound of 472 m. Only its site's `untimed` warns of that.
   Nothing in its feed tells a steady delay from a slow clock, so it is in `docs/limits.md`.
-- **A lone TTM target with no noise at all leaves the picture after about 20 s,** while its site is `ok`. So it does at 4f62cb78. With 7 m of noise it stays.
-  It is presumably taken for a prediction, which was not traced. The first guess was that `--own-clock` hid it, but it vanishes without that too.
+- A lone TTM target with no noise at all left the picture after about 20 s, while its site was `ok`. That has since been traced and mended.
+  The first guesses were `--own-clock`, and the rule for hung tracks. But only a target that draws away vanished, and only if its radar looks less often than once a second.
+  The agent predicts it between looks. A new look was wider than that prediction, by the range of a whole turn, and had the same velocity, so it passed for one more prediction.
+  Now a newer `seen_ms` counts as a look if position and velocity are less tied than before, which no prediction does (`isNextLookAfter`).
+  Of 756 made-up targets whose radar looks every 0.5 to 6 s, none misses a second. One that is seen only every 10 s still blinks, for up to 23 s of its first 145.
 - By the code, a platform without an MMSI still counts as not broadcasting in the alerts, so a zone for dark vessels does not admit it.
 - A wrong `--source` makes its site `silent`, and nothing says that the flag is the cause.
 - A first position whose `$PCPCU` is lost is still too sharp.
