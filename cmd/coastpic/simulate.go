@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"coastpic/api"
 	"coastpic/internal/recording"
 	"coastpic/internal/trial/simulate"
 	"coastpic/internal/trial/truth"
@@ -51,6 +52,7 @@ func init() {
 	cmd.Flags().StringVar(&form, "form", "pb", "the recording's form: jsonl, jsonl.gz, pb or pb.gz")
 	cmd.Flags().Uint64Var(&options.Seed, "seed", 1, "picks one run of the scenario")
 	cmd.Flags().Int64Var(&options.StartMs, "start-ms", 0, "when the run starts, in Unix milliseconds (default: 1 January 2027)")
+	cmd.Flags().BoolVar(&options.NoTruth, "no-truth", false, "write no truth: the run cannot be scored, and is far smaller for many vessels")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	root.AddCommand(cmd)
 }
@@ -72,18 +74,27 @@ func writeRun(cmd *cobra.Command, sim *simulate.Simulator, durationS int, dir, f
 		return err
 	}
 	defer func() { err = cmp.Or(err, arrivals.Close()) }()
-	truths, err := truth.Create(filepath.Join(dir, "truth.jsonl.gz"), sim.Truth())
-	if err != nil {
-		return err
+	for _, act := range sim.Preparation() {
+		if err := arrivals.Write(&api.Arrival{ReceivedMs: sim.StartMs, Act: &act}); err != nil {
+			return err
+		}
 	}
-	defer func() { err = cmp.Or(err, truths.Close()) }()
+	writeTruth := func(*truth.Second) error { return nil }
+	if !sim.NoTruth {
+		truths, failure := truth.Create(filepath.Join(dir, "truth.jsonl.gz"), sim.Truth())
+		if failure != nil {
+			return failure
+		}
+		defer func() { err = cmp.Or(err, truths.Close()) }()
+		writeTruth = truths.Write
+	}
 	bar, reports := newProgressBar("simulating", int64(durationS)), 0
 	for step, more := sim.Next(); more; step, more = sim.Next() {
 		for i := range step.Arrivals {
 			err = cmp.Or(err, arrivals.Write(&step.Arrivals[i]))
 			reports += len(step.Arrivals[i].Scan.Tracks)
 		}
-		if err := cmp.Or(err, truths.Write(&step.Truth), cmd.Context().Err()); err != nil {
+		if err := cmp.Or(err, writeTruth(&step.Truth), cmd.Context().Err()); err != nil {
 			return err
 		}
 		_ = bar.Add(1) // it refuses only the seconds in which the links drain

@@ -51,8 +51,12 @@ func boxAround(site coast.Site, count int, vessels []truth.Vessel, whole coast.B
 	if len(vessels) <= count {
 		return whole
 	}
-	scale, reachesM := geo.ScaleAt(site.Lat), make([]float64, len(vessels))
-	for i, v := range vessels {
+	// A larger sea is sampled, or thousands of consoles would hold the sites up for a minute.
+	stride := max(1, len(vessels)/coastViewVessels)
+	scale, reachesM := geo.ScaleAt(site.Lat), make([]float64, len(vessels)/stride)
+	count /= stride
+	for i := range reachesM {
+		v := &vessels[i*stride]
 		reachesM[i] = max(math.Abs(v.Lat-site.Lat)*scale.NorthM, math.Abs(geo.WrapLon(v.Lon-site.Lon))*scale.EastM)
 	}
 	slices.Sort(reachesM)

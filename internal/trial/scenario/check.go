@@ -34,8 +34,10 @@ func (s Scenario) checkWorld() error {
 		return fmt.Errorf("the sea must be as wide as its strait, and %d m longer", 2*narrowestM)
 	case s.Sea.Lat < -highestLat || s.Sea.Lat > highestLat:
 		return fmt.Errorf("the sea's latitude must be within ±%d", highestLat)
-	case min(s.Fleet.Vessels, s.Strait.Vessels, s.Sea.Harbours) < 0:
+	case min(s.Fleet.Vessels, s.Fleet.Anchored, s.Strait.Vessels, s.Sea.Harbours) < 0:
 		return errors.New("counts of vessels and harbours must not be negative")
+	case s.Strait.Latecomers != 0 && (s.Strait.Latecomers < 0 || s.Strait.Filling.UntilS < s.Strait.Filling.FromS):
+		return errors.New(`the strait's "latecomers" must not be negative, and need a "filling" that ends no sooner than it begins`)
 	case s.Fleet.HarbourShare < 0 || s.Fleet.HarbourShare > 1:
 		return errors.New(`"harbour_share" must be from 0 to 1`)
 	}
@@ -60,6 +62,8 @@ func (s Scenario) checkSites() error {
 		return fmt.Errorf("relay loops need 2 or more sites each, and there are %d sites with sensors", count)
 	case min(s.Relays.Weight[0], s.Relays.Weight[1]) < 0 || max(s.Relays.Weight[0], s.Relays.Weight[1]) > 1:
 		return errors.New(`the "weight" of relays must be from 0 to 1`)
+	case s.Aggregator.EveryS < 0 || s.Aggregator.EveryS > 0 && s.Recorded.Bounds != nil:
+		return errors.New(`an "aggregator" needs an invented sea, and an "every_s" above 0`)
 	case s.Feeds.Sensors < 0 || s.Feeds.Sensors > count:
 		return fmt.Errorf("feeds can share from 0 to %d sensors", count)
 	}

@@ -33,7 +33,7 @@ func TestMistakesAreNamed(t *testing.T) {
 	for text, want := range map[string]string{
 		"fleet: {vesels: 7}":                      "vesels",
 		"extends: SELF":                           "extends itself",
-		"extends: nowhere":                        "one of antimeridian",
+		"extends: nowhere":                        "one of anchored",
 		"extends: solent":                         "--ais",
 		"duration_s: 5":                           "no sites",
 		"extends: bay\nrelays: {loops: 20}":       "relay loops",

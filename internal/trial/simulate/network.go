@@ -50,6 +50,11 @@ func planNetwork(s scenario.Scenario, w *world.World, seed uint64) ([]plan, erro
 		shared := (2*(i%s.Feeds.Sensors) + 1) * masts / (2 * s.Feeds.Sensors)
 		add(plans[shared].mast).joinsMs = int64(1000*s.Feeds.JoinOverS) * int64(i+1) / int64(s.Feeds.Sensors*s.Feeds.Copies)
 	}
+	if s.Aggregator.EveryS > 0 {
+		// It looks at the end of each second, when every broadcast of that second has been made.
+		m := mast{index: masts, kind: coast.AIS, rangeM: s.Sea.LengthM/2 + s.Sea.WidthM, lookMs: 1000, phaseMs: 999, aggregator: s.Aggregator}
+		add(m).habit = scenario.Habit{OnMessage: true, SaysSeen: true, ScanEachLook: true}
+	}
 	for rank, i := range random.Perm(len(plans)) {
 		plans[i].slowness = (float64(rank) + random.Float64()) / float64(len(plans))
 	}

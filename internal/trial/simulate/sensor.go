@@ -14,14 +14,15 @@ import (
 
 // mast is where a sensor stands, and what it is.
 type mast struct {
-	index   int // among the masts, from west to east
-	kind    coast.Kind
-	model   scenario.Sensors
-	at      plane.Vector
-	facing  plane.Vector
-	rangeM  float64
-	lookMs  int64 // between its looks
-	phaseMs int64
+	index      int // among the masts, from west to east
+	kind       coast.Kind
+	model      scenario.Sensors
+	at         plane.Vector
+	facing     plane.Vector
+	rangeM     float64
+	lookMs     int64 // between its looks
+	phaseMs    int64
+	aggregator scenario.Aggregator // zero for a sensor on the shore
 }
 
 // sensor is a radar, camera or receiver at work. Two made from one mast see exactly the same, which
@@ -171,7 +172,11 @@ func (s *sensor) somewhere() plane.Vector {
 func (s *sensor) listen(w *world.World, afterMs, untilMs int64, receiver *tracker.Receiver) {
 	for v := range w.Near(s.at, s.rangeM) {
 		m := &v.Message
-		if m.MMSI != 0 && m.AtMs > afterMs && m.AtMs <= untilMs && s.notices(v.Ago(0).Position.Minus(s.at).Length()) {
+		if a := s.aggregator; a.EveryS > 0 {
+			if m.MMSI != 0 && m.AtMs <= untilMs && (a.Vessels == 0 || v.ID < a.Vessels) && (int64(v.ID)+w.NowMs/1000)%a.EveryS == 0 {
+				receiver.Hear(v)
+			}
+		} else if m.MMSI != 0 && m.AtMs > afterMs && m.AtMs <= untilMs && s.notices(v.Ago(0).Position.Minus(s.at).Length()) {
 			receiver.Hear(v)
 		}
 	}

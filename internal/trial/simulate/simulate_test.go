@@ -80,6 +80,7 @@ func TestEveryScenarioSendsValidReportsInOrderAfterTheirOrigins(t *testing.T) {
 			t.Parallel()
 			s := load(t, name, 8)
 			s.Strait.Vessels, s.Fleet.Vessels = min(s.Strait.Vessels, 100), min(s.Fleet.Vessels, 200)
+			s.Fleet.Anchored = min(s.Fleet.Anchored, 200)
 			sim := start(t, s, simulate.Options{Seed: 5})
 			type identity struct {
 				site, label string
@@ -220,5 +221,32 @@ func BenchmarkSecond(b *testing.B) {
 			}
 			b.ReportMetric(float64(reports)/float64(b.N), "reports/op")
 		})
+	}
+}
+
+func TestAnAggregatorPassesOnEveryBroadcasterOnceInItsInterval(t *testing.T) {
+	t.Parallel()
+	const everyS = 10
+	s := load(t, "small", everyS)
+	s.Aggregator.EveryS, s.Links = everyS, scenario.Links{}
+	sim := start(t, s, simulate.Options{Seed: 6})
+	sites, reports := sim.Coast().Sites, map[uint32]int{}
+	first, more := sim.Next()
+	for step := first; more; step, more = sim.Next() {
+		for _, a := range step.Arrivals {
+			for _, r := range a.Scan.Tracks {
+				if a.Scan.Site == sites[len(sites)-1].ID {
+					reports[r.MMSI]++
+				}
+			}
+		}
+	}
+	for _, v := range first.Truth.Vessels {
+		if v.MMSI != 0 && reports[v.MMSI] != 1 {
+			t.Errorf("%d was passed on %d times in %d s", v.MMSI, reports[v.MMSI], everyS)
+		}
+	}
+	if len(reports) == 0 || reports[0] > 0 {
+		t.Errorf("it passed on %d vessels, and %d reports of dark ones", len(reports), reports[0])
 	}
 }

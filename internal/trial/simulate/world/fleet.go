@@ -17,10 +17,17 @@ func (w *World) launchFleet(s scenario.Scenario) {
 	w.Bounds, w.Strait = boundsOf(w.Chart, southWest, northEast), boundsOf(w.Chart, corner.Times(-1), corner)
 
 	y := shipyard{world: w, fleet: s.Fleet}
+	for range s.Fleet.Anchored {
+		y.anchorAtSea(span{-s.Sea.LengthM / 2, s.Sea.LengthM / 2})
+	}
 	const turningRoomM = 200
 	strait := span{-corner.X + turningRoomM, corner.X - turningRoomM}
-	for range s.Strait.Vessels {
+	for i := range s.Strait.Vessels {
 		y.launchAtSea(strait, strait)
+		if i < s.Strait.Latecomers {
+			v, during := &w.vessels[len(w.vessels)-1], s.Strait.Filling
+			v.helm = latecomer{v.helm, 1000*during.FromS + 1000*(during.UntilS-during.FromS)*int64(i)/int64(s.Strait.Latecomers)}
+		}
 	}
 	sides := []span{{-s.Sea.LengthM / 2, -corner.X - turningRoomM}, {corner.X + turningRoomM, s.Sea.LengthM / 2}}
 	for i := range s.Fleet.Vessels - berths {
@@ -33,6 +40,17 @@ func (w *World) launchFleet(s scenario.Scenario) {
 	for i, h := range w.Sea.harbours {
 		y.fill(h, (berths+i)/len(w.Sea.harbours))
 	}
+}
+
+// latecomer is the helm of a vessel that does not exist until some time.
+type latecomer struct {
+	helm
+	fromMs int64
+}
+
+func (l latecomer) steer(nowMs int64) (motion plane.Motion, moored, exists bool) {
+	motion, moored, exists = l.helm.steer(nowMs)
+	return motion, moored, exists && nowMs >= l.fromMs
 }
 
 // shipyard adds vessels to a world.
@@ -51,6 +69,16 @@ func (y shipyard) launchAtSea(local, lane span) {
 	}
 	if launched := y.world.add(p, c, y.fleet.DarkShare, random); launched.Hull != nil && p.mooredForS > 0 {
 		y.world.dropAnchor(launched, p.motion.Position, random)
+	}
+}
+
+// anchorAtSea adds a ship that broadcasts, and lies at anchor anywhere between two eastings.
+func (y shipyard) anchorAtSea(within span) {
+	random := y.world.nextStream()
+	at := y.world.Sea.fairway(beat{y.world.Sea, within[0], within[1], random}.anywhere())
+	ship := y.world.add(newPilot(cargo, anchored(at), random), cargo, 0, random)
+	if ship.Hull != nil {
+		y.world.dropAnchor(ship, at, random)
 	}
 }
 
