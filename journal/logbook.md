@@ -31,3 +31,19 @@ A flood of strangers at all three nodes would take two months to turn the logboo
 
 Strangers share one ration, since addresses are cheap. So under a flood only the first address of each minute is kept. Counts that have not yet been entered are lost if the node is killed ([H-730](bugs/H-730-waiting-entries-are-dropped.md)).
 An administrator can issue credentials to get more rations, and so can erase the logbook. Only a copy outside the cluster guards against that.
+
+## Later: an index, and a trim by days
+The trim by length went when the logbook got a log of its own, and a read still scanned every record. Parsing alone takes 7.5 µs a record, so the 6 s of a request ran out
+at about 800,000 records: 200 days, at the 4,000 a day above.
+
+| option | why not |
+| --- | --- |
+| bring back the trim at 250,000 records | two months is no audit trail, and a flood would again push entries out |
+| a summary of each 500 records | `older` counts all that a question selects, and a busy person is in every block |
+| an index on disk | one more file that can be stale, torn or of another lineage |
+| **40 bytes an entry in memory** (kept) | 64 MB after 400 such days, and 12 s to fill at a start, in the background |
+
+With 1.6 million entries a search takes 22 ms, and reads only the records of its page (`BenchmarkSearch`, one run on a busy machine, with the log in memory).
+
+The trim asks no clock. It keeps the last 400 days *on which something was logged*, so a leap of the clocks costs one day. It has no setting that could be mistyped,
+and keeps more if any node's history does. All nodes must answer for that, or nothing is trimmed.

@@ -63,14 +63,11 @@ func (a *Archive) expire(ctx context.Context) {
 // unwantedByAllMs is for a full disk, whose log may have no room for votes, nor say who the replicas are. So every node
 // must answer, the longest retention counts, and its stretches are counted on this disk. It returns 0 if none can go.
 func (a *Archive) unwantedByAllMs(ctx context.Context) int64 {
-	keptForMs := a.keptForMs()
-	for reply := range a.replies(ctx, a.config.Keepers(), a.key(keptForFile, 0, ""), searchTimeout) {
-		var otherMs int64
-		if reply.decode(&otherMs) != nil {
-			return 0
-		}
-		keptForMs = max(keptForMs, otherMs)
+	longest, known := a.LongestRetention(ctx)
+	if !known {
+		return 0
 	}
+	keptForMs := longest.Milliseconds()
 	var followingMs int64 // up to the newest snapshot
 	for startMs := range a.shelf.BackFrom(endOfTime) {
 		if followingMs >= keptForMs {
@@ -81,6 +78,19 @@ func (a *Archive) unwantedByAllMs(ctx context.Context) int64 {
 		}
 	}
 	return 0
+}
+
+// LongestRetention is that of any node that may keep history, with the margin. It is known only if all of them answer.
+func (h *History) LongestRetention(ctx context.Context) (_ time.Duration, known bool) {
+	keptForMs := h.keptForMs()
+	for reply := range h.replies(ctx, h.config.Keepers(), Key{File: keptForFile}, searchTimeout) {
+		var otherMs int64
+		if reply.decode(&otherMs) != nil {
+			return 0, false
+		}
+		keptForMs = max(keptForMs, otherMs)
+	}
+	return time.Duration(keptForMs) * time.Millisecond, true
 }
 
 func (a *Archive) hasOwnSnapshot(startMs int64) bool {

@@ -1,5 +1,5 @@
 // Package logbook keeps who signed in, was refused, exported, or changed anything. Its entries are records in
-// a log of their own, so they outlive any minority of the nodes, and the oldest go when that is trimmed.
+// a log of their own, so they outlive any minority of the nodes, and the oldest go after 400 days.
 package logbook
 
 import (
