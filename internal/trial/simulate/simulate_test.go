@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/offline"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/simulate"
 	"coastpic/internal/trial/truth"
@@ -248,5 +250,16 @@ func TestAnAggregatorPassesOnEveryBroadcasterOnceInItsInterval(t *testing.T) {
 	}
 	if len(reports) == 0 || reports[0] > 0 {
 		t.Errorf("it passed on %d vessels, and %d reports of dark ones", len(reports), reports[0])
+	}
+}
+
+func TestTheCoreAcceptsWhatAnAggregatorNeeds(t *testing.T) {
+	s := load(t, "small", 1)
+	s.Aggregator.EveryS = 10
+	sim := start(t, s, simulate.Options{Seed: 6})
+	run := offline.New(coast.NewLayout(sim.Coast()), offline.Options{OnPicture: func(offline.Result) error { return nil }})
+	ack, err := run.Feed(&api.Arrival{ReceivedMs: sim.StartMs, Act: &sim.Preparation()[0]})
+	if err != nil || ack.Error != "" {
+		t.Errorf("the act got %+v, %v", ack, err)
 	}
 }
