@@ -1,6 +1,9 @@
 package api
 
-import "encoding/json"
+import (
+	"encoding/json"
+	"slices"
+)
 
 // Alert is something that an operator should look at. Alerts are a function of a sector's log, so
 // every node has the same ones.
@@ -82,6 +85,13 @@ func (a *Alert) AtLatest() Situation {
 		Tracks: a.Tracks, Lat: a.Lat, Lon: a.Lon, Located: !a.Located.No, Distant: a.Distant,
 		Reason: a.Reason, Calls: a.Calls, Statuses: a.Statuses, Holds: a.Holds,
 	}
+}
+
+// LiesIn goes by where the alert was raised, where it is, and each position that its calls gave. Folded calls may lie anywhere.
+func (a *Alert) LiesIn(contains func(lat, lon float64) bool) bool {
+	latest := a.AtLatest()
+	return a.Holds != Period{} || contains(a.Lat, a.Lon) || contains(latest.Lat, latest.Lon) ||
+		slices.ContainsFunc(latest.Calls, func(c HeardCall) bool { return c.Lat.Given && contains(c.Lat.Value, c.Lon.Value) })
 }
 
 // Answer is true unless it says no. In JSON it is a boolean.

@@ -43,7 +43,7 @@ def divided(tmp_path):
         yield Cluster(tmp_path / "divided")
 
 
-def test_every_series_that_the_alerts_name_is_served(busy, divided, feed, agent_metrics):
+def test_every_series_that_the_alerts_and_the_dashboard_name_is_served(busy, divided, feed, agent_metrics):
     def unserved():
         series = (busy.get("/metrics") + divided.get("/metrics") + feed.metrics + agent_metrics).splitlines()
         return [(name, matchers) for name, matchers in selectors if not any(selects(name, matchers, line) for line in series)]
@@ -51,7 +51,8 @@ def test_every_series_that_the_alerts_name_is_served(busy, divided, feed, agent_
     def selects(name, matchers, line):
         return re.match(name + "[{ ]", line) and all(re.search(f'{label}="({value})"', line) for label, value in re.findall(r'(\w+)=~?"(.*?)"', matchers))
 
-    selectors = set(re.findall(r"(coastpic_\w+)(\{.*?\})?", (PROMETHEUS / "alerts.yaml").read_text()))
+    queries = [panel["targets"][0]["expr"] for panel in json.loads((ROOT / "deploy/grafana/coastpic.json").read_text())["panels"]]
+    selectors = set(re.findall(r"(coastpic_\w+)(\{.*?\})?", (PROMETHEUS / "alerts.yaml").read_text() + " ".join(queries)))
     eventually(lambda: "coastpic_final_age_seconds" in busy.get("/metrics"))
     eventually(lambda: "coastpic_final_age_seconds" in divided.get("/metrics"))
     assert len(selectors) > 15 and unserved() == []

@@ -18,9 +18,9 @@ func init() {
 	var box []float64
 	command := &cobra.Command{
 		Use:   "feed (--cluster DIR | --url URL,...) OUTPUT...",
-		Short: "Send the live picture to other displays, as CAT062, NMEA, GeoJSON or Cursor-on-Target",
+		Short: "Send the live picture to other displays, as CAT062, NMEA, GeoJSON or Cursor-on-Target, and alerts to a webhook",
 		Long: "Send the live picture to other displays. It watches the cluster as a console, and fails over between its nodes.\n" +
-			"Each output is off until it is given an address. None asks for credentials or encrypts: keep them on a trusted network.",
+			"Each output is off until it is given an address. No output of the picture asks for credentials or encrypts: keep them on a trusted network.",
 		Example: "  coastpic feed --cluster cluster --nmea 127.0.0.1:10110 --cat062-to 10.1.0.7:8600 --sac 52 --sic 9",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -56,6 +56,9 @@ func init() {
 	flags.StringSliceVar(&config.CoTTo, "cot-to", nil, "send Cursor-on-Target over UDP to `HOST:PORT`, which may be a multicast group")
 	flags.StringVar(&config.Multicast.Interface, "interface", "", "the network interface on which to send to multicast groups (default the one that the routes give)")
 	flags.Uint8Var(&config.Multicast.TTL, "multicast-ttl", 0, "one more than the routers that multicast may cross (default 1)")
+	flags.StringVar(&config.Webhook.URL, "webhook", "", "post each alert to this `URL` when it is raised, acknowledged and ended")
+	flags.StringSliceVar(&config.Webhook.Kinds, "webhook-kinds", nil, "post only the alerts of these `kinds` (default all)")
+	flags.StringVar(&config.Webhook.StateDir, "webhook-state", "", "record what was posted in this `folder` (default in the working directory)")
 	// It lets a monitor see a stale feed; no gain was measured. Off, since it opens a port. Set it on a trusted network (journal/feeds.md).
 	flags.StringVar(&config.MetricsAt, "metrics", "", "serve Prometheus metrics at `HOST:PORT`")
 	root.AddCommand(command)

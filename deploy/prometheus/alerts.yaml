@@ -145,3 +145,9 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The feed at {{ $labels.instance }} is down, lacks a region, or has more tracks than its format has numbers."
+      - alert: CoastpicAlertsUndelivered
+        expr: coastpic_feed_undelivered_alerts > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The webhook of {{ $labels.instance }} has been refusing alerts, or falling behind, for a minute."

@@ -88,6 +88,7 @@ tests:
           - {labels: '{alertname="CoastpicSiteSuspect"}', value: 1}
           - {labels: '{alertname="CoastpicSiteSilent"}', value: 2}
           - {labels: '{alertname="CoastpicFeedIncomplete"}', value: 2}
+          - {labels: '{alertname="CoastpicAlertsUndelivered"}', value: 1}
 
   - name: every replica of one sector is lost
     interval: 10s

@@ -17,8 +17,12 @@ import (
 	"coastpic/api"
 	"coastpic/client"
 	"coastpic/internal/coast"
+	"coastpic/internal/feed/webhook"
 	"coastpic/internal/formats/asterix"
+	"coastpic/internal/sleep"
 )
+
+const listEvery = 3 * time.Second
 
 // Config says what to send, and where. An output with no address is off.
 type Config struct {
@@ -29,19 +33,25 @@ type Config struct {
 	CoTTo     []string // UDP receivers
 	Multicast Multicast
 
+	Webhook webhook.Config
+
 	// Addresses to listen at.
 	NMEAAt, CoTAt, GeoJSONAt, MetricsAt string
 }
 
 // Check says what is wrong with the configuration, if anything.
 func (c Config) Check() error {
-	if len(c.CAT062To)+len(c.CoTTo) == 0 && cmp.Or(c.NMEAAt, c.CoTAt, c.GeoJSONAt) == "" {
+	if !c.sendsPicture() && c.Webhook.URL == "" {
 		return errors.New("every output is off: give at least one an address")
 	}
 	if c.Box != nil {
 		return c.Box.Check()
 	}
 	return nil
+}
+
+func (c Config) sendsPicture() bool {
+	return len(c.CAT062To)+len(c.CoTTo) > 0 || cmp.Or(c.NMEAAt, c.CoTAt, c.GeoJSONAt) != ""
 }
 
 type feed struct {
@@ -67,6 +77,9 @@ func Run(ctx context.Context, console *client.Client, config Config, logger *slo
 	if err := f.startOutputs(running); err != nil {
 		return err
 	}
+	if err := f.startWebhook(running, console); err != nil {
+		return err
+	}
 	if err := f.watch(running, console); ctx.Err() == nil {
 		return fmt.Errorf("watching the cluster: %w", err)
 	}
@@ -76,6 +89,9 @@ func Run(ctx context.Context, console *client.Client, config Config, logger *slo
 // watch takes whole pictures. The compact stream lacks the uncertainty of speed, former ids and names.
 func (f *feed) watch(ctx context.Context, console *client.Client) error {
 	pictures, lists := make(chan *api.Picture), make(chan list, 1)
+	if !f.sendsPicture() {
+		return f.awaitRefusal(ctx, console)
+	}
 	f.metrics.missingRegions.Set(1)
 	f.tasks.Go(func() { newStage([]string{"unknown"}, f.Box).run(ctx, pictures, lists, f.show) }) // so that displays are warned until a node answers
 	regions, err := f.regions(ctx, console)
@@ -98,9 +114,18 @@ func (f *feed) watch(ctx context.Context, console *client.Client) error {
 	})
 }
 
+// awaitRefusal ends a feed that watches no pictures, once its token is revoked.
+func (f *feed) awaitRefusal(ctx context.Context, console *client.Client) error {
+	for {
+		_, err := f.regions(ctx, console)
+		if err != nil || !sleep.For(ctx, listEvery) {
+			return err
+		}
+	}
+}
+
 // followRegions keeps listing the box's regions, since a split can add one, or take the box from one.
 func (f *feed) followRegions(ctx context.Context, console *client.Client, lists chan<- list) {
-	const listEvery = 3 * time.Second
 	for ticks := time.Tick(listEvery); ; {
 		select {
 		case <-ticks:

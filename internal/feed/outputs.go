@@ -9,8 +9,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"coastpic/internal/feed/webhook"
 	"coastpic/internal/formats/asterix"
 	"coastpic/internal/formats/cot"
 )
@@ -27,6 +29,22 @@ func (f *feed) startOutputs(ctx context.Context) error {
 		f.serveAt(ctx, "GeoJSON", f.GeoJSONAt, &mapLayer{scenes: f.scenes, meter: f.metrics.meter("geojson")}),
 		f.serveAt(ctx, "metrics", f.MetricsAt, metricsPage),
 	)
+}
+
+func (f *feed) startWebhook(ctx context.Context, cluster webhook.Cluster) error {
+	if f.Webhook.URL == "" {
+		return nil
+	}
+	f.Webhook.Box = f.Box
+	hook, err := webhook.Open(f.Webhook, f.logger)
+	if err != nil {
+		return err
+	}
+	options := prometheus.GaugeOpts{Name: "coastpic_feed_undelivered_alerts", Help: "Alerts with an event that the webhook has not taken."}
+	f.metrics.registry.MustRegister(prometheus.NewGaugeFunc(options, func() float64 { return float64(hook.Undelivered()) }))
+	f.logger.Info("sending alerts to the webhook", "state", hook.StateDir)
+	f.tasks.Go(func() { hook.Run(ctx, cluster) })
+	return nil
 }
 
 func systemTracks(identity asterix.Identity, m meter) func(*scene) [][]byte {

@@ -122,12 +122,7 @@ func (q question) patience() time.Duration {
 
 func (q question) covers(lat, lon float64) bool { return q.Box == nil || q.Box.Contains(lat, lon) }
 
-// coversAlert goes by where it was raised, where it is, and each position that its calls gave.
-func (q question) coversAlert(a *api.Alert) bool {
-	latest := a.AtLatest()
-	return isFold(a) || q.covers(a.Lat, a.Lon) || q.covers(latest.Lat, latest.Lon) ||
-		slices.ContainsFunc(latest.Calls, func(c api.HeardCall) bool { return c.Lat.Given && q.covers(c.Lat.Value, c.Lon.Value) })
-}
+func (q question) coversAlert(a *api.Alert) bool { return a.LiesIn(q.covers) }
 
 // isFold reports whether an alert holds folded calls, which may lie in any waters.
 func isFold(a *api.Alert) bool { return a.Holds != api.Period{} }
