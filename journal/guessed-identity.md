@@ -24,4 +24,4 @@ Of the 350 that kept theirs, 70 were flagged, and 110 since [a review](first-lis
 - On seed 58 the tracker "proved" an id by two sites' labels, two seconds after the exchange, which struck it from the other's candidates. For these vessels only an MMSI now does that.
 - An undo is read in several steps. The first found the boat, and the second took it away again, as from any track without its labels.
 - To flag every split was not tried: pieces of hulls come and go all day. Two boats that were never shown apart for 30 s are therefore not flagged when they part.
-- No test reproduces W-893 at the desk. Its cause is by reading.
+- No scene reproduces W-893 at the desk. Its cause is by reading, and its test stages that.

@@ -10,4 +10,4 @@
 
 **No fix was tried.**
 
-**Test.** None yet.
+**Test.** `TestANoteIsListedUnderTheIDThatThePictureShows`, which stages the two ids. In two storms of 500 s they differed for one second, on a neighbour's vessel.

@@ -9,6 +9,7 @@ import (
 
 // A desk watches only the eastern waters. Their site falls silent, and then so does the western.
 func TestADeskIsToldThatItsWatersAreBlind(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 0, shipsAtBothSites(1))
 	n.run(20)
 	for _, silent := range []map[string]bool{{"east": true}, {"west": true}, {"east": true, "west": true}} {

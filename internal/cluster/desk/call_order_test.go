@@ -26,6 +26,7 @@ func (h *hearing) soundsAnew(story string) {
 }
 
 func TestEachCancellationAndEachCallAfterItSoundsOnceWhateverItsSitesClockSays(t *testing.T) {
+	t.Parallel()
 	forEachSeed(t, func(t *testing.T, seed uint64) {
 		r, h := rand.New(rand.NewPCG(seed, 2)), newHearing(t, 1+int(seed%2))
 		h.launch([]float64{-0.3, 0.3}[r.IntN(2)], routesOfCalls[r.IntN(5)]...)
@@ -54,6 +55,7 @@ func TestEachCancellationAndEachCallAfterItSoundsOnceWhateverItsSitesClockSays(t
 }
 
 func TestACancelledBeaconSoundsAgainOnceAMinuteWhateverItsDate(t *testing.T) {
+	t.Parallel()
 	for sectors := 1; sectors <= 2; sectors++ {
 		h := newHearing(t, sectors)
 		h.run(2)

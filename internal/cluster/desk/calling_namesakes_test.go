@@ -27,6 +27,7 @@ func namesakesCalling(t *testing.T, ships int) *hearing {
 func liesEast(a api.Alert) bool { return a.AtLatest().Lon > 0 }
 
 func TestANamesakeInAnotherSectorHidesNoCaller(t *testing.T) {
+	t.Parallel()
 	const ships = 8
 	h := namesakesCalling(t, ships)
 	h.acknowledgeAll(slices.DeleteFunc(h.calls(), func(a api.Alert) bool { return !liesEast(a) }))
@@ -36,12 +37,14 @@ func TestANamesakeInAnotherSectorHidesNoCaller(t *testing.T) {
 }
 
 func TestACallersFarNamesakeGetsNoAlert(t *testing.T) {
+	t.Parallel()
 	if got := namesakesCalling(t, 1).calls(); slices.ContainsFunc(got, liesEast) || !strings.Contains(got[0].AtLatest().Reason, "50.2200, 0.5000") {
 		t.Errorf("the alerts are %q", gist(got))
 	}
 }
 
 func TestAFarNamesakeGetsAnAlertOnceItMayBeTheCaller(t *testing.T) {
+	t.Parallel()
 	for _, site := range []string{"west", "east"} {
 		h := namesakesCalling(t, 1)
 		h.acknowledgeAll(h.calls())
@@ -58,6 +61,7 @@ func TestAFarNamesakeGetsAnAlertOnceItMayBeTheCaller(t *testing.T) {
 }
 
 func TestANamesakeHidesNoCallerWhoseTrackComesLateOrGoes(t *testing.T) {
+	t.Parallel()
 	for _, namesakeLon := range []float64{0.1, 0.5} {
 		h := newHearing(t, 2)
 		h.launch(namesakeLon, "east")
@@ -75,6 +79,7 @@ func TestANamesakeHidesNoCallerWhoseTrackComesLateOrGoes(t *testing.T) {
 }
 
 func TestACallerThatCrossesABorderHasOneAlertWhereItWasLastSeen(t *testing.T) {
+	t.Parallel()
 	for _, located := range []bool{false, true} {
 		h, call := newHearing(t, 2), api.Call{Kind: api.DSCCall, MMSI: 235000001}
 		h.launch(-0.03, "west", "east")

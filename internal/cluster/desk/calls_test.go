@@ -22,6 +22,7 @@ func (n *stageNode) hear(site string, ageMs int64, calls ...api.Call) []api.Aler
 }
 
 func TestACallOfAnyAgeRaisesOneAlertHoweverOftenItIsSent(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{api.BeaconCall, api.DSCCall, api.TextCall} {
 		n := newStageNode(t, 2, emptySea)
 		n.run(2)
@@ -47,6 +48,7 @@ func TestACallOfAnyAgeRaisesOneAlertHoweverOftenItIsSent(t *testing.T) {
 }
 
 func TestABeaconWithoutAFixLiesAtItsSiteUntilItHasOne(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 1, emptySea)
 	n.run(2)
 	call := api.Call{Kind: api.BeaconCall, MMSI: 970990001}
@@ -65,6 +67,7 @@ func TestABeaconWithoutAFixLiesAtItsSiteUntilItHasOne(t *testing.T) {
 }
 
 func TestEachGraverCallOfAShipIsANewEmergency(t *testing.T) {
+	t.Parallel()
 	ship := stillShip("1", 235000001, 50.5, -0.4)
 	n := newStageNode(t, 2, func(string, int) []api.Report { return []api.Report{ship} })
 	status := func(value uint8) func() { return func() { ship.Status = api.Some(value) } }
@@ -101,6 +104,7 @@ func TestEachGraverCallOfAShipIsANewEmergency(t *testing.T) {
 }
 
 func TestACallerThatSailsIntoSomeWatersBringsItsAlert(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 2, func(_ string, second int) []api.Report {
 		ship := stillShip("1", 235000001, 50.5, -0.401+0.0001*float64(second))
 		ship.Ve, ship.Status = 7.1, api.Some[uint8](14)
@@ -115,6 +119,7 @@ func TestACallerThatSailsIntoSomeWatersBringsItsAlert(t *testing.T) {
 
 // Both sectors accept every ship's reports, and no mail passes, as while one restarts.
 func TestTwentyCallersThatTwoSectorsHearHaveTwentyAlerts(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 1, func(site string, _ int) (reports []api.Report) {
 		for k := range 20 {
 			ship := stillShip(fmt.Sprint(site, k), uint32(235_000_000+k), 50.5, -0.19+0.02*float64(k))
@@ -143,6 +148,7 @@ func TestTwentyCallersThatTwoSectorsHearHaveTwentyAlerts(t *testing.T) {
 }
 
 func TestCallsThatAreAcknowledgedTogetherDoNotComeBackFromAnotherSector(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 1, func(site string, _ int) (reports []api.Report) {
 		for k := range 3 {
 			ship := stillShip(fmt.Sprint(site, k), uint32(235_000_000+k), 50.5, 0.1*float64(k))
@@ -166,6 +172,7 @@ func TestCallsThatAreAcknowledgedTogetherDoNotComeBackFromAnotherSector(t *testi
 }
 
 func TestAnAddedSitesCallWithoutAPositionIsListedInItsWaters(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 2, emptySea)
 	n.run(2)
 	added := api.Site{ID: "north", Kind: "ais", Lat: 50.95, Lon: 0, RangeM: 20_000}
@@ -181,6 +188,7 @@ func TestAnAddedSitesCallWithoutAPositionIsListedInItsWaters(t *testing.T) {
 }
 
 func TestAListOfARangeSaysHowAnOpenAlertStands(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 2, emptySea)
 	n.run(2)
 	n.hear("west", 0, api.Call{Kind: api.BeaconCall, MMSI: 970990001})
@@ -191,6 +199,7 @@ func TestAListOfARangeSaysHowAnOpenAlertStands(t *testing.T) {
 }
 
 func TestABeaconsFixFarFromItsLastIsListedApart(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 2, emptySea)
 	n.run(2)
 	call := api.Call{Kind: api.BeaconCall, MMSI: 974000001}

@@ -117,6 +117,7 @@ func forEachSeed(t *testing.T, try func(*testing.T, uint64)) {
 }
 
 func TestRandomCallsAreListedAlikeOnOneSectorAndOnTwo(t *testing.T) {
+	t.Parallel()
 	forEachSeed(t, func(t *testing.T, seed uint64) {
 		tellBoth(t, seed, false, listAlike)
 	})
@@ -125,6 +126,7 @@ func TestRandomCallsAreListedAlikeOnOneSectorAndOnTwo(t *testing.T) {
 // Each sector raises its own alert anew for a cancellation, and a list cannot always tell that two of those are one.
 // The lists of a caller that has never cancelled must be alike.
 func TestTwoSectorsHideNoneOfTheRandomCallsAndCancellationsThatOneLists(t *testing.T) {
+	t.Parallel()
 	forEachSeed(t, func(t *testing.T, seed uint64) {
 		cancelled := map[uint32]bool{}
 		ofTheRest := func(listed []api.Alert) []api.Alert {
@@ -142,8 +144,12 @@ func TestTwoSectorsHideNoneOfTheRandomCallsAndCancellationsThatOneLists(t *testi
 }
 
 func TestTwoSectorsHideNoneOfTheCallsThatCarryOutOfEarshot(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{47, 50, 56, 61, 69, 74} {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { tellBoth(t, seed, true, hidesNone) })
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			tellBoth(t, seed, true, hidesNone)
+		})
 	}
 }
 
@@ -225,6 +231,7 @@ func tellBoth(t *testing.T, seed uint64, withCancellations bool, agree func(one,
 }
 
 func TestWhateverMailIsLostEachCallIsListedUntilItIsAcknowledged(t *testing.T) {
+	t.Parallel()
 	forEachSeed(t, func(t *testing.T, seed uint64) {
 		r, h := rand.New(rand.NewPCG(seed, 1)), newHearing(t, 2)
 		h.launch([]float64{-0.3, 0.3}[r.IntN(2)], routesOfCalls[r.IntN(5)]...)
@@ -262,6 +269,7 @@ func TestWhateverMailIsLostEachCallIsListedUntilItIsAcknowledged(t *testing.T) {
 }
 
 func TestACallAfterACancellationIsNewsWhicheverLettersAreLost(t *testing.T) {
+	t.Parallel()
 	for lost := range 4 {
 		h, mayday := newHearing(t, 2), api.Call{Kind: api.DSCCall, MMSI: 235000001, Text: "fire"}
 		h.launch(0.3, "east")
@@ -283,6 +291,7 @@ func TestACallAfterACancellationIsNewsWhicheverLettersAreLost(t *testing.T) {
 }
 
 func TestACallAfterACancellationThatOnlyAnotherSectorHeardIsNews(t *testing.T) {
+	t.Parallel()
 	h, mayday := newHearing(t, 2), api.Call{Kind: api.DSCCall, MMSI: 235000001, Text: "fire"}
 	h.launch(0.3, "east")
 	h.run(8)
@@ -297,6 +306,7 @@ func TestACallAfterACancellationThatOnlyAnotherSectorHeardIsNews(t *testing.T) {
 }
 
 func TestCopiesOfClearedCallsNeitherComeBackNorFillTheList(t *testing.T) {
+	t.Parallel()
 	for _, late := range []bool{false, true} {
 		h := newHearing(t, 2)
 		h.run(2)
@@ -329,6 +339,7 @@ func TestCopiesOfClearedCallsNeitherComeBackNorFillTheList(t *testing.T) {
 }
 
 func TestAcknowledgingTheOnlyCopyInSightCoversNoOtherCall(t *testing.T) {
+	t.Parallel()
 	h, fire := newHearing(t, 2), api.Call{Kind: api.DSCCall, MMSI: 235000001, Text: "fire", Lat: api.Some(50.5), Lon: api.Some(0.3)}
 	sinking := fire
 	sinking.Text, h.mailed = "sinking", false // a notice would tell of the calls too
@@ -347,6 +358,7 @@ func TestAcknowledgingTheOnlyCopyInSightCoversNoOtherCall(t *testing.T) {
 }
 
 func TestAGroundingUnderWayHasOneTrueAlert(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		lon          float64
 		hearers      []string
@@ -381,6 +393,7 @@ func copiedLate(t *testing.T) *hearing {
 }
 
 func TestALateCopyDoesNotComeBackAsItsShipSailsOn(t *testing.T) {
+	t.Parallel()
 	h := copiedLate(t)
 	h.run(400)
 	if got := h.calls(); len(got) != 1 || got[0].Acknowledged == nil {
@@ -389,6 +402,7 @@ func TestALateCopyDoesNotComeBackAsItsShipSailsOn(t *testing.T) {
 }
 
 func TestALateCopyStaysAcknowledgedWhileTheOtherSectorIsDown(t *testing.T) {
+	t.Parallel()
 	h := copiedLate(t)
 	h.run(30)
 	h.down = map[int]bool{1: true}
@@ -398,6 +412,7 @@ func TestALateCopyStaysAcknowledgedWhileTheOtherSectorIsDown(t *testing.T) {
 }
 
 func TestAnAcknowledgementByMailCoversNoNewCallAndCanBeUndone(t *testing.T) {
+	t.Parallel()
 	for _, undone := range []bool{false, true} {
 		h := copiedLate(t)
 		if h.run(30); undone {
@@ -415,6 +430,7 @@ func TestAnAcknowledgementByMailCoversNoNewCallAndCanBeUndone(t *testing.T) {
 }
 
 func TestACallAfterACancellationIsNewsThoughTheCancellationComesLast(t *testing.T) {
+	t.Parallel()
 	for sectors := 1; sectors <= 2; sectors++ {
 		h, mayday := newHearing(t, sectors), api.Call{Kind: api.DSCCall, MMSI: 235000001, Text: "fire"}
 		h.run(2)
@@ -435,6 +451,7 @@ func TestACallAfterACancellationIsNewsThoughTheCancellationComesLast(t *testing.
 }
 
 func TestAnAcknowledgementThatFailsHalfWayIsOnTheAlertThatItNames(t *testing.T) {
+	t.Parallel()
 	h := newHearing(t, 2)
 	h.launch(0.3, "west", "east")
 	h.ships[0].Status = api.Some[uint8](14)
@@ -452,6 +469,7 @@ func TestAnAcknowledgementThatFailsHalfWayIsOnTheAlertThatItNames(t *testing.T) 
 }
 
 func TestACallKeepsItsListedIDWhenASecondSectorAnswers(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "W-49")
 	h := newHearing(t, 2)
 	h.launch(0.3, "west", "east")

@@ -29,6 +29,7 @@ func (l *laggard) Watched(ctx context.Context, index int, sure bool) (*sector.Cu
 }
 
 func TestAShipIsFoundAsItChangesHandsThoughOneSectorIsBehind(t *testing.T) {
+	t.Parallel()
 	h := newHearing(t, 2)
 	h.launch(-0.007, "west", "east")
 	h.ships[0].Lat, h.ships[0].Ve = 50.5, 12
@@ -78,6 +79,7 @@ func eachNewcomer(t *testing.T, check func(h *hearing, shown, ever []string)) {
 }
 
 func TestNoIDThatIsShownAtABorderIsUnknown(t *testing.T) {
+	t.Parallel()
 	eachNewcomer(t, func(h *hearing, shown, _ []string) {
 		for _, id := range shown {
 			h.must("GET /v1/tracks/"+id, "")
@@ -89,6 +91,7 @@ func TestNoIDThatIsShownAtABorderIsUnknown(t *testing.T) {
 }
 
 func TestNoIDThatWasLatelyShownAtABorderIsUnknown(t *testing.T) {
+	t.Parallel()
 	eachNewcomer(t, func(h *hearing, _, ever []string) {
 		for _, id := range ever {
 			if status, _ := h.ask("GET /v1/tracks/"+id, ""); status != http.StatusOK {
@@ -99,6 +102,7 @@ func TestNoIDThatWasLatelyShownAtABorderIsUnknown(t *testing.T) {
 }
 
 func TestAnIDThatWasShownAtABorderIsKnownAtThatTime(t *testing.T) {
+	t.Parallel()
 	shownAt := map[int64][]string{}
 	eachNewcomer(t, func(h *hearing, shown, _ []string) {
 		shownAt[h.nowMs()] = shown
@@ -111,6 +115,7 @@ func TestAnIDThatWasShownAtABorderIsKnownAtThatTime(t *testing.T) {
 }
 
 func TestANoteOnAnIDThatWasLatelyShownAtABorderReachesItsVessel(t *testing.T) {
+	t.Parallel()
 	eachNewcomer(t, func(h *hearing, shown, ever []string) {
 		for i := 0; h.second == 55 && i < len(ever); i++ {
 			h.must("PUT /v1/tracks/"+ever[i]+"/note", fmt.Sprintf(`{"text": %q}`, ever[i]))
@@ -124,6 +129,7 @@ func TestANoteOnAnIDThatWasLatelyShownAtABorderReachesItsVessel(t *testing.T) {
 }
 
 func TestACallJustBeforeADivisionIsListedAsWithoutOne(t *testing.T) {
+	t.Parallel()
 	call, cancel := api.Call{Kind: api.DSCCall, Text: "fire"}, api.Call{Kind: api.CancelCall}
 	for _, calls := range [][]api.Call{{call}, {call, cancel}, {call, cancel, call}, {call, call}} {
 		for _, lon := range []float64{-0.3, 0.3} {
@@ -157,6 +163,7 @@ func listAfterCalls(t *testing.T, calls []api.Call, lon float64, site string, di
 }
 
 func TestAnUndoneMergeGivesNoBoatTheOthersNoteWhileItsSectorIsDown(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 1, func(site string, second int) []api.Report {
 		boats := shipsAtBothSites(2)(site, second)
 		boats[0].MMSI, boats[1].MMSI = 0, 0

@@ -160,6 +160,7 @@ func (n *twoSectors) trackID(index, k int) string { return n.cuts[index][n.nowMs
 const everywhere = `{"polygon": [[-1, 50], [1, 50], [1, 51], [-1, 51]]}`
 
 func TestOneNodeAnswersForEverySector(t *testing.T) {
+	t.Parallel()
 	n := newTwoSectors(t)
 	drawn := n.request(200, "PUT /v1/zones/all", everywhere).Drawn
 	list := n.request(200, "GET /v1/alerts?limit=3", "")
@@ -198,6 +199,7 @@ func TestOneNodeAnswersForEverySector(t *testing.T) {
 }
 
 func TestAMistakeIsExplained(t *testing.T) {
+	t.Parallel()
 	n := newTwoSectors(t)
 	a, other := n.trackID(0, 0), n.trackID(1, 0)
 	pair := func(a, b string) string { return fmt.Sprintf(`{"tracks": [{"id": %q}, {"id": %q}]}`, a, b) }
@@ -228,6 +230,7 @@ func TestAMistakeIsExplained(t *testing.T) {
 }
 
 func TestWhatTheBookHasDroppedComesFromHistory(t *testing.T) {
+	t.Parallel()
 	n := newTwoSectors(t)
 	drawn := n.request(200, "PUT /v1/zones/all", everywhere).Drawn
 	n.request(200, "DELETE /v1/zones/all", "")

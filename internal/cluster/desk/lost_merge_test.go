@@ -9,6 +9,7 @@ import (
 )
 
 func TestAMergeWithALostTrackHidesNoVesselThatGetsItsLabel(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 0, func(site string, second int) []api.Report {
 		first := stillShip("a", 0, 50.5, -0.5)
 		switch {

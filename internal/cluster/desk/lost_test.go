@@ -7,6 +7,7 @@ import (
 
 // A ship is unreported for 20 s just after it crosses, so that both sectors show it when it returns.
 func TestAShipThatVanishesWhileTwoSectorsShowItIsLostOnce(t *testing.T) {
+	t.Parallel()
 	for backS := 3; backS <= 13; backS++ {
 		t.Run(fmt.Sprint(backS), func(t *testing.T) {
 			h := newHearing(t, 2)

@@ -15,6 +15,7 @@ import (
 
 // A ship gets a note in the west, sails out of range, and comes in again in the east.
 func TestANoteFollowsItsMMSIIntoAnotherSector(t *testing.T) {
+	t.Parallel()
 	for name, sitesPerSector := range map[string]int{"one sector": 0, "two sectors": 1} {
 		n := newStageNode(t, sitesPerSector, func(site string, second int) []api.Report {
 			switch {
@@ -37,6 +38,7 @@ func TestANoteFollowsItsMMSIIntoAnotherSector(t *testing.T) {
 
 // The ship never leaves the western sector. It is out of range for a while, and comes back under a new id.
 func TestARemovedNoteStaysRemoved(t *testing.T) {
+	t.Parallel()
 	for name, sitesPerSector := range map[string]int{"one sector": 0, "two sectors": 1} {
 		n := newStageNode(t, sitesPerSector, func(site string, second int) []api.Report {
 			if site == "west" && (second < 40 || second > 600) {
@@ -57,6 +59,7 @@ func TestARemovedNoteStaysRemoved(t *testing.T) {
 }
 
 func TestANamesakeInAnotherSectorGetsNoNote(t *testing.T) {
+	t.Parallel()
 	for _, fromS := range []int{0, 40} {
 		n := newStageNode(t, 1, func(site string, second int) []api.Report {
 			if site == "east" && second < fromS {
@@ -77,6 +80,7 @@ func TestANamesakeInAnotherSectorGetsNoNote(t *testing.T) {
 
 // A second ship takes up the MMSI in the east, while the first is still shown in the west. Then the first leaves.
 func TestANoteDoesNotPassToANamesakeInAnotherSectorWhenItsShipLeaves(t *testing.T) {
+	t.Parallel()
 	for name, sitesPerSector := range map[string]int{"one sector": 0, "two sectors": 1} {
 		n := newStageNode(t, sitesPerSector, func(site string, second int) []api.Report {
 			switch {
@@ -104,6 +108,7 @@ func TestANoteDoesNotPassToANamesakeInAnotherSectorWhenItsShipLeaves(t *testing.
 
 // A ship sails east over the border. The west last sees it 1,500 m short of that, and tells of it only after a pause of minutes.
 func TestAShipKeepsItsNoteWhenAPausedSectorTellsWhereItWas(t *testing.T) {
+	t.Parallel()
 	const speedMps, degreeM = 12, 70_900
 	n := newStageNode(t, 1, func(site string, second int) []api.Report {
 		ship := stillShip("1", 235_000_001, 50.5, float64(speedMps*second-1900)/degreeM)
@@ -128,6 +133,7 @@ func TestAShipKeepsItsNoteWhenAPausedSectorTellsWhereItWas(t *testing.T) {
 
 // The neighbouring sector follows both vessels, and has seen each note on the merged track.
 func TestAVesselAtABorderHasItsOwnNoteAfterAMergeIsUndone(t *testing.T) {
+	t.Parallel()
 	for first := range 2 {
 		n := newStageNode(t, 1, func(site string, _ int) []api.Report {
 			if site == "east" {
@@ -156,6 +162,7 @@ func TestAVesselAtABorderHasItsOwnNoteAfterAMergeIsUndone(t *testing.T) {
 
 // So far from the border the first sector follows the vessel, under an id of its own that nobody is shown.
 func TestTheNoteOfAVesselThatIsLostNearABorderIsListedUnderItsShownID(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 1, func(site string, second int) []api.Report {
 		if site == "west" || second > 30 {
 			return nil
@@ -177,6 +184,7 @@ func TestTheNoteOfAVesselThatIsLostNearABorderIsListedUnderItsShownID(t *testing
 }
 
 func TestANoteStaysWhereItsOwnSectorPutItOnceItsVesselHasGone(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 1, func(site string, second int) []api.Report {
 		if site == "west" || second > 30 {
 			return nil
@@ -199,6 +207,7 @@ func TestANoteStaysWhereItsOwnSectorPutItOnceItsVesselHasGone(t *testing.T) {
 
 // More dark vessels come and go after it than the watch remembers.
 func TestTheNoteOfAForgottenVesselCanBeChangedAndRemoved(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 1, func(site string, second int) []api.Report {
 		if site == "east" {
 			return nil
@@ -229,6 +238,7 @@ func TestTheNoteOfAForgottenVesselCanBeChangedAndRemoved(t *testing.T) {
 
 // A dark craft with notes gets another id 3 km from a border, beyond the neighbour's sight, and sails across.
 func TestNotesAndFormerIDsCrossABorder(t *testing.T) {
+	t.Parallel()
 	const speedMps, degreeM = 18, 70_900
 	for _, c := range []struct {
 		from   int
@@ -289,6 +299,7 @@ func TestNotesAndFormerIDsCrossABorder(t *testing.T) {
 
 // The other sector has only been told where the notes went, and hears of the undos late.
 func TestWhatASectorWasToldOfANoteDoesNotOutweighTheOneThatShowsItsVessel(t *testing.T) {
+	t.Parallel()
 	for first := range 3 {
 		n := newStageNode(t, 1, func(site string, _ int) []api.Report {
 			if site == "east" {

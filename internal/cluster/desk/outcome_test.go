@@ -55,6 +55,7 @@ func (n *stageNode) check(query string, wanted func(api.Alert) bool) {
 
 // It is ten minutes at 42 alerts a second. It needs no load: one alert in 43 that lasts four minutes is enough.
 func TestEveryAlertIsListedWhenSomeLastLong(t *testing.T) {
+	t.Parallel()
 	for _, longS := range []int{0, 230} {
 		n := newStageNode(t, 0, shipsAtBothSites(21))
 		n.run(5)
@@ -65,6 +66,7 @@ func TestEveryAlertIsListedWhenSomeLastLong(t *testing.T) {
 
 // The evidence export asks like this.
 func TestAnOldRangeOfAlertsSaysWhichHaveEnded(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 0, shipsAtBothSites(21))
 	n.run(5)
 	n.must("PUT /v1/zones/range", everywhere)
@@ -77,6 +79,7 @@ func TestAnOldRangeOfAlertsSaysWhichHaveEnded(t *testing.T) {
 }
 
 func TestADivisionListsNoAlertTwice(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 0, shipsAtBothSites(21))
 	n.run(5)
 	n.flood(250, 0)
@@ -86,6 +89,7 @@ func TestADivisionListsNoAlertTwice(t *testing.T) {
 }
 
 func TestAnOldAlertKeepsAnAcknowledgementThatCameLateAndWasDroppedSince(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 0, shipsAtBothSites(21))
 	n.run(5)
 	n.flood(1, 0)
@@ -110,6 +114,7 @@ func TestAnOldAlertKeepsAnAcknowledgementThatCameLateAndWasDroppedSince(t *testi
 }
 
 func TestTheListSaysHowManyLeftItUnacknowledged(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 0, shipsAtBothSites(21))
 	n.run(5)
 	n.flood(250, 0)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestARepeatedAcknowledgementGetsTheSameAlertOnceItsCopyIsListed(t *testing.T) {
+	t.Parallel()
 	h := newHearing(t, 2)
 	h.mailed = false
 	h.launch(0.3, "west", "east")
@@ -30,6 +31,7 @@ func TestARepeatedAcknowledgementGetsTheSameAlertOnceItsCopyIsListed(t *testing.
 }
 
 func TestBothOfACallersCallsAreOpenWhileEachSectorHasOnlyOne(t *testing.T) {
+	t.Parallel()
 	h := newHearing(t, 2)
 	h.launch(0.3, "west", "east")
 	h.run(8)
@@ -57,6 +59,7 @@ func TestBothOfACallersCallsAreOpenWhileEachSectorHasOnlyOne(t *testing.T) {
 
 // The boats have crossed to the east. The west hears of each undo late, and moves its copy of a note to and fro.
 func TestAReplayOfNotesOutlastsLaterMergesThatAreUndoneWhileMailIsStopped(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 1, func(_ string, second int) (boats []api.Report) {
 		for k := range 2 {
 			eastM := min(12*second-500, 600)

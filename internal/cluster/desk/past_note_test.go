@@ -8,6 +8,7 @@ import (
 )
 
 func TestALaterMergeChangesNoReplayOfAVesselsNote(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 0, func(site string, _ int) []api.Report {
 		if site == "west" {
 			return nil

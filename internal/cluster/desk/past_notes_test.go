@@ -10,6 +10,7 @@ import (
 
 // The east learns of the merge only after the second that is replayed. By the time of the replay it shows both boats.
 func TestAReplayHasNotesAsTheSectorThatThenShowedTheirVesselsHadThem(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 1, func(site string, second int) (boats []api.Report) {
 		for k := 0; site == "west" && k < 2; k++ {
 			boat := stillShip(fmt.Sprint(k), 0, 50.5+0.002*float64(k), float64(8*second-560)/70_900)
@@ -40,6 +41,7 @@ func TestAReplayHasNotesAsTheSectorThatThenShowedTheirVesselsHadThem(t *testing.
 }
 
 func TestAReplayOfOneNoteDoesNotChangeWithALaterMergeOrItsUndo(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 0, shipsAtBothSites(2))
 	n.run(20)
 	ids := []string{n.trackIn(0, 0), n.trackIn(0, 1), n.trackIn(0, 2), n.trackIn(0, 3)}

@@ -19,6 +19,7 @@ import (
 
 // Operators write, merge and undo at random. Afterwards some seconds can no longer be recomputed, as after an upgrade.
 func TestEachReplayOfNotesIsWhatWasAnsweredLiveOrSaysThatItIsIncomplete(t *testing.T) {
+	t.Parallel()
 	whole := 0
 	for seed := range uint64(8) {
 		n, chance := newStageNode(t, 0, shipsAtBothSites(2)), rand.New(rand.NewPCG(seed, 5))
@@ -73,6 +74,7 @@ func (n downStage) Past(ctx context.Context, index int, timeMs int64) (*sector.C
 }
 
 func TestAReplayWithinAnOutageListsNoSiteThatWasAddedLater(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 0, shipsAtBothSites(1))
 	n.run(60)
 	added := api.Act{ID: "add", Kind: api.PutSite, Site: &api.Site{ID: "added", Kind: "radar", Lat: 50.5, Lon: 0, RangeM: 1000}}

@@ -11,6 +11,7 @@ import (
 
 // The desk has no node here, so any reading of history panics.
 func TestAFloodOfAlertsSendsNoQuestionAboutActsToHistory(t *testing.T) {
+	t.Parallel()
 	flooded := &alerts.Memory{Book: alerts.Book{DroppedMs: 5000}}
 	for _, topic := range []topic{acts, zones, notes} {
 		q := question{Topic: topic, ToMs: alerts.Now, AtMs: 1000}
@@ -32,6 +33,7 @@ func (c checkpoints) WatchAfter(_ context.Context, _ int, timeMs int64) (*alerts
 }
 
 func TestOldAlertsComeFromCheckpointsOrTheFailureIsTold(t *testing.T) {
+	t.Parallel()
 	newest := &alerts.Memory{TimeMs: 1_260_000, Book: alerts.Book{DroppedMs: 1_200_000}}
 	for _, failure := range []error{nil, errors.New("it is damaged")} {
 		d := &Desk{node: checkpoints{failure: failure}}

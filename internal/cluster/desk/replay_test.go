@@ -9,6 +9,7 @@ import (
 )
 
 func TestAReplayListsCallsAsConsolesHadThem(t *testing.T) {
+	t.Parallel()
 	for sectors := 1; sectors <= 2; sectors++ {
 		h, call := newHearing(t, sectors), api.Call{Kind: api.DSCCall, MMSI: 235000001, Text: "fire"}
 		located, had := call, map[int64][]api.Alert{}
@@ -29,6 +30,7 @@ func TestAReplayListsCallsAsConsolesHadThem(t *testing.T) {
 }
 
 func TestAReplayListsAlertsThatTheBookHasDroppedSince(t *testing.T) {
+	t.Parallel()
 	h := newHearing(t, 1)
 	h.run(2)
 	everyoneSays := func(text string) int { // which ends each one's last alert
@@ -50,6 +52,7 @@ func TestAReplayListsAlertsThatTheBookHasDroppedSince(t *testing.T) {
 }
 
 func TestAReplayKnowsAVesselThatWasLostThen(t *testing.T) {
+	t.Parallel()
 	h := newHearing(t, 1)
 	h.launch(-0.5, "west")
 	h.run(20)
@@ -73,6 +76,7 @@ func TestAReplayKnowsAVesselThatWasLostThen(t *testing.T) {
 }
 
 func TestAReplayOfASecondThatCannotBeRecomputedHasOnlyTheLossesOfThatTime(t *testing.T) {
+	t.Parallel()
 	h := newHearing(t, 1)
 	h.launch(-0.5, "west")
 	h.run(20)
@@ -98,6 +102,7 @@ func TestAReplayOfASecondThatCannotBeRecomputedHasOnlyTheLossesOfThatTime(t *tes
 
 // After an upgrade or an outage, history has only the checkpoints.
 func TestAReplayOfASecondThatCannotBeRecomputedHasEveryAlertAsItWasRaised(t *testing.T) {
+	t.Parallel()
 	for _, laterRounds := range []int{0, 14} { // in which the book drops it
 		h, call := newHearing(t, 1), api.Call{Kind: api.DSCCall, MMSI: 236000001, Text: "fire"}
 		h.run(2)
@@ -122,6 +127,7 @@ func TestAReplayOfASecondThatCannotBeRecomputedHasEveryAlertAsItWasRaised(t *tes
 }
 
 func TestAReplayOfAnAreaListsAnAlertThatHadSailedIntoIt(t *testing.T) {
+	t.Parallel()
 	h := newHearing(t, 1)
 	h.run(2)
 	h.must("PUT /v1/zones/range", `{"polygon": [[-0.6, 50.1], [-0.4, 50.1], [-0.4, 50.3], [-0.6, 50.3]]}`)

@@ -15,6 +15,7 @@ import (
 
 // Only the west sees the pairs that are merged, so by the east's own lights every ruling is idle.
 func TestAMergeTooManyIsRefusedUntilAnotherIsUndoneOrOutOfUse(t *testing.T) {
+	t.Parallel()
 	const pairs = 5
 	gone := -1
 	n := newStageNode(t, 1, func(site string, second int) (reports []api.Report) {
@@ -78,6 +79,7 @@ func TestAMergeTooManyIsRefusedUntilAnotherIsUndoneOrOutOfUse(t *testing.T) {
 
 // The east has no use for any ruling, and the west cannot say that it has had none lately.
 func TestNoMergeIsEndedWhileASectorCannotSayThatItIsIdle(t *testing.T) {
+	t.Parallel()
 	idle := map[string]int64{}
 	for k := range alerts.MostRulings {
 		idle[fmt.Sprint("merge-", k)] = stageStartMs
@@ -93,6 +95,7 @@ func TestNoMergeIsEndedWhileASectorCannotSayThatItIsIdle(t *testing.T) {
 
 // Label 7 is last reported in second 30, and goes to a vessel 5 km away in second 75.
 func TestARulingOnALabelThatHasEndedLeavesItsNextVesselAlone(t *testing.T) {
+	t.Parallel()
 	for _, stale := range []bool{false, true} { // the console may name a report that is no longer among the track's sources
 		n := newStageNode(t, 1, func(site string, second int) []api.Report {
 			reports := []api.Report{stillShip("8", 0, 50.503, -0.2)}
@@ -126,6 +129,7 @@ func TestARulingOnALabelThatHasEndedLeavesItsNextVesselAlone(t *testing.T) {
 }
 
 func TestAMergeSaysWhereTheLabelsOfBothItsTracksAre(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 0, shipsAtBothSites(2))
 	n.run(20)
 	n.must("POST /v1/tracks/merge", fmt.Sprintf(`{"tracks": [{"id": %q}, {"id": %q}]}`, n.trackIn(0, 0), n.trackIn(0, 1)))
@@ -138,6 +142,7 @@ func TestAMergeSaysWhereTheLabelsOfBothItsTracksAre(t *testing.T) {
 
 // The first steps after an outage have lost every vessel, since no report has come yet.
 func TestAMergeOrASplitJustAfterAnOutageIsToBeSentAgain(t *testing.T) {
+	t.Parallel()
 	for _, outageS := range []int{40, 300} {
 		n := newStageNode(t, 0, shipsAtBothSites(2))
 		n.run(20)

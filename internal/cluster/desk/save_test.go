@@ -17,6 +17,7 @@ import (
 
 // Two operators change one zone at once. The second's request runs between the first's writes to the two sectors, and may be refused.
 func TestTwoChangesOfOneZoneLeaveEverySectorWithTheOneThatIsListed(t *testing.T) {
+	t.Parallel()
 	const (
 		overTheShip = `{"name": "over", "polygon": [[0.2, 50.3], [0.4, 50.3], [0.4, 50.5], [0.2, 50.5]]}`
 		clearOfIt   = `{"name": "clear", "polygon": [[0.6, 50.3], [0.8, 50.3], [0.8, 50.5], [0.6, 50.5]]}`
@@ -47,6 +48,7 @@ func (n *stageNode) wantStatus(want int, line, body string) {
 }
 
 func TestARetryGetsTheFirstAnswerAndAnotherRequestWithItsKeyIsRefused(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 1, shipsAtBothSites(3))
 	n.run(20)
 	note := "PUT /v1/tracks/" + n.trackIn(0, 1) + "/note"
@@ -77,6 +79,7 @@ func TestARetryGetsTheFirstAnswerAndAnotherRequestWithItsKeyIsRefused(t *testing
 }
 
 func TestWritesThatASectorMissedReachItInTheirOrder(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 1, shipsAtBothSites(1))
 	n.run(20)
 	note := "PUT /v1/tracks/" + n.trackIn(0, 0) + "/note"
@@ -116,6 +119,7 @@ func TestWritesThatASectorMissedReachItInTheirOrder(t *testing.T) {
 
 // The desk chooses its sectors just before one divides, and logs the act just after.
 func TestAnActThatMeetsADivisionIsSavedInTheNewHalf(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 0, shipsAtBothSites(1))
 	n.run(20)
 	n.must("PUT /v1/zones/all", everywhere)
@@ -129,6 +133,7 @@ func TestAnActThatMeetsADivisionIsSavedInTheNewHalf(t *testing.T) {
 }
 
 func TestANoteNeedsOnlyItsVesselsSectorAndReachesTheOtherLater(t *testing.T) {
+	t.Parallel()
 	n := newTwoSectors(t)
 	n.peerDown = true
 	n.request(http.StatusServiceUnavailable, "PUT /v1/tracks/"+n.trackID(1, 0)+"/note", `{"text": "unseen"}`)
@@ -142,6 +147,7 @@ func TestANoteNeedsOnlyItsVesselsSectorAndReachesTheOtherLater(t *testing.T) {
 
 // The second's request runs after the first has been saved, and before any sector shows it.
 func TestOfTwoChangesOfOneVersionOnlyTheFirstIsSaved(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 1, shipsAtBothSites(1))
 	n.run(20)
 	n.ifMatch = `"none"`
@@ -157,6 +163,7 @@ func TestOfTwoChangesOfOneVersionOnlyTheFirstIsSaved(t *testing.T) {
 }
 
 func TestAnUndoThatWouldPassTheBoundOnZonesIsRefused(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 0, shipsAtBothSites(0))
 	n.run(2)
 	for k := range coast.MostZones {
@@ -170,6 +177,7 @@ func TestAnUndoThatWouldPassTheBoundOnZonesIsRefused(t *testing.T) {
 }
 
 func TestZonesThatTogetherCostTooMuchAreRefused(t *testing.T) {
+	t.Parallel()
 	var comb, shore [][2]float64
 	for k := range 1998 {
 		slant, along := 0.4*float64(k%2), 2*math.Pi*float64(k)/1998
@@ -196,6 +204,7 @@ func TestZonesThatTogetherCostTooMuchAreRefused(t *testing.T) {
 }
 
 func TestAZoneIsRemovedThoughAWatchDoesNotAnswer(t *testing.T) {
+	t.Parallel()
 	n := newTwoSectors(t)
 	n.request(http.StatusOK, "PUT /v1/zones/all", everywhere)
 	n.peerDown = true
@@ -208,6 +217,7 @@ func TestAZoneIsRemovedThoughAWatchDoesNotAnswer(t *testing.T) {
 
 // The eastern sector loses its majority between the desk's question and its write.
 func TestAZoneThatIsListedIsInForce(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 1, shipsAtBothSites(1))
 	n.run(20)
 	n.refusing = 2
@@ -224,6 +234,7 @@ func TestAZoneThatIsListedIsInForce(t *testing.T) {
 
 // The first try is logged between a second and its cut, which then has its receipt but not the act.
 func TestARetryThatMeetsItsFirstTryIsNotRefused(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 0, shipsAtBothSites(1))
 	n.run(20)
 	n.key = "key"
@@ -236,6 +247,7 @@ func TestARetryThatMeetsItsFirstTryIsNotRefused(t *testing.T) {
 }
 
 func TestAReplayPassesOverASectorThatWasDown(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 1, shipsAtBothSites(1))
 	n.run(20)
 	note := "PUT /v1/tracks/" + n.trackIn(0, 0) + "/note"

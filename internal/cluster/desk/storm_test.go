@@ -25,23 +25,33 @@ var (
 // Sites send calls for help, and an operator writes, while sectors go down, hurry, restart, skip, divide, are upgraded and are restored.
 // After each squall, every accepted call has its alert, and every confirmed act that nobody has undone is in force in every sector.
 func TestCallsAndActsOutlastAStorm(t *testing.T) {
+	t.Parallel()
 	for seed := *stormFirstSeed; seed < *stormFirstSeed+*stormSeeds; seed++ {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { newStormWatch(t, seed).weather() })
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			newStormWatch(t, seed).weather()
+		})
 	}
 }
 
 // In the first, two sectors show one vessel, and both its ids must give its note. In the others an acknowledgement meets copies of its call.
 func TestStormsThatHaveFoundFaults(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{16, 37, 41} {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { newStormWatch(t, seed).weather() })
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			newStormWatch(t, seed).weather()
+		})
 	}
 }
 
 // A storm with a vessel that crosses a border every few seconds.
 // Revision 0 never has an id twice, nor a vessel twice without the flag border, and it soon has every vessel.
 func TestEachVesselIsShownOnceThroughAStorm(t *testing.T) {
+	t.Parallel()
 	for seed := *stormFirstSeed; seed < *stormFirstSeed+*stormSeeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
 			w := newStormWatch(t, seed)
 			w.catchesUp, w.pictures = true, map[int64]map[int][]api.Track{}
 			w.scans = func() []*api.Scan { return w.withFerries(w.look()) }

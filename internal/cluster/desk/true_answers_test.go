@@ -15,6 +15,7 @@ import (
 )
 
 func TestAnyKeyIsRefusedOrElseSavedAndServesAsAVersion(t *testing.T) {
+	t.Parallel()
 	pieces := []string{"a", "b", ",", `"`, " c", "ø", "\xf8", "none", "coast", "*", `\`, "W/", strings.Repeat("k", 128)}
 	n, random, used := newStageNode(t, 2, shipsAtBothSites(1)), rand.New(rand.NewPCG(1, 1)), map[string]bool{}
 	n.run(5)
@@ -43,6 +44,7 @@ func TestAnyKeyIsRefusedOrElseSavedAndServesAsAVersion(t *testing.T) {
 }
 
 func TestAnActThatTheSectorsRefuseIsNotConfirmed(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 1, shipsAtBothSites(1))
 	n.run(5)
 	n.key = strings.Repeat("k", sector.MostActIDBytes+1)
@@ -50,6 +52,7 @@ func TestAnActThatTheSectorsRefuseIsNotConfirmed(t *testing.T) {
 }
 
 func TestAnEditCannotReplaceANoteThatWasMergedInUnseen(t *testing.T) {
+	t.Parallel()
 	for kept := range 2 {
 		n := newStageNode(t, 2, shipsAtBothSites(2))
 		n.run(20)
@@ -78,6 +81,7 @@ func TestAnEditCannotReplaceANoteThatWasMergedInUnseen(t *testing.T) {
 }
 
 func TestABulkAcknowledgementIsNotConfirmedForASectorThatIsDown(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 1, shipsAtBothSites(2))
 	n.run(20)
 	n.must("PUT /v1/zones/all", everywhere)
@@ -93,6 +97,7 @@ func TestABulkAcknowledgementIsNotConfirmedForASectorThatIsDown(t *testing.T) {
 }
 
 func TestIfMatchGuardsAZoneWhileNoSectorAnswers(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 2, shipsAtBothSites(1))
 	n.run(5)
 	for _, n.key = range []string{"undone-1", "undone-2"} {
@@ -117,6 +122,7 @@ func TestIfMatchGuardsAZoneWhileNoSectorAnswers(t *testing.T) {
 }
 
 func TestANoteIsReadThoughAnAcknowledgementHasItsId(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 2, shipsAtBothSites(1))
 	n.run(20)
 	path := "/v1/tracks/" + n.trackIn(0, 0) + "/note"
@@ -134,6 +140,7 @@ func TestANoteIsReadThoughAnAcknowledgementHasItsId(t *testing.T) {
 }
 
 func TestARulingNamesOnlyWhatCanHaveBeenSources(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 1, shipsAtBothSites(2))
 	n.run(20)
 	var many []api.ReportID
@@ -149,6 +156,7 @@ func TestARulingNamesOnlyWhatCanHaveBeenSources(t *testing.T) {
 
 // The rival's write comes after the sectors have been asked, and before the commit.
 func TestIfMatchHoldsAtTheCommit(t *testing.T) {
+	t.Parallel()
 	for _, ofNote := range []bool{false, true} {
 		for _, c := range []struct {
 			before, version, rival string
@@ -186,6 +194,7 @@ func TestIfMatchHoldsAtTheCommit(t *testing.T) {
 
 // The acknowledgement goes straight to its sector, as one does whose node cannot reach the directory.
 func TestOfTwoRequestsWithOneKeyOnlyOneIsSavedThoughOneMissesTheDirectory(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "A-104")
 	n := newStageNode(t, 2, shipsAtBothSites(1))
 	n.run(20)
@@ -200,6 +209,7 @@ func TestOfTwoRequestsWithOneKeyOnlyOneIsSavedThoughOneMissesTheDirectory(t *tes
 }
 
 func TestHalfOfAMergedNoteIsNotServedWhileItsSectorIsDown(t *testing.T) {
+	t.Parallel()
 	n := newStageNode(t, 1, shipsAtBothSites(2))
 	n.run(20)
 	ids, eastern := []string{n.trackIn(0, 0), n.trackIn(0, 1)}, n.trackIn(1, 0)

@@ -6,6 +6,7 @@ import (
 )
 
 func TestAnEditOfAVersionThatNoAnsweringSectorHasIsToBeSentAgain(t *testing.T) {
+	t.Parallel()
 	const zone = `{"polygon": [[0, 50.5], [0.1, 50.5], [0, 50.6]]}`
 	n := newStageNode(t, 1, emptySea)
 	n.run(2)
