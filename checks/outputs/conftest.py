@@ -31,12 +31,13 @@ def receiver():
 
 
 @pytest.fixture(scope="session")
-def feed(busy):
+def feed(busy, tmp_path_factory):
     """What a feed of the busy coast sends, from its start, and the ten whole seconds to check."""
     sockets = {"cat062": receiver(), "cot_datagrams": receiver()}
     at = {name: f"127.0.0.1:{free_port()}" for name in ("nmea", "cot", "geojson", "metrics")}
     eventually(lambda: len(json.loads(busy.get("/v1/tracks?limit=400"))["tracks"]) >= 300)
     with started("feed", "--cluster", busy.file, "--sac", 52, "--sic", 9, *(f"--{name}={address}" for name, address in at.items()),
+                 "--webhook", f"http://127.0.0.1:{free_port()}/", "--webhook-state", tmp_path_factory.mktemp("webhook"),
                  "--cat062-to=%s:%d" % sockets["cat062"].getsockname(), "--cot-to=%s:%d" % sockets["cot_datagrams"].getsockname()):
         selector, received = selectors.DefaultSelector(), {}
         for name in ("nmea", "cot"):

@@ -63,6 +63,7 @@ tests:
       - {series: 'coastpic_agent_dropped_scans_total{site="a"}', values: 0+1x95}
       - {series: 'coastpic_feed_missing_regions{instance="f1"}', values: 1x95}
       - {series: 'coastpic_feed_unnumbered_tracks{instance="f2"}', values: 7x95}
+      - {series: 'coastpic_feed_undelivered_alerts{instance="f1"}', values: 2x95}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 15m
