@@ -80,7 +80,11 @@ func Run(ctx context.Context, console *client.Client, config Config, logger *slo
 	if err := f.startWebhook(running, console); err != nil {
 		return err
 	}
-	if err := f.watch(running, console); ctx.Err() == nil {
+	follow := f.watch
+	if !f.sendsPicture() {
+		follow = f.awaitRefusal
+	}
+	if err := follow(running, console); ctx.Err() == nil {
 		return fmt.Errorf("watching the cluster: %w", err)
 	}
 	return nil
@@ -89,9 +93,6 @@ func Run(ctx context.Context, console *client.Client, config Config, logger *slo
 // watch takes whole pictures. The compact stream lacks the uncertainty of speed, former ids and names.
 func (f *feed) watch(ctx context.Context, console *client.Client) error {
 	pictures, lists := make(chan *api.Picture), make(chan list, 1)
-	if !f.sendsPicture() {
-		return f.awaitRefusal(ctx, console)
-	}
 	f.metrics.missingRegions.Set(1)
 	f.tasks.Go(func() { newStage([]string{"unknown"}, f.Box).run(ctx, pictures, lists, f.show) }) // so that displays are warned until a node answers
 	regions, err := f.regions(ctx, console)
