@@ -61,6 +61,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [duties](duties.md) | Two sectors have one id on different vessels. Who shows which? |
 | [merges that travel](merges-that-travel.md) | A merge is undone far from where it was made. How does that sector know the two vessels? |
 | [borders](borders.md) | Two sectors see one vessel, and cannot wait for each other. Which shows it, and how does a running sector divide? |
+| [transport](transport.md) | Why did NATS go, how does a link stand loss without BBR, and what does a node's traffic cost? |
 | [raft](raft.md) | Why did the log leave JetStream, what keeps Raft safe on bad disks, and what did its simulation find? |
 | [crossing](crossing.md) | What of an existing cluster reaches the new version, and how? |
 | [log-clock](log-clock.md) | Where do stamps come from, if one wrong clock must not make every report late? |

@@ -13,13 +13,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nats-io/nats-server/v2/server"
-	"github.com/nats-io/nats.go"
-
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/packed"
+	"coastpic/internal/cluster/transport/transporttest"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 )
@@ -126,7 +124,7 @@ type world struct {
 	*testing.T
 	layout   *coast.Layout
 	log      *memoryLog
-	bus      *server.Server
+	bus      *transporttest.Cluster
 	replicas []*testReplica
 	random   *rand.Rand
 	nowMs    int64
@@ -154,17 +152,8 @@ func newWorldOn(t *testing.T, layout *coast.Layout, replicas int) *world {
 // newEmptyWorld has a log that does not yet say which rules are in force.
 func newEmptyWorld(t *testing.T, layout *coast.Layout, replicas int) *world {
 	t.Parallel()
-	bus, err := server.NewServer(&server.Options{DontListen: true, NoSigs: true})
-	if err != nil {
-		t.Fatal(err)
-	}
-	bus.Start()
-	t.Cleanup(bus.Shutdown)
-	if !bus.ReadyForConnections(time.Minute) {
-		t.Fatal("the bus did not start")
-	}
 	w := &world{
-		T: t, layout: layout, bus: bus, random: rand.New(rand.NewPCG(3, 4)), nowMs: beginMs,
+		T: t, layout: layout, bus: transporttest.New(t), random: rand.New(rand.NewPCG(3, 4)), nowMs: beginMs,
 		witness: sector.New(layout, 0), served: map[revisionOf]*sector.Cut{},
 	}
 	w.newLog(1)
@@ -286,23 +275,20 @@ type testReplica struct {
 
 func (r *testReplica) start() {
 	w := r.world
-	conn, err := nats.Connect("", nats.InProcessServer(w.bus))
-	w.must(err)
 	names := slices.Clone(w.bystanders)
 	for _, other := range w.replicas {
 		names = append(names, other.name)
 	}
 	w.kept.Store(sector.Rules(w.layout), w.layout)
-	history := Open(Config{
-		Dir: r.dir, Kept: &w.kept, Layout: w.layout, Log: w.log, Logger: slog.New(slog.DiscardHandler), Node: r.name, Bus: conn,
+	config := Config{
+		Dir: r.dir, Kept: &w.kept, Layout: w.layout, Log: w.log, Logger: slog.New(slog.DiscardHandler), Node: r.name, Bus: w.bus.Join(r.name),
 		Peers: func() []string {
 			return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == r.name })
 		},
 		Replicas: func(int) []string { return names },
-	})
-	subscription, err := history.answerPeers()
-	w.must(err)
-	w.must(conn.Flush())
+	}
+	history := Open(config)
+	history.answerPeers()
 	r.Archive = history.Sector(0)
 	ctx, cancel := context.WithCancel(context.Background())
 	var writing sync.WaitGroup
@@ -312,9 +298,9 @@ func (r *testReplica) start() {
 	r.halt = func() {
 		cancel()
 		writing.Wait()
-		_, _ = subscription.Unsubscribe(), conn.Flush()
-		conn.Close()
+		w.bus.Leave(r.name)
 	}
+	var err error
 	r.state, r.next, err = r.Recover(ctx)
 	w.must(err)
 }

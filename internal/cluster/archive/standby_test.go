@@ -1,13 +1,12 @@
 package archive
 
 import (
+	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
+	"io"
 	"sync/atomic"
 	"testing"
-
-	"github.com/nats-io/nats.go"
 
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
@@ -30,16 +29,16 @@ func (w *world) runBeside(r *testReplica, seconds int) {
 	}
 }
 
-// countParquetAsked counts the requests to a replica for parts of its Parquet files.
+// countParquetAsked counts the requests to a replica for its Parquet files.
 func (r *testReplica) countParquetAsked() *atomic.Int64 {
-	asked := new(atomic.Int64)
-	_, err := r.config.Bus.Subscribe(subjectOf(r.name), func(m *nats.Msg) {
+	asked, history := new(atomic.Int64), r.History
+	r.config.Bus.Serve(fileCall, func(ctx context.Context, text []byte) (io.ReadCloser, error) {
 		var question request
-		if json.Unmarshal(m.Data, &question) == nil && (question.File == shelf.TableFile || question.File == shelf.TracksFile) {
+		if json.Unmarshal(text, &question) == nil && (question.File == shelf.TableFile || question.File == shelf.TracksFile) {
 			asked.Add(1)
 		}
+		return history.serveFile(ctx, text)
 	})
-	r.world.must(errors.Join(err, r.config.Bus.Flush()))
 	return asked
 }
 

@@ -8,7 +8,7 @@ import (
 func TestAStatusIsAsOldAsItsSending(t *testing.T) {
 	const nowMs = 1_000_000
 	var r roster
-	r.note([]Status{{Node: "paused", SentMs: nowMs - 4000}}, nowMs)
+	r.note(bulletin{Statuses: []Status{{Node: "paused", SentMs: nowMs - 4000}}}, nowMs)
 	if w := r.bySector[""]["paused"]; time.Since(w.sent) < 4*time.Second {
 		t.Errorf("one that was sent 4 s ago counts as sent at %v", w.sent)
 	}
