@@ -1422,6 +1422,7 @@ components:
               - properties:
                   centre: {type: string, description: "Its data centre, if it names one."}
                   holds_logs: {type: boolean}
+                  witness: {type: boolean, description: "It logs and votes, and keeps no fusion or history."}
                   reachable: {type: boolean}
                   ready: {type: boolean}
                   reason: {type: string}
@@ -1436,6 +1437,7 @@ components:
               replicas: {type: array, items: {type: string}}
               leader: {type: string, description: Empty during an election.}
               heard: {type: array, items: {$ref: "#/components/schemas/Replica"}, description: The replicas that are running.}
+              witnesses: {type: array, items: {type: string}, description: "They hold its log too, and may lead it."}
               agreement:
                 description: How many replicas got the same digest for the step that was due at time_ms.
                 properties: {agreeing: {type: integer}, replicas: {type: integer}, time_ms: {type: integer}}

@@ -62,6 +62,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [merges that travel](merges-that-travel.md) | A merge is undone far from where it was made. How does that sector know the two vessels? |
 | [borders](borders.md) | Two sectors see one vessel, and cannot wait for each other. Which shows it, and how does a running sector divide? |
 | [transport](transport.md) | Why did NATS go, how does a link stand loss without BBR, and what does a node's traffic cost? |
+| [two-centres](two-centres.md) | How do two centres outlast the loss of either, with a witness or without? |
 | [raft](raft.md) | Why did the log leave JetStream, what keeps Raft safe on bad disks, and what did its simulation find? |
 | [crossing](crossing.md) | What of an existing cluster reaches the new version, and how? |
 | [log-clock](log-clock.md) | Where do stamps come from, if one wrong clock must not make every report late? |

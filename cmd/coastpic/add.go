@@ -12,7 +12,7 @@ import (
 
 func init() {
 	var dir string
-	var gateway bool
+	var gateway, witness bool
 	command := &cobra.Command{
 		Use:   "add --cluster DIR NAME=HOST[:PORT][@CENTRE]",
 		Short: "Write the folder of one more node, which joins the running cluster when it starts",
@@ -25,6 +25,7 @@ func init() {
 			if err != nil {
 				return err
 			}
+			members[0].Witness = witness
 			if gateway {
 				members[0].Log = ""
 			}
@@ -41,6 +42,10 @@ func init() {
 	// A gateway takes connections off the replicas. The gain was not measured, but that work was 3% of a node's (journal/scale.md). Off, since it
 	// holds no copy of anything. Turn it on to serve sites or consoles from a machine that must keep no log.
 	command.Flags().BoolVar(&gateway, "gateway", false, "the node only serves sites and consoles")
+	// A witness lets two centres fail over unaided, for a fraction of a node. Off, since it keeps no history. Turn it on for a small machine
+	// in a third place (journal/two-centres.md).
+	command.Flags().BoolVar(&witness, "witness", false, "the node logs and votes, and keeps no fusion or history")
+	command.MarkFlagsMutuallyExclusive("gateway", "witness")
 	cobra.CheckErr(command.MarkFlagRequired("cluster"))
 	root.AddCommand(command)
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -48,6 +49,9 @@ func init() {
 			if absent := absentSectors(to); len(absent) > 0 {
 				cmd.Printf("the copy has NO HISTORY of %v yet, or none as late as the others': back up the nodes that hold those sectors into the same place\n", absent)
 			}
+			if err == nil && !slices.ContainsFunc(dirs, hasHistory) {
+				cmd.PrintErrln("WARNING: this node has no history, as a witness or a gateway never does: back up the nodes that hold the sectors")
+			}
 			turn, failed := awaitTurn(cmd.Context(), to)
 			if failed != nil {
 				return errors.Join(err, failed)
@@ -71,6 +75,11 @@ func init() {
 	cmd.Flags().BoolVar(&stopped, "stopped", false, "the whole cluster is stopped, so the copy need only reach the time of its stop")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("dir"), cmd.MarkFlagRequired("to")))
 	root.AddCommand(cmd)
+}
+
+func hasHistory(dataDir string) bool {
+	entries, _ := os.ReadDir(archive.In(dataDir)) // the backup has just read it
+	return slices.ContainsFunc(entries, os.DirEntry.IsDir)
 }
 
 // awaitTurn keeps other backups from the files that each reads, adds to and replaces, until the result is closed.

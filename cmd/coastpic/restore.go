@@ -18,6 +18,7 @@ import (
 
 func init() {
 	var from, dir string
+	var witness bool
 	cmd := &cobra.Command{
 		Use:   "restore --from BACKUP --dir DATA",
 		Short: "Make a node's data directory from a backup, after the loss of a whole cluster",
@@ -33,17 +34,19 @@ func init() {
 					return fmt.Errorf("%s holds %s: restore into an empty directory", dir, entry.Name())
 				}
 			}
-			return restore(cmd, from, dir)
+			return restore(cmd, from, dir, witness)
 		},
 	}
 	cmd.Flags().StringVar(&from, "from", "", "the backup's `directory`")
 	cmd.Flags().StringVar(&dir, "dir", "", "the node's data `directory`")
+	// It spares a small disk the history. Off, since every other node needs that. Give it on a witness (journal/two-centres.md).
+	cmd.Flags().BoolVar(&witness, "witness", false, "the node is a witness, and takes no history")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagRequired("dir")))
 	root.AddCommand(cmd)
 }
 
 // restore permits the node to found a cluster last of all, and only if it has the directory and every sector.
-func restore(cmd *cobra.Command, from, dir string) error {
+func restore(cmd *cobra.Command, from, dir string, witness bool) error {
 	if _, found := archive.ClusterOf(archive.In(from)); !found {
 		return fmt.Errorf("%s holds no history: give the directory that coastpic backup wrote", from)
 	}
@@ -68,6 +71,9 @@ func restore(cmd *cobra.Command, from, dir string) error {
 	lostEntries := logbook.Join(filepath.Join(from, logbook.CopyDir), filepath.Join(dir, logbook.RestoredDir))
 	if lostEntries != nil && !errors.Is(lostEntries, logbook.ErrDamaged) {
 		return lostEntries
+	}
+	if witness { // the full nodes' restores decide whether the cluster may be founded
+		return errors.Join(lacks, lostEntries)
 	}
 	flaws := copyHistory(cmd, func(progress func()) (archive.Copied, error) {
 		return archive.Restore(cmd.Context(), archive.In(from), archive.In(dir), progress)

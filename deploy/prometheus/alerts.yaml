@@ -16,7 +16,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down or not ready. Its /readyz says why."
       - alert: CoastpicRegionHasNoSpare
-        expr: sum by (sector) (coastpic_replica_current) < 3
+        expr: sum by (sector) (coastpic_replica_current or coastpic_witness_current) < 3
         for: 5m
         labels: {severity: warn}
         annotations:

@@ -10,6 +10,9 @@ tests:
       - {series: 'coastpic_ready{job="coastpic", instance="n1"}', values: 1x30 stale _x2 1x60}
       - {series: 'coastpic_ready{job="coastpic", instance="n2"}', values: 1x95}
       - {series: 'coastpic_replica_current{instance="n1", sector="s1"}', values: 1x30 stale _x2 1x60}
+      - {series: 'coastpic_replica_current{instance="n2", sector="s2"}', values: 1x95}
+      - {series: 'coastpic_replica_current{instance="n3", sector="s2"}', values: 1x95}
+      - {series: 'coastpic_witness_current{instance="w", sector="s2"}', values: 1x95}
       - {series: 'coastpic_replica_current{instance="n2", sector="s1"}', values: 1x95}
       - {series: 'coastpic_replica_current{instance="n3", sector="s1"}', values: 1x95}
       - {series: 'coastpic_final_age_seconds{instance="n1", sector="s1"}', values: 11x30 50x3 11x60}

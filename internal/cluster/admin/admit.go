@@ -27,21 +27,46 @@ func Admit(ctx context.Context, dir string, acceptLoss bool, out io.Writer) erro
 	if err != nil {
 		return err
 	}
-	for _, o := range before {
-		if !o.Led {
-			fmt.Fprintln(out, describeLoss(o))
-		}
-	}
+	describeLosses(out, before)
 	switch possible := slices.ContainsFunc(before, canBeAdmitted); {
 	case !possible && slices.ContainsFunc(before, isBlocked):
 		return fmt.Errorf("nothing was given up:\n%w", stopped(before))
 	case !possible && !acceptLoss:
 		fmt.Fprintln(out, "Every log has a leader, so there is nothing to give up.")
 		return nil
+	case !acceptLoss && !slices.ContainsFunc(before, mayLose):
+		return errors.New("nothing was changed: to go on without the other centre, add --take-over, and do not run that there too")
 	case !acceptLoss:
 		return errors.New("nothing was given up: to go on at that risk, add --accept-loss")
 	}
 	return goOn(ctx, dir, before, out)
+}
+
+// TakeOver has the centre of the node in a folder go on without the other of two. It refuses if a saved record could be lost.
+func TakeOver(ctx context.Context, dir string, out io.Writer) error {
+	isUndecided := func(o log.Outlook) bool { return o.Led || isBlocked(o) || mayLose(o) } // the loss may not have been noticed yet
+	before, err := awaitOutlook(ctx, dir, meetWithin, func(all []log.Outlook) bool { return !slices.ContainsFunc(all, isUndecided) })
+	if err != nil {
+		return err
+	}
+	switch describeLosses(out, before); {
+	case slices.ContainsFunc(before, isBlocked):
+		return fmt.Errorf("nothing was taken over:\n%w", stopped(slices.DeleteFunc(before, canBeAdmitted)))
+	case slices.ContainsFunc(before, mayLose):
+		return errors.New("nothing was taken over: the running nodes are not one of two centres with all its disks and history. To go on at that risk, use --accept-loss")
+	case !slices.ContainsFunc(before, canBeAdmitted):
+		fmt.Fprintln(out, "Every log has a leader, so there is nothing to take over.")
+		return nil
+	}
+	return goOn(ctx, dir, before, out)
+}
+
+func describeLosses(out io.Writer, all []log.Outlook) {
+	for _, o := range all {
+		if !o.Led {
+			fmt.Fprintln(out, describeLoss(o))
+		}
+	}
 }
 
 func goOn(ctx context.Context, dir string, before []log.Outlook, out io.Writer) error {
@@ -59,6 +84,8 @@ func goOn(ctx context.Context, dir string, before []log.Outlook, out io.Writer) 
 	for _, o := range after {
 		switch i := slices.IndexFunc(before, func(was log.Outlook) bool { return was.Log == o.Log }); {
 		case i < 0:
+		case before[i].Admits < o.Admits && before[i].TakesOver:
+			fmt.Fprintf(out, "%s has been taken over.\n", o.Log)
 		case before[i].Admits < o.Admits:
 			fmt.Fprintf(out, "%s has given up what the running nodes lack.\n", o.Log)
 		case o.Led:
@@ -72,6 +99,7 @@ func goOn(ctx context.Context, dir string, before []log.Outlook, out io.Writer) 
 	return nil
 }
 
+func mayLose(o log.Outlook) bool       { return canBeAdmitted(o) && !o.TakesOver }
 func isBlocked(o log.Outlook) bool     { return !o.Led && o.Obstacle != "" }
 func canBeAdmitted(o log.Outlook) bool { return !o.Led && o.Obstacle == "" }
 
@@ -89,6 +117,13 @@ func awaitOutlook(ctx context.Context, dir string, within time.Duration, enough 
 func describeLoss(o log.Outlook) string {
 	if o.Log == "" {
 		return "The node has no logs. Going on would begin new ones where the history ends, and lose all that was acknowledged later."
+	}
+	if o.TakesOver {
+		return fmt.Sprintf("%s has lost the centre of %s. This one has all that was acknowledged, unless its disks are old copies.", o.Log, strings.Join(o.Absent, " and "))
+	}
+	if o.LacksHistory {
+		return fmt.Sprintf("%s has no leader. The running nodes have yet to copy some of its history, so going on would be without those reports. "+
+			"If that is the newest, there is no picture until the absent nodes are started, on empty disks if need be.", o.Log)
 	}
 	holders := "an emptied, old or damaged disk had"
 	if len(o.Absent) > 0 {

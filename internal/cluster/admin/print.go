@@ -31,7 +31,9 @@ func PrintStatus(out io.Writer, status node.Status) {
 		} else if !n.Ready {
 			state = "NOT READY"
 		}
-		if n.HoldsLogs {
+		if n.Witness {
+			logs = "witness"
+		} else if n.HoldsLogs {
 			logs = "yes"
 		}
 		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%+d ms\t%s", strings.TrimSuffix(n.Name+"@"+n.Centre, "@"), n.URL, state, logs, n.ClockOffsetMs, n.Reason))
@@ -67,6 +69,9 @@ func describeReplicas(r node.SectorStatus) string {
 		default:
 			words = append(words, fmt.Sprintf("%s %s (%s)", name, strings.ToUpper(string(r.Heard[i].Phase)), r.Heard[i].Reason))
 		}
+	}
+	for _, name := range r.Witnesses {
+		words = append(words, name+" (witness)")
 	}
 	return strings.Join(words, ", ")
 }

@@ -17,9 +17,25 @@ func Ends(dir string) map[string]log.End {
 	}
 	ends := map[string]log.End{}
 	for _, id := range sectors {
-		if seal := newestOn(shelf.At(filepath.Join(dir, id))); seal != nil && seal.LastSequence > shared[id] {
-			ends[id] = log.End{Next: seal.LastSequence + 1 - shared[id], ClockMs: seal.ClockMs}
+		own := shelf.At(filepath.Join(dir, id))
+		if seal := newestOn(own); seal != nil && seal.LastSequence > shared[id] {
+			ends[id] = log.End{Next: seal.LastSequence + 1 - shared[id], ClockMs: seal.ClockMs, Whole: wholeThrough(own, shared[id]) - shared[id]}
 		}
 	}
 	return ends
+}
+
+// wholeThrough returns a sequence, no less than a given one, up to which a shelf lacks nothing. It goes by what the repair last saved, and the few stretches since.
+func wholeThrough(s *shelf.Shelf, last uint64) uint64 {
+	const mostRead = 32
+	compared, read := savedOn(s).Compared, 0
+	last = max(last, compared.Last)
+	for startMs := range s.From(compared.StartMs + 1) {
+		seal, err := s.Seal(startMs)
+		if read++; err != nil || seal.FirstSequence > last+1 || read > mostRead {
+			break
+		}
+		last = max(last, seal.LastSequence)
+	}
+	return last
 }

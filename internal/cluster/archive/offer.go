@@ -15,6 +15,12 @@ import (
 
 const offerEvery = 250 * time.Millisecond
 
+// longTail is ten minutes of stretches.
+const longTail = 40
+
+// mostRecomputed is how many stretches a returning replica computes before it serves. Beside a witness the tail is as long as its absence.
+const mostRecomputed = 8
+
 // tail returns those that this node may go on from, oldest first: its own, and the offers that it trusts.
 func (a *Archive) tail(ctx context.Context, c *catalogue.Catalogue, next uint64) (tail []catalogue.Stretch) {
 	for {
@@ -52,7 +58,7 @@ func (a *Archive) trusts(c *catalogue.Catalogue, o catalogue.Offer) bool {
 	if agrees, known := a.ownOpinion(o.Stretch); known {
 		return agrees
 	}
-	cannotCompute := o.Rules != catalogue.HashOf([]byte(a.rules)) || o.StartMs <= a.leaptMs.Load() || a.isOverwhelmed()
+	cannotCompute := o.Rules != catalogue.HashOf([]byte(a.rules)) || o.StartMs <= a.leaptMs.Load() || a.isOverwhelmed() || len(c.Offers) > mostRecomputed
 	return o.Verified() || cannotCompute && !c.Contested(o.Stretch)
 }
 
@@ -72,7 +78,10 @@ func (a *Archive) offer(ctx context.Context) {
 	if err != nil || c.Next == 0 {
 		return
 	}
-	for _, s := range a.tail(ctx, c, c.Next) {
+	tail := a.tail(ctx, c, c.Next)
+	// Each look reads all its seals, of which a day beside a witness has thousands.
+	defer sleep.For(ctx, min(time.Duration(len(tail)/longTail)*time.Second, stretchMs*time.Millisecond))
+	for _, s := range tail {
 		if _, err := a.ownCopy(s); err != nil || slices.Contains(c.Holders(s), a.config.Node) {
 			continue
 		}

@@ -93,21 +93,22 @@ func (a *Archive) holdings(ctx context.Context, nodes []string, timeout time.Dur
 }
 
 func (a *Archive) majorityIsWhole(ctx context.Context) bool {
-	return a.majoritySays(ctx, func(h holding) bool { return h.NotWhole == "" })
+	return a.enoughSay(ctx, len(a.config.Replicas(a.index))/2+1, func(h holding) bool { return h.NotWhole == "" })
 }
 
-// MostHaveRoom reports whether a majority of the sector's replicas say that they can write history.
+// MostHaveRoom reports whether at least half of the sector's replicas say that they can write history.
+// Beside a witness, one of two may be all that runs.
 func (a *Archive) MostHaveRoom(ctx context.Context) bool {
-	return a.majoritySays(ctx, func(h holding) bool { return h.HasRoom })
+	return a.enoughSay(ctx, (len(a.config.Replicas(a.index))+1)/2, func(h holding) bool { return h.HasRoom })
 }
 
-func (a *Archive) majoritySays(ctx context.Context, says func(holding) bool) bool {
+func (a *Archive) enoughSay(ctx context.Context, needed int, says func(holding) bool) bool {
 	replicas, count := a.config.Replicas(a.index), 0
 	for _, h := range a.holdings(ctx, replicas, workTimeout) {
 		if says(h) {
 			count++
 		}
-		if count > len(replicas)/2 {
+		if count >= needed {
 			return true
 		}
 	}

@@ -61,7 +61,7 @@ func (a *Archive) setAsideContradicted(ctx context.Context) error {
 			}
 			return err
 		}
-		if !a.majorityLacks(ctx, head.Entry()) {
+		if !a.noMajorityHas(ctx, head.Entry()) {
 			return fmt.Errorf("the log contradicts the history's newest stretch: %s", lostLogAdvice)
 		}
 		if err := a.setAside(head.StartMs, errStray); err != nil {
@@ -71,14 +71,15 @@ func (a *Archive) setAsideContradicted(ctx context.Context) error {
 	return nil
 }
 
-func (a *Archive) majorityLacks(ctx context.Context, s catalogue.Stretch) bool {
+// noMajorityHas needs only half to say so: of the two replicas beside a witness, one is this.
+func (a *Archive) noMajorityHas(ctx context.Context, s catalogue.Stretch) bool {
 	replicas, lacking := a.config.Replicas(a.index), 0
 	for reply := range a.replies(ctx, replicas, a.keyOf(s, nil, shelf.SealFile), searchTimeout) {
 		if seal, err := shelf.ParseSeal(reply.node, s.StartMs, reply.data); errors.Is(reply.err, ErrNoBlob) || err == nil && !s.SameRecords(seal.Entry()) {
 			lacking++
 		}
 	}
-	return lacking > len(replicas)/2
+	return 2*lacking >= max(1, len(replicas))
 }
 
 // setAsidePassedOver clears the time between a listed stretch and the one before it.

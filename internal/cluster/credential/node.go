@@ -17,6 +17,7 @@ type Membership struct {
 	URL       string `json:"url,omitempty"`
 	Bus       string `json:"bus,omitempty"`
 	Log       string `json:"log,omitempty"`
+	Witness   bool   `json:"witness,omitempty"`
 }
 
 // AuthorityOf returns the id of the authority that signed a certificate.

@@ -65,7 +65,7 @@ func KeepCopy(ctx context.Context, l *log.Log, node, dataDir string, founder fun
 		var err error
 		switch lineage, _ := l.Lineage(LogName); {
 		case lineage == "":
-		case !slices.Contains(state.Replicas, node):
+		case !slices.Contains(state.Members, node):
 			err = noteMoved(dir)
 		case notHeld == nil:
 			if lineage != c.lineage || c.next < first {

@@ -51,6 +51,8 @@ type Member struct {
 	URL    string `json:"url"`              // for sites and consoles
 	Bus    string `json:"bus"`              // host:port, for the other nodes
 	Log    string `json:"log,omitempty"`    // host:port; without it the node holds no log
+	// A Witness logs and votes, and keeps no fusion or history.
+	Witness bool `json:"witness,omitempty"`
 }
 
 // Listen is where the node binds, if not at the addresses of its Member, as behind address translation.
@@ -143,7 +145,7 @@ func (c Config) Check() error {
 			return fmt.Errorf(`"sign_in": %w`, err)
 		}
 	}
-	return cmp.Or(c.checkNodes(), c.checkListen(), c.Limits.check())
+	return cmp.Or(c.checkNodes(), c.checkWitnesses(), c.checkListen(), c.Limits.check())
 }
 
 func (c Config) checkNodes() error {
@@ -172,6 +174,22 @@ func (c Config) checkNodes() error {
 		return fmt.Errorf(`"replicas" is %d: use 1, 3 or 5`, c.Replicas)
 	case c.Replicas > logs:
 		return fmt.Errorf(`"replicas" is %d, but only %d nodes hold logs: add nodes, or leave it out`, c.Replicas, logs)
+	}
+	return nil
+}
+
+func (c Config) checkWitnesses() error {
+	full := slices.DeleteFunc(slices.Clone(c.Nodes), func(m Member) bool { return m.Log == "" || m.Witness })
+	for _, m := range c.Nodes {
+		switch needed := max(2, c.Replicas-1); {
+		case !m.Witness:
+		case m.Log == "":
+			return fmt.Errorf(`the witness %s needs a "log" address`, m.Name)
+		case c.Replicas == 1:
+			return fmt.Errorf(`"replicas" is 1, which leaves the witness %s nothing to hold: leave one of them out`, m.Name)
+		case len(full) < needed:
+			return fmt.Errorf("the witness %s keeps no history, so it needs %d full nodes beside it, and there are %d: add nodes", m.Name, needed, len(full))
+		}
 	}
 	return nil
 }
@@ -235,7 +253,10 @@ func (c Config) LogDir() string { return filepath.Join(c.DataDir, "log") }
 // HistoryDir is where the node keeps its archives.
 func (c Config) HistoryDir() string { return archive.In(c.DataDir) }
 
-func (c Config) isGateway() bool { return c.own().Log == "" && len(c.Nodes) > 1 }
+// runsSectors is false on a gateway and on a witness.
+func (c Config) runsSectors() bool {
+	return (c.own().Log != "" || len(c.Nodes) <= 1) && !c.own().Witness
+}
 
 // own is this node's entry, or an empty one if the configuration is wrong.
 func (c Config) own() Member {

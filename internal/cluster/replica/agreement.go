@@ -10,6 +10,7 @@ type Agreement struct {
 	Agreeing int   `json:"agreeing"`
 	Replicas int   `json:"replicas"`
 	TimeMs   int64 `json:"time_ms"` // when that step was due; 0 if none has computed any
+	Tied     bool  `json:"-"`       // half have computed one thing, and the rest another
 }
 
 // Agreement counts those that agree with this node's replica, or else the largest group.
@@ -22,6 +23,7 @@ func (s *Set) Agreement(index int) Agreement {
 	}
 	a := agreementOf(s.Node, statuses)
 	a.Replicas = len(s.placement(index).Replicas)
+	a.Tied = a.Tied && 2*a.Agreeing == a.Replicas
 	return a
 }
 
@@ -30,11 +32,15 @@ func agreementOf(node string, statuses []Status) (best Agreement) {
 	statuses = slices.DeleteFunc(statuses, func(s Status) bool { return s.Phase != Current || len(s.Digests) == 0 })
 	for _, one := range statuses {
 		var a Agreement
+		differing := 0
 		for _, other := range statuses {
 			if timeMs, same := compareNewest(one, other); same {
 				a.Agreeing, a.TimeMs = a.Agreeing+1, min(timeMs, cmp.Or(a.TimeMs, timeMs))
+			} else if timeMs != 0 && one.Rules == other.Rules {
+				differing++
 			}
 		}
+		a.Tied = differing == a.Agreeing
 		if one.Node == node {
 			return a
 		}

@@ -32,8 +32,14 @@ func (l Log) Append(ctx context.Context, id string, data []byte) (uint64, error)
 	return shared + sequence, err
 }
 
-// Span is as in log.Log.
+// Holds is as in log.Log, but false on a witness, which therefore runs no replica and keeps no history.
+func (l Log) Holds(id string) bool { return !l.IsWitness() && l.Log.Holds(id) }
+
+// Span is as in log.Log, where it Holds.
 func (l Log) Span(id string) (first, last uint64, err error) {
+	if l.IsWitness() {
+		return 0, 0, log.ErrNotHeld
+	}
 	shared, _ := l.originOf(id)
 	if first, last, err = l.Log.Span(id); err != nil {
 		return 0, 0, err

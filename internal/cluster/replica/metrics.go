@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -86,6 +88,7 @@ func (r *replica) observeTracks(final *sector.Cut) {
 
 var (
 	currentGauge    = sectorGauge("coastpic_replica_current", "1 while this node's replica is caught up and answering.")
+	witnessGauge    = sectorGauge("coastpic_witness_current", "1 while this witness has caught up with the sector's log, and is in touch.")
 	lagGauge        = sectorGauge("coastpic_replica_lag_seconds", "Age of the newest record that the replica has applied. Up to 0.6 s is normal.")
 	pictureAgeGauge = sectorGauge("coastpic_picture_age_seconds", "Age of the newest revision 0 that the replica has computed. Up to 2 s is normal.")
 	stalledGauge    = sectorGauge("coastpic_picture_stalled", "1 while the replica's pictures are not advancing.")
@@ -101,6 +104,7 @@ type statusCollector struct{ set *Set }
 
 func (statusCollector) Describe(out chan<- *prometheus.Desc) {
 	out <- currentGauge
+	out <- witnessGauge
 	out <- lagGauge
 	out <- finalAgeGauge
 	out <- pictureAgeGauge
@@ -108,6 +112,11 @@ func (statusCollector) Describe(out chan<- *prometheus.Desc) {
 }
 
 func (c statusCollector) Collect(out chan<- prometheus.Metric) {
+	for id, placed := range *c.set.placements.Load() {
+		if _, current := placed.Lag[c.set.Node]; slices.Contains(placed.Witnesses, c.set.Node) {
+			out <- prometheus.MustNewConstMetric(witnessGauge, prometheus.GaugeValue, oneIf(current && placed.Leader != ""), id)
+		}
+	}
 	for index := range c.set.replicas {
 		r := c.set.local(index)
 		if r == nil {

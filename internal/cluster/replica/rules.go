@@ -242,9 +242,10 @@ func (r *replica) propose(ctx context.Context, record sector.Record) {
 }
 
 // majority reports whether most replicas are in this phase under this node's rules, and none under
-// those rules has a sector from which the others could recover.
+// those rules has a sector from which the others could recover. A witness with these rules is for any phase.
 func (r *ruling) majority(phase Phase) bool {
-	alike := 0
+	placed := r.placement(r.index)
+	alike := r.Log.CountUnderOwnRules(placed.Witnesses)
 	for _, s := range r.Statuses(r.index) {
 		switch {
 		case s.Rules != r.rules:
@@ -254,7 +255,7 @@ func (r *ruling) majority(phase Phase) bool {
 			return false
 		}
 	}
-	return alike > len(r.placement(r.index).Replicas)/2
+	return alike > len(placed.Members)/2
 }
 
 func (r *replica) otherRulesRun() bool {

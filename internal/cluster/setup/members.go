@@ -36,3 +36,22 @@ func ParseMembers(withLogs, withoutLogs []string) ([]node.Member, error) {
 	}
 	return members, nil
 }
+
+// ParseWitnesses reads witnesses, which are given in the same form.
+func ParseWitnesses(texts []string) ([]node.Member, error) {
+	members, err := ParseMembers(texts, nil)
+	for i := range members {
+		members[i].Witness = true
+	}
+	return members, err
+}
+
+// checkRolesKept refuses to turn a node into a witness, or back. The cluster counts on its history, or knows that it has none.
+func checkRolesKept(before, after []node.Member) error {
+	for _, m := range after {
+		if slices.ContainsFunc(before, func(was node.Member) bool { return was.Name == m.Name && was.Witness != m.Witness }) {
+			return fmt.Errorf("%s cannot change between a full node and a witness: add its machine under a new name, and drain %[1]s", m.Name)
+		}
+	}
+	return nil
+}

@@ -6,6 +6,7 @@
 package setup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -116,7 +117,7 @@ func (plan Plan) configs() ([]node.Config, error) {
 		if err != nil {
 			return nil, err
 		}
-		if err := plan.applySettings(&c); err != nil {
+		if err := cmp.Or(checkRolesKept(c.Nodes, plan.Nodes), plan.applySettings(&c)); err != nil {
 			return nil, err
 		}
 		c.Nodes = plan.Nodes

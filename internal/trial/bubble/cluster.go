@@ -26,6 +26,7 @@ type Plan struct {
 	Coast     coast.Coast
 	Nodes     int                // three if zero
 	Centres   []string           // of the first nodes
+	Witnesses int                // how many of the last nodes
 	Edition   string             // of the first program
 	Seed      uint64             // of what power cuts drop
 	Configure func(*node.Config) // optional: called before each start of a node
@@ -71,6 +72,7 @@ func Install(t *testing.T, plan Plan) *Cluster {
 	for i := range cmp.Or(plan.Nodes, 3) {
 		name, ip := fmt.Sprint("n", i+1), net.IPv4(127, 0, 1, byte(i+1)) // clients may speak plain HTTP only on loopback
 		c.Members = append(c.Members, node.Member{Name: name, URL: fmt.Sprintf("http://%s:1", ip), Bus: fmt.Sprint(ip, ":2"), Log: fmt.Sprint(ip, ":3")})
+		c.Members[i].Witness = i >= cmp.Or(plan.Nodes, 3)-plan.Witnesses
 		if i < len(plan.Centres) {
 			c.Members[i].Centre = plan.Centres[i]
 		}

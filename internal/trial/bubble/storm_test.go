@@ -25,11 +25,13 @@ var (
 	traceDir   = flag.String("traces", "", "the `folder` in which each run that fails leaves its trace")
 )
 
-// shapes are dealt out by seed.
-var shapes = []struct {
+type shape struct {
 	scenario        string
 	nodes, replicas int
-}{
+}
+
+// shapes are dealt out by seed.
+var shapes = []shape{
 	{"one-sector", 3, 3},
 	{"two-sectors", 3, 3},
 	{"one-sector", 3, 3},
@@ -71,7 +73,12 @@ func TestRevisionsHoldWhatWasSavedBetweenADivisionAndAnOutage(t *testing.T) {
 
 // strike fails on a breach of any row but those that it is only to show.
 func strike(t *testing.T, seed uint64, onlyShown ...promises.Promise) {
-	shape := shapes[seed%uint64(len(shapes))]
+	strikePlan(t, bubble.Plan{}, shapes[seed%uint64(len(shapes))], faults.Options{Seed: seed, Faults: *faultsEach}, onlyShown...)
+}
+
+// strikePlan keeps the plan's centres and witnesses.
+func strikePlan(t *testing.T, plan bubble.Plan, shape shape, o faults.Options, onlyShown ...promises.Promise) *promises.Result {
+	seed := o.Seed
 	sea, err := scenario.Load("testdata/one-sector.yaml+testdata/" + shape.scenario + ".yaml" + *variants)
 	if err != nil {
 		t.Fatal(err)
@@ -80,14 +87,15 @@ func strike(t *testing.T, seed uint64, onlyShown ...promises.Promise) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	plan := bubble.Plan{Coast: simulator.Coast(), Nodes: shape.nodes, Edition: "-first", Seed: seed}
+	plan.Coast, plan.Nodes, plan.Edition, plan.Seed = simulator.Coast(), shape.nodes, "-first", seed
 	plan.Configure = func(c *node.Config) { c.Replicas = shape.replicas }
 	if *traceDir != "" {
 		plan.TraceFile = filepath.Join(*traceDir, fmt.Sprint("seed-", seed, ".log"))
 	}
 	began := time.Now()
 	c := bubble.Start(t, plan)
-	result, err := c.Strike(t.Context(), faults.Options{Scenario: sea, Seed: seed, Replicas: shape.replicas, Faults: *faultsEach})
+	o.Scenario, o.Replicas = sea, shape.replicas
+	result, err := c.Strike(t.Context(), o)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -108,4 +116,5 @@ func strike(t *testing.T, seed uint64, onlyShown ...promises.Promise) {
 			t.Logf("COUNTED: %s, %d times in %d: %s", f.Promise, f.Broken, f.Examined, f.Examples[0])
 		}
 	}
+	return result
 }

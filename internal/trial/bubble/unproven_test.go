@@ -31,7 +31,7 @@ func isNamed(times []directory.UnprovenTime, log string, timeMs int64) bool {
 	})
 }
 
-func isolate(c *bubble.Cluster, n int, cut bool) {
+func cutOff(c *bubble.Cluster, n int, cut bool) {
 	for other, m := range c.Machines {
 		if other != n {
 			c.Network.SetLink(c.Machines[n], m, virtual.Link{Cut: cut})
@@ -46,13 +46,13 @@ func TestTheTimeOfAReportThatAnOldImageAndAnEmptyDiskHaveLostIsNamedForGood(t *t
 		c := bubble.Start(t, bubble.Plan{Coast: bay})
 		safeMs := time.Now().UnixMilli()
 		reportFor(t, c, 30)
-		isolate(c, 0, true)
+		cutOff(c, 0, true)
 		time.Sleep(5 * time.Second)
 		image, lostMs := c.Machines[1].DiskImage(), time.Now().UnixMilli()
 		post(t, c, lostMs)
 		c.Machines[1].ReplaceDisk(image)
 		c.Machines[2].ReplaceDisk(virtual.NewDisk())
-		isolate(c, 0, false)
+		cutOff(c, 0, false)
 		each(c, (*virtual.Machine).Start, 1, 2)
 		if again := post(t, c, lostMs); again.Counts.Duplicate != 0 {
 			t.Fatal("the report was not lost, so this tests nothing")
@@ -175,7 +175,7 @@ func loseAtRandom(t *testing.T, random *rand.Rand) {
 		sleepIntoStretch(random.Int64N(15_000))
 		var image *virtual.Disk
 		if kind == oldImage {
-			isolate(c, order[2], true)
+			cutOff(c, order[2], true)
 			time.Sleep(5 * time.Second)
 			image = c.Machines[order[1]].DiskImage()
 		}
@@ -200,7 +200,7 @@ func loseAtRandom(t *testing.T, random *rand.Rand) {
 		case oldImage:
 			c.Machines[order[0]].ReplaceDisk(virtual.NewDisk())
 			c.Machines[order[1]].ReplaceDisk(image)
-			isolate(c, order[2], false)
+			cutOff(c, order[2], false)
 		}
 		time.Sleep(time.Duration(random.IntN(8000)) * time.Millisecond)
 		each(c, (*virtual.Machine).Start, 0, 1, 2)

@@ -41,6 +41,7 @@ type Options struct {
 	Leaders  bool           // strike only leaders, as they cut a final
 	Sectors  bool           // strike only all the nodes of one sector
 	Divide   bool           // divide a sector, and then others as nodes fail
+	Centres  bool           // in a simulation, put the data centres 50 ms apart, and strike only whole ones
 	Calm     bool           // strike nothing, for 30 s in place of each fault
 	// PlainTimeout, if set, has sites and consoles use only the contract's JSON, and sites wait this long for an answer.
 	PlainTimeout time.Duration
@@ -160,6 +161,8 @@ func (d *director) direct(o Options) {
 
 func (d *director) nextSet(o Options) []episode {
 	switch {
+	case o.simulated && o.Centres:
+		return d.centreSet()
 	case o.simulated:
 		return []episode{d.draw()}
 	case o.Calm:
