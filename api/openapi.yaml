@@ -1472,7 +1472,7 @@ components:
       properties:
         node: {type: string}
         sector: {type: string}
-        phase: {enum: [recovering, founding, waiting, catching_up, current, stood_down]}
+        phase: {enum: [recovering, founding, waiting, catching_up, current, recording, disputed, stood_down]}
         reason: {type: string}
         rules: {type: string, description: Its node's algorithm and coast.}
         in_force: {type: string, description: Its log's.}

@@ -66,6 +66,8 @@ func describeReplicas(r node.SectorStatus) string {
 			words = append(words, name+" STALLED")
 		case r.Heard[i].Phase == replica.Current:
 			words = append(words, fmt.Sprintf("%s %d ms", name, max(0, r.Heard[i].LagMs)))
+		case r.Heard[i].Records():
+			words = append(words, fmt.Sprintf("%s records %d ms", name, max(0, r.Heard[i].LagMs)))
 		default:
 			words = append(words, fmt.Sprintf("%s %s (%s)", name, strings.ToUpper(string(r.Heard[i].Phase)), r.Heard[i].Reason))
 		}

@@ -64,6 +64,10 @@ func (a *Archive) write(ctx context.Context) error {
 
 // take writes a queued entry, and first any that are missing before it.
 func (w *writer) take(ctx context.Context, item *queued) error {
+	if item.copies {
+		return w.copyNext(ctx)
+	}
+	w.awaitSettled(ctx, item)
 	if len(item.proofs) > 0 {
 		// Its finals may wait for the mail of a new half, which cannot start until the stretch before is closed.
 		if w.open != nil && stretchOf(item.stampMs) > w.open.seal.StartMs && item.run == w.fedBy && item.run == w.run.Load() {

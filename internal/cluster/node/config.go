@@ -17,6 +17,7 @@ import (
 	"coastpic/internal/cluster/host"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/signin"
+	"coastpic/internal/sector"
 	"coastpic/internal/strict"
 )
 
@@ -33,6 +34,10 @@ type Config struct {
 	MoveAbove     int     `json:"move_above_bytes_per_second,omitempty"` // defaultMoveAbove if zero; never if negative
 	RepairRate    int     `json:"repair_bytes_per_second,omitempty"`     // at which it copies old history; archive.DefaultRepairBytesPerS if zero
 
+	// If every replica computes, one that miscomputes is outvoted without a gap in the pictures. It is off since that takes half as
+	// many cores again. Set it on every node if they have those to spare (journal/recorder.md).
+	AlwaysComputes bool `json:"always_computes,omitempty"`
+
 	Nodes  []Member `json:"nodes"` // every node of the cluster, this one too
 	Listen Listen   `json:"listen,omitzero"`
 	TLS    TLS      `json:"tls"`
@@ -42,6 +47,8 @@ type Config struct {
 	SignIn *signin.Config `json:"sign_in,omitempty"` // without it, people use tokens
 
 	Host host.Host `json:"-"` // this machine, if nil
+	// Misread is for simulations: see replica.Config.
+	Misread func(sector.Record) sector.Record `json:"-"`
 }
 
 // Member is where one node can be reached.

@@ -164,10 +164,20 @@ func (r *replica) show(ctx context.Context, s step) error {
 		if s[0].HasPictures() {
 			r.observe(s[0])
 		}
-		for _, cut := range s {
-			r.Show.Publish(cut)
-		}
+		r.publish(s)
 	})
+}
+
+// publish holds the lock, so that no cut slips out after a dispute has begun.
+func (r *replica) publish(s step) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.phase == Disputed {
+		return
+	}
+	for _, cut := range s {
+		r.Show.Publish(cut)
+	}
 }
 
 // conclude runs what follows a step, which no picture waits for, and notes whether any of it panicked.

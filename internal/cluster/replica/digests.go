@@ -7,9 +7,10 @@ import (
 	"sync"
 )
 
-// Each replica keeps, and tells the others, the digests of this many steps: a final and a live one for each second.
+// Each replica tells the others the digests of this many steps: a final and a live one for each second.
 // Each is the base of the next, so a difference lasts, and replicas that are a few seconds apart still have steps in common.
-const digestsKept = 8
+// It keeps five minutes of them, for a dispute.
+const digestsTold, digestsKept = 8, 600
 
 var errDissent = errors.New("its pictures or alerts differ from those of a majority of the replicas")
 
@@ -37,11 +38,30 @@ func (w *digestWindow) forget() {
 	w.newest = nil
 }
 
-// list returns the digests, oldest first. They must not be changed.
+// list returns the newest digests, oldest first. They must not be changed.
 func (w *digestWindow) list() []Digest {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.newest
+	return w.newest[max(0, len(w.newest)-digestsTold):]
+}
+
+func (w *digestWindow) at(timeMs int64) (_ Digest, known bool) {
+	if timeMs == 0 {
+		return Digest{}, false
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if i := slices.IndexFunc(w.newest, func(d Digest) bool { return d.TimeMs == timeMs }); i >= 0 {
+		return w.newest[i], true
+	}
+	return Digest{}, false
+}
+
+// differedMs returns when the newest step was due about which the replica differed from another, or 0.
+func (w *digestWindow) differedMs() int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.countedMs
 }
 
 // count reports whether a mismatch at this time is news.
@@ -56,7 +76,7 @@ func (w *digestWindow) count(timeMs int64) bool {
 // compareDigests stands the replica down if a majority agree on another step than its own.
 func (r *replica) compareDigests() {
 	others, replicas := r.Statuses(r.index), len(r.placement(r.index).Replicas)
-	for _, own := range r.digests.list() {
+	for _, own := range r.toldDigests(others) {
 		against := opposition(own, r.rules, others)
 		if against > 0 && r.digests.count(own.TimeMs) {
 			r.metrics.mismatches.WithLabelValues(r.id).Inc()
@@ -66,7 +86,11 @@ func (r *replica) compareDigests() {
 			r.dissent(own.TimeMs)
 			return
 		}
+		if against > 0 {
+			r.noteDifference(own, others, replicas)
+		}
 	}
+	r.reviewDispute(others, replicas)
 }
 
 // compareFailures stands the replica down if its live steps panic where another's do not, which no final would show.

@@ -53,6 +53,12 @@ type Passed struct {
 	Divisions []coast.Division `json:"divisions,omitempty"`
 }
 
+func (f *follower) notePassed() {
+	if f.edition != 0 { // until the log is founded, it says nothing of divisions
+		f.passed.Store(&Passed{f.state.ClockMs(), f.state.Divisions()})
+	}
+}
+
 // lacks reports whether the log has gone past a division without making it.
 func (p *Passed) lacks(d coast.Division) bool {
 	return p != nil && p.ClockMs >= d.AtMs && !slices.Contains(p.Divisions, d)
@@ -62,7 +68,7 @@ func (p *Passed) lacks(d coast.Division) bool {
 func mostLack(d coast.Division, statuses []Status, replicas []string) bool {
 	lacking := 0
 	for _, s := range statuses {
-		if s.Phase == Current && s.Passed.lacks(d) && slices.Contains(replicas, s.Node) {
+		if (s.Phase == Current || s.Records()) && s.Passed.lacks(d) && slices.Contains(replicas, s.Node) {
 			lacking++
 		}
 	}

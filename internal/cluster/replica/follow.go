@@ -36,6 +36,10 @@ type follower struct {
 
 	sitesChanged chan struct{} // has a token if they are to be listed
 
+	mayRecord     atomic.Bool // supervise says so
+	recording     bool
+	stopComputing func()
+
 	steps chan []step // that have not run, by record
 }
 
@@ -110,8 +114,9 @@ func (f *follower) apply(ctx context.Context, d decoded) error {
 		f.clockMs.Store(max(f.clockMs.Load(), entry.StampMs))
 		return nil
 	}
+	f.beginRecording()
 	beforeMs := f.state.ClockMs()
-	outcome := f.state.Apply(entry.StampMs, record)
+	outcome := f.state.Apply(entry.StampMs, f.Misread(record))
 	f.clockMs.Store(f.state.ClockMs())
 	f.noteSites(f.state.Sites()) // before the answer, whose reader relies on it
 	f.noteAct(outcome.Receipt)
@@ -120,6 +125,15 @@ func (f *follower) apply(ctx context.Context, d decoded) error {
 		outcome.Judgements = []sector.Judgement{f.state.JudgeCalls(record.Scan.Site)}
 	}
 	f.answers.add(entry.Sequence, encodeAnswer(outcome))
+	if _, divides := f.state.NextDivision(); divides && f.recording {
+		return errNeeded
+	}
+	if len(outcome.Cuts) > 0 || f.recording && f.state.ClockMs()/1000 > beforeMs/1000 {
+		f.notePassed()
+	}
+	if f.recording {
+		return nil
+	}
 	if entry.StampMs > f.beganMs {
 		f.backlog.Note(entry.StampMs, f.Log.NowMs())
 	}
@@ -130,9 +144,6 @@ func (f *follower) apply(ctx context.Context, d decoded) error {
 	f.noteUnpublished(outcome.Cuts, beforeMs)
 	if len(outcome.Cuts) == 0 {
 		return nil
-	}
-	if f.edition != 0 { // until the log is founded, it says nothing of divisions
-		f.passed.Store(&Passed{f.state.ClockMs(), f.state.Divisions()})
 	}
 	f.doneMs.CompareAndSwap(0, outcome.Cuts[0].DueMs())
 	return give(ctx, f.steps, stepsOf(outcome.Cuts))

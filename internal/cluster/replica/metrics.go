@@ -87,8 +87,9 @@ func (r *replica) observeTracks(final *sector.Cut) {
 }
 
 var (
-	currentGauge    = sectorGauge("coastpic_replica_current", "1 while this node's replica is caught up and answering.")
 	witnessGauge    = sectorGauge("coastpic_witness_current", "1 while this witness has caught up with the sector's log, and is in touch.")
+	currentGauge    = sectorGauge("coastpic_replica_current", "1 while this node's replica is caught up and answering, or recording.")
+	recordingGauge  = sectorGauge("coastpic_replica_recording", "1 while this node's replica leaves the steps to the others.")
 	lagGauge        = sectorGauge("coastpic_replica_lag_seconds", "Age of the newest record that the replica has applied. Up to 0.6 s is normal.")
 	pictureAgeGauge = sectorGauge("coastpic_picture_age_seconds", "Age of the newest revision 0 that the replica has computed. Up to 2 s is normal.")
 	stalledGauge    = sectorGauge("coastpic_picture_stalled", "1 while the replica's pictures are not advancing.")
@@ -105,6 +106,7 @@ type statusCollector struct{ set *Set }
 func (statusCollector) Describe(out chan<- *prometheus.Desc) {
 	out <- currentGauge
 	out <- witnessGauge
+	out <- recordingGauge
 	out <- lagGauge
 	out <- finalAgeGauge
 	out <- pictureAgeGauge
@@ -123,7 +125,8 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 			continue
 		}
 		status := r.status()
-		out <- prometheus.MustNewConstMetric(currentGauge, prometheus.GaugeValue, oneIf(r.current()), r.id)
+		out <- prometheus.MustNewConstMetric(currentGauge, prometheus.GaugeValue, oneIf(r.current() || status.Records()), r.id)
+		out <- prometheus.MustNewConstMetric(recordingGauge, prometheus.GaugeValue, oneIf(status.Phase == Recording), r.id)
 		out <- prometheus.MustNewConstMetric(stalledGauge, prometheus.GaugeValue, oneIf(status.Stalled != ""), r.id)
 		out <- prometheus.MustNewConstMetric(lagGauge, prometheus.GaugeValue, float64(status.LagMs)/1000, r.id)
 		for gauge, timeMs := range map[*prometheus.Desc]int64{finalAgeGauge: status.FinalMs, pictureAgeGauge: status.PictureMs} {

@@ -52,6 +52,8 @@ func (f *follower) obey(ctx context.Context, entry log.Entry, record sector.Reco
 		f.awaited.Store(new(f.succession))
 	}
 	switch {
+	case changed && f.recording:
+		return errNeeded
 	case changed:
 		return f.changeRules(ctx, entry, announcement)
 	case !record.Founds() || f.status().Phase != Founding:
@@ -251,7 +253,7 @@ func (r *ruling) majority(phase Phase) bool {
 		case s.Rules != r.rules:
 		case s.Phase == phase:
 			alike++
-		case s.Phase == CatchingUp || s.Phase == Current || s.Phase == Succeeding:
+		case s.Phase.hasSector() || s.Phase == Succeeding:
 			return false
 		}
 	}
@@ -260,7 +262,6 @@ func (r *ruling) majority(phase Phase) bool {
 
 func (r *replica) otherRulesRun() bool {
 	return slices.ContainsFunc(r.Statuses(r.index), func(s Status) bool {
-		running := s.Phase == Current || s.Phase == CatchingUp || s.Phase == Ending
-		return running && s.Rules != r.rules
+		return (s.Phase.hasSector() || s.Phase == Ending) && s.Rules != r.rules
 	})
 }

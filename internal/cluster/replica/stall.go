@@ -110,7 +110,7 @@ func (s *Set) Advancing() error {
 	sectors := s.Layout().Sectors
 	for index := range sectors {
 		var why string
-		if r := s.local(index); r != nil {
+		if r := s.local(index); r != nil && !r.leavesToOthers() {
 			why = r.stall()
 		} else if len(sectors) == 1 {
 			why = s.Stalled(index)

@@ -11,7 +11,7 @@ import (
 // Phase is where a replica is in its life.
 type Phase string
 
-// The phases. Only a replica that is CatchingUp or Current has a sector to apply records to.
+// The phases.
 const (
 	Recovering Phase = "recovering"  // looking for a checkpoint, or for its log
 	Founding   Phase = "founding"    // reading a new log, which names no rules yet
@@ -20,8 +20,15 @@ const (
 	Succeeding Phase = "succeeding"  // its rules begin once that is done
 	CatchingUp Phase = "catching_up" // behind the present, so it shows nothing
 	Current    Phase = "current"
+	Recording  Phase = "recording"  // it gives verdicts and copies history, and leaves the steps to others
+	Disputed   Phase = "disputed"   // it computes, and shows nothing until a majority decide a step about which it differs from another
 	StoodDown  Phase = "stood_down" // it computed a picture that differs from the majority's
 )
+
+// hasSector reports whether a replica in the phase applies the log's records.
+func (p Phase) hasSector() bool {
+	return p == CatchingUp || p == Current || p == Recording || p == Disputed
+}
 
 // Status is what a replica tells the cluster about itself.
 type Status struct {
@@ -43,6 +50,10 @@ type Status struct {
 	// Passed is nil until it has made a cut.
 	Passed *Passed `json:"passed,omitempty"`
 
+	Yields     bool  `json:"yields,omitempty"`      // it records, or will once a majority are well
+	Unwritten  bool  `json:"unwritten,omitempty"`   // its history is not being written
+	DisputedMs int64 `json:"disputed_ms,omitempty"` // when the step was due that it is Disputed about
+
 	LeaptMs int64 `json:"leapt_ms,omitempty"` // the steps that it last leapt over were due up to then
 	Resting bool  `json:"resting,omitempty"`  // it leaves its steps to another replica
 
@@ -56,9 +67,12 @@ func (r *replica) status() Status {
 	defer r.mu.Unlock()
 	s := Status{
 		Node: r.Node, Sector: r.id, SentMs: r.Log.NowMs(), Phase: r.phase, Reason: r.reason, Rules: r.rules, InForce: r.inForce,
-		Applied: r.applied.Load(), Stalled: r.stall(), Delivered: r.outbox.marks(),
+		Applied: r.applied.Load(), DisputedMs: r.disputedMs, Yields: r.yields(), Delivered: r.outbox.marks(),
 		LeaptMs: r.leaptMs.Load(), Resting: r.resting.Load(), Copied: r.copiedSoFar(),
 		Passed: r.passed.Load(), Spare: math.Round(100*r.Queue.Spare()) / 100,
+	}
+	if r.phase != Recording {
+		s.Stalled = r.stall()
 	}
 	s.PictureMs, _ = r.firsts.read()
 	s.FinalMs, _ = r.finals.read()
@@ -98,11 +112,21 @@ func (r *replica) enterLocked(phase Phase, reason string) {
 		return
 	}
 	level := slog.LevelInfo
-	if was == Current || phase == Waiting || phase == StoodDown {
+	if was == Current && phase != Recording || phase == Waiting || phase == StoodDown {
 		level = slog.LevelWarn
 	}
 	r.logger.Log(context.Background(), level, "replica changed phase", "from", was, "to", phase, "reason", reason)
 	if was == Current || phase == Current {
 		r.Show.SetCurrent(r.index, phase == Current)
+	}
+	if phase == Current || phase == Waiting {
+		r.recalled.Store(false)
+	}
+	if phase == Disputed {
+		r.memory.Withhold(r.disputedMs)
+		r.Show.Retract(r.index)
+	} else if was == Disputed {
+		r.disputedMs = 0
+		r.memory.Withhold(0)
 	}
 }

@@ -99,7 +99,7 @@ func TestAdmitOnALoneSurvivorSaysWhyNotAndGoesOnBesideAnEmptyNode(t *testing.T) 
 func TestStatusAndPicturesSayHowManyReplicasAgree(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
-		c := bubble.Start(t, bubble.Plan{Coast: bay})
+		c := bubble.Start(t, bubble.Plan{Coast: bay, Configure: func(config *node.Config) { config.AlwaysComputes = true }})
 		for _, running := range []int{3, 2} {
 			time.Sleep(10 * time.Second)
 			status, _ := get[node.Status](c, 0, "/v1/status")

@@ -1,0 +1,134 @@
+package replica
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"coastpic/internal/cluster/log"
+	"coastpic/internal/coast"
+)
+
+// Any majority that can log has a member in common with a majority that computes. So while a majority of a sector's replicas compute
+// the same pictures, the rest only record: they log, give verdicts, and copy history. When that is no longer so, they recover as
+// after a restart, and compute. No record says who has which role, since no picture depends on it. See journal/recorder.md.
+
+const (
+	// The others must have been well for this long before a replica stops computing, and for longer once it has been needed.
+	wellFor, wellAgainFor = 3 * time.Second, 30 * time.Second
+	// A change of leader must not make it start.
+	unwellFor = time.Second
+	// A machine that has miscomputed is likely to again, and only a third that computes outvotes it without a gap in the pictures.
+	waryForMs = 3_600_000
+)
+
+var errNeeded = errors.New("it is needed to compute")
+
+// spareOf says, by sector, whether a node's replica is to record while all is well. Each sector in turn relieves its busiest nodes.
+func spareOf(node string, sectors []coast.Sector, placements map[string]log.State) []bool {
+	computed := map[string]int{}
+	for _, s := range sectors {
+		for _, holder := range placements[s.ID].Replicas {
+			computed[holder]++
+		}
+	}
+	spare := make([]bool, len(sectors))
+	for index, s := range sectors {
+		holders := slices.Sorted(slices.Values(placements[s.ID].Replicas))
+		slices.SortStableFunc(holders, func(a, b string) int { return computed[a] - computed[b] })
+		for _, relieved := range holders[min(len(holders), len(holders)/2+1):] {
+			computed[relieved]--
+			spare[index] = spare[index] || relieved == node
+		}
+	}
+	return spare
+}
+
+// yields reports whether the replica means to leave the steps to the others. It tells them so, and none counts on it: for a moment
+// the nodes may differ about who holds what.
+func (r *replica) yields() bool {
+	spare := *r.spare.Load()
+	differedMs := r.digests.differedMs()
+	return r.index < len(spare) && spare[r.index] && !r.AlwaysComputes && (differedMs == 0 || r.NowMs()-differedMs > waryForMs)
+}
+
+// othersSuffice reports whether a majority of some replicas show the same pictures without this one, and write their history.
+func othersSuffice(own Status, all []Status, replicas []string) bool {
+	var computing []Status
+	for _, s := range all {
+		if s.Rules != own.Rules {
+			return false
+		}
+		if s.Node != own.Node && s.Phase == Current && !s.Yields && s.Stalled == "" && !s.Unwritten && slices.Contains(replicas, s.Node) {
+			computing = append(computing, s)
+		}
+	}
+	differs := func(s Status) bool {
+		timeMs, same := compareNewest(computing[0], s)
+		return timeMs != 0 && !same
+	}
+	return own.Yields && len(computing) > len(replicas)/2 && !slices.ContainsFunc(computing, differs)
+}
+
+// role is one run's choice between computing and recording. It belongs to supervise.
+type role struct {
+	*follower
+	wasWell bool
+	since   time.Time // when that changed
+}
+
+// review returns errNeeded if a replica that records must compute again.
+func (o *role) review(own Status) error {
+	all := o.Statuses(o.index)
+	well := othersSuffice(own, all, o.placement(o.index).Replicas)
+	if well != o.wasWell {
+		o.wasWell, o.since = well, time.Now()
+	}
+	wait := wellFor
+	if o.wasNeeded.Load() {
+		wait = wellAgainFor
+	}
+	lasted := time.Since(o.since)
+	switch {
+	case own.Phase != Recording:
+		o.mayRecord.Store(well && lasted > wait && o.behind(o.caughtUpMs()) == nil)
+	case !well && lasted > unwellFor, slices.ContainsFunc(all, func(s Status) bool { return s.Phase == Disputed }):
+		return errNeeded
+	}
+	return nil
+}
+
+// beginRecording comes before a record is applied. From then on the sector makes no cuts.
+func (f *follower) beginRecording() {
+	if f.recording || !f.mayRecord.Load() || !f.state.StopCutting() {
+		return
+	}
+	f.recording = true
+	f.recalled.Store(false)
+	f.enter(Recording, "other replicas compute")
+	f.memory.OnlyCopy()
+	f.stopComputing()
+}
+
+// releaseSteps comes once nothing computes. It lets go of every cut, since each pins the tracker's memories.
+func (f *follower) releaseSteps() {
+	for range len(f.steps) {
+		<-f.steps
+	}
+	f.waiting.forgetThrough(math.MaxInt64)
+	f.outbox.forget()
+	f.final.Store(nil)
+	f.watched.Store(nil)
+	f.forgetProgress()
+	f.Show.Forget(f.index)
+}
+
+// Records reports whether a replica gives verdicts on the present, and leaves the steps to others.
+func (s Status) Records() bool { return s.Phase == Recording && s.LagMs <= staleAfterMs }
+
+// leavesToOthers reports whether the node answers for the sector as one without a replica does. So it stays in service while
+// its recorder starts to compute, which is just when another node has failed.
+func (r *replica) leavesToOthers() bool {
+	return r.status().Records() || r.recalled.Load() && r.Log.ReadyForSectors() == nil
+}

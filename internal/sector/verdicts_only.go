@@ -1,0 +1,54 @@
+package sector
+
+import (
+	"coastpic/internal/alerts"
+	"coastpic/internal/sector/border"
+	"coastpic/internal/tracking"
+)
+
+// A verdict depends on the ledger, the limits and the sites, and on no step. So a sector can let go of all that the steps read.
+
+// StopCutting leaves the sector able only to judge scans and acts, which it does as before. There is no way back but from a snapshot.
+// It refuses while a division is agreed, and the caller must give the sector up when one is: its time depends on the mail.
+func (s *Sector) StopCutting() bool {
+	if _, agreed := s.NextDivision(); agreed || s.nextCutMs == 0 || s.now.ClockMs < s.resumedMs {
+		return false
+	}
+	s.verdictsOnly = true
+	s.dropSteps()
+	return true
+}
+
+// passCuts is cutDue for a sector that makes none.
+func (s *Sector) passCuts() {
+	if s.nextCutMs <= s.now.ClockMs {
+		s.nextCutMs, s.final.timeMs = NextCutMs(s.now.ClockMs), lastFinalMs(s.now.ClockMs)
+		s.dropSteps() // acts and calls have added to them
+	}
+}
+
+func (s *Sector) dropSteps() {
+	s.batches, s.departures, s.directory, s.packed = nil, nil, tracking.Directory{}, packedMemory{}
+	s.final = finalStep{timeMs: s.final.timeMs, memory: remembered(nil), sound: remembered(nil), border: reviewedAs(border.Register{})}
+	s.live, s.overtaking, s.silence = liveStep{memory: remembered(nil)}, overtaking{}, nil
+	s.watch, s.post = newWatch(orders{}, new(alerts.Memory)), post{brought: new(ledger), whereabouts: whereabouts{}}
+	s.veterans = func() Veterans { return Veterans{} }
+}
+
+// skim is receive for such a sector. It takes only what the mail says of the guests.
+func (s *Sector) skim(mail *Mail) {
+	for _, letter := range mail.Letters {
+		if len(letter.Scan.Calls) == 0 && len(letter.Scan.Tracks) > 0 && s.isOpen(letter.Scan.TimeMs) {
+			s.meetGuest(letter)
+		}
+	}
+	for _, word := range mail.Standings {
+		s.hearStandings(word)
+	}
+}
+
+// meetGuest takes a letter of a second that is not final.
+func (s *Sector) meetGuest(letter Letter) {
+	s.setSites(s.sites.withGuest(letter.Site, secondOf(letter.Scan.TimeMs)))
+	s.inferRelease(letter.Site.ID, letter.Scan.TimeMs)
+}

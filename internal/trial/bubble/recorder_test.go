@@ -1,0 +1,194 @@
+package bubble_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"coastpic/api"
+	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/replica"
+	"coastpic/internal/sector"
+	"coastpic/internal/trial/bubble"
+	"coastpic/internal/trial/rig"
+)
+
+// phasesOf returns those of a sector's replicas, as one node hears them.
+func phasesOf(t *testing.T, c *bubble.Cluster, at, index int) (phases []replica.Phase) {
+	t.Helper()
+	for _, s := range ask[node.Status](t, c, at, "GET /v1/status", "", http.StatusOK).Sectors[index].Heard {
+		phases = append(phases, s.Phase)
+	}
+	return phases
+}
+
+func awaitPhases(t *testing.T, c *bubble.Cluster, at, index int, want ...replica.Phase) {
+	t.Helper()
+	rig.Await(t, fmt.Sprint("the replicas to be ", want), func() error {
+		if got := phasesOf(t, c, at, index); !slices.Equal(got, want) {
+			return fmt.Errorf("they are %v", got)
+		}
+		return nil
+	})
+}
+
+// keepPosting sends the bay's one vessel each second, until the test ends.
+func keepPosting(t *testing.T, c *bubble.Cluster) {
+	site := c.Client(c.SiteTokens["ais"])
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(time.Second) {
+			report := api.Report{Label: "1", Existence: 0.98}
+			report.Lat, report.Lon, report.Cov = 50.7, -1.3, [10]float64{400, 0, 0, 0, 400, 0, 0, 1, 0, 1}
+			_, _ = site.Post(t.Context(), &api.Scan{Site: "ais", TimeMs: time.Now().UnixMilli(), Tracks: []api.Report{report}}) // the pictures tell
+		}
+	}()
+}
+
+func TestARecorderServesAndCopiesHistoryAndComputesWhileAnotherIsDown(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay})
+		keepPosting(t, c)
+		time.Sleep(time.Minute)
+		awaitPhases(t, c, 2, 0, replica.Current, replica.Current, replica.Recording)
+		for _, n := range ask[node.Status](t, c, 2, "GET /v1/status", "", http.StatusOK).Nodes {
+			if closedMs := n.History.Sectors[0].ClosedMs; closedMs < time.Now().UnixMilli()-sector.StretchMs-5000 {
+				t.Errorf("%s's history ends %d ms ago", n.Name, time.Now().UnixMilli()-closedMs)
+			}
+		}
+		c.Machines[0].Kill()
+		time.Sleep(2 * time.Second) // for an election
+		for range 100 {
+			picture := ask[api.Picture](t, c, 2, "GET /v1/regions/r01/pictures/latest", "", http.StatusOK)
+			if ageMs := time.Now().UnixMilli() - picture.TimeMs; len(picture.Tracks) != 1 || ageMs > 2000 {
+				t.Fatalf("the recorder's node shows %d tracks of %d ms ago", len(picture.Tracks), ageMs)
+			}
+			if status, why := c.Request(2, http.MethodGet, "/readyz", "", nil); status != http.StatusOK {
+				t.Fatalf("the recorder's node has left service: %s", why)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		awaitPhases(t, c, 2, 0, replica.Current, replica.Current)
+		c.Machines[0].Start()
+		time.Sleep(30 * time.Second)
+		awaitPhases(t, c, 2, 0, replica.Current, replica.Current, replica.Recording)
+	})
+}
+
+func TestEachNodeRecordsForAnotherSector(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		halved := sound
+		halved.SitesPerSector = 1
+		c := bubble.Start(t, bubble.Plan{Coast: halved})
+		awaitPhases(t, c, 0, 0, replica.Current, replica.Current, replica.Recording)
+		awaitPhases(t, c, 0, 1, replica.Current, replica.Recording, replica.Current)
+	})
+}
+
+// A glitch returns what a machine with bad memory reads in place of a record, and whether that is wrong.
+type glitch func(sector.Record) (sector.Record, bool)
+
+func ghostVessel(record sector.Record) (sector.Record, bool) {
+	if record.Scan == nil {
+		return record, false
+	}
+	scan := *record.Scan
+	scan.Tracks = slices.Clone(scan.Tracks)
+	scan.Tracks[0].Label, scan.Tracks[0].Lat = "ghost", 50.9
+	return sector.Record{Scan: &scan}, true
+}
+
+// ghostZone changes the alerts, and so no digest that history keeps.
+func ghostZone(record sector.Record) (sector.Record, bool) {
+	if record.Scan != nil {
+		return record, false
+	}
+	zone := api.Zone{ID: "ghost", Polygon: [][2]float64{{-1.4, 50.6}, {-1.4, 50.8}, {-1.2, 50.8}, {-1.2, 50.6}}}
+	return sector.Record{Act: &api.Act{ID: "ghost", Kind: api.PutZone, Operation: api.Operation{Zone: &zone}}}, true
+}
+
+// The glitches come at every stage of a stretch, since the recorder must not begin with a snapshot that has one.
+func TestWhileTwoReplicasDifferNeitherServesAndTheRecorderOutvotesTheOddOne(t *testing.T) {
+	t.Parallel()
+	for name, misread := range map[string]glitch{"vessel": ghostVessel, "zone": ghostZone} {
+		for stage, atMs := range []int64{3200, 8900, 13_200, 13_900} {
+			t.Run(fmt.Sprint(name, "-", atMs), func(t *testing.T) {
+				t.Parallel()
+				bubble.Test(t, func(t *testing.T) { miscompute(t, stage%2, misread, atMs) })
+			})
+		}
+	}
+}
+
+func miscompute(t *testing.T, odd int, misread glitch, intoStretchMs int64) {
+	var armed atomic.Bool
+	c := bubble.Start(t, bubble.Plan{Coast: bay, Configure: func(config *node.Config) {
+		if config.Name != fmt.Sprint("n", odd+1) {
+			return
+		}
+		config.Misread = func(record sector.Record) sector.Record {
+			if wrong, fits := misread(record); fits && armed.CompareAndSwap(true, false) {
+				return wrong
+			}
+			return record
+		}
+	}})
+	keepPosting(t, c)
+	time.Sleep(time.Until(time.Now().Truncate(15 * time.Second).Add(45*time.Second + time.Duration(intoStretchMs)*time.Millisecond)))
+	awaitPhases(t, c, 0, 0, replica.Current, replica.Current, replica.Recording)
+	fromMs := time.Now().Unix() * 1000
+	armed.Store(true)
+	for began := time.Now(); !strings.Contains(c.Trace(), "replicas differ"); time.Sleep(20 * time.Millisecond) {
+		if time.Since(began) > 3*time.Second {
+			t.Fatal("no replica has noticed")
+		}
+	}
+	c.Machines[2].Pause()              // in a simulation it would decide at once
+	time.Sleep(500 * time.Millisecond) // for the other to hear of it
+	paths := []string{"/v1/alerts", "/v1/regions/r01/pictures/latest", fmt.Sprint("/v1/regions/r01/pictures/", time.Now().Unix()*1000-1000)}
+	for until := time.Now().Add(5 * time.Second); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
+		for at := range 2 {
+			for _, path := range paths {
+				if status, answer := c.Request(at, http.MethodGet, path, c.ConsoleToken, nil); status != http.StatusServiceUnavailable {
+					t.Fatalf("during the dispute, n%d answers %s with %d: %s", at+1, path, status, answer)
+				}
+			}
+		}
+	}
+	if ack := post(t, c, time.Now().UnixMilli()); ack.Counts.Accepted != 1 {
+		t.Errorf("during the dispute, a report got %+v", ack)
+	}
+	c.Machines[2].Resume()
+	settled := []replica.Phase{replica.Current, replica.Current, replica.Current}
+	settled[odd] = replica.StoodDown
+	awaitPhases(t, c, 2, 0, settled...)
+	checkNoGhost(t, c, fromMs)
+	time.Sleep(2 * time.Minute)
+	awaitPhases(t, c, 2, 0, replica.Current, replica.Current, replica.Current) // a machine that has erred once is not left with one other
+	checkNoGhost(t, c, fromMs)
+	if trace := c.Trace(); strings.Count(trace, "to=stood_down") != 1 || strings.Contains(trace, "different pictures from a stretch") {
+		t.Error("the error has spread")
+	}
+}
+
+// checkNoGhost asks each node for the alerts, and for revision 0 of some seconds from a time on.
+func checkNoGhost(t *testing.T, c *bubble.Cluster, fromMs int64) {
+	t.Helper()
+	for at := range c.Nodes {
+		if alerts := ask[json.RawMessage](t, c, at, "GET /v1/alerts", "", http.StatusOK); strings.Contains(string(alerts), "ghost") {
+			t.Errorf("n%d lists %s", at+1, alerts)
+		}
+		for timeMs := fromMs; timeMs < fromMs+5000; timeMs += 1000 {
+			picture := ask[api.Picture](t, c, at, fmt.Sprint("GET /v1/regions/r01/pictures/", timeMs, "?revision=0"), "", http.StatusOK)
+			if len(picture.Tracks) != 1 || picture.Tracks[0].Lat > 50.8 {
+				t.Errorf("n%d shows %+v at %d", at+1, picture.Tracks, timeMs)
+			}
+		}
+	}
+}
