@@ -37,7 +37,7 @@ func spareOf(node string, sectors []coast.Sector, placements map[string]log.Stat
 	for index, s := range sectors {
 		holders := slices.Sorted(slices.Values(placements[s.ID].Replicas))
 		slices.SortStableFunc(holders, func(a, b string) int { return computed[a] - computed[b] })
-		for _, relieved := range holders[min(len(holders), len(holders)/2+1):] {
+		for _, relieved := range holders[min(len(holders), len(placements[s.ID].Members)/2+1):] {
 			computed[relieved]--
 			spare[index] = spare[index] || relieved == node
 		}
@@ -53,14 +53,14 @@ func (r *replica) yields() bool {
 	return r.index < len(spare) && spare[r.index] && !r.AlwaysComputes && (differedMs == 0 || r.NowMs()-differedMs > waryForMs)
 }
 
-// othersSuffice reports whether a majority of some replicas show the same pictures without this one, and write their history.
-func othersSuffice(own Status, all []Status, replicas []string) bool {
+// othersSuffice reports whether a majority of a log's members show the same pictures without this one, and write their history.
+func othersSuffice(own Status, all []Status, placed log.State) bool {
 	var computing []Status
 	for _, s := range all {
 		if s.Rules != own.Rules {
 			return false
 		}
-		if s.Node != own.Node && s.Phase == Current && !s.Yields && s.Stalled == "" && !s.Unwritten && slices.Contains(replicas, s.Node) {
+		if s.Node != own.Node && s.Phase == Current && !s.Yields && s.Stalled == "" && !s.Unwritten && slices.Contains(placed.Replicas, s.Node) {
 			computing = append(computing, s)
 		}
 	}
@@ -68,7 +68,7 @@ func othersSuffice(own Status, all []Status, replicas []string) bool {
 		timeMs, same := compareNewest(computing[0], s)
 		return timeMs != 0 && !same
 	}
-	return own.Yields && len(computing) > len(replicas)/2 && !slices.ContainsFunc(computing, differs)
+	return own.Yields && len(computing) > len(placed.Members)/2 && !slices.ContainsFunc(computing, differs)
 }
 
 // role is one run's choice between computing and recording. It belongs to supervise.
@@ -81,7 +81,7 @@ type role struct {
 // review returns errNeeded if a replica that records must compute again.
 func (o *role) review(own Status) error {
 	all := o.Statuses(o.index)
-	well := othersSuffice(own, all, o.placement(o.index).Replicas)
+	well := othersSuffice(own, all, o.placement(o.index))
 	if well != o.wasWell {
 		o.wasWell, o.since = well, time.Now()
 	}
