@@ -11,7 +11,7 @@ import (
 
 // placed names each node by a letter, and a witness by a capital.
 func placed(nodes string) (p log.State) {
-	for _, node := range strings.Split(nodes, "") {
+	for node := range strings.SplitSeq(nodes, "") {
 		p.Members = append(p.Members, node)
 		if node == strings.ToLower(node) {
 			p.Replicas = append(p.Replicas, node)
@@ -38,7 +38,7 @@ func TestAMajorityComputesAndTheBusiestNodesRecord(t *testing.T) {
 			placements[sectors[i].ID] = placed(nodes)
 		}
 		recorders := make([]string, len(sectors))
-		for _, node := range strings.Split("abcdefg", "") {
+		for node := range strings.SplitSeq("abcdefg", "") {
 			for index, spare := range spareOf(node, sectors, placements) {
 				if spare {
 					recorders[index] += node
