@@ -33,6 +33,9 @@ type Config struct {
 	RetentionDays float64 `json:"retention_days,omitempty"`              // of history; 30 if zero
 	MoveAbove     int     `json:"move_above_bytes_per_second,omitempty"` // defaultMoveAbove if zero; never if negative
 	RepairRate    int     `json:"repair_bytes_per_second,omitempty"`     // at which it copies old history; archive.DefaultRepairBytesPerS if zero
+	// DiskNeverRestored lets a node vote at once after a reboot, so that a sector outlasts one while another replica is down. It is off,
+	// since an old image would then pass for current. Set it if data_dir is never put back from a snapshot (journal/two-centres.md).
+	DiskNeverRestored bool `json:"disk_never_restored,omitempty"`
 
 	// If every replica computes, one that miscomputes is outvoted without a gap in the pictures. It is off since that takes half as
 	// many cores again. Set it on every node if they have those to spare (journal/recorder.md).

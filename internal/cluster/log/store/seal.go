@@ -60,6 +60,7 @@ func openSealer(dir, boot string) (s *sealer, err error) {
 type evidence struct {
 	writes    uint64 // that it must have, at least
 	untouched bool
+	rebooted  bool // since it was written, so that it cannot be untouched
 	// The machine's witness has seen a newer seal, or none at all.
 	superseded, unwitnessed bool
 }
@@ -75,6 +76,9 @@ func (e evidence) trust(writes uint64, hasHadWitness bool) consensus.Trust {
 	return consensus.Trusted
 }
 
+// excuseReboot is for a disk that is never restored from an image. What shows that it has gone back all the same still counts.
+func (e *evidence) excuseReboot() { e.untouched, e.unwitnessed = e.untouched || e.rebooted, false }
+
 func (s *sealer) read() evidence {
 	var newest seal
 	for _, file := range s.files {
@@ -87,6 +91,7 @@ func (s *sealer) read() evidence {
 	}
 	s.generation = newest.Generation
 	e := evidence{writes: newest.Writes, untouched: s.boot != [36]byte{} && newest.Other == s.identify(s.files[(s.generation+1)%2])}
+	e.rebooted = newest.Other.Boot != s.boot // a power cut may have torn both seals
 	if s.witness != nil {
 		seen := s.witness.generation(newestAt)
 		e.superseded, e.unwitnessed = seen > s.generation, seen == 0
