@@ -111,3 +111,6 @@ The figures above are of 86153a0a, a tree that never reached main. The transport
 Beats among members alone can found a log twice. Move a log from a, b and c to d, e and f, and empty the first three disks: they took up the charter again and voted, in 20 seeds of 20. 20,000 random faults did not show it.
 Nodes never did so, since a beat carries every roster together with the directory's. But the log's simulation handed each node the charter at every start. It now does so only while the log is new, and
 `TestFormerHoldersThatAreEmptiedDoNotFoundTheLogAgain` has the script.
+
+The old test of K-27 sends 65 Mbit/s over real packets at 60 ms and 0.1% of loss, with Reno. The port failed 3 runs of 26: up to 60% of the log took over 2 s.
+A link widened only after three resent packets. An early loss leaves a window of 20 KB, at which the third is seconds away. One now suffices, beside the 200 ms of waiting, and 24 runs of 24 passed.

@@ -92,3 +92,23 @@ While one full replica is down, only two disks run, and an acknowledged report m
 
 So a full disk stops the sector, and loses nothing (`TestADiskThatFillsBesideAWitnessStopsTheSectorAndLosesNothing`). `status` now says in how many hours, and on which node.
 The survivor reads its unlisted seals a second less often for each ten minutes of them, down to once in 15 s. We did not measure that.
+
+## The port onto 41420ded
+
+The figures above are of 86153a0a, a tree that never reached main. Two later rules had to learn of witnesses:
+
+- An upgrade waited until most replicas had room for history. Beside a dead replica that never came, so half now suffice.
+- Restored and empty nodes found no cluster together. So a witness is restored too, with `restore --witness`, which leaves the history out.
+
+## A reboot while a centre is lost
+
+A rebooted replica waits for every member, since its disk may be an old image. With one of three lost, that stops the sector (K-29).
+
+| option | |
+| --- | --- |
+| five replicas, 2 + 2 + 1 | works without anybody's word, and needs five nodes |
+| a counter in a TPM, or a cloud's disk generation | not on every machine, and not built |
+| **`disk_never_restored`, for each node** (kept) | the store then takes a reboot for a kill. Consensus is unchanged |
+
+A disk with fewer writes than its seal, or fewer commits than a peer remembers, is still known to be old.
+We first excused a reboot only where a seal named another boot. Seals are not synced, and the simulation's first power cut tore both.
