@@ -3,7 +3,6 @@ package api
 import (
 	"math"
 	"math/bits"
-	"slices"
 )
 
 // Fingerprint tells a repeat from a conflict. Whoever knows the secret can work out two reports with one fingerprint.
@@ -28,10 +27,10 @@ func (r *Report) Fingerprint(secret uint64) uint64 {
 
 func (p *Particulars) foldInto(sum uint64, k foldKey) uint64 {
 	for _, text := range [...]string{p.Name, p.CallSign, p.Destination} {
-		for piece := range slices.Chunk([]byte(text), 6) { // which a float64 holds exactly
-			var number uint64
-			for _, b := range piece {
-				number = number<<8 | uint64(b)
+		for at := 0; at < len(text); at += 6 { // which a float64 holds exactly
+			var number int64
+			for i := at; i < min(at+6, len(text)); i++ {
+				number = number<<8 | int64(text[i])
 			}
 			sum = k.fold(sum, float64(number), 10)
 		}

@@ -21,7 +21,7 @@ func (c *Cut) Baggage() Baggage { return Baggage{c.DueMs(), c.input.Batches, c.a
 // Bytes is the size of the reports that can be parked.
 func (b Baggage) Bytes() (bytes int) {
 	for _, batch := range b.batches {
-		bytes += batch.Bulk().Bytes()
+		bytes += batch.Bytes()
 	}
 	return bytes
 }
@@ -29,7 +29,7 @@ func (b Baggage) Bytes() (bytes int) {
 // Park moves the baggage out of the heap. Whatever needs a part of it brings that back.
 func (b Baggage) Park(store parked.Store) error {
 	for _, batch := range b.batches {
-		if err := batch.Bulk().Park(store); err != nil {
+		if err := batch.Park(store); err != nil {
 			return err
 		}
 	}

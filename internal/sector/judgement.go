@@ -1,6 +1,10 @@
 package sector
 
-import "coastpic/api"
+import (
+	"slices"
+
+	"coastpic/api"
+)
 
 // Judgement is a verdict that the log gave, with its reason, in one byte. Its number means something only under one set of rules.
 type Judgement uint8
@@ -51,7 +55,13 @@ func (j Judgement) Reason() string { return meanings[j].reason }
 // OverLimit names the limit that a report was over, if any.
 func (j Judgement) OverLimit() string { return meanings[j].limit }
 
+// allAccepted is shared by the outcomes of nearly all scans.
+var allAccepted = slices.Repeat([]api.Verdict{api.Accepted}, 2048)
+
 func verdictsOf(judgements []Judgement) []api.Verdict {
+	if count := len(judgements); 0 < count && count <= len(allAccepted) && slices.Max(judgements) == inTime {
+		return allAccepted[:count:count]
+	}
 	verdicts := make([]api.Verdict, len(judgements))
 	for i, j := range judgements {
 		verdicts[i] = j.Verdict()

@@ -21,7 +21,7 @@ func TestTheLedgerHoldsWhatAMapWould(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"add": func(t *rapid.T) {
 				if id, key := drawID(), tracking.Key(rapid.Uint64().Draw(t, "key")); !slices.Contains(twin[id], key) {
-					l.add(id, accepted{[]tracking.Key{key}, []uint64{uint64(key)}, uint64(key % 3)})
+					l.file(id, accepted{[]tracking.Key{key}, []uint64{uint64(key)}, uint64(key % 3)}.pack())
 					twin[id] = append(twin[id], key)
 				}
 			},
@@ -65,7 +65,7 @@ func TestTheLedgerFindsWhatAMapWouldHoweverAScanIsParted(t *testing.T) {
 		for _, key := range part.keys {
 			part.values = append(part.values, twin[key])
 		}
-		l.add(id, part)
+		l.file(id, part.pack())
 	}
 	held := l.accepted(id.site, id.timeMs)
 	if len(held) > 15 {

@@ -12,6 +12,7 @@ import (
 // Record is one entry of a sector's log. It holds a scan, mail, an act or rules; with none it is a tick, which only moves the clock.
 type Record struct {
 	Scan      *api.Scan
+	Packed    Packed // optional, with a scan
 	Mail      *Mail
 	Act       *api.Act
 	Hurry     bool             // with a tick: every replica is behind, so nobody would see the next live pictures
@@ -23,6 +24,12 @@ type Record struct {
 	Divisions []coast.Division // and those that it has made
 	Change    Change           // with an announcement
 	Leftovers []byte           // a piece of an earlier release's files, which only package migrate reads
+}
+
+// Packed is a scan as the log holds it, in a fifth of the memory. Whatever has to keep the scan shares this, and not its reports.
+type Packed struct {
+	Record   []byte
+	Readings []byte // the end of that, which begins with its columns.Readings
 }
 
 // TimeMs returns the time of a record's reports, if it has any.

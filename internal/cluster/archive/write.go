@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/log"
+	"coastpic/internal/cluster/packed"
 	"coastpic/internal/sleep"
 )
 
@@ -111,6 +112,7 @@ func (w *writer) take(ctx context.Context, item *queued) error {
 	} else if err != nil {
 		return err
 	}
+	defer packed.Recycle(entry.Record)
 	return w.add(ctx, entry, item.proofs, false)
 }
 

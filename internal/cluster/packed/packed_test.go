@@ -2,7 +2,9 @@ package packed
 
 import (
 	"bytes"
+	"encoding/hex"
 	"math"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -38,7 +40,7 @@ var anyReport = rapid.Custom(func(t *rapid.T) api.Report {
 
 func anyScan(t *rapid.T) sector.Record {
 	return sector.Record{Scan: &api.Scan{
-		Site: rapid.String().Draw(t, "site"), TimeMs: rapid.Int64().Draw(t, "time"), Tracks: rapid.SliceOfN(anyReport, 0, 6).Draw(t, "reports"),
+		Site: rapid.String().Draw(t, "site"), TimeMs: rapid.Int64().Draw(t, "time"), Tracks: rapid.SliceOfN(anyReport, 0, 12).Draw(t, "reports"),
 	}}
 }
 
@@ -49,6 +51,10 @@ func requireRoundTrip(t rapid.TB, record sector.Record) {
 	if err != nil || !bytes.Equal(got.Append(nil), record.Append(nil)) {
 		t.Fatalf("packed %+v, and got %+v, %v", record.Scan, got.Scan, err)
 	}
+	if site, known := SiteOf(Append(nil, record)); record.Scan != nil && (!known || site != record.Scan.Site) {
+		t.Fatalf("the site of %+v is given as %q", record.Scan, site)
+	}
+	Recycle(got) // so that the next is read over it
 }
 
 func TestAnyScanComesBackBitForBit(t *testing.T) {
@@ -61,6 +67,33 @@ func TestAScanFromTheFirstVersionIsRead(t *testing.T) {
 	got, err := Decode([]byte(logged))
 	if err != nil || *got.Scan.Tracks[0].Particulars != want {
 		t.Fatalf("read %+v, %v", got.Scan, err)
+	}
+}
+
+func TestAScanByRowsIsRead(t *testing.T) {
+	logged, _ := hex.DecodeString("5307723137384e434402f4d3dee8d968020101cec3bbc077f9ed053e182d4454fb21094000889423c28f100000" +
+		"00000000000088e209000001000000000000000000000000000000f3d7c3701f00059423005a0001010184c51b00000000a9f0a904")
+	scan := &api.Scan{Site: "r1", TimeMs: 1798761600250, Tracks: []api.Report{
+		{Label: "7", State: api.State{Lat: 50.1234567, Lon: -1.5, Ve: math.Pi, Cov: [10]float64{0: 412.7, 9: 0.25}}, Existence: 0.9},
+		{
+			Label: "8", MMSI: 235990003, HeadingDeg: api.Some(0.0), Status: api.Some[uint8](5), SeenMs: 1798761598000,
+			Particulars: &api.Particulars{Name: "N", CallSign: "C", Destination: "D", LengthM: 90, ToBowM: 70.5, IMO: 9074729},
+		},
+	}}
+	got, err := Decode(logged)
+	if site, _ := SiteOf(logged); err != nil || site != scan.Site || !reflect.DeepEqual(got.Scan, scan) {
+		t.Fatalf("read %+v of site %q, %v", got.Scan, site, err)
+	}
+}
+
+func TestACopyOfAReportOutlastsItsRecord(t *testing.T) {
+	first := api.Report{Label: "1", MMSI: 2, Particulars: &api.Particulars{Name: "first"}}
+	record, _ := Decode(Append(nil, sector.Record{Scan: &api.Scan{Tracks: []api.Report{first}}}))
+	kept := record.Scan.Tracks[0]
+	Recycle(record)
+	requireRoundTrip(t, sector.Record{Scan: &api.Scan{Tracks: []api.Report{{Label: "2", Particulars: &api.Particulars{Name: "next"}}}}})
+	if !reflect.DeepEqual(kept, first) {
+		t.Errorf("it became %+v", kept)
 	}
 }
 
@@ -77,16 +110,6 @@ func TestAScanThatIsCutShortIsRefused(t *testing.T) {
 			if _, err := Decode(b[:length]); err == nil {
 				t.Fatalf("%d of %d bytes were read as a record", length, len(b))
 			}
-		}
-	})
-}
-
-func FuzzAnyNumberComesBack(f *testing.F) {
-	f.Add(412.7)
-	f.Fuzz(func(t *testing.T, x float64) {
-		r := reader{record: appendNumber(nil, x)}
-		if got := r.number(); math.Float64bits(got) != math.Float64bits(x) || r.failed {
-			t.Fatalf("%v came back as %v", x, got)
 		}
 	})
 }
@@ -114,41 +137,42 @@ func oneSecondOf(t testing.TB, name string) (records []sector.Record, reports in
 	return records, reports
 }
 
-func TestUsualReportsTakeUnderHalfTheRoom(t *testing.T) {
+func TestUsualReportsTakeAThirdOfTheRoom(t *testing.T) {
 	records, _ := oneSecondOf(t, "bay")
 	var packed, plain []byte
 	for _, record := range records {
 		requireRoundTrip(t, record)
 		packed, plain = Append(packed, record), record.Append(plain)
 	}
-	if 2*len(packed) > len(plain) {
+	if 100*len(packed) > 37*len(plain) {
 		t.Errorf("they take %d bytes, against %d", len(packed), len(plain))
 	}
 }
 
-// BenchmarkThreeReplicas writes each record once and reads it three times.
-func BenchmarkThreeReplicas(b *testing.B) {
+func BenchmarkScans(b *testing.B) {
 	for _, name := range []string{"strait", "strait+exact"} {
 		records, reports := oneSecondOf(b, name)
-		for form, write := range map[string]func(sector.Record) []byte{
-			"packed":   func(r sector.Record) []byte { return Append(nil, r) },
-			"protobuf": func(r sector.Record) []byte { return r.Append(nil) },
-		} {
-			b.Run(name+"/"+form, func(b *testing.B) {
-				size := 0
+		logged, size := make([][]byte, len(records)), 0
+		for i, record := range records {
+			logged[i] = Append(nil, record)
+			size += len(logged[i])
+		}
+		each := func(stage string, do func(i int)) {
+			b.Run(name+"/"+stage, func(b *testing.B) {
 				for b.Loop() {
-					for _, record := range records {
-						logged := write(record)
-						size += len(logged)
-						for range 3 {
-							_, _ = Decode(logged)
-						}
+					for i := range records {
+						do(i)
 					}
 				}
-				b.ReportMetric(float64(size)/float64(b.N*reports), "bytes/report")
+				b.ReportMetric(float64(size)/float64(reports), "bytes/report")
 				b.ReportMetric(float64(b.Elapsed())/float64(b.N*reports), "ns/report")
 			})
 		}
+		each("pack", func(i int) { logged[i] = Append(logged[i][:0], records[i]) })
+		each("unpack", func(i int) {
+			decoded, _ := Decode(logged[i])
+			Recycle(decoded)
+		})
 	}
 }
 

@@ -3,11 +3,10 @@ package packed
 import "encoding/binary"
 
 // reader steps through a record. After a fault it gives zeros.
-// It moves an index and not a slice, since each change of a pointer is reported to the collector while that runs.
 type reader struct {
 	record  []byte
 	at      int
-	letters string // the strings that are still to come
+	letters string // the strings that are still to come, in a scan by rows
 	failed  bool
 }
 
@@ -38,14 +37,4 @@ func (r *reader) count() int {
 		return 0
 	}
 	return int(count)
-}
-
-func (r *reader) text() (text string) {
-	length := r.unsigned()
-	if length > uint64(len(r.letters)) {
-		r.fail()
-		return ""
-	}
-	text, r.letters = r.letters[:length], r.letters[length:]
-	return text
 }

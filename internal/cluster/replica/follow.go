@@ -68,6 +68,7 @@ func (f *follower) follow(ctx context.Context) error {
 			select {
 			case d := <-records:
 				err = f.apply(ctx, d)
+				packed.Recycle(d.record)
 			case <-ctx.Done():
 				err = context.Cause(ctx)
 			}

@@ -2,6 +2,7 @@
 package parked
 
 import (
+	"slices"
 	"sync/atomic"
 	"unsafe"
 )
@@ -12,8 +13,8 @@ type Store func(data []byte) (fetch func(into []byte), err error)
 // Slice is safe on any goroutine. T must hold no pointer.
 type Slice[T any] struct {
 	length int
-	held   atomic.Pointer[[]T]               // nil while it is parked
-	fetch  atomic.Pointer[func(into []byte)] // nil until it has been
+	held   atomic.Pointer[[]T]            // nil while it is parked
+	fetch  atomic.Pointer[func(into []T)] // nil until it has been, unless it is derived
 }
 
 // Of takes items that nobody else will change.
@@ -23,10 +24,15 @@ func Of[T any](items []T) *Slice[T] {
 	return s
 }
 
-// Append is only for a slice that has not been shared or parked yet.
-func (s *Slice[T]) Append(item T) {
+// Extend appends an item that is zero. It is only for a slice that has not been shared or parked yet, and whose spare room is zero.
+func (s *Slice[T]) Extend() *T {
 	held := s.held.Load()
-	*held, s.length = append(*held, item), s.length+1
+	if len(*held) == cap(*held) {
+		*held = slices.Grow(*held, 1)
+	}
+	s.length++
+	*held = (*held)[:s.length]
+	return &(*held)[s.length-1]
 }
 
 // Get returns the items, which then stay in memory until they are parked again.
@@ -49,7 +55,7 @@ func (s *Slice[T]) Peek() []T {
 		return *held
 	}
 	items := make([]T, s.length)
-	(*s.fetch.Load())(bytesOf(items))
+	(*s.fetch.Load())(items)
 	return items
 }
 
@@ -60,11 +66,17 @@ func (s *Slice[T]) Park(store Store) error {
 		if err != nil {
 			return err
 		}
-		s.fetch.Store(&fetch)
+		s.Derive(func(into []T) { fetch(bytesOf(into)) })
 	}
-	s.held.Store(nil)
+	s.Drop()
 	return nil
 }
+
+// Derive says how the items can be made again, so that they need no store.
+func (s *Slice[T]) Derive(fill func(into []T)) { s.fetch.Store(&fill) }
+
+// Drop lets go of the items, which must have been stored or derived.
+func (s *Slice[T]) Drop() { s.held.Store(nil) }
 
 // Bytes is the size of the items, wherever they are.
 func (s *Slice[T]) Bytes() int { return s.length * int(unsafe.Sizeof(*new(T))) }

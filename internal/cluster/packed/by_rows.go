@@ -2,9 +2,12 @@ package packed
 
 import (
 	"encoding/binary"
+	"math"
 
 	"coastpic/api"
 )
+
+// Logs that earlier versions wrote hold scans report by report, in varints: the letters of all its strings, and then its fields.
 
 // A report is its required fields, a word of these bits, and the optional fields that the word names.
 const (
@@ -15,54 +18,33 @@ const (
 	hasMoreParticulars // those that the contract's first version lacked
 )
 
-func optionalFields(r *api.Report) (has uint32) {
-	if r.HeadingDeg.Given {
-		has |= hasHeading
+func decodeByRows(b []byte) (*api.Scan, error) {
+	r := reader{record: b}
+	r.takeLetters()
+	scan := &api.Scan{Site: r.text(), TimeMs: r.signed(), Tracks: make([]api.Report, r.count())}
+	particulars := make([]api.Particulars, 0, r.count())
+	for i := range scan.Tracks {
+		particulars = r.report(&scan.Tracks[i], scan.TimeMs, particulars)
 	}
-	if r.Status.Given {
-		has |= hasStatus
+	if r.failed || len(r.rest())+len(r.letters) > 0 {
+		return nil, errDamaged
 	}
-	if r.SeenMs != 0 {
-		has |= hasSeen
-	}
-	if r.Particulars != nil {
-		has |= hasParticulars | hasMoreParticulars
-	}
-	return has
+	return scan, nil
 }
 
-func appendReport(b []byte, r *api.Report, timeMs int64) []byte {
-	b = appendUnsigned(b, len(r.Label))
-	for _, x := range [...]float64{r.Lat, r.Lon, r.Ve, r.Vn, r.Existence} {
-		b = appendNumber(b, x)
-	}
-	for _, x := range r.Cov {
-		b = appendNumber(b, x)
-	}
-	has := optionalFields(r)
-	b = appendUnsigned(b, r.MMSI, has)
-	if has&hasHeading != 0 {
-		b = appendNumber(b, r.HeadingDeg.Value)
-	}
-	if has&hasStatus != 0 {
-		b = appendUnsigned(b, int(r.Status.Value))
-	}
-	if has&hasSeen != 0 {
-		b = binary.AppendVarint(b, timeMs-r.SeenMs)
-	}
-	if has&hasParticulars != 0 {
-		b = appendParticulars(b, r.Particulars)
-	}
-	return b
+func (r *reader) takeLetters() {
+	count := r.count()
+	r.letters, r.at = string(r.rest()[:count]), r.at+count
 }
 
-func appendParticulars(b []byte, p *api.Particulars) []byte {
-	b = appendUnsigned(b, p.ShipType, p.LengthM, p.BeamM)
-	b = appendUnsigned(b, len(p.Name), len(p.CallSign), len(p.Destination))
-	for _, x := range [...]float64{p.ToBowM, p.ToSternM, p.ToPortM, p.ToStarboardM, p.DraughtM} {
-		b = appendNumber(b, x)
+func (r *reader) text() (text string) {
+	length := r.unsigned()
+	if length > uint64(len(r.letters)) {
+		r.fail()
+		return ""
 	}
-	return appendUnsigned(b, p.IMO)
+	text, r.letters = r.letters[:length], r.letters[length:]
+	return text
 }
 
 // report reads one report, whose particulars it appends to the scan's.
@@ -99,4 +81,20 @@ func (r *reader) particulars(more bool) (p api.Particulars) {
 		p.IMO = uint32(r.unsigned())
 	}
 	return p
+}
+
+// number reads a varint of digits and a count of decimal places, or of a count that says that all its bits follow.
+func (r *reader) number() float64 {
+	const placesBits, whole, mostPlaces = 5, 31, 22
+	word := r.signed()
+	if places := int(word & whole); places <= mostPlaces {
+		return float64(word>>placesBits) / math.Pow10(places)
+	}
+	if word != whole || len(r.rest()) < 8 {
+		r.fail()
+		return 0
+	}
+	bits := binary.LittleEndian.Uint64(r.rest())
+	r.at += 8
+	return math.Float64frombits(bits)
 }

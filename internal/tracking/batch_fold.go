@@ -1,0 +1,85 @@
+package tracking
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"coastpic/internal/tracking/columns"
+	"coastpic/internal/tracking/parked"
+)
+
+// A live step reads a batch at once, and the final step ten seconds later. In between, its readings would be most of a node's open
+// reports. So a batch that has the columns of its record, which are a quarter of the size, lets go of them and unpacks them again.
+
+// packedBatch is what a batch's readings can be made from.
+type packedBatch struct {
+	columns *parked.Slice[byte] // of the whole scan
+	reports int                 // in that
+	origins *parked.Slice[packedReport]
+	folded  atomic.Bool
+}
+
+// packedReport is what the columns do not say of a reading.
+type packedReport struct {
+	place uint32 // in its scan, above a bit for viaAIS
+	entry uint32
+}
+
+// Keep gives a finished batch bytes that begin with the columns.Readings of its scan's reports, and the place among those of each of its own.
+func (b *Batch) Keep(packed []byte, reports int, placeOf func(k int) int) {
+	origins := make([]packedReport, len(b.Keys))
+	for k, r := 0, b.readings.Get(); k < len(r); k++ {
+		origins[k] = packedReport{uint32(placeOf(k)) << 1, r[k].entry}
+		if r[k].viaAIS {
+			origins[k].place |= 1
+		}
+	}
+	b.packed = &packedBatch{columns: parked.Of(packed), reports: reports, origins: parked.Of(origins)}
+	b.readings.Derive(b.packed.unpack)
+}
+
+// Fold lets go of the readings, if they can be made again. It does so only once, since whoever has brought them back,
+// as the revisions between the first and the final do, will want them every second.
+func (b *Batch) Fold() {
+	if b.packed != nil && !b.packed.folded.Swap(true) {
+		b.readings.Drop()
+	}
+}
+
+// Bytes is the size of what Park moves.
+func (b *Batch) Bytes() int { return b.readings.Bytes() }
+
+// Park moves the bulk of a batch out of the heap. Whatever needs it brings it back.
+func (b *Batch) Park(store parked.Store) error {
+	if b.packed == nil {
+		return b.readings.Park(store)
+	}
+	b.readings.Drop()
+	if err := b.packed.columns.Park(store); err != nil {
+		return err
+	}
+	return b.packed.origins.Park(store)
+}
+
+var unpackings = sync.Pool{New: func() any { return new([]Reading) }}
+
+func (p *packedBatch) unpack(into []Reading) {
+	room := unpackings.Get().(*[]Reading)
+	defer unpackings.Put(room)
+	*room = slices.Grow((*room)[:0], p.reports)
+	all := (*room)[:p.reports]
+	r := &all[0]
+	_, err := columns.Read(p.columns.Peek(), func(c *columns.Coder) {
+		columns.Readings(c, all, columns.Reading{
+			State: &r.State, Existence: &r.Existence, HeadingDeg: &r.HeadingDeg, Status: &r.Status, MMSI: &r.MMSI, SeenMs: &r.SeenMs,
+		})
+	})
+	if err != nil {
+		panic(err) // they have been read once, so this machine's memory is at fault
+	}
+	for k, origin := range p.origins.Peek() {
+		into[k] = all[origin.place>>1]
+		into[k].entry, into[k].viaAIS = origin.entry, origin.place&1 == 1
+	}
+}
