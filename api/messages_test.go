@@ -68,7 +68,8 @@ func drawArrival(t *rapid.T) *api.Arrival {
 
 func drawSource(t *rapid.T) api.Source {
 	s := api.Source{
-		Site: anyText.Draw(t, "site"), Label: anyText.Draw(t, "label"), TimeMs: rapid.Int64().Draw(t, "time"),
+		Site: anyText.Draw(t, "site"), Label: anyText.Draw(t, "label"),
+		TimeMs: rapid.OneOf(rapid.Int64(), rapid.Int64Range(1<<35-1, 1<<42)).Draw(t, "time"),
 		Weight: anyDouble.Draw(t, "weight"), Inflation: rapid.SampledFrom([]float64{0, 1, 2.5}).Draw(t, "inflation"),
 	}
 	s.ShiftM = rapid.SampledFrom([][2]float64{{}, {0, -3.25}, {12.5, 0}}).Draw(t, "shift")

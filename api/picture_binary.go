@@ -3,9 +3,11 @@ package api
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"iter"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -19,7 +21,7 @@ const (
 )
 
 // drafts lends the buffers in which a picture is sealed, before its length is known. A sync.Pool lost them to the collector.
-var drafts = make(chan []byte, 4)
+var drafts = make(chan []byte, 8)
 
 // drafted returns a copy, of the exact size, of what write appends.
 func drafted(write func([]byte) []byte) []byte {
@@ -42,7 +44,7 @@ func drafted(write func([]byte) []byte) []byte {
 }
 
 // Seal sets the picture's digest and returns its Protocol Buffers form.
-func (p *Picture) Seal() []byte { return p.SealWith(p.eachTrack) }
+func (p *Picture) Seal() []byte { return p.SealWith(p.EachTrack) }
 
 // SealWith is Seal for a picture whose tracks come one by one, and need not be kept.
 func (p *Picture) SealWith(tracks iter.Seq[*Track]) []byte {
@@ -54,7 +56,8 @@ func (p *Picture) SealWith(tracks iter.Seq[*Track]) []byte {
 	})
 }
 
-func (p *Picture) eachTrack(yield func(*Track) bool) {
+// EachTrack yields the tracks in place.
+func (p *Picture) EachTrack(yield func(*Track) bool) {
 	for i := 0; i < len(p.Tracks) && yield(&p.Tracks[i]); i++ {
 		continue
 	}
@@ -62,7 +65,7 @@ func (p *Picture) eachTrack(yield func(*Track) bool) {
 
 // AppendBinary appends the picture's Protocol Buffers form, with the digest as it stands. It never fails.
 func (p *Picture) AppendBinary(b []byte) ([]byte, error) {
-	return putString(p.putContent(b, p.eachTrack), digestField, p.Digest), nil
+	return putString(p.putContent(b, p.EachTrack), digestField, p.Digest), nil
 }
 
 func (p *Picture) putContent(b []byte, tracks iter.Seq[*Track]) []byte {
@@ -226,11 +229,40 @@ func takeFlags(w *wireReader) (flags Flags) {
 	return flags
 }
 
+// put is most of a picture's work. So a source of the usual kind has its room found once, and needs no length but its own.
 func (s *Source) put(b []byte) []byte {
+	const mostTextBytes = 64 // all else takes no more than 49, and so the length is one byte
+	if len(s.Site)+len(s.Label) > mostTextBytes || s.Site == "" || s.Label == "" || !isUsualTime(s.TimeMs) {
+		return s.putAny(b)
+	}
+	const text, double = byte(protowire.BytesType), byte(protowire.Fixed64Type)
+	b = slices.Grow(b, 256)
+	to := (*[256]byte)(b[len(b) : len(b)+256])
+	to[0], to[2], to[3] = sourcesField<<3|text, 1<<3|text, byte(len(s.Site))
+	at := byte(4 + copy(to[4:], s.Site))
+	to[at], to[at+1] = 2<<3|text, byte(len(s.Label))
+	at += byte(2 + copy(to[at+2:], s.Label))
+	binary.LittleEndian.PutUint64(to[at:], usualTimeField(3, s.TimeMs))
+	at += usualTimeBytes
+	for k, number := range [...]float64{s.Weight, s.Inflation} {
+		to[at] = byte(4+k)<<3 | double
+		binary.LittleEndian.PutUint64(to[at+1:], math.Float64bits(number))
+		if math.Float64bits(number) != 0 {
+			at += 9
+		}
+	}
+	if s.ShiftM != [2]float64{} {
+		at = byte(len(putDoubles(to[:at], 6, s.ShiftM[:])))
+	}
+	to[1] = at - 2
+	return b[:len(b)+int(at)]
+}
+
+func (s *Source) putAny(b []byte) []byte {
 	b, start := openNested(b, sourcesField)
 	b = putString(b, 1, s.Site)
 	b = putString(b, 2, s.Label)
-	b = putTime(b, 3, s.TimeMs)
+	b = putInteger(b, 3, s.TimeMs)
 	b = putDouble(b, 4, s.Weight)
 	b = putDouble(b, 5, s.Inflation)
 	if s.ShiftM != [2]float64{} {

@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -24,13 +25,17 @@ func putInteger[T int | int64 | uint32](b []byte, field protowire.Number, value 
 	return protowire.AppendVarint(putTag(b, field, protowire.VarintType), uint64(value))
 }
 
-// putTime is putInteger, but quicker for the milliseconds from 1971 to 2109, which take six bytes.
-func putTime(b []byte, field protowire.Number, timeMs int64) []byte {
-	if timeMs < 1<<35 || timeMs >= 1<<42 {
-		return putInteger(b, field, timeMs)
-	}
-	t, more := timeMs, byte(0x80)
-	return append(b, byte(protowire.EncodeTag(field, protowire.VarintType)), byte(t)|more, byte(t>>7)|more, byte(t>>14)|more, byte(t>>21)|more, byte(t>>28)|more, byte(t>>35))
+// The milliseconds from 1971 to 2109 take six bytes after their tag.
+const usualTimeBytes = 7
+
+func isUsualTime(timeMs int64) bool { return 1<<35 <= timeMs && timeMs < 1<<42 }
+
+// usualTimeField returns such a field's bytes, the first lowest.
+func usualTimeField(field protowire.Number, timeMs int64) uint64 {
+	const low, more = 0x7f, 0x8080808080
+	t := uint64(timeMs)
+	varint := t&low | t<<1&(low<<8) | t<<2&(low<<16) | t<<3&(low<<24) | t<<4&(low<<32) | t<<5&(low<<40) | more
+	return varint<<8 | protowire.EncodeTag(field, protowire.VarintType)
 }
 
 func putDouble(b []byte, field protowire.Number, value float64) []byte {
@@ -43,8 +48,10 @@ func putDouble(b []byte, field protowire.Number, value float64) []byte {
 
 func putDoubles(b []byte, field protowire.Number, values []float64) []byte {
 	b = protowire.AppendVarint(putTag(b, field, protowire.BytesType), uint64(8*len(values)))
-	for _, value := range values {
-		b = binary.LittleEndian.AppendUint64(b, math.Float64bits(value))
+	start := len(b)
+	b = slices.Grow(b, 8*len(values))[:start+8*len(values)]
+	for k, value := range values {
+		binary.LittleEndian.PutUint64(b[start+8*k:], math.Float64bits(value))
 	}
 	return b
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"time"
 
 	"coastpic/api"
@@ -107,15 +108,15 @@ func (h *Hub) frame(ctx context.Context, region int, t *tile) (frame []byte, err
 		if err != nil {
 			return nil, err
 		}
-		return encodeClusters(header, unheard, h.asKept(region, t, tracks)), nil
+		return encodeClusters(header, unheard, len(tracks), h.asKept(region, t, tracks)), nil
 	})
 	return t.frame, err
 }
 
 // asKept rounds tracks as history does. A version's frame may be made from either, and must be the same.
-func (h *Hub) asKept(region int, t *tile, tracks []api.Track) []api.Track {
+func (h *Hub) asKept(region int, t *tile, tracks []api.Track) iter.Seq[*api.Track] {
 	if t.recalled && t.cut.Stored {
-		return tracks
+		return (&api.Picture{Tracks: tracks}).EachTrack
 	}
 	layout := h.config.Layout().At(sector.CutMs(t.timeMs(), t.revision()))
 	index := layout.Regions[region].Sector

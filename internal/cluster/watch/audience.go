@@ -1,6 +1,10 @@
 package watch
 
-import "sync"
+import (
+	"sync"
+
+	"coastpic/internal/sleep"
+)
 
 // audience is the streams that follow one region.
 type audience struct {
@@ -29,6 +33,23 @@ func (a *audience) wake(newSecond bool) {
 	for f := range a.followers {
 		if newSecond || f.revisions {
 			notify(f.woken)
+		}
+	}
+}
+
+func (a *audience) isEmpty() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return len(a.followers) == 0
+}
+
+// watchReach wakes the streams of a region that has died, which nothing else would. So no stream needs a timer of its own.
+func (h *Hub) watchReach() {
+	for sleep.About(h.running, heartbeat) {
+		for region := range h.audiences {
+			if a := &h.audiences[region]; !a.isEmpty() && !h.alive(region) {
+				a.wake(true)
+			}
 		}
 	}
 }

@@ -1,8 +1,8 @@
 package watch
 
 import (
-	"cmp"
 	"io"
+	"iter"
 	"slices"
 	"sync"
 
@@ -28,42 +28,20 @@ type cluster struct {
 }
 
 // encodeClusters returns one frame with all of a picture's tracks and doubts, cluster by cluster.
-func encodeClusters(header compact.Header, unheard []string, all []api.Track) []byte {
-	order := make([]spot, len(all))
-	for i := range all {
-		track := &all[i]
-		order[i] = spot{track.Lat, track.Lon, track}
+func encodeClusters(header compact.Header, unheard []string, count int, all iter.Seq[*api.Track]) []byte {
+	const usualTrackBytes = 56
+	spots, tracks := make([]spot, 0, count), make([]byte, 0, usualTrackBytes*count)
+	for track := range all {
+		start := len(tracks)
+		tracks = compact.AppendDoubts(compact.AppendTrack(tracks, track, header.TimeMs), track)
+		spots = append(spots, spot{track.Lat, track.Lon, start, len(tracks)})
 	}
-	arrange(order)
-	tracks := compact.AppendUnheard(make([]byte, 0, 56*len(order)), unheard)
-	for _, s := range order {
-		tracks = compact.AppendDoubts(compact.AppendTrack(tracks, s.track, header.TimeMs), s.track)
+	before := compact.AppendUnheard(nil, unheard)
+	frame := slices.Grow(append(compact.AppendHeader(nil, header, len(before)+len(tracks)), before...), len(tracks))
+	for _, item := range arrange(spots) {
+		frame = append(frame, tracks[spots[item.Place].start:spots[item.Place].end]...)
 	}
-	return append(compact.AppendHeader(nil, header, len(tracks)), tracks...)
-}
-
-type spot struct {
-	lat, lon float64
-	track    *api.Track
-}
-
-// arrange orders spots as the leaves of a k-d tree, each a whole cluster but the last.
-func arrange(spots []spot) {
-	if len(spots) <= tracksPerCluster {
-		return
-	}
-	box := pointBox(spots[0].lat, spots[0].lon)
-	for _, s := range spots {
-		box = stretch(box, s.lat, s.lon)
-	}
-	if box.North-box.South > box.East-box.West {
-		slices.SortFunc(spots, func(a, b spot) int { return cmp.Compare(a.lat, b.lat) })
-	} else {
-		slices.SortFunc(spots, func(a, b spot) int { return cmp.Compare(a.lon, b.lon) })
-	}
-	half := max(1, len(spots)/tracksPerCluster/2) * tracksPerCluster
-	arrange(spots[:half])
-	arrange(spots[half:])
+	return frame
 }
 
 // indexClusters finds the clusters in a frame that encodeClusters made. The plain form leaves out the doubts.
@@ -74,18 +52,26 @@ func indexClusters(frame []byte, f form) (clusters, error) {
 	}
 	size, err := compact.UnheardSize(rest)
 	indexed := clusters{header: header}
+	var plain []byte
+	if f != doubtsForm {
+		plain = make([]byte, 0, len(rest))
+	}
 	if f == doubtsForm {
 		indexed.unheard = rest[:size]
 	}
 	for rest = rest[size:]; len(rest) > 0 && err == nil; {
 		var next cluster
-		next, rest, err = cutCluster(rest, f)
+		next, rest, err = cutCluster(rest, plain)
+		if plain != nil {
+			plain = next.tracks[len(next.tracks):]
+		}
 		indexed.list = append(indexed.list, next)
 	}
 	return indexed, err
 }
 
-func cutCluster(tracks []byte, f form) (c cluster, rest []byte, err error) {
+// cutCluster copies the tracks without their doubts, if it is given room for that.
+func cutCluster(tracks, plain []byte) (c cluster, rest []byte, err error) {
 	length := 0
 	for count := 0; count < tracksPerCluster && length < len(tracks); count++ {
 		lat, lon, size, err := compact.Locate(tracks[length:])
@@ -99,10 +85,11 @@ func cutCluster(tracks []byte, f form) (c cluster, rest []byte, err error) {
 		if count == 0 {
 			c.box = pointBox(lat, lon)
 		}
-		if f == doubtsForm {
+		if plain == nil {
 			c.tracks = tracks[:length+size+doubtsSize]
 		} else {
-			c.tracks = append(slices.Grow(c.tracks, size*(tracksPerCluster-count)), tracks[length:][:size]...)
+			plain = append(plain, tracks[length:][:size]...)
+			c.tracks = plain
 		}
 		c.box, length = stretch(c.box, lat, lon), length+size+doubtsSize
 	}

@@ -37,6 +37,8 @@ func BenchmarkRoundingAsHistoryDoes(b *testing.B) {
 	c := startCluster(b, nil)
 	tracks, at := grid(c.layout.Regions[west], 110), &tile{stamp: stamp(versionOf(10, 0))}
 	for b.Loop() {
-		c.nodes[0].asKept(west, at, tracks)
+		for range c.nodes[0].asKept(west, at, tracks) {
+			continue
+		}
 	}
 }

@@ -148,6 +148,7 @@ func TestAStreamSkipsPicturesWhileItsHolderIsOverdrawn(t *testing.T) {
 		eventually(t, "the stream to look at its budgets", func() bool { return asked.Load() > before+1 })
 	}
 	pressed.Store(true)
+	c.nodes[3].audiences[west].wake(true) // a stream with nothing to send sleeps
 	awaitRounds()
 	c.publish(c.replicas(), 11, 0)
 	c.publish(c.replicas(), 12, 0)

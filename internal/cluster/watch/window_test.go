@@ -1,10 +1,13 @@
 package watch
 
 import (
+	"bytes"
+	"log/slog"
 	"slices"
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/spill"
 )
 
 func TestAWindowLetsGoOfCutsAndThenOfPictures(t *testing.T) {
@@ -57,5 +60,29 @@ func TestAFinalThatAReplicaLeaptOverIsNotDenied(t *testing.T) {
 	}
 	if !join(steady.stamps, leapt.stamps).has(final) {
 		t.Error("a node that hears both replicas forgets the final, and its streams pass over it")
+	}
+}
+
+func TestOldPicturesWaitOutsideTheHeap(t *testing.T) {
+	const seconds, pictureBytes = 10, 5 << 20
+	w, folder := newWindow(), spill.In(t.TempDir(), slog.Default())
+	w.setCurrent(true)
+	pictureOf := func(second int) []byte { return bytes.Repeat([]byte{byte(second)}, pictureBytes) }
+	for second := range seconds + 1 {
+		w.add([]Cut{{Version: versionOf(second, 0), Binary: func() []byte { return pictureOf(second) }}})
+		w.shrink()
+	}
+	stored := 0
+	for range 2 {
+		check(t, w.park(func(data []byte) (func([]byte), error) { stored++; return folder.Put(data) }))
+	}
+	if stored != seconds-1 {
+		t.Errorf("%d of %d were stored, where all but the newest should be, once", stored, seconds)
+	}
+	for second := range seconds {
+		found, _ := w.find(stamp(versionOf(second, 0)), 0)
+		if binary, err := found.sealed(); err != nil || !bytes.Equal(binary, pictureOf(second)) {
+			t.Errorf("second %d came back changed, or with %v", second, err)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package shown
 
 import (
 	"encoding/json"
+	"iter"
 	"math"
 	"reflect"
 	"slices"
@@ -98,15 +99,20 @@ func Within(tracks []api.Track, inRegion func(lat, lon float64) bool) []api.Trac
 	return moved
 }
 
-// AsKept returns a region's tracks as history will give them back, but for particulars, which are not rounded.
-func AsKept(tracks []api.Track, inRegion func(lat, lon float64) bool) []api.Track {
-	kept := slices.Clone(Within(tracks, inRegion))
-	for i := range kept {
-		var row track
-		row.round(&kept[i])
-		row.unround(&kept[i])
+// AsKept yields a region's tracks as history will give them back, but for particulars, which are not rounded.
+// Each lasts only until the next.
+func AsKept(tracks []api.Track, inRegion func(lat, lon float64) bool) iter.Seq[*api.Track] {
+	return func(yield func(*api.Track) bool) {
+		var kept api.Track
+		for _, kept = range Within(tracks, inRegion) {
+			var row track
+			row.round(&kept)
+			row.unround(&kept)
+			if !yield(&kept) {
+				return
+			}
+		}
 	}
-	return kept
 }
 
 // Round takes the tracks of each of a sector's regions.
