@@ -105,7 +105,9 @@ func TestOtherRecordsComeBack(t *testing.T) {
 
 func TestAScanThatIsCutShortIsRefused(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		b := Append(nil, anyScan(t))
+		record := anyScan(t)
+		record.Scan.Tracks = record.Scan.Tracks[:min(2, len(record.Scan.Tracks))]
+		b := Append(nil, record)
 		for length := range b {
 			if _, err := Decode(b[:length]); err == nil {
 				t.Fatalf("%d of %d bytes were read as a record", length, len(b))

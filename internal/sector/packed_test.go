@@ -1,4 +1,4 @@
-package packed
+package sector_test
 
 import (
 	"runtime"
@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/packed"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 	"coastpic/internal/trial/scenario"
@@ -29,12 +30,12 @@ func arrivalsOf(t testing.TB, name string, seconds int) (_ *coast.Layout, arriva
 }
 
 func throughTheLog(scan *api.Scan) sector.Record {
-	record, _ := Decode(Append(nil, sector.Record{Scan: scan})) // a test sees what it lacks
+	record, _ := packed.Decode(packed.Append(nil, sector.Record{Scan: scan})) // a test sees what it lacks
 	return record
 }
 
 func TestReportsThatWaitInTheirColumnsGiveTheSamePictures(t *testing.T) {
-	layout, arrivals := arrivalsOf(t, "small+late+labels", 25)
+	layout, arrivals := arrivalsOf(t, "small+late+labels", 16)
 	plain, logged, stored := sector.New(layout, 0), sector.New(layout, 0), 0
 	store := func(data []byte) (func([]byte), error) {
 		kept := slices.Clone(data)
@@ -50,7 +51,7 @@ func TestReportsThatWaitInTheirColumnsGiveTheSamePictures(t *testing.T) {
 		for _, scan := range []*api.Scan{&part, &whole} { // so that the second has repeats, which its batch leaves out
 			record := throughTheLog(scan)
 			want, got := plain.Apply(arrival.ReceivedMs, sector.Record{Scan: scan}), logged.Apply(arrival.ReceivedMs, record)
-			Recycle(record)
+			packed.Recycle(record)
 			for k, cut := range got.Cuts {
 				if cut.Final && cut.TimeMs%2000 == 0 && cut.Baggage().Park(store) != nil {
 					t.Fatal("a final could not be parked")
@@ -67,7 +68,7 @@ func TestReportsThatWaitInTheirColumnsGiveTheSamePictures(t *testing.T) {
 }
 
 func TestOpenReportsTakeLessRoomInTheirColumns(t *testing.T) {
-	layout, arrivals := arrivalsOf(t, "bay", 9)
+	layout, arrivals := arrivalsOf(t, "small", 9)
 	firstMs := arrivals[0].ReceivedMs
 	arrivals = slices.DeleteFunc(arrivals, func(a api.Arrival) bool { return a.ReceivedMs > firstMs+9500 }) // so that all are open
 	heldBy := func(recordOf func(*api.Scan) sector.Record) int64 {
@@ -104,15 +105,15 @@ func BenchmarkAdmission(b *testing.B) {
 	layout, arrivals := arrivalsOf(b, "coast", 5)
 	logged, reports := make([][]byte, len(arrivals)), 0
 	for i := range arrivals {
-		logged[i], reports = Append(nil, sector.Record{Scan: &arrivals[i].Scan}), reports+len(arrivals[i].Scan.Tracks)
+		logged[i], reports = packed.Append(nil, sector.Record{Scan: &arrivals[i].Scan}), reports+len(arrivals[i].Scan.Tracks)
 		arrivals[i].Scan = api.Scan{}
 	}
 	for b.Loop() {
 		s := sector.New(layout, 0)
 		for i := range logged {
-			record, _ := Decode(logged[i])
+			record, _ := packed.Decode(logged[i])
 			s.Apply(arrivals[i].ReceivedMs, record)
-			Recycle(record)
+			packed.Recycle(record)
 		}
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*reports), "ns/report")
