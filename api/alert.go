@@ -121,6 +121,9 @@ const (
 	AdriftCall  = "not_under_command"
 )
 
+// ManualCall is a call that an operator has entered, as a manual track in distress.
+const ManualCall = "manual"
+
 // AlertKind is what an alert is about.
 type AlertKind string
 
@@ -135,11 +138,12 @@ const (
 	AlertAnchor     AlertKind = "anchor"
 	AlertLost       AlertKind = "lost"
 	AlertBlind      AlertKind = "blind"
+	AlertListed     AlertKind = "listed"
 )
 
 // AlertKinds lists every kind of alert.
 var AlertKinds = []AlertKind{
-	AlertDistress, AlertCollision, AlertZone, AlertAISOff, AlertSpoof, AlertRendezvous, AlertAnchor, AlertLost, AlertBlind,
+	AlertDistress, AlertCollision, AlertZone, AlertAISOff, AlertSpoof, AlertRendezvous, AlertAnchor, AlertLost, AlertBlind, AlertListed,
 }
 
 // Rank says how soon an alert needs an operator. The lowest comes first.

@@ -228,6 +228,17 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Matches"}}
         default: {$ref: "#/components/responses/Problem"}
+    post:
+      tags: [operators]
+      operationId: enterTrack
+      summary: Enter a manual track
+      description: It is reckoned on until it is removed, or merged with a track that sensors hold.
+      parameters:
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ManualTrack"}}}}
+      responses:
+        "200": {description: The track with its id., content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/ManualTrack"}, {properties: {entered: {$ref: "#/components/schemas/Signature"}}}]}}}}
+        default: {$ref: "#/components/responses/Problem"}
 
   /v1/alerts:
     get:
@@ -317,6 +328,81 @@ paths:
         - {$ref: "#/components/parameters/At"}
       responses:
         "200": {description: Its ids., content: {application/json: {schema: {properties: {id: {type: string}, was: {type: array, items: {type: string}}, unconfirmed: {type: boolean, description: It has crossed a gap with nothing to prove who it is.}, complete_from_ms: {type: integer, description: "History lacks the time asked for, so this is how it stood later."}, lost: {$ref: "#/components/schemas/LostVessel"}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [operators]
+      operationId: removeTrack
+      summary: Remove a manual track
+      description: If it has been merged, its host loses its name and its distress.
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      responses:
+        "200": {$ref: "#/components/responses/Act"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tracks/{id}/class:
+    put:
+      tags: [operators]
+      operationId: putClass
+      summary: Set a vessel's identity
+      description: It follows the vessel, and goes before any list. An empty one removes it.
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      requestBody: {required: true, content: {application/json: {schema: {required: [identity], properties: {identity: {$ref: "#/components/schemas/Class"}}}}}}
+      responses:
+        "200": {description: The class., content: {application/json: {schema: {$ref: "#/components/schemas/Classing"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/marks:
+    get:
+      tags: [consoles]
+      operationId: listMarks
+      summary: The classes and manual tracks that stand
+      responses:
+        "200": {description: "Those, and the identity of each track in the newest picture that has one.", content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Gaps"}], properties: {classes: {type: array, items: {$ref: "#/components/schemas/Classing"}}, manual: {type: array, items: {$ref: "#/components/schemas/ManualTrack"}}, identities: {additionalProperties: {$ref: "#/components/schemas/Class"}}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/lists:
+    get:
+      tags: [consoles]
+      operationId: listLists
+      summary: Every list
+      responses:
+        "200": {description: In order of id., content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Gaps"}], properties: {lists: {type: array, items: {$ref: "#/components/schemas/List"}}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/lists/{id}:
+    get:
+      tags: [consoles]
+      operationId: getList
+      summary: One list
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+      responses:
+        "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/List"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      tags: [operators]
+      operationId: putList
+      summary: Write a list, or replace one
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/List"}}}}
+      responses:
+        "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/List"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [operators]
+      operationId: removeList
+      summary: Remove a list
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      responses:
+        "200": {$ref: "#/components/responses/Act"}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/tracks/{id}/note:
@@ -1115,7 +1201,7 @@ components:
         shift_m: {type: array, items: {type: number}, minItems: 2, maxItems: 2, description: "East and north, if it was corrected."}
     Flags:
       type: array
-      items: {enum: [dark, coasting, ambiguous, disputed, mmsi_conflict, distress, unconfirmed, unchecked, reacquired, border]}
+      items: {enum: [dark, coasting, ambiguous, disputed, mmsi_conflict, distress, unconfirmed, unchecked, reacquired, border, manual]}
     Track:
       allOf:
         - $ref: "#/components/schemas/State"
@@ -1134,6 +1220,7 @@ components:
             bound_m: {type: number, description: "A radius that holds the vessel even if any one site is wrong, within the coast file's tolerances. Like `witnesses`, it is absent from history that was stored without it."}
             part_of: {type: string, description: The id of a ship that this track may be only a piece of.}
             maybe_was: {type: array, items: {type: string}, description: Ids that it may have had before a gap.}
+            identity: {$ref: "#/components/schemas/Class"}
             sources: {type: array, items: {$ref: "#/components/schemas/Source"}}
     Version:
       type: object
@@ -1166,7 +1253,7 @@ components:
         act: {type: string, description: The id by which it can be undone.}
         subject: {type: string, description: As in an act.}
         via: {type: string, description: "The id under which an alert was acknowledged, if that is of another that is folded with it."}
-    AlertKind: {enum: [distress, collision, zone, ais_off, spoof, rendezvous, anchor, lost, blind]}
+    AlertKind: {enum: [distress, collision, zone, ais_off, spoof, rendezvous, anchor, lost, blind, listed]}
     Alert:
       type: object
       required: [id, kind, tracks, lat, lon, raised_ms, rank, reason]
@@ -1187,7 +1274,7 @@ components:
         caller:
           type: object
           description: The call for help that raised it.
-          properties: {kind: {enum: [beacon, dsc, text, cancel, aground, not_under_command]}, mmsi: {type: integer}, text: {type: string}}
+          properties: {kind: {enum: [beacon, dsc, text, cancel, aground, not_under_command, manual]}, mmsi: {type: integer}, text: {type: string}}
         calls: {$ref: "#/components/schemas/HeardCalls"}
         statuses: {$ref: "#/components/schemas/CallingStatuses"}
         after_ms: {type: integer, description: "When a cancellation of that caller came, or an earlier call lapsed. No alert from before then is of the same call."}
@@ -1230,6 +1317,33 @@ components:
         collision_m: {type: number, description: The gap between hulls that is too close.}
         collision_s: {type: number, description: How far ahead to look.}
         drawn: {$ref: "#/components/schemas/Signature"}
+    Class: {enum: [own, friend, neutral, suspect, unknown, ""]}
+    Classing:
+      allOf: [{$ref: "#/components/schemas/Signature"}]
+      properties:
+        track: {type: string, description: "The vessel's id now, or its last."}
+        identity: {$ref: "#/components/schemas/Class"}
+    List:
+      required: [mmsi]
+      properties:
+        id: {type: string}
+        mmsi: {type: array, maxItems: 20000, items: {type: integer}}
+        identity: {$ref: "#/components/schemas/Class"}
+        alert: {type: boolean, description: A member that is shown raises a `listed` alert.}
+        written: {$ref: "#/components/schemas/Signature"}
+    ManualTrack:
+      required: [lat, lon, sigma_m]
+      properties:
+        id: {type: string, readOnly: true}
+        time_ms: {type: integer, description: "Of the position, within the last day. Now, if left out."}
+        lat: {type: number}
+        lon: {type: number}
+        sigma_m: {type: number, description: "From 1 to 100,000."}
+        ve: {type: number}
+        vn: {type: number}
+        sigma_mps: {type: number, description: "By default 1, or a quarter of the speed if that is more."}
+        name: {type: string}
+        distress: {type: boolean}
     Note:
       allOf: [{$ref: "#/components/schemas/Signature"}]
       properties:
@@ -1259,7 +1373,7 @@ components:
       type: object
       properties:
         id: {type: string}
-        kind: {enum: [put_zone, remove_zone, acknowledge, note, merge, split, undo, put_site, remove_site, quarantine, release, limits, divide, skip, rules]}
+        kind: {enum: [put_zone, remove_zone, acknowledge, note, merge, split, undo, class, put_list, remove_list, put_track, merge_track, remove_track, put_site, remove_site, quarantine, release, limits, divide, skip, rules]}
         by: {type: string}
         effect_ms: {type: integer, description: "The first second whose pictures see it. Sectors can differ: for a merge, a split or its undo, this is the sector where it was made."}
         zone: {$ref: "#/components/schemas/Zone"}
@@ -1267,6 +1381,9 @@ components:
         text: {type: string}
         tracks: {type: array, items: {$ref: "#/components/schemas/Sighting"}}
         undoes: {type: string}
+        identity: {$ref: "#/components/schemas/Class"}
+        list: {$ref: "#/components/schemas/List"}
+        manual: {$ref: "#/components/schemas/ManualTrack"}
         folded: {type: array, items: {type: string}, description: The other alerts of an acknowledged call.}
         replaces: {type: array, items: {type: string}, description: "The notes that a note was written over. For a merge or a split, the unused ones that it ended to make room."}
         order: {type: integer, description: "Its place among the whole coast's acts. Of two that change one thing, the higher stands."}

@@ -11,7 +11,12 @@ type Operation struct {
 	Also   []string   `json:"also,omitempty"`   // acknowledge: further alerts
 	// Replaces has the ids of the notes that a note is written over, for the sectors that do not see its vessel.
 	// For a merge or a split, it has those of the earlier ones, long out of use, that end to make room for it.
+	// For a class, it has those of the vessel's earlier classes.
 	Replaces []string `json:"replaces,omitempty"`
+
+	Identity Class        `json:"identity,omitempty"` // class, with the vessel in Tracks; empty removes it
+	List     *List        `json:"list,omitempty"`     // put_list; remove_list, with only the id
+	Manual   *ManualTrack `json:"manual,omitempty"`   // put_track; merge_track, with its host in Tracks, and remove_track, with only the id
 }
 
 // Sighting is a track as an operator saw it. An act holds the reports, because an id may change.

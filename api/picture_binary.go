@@ -148,7 +148,8 @@ func (t *Track) put(b []byte) []byte {
 		b = putDoubles(b, 16, t.Extent[:])
 	}
 	b = putDouble(putInteger(b, 17, t.Witnesses), 18, t.BoundM)
-	return putStrings(putString(b, 19, t.PartOf), 20, t.MaybeWas)
+	b = putStrings(putString(b, 19, t.PartOf), 20, t.MaybeWas)
+	return putString(b, 21, string(t.Identity))
 }
 
 // take reads a track. Unless it is to read the sources too, it returns the fields from the first of them on.
@@ -191,6 +192,8 @@ func (t *Track) take(data []byte, parts *arena, withSources bool) (sources []byt
 			t.PartOf = w.text(parts, "part_of")
 		case 20:
 			t.MaybeWas = append(t.MaybeWas, w.text(parts, "maybe_was"))
+		case 21:
+			t.Identity = Class(w.text(parts, "identity"))
 		default:
 			t.takeField(&w, &covCount)
 		}

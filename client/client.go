@@ -164,6 +164,8 @@ func (c *Client) expect(took time.Duration) {
 type request struct {
 	node      *node
 	path      string
+	method    string // if it is neither GET nor POST
+	key       string // the Idempotency-Key
 	form      string // the media type of the body, and of the answer wanted
 	body      []byte
 	packed    bool // with zstd
@@ -187,7 +189,7 @@ func (c *Client) send(ctx context.Context, r request, read func(io.Reader) error
 	if r.body != nil {
 		method = http.MethodPost
 	}
-	out, err := http.NewRequestWithContext(p.trace(r), method, r.node.url+r.path, bytes.NewReader(r.body))
+	out, err := http.NewRequestWithContext(p.trace(r), cmp.Or(r.method, method), r.node.url+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return err
 	}
@@ -270,6 +272,9 @@ func (c *Client) header(r request) http.Header {
 	}
 	if r.packed {
 		header.Set("Content-Encoding", "zstd")
+	}
+	if r.key != "" {
+		header.Set("Idempotency-Key", r.key)
 	}
 	if r.lastID != "" {
 		header.Set("Last-Event-ID", r.lastID)

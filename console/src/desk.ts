@@ -43,7 +43,7 @@ export class Desk {
   pin?: Position;
   /** The log lists acknowledgements, in place of all else. */
   logsAcknowledgements = false;
-  tab: "alerts" | "vessels" | "zones" | "log" | "sites" | "display" = "alerts";
+  tab: "alerts" | "vessels" | "zones" | "marks" | "log" | "sites" | "display" = "alerts";
   filters = usualFilters;
   layers = usualLayers;
   /** Called when anything that is shown has changed. */
@@ -82,8 +82,10 @@ export class Desk {
         atMs: this.picture.replay?.timeMs,
         waters: this.waters,
         kind: this.kind,
-        needsActs: this.tab === "log" || this.selection !== undefined,
+        scoped: !!me.scope,
+        needsActs: !me.scope && (this.tab === "log" || this.selection !== undefined),
         needsLost: this.tab === "vessels",
+        needsLists: this.tab === "marks",
         needsRaised: this.tab === "log" && this.logsAcknowledgements,
       }),
       (saved) => {
@@ -92,11 +94,9 @@ export class Desk {
       },
       this.locker,
     );
-    this.survey = new Poll(link, surveyEveryMs, () => ["/v1/sites"]);
-    this.pastSurvey = new Poll(
-      link,
-      5 * surveyEveryMs,
-      ({ replay } = this.picture) => replay && ["/v1/sites", { at_ms: replay.timeMs }],
+    this.survey = new Poll(link, surveyEveryMs, () => (me.scope ? undefined : ["/v1/sites"]));
+    this.pastSurvey = new Poll(link, 5 * surveyEveryMs, ({ replay } = this.picture) =>
+      me.scope ? undefined : replay && ["/v1/sites", { at_ms: replay.timeMs }],
     );
     this.keepUp();
     this.goTo(readAddress());

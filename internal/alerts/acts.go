@@ -8,6 +8,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/marks"
 )
 
 // The bounds on what operators do.
@@ -36,7 +37,7 @@ func Check(act *api.Act) error {
 	case api.Merge, api.Split:
 		return checkRuling(act.Tracks)
 	}
-	return nil
+	return marks.Check(act)
 }
 
 func required(value, field string) error {

@@ -56,7 +56,7 @@ type condition struct {
 var endAfterMs = map[api.AlertKind]int64{
 	api.AlertDistress: 60_000, api.AlertCollision: 20_000, api.AlertZone: 15_000,
 	api.AlertAISOff: 60_000, api.AlertSpoof: 60_000, api.AlertRendezvous: 30_000,
-	api.AlertAnchor: 60_000, api.AlertLost: 5000, api.AlertBlind: 5000,
+	api.AlertAnchor: 60_000, api.AlertLost: 5000, api.AlertBlind: 5000, api.AlertListed: 60_000,
 }
 
 // Of one kind, so many conditions are followed at once that rest on several sites, and as many that rest on one. Even then

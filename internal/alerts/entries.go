@@ -18,6 +18,8 @@ type entry struct {
 	UndoneMs int64 `json:"undone_ms,omitempty"`
 	// Irreversible means that the book has dropped what it replaced, so that an undo could not bring that back.
 	Irreversible bool `json:"irreversible,omitempty"`
+	// Marked means that it is among the sector's marks.
+	Marked bool `json:"marked,omitempty"`
 
 	// A note is on the vessel that had this MMSI, if any, and has had these ids.
 	MMSI     uint32    `json:"mmsi,omitempty"`
@@ -226,12 +228,12 @@ func (b *Book) spent(successors []int) (spent [2][]int) {
 	return spent
 }
 
-// leavesSomething reports whether an act is a zone or a note, or keeps out a zone of the coast file.
+// leavesSomething reports whether an act is a mark, a zone or a note, or keeps out a zone of the coast file.
 func (b *Book) leavesSomething(e *entry) bool {
 	if e.Kind == api.RemoveZone {
 		return slices.ContainsFunc(b.CoastZones, func(z api.Zone) bool { return z.ID == e.Zone.ID })
 	}
-	return e.Kind == api.PutZone || e.Kind == api.PutNote && e.Text != ""
+	return e.Marked || e.Kind == api.PutZone || e.Kind == api.PutNote && e.Text != ""
 }
 
 // inForce yields the acts of some kinds that had taken effect by a time, and were not undone by then.

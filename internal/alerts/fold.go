@@ -139,6 +139,9 @@ func (f *Fold) add(a api.Alert) *copies {
 // it tells nothing beyond a copy that was still open, of the same place, and the caller had not fallen silent or cancelled in between.
 func (c copies) covers(a *api.Alert) bool {
 	first := &c[0]
+	if areEnteredApart(first, a) {
+		return false
+	}
 	if first.Rank <= a.Rank && isEchoOf(first, a) && !slices.ContainsFunc(c, func(one api.Alert) bool { return areOnNamesakes(&one, a) }) {
 		return true
 	}

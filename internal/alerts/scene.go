@@ -7,6 +7,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/marks"
 )
 
 // scene is what the detectors look at in one second. They know a vessel by its place among the tracks.
@@ -21,6 +22,7 @@ type scene struct {
 	crowdOf    []*crowd
 	merged     Merged
 	calls      []Call
+	lists      marks.Standing
 	flood      flood
 	waters     func(lat, lon float64) bool
 	inherited  func(id string) bool    // may be nil
@@ -103,7 +105,7 @@ func (s *scene) isDoubtful(i int) bool {
 	const youngMs = 5000
 	t := &s.tracks[i]
 	switch {
-	case t.Flags&api.Coasting != 0, !s.isBelieved(t, leastExistence), t.PartOf != "", s.isAid(i):
+	case t.Flags&(api.Coasting|api.Manual) != 0, !s.isBelieved(t, leastExistence), t.PartOf != "", s.isAid(i):
 		return true
 	case broadcasts(t):
 		return false

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/marks"
 )
 
 const (
@@ -107,7 +108,8 @@ func (v *vessel) observe(t *api.Track, said testimony, timeMs int64) {
 		v.Resting = speedOf(&v.Fix) <= stoppedMps && (v.Moored || hasStatus(t, statusAtAnchor) || !t.Status.Given)
 		v.Heard, v.Direct = v.Heard.after(said.heard), v.Direct.after(said.direct)
 	}
-	if t.MMSI == 0 && v.MMSI == 0 && t.Flags&api.Dark == 0 { // a transponder without an MMSI may still have a name
+	// A transponder without an MMSI may still have a name, and an operator may give one.
+	if t.MMSI == 0 && v.MMSI == 0 && (t.Flags&api.Dark == 0 || marks.HasManual(t)) {
 		v.Particulars = t.Particulars
 	}
 	v.Sighted = v.Sighted.after(said.sighted)

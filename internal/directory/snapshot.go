@@ -20,7 +20,7 @@ func (s State) Compact(nowMs, copied int64) State {
 		s.DroppedOrder = max(s.DroppedOrder, e.Act.Order)
 	}
 	s.Entries = slices.DeleteFunc(slices.Clone(s.Entries), func(e *Entry) bool { return spent[e] })
-	return s
+	return s.withoutSpentMarks(copied)
 }
 
 // spent returns those of the first entries without which things would stand as they do.

@@ -7,6 +7,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/marks"
 )
 
 const (
@@ -94,7 +95,7 @@ func (s *Sector) perform(act *api.Act) (effectMs int64, err error) {
 	return effectMs, err
 }
 
-var operations = []api.ActKind{api.PutZone, api.RemoveZone, api.Acknowledge, api.PutNote, api.Merge, api.Split, api.Undo}
+var operations = append([]api.ActKind{api.PutZone, api.RemoveZone, api.Acknowledge, api.PutNote, api.Merge, api.Split, api.Undo}, marks.Kinds...)
 
 // ForEverySector reports whether an act is logged in every sector. What an operator does is, since a vessel may sail anywhere.
 func ForEverySector(act *api.Act) bool {

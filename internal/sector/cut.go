@@ -11,6 +11,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
+	"coastpic/internal/marks"
 	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
 	"coastpic/internal/tracking/parallel"
@@ -39,6 +40,8 @@ type Cut struct {
 	input   *finalInput    // likewise
 	supply  func(*Sector)  // nil but for the final that ends a round
 	missed  bool           // see missedAfterMs
+
+	overlay func() *marks.Overlay // of a live cut; nil if there are no marks
 
 	outOfOrder bool
 
@@ -83,6 +86,7 @@ func (s *Sector) finalCut() *Cut {
 		c.supply = s.openShortcuts()
 	}
 	c.tracks, c.border, c.after, c.callers = s.final.tracks, s.final.border, s.state(), s.final.callers
+	c.tracks = s.marked(s.overlayAt(c.TimeMs, c.step, c.tracks, c.border), c.tracks)
 	if c.input, c.merged = s.final.input, s.final.input.merged; s.Overtakes() && !s.FinalsOnly {
 		c.after = s.lighten(c.after, c.TimeMs)
 	}
@@ -101,8 +105,10 @@ func (s *Sector) liveCut(timeMs int64, revision int) *Cut {
 	c.tracks, c.border, c.lack, c.callers = s.live.tracks, s.live.border, s.live.lack, new(s.watch.Callers)
 	if timeMs == s.live.timeMs {
 		c.watch, c.receipts, c.rulings, c.heirs, c.backMs = s.watch.step, s.receipts, s.watch.Rulings, s.heirs(), s.post.Outage.ThroughMs
+		c.overlay = s.live.overlay
 		c.tile(s.layout, s.index, c.sortedInto(s.layout, s.index))
 	} else {
+		c.overlay = s.overlayAt(timeMs, c.step, c.tracks, c.border)
 		c.redraw(s.layout, s.index, s.batches)
 	}
 	return c
@@ -142,7 +148,7 @@ func (c *Cut) redraw(layout *coast.Layout, sector int, batches []acceptedBatch) 
 	tracksIn := func(region int) iter.Seq[*api.Track] {
 		return func(yield func(*api.Track) bool) {
 			register := c.border().Register
-			for track := range c.step().Redraw(c.TimeMs, coast.Reach{Layout: layout, Sector: sector, Region: region}) {
+			for track := range c.redrawn(coast.Reach{Layout: layout, Sector: sector, Region: region}) {
 				if !register.Shows(c.side, c.lack.doubt, c.TimeMs, track) {
 					continue
 				}

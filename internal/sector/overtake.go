@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"coastpic/internal/identity"
+	"coastpic/internal/marks"
 	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
 )
@@ -180,6 +181,7 @@ type savedOvertaking struct {
 	Imported *tracking.Memory // by a skip since
 	Panic    string
 	Register border.Register
+	Holders  marks.Holders
 	UntilMs  int64
 }
 
@@ -189,6 +191,7 @@ func (o overtaking) save() *savedOvertaking {
 	}
 	b := o.reserve
 	saved := &savedOvertaking{Reserve: b.basisState, Memory: b.sound(), Panic: panicOf(b.memory), Register: b.border().Register, UntilMs: o.untilMs}
+	saved.Holders = b.border().holders
 	if saved.Panic == "" && b.memory() != saved.Memory {
 		saved.Imported = b.memory()
 	}
@@ -199,6 +202,7 @@ func (saved *savedOvertaking) resume() overtaking {
 	if saved == nil {
 		return overtaking{}
 	}
-	reserve := &basis{saved.Reserve, resumed(cmp.Or(saved.Imported, saved.Memory), saved.Panic), remembered(saved.Memory), reviewedAs(saved.Register)}
+	titles := reviewedAs(saved.Register, saved.Holders...)
+	reserve := &basis{saved.Reserve, resumed(cmp.Or(saved.Imported, saved.Memory), saved.Panic), remembered(saved.Memory), titles}
 	return overtaking{reserve: reserve, untilMs: saved.UntilMs}
 }

@@ -119,8 +119,9 @@ export class Chart {
     this.note("layers", [layers], () => layers);
     const detailed = tab === "sites";
     this.note("sites", [sites, detailed, selectedSite], () => ({ all: sites.sites, detailed, selected: selectedSite }));
-    this.note("fleet", [inView, filters, selection?.id], () =>
-      packFleet(this.shown(fleet.vessels), inView.length <= mostInDetail, selection?.id),
+    const identities = logbook.marks.answer?.identities;
+    this.note("fleet", [inView, filters, selection?.id, JSON.stringify(identities)], () =>
+      packFleet(this.shown(fleet.vessels), inView.length <= mostInDetail, selection?.id, identities),
     );
     const zones = logbook.zones.answer?.zones ?? [];
     this.note("zones", [JSON.stringify(zones)], () => zones);

@@ -12,6 +12,7 @@ export const flagBits: Record<FlagName, number> = {
   unchecked: 128,
   reacquired: 256,
   border: 512,
+  manual: 1024,
 };
 
 /** Among the flags, this marks a track that may be only a piece of another. */

@@ -60,6 +60,8 @@ export interface Credential {
   /** Only a sign-in through the provider has one. */
   subject?: string;
   expires_ms?: number;
+  /** Such a token sees only some vessels, and nothing of the sites or of what operators do. */
+  scope?: { zones?: string[] };
 }
 
 export interface Site extends Position {
@@ -114,7 +116,10 @@ export type FlagName =
   | "unconfirmed"
   | "unchecked"
   | "reacquired"
-  | "border";
+  | "border"
+  | "manual";
+
+export type Class = "own" | "friend" | "neutral" | "suspect" | "unknown";
 
 export interface Source {
   site: string;
@@ -136,6 +141,7 @@ export interface Track extends State {
   flags: FlagName[];
   was?: string[];
   maybe_was?: string[];
+  identity?: Class;
   witnesses?: number;
   bound_m?: number;
   part_of?: string;

@@ -1,5 +1,5 @@
 // The JSON messages about alerts, and about what operators do. api/openapi.yaml describes them.
-import type { Particulars, Position, State } from "./messages";
+import type { Class, Motion, Particulars, Position, State } from "./messages";
 
 /** Who did something, and when. */
 export interface Signature {
@@ -10,7 +10,7 @@ export interface Signature {
 }
 
 export type AlertKind =
-  "distress" | "collision" | "zone" | "ais_off" | "spoof" | "rendezvous" | "anchor" | "lost" | "blind";
+  "distress" | "collision" | "zone" | "ais_off" | "spoof" | "rendezvous" | "anchor" | "lost" | "blind" | "listed";
 
 export const [emergency, warning, caution] = [1, 2, 3] as const;
 export type Rank = typeof emergency | typeof warning | typeof caution;
@@ -114,7 +114,20 @@ export interface Sighting {
 
 export interface Act {
   id: string;
-  kind: "put_zone" | "remove_zone" | "acknowledge" | "note" | "merge" | "split" | "undo";
+  kind:
+    | "put_zone"
+    | "remove_zone"
+    | "acknowledge"
+    | "note"
+    | "merge"
+    | "split"
+    | "undo"
+    | "class"
+    | "put_list"
+    | "remove_list"
+    | "put_track"
+    | "merge_track"
+    | "remove_track";
   by: string;
   effect_ms: number;
   zone?: Zone;
@@ -124,6 +137,45 @@ export interface Act {
   text?: string;
   tracks?: Sighting[];
   undoes?: string;
+  identity?: Class;
+  list?: List;
+  manual?: ManualTrack;
+}
+
+export interface List {
+  id: string;
+  mmsi: number[];
+  identity?: Class;
+  alert: boolean;
+  written?: Signature;
+}
+
+export interface ManualTrack extends Motion {
+  id: string;
+  time_ms?: number;
+  sigma_m: number;
+  name?: string;
+  distress: boolean;
+}
+
+export interface Passage {
+  id: string;
+  mmsi?: number;
+  name?: string;
+  identity?: Class;
+  entered_ms: number;
+  left_ms: number;
+}
+
+export interface Passages {
+  passages: Passage[];
+  gaps?: { from_ms: number; to_ms: number; why: string }[];
+}
+
+export interface Marks {
+  manual: ManualTrack[];
+  /** By track. */
+  identities: Record<string, Class>;
 }
 
 export interface LostVessel extends State {

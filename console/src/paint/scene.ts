@@ -3,7 +3,7 @@ import type { GeoJSON } from "geojson";
 import type { Palette } from "../chart/palette";
 import type { View } from "../chart/projection";
 import { type CompactTrack, flagBits, isPiece, warningBits } from "../cluster/frames";
-import type { Bounds, Explanation, Motion, Position, Site } from "../cluster/messages";
+import type { Bounds, Class, Explanation, Motion, Position, Site } from "../cluster/messages";
 import type { LostVessel, TrailPoint, Zone } from "../cluster/records";
 import type { Layers } from "../picture/filters";
 import type { Vessel } from "../picture/fleet";
@@ -63,15 +63,20 @@ const numbersEach = 11;
 const oldFromMs = 15_000;
 
 /** A position that is only reckoned, or is old, says how long ago it was measured. */
-function labelOf({ label, flags, seenMs, picture }: Vessel): string {
+function labelOf({ label, flags, seenMs, picture }: Vessel, identity?: Class): string {
   if (isPiece(flags)) return "";
-  if (!seenMs || !picture) return label;
-  if (!(flags & flagBits.coasting) && picture.timeMs - seenMs < oldFromMs) return label;
-  return `${label} · ${duration(picture.timeMs - seenMs, 0)}`;
+  const ageMs = seenMs && picture ? picture.timeMs - seenMs : undefined;
+  const age = ageMs !== undefined && (flags & flagBits.coasting || ageMs >= oldFromMs) && duration(ageMs, 0);
+  return [label, identity?.toUpperCase(), flags & flagBits.manual && "manual", age].filter(Boolean).join(" · ");
 }
 
-/** Without detail there are no trails, and only vessels with warnings have labels. */
-export function packFleet(vessels: Vessel[], detailed: boolean, selected?: string): PackedFleet {
+/** Without detail there are no trails, and only vessels with warnings or marks have labels. */
+export function packFleet(
+  vessels: Vessel[],
+  detailed: boolean,
+  selected?: string,
+  identities: Record<string, Class> = {},
+): PackedFleet {
   const numbers = new Float64Array(numbersEach * vessels.length);
   const labels = new Map<number, string>();
   vessels.forEach((vessel, i) => {
@@ -88,7 +93,8 @@ export function packFleet(vessels: Vessel[], detailed: boolean, selected?: strin
     numbers[at + 9] = vessel.lengthM;
     numbers[at + 10] = vessel.beamM;
     // The selected vessel's label is on a plate of its own.
-    if ((detailed || vessel.flags & warningBits) && vessel.id !== selected) labels.set(i, labelOf(vessel));
+    const marked = identities[vessel.id] || vessel.flags & (warningBits | flagBits.manual);
+    if ((detailed || marked) && vessel.id !== selected) labels.set(i, labelOf(vessel, identities[vessel.id]));
   });
   return { numbers, labels, trails: detailed ? vessels.map(({ trail }) => trail) : [] };
 }

@@ -27,6 +27,8 @@ const icons = {
   alerts: "M3 13h12l-1.5-2V7.5a4.5 4.5 0 0 0-9 0V11zm4.5 2.5h3",
   vessels: "M9 2.5 14 15H4z",
   zones: "m3 6 7-3 5 4-2 8H5z",
+  marks: "M4.5 15.5v-13m0 1H14l-2.5 3 2.5 3H4.5",
+  passages: "M5 5h8v8H5zM2 14 16 4",
   log: "M4 2.5h10v13H4zM6.5 6h5m-5 3h5m-5 3h3",
   sites: "m9 2.5 5.6 3.2v6.6L9 15.5l-5.6-3.2V5.7z",
   display: "m9 3 7 4-7 4-7-4zM2 11l7 4 7-4",

@@ -100,3 +100,19 @@ export function Field(props: {
     </label>
   );
 }
+
+/** Each option is a value and its name. */
+export function Menu(props: { name: string; options: string[][]; value: string; set: (value: string) => void }) {
+  return (
+    <label class="field">
+      <span>{props.name}</span>
+      <select value={props.value} onChange={(event) => props.set(event.currentTarget.value)}>
+        {props.options.map(([value, name]) => (
+          <option key={value} value={value}>
+            {name}
+          </option>
+        ))}
+      </select>
+    </label>
+  );
+}

@@ -12,6 +12,7 @@ export function Evidence({ desk, explanation }: { desk: Desk; explanation: Expla
   const [pointed, setPointed] = useState<string>();
   const { track, inputs, naive } = explanation;
   const revision = explanation.final ? "final" : `revision ${explanation.revision}`;
+  if (track.flags.includes("manual")) return null;
   if (track.sources.length === 0) {
     return (
       <p class="notice">

@@ -36,9 +36,12 @@ export function LogTab({ desk }: { desk: Desk }) {
   );
 }
 
-/** What an act replaces any earlier one on: a zone, or a vessel's note. */
-const topicOf = ({ id, kind, zone, tracks }: Act) =>
-  zone ? `zone ${zone.id}` : kind === "note" ? `note ${tracks?.[0].id}` : id;
+/** What an act replaces any earlier one on: a zone, a list, or a vessel's note or class. */
+function topicOf({ id, kind, zone, list, tracks }: Act): string {
+  if (zone) return `zone ${zone.id}`;
+  if (list) return `list ${list.id}`;
+  return kind === "note" || kind === "class" ? `${kind} ${tracks?.[0].id}` : id;
+}
 
 function describeZoneAct(desk: Desk, act: Act): string {
   const all = desk.logbook.acts.answer?.acts ?? [];
@@ -55,7 +58,7 @@ function describeZoneAct(desk: Desk, act: Act): string {
 }
 
 function describe(desk: Desk, act: Act): string {
-  const { kind, alert, also, text, tracks = [], undoes } = act;
+  const { kind, alert, also, text, tracks = [], undoes, identity, list, manual } = act;
   const [first, second] = tracks.map(({ id }) => desk.picture.fleet.find(id)?.label ?? id);
   switch (kind) {
     case "put_zone":
@@ -76,6 +79,17 @@ function describe(desk: Desk, act: Act): string {
       return `Merged ${first} and ${second}`;
     case "split":
       return `Split ${tracks[1]?.reports?.map(({ site }) => site).join(", ")} off ${first}`;
+    case "class":
+      return identity ? `Classed ${first} as ${identity}` : `Removed the class of ${first}`;
+    case "put_list":
+    case "remove_list":
+      return `${kind === "put_list" ? "Wrote" : "Removed"} the list “${list?.id}”`;
+    case "put_track":
+      return `Entered the manual track ${manual?.id}${manual?.name ? `, “${manual.name}”` : ""}`;
+    case "merge_track":
+      return `Merged the manual track ${manual?.id} into ${first}`;
+    case "remove_track":
+      return `Removed the manual track ${manual?.id}`;
     case "undo": {
       const undone = desk.logbook.acts.answer?.acts.find(({ id }) => id === undoes);
       return undone ? `Undid: ${describe(desk, undone)}` : "Undid an earlier act";

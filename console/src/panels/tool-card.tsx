@@ -1,9 +1,11 @@
 import type { Desk } from "../desk";
 import { EvidenceExport } from "../tools/evidence";
+import { ListDraft, TrackDraft } from "../tools/marks";
 import { Ruler } from "../tools/ruler";
 import { Merge, Split } from "../tools/ruling";
 import { ZoneDraft } from "../tools/zone-draft";
 import { ExportCard } from "./export-card";
+import { ListCard, TrackCard } from "./mark-cards";
 import { RulerCard } from "./ruler-card";
 import { MergeCard, SplitCard } from "./ruling-cards";
 import { ZoneCard } from "./zone-card";
@@ -15,5 +17,7 @@ export function ToolCard({ desk }: { desk: Desk }) {
   if (tool instanceof Merge) return <MergeCard desk={desk} merge={tool} />;
   if (tool instanceof Split) return <SplitCard desk={desk} split={tool} />;
   if (tool instanceof EvidenceExport) return <ExportCard desk={desk} wanted={tool} />;
+  if (tool instanceof TrackDraft) return <TrackCard desk={desk} draft={tool} />;
+  if (tool instanceof ListDraft) return <ListCard desk={desk} draft={tool} />;
   return null;
 }

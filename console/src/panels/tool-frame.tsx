@@ -50,3 +50,11 @@ export const bind = <Key extends string>(desk: Desk, tool: Record<NoInfer<Key>, 
     desk.set();
   },
 });
+
+/** Gives a way to change any of a tool's fields. */
+export const changer =
+  <Draft extends object>(desk: Desk, draft: Draft) =>
+  (changes: Partial<Draft>) => {
+    Object.assign(draft, changes);
+    desk.set();
+  };

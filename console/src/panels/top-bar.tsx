@@ -35,7 +35,7 @@ export function TopBar({ desk, signOut }: { desk: Desk; signOut: () => void }) {
       <Search desk={desk} />
       <ToggleButton icon="ruler" name="Ruler" on={tool instanceof Ruler} toggle={() => toggleRuler(desk)} />
       <ToggleButton icon="replay" name="Replay" on={!!picture.replay} toggle={toggleReplay} />
-      <ToggleButton icon="save" name="Evidence" on={exporting} toggle={toggleExport} />
+      {!me.scope && <ToggleButton icon="save" name="Evidence" on={exporting} toggle={toggleExport} />}
       <Freshness desk={desk} />
       <time title={date(nowMs)}>
         {clockTime(nowMs)} <span class="faint">UTC</span>

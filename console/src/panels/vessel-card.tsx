@@ -11,6 +11,7 @@ import { Fact, IconButton, LostGlyph, VesselGlyph } from "./controls";
 import { DeedButton } from "./deed";
 import { Evidence } from "./evidence";
 import { ActList } from "./log-tab";
+import { VesselMarks } from "./mark-cards";
 import { VesselNote } from "./note";
 import { Revisions } from "./revisions";
 import { describeGaps, Shortfall, shortfallOf } from "./shortfall";
@@ -41,6 +42,7 @@ export function VesselCard({ desk, selection }: { desk: Desk; selection: Selecti
       </header>
       {lost && <Lost desk={desk} lost={lost} />}
       {explanation && !lost && <Present desk={desk} explanation={explanation} absent={absent} />}
+      {explanation && !absent && <VesselMarks desk={desk} track={explanation.track} />}
       <VesselNote desk={desk} selection={selection} />
       {explanation && !absent && <Tools desk={desk} selection={selection} explanation={explanation} />}
       {trailLacks && <p class="notice warning">Its trail may be incomplete: {trailLacks}.</p>}
@@ -50,8 +52,8 @@ export function VesselCard({ desk, selection }: { desk: Desk; selection: Selecti
       {alerts.slice(0, mostAlerts).map((alert) => (
         <AlertRow key={alert.id} desk={desk} alert={alert} />
       ))}
-      {explanation && !lost && <Evidence desk={desk} explanation={explanation} />}
-      {explanation && !lost && <Revisions selection={selection} />}
+      {explanation && !lost && !desk.me.scope && <Evidence desk={desk} explanation={explanation} />}
+      {explanation && !lost && !desk.me.scope && <Revisions selection={selection} />}
       {(acts.length > 0 || shortfallOf(desk.logbook.acts)) && <h3>What operators did</h3>}
       <Shortfall poll={desk.logbook.acts} />
       {acts.length > 0 && <ActList desk={desk} acts={acts} />}

@@ -62,7 +62,9 @@ function Row({ desk, zone, gone }: { desk: Desk; zone: Zone; gone: boolean }) {
         </button>
         <small>{rulesOf(zone)}</small>
         <small>
-          {drawn ? `${words.person(drawn)}, ${words.when(drawn.time_ms, desk.picture.nowMs)}` : "From the coast file"}
+          {drawn
+            ? `${words.person(drawn)}, ${words.when(drawn.time_ms, desk.picture.nowMs)}`
+            : !desk.me.scope && "From the coast file"}
         </small>
       </p>
       {desk.mayAct && (

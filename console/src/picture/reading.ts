@@ -66,12 +66,28 @@ export function readTime(typed: string, aboutMs: number, nowMs: number): number 
   return nearestMs > nowMs + hourMs ? nearestMs - dayMs : nearestMs;
 }
 
+/** Reads the two ends of a span of time. */
+export function readSpan(from: string, to: string, aboutMs: number, nowMs: number) {
+  const from_ms = readTime(from, Math.min(aboutMs, nowMs), nowMs);
+  const to_ms = readTime(to, from_ms, Infinity);
+  if (to_ms < from_ms) throw new Mistake("“To” is before “From”");
+  return { from_ms, to_ms };
+}
+
 /** Reads a token, without the quotes that a mail or a document has put round it. */
 export function readToken(typed: string): string {
   const token = typed.replaceAll(/^[\s\p{Quotation_Mark}]+|[\s\p{Quotation_Mark}]+$/gu, "");
   const stray = /[^!-~]/u.exec(token);
   if (stray) throw new Mistake(`a token has no “${stray[0]}” in it: copy it again`);
   return token;
+}
+
+/** Reads MMSIs that are parted by spaces, commas, semicolons or lines, as a column of a spreadsheet is. */
+export function readMembers(typed: string): number[] {
+  const members = typed.match(/[^\s,;"]+/g) ?? [];
+  const stray = members.find((member) => !/^\d{7,9}$/.test(member));
+  if (stray) throw new Mistake(`“${stray}” is not an MMSI: give only numbers such as 235000001`);
+  return members.map(Number);
 }
 
 /** Takes a vessel's number or id out of the words that an alert, or a person, puts round it. */

@@ -1,6 +1,6 @@
 // Quantities as a watch officer writes them.
 import type { Ellipse } from "../cluster/frames";
-import type { Credential, FlagName, Motion, Particulars, Position, Site, Track } from "../cluster/messages";
+import type { Class, Credential, FlagName, Motion, Particulars, Position, Site, Track } from "../cluster/messages";
 import type { AlertKind, Rank } from "../cluster/records";
 import { wrapLon } from "./area";
 import { bearingDeg, sigmas95, underWayMps } from "./navigation";
@@ -86,6 +86,7 @@ export const flags: Record<FlagName, { name: string; meaning: string }> = {
     meaning: "It was out of sight for a time, and nothing proves it to be the same vessel.",
   },
   border: { name: "At a border", meaning: "The next sector may show it too, as a second track." },
+  manual: { name: "Manual", meaning: "An operator entered it, and no sensor bears it out: this is dead reckoning." },
 };
 
 /** Two people may have one name, so the end of the account's id goes with it. */
@@ -106,6 +107,15 @@ export const alertKinds: Record<AlertKind, string> = {
   anchor: "Dragging",
   lost: "Lost",
   blind: "Blind water",
+  listed: "Listed",
+};
+
+export const classes: Record<Class, string> = {
+  own: "Own",
+  friend: "Friend",
+  neutral: "Neutral",
+  suspect: "Suspect",
+  unknown: "Unknown",
 };
 
 export const ranks: Record<Rank, string> = { 1: "emergency", 2: "warning", 3: "caution" };

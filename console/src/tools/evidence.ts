@@ -2,7 +2,7 @@ import type { Link } from "../cluster/link";
 import type { Bounds } from "../cluster/messages";
 import { finalAfterMs } from "../cluster/replay";
 import { boxText } from "../picture/area";
-import { Mistake, readTime } from "../picture/reading";
+import { Mistake, readSpan } from "../picture/reading";
 import { dateAndTime } from "../picture/words";
 import type { Tool } from "./tool";
 
@@ -32,10 +32,7 @@ export class EvidenceExport implements Tool {
   }
 
   async save(area: Bounds) {
-    const nowMs = this.link.clock.nowMs();
-    const from_ms = readTime(this.from, Math.min(this.aboutMs, nowMs), nowMs);
-    const to_ms = readTime(this.to, from_ms, Infinity);
-    if (to_ms < from_ms) throw new Mistake("“To” is before “From”");
+    const { from_ms, to_ms } = readSpan(this.from, this.to, this.aboutMs, this.link.clock.nowMs());
     const query = { bbox: boxText(area), from_ms, to_ms };
     const counter = new TransformStream<Uint8Array, Uint8Array>({
       transform: (piece, out) => {

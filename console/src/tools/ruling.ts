@@ -45,8 +45,11 @@ export class Merge implements Tool {
     if (!other) return [];
     const reachM = (track: Track) => sigmas95 * ellipseOf(track).majorM;
     const apartM = distanceM(one, other);
+    const keepsDistress = [one, other].some(({ flags }) => flags.includes("manual"));
     return [
-      ...[one, other].map((track) => track.flags.includes("distress") && `${nameOf(track)} is in distress.`),
+      ...[one, other].map(
+        (track) => !keepsDistress && track.flags.includes("distress") && `${nameOf(track)} is in distress.`,
+      ),
       !!one.mmsi && !!other.mmsi && one.mmsi !== other.mmsi && "They broadcast different MMSIs.",
       !!this.chosen?.[0].absent && `${nameOf(one)} has left the picture.`,
       apartM > longestHullM + reachM(one) + reachM(other) && "They are too far apart to be one hull.",

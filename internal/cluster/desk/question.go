@@ -34,6 +34,8 @@ const (
 	lostVessels       topic = "lost"
 	contacts          topic = "contacts"
 	sightings         topic = "sightings"
+	watchLists        topic = "lists"
+	marked            topic = "marks" // classes and manual tracks
 	oneTrack          topic = "track" // its identity, its sources and its note
 )
 
@@ -110,7 +112,7 @@ func (q question) isRange() bool { return q.Topic == raisedAlerts || q.Topic == 
 
 // readsEntries reports whether the answer is made of acts that a sector copies from the directory.
 func (q question) readsEntries() bool {
-	return slices.Contains([]topic{zones, notes, acts, oneAct, oneTrack}, q.Topic)
+	return slices.Contains([]topic{zones, notes, acts, oneAct, oneTrack, watchLists, marked}, q.Topic)
 }
 
 func (q question) patience() time.Duration {

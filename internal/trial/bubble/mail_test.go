@@ -30,7 +30,11 @@ func startFerries(t *testing.T, sectors, nodes int) *bubble.Cluster {
 }
 
 func startFerriesOn(t *testing.T, row coast.Coast, nodes int) *bubble.Cluster {
-	c, began := bubble.Start(t, bubble.Plan{Coast: row, Nodes: nodes}), time.Now()
+	return startFerriesBy(t, bubble.Plan{Coast: row, Nodes: nodes})
+}
+
+func startFerriesBy(t *testing.T, plan bubble.Plan) *bubble.Cluster {
+	c, row, began := bubble.Start(t, plan), plan.Coast, time.Now()
 	for _, site := range row.Sites {
 		sender := c.Client(c.SiteTokens[site.ID])
 		go func() {

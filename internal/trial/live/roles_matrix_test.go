@@ -86,7 +86,7 @@ func TestEveryRouteAdmitsOnlyItsRoles(t *testing.T) {
 			return []string{"admin"}
 		case reads, path == "/v1/sign-in":
 			return []string{"console", "operator", "admin"}
-		case regexp.MustCompile(`^/v1/(alerts|zones|tracks|acts)/`).MatchString(path):
+		case path == "/v1/tracks", regexp.MustCompile(`^/v1/(alerts|zones|tracks|acts|lists)/`).MatchString(path):
 			return []string{"operator", "admin"}
 		}
 		return []string{"admin"}
@@ -100,6 +100,9 @@ func TestEveryRouteAdmitsOnlyItsRoles(t *testing.T) {
 				continue
 			}
 			roles := admitted(own, path)
+			if method == http.MethodHead && slices.Contains(routes, "GET "+pattern) { // which is the route that answers it
+				roles = admitted(method, path)
+			}
 			for who, token := range tokens {
 				for _, i := range []int{0, 3} {
 					if roles == nil {

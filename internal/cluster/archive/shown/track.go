@@ -3,6 +3,7 @@ package shown
 import (
 	"encoding/json"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 
@@ -48,7 +49,7 @@ func (t *track) round(from *api.Track) {
 	t.put(veColumn, speedPlaces, from.Ve)
 	t.put(vnColumn, speedPlaces, from.Vn)
 	t.put(existenceColumn, existencePlaces, from.Existence)
-	*t.at(flagsColumn), *t.at(headingColumn), *t.at(statusColumn) = int32(from.Flags), absent, absent
+	*t.at(flagsColumn), *t.at(headingColumn), *t.at(statusColumn) = packFlags(from), absent, absent
 	if from.HeadingDeg.Given {
 		t.put(headingColumn, headingPlaces, from.HeadingDeg.Value)
 		*t.at(headingColumn) %= whole(360 * math.Pow10(headingPlaces))
@@ -59,6 +60,20 @@ func (t *track) round(from *api.Track) {
 	*t.at(boundColumn), *t.at(witnessesColumn) = whole(math.Ceil(from.BoundM)), int32(from.Witnesses)
 	t.roundUp(&from.Cov)
 	t.roundDown(from.Extent)
+}
+
+// classShift is where a track's identity lies in the column of flags, as its place in api.Classes counted from 1.
+const classShift = 24
+
+func packFlags(t *api.Track) int32 {
+	return int32(t.Flags) | int32(slices.Index(api.Classes, t.Identity)+1)<<classShift
+}
+
+func unpackFlags(packed int32) (flags api.Flags, class api.Class) {
+	if place := int(packed >> classShift); 0 < place && place <= len(api.Classes) {
+		class = api.Classes[place-1]
+	}
+	return api.Flags(packed & (1<<classShift - 1)), class
 }
 
 // roundDown keeps an extent that is nowhere larger than the shown one, so that cov less extent is never the smaller.
@@ -105,7 +120,8 @@ func (t *track) public() api.Track {
 
 // unround is the inverse of round.
 func (t *track) unround(to *api.Track) {
-	to.SeenMs, to.Flags = t.seenMs, api.Flags(*t.at(flagsColumn))
+	to.SeenMs = t.seenMs
+	to.Flags, to.Identity = unpackFlags(*t.at(flagsColumn))
 	to.Lat, to.Lon = t.position()
 	to.Ve, to.Vn, to.Existence = t.get(veColumn, speedPlaces), t.get(vnColumn, speedPlaces), t.get(existenceColumn, existencePlaces)
 	if *t.at(headingColumn) != absent {

@@ -1,0 +1,74 @@
+// What operators add to the picture reaches every console, and a guest sees only what it is meant to.
+import { expect, type Page } from "@playwright/test";
+import { Cluster } from "./cluster";
+import { card, find, list, press, tab, test, vesselCard } from "./fixtures";
+import { centre, coast, Stage, ship } from "./stage";
+
+let cluster: Cluster;
+let stage: Stage;
+
+test.beforeAll(async () => {
+  cluster = await Cluster.up(coast);
+  stage = new Stage(cluster);
+  stage.actors.set("steady", ship("STEADY", 235000001, 0));
+  stage.actors.set("patrol", ship("PATROL", 235000002, 0.01));
+  stage.actors.set("far", ship("FARAWAY", 235000003, -0.1));
+  await expect.poll(async () => (await cluster.tracks()).filter(({ sources }) => sources.length === 3).length).toBe(3);
+});
+
+test.afterAll(async () => {
+  stage.stop();
+  await cluster.stop();
+});
+
+const here = `at=${centre.lat},${centre.lon},11`;
+const openAsOperator = (page: Page) => cluster.open(page, here, cluster.manifest.operator_token);
+const trackOf = async (mmsi: number) => (await cluster.tracks()).find((track) => track.mmsi === mmsi);
+const fill = (page: Page, name: string, text: string) => page.getByRole("textbox", { name, exact: true }).fill(text);
+
+test("an operator classes a vessel, and the log says so", async ({ page }) => {
+  await openAsOperator(page);
+  await find(page, "steady");
+  await press(page, "Set its class");
+  await page.getByRole("combobox", { name: "Class" }).selectOption("Friend");
+  await press(page, "Save the class");
+  await expect(vesselCard(page)).toContainText(/Classed \w+ as friend/);
+  await expect.poll(async () => (await trackOf(235000001))?.identity).toBe("friend");
+});
+
+test("a pasted list is checked, and its member raises an alert", async ({ page }) => {
+  await openAsOperator(page);
+  await tab(page, "Marks");
+  await press(page, "Write a list");
+  await fill(page, "Name", "Wanted");
+  await fill(page, "MMSIs", "MMSI\n235000003");
+  await press(page, "Save the list");
+  await expect(card(page, "List").getByRole("alert")).toContainText("“MMSI” is not an MMSI");
+  await fill(page, "MMSIs", "235000003, 244000009\n");
+  await page.getByLabel("A member raises an alert").check();
+  await page.screenshot({ path: test.info().outputPath("list.png") });
+  await press(page, "Save the list");
+  await expect(list(page, "Lists")).toContainText("2 members · raises an alert");
+  await tab(page, "Alerts");
+  await expect(list(page, "Alerts")).toContainText("FARAWAY is on the list Wanted");
+});
+
+test("a manual track in distress alerts, and is merged with the radar's", async ({ page }) => {
+  await openAsOperator(page);
+  await tab(page, "Marks");
+  await press(page, "Enter a track");
+  await fill(page, "Name", "<b>Puffin</b>");
+  await fill(page, "Position", "50 35.5N 001 05.0W");
+  await fill(page, "Usual error, m", "2000");
+  await page.getByLabel("It is in distress").check();
+  await press(page, "Enter it");
+  await list(page, "Manual tracks").getByRole("button", { name: "<b>Puffin</b>" }).click();
+  await expect(vesselCard(page)).toContainText("An operator has entered that <b>Puffin</b> is in distress");
+  await page.screenshot({ path: test.info().outputPath("manual.png") });
+  await press(page, "Merge…");
+  await find(page, "steady");
+  await expect(card(page, "Merge")).toContainText("m apart");
+  await press(page, "Merge them");
+  await expect.poll(async () => (await trackOf(235000001))?.flags).toContain("distress");
+  await expect.poll(async () => (await cluster.tracks()).some(({ flags }) => flags.includes("manual"))).toBe(false);
+});
