@@ -22,6 +22,7 @@ With no fault, a new MAYDAY was folded into an acknowledged one (W-220), and und
 - One time of ceasing for each caller: the lapse of an old status made an unrelated DSC call look new. There is now one for each kind.
 - A cancellation's copy came back as a caution once its words had lapsed from the open alert.
 - We first let any status in `latest` stand for a later alert. A sector without the track takes "aground" under way for a caution, and only adds its words. That hid the true emergency. The load on real nodes found it, since the test's ships lay still.
+- A copy that ended only in the list kept its `latest`, which its own sector went on moving: an ended alert was listed at two places (seed 650099). It now stands as it was raised, where the later alert found the caller.
 
 **Lost letters.** Only one sector may hear a cancellation, and only another the next call. So notices [repeat the calls that stand](bugs/W-262.md).
 

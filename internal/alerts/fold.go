@@ -169,8 +169,22 @@ func (c copies) takeOver(a *api.Alert) {
 	if slices.ContainsFunc(c, func(one api.Alert) bool {
 		return heardMs < endOf(&one) && liesWith(a, &one) && saidBy(&one).include(standingIn(a)) && !isOverruled(&one, a.AtLatest().Calls)
 	}) {
-		a.EndedMs = first.RaisedMs
+		a.EndedMs, a.Latest = first.RaisedMs, whenTakenOver(*a, first)
 	}
+}
+
+// whenTakenOver is how an alert stood as another ended it: as it was raised, where that one found the caller. Its own sector
+// goes on following the caller, so nothing that it has said since can be listed.
+func whenTakenOver(a api.Alert, by *api.Alert) *api.Situation {
+	a.Latest = nil
+	then := a.AtLatest()
+	if !by.Located.No {
+		then.Lat, then.Lon, then.Located = by.Lat, by.Lon, true
+	}
+	if len(by.Tracks) > 0 {
+		then.Tracks = by.Tracks
+	}
+	return &then
 }
 
 // asOne is open while any is. It is the first, or the one that was acknowledged: an operator knows the call by that id.
