@@ -102,14 +102,19 @@ func (s *scene) mayHaveCrossedUnseen(z *zone, i int) bool {
 func (s *scene) hasCrossed(z *zone, i int, speedMps float64) bool {
 	const slackM = 20
 	t, v := &s.tracks[i], &s.vessels[i]
-	if !z.ring.Crosses(v.Wake.Lat, v.Wake.Lon, t.Lat, t.Lon) {
+	to := s.position(i)
+	// A neighbour's wake may come late, and the vessel have turned since it came out of its gap.
+	if v.WakeMs == v.ToldWakeMs && s.timeMs-v.FirstSeenMs > straightMs && v.Jump.TimeMs == 0 {
+		to = v.Origin
+	}
+	if !z.ring.Crosses(v.Wake.Lat, v.Wake.Lon, to.Lat, to.Lon) {
 		return false
 	}
 	if v.WakeMs > v.BornMs && z.ring.Contains(v.Wake.Lat, v.Wake.Lon) { // it was judged there, as a new track may not have been
 		return false
 	}
 	runM := float64(2 * speedMps * secondsOf(s.timeMs-v.WakeMs))
-	return v.Wake.distanceM(s.position(i)) <= runM+slackM+float64(3*sigmaM(&t.State))
+	return v.Wake.distanceM(to) <= runM+slackM+float64(3*sigmaM(&t.State))
 }
 
 // touches reports whether some of the hull may be inside.

@@ -50,6 +50,8 @@ type vessel struct {
 	// Wake is where the last step that was sure of it showed it, at WakeMs. Until one is, it is the origin.
 	Wake   point
 	WakeMs int64
+	// ToldWakeMs is the time of the last wake that it took from a neighbour, which goes on repeating that.
+	ToldWakeMs int64
 
 	// MMSI and Particulars are the last that it broadcast, from NamedMs until BroadcastMs.
 	MMSI                 uint32

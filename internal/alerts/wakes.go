@@ -20,14 +20,18 @@ type Wake struct {
 	Lon    float64 `json:"lon"`
 }
 
-// LatestWakes returns those of the vessels that have just been lost.
-func (m *Memory) LatestWakes() (wakes []Wake) {
-	const toldForMs = 5000
+// DueWakes returns those of the vessels that have just been lost. Mail may be stopped just then, so it also has the older ones, in turn.
+func (m *Memory) DueWakes() (wakes []Wake) {
+	const toldForMs, retoldEveryS = 5000, 30
 	for _, l := range slices.Backward(m.Lost) {
-		if m.TimeMs-l.LostMs > toldForMs {
+		agoMs := m.TimeMs - l.LostMs
+		if agoMs > unseenCourseMs {
 			break
 		}
-		if l.ReturnedAs == "" {
+		if agoMs > toldForMs && agoMs/1000%retoldEveryS != 0 {
+			continue
+		}
+		if i, shown := placeOf(m.Vessels, l.ReturnedAs); !shown || m.Vessels[i].Foreign {
 			wakes = append(wakes, l.wake())
 		}
 	}
@@ -69,9 +73,10 @@ func (f *fleet) takeWakes(kept, told []Wake) (unused []Wake) {
 			i, back = f.byMMSI[w.MMSI]
 		}
 		switch {
-		case f.timeMs-w.TimeMs > unseenCourseMs:
+		case f.timeMs-w.TimeMs > unseenCourseMs, back && f.vessels[i].ToldWakeMs >= w.TimeMs:
 		case back && f.vessels[i].FirstSeenMs > w.TimeMs:
-			f.vessels[i].Wake, f.vessels[i].WakeMs = point{w.Lat, w.Lon}, w.TimeMs
+			v := &f.vessels[i]
+			v.Wake, v.WakeMs, v.ToldWakeMs = point{w.Lat, w.Lon}, w.TimeMs, w.TimeMs
 		default:
 			unused = append(unused, w)
 		}

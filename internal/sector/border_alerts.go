@@ -16,7 +16,7 @@ import (
 func addWatch(notice *border.Notice, register border.Register, memory *alerts.Memory) {
 	adrift, switchedOff, keeper, returns := memory.Adrift(), memory.SwitchedOff(), memory.Keeper(), notice.Kept
 	notice.Claims, notice.Matches, notice.Shown = slices.Clone(notice.Claims), memory.Matches(), memory.ShownAbroad()
-	notice.Wakes = memory.LatestWakes()
+	notice.Wakes = memory.DueWakes()
 	notice.Kept = memory.LatelyLost(func(id string) bool { return register.Titles[id].Known })
 	for i := range notice.Claims {
 		claim := &notice.Claims[i]

@@ -95,6 +95,32 @@ func TestAZoneThatIsCrossedInAGapAlertsThoughSectorsRestartOrDivideMeanwhile(t *
 	}
 }
 
+func TestAZoneThatIsCrossedInAGapAlertsOnceThoughTheMailIsStoppedAsTheShipIsLost(t *testing.T) {
+	t.Parallel()
+	for _, stoppedUntilS := range []float64{300, 560} { // before it is found again, and after
+		c := newChannel(true)
+		zoned := c.layout.Coast
+		zoned.Zones = []api.Zone{barAt(1000, 0)}
+		c.pair = newPair(coast.NewLayout(zoned), promptly)
+		c.stalls = []stall{{0, 35, stoppedUntilS}, {1, 35, stoppedUntilS}}
+		ship := &boat{eastM: -4500, ve: 20, mmsi: 235000100, sites: []string{"ais-w"}, label: "1"}
+		c.boats = []*boat{ship}
+		c.runUntil(40)
+		ship.sites = nil
+		c.runUntil(450)
+		ship.sites = []string{"ais-e"}
+		c.runUntil(680)
+		raised := 0
+		for _, cut := range c.newestWatched() {
+			memory, _ := cut.Watch()
+			raised += len(slices.DeleteFunc(memory.LatestAlerts(), func(a api.Alert) bool { return a.Kind != api.AlertZone }))
+		}
+		if raised != 1 {
+			t.Errorf("with the mail stopped until %v s, it raised %d alerts", stoppedUntilS, raised)
+		}
+	}
+}
+
 // isDoubtedAtTheEnd has a ship fall silent at the western receiver, and be heard by the eastern one: far off, or on its course.
 func isDoubtedAtTheEnd(seed uint64, bordered bool) (doubted, leaps bool) {
 	chance, c := rand.New(rand.NewPCG(seed, 32)), newChannel(bordered)
