@@ -121,6 +121,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [optional-fields](optional-fields.md) | A heading is 511, or a length is negative. Does the report still count? |
 | [agent-outages](agent-outages.md) | How does a site lose nothing in an outage, and yet be live again at once? |
 | [few-alerts](few-alerts.md) | Which alerts are worth reading? |
+| [sinkings](sinkings.md) | Why did half of a harbour's sinkings raise no alert? |
 | [standing-a-watch](standing-a-watch.md) | Where did the console mislead an operator? |
 | [long-links](long-links.md) | When does a client give up on a node over a slow link? |
 | [old-positions](old-positions.md) | How did old positions pass for new, and calls for help go unheard? |

@@ -174,7 +174,7 @@ func (u *Unmerged) isIn(t *api.Track) bool {
 	return slices.Contains(t.Was, u.ID) || labelsShared(t, u.Labels) > 0
 }
 
-func (v *vessel) placeAt(last api.Fix) { v.Fix, v.SeenMs = last.State, last.TimeMs }
+func (v *vessel) placeAt(last api.Fix) { v.Fix, v.SeenMs, v.Faded = last.State, last.TimeMs, nil }
 
 // dropNameOf gives a vessel its own MMSI, if it has its partner's.
 func (v *vessel) dropNameOf(partner, own *Unmerged) {

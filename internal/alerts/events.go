@@ -117,12 +117,15 @@ func (f *fleet) joinByMMSI(missing []*lost) []*lost {
 }
 
 // ranTogetherUnseen reports whether a vessel ended in an established neighbour's track while nothing measured either, or as
-// they came out of a gap. That does not show that they are one, so it counts as lost.
+// they came out of a gap, or faded into a ship of another name. That does not show that they are one, so it counts as lost.
 func (f *fleet) ranTogetherUnseen(heir int, l *lost) bool {
 	const unseenMs = 5000
 	v, t := &f.vessels[heir], &f.tracks[heir]
 	wasTakenForIt := func(own *lost) bool { return own.Vessel.ID == v.ID && own.ReturnedAs == l.Vessel.ID } // and so has the same past
 	wereTwo := min(v.SeenMs, l.Vessel.SeenMs)-max(v.BornMs, l.Vessel.BornMs) >= establishedMs && !slices.ContainsFunc(f.ended, wasTakenForIt)
+	if wereTwo && l.Vessel.Faded != nil && l.Vessel.isNamed() && broadcasts(t) && t.MMSI != l.Vessel.MMSI {
+		return true
+	}
 	return wereTwo && f.timeMs-l.Vessel.SeenMs >= unseenMs && (f.timeMs-seenMsOf(t) >= unseenMs || t.Flags&api.Reacquired != 0)
 }
 

@@ -90,6 +90,69 @@ func TestASiteThatOnlyPassedOnADeadOnesShipsAccusesNone(t *testing.T) {
 	}
 }
 
+// fade runs a sunken vessel's last seconds: its sites reckon on, its ellipse grows, and change may do more to its track.
+func fade(s *stage, seconds int, change func(second int, t *api.Track)) {
+	seenMs := s.nowMs
+	for k := range seconds {
+		second := s.next()
+		t := &second.Tracks[0]
+		t.SeenMs, t.Cov[0], t.Cov[4] = seenMs, float64(100*k*k+25), float64(100*k*k+25)
+		change(k, t)
+		seenMs = t.SeenMs
+		s.memory, _ = s.memory.Advance(second)
+	}
+	s.twin = s.memory
+}
+
+func TestASunkenVesselIsLostHoweverItsTrackFades(t *testing.T) {
+	const mmsi = 235000001
+	for name, c := range map[string]struct {
+		mmsi   uint32
+		change func(s *stage, second int, t *api.Track)
+		want   int
+	}{
+		"clutter falls in its ellipse": {mmsi, func(s *stage, second int, t *api.Track) {
+			t.Flags = api.Unconfirmed
+			if second >= 25 {
+				t.SeenMs = s.nowMs
+			}
+		}, 1},
+		"only a radar out of range reckons on": {mmsi, func(s *stage, _ int, t *api.Track) {
+			t.Sources = []api.Source{{Site: "far", TimeMs: s.nowMs}, t.Sources[2]}
+		}, 1},
+		"it is taken for a piece of a ship": {0, func(_ *stage, _ int, t *api.Track) { t.PartOf = "B" }, 1},
+		"it is measured again, and sharply": {mmsi, func(s *stage, second int, t *api.Track) {
+			if second >= 25 {
+				t.SeenMs, t.Cov[0], t.Cov[4] = s.nowMs, 25, 25
+			}
+		}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			s.sites = append(s.sites, Site{Site: s.sites[0].Site})
+			s.sites[3].ID, s.sites[3].RangeM = "far", 1000
+			s.add("A", c.mmsi, vector{}, vector{3, 0})
+			s.run(100)
+			fade(s, 55, func(second int, t *api.Track) { c.change(s, second, t) })
+			if count := countOf(s, api.AlertLost); count != c.want {
+				t.Errorf("it raised %d alerts, want %d", count, c.want)
+			}
+		})
+	}
+}
+
+func TestAShipThatFadesIntoAnotherOfAnotherNameIsLost(t *testing.T) {
+	s := newStage(t)
+	s.add("A", 235000001, vector{}, vector{3, 0})
+	other := s.add("B", 235000002, vector{0, 400}, vector{3, 0})
+	s.run(100)
+	fade(s, 30, func(int, *api.Track) {})
+	delete(s.tracks, "A")
+	other.Was = []string{"A"}
+	s.run(20)
+	s.expect("lost [A]")
+}
+
 func countOf(s *stage, kind api.AlertKind) int {
 	return len(slices.DeleteFunc(s.memory.Alerts(Now), func(a api.Alert) bool { return a.Kind != kind }))
 }

@@ -81,7 +81,9 @@ type vessel struct {
 	Anchorage       anchorage
 	MadeGood        vector // its velocity over the last minute or so
 	Membership      membership
-	Piece           bool // it was last shown as perhaps only a part of another
+	Piece           bool // it was shown as perhaps only a part of another when it was last measured
+	// Faded is the vessel as it was when its measurements lapsed, until one bears it out. See fading.go.
+	Faded *vessel
 }
 
 // observe brings a vessel up to date with its track.
@@ -95,6 +97,7 @@ func (v *vessel) observe(t *api.Track, said testimony, timeMs int64) {
 		v.Origin, v.Wake, v.WakeMs = positionOf(&t.State), positionOf(&t.State), timeMs
 	}
 	if seenMs := seenMsOf(t); seenMs > v.SeenMs {
+		v.Piece = t.PartOf != ""
 		v.FirstSeenMs = cmp.Or(v.FirstSeenMs, seenMs)
 		v.Fix, v.SeenMs, v.MeasuredMs = t.State, seenMs, timeMs
 	}
@@ -120,7 +123,7 @@ func (v *vessel) observe(t *api.Track, said testimony, timeMs int64) {
 	}
 	const madeGoodOverS = 40
 	v.MadeGood = v.MadeGood.plus(velocityOf(&t.State).minus(v.MadeGood).times(1 / min(1+secondsOf(timeMs-v.BornMs), madeGoodOverS)))
-	if v.Piece = t.PartOf != ""; isUnderWay(&t.State) {
+	if isUnderWay(&t.State) {
 		v.UnderWayMs = timeMs
 	}
 	if t.Status.Given && t.Status.Value != statusNotUnderCommand {
@@ -130,6 +133,7 @@ func (v *vessel) observe(t *api.Track, said testimony, timeMs int64) {
 		v.WasAfloat = true
 	}
 	v.Anchorage.observe(t, timeMs)
+	v.followFading(t, timeMs)
 }
 
 // followGaps follows a track's flag. One that ends within settledWithinMs was settled by the sites. Later it has only lapsed.
@@ -169,6 +173,9 @@ func (v *vessel) absorb(other *vessel, timeMs int64) {
 	case v.MMSI == 0:
 		v.MMSI, v.Particulars, v.NamedMs, v.BroadcastMs, v.Heard = other.MMSI, other.Particulars, other.NamedMs, other.BroadcastMs, other.Heard
 		v.Direct, v.ArrivedMs = other.Direct, other.ArrivedMs
+	}
+	if timeMs-v.BornMs <= oldestMs {
+		v.Faded = cmp.Or(other.Faded, v.Faded)
 	}
 	v.ID, v.BornMs, v.Missed = id, min(v.BornMs, other.BornMs), cmp.Or(v.Missed, other.Missed)
 	v.ShownAs, v.WasShown = shownAs, wasShown

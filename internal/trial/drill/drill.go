@@ -136,6 +136,11 @@ func (j *Judge) vesselsOf(id string, tracks []api.Track) (vessels []int32) {
 			vessels = append(vessels, v.ID)
 		}
 	}
+	for _, incident := range j.run.Incidents { // its track may outlast it, on clutter
+		if sunk := incident.Vessels[0]; incident.Kind == truth.Sinking && j.mmsis[sunk] != 0 && j.mmsis[sunk] == tracks[i].MMSI {
+			vessels = append(vessels, sunk)
+		}
+	}
 	return vessels
 }
 

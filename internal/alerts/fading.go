@@ -1,0 +1,41 @@
+package alerts
+
+import "coastpic/api"
+
+// A ship that sinks fades from the picture. Its receivers and radars reckon on for a minute, the best placed let go first, and its
+// ellipse grows until any clutter or neighbour falls inside and passes for a measurement of it. So a loss is judged on the vessel as it
+// was when its measurements lapsed, and only one that pins it down again counts as its return. journal/sinkings.md has the numbers.
+
+// followFading keeps a ship that was heard and sighted as it is when its measurements lapse, until it is surely measured again.
+func (v *vessel) followFading(t *api.Track, timeMs int64) {
+	const lapseMs = 10_000
+	unseenMs := timeMs - v.SeenMs
+	switch {
+	case v.Faded == nil:
+		wasWellHeld := v.BroadcastMs >= v.SeenMs && v.SeenMs-v.Sighted.TimeMs <= currentMs && v.SeenMs-v.BornMs >= establishedMs
+		if lapseMs <= unseenMs && unseenMs < overdueMs && wasWellHeld {
+			v.Faded = new(*v)
+			v.Faded.Swallowed, v.Faded.Missed = nil, nil
+		}
+	case v.MeasuredMs == timeMs && v.Faded.isBorneOutBy(t), timeMs-v.Faded.SeenMs > searchMs:
+		v.Faded = nil
+	}
+}
+
+// isBorneOutBy reports whether a track that has just been measured is about as sharp as the vessel's was, or is a broadcast that
+// radars confirm.
+func (v *vessel) isBorneOutBy(t *api.Track) bool {
+	const sharpM, times = 100, 3
+	return sigmaM(&t.State) <= max(sharpM, times*sigmaM(&v.Fix)) || broadcasts(t) && t.Flags&api.Unconfirmed == 0
+}
+
+// asLastSure returns the vessel on which its loss is judged.
+func (v *vessel) asLastSure() *vessel {
+	if v.Faded == nil {
+		return v
+	}
+	faded := *v.Faded
+	faded.ID, faded.Private, faded.AbroadMs, faded.PartedMs = v.ID, v.Private, v.AbroadMs, v.PartedMs
+	faded.CameOver, faded.CameNamed = v.CameOver, v.CameNamed
+	return &faded
+}
