@@ -114,3 +114,27 @@ Nodes never did so, since a beat carries every roster together with the director
 
 The old test of K-27 sends 65 Mbit/s over real packets at 60 ms and 0.1% of loss, with Reno. The port failed 3 runs of 26: up to 60% of the log took over 2 s.
 A link widened only after three resent packets. An early loss leaves a window of 20 KB, at which the third is seconds away. One now suffices, beside the 200 ms of waiting, and 24 runs of 24 passed.
+
+## What the log costs under load
+
+The machine was busy, so each comparison is of programs that ran side by side. Figures are thousandths of a core, for one node.
+
+| three idle nodes of the coast | cost | wakes a second |
+| --- | --- | --- |
+| 41420ded | 55 to 59 | 2,030 |
+| the transport | 29 to 38 | 1,070 |
+
+Under the full coast, `perf` then gave Raft and the links 51 to 69, and the store 53 to 62. The aims were 45 and 25.
+`BenchmarkFullLoad -bytes 32000` has the same 240 records and 7.7 MB a second. It counts the whole process, with its scheduler and collector.
+
+| two runs | cost | from an append until it is read, median |
+| --- | --- | --- |
+| before | 161, 177 | 7 ms, 5 ms |
+| the leader gathers large records for 10 ms (kept) | 140, 144 | 13 ms, 12 ms |
+| and the patrol rests seven times as long as it has read (kept) | 130, 135 | 13 ms, 12 ms |
+
+Gathering costs an acknowledgement 6 ms, and a picture nothing: a tick is small, and takes the waiting records along. A log under 1 MB a second gathers nothing.
+The patrol had read 8 MB a second, which is all that the coast writes, though history reads the same records and they are trimmed within a minute.
+
+What is left is flat: no call takes over 9. The floor is about 21 for the links and 8 for the store. Pebble writes each record twice and copies it four more times, which is about 17.
+Only a store of plain segment files would remove that. It would be a new format under the most delicate rules, for 0.05 of a core on the whole coast, so we did not build it.

@@ -125,16 +125,19 @@ func (g *group) read(id, sequence, maxBytes uint64) ([]*pb.Entry, <-chan struct{
 
 // patrol reads the replicas over and over, at a gentle pace, so that damage is found while the other copies are sound.
 func (l *Log) patrol(ctx context.Context) {
-	const bytesPerS, rest, flushEvery = 8 << 20, 2 * time.Second, 30 * time.Second
-	for flushed := time.Now(); sleep.For(ctx, rest); {
+	const bytesPerS, flushEvery = 8 << 20, 30 * time.Second
+	// A busy log is written as fast as it is read here, and is trimmed within a minute. Without rests, it would all be read again.
+	const leastRest, longestRest, restFactor = 2 * time.Second, 5 * time.Minute, 7
+	for flushed, began := time.Now(), time.Now(); sleep.For(ctx, min(leastRest+restFactor*time.Since(began), longestRest)); {
+		began = time.Now()
 		if l.groups.started() && time.Since(flushed) > flushEvery {
 			l.store.Flush()
 			flushed = time.Now()
 		}
 		for _, g := range l.groups.all() {
-			began, _ := g.look()
-			for next := began.first; next <= began.last; {
-				entries, _, err := g.read(began.id, next, readBytes)
+			held, _ := g.look()
+			for next := held.first; next <= held.last; {
+				entries, _, err := g.read(held.id, next, readBytes)
 				records, bytes := weighEntries(entries)
 				if next += records; err != nil || !sleep.For(ctx, time.Duration(bytes)*time.Second/bytesPerS) {
 					break

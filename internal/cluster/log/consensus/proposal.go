@@ -56,23 +56,43 @@ type Outcome struct {
 	Committed    bool
 }
 
-// Propose asks this node, as the leader, to log something for a node. An Outcome follows, unless this node dies.
-func (g *Group) Propose(from string, p Proposal) {
-	logged, repeat := g.recent.find(p.ID())
-	switch {
-	case g.leading == nil, !g.canSave():
-	case !g.obeyed.Founded() && g.keeps(foundWithAll):
-	case repeat && g.keeps(dropRepeats):
-		g.leading.waiting = append(g.leading.waiting, waiter{from, logged})
-		g.confirm()
-		return
-	case g.raft.Propose(p) == nil:
-		g.advance()
-		logged, _ = g.recent.find(p.ID())
-		g.leading.waiting = append(g.leading.waiting, waiter{from, logged})
-		return
+// Request is a proposal, and the node that waits for its Outcome.
+type Request struct {
+	From string
+	Proposal
+}
+
+// Propose asks this node, as the leader, to log some proposals. They share one write, and one message to each follower.
+// An Outcome follows for each, unless this node dies.
+func (g *Group) Propose(requests ...Request) {
+	accepts := g.leading != nil && g.canSave() && (g.obeyed.Founded() || !g.keeps(foundWithAll))
+	if accepts {
+		g.logNew(requests)
 	}
-	g.output.Outcomes = append(g.output.Outcomes, Outcome{To: from, ID: p.ID()})
+	for _, r := range requests {
+		logged, found := g.recent.find(r.ID())
+		if accepts && found {
+			g.leading.waiting = append(g.leading.waiting, waiter{r.From, logged})
+		} else {
+			g.output.Outcomes = append(g.output.Outcomes, Outcome{To: r.From, ID: r.ID()})
+		}
+	}
+	g.confirm()
+}
+
+// logNew leaves out the repeats. Raft may refuse the rest, all together.
+func (g *Group) logNew(requests []Request) {
+	var entries []*pb.Entry
+	for i, r := range requests {
+		_, repeat := g.recent.find(r.ID())
+		repeat = repeat || slices.ContainsFunc(requests[:i], func(before Request) bool { return before.ID() == r.ID() })
+		if !repeat || !g.keeps(dropRepeats) {
+			entries = append(entries, &pb.Entry{Data: r.Proposal})
+		}
+	}
+	if len(entries) > 0 && g.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(g.state.ID), Entries: entries}) == nil {
+		g.advance()
+	}
 }
 
 type waiter struct {
