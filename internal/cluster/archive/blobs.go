@@ -50,7 +50,7 @@ func (a *Archive) keyOf(s catalogue.Stretch, seal *shelf.Seal, file shelf.File) 
 	if file == shelf.SealFile {
 		return a.key(file, s.StartMs, s.ID().String())
 	}
-	return a.key(file, s.StartMs, seal.Tables()[file].SHA256)
+	return a.key(file, s.StartMs, seal.Files()[file].SHA256)
 }
 
 // Files calls each for every file of the listed stretches from a time on, oldest first, once this disk has it whole.
@@ -66,7 +66,7 @@ func (a *Archive) Files(ctx context.Context, fromMs int64, each func(key Key, pa
 		} else if err != nil {
 			return err
 		}
-		for _, file := range append(slices.Sorted(maps.Keys(seal.Tables())), shelf.SealFile) {
+		for _, file := range append(slices.Sorted(maps.Keys(seal.Files())), shelf.SealFile) {
 			if err := each(a.keyOf(s.Stretch, seal, file), a.shelf.Path(s.StartMs, file)); err != nil {
 				return err
 			}

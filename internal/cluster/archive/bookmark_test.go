@@ -2,6 +2,7 @@ package archive
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"testing"
 
@@ -128,7 +129,10 @@ func TestABookmarkComesFromAPeerUnlessItIsDamagedOrOfAnotherLog(t *testing.T) {
 	foreign, err := shelf.ParseBookmark(content)
 	w.must(err)
 	foreign.StampMs++
-	w.must(peer.shelf.PutBookmark(foreign))
+	w.must(peer.shelf.PutBookmark(foreign, func(to io.Writer) error {
+		_, err := to.Write(foreign.State)
+		return err
+	}))
 	if finals := r.restart(); finals != 12 {
 		t.Errorf("with no bookmark of this log, %d finals were computed again", finals)
 	}

@@ -144,11 +144,11 @@ func (b *beginning) covers(cut *sector.Cut) bool {
 	return cut.DueMs() <= b.ServedMs || !cut.Final && cut.DueMs() <= b.ClockMs
 }
 
-// join puts the old rules' remains in the open stretch, if it has any of their records.
-func (w *writer) join() {
+// join puts the old rules' remains in the open stretch, if it has any of their records. It returns their snapshot, if that belongs there.
+func (w *writer) join() (*shelf.Checkpoint, error) {
 	b, open := &w.joint, w.open
 	if open.seal.FirstSequence > b.Sequence {
-		return
+		return nil, nil
 	}
 	within := func(cutMs int64) bool { return w.previous.ClockMs < cutMs && cutMs <= open.seal.ClockMs }
 	open.seal.Rules, open.seal.JoinedMs = jointPrefix+w.rules, b.ClockMs
@@ -162,7 +162,7 @@ func (w *writer) join() {
 	}
 	slices.SortFunc(open.pictures, inOrderOfCut)
 	if within(w.jointCutMs) || w.jointCutMs <= w.previous.ClockMs && !isJoint(w.previous.RulesAfter()) { // replays begin where this did
-		opened := shelf.NewCheckpoint(w.jointCutMs-sector.CutMs(0, sector.FinalRevision), b.Snapshot.Bytes())
-		open.checkpoints = slices.Insert(open.checkpoints, 0, opened)
+		return w.shelf.CheckpointOf(w.jointCutMs-sector.CutMs(0, sector.FinalRevision), b.Snapshot.Bytes())
 	}
+	return nil, nil
 }

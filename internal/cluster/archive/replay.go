@@ -108,17 +108,22 @@ func (a *Archive) resumeIn(ctx context.Context, seal *shelf.Seal, byMs int64, d 
 
 // stateIn returns a stretch's last snapshot up to a time, and the second of its final.
 func (a *Archive) stateIn(ctx context.Context, seal *shelf.Seal, byMs int64) (timeMs int64, saved []byte, err error) {
-	checkpoint, err := readWhole(ctx, a, seal.StartMs, func(present *shelf.Seal) (shelf.Checkpoint, error) {
+	timeMs, err = a.readCheckpoint(ctx, seal, byMs, func(present *shelf.Seal, part shelf.Part) (err error) {
+		saved, err = a.shelf.State(present, part)
+		return err
+	})
+	return timeMs, saved, err
+}
+
+// readCheckpoint calls read with that snapshot's part, and again if it had to be repaired.
+func (a *Archive) readCheckpoint(ctx context.Context, seal *shelf.Seal, byMs int64, read func(*shelf.Seal, shelf.Part) error) (int64, error) {
+	return readWhole(ctx, a, seal.StartMs, func(present *shelf.Seal) (timeMs int64, _ error) {
 		index := checkpointBy(present, byMs)
 		if index < 0 || present.Rules != seal.Rules {
-			return shelf.Checkpoint{}, errRepaired
+			return 0, errRepaired
 		}
-		return a.shelf.Checkpoint(present, present.Checkpoints[index])
+		return present.Checkpoints[index].TimeMs, read(present, present.Checkpoints[index])
 	})
-	if err == nil {
-		saved, err = checkpoint.State()
-	}
-	return checkpoint.TimeMs, saved, err
 }
 
 // open starts a sector at a snapshot that was made under some rules. It drops the cache of any but its own.

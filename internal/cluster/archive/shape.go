@@ -94,8 +94,7 @@ func newestStateOn(s *shelf.Shelf) []byte {
 		if err != nil || len(seal.Checkpoints) == 0 {
 			continue
 		}
-		if checkpoint, err := s.Checkpoint(seal, seal.Checkpoints[0]); err == nil {
-			saved, _ := checkpoint.State() // it has passed its checksum
+		if saved, err := s.State(seal, seal.Checkpoints[0]); err == nil {
 			return saved
 		}
 	}

@@ -90,7 +90,7 @@ func (w *writer) copyFiles(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, copyWithin)
 	defer cancel()
 	return w.fromHolders(ctx, own.Entry(), own.CheckSameResults, workTimeout, func(source Blobs, offered *shelf.Seal) error {
-		records, tracks, err := w.shelf.CopyTables(offered, w.fetcher(ctx, source, own.Entry(), nil))
+		records, tracks, err := w.shelf.CopyTables(own, offered, w.fetcher(ctx, source, own.Entry(), nil))
 		if err == nil {
 			w.open.draft.Discard()
 			w.open.tracks.Discard()

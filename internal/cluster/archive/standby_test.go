@@ -100,6 +100,7 @@ func TestAStandbyCopiesNoFilesWithOtherVerdictsOrPicturesThanItsOwn(t *testing.T
 			standby.standBy()
 			faulty.unwritten = true
 			faulty.restart()
+			go faulty.keepCheckpoints(t.Context())
 			asked := faulty.countParquetAsked()
 			w.runBeside(standby, 15)
 			w.replicas = w.replicas[:1]

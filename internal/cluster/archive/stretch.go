@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"hash"
+	"slices"
 	"time"
 
 	"coastpic/internal/cluster/archive/shelf"
@@ -52,7 +53,7 @@ type openStretch struct {
 	unencoded         []verdictRuns // of each record, meanwhile
 	ledger            openLedger
 	digests           []shelf.Digest
-	checkpoints       []shelf.Checkpoint
+	checkpoints       []*checkpoint
 	pictures          []*shown.Picture
 	records, verdicts hash.Hash
 	succession        sector.Succession
@@ -65,6 +66,7 @@ func (w *writer) follow(previous *shelf.Seal) {
 	w.next = w.previous.LastSequence + 1
 	w.unsealed.forgetBefore(w.next)
 	w.recent.forgetThrough(w.previous.ClockMs)
+	w.checkpoints.discardThrough(w.previous.ClockMs)
 	if w.joint.Sequence != 0 && w.joint.Sequence < w.next {
 		w.joint = beginning{}
 		_ = disk.Remove(w.shelf.Path(0, shelf.RemainsFile)) // it is ignored in any case
@@ -111,7 +113,7 @@ func (w *writer) add(ctx context.Context, item table.Entry, proofs []*proof, rep
 	// Stamps tell two logs apart, and unlike the rest of a record they read the same to every program.
 	_ = binary.Write(w.open.records, binary.BigEndian, []int64{int64(item.Sequence), item.StampMs}) // it cannot fail
 	for _, p := range proofs {
-		w.addProof(ctx, p)
+		w.addProof(p)
 	}
 	verdicts := runsOf(item.Verdicts)
 	fmt.Fprint(w.open.verdicts, verdicts)
@@ -123,7 +125,7 @@ func (w *writer) add(ctx context.Context, item table.Entry, proofs []*proof, rep
 	return cmp.Or(w.open.table.Add(item), w.open.ledger.add(item))
 }
 
-func (w *writer) addProof(ctx context.Context, p *proof) {
+func (w *writer) addProof(p *proof) {
 	w.open.seal.Borrowed = w.open.seal.Borrowed || p.borrowed
 	if p.digest != nil {
 		w.open.digests = append(w.open.digests, *p.digest)
@@ -132,12 +134,7 @@ func (w *writer) addProof(ctx context.Context, p *proof) {
 		w.open.pictures = append(w.open.pictures, p.tracks)
 	}
 	if p.checkpoint != nil {
-		w.encodeMore(ctx)
-		if count := len(w.open.checkpoints); count > 0 { // a stretch has all of an outage's
-			w.park(w.open.checkpoints[count-1].Bulk())
-		}
-		w.open.checkpoints = append(w.open.checkpoints, shelf.NewCheckpoint(p.digest.TimeMs, p.checkpoint.Get()))
-		p.checkpoint = nil
+		w.open.checkpoints = append(w.open.checkpoints, p.checkpoint)
 	}
 }
 
@@ -188,7 +185,11 @@ func (w *writer) begin(clockMs int64) error {
 func (w *writer) close(ctx context.Context) error {
 	open := w.open
 	open.seal.Successor = open.succession.Successor()
-	w.join()
+	opened, err := w.join()
+	if err != nil {
+		return err
+	}
+	defer opened.Discard()
 	open.seal.EndTimes()
 	open.seal.Records, open.seal.Verdicts = hex.EncodeToString(open.records.Sum(nil)), hex.EncodeToString(open.verdicts.Sum(nil))
 	open.seal.Final, open.seal.Live = lastOf(sector.FinalRevision, open.digests), lastOf(0, open.digests)
@@ -198,7 +199,14 @@ func (w *writer) close(ctx context.Context) error {
 	if err := open.ledger.close(w.shelf, &open.seal); err != nil {
 		return err
 	}
-	if err := w.shelf.Put(&open.seal, open.draft, open.tracks, open.digests, open.checkpoints); err != nil {
+	checkpoints, err := awaitCheckpoints(ctx, open.checkpoints)
+	if err != nil {
+		return fmt.Errorf("making a checkpoint: %w", err)
+	}
+	if opened != nil {
+		checkpoints = slices.Insert(checkpoints, 0, opened)
+	}
+	if err := w.shelf.Put(&open.seal, open.draft, open.tracks, open.digests, checkpoints...); err != nil {
 		return err
 	}
 	w.closed(&open.seal)

@@ -22,10 +22,13 @@ func (r *testReplica) forge(startMs int64, dropPictures int, change func(*table.
 	w.must(err)
 	digests, err := r.shelf.Digests(seal)
 	w.must(err)
-	var checkpoints []shelf.Checkpoint
+	var checkpoints []*shelf.Checkpoint
 	for _, part := range seal.Checkpoints {
-		checkpoint, err := r.shelf.Checkpoint(seal, part)
+		state, err := r.shelf.State(seal, part)
 		w.must(err)
+		checkpoint, err := r.shelf.CheckpointOf(part.TimeMs, state)
+		w.must(err)
+		defer checkpoint.Discard()
 		checkpoints = append(checkpoints, checkpoint)
 	}
 	file, err := r.openTable(w.Context(), startMs)
@@ -49,7 +52,7 @@ func (r *testReplica) forge(startMs int64, dropPictures int, change func(*table.
 	w.must(err)
 	defer tracks.Discard()
 	w.must(shown.Write(tracks, pictures[dropPictures:], func() {}))
-	w.must(r.shelf.Put(seal, draft, tracks, digests, checkpoints))
+	w.must(r.shelf.Put(seal, draft, tracks, digests, checkpoints...))
 }
 
 func TestVerifyCatchesAPlantedChange(t *testing.T) {

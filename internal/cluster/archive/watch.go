@@ -2,6 +2,8 @@ package archive
 
 import (
 	"context"
+	"errors"
+	"io"
 	"slices"
 
 	"coastpic/internal/alerts"
@@ -22,14 +24,35 @@ func (a *Archive) WatchAfter(ctx context.Context, timeMs int64) (*alerts.Memory,
 		return nil, err
 	}
 	defer a.searching.await()()
-	_, saved, err := a.stateIn(ctx, seal, seal.Checkpoints[slices.IndexFunc(seal.Checkpoints, reaches)].TimeMs)
+	var watch *alerts.Memory
+	timeMs = seal.Checkpoints[slices.IndexFunc(seal.Checkpoints, reaches)].TimeMs
+	_, err = a.readCheckpoint(ctx, seal, timeMs, func(present *shelf.Seal, part shelf.Part) (err error) {
+		watch, err = a.watchIn(present, part)
+		return err
+	})
+	return watch, err
+}
+
+func (a *Archive) watchIn(seal *shelf.Seal, part shelf.Part) (*alerts.Memory, error) {
+	lasting, err := a.lastingIn(seal, part)
+	if errors.Is(err, sector.ErrNoSnapshot) && a.config.Earlier != nil {
+		saved, err := a.shelf.State(seal, part)
+		if err != nil {
+			return nil, err
+		}
+		return a.config.Earlier.Watch(saved)
+	}
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := sector.ParseSnapshot(saved)
-	if err != nil && a.config.Earlier != nil {
-		return a.config.Earlier.Watch(saved)
-	}
-	lasting, err := snapshot.Read()
-	return lasting.Watch, err
+	return sector.Snapshot{Lasting: lasting}.Watch()
+}
+
+// lastingIn leaves a checkpoint's cache packed, which is nine tenths of it.
+func (a *Archive) lastingIn(seal *shelf.Seal, part shelf.Part) (lasting []byte, err error) {
+	err = a.shelf.ReadState(seal, part, func(state io.Reader) (err error) {
+		lasting, err = sector.ReadLasting(state)
+		return err
+	})
+	return lasting, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"coastpic/internal/cluster/log"
@@ -23,6 +24,9 @@ const (
 )
 
 func (a *Archive) keepWriting(ctx context.Context) {
+	var making sync.WaitGroup
+	defer making.Wait()
+	making.Go(func() { a.keepCheckpoints(ctx) })
 	for backoff := time.Second; ; backoff = min(2*backoff, maxWriteBackoff) {
 		began := time.Now()
 		err := a.write(ctx)
@@ -37,6 +41,7 @@ func (a *Archive) keepWriting(ctx context.Context) {
 			backoff = time.Second
 		}
 		a.queue.drop()
+		a.checkpoints.discardThrough(endOfTime)
 		sleep.For(ctx, backoff)
 	}
 }
@@ -169,7 +174,7 @@ func (w *writer) addReplayed(ctx context.Context, item *applied) error {
 			cut.Prepare() // or the watch would pin every live step until the next checkpoint
 			p := newProof(cut, item.last)
 			p.covered = w.joint.covers(cut)
-			proofs = append(proofs, w.fill(p, cut))
+			proofs = append(proofs, w.fill(p, cut, false))
 		}
 		item.cuts[i] = nil // each pins its step, and one record has all of an outage's
 	}

@@ -97,7 +97,12 @@ func (w *writer) rewrite(regions []*shelf.Shelf, startMs int64, wanted func(*api
 		return err
 	}
 	// A replica looks back for the newest checkpoint, and does not read one of other rules.
-	err = w.shelf.Put(&seal, reports, tracks, nil, []shelf.Checkpoint{shelf.NewCheckpoint(startMs, nil)})
+	checkpoint, err := w.shelf.CheckpointOf(startMs, nil)
+	if err != nil {
+		return err
+	}
+	defer checkpoint.Discard()
+	err = w.shelf.Put(&seal, reports, tracks, nil, checkpoint)
 	w.previous, w.reports = seal, w.reports+seal.Reports
 	return err
 }

@@ -61,5 +61,10 @@ func put(to *shelf.Shelf, seal *shelf.Seal, tracks []api.Track, withRecords bool
 	if err := cmp.Or(err, shown.Write(pictures, []*shown.Picture{final}, func() {})); err != nil {
 		return err
 	}
-	return to.Put(seal, records, pictures, nil, []shelf.Checkpoint{shelf.NewCheckpoint(seal.StartMs, nil)})
+	checkpoint, err := to.CheckpointOf(seal.StartMs, nil)
+	if err != nil {
+		return err
+	}
+	defer checkpoint.Discard()
+	return to.Put(seal, records, pictures, nil, checkpoint)
 }

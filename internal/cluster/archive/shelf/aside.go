@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"coastpic/internal/cluster/disk"
 )
@@ -29,11 +30,12 @@ func (s *Shelf) setAside(startMs int64) (dir string, err error) {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
-	if err := disk.MkdirAll(filepath.Dir(aside.Path(startMs, TracksFile)), 0o750); err != nil {
-		return "", err
-	}
-	for _, file := range []File{TableFile, TracksFile, SealFile} {
-		if err := disk.Rename(s.Path(startMs, file), aside.Path(startMs, file)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	for _, path := range append(s.pathsOnDisk(startMs), s.Path(startMs, SealFile)) {
+		to := aside.dir + strings.TrimPrefix(path, filepath.Clean(s.dir))
+		if err := disk.MkdirAll(filepath.Dir(to), 0o750); err != nil {
+			return "", err
+		}
+		if err := disk.Rename(path, to); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return "", err
 		}
 	}

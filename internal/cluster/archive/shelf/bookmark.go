@@ -2,14 +2,16 @@ package shelf
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"hash/crc32"
 	"io"
+	"slices"
 )
 
-// A bookmark file is a line with the Bookmark in JSON, its state, its tracks, and a CRC of all that. It only makes a
+// A bookmark file is a line with the Bookmark in JSON, its tracks, its state, and a CRC of all that. It only makes a
 // restart quick, so each replaces the last, and it is neither scrubbed nor backed up.
 
 // Bookmark is a checkpoint within the open stretch, with what history needs of the stretch's cuts up to it.
@@ -24,9 +26,10 @@ type Bookmark struct {
 	// Openings are those of the stretches that may not be closed yet, and last its own. The rules have not changed since the first.
 	Openings []Opening `json:"openings,omitempty"`
 
-	StateBytes int    `json:"state_bytes"`
-	State      []byte `json:"-"` // not compressed, which would take longer than all the rest
-	Tracks     []byte `json:"-"`
+	TracksBytes int    `json:"tracks_bytes"`
+	StateBytes  int    `json:"state_bytes,omitempty"` // in place of that, in an earlier release's file, whose state comes first
+	Tracks      []byte `json:"-"`
+	State       []byte `json:"-"` // once it has been parsed. It is not compressed, which would take half as long again
 }
 
 // Opening is where in the log a stretch begins.
@@ -36,18 +39,14 @@ type Opening struct {
 }
 
 // PutBookmark replaces the BookmarkFile.
-func (s *Shelf) PutBookmark(b *Bookmark) error {
-	b.StateBytes = len(b.State)
+func (s *Shelf) PutBookmark(b *Bookmark, writeState func(io.Writer) error) error {
+	b.TracksBytes = len(b.Tracks)
 	line, _ := json.Marshal(b) // it cannot fail
-	return s.replace(BookmarkFile, func(to io.Writer) error {
-		var sum uint32
-		for _, part := range [][]byte{append(line, '\n'), b.State, b.Tracks} {
-			if _, err := to.Write(part); err != nil {
-				return err
-			}
-			sum = crc32.Update(sum, crc32.IEEETable, part)
-		}
-		return binary.Write(to, binary.BigEndian, sum)
+	return s.replace(BookmarkFile, func(file io.Writer) error {
+		sum := crc32.NewIEEE()
+		to := io.MultiWriter(file, sum)
+		_, err := to.Write(slices.Concat(line, []byte("\n"), b.Tracks))
+		return cmp.Or(err, writeState(to), binary.Write(file, binary.BigEndian, sum.Sum32()))
 	})
 }
 
@@ -59,9 +58,12 @@ func ParseBookmark(content []byte) (*Bookmark, error) {
 	}
 	line, rest, _ := bytes.Cut(content[:end], []byte("\n"))
 	b := new(Bookmark)
-	if err := json.Unmarshal(line, b); err != nil || b.StateBytes < 0 || b.StateBytes > len(rest) {
+	if err := json.Unmarshal(line, b); err != nil || min(b.TracksBytes, b.StateBytes) < 0 || max(b.TracksBytes, b.StateBytes) > len(rest) {
 		return nil, errors.New("the bookmark is of another form")
 	}
-	b.State, b.Tracks = rest[:b.StateBytes], rest[b.StateBytes:]
+	b.Tracks, b.State = rest[:b.TracksBytes], rest[b.TracksBytes:]
+	if b.TracksBytes == 0 {
+		b.State, b.Tracks = rest[:b.StateBytes], rest[b.StateBytes:]
+	}
 	return b, nil
 }

@@ -1,12 +1,18 @@
 package shelf
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
+	"errors"
 	"hash"
 	"io"
+	"maps"
 	"path/filepath"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/wholefile"
@@ -20,20 +26,31 @@ const (
 
 // Draft is a file that is still being written, and is no part of the shelf yet.
 type Draft struct {
-	file   disk.File
-	hash   hash.Hash
+	file  disk.File
+	bytes int64
+	quick *xxhash.Digest
+	// Only a file that a new seal will describe has these.
+	sha    hash.Hash
 	blocks blockSums
-	bytes  int64
 }
 
 // NewDraft starts a file. Always Discard it in the end.
 func (s *Shelf) NewDraft() (*Draft, error) {
+	draft, err := s.newCopy()
+	if err == nil {
+		draft.sha = sha256.New()
+	}
+	return draft, err
+}
+
+// newCopy is NewDraft for a file that needs only the quick checksum.
+func (s *Shelf) newCopy() (*Draft, error) {
 	dir := filepath.Join(s.dir, draftsDir)
 	if err := disk.MkdirAll(dir, 0o750); err != nil {
 		return nil, err
 	}
 	file, err := disk.CreateTemp(dir, "")
-	return &Draft{file: file, hash: sha256.New()}, err
+	return &Draft{file: file, quick: xxhash.New()}, err
 }
 
 // NewDrafts starts some files, or none.
@@ -70,8 +87,11 @@ func (d *Draft) Write(b []byte) (written int, err error) {
 
 func (d *Draft) write(b []byte) (int, error) {
 	n, err := d.file.Write(b)
-	d.hash.Write(b[:n])
-	d.blocks = d.blocks.add(d.bytes, b[:n])
+	_, _ = d.quick.Write(b[:n]) // it cannot fail
+	if d.sha != nil {
+		d.sha.Write(b[:n])
+		d.blocks = d.blocks.add(d.bytes, b[:n])
+	}
 	before := d.bytes
 	if d.bytes += int64(n); err == nil && d.bytes/syncEveryBytes > before/syncEveryBytes {
 		err = d.file.Sync()
@@ -79,7 +99,24 @@ func (d *Draft) write(b []byte) (int, error) {
 	return n, err
 }
 
-func (d *Draft) part() Part { return Part{Bytes: d.bytes, SHA256: hex.EncodeToString(d.hash.Sum(nil))} }
+func (d *Draft) part() Part {
+	part := Part{Bytes: d.bytes, XXH64: hex.EncodeToString(d.quick.Sum(nil))}
+	if d.sha != nil {
+		part.SHA256 = hex.EncodeToString(d.sha.Sum(nil))
+	}
+	return part
+}
+
+// verify holds a copy against its part, and reads it again only if that has no quick checksum.
+func (d *Draft) verify(part Part) error {
+	switch own := d.part(); {
+	case own.Bytes == part.Bytes && part.XXH64 == "":
+		return copyPart(io.Discard, d.file.Name(), 0, part)
+	case own.Bytes != part.Bytes, own.XXH64 != part.XXH64:
+		return damaged(d.file.Name(), errors.New("the copy fails its checksum"))
+	}
+	return nil
+}
 
 // Discard closes the draft, and deletes it unless it was put on the shelf.
 func (d *Draft) Discard() {
@@ -87,24 +124,42 @@ func (d *Draft) Discard() {
 	_ = disk.Remove(d.file.Name())
 }
 
-// Put seals finished Parquet files. When it returns, the stretch survives a loss of power.
-func (s *Shelf) Put(seal *Seal, table, tracks *Draft, digests []Digest, checkpoints []Checkpoint) error {
-	seal.Table, seal.Tracks, seal.TrackBlocks = table.part(), new(tracks.part()), tracks.blocks
-	content, err := seal.encode(digests, checkpoints)
+// Put seals finished Parquet files, and checkpoints in order of time. When it returns, the stretch survives a loss of power.
+// Tables that CopyTables has taken keep the description that it gave the seal.
+func (s *Shelf) Put(seal *Seal, table, tracks *Draft, digests []Digest, checkpoints ...*Checkpoint) error {
+	if table.sha != nil {
+		seal.Table = table.part()
+	}
+	if tracks.sha != nil {
+		seal.Tracks, seal.TrackBlocks = new(tracks.part()), tracks.blocks
+	}
+	list, _ := json.Marshal(digests) // it has only strings and numbers
+	seal.Checkpoints = nil
+	return s.seal(seal, packer.EncodeAll(list, nil), checkpoints, func(drafts map[File]*Draft) error {
+		drafts[TableFile], drafts[TracksFile] = table, tracks
+		return s.place(seal, drafts)
+	})
+}
+
+// seal adds some checkpoints to a seal and writes its file, and then has all those drafts placed.
+func (s *Shelf) seal(seal *Seal, packedDigests []byte, checkpoints []*Checkpoint, place func(map[File]*Draft) error) error {
+	drafts := map[File]*Draft{}
+	for _, c := range checkpoints {
+		seal.Checkpoints, drafts[checkpointFile(c.part)] = append(seal.Checkpoints, c.part), c.draft
+	}
+	content, err := seal.encode(packedDigests)
 	if err != nil {
 		return err
 	}
-	draft, err := s.NewDraft()
+	drafts[SealFile], err = s.newCopy()
 	if err != nil {
 		return err
 	}
-	defer draft.Discard()
-	for _, piece := range content {
-		if _, err := draft.Write(piece.Peek()); err != nil {
-			return err
-		}
+	defer drafts[SealFile].Discard()
+	if _, err := drafts[SealFile].Write(content); err != nil {
+		return err
 	}
-	return s.place(seal, map[File]*Draft{TableFile: table, TracksFile: tracks, SealFile: draft})
+	return place(drafts)
 }
 
 func (s *Shelf) replace(file File, write func(io.Writer) error) error {
@@ -112,7 +167,7 @@ func (s *Shelf) replace(file File, write func(io.Writer) error) error {
 }
 
 func (s *Shelf) replaceAt(path string, write func(io.Writer) error) error {
-	draft, err := s.NewDraft()
+	draft, err := s.newCopy()
 	if err != nil {
 		return err
 	}
@@ -134,16 +189,8 @@ func (s *Shelf) place(seal *Seal, drafts map[File]*Draft) error {
 			return err
 		}
 	}
-	if err := disk.MkdirAll(filepath.Dir(s.Path(startMs, TracksFile)), 0o750); err != nil {
+	if err := s.rename(seal, drafts); err != nil {
 		return err
-	}
-	for _, file := range []File{TracksFile, TableFile, SealFile} {
-		if drafts[file] == nil {
-			continue
-		}
-		if err := drafts[file].rename(s.Path(startMs, file)); err != nil {
-			return err
-		}
 	}
 	// The hour's, the sector's and the history's directories may all be new.
 	for _, dir := range []string{s.dir, filepath.Dir(s.dir), filepath.Dir(filepath.Dir(s.dir))} {
@@ -152,6 +199,24 @@ func (s *Shelf) place(seal *Seal, drafts map[File]*Draft) error {
 		}
 	}
 	return nil
+}
+
+// rename puts a stretch's drafts in their places, the seal last, and then deletes what that no longer names.
+func (s *Shelf) rename(seal *Seal, drafts map[File]*Draft) error {
+	for _, file := range slices.Backward(slices.Sorted(maps.Keys(seal.Files()))) { // the table's rename syncs the names of the folders
+		if drafts[file] == nil {
+			continue
+		}
+		path := s.Path(seal.StartMs, file)
+		if err := cmp.Or(disk.MkdirAll(filepath.Dir(path), 0o750), drafts[file].rename(path)); err != nil {
+			return err
+		}
+	}
+	path := s.Path(seal.StartMs, SealFile)
+	if err := cmp.Or(disk.MkdirAll(filepath.Dir(path), 0o750), drafts[SealFile].rename(path)); err != nil {
+		return err
+	}
+	return removeAll(s.surplus(seal))
 }
 
 func (d *Draft) rename(path string) error { return wholefile.Place(d.file, path) }

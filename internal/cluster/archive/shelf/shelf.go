@@ -1,6 +1,6 @@
-// Package shelf keeps the closed stretches of one sector's log on a disk. A stretch is three
-// immutable files: HOUR/START.parquet with its records, HOUR/tracks/START.parquet with what was shown, and
-// HOUR/START.seal with its checksums, digests and checkpoints. The seal is written last: a stretch without one does not exist.
+// Package shelf keeps the closed stretches of one sector's log on a disk. A stretch is some immutable files:
+// HOUR/START.parquet with its records, HOUR/tracks/START.parquet with what was shown, its checkpoints in HOUR/checkpoints, and
+// HOUR/START.seal with their checksums and its digests. The seal is written last: a stretch without one does not exist.
 //
 // A shelf has one stretch of each name, so that DuckDB counts nothing twice. Package catalogue says which that should be.
 package shelf
@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -67,6 +68,9 @@ func (s *Shelf) Path(startMs int64, file File) string {
 		return filepath.Join(dir, ledgerDir, name+string(file))
 	case TracksFile:
 		return filepath.Join(dir, hourOf(startMs), string(file), name+string(TableFile))
+	}
+	if sum, isCheckpoint := strings.CutPrefix(string(file), checkpointPrefix); isCheckpoint {
+		return filepath.Join(dir, hourOf(startMs), checkpointDir, name+"-"+sum)
 	}
 	return filepath.Join(dir, hourOf(startMs), name+string(file))
 }
@@ -123,12 +127,6 @@ func (s *Shelf) OpenTable(seal *Seal) (disk.File, error) {
 	return opened, nil
 }
 
-// Checkpoint returns one of the seal's checkpoints, verified.
-func (s *Shelf) Checkpoint(seal *Seal, part Part) (Checkpoint, error) {
-	packed, err := readPart(s.Path(seal.StartMs, SealFile), seal.headerBytes, part)
-	return packedCheckpoint(part.TimeMs, packed), err
-}
-
 // Digests returns the record of the pictures that a stretch cut.
 func (s *Shelf) Digests(seal *Seal) (digests []Digest, err error) {
 	list, err := readPart(s.Path(seal.StartMs, SealFile), seal.headerBytes, seal.Digests)
@@ -154,13 +152,21 @@ func (s *Shelf) Remove(startMs int64) error {
 	s = s.keeper(startMs)
 	s.placing.Lock()
 	defer s.placing.Unlock()
-	for _, file := range []File{TableFile, TracksFile, SealFile} {
-		if err := disk.Remove(s.Path(startMs, file)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	if err := removeAll(s.pathsOnDisk(startMs)); err != nil {
+		return err
 	}
-	// These fail until the hour is empty.
-	_ = disk.Remove(filepath.Dir(s.Path(startMs, TracksFile)))
-	_ = disk.Remove(filepath.Dir(s.Path(startMs, SealFile)))
+	if err := removeIfThere(s.Path(startMs, SealFile)); err != nil {
+		return err
+	}
+	for _, file := range []File{TracksFile, checkpointPrefix, SealFile} {
+		_ = disk.Remove(filepath.Dir(s.Path(startMs, file))) // it fails until the hour is empty
+	}
+	return nil
+}
+
+func removeIfThere(path string) error {
+	if err := disk.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	return nil
 }

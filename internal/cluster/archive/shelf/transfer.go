@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
+	"slices"
 
 	"coastpic/internal/cluster/disk"
 )
@@ -31,7 +33,7 @@ func (t *Transfer) Run(accept func(*Seal) error, fetch Fetch) (err error) {
 	var seal *Seal
 	take := func(file File) error {
 		if t.drafts[file] == nil {
-			draft, err := t.shelf.NewDraft()
+			draft, err := t.shelf.newCopy()
 			if err != nil {
 				return err
 			}
@@ -51,13 +53,17 @@ func (t *Transfer) Run(accept func(*Seal) error, fetch Fetch) (err error) {
 	if err := accept(seal); err != nil {
 		return err
 	}
-	for file := range seal.Tables() {
+	if err := seal.checkInnerParts(t.drafts[SealFile].file.Name()); err != nil {
+		return err
+	}
+	files := seal.Files()
+	for _, file := range slices.Sorted(maps.Keys(files)) {
 		if err := take(file); err != nil {
 			return err
 		}
-	}
-	if err := seal.check(func(file File) string { return t.drafts[file].file.Name() }); err != nil {
-		return err
+		if err := t.drafts[file].verify(files[file]); err != nil {
+			return err
+		}
 	}
 	return t.shelf.place(seal, t.drafts)
 }
@@ -88,20 +94,22 @@ func (s *Shelf) Import(source *Shelf, sector string, startMs int64, accept func(
 	})
 }
 
-// CopyTables takes just the two Parquet files of another's stretch, verified, for a Put.
-func (s *Shelf) CopyTables(seal *Seal, fetch Fetch) (table, tracks *Draft, err error) {
-	drafts, err := s.NewDrafts(2)
-	if err != nil {
-		return nil, nil, err
-	}
-	for i, file := range []File{TableFile, TracksFile} {
-		if err = fetch(seal, file, 0, drafts[i]); err == nil && drafts[i].part() != seal.Tables()[file] {
-			err = damaged(fmt.Sprint("the copy of stretch ", seal.StartMs), errors.New("it fails its checksum"))
+// CopyTables takes just the two Parquet files of another's stretch, verified, and describes them in a seal that is to be Put.
+func (s *Shelf) CopyTables(own, offered *Seal, fetch Fetch) (table, tracks *Draft, err error) {
+	var drafts []*Draft
+	for _, file := range []File{TableFile, TracksFile} {
+		draft, err := s.newCopy()
+		if err == nil {
+			drafts, err = append(drafts, draft), fetch(offered, file, 0, draft)
+		}
+		if err == nil {
+			err = draft.verify(offered.Files()[file])
 		}
 		if err != nil {
 			discard(drafts)
 			return nil, nil, err
 		}
 	}
+	own.Table, own.Tracks, own.TrackBlocks = offered.Table, offered.Tracks, offered.TrackBlocks
 	return drafts[0], drafts[1], nil
 }

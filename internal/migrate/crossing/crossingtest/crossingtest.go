@@ -50,5 +50,5 @@ func PutOld(t *testing.T, dir string, startMs int64, stampsMs []int64, labels ..
 	}
 	must(writer.WriteRows(rows))
 	must(0, writer.Close())
-	must(0, to.Put(&shelf.Seal{StartMs: startMs, BeginMs: startMs}, reports, tracks, nil, nil))
+	must(0, to.Put(&shelf.Seal{StartMs: startMs, BeginMs: startMs}, reports, tracks, nil))
 }
