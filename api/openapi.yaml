@@ -761,6 +761,8 @@ paths:
                         copies: {type: integer, description: The replicas that have all of them.}
                         recent_copies: {type: integer, description: Those that have all from recent_from_ms on.}
                         recent_from_ms: {type: integer}
+                        reports_from_ms: {type: integer, description: "Earlier reports have expired, and only the stored tracks are left."}
+                        tracks_from_ms: {type: integer, description: "Earlier stored tracks have expired, and only the reports are left."}
                         gaps:
                           type: array
                           description: Times whose records no node has. With `pictures_only` the records are kept, and some pictures that were made then are not.
@@ -1566,7 +1568,7 @@ components:
         free_bytes: {type: integer}
         total_bytes: {type: integer}
         retention_ms: {type: integer}
-        bytes_per_day: {type: integer, description: 0 until a file has closed.}
+        bytes_per_day: {type: integer, description: "What a day takes once it has been thinned. 0 until a file has closed."}
         full_at_ms: {type: integer, description: When the disk will fill; 0 if history will start to expire first.}
         sectors:
           type: [array, "null"]
@@ -1576,6 +1578,8 @@ components:
               id: {type: string}
               from_ms: {type: integer, description: Its oldest picture.}
               expired_ms: {type: integer, description: "Older pictures have expired, whatever some disk still has."}
+              reports_from_ms: {type: integer}
+              tracks_from_ms: {type: integer}
               closed_ms: {type: integer, description: The end of its newest file.}
               log_from: {type: integer, description: The first sequence that is still in its log.}
               problem: {type: string, description: Why it is not being written.}

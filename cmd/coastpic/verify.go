@@ -82,6 +82,9 @@ func verify(cmd *cobra.Command, layout *coast.Layout, dir, only string, fromMs, 
 		if foreign += v.Foreign; v.Foreign > 0 {
 			fmt.Fprintf(cmd.OutOrStdout(), "%s: %d of those were made under other rules, and only their checksums were verified\n", id, v.Foreign)
 		}
+		if v.Expired > 0 {
+			fmt.Fprintf(cmd.OutOrStdout(), "%s: %d of those rest on reports that have expired, and only their checksums were verified\n", id, v.Expired)
+		}
 		if v.Unsettled > 0 {
 			fmt.Fprintf(cmd.OutOrStdout(), "%s: %d more pictures were waiting for mail as a backup ended, and only their checksums were verified\n", id, v.Unsettled)
 		}

@@ -231,17 +231,6 @@ func TestNothingExpiresBeforeTheRetention(t *testing.T) {
 	}
 }
 
-func TestTheForecastAllowsForExpiry(t *testing.T) {
-	const dayMs = 86_400_000
-	status := Status{Disk: Disk{FreeBytes: 10e9 + minFreeBytes, TotalBytes: 1e12}, RetentionMs: 30 * dayMs, BytesPerDay: 1e9}
-	if got := status.forecast(100*dayMs, 95*dayMs); got != 110*dayMs {
-		t.Errorf("with 25 days to grow and room for 10, it is full at day %v", got/dayMs)
-	}
-	if got := status.forecast(100*dayMs, 75*dayMs); got != 0 {
-		t.Errorf("with 5 days to grow and room for 10, it is full at day %v", got/dayMs)
-	}
-}
-
 func TestAnEmptyDiskStartsWithoutTheOldStretches(t *testing.T) {
 	w := newWorld(t, 2)
 	w.run(205)

@@ -46,6 +46,8 @@ type entries struct {
 	formerTo   uint64
 	passedLoss bool // see acceptLoss
 
+	passesExpired bool // or else it fails at a stretch whose reports have expired
+
 	only *shelf.Times // if set, stretches without reports of these times are passed over
 	// sites, if set, says whose scans are wanted. A file gives bare ticks for the others, and what is lost for good is passed over.
 	sites func(id string) bool
@@ -143,10 +145,12 @@ func (e *entries) openStretch(ctx context.Context) error {
 		return fmt.Errorf("stretch %d of %s: %w", e.opened.StartMs, e.id, errStray)
 	}
 	e.next, e.group = max(e.next, seal.FirstSequence), 0
-	if e.only != nil && !seal.MayHold(*e.only) {
+	if e.passesExpired && seal.ReportsExpired || e.only != nil && !seal.MayHold(*e.only) {
 		seal = e.lastUnwanted(ctx, seal)
 		e.next, e.clockMs = max(e.next, seal.LastSequence+1), max(e.clockMs, seal.ClockMs)
-	} else if e.file, err = e.openTable(ctx, seal.StartMs); err != nil {
+	} else if e.file, err = e.openTable(ctx, seal.StartMs); e.passesExpired && errors.Is(err, errReportsExpired) {
+		return nil // they have just done so, and the next look finds that
+	} else if err != nil {
 		return err
 	}
 	if e.stretchMs, e.opened = seal.StartMs, seal; e.standingOf(ctx, seal) == contradicted {
@@ -208,7 +212,8 @@ func (e *entries) mayPassGap(fromMs int64, after finding) bool {
 
 // lastUnwanted returns the last stretch of a stretch's hour if none from it to there is wanted.
 func (e *entries) lastUnwanted(ctx context.Context, seal *shelf.Seal) *shelf.Seal {
-	if last, _ := e.atOrBefore(ctx, shelf.EndOfHour(seal.StartMs)); last != nil && last.StartMs > seal.StartMs && !last.HourMayHold(*e.only) {
+	last, _ := e.atOrBefore(ctx, shelf.EndOfHour(seal.StartMs))
+	if last != nil && last.StartMs > seal.StartMs && (last.ReportsExpired && seal.ReportsExpired || e.only != nil && !last.HourMayHold(*e.only)) {
 		return last
 	}
 	return seal
@@ -217,6 +222,9 @@ func (e *entries) lastUnwanted(ctx context.Context, seal *shelf.Seal) *shelf.Sea
 // openTable leaves the file to be closed by the collector, since a cursor may be dropped at any time.
 func (a *Archive) openTable(ctx context.Context, startMs int64) (*table.Reader, error) {
 	return readWhole(ctx, a, startMs, func(seal *shelf.Seal) (*table.Reader, error) {
+		if seal.ReportsExpired {
+			return nil, errReportsExpired
+		}
 		file, err := a.shelf.OpenTable(seal)
 		if err != nil {
 			return nil, err

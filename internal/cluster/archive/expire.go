@@ -15,7 +15,7 @@ import (
 
 const (
 	expireEvery = 10 * time.Second
-	// expiryMarginMs is kept beyond the retention, to recompute its oldest second and to restart.
+	// expiryMarginMs is kept beyond the retention, to recompute its oldest second and to restart. Thinning adds to that: see marginMs.
 	expiryMarginMs = 180_000
 )
 
@@ -26,14 +26,15 @@ func (a *Archive) keepExpiring(ctx context.Context) {
 }
 
 func (a *Archive) expire(ctx context.Context) {
-	if len(firstOf(a.shelf.From(0))) == 0 {
+	oldest := firstOf(a.shelf.From(0))
+	if len(oldest) == 0 {
 		return
 	}
-	agreedMs, ownMs := int64(0), stretchOf(time.Now().UnixMilli()-a.keptForMs())
 	held := a.config.Log.Holds(a.id)
+	a.moveHorizons(ctx, oldest[0], held)
+	agreedMs, ownMs := int64(0), a.olderThanMs(ctx, a.wholeAge(), held)
 	_ = a.shelf.NoteMoved(!held) // for backups; the next pass tries again
 	if held {
-		ownMs = min(ownMs, a.outlivedMs(ctx))
 		a.vote(ctx, ownMs)
 		agreedMs = a.lastRead().FromMs
 	} else { // its stretches have stopped coming, and say nothing of how long the sector has run
@@ -67,11 +68,11 @@ func (a *Archive) unwantedByAllMs(ctx context.Context) int64 {
 	if !known {
 		return 0
 	}
-	keptForMs := longest.Milliseconds()
+	longestMs := longest.Milliseconds()
 	var followingMs int64 // up to the newest snapshot
 	for startMs := range a.shelf.BackFrom(endOfTime) {
-		if followingMs >= keptForMs {
-			return min(startMs, stretchOf(time.Now().UnixMilli()-keptForMs))
+		if followingMs >= longestMs {
+			return min(startMs, stretchOf(time.Now().UnixMilli()-longestMs))
 		}
 		if followingMs > 0 || a.hasOwnSnapshot(startMs) {
 			followingMs += stretchMs
@@ -82,15 +83,15 @@ func (a *Archive) unwantedByAllMs(ctx context.Context) int64 {
 
 // LongestRetention is that of any node that may keep history, with the margin. It is known only if all of them answer.
 func (h *History) LongestRetention(ctx context.Context) (_ time.Duration, known bool) {
-	keptForMs := h.keptForMs()
+	longestMs := keptForMs(h.wholeAge())
 	for reply := range h.replies(ctx, h.config.Keepers(), Key{File: keptForFile}, searchTimeout) {
 		var otherMs int64
 		if reply.decode(&otherMs) != nil {
 			return 0, false
 		}
-		keptForMs = max(keptForMs, otherMs)
+		longestMs = max(longestMs, otherMs)
 	}
-	return time.Duration(keptForMs) * time.Millisecond, true
+	return time.Duration(longestMs) * time.Millisecond, true
 }
 
 func (a *Archive) hasOwnSnapshot(startMs int64) bool {
@@ -107,12 +108,31 @@ func (a *Archive) vote(ctx context.Context, beforeMs int64) {
 	}
 }
 
-func (h *History) keptForMs() int64 {
-	return max(h.config.Retention.Milliseconds(), 0) + expiryMarginMs
+// marginMs is wider where checkpoints have been thinned, since the oldest second must have one before it.
+func (h *History) marginMs() int64 {
+	_, spacing := h.config.ages()
+	return expiryMarginMs + spacing.Milliseconds()
 }
 
-// outlivedMs counts a retention of stretches back from the newest listed snapshot, so whatever that is, a restart has what it needs.
-func (a *Archive) outlivedMs(ctx context.Context) int64 {
+// wholeAge is that at which a stretch expires as a whole.
+func (h *History) wholeAge() time.Duration {
+	_, spacing := h.config.ages()
+	return h.config.Retention + spacing
+}
+
+func keptForMs(age time.Duration) int64 { return max(age.Milliseconds(), 0) + expiryMarginMs }
+
+// olderThanMs returns the time before which stretches have passed an age. A node that does not hold the log has only its clock to go by.
+func (a *Archive) olderThanMs(ctx context.Context, age time.Duration, held bool) int64 {
+	byClockMs := stretchOf(time.Now().UnixMilli() - keptForMs(age))
+	if !held {
+		return byClockMs
+	}
+	return min(byClockMs, a.outlivedMs(ctx, age))
+}
+
+// outlivedMs counts an age's worth of stretches back from the newest listed snapshot, so whatever that is, a restart has what it needs.
+func (a *Archive) outlivedMs(ctx context.Context, age time.Duration) int64 {
 	c, _, err := a.current(ctx)
 	if err != nil || c.Surveys == 0 {
 		return 0
@@ -121,7 +141,7 @@ func (a *Archive) outlivedMs(ctx context.Context) int64 {
 		if seal, err := a.sealOf(ctx, s); err != nil {
 			break
 		} else if len(seal.Checkpoints) > 0 {
-			return a.startBefore(ctx, c, (a.keptForMs()+stretchMs-1)/stretchMs-int64(at))
+			return a.startBefore(ctx, c, (keptForMs(age)+stretchMs-1)/stretchMs-int64(at))
 		}
 	}
 	return 0
@@ -146,12 +166,17 @@ func (a *Archive) startBefore(ctx context.Context, c *catalogue.Catalogue, count
 	return oldestMs - count*stretchMs
 }
 
-// isLetGo reports whether a stretch has expired in every sector that has it: the halves of a division share what came before.
-func (a *Archive) isLetGo(startMs int64) bool {
+// isLetGo reports whether a stretch has expired in every sector that has it.
+func (a *Archive) isLetGo(startMs int64) bool { return a.isBeforeAll(startMs, (*Archive).keptFromMs) }
+
+func (a *Archive) isBeforeAll(startMs int64, limitMs func(sharer *Archive) int64) bool {
+	return !slices.ContainsFunc(a.sharers(startMs), func(sharer *Archive) bool { return startMs >= limitMs(sharer) })
+}
+
+// sharers returns the sectors that have one of this one's stretches: the halves of a division share what came before.
+func (a *Archive) sharers(startMs int64) []*Archive {
 	author := a.authorOf(startMs)
-	return !slices.ContainsFunc(a.archives(), func(other *Archive) bool {
-		return other.authorOf(startMs) == author && startMs >= other.keptFromMs()
-	})
+	return slices.DeleteFunc(slices.Clone(a.archives()), func(other *Archive) bool { return other.authorOf(startMs) != author })
 }
 
 // keptFromMs is the start of the oldest stretch that this node will not delete just now.

@@ -33,6 +33,7 @@ func (a *Archive) mail(ctx context.Context, fromMs, toMs int64, each func(sector
 	if err != nil {
 		return err
 	}
+	e.passesExpired = true
 	pace := a.requestPace()
 	for e.next <= last {
 		pace.Yield(ctx)

@@ -19,7 +19,8 @@ const Newest = -1
 // concurrentPictures bounds the work that old pictures may take from the present ones.
 const concurrentPictures = 2
 
-const recomputeWithin = time.Minute
+// recomputeWithin allows for five minutes of the full coast, from a thinned checkpoint. Whoever asks again meanwhile joins the same work.
+const recomputeWithin = 10 * time.Minute
 
 // Cut recomputes one revision of a kept second. Its picture has the bytes that were served live.
 func (a *Archive) Cut(ctx context.Context, timeMs int64, revision int) (*sector.Cut, error) {
@@ -43,7 +44,7 @@ func (a *Archive) Cut(ctx context.Context, timeMs int64, revision int) (*sector.
 	if errors.Is(err, ErrNotKept) && want.first < want.last && a.hasCut(timeMs, sector.FinalRevision) {
 		return a.Cut(ctx, timeMs, Newest) // older rules began that second, and these have cut its final while the request waited
 	}
-	if errors.Is(err, errMissing) && timeMs < a.wantedFromMs()+expiryMarginMs {
+	if errors.Is(err, errMissing) && timeMs < a.wantedFromMs()+a.marginMs() {
 		return nil, ErrNotKept
 	}
 	return cut, err

@@ -29,6 +29,8 @@ type holding struct {
 	NotReady string // for a move to end
 	FromMs   int64  // the catalogue's
 	HasRoom  bool   // to write history
+	// ReportsMs and TracksMs are its votes to let those go before their stretches.
+	ReportsMs, TracksMs int64
 }
 
 func (a *Archive) holding() (h holding) {
@@ -39,6 +41,8 @@ func (a *Archive) holding() (h holding) {
 		h.NotReady = err.Error()
 	}
 	h.FromMs, h.HasRoom = a.lastRead().FromMs, a.checkRoom() == nil
+	vote := a.lifeCycle().vote
+	h.ReportsMs, h.TracksMs = vote[reportsExpired], vote[tracksExpired]
 	return h
 }
 

@@ -135,7 +135,7 @@ func (r *repair) quickTest(ctx context.Context) func(catalogue.Stretch) bool {
 			return r.has(s)
 		}
 		if catalogue.HourOf(s.StartMs) != hourMs {
-			hourMs, named = catalogue.HourOf(s.StartMs), r.shelf.Named(s.StartMs)
+			hourMs, named = catalogue.HourOf(s.StartMs), r.shelf.Named(s.StartMs, r.tablesKeptOf(s.StartMs))
 		}
 		return named[s.StartMs] || r.has(s)
 	}

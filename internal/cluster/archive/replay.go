@@ -21,7 +21,7 @@ var ErrNeverPublished = fmt.Errorf("%w, and was never published", ErrNotKept)
 // errMissing says that records which should be kept cannot be had just now.
 var errMissing = errors.New("no node that answers has that part of the history: try again, and see coastpic status")
 
-var errRepaired = errors.New("a repair has just changed the checkpoints: try again")
+var errRepaired = errors.New("the checkpoints have just been repaired or thinned: try again")
 
 // replay is a sector that is fed from the history, and does as the replicas did.
 type replay struct {
@@ -65,6 +65,9 @@ const (
 // resume starts a replay at the newest checkpoint, up to a time, in a stretch or those before it.
 func (a *Archive) resume(ctx context.Context, seal *shelf.Seal, byMs int64, d depth) (*replay, error) {
 	for seal != nil {
+		if seal.ReportsExpired {
+			return nil, errReportsExpired
+		}
 		if checkpointBy(seal, byMs) >= 0 {
 			return a.resumeIn(ctx, seal, byMs, d)
 		}
@@ -119,7 +122,7 @@ func (a *Archive) stateIn(ctx context.Context, seal *shelf.Seal, byMs int64) (ti
 func (a *Archive) readCheckpoint(ctx context.Context, seal *shelf.Seal, byMs int64, read func(*shelf.Seal, shelf.Part) error) (int64, error) {
 	return readWhole(ctx, a, seal.StartMs, func(present *shelf.Seal) (timeMs int64, _ error) {
 		index := checkpointBy(present, byMs)
-		if index < 0 || present.Rules != seal.Rules {
+		if index < 0 || present.Rules != seal.Rules || present.ReportsExpired != seal.ReportsExpired {
 			return 0, errRepaired
 		}
 		return present.Checkpoints[index].TimeMs, read(present, present.Checkpoints[index])

@@ -83,7 +83,7 @@ func (e *entries) exportGroup(wanted table.Selection, each func(*api.LoggedRepor
 // entriesOf reads the stretches that have reports of some times. It looks through all that are
 // kept, since a report may be logged at any distance from its time.
 func (a *Archive) entriesOf(ctx context.Context, times shelf.Times) (*entries, error) {
-	e := &entries{Archive: a, next: 1, only: &times}
+	e := &entries{Archive: a, next: 1, only: &times, passesExpired: true}
 	found, lostMs, err := e.findFrom(ctx, a.lastRead().FromMs+stretchMs) // the one before may expire at any moment
 	oldest := found.seal
 	if oldest == nil {

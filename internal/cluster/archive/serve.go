@@ -23,6 +23,9 @@ const exportStallLimit = 20 * time.Second
 func (h *History) ServeReports(w http.ResponseWriter, r *http.Request) {
 	layout := h.Layout()
 	h.serveLines(w, r, layout, func(a *Archive, region int, fromMs, toMs int64, lines *bufio.Writer) error {
+		if keptMs, _ := a.unexpiredFromMs(); a.lastRead().OldestMs() <= toMs && toMs < keptMs {
+			return errReportsExpired
+		}
 		for i, era := range layout.Eras(region) {
 			known := layout
 			wanted := table.Selection{FromMs: fromMs, ToMs: toMs, Within: era.Lists}
@@ -63,6 +66,8 @@ func (h *History) serveLines(w http.ResponseWriter, r *http.Request, layout *coa
 	case client.begun:
 		// Only a broken connection can tell the client that what it has is not all.
 		panic(http.ErrAbortHandler)
+	case errors.Is(err, errReportsExpired):
+		answer.Errorf(w, http.StatusNotFound, "the reports of that time have expired, and only its tracks are kept: see GET /v1/history")
 	default:
 		answer.Errorf(w, http.StatusServiceUnavailable, "%v", err)
 	}

@@ -91,7 +91,7 @@ func NewestStates(dir string) (states [][]byte) {
 func newestStateOn(s *shelf.Shelf) []byte {
 	for startMs := range s.BackFrom(endOfTime) {
 		seal, err := s.Seal(startMs)
-		if err != nil || len(seal.Checkpoints) == 0 {
+		if err != nil || len(seal.Checkpoints) == 0 || seal.ReportsExpired {
 			continue
 		}
 		if saved, err := s.State(seal, seal.Checkpoints[0]); err == nil {

@@ -110,7 +110,7 @@ func (a *Archive) tellOfGap(b *beginning, firstMs int64) {
 // in its place an earlier release's checkpoint.
 func (a *Archive) newestSnapshot(ctx context.Context, seal *shelf.Seal) (snapshot sector.Snapshot, checkpoint []byte, err error) {
 	for ; seal != nil && err == nil; seal, err = a.previousOf(ctx, seal) {
-		if len(seal.Checkpoints) == 0 {
+		if len(seal.Checkpoints) == 0 || seal.ReportsExpired {
 			continue
 		}
 		// An older one does as well, since the later acts are in the history.

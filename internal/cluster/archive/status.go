@@ -2,7 +2,6 @@ package archive
 
 import (
 	"cmp"
-	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -12,14 +11,11 @@ import (
 	"coastpic/internal/cluster/disk"
 )
 
-// growthWindowMs is how much of the recent past the forecast rests on.
-const growthWindowMs = 3_600_000
-
 // Status is the state of one node's history.
 type Status struct {
 	Disk
 	RetentionMs int64 `json:"retention_ms"`
-	// BytesPerDay is how fast history has grown lately. It is 0 until a stretch has closed.
+	// BytesPerDay is what a day like the last hour takes, once it has been thinned. It is 0 until a stretch has closed.
 	BytesPerDay int64 `json:"bytes_per_day"`
 	// FullAtMs is when the disk will fill at that rate, or 0 if history will start to expire first.
 	FullAtMs int64          `json:"full_at_ms"`
@@ -47,6 +43,9 @@ type SectorStatus struct {
 	ScrubbedMs    int64   `json:"scrubbed_ms"`     // when the last whole pass ended
 	LostMs        []int64 `json:"lost_ms"`         // stretches that this pass could not repair
 
+	ReportsFromMs int64 `json:"reports_from_ms,omitempty"` // earlier reports have expired before their tracks
+	TracksFromMs  int64 `json:"tracks_from_ms,omitempty"`  // or the other way round
+
 	// These are the catalogue's, and empty on a node that is no replica.
 	Edition    uint64            `json:"edition"`
 	Stretches  int               `json:"stretches"`
@@ -58,7 +57,8 @@ type SectorStatus struct {
 
 // Status describes the sectors of which this node has any history.
 func (h *History) Status() Status {
-	status := Status{RetentionMs: h.config.Retention.Milliseconds(), BytesPerDay: h.growth.bytesPerDay()}
+	usual := h.growth.usual()
+	status := Status{RetentionMs: h.config.Retention.Milliseconds(), BytesPerDay: h.config.bytesPerDay(usual)}
 	status.Disk, _ = measureDisk(h.config.Dir)
 	nowMs := time.Now().UnixMilli()
 	oldestMs := nowMs
@@ -67,7 +67,7 @@ func (h *History) Status() Status {
 			status.Sectors, oldestMs = append(status.Sectors, own), min(oldestMs, own.FromMs)
 		}
 	}
-	status.FullAtMs = status.forecast(nowMs, oldestMs)
+	status.FullAtMs = h.config.forecast(status.Disk, usual, nowMs, oldestMs)
 	return status
 }
 
@@ -77,8 +77,9 @@ func (a *Archive) status() SectorStatus {
 	status.ID, status.FromMs = a.id, cmp.Or(a.recomputableFromMs(), a.firstMs.Load())
 	status.FromMs = (status.FromMs + 999) / 1000 * 1000
 	if beginsMs, _ := a.shelf.Beginning(); beginsMs > 0 {
-		status.ExpiredMs = stretchOf(beginsMs) + expiryMarginMs
+		status.ExpiredMs = stretchOf(beginsMs) + a.marginMs()
 	}
+	status.ReportsFromMs, status.TracksFromMs = a.unexpiredFromMs()
 	status.LogFrom, _, _ = a.config.Log.Span(a.id) // 0 without a replica
 	if c := a.lastRead(); status.LogFrom != 0 {
 		status.Edition, status.Stretches, status.Gaps, status.Unverified = c.Edition, c.Count(), slices.Concat(c.Gaps, c.LostPictures), c.Doubts
@@ -89,19 +90,6 @@ func (a *Archive) status() SectorStatus {
 	return status
 }
 
-// forecast takes the rate as steady, so history stops growing once its oldest part expires.
-func (s *Status) forecast(nowMs, oldestMs int64) (fullAtMs int64) {
-	if s.BytesPerDay == 0 || s.TotalBytes == 0 {
-		return 0
-	}
-	const dayMs = 86_400_000
-	lastsMs := float64(max(0, s.FreeBytes-minFreeBytes)) / float64(s.BytesPerDay) * dayMs
-	if lastsMs > float64(max(0, oldestMs+s.RetentionMs+expiryMarginMs-nowMs)) {
-		return 0
-	}
-	return nowMs + int64(lastsMs)
-}
-
 // measureDisk looks at the nearest directory that exists.
 func measureDisk(dir string) (Disk, error) {
 	freeBytes, totalBytes, err := disk.At(dir).Space(dir)
@@ -109,33 +97,6 @@ func measureDisk(dir string) (Disk, error) {
 		return measureDisk(parent)
 	}
 	return Disk{freeBytes, totalBytes}, err
-}
-
-// growth is the bytes that all sectors wrote for each recent stretch.
-type growth struct {
-	mutex sync.Mutex
-	bytes map[int64]int64
-}
-
-func (g *growth) add(startMs, bytes int64) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.bytes == nil {
-		g.bytes = map[int64]int64{}
-	}
-	g.bytes[startMs] += bytes
-	maps.DeleteFunc(g.bytes, func(ms, _ int64) bool { return ms <= startMs-growthWindowMs })
-}
-
-// bytesPerDay takes the median, since the first and last stretches are seldom whole.
-func (g *growth) bytesPerDay() int64 {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if len(g.bytes) == 0 {
-		return 0
-	}
-	sizes := slices.Sorted(maps.Values(g.bytes))
-	return sizes[len(sizes)/2] * (86_400_000 / stretchMs)
 }
 
 // health is the part of a sector's status that is not on the disk.

@@ -215,7 +215,7 @@ func (w *writer) close(ctx context.Context) error {
 
 func (w *writer) closed(seal *shelf.Seal) {
 	w.advanced = time.Now()
-	w.growth.add(seal.StartMs, seal.Bytes())
+	w.growth.add(seal)
 	w.health.update(func(s *SectorStatus) { s.Problem = "" })
 	w.follow(seal)
 }

@@ -17,6 +17,10 @@ type Summary struct {
 	RecentCopies int   `json:"recent_copies"`
 	RecentFromMs int64 `json:"recent_from_ms"`
 
+	// Earlier reports have expired before their tracks, or the other way round.
+	ReportsFromMs int64 `json:"reports_from_ms,omitempty"`
+	TracksFromMs  int64 `json:"tracks_from_ms,omitempty"`
+
 	Gaps       []catalogue.Gap   `json:"gaps"` // the catalogue's, and the stretches that have been lost since they were listed
 	Unverified []catalogue.Doubt `json:"unverified"`
 }
@@ -45,6 +49,7 @@ func summarize(replicas []SectorStatus) Summary {
 		Gaps: append([]catalogue.Gap{}, newest.Gaps...), Unverified: append([]catalogue.Doubt{}, newest.Unverified...),
 	}
 	for _, r := range replicas {
+		s.ReportsFromMs, s.TracksFromMs = max(s.ReportsFromMs, r.ReportsFromMs), max(s.TracksFromMs, r.TracksFromMs)
 		if !r.Refilling {
 			s.Copies++
 		}

@@ -52,6 +52,10 @@ func (a *Archive) Sightings(ctx context.Context, q trail.Question) (trail.Found,
 	if wantedMs := a.wantedFromMs(); wantedMs > stretchMs {
 		s.beginAt(wantedMs)
 	}
+	if _, tracksMs := a.unexpiredFromMs(); tracksMs > s.fromMs {
+		s.fromMs = tracksMs
+		s.beginAt(tracksMs)
+	}
 	err = s.backFrom(ctx, newest.StartMs)
 	return s.outcome(), err
 }
@@ -167,7 +171,7 @@ func (s *trailSearch) read(ctx context.Context, stretch catalogue.Stretch) error
 	case err != nil:
 		return err
 	case !hasTracks:
-		s.found.Lack(0, stretch.StartMs+stretchMs, api.NotKept) // the first version wrote it, and all before it
+		s.found.Lack(0, stretch.StartMs+stretchMs, api.NotKept) // they have expired or the first version wrote it, and so all before it
 	case stretch.Rules != catalogue.HashOf([]byte(s.rules)):
 		if seal, err := s.shelf.Seal(stretch.StartMs); err == nil && seal.LostPictures.PicturesOnly {
 			s.lack(seal.LostPictures.FromMs, seal.LostPictures.ToMs)

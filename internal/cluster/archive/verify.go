@@ -17,6 +17,8 @@ type Verification struct {
 	Pictures int   // of the whole sector, recomputed and compared
 	// Foreign stretches were made under other rules, so only their checksums were verified.
 	Foreign int
+	// Expired stretches lack their reports, or those that lead up to them, so only their checksums were verified.
+	Expired int
 	// Unsettled pictures rest on mail from after the end of a backup, so only their checksums were verified.
 	Unsettled int
 	Problems  []string
@@ -64,12 +66,21 @@ func (a *Archive) recomputableFromMs() int64 {
 		case err != nil:
 			return startMs
 		case seal.PreviousMs > 0:
-			return startMs + expiryMarginMs
+			return a.pastThinnedMs(startMs + expiryMarginMs)
 		default:
 			return seal.BeginMs
 		}
 	}
 	return 0
+}
+
+// pastThinnedMs returns the first start from a time on that follows a checkpoint.
+func (a *Archive) pastThinnedMs(startMs int64) int64 {
+	for ; ; startMs += stretchMs {
+		if before, err := a.shelf.Seal(startMs - stretchMs); err != nil || !before.Thinned {
+			return startMs
+		}
+	}
 }
 
 func (a *Archive) verifyStretch(ctx context.Context, r *replay, startMs int64, v *Verification) (*replay, error) {
@@ -84,12 +95,20 @@ func (a *Archive) verifyStretch(ctx context.Context, r *replay, startMs int64, v
 		v.Foreign++
 		return nil, nil
 	}
+	if seal.ReportsExpired {
+		v.Expired++
+		return nil, nil
+	}
 	digests, err := a.shelf.Digests(seal)
 	if err != nil {
 		return nil, err
 	}
 	if r == nil || r.diverged || r.nextStep() != seal.FirstSequence {
-		if r, err = a.resumeBefore(ctx, seal); err != nil {
+		r, err = a.resumeBefore(ctx, seal)
+		if errors.Is(err, errReportsExpired) {
+			v.Expired++
+			return nil, nil
+		} else if err != nil {
 			return nil, fmt.Errorf("it cannot be recomputed: %w", err)
 		}
 		r.entries = &entries{Archive: a, next: r.next, opened: r.opened, stretchMs: startMs - stretchMs} // the log has no verdicts

@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"time"
 
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/gateway"
@@ -23,16 +22,17 @@ import (
 
 // Config is the content of a node's configuration file. Paths in the file are relative to it.
 type Config struct {
-	Name          string  `json:"name"`
-	DataDir       string  `json:"data_dir"`
-	Coast         string  `json:"coast"`
-	Land          string  `json:"land,omitempty"`  // GeoJSON, which consoles draw
-	Chart         string  `json:"chart,omitempty"` // PMTiles, which consoles draw over the land
-	Credentials   string  `json:"credentials"`     // the hashes of those that the cluster was set up with
-	Replicas      int     `json:"replicas,omitempty"`
-	RetentionDays float64 `json:"retention_days,omitempty"`              // of history; 30 if zero
-	MoveAbove     int     `json:"move_above_bytes_per_second,omitempty"` // defaultMoveAbove if zero; never if negative
-	RepairRate    int     `json:"repair_bytes_per_second,omitempty"`     // at which it copies old history; archive.DefaultRepairBytesPerS if zero
+	Name          string    `json:"name"`
+	DataDir       string    `json:"data_dir"`
+	Coast         string    `json:"coast"`
+	Land          string    `json:"land,omitempty"`  // GeoJSON, which consoles draw
+	Chart         string    `json:"chart,omitempty"` // PMTiles, which consoles draw over the land
+	Credentials   string    `json:"credentials"`     // the hashes of those that the cluster was set up with
+	Replicas      int       `json:"replicas,omitempty"`
+	RetentionDays float64   `json:"retention_days,omitempty"` // of history; 30 if zero
+	Retention     Retention `json:"retention,omitzero"`
+	MoveAbove     int       `json:"move_above_bytes_per_second,omitempty"` // defaultMoveAbove if zero; never if negative
+	RepairRate    int       `json:"repair_bytes_per_second,omitempty"`     // at which it copies old history; archive.DefaultRepairBytesPerS if zero
 	// DiskNeverRestored lets a node vote at once after a reboot, so that a sector outlasts one while another replica is down. It is off,
 	// since an old image would then pass for current. Set it if data_dir is never put back from a snapshot (journal/two-centres.md).
 	DiskNeverRestored bool `json:"disk_never_restored,omitempty"`
@@ -147,8 +147,8 @@ func (c Config) Check() error {
 	if c.RepairRate < 0 {
 		return errors.New(`"repair_bytes_per_second" is negative: leave it out for 50 MB a second`)
 	}
-	if c.RetentionDays < 0 {
-		return errors.New(`"retention_days" is negative: leave it out for 30 days`)
+	if err := c.checkRetention(); err != nil {
+		return err
 	}
 	if c.SignIn != nil {
 		if err := c.SignIn.Check(); err != nil {
@@ -285,9 +285,3 @@ func (c Config) url() *url.URL {
 }
 
 func (c Config) secure() bool { return c.url().Scheme == "https" }
-
-// retention takes any longer time for 270 years, which is about all that a time.Duration holds.
-func (c Config) retention() time.Duration {
-	const mostDays = 100_000
-	return time.Duration(min(c.RetentionDays, mostDays) * float64(24*time.Hour))
-}

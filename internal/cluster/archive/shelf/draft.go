@@ -124,7 +124,7 @@ func (d *Draft) Discard() {
 	_ = disk.Remove(d.file.Name())
 }
 
-// Put seals finished Parquet files, and checkpoints in order of time. When it returns, the stretch survives a loss of power.
+// Put seals finished Parquet files and checkpoints. When it returns, the stretch survives a loss of power.
 // Tables that CopyTables has taken keep the description that it gave the seal.
 func (s *Shelf) Put(seal *Seal, table, tracks *Draft, digests []Digest, checkpoints ...*Checkpoint) error {
 	if table.sha != nil {
@@ -147,6 +147,7 @@ func (s *Shelf) seal(seal *Seal, packedDigests []byte, checkpoints []*Checkpoint
 	for _, c := range checkpoints {
 		seal.Checkpoints, drafts[checkpointFile(c.part)] = append(seal.Checkpoints, c.part), c.draft
 	}
+	slices.SortStableFunc(seal.Checkpoints, inOrderOfTime)
 	content, err := seal.encode(packedDigests)
 	if err != nil {
 		return err

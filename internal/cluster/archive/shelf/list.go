@@ -43,16 +43,17 @@ func (s *Shelf) ListFrom(ms int64) (starts []int64, err error) {
 	return starts, nil
 }
 
-// Named returns the starts of the stretches that have all three files, in the directory of one.
-func (s *Shelf) Named(startMs int64) map[int64]bool {
-	files, named := map[int64]int{}, map[int64]bool{}
+// Named returns the starts of the stretches that have a seal and some number of Parquet files, in the directory of one.
+func (s *Shelf) Named(startMs int64, tables int) map[int64]bool {
+	files, sealed, named := map[int64]int{}, map[int64]bool{}, map[int64]bool{}
 	for _, file := range []File{SealFile, TracksFile} {
 		entries, _ := disk.ReadDir(filepath.Dir(s.Path(startMs, file))) // then it has none
 		for _, entry := range entries {
 			name, ending, _ := strings.Cut(entry.Name(), ".")
 			if ms, err := strconv.ParseInt(name, 10, 64); err == nil && (ending == string(SealFile[1:]) || ending == string(TableFile[1:])) {
 				files[ms]++
-				named[ms] = files[ms] == 3
+				sealed[ms] = sealed[ms] || ending == string(SealFile[1:])
+				named[ms] = sealed[ms] && files[ms] > tables
 			}
 		}
 	}
