@@ -55,7 +55,8 @@ func TestCheckpointsThatNoSealTakesAreDeleted(t *testing.T) {
 	late.stop()
 	w.run(100)
 	late.start() // it computes every stretch, and takes some from its peer
-	w.run(20)
+	w.run(25)
+	w.run(15)
 	w.eventually("only the open stretch has drafts", func() bool {
 		drafts, _ := os.ReadDir(filepath.Join(late.dir, late.id, "drafts"))
 		return len(drafts) <= 3
