@@ -14,18 +14,16 @@ import (
 // reportsPerRecord keeps a record well under the log's limit, and one huge scan from holding a log up.
 const reportsPerRecord = 2048
 
-const departEveryMs = 25
-
 // deliver logs a scan in its site's home sector, and adds every report's verdict to ack.
 // It returns why the scan does not show that its site watches its waters now, or nil if it does.
-func (g *Gateway) deliver(ration textRation, home int, scan *api.Scan, limit time.Duration, ack *api.Acknowledgement) (uncounted error) {
+func (g *Gateway) deliver(from *site, ration textRation, home int, scan *api.Scan, limit time.Duration, ack *api.Acknowledgement) (uncounted error) {
 	if scan == nil {
 		return errNoneAccepted
 	}
 	untimely := checkTimely(g.logs.NowMs() - scan.TimeMs)
 	logging, stopLogging := context.WithTimeout(g.logs.Reach(), limit)
 	defer stopLogging()
-	g.awaitDeparture()
+	time.Sleep(g.departures.wait(&from.passenger, g.logs.NowMs()))
 	if g.ClockDoubtMs != nil {
 		ack.ClockDoubtMs = g.ClockDoubtMs()
 	}
@@ -95,14 +93,6 @@ func checkTimely(ageMs int64) error {
 		return fmt.Errorf("%s: the scan came %d s before its time", api.Invalid, -ageMs/1000)
 	}
 	return nil
-}
-
-// awaitDeparture holds a scan on a busy node until a moment that all nodes agree on. Scans that leave together share
-// packets, syncs and the waking of threads, which saves a tenth of a node's work: see journal/speed-lean.md.
-func (g *Gateway) awaitDeparture() {
-	if g.usage.Busy() {
-		time.Sleep(time.Duration(departEveryMs-g.logs.NowMs()%departEveryMs) * time.Millisecond)
-	}
 }
 
 func labelsOf(reports []api.Report) []string {

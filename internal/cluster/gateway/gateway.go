@@ -17,7 +17,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/deadline"
-	"coastpic/internal/cluster/process"
 	"coastpic/internal/cluster/throttle"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
@@ -62,17 +61,17 @@ type Gateway struct {
 	// Vocabulary, if set, gives that of the acknowledgements.
 	Vocabulary func() int64
 
-	logs     Logs
-	limits   Limits
-	bounds   coast.Bounds
-	sites    sync.Map // of *site, by id
-	stalls   sync.Map // of *stall, by sector
-	backlogs sync.Map // of *backlog, by sector
-	queue    queue
-	storm    *storm
-	fewLate  *rate.Limiter // of reports
-	usage    process.Usage
-	metrics  metrics
+	logs       Logs
+	limits     Limits
+	bounds     coast.Bounds
+	sites      sync.Map // of *site, by id
+	stalls     sync.Map // of *stall, by sector
+	backlogs   sync.Map // of *backlog, by sector
+	queue      queue
+	storm      *storm
+	fewLate    *rate.Limiter // of reports
+	departures departures
+	metrics    metrics
 
 	heldBytes atomic.Int64 // of all the scans that are not yet decoded
 }
@@ -92,6 +91,7 @@ type site struct {
 	*lane
 	share
 	tally
+	passenger
 }
 
 func (g *Gateway) site(id string) *site {
@@ -259,7 +259,7 @@ func (g *Gateway) takeReports(s *site, home int, c *claim, sound *api.Scan, dela
 		// The logs are working through a full queue. To give up on them would only have this logged twice.
 		limit *= 2
 	}
-	uncounted := g.deliver(ration, home, sound, limit, ack)
+	uncounted := g.deliver(s, ration, home, sound, limit, ack)
 	s.hear(uncounted, g.logs.NowMs())
 	if sound != nil && len(sound.Tracks) > 0 {
 		g.stallOf(home).note(ack.Counts.Retry < len(sound.Tracks))
