@@ -30,14 +30,24 @@ type Record struct {
 type Packed struct {
 	Record   []byte
 	Readings []byte // the end of that, which begins with its columns.Readings
+	Reports  int
+	TimeMs   int64
 }
 
 // TimeMs returns the time of a record's reports, if it has any.
 func (r Record) TimeMs() (timeMs int64, timed bool) {
 	if r.Scan == nil {
-		return 0, false
+		return r.Packed.TimeMs, r.Packed.Reports > 0
 	}
 	return r.Scan.TimeMs, len(r.Scan.Tracks) > 0
+}
+
+// Reports counts the reports of a record's scan, which need not have been unpacked.
+func (r Record) Reports() int {
+	if r.Scan == nil {
+		return r.Packed.Reports
+	}
+	return len(r.Scan.Tracks)
 }
 
 // A record's first byte is its kind.

@@ -14,6 +14,7 @@ import (
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/archive/table"
+	"coastpic/internal/cluster/packed"
 	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/cluster/disk"
 	"coastpic/internal/sector"
@@ -106,7 +107,7 @@ func (w *writer) add(ctx context.Context, item table.Entry, proofs []*proof, rep
 	}
 	seal.LastSequence, seal.LastStampMs, seal.ClockMs = item.Sequence, item.StampMs, max(seal.ClockMs, item.StampMs)
 	w.open.succession.Read(item.StampMs, item.Record)
-	seal.Reports += int64(len(item.Reports()))
+	seal.Reports += int64(item.Record.Reports())
 	if timeMs, timed := item.Record.TimeMs(); timed {
 		seal.AddTime(timeMs)
 	}
@@ -118,11 +119,23 @@ func (w *writer) add(ctx context.Context, item table.Entry, proofs []*proof, rep
 	verdicts := runsOf(item.Verdicts)
 	fmt.Fprint(w.open.verdicts, verdicts)
 	w.unsealed.noteWritten(item.Sequence, verdicts)
-	if w.next++; w.open.table == nil {
-		w.open.unencoded = append(w.open.unencoded, verdicts)
-		return w.open.ledger.add(item)
+	w.next++
+	return w.open.addReports(item, verdicts)
+}
+
+// addReports unpacks a scan only to encode it, or if admission has left no entry for the ledger.
+func (s *openStretch) addReports(item table.Entry, verdicts verdictRuns) (err error) {
+	if b := item.Record.Packed.Record; item.Record.Scan == nil && b != nil && (s.table != nil || item.Ledger.IsZero()) {
+		if item.Record, err = packed.Unpack(b); err != nil {
+			return err
+		}
+		defer packed.Recycle(item.Record)
 	}
-	return cmp.Or(w.open.table.Add(item), w.open.ledger.add(item))
+	if s.table == nil {
+		s.unencoded = append(s.unencoded, verdicts)
+		return s.ledger.add(item)
+	}
+	return cmp.Or(s.table.Add(item), s.ledger.add(item))
 }
 
 func (w *writer) addProof(p *proof) {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/log"
-	"coastpic/internal/cluster/packed"
 	"coastpic/internal/sleep"
 )
 
@@ -117,7 +116,6 @@ func (w *writer) take(ctx context.Context, item *queued) error {
 	} else if err != nil {
 		return err
 	}
-	defer packed.Recycle(entry.Record)
 	return w.add(ctx, entry, item.proofs, false)
 }
 

@@ -79,5 +79,5 @@ func Unpack(b []byte) (sector.Record, error) {
 	if rest, err := readReports(r.rest(), scan.Tracks); err != nil || len(rest) > 0 {
 		return sector.Record{}, errDamaged
 	}
-	return sector.Record{Scan: scan, Packed: sector.Packed{Record: b, Readings: r.rest()}}, nil
+	return sector.Record{Scan: scan, Packed: sector.Packed{Record: b, Readings: r.rest(), Reports: int(count), TimeMs: timeMs}}, nil
 }
