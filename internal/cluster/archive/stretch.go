@@ -14,9 +14,9 @@ import (
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/archive/table"
-	"coastpic/internal/cluster/packed"
 	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/cluster/disk"
+	"coastpic/internal/cluster/packed"
 	"coastpic/internal/sector"
 )
 
