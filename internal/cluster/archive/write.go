@@ -76,6 +76,7 @@ func (w *writer) take(ctx context.Context, item *queued) error {
 	if len(item.proofs) > 0 {
 		// Its finals may wait for the mail of a new half, which cannot start until the stretch before is closed.
 		if w.open != nil && stretchOf(item.stampMs) > w.open.seal.StartMs && item.run == w.fedBy && item.run == w.run.Load() {
+			w.writingMs.Store(item.stampMs)
 			if err := w.closeLast(ctx, item.sequence); err != nil {
 				return fmt.Errorf("closing a stretch: %w", err)
 			}
