@@ -1628,6 +1628,14 @@ components:
         member: {type: object, readOnly: true, description: "For a node: its `authority`, and its `url`, `bus` and `log` addresses."}
         name: {type: string, description: "The holder's, shown beside what the holder does."}
         site: {type: string, description: For the role `site` alone.}
+        scope:
+          description: >-
+            For the role `console` alone. Such a token may read pictures, `watch`, `view`, `tracks`, `alerts`, `zones`, `lost` and `trail`,
+            each narrowed to the scope, and `me`, `regions`, `nodes`, `coast`, `history`, `land` and `chart`. Every other route is 403.
+          properties:
+            zones: {type: array, items: {type: string}, description: "The ids of its waters. The whole coast, if left out."}
+            hide: {type: array, items: {$ref: "#/components/schemas/Class"}}
+            sources: {type: boolean, default: false, description: Whether its tracks name their reports.}
         note: {type: string}
         issued_ms: {type: integer, readOnly: true}
         expires_ms: {type: integer, description: A year from its issue unless given.}

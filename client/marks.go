@@ -29,7 +29,7 @@ func (c *Client) RemoveList(ctx context.Context, id string) (api.Act, error) {
 
 // Lists returns every list, in order of id.
 func (c *Client) Lists(ctx context.Context) ([]api.List, error) {
-	answer, err := exchange[struct{ Lists []api.List }](ctx, c, request{path: "/v1/lists"})
+	answer, err := exchange[struct{ Lists []api.List }](ctx, c, request{path: "/v1/lists", patience: historyPatience})
 	return answer.Lists, err
 }
 
@@ -55,7 +55,7 @@ func (c *Client) Undo(ctx context.Context, id string) (api.Act, error) {
 
 // act sends every try with one key, so that it counts once.
 func act[T any](ctx context.Context, c *Client, method, path string, content any) (answer T, err error) {
-	r := request{method: method, path: path, form: jsonType, key: rand.Text()}
+	r := request{method: method, path: path, form: jsonType, key: rand.Text(), patience: historyPatience}
 	if content != nil {
 		if r.body, err = json.Marshal(content); err != nil {
 			return answer, err
@@ -64,12 +64,17 @@ func act[T any](ctx context.Context, c *Client, method, path string, content any
 	return exchange[T](ctx, c, r)
 }
 
-// exchange makes a request that may take some seconds, and reads its JSON.
+// exchange makes a request, and reads its JSON.
 func exchange[T any](ctx context.Context, c *Client, r request) (answer T, err error) {
-	r.patience = max(r.patience, historyPatience)
 	err = c.persist(ctx, func(node *node) error {
 		r.node, answer = node, *new(T)
 		return c.send(ctx, r, func(body io.Reader) error { return decode(body, jsonType, &answer) })
 	})
 	return answer, err
+}
+
+// Scope returns that of the client's token, or nil if it sees everything.
+func (c *Client) Scope(ctx context.Context) (*api.Scope, error) {
+	me, err := exchange[struct{ Scope *api.Scope }](ctx, c, request{path: "/v1/me"})
+	return me.Scope, err
 }

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"coastpic/api"
 	"coastpic/internal/cluster/admin"
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/node"
@@ -43,6 +45,8 @@ func listCredentials(cluster *clusterFlags) *cobra.Command {
 func issueCredential(cluster *clusterFlags) *cobra.Command {
 	var wanted credential.Credential
 	var days int
+	var scope api.Scope
+	var hide []string
 	command := &cobra.Command{
 		Use:   "issue (site SITE | console | operator | admin)",
 		Short: "Issue a credential and print its token, which cannot be shown again",
@@ -53,6 +57,12 @@ func issueCredential(cluster *clusterFlags) *cobra.Command {
 				wanted.Site = args[1]
 			}
 			wanted.ExpiresMs = time.Now().AddDate(0, 0, days).UnixMilli()
+			for _, class := range hide {
+				scope.Hide = append(scope.Hide, api.Class(class))
+			}
+			if slices.ContainsFunc([]string{"zone", "hide", "sources"}, cmd.Flags().Changed) {
+				wanted.Scope = &scope
+			}
 			issued, err := issueOnce(cmd.Context(), cluster, wanted)
 			if err != nil {
 				return err
@@ -64,6 +74,11 @@ func issueCredential(cluster *clusterFlags) *cobra.Command {
 	}
 	command.Flags().StringVar(&wanted.Name, "name", "", "the holder's name, which is shown beside what the holder does")
 	command.Flags().StringVar(&wanted.Note, "note", "", "what it is for")
+	command.Flags().StringArrayVar(&scope.Zones, "zone", nil, "scope a console to this zone's waters; may be repeated")
+	command.Flags().StringArrayVar(&hide, "hide", nil, "scope a console to vessels that are not of this class, such as own; may be repeated")
+	// It lets a partner judge a track by its reports; there is nothing to measure. Off, since it shows what each sensor covers. Turn it on
+	// for a partner who may know that (journal/scoped-tokens.md).
+	command.Flags().BoolVar(&scope.Sources, "sources", false, "let a scoped console see which sites report a track")
 	command.Flags().IntVar(&days, "days", int(credential.Lifetime.Hours()/24), "how long it lasts")
 	return command
 }

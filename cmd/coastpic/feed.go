@@ -20,7 +20,8 @@ func init() {
 		Use:   "feed (--cluster DIR | --url URL,...) OUTPUT...",
 		Short: "Send the live picture to other displays, as CAT062, NMEA, GeoJSON or Cursor-on-Target, and alerts to a webhook",
 		Long: "Send the live picture to other displays. It watches the cluster as a console, and fails over between its nodes.\n" +
-			"Each output is off until it is given an address. No output of the picture asks for credentials or encrypts: keep them on a trusted network.",
+			"Each output is off until it is given an address. A scoped token narrows them all.\n" +
+			"Without --reader-ca no output of the picture asks for credentials or encrypts, and UDP never does: keep those on a trusted network.",
 		Example: "  coastpic feed --cluster cluster --nmea 127.0.0.1:10110 --cat062-to 10.1.0.7:8600 --sac 52 --sic 9",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -59,6 +60,10 @@ func init() {
 	flags.StringVar(&config.Webhook.URL, "webhook", "", "post each alert to this `URL` when it is raised, acknowledged and ended")
 	flags.StringSliceVar(&config.Webhook.Kinds, "webhook-kinds", nil, "post only the alerts of these `kinds` (default all)")
 	flags.StringVar(&config.Webhook.StateDir, "webhook-state", "", "record what was posted in this `folder` (default in the working directory)")
+	// They keep strangers out. Off, since most plotters have no TLS. Give them on any network that is not trusted (journal/scoped-tokens.md).
+	flags.StringVar(&config.Readers.Authority, "reader-ca", "", "serve only over TLS, and only readers whose certificates this PEM `file` signs")
+	flags.StringVar(&config.Readers.Certificate, "tls-cert", "", "the feed's own certificate, a PEM `file`, with --reader-ca")
+	flags.StringVar(&config.Readers.Key, "tls-key", "", "its key, a PEM `file`")
 	// It lets a monitor see a stale feed; no gain was measured. Off, since it opens a port. Set it on a trusted network (journal/feeds.md).
 	flags.StringVar(&config.MetricsAt, "metrics", "", "serve Prometheus metrics at `HOST:PORT`")
 	root.AddCommand(command)

@@ -1,7 +1,7 @@
 // What operators add to the picture reaches every console, and a guest sees only what it is meant to.
 import { expect, type Page } from "@playwright/test";
 import { Cluster } from "./cluster";
-import { card, find, list, press, tab, test, vesselCard } from "./fixtures";
+import { card, find, list, notices, press, tab, test, vesselCard } from "./fixtures";
 import { centre, coast, Stage, ship } from "./stage";
 
 let cluster: Cluster;
@@ -71,4 +71,25 @@ test("a manual track in distress alerts, and is merged with the radar's", async 
   await press(page, "Merge them");
   await expect.poll(async () => (await trackOf(235000001))?.flags).toContain("distress");
   await expect.poll(async () => (await cluster.tracks()).some(({ flags }) => flags.includes("manual"))).toBe(false);
+});
+
+test("a scoped console shows its waters without our own vessel, and asks for nothing that is refused", async ({
+  page,
+}) => {
+  const write = (path: string, body: object) => cluster.request(path, cluster.manifest.operator_token, "PUT", body);
+  const polygon = [-1.3, -0.9, -0.9, -1.3].map((lon, corner) => [lon, corner < 2 ? 50.598 : 50.65]);
+  expect((await write("/v1/zones/port", { polygon, entry: "none" })).status).toBe(200);
+  expect((await write("/v1/lists/fleet", { mmsi: [235000002], identity: "own" })).status).toBe(200);
+  const { token } = await cluster.issue({ role: "console", scope: { zones: ["port"], hide: ["own"] } });
+  const refused: string[] = [];
+  page.on("response", (response) => response.status() === 403 && refused.push(response.url()));
+  await cluster.open(page, here, token);
+  await expect(page.getByTestId("tally")).toHaveText("1 vessel");
+  await expect(notices(page)).toContainText("shared view");
+  await find(page, "steady");
+  await expect(vesselCard(page)).toContainText("235000001");
+  await press(page, "Replay");
+  await expect(page.getByTestId("freshness")).toContainText("Replay");
+  await page.screenshot({ path: test.info().outputPath("scoped.png") });
+  expect(refused).toEqual([]);
 });

@@ -54,3 +54,13 @@ func (b *Book) settleMarks(all marks.Marks) {
 		}
 	}
 }
+
+// EachVessel visits those that are shown and those that are lost, with the last MMSI that each broadcast and its last measured state.
+func (m *Memory) EachVessel(visit func(id string, mmsi uint32, fix *api.State)) {
+	for i := range m.Vessels {
+		visit(m.Vessels[i].ID, m.Vessels[i].MMSI, &m.Vessels[i].Fix)
+	}
+	for _, l := range m.Lost {
+		visit(l.Vessel.ID, l.Vessel.MMSI, &l.Vessel.Fix)
+	}
+}

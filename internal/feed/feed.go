@@ -1,12 +1,13 @@
 // Package feed sends the live picture to displays that do not speak our interface.
 //
 // It watches the cluster as any console does, so it fails over between nodes, and nothing that a
-// display does can reach a node. Its own outputs carry no credentials.
+// display does can reach a node. A scoped token narrows all that it sends.
 package feed
 
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -34,6 +35,7 @@ type Config struct {
 	Multicast Multicast
 
 	Webhook webhook.Config
+	Readers Readers
 
 	// Addresses to listen at.
 	NMEAAt, CoTAt, GeoJSONAt, MetricsAt string
@@ -61,6 +63,9 @@ type feed struct {
 	scenes  *latest[*scene]
 	tasks   sync.WaitGroup
 
+	tls *tls.Config // nil if the outputs that listen are open to all
+
+	scoped     bool // its token is not told of the sites
 	knownSites []client.SiteState
 }
 
@@ -69,7 +74,11 @@ func Run(ctx context.Context, console *client.Client, config Config, logger *slo
 	if err := config.Check(); err != nil {
 		return err
 	}
-	f := &feed{Config: config, logger: logger, metrics: newMetrics(), scenes: newLatest[*scene]()}
+	secured, err := config.Readers.load()
+	if err != nil {
+		return err
+	}
+	f := &feed{Config: config, tls: secured, logger: logger, metrics: newMetrics(), scenes: newLatest[*scene]()}
 	f.scenes.set(&scene{blind: true})
 	defer f.tasks.Wait()
 	running, stop := context.WithCancel(ctx)
@@ -95,6 +104,11 @@ func (f *feed) watch(ctx context.Context, console *client.Client) error {
 	pictures, lists := make(chan *api.Picture), make(chan list, 1)
 	f.metrics.missingRegions.Set(1)
 	f.tasks.Go(func() { newStage([]string{"unknown"}, f.Box).run(ctx, pictures, lists, f.show) }) // so that displays are warned until a node answers
+	scope, err := console.Scope(ctx)
+	if err != nil {
+		return err
+	}
+	f.scoped = scope != nil
 	regions, err := f.regions(ctx, console)
 	if err != nil {
 		return err
@@ -118,7 +132,7 @@ func (f *feed) watch(ctx context.Context, console *client.Client) error {
 // awaitRefusal ends a feed that watches no pictures, once its token is revoked.
 func (f *feed) awaitRefusal(ctx context.Context, console *client.Client) error {
 	for {
-		_, err := f.regions(ctx, console)
+		_, err := console.Scope(ctx)
 		if err != nil || !sleep.For(ctx, listEvery) {
 			return err
 		}
@@ -147,7 +161,7 @@ func (f *feed) regions(ctx context.Context, console *client.Client) (ids list, e
 	if ids = listOf(regions, f.Box); err == nil && ids.within == nil {
 		err = errors.New("the box is off the coast: give it as west,south,east,north")
 	}
-	if err == nil {
+	if err == nil && !f.scoped {
 		ids.silent = silentRegions(regions, f.sites(ctx, console), f.Box)
 	}
 	return ids, err

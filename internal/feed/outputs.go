@@ -3,6 +3,7 @@ package feed
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
@@ -114,8 +115,10 @@ func (f *feed) listenAt(format, address string, serve func(net.Listener)) error 
 		return fmt.Errorf("%s needs a free HOST:PORT of this machine: %w", format, err)
 	}
 	f.logger.Info("listening", "format", format, "at", listener.Addr().String())
-	if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
-		f.logger.Warn("this output asks for no credentials: anybody who can reach its port can read it", "format", format)
+	if f.tls != nil {
+		listener = tls.NewListener(listener, f.tls)
+	} else if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		f.logger.Warn("this output asks for no credentials: anybody who can reach its port can read it, unless you give --reader-ca", "format", format)
 	}
 	f.tasks.Go(func() { serve(listener) })
 	return nil

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"net"
 	"sync"
@@ -33,7 +34,7 @@ func serveStreams(ctx context.Context, listener net.Listener, batches *latest[ba
 		select {
 		case places <- struct{}{}:
 			readers.Go(func() {
-				stream(ctx, conn.(*net.TCPConn), batches, m)
+				stream(ctx, conn, batches, m)
 				<-places
 			})
 		default:
@@ -43,7 +44,24 @@ func serveStreams(ctx context.Context, listener net.Listener, batches *latest[ba
 	}
 }
 
-func stream(ctx context.Context, conn *net.TCPConn, batches *latest[batch], m meter) {
+// admit returns the socket beneath a reader's connection, once the reader has shown any certificate that is asked of it.
+func admit(ctx context.Context, reader net.Conn) (*net.TCPConn, error) {
+	secured, isTLS := reader.(*tls.Conn)
+	if !isTLS {
+		return reader.(*net.TCPConn), nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	return secured.NetConn().(*net.TCPConn), secured.HandshakeContext(ctx)
+}
+
+func stream(ctx context.Context, reader net.Conn, batches *latest[batch], m meter) {
+	conn, err := admit(ctx, reader)
+	if err != nil {
+		m.failures.Inc()
+		conn.Close()
+		return
+	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	coming := batches.follow(ctx)
@@ -51,7 +69,7 @@ func stream(ctx context.Context, conn *net.TCPConn, batches *latest[batch], m me
 	defer m.readers.Dec()
 	_ = conn.SetWriteBuffer(sendBufferBytes) // if the connection is broken, the write says so
 	// Plotters and TAK clients send their own positions, and would stall if nobody took them.
-	go func() { _, _ = io.Copy(io.Discard, conn) }()
+	go func() { _, _ = io.Copy(io.Discard, reader) }()
 	// A reader tells of room in its buffer only when it is asked.
 	_ = conn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 30})
 	room := readersRoom{offeredBytes: func() int { return offeredBytes(conn) }}
@@ -60,7 +78,7 @@ func stream(ctx context.Context, conn *net.TCPConn, batches *latest[batch], m me
 		bytes := newest.after(turn)
 		turn = newest.turn
 		_ = conn.SetWriteDeadline(time.Now().Add(writeTimeout))
-		written, err := conn.Write(bytes)
+		written, err := reader.Write(bytes)
 		if m.bytes.Add(float64(written)); err != nil || awaitSent(conn) != nil || !room.awaitRead(ctx, len(bytes)) {
 			return
 		}

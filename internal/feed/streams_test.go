@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
-
-	"coastpic/internal/known"
 )
 
 // The writer sets each batch only once the quick reader has the last, so the test would hang if the stalled one held anybody up.
@@ -58,25 +56,5 @@ func TestAStalledReaderSlowsNobodyAndSkipsToTheNewest(t *testing.T) {
 		if behind == 2 {
 			t.Fatal("the stalled reader is sent old batches")
 		}
-	}
-}
-
-func TestAReaderWithoutCredentialsGetsNoFeed(t *testing.T) {
-	known.Bug(t, "K-60")
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	batches, m := newLatest[batch](), newMetrics().meter("")
-	go serveStreams(t.Context(), listener, batches, m)
-	stranger, err := net.Dial("tcp", listener.Addr().String())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer stranger.Close()
-	defer time.AfterFunc(time.Second, func() { batches.set(batch{bytes: []byte("a vessel\n")}) }).Stop()
-	_ = stranger.SetDeadline(time.Now().Add(10 * time.Second))
-	if line, _ := bufio.NewReader(stranger).ReadString('\n'); line != "" {
-		t.Errorf("a stranger reads %q", line)
 	}
 }

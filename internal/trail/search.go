@@ -46,6 +46,10 @@ type Sighting struct {
 	api.TrailPoint
 	Final bool     `json:"final,omitempty"`
 	Was   []string `json:"was,omitempty"`
+	// The rest is for a scope to judge it by. Akin are the ids in its part_of and maybe_was.
+	MMSI  uint32    `json:"mmsi,omitempty"`
+	Class api.Class `json:"class,omitempty"`
+	Akin  []string  `json:"akin,omitempty"`
 }
 
 // Search gathers the sightings that may be of a vessel. Fed pictures from the newest back, it learns the vessel's former ids as it goes.

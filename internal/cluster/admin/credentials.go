@@ -15,7 +15,8 @@ func PrintCredentials(out io.Writer, credentials []credential.Credential, nowMs 
 	var rows []string
 	for _, c := range credentials {
 		rows = append(rows, strings.Join([]string{
-			c.ID, string(c.Role), Printable(cmp.Or(c.Site, c.Name, "-")), stateOf(c, nowMs), clockOrDash(c.IssuedMs), clockOrDash(c.ExpiresMs), Printable(c.Note),
+			c.ID, Printable(roleOf(c)), Printable(cmp.Or(c.Site, c.Name, "-")), stateOf(c, nowMs),
+			clockOrDash(c.IssuedMs), clockOrDash(c.ExpiresMs), Printable(c.Note),
 		}, "\t"))
 	}
 	printTable(out, "ID\tROLE\tHOLDER\tSTATE\tISSUED\tEXPIRES\tNOTE", rows)
@@ -37,6 +38,13 @@ func PrintExpiring(out io.Writer, credentials []credential.Credential, nowMs int
 		fmt.Fprintf(out, "WARNING: tokens to replace and revoke: %d, the first by %s. `coastpic credential list` names them.\n",
 			len(expiriesMs), clock(slices.Min(expiriesMs)))
 	}
+}
+
+func roleOf(c credential.Credential) string {
+	if c.Scope == nil {
+		return string(c.Role)
+	}
+	return fmt.Sprintf("%s (zones %v, hide %v, sources %t)", c.Role, c.Scope.Zones, c.Scope.Hide, c.Scope.Sources)
 }
 
 func stateOf(c credential.Credential, nowMs int64) string {

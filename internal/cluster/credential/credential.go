@@ -12,6 +12,8 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+
+	"coastpic/api"
 )
 
 // Role is what a credential allows.
@@ -39,6 +41,7 @@ type Credential struct {
 	Revoked   bool   `json:"revoked"`
 	SHA256    string `json:"sha256,omitempty"`
 
+	Scope  *api.Scope  `json:"scope,omitempty"`  // for the role Console alone
 	Member *Membership `json:"member,omitempty"` // for the role Node alone
 }
 
@@ -96,6 +99,8 @@ func (c Credential) Check() error {
 		return fmt.Errorf("the role is %q: use site, console, operator or admin", c.Role)
 	case len(c.Name) > nameBytes:
 		return fmt.Errorf("the name has %d bytes: use at most %d", len(c.Name), nameBytes)
+	case c.Scope != nil && c.Role != Console:
+		return fmt.Errorf("a credential of role %s cannot have a scope: use the role console", c.Role)
 	case c.Role == Site && c.Site == "":
 		return errors.New("a site's credential must name its site")
 	case c.Role != Site && c.Site != "":

@@ -55,15 +55,22 @@ type Node interface {
 
 // Desk answers for the watch of a whole coast.
 type Desk struct {
-	node        Node
-	layout      func() *coast.Layout
-	lists       sync.Map // of *atomic.Pointer[outstanding], by sector
-	rulingTurns chan struct{}
+	// AskNode calls AnswerNode on another node with a current replica.
+	AskNode func(ctx context.Context, index int, question []byte) ([]byte, error)
+	// SyncDirectory returns once the node's directory has every write that was confirmed before the call.
+	SyncDirectory func(ctx context.Context) error
+
+	node         Node
+	layout       func() *coast.Layout
+	lists        sync.Map // of *atomic.Pointer[outstanding], by sector
+	rulingTurns  chan struct{}
+	sharedAlerts sync.Map // by sector
+	rounds       rounds
 }
 
 // New returns a desk.
 func New(node Node, layout func() *coast.Layout) *Desk {
-	return &Desk{node: node, layout: layout, rulingTurns: make(chan struct{}, rulingsAtOnce)}
+	return &Desk{node: node, layout: layout, rounds: rounds{copied: map[int]string{}}, rulingTurns: make(chan struct{}, rulingsAtOnce)}
 }
 
 // Reads returns the routes that any viewer may use.
@@ -108,13 +115,16 @@ func (d *Desk) Writes() map[string]http.HandlerFunc {
 // A sector that does not answer in this time is left out. Reading history takes longer.
 const presentWithin, pastWithin = 3 * time.Second, time.Minute
 
-// ask puts a question to one sector.
-func (d *Desk) ask(r *http.Request, index int, q question) (findings, error) {
+// askWhole is ask, whatever the caller's scope.
+func (d *Desk) askWhole(r *http.Request, index int, q question) (findings, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), q.patience())
 	defer cancel()
 	found, err := d.find(ctx, index, q)
 	if !errors.Is(err, replica.ErrNotCurrent) {
 		return found, err
+	}
+	if q.Scoped || q.Topic == classed {
+		return d.askAsNode(ctx, index, q)
 	}
 	text, _ := json.Marshal(q) // its numbers were checked
 	response, err := d.node.AskPeer(ctx, r, index, fmt.Sprintf("/v1/sectors/%s/watch?question=%s", d.layout().Sectors[index].ID, url.QueryEscape(string(text))))

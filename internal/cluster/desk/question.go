@@ -35,8 +35,9 @@ const (
 	contacts          topic = "contacts"
 	sightings         topic = "sightings"
 	watchLists        topic = "lists"
-	marked            topic = "marks" // classes and manual tracks
-	oneTrack          topic = "track" // its identity, its sources and its note
+	marked            topic = "marks"   // classes and manual tracks
+	classed           topic = "classed" // and the zones: all that scopes are judged by
+	oneTrack          topic = "track"   // its identity, its sources and its note
 )
 
 // question is put to each sector. Nodes send it to each other as JSON.
@@ -46,6 +47,8 @@ type question struct {
 	Sure bool
 	// Key is that of a write. It also asks what the key has been used for, and what a new act must know.
 	Key string `json:",omitempty"`
+	// Scoped also asks for what a scope needs to judge the findings.
+	Scoped bool `json:",omitempty"`
 	// Fate asks which vessel had a track's id at AtMs, and whether it was lost then.
 	Fate bool `json:",omitempty"`
 	// StepMs asks the sector to wait for its step of that second.
@@ -112,7 +115,7 @@ func (q question) isRange() bool { return q.Topic == raisedAlerts || q.Topic == 
 
 // readsEntries reports whether the answer is made of acts that a sector copies from the directory.
 func (q question) readsEntries() bool {
-	return slices.Contains([]topic{zones, notes, acts, oneAct, oneTrack, watchLists, marked}, q.Topic)
+	return slices.Contains([]topic{zones, notes, acts, oneAct, oneTrack, watchLists, marked, classed}, q.Topic)
 }
 
 func (q question) patience() time.Duration {

@@ -59,6 +59,9 @@ func (n *node) issueCredential(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
+	if !n.checkScope(w, r, wanted) {
+		return
+	}
 	if wanted.Expired(n.log.NowMs()) {
 		answer.Errorf(w, http.StatusBadRequest, `"expires_ms" has passed already: leave it out for a year`)
 		return

@@ -13,6 +13,13 @@ import (
 	"coastpic/internal/trail"
 )
 
+func (n *node) openDesk() {
+	n.desk = desk.New(deskNode{n, new(turns)}, n.layout)
+	n.desk.AskNode, n.desk.SyncDirectory = n.askDesk, n.directory.Sync
+	n.log.Transport().Answer(deskCall, n.desk.AnswerNode)
+	n.registry.MustRegister(n.desk.Metrics())
+}
+
 func (n *node) deskRoutes(g *guard, routes map[string]http.HandlerFunc) {
 	for pattern, handler := range n.desk.Reads() {
 		routes[pattern] = g.console(handler)

@@ -42,6 +42,7 @@ type guard struct {
 	nowMs  func() int64 // the cluster's time, so that one wrong clock expires nothing
 	atOnce int
 	reads  *share.Rations
+	scoped func(http.HandlerFunc) http.HandlerFunc
 
 	spent, polled, streamed budgets
 
@@ -59,7 +60,7 @@ func (n *node) guard() *guard {
 	limits := n.config.Limits
 	perSecond := cmp.Or(limits.ReadsPerSecond, defaultReadsPerSecond)
 	return &guard{
-		ledger: n.ledger, nowMs: n.log.NowMs, atOnce: cmp.Or(limits.ReadsAtOnce, defaultReadsAtOnce),
+		ledger: n.ledger, scoped: n.withSight, nowMs: n.log.NowMs, atOnce: cmp.Or(limits.ReadsAtOnce, defaultReadsAtOnce),
 		reads: share.NewRations(rate.Limit(perSecond), readBurstSeconds*perSecond), open: map[string]*requests{},
 	}
 }
@@ -125,6 +126,10 @@ func (g *guard) admit(w http.ResponseWriter, r *http.Request, roles ...credentia
 	}
 	if !slices.Contains(roles, c.Role) {
 		answer.Errorf(w, http.StatusForbidden, "this token's role is %s, and the request needs the role %s", c.Role, roles[0])
+		return r, false
+	}
+	if c.Scope != nil && !isOpenToScopes(r.Pattern) {
+		answer.Errorf(w, http.StatusForbidden, "this token has a scope, and %s cannot be narrowed to one", r.Pattern)
 		return r, false
 	}
 	flaw := r.Context().Value(queryFlawKey{})
@@ -213,7 +218,7 @@ func (g *guard) console(next http.HandlerFunc) http.HandlerFunc {
 
 // only lets some roles through. A request, such as a stream, ends when its credential is revoked, or expires.
 func (g *guard) only(next http.HandlerFunc, roles ...credential.Role) http.HandlerFunc {
-	next = g.budgeted(madeInTurn(next))
+	next = g.scoped(g.budgeted(madeInTurn(next)))
 	return func(w http.ResponseWriter, r *http.Request) {
 		r, ok := g.admit(w, r, roles...)
 		if !ok {

@@ -11,6 +11,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/deadline"
+	"coastpic/internal/scope"
 )
 
 // form is a way of writing a picture down.
@@ -46,6 +47,7 @@ type encodingName struct {
 	form form
 	// streamed is, for a revision in between, the last of its second that the reader has had. Readers that keep up all have the same.
 	streamed int
+	sight    *scope.Sight // nil for the whole picture
 }
 
 // encoding is a picture in one form. Its content may be read once done is closed.
@@ -58,6 +60,7 @@ type encoding struct {
 	bytes    []byte
 	clusters clusters // for the compact form
 	err      error
+	decoded  decoded // of the binary form
 }
 
 func (e *encoding) ready() bool {
@@ -102,8 +105,10 @@ func (h *Hub) fill(e *encoding, name encodingName) {
 	}
 	ctx, cancel := context.WithTimeout(h.running, timeout)
 	defer cancel()
-	if name.form == jsonForm {
-		binary := h.encode(encodingName{name.region, name.stamp, binaryForm, name.streamed}, false)
+	if name.sight != nil {
+		e.err = h.fillNarrowed(ctx, e, name)
+	} else if name.form == jsonForm {
+		binary := h.encode(encodingName{name.region, name.stamp, binaryForm, name.streamed, nil}, false)
 		if e.err = binary.wait(ctx); e.err == nil {
 			// Before further revisions are drawn, or a node that is short of cores would draw them all and send none.
 			e.bytes, e.err = h.toJSON(ctx, deadline.In(deadline.Picture), binary.bytes)

@@ -56,7 +56,7 @@ func (h *Hub) serveSearch(w http.ResponseWriter, r *http.Request) error {
 			return nil, err
 		}
 		q.Kind, q.Search = matchingTracks, wanted
-		return h.ask(ctx, q)
+		return h.askAsCaller(ctx, q)
 	})
 	if len(failures) > 0 && !slices.Contains(failures, nil) {
 		return failures[0]

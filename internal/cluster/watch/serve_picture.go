@@ -11,6 +11,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/cluster/share"
+	"coastpic/internal/scope"
 	"coastpic/internal/sleep"
 )
 
@@ -85,21 +86,25 @@ func (h *Hub) recent(q question) bool {
 	return q.Version.timeMs() == q.TimeMs && h.sectorOf(q.Region).feed.known().has(q.Version)
 }
 
-// obtain returns a picture in one form.
+// obtain returns a picture in one form, or as much of it as the caller's scope shows.
 func (h *Hub) obtain(ctx context.Context, q question, f form) (*encoding, error) {
+	name := encodingName{q.Region, q.Version, f, 0, scope.Of(ctx)}
 	if h.recent(q) {
-		e := h.encode(encodingName{q.Region, q.Version, f, 0}, true)
+		e := h.encode(name, true)
 		if err := e.wait(ctx); err == nil || q.Version.eager() || ctx.Err() != nil { // a revision that streams have passed over can still be had
 			return e, err
 		}
 	}
-	if !f.isCompact() { // the place is not kept while the picture is sent, or readers that stall would have them all
+	if !f.isCompact() || name.sight != nil { // the place is not kept while the picture is sent, or readers that stall would have them all
 		select {
 		case h.unshared <- struct{}{}:
 			defer func() { <-h.unshared }()
 		case <-ctx.Done():
 			return nil, errors.New("this node is making too many old pictures: try again, or another node")
 		}
+	}
+	if name.sight != nil {
+		return h.fetchNarrowed(ctx, q, name)
 	}
 	e := new(encoding)
 	if e.bytes, e.clusters, e.err = h.fetch(ctx, q, f); e.err == nil && f == jsonForm {

@@ -120,6 +120,10 @@ func TestEveryRouteAdmitsOnlyItsRoles(t *testing.T) {
 			}
 		}
 	}
+	scoped := s.issue(`{"role": "console", "scope": {"hide": ["own"]}}`, 0)
+	if status := s.statusOf(0, http.MethodGet, "/metrics", scoped.Token, nil); status != http.StatusForbidden {
+		t.Errorf("a scoped token gets %d for the metrics", status)
+	}
 	for _, path := range []string{"//v1/regions", "/x/../v1/regions", "/v1/%72egions", "/%76%31/regions", "/metrics/", "/debug/pprof/", "/debug/vars", "/../node.key", "/assets/../../node.key", "/v1/regions?token=" + s.AdminToken} {
 		if status := s.statusOf(0, http.MethodGet, path, "", nil); status == http.StatusOK {
 			t.Errorf("GET %s needs no token", path)

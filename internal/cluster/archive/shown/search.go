@@ -25,7 +25,10 @@ func (p *Picture) Search(search *trail.Search) {
 func (t *track) sight(m Moment, search *trail.Search) {
 	point := api.TrailPoint{TimeMs: m.TimeMs, SeenMs: t.seenMs, ID: t.id}
 	point.Lat, point.Lon = t.position()
-	search.Add(trail.Sighting{TrailPoint: point, Final: m.Final, Was: strings.Fields(t.was)})
+	sighting := trail.Sighting{TrailPoint: point, Final: m.Final, Was: strings.Fields(t.was), MMSI: t.mmsi}
+	_, sighting.Class = unpackFlags(*t.at(flagsColumn))
+	sighting.Akin = append(strings.Fields(t.partOf), strings.Fields(t.maybeWas)...)
+	search.Add(sighting)
 }
 
 // SearchFile adds the sightings in a file that a trail wants. It reads only the pages that hold them.
@@ -78,10 +81,13 @@ func spansFor(index []byte, search *trail.Search) (spans []span, err error) {
 func searchRows(rows *columnar.Rows, s span, search *trail.Search) {
 	for i := s.first; i < s.end; i++ {
 		id, was := strings.Clone(rows.Text(idColumn, i)), strings.Clone(rows.Text(wasColumn, i))
-		if !search.Wants(id, was, uint32(rows.Integer(mmsiColumn, i))) {
+		mmsi := uint32(rows.Integer(mmsiColumn, i))
+		if !search.Wants(id, was, mmsi) {
 			continue
 		}
-		t := track{vessel: &vessel{who: who{id: id, was: was}}, seenMs: rows.Integer(seenColumn, i)}
+		t := track{vessel: &vessel{who: who{id: id, was: was, mmsi: mmsi}}, seenMs: rows.Integer(seenColumn, i)}
+		t.partOf, t.maybeWas = strings.Clone(rows.Text(partOfColumn, i)), strings.Clone(rows.Text(maybeWasColumn, i))
+		*t.at(flagsColumn) = int32(rows.Integer(flagsColumn, i))
 		*t.at(latColumn), *t.at(lonColumn) = int32(rows.Integer(latColumn, i)), int32(rows.Integer(lonColumn, i))
 		moment := Moment{rows.Integer(timeColumn, i), rows.Integer(finalColumn, i) != 0}
 		if rows.Err() != nil {

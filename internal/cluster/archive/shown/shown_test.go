@@ -107,6 +107,7 @@ func TestTheIndexFindsWhatASearchOfEveryRowDoes(t *testing.T) {
 			tracks[i] = api.Track{ID: fmt.Sprint(i), MMSI: uint32(1 + (i+second/40)%700), State: api.State{Lat: float64(i*second) / 1e4}}
 			if second > 20 && i%3 > 0 {
 				tracks[i].Was = []string{fmt.Sprint(i - 1)}
+				tracks[i].Identity, tracks[i].PartOf, tracks[i].MaybeWas = api.Own, "SHIP", []string{"LOST"} // by which a scope judges it
 			}
 		}
 		pictures = append(pictures, rounder.Round(Moment{int64(second/2) * 1000, second%2 == 1}, [][]api.Track{tracks}))

@@ -1,0 +1,129 @@
+// Package scope decides what a scoped token may see. It is pure.
+//
+// What it returns is built field by field, so that a field which a message gains later reaches no such token by itself.
+// In doubt it hides (journal/scoped-tokens.md).
+package scope
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/marks"
+)
+
+// Check says what is wrong with a new scope, given the zones that stand.
+func Check(scope api.Scope, zones []api.Zone) error {
+	if scope.Zones != nil && len(scope.Zones) == 0 {
+		return errors.New(`the scope's "zones" is empty: name some, or leave it out for the whole coast`)
+	}
+	for _, id := range scope.Zones {
+		if !slices.ContainsFunc(zones, func(z api.Zone) bool { return z.ID == id }) {
+			return fmt.Errorf("there is no zone %.80q: draw it first", id)
+		}
+	}
+	for _, class := range scope.Hide {
+		if class == "" || marks.CheckClass(class) != nil {
+			return fmt.Errorf(`the scope's "hide" has %.40q: give some of %v`, class, api.Classes)
+		}
+	}
+	return nil
+}
+
+// Vessels names some vessels, by every id and MMSI that they are known to have had.
+type Vessels struct {
+	IDs  []string `json:",omitempty"`
+	MMSI []uint32 `json:",omitempty"`
+}
+
+// With returns the union, in order.
+func (v Vessels) With(more Vessels) Vessels {
+	all := Vessels{slices.Concat(v.IDs, more.IDs), slices.Concat(v.MMSI, more.MMSI)}
+	slices.Sort(all.IDs)
+	slices.Sort(all.MMSI)
+	return Vessels{slices.Compact(all.IDs), slices.Compact(all.MMSI)}
+}
+
+// Has reports whether an MMSI or any of some ids is among vessels that With has returned.
+func (v Vessels) Has(mmsi uint32, ids ...string) bool {
+	if _, found := slices.BinarySearch(v.MMSI, mmsi); found && mmsi != 0 {
+		return true
+	}
+	return slices.ContainsFunc(ids, func(id string) bool {
+		_, found := slices.BinarySearch(v.IDs, id)
+		return found
+	})
+}
+
+// Facts are what every scope is judged by, as they now stand. So the past of a vessel that is hidden now is hidden too.
+type Facts struct {
+	Zones   []api.Zone
+	Classed map[api.Class]Vessels
+	// Sectors have answered. Any other may know a hidden vessel by an id that is not here.
+	Sectors []string
+}
+
+// Sight is one scope under some facts. It never changes.
+type Sight struct {
+	api.Scope
+	Waters  []api.Zone // those of the scope's zones that stand, without their rules
+	rings   []coast.Ring
+	hidden  Vessels
+	sectors []string
+}
+
+// Sight returns that of a scope.
+func (f *Facts) Sight(scope api.Scope) *Sight {
+	s := &Sight{Scope: scope, sectors: f.Sectors}
+	for _, zone := range f.Zones {
+		if slices.Contains(scope.Zones, zone.ID) {
+			s.Waters = append(s.Waters, api.Zone{ID: zone.ID, Name: zone.Name, Polygon: zone.Polygon, Entry: zone.Entry})
+			s.rings = append(s.rings, coast.NewRing(zone.Polygon))
+		}
+	}
+	for _, class := range scope.Hide {
+		s.hidden = s.hidden.With(f.Classed[class])
+	}
+	return s
+}
+
+// Trusts says why nothing of a sector may be shown, if so.
+func (s *Sight) Trusts(sector string) error {
+	if !slices.Contains(s.sectors, sector) {
+		return fmt.Errorf("sector %s has not said what this token may see: try again, or another node", sector)
+	}
+	return nil
+}
+
+// Covers reports whether a point lies in the scope's waters.
+func (s *Sight) Covers(lat, lon float64) bool {
+	for i := range s.rings {
+		if ring := &s.rings[i]; ring.Bounds.Contains(lat, lon) && ring.Contains(lat, lon) {
+			return true
+		}
+	}
+	return len(s.Zones) == 0
+}
+
+// Hides reports whether a vessel is hidden, by the class that it was shown with, or by its MMSI or any of its ids.
+func (s *Sight) Hides(class api.Class, mmsi uint32, ids ...string) bool {
+	return slices.Contains(s.Hide, class) || s.hidden.Has(mmsi, ids...)
+}
+
+type sightKey struct{}
+
+// With marks a request's context with a way to its caller's newest sight.
+func With(ctx context.Context, newest func() *Sight) context.Context {
+	return context.WithValue(ctx, sightKey{}, newest)
+}
+
+// Of returns that sight, or nil for a caller that has no scope.
+func Of(ctx context.Context) *Sight {
+	if newest, scoped := ctx.Value(sightKey{}).(func() *Sight); scoped {
+		return newest()
+	}
+	return nil
+}
