@@ -87,6 +87,7 @@ type Limits struct {
 	Site                  gateway.Limits `json:"site,omitzero"`
 	ReadsAtOnce           int            `json:"reads_at_once,omitempty"`    // for one credential; a stream counts while it is open
 	ReadsPerSecond        int            `json:"reads_per_second,omitempty"` // for one credential
+	Streams               int            `json:"streams,omitempty"`          // of pictures, for one credential
 	ConnectionsPerAddress int            `json:"connections_per_address,omitempty"`
 	Connections           int            `json:"connections,omitempty"`
 	HolderBytes           int            `json:"holder_bytes,omitempty"` // of the connections, requests and unread answers of one credential, or of all strangers
@@ -247,7 +248,7 @@ func checkAddress(name, address string) error {
 }
 
 func (l Limits) check() error {
-	if min(l.ReadsAtOnce, l.ReadsPerSecond, l.ConnectionsPerAddress, l.Connections, l.HolderBytes,
+	if min(l.ReadsAtOnce, l.ReadsPerSecond, l.Streams, l.ConnectionsPerAddress, l.Connections, l.HolderBytes,
 		l.Site.ReportsPerSecond, l.Site.ScansAtOnce, l.Site.ScansWaiting, int(l.Site.ScanBytes)) < 0 {
 		return errors.New(`a value under "limits" is negative: leave it out for the default`)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"net"
@@ -36,6 +37,7 @@ const (
 type connections struct {
 	floods *rate.Limiter // of the bytes that paced holders' requests make
 	limits Limits
+	logger *slog.Logger
 
 	pressed, behind func() bool
 	noise, unserved budgets
@@ -46,6 +48,7 @@ type connections struct {
 	all       pool
 	byAddress map[string]*pool // none is empty
 	memory    memory
+	seating   seating
 }
 
 // pool is the connections that share a limit.
@@ -66,6 +69,7 @@ type connection struct {
 	claims  []*share.Claim[*connection]
 	unwatch func() bool // stops waiting for the token's revocation
 	head    head
+	seats   int // of its streams
 
 	own     *charge          // for itself, and for what no handler has
 	charges map[*charge]bool // with those of its requests; nil once it is closed
@@ -77,10 +81,12 @@ func newConnections(limits Limits) *connections {
 	limits.Connections = cmp.Or(limits.Connections, defaultConnections)
 	limits.ConnectionsPerAddress = cmp.Or(limits.ConnectionsPerAddress, defaultConnectionsPerAddress)
 	limits.HolderBytes = cmp.Or(limits.HolderBytes, defaultHolderBytes)
+	limits.Streams = cmp.Or(limits.Streams, defaultStreams)
 	never := func() bool { return false }
 	return &connections{
 		floods: rate.NewLimiter(floodBytesPerSecond, floodBytesPerSecond),
 		limits: limits, open: map[net.Conn]*connection{}, byAddress: map[string]*pool{}, memory: memory{readers: map[sharedBuffer]map[*charge]bool{}},
+		seating: seating{taken: map[string]int{}}, logger: slog.New(slog.DiscardHandler),
 		pressed: never, behind: never, handshakes: newHolderBudget(leastCores, handshakesAtOnce*handshakeWork),
 	}
 }

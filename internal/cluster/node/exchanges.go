@@ -44,6 +44,8 @@ type exchange struct {
 	lane   *share.Lane     // if set, each long piece passes it
 	caller string          // the holder of its token, or empty
 	served bool            // by a route that its token allows
+
+	streams, written bool // it is a stream of pictures; some of its answer has been written
 }
 
 type exchangeKey struct{}
@@ -144,6 +146,7 @@ func sendBy(r *http.Request, lane *share.Lane) {
 func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }
 
 func (x *exchange) Write(answer []byte) (written int, err error) {
+	x.written = x.written || len(answer) > 0
 	if cap(answer) > bufferedBytes {
 		defer x.hold(answer)()
 	}
@@ -189,8 +192,14 @@ func (x *exchange) hold(answer []byte) (release func()) {
 func (x *exchange) FlushError() error {
 	_, done := x.await(0)
 	defer done()
-	defer x.conn.owner.update(x.charge.noteProgress)
-	return http.NewResponseController(x.ResponseWriter).Flush()
+	err := http.NewResponseController(x.ResponseWriter).Flush()
+	x.conn.owner.update(func() {
+		x.charge.noteProgress()
+		if err == nil && x.streams && x.written {
+			x.charge.seat()
+		}
+	})
+	return err
 }
 
 // await begins a wait for the client to read some bytes.

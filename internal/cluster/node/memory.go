@@ -13,7 +13,7 @@ import (
 // answers. None of that need cost it more than a few bytes. So all that a node keeps for its clients is in one account,
 // and when a bound is passed, whoever holds most loses the connection that has got nowhere for longest.
 const (
-	// defaultHolderBytes is over a thousand consoles.
+	// defaultHolderBytes is over a thousand consoles that connect at once. Those that are reading have seats.
 	defaultHolderBytes = 96 << 20
 	// mostHolders is how many can have that much at once. It leaves room for every site's backlog after an outage.
 	mostHolders = 10
@@ -81,6 +81,7 @@ type charge struct {
 	holder holder
 	claim  *share.Claim[*charge] // nil once it is released
 	bytes  int
+	seated bool
 
 	buffer      sharedBuffer              // zero unless it waits for the client to read one
 	bufferBytes int                       // 0 if another of the buffer's readers pays for it
@@ -107,7 +108,7 @@ func (ch *charge) enter(h holder) {
 	if h.known {
 		account = &ch.conn.owner.memory.known
 	}
-	ch.holder, ch.claim = h, account.Claim(h.name, ch, ch.bytes)
+	ch.holder, ch.claim = h, account.Claim(h.name, ch, ch.bytes-ch.coveredBytes())
 }
 
 func (ch *charge) moveTo(h holder) {
@@ -119,8 +120,9 @@ func (ch *charge) moveTo(h holder) {
 }
 
 func (ch *charge) resize(bytes int) {
-	if ch.bytes = bytes; ch.claim != nil {
-		ch.claim.Resize(ch.bytes + ch.bufferBytes)
+	ch.bytes = bytes
+	if ch.claim != nil {
+		ch.claim.Resize(ch.bytes - ch.coveredBytes() + ch.bufferBytes)
 	}
 }
 
@@ -235,6 +237,7 @@ func (ch *charge) dropBuffer() {
 func (ch *charge) release() {
 	if ch.claim != nil {
 		ch.dropBuffer()
+		ch.unseat()
 		ch.claim.Release()
 		ch.claim = nil
 		delete(ch.conn.charges, ch)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -68,7 +69,11 @@ func (n *node) routes() map[string]http.HandlerFunc {
 	}
 	n.deskRoutes(g, routes)
 	for pattern, handler := range n.hub.Routes() {
-		routes[pattern] = g.console(n.withAgreement(handler))
+		handler = n.withAgreement(handler)
+		if slices.Contains(streamed, pattern) {
+			handler = seated(handler)
+		}
+		routes[pattern] = g.console(handler)
 	}
 	return routes
 }

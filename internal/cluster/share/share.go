@@ -69,7 +69,11 @@ func (a *Account[T]) Greatest() (item T, held int) {
 		return item, 0
 	}
 	h := a.ranking[0]
-	return h.claims.Front().Value.(*Claim[T]).item, h.held
+	first := h.claims.Front()
+	for first.Value.(*Claim[T]).size == 0 && first.Next() != nil { // to give it up would free nothing
+		first = first.Next()
+	}
+	return first.Value.(*Claim[T]).item, h.held
 }
 
 // Resize does nothing to a claim that has been released, and nor do the methods below.
