@@ -118,10 +118,10 @@ func (w *Waters) Meets(lat, lon, otherLat, otherLon float64) bool {
 	return w.south <= max(lat, otherLat) && min(lat, otherLat) < w.north && w.west <= max(east, otherEast) && min(east, otherEast) < w.east
 }
 
-// NestedWaters are those of a part of the coast, and of its halves. Any sector that divisions can make is such a part.
+// NestedWaters are those of a part of the coast, and of its own parts. Any sector that divisions can make is a row of such parts.
 type NestedWaters struct {
 	Waters
-	Halves []NestedWaters // none if it is one region
+	Parts []NestedWaters // none if it is one region
 }
 
 // NestedWaters returns the whole coast's, with every border moved outwards by a margin.
@@ -130,7 +130,14 @@ func (l *Layout) NestedWaters(marginM float64) NestedWaters { return l.nestedWat
 func (l *Layout) nestedWatersOf(t *tile, marginM float64) NestedWaters {
 	w := NestedWaters{Waters: l.watersOf(t.bounds, marginM)}
 	if t.below != nil {
-		w.Halves = []NestedWaters{l.nestedWatersOf(t.below, marginM), l.nestedWatersOf(t.over, marginM)}
+		w.Parts = []NestedWaters{l.nestedWatersOf(t.below, marginM), l.nestedWatersOf(t.over, marginM)}
+	}
+	if t.isCut(true) { // a row from south to north has the margin in longitude of its end nearer the pole, and so more than its parts
+		for _, first := range t.below.strips(true) {
+			for _, last := range t.over.strips(true) {
+				w.Parts = append(w.Parts, NestedWaters{Waters: l.watersOf(spanning(first, last), marginM)})
+			}
+		}
 	}
 	return w
 }

@@ -8,8 +8,7 @@ import (
 	"strings"
 )
 
-// Division parts a sector in two along the first seam between its regions. That lies in a wide gap between
-// its sites, with at least a third of the coast file's on each side.
+// Division parts a sector in two along a seam between its regions that runs right across it. The new half's id says which.
 type Division struct {
 	From string `json:"from"` // keeps the west or the south
 	To   string `json:"to"`   // is new, and takes the rest
@@ -36,13 +35,68 @@ func (l *Layout) nameHeirs(named int) {
 	}
 }
 
-// Heir returns the id of the sector that a division of one would make, or "" if it is a single region.
+// Heir returns the id of the sector that a division of one at its first seam would make, or "" if it is a single region.
+// That seam lies in a wide gap between its sites.
 func (l *Layout) Heir(id string) string {
 	index, known := l.SectorIndex(id)
 	if !known {
 		return ""
 	}
 	return l.Sectors[index].root.heir
+}
+
+// Heirs returns the ids that any division of a sector can make, one for each seam that runs right across it. The first is its Heir.
+func (l *Layout) Heirs(id string) []string {
+	index, known := l.SectorIndex(id)
+	if !known {
+		return nil
+	}
+	root := l.Sectors[index].root
+	return root.heirsAcross(root.seam.byLat)
+}
+
+func (t *tile) isCut(byLat bool) bool { return t.below != nil && t.seam.byLat == byLat }
+
+func (t *tile) heirsAcross(byLat bool) []string {
+	if !t.isCut(byLat) {
+		return nil
+	}
+	return slices.Concat([]string{t.heir}, t.below.heirsAcross(byLat), t.over.heirsAcross(byLat))
+}
+
+// strips returns the parts between the seams that run right across a tile in one direction, in order.
+func (t *tile) strips(byLat bool) []*tile {
+	if !t.isCut(byLat) {
+		return []*tile{t}
+	}
+	return append(t.below.strips(byLat), t.over.strips(byLat)...)
+}
+
+// part returns the two sides of the seam that makes an heir, or nil if that does not run right across the tile in some direction.
+func (t *tile) part(byLat bool, heir string) (below, over *tile) {
+	if !t.isCut(byLat) {
+		return nil, nil
+	}
+	if t.names(heir) {
+		return t.below, t.over
+	}
+	if below, over = t.below.part(byLat, heir); below != nil {
+		return below, t.joining(over, t.over)
+	}
+	if below, over = t.over.part(byLat, heir); below != nil {
+		return t.joining(t.below, below), over
+	}
+	return nil, nil
+}
+
+// joining returns a tile with the same seam, and what is left on each side of that.
+func (t *tile) joining(below, over *tile) *tile {
+	return &tile{bounds: spanning(below, over), seam: t.seam, below: below, over: over, heir: t.heir}
+}
+
+// spanning returns the box from one strip to a later one.
+func spanning(first, last *tile) Bounds {
+	return Bounds{West: first.bounds.West, South: first.bounds.South, East: last.bounds.East, North: last.bounds.North}
 }
 
 // Anew returns an heir's id for a coast on which some divisions may have been taken back. The logs and files of their sectors
@@ -71,14 +125,15 @@ func (l *Layout) Divided(d Division) *Layout {
 		return l
 	}
 	whole := l.Sectors[from].root
-	if whole.below == nil || !whole.names(d.To) {
+	below, over := whole.part(whole.seam.byLat, d.To)
+	if below == nil {
 		return l
 	}
 	next := *l
 	next.Regions, next.Divisions = slices.Clone(l.Regions), append(slices.Clip(l.Divisions), d)
-	next.Sectors = append(slices.Clone(l.Sectors), Sector{ID: d.To, Regions: whole.over.regions(), root: whole.over})
-	next.Sectors[from] = Sector{ID: d.From, Regions: whole.below.regions(), root: whole.below}
-	for _, region := range whole.over.regions() {
+	next.Sectors = append(slices.Clone(l.Sectors), Sector{ID: d.To, Regions: over.regions(), root: over})
+	next.Sectors[from] = Sector{ID: d.From, Regions: below.regions(), root: below}
+	for _, region := range over.regions() {
 		next.Regions[region].Sector = len(l.Sectors)
 	}
 	return &next

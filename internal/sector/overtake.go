@@ -111,8 +111,8 @@ func (s *Sector) holders() (holders []border.Holder) {
 		switch {
 		case !s.Overtakes() && n.RestsOnMs == 0:
 			continue
-		case s.now.ClockMs > max(n.HeardMs, s.post.Outage.ThroughMs)+silentAfterMs:
-			h.DueMs = lastFinalMs(s.now.ClockMs)
+		case s.cutClockMs() > max(n.HeardMs, s.post.Outage.ThroughMs)+silentAfterMs:
+			h.DueMs = lastFinalMs(s.cutClockMs())
 		case n.RestsOnMs == 0:
 			h.DueMs = n.NoticesMs + border.NoticeDueAfterMs
 		}
@@ -136,7 +136,7 @@ func liveTitles(final *basis, holders []border.Holder, shown []identity.Finding)
 
 // overtakeGap comes before each final's step, so that a sector which resumes within a gap decides the same.
 func (s *Sector) overtakeGap() {
-	if !s.isIdle() && s.now.ClockMs-s.nextCutMs > longGapMs {
+	if !s.isIdle() && s.cutClockMs()-s.nextCutMs > longGapMs {
 		s.overtake()
 	}
 }

@@ -37,8 +37,8 @@ func (c Course) leaves(w *coast.NestedWaters, before Course) bool {
 	if !before.Meets(&w.Waters) {
 		return false
 	}
-	for i := range w.Halves {
-		if c.leaves(&w.Halves[i], before) {
+	for i := range w.Parts {
+		if c.leaves(&w.Parts[i], before) {
 			return true
 		}
 	}
