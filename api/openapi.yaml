@@ -953,7 +953,7 @@ paths:
           description: A majority has logged it. If the sector's finals wait for mail at that time, it divides at a later half minute.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Division"}}
-        "409": {$ref: "#/components/responses/Problem", description: "An upgrade is under way, or the sector is behind. Nothing has changed."}
+        "409": {$ref: "#/components/responses/Problem", description: "An upgrade is under way, history has no room, or every seam runs through a crowd. Nothing has changed."}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/found:
@@ -1557,6 +1557,7 @@ components:
               leader: {type: string, description: Empty during an election.}
               heard: {type: array, items: {$ref: "#/components/schemas/Replica"}, description: The replicas that are running.}
               witnesses: {type: array, items: {type: string}, description: "They hold its log too, and may lead it."}
+              parting: {type: boolean, description: "It has come of a division, and is still moving to nodes of its own."}
               agreement:
                 description: How many replicas got the same digest for the step that was due at time_ms.
                 properties: {agreeing: {type: integer}, replicas: {type: integer}, time_ms: {type: integer}}

@@ -12,10 +12,9 @@ func init() {
 	command := &cobra.Command{
 		Use:   "divide --cluster DIR SECTOR",
 		Short: "Divide a running sector in two",
-		Long: "Divide a sector at the next half minute, along the widest gap between its sites that is an edge of its regions.\n" +
-			"Both halves go on with all that it knew. The new one's pictures may pause while its nodes load that. It cannot be undone.\n" +
-			"It is put off to a later half minute if its finals then wait for another sector's mail.\n" +
-			"It is refused while the sector's pictures or history are behind, since the new half could give no verdicts until they caught up.",
+		Long: "Divide a sector at the next half minute, along the edge of its regions that shares its work best and cuts no crowd.\n" +
+			"Both halves go on with all that it knew, on its own nodes. The new one then moves to any that have less to do.\n" +
+			"It is put off to a later half minute if its finals then wait for another sector's mail. It cannot be undone.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			client, err := cluster.client()

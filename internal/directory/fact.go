@@ -17,6 +17,7 @@ const (
 	Site       Kind = "site"        // by its id: a ListedSite
 	Listing    Kind = "listing"     // by sector: the facts of the kind Site have all of its own
 	Shape      Kind = "shape"       // of the coast, with no key; its rank is its number of regions
+	Parting    Kind = "parting"     // by sector: while its rank is odd, it is to leave the nodes of the one that it divided from
 	Imported   Kind = "imported"    // by log: the directory has what that held before there was a directory
 	Key        Kind = "key"         // by an act's id: see KeyFact
 	Undone     Kind = "undone"      // likewise: see UndoneFact

@@ -38,7 +38,9 @@ func BestSeam(seams []Seam) (best Seam, found bool) {
 	if len(seams) == 0 {
 		return best, false
 	}
-	best = slices.MinFunc(seams, func(a, b Seam) int { return cmp.Or(cmp.Compare(a.Busier(), b.Busier()), cmp.Compare(a.Shared, b.Shared)) })
+	best = slices.MinFunc(seams, func(a, b Seam) int {
+		return cmp.Or(cmp.Compare(a.Busier(), b.Busier()), cmp.Compare(a.Shared, b.Shared))
+	})
 	if seams[0].Busier() <= best.Busier()+betterSeamBy && seams[0].Shared <= best.Shared+crowdVessels/5 {
 		return seams[0], true
 	}

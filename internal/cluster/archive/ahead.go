@@ -37,8 +37,9 @@ func (a *Archive) recallAhead(ctx context.Context, seal *shelf.Seal) (*replay, e
 	}
 	mark.State, mark.Tracks = nil, nil
 	r, err := a.readToOpening(ctx, state, seal, mark.Openings)
-	// Only a replica that follows the log through a division learns at which record that is.
-	if r == nil || err != nil || slices.ContainsFunc(state.Divisions(), func(d coast.Division) bool { return d.AtMs > seal.ClockMs }) {
+	// Only a replica that follows the log through a division learns at which record that is, and can start the new half.
+	followsSeal := func(d coast.Division) bool { return d.AtMs > seal.ClockMs }
+	if r == nil || err != nil || state.OpenedAsHalf() || slices.ContainsFunc(state.Divisions(), followsSeal) {
 		return nil, err
 	}
 	a.opening.spared, a.opening.all = spared, mark.Openings[:len(mark.Openings)-1]

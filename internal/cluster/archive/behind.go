@@ -80,7 +80,7 @@ func (h *History) givesWay() bool {
 		excused = min(delay, farBehind)
 	}
 	h.excusedDelay.Store(int64(excused))
-	return delay <= max(givesWayFor, excused)
+	return delay <= max(givesWayFor, excused) && !h.owesInheritance() // without which neither half can move to free cores
 }
 
 // awaitReplicasSteps comes before a replay, which holds a second sector. Beside a replica that is behind, it would take that

@@ -255,18 +255,55 @@ func (a *Archive) lookForInheritance(ctx context.Context) {
 }
 
 // Bequeath gives a new sector its state at the fork, so that on this node it need not wait to read that from the files.
-func (h *History) Bequeath(index int, heir *sector.Sector) { h.Sector(index).heir.Store(heir) }
+func (h *History) Bequeath(fork sector.Fork, heir *sector.Sector) {
+	for _, a := range h.archives() {
+		if a.origin == fork {
+			a.heir.Store(heir)
+		}
+	}
+}
 
-// takeHeir returns that state once, if the log still begins there.
+// takeHeir returns a copy of that state, if the log still begins there.
 func (a *Archive) takeHeir() *sector.Sector {
-	heir := a.heir.Swap(nil)
+	if a.distrusted.Load() {
+		a.heir.Store(nil)
+	}
+	heir := a.heir.Load()
 	if first, _, err := a.config.Log.Span(a.id); heir == nil || err != nil || first != a.origin.FirstSequence {
 		return nil
 	}
 	a.applied.Store(a.origin.FirstSequence - 1)
 	a.clockMs.Store(heir.ClockMs())
 	a.recent.lack(heir.ClockMs()) // the pictures of the whole are in its files, or soon will be
-	return heir
+	return heir.Clone()
+}
+
+// dropHeir lets go of that state once the files can give it, or once both halves have left this node.
+func (a *Archive) dropHeir(context.Context) {
+	if a.heir.Load() == nil {
+		return
+	}
+	whole, _ := a.Layout().SectorIndex(a.origin.From)
+	here := slices.Contains(slices.Concat(a.config.Replicas(whole), a.config.Replicas(a.index)), a.config.Node)
+	if !here || a.checkInherited(a.ownNewest()) == nil {
+		a.heir.Store(nil)
+	}
+}
+
+// owesInheritance reports whether this node has made a division, and has yet to close the history of the whole.
+func (h *History) owesInheritance() bool {
+	return slices.ContainsFunc(h.archives(), func(a *Archive) bool { return a.heir.Load() != nil })
+}
+
+// checkMovable keeps the halves of a division together until then, since only a replica of the old one can start the new one.
+func (a *Archive) checkMovable() error {
+	for _, half := range a.archives() {
+		d := half.origin
+		if (d.From == a.id || d.To == a.id) && a.ownAtOrBefore(endOfTime) < d.AtMs && half.checkInherited(half.ownNewest()) != nil {
+			return fmt.Errorf("it has yet to close the history that %s shares with %s", d.To, d.From)
+		}
+	}
+	return nil
 }
 
 // awaitInherited holds back the writer of a sector that has begun before the last stretch of the whole was closed.

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,7 @@ type holding struct {
 	HasRoom  bool   // to write history
 	// ReportsMs and TracksMs are its votes to let those go before their stretches.
 	ReportsMs, TracksMs int64
+	NotMovable          string
 }
 
 func (a *Archive) holding() (h holding) {
@@ -39,6 +41,9 @@ func (a *Archive) holding() (h holding) {
 	}
 	if err := a.movedIn(); err != nil {
 		h.NotReady = err.Error()
+	}
+	if err := a.checkMovable(); err != nil {
+		h.NotMovable = err.Error()
 	}
 	h.FromMs, h.HasRoom = a.lastRead().FromMs, a.checkRoom() == nil
 	vote := a.lifeCycle().vote
@@ -131,7 +136,7 @@ func (a *Archive) ReadyOn(ctx context.Context, nodes []string) error {
 
 func (a *Archive) holdsOnAll(ctx context.Context, nodes []string, whyNot func(holding) string) error {
 	for node, h := range a.holdings(ctx, nodes, workTimeout) {
-		if why := whyNot(h); why != "" {
+		if why := cmp.Or(whyNot(h), h.NotMovable); why != "" {
 			return fmt.Errorf("%s: %s", node, why)
 		}
 	}

@@ -3,15 +3,21 @@ package node
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"coastpic/api"
 	"coastpic/internal/cluster/answer"
+	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/replica"
+	"coastpic/internal/cluster/transport"
 	"coastpic/internal/coast"
+	"coastpic/internal/directory"
 	"coastpic/internal/sector"
+	"coastpic/internal/sleep"
 )
 
 // layout returns the sectors as they are now.
@@ -21,10 +27,9 @@ func (n *node) sectorLogs() replica.Log {
 	return replica.Log{Log: n.log, Forks: func() []sector.Fork { return n.history.Forks() }}
 }
 
-// mostTakenBack returns 0 if the usual id of a sector's heir is surely free. Otherwise it returns a number that rises with each
+// mostTakenBack returns 0 if the usual id of one of a sector's heirs is surely free. Otherwise it returns a number that rises with each
 // division that is taken back, even if only an absent node knows of that.
-func (n *node) mostTakenBack(id string) (count int) {
-	heir := n.layout().Heir(id)
+func (n *node) mostTakenBack(id, heir string) (count int) {
 	if givenUp := len(n.history.GivenUp()); givenUp > 0 || !n.log.Unused(heir) {
 		count = givenUp + n.log.Admits(id)
 	}
@@ -40,79 +45,128 @@ func (n *node) wasTakenBack(id string) bool {
 	return slices.ContainsFunc(n.history.GivenUp(), func(d coast.Division) bool { return d.To == id })
 }
 
-// A stretch of history is closed a few seconds after its end, so the newest is older than this only if the writers are behind.
-const closedWithinMs = 2 * sector.StretchMs
+var seamsCall = transport.Call{Name: "node.seams", Lane: transport.Questions}
 
-// WouldStall begins the refusal of a division that is safe to ask for again.
-const WouldStall = "dividing now would leave the new half's sites without verdicts"
-
-// whyNotDivide says what a sector's new half would have to wait for. It starts from the last stretch of the whole, which
-// is closed only once the steps and the writers have got there.
-func (n *node) whyNotDivide(ctx context.Context, index int) string {
-	id := n.layout().Sectors[index].ID
-	if why := n.replicas.Stalled(index); why != "" {
-		return fmt.Sprintf("the picture of %s is not advancing (%s)", id, why)
+func (n *node) answerSeams(_ context.Context, id []byte) ([]byte, error) {
+	index, known := n.layout().SectorIndex(string(id))
+	if !known {
+		return nil, fmt.Errorf("there is no sector %.40q", id)
 	}
-	if !n.history.Sector(index).MostHaveRoom(ctx) {
-		return fmt.Sprintf("most replicas of %s have no room to write history, or do not answer", id)
-	}
-	var closedMs, beganMs int64
-	for _, other := range n.census.take(ctx) {
-		for _, s := range other.History.Sectors {
-			if s.ID == id {
-				closedMs, beganMs = max(closedMs, s.ClosedMs), max(beganMs, s.FromMs)
-			}
-		}
-	}
-	nowMs := n.log.NowMs()
-	if behindMs := nowMs - cmp.Or(closedMs, beganMs, nowMs); behindMs > closedWithinMs {
-		return fmt.Sprintf("the history of %s is %d s behind", id, behindMs/1000)
-	}
-	return ""
+	return json.Marshal(n.replicas.Seams(index))
 }
 
-// createHeir makes the log that a division will need. If none follows, it stays empty until one does.
-func (n *node) createHeir(ctx context.Context, id string) error {
-	if id == "" {
-		return nil // the sector says why it cannot divide
+// weighSeams asks the replica that has computed most. If none has any final, nothing is known of the load, and the first seam will do.
+func (n *node) weighSeams(ctx context.Context, index int) []sector.Seam {
+	id, statuses := n.layout().Sectors[index].ID, n.replicas.Statuses(index)
+	slices.SortFunc(statuses, func(a, b replica.Status) int { return cmp.Compare(b.FinalMs, a.FinalMs) })
+	for _, s := range statuses {
+		var seams []sector.Seam
+		if s.Node == n.config.Name {
+			seams = n.replicas.Seams(index)
+		} else {
+			asking, cancel := context.WithTimeout(ctx, mostCensusWait)
+			text, _ := n.log.Transport().Ask(asking, s.Node, seamsCall, []byte(id)) // or the next is asked
+			_ = json.Unmarshal(text, &seams)
+			cancel()
+		}
+		if len(seams) > 0 {
+			return seams
+		}
+	}
+	return []sector.Seam{{Heir: n.layout().Heir(id)}}
+}
+
+// chooseHeir returns the id of a sector's new half, which says where it is cut, or why it must not divide now.
+// It is "" if the sector itself will refuse.
+func (n *node) chooseHeir(ctx context.Context, index int) (string, error) {
+	id := n.layout().Sectors[index].ID
+	// The new half could be left on nodes that cannot run the rules under which it began.
+	if other, found := n.replicas.OtherRules(); found {
+		return "", fmt.Errorf("node %s runs the rules %s, and this node others: finish the upgrade, and then divide", other.Node, other.Rules)
+	}
+	if d, agreed := n.replicas.Dividing(id); agreed && d.From == id && !slices.Contains(n.layout().Divisions, d) {
+		return d.To, nil
+	}
+	if !n.history.Sector(index).MostHaveRoom(ctx) {
+		return "", fmt.Errorf("most replicas of %s have no room to write history, or do not answer, so neither half could move away", id)
+	}
+	seam, found := sector.BestSeam(n.weighSeams(ctx, index))
+	if !found {
+		return "", fmt.Errorf("every seam of %s runs through a crowd, which both halves would fuse: give it nodes with more cores", id)
+	}
+	return coast.Anew(seam.Heir, n.mostTakenBack(id, seam.Heir)), nil
+}
+
+// createHeir makes the log that a division will need, on the nodes of the whole. If none follows, it stays empty until one does.
+func (n *node) createHeir(ctx context.Context, id, heir string) error {
+	if heir == "" {
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, actWithin)
 	defer cancel()
 	if err := n.logRegions(ctx); err != nil {
 		return err
 	}
-	return n.log.Create(ctx, id, 1)
+	if err := n.log.CreateBeside(ctx, heir, id); err != nil {
+		return err
+	}
+	return n.setParting(ctx, heir, true)
 }
 
 // divide answers once the division is agreed. It is made up to 34 s later.
 func (n *node) divide(w http.ResponseWriter, r *http.Request) {
-	layout := n.layout()
-	index, known := layout.SectorIndex(r.PathValue("sector"))
+	id := r.PathValue("sector")
+	index, known := n.layout().SectorIndex(id)
 	if !known {
-		answer.Errorf(w, http.StatusNotFound, "there is no sector %.40q: GET /v1/status lists them", r.PathValue("sector"))
+		answer.Errorf(w, http.StatusNotFound, "there is no sector %.40q: GET /v1/status lists them", id)
 		return
 	}
-	whole := layout.Sectors[index]
-	// The new half could be left on nodes that cannot run the rules under which it began.
-	if other, found := n.replicas.OtherRules(); found {
-		answer.Errorf(w, http.StatusConflict, "node %s runs the rules %s, and this node others: finish the upgrade, and then divide", other.Node, other.Rules)
+	heir, err := n.chooseHeir(r.Context(), index)
+	if err != nil {
+		answer.Errorf(w, http.StatusConflict, "%v. Nothing has changed", err)
 		return
 	}
-	if why := n.whyNotDivide(r.Context(), index); why != "" {
-		answer.Errorf(w, http.StatusConflict, "%s, since %s. Nothing has changed. Let it catch up first: "+
-			"move other sectors off its nodes, or lower its busiest sites' limits for a while", WouldStall, why)
-		return
-	}
-	takenBack, asked := n.mostTakenBack(whole.ID), api.Act{Kind: api.Divide, Sector: whole.ID}
-	heir := coast.Anew(layout.Heir(whole.ID), takenBack)
-	if takenBack > 0 {
-		asked.Heir = heir
-	}
-	if err := n.createHeir(r.Context(), heir); err != nil {
+	if err := n.createHeir(r.Context(), id, heir); err != nil {
 		answer.Errorf(w, http.StatusServiceUnavailable, "the new sector's log cannot be made just now, so nothing has changed: %v", err)
 		return
 	}
-	if act, done := n.act(w, r, index, asked); done {
-		answer.JSON(w, http.StatusOK, coast.Division{From: whole.ID, To: coast.Anew(layout.At(act.EffectMs-1).Heir(whole.ID), takenBack), AtMs: act.EffectMs})
+	// With its heir named, the sector refuses the act if it has divided there since it was weighed.
+	if act, done := n.act(w, r, index, api.Act{Kind: api.Divide, Sector: id, Heir: heir}); done {
+		answer.JSON(w, http.StatusOK, coast.Division{From: id, To: heir, AtMs: act.EffectMs})
+	}
+}
+
+func (n *node) partingRank(id string) int {
+	return cmp.Or(n.directory.Known().Fact(directory.Parting, id), new(directory.Fact)).Rank
+}
+
+func (n *node) isParting(id string) bool { return n.partingRank(id)%2 == 1 }
+
+func (n *node) setParting(ctx context.Context, id string, parting bool) error {
+	rank := n.partingRank(id)
+	if (rank%2 == 1) == parting {
+		return nil
+	}
+	_, err := n.directory.Write(ctx, directory.Record{Facts: []*directory.Fact{{Kind: directory.Parting, Key: id, Rank: rank + 1}}})
+	return err
+}
+
+// partHalves moves new halves to nodes of their own, while this one leads the directory.
+func (n *node) partHalves(ctx context.Context) {
+	const lookEvery, tryFor = 500 * time.Millisecond, 30 * time.Second
+	mover := func() log.Mover {
+		return n.mover(func(message string) { n.logger.Info("moving the new half of a sector", "progress", message) })
+	}
+	for sleep.For(ctx, lookEvery) {
+		for _, d := range n.layout().Divisions {
+			if !n.isParting(d.To) || n.log.State(log.Directory).Leader != n.config.Name {
+				continue
+			}
+			trying, cancel := context.WithTimeout(ctx, tryFor)
+			if mover().Part(trying, d.To, d.From) == nil {
+				_ = n.setParting(trying, d.To, false) // or the next look does
+			}
+			cancel()
+		}
 	}
 }

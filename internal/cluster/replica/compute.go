@@ -137,7 +137,12 @@ func (r *replica) track(final bool) func(context.Context, step) error {
 		if s[0].Final != final || !s[0].Eager() {
 			return nil
 		}
-		return r.spread(ctx, s[0], s[0].RunStep)
+		return r.spread(ctx, s[0], func() {
+			s[0].RunStep()
+			if r.Step != nil {
+				r.Step(s[0].Vessels)
+			}
+		})
 	}
 }
 

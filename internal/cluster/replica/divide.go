@@ -10,8 +10,10 @@ import (
 	"coastpic/internal/sleep"
 )
 
-// A replica that reaches a division tells its node, which tells the others. The new
-// sector's log takes scans at once, and its replicas recover from the history of the whole, or copy its state if they share a node with it.
+// A sector divides in place. The new half's log is made on the nodes of the whole, and each replica that reaches the division
+// leaves a copy of its state to the new half's replica beside it. That takes no step and no file, so the new half gives verdicts
+// at once, however far behind those are. A replica that starts again either reaches the division again, or starts from the
+// last stretch of the whole, as the new half then can. See journal/dividing-in-place.md.
 
 // Atlas is what a node knows of the coast's divisions, and keeps through restarts.
 type Atlas interface {
@@ -26,7 +28,7 @@ type Atlas interface {
 	// Storing returns the divisions whose new halves have history of their own on this node.
 	Storing() []coast.Division
 	// Bequeath offers a new sector's replica its state at the fork.
-	Bequeath(index int, heir *sector.Sector)
+	Bequeath(sector.Fork, *sector.Sector)
 }
 
 // noteDivision comes before each record is applied, so that nothing is done after a fork on a node that could forget it.
@@ -38,11 +40,12 @@ func (f *follower) noteDivision(sequence uint64, stampMs int64) error {
 	if !due {
 		return nil
 	}
-	if err := f.learnForks([]sector.Fork{{Division: d, FirstSequence: sequence}}); err != nil {
+	fork := sector.Fork{Division: d, FirstSequence: sequence}
+	if err := f.learnForks([]sector.Fork{fork}); err != nil {
 		return err
 	}
-	if index, known := f.Layout().SectorIndex(d.To); known && f.Log.Holds(d.To) && f.current() {
-		f.Bequeath(index, f.state.Heir())
+	if !f.state.OpenedAsHalf() {
+		f.Bequeath(fork, f.state.Heir())
 	}
 	return nil
 }
@@ -51,11 +54,13 @@ func (f *follower) noteDivision(sequence uint64, stampMs int64) error {
 type Passed struct {
 	ClockMs   int64            `json:"clock_ms"`
 	Divisions []coast.Division `json:"divisions,omitempty"`
+	Next      coast.Division   `json:"next,omitzero"` // that it has agreed to
 }
 
 func (f *follower) notePassed() {
 	if f.edition != 0 { // until the log is founded, it says nothing of divisions
-		f.passed.Store(&Passed{f.state.ClockMs(), f.state.Divisions()})
+		next, _ := f.state.NextDivision()
+		f.passed.Store(&Passed{f.state.ClockMs(), f.state.Divisions(), next})
 	}
 }
 

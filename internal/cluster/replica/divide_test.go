@@ -16,7 +16,7 @@ func TestADivisionIsTakenBackOnlyOnTheWordOfMostReplicas(t *testing.T) {
 	}{
 		"lacks it too":       {Status{Node: "n2", Phase: Current, Passed: lacks.Passed}, true},
 		"is of another log":  {Status{Node: "n4", Phase: Current, Passed: lacks.Passed}, false},
-		"has made it":        {Status{Node: "n2", Phase: Current, Passed: &Passed{40_000, []coast.Division{d}}}, false},
+		"has made it":        {Status{Node: "n2", Phase: Current, Passed: &Passed{ClockMs: 40_000, Divisions: []coast.Division{d}}}, false},
 		"has not reached it": {Status{Node: "n2", Phase: Current, Passed: &Passed{ClockMs: 29_000}}, false},
 		"has an old log":     {Status{Node: "n2", Phase: CatchingUp, Passed: lacks.Passed}, false},
 		"does not say":       {Status{Node: "n2", Phase: Current}, false},

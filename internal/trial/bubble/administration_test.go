@@ -122,37 +122,6 @@ func TestStatusAndPicturesSayHowManyReplicasAgree(t *testing.T) {
 	})
 }
 
-func TestDivideIsRefusedWhileHistoryIsBehind(t *testing.T) {
-	t.Parallel()
-	bubble.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(time.Now().Truncate(time.Hour).Add(59 * time.Minute)))
-		c := bubble.Start(t, bubble.Plan{Coast: sound})
-		nextHour := time.Now().Truncate(time.Hour).Add(time.Hour)
-		inPlaceOfItsFolder := func(change func(path string) error) {
-			for n := range c.Machines {
-				if err := change(filepath.Join(c.DataDir(n), "history", "s1", nextHour.UTC().Format("2006-01-02T15"))); err != nil {
-					t.Fatal(err)
-				}
-			}
-		}
-		divide := func(want int, phrase string) {
-			t.Helper()
-			if status, said := c.Request(0, http.MethodPost, "/v1/sectors/s1/divide", c.AdminToken, nil); status != want || !strings.Contains(string(said), phrase) {
-				t.Fatalf("%d %s", status, said)
-			}
-		}
-		inPlaceOfItsFolder(func(path string) error { return disk.WriteFile(path, nil, 0o600) })
-		time.Sleep(time.Until(nextHour.Add(40 * time.Second)))
-		divide(http.StatusConflict, "the history of s1 is 40 s behind")
-		inPlaceOfItsFolder(disk.Remove)
-		time.Sleep(time.Minute)
-		if status, _ := get[node.Status](c, 0, "/v1/status"); len(status.Sectors) != 1 {
-			t.Errorf("after a refusal there are %d sectors", len(status.Sectors))
-		}
-		divide(http.StatusOK, `"s2"`)
-	})
-}
-
 func TestDivideIsRefusedWhileHistoryHasNoRoom(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {

@@ -47,14 +47,14 @@ func TestADivisionThatFailsAsAMachineDiesBlocksNeitherItsDrainNorTheNext(t *test
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, bubble.Plan{Coast: sound, Nodes: 5})
 		time.Sleep(3 * time.Second)
-		c.Machines[4].Kill() // it holds no sector, and so is chosen
+		c.Machines[2].Kill() // it holds the sector, and so is chosen
 		ask[any](t, c, 0, "POST /v1/sectors/s1/divide", "", http.StatusServiceUnavailable)
-		if err := endOf(t, direct(t, c, "/v1/nodes/n5/drain")); err != nil {
+		if err := endOf(t, direct(t, c, "/v1/nodes/n3/drain")); err != nil {
 			t.Fatal(err)
 		}
 		made := ask[coast.Division](t, c, 0, "POST /v1/sectors/s1/divide", "", http.StatusOK)
 		time.Sleep(time.Until(time.UnixMilli(made.AtMs + 5000)))
-		c.AwaitReady(0, 1, 2, 3)
+		c.AwaitReady(0, 1, 3, 4)
 		if status := ask[node.Status](t, c, 0, "GET /v1/status", "", http.StatusOK); len(status.Sectors) != 2 || status.Warnings != nil {
 			t.Errorf("there are %d sectors, and the warnings %q", len(status.Sectors), status.Warnings)
 		}

@@ -161,6 +161,8 @@ func (d *director) direct(o Options) {
 
 func (d *director) nextSet(o Options) []episode {
 	switch {
+	case o.simulated && o.Divide:
+		return []episode{dividingAmidFaults}
 	case o.simulated && o.Centres:
 		return d.centreSet()
 	case o.simulated:

@@ -3,6 +3,8 @@ package faults
 import (
 	"cmp"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"coastpic/client"
@@ -74,6 +76,38 @@ func (d *director) awaitPutOff(division coast.Division) {
 			d.faults = append(d.faults, fault)
 		}
 	}
+}
+
+// dividingAmidFaults strikes at any stage of a division: as it is asked for, before it is made, as it is, or as the new half moves away.
+func dividingAmidFaults(d *director) {
+	const every = sector.DivisionEveryMs * time.Millisecond
+	id, meanwhile := largestSector(d.regions()), d.drawBrief()
+	asked := time.Now().Add(10 * time.Second).Truncate(every).Add(every - 8*time.Second)
+	d.sleep(time.Until(asked))
+	asker, err := d.newAdmin()
+	if d.err = cmp.Or(d.err, err); err != nil {
+		return
+	}
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	asking.Go(func() {
+		for id != "" && time.Since(asked) < promises.RecoverWithin {
+			division, err := asker.Divide(d.ctx, id)
+			if err == nil || strings.Contains(err.Error(), "about to divide") {
+				d.sleep(time.Until(time.UnixMilli(cmp.Or(division.AtMs, time.Now().Add(every).UnixMilli())).Add(10 * time.Second)))
+				return
+			}
+			d.sleep(time.Second)
+		}
+	})
+	stage := pick(d, [2]float64{0, 0.8}, [2]float64{1, 7.5}, [2]float64{7.9, 8.4}, [2]float64{8.4, 10}, [2]float64{10, 16})
+	d.wait(stage[0], stage[1])
+	meanwhile(d)
+}
+
+func (d *director) drawBrief() episode {
+	silencing, ending := pick(d, killed, powerLost, frozen, cutOff), pick(d, killed, powerLost, killedAmidWork)
+	return pick(d, alone(silencing), alone(pick(d, d.kinds...)), everyNode(ending), loseMajority(silencing), overlapping(cutOff, ending))
 }
 
 // largestSector returns "" if none can divide.

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/rig"
 )
 
@@ -100,7 +99,6 @@ func TestOneSlowReplicaCostsNoSecondItsRevision0(t *testing.T) {
 
 func TestANewHalfGivesVerdictsThoughTheWholeFellBehindAfterAgreeing(t *testing.T) {
 	needsFullLoad(t)
-	known.Bug(t, "K-26")
 	program, c, all := withSlowSteps(t), rig.Start(t, sitesInARow(2, 0), 6), []int{0, 1, 2, 3, 4, 5}
 	upgrade(c, program, syscall.SIGTERM, all...)
 	c.AwaitReady(all...)

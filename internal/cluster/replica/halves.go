@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"coastpic/internal/coast"
+	"coastpic/internal/sector"
+	"coastpic/internal/sleep"
+)
+
+// awaitSharedSteps holds a new half's steps back while the other half's replica has yet to run those of the whole.
+// The first would run them all unseen, and its picture would be out before theirs.
+func (r *replica) awaitSharedSteps(ctx context.Context) {
+	d, divided := r.Layout().Origin(r.id)
+	index, _ := r.Layout().SectorIndex(d.From)
+	for ok := divided; ok; ok = sleep.For(ctx, 10*time.Millisecond) {
+		whole := r.local(index)
+		if whole == nil || sector.NextCutMs(whole.doneMs.Load()) > d.AtMs {
+			return
+		}
+		if phase := whole.status().Phase; phase != Current && phase != CatchingUp || whole.backlog.Load()+whole.liveSteps.Load() == 0 {
+			return // it runs none
+		}
+		if whole.current() && r.behind(r.caughtUpMs()) == nil {
+			r.move(CatchingUp, Current, "") // its pictures are no later than the whole's, and consoles must go on getting them
+		}
+	}
+}
+
+// Dividing returns a division that a sector has agreed to, and that some replica has yet to reach. It takes the id of either half.
+func (s *Set) Dividing(id string) (d coast.Division, agreed bool) {
+	for index := range s.Layout().Sectors {
+		for _, status := range s.Statuses(index) {
+			if p := status.Passed; p != nil && (p.Next.From == id || p.Next.To == id) {
+				return p.Next, true
+			}
+		}
+	}
+	return d, false
+}
+
+// Seams weighs the ways to divide a sector by the newest final of this node's replica. It returns nil if there is none.
+func (s *Set) Seams(index int) []sector.Seam {
+	r := s.local(index)
+	if r == nil {
+		return nil
+	}
+	if final := r.final.Load(); final != nil {
+		return final.Seams(s.Layout(), r.id)
+	}
+	return nil
+}
+
+// IsOverloaded reports whether the replica gives verdicts on time, and is behind only for want of cores.
+func (s Status) IsOverloaded() bool {
+	const noSpare = 0.05
+	return s.Phase == CatchingUp && s.Applied > 0 && s.LagMs <= staleAfterMs && s.Spare < noSpare
+}

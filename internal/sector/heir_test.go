@@ -1,0 +1,96 @@
+package sector_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/sector"
+)
+
+// divideAtRandom has some sector agree to divide at any of its seams, every few seconds.
+func divideAtRandom(w *stormyWorld, nowMs int64) {
+	index := w.IntN(len(w.sectors))
+	id := w.layout.Sectors[index].ID
+	if heirs := w.layout.Heirs(id); len(heirs) > 0 && w.IntN(60) == 0 && w.sectors[index].ClockMs() == nowMs {
+		w.apply(index, nowMs, sector.Record{Act: &api.Act{ID: fmt.Sprint("fork", nowMs), Kind: api.Divide, Sector: id, Heir: heirs[w.IntN(len(heirs))]}})
+	}
+}
+
+// A new half begins as an Heir on the nodes of the whole, and from a snapshot of the whole on any other.
+func TestAnHeirIsWhatTheWholesSnapshotOrAReplayGives(t *testing.T) {
+	t.Parallel()
+	for seed := *stormyFirstSeed; seed < *stormyFirstSeed+*stormySeeds; seed++ {
+		w := newStormyWorld(seed, 80, divideAtRandom)
+		if len(w.layout.Divisions) == 0 && *stormySeeds == 1 {
+			t.Errorf("seed %d: nothing has divided", seed)
+		}
+		for _, d := range w.layout.Divisions {
+			index, _ := w.layout.SectorIndex(d.To)
+			if why := w.checkHeir(index, d.AtMs); why != "" {
+				t.Errorf("seed %d, %+v: %s", seed, d, why)
+			}
+		}
+	}
+}
+
+func (w *stormyWorld) checkHeir(index int, forkedMs int64) string {
+	entries, outcomes, replayed := w.logs[index], w.outcomes[index], sector.New(w.layout, index)
+	clocks, wants := make([]int64, len(entries)), make([][]string, len(entries))
+	var lastShared [][2]int // a record, and one of its cuts
+	for i, entry := range entries {
+		clocks[i], wants[i] = max(clocks[max(0, i-1)], entry.stampMs), describeStormy(outcomes[i].Cuts)
+		outcome := replayed.Apply(entry.stampMs, must(sector.DecodeRecord(entry.record.Append(nil))))
+		if !slices.Equal(outcome.Verdicts, outcomes[i].Verdicts) {
+			return fmt.Sprintf("a replay judges record %d %v, and the heir %v", i, outcome.Judgements, outcomes[i].Judgements)
+		}
+		if why := firstStormyDifference(describeStormy(outcome.Cuts), wants[i]); why != "" {
+			return "in a replay: " + why
+		}
+		for k, cut := range outcomes[i].Cuts {
+			if cut.Resumable() && cut.DueMs() < forkedMs {
+				lastShared = append(lastShared[max(0, len(lastShared)-1):], [2]int{i, k})
+			}
+		}
+	}
+	for _, at := range lastShared {
+		if why := w.checkRestore(index, at[0], at[1], clocks, wants); why != "" {
+			return "from a snapshot: " + why
+		}
+	}
+	return ""
+}
+
+func TestAHalfAtOnceForgetsTheVesselsBeyondItsReach(t *testing.T) {
+	s := sector.New(halvedCoast(), 0)
+	s.Apply(milliseconds(0), sector.Record{Act: &api.Act{ID: "d", Kind: api.Divide, Sector: "s1"}})
+	for second := range 34 {
+		record := scanOf("a", float64(second))
+		if second >= 25 { // the far one is no longer reported, and so does not depart
+			record.Scan.Tracks = record.Scan.Tracks[:3]
+		}
+		for _, cut := range s.Apply(milliseconds(float64(second)), record).Cuts {
+			if cut.DueMs() > milliseconds(30) && cut.Eager() && cut.Vessels() != 3 {
+				t.Errorf("the western half follows %d vessels in revision %d of %d", cut.Vessels(), cut.Revision, cut.TimeMs)
+			}
+		}
+	}
+}
+
+// Each half makes them at its own first record, and shows them in all the regions of the whole.
+func TestBothHalvesMakeTheSameCutsOfAnOutageThatSpansTheirDivision(t *testing.T) {
+	old := sector.New(halvedCoast(), 0)
+	old.Apply(milliseconds(0), sector.Record{Act: &api.Act{ID: "d", Kind: api.Divide, Sector: "s1"}})
+	for second := range 28 {
+		old.Apply(milliseconds(float64(second)), scanOf("a", float64(second)))
+	}
+	shared := func(s *sector.Sector, backS float64) []string {
+		return describe(slices.DeleteFunc(s.Apply(milliseconds(backS), sector.Record{}).Cuts, func(c *sector.Cut) bool {
+			return c.PassedOver() || c.DueMs() > milliseconds(30)
+		}))
+	}
+	if heirs, olds := shared(old.Heir(), 40), shared(old, 30.2); len(olds) < 5 || !slices.Equal(olds, heirs) {
+		t.Errorf("the old half has published %d cuts of the whole, and the new one %d, or others", len(olds), len(heirs))
+	}
+}
