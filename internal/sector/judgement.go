@@ -52,6 +52,9 @@ func (j Judgement) Verdict() api.Verdict { return meanings[j].verdict }
 // Reason says why a report was refused, if it was.
 func (j Judgement) Reason() string { return meanings[j].reason }
 
+// Moved reports whether the report was sent to a sector that has just divided, and belongs to the other half.
+func (j Judgement) Moved() bool { return j == ofMovedSite }
+
 // OverLimit names the limit that a report was over, if any.
 func (j Judgement) OverLimit() string { return meanings[j].limit }
 

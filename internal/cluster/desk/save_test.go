@@ -118,13 +118,22 @@ func TestWritesThatASectorMissedReachItInTheirOrder(t *testing.T) {
 }
 
 // The desk chooses its sectors just before one divides, and logs the act just after.
-func TestAnActThatMeetsADivisionIsSavedInTheNewHalf(t *testing.T) {
+func TestAnActThatMeetsADivisionIsSavedInTheNewHalf(t *testing.T) { acknowledgeAtADivision(t, false) }
+
+func TestAnActIsSavedInANewHalfThatTheStepsHaveYetToReach(t *testing.T) {
+	acknowledgeAtADivision(t, true)
+}
+
+func acknowledgeAtADivision(t *testing.T, heardOf bool) {
 	t.Parallel()
 	n := newStageNode(t, 0, shipsAtBothSites(1))
 	n.run(20)
 	n.must("PUT /v1/zones/all", everywhere)
 	eastern := n.must("GET /v1/alerts?bbox=0,50,1,51", "").Alerts[0]
 	n.sectors[0].Apply(n.nowMs()+600, sector.Record{Act: &api.Act{ID: "divide", Kind: api.Divide, Sector: "s1"}})
+	if d, _ := n.sectors[0].NextDivision(); heardOf {
+		n.layout = n.layout.Divided(d)
+	}
 	n.beforehand = func() { n.run(15) }
 	n.must("POST /v1/alerts/"+eastern.ID+"/acknowledge", "")
 	if now := n.must("GET /v1/alerts?bbox=0,50,1,51", "").Alerts; len(n.sectors) != 2 || len(now) != 1 || now[0].Acknowledged == nil {

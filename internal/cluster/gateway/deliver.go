@@ -9,6 +9,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/sector"
+	"coastpic/internal/sleep"
 )
 
 // reportsPerRecord keeps a record well under the log's limit, and one huge scan from holding a log up.
@@ -36,7 +37,7 @@ func (g *Gateway) deliver(from *site, ration textRation, home int, scan *api.Sca
 	}
 	// In turn, so that of two reports with one label it is the first that stands.
 	for reports := range slices.Chunk(scan.Tracks, reportsPerRecord) {
-		judgements, err := g.logs.Judge(logging, home, &api.Scan{Site: scan.Site, TimeMs: scan.TimeMs, Tracks: reports})
+		judgements, err := g.judge(logging, home, &api.Scan{Site: scan.Site, TimeMs: scan.TimeMs, Tracks: reports})
 		if err != nil {
 			retryAll(labelsOf(reports), fmt.Errorf("send it again, to another node if you can: %w", err), ack)
 			for i := range reports {
@@ -56,6 +57,19 @@ func (g *Gateway) deliver(from *site, ration textRation, home int, scan *api.Sca
 		return untimely
 	}
 	return errNoneAccepted
+}
+
+// judge follows a site whose home divides while its scan is on the way. This node may hear of that a moment after the sector has.
+func (g *Gateway) judge(ctx context.Context, home int, scan *api.Scan) ([]sector.Judgement, error) {
+	const lookEvery = 10 * time.Millisecond
+	judgements, err := g.logs.Judge(ctx, home, scan)
+	for len(judgements) > 0 && judgements[0].Moved() && sleep.For(ctx, lookEvery) {
+		if now, _ := g.logs.Home(scan.Site); now != home {
+			home = now
+			judgements, err = g.logs.Judge(ctx, home, scan)
+		}
+	}
+	return judgements, err
 }
 
 // deliverCalls logs a scan's calls for help. They have no verdicts, so after an error the whole scan must be sent again.

@@ -77,13 +77,13 @@ func (w *witness) SetCurrent(_ int, current bool)                 { w.current.St
 
 type undivided struct{ layout *coast.Layout }
 
-func (u undivided) Layout() *coast.Layout      { return u.layout }
-func (undivided) Bequeath(int, *sector.Sector) {}
-func (undivided) Forks() []sector.Fork         { return nil }
-func (undivided) GiveUp(coast.Division) error  { return nil }
-func (undivided) GivenUp() []coast.Division    { return nil }
-func (undivided) Storing() []coast.Division    { return nil }
-func (undivided) Divide(sector.Fork) error     { return nil }
+func (u undivided) Layout() *coast.Layout              { return u.layout }
+func (undivided) Bequeath(sector.Fork, *sector.Sector) {}
+func (undivided) Forks() []sector.Fork                 { return nil }
+func (undivided) GiveUp(coast.Division) error          { return nil }
+func (undivided) GivenUp() []coast.Division            { return nil }
+func (undivided) Storing() []coast.Division            { return nil }
+func (undivided) Divide(sector.Fork) error             { return nil }
 
 func startSets(t *testing.T, layout *coast.Layout, witnesses []*witness) (sets []*Set) {
 	authority, _ := pki.NewAuthority("test")

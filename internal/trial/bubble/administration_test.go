@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -13,7 +12,6 @@ import (
 
 	"coastpic/internal/cluster/admin"
 	"coastpic/internal/cluster/credential"
-	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/coast"
