@@ -159,6 +159,9 @@ func (n *stageNode) Watched(_ context.Context, index int, _ bool) (*sector.Cut, 
 	if n.down[index] {
 		return nil, errSectorDown
 	}
+	if index >= len(n.cuts) {
+		return nil, errors.New("the new half has run no step yet")
+	}
 	return n.cuts[index][n.nowMs()], nil
 }
 

@@ -153,8 +153,8 @@ func TestAnOverloadedSectorDividesAndRefusesNothing(t *testing.T) {
 		a := startAnchorages(t, bubble.Plan{Nodes: 6, Configure: movingNothingUnasked}, 5, 5)
 		setStepCost(a.Cluster, 70*time.Millisecond) // 1.4 s in each second
 		time.Sleep(45 * time.Second)
-		if nodes, _ := get[node.Nodes](a.Cluster, 0, "/v1/nodes"); len(nodes.Stalled) == 0 {
-			t.Fatal("the sector is not overloaded")
+		if status, _ := get[node.Status](a.Cluster, 0, "/v1/status"); status.Sectors[0].Spare > 0.3 {
+			t.Fatalf("the sector is not overloaded: %.2f is spare", status.Sectors[0].Spare)
 		}
 		a.divide()
 		t.Log("on time after", a.awaitOnTime(time.Minute))
