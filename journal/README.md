@@ -72,6 +72,8 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [speed-steady](speed-steady.md) | Where do a node's cores go under the hard load, and which work could be left out? |
 | [overload](overload.md) | Why did the cluster not come back after a few seconds of overload, and how is a client slowed that never pauses? |
 | [hostile-bodies](hostile-bodies.md) | How did 7 kB take a node to gigabytes, and what may one site cost a gateway? |
+| [dividing-in-place](dividing-in-place.md) | How does a sector divide when it is already overloaded, and where? |
+| [many-consoles](many-consoles.md) | What happens to the 1,201st console on one token? |
 | [limits](limits.md) | What may one site send, how is it shut out, and what is the worst that it can still do? |
 | [handover](handover.md) | How does a sector get past a step that panics, and what does it keep when its rules change? |
 | [one-snapshot](one-snapshot.md) | What replaced the handover, and who finishes the old rules' records? |

@@ -1,0 +1,35 @@
+# Thousands of consoles on one token
+
+**Outcome.** A stream that is being read has a seat, outside its token's memory. A token has 3,000 seats on a node, and its next stream gets 429.
+
+## The problem
+
+One credential may hold 96 MiB of a node, which is about 1,200 consoles. Beyond that each newcomer closed a working stream, whose console came straight back.
+At 4f62cb78, 4,000 consoles on three nodes missed 25 and 34% of their pictures, with no fault and no warning.
+
+## The options
+
+| option | result |
+| --- | --- |
+| Raise `holder_bytes` to 384 MiB | None missed. But any one client could then hoard 384 MiB with requests that it never reads, where the aim is 256, and the cliff only moves |
+| Refuse every request beyond the share | Not built. One stalled hoard would shut out a whole watch |
+| **Count the streams that are read apart** | A stream is seated once its client has taken some bytes. Its unread answers are still charged, so a stalled one is still the first to go |
+
+A seated stream's claim is often of no bytes. The account passes over those, or one overdraft would close every stream and free nothing.
+The cost: a client that does read 3,000 streams can take about 240 MB more than its 96 MiB.
+
+## On real nodes
+
+`small`, three nodes, 4,000 consoles on one token for 30 s, and one node killed half way.
+
+| machine | pictures missed, of 120,000 | worst | reconnections | a survivor's cores; MiB |
+| --- | --- | --- | --- | --- |
+| load average 25, of 32 cores | 0 | 300 ms | 1,335: the dead node's | 0.5; 706 |
+| load average 50, on fixed cores | 26,177 | missed | 2,978 | 1.1; 687 |
+
+In the second, the load's own sites ran 5 s behind, so it says little of the nodes. In that setting 41420ded's storm of reconnections used up the load's open files, and gave no figure.
+The floods of `TestNoClientGrowsANodeByMoreThanTheAim` still pass.
+
+## What is left
+
+For 30 s after a step has lacked cores, a token with over 1,000 streams gets only a share of the processor, and its consoles skip pictures.
