@@ -92,7 +92,7 @@ func newSchema() *columnar.Schema {
 	}
 	for i, name := range covNames {
 		integers[digitsColumns+i] = delta("cov_"+name+"_digits", parquet.Int(32))
-		integers[exponentColumns+i] = delta("cov_"+name+"_exponent", parquet.Int(32))
+		integers[exponentColumns+i] = listed("cov_"+name+"_exponent", parquet.Int(32))
 	}
 	texts := [stringColumns]columnar.Column{
 		siteColumn:        listed("site", parquet.String()),

@@ -11,7 +11,7 @@ import (
 
 // gathering is a group that is not yet written. Its rows must wait to be put in order, and a coast
 // has a million of them. So they are rounded as they come, to half the size and without pointers for
-// the garbage collector to follow, which also spreads a third of the work over the group's ten seconds.
+// the garbage collector to follow, which also spreads a third of the work over the group's seconds.
 type gathering struct {
 	Group
 	firstStampMs int64
