@@ -73,6 +73,7 @@ paths:
         - $ref: "#/components/parameters/Region"
         - $ref: "#/components/parameters/Time"
         - $ref: "#/components/parameters/Revision"
+        - {name: stored, in: query, description: "An old picture may be given as history stores it, which is far quicker than to fuse it again.", schema: {type: boolean}}
       responses:
         "200":
           description: The same bytes from every node.
@@ -123,6 +124,27 @@ paths:
                   changes: {type: array, items: {type: object, properties: {received_ms: {type: integer}, act: {$ref: "#/components/schemas/Act"}}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/regions/{region}/pictures:
+    get:
+      tags: [consoles]
+      operationId: listStoredPictures
+      summary: The stored pictures of up to a minute
+      description: |
+        Each is rounded, lacks its sources, and has a digest of its own. Seconds that were never shown, are not kept or are not
+        final yet are left out. If the list cannot be completed, the connection is broken.
+      parameters:
+        - $ref: "#/components/parameters/Region"
+        - {name: from_ms, in: query, required: true, schema: {type: integer}}
+        - {name: to_ms, in: query, required: true, schema: {type: integer}}
+        - {name: revision, in: query, description: The finals if left out., schema: {type: integer, enum: [0]}}
+        - $ref: "#/components/parameters/Box"
+      responses:
+        "200":
+          description: JSON Lines, one picture to a line, in order of time.
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Picture"}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/regions/{region}/reports:
     get:
       tags: [consoles]
@@ -135,6 +157,7 @@ paths:
         - $ref: "#/components/parameters/Region"
         - {name: from_ms, in: query, description: The earliest `time_ms`., schema: {type: integer}}
         - {name: to_ms, in: query, description: The latest `time_ms`., schema: {type: integer}}
+        - $ref: "#/components/parameters/Box"
       responses:
         "200":
           description: JSON Lines, one report to a line.
@@ -533,6 +556,7 @@ paths:
         - {$ref: "#/components/parameters/Box"}
         - {$ref: "#/components/parameters/From"}
         - {$ref: "#/components/parameters/To"}
+        - {name: sources, in: query, description: "Give the regions' whole pictures with their sources, and the reports that fed the area. It takes as long as to fuse them again.", schema: {type: boolean}}
       responses:
         "200": {description: "A zip file. Its comment says if some seconds have no picture.", content: {application/zip: {}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -1236,7 +1260,7 @@ components:
       allOf:
         - $ref: "#/components/schemas/Version"
         - properties:
-            stored: {type: boolean, description: "Older rules made it. Its tracks are rounded and lack their sources, so its digest is not the one first served."}
+            stored: {type: boolean, description: "It is from history's stored tracks, as when older rules made it. Its tracks are rounded and lack their sources, so its digest is not the one first served."}
             unheard: {type: array, items: {type: string}, description: The neighbouring sectors whose mail it lacks.}
             missed_ms: {type: integer, format: int64, description: "In a final, the newest second for which mail was missed that the sector's state may rest on, however long ago."}
             digest: {type: string, description: "SHA-256, in hex, of the binary form with the digest empty."}

@@ -49,7 +49,9 @@ type keptTimes struct {
 	FromMs    int64 `json:"from_ms"`
 	ExpiredMs int64 `json:"expired_ms"`
 	Sectors   []struct {
-		Gaps []span `json:"gaps"`
+		Gaps          []span `json:"gaps"`
+		ReportsFromMs int64  `json:"reports_from_ms"`
+		TracksFromMs  int64  `json:"tracks_from_ms"`
 	} `json:"sectors"`
 	Unproven []span `json:"unproven"`
 }
@@ -64,6 +66,9 @@ func (k keptTimes) mayLack(r Request) bool {
 	missing := k.Unproven
 	for _, sector := range k.Sectors {
 		missing = slices.Concat(missing, sector.Gaps)
+		if expiredMs := max(sector.ReportsFromMs, sector.TracksFromMs); expiredMs > 0 {
+			missing = append(missing, span{0, expiredMs + marginMs})
+		}
 	}
 	overlaps := func(s span) bool { return s.FromMs <= max(r.ToMs, r.AsOfMs) && r.FromMs <= s.ToMs }
 	return r.FromMs < max(k.FromMs, k.ExpiredMs) || slices.ContainsFunc(missing, overlaps)
@@ -83,6 +88,9 @@ func (v Verified) compare(ctx context.Context, e *export) error {
 	differing := slices.DeleteFunc(slices.Sorted(maps.Keys(genuine)), func(name string) bool { return genuine[name] == v.sums[name] })
 	lasting := func(name string) bool {
 		return slices.Contains([]string{requestFile, picturesFile, tracksFile, reportsFile}, name)
+	}
+	if e.Stored && len(differing) > 0 && !slices.ContainsFunc(differing, lasting) {
+		e.claimed.older = e.isOfOlderRules(ctx)
 	}
 	switch upgraded := e.claimed.stored > 0 || e.claimed.older && len(differing) > 0; {
 	case len(genuine) != len(v.sums), slices.ContainsFunc(differing, lasting), !upgraded && len(differing) > 0:

@@ -16,7 +16,11 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
+	"sync"
 	"time"
+
+	"github.com/klauspost/compress/flate"
 
 	"coastpic/internal/coast"
 	"coastpic/internal/sleep"
@@ -50,6 +54,11 @@ type Request struct {
 	By     string `json:"by"`
 	// BothEnds says that it has the notes and zones of its start too. Earlier programs wrote only those of its end.
 	BothEnds bool `json:"both_ends,omitempty"`
+	// Stored says that it has only the box's tracks, as history stores them, and only the box's reports. Otherwise it has the whole
+	// pictures of the regions concerned, with their sources, which takes as long as to fuse them again.
+	Stored bool `json:"stored,omitempty"`
+	// ReportsFromMs is set if the reports before then had expired, so that it has only the tracks of that time.
+	ReportsFromMs int64 `json:"reports_from_ms,omitempty"`
 
 	Signer Signer `json:"-"` // optional
 }
@@ -102,6 +111,7 @@ func (s Source) decode(ctx context.Context, path string, into any) error {
 func Write(ctx context.Context, to io.Writer, source Source, request Request) error {
 	request.BothEnds = true
 	archive := zip.NewWriter(to)
+	archive.RegisterCompressor(zip.Deflate, func(to io.Writer) (io.WriteCloser, error) { return flate.NewWriter(to, flate.BestSpeed) })
 	create := func(name string) (io.Writer, error) {
 		return archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Deflate, Modified: time.UnixMilli(request.AsOfMs).UTC()})
 	}
@@ -126,12 +136,16 @@ func Write(ctx context.Context, to io.Writer, source Source, request Request) er
 
 // describeLack is the zip file's comment. Without it, an outage would pass for an empty sea.
 func (e *export) describeLack() string {
-	seconds := slices.Compact(slices.Clone(e.unshownMs))
-	if len(seconds) == 0 {
-		return ""
-	}
+	var lacks []string
 	when := func(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.TimeOnly) }
-	return fmt.Sprintf("it lacks pictures of %d s between %s and %s UTC: none was shown then, or none is kept", len(seconds), when(seconds[0]), when(seconds[len(seconds)-1]))
+	if seconds := slices.Compact(slices.Clone(e.unshownMs)); len(seconds) > 0 {
+		lacks = append(lacks, fmt.Sprintf("it lacks pictures of %d s between %s and %s UTC: none was shown then, or none is kept",
+			len(seconds), when(seconds[0]), when(seconds[len(seconds)-1])))
+	}
+	if e.ReportsFromMs > e.FromMs {
+		lacks = append(lacks, fmt.Sprintf("it lacks reports before %s, which have expired", time.UnixMilli(e.ReportsFromMs).UTC().Format(time.RFC3339)))
+	}
+	return strings.Join(lacks, "; ")
 }
 
 // checksums are SHA-256s in hex, by file.
@@ -161,6 +175,11 @@ func (c checksums) add(name string, create func(name string) (io.Writer, error),
 
 func (e *export) writeFiles(ctx context.Context, create func(name string) (io.Writer, error)) (checksums, error) {
 	e.table = newTable(e.Box)
+	ctx, cancel := context.WithCancel(ctx)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer cancel()
+	e.askAhead(ctx, &asking)
 	sums := checksums{}
 	for _, file := range []struct {
 		name  string

@@ -78,7 +78,13 @@ func (e *export) checkSecond(ctx context.Context, timeMs int64, pictures []api.P
 		stored.Tracks = append(stored.Tracks, slices.DeleteFunc(genuine.Tracks, func(t api.Track) bool { return !ids[t.ID] && !e.Box.Contains(t.Lat, t.Lon) })...)
 	}
 	slices.SortFunc(stored.Tracks, func(a, b api.Track) int { return strings.Compare(a.ID, b.ID) })
-	if stored.Seal(); !roundsTo(whole, &stored) {
+	stored.Seal()
+	if e.Stored { // both sides are rounded already
+		whole.Stored = true
+		slices.SortFunc(whole.Tracks, func(a, b api.Track) int { return strings.Compare(a.ID, b.ID) })
+		whole.Seal()
+	}
+	if e.Stored && whole.Digest != stored.Digest || !e.Stored && !roundsTo(whole, &stored) {
 		return errDiffers
 	}
 	return nil

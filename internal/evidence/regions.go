@@ -46,7 +46,10 @@ func (e *export) showsTracks(r region, all []region) bool {
 
 // listsReports reports whether a region can list a report that is wanted. One is listed in its site's sector, however far away it lies.
 func (e *export) listsReports(r region, all []region) bool {
-	near := e.Box.Widened(marginM)
+	near := e.Box
+	if !e.Stored {
+		near = near.Widened(marginM)
+	}
 	return r.Bounds.Overlaps(near) || !e.narrow && r.reach(all).Overlaps(near)
 }
 

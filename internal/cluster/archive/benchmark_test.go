@@ -136,7 +136,7 @@ func benchmarkStored(b *testing.B, open func() *Archive) {
 	a := open()
 	seal, err := a.seal(b.Context(), measuredMs)
 	must(b, err)
-	pictures, err := a.readPictures(b.Context(), seal, func() {})
+	pictures, err := a.readPictures(b.Context(), seal, shown.Selection{}, func() {})
 	must(b, err)
 	tracks := pictures[0].Tracks(anywhere)
 	measure(b, "trail-of-105s", open, func(b *testing.B, a *Archive) {

@@ -112,7 +112,7 @@ func (e *entries) exportEntry(ctx context.Context, wanted table.Selection, each 
 	}
 	logged := api.LoggedReport{Site: scan.Site, TimeMs: scan.TimeMs, LoggedMs: e.clockMs}
 	for i := range scan.Tracks {
-		if !wanted.Within(scan.Tracks[i].Lat, scan.Tracks[i].Lon) {
+		if !wanted.Has(scan.Tracks[i].Lat, scan.Tracks[i].Lon) {
 			continue
 		}
 		logged.Report, logged.Verdict = scan.Tracks[i], verdicts[i]

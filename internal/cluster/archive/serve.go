@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -21,30 +22,34 @@ const exportStallLimit = 20 * time.Second
 // ServeReports answers GET /v1/regions/{region}/reports from this node's replica of the region's sector.
 // A report is listed by the region in which it lies, or by the nearest one of its site's sector.
 func (h *History) ServeReports(w http.ResponseWriter, r *http.Request) {
+	box, err := boxParameter(r)
+	if err != nil {
+		answer.Errorf(w, http.StatusBadRequest, "%v", err)
+		return
+	}
 	layout := h.Layout()
 	h.serveLines(w, r, layout, func(a *Archive, region int, fromMs, toMs int64, lines *bufio.Writer) error {
 		if keptMs, _ := a.unexpiredFromMs(); a.lastRead().OldestMs() <= toMs && toMs < keptMs {
 			return errReportsExpired
 		}
-		for i, era := range layout.Eras(region) {
-			known := layout
-			wanted := table.Selection{FromMs: fromMs, ToMs: toMs, Within: era.Lists}
-			err := a.Reports(r.Context(), wanted, func(report *api.LoggedReport) error {
-				if now := h.Layout(); now != known { // the sector may divide while the export waits, and that ends the last era
-					known, era.UntilMs = now, now.Eras(region)[i].UntilMs
-				}
-				// One that was sent to its site's former sector was not judged there.
-				if report.Verdict == api.Retry || report.LoggedMs < era.FromMs || report.LoggedMs >= era.UntilMs {
-					return nil
-				}
-				_, err := lines.Write(append(report.AppendJSON(lines.AvailableBuffer()), '\n'))
-				return err
-			})
-			if err != nil {
-				return err
-			}
+		known, eras := layout, layout.Eras(region)
+		count := len(eras)
+		inAnyEra := func(lat, lon float64) bool {
+			return slices.ContainsFunc(eras[:count], func(era coast.Era) bool { return era.Lists(lat, lon) })
 		}
-		return nil
+		wanted := table.Selection{FromMs: fromMs, ToMs: toMs, Within: inAnyEra, Box: box}
+		return a.Reports(r.Context(), wanted, func(report *api.LoggedReport) error {
+			if now := h.Layout(); now != known { // the sector may divide while the export waits, and that ends the last era
+				known, eras = now, now.Eras(region)
+			}
+			at := slices.IndexFunc(eras[:count], func(era coast.Era) bool { return report.LoggedMs < era.UntilMs })
+			// One that was sent to its site's former sector was not judged there.
+			if report.Verdict == api.Retry || at < 0 || count > 1 && !eras[at].Lists(report.Lat, report.Lon) {
+				return nil
+			}
+			_, err := lines.Write(append(report.AppendJSON(lines.AvailableBuffer()), '\n'))
+			return err
+		})
 	})
 }
 
@@ -82,6 +87,16 @@ func (c *exportClient) Write(b []byte) (int, error) {
 	c.begun = true
 	_ = http.NewResponseController(c.ResponseWriter).SetWriteDeadline(time.Now().Add(exportStallLimit))
 	return c.ResponseWriter.Write(b)
+}
+
+// boxParameter returns nil if the request has none.
+func boxParameter(r *http.Request) (*coast.Bounds, error) {
+	text := r.URL.Query().Get("bbox")
+	if text == "" {
+		return nil, nil
+	}
+	box, err := coast.ParseBox(text)
+	return &box, err
 }
 
 func timeParameter(r *http.Request, name string, absent int64) (int64, error) {

@@ -25,17 +25,24 @@ func (a *Archive) Stored(ctx context.Context, timeMs int64, revision int) (*show
 		return p, nil
 	}
 	pictures, err := share(ctx, &a.recomputing, fmt.Sprint("stored ", moment), func(ctx context.Context) ([]*shown.Picture, error) {
-		return a.picturesCutAt(ctx, cutMs(moment))
+		return a.picturesAround(ctx, moment)
 	})
 	if err != nil {
 		return nil, err
 	}
-	for _, p := range pictures {
-		if found := p.At(moment); found != nil {
-			return found, nil
-		}
+	if found := pictureAt(pictures, moment); found != nil {
+		return found, nil
 	}
 	return nil, ErrNotKept
+}
+
+func pictureAt(pictures []*shown.Picture, m shown.Moment) *shown.Picture {
+	for _, p := range pictures {
+		if found := p.At(m); found != nil {
+			return found
+		}
+	}
+	return nil
 }
 
 func (a *Archive) hasCut(timeMs int64, revision int) bool {
@@ -57,17 +64,25 @@ func (a *Archive) closingAt(ctx context.Context, clockMs int64) (*shelf.Seal, er
 	return seal, err
 }
 
-func (a *Archive) picturesCutAt(ctx context.Context, clockMs int64) ([]*shown.Picture, error) {
+// storingAt returns the stretch that has the tracks of the cuts of some time, or nil if that is still open.
+func (a *Archive) storingAt(ctx context.Context, clockMs int64) (*shelf.Seal, error) {
 	seal, err := a.closingAt(ctx, clockMs)
-	if seal == nil {
-		return nil, err
-	}
-	if seal.PreviousMs >= stretchOf(clockMs) && seal.PreviousMs >= a.wantedFromMs()+expiryMarginMs {
+	if seal != nil && seal.PreviousMs >= stretchOf(clockMs) && seal.PreviousMs >= a.wantedFromMs()+expiryMarginMs {
 		if _, err := a.seal(ctx, seal.PreviousMs); err != nil {
 			return nil, fmt.Errorf("%w: %w", errMissing, err)
 		}
 	}
-	if kept, found := a.leftovers.decoded.find(func(d decoded) bool { return d.archive == a && d.startMs == seal.StartMs }); found {
+	return seal, err
+}
+
+// picturesAround returns those of a moment's stretch. Only that one has its tracks, unless another has just been asked for, as by a replay.
+func (a *Archive) picturesAround(ctx context.Context, m shown.Moment) ([]*shown.Picture, error) {
+	seal, err := a.storingAt(ctx, cutMs(m))
+	if seal == nil {
+		return nil, err
+	}
+	kept, found := a.leftovers.decoded.find(func(d decoded) bool { return d.archive == a && d.startMs == seal.StartMs })
+	if found && (kept.only == shown.Moment{} || kept.only == m) {
 		return kept.pictures, nil
 	}
 	done, err := a.admit(ctx, a.searching)
@@ -75,21 +90,25 @@ func (a *Archive) picturesCutAt(ctx context.Context, clockMs int64) ([]*shown.Pi
 		return nil, err
 	}
 	defer done()
-	pace := a.requestPace()
-	pictures, err := a.readPictures(ctx, seal, func() { pace.Yield(ctx) })
-	if err == nil {
-		a.leftovers.decoded.put(decoded{a, seal.StartMs, pictures})
+	read, wanted, pace := decoded{archive: a, startMs: seal.StartMs}, shown.Selection{}, a.requestPace()
+	if !found {
+		read.only, wanted.Moments = m, func(other shown.Moment) bool { return other == m }
 	}
-	return pictures, err
+	read.pictures, err = a.readPictures(ctx, seal, wanted, func() { pace.Yield(ctx) })
+	if err == nil {
+		a.leftovers.decoded.take(func(d decoded) bool { return d.archive == a && d.startMs == seal.StartMs })
+		a.leftovers.decoded.put(read)
+	}
+	return read.pictures, err
 }
 
-// readPictures returns nil for a stretch of the first version, which kept no tracks.
-func (a *Archive) readPictures(ctx context.Context, seal *shelf.Seal, beforeStep func()) (pictures []*shown.Picture, err error) {
+// readPictures returns nil for a stretch that has no tracks.
+func (a *Archive) readPictures(ctx context.Context, seal *shelf.Seal, wanted shown.Selection, beforeStep func()) (all []*shown.Picture, err error) {
 	err = a.readTracks(ctx, seal.StartMs, func(file io.ReaderAt, bytes int64) (err error) {
-		pictures, err = shown.Read(file, bytes, beforeStep)
+		all, err = shown.ReadSome(file, bytes, wanted, beforeStep)
 		return err
 	})
-	return pictures, err
+	return all, err
 }
 
 // readTracks calls read with a stretch's tracks, if it has any, and again if they had to be repaired.
@@ -116,4 +135,5 @@ type decoded struct {
 	archive  *Archive
 	startMs  int64
 	pictures []*shown.Picture
+	only     shown.Moment // if it is set, the others lack their tracks
 }

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"math"
 	"os"
+	"reflect"
 	"slices"
 	"testing"
 
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
+	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 	"coastpic/internal/sector/border"
@@ -155,5 +157,41 @@ func TestAStoredFinalSaysThatMailWasMissed(t *testing.T) {
 	served, _ := final.Tiles[0].Picture()
 	if stored := round(new(shown.Rounder), final); served.MissedMs == 0 || stored.MissedMs != served.MissedMs {
 		t.Errorf("it was served with %d, and is stored with %d", served.MissedMs, stored.MissedMs)
+	}
+}
+
+func TestOneMomentARangeAndABoxAreThoseOfTheWholeStretch(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(50)
+	r, box := w.replicas[0], coast.Bounds{West: -2, South: 50.505, East: -1, North: 50.525}
+	const fromMs, toMs = beginMs + 5000, beginMs + 48_000
+	var ranged []*shown.Picture
+	w.must(r.storedBetween(t.Context(), fromMs, toMs, false, box.Contains, func(p *shown.Picture) error {
+		ranged = append(ranged, p)
+		return nil
+	}))
+	if len(ranged) != 44 {
+		t.Fatalf("44 seconds have %d pictures", len(ranged))
+	}
+	for i, p := range ranged {
+		r.leftovers.dropIdle(0)
+		alone, err := r.Stored(t.Context(), fromMs+1000*int64(i), 0)
+		w.must(err)
+		_, _ = r.Stored(t.Context(), p.TimeMs-p.TimeMs%stretchMs+(p.TimeMs+1000)%stretchMs, 0) // which decodes the whole stretch
+		whole, err := r.Stored(t.Context(), p.TimeMs, 0)
+		w.must(err)
+		inBox := whole.Tracks(box.Contains)
+		if !alone.Equal(whole) || len(inBox) == 0 || len(inBox) == len(whole.Tracks(anywhere)) || !reflect.DeepEqual(p.Tracks(box.Contains), inBox) {
+			t.Errorf("second %d differs", i)
+		}
+	}
+	var boxed []api.LoggedReport
+	w.must(r.Reports(t.Context(), table.Selection{ToMs: endOfTime, Within: anywhere, Box: &box}, func(report *api.LoggedReport) error {
+		boxed = append(boxed, *report)
+		return nil
+	}))
+	want := slices.DeleteFunc(slices.Clone(w.logged), func(l api.LoggedReport) bool { return !box.Contains(l.Lat, l.Lon) })
+	if len(want) == 0 || !slices.Equal(boxed, want) {
+		t.Errorf("the box has %d reports of %d", len(boxed), len(want))
 	}
 }

@@ -114,7 +114,7 @@ func (a *Archive) verifyStretch(ctx context.Context, r *replay, startMs int64, v
 		r.entries = &entries{Archive: a, next: r.next, opened: r.opened, stretchMs: startMs - stretchMs} // the log has no verdicts
 	}
 	check := comparison{v: v, unseen: digests}
-	if check.stored, err = a.readPictures(ctx, seal, func() {}); err != nil {
+	if check.stored, err = a.readPictures(ctx, seal, shown.Selection{}, func() {}); err != nil {
 		return nil, err
 	}
 	for r.nextStep() <= seal.LastSequence {

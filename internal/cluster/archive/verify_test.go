@@ -46,7 +46,7 @@ func (r *testReplica) forge(startMs int64, dropPictures int, change func(*table.
 		w.must(forged.Add(entry))
 	}
 	w.must(forged.Close())
-	pictures, err := r.readPictures(w.Context(), seal, func() {})
+	pictures, err := r.readPictures(w.Context(), seal, shown.Selection{}, func() {})
 	w.must(err)
 	tracks, err := r.shelf.NewDraft()
 	w.must(err)

@@ -60,8 +60,20 @@ func (n *node) evidenceRequest(r *http.Request) (request evidence.Request, err e
 	request.FromMs, _ = strconv.ParseInt(r.FormValue("from_ms"), 10, 64)
 	request.ToMs, _ = strconv.ParseInt(r.FormValue("to_ms"), 10, 64)
 	request.AsOfMs = request.ToMs
-	if err := cmp.Or(request.Check(), checkCovered(request, n.layout().Coast.Bounds, n.keptSeconds(r.Context()))); err != nil {
+	withSources, err := strconv.ParseBool(cmp.Or(r.FormValue("sources"), "false"))
+	if err != nil {
+		return request, errors.New("give sources=true, or leave it out")
+	}
+	kept := n.keptSeconds(r.Context())
+	if err := cmp.Or(request.Check(), checkCovered(request, n.layout().Coast.Bounds, kept)); err != nil {
 		return request, err
+	}
+	request.Stored = !withSources
+	for _, s := range kept.Sectors {
+		request.Stored = request.Stored && s.TracksFromMs <= request.FromMs
+		if s.ReportsFromMs > request.FromMs {
+			request.ReportsFromMs = max(request.ReportsFromMs, s.ReportsFromMs)
+		}
 	}
 	settledMs := func() int64 { return (n.log.NowMs() - evidenceSettlesMs) / 1000 * 1000 }
 	ctx, cancel := context.WithTimeout(r.Context(), 2*(evidenceSettlesMs+evidenceAheadMs)*time.Millisecond)

@@ -29,9 +29,10 @@ func (n *node) routes() map[string]http.HandlerFunc {
 		"GET /v1/land":    g.console(n.serveLand),
 		"GET /v1/chart":   g.console(n.serveChart),
 
-		"GET /v1/regions/{region}/reports": g.console(withMarkedEnd(n.atReplica(inTurn(n.history.ServeReports)))),
-		"GET /v1/regions/{region}/mail":    g.console(withMarkedEnd(n.atReplica(inTurn(n.history.ServeMail)))),
-		"GET /v1/regions/{region}/changes": g.console(n.atReplica(n.changes)),
+		"GET /v1/regions/{region}/reports":  g.console(withMarkedEnd(n.atReplica(inTurn(n.history.ServeReports)))),
+		"GET /v1/regions/{region}/pictures": g.console(withMarkedEnd(n.atReplica(inTurn(n.history.ServeStored)))),
+		"GET /v1/regions/{region}/mail":     g.console(withMarkedEnd(n.atReplica(inTurn(n.history.ServeMail)))),
+		"GET /v1/regions/{region}/changes":  g.console(n.atReplica(n.changes)),
 
 		"GET /v1/evidence": g.console(withMarkedEnd(inTurn(n.exportEvidence()))),
 

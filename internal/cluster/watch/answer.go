@@ -74,7 +74,7 @@ func (h *Hub) lookUp(ctx context.Context, q question) (*tile, error) {
 	if q.RecentOnly {
 		return nil, ErrNotKept
 	}
-	if q.Kind == compactPicture || q.MayBeStored { // it has no sources, and is rounded more coarsely than history's tracks
+	if q.MayBeStored || q.Kind == compactPicture || q.Kind == matchingTracks { // neither has sources, or needs more than a centimetre
 		if t, err := recall(ctx, h.config.Stored, q); !errors.Is(err, ErrNotKept) {
 			return t, err
 		}

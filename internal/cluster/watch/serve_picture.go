@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -49,6 +50,10 @@ func (h *Hub) obtainRequested(r *http.Request, f form) (*encoding, error) {
 	q, err := h.locateRequest(ctx, r)
 	if err != nil {
 		return nil, err
+	}
+	q.MayBeStored, err = strconv.ParseBool(cmp.Or(r.URL.Query().Get("stored"), "false"))
+	if err != nil {
+		return nil, badRequest{errors.New("give stored=true, or leave it out")}
 	}
 	return h.obtain(ctx, q, f)
 }

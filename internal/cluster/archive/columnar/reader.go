@@ -3,6 +3,7 @@ package columnar
 import (
 	"cmp"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 
@@ -70,6 +71,30 @@ func (f *File) Read(group int) *Rows {
 
 // Integer returns one value.
 func (r *Rows) Integer(column, row int) int64 { return r.value(&r.integers[column], row) }
+
+// page returns a column's values from a row to the end of its page, which the next call for that column may overwrite.
+// It returns none after a failure, or if the file lacks the column.
+func (r *Rows) page(column, row int) []int64 {
+	c := &r.integers[column]
+	if r.value(c, row); r.err != nil || c.chunk == nil {
+		return nil
+	}
+	return c.values[row-c.first:]
+}
+
+// Pairs calls each with runs of two columns' values, from the first row to the last. It must not read those columns of other rows.
+func (r *Rows) Pairs(a, b, count int, each func(first int, as, bs []int64) error) (err error) {
+	for first := 0; first < count && err == nil; {
+		as, bs := r.page(a, first), r.page(b, first)
+		length := min(len(as), len(bs), count-first)
+		if length == 0 {
+			return cmp.Or(r.err, errors.New("the file lacks a column that all have"))
+		}
+		err = each(first, as[:length], bs[:length])
+		first += length
+	}
+	return cmp.Or(r.err, err)
+}
 
 // Text returns one value. It shares memory with others of its page.
 func (r *Rows) Text(column, row int) string {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 
 	"coastpic/internal/cluster/archive/columnar"
@@ -75,7 +76,18 @@ func byID(pictures []*Picture, beforeStep func()) []place {
 }
 
 // Read returns all of a file's pictures.
-func Read(content io.ReaderAt, bytes int64, beforeStep func()) (pictures []*Picture, err error) {
+func Read(content io.ReaderAt, bytes int64, beforeStep func()) ([]*Picture, error) {
+	return ReadSome(content, bytes, Selection{}, beforeStep)
+}
+
+// Selection says what a reader wants. A nil function wants all.
+type Selection struct {
+	Moments func(Moment) bool
+	Within  func(lat, lon float64) bool
+}
+
+// ReadSome returns all of a file's pictures, but gives them only the tracks that are wanted. That is several times as quick.
+func ReadSome(content io.ReaderAt, bytes int64, wanted Selection, beforeStep func()) (pictures []*Picture, err error) {
 	file, err := columnar.Open(content, bytes, schema)
 	if err != nil {
 		return nil, err
@@ -89,30 +101,40 @@ func Read(content io.ReaderAt, bytes int64, beforeStep func()) (pictures []*Pict
 	}
 	byMoment := map[Moment]*Picture{}
 	for _, p := range pictures {
-		byMoment[p.Moment], p.tracks = p, make([]track, 0, file.Rows(0)/len(pictures)*21/20)
+		byMoment[p.Moment] = p
+		if wanted.Within == nil && (wanted.Moments == nil || wanted.Moments(p.Moment)) {
+			p.tracks = make([]track, 0, file.Rows(0)/len(pictures)*21/20)
+		}
 	}
-	if err := readTracks(file, byMoment, beforeStep); err != nil {
+	if err := readTracks(file, byMoment, wanted, beforeStep); err != nil {
 		return nil, err // a part of a picture would pass for emptier water
 	}
 	return pictures, nil
 }
 
-func readTracks(file *columnar.File, pictures map[Moment]*Picture, beforeStep func()) error {
+func readTracks(file *columnar.File, pictures map[Moment]*Picture, wanted Selection, beforeStep func()) error {
 	const rowsPerStep = 4096
 	rows := file.Read(0)
 	defer rows.Close()
 	var before *vessel
-	for i := range file.Rows(0) {
+	unit := math.Pow10(degreePlaces)
+	for i := 0; i < file.Rows(0) && rows.Err() == nil; i++ {
 		if i%rowsPerStep == 0 {
 			beforeStep()
 		}
-		row := rows.Row(i)
-		p := pictures[Moment{row.Integers[timeColumn], row.Integers[finalColumn] != 0}]
-		if rows.Err() != nil || p == nil {
+		moment := Moment{rows.Integer(timeColumn, i), rows.Integer(finalColumn, i) != 0}
+		if wanted.Moments != nil && !wanted.Moments(moment) {
+			continue
+		}
+		if wanted.Within != nil && !wanted.Within(float64(rows.Integer(latColumn, i))/unit, float64(rows.Integer(lonColumn, i))/unit) {
+			continue
+		}
+		p := pictures[moment]
+		if p == nil {
 			return cmp.Or(rows.Err(), fmt.Errorf("row %d is of no picture in the file's list", i))
 		}
-		t := trackIn(row, before)
+		t := trackIn(rows.Row(i), before)
 		p.tracks, before = append(p.tracks, t), t.vessel
 	}
-	return nil
+	return rows.Err()
 }

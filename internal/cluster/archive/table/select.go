@@ -2,15 +2,36 @@ package table
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/coast"
 )
 
 // Selection says which reports an export wants.
 type Selection struct {
 	FromMs, ToMs int64
 	Within       func(lat, lon float64) bool
+	Box          *coast.Bounds // optional: they must lie in it too
+}
+
+// Has reports whether a report at some place is wanted.
+func (s *Selection) Has(lat, lon float64) bool {
+	return (s.Box == nil || s.Box.Contains(lat, lon)) && s.Within(lat, lon)
+}
+
+// mayHave returns a quick test of a position's digits, which allows for its remainders.
+func (s *Selection) mayHave() func(lat, lon int64) bool {
+	if s.Box == nil {
+		return func(_, _ int64) bool { return true }
+	}
+	digits := func(deg float64) int64 { return int64(deg * math.Pow10(degreePlaces)) }
+	south, north, west, east := digits(s.Box.South)-2, digits(s.Box.North)+2, digits(s.Box.West)-2, digits(s.Box.East)+2
+	anyLon := s.Box.West > s.Box.East || s.Box.West <= -180 || s.Box.East >= 180 // at the antimeridian
+	return func(lat, lon int64) bool {
+		return south <= lat && lat <= north && (anyLon || west <= lon && lon <= east)
+	}
 }
 
 // Selected is a report and its place in the log. Its LoggedMs is not set.
@@ -21,7 +42,7 @@ type Selected struct {
 }
 
 // Select returns some of a group's reports in the order of the log, and the stamp of each of the group's entries.
-// It reads six columns of every row, and the other fifty only of those that are wanted.
+// It reads four columns of every row, and the other fifty only of those that are wanted.
 func (r *Reader) Select(group int, wanted Selection) (reports []*Selected, stampsMs []int64, err error) {
 	stampsMs = r.Groups[group].otherStamps()
 	count, first := r.file.Rows(group), r.Groups[group].FirstSequence
@@ -30,27 +51,43 @@ func (r *Reader) Select(group int, wanted Selection) (reports []*Selected, stamp
 	}
 	rows := r.file.Read(group)
 	defer rows.Close()
-	for i := 0; i < count && rows.Err() == nil; i++ {
-		sequence := uint64(rows.Integer(sequenceColumn, i))
-		if sequence-first < uint64(len(stampsMs)) {
-			stampsMs[sequence-first] = rows.Integer(loggedColumn, i)
+	err = rows.Pairs(sequenceColumn, loggedColumn, count, func(_ int, sequences, loggedMs []int64) error {
+		for i, sequence := range sequences {
+			if index := uint64(sequence) - first; index < uint64(len(stampsMs)) {
+				stampsMs[index] = loggedMs[i]
+			}
 		}
-		if timeMs := rows.Integer(timeColumn, i); timeMs < wanted.FromMs || timeMs > wanted.ToMs {
-			continue
+		return nil
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	mayHave := wanted.mayHave()
+	err = rows.Pairs(latColumn, lonColumn, count, func(firstRow int, lats, lons []int64) error {
+		for k := range lats {
+			if !mayHave(lats[k], lons[k]) {
+				continue
+			}
+			i := firstRow + k
+			timeMs := rows.Integer(timeColumn, i)
+			if timeMs < wanted.FromMs || timeMs > wanted.ToMs || !wanted.Has(exactPosition(lats[k], lons[k], rows.Text(remaindersColumn, i))) {
+				continue
+			}
+			selected, err := (*row)(rows.Row(i)).selected()
+			if err != nil {
+				return err
+			}
+			reports = append(reports, selected)
 		}
-		if !wanted.Within(exactPosition(rows.Integer(latColumn, i), rows.Integer(lonColumn, i), rows.Text(remaindersColumn, i))) {
-			continue
-		}
-		selected, err := (*row)(rows.Row(i)).selected()
-		if err != nil {
-			return nil, nil, err
-		}
-		reports = append(reports, selected)
+		return nil
+	})
+	if err != nil {
+		return nil, nil, err
 	}
 	slices.SortFunc(reports, func(a, b *Selected) int {
 		return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.place, b.place))
 	})
-	return reports, stampsMs, rows.Err()
+	return reports, stampsMs, nil
 }
 
 // otherStamps has a place for each entry, and fills those of the entries without reports.
