@@ -104,6 +104,16 @@ func TestOlderHistoryKeepsOneCheckpointInFiveMinutes(t *testing.T) {
 		t.Errorf("the stretches of %v have checkpoints, in %d files", kept, len(files))
 	}
 	r.requirePictures(beginMs+385_000, beginMs+400_000)
+
+	r.leftovers.dropIdle(0)
+	for _, timeMs := range []int64{beginMs + 200_000, beginMs + 300_000} {
+		cut, err := r.Cut(t.Context(), timeMs, 0)
+		w.must(err)
+		w.requireServed(cut)
+	}
+	if cursors := len(r.leftovers.cursors.items); cursors != 1 {
+		t.Errorf("a reader that jumps ahead in a thinned time has begun %d replays", cursors)
+	}
 }
 
 func TestNoCheckpointIsThinnedAfterAnOutageOrALossOrUnderOtherRules(t *testing.T) {

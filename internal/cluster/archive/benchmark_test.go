@@ -139,6 +139,20 @@ func benchmarkStored(b *testing.B, open func() *Archive) {
 	pictures, err := a.readPictures(b.Context(), seal, shown.Selection{}, func() {})
 	must(b, err)
 	tracks := pictures[0].Tracks(anywhere)
+	measure(b, "one-stored", open, func(b *testing.B, a *Archive) {
+		_, err := a.Stored(b.Context(), measuredMs, 0)
+		must(b, err)
+	})
+	middle := tracks[len(tracks)/2]
+	box := coast.Bounds{West: middle.Lon, South: middle.Lat, East: middle.Lon, North: middle.Lat}.Widened(10_000)
+	measure(b, "a-minute's-tracks-in-a-box", open, func(b *testing.B, a *Archive) {
+		must(b, a.storedBetween(b.Context(), measuredMs-15_000, measuredMs+44_000, false, box.Contains, func(*shown.Picture) error { return nil }))
+	})
+	measure(b, "a-minute's-reports-in-a-box", open, func(b *testing.B, a *Archive) {
+		count, wanted := 0, table.Selection{FromMs: measuredMs - 15_000, ToMs: measuredMs + 44_999, Within: anywhere, Box: &box}
+		must(b, a.Reports(b.Context(), wanted, func(*api.LoggedReport) error { count++; return nil }))
+		b.ReportMetric(float64(count), "reports")
+	})
 	measure(b, "trail-of-105s", open, func(b *testing.B, a *Archive) {
 		_, err := a.Sightings(b.Context(), trail.Question{IDs: []string{tracks[len(tracks)/2].ID}, ToMs: endOfTime})
 		must(b, err)
@@ -148,7 +162,7 @@ func benchmarkStored(b *testing.B, open func() *Archive) {
 			a.rounder.Round(shown.Moment{}, [][]api.Track{tracks})
 		}
 		must(b, shown.Write(io.Discard, pictures, func() {}))
-		for name, bytes := range map[string]int64{"reports": seal.Table.Bytes, "tracks": seal.Tracks.Bytes, "seal": seal.SealBytes()} {
+		for name, bytes := range map[string]int64{"reports": seal.Table.Bytes, "tracks": seal.Tracks.Bytes, "snapshot": seal.Checkpoints[0].Bytes} {
 			b.ReportMetric(float64(bytes)/float64(seal.Reports), name+"-bytes/report")
 		}
 	})

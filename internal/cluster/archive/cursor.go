@@ -18,8 +18,12 @@ type cursor struct {
 
 func (a *Archive) cursorFor(ctx context.Context, want wanted) (*cursor, error) {
 	dueMs := sector.CutMs(want.timeMs, want.first)
+	fromMs := dueMs - stretchMs // a cursor from then on is no further away than a checkpoint
+	for a.isThinned(stretchOf(fromMs)) {
+		fromMs -= stretchMs
+	}
 	c, found := a.leftovers.cursors.take(func(c *cursor) bool {
-		nearby := c.reachedMs < dueMs && dueMs-c.reachedMs <= stretchMs
+		nearby := fromMs <= c.reachedMs && c.reachedMs < dueMs
 		return nearby && c.Archive == a && !c.foreign && !c.diverged && c.state.FinalsOnly == want.final()
 	})
 	if found {

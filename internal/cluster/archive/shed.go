@@ -87,6 +87,11 @@ func (a *Archive) hasSpareCheckpoint(seal *shelf.Seal, spanMs int64) bool {
 	return false
 }
 
+func (a *Archive) isThinned(startMs int64) bool {
+	seal, err := a.shelf.Seal(startMs)
+	return err == nil && seal.Thinned
+}
+
 // noteExpired remembers how far reports and tracks have expired, which a longer retention does not undo.
 func (a *Archive) noteExpired(seal *shelf.Seal) {
 	for _, sharer := range a.sharers(seal.StartMs) {

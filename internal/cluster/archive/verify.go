@@ -76,11 +76,10 @@ func (a *Archive) recomputableFromMs() int64 {
 
 // pastThinnedMs returns the first start from a time on that follows a checkpoint.
 func (a *Archive) pastThinnedMs(startMs int64) int64 {
-	for ; ; startMs += stretchMs {
-		if before, err := a.shelf.Seal(startMs - stretchMs); err != nil || !before.Thinned {
-			return startMs
-		}
+	for a.isThinned(startMs - stretchMs) {
+		startMs += stretchMs
 	}
+	return startMs
 }
 
 func (a *Archive) verifyStretch(ctx context.Context, r *replay, startMs int64, v *Verification) (*replay, error) {
