@@ -94,3 +94,38 @@ func TestBothHalvesMakeTheSameCutsOfAnOutageThatSpansTheirDivision(t *testing.T)
 		t.Errorf("the old half has published %d cuts of the whole, and the new one %d, or others", len(olds), len(heirs))
 	}
 }
+
+// The halves run side by side on one node. Anything that they share and change shows here, or to the race detector.
+func TestTheHalvesCanRunAtOnce(t *testing.T) {
+	t.Parallel()
+	crowded := func(site string, second int) sector.Record {
+		scan := &api.Scan{Site: site, TimeMs: milliseconds(float64(second))}
+		for k := range 40 + 13*(second%5) + 50*int(site[0]-'a') {
+			scan.Tracks = append(scan.Tracks, parseReport(fmt.Sprintf("%s%d,e=%d,n=%d", site, k, 3000*(k%3-1), 100*k), float64(second)))
+		}
+		return sector.Record{Scan: scan}
+	}
+	goOn := func(s *sector.Sector, site string) (said []string) {
+		for turn := range 600 {
+			outcome := s.Apply(milliseconds(30)+int64(5*turn), crowded(site, 25+turn%8))
+			said = append(append(said, fmt.Sprint(outcome.Verdicts)), describe(outcome.Cuts)...)
+		}
+		return said
+	}
+	fork := func() (old, heir *sector.Sector) {
+		old = sector.New(halvedCoast(), 0)
+		old.Apply(milliseconds(24), sector.Record{Act: &api.Act{ID: "d", Kind: api.Divide, Sector: "s1"}})
+		for second := 24; second < 27; second++ {
+			old.Apply(milliseconds(float64(second)), crowded("b", second))
+		}
+		return old, old.Heir()
+	}
+	old, heir := fork()
+	olds, heirs := goOn(old, "a"), goOn(heir, "b")
+	old, heir = fork()
+	beside := make(chan []string)
+	go func() { beside <- goOn(heir, "b") }()
+	if own := goOn(old, "a"); !slices.Equal(<-beside, heirs) || !slices.Equal(own, olds) {
+		t.Error("side by side they give other verdicts or pictures than in turn")
+	}
+}
