@@ -546,6 +546,45 @@ paths:
                     items: {properties: {from_ms: {type: integer}, to_ms: {type: integer}, why: {enum: [awaiting_final, sector_unavailable, not_kept, not_shown]}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/passages:
+    get:
+      tags: [consoles]
+      operationId: listPassages
+      summary: Who was in an area, or near a ship, by the finals
+      description: Give one of `bbox`, `zone`, and `near` with `within_m`. Without `to_ms`, the search ends at the newest final.
+      parameters:
+        - {$ref: "#/components/parameters/From"}
+        - {$ref: "#/components/parameters/To"}
+        - {$ref: "#/components/parameters/Box"}
+        - {name: zone, in: query, description: "A zone's id. It is taken as it is drawn now.", schema: {type: string}}
+        - {name: near, in: query, description: A ship's MMSI., schema: {type: integer}}
+        - {name: within_m, in: query, description: From centre to centre., schema: {type: number, maximum: 100000}}
+        - {name: format, in: query, description: "`Accept: text/csv` also gives CSV.", schema: {enum: [json, csv]}}
+      responses:
+        "200":
+          description: Each track's unbroken stays, in order of entry. The CSV has a row for each gap too.
+          content:
+            application/json:
+              schema:
+                properties:
+                  passages:
+                    type: array
+                    items:
+                      properties:
+                        id: {type: string}
+                        mmsi: {type: integer}
+                        name: {type: string}
+                        identity: {$ref: "#/components/schemas/Class"}
+                        entered_ms: {type: integer, description: Its first second inside.}
+                        left_ms: {type: integer, description: Its last second inside.}
+                  complete: {type: boolean}
+                  gaps:
+                    type: array
+                    description: Unless it is complete, the seconds that were not searched. After any cause but `not_kept`, ask again for those.
+                    items: {properties: {from_ms: {type: integer}, to_ms: {type: integer}, why: {enum: [awaiting_final, sector_unavailable, not_kept, not_searched]}}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/evidence:
     get:
       tags: [consoles]
@@ -1655,7 +1694,7 @@ components:
         site: {type: string, description: For the role `site` alone.}
         scope:
           description: >-
-            For the role `console` alone. Such a token may read pictures, `watch`, `view`, `tracks`, `alerts`, `zones`, `lost` and `trail`,
+            For the role `console` alone. Such a token may read pictures, `watch`, `view`, `tracks`, `alerts`, `zones`, `lost`, `trail` and `passages`,
             each narrowed to the scope, and `me`, `regions`, `nodes`, `coast`, `history`, `land` and `chart`. Every other route is 403.
           properties:
             zones: {type: array, items: {type: string}, description: "The ids of its waters. The whole coast, if left out."}

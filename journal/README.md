@@ -131,6 +131,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [statuses](statuses.md) | Whose word is "aground", and how does it travel with no position? |
 | [marks](marks.md) | How do classes, lists and manual tracks get into finals? |
 | [scoped tokens](scoped-tokens.md) | How is a guest kept from a hidden vessel, by every route? |
+| [passages](passages.md) | Who passed here, and why does a long search miss its target? |
 | [webhook](webhook.md) | How does an alert reach a pager at least once, and soon? |
 | [feeds](feeds.md) | How is the picture rounded into other formats without looking surer than it is? |
 

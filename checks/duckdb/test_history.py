@@ -22,8 +22,8 @@ def get(cluster, path):
 
 
 @pytest.fixture(scope="module")
-def history(tmp_path_factory):
-    """Run a scenario through one node, and return the export, one second's pictures and the files once they have closed."""
+def cluster(tmp_path_factory):
+    """Run a scenario through one node, and keep that up once the files of its finals have closed."""
     folder = tmp_path_factory.mktemp("cluster")
     scenario = ["--scenario", "bay", "--seconds", "30"]
     subprocess.run([COASTPIC, "simulate", *scenario, "--out", folder], check=True)
@@ -34,16 +34,21 @@ def history(tmp_path_factory):
             assert up.poll() is None
             time.sleep(0.1)
         subprocess.run([COASTPIC, "load", *scenario, "--cluster", manifest, "--consoles", "0,0,1"], check=True)
-        time.sleep(STRETCH_S - time.time() % STRETCH_S + 5)
-        cluster = json.loads(manifest.read_text())
-        regions = get(cluster, "/v1/regions")[0]["regions"]
-        exported = [report for region in regions for report in get(cluster, f"/v1/regions/{region['id']}/reports")]
-        second = (min(report["time_ms"] for report in exported) // 1000 + 20) * 1000
-        pictures = [get(cluster, f"/v1/regions/{region['id']}/pictures/{second}?revision={revision}")[0]
-                    for region in regions for revision in (0, 10)]
+        time.sleep(2 * STRETCH_S - time.time() % STRETCH_S + 5)
+        yield json.loads(manifest.read_text())
     finally:
         up.terminate()
         up.wait()
+
+
+@pytest.fixture(scope="module")
+def history(cluster):
+    """Return the export, one second's pictures and the files."""
+    regions = get(cluster, "/v1/regions")[0]["regions"]
+    exported = [report for region in regions for report in get(cluster, f"/v1/regions/{region['id']}/reports")]
+    second = (min(report["time_ms"] for report in exported) // 1000 + 20) * 1000
+    pictures = [get(cluster, f"/v1/regions/{region['id']}/pictures/{second}?revision={revision}")[0]
+                for region in regions for revision in (0, 10)]
     return exported, pictures, Path(cluster["nodes"][0]["data_dir"]) / "history"
 
 
@@ -96,3 +101,28 @@ def test_duckdb_reads_what_was_shown(history):
         pairs = [(a, b) for a in variances for b in variances if a <= b]
         for (a, b), kept, shown in zip(pairs, got["cov"], want["cov"], strict=True):
             assert a == b or abs(kept - shown) <= 0.001 * (got["cov"][a] * got["cov"][b]) ** 0.5
+
+
+@pytest.mark.parametrize("kind", ["bbox", "strip", "near"])
+def test_duckdb_finds_the_same_passages(cluster, history, kind):
+    _, pictures, files = history
+    from_ms, to_ms = pictures[0]["time_ms"] - 18_000, pictures[0]["time_ms"] + 8000
+    finals = f"(FROM tracks('{files}/*/*/tracks/*.parquet') WHERE final AND time_ms BETWEEN {from_ms} AND {to_ms})"
+    ship = query(f"FROM {finals} WHERE mmsi IS NOT NULL AND time_ms = {to_ms - 9000} ORDER BY abs(ve) DESC LIMIT 1")[0]
+    if kind == "near":
+        area = f"near={ship['mmsi']}&within_m=1500"
+        inside = f"""EXISTS (FROM {finals} ship WHERE ship.mmsi = {ship['mmsi']} AND ship.time_ms = t.time_ms AND t.mmsi IS DISTINCT FROM ship.mmsi
+            AND pow((t.lat - ship.lat) * (111132.954 - 559.822 * cos(2 * radians(ship.lat)) + 1.175 * cos(4 * radians(ship.lat))), 2)
+              + pow((t.lon - ship.lon) * (111412.84 * cos(radians(ship.lat)) - 93.5 * cos(3 * radians(ship.lat))), 2) <= 1500 * 1500)"""
+    else:
+        west, east = (round(float(ship["lon"]) + side * (0.05 if kind == "bbox" else 0.0001), 7) for side in (-1, 1))
+        area, inside = f"bbox={west},-80,{east},80", f"lon BETWEEN {west} AND {east}"
+    want = query(f"""
+        SELECT id, arg_max(mmsi, time_ms) AS mmsi, min(time_ms) AS entered_ms, max(time_ms) AS left_ms
+        FROM (SELECT *, time_ms - 1000 * dense_rank() OVER (PARTITION BY id ORDER BY time_ms) AS stay FROM {finals} t WHERE {inside})
+        GROUP BY id, stay ORDER BY entered_ms, id""")
+    got = get(cluster, f"/v1/passages?from_ms={from_ms}&to_ms={to_ms}&{area}")[0]
+    brief, dark = sum(p["left_ms"] - p["entered_ms"] <= 1000 for p in want), sum(p["mmsi"] is None for p in want)
+    print(f"{kind}: {len(want)} passages, {dark} dark, {brief} of 2 s or less")
+    assert want and got["complete"]
+    assert [{field: passage.get(field) for field in want[0]} for passage in got["passages"]] == want

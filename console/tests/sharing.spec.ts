@@ -1,4 +1,5 @@
 // What operators add to the picture reaches every console, and a guest sees only what it is meant to.
+import { readFileSync } from "node:fs";
 import { expect, type Page } from "@playwright/test";
 import { Cluster } from "./cluster";
 import { card, find, list, notices, press, tab, test, vesselCard } from "./fixtures";
@@ -92,4 +93,39 @@ test("a scoped console shows its waters without our own vessel, and asks for not
   await expect(page.getByTestId("freshness")).toContainText("Replay");
   await page.screenshot({ path: test.info().outputPath("scoped.png") });
   expect(refused).toEqual([]);
+});
+
+test("passages near a ship are listed, saved, and lead to the replay", async ({ page }) => {
+  const near = "/v1/passages?near=235000001&within_m=2000";
+  await expect.poll(async () => JSON.stringify(await cluster.json(near))).toContain("PATROL");
+  await cluster.open(page, here);
+  await press(page, "Passages");
+  await press(page, "Near a ship");
+  await fill(page, "Its MMSI", "235000001");
+  await fill(page, "Within, m", "2000");
+  await fill(page, "To, UTC", "2099-01-01 00:00");
+  const patrol = card(page, "Passages").getByRole("button", { name: "PATROL" }).first();
+  await press(page, "Search");
+  await expect(patrol).toBeVisible();
+  await expect(card(page, "Passages")).toContainText("is not final yet");
+  await expect(card(page, "Passages")).not.toContainText("FARAWAY");
+  await page.screenshot({ path: test.info().outputPath("passages.png") });
+  const saving = page.waitForEvent("download");
+  await page.getByRole("button", { name: "Save as CSV" }).press("Enter");
+  expect(readFileSync(await (await saving).path(), "utf8")).toContain(",235000002,PATROL,");
+  await patrol.click();
+  await expect(page.getByTestId("freshness")).toContainText("Replay");
+});
+
+test("a trail is drawn between two dates, and is empty before the vessel came", async ({ page }) => {
+  await cluster.open(page, here);
+  await find(page, "steady");
+  await press(page, "Its trail between two dates…");
+  await fill(page, "From, UTC", "2020-01-01 00:00");
+  await press(page, "Draw the trail");
+  await expect(vesselCard(page)).toContainText(/Points in the trail: [1-9]/);
+  await page.screenshot({ path: test.info().outputPath("trail.png") });
+  await fill(page, "To, UTC", "2020-01-02 00:00");
+  await press(page, "Draw the trail");
+  await expect(vesselCard(page)).toContainText("Points in the trail: 0");
 });

@@ -90,6 +90,28 @@ func (f *Facts) Sight(scope api.Scope) *Sight {
 	return s
 }
 
+// Told is a sight as one node sends it to another.
+type Told struct {
+	Scope  api.Scope
+	Waters []api.Zone
+	Hidden Vessels
+}
+
+// Told returns nil for no sight.
+func (s *Sight) Told() *Told {
+	if s == nil {
+		return nil
+	}
+	return &Told{s.Scope, s.Waters, s.hidden}
+}
+
+// Sight returns the one that was told.
+func (t *Told) Sight() *Sight {
+	s := (&Facts{Zones: t.Waters}).Sight(t.Scope)
+	s.hidden = t.Hidden
+	return s
+}
+
 // Trusts says why nothing of a sector may be shown, if so.
 func (s *Sight) Trusts(sector string) error {
 	if !slices.Contains(s.sectors, sector) {

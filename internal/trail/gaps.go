@@ -41,6 +41,11 @@ func (f Found) Trail(q Question) ([]api.TrailPoint, []api.TrailGap) {
 	return thin(points), gaps
 }
 
+// Gaps returns the seconds of a range that could not be read, oldest first.
+func (f Found) Gaps(fromMs, toMs int64) []api.TrailGap {
+	return explain(holes(nil, fromMs, toMs), f.Unread)
+}
+
 // holes returns the times of a range that lie before, between and after some points, and have a whole second.
 func holes(points []api.TrailPoint, fromMs, toMs int64) (all []api.TrailGap) {
 	for _, p := range points {

@@ -1,11 +1,13 @@
 import type { Desk } from "../desk";
 import { EvidenceExport } from "../tools/evidence";
 import { ListDraft, TrackDraft } from "../tools/marks";
+import { PassageSearch } from "../tools/passages";
 import { Ruler } from "../tools/ruler";
 import { Merge, Split } from "../tools/ruling";
 import { ZoneDraft } from "../tools/zone-draft";
 import { ExportCard } from "./export-card";
 import { ListCard, TrackCard } from "./mark-cards";
+import { PassagesCard } from "./passages-card";
 import { RulerCard } from "./ruler-card";
 import { MergeCard, SplitCard } from "./ruling-cards";
 import { ZoneCard } from "./zone-card";
@@ -19,5 +21,6 @@ export function ToolCard({ desk }: { desk: Desk }) {
   if (tool instanceof EvidenceExport) return <ExportCard desk={desk} wanted={tool} />;
   if (tool instanceof TrackDraft) return <TrackCard desk={desk} draft={tool} />;
   if (tool instanceof ListDraft) return <ListCard desk={desk} draft={tool} />;
+  if (tool instanceof PassageSearch) return <PassagesCard desk={desk} wanted={tool} />;
   return null;
 }

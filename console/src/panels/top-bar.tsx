@@ -2,6 +2,7 @@ import { applyPalette, savedPalette } from "../chart/palette";
 import type { Desk } from "../desk";
 import { clockTime, date, roles } from "../picture/words";
 import { EvidenceExport } from "../tools/evidence";
+import { PassageSearch } from "../tools/passages";
 import { Ruler } from "../tools/ruler";
 import { IconButton, ToggleButton } from "./controls";
 import { toggleRuler } from "./ruler-card";
@@ -26,6 +27,9 @@ export function TopBar({ desk, signOut }: { desk: Desk; signOut: () => void }) {
   const exporting = tool instanceof EvidenceExport;
   const toggleExport = () =>
     desk.set({ tool: exporting ? undefined : new EvidenceExport(link, picture.replay?.timeMs) });
+  const searching = tool instanceof PassageSearch;
+  const togglePassages = () =>
+    desk.set({ tool: searching ? undefined : new PassageSearch(link, picture.replay?.timeMs) });
   return (
     <header class="top-bar">
       <h1>
@@ -35,6 +39,7 @@ export function TopBar({ desk, signOut }: { desk: Desk; signOut: () => void }) {
       <Search desk={desk} />
       <ToggleButton icon="ruler" name="Ruler" on={tool instanceof Ruler} toggle={() => toggleRuler(desk)} />
       <ToggleButton icon="replay" name="Replay" on={!!picture.replay} toggle={toggleReplay} />
+      <ToggleButton icon="passages" name="Passages" on={searching} toggle={togglePassages} />
       {!me.scope && <ToggleButton icon="save" name="Evidence" on={exporting} toggle={toggleExport} />}
       <Freshness desk={desk} />
       <time title={date(nowMs)}>

@@ -15,6 +15,7 @@ import { VesselMarks } from "./mark-cards";
 import { VesselNote } from "./note";
 import { Revisions } from "./revisions";
 import { describeGaps, Shortfall, shortfallOf } from "./shortfall";
+import { TrailSpan } from "./trail-span";
 
 const outOfDateMs = 3000;
 const mostAlerts = 3;
@@ -45,6 +46,7 @@ export function VesselCard({ desk, selection }: { desk: Desk; selection: Selecti
       {explanation && !absent && <VesselMarks desk={desk} track={explanation.track} />}
       <VesselNote desk={desk} selection={selection} />
       {explanation && !absent && <Tools desk={desk} selection={selection} explanation={explanation} />}
+      <TrailSpan key={selection.id} desk={desk} selection={selection} />
       {trailLacks && <p class="notice warning">Its trail may be incomplete: {trailLacks}.</p>}
       {alerts.length > 0 && (
         <h3>Alerts {alerts.length > mostAlerts && <span>{`${mostAlerts} of ${alerts.length}`}</span>}</h3>

@@ -18,6 +18,9 @@ interface Shown {
 }
 
 export const trailMinutes = 60;
+const longTrailWithinMs = 90_000;
+
+type Trail = { points: TrailPoint[] } & Gaps;
 
 export const sourceKey = ({ site, label }: Source) => `${site}/${label}`;
 
@@ -124,9 +127,11 @@ export class Selection {
   }
 
   /** Fetches where the vessel was shown, up to a time. */
-  async loadTrail(toMs: number) {
-    const query = { id: this.id, from_ms: Math.round(toMs) - trailMinutes * 60_000, to_ms: Math.round(toMs) };
-    const { points, ...gaps } = await this.link.json<{ points: TrailPoint[] } & Gaps>("/v1/trail", query);
+  async loadTrail(toMs: number, fromMs = toMs - trailMinutes * 60_000) {
+    const query = { id: this.id, from_ms: Math.round(fromMs), to_ms: Math.round(toMs) };
+    const { points, ...gaps } = await (toMs - fromMs > trailMinutes * 60_000
+      ? this.link.ask<Trail>("/v1/trail", query, (response) => response.json(), { withinMs: longTrailWithinMs })
+      : this.link.json<Trail>("/v1/trail", query));
     [this.trail, this.trailGaps] = [points, gaps];
     this.changed();
   }

@@ -4,6 +4,7 @@ import { finalAfterMs } from "../cluster/replay";
 import { boxText } from "../picture/area";
 import { Mistake, readSpan } from "../picture/reading";
 import { dateAndTime } from "../picture/words";
+import { download } from "./download";
 import type { Tool } from "./tool";
 
 const usualSpanMs = 300_000;
@@ -45,10 +46,7 @@ export class EvidenceExport implements Tool {
     const file = await this.link
       .ask("/v1/evidence", query, read, { withinMs: exportWithinMs, signal: this.closing.signal })
       .finally(() => (this.receivedBytes = undefined));
-    const download = `evidence-${dateAndTime(from_ms).replace(" ", "T").replaceAll(":", "")}Z.zip`;
-    const href = URL.createObjectURL(file);
-    Object.assign(document.createElement("a"), { href, download }).click();
-    URL.revokeObjectURL(href);
+    download(file, "evidence", from_ms, "zip");
     const lack = await commentOf(file);
     if (lack) throw new Mistake(`the file is saved, but ${lack}`);
   }

@@ -36,17 +36,24 @@ func (a *Archive) Sightings(ctx context.Context, q trail.Question) (trail.Found,
 			return trail.Found{}, err
 		}
 	}
+	err := s.inFiles(ctx, restMs, func(newestMs int64) error { return s.backFrom(ctx, newestMs) })
+	return s.outcome(), err
+}
+
+// inFiles takes a place among the searches, and calls search with the newest stretch that it needs, if it needs any.
+func (s *trailSearch) inFiles(ctx context.Context, restMs int64, search func(newestMs int64) error) error {
+	a, q := s.Archive, s.search.Question
 	if q.FromMs >= restMs {
-		return s.outcome(), nil
+		return nil
 	}
 	done, err := a.admit(ctx, a.searching)
 	if err != nil {
-		return trail.Found{}, err
+		return err
 	}
 	defer done()
 	newest, err := a.closingAt(ctx, min(sector.CutMs(min(q.ToMs, restMs), sector.FinalRevision), restMs))
 	if newest == nil {
-		return trail.Found{}, cmp.Or(err, errMissing)
+		return cmp.Or(err, errMissing)
 	}
 	s.fromMs = max(stretchOf(q.FromMs), a.lastRead().FromMs+stretchMs) // the one before may expire at any moment
 	if wantedMs := a.wantedFromMs(); wantedMs > stretchMs {
@@ -56,8 +63,7 @@ func (a *Archive) Sightings(ctx context.Context, q trail.Question) (trail.Found,
 		s.fromMs = tracksMs
 		s.beginAt(tracksMs)
 	}
-	err = s.backFrom(ctx, newest.StartMs)
-	return s.outcome(), err
+	return search(newest.StartMs)
 }
 
 // trailSearch goes back through the stretches.
@@ -67,6 +73,8 @@ type trailSearch struct {
 	fromMs   int64
 	inTurn   int   // how many more it may read before it strides
 	strideMs int64 // 0 until then
+	// everyVessel is for passages, which pass over no stretch.
+	everyVessel bool
 
 	readMs int64 // the start of the last that it read
 	found  trail.Found
@@ -104,7 +112,15 @@ func (s *trailSearch) beginAt(timeMs int64) {
 }
 
 func (s *trailSearch) backFrom(ctx context.Context, startMs int64) error {
-	pace, hourMs, places := s.requestPace(), int64(0), shown.Places{}
+	pace := s.requestPace()
+	return s.eachWanted(ctx, startMs, func(stretch catalogue.Stretch) error {
+		pace.Yield(ctx)
+		return cmp.Or(ctx.Err(), s.read(ctx, stretch))
+	})
+}
+
+func (s *trailSearch) eachWanted(ctx context.Context, startMs int64, read func(catalogue.Stretch) error) error {
+	hourMs, places := int64(0), shown.Places{}
 	var later catalogue.Stretch
 	for stretch, err := range s.stretches(ctx, startMs, shelf.Backward) {
 		if err != nil {
@@ -119,11 +135,10 @@ func (s *trailSearch) backFrom(ctx context.Context, startMs int64) error {
 		if catalogue.HourOf(stretch.StartMs) != hourMs {
 			hourMs, places = catalogue.HourOf(stretch.StartMs), stretch.vessels.Find(s.search)
 		}
-		if !s.wants(stretch, places) {
+		if !s.everyVessel && !s.wants(stretch, places) {
 			continue
 		}
-		pace.Yield(ctx)
-		if err := cmp.Or(ctx.Err(), s.read(ctx, stretch.Stretch)); err != nil {
+		if err := read(stretch.Stretch); err != nil {
 			return err
 		}
 		places = stretch.vessels.Find(s.search) // it may have learned of more ids
@@ -165,6 +180,11 @@ func (s *trailSearch) read(ctx context.Context, stretch catalogue.Stretch) error
 		hasTracks = true
 		return shown.SearchFile(file, bytes, s.search)
 	})
+	return s.noteRead(stretch, hasTracks, err)
+}
+
+// noteRead makes a gap of a stretch that is gone or has no tracks, and returns any other error.
+func (s *trailSearch) noteRead(stretch catalogue.Stretch, hasTracks bool, err error) error {
 	switch {
 	case isGone(err):
 		s.lack(cmp.Or(stretch.PreviousMs, stretch.StartMs), stretch.StartMs+stretchMs)

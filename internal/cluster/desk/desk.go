@@ -23,6 +23,7 @@ import (
 	"coastpic/internal/cluster/replica"
 	"coastpic/internal/coast"
 	"coastpic/internal/directory"
+	"coastpic/internal/passage"
 	"coastpic/internal/sector"
 	"coastpic/internal/trail"
 )
@@ -59,6 +60,8 @@ type Desk struct {
 	AskNode func(ctx context.Context, index int, question []byte) ([]byte, error)
 	// SyncDirectory returns once the node's directory has every write that was confirmed before the call.
 	SyncDirectory func(ctx context.Context) error
+	// SearchPassages searches the finals that a sector has shown.
+	SearchPassages func(ctx context.Context, index int, q passage.Question) (passage.Found, error)
 
 	node         Node
 	layout       func() *coast.Layout
@@ -84,6 +87,7 @@ func (d *Desk) Reads() map[string]http.HandlerFunc {
 		"GET /v1/marks":                  d.getMarks,
 		"GET /v1/acts":                   d.getActs,
 		"GET /v1/lost":                   d.getLost,
+		"GET /v1/passages":               d.getPassages,
 		"GET /v1/trail":                  d.getTrail,
 		"GET /v1/tracks/{id}":            d.getTrack,
 		"GET /v1/tracks/{id}/note":       d.getNote,
@@ -123,7 +127,7 @@ func (d *Desk) askWhole(r *http.Request, index int, q question) (findings, error
 	if !errors.Is(err, replica.ErrNotCurrent) {
 		return found, err
 	}
-	if q.Scoped || q.Topic == classed {
+	if q.Scoped || q.Topic == classed || q.Topic == passages {
 		return d.askAsNode(ctx, index, q)
 	}
 	text, _ := json.Marshal(q) // its numbers were checked
@@ -142,7 +146,7 @@ func (d *Desk) askWhole(r *http.Request, index int, q question) (findings, error
 func (d *Desk) answerPeer(w http.ResponseWriter, r *http.Request) {
 	index, known := d.layout().SectorIndex(r.PathValue("sector"))
 	var q question
-	if err := json.Unmarshal([]byte(r.FormValue("question")), &q); err != nil || !known {
+	if err := json.Unmarshal([]byte(r.FormValue("question")), &q); err != nil || !known || q.Topic == passages {
 		answer.Errorf(w, http.StatusBadRequest, "this route is for nodes: give a sector and a question")
 		return
 	}

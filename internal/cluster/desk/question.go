@@ -12,6 +12,7 @@ import (
 	"coastpic/internal/alerts"
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/coast"
+	"coastpic/internal/passage"
 	"coastpic/internal/trail"
 )
 
@@ -37,7 +38,8 @@ const (
 	watchLists        topic = "lists"
 	marked            topic = "marks"   // classes and manual tracks
 	classed           topic = "classed" // and the zones: all that scopes are judged by
-	oneTrack          topic = "track"   // its identity, its sources and its note
+	passages          topic = "passages"
+	oneTrack          topic = "track" // its identity, its sources and its note
 )
 
 // question is put to each sector. Nodes send it to each other as JSON.
@@ -58,9 +60,10 @@ type question struct {
 	FromMs, ToMs, AtMs int64
 	Kind               api.AlertKind // empty for all
 	Box                *coast.Bounds
-	Callers            []uint32       `json:",omitempty"`
-	Limit              int            // 0 for no limit
-	Trail              trail.Question `json:",omitzero"`
+	Callers            []uint32         `json:",omitempty"`
+	Limit              int              // 0 for no limit
+	Trail              trail.Question   `json:",omitzero"`
+	Passages           passage.Question `json:",omitzero"`
 }
 
 func about(t topic, id string) question {
@@ -119,7 +122,7 @@ func (q question) readsEntries() bool {
 }
 
 func (q question) patience() time.Duration {
-	if q.isRange() || q.Topic == sightings || q.AtMs != alerts.Now {
+	if q.isRange() || q.Topic == sightings || q.Topic == passages || q.AtMs != alerts.Now {
 		return pastWithin
 	}
 	return presentWithin

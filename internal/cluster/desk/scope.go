@@ -81,6 +81,10 @@ func (f findings) within(sight *scope.Sight, q question) (findings, error) {
 	case sightings:
 		part.Trail = f.Trail
 		part.Trail.Sightings = sightingsWithin(sight, f.Trail.Sightings)
+	case passages: // the search itself has kept to the sight
+		if q.Passages.Sight != nil {
+			part.Passages = f.Passages
+		}
 	default:
 		return part, fmt.Errorf("nothing of the topic %q is known to be safe for a scoped token", q.Topic)
 	}

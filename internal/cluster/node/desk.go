@@ -9,13 +9,15 @@ import (
 	"coastpic/internal/alerts"
 	"coastpic/internal/cluster/desk"
 	"coastpic/internal/directory"
+	"coastpic/internal/passage"
 	"coastpic/internal/sector"
 	"coastpic/internal/trail"
 )
 
 func (n *node) openDesk() {
-	n.desk = desk.New(deskNode{n, new(turns)}, n.layout)
-	n.desk.AskNode, n.desk.SyncDirectory = n.askDesk, n.directory.Sync
+	seen := deskNode{n, new(turns)}
+	n.desk = desk.New(seen, n.layout)
+	n.desk.AskNode, n.desk.SyncDirectory, n.desk.SearchPassages = n.askDesk, n.directory.Sync, seen.passages
 	n.log.Transport().Answer(deskCall, n.desk.AnswerNode)
 	n.registry.MustRegister(n.desk.Metrics())
 }
@@ -67,6 +69,15 @@ func (n deskNode) Sightings(ctx context.Context, index int, q trail.Question) (t
 	found, err := n.history.Sector(index).Sightings(ctx, q)
 	found.DueMs = dueMs
 	return found, err
+}
+
+func (n deskNode) passages(ctx context.Context, index int, q passage.Question) (passage.Found, error) {
+	done, err := n.searches.take(ctx)
+	if err != nil {
+		return passage.Found{}, err
+	}
+	defer done()
+	return n.history.Sector(index).Passages(ctx, q)
 }
 
 func (n deskNode) AskPeer(ctx context.Context, r *http.Request, index int, path string) (*http.Response, error) {

@@ -23,7 +23,7 @@ var vesselless = []string{"GET /v1/me", "GET /v1/regions", "GET /v1/nodes", "GET
 var filtering = []string{
 	"GET /v1/regions/{region}/pictures/{time}", "GET /v1/regions/{region}/pictures/{time}/tracks/{track}",
 	"GET /v1/watch", "GET /v1/view", "GET /v1/view/{time}", "GET /v1/tracks", "GET /v1/tracks/{id}",
-	"GET /v1/alerts", "GET /v1/zones", "GET /v1/lost", "GET /v1/trail",
+	"GET /v1/alerts", "GET /v1/zones", "GET /v1/lost", "GET /v1/trail", "GET /v1/passages",
 }
 
 func isOpenToScopes(pattern string) bool {

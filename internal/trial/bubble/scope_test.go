@@ -122,6 +122,9 @@ func (p *port) secrets() *regexp.Regexp {
 // requests gives those of a route for every vessel, for the present and the past, with every way to ask that its parameters allow.
 func (p *port) requests(method, route string) []string {
 	queries := []string{"", "at_ms={time}", "from_ms=0", "time_ms={time}", "revision=0", "revisions=all", "doubts=all", "limit=1", "q={name}", "id={id}", "mmsi={mmsi}"}
+	if route == "/v1/passages" {
+		queries = []string{"bbox=-2,50,0,51", "zone=port", "zone=secret-range", "zone=port&format=csv", "near={mmsi}&within_m=50000"}
+	}
 	lines := map[string]bool{}
 	for _, query := range queries {
 		for _, v := range portVessels {
@@ -179,7 +182,7 @@ func TestNoRouteGivesAScopedTokenAHiddenVesselOrOneOutsideItsWaters(t *testing.T
 				}
 			}
 		}
-		want := "alerts regions/{region}/pictures/{time} regions/{region}/pictures/{time}/tracks/{track} tracks tracks/{id} trail view view/{time} watch"
+		want := "alerts passages regions/{region}/pictures/{time} regions/{region}/pictures/{time}/tracks/{track} tracks tracks/{id} trail view view/{time} watch"
 		if got := strings.Join(proven, " "); got != want {
 			t.Errorf("these show FERRY and had something to hide: %s\nwant %s", got, want)
 		}

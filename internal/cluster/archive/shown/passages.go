@@ -1,0 +1,53 @@
+package shown
+
+import (
+	"io"
+	"math"
+
+	"coastpic/internal/cluster/archive/columnar"
+	"coastpic/internal/passage"
+)
+
+// FindPassages adds a final's tracks that lie in a search's area.
+func (p *Picture) FindPassages(search *passage.Search) {
+	for i := 0; p.Final && i < len(p.tracks); i++ {
+		t := &p.tracks[i]
+		if lat, lon := t.position(); search.MayHold(lat, lon) && search.Holds(p.TimeMs, lat, lon) {
+			search.Add(t.fix(p.TimeMs, lat, lon, *t.at(flagsColumn)))
+		}
+	}
+}
+
+func (w *who) fix(timeMs int64, lat, lon float64, flags int32) passage.Fix {
+	f := passage.Fix{ID: w.id, TimeMs: timeMs, Lat: lat, Lon: lon, MMSI: w.mmsi, Particulars: w.particulars, Akin: w.was}
+	_, f.Class = unpackFlags(flags)
+	if w.partOf != "" || w.maybeWas != "" {
+		f.Akin += " " + w.partOf + " " + w.maybeWas
+	}
+	return f
+}
+
+// FindPassages does the same for a file. Its rows are in order of id, so every latitude is read, and the rest only as it is needed.
+func FindPassages(content io.ReaderAt, bytes int64, search *passage.Search) error {
+	file, err := columnar.Open(content, bytes, schema)
+	if err != nil || file.Rows(0) == 0 {
+		return err
+	}
+	rows, unit := file.Read(0), math.Pow10(degreePlaces)
+	defer rows.Close()
+	south, north := int64(whole(search.South*unit))-1, int64(whole(search.North*unit))+1
+	for i := range rows.Between(latColumn, south, north, file.Rows(0)) {
+		lat, lon := float64(rows.Integer(latColumn, i))/unit, float64(rows.Integer(lonColumn, i))/unit
+		if !search.MayHold(lat, lon) || rows.Integer(finalColumn, i) == 0 || !search.Holds(rows.Integer(timeColumn, i), lat, lon) {
+			continue
+		}
+		w := who{id: rows.Text(idColumn, i), mmsi: uint32(rows.Integer(mmsiColumn, i)), particulars: rows.Text(particularsColumn, i)}
+		if search.Sight != nil {
+			w.was, w.partOf, w.maybeWas = rows.Text(wasColumn, i), rows.Text(partOfColumn, i), rows.Text(maybeWasColumn, i)
+		}
+		if fix := w.fix(rows.Integer(timeColumn, i), lat, lon, int32(rows.Integer(flagsColumn, i))); rows.Err() == nil {
+			search.Add(fix)
+		}
+	}
+	return rows.Err()
+}
