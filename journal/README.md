@@ -166,6 +166,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [speed-memory](speed-memory.md) | Where did 3.9 GiB a node go? |
 | [speed-offline](speed-offline.md) | Why did more threads make each dearer, and what did `fuse` do that it need not? |
 | [speed-lean](speed-lean.md) | Where does a whole machine's time go, and which work need not be done? |
+| [speed-alerts](speed-alerts.md) | How does the watch use all the cores, and spare quiet ships? |
 | [speed-results](speed-results.md) | What did one coast cost in the end, and which limits did it miss? |
 
 ## Superseded

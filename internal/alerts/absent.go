@@ -45,7 +45,7 @@ func (f *fleet) seekAbsent(u *Unmerged) {
 	var heirs []int
 	gone := &f.lost[k].Vessel
 	for i := range f.vessels {
-		v := &f.vessels[i]
+		v := f.vessels[i]
 		gapMs := v.BornMs - gone.SeenMs
 		if gapMs <= 0 || gapMs > LongestShadowMs || v.MMSI != 0 || v.Foreign {
 			continue
@@ -106,7 +106,7 @@ func (f *fleet) leaveHost(u, partner *Unmerged) {
 			if f.register.Leads(partner.ID, u.ID) { // the track has since got a third id
 				f.rename(identity.Parted, partner.ID, host)
 			}
-			f.lose(u.takeFrom(&f.vessels[host]))
+			f.lose(u.takeFrom(f.edit(host)))
 		}
 		return
 	}
@@ -130,7 +130,7 @@ func (f *fleet) leaveHost(u, partner *Unmerged) {
 
 func (f *fleet) shownOrLost(id string) *vessel {
 	if i, shown := f.place(id); shown {
-		return &f.vessels[i]
+		return f.edit(i)
 	}
 	if i := f.lostPlace(id); i >= 0 {
 		return &f.lost[i].Vessel

@@ -31,12 +31,21 @@ func (a *anchorage) observe(t *api.Track, timeMs int64) {
 	}
 }
 
+// cableM is how far a vessel lies from its anchor.
+const cableM = 75
+
+// hasLeftItsAnchor is true long before a vessel can be dragging, so that none gets there while it dozes.
+func (s *scene) hasLeftItsAnchor(i int) bool {
+	a := &s.vessels[i].Anchorage
+	return a.SinceMs != 0 && (s.glances[i].speed > stoppedMps || a.At.distanceM(s.position(i)) > cableM+s.glances[i].lengthM)
+}
+
 // detectDragging finds anchored vessels that have drifted further than a swing can take them.
 func detectDragging(s *scene) {
-	const cableM, proofMs = 75, 20_000
-	for i := range s.vessels {
-		t, v := &s.tracks[i], &s.vessels[i]
-		if v.Anchorage.SinceMs == 0 || s.isDoubtful(i) {
+	const proofMs = 20_000
+	for _, i := range s.concerned[mayDrag] {
+		t, v := &s.tracks[i], s.vessels[i]
+		if s.isDoubtful(i) {
 			continue
 		}
 		// When the tide turns, the hull's centre crosses the whole circle round the anchor.

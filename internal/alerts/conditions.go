@@ -89,7 +89,7 @@ type conditions struct {
 // A vessel that has been watched for itself takes over no other's entry into a zone, which would hide its own.
 func resume(before []condition, f *fleet) *conditions {
 	c := &conditions{
-		timeMs: f.timeMs, all: make([]condition, 0, len(before)),
+		timeMs: f.timeMs, all: make([]condition, 0, len(before)+len(before)/8),
 		places: make(map[subject]int, len(before)), shares: map[share]int{}, lone: map[api.AlertKind]int{}, byZone: map[string]int{},
 		overlooked: map[api.AlertKind]point{}, issued: map[string]bool{},
 	}
@@ -98,7 +98,9 @@ func resume(before []condition, f *fleet) *conditions {
 			c.end(old)
 			continue
 		}
-		old.Subject = old.Subject.renamed(f.renamed)
+		if len(f.renamed) > 0 {
+			old.Subject = old.Subject.renamed(f.renamed)
+		}
 		place, twice := c.places[old.Subject]
 		switch {
 		case !twice:
@@ -148,9 +150,14 @@ func (c *conditions) hasRoom(about subject, site string) bool {
 
 // raised reports whether an alert is open. A detector asks less of a condition then, so that a
 // vessel on the threshold raises one alert and not many.
-func (c *conditions) raised(s subject) bool {
-	place, ok := c.places[s]
-	return ok && c.all[place].Alert != nil
+func (c *conditions) raised(s subject) bool { return c.open(s) != nil }
+
+// open returns the condition of an alert that is raised, or nil.
+func (c *conditions) open(s subject) *condition {
+	if place, ok := c.places[s]; ok && c.all[place].Alert != nil {
+		return &c.all[place]
+	}
+	return nil
 }
 
 // begun reports whether a condition is followed, whether or not it has raised its alert.
@@ -170,10 +177,14 @@ func (c *conditions) lastedMs(s subject) int64 {
 // hold notes that a condition holds in this second, on the word of one site or else of several. Once it has held for proofMs,
 // describe gives its alert's tracks, position, rank and reason, and is asked again in each later second.
 func (c *conditions) hold(s subject, site string, proofMs int64, describe func() api.Alert) {
-	if !c.begin(s, site, func() point { return latestPlace(new(describe())) }) {
-		return
+	place, begun := c.places[s]
+	if !begun {
+		place = len(c.all)
+		if !c.begin(s, site, func() point { return latestPlace(new(describe())) }) {
+			return
+		}
 	}
-	held := &c.all[c.places[s]]
+	held := &c.all[place]
 	held.HeldMs, held.ProofMs = c.timeMs, proofMs
 	if held.Alert != nil {
 		held.follow(describe())
@@ -254,7 +265,7 @@ func (c *condition) follow(present api.Alert) {
 	same := was.Reason == is.Reason && was.Distant == is.Distant && slices.Equal(was.Tracks, is.Tracks) && slices.Equal(was.Calls, is.Calls)
 	if !same || was.Holds != is.Holds || !slices.Equal(was.Statuses, is.Statuses) || latestPlace(c.Alert).distanceM(latestPlace(&present)) > stillM {
 		c.Alert = new(*c.Alert)
-		c.Alert.Latest = &is
+		c.Alert.Latest = new(is)
 	}
 }
 
@@ -274,10 +285,10 @@ func (c *conditions) reweigh(s subject, proofMs int64) {
 // To change the alert would not do: it may be acknowledged, and a console sounds only for a new id.
 func (c *conditions) worsen(s subject, rank api.Rank, proofMs int64) {
 	const relapseMs = 60_000
-	if !c.raised(s) {
+	held := c.open(s)
+	if held == nil {
 		return
 	}
-	held := &c.all[c.places[s]]
 	relapsed := held.EasedMs != 0 && c.timeMs-held.EasedMs > relapseMs
 	switch {
 	case held.Alert.RaisedMs == c.timeMs: // the two would have one id
@@ -305,8 +316,7 @@ func (c *conditions) renew(held *condition) {
 
 // ease notes that an open alert's condition holds, but mildly.
 func (c *conditions) ease(s subject) {
-	if c.raised(s) {
-		held := &c.all[c.places[s]]
+	if held := c.open(s); held != nil {
 		held.EasedMs = cmp.Or(held.EasedMs, c.timeMs)
 	}
 }
@@ -314,11 +324,11 @@ func (c *conditions) ease(s subject) {
 // conclude forgets the conditions that are over, and returns every alert that was raised or ended.
 func (c *conditions) conclude() []api.Alert {
 	kept := c.all[:0]
-	for _, one := range c.all {
-		if c.timeMs-one.HeldMs > one.patienceMs() {
-			c.end(one)
+	for k := range c.all {
+		if one := &c.all[k]; one.HeldMs != c.timeMs && c.timeMs-one.HeldMs > one.patienceMs() {
+			c.end(*one)
 		} else {
-			kept = append(kept, one)
+			kept = append(kept, *one)
 		}
 	}
 	c.all, c.places = kept, nil
@@ -327,7 +337,7 @@ func (c *conditions) conclude() []api.Alert {
 
 // patienceMs is the longest break that a condition outlives. One that has raised nothing yet
 // outlives only a flicker.
-func (c condition) patienceMs() int64 {
+func (c *condition) patienceMs() int64 {
 	if c.Alert == nil {
 		return c.ProofMs / 5
 	}

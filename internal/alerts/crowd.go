@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"coastpic/api"
 	"coastpic/internal/tracking/geo"
+	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/radix"
 )
 
 // Small craft in a fishing fleet or a regatta pass close to each other all the time. So a crowd has one collision alert
@@ -37,73 +40,114 @@ type crowd struct {
 	soonest   encounter
 }
 
+func (v *vessel) isInACrowd(timeMs int64) bool {
+	return v.Membership.Crowd != "" && timeMs-v.Membership.TimeMs <= belongsForMs
+}
+
 // gridSquare is a place in rows of latitude, and in the columns of that row.
 type gridSquare struct{ row, column int32 }
 
+// key rises with the row, and then with the column.
+func (q gridSquare) key() uint64 {
+	const half, bits = 1 << 15, 16 // no circle of the Earth has twice as many squares
+	return uint64(q.row+half)<<bits | uint64(uint16(q.column+half))
+}
+
 // smallCraft are those of one square.
 type smallCraft struct {
-	places   []int
+	key      uint64
+	places   []radix.Item // is emptied when a crowd takes them
 	underWay int
 }
 
 const squareDegrees = squareM / 111_200.0
+
+func squareRowOf(lat float64) int32 { return int32(math.Floor(lat / squareDegrees)) }
 
 func (g *grid) squareIn(row int32, lon float64) gridSquare {
 	eastM := geo.ScaleAt(float64(float64(row) * squareDegrees)).EastM
 	return gridSquare{row, int32(math.Floor(geo.WrapLon(lon-g.meridian) * eastM / squareM))}
 }
 
-// findCrowds returns them in order of their first members, and each track's, or nil.
+// findCrowds returns them in order of their first members, and the crowd of each track that has one.
 func (s *scene) findCrowds() (all []*crowd, byTrack []*crowd) {
-	squares, order := map[gridSquare]smallCraft{}, []gridSquare(nil)
-	for i := range s.tracks {
-		if t := &s.tracks[i]; lengthM(t) < smallCraftM {
-			at := s.grid.squareIn(int32(math.Floor(t.Lat/squareDegrees)), t.Lon)
-			here := squares[at]
-			if here.places = append(here.places, i); s.speeds[i] >= underWayMps && !s.isDoubtful(i) {
-				if here.underWay++; here.underWay == leastInSquare {
-					order = append(order, at)
-				}
-			}
-			squares[at] = here
-		}
-	}
+	squares, seeds := s.squaresOfSmallCraft()
 	taken := map[string]bool{}
-	for _, seed := range order {
+	for _, seed := range seeds {
 		if members, dense := s.takeTouching(squares, seed); dense >= leastInCrowd {
 			s.enrol(members, taken)
 		}
 	}
+	awake := s.awake()
+	members := gather(len(awake), func(found []int, k int) []int {
+		if i := awake[k]; s.glances[i].lengthM < smallCraftM && s.vessels[i].isInACrowd(s.timeMs) {
+			return append(found, i)
+		}
+		return found
+	})
 	byName, byTrack := map[string]*crowd{}, make([]*crowd, len(s.tracks))
-	for i := range s.vessels {
-		m := s.vessels[i].Membership
-		if m.Crowd == "" || s.timeMs-m.TimeMs > belongsForMs || lengthM(&s.tracks[i]) >= smallCraftM {
-			continue
+	for _, i := range members {
+		name := s.vessels[i].Membership.Crowd
+		if byName[name] == nil {
+			byName[name] = &crowd{name: name}
+			all = append(all, byName[name])
 		}
-		if byName[m.Crowd] == nil {
-			byName[m.Crowd] = &crowd{name: m.Crowd}
-			all = append(all, byName[m.Crowd])
-		}
-		byTrack[i] = byName[m.Crowd]
+		byTrack[i] = byName[name]
 		byTrack[i].members = append(byTrack[i].members, i)
 	}
-	for _, c := range all {
-		c.measure(s.tracks)
-	}
+	parallel.Each(len(all), 1, func(k int) { all[k].measure(s.tracks) })
 	return all, byTrack
 }
 
-// takeTouching empties the dense squares that a chain of them joins to one, and the thin ones beside those. It counts the vessels of the first.
-func (s *scene) takeTouching(squares map[gridSquare]smallCraft, seed gridSquare) (members []int, dense int) {
+// squaresOfSmallCraft returns them in order of key, and the dense ones in the order of the tracks that made them so.
+func (s *scene) squaresOfSmallCraft() (squares []smallCraft, dense []gridSquare) {
+	squareOf := func(i int) gridSquare { return s.grid.squareIn(squareRowOf(s.glances[i].Lat), s.glances[i].Lon) }
+	craft := gather(len(s.glances), func(found []radix.Item, i int) []radix.Item {
+		if s.glances[i].lengthM < smallCraftM {
+			return append(found, radix.Item{Key: squareOf(i).key(), Place: i})
+		}
+		return found
+	})
+	radix.Sort(craft)
+	var makers []int
+	for first, end := 0, 0; first < len(craft); first = end {
+		here := smallCraft{key: craft[first].Key}
+		for ; end < len(craft) && craft[end].Key == here.key; end++ {
+			if g := &s.glances[craft[end].Place]; g.speed >= underWayMps && !g.doubtful {
+				if here.underWay++; here.underWay == leastInSquare {
+					makers = append(makers, craft[end].Place)
+				}
+			}
+		}
+		here.places = craft[first:end]
+		squares = append(squares, here)
+	}
+	slices.Sort(makers)
+	for _, i := range makers {
+		dense = append(dense, squareOf(i))
+	}
+	return squares, dense
+}
+
+// takeTouching empties the dense squares that a chain of them joins to one, and the thin ones beside those.
+// It counts the vessels of the first.
+func (s *scene) takeTouching(squares []smallCraft, seed gridSquare) (members []int, dense int) {
 	for queue := []gridSquare{seed}; len(queue) > 0; queue = queue[1:] {
-		here := squares[queue[0]]
-		delete(squares, queue[0])
-		if members = append(members, here.places...); here.underWay < leastInSquare {
+		k, found := slices.BinarySearchFunc(squares, queue[0].key(), func(c smallCraft, key uint64) int { return cmp.Compare(c.key, key) })
+		if !found {
+			continue
+		}
+		here := squares[k]
+		squares[k].places, squares[k].underWay = nil, 0
+		for _, item := range here.places {
+			members = append(members, item.Place)
+		}
+		if here.underWay < leastInSquare {
 			continue
 		}
 		dense += here.underWay
 		for row := queue[0].row - 1; row <= queue[0].row+1; row++ {
-			column := s.grid.squareIn(row, s.tracks[here.places[0]].Lon).column
+			column := s.grid.squareIn(row, s.glances[here.places[0].Place].Lon).column
 			queue = append(queue, gridSquare{row, column - 1}, gridSquare{row, column}, gridSquare{row, column + 1})
 		}
 	}
@@ -115,13 +159,13 @@ func (s *scene) takeTouching(squares map[gridSquare]smallCraft, seed gridSquare)
 func (s *scene) enrol(members []int, taken map[string]bool) {
 	name := fmt.Sprintf("crowd %015d %s", s.timeMs, s.tracks[members[0]].ID)
 	for _, i := range members {
-		if m := s.vessels[i].Membership; m.Crowd != "" && s.timeMs-m.TimeMs <= belongsForMs && !taken[m.Crowd] {
-			name = min(name, m.Crowd)
+		if v := s.vessels[i]; v.isInACrowd(s.timeMs) && v.Membership.Crowd < name && !taken[v.Membership.Crowd] {
+			name = v.Membership.Crowd
 		}
 	}
 	taken[name] = true
 	for _, i := range members {
-		s.vessels[i].Membership = membership{name, s.timeMs}
+		s.edit(i).Membership = membership{name, s.timeMs}
 	}
 }
 
@@ -142,7 +186,7 @@ func (c *crowd) measure(tracks []api.Track) {
 // site's tracks, or the site could invent one around a collision that others see.
 func (s *scene) isCarried(i int) bool {
 	const leastMps, spreads, settledMs, sure = 5, 3, 30_000, 0.95
-	c, t, v := s.crowdOf[i], &s.tracks[i], &s.vessels[i]
+	c, t, v := s.crowdOf[i], &s.tracks[i], s.vessels[i]
 	if c == nil || c.site != "" && c.site != onlySite(t) {
 		return false
 	}

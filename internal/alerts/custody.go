@@ -16,11 +16,11 @@ func (f *fleet) missAbroad() {
 	for _, l := range f.ended {
 		established := l.Vessel.MMSI != 0 || l.LostMs < f.timeMs || l.LostMs-l.Vessel.BornMs >= establishedMs
 		if i, shown := f.place(f.register.Present(l.Vessel.ID)); shown && f.vessels[i].Foreign && established && !l.Vessel.wasSeenAbroad() {
-			f.vessels[i].Missed = cmp.Or(f.vessels[i].Missed, l)
+			f.edit(i).Missed = cmp.Or(f.vessels[i].Missed, l)
 		}
 	}
-	for i := range f.vessels {
-		if v := &f.vessels[i]; v.Missed != nil && (!v.wasSeenAbroad() && !v.Foreign || !f.register.Leads(v.Missed.Vessel.ID, v.ID)) {
+	for _, i := range f.awake() {
+		if v := f.vessels[i]; v.Missed != nil && (!v.wasSeenAbroad() && !v.Foreign || !f.register.Leads(v.Missed.Vessel.ID, v.ID)) {
 			v.Missed = nil
 		}
 	}
@@ -62,8 +62,8 @@ func (f *fleet) markFound(found []identity.Finding) {
 			f.lost[k] = &lost{l.Vessel, l.LostMs, heir.ID}
 		}
 	}
-	for i := range f.vessels {
-		v := &f.vessels[i]
+	for _, i := range f.awake() {
+		v := f.vessels[i]
 		if v.Missed == nil {
 			continue
 		}
@@ -126,7 +126,7 @@ func (m *Memory) LatelyLost(shared func(id string) bool) (losses []identity.Find
 // Matches returns the neighbours' tracks that the watch takes for vessels which it had lost, and which no neighbour keeps yet.
 func (m *Memory) Matches() (matches []identity.Finding) {
 	for i := range m.Vessels {
-		if v := &m.Vessels[i]; v.isMissedAsAnother() && !v.Private {
+		if v := m.Vessels[i]; v.isMissedAsAnother() && !v.Private {
 			matches = append(matches, identity.Finding{ID: v.ID, Was: []string{v.Missed.Vessel.ID}})
 		}
 	}

@@ -5,21 +5,22 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/tracking/parallel"
 )
 
 // detectEntries raises an alert when a hull's centre is inside a zone, or has been since the last step. It lasts until
 // the hull and its uncertainty are clear, so that a vessel on the boundary raises only one.
 func detectEntries(s *scene) {
-	inside := s.conditions.entries()
+	inside, near := s.conditions.entries(), s.nearZones()
 	for z := range s.zones {
 		zone := &s.zones[z]
 		if zone.Entry == api.EntryNone {
 			continue
 		}
-		around, known := zone.ring.Bounds.Widened(fastestMps*straightMs/1000), inside[zone.ID]
-		for i := range s.tracks {
-			t := &s.tracks[i]
-			if !around.Contains(t.Lat, t.Lon) && !s.mayHaveCrossedUnseen(zone, i) || zone.admits(t) {
+		known := inside[zone.ID]
+		for _, n := range near {
+			i, t := n.track, &s.tracks[n.track]
+			if !zone.around.Contains(n.Lat, n.Lon) && (!n.outOfAGap || !s.mayHaveCrossedUnseen(zone, i)) || zone.admits(t) {
 				continue
 			}
 			// Zones that all cover the coast hold millions of vessels between them, so no time goes on those that would find no room.
@@ -30,11 +31,37 @@ func detectEntries(s *scene) {
 			}
 		}
 	}
-	for i := range s.vessels {
-		if v := &s.vessels[i]; !s.isDoubtful(i) {
-			v.Wake, v.WakeMs = s.position(i), s.timeMs
+	awake := s.awake()
+	parallel.Each(len(awake), 4*batch, func(k int) {
+		if i := awake[k]; !s.isDoubtful(i) {
+			s.vessels[i].Wake, s.vessels[i].WakeMs = s.position(i), s.timeMs
 		}
+	})
+}
+
+// nearZone is a track that may be in some zone, or have been.
+type nearZone struct {
+	point
+	track     int
+	outOfAGap bool
+}
+
+func (s *scene) nearZones() []nearZone {
+	zones := slices.DeleteFunc(slices.Clone(s.zones), func(z zone) bool { return z.Entry == api.EntryNone })
+	if len(zones) == 0 {
+		return nil
 	}
+	return gather(len(s.glances), func(found []nearZone, i int) []nearZone {
+		_, outOfAGap := slices.BinarySearch(s.concerned[mayHaveCrossed], i)
+		at, near := s.position(i), outOfAGap
+		for z := 0; z < len(zones) && !near; z++ {
+			near = zones[z].around.Contains(at.Lat, at.Lon)
+		}
+		if near {
+			return append(found, nearZone{at, i, outOfAGap})
+		}
+		return found
+	})
 }
 
 // entries returns the ids of the tracks that have a condition in each zone.
@@ -80,13 +107,13 @@ func (s *scene) checkEntry(z *zone, i int) {
 	case z.ring.Contains(t.Lat, t.Lon):
 	case s.mayHaveCrossedUnseen(z, i):
 		what = "was out of sight, and may have passed through"
-	case s.timeMs-s.vessels[i].WakeMs <= straightMs && s.hasCrossed(z, i, s.speeds[i]):
+	case s.timeMs-s.vessels[i].WakeMs <= straightMs && s.hasCrossed(z, i, s.glances[i].speed):
 		what = "has passed through"
 	default:
 		return
 	}
 	s.hold(entry, 0, s.position(i), func() api.Alert {
-		alert := reason(api.Warning, "%s %s %s, at %.0f knots.", s.vessels[i].name(), what, cmp.Or(z.Name, z.ID), s.speeds[i]/knotMps)
+		alert := reason(api.Warning, "%s %s %s, at %.0f knots.", s.vessels[i].name(), what, cmp.Or(z.Name, z.ID), s.glances[i].speed/knotMps)
 		alert.Zone = z.ID
 		return alert
 	})
@@ -94,14 +121,18 @@ func (s *scene) checkEntry(z *zone, i int) {
 
 // mayHaveCrossedUnseen is hasCrossed, after a gap such as an outage. The vessel may have stopped since.
 func (s *scene) mayHaveCrossedUnseen(z *zone, i int) bool {
+	return s.isOutOfAGap(i) && s.hasCrossed(z, i, fastestMps/2.0)
+}
+
+func (s *scene) isOutOfAGap(i int) bool {
 	gapMs := s.timeMs - s.vessels[i].WakeMs
-	return straightMs < gapMs && gapMs <= unseenCourseMs && !s.isDoubtful(i) && s.hasCrossed(z, i, fastestMps/2.0)
+	return straightMs < gapMs && gapMs <= unseenCourseMs && !s.isDoubtful(i)
 }
 
 // hasCrossed reports whether a vessel that is outside a zone has sailed through it from its wake, at about some speed. A track that jumps has not.
 func (s *scene) hasCrossed(z *zone, i int, speedMps float64) bool {
 	const slackM = 20
-	t, v := &s.tracks[i], &s.vessels[i]
+	t, v := &s.tracks[i], s.vessels[i]
 	to := s.position(i)
 	// A neighbour's wake may come late, and the vessel have turned since it came out of its gap.
 	if v.WakeMs == v.ToldWakeMs && s.timeMs-v.FirstSeenMs > straightMs && v.Jump.TimeMs == 0 {

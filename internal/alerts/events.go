@@ -28,7 +28,7 @@ func (f *fleet) welcome(born []int) {
 	for _, i := range born {
 		id := f.vessels[i].ID
 		if host, shown := f.place(f.register.Present(id)); shown && f.vessels[host].Swallowed != nil && f.vessels[host].Swallowed.ID == id {
-			f.vessels[i].absorb(f.vessels[host].giveBack(), f.timeMs)
+			f.vessels[i].absorb(f.edit(host).giveBack(), f.timeMs)
 		}
 		if host := f.register.Present(id); host != id {
 			f.vessels[i].Host, f.vessels[i].OutMs = host, f.timeMs
@@ -120,7 +120,7 @@ func (f *fleet) joinByMMSI(missing []*lost) []*lost {
 // they came out of a gap, or faded into a ship of another name. That does not show that they are one, so it counts as lost.
 func (f *fleet) ranTogetherUnseen(heir int, l *lost) bool {
 	const unseenMs = 5000
-	v, t := &f.vessels[heir], &f.tracks[heir]
+	v, t := f.vessels[heir], &f.tracks[heir]
 	wasTakenForIt := func(own *lost) bool { return own.Vessel.ID == v.ID && own.ReturnedAs == l.Vessel.ID } // and so has the same past
 	wereTwo := min(v.SeenMs, l.Vessel.SeenMs)-max(v.BornMs, l.Vessel.BornMs) >= establishedMs && !slices.ContainsFunc(f.ended, wasTakenForIt)
 	if wereTwo && l.Vessel.Faded != nil && l.Vessel.isNamed() && broadcasts(t) && t.MMSI != l.Vessel.MMSI {
@@ -136,7 +136,7 @@ func (f *fleet) heirByMMSI(l *lost) (heir int, found bool) {
 	fits := func(i int) bool {
 		return (l.LostMs == f.timeMs || !f.vessels[i].wasThereAt(mmsi, l.Vessel.SeenMs)) && l.couldHaveReached(&f.tracks[i], f.timeMs)
 	}
-	if heir, found = f.byMMSI[mmsi]; !found || fits(heir) {
+	if heir, found = f.byMMSI.get(mmsi); !found || fits(heir) {
 		return heir, found
 	}
 	if k := slices.IndexFunc(f.namesakes[mmsi], fits); k >= 0 {
@@ -155,7 +155,7 @@ func (f *fleet) joinReturned(events []identity.Event) {
 		if !found || l.ReturnedAs != "" || l.Vessel.wasSeenAbroad() || l.LostMs-l.Vessel.BornMs < establishedMs {
 			continue
 		}
-		if v := &f.vessels[h.place]; f.timeMs-v.BornMs <= oldestMs && !f.hasStandIn(&l.Vessel, v.ID) {
+		if v := f.vessels[h.place]; f.timeMs-v.BornMs <= oldestMs && !f.hasStandIn(&l.Vessel, v.ID) {
 			f.returnAs(k, h.place)
 		}
 	}
@@ -163,7 +163,7 @@ func (f *fleet) joinReturned(events []identity.Event) {
 
 // returnAs takes a track for one of the lost vessels, unless an operator has said that they are two.
 func (f *fleet) returnAs(k, place int) {
-	l, v := f.lost[k], &f.vessels[place]
+	l, v := f.lost[k], f.edit(place)
 	if f.wouldRejoin(l.Vessel.ID, v.ID) {
 		return
 	}
@@ -190,7 +190,7 @@ func (f *fleet) returns(events []identity.Event) []identity.Event {
 }
 
 func (f *fleet) join(place int, l *lost) {
-	v, former, kind := &f.vessels[place], &l.Vessel, identity.Renamed
+	v, former, kind := f.edit(place), &l.Vessel, identity.Renamed
 	f.ended = append(f.ended, l)
 	if f.timeMs-v.BornMs > oldestMs {
 		f.swallowed[former.ID], kind = true, identity.Joined
@@ -203,9 +203,9 @@ func (f *fleet) join(place int, l *lost) {
 
 // part takes an id and its past from the track that it had ended in, for one that has come out of that.
 func (f *fleet) part(id string, host, place int) {
-	if v := &f.vessels[host]; v.Swallowed != nil && f.register.Leads(id, v.Swallowed.ID) {
+	if v := f.vessels[host]; v.Swallowed != nil && f.register.Leads(id, v.Swallowed.ID) {
 		id = v.Swallowed.ID
-		f.vessels[place].absorb(v.giveBack(), f.timeMs)
+		f.edit(place).absorb(f.edit(host).giveBack(), f.timeMs)
 	}
 	f.rename(identity.Parted, id, place)
 }

@@ -63,7 +63,7 @@ func (m *Memory) Handover(within func(lat, lon float64) bool) Handover {
 		concerned[formatMMSI(note.MMSI)] = true // so that a namesake is still known for one
 	}
 	for i := range m.Vessels {
-		if v := &m.Vessels[i]; v.MMSI != 0 && (concerned[v.ID] || concerned[formatMMSI(v.MMSI)]) {
+		if v := m.Vessels[i]; v.MMSI != 0 && (concerned[v.ID] || concerned[formatMMSI(v.MMSI)]) {
 			h.Vessels = append(h.Vessels, v.handed())
 		}
 	}
@@ -130,7 +130,7 @@ func (h Handover) Resume(timeMs int64) *Memory {
 		m.Conditions = append(m.Conditions, c)
 	}
 	for _, handed := range h.Vessels {
-		m.Vessels = append(m.Vessels, handed.vessel(timeMs))
+		m.Vessels = append(m.Vessels, new(handed.vessel(timeMs)))
 	}
 	return m
 }

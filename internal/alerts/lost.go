@@ -81,7 +81,7 @@ func (m *Memory) SearchLost(query string) []api.LostVessel {
 	var found []api.LostVessel
 	line, all := m.Register.Line(query), slices.Clip(m.Lost)
 	for i := range m.Vessels {
-		if v := &m.Vessels[i]; v.isMissedAsAnother() && v.Missed.ReturnedAs == "" && m.TimeMs-v.Missed.LostMs > establishedMs {
+		if v := m.Vessels[i]; v.isMissedAsAnother() && v.Missed.ReturnedAs == "" && m.TimeMs-v.Missed.LostMs > establishedMs {
 			all = append(all, v.Missed)
 		}
 	}
@@ -110,7 +110,7 @@ func (m *Memory) Identify(id string) (api.Identity, bool) {
 	for _, id := range slices.Backward(m.Register.Line(id)) {
 		found := api.Identity{ID: id, Was: append([]string{}, m.Register.Former(id)...)}
 		if i, shown := placeOf(m.Vessels, id); shown && !m.Vessels[i].Foreign {
-			v := &m.Vessels[i]
+			v := m.Vessels[i]
 			found.Unconfirmed = v.Flagged || v.Dark && v.ReacquiredMs != 0
 			return found, true
 		}

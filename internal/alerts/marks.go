@@ -10,13 +10,21 @@ import (
 // detectListed asks for no proof: a track that has a wanted MMSI is worth a look, however young.
 func detectListed(s *scene) {
 	wanted := slices.DeleteFunc(s.lists, func(m *marks.Mark) bool { return !m.List.Alert })
-	for i := 0; i < len(s.tracks) && len(wanted) > 0; i++ {
-		t := &s.tracks[i]
-		if k := slices.IndexFunc(wanted, func(m *marks.Mark) bool { return m.Lists(t.MMSI) }); k >= 0 && t.PartOf == "" {
-			s.hold(about(api.AlertListed, t.ID), 0, s.position(i), func() api.Alert {
-				return reason(api.Warning, "%s is on the list %s.", s.vessels[i].name(), wanted[k].List.ID)
-			})
+	if len(wanted) == 0 {
+		return
+	}
+	listOf := func(i int) int {
+		return slices.IndexFunc(wanted, func(m *marks.Mark) bool { return m.Lists(s.glances[i].mmsi) })
+	}
+	for _, i := range gather(len(s.glances), func(found []int, i int) []int {
+		if listOf(i) >= 0 && s.tracks[i].PartOf == "" {
+			return append(found, i)
 		}
+		return found
+	}) {
+		s.hold(about(api.AlertListed, s.tracks[i].ID), 0, s.position(i), func() api.Alert {
+			return reason(api.Warning, "%s is on the list %s.", s.vessels[i].name(), wanted[listOf(i)].List.ID)
+		})
 	}
 }
 

@@ -30,7 +30,7 @@ func (m *Memory) NotedShips() (ships []NotedShip) {
 		if !shown || m.Vessels[i].Foreign {
 			continue
 		}
-		switch v := &m.Vessels[i]; {
+		switch v := m.Vessels[i]; {
 		case e.MMSI != 0 && v.MMSI == e.MMSI:
 			ships = append(ships, NotedShip{e.hash(), v.ID, v.Fix.Lat, v.Fix.Lon, v.SeenMs, e.FoundMs, "", 0})
 		case e.MMSI == 0 && (len(e.Holdings) > 1 || v.ReacquiredMs != 0 || v.VouchedMs != 0):
@@ -123,7 +123,7 @@ func (f *fleet) holdsNamesakeOf(ship NotedShip, note *entry) bool {
 	if !shown || note.FoundMs <= ship.FoundMs {
 		return false
 	}
-	v := &f.vessels[i]
+	v := f.vessels[i]
 	reachM := nearM + fastestMps*max(0, f.timeMs-ship.SeenMs)/1000
 	return !f.register.Leads(ship.Track, v.ID) && v.wasThereAt(note.MMSI, ship.SeenMs) && positionOf(&v.Fix).distanceM(point{ship.Lat, ship.Lon}) > float64(reachM)
 }

@@ -15,9 +15,9 @@ type pass struct {
 	gapM       float64 // between their hulls, then. It is negative if they overlap
 }
 
-func passOf(a, b *api.Track, hulls [2]hull) pass {
-	velocity := velocityOf(&b.State).minus(velocityOf(&a.State))
-	p := pass{hulls: hulls, way: positionOf(&a.State).to(positionOf(&b.State)), closingMps: max(velocity.length(), 1e-3)}
+func passOf(a, b *glance, hulls [2]hull) pass {
+	velocity := b.velocity.minus(a.velocity)
+	p := pass{hulls: hulls, way: a.to(b.point), closingMps: max(velocity.length(), 1e-3)}
 	p.along = velocity.times(1 / p.closingMps)
 	p.missM = math.Abs(p.way.dot(p.along.right()))
 	p.gapM = p.missM - p.reachM(p.along.right())
@@ -57,12 +57,17 @@ func (p *pass) inS(aheadS float64) (seconds float64, foreseen bool) {
 	return toM / p.closingMps, toM <= float64(aheadS*p.closingMps)
 }
 
-// chance is that of the hulls' passing within a gap, after some seconds.
-func (p *pass) chance(a, b *api.Track, gapM, inS float64, sighted bool) float64 {
+// sigmaM is that of missM, after some seconds. It is convex in those.
+func (p *pass) sigmaM(a, b *api.Track, inS float64) float64 {
 	const helmMps = 0.2 // the sigma of the speed sideways that a pair may pick up unforeseen
 	partA, partB, across, helmM := a.WithoutExtent(), b.WithoutExtent(), p.along.right(), helmMps*inS
 	variance := varianceAlong(&partA, across, inS) + varianceAlong(&partB, across, inS) + float64(helmM*helmM)
-	limitM, sigmaM := gapM+p.reachM(across), math.Sqrt(max(variance, 1))
+	return math.Sqrt(max(variance, 1))
+}
+
+// chance is that of the hulls' passing within a gap, after some seconds.
+func (p *pass) chance(a, b *api.Track, gapM, inS float64, sighted bool) float64 {
+	limitM, sigmaM := gapM+p.reachM(p.along.right()), p.sigmaM(a, b, inS)
 	chance := chanceWithin(limitM, p.missM, sigmaM)
 	// A doubted broadcast widens an ellipse until every pass is unlikely, however close. So a pass that is predicted
 	// within the limit is also judged as between tracks of ordinary errors, however wide they are, unless that is only for want of fixes.

@@ -1,6 +1,10 @@
 package alerts
 
-import "coastpic/api"
+import (
+	"slices"
+
+	"coastpic/api"
+)
 
 const (
 	alongsideM = 60 // between hulls
@@ -13,7 +17,7 @@ const (
 
 // detectRendezvous finds two vessels that have met and stopped together, away from all others.
 func detectRendezvous(s *scene) {
-	for i := range s.tracks {
+	for _, i := range s.mayLieTogether() {
 		if !s.liesInWait(i) {
 			continue
 		}
@@ -39,16 +43,40 @@ func detectRendezvous(s *scene) {
 		if apartM <= withinM {
 			s.hold(meeting, togetherMs, s.position(i), func() api.Alert {
 				return reason(api.Caution, "%s have met, and have lain together for %d minutes, away from other vessels.",
-					nameBoth(&s.vessels[i], &s.vessels[j]), max(togetherMs, s.conditions.lastedMs(meeting))/60_000)
+					nameBoth(s.vessels[i], s.vessels[j]), max(togetherMs, s.conditions.lastedMs(meeting))/60_000)
 			})
 		}
 	}
 }
 
+// mayLieTogether returns, in order, the vessels that have a condition, and each pair of which one has lately stopped
+// with no third close by.
+func (s *scene) mayLieTogether() []int {
+	const furthestM = alongsideM + longestM/2 // so that any three are within lonelyM of each other
+	stopped := s.concerned[mayMeet]
+	places := gather(len(stopped), func(found []int, k int) []int {
+		if company := s.stoppedNear(s.position(stopped[k]), furthestM, 3); len(company) == 2 {
+			return append(found, company...)
+		}
+		return found
+	})
+	for k := range s.conditions.all {
+		if about := &s.conditions.all[k].Subject; about.Kind == api.AlertRendezvous {
+			if i, shown := s.place(about.Tracks[0]); shown {
+				places = append(places, i)
+			}
+		}
+	}
+	slices.Sort(places)
+	return slices.Compact(places)
+}
+
+func (s *scene) hasStopped(i int) bool { return s.liesInWait(i) && s.haveArrived(i, i) }
+
 // liesInWait reports whether a vessel is stopped, with no berth or duty to explain it.
 func (s *scene) liesInWait(i int) bool {
 	t := &s.tracks[i]
-	return s.speeds[i] < stoppedMps && !s.isDoubtful(i) && !hasStatus(t, statusMoored) && !comesAlongside(t)
+	return s.glances[i].speed < stoppedMps && !s.isDoubtful(i) && !hasStatus(t, statusMoored) && !comesAlongside(t)
 }
 
 func (s *scene) haveArrived(i, j int) bool {

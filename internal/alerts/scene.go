@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"sync"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
@@ -13,22 +14,21 @@ import (
 // scene is what the detectors look at in one second. They know a vessel by its place among the tracks.
 type scene struct {
 	*fleet
-	sensors    *sensors
-	zones      []zone
-	speeds     []float64
-	hulls      []hull
-	longestM   float64 // of those
-	crowds     []*crowd
-	crowdOf    []*crowd
-	merged     Merged
-	calls      []Call
-	lists      marks.Standing
-	flood      flood
-	waters     func(lat, lon float64) bool
-	inherited  func(id string) bool    // may be nil
-	belief     func(id string) float64 // may be nil
-	displacedM map[uint32]float64
-	conditions *conditions
+	sensors      *sensors
+	zones        []zone
+	concerned    [concerns][]int // the vessels that have passed each screen
+	alertedPairs map[[2]int32]bool
+	crowds       []*crowd
+	crowdOf      []*crowd
+	merged       Merged
+	calls        []Call
+	lists        marks.Standing
+	flood        flood
+	waters       func(lat, lon float64) bool
+	inherited    func(id string) bool    // may be nil
+	belief       func(id string) float64 // may be nil
+	displacedM   map[uint32]float64
+	conditions   *conditions
 	// unlisted are the calls that the book has just dropped, though nobody had acknowledged them.
 	unlisted     []*api.Alert
 	acknowledged func() map[string]*api.Signature
@@ -36,18 +36,16 @@ type scene struct {
 
 type zone struct {
 	api.Zone
-	ring coast.Ring
+	ring   coast.Ring
+	around coast.Bounds // hold any vessel that can have crossed it on a straight course
 }
 
 func newScene(f *fleet, sensors *sensors, zones []api.Zone, belief func(id string) float64) *scene {
-	s := &scene{fleet: f, sensors: sensors, belief: belief, speeds: make([]float64, len(f.tracks)), hulls: make([]hull, len(f.tracks))}
-	for i := range f.tracks {
-		t := &f.tracks[i]
-		s.speeds[i], s.hulls[i], s.longestM = speedOf(&t.State), hullOf(t), max(s.longestM, lengthM(t))
-	}
-	s.crowds, s.crowdOf = s.findCrowds()
+	s := &scene{fleet: f, sensors: sensors, belief: belief}
+	sensors.orphans = sync.OnceValue(s.countOrphans)
 	for _, z := range zones {
-		s.zones = append(s.zones, zone{z, coast.NewRing(z.Polygon)})
+		ring := coast.NewRing(z.Polygon)
+		s.zones = append(s.zones, zone{z, ring, ring.Bounds.Widened(fastestMps * straightMs / 1000)})
 	}
 	return s
 }
@@ -62,7 +60,11 @@ func (s *scene) hold(subject subject, proofMs int64, at point, describe func() a
 			return
 		}
 	}
-	s.conditions.hold(subject, s.witnessOf(subject), proofMs, func() api.Alert {
+	witness := ""
+	if !s.conditions.raised(subject) { // an open alert keeps its own
+		witness = s.witnessOf(subject)
+	}
+	s.conditions.hold(subject, witness, proofMs, func() api.Alert {
 		alert := describe()
 		alert.Lat, alert.Lon = at.Lat, at.Lon
 		if alert.Tracks == nil {
@@ -80,14 +82,14 @@ func (s *scene) witnessOf(about subject) string {
 		}
 	}
 	if about.Kind == api.AlertSpoof || about.Kind == api.AlertAISOff {
-		return onlySite(&s.tracks[s.byMMSI[about.mmsi()]])
+		return onlySite(&s.tracks[s.bearerOf(about.mmsi())])
 	}
 	return ""
 }
 
 func (s *scene) within(lat, lon float64) bool { return s.waters == nil || s.waters(lat, lon) }
 
-func (s *scene) position(i int) point { return positionOf(&s.tracks[i].State) }
+func (s *scene) position(i int) point { return s.glances[i].point }
 
 // ageMs is how long the vessel has been followed.
 func (s *scene) ageMs(i int) int64 { return s.timeMs - s.vessels[i].BornMs }
@@ -101,7 +103,10 @@ func (s *scene) isBelieved(t *api.Track, least float64) bool {
 }
 
 // isDoubtful reports whether a track may well be no vessel, or a second track of one.
-func (s *scene) isDoubtful(i int) bool {
+func (s *scene) isDoubtful(i int) bool { return s.glances[i].doubtful }
+
+// mayBeNoVessel works that out. It is false for any vessel that dozes.
+func (s *scene) mayBeNoVessel(i int) bool {
 	const youngMs = 5000
 	t := &s.tracks[i]
 	switch {
@@ -118,20 +123,21 @@ func (s *scene) isAid(i int) bool {
 	const swingM = 60
 	const ordinaryM, ordinaryMps = 25, 1 // a wider ellipse excuses no more, since a doubted broadcast has one
 	t := &s.tracks[i]
-	if !hasAidsMMSI(t) || s.speeds[i] > stoppedMps+float64(2*min(sigmaMps(&t.State), ordinaryMps)) {
+	if !hasAidsMMSI(t) || s.glances[i].speed > stoppedMps+float64(2*min(sigmaMps(&t.State), ordinaryMps)) {
 		return false
 	}
 	return s.vessels[i].Origin.distanceM(s.position(i)) <= swingM+float64(3*min(sigmaM(&t.State), ordinaryM))
 }
 
 func (s *scene) isStopped(i int) bool {
-	return s.speeds[i] < min(stoppedMps+sigmaMps(&s.tracks[i].State), underWayMps)
+	speed := s.glances[i].speed
+	return speed < underWayMps && speed < stoppedMps+sigmaMps(&s.tracks[i].State)
 }
 
 // stoppedNear returns the places of up to so many stopped vessels within a distance.
 func (s *scene) stoppedNear(p point, radiusM float64, most int) (places []int) {
 	for i := range s.grid.near(p, radiusM) {
-		if !s.isStopped(i) || s.tracks[i].PartOf != "" || p.distanceM(s.position(i)) > radiusM {
+		if p.distanceM(s.position(i)) > radiusM || !s.isStopped(i) || s.tracks[i].PartOf != "" {
 			continue
 		}
 		if places = append(places, i); len(places) == most {

@@ -14,11 +14,8 @@ const restingGapMs = 180_000
 // detectSwitchOffs finds vessels that fell silent although a working receiver should hear them.
 // The tracker calls a vessel dark once its broadcast is overdue, and leaves it its MMSI.
 func detectSwitchOffs(s *scene) {
-	for i := range s.vessels {
-		v := &s.vessels[i]
-		if v.Foreign || !s.fellSilent(i) {
-			continue
-		}
+	for _, i := range s.concerned[maySwitchOff] {
+		v := s.vessels[i]
 		silence := subject{Kind: api.AlertAISOff, Place: formatMMSI(v.MMSI)}
 		if v.SwitchedOff = v.SwitchedOff || s.conditions.raised(silence); !v.SwitchedOff && !v.CameDark && !s.wouldBeHeard(i) {
 			continue
@@ -59,10 +56,11 @@ func (s *scene) wouldBeHeard(i int) bool {
 // one that has fallen silent, so any that works and has it well in range stands for that.
 func (f *fleet) trustInherited(inherited func(id string) bool, sensors *sensors) {
 	for i := 0; i < len(f.tracks) && inherited != nil; i++ {
-		t, v := &f.tracks[i], &f.vessels[i]
+		t, v := &f.tracks[i], f.vessels[i]
 		if t.MMSI == 0 || v.MMSI != 0 && v.MMSI != t.MMSI || !inherited(t.ID) {
 			continue
 		}
+		v = f.edit(i)
 		if v.MMSI == 0 {
 			v.MMSI, v.Particulars, v.BroadcastMs, v.ArrivedMs = t.MMSI, t.Particulars, f.timeMs, f.timeMs
 		}
@@ -88,9 +86,9 @@ func longestGapMs(t *api.Track) int64 {
 
 // fellSilent reports whether a vessel's MMSI is no longer broadcast, while a radar or a camera still follows the vessel.
 func (s *scene) fellSilent(i int) bool {
-	t, v := &s.tracks[i], &s.vessels[i]
+	t, v := &s.tracks[i], s.vessels[i]
 	switch {
-	case !v.isNamed(), t.MMSI != v.MMSI, t.Flags&api.Coasting != 0:
+	case v.Foreign, !v.isNamed(), t.MMSI != v.MMSI, t.Flags&api.Coasting != 0:
 		return false
 	case !s.isSighted(i):
 		return false
@@ -98,7 +96,7 @@ func (s *scene) fellSilent(i int) bool {
 	if !v.Dark {
 		return s.isOnlyRelayed(i)
 	}
-	return !broadcasts(&s.tracks[s.byMMSI[v.MMSI]])
+	return !broadcasts(&s.tracks[s.bearerOf(v.MMSI)])
 }
 
 // isOnlyRelayed reports whether the receivers that surely hear for themselves have dropped a vessel under way. One in

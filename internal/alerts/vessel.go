@@ -18,6 +18,7 @@ const (
 // vessel is what the watch remembers of one vessel, through changes of its track's id.
 type vessel struct {
 	ID      string
+	Doze    doze     // lies beside the id, since a step reads no more of a vessel that dozes
 	Listed  []string // the former ids that its track listed in the last step
 	BornMs  int64
 	Foreign bool // a neighbouring sector shows it
@@ -216,8 +217,9 @@ func (v *vessel) name() string {
 
 // nameBoth is what a reason calls two vessels. Their ids tell them apart if their names do not, as when a broadcast has lain on both.
 func nameBoth(a, b *vessel) string {
-	if a.name() == b.name() && !a.Private && !b.Private {
-		return a.name() + " (track " + a.ID + ") and track " + b.ID + " of the same name"
+	one, other := a.name(), b.name()
+	if one == other && !a.Private && !b.Private {
+		return one + " (track " + a.ID + ") and track " + b.ID + " of the same name"
 	}
-	return a.name() + " and " + b.name()
+	return one + " and " + other
 }

@@ -70,12 +70,12 @@ func (f *fleet) takeWakes(kept, told []Wake) (unused []Wake) {
 	for _, w := range kept[max(0, len(kept)-mostWakes):] {
 		i, back := f.place(f.register.Present(w.ID))
 		if !back {
-			i, back = f.byMMSI[w.MMSI]
+			i, back = f.byMMSI.get(w.MMSI)
 		}
 		switch {
 		case f.timeMs-w.TimeMs > unseenCourseMs, back && f.vessels[i].ToldWakeMs >= w.TimeMs:
 		case back && f.vessels[i].FirstSeenMs > w.TimeMs:
-			v := &f.vessels[i]
+			v := f.edit(i)
 			v.Wake, v.WakeMs, v.ToldWakeMs = point{w.Lat, w.Lon}, w.TimeMs, w.TimeMs
 		default:
 			unused = append(unused, w)

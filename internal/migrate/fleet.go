@@ -188,7 +188,7 @@ func (c *conversion) vesselsInWatch(l *sector.Lasting) ([]namedVessel, error) {
 	}
 	vessels := make([]namedVessel, len(l.Watch.Vessels))
 	for i := range vessels {
-		v := &l.Watch.Vessels[i]
+		v := l.Watch.Vessels[i]
 		if vessels[i] = (namedVessel{ID: v.ID, Sender: v.MMSI, Particulars: v.Particulars, Fix: v.Fix, SeenMs: v.SeenMs}); v.Dark {
 			vessels[i].MMSI = v.MMSI
 		}
