@@ -81,15 +81,20 @@ func TestAGatewayOutlastsTheLossOfACentreWithHalfOfTheVoters(t *testing.T) {
 		c := bubble.Start(t, bubble.Plan{
 			Coast: sound, Nodes: 5, Centres: strings.Fields("north south west north south"), Configure: func(c *node.Config) { c.Nodes[4].Log = "" },
 		})
-		if said := ask[node.Status](t, c, 1, "GET /v1/status", "", http.StatusOK).Warnings; len(said) != 1 || !strings.Contains(said[0], "north has half") {
+		if said := ask[node.Status](t, c, 1, "GET /v1/status", "", http.StatusOK).Warnings; len(said) > 0 {
 			t.Errorf("status says %q", said)
 		}
 		each(c, (*virtual.Machine).CutPower, 0, 3)
-		time.Sleep(10 * time.Second)
-		if status, said := c.Request(4, http.MethodPost, "/v1/scans", c.SiteTokens["west"], scanOf("west", -0.5).AppendJSON(nil)); status != http.StatusOK {
-			t.Errorf("a scan gets %d %s", status, said)
+		for _, restarted := range [][]int{nil, {1}, {2}, {4}, {1, 2, 4}} {
+			each(c, (*virtual.Machine).Kill, restarted...)
+			each(c, (*virtual.Machine).Start, restarted...)
+			time.Sleep(10 * time.Second)
+			status, said := c.Request(4, http.MethodPost, "/v1/scans", c.SiteTokens["west"], scanOf("west", -0.5).AppendJSON(nil))
+			if status != http.StatusOK {
+				t.Errorf("after the restart of %v, a scan gets %d %s", restarted, status, said)
+			}
+			ask[any](t, c, 4, "GET /v1/regions/r01/pictures/latest", "", http.StatusOK)
 		}
-		ask[any](t, c, 4, "GET /v1/regions/r01/pictures/latest", "", http.StatusOK)
 	})
 }
 

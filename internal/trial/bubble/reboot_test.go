@@ -33,6 +33,7 @@ func TestDisksThatAreNeverRestoredGoOnAfterARebootWhileACentreIsLost(t *testing.
 						t.Errorf("after the reboot of %v, the repeat of a report got %+v", rebooted, again)
 					}
 				}
+				awaitStatus(t, c, 1, "DOWN", "!a reboot of another")
 			})
 		})
 	}
