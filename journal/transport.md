@@ -138,3 +138,16 @@ The patrol had read 8 MB a second, which is all that the coast writes, though hi
 
 What is left is flat: no call takes over 9. The floor is about 21 for the links and 8 for the store. Pebble writes each record twice and copies it four more times, which is about 17.
 Only a store of plain segment files would remove that. It would be a new format under the most delicate rules, for 0.05 of a core on the whole coast, so we did not build it.
+
+## On real nodes, after the port
+
+`fifty`, 24,000 reports a second, on three nodes in network namespaces. The machine had three to five runnable threads for each core. Each row is 30 s of one run.
+
+| round trip; loss each way | pictures missed or late | timely reports refused | worst picture of the run |
+| --- | --- | --- | --- |
+| CUBIC: 60 ms; 0, then 0.1%, then 1% | 0 | 0 | 0.95 s |
+| BBR: a leap from 0 to 300 ms, then 60 ms and 1% | 0 | 0 | 1.69 s |
+
+A loaded `bay` of 41420ded was stopped and started with the new program: ready in 1.9 s, with all 715,839 acknowledged reports. One of 4f62cb78 was killed: ready in 9.4 s.
+
+Dials that took 2 s on a link that was otherwise quick kept the later lanes from ever connecting (P-202). A dial now gets twice as long as the last one to that peer took.

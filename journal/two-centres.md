@@ -112,3 +112,15 @@ A rebooted replica waits for every member, since its disk may be an old image. W
 
 A disk with fewer writes than its seal, or fewer commits than a peer remembers, is still known to be old.
 We first excused a reboot only where a seal named another boot. Seals are not synced, and the simulation's first power cut tore both.
+
+## On real nodes, after the port
+
+`fifty`, in network namespaces 40 to 60 ms apart, on a machine with three runnable threads for each core. Each is one run, and its export had every acknowledged report once.
+
+| nodes | faults | pictures | acknowledged reports |
+| --- | --- | --- | --- |
+| 1 + 1 and a witness, with `disk_never_restored` | each centre lost or cut off for 15 s; then the witness rebooted while one was lost | none missed; the worst took 1.86 s | 4,495,670 |
+| 2 + 1 | the larger lost, and later the smaller; a takeover 3 s after each, which took 1.9 and 2.7 s | late or missing for 6 s and 5 s | 3,070,161 |
+
+The witness took 0.10 of a core and 132 MiB, beside 0.54 and 760 for a full node. A cluster with one was also restored from a backup.
+`status` had warned that no node can restart while a centre with half of the nodes is lost. Since a majority of one log is enough for the time, that is no longer so, and the warning is gone.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/log/consensus"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/apart"
 )
 
@@ -120,7 +119,6 @@ func TestOneNodeOnVerySlowLinksBecomesReady(t *testing.T) {
 // The proxies do not delay TCP's own handshake. To drop each connection's first two packets delays it by two seconds.
 func TestNodesWhoseDialsTakeOverASecondBecomeReady(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "P-202")
 	const slowDials = `for n in 1 2; do nft "table ip slow$n { set seen { type inet_service; flags dynamic; };
 		chain in { type filter hook input priority $n; tcp flags == syn tcp sport != @seen add @seen { tcp sport } drop; }; }"; done`
 	apart.Test(t, slowDials, func(t *testing.T) { startCluster(t, 3, 1, 3).nodes[0].write(1) })
