@@ -1,6 +1,7 @@
 package columnar
 
 import (
+	"cmp"
 	"encoding/base64"
 	"io"
 	"unsafe"
@@ -10,6 +11,9 @@ import (
 
 // batchRows are turned into columns at a time, few enough to stay in the processor's cache.
 const batchRows = 512
+
+// booleanPageRows are about as many as the other columns' pages have. By its bytes, a page would have a million for a reader to decode.
+const booleanPageRows = 64 * batchRows
 
 // Writer writes one file.
 type Writer struct {
@@ -45,7 +49,11 @@ func (w *Writer) WriteGroup(rows int, fill func(i int, row *Row)) error {
 		for i := range batch {
 			fill(first+i, &batch[i])
 		}
-		if err := w.writeBatch(integers, texts, values[:len(batch)]); err != nil {
+		err := w.writeBatch(integers, texts, values[:len(batch)])
+		if err == nil && (first+len(batch))%booleanPageRows == 0 {
+			err = w.endBooleanPages()
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -76,6 +84,16 @@ func (w *Writer) writeBatch(integers []int64, texts []string, values []parquet.V
 		}
 	}
 	return nil
+}
+
+func (w *Writer) endBooleanPages() (err error) {
+	for _, column := range w.schema.integers {
+		if column.Node.Type().Kind() == parquet.Boolean {
+			leaf, _ := w.schema.parquet.Lookup(column.Name)
+			err = cmp.Or(err, w.file.ColumnWriters()[leaf.ColumnIndex].Flush())
+		}
+	}
+	return err
 }
 
 // Note puts bytes into the file's metadata, compressed and in base 64.
