@@ -60,7 +60,7 @@ def query(text):
 
 
 def identity(report):
-    return report["site"], report["time_ms"], report["label"], report["logged_ms"], report["verdict"]
+    return report["site"], report["time_ms"], report["label"], report["verdict"], report["logged_ms"]
 
 
 def test_duckdb_reads_what_was_logged(history):
@@ -68,7 +68,8 @@ def test_duckdb_reads_what_was_logged(history):
     read = query(f"FROM reports('{files}/*/*/*.parquet')")
     assert len(read) == len(exported) > 10_000
     for got, want in zip(sorted(read, key=identity), sorted(exported, key=identity)):
-        assert identity(got) == identity(want)
+        assert identity(got)[:-1] == identity(want)[:-1]
+        assert want["logged_ms"] - 1000 < got["logged_ms"] <= want["logged_ms"]  # the record's stamp, and the log's clock
         assert got["mmsi"] == want.get("mmsi")
         for field in "lat", "lon", "ve", "vn", "existence":
             assert float(got[field]) == want[field]
