@@ -73,9 +73,9 @@ type localCluster struct {
 func (l *localCluster) addTo(cmd *cobra.Command) {
 	cmd.Flags().IntVar(&l.Nodes, "nodes", 3, "how many nodes to start")
 	cmd.Flags().StringVar(&l.parent, "in", os.TempDir(), "the `folder` in which the nodes keep their data until the end")
-	// It spares a small disk 1 GB a minute of the full coast. Off, since it deletes history. Set it for a long demonstration
+	// It spares a small disk 0.6 GB a minute of the full coast. Off, since it deletes history. Set it for a long demonstration
 	// (journal/history-encoding.md).
-	cmd.Flags().DurationVar(&l.Retention, "retention", 0, "keep history only for this `long`, such as 10m: the full coast writes 1 GB a minute")
+	cmd.Flags().DurationVar(&l.Retention, "retention", 0, "keep history only for this `long`, such as 10m: the full coast writes 0.6 GB a minute")
 }
 
 // run starts the nodes, uses them, and leaves neither processes nor files.

@@ -244,6 +244,23 @@ func TestReportsThatACrashHasLeftBesideTheirNewSealAreDeleted(t *testing.T) {
 	}
 }
 
+func TestABackupIsNotMendedAtThePriceOfReportsThatOnlyItHas(t *testing.T) {
+	w := newWorld(t, 1)
+	w.set(func(c *Config) { c.ReportsFor = time.Second })
+	w.run(240)
+	r, backup := w.replicas[0], filepath.Join(t.TempDir(), "history")
+	_, err := Backup(t.Context(), []string{r.dir}, backup, func() {})
+	w.must(err)
+	w.age()
+	kept := shelf.At(filepath.Join(backup, r.id))
+	w.flipBit(kept.Path(beginMs, shelf.TracksFile), 0.5)
+	_, err = Backup(t.Context(), []string{r.dir}, backup, func() {})
+	_, lost := os.Stat(kept.Path(beginMs, shelf.TableFile))
+	if !errors.Is(err, ErrIncomplete) || lost != nil || r.hasFile(beginMs, shelf.TableFile) {
+		t.Errorf("the backup says %v, and of its reports: %v", err, lost)
+	}
+}
+
 func TestTheForecastAllowsForExpiryAndThinning(t *testing.T) {
 	const day, dayMs, gigabyteADay = 24 * time.Hour, 86_400_000, 1_000_000_000 / 5760
 	for name, c := range map[string]struct {

@@ -14,7 +14,7 @@ import (
 	"coastpic/internal/cluster/disk"
 )
 
-// A backup is a history directory like any node's. Stretches never change, so it can be taken
+// A backup is a history directory like any node's. A stretch only ever loses files, so it can be taken
 // from a running node, and a later one copies only what is new. It outlives the log and so the catalogue, and
 // keeps what that has let go. So its own stretches are held together by their seals, each of which names the one before.
 
@@ -161,9 +161,15 @@ func (b *sectorBackup) copyStretch(startMs int64, damaged bool) (problem error) 
 		var taken *shelf.Seal
 		accept := func(seal *shelf.Seal) error {
 			taken = seal
+			if b.to.Outlasts(seal) {
+				return fmt.Errorf("the backup's copy is %w, and the node's has lost reports or tracks that it has", shelf.ErrDamaged)
+			}
 			return b.checkContinues(source, seal)
 		}
 		problem = b.to.Import(source, b.id, startMs, accept)
+		if now, err := source.Seal(startMs); problem != nil && taken != nil && err == nil && now.Sum() != taken.Sum() { // it has just aged
+			problem = b.to.Import(source, b.id, startMs, accept)
+		}
 		if problem == nil {
 			b.New, b.Bytes = b.New+1, b.Bytes+taken.Bytes()
 			delete(b.refused, startMs)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 )
 
 // As a stretch ages, it gets a seal that names less. Its records, digests and Parquet files never change.
@@ -40,6 +41,11 @@ func (s *Shelf) RemoveSurplus(startMs int64) error {
 		return err
 	}
 	return removeAll(s.surplus(seal))
+}
+
+// Outlasts reports whether the shelf has reports or tracks of a stretch that another copy's seal no longer names.
+func (s *Shelf) Outlasts(other *Seal) bool {
+	return slices.ContainsFunc(s.surplus(other), func(path string) bool { return strings.HasSuffix(path, string(TableFile)) })
 }
 
 func inOrderOfTime(a, b Part) int { return cmp.Compare(a.TimeMs, b.TimeMs) }
