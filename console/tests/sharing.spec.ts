@@ -120,7 +120,7 @@ test("passages near a ship are listed, saved, and lead to the replay", async ({ 
 test("a trail is drawn between two dates, and is empty before the vessel came", async ({ page }) => {
   await cluster.open(page, here);
   await find(page, "steady");
-  await press(page, "Its trail between two dates…");
+  await press(page, "Where it was between two dates…");
   await fill(page, "From, UTC", "2020-01-01 00:00");
   await press(page, "Draw the trail");
   await expect(vesselCard(page)).toContainText(/Points in the trail: [1-9]/);

@@ -16,7 +16,7 @@ export function TrailSpan({ desk, selection }: { desk: Desk; selection: Selectio
     return (
       <p class="note">
         <button type="button" class="link" onClick={open}>
-          Its trail between two dates…
+          Where it was between two dates…
         </button>
       </p>
     );
