@@ -121,7 +121,8 @@ func (w *Waters) Meets(lat, lon, otherLat, otherLon float64) bool {
 // NestedWaters are those of a part of the coast, and of its own parts. Any sector that divisions can make is a row of such parts.
 type NestedWaters struct {
 	Waters
-	Parts []NestedWaters // none if it is one region
+	Regions []int          // has one if it is a region, and is otherwise empty
+	Parts   []NestedWaters // none if it is one region
 }
 
 // NestedWaters returns the whole coast's, with every border moved outwards by a margin.
@@ -129,7 +130,9 @@ func (l *Layout) NestedWaters(marginM float64) NestedWaters { return l.nestedWat
 
 func (l *Layout) nestedWatersOf(t *tile, marginM float64) NestedWaters {
 	w := NestedWaters{Waters: l.watersOf(t.bounds, marginM)}
-	if t.below != nil {
+	if t.below == nil {
+		w.Regions = []int{t.region}
+	} else {
 		w.Parts = []NestedWaters{l.nestedWatersOf(t.below, marginM), l.nestedWatersOf(t.over, marginM)}
 	}
 	if t.isCut(true) { // a row from south to north has the margin in longitude of its end nearer the pole, and so more than its parts

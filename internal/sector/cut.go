@@ -242,7 +242,7 @@ func (c *Cut) header(layout *coast.Layout, region int) *api.Picture {
 func (c *Cut) Unheard() []string { return c.lack.unheard }
 
 // MissedMs returns the newest second whose mail is known to have been missed, or 0.
-func (c *Cut) MissedMs() int64 { return c.lack.MissedMs }
+func (c *Cut) MissedMs() int64 { return c.lack.missedMs() }
 
 // RegionAt returns the region in which the cut shows a track that lies at a point.
 func (c *Cut) RegionAt(lat, lon float64) int { return c.side.RegionAt(lat, lon) }

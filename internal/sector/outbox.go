@@ -16,6 +16,7 @@ type Outbox struct {
 	notices  []border.Notice
 	complete Watermark
 	skipped  Span // seconds that have no final, and so no notice
+	bearing
 }
 
 // Follow takes the letters of a sector that has applied another record. A replay gives back those of the seconds after its checkpoint.
@@ -27,7 +28,7 @@ func (o *Outbox) Follow(s *Sector) {
 	if o.complete.Letters.AfterMs, o.complete.RestsOnMs = s.post.droppedMs, 0; s.Overtakes() {
 		o.complete.RestsOnMs = s.overtaking.reserve.TimeMs
 	}
-	o.complete.ReleasedMs = s.post.ReleasedMs
+	o.complete.ReleasedMs, o.bearing = s.post.ReleasedMs, s.bearing()
 	o.Promise(s.now.ClockMs)
 	if o.complete.Notices.empty() && o.skipped.AfterMs == 0 {
 		o.complete.Notices = o.skipped
@@ -63,6 +64,7 @@ type Route struct {
 	collected Postmark  // all the mail up to this has been put in the sack
 	complete  Watermark // once the sack is empty
 	told      Watermark // the last that was delivered
+	ranges    rangeCheck
 }
 
 // Skip leaves out the mail that another replica has delivered.
@@ -72,10 +74,16 @@ func (r *Route) Skip(delivered Postmark) { r.collected = r.collected.OrLater(del
 func (r *Route) Collect(o *Outbox, standings []SiteStandings, layout *coast.Layout, to int) {
 	var news Mail
 	news, r.collected = Mail{Letters: o.letters, Notices: o.notices}.After(r.collected)
-	if news.Standings = standings; !news.Empty() {
+	news.Standings = standings
+	far := r.IsFar(o, layout, to)
+	if far {
+		news = news.fromAfar()
+	}
+	if !news.Empty() {
 		r.sack = r.sack.With(news.For(layout, to))
 	}
 	r.sack, r.complete = r.sack.within(o.complete), o.complete
+	r.complete.Far, r.complete.WroteMs = far, o.written.newestIn(layout.Sectors[to].Regions)
 }
 
 // Next returns the next parcel, which may be empty, and the route once that has been logged.
@@ -83,11 +91,17 @@ func (r *Route) Next() (parcel Mail, after Route) {
 	after = *r
 	parcel, after.sack = r.sack.Next()
 	mark := after.sack.lower(r.complete)
-	after.told = mark
-	if !parcel.Empty() || mark.Letters != r.told.Letters || mark.Notices != r.told.Notices || mark.RestsOnMs != r.told.RestsOnMs {
-		parcel.Watermark = &mark
+	if !parcel.Empty() || mark.isNewsAfter(&r.told) {
+		parcel.Watermark, after.told = &mark, mark
 	}
 	return parcel, after
+}
+
+func (w *Watermark) isNewsAfter(told *Watermark) bool {
+	if w.Far && told.Far {
+		return w.Letters.ThroughMs >= told.Letters.ThroughMs+farWatermarkEveryMs
+	}
+	return w.Letters != told.Letters || w.Notices != told.Notices || w.RestsOnMs != told.RestsOnMs || w.Far != told.Far
 }
 
 // Delivered says how far the mail has been logged.

@@ -109,7 +109,7 @@ func (s *Sector) holders() (holders []border.Holder) {
 	for _, n := range s.post.Neighbours {
 		h := border.Holder{RestsOnMs: n.RestsOnMs}
 		switch {
-		case !s.Overtakes() && n.RestsOnMs == 0:
+		case n.Far, !s.Overtakes() && n.RestsOnMs == 0:
 			continue
 		case s.cutClockMs() > max(n.HeardMs, s.post.Outage.ThroughMs)+silentAfterMs:
 			h.DueMs = lastFinalMs(s.cutClockMs())

@@ -143,7 +143,7 @@ func partsOf(notice border.Notice) (parts []border.Notice) {
 		parts = []border.Notice{{From: notice.From, TimeMs: notice.TimeMs}}
 	}
 	for i := range parts {
-		parts[i].LackedMs, parts[i].MissedMs = notice.LackedMs, notice.MissedMs
+		parts[i].LackedMs, parts[i].MissedMs, parts[i].UpstreamMs = notice.LackedMs, notice.MissedMs, notice.UpstreamMs
 	}
 	return parts
 }

@@ -52,5 +52,5 @@ func (c *Cut) Silence() (afterMs int64, unheard []string, missedMs int64) {
 		return 0, nil, 0
 	}
 	s := c.after.silence
-	return s.AfterMs, s.unheard, s.MissedMs
+	return s.AfterMs, s.unheard, s.missedMs()
 }

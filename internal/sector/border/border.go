@@ -106,9 +106,10 @@ type Notice struct {
 	TimeMs int64   `json:"time_ms"`
 	Part   int     `json:"part,omitempty"` // of one that is too long for a parcel
 	Claims []Claim `json:"claims"`
-	// LackedMs and MissedMs are its final's Taint.
-	LackedMs int64 `json:"lacked_ms,omitempty"`
-	MissedMs int64 `json:"missed_ms,omitempty"`
+	// LackedMs and MissedMs are its final's Taint from the sender's own mail. UpstreamMs is the MissedMs that has been passed on to it.
+	LackedMs   int64 `json:"lacked_ms,omitempty"`
+	MissedMs   int64 `json:"missed_ms,omitempty"`
+	UpstreamMs int64 `json:"upstream_ms,omitempty"`
 	// Followed are the other sectors' ids that the sender has tracks for, beside those that it claims.
 	Followed []string `json:"followed,omitempty"`
 	// Renamings are the sender's ids that have lately ended in other sectors' tracks.
@@ -147,7 +148,8 @@ type Reminder struct {
 
 // Empty reports whether the notice has nothing to tell.
 func (n *Notice) Empty() bool {
-	return !n.ChangesFinals() && len(n.Wakes)+len(n.Kept)+len(n.Matches)+len(n.Shown)+len(n.NotedShips)+len(n.Ships)+len(n.MMSIs)+len(n.Reminders)+len(n.Acknowledged) == 0 && n.LackedMs == 0 && n.MissedMs == 0
+	return !n.ChangesFinals() && len(n.Wakes)+len(n.Kept)+len(n.Matches)+len(n.Shown)+len(n.NotedShips)+len(n.Ships)+len(n.MMSIs)+len(n.Reminders)+len(n.Acknowledged) == 0 &&
+		n.LackedMs+n.MissedMs+n.UpstreamMs == 0
 }
 
 // ChangesFinals reports whether the notice has anything that can change a track for good.
@@ -162,8 +164,9 @@ type Side struct {
 	// Mint is mixed into the ids that the sector makes. It is 0 for the first.
 	Mint uint64
 
-	own, reach, inSight, titled, kept, offing, inland, unclaimed, unshared, unreached, remote coast.Waters
-	reaches                                                                                   coast.NestedWaters // of every sector that there is or can be
+	own, reach, inSight, titled, kept, offing, inland            coast.Waters
+	unclaimed, unshared, unreached, remote, environs, approaches coast.Waters
+	reaches                                                      coast.NestedWaters // of every sector that there is or can be
 }
 
 // SideOf returns the side of one of a layout's sectors.
@@ -174,6 +177,7 @@ func SideOf(layout *coast.Layout, index int) *Side {
 		inland: layout.Waters(index, -flaggedWithinM), offing: layout.Waters(index, flaggedWithinM), remote: layout.Waters(index, -ApproachesM),
 		unclaimed: layout.Waters(index, -ClaimM), unshared: layout.Waters(index, -ReachM), unreached: layout.Waters(index, -unreachedM),
 		inSight: layout.Waters(index, unreachedM), reaches: layout.NestedWaters(ReachM),
+		environs: layout.Waters(index, ApproachesM-ReachM), approaches: layout.Waters(index, ApproachesM+ReachM),
 	}
 }
 
@@ -186,8 +190,12 @@ func (s *Side) Holds(lat, lon float64) bool { return s.has(s.layout.Locate(lat, 
 // IsNear reports whether another sector's notices can change this one's tracks.
 func (s *Side) IsNear(neighbour string) bool {
 	index, _ := s.layout.SectorIndex(neighbour)
-	theirs, approaches := s.layout.Sectors[index].Bounds(), s.layout.Waters(s.index, ApproachesM+ReachM)
-	return approaches.Meets(theirs.South, theirs.West, theirs.North, theirs.East)
+	return s.Adjoins(s.layout.Sectors[index].Bounds())
+}
+
+// Adjoins is IsNear for a sector with some bounds.
+func (s *Side) Adjoins(b coast.Bounds) bool {
+	return s.approaches.Meets(b.South, b.West, b.North, b.East)
 }
 
 func (s *Side) has(region int) bool { return s.layout.Regions[region].Sector == s.index }

@@ -56,3 +56,22 @@ func (s *Side) Shares(report *api.State) bool {
 	c := CourseOf(report)
 	return !s.unshared.Contains(c.Lat, c.Lon) || !s.unshared.Contains(c.AheadLat, c.AheadLon)
 }
+
+// EachDistantRegion calls a function with each region that has a report within its reach, unless only a sector that Adjoins can.
+func (s *Side) EachDistantRegion(report *api.State, do func(region int)) {
+	if c := CourseOf(report); !s.environs.Contains(c.Lat, c.Lon) || !s.environs.Contains(c.AheadLat, c.AheadLon) {
+		c.eachRegion(&s.reaches, do)
+	}
+}
+
+func (c Course) eachRegion(w *coast.NestedWaters, do func(region int)) {
+	if !c.Meets(&w.Waters) {
+		return
+	}
+	for _, region := range w.Regions {
+		do(region)
+	}
+	for i := range w.Parts {
+		c.eachRegion(&w.Parts[i], do)
+	}
+}

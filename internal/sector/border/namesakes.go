@@ -9,7 +9,7 @@ import (
 )
 
 // A tracker flags an MMSI that it has in two places. For those beyond its reach, sectors list their ships to each other.
-// The flag is only put on what is shown, and soon expires. So a list that is missed changes no final but those that say unheard.
+// The flag is only put on what is shown, and soon expires. So a list that is missed changes only the next few finals.
 
 const (
 	listedEveryMs = 5000

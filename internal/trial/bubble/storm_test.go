@@ -118,3 +118,16 @@ func strikePlan(t *testing.T, plan bubble.Plan, shape shape, o faults.Options, o
 	}
 	return result
 }
+
+var farRuns = flag.Uint64("far-runs", 1, "how many clusters with sectors that are far from each other are struck")
+
+func TestDrawnFaultsBreakNoPromiseAmongFarSectors(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*farRuns; seed++ {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			t.Parallel()
+			bubble.Test(t, func(t *testing.T) {
+				strikePlan(t, bubble.Plan{}, shape{"far-sectors", 3 + int(seed%4), 3}, faults.Options{Seed: seed, Faults: 5}, stillBroken...)
+			})
+		})
+	}
+}
