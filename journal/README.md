@@ -81,6 +81,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [present-first](present-first.md) | How do live pictures overtake late finals? |
 | [catalogue](catalogue.md) | What replaced history's gossip, and who encodes it? |
 | [directory](directory.md) | Where are the facts about the whole coast kept? |
+| [far-sectors](far-sectors.md) | Whose mail need a sector not wait for? |
 | [saying-what-is-missing](saying-what-is-missing.md) | Where did trails, `admit` and `divide` claim too much? |
 | [unproven-times](unproven-times.md) | What does a cluster say when it cannot prove that it has lost nothing? |
 | [first-list-review](first-list-review.md) | Were the restated tests as strict as the old, and what did real nodes still lose unsaid? |
