@@ -80,17 +80,7 @@ func TestCheckpointsServeAmongBarringsAndHurriesAtRandom(t *testing.T) {
 			records := []sector.Record{actOn(fmt.Sprint(k), kind, site), {Hurry: seed%2 == 0}, {}, {}, {}}
 			entries = append(entries, entry, logEntry{entry.stampMs, records[random.IntN(len(records))]})
 		}
-		ahead := replay(sector.New(layout, 0), entries, 0)
-		checkResumes(t, layout, entries, ahead)
-		for i, cut := range ahead {
-			if !cut.Suppliable() {
-				continue
-			}
-			behind := replay(sector.New(layout, 0), entries, 0)
-			if behind[i].Supply(must(sector.Open(layout, 0, cut.Snapshot()))); !slices.Equal(describe(behind[i+1:]), describe(ahead[i+1:])) {
-				t.Errorf("with seed %d, it goes on otherwise once it is supplied with the final of %d", seed, cut.TimeMs)
-			}
-		}
+		checkResumes(t, layout, entries, replay(sector.New(layout, 0), entries, 0))
 	}
 }
 

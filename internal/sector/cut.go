@@ -38,7 +38,6 @@ type Cut struct {
 	watch   func() watched // nil but for the revision 0 of a live step's own second
 	after   *state         // nil but for a final
 	input   *finalInput    // likewise
-	supply  func(*Sector)  // nil but for the final that ends a round
 	missed  bool           // see missedAfterMs
 
 	overlay func() *marks.Overlay // of a live cut; nil if there are no marks
@@ -82,9 +81,6 @@ const (
 
 func (s *Sector) finalCut() *Cut {
 	c := s.newCut(s.final.timeMs, FinalRevision, s.final.step)
-	if endsRound(c.TimeMs) && !s.FinalsOnly {
-		c.supply = s.openShortcuts()
-	}
 	c.tracks, c.border, c.after, c.callers = s.final.tracks, s.final.border, s.state(), s.final.callers
 	c.tracks = s.marked(s.overlayAt(c.TimeMs, c.step, c.tracks, c.border), c.tracks)
 	if c.input, c.merged = s.final.input, s.final.input.merged; s.Overtakes() && !s.FinalsOnly {

@@ -27,22 +27,5 @@ func PanicAt(t *testing.T, label string, final, live bool) {
 	}
 }
 
-// FailOnStepsThrough fails the test if any step runs that is due by some final.
-func FailOnStepsThrough(t *testing.T, finalMs int64) {
-	t.Cleanup(func() { closeFinal, advanceLive = tracking.Close, tracking.Advance })
-	closeFinal = func(before *tracking.Memory, second tracking.Second) *tracking.Step {
-		if second.TimeMs <= finalMs {
-			t.Errorf("the final step of %d has run", second.TimeMs)
-		}
-		return tracking.Close(before, second)
-	}
-	advanceLive = func(before, closed *tracking.Memory, second tracking.Second) *tracking.Step {
-		if second.TimeMs <= finalMs+LateAfterMs {
-			t.Errorf("the live step of %d has run", second.TimeMs)
-		}
-		return tracking.Advance(before, closed, second)
-	}
-}
-
 // Belief returns the existence of a track before the cap on a newcomer's.
 func (c *Cut) Belief(id string) float64 { return c.step().Belief(id) }

@@ -57,12 +57,6 @@ func TestASectorResumesToTheSameBytesWhileItsFinalsAreOvertaken(t *testing.T) {
 		cuts := inOrderOfVersion(replay(sector.New(p.layout, 0), p.logs[0], 0))
 		want := describe(cuts)
 		for i, cut := range cuts {
-			if cut.Suppliable() {
-				behind := inOrderOfVersion(replay(sector.New(p.layout, 0), p.logs[0], 0))
-				if behind[i].Supply(must(sector.Open(p.layout, 0, cut.Snapshot()))); !slices.Equal(describe(behind[i+1:]), want[i+1:]) {
-					t.Errorf("it goes on otherwise after a leap to the final of %d", cut.TimeMs)
-				}
-			}
 			if !cut.Resumable() {
 				continue
 			}

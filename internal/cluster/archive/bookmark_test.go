@@ -8,8 +8,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
-	"coastpic/internal/cluster/log"
-	"coastpic/internal/cluster/packed"
 	"coastpic/internal/sector"
 )
 
@@ -72,47 +70,20 @@ func TestARestartAtABookmarkRepeatsFewStepsAndWritesTheSameHistory(t *testing.T)
 	r.requireSameLedger()
 }
 
-// leapFrom has the first replica fall behind from a second to second 42, leap, and compute the rest.
-func (w *world) leapFrom(second int) {
-	r := w.replicas[0]
-	w.runWithBookmarks(second)
-	all := w.replicas
+func TestAReplicaThatIsBehindRecoversFromAPeersBookmark(t *testing.T) {
+	w := newWorld(t, 3)
+	all, r := w.replicas, w.replicas[0]
+	w.runWithBookmarks(16)
 	w.replicas = all[1:]
-	w.runWithBookmarks(42 - second)
+	w.runWithBookmarks(26)
 	w.replicas = all
-	var backlog []*sector.Cut
-	w.must(w.log.Follow(w.Context(), "", r.next, func(entry log.Entry) error {
-		record, err := packed.Decode(entry.Data)
-		outcome := r.state.Apply(entry.StampMs, record)
-		r.Add(entry.Sequence, entry.StampMs, record, outcome)
-		backlog, r.next = append(backlog, outcome.Cuts...), r.next+1
-		return err
-	}))
-	throughMs := r.Leap(w.Context())
-	if throughMs != beginMs+39_500 {
-		w.Fatalf("it leapt to %d", throughMs-beginMs)
+	if finals := r.restart(); finals > bookmarkEveryMs/1000 {
+		t.Errorf("it computed %d finals", finals)
 	}
-	for _, cut := range backlog {
-		if cut.Eager() && cut.DueMs() > throughMs {
-			w.requireServed(cut)
-			r.Computed(cut)
-		}
-	}
-}
-
-func TestAReplicaThatIsBehindLeapsToAPeersBookmark(t *testing.T) {
-	w := newWorld(t, 2)
-	r := w.replicas[0]
-	w.leapFrom(20)
+	r.requireTrail(beginMs+5000, beginMs+40_000)
 	w.runWithBookmarks(20)
 	r.requireWhole(4)
 	r.requireExport(beginMs, w.nowMs)
-}
-
-func TestATrailHasNoHoleWhereAReplicaHasJustLeapt(t *testing.T) {
-	w := newWorld(t, 2)
-	w.leapFrom(16)
-	w.replicas[0].requireTrail(beginMs+5000, beginMs+40_000) // its writer has yet to take the peer's stretch
 }
 
 func TestABookmarkComesFromAPeerUnlessItIsDamagedOrOfAnotherLog(t *testing.T) {

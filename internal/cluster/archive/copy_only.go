@@ -39,7 +39,11 @@ func (w *writer) copyNext(ctx context.Context) error {
 	return nil
 }
 
-// Writes reports whether this node closes its stretches, so that another can count on copying them.
+// Writes reports whether this node closes its stretches, so that another can count on copying them. One that has begun ahead of
+// history would first have to repeat the steps between.
 func (a *Archive) Writes() bool {
+	if mark := a.aheadAt.Load(); mark != nil && a.recent.sealedThroughMs() < stretchOf(mark.StampMs)-stretchMs {
+		return false
+	}
 	return a.health.read().Problem == "" && a.age(max(a.recent.sealedThroughMs(), a.firstMs.Load())) < leaderWithin
 }

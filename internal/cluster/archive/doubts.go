@@ -80,7 +80,7 @@ func (k *checker) checkRun(ctx context.Context, d catalogue.Doubt) error {
 
 // recalled says what this node has computed of a stretch already.
 func (k *checker) recalled(s catalogue.Stretch) (agrees, known bool) {
-	if agrees, known := k.ownOpinion(s); known && (!agrees || s.StartMs > k.leaptMs.Load()) {
+	if agrees, known := k.ownOpinion(s); known && (!agrees || s.StartMs > k.sparedMs.Load()) {
 		return agrees, true
 	}
 	seal, err := k.shelf.Seal(s.StartMs)

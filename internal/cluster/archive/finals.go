@@ -107,7 +107,7 @@ func (a *Archive) differsFromAnOffer() bool {
 func (a *Archive) hasComputed(seal *shelf.Seal) bool {
 	agrees, known := a.ownOpinion(seal.Entry())
 	own := seal.Writer == a.config.Node || seal.Writer == "" // earlier releases named none
-	return own && !seal.Borrowed || agrees && known && seal.StartMs > a.leaptMs.Load()
+	return own && !seal.Borrowed || agrees && known && seal.StartMs > a.sparedMs.Load()
 }
 
 // upholds reports whether a node's bookmark may be taken: a majority agree with it, or else none differs. But one

@@ -85,7 +85,7 @@ func (a *Archive) trustedNewest(ctx context.Context) (*shelf.Seal, error) {
 func (a *Archive) Distrust() {
 	a.beginRun()
 	a.finals.forget()
-	a.leaptMs.Store(0)
+	a.sparedMs.Store(0)
 	a.distrusted.Store(true)
 	a.recent.distrust()
 }

@@ -58,7 +58,7 @@ func (a *Archive) trusts(c *catalogue.Catalogue, o catalogue.Offer) bool {
 	if agrees, known := a.ownOpinion(o.Stretch); known {
 		return agrees
 	}
-	cannotCompute := o.Rules != catalogue.HashOf([]byte(a.rules)) || o.StartMs <= a.leaptMs.Load() || a.isOverwhelmed() || len(c.Offers) > mostRecomputed
+	cannotCompute := o.Rules != catalogue.HashOf([]byte(a.rules)) || o.StartMs <= a.sparedMs.Load() || a.isOverwhelmed() || len(c.Offers) > mostRecomputed
 	return o.Verified() || cannotCompute && !c.Contested(o.Stretch)
 }
 

@@ -18,7 +18,7 @@ type recent struct {
 	mutex    sync.Mutex
 	pictures map[shown.Moment]*shown.Picture
 	sealedMs int64 // those that were cut up to then are in files
-	// droppedMs is the newest cut that was dropped for want of room, or leapt over. Until it is sealed, some pictures are in neither place.
+	// droppedMs is the newest cut that was dropped for want of room, or never computed here. Until it is sealed, some pictures are in neither place.
 	droppedMs int64
 }
 

@@ -52,7 +52,7 @@ type Logs interface {
 type Gateway struct {
 	// Cores, if set, is the node's queue of work. A late scan changes no picture, and gives way to what does.
 	Cores *deadline.Queue
-	// Spared, if set, says whether a sector's backlog is left to the other nodes, since they are waiting for this one's steps.
+	// Spared, if set, says whether a sector's backlog is left to the other nodes, since this one is late with its steps and another runs none.
 	Spared func(home int) bool
 	// LimitsOf, if set, gives what administrators have allowed a site.
 	LimitsOf func(site string) api.Limits

@@ -14,3 +14,22 @@ func TestOnlyAReplicaThatGainsNothingIsStalled(t *testing.T) {
 		}
 	}
 }
+
+func TestHistoryIsLeftToAReplicaThatCanWriteIt(t *testing.T) {
+	const nowMs = 1_000_000
+	for _, c := range []struct {
+		leader, other Status
+		writer        string
+	}{
+		{Status{FinalMs: nowMs}, Status{FinalMs: nowMs}, "leader"},
+		{Status{FinalMs: nowMs, Unwritten: true}, Status{FinalMs: nowMs - 4000}, "other"},
+		{Status{FinalMs: nowMs, Unwritten: true}, Status{FinalMs: nowMs, Unwritten: true}, "leader"},
+		{Status{FinalMs: nowMs, Unwritten: true}, Status{Phase: Recording}, "leader"},
+		{Status{Phase: Recording}, Status{FinalMs: nowMs}, "other"},
+	} {
+		c.leader.Node, c.other.Node = "leader", "other"
+		if writer := foremost(writers([]Status{c.other, c.leader}), "leader")[0]; writer != c.writer {
+			t.Errorf("%+v: %s writes", c, writer)
+		}
+	}
+}

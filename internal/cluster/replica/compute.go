@@ -76,7 +76,7 @@ func (l *lane) leave() {
 func (r *replica) letIn(ctx context.Context, l *lane, steps <-chan step, begun chan<- step) {
 	most := int64(max(2, parallel.Cores))
 	for s := take(ctx, steps); s != nil; s = take(ctx, steps) {
-		for l.underWay.Load() >= most && s[0].DueMs() > r.leaptMs.Load() && (isOvertaken(s[0]) || r.stepsBehind()) && ctx.Err() == nil {
+		for l.underWay.Load() >= most && (isOvertaken(s[0]) || r.stepsBehind()) && ctx.Err() == nil {
 			take(ctx, l.left)
 		}
 		l.underWay.Add(1)
@@ -89,7 +89,6 @@ func (r *replica) deal(ctx context.Context, records <-chan []step, inOrder chan<
 		var late []step
 		steps := take(ctx, records)
 		for i := range steps {
-			r.awaitRested(ctx, steps[i])
 			if cut := steps[i][0]; cut.Final {
 				if isOvertaken(cut) != wasOvertaken {
 					r.awaitBacklog(ctx)
@@ -117,7 +116,7 @@ func (r *replica) relay(ctx context.Context, l *lane, in <-chan step, work func(
 	for ctx.Err() == nil {
 		select {
 		case s := <-in:
-			if s[0].DueMs() > r.leaptMs.Load() && work(ctx, s) == nil && out != nil {
+			if work(ctx, s) == nil && out != nil {
 				_ = give(ctx, out, s)
 				continue
 			}

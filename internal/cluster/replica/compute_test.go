@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,21 +25,6 @@ func TestABacklogHasNoMoreStepsUnderWayThanCores(t *testing.T) {
 		go r.letIn(t.Context(), new(lane), in, begun)
 		if time.Sleep(time.Second); len(begun) != max(2, parallel.Cores) {
 			t.Errorf("%d have begun", len(begun))
-		}
-	})
-}
-
-func TestOvertakenFinalsThatWereLeaptOverAreLetGoAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const leapt = 5
-		r, steps := farBehind()
-		overtaken, out := make(chan []step, 1), make(chan step, len(steps))
-		overtaken <- slices.Clone(steps)
-		r.liveSteps.Store(1)
-		r.leaptMs.Store(steps[leapt-1][0].DueMs())
-		go r.dealOvertaken(t.Context(), overtaken, out)
-		if time.Sleep(time.Second); len(out) != leapt {
-			t.Errorf("%d have gone on", len(out))
 		}
 	})
 }

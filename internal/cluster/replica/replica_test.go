@@ -65,7 +65,6 @@ func (*witness) Follow(context.Context, uint64, func() bool) error { return erro
 
 func (*witness) Add(uint64, int64, sector.Record, sector.Outcome) {}
 func (w *witness) Distrust()                                      { w.corrupt.Store(false) }
-func (*witness) Leap(context.Context) int64                       { return 0 }
 func (*witness) OnlyCopy()                                        {}
 func (*witness) Writes() bool                                     { return true }
 func (*witness) Withhold(int64)                                   {}

@@ -54,9 +54,6 @@ type Status struct {
 	Unwritten  bool  `json:"unwritten,omitempty"`   // its history is not being written
 	DisputedMs int64 `json:"disputed_ms,omitempty"` // when the step was due that it is Disputed about
 
-	LeaptMs int64 `json:"leapt_ms,omitempty"` // the steps that it last leapt over were due up to then
-	Resting bool  `json:"resting,omitempty"`  // it leaves its steps to another replica
-
 	Copied    *Copied                    `json:"copied,omitempty"`
 	Digests   []Digest                   `json:"digests,omitempty"`
 	Delivered map[string]sector.Postmark `json:"delivered,omitempty"` // the mail that it has carried, by neighbour
@@ -68,7 +65,7 @@ func (r *replica) status() Status {
 	s := Status{
 		Node: r.Node, Sector: r.id, SentMs: r.Log.NowMs(), Phase: r.phase, Reason: r.reason, Rules: r.rules, InForce: r.inForce,
 		Applied: r.applied.Load(), DisputedMs: r.disputedMs, Yields: r.yields(), Delivered: r.outbox.marks(),
-		LeaptMs: r.leaptMs.Load(), Resting: r.resting.Load(), Copied: r.copiedSoFar(),
+		Unwritten: !r.memory.Writes(), Copied: r.copiedSoFar(),
 		Passed: r.passed.Load(), Spare: math.Round(100*r.Queue.Spare()) / 100,
 	}
 	if r.phase != Recording {

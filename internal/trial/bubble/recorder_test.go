@@ -192,3 +192,35 @@ func checkNoGhost(t *testing.T, c *bubble.Cluster, fromMs int64) {
 		}
 	}
 }
+
+func TestAReplicaThatStaysFarBehindBeginsAgainAtABookmark(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		var slow atomic.Bool
+		c := bubble.Start(t, bubble.Plan{Coast: bay, Configure: func(config *node.Config) {
+			if config.Name != "n1" {
+				return
+			}
+			config.Misread = func(record sector.Record) sector.Record {
+				if slow.Load() {
+					time.Sleep(time.Second)
+				}
+				return record
+			}
+		}})
+		keepPosting(t, c)
+		time.Sleep(40 * time.Second)
+		slow.Store(true)
+		for began := time.Now(); time.Since(began) < time.Minute && !strings.Contains(c.Trace(), "begins again at a bookmark"); {
+			time.Sleep(100 * time.Millisecond)
+		}
+		slow.Store(false)
+		time.Sleep(4 * time.Second)
+		if trace := c.Trace(); strings.Count(trace, "begins again at a bookmark") != 1 || !strings.Contains(trace, `"took a bookmark" node=n1`) {
+			t.Error("it has not begun again at a bookmark, once")
+		}
+		if phase := phasesOf(t, c, 0, 0)[0]; phase != replica.Current {
+			t.Errorf("it is %s", phase)
+		}
+	})
+}

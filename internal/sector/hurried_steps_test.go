@@ -7,25 +7,6 @@ import (
 	"coastpic/internal/sector"
 )
 
-func TestASuppliedCheckpointSparesEveryStepBeforeIt(t *testing.T) {
-	layout, entries := halvedCoast(), eventfulLog()
-	ahead := replay(sector.New(layout, 0), entries, 0)
-	want := describe(ahead)
-	for i, cut := range ahead {
-		if !cut.Suppliable() {
-			continue
-		}
-		t.Run("", func(t *testing.T) {
-			behind := replay(sector.New(layout, 0), entries, 0)
-			behind[i].Supply(must(sector.Open(layout, 0, cut.Snapshot())))
-			sector.FailOnStepsThrough(t, cut.TimeMs)
-			if !slices.Equal(describe(behind[i+1:]), want[i+1:]) {
-				t.Errorf("it goes on otherwise after the final of %d", cut.TimeMs)
-			}
-		})
-	}
-}
-
 func TestAHurryLeavesOutLiveStepsAndChangesNoFinal(t *testing.T) {
 	layout, calm := halvedCoast(), eventfulLog()
 	var hurried []logEntry
