@@ -38,3 +38,10 @@ func (q *Queue) Spare() float64 {
 	defer q.load.mu.Unlock()
 	return 1 - q.load.now()
 }
+
+// IsStepping reports whether a step is running.
+func (q *Queue) IsStepping() bool {
+	q.load.mu.Lock()
+	defer q.load.mu.Unlock()
+	return q.load.running > 0
+}

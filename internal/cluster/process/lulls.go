@@ -1,0 +1,60 @@
+package process
+
+import (
+	"context"
+	"runtime"
+	"runtime/metrics"
+	"sync/atomic"
+)
+
+// Go begins a collection when the heap has grown, which is nearly always during a step. It then takes the step's cores, makes
+// each pointer that the step copies dearer, and counts the step's scratch as alive. So a node collects in the last lull between two
+// steps before the room is used up. A node that is behind has no lulls, and is left to Go.
+
+const (
+	// A smaller heap is marked too quickly to delay a picture.
+	leastWorthBytes = 256 << 20
+	// Go may begin once this much of the room is used.
+	earliestStartPercent = 70
+)
+
+// lulls is the room that the pacer means, and whether collections are keeping to it in the lulls.
+type lulls struct {
+	goalBytes atomic.Int64
+	inUse     atomic.Bool
+}
+
+// allow takes the room that is meant, and returns enough that Go does not begin before it is used.
+func (l *lulls) allow(liveBytes int64, roomPercent int) int {
+	l.goalBytes.Store(liveBytes + liveBytes*int64(roomPercent)/100)
+	if l.inUse.Load() {
+		return 100 * roomPercent / earliestStartPercent
+	}
+	return roomPercent
+}
+
+func (l *lulls) collect(ctx context.Context, awaitLull func(context.Context) bool) {
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+	var rate garbageRate
+	for ctx.Err() == nil {
+		isLull := awaitLull(ctx)
+		metrics.Read(samples)
+		allocated, liveBytes, heapBytes := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64()), int64(samples[2].Value.Uint64())
+		nextBytes := rate.note(allocated)
+		l.inUse.Store(isLull && liveBytes > leastWorthBytes)
+		if l.inUse.Load() && heapBytes+nextBytes > l.goalBytes.Load() {
+			runtime.GC()
+		}
+	}
+}
+
+// garbageRate is the mean of what has lately been allocated from one lull to the next.
+type garbageRate struct{ allocated, meanBytes int64 }
+
+func (g *garbageRate) note(allocated int64) (meanBytes int64) {
+	if g.allocated != 0 {
+		g.meanBytes += (allocated - g.allocated - g.meanBytes) / 4
+	}
+	g.allocated = allocated
+	return g.meanBytes
+}
