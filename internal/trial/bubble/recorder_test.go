@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/cluster/replica"
 	"coastpic/internal/sector"
@@ -49,6 +51,13 @@ func keepPosting(t *testing.T, c *bubble.Cluster) {
 	}()
 }
 
+func hasBookmark(c *bubble.Cluster, nodes ...int) bool {
+	return slices.ContainsFunc(nodes, func(n int) bool {
+		_, err := disk.ReadFile(filepath.Join(c.DataDir(n), "history", "s1", "bookmark"))
+		return err == nil
+	})
+}
+
 func TestARecorderServesAndCopiesHistoryAndComputesWhileAnotherIsDown(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
@@ -60,6 +69,9 @@ func TestARecorderServesAndCopiesHistoryAndComputesWhileAnotherIsDown(t *testing
 			if closedMs := n.History.Sectors[0].ClosedMs; closedMs < time.Now().UnixMilli()-sector.StretchMs-5000 {
 				t.Errorf("%s's history ends %d ms ago", n.Name, time.Now().UnixMilli()-closedMs)
 			}
+		}
+		if hasBookmark(c, 0, 1) {
+			t.Error("a bookmark is saved while all is well")
 		}
 		c.Machines[0].Kill()
 		time.Sleep(2 * time.Second) // for an election
@@ -74,6 +86,9 @@ func TestARecorderServesAndCopiesHistoryAndComputesWhileAnotherIsDown(t *testing
 			time.Sleep(100 * time.Millisecond)
 		}
 		awaitPhases(t, c, 2, 0, replica.Current, replica.Current)
+		if !hasBookmark(c, 1, 2) {
+			t.Error("no bookmark awaits the replica that is down")
+		}
 		c.Machines[0].Start()
 		time.Sleep(30 * time.Second)
 		awaitPhases(t, c, 2, 0, replica.Current, replica.Current, replica.Recording)
