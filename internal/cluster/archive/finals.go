@@ -11,7 +11,6 @@ import (
 	"coastpic/internal/catalogue"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/sector"
-	"coastpic/internal/sleep"
 )
 
 // When one replica miscomputes while another is away, nobody stands down. The third decides, so it must not take either's
@@ -51,30 +50,6 @@ func (f *finals) forget() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	clear(f.digests)
-}
-
-// Withhold keeps the replica from passing on any state from the step that was due at some time on, or ends that if the time is 0.
-// A replica that is to decide who computed that step rightly must begin before it.
-func (a *Archive) Withhold(fromMs int64) { a.disputedMs.Store(fromMs) }
-
-func (a *Archive) withholds(clockMs int64) bool {
-	fromMs := a.disputedMs.Load()
-	return fromMs != 0 && clockMs >= fromMs
-}
-
-func (w *writer) awaitSettled(ctx context.Context, item *queued) {
-	for w.withholds(item.stampMs) && item.run == w.run.Load() && sleep.For(ctx, lookAgainAfter) {
-		w.stopEncoding()
-		w.writingMs.Store(0)
-	}
-}
-
-// vouchedFinal is this replica's answer to a poll. One that is withheld equals no other, since a bookmark has more than its final shows.
-func (a *Archive) vouchedFinal(timeMs int64) string {
-	if a.withholds(sector.CutMs(timeMs, sector.FinalRevision)) {
-		return "disputed"
-	}
-	return a.finals.at(timeMs)
 }
 
 func lastOf(revision int, digests []shelf.Digest) (last *shelf.Digest) {

@@ -81,3 +81,8 @@ func (r *replica) toldDigests(all []Status) (told []Digest) {
 	}
 	return append(told, newest...)
 }
+
+// Disputed reports whether some replica of a sector waits for another to decide.
+func (s *Set) Disputed(index int) bool {
+	return slices.ContainsFunc(s.Statuses(index), func(status Status) bool { return status.Phase == Disputed })
+}

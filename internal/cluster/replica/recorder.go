@@ -93,7 +93,7 @@ func (o *role) review(own Status) error {
 	switch {
 	case own.Phase != Recording:
 		o.mayRecord.Store(well && lasted > wait && o.behind(o.caughtUpMs()) == nil)
-	case !well && lasted > unwellFor, slices.ContainsFunc(all, func(s Status) bool { return s.Phase == Disputed }):
+	case !well && lasted > unwellFor, o.Disputed(o.index):
 		return errNeeded
 	}
 	return nil

@@ -119,23 +119,24 @@ func ghostVessel(record sector.Record) (sector.Record, bool) {
 	return sector.Record{Scan: &scan}, true
 }
 
-// ghostZone changes the alerts, and so no digest that history keeps.
+// ghostZone changes only the alerts, and those only after some seconds. A snapshot can have it before any digest does.
 func ghostZone(record sector.Record) (sector.Record, bool) {
 	if record.Scan != nil {
 		return record, false
 	}
 	zone := api.Zone{ID: "ghost", Polygon: [][2]float64{{-1.4, 50.6}, {-1.4, 50.8}, {-1.2, 50.8}, {-1.2, 50.6}}}
-	return sector.Record{Act: &api.Act{ID: "ghost", Kind: api.PutZone, Operation: api.Operation{Zone: &zone}}}, true
+	act := api.Act{ID: "ghost", Kind: api.PutZone, EffectMs: time.Now().UnixMilli() + 4000, Operation: api.Operation{Zone: &zone}}
+	return sector.Record{Act: &act}, true
 }
 
 // The glitches come at every stage of a stretch, since the recorder must not begin with a snapshot that has one.
 func TestWhileTwoReplicasDifferNeitherServesAndTheRecorderOutvotesTheOddOne(t *testing.T) {
 	t.Parallel()
 	for name, misread := range map[string]glitch{"vessel": ghostVessel, "zone": ghostZone} {
-		for stage, atMs := range []int64{3200, 8900, 13_200, 13_900} {
-			t.Run(fmt.Sprint(name, "-", atMs), func(t *testing.T) {
+		for k, atMs := range []int64{3200, 8900, 13_200, 13_200} {
+			t.Run(fmt.Sprint(name, "-", atMs, "-n", k%2+1), func(t *testing.T) {
 				t.Parallel()
-				bubble.Test(t, func(t *testing.T) { miscompute(t, stage%2, misread, atMs) })
+				bubble.Test(t, func(t *testing.T) { miscompute(t, k%2, misread, atMs) })
 			})
 		}
 	}
@@ -160,7 +161,7 @@ func miscompute(t *testing.T, odd int, misread glitch, intoStretchMs int64) {
 	fromMs := time.Now().Unix() * 1000
 	armed.Store(true)
 	for began := time.Now(); !strings.Contains(c.Trace(), "replicas differ"); time.Sleep(20 * time.Millisecond) {
-		if time.Since(began) > 3*time.Second {
+		if time.Since(began) > 7*time.Second {
 			t.Fatal("no replica has noticed")
 		}
 	}
@@ -178,6 +179,12 @@ func miscompute(t *testing.T, odd int, misread glitch, intoStretchMs int64) {
 	}
 	if ack := post(t, c, time.Now().UnixMilli()); ack.Counts.Accepted != 1 {
 		t.Errorf("during the dispute, a report got %+v", ack)
+	}
+	status := ask[node.Status](t, c, 0, "GET /v1/status", "", http.StatusOK)
+	for _, n := range status.Nodes[:2] {
+		if closedMs, disputedMs := n.History.Sectors[0].ClosedMs, status.Sectors[0].Heard[0].DisputedMs; closedMs > disputedMs {
+			t.Errorf("%s has closed history up to %d, though the step of %d is disputed", n.Name, closedMs, disputedMs)
+		}
 	}
 	c.Machines[2].Resume()
 	settled := []replica.Phase{replica.Current, replica.Current, replica.Current}
