@@ -20,7 +20,7 @@ func (a *Archive) promptCopy(beforeMs, stampMs int64) {
 	}
 }
 
-// copyNext gives up the open stretch, and takes it from a peer if one has closed it. The repair fetches any that it passes over.
+// copyNext gives up the open stretch, and takes it from a peer if one has closed it.
 func (w *writer) copyNext(ctx context.Context) error {
 	w.stopEncoding()
 	w.discard()
@@ -28,7 +28,7 @@ func (w *writer) copyNext(ctx context.Context) error {
 	if err := w.checkRoom(); err != nil {
 		return err
 	}
-	if w.age(w.previous.ClockMs).Milliseconds() > 3*stretchMs {
+	if w.next == 0 {
 		newest, err := w.newest(ctx)
 		if err != nil {
 			return err

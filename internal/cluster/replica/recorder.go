@@ -20,6 +20,7 @@ const (
 	// A change of leader must not make it start.
 	unwellFor = time.Second
 	// A machine that has miscomputed is likely to again, and only a third that computes outvotes it without a gap in the pictures.
+	// A link that was too thin for the copies of history is likely to stay so.
 	waryForMs = 3_600_000
 )
 
@@ -49,8 +50,8 @@ func spareOf(node string, sectors []coast.Sector, placements map[string]log.Stat
 // the nodes may differ about who holds what.
 func (r *replica) yields() bool {
 	spare := *r.spare.Load()
-	differedMs := r.digests.differedMs()
-	return r.index < len(spare) && spare[r.index] && !r.AlwaysComputes && (differedMs == 0 || r.NowMs()-differedMs > waryForMs)
+	troubleMs := max(r.digests.differedMs(), r.uncopiedMs.Load())
+	return r.index < len(spare) && spare[r.index] && !r.AlwaysComputes && r.NowMs()-troubleMs > waryForMs
 }
 
 // othersSuffice reports whether a majority of a log's members show the same pictures without this one, and write their history.
@@ -92,7 +93,10 @@ func (o *role) review(own Status) error {
 	lasted := time.Since(o.since)
 	switch {
 	case own.Phase != Recording:
-		o.mayRecord.Store(well && lasted > wait && o.behind(o.caughtUpMs()) == nil)
+		o.mayRecord.Store(well && lasted > wait && !own.Unwritten && o.behind(o.caughtUpMs()) == nil)
+	case well && own.Unwritten:
+		o.uncopiedMs.Store(own.SentMs)
+		return errNeeded
 	case !well && lasted > unwellFor, o.Disputed(o.index):
 		return errNeeded
 	}

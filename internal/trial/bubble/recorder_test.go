@@ -95,6 +95,34 @@ func TestARecorderServesAndCopiesHistoryAndComputesWhileAnotherIsDown(t *testing
 	})
 }
 
+func TestARecorderComputesWhileHistoryWouldOtherwiseLackACopy(t *testing.T) {
+	t.Parallel()
+	for _, blocked := range []int{0, 2} {
+		t.Run(fmt.Sprint("n", blocked+1), func(t *testing.T) {
+			t.Parallel()
+			bubble.Test(t, func(t *testing.T) {
+				time.Sleep(time.Until(time.Now().Truncate(time.Hour).Add(59 * time.Minute)))
+				c := bubble.Start(t, bubble.Plan{Coast: bay})
+				awaitPhases(t, c, 1, 0, replica.Current, replica.Current, replica.Recording)
+				nextHour := time.Now().Truncate(time.Hour).Add(time.Hour)
+				itsFolder := filepath.Join(c.DataDir(blocked), "history", "s1", nextHour.UTC().Format("2006-01-02T15"))
+				if err := disk.WriteFile(itsFolder, nil, 0o600); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(time.Until(nextHour.Add(3 * time.Minute)))
+				if phase := phasesOf(t, c, 1, 0)[2]; phase == replica.Recording {
+					t.Error("it still records")
+				}
+				for i, n := range ask[node.Status](t, c, 1, "GET /v1/status", "", http.StatusOK).Nodes {
+					if ageMs := time.Now().UnixMilli() - n.History.Sectors[0].ClosedMs; i != blocked && ageMs > 2*sector.StretchMs {
+						t.Errorf("%s's history ends %d ms ago", n.Name, ageMs)
+					}
+				}
+			})
+		})
+	}
+}
+
 func TestEachNodeRecordsForAnotherSector(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
