@@ -69,6 +69,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [replicas](replicas.md) | When may a replica answer, and what if it dissents or its rules change? |
 | [scheduler](scheduler.md) | What goes first when a node has too little processor time, and who draws a revision? |
 | [catching-up](catching-up.md) | How does a replica with no cores to spare reach the present after an outage? |
+| [recorder](recorder.md) | Must every replica compute, and who decides when two differ? When should a node collect its garbage? |
 | [speed-steady](speed-steady.md) | Where do a node's cores go under the hard load, and which work could be left out? |
 | [overload](overload.md) | Why did the cluster not come back after a few seconds of overload, and how is a client slowed that never pauses? |
 | [hostile-bodies](hostile-bodies.md) | How did 7 kB take a node to gigabytes, and what may one site cost a gateway? |

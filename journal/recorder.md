@@ -1,0 +1,27 @@
+# A majority computes, and the rest record
+
+**Problem.** Every replica ran every step, and the steps, their pictures and their garbage are four fifths of a node. Two replicas are enough to outlast one failure without a late picture, and to notice a wrong one.
+A replica that was behind also had three ways to skip steps: it rested, it leapt, or it restarted.
+
+## What we built
+
+- **A majority computes,** and not "two". Any majority that can log then has a member with every picture, at three replicas, at five, and beside witnesses.
+- **A recorder** applies the log to a sector that has dropped its steps (`sector/verdicts_only.go`). It judges scans and acts, and reads mail only for what it says of guests. It copies whole stretches. Its node fetches pictures as a gateway does.
+- **No record names the roles.** Every node works them out from the placements: each sector in turn relieves its busiest nodes. A replica says that it yields 3 s before it does, so nodes that differ about the placements never all stop.
+- **The way back is a restart's.** So is that of a replica which stays 15 s behind another. Resting, leaping and the switches in every chain of links are deleted.
+- **A division or a change of rules recalls the recorder.** The time of a division depends on the mail's watermarks, and to follow those would have kept half of the sector.
+
+## When two differ
+
+Nothing says which is right, so both withdraw, and the recorder computes the disputed step. Replicas keep five minutes of digests, and tell theirs of any step that another disputes: a wrong picture that leaves no trace in the next must still be outvoted.
+
+| option | why not |
+| --- | --- |
+| both serve until the recorder is current, as in the prototype | a wrong picture is served for 20 s |
+| both stay silent until a third decides, however long | with the third dead, one bad machine hides every vessel for good. After 10 s without an arbiter both serve, as they did before |
+| record again 30 s after the odd one is back | a flaky machine would cost a gap each minute. All compute for an hour |
+
+**What we got wrong.** The recorder first began at the newest snapshot from before the disputed step. A test whose glitch showed only after 4 s put it in that snapshot, the recorder sided with the faulty replica, and the sound one stood down.
+The arbiter now takes no bookmark and goes one stretch further back, and the two close no stretch meanwhile. **An error that lies unseen for over 15 s can still win the vote,** which three replicas that compute would never allow. `always_computes` buys that back.
+
+FIGURES
