@@ -73,16 +73,20 @@ func (n *node) afterBarrier(w http.ResponseWriter, r *http.Request, region, inde
 }
 
 // currentPeer draws another node with a current replica of a sector, or returns nil.
-func (n *node) currentPeer(index int) *url.URL {
+// One that yields is the last resort, since it may have begun to record by the time that it is asked.
+func (n *node) currentPeer(index int) (target *url.URL) {
 	statuses, addresses := n.replicas.Statuses(index), n.addresses()
 	for _, i := range rand.Perm(len(statuses)) {
 		listed := slices.IndexFunc(addresses, func(a Address) bool { return a.Name == statuses[i].Node })
-		if listed >= 0 && statuses[i].Node != n.config.Name && statuses[i].Phase == replica.Current {
-			target, _ := url.Parse(addresses[listed].URL) // its node has checked it
-			return target
+		if listed < 0 || statuses[i].Node == n.config.Name || statuses[i].Phase != replica.Current {
+			continue
+		}
+		target, _ = url.Parse(addresses[listed].URL) // its node has checked it
+		if !statuses[i].Yields {
+			break
 		}
 	}
-	return nil
+	return target
 }
 
 // peerTransport trusts the cluster's authority, and the system's for nodes that show a public certificate.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -121,6 +122,27 @@ func TestARecorderComputesWhileHistoryWouldOtherwiseLackACopy(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNoRequestFailsAsAReplicaBeginsToRecord(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay, Nodes: 4})
+		if strings.Contains(c.Trace(), "to=recording") {
+			t.Fatal("it has begun already")
+		}
+		delayLinks(c, 100*time.Millisecond) // so that the node without a replica hears of it late
+		var asking sync.WaitGroup
+		for until := time.Now().Add(5 * time.Second); time.Now().Before(until); time.Sleep(20 * time.Millisecond) {
+			asking.Go(func() {
+				if status, answer := c.Request(3, http.MethodGet, "/v1/regions/r01/changes", c.AdminToken, nil); status != http.StatusOK {
+					t.Errorf("%d %s", status, answer)
+				}
+			})
+		}
+		asking.Wait()
+		awaitPhases(t, c, 0, 0, replica.Current, replica.Current, replica.Recording)
+	})
 }
 
 func TestEachNodeRecordsForAnotherSector(t *testing.T) {
