@@ -24,4 +24,16 @@ Nothing says which is right, so both withdraw, and the recorder computes the dis
 **What we got wrong.** The recorder first began at the newest snapshot from before the disputed step. A test whose glitch showed only after 4 s put it in that snapshot, the recorder sided with the faulty replica, and the sound one stood down.
 The arbiter now takes no bookmark and goes one stretch further back, and the two close no stretch meanwhile. **An error that lies unseen for over 15 s can still win the vote,** which three replicas that compute would never allow. `always_computes` buys that back.
 
-FIGURES
+A request that was passed on to a replica just as it began to record got a 503. One that yields is now asked last.
+
+## The figures
+
+`fifty` (24,700 reports a second, 400 consoles) on three real nodes, on a machine that other work kept at two to three times its cores. One run, seed 6201.
+
+| over 29 s | cores | peak MiB |
+| --- | --- | --- |
+| the two that compute | 0.56; 0.61 | 922; 929 |
+| the recorder | 0.21 | 193 |
+
+Then one that computes was killed during a live step for 25 s, and later the leader was frozen for 20 s. No picture of 74,000 was missed, and the worst took 1.26 s. The worst final took 11.5 s.
+The recorder was current 5 s after the kill, and 8 s after the freeze.
