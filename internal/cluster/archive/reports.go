@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
@@ -36,7 +38,7 @@ func (a *Archive) Reports(ctx context.Context, wanted table.Selection, each func
 		case len(e.waiting) > 0:
 			err = e.exportEntry(ctx, wanted, each)
 		case e.inFile():
-			err = e.exportGroup(wanted, each)
+			err = e.exportGroups(ctx, wanted, each)
 		default:
 			err = e.refill(ctx)
 		}
@@ -55,12 +57,35 @@ func (a *Archive) answeredThrough() uint64 {
 	return max(a.applied.Load(), a.mostApplied.Load(), inherited)
 }
 
-func (e *entries) exportGroup(wanted table.Selection, each func(*api.LoggedReport) error) error {
-	group := e.file.Groups[e.group]
-	reports, clocksMs, err := e.file.Select(e.group, wanted)
-	if err != nil {
-		return err
+// selected is what an export wants of one group.
+type selected struct {
+	reports  []*table.Selected
+	stampsMs []int64
+}
+
+// exportGroups takes the next group of a file. For a box it takes two at once, since the search is most of the work and finds little.
+func (e *entries) exportGroups(ctx context.Context, wanted table.Selection, each func(*api.LoggedReport) error) error {
+	found := make([]selected, 1, 2)
+	if wanted.Box != nil && e.group+1 < len(e.file.Groups) {
+		found = found[:2]
 	}
+	var searching errgroup.Group
+	for i := range found {
+		searching.Go(func() (err error) {
+			pace := e.requestPace()
+			found[i].reports, found[i].stampsMs, err = e.file.Select(e.group+i, wanted, func() { pace.Yield(ctx) })
+			return err
+		})
+	}
+	err := searching.Wait()
+	for i := 0; i < len(found) && err == nil; i++ {
+		err = e.exportGroup(found[i], each)
+	}
+	return err
+}
+
+func (e *entries) exportGroup(found selected, each func(*api.LoggedReport) error) error {
+	group, reports, clocksMs := e.file.Groups[e.group], found.reports, found.stampsMs
 	for i := range clocksMs {
 		if group.FirstSequence+uint64(i) >= e.next {
 			e.clockMs = max(e.clockMs, clocksMs[i])

@@ -42,8 +42,8 @@ type Selected struct {
 }
 
 // Select returns some of a group's reports in the order of the log, and the stamp of each of the group's entries.
-// It reads four columns of every row, and the other fifty only of those that are wanted.
-func (r *Reader) Select(group int, wanted Selection) (reports []*Selected, stampsMs []int64, err error) {
+// It reads four columns of every row, and the other fifty only of those that are wanted. It calls beforeStep for each page.
+func (r *Reader) Select(group int, wanted Selection, beforeStep func()) (reports []*Selected, stampsMs []int64, err error) {
 	stampsMs = r.Groups[group].otherStamps()
 	count, first := r.file.Rows(group), r.Groups[group].FirstSequence
 	if count == 0 {
@@ -52,6 +52,7 @@ func (r *Reader) Select(group int, wanted Selection) (reports []*Selected, stamp
 	rows := r.file.Read(group)
 	defer rows.Close()
 	err = rows.Pairs(sequenceColumn, loggedColumn, count, func(_ int, sequences, loggedMs []int64) error {
+		beforeStep()
 		for i, sequence := range sequences {
 			if index := uint64(sequence) - first; index < uint64(len(stampsMs)) {
 				stampsMs[index] = loggedMs[i]
@@ -64,6 +65,7 @@ func (r *Reader) Select(group int, wanted Selection) (reports []*Selected, stamp
 	}
 	mayHave := wanted.mayHave()
 	err = rows.Pairs(latColumn, lonColumn, count, func(firstRow int, lats, lons []int64) error {
+		beforeStep()
 		for k := range lats {
 			if !mayHave(lats[k], lons[k]) {
 				continue
