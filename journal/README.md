@@ -102,6 +102,8 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 
 | entry | the question |
 | --- | --- |
+| [history-budget](history-budget.md) | What do checkpoints and files cost, and which are kept? |
+| [reading-the-past](reading-the-past.md) | How do evidence and searches do without fusing again? |
 | [history-encoding](history-encoding.md) | How does a report fit in thirty bytes without losing a bit? |
 | [history-replay](history-replay.md) | Should old pictures be kept, or recomputed? |
 | [history-tracks](history-tracks.md) | How do old pictures outlive their rules, and where does a trail come from? |

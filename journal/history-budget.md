@@ -1,6 +1,6 @@
 # History's budget: disk, cores and memory
 
-**Outcome.** The full coast keeps about 390 GB a day on a replica, for 900. A checkpoint takes 0.05 of a core, for 0.14, and is never whole in memory.
+**Outcome.** The full coast keeps about 390 GB a day on a replica, for 900. A checkpoint takes 0.07 of a core, for 0.14, and is never whole in memory.
 The aim of 0.03 is missed, and so is that for encoding Parquet. The price of the disk is that a whole picture older than a day takes up to minutes.
 
 All figures are of `coast`, on a shared Xeon with three or four times as many busy threads as cores. So they are processor times, each from one run, and like runs differ by a fifth.
@@ -22,7 +22,16 @@ Without any checkpoint a day would still be 397 GB, so thinning alone could not 
 | --- | --- | --- | --- |
 | encode | 0.87 | 0.70 | small floats and marks as plain words; one division for a float in place of three; no buffer to fault in |
 | compress | 1.09 | 0.35 | S2 for zstd |
-| all, on a node, with the write | 2.1 | 0.72 | the parts were timed on a busier machine than this row's "after" |
+
+Two lone nodes under `fifty`, old and new at the same time, in seconds of a core for a minute:
+
+| | 41420ded | now |
+| --- | --- | --- |
+| checkpoints, with their writes | 2.0 | 1.04 |
+| reading back and the scrub; the spare | 0.68; 0.15 | 0.22; 0.04 |
+| encoding Parquet | 2.9 | 3.2 |
+| the node's peak memory, MiB, with the other changes of those days | 1,022 | 730 |
+| history a day, by `status`, GB | 190 | 84 |
 
 - **S2 alone made it 15% larger** (102 MB for 88.5). Most of the state is floats that were written as five-byte varints, and only zstd's entropy coder won that byte back. As plain words, S2 gives 88 MB, and zstd would give 81.
 - **It has a file of its own,** since the seal's header comes first and needs its checksum. The file is named by that checksum: replicas may differ in these bytes, and a crash must not leave one's seal with the other's file.
@@ -33,7 +42,7 @@ Without any checkpoint a day would still be 397 GB, so thinning alone could not 
 
 ## Reading back
 
-A stretch is read again before each trim, by each replica that is asked, and by the scrub. SHA-256 over all that took 0.09 of a core on a lone node.
+A stretch is read again before each trim, by each replica that is asked, and by the scrub. SHA-256, with that of the writes, took 0.09 of a core on a lone node.
 Each part now has an XXH64 too, and is checked by that: 17 ms for 55 MB of reports, with the read. A copy is checked as it is written, and no longer read again.
 The scrub rested 30 times as long as it read, so a quicker hash would only have made it read more. It now takes at most 15 MB/s, which is a month in ten days.
 
@@ -50,12 +59,12 @@ Bytes for each report, from one stretch that was written again each way:
 | two groups to a stretch | **31.0** | labels and names are repeated less. The writer holds 94 MB in place of 52 |
 | one group | 29.9 | not taken: it would hold 190 MB, and a replay would decode 15 s at once |
 | both that are in bold | 30.7 | |
-| and positions plain, in place of deltas | **30.3** | a search of a box takes about a quarter longer |
+| and positions plain, in place of deltas | **30.3** | a search of a box takes 30% longer |
 
-Parquet packs 32 deltas as wide as the widest, and a new vessel comes every 8 or 30 rows. So plain positions also took the tracks from 26.4 bytes to 24.6.
+Parquet packs 32 deltas as wide as the widest, and a new vessel comes every 8 or 30 rows. So plain positions also took the tracks from 26.4 bytes to 24.7.
 For their other columns, plain, split bytes and dictionaries were all larger. Covariances are 20 of a report's 30 bytes, and are noise.
 
-Encoding takes 1.25 µs a report and 1.1 µs a track, which is 0.18 of a core on the one replica that does it. That has not changed. It is spread over the library's values, dictionaries and pages,
+Encoding takes 1.25 µs a report and 1.1 µs a track, which is 0.18 of a core on the one replica that does it. That has grown by a tenth, for the smaller files. It is spread over the library's values, dictionaries and pages,
 and only a Parquet writer of our own would halve it.
 
 ## Thinning
