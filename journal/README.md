@@ -24,7 +24,8 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [two clocks](two-clocks.md) | Is a track still measured, if a sunk vessel and a live one give the same reports? |
 | [never hidden](never-hidden.md) | What is shown, if a double, a lie and a second vessel give the same reports? |
 | [close neighbours](close-neighbours.md) | What hides or doubles a vessel beside another, and which limits of the trial does that miss? |
-| [weights](weights.md) | Any weights are honest, so which are the most accurate? |
+| [averaging](averaging.md) | Any weights are honest, so which mean is the most accurate, and what ellipse goes with it? |
+| [drawing](drawing.md) | Which sources can a track do without, and what else makes drawing cheaper? |
 | [association](association.md) | Which sites' tracks are one vessel, when labels cannot be trusted? |
 | [hulls](hulls.md) | Where is a ship's centre, when it describes itself wrongly and radars split it? |
 | [audit](audit.md) | How is a wrong site found, with no truth to check it against? |
@@ -195,6 +196,7 @@ These mechanisms are gone. Each entry names the last commit that had its own.
 | [log-failover](superseded/log-failover.md) | How long did JetStream stand still when a node was killed, frozen, cut off or had a slow disk? |
 | [log-cost](superseded/log-cost.md) | What did JetStream cost in processor time, delay and memory, and what was worth cutting? |
 | [association](superseded/association.md) | How were tracks grouped, and clutter held back, while labels were trusted? |
+| [budget](superseded/budget.md) | What accuracy did a sixth more area buy? |
 | [weights](superseded/weights.md) | How far from the least area did the first tracker's weights go? |
 | [speed-fusion](superseded/speed-fusion.md) | Why was the fusion slow, when no function stood out? |
 | [one-memory](superseded/one-memory.md) | Why was every open picture one step from the last final, and who first showed a vessel on a seam? |

@@ -1,7 +1,7 @@
 # The tracker, rebuilt
 
 **Outcome.** `tracking` is now a row of stages that one function shows, run by a live memory and a final one. It replaced the old tracker in commit 2cf63dd;
-that one's last commit is 85ac058. [Association](association.md), [existence](existence.md) and [the weights](weights.md) have their own entries. This one has the shape, the ids, and the results.
+that one's last commit is 85ac058. [Association](association.md), [existence](existence.md) and [the weights](superseded/budget.md) have their own entries. This one has the shape, the ids, and the results.
 
 ## The problem
 The old tracker was accurate on its own simulator and wrong on anything else: see [what the averages hid](what-averages-hid.md). Each revision associated afresh from a

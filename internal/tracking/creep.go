@@ -101,7 +101,7 @@ func (c *creep) spread() gaussian.Plane {
 // wayCrept returns what lets a track's ellipse reach back to its fixes, since the echo may be a tender's that has left an unseen yacht.
 func (p *painter) wayCrept() (widest gaussian.Plane) {
 	for k := range p.inputs {
-		if in := &p.inputs[k]; in.creep.plainly > 0 && !in.guest {
+		if in := &p.inputs[k]; !in.guest && !in.spare && in.creep.plainly > 0 {
 			if spread := in.creep.spread(); spread.EE+spread.NN > widest.EE+widest.NN {
 				widest = spread
 			}

@@ -32,14 +32,16 @@ func TestAnOperatorsMergeHoldsThroughNewLabelsUntilItIsUndone(t *testing.T) {
 
 func TestAnOperatorsMergeMakesNoEllipseSmaller(t *testing.T) {
 	s, one, other := newSea(t), ship{label: "1", ve: 5}, ship{label: "2", n: 150, ve: 5}
+	unmerged := newSea(t)
 	s.steadily(20, radars, one, other)
-	before := s.trackOf(one)
-	s.rulings = []tracking.Ruling{{Parts: [2][]api.ReportID{reportsOf(before.Sources), reportsOf(s.trackOf(other).Sources)}}}
+	unmerged.steadily(20, radars, one, other)
+	s.rulings = []tracking.Ruling{{Parts: [2][]api.ReportID{reportsOf(s.trackOf(one).Sources), reportsOf(s.trackOf(other).Sources)}}}
 	for range 20 {
 		s.steadily(1, radars, one, other)
+		unmerged.steadily(1, radars, one, other)
 		s.wantTracks(1)
-		if got := s.tracks[0].Cov; got[0] < 0.99*before.Cov[0] || got[4] < 0.99*before.Cov[4] {
-			t.Fatalf("twice as many reports, all alike, took the covariance from %v to %v", before.Cov, got)
+		if got, alone := s.tracks[0].Cov, unmerged.trackOf(one).Cov; got[0] < 0.99*alone[0] || got[4] < 0.99*alone[4] {
+			t.Fatalf("twice as many reports, all alike, took the covariance from %v to %v", alone, got)
 		}
 	}
 }

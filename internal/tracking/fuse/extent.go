@@ -5,18 +5,17 @@ import "coastpic/internal/tracking/gaussian"
 // Extent returns the part of the last fusion's covariance of position that comes from its estimates' extents. What is left
 // without it is still no smaller than the intersection of the estimates without theirs.
 //
-// The extents Hᵢ put X = Σ KᵢHᵢKᵢ'/wᵢ into the covariance. The gains pass a little of that on to the velocity, so only the
+// The extents Hᵢ put X = C (Σ wᵢYᵢHᵢYᵢ) C into the covariance C. Fusion passes a little of that on to the velocity, so only the
 // Schur complement of X's speed block can be taken from the position alone. A slightly wider velocity makes that most of it.
 func (f *Fuser) Extent(cov *gaussian.Matrix) gaussian.Plane {
-	const widerSpeed = 0.02
+	const widerSpeed, slight = 0.02, 0.001
 	if len(f.estimates) == 1 {
 		return f.estimates[0].Extent
 	}
-	var inner, term, x gaussian.Matrix
+	var inner, x gaussian.Matrix
 	for i := range f.estimates {
-		if e := &f.estimates[i]; e.Extent != (gaussian.Plane{}) {
-			term.SetSandwich(e.Info, &gaussian.Matrix{gaussian.EE: e.Extent.EE, gaussian.EN: e.Extent.EN, gaussian.NN: e.Extent.NN})
-			inner.AddScaled(f.spread[i], &term)
+		if e := &f.estimates[i]; f.weights[i] > slight && e.Extent != (gaussian.Plane{}) {
+			inner.AddSandwich(e.Info, gaussian.Plane{}.Plus(f.weights[i], e.Extent))
 		}
 	}
 	if inner == (gaussian.Matrix{}) {

@@ -14,6 +14,10 @@ import (
 	"coastpic/internal/trial/twin"
 )
 
+func averaging(share float64) fuse.Policy {
+	return fuse.Policy{Averaging: share, LongSteps: 2, ShortSteps: 1}
+}
+
 func randomEstimates(random *rand.Rand) []fuse.Estimate {
 	estimates := make([]fuse.Estimate, 1+random.IntN(12))
 	for i := range estimates {
@@ -45,7 +49,7 @@ func TestIntersectionAgreesWithItsSlowTwin(t *testing.T) {
 	var fuser fuse.Fuser
 	for range 500 {
 		estimates := randomEstimates(random)
-		_, _, weights := fuser.Fuse(estimates, 1.2)
+		_, _, weights := fuser.Fuse(estimates, averaging(0.8))
 		if math.Abs(floats.Sum(weights)-1) > 1e-12 || slices.Min(weights) < 0 {
 			t.Fatalf("the weights are %v", weights)
 		}
@@ -101,14 +105,13 @@ func agreeing(random *rand.Rand) []fuse.Estimate {
 	return estimates
 }
 
-func TestFusionKeepsToItsBudgetAndAboveTheFloor(t *testing.T) {
-	const budget = 1.15
+func TestFusionComesNearTheLeastAreaAndStaysAboveTheFloor(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
 	var fuser fuse.Fuser
 	var ratios []float64
 	for range 500 {
 		estimates := agreeing(random)
-		_, cov, weights := fuser.Fuse(estimates, budget)
+		_, cov, weights := fuser.Fuse(estimates, averaging(0.8))
 		ratios = append(ratios, math.Sqrt(cov.PositionDet())/leastArea(estimates))
 		_, floor := fuse.Intersect(estimates, weights)
 		if cov.AddScaled(-1, &floor); !cov.PositiveDefinite() {
@@ -116,51 +119,67 @@ func TestFusionKeepsToItsBudgetAndAboveTheFloor(t *testing.T) {
 		}
 	}
 	slices.Sort(ratios)
-	if median, high := ratios[250], ratios[490]; median > budget+0.01 || high > budget+0.1 {
+	if median, high := ratios[250], ratios[490]; median > 1.05 || high > 1.25 {
 		t.Errorf("areas over the least: median %.3f, 98th percentile %.3f", median, high)
 	}
 }
 
-// The worst correlation is that all the errors are one error, each seen through its own covariance.
-func TestSpreadGainsAreHonestUnderPerfectCorrelation(t *testing.T) {
+// The truth is at the origin. The worst correlation is that all the errors are one error, each seen through its own covariance.
+func TestAveragingAddsAtMostOneToTheSquaredDistanceUnderPerfectCorrelation(t *testing.T) {
 	random := rand.New(rand.NewPCG(4, 4))
 	var fuser fuse.Fuser
-	for range 200 {
+	var distances []float64
+	for range 4000 {
 		estimates := agreeing(random)
-		_, stated, _ := fuser.Fuse(estimates, 1.5)
-		for _, common := range []gaussian.Vector{{E: 1}, {N: 1}, {U: 1}, {V: 1}} {
-			for i := range estimates {
-				var root mat.Cholesky
-				var lower mat.TriDense
-				var e mat.VecDense
-				root.Factorize(mat.NewSymDense(4, twin.Inverse(twin.Dense(*estimates[i].Info)).RawMatrix().Data))
-				root.LTo(&lower)
-				e.MulVec(&lower, twin.Column(common))
-				estimates[i].Mean = gaussian.Vector{E: e.AtVec(0), N: e.AtVec(1), U: e.AtVec(2), V: e.AtVec(3)}
-			}
-			miss, _, _ := fuser.Fuse(estimates, 1.5)
-			stated.AddOuter(-1, &miss)
+		common := gaussian.Vector{E: random.NormFloat64(), N: random.NormFloat64(), U: random.NormFloat64(), V: random.NormFloat64()}
+		for i := range estimates {
+			var root mat.Cholesky
+			var lower mat.TriDense
+			var e mat.VecDense
+			root.Factorize(mat.NewSymDense(4, twin.Inverse(twin.Dense(*estimates[i].Info)).RawMatrix().Data))
+			root.LTo(&lower)
+			e.MulVec(&lower, twin.Column(common))
+			estimates[i].Mean = gaussian.Vector{E: e.AtVec(0), N: e.AtVec(1), U: e.AtVec(2), V: e.AtVec(3)}
 		}
-		if !stated.PositiveDefinite() {
-			t.Fatalf("the stated covariance less the true one is %v", stated)
+		miss, stated, weights := fuser.Fuse(estimates, averaging(0.8))
+		plainMiss, plain := fuse.Intersect(estimates, weights)
+		got, most := stated.Position().Distance(miss.E, miss.N), plain.Position().Distance(plainMiss.E, plainMiss.N)+1
+		if got > most {
+			t.Fatalf("the truth is at a squared distance of %v, and at most %v is allowed", got, most)
 		}
+		distances = append(distances, got)
+	}
+	slices.Sort(distances)
+	if anees, high := floats.Sum(distances)/2/4000, distances[3960]; anees > 1 || high > 9.21 {
+		t.Errorf("the ANEES is %.2f, and the 99th percentile of the squared distance %.2f", anees, high)
 	}
 }
 
-func TestAreaBuysAccuracy(t *testing.T) {
+func TestAveragingBuysAccuracyWithArea(t *testing.T) {
 	sharp, vague := gaussian.Matrix{0: 1, 4: 1, 7: 1, 9: 1}, gaussian.Matrix{0: 0.5, 4: 0.5, 7: 0.5, 9: 0.5}
 	estimates := []fuse.Estimate{{Info: &sharp, Worth: 1}, {Mean: gaussian.Vector{E: 1}, Info: &vague, Worth: 1}}
 	var fuser fuse.Fuser
-	least, _, _ := fuser.Fuse(estimates, 1)
-	spread, _, _ := fuser.Fuse(estimates, 1.15)
-	if least.E > 0.05 || spread.E < 0.15 {
-		t.Errorf("the vaguer report's gain is %.2f at the least area, and %.2f with 15%% more", least.E, spread.E)
+	least, leastCov, _ := fuser.Fuse(estimates, averaging(0))
+	average, cov, _ := fuser.Fuse(estimates, averaging(1))
+	if least.E > 0.05 || math.Abs(average.E-1.0/3) > 1e-6 {
+		t.Errorf("the vaguer report's gain is %.2f at the least area, and %.2f in the average", least.E, average.E)
+	}
+	if way := average.E - least.E; math.Abs(cov[gaussian.EE]-leastCov[gaussian.EE]-way*way) > 1e-6 || cov[gaussian.NN] != leastCov[gaussian.NN] {
+		t.Errorf("a way of %.2f east takes the covariance from %v to %v", way, leastCov, cov)
+	}
+}
+
+func TestCopiesShareOneSayInTheAverage(t *testing.T) {
+	unit := gaussian.Matrix{0: 1, 4: 1, 7: 1, 9: 1}
+	estimates := slices.Repeat([]fuse.Estimate{{Mean: gaussian.Vector{E: 1}, Info: &unit, Worth: 0.25}}, 4)
+	if mean, _, _ := new(fuse.Fuser).Fuse(append(estimates, fuse.Estimate{Info: &unit, Worth: 1}), averaging(0.8)); math.Abs(mean.E-0.5) > 1e-3 {
+		t.Errorf("four copies at 1 and a report at 0 give %.3f", mean.E)
 	}
 }
 
 func TestReportsThatQuarrelWidenTheResult(t *testing.T) {
 	unit := gaussian.Matrix{0: 1, 4: 1, 7: 1, 9: 1}
-	_, cov, _ := new(fuse.Fuser).Fuse([]fuse.Estimate{{Info: &unit, Worth: 1}, {Mean: gaussian.Vector{E: 10}, Info: &unit, Worth: 1}}, 1)
+	_, cov, _ := new(fuse.Fuser).Fuse([]fuse.Estimate{{Info: &unit, Worth: 1}, {Mean: gaussian.Vector{E: 10}, Info: &unit, Worth: 1}}, averaging(0))
 	if cov[gaussian.EE] < 3 {
 		t.Errorf("two reports 10 sigmas apart give a variance of %v", cov[gaussian.EE])
 	}
@@ -168,7 +187,7 @@ func TestReportsThatQuarrelWidenTheResult(t *testing.T) {
 
 func TestEchoesAddNoCertainty(t *testing.T) {
 	one := randomEstimates(rand.New(rand.NewPCG(3, 3)))[:1]
-	_, cov, _ := new(fuse.Fuser).Fuse(slices.Repeat(one, 100), 1.2)
+	_, cov, _ := new(fuse.Fuser).Fuse(slices.Repeat(one, 100), averaging(0.8))
 	if got, want := math.Sqrt(cov.PositionDet()), area(one, []float64{1}); math.Abs(got/want-1) > 1e-3 {
 		t.Errorf("a hundred echoes have the area %v, and one report %v", got, want)
 	}
@@ -180,12 +199,12 @@ func TestABearingDoesNotOutweighTheEchoThatPlacesItsVessel(t *testing.T) {
 	camera.SetInverse(&gaussian.Matrix{gaussian.EE: 200 * 200, gaussian.NN: 5 * 5, gaussian.UU: 1, gaussian.VV: 1})
 	radar.SetInverse(&gaussian.Matrix{gaussian.EE: 12 * 12, gaussian.NN: 30 * 30, gaussian.UU: 9, gaussian.VV: 9})
 	estimates := []fuse.Estimate{{Mean: gaussian.Vector{E: 150}, Info: &camera, Worth: 1}, {Info: &radar, Worth: 1}}
-	plainMean, plainCov, plainWeights := new(fuse.Fuser).Fuse(estimates, 1.17)
-	mean, cov, weights := (&fuse.Fuser{Anchors: true}).Fuse(estimates, 1.17)
+	plainMean, plainCov, plainWeights := new(fuse.Fuser).Fuse(estimates, fuse.Policy{Averaging: 0.8, ShortSteps: 9})
+	mean, cov, weights := new(fuse.Fuser).Fuse(estimates, fuse.Policy{Averaging: 0.8, ShortSteps: 9, Anchors: true})
 	if plainWeights[0] < 0.46 || weights[0] > 0.451 {
 		t.Errorf("the camera's weight went from %.3f to %.3f", plainWeights[0], weights[0])
 	}
-	if area := math.Sqrt(cov.PositionDet() / plainCov.PositionDet()); mean != plainMean || area > 1.05 {
+	if area := math.Sqrt(cov.PositionDet() / plainCov.PositionDet()); mean.Plus(-1, plainMean).LengthM2() > 0.1*0.1 || area > 1.05 {
 		t.Errorf("the mean went from %v to %v, and the area grew %.3f times", plainMean, mean, area)
 	}
 }
@@ -194,7 +213,7 @@ func TestADiscountMovesTheMeanWithTheWeightAndKeepsTheFloor(t *testing.T) {
 	var unit gaussian.Matrix
 	unit.AddRound(1, 1)
 	estimates := []fuse.Estimate{{Info: &unit, Worth: 1}, {Mean: gaussian.Vector{E: 1}, Info: &unit, Worth: 1, Discount: 0.75}}
-	mean, cov, weights := new(fuse.Fuser).Fuse(estimates, 1.17)
+	mean, cov, weights := new(fuse.Fuser).Fuse(estimates, averaging(0.8))
 	if math.Abs(mean.E-0.2) > 1e-3 || math.Abs(weights[1]-0.2) > 1e-3 || cov[gaussian.EE] < 1 {
 		t.Errorf("the mean is %.3f, its variance %.3f, and the weights %v", mean.E, cov[gaussian.EE], weights)
 	}

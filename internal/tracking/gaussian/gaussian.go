@@ -118,3 +118,12 @@ func (m *Matrix) SetSandwich(outer, inner *Matrix) {
 	v := outer.Times(inner.Times(Vector{outer[EV], outer[NV], outer[UV], outer[VV]}))
 	*m = Matrix{e.E, e.N, e.U, e.V, n.N, n.U, n.V, u.U, u.V, v.V}
 }
+
+// AddSandwich adds outer·inner·outer to m, for an inner matrix that has only a position block.
+func (m *Matrix) AddSandwich(outer *Matrix, inner Plane) {
+	east, north := Vector{outer[EE], outer[EN], outer[EU], outer[EV]}, Vector{outer[EN], outer[NN], outer[NU], outer[NV]}
+	a, b := Vector{}.Plus(inner.EE, east).Plus(inner.EN, north), Vector{}.Plus(inner.EN, east).Plus(inner.NN, north)
+	e, n := Vector{}.Plus(east.E, a).Plus(north.E, b), Vector{}.Plus(east.N, a).Plus(north.N, b)
+	u, v := Vector{}.Plus(east.U, a).Plus(north.U, b), Vector{}.Plus(east.V, a).Plus(north.V, b)
+	m.SetSum(m, &Matrix{e.E, e.N, e.U, e.V, n.N, n.U, n.V, u.U, u.V, v.V})
+}

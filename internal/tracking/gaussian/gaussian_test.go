@@ -36,6 +36,13 @@ func TestAgreesWithGonum(t *testing.T) {
 		product.Mul(dense, twin.Dense(other))
 		same("the trace", m.TraceWith(&other), mat.Trace(&product))
 
+		var sandwich, want gaussian.Matrix
+		sandwich.AddSandwich(&m, other.Position())
+		want.AddPosition(other.Position())
+		if product.Product(dense, twin.Dense(want), dense); !mat.EqualApprox(twin.Dense(sandwich), &product, 1e-8) {
+			t.Fatalf("the sandwich is %v, want %v", sandwich, mat.Formatted(&product))
+		}
+
 		var eigen mat.EigenSym
 		eigen.Factorize(mat.NewSymDense(2, []float64{m[gaussian.EE], m[gaussian.EN], m[gaussian.EN], m[gaussian.NN]}), false)
 		same("the short axis", m.LeastPositionVariance(), eigen.Values(nil)[0])

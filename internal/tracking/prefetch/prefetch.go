@@ -15,3 +15,10 @@ func Value[T any](p *T) {
 
 // Head is Value for as much of the start of a value as one line of the cache holds.
 func Head[T any](p *T) { lines(unsafe.Pointer(p), 64) }
+
+// Slice is Value for the items of a slice.
+func Slice[T any](items []T) {
+	if len(items) > 0 {
+		lines(unsafe.Pointer(&items[0]), uintptr(len(items))*unsafe.Sizeof(items[0]))
+	}
+}

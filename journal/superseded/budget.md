@@ -1,8 +1,10 @@
 # Weights: what a sixth more area can buy
 
+[Averaging](../averaging.md) has replaced this.
+
 **Outcome.** Each track's ellipse may be 1.17 times the least that covariance intersection allows (1.12 if the vessel broadcasts).
 That area goes to the sources that buy the most accuracy, and the vaguest get nothing. Dark vessels in the strait then have about 0.79 of
-the least-area oracle's error. [The earlier method](superseded/weights.md) gave 0.83 on the same seeds.
+the least-area oracle's error. [The earlier method](weights.md) gave 0.83 on the same seeds.
 
 ## The problem
 The weights of least area rest on two or three reports, so the others' errors are never averaged in. Our headline figure is revision 0's

@@ -1,0 +1,45 @@
+# Averaging: a better mean for the same area
+
+**Outcome.** A track's mean goes most of the way from the least-area intersection to the one in which each source counts by its worth.
+Its covariance is the first one's, plus δδ′ for that way δ.
+
+## The problem
+
+[The budget](superseded/budget.md) stated Σ KᵢPᵢKᵢ′/wᵢ, which bounds the error of any gains under any correlation. That makes a vague source's gain dear, so most got next to none.
+Dark vessels in the strait stayed at 0.78 to 0.79 of the oracle's error, and the search took eleven passes over the sources.
+
+**What is given up.** The new covariance is no bound on the mean square error under perfect correlation. It is above the floor, and in every sample the truth's squared distance is at most 1 more
+than in the intersection. On random sources that all share one error, the ANEES stays under 1 and 99% stay inside (`fuse_test.go`).
+
+## The options
+
+Revision 0's estimates were written out with the truth, and fused again offline. One seed (5202) of each scenario; each cell is the error and the area over the oracle's.
+
+| | `strait`, dark | broadcasting | `foreign-trackers`, dark | `foreign-motion`, dark | `lively-late`, broadcasting |
+| --- | --- | --- | --- | --- | --- |
+| the budget | 0.785, 1.17 | 0.805, 1.13 | 0.915, 1.54 | 0.887, 1.19 | 1.04, 2.85 |
+| least area alone | 0.975, 1.02 | 0.971, 1.02 | 1.160, 1.37 | 0.972, 1.03 | 1.01, 2.62 |
+| all the way to the average | 0.685, 1.24 | 0.662, 1.28 | 0.806, 1.61 | 0.922, 1.27 | 1.40, 3.20 |
+| **0.8 of the way** (dark) | 0.698, 1.18 | 0.669, 1.21 | 0.822, 1.55 | 0.900, 1.20 | 1.31, 3.05 |
+| **0.6 of the way** (broadcasting) | 0.732, 1.13 | 0.703, 1.14 | 0.866, 1.50 | 0.892, 1.14 | 1.22, 2.92 |
+| all the way, shortened where δ is over a sigma | 0.713, 1.17 | 0.690, 1.18 | 0.837, 1.55 | 0.895, 1.18 | 1.28, 2.99 |
+| gains by the square of worth | 0.698, 1.28 | 0.748, 1.39 | 0.845, 1.60 | 0.926, 1.28 | 1.54, 3.39 |
+| no gain for known copies | 0.769, 1.31 | 0.726, 1.35 | 0.899, 1.61 | 0.937, 1.30 | 1.39, 3.17 |
+
+The error is flat near the average, and the area grows with δ², so the last fifth of the way is not worth its price. Averaging loses where all trackers trail a lively vessel, since the vaguest trail most.
+
+## What went wrong
+
+- **Least-area weights let one source say which vessel a track is of.** In a crowd that source may be a neighbour's. With them everywhere, 17 figures of the scoreboard failed: `fleet` missed 6 to 9% more, and dark hulls 13%.
+  So an ambiguous dark track keeps the search's first weights, and does not average. Other ambiguous tracks, and dark ones among hulls, take two short steps.
+  To spread every track's weights among hulls cost 36% more area on `small+hulls`.
+- **A loop's luckiest member took the weight,** and ring 91 had 247 outside its ellipses, where 228 are allowed. A dark track whose sources may all be in a loop now keeps the first weights, and averages fully: 225, as before.
+  To do so whenever *any* source may be in a loop cost 11 to 36% more area on `small+hulls`.
+- **Three steps that ended on a cube** gave 1.02 times the least area on real sources, and 14 times on one in fifty random ones: thin ellipses that cross throw the weight to and fro. Long steps are now limited, and the last is short.
+- A search on the 2x2 blocks of position alone cost 3 to 11% more area for vessels that broadcast.
+
+## Not taken: a correction from the track's past
+
+A steady vessel's error of position goes with the gap between its velocity and its mean velocity. Regressed on that gap, in bands of its size, the squared error of dark vessels fell by 12% on `strait` and 8% on `foreign-trackers`.
+That is about 0.04 of the oracle's. But the sign turns over in a turn, and on `lively-late` it is the opposite in every band. It also needs a mean that is brought up to date each second, which a resting vessel lacks.
+To assume that a slow vessel lies still needs no past, and took off 3 to 6%. It was not built.
