@@ -1,7 +1,9 @@
 import json
 import selectors
 import socket
+import threading
 import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
 
 import pytest
@@ -31,13 +33,31 @@ def receiver():
 
 
 @pytest.fixture(scope="session")
-def feed(busy, tmp_path_factory):
+def pager():
+    """The address of a webhook that takes everything."""
+    class Taker(BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_response(204)
+            self.end_headers()
+
+        def log_message(self, *_):
+            pass
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Taker) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_port}/"
+        server.shutdown()
+
+
+@pytest.fixture(scope="session")
+def feed(busy, pager, tmp_path_factory):
     """What a feed of the busy coast sends, from its start, and the ten whole seconds to check."""
     sockets = {"cat062": receiver(), "cot_datagrams": receiver()}
     at = {name: f"127.0.0.1:{free_port()}" for name in ("nmea", "cot", "geojson", "metrics")}
     eventually(lambda: len(json.loads(busy.get("/v1/tracks?limit=400"))["tracks"]) >= 300)
     with started("feed", "--cluster", busy.file, "--sac", 52, "--sic", 9, *(f"--{name}={address}" for name, address in at.items()),
-                 "--webhook", f"http://127.0.0.1:{free_port()}/", "--webhook-state", tmp_path_factory.mktemp("webhook"),
+                 "--webhook", pager, "--webhook-state", tmp_path_factory.mktemp("webhook"),
                  "--cat062-to=%s:%d" % sockets["cat062"].getsockname(), "--cot-to=%s:%d" % sockets["cot_datagrams"].getsockname()):
         selector, received = selectors.DefaultSelector(), {}
         for name in ("nmea", "cot"):
