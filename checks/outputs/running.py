@@ -61,6 +61,10 @@ class Cluster:
     def get(self, path):
         return fetch(self.manifest["nodes"][-1]["url"] + path, self.manifest["console_token"])
 
+    def metrics(self):
+        """Return every node's, since a replica that only records has no pictures to measure."""
+        return "".join(fetch(node["url"] + "/metrics", self.manifest["console_token"]) for node in self.manifest["nodes"])
+
     @functools.cache
     def tracks(self, time_ms):
         """Return revision 0 of every region, by id."""

@@ -45,7 +45,7 @@ def divided(tmp_path):
 
 def test_every_series_that_the_alerts_and_the_dashboard_name_is_served(busy, divided, feed, agent_metrics):
     def unserved():
-        series = (busy.get("/metrics") + divided.get("/metrics") + feed.metrics + agent_metrics).splitlines()
+        series = (busy.metrics() + divided.metrics() + feed.metrics + agent_metrics).splitlines()
         return [(name, matchers) for name, matchers in selectors if not any(selects(name, matchers, line) for line in series)]
 
     def selects(name, matchers, line):
@@ -53,8 +53,8 @@ def test_every_series_that_the_alerts_and_the_dashboard_name_is_served(busy, div
 
     queries = [panel["targets"][0]["expr"] for panel in json.loads((ROOT / "deploy/grafana/coastpic.json").read_text())["panels"]]
     selectors = set(re.findall(r"(coastpic_\w+)(\{.*?\})?", (PROMETHEUS / "alerts.yaml").read_text() + " ".join(queries)))
-    eventually(lambda: "coastpic_final_age_seconds" in busy.get("/metrics"))
-    eventually(lambda: "coastpic_final_age_seconds" in divided.get("/metrics"))
+    eventually(lambda: "coastpic_final_age_seconds" in busy.metrics())
+    eventually(lambda: "coastpic_final_age_seconds" in divided.metrics())
     assert len(selectors) > 15 and unserved() == []
 
 
