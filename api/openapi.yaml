@@ -1664,6 +1664,7 @@ components:
         applied: {type: integer}
         lag_ms: {type: integer}
         sent_ms: {type: integer, description: When the replica said all this.}
+        load: {type: number, description: "The seconds that its steps take for each second of the coast. It is 0 at first, and while it records."}
         picture_ms: {type: integer, description: The time of its newest revision 0.}
         final_ms: {type: integer, description: The time of its newest final.}
         stalled: {type: string, description: "Why its pictures are not advancing, or empty."}

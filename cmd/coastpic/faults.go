@@ -54,7 +54,7 @@ Power loss and slow or full disks need the right to mount a loop device, and are
 	flags.IntVar(&o.Faults, "faults", 40, "how many strike each cluster")
 	flags.IntVar(&o.Nodes, "nodes", 3, "in each cluster; with more than replicas, single sectors fail too, and replicas move")
 	flags.IntVar(&o.Replicas, "replicas", 3, "of each sector; with five, two nodes also fail at once, disks included")
-	flags.StringToIntVar(&o.Settings, "set", nil, "numbers for every node's configuration, such as move_above_bytes_per_second=50000")
+	flags.StringToIntVar(&o.Settings, "set", nil, "numbers for every node's configuration, such as move_above_bytes_per_second=-1")
 	// It tries clients that never back off; no gain was measured. Off, since our own client does. Turn it on after a change to admission
 	// (journal/overload.md).
 	flags.DurationVar(&o.PlainTimeout, "plain-clients", 0, "sites and consoles use only JSON, and sites resend a scan at once after this `timeout`, such as 2s")

@@ -15,6 +15,7 @@ type stepLoad struct {
 	share   float64 // up to since
 	since   time.Time
 	running int
+	clock   time.Duration // up to since: see StepClock
 }
 
 func (l *stepLoad) now() float64 {
@@ -25,10 +26,17 @@ func (l *stepLoad) now() float64 {
 	return kept * l.share
 }
 
+func (l *stepLoad) clockNow() time.Duration {
+	if l.running == 0 {
+		return l.clock
+	}
+	return l.clock + time.Since(l.since)/time.Duration(l.running)
+}
+
 func (l *stepLoad) add(steps int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.share = l.now()
+	l.share, l.clock = l.now(), l.clockNow()
 	l.since, l.running = time.Now(), l.running+steps
 }
 
@@ -44,4 +52,11 @@ func (q *Queue) IsStepping() bool {
 	q.load.mu.Lock()
 	defer q.load.mu.Unlock()
 	return q.load.running > 0
+}
+
+// StepClock runs slower by the number of steps that are running. So the steps' times by it add up to the time in which any was.
+func (q *Queue) StepClock() time.Duration {
+	q.load.mu.Lock()
+	defer q.load.mu.Unlock()
+	return q.load.clockNow()
 }

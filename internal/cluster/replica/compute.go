@@ -151,8 +151,9 @@ func (r *replica) spread(ctx context.Context, cut *sector.Cut, work func()) erro
 		within = deadline.FinalStep
 	}
 	return r.Queue.Spread(ctx, r.due(cut, within), func() {
-		began := time.Now()
+		began, clock := time.Now(), r.Queue.StepClock()
 		work()
+		r.cost.add(cut, r.Queue.StepClock()-clock)
 		r.metrics.fusion.WithLabelValues(r.id, kindOf(cut)).Add(time.Since(began).Seconds())
 	})
 }

@@ -47,6 +47,8 @@ type Status struct {
 	Stalled   string `json:"stalled"`
 	// Spare is the share of its node's time that the steps of all that node's sectors leave free.
 	Spare float64 `json:"spare"`
+	// Load is the seconds that its own steps take for each second of the coast. It is 0 until enough have run, and while it records.
+	Load float64 `json:"load"`
 	// Passed is nil until it has made a cut.
 	Passed *Passed `json:"passed,omitempty"`
 
@@ -70,6 +72,9 @@ func (r *replica) status() Status {
 	}
 	if r.phase != Recording {
 		s.Stalled = r.stall()
+	}
+	if r.phase != Recording {
+		s.Load = r.cost.load()
 	}
 	s.PictureMs, _ = r.firsts.read()
 	s.FinalMs, _ = r.finals.read()

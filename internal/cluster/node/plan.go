@@ -1,0 +1,81 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"coastpic/internal/cluster/log/placement"
+	"coastpic/internal/cluster/planner"
+	"coastpic/internal/sleep"
+)
+
+const (
+	planEvery, measureEvery = time.Second, 3 * time.Second
+	// A move that has not ended by then is left to itself.
+	moveWithin = time.Minute
+)
+
+func (n *node) measureCores(ctx context.Context) {
+	for before, at := n.host.Processor(), time.Now(); sleep.For(ctx, measureEvery); {
+		now, seconds := n.host.Processor(), time.Since(at).Seconds()
+		own := planner.Node{Name: n.config.Name, Cores: float64(now.Cores), Used: (now.UsedS - before.UsedS) / seconds}
+		own.Idle = min((now.IdleS-before.IdleS)/seconds, own.Cores-own.Used) // a container sees cores that it may not use
+		n.processor.Store(&own)
+		before, at = now, time.Now()
+	}
+}
+
+// sample has the sectors' loads, and the rest only from those nodes of which there are returns.
+func (n *node) sample(returns []censusReturn) planner.Sample {
+	ready, centres := n.log.Targets()
+	sample := planner.Sample{TimeMs: time.Since(n.startedAt).Milliseconds(), Cluster: planner.Cluster{Centres: centres}}
+	for index, s := range n.layout().Sectors {
+		measured := planner.Sector{ID: s.ID, Replicas: n.replicasOf(index), Loads: map[string]float64{}, Divisible: len(s.Regions) > 1}
+		measured.Witnesses = n.log.State(s.ID).Witnesses
+		for _, status := range n.replicas.Statuses(index) {
+			measured.Loads[status.Node] = status.Load
+			if status.Records() {
+				measured.Recorders = append(measured.Recorders, status.Node)
+			}
+		}
+		sample.Sectors = append(sample.Sectors, measured)
+	}
+	for _, r := range returns {
+		if r.Processor != nil && slices.Contains(ready, r.Node) {
+			sample.Nodes = append(sample.Nodes, *r.Processor)
+		}
+		for _, t := range r.Traffic {
+			late := t.Counts.Late + t.Counts.Duplicate
+			sample.Reports, sample.Late = sample.Reports+t.Counts.Accepted+late, sample.Late+late
+		}
+	}
+	return sample
+}
+
+// plan moves sectors as the planner says, while this node leads the directory. It asks the others nothing until one is busy.
+// Every node follows the loads, since the lead moves often among busy ones.
+func (n *node) plan(ctx context.Context) {
+	var p planner.Planner
+	mover := n.mover(func(message string) { n.logger.Info("relieving a busy node", "progress", message) })
+	for wereReady := []string{}; n.config.MoveAbove >= 0 && sleep.For(ctx, planEvery); {
+		ready, _ := n.log.Targets()
+		_, upgrading := n.replicas.OtherRules()
+		sample := n.sample(nil)
+		if slices.ContainsFunc(ready, func(node string) bool { return sample.Load(node) > planner.Busy }) && mover.MayMoveUnasked() {
+			sample = n.sample(n.census.take(ctx))
+		}
+		sample.Troubled, wereReady = upgrading || !slices.Equal(ready, wereReady), ready
+		var move placement.Move
+		p, move = p.Next(sample)
+		if move == (placement.Move{}) {
+			continue
+		}
+		n.logger.Warn("relieving a busy node", "move", move, "nodes", sample.Nodes, "sectors", sample.Sectors)
+		moving, cancel := context.WithTimeout(ctx, moveWithin)
+		if err := mover.MoveUnasked(moving, move); err != nil {
+			n.logger.Warn("stopped waiting to relieve a busy node", "because", err)
+		}
+		cancel()
+	}
+}

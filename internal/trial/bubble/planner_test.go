@@ -1,0 +1,94 @@
+package bubble_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"coastpic/internal/cluster/node"
+	"coastpic/internal/trial/bubble"
+)
+
+// startCostly has machines that can each carry twenty vessels.
+func startCostly(t *testing.T, plan bubble.Plan, vessels ...int64) *anchorages {
+	a := startAnchorages(t, plan, vessels...)
+	setStepCost(a.Cluster, 25*time.Millisecond)
+	return a
+}
+
+func (a *anchorages) unaskedMoves() int { return strings.Count(a.Trace(), ` move="{`) }
+
+func (a *anchorages) status() node.Status {
+	status, _ := get[node.Status](a.Cluster, 1, "/v1/status")
+	return status
+}
+
+func (a *anchorages) checkShortage(want string) {
+	a.t.Helper()
+	said := slices.DeleteFunc(a.status().Warnings, func(w string) bool { return !strings.Contains(w, "short of cores") })
+	if len(said) != min(1, len(want)) || !strings.Contains(fmt.Sprint(said), want) {
+		a.t.Errorf("status says %q, want %q", said, want)
+	}
+}
+
+func TestSectorsThatOutgrowTheirNodesMoveToSpareOnesAndStay(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		a := startCostly(t, bubble.Plan{Nodes: 6}, 1, 1)
+		a.divide()
+		time.Sleep(5 * time.Second)
+		for slices.ContainsFunc(a.status().Sectors, func(s node.SectorStatus) bool { return s.Parting }) {
+			time.Sleep(time.Second)
+		}
+		for i := range 3 {
+			if err := endOf(t, direct(t, a.Cluster, fmt.Sprintf("/v1/move?sector=s2&from=n%d&to=n%d", i+4, i+1))); err != nil {
+				t.Fatal(err)
+			}
+		}
+		a.vessels[0].Store(8)
+		a.vessels[1].Store(8)
+		time.Sleep(70 * time.Second)
+		moves := a.unaskedMoves()
+		a.awaitOnTime(0)
+		time.Sleep(30 * time.Second)
+		loads := map[string]float64{}
+		for _, s := range a.status().Sectors {
+			for _, r := range s.Heard {
+				loads[r.Node] += r.Load
+			}
+		}
+		t.Log(a.unaskedMoves(), "moves leave", a.placement(), loads)
+		if moves == 0 || moves != a.unaskedMoves() || slices.Max(slices.Collect(maps.Values(loads))) > 0.5 {
+			t.Errorf("it had not settled after %d", moves)
+		}
+		a.checkNoneRefused()
+		a.checkAllKept()
+	})
+}
+
+func TestNothingMovesForAStallAndStatusSaysWhatAShortSectorNeeds(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		a := startCostly(t, bubble.Plan{Nodes: 4}, 4, 4)
+		time.Sleep(15 * time.Second)
+		for _, cost := range []time.Duration{time.Second, 25 * time.Millisecond} { // a step or two take 8 s each
+			setStepCost(a.Cluster, cost)
+			time.Sleep(time.Second)
+		}
+		a.awaitOnTime(2 * time.Minute)
+		a.checkShortage("")
+
+		a.vessels[0].Store(11)
+		time.Sleep(30 * time.Second)
+		a.checkShortage("run `coastpic divide s1`")
+		a.Machines[3].Kill()
+		time.Sleep(10 * time.Second)
+		a.checkShortage("no other node has room for a part of it: add nodes")
+		if a.unaskedMoves() != 0 {
+			t.Errorf("the sector has moved to %v", a.placement())
+		}
+	})
+}

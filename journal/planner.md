@@ -1,0 +1,47 @@
+# Placing work by its measured cost
+
+**Outcome.** A pure planner on the directory's leader moves one replica, or divides one sector, when a node's steps have taken over half its time for 8 s. It replaces the moves by bytes logged ([growth](growth.md)).
+No run with three replicas refused a timely report. **It misses the aim of being on time again within 30 s,** and on nodes of one core its division makes pictures later before they get better.
+[docs/sectors.md](../docs/sectors.md#when-a-sector-outgrows-its-nodes) has its rules.
+
+## What it measures
+
+| measure | why, or why not |
+| --- | --- |
+| bytes logged | They say nothing of a crowd's density, or of the machine |
+| the share of time in which a step runs (`SPARE`) | It is 0 after any outage, and cannot go below that, so it does not say how much is lacking |
+| **the median time of the last seven steps of each memory** | Kept. A stall is one long step, and a backlog is more steps. Steps that overlap share their time, so sectors add up |
+| idle time of the node's own cores | Kept, for the target. On a busy machine an empty node has no steps, and no room either |
+
+Slow steps on a node that uses under 0.4 of a core are other programs' doing, and count for nothing. A backlog from the sites does slow the steps, so the planner waits while over a quarter of the reports are late or repeats.
+
+The work on each side of a seam is counted in the local tracks of the newest final. Those within 2 km count for both halves, so shares that add up to over 105% mean a crowd on the border.
+
+## The runs
+
+`filling-strait` and variations, on real processes of a busy machine. Each row is one run, and the planner changed between them, so they do not compare closely. The busy nodes had one core each.
+
+| the planner then | load, and spare nodes | what happened | seconds late, or without a picture |
+| --- | --- | --- | --- |
+| 30 s of calm after each change of the directory's lead | 4,000 in the strait; one | On busy nodes the lead moved every 10 s. It divided 50 s late, and cut off only 13% | 35, and still late at the end |
+| every node follows the loads | 2,200, and 3,000 outside it; one | It divided, but the new half's finals were put off. So it was never measured, and never moved | 64 |
+| three live steps are a measure | the same; three | The first move waited 30 s for the replica that it was to remove | 28 |
+| a move needs only verdicts, and one replica that is as far as any | 2,000 and 2,600; three | It divided at 72 s, and had moved a replica by 89 s. Other work had the other two spare cores, with 0.26 idle, so it rightly left those | 10, the worst by 3.5 s |
+| the same | 4,000; one of two cores, shared with the load | It moved the whole sector there, 5 s after the first late picture, and then said that only larger nodes would do | 30, the worst by 6.0 s |
+| the same, with `--replicas 1` | 4,000; one of three cores | That node was busy for a moment, so it divided first. The move then left no replica to give verdicts, and **12,089 timely reports were refused** | 73 |
+
+After the last, a target needs only the idle cores that the sector uses, and a sector of one replica is left alone. We made no run of these loads with the planner off, none on nodes of several cores, and none with 10,000 vessels.
+
+In the simulation, a load that steps from 0.5 to 1.1 is on time for good 40 s later.
+
+## Wrong guesses
+
+- **That a load of 0.7 is early enough.** On one core the processor is full at about 0.6, since the log, verdicts and history need the rest. The limit is now 0.5. `status` warns only from 0.7.
+- **That the same advice must stand for 8 s.** After a division, noise decides which half should move, and a simulated move came 77 s late. Now it is the node that must stay busy.
+- **That cutting off a tenth is worth it.** Two halves cost about 15% more than the whole, so it must be a fifth.
+
+## What is left
+
+- From a crowd's forming to relief: 4 s for the median, 8 s of waiting, 5 to 20 s to the end of a stretch, the steps that are owed by then, and about 10 s for a move. Acting on a trend, or on the processor's use, would gain the first two.
+- A sector divides only at its first seam, so a crowd on that cannot be relieved of quiet water elsewhere.
+- It does not clear a large node of a quiet sector to make room for a crowd. `rebalance` and `divide` still choose nodes by bytes logged.
