@@ -81,6 +81,9 @@ A row of regions from south to north has a wider margin in longitude than its pa
 - A scan that is on its way at the fork got `retry` from the old half. The gateway now follows its site.
 - `Heir` copies fields by hand. A test forks stormy logs at random seams, and holds each heir to a replay and to the whole's last two snapshots.
 - In the simulation, a sector whose steps take 1.4 s a second was on time 5 to 7 s after the fork, in 6 runs, with no scan refused. It had been hurrying, so few steps were owed.
+- **The first run on real nodes crashed two of three at the fork.** Admission had gained buffers, which the halves then shared. 80 simulated runs had not shown it. `TestTheHalvesCanRunAtOnce` now does.
+- On real nodes, `fifty` with 2,500 vessels in its strait was late on three nodes of one core, of a busy machine. It divided, and the new half had left for three spare nodes 32 s after the fork.
+  None of 5,925,477 timely reports was refused, and the slowest acknowledgement took 733 ms. The strait's half alone was still too much for one shared core, and 12% of all pictures were missed.
 
 ## What is left
 

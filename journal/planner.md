@@ -1,8 +1,9 @@
 # Placing work by its measured cost
 
-**Outcome.** A pure planner on the directory's leader moves one replica, or divides one sector, when a node's steps have taken over half its time for 8 s. It replaces the moves by bytes logged ([growth](growth.md)).
-No run with three replicas refused a timely report. **It misses the aim of being on time again within 30 s,** and on nodes of one core its division makes pictures later before they get better.
-[docs/sectors.md](../docs/sectors.md#when-a-sector-outgrows-its-nodes) has its rules.
+**Outcome.** A pure planner on the directory's leader moves one replica when a node's steps have taken over half its time for 8 s. It replaces the moves by bytes logged ([growth](growth.md)).
+It does not divide: `status` says when to. [docs/sectors.md](../docs/sectors.md#when-a-node-is-busy) has its rules.
+
+The first build, in 86153a0a, divided too. It once took catching up for load, and divided a sector after the load had ended. A division cannot be undone, so that part was left out.
 
 ## What it measures
 
@@ -15,9 +16,9 @@ No run with three replicas refused a timely report. **It misses the aim of being
 
 Slow steps on a node that uses under 0.4 of a core are other programs' doing, and count for nothing. A backlog from the sites does slow the steps, so the planner waits while over a quarter of the reports are late or repeats.
 
-The work on each side of a seam is counted in the local tracks of the newest final. Those within 2 km count for both halves, so shares that add up to over 105% mean a crowd on the border.
+A recorder has no load, but must be able to take its sector's. So it counts when a node's room is judged, and not when its load is.
 
-## The runs
+## The runs of the first build
 
 `filling-strait` and variations, on real processes of a busy machine. Each row is one run, and the planner changed between them, so they do not compare closely. The busy nodes had one core each.
 
@@ -32,7 +33,9 @@ The work on each side of a seam is counted in the local tracks of the newest fin
 
 After the last, a target needs only the idle cores that the sector uses, and a sector of one replica is left alone. We made no run of these loads with the planner off, none on nodes of several cores, and none with 10,000 vessels.
 
-In the simulation, a load that steps from 0.5 to 1.1 is on time for good 40 s later.
+## The runs of this build
+
+In the simulation, two sectors of 0.4 each shared three of six nodes. One move left four nodes at 0.4, no scan was refused, and nothing moved again.
 
 ## Wrong guesses
 
@@ -42,6 +45,6 @@ In the simulation, a load that steps from 0.5 to 1.1 is on time for good 40 s la
 
 ## What is left
 
-- From a crowd's forming to relief: 4 s for the median, 8 s of waiting, 5 to 20 s to the end of a stretch, the steps that are owed by then, and about 10 s for a move. Acting on a trend, or on the processor's use, would gain the first two.
-- A sector divides only at its first seam, so a crowd on that cannot be relieved of quiet water elsewhere.
+- A crowd needs an administrator to divide its sector.
+- Which replica records follows from the placement alone. So a replica that moves to a larger node may only record there.
 - It does not clear a large node of a quiet sector to make room for a crowd. `rebalance` and `divide` still choose nodes by bytes logged.
