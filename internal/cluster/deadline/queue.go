@@ -51,9 +51,10 @@ const farBehind = time.Second
 // A turn begins once those that are due before it leave a core over. It does not wait for any that is due after
 // it, even if that is running: the kernel shares the cores for that moment, and slow work cannot hold up urgent work.
 type Queue struct {
-	load    stepLoad
-	cores   int
-	overdue atomic.Int64 // the steps under way that are farBehind
+	load     stepLoad
+	stepping stepping
+	cores    int
+	overdue  atomic.Int64 // the steps under way that are farBehind
 
 	mu      sync.Mutex
 	turns   []*turn       // in order of due, and of arrival among equals
@@ -82,6 +83,7 @@ func (q *Queue) Do(ctx context.Context, due time.Time, work func()) error {
 // Spread is Do for a step, which spreads over all the cores.
 func (q *Queue) Spread(ctx context.Context, due time.Time, work func()) error {
 	defer q.noteOverrun(time.Now(), due)
+	defer q.stepping.begin()()
 	counting := time.AfterFunc(time.Until(due)+farBehind, func() { q.overdue.Add(1) })
 	defer func() {
 		if !counting.Stop() {

@@ -40,6 +40,7 @@ type connections struct {
 	logger *slog.Logger
 
 	pressed, behind func() bool
+	stepping        func() <-chan struct{}
 	noise, unserved budgets
 	handshakes      *share.Budget
 
@@ -87,7 +88,8 @@ func newConnections(limits Limits) *connections {
 		floods: rate.NewLimiter(floodBytesPerSecond, floodBytesPerSecond),
 		limits: limits, open: map[net.Conn]*connection{}, byAddress: map[string]*pool{}, memory: memory{readers: map[sharedBuffer]map[*charge]bool{}},
 		seating: seating{taken: map[string]int{}}, logger: slog.New(slog.DiscardHandler),
-		pressed: never, behind: never, handshakes: newHolderBudget(leastCores, handshakesAtOnce*handshakeWork),
+		pressed: never, behind: never, stepping: func() <-chan struct{} { return nil },
+		handshakes: newHolderBudget(leastCores, handshakesAtOnce*handshakeWork),
 	}
 }
 

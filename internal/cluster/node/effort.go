@@ -53,6 +53,11 @@ func holderBudget(cores float64) func() *share.Budget {
 	return func() *share.Budget { return newHolderBudget(cores, watchCredit) }
 }
 
+// newLane has room for a coast's compact streams, even if steps never pause.
+func (c *connections) newLane() *share.Lane {
+	return &share.Lane{Budget: newHolderBudget(leastCores, 200*time.Millisecond), Stepping: c.stepping}
+}
+
 // newPollBudget is several times what one console needs.
 func newPollBudget() *share.Budget { return share.NewBudget(0.02, 200*time.Millisecond) }
 
@@ -141,7 +146,7 @@ func (g *guard) budgeted(next http.HandlerFunc) http.HandlerFunc {
 			return
 		}
 		holder, c := credential.Caller(r.Context()).Holder(), conn.owner
-		sendBy(r, lanes.of(holder, func() *share.Lane { return new(share.Lane) }))
+		sendBy(r, lanes.of(holder, c.newLane))
 		all, inForce := share.Budgets{route.of(holder, func() *share.Budget { return share.NewBudget(0.1, 500*time.Millisecond) })}, c.pressed
 		switch {
 		case slices.Contains(polled, r.Pattern):

@@ -19,7 +19,6 @@ import (
 	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/cluster/share"
 	"coastpic/internal/cluster/throttle"
-	"coastpic/internal/known"
 )
 
 // smallShare stands for a holder's budget, whatever the cores of this machine.
@@ -199,10 +198,38 @@ func TestOneTokensStreamsGiveWayWhileStepsAreLate(t *testing.T) {
 	checkStreams(t, streamsCase{streams: 400})
 }
 
-// So many might be a coast's consoles, and those that they left in an outage.
+// So many might be a coast's consoles, and those that they left in an outage. So they lose nothing, but a step goes first.
 func TestHundredsOfStreamsGiveWayBeforePicturesAreLate(t *testing.T) {
-	known.Bug(t, "A-25")
-	checkStreams(t, streamsCase{streams: 900, giveWay: true})
+	for name, want := range map[string]struct {
+		streams, pictureBytes int
+		waits                 bool
+	}{"whole pictures": {900, 5 << 20, true}, "compact ones": {400, 64 << 10, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			c, cores, picture := newConnections(Limits{}), deadline.NewQueue(4), make([]byte, want.pictureBytes)
+			c.stepping = cores.Stepping
+			var pieces atomic.Int64
+			watch := chargeExchanges(readRoute(new(guard), func(w http.ResponseWriter, _ *http.Request) {
+				_ = http.NewResponseController(w).Flush()
+				time.Sleep(time.Second)
+				_, _ = w.Write(picture)
+			}))
+			var all sync.WaitGroup
+			for range want.streams {
+				r := httptest.NewRequestWithContext(newCaller(t, c, "greedy").ctx, http.MethodGet, "/", nil)
+				r.Pattern = "GET /v1/watch"
+				all.Go(func() { watch(&countedWrites{pieces: &pieces}, r) })
+			}
+			time.Sleep(time.Second - time.Millisecond)
+			var besideStep int64
+			_ = cores.Spread(t.Context(), time.Now(), func() { time.Sleep(300 * time.Millisecond); besideStep = pieces.Load() })
+			ended := time.Now()
+			all.Wait()
+			whole := int64(want.streams * ((len(picture) + pieceBytes - 1) / pieceBytes))
+			if pieces.Load() != whole || time.Since(ended) > 0 || want.waits && besideStep > whole/10 || !want.waits && besideStep < whole {
+				t.Errorf("%s: of %d pieces, %d went beside the step, and %d by %v after it", name, whole, besideStep, pieces.Load(), time.Since(ended))
+			}
+		})
+	}
 }
 
 // countedWrites takes an answer, and only counts its pieces.

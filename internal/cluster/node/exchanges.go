@@ -154,7 +154,7 @@ func (x *exchange) Write(answer []byte) (written int, err error) {
 	defer done()
 	for {
 		if x.lane != nil && len(answer)-written >= lanedBytes {
-			x.lane.Pass()
+			x.lane.Pass(time.Duration(min(len(answer)-written, pieceBytes)) * answerByteWork)
 		}
 		n, err := x.ResponseWriter.Write(answer[written:min(written+pieceBytes, len(answer))])
 		if written += n; err != nil || written == len(answer) {
