@@ -12,7 +12,7 @@ import (
 // Record is one entry of a sector's log. It holds a scan, mail, an act or rules; with none it is a tick, which only moves the clock.
 type Record struct {
 	Scan      *api.Scan
-	Packed    Packed // optional, with a scan
+	Packed    Packed // optional, with a scan, and the same as that
 	Mail      *Mail
 	Act       *api.Act
 	Hurry     bool             // with a tick: every replica is behind, so nobody would see the next live pictures

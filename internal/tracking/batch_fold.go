@@ -4,13 +4,15 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
+	"coastpic/api"
 	"coastpic/internal/tracking/columns"
 	"coastpic/internal/tracking/parked"
 )
 
-// A live step reads a batch at once, and the final step ten seconds later. In between, its readings would be most of a node's open
-// reports. So a batch that has the columns of its record, which are a quarter of the size, lets go of them and unpacks them again.
+// A live step reads a batch, and the final step ten seconds later. Before and between, its readings would be most of a node's
+// memory. So a batch that has the columns of its record, which are a quarter of the size, unpacks them only for a step.
 
 // packedBatch is what a batch's readings can be made from.
 type packedBatch struct {
@@ -26,17 +28,26 @@ type packedReport struct {
 	entry uint32
 }
 
-// Keep gives a finished batch bytes that begin with the columns.Readings of its scan's reports, and the place among those of each of its own.
-func (b *Batch) Keep(packed []byte, reports int, placeOf func(k int) int) {
-	origins := make([]packedReport, len(b.Keys))
-	for k, r := 0, b.readings.Get(); k < len(r); k++ {
-		origins[k] = packedReport{uint32(placeOf(k)) << 1, r[k].entry}
-		if r[k].viaAIS {
+// IsWorthPacking reports whether some bytes of columns are far smaller than so many readings.
+func IsWorthPacking(columnBytes, readings int) bool {
+	return 2*columnBytes < readings*int(unsafe.Sizeof(Reading{}))
+}
+
+// NewPackedBatch returns a batch of some of a scan's reports, whose bytes begin with its columns.Readings. The function gives each
+// report's key and its place in the scan, in order of key.
+func NewPackedBatch(site int, scan *api.Scan, packed []byte, count int, each func(k int) (Key, int), directory *Directory) *Batch {
+	b, origins := &Batch{Site: site, TimeMs: scan.TimeMs, Keys: make([]Key, 0, count)}, make([]packedReport, count)
+	for k := range origins {
+		key, place := each(k)
+		entry, viaAIS := b.addTexts(key, &scan.Tracks[place], directory)
+		origins[k] = packedReport{uint32(place) << 1, entry}
+		if viaAIS {
 			origins[k].place |= 1
 		}
 	}
-	b.packed = &packedBatch{columns: parked.Of(packed), reports: reports, origins: parked.Of(origins)}
-	b.readings.Derive(b.packed.unpack)
+	b.packed = &packedBatch{columns: parked.Of(packed), reports: len(scan.Tracks), origins: parked.Of(origins)}
+	b.readings = parked.Derived(count, b.packed.unpack)
+	return b
 }
 
 // Fold lets go of the readings, if they can be made again. It does so only once, since whoever has brought them back,

@@ -24,6 +24,13 @@ func Of[T any](items []T) *Slice[T] {
 	return s
 }
 
+// Derived returns items that a function makes whenever they are needed, and which so need no store.
+func Derived[T any](length int, fill func(into []T)) *Slice[T] {
+	s := &Slice[T]{length: length}
+	s.fetch.Store(&fill)
+	return s
+}
+
 // Extend appends an item that is zero. It is only for a slice that has not been shared or parked yet, and whose spare room is zero.
 func (s *Slice[T]) Extend() *T {
 	held := s.held.Load()
@@ -66,14 +73,11 @@ func (s *Slice[T]) Park(store Store) error {
 		if err != nil {
 			return err
 		}
-		s.Derive(func(into []T) { fetch(bytesOf(into)) })
+		s.fetch.Store(new(func(into []T) { fetch(bytesOf(into)) }))
 	}
 	s.Drop()
 	return nil
 }
-
-// Derive says how the items can be made again, so that they need no store.
-func (s *Slice[T]) Derive(fill func(into []T)) { s.fetch.Store(&fill) }
 
 // Drop lets go of the items, which must have been stored or derived.
 func (s *Slice[T]) Drop() { s.held.Store(nil) }
