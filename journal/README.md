@@ -49,6 +49,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [telling what was lost](telling-what-was-lost.md) | How does a sector know where its neighbour last had a vessel? |
 | [answering the past](answering-the-past.md) | Why did replays change, and what do feeds say of blind water? |
 | [the same bytes](speed-same-bytes.md) | What could be taken off the core and the node without changing a picture? |
+| [scans and pictures](speed-scans.md) | In what form does a report wait, and what does it cost to publish a picture? |
 | [reacquired](reacquired.md) | What can be said of an id that crossed a gap? |
 | [versions](versions.md) | How can a final have the same bytes under any order of arrival, on any processor? |
 | [offline](offline.md) | Which of a recording's seconds are written, so that delays change no final? |

@@ -61,7 +61,7 @@ In one more run of the 400 streams, beside other work on that core, the node fel
 **Cost.** For 30 s after a step that lacked cores, a token that is over its budgets has its reads at that route answered one by one, each after up to 5 s. One that has stood in that line for 20 s gets 503.
 In a crowd of over 1,000 new connections each then waits up to 0.5 s.
 
-**Tests.** Those in `node/effort_test.go` and `throttle/chatter_test.go`, `TestAStreamSkipsPicturesWhileItsHolderIsOverdrawn` and `TestAReplayWaitsWhileItsHolderIsOverdrawn`. `TestHundredsOfStreamsGiveWayBeforePicturesAreLate` is marked as failing.
+**Tests.** Those in `node/effort_test.go` and `throttle/chatter_test.go`, `TestAStreamSkipsPicturesWhileItsHolderIsOverdrawn` and `TestAReplayWaitsWhileItsHolderIsOverdrawn`.
 
 **Attacked.** The first budgets held honest use back after every outage, since any late step put them in force. In simulated time, 400 consoles with one token waited over half a second for thousands of requests:
 polls that another node passed on, a chosen vessel, names, and views that were opened again. A watch that loaded the page waited 11 s. What a checker had read before the outage was a debt of 5 s.
@@ -85,6 +85,23 @@ One real node on two cores of a busy machine carried 12,000 vessels, and one tok
 | 100 | with the lane | up to 1.7 s | 0.3 s | 840 |
 
 **Test.** `TestOtherWorkDoesNotQueueBehindEachOfATokensStreams`. **Cost.** None was measured.
+
+## Long writes wait for the steps
+The lane still let 900 streams take the cores that a step wanted. Now a holder that sends over 100 MB a second sends nothing more while a step runs or waits for its turn. That holds from a flood's first moment, and refuses nothing.
+
+One node of two threads carried `fifty`, and one token's 900 streams of every revision in JSON. Each pair ran side by side, on a machine with three times as much work as cores, so a node had one to two cores.
+
+| the writes wait | other consoles' median and worst, before | and after |
+| --- | --- | --- |
+| while a step runs | 2.1, 2.7 s | 1.7, 2.6 s |
+| **also while one waits for its turn** | 1.6, 2.5 s | 1.1, 2.4 s |
+| the same again | 1.3, 2.3 s | 0.9, 1.6 s |
+
+A calm node's median was 0.35 s. So this helps, and does not show that no picture is late: that needs a quiet machine.
+What is left is the drawing of every revision, which goes before the final step so that a late scan shows in 2 s. Final steps waited up to 0.5 s for it.
+With 100 requests at a time for past revisions the worst picture took 1.1 s, and with 200 for the newest 1.7 s, before this change.
+
+**Test.** `TestHundredsOfStreamsGiveWayBeforePicturesAreLate`. It had asked that 900 streams skip pictures whenever a step had lately been late. It now asks that they wait for a step and lose nothing.
 
 **Replays are still open.** In `TestAViewersReplaysGrowANodeByNoMoreThanTheAim`, which is marked, past pictures of 12,000 vessels grew a node by 1,408 MiB.
 With one replay at a time in place of two it was 1,164, so that was not kept. A replay is a second copy of the sector, and one honest request needs it.
