@@ -87,7 +87,7 @@ One real node on two cores of a busy machine carried 12,000 vessels, and one tok
 **Test.** `TestOtherWorkDoesNotQueueBehindEachOfATokensStreams`. **Cost.** None was measured.
 
 ## Long writes wait for the steps
-The lane still let 900 streams take the cores that a step wanted. Now a holder that sends over 100 MB a second sends nothing more while a step runs or waits for its turn. That holds from a flood's first moment, and refuses nothing.
+The lane still let 900 streams take the cores that a step wanted. Now a holder that sends over 100 MB a second sends nothing more while an urgent step runs or waits for its turn. That holds from a flood's first moment, and refuses nothing.
 
 One node of two threads carried `fifty`, and one token's 900 streams of every revision in JSON. Each pair ran side by side, on a machine with three times as much work as cores, so a node had one to two cores.
 

@@ -83,7 +83,7 @@ func (q *Queue) Do(ctx context.Context, due time.Time, work func()) error {
 // Spread is Do for a step, which spreads over all the cores.
 func (q *Queue) Spread(ctx context.Context, due time.Time, work func()) error {
 	defer q.noteOverrun(time.Now(), due)
-	defer q.stepping.begin()()
+	defer q.stepping.expect(due)()
 	counting := time.AfterFunc(time.Until(due)+farBehind, func() { q.overdue.Add(1) })
 	defer func() {
 		if !counting.Stop() {

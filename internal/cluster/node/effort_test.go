@@ -202,8 +202,13 @@ func TestOneTokensStreamsGiveWayWhileStepsAreLate(t *testing.T) {
 func TestHundredsOfStreamsGiveWayBeforePicturesAreLate(t *testing.T) {
 	for name, want := range map[string]struct {
 		streams, pictureBytes int
+		stepWithin            time.Duration
 		waits                 bool
-	}{"whole pictures": {900, 5 << 20, true}, "compact ones": {400, 64 << 10, false}} {
+	}{
+		"whole pictures":                 {900, 5 << 20, deadline.LiveStep, true},
+		"whole ones beside a final step": {900, 5 << 20, deadline.FinalStep, false},
+		"compact ones":                   {400, 64 << 10, deadline.LiveStep, false},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			c, cores, picture := newConnections(Limits{}), deadline.NewQueue(4), make([]byte, want.pictureBytes)
 			c.stepping = cores.Stepping
@@ -221,7 +226,7 @@ func TestHundredsOfStreamsGiveWayBeforePicturesAreLate(t *testing.T) {
 			}
 			time.Sleep(time.Second - time.Millisecond)
 			var besideStep int64
-			_ = cores.Spread(t.Context(), time.Now(), func() { time.Sleep(300 * time.Millisecond); besideStep = pieces.Load() })
+			_ = cores.Spread(t.Context(), deadline.In(want.stepWithin), func() { time.Sleep(300 * time.Millisecond); besideStep = pieces.Load() })
 			ended := time.Now()
 			all.Wait()
 			whole := int64(want.streams * ((len(picture) + pieceBytes - 1) / pieceBytes))
