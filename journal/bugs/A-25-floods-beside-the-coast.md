@@ -94,8 +94,11 @@ One node of two threads carried `fifty`, and one token's 900 streams of every re
 | the writes wait | other consoles' median and worst, before | and after |
 | --- | --- | --- |
 | while a step runs | 2.1, 2.7 s | 1.7, 2.6 s |
-| **also while one waits for its turn** | 1.6, 2.5 s | 1.1, 2.4 s |
+| also while one waits for its turn | 1.6, 2.5 s | 1.1, 2.4 s |
 | the same again | 1.3, 2.3 s | 0.9, 1.6 s |
+| **the same, but a final step only after 180 ms** | not run beside it | 0.3, 1.2 s |
+
+To wait for every final step took the median of 400 honest consoles of JSON from 405 ms to 666, since it runs while they are still being sent revision 0. With the last row's rule it was 459. Those were single runs, in turn.
 
 A calm node's median was 0.35 s. So this helps, and does not show that no picture is late: that needs a quiet machine.
 What is left is the drawing of every revision, which goes before the final step so that a late scan shows in 2 s. Final steps waited up to 0.5 s for it.
