@@ -39,6 +39,7 @@ func benchCoreCommand() *cobra.Command {
 	cmd.Flags().Int64Var(&options.FromS, "from", 24, "the first `second` that is timed")
 	cmd.Flags().Int64Var(&options.ToS, "to", 44, "the `second` at which to stop")
 	cmd.Flags().BoolVar(&options.Everything, "everything", false, "also digest revisions in between, audits and snapshots")
+	cmd.Flags().BoolVar(&options.Restless, "restless", false, restlessHelp)
 	cmd.Flags().StringVar(&profile, "cpu-profile", "", "write a profile of the timed seconds to this `file`")
 	return cmd
 }

@@ -26,7 +26,10 @@ import (
 const usefulCores = 6
 
 // fuseCommand is the flags of `coastpic fuse`, and its tally.
+const restlessHelp = "let no settled vessel rest: slower, and unlike a cluster, to compare the pictures"
+
 type fuseCommand struct {
+	restless                                     bool
 	coast, in, out, verdicts, alerts, cpuProfile string
 	workers                                      uint
 	mail                                         map[string]string // files, by region
@@ -56,6 +59,7 @@ and the final revision of every second from the first scan to the last, for each
 	flags.StringVar(&f.alerts, "alerts", "", "also write this `file`, with a line each time that an alert is raised or ends")
 	flags.StringToStringVar(&f.mail, "mail", nil, "`REGION=FILE`: its sector hears only this export of /v1/regions/REGION/mail, as it did in the cluster")
 	flags.UintVar(&f.workers, "workers", 0, "the most cores to use, which changes no result (default all, up to 6)")
+	flags.BoolVar(&f.restless, "restless", false, restlessHelp)
 	flags.StringVar(&f.cpuProfile, "cpuprofile", "", "write a CPU profile, for go tool pprof, to this `file`")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("coast"), cmd.MarkFlagRequired("in"), cmd.MarkFlagRequired("out")))
 	root.AddCommand(cmd)
@@ -125,9 +129,10 @@ func (f *fuseCommand) fuse(cmd *cobra.Command) (err error) {
 		tellAlert = func(alert api.Alert, _ *sector.Cut) error { return alerts.Write(alertLine{alert}) }
 	}
 	return offline.Fuse(cmd.Context(), layout, withProgress("fusing", in), parallel.Cores, offline.Output{
-		Alert: tellAlert,
-		Mail:  mail,
-		Spent: in.GiveBack,
+		Alert:    tellAlert,
+		Mail:     mail,
+		Spent:    in.GiveBack,
+		Restless: f.restless,
 		Picture: func(p offline.Sealed) error {
 			f.pictures++
 			return pictures.Write(p)

@@ -21,8 +21,9 @@ type Output struct {
 	Acknowledgement func(number int, ack *api.Acknowledgement) error
 	// Alert, unless it is nil, gets each alert when it is raised and when it ends.
 	Alert func(api.Alert, *sector.Cut) error
-	// Mail is as in Options.
-	Mail map[int]MailExport
+	// Mail and Restless are as in Options.
+	Mail     map[int]MailExport
+	Restless bool
 	// Spent, unless it is nil, gets each arrival once its memory is no longer needed.
 	Spent func(*api.Arrival)
 }
@@ -31,7 +32,7 @@ type Output struct {
 // read is still fused before the error is returned.
 func Fuse(ctx context.Context, layout *coast.Layout, arrivals iter.Seq2[*api.Arrival, error], workers int, out Output) error {
 	chosen := &selection{write: out.Picture, hasTracks: map[string]bool{}}
-	run := New(layout, Options{Workers: workers, OnPicture: chosen.add, OnAlert: out.Alert, Mail: out.Mail})
+	run := New(layout, Options{Workers: workers, OnPicture: chosen.add, OnAlert: out.Alert, Mail: out.Mail, Restless: out.Restless})
 	chosen.run = run
 	f := feeder{run: run, out: out}
 	var unreadable error

@@ -28,6 +28,8 @@ const (
 type Options struct {
 	// Workers is the most cuts that are computed at once. It changes no result. Zero means one for each core.
 	Workers int
+	// Restless is as in tracking.Second.
+	Restless bool
 	// OnPicture gets revision 0 and the final of every second of every region, empty or not, in the
 	// order of their cuts and then of the regions. It is called from within Feed and Finish, one
 	// second of the log's time after the cut. Seconds in a long silence without tracks are left out, and so
@@ -87,6 +89,7 @@ func New(layout *coast.Layout, options Options) *Run {
 	}
 	for i := range layout.Sectors {
 		r.sectors, r.post = append(r.sectors, sector.New(layout, i)), append(r.post, new(post))
+		r.sectors[i].Restless = options.Restless
 		for _, site := range layout.SitesOf(i) {
 			r.homes[site.ID] = i
 		}

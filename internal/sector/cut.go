@@ -234,6 +234,14 @@ func (c *Cut) header(layout *coast.Layout, region int) *api.Picture {
 	}
 }
 
+// AwakeShare is that of the cut's step, if it has one.
+func (c *Cut) AwakeShare() (share float64, stepped bool) {
+	if c.step == nil || c.step() == nil {
+		return 0, false
+	}
+	return c.step().AwakeShare(), true
+}
+
 // Unheard returns the sectors whose mail the cut lacks.
 func (c *Cut) Unheard() []string { return c.lack.unheard }
 

@@ -25,10 +25,10 @@ func followMoves(before, vessels []vessel, s *scene.Scene) {
 		if s.Sources[i].Strand = int32(i); former.host != none {
 			former = &before[former.host]
 		}
-		sites[0].strands = append(sites[0].strands, strand{home: former.id})
+		sites[0].strands = append(sites[0].strands, strand{history: &history{home: former.id}})
 		vessels[s.Sources[i].Group].lineage = lineage{listedAs: vessels[s.Sources[i].Group].id, hasMigrants: true}
 	}
-	followHomes(vessels, nil, s, sites, 100_000)
+	followHomes(vessels, nil, s, sites, func(int) uint8 { return 1 }, 100_000)
 }
 
 func TestATrackListsTheIDOfANeighbourOnceItHasMostOfItsStrands(t *testing.T) {
@@ -102,11 +102,11 @@ func TestAVesselIsAmbiguousWhileANeighbourThatItListsIsHiddenAndReported(t *test
 func TestAVesselThatIsShownAgainIsNoLongerListedByItsNeighbour(t *testing.T) {
 	before := []vessel{{naming: naming{id: 1}, host: none}, {naming: naming{id: 2, was: [3]ID{1, 7}}, host: none, verdict: verdict{shown: true}}}
 	vessels := slices.Clone(before)
-	if unlistShownAgain(before, vessels, nil, 0); vessels[1].was != before[1].was {
+	if unlistShownAgain(pointersTo(before), vessels, nil, 0); vessels[1].was != before[1].was {
 		t.Errorf("while it is hidden, the neighbour was %v", vessels[1].was)
 	}
 	vessels[0].shown = true
-	if unlistShownAgain(before, vessels, nil, 0); vessels[1].was != [3]ID{7} {
+	if unlistShownAgain(pointersTo(before), vessels, nil, 0); vessels[1].was != [3]ID{7} {
 		t.Errorf("the neighbour was %v", vessels[1].was)
 	}
 }
@@ -122,12 +122,20 @@ func TestAGuestThatOutlastsItsHostListsItIfItWasMostOfTheTrack(t *testing.T) {
 	}
 }
 
+func pointersTo(vessels []vessel) (pointers []*vessel) {
+	for g := range vessels {
+		pointers = append(pointers, &vessels[g])
+	}
+	return pointers
+}
+
 // joinsAfter takes a step that shows some vessels, in order of id, and returns its memory and the heir of each id that it has joined.
 func joinsAfter(before *Memory, nowMs int64, vessels ...vessel) (*Memory, map[ID]ID) {
-	s := &Step{memory: &Memory{vessels: vessels}, now: &moment{Second: Second{TimeMs: nowMs}}}
+	s := &Step{memory: &Memory{vessels: pointersTo(vessels)}, now: &moment{Second: Second{TimeMs: nowMs}}}
 	for g := range vessels {
-		s.shown = append(s.shown, listing{vessel: &vessels[g]})
+		s.shown = append(s.shown, listing{id: vessels[g].id, vessel: &vessels[g]})
 	}
+	s.memory.restore()
 	s.noteHandings(before.handings)
 	heirs := map[ID]ID{}
 	for _, e := range s.Events(nowMs - secondMs) {
@@ -158,8 +166,8 @@ func TestATrackThatHasPartedFromAnotherIsItsHeirUnlessThatFadesBesideIt(t *testi
 		parted.noteFormer(1, 100_000)
 		m, early := joinsAfter(new(Memory), 100_000, old, parted)
 		old.seenMs = 110_000
-		m, _ = joinsAfter(m, 110_000, old, m.vessels[1])
-		if _, heirs := joinsAfter(m, endMs, m.vessels[1]); len(early) > 0 || heirs[1] != want {
+		m, _ = joinsAfter(m, 110_000, old, *m.vessels[1])
+		if _, heirs := joinsAfter(m, endMs, *m.vessels[1]); len(early) > 0 || heirs[1] != want {
 			t.Errorf("the heirs are %v while it is shown, and %v when it ends at %d", early, heirs, endMs)
 		}
 	}
@@ -169,13 +177,13 @@ func TestATrackThatHasPartedFromAnotherIsItsHeirUnlessThatFadesBesideIt(t *testi
 func TestACraftThatLeavesItsIDOnAShipListsIt(t *testing.T) {
 	shown := verdict{shown: true}
 	vessels := []vessel{{naming: naming{id: 1}, host: none, verdict: shown}, {host: none}}
-	sites := siteList{{strands: []strand{{home: 1}, {home: 2, vessel: 1}, {home: 2, vessel: 1}}}}
+	sites := siteList{{strands: []strand{{history: &history{home: 1}}, {history: &history{home: 2}, vessel: 1}, {history: &history{home: 2}, vessel: 1}}}}
 	step := func(moves ...[2]int32) {
 		s := regrouped(2, scene.Current, moves...)
 		for i := range s.Sources {
 			s.Sources[i].Strand, sites[0].strands[i].vessel = int32(i), moves[i][0]
 		}
-		followHomes(vessels, nil, s, sites, 100_000)
+		followHomes(vessels, nil, s, sites, func(int) uint8 { return 1 }, 100_000)
 	}
 	step([2]int32{0, 0}, [2]int32{1, 0}, [2]int32{1, 0})
 	vessels[1] = vessel{naming: naming{id: 3}, host: none, verdict: shown}

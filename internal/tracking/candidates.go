@@ -63,7 +63,8 @@ func (v *vessel) asLost() gone {
 
 // carryCandidates gives each vessel that has just got an id the candidates that the id has had, in this memory or in the final.
 // A new id also gets those of the ids that it lists. A dark one that comes out of a track may be any that went into it.
-func carryCandidates(before, final *Memory, vessels []vessel, nowMs int64) {
+func carryCandidates(before, final *Memory, vessels []vessel, now *moment) {
+	nowMs := now.TimeMs
 	renamed := map[ID][]*vessel{}
 	for g := range vessels {
 		if v := &vessels[g]; v.id != 0 && (g >= len(before.vessels) || before.vessels[g].id != v.id) {
@@ -75,10 +76,10 @@ func carryCandidates(before, final *Memory, vessels []vessel, nowMs int64) {
 			renamed[v.id] = append(renamed[v.id], v)
 		}
 	}
-	for _, m := range slices.Compact([]*Memory{before, final}) {
-		for g := 0; g < len(m.vessels) && len(renamed) > 0; g++ {
-			then := &m.vessels[g]
-			for _, v := range renamed[then.id] {
+	for _, m := range slices.Compact([]*Memory{now.excerpt.whole, final}) {
+		for g := 0; g < len(m.outlines) && len(renamed) > 0; g++ {
+			for _, v := range renamed[m.outlines[g].id] {
+				then := m.vessels[g]
 				v.noteCandidates(max(v.guessedMs, then.guessedMs), then.maybeWas...)
 				for _, absorbed := range then.was {
 					if absorbed != 0 && v.dark && v.id != then.id {

@@ -101,17 +101,17 @@ func (q *inquiry) addDisplacedSender(odds *suspicion, g int32) {
 func (s *Step) DisplacedM() map[uint32]float64 {
 	displaced, berths := map[uint32]float64{}, map[uint32]*vessel{}
 	for k := range s.memory.vessels {
-		if v := &s.memory.vessels[k]; v.restedMMSI != 0 && v.dark && v.shown {
+		if v := s.memory.vessels[k]; v.restedMMSI != 0 && v.dark && v.shown {
 			berths[v.restedMMSI] = v
 		}
 	}
 	for k := range s.memory.vessels {
 		var way gaussian.Vector
-		switch v := &s.memory.vessels[k]; {
+		switch v := s.memory.vessels[k]; {
 		case v.told.mmsi == 0:
 			continue
 		case v.echo != none:
-			way = v.wayTo(&s.memory.vessels[v.echo])
+			way = v.wayTo(s.memory.vessels[v.echo])
 		case v.hasLeapt() && v.silence > v.sightings:
 			way = v.leap.back()
 		case berths[v.told.mmsi] != nil && v.isSuspect() && v.sightings == 0:

@@ -2,6 +2,7 @@ package tracking
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"coastpic/api"
@@ -157,8 +158,24 @@ func (m *Memory) Export(sites []coast.Site, mostTracks int) *Fleet {
 	}
 	s := &m.known.solidity
 	fleet.Hulls = HullEvidence{s.excess, s.ships, s.pastProof, s.unstated, s.long, s.lengthwise, s.watched, s.inLine}
+	now := &moment{Second: Second{Sites: sites}}
+	counted, count := make([]int32, len(m.vessels)+1), int32(0) // each place's number in the fleet, after one for none
+	for i := range m.outlines {
+		if !m.outlines[i].vacant {
+			count++
+			counted[i+1] = count
+		}
+	}
 	for i, held := range m.strandsByVessel(sites) {
-		v := m.vessels[i].export()
+		if m.outlines[i].vacant {
+			continue
+		}
+		roused := *m.vessels[i]
+		if m.outlines[i].rested {
+			roused.rouse(&m.outlines[i], m.timeMs, now)
+		}
+		v := roused.export()
+		v.Host = counted[m.vessels[i].host+1]
 		slices.SortStableFunc(held, heldStrand.compareWorth)
 		for _, t := range held[:min(len(held), mostTracks)] {
 			v.Tracks = append(v.Tracks, t.export(m.vessels[i].id))
@@ -206,7 +223,7 @@ func (t heldStrand) compareWorth(other heldStrand) int {
 
 func (t heldStrand) export(id ID) LocalTrack {
 	track := LocalTrack{
-		Site: t.site.ID, Label: t.key.label(t.longLabel), SinceMs: t.sinceMs, TimeMs: t.timeMs, GapMs: t.gapMs, TenureS: t.tenureS,
+		Site: t.site.ID, Label: t.key.label(t.longLabel), SinceMs: t.sinceMs, TimeMs: t.timeMs, GapMs: t.gapMs, TenureS: min(t.tenureS+1, math.MaxInt8),
 		Last: new(t.report.report("", t.particulars)),
 	}
 	if t.home != id && t.home != 0 {
@@ -222,7 +239,7 @@ func (v *vessel) export() Vessel {
 	out := Vessel{
 		NamedMs: v.namedMs, RenamedMs: v.renamedMs, Provisional: v.provisional, CutOff: v.backMs == notBack,
 		FoundedMs: v.foundedMs, Existence: v.existence, Feeds: v.feeds, MostFeeds: v.mostFeeds, Shown: v.shown, EverShown: v.everShown,
-		Host: v.host + 1, Piece: v.piece, SpreadM2: v.excessM2, Falseness: v.falseness, Elsewhere: v.elsewhere, Last: v.fix.export(),
+		Piece: v.piece, SpreadM2: v.excessM2, Falseness: v.falseness, Elsewhere: v.elsewhere, Last: v.fix.export(),
 		Detached: v.detached, LacksEchoes: v.lacksEchoes, ForeignOdds: v.foreignOdds,
 		MMSI: v.mmsi, Particulars: v.particulars, HeardFromMs: v.heardFromMs, HeardUntilMs: v.heardUntilMs, Dark: v.dark,
 	}

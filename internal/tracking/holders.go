@@ -65,7 +65,7 @@ func (s *Step) ownerOf(site int32, then *strand) int32 {
 
 // lists reports whether a strand is among the members of a vessel that is shown.
 func (m *Memory) lists(t *strand) bool {
-	v := &m.vessels[t.vessel]
+	v := m.vessels[t.vessel]
 	return v.shown || v.host != none && m.vessels[v.host].shown
 }
 

@@ -29,7 +29,7 @@ const sureFrom = 0.9
 
 // judge decides how likely each vessel is to exist, and which are shown.
 func judge(vessels []vessel, s *scene.Scene, sites siteList, now *moment) {
-	watchers, vouches := watchersOf(sites, now), make([]bool, len(vessels))
+	watchers, vouches := now.watchers, make([]bool, len(vessels))
 	s.Each(func(g int) {
 		v, group := &vessels[g], &s.Groups[g]
 		if group.Voices == 0 {

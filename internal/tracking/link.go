@@ -203,30 +203,39 @@ func (l link) body(vessels []vessel, s *scene.Scene) int32 {
 // merger is how a link is drawn.
 type merger struct {
 	body   int32
+	link   link
 	vessel vessel // the body's, with the name of the link
 	others []ID   // of the rest, present and former
 }
 
-// mergersOf returns the mergers by each of their groups.
-func mergersOf(links []link, vessels []vessel, s *scene.Scene) map[int32]*merger {
-	mergers := map[int32]*merger{}
+// renumber changes a merger's groups to their places, which come after one for none.
+func (m *merger) renumber(places []int32) {
+	m.body = places[m.body+1]
+	for k, g := range m.link {
+		m.link[k] = places[g+1]
+	}
+}
+
+// mergersOf returns how the links of several groups are drawn.
+func mergersOf(links []link, vessels []vessel, s *scene.Scene) (mergers []*merger) {
 	for _, l := range links {
 		body := l.body(vessels, s)
 		if body == none || len(l) == 1 {
 			continue
 		}
-		m, namer := &merger{body: body, vessel: vessels[body]}, &vessels[l.namer(vessels)]
+		m, namer := &merger{body: body, link: l, vessel: vessels[body]}, &vessels[l.namer(vessels)]
 		if m.vessel.naming, m.vessel.wholeID = namer.naming, 0; m.vessel.mmsi == 0 && namer.mmsi != 0 {
 			m.vessel.identity = namer.identity
 			m.vessel.dark = namer.dark || !namer.shown
 		}
 		for _, g := range l {
 			v := &vessels[g]
-			mergers[g], m.others = m, append(append(m.others, v.id), v.was[:]...)
+			m.others = append(append(m.others, v.id), v.was[:]...)
 			m.vessel.sightings, m.vessel.existence = max(m.vessel.sightings, v.sightings), max(m.vessel.existence, v.existence)
 			m.vessel.status = graverStatus(m.vessel.status, v.status)
 		}
 		m.vessel.conflict = m.vessel.conflict && l.hasNamesakeOutside(m.vessel.mmsi, vessels)
+		mergers = append(mergers, m)
 	}
 	return mergers
 }

@@ -1,9 +1,7 @@
 package tracking
 
 import (
-	"cmp"
 	"math"
-	"slices"
 
 	"coastpic/internal/tracking/scene"
 )
@@ -87,9 +85,9 @@ func (v *vessel) statedExistence() float64 {
 
 // Belief returns the existence of the track with some id before a newcomer's cap, or 0 if the step shows none.
 func (s *Step) Belief(id string) float64 {
-	k, found := slices.BinarySearchFunc(s.shown, parseID(id), func(l listing, id ID) int { return cmp.Compare(l.vessel.id, id) })
-	if !found {
+	l := s.listingOf(parseID(id))
+	if l == nil {
 		return 0
 	}
-	return s.shown[k].vessel.statedExistence()
+	return l.vessel.statedExistence()
 }

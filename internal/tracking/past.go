@@ -121,7 +121,7 @@ func (m *moment) farLeaps() (marks []Departure) {
 }
 
 // followFarLeaps gives the strands the leaps that began beyond the fusion's reach. It returns a list of doubts, with the ends of such leaps.
-func (l siteList) followFarLeaps(list []Distrust, now *moment) []Distrust {
+func (l siteList) followFarLeaps(list []Distrust, g *glance, now *moment) []Distrust {
 	marks := now.farLeaps()
 	if len(marks) == 0 {
 		return list
@@ -150,6 +150,8 @@ func (l siteList) followFarLeaps(list []Distrust, now *moment) []Distrust {
 			continue
 		}
 		if k, found := l[number].find(key); found {
+			l[number].strands[k].stir()
+			g.glimpses[number][k].stirs = true
 			l[number].strands[k].takeFarLeap(far, d.Mark.MMSI)
 		}
 	}

@@ -19,10 +19,12 @@ type opening struct {
 	holdsTwo        bool       // it has widened as they state, and they lie clear of each other
 }
 
+// With so many feeds, the audit can tell which is out, and association parts two craft.
+const judgedFromFeeds = 2 * corroborated
+
 // followOpening goes by the reports as they were sent, since the audit may have moved and widened them to meet.
 func (v *vessel) followOpening(g *scene.Group, s *scene.Scene, sites siteList, now *moment) {
-	const judgedFromFeeds, fromM = 2 * corroborated, 25 // with so many, the audit can tell which is out, and association parts them
-	const freshMs = 5000
+	const fromM, freshMs = 25, 5000
 	o := &v.opening
 	o.holdsTwo = false
 	if g.MMSI == 0 || v.feeds >= judgedFromFeeds {

@@ -13,11 +13,12 @@ import (
 
 // seduction is what a strand remembers of the vessel that other feeds bore it out on.
 type seduction struct {
-	heldOn int32      // that vessel's place in the memory, or none
-	backM  [2]float32 // the way to it, east and north, while the strand is taken to be seduced
+	backM [2]float32 // the way to it, east and north, while the strand is taken to be seduced
 	// borneOutS counts the seconds for which it has since been borne out on other vessels.
 	borneOutS uint8
 }
+
+func (t *strand) holdOn(g int32) { t.heldOn, t.seduction = g, seduction{} }
 
 // setAsideSeduced brings the seductions of a group's strands up to date, and takes the weight from those that are seduced.
 func (q *inquiry) setAsideSeduced(g int32, sites siteList) {
@@ -32,7 +33,7 @@ func (q *inquiry) setAsideSeduced(g int32, sites siteList) {
 			t.astray = true
 		}
 		if t.heldOn == g || source.Hearsay {
-			t.seduction = seduction{heldOn: t.heldOn}
+			t.holdOn(t.heldOn)
 			continue
 		}
 		if t.heldOn == whole {
@@ -42,9 +43,9 @@ func (q *inquiry) setAsideSeduced(g int32, sites siteList) {
 		}
 		slides := source.InCrowd && source.Mixing > 0 // an honest tracker then passes from boat to boat
 		if t.borneOutS >= anotherS || borneOut && (slides || t.borneOutS >= firstS && t.heldOn == none) {
-			t.seduction = seduction{heldOn: whole}
+			t.holdOn(whole)
 		}
-		if t.heldOn != none && q.isSeduced(&t.seduction, source) {
+		if t.heldOn != none && q.isSeduced(t, source) {
 			seduced.Members = append(seduced.Members, i)
 		}
 	}
@@ -52,7 +53,7 @@ func (q *inquiry) setAsideSeduced(g int32, sites siteList) {
 	together := len(seduced.Members) > 1 && q.Feeds(&seduced) >= corroborated+1
 	for _, i := range seduced.Members {
 		if t := sites.strandOf(&q.Sources[i]); together {
-			t.seduction = seduction{heldOn: whole}
+			t.holdOn(whole)
 		} else {
 			t.astray = true
 		}
@@ -67,7 +68,7 @@ func (q *inquiry) hostOrSelf(g int32) int32 {
 }
 
 // isSeduced holds a source against the vessel that it has left, and brings heldOn and backM up to date.
-func (q *inquiry) isSeduced(s *seduction, source *scene.Source) bool {
+func (q *inquiry) isSeduced(s *strand, source *scene.Source) bool {
 	const gate, settledS = 25, 20
 	s.heldOn, s.backM = q.hostOrSelf(s.heldOn), [2]float32{}
 	v, group := &q.vessels[s.heldOn], &q.Groups[s.heldOn]
@@ -81,7 +82,7 @@ func (q *inquiry) isSeduced(s *seduction, source *scene.Source) bool {
 	case !q.Reports(group, source.Site):
 		s.backM = [2]float32{float32(back.E), float32(back.N)}
 	case source.TenureS >= settledS && q.vessels[source.Group].isBorneOut(): // as a craft is that has left a ship's side
-		*s = seduction{heldOn: source.Group}
+		s.holdOn(source.Group)
 		return false
 	}
 	return true

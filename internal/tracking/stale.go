@@ -190,6 +190,7 @@ func (l siteList) markCopiesOfHung(now *moment) {
 			t := &s.strands[k]
 			if !t.isStale() && (!t.slip.hasMoved() || t.treadsWater() || t.liesUnchanged()) {
 				if original := hung.originalOf(t, now); original != nil {
+					t.stir()
 					t.markAsCopyOf(original, s.passesOnHung)
 				}
 			}
@@ -217,6 +218,7 @@ func (s *site) markBlends(hung *hungStrands, now *moment) {
 		if t := &s.strands[k]; !t.isStale() {
 			for original := range hung.near(t, reachM, now) {
 				if !copied[original] && t.report.changeMps(original.report) < alikeMps && t.mayHaveMet(original, now) {
+					t.stir()
 					t.blendedUntilMs, t.blendedForMs = t.timeMs, max(t.blendedForMs, original.slip.stuckMs)
 				}
 			}

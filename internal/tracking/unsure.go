@@ -1,7 +1,6 @@
 package tracking
 
 import (
-	"cmp"
 	"slices"
 )
 
@@ -17,11 +16,11 @@ func (r *reacquisition) isUnsure(nowMs int64) bool {
 
 // UnsureMs returns when the track with some id last may have changed places with another, or 0. Its flag may have been up before.
 func (s *Step) UnsureMs(id string) int64 {
-	k, found := slices.BinarySearchFunc(s.shown, parseID(id), func(l listing, id ID) int { return cmp.Compare(l.vessel.id, id) })
-	if !found {
+	l := s.listingOf(parseID(id))
+	if l == nil {
 		return 0
 	}
-	return s.shown[k].vessel.unsureMs
+	return l.vessel.unsureMs
 }
 
 // doubtLeavers flags each dark vessel that has just come out of a track in which two had met, and that track. Each lists the other.

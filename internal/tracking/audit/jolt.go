@@ -13,14 +13,14 @@ import (
 // doubtJolt looks for a distortion in the past of a site that has too few witnesses to be registered. A clock that is reset moves
 // tracks by less than their slips may be, but in a single step.
 func (e *examination) doubtJolt() {
-	const plainSlip, plainStep = 12, 4 // squared distances
 	if !e.next.Sparse || e.site.registered() || e.next.Own.isPlain() {
 		return
 	}
-	if e.site.rotates() && e.haveMoved(e.Slip, 2, plainSlip) {
+	sources := e.Scene.Sites[e.place].Sources
+	if e.site.rotates() && HaveSlipped(len(sources), func(k int) (gaussian.Vector, float64) { return e.Slip(sources[k]) }) {
 		e.doubtMoves(e.Slip, shapesOf(e.site))
 	}
-	if e.haveMoved(e.Step, 3, plainStep) {
+	if HaveStepped(len(sources), func(k int) (gaussian.Vector, float64) { return e.Step(sources[k]) }) {
 		e.doubtMoves(e.Step, []shape{lateness})
 	}
 }
@@ -43,13 +43,24 @@ func (e *examination) doubtMoves(move Move, shapes []shape) {
 	}
 }
 
-// haveMoved reports whether so many of some of the site's tracks, and a third of them, have plainly moved.
-func (e *examination) haveMoved(move Move, fewest int, plain float64) bool {
+// HaveSlipped reports whether enough of some number of tracks have plainly slipped for their site to be examined.
+func HaveSlipped(tracks int, slip func(k int) (gaussian.Vector, float64)) bool {
+	const fewest, plain = 2, 12
+	return haveMoved(tracks, slip, fewest, plain)
+}
+
+// HaveStepped is HaveSlipped, for the moves of their last reports.
+func HaveStepped(tracks int, step func(k int) (gaussian.Vector, float64)) bool {
+	const fewest, plain = 3, 4
+	return haveMoved(tracks, step, fewest, plain)
+}
+
+// haveMoved reports whether so many of some of the tracks, and a third of them, have moved by more than some squared distance.
+func haveMoved(tracks int, move func(k int) (gaussian.Vector, float64), fewest int, plain float64) bool {
 	const part = 3
-	sources, slipped := e.Scene.Sites[e.place].Sources, 0
-	known, step := 0, len(sources)/mostTracks+1
-	for k := 0; k < len(sources); k += step {
-		if way, varianceM2 := move(sources[k]); varianceM2 > 0 {
+	known, slipped := 0, 0
+	for k := 0; k < tracks; k += tracks/mostTracks + 1 {
+		if way, varianceM2 := move(k); varianceM2 > 0 {
 			if known++; way.LengthM2() > plain*varianceM2 {
 				slipped++
 			}

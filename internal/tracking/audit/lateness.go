@@ -46,7 +46,7 @@ func (l *Lateness) at(p *gaussian.Point) gaussian.Plane {
 // note takes in one look's samples, which stand for the seconds since the last. Without a vessel under way, the fit fades only slowly.
 func (l *Lateness) note(samples []sample, timeS int) {
 	const pooledS, inSilenceS, forgottenS = 20, 200, 0.5
-	seconds := float64(max(1, min(timeS-l.LookedS, roundS)))
+	seconds := float64(max(1, min(timeS-l.LookedS, RoundS)))
 	if l.LookedS == 0 {
 		seconds = 1
 	}

@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"time"
 
+	"gonum.org/v1/gonum/stat"
+
 	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/offline"
@@ -28,6 +30,7 @@ type CoreOptions struct {
 	// Everything digests revisions in between, audits and snapshots too. It shows more changes of the bytes, and is off since
 	// a node draws those only on demand. Turn it on to compare two builds (journal/speed-same-bytes.md).
 	Everything bool
+	Restless   bool      // as in tracking.Second
 	Profile    io.Writer // for a profile of the timed seconds, or nil
 }
 
@@ -38,10 +41,12 @@ type CoreCost struct {
 	NsPerReport      int64 // of processor time, with decoding and the collector
 	BytesPerReport   int64 // allocated
 	AliveAfterwardsB int64
+	AwakeShare       float64 // of the local tracks, over the timed seconds' steps
 }
 
 func (c CoreCost) String() string {
-	return fmt.Sprintf("%d reports, %d ns and %d bytes each; %d MiB alive; digest %s", c.Reports, c.NsPerReport, c.BytesPerReport, c.AliveAfterwardsB>>20, c.Digest)
+	return fmt.Sprintf("%d reports, %d ns and %d bytes each; %d MiB alive; %.0f%% awake; digest %s",
+		c.Reports, c.NsPerReport, c.BytesPerReport, c.AliveAfterwardsB>>20, 100*c.AwakeShare, c.Digest)
 }
 
 // MeasureCore fuses a recording. It counts the whole process, so nothing else may run meanwhile.
@@ -60,8 +65,17 @@ func MeasureCore(o CoreOptions) (cost CoreCost, err error) {
 	}
 	defer in.Close()
 	sum := sha256.New()
-	run := offline.New(coast.NewLayout(shore), digesting(sum, o.Everything))
-	began, reports, err := feedCore(run, in, o)
+	options := digesting(sum, o.Everything)
+	digest := options.OnPicture
+	var awake []float64
+	options.Restless, options.OnPicture = o.Restless, func(r offline.Result) error {
+		if share, stepped := r.Cut.AwakeShare(); stepped {
+			awake = append(awake, share)
+		}
+		return digest(r)
+	}
+	run := offline.New(coast.NewLayout(shore), options)
+	began, reports, err := feedCore(run, in, o, func() { awake = nil })
 	if err != nil {
 		return cost, err
 	}
@@ -70,13 +84,13 @@ func MeasureCore(o CoreOptions) (cost CoreCost, err error) {
 	alive := spentSoFar().heapB
 	runtime.KeepAlive(run)
 	return CoreCost{
-		Digest: fmt.Sprintf("%.6x", sum.Sum(nil)), Reports: reports, AliveAfterwardsB: alive,
+		Digest: fmt.Sprintf("%.6x", sum.Sum(nil)), Reports: reports, AliveAfterwardsB: alive, AwakeShare: stat.Mean(awake, nil),
 		NsPerReport: int64(ended.processor-began.processor) / reports, BytesPerReport: (ended.allocatedB - began.allocatedB) / reports,
 	}, nil
 }
 
 // feedCore returns what had been spent when the timed seconds began, and how many reports came in them.
-func feedCore(run *offline.Run, in *recording.Reader[api.Arrival], o CoreOptions) (began spent, reports int64, _ error) {
+func feedCore(run *offline.Run, in *recording.Reader[api.Arrival], o CoreOptions, begin func()) (began spent, reports int64, _ error) {
 	defer pprof.StopCPUProfile()
 	var startMs int64
 	for arrival, err := range in.All() {
@@ -94,6 +108,7 @@ func feedCore(run *offline.Run, in *recording.Reader[api.Arrival], o CoreOptions
 			if o.Profile != nil {
 				err = pprof.StartCPUProfile(o.Profile)
 			}
+			begin()
 			began = spentSoFar()
 		}
 		if second >= o.FromS {

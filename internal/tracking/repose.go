@@ -1,0 +1,119 @@
+package tracking
+
+import (
+	"math/bits"
+
+	"coastpic/internal/coast"
+	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/scene"
+)
+
+// A strand's history is its own witness, which a vessel that several feeds bear out has no need of. And a site's pools need only
+// some dozens of its tracks. So the other strands of such vessels take their reports lightly: only their clocks go on.
+
+// repose is what a strand needs while its vessel rests.
+type repose struct {
+	lot   uint8 // it is in each sample up to this level
+	owned bool  // no earlier memory shares its history
+	plain bool  // its history has nothing pending, and may stand still
+	// stirred means that it has said something new of its vessel, which the rules have yet to see.
+	stirred bool
+	// The rest is as when the rules last saw it.
+	ended, overdue bool
+	sharp          bool       // it claims so much more than the rest that it would take the weight
+	dragged        bool       // it is current, and far off the vessel that it is held on
+	say            float32    // in its vessel's consensus
+	extraM2        float32    // that they added to its variance of position
+	shiftM         [2]float32 // by which they moved it, east and north
+}
+
+// lotOf draws a strand's lot. Each level has half the strands of the one below.
+func lotOf(seed ID) uint8 { return uint8(bits.LeadingZeros64(uint64(seed) * 0x9e3779b97f4a7c15)) }
+
+// sampleLevel returns the level at which a sample of so many strands has at least half of enoughToPool.
+func sampleLevel(strands int) uint8 { return uint8(bits.Len(uint(strands / enoughToPool))) }
+
+// mayBeSampled reports whether a site shows no sign of a loop, or of claiming too much. A faint one takes all its tracks to measure.
+func (s *site) mayBeSampled(described *coast.Site) bool {
+	return s.surprise.factor == 0 && s.slippage.distrust == 0 && s.usualLag() == 0 && (described.Kind == coast.AIS || s.mayBlend() < 0.5)
+}
+
+// mayTakeLightly reports whether a strand's history can pass over its next report, which has its label and lies on its course.
+func (s *stitcher) mayTakeLightly(t *strand, h *heard) bool {
+	if t.lot >= s.level || !t.plain || t.astray || !s.outlines[t.vessel].wellSeen {
+		return false
+	}
+	r := h.report
+	switch {
+	case r.isStuckAt(t.report), h.batch.TimeMs-t.measuredMs() > movingBroadcastMs && r.claimedM2() < t.report.claimedM2():
+		return false
+	case r.changeMps(t.report) > roundingMps:
+		return true
+	case r.MMSI != 0:
+		return r.isStill() || r.claimedM2() > t.report.claimedM2()
+	}
+	return r.claimedM2() > t.report.claimedM2() && h.batch.TimeMs-t.updatedMs < slowTurnMs
+}
+
+// isPlain reports whether a strand's history has nothing pending.
+func (h *history) isPlain() bool {
+	return h.slip.stuckMs == 0 && h.idleness.forMs == 0 && h.leap == leap{} && h.creep.plainly == 0 && h.creep.firstM == [2]float32{}
+}
+
+// catchUp mends a history that has stood still. Its velocities would have a gap, so they start afresh.
+func (t *strand) catchUp() {
+	t.claims.noteClaim(t.report, float64(t.timeMs-t.throughMs)/1000, t.timeMs-t.sinceMs)
+	c := &t.copying
+	c.wandered = t.hasWandered()
+	c.recent, c.isNew, c.restartedMs, t.throughMs = [recentMarks]velocityMark{}, false, t.timeMs, t.timeMs
+}
+
+// stir wakes a strand's vessel, and lets this step change its history.
+func (t *strand) stir() {
+	t.own()
+	t.stirred, t.plain = true, false
+}
+
+// saysMore reports whether a strand's next report says anything new of its vessel besides where that is.
+func (t *strand) saysMore(h *heard, v *vessel) bool {
+	r, was, particulars := h.report, t.report, h.batch.particularsOf(h.report)
+	// A relay's track has the MMSI only now and then, which says nothing of a vessel that receivers hear.
+	flickers := r.MMSI+was.MMSI == v.mmsi && v.heardFromMs != 0 && !v.dark && !t.report.Status.Given && !r.Status.Given
+	if r.MMSI != was.MMSI && !flickers || r.Status != was.Status || r.viaAIS != was.viaAIS {
+		return true
+	}
+	if particulars == nil || particulars == t.particulars || t.particulars != nil && *particulars == *t.particulars {
+		return false
+	}
+	return v.particulars == nil || *particulars != *v.particulars
+}
+
+// isOverdue reports whether a strand has gone without news for long enough to count against its vessel.
+func (t *strand) isOverdue(nowMs int64) bool {
+	if t.report.sender() != 0 {
+		return nowMs-t.measuredMs() > patienceMs(t.report.broadcastGapMs())
+	}
+	return t.coastedMs() > slowTurnMs
+}
+
+// lieAs notes what the rules have made of a strand.
+func (t *strand) lieAs(source *scene.Source, g *scene.Group, now *moment) {
+	sent := now.asSent(t)
+	shift, cov := source.From(&sent, source.Scale), t.roughly(now.TimeMs)
+	t.stirred, t.ended, t.overdue = false, source.Standing == scene.Ended, t.isOverdue(now.TimeMs)
+	t.plain, t.dragged = t.isPlain(), source.Standing == scene.Current && t.isDraggedFar()
+	t.sharp = !source.Hearsay && 2*source.Area*source.Area < g.Cov.PositionDet()
+	t.say, t.shiftM = source.Say, [2]float32{float32(shift.E), float32(shift.N)}
+	t.extraM2 = float32(max(0, (source.Cov[gaussian.EE]+source.Cov[gaussian.NN]-cov.EE-cov.NN)/2))
+}
+
+// roughly returns about the covariance of a strand's place at a time.
+func (t *strand) roughly(timeMs int64) gaussian.Plane {
+	seconds, cov := float64(timeMs-t.timeMs)/1000, (*gaussian.Matrix)(&t.report.Cov)
+	return cov.Position().Plus(seconds, gaussian.Round(cov[gaussian.EU]+cov[gaussian.NV])).Plus(float64(seconds*seconds), cov.Speed())
+}
+
+func (r *repose) code(c *codec) {
+	c.flags(&r.plain, &r.stirred, &r.ended, &r.overdue, &r.dragged, &r.sharp)
+	c.smallFloats(&r.say, &r.extraM2, &r.shiftM[0], &r.shiftM[1])
+}

@@ -1,0 +1,139 @@
+package tracking
+
+import (
+	"slices"
+
+	"coastpic/api"
+)
+
+// Some rules look vessels up by id, label or MMSI, wherever they are. So those must be in the excerpt.
+
+// wakeNamed wakes the vessels whose ids are in question.
+func (w *waking) wakeNamed(final *Memory) {
+	before, now := w.before, w.now
+	byID := func(id ID) { w.wake(before.placeOf(id)) }
+	missing := map[ID]bool{}
+	for k := range before.gone {
+		missing[before.gone[k].id] = true
+		byID(before.gone[k].id)
+	}
+	for _, gaps := range [...][]gap{before.gaps, final.gaps} {
+		for k := range gaps {
+			if g := &gaps[k]; !g.standsStill(now.TimeMs) {
+				missing[g.id] = true
+				byID(g.id)
+			}
+		}
+	}
+	mayReturn := func(id ID) bool { return missing[id] || before.placeOf(id) != none }
+	for g := range int32(len(w.outlines)) {
+		if w.outlines[g].listsIDs && w.roles[g] != awake && slices.ContainsFunc(before.vessels[g].was[:], mayReturn) {
+			w.wake(g)
+		}
+	}
+	for _, r := range now.Renamings {
+		byID(parseID(r.ID))
+	}
+	for _, name := range now.Names {
+		byID(parseID(name.ID))
+		for _, label := range name.Labels {
+			if number := now.siteNumber(label.Site); number != none {
+				w.wakeStrand(number)(w.sites[number].find(KeyOf(label.Label)))
+			}
+		}
+	}
+	theirs := final.byID
+	for _, own := range before.byID {
+		for len(theirs) > 0 && theirs[0].id < own.id {
+			theirs = theirs[1:]
+		}
+		if w.roles[own.place] != awake && (len(theirs) == 0 || theirs[0].id != own.id || w.hasLapsed(&w.outlines[own.place])) {
+			w.wake(own.place)
+		}
+	}
+}
+
+func (w *waking) hasLapsed(o *outline) bool {
+	if w.now.Lapsed == nil {
+		return false
+	}
+	lat, lon := w.now.place(&o.Point)
+	return w.now.Lapsed(o.id.String(), lat, lon) != ""
+}
+
+// wakeStrand returns a function that wakes the vessel of a site's strand, if one was found.
+func (w *waking) wakeStrand(number int) func(k int, found bool) {
+	return func(k int, found bool) {
+		if found {
+			w.wake(w.sites[number].strands[k].vessel)
+		}
+	}
+}
+
+// wakeRuled wakes the vessels that operators have merged or split.
+func (w *waking) wakeRuled() {
+	now := w.now
+	for _, r := range slices.Concat(now.Rulings, now.Unmerges) {
+		for part := range r.Parts {
+			side := now.Merges.Side(r.Act, part, r.IDs[part])
+			w.wake(w.before.placeOf(parseID(r.IDs[part])))
+			for i, report := range slices.Concat[[]api.ReportID](r.Parts[part], side.Ruled, side.Later) {
+				number := now.siteNumber(report.Site)
+				if number == none {
+					continue
+				}
+				if i < len(r.Parts[part]) {
+					w.wakeStrand(number)(w.sites[number].ruled(report, r.sequel(part, i)))
+				}
+				w.wakeStrand(number)(w.sites[number].holder(KeyOf(report.Label), report.TimeMs))
+			}
+		}
+	}
+}
+
+// wakeNamesakes wakes the vessels that share an MMSI with a strand of another that is awake, or with one that is missing or doubted.
+// It brings in those whose ids such a strand or vessel has lately had.
+func (w *waking) wakeNamesakes() {
+	named := map[uint32]bool{}
+	recall := func(id ID) { w.raise(w.before.placeOf(id), passive) }
+	for number := range w.sites {
+		for k := range w.glimpses[number] {
+			seen, t := &w.glimpses[number][k], &w.sites[number].strands[k]
+			if seen.vessel == none || seen.strange && w.roles[seen.vessel] == awake {
+				named[t.report.MMSI] = true
+			}
+			if seen.vessel != none && w.roles[seen.vessel] == awake && w.outlines[seen.vessel].entangled {
+				recall(t.home)
+				w.raise(t.heldOn, passive)
+			}
+		}
+	}
+	for g := range w.outlines {
+		if w.roles[g] != awake {
+			continue
+		}
+		if !w.outlines[g].isSettled() || w.outlines[g].listsIDs {
+			v := w.before.vessels[g]
+			for _, mmsi := range [...]uint32{v.mmsi, v.bondMMSI, v.restedMMSI, v.told.mmsi} {
+				named[mmsi] = true
+			}
+			for _, id := range v.was {
+				recall(id)
+			}
+		}
+	}
+	for k := range w.before.gone {
+		named[w.before.gone[k].mmsi] = true
+	}
+	for _, d := range slices.Concat(w.before.distrusted, w.now.Leaps) {
+		named[d.MMSI] = true
+	}
+	for _, s := range w.now.Silences {
+		named[s.MMSI] = true
+	}
+	for g := range int32(len(w.outlines)) {
+		if mmsi := w.outlines[g].mmsi; w.roles[g] != awake && mmsi != 0 && named[mmsi] {
+			w.wake(g)
+		}
+	}
+}
