@@ -31,6 +31,24 @@ It then read every report of every region nearby as JSON, to keep a few. On a fi
 - A page of booleans held a million rows, since pages end by their bytes. Ending them with the others saved 13% of a box's reports.
 - An export read its files once for each division that its sector had had. It now reads them once.
 
+## On running nodes
+
+Three nodes under `fifty`, just after 345 s of load, with 200 busy threads on 32 cores. One run.
+
+| | s |
+| --- | --- |
+| evidence of five minutes, for a box with 550,000 reports. It had taken 206 s, with whole pictures | 15.9, and 21 of a core |
+| the box's reports alone, 165 MB | 4.3 |
+| a stored picture of a region | 0.05 and 0.23 |
+| a search at a past second | 0.04 |
+| a trail of five minutes | 0.15 |
+| a lone node until it is ready, after a kill; after three kills 3 s apart | 1.7; 4.3 |
+
+`backup` copied 932 MB of the full coast in 2.0 s, and found nothing to do in 0.3.
+
+**Fifteen minutes of the full coast were not run:** twice, the machine gave a node too little of its cores to keep up. From the costs above they take about 6 s of a core for the tracks,
+17 for finding the reports, 9 for writing them, and up to 52 for the two replays, which run beside those. So 30 s needs four idle cores, and may be missed.
+
 ## What is left
 
 The alerts that were open in the box, and the notes at both ends, are still found by fusing those seconds again. That is two replays, which run beside the rest. In a thinned time they take minutes.
