@@ -1,7 +1,7 @@
 # Averaging: a better mean for the same area
 
 **Outcome.** A track's mean goes most of the way from the least-area intersection to the one in which each source counts by its worth.
-Its covariance is the first one's, plus δδ′ for that way δ.
+Its covariance is the first one's, plus δδ′ for that way δ. On four fresh seeds of `strait`, a dark vessel's error went from 0.803 of the oracle's to 0.755, and its area from 1.22 to 1.20.
 
 ## The problem
 
@@ -37,6 +37,24 @@ The error is flat near the average, and the area grows with δ², so the last fi
   To do so whenever *any* source may be in a loop cost 11 to 36% more area on `small+hulls`.
 - **Three steps that ended on a cube** gave 1.02 times the least area on real sources, and 14 times on one in fifty random ones: thin ellipses that cross throw the weight to and fro. Long steps are now limited, and the last is short.
 - A search on the 2x2 blocks of position alone cost 3 to 11% more area for vessels that broadcast.
+
+## Checks
+
+Revision 0 on the whole `strait`, with [spares](drawing.md). Each cell is the error and the area over the oracle's. Eight seeds were planned, and four were run.
+
+| seed | dark, 4f62cb78 | dark, now | all vessels, 4f62cb78 | all, now |
+| --- | --- | --- | --- | --- |
+| 6301 | 0.854, 1.23 | 0.815, 1.19 | 0.845, 1.18 | 0.847, 1.23 |
+| 6302 | 0.739, 1.20 | 0.692, 1.19 | 0.792, 1.16 | 0.732, 1.16 |
+| 6303 | 0.819, 1.28 | 0.787, 1.23 | 0.823, 1.18 | 0.815, 1.20 |
+| 6304 | 0.801, 1.19 | 0.726, 1.20 | 0.805, 1.17 | 0.768, 1.17 |
+
+The gain is about half that on the seed that was studied. On two seeds the area of all vessels now just passes its limit of 1.2.
+`small+hulls` (seed 5203) went from 1.82, 6.52 to 1.79, 6.43. On the real radar, `autoferry`, the error went from 8.15 m to 8.23, with the same sigma. No setting that was tried gave that back.
+
+Of the scoreboard's 363 figures, 125 are better, 61 worse within their limits, and **4 fail**:
+- `fleet` 103 has a wrong MMSI in 8 vessel-seconds of 78,000 for 7, and its finals in 5 for 4.
+- `wrong-relay-mild` has 0.17% of its finals outside their ellipses for 0.16%, and 0.16% of revisions for 0.14%. Those two held while any source in a loop spread the weights, which cost too much area among hulls. Two short steps did not mend them.
 
 ## Not taken: a correction from the track's past
 
