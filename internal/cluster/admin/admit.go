@@ -49,7 +49,8 @@ func TakeOver(ctx context.Context, dir string, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	switch describeLosses(out, before); {
+	describeLosses(out, before)
+	switch {
 	case slices.ContainsFunc(before, isBlocked):
 		return fmt.Errorf("nothing was taken over:\n%w", stopped(slices.DeleteFunc(before, canBeAdmitted)))
 	case slices.ContainsFunc(before, mayLose):

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// owner is kept under ownerKey. A store that has one has also had a witness.
+// owner is kept under ownerKey. A store that has one has also had a marker.
 type owner struct {
 	Node   string
 	Opened uint64 // the seal's generation when it last was
@@ -19,8 +19,8 @@ var ownerKey = []byte{'o'}
 // Claim comes before Load, which then refuses another node's store, and doubts one that is older than the machine
 // remembers. The key must tell this node from any other on its machine, whatever its folder.
 func (s *Store) Claim(node, key string) {
-	s.node, s.seal.witness = node, openWitness(s.memoryDirs, key, s.dir)
-	if s.seal.witness.file == nil {
+	s.node, s.seal.marker = node, openBootMarker(s.memoryDirs, key, s.dir)
+	if s.seal.marker.file == nil {
 		s.logger.Warn("the node can write to none of these folders, so it must take every restart for a reboot", "folders", s.memoryDirs)
 	}
 }
@@ -40,7 +40,7 @@ func (s *Store) readOwner() (o owner, err error) {
 
 // superseded reports whether the node has opened another store since this one.
 func (s *Store) superseded(o owner) bool {
-	return s.node != "" && s.seal.witness.generation(openedAt) > o.Opened
+	return s.node != "" && s.seal.marker.generation(openedAt) > o.Opened
 }
 
 func (s *Store) writeOwner() error {
@@ -51,7 +51,7 @@ func (s *Store) writeOwner() error {
 	if err := s.db.Set(ownerKey, text, pebble.Sync); err != nil {
 		return err
 	}
-	return s.seal.witness.note(openedAt, s.seal.generation)
+	return s.seal.marker.note(openedAt, s.seal.generation)
 }
 
 // checkOwner judges a store that names no owner by its replicas, which the rosters place on some node.

@@ -15,7 +15,7 @@ func trustAs(t *testing.T, dir, node, key string) (consensus.Trust, error) {
 	if err != nil {
 		return 0, err
 	}
-	path := s.seal.witness.file.Name()
+	path := s.seal.marker.file.Name()
 	t.Cleanup(func() { _ = os.Remove(path) })
 	return saved.State.Trust, s.Close()
 }
@@ -48,7 +48,7 @@ func TestAStoreIsDoubtedUnlessItsMachineLastSawIt(t *testing.T) {
 		}
 	}
 	original, copied := written(t), t.TempDir()
-	require("from before there were witnesses", original, original, consensus.Trusted)
+	require("from before there were boot markers", original, original, consensus.Trusted)
 	require("restarted", original, original, consensus.Trusted)
 	must(t, os.CopyFS(copied, os.DirFS(original)))
 	require("a copy", copied, original, consensus.Doubted)
@@ -56,7 +56,7 @@ func TestAStoreIsDoubtedUnlessItsMachineLastSawIt(t *testing.T) {
 
 	dir := written(t)
 	require("at first", dir, dir, consensus.Trusted)
-	require("its witness is gone", dir, dir+" elsewhere", consensus.Doubted)
+	require("its boot marker is gone", dir, dir+" elsewhere", consensus.Doubted)
 
 	dir = written(t)
 	require("at first", dir, dir, consensus.Trusted)

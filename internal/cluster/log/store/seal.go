@@ -36,7 +36,7 @@ type sealer struct {
 	files      [2]disk.File
 	boot       [36]byte // zero if the system does not say, and then every start counts as a reboot
 	generation uint64
-	witness    *witness // nil unless the store is claimed
+	marker     *bootMarker // nil unless the store is claimed
 }
 
 func openSealer(dir, boot string) (s *sealer, err error) {
@@ -61,23 +61,23 @@ type evidence struct {
 	writes    uint64 // that it must have, at least
 	untouched bool
 	rebooted  bool // since it was written, so that it cannot be untouched
-	// The machine's witness has seen a newer seal, or none at all.
-	superseded, unwitnessed bool
+	// The machine's marker has seen a newer seal, or none at all.
+	superseded, unmarked bool
 }
 
-// trust excuses a store from before there were witnesses for having none, so that an upgrade is no reboot.
-func (e evidence) trust(writes uint64, hasHadWitness bool) consensus.Trust {
+// trust excuses a store from before there were boot markers for having none, so that an upgrade is no reboot.
+func (e evidence) trust(writes uint64, hasHadMarker bool) consensus.Trust {
 	switch {
 	case writes < e.writes:
 		return consensus.Old
-	case !e.untouched, e.superseded, e.unwitnessed && hasHadWitness:
+	case !e.untouched, e.superseded, e.unmarked && hasHadMarker:
 		return consensus.Doubted
 	}
 	return consensus.Trusted
 }
 
 // excuseReboot is for a disk that is never restored from an image. What shows that it has gone back all the same still counts.
-func (e *evidence) excuseReboot() { e.untouched, e.unwitnessed = e.untouched || e.rebooted, false }
+func (e *evidence) excuseReboot() { e.untouched, e.unmarked = e.untouched || e.rebooted, false }
 
 func (s *sealer) read() evidence {
 	var newest seal
@@ -92,10 +92,10 @@ func (s *sealer) read() evidence {
 	s.generation = newest.Generation
 	e := evidence{writes: newest.Writes, untouched: s.boot != [36]byte{} && newest.Other == s.identify(s.files[(s.generation+1)%2])}
 	e.rebooted = newest.Other.Boot != s.boot // a power cut may have torn both seals
-	if s.witness != nil {
-		seen := s.witness.generation(newestAt)
-		e.superseded, e.unwitnessed = seen > s.generation, seen == 0
-		s.generation = max(s.generation, seen) // so that this disk in turn supersedes the one that the witness saw
+	if s.marker != nil {
+		seen := s.marker.generation(newestAt)
+		e.superseded, e.unmarked = seen > s.generation, seen == 0
+		s.generation = max(s.generation, seen) // so that this disk in turn supersedes the one that the marker saw
 	}
 	return e
 }
@@ -108,8 +108,9 @@ func (s *sealer) write(writes uint64) error {
 	if _, err := s.files[(s.generation+1)%2].WriteAt(withChecksum(text), 0); err != nil {
 		return err
 	}
-	if s.generation++; s.witness != nil {
-		return s.witness.note(newestAt, s.generation)
+	s.generation++
+	if s.marker != nil {
+		return s.marker.note(newestAt, s.generation)
 	}
 	return nil
 }
@@ -129,8 +130,8 @@ func (s *sealer) identify(file disk.File) identity {
 }
 
 func (s *sealer) close() error {
-	if s.witness != nil {
-		s.witness.close()
+	if s.marker != nil {
+		s.marker.close()
 	}
 	return errors.Join(s.files[0].Close(), s.files[1].Close(), s.lock.Close())
 }

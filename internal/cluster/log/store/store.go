@@ -25,7 +25,7 @@ type Store struct {
 	// writing is held for each use of the write-ahead log. Pebble's own lock would do, but stops a simulated clock while the disk is full.
 	writing sleep.Mutex
 
-	memoryDirs    []string // where its witness may be
+	memoryDirs    []string // where its marker may be
 	neverRestored bool
 
 	mu     sync.Mutex
