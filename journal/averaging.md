@@ -51,6 +51,8 @@ Revision 0 on the whole `strait`, with [spares](drawing.md). Each cell is the er
 
 The gain is about half that on the seed that was studied. On two seeds the area of all vessels now just passes its limit of 1.2.
 `small+hulls` (seed 5203) went from 1.82, 6.52 to 1.79, 6.43. On the real radar, `autoferry`, the error went from 8.15 m to 8.23, with the same sigma. No setting that was tried gave that back.
+On seed 5203, all vessels of `foreign-trackers` went from 0.90, 1.22 to 0.83, 1.32, and those of `foreign-motion` from 0.90, 1.20 to 0.89, 1.24 (its dark error from 0.88 to 0.90).
+**`lively-late` is worse:** from 1.06, 2.56 to 1.17, 2.60, with 99.09% inside for 99.24%.
 
 Of the scoreboard's 363 figures, 125 are better, 61 worse within their limits, and **4 fail**:
 - `fleet` 103 has a wrong MMSI in 8 vessel-seconds of 78,000 for 7, and its finals in 5 for 4.
