@@ -33,6 +33,9 @@ Four sectors of 200 km in a row, each with one ship beside its next border, for 
 | timeouts when it dies | 1 | 0 |
 | a replica's looks for its mail, each second | 50 | 8 |
 
+Of 300 simulated runs of 4 to 6 faults each, on this change and on dividing in place, one broke a row that is enforced. Seed 93027's ellipses held 98.47% of its twelve vessels' positions, where 98.5% is asked.
+The same seed gives 98.05 to 98.40% in 41420ded's `score`, with no cluster and no fault. Nine runs had finals that said `unheard` after a single fault, which was known.
+
 ## What it costs
 
 - A report from beyond its site's range, the first in 8 minutes, is not waited for. If it comes after its final, `missed_ms` says so. While the mail is stopped, nothing does.

@@ -37,6 +37,15 @@ After the last, a target needs only the idle cores that the sector uses, and a s
 
 In the simulation, two sectors of 0.4 each shared three of six nodes. One move left four nodes at 0.4, no scan was refused, and nothing moved again.
 
+On real processes of a busy machine, `fifty` was two sectors on three of six nodes, each of one core. Each row is one run of 90 s.
+
+| vessels in the strait | the busiest node's load | what happened |
+| --- | --- | --- |
+| 900, and 1,500 | 0.4 to 0.5, and briefly 0.56 | nothing moved, and no picture was late |
+| 2,100 | 0.5 to 0.7 | the quiet sector left that node in 11 s. No report was refused, and one second's picture took 2.1 s |
+
+That move changed the roles, so a node that had only recorded the quiet sector began to compute it, and became the busiest. The planner does not foresee that.
+
 ## Wrong guesses
 
 - **That a load of 0.7 is early enough.** On one core the processor is full at about 0.6, since the log, verdicts and history need the rest. The limit is now 0.5. `status` warns only from 0.7.
