@@ -34,7 +34,7 @@ Four sectors of 200 km in a row, each with one ship beside its next border, for 
 | a replica's looks for its mail, each second | 50 | 8 |
 
 Of 300 simulated runs of 4 to 6 faults each, on this change and on dividing in place, one broke a row that is enforced. Seed 93027's ellipses held 98.47% of its twelve vessels' positions, where 98.5% is asked.
-The same seed gives 98.05 to 98.40% in 41420ded's `score`, with no cluster and no fault. Nine runs had finals that said `unheard` after a single fault, which was known.
+The same seed gives 98.05 to 98.40% in 41420ded's `score`, with no cluster and no fault. Nine runs broke the row *a final says unheard only after an outage*, which was broken before. 120 more runs, with the planner, broke only that row, in three.
 
 ## What it costs
 
