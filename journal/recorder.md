@@ -37,3 +37,22 @@ A request that was passed on to a replica just as it began to record got a 503. 
 
 Then one that computes was killed during a live step for 25 s, and later the leader was frozen for 20 s. No picture of 74,000 was missed, and the worst took 1.26 s. The worst final took 11.5 s.
 The recorder was current 5 s after the kill, and 8 s after the freeze.
+The full coast could not be measured: on that machine no replica kept up with it. For the same reason `make outages` was not run, so **what the deletion of resting costs after an outage is unknown.**
+
+## The collector
+
+Go begins a collection when the heap has grown, which is in a step. A node now collects in the last lull before its room is used, and leaves it to Go while it is behind or its heap is under 256 MiB.
+The prototype, which was among the three changes that [made outages worse](speed-same-bytes.md#not-taken-fewer-bookmarks-and-collecting-between-steps), forced collections on a node that was behind too, and gave small heaps extra room. This does neither, and the floods' memory tests pass.
+
+`fifty`, 80 s, two programs on the two computing nodes of one run. The nodes' other work differs, so the second run swaps them.
+
+| run | node | collections | beside a live step | median ms | peak MiB |
+| --- | --- | --- | --- | --- | --- |
+| 1 | n1: in lulls | 29 | 2 | 51 | 860 |
+| 1 | n2: left to Go | 27 | 11 | 72 | 754 |
+| 2 | n1: left to Go | 25 | 6 | 72 | 854 |
+| 2 | n2: in lulls, with room by what stays alive | 44 | 9 | 54 | 601 |
+
+In run 2, n2 kept 257 MiB alive, so half its collections were left to Go. The budget is still 1,700 MiB: it should follow what the full coast keeps alive, which we could not measure.
+
+**Bookmarks** are saved only while a replica is down or behind. Their gain (0.086 of a core) is from the prototype, and was not measured again.

@@ -25,8 +25,9 @@ type lulls struct {
 }
 
 // allow takes the room that is meant, and returns enough that Go does not begin before it is used.
-func (l *lulls) allow(liveBytes int64, roomPercent int) int {
-	l.goalBytes.Store(liveBytes + liveBytes*int64(roomPercent)/100)
+// A checkpoint is alive for a moment only, so the goal goes by what has stayed alive.
+func (l *lulls) allow(liveBytes, lastingBytes int64, roomPercent int) int {
+	l.goalBytes.Store(max(lastingBytes*int64(100+roomPercent), liveBytes*(100+leastRoomPercent)) / 100)
 	if l.inUse.Load() {
 		return 100 * roomPercent / earliestStartPercent
 	}

@@ -23,7 +23,7 @@ func TestACollectionComesInTheLastLullBeforeTheRoomIsUsed(t *testing.T) {
 		var l lulls
 		second := 0
 		l.collect(ctx, func(context.Context) bool {
-			debug.SetGCPercent(l.allow(liveBytes, 50))
+			debug.SetGCPercent(l.allow(liveBytes, liveBytes, 50))
 			garbage = make([]byte, eachSecond)
 			garbage = nil
 			if second++; second == seconds {
