@@ -29,6 +29,9 @@ Power loss and slow or full disks need the right to mount a loop device, and are
 			if clusters < 1 || o.Faults < 1 || o.Nodes < max(3, o.Replicas) {
 				return errors.New("give at least one cluster, one fault, three nodes, and a node for each replica")
 			}
+			if o.Centres && len(o.CentreOf) != o.Nodes {
+				return errors.New("--lose-centres needs --centres to name one for each node")
+			}
 			if o.Scenario, err = chosen.load(); err != nil {
 				return err
 			}
@@ -54,11 +57,14 @@ Power loss and slow or full disks need the right to mount a loop device, and are
 	flags.IntVar(&o.Faults, "faults", 40, "how many strike each cluster")
 	flags.IntVar(&o.Nodes, "nodes", 3, "in each cluster; with more than replicas, single sectors fail too, and replicas move")
 	flags.IntVar(&o.Replicas, "replicas", 3, "of each sector; with five, two nodes also fail at once, disks included")
+	flags.StringSliceVar(&o.CentreOf, "centres", nil, "each node's data centre, such as north,north,south,south")
+	flags.IntVar(&o.Witnesses, "witnesses", 0, "how many of the last nodes are witnesses")
+	flags.DurationVar(&o.RoundTrip, "round-trip", 0, "between any two nodes that are not in one centre, such as 50ms")
 	flags.StringToIntVar(&o.Settings, "set", nil, "numbers for every node's configuration, such as move_above_bytes_per_second=-1")
 	// It tries clients that never back off; no gain was measured. Off, since our own client does. Turn it on after a change to admission
 	// (journal/overload.md).
 	flags.DurationVar(&o.PlainTimeout, "plain-clients", 0, "sites and consoles use only JSON, and sites resend a scan at once after this `timeout`, such as 2s")
-	// The next five each give up the mix of faults for one kind. They are off, since only the mix tries every kind; how much sooner they find a
+	// The next seven each give up the mix of faults for one kind. They are off, since only the mix tries every kind; how much sooner they find a
 	// bug was not measured. journal/fault-checking.md has the runs. This one is for changes to recovery or to ids.
 	flags.BoolVar(&o.Outages, "outages", false, "make every fault a loss of the majority for 8 to 35 s")
 	// This one is for changes to elections or to finals: it hits an instant that the mix seldom does.
@@ -67,6 +73,10 @@ Power loss and slow or full disks need the right to mount a loop device, and are
 	flags.BoolVar(&o.Sectors, "sectors", false, "make every fault a loss of all one sector's nodes; try --scenario borders --nodes 9")
 	// This one is for changes to division.
 	flags.BoolVar(&o.Divide, "divide", false, "divide a sector, and then others while nodes fail; each division counts as a fault")
+	// This one is for changes to witnesses or takeovers.
+	flags.BoolVar(&o.Centres, "lose-centres", false, "make every fault the loss of a data centre; of two alone, the other takes over")
+	// This one is for changes to recorders. The mix seldom meets one, since a replica that was needed computes for 30 s more.
+	flags.BoolVar(&o.Roles, "recorders", false, "before each fault, wait until a replica records, and strike that or those that compute")
 	// This one tells what the checking costs from what the faults do: half a core and 1.5 GiB a node, under the hard load.
 	flags.BoolVar(&o.Calm, "calm", false, "wait 30 s in place of each fault, for the figures without any")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))

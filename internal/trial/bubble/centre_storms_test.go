@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/faults"
@@ -28,7 +29,8 @@ func TestTheLossOfEachCentreBreaksNoPromise(t *testing.T) {
 				dealt := centreShapes[seed%uint64(len(centreShapes))]
 				plan := inCentres(dealt.centres)
 				// Each centre is struck twice, and a takeover counts as a fault of its own.
-				result := strikePlan(t, plan, shape{dealt.scenario, plan.Nodes, 0}, faults.Options{Seed: seed, Faults: 8 - 2*plan.Witnesses, Centres: true})
+				o := faults.Options{Seed: seed, Faults: 8 - 2*plan.Witnesses, Centres: true, RoundTrip: 50 * time.Millisecond}
+				result := strikePlan(t, plan, shape{dealt.scenario, plan.Nodes, 0}, o)
 				t.Logf("%s:\n%s", dealt.centres, promises.Text(result))
 			})
 		})

@@ -131,3 +131,17 @@ func TestDrawnFaultsBreakNoPromiseAmongFarSectors(t *testing.T) {
 		})
 	}
 }
+
+var recorderRuns = flag.Uint64("recorder-runs", 1, "how many clusters are struck only while a replica records")
+
+func TestFaultsWhileAReplicaRecordsBreakNoPromise(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*recorderRuns; seed++ {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			t.Parallel()
+			bubble.Test(t, func(t *testing.T) {
+				o := faults.Options{Seed: seed, Faults: *faultsEach / 4, Roles: true, RoundTrip: time.Duration(seed%3) * 20 * time.Millisecond}
+				strikePlan(t, bubble.Plan{}, shapes[seed%uint64(len(shapes))], o, stillBroken...)
+			})
+		})
+	}
+}

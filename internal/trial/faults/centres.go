@@ -20,6 +20,26 @@ func (c *cluster) inCentre(centre string) []int {
 	return slices.DeleteFunc(c.others(), func(index int) bool { return c.machines[index].member().Centre != centre })
 }
 
+// spreadOut adds a round trip to every link, whatever else befalls it, but to none within a centre.
+func (c *cluster) spreadOut(roundTrip time.Duration) {
+	if roundTrip == 0 {
+		return
+	}
+	setLink := c.setLink
+	c.setLink = func(from, to int, link condition) {
+		centre := c.machines[from].member().Centre
+		if centre == "" || centre != c.machines[to].member().Centre {
+			link.Delay += roundTrip / 2
+		}
+		setLink(from, to, link)
+	}
+	for from := range c.machines {
+		for _, to := range c.others(from) {
+			c.setLink(from, to, condition{})
+		}
+	}
+}
+
 // centreSet cuts off each data centre, and takes its power, in an order of the seed's.
 func (d *director) centreSet() (episodes []episode) {
 	var centres []string
@@ -33,10 +53,18 @@ func (d *director) centreSet() (episodes []episode) {
 		lose = loseOneOfTwoCentres
 	}
 	for _, centre := range centres {
-		episodes = append(episodes, lose(centreCutOff, centre), lose(powerLost, centre))
+		episodes = append(episodes, lose(centreCutOff, centre), lose(d.harshestEnd(), centre))
 	}
 	d.shuffle(episodes)
 	return episodes
+}
+
+// harshestEnd is a loss of power, where the machine permits that.
+func (d *director) harshestEnd() kind {
+	if slices.ContainsFunc(d.kinds, func(k kind) bool { return k.name == powerLost.name }) {
+		return powerLost
+	}
+	return killed
 }
 
 // loseCentre is one fault, however many nodes it strikes, so it excuses no missed second. It often outlasts what the log keeps.
@@ -56,7 +84,8 @@ func loseOneOfTwoCentres(k kind, centre string) episode {
 		const settleMs = 500 // for what was on its way between the centres
 		survivors := d.others(d.inCentre(centre)...)
 		end := d.strike(k, "of a centre", d.inCentre(centre)...)
-		undecided := promises.Fault{Kind: "the wait for a takeover", Where: centre, NoMajority: true, FromMs: time.Now().UnixMilli()}
+		undecided := promises.Fault{Kind: "the wait for a takeover", Where: centre, NoMajority: true, TakenOver: true}
+		undecided.FromMs = time.Now().UnixMilli()
 		d.wait(0.5, 15)
 		undecided.StruckMs, undecided.UntilMs = undecided.FromMs+settleMs, time.Now().UnixMilli()
 		at := node.Config{DataDir: d.machines[pick(d, survivors...)].dataDir()}

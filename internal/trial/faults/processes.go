@@ -39,6 +39,10 @@ func (c *processes) start(o Options, described coast.Coast) error {
 	plan := setup.Plan{Dir: o.Dir, CoastFile: filepath.Join(o.Dir, "coast.json"), Replicas: o.replicas()}
 	for i := range o.Nodes {
 		m := &process{Member: node.Member{Name: fmt.Sprintf("n%d", i+1), URL: "http://" + ports.ReserveAddress()}, program: o.Program}
+		m.Witness = i >= o.Nodes-o.Witnesses
+		if i < len(o.CentreOf) {
+			m.Centre = o.CentreOf[i]
+		}
 		m.dir, c.machines = filepath.Join(o.Dir, m.Name), append(c.machines, m)
 		if err := c.install(i, o); err != nil {
 			return err

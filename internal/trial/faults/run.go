@@ -41,8 +41,14 @@ type Options struct {
 	Leaders  bool           // strike only leaders, as they cut a final
 	Sectors  bool           // strike only all the nodes of one sector
 	Divide   bool           // divide a sector, and then others as nodes fail
-	Centres  bool           // in a simulation, put the data centres 50 ms apart, and strike only whole ones
+	Centres  bool           // strike only whole data centres
+	Roles    bool           // strike only while some replica records
 	Calm     bool           // strike nothing, for 30 s in place of each fault
+	// CentreOf names the data centres of real nodes, in order, and Witnesses says how many of the last are witnesses.
+	CentreOf  []string
+	Witnesses int
+	// RoundTrip is added between any two nodes, unless they name the same centre.
+	RoundTrip time.Duration
 	// PlainTimeout, if set, has sites and consoles use only the contract's JSON, and sites wait this long for an answer.
 	PlainTimeout time.Duration
 	// Progress, if set, is told how many more faults are over.
@@ -91,6 +97,7 @@ func (o Options) replicas() int { return cmp.Or(o.Replicas, 3) }
 
 // ordeal strikes a cluster whose nodes have been started.
 func (c *cluster) ordeal(ctx context.Context, o Options, kinds []kind, whenStuck func()) (result *promises.Result, err error) {
+	c.spreadOut(o.RoundTrip)
 	if err := c.awaitReady(ctx); err != nil {
 		return nil, fmt.Errorf("starting the cluster: %w", err)
 	}
@@ -163,8 +170,10 @@ func (d *director) nextSet(o Options) []episode {
 	switch {
 	case o.simulated && o.Divide:
 		return []episode{dividingAmidFaults}
-	case o.simulated && o.Centres:
+	case o.Centres:
 		return d.centreSet()
+	case o.Roles:
+		return d.roleSet()
 	case o.simulated:
 		return []episode{d.draw()}
 	case o.Calm:

@@ -37,17 +37,9 @@ func DataDirOn(diskDir string) string { return filepath.Join(diskDir, "data") }
 // Strike is Run on a simulated cluster, which must have the scenario's coast. It ignores the options that describe real processes.
 func (s *Simulated) Strike(ctx context.Context, o Options) (*promises.Result, error) {
 	c := &cluster{access: s.Cluster, adminToken: s.AdminToken, replicas: o.replicas()}
-	c.setLink = func(from, to int, link condition) {
-		if o.Centres && s.Members[from].Centre != s.Members[to].Centre {
-			link.Delay += 25 * time.Millisecond
-		}
-		s.Network.SetLink(s.Machines[from], s.Machines[to], link)
-	}
+	c.setLink = func(from, to int, link condition) { s.Network.SetLink(s.Machines[from], s.Machines[to], link) }
 	for index, m := range s.Machines {
 		c.machines = append(c.machines, simulatedMachine{m, s.Members[index], s.Logger})
-		for other := 0; o.Centres && other < len(s.Machines); other++ {
-			c.setLink(index, other, condition{})
-		}
 	}
 	o.Nodes, o.simulated = len(s.Machines), true
 	return c.ordeal(ctx, o, slices.Concat(kinds, simulatedKinds), func() {})

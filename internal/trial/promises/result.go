@@ -37,6 +37,8 @@ type Fault struct {
 	NoMajority bool `json:"no_majority,omitempty"`
 	// NoMajorityIn says the same of some regions only.
 	NoMajorityIn []string `json:"no_majority_in,omitempty"`
+	// TakenOver says that it ended with one of two centres going on alone.
+	TakenOver bool `json:"taken_over,omitempty"`
 	// NotAlone says that another node had failed too, or was still recovering.
 	NotAlone bool `json:"not_alone,omitempty"`
 	// MostAheadMs is how far ahead it left most of the nodes' clocks.
