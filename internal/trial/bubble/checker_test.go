@@ -39,6 +39,14 @@ func TestTheFinalsOfALoneSectorAreRecomputedAcrossASkip(t *testing.T) {
 
 // checkDuring checks 40 s of load, with the faults that plan schedules.
 func checkDuring(t *testing.T, name string, plan func(*bubble.Cluster)) {
+	for _, f := range recordDuring(t, name, bubble.Plan{}, 40*time.Second, plan).Findings {
+		if f.Broken > 0 || f.Promise == promises.FinalsRecompute && !f.Kept() {
+			t.Errorf("%+v", f)
+		}
+	}
+}
+
+func recordDuring(t *testing.T, name string, plan bubble.Plan, length time.Duration, schedule func(*bubble.Cluster)) *promises.Result {
 	sea, err := scenario.Load(name)
 	if err != nil {
 		t.Fatal(err)
@@ -47,18 +55,15 @@ func checkDuring(t *testing.T, name string, plan func(*bubble.Cluster)) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c, enough := bubble.Start(t, bubble.Plan{Coast: simulator.Coast()}), make(chan struct{})
-	time.AfterFunc(40*time.Second, func() { close(enough) })
-	plan(c)
+	plan.Coast = simulator.Coast()
+	c, enough := bubble.Start(t, plan), make(chan struct{})
+	time.AfterFunc(length, func() { close(enough) })
+	schedule(c)
 	result, err := promises.Check(t.Context(), promises.Options{Enough: enough, FewReplays: true, Load: load.Options{
 		Cluster: &c.Cluster, Scenario: sea, Simulation: simulate.Options{Seed: 1, Endless: true, Workers: 1}, Consoles: load.Mix{Revisions: 1}, NoCosts: true,
 	}})
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, f := range result.Findings {
-		if f.Broken > 0 || f.Promise == promises.FinalsRecompute && !f.Kept() {
-			t.Errorf("%+v", f)
-		}
-	}
+	return result
 }

@@ -168,6 +168,8 @@ func (d *director) direct(o Options) {
 
 func (d *director) nextSet(o Options) []episode {
 	switch {
+	case o.Centres && o.Divide:
+		return []episode{dividing(d.centreSet()[0])}
 	case o.simulated && o.Divide:
 		return []episode{dividingAmidFaults}
 	case o.Centres:

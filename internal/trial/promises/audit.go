@@ -132,7 +132,10 @@ func (a audit) run(ctx context.Context, g *grader) *Result {
 		a.readLateMail(ctx, c)
 		c.check(a.findings)
 	}
-	for _, check := range []func(*findings){a.checkReports, a.checkSources, a.checkContents, a.checkStored, a.checkDrawings, a.checkOrder, a.checkRevisions, a.checkDistress, a.checkFreshExports, a.checkTrails, a.checkDenials} {
+	for _, check := range []func(*findings){
+		a.checkReports, a.checkSources, a.checkContents, a.checkDisputes, a.checkStored, a.checkDrawings, a.checkOrder, a.checkRevisions,
+		a.checkDistress, a.checkFreshExports, a.checkTrails, a.checkDenials,
+	} {
 		tasks.Go(func() { check(a.findings) })
 	}
 	counted := append(a.checkWholePictures(a.findings), a.countCrossings(a.layout)...)

@@ -17,6 +17,8 @@ const (
 	NoneRefusedMerged Promise = "no refused report is merged"
 	TrueVerdicts      Promise = "each verdict is deserved, and late ones are logged"
 	OneContent        Promise = "a version has one content everywhere"
+	DisputesUnserved  Promise = "replicas that differ stop serving"
+	TakeoversKeepAll  Promise = "a takeover loses nothing acknowledged"
 	NeverBack         Promise = "no console goes back"
 	NothingLeftOut    Promise = "each revision holds what was acknowledged"
 	NeverAhead        Promise = "the log's clock is not ahead of most nodes'"
@@ -58,7 +60,9 @@ var owed = []Promise{
 var owedAtAnyPace = []Promise{NoLabelLeftOut, BroadcastsShown, WholeExports, RevokedForGood, BordersFlagged}
 
 // occasional are the promises about a fault, a console, a vessel or an administrator that a run need not have.
-var occasional = []Promise{NoneWithoutQuorum, NoLabelLeftOut, BroadcastsShown, WholeTrails, DistressAlerted, RevokedForGood}
+var occasional = []Promise{
+	NoneWithoutQuorum, DisputesUnserved, TakeoversKeepAll, NoLabelLeftOut, BroadcastsShown, WholeTrails, DistressAlerted, RevokedForGood,
+}
 
 // What is counted, and fails no run.
 const (
@@ -73,7 +77,7 @@ const (
 var allPromises = slices.Concat(safety, owed)
 
 var safety = []Promise{
-	NoneLost, NoneWithoutQuorum, NoneTwice, NoneRefusedMerged, TrueVerdicts, OneContent,
+	NoneLost, NoneWithoutQuorum, NoneTwice, NoneRefusedMerged, TrueVerdicts, OneContent, DisputesUnserved, TakeoversKeepAll,
 	NeverBack, NothingLeftOut, NeverAhead, FinalsRecompute, EachIDOnce, EachVesselOnce, EachReportOnce, Consistent, AboveTheFloor,
 	NoActLost, OneSetOfAlerts, WholeLists, Recovers,
 }

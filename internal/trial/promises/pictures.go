@@ -16,6 +16,8 @@ func (n pictureName) String() string {
 	return fmt.Sprintf("%s at %d, revision %d", n.region, n.timeMs, n.revision)
 }
 
+func (n pictureName) cutMs() int64 { return sector.CutMs(n.timeMs, n.revision) }
+
 // checkContents holds that a version names one revision of one second, and the same bytes from every node.
 func (r *record) checkContents(f *findings) {
 	type version struct {

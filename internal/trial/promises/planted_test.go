@@ -71,6 +71,11 @@ var breaks = []planted{
 	{"a replica has another picture", OneContent, func(s *story) {
 		s.pictures = append(s.pictures, altered(s.picture(0), func(p *api.Picture) { p.Tracks[0].Existence /= 2 }))
 	}},
+	{"two replicas go on differing", DisputesUnserved, differFor(3000)},
+	{"a takeover drops what was last acknowledged", TakeoversKeepAll, func(s *story) {
+		lost := s.line(func(l *api.LoggedReport) bool { return atHome(l) && l.TimeMs > s.run.StartMs+3000 })
+		s.faults, lost.TimeMs = []Fault{{FromMs: lost.LoggedMs + 100, UntilMs: lost.LoggedMs + 5000, TakenOver: true}}, 0
+	}},
 	{"a digest is not of its picture", OneContent, func(s *story) {
 		p := s.picture(0)
 		alter(0, func(*api.Picture) {})(s)
@@ -246,6 +251,16 @@ func TestARunInWhichNothingHappensFails(t *testing.T) {
 	silent := &story{layout: perfect.layout, run: perfect.run, lines: make([][]api.LoggedReport, len(perfect.lines))}
 	if result := silent.check(t); result.Safe() {
 		t.Errorf("it passed:\n%s", Text(result))
+	}
+}
+
+// differFor has a second replica serve other live pictures, from the middle of the run.
+func differFor(lastingMs int64) func(*story) {
+	return func(s *story) {
+		first := s.picture(0)
+		for timeMs := first.TimeMs; timeMs <= first.TimeMs+lastingMs; timeMs += 1000 {
+			s.pictures = append(s.pictures, altered(s.find(first.Region, timeMs, 0), func(p *api.Picture) { p.Tracks[0].Existence /= 2 }))
+		}
 	}
 }
 

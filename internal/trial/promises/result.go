@@ -54,6 +54,7 @@ func (f Fault) holds(timeMs int64) bool {
 func (r *Result) AddFaults(faults []Fault) {
 	r.Faults = append(r.Faults, faults...)
 	r.addOutages(faults)
+	r.judgeTakeovers(faults)
 	if r.Gaps != nil {
 		r.judgeGaps()
 	}

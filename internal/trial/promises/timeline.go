@@ -36,6 +36,8 @@ type Second struct {
 	// The rest is about the reports that were first sent in the second that starts at TimeMs.
 	TurnedAway   int              `json:"turned_away,omitempty"`    // sent in time, and yet not accepted
 	FirstSavedMs map[string]int64 `json:"first_saved_ms,omitempty"` // by region
+	Saved        int              `json:"saved,omitempty"`          // acknowledged
+	Lost         int              `json:"lost,omitempty"`           // and in no export
 }
 
 // Timeline is a run's seconds, in order.
@@ -101,8 +103,14 @@ func (r *record) addReports(t Timeline) {
 				if one.accepted == 0 && one.sentMs <= inTimeMs && one.refusal != refusedInvalid && !s.counts(one.label) {
 					second.TurnedAway++
 				}
-				if home, savedMs := r.layout.Regions[one.home].ID, s.timeMs+int64(one.savedMs); one.savedMs != never {
-					second.FirstSavedMs[home] = min(savedMs, cmp.Or(second.FirstSavedMs[home], savedMs))
+				if one.savedMs == never {
+					continue
+				}
+				home, savedMs := r.layout.Regions[one.home].ID, s.timeMs+int64(one.savedMs)
+				second.FirstSavedMs[home] = min(savedMs, cmp.Or(second.FirstSavedMs[home], savedMs))
+				second.Saved++
+				if one.accepted == 0 {
+					second.Lost++
 				}
 			}
 		}
