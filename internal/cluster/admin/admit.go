@@ -120,7 +120,8 @@ func describeLoss(o log.Outlook) string {
 		return "The node has no logs. Going on would begin new ones where the history ends, and lose all that was acknowledged later."
 	}
 	if o.TakesOver {
-		return fmt.Sprintf("%s has lost the centre of %s. This one has all that was acknowledged, unless its disks are old copies.", o.Log, strings.Join(o.Absent, " and "))
+		return fmt.Sprintf("%s has lost the centre of %s. This one has all that was acknowledged, unless its disks are old copies, "+
+			"or the other has taken over since they last met.", o.Log, strings.Join(o.Absent, " and "))
 	}
 	if o.LacksHistory {
 		return fmt.Sprintf("%s has no leader. The running nodes have yet to copy some of its history, so going on would be without those reports. "+
