@@ -13,6 +13,9 @@ import (
 // arbiterWithin is how long they wait for word of such a replica, which may be restarting.
 const arbiterWithin = 10 * time.Second
 
+// decisionWithin is how long they wait for one that is heard. Its disk may be full, or it may have much to copy first.
+const decisionWithin = time.Minute
+
 // dispute is a run of steps about which the replica differs from another. It belongs to gossip.
 type dispute struct {
 	began, lasted time.Time // when the first and the newest difference were seen
@@ -44,6 +47,8 @@ func (r *replica) reviewDispute(all []Status, replicas int) {
 	case !known:
 	case r.isUpheld(own, all, replicas):
 		r.move(Disputed, CatchingUp, "a majority of the replicas agree with it")
+	case time.Since(r.dispute.began) > decisionWithin:
+		r.move(Disputed, CatchingUp, "the replica that could decide has not done so")
 	case r.hasArbiter(own, all):
 		r.dispute.arbiterHeard = time.Now()
 	case time.Since(r.dispute.arbiterHeard) > arbiterWithin:

@@ -19,6 +19,7 @@ import (
 	"coastpic/internal/sector"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/rig"
+	"coastpic/internal/trial/virtual"
 )
 
 // phasesOf returns those of a sector's replicas, as one node hears them.
@@ -294,5 +295,31 @@ func TestAReplicaThatStaysFarBehindBeginsAgainAtABookmark(t *testing.T) {
 		if phase := phasesOf(t, c, 0, 0)[0]; phase != replica.Current {
 			t.Errorf("it is %s", phase)
 		}
+	})
+}
+
+func TestADisputeHidesNoVesselForLongIfTheRecorderIsHeardAndCannotDecide(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		var armed atomic.Bool
+		c := bubble.Start(t, bubble.Plan{Coast: bay, Configure: func(config *node.Config) {
+			if config.Name == "n1" {
+				config.Misread = func(record sector.Record) sector.Record { return misplaceWhile(&armed, record) }
+			}
+		}})
+		keepPosting(t, c)
+		time.Sleep(40 * time.Second)
+		c.Machines[2].SetDiskFault(virtual.DiskFault{Full: true})
+		time.Sleep(10 * time.Second)
+		armed.Store(true)
+		awaitPhases(t, c, 1, 0, replica.Disputed, replica.Disputed, phasesOf(t, c, 1, 0)[2])
+		time.Sleep(65 * time.Second)
+		for range 30 {
+			ask[api.Picture](t, c, 1, "GET /v1/regions/r01/pictures/latest", "", http.StatusOK)
+			time.Sleep(time.Second)
+		}
+		armed.Store(false)
+		c.Machines[2].SetDiskFault(virtual.DiskFault{})
+		awaitPhases(t, c, 1, 0, replica.StoodDown, replica.Current, replica.Current)
 	})
 }
