@@ -151,3 +151,9 @@ Only a store of plain segment files would remove that. It would be a new format 
 A loaded `bay` of 41420ded was stopped and started with the new program: ready in 1.9 s, with all 715,839 acknowledged reports. One of 4f62cb78 was killed: ready in 9.4 s.
 
 Dials that took 2 s on a link that was otherwise quick kept the later lanes from ever connecting (P-202). A dial now gets twice as long as the last one to that peer took.
+
+**The full coast over lossy links is not shown.** One run, with CUBIC at 60 ms and 0.1%, missed every picture and refused 37% of timely reports. The machine then had four runnable threads for each core,
+sixty other nodes were starting, and the load itself ran 5 s behind. Over loopback that machine missed most of the coast's pictures too. So the run says nothing either way, and should be repeated on an idle one.
+
+The simulation ran 322 fresh seeds of 20 drawn faults, from 641000 and 642000, and 30 with centres or a witness. One failed: seed 641261 had 98.42% of finals inside their 99% ellipse, where the limit is 98.5.
+It has 98.58% at 41420ded, 98.52% just before this transport, and 98.55% just after. In its worst example the track equals the oracle.
