@@ -37,6 +37,9 @@ A request that was passed on to a replica just as it began to record got a 503. 
 
 Then one that computes was killed during a live step for 25 s, and later the leader was frozen for 20 s. No picture of 74,000 was missed, and the worst took 1.26 s. The worst final took 11.5 s.
 The recorder was current 5 s after the kill, and 8 s after the freeze.
+300 simulated runs of 20 faults (seeds 622000 on) broke no promise. Nor did 14 in which one node's steps took 20 ms a vessel, though three of those first stopped the simulated clock at a plain mutex in `watch`.
+At 60 ms a vessel that node never became ready, in six runs, and nothing else broke.
+
 The full coast could not be measured: on that machine no replica kept up with it. For the same reason `make outages` was not run, so **what the deletion of resting costs after an outage is unknown.**
 
 ## The collector
