@@ -194,7 +194,13 @@ func (m *process) copyData() (putBack func() error, _ error) {
 	snapshot := filepath.Join(m.dir, "snapshot")
 	thaw, err := m.freeze()
 	time.Sleep(100 * time.Millisecond) // for calls under way to end
-	putBack = func() error { return errors.Join(os.CopyFS(m.dataDir(), os.DirFS(snapshot)), os.RemoveAll(snapshot)) }
+	putBack = func() error {
+		err := errors.Join(os.CopyFS(m.dataDir(), os.DirFS(snapshot)), os.RemoveAll(snapshot))
+		if m.volume == nil {
+			return err
+		}
+		return errors.Join(err, m.volume.sync()) // or a later loss of power would empty files that the node had synced
+	}
 	return putBack, errors.Join(err, os.CopyFS(snapshot, os.DirFS(m.dataDir())), thaw())
 }
 

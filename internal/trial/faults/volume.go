@@ -47,6 +47,8 @@ func (v *volume) losePower() error {
 	return errors.Join(v.unmount(), v.mount())
 }
 
+func (v *volume) sync() error { return command("sync", "--file-system", v.dir) }
+
 func (v *volume) request(request uint, value int) error {
 	dir, err := os.Open(v.dir)
 	if err != nil {
