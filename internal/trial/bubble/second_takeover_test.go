@@ -12,6 +12,7 @@ import (
 
 	"coastpic/internal/cluster/admin"
 	"coastpic/internal/cluster/node"
+	"coastpic/internal/known"
 	"coastpic/internal/sleep"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/virtual"
@@ -61,6 +62,23 @@ func loseDuringReturn(t *testing.T, centres, lost string, after time.Duration) {
 	each(c, (*virtual.Machine).Start, in[lost]...)
 	c.AwaitReady()
 	checkExported(t, c, acknowledged())
+}
+
+// A new log learns only after its first election that it is in two centres.
+func TestACentreTakesOverThoughTheOtherWasLostAsADivisionMadeItsLog(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "L-960")
+	bubble.Test(t, func(t *testing.T) {
+		plan := inCentres("north north south south")
+		plan.Coast = sound
+		c := bubble.Start(t, plan)
+		delayLinks(c, 20*time.Millisecond)
+		time.Sleep(5 * time.Second)
+		go c.Request(0, http.MethodPost, "/v1/sectors/s1/divide", c.AdminToken, nil)
+		time.Sleep(500 * time.Millisecond)
+		each(c, (*virtual.Machine).Kill, 0, 1)
+		takeOver(t, c, 2, true, "s1 has been taken over")
+	})
 }
 
 // postEverywhere sends each node five scans a second. Its result lists the times of those that have been acknowledged.
