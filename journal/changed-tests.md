@@ -227,3 +227,25 @@ Each was read by an independent test, unless its row says otherwise.
 | three estimated positions must be refused | Reversed on purpose (E-791). They were new since b695ca21 |
 | "aground" without any fix is marked (E-761) | Its fix hid a call (W-800), and was undone |
 | W-469's and T-555's tests are marked again | Their fixes kept sunk ships sailing (T-781, T-840), and were undone. T-555's mark was not read by another |
+
+## Since 41420ded
+
+A reader who wrote none of them read the deleted tests and the changes to fault tests, up to 8d783e4b. Only the cases that say so were run.
+
+| change | verdict |
+| --- | --- |
+| NATS's tests: the order of routes, and a short and a long break | Sound. Routes are gone, and `TestMessagesOutlastAShortBreakAndLinksOutlastALongOne` has the breaks |
+| two nodes that dial each other at once over a slow link | **Deleted with no replacement.** It is back, on the new transport, and passes |
+| **the consensus simulation offers the charter only while the log is new** | The old form fails a check of votes, now that beats are narrow. The new one is what nodes do: they offer a charter only if no beat has a roster, and a beat with the directory has all its sender's rosters. **So safety now rests on that,** which the simulation assumes |
+| the lossy link (K-27) | Same limits, and it passed when we ran it. Without `COASTPIC_LOSSY_LINK` it is skipped, so CI does not guard the fix |
+| a replica that is behind: two tests of leaping became one of recovery | **Weaker,** with three replicas for two. Of two, it passes over the bookmark and computes 27 finals. Its trail, history and export are whole, and that case is back |
+| the other tests of resting, leaping and `Supply`, and of the collector's `busy` | Gone with their mechanisms. Every restore is still checked. Nothing tests `LeavesBacklog`, which takes the place of sparing a replica the backlog |
+| the count of agreeing replicas runs with `always_computes` | Sound. Recorders have their own tests |
+| **the drawn faults, unchanged** | **They now say little about recorders:** one that was needed computes for 30 s more, and faults come sooner. `--recorders` waits for one |
+| a division is no longer refused while history is behind | Stricter: it must go on, through a power cut too |
+| a division that fails as a machine dies kills n3, for n5 | Only the set-up changed |
+| a gateway outlasts the loss of a centre | Stricter: it adds restarts. The warning that it demanded is no longer true |
+| a drained node's key; a frozen or cut-off node in `watch`; a slow disk; an unasked move | Only the set-up changed |
+| K-26's and P-202's tests lost their marks | They keep their limits |
+| K-60's test is of `--reader-ca`, and A-25's asks that streams wait, and not that they skip | Both were marked. Each now tests what its fix gives, which is less than it asked |
+| an old disk of a real node is synced once it is put back | Changed by this reader, and **not read by another.** The simulation's always was. See run 173 |

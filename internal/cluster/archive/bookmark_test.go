@@ -71,19 +71,28 @@ func TestARestartAtABookmarkRepeatsFewStepsAndWritesTheSameHistory(t *testing.T)
 }
 
 func TestAReplicaThatIsBehindRecoversFromAPeersBookmark(t *testing.T) {
-	w := newWorld(t, 3)
+	if finals := recoverFromBehind(newWorld(t, 3)); finals > bookmarkEveryMs/1000 {
+		t.Errorf("it computed %d finals", finals)
+	}
+}
+
+func TestOneOfTwoReplicasThatIsBehindRecoversWithAllItsHistory(t *testing.T) {
+	recoverFromBehind(newWorld(t, 2))
+}
+
+// recoverFromBehind returns how many finals the restart took.
+func recoverFromBehind(w *world) (finals int) {
 	all, r := w.replicas, w.replicas[0]
 	w.runWithBookmarks(16)
 	w.replicas = all[1:]
 	w.runWithBookmarks(26)
 	w.replicas = all
-	if finals := r.restart(); finals > bookmarkEveryMs/1000 {
-		t.Errorf("it computed %d finals", finals)
-	}
+	finals = r.restart()
 	r.requireTrail(beginMs+5000, beginMs+40_000)
 	w.runWithBookmarks(20)
 	r.requireWhole(4)
 	r.requireExport(beginMs, w.nowMs)
+	return finals
 }
 
 func TestABookmarkComesFromAPeerUnlessItIsDamagedOrOfAnotherLog(t *testing.T) {
