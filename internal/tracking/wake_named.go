@@ -94,7 +94,7 @@ func (w *waking) wakeRuled() {
 // wakeNamesakes wakes the vessels that share an MMSI with a strand of another that is awake, or with one that is missing or doubted.
 // It brings in those whose ids such a strand or vessel has lately had.
 func (w *waking) wakeNamesakes() {
-	named := map[uint32]bool{}
+	named := w.missingOrDoubted()
 	recall := func(id ID) { w.raise(w.before.placeOf(id), passive) }
 	for number := range w.sites {
 		for k := range w.glimpses[number] {
@@ -122,6 +122,15 @@ func (w *waking) wakeNamesakes() {
 			}
 		}
 	}
+	for g := range int32(len(w.outlines)) {
+		if mmsi := w.outlines[g].mmsi; w.roles[g] != awake && mmsi != 0 && named[mmsi] {
+			w.wake(g)
+		}
+	}
+}
+
+func (w *waking) missingOrDoubted() map[uint32]bool {
+	named := map[uint32]bool{}
 	for k := range w.before.gone {
 		named[w.before.gone[k].mmsi] = true
 	}
@@ -131,9 +140,5 @@ func (w *waking) wakeNamesakes() {
 	for _, s := range w.now.Silences {
 		named[s.MMSI] = true
 	}
-	for g := range int32(len(w.outlines)) {
-		if mmsi := w.outlines[g].mmsi; w.roles[g] != awake && mmsi != 0 && named[mmsi] {
-			w.wake(g)
-		}
-	}
+	return named
 }
