@@ -94,6 +94,16 @@ var eventsOnAQuietCoast = map[string]func(q *quietCoast, b *boat) func() bool{
 		q.forgeOf(b, func(r *api.Report, _ float64) { r.HeadingDeg = api.Some(93.0) })
 		return func() bool { return q.tracksOf(b)[0].HeadingDeg.Value == 93 }
 	},
+	"its compass fails": func(q *quietCoast, b *boat) func() bool {
+		q.forgeOf(b, func(r *api.Report, _ float64) { r.HeadingDeg = api.Optional[float64]{} })
+		return func() bool { return !q.tracksOf(b)[0].HeadingDeg.Given }
+	},
+	"the receiver is ignored": func(q *quietCoast, _ *boat) func() bool {
+		q.sites[4].Ignored = true
+		return func() bool {
+			return !slices.ContainsFunc(q.tracks, func(t api.Track) bool { return t.Flags&api.Dark == 0 })
+		}
+	},
 	"a broadcast leaps": func(q *quietCoast, b *boat) func() bool {
 		q.forgeOf(b, func(r *api.Report, _ float64) { r.Lat += 0.004 })
 		return func() bool { return q.anyFlagged(api.Disputed) }

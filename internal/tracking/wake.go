@@ -67,6 +67,7 @@ func (w *waking) wakeAll(final *Memory) {
 		}
 	}
 	w.wakeForSites()
+	w.wakeForIgnored()
 	w.wakeMeetings()
 	w.wakeNamed(final)
 	w.wakeRuled()
@@ -120,6 +121,16 @@ func (w *waking) wakeForSites() {
 		}
 		if w.now.TimeMs-max(s.jumpedMs, s.resumedMs) < latelyMs || w.now.known.site(number, &w.now.Sites[number]).record.MayBeAstray() {
 			w.addWatersOf(number)
+		}
+	}
+}
+
+// wakeForIgnored wakes the vessels of each site that has just been ignored. Its strands have gone, so no glimpse can stir.
+func (w *waking) wakeForIgnored() {
+	for number := range min(len(w.sites), len(w.before.sites)) {
+		strands := w.before.sites[number].strands
+		for k := 0; k < len(strands) && w.now.Sites[number].Ignored; k++ {
+			w.wake(strands[k].vessel)
 		}
 	}
 }
