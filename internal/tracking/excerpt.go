@@ -67,6 +67,9 @@ func (e *excerpt) chooseStrands() {
 			if g == none || e.roles[g] != resting {
 				e.ats[number] = append(e.ats[number], int32(k))
 			}
+			if g != none && !s.glanced && e.roles[g] != awake {
+				s.glanced = e.glance.outlines[g].wellSeen && glimpses[k].standing != scene.Ended
+			}
 			if g != none && !s.partial {
 				s.partial, s.roused = e.roles[g] != awake, s.roused || e.whole.outlines[g].rested
 			}

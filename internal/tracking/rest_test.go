@@ -185,6 +185,12 @@ func TestAQuietCoastRestsAndIsDrawnAsWell(t *testing.T) {
 	}
 }
 
+func TestABoundDoesNotWidenBetweenReviews(t *testing.T) {
+	t.Parallel()
+	q := newQuietCoast(t, 1, false)
+	q.want("a bound of under 100 m", 48, 0, q.boats, q.hasTrack(func(_ *boat, track *api.Track) bool { return track.BoundM < 100 }))
+}
+
 // Memories share the vessels that rest, and their strands' histories.
 func TestAStepLeavesEarlierMemoriesAloneAndGoesOnAlikeFromTheirBytes(t *testing.T) {
 	t.Parallel()

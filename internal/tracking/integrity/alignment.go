@@ -77,6 +77,15 @@ func (a *Alignment) Age(seconds float64, site *coast.Site) {
 	a.Lately.add(-min(1, seconds/latelyS), &a.Lately)
 }
 
+// Hold lets no offset lapse that had not in an earlier alignment. It is for seconds in which something else would show a new fault.
+func (a *Alignment) Hold(earlier *Alignment) {
+	for k := range a.Lately {
+		if !earlier.hasLapsed(k) {
+			a.Lately[k] = max(a.Lately[k], 1)
+		}
+	}
+}
+
 // blur adds noise of some variances to the offsets: Y ← (Y⁻¹ + Q)⁻¹, one offset at a time, which holds for a singular Y too.
 func (a *Alignment) blur(variances *offsets) {
 	for k, variance := range variances {
