@@ -58,8 +58,20 @@ K-8's lie has 38 gross errors in revision 0. These are counted, not cured.
 | --- | --- | --- |
 | the contract; ANEES; gross errors; `asPart`; `missB` | each run | each run |
 | inside; reach; ANEES by stratum and without the extent; wrong MMSI; honest vessels flagged or disputed; inflation; accused sites; the measures of attacks | each run | the mean of a scenario's seeds |
-| error; area; missed | each run | rows 1, 3 and 5. `small+attacked` is there so that an attack cannot hide more vessels |
+| missed: all, in the strait, and dark | each run | the mean of a scenario's seeds. Rows 3 and 5 hold the first too |
+| error; area | each run | rows 1 and 5 |
 | doubled; parts; long ships flagged; changes of id; false; wrong sites caught | each run | rows 3 and 4 |
 
-That is a loss in one way: a scenario that is in no row, such as `small+veto`, can miss more vessels and fail no trial. Its table still marks the miss.
 `score --check`, `TestShortTrial` and `make sweep` are unchanged, and hold every limit that they did.
+
+## Is it as strict about safety?
+Somebody who did not write it compared each limit of 4f62cb78 with the gate and the rows. **It was not, on missed vessels. Those limits are restored.**
+
+- `missS` and `missD` bound nowhere: the gate left them to the scoreboard, and no row read them. `miss` bound nowhere for any scenario that is in no row, which is most of the hostile and wrong ones.
+  All three now bind the mean of a scenario's seeds, at their old figures.
+- So expect `make trial` to fail where vessels really are missed. On seeds 11 to 13, revision 0 of `small+hulls+dark` misses 1.6% (limit 0.5) and `slow-area-spoof` 1.5% (limit 1).
+  `attack-pair`, `foreign-few`, `loop-hulls` and `patchy` pass on the mean. K-38's other four were not run, and nor was the whole trial.
+- The contract, ANEES, gross errors, `asPart` and `missB` bind every run, as before.
+- **Weaker, and left so:** a limit on the mean lets one bad seed in 32 pass. A named scenario's wrong site may go uncaught, so long as its ANEES and gross errors hold; row 4 holds that rate on random coasts.
+- **Stricter:** `out`, `missU`, `vanish` and the existence bands had no limit in the trial.
+- **Blind:** row 2 reads the median bound, and so a bound that was four times as wide in a third of the seconds passed ([rest-review.md](rest-review.md)).

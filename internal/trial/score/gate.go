@@ -12,7 +12,7 @@ var (
 	contractRules = strings.Fields("floor wts src twice")
 	onEveryRun    = append(strings.Fields("anees anees4 gross asPart missB"), contractRules...)
 	// These are set by an oracle that is told the answer, or ask for what no report shows. They stay as targets.
-	onScoreboard = strings.Fields("err area areaX errDS areaDS miss missS missD dbl dblL flagL part false ids ids15 caught")
+	onScoreboard = strings.Fields("err area areaX errDS areaDS dbl dblL flagL part false ids ids15 caught")
 )
 
 // IsContract reports whether the check counts tracks that break the contract.

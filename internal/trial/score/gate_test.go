@@ -22,6 +22,9 @@ func TestTheTrialBindsEachRunOrTheirMeanOrLeavesALimitToTheScoreboard(t *testing
 		{Measure{Short: "pull"}, 0.01, []float64{0, 0.03}, true},
 		{Measure{Short: "errDS"}, 0.8, []float64{0.9, 0.9}, false},
 		{Measure{Short: "miss"}, 0.01, []float64{math.NaN()}, true},
+		{Measure{Short: "miss"}, 0.01, []float64{0, 0.03}, true},
+		{Measure{Short: "missS"}, 0.002, []float64{0, 0.005}, true},
+		{Measure{Short: "missD"}, 0.015, []float64{0, 0.04}, true},
 	} {
 		var sheets []Sheet
 		for seed, value := range c.values {
