@@ -10,7 +10,7 @@ Dark vessels in the strait stayed at 0.78 to 0.79 of the oracle's error, and the
 
 **What is given up.** The new covariance is no bound on the mean square error under perfect correlation. It is above the floor, and in every sample the truth's squared distance is at most 1 more
 than in the intersection. On random sources that all share one error, the ANEES stays under 1 and 99% stay inside (`fuse_test.go`).
-On round sources of unequal size it reaches 1.28, and 1.05 through the whole tracker: see [rest-review.md](rest-review.md).
+At 0.8 of the way, on round sources of unequal size, it reaches 1.28, and 1.05 through the whole tracker: see [rest-review.md](rest-review.md).
 
 ## The options
 

@@ -33,8 +33,9 @@ Here 40 dark boats are seen by exact Kalman filters, one with echoes of 20 m and
 | rule | ANEES | outside | area over the oracle's, `strait-short` 11 to 13 |
 | --- | --- | --- | --- |
 | the budget | 0.81 to 0.87 | 0.45 to 0.77% | |
-| δδ′, as built | 0.95 to 1.05 | 0.86 to 1.24% | 1.14 to 1.16 |
-| 2δδ′ | 0.90 to 0.99 | 0.56 to 0.81% | 1.20 to 1.23, where 1.2 is allowed |
+| δδ′, 0.8 of the way | 0.95 to 1.05 | 0.86 to 1.24% | 1.14 to 1.16 |
+| δδ′, 0.7 of the way, as built | 0.91 to 1.01 | 0.85 to 1.21% | |
+| 2δδ′, 0.8 of the way | 0.90 to 0.99 | 0.56 to 0.81% | 1.20 to 1.23, where 1.2 is allowed |
 
 The floor holds by construction, and no sample was outside its `bound_m`. No multiple of δδ′ alone is a bound under every correlation.
 
