@@ -51,6 +51,7 @@ type gathering struct {
 type glance struct {
 	// rests means that the step may pass some vessels over. If not, the glimpses only say which vessel each strand has.
 	rests      bool
+	samples bool // the sites' pools may go by samples, as they do in a review too
 	outlines   []outline   // the last memory's, brought up to the step's time. They become the next one's
 	glimpses   [][]glimpse // by site, and beside its strands
 	slidings   []sliding   // by site: of this second
@@ -63,7 +64,9 @@ var glances = sync.Pool{New: func() any { return new(glance) }}
 func newGlance(before *Memory, now *moment) *glance {
 	const newVesselsIn = 64
 	g, count, seconds := glances.Get().(*glance), len(before.outlines), float64(now.TimeMs-before.timeMs)/1000
-	g.rests, g.outlines = now.mayRest(before), make([]outline, count, count+count/newVesselsIn)
+	g.samples = now.isMostlySettled(before)
+	g.rests = g.samples && !now.reviewsAll()
+	g.outlines = make([]outline, count, count+count/newVesselsIn)
 	g.glimpses = append(g.glimpses, make([][]glimpse, max(0, len(now.Sites)-len(g.glimpses)))...)[:len(now.Sites)]
 	g.slidings, g.quarrels = make([]sliding, len(now.Sites)), make([]bool, len(now.Sites))
 	g.gatherings = emptied(g.gatherings, count)[:count]

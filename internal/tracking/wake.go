@@ -75,10 +75,12 @@ func (w *waking) wakeAll(final *Memory) {
 	w.addNeighbours()
 }
 
-// mayRest reports whether a step may pass any vessel over. If few are settled, to find out which would cost more than it saves.
-func (m *moment) mayRest(before *Memory) bool {
+func (m *moment) reviewsAll() bool { return m.learns && m.TimeMs/secondMs%restForS == 0 }
+
+// isMostlySettled reports whether enough of the last second's vessels are settled for rest to save more than it costs.
+func (m *moment) isMostlySettled(before *Memory) bool {
 	const oneIn = 3
-	if m.learns && m.TimeMs/secondMs%restForS == 0 || m.TimeMs-before.timeMs > secondMs {
+	if m.TimeMs-before.timeMs > secondMs {
 		return false
 	}
 	settled := 0
