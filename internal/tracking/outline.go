@@ -41,7 +41,7 @@ func outlinesOf(vessels []vessel, s *scene.Scene, sites siteList, now *moment) [
 			outlines[g].inCrowd = outlines[g].inCrowd || t.inCrowd && !t.report.isStill()
 			outlines[g].entangled = outlines[g].entangled || vessels[g].hasMigrants || t.heldOn != none && t.heldOn != int32(g)
 		}
-		if !now.Restless && vessels[g].isSettled(&s.Groups[g], s, sites, now.TimeMs) {
+		if !now.Restless && vessels[g].isSettled(&s.Groups[g], s, sites, now) {
 			outlines[g].rest = vessels[g].restOf(&s.Groups[g], now.excerpt.turnOf(g), s, now)
 		}
 	})

@@ -75,8 +75,11 @@ func (m *moment) sinceReviewS(p *gaussian.Point) int64 {
 func (m *moment) isReviewAt(p *gaussian.Point) bool { return m.sinceReviewS(p) == 0 }
 
 // isSettled reports whether the rules would go on saying the same of a vessel, for as long as its tracks agree.
-func (v *vessel) isSettled(g *scene.Group, s *scene.Scene, sites siteList, nowMs int64) bool {
-	if g.Standing != scene.Current || g.Side != 0 || g.MayBeCalling() || !v.isQuiet(nowMs) {
+func (v *vessel) isSettled(g *scene.Group, s *scene.Scene, sites siteList, now *moment) bool {
+	if now.hulls.likely > 0 && v.sightings > 0 { // its echoes wander along its hull, and the rules average those second by second
+		return false
+	}
+	if g.Standing != scene.Current || g.Side != 0 || g.MayBeCalling() || !v.isQuiet(now.TimeMs) {
 		return false
 	}
 	if v.sightings > 0 && g.MMSI != 0 && v.firmnessWith(g) < firmBond {
