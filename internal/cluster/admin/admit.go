@@ -76,8 +76,12 @@ func goOn(ctx context.Context, dir string, before []log.Outlook, out io.Writer) 
 	}
 	defer log.Withdraw(dir)
 	began := time.Now()
+	isUnderWay := func(o log.Outlook) bool { // a node that does not hold a log sees an obstacle until that has elected a leader
+		wasAdmitted := slices.ContainsFunc(before, func(was log.Outlook) bool { return was.Log == o.Log && was.Admits < o.Admits })
+		return canBeAdmitted(o) || wasAdmitted && !o.Led
+	}
 	after, err := awaitOutlook(ctx, dir, admitWithin, func(all []log.Outlook) bool {
-		return !slices.ContainsFunc(all, canBeAdmitted) && (!log.Admitting(dir) || time.Since(began) > meetWithin)
+		return !slices.ContainsFunc(all, isUnderWay) && (!log.Admitting(dir) || time.Since(began) > meetWithin)
 	})
 	if err != nil {
 		return fmt.Errorf("it is not known which logs went on: %w", err)

@@ -64,6 +64,17 @@ func loseDuringReturn(t *testing.T, centres, lost string, after time.Duration) {
 	checkExported(t, c, acknowledged())
 }
 
+func TestATakeoverAtANodeThatHoldsNoLogWaitsForTheElections(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, inCentres("north north north south south south"))
+		delayLinks(c, 300*time.Millisecond)
+		time.Sleep(5 * time.Second)
+		each(c, (*virtual.Machine).Kill, 3, 4, 5)
+		takeOver(t, c, 2, true, "s1 has been taken over")
+	})
+}
+
 // A new log learns only after its first election that it is in two centres.
 func TestACentreTakesOverThoughTheOtherWasLostAsADivisionMadeItsLog(t *testing.T) {
 	t.Parallel()
