@@ -2,6 +2,48 @@
 
 Each run records what clients sent and got while real nodes failed, and holds that to [the promises](../docs/promise-list.md). Every run is here, the bad ones too. The newest come first.
 
+## From run 169: the transport, recorders, centres and dividing in place
+
+Somebody who wrote none of these changes made the runs, with `coastpic faults`. *Load* is the whole machine's, of 32 cores. `borders` is `borders+incidents`, with 120 in the strait. The full coast was not run.
+**In the runs whose exports could be read, no acknowledged report was lost or counted twice.** We found five bugs by other means, and mended three.
+
+| run | code | case | load | acknowledged reports | what was broken |
+| --- | --- | --- | --- | --- | --- |
+| 169 | 24123851 | seed 9501, the mix | 64 to 123 | 65,925 | **cut short** after 14 faults: a volume did not come back from a power cut. No other row broke |
+| 170 | 24123851 | 9502, `--divide --nodes 5` on `borders` | 64 to 113 | 704,698 | only deadlines: 27 s without a picture after a kill of all during a division |
+| 171 | 24123851 | 9503, 2 + 2 nodes 50 ms apart, `--lose-centres` | 97 to 229 | 284,523 | **failed** as 169 did, in its last fault. The survivors' exports were whole |
+| 172 | 24123851 | 9504, `--recorders`, 20 ms | 77 to 97 | - | **void:** as 169, on two nodes, so nothing could be exported |
+| 173 | f9062355 | 9505, the mix beside a witness, 40 ms | 92 to 148 | - | **void:** the cluster stopped with two bad disks. See below |
+| 174 | f9062355 | 9506, 2 + 1, `--lose-centres --divide` | 92 to 132 | 247,667 | only deadlines: in the waits for a takeover, and 4.7 s with no fault |
+| 175 | f9062355 | as 171 | 96 to 251 | 284,283 | only deadlines, around the four takeovers |
+| 176 | 8d783e4b, with L-961's fix | as 172, with 11 faults | 222 to 251 | 521,461 | only deadlines, with two nodes failed. Under one fault the worst picture took 0.5 s |
+| 177 | 671f7b1c | as 173, with the old disk synced | 84 to 258 | 73,819 | only deadlines, with two or more nodes failed |
+| 178 | 671f7b1c | 9507, `--recorders` on `fifty`, 30 ms, 4 faults | 84 to 113 | 5,064,588 | only deadlines: a picture took 2.2 s after a kill, and 3.0 s with no fault |
+| 179 | 671f7b1c | 9508, `--recorders --nodes 5` on `borders`, 30 ms | 74 to 169 | 339,323 | **failed:** a final dropped one vessel for 1 s, 6 s into the load, as a replica froze. The recomputation agrees, so we take it for K-12 |
+| 180 | 671f7b1c | 9509, 2 + 2 and a witness, `--lose-centres --divide` | 33 to 169 | 479,820 | **failed: one id changed without `was`** as its vessel went from r02 to r01, two minutes after the second division, with no fault and no `unheard`. The recomputation agrees. Not traced. Every deadline was met |
+| 181 | da8fee12 | 9510, `--recorders --nodes 4` on `borders`, 30 ms | 18 to 20 | 336,419 | nothing. The worst picture took 1.3 s |
+
+- **Runs 169, 171 and 172** got I/O errors from a volume that had been mounted again, as run 141 did when another mount namespace held it. Later runs had a namespace of their own, and none did.
+- **Run 173 was the fault's error.** The old disk was put back without a sync, so a power cut 9 s later left one of its files empty. Another node had just been damaged, and the cluster rightly stopped.
+
+**By hand,** at f9062355, on 2 + 1 nodes whose lone one recorded. It answered 76 questions about the past as the others did, with a scoped token too, but for evidence files, which differed by a few bytes that we did not read.
+It took over alone, 5 s after the others were killed. All 43 manual calls for help were kept, and reached a webhook within 0.2 s of their answers. A restore from its backup had all 484,826 reports.
+`status` counts each stretch that a recorder copies under REPAIRS.
+
+**Simulated runs,** 173 where 300 were wanted.
+
+| seeds from | case | runs | failed |
+| --- | --- | --- | --- |
+| 130000 | only while a replica records | 20 | none |
+| 131000 | divisions under drawn faults, in centres | 12 | 131010: the checker took one slow disk of two nodes for a lost majority |
+| 132000 | drawn faults | 70 | none |
+| 133000 | the loss of each centre | 36 | 133007: a takeover at a node that held no log reported failure while the logs were electing. Mended |
+| 133000 | beside a witness; divisions | 9; 20 | none. Two said `unheard` without an outage, which is only shown |
+| 133000 | far sectors | 6 | **133005: a final from within a blackout got 503 for 90 s** (H-963, open). It did so again in 3 of 14 repeats at da8fee12, and in none of 18 with `always_computes`. So we suspect recorders |
+
+Losing a centre at chosen instants found [L-961](bugs/L-961-a-centre-could-not-take-over-again.md) and [L-960](bugs/L-960-a-new-log-blocks-a-takeover.md), and reading found [H-962](bugs/H-962-a-dispute-never-ended.md).
+A replica that miscomputed served one second of wrong pictures before the dispute began.
+
 ## From run 160: parked ledgers, keyed fingerprints, short cuts and one compact form
 
 Somebody who wrote none of these changes made the runs. *Load* is the whole machine's, of 32 cores. Each ran once. `borders` is `borders+incidents`, with 120 in the strait unless it says so.
