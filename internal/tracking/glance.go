@@ -51,7 +51,7 @@ type gathering struct {
 type glance struct {
 	// rests means that the step may pass some vessels over. If not, the glimpses only say which vessel each strand has.
 	rests      bool
-	samples bool // the sites' pools may go by samples, as they do in a review too
+	samples    bool        // the sites' pools may go by samples, as they do in a review too
 	outlines   []outline   // the last memory's, brought up to the step's time. They become the next one's
 	glimpses   [][]glimpse // by site, and beside its strands
 	slidings   []sliding   // by site: of this second

@@ -17,6 +17,8 @@ import (
 type Policy struct {
 	// Averaging is the share of the way to the average that the mean goes. More is more accurate if the errors differ, and costs area.
 	Averaging float64
+	// Caution is how many more times δδ' is added. Vague sources that err with a sharp one draw the mean away from the truth, and once does not pay for that.
+	Caution float64
 	// The search for the least area takes so many long steps, and then so many short ones. Fewer leave the weights more spread.
 	LongSteps, ShortSteps int
 	// Anchors is whether the estimates could be of different vessels. See anchor.
@@ -60,7 +62,7 @@ func (f *Fuser) Fuse(estimates []Estimate, policy Policy) (mean gaussian.Vector,
 		f.gains[i] = weight + float64(policy.Averaging*(f.gains[i]-weight))
 	}
 	cov.Scale(max(rounding, Disagreement(estimates, f.gains, &mean)/honest))
-	cov.AddOuter(1, &way)
+	cov.AddOuter(1+policy.Caution, &way)
 	return mean, cov, f.weights
 }
 
