@@ -1,7 +1,8 @@
 # Averaging: a better mean for the same area
 
 **Outcome.** A track's mean goes most of the way from the least-area intersection to the one in which each source counts by its worth.
-Its covariance is the first one's, plus δδ′ for that way δ. On four fresh seeds of `strait`, a dark vessel's error went from 0.803 of the oracle's to 0.755, and its area from 1.22 to 1.20.
+Its covariance is the first one's, plus δδ′ for that way δ. [As it stands](#how-far-to-go), a dark vessel's error on `strait-short` went from 0.825 of the oracle's to 0.804, and its area from 1.20 to 1.14.
+The target was a gain of 0.04. At 0.8 of the way it was met, but that was overconfident on some honest sites.
 
 ## The problem
 
@@ -58,6 +59,19 @@ On seed 5203, all vessels of `foreign-trackers` went from 0.90, 1.22 to 0.83, 1.
 Of the scoreboard's 363 figures, 125 are better, 61 worse within their limits, and **4 fail**:
 - `fleet` 103 has a wrong MMSI in 8 vessel-seconds of 78,000 for 7, and its finals in 5 for 4.
 - `wrong-relay-mild` has 0.17% of its finals outside their ellipses for 0.16%, and 0.16% of revisions for 0.14%. Those two held while any source in a loop spread the weights, which cost too much area among hulls. Two short steps did not mend them.
+
+## How far to go
+
+The checks above are of 0.8 of the way for dark vessels, and 0.6 for those that broadcast. That passed the limit of area in two tests, at 1.215 and 1.223, and [the review](rest-review.md) found it overconfident where vague sites share a sharp one's noise.
+
+| a dark vessel's share of the way, and its margin | error, `strait-short` 21 to 23 | |
+| --- | --- | --- |
+| the budget | 0.825 | area 1.20 |
+| 0.5, and 2δδ′ | 0.824 | no gain |
+| 0.7, and 2δδ′ | | over the limits of area |
+| **0.7 and δδ′ from 3.4 feeds; 0.35 and 2δδ′ with fewer** | 0.804 | area 1.14 |
+
+Sites that share their noise count as few feeds. On the review's case the ANEES is now 0.88 to 0.97, with 0.87% outside in all, and 0.69 to 1.08% in single runs (`shared_noise_test.go`). Vessels that broadcast go half the way.
 
 ## Not taken: a correction from the track's past
 

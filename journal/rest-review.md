@@ -12,7 +12,9 @@ By somebody who wrote neither. Most checks run the same reports with rest and wi
 A site's alignment now does not lapse between reviews while one of its strands rests on a well seen vessel, since each glance holds that against several feeds.
 Row 2 of the scoreboard passes with that. The price: if an offset's only witnesses go just after a review, and other well seen vessels stay, it lapses after up to 16 s, and not 10.
 
-## Not fixed
+## Left by the review
+Both were mended afterwards: the first by a gain that follows the step's length, whose effect on these 108 lies was not measured again, and the second by [going less far](averaging.md#how-far-to-go).
+
 **A broadcast that creeps away is `disputed` later.** Over 108 lies at 0.6 to 2.2 m/s, beside 2 to 4 radars, it came about 2 s later on average, and at worst 26 s (98 for 72).
 The likely cause is that `followOffsets` has a gain for each step, and a resting vessel has few steps. A gain by `stepS` was not tried.
 
@@ -34,7 +36,7 @@ Here 40 dark boats are seen by exact Kalman filters, one with echoes of 20 m and
 | --- | --- | --- | --- |
 | the budget | 0.81 to 0.87 | 0.45 to 0.77% | |
 | δδ′, 0.8 of the way | 0.95 to 1.05 | 0.86 to 1.24% | 1.14 to 1.16 |
-| δδ′, 0.7 of the way, as built | 0.91 to 1.01 | 0.85 to 1.21% | |
+| δδ′, 0.7 of the way | 0.91 to 1.01 | 0.85 to 1.21% | |
 | 2δδ′, 0.8 of the way | 0.90 to 0.99 | 0.56 to 0.81% | 1.20 to 1.23, where 1.2 is allowed |
 
 The floor holds by construction, and no sample was outside its `bound_m`. No multiple of δδ′ alone is a bound under every correlation.

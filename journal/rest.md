@@ -1,0 +1,65 @@
+# Rest: cost follows news
+
+**Outcome.** The tracker's rules run only on vessels that are unsettled, stirred or due for review. On a coast of boats, about a third are awake in a step.
+On `strait-300` the core took 8,755 ns and 2,293 bytes of garbage a report, and 14,300 ns and 3,247 bytes with `--restless` (one pair of runs, on a busy machine).
+**Ships with hulls gain nothing:** 91 to 97% of `fifty+hulls` and `fleet` stay awake. [A review](rest-review.md) by somebody else found five faults.
+
+## The problem
+
+The core took about 14,000 ns a report, and most of that said again what it had said a second before.
+A prototype passed settled vessels over, but only on large coasts, where no test looks. Forced on at every size, it failed 64 tests.
+
+## The design
+
+- A strand has a small **head**, which each report updates, and a **history**, which the two memories and all their steps share until the rules change it.
+- Each vessel has an **outline**: what is needed to find its neighbours and to hold its tracks to it.
+- The **glance** holds every strand against a quick consensus of its vessel's, in every step. One that does not fit stirs its vessel.
+- The rules run unchanged on an **excerpt**: the awake vessels, and their neighbours as passive ones. With rest off, the digest was that of the tracker before.
+- The final memory reviews all vessels each 16 s, since the audit needs a fair sample. The live one goes by tiles, so that its seconds cost alike.
+- A vessel with few feeds that a radar sees, or should see, takes a turn each 3 or 4 s.
+- Nothing rests unless a third of the vessels are settled, since the excerpt then costs more than it saves. That is a share, so small scenes rest too.
+
+## What failed on the way
+
+| try | what happened | then |
+| --- | --- | --- |
+| separate passes over all strands, to glance and to renumber | each cost about 100 ns a report | they are done inside the stitch |
+| closing the vessels' list after each step | every strand had to be renumbered | vessels keep their places, with vacancies, and the list is closed up rarely |
+| giving a vacancy to a new vessel | the order changed, and a ring's test failed | new vessels go at the end |
+| the first reasons to wake | four pinned tests failed: on shadows, a parting hull and drift | each got its reason |
+| stirring on any change of particulars or MMSI | 55% of `fifty` was awake, since sites leave those out of some reports | with that mended, and fewer neighbours in the excerpt, 36% |
+| sampling every site's pools only at reviews | 32 figures of the scoreboard failed. Mild loops were hidden (ANEES 0.38 to 0.44), and spoofers left 9 gross errors | only a calm site that neither blends nor may loop is sampled |
+| resting ships that radars see, among hulls | a bay raised 5 needless alerts, where 4 are allowed. Echoes wander along a hull, and the rules average them each second | those do not rest |
+
+## The whole system
+
+`bench --scenario coast --seed 8412 --seconds 108 --warm-up 60 --cores-per-node 4 --score`, on an idle EPYC, three times each and in turn.
+The second column has rest, [recorders](recorder.md), [the transport](transport.md), [scans in columns](speed-scans.md), [spares](drawing.md) and [the cheaper history](history-budget.md). Their own pages have each one's gain.
+
+| | 4f62cb78 | ed633e35 | ratio of medians | target |
+| --- | --- | --- | --- | --- |
+| cores, all three nodes | 8.38 (8.35 to 8.50) | 4.23 (4.14 to 4.25) | 0.50 | 0.30 |
+| cores, the busiest | 2.83; 3.08; 2.83 | 1.97; 2.08; 2.06 | 0.73 | 0.36 |
+| its memory, MiB | 3,688; 3,680; 3,534 | 2,399; 2,027; 1,990 | 0.55 | 0.40 |
+| the picture's p99, ms | 44% missed, while the host was short of processors; 710; 633 | 397; 380; 389 | 0.55 to 0.6 | 0.40 |
+| a dark vessel's error in the strait, over the oracle's | 0.719 | 0.699 | | |
+
+The recorder took 0.38 to 0.49 core and 370 to 458 MiB. The new runs missed no picture, and their ANEES was 0.29. **Every target is missed.**
+That commit is before the last two rows of the table above were mended, and before the review.
+
+On a node that computes, the collector and the allocator take about 20% of the time, the rules 20%, the stitch 14%, drawing 14%, and Parquet 11%.
+
+## The scoreboard
+
+At 0fae2bb7, 125 of its 363 figures are better, and **7 fail.** The baseline is not renewed.
+- `fleet` 103: a wrong MMSI, live and final. `wrong-relay-mild`: outside the ellipse, in finals (0.156 to 0.187%) and revisions. Those four came with [averaging](averaging.md).
+- `patchy-spoofers` 604: flags in finals.
+- `small+attacked`: missed, 1.96 to 2.11%; doubled, 3.25 to 3.68%.
+
+## Not done
+
+- Rest among hulls. It needs the wander of echoes to be averaged in the glance.
+- A vessel with no news is still drawn and saved each second, which the ocean cannot afford.
+- State in flat arrays without pointers. A node's heap budget is still 1,700 MiB.
+- Parquet is encoded by a node that computes, and not by the recorder.
+- `make outages`, and the full coast between two centres on a quiet machine.
