@@ -39,7 +39,7 @@ It took over alone, 5 s after the others were killed. All 43 manual calls for he
 | 132000 | drawn faults | 70 | none |
 | 133000 | the loss of each centre | 36 | 133007: a takeover at a node that held no log reported failure while the logs were electing. Mended |
 | 133000 | beside a witness; divisions | 9; 20 | none. Two said `unheard` without an outage, which is only shown |
-| 133000 | far sectors | 6 | **133005: a final from within a blackout got 503 for 90 s** (H-963, open). It did so again in 3 of 14 repeats at da8fee12, and in none of 18 with `always_computes`. So we suspect recorders |
+| 133000 | far sectors | 6 | **133005: a final from within a blackout got 503 for 90 s** (H-963). It did so again in 3 of 14 repeats at da8fee12, and in none of 18 with `always_computes`. So we suspected recorders, wrongly. A snapshot did not say which seconds a silence had passed over, so a replay took a notice for missed, and its `missed_ms` differed from what was served. It is now in the inbox |
 
 Losing a centre at chosen instants found [L-961](bugs/L-961-a-centre-could-not-take-over-again.md) and [L-960](bugs/L-960-a-new-log-blocks-a-takeover.md), and reading found [H-962](bugs/H-962-a-dispute-never-ended.md).
 A replica that miscomputed served one second of wrong pictures before the dispute began.

@@ -24,7 +24,7 @@ func (o *Outbox) Follow(s *Sector) {
 	for _, notice := range s.post.resumed {
 		o.Post(notice)
 	}
-	o.letters, o.skipped, o.complete.From, o.complete.Divisions = s.post.letters, s.post.skipped, s.id(), s.Divisions()
+	o.letters, o.skipped, o.complete.From, o.complete.Divisions = s.post.letters, s.post.Skipped, s.id(), s.Divisions()
 	if o.complete.Letters.AfterMs, o.complete.RestsOnMs = s.post.droppedMs, 0; s.Overtakes() {
 		o.complete.RestsOnMs = s.overtaking.reserve.TimeMs
 	}

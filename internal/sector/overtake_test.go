@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 )
 
@@ -54,16 +55,20 @@ func TestLivePicturesGoOnWhileFinalsWaitAndAreFixedOnceHandedOut(t *testing.T) {
 func TestASectorResumesToTheSameBytesWhileItsFinalsAreOvertaken(t *testing.T) {
 	for eastBackS, meanwhile := range map[float64]sector.Record{44: {}, 100: {Act: &api.Act{ID: "1", Kind: api.Skip}}} {
 		p := sailThroughOutage(eastBackS, meanwhile)
-		cuts := inOrderOfVersion(replay(sector.New(p.layout, 0), p.logs[0], 0))
-		want := describe(cuts)
-		for i, cut := range cuts {
-			if !cut.Resumable() {
-				continue
-			}
-			resumed := must(sector.Open(p.layout, 0, cut.Snapshot()))
-			if fromMs, _ := resumed.ReplayFromMs(); !slices.Equal(describe(inOrderOfVersion(replay(resumed, p.logs[0], fromMs))), want[i+1:]) {
-				t.Errorf("it goes on otherwise after the snapshot of %d", cut.TimeMs)
-			}
+		checkResumesOvertaken(t, p.layout, p.logs[0], inOrderOfVersion(replay(sector.New(p.layout, 0), p.logs[0], 0)))
+	}
+}
+
+func checkResumesOvertaken(t *testing.T, layout *coast.Layout, entries []logEntry, cuts []*sector.Cut) {
+	t.Helper()
+	want := describe(cuts)
+	for i, cut := range cuts {
+		if !cut.Resumable() {
+			continue
+		}
+		resumed := must(sector.Open(layout, 0, cut.Snapshot()))
+		if fromMs, _ := resumed.ReplayFromMs(); !slices.Equal(describe(inOrderOfVersion(replay(resumed, entries, fromMs))), want[i+1:]) {
+			t.Errorf("it goes on otherwise after the snapshot of %d", cut.TimeMs)
 		}
 	}
 }

@@ -123,3 +123,25 @@ func TestUnheardEndsOnceNewerReportsHaveReplacedTheMissedOnes(t *testing.T) {
 		t.Errorf("a minute later, the west still lacks %v", west.Unheard)
 	}
 }
+
+// The notice falls due in seconds that were passed over, so the first final after them reads it. That final still waits when it comes.
+func TestAResumedSectorKnowsWhichSecondsItPassedOver(t *testing.T) {
+	layout, entries := borderedCoast(), []logEntry(nil)
+	post := func(second, throughS float64, notices ...border.Notice) {
+		complete := sector.Span{AfterMs: 1000, ThroughMs: milliseconds(throughS)}
+		mail := sector.Mail{Notices: notices, Watermark: &sector.Watermark{From: "s2", Letters: complete, Notices: complete}}
+		entries = append(entries, logEntry{milliseconds(second + 0.2), sector.Record{Mail: &mail}})
+	}
+	for second := range 20 {
+		post(float64(second), float64(second-10))
+	}
+	post(140, 9)
+	post(141, 131, border.Notice{From: "s2", TimeMs: milliseconds(14), Renamings: []tracking.Renaming{{ID: "A", Was: "B"}}})
+	post(142, 132)
+	whole := sector.New(layout, 0)
+	cuts := inOrderOfVersion(replay(whole, entries, 0))
+	if whole.SkippedFinal(milliseconds(16)) == nil {
+		t.Fatal("the notice's second was not passed over, so this has tested nothing")
+	}
+	checkResumesOvertaken(t, layout, entries, cuts)
+}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/node"
-	"coastpic/internal/known"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/faults"
 	"coastpic/internal/trial/promises"
@@ -147,10 +146,8 @@ func TestFaultsWhileAReplicaRecordsBreakNoPromise(t *testing.T) {
 	}
 }
 
-// It fails about one time in five.
 func TestEveryFinalOfABlackoutIsGivenAmongFarSectors(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "H-963")
 	bubble.Test(t, func(t *testing.T) {
 		strikePlan(t, bubble.Plan{}, shape{"far-sectors", 4, 3}, faults.Options{Seed: 133005, Faults: 5}, stillBroken...)
 	})
