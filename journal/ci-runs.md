@@ -51,7 +51,8 @@ The tree of two earlier sets of changes that CI refused is in the history as 861
 | | | `TestOneSitesLongTextsDoNotStopItsSectorsMail` | its posts timed out, at a load of several hundred. It passes alone; we did not trace it further |
 | | | `TestNoClientGrowsANodeByMoreThanTheAim` | 284 MiB for 256. It passes without that branch, whose collector allows more room, and which [was not taken](speed-same-bytes.md) |
 | bdc2ce84 | beside the scoreboard and some scripts, for seven minutes; 34 minutes | nothing | |
-| 4a2c8a76 | up to 130 | the linter, on `wakeNamesakes` | too deeply nested. Split |
+| 4a2c8a76 | up to 130; 31 minutes | the linter, on `wakeNamesakes` | too deeply nested. Split |
 | | | `TestTranscripts` | averaging changed weights and sigmas. They were read, and renewed |
 | | | `TestTextbookSites`, `TestShortTrial` | averaging cost 1.215 and 1.223 times the least area, where 1.2 is allowed. It now [goes less far](averaging.md#how-far-to-go) |
 | | | `TestABayThatNoRuleWasTunedOnRaisesNoMoreNeedlessAlertsThanItDid` | 5 for 4, with rest. Ships that radars see among hulls no longer rest |
+| e1519a59 | stopped after 6 minutes, for the fix of H-963 | nothing so far | |

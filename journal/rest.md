@@ -33,19 +33,21 @@ A prototype passed settled vessels over, but only on large coasts, where no test
 
 ## The whole system
 
-`bench --scenario coast --seed 8412 --seconds 108 --warm-up 60 --cores-per-node 4 --score`, on an idle EPYC, three times each and in turn.
+`bench --scenario coast --seed 9527 --seconds 108 --warm-up 60 --cores-per-node 4 --score`, on an idle EPYC, three times each and in turn.
 The second column has rest, [recorders](recorder.md), [the transport](transport.md), [scans in columns](speed-scans.md), [spares](drawing.md) and [the cheaper history](history-budget.md). Their own pages have each one's gain.
 
-| | 4f62cb78 | ed633e35 | ratio of medians | target |
+| | 4f62cb78 | 7def9814 | ratio of medians | target |
 | --- | --- | --- | --- | --- |
-| cores, all three nodes | 8.38 (8.35 to 8.50) | 4.23 (4.14 to 4.25) | 0.50 | 0.30 |
-| cores, the busiest | 2.83; 3.08; 2.83 | 1.97; 2.08; 2.06 | 0.73 | 0.36 |
-| its memory, MiB | 3,688; 3,680; 3,534 | 2,399; 2,027; 1,990 | 0.55 | 0.40 |
-| the picture's p99, ms | 44% missed, while the host was short of processors; 710; 633 | 397; 380; 389 | 0.55 to 0.6 | 0.40 |
-| a dark vessel's error in the strait, over the oracle's | 0.719 | 0.699 | | |
+| cores, all three nodes | 8.68; 8.81; 8.25 | 3.84; 3.92; 4.66 | 0.45 | 0.30, missed |
+| cores, the busiest | 2.96; 3.01; 2.84 | 1.81; 1.86; 2.31 | 0.63 | 0.36, missed |
+| the most memory, MiB | 3,570; 3,524; 3,685 | 1,877; 1,903; 2,031 | 0.53 | 0.40, missed |
+| the picture's p99, ms | 1,032; 962; 753 | 339; 342; 377 | 0.36 | 0.40, met |
+| a dark vessel's error in the strait, over the oracle's | 0.765; 0.765; 0.767 | 0.731; 0.733; 0.735 | 0.032 less | 0.04 less, missed |
 
-The recorder took 0.38 to 0.49 core and 370 to 458 MiB. The new runs missed no picture, and their ANEES was 0.29. **Every target is missed.**
-That commit is before the last two rows of the table above were mended, and before the review.
+No run missed a picture or refused a timely report. The new ones had an ANEES of 0.34, with 99.98% inside, and missed 0.05 to 0.06% of the vessels, as the old did. The recorder took 0.38 to 0.43 core and 347 to 383 MiB.
+
+An earlier comparison, of ed633e35 on seed 8412, gave ratios of 0.50, 0.73, 0.55, and 0.55 to 0.6 for the p99 (397, 380 and 389 ms). One of its three runs of 4f62cb78 missed 44% of the pictures, while the host was short of processors.
+The other two had a p99 of 710 and 633 ms. So that ratio follows the old program's luck, and only the new one's 340 to 400 ms is firm.
 
 On a node that computes, the collector and the allocator take about 20% of the time, the rules 20%, the stitch 14%, drawing 14%, and Parquet 11%.
 
