@@ -56,3 +56,4 @@ The tree of two earlier sets of changes that CI refused is in the history as 861
 | | | `TestTextbookSites`, `TestShortTrial` | averaging cost 1.215 and 1.223 times the least area, where 1.2 is allowed. It now [goes less far](averaging.md#how-far-to-go) |
 | | | `TestABayThatNoRuleWasTunedOnRaisesNoMoreNeedlessAlertsThanItDid` | 5 for 4, with rest. Ships that radars see among hulls no longer rest |
 | e1519a59 | stopped after 6 minutes, for the fix of H-963 | nothing so far | |
+| 7def9814 | alone; 25 minutes | nothing | |

@@ -41,6 +41,8 @@ It took over alone, 5 s after the others were killed. All 43 manual calls for he
 | 133000 | beside a witness; divisions | 9; 20 | none. Two said `unheard` without an outage, which is only shown |
 | 133000 | far sectors | 6 | **133005: a final from within a blackout got 503 for 90 s** (H-963). It did so again in 3 of 14 repeats at da8fee12, and in none of 18 with `always_computes`. So we suspected recorders, wrongly. A snapshot did not say which seconds a silence had passed over, so a replay took a notice for missed, and its `missed_ms` differed from what was served. It is now in the inbox |
 
+After the last fix, at 7def9814, 300 runs of drawn faults (seeds from 770000, 20 faults each) all passed. One of the authors started those, and no run on real nodes followed.
+
 Losing a centre at chosen instants found [L-961](bugs/L-961-a-centre-could-not-take-over-again.md) and [L-960](bugs/L-960-a-new-log-blocks-a-takeover.md), and reading found [H-962](bugs/H-962-a-dispute-never-ended.md).
 A replica that miscomputed served one second of wrong pictures before the dispute began.
 

@@ -40,7 +40,7 @@ The recorder was current 5 s after the kill, and 8 s after the freeze.
 300 simulated runs of 20 faults (seeds 622000 on) broke no promise. Nor did 14 in which one node's steps took 20 ms a vessel, though three of those first stopped the simulated clock at a plain mutex in `watch`.
 At 60 ms a vessel that node never became ready, in six runs, and nothing else broke.
 
-The full coast could not be measured: on that machine no replica kept up with it. For the same reason `make outages` was not run, so **what the deletion of resting costs after an outage is unknown.**
+The full coast could not be measured: on that machine no replica kept up with it. For the same reason `make outages` was not run at first. [It was later](rest.md#after-an-outage).
 
 ## The collector
 

@@ -53,10 +53,22 @@ On a node that computes, the collector and the allocator take about 20% of the t
 
 ## The scoreboard
 
-At 0fae2bb7, 125 of its 363 figures are better, and **7 fail.** The baseline is not renewed.
-- `fleet` 103: a wrong MMSI, live and final. `wrong-relay-mild`: outside the ellipse, in finals (0.156 to 0.187%) and revisions. Those four came with [averaging](averaging.md).
+At 7def9814, 122 of its 363 figures are better, 87 are worse within their limits, and **7 fail.** The baseline is not renewed.
+- `fleet` 103: a wrong MMSI, live and final. `wrong-relay-mild`: outside the ellipse, in finals (0.156 to 0.189%) and revisions. Those four came with [averaging](averaging.md).
 - `patchy-spoofers` 604: flags in finals.
 - `small+attacked`: missed, 1.96 to 2.11%; doubled, 3.25 to 3.68%.
+
+## After an outage
+
+`make/outages` takes all three nodes away for 35 s, and then two. Pictures must be on time 60 s after that. One run each, on an otherwise idle machine. **All three fail.**
+
+| nodes | cores each | pictures late for | acknowledgements late for | the largest node |
+| --- | --- | --- | --- | --- |
+| 4f62cb78 | 4 | all the 100 s that were watched | 16 s | 4,212 MiB |
+| 7def9814 | 4 | 17 s throughout, and in bursts until 83 s | 5 s | 3,745 MiB |
+| 7def9814 | 2 | all the 100 s, and from 9 s before the first outage | 46 s | 4,241 MiB |
+
+On two cores, two replicas each began again at a bookmark four times, about 11 s apart, since they were far behind another. One's log shows that it replayed from the first outage each time, so that work is wasted. On four cores none did so. Not mended.
 
 ## Not done
 
@@ -64,4 +76,4 @@ At 0fae2bb7, 125 of its 363 figures are better, and **7 fail.** The baseline is 
 - A vessel with no news is still drawn and saved each second, which the ocean cannot afford.
 - State in flat arrays without pointers. A node's heap budget is still 1,700 MiB.
 - Parquet is encoded by a node that computes, and not by the recorder.
-- `make outages`, and the full coast between two centres on a quiet machine.
+- The full coast between two centres on a quiet machine.
