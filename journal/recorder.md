@@ -24,6 +24,9 @@ Nothing says which is right, so both withdraw, and the recorder computes the dis
 **What we got wrong.** The recorder first began at the newest snapshot from before the disputed step. A test whose glitch showed only after 4 s put it in that snapshot, the recorder sided with the faulty replica, and the sound one stood down.
 The arbiter now takes no bookmark and goes one stretch further back, and the two close no stretch meanwhile. **An error that lies unseen for over 15 s can still win the vote,** which three replicas that compute would never allow. `always_computes` buys that back.
 
+That had a hole, which its test met once in forty runs. A recorder that lost touch just before the two differed began to compute with the newest snapshot, as after any failure, and later voted with the error in it.
+Each replica now tells when its first step was due. If that is under 15 s before a disputed step, its vote is not counted, and it begins again, further back.
+
 A request that was passed on to a replica just as it began to record got a 503. One that yields is now asked last.
 
 ## The figures

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,19 +24,27 @@ type Digest struct {
 type digestWindow struct {
 	mu        sync.Mutex
 	newest    []Digest
+	firstMs   int64 // when the first step of this run was due
 	countedMs int64 // mismatches up to this time have been counted
 }
 
 func (w *digestWindow) add(d Digest) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.firstMs = cmp.Or(w.firstMs, d.TimeMs)
 	w.newest = append(slices.Clone(w.newest[max(0, len(w.newest)+1-digestsKept):]), d)
 }
 
 func (w *digestWindow) forget() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.newest = nil
+	w.newest, w.firstMs = nil, 0
+}
+
+func (w *digestWindow) beganMs() int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.firstMs
 }
 
 // list returns the newest digests, oldest first. They must not be changed.
@@ -75,7 +84,7 @@ func (w *digestWindow) count(timeMs int64) bool {
 
 // compareDigests stands the replica down if a majority agree on another step than its own.
 func (r *replica) compareDigests() {
-	others, replicas := r.Statuses(r.index), len(r.placement(r.index).Replicas)
+	others, replicas := withoutHastyVotes(r.Statuses(r.index)), len(r.placement(r.index).Replicas)
 	for _, own := range r.toldDigests(others) {
 		against := opposition(own, r.rules, others)
 		if against > 0 && r.digests.count(own.TimeMs) {
@@ -91,6 +100,9 @@ func (r *replica) compareDigests() {
 		}
 	}
 	r.reviewDispute(others, replicas)
+	if isHasty(r.status(), others) {
+		r.endRun(errNeeded)
+	}
 }
 
 // compareFailures stands the replica down if its live steps panic where another's do not, which no final would show.
@@ -103,9 +115,13 @@ func (r *replica) compareFailures() {
 }
 
 func (r *replica) dissent(timeMs int64) {
+	r.endRun(fmt.Errorf("%w, at time %d: suspect this machine's memory, disk or build", errDissent, timeMs))
+}
+
+func (r *replica) endRun(cause error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.abort(fmt.Errorf("%w, at time %d: suspect this machine's memory, disk or build", errDissent, timeMs))
+	r.abort(cause)
 }
 
 // opposition is the size of the largest group of replicas that agree on another digest than own.

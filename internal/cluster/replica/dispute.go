@@ -16,6 +16,27 @@ const arbiterWithin = 10 * time.Second
 // decisionWithin is how long they wait for one that is heard. Its disk may be full, or it may have much to copy first.
 const decisionWithin = time.Minute
 
+// latentForMs is how long an error may lie in a snapshot before a digest shows it, and still be outvoted.
+const latentForMs = 15_000
+
+// isHasty reports whether a replica began with a snapshot that may have the error which others dispute, since it had not heard of that.
+// It must begin again, further back, before it votes.
+func isHasty(s Status, all []Status) bool {
+	return s.Phase != Disputed && slices.ContainsFunc(all, func(party Status) bool {
+		return party.DisputedMs != 0 && s.BeganMs > party.DisputedMs-latentForMs
+	})
+}
+
+// withoutHastyVotes shows such replicas as they are about to be.
+func withoutHastyVotes(all []Status) []Status {
+	for i, s := range all {
+		if isHasty(s, all) {
+			all[i].Phase, all[i].Digests = Recovering, nil
+		}
+	}
+	return all
+}
+
 // dispute is a run of steps about which the replica differs from another. It belongs to gossip.
 type dispute struct {
 	began, lasted time.Time // when the first and the newest difference were seen

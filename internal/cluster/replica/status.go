@@ -55,6 +55,7 @@ type Status struct {
 	Yields     bool  `json:"yields,omitempty"`      // it records, or will once a majority are well
 	Unwritten  bool  `json:"unwritten,omitempty"`   // its history is not being written
 	DisputedMs int64 `json:"disputed_ms,omitempty"` // when the step was due that it is Disputed about
+	BeganMs    int64 `json:"began_ms,omitempty"`    // when its first step since a snapshot was due; 0 if it chose that to decide a dispute
 
 	Copied    *Copied                    `json:"copied,omitempty"`
 	Digests   []Digest                   `json:"digests,omitempty"`
@@ -75,6 +76,9 @@ func (r *replica) status() Status {
 	}
 	if r.phase != Recording {
 		s.Load = r.cost.load()
+	}
+	if !r.arbitrates.Load() {
+		s.BeganMs = r.digests.beganMs()
 	}
 	s.PictureMs, _ = r.firsts.read()
 	s.FinalMs, _ = r.finals.read()

@@ -193,9 +193,31 @@ func TestWhileTwoReplicasDifferNeitherServesAndTheRecorderOutvotesTheOddOne(t *t
 	}
 }
 
-func miscompute(t *testing.T, odd int, misread glitch, intoStretchMs int64) {
+// The recorder is cut off just before the error shows, and so begins to compute with the newest snapshot, which can have it.
+func TestARecorderThatBeganWithTheErrorInItsSnapshotDoesNotVoteForIt(t *testing.T) {
+	t.Parallel()
+	for odd := range 2 {
+		t.Run(fmt.Sprint("n", odd+1), func(t *testing.T) {
+			t.Parallel()
+			bubble.Test(t, func(t *testing.T) {
+				c, fromMs := startWithGlitch(t, odd, ghostZone, 13_200)
+				time.Sleep(4700 * time.Millisecond)
+				c.Machines[2].Pause()
+				time.Sleep(5 * time.Second)
+				c.Machines[2].Resume()
+				settled := []replica.Phase{replica.Current, replica.Current, replica.Current}
+				settled[odd] = replica.StoodDown
+				awaitPhases(t, c, 2, 0, settled...)
+				checkNoGhost(t, c, fromMs)
+			})
+		})
+	}
+}
+
+// startWithGlitch returns some way into a stretch, when the odd node is about to misread a record, and n3 records.
+func startWithGlitch(t *testing.T, odd int, misread glitch, intoStretchMs int64) (c *bubble.Cluster, fromMs int64) {
 	var armed atomic.Bool
-	c := bubble.Start(t, bubble.Plan{Coast: bay, Configure: func(config *node.Config) {
+	c = bubble.Start(t, bubble.Plan{Coast: bay, Configure: func(config *node.Config) {
 		if config.Name != fmt.Sprint("n", odd+1) {
 			return
 		}
@@ -209,8 +231,12 @@ func miscompute(t *testing.T, odd int, misread glitch, intoStretchMs int64) {
 	keepPosting(t, c)
 	time.Sleep(time.Until(time.Now().Truncate(15 * time.Second).Add(45*time.Second + time.Duration(intoStretchMs)*time.Millisecond)))
 	awaitPhases(t, c, 0, 0, replica.Current, replica.Current, replica.Recording)
-	fromMs := time.Now().Unix() * 1000
 	armed.Store(true)
+	return c, time.Now().Unix() * 1000
+}
+
+func miscompute(t *testing.T, odd int, misread glitch, intoStretchMs int64) {
+	c, fromMs := startWithGlitch(t, odd, misread, intoStretchMs)
 	for began := time.Now(); !strings.Contains(c.Trace(), "replicas differ"); time.Sleep(20 * time.Millisecond) {
 		if time.Since(began) > 7*time.Second {
 			t.Fatal("no replica has noticed")
