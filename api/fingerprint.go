@@ -19,6 +19,9 @@ func (r *Report) Fingerprint(secret uint64) uint64 {
 	if r.SeenMs != 0 {
 		sum = k.fold(sum, float64(r.SeenMs), 15)
 	}
+	if r.FixMs != 0 {
+		sum = k.fold(sum, float64(r.FixMs), 16)
+	}
 	if p := r.Particulars; p != nil && *p != (Particulars{}) {
 		sum = p.foldInto(sum, k)
 	}

@@ -61,6 +61,7 @@ func drawArrival(t *rapid.T) *api.Arrival {
 	for i := range a.Scan.Tracks {
 		if a.Scan.TimeMs > 1000 && a.Scan.TimeMs < 1<<53 && rapid.Bool().Draw(t, "seen earlier") {
 			a.Scan.Tracks[i].SeenMs = a.Scan.TimeMs - rapid.Int64Range(0, 1000).Draw(t, "age")
+			a.Scan.Tracks[i].FixMs = rapid.Int64Range(0, 1<<47).Draw(t, "fix")
 		}
 	}
 	return a

@@ -1195,6 +1195,7 @@ components:
             heading_deg: {type: number, description: "True. 360 is read as 0, and a value outside 0 to 360 is dropped."}
             status: {type: integer, description: "The AIS navigational status. A value outside 0 to 15 is dropped."}
             seen_ms: {type: integer, description: "When the sensor last measured the vessel. Dropped if after `time_ms`, or over a day before it."}
+            fix_ms: {type: integer, description: "Only for a vessel's own broadcast that came late, with its `mmsi`: the state is of this time, up to a day before `time_ms`, which is when the site got it."}
             particulars: {$ref: "#/components/schemas/Particulars"}
     Scan:
       type: object
@@ -1266,7 +1267,7 @@ components:
         shift_m: {type: array, items: {type: number}, minItems: 2, maxItems: 2, description: "East and north, if it was corrected."}
     Flags:
       type: array
-      items: {enum: [dark, coasting, ambiguous, disputed, mmsi_conflict, distress, unconfirmed, unchecked, reacquired, border, manual]}
+      items: {enum: [dark, coasting, ambiguous, disputed, mmsi_conflict, distress, unconfirmed, unchecked, reacquired, border, manual, remote]}
     Track:
       allOf:
         - $ref: "#/components/schemas/State"

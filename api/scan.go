@@ -39,9 +39,10 @@ type Report struct {
 	State
 	Existence   float64           `json:"existence"`
 	MMSI        uint32            `json:"mmsi,omitempty"`
-	HeadingDeg  Optional[float64] `json:"heading_deg,omitzero"` // true
 	Status      Optional[uint8]   `json:"status,omitzero"`      // the AIS navigational status
+	HeadingDeg  Optional[float64] `json:"heading_deg,omitzero"` // true
 	SeenMs      int64             `json:"seen_ms,omitempty"`    // when the sensor last measured the vessel; 0 for the scan's time
+	FixMs       int64             `json:"fix_ms,omitempty"`     // of a late fix: the time of its state. The scan's is when the site got it
 	Particulars *Particulars      `json:"particulars,omitempty"`
 
 	// Malformed says why a decoder could not read this report, so that the rest of its scan can

@@ -115,7 +115,7 @@ func (r *Report) put(b []byte) []byte {
 		return b
 	}
 	b = putVessel(b, &r.State, r.Existence, r.MMSI, r.Particulars)
-	return putLatest(b, r.HeadingDeg, r.Status, r.SeenMs)
+	return putInteger(putLatest(b, r.HeadingDeg, r.Status, r.SeenMs), 16, r.FixMs)
 }
 
 // UnmarshalBinary reads one report's Protocol Buffers form. Here, a malformed report is an error too.
@@ -147,6 +147,8 @@ func (r *Report) take(data []byte, names *arena) {
 			r.Status = statusOf(float64(w.integer()))
 		case 15:
 			r.SeenMs = w.integer()
+		case 16:
+			r.FixMs = w.integer()
 		default:
 			r.takeField(&w, &covCount)
 		}

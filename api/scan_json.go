@@ -130,7 +130,8 @@ func (r *Report) AppendJSON(b []byte) []byte {
 	b = writeString(b, `{"label":`, r.Label)
 	if r.Malformed == "" {
 		b = writeVessel(b, &r.State, r.Existence, r.MMSI, r.HeadingDeg, r.Status)
-		b = r.Particulars.write(writeKnown(b, `,"seen_ms":`, r.SeenMs, writeInteger))
+		b = writeKnown(b, `,"seen_ms":`, r.SeenMs, writeInteger)
+		b = r.Particulars.write(writeKnown(b, `,"fix_ms":`, r.FixMs, writeInteger))
 	}
 	return append(b, '}')
 }
@@ -153,6 +154,8 @@ func (r *Report) read(j *jsonReader) {
 			r.Status = readStatus(j)
 		case "seen_ms":
 			r.SeenMs = int64(min(max(j.optional("seen_ms").Value, 0), maxExact))
+		case "fix_ms":
+			r.FixMs = int64(min(max(j.optional("fix_ms").Value, -1), maxExact)) // a wrong one must not pass for none
 		case "particulars":
 			r.Particulars = readParticulars(j, r.Particulars)
 		default:
