@@ -2,7 +2,7 @@
 --   FROM reports('/var/lib/coastpic/data/history/*/*/*.parquet') WHERE mmsi = 235000001 ORDER BY time_ms;
 
 -- Each report once, as its site's sector logged it. Positions have 7 decimal places, speeds 3, existence 4 and headings 2.
--- An element of the covariance is digits × 10^exponent, to at least four digits. An mmsi or a seen_ms of 0 is none.
+-- An element of the covariance is digits × 10^exponent, to at least four digits. An mmsi, a seen_ms or a fix_ms of 0 is none.
 -- The files also have the other particulars, and the report's record in the log (sequence) and place in that record.
 -- logged_ms is the record's own stamp; the log's clock, which an export gives, is the running maximum of those.
 -- remainders is empty if the columns are exact. Otherwise it holds 16 zigzag varints, for lat, lon, ve, vn, existence,
@@ -22,8 +22,12 @@ CREATE MACRO reports(files) AS TABLE
             cov_vevn_digits * pow(10, cov_vevn_exponent),
             cov_vnvn_digits * pow(10, cov_vnvn_exponent)
         ] AS cov,
-        existence, nullif(mmsi, 0) AS mmsi, nullif(name, '') AS name, logged_ms, verdict
-    FROM read_parquet(files);
+        existence, nullif(mmsi, 0) AS mmsi, nullif(name, '') AS name, logged_ms, verdict, nullif(fix_ms, 0) AS fix_ms
+    FROM (
+        FROM read_parquet(files, union_by_name = true)
+        UNION ALL BY NAME -- older files lack this column
+        SELECT 0::BIGINT AS fix_ms WHERE false
+    );
 
 -- Each track of each revision 0 (final is false) and each final. Its covariance is never smaller than the one that was shown.
 CREATE MACRO tracks(files) AS TABLE
@@ -37,7 +41,8 @@ CREATE MACRO tracks(files) AS TABLE
         ] AS cov,
         existence, nullif(mmsi, 0) AS mmsi, nullif(heading_deg, -0.01) AS heading_deg, nullif(status, -1) AS status, seen_ms,
         list_filter(
-            ['dark', 'coasting', 'ambiguous', 'disputed', 'mmsi_conflict', 'distress', 'unconfirmed', 'unchecked', 'reacquired', 'border'],
+            ['dark', 'coasting', 'ambiguous', 'disputed', 'mmsi_conflict', 'distress', 'unconfirmed', 'unchecked', 'reacquired', 'border',
+                'manual', 'remote'],
             lambda name, place: (flags >> (place - 1)) & 1 = 1
         ) AS flags,
         regexp_extract_all(was, '[^ ]+') AS was, particulars ->> 'name' AS name, particulars,

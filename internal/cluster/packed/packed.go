@@ -16,7 +16,7 @@ import (
 )
 
 // A record's first byte is its kind. These are beside the sector's own.
-const scanRecord, scanByRowsRecord = 'V', 'S'
+const scanRecord, fixesRecord, scanByRowsRecord = 'V', 'F', 'S'
 
 var errDamaged = errors.New("the packed scan is damaged")
 
@@ -26,9 +26,13 @@ func Append(b []byte, record sector.Record) []byte {
 	if scan == nil || len(scan.Calls) > 0 {
 		return record.Append(b)
 	}
-	b = append(binary.AppendUvarint(append(b, scanRecord), uint64(len(scan.Site))), scan.Site...)
+	kind := byte(scanRecord)
+	if hasFixes(scan.Tracks) {
+		kind = fixesRecord
+	}
+	b = append(binary.AppendUvarint(append(b, kind), uint64(len(scan.Site))), scan.Site...)
 	b = binary.AppendUvarint(binary.AppendVarint(b, scan.TimeMs), uint64(len(scan.Tracks)))
-	return appendReports(b, scan.Tracks)
+	return appendReports(b, scan.Tracks, kind == fixesRecord)
 }
 
 // SiteOf returns the site of a packed scan, without reading its reports.
@@ -37,7 +41,7 @@ func SiteOf(b []byte) (site string, known bool) {
 		return "", false
 	}
 	switch r := (reader{record: b[1:]}); b[0] {
-	case scanRecord:
+	case scanRecord, fixesRecord:
 		site = r.site()
 		return site, !r.failed
 	case scanByRowsRecord:
@@ -58,7 +62,7 @@ func (r *reader) site() string {
 func Decode(b []byte) (record sector.Record, err error) {
 	switch {
 	case catalogue.IsRecord(b): // to the sector, it is a tick
-	case len(b) > 0 && b[0] == scanRecord:
+	case len(b) > 0 && (b[0] == scanRecord || b[0] == fixesRecord):
 		return Unpack(bytes.Clone(b))
 	case len(b) > 0 && b[0] == scanByRowsRecord:
 		record.Scan, err = decodeByRows(b[1:])
@@ -76,7 +80,7 @@ func Unpack(b []byte) (sector.Record, error) {
 		return sector.Record{}, errDamaged
 	}
 	scan := &api.Scan{Site: site, TimeMs: timeMs, Tracks: roomFor(int(count))}
-	if rest, err := readReports(r.rest(), scan.Tracks); err != nil || len(rest) > 0 {
+	if rest, err := readReports(r.rest(), scan.Tracks, b[0] == fixesRecord); err != nil || len(rest) > 0 {
 		return sector.Record{}, errDamaged
 	}
 	return sector.Record{Scan: scan, Packed: sector.Packed{Record: b, Readings: r.rest(), Reports: int(count), TimeMs: timeMs}}, nil

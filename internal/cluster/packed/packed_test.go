@@ -35,6 +35,7 @@ var anyReport = rapid.Custom(func(t *rapid.T) api.Report {
 		HeadingDeg:  rapid.Make[api.Optional[float64]]().Draw(t, "heading"),
 		Status:      rapid.Make[api.Optional[uint8]]().Draw(t, "status"),
 		SeenMs:      rapid.Int64().Draw(t, "seen"),
+		FixMs:       rapid.SampledFrom([]int64{0, 0, 0, 1798761000000}).Draw(t, "fix"),
 	}
 })
 

@@ -9,6 +9,7 @@ import (
 )
 
 // A scan's reports are the columns of their readings, one that says which have particulars, their labels, and the columns of the particulars.
+// A scan with late fixes is a record of another kind, which ends with a column of their times.
 
 const usualReportBytes = 64
 
@@ -37,7 +38,7 @@ func codeParticulars(c *columns.Coder, all []api.Particulars) {
 // gatherings lends the lists in which a scan's particulars are put side by side.
 var gatherings = sync.Pool{New: func() any { return new([]api.Particulars) }}
 
-func appendReports(b []byte, reports []api.Report) []byte {
+func appendReports(b []byte, reports []api.Report, withFixes bool) []byte {
 	if len(reports) == 0 {
 		return b
 	}
@@ -54,17 +55,36 @@ func appendReports(b []byte, reports []api.Report) []byte {
 		codeReadings(c, reports)
 		codeLabels(c, reports, described)
 		codeParticulars(c, particulars)
+		if withFixes {
+			codeFixes(c, reports)
+		}
 	})
 }
 
+func hasFixes(reports []api.Report) bool {
+	for i := range reports {
+		if reports[i].FixMs != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func codeFixes(c *columns.Coder, reports []api.Report) {
+	columns.Integers(c, reports, &reports[0].FixMs)
+}
+
 // readReports sets every field that a logged report has.
-func readReports(b []byte, reports []api.Report) (rest []byte, err error) {
+func readReports(b []byte, reports []api.Report, withFixes bool) (rest []byte, err error) {
 	if len(reports) == 0 {
 		return b, nil
 	}
 	return columns.Read(b, func(c *columns.Coder) {
 		codeReadings(c, reports)
 		readTexts(c, reports)
+		if withFixes {
+			codeFixes(c, reports)
+		}
 	})
 }
 
@@ -80,7 +100,7 @@ func readTexts(c *columns.Coder, reports []api.Report) {
 	particulars := make([]api.Particulars, count)
 	codeParticulars(c, particulars)
 	for i, is := range described {
-		reports[i].Particulars = nil
+		reports[i].Particulars, reports[i].FixMs = nil, 0
 		if is {
 			reports[i].Particulars, particulars = &particulars[0], particulars[1:]
 		}

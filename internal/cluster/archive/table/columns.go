@@ -31,6 +31,7 @@ const (
 	hasStatusColumn
 	statusColumn
 	seenColumn
+	fixColumn
 	sizeColumns     // each holds the bits of a float64
 	digitsColumns   = sizeColumns + len(sizeNames)
 	exponentColumns = digitsColumns + len(covNames)
@@ -86,6 +87,7 @@ func newSchema() *columnar.Schema {
 		hasStatusColumn:      plain("has_status", parquet.Leaf(parquet.BooleanType)),
 		statusColumn:         plain("status", parquet.Uint(32)),
 		seenColumn:           delta("seen_ms", parquet.Int(64)),
+		fixColumn:            delta("fix_ms", parquet.Int(64)),
 	}
 	for i, name := range sizeNames {
 		integers[sizeColumns+i] = plain(name, parquet.Leaf(parquet.DoubleType))

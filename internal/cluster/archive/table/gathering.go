@@ -32,7 +32,8 @@ type gatheredScan struct {
 	sequence        uint64
 	stampMs, timeMs int64
 	reports         []gatheredReport
-	remainders      []byte // of all its reports
+	remainders      []byte  // of all its reports
+	fixesMs         []int64 // likewise; nil unless it has a late fix
 }
 
 type gatheredSite struct {
@@ -92,6 +93,12 @@ func (g *gathering) addScan(entry *Entry) {
 			g.textBytes += len(report.Label)
 		}
 		previous = kept.label
+		if report.FixMs != 0 {
+			if scan.fixesMs == nil {
+				scan.fixesMs = make([]int64, len(sent.Tracks))
+			}
+			scan.fixesMs[i] = report.FixMs
+		}
 		if report.Particulars != nil {
 			kept.particulars = g.share(report.Particulars, &scan.site.labels[kept.label])
 		}

@@ -74,6 +74,9 @@ func (r *row) set(g *gathering, at position) {
 	r.Texts[siteColumn], r.Texts[labelColumn] = scan.site.name, scan.site.labels[report.label].text
 	r.Texts[verdictColumn] = string(g.verdicts[report.verdict])
 	r.Integers[seenColumn] = report.seenMs
+	if scan.fixesMs != nil {
+		r.Integers[fixColumn] = scan.fixesMs[at.place]
+	}
 	r.Integers[hasHeadingColumn], r.Integers[headingColumn] = bit(report.hasHeading), int64(report.heading)
 	r.Integers[hasStatusColumn], r.Integers[statusColumn] = bit(report.status.Given), int64(report.status.Value)
 	if report.particulars > 0 {
@@ -131,7 +134,7 @@ func (r *row) report(report *api.Report) error {
 	if r.Integers[hasStatusColumn] != 0 {
 		report.Status = api.Some(uint8(r.Integers[statusColumn]))
 	}
-	report.SeenMs = r.Integers[seenColumn]
+	report.SeenMs, report.FixMs = r.Integers[seenColumn], r.Integers[fixColumn]
 	if r.Integers[hasParticularsColumn] != 0 {
 		report.Particulars = r.particulars()
 	}

@@ -95,7 +95,7 @@ func awkwardEntry(random *rand.Rand) (entry Entry) {
 		}}[random.IntN(4)]
 		report.HeadingDeg = []api.Optional[float64]{{}, api.Some(0.0), api.Some(awkwardNumber(random))}[random.IntN(3)]
 		report.Status = []api.Optional[uint8]{{}, api.Some(uint8(random.IntN(16)))}[random.IntN(2)]
-		report.SeenMs = int64(random.Uint64()) * random.Int64N(2)
+		report.SeenMs, report.FixMs = int64(random.Uint64())*random.Int64N(2), int64(random.Uint64())*random.Int64N(2)
 		scan.Tracks, entry.Verdicts = append(scan.Tracks, report), append(entry.Verdicts, verdicts[random.IntN(len(verdicts))])
 	}
 	entry.Record = sector.Record{Scan: scan}
