@@ -1,14 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/big"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -43,14 +46,21 @@ The nodes and the load share this machine's disk and, unless --cores-per-node pa
 				if err := pinApart(cmd.Context(), cluster.Nodes, cores); err != nil {
 					return err
 				}
-				return f.run(cmd, clusterFile)
+				began := time.Now()
+				if err := f.run(cmd, clusterFile); err != nil || !local.Verbose {
+					return err
+				}
+				logs, err := filepath.Glob(filepath.Join(filepath.Dir(clusterFile), "*", "node.log"))
+				warmMs, endMs := began.UnixMilli()+1000*int64(f.options.WarmUpS), began.UnixMilli()+1000*int64(f.options.Scenario.DurationS)
+				return cmp.Or(err, printPhases(cmd.OutOrStdout(), logs, warmMs, endMs))
 			})
 		},
 	}
 	f.addTo(cmd)
 	local.addTo(cmd)
 	cmd.Flags().IntVar(&cores, "cores-per-node", 0, "pin each node to this many cores of its own, and the load to the rest (needs taskset)")
-	cmd.AddCommand(benchAllCommand(), benchCoreCommand())
+	cmd.Flags().BoolVar(&local.Verbose, "phases", false, "also show where the time to each picture went")
+	cmd.AddCommand(benchAllCommand(), benchCoreCommand(), benchPhasesCommand())
 	root.AddCommand(cmd)
 }
 

@@ -36,8 +36,8 @@ func init() {
 		},
 	}
 	command.Flags().StringVar(&configFile, "config", "node.yaml", "the node's configuration")
-	// It helps to trace a fault; neither gain nor cost was measured, and no journal entry is about it. Off, since the details bury the warnings.
-	// Turn it on while tracing one.
+	// It helps to trace a fault, and `bench phases` reads what it logs (journal/where-the-time-goes.md). Off, since the details bury
+	// the warnings. Turn it on while tracing or timing.
 	command.Flags().BoolVar(&verbose, "verbose", false, "log details too")
 	root.AddCommand(command)
 }

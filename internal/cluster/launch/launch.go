@@ -25,6 +25,7 @@ type Options struct {
 	Replicas     int           // 0 for the default
 	Port         int           // the first node's, which the others follow; 0 for any free ones
 	Retention    time.Duration // of history; 0 for the default
+	Verbose      bool          // the nodes log details too
 }
 
 // Cluster is the running nodes.
@@ -67,7 +68,7 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 		return nil, err
 	}
 	for _, m := range members {
-		p, err := start(o.Program, dir, m)
+		p, err := start(o, dir, m)
 		if err != nil {
 			c.Stop()
 			return nil, err

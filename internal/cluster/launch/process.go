@@ -89,15 +89,18 @@ type process struct {
 	logFile string
 }
 
-func start(program, dir string, m node.Member) (*process, error) {
+func start(o Options, dir string, m node.Member) (*process, error) {
 	path := setup.ConfigFile(dir, m.Name)
 	config, err := node.ReadConfig(path)
 	if err != nil {
 		return nil, err
 	}
 	p := &process{
-		Node:    Node{Name: m.Name, URL: m.URL, DataDir: config.DataDir, Command: []string{program, "node", "--config", path}},
+		Node:    Node{Name: m.Name, URL: m.URL, DataDir: config.DataDir, Command: []string{o.Program, "node", "--config", path}},
 		logFile: filepath.Join(dir, m.Name, "node.log"),
+	}
+	if o.Verbose {
+		p.Command = append(p.Command, "--verbose")
 	}
 	if p.child, err = StartChild(p.Command, p.logFile); err != nil {
 		return nil, err

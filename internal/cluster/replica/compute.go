@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/deadline"
+	"coastpic/internal/cluster/phase"
 	"coastpic/internal/sector"
 	"coastpic/internal/tracking/parallel"
 )
@@ -137,7 +138,9 @@ func (r *replica) track(final bool) func(context.Context, step) error {
 			return nil
 		}
 		return r.spread(ctx, s[0], func() {
+			r.endPhase(ctx, s[0], phase.Begun, r.NowMs())
 			s[0].RunStep()
+			r.endPhase(ctx, s[0], phase.Fused, r.NowMs())
 			if r.Step != nil {
 				r.Step(s[0].Vessels)
 			}
@@ -170,6 +173,7 @@ func (r *replica) show(ctx context.Context, s step) error {
 			r.observe(s[0])
 		}
 		r.publish(s)
+		r.endPhase(ctx, s[0], phase.Drawn, r.NowMs())
 	})
 }
 
@@ -194,6 +198,7 @@ func (r *replica) conclude(ctx context.Context, s step) error {
 	return r.Queue.Do(ctx, r.due(cut, deadline.Alerts), func() {
 		if r.runStep(cut, memory) && cut.Watched() {
 			r.watched.Store(cut)
+			r.endPhase(ctx, cut, phase.Watched, r.NowMs())
 		}
 	})
 }

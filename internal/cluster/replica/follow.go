@@ -10,6 +10,7 @@ import (
 
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/packed"
+	"coastpic/internal/cluster/phase"
 	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
 )
@@ -145,6 +146,10 @@ func (f *follower) apply(ctx context.Context, d decoded) error {
 	f.noteUnpublished(outcome.Cuts, beforeMs)
 	if len(outcome.Cuts) == 0 {
 		return nil
+	}
+	for _, cut := range outcome.Cuts {
+		f.endPhase(ctx, cut, phase.Stamped, entry.StampMs)
+		f.endPhase(ctx, cut, phase.Cut, f.Log.NowMs())
 	}
 	f.doneMs.CompareAndSwap(0, outcome.Cuts[0].DueMs())
 	return give(ctx, f.steps, stepsOf(outcome.Cuts))

@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"context"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"coastpic/internal/cluster/phase"
 	"coastpic/internal/sector"
+	"coastpic/internal/tracking/parallel"
 )
 
 type metrics struct {
@@ -78,6 +81,18 @@ func (r *replica) observe(cut *sector.Cut) {
 	if r.current() {
 		r.metrics.delay.WithLabelValues(kindOf(cut)).Observe(float64(r.Log.NowMs()-cut.TimeMs) / 1000)
 	}
+}
+
+// endPhase notes how far a revision 0 has come at some time.
+func (r *replica) endPhase(ctx context.Context, cut *sector.Cut, ended phase.Phase, atMs int64) {
+	if cut.Final || cut.Revision != 0 {
+		return
+	}
+	end := phase.End{Phase: ended, TimeMs: cut.TimeMs, AfterMs: atMs - cut.TimeMs, Cores: parallel.Cores}
+	if ended == phase.Watched {
+		end.Vessels = cut.Vessels()
+	}
+	end.Log(ctx, r.logger)
 }
 
 func (r *replica) observeTracks(final *sector.Cut) {
