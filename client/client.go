@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -54,6 +55,8 @@ type Config struct {
 	// While answers are slow the client waits up to eight times as long for them to begin.
 	// Time on a long or thin link is not held against a node, so such a link needs no other value.
 	Patience time.Duration
+	// Dial, if set, makes the connections in place of the system, as through a tunnel.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// OnFailure, if set, hears of each failed attempt, on the goroutine that made it.
 	OnFailure func(error)
 	// OnRetry, if set, hears of each answer that asked for a scan again. Some of its reports may have had other verdicts.
@@ -139,6 +142,9 @@ func New(config Config) (*Client, error) {
 func (config Config) Transport() (*http.Transport, error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost, transport.WriteBufferSize, transport.ReadBufferSize = mostSpare, 32<<10, 32<<10
+	if config.Dial != nil {
+		transport.DialContext = config.Dial
+	}
 	if config.CAFile != "" {
 		pem, err := os.ReadFile(config.CAFile)
 		if err != nil {

@@ -2,18 +2,23 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
+	"net/http"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"coastpic/api"
 	"coastpic/client"
 	"coastpic/internal/coast"
+	"coastpic/internal/sleep"
 	"coastpic/internal/trial/load"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/simulate"
@@ -26,6 +31,7 @@ type loadFlags struct {
 	options  load.Options
 	consoles []int
 	hard     bool
+	apart    bool // each site is a process
 	out      string
 }
 
@@ -54,6 +60,11 @@ func (f *loadFlags) addTo(cmd *cobra.Command) {
 	// It checks a live cluster's honesty. Off, since the truth and a whole picture take cores from the run, by an amount not measured. Turn it on
 	// when accuracy matters more than the delays (journal/scoring.md).
 	flags.BoolVar(&f.options.Score, "score", false, "score the pictures received against the truth, with one more console that reads them whole")
+	// It shows what a thousand separate sites on bad links do to a cluster. Off, since the processes and their links add to the delays and to the
+	// load's own cost. Turn it on to test at scale (journal/site-processes.md).
+	flags.BoolVar(&f.apart, "site-processes", false, "each site sends from a process of its own, over its own late and lossy link")
+	cmd.MarkFlagsMutuallyExclusive("site-processes", "plain-sites")
+	cmd.MarkFlagsMutuallyExclusive("site-processes", "hard")
 	flags.StringVar(&f.out, "out", "", "also write the result, as JSON, to this `file`, and a long run's plots beside it")
 }
 
@@ -62,6 +73,13 @@ func (f *loadFlags) resolve() (err error) {
 	counts := slices.Concat(f.consoles, []int{0, 0, 0})
 	if mix.Coast, mix.Strait, mix.Local = counts[0], counts[1], counts[2]; len(f.consoles) > 3 || slices.Min(counts) < 0 || mix.Revisions < 0 {
 		return errors.New("--consoles takes up to three counts, such as 10,100,290, and no count may be negative")
+	}
+	if f.apart {
+		program, err := os.Executable()
+		if err != nil {
+			return err
+		}
+		f.options.SiteCommand = []string{program, "load", "site"}
 	}
 	if f.options.Scenario, err = f.scenario.load(); f.hard {
 		f.options.Harden()
@@ -73,6 +91,7 @@ func (f *loadFlags) run(cmd *cobra.Command, clusterFile string) (err error) {
 	if f.options.Cluster, err = client.ReadCluster(clusterFile); err != nil {
 		return err
 	}
+	f.options.Administer = (&clusterFlags{manifest: clusterFile}).setLimits
 	totalS := int64(f.options.Scenario.DurationS)
 	bar := newProgressBar("starting", totalS)
 	f.options.Progress = func(seconds int, line string) {
@@ -84,6 +103,16 @@ func (f *loadFlags) run(cmd *cobra.Command, clusterFile string) (err error) {
 		return err
 	}
 	return showLoad(cmd, result, f.out)
+}
+
+// setLimits returns once a site's new limits hold.
+func (c *clusterFlags) setLimits(ctx context.Context, wanted api.Act) error {
+	var act api.Act
+	if err := c.ask(ctx, http.MethodPut, "/v1/sites/"+url.PathEscape(wanted.SiteID)+"/limits", wanted.Limits, &act); err != nil {
+		return err
+	}
+	sleep.Until(ctx, act.EffectMs)
+	return nil
 }
 
 func showLoad(cmd *cobra.Command, result *load.Result, out string) error {
@@ -145,7 +174,10 @@ docs/load.md defines each figure.`,
 	cmd.MarkFlagsMutuallyExclusive("site", "no-sites")
 	cmd.MarkFlagsMutuallyExclusive("site", "shares")
 	cobra.CheckErr(cmd.MarkFlagRequired("cluster"))
-	cmd.AddCommand(mergeCommand())
+	cmd.AddCommand(mergeCommand(), &cobra.Command{
+		Use: "site", Short: "Be one site of a load with --site-processes", Args: cobra.NoArgs, Hidden: true,
+		RunE: func(*cobra.Command, []string) error { return load.ServeSite(os.Stdin, os.Stdout) },
+	})
 	root.AddCommand(cmd)
 }
 

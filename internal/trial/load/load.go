@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"coastpic/api"
 	"coastpic/client"
 	"coastpic/internal/sleep"
 	"coastpic/internal/trial/scenario"
@@ -38,6 +39,10 @@ type Options struct {
 	Consoles   Mix  // over all shares
 	NoSites    bool // other processes run them
 	JSONSites  bool
+	// SiteCommand, if set, starts a process that calls [ServeSite]. Each site then has one, behind a late and lossy wire.
+	SiteCommand []string
+	// Administer, if set, makes an act that the scenario needs before it starts, and returns once that has taken effect.
+	Administer func(context.Context, api.Act) error
 	// PlainTimeout, if set, makes each site a plain client that waits this long for every answer.
 	PlainTimeout time.Duration
 	FarSites     bool // a tenth of the plain sites are behind satellite links
@@ -56,6 +61,7 @@ type run struct {
 	Options
 	simulator *simulate.Simulator
 	regions   []client.Region
+	sites     map[string]site
 	judge     *judge
 	late      lateScans
 	stop      context.CancelCauseFunc
@@ -75,6 +81,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if r.Witness == nil {
 		r.Witness = NoWitness{}
 	}
+	defer r.closeSites()
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
@@ -102,6 +109,12 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	if r.simulator, err = simulate.New(r.Scenario, r.Simulation); err != nil {
 		return err
 	}
+	if err := r.administer(ctx); err != nil {
+		return err
+	}
+	if err := r.connectSites(); err != nil {
+		return err
+	}
 	if r.Simulation.StartMs == 0 {
 		r.simulator.StartAt(nowMs() + leadMs + 999)
 	}
@@ -120,6 +133,18 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	return nil
 }
 
+func (r *run) administer(ctx context.Context) error {
+	if r.Administer == nil || r.NoSites || r.simulator.Share != 0 {
+		return nil
+	}
+	for _, act := range r.simulator.Preparation() {
+		if err := r.Administer(ctx, act); err != nil {
+			return fmt.Errorf("preparing the cluster for site %s: %w", act.SiteID, err)
+		}
+	}
+	return nil
+}
+
 func (r *run) listRegions(ctx context.Context) ([]client.Region, error) {
 	c, err := client.New(r.Cluster.Config(r.Cluster.ConsoleToken))
 	if err != nil {
@@ -133,10 +158,6 @@ func (r *run) listRegions(ctx context.Context) ([]client.Region, error) {
 
 // drive returns when the last second has settled, or the context ends.
 func (r *run) drive(ctx context.Context) error {
-	sites, err := r.connectSites()
-	if err != nil {
-		return err
-	}
 	r.Witness.Begin(r.simulator.Coast(), r.simulator.Truth())
 	first, _ := r.simulator.Next() // a scenario lasts at least a second
 	if err := errors.Join(r.startJudge(ctx), r.startConsoles(ctx, first.Truth.Vessels), r.startFinals(ctx)); err != nil {
@@ -152,7 +173,7 @@ func (r *run) drive(ctx context.Context) error {
 	r.tasks.Go(func() { r.settleLateScans(ctx) })
 	r.tasks.Go(func() { r.reportProgress(ctx) })
 	if !r.NoSites {
-		r.sendAll(ctx, sites, first)
+		r.sendAll(ctx, first)
 	}
 	if r.readsFinals() || len(r.consoles) > 0 {
 		sleep.Until(ctx, r.untilMs+settleMs)

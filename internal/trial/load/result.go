@@ -48,6 +48,9 @@ type Result struct {
 	FirstFailure  string     `json:"first_failure,omitempty"`
 	ConsoleBytes  int64      `json:"console_bytes"`
 
+	SiteProcesses int     `json:"site_processes,omitempty"`
+	SiteCores     float64 `json:"site_cores,omitempty"` // of all those together
+
 	Nodes []Cost        `json:"nodes,omitempty"`
 	Trend Trend         `json:"trend,omitempty"` // of a long run in one share
 	Score *score.Result `json:"-"`
@@ -83,6 +86,7 @@ func (r *Result) Merge(other *Result) error {
 	r.WentBack += other.WentBack
 	r.FirstFailure = cmp.Or(r.FirstFailure, other.FirstFailure)
 	r.ConsoleBytes += other.ConsoleBytes
+	r.SiteProcesses, r.SiteCores = r.SiteProcesses+other.SiteProcesses, r.SiteCores+other.SiteCores
 	if r.Trend = nil; len(r.Nodes) < len(other.Nodes) {
 		r.Nodes = other.Nodes
 	}
@@ -91,6 +95,15 @@ func (r *Result) Merge(other *Result) error {
 
 // RetryPercent is the share of reports sent that got no verdict but retry. It is NaN if none was sent.
 func (r *Result) RetryPercent() float64 { return 100 * float64(r.Retried) / float64(r.Sent) }
+
+func (r *Result) nodeCores() (cores float64) {
+	for _, node := range r.Nodes {
+		if node.Name != OwnName {
+			cores += node.Cores
+		}
+	}
+	return cores
+}
 
 type namedDelays struct {
 	name string
@@ -130,10 +143,16 @@ func (r *Result) String() string {
 	for _, node := range r.Nodes {
 		fmt.Fprintf(table, "%s\t%.2f\t%d MiB\n", node.Name, node.Cores, node.PeakBytes>>20)
 	}
+	if r.SiteProcesses > 0 {
+		fmt.Fprintf(table, "%d sites\t%.2f\n", r.SiteProcesses, r.SiteCores)
+	}
 	if len(r.Trend) > 0 {
 		r.Trend.write(table)
 	}
 	_ = table.Flush() // a strings.Builder cannot fail
+	if cores := r.nodeCores(); cores > 0 && v.Total() > 0 && len(r.Shares) == r.OfShares {
+		fmt.Fprintf(&text, "the nodes took %.2f cores, or %.2f for each 100,000 reports a second\n", cores, cores*1e5*float64(seconds)/float64(v.Total()))
+	}
 	fmt.Fprintf(&text, "\nverdicts: %d accepted, %d duplicate, %d conflict, %d late, %d invalid, %d unanswered; %d were due over 10 s late\n",
 		v.Accepted, v.Duplicate, v.Conflict, v.Late, v.Invalid, v.Retry, r.DueLate)
 	if r.Sent > 0 {

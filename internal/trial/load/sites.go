@@ -37,23 +37,30 @@ type site struct {
 }
 
 // connectSites gives each site of this share its own connections, spread over the nodes.
-func (r *run) connectSites() (map[string]site, error) {
-	sites := map[string]site{}
+func (r *run) connectSites() error {
+	r.sites = map[string]site{}
 	for i, listed := range r.simulator.Coast().Sites {
-		if i%r.simulator.Shares != r.simulator.Share {
+		if r.NoSites || i%r.simulator.Shares != r.simulator.Share {
 			continue
 		}
 		token, known := r.Cluster.SiteTokens[listed.ID]
 		if !known {
-			return nil, fmt.Errorf("the cluster has no token for site %s: start it on the coast.json of scenario %s", listed.ID, r.Scenario.Name)
+			return fmt.Errorf("the cluster has no token for site %s: start it on the coast.json of scenario %s", listed.ID, r.Scenario.Name)
 		}
 		connection, err := r.connectSite(token, i)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		sites[listed.ID] = site{connection, r.isFar(i)}
+		r.sites[listed.ID] = site{connection, r.isFar(i) || r.SiteCommand != nil && wireOf(i).RoundTrip >= farRoundTrip}
 	}
-	return sites, nil
+	return nil
+}
+
+func (r *run) closeSites() {
+	for id, site := range r.sites {
+		site.Close()
+		delete(r.sites, id)
+	}
 }
 
 func (r *run) connectSite(token string, first int) (sender, error) {
@@ -66,6 +73,9 @@ func (r *run) connectSite(token string, first int) (sender, error) {
 	}
 	if r.PlainTimeout > 0 {
 		return r.newPlainSite(config, first)
+	}
+	if r.SiteCommand != nil {
+		return r.startSiteProcess(config, wireOf(first))
 	}
 	return client.New(config)
 }
@@ -89,7 +99,7 @@ func (r *run) giveUpAtMs(dueMs int64) int64 {
 }
 
 // sendAll sends each scan when it is due, and returns once each is answered or given up on.
-func (r *run) sendAll(ctx context.Context, sites map[string]site, first *simulate.Step) {
+func (r *run) sendAll(ctx context.Context, first *simulate.Step) {
 	steps := make(chan *simulate.Step, stepsAhead)
 	go func() {
 		defer close(steps)
@@ -103,14 +113,12 @@ func (r *run) sendAll(ctx context.Context, sites map[string]site, first *simulat
 		r.Witness.Truth(&step.Truth)
 		for i := range step.Arrivals {
 			if arrival := &step.Arrivals[i]; sleep.Until(ctx, arrival.ReceivedMs) {
-				posts.Go(func() { r.post(ctx, sites[arrival.Scan.Site], arrival) })
+				posts.Go(func() { r.post(ctx, r.sites[arrival.Scan.Site], arrival) })
 			}
 		}
 	}
 	posts.Wait()
-	for _, site := range sites {
-		site.Close()
-	}
+	r.closeSites()
 }
 
 func (r *run) post(ctx context.Context, site site, arrival *api.Arrival) {

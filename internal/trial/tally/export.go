@@ -3,12 +3,13 @@ package tally
 import (
 	"context"
 	"fmt"
+	"io"
 
 	"coastpic/api"
 	"coastpic/client"
 )
 
-// stretchMs of a busy region's reports fit in a small machine's memory.
+// stretchMs of one region is what a share reads at a time.
 const stretchMs = 5000
 
 // Exported sums up the accepted reports that a cluster holds between two times. Each of several shares takes its own stretches.
@@ -23,16 +24,29 @@ func Exported(ctx context.Context, cluster *client.Client, fromMs, toMs int64, s
 			if stretch++; stretch%shares != share {
 				continue
 			}
-			reports, err := cluster.Reports(ctx, region.ID, fromMs, min(toMs, fromMs+stretchMs-1))
+			var part Tally
+			err := cluster.Export(ctx, region.ID, fromMs, min(toMs, fromMs+stretchMs-1), func(body io.Reader) error {
+				part = Tally{} // a node that fails halfway leaves nothing behind
+				return ReadRuns(body, part.addAccepted)
+			})
 			if err != nil {
 				return nil, fmt.Errorf("the reports of %s from %d: %w", region.ID, fromMs, err)
 			}
-			for i := range reports {
-				if r := &reports[i]; r.Verdict == api.Accepted {
-					t.add(Second{r.Site, r.TimeMs / 1000}, Sum{Saved: 1, Checksum: checksum(r.TimeMs, &r.Report)})
-				}
+			for second, sum := range part {
+				t.add(second, sum)
 			}
 		}
 	}
 	return t, nil
+}
+
+func (t Tally) addAccepted(run Run, reports []api.Report) {
+	if run.Verdict != api.Accepted {
+		return
+	}
+	sum := Sum{Saved: len(reports)}
+	for i := range reports {
+		sum.Checksum += checksum(run.TimeMs, &reports[i])
+	}
+	t.add(Second{run.Site, run.TimeMs / 1000}, sum)
 }
