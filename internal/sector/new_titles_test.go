@@ -86,3 +86,28 @@ func TestAVesselThatAppearsOnABorderIsNeverMissingAndIsFlaggedWhileItIsDouble(t 
 		}
 	}
 }
+
+// The east shows a vague newcomer that lies in the west's waters, until it hears the west's claim.
+func TestAnIDWithoutATitleIsListedAsSoonAsItGivesWay(t *testing.T) {
+	p := newPair(borderedCoast(), promptly)
+	for tenth := range 400 {
+		nowMs := milliseconds(float64(tenth) / 10)
+		if p.tick(nowMs); tenth%10 == 0 && tenth >= 100 {
+			reports := []api.Report{parseReport("1,e=-100,sigma=80", 0)}
+			p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "a", TimeMs: nowMs, Tracks: reports}})
+		}
+	}
+	finalAt := func(index, second int) []api.Track {
+		picture, _ := cutAt(p.cuts[index], float64(second), sector.FinalRevision).Tiles[0].Picture()
+		return picture.Tracks
+	}
+	for second := 11; second < 28; second++ {
+		if east := finalAt(1, second-1); len(east) == 1 && len(finalAt(1, second)) == 0 {
+			if west := finalAt(0, second); len(west) != 1 || !slices.Contains(west[0].Was, east[0].ID) {
+				t.Errorf("%s is gone in second %d, and the west has %+v", east[0].ID, second, west)
+			}
+			return
+		}
+	}
+	t.Error("the east never gave way")
+}

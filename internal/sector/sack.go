@@ -111,14 +111,17 @@ func withList[T any](parts []border.Notice, notice *border.Notice, listOf func(*
 
 // partsOf returns a notice in parts that each fit in a parcel, or none if it is empty.
 func partsOf(notice border.Notice) (parts []border.Notice) {
-	for i := range notice.Claims {
-		labels := &notice.Claims[i].Labels
-		*labels = (*labels)[:min(len(*labels), mostClaimedLabels)]
+	for _, claims := range [][]border.Claim{notice.Claims, notice.Untitled} {
+		for i := range claims {
+			claims[i].Labels = claims[i].Labels[:min(len(claims[i].Labels), mostClaimedLabels)]
+		}
 	}
-	inParts(notice.Claims, parcelBytes, func(c *border.Claim) int { return jsonBytes(c) }, func(claims []border.Claim, _ int) {
-		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Claims: claims, Followed: notice.Followed})
-	})
-	if len(notice.Claims) == 0 {
+	parts = withList(parts, &notice, func(n *border.Notice) *[]border.Claim { return &n.Claims })
+	parts = withList(parts, &notice, func(n *border.Notice) *[]border.Claim { return &n.Untitled })
+	for i := range parts {
+		parts[i].Followed = notice.Followed
+	}
+	if len(parts) == 0 {
 		inParts(notice.Followed, parcelBytes, func(id *string) int { return jsonBytes(id) }, func(followed []string, _ int) {
 			parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Followed: followed})
 		})

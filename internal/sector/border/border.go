@@ -112,6 +112,8 @@ type Notice struct {
 	UpstreamMs int64 `json:"upstream_ms,omitempty"`
 	// Followed are the other sectors' ids that the sender has tracks for, beside those that it claims.
 	Followed []string `json:"followed,omitempty"`
+	// Untitled are the tracks that the sender shows beyond its waters, without titles. Each gives way to any claim on its labels.
+	Untitled []Claim `json:"untitled,omitempty"`
 	// Renamings are the sender's ids that have lately ended in other sectors' tracks.
 	Renamings []tracking.Renaming `json:"renamings,omitempty"`
 	// Lost are the vessels that the sender has lost while no neighbour followed them. Each comes with only some notices.
@@ -154,7 +156,7 @@ func (n *Notice) Empty() bool {
 
 // ChangesFinals reports whether the notice has anything that can change a track for good.
 func (n *Notice) ChangesFinals() bool {
-	return len(n.Claims)+len(n.Followed)+len(n.Renamings)+len(n.Lost)+len(n.Found)+len(n.Leaps)+len(n.Silences) > 0
+	return len(n.Claims)+len(n.Untitled)+len(n.Followed)+len(n.Renamings)+len(n.Lost)+len(n.Found)+len(n.Leaps)+len(n.Silences) > 0
 }
 
 // Side is one sector's place on the coast.

@@ -9,7 +9,7 @@ import (
 )
 
 // When two sectors have shown one vessel, the one that gives way renames a track that it then no longer shows. So the other
-// must list that id among its track's former ones. It learns it from the rival's claim or, if that was lost, from a later notice.
+// must list that id among its track's former ones. It learns it from the rival's notices while it is still shown or, if that was lost, from a later notice.
 
 // renamingsToTell returns the ids that the sector has shown, and that have ended in a neighbour's track.
 func (v *review) renamingsToTell(tracks []api.Track) (renamings []tracking.Renaming) {
@@ -32,8 +32,8 @@ func (r Register) Listing(shown []identity.Finding) Register {
 	return r
 }
 
-// noteUntitled keeps each id that the sector shows without a claim, for as long as a track can list it.
-func (v *review) noteUntitled(before map[string]int64) {
+// noteUntitled keeps each id that the sector shows without a claim, for as long as a track can list it. It returns this final's.
+func (v *review) noteUntitled(before map[string]int64) (shown []Claim) {
 	note := func(id string, shownMs int64) {
 		if v.Untitled == nil {
 			v.Untitled = map[string]int64{}
@@ -49,8 +49,10 @@ func (v *review) noteUntitled(before map[string]int64) {
 		t := &v.tracks[i]
 		if _, titled := v.Titles[t.ID]; !titled && (v.Holds(t.Lat, t.Lon) || v.straddles(t) || v.owes(v.Side, v.timeMs, t)) {
 			note(t.ID, v.timeMs)
+			shown = append(shown, Claim{ID: t.ID, Lat: t.Lat, Lon: t.Lon, Labels: labelsOf(t)})
 		}
 	}
+	return shown
 }
 
 // takeRenamings takes those that concern the sector's own tracks, and that these do not list yet.
@@ -88,13 +90,13 @@ func labelsFromSitesOf(claim *Claim, track *api.Track) (count int) {
 	return count
 }
 
-// rivals returns the claims that will give way to a track, once their sender hears of that: the two share most of their labels, and it has the older title.
-// None will if the sender follows that track already, as another vessel.
+// rivals returns the ids that will give way to a track, once their sender hears of that: the two share most of their labels, and
+// the track has the older title, or the only one. None will if the sender follows that track already, as another vessel.
 func (v *review) rivals(notice Notice, tracks []api.Track) (renamings []tracking.Renaming) {
-	if len(notice.Claims) == 0 {
+	byLabel := claimsByLabel(slices.Concat(notice.Untitled, notice.Claims))
+	if len(byLabel) == 0 {
 		return nil
 	}
-	byLabel := claimsByLabel(notice.Claims)
 	for i := range tracks {
 		track := &tracks[i]
 		if !v.Shares(&track.State) {
@@ -104,7 +106,7 @@ func (v *review) rivals(notice Notice, tracks []api.Track) (renamings []tracking
 		if claim == nil || claim.ID == track.ID || 2*shared <= max(len(claim.Labels), labelsFromSitesOf(claim, track)) {
 			continue
 		}
-		if !v.yields(track, claim) && !slices.Contains(notice.Followed, track.ID) {
+		if (claim.Title == Title{} || !v.yields(track, claim)) && !slices.Contains(notice.Followed, track.ID) {
 			renamings = append(renamings, tracking.Renaming{ID: track.ID, Was: claim.ID})
 		}
 	}

@@ -77,13 +77,13 @@ func (r Register) Review(side *Side, doubt Doubt, timeMs int64, tracks []api.Tra
 		v.markFound(tracks[i].Was...)
 	}
 	v.noteNamesakes(r.Namesakes, notices)
-	v.noteUntitled(r.Untitled)
+	untitled := v.noteUntitled(r.Untitled)
 	v.keepHeirs(r.Heirs)
 	v.takeRenamings(append(renamings, v.seek(r.Sought, notices, tracks)...), tracks)
 	v.keepReturns(r.Returns)
 	return v.Register, Notice{
-		TimeMs: timeMs, Claims: claims, Followed: followed, Renamings: v.renamingsToTell(tracks), Lost: v.lostToTell(),
-		Found: v.found, Kept: v.returnsToTell(), Ships: v.shipsToList(),
+		TimeMs: timeMs, Claims: claims, Untitled: untitled, Followed: followed, Renamings: v.renamingsToTell(tracks),
+		Lost: v.lostToTell(), Found: v.found, Kept: v.returnsToTell(), Ships: v.shipsToList(),
 	}
 }
 
