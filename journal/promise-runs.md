@@ -20,10 +20,12 @@ Somebody who wrote none of these changes made the runs, with `coastpic faults`. 
 | 177 | 671f7b1c | as 173, with the old disk synced | 84 to 258 | 73,819 | only deadlines, with two or more nodes failed |
 | 178 | 671f7b1c | 9507, `--recorders` on `fifty`, 30 ms, 4 faults | 84 to 113 | 5,064,588 | only deadlines: a picture took 2.2 s after a kill, and 3.0 s with no fault |
 | 179 | 671f7b1c | 9508, `--recorders --nodes 5` on `borders`, 30 ms | 74 to 169 | 339,323 | **failed:** a final dropped one vessel for 1 s, 6 s into the load, as a replica froze. The recomputation agrees, so we take it for K-12 |
-| 180 | 671f7b1c | 9509, 2 + 2 and a witness, `--lose-centres --divide` | 33 to 169 | 479,820 | **failed: one id changed without `was`** as its vessel went from r02 to r01, two minutes after the second division, with no fault and no `unheard`. The recomputation agrees. Not traced. Every deadline was met |
+| 180 | 671f7b1c | 9509, 2 + 2 and a witness, `--lose-centres --divide` | 33 to 169 | 479,820 | **failed: one id changed without `was`** as its vessel went from r02 to r01, two minutes after the second division, with no fault and no `unheard`. The recomputation agrees. Traced and mended since: see below. Every deadline was met |
 | 181 | da8fee12 | 9510, `--recorders --nodes 4` on `borders`, 30 ms | 18 to 20 | 336,419 | nothing. The worst picture took 1.3 s |
 
 - **Runs 169, 171 and 172** got I/O errors from a volume that had been mounted again, as run 141 did when another mount namespace held it. Later runs had a namespace of their own, and none did.
+- **Run 180** repeats offline: `faults+incidents` 9509 for 400 s, with `sites_per_sector` 4, at second 315. A false broadcast lay 300 m inside r01, which drew it with its ship's echoes, 3 km off. r02 had only the broadcast,
+  and showed it without a title, since its ellipse crossed the border. When r01 parted the two, r02 gave way, and only then told of its id. So `was` came 3 s late. The division played no part. A notice now lists such ids while they are shown.
 - **Run 173 was the fault's error.** The old disk was put back without a sync, so a power cut 9 s later left one of its files empty. Another node had just been damaged, and the cluster rightly stopped.
 
 **By hand,** at f9062355, on 2 + 1 nodes whose lone one recorded. It answered 76 questions about the past as the others did, with a scoped token too, but for evidence files, which differed by a few bytes that we did not read.
