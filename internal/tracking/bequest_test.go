@@ -133,7 +133,7 @@ func pointersTo(vessels []vessel) (pointers []*vessel) {
 func joinsAfter(before *Memory, nowMs int64, vessels ...vessel) (*Memory, map[ID]ID) {
 	s := &Step{memory: &Memory{vessels: pointersTo(vessels)}, now: &moment{Second: Second{TimeMs: nowMs}}}
 	for g := range vessels {
-		s.shown = append(s.shown, listing{id: vessels[g].id, vessel: &vessels[g]})
+		s.shown = append(s.shown, placing{id: vessels[g].id, place: int32(g)})
 	}
 	s.memory.restore()
 	s.noteHandings(before.handings)

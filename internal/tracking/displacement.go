@@ -100,12 +100,18 @@ func (q *inquiry) addDisplacedSender(odds *suspicion, g int32) {
 // Most `disputed` tracks have no such thing against them, and the flag does not say which do.
 func (s *Step) DisplacedM() map[uint32]float64 {
 	displaced, berths := map[uint32]float64{}, map[uint32]*vessel{}
-	for k := range s.memory.vessels {
+	var unsettled []int // no other is in any doubt
+	for k := range s.memory.outlines {
+		if !s.memory.outlines[k].isSettled() {
+			unsettled = append(unsettled, k)
+		}
+	}
+	for _, k := range unsettled {
 		if v := s.memory.vessels[k]; v.restedMMSI != 0 && v.dark && v.shown {
 			berths[v.restedMMSI] = v
 		}
 	}
-	for k := range s.memory.vessels {
+	for _, k := range unsettled {
 		var way gaussian.Vector
 		switch v := s.memory.vessels[k]; {
 		case v.told.mmsi == 0:

@@ -2,7 +2,6 @@ package tracking
 
 import (
 	"slices"
-	"sync"
 
 	"coastpic/internal/tracking/parallel"
 	"coastpic/internal/tracking/prefetch"
@@ -26,7 +25,7 @@ type excerpt struct {
 	strands *[]strand
 }
 
-var excerptStrands = sync.Pool{New: func() any { return new([]strand) }}
+var excerptStrands scratch[[]strand]
 
 func excerptOf(whole *Memory, sites siteList, roles []role, glance *glance, now *moment) *excerpt {
 	e := &excerpt{before: new(*whole), sites: slices.Clone(sites), roles: roles, whole: whole, glance: glance, complete: true}
@@ -83,7 +82,7 @@ func (e *excerpt) copyStrands(sites siteList, within []int32) {
 	for number := range sites {
 		e.sites[number].first, count = int32(count), count+len(e.ats[number])
 	}
-	e.strands = excerptStrands.Get().(*[]strand)
+	e.strands = excerptStrands.borrow()
 	*e.strands = emptied(*e.strands, count)[:count]
 	parallel.Each(len(sites), 1, func(number int) {
 		all, ats, own := sites[number].strands, e.ats[number], &e.sites[number]

@@ -2,10 +2,10 @@ package tracking
 
 import (
 	"math"
-	"sync"
 
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
+	"coastpic/internal/tracking/nearby"
 	"coastpic/internal/tracking/parallel"
 	"coastpic/internal/tracking/prefetch"
 	"coastpic/internal/tracking/scene"
@@ -51,19 +51,20 @@ type gathering struct {
 type glance struct {
 	// rests means that the step may pass some vessels over. If not, the glimpses only say which vessel each strand has.
 	rests      bool
-	samples    bool        // the sites' pools may go by samples, as they do in a review too
-	outlines   []outline   // the last memory's, brought up to the step's time. They become the next one's
-	glimpses   [][]glimpse // by site, and beside its strands
-	slidings   []sliding   // by site: of this second
-	gatherings []gathering // beside the outlines
-	quarrels   []bool      // by site: its strands fit their vessels worse than honest ones do
+	samples    bool         // the sites' pools may go by samples, as they do in a review too
+	outlines   []outline    // the last memory's, brought up to the step's time. They become the next one's
+	glimpses   [][]glimpse  // by site, and beside its strands
+	slidings   []sliding    // by site: of this second
+	gatherings []gathering  // beside the outlines
+	quarrels   []bool       // by site: its strands fit their vessels worse than honest ones do
+	index      nearby.Index // of the outlines
 }
 
-var glances = sync.Pool{New: func() any { return new(glance) }}
+var glances scratch[glance]
 
 func newGlance(before *Memory, now *moment) *glance {
 	const newVesselsIn = 64
-	g, count, seconds := glances.Get().(*glance), len(before.outlines), float64(now.TimeMs-before.timeMs)/1000
+	g, count, seconds := glances.borrow(), len(before.outlines), float64(now.TimeMs-before.timeMs)/1000
 	g.samples = now.isMostlySettled(before)
 	g.rests = g.samples && !now.reviewsAll()
 	g.outlines = make([]outline, count, count+count/newVesselsIn)
@@ -79,7 +80,7 @@ func newGlance(before *Memory, now *moment) *glance {
 
 func (g *glance) putAway() {
 	g.outlines = nil
-	glances.Put(g)
+	glances.giveBack(g)
 }
 
 // look takes a glimpse of each of a site's strands.

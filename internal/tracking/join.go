@@ -47,15 +47,19 @@ func (e *excerpt) join(m *Memory, out *outcome, now *moment) []int32 {
 	}
 	parallel.Each(len(m.sites), 1, func(number int) { e.tie(number, &m.sites[number], places, now) })
 	clear(*e.strands)
-	excerptStrands.Put(e.strands)
-	m.closeVacancies(places, e.glance.glimpses)
-	m.orderIDs()
+	excerptStrands.giveBack(e.strands)
+	if m.closeVacancies(places, e.glance.glimpses) {
+		m.orderAllIDs()
+	} else {
+		m.orderIDs(occupied(places), e.whole.byID, func(g int32) bool { return e.roles[g] == resting })
+	}
 	m.listMembers(e.glance.glimpses)
 	return places
 }
 
 // closeVacancies renumbers a new memory's vessels once many places are vacant, and some places and glimpses with them.
-func (m *Memory) closeVacancies(places []int32, glimpses [][]glimpse) {
+// It reports whether it has.
+func (m *Memory) closeVacancies(places []int32, glimpses [][]glimpse) bool {
 	const oneIn = 8
 	moved, count := slices.Repeat([]int32{none}, len(m.vessels)+1), int32(0)
 	for g := range m.outlines {
@@ -64,7 +68,7 @@ func (m *Memory) closeVacancies(places []int32, glimpses [][]glimpse) {
 		}
 	}
 	if oneIn*(len(m.vessels)-int(count)) < len(m.vessels) {
-		return
+		return false
 	}
 	vessels, outlines := make([]*vessel, 0, count), make([]outline, 0, count)
 	for g, o := range m.outlines {
@@ -88,6 +92,7 @@ func (m *Memory) closeVacancies(places []int32, glimpses [][]glimpse) {
 	for k, place := range places {
 		places[k] = moved[place+1]
 	}
+	return true
 }
 
 // tie puts a site's part of the excerpt back among its strands.

@@ -1,7 +1,6 @@
 package tracking
 
 import (
-	"cmp"
 	"slices"
 
 	"coastpic/internal/tracking/gaussian"
@@ -24,34 +23,37 @@ type member struct {
 	guest           bool    // and not of a piece of its hull, which is fused with the rest
 }
 
-// listings returns the vessels that are shown, in order of id. Each one's own members come first.
-func (m *Memory) listings(mergers []*merger) []listing {
+// catalogue is the vessels that a step shows. Most are listed just as the memory has them, and so only when they are drawn.
+type catalogue struct {
+	shown  []placing          // in order of id
+	joined map[int32]*listing // by place: those with guests, or with vessels that are merged into them
+}
+
+// catalogueOf returns the vessels that a memory shows. Only those at some places can be guests.
+func catalogueOf(m *Memory, mayBeGuests []int32, mergers []*merger) catalogue {
 	merged, guests := map[int32]bool{}, map[int32][]int32{}
 	for _, merger := range mergers {
 		for _, g := range merger.link {
 			merged[g] = true
 		}
 	}
-	for g := range int32(len(m.outlines)) {
+	for _, g := range mayBeGuests {
 		if host := m.outlines[g].under; host != g && host != none && !merged[g] {
 			guests[host] = append(guests[host], g)
 		}
 	}
-	list := func(g int32, guests []int32) listing {
-		o := &m.outlines[g]
-		l := listing{Point: o.Point, id: o.id, vessel: m.vessels[g], members: m.membersOf(g), rested: o.rested}
-		for _, h := range guests {
-			for _, of := range m.membersOf(h) {
-				of.guest = !m.vessels[h].isPieceOf(g)
-				l.members = append(l.members, of)
-			}
-		}
-		return l
-	}
-	shown := make([]listing, 0, len(m.byID))
+	c := catalogue{make([]placing, 0, len(m.byID)), make(map[int32]*listing, len(guests))}
 	for _, p := range m.byID {
-		if m.outlines[p.place].under == p.place && !merged[p.place] {
-			shown = append(shown, list(p.place, guests[p.place]))
+		if p.shown && (len(merged) == 0 || !merged[p.place]) {
+			c.shown = append(c.shown, p)
+		}
+	}
+	for host, own := range guests {
+		id := m.outlines[host].id
+		for at, _ := findPlacing(c.shown, id); at < len(c.shown) && c.shown[at].id == id; at++ {
+			if c.shown[at].place == host {
+				c.shown[at].joined, c.joined[host] = true, m.listingWith(host, own)
+			}
 		}
 	}
 	for _, merger := range mergers {
@@ -61,24 +63,52 @@ func (m *Memory) listings(mergers []*merger) []listing {
 				others = append(append(others, g), guests[g]...)
 			}
 		}
-		l := list(merger.body, others)
+		l := m.listingWith(merger.body, others)
 		l.id, l.vessel, l.linked = merger.vessel.id, &merger.vessel, merger.others
-		at, _ := findListing(shown, l.id)
-		shown = slices.Insert(shown, at, l)
+		at, _ := findPlacing(c.shown, l.id)
+		c.shown, c.joined[merger.body] = slices.Insert(c.shown, at, placing{id: l.id, place: merger.body, shown: true, joined: true}), l
 	}
-	return shown
+	return c
 }
 
-func findListing(shown []listing, id ID) (int, bool) {
-	return slices.BinarySearchFunc(shown, id, func(l listing, id ID) int { return cmp.Compare(l.id, id) })
+// list sets a listing to the vessel at some place, by itself.
+func (m *Memory) list(l *listing, g int32) {
+	o := &m.outlines[g]
+	l.Point, l.id, l.vessel, l.members, l.linked, l.rested = o.Point, o.id, m.vessels[g], m.membersOf(g), nil, o.rested
 }
 
-// listingOf returns the one with some id, or nil.
-func (s *Step) listingOf(id ID) *listing {
-	if k, found := findListing(s.shown, id); found {
-		return &s.shown[k]
+// listingWith returns the listing of a vessel and some others. Its own members come first.
+func (m *Memory) listingWith(g int32, others []int32) *listing {
+	l := new(listing)
+	m.list(l, g)
+	for _, h := range others {
+		for _, of := range m.membersOf(h) {
+			of.guest = !m.vessels[h].isPieceOf(g)
+			l.members = append(l.members, of)
+		}
 	}
-	return nil
+	return l
+}
+
+// setListing sets a listing to one of the vessels that are shown.
+func (s *Step) setListing(l *listing, p placing) {
+	if p.joined {
+		*l = *s.joined[p.place]
+	} else {
+		s.memory.list(l, p.place)
+	}
+}
+
+// shownAs returns the vessel that is shown with some id, or nil.
+func (s *Step) shownAs(id ID) *vessel {
+	k, found := findPlacing(s.shown, id)
+	switch {
+	case !found:
+		return nil
+	case s.shown[k].joined:
+		return s.joined[s.shown[k].place].vessel
+	}
+	return s.memory.vessels[s.shown[k].place]
 }
 
 // listMembers sorts a memory's strands by vessel, given glimpses of them.

@@ -85,9 +85,9 @@ func (v *vessel) statedExistence() float64 {
 
 // Belief returns the existence of the track with some id before a newcomer's cap, or 0 if the step shows none.
 func (s *Step) Belief(id string) float64 {
-	l := s.listingOf(parseID(id))
-	if l == nil {
+	v := s.shownAs(parseID(id))
+	if v == nil {
 		return 0
 	}
-	return l.vessel.statedExistence()
+	return v.statedExistence()
 }

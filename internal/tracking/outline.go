@@ -1,12 +1,8 @@
 package tracking
 
 import (
-	"cmp"
-	"slices"
-
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/prefetch"
-	"coastpic/internal/tracking/radix"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -88,36 +84,13 @@ func (o *outline) code(c *codec) {
 	c.flags(&o.wellSeen, &o.rested, &o.vacant, &o.entangled, &o.inCrowd)
 }
 
-// placing is where the vessel with some id is in a memory.
-type placing struct {
-	id    ID
-	place int32
-}
-
-func (m *Memory) orderIDs() {
-	m.byID = make([]placing, 0, len(m.outlines))
-	for _, item := range radix.Order(len(m.outlines), func(g int) uint64 { return uint64(m.outlines[g].id) }) {
-		if item.Key != 0 {
-			m.byID = append(m.byID, placing{ID(item.Key), int32(item.Place)})
-		}
-	}
-}
-
-// placeOf returns the place of the vessel with some id, or none.
-func (m *Memory) placeOf(id ID) int32 {
-	if k, found := slices.BinarySearchFunc(m.byID, id, func(p placing, id ID) int { return cmp.Compare(p.id, id) }); found {
-		return m.byID[k].place
-	}
-	return none
-}
-
 // restore makes again what a memory does not store.
 func (m *Memory) restore() {
 	m.outlines = append(m.outlines, make([]outline, len(m.vessels)-len(m.outlines))...)
 	for g, v := range m.vessels {
 		v.outline(&m.outlines[g], int32(g))
 	}
-	m.orderIDs()
+	m.orderAllIDs()
 	glimpses := make([][]glimpse, len(m.sites))
 	for number := range m.sites {
 		for _, t := range m.sites[number].strands {

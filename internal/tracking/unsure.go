@@ -16,11 +16,11 @@ func (r *reacquisition) isUnsure(nowMs int64) bool {
 
 // UnsureMs returns when the track with some id last may have changed places with another, or 0. Its flag may have been up before.
 func (s *Step) UnsureMs(id string) int64 {
-	l := s.listingOf(parseID(id))
-	if l == nil {
+	v := s.shownAs(parseID(id))
+	if v == nil {
 		return 0
 	}
-	return l.vessel.unsureMs
+	return v.unsureMs
 }
 
 // doubtLeavers flags each dark vessel that has just come out of a track in which two had met, and that track. Each lists the other.

@@ -6,7 +6,6 @@ import (
 
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
-	"coastpic/internal/tracking/nearby"
 	"coastpic/internal/tracking/parallel"
 )
 
@@ -28,7 +27,6 @@ type waking struct {
 	sites  siteList
 	now    *moment
 	roles  []role
-	index  nearby.Index
 }
 
 // rolesOf returns the role of each of a memory's vessels.
@@ -49,6 +47,7 @@ func (g *glance) rolesOf(before, final *Memory, sites siteList, now *moment) []r
 }
 
 func (w *waking) wakeAll(final *Memory) {
+	w.index.Reset()
 	for g := range int32(len(w.outlines)) {
 		o := &w.outlines[g]
 		if o.dueMs <= w.now.TimeMs || w.gatherings[g].stirred {

@@ -8,7 +8,6 @@ import (
 
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
-	"coastpic/internal/tracking/radix"
 )
 
 const (
@@ -23,7 +22,7 @@ const (
 type Index struct {
 	entries []entry
 	added   []entry
-	order   []radix.Item
+	order   []uint64
 	strips  []int32 // the numbers of those that hold something, and then one beyond every latitude
 	firsts  []int32 // beside strips: where each begins among the entries
 }
@@ -45,18 +44,8 @@ func (x *Index) Add(p *gaussian.Point, item int32) {
 
 // Sort makes the index ready to search.
 func (x *Index) Sort() {
-	x.order, x.entries = slices.Grow(x.order[:0], 2*len(x.added)), x.entries[:0]
-	for i := range x.added {
-		x.order = append(x.order, radix.Item{Key: radix.Float(x.added[i].lon), Place: i})
-	}
-	radix.Sort(x.order)
-	for i := range x.order {
-		x.order[i].Key = uint64(int64(x.added[x.order[i].Place].strip) - math.MinInt32)
-	}
-	radix.Sort(x.order)
-	for _, item := range x.order {
-		x.entries = append(x.entries, x.added[item.Place])
-	}
+	x.entries = slices.Grow(x.entries[:0], len(x.added))[:len(x.added)]
+	x.sort()
 	x.strips, x.firsts = x.strips[:0], x.firsts[:0]
 	for i := range x.entries {
 		if i == 0 || x.entries[i].strip != x.entries[i-1].strip {
