@@ -123,9 +123,9 @@ func (w *writer) add(ctx context.Context, item table.Entry, proofs []*proof, rep
 	return w.open.addReports(item, verdicts)
 }
 
-// addReports unpacks a scan only to encode it, or if admission has left no entry for the ledger.
+// addReports unpacks a scan only if admission has left no entry for the ledger, as when it has no reports.
 func (s *openStretch) addReports(item table.Entry, verdicts verdictRuns) (err error) {
-	if b := item.Record.Packed.Record; item.Record.Scan == nil && b != nil && (s.table != nil || item.Ledger.IsZero()) {
+	if b := item.Record.Packed.Record; item.Record.Scan == nil && b != nil && item.Ledger.IsZero() {
 		if item.Record, err = packed.Unpack(b); err != nil {
 			return err
 		}

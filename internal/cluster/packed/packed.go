@@ -13,6 +13,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/catalogue"
 	"coastpic/internal/sector"
+	"coastpic/internal/tracking/columns"
 )
 
 // A record's first byte is its kind. These are beside the sector's own.
@@ -62,7 +63,7 @@ func (r *reader) site() string {
 func Decode(b []byte) (record sector.Record, err error) {
 	switch {
 	case catalogue.IsRecord(b): // to the sector, it is a tick
-	case len(b) > 0 && (b[0] == scanRecord || b[0] == fixesRecord):
+	case isInColumns(b):
 		return Unpack(bytes.Clone(b))
 	case len(b) > 0 && b[0] == scanByRowsRecord:
 		record.Scan, err = decodeByRows(b[1:])
@@ -70,6 +71,27 @@ func Decode(b []byte) (record sector.Record, err error) {
 		return sector.DecodeRecord(b)
 	}
 	return record, err
+}
+
+func isInColumns(b []byte) bool { return len(b) > 0 && (b[0] == scanRecord || b[0] == fixesRecord) }
+
+// Open is Decode for bytes that will not change. The record may refer to them.
+func Open(b []byte) (sector.Record, error) {
+	if isInColumns(b) {
+		return Unpack(b)
+	}
+	return Decode(b)
+}
+
+// FirstPosition takes the bytes of a record's Packed that has reports, and reads little of them.
+func FirstPosition(b []byte) (lat, lon float64) {
+	r := reader{record: b[1:]}
+	_, _, count := r.site(), r.signed(), r.unsigned()
+	positions := make([][2]float64, count)
+	_, _ = columns.Read(r.rest(), func(c *columns.Coder) { // they have been unpacked once
+		columns.Numbers(c, positions, &positions[0][0], &positions[0][1])
+	})
+	return positions[0][0], positions[0][1]
 }
 
 // Unpack is Decode for the bytes of a record's Packed. The record refers to them.

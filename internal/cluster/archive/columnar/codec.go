@@ -2,14 +2,12 @@ package columnar
 
 import (
 	"github.com/klauspost/compress/zstd"
-	"github.com/parquet-go/parquet-go/format"
 )
 
-// pageBytes is where a column's page is closed. Each is compressed alone.
+// pageBytes is more than a page of numbers has. Each is compressed alone.
 const pageBytes = 128 << 10
 
-// codec is zstd with a window that fits a page. Parquet's own has a pool of encoders of 8 MB each,
-// which the collector empties between groups.
+// codec is zstd with a window that fits a page.
 type codec struct {
 	encoder *zstd.Encoder
 	decoder *zstd.Decoder
@@ -25,10 +23,4 @@ func newCodec() *codec {
 	return &codec{encoder, decoder}
 }
 
-func (*codec) String() string                            { return "ZSTD" }
-func (*codec) CompressionCodec() format.CompressionCodec { return format.Zstd }
-
-func (c *codec) Encode(to, from []byte) ([]byte, error) {
-	return c.encoder.EncodeAll(from, to[:0]), nil
-}
 func (c *codec) Decode(to, from []byte) ([]byte, error) { return c.decoder.DecodeAll(from, to[:0]) }

@@ -73,18 +73,18 @@ func newSchema() *columnar.Schema {
 	}
 	degrees := parquet.Decimal(degreePlaces, 10, parquet.Int64Type) // deltas are packed as wide as the leap to the next vessel
 	integers := [integerColumns]columnar.Column{
-		timeColumn:      columnar.Delta("time_ms", parquet.Int(64)),
+		timeColumn:      columnar.Delta("time_ms", parquet.Int(64)).Bounded(),
 		finalColumn:     columnar.Plain("final", parquet.Leaf(parquet.BooleanType)),
-		mmsiColumn:      columnar.Plain("mmsi", parquet.Uint(32)),
+		mmsiColumn:      columnar.Listed("mmsi", parquet.Uint(32)),
 		seenColumn:      columnar.Delta("seen_ms", parquet.Int(64)),
-		latColumn:       columnar.Plain("lat", degrees),
-		lonColumn:       columnar.Plain("lon", degrees),
+		latColumn:       columnar.Plain("lat", degrees).Bounded(),
+		lonColumn:       columnar.Plain("lon", degrees).Bounded(),
 		veColumn:        decimal("ve", speedPlaces),
 		vnColumn:        decimal("vn", speedPlaces),
 		existenceColumn: decimal("existence", existencePlaces),
 		headingColumn:   decimal("heading_deg", headingPlaces),
-		statusColumn:    columnar.Plain("status", parquet.Int(32)),
-		flagsColumn:     columnar.Plain("flags", parquet.Int(32)),
+		statusColumn:    columnar.Listed("status", parquet.Int(32)),
+		flagsColumn:     columnar.Listed("flags", parquet.Int(32)),
 		boundColumn:     columnar.Delta("bound_m", parquet.Int(32)),
 		witnessesColumn: columnar.Delta("witnesses", parquet.Int(32)),
 	}

@@ -56,10 +56,10 @@ var sizeNames = [...]string{"to_bow_m", "to_stern_m", "to_port_m", "to_starboard
 
 // Decimal places of the columns that have a fixed number.
 const (
-	degreePlaces    = 7
-	speedPlaces     = 3
-	existencePlaces = 4
-	headingPlaces   = 2
+	degreePlaces, degreeUnit       = 7, 1e7
+	speedPlaces, speedUnit         = 3, 1e3
+	existencePlaces, existenceUnit = 4, 1e4
+	headingPlaces, headingUnit     = 2, 1e2
 )
 
 var schema = newSchema()
@@ -67,34 +67,34 @@ var schema = newSchema()
 func newSchema() *columnar.Schema {
 	delta, plain, listed := columnar.Delta, columnar.Plain, columnar.Listed
 	integers := [integerColumns]columnar.Column{
-		sequenceColumn:       delta("sequence", parquet.Int(64)),
+		sequenceColumn:       delta("sequence", parquet.Int(64)).Bounded(),
 		placeColumn:          delta("place", parquet.Int(32)),
-		loggedColumn:         delta("logged_ms", parquet.Int(64)),
-		timeColumn:           delta("time_ms", parquet.Int(64)),
-		latColumn:            plain("lat", parquet.Decimal(degreePlaces, 10, parquet.Int64Type)),
-		lonColumn:            plain("lon", parquet.Decimal(degreePlaces, 10, parquet.Int64Type)),
+		loggedColumn:         delta("logged_ms", parquet.Int(64)).Bounded(),
+		timeColumn:           delta("time_ms", parquet.Int(64)).Bounded(),
+		latColumn:            plain("lat", parquet.Decimal(degreePlaces, 10, parquet.Int64Type)).Bounded(),
+		lonColumn:            plain("lon", parquet.Decimal(degreePlaces, 10, parquet.Int64Type)).Bounded(),
 		veColumn:             delta("ve", parquet.Decimal(speedPlaces, 10, parquet.Int64Type)),
 		vnColumn:             delta("vn", parquet.Decimal(speedPlaces, 10, parquet.Int64Type)),
 		existenceColumn:      listed("existence", parquet.Decimal(existencePlaces, 10, parquet.Int64Type)),
-		mmsiColumn:           plain("mmsi", parquet.Uint(32)),
+		mmsiColumn:           listed("mmsi", parquet.Uint(32)),
 		hasParticularsColumn: plain("has_particulars", parquet.Leaf(parquet.BooleanType)),
-		shipTypeColumn:       plain("ship_type", parquet.Uint(32)),
-		lengthColumn:         plain("length_m", parquet.Uint(32)),
-		beamColumn:           plain("beam_m", parquet.Uint(32)),
-		imoColumn:            plain("imo", parquet.Uint(32)),
+		shipTypeColumn:       listed("ship_type", parquet.Uint(32)),
+		lengthColumn:         listed("length_m", parquet.Uint(32)),
+		beamColumn:           listed("beam_m", parquet.Uint(32)),
+		imoColumn:            listed("imo", parquet.Uint(32)),
 		hasHeadingColumn:     plain("has_heading", parquet.Leaf(parquet.BooleanType)),
 		headingColumn:        delta("heading_deg", parquet.Decimal(headingPlaces, 10, parquet.Int64Type)),
 		hasStatusColumn:      plain("has_status", parquet.Leaf(parquet.BooleanType)),
-		statusColumn:         plain("status", parquet.Uint(32)),
+		statusColumn:         listed("status", parquet.Uint(32)),
 		seenColumn:           delta("seen_ms", parquet.Int(64)),
 		fixColumn:            delta("fix_ms", parquet.Int(64)),
 	}
 	for i, name := range sizeNames {
-		integers[sizeColumns+i] = plain(name, parquet.Leaf(parquet.DoubleType))
+		integers[sizeColumns+i] = listed(name, parquet.Leaf(parquet.DoubleType))
 	}
 	for i, name := range covNames {
 		integers[digitsColumns+i] = delta("cov_"+name+"_digits", parquet.Int(32))
-		integers[exponentColumns+i] = listed("cov_"+name+"_exponent", parquet.Int(32))
+		integers[exponentColumns+i] = columnar.Small("cov_" + name + "_exponent")
 	}
 	texts := [stringColumns]columnar.Column{
 		siteColumn:        listed("site", parquet.String()),
@@ -103,7 +103,7 @@ func newSchema() *columnar.Schema {
 		nameColumn:        listed("name", parquet.String()),
 		callSignColumn:    listed("call_sign", parquet.String()),
 		destinationColumn: listed("destination", parquet.String()),
-		remaindersColumn:  {Name: "remainders", Node: parquet.Leaf(parquet.ByteArrayType)},
+		remaindersColumn:  columnar.Bytes("remainders"),
 	}
 	return columnar.NewSchema("reports", integers[:], texts[:])
 }

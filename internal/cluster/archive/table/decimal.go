@@ -90,3 +90,48 @@ func magnitude(x float64) int {
 	}
 	return m
 }
+
+// nearest is the nearest integer to a number, or else one that is far from it.
+func nearest(x float64) int32 {
+	const rounder = 3 << 51 // to add it leaves that in the lowest bits
+	return int32(math.Float64bits(float64(x) + rounder))
+}
+
+// scale is an exponent, and what goes to its digits and back.
+type scale struct {
+	exponent             int64
+	inverse, times, over float64
+}
+
+// scalesOfBinade is for the numbers with one binary exponent: the power of ten that they may reach, and their scales below and from that.
+type scalesOfBinade struct {
+	step   float64
+	scales [2]*scale
+}
+
+var usualScales = func() (all [1 << 11]scalesOfBinade) {
+	var scales [2*maxExponent + 1]scale
+	for i := range scales {
+		e := i - maxExponent
+		scales[i] = scale{int64(e), powerOfTen(-e), powerOfTen(max(e, 0)), powerOfTen(max(-e, 0))}
+	}
+	for binary := range all {
+		m := (binary - 1023) * 78913 >> 18
+		all[binary].step = powerOfTen(m + 1)
+		for above := range 2 {
+			e := m + above + 1 - usualDigits
+			if e < -maxExponent || e > maxExponent {
+				e = 0
+			}
+			all[binary].scales[above] = &scales[e+maxExponent]
+		}
+	}
+	return all
+}()
+
+// usualScaleOf returns the scale at which a number has the usual number of digits.
+func usualScaleOf(x float64) *scale {
+	size := math.Float64bits(x) &^ (1 << 63)
+	of := &usualScales[size>>52]
+	return of.scales[(math.Float64bits(of.step)-1-size)>>63]
+}

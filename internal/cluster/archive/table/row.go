@@ -34,65 +34,69 @@ type remainders [headingRemainder + 1]int64
 
 const headingRemainder = len(fixed) + len(covNames)
 
-// rounded is a report's numbers in decimal. They fit, since roundAt gives zero for any that would not.
-type rounded struct {
-	fixed     [len(fixed)]int32
-	heading   int32
-	digits    [len(covNames)]int32
-	exponents [len(covNames)]int8
+// set fills the row with one of a sheaf's reports.
+func (r *row) set(s *sheaf, at position) {
+	gathered, scan := &s.scans[at.scan], s.records[at.scan].Scan
+	report, to := &scan.Tracks[at.place], (*[integerColumns]int64)(r.Integers)
+	to[sequenceColumn], to[placeColumn] = int64(gathered.sequence), int64(at.place)
+	to[loggedColumn], to[timeColumn] = gathered.stampMs, scan.TimeMs
+	to[mmsiColumn], to[seenColumn], to[fixColumn] = int64(report.MMSI), report.SeenMs, report.FixMs
+	to[hasHeadingColumn], to[hasStatusColumn] = bit(report.HeadingDeg.Given), bit(report.Status.Given)
+	to[statusColumn] = int64(report.Status.Value)
+	r.Texts[siteColumn], r.Texts[labelColumn] = scan.Site, report.Label
+	r.Texts[verdictColumn] = string(gathered.verdicts[min(int(at.place), len(gathered.verdicts)-1)])
+	if report.Particulars != nil {
+		r.setParticulars(report.Particulars)
+	}
+	if !setShortNumbers(to, report) {
+		r.setNumbers(report)
+	}
 }
 
-// round takes a report's numbers, and appends their remainders unless all are zero.
-func (r *rounded) round(report *api.Report, packed []byte) []byte {
+// setShortNumbers is setNumbers for what most sites send: it has no branches, and reports whether it has left no remainder.
+func setShortNumbers(to *[integerColumns]int64, report *api.Report) bool {
+	var differing uint64
+	at := func(column int, x, unit float64) {
+		digits := nearest(x * unit)
+		to[column], differing = int64(digits), differing|(math.Float64bits(float64(digits)/unit)^math.Float64bits(x))
+	}
+	at(latColumn, report.Lat, degreeUnit)
+	at(lonColumn, report.Lon, degreeUnit)
+	at(veColumn, report.Ve, speedUnit)
+	at(vnColumn, report.Vn, speedUnit)
+	at(existenceColumn, report.Existence, existenceUnit)
+	at(headingColumn, report.HeadingDeg.Value, headingUnit)
+	for i, x := range &report.Cov {
+		scale := usualScaleOf(x)
+		digits := nearest(x * scale.inverse)
+		to[digitsColumns+i], to[exponentColumns+i] = int64(digits), scale.exponent
+		differing |= math.Float64bits(float64(digits)*scale.times/scale.over) ^ math.Float64bits(x)
+	}
+	return differing == 0
+}
+
+// setNumbers takes any numbers. They fit their columns, since roundAt gives zero for any that would not.
+func (r *row) setNumbers(report *api.Report) {
 	var rest remainders
 	for i, field := range fixedFields(report) {
 		d := roundAt(*field, -fixed[i].places)
-		r.fixed[i], rest[i] = int32(d.digits), d.remainder(*field)
+		r.Integers[fixed[i].column], rest[i] = d.digits, d.remainder(*field)
 	}
 	for i, x := range report.Cov {
 		var d decimal
 		d, rest[len(fixed)+i] = roundSignificant(x)
-		r.digits[i], r.exponents[i] = int32(d.digits), int8(d.exponent)
+		r.Integers[digitsColumns+i], r.Integers[exponentColumns+i] = d.digits, int64(d.exponent)
 	}
 	heading := roundAt(report.HeadingDeg.Value, -headingPlaces)
-	r.heading, rest[headingRemainder] = int32(heading.digits), heading.remainder(report.HeadingDeg.Value)
-	if rest != (remainders{}) {
-		for _, remainder := range rest {
-			packed = binary.AppendVarint(packed, remainder)
-		}
+	r.Integers[headingColumn], rest[headingRemainder] = heading.digits, heading.remainder(report.HeadingDeg.Value)
+	if rest == (remainders{}) {
+		return
 	}
-	return packed
-}
-
-// set fills the row with one of a gathering's reports.
-func (r *row) set(g *gathering, at position) {
-	scan := &g.scans[at.scan]
-	report := &scan.reports[at.place]
-	r.Integers[sequenceColumn], r.Integers[placeColumn] = int64(scan.sequence), int64(at.place)
-	r.Integers[loggedColumn], r.Integers[timeColumn] = scan.stampMs, scan.timeMs
-	r.Integers[mmsiColumn] = int64(report.mmsi)
-	r.Texts[siteColumn], r.Texts[labelColumn] = scan.site.name, scan.site.labels[report.label].text
-	r.Texts[verdictColumn] = string(g.verdicts[report.verdict])
-	r.Integers[seenColumn] = report.seenMs
-	if scan.fixesMs != nil {
-		r.Integers[fixColumn] = scan.fixesMs[at.place]
+	packed := make([]byte, 0, len(rest)*binary.MaxVarintLen64)
+	for _, remainder := range rest {
+		packed = binary.AppendVarint(packed, remainder)
 	}
-	r.Integers[hasHeadingColumn], r.Integers[headingColumn] = bit(report.hasHeading), int64(report.heading)
-	r.Integers[hasStatusColumn], r.Integers[statusColumn] = bit(report.status.Given), int64(report.status.Value)
-	if report.particulars > 0 {
-		r.setParticulars(g.particulars[report.particulars-1])
-	}
-	for i, digits := range report.fixed {
-		r.Integers[fixed[i].column] = int64(digits)
-	}
-	for i, digits := range report.digits {
-		r.Integers[digitsColumns+i], r.Integers[exponentColumns+i] = int64(digits), int64(report.exponents[i])
-	}
-	remainders := scan.remainders[:report.remaindersEnd]
-	if at.place > 0 {
-		remainders = remainders[scan.reports[at.place-1].remaindersEnd:]
-	}
-	r.Texts[remaindersColumn] = string(remainders)
+	r.Texts[remaindersColumn] = string(packed)
 }
 
 func (r *row) setParticulars(p *api.Particulars) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/packed"
 	"coastpic/internal/sector"
 	"coastpic/internal/trial/scenario"
 	"coastpic/internal/trial/simulate"
@@ -47,6 +48,10 @@ func TestAReportTakesAtMost48Bytes(t *testing.T) {
 func BenchmarkStretch(b *testing.B) {
 	for _, name := range []string{"strait", "strait+exact", "bay", "foreign-trackers"} {
 		entries, reports := traffic(b, name)
+		for i := range entries { // as a replica hands them over
+			record, _ := packed.Decode(packed.Append(nil, entries[i].Record))
+			entries[i].Record = sector.Record{Packed: record.Packed}
+		}
 		content := write(b, entries)
 		measure := func(verb string, do func()) {
 			b.Run(name+"/"+verb, func(b *testing.B) {
