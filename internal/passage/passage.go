@@ -31,8 +31,8 @@ type Question struct {
 // Area is a question's, made ready for many points. It never changes.
 type Area struct {
 	Question
-	// South and North bound it, so that most of a file's rows need only their latitude read.
-	South, North float64
+	// Around holds all of it, so that most of a file need not be read. For a ship's waters it may reach past ±180°.
+	Around coast.Bounds
 
 	ring   coast.Ring
 	course map[int64][]api.TrailPoint // by second: two tracks may have one MMSI
@@ -41,18 +41,20 @@ type Area struct {
 
 // Area returns the question's.
 func (q Question) Area() *Area {
-	a := &Area{Question: q, South: math.Inf(1), North: math.Inf(-1), course: map[int64][]api.TrailPoint{}}
-	switch {
-	case q.Box != nil:
-		a.South, a.North = q.Box.South, q.Box.North
-	case len(q.Polygon) > 0:
+	a := &Area{Question: q, course: map[int64][]api.TrailPoint{}}
+	if q.Box == nil && len(q.Polygon) > 0 {
 		a.ring = coast.NewRing(q.Polygon)
-		a.Box, a.South, a.North = &a.ring.Bounds, a.ring.Bounds.South, a.ring.Bounds.North
+		a.Box = &a.ring.Bounds
 	}
+	around := coast.Bounds{West: math.Inf(1), South: math.Inf(1), East: math.Inf(-1), North: math.Inf(-1)}
 	for _, p := range q.Course {
-		reach := q.WithinM / geo.ScaleAt(p.Lat).NorthM
-		a.South, a.North, a.course[p.TimeMs] = min(a.South, p.Lat-reach), max(a.North, p.Lat+reach), append(a.course[p.TimeMs], p)
+		scale := geo.ScaleAt(p.Lat)
+		northDeg, eastDeg := q.WithinM/scale.NorthM, q.WithinM/scale.EastM
+		around.South, around.North = min(around.South, p.Lat-northDeg), max(around.North, p.Lat+northDeg)
+		around.West, around.East = min(around.West, p.Lon-eastDeg), max(around.East, p.Lon+eastDeg)
+		a.course[p.TimeMs] = append(a.course[p.TimeMs], p)
 	}
+	a.Around = *cmp.Or(a.Box, &around)
 	if q.Sight != nil {
 		a.sight = q.Sight.Sight()
 	}

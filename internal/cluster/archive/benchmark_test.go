@@ -146,7 +146,7 @@ func benchmarkStored(b *testing.B, open func() *Archive) {
 	middle := tracks[len(tracks)/2]
 	box := coast.Bounds{West: middle.Lon, South: middle.Lat, East: middle.Lon, North: middle.Lat}.Widened(10_000)
 	measure(b, "a-minute's-tracks-in-a-box", open, func(b *testing.B, a *Archive) {
-		must(b, a.storedBetween(b.Context(), measuredMs-15_000, measuredMs+44_000, false, box.Contains, func(*shown.Picture) error { return nil }))
+		must(b, a.storedBetween(b.Context(), measuredMs-15_000, measuredMs+44_000, false, &box, func(*shown.Picture) error { return nil }))
 	})
 	measure(b, "a-minute's-reports-in-a-box", open, func(b *testing.B, a *Archive) {
 		count, wanted := 0, table.Selection{FromMs: measuredMs - 15_000, ToMs: measuredMs + 44_999, Within: anywhere, Box: &box}

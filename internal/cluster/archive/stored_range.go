@@ -44,7 +44,7 @@ func (h *History) ServeStored(w http.ResponseWriter, r *http.Request) {
 	}
 	layout := h.Layout()
 	h.serveLines(w, r, layout, func(a *Archive, region int, _, _ int64, lines *bufio.Writer) error {
-		return a.storedBetween(r.Context(), fromMs, toMs, revision == "", within, func(stored *shown.Picture) error {
+		return a.storedBetween(r.Context(), fromMs, toMs, revision == "", box, func(stored *shown.Picture) error {
 			picture := PictureOf(stored, layout, region, within)
 			picture.Seal()
 			_, err := lines.Write(append(picture.AppendJSON(lines.AvailableBuffer()), '\n'))
@@ -67,10 +67,10 @@ func PictureOf(stored *shown.Picture, layout *coast.Layout, region int, within f
 	}
 }
 
-// storedBetween calls each for the finals or the revisions 0 of some seconds, in order. They may lack the tracks that are not within.
+// storedBetween calls each for the finals or the revisions 0 of some seconds, in order. They may lack the tracks outside a box, which may be nil.
 // It leaves out those that were never shown, or are not kept, or are not cut yet, and fails for any other.
 func (a *Archive) storedBetween(
-	ctx context.Context, fromMs, toMs int64, final bool, within func(lat, lon float64) bool, each func(*shown.Picture) error,
+	ctx context.Context, fromMs, toMs int64, final bool, box *coast.Bounds, each func(*shown.Picture) error,
 ) error {
 	if err := a.checkBegun(); err != nil {
 		return err
@@ -80,7 +80,7 @@ func (a *Archive) storedBetween(
 		return err
 	}
 	defer done()
-	wanted := shown.Selection{Within: within, Moments: func(m shown.Moment) bool { return m.Final == final && fromMs <= m.TimeMs && m.TimeMs <= toMs }}
+	wanted := shown.Selection{Box: box, Moments: func(m shown.Moment) bool { return m.Final == final && fromMs <= m.TimeMs && m.TimeMs <= toMs }}
 	pace, read := a.requestPace(), new(shelf.Seal)
 	var pictures []*shown.Picture // of the stretch that was last read
 	m := shown.Moment{TimeMs: (min(fromMs, a.clockMs.Load()+1) + 999) / 1000 * 1000, Final: final}

@@ -166,7 +166,7 @@ func TestOneMomentARangeAndABoxAreThoseOfTheWholeStretch(t *testing.T) {
 	r, box := w.replicas[0], coast.Bounds{West: -2, South: 50.505, East: -1, North: 50.525}
 	const fromMs, toMs = beginMs + 5000, beginMs + 48_000
 	var ranged []*shown.Picture
-	w.must(r.storedBetween(t.Context(), fromMs, toMs, false, box.Contains, func(p *shown.Picture) error {
+	w.must(r.storedBetween(t.Context(), fromMs, toMs, false, &box, func(p *shown.Picture) error {
 		ranged = append(ranged, p)
 		return nil
 	}))

@@ -50,12 +50,13 @@ func (f *File) Rows(group int) int {
 type Rows struct {
 	integers, texts []cursor
 	row             Row
+	count           int
 	err             error
 }
 
 // Read starts on a row group that has rows. Columns that an older file lacks are read as zero.
 func (f *File) Read(group int) *Rows {
-	rows := &Rows{row: f.schema.newRow()}
+	rows := &Rows{row: f.schema.newRow(), count: f.Rows(group)}
 	cursors := func(columns []Column) []cursor {
 		cursors := make([]cursor, len(columns))
 		for i, column := range columns {
@@ -82,18 +83,23 @@ func (r *Rows) page(column, row int) []int64 {
 	return c.values[row-c.first:]
 }
 
-// Pairs calls each with runs of two columns' values, from the first row to the last. It must not read those columns of other rows.
-func (r *Rows) Pairs(a, b, count int, each func(first int, as, bs []int64) error) (err error) {
-	for first := 0; first < count && err == nil; {
-		as, bs := r.page(a, first), r.page(b, first)
-		length := min(len(as), len(bs), count-first)
-		if length == 0 {
-			return cmp.Or(r.err, errors.New("the file lacks a column that all have"))
-		}
-		err = each(first, as[:length], bs[:length])
-		first += length
+// pair is page for two columns that every file has.
+func (r *Rows) pair(a, b, row int) (as, bs []int64) {
+	as, bs = r.page(a, row), r.page(b, row)
+	length := min(len(as), len(bs), r.count-row)
+	if length == 0 {
+		r.err = cmp.Or(r.err, errors.New("the file lacks a column that all have"))
 	}
-	return cmp.Or(r.err, err)
+	return as[:length], bs[:length]
+}
+
+// Pairs calls each with runs of two columns' values, from the first row to the last. It must not read those columns of other rows.
+func (r *Rows) Pairs(a, b int, each func(as, bs []int64)) {
+	for row := 0; row < r.count && r.err == nil; {
+		as, bs := r.pair(a, b, row)
+		each(as, bs)
+		row += len(as)
+	}
 }
 
 // Text returns one value. It shares memory with others of its page.

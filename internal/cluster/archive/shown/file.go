@@ -5,15 +5,17 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"coastpic/internal/cluster/archive/columnar"
+	"coastpic/internal/coast"
 )
 
-// A file is one row group, in order of id, then revision 0 before the final, then time. So neighbouring rows are much
-// alike, and a vessel's are together. Its metadata lists the pictures, since one without tracks has no row, and has an index.
+// A file is one row group. An id's rows are together: revision 0 before the final, each in order of time. So neighbouring rows are
+// much alike. The ids are in order of place, where earlier releases had them in their own order.
+// Its metadata lists the pictures, since one without tracks has no row, and has an index of the ids.
 const (
 	picturesKey = "coastpic.pictures.v1"
 	indexKey    = "coastpic.vessels.v1"
@@ -24,7 +26,7 @@ func Write(to io.Writer, pictures []*Picture, beforeStep func()) error {
 	pictures = slices.SortedFunc(slices.Values(pictures), func(a, b *Picture) int {
 		return cmp.Or(cmp.Compare(bit(a.Final), bit(b.Final)), cmp.Compare(a.TimeMs, b.TimeMs))
 	})
-	order := byID(pictures, beforeStep)
+	order := byVessel(pictures, beforeStep)
 	file, vessels := columnar.NewWriter(to, schema, beforeStep), indexer{}
 	err := file.WriteGroup(len(order), func(i int, row *columnar.Row) {
 		p := pictures[order[i].picture]
@@ -51,26 +53,40 @@ func bit(set bool) int64 {
 
 type place struct{ picture, track int32 }
 
-// byID is a counting sort of all the pictures' tracks.
-func byID(pictures []*Picture, beforeStep func()) []place {
-	next := map[string]int32{} // first each id's number of rows, and then where its next one goes
+// byVessel is a counting sort of all the pictures' tracks.
+func byVessel(pictures []*Picture, beforeStep func()) []place {
+	type rowsOfID struct {
+		id    string
+		along uint64
+		next  int32 // first its number of rows, and then where its next one goes
+	}
+	var ids, ofTrack []*rowsOfID
+	byID := map[string]*rowsOfID{}
 	for _, p := range pictures {
 		beforeStep()
 		for i := range p.tracks {
-			next[p.tracks[i].id]++
+			t := &p.tracks[i]
+			rows := byID[t.id]
+			if rows == nil {
+				rows = &rowsOfID{id: t.id, along: columnar.AlongCurve(*t.at(latColumn), *t.at(lonColumn))}
+				byID[t.id], ids = rows, append(ids, rows)
+			}
+			rows.next, ofTrack = rows.next+1, append(ofTrack, rows)
 		}
 	}
-	var rows int32
-	for _, id := range slices.Sorted(maps.Keys(next)) {
-		next[id], rows = rows, rows+next[id]
+	slices.SortFunc(ids, func(a, b *rowsOfID) int { return cmp.Or(cmp.Compare(a.along, b.along), cmp.Compare(a.id, b.id)) })
+	var end int32
+	for _, rows := range ids {
+		rows.next, end = end, end+rows.next
 	}
-	order := make([]place, rows)
+	order := make([]place, end)
 	for k, p := range pictures {
 		beforeStep()
-		for i := range p.tracks {
-			order[next[p.tracks[i].id]] = place{int32(k), int32(i)}
-			next[p.tracks[i].id]++
+		for i, rows := range ofTrack[:len(p.tracks)] {
+			order[rows.next] = place{int32(k), int32(i)}
+			rows.next++
 		}
+		ofTrack = ofTrack[len(p.tracks):]
 	}
 	return order
 }
@@ -80,10 +96,10 @@ func Read(content io.ReaderAt, bytes int64, beforeStep func()) ([]*Picture, erro
 	return ReadSome(content, bytes, Selection{}, beforeStep)
 }
 
-// Selection says what a reader wants. A nil function wants all.
+// Selection says what a reader wants. A nil field wants all.
 type Selection struct {
 	Moments func(Moment) bool
-	Within  func(lat, lon float64) bool
+	Box     *coast.Bounds
 }
 
 // ReadSome returns all of a file's pictures, but gives them only the tracks that are wanted. That is several times as quick.
@@ -102,31 +118,31 @@ func ReadSome(content io.ReaderAt, bytes int64, wanted Selection, beforeStep fun
 	byMoment := map[Moment]*Picture{}
 	for _, p := range pictures {
 		byMoment[p.Moment] = p
-		if wanted.Within == nil && (wanted.Moments == nil || wanted.Moments(p.Moment)) {
+		if wanted.Box == nil && (wanted.Moments == nil || wanted.Moments(p.Moment)) {
 			p.tracks = make([]track, 0, file.Rows(0)/len(pictures)*21/20)
 		}
 	}
 	if err := readTracks(file, byMoment, wanted, beforeStep); err != nil {
 		return nil, err // a part of a picture would pass for emptier water
 	}
+	for _, p := range pictures {
+		beforeStep()
+		p.sortByID()
+	}
 	return pictures, nil
 }
 
 func readTracks(file *columnar.File, pictures map[Moment]*Picture, wanted Selection, beforeStep func()) error {
-	const rowsPerStep = 4096
 	rows := file.Read(0)
 	defer rows.Close()
 	var before *vessel
 	unit := math.Pow10(degreePlaces)
-	for i := 0; i < file.Rows(0) && rows.Err() == nil; i++ {
-		if i%rowsPerStep == 0 {
-			beforeStep()
-		}
+	for i := range rows.Near(wanted.Box, latColumn, lonColumn, beforeStep) {
 		moment := Moment{rows.Integer(timeColumn, i), rows.Integer(finalColumn, i) != 0}
 		if wanted.Moments != nil && !wanted.Moments(moment) {
 			continue
 		}
-		if wanted.Within != nil && !wanted.Within(float64(rows.Integer(latColumn, i))/unit, float64(rows.Integer(lonColumn, i))/unit) {
+		if wanted.Box != nil && !wanted.Box.Contains(float64(rows.Integer(latColumn, i))/unit, float64(rows.Integer(lonColumn, i))/unit) {
 			continue
 		}
 		p := pictures[moment]
@@ -137,4 +153,24 @@ func readTracks(file *columnar.File, pictures map[Moment]*Picture, wanted Select
 		p.tracks, before = append(p.tracks, t), t.vessel
 	}
 	return rows.Err()
+}
+
+// sortByID sorts their places, and then moves each track once.
+func (p *Picture) sortByID() {
+	type named struct {
+		id    string
+		place int
+	}
+	order := make([]named, len(p.tracks))
+	for i := range order {
+		order[i] = named{p.tracks[i].id, i}
+	}
+	slices.SortFunc(order, func(a, b named) int { return cmp.Or(strings.Compare(a.id, b.id), a.place-b.place) })
+	for first := range order {
+		held, to := p.tracks[first], first
+		for ; order[to].place != first; to, order[to].place = order[to].place, to {
+			p.tracks[to] = p.tracks[order[to].place]
+		}
+		p.tracks[to], order[to].place = held, to
+	}
 }

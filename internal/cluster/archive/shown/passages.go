@@ -27,7 +27,7 @@ func (w *who) fix(timeMs int64, lat, lon float64, flags int32) passage.Fix {
 	return f
 }
 
-// FindPassages does the same for a file. Its rows are in order of id, so every latitude is read, and the rest only as it is needed.
+// FindPassages does the same for a file. It reads only the pages near the area.
 func FindPassages(content io.ReaderAt, bytes int64, search *passage.Search) error {
 	file, err := columnar.Open(content, bytes, schema)
 	if err != nil || file.Rows(0) == 0 {
@@ -35,8 +35,7 @@ func FindPassages(content io.ReaderAt, bytes int64, search *passage.Search) erro
 	}
 	rows, unit := file.Read(0), math.Pow10(degreePlaces)
 	defer rows.Close()
-	south, north := int64(whole(search.South*unit))-1, int64(whole(search.North*unit))+1
-	for i := range rows.Between(latColumn, south, north, file.Rows(0)) {
+	for i := range rows.Near(&search.Around, latColumn, lonColumn, func() {}) {
 		lat, lon := float64(rows.Integer(latColumn, i))/unit, float64(rows.Integer(lonColumn, i))/unit
 		if !search.MayHold(lat, lon) || rows.Integer(finalColumn, i) == 0 || !search.Holds(rows.Integer(timeColumn, i), lat, lon) {
 			continue

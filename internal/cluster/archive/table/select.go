@@ -2,7 +2,6 @@ package table
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"coastpic/api"
@@ -21,19 +20,6 @@ func (s *Selection) Has(lat, lon float64) bool {
 	return (s.Box == nil || s.Box.Contains(lat, lon)) && s.Within(lat, lon)
 }
 
-// mayHave returns a quick test of a position's digits, which allows for its remainders.
-func (s *Selection) mayHave() func(lat, lon int64) bool {
-	if s.Box == nil {
-		return func(_, _ int64) bool { return true }
-	}
-	digits := func(deg float64) int64 { return int64(deg * math.Pow10(degreePlaces)) }
-	south, north, west, east := digits(s.Box.South)-2, digits(s.Box.North)+2, digits(s.Box.West)-2, digits(s.Box.East)+2
-	anyLon := s.Box.West > s.Box.East || s.Box.West <= -180 || s.Box.East >= 180 // at the antimeridian
-	return func(lat, lon int64) bool {
-		return south <= lat && lat <= north && (anyLon || west <= lon && lon <= east)
-	}
-}
-
 // Selected is a report and its place in the log. Its LoggedMs is not set.
 type Selected struct {
 	api.LoggedReport
@@ -42,7 +28,7 @@ type Selected struct {
 }
 
 // Select returns some of a group's reports in the order of the log, and the stamp of each of the group's entries.
-// It reads four columns of every row, and the other fifty only of those that are wanted. It calls beforeStep for each page.
+// It reads two columns of every row, and the other fifty only near those that are wanted. It calls beforeStep for each page.
 func (r *Reader) Select(group int, wanted Selection, beforeStep func()) (reports []*Selected, stampsMs []int64, err error) {
 	stampsMs = r.Groups[group].otherStamps()
 	count, first := r.file.Rows(group), r.Groups[group].FirstSequence
@@ -51,40 +37,27 @@ func (r *Reader) Select(group int, wanted Selection, beforeStep func()) (reports
 	}
 	rows := r.file.Read(group)
 	defer rows.Close()
-	err = rows.Pairs(sequenceColumn, loggedColumn, count, func(_ int, sequences, loggedMs []int64) error {
+	rows.Pairs(sequenceColumn, loggedColumn, func(sequences, loggedMs []int64) {
 		beforeStep()
 		for i, sequence := range sequences {
 			if index := uint64(sequence) - first; index < uint64(len(stampsMs)) {
 				stampsMs[index] = loggedMs[i]
 			}
 		}
-		return nil
 	})
-	if err != nil {
-		return nil, nil, err
-	}
-	mayHave := wanted.mayHave()
-	err = rows.Pairs(latColumn, lonColumn, count, func(firstRow int, lats, lons []int64) error {
-		beforeStep()
-		for k := range lats {
-			if !mayHave(lats[k], lons[k]) {
-				continue
-			}
-			i := firstRow + k
-			timeMs := rows.Integer(timeColumn, i)
-			if timeMs < wanted.FromMs || timeMs > wanted.ToMs || !wanted.Has(exactPosition(lats[k], lons[k], rows.Text(remaindersColumn, i))) {
-				continue
-			}
-			selected, err := (*row)(rows.Row(i)).selected()
-			if err != nil {
-				return err
-			}
-			reports = append(reports, selected)
+	for i := range rows.Near(wanted.Box, latColumn, lonColumn, beforeStep) {
+		timeMs, lat, lon := rows.Integer(timeColumn, i), rows.Integer(latColumn, i), rows.Integer(lonColumn, i)
+		if timeMs < wanted.FromMs || timeMs > wanted.ToMs || !wanted.Has(exactPosition(lat, lon, rows.Text(remaindersColumn, i))) {
+			continue
 		}
-		return nil
-	})
-	if err != nil {
-		return nil, nil, err
+		selected, err := (*row)(rows.Row(i)).selected()
+		if err != nil {
+			return nil, nil, cmp.Or(rows.Err(), err)
+		}
+		reports = append(reports, selected)
+	}
+	if rows.Err() != nil {
+		return nil, nil, rows.Err()
 	}
 	slices.SortFunc(reports, func(a, b *Selected) int {
 		return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.place, b.place))

@@ -163,3 +163,30 @@ func FuzzAnyNumberIsKeptExactly(f *testing.F) {
 		}
 	})
 }
+
+func TestASiteOfSeveralSheavesComesBack(t *testing.T) {
+	var entries []Entry
+	for i := range mostInSheaf/2000 + 3 {
+		scan := &api.Scan{Site: "feed", TimeMs: int64(i), Tracks: make([]api.Report, 2000)}
+		for k := range scan.Tracks {
+			scan.Tracks[k].Label, scan.Tracks[k].Lat = strconv.Itoa((k+700*i)%5000), float64(i+k)/100
+		}
+		verdicts := slices.Repeat([]api.Verdict{api.Accepted}, len(scan.Tracks))
+		entries = append(entries, Entry{Sequence: uint64(i), Record: sector.Record{Scan: scan}, Verdicts: verdicts})
+	}
+	requireSame(t, read(t, write(t, entries)), entries)
+}
+
+func TestTheQuickRoundingIsThePlainOne(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 20_000 {
+		report := api.Report{State: api.State{Lat: float64(random.IntN(9e8)) / degreeUnit, Ve: float64(random.IntN(9e4)) / speedUnit}}
+		for i := range report.Cov {
+			report.Cov[i] = decimal{random.Int64N(19_999) - 9999, random.IntN(16) - 12}.float()
+		}
+		quick, plain := new([integerColumns]int64), row{Integers: make([]int64, integerColumns), Texts: make([]string, stringColumns)}
+		if plain.setNumbers(&report); !setShortNumbers(quick, &report) || !slices.Equal(quick[:], plain.Integers) {
+			t.Fatalf("%v is kept as %v, and not as %v", report.State, quick, plain.Integers)
+		}
+	}
+}
