@@ -1648,7 +1648,7 @@ components:
               closed_ms: {type: integer, description: The end of its newest file.}
               log_from: {type: integer, description: The first sequence that is still in its log.}
               problem: {type: string, description: Why it is not being written.}
-              repairs: {type: integer, description: Stretches taken from peers since the node started.}
+              repairs: {type: integer, description: Damaged or missing stretches taken from peers since the node started.}
               refilling: {type: boolean, description: It still lacks stretches that a peer may have.}
               scrubbed_ms: {type: integer, description: When every file had last been read.}
               lost_ms: {type: [array, "null"], items: {type: integer}, description: Stretches that no node has whole.}

@@ -142,7 +142,9 @@ func (a *Archive) withCopy(ctx context.Context, s catalogue.Stretch, limit *rate
 	if errors.Is(err, errStray) {
 		a.leftovers.dropIdle(0)
 	}
-	a.health.update(func(s *SectorStatus) { s.Repairs++ })
+	if isNext := neverHad && s.ClockMs > a.recent.sealedThroughMs(); !isNext { // a recorder copies every stretch as it closes
+		a.health.update(func(s *SectorStatus) { s.Repairs++ })
+	}
 	return try()
 }
 

@@ -33,7 +33,7 @@ func (h *History) Metrics() prometheus.Collector {
 			}
 			send("unverified_seconds", "History that no two replicas have computed alike.", gauge, float64(unverifiedMs)/1000, sector)
 			send("disputed_stretches", "Stretches from which a replica has computed other pictures than are stored.", gauge, float64(disputed), sector)
-			send("repairs_total", "Stretches taken from peers.", prometheus.CounterValue, float64(r.Repairs), sector)
+			send("repairs_total", "Damaged or missing stretches taken from peers.", prometheus.CounterValue, float64(r.Repairs), sector)
 		}
 	})
 }

@@ -36,7 +36,7 @@ type SectorStatus struct {
 	ClosedMs      int64   `json:"closed_ms"`       // the end of its newest file; 0 if it has none
 	LogFrom       uint64  `json:"log_from"`        // the first sequence that is still in its log
 	Problem       string  `json:"problem"`         // why it is not being written
-	Repairs       int     `json:"repairs"`         // stretches taken from peers since the node started
+	Repairs       int     `json:"repairs"`         // stretches that were damaged or missing, and were taken from peers, since the node started
 	Refilling     bool    `json:"refilling"`       // it lacks stretches that a peer may have
 	Lacking       int     `json:"lacking"`         // how many
 	LacksBeforeMs int64   `json:"lacks_before_ms"` // the end of the newest of those, or 0

@@ -71,6 +71,9 @@ func TestARecorderServesAndCopiesHistoryAndComputesWhileAnotherIsDown(t *testing
 			if closedMs := n.History.Sectors[0].ClosedMs; closedMs < time.Now().UnixMilli()-sector.StretchMs-5000 {
 				t.Errorf("%s's history ends %d ms ago", n.Name, time.Now().UnixMilli()-closedMs)
 			}
+			if repairs := n.History.Sectors[0].Repairs; repairs > 0 {
+				t.Errorf("%s counts %d repairs, though nothing was damaged or missing", n.Name, repairs)
+			}
 		}
 		if hasBookmark(c, 0, 1) {
 			t.Error("a bookmark is saved while all is well")
