@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/log"
-	"coastpic/internal/coast"
 )
 
 // Any majority that can log has a member in common with a majority that computes. So while a majority of a sector's replicas compute
@@ -25,26 +24,6 @@ const (
 )
 
 var errNeeded = errors.New("it is needed to compute")
-
-// spareOf says, by sector, whether a node's replica is to record while all is well. Each sector in turn relieves its busiest nodes.
-func spareOf(node string, sectors []coast.Sector, placements map[string]log.State) []bool {
-	computed := map[string]int{}
-	for _, s := range sectors {
-		for _, holder := range placements[s.ID].Replicas {
-			computed[holder]++
-		}
-	}
-	spare := make([]bool, len(sectors))
-	for index, s := range sectors {
-		holders := slices.Sorted(slices.Values(placements[s.ID].Replicas))
-		slices.SortStableFunc(holders, func(a, b string) int { return computed[a] - computed[b] })
-		for _, relieved := range holders[min(len(holders), len(placements[s.ID].Members)/2+1):] {
-			computed[relieved]--
-			spare[index] = spare[index] || relieved == node
-		}
-	}
-	return spare
-}
 
 // yields reports whether the replica means to leave the steps to the others. It tells them so, and none counts on it: for a moment
 // the nodes may differ about who holds what.

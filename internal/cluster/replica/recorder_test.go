@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"coastpic/internal/cluster/log"
-	"coastpic/internal/coast"
 )
 
 // placed names each node by a letter, and a witness by a capital.
@@ -18,37 +17,6 @@ func placed(nodes string) (p log.State) {
 		}
 	}
 	return p
-}
-
-func TestAMajorityComputesAndTheBusiestNodesRecord(t *testing.T) {
-	for holders, want := range map[string]string{
-		"a":           "",
-		"abW":         "",
-		"abcVW":       "",
-		"abc":         "c",
-		"abcdW":       "d",
-		"abcde":       "de",
-		"abc abc abc": "c b a",
-		"abc ade afg": "a a g",
-	} {
-		var sectors []coast.Sector
-		placements := map[string]log.State{}
-		for i, nodes := range strings.Fields(holders) {
-			sectors = append(sectors, coast.Sector{ID: string(rune('1' + i))})
-			placements[sectors[i].ID] = placed(nodes)
-		}
-		recorders := make([]string, len(sectors))
-		for node := range strings.SplitSeq("abcdefg", "") {
-			for index, spare := range spareOf(node, sectors, placements) {
-				if spare {
-					recorders[index] += node
-				}
-			}
-		}
-		if got := strings.Join(recorders, " "); got != want {
-			t.Errorf("of %q, %q record, and it should be %q", holders, got, want)
-		}
-	}
 }
 
 func TestAReplicaRecordsOnlyWhileAMajorityOfOthersAreWell(t *testing.T) {
