@@ -18,6 +18,7 @@ const (
 	Listing    Kind = "listing"     // by sector: the facts of the kind Site have all of its own
 	Shape      Kind = "shape"       // of the coast, with no key; its rank is its number of regions
 	Parting    Kind = "parting"     // by sector: while its rank is odd, it is to leave the nodes of the one that it divided from
+	Recorders  Kind = "recorders"   // with no key: by sector, the nodes that the planner would have record. Each change raises its rank
 	Imported   Kind = "imported"    // by log: the directory has what that held before there was a directory
 	Key        Kind = "key"         // by an act's id: see KeyFact
 	Undone     Kind = "undone"      // likewise: see UndoneFact

@@ -3,7 +3,9 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -12,6 +14,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/log"
+	"coastpic/internal/cluster/planner"
 	"coastpic/internal/cluster/replica"
 	"coastpic/internal/cluster/transport"
 	"coastpic/internal/coast"
@@ -78,7 +81,7 @@ func (n *node) weighSeams(ctx context.Context, index int) []sector.Seam {
 
 // chooseHeir returns the id of a sector's new half, which says where it is cut, or why it must not divide now.
 // It is "" if the sector itself will refuse.
-func (n *node) chooseHeir(ctx context.Context, index int) (string, error) {
+func (n *node) chooseHeir(ctx context.Context, index int, mostOfAHalf float64) (string, error) {
 	id := n.layout().Sectors[index].ID
 	// The new half could be left on nodes that cannot run the rules under which it began.
 	if other, found := n.replicas.OtherRules(); found {
@@ -93,6 +96,9 @@ func (n *node) chooseHeir(ctx context.Context, index int) (string, error) {
 	seam, found := sector.BestSeam(n.weighSeams(ctx, index))
 	if !found {
 		return "", fmt.Errorf("every seam of %s runs through a crowd, which both halves would fuse: give it nodes with more cores", id)
+	}
+	if seam.Busier() > mostOfAHalf || seam.Busier() == 0 && mostOfAHalf < 1 {
+		return "", fmt.Errorf("no seam of %s is known to leave each half under %.0f%% of the work: give it nodes with more cores", id, 100*mostOfAHalf)
 	}
 	return coast.Anew(seam.Heir, n.mostTakenBack(id, seam.Heir)), nil
 }
@@ -121,7 +127,7 @@ func (n *node) divide(w http.ResponseWriter, r *http.Request) {
 		answer.Errorf(w, http.StatusNotFound, "there is no sector %.40q: GET /v1/status lists them", id)
 		return
 	}
-	heir, err := n.chooseHeir(r.Context(), index)
+	heir, err := n.chooseHeir(r.Context(), index, 1)
 	if err != nil {
 		answer.Errorf(w, http.StatusConflict, "%v. Nothing has changed", err)
 		return
@@ -134,6 +140,23 @@ func (n *node) divide(w http.ResponseWriter, r *http.Request) {
 	if act, done := n.act(w, r, index, api.Act{Kind: api.Divide, Sector: id, Heir: heir}); done {
 		answer.JSON(w, http.StatusOK, coast.Division{From: id, To: heir, AtMs: act.EffectMs})
 	}
+}
+
+// divideUnasked is divide for the planner, which takes only a seam that is worth its cost.
+func (n *node) divideUnasked(ctx context.Context, id string) error {
+	index, _ := n.layout().SectorIndex(id)
+	heir, err := n.chooseHeir(ctx, index, planner.MostOfAHalf)
+	if err != nil {
+		return err
+	}
+	if err := n.createHeir(ctx, id, heir); err != nil {
+		return err
+	}
+	receipt, err := n.replicas.Act(ctx, index, api.Act{ID: rand.Text(), By: "planner", Kind: api.Divide, Sector: id, Heir: heir})
+	if receipt.Verdict == api.Invalid {
+		return errors.New(receipt.Reason)
+	}
+	return err
 }
 
 func (n *node) partingRank(id string) int {

@@ -1,12 +1,17 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"slices"
 	"time"
 
+	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/log/placement"
 	"coastpic/internal/cluster/planner"
+	"coastpic/internal/coast"
+	"coastpic/internal/directory"
 	"coastpic/internal/sleep"
 )
 
@@ -35,7 +40,7 @@ func (n *node) sample(returns []censusReturn) planner.Sample {
 		measured.Witnesses = n.log.State(s.ID).Witnesses
 		for _, status := range n.replicas.Statuses(index) {
 			measured.Loads[status.Node] = status.Load
-			if status.Records() {
+			if status.Yields {
 				measured.Recorders = append(measured.Recorders, status.Node)
 			}
 		}
@@ -53,7 +58,28 @@ func (n *node) sample(returns []censusReturn) planner.Sample {
 	return sample
 }
 
-// plan moves sectors as the planner says, while this node leads the directory. It asks the others nothing until one is busy.
+// wishedRecorders returns those that the planner last counted on.
+func (n *node) wishedRecorders() (wishes placement.Recorders) {
+	if fact := n.directory.Known().Fact(directory.Recorders, ""); fact != nil {
+		_ = json.Unmarshal(fact.Value, &wishes) // without any, they are chosen by the placements
+	}
+	return wishes
+}
+
+func (n *node) wishRecorders(ctx context.Context, wishes placement.Recorders) error {
+	fact := &directory.Fact{Kind: directory.Recorders}
+	fact.Rank = cmp.Or(n.directory.Known().Fact(fact.Kind, ""), fact).Rank + 1
+	fact.Value, _ = json.Marshal(wishes) // texts cannot fail
+	_, err := n.directory.Write(ctx, directory.Record{Facts: []*directory.Fact{fact}})
+	return err
+}
+
+func (n *node) isChanging(s coast.Sector) bool {
+	_, agreed := n.replicas.Dividing(s.ID)
+	return agreed || n.isParting(s.ID)
+}
+
+// plan does as the planner says, while this node leads the directory. It asks the others nothing until one is busy.
 // Every node follows the loads, since the lead moves often among busy ones.
 func (n *node) plan(ctx context.Context) {
 	var p planner.Planner
@@ -64,18 +90,32 @@ func (n *node) plan(ctx context.Context) {
 		sample := n.sample(nil)
 		if slices.ContainsFunc(ready, func(node string) bool { return sample.Load(node) > planner.Busy }) && mover.MayMoveUnasked() {
 			sample = n.sample(n.census.take(ctx))
+			sample.Changing = slices.ContainsFunc(n.layout().Sectors, n.isChanging)
 		}
 		sample.Troubled, wereReady = upgrading || !slices.Equal(ready, wereReady), ready
-		var move placement.Move
-		p, move = p.Next(sample)
-		if move == (placement.Move{}) {
+		var action planner.Action
+		p, action = p.Next(sample)
+		if action == (planner.Action{}) {
 			continue
 		}
-		n.logger.Warn("relieving a busy node", "move", move, "nodes", sample.Nodes, "sectors", sample.Sectors)
-		moving, cancel := context.WithTimeout(ctx, moveWithin)
-		if err := mover.MoveUnasked(moving, move); err != nil {
+		n.logger.Warn("relieving a busy node", "action", action, "nodes", sample.Nodes, "sectors", sample.Sectors)
+		if err := n.carryOut(ctx, action, sample.Wishes(action), mover); err != nil {
 			n.logger.Warn("stopped waiting to relieve a busy node", "because", err)
 		}
-		cancel()
 	}
+}
+
+func (n *node) carryOut(ctx context.Context, action planner.Action, wishes placement.Recorders, mover log.Mover) error {
+	ctx, cancel := context.WithTimeout(ctx, moveWithin)
+	defer cancel()
+	if action.Divide {
+		return n.divideUnasked(ctx, action.Sector)
+	}
+	if err := n.wishRecorders(ctx, wishes); err != nil {
+		return err
+	}
+	if move, needed := action.Move(); needed {
+		return mover.MoveUnasked(ctx, move)
+	}
+	return nil
 }

@@ -1,6 +1,9 @@
 package planner
 
-import "coastpic/internal/cluster/log/placement"
+import (
+	"maps"
+	"slices"
+)
 
 const (
 	// Nothing is done for calmMs after any trouble, nor for a node that has been busy for less than lastsMs.
@@ -15,6 +18,8 @@ type Sample struct {
 	TimeMs int64
 	// Troubled means that a node has just come or gone, or an upgrade is under way.
 	Troubled bool
+	// Changing means that a sector is about to divide, or its halves have yet to part. The loads then say nothing of what will be.
+	Changing bool
 	// Reports counts all that the nodes have judged so far, and Late those that were late or repeats. They fall if a node does not answer.
 	Reports, Late int
 }
@@ -25,17 +30,19 @@ type Planner struct {
 	reports, late      int
 	// busyMs has, by node, its time over Busy less its time under that, up to lastsMs. The map is only ever replaced.
 	busyMs map[string]int64
+	// dividedMs says when each sector was last told to divide. If that came to nothing, others have their turn. Likewise.
+	dividedMs map[string]int64
 }
 
-// Next returns the move to make after a sample, or the zero one. The caller takes the next once that is done.
-func (p Planner) Next(s Sample) (Planner, placement.Move) {
+// Next returns the change to make after a sample, or the zero one. The caller takes the next once that is done.
+func (p Planner) Next(s Sample) (Planner, Action) {
 	next := p
 	next.timeMs, next.reports, next.late, next.busyMs = s.TimeMs, s.Reports, s.Late, map[string]int64{}
 	if s.Troubled || p.troubledMs == 0 {
 		next.troubledMs = s.TimeMs
 	}
-	if s.Reports > p.reports && float64(s.Late-p.late) > mostLate*float64(s.Reports-p.reports) {
-		return next, placement.Move{}
+	if s.Changing || s.Reports > p.reports && float64(s.Late-p.late) > mostLate*float64(s.Reports-p.reports) {
+		return next, Action{}
 	}
 	sinceMs := min(s.TimeMs-p.timeMs, lastsMs/4) // the caller may have stalled too
 	for _, sector := range s.Sectors {
@@ -50,11 +57,20 @@ func (p Planner) Next(s Sample) (Planner, placement.Move) {
 		}
 	}
 	if s.TimeMs < next.troubledMs+calmMs {
-		return next, placement.Move{}
+		return next, Action{}
 	}
-	move, _ := s.Advise()
-	if move != (placement.Move{}) {
+	s.Sectors = slices.Clone(s.Sectors)
+	for i, sector := range s.Sectors {
+		s.Sectors[i].Divisible = sector.Divisible && s.TimeMs > p.dividedMs[sector.ID]+2*lastsMs
+	}
+	action, _ := s.Advise()
+	if action.Divide {
+		next.dividedMs = map[string]int64{}
+		maps.Copy(next.dividedMs, p.dividedMs)
+		next.dividedMs[action.Sector] = s.TimeMs
+	}
+	if action != (Action{}) {
 		clear(next.busyMs) // steps are slow while a new replica catches up, and the roles may change
 	}
-	return next, move
+	return next, action
 }

@@ -19,7 +19,7 @@ func startCostly(t *testing.T, plan bubble.Plan, vessels ...int64) *anchorages {
 	return a
 }
 
-func (a *anchorages) unaskedMoves() int { return strings.Count(a.Trace(), ` move="{`) }
+func (a *anchorages) unaskedMoves() int { return strings.Count(a.Trace(), ` action="{`) }
 
 func (a *anchorages) status() node.Status {
 	status, _ := get[node.Status](a.Cluster, 1, "/v1/status")
@@ -69,10 +69,30 @@ func TestSectorsThatOutgrowTheirNodesMoveToSpareOnesAndStay(t *testing.T) {
 	})
 }
 
+func TestASectorThatFillsDividesUnaidedAndIsSoonOnTimeAgain(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		a := startCostly(t, bubble.Plan{Nodes: 6}, 3, 3, 2)
+		time.Sleep(time.Until(time.Now().Truncate(30 * time.Second).Add(55 * time.Second))) // it can divide 35 s after that
+
+		for range 10 { // from 0.4 of a machine to 1.4
+			a.vessels[1].Add(1)
+			a.vessels[2].Add(1)
+			time.Sleep(3 * time.Second)
+		}
+		t.Log("on time after", a.awaitOnTime(30*time.Second))
+		if sectors := len(a.status().Sectors); sectors < 2 {
+			t.Error("it has not divided")
+		}
+		a.checkNoneRefused()
+		a.checkAllKept()
+	})
+}
+
 func TestNothingMovesForAStallAndStatusSaysWhatAShortSectorNeeds(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
-		a := startCostly(t, bubble.Plan{Nodes: 4}, 4, 4)
+		a := startCostly(t, bubble.Plan{Nodes: 4}, 7, 1)
 		time.Sleep(15 * time.Second)
 		for _, cost := range []time.Duration{time.Second, 25 * time.Millisecond} { // a step or two take 8 s each
 			setStepCost(a.Cluster, cost)
@@ -80,15 +100,18 @@ func TestNothingMovesForAStallAndStatusSaysWhatAShortSectorNeeds(t *testing.T) {
 		}
 		a.awaitOnTime(2 * time.Minute)
 		a.checkShortage("")
+		if a.unaskedMoves() != 0 {
+			t.Error("the planner has acted on a stall")
+		}
 
-		a.vessels[0].Store(11)
-		time.Sleep(30 * time.Second)
-		a.checkShortage("run `coastpic divide s1`")
+		a.vessels[0].Store(15)
+		time.Sleep(50 * time.Second)
+		a.checkShortage("its work is one crowd")
 		a.Machines[3].Kill()
 		time.Sleep(10 * time.Second)
 		a.checkShortage("no other node has room for a part of it: add nodes")
-		if a.unaskedMoves() != 0 {
-			t.Errorf("the sector has moved to %v", a.placement())
+		if nodes := a.placement(); fmt.Sprint(nodes) != "[[n1 n2 n3] [n1 n2 n3]]" || len(a.status().Sectors) != 1 {
+			t.Errorf("the sector has divided, or moved to %v", nodes)
 		}
 	})
 }
