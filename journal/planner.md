@@ -1,9 +1,9 @@
 # Placing work by its measured cost
 
-**Outcome.** A pure planner on the directory's leader moves one replica when a node's steps have taken over half its time for 8 s. It replaces the moves by bytes logged ([growth](growth.md)).
-It does not divide: `status` says when to. [docs/sectors.md](../docs/sectors.md#when-a-node-is-busy) has its rules.
+**Outcome.** A pure planner on the directory's leader makes one change when a node's steps have taken over half its time for 8 s. It hands a sector's steps to another node, or divides the sector.
+It replaces the moves by bytes logged ([growth](growth.md)). [docs/sectors.md](../docs/sectors.md#when-a-node-is-busy) has its rules.
 
-The first build, in 86153a0a, divided too. It once took catching up for load, and divided a sector after the load had ended. A division cannot be undone, so that part was left out.
+The first build, in 86153a0a, once took catching up for load, and divided a sector after the load had ended. A division cannot be undone, so the second only moved. The third [divides again](#the-third-build).
 
 ## What it measures
 
@@ -33,7 +33,7 @@ A recorder has no load, but must be able to take its sector's. So it counts when
 
 After the last, a target needs only the idle cores that the sector uses, and a sector of one replica is left alone. We made no run of these loads with the planner off, none on nodes of several cores, and none with 10,000 vessels.
 
-## The runs of this build
+## The runs of the second build
 
 In the simulation, two sectors of 0.4 each shared three of six nodes. One move left four nodes at 0.4, no scan was refused, and nothing moved again.
 
@@ -44,7 +44,7 @@ On real processes of a busy machine, `fifty` was two sectors on three of six nod
 | 900, and 1,500 | 0.4 to 0.5, and briefly 0.56 | nothing moved, and no picture was late |
 | 2,100 | 0.5 to 0.7 | the quiet sector left that node in 11 s. No report was refused, and one second's picture took 2.1 s |
 
-That move changed the roles, so a node that had only recorded the quiet sector began to compute it, and became the busiest. The planner does not foresee that.
+That move changed the roles, so a node that had only recorded the quiet sector began to compute it, and became the busiest. That build did not foresee it.
 
 ## Wrong guesses
 
@@ -52,8 +52,29 @@ That move changed the roles, so a node that had only recorded the quiet sector b
 - **That the same advice must stand for 8 s.** After a division, noise decides which half should move, and a simulated move came 77 s late. Now it is the node that must stay busy.
 - **That cutting off a tenth is worth it.** Two halves cost about 15% more than the whole, so it must be a fifth.
 
+## The third build
+
+**Roles.** Which replica records followed from all the placements, so any move could change any role.
+
+| option | why, or why not |
+| --- | --- |
+| The planner works out the roles that each move would give | It could foresee them, but not choose. A replica that moved to a larger node might only record there |
+| Roles follow from the measured loads | Nodes would differ about them, and noise would swap them |
+| **The planner names the recorders, in the directory** | Kept. It names every sector's at each change, so no other role moves |
+
+So it moves the *recorder*, which computes on its new node, and the busy node then records. Two replicas compute all the while, and a crowd reaches larger nodes in two moves, where it took three.
+If the recorder's own node has room, nothing moves at all. In 200 random clusters with noisy loads, every role was as foreseen, and no change was undone by the next.
+
+**A new cluster** dealt its sectors out in turn. Of five coasts on six nodes, one node then computed the two largest, with 396 sites and the strait. Now the largest choose first, and the most is 244.
+
+**Dividing** needs the sector alone to be busy on every node that computes it, and no backlog from the sites. It also needs the node to have used more of its machine than other programs have.
+
+In the simulation a sector filled from 0.4 of a machine to 1.4 in 30 s, beside three spare nodes. No scan was refused. By where the half minute fell, it was on time 0 to 27 s after it had filled.
+
+- **The first try failed 7 runs of 20.** It weighed the seams by the newest final, which is 11 s old, and the fork came 18 s later still. One half then had 89% of the work.
+  The seams are now weighed by the live step too, and the growth between the two is carried on for 30 s.
+
 ## What is left
 
-- A crowd needs an administrator to divide its sector.
-- Which replica records follows from the placement alone. So a replica that moves to a larger node may only record there.
+- A division waits for the next half minute, where history's files end. That is most of the time for which a strait is late.
 - It does not clear a large node of a quiet sector to make room for a crowd. `rebalance` and `divide` still choose nodes by bytes logged.

@@ -22,6 +22,24 @@ type Seam struct {
 	Shares [2]float64 `json:"shares"`
 	// Shared is how many vessels both would fuse.
 	Shared int `json:"shared"`
+
+	tracks int // of which those are shares
+}
+
+// Foresee weighs the seams as they will be, if a sector that is filling goes on as it has since an earlier cut. Both are of one layout.
+func Foresee(earlier, now []Seam, sinceMs int64) []Seam {
+	const leastGrowth = 1.05
+	seams, times := slices.Clone(now), float64(DivisionEveryMs)/float64(sinceMs)
+	for i, before := range earlier {
+		had, has := float64(before.tracks), float64(now[i].tracks)
+		if had == 0 || has < leastGrowth*had {
+			return now
+		}
+		for half, share := range now[i].Shares {
+			seams[i].Shares[half] = max(0, share*has+times*(share*has-before.Shares[half]*had)) / (has + times*(has-had))
+		}
+	}
+	return seams
 }
 
 // CutsACrowd reports whether both halves would have much to do for the same vessels.
@@ -82,6 +100,7 @@ func (s *Seam) weigh(c *Cut, halves ...*border.Side) {
 			s.Shared += reachedBy - 1
 		}
 	}
+	s.tracks = all
 	for half := range s.Shares {
 		s.Shares[half] /= float64(max(1, all))
 	}

@@ -58,3 +58,16 @@ func TestASectorIsCutByItsLoadAndNeverThroughACrowd(t *testing.T) {
 		}
 	}
 }
+
+func TestASectorThatFillsIsCutForWhatItWillHold(t *testing.T) {
+	t.Parallel()
+	layout := stormyCoast(1)
+	earlier := seamsAmong(layout, moorings{-1.5, 30}, moorings{-1.1, 30}, moorings{-0.9, 30}, moorings{-0.5, 10})
+	now := seamsAmong(layout, moorings{-1.5, 30}, moorings{-1.1, 30}, moorings{-0.9, 30}, moorings{-0.5, 30})
+	for oldRegions, seams := range map[int][]sector.Seam{2: sector.Foresee(now, now, 10_000), 3: sector.Foresee(earlier, now, 10_000)} {
+		best, _ := sector.BestSeam(seams)
+		if got := len(layout.Divided(coast.Division{From: "s1", To: best.Heir}).Sectors[0].Regions); got != oldRegions {
+			t.Errorf("the old half keeps %d regions, want %d, of the seams %+v", got, oldRegions, seams)
+		}
+	}
+}

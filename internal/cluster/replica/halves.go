@@ -40,16 +40,22 @@ func (s *Set) Dividing(id string) (d coast.Division, agreed bool) {
 	return d, false
 }
 
-// Seams weighs the ways to divide a sector by the newest final of this node's replica. It returns nil if there is none.
+// Seams weighs the ways to divide a sector by this node's newest final, and by how the sector has filled since. It returns nil if there is none.
 func (s *Set) Seams(index int) []sector.Seam {
 	r := s.local(index)
 	if r == nil {
 		return nil
 	}
-	if final := r.final.Load(); final != nil {
-		return final.Seams(s.Layout(), r.id)
+	const leastApartMs = 5000
+	layout, final, live := s.Layout(), r.final.Load(), r.watched.Load()
+	if final == nil {
+		return nil
 	}
-	return nil
+	seams := final.Seams(layout, r.id)
+	if live == nil || live.TimeMs < final.TimeMs+leastApartMs || live.Vessels() <= final.Vessels() {
+		return seams
+	}
+	return sector.Foresee(seams, live.Seams(layout, r.id), live.TimeMs-final.TimeMs)
 }
 
 // IsOverloaded reports whether the replica gives verdicts on time, and is behind only for want of cores.
