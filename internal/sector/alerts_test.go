@@ -103,8 +103,8 @@ func TestAVesselUnderWayWithABuoysMMSIRaisesAlerts(t *testing.T) {
 
 func TestACraftThatCrossesAZoneBetweenTwoStepsRaisesAnAlert(t *testing.T) {
 	for _, c := range []struct {
-		widthM  float64
-		hurried bool
+		widthM float64
+		behind bool
 	}{{100, false}, {12, false}, {90, true}} {
 		f := newDuty(t)
 		f.reports = func(site string, second int) []api.Report {
@@ -116,12 +116,12 @@ func TestACraftThatCrossesAZoneBetweenTwoStepsRaisesAnAlert(t *testing.T) {
 		f.run(2)
 		f.act(api.PutZone, api.Operation{Zone: boxZone("boom", 0, -500, c.widthM, 500)})
 		f.run(18)
-		f.hurried = c.hurried
+		f.behind = c.behind
 		f.run(20)
-		f.hurried = false
+		f.behind = false
 		f.run(20)
 		if len(f.alerts(api.AlertZone)) != 1 {
-			t.Errorf("a craft at 39 knots went straight through a zone %.0f m wide (in a hurry: %v), and raised no alert", c.widthM, c.hurried)
+			t.Errorf("a craft at 39 knots went straight through a zone %.0f m wide (with the finals behind: %v), and raised no alert", c.widthM, c.behind)
 		}
 	}
 }
@@ -292,12 +292,12 @@ func TestSitesThatComeUpWithinHalfAMinuteRaiseNoBlackout(t *testing.T) {
 // "An alert ends when its vessel changes hands, and the other sector raises its own."
 func TestAShipThatHasSwitchedOffKeepsItsMMSIAndAnAlertAcrossABorder(t *testing.T) {
 	t.Run("calm", func(t *testing.T) { crossInTheDark(t, "1,ve=8,e=-3000", false) })
-	for second := range 5 { // a hurry has one live step in five
-		t.Run("hurried", func(t *testing.T) { crossInTheDark(t, fmt.Sprint("1,ve=8,e=", -3000+8*second), true) })
+	for second := range 5 { // only each fifth final then has a snapshot
+		t.Run("behind", func(t *testing.T) { crossInTheDark(t, fmt.Sprint("1,ve=8,e=", -3000+8*second), true) })
 	}
 }
 
-func crossInTheDark(t *testing.T, ship string, hurried bool) {
+func crossInTheDark(t *testing.T, ship string, behind bool) {
 	c := borderedCoast().Coast
 	c.Sites = append(slices.Clone(c.Sites), coast.Site{ID: "ais", Kind: coast.AIS, Lat: originLat, Lon: originLon - 0.05, RangeM: 50_000})
 	c.SitesPerSector, c.Borders = 0, []coast.Border{{Lat: originLat, Lon: originLon, Runs: coast.NorthSouth}}
@@ -311,7 +311,7 @@ func crossInTheDark(t *testing.T, ship string, hurried bool) {
 		p.apply(0, nowMs, sector.Record{Scan: &api.Scan{Site: "ais", TimeMs: nowMs, Tracks: heard}})
 		for index, site := range []string{"a", "b"} {
 			p.apply(index, nowMs, sector.Record{Scan: &api.Scan{Site: site, TimeMs: nowMs, Tracks: parseReports(second, ship)}})
-			p.apply(index, nowMs, sector.Record{Hurry: hurried && second > 200})
+			p.apply(index, nowMs, sector.Record{Behind: behind && second > 200})
 		}
 		p.tick(nowMs + 100)
 		p.tick(nowMs + 500)

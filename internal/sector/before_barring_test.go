@@ -71,13 +71,13 @@ func TestLateWordOfAGuestsBarringTakesNoOtherSiteFromTheSecondsBefore(t *testing
 	checkResumes(t, layout, entries, cuts)
 }
 
-func TestCheckpointsServeAmongBarringsAndHurriesAtRandom(t *testing.T) {
+func TestCheckpointsServeAmongBarringsAndBacklogsAtRandom(t *testing.T) {
 	for seed := range uint64(4) {
 		random, layout := rand.New(rand.NewPCG(seed, 0)), halvedCoast()
 		var entries []logEntry
 		for k, entry := range barringLog() {
 			kind, site := []api.ActKind{api.Quarantine, api.Release}[random.IntN(2)], []string{"a", "b", "added"}[random.IntN(3)]
-			records := []sector.Record{actOn(fmt.Sprint(k), kind, site), {Hurry: seed%2 == 0}, {}, {}, {}}
+			records := []sector.Record{actOn(fmt.Sprint(k), kind, site), {Behind: seed%2 == 0}, {}, {}, {}}
 			entries = append(entries, entry, logEntry{entry.stampMs, records[random.IntN(len(records))]})
 		}
 		checkResumes(t, layout, entries, replay(sector.New(layout, 0), entries, 0))

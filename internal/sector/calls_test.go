@@ -174,7 +174,7 @@ func TestADistressCallThatComesLateRaisesAnAlert(t *testing.T) {
 	}
 }
 
-func TestAShortDistressCallDuringAHurryRaisesAnAlert(t *testing.T) {
+func TestAShortDistressCallWhileTheFinalsAreBehindRaisesAnAlert(t *testing.T) {
 	f := newDuty(t)
 	f.reports = func(site string, second int) []api.Report {
 		switch {
@@ -186,9 +186,9 @@ func TestAShortDistressCallDuringAHurryRaisesAnAlert(t *testing.T) {
 		return parseReports(second, "1,ve=4,mmsi=235000001,status=0")
 	}
 	f.run(20)
-	f.hurried = true
+	f.behind = true
 	f.run(15)
-	f.hurried = false
+	f.behind = false
 	f.run(30)
 	if len(f.alerts(api.AlertDistress)) == 0 {
 		t.Error("three accepted reports said that the ship was in distress, and no alert was raised")

@@ -86,9 +86,6 @@ func (s *Sector) finalCut() *Cut {
 	if c.input, c.merged = s.final.input, s.final.input.merged; s.Overtakes() && !s.FinalsOnly {
 		c.after = s.lighten(c.after, c.TimeMs)
 	}
-	if s.live.hurried {
-		c.after.live, c.after.branches = nil, nil
-	}
 	if c.lack = s.final.lack; len(s.post.Neighbours) > 0 {
 		s.post.keepNotice(c)
 	}

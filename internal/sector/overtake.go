@@ -12,16 +12,17 @@ import (
 )
 
 // A live step reads a final: its ids, its titles, and what it has learned about the sites. That is usually the newest. But the
-// present must not wait for finals that lack their mail, nor for all those of an outage. So the live steps then overtake
-// the finals: they rest on the last one before those, and are handed out first. A replica logs when its finals have caught up.
+// present must not wait for finals that lack their mail, nor for all those of an outage, nor for any while every replica is behind.
+// So the live steps then overtake the finals: they rest on the last one before those, and are handed out first.
+// A replica logs when its finals have caught up.
 //
 // Meanwhile there are no revisions in between, since those need the reports that have closed. No final depends on any of this.
 
 const (
 	// A shorter gap in the log leaves so few finals that the present can wait for them, and streams then carry them too.
 	longGapMs = RoundMs
-	// Meanwhile the live steps learn nothing about the sites. So the finals get only so many times their backlog, and this long at most.
-	catchUpFactor, longestCatchUpMs = 5, 180_000
+	// Meanwhile the live steps learn nothing about the sites. So they wait for the finals again after this long.
+	longestCatchUpMs = 180_000
 )
 
 // basis is the final that a live step reads.
@@ -134,9 +135,9 @@ func liveTitles(final *basis, holders []border.Holder, shown []identity.Finding)
 	})
 }
 
-// overtakeGap comes before each final's step, so that a sector which resumes within a gap decides the same.
-func (s *Sector) overtakeGap() {
-	if !s.isIdle() && s.cutClockMs()-s.nextCutMs > longGapMs {
+// overtakeBacklog comes before each final's step, so that a sector which resumes within a gap decides the same.
+func (s *Sector) overtakeBacklog() {
+	if !s.isIdle() && (s.cutClockMs()-s.nextCutMs > longGapMs || s.toldBehind && !s.Overtakes()) {
 		s.overtake()
 	}
 }
@@ -168,7 +169,7 @@ func (s *Sector) overtake() {
 		}
 		return withdrawn
 	})
-	o.tentative, o.untilMs = nil, s.now.ClockMs+min(catchUpFactor*(lastFinalMs(s.now.ClockMs)-o.reserve.TimeMs), longestCatchUpMs)
+	o.tentative, o.untilMs = nil, s.now.ClockMs+longestCatchUpMs
 }
 
 // OutOfOrder reports whether the cut was handed out while the live steps overtook the finals. The two kinds then need not wait for each other.

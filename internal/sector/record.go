@@ -15,7 +15,7 @@ type Record struct {
 	Packed    Packed // optional, with a scan, and the same as that
 	Mail      *Mail
 	Act       *api.Act
-	Hurry     bool             // with a tick: every replica is behind, so nobody would see the next live pictures
+	Behind    bool             // with a tick: every replica is behind, so the live steps are to overtake the finals
 	CaughtUp  bool             // with a tick: a replica has computed the finals that the live steps overtook
 	Rules     string           // those that the log begins with, or an announcement of others: see Succession
 	Sites     []coast.Site     // with rules: the sites that the sector begins with
@@ -60,7 +60,7 @@ const (
 )
 
 // A tick may have a second byte.
-const hurryTick, caughtUpTick = 1, 2
+const behindTick, caughtUpTick = 1, 2
 
 type rulesBody struct {
 	Rules     string           `json:"rules"`
@@ -86,8 +86,8 @@ func (r Record) Append(b []byte) []byte {
 	case r.Rules != "", r.Leftovers != nil:
 		text, _ := json.Marshal(rulesBody{r.Rules, r.Sites, r.Others, r.Zones, r.Divisions, r.Change, r.Leftovers}) // checked sites are finite
 		return append(append(b, rulesRecord), text...)
-	case r.Hurry:
-		return append(b, tickRecord, hurryTick)
+	case r.Behind:
+		return append(b, tickRecord, behindTick)
 	case r.CaughtUp:
 		return append(b, tickRecord, caughtUpTick)
 	}
@@ -104,7 +104,7 @@ func DecodeRecord(b []byte) (Record, error) {
 	}
 	switch kind, body := b[0], b[1:]; kind {
 	case tickRecord:
-		return Record{Hurry: len(body) > 0 && body[0] == hurryTick, CaughtUp: len(body) > 0 && body[0] == caughtUpTick}, nil
+		return Record{Behind: len(body) > 0 && body[0] == behindTick, CaughtUp: len(body) > 0 && body[0] == caughtUpTick}, nil
 	case scanRecord:
 		scan := new(api.Scan)
 		return Record{Scan: scan}, scan.UnmarshalBinary(body)

@@ -12,8 +12,8 @@ import (
 )
 
 // restlessLog has labels that go round a few close vessels, scans that come late and out of order, and outages,
-// after which it may hurry.
-func restlessLog(random *rand.Rand, hurried bool) (entries []logEntry) {
+// after which it may be behind.
+func restlessLog(random *rand.Rand, behind bool) (entries []logEntry) {
 	const outageEveryS = 30
 	labels, missedOneIn := random.Perm(9), 2+random.IntN(5)
 	outageS := 4 + random.IntN(12)
@@ -33,8 +33,8 @@ func restlessLog(random *rand.Rand, hurried bool) (entries []logEntry) {
 				arrivalS += leftS + random.IntN(3)
 			}
 			entries = append(entries, logEntry{milliseconds(float64(arrivalS) + random.Float64()), sector.Record{Scan: scan}})
-			if hurried && arrivalS%outageEveryS < 12 {
-				entries = append(entries, logEntry{entries[len(entries)-1].stampMs, sector.Record{Hurry: true}})
+			if behind && arrivalS%outageEveryS < 12 {
+				entries = append(entries, logEntry{entries[len(entries)-1].stampMs, sector.Record{Behind: true}})
 			}
 		}
 	}
@@ -47,10 +47,10 @@ func TestEveryRevisionListsOnlyTheNewestReportOfALabel(t *testing.T) {
 	checkNewestReports(t, true)
 }
 
-func checkNewestReports(t *testing.T, hurried bool) {
+func checkNewestReports(t *testing.T, behind bool) {
 	for seed := uint64(145); seed < 165; seed++ { // three of these reach a label that has moved on in the final memory
 		s, accepted := sector.New(smallCoast(), 0), map[[2]string][]int64{}
-		for _, entry := range restlessLog(rand.New(rand.NewPCG(seed, 0)), hurried) {
+		for _, entry := range restlessLog(rand.New(rand.NewPCG(seed, 0)), behind) {
 			outcome := s.Apply(entry.stampMs, entry.record)
 			for _, cut := range outcome.Cuts {
 				for _, track := range cut.Tiles[0].Tracks() {
@@ -108,9 +108,9 @@ func TestARevisionKnowsItsNewsWithoutBeingDrawn(t *testing.T) {
 	}
 }
 
-func TestASectorResumesToTheSameBytesAmongHurries(t *testing.T) {
+func TestASectorResumesToTheSameBytesAmongBacklogs(t *testing.T) {
 	layout, entries := smallCoast(), restlessLog(rand.New(rand.NewPCG(1, 0)), true)
-	checkResumes(t, layout, entries, replay(sector.New(layout, 0), entries, 0))
+	checkResumesOvertaken(t, layout, entries, inOrderOfVersion(replay(sector.New(layout, 0), entries, 0)))
 }
 
 // withEveryTick puts a log in order, and adds a tick at each cut up to some second, but for those of an outage.

@@ -185,7 +185,7 @@ func TestAMergeOrSplitHoldsWhileTheSitesKeepTheirLabels(t *testing.T) {
 		"nothing":           func(*duty) {},
 		"an upgrade":        (*duty).upgrade,
 		"a skip":            func(f *duty) { f.act(api.Skip, api.Operation{}) },
-		"a hurry":           func(f *duty) { f.hurried = true; f.run(20); f.hurried = false },
+		"a backlog":         func(f *duty) { f.behind = true; f.run(20); f.behind = false },
 		"an outage of 5 s":  outage(5),
 		"an outage of 20 s": outage(20),
 		"an outage of 60 s": outage(60),

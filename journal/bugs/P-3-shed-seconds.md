@@ -1,4 +1,6 @@
-# P-3 After an outage, some seconds have no revision 0 (open)
+# P-3 After an outage, some seconds have no revision 0
+
+**Fixed** by deleting the hurry: see [the present comes first](../present-first.md). The rest of this page is of the time before.
 
 **How it shows.** While every replica stays over 4 s behind, as after a long outage on busy nodes, four seconds in five get no revision 0, for good. An alert of such a second comes up to 4 s late, and a marginal one can differ.
 
@@ -29,4 +31,4 @@ That is only a fifth. But on 2 cores it is about all that the foremost replica h
 The marked test then passed. But history finds a picture by the time at which it was due, and these were cut later. It still said "never published" of them. Worse, when an outage struck in a hurry, the two finals that were
 waiting fell between two stretches, and their stored tracks could not be found. That is just what happens in P-2's run. We would not risk finals for a picture that nobody sees in time, and took it back.
 
-**Test.** `TestEverySecondHasARevision0InAHurry`, which is marked. The wait of 8 s has no test.
+**Test.** `TestEverySecondHasARevision0InAHurry`, which is now `TestEverySecondHasARevision0WhileTheSectorIsBehind`.

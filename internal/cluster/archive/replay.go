@@ -15,7 +15,7 @@ import (
 // ErrNotKept says that what was asked for is not in the history: too old, too new, or never made.
 var ErrNotKept = errors.New("it is not kept")
 
-// ErrNeverPublished is ErrNotKept for a revision 0 that an outage passed over, or a hurry left out.
+// ErrNeverPublished is ErrNotKept for a revision 0 that an outage passed over.
 var ErrNeverPublished = fmt.Errorf("%w, and was never published", ErrNotKept)
 
 // errMissing says that records which should be kept cannot be had just now.

@@ -53,6 +53,7 @@ const farBehind = time.Second
 type Queue struct {
 	load     stepLoad
 	stepping stepping
+	ranks    ranks
 	cores    int
 	overdue  atomic.Int64 // the steps under way that are farBehind
 
@@ -90,11 +91,7 @@ func (q *Queue) Spread(ctx context.Context, due time.Time, work func()) error {
 			q.overdue.Add(-1)
 		}
 	}()
-	return q.run(ctx, &turn{due: due, step: true}, func() {
-		q.load.add(1)
-		defer q.load.add(-1)
-		work()
-	})
+	return q.run(ctx, &turn{due: due, step: true}, func() { q.WithoutDeadline(work) })
 }
 
 // GiveWay returns when there is a core to spare, or when the work that wants it is due, but keeps none. It is for long work.

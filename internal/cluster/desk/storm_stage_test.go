@@ -50,7 +50,7 @@ type member struct {
 	log              []logged
 	live             *sector.Cut
 	finals           []*sector.Cut // that can be resumed, under the present rules
-	downMs, hurryMs  int64         // until when
+	downMs, behindMs int64         // until when
 	newRulesOnReturn bool
 	courier          courier
 }
@@ -158,7 +158,7 @@ func (s *storm) tick(index int) {
 		s.layout, s.members = s.layout.Divided(d), append(s.members, heir)
 		s.apply(len(s.members)-1, sector.Record{})
 	}
-	s.apply(index, sector.Record{Hurry: s.clockMs < m.hurryMs})
+	s.apply(index, sector.Record{Behind: s.clockMs < m.behindMs})
 }
 
 func (s *storm) sendScans() {
@@ -196,8 +196,8 @@ func (s *storm) strike(index int) {
 		m.downMs, m.newRulesOnReturn, s.troubledMs = untilMs+2*stormStepMs, fault == 1, max(s.troubledMs, untilMs)
 		s.tell("sector %d is down for %d ms", index, untilMs-s.clockMs)
 	case 2:
-		m.hurryMs = untilMs
-		s.tell("sector %d hurries for %d ms", index, untilMs-s.clockMs)
+		m.behindMs = untilMs
+		s.tell("sector %d is behind for %d ms", index, untilMs-s.clockMs)
 	case 3:
 		s.mailStoppedMs, s.troubledMs = max(s.mailStoppedMs, untilMs), max(s.troubledMs, untilMs)
 		s.tell("the mail stops for %d ms", untilMs-s.clockMs)

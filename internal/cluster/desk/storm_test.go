@@ -22,7 +22,7 @@ var (
 	stormSeeds     = flag.Uint64("storm-seeds", 2, "how many storms to try")
 )
 
-// Sites send calls for help, and an operator writes, while sectors go down, hurry, restart, skip, divide, are upgraded and are restored.
+// Sites send calls for help, and an operator writes, while sectors go down, fall behind, restart, skip, divide, are upgraded and are restored.
 // After each squall, every accepted call has its alert, and every confirmed act that nobody has undone is in force in every sector.
 func TestCallsAndActsOutlastAStorm(t *testing.T) {
 	t.Parallel()

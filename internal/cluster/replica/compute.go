@@ -36,10 +36,10 @@ func (r *replica) compute(ctx context.Context, records <-chan []step) {
 	r.liveSteps.Store(0)
 	var lanes sync.WaitGroup
 	lanes.Go(func() { r.deal(ctx, records, inOrder, overtaken) })
-	lanes.Go(func() { r.dealOvertaken(ctx, overtaken, late) })
+	lanes.Go(func() { dealOvertaken(ctx, overtaken, late) })
 	lanes.Go(func() { r.runStages(ctx, inOrder) })
 	lanes.Go(func() { r.runStages(ctx, late) })
-	lanes.Go(func() { r.reportCaughtUp(ctx, func() int { return len(records) }) })
+	lanes.Go(func() { r.reportPace(ctx, func() int { return len(records) }) })
 	lanes.Wait()
 }
 
@@ -153,7 +153,7 @@ func (r *replica) spread(ctx context.Context, cut *sector.Cut, work func()) erro
 	if cut.Final {
 		within = deadline.FinalStep
 	}
-	return r.Queue.Spread(ctx, r.due(cut, within), func() {
+	return r.inTurn(ctx, cut, r.Queue.Spread, within, func() {
 		began, clock := time.Now(), r.Queue.StepClock()
 		work()
 		r.cost.add(cut, r.Queue.StepClock()-clock)
@@ -195,7 +195,7 @@ func (r *replica) conclude(ctx context.Context, s step) error {
 	if cut.Final {
 		memory = &r.finals
 	}
-	return r.Queue.Do(ctx, r.due(cut, deadline.Alerts), func() {
+	return r.inTurn(ctx, cut, r.Queue.Do, deadline.Alerts, func() {
 		if r.runStep(cut, memory) && cut.Watched() {
 			r.watched.Store(cut)
 			r.endPhase(ctx, cut, phase.Watched, r.NowMs())
@@ -206,7 +206,7 @@ func (r *replica) conclude(ctx context.Context, s step) error {
 // keep takes from a cut what outlasts it.
 func (r *replica) keep(ctx context.Context, s step) error {
 	cut := s[0]
-	return r.Queue.Do(ctx, r.due(cut, deadline.Digest), func() {
+	return r.inTurn(ctx, cut, r.Queue.Do, deadline.Digest, func() {
 		if cut.Final {
 			r.digests.add(Digest{TimeMs: cut.DueMs(), Digest: cut.Digest()})
 			r.outbox.post(cut)
@@ -215,17 +215,28 @@ func (r *replica) keep(ctx context.Context, s step) error {
 		} else if cut.Watched() && cut.Err() == nil {
 			r.digests.add(Digest{TimeMs: cut.DueMs(), Digest: cut.LiveDigest()})
 		}
+		r.steppedMs.Store(r.NowMs())
 		if r.memory.Computed(cut); !isOvertaken(cut) {
 			r.doneMs.Store(cut.DueMs())
 		}
 	})
 }
 
-// due is some time after a cut. A final that has been overtaken is late already, and goes after the present's work.
+// inTurn runs one stage of a cut's step. A final that has been overtaken is late already, and has only its rank.
+func (r *replica) inTurn(ctx context.Context, cut *sector.Cut, run turnTaker, within time.Duration, work func()) error {
+	return r.Queue.InRank(ctx, r.rankOf(cut), func() error {
+		if isOvertaken(cut) {
+			r.Queue.WithoutDeadline(work)
+			return nil
+		}
+		return run(ctx, r.due(cut, within), work)
+	})
+}
+
+type turnTaker func(ctx context.Context, due time.Time, work func()) error
+
+// due is some time after a cut.
 func (r *replica) due(cut *sector.Cut, within time.Duration) time.Time {
-	if isOvertaken(cut) {
-		return deadline.In(deadline.Digest + within)
-	}
 	age := time.Duration(r.NowMs()-cut.DueMs()) * time.Millisecond
 	// The cut's record took up to two round trips to be committed and come here, which no core could have saved.
 	const longestJourney = time.Second

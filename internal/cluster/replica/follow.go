@@ -15,9 +15,8 @@ import (
 	"coastpic/internal/sleep"
 )
 
-// stepsQueued is a minute of both memories' steps, and any gaps among them. Each pins its reports. Only a replica whose fusion is this far behind
-// stops reading its log. That must be well beyond the backlog after an outage: without verdicts, sites send everything
-// again and again, which takes the cores that would clear it.
+// stepsQueued is a minute of both memories' steps, and any gaps among them. A replica whose live steps are this far behind reads its log
+// only as fast as it computes, which bounds its memory. Another then gives the verdicts: see mustJudge.
 const stepsQueued = 120
 
 // follower is the state of the one goroutine that reads a replica's log.
@@ -27,7 +26,7 @@ type follower struct {
 	first   uint64         // the sequence that it begins with
 	edition int64          // of its sites, as last told
 
-	firstMs, hurryMs int64 // the newest revision 0, and the log's clock at the newest hurry
+	firstMs int64 // the newest revision 0
 
 	beganMs int64 // the records from before that are a replay, and no backlog
 	backlog sector.Backlog
@@ -38,6 +37,7 @@ type follower struct {
 	sitesChanged chan struct{} // has a token if they are to be listed
 
 	mayRecord     atomic.Bool // supervise says so
+	givingUp      atomic.Bool // and that is because it is behind
 	recording     bool
 	stopComputing func()
 
@@ -141,7 +141,6 @@ func (f *follower) apply(ctx context.Context, d decoded) error {
 	}
 	f.outbox.follow(f.state, f.backlog)
 	f.observeMail(outcome.Tally)
-	f.noteHurry(record)
 	f.waiting.add(outcome.Due)
 	f.noteUnpublished(outcome.Cuts, beforeMs)
 	if len(outcome.Cuts) == 0 {

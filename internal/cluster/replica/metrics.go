@@ -13,13 +13,13 @@ import (
 )
 
 type metrics struct {
-	delay                *prometheus.HistogramVec
-	fusion, mismatches   *prometheus.CounterVec
-	overLimit            *prometheus.CounterVec
-	mail, undelivered    *prometheus.CounterVec
-	hurries, unpublished *prometheus.CounterVec
-	tracks               *prometheus.GaugeVec
-	ticks                prometheus.Counter
+	delay               *prometheus.HistogramVec
+	fusion, mismatches  *prometheus.CounterVec
+	overLimit           *prometheus.CounterVec
+	mail, undelivered   *prometheus.CounterVec
+	behind, unpublished *prometheus.CounterVec
+	tracks              *prometheus.GaugeVec
+	ticks               prometheus.Counter
 }
 
 func newMetrics(s *Set) metrics {
@@ -45,11 +45,11 @@ func newMetrics(s *Set) metrics {
 		undelivered: f.NewCounterVec(prometheus.CounterOpts{
 			Name: "coastpic_mail_failures_total", Help: "Attempts to log mail in a neighbouring sector that failed. While they do, the border may double or drop vessels.",
 		}, []string{"sector", "to"}),
-		hurries: f.NewCounterVec(prometheus.CounterOpts{
-			Name: "coastpic_hurries_total", Help: "Times that every replica was so far behind that the log left live steps out.",
+		behind: f.NewCounterVec(prometheus.CounterOpts{
+			Name: "coastpic_sector_behind_total", Help: "Times that this replica found every replica behind, and had the finals put off.",
 		}, []string{"sector"}),
 		unpublished: f.NewCounterVec(prometheus.CounterOpts{
-			Name: "coastpic_unpublished_seconds_total", Help: "Seconds that got no revision 0, in a hurry or an outage. Promised: none.",
+			Name: "coastpic_unpublished_seconds_total", Help: "Seconds that got no revision 0, in an outage. Promised: none.",
 		}, []string{"sector"}),
 		tracks: f.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "coastpic_tracks", Help: "Tracks in the region's newest final.",
@@ -60,7 +60,7 @@ func newMetrics(s *Set) metrics {
 	}
 	for _, r := range s.Layout().Sectors {
 		m.mismatches.WithLabelValues(r.ID) // an alert needs to see the zero
-		m.hurries.WithLabelValues(r.ID)
+		m.behind.WithLabelValues(r.ID)
 		m.unpublished.WithLabelValues(r.ID)
 	}
 	s.Metrics.MustRegister(statusCollector{s})

@@ -66,8 +66,8 @@ func (r *replica) runStep(cut *sector.Cut, p *progress) bool {
 	return failure == nil
 }
 
-// stall says why this node's pictures are not advancing, if they are not.
-func (r *replica) stall() string {
+// stall says why this node's pictures are not advancing, if they are not. Finals that have been overtaken may be excused.
+func (r *replica) stall(finalsMayLag bool) string {
 	if aheadMs := r.clockMs.Load() - r.Log.NowMs(); aheadMs > stalledAfterMs {
 		return fmt.Sprintf("its log is %d s ahead of the nodes' clocks, and takes the present for the past: see docs/administration.md, under Clocks", aheadMs/1000)
 	}
@@ -80,7 +80,7 @@ func (r *replica) stall() string {
 		switch timeMs, failure := memory.read(); {
 		case failure != nil:
 			return fmt.Sprintf("%v. Reports are still saved: see `coastpic skip --help`", failure)
-		case overtakes && waits && memory.revision == sector.FinalRevision: // no other node would do better
+		case overtakes && (waits || finalsMayLag) && memory.revision == sector.FinalRevision: // no other node would do better
 		case timeMs == 0:
 			return fmt.Sprintf("it has made no %s yet", memory.what)
 		case r.Log.NowMs()-sector.CutMs(timeMs, memory.revision) > stalledAfterMs:
@@ -111,7 +111,7 @@ func (s *Set) Advancing() error {
 	for index := range sectors {
 		var why string
 		if r := s.local(index); r != nil && !r.leavesToOthers() {
-			why = r.stall()
+			why = r.stall(false)
 		} else if len(sectors) == 1 {
 			why = s.Stalled(index)
 		}

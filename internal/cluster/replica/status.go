@@ -53,6 +53,7 @@ type Status struct {
 	Passed *Passed `json:"passed,omitempty"`
 
 	Yields     bool  `json:"yields,omitempty"`      // it records, or will once a majority are well
+	WorksOff   bool  `json:"works_off,omitempty"`   // it has a backlog of steps, and is running them
 	Unwritten  bool  `json:"unwritten,omitempty"`   // its history is not being written
 	DisputedMs int64 `json:"disputed_ms,omitempty"` // when the step was due that it is Disputed about
 	BeganMs    int64 `json:"began_ms,omitempty"`    // when its first step since a snapshot was due; 0 if it chose that to decide a dispute
@@ -72,10 +73,8 @@ func (r *replica) status() Status {
 		Passed: r.passed.Load(), Spare: math.Round(100*r.Queue.Spare()) / 100,
 	}
 	if r.phase != Recording {
-		s.Stalled = r.stall()
-	}
-	if r.phase != Recording {
-		s.Load = r.cost.load()
+		s.WorksOff, s.Load = r.worksOff(r.phase), r.cost.load()
+		s.Stalled = r.stall(s.WorksOff)
 	}
 	if !r.arbitrates.Load() {
 		s.BeganMs = r.digests.beganMs()

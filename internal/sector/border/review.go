@@ -57,7 +57,7 @@ func (r Register) Review(side *Side, doubt Doubt, timeMs int64, tracks []api.Tra
 			followed = append(followed, track.ID)
 		}
 		yields := theirs != nil && v.yields(track, theirs)
-		// A live memory in a hurry reads only some registers. It would get the id from the final, but not the MMSI, so that is given again.
+		// A live memory that overtakes reads only some registers. It would get the id from the final, but not the MMSI, so that is given again.
 		if yields || theirs != nil && theirs.ID == track.ID && (theirs.MMSI != 0 || theirs.Reacquired) {
 			v.rename(track, tracking.Name{ID: theirs.ID, MMSI: theirs.MMSI, Particulars: theirs.Particulars, Reacquired: theirs.Reacquired})
 		}

@@ -22,6 +22,7 @@ var (
 	runs       = flag.Uint64("runs", 4, "how many clusters are struck")
 	faultsEach = flag.Int("faults", 20, "how many strike each cluster, at least")
 	variants   = flag.String("variants", "", "laid over each run's scenario, such as +real")
+	stepCost   = flag.Duration("step-cost", 0, "how long each vessel takes in a step, so that replicas fall behind")
 	traceDir   = flag.String("traces", "", "the `folder` in which each run that fails leaves its trace")
 )
 
@@ -94,6 +95,7 @@ func strikePlan(t *testing.T, plan bubble.Plan, shape shape, o faults.Options, o
 	}
 	began := time.Now()
 	c := bubble.Start(t, plan)
+	setStepCost(c, *stepCost)
 	o.Scenario, o.Replicas = sea, shape.replicas
 	result, err := c.Strike(t.Context(), o)
 	if err != nil {

@@ -34,18 +34,18 @@ func TestHistoryMayLackAFirstRevisionButNotAFinal(t *testing.T) {
 func TestHistoryThatLacksFirstRevisionsFailsUnlessAnOutageIsNamed(t *testing.T) {
 	perfect := perfectStory(t)
 	outage := []Fault{{Kind: "kill", FromMs: perfect.run.StartMs, UntilMs: perfect.run.StartMs + 5000, NoMajority: true}}
-	hurry := func(p *api.Picture) bool { return p.TimeMs%5000 != 4000 }
+	gaps := func(p *api.Picture) bool { return p.TimeMs%5000 != 4000 }
 	for name, c := range map[string]struct {
 		lacks  func(*api.Picture) bool
 		faults []Fault
 		passes bool
 	}{
-		"none lacks":                     {func(*api.Picture) bool { return false }, nil, true},
-		"all lack":                       {func(*api.Picture) bool { return true }, nil, false},
-		"all lack, with an outage":       {func(*api.Picture) bool { return true }, outage, false},
-		"one region's, with an outage":   {func(p *api.Picture) bool { return p.Region == perfect.picture(0).Region }, outage, false},
-		"a hurry with no fault":          {hurry, nil, false},
-		"a hurry that follows an outage": {hurry, outage, true},
+		"none lacks":                   {func(*api.Picture) bool { return false }, nil, true},
+		"all lack":                     {func(*api.Picture) bool { return true }, nil, false},
+		"all lack, with an outage":     {func(*api.Picture) bool { return true }, outage, false},
+		"one region's, with an outage": {func(p *api.Picture) bool { return p.Region == perfect.picture(0).Region }, outage, false},
+		"gaps with no fault":           {gaps, nil, false},
+		"gaps that follow an outage":   {gaps, outage, true},
 	} {
 		if result := perfect.scoreHistory(t, c.lacks, c.faults); result.Passed() != c.passes {
 			t.Errorf("%s: passing should be %v:\n%s", name, c.passes, Text(result))

@@ -11,8 +11,8 @@ import (
 
 // owedBreaks need a story in which the finals go on until ids have come of age.
 var owedBreaks = []planted{
-	{"a hurry with no fault", EverySecond, shed(10)},
-	{"a hurry under a single fault", EverySecond, func(s *story) {
+	{"a gap with no fault", EverySecond, shed(10)},
+	{"a gap under a single fault", EverySecond, func(s *story) {
 		shed(10)(s)
 		s.faults = []Fault{{Kind: "kill", FromMs: s.run.StartMs + 5000, UntilMs: s.run.StartMs + 8000}}
 	}},
@@ -99,7 +99,7 @@ func TestWhatThePromisesAllowRaisesNoAlarm(t *testing.T) {
 	perfect := longStory(t)
 	leftOut := perfect.clone().check(t).finding(NoLabelLeftOut).Broken // has a test of its own
 	for name, plant := range map[string]func(*story){
-		"a hurry after two faults at once":   func(s *story) { shed(10, 11)(s); s.faults = s.twoFaults() },
+		"a gap after two faults at once":     func(s *story) { shed(10, 11)(s); s.faults = s.twoFaults() },
 		"a hole that its trail lists":        trailWithout(7, 7),
 		"a change of id that was lists":      renameForGood(true),
 		"a node learns of a revocation late": func(s *story) { s.admissions = []bool{true, true, false} },
@@ -170,25 +170,14 @@ func TestAQuarantineTakesNoLabelFromTheSecondsBeforeIt(t *testing.T) {
 	}
 }
 
-func TestAHurryIsExcusedOnlyUntilItFirstEnds(t *testing.T) {
-	r := &Result{Findings: newFindings().all}
-	for _, second := range []int64{28, 30, 31, 32, 33, 35, 50} {
-		r.Gaps = append(r.Gaps, Gap{TimeMs: 1000 * second, Regions: []string{"r01"}})
-	}
-	r.AddFaults([]Fault{{Kind: "kill", UntilMs: 10_000, NoMajority: true}})
-	if row := r.finding(EverySecond); row.Broken != 1 {
-		t.Errorf("the last gap alone is unexcused, and it found %+v", row)
-	}
-}
-
 func TestAnOutageExcusesNoGapThatNeverEnds(t *testing.T) {
 	for name, c := range map[string]struct {
 		lacks   func(second int64) bool
 		seconds int64
 		broken  bool
 	}{
-		"a hurry of a minute":     {func(second int64) bool { return second%5 != 4 }, 70, false},
-		"a hurry without end":     {func(second int64) bool { return second%5 != 4 }, 120, true},
+		"gaps for 20 s after it":  {func(second int64) bool { return second%5 != 4 }, 31, false},
+		"gaps for longer":         {func(second int64) bool { return second%5 != 4 }, 32, true},
 		"no revision 0 ever more": {func(int64) bool { return true }, 40, true},
 	} {
 		r := &Result{Findings: newFindings().all}
@@ -206,7 +195,7 @@ func TestAnOutageExcusesNoGapThatNeverEnds(t *testing.T) {
 
 func longStory(t *testing.T) *story { return storyIn(t, "faults", 32) }
 
-// shed takes away every region's revision 0 of some seconds, as a hurry does.
+// shed takes away every region's revision 0 of some seconds, as an outage does.
 func shed(seconds ...int64) func(*story) {
 	return func(s *story) {
 		s.pictures = slices.DeleteFunc(s.pictures, func(p *api.Picture) bool {

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"coastpic/client"
-	"coastpic/internal/sector"
 )
 
 // askAfterUnseenFor bounds the asking for first revisions that nobody saw, since history recomputes each one that it has.
@@ -22,7 +21,7 @@ const askAfterUnseenFor = 30 * time.Second
 type Gap struct {
 	TimeMs  int64    `json:"time_ms"`
 	Regions []string `json:"regions"`
-	// Uneven says that another region of the sector has it. A hurry leaves out all alike.
+	// Uneven says that another region of the sector has it. An outage leaves out all alike.
 	Uneven bool `json:"uneven,omitempty"`
 }
 
@@ -105,31 +104,24 @@ func (r *record) tookReports(regions []int, second Second) bool {
 	})
 }
 
-// judgeGaps excuses a hurry that began in or just after more than a single fault, while it goes on without a break and the cluster may be recovering.
+// judgeGaps excuses those that lie in or just after more than a single fault.
 func (r *Result) judgeGaps() {
 	row := r.finding(EverySecond)
 	row.Broken, row.Examples = 0, nil
-	excusedMs := map[string]int64{} // each region's last gap that was
 	for _, gap := range r.Gaps {
-		region := slices.Min(gap.Regions)
-		lastMs, hurried := excusedMs[region]
-		// A hurry spares the last second of each round.
-		goesOn := hurried && gap.TimeMs-lastMs < sector.RoundMs && (gap.TimeMs+1000)%sector.RoundMs != 0
 		switch {
 		case gap.Uneven:
 			row.breach("%v have no revision 0 of %d, though another region of their sector has", gap.Regions, gap.TimeMs)
-		case gap.follows(r.Faults, aftermathMs), goesOn && gap.follows(r.Faults, RecoverWithin.Milliseconds()):
-			excusedMs[region] = gap.TimeMs
-		default:
+		case !gap.follows(r.Faults):
 			row.breach("%v have no revision 0 of %d, under %s", gap.Regions, gap.TimeMs, r.blame(gap.TimeMs))
 		}
 	}
 }
 
-// follows reports whether a gap lies in a fault that the deadlines do not cover, or within some time after it.
-func (g Gap) follows(faults []Fault, withinMs int64) bool {
+// follows reports whether a gap lies in a fault that the deadlines do not cover, or just after it.
+func (g Gap) follows(faults []Fault) bool {
 	return slices.ContainsFunc(faults, func(fault Fault) bool {
 		grave := fault.NoMajority || fault.NotAlone || slices.Contains(fault.NoMajorityIn, g.Regions[0])
-		return grave && fault.FromMs-pictureWithinMs <= g.TimeMs && g.TimeMs <= fault.UntilMs+withinMs
+		return grave && fault.FromMs-pictureWithinMs <= g.TimeMs && g.TimeMs <= fault.UntilMs+aftermathMs
 	})
 }

@@ -51,8 +51,8 @@ func firstRevisionAt(t *testing.T, c *rig.Cluster, node int, secondMs int64) (st
 	return status, answer
 }
 
-// Every replica is too slow, so the log may hurry. A reader must be able to tell a picture that was shed from one that is yet to come, or has expired.
-func TestEveryNodeSaysThatARevision0WhichWasShedWasNeverPublished(t *testing.T) {
+// Every replica is too slow. A reader must be able to tell a picture that a stall has passed over from one that is yet to come, or has expired.
+func TestEveryNodeGivesTheSameAnswersOfTheSecondsInWhichAllWereSlow(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
 	c, secondsMs := startWithSlowSteps(t, 0, 1, 2)
