@@ -161,9 +161,11 @@ func (b *ballots) list() []*scene.Source { return b.sources[:b.count] }
 
 // split splits the groups that hold two vessels, and reports whether there were any.
 func (c *cluster) split() bool {
+	since := c.splitAt
+	c.splitAt = c.moves
 	for g := range int32(len(c.groups)) {
 		stay, leave := &c.halves[0], &c.halves[1]
-		if !c.divide(&c.groups[g], stay, leave) {
+		if !c.hasChanged(g, since) || !c.divide(&c.groups[g], stay, leave) {
 			continue
 		}
 		if apart(c.Scene, stay, leave) <= splitAbove {
