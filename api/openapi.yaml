@@ -32,7 +32,7 @@ paths:
         The answer comes once every report has a verdict. It is in the form that `Accept` names, or else
         in the form that was sent. A report counts at most once, however often it is sent.
       parameters:
-        - {name: Content-Encoding, in: header, schema: {enum: [gzip, zstd, identity]}}
+        - {name: Content-Encoding, in: header, schema: {enum: [gzip, zstd, coastpic-differences, identity]}}
       requestBody:
         required: true
         description: At most 16 MiB unpacked, unless configured otherwise. Any type that does not name protobuf is read as JSON.
@@ -42,6 +42,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Acknowledgement", description: "No verdict is `retry`."}
         "401": {$ref: "#/components/responses/Problem"}
+        "412": {$ref: "#/components/responses/Acknowledgement", description: "The node lacks a base of these differences."}
         4XX: {$ref: "#/components/responses/Acknowledgement", description: "The whole scan is unusable, or is not this token's to send. `error` says why."}
         "503":
           $ref: "#/components/responses/Acknowledgement"
@@ -1205,6 +1206,7 @@ components:
         time_ms: {type: integer}
         tracks: {type: array, items: {$ref: "#/components/schemas/Report"}}
         calls: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Call"}}
+        thinned: {type: boolean, description: "The site sends each vessel less often, to fit its link. It is not logged."}
         untimed: {type: boolean, description: "The sensor states no times, so its positions may be older than they seem. It is not logged."}
     Call:
       description: A call for help, of any age. A field that cannot be true is dropped, and the call stands.
@@ -1564,6 +1566,7 @@ components:
             delay_ms: {type: integer, description: How old its scans are when they first arrive.}
             counts: {$ref: "#/components/schemas/Counts"}
             unusable_scans: {type: integer}
+            thinned: {type: boolean, description: As its newest scan says.}
             untimed: {type: boolean, description: As its newest scan says.}
             last_refusal: {type: string}
             last_refusal_ms: {type: integer}

@@ -23,6 +23,8 @@ type Scan struct {
 	Calls  []Call   `json:"calls,omitempty"`
 	// Untimed says that the site's sensor states no times, so that its positions may be older than they seem. It is not logged.
 	Untimed bool `json:"untimed,omitempty"`
+	// Thinned says that the site's link is too thin for all its reports, so that it sends each vessel less often. It is not logged.
+	Thinned bool `json:"thinned,omitempty"`
 }
 
 // emptied returns a scan to decode into. It has this one's room for tracks, but only if that holds none.

@@ -64,6 +64,9 @@ func (s *Scan) put(b []byte) []byte {
 	if s.Untimed {
 		b = putInteger(b, 5, 1)
 	}
+	if s.Thinned {
+		b = putInteger(b, 6, 1)
+	}
 	return b
 }
 
@@ -93,6 +96,8 @@ func (s *Scan) take(data []byte, mostTracks int) error {
 			s.takeCall(&w)
 		case 5:
 			s.Untimed = w.integer() != 0
+		case 6:
+			s.Thinned = w.integer() != 0
 		}
 	}
 	if w.err != nil {

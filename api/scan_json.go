@@ -54,6 +54,9 @@ func (s *Scan) AppendJSON(b []byte) []byte {
 	if len(s.Calls) > 0 {
 		b = writeList(b, `,"calls":`, s.Calls, (*Call).write)
 	}
+	if s.Thinned {
+		b = append(b, `,"thinned":true`...)
+	}
 	if s.Untimed {
 		b = append(b, `,"untimed":true`...)
 	}
@@ -89,6 +92,8 @@ func (s *Scan) read(j *jsonReader, mostTracks int) {
 			s.Tracks, seen = readTracks(j, s.emptied().Tracks, mostTracks, (*Report).read), seen|4
 		case "calls":
 			s.readCalls(j)
+		case "thinned":
+			s.Thinned = !j.null() && j.boolean("thinned")
 		case "untimed":
 			s.Untimed = !j.null() && j.boolean("untimed")
 		default:

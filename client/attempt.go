@@ -8,25 +8,57 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/api/compact"
 )
 
-// attempt sends a scan to one node once the window has room, and again if it had to give way.
-func (c *Client) attempt(ctx context.Context, r request, scan *api.Scan, until time.Time, read func(io.Reader) error) error {
+// attempt sends a scan to one node once the window has room, and again if it had to give way or its differences were not understood.
+func (c *Client) attempt(
+	ctx context.Context, r request, scan *api.Scan, whole func() []byte, until time.Time, read func(io.Reader) error,
+) error {
 	for {
-		c.link.noteSize(len(r.body))
-		place, err := c.window.enter(ctx, until, rankOf(scan), len(r.body))
+		differences := c.encode(&r, scan, whole)
+		if differences == nil {
+			c.link.noteSize(len(r.body))
+		} else { // a lost packet holds up as many reports, however few bytes they take
+			c.link.noteSize(typicalPackedReportBytes * len(scan.Tracks))
+		}
+		place, err := c.window.enter(ctx, until, c.turns.rankOf(scan), len(r.body))
 		if err != nil {
 			return err
+		}
+		if differences != nil && time.Since(place.joinedAt) > slowFrom { // there may be nearer bases now
+			differences = c.encode(&r, scan, whole)
+			c.window.resize(place, len(r.body))
+		}
+		if differences != nil {
+			c.turns.noteSettingOut(scan)
+			r.node.bases.noteSettingOut(differences)
 		}
 		sending, end := context.WithCancelCause(ctx)
 		stop := context.AfterFunc(place.held, func() { end(errGaveWay) })
 		err = c.sendScan(sending, r, place, until, read)
 		stop()
-		if end(nil); err == nil || !errors.Is(context.Cause(sending), errGaveWay) {
+		end(nil)
+		if differences != nil && r.node.bases.noteAnswer(differences, err) {
+			continue
+		}
+		if err == nil || !errors.Is(context.Cause(sending), errGaveWay) {
 			return err
 		}
 		c.tellFailure(scan, nil)
 	}
+}
+
+// encode gives a request its body, as differences if it can.
+func (c *Client) encode(r *request, scan *api.Scan, whole func() []byte) *difference {
+	if c.window.isFitted() && !c.config.JSON {
+		if d := r.node.bases.encode(scan); d != nil {
+			r.body, r.encoding = d.body, compact.PartEncoding
+			return d
+		}
+	}
+	r.body, r.encoding = whole(), c.encoding()
+	return nil
 }
 
 // sendScan chooses a scan's connection, sends it, and gives up its place in the window.
@@ -81,13 +113,24 @@ func (c *Client) sendUnlessStale(ctx context.Context, r request, place *place, u
 
 // measure times a probe, which must have the link to itself. If it fails, so will the scan that follows.
 func (c *Client) measure(ctx context.Context, n *node) {
+	took, err := c.timeProbe(ctx, n)
+	if err == nil && c.window.patience() > 0 && took > c.link.roundTrip()+allowedQueue { // one lost packet must not end the pacing
+		took, err = c.timeProbe(ctx, n)
+	}
+	if err != nil {
+		return
+	}
+	if took >= 2*max(queuedAfter, c.link.roundTrip()) {
+		defer c.window.open() // the link was not full
+	}
+	c.link.measured(took)
+}
+
+func (c *Client) timeProbe(ctx context.Context, n *node) (took time.Duration, _ error) {
 	var asked time.Time
-	_ = c.send(ctx, request{node: n, path: "/healthz", connected: func() { asked = time.Now() }}, func(io.Reader) error {
-		took := time.Since(asked)
-		if took >= 2*max(queuedAfter, c.link.roundTrip()) {
-			defer c.window.open() // the link was not full
-		}
-		c.link.measured(took)
+	err := c.send(ctx, request{node: n, path: "/healthz", connected: func() { asked = time.Now() }}, func(io.Reader) error {
+		took = time.Since(asked)
 		return nil
 	})
+	return took, err
 }

@@ -48,7 +48,7 @@ type Config struct {
 	// debug, or to try the contract's form.
 	JSON bool // send scans and fetch pictures as JSON, in place of Protocol Buffers
 	// Compress packs scans with zstd; the saving was not measured. It is off since it takes processor time, and a busy node cannot
-	// read a packed scan's head (journal/bugs/P-2-repeats.md). Turn it on for a thin link, as the site agent does.
+	// read a packed scan's head (journal/bugs/P-2-repeats.md). Turn it on for a thin link, as the site agent does, and see [Client.Fit].
 	Compress bool
 	// Patience is how long a node may be silent before the next is tried. A dead machine sends no
 	// reset, so only this finds it out. The default, 1.5 s, is just over the time between pictures.
@@ -75,6 +75,7 @@ type Client struct {
 	nodes    []*node
 	window   *window
 	callers  callers
+	turns    turns
 	current  atomic.Int64 // the node in use, modulo their number
 	step     int64        // to the next
 	// wait is how long a node may take to begin an answer, beyond the round trip. Were it fixed, a cluster that fell that far behind
@@ -174,10 +175,10 @@ type request struct {
 	key       string // the Idempotency-Key
 	form      string // the media type of the body, and of the answer wanted
 	body      []byte
-	packed    bool // with zstd
-	apart     bool // on a connection of its own, so that it waits behind no other
-	reserved  bool // and on one that is kept for calls
-	urgent    bool // it has a call for help
+	encoding  string // of the body, if it is packed
+	apart     bool   // on a connection of its own, so that it waits behind no other
+	reserved  bool   // and on one that is kept for calls
+	urgent    bool   // it has a call for help
 	lastID    string
 	patience  time.Duration            // if not the client's
 	overdue   *overdue                 // of a stream
@@ -276,8 +277,8 @@ func (c *Client) header(r request) http.Header {
 	if r.body != nil {
 		header.Set("Content-Type", r.form)
 	}
-	if r.packed {
-		header.Set("Content-Encoding", "zstd")
+	if r.encoding != "" {
+		header.Set("Content-Encoding", r.encoding)
 	}
 	if r.key != "" {
 		header.Set("Idempotency-Key", r.key)

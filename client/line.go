@@ -18,6 +18,9 @@ type line struct {
 
 type dialer = func(ctx context.Context, network, address string) (net.Conn, error)
 
+// dialledKey is a context's key for where to note a request's new line, which a trace shows only once TLS has begun on it.
+type dialledKey struct{}
+
 func dialLines(dial dialer, over *link) dialer {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		began := time.Now()
@@ -27,7 +30,11 @@ func dialLines(dial dialer, over *link) dialer {
 		}
 		over.noteHandshake(time.Since(began))
 		over.noteSmall(time.Since(began))
-		return &line{Conn: conn}, nil
+		l := &line{Conn: conn}
+		if dialled, asked := ctx.Value(dialledKey{}).(*atomic.Pointer[line]); asked {
+			dialled.Store(l)
+		}
+		return l, nil
 	}
 }
 

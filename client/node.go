@@ -13,6 +13,7 @@ type node struct {
 	number int64
 	// The paths to it: over the connection in use, over a new one, over the spare ones, and over the one for calls.
 	pooled, fresh, spare, reserve path
+	bases                         bases
 
 	mu                sync.Mutex
 	workedAt          time.Time // when it last took a connection, or answered well
@@ -93,7 +94,8 @@ func (c *Client) servesOthers(n *node, refused bool) bool {
 // move leaves a silent node for one that has answered a probe. If only a new connection did, as when a router
 // has restarted, that one replaces all the others, and move reports so.
 func (c *Client) move(from, to *node, e echo) (replaced bool) {
-	if replaced = c.adopt(e.via); replaced {
+	replaced = c.adopt(e.via)
+	if replaced && c.window.patience() == 0 { // or the probe has been in a queue
 		c.link.measured(e.roundTrip)
 	}
 	c.turn(from, to)

@@ -31,16 +31,10 @@ func (c *Client) Post(ctx context.Context, scan *api.Scan) (*api.Acknowledgement
 // Unlike a context's deadline, that time does not end an attempt that is still getting through.
 func (c *Client) PostUntil(ctx context.Context, scan *api.Scan, until time.Time) (*api.Acknowledgement, error) {
 	r := request{path: "/v1/scans", form: c.form(), urgent: len(scan.Calls) > 0}
-	if c.config.JSON {
-		r.body = scan.AppendJSON(make([]byte, 0, typicalJSONReportBytes*len(scan.Tracks)))
-	} else {
-		r.body, _ = scan.AppendBinary([]byte{}) // it cannot fail
-	}
-	if r.packed = c.config.Compress; r.packed {
-		r.body = packer().EncodeAll(r.body, nil)
-	}
+	whole := sync.OnceValue(func() []byte { return c.wholeBody(scan) })
 	releaseWay := func() {}
 	if len(scan.Tracks) == 0 && c.callers.hasNews(scan.Calls) { // a copy would turn the verdicts of reports into duplicates
+		r.body, r.encoding = whole(), c.encoding()
 		r.reserved, releaseWay = c.keepWayClear(ctx, r)
 		defer releaseWay()
 	}
@@ -49,7 +43,7 @@ func (c *Client) PostUntil(ctx context.Context, scan *api.Scan, until time.Time)
 	defer func() { leaveTurn() }()
 	err := c.persistUntil(ctx, until, func(node *node) error {
 		r.node = node
-		err := c.attempt(ctx, r, scan, until, func(body io.Reader) error { return readVerdicts(body, r.form, scan, ack) })
+		err := c.attempt(ctx, r, scan, whole, until, func(body io.Reader) error { return readVerdicts(body, r.form, scan, ack) })
 		if leaveTurn(); errors.Is(err, errNoRoom) {
 			select {
 			case <-time.After(time.Until(until)): // as if it had waited for room
@@ -86,11 +80,24 @@ func (c *Client) PostUntil(ctx context.Context, scan *api.Scan, until time.Time)
 	return ack, nil
 }
 
-func rankOf(scan *api.Scan) int64 {
-	if len(scan.Calls) > 0 {
-		return urgent
+func (c *Client) wholeBody(scan *api.Scan) (body []byte) {
+	if c.config.JSON {
+		body = scan.AppendJSON(make([]byte, 0, typicalJSONReportBytes*len(scan.Tracks)))
+	} else {
+		body, _ = scan.AppendBinary([]byte{}) // it cannot fail
 	}
-	return scan.TimeMs
+	if c.config.Compress {
+		return packer().EncodeAll(body, nil)
+	}
+	return body
+}
+
+// encoding is that of a whole body.
+func (c *Client) encoding() string {
+	if c.config.Compress {
+		return "zstd"
+	}
+	return ""
 }
 
 // readVerdicts fails unless every report has one, in an answer that is a node's own.
@@ -146,7 +153,7 @@ func (c *Client) awaitTurn(ctx context.Context) (leave func()) {
 	}
 }
 
-const typicalJSONReportBytes = 300
+const typicalJSONReportBytes, typicalPackedReportBytes = 300, 47
 
 var packer = sync.OnceValue(func() *zstd.Encoder {
 	encoder, _ := zstd.NewWriter(nil) // only options can be wrong

@@ -100,7 +100,7 @@ func (p *pulse) leaveIfDead(moved *progress, wait time.Duration) (left bool) {
 		heard.at = workedAt
 	}
 	since := heard.silentSince(c.link.roundTrip())
-	living, e := c.findLife(p.ctx, p.node, cmp.Or(p.probesSince, since), time.Since(since), wait)
+	living, e := c.findLife(p.ctx, p.node, cmp.Or(p.probesSince, since), time.Since(since), max(wait, c.window.patience()))
 	if living == nil {
 		return false
 	}

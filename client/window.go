@@ -37,6 +37,7 @@ type window struct {
 	best               time.Duration // of the answers since the limit last fell
 	queued             bool          // the last answer was
 	doubtful           bool          // the limit has fallen to its least, which may only mean that the link has grown longer
+	pace               pace
 }
 
 // place is one scan's, in the window or in the queue for it.
@@ -49,13 +50,17 @@ type place struct {
 	held              context.Context // ends if it must give way to a call
 	setOutAt          time.Time       // when it had a connection
 	measures          bool            // it has the link to itself, and should measure the round trip first
+	from              delivery        // when it set out
 }
 
-// urgent is the rank of a scan that waits for nothing. That of any other is its time: the newest goes first.
-const urgent = math.MaxInt64
+// urgent is the rank of a scan that waits for nothing. That of any other is its time, so that the newest goes first, and then in the
+// low turnBits how long its vessels have waited.
+const urgent, turnBits = math.MaxInt64, 16
+
+const noLimit = math.MaxInt
 
 func newWindow(over *link) *window {
-	w := &window{link: over, limitBytes: math.MaxInt, best: tooSlow}
+	w := &window{link: over, limitBytes: noLimit, best: tooSlow}
 	w.tenure, w.endTenure = context.WithCancel(context.Background())
 	return w
 }
@@ -100,11 +105,12 @@ func (w *window) admit() {
 				return
 			}
 			p.givenAt, p.held, w.reports = time.Now(), w.tenure, append(w.reports, p)
+			w.space(p.bytes)
 		}
 		w.waiting, w.underWayBytes = w.waiting[:len(w.waiting)-1], w.underWayBytes+p.bytes
 		p.underWayBytes = w.underWayBytes
 		if w.doubtful && p.rank != urgent && w.underWayBytes == p.bytes {
-			p.measures, w.doubtful = true, false
+			p.measures, w.doubtful, w.pace.probing = true, false, w.isNarrow()
 		}
 		w.connecting = append(w.connecting, p)
 		close(p.given)
@@ -115,14 +121,18 @@ func (w *window) admit() {
 func (w *window) hasRoom(p *place) bool {
 	const mostConnecting, betweenScans = 2, time.Second
 	switch {
-	case w.evictions > 0:
+	case w.evictions > 0, w.isMeasuring():
 		return false
 	case w.underWayBytes == 0:
 		return true
+	case w.isSpacing(), w.pace.probing:
+		return false
+	case w.doubtful && w.pace.fitted && !w.link.goesApart(): // its parts are too small ever to be alone otherwise
+		return false
 	case w.link.sharesLongLine() && (len(w.connecting) >= mostConnecting || (w.queued || w.best == tooSlow) && time.Since(p.joinedAt) >= betweenScans):
 		return false
 	}
-	return w.underWayBytes+p.bytes/2 <= w.limitBytes && !w.isTooSlow(w.longestOnLink())
+	return w.underWayBytes+p.bytes/2 <= w.allowedBytes() && !w.isTooSlow(w.longestOnLink())
 }
 
 // evict ends the attempts of all reports, and admits no more until readmit is called.
@@ -152,10 +162,20 @@ func (w *window) setOut(p *place) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if p.setOutAt.IsZero() {
+		w.pace.probing = w.pace.probing && !p.measures
+		p.from = w.pace.setOut(len(w.onLink) == 0)
 		p.setOutAt, w.onLink = time.Now(), append(w.onLink, p)
 		w.connecting = without(w.connecting, p)
 		w.admit()
 	}
+}
+
+// resize is for a scan that has its place, and has been encoded again.
+func (w *window) resize(p *place, bytes int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.underWayBytes, p.underWayBytes, p.bytes = w.underWayBytes+bytes-p.bytes, p.underWayBytes+bytes-p.bytes, bytes
+	w.admit()
 }
 
 func without(places []*place, p *place) []*place {
@@ -172,7 +192,7 @@ func (w *window) waitsBeforeNewer(p *place) bool {
 func (w *window) open() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.limitBytes = math.MaxInt
+	w.limitBytes = noLimit
 	w.admit()
 }
 
@@ -201,6 +221,7 @@ func (w *window) leave(p *place, answered, judged bool) {
 		w.waiting = slices.Delete(w.waiting, at, at+1)
 		return
 	}
+	w.pace.probing = w.pace.probing && !p.measures
 	w.underWayBytes, w.connecting, w.reports = w.underWayBytes-p.bytes, without(w.connecting, p), without(w.reports, p)
 	switch took := time.Since(p.givenAt); {
 	case p.rank == urgent:
@@ -208,6 +229,9 @@ func (w *window) leave(p *place, answered, judged bool) {
 		w.timelyAt = time.Now()
 	case took > tooSlow || !answered && took > w.link.roundTrip()+queuedAfter:
 		w.behindAt = time.Now()
+	}
+	if judged && w.pace.fitted && p.rank != urgent && !p.setOutAt.IsZero() {
+		w.learnPace(p)
 	}
 	at := slices.Index(w.onLink, p)
 	if at < 0 {
@@ -219,7 +243,9 @@ func (w *window) leave(p *place, answered, judged bool) {
 		keepBytes := min(w.limitBytes, p.underWayBytes) // an outage says nothing of the link's width, but what has waited must not all go at once
 		if answered {                                   // keep a queue of a quarter of a scan's time, so that it may double once in safety
 			keepBytes = int(float64(p.underWayBytes) * (w.link.roundTrip() + tooSlow/4).Seconds() / took.Seconds())
-			w.doubtful = keepBytes < max(leastWindowBytes, 2*p.bytes)
+			if !w.isNarrow() {
+				w.doubtful = keepBytes < max(leastWindowBytes, 2*p.bytes)
+			}
 		}
 		w.limitBytes, w.best, w.queued = max(leastWindowBytes, keepBytes), tooSlow, true
 	case judged:

@@ -135,6 +135,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [few-alerts](few-alerts.md) | Which alerts are worth reading? |
 | [sinkings](sinkings.md) | Why did half of a harbour's sinkings raise no alert? |
 | [standing-a-watch](standing-a-watch.md) | Where did the console mislead an operator? |
+| [thin-links](thin-links.md) | How does a radar fit 64 or 19.2 kbit/s? |
 | [long-links](long-links.md) | When does a client give up on a node over a slow link? |
 | [old-positions](old-positions.md) | How did old positions pass for new, and calls for help go unheard? |
 | [cancellations](cancellations.md) | Why does a cancellation cancel nothing, and how many alerts does that cost? |

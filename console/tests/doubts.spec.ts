@@ -55,7 +55,7 @@ test("pieces, unheard sectors, former ids, their notes and untimed sites are sho
     const sizes = { cov: [2500, 0, 0, 0, 2500, 0, 0, 1, 0, 1], extent: [2400, 0, 2400], bound_m: 480, witnesses: 2 };
     await streamInPlaceOfView(page, () => doubtfulFrame(region, tracks[0].id));
     await amend(/\/pictures\/\d+\/tracks\//, ({ track }) => Object.assign(track, doubts, sizes));
-    await amend(/\/v1\/sites$/, ({ sites }) => Object.assign(sites[0], { untimed: true }));
+    await amend(/\/v1\/sites$/, ({ sites }) => Object.assign(sites[0], { untimed: true, thinned: true }));
     await amend(/\/v1\/notes$/, ({ notes }) =>
       notes.push({ track: "FORMER", text: "Armed", by: "ana", time_ms: Date.now() }),
     );
@@ -79,6 +79,7 @@ test("pieces, unheard sectors, former ids, their notes and untimed sites are sho
     await expect(vesselCard(page)).toContainText("Armed");
     await vesselCard(page).getByRole("button", { name: "ais-1" }).click();
     await expect(card(page, "Selected site")).toContainText("Untimed");
+    await expect(card(page, "Selected site")).toContainText("Thinned");
   } finally {
     await page.unrouteAll({ behavior: "ignoreErrors" });
     stage.stop();

@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,6 +58,7 @@ type agent struct {
 	stored chan struct{} // tells the sender of a new scan
 
 	clocks     map[string]stationClock // by station
+	fitsLink   bool                    // the feed is live
 	formatFits bool                    // the feed has given a fix
 	watch      stallWatch
 	backlog    atomic.Pointer[backlog] // from the feed, if its next frames may have been waiting for the agent
@@ -91,6 +91,10 @@ func Run(ctx context.Context, config Config) (err error) {
 
 	running, stop := context.WithCancel(ctx)
 	defer stop()
+	a.fitsLink = !a.isRecording()
+	if a.fitsLink {
+		go a.client.Measure(running)
+	}
 	go func() {
 		for sleep.For(running, time.Minute) {
 			logFigures(a.Logger, "running", figures)
@@ -215,19 +219,17 @@ func (a *agent) store(scan *api.Scan) {
 
 // scan stores the reports that are due. With none, and a sensor that is watching, it says so with an empty scan.
 func (a *agent) scan(timeMs int64, watching bool) {
-	const mostReportsInPart = 1000 // some 50 kB, which a thin link can carry in time to count
-	parts := slices.Collect(slices.Chunk(a.plot.reports(timeMs), mostReportsInPart))
-	if len(parts) == 0 && watching {
-		parts = [][]api.Report{nil}
-	}
+	reports := a.plot.reports(timeMs)
 	a.storing.Go(func() {
 		if err := a.spool.StoreCalls(); err != nil {
 			a.tally.diskFailures.note("a call for help still cannot be stored", "error", err)
 		}
 	})
 	a.scanCalls(timeMs)
-	for _, part := range parts {
-		a.store(&api.Scan{TimeMs: timeMs, Tracks: part})
+	if len(reports) > 0 || watching {
+		for _, part := range a.fit(&api.Scan{TimeMs: timeMs, Tracks: reports}) {
+			a.store(part)
+		}
 	}
 	if a.spool.Lagging() {
 		a.tally.diskFailures.note("the disk is slow, or hangs: scans are sent from memory meanwhile")

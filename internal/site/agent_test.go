@@ -26,6 +26,9 @@ func runAgent(t *testing.T, config Config, status func(*api.Scan) int) <-chan *a
 	answered := make(chan *api.Scan, 1000)
 	unpacker, _ := zstd.NewReader(nil)
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost { // the agent times the link
+			return
+		}
 		packed, _ := io.ReadAll(r.Body)
 		scan := new(api.Scan)
 		if plain, err := unpacker.DecodeAll(packed, nil); err != nil || scan.UnmarshalBinary(plain) != nil {
@@ -121,8 +124,8 @@ func TestStoredScansAreSentThoughTheSensorHasGone(t *testing.T) {
 		t.Fatal(err)
 	}
 	var posts atomic.Int64
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		if posts.Add(1) < 3 {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost && posts.Add(1) < 3 {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 		_ = new(api.Acknowledgement).WriteBinary(w)

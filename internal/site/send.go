@@ -3,8 +3,11 @@ package site
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"coastpic/api"
+	"coastpic/client"
 	"coastpic/internal/sector"
 	"coastpic/internal/site/spool"
 	"coastpic/internal/sleep"
@@ -18,6 +21,20 @@ const (
 	// This bounds memory. It is 20 s of the largest site's scans, in their parts.
 	mostAtOnce = 240
 )
+
+// fit leaves a recording's reports exact, so that they are duplicates if it is replayed again.
+func (a *agent) fit(scan *api.Scan) (parts []*api.Scan) {
+	if a.fitsLink {
+		return a.client.Fit(scan)
+	}
+	if len(scan.Tracks) == 0 {
+		return []*api.Scan{scan}
+	}
+	for reports := range slices.Chunk(scan.Tracks, client.MostPartReports) {
+		parts = append(parts, &api.Scan{TimeMs: scan.TimeMs, Tracks: reports})
+	}
+	return parts
+}
 
 type outcome struct{ live, answered bool }
 

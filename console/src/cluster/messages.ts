@@ -72,6 +72,7 @@ export interface Site extends Position {
   /** Its scans come, but bring no news. */
   hung?: boolean;
   untimed?: boolean;
+  thinned?: boolean;
   reason: string;
   last_heard_ms: number;
   delay_ms: number;

@@ -32,6 +32,11 @@ export function SiteCard({ desk, site }: { desk: Desk; site: Site }) {
           {site.reason}
         </p>
       )}
+      {site.thinned && (
+        <p class="notice warning">
+          <strong>Thinned</strong> Its link cannot carry every report, so each vessel is sent less often.
+        </p>
+      )}
       {site.untimed && (
         <p class="notice warning">
           <strong>Untimed</strong> Its sensor states no times, so its positions may be older than they seem.

@@ -50,6 +50,7 @@ function SiteRow({ desk, site }: { desk: Desk; site: Site }) {
       <strong>
         {site.id}
         {site.state !== "ok" && <small>{site.reason}</small>}
+        {site.thinned && <small>thinned: each vessel is sent less often</small>}
         {site.untimed && <small>untimed: its positions may be older than they seem</small>}
       </strong>
       <span class={site.state === "ok" ? "faint" : "alarm"}>

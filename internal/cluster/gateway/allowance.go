@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"coastpic/api/compact"
 )
 
 // A few kilobytes can unpack to megabytes, and two bytes make a report that needs a refusal of a hundred. So
@@ -30,6 +32,7 @@ type allowance struct {
 	// unpacking lets one body grow at a time: eight would share the allowance, and none would fit.
 	unpacking chan struct{}
 	unpacked  debt // the time that it took, which bytes do not bound: a body can be slow to unpack to nothing
+	bases     compact.Bases
 
 	mu        sync.Mutex
 	heldBytes int64

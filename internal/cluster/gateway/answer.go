@@ -12,6 +12,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"coastpic/api"
+	"coastpic/api/compact"
 )
 
 // writeWithin is how long a site has to read a long answer, whose memory is held meanwhile.
@@ -47,7 +48,8 @@ func acknowledge(w http.ResponseWriter, r *http.Request, status int, ack *api.Ac
 	// Each refusal repeats its reason, so a late scan's answer is five times its size. A packed answer is held whole, hence the bound.
 	const leastPacked, mostPacked = 8, 2048
 	// A node that says retry may be short of cores, so it packs that only for a site that saves bytes itself.
-	if (status == http.StatusOK || r.Header.Get("Content-Encoding") == "zstd") && len(ack.Refused) >= leastPacked && len(ack.Refused) <= mostPacked && takesGzip(r) {
+	savesBytes := slices.Contains([]string{"zstd", compact.PartEncoding}, r.Header.Get("Content-Encoding"))
+	if (status == http.StatusOK || savesBytes) && len(ack.Refused) >= leastPacked && len(ack.Refused) <= mostPacked && takesGzip(r) {
 		packed := pack(write)
 		w.Header().Set("Content-Encoding", "gzip")
 		write = func(to io.Writer) { _, _ = to.Write(packed) }

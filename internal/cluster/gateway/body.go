@@ -14,6 +14,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"coastpic/api"
+	"coastpic/api/compact"
 )
 
 const (
@@ -54,12 +55,16 @@ func (b *buffer) readBody(w http.ResponseWriter, r *http.Request, limitBytes int
 		err = b.receivePacked(w, r, limitBytes, (*buffer).gunzip)
 	case "zstd":
 		err = b.receivePacked(w, r, limitBytes, (*buffer).unzstd)
+	case compact.PartEncoding:
+		err = b.receivePacked(w, r, limitBytes, (*buffer).restore)
 	default:
 		return &unusable{http.StatusUnsupportedMediaType, fmt.Errorf("the Content-Encoding is %.40q: use gzip, zstd or none", encoding)}
 	}
 	switch {
 	case err == nil:
 		return nil
+	case errors.Is(err, compact.ErrNoBase):
+		return &unusable{http.StatusPreconditionFailed, err}
 	case errors.Is(err, errTooLarge):
 		return &unusable{http.StatusRequestEntityTooLarge, fmt.Errorf("the scan is larger than %d bytes: send it in parts", limitBytes)}
 	case errors.Is(err, errNotReceived), errors.Is(err, errNoRoom), errors.Is(err, errOverAllowance), errors.Is(err, errSlowToUnpack):
@@ -115,6 +120,25 @@ func (b *buffer) receivePacked(w http.ResponseWriter, r *http.Request, limitByte
 		return err
 	}
 	b.charge.reduceTo(int64(cap(b.data)))
+	return nil
+}
+
+// restore gives a scan of differences its binary form, so that it then meets every limit that others do.
+func (b *buffer) restore(differences []byte, limitBytes int) error {
+	room := rooms.Get().(*room)
+	defer room.giveBack()
+	mostBytes, err := b.charge.site.bases.Decode(differences, &room.scan)
+	if err != nil {
+		return err
+	}
+	if err := b.grow(mostBytes); err != nil {
+		return err
+	}
+	whole, _ := room.scan.AppendBinary(b.data) // it cannot fail
+	if len(whole) > min(limitBytes, cap(b.data)) {
+		return errTooLarge
+	}
+	b.data = append(b.data, whole...) // it is nearly always there already
 	return nil
 }
 

@@ -18,6 +18,8 @@ type Traffic struct {
 	LastRefusalMs int64      `json:"last_refusal_ms"`
 	// Untimed says that its sensor states no times, so that its positions may be older than they seem.
 	Untimed bool `json:"untimed"`
+	// Thinned says that it sends each vessel less often, to fit its link.
+	Thinned bool `json:"thinned"`
 }
 
 // Add takes in another gateway's traffic from the same site.
@@ -25,7 +27,7 @@ func (t *Traffic) Add(other Traffic) {
 	t.Counts.Add(other.Counts)
 	t.UnusableScans += other.UnusableScans
 	if max(other.LastHeardMs, other.LastRefusalMs) > max(t.LastHeardMs, t.LastRefusalMs) {
-		t.DelayMs, t.Untimed = other.DelayMs, other.Untimed
+		t.DelayMs, t.Untimed, t.Thinned = other.DelayMs, other.Untimed, other.Thinned
 	}
 	t.LastHeardMs = max(t.LastHeardMs, other.LastHeardMs)
 	if other.LastRefusalMs > t.LastRefusalMs {
@@ -77,7 +79,7 @@ func (t *tally) noteTiming(scan *api.Scan, nowMs int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if timeMs := min(scan.TimeMs, nowMs); timeMs >= t.newestMs {
-		t.newestMs, t.traffic.Untimed = timeMs, scan.Untimed
+		t.newestMs, t.traffic.Untimed, t.traffic.Thinned = timeMs, scan.Untimed, scan.Thinned
 	}
 }
 

@@ -63,6 +63,13 @@ func (n *network) simulate(t *testing.T, config client.Config, node http.Handler
 	})
 }
 
+// change alters the link while it is in use.
+func (n *network) change(roundTrip time.Duration, kbit int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.roundTrip, n.kbit = roundTrip, kbit
+}
+
 func (*network) Close() error   { return nil }
 func (*network) Addr() net.Addr { return &net.TCPAddr{} }
 

@@ -1,0 +1,124 @@
+package client
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"coastpic/api"
+	"coastpic/api/compact"
+)
+
+// MostPartReports is how many reports a part of a scan should have at most. That is some 50 kB when packed.
+const MostPartReports = 1000
+
+// Fit returns the scans to post in place of one, on a link that may be too thin for it. Call it once for each scan, as that is made,
+// and post all the parts at once. To send one again, send that part as it is.
+//
+// While answers come promptly, the reports are as they were given. While they are slow, the reports are rounded, which widens their
+// covariances by about 3%, and they then go as differences, in a fifth of the bytes. If that is still too much, the parts are small
+// and take turns, so that each vessel is sent less often. Those that miss their turn wait, until the time given to [Client.PostUntil].
+func (c *Client) Fit(scan *api.Scan) (parts []*api.Scan) {
+	const fewReports = 8 // which take no more than a request's head
+	link := c.window.judgeLink()
+	add := func(reports []api.Report, calls []api.Call) {
+		part := *scan
+		part.Tracks, part.Calls, part.Thinned = reports, calls, link.thinned
+		parts = append(parts, &part)
+	}
+	if len(scan.Calls) > 0 || len(scan.Tracks) == 0 {
+		add(nil, scan.Calls)
+	}
+	var rounded, exact []api.Report
+	for _, report := range scan.Tracks {
+		fits := link.slow && len(scan.Tracks) > fewReports
+		if fits {
+			report, fits = compact.RoundReport(&report, scan.TimeMs)
+		}
+		if fits {
+			rounded = append(rounded, report)
+		} else {
+			exact = append(exact, report)
+		}
+	}
+	if link.windowBytes > 0 {
+		c.turns.order(rounded, scan.TimeMs)
+	}
+	for reports := range slices.Chunk(rounded, partReports(len(rounded), link.windowBytes)) {
+		add(reports, nil)
+	}
+	for reports := range slices.Chunk(exact, MostPartReports) {
+		add(reports, nil)
+	}
+	return parts
+}
+
+// partReports gives parts of like size, of which about three fill the window.
+func partReports(reports, windowBytes int) int {
+	const reportBytes, inWindow, least, mostParts = 10, 3, 120, 16
+	most := MostPartReports
+	if windowBytes > 0 {
+		most = min(most, max(windowBytes/inWindow/reportBytes, least, reports/mostParts))
+	}
+	parts := 1 + (reports-1)/most
+	return max(1, (reports+parts-1)/parts)
+}
+
+// turns remembers when each label was last sent, so that those that have waited longest go first.
+type turns struct {
+	mu      sync.Mutex
+	sentMs  map[string]int64 // the time of its newest scan that has set out
+	sweptMs int64
+}
+
+const longestWaitMs = 1<<turnBits - 1
+
+// order puts the reports in the order of their turns.
+func (t *turns) order(reports []api.Report, timeMs int64) {
+	// A new label has no greater claim than this, or a sea of clutter would keep the vessels waiting.
+	const newcomerMs, forgetAfterMs = 3000, 600_000
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.sentMs == nil || timeMs < t.sweptMs { // the clock was set back
+		t.sentMs, t.sweptMs = map[string]int64{}, timeMs
+	}
+	if timeMs-t.sweptMs > forgetAfterMs/10 {
+		maps.DeleteFunc(t.sentMs, func(_ string, sentMs int64) bool { return timeMs-sentMs > forgetAfterMs })
+		t.sweptMs = timeMs
+	}
+	for _, r := range reports {
+		if _, known := t.sentMs[r.Label]; !known {
+			t.sentMs[strings.Clone(r.Label)] = timeMs - newcomerMs
+		}
+	}
+	slices.SortStableFunc(reports, func(a, b api.Report) int { return cmp.Compare(t.sentMs[a.Label], t.sentMs[b.Label]) })
+}
+
+// rankOf puts calls first, then the newest scans, and of those the part whose vessels have waited longest.
+func (t *turns) rankOf(scan *api.Scan) int64 {
+	if len(scan.Calls) > 0 {
+		return urgent
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var waitedMs, count int64
+	for k := range scan.Tracks {
+		if sentMs, known := t.sentMs[scan.Tracks[k].Label]; known {
+			waitedMs, count = waitedMs+min(max(0, scan.TimeMs-sentMs), longestWaitMs), count+1
+		}
+	}
+	return min(scan.TimeMs, urgent>>turnBits-1)<<turnBits + waitedMs/max(1, count)
+}
+
+func (t *turns) noteSettingOut(scan *api.Scan) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for k := range scan.Tracks {
+		label := scan.Tracks[k].Label
+		if sentMs, known := t.sentMs[label]; known && sentMs < scan.TimeMs {
+			t.sentMs[strings.Clone(label)] = scan.TimeMs
+		}
+	}
+}
