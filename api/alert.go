@@ -18,6 +18,7 @@ type Alert struct {
 	Acknowledged *Signature `json:"acknowledged,omitempty"`
 	EndedMs      int64      `json:"ended_ms,omitempty"`
 	Zone         string     `json:"zone,omitempty"`
+	Rule         ZoneRule   `json:"rule,omitempty"`
 	Rank         Rank       `json:"rank"`
 	Reason       string     `json:"reason"`          // a sentence for the operator, true when it was raised
 	Sites        []string   `json:"sites,omitempty"` // those whose silence left water unseen

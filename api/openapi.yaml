@@ -1335,6 +1335,7 @@ components:
         acknowledged: {$ref: "#/components/schemas/Signature"}
         ended_ms: {type: integer}
         zone: {type: string}
+        rule: {enum: [speed, stay, line], description: "The zone's rule that was broken. An entry has none."}
         rank: {enum: [1, 2, 3], description: "Emergency, warning, caution."}
         reason: {type: string}
         sites: {type: array, items: {type: string}, description: Those whose silence left water unseen.}
@@ -1381,6 +1382,9 @@ components:
         polygon: {type: array, minItems: 3, description: "Corners, as [lon, lat].", items: {type: array, minItems: 2, maxItems: 2, items: {type: number}}}
         entry: {enum: [any, dark, none], default: any, description: Which vessels raise an alert by being inside.}
         exempt_mmsi: {type: array, items: {type: integer}}
+        most_knots: {type: number, description: The speed limit inside.}
+        longest_stay_s: {type: integer}
+        line: {type: array, minItems: 2, description: "To cross it raises an alert. Points, as [lon, lat].", items: {type: array, minItems: 2, maxItems: 2, items: {type: number}}}
         mute: {type: array, items: {$ref: "#/components/schemas/AlertKind"}}
         collision_m: {type: number, description: The gap between hulls that is too close.}
         collision_s: {type: number, description: How far ahead to look.}

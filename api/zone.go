@@ -8,7 +8,12 @@ type Zone struct {
 	Polygon [][2]float64 `json:"polygon"` // corners, as [lon, lat]
 
 	Entry      Entry    `json:"entry,omitempty"`
-	ExemptMMSI []uint32 `json:"exempt_mmsi,omitempty"` // vessels that may enter
+	ExemptMMSI []uint32 `json:"exempt_mmsi,omitempty"` // vessels that may enter, and to which no rule applies
+
+	// MostKnots and LongestStayS are limits inside, unless they are zero. To cross the Line, which is [lon, lat] too, raises an alert.
+	MostKnots    float64      `json:"most_knots,omitempty"`
+	LongestStayS int64        `json:"longest_stay_s,omitempty"`
+	Line         [][2]float64 `json:"line,omitempty"`
 
 	// Mute lists the kinds of alert that are not raised inside. Distress cannot be muted.
 	Mute []AlertKind `json:"mute,omitempty"`
@@ -28,4 +33,14 @@ const (
 	EntryAny  Entry = "any"
 	EntryDark Entry = "dark" // only those that do not broadcast
 	EntryNone Entry = "none" // the zone only sets limits
+)
+
+// ZoneRule is what an alert about a zone was raised for. Empty means an entry.
+type ZoneRule string
+
+// The rules.
+const (
+	RuleSpeed ZoneRule = "speed"
+	RuleStay  ZoneRule = "stay"
+	RuleLine  ZoneRule = "line"
 )

@@ -171,6 +171,25 @@ test("a zone that is sent again under another name is still one", async ({ page 
   expect(await cluster.json("/v1/zones")).toMatchObject({ zones: [{ name: "Second name" }] });
 });
 
+test("a zone's rules are typed, saved and shown again", async ({ page }) => {
+  await openOnSteady(page);
+  await tab(page, "Zones");
+  await press(page, "Draw a zone");
+  await zoneName(page).fill("Fairway");
+  await page.getByLabel("Corners").fill("50.5 -1.1\n50.5 -1.0\n50.4 -1.0");
+  await page.getByText("Exemptions and limits").click();
+  await page.getByLabel("Speed limit").fill("8");
+  await page.getByLabel("Longest stay").fill("30");
+  await page.getByLabel("A line").fill("50.5 -1.05\n50.45 -1.0");
+  await press(page, "Save the zone");
+  await expect(list(page, "Zones")).toContainText("at most 8 knots · stay at most 30 minutes · a line");
+  const { zones } = await cluster.json<{ zones: Zone[] }>("/v1/zones");
+  const saved = zones.find(({ name }) => name === "Fairway");
+  expect(saved).toMatchObject({ most_knots: 8, longest_stay_s: 1800 });
+  expect(saved?.line?.[0]).toEqual([-1.05, 50.5]);
+  await colleague("DELETE", `/v1/zones/${saved?.id}`);
+});
+
 test("a merge of two ships far apart needs a second thought", async ({ page }) => {
   await openOnSteady(page);
   await press(page, "Merge…");
@@ -245,7 +264,7 @@ test("ended alerts are acknowledged in one act, which the log lists apart", asyn
   ];
   await openOnSteady(page);
   await colleague("PUT", "/v1/zones/all", { polygon });
-  await expect(page.getByRole("button", { name: "Zone entry 2", exact: true })).toBeVisible();
+  await expect(page.getByRole("button", { name: "Zone 2", exact: true })).toBeVisible();
   await colleague("DELETE", "/v1/zones/all");
   await press(page, "Acknowledge the 2 that have ended");
   await expect(list(page, "Alerts")).toContainText("No alerts");

@@ -14,13 +14,17 @@ func detectEntries(s *scene) {
 	inside, near := s.conditions.entries(), s.nearZones()
 	for z := range s.zones {
 		zone := &s.zones[z]
-		if zone.Entry == api.EntryNone {
+		if zone.isIdle() {
 			continue
 		}
 		known := inside[zone.ID]
 		for _, n := range near {
 			i, t := n.track, &s.tracks[n.track]
-			if !zone.around.Contains(n.Lat, n.Lon) && (!n.outOfAGap || !s.mayHaveCrossedUnseen(zone, i)) || zone.admits(t) {
+			isNear := zone.around.Contains(n.Lat, n.Lon)
+			if zone.hasRules() && (isNear || n.outOfAGap) {
+				s.checkRules(zone, i)
+			}
+			if !isNear && (!n.outOfAGap || !s.mayHaveCrossedUnseen(zone, i)) || zone.admits(t) {
 				continue
 			}
 			// Zones that all cover the coast hold millions of vessels between them, so no time goes on those that would find no room.
@@ -47,7 +51,7 @@ type nearZone struct {
 }
 
 func (s *scene) nearZones() []nearZone {
-	zones := slices.DeleteFunc(slices.Clone(s.zones), func(z zone) bool { return z.Entry == api.EntryNone })
+	zones := slices.DeleteFunc(slices.Clone(s.zones), func(z zone) bool { return z.isIdle() })
 	if len(zones) == 0 {
 		return nil
 	}
@@ -86,8 +90,11 @@ const (
 	unseenCourseMs = 1_800_000
 )
 
+// isIdle reports whether a zone raises no alerts of its own.
+func (z *zone) isIdle() bool { return z.Entry == api.EntryNone && !z.hasRules() }
+
 func (z *zone) admits(t *api.Track) bool {
-	return broadcasts(t) && (z.Entry == api.EntryDark || slices.Contains(z.ExemptMMSI, t.MMSI))
+	return z.Entry == api.EntryNone || broadcasts(t) && (z.Entry == api.EntryDark || slices.Contains(z.ExemptMMSI, t.MMSI))
 }
 
 func (s *scene) checkEntry(z *zone, i int) {
@@ -107,7 +114,7 @@ func (s *scene) checkEntry(z *zone, i int) {
 	case z.ring.Contains(t.Lat, t.Lon):
 	case s.mayHaveCrossedUnseen(z, i):
 		what = "was out of sight, and may have passed through"
-	case s.timeMs-s.vessels[i].WakeMs <= straightMs && s.hasCrossed(z, i, s.glances[i].speed):
+	case s.hasJustCrossed(z, i):
 		what = "has passed through"
 	default:
 		return
@@ -117,6 +124,10 @@ func (s *scene) checkEntry(z *zone, i int) {
 		alert.Zone = z.ID
 		return alert
 	})
+}
+
+func (s *scene) hasJustCrossed(z *zone, i int) bool {
+	return s.timeMs-s.vessels[i].WakeMs <= straightMs && s.hasCrossed(z, i, s.glances[i].speed)
 }
 
 // mayHaveCrossedUnseen is hasCrossed, after a gap such as an outage. The vessel may have stopped since.
@@ -150,9 +161,11 @@ func (s *scene) hasCrossed(z *zone, i int, speedMps float64) bool {
 
 // touches reports whether some of the hull may be inside.
 func (z *zone) touches(t *api.Track) bool {
-	marginM := min(float64(lengthM(t)/2)+float64(2*sigmaM(&t.State)), widestMarginM)
-	return slices.ContainsFunc([]vector{{}, {1, 0}, {-1, 0}, {0, 1}, {0, -1}}, func(way vector) bool {
-		p := positionOf(&t.State).moved(way.times(marginM))
-		return z.ring.Contains(p.Lat, p.Lon)
-	})
+	return z.ring.Contains(t.Lat, t.Lon) || slices.ContainsFunc(extremesOf(t), func(p point) bool { return z.ring.Contains(p.Lat, p.Lon) })
+}
+
+// extremesOf returns how far a hull may reach to the east, west, north and south.
+func extremesOf(t *api.Track) []point {
+	at, m := positionOf(&t.State), min(float64(lengthM(t)/2)+float64(2*sigmaM(&t.State)), widestMarginM)
+	return []point{at.moved(vector{m, 0}), at.moved(vector{-m, 0}), at.moved(vector{0, m}), at.moved(vector{0, -m})}
 }

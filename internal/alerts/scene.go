@@ -38,6 +38,7 @@ type zone struct {
 	api.Zone
 	ring   coast.Ring
 	around coast.Bounds // hold any vessel that can have crossed it on a straight course
+	gate   *zone        // its line, if it has one
 }
 
 func newScene(f *fleet, sensors *sensors, zones []api.Zone, belief func(id string) float64) *scene {
@@ -45,7 +46,11 @@ func newScene(f *fleet, sensors *sensors, zones []api.Zone, belief func(id strin
 	sensors.orphans = sync.OnceValue(s.countOrphans)
 	for _, z := range zones {
 		ring := coast.NewRing(z.Polygon)
-		s.zones = append(s.zones, zone{z, ring, ring.Bounds.Widened(fastestMps * straightMs / 1000)})
+		one := zone{Zone: z, ring: ring, around: ring.Bounds.Widened(fastestMps * straightMs / 1000)}
+		if len(z.Line) > 0 {
+			one.gate = &zone{ring: coast.NewLine(z.Line)}
+		}
+		s.zones = append(s.zones, one)
 	}
 	return s
 }

@@ -2,6 +2,7 @@ package coast
 
 import (
 	"math/bits"
+	"slices"
 
 	"coastpic/internal/tracking/geo"
 )
@@ -70,6 +71,13 @@ func NewRing(corners [][2]float64) Ring {
 		r.enclose(r.whole())
 	}
 	return r
+}
+
+// NewLine makes a ring that goes along some points and back. It can be crossed, and contains nothing.
+func NewLine(points [][2]float64) Ring {
+	back := slices.Clone(points)
+	slices.Reverse(back)
+	return NewRing(slices.Concat(points, back))
 }
 
 func (r *Ring) point(lat, lon float64) [2]float64 {

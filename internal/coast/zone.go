@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"coastpic/api"
 )
@@ -14,6 +15,7 @@ const MostZones = 256
 const (
 	mostCorners, mostExempt, mostZoneTextBytes = 2000, 1000, 256
 	widestCollisionM, longestCollisionS        = 2000, 600
+	highestKnots, longestStayS, mostLinePoints = 100, 30 * 86_400, 100
 )
 
 func checkZones(zones []api.Zone) error {
@@ -47,7 +49,7 @@ func CheckRoom(before, after []api.Zone) error {
 
 func tangleOf(zones []api.Zone) (sum int) {
 	for _, zone := range zones {
-		sum += new(NewRing(zone.Polygon)).Tangle()
+		sum += new(NewRing(zone.Polygon)).Tangle() + new(NewLine(zone.Line)).Tangle()
 	}
 	return sum
 }
@@ -59,6 +61,8 @@ func CheckZone(z api.Zone) error {
 		return errors.New(`give the zone an "id"`)
 	case len(z.ID) > mostZoneTextBytes, len(z.Name) > mostZoneTextBytes:
 		return fmt.Errorf(`a zone's "id" and "name" may have %d bytes each`, mostZoneTextBytes)
+	case strings.Contains(z.ID, "\x00"):
+		return errors.New(`a zone's "id" may have no zero byte`)
 	case !slices.Contains([]api.Entry{"", api.EntryAny, api.EntryDark, api.EntryNone}, z.Entry):
 		return fmt.Errorf(`"entry" is %q: use any, dark or none`, z.Entry)
 	case len(z.ExemptMMSI) > mostExempt:
@@ -67,6 +71,10 @@ func CheckZone(z api.Zone) error {
 		return fmt.Errorf(`"collision_m" must be from 0 to %d`, widestCollisionM)
 	case z.CollisionS < 0, z.CollisionS > longestCollisionS:
 		return fmt.Errorf(`"collision_s" must be from 0 to %d`, longestCollisionS)
+	case z.MostKnots < 0, z.MostKnots > highestKnots:
+		return fmt.Errorf(`"most_knots" must be from 0 to %d`, highestKnots)
+	case z.LongestStayS < 0, z.LongestStayS > longestStayS:
+		return fmt.Errorf(`"longest_stay_s" must be from 0 to %d, which is 30 days`, longestStayS)
 	case slices.Contains(z.Mute, api.AlertDistress):
 		return errors.New("distress cannot be muted")
 	case len(z.Mute) > len(api.AlertKinds):
@@ -77,7 +85,23 @@ func CheckZone(z api.Zone) error {
 			return fmt.Errorf(`"mute" names %q, which is no kind of alert: use %v`, kind, api.AlertKinds[1:])
 		}
 	}
-	return checkPolygon(z.Polygon)
+	if err := checkPolygon(z.Polygon); err != nil || len(z.Line) == 0 {
+		return err
+	}
+	return checkLine(z.Line, NewRing(z.Polygon).Bounds)
+}
+
+func checkLine(points [][2]float64, within Bounds) error {
+	const slackM = 100 // for a line that is drawn from edge to edge
+	if different := len(slices.Compact(slices.Clone(points))); different < 2 || len(points) > mostLinePoints {
+		return fmt.Errorf(`the "line" has %d different points, and needs from 2 to %d`, different, mostLinePoints)
+	}
+	for i, p := range points {
+		if !onEarth(p[1], p[0]) || !within.Widened(slackM).Contains(p[1], p[0]) {
+			return fmt.Errorf(`point %d of the "line" lies outside the zone: write it as [longitude, latitude], or widen the polygon`, i+1)
+		}
+	}
+	return nil
 }
 
 func checkPolygon(corners [][2]float64) error {

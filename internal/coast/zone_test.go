@@ -10,14 +10,18 @@ import (
 func TestABadZoneIsExplained(t *testing.T) {
 	triangle := [][2]float64{{0, 0}, {1, 0}, {0, 1}}
 	for words, zone := range map[string]api.Zone{
-		`"id"`:         {Polygon: triangle},
-		"at least 3":   {ID: "z", Polygon: [][2]float64{{0, 0}, {1, 1}, {0, 0}}},
-		"cross":        {ID: "z", Polygon: [][2]float64{{0, 0}, {1, 1}, {1, 0}, {0, 1}}},
-		"in a line":    {ID: "z", Polygon: [][2]float64{{0, 0}, {1, 1}, {2, 2}}},
-		"on the Earth": {ID: "z", Polygon: [][2]float64{{0, 0}, {1, 100}, {2, 2}}},
-		"be muted":     {ID: "z", Polygon: triangle, Mute: []api.AlertKind{api.AlertDistress}},
-		"no kind":      {ID: "z", Polygon: triangle, Mute: []api.AlertKind{"noise"}},
-		`"entry"`:      {ID: "z", Polygon: triangle, Entry: "all"},
+		`"id"`:               {Polygon: triangle},
+		"at least 3":         {ID: "z", Polygon: [][2]float64{{0, 0}, {1, 1}, {0, 0}}},
+		"cross":              {ID: "z", Polygon: [][2]float64{{0, 0}, {1, 1}, {1, 0}, {0, 1}}},
+		"in a line":          {ID: "z", Polygon: [][2]float64{{0, 0}, {1, 1}, {2, 2}}},
+		"on the Earth":       {ID: "z", Polygon: [][2]float64{{0, 0}, {1, 100}, {2, 2}}},
+		"be muted":           {ID: "z", Polygon: triangle, Mute: []api.AlertKind{api.AlertDistress}},
+		"no kind":            {ID: "z", Polygon: triangle, Mute: []api.AlertKind{"noise"}},
+		`"most_knots"`:       {ID: "z", Polygon: triangle, MostKnots: -1},
+		`"longest_stay_s"`:   {ID: "z", Polygon: triangle, LongestStayS: 1e9},
+		"1 different points": {ID: "z", Polygon: triangle, Line: [][2]float64{triangle[0], triangle[0]}},
+		"point 2 of the":     {ID: "z", Polygon: triangle, Line: [][2]float64{triangle[0], {77, 77}}},
+		`"entry"`:            {ID: "z", Polygon: triangle, Entry: "all"},
 	} {
 		if err := CheckZone(zone); err == nil || !strings.Contains(err.Error(), words) {
 			t.Errorf("got %v, want an error with %q", err, words)

@@ -104,6 +104,9 @@ func (s *Sight) mayName(a *api.Alert, vessel Place) bool {
 // Alert returns what may be seen of one that is shown.
 func (s *Sight) Alert(a *api.Alert, places map[string]Place) api.Alert {
 	latest, words := a.AtLatest(), sharedAlerts[a.Kind].words
+	if a.Rule != "" {
+		words = "has broken a zone's rule of " + string(a.Rule)
+	}
 	part := api.Alert{ID: a.ID, Kind: a.Kind, Rank: a.Rank, RaisedMs: a.RaisedMs, EndedMs: a.EndedMs, Lat: latest.Lat, Lon: latest.Lon}
 	if a.Caller != nil { // its text may name any vessel
 		part.Caller = &api.Caller{Kind: a.Caller.Kind, MMSI: a.Caller.MMSI}
@@ -114,7 +117,7 @@ func (s *Sight) Alert(a *api.Alert, places map[string]Place) api.Alert {
 		part.Reason = fmt.Sprintf("MMSI %09d: %s.", callerOf(a), words)
 	}
 	if a.Kind == api.AlertZone {
-		part.Zone = a.Zone
+		part.Zone, part.Rule = a.Zone, a.Rule
 	}
 	if a.Acknowledged != nil {
 		part.Acknowledged = &api.Signature{By: "an operator", TimeMs: a.Acknowledged.TimeMs}

@@ -77,6 +77,9 @@ export interface Zone {
   polygon: [lon: number, lat: number][];
   entry?: "any" | "dark" | "none";
   exempt_mmsi?: number[];
+  most_knots?: number;
+  longest_stay_s?: number;
+  line?: [lon: number, lat: number][];
   mute?: AlertKind[];
   collision_m?: number;
   collision_s?: number;

@@ -20,6 +20,9 @@ export function drawZones(pen: Pen, zones: Zone[]) {
     traceOutline(pen, outlineOf(zone));
     if (guarded) fill(context, colours.zone, 0.07);
     stroke(context, colours.zone, { widthPx: 1.5, dashes: guarded ? [8, 4] : [1, 4] });
+    context.beginPath();
+    for (const [lon, lat] of zone.line ?? []) context.lineTo(...projection.point({ lat, lon }));
+    stroke(context, colours.zone, { widthPx: 2.5 });
     const points = outlineOf(zone).map((corner) => projection.point(corner));
     const [left, right] = [Math.min, Math.max].map((extreme) => extreme(...points.map(([x]) => x)));
     const name = zone.name ?? zone.id;

@@ -45,6 +45,11 @@ export function ZoneCard({ desk, draft }: { desk: Desk; draft: ZoneDraft }) {
         <summary>Exemptions and limits</summary>
         <Field name="MMSIs that may enter" {...bind(desk, draft, "exempt")} />
         <div class="pair">
+          <Field name="Speed limit, knots" hint="none" {...bind(desk, draft, "mostKnots")} />
+          <Field name="Longest stay, minutes" hint="none" {...bind(desk, draft, "stayMinutes")} />
+        </div>
+        <Field name="A line not to be crossed" rows={2} hint="two or more positions" {...bind(desk, draft, "line")} />
+        <div class="pair">
           <Field name="Collision gap, m" hint="as elsewhere" {...bind(desk, draft, "collisionM")} />
           <Field name="Look ahead, s" hint="as elsewhere" {...bind(desk, draft, "collisionS")} />
         </div>

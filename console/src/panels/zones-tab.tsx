@@ -35,9 +35,13 @@ export function ZonesTab({ desk }: { desk: Desk }) {
   );
 }
 
-function rulesOf({ entry = "any", mute, exempt_mmsi, collision_m, collision_s }: Zone): string {
+function rulesOf(zone: Zone): string {
+  const { entry = "any", mute, exempt_mmsi, most_knots, longest_stay_s, line, collision_m, collision_s } = zone;
   return [
     { any: "Any entry raises an alert", dark: "A dark vessel’s entry raises an alert", none: "Open to all" }[entry],
+    most_knots && `at most ${most_knots} knots`,
+    longest_stay_s && `stay at most ${Math.round(longest_stay_s / 6) / 10} minutes`,
+    line?.length && "a line",
     exempt_mmsi?.length && `${exempt_mmsi.length} exempt`,
     mute?.length && `mutes ${mute.map((kind) => words.alertKinds[kind]).join(", ")}`,
     collision_m && `collision within ${collision_m} m`,

@@ -100,7 +100,7 @@ export const reach = (metres: number) =>
 export const alertKinds: Record<AlertKind, string> = {
   distress: "Distress",
   collision: "Collision",
-  zone: "Zone entry",
+  zone: "Zone",
   ais_off: "AIS off",
   spoof: "Spoofing",
   rendezvous: "Rendezvous",

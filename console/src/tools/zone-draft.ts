@@ -12,6 +12,9 @@ export class ZoneDraft implements Tool {
   entry: NonNullable<Zone["entry"]>;
   mute: NonNullable<Zone["mute"]>;
   exempt: string;
+  mostKnots: string;
+  stayMinutes: string;
+  line: string;
   collisionM: string;
   collisionS: string;
   /** A new zone gets it when it is first sent, so that sending it again under another name makes no second one. */
@@ -23,7 +26,10 @@ export class ZoneDraft implements Tool {
     this.id = original?.id;
     this.over = zoneVersion(original);
     this.name = original ? (original.name ?? original.id) : "";
-    this.corners = original?.polygon.map(([lon, lat]) => `${position({ lat, lon })}\n`).join("") ?? "";
+    this.corners = written(original?.polygon);
+    this.line = written(original?.line);
+    this.mostKnots = String(original?.most_knots ?? "");
+    this.stayMinutes = original?.longest_stay_s ? String(original.longest_stay_s / 60) : "";
     this.entry = original?.entry ?? "any";
     this.mute = original?.mute ?? [];
     this.exempt = original?.exempt_mmsi?.map((mmsi) => String(mmsi).padStart(9, "0")).join(", ") ?? "";
@@ -32,19 +38,19 @@ export class ZoneDraft implements Tool {
   }
 
   point(corner: Position) {
-    this.corners = [...this.lines, position(corner), ""].join("\n");
+    this.corners = [...linesOf(this.corners), position(corner), ""].join("\n");
   }
 
   /** The corners that can be read so far. */
   get outline(): Position[] {
-    return this.lines.flatMap((line) => readPosition(line) ?? []);
+    return positionsIn(this.corners);
   }
 
   /** Throws what is wrong with the typing. Whether the shape will do is for the cluster to say. */
   finish(coast: Bounds): Zone {
     const name = this.name.trim();
     if (!name) throw new Mistake("give the zone a name");
-    const unreadable = this.lines.find((line) => !readPosition(line));
+    const unreadable = linesOf(`${this.corners}\n${this.line}`).find((line) => !readPosition(line));
     if (unreadable) throw new Mistake(`“${unreadable}” is not a position: write it like 50 45.07 N 1 13.22 W`);
     if (this.outline.length > 0 && !overlaps(coast, boundsOf(this.outline)))
       throw new Mistake("the zone lies outside the coast: write each corner with its latitude first");
@@ -58,15 +64,18 @@ export class ZoneDraft implements Tool {
       entry: this.entry,
       mute: this.mute,
       exempt_mmsi: readMmsis(this.exempt),
+      most_knots: readLimit(this.mostKnots),
+      longest_stay_s: Math.round(60 * readLimit(this.stayMinutes)),
+      line: positionsIn(this.line).map(({ lat, lon }) => [lon, lat]),
       collision_m: readLimit(this.collisionM),
       collision_s: readLimit(this.collisionS),
     };
   }
-
-  private get lines(): string[] {
-    return this.corners.split("\n").filter((line) => line.trim());
-  }
 }
+
+const linesOf = (text: string): string[] => text.split("\n").filter((line) => line.trim());
+const positionsIn = (text: string): Position[] => linesOf(text).flatMap((line) => readPosition(line) ?? []);
+const written = (points: Zone["line"] = []): string => points.map(([lon, lat]) => `${position({ lat, lon })}\n`).join("");
 
 /** Each has nine digits, which may be typed in threes. */
 export function readMmsis(text: string): number[] | undefined {
