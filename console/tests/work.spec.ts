@@ -1,5 +1,6 @@
 // An operator's work is not lost, nor a colleague's, and the tools say what is true.
 import { expect, type Page } from "@playwright/test";
+import type { Zone } from "../src/cluster/records";
 import * as words from "../src/picture/words";
 import { Cluster } from "./cluster";
 import { card, find, list, press, shownMs, tab, test, vesselCard } from "./fixtures";
@@ -180,7 +181,7 @@ test("a zone's rules are typed, saved and shown again", async ({ page }) => {
   await page.getByText("Exemptions and limits").click();
   await page.getByLabel("Speed limit").fill("8");
   await page.getByLabel("Longest stay").fill("30");
-  await page.getByLabel("A line").fill("50.5 -1.05\n50.45 -1.0");
+  await page.getByLabel("A line not").fill("50.5 -1.05\n50.45 -1.0");
   await press(page, "Save the zone");
   await expect(list(page, "Zones")).toContainText("at most 8 knots · stay at most 30 minutes · a line");
   const { zones } = await cluster.json<{ zones: Zone[] }>("/v1/zones");

@@ -75,7 +75,8 @@ export class ZoneDraft implements Tool {
 
 const linesOf = (text: string): string[] => text.split("\n").filter((line) => line.trim());
 const positionsIn = (text: string): Position[] => linesOf(text).flatMap((line) => readPosition(line) ?? []);
-const written = (points: Zone["line"] = []): string => points.map(([lon, lat]) => `${position({ lat, lon })}\n`).join("");
+const written = (points: Zone["line"] = []): string =>
+  points.map(([lon, lat]) => `${position({ lat, lon })}\n`).join("");
 
 /** Each has nine digits, which may be typed in threes. */
 export function readMmsis(text: string): number[] | undefined {
