@@ -170,6 +170,12 @@ func (a *Archive) fetch(ctx context.Context, s catalogue.Stretch, accept func(*s
 
 func (a *Archive) fetcher(ctx context.Context, source Blobs, s catalogue.Stretch, limit *rate.Limiter) shelf.Fetch {
 	return func(seal *shelf.Seal, file shelf.File, offset int64, to io.Writer) error {
+		if file == shelf.TableFile && offset == 0 {
+			if content := a.commissioned.take(seal); content != nil {
+				_, err := to.Write(content)
+				return err
+			}
+		}
 		return source.Get(ctx, a.keyOf(s, seal, file), offset, limited(ctx, to, limit))
 	}
 }

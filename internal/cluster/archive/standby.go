@@ -4,14 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"coastpic/internal/catalogue"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/archive/table"
-	"coastpic/internal/cluster/log"
-	"coastpic/internal/cluster/packed"
 	"coastpic/internal/sleep"
 )
 
@@ -25,8 +24,10 @@ var offerWithin, copyWithin = 6 * time.Second, 5 * time.Second
 // encodesFor is how long it goes on doing so, as on a link that is too thin for the files.
 const encodesFor = 2 * time.Minute
 
-// leavesEncoding reports whether the next stretch's files are to be copied.
-func (w *writer) leavesEncoding() bool { return time.Since(w.copyFailed) > encodesFor && w.standsBy() }
+// leavesEncoding reports whether the next stretch's files are to be copied, or its reports commissioned.
+func (w *writer) leavesEncoding() bool {
+	return time.Since(w.copyFailed) > encodesFor && (w.standsBy() || w.recorder() != "")
+}
 
 // lostToWaiting is how far behind a copy that failed may have put the writer. For that, it must not turn to the same peer again.
 func (w *writer) lostToWaiting() time.Duration {
@@ -43,42 +44,48 @@ func (w *writer) takeOverEncoding(ctx context.Context) error {
 	if len(open.unencoded) == 0 {
 		return nil
 	}
-	err := w.config.Log.Follow(ctx, w.id, open.seal.FirstSequence, func(logged log.Entry) (err error) {
+	first := open.seal.FirstSequence
+	return w.eachLogged(ctx, first, first+uint64(len(open.unencoded))-1, func(entry table.Entry) error {
 		w.pace.Yield(ctx)
-		entry := table.Entry{Sequence: logged.Sequence, StampMs: logged.StampMs, Verdicts: open.unencoded[0].list()}
-		if entry.Record, err = packed.Decode(logged.Data); err == nil {
-			err = open.table.Add(entry)
-		}
-		if open.unencoded = open.unencoded[1:]; err == nil && len(open.unencoded) == 0 {
-			return errEnough
-		}
-		return err
+		entry.Verdicts, open.unencoded = open.unencoded[0].list(), open.unencoded[1:]
+		return open.table.Add(entry)
 	})
-	if errors.Is(err, errEnough) {
-		return nil
-	}
-	return cmp.Or(err, errEnd)
 }
 
 // finishFiles leaves the open stretch's two Parquet files in its drafts.
 func (w *writer) finishFiles(ctx context.Context) error {
 	open := w.open
 	defer w.stopEncoding()
-	if open.table == nil {
-		w.stopEncoding()
-		err := w.copyFiles(ctx)
-		if err == nil || ctx.Err() != nil {
-			return ctx.Err()
-		}
-		w.logger.Info("it encodes a stretch of history for itself", "start_ms", open.seal.StartMs, "because", err)
-		if w.standsBy() {
-			w.copyFailed = time.Now()
-		}
-		if err := w.takeOverEncoding(ctx); err != nil {
-			return err
-		}
+	writeTracks := sync.OnceValue(func() error { return shown.Write(open.tracks, open.pictures, func() { w.encodeMore(ctx) }) })
+	if open.table != nil {
+		return cmp.Or(open.table.Close(), writeTracks())
 	}
-	return cmp.Or(open.table.Close(), shown.Write(open.tracks, open.pictures, func() { w.encodeMore(ctx) }))
+	w.stopEncoding()
+	var err error
+	recorder := w.recorder()
+	commissions := recorder != "" && !w.standsBy()
+	if commissions {
+		fetched := make(chan error, 1)
+		go func() { fetched <- w.commissionTable(ctx, recorder) }()
+		tracksErr := writeTracks()
+		w.stopEncoding()
+		if err = <-fetched; tracksErr != nil {
+			return tracksErr
+		}
+	} else {
+		err = w.copyFiles(ctx)
+	}
+	if err == nil || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	w.logger.Info("it encodes a stretch of history for itself", "start_ms", open.seal.StartMs, "because", err)
+	if w.standsBy() || commissions {
+		w.copyFailed = time.Now()
+	}
+	if err := w.takeOverEncoding(ctx); err != nil {
+		return err
+	}
+	return cmp.Or(open.table.Close(), writeTracks())
 }
 
 func (w *writer) copyFiles(ctx context.Context) error {

@@ -48,16 +48,31 @@ func newWriter(a *Archive) *writer {
 }
 
 type openStretch struct {
-	seal              shelf.Seal
-	draft, tracks     *shelf.Draft
-	table             *table.Writer // nil while the encoding is left to a peer
-	unencoded         []verdictRuns // of each record, meanwhile
-	ledger            openLedger
-	digests           []shelf.Digest
-	checkpoints       []*checkpoint
-	pictures          []*shown.Picture
-	records, verdicts hash.Hash
-	succession        sector.Succession
+	seal          shelf.Seal
+	draft, tracks *shelf.Draft
+	table         *table.Writer // nil while the encoding is left to a peer
+	unencoded     []verdictRuns // of each record, meanwhile
+	ledger        openLedger
+	digests       []shelf.Digest
+	checkpoints   []*checkpoint
+	pictures      []*shown.Picture
+	sums          sums
+	succession    sector.Succession
+}
+
+// sums stand for a stretch's records, and for their verdicts.
+type sums struct{ records, verdicts hash.Hash }
+
+func newSums() sums { return sums{sha256.New(), sha256.New()} }
+
+func (s sums) add(sequence uint64, stampMs int64, verdicts verdictRuns) {
+	// Stamps tell two logs apart, and unlike the rest of a record they read the same to every program.
+	_ = binary.Write(s.records, binary.BigEndian, []int64{int64(sequence), stampMs}) // it cannot fail
+	fmt.Fprint(s.verdicts, verdicts)
+}
+
+func (s sums) end() (records, verdicts string) {
+	return hex.EncodeToString(s.records.Sum(nil)), hex.EncodeToString(s.verdicts.Sum(nil))
 }
 
 // follow makes the writer go on from a closed stretch, or from the start of the log if that is nil.
@@ -111,13 +126,11 @@ func (w *writer) add(ctx context.Context, item table.Entry, proofs []*proof, rep
 	if timeMs, timed := item.Record.TimeMs(); timed {
 		seal.AddTime(timeMs)
 	}
-	// Stamps tell two logs apart, and unlike the rest of a record they read the same to every program.
-	_ = binary.Write(w.open.records, binary.BigEndian, []int64{int64(item.Sequence), item.StampMs}) // it cannot fail
 	for _, p := range proofs {
 		w.addProof(p)
 	}
 	verdicts := runsOf(item.Verdicts)
-	fmt.Fprint(w.open.verdicts, verdicts)
+	w.open.sums.add(item.Sequence, item.StampMs, verdicts)
 	w.unsealed.noteWritten(item.Sequence, verdicts)
 	w.next++
 	return w.open.addReports(item, verdicts)
@@ -182,7 +195,7 @@ func (w *writer) begin(clockMs int64) error {
 	if err != nil {
 		return err
 	}
-	w.open = &openStretch{draft: drafts[0], tracks: drafts[1], ledger: openLedger{draft: drafts[2]}, records: sha256.New(), verdicts: sha256.New(), seal: shelf.Seal{
+	w.open = &openStretch{draft: drafts[0], tracks: drafts[1], ledger: openLedger{draft: drafts[2]}, sums: newSums(), seal: shelf.Seal{
 		Sector: w.id, Writer: w.config.Node, Rules: w.rules, LedgerForm: sector.LedgerForm(), StartMs: stretchOf(clockMs), PreviousMs: w.previous.StartMs,
 		BeginMs: clockMs, ClockMs: clockMs, FirstSequence: w.next, PreviousRecords: w.previous.Records,
 	}}
@@ -204,7 +217,7 @@ func (w *writer) close(ctx context.Context) error {
 	}
 	defer opened.Discard()
 	open.seal.EndTimes()
-	open.seal.Records, open.seal.Verdicts = hex.EncodeToString(open.records.Sum(nil)), hex.EncodeToString(open.verdicts.Sum(nil))
+	open.seal.Records, open.seal.Verdicts = open.sums.end()
 	open.seal.Final, open.seal.Live = lastOf(sector.FinalRevision, open.digests), lastOf(0, open.digests)
 	if err := w.finishFiles(ctx); err != nil {
 		return err

@@ -83,6 +83,20 @@ func Open(b []byte) (sector.Record, error) {
 	return Decode(b)
 }
 
+// Keep is Decode for a record that has been read before. A scan with reports stays packed: the record has only its Packed.
+func Keep(b []byte) (sector.Record, error) {
+	if !isInColumns(b) {
+		return Decode(b)
+	}
+	b = bytes.Clone(b)
+	r := reader{record: b[1:]}
+	_, timeMs, count := r.site(), r.signed(), r.unsigned()
+	if r.failed || count == 0 || count > api.MaxTracks {
+		return Unpack(b)
+	}
+	return sector.Record{Packed: sector.Packed{Record: b, Readings: r.rest(), Reports: int(count), TimeMs: timeMs}}, nil
+}
+
 // FirstPosition takes the bytes of a record's Packed that has reports, and reads little of them.
 func FirstPosition(b []byte) (lat, lon float64) {
 	r := reader{record: b[1:]}

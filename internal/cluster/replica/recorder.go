@@ -158,6 +158,16 @@ func (f *follower) releaseSteps() {
 // Records reports whether a replica gives verdicts on the present, and leaves the steps to others.
 func (s Status) Records() bool { return s.Phase == Recording && s.LagMs <= staleAfterMs }
 
+// IdleRecorder returns a node that records the sector and computes no other, or "". On a coast of several sectors, every node computes.
+func (s *Set) IdleRecorder(index int) string {
+	statuses := s.Statuses(index)
+	at := slices.IndexFunc(statuses, func(status Status) bool { return status.Records() && status.Node != s.Node })
+	if at < 0 || len(s.Layout().Sectors) > 1 {
+		return ""
+	}
+	return statuses[at].Node
+}
+
 // leavesToOthers reports whether the node answers for the sector as one without a replica does. So it stays in service while
 // its recorder starts to compute, which is just when another node has failed.
 func (r *replica) leavesToOthers() bool {
