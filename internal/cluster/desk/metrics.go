@@ -23,8 +23,8 @@ func (d *Desk) Metrics() prometheus.Collector {
 			}
 			memory, _ := cut.Watch()
 			open := map[api.AlertKind]float64{}
-			for _, a := range d.outstanding(index, memory, alerts.Now).alerts {
-				if a.EndedMs == 0 {
+			for _, a := range memory.Book.Alerts(alerts.Now) {
+				if a.EndedMs == 0 && !isCleared(a) {
 					open[a.Kind]++
 				}
 			}

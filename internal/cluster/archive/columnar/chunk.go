@@ -22,6 +22,7 @@ type written struct {
 	plainBytes            int64 // of all the pages, before compression
 	index                 pageIndex
 	least, most           int64
+	untried               int // the next pages that are not to be compressed
 }
 
 // pageIndex says where a chunk's pages are, and may say what lies in each.
@@ -37,11 +38,20 @@ type scratch struct {
 
 func (c *chunk) kind() parquet.Kind { return c.Node.Type().Kind() }
 
-// addPage takes the scratch's encoded values.
+// addPage takes the scratch's encoded values. Most columns of numbers are noise by now, so if one page has not shrunk, the next few are
+// not tried.
 func (c *chunk) addPage(rows int) {
-	start := len(c.pages)
-	c.pages = c.appendPage(c.pages, format.PageHeader{Type: format.DataPage, DataPageHeader: thrift.New(format.DataPageHeader{
-		NumValues: int32(rows), Encoding: c.encoding, DefinitionLevelEncoding: format.RLE, RepetitionLevelEncoding: format.RLE,
+	const leastGainPercent, untriedAfterwards = 4, 7
+	content, start := c.scratch.encoded, len(c.pages)
+	if c.untried > 0 {
+		c.untried--
+	} else if compressed := c.scratch.compress(); 100*len(compressed) < (100-leastGainPercent)*len(content) {
+		content = compressed
+	} else if len(content) > rows {
+		c.untried = untriedAfterwards
+	}
+	c.pages = c.appendPage(c.pages, content, format.PageHeader{Type: format.DataPageV2, DataPageHeaderV2: thrift.New(format.DataPageHeaderV2{
+		NumValues: int32(rows), NumRows: int32(rows), Encoding: c.encoding, IsCompressed: thrift.New(len(content) < len(c.scratch.encoded)),
 	})})
 	place := format.PageLocation{Offset: int64(start), CompressedPageSize: int32(len(c.pages) - start), FirstRowIndex: c.rows}
 	c.index.places.PageLocations = append(c.index.places.PageLocations, place)
@@ -50,19 +60,22 @@ func (c *chunk) addPage(rows int) {
 
 // setDictionary does so too.
 func (c *chunk) setDictionary(values int) {
-	c.dictionaryPage = c.appendPage(nil, format.PageHeader{
+	c.dictionaryPage = c.appendPage(nil, c.scratch.compress(), format.PageHeader{
 		Type: format.DictionaryPage, DictionaryPageHeader: thrift.New(format.DictionaryPageHeader{NumValues: int32(values), Encoding: format.Plain}),
 	})
 }
 
-func (c *chunk) appendPage(b []byte, header format.PageHeader) []byte {
-	s := c.scratch
+func (s *scratch) compress() []byte {
 	s.compressed = compression.encoder.EncodeAll(s.encoded, s.compressed[:0])
-	header.UncompressedPageSize, header.CompressedPageSize = int32(len(s.encoded)), int32(len(s.compressed))
-	header.CRC = int32(crc32.ChecksumIEEE(s.compressed))
+	return s.compressed
+}
+
+func (c *chunk) appendPage(b, content []byte, header format.PageHeader) []byte {
+	header.UncompressedPageSize, header.CompressedPageSize = int32(len(c.scratch.encoded)), int32(len(content))
+	header.CRC = int32(crc32.ChecksumIEEE(content))
 	headed := appendThrift(b, &header)
-	c.plainBytes += int64(len(headed) - len(b) + len(s.encoded))
-	return append(headed, s.compressed...)
+	c.plainBytes += int64(len(headed) - len(b) + len(c.scratch.encoded))
+	return append(headed, content...)
 }
 
 // bound notes the least and greatest value of the page that is added next.

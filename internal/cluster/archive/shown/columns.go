@@ -71,14 +71,14 @@ func newSchema() *columnar.Schema {
 	decimal := func(name string, places int) columnar.Column {
 		return columnar.Delta(name, parquet.Decimal(places, 10, parquet.Int64Type))
 	}
-	degrees := parquet.Decimal(degreePlaces, 10, parquet.Int64Type) // deltas are packed as wide as the leap to the next vessel
+	degrees := parquet.Decimal(degreePlaces, 10, parquet.Int64Type)
 	integers := [integerColumns]columnar.Column{
 		timeColumn:      columnar.Delta("time_ms", parquet.Int(64)).Bounded(),
 		finalColumn:     columnar.Plain("final", parquet.Leaf(parquet.BooleanType)),
 		mmsiColumn:      columnar.Listed("mmsi", parquet.Uint(32)),
 		seenColumn:      columnar.Delta("seen_ms", parquet.Int(64)),
-		latColumn:       columnar.Plain("lat", degrees).Bounded(),
-		lonColumn:       columnar.Plain("lon", degrees).Bounded(),
+		latColumn:       columnar.Delta("lat", degrees).Bounded(),
+		lonColumn:       columnar.Delta("lon", degrees).Bounded(),
 		veColumn:        decimal("ve", speedPlaces),
 		vnColumn:        decimal("vn", speedPlaces),
 		existenceColumn: decimal("existence", existencePlaces),

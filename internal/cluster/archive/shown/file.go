@@ -7,10 +7,10 @@ import (
 	"io"
 	"math"
 	"slices"
-	"strings"
 
 	"coastpic/internal/cluster/archive/columnar"
 	"coastpic/internal/coast"
+	"coastpic/internal/tracking/prefetch"
 )
 
 // A file is one row group. An id's rows are together: revision 0 before the final, each in order of time. So neighbouring rows are
@@ -29,6 +29,8 @@ func Write(to io.Writer, pictures []*Picture, beforeStep func()) error {
 	order := byVessel(pictures, beforeStep)
 	file, vessels := columnar.NewWriter(to, schema, beforeStep), indexer{}
 	err := file.WriteGroup(len(order), func(i int, row *columnar.Row) {
+		next := order[min(i+2*ahead, len(order)-1)]
+		prefetch.Value(&pictures[next.picture].tracks[next.track])
 		p := pictures[order[i].picture]
 		t := &p.tracks[order[i].track]
 		t.fill(row)
@@ -157,20 +159,12 @@ func readTracks(file *columnar.File, pictures map[Moment]*Picture, wanted Select
 
 // sortByID sorts their places, and then moves each track once.
 func (p *Picture) sortByID() {
-	type named struct {
-		id    string
-		place int
-	}
-	order := make([]named, len(p.tracks))
-	for i := range order {
-		order[i] = named{p.tracks[i].id, i}
-	}
-	slices.SortFunc(order, func(a, b named) int { return cmp.Or(strings.Compare(a.id, b.id), a.place-b.place) })
+	order := inOrderOfID(len(p.tracks), func(i int) string { return p.tracks[i].id })
 	for first := range order {
 		held, to := p.tracks[first], first
-		for ; order[to].place != first; to, order[to].place = order[to].place, to {
-			p.tracks[to] = p.tracks[order[to].place]
+		for ; order[to].Place != first; to, order[to].Place = order[to].Place, to {
+			p.tracks[to] = p.tracks[order[to].Place]
 		}
-		p.tracks[to], order[to].place = held, to
+		p.tracks[to], order[to].Place = held, to
 	}
 }

@@ -34,7 +34,7 @@ type indexer struct {
 }
 
 func (x *indexer) add(row int, v *vessel) {
-	if x.last == v {
+	if x.last == v || x.last != nil && x.last.who == v.who {
 		return
 	}
 	if x.last != nil && x.last.id != v.id {

@@ -1,6 +1,7 @@
 package shown
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"iter"
 	"math"
@@ -10,6 +11,8 @@ import (
 	"sync"
 
 	"coastpic/api"
+	"coastpic/internal/tracking/prefetch"
+	"coastpic/internal/tracking/radix"
 )
 
 // Moment names a picture: a second's revision 0, or its final.
@@ -117,18 +120,24 @@ func AsKept(tracks []api.Track, inRegion func(lat, lon float64) bool) iter.Seq[*
 
 // Round takes the tracks of each of a sector's regions.
 func (r *Rounder) Round(moment Moment, regions [][]api.Track) *Picture {
-	var all []*api.Track
+	count := 0
+	for _, tracks := range regions {
+		count += len(tracks)
+	}
+	all := make([]*api.Track, 0, count)
 	for _, tracks := range regions {
 		for i := range tracks {
 			all = append(all, &tracks[i])
 		}
 	}
-	slices.SortFunc(all, func(a, b *api.Track) int { return strings.Compare(a.ID, b.ID) })
+	order := inOrderOfID(len(all), func(i int) string { return all[i].ID })
 	p := &Picture{Moment: moment, tracks: make([]track, len(all))}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	before, now := r.before[bit(moment.Final)], make([]met, len(all))
-	for i, from := range all {
+	for i := range order {
+		prefetch.Value(all[order[min(i+ahead, len(order)-1)].Place])
+		from := all[order[i].Place]
 		for len(before) > 0 && before[0].id < from.ID {
 			before = before[1:]
 		}
@@ -142,6 +151,27 @@ func (r *Rounder) Round(moment Moment, regions [][]api.Track) *Picture {
 	}
 	r.before[bit(moment.Final)] = now
 	return p
+}
+
+// ahead is how many tracks early one is fetched into the cache, when they are taken in another order than they lie.
+const ahead = 8
+
+// inOrderOfID returns the places of some ids, in their order.
+func inOrderOfID(count int, idOf func(place int) string) []radix.Item {
+	order := radix.Order(count, func(place int) uint64 {
+		var start [8]byte
+		copy(start[:], idOf(place))
+		return binary.BigEndian.Uint64(start[:])
+	})
+	for first, end := 0, 1; first < count; first, end = end, end+1 {
+		for end < count && order[end].Key == order[first].Key {
+			end++
+		}
+		if end-first > 1 {
+			slices.SortStableFunc(order[first:end], func(a, b radix.Item) int { return strings.Compare(idOf(a.Place), idOf(b.Place)) })
+		}
+	}
+	return order
 }
 
 func (m *met) is(t *api.Track) bool {

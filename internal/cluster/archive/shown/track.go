@@ -35,12 +35,21 @@ type who struct {
 func (t *track) at(column int) *int32 { return &t.numbers[column-latColumn] }
 
 func (t *track) put(column, places int, x float64) {
-	*t.at(column) = whole(math.Round(x * math.Pow10(places)))
+	const belowHalf = 0.49999999999999994 // to add it and cut the fraction off is math.Round
+	x = float64(x * units[places])
+	*t.at(column) = whole(x + math.Copysign(belowHalf, x))
 }
 
-func (t *track) get(column, places int) float64 { return float64(*t.at(column)) / math.Pow10(places) }
+var units = [...]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7}
 
-func whole(x float64) int32 { return int32(min(max(x, -math.MaxInt32), math.MaxInt32)) }
+func (t *track) get(column, places int) float64 { return float64(*t.at(column)) / units[places] }
+
+func whole(x float64) int32 {
+	if math.Abs(x) > math.MaxInt32 {
+		x = math.Copysign(math.MaxInt32, x)
+	}
+	return int32(x)
+}
 
 func (t *track) round(from *api.Track) {
 	t.seenMs = from.SeenMs
@@ -94,7 +103,7 @@ const sigmaMargin = 1.001
 func (t *track) roundUp(cov *[10]float64) {
 	var sigmas [len(axes)]float64
 	for i, axis := range axes {
-		*t.at(sigmaColumns + i) = max(1, whole(math.Ceil(math.Sqrt(cov[axis.place])*sigmaMargin*math.Pow10(axis.places))))
+		*t.at(sigmaColumns + i) = max(1, whole(math.Ceil(math.Sqrt(cov[axis.place])*sigmaMargin*units[axis.places])))
 		sigmas[i] = t.get(sigmaColumns+i, axis.places)
 	}
 	for i, pair := range pairs {
