@@ -15,12 +15,11 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/klauspost/compress/flate"
 
 	"coastpic/internal/coast"
 	"coastpic/internal/sleep"
@@ -86,7 +85,10 @@ func (s Source) read(ctx context.Context, path string, use func(io.Reader) error
 	const tries = 20
 	for try := 1; ; try++ {
 		response, err := s(ctx, path)
-		if err != nil {
+		// A second that has to be fused again can take longer than a node waits for an answer. To ask again joins the same work.
+		if os.IsTimeout(err) && ctx.Err() == nil && try < tries {
+			continue
+		} else if err != nil {
 			return err
 		}
 		if response.StatusCode == http.StatusOK {
@@ -111,7 +113,9 @@ func (s Source) decode(ctx context.Context, path string, into any) error {
 func Write(ctx context.Context, to io.Writer, source Source, request Request) error {
 	request.BothEnds = true
 	archive := zip.NewWriter(to)
-	archive.RegisterCompressor(zip.Deflate, func(to io.Writer) (io.WriteCloser, error) { return flate.NewWriter(to, flate.BestSpeed) })
+	var deflating deflater
+	defer deflating.stop()
+	archive.RegisterCompressor(zip.Deflate, deflating.next)
 	create := func(name string) (io.Writer, error) {
 		return archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Deflate, Modified: time.UnixMilli(request.AsOfMs).UTC()})
 	}

@@ -4,13 +4,19 @@ import (
 	"archive/zip"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
+	"sync"
 	"testing"
 	"testing/fstest"
+	"testing/iotest"
+	"testing/synctest"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
@@ -114,4 +120,43 @@ func TestAnExportHasTheZonesAndNotesThatEndedWithinIt(t *testing.T) {
 			t.Errorf("%s has only %s", name, files[name].Data)
 		}
 	}
+}
+
+func TestAnExportAsksAgainForWhatTookTooLong(t *testing.T) {
+	var asked sync.Map
+	slow := func(ctx context.Context, path string) (*http.Response, error) {
+		if _, again := asked.LoadOrStore(path, true); !again {
+			return nil, os.ErrDeadlineExceeded
+		}
+		return oneVessel(ctx, path)
+	}
+	request := Request{Box: coast.Bounds{West: 0, South: 50, East: 1, North: 51}, FromMs: 1000, ToMs: 3000, AsOfMs: 9000, By: "jsmith"}
+	if got, want := exportedFrom(t, slow, request)[sumsFile].Data, exported(t)[sumsFile].Data; !bytes.Equal(got, want) {
+		t.Errorf("it has\n%s\nand not\n%s", got, want)
+	}
+}
+
+func TestAFileOfManyBlocksComesBackAndOneThatFailsLeavesNoGoroutine(t *testing.T) {
+	var reports bytes.Buffer
+	for i := 0; reports.Len() < 5*blockBytes; i++ {
+		fmt.Fprintf(&reports, `{"site":"radar","label":"%d","lat":50.25,"lon":0.5}`+"\n", i*i)
+	}
+	ending := func(end io.Reader) Source {
+		return func(ctx context.Context, path string) (*http.Response, error) {
+			response, err := oneVessel(ctx, path)
+			if strings.Contains(path, "/reports") {
+				response.Body = io.NopCloser(io.MultiReader(bytes.NewReader(reports.Bytes()), end))
+			}
+			return response, err
+		}
+	}
+	request := Request{Box: coast.Bounds{West: 0, South: 50, East: 1, North: 51}, FromMs: 1000, ToMs: 3000, AsOfMs: 9000}
+	if !bytes.Equal(exportedFrom(t, ending(http.NoBody), request)[reportsFile].Data, reports.Bytes()) {
+		t.Error("the reports have changed")
+	}
+	synctest.Test(t, func(t *testing.T) { // which fails if one is left
+		if err := Write(t.Context(), io.Discard, ending(iotest.ErrReader(io.ErrUnexpectedEOF)), request); !errors.Is(err, io.ErrUnexpectedEOF) {
+			t.Errorf("it has ended with %v", err)
+		}
+	})
 }

@@ -3,10 +3,11 @@ package evidence
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"strconv"
+
+	"golang.org/x/sync/errgroup"
 
 	"coastpic/api"
 	"coastpic/internal/sector"
@@ -14,24 +15,48 @@ import (
 
 // To fuse 15 minutes of the coast again takes as long as they lasted. So an export has the box's stored tracks, unless sources are asked for.
 
-// writeStored asks for one stretch of history at a time, and writes its pictures in order of time and region.
+// writeStored writes the pictures in order of time and region. It asks for one stretch of history at a time, and for the next meanwhile.
 func (e *export) writeStored(ctx context.Context, to io.Writer, regions []string) error {
+	stretches := make(chan storedStretch)
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error {
+		defer close(stretches)
+		return e.readStored(ctx, regions, stretches)
+	})
+	tasks.Go(func() error {
+		for s := range stretches {
+			for timeMs := s.fromMs; timeMs <= s.toMs; timeMs += 1000 {
+				for _, pictures := range s.byRegion {
+					if err := e.writeStoredPicture(to, timeMs, pictures[timeMs]); err != nil {
+						return err
+					}
+				}
+			}
+		}
+		return nil
+	})
+	return tasks.Wait()
+}
+
+type storedStretch struct {
+	fromMs, toMs int64
+	byRegion     []map[int64]*api.Picture
+}
+
+func (e *export) readStored(ctx context.Context, regions []string, stretches chan<- storedStretch) error {
 	for fromMs := (e.FromMs + 999) / 1000 * 1000; fromMs <= e.ToMs; fromMs += sector.StretchMs - fromMs%sector.StretchMs {
-		toMs := min(e.ToMs, fromMs-fromMs%sector.StretchMs+sector.StretchMs-1000)
-		byRegion := make([]map[int64]*api.Picture, len(regions))
-		for i, region := range regions {
-			var err error
-			byRegion[i], err = e.storedPictures(ctx, region, fromMs, toMs)
+		s := storedStretch{fromMs: fromMs, toMs: min(e.ToMs, fromMs-fromMs%sector.StretchMs+sector.StretchMs-1000)}
+		for _, region := range regions {
+			pictures, err := e.storedPictures(ctx, region, s.fromMs, s.toMs)
 			if err != nil {
 				return err
 			}
+			s.byRegion = append(s.byRegion, pictures)
 		}
-		for timeMs := fromMs; timeMs <= toMs; timeMs += 1000 {
-			for _, pictures := range byRegion {
-				if err := e.writeStoredPicture(to, timeMs, pictures[timeMs]); err != nil {
-					return err
-				}
-			}
+		select {
+		case stretches <- s:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 	return nil
@@ -43,7 +68,7 @@ func (e *export) storedPictures(ctx context.Context, region string, fromMs, toMs
 	return pictures, e.source.read(ctx, path, func(body io.Reader) error {
 		return eachLine(body, func(line []byte) error {
 			picture := new(api.Picture)
-			err := json.Unmarshal(line, picture)
+			err := picture.UnmarshalJSON(line)
 			pictures[picture.TimeMs] = picture
 			return err
 		})

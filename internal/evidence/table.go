@@ -2,7 +2,6 @@ package evidence
 
 import (
 	"bytes"
-	"compress/flate"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -11,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/klauspost/compress/flate"
 
 	"coastpic/api"
 	"coastpic/internal/coast"

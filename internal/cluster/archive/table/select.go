@@ -2,10 +2,10 @@ package table
 
 import (
 	"cmp"
-	"slices"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/tracking/radix"
 )
 
 // Selection says which reports an export wants.
@@ -59,10 +59,12 @@ func (r *Reader) Select(group int, wanted Selection, beforeStep func()) (reports
 	if rows.Err() != nil {
 		return nil, nil, rows.Err()
 	}
-	slices.SortFunc(reports, func(a, b *Selected) int {
-		return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.place, b.place))
-	})
-	return reports, stampsMs, nil
+	placeInLog := func(i int) uint64 { return (reports[i].Sequence-first)<<32 | uint64(uint32(reports[i].place)) }
+	inOrder := make([]*Selected, len(reports))
+	for i, item := range radix.Order(len(reports), placeInLog) {
+		inOrder[i] = reports[item.Place]
+	}
+	return inOrder, stampsMs, nil
 }
 
 // otherStamps has a place for each entry, and fills those of the entries without reports.
