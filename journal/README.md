@@ -113,6 +113,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [history-encoding](history-encoding.md) | How does a report fit in thirty bytes without losing a bit? |
 | [history-replay](history-replay.md) | Should old pictures be kept, or recomputed? |
 | [history-tracks](history-tracks.md) | How do old pictures outlive their rules, and where does a trail come from? |
+| [history-writer](history-writer.md) | What does Parquet cost, who encodes it, and how is a box found in it? |
 | [refilling-history](refilling-history.md) | How soon does an emptied disk have its history again? |
 | [restart](restart.md) | How does a replica know two minutes of repeats, without replaying two minutes? |
 
@@ -142,7 +143,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [statuses](statuses.md) | Whose word is "aground", and how does it travel with no position? |
 | [marks](marks.md) | How do classes, lists and manual tracks get into finals? |
 | [scoped tokens](scoped-tokens.md) | How is a guest kept from a hidden vessel, by every route? |
-| [passages](passages.md) | Who passed here, and why does a long search miss its target? |
+| [passages](passages.md) | Who passed here, and what does a long search cost? |
 | [webhook](webhook.md) | How does an alert reach a pager at least once, and soon? |
 | [feeds](feeds.md) | How is the picture rounded into other formats without looking surer than it is? |
 

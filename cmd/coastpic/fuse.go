@@ -67,8 +67,8 @@ and the final revision of every second from the first scan to the last, for each
 
 func (f *fuseCommand) run(cmd *cobra.Command) error {
 	process.UseCores(cmp.Or(int(f.workers), usefulCores))
-	process.UseHugePages(process.FuseHeapBytes)
-	go process.PaceCollector(cmd.Context(), process.FuseHeapBytes, process.Load{})
+	process.UseHugePages()
+	go process.PaceCollector(cmd.Context(), process.Load{})
 	if f.cpuProfile != "" {
 		profile, err := os.Create(f.cpuProfile)
 		if err != nil {

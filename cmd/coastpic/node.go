@@ -31,7 +31,7 @@ func init() {
 			ctx, cancel := launch.Tether(cmd.Context())
 			defer cancel()
 			process.SpareThreads()
-			process.UseHugePages(process.NodeHeapBytes)
+			process.UseHugePages()
 			return node.Run(ctx, config, slog.New(slog.NewJSONHandler(os.Stderr, options)))
 		},
 	}

@@ -14,7 +14,7 @@ import (
 // BenchmarkCoast times one second of the full coast, well after its start. Run it with -cpu 1 for processor time.
 func BenchmarkCoast(b *testing.B) {
 	const seconds, lagS = 32, 11
-	process.UseHugePages(2 * process.NodeHeapBytes)
+	process.UseHugePages()
 	sim := must(simulate.New(must(scenario.Load("coast")), simulate.Options{Seed: 1, NoTruth: true}))
 	sites, startMs := sim.Coast().Sites, sim.Truth().StartMs
 	numbers := map[string]int{}

@@ -16,6 +16,8 @@ const (
 	leastWorthBytes = 256 << 20
 	// Go may begin once this much of the room is used.
 	earliestStartPercent = 70
+	// Beside a passing peak, this much is left all the same.
+	leastRoomPercent = 20
 )
 
 // lulls is the room that the pacer means, and whether collections are keeping to it in the lulls.

@@ -3,4 +3,4 @@
 package process
 
 // UseHugePages does nothing but on Linux.
-func UseHugePages(int) {}
+func UseHugePages() {}
