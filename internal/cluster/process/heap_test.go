@@ -21,8 +21,11 @@ func TestANodeThatIsShortOfCoresKeepsMoreRoomForAWhile(t *testing.T) {
 		short   bool
 		want    int
 	}{
-		{0, 0, false, 50}, {time.Second, 0, true, 100}, {30 * time.Second, 0, false, 100},
-		{40 * time.Second, 900, false, 40}, {2 * time.Minute, 0, false, 50},
+		{0, 0, false, 50},
+		{time.Second, 0, true, 100},
+		{30 * time.Second, 0, false, 100},
+		{40 * time.Second, 900, false, 40},
+		{2 * time.Minute, 0, false, 50},
 	} {
 		if got := p.percent(began.Add(c.after), 1000, c.hoarded, c.short); got != c.want {
 			t.Errorf("%+v: the room is %d%%", c, got)
