@@ -15,6 +15,7 @@ import (
 	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
 	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/prefetch"
 )
 
 // Cut is one version of a sector's picture. What it is made from is fixed, and each region's part is computed
@@ -119,6 +120,10 @@ func (c *Cut) sortedInto(layout *coast.Layout, sector int) func(region int) []ap
 	byRegion := link(func() [][]api.Track {
 		byRegion := make([][]api.Track, len(layout.Regions))
 		tracks := c.border().Shown(c.side, c.lack.doubt, c.TimeMs, c.tracks())
+		if own := layout.Sectors[sector].Regions; len(own) == 1 && len(*c.callers) == 0 && len(tracks) > 0 {
+			byRegion[own[0]] = slices.Clip(tracks)
+			return byRegion
+		}
 		homes, counts := make([]int, len(tracks)), make([]int, len(byRegion))
 		for i := range tracks {
 			homes[i] = layout.RegionAt(sector, tracks[i].Lat, tracks[i].Lon)
@@ -214,13 +219,35 @@ func (c *Cut) tile(layout *coast.Layout, sector int, tracksIn func(region int) [
 			}
 			picture := c.header(layout, region)
 			picture.Tracks = tracks
-			return picture, picture.Seal()
+			return picture, picture.SealWith(readAhead(tracks))
 		})
 		t.Binary = func() []byte {
 			_, binary := t.Picture()
 			return binary
 		}
 		c.Tiles = append(c.Tiles, t)
+	}
+}
+
+// readAhead yields some tracks, and meanwhile asks memory for what the next ones point at, which lies all over the heap.
+func readAhead(tracks []api.Track) iter.Seq[*api.Track] {
+	const ahead = 4
+	return func(yield func(*api.Track) bool) {
+		for i := range tracks {
+			far, near := &tracks[min(i+2*ahead, len(tracks)-1)], &tracks[min(i+ahead, len(tracks)-1)]
+			prefetch.Value(far.Particulars)
+			prefetch.Slice(far.Sources)
+			prefetch.Text(far.ID)
+			if near.Particulars != nil {
+				prefetch.Text(near.Particulars.Name)
+			}
+			if len(near.Sources) > 0 {
+				prefetch.Text(near.Sources[0].Label)
+			}
+			if !yield(&tracks[i]) {
+				return
+			}
+		}
 	}
 }
 

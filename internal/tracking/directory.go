@@ -34,7 +34,9 @@ func (d *Directory) enter(report *api.Report) uint32 {
 		d.newest = map[uint32]uint32{}
 	}
 	own := *given
-	own.Name, own.CallSign, own.Destination = strings.Clone(own.Name), strings.Clone(own.CallSign), strings.Clone(own.Destination)
+	texts := strings.Clone(own.Name + own.CallSign + own.Destination) // in one place, for whoever encodes them
+	first, second := len(own.Name), len(own.Name)+len(own.CallSign)
+	own.Name, own.CallSign, own.Destination = texts[:first], texts[first:second], texts[second:]
 	d.entries = append(d.entries, &own)
 	d.newest[report.MMSI] = uint32(len(d.entries))
 	return uint32(len(d.entries))

@@ -17,7 +17,7 @@ type excerpt struct {
 	turns    []int64   // beside those: how many of its vessels come before
 	vessels  int64     // how many it has
 	ats      [][]int32 // by site: where each of its strands is among the site's
-	complete bool      // every vessel is awake
+	complete bool      // every vessel is awake, or else sleeps
 
 	whole   *Memory
 	roles   []role // beside its vessels
@@ -38,7 +38,7 @@ func excerptOf(whole *Memory, sites siteList, roles []role, glance *glance, now 
 		if r != resting {
 			within[g+1], e.places, e.turns = int32(len(e.places)), append(e.places, int32(g)), append(e.turns, e.vessels)
 		}
-		e.vessels, e.complete = e.vessels+1, e.complete && r == awake
+		e.vessels, e.complete = e.vessels+1, e.complete && (r == awake || glance.asleep[g])
 	}
 	e.before.vessels = make([]*vessel, len(e.places))
 	parallel.Each(len(e.places), 256, func(k int) {
@@ -65,6 +65,9 @@ func (e *excerpt) chooseStrands() {
 			g := glimpses[k].vessel
 			if g == none || e.roles[g] != resting {
 				e.ats[number] = append(e.ats[number], int32(k))
+			}
+			if glimpses[k].asleep && e.roles[g] != awake { // it has nothing to tell the audit
+				continue
 			}
 			if g != none && !s.glanced && e.roles[g] != awake {
 				s.glanced = e.glance.outlines[g].wellSeen && glimpses[k].standing != scene.Ended

@@ -23,6 +23,7 @@ type glimpse struct {
 	sharp    bool // as in repose
 	strange  bool // it has an MMSI that is not its vessel's
 	ageMs    int32
+	asleep   bool // as its strand is. It then has only its vessel and its share
 	share    share
 	say      float32
 	// way is from where its vessel was heading: east, north, and the same of velocity. A strand with no vessel has none.
@@ -51,6 +52,8 @@ type gathering struct {
 type glance struct {
 	// rests means that the step may pass some vessels over. If not, the glimpses only say which vessel each strand has.
 	rests      bool
+	reviews    bool         // every vessel is woken, unless it sleeps
+	asleep     []bool       // beside the outlines
 	samples    bool         // the sites' pools may go by samples, as they do in a review too
 	outlines   []outline    // the last memory's, brought up to the step's time. They become the next one's
 	glimpses   [][]glimpse  // by site, and beside its strands
@@ -66,15 +69,20 @@ func newGlance(before *Memory, now *moment) *glance {
 	const newVesselsIn = 64
 	g, count, seconds := glances.borrow(), len(before.outlines), float64(now.TimeMs-before.timeMs)/1000
 	g.samples = now.isMostlySettled(before)
-	g.rests = g.samples && !now.reviewsAll()
+	g.reviews, g.asleep = !g.samples || now.reviewsAll(), emptied(g.asleep, count)[:count]
 	g.outlines = make([]outline, count, count+count/newVesselsIn)
 	g.glimpses = append(g.glimpses, make([][]glimpse, max(0, len(now.Sites)-len(g.glimpses)))...)[:len(now.Sites)]
 	g.slidings, g.quarrels = make([]sliding, len(now.Sites)), make([]bool, len(now.Sites))
 	g.gatherings = emptied(g.gatherings, count)[:count]
+	maySleep := now.mayLeaveAsleep(before)
 	parallel.Each(count, 4096, func(k int) {
 		g.outlines[k], g.gatherings[k] = before.outlines[k], gathering{youngMs: math.MaxInt32}
 		g.outlines[k].Advance(seconds, geo.ScaleAt(g.outlines[k].Lat))
+		g.asleep[k] = maySleep && g.outlines[k].sleepsAt(now.TimeMs)
 	})
+	if g.rests = !g.reviews || g.hasManyAsleep(); !g.rests {
+		clear(g.asleep)
+	}
 	return g
 }
 
@@ -90,7 +98,11 @@ func (g *glance) look(number int, s *site, now *moment) {
 	g.glimpses[number], g.slidings[number] = emptied(g.glimpses[number], len(s.strands))[:len(s.strands)], sliding{}
 	for k := range s.strands {
 		t, seen := &s.strands[k], &g.glimpses[number][k]
-		if seen.vessel, seen.share = t.vessel, t.share; !g.rests {
+		if g.lookAsleep(t, seen) {
+			g.slidings[number].note(t.crowding)
+			continue
+		}
+		if seen.vessel, seen.share, seen.asleep = t.vessel, t.share, false; !g.rests {
 			continue
 		}
 		if next := &s.strands[min(k+ahead, len(s.strands)-1)]; next.vessel != none {
@@ -102,6 +114,7 @@ func (g *glance) look(number int, s *site, now *moment) {
 			continue
 		}
 		o := &g.outlines[t.vessel]
+		seen.stirs = seen.stirs || g.asleep[t.vessel]
 		if seen.strange = t.report.MMSI != 0 && t.report.MMSI != o.mmsi; o.isSettled() {
 			g.slidings[number].note(t.crowding)
 		}
@@ -127,12 +140,18 @@ func (g *glimpse) measure(t *strand, from *outline, now *moment) {
 func (g *glance) gather(sites siteList, now *moment) {
 	for _, glimpses := range g.glimpses {
 		for k := range glimpses {
-			if seen := &glimpses[k]; seen.vessel != none {
+			if seen := &glimpses[k]; seen.vessel != none && !seen.asleep {
 				g.gatherings[seen.vessel].add(seen)
 			}
 		}
 	}
-	parallel.Each(len(g.outlines), 4096, func(k int) { g.gatherings[k].conclude(&g.outlines[k], now) })
+	parallel.Each(len(g.outlines), 4096, func(k int) {
+		if a := &g.gatherings[k]; g.asleep[k] && !a.stirred {
+			a.doze(&g.outlines[k], now)
+		} else {
+			a.conclude(&g.outlines[k], now)
+		}
+	})
 	parallel.Each(len(sites), 1, func(number int) { g.quarrels[number] = g.check(g.glimpses[number]) })
 }
 

@@ -18,6 +18,9 @@ func (s *site) litter(described *coast.Site) (places []int) {
 	newest := s.newestByMMSI()
 	for k := range s.strands {
 		t := &s.strands[k]
+		if t.asleep {
+			continue
+		}
 		isLitter := t.sinceMs == t.timeMs && s.gapMs <= steadyGapMs
 		if t.report.isBroadcast(described) {
 			isLitter = !t.superseded && newest[t.report.MMSI] != t
@@ -54,10 +57,11 @@ func (s *site) isLittered(described *coast.Site) bool {
 	return old >= mostLitter
 }
 
+// newestByMMSI leaves out the strands that are asleep. Each is all that a site has of its vessel.
 func (s *site) newestByMMSI() map[uint32]*strand {
 	newest := map[uint32]*strand{}
 	for k := range s.strands {
-		if t := &s.strands[k]; newest[t.report.MMSI] == nil || t.timeMs > newest[t.report.MMSI].timeMs {
+		if t := &s.strands[k]; !t.asleep && (newest[t.report.MMSI] == nil || t.timeMs > newest[t.report.MMSI].timeMs) {
 			newest[t.report.MMSI] = t
 		}
 	}
@@ -68,7 +72,7 @@ func (s *site) newestByMMSI() map[uint32]*strand {
 func (s *site) uncounted(described *coast.Site) (places []int) {
 	newest := s.newestByMMSI()
 	for k := range s.strands {
-		if t := &s.strands[k]; described.Kind != coast.AIS || t.report.MMSI == 0 || newest[t.report.MMSI] != t {
+		if t := &s.strands[k]; !t.asleep && (described.Kind != coast.AIS || t.report.MMSI == 0 || newest[t.report.MMSI] != t) {
 			places = append(places, k)
 		}
 	}

@@ -40,6 +40,9 @@ func outlinesOf(vessels []vessel, s *scene.Scene, sites siteList, now *moment) [
 		if !now.Restless && vessels[g].isSettled(&s.Groups[g], s, sites, now) {
 			outlines[g].rest = vessels[g].restOf(&s.Groups[g], now.excerpt.turnOf(g), s, now)
 		}
+		if !now.Restless {
+			vessels[g].fallAsleep(&outlines[g].rest, &s.Groups[g], s, sites, now)
+		}
 	})
 	for g := range int32(len(vessels)) {
 		v, group, o := &vessels[g], &s.Groups[g], &outlines[g]
@@ -79,7 +82,7 @@ func (v *vessel) outline(o *outline, place int32) {
 func (o *outline) code(c *codec) {
 	c.floats(&o.Lat, &o.Lon, &o.Ve, &o.Vn)
 	c.smallFloats(&o.spread[0], &o.spread[1], &o.spread[2], &o.speedVariance, &o.course[0], &o.course[1])
-	integers(c, &o.steppedMs, &o.dueMs, &o.heardMs)
+	integers(c, &o.steppedMs, &o.dueMs, &o.heardMs, &o.sleepsUntilMs)
 	integers(c, &o.voices)
 	c.flags(&o.wellSeen, &o.rested, &o.vacant, &o.entangled, &o.inCrowd)
 }

@@ -12,6 +12,9 @@ type placing struct {
 	place  int32
 	shown  bool
 	joined bool // only in a catalogue, which says what that is
+	// keepsS is for how many more seconds its portrait, or the lack of one, stands.
+	keepsS   uint8
+	portrait *portrait
 }
 
 func (p placing) precedes(other placing) bool {

@@ -100,7 +100,7 @@ func (t *strand) isOverdue(nowMs int64) bool {
 func (t *strand) lieAs(source *scene.Source, g *scene.Group, now *moment) {
 	sent := now.asSent(t)
 	shift, cov := source.From(&sent, source.Scale), t.roughly(now.TimeMs)
-	t.stirred, t.ended, t.overdue = false, source.Standing == scene.Ended, t.isOverdue(now.TimeMs)
+	t.asleep, t.stirred, t.ended, t.overdue = false, false, source.Standing == scene.Ended, t.isOverdue(now.TimeMs)
 	t.plain, t.dragged = t.isPlain(), source.Standing == scene.Current && t.isDraggedFar()
 	t.sharp = !source.Hearsay && 2*source.Area*source.Area < g.Cov.PositionDet()
 	t.say, t.shiftM = source.Say, [2]float32{float32(shift.E), float32(shift.N)}

@@ -21,11 +21,12 @@ const (
 
 // rest is what a settled vessel is held to. That of any other is zero.
 type rest struct {
-	steppedMs int64      // when the rules last saw it
-	dueMs     int64      // of its next review
-	heardMs   int64      // the time of its newest report
-	course    [2]float32 // its velocity when the rules last saw it
-	voices    int32      // its current strands then
+	steppedMs     int64      // when the rules last saw it
+	dueMs         int64      // of its next review
+	sleepsUntilMs int64      // see sleep.go
+	heardMs       int64      // the time of its newest report
+	course        [2]float32 // its velocity when the rules last saw it
+	voices        int32      // its current strands then
 	// wellSeen means that so many feeds see it that its strands' histories can stand still.
 	wellSeen bool
 	rested   bool // the rules passed it over in the last step
@@ -116,6 +117,7 @@ func (v *vessel) standsAlone() bool {
 func (v *vessel) isEstablished(nowMs int64) bool {
 	ageMs := nowMs - v.foundedMs
 	old := ageMs >= lastedMs || ageMs >= 2*youngMs && v.mostFeeds >= corroborated
+	old = old || ageMs >= youngMs && !v.dark && v.sightings == 0 && v.mostSilence == 0 // a broadcast with no echo to come of age with
 	return old && v.existence >= sureFrom && !v.onClutter && nowMs-v.metMs >= justMetMs
 }
 

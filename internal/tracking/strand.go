@@ -25,6 +25,7 @@ type strand struct {
 	afterGap   bool  // the echo at echoMs came long after the one before
 	newcomerS  uint8 // for how long it has been shown as a newcomer, until it has lasted or ended
 	vitality
+	asleep bool // its vessel does, and it has had no report since. See sleep.go
 	repose
 
 	report      *Reading // the newest
@@ -39,9 +40,10 @@ type strand struct {
 	staleUntilMs int64
 	// perhapsMeasuredMs is the time of its last report that may have been measured, though its ellipse grew.
 	perhapsMeasuredMs int64
-	provenMs, echoMs  int64 // of its last report that was surely measured, and of its last that may be of clutter. See proof.go
-	relabelledMs      int64 // before which its key was formerKey
-	gapMs             int32 // how long it usually goes between reports; 0 until it has had two
+	provenMs, echoMs  int64  // of its last report that was surely measured, and of its last that may be of clutter. See proof.go
+	relabelledMs      int64  // before which its key was formerKey
+	gapMs             int32  // how long it usually goes between reports; 0 until it has had two
+	sleeperMMSI       uint32 // that of its report, while it is asleep
 }
 
 // share is a strand's Worth and Discount, as in scene.Source.

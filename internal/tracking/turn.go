@@ -59,15 +59,24 @@ func (c *latest) widen(e *estimate, t *strand, timeMs int64) {
 // widenForWeaving adds to an estimate of some age the turns that a vessel which weaves goes on making. Its newest velocity is then
 // far from its mean one, and the white acceleration that would take it so far in the time that the mean spans is added.
 func (v *vessel) widenForWeaving(e *estimate, ageMs int64) {
-	const noise, spanS = 4, 16
-	if ageMs <= 0 || v.precision == 0 || v.latest.variance == 0 {
+	if ageMs <= 0 {
 		return
 	}
-	if excess := v.swing().LengthM2() - float64(noise*v.latest.variance); excess > 0 {
+	if weaving := v.weaving(); weaving.EE > 0 {
 		var added gaussian.Matrix
-		added.Predict(float64(ageMs)/1000, gaussian.Acceleration(gaussian.Round(excess/spanS)))
+		added.Predict(float64(ageMs)/1000, weaving)
 		e.cov.AddScaled(1, &added)
 	}
+}
+
+// weaving returns that acceleration.
+func (v *vessel) weaving() gaussian.Acceleration {
+	const noise, spanS = 4, 16
+	excess := v.swing().LengthM2() - float64(noise*v.latest.variance)
+	if v.precision == 0 || v.latest.variance == 0 || !(excess > 0) {
+		return gaussian.Acceleration{}
+	}
+	return gaussian.Acceleration(gaussian.Round(excess / spanS))
 }
 
 // lagInTurns returns how far the radars' trackers may all trail a very fast craft that weaves, since its turns are harder than they allow for.

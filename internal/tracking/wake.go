@@ -50,7 +50,7 @@ func (w *waking) wakeAll(final *Memory) {
 	w.index.Reset()
 	for g := range int32(len(w.outlines)) {
 		o := &w.outlines[g]
-		if o.dueMs <= w.now.TimeMs || w.gatherings[g].stirred {
+		if o.dueMs <= w.now.TimeMs || w.gatherings[g].stirred || w.reviews && !w.asleep[g] {
 			w.wake(g)
 		}
 		if !o.vacant {

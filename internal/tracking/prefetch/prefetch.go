@@ -16,6 +16,13 @@ func Value[T any](p *T) {
 // Head is Value for as much of the start of a value as one line of the cache holds.
 func Head[T any](p *T) { lines(unsafe.Pointer(p), 64) }
 
+// Text is Value for the first letter of a string.
+func Text(text string) {
+	if text != "" {
+		lines(unsafe.Pointer(unsafe.StringData(text)), 1)
+	}
+}
+
 // Slice is Value for the items of a slice.
 func Slice[T any](items []T) {
 	if len(items) > 0 {
