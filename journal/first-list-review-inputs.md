@@ -33,7 +33,8 @@ The third costs an alert for each late copy of "aground", though the ship may be
   The first guesses were `--own-clock`, and the rule for hung tracks. But only a target that draws away vanished, and only if its radar looks less often than once a second.
   The agent predicts it between looks. A new look was wider than that prediction, by the range of a whole turn, and had the same velocity, so it passed for one more prediction.
   Now a newer `seen_ms` counts as a look if position and velocity are less tied than before, which no prediction does (`isNextLookAfter`).
-  Of 756 made-up targets whose radar looks every 0.5 to 6 s, none misses a second. One that is seen only every 10 s still blinks, for up to 23 s of its first 145.
+  Of 756 made-up targets whose radar looks every 0.5 to 6 s, none misses a second. One that was seen only every 10 s still blinked, for 26 s of its first 150, and at 14 s it was hidden for 107.
+  Each look made up for only part of its gap, as one echo of clutter should. Now a look that its site states, and is sure of, resets the clock that hides a track. None of 128 targets, with looks 7 to 14 s apart, misses more than a second.
 - By the code, a platform without an MMSI still counts as not broadcasting in the alerts, so a zone for dark vessels does not admit it.
 - A wrong `--source` makes its site `silent`, and nothing says that the flag is the cause.
 - A first position whose `$PCPCU` is lost is still too sharp.

@@ -24,6 +24,19 @@ func TestALoneRadarTargetWithNoNoiseStaysShownAsItDrawsAway(t *testing.T) {
 	}
 }
 
+// Its looks fall between the agent's scans, so each scan says that it is some time since the last.
+func TestALoneTargetOfARadarThatTurnsSlowlyStaysShown(t *testing.T) {
+	const looks = 10
+	for _, everyMs := range []int64{10_300, 13_300} {
+		for _, speedMps := range []float64{0, 6} {
+			forS := looks * everyMs / 1000
+			if shownS := secondsShown(t, steadyTarget(everyMs, speedMps, forS)); int64(shownS) < forS {
+				t.Errorf("at %v m/s, with a look every %d ms, it is shown for %d s of %d", speedMps, everyMs, shownS, forS)
+			}
+		}
+	}
+}
+
 // steadyTarget returns the TTMs of a vessel that sails north from 3 km north of a radar.
 func steadyTarget(everyMs int64, speedMps float64, forS int64) (recording []byte) {
 	for ms := int64(0); ms <= 1000*forS; ms += everyMs {
