@@ -6,6 +6,7 @@ import json
 import math
 import signal
 import socket
+import ssl
 import subprocess
 import time
 from pathlib import Path
@@ -46,8 +47,20 @@ def free_port():
         return server.getsockname()[1]
 
 
-def fetch(url, token=""):
-    with urlopen(Request(url, headers={"Authorization": f"Bearer {token}"}), timeout=30) as answer:
+def free_ports(count):
+    """Return so many in a row."""
+    def attempt():
+        ports = range(first := free_port(), first + count)
+        for port in ports:
+            socket.create_server(("127.0.0.1", port)).close()
+        return ports
+
+    return eventually(attempt)
+
+
+def fetch(url, token="", ca_file=None):
+    trust = ssl.create_default_context(cafile=ca_file) if ca_file else None
+    with urlopen(Request(url, headers={"Authorization": f"Bearer {token}"}), timeout=30, context=trust) as answer:
         return answer.read().decode()
 
 
@@ -59,7 +72,7 @@ class Cluster:
         self.manifest = json.loads(self.file.read_text())
 
     def get(self, path):
-        return fetch(self.manifest["nodes"][-1]["url"] + path, self.manifest["console_token"])
+        return fetch(self.manifest["nodes"][-1]["url"] + path, self.manifest["console_token"], self.manifest.get("ca_file"))
 
     def metrics(self):
         """Return every node's, since a replica that only records has no pictures to measure."""

@@ -1,12 +1,14 @@
 """The files in deploy/, as far as they can be checked without systemd or Docker running."""
 
+import contextlib
 import json
 import re
 import shutil
+import socket
 
 import pytest
 
-from running import COASTPIC, ROOT, Cluster, eventually, fetch, free_port, run, started
+from running import COASTPIC, ROOT, Cluster, eventually, fetch, free_port, free_ports, run, started
 
 PROMETHEUS = ROOT / "deploy/prometheus"
 
@@ -43,9 +45,25 @@ def divided(tmp_path):
         yield Cluster(tmp_path / "divided")
 
 
-def test_every_series_that_the_alerts_and_the_dashboard_name_is_served(busy, divided, feed, agent_metrics):
+@pytest.fixture
+def witness_metrics(tmp_path):
+    folder, roles = tmp_path / "witnessed", {"n1": "--node", "n2": "--node", "w": "--witness"}
+    ports = dict(zip(roles, free_ports(3 * len(roles))[::3]))  # a node takes the next two as well
+    run(COASTPIC, "init", "--coast", ROOT / "examples/coast.json", "--dir", folder,
+        *(f"{role}={name}=127.0.0.1:{ports[name]}" for name, role in roles.items()))
+    with contextlib.ExitStack() as nodes:
+        for name in roles:
+            nodes.enter_context(started("node", "--config", folder / name / "node.yaml"))
+        cluster = Cluster(folder)
+        eventually(lambda: [socket.create_connection(("127.0.0.1", port)).close() for port in ports.values()])
+        run(COASTPIC, "found", "--cluster", folder)
+        eventually(lambda: "coastpic_witness_current" in cluster.get("/metrics"))
+        return cluster.get("/metrics")
+
+
+def test_every_series_that_the_alerts_and_the_dashboard_name_is_served(busy, divided, feed, agent_metrics, witness_metrics):
     def unserved():
-        series = (busy.metrics() + divided.metrics() + feed.metrics + agent_metrics).splitlines()
+        series = (busy.metrics() + divided.metrics() + feed.metrics + agent_metrics + witness_metrics).splitlines()
         return [(name, matchers) for name, matchers in selectors if not any(selects(name, matchers, line) for line in series)]
 
     def selects(name, matchers, line):
