@@ -248,4 +248,4 @@ A reader who wrote none of them read the deleted tests and the changes to fault 
 | a drained node's key; a frozen or cut-off node in `watch`; a slow disk; an unasked move | Only the set-up changed |
 | K-26's and P-202's tests lost their marks | They keep their limits |
 | K-60's test is of `--reader-ca`, and A-25's asks that streams wait, and not that they skip | Both were marked. Each now tests what its fix gives, which is less than it asked |
-| an old disk of a real node is synced once it is put back | Changed by this reader, and **not read by another.** The simulation's always was. See run 173 |
+| an old disk of a real node is synced once it is put back | Changed by this reader. A second reader finds it as strict: the same old state comes back, and no limit moved. It only stops a later power cut from also damaging synced files, which `cutFile` and `flipBit` do on purpose. The simulation's always was synced. See run 173 |

@@ -58,6 +58,16 @@ At 7def9814, 122 of its 363 figures are better, 87 are worse within their limits
 - `patchy-spoofers` 604: flags in finals.
 - `small+attacked`: missed, 1.96 to 2.11%; doubled, 3.25 to 3.68%.
 
+Each has since been traced, by running the same reports with one part of rest or averaging switched off. Each row is that change's own gain.
+
+| figures | cause | remedy | before; after (baseline) |
+| --- | --- | --- | --- |
+| `fleet` | radar tracks that slide between boats outvoted a sound fix, so its name was drawn on a neighbour's echoes. To spread those echoes' weights was worse | a fix's misfit is divided by 1 + their mixing | 8 and 5 vessel-seconds; none (7 and 4) |
+| `patchy-spoofers` | a field of view got one look each 16 s, and not each 3, so radars learned their blind spots five times slower | a review's look weighs as the turns that it stands for | 0.363; 0.319% (0.293) |
+| `small+attacked` | a pulled track's slip stood still while its vessel rested, and it left as a second vessel | a strand that slides, or lies two sigmas off, keeps its history | missed 2.11; 1.95%. Doubled 3.68; 3.38% |
+
+The last is noticed only when the rules see the vessel. A vague track that is first pulled during a rest still has a third of its slip after 20 s. Row 5 is its only test.
+
 ## After an outage
 
 `make/outages` takes all three nodes away for 35 s, and then two. Pictures must be on time 60 s after that. One run each, on an otherwise idle machine. **All three fail.**

@@ -82,3 +82,11 @@ func TestARadarWhoseTracksSlideThroughAFleetIsNotTakenToDragThem(t *testing.T) {
 		t.Errorf("the error is %.2f times the oracle's, and the area %.2f times", oracle.RMSERatio(), oracle.AreaRatio())
 	}
 }
+
+// Every radar mixes the boats, so together they lie off many a sound fix.
+func TestTracksThatSlideBetweenBoatsPutNoNameOnANeighbour(t *testing.T) {
+	result := must(Simulated(t.Context(), seeded("fleet", 30, 103), score.Options{SkipFinals: true, SkipTimeline: true}, func() {}))
+	if wrong := result.Revisions[0].Strata[score.All].WrongMMSI; wrong > 0 {
+		t.Errorf("boats bear another's MMSI in %d seconds", wrong)
+	}
+}
