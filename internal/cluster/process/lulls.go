@@ -1,9 +1,11 @@
 package process
 
 import (
+	"cmp"
 	"context"
-	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"sync/atomic"
 )
 
@@ -24,6 +26,25 @@ const (
 type lulls struct {
 	goalBytes atomic.Int64
 	inUse     atomic.Bool
+
+	setting sync.Mutex // of Go's percentage
+	trigger []byte
+}
+
+func (l *lulls) setPercent(percent int) {
+	l.setting.Lock()
+	defer l.setting.Unlock()
+	debug.SetGCPercent(percent)
+}
+
+// beginCollection leaves no room for one allocation. runtime.GC would then sweep the heap itself, with a turn of the scheduler for
+// each span, which takes twice as long as the whole collection.
+func (l *lulls) beginCollection() {
+	const largeBytes = 64 << 10 // Go looks at its room for each of these
+	l.setting.Lock()
+	defer l.setting.Unlock()
+	defer debug.SetGCPercent(debug.SetGCPercent(0))
+	l.trigger = make([]byte, largeBytes)
 }
 
 // allow takes the room that is meant, and returns enough that Go does not begin before it is used.
@@ -37,16 +58,20 @@ func (l *lulls) allow(liveBytes, lastingBytes int64, roomPercent int) int {
 }
 
 func (l *lulls) collect(ctx context.Context, awaitLull func(context.Context) bool) {
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
 	var rate garbageRate
+	var collections, collected int64 // and what had been allocated by the lull before the last of them
 	for ctx.Err() == nil {
 		isLull := awaitLull(ctx)
 		metrics.Read(samples)
-		allocated, liveBytes, heapBytes := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64()), int64(samples[2].Value.Uint64())
-		nextBytes := rate.note(allocated)
+		allocated, liveBytes, count := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64()), int64(samples[2].Value.Uint64())
+		if count != collections {
+			collections, collected = count, cmp.Or(rate.allocated, allocated)
+		}
+		heapBytes, nextBytes := liveBytes+allocated-collected, rate.note(allocated)
 		l.inUse.Store(isLull && liveBytes > leastWorthBytes)
 		if l.inUse.Load() && heapBytes+nextBytes > l.goalBytes.Load() {
-			runtime.GC()
+			l.beginCollection()
 		}
 	}
 }

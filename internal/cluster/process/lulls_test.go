@@ -16,28 +16,34 @@ func TestACollectionComesInTheLastLullBeforeTheRoomIsUsed(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(100))
 	for _, hasLulls := range []bool{true, false} {
 		runtime.GC()
-		cycles := []metrics.Sample{{Name: "/gc/cycles/forced:gc-cycles"}, {Name: "/gc/cycles/automatic:gc-cycles"}}
-		metrics.Read(cycles)
-		forced, automatic := cycles[0].Value.Uint64(), cycles[1].Value.Uint64()
 		ctx, cancel := context.WithCancel(t.Context())
 		var l lulls
-		second := 0
+		second, inLulls, elsewhere, seen := 0, 0, 0, endedCollections()
 		l.collect(ctx, func(context.Context) bool {
-			debug.SetGCPercent(l.allow(liveBytes, liveBytes, 50))
+			before := endedCollections()
+			l.setPercent(l.allow(liveBytes, liveBytes, 50))
 			garbage = make([]byte, eachSecond)
 			garbage = nil
+			after := endedCollections()
+			inLulls, elsewhere, seen = inLulls+before-seen, elsewhere+after-before, after
 			if second++; second == seconds {
 				cancel()
 			}
 			return hasLulls
 		})
 		cancel()
-		metrics.Read(cycles)
-		forced, automatic = cycles[0].Value.Uint64()-forced, cycles[1].Value.Uint64()-automatic
 		// The room holds three seconds of garbage, and not four.
-		if hasLulls && (forced < seconds/4 || forced > seconds/3 || automatic > 1) || !hasLulls && (forced > 0 || automatic == 0) {
-			t.Errorf("with lulls: %v; %d collections came in them, and %d elsewhere", hasLulls, forced, automatic)
+		if hasLulls && (inLulls < seconds/4 || inLulls > seconds/3 || elsewhere > 1) || !hasLulls && (inLulls > 0 || elsewhere == 0) {
+			t.Errorf("with lulls: %v; %d collections came in them, and %d elsewhere", hasLulls, inLulls, elsewhere)
 		}
 	}
 	runtime.KeepAlive(kept)
+}
+
+// endedCollections counts them, once any that has begun has ended.
+func endedCollections() int {
+	debug.SetGCPercent(debug.SetGCPercent(-1)) // to turn the collector off waits for it
+	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+	metrics.Read(samples)
+	return int(samples[0].Value.Uint64())
 }
