@@ -74,7 +74,7 @@ func (e *entries) read(ctx context.Context) (table.Entry, error) {
 	for {
 		for len(e.waiting) > 0 {
 			entry := e.waiting[0]
-			e.waiting = e.waiting[1:]
+			e.waiting[0], e.waiting = table.Entry{}, e.waiting[1:] // a group of the coast is 200 MB
 			e.next, e.clockMs = e.next+1, max(e.clockMs, entry.StampMs)
 			if entry.StampMs >= e.skipMs {
 				e.skipMs = 0
