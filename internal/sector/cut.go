@@ -119,23 +119,29 @@ func (s *Sector) newCut(timeMs int64, revision int, step func() *tracking.Step) 
 func (c *Cut) sortedInto(layout *coast.Layout, sector int) func(region int) []api.Track {
 	byRegion := link(func() [][]api.Track {
 		byRegion := make([][]api.Track, len(layout.Regions))
-		tracks := c.border().Shown(c.side, c.lack.doubt, c.TimeMs, c.tracks())
-		if own := layout.Sectors[sector].Regions; len(own) == 1 && len(*c.callers) == 0 && len(tracks) > 0 {
-			byRegion[own[0]] = slices.Clip(tracks)
-			return byRegion
+		tracks, own := c.tracks(), layout.Sectors[sector].Regions
+		if len(layout.Regions) == 1 && len(*c.callers) == 0 && len(tracks) > 0 { // nothing below would change them
+			return [][]api.Track{slices.Clip(tracks)}
 		}
-		homes, counts := make([]int, len(tracks)), make([]int, len(byRegion))
+		places := make([][]int32, len(byRegion))
 		for i := range tracks {
-			homes[i] = layout.RegionAt(sector, tracks[i].Lat, tracks[i].Lon)
-			counts[homes[i]]++
+			home := layout.RegionAt(sector, tracks[i].Lat, tracks[i].Lon)
+			places[home] = append(places[home], int32(i))
 		}
-		for i, home := range homes {
-			if byRegion[home] == nil {
-				byRegion[home] = make([]api.Track, 0, counts[home])
+		register := c.border().Register
+		parallel.Each(len(own), 1, func(k int) {
+			copies := make([]api.Track, len(places[own[k]]))
+			for at, i := range places[own[k]] {
+				copies[at] = tracks[i]
 			}
-			byRegion[home] = append(byRegion[home], tracks[i])
-			c.callers.mark(&byRegion[home][len(byRegion[home])-1], c.merged, c.TimeMs)
-		}
+			shown := register.Shown(c.side, c.lack.doubt, c.TimeMs, copies)
+			for i := range shown {
+				c.callers.mark(&shown[i], c.merged, c.TimeMs)
+			}
+			if len(shown) > 0 {
+				byRegion[own[k]] = shown
+			}
+		})
 		return byRegion
 	})
 	return func(region int) []api.Track { return byRegion()[region] }

@@ -2,6 +2,7 @@ package sector
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"coastpic/api"
@@ -13,8 +14,21 @@ import (
 // report can change what a later one has leapt from. That one is then marked again, and the newest mark stands, so the finals
 // do not depend on the order in which the reports came.
 
-// pasts are by site and MMSI.
-type pasts map[string]map[uint32]*past
+// pasts follows each site's MMSIs. An ocean has hundreds of thousands, of which a final closes a few, so it visits only those.
+type pasts struct {
+	bySite map[string]map[uint32]*past
+	open   []*past // those with open fixes
+	closed closings
+	sweeps int // once there are so many closings
+}
+
+// closings are the pasts at a final: of those with one site and MMSI, the last stands. Finals share the list, so it is only appended to or replaced.
+type closings []closing
+
+type closing struct {
+	site string
+	closedPast
+}
 
 // closedPasts are the pasts at a final. A replay gives back the rest.
 type closedPasts map[string][]closedPast
@@ -25,6 +39,8 @@ type closedPast struct {
 }
 
 type past struct {
+	site   string
+	mmsi   uint32
 	closed tracking.Past
 	open   []openFix // the newest of each open second, in order
 }
@@ -42,16 +58,14 @@ func (s *Sector) markLeaps(site *coast.Site, scan *api.Scan, reports []keyed) (m
 	if site.Kind != coast.AIS || early {
 		return nil
 	}
-	byMMSI := s.post.pasts.of(site.ID)
 	for _, k := range reports {
 		report := &scan.Tracks[k.place]
 		if report.MMSI == 0 {
 			continue
 		}
-		p := byMMSI[report.MMSI]
-		if p == nil {
-			p = new(past)
-			byMMSI[report.MMSI] = p
+		p := s.post.pasts.of(site.ID, report.MMSI)
+		if len(p.open) == 0 {
+			s.post.pasts.open = append(s.post.pasts.open, p)
 		}
 		p.add(tracking.PastOf(k.key, &report.State, scan.TimeMs), func(timeMs int64, leap *tracking.FarLeap) {
 			marks = append(marks, tracking.Mark{MMSI: report.MMSI, TimeMs: timeMs, AsOf: s.now.number(), Leap: leap})
@@ -104,7 +118,7 @@ func (o *openFix) follow(before *tracking.Past) (tracking.Past, *tracking.FarLea
 	switch {
 	case o.rival.TimeMs == 0:
 		return before.Then(o.fix)
-	case o.fix.Key == before.Key:
+	case o.fix.Key == before.Key && !before.IsForgotten(o.fix.TimeMs):
 		return before.ThenNamesake(o.rival)
 	}
 	return before.ThenNamesake(o.fix)
@@ -128,39 +142,76 @@ func (p *past) followFrom(at int, mark func(timeMs int64, leap *tracking.FarLeap
 	}
 }
 
-func (all *pasts) of(site string) map[uint32]*past {
-	if *all == nil {
-		*all = pasts{}
+func (all *pasts) of(site string, mmsi uint32) *past {
+	if all.bySite == nil {
+		all.bySite = map[string]map[uint32]*past{}
 	}
-	if (*all)[site] == nil {
-		(*all)[site] = map[uint32]*past{}
+	byMMSI := all.bySite[site]
+	if byMMSI == nil {
+		byMMSI = map[uint32]*past{}
+		all.bySite[site] = byMMSI
 	}
-	return (*all)[site]
+	p := byMMSI[mmsi]
+	if p == nil {
+		p = &past{site: site, mmsi: mmsi}
+		byMMSI[mmsi] = p
+	}
+	return p
 }
 
 // close lets go of the fixes up to a final.
-func (all pasts) close(finalMs int64) {
-	for _, byMMSI := range all {
-		for mmsi, p := range byMMSI {
-			count := 0
-			for ; count < len(p.open) && p.open[count].fix.TimeMs <= finalMs; count++ {
-				p.closed = p.open[count].after
-			}
-			if p.open = slices.Delete(p.open, 0, count); len(p.open) == 0 && p.closed.IsForgotten(finalMs) {
-				delete(byMMSI, mmsi)
-			}
+func (all *pasts) close(finalMs int64) {
+	all.open = slices.DeleteFunc(all.open, func(p *past) bool {
+		count := 0
+		for count < len(p.open) && p.open[count].fix.TimeMs <= finalMs {
+			count++
+		}
+		if count > 0 {
+			p.closed = p.open[count-1].after
+			all.closed = append(all.closed, p.closing())
+		}
+		if p.open = slices.Delete(p.open, 0, count); len(p.open) == 0 {
+			p.open = nil
+		}
+		return p.open == nil
+	})
+	if len(all.closed) > all.sweeps {
+		all.sweep(finalMs)
+	}
+}
+
+func (p *past) closing() closing { return closing{p.site, closedPast{p.mmsi, p.closed}} }
+
+// sweep drops the closings that later ones have replaced, and the pasts that are forgotten. Those say nothing, so it may come at any time.
+func (all *pasts) sweep(finalMs int64) {
+	const fewest = 1000
+	count := 0
+	for _, byMMSI := range all.bySite {
+		maps.DeleteFunc(byMMSI, func(_ uint32, p *past) bool { return len(p.open) == 0 && p.closed.IsForgotten(finalMs) })
+		count += len(byMMSI)
+	}
+	all.sweeps = 2*count + fewest
+	all.closed = make(closings, 0, all.sweeps+all.sweeps/8)
+	for _, byMMSI := range all.bySite {
+		for _, p := range byMMSI {
+			all.closed = append(all.closed, p.closing())
 		}
 	}
 }
 
-func (all pasts) closed() closedPasts {
-	saved := make(closedPasts, len(all))
-	for site, byMMSI := range all {
-		list := make([]closedPast, 0, len(byMMSI))
-		for mmsi, p := range byMMSI {
-			list = append(list, closedPast{mmsi, p.closed})
+// at returns the pasts that stand after the final of some second.
+func (all closings) at(finalMs int64) closedPasts {
+	type key struct {
+		site string
+		mmsi uint32
+	}
+	saved, seen := closedPasts{}, make(map[key]bool, len(all)/2)
+	for _, c := range slices.Backward(all) {
+		if k := (key{c.site, c.MMSI}); !seen[k] {
+			if seen[k] = true; !c.IsForgotten(finalMs) {
+				saved[c.site] = append(saved[c.site], c.closedPast)
+			}
 		}
-		saved[site] = list
 	}
 	return saved
 }
@@ -168,16 +219,21 @@ func (all pasts) closed() closedPasts {
 func (saved closedPasts) opened() (all pasts) {
 	for site, list := range saved {
 		for _, p := range list {
-			all.of(site)[p.MMSI] = &past{closed: p.Past}
+			all.of(site, p.MMSI).closed = p.Past
+			all.closed = append(all.closed, closing{site, p})
 		}
 	}
 	return all
 }
 
-func (all pasts) clone() (other pasts) {
-	for site, byMMSI := range all {
+func (all *pasts) clone() pasts {
+	other := pasts{closed: slices.Clip(all.closed)}
+	for site, byMMSI := range all.bySite {
 		for mmsi, p := range byMMSI {
-			other.of(site)[mmsi] = &past{p.closed, slices.Clone(p.open)}
+			twin := other.of(site, mmsi)
+			if twin.closed, twin.open = p.closed, slices.Clone(p.open); len(p.open) > 0 {
+				other.open = append(other.open, twin)
+			}
 		}
 	}
 	return other

@@ -23,12 +23,17 @@ type excerpt struct {
 	roles   []role // beside its vessels
 	glance  *glance
 	strands *[]strand
+	room    *[]vessel // for the rules to work in
 }
 
-var excerptStrands scratch[[]strand]
+var (
+	excerptStrands scratch[[]strand]
+	excerptVessels scratch[[]vessel]
+)
 
 func excerptOf(whole *Memory, sites siteList, roles []role, glance *glance, now *moment) *excerpt {
 	e := &excerpt{before: new(*whole), sites: slices.Clone(sites), roles: roles, whole: whole, glance: glance, complete: true}
+	e.room = excerptVessels.borrow()
 	within := make([]int32, len(roles)+1) // each vessel's place in the excerpt, after one for none
 	within[0] = none
 	for g, r := range roles {

@@ -48,6 +48,7 @@ func (e *excerpt) join(m *Memory, out *outcome, now *moment) []int32 {
 	parallel.Each(len(m.sites), 1, func(number int) { e.tie(number, &m.sites[number], places, now) })
 	clear(*e.strands)
 	excerptStrands.giveBack(e.strands)
+	excerptVessels.giveBack(e.room)
 	if m.closeVacancies(places, e.glance.glimpses) {
 		m.orderAllIDs()
 	} else {

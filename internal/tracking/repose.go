@@ -84,8 +84,10 @@ func (t *strand) stir() {
 func (t *strand) saysMore(h *heard, v *vessel) bool {
 	r, was, particulars := h.report, t.report, h.batch.particularsOf(h.report)
 	// A relay's track has the MMSI only now and then, which says nothing of a vessel that receivers hear.
-	flickers := r.MMSI+was.MMSI == v.mmsi && v.heardFromMs != 0 && !v.dark && !t.report.Status.Given && !r.Status.Given
-	if r.MMSI != was.MMSI && !flickers || r.Status != was.Status || r.viaAIS != was.viaAIS {
+	flickers := func() bool {
+		return r.MMSI+was.MMSI == v.mmsi && v.heardFromMs != 0 && !v.dark && !was.Status.Given && !r.Status.Given
+	}
+	if r.MMSI != was.MMSI && !flickers() || r.Status != was.Status || r.viaAIS != was.viaAIS {
 		return true
 	}
 	if particulars == nil || particulars == t.particulars || t.particulars != nil && *particulars == *t.particulars {

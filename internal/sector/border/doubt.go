@@ -106,19 +106,25 @@ func (r Register) ShownNearABorder(side *Side, doubt Doubt, timeMs int64, track 
 	return ""
 }
 
-// Shown returns those of a second's tracks that a sector shows, in order of id. It does not change the list.
+// Shown returns those of a second's tracks that a sector shows, in order of id. It does so in place, unless the coast has one sector.
 func (r Register) Shown(side *Side, doubt Doubt, timeMs int64, tracks []api.Track) []api.Track {
 	if len(side.layout.Sectors) == 1 {
 		return tracks
 	}
-	all := make([]api.Track, 0, len(tracks))
+	all := tracks[:0]
 	for i := range tracks {
-		if all = append(all, tracks[i]); !r.Shows(side, doubt, timeMs, &all[len(all)-1]) {
-			all = all[:len(all)-1]
+		if !r.Shows(side, doubt, timeMs, &tracks[i]) {
+			continue
+		}
+		if all = all[:len(all)+1]; len(all) <= i {
+			all[len(all)-1] = tracks[i]
 		}
 	}
-	if byID := func(a, b api.Track) int { return strings.Compare(a.ID, b.ID) }; !slices.IsSortedFunc(all, byID) { // some have taken other ids
-		slices.SortStableFunc(all, byID)
+	for i := 1; i < len(all); i++ {
+		if all[i].ID < all[i-1].ID { // some have taken other ids
+			slices.SortStableFunc(all, func(a, b api.Track) int { return strings.Compare(a.ID, b.ID) })
+			break
+		}
 	}
 	return all
 }
