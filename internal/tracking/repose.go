@@ -30,12 +30,17 @@ type repose struct {
 // lotOf draws a strand's lot. Each level has half the strands of the one below.
 func lotOf(seed ID) uint8 { return uint8(bits.LeadingZeros64(uint64(seed) * 0x9e3779b97f4a7c15)) }
 
-// sampleLevel returns the level at which a sample of so many strands has at least half of enoughToPool.
-func sampleLevel(strands int) uint8 { return uint8(bits.Len(uint(strands / enoughToPool))) }
-
-// mayBeSampled reports whether a site shows no sign of a loop, or of claiming too much. A faint one takes all its tracks to measure.
-func (s *site) mayBeSampled(described *coast.Site) bool {
-	return s.surprise.factor == 0 && s.slippage.distrust == 0 && s.usualLag() == 0 && (described.Kind == coast.AIS || s.mayBlend() < 0.5)
+// sampleLevel returns the level of the sample that a site's pools go by, which has at least half of enoughToPool. One that shows any sign
+// of a loop, or of claiming too much, is not sampled. One that blends tracks may be in a faint loop, which takes many to measure.
+func (s *site) sampleLevel(described *coast.Site) uint8 {
+	const timesForBlends = 4
+	switch {
+	case s.surprise.factor != 0 || s.slippage.distrust != 0 || s.usualLag() != 0:
+		return 0
+	case described.Kind != coast.AIS && s.mayBlend() >= 0.5:
+		return uint8(bits.Len(uint(len(s.strands) / (timesForBlends * enoughToPool))))
+	}
+	return uint8(bits.Len(uint(len(s.strands) / enoughToPool)))
 }
 
 // mayTakeLightly reports whether a strand's history can pass over its next report, which has its label and lies on its course.
