@@ -77,9 +77,7 @@ func (p *Picture) putContent(b []byte, tracks iter.Seq[*Track]) []byte {
 		b = putInteger(b, 5, 1)
 	}
 	for track := range tracks {
-		var start int
-		b, start = openNested(b, tracksField)
-		b = closeNested(track.put(b), start)
+		b = track.AppendToPicture(b)
 	}
 	if p.Stored {
 		b = putInteger(b, 7, 1)

@@ -37,12 +37,13 @@ type Acknowledgement struct {
 }
 
 // Vocabulary is raised when a scan can say something that older clusters would misread.
-const Vocabulary = StatusCallsVocabulary
+const Vocabulary = LateFixesVocabulary
 
 // The vocabularies. Each includes those before it.
 const (
 	ViaAISVocabulary      = 1 // labels that begin with ViaAIS, and calls of the kind SafetyText
 	StatusCallsVocabulary = 2 // calls of the kinds AgroundCall and AdriftCall
+	LateFixesVocabulary   = 3 // reports with FixMs
 )
 
 // Counts is the number of reports with each verdict.

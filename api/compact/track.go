@@ -54,10 +54,7 @@ func AppendTrack(b []byte, t *api.Track, timeMs int64) []byte {
 }
 
 func appendOptional(b []byte, t *api.Track, timeMs int64) []byte {
-	age, heading, status := uint16(none16), uint16(none16), byte(none8)
-	if t.SeenMs != 0 {
-		age = uint16(min(max(timeMs-t.SeenMs+999, 0)/1000, none16-1))
-	}
+	age, heading, status := ageCode(t.SeenMs, timeMs), uint16(none16), byte(none8)
 	if t.HeadingDeg.Given {
 		heading = uint16(t.HeadingDeg.Value*headingStepsPerDegree+0.5) % (360 * headingStepsPerDegree)
 	}
@@ -69,6 +66,18 @@ func appendOptional(b []byte, t *api.Track, timeMs int64) []byte {
 		b = binary.LittleEndian.AppendUint16(b, code)
 	}
 	return append(b, byte(min(math.Ceil(beamM), math.MaxUint8)), status)
+}
+
+func ageCode(seenMs, timeMs int64) uint16 {
+	if seenMs == 0 {
+		return none16
+	}
+	return uint16(min(max(timeMs-seenMs+999, 0)/1000, none16-1))
+}
+
+// SetAge makes the compact track with which b starts that of another second.
+func SetAge(b []byte, seenMs, timeMs int64) {
+	binary.LittleEndian.PutUint16(b[24:], ageCode(seenMs, timeMs))
 }
 
 func (t *Track) takeOptional(b []byte) {

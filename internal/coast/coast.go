@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 
 	"coastpic/api"
 )
@@ -32,6 +34,7 @@ const (
 	Radar  Kind = "radar"
 	Camera Kind = "camera"
 	AIS    Kind = "ais"
+	Remote Kind = "remote" // satellite AIS, LRIT or VMS. It needs no place or range, and its silence is no evidence
 )
 
 // Site is one sensor with its own tracker.
@@ -75,6 +78,19 @@ func (c Coast) check() error {
 	return cmp.Or(checkZones(c.Zones), c.checkBorders())
 }
 
+// PlaceOf returns where a call for help lies that a site has heard without a position. A remote site's could be anywhere.
+func (c Coast) PlaceOf(s Site) (lat, lon float64) {
+	if s.Kind != Remote {
+		return s.Lat, s.Lon
+	}
+	return (c.Bounds.South + c.Bounds.North) / 2, math.Remainder(c.Bounds.West+float64(c.Bounds.WidthDeg()/2), 360)
+}
+
+// masts returns the sites that stand somewhere.
+func (c Coast) masts() []Site {
+	return slices.DeleteFunc(slices.Clone(c.Sites), func(s Site) bool { return s.Kind == Remote })
+}
+
 // MostSigmaM is the largest min_sigma_m that counts.
 const MostSigmaM = 1_000_000
 
@@ -83,8 +99,8 @@ func (s Site) Check() error {
 	switch {
 	case s.ID == "":
 		return errors.New(`give it an "id"`)
-	case s.Kind != Radar && s.Kind != Camera && s.Kind != AIS:
-		return fmt.Errorf(`"kind" is %q: use radar, camera or ais`, s.Kind)
+	case s.Kind != Radar && s.Kind != Camera && s.Kind != AIS && s.Kind != Remote:
+		return fmt.Errorf(`"kind" is %q: use radar, camera, ais or remote`, s.Kind)
 	case !onEarth(s.Lat, s.Lon):
 		return errors.New(`"lat" must be within ±90 and "lon" within ±180`)
 	case s.RangeM < 0 || s.MinSigmaM < 0:

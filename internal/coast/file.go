@@ -73,7 +73,13 @@ func ParseStored(text []byte) (c Coast, flaw, err error) {
 
 // ParseSite reads one site's JSON, which must give its place. It does not check the values.
 func ParseSite(text []byte) (site Site, err error) {
-	var place struct{ Lat, Lon *float64 }
+	var place struct {
+		Lat, Lon *float64
+		Kind     Kind
+	}
+	if json.Unmarshal(text, &place) == nil && place.Kind == Remote {
+		return parseRemoteSite(text)
+	}
 	err = cmp.Or(strict.JSON(text, &site), json.Unmarshal(text, &place))
 	if err != nil && !strict.IsSlip(err) {
 		return site, fmt.Errorf(`%w: a site has "id", "kind", "lat", "lon" and "range_m", and may have "min_sigma_m", "independent" and "tolerance"`, err)
@@ -82,6 +88,13 @@ func ParseSite(text []byte) (site Site, err error) {
 		return site, errNoPlace
 	}
 	return site, err
+}
+
+// parseRemoteSite asks for no place or range.
+func parseRemoteSite(text []byte) (Site, error) {
+	var site api.Site
+	err := strict.JSON(text, &site)
+	return SiteFrom(site), err
 }
 
 func (c Coast) checkPlaces() error {
@@ -101,7 +114,7 @@ func (c Coast) checkPlaces() error {
 // CheckSite refuses a site that is too far from the bounds to see into them. It allows for one that relays a neighbour's tracks.
 func (b Bounds) CheckSite(s Site) error {
 	const beyondRangeM = 200_000
-	if !b.Widened(s.RangeM+beyondRangeM).Contains(s.Lat, s.Lon) {
+	if s.Kind != Remote && !b.Widened(s.RangeM+beyondRangeM).Contains(s.Lat, s.Lon) {
 		return fmt.Errorf(`at "lat" %g and "lon" %g it is over %d km too far away to see into the coast's bounds: are the two exchanged, or is a sign wrong?`, s.Lat, s.Lon, beyondRangeM/1000)
 	}
 	return nil

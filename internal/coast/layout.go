@@ -53,7 +53,7 @@ type tile struct {
 // NewLayout cuts a valid coast in two, again and again, until no tile holds too many sites.
 func NewLayout(c Coast) *Layout {
 	l := blankLayout(c)
-	l.root = l.cutAlong(c.Borders, c.Bounds, l.Coast.Sites)
+	l.root = l.cutAlong(c.Borders, c.Bounds, l.Coast.masts())
 	l.nameHeirs(len(l.Sectors))
 	return l
 }

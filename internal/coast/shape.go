@@ -98,7 +98,7 @@ func (s Shape) LayOut(c Coast) (*Layout, error) {
 	}
 	f.sitesPerRegion = min(f.sitesPerRegion, s.SitesPerRegion)
 	f.shiftDeg = f.along(false, 0, s.West)
-	f.root = f.fit(s.Whole, c.Bounds, f.Coast.Sites)
+	f.root = f.fit(s.Whole, c.Bounds, f.Coast.masts())
 	f.nameHeirs(s.Regions())
 	return f.Layout, f.misfit
 }

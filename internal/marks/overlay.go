@@ -77,6 +77,22 @@ func (o *Overlay) Mark(t *api.Track) {
 	}
 }
 
+// IdentitiesByMMSI gives those that a vessel has while the tracker does not show it.
+func (o *Overlay) IdentitiesByMMSI() map[uint32]api.Class {
+	identities := map[uint32]api.Class{}
+	for _, m := range o.lists {
+		for _, mmsi := range m.List.MMSI {
+			identities[mmsi] = prevailing(identities[mmsi], m.List.Identity)
+		}
+	}
+	for _, h := range o.Holders {
+		if class := o.classes[h.ID()]; class != "" && h.MMSI != 0 {
+			identities[h.MMSI] = class
+		}
+	}
+	return identities
+}
+
 // On returns a copy of the tracker's tracks with their marks, and with the manual tracks that lie in some waters.
 func (o *Overlay) On(tracks []api.Track, within func(lat, lon float64) bool) []api.Track {
 	if len(o.Standing) == 0 {

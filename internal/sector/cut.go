@@ -12,6 +12,7 @@ import (
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
 	"coastpic/internal/marks"
+	"coastpic/internal/remote"
 	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
 	"coastpic/internal/tracking/parallel"
@@ -43,6 +44,8 @@ type Cut struct {
 
 	overlay func() *marks.Overlay // of a live cut; nil if there are no marks
 
+	sheet func() *remote.Sheet // nil if there can be no remote vessels
+
 	outOfOrder bool
 
 	// These go with the watch.
@@ -57,7 +60,7 @@ type Tile struct {
 	Region int // its place in the layout
 	// Err computes the tracks. If it returns an error, there is no picture, and Tracks and Picture return nil.
 	Err func() error
-	// Tracks returns the picture's tracks, which are ready before its binary form and digest are.
+	// Tracks returns the picture's tracks but for the remote ones. They are ready before its binary form and digest are.
 	Tracks func() []api.Track
 	// Picture returns the picture and its binary form.
 	Picture func() (*api.Picture, []byte)
@@ -65,6 +68,11 @@ type Tile struct {
 	Binary func() []byte
 	// Since says, without drawing anything, what a revision in between has that an earlier one of its second lacks. It is nil for other cuts.
 	Since func(revision int) News
+
+	// If there may be remote vessels, Near is the tile without them, and Remote gives them. Otherwise both are nil.
+	Near   *Tile
+	Remote func() *remote.Part
+	digest func() string
 }
 
 // News is what a revision tells a reader who has an earlier one.
@@ -83,7 +91,8 @@ const (
 func (s *Sector) finalCut() *Cut {
 	c := s.newCut(s.final.timeMs, FinalRevision, s.final.step)
 	c.tracks, c.border, c.after, c.callers = s.final.tracks, s.final.border, s.state(), s.final.callers
-	c.tracks = s.marked(s.overlayAt(c.TimeMs, c.step, c.tracks, c.border), c.tracks)
+	overlay := s.overlayAt(c.TimeMs, c.step, c.tracks, c.border)
+	c.tracks = s.marked(overlay, c.tracks)
 	if c.input, c.merged = s.final.input, s.final.input.merged; s.Overtakes() && !s.FinalsOnly {
 		c.after = s.lighten(c.after, c.TimeMs)
 	}
@@ -91,6 +100,7 @@ func (s *Sector) finalCut() *Cut {
 		s.post.keepNotice(c)
 	}
 	c.tile(s.layout, s.index, c.sortedInto(s.layout, s.index))
+	s.addRemote(c, &c.input.fixes, overlay)
 	return c
 }
 
@@ -105,6 +115,7 @@ func (s *Sector) liveCut(timeMs int64, revision int) *Cut {
 		c.overlay = s.overlayAt(timeMs, c.step, c.tracks, c.border)
 		c.redraw(s.layout, s.index, s.batches)
 	}
+	s.addRemote(c, new(s.fixes.At(timeMs)), c.overlay)
 	return c
 }
 
@@ -137,6 +148,7 @@ func (c *Cut) sortedInto(layout *coast.Layout, sector int) func(region int) []ap
 			shown := register.Shown(c.side, c.lack.doubt, c.TimeMs, copies)
 			for i := range shown {
 				c.callers.mark(&shown[i], c.merged, c.TimeMs)
+				c.joinFixes(&shown[i])
 			}
 			if len(shown) > 0 {
 				byRegion[own[k]] = shown
@@ -156,6 +168,7 @@ func (c *Cut) redraw(layout *coast.Layout, sector int, batches []acceptedBatch) 
 				if !register.Shows(c.side, c.lack.doubt, c.TimeMs, track) {
 					continue
 				}
+				c.joinFixes(track)
 				if c.callers.mark(track, c.merged, c.TimeMs); !yield(track) {
 					return
 				}
@@ -295,6 +308,7 @@ func (c *Cut) Prepare() {
 	switch {
 	case c.Final:
 		c.after.sound()
+		c.after.fixes.Settle(c.TimeMs)
 		c.border()
 	case c.Watched():
 		c.watch()
@@ -327,14 +341,13 @@ var NoPictures = strings.Repeat("0", 2*sha256.Size)
 // Digest stands for the pictures of all the regions. It is the SHA-256 of their digests, in order.
 func (c *Cut) Digest() string {
 	c.Prepare()
-	parallel.Each(len(c.Tiles), 1, func(i int) { c.Tiles[i].Picture() })
+	parallel.Each(len(c.Tiles), 1, func(i int) { c.Tiles[i].Digest() })
 	hash := sha256.New()
 	for _, t := range c.Tiles {
-		picture, _ := t.Picture()
-		if picture == nil {
+		if t.Digest() == "" {
 			return NoPictures
 		}
-		hash.Write([]byte(picture.Digest))
+		hash.Write([]byte(t.Digest()))
 	}
 	return hex.EncodeToString(hash.Sum(nil))
 }

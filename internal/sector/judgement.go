@@ -23,6 +23,8 @@ const (
 	overCrowd
 	overTextBytes
 	overVessels
+	overLateVessels
+	namelessFix
 )
 
 const seeLimits = "; GET /v1/sites gives its limits, and an administrator can raise them"
@@ -44,6 +46,8 @@ var meanings = [...]struct {
 	overCrowd:         {api.Invalid, "crowd", "its site is over its limit of reports in one place for that second" + seeLimits},
 	overTextBytes:     {api.Invalid, "text_bytes", "its site is over its limit of text for that second" + seeLimits},
 	overVessels:       {api.Invalid, "vessels", "its site is over its limit of different vessels in six minutes" + seeLimits},
+	overLateVessels:   {api.Invalid, "vessels", "its site is over its limit of different vessels with late fixes in six hours" + seeLimits},
+	namelessFix:       {verdict: api.Invalid, reason: "a late fix, as every report of a remote site is, needs its vessel's mmsi"},
 }
 
 // Verdict is what the site is told.

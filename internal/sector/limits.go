@@ -26,6 +26,9 @@ var DefaultLimits = api.Limits{Reports: 24_000, Crowd: 256, TextBytes: 4 << 20, 
 // Rules before this algorithm had a higher default. What they accepted must be accepted again in a replay.
 const formerVessels, fewerVesselsFrom = 200_000, 97
 
+// defaultLateVessels stands for DefaultLimits.Vessels among late fixes, which cost far less.
+const defaultLateVessels = 250_000
+
 // mostVessels is the highest limit on vessels, and the most tracks that are kept of a radar or a camera.
 const mostVessels = 300_000
 
@@ -36,8 +39,16 @@ const callersBeyond = 1000
 const everySite = ""
 
 func (s Sites) limitsAt(site string, secondMs int64) api.Limits {
+	place, known := s.places[site]
+	return s.limitsFor(site, secondMs, known && s.during(place, secondMs).Kind == coast.Remote)
+}
+
+// limitsFor returns those of a site's late fixes, or of its other reports.
+func (s Sites) limitsFor(site string, secondMs int64, late bool) api.Limits {
 	own, all := s.list.Limits.of(site, secondMs, endOfLog), s.list.Limits.of(everySite, secondMs, endOfLog)
-	if secondMs < s.list.FormerLimitsUntilMs {
+	if late {
+		all.Vessels = cmp.Or(all.Vessels, defaultLateVessels)
+	} else if secondMs < s.list.FormerLimitsUntilMs {
 		all.Vessels = cmp.Or(all.Vessels, formerVessels)
 	}
 	return api.Limits{
@@ -104,7 +115,19 @@ type quota struct {
 	*usage
 	limits   api.Limits
 	senders  *senders // nil unless it is a receiver
+	late     lateQuota
 	replayed bool
+}
+
+// lateQuota is for a scan that has late fixes.
+type lateQuota struct {
+	senders *senders
+	vessels int
+	all     bool // every report of the site is one
+}
+
+func (s *Sector) lateQuotaOf(site coast.Site, timeMs int64) lateQuota {
+	return lateQuota{s.sendersOf(site.ID, timeMs, true), s.sites.limitsFor(site.ID, secondOf(timeMs), true).Vessels, site.Kind == coast.Remote}
 }
 
 func (s *Sector) quotaOf(site string, timeMs int64) quota {
@@ -144,14 +167,21 @@ func (q quota) isFull(place cell) bool {
 // take counts a report, unless it is over a limit.
 func (q quota) take(report *api.Report) Judgement {
 	place, textBytes := cellOf(report), report.TextBytes()
+	late := q.late.all || report.FixMs != 0
 	switch {
+	case late && report.MMSI == 0:
+		return namelessFix
 	case q.reports >= q.limits.Reports:
 		return overReports
 	case q.textBytes+textBytes > q.limits.TextBytes:
 		return overTextBytes
 	case q.isFull(place):
 		return overCrowd
-	case q.senders != nil && report.MMSI != 0 && !q.senders.admit(report.MMSI, q.mostSenders(report), q.replayed):
+	case late:
+		if !q.late.senders.admit(report.MMSI, mostSenders(report, q.late.vessels), q.replayed) {
+			return overLateVessels
+		}
+	case q.senders != nil && report.MMSI != 0 && !q.senders.admit(report.MMSI, mostSenders(report, q.limits.Vessels), q.replayed):
 		return overVessels
 	}
 	q.reports++
@@ -166,11 +196,11 @@ func (q quota) take(report *api.Report) Judgement {
 }
 
 // mostSenders leaves room for calls for help. A beacon's MMSI is always new, so a full receiver would never hear one.
-func (q quota) mostSenders(report *api.Report) int {
+func mostSenders(report *api.Report, vessels int) int {
 	if alerts.IsCall(report) {
-		return q.limits.Vessels + callersBeyond
+		return vessels + callersBeyond
 	}
-	return q.limits.Vessels
+	return vessels
 }
 
 // cell is a hash of a square of latitude and longitude. A vague report could be of any vessel within its ellipse, so

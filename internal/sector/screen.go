@@ -1,12 +1,14 @@
 package sector
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/remote"
 	"coastpic/internal/tracking/gaussian"
 )
 
@@ -27,7 +29,7 @@ func Screen(bounds coast.Bounds, scan *api.Scan, ack *api.Acknowledgement) (*api
 	sound := scan
 	for i := range scan.Tracks {
 		report := &scan.Tracks[i]
-		if reason := defect(bounds, report); reason != "" {
+		if reason := cmp.Or(defect(bounds, report), defectOfFix(report, scan.TimeMs)); reason != "" {
 			ack.Add(report.Label, api.Invalid, reason)
 			if sound == scan {
 				sound = &api.Scan{Site: scan.Site, TimeMs: scan.TimeMs, Tracks: slices.Clone(scan.Tracks[:i])}
@@ -70,6 +72,19 @@ func defect(bounds coast.Bounds, r *api.Report) string {
 	case max(cov[gaussian.EE], cov[gaussian.NN], cov[gaussian.UU], cov[gaussian.VV]) > maxVariance,
 		min(cov[gaussian.EE], cov[gaussian.NN], cov[gaussian.UU], cov[gaussian.VV]) < minVariance:
 		return fmt.Sprintf("a variance is outside %g to %g", minVariance, maxVariance)
+	}
+	return ""
+}
+
+// defectOfFix is the same for the time of a late fix.
+func defectOfFix(r *api.Report, timeMs int64) string {
+	switch {
+	case r.FixMs == 0:
+		return ""
+	case r.FixMs > timeMs:
+		return "fix_ms is after time_ms: give the time of the position, and that at which the site got it"
+	case r.FixMs < max(1, timeMs-remote.KeptMs):
+		return fmt.Sprintf("fix_ms is over %d hours before time_ms, which is too old to be shown: give Unix milliseconds", remote.KeptMs/3600_000)
 	}
 	return ""
 }

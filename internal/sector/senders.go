@@ -10,9 +10,13 @@ import "slices"
 
 const sendersPeriodMs = 6 * 60_000
 
+// A late fix is shown for hours, so those are counted apart, and over a longer period.
+const lateSendersPeriodMs = 6 * 3600_000
+
 // senders are the MMSIs that have been accepted from one receiver for one period.
 type senders struct {
 	Site   string
+	Late   bool
 	FromMs int64
 	MMSIs  []uint32 // snapshots share it, so it is only appended to
 
@@ -23,16 +27,24 @@ type senders struct {
 type senderLists []*senders
 
 // sendersOf returns a site's senders for the period of a time. A period that is new in a replay is not kept.
-func (s *Sector) sendersOf(site string, timeMs int64) *senders {
-	fromMs := timeMs - timeMs%sendersPeriodMs
-	if at := slices.IndexFunc(s.senders, func(l *senders) bool { return l.FromMs == fromMs && l.Site == site }); at >= 0 {
+func (s *Sector) sendersOf(site string, timeMs int64, late bool) *senders {
+	fromMs := timeMs - timeMs%periodOf(late)
+	if at := slices.IndexFunc(s.senders, func(l *senders) bool { return l.FromMs == fromMs && l.Site == site && l.Late == late }); at >= 0 {
 		return s.senders[at]
 	}
-	list := &senders{Site: site, FromMs: fromMs}
+	list := &senders{Site: site, Late: late, FromMs: fromMs}
 	if s.now.ClockMs >= s.resumedMs {
-		s.senders = append(slices.DeleteFunc(s.senders, func(l *senders) bool { return l.FromMs < fromMs-sendersPeriodMs }), list)
+		ended := func(l *senders) bool { return l.FromMs+periodOf(l.Late) <= fromMs-sendersPeriodMs }
+		s.senders = append(slices.DeleteFunc(s.senders, ended), list)
 	}
 	return list
+}
+
+func periodOf(late bool) int64 {
+	if late {
+		return lateSendersPeriodMs
+	}
+	return sendersPeriodMs
 }
 
 // placeOf returns an MMSI's place in the list, or the one that it would get.
@@ -61,7 +73,7 @@ func (l *senders) admit(mmsi uint32, limit int, replayed bool) bool {
 // clone returns lists that no later report changes.
 func (all senderLists) clone() (clones senderLists) {
 	for _, l := range all {
-		clones = append(clones, &senders{Site: l.Site, FromMs: l.FromMs, MMSIs: slices.Clip(l.MMSIs)})
+		clones = append(clones, &senders{Site: l.Site, Late: l.Late, FromMs: l.FromMs, MMSIs: slices.Clip(l.MMSIs)})
 	}
 	return clones
 }

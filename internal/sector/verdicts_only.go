@@ -2,6 +2,7 @@ package sector
 
 import (
 	"coastpic/internal/alerts"
+	"coastpic/internal/remote"
 	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
 )
@@ -32,13 +33,13 @@ func (s *Sector) dropSteps() {
 	s.final = finalStep{timeMs: s.final.timeMs, memory: remembered(nil), sound: remembered(nil), border: reviewedAs(border.Register{})}
 	s.live, s.overtaking, s.silence = liveStep{memory: remembered(nil)}, overtaking{}, nil
 	s.watch, s.post = newWatch(orders{}, new(alerts.Memory)), post{brought: new(ledger), whereabouts: whereabouts{}}
-	s.veterans = func() Veterans { return Veterans{} }
+	s.veterans, s.fixes = func() Veterans { return Veterans{} }, remote.Timeline{}
 }
 
 // skim is receive for such a sector. It takes only what the mail says of the guests.
 func (s *Sector) skim(mail *Mail) {
 	for _, letter := range mail.Letters {
-		if len(letter.Scan.Calls) == 0 && len(letter.Scan.Tracks) > 0 && s.isOpen(letter.Scan.TimeMs) {
+		if len(letter.Scan.Calls) == 0 && len(letter.Scan.Tracks) > 0 && !letter.isOfFixes() && s.isOpen(letter.Scan.TimeMs) {
 			s.meetGuest(letter)
 		}
 	}

@@ -33,6 +33,13 @@ func (n *node) putSite(w http.ResponseWriter, r *http.Request) {
 		answer.Errorf(w, http.StatusBadRequest, "the body is of site %.80q, and the path names %.80q", site.ID, r.PathValue("id"))
 		return
 	}
+	if coast.Kind(site.Kind) == coast.Remote {
+		for _, unneeded := range []*float64{&site.Lat, &site.Lon, &site.RangeM} {
+			if math.IsNaN(*unneeded) {
+				*unneeded = 0
+			}
+		}
+	}
 	var noRange error
 	if math.IsNaN(site.RangeM) {
 		site.RangeM, noRange = 0, errors.New(`"range_m" is missing`)

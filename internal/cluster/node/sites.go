@@ -173,6 +173,10 @@ func (s *Site) judge(standing sector.Standing, nowMs int64) {
 }
 
 func (s *Site) judgeContact(nowMs, mostQuietMs int64) {
+	const remoteQuietMs = 3600_000 // LRIT and VMS come in batches
+	if coast.Kind(s.Kind) == coast.Remote && s.LastRefusalMs <= s.LastHeardMs {
+		mostQuietMs = remoteQuietMs
+	}
 	switch quietMs := nowMs - s.LastHeardMs; {
 	case quietMs > mostQuietMs && s.LastRefusalMs > s.LastHeardMs && nowMs-s.LastRefusalMs <= silentAfterMs:
 		s.State, s.Reason = "silent", fmt.Sprintf("nothing that it sends counts (%s)", s.LastRefusal)

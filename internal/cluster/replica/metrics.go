@@ -97,7 +97,7 @@ func (r *replica) endPhase(ctx context.Context, cut *sector.Cut, ended phase.Pha
 
 func (r *replica) observeTracks(final *sector.Cut) {
 	for _, tile := range final.Tiles {
-		r.metrics.tracks.WithLabelValues(r.Layout().Regions[tile.Region].ID).Set(float64(len(tile.Tracks())))
+		r.metrics.tracks.WithLabelValues(r.Layout().Regions[tile.Region].ID).Set(float64(len(tile.Tracks()) + tile.RemotePart().Count()))
 	}
 }
 

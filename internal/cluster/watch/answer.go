@@ -41,7 +41,7 @@ func (h *Hub) answer(ctx context.Context, q question) (answer []byte, err error)
 	case q.Kind == compactPicture:
 		return h.frame(ctx, q.Region, t)
 	}
-	picture, err := h.whole(ctx, t)
+	picture, err := h.pictureFor(ctx, t, q)
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +75,7 @@ func (h *Hub) lookUp(ctx context.Context, q question) (*tile, error) {
 		return nil, ErrNotKept
 	}
 	if q.MayBeStored || q.Kind == compactPicture || q.Kind == matchingTracks { // neither has sources, or needs more than a centimetre
-		if t, err := recall(ctx, h.config.Stored, q); !errors.Is(err, ErrNotKept) {
+		if t, err := recall(ctx, h.config.Stored, q); !errors.Is(err, ErrNotKept) && (err != nil || !t.cut.LacksRemote) {
 			return t, err
 		}
 	}
@@ -105,10 +105,11 @@ func (h *Hub) frame(ctx context.Context, region int, t *tile) (frame []byte, err
 	header := compact.Header{Region: h.config.Layout().Regions[region].ID, TimeMs: t.timeMs(), Version: int64(t.stamp), Revision: t.revision(), Final: t.final()}
 	t.frame, err = inTurn(ctx, h, t, func() ([]byte, error) {
 		tracks, unheard, err := t.tracks()
+		part := t.remotePart()
 		if err != nil {
 			return nil, err
 		}
-		return encodeClusters(header, unheard, len(tracks), h.asKept(region, t, tracks)), nil
+		return encodeClusters(header, unheard, len(tracks), h.asKept(region, t, tracks), part), nil
 	})
 	return t.frame, err
 }

@@ -9,6 +9,7 @@ import (
 	"coastpic/api"
 	"coastpic/api/compact"
 	"coastpic/internal/coast"
+	"coastpic/internal/remote"
 )
 
 // A cluster is a run of tracks that lie close together. Clusters of equal count, not of equal size, suit
@@ -28,14 +29,16 @@ type cluster struct {
 }
 
 // encodeClusters returns one frame with all of a picture's tracks and doubts, cluster by cluster.
-func encodeClusters(header compact.Header, unheard []string, count int, all iter.Seq[*api.Track]) []byte {
+func encodeClusters(header compact.Header, unheard []string, count int, all iter.Seq[*api.Track], part *remote.Part) []byte {
 	const usualTrackBytes = 56
+	count += part.Count()
 	spots, tracks := make([]spot, 0, count), make([]byte, 0, usualTrackBytes*count)
 	for track := range all {
 		start := len(tracks)
 		tracks = compact.AppendDoubts(compact.AppendTrack(tracks, track, header.TimeMs), track)
 		spots = append(spots, spot{track.Lat, track.Lon, start, len(tracks)})
 	}
+	spots, tracks = appendRemote(spots, tracks, part, header.TimeMs)
 	before := compact.AppendUnheard(nil, unheard)
 	frame := slices.Grow(append(compact.AppendHeader(nil, header, len(before)+len(tracks)), before...), len(tracks))
 	for _, item := range arrange(spots) {

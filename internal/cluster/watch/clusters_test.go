@@ -27,7 +27,7 @@ func TestAStreamKeepsNoCopyOfAWholeView(t *testing.T) {
 		tracks[i].ID, tracks[i].Lat, tracks[i].Lon = fmt.Sprintf("%06d", i), 50+float64(i/100)/1000, float64(i%100)/1000
 		tracks[i].Cov = [10]float64{0: 100, 4: 100, 7: 1, 9: 1}
 	}
-	frame := encodeClusters(compact.Header{Region: "r01"}, []string{"s2"}, len(tracks), (&api.Picture{Tracks: tracks}).EachTrack)
+	frame := encodeClusters(compact.Header{Region: "r01"}, []string{"s2"}, len(tracks), (&api.Picture{Tracks: tracks}).EachTrack, nil)
 	indexed, err := indexClusters(frame, doubtsForm)
 	check(t, err)
 	for _, view := range []coast.Bounds{wholeEarth, {West: 0, South: 50, East: 0.07, North: 51}, {West: 5, South: 5, East: 6, North: 6}} {

@@ -27,7 +27,7 @@ func TestAViewHoldsEveryTrackInIt(t *testing.T) {
 			picture.Tracks[i] = api.Track{ID: fmt.Sprint(i), State: api.State{Lat: lat(), Lon: lon()}}
 		}
 		view := coast.Bounds{West: lon(), South: lat(), East: lon(), North: lat()}
-		indexed, err := indexClusters(encodeClusters(compact.Header{}, nil, len(picture.Tracks), picture.EachTrack), compactForm)
+		indexed, err := indexClusters(encodeClusters(compact.Header{}, nil, len(picture.Tracks), picture.EachTrack, nil), compactForm)
 		if err != nil {
 			t.Fatal(err)
 		}

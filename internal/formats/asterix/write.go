@@ -131,7 +131,7 @@ func (u Update) status() []byte {
 		when(oneSite, 0x80) | more,                      // MON
 		when(u.Last, 0x40) | when(u.First, 0x20) | more, // TSE, TSB
 		more,
-		flagged(api.Coasting|api.Manual, 0x80) | flagged(api.Unconfirmed, 0x40) | // CST, PSR
+		flagged(api.Coasting|api.Manual|api.Remote, 0x80) | flagged(api.Unconfirmed, 0x40) | // CST, PSR
 			noSecondaryRadar | noModeS | flagged(api.Dark, 0x08) | more, // ADS
 		flagged(api.Distress, generalEmergency), // EMS
 	}

@@ -53,7 +53,7 @@ func callsign(t *api.Track) string {
 
 func how(t *api.Track, timeMs int64) string {
 	const fused, predicted = "m-f", "m-p"
-	if t.Flags&(api.Coasting|api.Manual) != 0 || timeMs-display.SeenMs(t, timeMs) > predictedAfterMs {
+	if t.Flags&(api.Coasting|api.Manual|api.Remote) != 0 || timeMs-display.SeenMs(t, timeMs) > predictedAfterMs {
 		return predicted
 	}
 	return fused

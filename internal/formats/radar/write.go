@@ -21,7 +21,7 @@ func AppendTarget(b []byte, number int, t *api.Track, timeMs int64, lost bool) [
 	status, seenMs := "T", display.SeenMs(t, timeMs)
 	if lost {
 		status, seenMs = "L", timeMs
-	} else if t.Flags&(api.Coasting|api.Ambiguous|api.Manual) != 0 || timeMs-seenMs > doubtfulAfterMs {
+	} else if t.Flags&(api.Coasting|api.Ambiguous|api.Manual|api.Remote) != 0 || timeMs-seenMs > doubtfulAfterMs {
 		status = "Q" // the format's only way to say "do not rely on this"
 	}
 	then := display.Before(t, timeMs-seenMs)

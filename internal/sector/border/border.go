@@ -231,6 +231,8 @@ type Register struct {
 	Pledges []pledge `json:"-"`
 	// Namesakes has the MMSIs that other sectors show too, each with the second of the newest word.
 	Namesakes map[uint32]int64 `json:"-"`
+	// Abroad are the neighbours' lists themselves, which only a sector with remote vessels keeps.
+	Abroad Listings `json:"-"`
 	// Lapsed has the new ids of the final's own tracks whose titles have just lapsed.
 	Lapsed map[string]string `json:"-"`
 

@@ -1,0 +1,144 @@
+package sector
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"coastpic/api"
+	"coastpic/internal/alerts"
+	"coastpic/internal/coast"
+	"coastpic/internal/remote"
+	"coastpic/internal/sector/border"
+)
+
+// Late fixes go round the tracker, to package remote. A vessel's next may lie in any sector, so every sector is mailed them all, and
+// shows the vessels that are drawn in its own waters. So nothing is handed over at a border, or in a division.
+
+// hasFixes reports whether any of a site's reports is a late fix, as all of a remote site's are.
+func hasFixes(kind coast.Kind, scan *api.Scan) bool {
+	if kind == coast.Remote {
+		return true
+	}
+	for i := range scan.Tracks {
+		if scan.Tracks[i].FixMs != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// takeFixes takes those among a scan's new reports. It returns the rest, and judgements in which only those are accepted.
+func (s *Sector) takeFixes(site coast.Site, scan *api.Scan, judgements []Judgement, news []keyed) (rest []keyed, ofRest []Judgement) {
+	fixes, ofRest := &api.Scan{Site: site.ID, TimeMs: scan.TimeMs}, slices.Clone(judgements)
+	for _, k := range news {
+		fix := scan.Tracks[k.place]
+		if fix.FixMs == 0 && site.Kind != coast.Remote {
+			rest = append(rest, k)
+			continue
+		}
+		fix.FixMs = cmp.Or(fix.FixMs, scan.TimeMs)
+		fixes.Tracks, ofRest[k.place] = append(fixes.Tracks, fix), duplicated
+	}
+	if len(fixes.Tracks) == 0 {
+		return rest, ofRest
+	}
+	for calls := range slices.Chunk(callsAmong(fixes), api.MaxCalls) {
+		s.takeHeardCalls(&api.Scan{Site: site.ID, TimeMs: scan.TimeMs, Calls: calls})
+	}
+	if s.enterFixes(fixes); len(s.layout.Sectors) > 1 {
+		s.post.letters = append(s.post.letters, Letter{Number: s.now.number(), Site: site, Scan: fixes})
+	}
+	return rest, ofRest
+}
+
+// callsAmong returns a call for each fix that asks for help. Unlike a report, a call can say how old its position is.
+func callsAmong(fixes *api.Scan) (calls []api.Call) {
+	for i := range fixes.Tracks {
+		if fix := &fixes.Tracks[i]; alerts.IsCall(fix) {
+			calls = append(calls, alerts.CallOfFix(fix, fixes.TimeMs))
+		}
+	}
+	return calls
+}
+
+// isOfFixes tells a letter that takeFixes has written.
+func (l Letter) isOfFixes() bool { return len(l.Scan.Tracks) > 0 && l.Scan.Tracks[0].FixMs != 0 }
+
+// enterFixes takes mail however late it is, since the vessel's next fix may be hours away. A final that still waits learns of it too.
+func (s *Sector) enterFixes(fixes *api.Scan) {
+	if fixes.TimeMs <= s.final.timeMs && s.now.ClockMs < s.resumedMs { // the snapshot has them
+		return
+	}
+	scan := remote.ScanOf(fixes, s.now.ClockMs)
+	s.fixes = s.fixes.With(scan)
+	for _, input := range s.post.waiting {
+		if scan.SecondMs <= input.TimeMs {
+			input.fixes = input.fixes.With(scan)
+		}
+	}
+}
+
+// remoteView leaves out the sites that are barred at a second.
+func (s *Sector) remoteView(timeMs int64) remote.View {
+	var barred []string
+	for _, set := range s.sites.list.Standings {
+		if set.Value != Admitted && s.sites.list.Standings.of(set.Site, timeMs, endOfLog) != Admitted {
+			barred = append(barred, set.Site)
+		}
+	}
+	return remote.ViewOf(s.layout, s.index, barred)
+}
+
+// mayHaveFixes is false for a coast that then pays nothing for them. Mail may yet bring a waiting final the first.
+func (s *Sector) mayHaveFixes(timeMs int64) bool {
+	return s.fixes.At(timeMs) != nil || len(s.layout.Sectors) > 1
+}
+
+// knownIDs gives a step's new tracks the ids that their vessels had while they were remote. Only one sector may make an id,
+// so a vessel at a border, or one whose id has a title already, gets another, and lists that as a former one.
+func (s *Sector) knownIDs(timeMs int64, fixes *remote.Lazy, titles func() reviewed) func(mmsi uint32, lat, lon float64) string {
+	if !s.mayHaveFixes(timeMs) {
+		return nil
+	}
+	side, view, alone := s.side, s.remoteView(timeMs), len(s.layout.Sectors) == 1
+	return func(mmsi uint32, lat, lon float64) string {
+		live := &api.Track{MMSI: mmsi, State: api.State{Lat: lat, Lon: lon}}
+		id := fixes.Get().IDFor(live, timeMs, view)
+		if _, titled := titles().Titles[id]; !alone && (titled || !side.Holds(lat, lon) || side.Shares(&live.State)) {
+			return ""
+		}
+		return id
+	}
+}
+
+// followShipsAbroad has the newest final keep its neighbours' lists of ships, while there are remote vessels that those may be.
+func (s *Sector) followShipsAbroad(before func() reviewed, input *finalInput) {
+	if len(s.layout.Sectors) == 1 {
+		return
+	}
+	titles := s.final.border
+	s.final.border = orElse(func() reviewed {
+		next := titles()
+		if next.Abroad = nil; !input.fixes.Get().IsEmpty() {
+			next.Abroad = before().Abroad.After(input.TimeMs, input.notices)
+		}
+		return next
+	}, titles)
+}
+
+// mmsisAbroad yields those that other sectors have live. A vessel that has just been given away is in no list yet, but its id may tell.
+func mmsisAbroad(register border.Register, side *border.Side, timeMs int64) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for mmsi := range register.Abroad.MMSIs {
+			if !yield(mmsi) {
+				return
+			}
+		}
+		for id := range register.LatelyAbroad(side, timeMs) {
+			if !yield(remote.MMSIOf(id)) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package sector
+
+import (
+	"iter"
+	"maps"
+	"slices"
+	"sync"
+
+	"coastpic/api"
+	"coastpic/internal/coast"
+	"coastpic/internal/marks"
+	"coastpic/internal/remote"
+)
+
+// addRemote extends each of a cut's tiles with the remote vessels of some register. The overlay may be nil.
+func (s *Sector) addRemote(c *Cut, fixes *remote.Lazy, overlay func() *marks.Overlay) {
+	if !s.mayHaveFixes(c.TimeMs) {
+		return
+	}
+	view, timeline, live := s.remoteView(c.TimeMs), s.fixes, c.liveTracks(!c.Final && !c.Watched())
+	c.sheet = link(func() *remote.Sheet {
+		if fixes.Get().IsEmpty() {
+			return nil
+		}
+		return fixes.Get().SheetAt(c.TimeMs, view, c.company(live, overlay))
+	})
+	for i, near := range c.Tiles {
+		c.Tiles[i] = c.extended(near, timeline)
+	}
+}
+
+// liveTracks yields the tracker's at the cut's own second, which may be earlier than its step's.
+func (c *Cut) liveTracks(earlier bool) iter.Seq[*api.Track] {
+	return func(yield func(*api.Track) bool) {
+		if earlier {
+			c.step().Redraw(c.TimeMs, coast.Bounds{West: -180, South: -90, East: 180, North: 90})(yield)
+		} else {
+			(&api.Picture{Tracks: c.tracks()}).EachTrack(yield)
+		}
+	}
+}
+
+func (c *Cut) company(live iter.Seq[*api.Track], overlay func() *marks.Overlay) remote.Company {
+	marked, o := slices.Collect(maps.Keys(*c.callers)), new(marks.Overlay)
+	if overlay != nil {
+		o = overlay()
+	}
+	identities := o.IdentitiesByMMSI()
+	return remote.Company{
+		Live: live, Abroad: mmsisAbroad(c.border().Register, c.side, c.TimeMs),
+		Marked: slices.Values(slices.AppendSeq(marked, maps.Keys(identities))),
+		Mark: func(t *api.Track) {
+			t.Identity = identities[t.MMSI]
+			c.callers.mark(t, nil, c.TimeMs)
+		},
+	}
+}
+
+// joinFixes lists a live track's late fixes among its sources.
+func (c *Cut) joinFixes(t *api.Track) {
+	if c.sheet != nil {
+		c.sheet().Join(t)
+	}
+}
+
+// extended returns a tile whose picture has the remote tracks after those of another. It copies them only for a reader of the whole.
+func (c *Cut) extended(near *Tile, timeline remote.Timeline) *Tile {
+	t := &Tile{Region: near.Region, Tracks: near.Tracks, Near: near}
+	var part *remote.Part
+	t.Err = sync.OnceValue(func() error {
+		err := try(func() { part = c.sheet().In(near.Region) })
+		if err != nil {
+			return err
+		}
+		return near.Err()
+	})
+	t.Remote = func() *remote.Part {
+		_ = t.Err()
+		return part
+	}
+	whole := func() api.Extended { return api.Extended{Sealed: near.Binary(), Tracks: part.Binary} }
+	t.digest = sync.OnceValue(func() string {
+		switch {
+		case t.Err() != nil:
+			return ""
+		case part == nil:
+			return near.Digest()
+		}
+		return whole().Digest()
+	})
+	t.Binary = sync.OnceValue(func() []byte {
+		switch {
+		case t.Err() != nil:
+			return nil
+		case part == nil:
+			return near.Binary()
+		}
+		return whole().Binary(t.digest())
+	})
+	t.Picture = sync.OnceValues(func() (*api.Picture, []byte) {
+		switch {
+		case t.Err() != nil:
+			return nil, nil
+		case part == nil:
+			return near.Picture()
+		}
+		own, _ := near.Picture()
+		picture := *own
+		picture.Tracks = slices.AppendSeq(slices.Grow(slices.Clip(own.Tracks), part.Count()), part.Tracks())
+		picture.Digest = t.digest()
+		return &picture, t.Binary()
+	})
+	if near.Since != nil {
+		t.Since = func(revision int) News { return max(near.Since(revision), c.newsOfFixes(timeline, revision)) }
+	}
+	return t
+}
+
+func (c *Cut) newsOfFixes(timeline remote.Timeline, revision int) (news News) {
+	for secondMs := range timeline.AcceptedSince(CutMs(c.TimeMs, revision)) {
+		if secondMs == c.TimeMs {
+			return OwnScans
+		} else if secondMs < c.TimeMs {
+			news = OlderScans
+		}
+	}
+	return news
+}
+
+// RemotePart returns the remote tracks that follow the tile's Tracks in its picture, or nil.
+func (t *Tile) RemotePart() *remote.Part {
+	if t.Remote == nil {
+		return nil
+	}
+	return t.Remote()
+}
+
+// Digest is that of the picture, or "" if there is none.
+func (t *Tile) Digest() string {
+	if t.digest != nil {
+		return t.digest()
+	}
+	picture, _ := t.Picture()
+	if picture == nil {
+		return ""
+	}
+	return picture.Digest
+}
