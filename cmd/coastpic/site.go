@@ -75,6 +75,9 @@ func (f *siteFlags) run(cmd *cobra.Command, _ []string) (err error) {
 		return errors.New("--clock-behind cannot be negative: for a clock that is fast, give only --own-clock")
 	}
 	f.OwnClock = f.OwnClock || f.ClockBehind > 0
+	if f.sensor.remote && (f.OwnClock || !f.Start.IsZero()) {
+		return errors.New("a remote feed's times are taken as they are: leave out --own-clock, --clock-behind and --start")
+	}
 	if f.Format, err = f.sensor.format(); err != nil {
 		return err
 	}
@@ -101,6 +104,7 @@ func (f *siteFlags) run(cmd *cobra.Command, _ []string) (err error) {
 type sensorFlags struct {
 	name       string
 	aids       bool
+	remote     bool
 	antenna    []float64
 	radar      radar.Sensor
 	asterix    asterix.Sensor
@@ -110,6 +114,9 @@ type sensorFlags struct {
 func (s *sensorFlags) addTo(flags *pflag.FlagSet) {
 	flags.StringVar(&s.name, "format", "", "ais, csv (a table of AIS), radar (TTM, TTD and TLL) or asterix (categories 010, 048 and 062)")
 	flags.BoolVar(&s.aids, "aids", true, "ais: report buoys and other real aids to navigation, so that their echoes are not taken for dark vessels")
+	// It sends each fix once, and not every 5 s for minutes. Off, since no fix then moves a live track. Turn it on for a site
+	// of the kind remote (journal/late-fixes.md).
+	flags.BoolVar(&s.remote, "remote", false, "ais, csv: the feed is of satellites, LRIT or VMS; a file is then read at once, and keeps its times")
 	flags.Float64SliceVar(&s.antenna, "antenna", nil, "radar, asterix 010 and 048: its LAT,LON")
 	flags.StringVar(&s.radar.Source, "source", "", "radar: its tag s, such as RA0001, if other radars share the feed")
 	flags.Float64Var(&s.radar.Heading, "heading", radar.Typical.Heading, "radar: the true bearing from which relative ones count")
@@ -131,8 +138,14 @@ func (s *sensorFlags) format() (site.Format, error) {
 	} else if len(s.antenna) > 0 || s.name == "radar" {
 		return site.Format{}, errors.New("a radar's targets are measured from its antenna: give --antenna LAT,LON")
 	}
+	if s.remote && s.name != "ais" && s.name != "csv" {
+		return site.Format{}, errors.New("--remote is for a vessel's own reports: give --format ais or csv")
+	}
 	switch s.asterix.Radar = s.radar; s.name {
 	case "ais", "csv":
+		if s.remote {
+			return site.Remote(s.aids), nil
+		}
 		return site.AIS(s.aids), nil
 	case "asterix":
 		return site.ASTERIX(s.asterix), nil

@@ -63,6 +63,8 @@ type agent struct {
 	watch      stallWatch
 	backlog    atomic.Pointer[backlog] // from the feed, if its next frames may have been waiting for the agent
 	distress   distressWatch
+	late       []api.Report // the late fixes that wait for a scan
+	pace       latePace
 	vocabulary atomic.Int64 // the cluster's, as it last said
 	storing    sync.WaitGroup
 	dropped    int64 // of the spool's scans, as last logged
@@ -135,7 +137,7 @@ func (a *agent) isRecording() bool {
 // take makes scans of the feed.
 func (a *agent) take(ctx context.Context) error {
 	defer a.storing.Wait()
-	if a.isRecording() {
+	if a.isRecording() && !a.Format.remote {
 		recording, err := os.Open(a.From)
 		if err != nil {
 			return err
@@ -185,7 +187,7 @@ func (a *agent) read(frame []byte, arrivedMs int64) ([]fix.Fix, sign) {
 func (a *agent) hear(fixes []fix.Fix, shown sign, nowMs int64) sign {
 	used := false
 	for _, f := range fixes {
-		if err := a.plot.hear(f, nowMs); err == nil {
+		if err := a.takeFix(f, nowMs); err == nil {
 			used = used || !f.Ends
 		} else if a.refuse(err); f.Ends { // of a target that is gone, so none is missed
 			shown = max(shown, refused)
@@ -199,9 +201,13 @@ func (a *agent) hear(fixes []fix.Fix, shown sign, nowMs int64) sign {
 	return shown
 }
 
-func (a *agent) refuse(why error) { a.tally.unusedFixes.note("a fix is not used", "error", why) }
+func (a *agent) refuse(why error) {
+	if !errors.Is(why, errSentLate) {
+		a.tally.unusedFixes.note("a fix is not used", "error", why)
+	}
+}
 
-func (a *agent) hasNews() bool { return len(a.distress.waiting) > 0 || a.plot.hasNews() }
+func (a *agent) hasNews() bool { return len(a.distress.waiting)+len(a.late) > 0 || a.plot.hasNews() }
 
 // store does not wait for the disk, since the sensor would not wait for it.
 func (a *agent) store(scan *api.Scan) {
@@ -231,6 +237,7 @@ func (a *agent) scan(timeMs int64, watching bool) {
 			a.store(part)
 		}
 	}
+	a.scanLate(timeMs)
 	if a.spool.Lagging() {
 		a.tally.diskFailures.note("the disk is slow, or hangs: scans are sent from memory meanwhile")
 	}

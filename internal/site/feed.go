@@ -28,6 +28,8 @@ type feed func(ctx context.Context, deliver func(frame []byte)) error
 func (a *agent) openFeed() (feed, error) {
 	scheme, address, isURL := strings.Cut(a.From, "://")
 	switch {
+	case a.isRecording():
+		return a.readFile, nil
 	case !isURL:
 		return a.device, nil
 	case scheme == "udp":
@@ -37,6 +39,15 @@ func (a *agent) openFeed() (feed, error) {
 		return func(ctx context.Context, deliver func([]byte)) error { return a.dial(ctx, address, deliver) }, err
 	}
 	return nil, errors.New("give tcp://HOST:PORT, udp://[ADDRESS]:PORT, or a path")
+}
+
+// readFile reads a remote feed's, whose times are true ones.
+func (a *agent) readFile(ctx context.Context, deliver func([]byte)) error {
+	file, err := os.Open(a.From)
+	if err != nil {
+		return err
+	}
+	return a.readRecording(ctx, file, func(frame []byte, _ int64) { deliver(frame) })
 }
 
 // dial connects to a sensor, and again whenever it hangs up. Keep-alives find out one that vanishes.

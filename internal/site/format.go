@@ -31,6 +31,8 @@ type Format struct {
 	leastGapMs, repeatMs int64
 	// numbered is true if the sensor gives a lost target's name to a new one.
 	numbered bool
+	// remote is true if every fix is sent as a late one.
+	remote bool
 }
 
 // AIS reads AIS sentences, or a table of them. Reports are two seconds apart at least, since the cluster expects a
@@ -41,6 +43,13 @@ func AIS(withAids bool) Format {
 		own:        spokenBy([]string{"AI", "AB", "AD", "AN", "AR", "AS", "AT", "AX", "BS", "SA"}, "VDM", "VDO"),
 		leastGapMs: 2000, repeatMs: 5000,
 	}
+}
+
+// Remote reads the same from satellites, LRIT or VMS. Each message must carry its time, and they may come in any order.
+func Remote(withAids bool) Format {
+	format, reader := AIS(withAids), ais.NewReader(withAids)
+	format.reader, format.remote, reader.Unordered = reader, true, true
+	return format
 }
 
 // Radar reads TTM, TTD and TLL sentences.

@@ -102,7 +102,7 @@ func (p *player) playNext(ctx context.Context) {
 		f.Shift(p.shiftMs)
 		p.scanUntil(ctx, f.SentMs, frame.before)
 		p.clockMs = max(p.clockMs, f.SentMs)
-		if err := p.plot.hear(f, p.clockMs); err != nil {
+		if err := p.takeFix(f, p.clockMs); err != nil {
 			p.refuse(err)
 		}
 	}

@@ -32,7 +32,8 @@ func (a *agent) play(ctx context.Context, recording io.ReadCloser, startMs int64
 func Scans(ctx context.Context, site string, format Format, recording io.Reader, startMs int64) (scans []api.Scan, err error) {
 	a := &agent{Config: Config{Format: format}, plot: newPlot(format), tally: newTally(slog.New(slog.DiscardHandler))}
 	err = a.play(ctx, io.NopCloser(recording), startMs, func(timeMs int64) {
-		scans = append(scans, api.Scan{Site: site, TimeMs: timeMs, Tracks: a.plot.reports(timeMs), Calls: a.distress.take(timeMs)})
+		reports := append(a.plot.reports(timeMs), a.lateReports(timeMs)...)
+		scans = append(scans, api.Scan{Site: site, TimeMs: timeMs, Tracks: reports, Calls: a.distress.take(timeMs)})
 	})
 	return scans, err
 }

@@ -15,10 +15,10 @@ import (
 
 // tally counts what happens. The same figures go to the log and to Prometheus.
 type tally struct {
-	frames, otherFrames, accepted, duplicate, late   atomic.Int64
-	badFrames, unusedFixes, refusedReports           trouble
-	feedFailures, linkFailures, diskFailures         trouble
-	drops, calls, refusedCalls, otherTexts, withheld trouble
+	frames, otherFrames, accepted, duplicate, late    atomic.Int64
+	badFrames, unusedFixes, lateFixes, refusedReports trouble
+	feedFailures, linkFailures, diskFailures          trouble
+	drops, calls, refusedCalls, otherTexts, withheld  trouble
 }
 
 // trouble counts every case of something, and logs a few, so that a broken feed cannot fill the disk.
@@ -31,7 +31,7 @@ type trouble struct {
 func newTally(logger *slog.Logger) *tally {
 	const atOnce, thenEvery = 10, 10 * time.Second
 	t := &tally{}
-	for _, kind := range []*trouble{&t.badFrames, &t.unusedFixes, &t.refusedReports, &t.feedFailures, &t.linkFailures, &t.diskFailures, &t.drops, &t.calls, &t.refusedCalls, &t.otherTexts, &t.withheld} {
+	for _, kind := range []*trouble{&t.badFrames, &t.unusedFixes, &t.lateFixes, &t.refusedReports, &t.feedFailures, &t.linkFailures, &t.diskFailures, &t.drops, &t.calls, &t.refusedCalls, &t.otherTexts, &t.withheld} {
 		kind.logger, kind.budget = logger, rate.NewLimiter(rate.Every(thenEvery), atOnce)
 	}
 	return t
@@ -79,6 +79,7 @@ func (t *tally) figures(store *spool.Spool, omitted *fix.Omissions) []figure {
 		{name: "omitted_unmeasured", help: "Positions that their sender only repeats, or has reckoned.", value: omitted[fix.Unmeasured].Load},
 		{name: "omitted_superseded", help: "Copies, and fixes that are older or coarser than the one in use.", value: omitted[fix.Superseded].Load},
 		{name: "omitted_plots", help: "Echoes that a radar has made no track of.", value: omitted[fix.Plot].Load},
+		{name: "late_fixes", help: "Fixes that were passed on with their own times, as fix_ms.", value: t.lateFixes.Load},
 		{name: "unused_fixes", help: "Fixes that were too old, or from the future.", value: t.unusedFixes.Load},
 		{name: "accepted_reports", help: "Reports that the cluster accepted.", value: t.accepted.Load},
 		{name: "duplicate_reports", help: "Reports that it had accepted before.", value: t.duplicate.Load},

@@ -25,16 +25,15 @@ func vocabularyOf(call api.Call) int64 {
 
 // postUnderstood posts as much of a scan as the cluster understands, and counts the verdicts.
 func (a *agent) postUnderstood(ctx context.Context, scan *api.Scan, until time.Time) error {
+	if isOfLateFixes(scan) {
+		return a.postLate(ctx, scan, until)
+	}
 	post := func(part *api.Scan) error {
-		ack, err := a.client.PostUntil(ctx, part, until)
-		if err == nil {
-			a.tally.count(ack)
-			a.vocabulary.Store(ack.Vocabulary)
-		}
+		_, err := a.postCounted(ctx, part, until)
 		return err
 	}
 	known := a.vocabulary.Load()
-	if known >= api.Vocabulary {
+	if known >= api.StatusCallsVocabulary {
 		return post(scan)
 	}
 	first, rest := splitByVocabulary(scan, known)
@@ -54,6 +53,15 @@ func (a *agent) postUnderstood(ctx context.Context, scan *api.Scan, until time.T
 		return nil
 	}
 	return post(&second)
+}
+
+func (a *agent) postCounted(ctx context.Context, scan *api.Scan, until time.Time) (*api.Acknowledgement, error) {
+	ack, err := a.client.PostUntil(ctx, scan, until)
+	if err == nil {
+		a.tally.count(ack)
+		a.vocabulary.Store(ack.Vocabulary)
+	}
+	return ack, err
 }
 
 func splitByVocabulary(scan *api.Scan, vocabulary int64) (understood, rest api.Scan) {

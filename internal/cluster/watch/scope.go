@@ -71,7 +71,7 @@ func encodeAs(f form, p *api.Picture) []byte {
 					return
 				}
 			}
-		})
+		}, nil)
 	}
 	binary := p.Seal()
 	if f == jsonForm {

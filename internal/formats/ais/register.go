@@ -21,6 +21,9 @@ const (
 // register remembers what each MMSI has said, since positions and particulars come in separate messages.
 type register struct {
 	fix.Omissions
+	// Unordered has each position stand alone, as it must if a vessel's come minutes or hours apart, and out of order.
+	Unordered bool
+
 	vessels    map[uint32]*vessel
 	accuracies accuracy.Pending
 	prunedMs   int64
@@ -87,10 +90,13 @@ func (r *register) hearPosition(v *vessel, mmsi uint32, p *position, sentMs int6
 		r.Omit(fix.Unmeasured)
 		return nil
 	}
+	if r.Unordered {
+		return []fix.Fix{v.loneFix(mmsi, p, sentMs)}
+	}
 	i := slices.IndexFunc(v.holders, func(h holder) bool { return h.hasPassed(p, sentMs) })
 	passed := i >= 0
 	if !passed {
-		if f, astray := r.astray(mmsi, p, sentMs); astray {
+		if f, astray := r.astray(v, mmsi, p, sentMs); astray {
 			return []fix.Fix{f}
 		}
 		i = v.place(p, sentMs)
@@ -140,16 +146,21 @@ func (v *vessel) soleHolder(sentMs int64) (place int, sole bool) {
 	return place, place >= 0 && !slices.ContainsFunc(v.holders[place+1:], isRecent)
 }
 
-// astray returns the fix of a position that is stamped too far from now to be used. It is for the caller to refuse.
+// astray returns the fix of a position that is stamped too far from now to be current. The caller refuses it, or sends it as a late one.
 // Its holder does not learn of it, or a rightly stamped copy from another station would be passed over.
-func (r *register) astray(mmsi uint32, p *position, sentMs int64) (f fix.Fix, astray bool) {
+func (r *register) astray(v *vessel, mmsi uint32, p *position, sentMs int64) (f fix.Fix, astray bool) {
 	if r.nowMs == fix.Untimed || r.nowMs == sentMs {
 		return f, false
 	}
-	alone := vessel{holders: make([]holder, 1)}
-	alone.holders[0].follow(*p, sentMs)
-	f = alone.fix(mmsi, 0)
+	f = v.loneFix(mmsi, p, sentMs)
 	return f, !f.IsCurrent(r.nowMs)
+}
+
+// loneFix is that of a position which no holder learns of.
+func (v *vessel) loneFix(mmsi uint32, p *position, sentMs int64) fix.Fix {
+	alone := vessel{particulars: v.particulars, holders: make([]holder, 1)}
+	alone.holders[0].follow(*p, sentMs)
+	return alone.fix(mmsi, 0)
 }
 
 // place finds the nearest holder that could have got to a position, or makes one. Under one label, two vessels

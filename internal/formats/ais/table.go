@@ -17,7 +17,7 @@ import (
 
 // synonyms gives our name for each column that archives call otherwise. Headings are compared by their letters alone, in lower case.
 var synonyms = map[string]string{
-	"basedatetime": "time", "datetime": "time", "timestamp": "time", "timeutc": "time",
+	"basedatetime": "time", "datetime": "time", "timestamp": "time", "timeutc": "time", "positiontime": "time", "imonumber": "imo",
 	"latitude": "lat", "latitudedegrees": "lat", "longitude": "lon", "longitudedegrees": "lon", "long": "lon",
 	"sogknots": "sog", "cogdegrees": "cog", "trueheading": "heading", "navstatus": "status",
 	"navigationalstatus": "status", "navigationstatus": "status", "speed": "sog", "speedoverground": "sog", "course": "cog", "courseoverground": "cog",
@@ -129,6 +129,7 @@ func (t *table) read(line string) (*row, error) {
 	r.particulars = api.Particulars{
 		Name: c.text("name"), CallSign: c.text("callsign"), ShipType: uint32(stated("shiptype", 256)),
 		LengthM: uint32(stated("length", 1023)), BeamM: uint32(stated("beam", 127)), DraughtM: stated("draught", 25.6),
+		IMO: uint32(stated("imo", 10_000_000)),
 	}
 	if c.err != nil {
 		return nil, c.err
