@@ -10,7 +10,7 @@ import type { Hindsight } from "./cluster/replay";
 import { Locker } from "./locker";
 import { overlaps } from "./picture/area";
 import { Bell, Speaker } from "./picture/bell";
-import { Cover, isWeakened, rangeBox, reaches } from "./picture/cover";
+import { Cover, hasMast, isWeakened, rangeBox, reaches } from "./picture/cover";
 import { usualFilters, usualLayers } from "./picture/filters";
 import { type Freshness, judge } from "./picture/freshness";
 import { Picture } from "./picture/picture";
@@ -167,7 +167,7 @@ export class Desk {
       weakened: isWeakened(this.sites.sites, this.camera.bounds()),
       sites: replay || this.sitesAreKnown ? this.sites.sites : [],
       onCoast,
-      inRange: this.sites.sites.filter((site) => reaches(site, this.camera.bounds())),
+      inRange: this.sites.sites.filter((site) => hasMast(site) && reaches(site, this.camera.bounds())),
     });
   }
 
@@ -242,7 +242,7 @@ export class Desk {
   showAlert(alert: Alert) {
     const { lat, lon, located } = latestOf(alert);
     const [track] = this.logbook.tracksOf(alert);
-    const hearer = located === false && this.sites.sites.find(({ id }) => id === alert.witness);
+    const hearer = located === false && this.sites.sites.filter(hasMast).find(({ id }) => id === alert.witness);
     this.select(track);
     if (hearer) return this.camera.showBounds(rangeBox(hearer), 0.8);
     const vessel = this.picture.fleet.find(track);

@@ -119,14 +119,14 @@ func isOfLateFixes(scan *api.Scan) bool { return len(scan.Tracks) > 0 && scan.Tr
 func (a *agent) postLate(ctx context.Context, scan *api.Scan, until time.Time) error {
 	const tries = 3 // a clock that is slow makes every scan late
 	if a.vocabulary.Load() < api.LateFixesVocabulary {
-		_, err := a.postCounted(ctx, &api.Scan{Site: scan.Site, TimeMs: 1}, until) // too old to say anything of the waters
+		question := &api.Scan{Site: scan.Site, TimeMs: time.Now().UnixMilli() - 2*sector.LateAfterMs} // too old to say that the waters are empty
+		_, err := a.postCounted(ctx, question, until)
 		if err != nil {
 			return err
 		}
 	}
 	if a.vocabulary.Load() < api.LateFixesVocabulary {
-		a.tally.withheld.note("late fixes are withheld until the cluster is upgraded, since it would take them for new ones")
-		return nil
+		return errors.New("the cluster would take late fixes for new ones: upgrade it")
 	}
 	for try := range tries {
 		if try > 0 || time.Now().UnixMilli()-scan.TimeMs > sector.LateAfterMs/2 {

@@ -3,6 +3,7 @@ import { emergency, latestOf } from "../cluster/records";
 import type { Desk } from "../desk";
 import type { AlertMark } from "../paint/alerts";
 import type { Scene } from "../paint/scene";
+import { plateOf } from "../paint/scene";
 import { clockTime } from "../picture/words";
 import { Ruler } from "../tools/ruler";
 import { Merge } from "../tools/ruling";
@@ -33,7 +34,7 @@ export function marksOf(desk: Desk): Scene["marks"] {
   });
   const selected = [selection, tool instanceof Merge ? tool.other : undefined].flatMap((each) => {
     const vessel = each && fleet.find(each.id);
-    return vessel ? [{ ...placeOf(vessel), ve: vessel.ve, vn: vessel.vn, label: vessel.label }] : [];
+    return vessel ? [{ ...placeOf(vessel), ve: vessel.ve, vn: vessel.vn, label: plateOf(vessel) }] : [];
   });
   return {
     gaps,

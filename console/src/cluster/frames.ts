@@ -13,6 +13,7 @@ export const flagBits: Record<FlagName, number> = {
   reacquired: 256,
   border: 512,
   manual: 1024,
+  remote: 2048,
 };
 
 /** Among the flags, this marks a track that may be only a piece of another. */

@@ -66,7 +66,7 @@ export interface Credential {
 
 export interface Site extends Position {
   id: string;
-  kind: "radar" | "camera" | "ais";
+  kind: "radar" | "camera" | "ais" | "remote";
   range_m: number;
   state: "ok" | "silent" | "suspect" | "quarantined" | "unknown";
   /** Its scans come, but bring no news. */
@@ -118,7 +118,8 @@ export type FlagName =
   | "unchecked"
   | "reacquired"
   | "border"
-  | "manual";
+  | "manual"
+  | "remote";
 
 export type Class = "own" | "friend" | "neutral" | "suspect" | "unknown";
 

@@ -67,8 +67,12 @@ function labelOf({ label, flags, seenMs, picture }: Vessel, identity?: Class): s
   if (isPiece(flags)) return "";
   const ageMs = seenMs && picture ? picture.timeMs - seenMs : undefined;
   const age = ageMs !== undefined && (flags & flagBits.coasting || ageMs >= oldFromMs) && duration(ageMs, 0);
-  return [label, identity?.toUpperCase(), flags & flagBits.manual && "manual", age].filter(Boolean).join(" · ");
+  const kind = (flags & flagBits.manual && "manual") || (flags & flagBits.remote && "remote");
+  return [label, identity?.toUpperCase(), kind, age].filter(Boolean).join(" · ");
 }
+
+/** The selected vessel's label. A remote one's position means little without its age. */
+export const plateOf = (vessel: Vessel) => (vessel.flags & flagBits.remote ? labelOf(vessel) : vessel.label);
 
 /** Without detail there are no trails, and only vessels with warnings or marks have labels. */
 export function packFleet(

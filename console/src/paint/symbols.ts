@@ -21,7 +21,7 @@ function direction({ headingDeg, ve, vn }: Look): [east: number, north: number] 
   return speed < underWayMps ? [0, 0.8] : [ve / speed, vn / speed];
 }
 
-/** A triangle for a broadcast, and a circle for sensors alone. Coasting, either is hollow and broken. */
+/** A triangle for a broadcast, and a circle for sensors alone. Coasting, either is hollow and broken. Remote, it is hollow. */
 export function drawSymbol(context: Context, colours: Palette, look: Look, x: number, y: number, sizePx: number) {
   context.beginPath();
   if (look.flags & flagBits.dark) {
@@ -35,7 +35,8 @@ export function drawSymbol(context: Context, colours: Palette, look: Look, x: nu
   }
   const coasting = look.flags & flagBits.coasting;
   const opacity = isPiece(look.flags) ? 0.35 : 1;
-  if (!coasting) fill(context, look.flags & flagBits.dark ? colours["dark-fill"] : colours["broadcast-fill"], opacity);
+  if (!coasting && !(look.flags & flagBits.remote))
+    fill(context, look.flags & flagBits.dark ? colours["dark-fill"] : colours["broadcast-fill"], opacity);
   stroke(context, colourOf(look, colours), { widthPx: 0.5 + sizePx / 8, opacity, dashes: coasting ? [2, 2.5] : [] });
 }
 
@@ -84,6 +85,8 @@ export function drawWarnings(context: Context, colours: Palette, flags: number, 
   stroke(context, colours.alarm, { widthPx: 1.5 });
 }
 
+const siteLetters: Record<Site["kind"], string> = { radar: "R", camera: "C", ais: "A", remote: "S" };
+
 /** A hexagon with its kind's letter. A silent site is hollow and struck through, and a suspect one has a mark. */
 export function drawSite(
   context: Context,
@@ -105,7 +108,7 @@ export function drawSite(
     context.lineTo(x + 1.2 * sizePx, y - 1.2 * sizePx);
     stroke(context, colour, { widthPx: 1.4 });
   } else if (sizePx >= fullSizePx) {
-    const letter = site.state === "ok" ? site.kind[0].toUpperCase() : "!";
+    const letter = site.state === "ok" ? siteLetters[site.kind] : "!";
     context.font = font(1.25 * sizePx, 700);
     context.fillStyle = colours.paper;
     context.fillText(letter, x - context.measureText(letter).width / 2, y + 0.5);

@@ -10,6 +10,11 @@ export const vectorMinutes = 1;
 const leastShapePx = 2.5;
 const speckPx = 1.3;
 
+// More remote vessels' ellipses than these would cover the chart, and the live vessels on it.
+const mostRemoteEllipses = 300;
+
+const isRemote = ({ flags }: Plot) => !!(flags & flagBits.remote);
+
 /** Symbols shrink as the chart takes in more sea, and in a crowd. */
 export function symbolSizePx(zoom: number, vessels: number): number {
   return Math.min(fullSizePx, zoom - 6.5, Math.max(leastShapePx, 170 / Math.sqrt(vessels)));
@@ -24,8 +29,8 @@ export function drawVessels(pen: Pen, vessels: Plot[], layers: Layers, sizePx: n
     if (isPiece(vessel.flags)) continue;
     const pxPerM = projection.pxPerM(vessel.lat);
     const minutePx = 60 * pxPerM * Math.hypot(vessel.ve, vessel.vn);
-    if (layers.trails && minutePx > 2) drawTrail(pen, vessel);
-    drawHull(pen, vessel, pxPerM);
+    if (layers.trails && minutePx > 2 && !isRemote(vessel)) drawTrail(pen, vessel);
+    if (!isRemote(vessel)) drawHull(pen, vessel, pxPerM);
     if (layers.vectors && vectorMinutes * minutePx > 2 * sizePx) drawVector(pen, vessel, pxPerM, sizePx);
   }
   for (const vessel of vessels) drawSymbol(context, colours, vessel, vessel.xPx, vessel.yPx, sizePx);
@@ -52,13 +57,19 @@ function drawTrail({ context, projection, colours }: Pen, vessel: Plot) {
   stroke(context, colourOf(vessel, colours), { widthPx: 1.5, opacity: 0.22 });
 }
 
-/** An ellipse that is not drawn lies within the symbol. */
+/** An ellipse that is not drawn lies within the symbol, or is one of a crowd of remote vessels. */
 function drawEllipses({ context, projection, colours }: Pen, vessels: Plot[], symbolPx: number) {
+  const crowded = vessels.filter(isRemote).length > mostRemoteEllipses;
   for (const vessel of vessels) {
+    if (crowded && isRemote(vessel)) continue;
     const pxPerM = projection.pxPerM(vessel.lat);
     if (sigmas95 * vessel.majorM * pxPerM <= symbolPx) continue;
     context.beginPath();
     traceEllipse(context, vessel.xPx, vessel.yPx, vessel, pxPerM);
+    if (isRemote(vessel)) {
+      stroke(context, colourOf(vessel, colours), { opacity: 0.45, dashes: [4, 4] });
+      continue;
+    }
     if (!isPiece(vessel.flags)) fill(context, colourOf(vessel, colours), 0.1);
     stroke(context, colourOf(vessel, colours), { opacity: isPiece(vessel.flags) ? 0.2 : 0.45 });
   }

@@ -11,6 +11,7 @@ const filterNames: Record<keyof Filters, string> = {
   dark: "Dark",
   stopped: "Stopped or moored",
   coasting: "Coasting",
+  remote: "Remote",
 };
 
 const layerNames: Omit<Record<keyof Layers, string>, "naive"> = {
@@ -46,7 +47,7 @@ export function DisplayOptions({ desk }: { desk: Desk }) {
         meaning="It sends AIS. The triangle points along its heading, or else its course."
       />
       {entries(flags)
-        .filter(([flag]) => flagBits[flag] < flagBits.unconfirmed) // the rest have no symbol, and show only on the card
+        .filter(([flag]) => flagBits[flag] < flagBits.unconfirmed || flag === "remote") // the rest have no symbol, and show only on the card
         .map(([flag, { name, meaning }]) => (
           <Key key={flag} flags={[flag]} name={name} meaning={meaning} />
         ))}
@@ -60,7 +61,7 @@ export function DisplayOptions({ desk }: { desk: Desk }) {
       <p class="row">
         <SiteGlyph site={{ kind: "radar", state: "ok" }} />
         <strong>
-          Site <small>R radar, C camera, A AIS receiver, ! suspect. Struck through if silent.</small>
+          Site <small>R radar, C camera, A AIS receiver, S satellite, ! suspect. Struck through if silent.</small>
         </strong>
       </p>
     </div>

@@ -13,6 +13,8 @@ export function Evidence({ desk, explanation }: { desk: Desk; explanation: Expla
   const { track, inputs, naive } = explanation;
   const revision = explanation.final ? "final" : `revision ${explanation.revision}`;
   if (track.flags.includes("manual")) return null;
+  if (track.flags.includes("remote") && track.sources.length > 0)
+    return <LateFixes desk={desk} explanation={explanation} />;
   if (track.sources.length === 0) {
     return (
       <p class="notice">
@@ -70,11 +72,15 @@ export function Evidence({ desk, explanation }: { desk: Desk; explanation: Expla
                   )}
                 </td>
                 <td>
-                  {words.duration(
-                    explanation.time_ms - Math.min(input?.seen_ms || source.time_ms, track.seen_ms || Infinity),
-                  )}
+                  {isLateFix(desk, source)
+                    ? "late"
+                    : words.duration(
+                        explanation.time_ms - Math.min(input?.seen_ms || source.time_ms, track.seen_ms || Infinity),
+                      )}
                 </td>
-                <td>{input ? words.ellipse(ellipseOf(input.predicted)) : "not kept"}</td>
+                <td>
+                  {input ? words.ellipse(ellipseOf(input.predicted)) : isLateFix(desk, source) ? "—" : "not kept"}
+                </td>
                 <td>
                   <span class="weight">
                     <i style={{ width: `${100 * source.weight}%` }} />
@@ -89,6 +95,40 @@ export function Evidence({ desk, explanation }: { desk: Desk; explanation: Expla
     </>
   );
 }
+
+function LateFixes({ desk, explanation: { track, time_ms } }: { desk: Desk; explanation: Explanation }) {
+  return (
+    <>
+      <h3>Why it is there</h3>
+      <table aria-label="Sources">
+        <thead>
+          <tr>
+            <th>Site</th>
+            <th>Its last fix came</th>
+            <th>Used</th>
+          </tr>
+        </thead>
+        <tbody>
+          {track.sources.map((source) => (
+            <tr key={sourceKey(source)} class={source.weight > 0 ? undefined : "faint"}>
+              <td>
+                <button type="button" class="link" onClick={() => desk.selectSite(source.site)}>
+                  {source.site}
+                </button>
+              </td>
+              <td>{words.ago(source.time_ms, time_ms)}</td>
+              <td>{source.weight > 0 ? "yes" : "no: older, or a copy"}</td>
+            </tr>
+          ))}
+        </tbody>
+      </table>
+    </>
+  );
+}
+
+/** The site agent labels them so. */
+const isLateFix = (desk: Desk, { site, label }: Source) =>
+  label.startsWith("late-") || desk.sites.sites.some(({ id, kind }) => id === site && kind === "remote");
 
 function isFarWider({ track, inputs }: Explanation): boolean {
   const claimsM = inputs.filter(({ weight }) => weight > 0).map(({ reported }) => ellipseOf(reported).majorM);

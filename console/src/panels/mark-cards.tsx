@@ -15,7 +15,8 @@ function ClassField({ value, set }: { value: Class | ""; set: (identity: Class |
 /** The selected vessel's class, and the manual tracks that it is or has absorbed. */
 export function VesselMarks({ desk, track }: { desk: Desk; track: Track }) {
   const [chosen, choose] = useState<Class | "">();
-  const { logbook, mayAct } = desk;
+  const { logbook } = desk;
+  const mayAct = desk.mayAct && !track.flags.includes("remote"); // only a list gives a remote vessel its class
   const manual = logbook.marks.answer?.manual.filter(({ id }) => id === track.id || track.was?.includes(id)) ?? [];
   const close = () => choose(undefined);
   if (chosen !== undefined && mayAct) {

@@ -28,7 +28,7 @@ export function VesselNote({ desk, selection }: { desk: Desk; selection: Selecti
     drafts.notes.push({ track: selection.id, name: nameOf(vessel), text: own?.text ?? "", over: noteVersion(own) });
     desk.set();
   };
-  const write = desk.mayAct && (
+  const write = desk.mayAct && (own || !track?.flags.includes("remote")) && (
     <button type="button" class="link" onClick={begin}>
       {own ? "Change the note" : "Write a note"}
     </button>

@@ -1,6 +1,6 @@
 import type { Site } from "../cluster/messages";
 import type { Desk } from "../desk";
-import { isOut } from "../picture/cover";
+import { hasMast, isOut } from "../picture/cover";
 import * as words from "../picture/words";
 import { Fact, IconButton, SiteGlyph } from "./controls";
 import { SiteLinks } from "./site-list";
@@ -17,7 +17,9 @@ export function SiteCard({ desk, site }: { desk: Desk; site: Site }) {
             {desk.picture.replay && " · as it was then"}
           </small>
         </h2>
-        <IconButton icon="centre" label="Centre the chart on it" onClick={() => desk.camera.lookAt(site)} />
+        {hasMast(site) && (
+          <IconButton icon="centre" label="Centre the chart on it" onClick={() => desk.camera.lookAt(site)} />
+        )}
         <IconButton icon="close" label="Close (Esc)" onClick={() => desk.select()} />
       </header>
       {site.reason && (
@@ -43,10 +45,12 @@ export function SiteCard({ desk, site }: { desk: Desk; site: Site }) {
         </p>
       )}
       <dl>
-        <Fact name="Position" wide>
-          {words.position(site)}
-        </Fact>
-        <Fact name="Nominal range">{words.miles(site.range_m)}</Fact>
+        {hasMast(site) && (
+          <Fact name="Position" wide>
+            {words.position(site)}
+          </Fact>
+        )}
+        {hasMast(site) && <Fact name="Nominal range">{words.miles(site.range_m)}</Fact>}
         <Fact name="Last heard">
           {site.last_heard_ms
             ? words.when(site.last_heard_ms, desk.picture.nowMs)

@@ -182,15 +182,16 @@ function Present({ desk, explanation, absent }: { desk: Desk; explanation: Expla
 function Tools({ desk, selection, explanation }: { desk: Desk; selection: Selection; explanation: Explanation }) {
   const { track } = explanation;
   const merge = () => desk.set({ tool: new Merge(track, (id) => desk.follow(id)) });
+  const mayRule = desk.mayAct && !track.flags.includes("remote");
   return (
     <footer>
       <DeedButton deed={() => selection.loadTrail(desk.picture.nowMs)}>Trail, {trailMinutes} min</DeedButton>
-      {desk.mayAct && (
+      {mayRule && (
         <button type="button" class="outlined" onClick={merge}>
           Merge…
         </button>
       )}
-      {desk.mayAct && track.sources.length > 1 && (
+      {mayRule && track.sources.length > 1 && (
         <button type="button" class="outlined" onClick={() => desk.set({ tool: new Split(explanation) })}>
           Split…
         </button>

@@ -5,6 +5,9 @@ import { deadReckon, distanceM } from "./navigation";
 
 export const isOut = ({ state, hung }: Site) => state === "silent" || state === "quarantined" || !!hung;
 
+/** A remote site stands nowhere, and watches no water. */
+export const hasMast = ({ kind }: Site) => kind !== "remote";
+
 /** Water that is in the range of a site that is out, and of no working site like it. */
 export interface Loss {
   sensor: "radar or camera" | "AIS";
@@ -15,7 +18,7 @@ export interface Loss {
 /** A receiver cannot stand in for a radar, which alone sees a dark vessel. */
 export function lossesOf(sites: Site[]): Loss[] {
   return (["radar or camera", "AIS"] as const).flatMap((sensor) => {
-    const alike = sites.filter(({ kind }) => (kind === "ais") === (sensor === "AIS"));
+    const alike = sites.filter(hasMast).filter(({ kind }) => (kind === "ais") === (sensor === "AIS"));
     const out = alike.filter(isOut);
     const working = alike.filter(
       (site) => !isOut(site) && out.some((other) => distanceM(site, other) < site.range_m + other.range_m),
@@ -52,7 +55,7 @@ export function reaches(site: Site, view: Bounds): boolean {
 
 /** Whether a view is in the range of a site that has worked, and is out. It may have been the only one to see behind a headland. */
 export const isWeakened = (sites: Site[], view: Bounds) =>
-  sites.some((site) => isOut(site) && site.last_heard_ms > 0 && overlaps(rangeBox(site), view));
+  sites.some((site) => hasMast(site) && isOut(site) && site.last_heard_ms > 0 && overlaps(rangeBox(site), view));
 
 /** Remembers its last answer, since the badge asks many times a second. */
 export class Cover {

@@ -3,7 +3,7 @@ import type { Vessel } from "./fleet";
 import { underWayMps } from "./navigation";
 
 /** Which vessels the chart draws. */
-export const usualFilters = { broadcasting: true, dark: true, stopped: true, coasting: true };
+export const usualFilters = { broadcasting: true, dark: true, stopped: true, coasting: true, remote: true };
 export type Filters = typeof usualFilters;
 
 /** What it draws of each. */
@@ -18,5 +18,6 @@ export function passes({ flags, status, ve, vn }: Vessel, filters: Filters): boo
   if (flags & warningBits || status === notUnderCommand || status === aground) return true;
   if (!(flags & flagBits.dark ? filters.dark : filters.broadcasting)) return false;
   if (flags & flagBits.coasting && !filters.coasting) return false;
+  if (flags & flagBits.remote && !filters.remote) return false;
   return filters.stopped || Math.hypot(ve, vn) >= underWayMps;
 }

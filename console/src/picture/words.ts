@@ -76,6 +76,11 @@ export const flags: Record<FlagName, { name: string; meaning: string }> = {
   distress: { name: "Distress", meaning: "A beacon, or a vessel that says it needs help." },
   mmsi_conflict: { name: "Conflict", meaning: "Its MMSI is being broadcast from two places." },
   disputed: { name: "Disputed", meaning: "Its reports disagree, or sites that should see it do not." },
+  remote: {
+    name: "Remote",
+    meaning:
+      "Only late fixes hold it, as by satellite. It may be anywhere in its ellipse, and is in no collision or zone alert.",
+  },
   dark: { name: "Dark", meaning: "No broadcast from it is heard." },
   ambiguous: { name: "Ambiguous", meaning: "Some of its reports could be a neighbour’s." },
   coasting: { name: "Coasting", meaning: "No site reports it now: this is dead reckoning." },
@@ -144,7 +149,12 @@ const statuses: Record<number, string> = {
 /** The AIS navigational status, unless it is undefined or reserved. */
 export const status = (code = 15): string | undefined => statuses[code];
 
-export const siteKinds: Record<Site["kind"], string> = { radar: "Radar", camera: "Camera", ais: "AIS receiver" };
+export const siteKinds: Record<Site["kind"], string> = {
+  radar: "Radar",
+  camera: "Camera",
+  ais: "AIS receiver",
+  remote: "Satellite AIS, LRIT or VMS",
+};
 
 const shipTypes: Record<number, string> = {
   30: "Fishing",
