@@ -56,7 +56,9 @@ func (s Scenario) checkSites() error {
 		count += sensors.Count + len(sensors.At)
 	}
 	switch {
-	case count == 0:
+	case s.Satellites.Providers < 0 || s.Satellites.Providers > 0 && (s.Satellites.EveryS[0] < 1 || s.Satellites.DelayS[0] < 0):
+		return errors.New(`"satellites" need "providers", an "every_s" from 1 up, and a "delay_s" from 0 up`)
+	case count == 0 && s.Satellites.Providers == 0:
 		return errors.New(`it has no sites: give "radars", "cameras" or "receivers" a "count"`)
 	case s.Relays.LoopSites < 2 || s.Relays.Loops < 0 || s.Relays.Loops*s.Relays.LoopSites > count:
 		return fmt.Errorf("relay loops need 2 or more sites each, and there are %d sites with sensors", count)

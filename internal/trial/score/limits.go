@@ -112,6 +112,9 @@ func (r *Result) Sheet() Sheet {
 	}
 	addShare("", sitesCaught, r.Troubles.limits(), r.Sites.CaughtSeconds, r.Sites.WrongSeconds)
 	addShare("", sitesAccused, contractLimits, r.Sites.Accused, r.Sites.Honest)
+	if r.Remote != nil {
+		sheet.Checks = append(sheet.Checks, r.Remote.checks()...)
+	}
 	return sheet
 }
 

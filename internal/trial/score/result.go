@@ -1,6 +1,7 @@
 package score
 
 import (
+	"cmp"
 	"math"
 
 	"coastpic/internal/trial/score/gospa"
@@ -15,6 +16,7 @@ type Result struct {
 	Troubles  Troubles    `json:"troubles"`
 	Revisions []*Revision `json:"revisions"` // revision 0, then the final, then those in between
 	Sites     SiteScore   `json:"sites"`
+	Remote    *Remote     `json:"remote,omitempty"` // nil without a remote site
 }
 
 // Revision is the score of revision 0, of the final, or of those in between.
@@ -171,6 +173,10 @@ func Pool(runs []*Result) *Result {
 	for _, run := range runs {
 		pooled.Seconds += run.Seconds
 		pooled.Sites.merge(run.Sites)
+		if run.Remote != nil {
+			pooled.Remote = cmp.Or(pooled.Remote, newRemote())
+			pooled.Remote.merge(run.Remote)
+		}
 		for i, revision := range run.Revisions {
 			pooled.Revisions[i].merge(revision)
 		}

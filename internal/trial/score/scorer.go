@@ -47,6 +47,7 @@ type Scorer struct {
 	newestMs  int64 // of any scan saved, by its site's clock
 	madeMs    int64 // the last second in which a scan was made
 	graders   []*grader
+	remote    *remoteGrader
 	audits    siteAudits
 	result    Result
 }
@@ -68,7 +69,7 @@ func New(layout *coast.Layout, run truth.Run, options Options) *Scorer {
 			}
 		}
 	}
-	s.graders = []*grader{newGrader(s, firstRevision)}
+	s.graders, s.remote = []*grader{newGrader(s, firstRevision)}, newRemoteGrader(layout.Coast.Sites)
 	if !options.SkipFinals {
 		s.graders = append(s.graders, newGrader(s, finalRevision))
 	}
@@ -100,8 +101,12 @@ func (s *Scorer) Arrival(arrival *api.Arrival, ack *api.Acknowledgement) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if one := s.sitesByID[arrival.Scan.Site]; one != nil {
-		one.save(arrival, ack)
-		if ack.Counts.Accepted > 0 {
+		if one.Kind == coast.Remote {
+			s.remote.save(arrival, ack)
+		} else {
+			one.save(arrival, ack)
+		}
+		if ack.Counts.Accepted > 0 || one.Kind == coast.Remote {
 			s.newestMs = max(s.newestMs, arrival.Scan.TimeMs)
 		}
 	}
@@ -116,6 +121,7 @@ func (s *Scorer) Picture(picture *api.Picture) error {
 		return fmt.Errorf("a picture of region %s for %d came after that second was scored: give pictures in the order of their cuts",
 			picture.Region, picture.TimeMs)
 	}
+	picture = s.remote.keep(picture)
 	for _, g := range s.graders {
 		g.keep(picture)
 	}
@@ -150,6 +156,9 @@ func (s *Scorer) Finish() *Result {
 		result.Revisions = append(result.Revisions, g.result)
 	}
 	result.Sites = s.audits.score(s.sites)
+	if s.remote != nil {
+		result.Remote = s.remote.result
+	}
 	return &result
 }
 
@@ -159,6 +168,7 @@ func (s *Scorer) scoreThrough(timeMs int64) {
 		s.truths[0], s.truths = nil, s.truths[1:]
 		counts := second.TimeMs >= s.options.FromMs && second.TimeMs <= s.options.UntilMs
 		inParallel(len(s.graders), 1, func(from, _ int) { s.graders[from].grade(second, counts) })
+		s.remote.grade(second, counts)
 		s.audits.grade(second.TimeMs, s.sites, counts)
 		if (second.TimeMs-s.startMs)%forgetEveryMs == 0 {
 			inParallel(len(s.sites), 1, func(from, _ int) { s.sites[from].forget(second.TimeMs) })

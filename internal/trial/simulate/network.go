@@ -60,7 +60,8 @@ func planNetwork(s scenario.Scenario, w *world.World, seed uint64) ([]plan, erro
 	}
 	joinLoops(plans[:masts], s.Relays, random)
 	noteSharing(plans)
-	return plans, assignFaults(plans, s, chance.New(seed, "faults", 0))
+	err := assignFaults(plans, s, chance.New(seed, "faults", 0))
+	return planProviders(plans, s), err
 }
 
 // HasWrongSite reports whether any site takes one of a scenario's faults, without the cost of a warm-up. A random one must have been drawn.
@@ -133,6 +134,9 @@ func (p *plan) upstream() int {
 }
 
 func (p *plan) listing(chart plane.Chart) coast.Site {
+	if p.mast.kind == coast.Remote {
+		return coast.Site{ID: p.ID, Kind: coast.Remote}
+	}
 	lat, lon, scale := chart.Place(p.mast.at)
 	return coast.Site{
 		ID: p.ID, Kind: p.mast.kind, Lat: decimals(lat, 1e6), Lon: decimals(lon, 1e6),

@@ -19,6 +19,7 @@ type site struct {
 	sensor     *sensor
 	tracker    *tracker.Tracker  // for a radar or camera
 	receiver   *tracker.Receiver // or for broadcasts
+	provider   *provider         // or for satellites
 	relay      *tracker.Relay    // nil outside loops
 	from       *site             // whose tracks it relays
 	labels     *labeller
@@ -48,6 +49,10 @@ func newSite(p plan, r *run) *site {
 	if p.habit.ScanEachLook {
 		s.nextScanMs, s.scanMs = s.nextLookMs, p.mast.lookMs
 	}
+	if p.mast.kind == coast.Remote {
+		s.provider = newProvider(p, r)
+		return s
+	}
 	processNoise := cmp.Or(p.habit.ProcessNoise, 1)
 	if p.mast.kind == coast.AIS {
 		s.receiver = &tracker.Receiver{ByMMSI: random.Happens(0.5), OnMessage: p.habit.OnMessage, ProcessNoise: processNoise}
@@ -72,6 +77,10 @@ func newSite(p plan, r *run) *site {
 
 // step makes the looks and scans of the second that the world has just moved through.
 func (s *site) step(w *world.World) {
+	if s.provider != nil {
+		s.sendFixes(w, w.NowMs)
+		return
+	}
 	for min(s.nextLookMs, s.nextScanMs) <= w.NowMs {
 		if s.nextLookMs <= s.nextScanMs {
 			s.look(w, s.nextLookMs)

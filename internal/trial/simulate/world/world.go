@@ -136,6 +136,15 @@ func stripOf(x float64) int { return int(math.Floor(x / stripM)) }
 // Vessel returns the vessel with an ID.
 func (w *World) Vessel(id int32) *Vessel { return &w.vessels[id] }
 
+// Each yields the vessels that exist, in order of ID.
+func (w *World) Each(yield func(*Vessel) bool) {
+	for i := range w.vessels {
+		if w.vessels[i].exists && !yield(&w.vessels[i]) {
+			return
+		}
+	}
+}
+
 // Near yields the vessels within range of a point, in an order that depends on the world alone.
 func (w *World) Near(centre plane.Vector, rangeM float64) iter.Seq[*Vessel] {
 	return func(yield func(*Vessel) bool) {
