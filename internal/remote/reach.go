@@ -31,8 +31,11 @@ func square(x float64) float64 { return float64(x * x) }
 func (f *fix) speed() float64 { return math.Sqrt(square(f.ve) + square(f.vn) + square(f.sigmaMps)) }
 
 func (f *fix) isBerthed() bool {
-	return f.status.Given && (f.status.Value == atAnchor || f.status.Value == moored) && f.speed() < stillMps
+	return f.status.Given && (f.status.Value == atAnchor || f.status.Value == moored && !f.shuttles()) && f.speed() < stillMps
 }
+
+// shuttles tells the kinds that lie alongside only for minutes: fast craft, pilot boats, tugs and their like, and passenger ships.
+func (f *fix) shuttles() bool { return 40 <= f.particulars.ShipType && f.particulars.ShipType < 70 }
 
 // reachM is the furthest from a fix that its vessel can be at some time, earlier or later.
 func (f *fix) reachM(timeMs int64) float64 {

@@ -158,16 +158,20 @@ func (s *Sheet) Join(live *api.Track) {
 	}
 }
 
-// IDFor returns the id of the vessel that the sector shows, and that a new live track at some second is of, or "".
-func (r *Register) IDFor(live *api.Track, timeMs int64, view View) string {
-	place, found := r.find(live.MMSI)
-	if !found || live.MMSI == 0 {
-		return ""
+// IDFor returns the id of the vessel that the sector shows, and that a live track at some second is of, or "".
+// If no vessel has its MMSI, it says so, and returns the id that the first would get.
+func (r *Register) IDFor(live *api.Track, timeMs int64, view View) (id string, unheardOf bool) {
+	var vessels []vessel
+	if place, found := r.find(live.MMSI); found {
+		vessels = r.blocks[place].drawnAt(timeMs, view).vesselsOf(live.MMSI)
 	}
-	for _, v := range r.blocks[place].drawnAt(timeMs, view).vesselsOf(live.MMSI) {
-		if v.isIn(live, timeMs) && view.holds(v.Lat, v.Lon) {
-			return v.ID
+	for i := range vessels {
+		if v := &vessels[i]; v.isIn(live, timeMs) && view.holds(v.Lat, v.Lon) {
+			return v.ID, false
 		}
 	}
-	return ""
+	if len(vessels) > 0 || live.MMSI == 0 {
+		return "", false
+	}
+	return idOf(live.MMSI, 0), true
 }

@@ -10,6 +10,7 @@ import (
 	"coastpic/internal/coast"
 	"coastpic/internal/remote"
 	"coastpic/internal/sector/border"
+	"coastpic/internal/tracking"
 )
 
 // Late fixes go round the tracker, to package remote. A vessel's next may lie in any sector, so every sector is mailed them all, and
@@ -95,16 +96,21 @@ func (s *Sector) mayHaveFixes(timeMs int64) bool {
 	return s.fixes.At(timeMs) != nil || len(s.layout.Sectors) > 1
 }
 
-// knownIDs gives a step's new tracks the ids that their vessels had while they were remote. Only one sector may make an id,
-// so a vessel at a border, or one whose id has a title already, gets another, and lists that as a former one.
-func (s *Sector) knownIDs(timeMs int64, fixes *remote.Lazy, titles func() reviewed) func(mmsi uint32, lat, lon float64) string {
-	if !s.mayHaveFixes(timeMs) {
-		return nil
+// knownIDs gives a step's new tracks the ids that their vessels have while they are remote, so that they keep them into cover and out of it.
+// Only one sector may make an id. So among several, it is the one that shows the remote vessel, and not at a border or for an id with a title.
+func (s *Sector) knownIDs(second *tracking.Second, fixes *remote.Lazy, titles func() reviewed) {
+	timeMs, side, alone := second.TimeMs, s.side, len(s.layout.Sectors) == 1
+	expected := alone && slices.ContainsFunc(second.Sites, func(site coast.Site) bool { return site.Kind == coast.Remote })
+	if !expected && !s.mayHaveFixes(timeMs) {
+		return
 	}
-	side, view, alone := s.side, s.remoteView(timeMs), len(s.layout.Sectors) == 1
-	return func(mmsi uint32, lat, lon float64) string {
+	view := s.remoteView(timeMs)
+	second.Known = func(mmsi uint32, lat, lon float64, nameless bool) string {
 		live := &api.Track{MMSI: mmsi, State: api.State{Lat: lat, Lon: lon}}
-		id := fixes.Get().IDFor(live, timeMs, view)
+		id, unheardOf := fixes.Get().IDFor(live, timeMs, view)
+		if unheardOf && (!expected || !nameless) {
+			return ""
+		}
 		if _, titled := titles().Titles[id]; !alone && (titled || !side.Holds(lat, lon) || side.Shares(&live.State)) {
 			return ""
 		}
