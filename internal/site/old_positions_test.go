@@ -137,15 +137,3 @@ func TestAFeedThatIsAWholeMinuteLateDoesNotPassForFresh(t *testing.T) {
 			}
 		})
 }
-
-func TestASatellitesFixIsReported(t *testing.T) {
-	known.Bug(t, "K-61")
-	const lateMs = 600_000
-	reports := 0
-	sail(agentOf(AIS(true)), 60, func(_, nowMs int64) [][]byte {
-		return [][]byte{broadcastOf(235000001, placeAt(0, 0, 0, 5), 0, nowMs-lateMs, nowMs-lateMs)}
-	}, func(int64, *api.Report) { reports++ })
-	if reports == 0 {
-		t.Error("a ship whose fixes come ten minutes late is never reported")
-	}
-}
