@@ -29,6 +29,19 @@ func hasFixes(kind coast.Kind, scan *api.Scan) bool {
 	return false
 }
 
+// sendOn mails a scan's new reports, after it has taken any late fixes out. It returns those that are for the tracker.
+func (s *Sector) sendOn(place int, scan *api.Scan, judgements []Judgement, news []keyed, late bool) (fused []keyed) {
+	if late {
+		site := s.sites.during(place, scan.TimeMs)
+		news, judgements = s.takeFixes(site, scan, judgements, news)
+		if len(news) == 0 && site.Kind != coast.Remote { // late fixes do not show that a sensor watches its waters
+			return nil
+		}
+	}
+	s.send(place, scan, judgements, news, s.watch.hear(place, scan.TimeMs))
+	return news
+}
+
 // takeFixes takes those among a scan's new reports. It returns the rest, and judgements in which only those are accepted.
 func (s *Sector) takeFixes(site coast.Site, scan *api.Scan, judgements []Judgement, news []keyed) (rest []keyed, ofRest []Judgement) {
 	fixes, ofRest := &api.Scan{Site: site.ID, TimeMs: scan.TimeMs}, slices.Clone(judgements)

@@ -18,7 +18,8 @@ func orbitCoast(borders ...coast.Border) *coast.Layout {
 	return coast.NewLayout(coast.Coast{Bounds: coast.Bounds{West: -3, South: 49, East: 1, North: 51}, Borders: borders, Sites: []coast.Site{
 		{ID: "ais", Kind: coast.AIS, Lat: originLat, Lon: originLon - 0.3, RangeM: 30_000},
 		{ID: "radar", Kind: coast.Radar, Lat: originLat, Lon: originLon + 0.3, RangeM: 30_000},
-		{ID: "orbit", Kind: coast.Remote}, {ID: "rival", Kind: coast.Remote},
+		{ID: "orbit", Kind: coast.Remote},
+		{ID: "rival", Kind: coast.Remote},
 	}})
 }
 

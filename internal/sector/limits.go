@@ -119,15 +119,18 @@ type quota struct {
 	replayed bool
 }
 
-// lateQuota is for a scan that has late fixes.
+// lateQuota is zero unless the scan has late fixes.
 type lateQuota struct {
 	senders *senders
 	vessels int
 	all     bool // every report of the site is one
 }
 
-func (s *Sector) lateQuotaOf(site coast.Site, timeMs int64) lateQuota {
-	return lateQuota{s.sendersOf(site.ID, timeMs, true), s.sites.limitsFor(site.ID, secondOf(timeMs), true).Vessels, site.Kind == coast.Remote}
+func (s *Sector) lateQuotaOf(site string, kind coast.Kind, scan *api.Scan) lateQuota {
+	if !hasFixes(kind, scan) {
+		return lateQuota{}
+	}
+	return lateQuota{s.sendersOf(site, scan.TimeMs, true), s.sites.limitsFor(site, secondOf(scan.TimeMs), true).Vessels, kind == coast.Remote}
 }
 
 func (s *Sector) quotaOf(site string, timeMs int64) quota {
