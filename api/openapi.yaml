@@ -1248,7 +1248,7 @@ components:
               reason: {type: string}
         error: {type: string, description: Why the scan as a whole was not taken.}
         clock_doubt_ms: {type: integer, description: "How far the log's clock may be behind, while a leap of the nodes' clocks is held."}
-        vocabulary: {type: integer, description: "From 1, every sector understands labels that begin via-ais:, and calls of the kind safety. From 2, those of the kinds aground and not_under_command too."}
+        vocabulary: {type: integer, description: "From 1, every sector understands labels that begin via-ais:, and calls of the kind safety. From 2, those of the kinds aground and not_under_command too. From 3, it understands fix_ms."}
         calls_refused: {type: string, description: "Why the scan's calls for help raise no alert, if they do not."}
     LoggedReport:
       allOf:
@@ -1541,7 +1541,7 @@ components:
       type: object
       properties:
         id: {type: string}
-        kind: {enum: [radar, camera, ais]}
+        kind: {enum: [radar, camera, ais, remote], description: A remote site needs no place or range.}
         lat: {type: number}
         lon: {type: number}
         range_m: {type: number}

@@ -26,6 +26,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [close neighbours](close-neighbours.md) | What hides or doubles a vessel beside another, and which limits of the trial does that miss? |
 | [averaging](averaging.md) | Any weights are honest, so which mean is the most accurate, and what ellipse goes with it? |
 | [sleep](sleep.md) | What does an ocean of slow broadcasts cost? |
+| [late fixes](late-fixes.md) | Where is a vessel an hour after its fix, and what do 200,000 such vessels cost? |
 | [rest](rest.md) | Which vessels can the rules pass over, and what does the whole coast cost then? |
 | [a review of rest](rest-review.md) | What came late or wrong with rest, and can averaging be overconfident? |
 | [drawing](drawing.md) | Which sources can a track do without, and what else makes drawing cheaper? |

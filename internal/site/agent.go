@@ -148,7 +148,11 @@ func (a *agent) take(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return a.follow(ctx, read)
+	err = a.follow(ctx, read)
+	if err == nil && a.isRecording() && a.tally.lateFixes.Load()+a.tally.calls.Load() == 0 {
+		return errors.New("the file holds no fix that can be used: see the warnings above")
+	}
+	return err
 }
 
 var errOtherFormat = errors.New("it is of another kind of sensor, and no target has come in this one's format: check --format")
