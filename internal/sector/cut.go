@@ -131,7 +131,7 @@ func (c *Cut) sortedInto(layout *coast.Layout, sector int) func(region int) []ap
 	byRegion := link(func() [][]api.Track {
 		byRegion := make([][]api.Track, len(layout.Regions))
 		tracks, own := c.tracks(), layout.Sectors[sector].Regions
-		if len(layout.Regions) == 1 && len(tracks) > 0 && len(*c.callers) == 0 { // nothing below would change them
+		if !c.hasRemote() && len(layout.Regions) == 1 && len(tracks) > 0 && len(*c.callers) == 0 { // nothing below would change them
 			return [][]api.Track{slices.Clip(tracks)}
 		}
 		places := make([][]int32, len(byRegion))

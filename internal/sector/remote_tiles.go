@@ -56,6 +56,8 @@ func (c *Cut) company(live iter.Seq[*api.Track], overlay func() *marks.Overlay) 
 	}
 }
 
+func (c *Cut) hasRemote() bool { return c.sheet != nil && c.sheet() != nil }
+
 // joinFixes lists a live track's late fixes among its sources.
 func (c *Cut) joinFixes(t *api.Track) {
 	if c.sheet != nil {
