@@ -65,6 +65,9 @@ func (m *Mirror) keepLogged(ctx context.Context) {
 }
 
 func (m *Mirror) logLacking(ctx context.Context) error {
+	if len(m.forgetLogged().Facts) > manyFacts {
+		m.letLeaderGoFirst(ctx)
+	}
 	lacking := m.forgetLogged()
 	if lacking.Empty() {
 		return nil
@@ -79,6 +82,20 @@ func (m *Mirror) logLacking(ctx context.Context) error {
 	}
 	m.forgetLogged()
 	return nil
+}
+
+// manyFacts are most likely those that all the nodes were set up with.
+const manyFacts = 32
+
+// letLeaderGoFirst waits a while for the leader to log what it knows. Or each node would log the same, and each read all the copies.
+func (m *Mirror) letLeaderGoFirst(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, writeWithin)
+	defer cancel()
+	_ = m.askUntil(ctx, replicas, func(int) bool { // a copy too many does no harm
+		leader := m.log.State(log.Directory).Leader
+		r := m.reports[leader]
+		return leader == m.Node || r != nil && r.AllIn == m.Lineage && m.applied.reaches(r.Span.position)
+	})
 }
 
 func (m *Mirror) forgetLogged() (unlogged directory.State) {
