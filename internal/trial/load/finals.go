@@ -9,7 +9,8 @@ import (
 	"coastpic/internal/sleep"
 )
 
-const askAgainMs = 25
+// askAgainMs grows beyond the full coast's regions, so that this measure asks no more of a larger one.
+func (r *run) askAgainMs() int64 { return 25 * int64(max(1, len(r.regions)/16)) }
 
 // readsFinals reports whether this share measures any region's finals. They are dealt out like the consoles.
 func (r *run) readsFinals() bool {
@@ -42,7 +43,7 @@ func (r *run) fetchFinals(ctx context.Context, connection *client.Client, tile c
 func (r *run) fetchFinal(ctx context.Context, connection *client.Client, id string, timeMs int64) {
 	trying, cancel := context.WithDeadline(ctx, time.UnixMilli(timeMs+settleMs))
 	defer cancel()
-	for sleep.Until(trying, nowMs()+askAgainMs) {
+	for sleep.Until(trying, nowMs()+r.askAgainMs()) {
 		if final, err := connection.Picture(trying, id, timeMs, sector.FinalRevision); err == nil {
 			r.record(func(result *Result) { result.Final.add(nowMs()-timeMs, 1) })
 			r.judge.picture(final)
