@@ -30,13 +30,14 @@ type Seam struct {
 func Foresee(earlier, now []Seam, sinceMs int64) []Seam {
 	const leastGrowth = 1.05
 	seams, times := slices.Clone(now), float64(DivisionEveryMs)/float64(sinceMs)
+	ahead := func(had, has float64) float64 { return has + float64(times*(has-had)) }
 	for i, before := range earlier {
 		had, has := float64(before.tracks), float64(now[i].tracks)
 		if had == 0 || has < leastGrowth*had {
 			return now
 		}
 		for half, share := range now[i].Shares {
-			seams[i].Shares[half] = max(0, share*has+times*(share*has-before.Shares[half]*had)) / (has + times*(has-had))
+			seams[i].Shares[half] = max(0, ahead(float64(before.Shares[half]*had), float64(share*has))) / ahead(had, has)
 		}
 	}
 	return seams
