@@ -73,9 +73,12 @@ func (l *lane) leave() {
 	}
 }
 
-// letIn keeps a backlog from filling every stage. More steps than cores would be no quicker, and each holds 100 MB of a coast.
+// mostUnderWay keep the cores full, since each step spreads over them. Each holds 100 MB of a coast, and takes threads from admission.
+func mostUnderWay() int { return min(max(2, parallel.Cores), 3) }
+
+// letIn keeps a backlog from filling every stage.
 func (r *replica) letIn(ctx context.Context, l *lane, steps <-chan step, begun chan<- step) {
-	most := int64(max(2, parallel.Cores))
+	most := int64(mostUnderWay())
 	for s := take(ctx, steps); s != nil; s = take(ctx, steps) {
 		for l.underWay.Load() >= most && (isOvertaken(s[0]) || r.stepsBehind()) && ctx.Err() == nil {
 			take(ctx, l.left)

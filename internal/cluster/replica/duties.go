@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"strings"
 
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/log/placement"
@@ -26,8 +27,14 @@ type duties struct {
 	estimates []placement.Log // of that
 }
 
-// spareOf says, by sector, whether a node's replica is to record while all is well.
-func (d *duties) spareOf(node string, layout *coast.Layout, placements map[string]log.State, wishes placement.Recorders) []bool {
+// duty is what a node knows of the roles in one sector.
+type duty struct {
+	spare  bool   // its own replica is to record while all is well
+	keeper string // the node that goes on computing, when they are short of cores
+}
+
+// of returns a node's duties by sector.
+func (d *duties) of(node string, layout *coast.Layout, placements map[string]log.State, wishes placement.Recorders) []duty {
 	if layout != d.layout {
 		d.layout, d.estimates = layout, Estimates(layout)
 	}
@@ -36,9 +43,25 @@ func (d *duties) spareOf(node string, layout *coast.Layout, placements map[strin
 		s.Replicas = placements[s.ID].Replicas
 		all[index] = placement.Duty{Log: s, Computing: len(placements[s.ID].Members)/2 + 1}
 	}
-	recorders, spare := placement.Assign(all, wishes), make([]bool, len(all))
+	recorders, own := placement.Assign(all, wishes), make([]duty, len(all))
 	for index, s := range all {
-		spare[index] = slices.Contains(recorders[s.ID], node)
+		own[index].spare = slices.Contains(recorders[s.ID], node)
+		all[index].Replicas, all[index].Computing = except(s.Replicas, recorders[s.ID]), 1
 	}
-	return spare
+	doubles := placement.Assign(all, nil)
+	for index, s := range all {
+		own[index].keeper = strings.Join(except(s.Replicas, doubles[s.ID]), "") // one, or none
+	}
+	return own
+}
+
+func except(nodes, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return slices.Contains(others, node) })
+}
+
+func (r *replica) duty() duty {
+	if all := *r.duties.Load(); r.index < len(all) {
+		return all[r.index]
+	}
+	return duty{}
 }

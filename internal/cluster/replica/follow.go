@@ -17,7 +17,10 @@ import (
 
 // stepsQueued is a minute of both memories' steps, and any gaps among them. A replica whose live steps are this far behind reads its log
 // only as fast as it computes, which bounds its memory. Another then gives the verdicts: see mustJudge.
-const stepsQueued = 120
+const (
+	stepsQueuedMs = 60_000
+	stepsQueued   = 2 * stepsQueuedMs / 1000
+)
 
 // follower is the state of the one goroutine that reads a replica's log.
 type follower struct {

@@ -110,7 +110,9 @@ func (s *Set) Advancing() error {
 	sectors := s.Layout().Sectors
 	for index := range sectors {
 		var why string
-		if r := s.local(index); r != nil && !r.leavesToOthers() {
+		if r := s.local(index); r != nil && r.gaveUp.Load() { // so the one that computes must not be stopped
+			why = "this node is short of cores, and has left the steps to another replica"
+		} else if r != nil && !r.leavesToOthers() {
 			why = r.stall(false)
 		} else if len(sectors) == 1 {
 			why = s.Stalled(index)

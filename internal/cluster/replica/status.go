@@ -47,13 +47,14 @@ type Status struct {
 	Stalled   string `json:"stalled"`
 	// Spare is the share of its node's time that the steps of all that node's sectors leave free.
 	Spare float64 `json:"spare"`
-	// Load is the seconds that its own steps take for each second of the coast. It is 0 until enough have run, and while it records.
+	// Load is the seconds that its own steps take for each second of the coast. It is 0 until enough have run, and while it records, unless it GaveUp.
 	Load float64 `json:"load"`
 	// Passed is nil until it has made a cut.
 	Passed *Passed `json:"passed,omitempty"`
 
 	Yields     bool  `json:"yields,omitempty"`      // it records, or will once a majority are well
 	WorksOff   bool  `json:"works_off,omitempty"`   // it has a backlog of steps, and is running them
+	GaveUp     bool  `json:"gave_up,omitempty"`     // it records for want of cores, or has yet to recover from that
 	Unwritten  bool  `json:"unwritten,omitempty"`   // its history is not being written
 	DisputedMs int64 `json:"disputed_ms,omitempty"` // when the step was due that it is Disputed about
 	BeganMs    int64 `json:"began_ms,omitempty"`    // when its first step since a snapshot was due; 0 if it chose that to decide a dispute
@@ -69,11 +70,14 @@ func (r *replica) status() Status {
 	s := Status{
 		Node: r.Node, Sector: r.id, SentMs: r.Log.NowMs(), Phase: r.phase, Reason: r.reason, Rules: r.rules, InForce: r.inForce,
 		Applied: r.applied.Load(), DisputedMs: r.disputedMs, Yields: r.yields(), Delivered: r.outbox.marks(),
-		Unwritten: !r.memory.Writes(), Copied: r.copiedSoFar(),
+		Unwritten: !r.memory.Writes(), GaveUp: r.gaveUp.Load(), Copied: r.copiedSoFar(),
 		Passed: r.passed.Load(), Spare: math.Round(100*r.Queue.Spare()) / 100,
 	}
+	if r.phase != Recording || s.GaveUp {
+		s.Load = r.cost.load()
+	}
 	if r.phase != Recording {
-		s.WorksOff, s.Load = r.worksOff(r.phase), r.cost.load()
+		s.WorksOff = r.worksOff(r.phase)
 		s.Stalled = r.stall(s.WorksOff)
 	}
 	if !r.arbitrates.Load() {

@@ -177,3 +177,33 @@ func TestAnOverloadedSectorLeavesAnotherOnItsNodesOnTime(t *testing.T) {
 		a.checkNoneRefused()
 	})
 }
+
+// Each node has cores for one sector and a half, and computes two.
+func TestNodesThatAreShortOfCoresComputeEachSectorOnceAndStayOnTime(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		a := startAnchoragesOn(t, bubble.Plan{Coast: rowOf(3), Configure: movingNothingUnasked}, 5, 5, 5)
+		from := time.Now()
+		setStepCost(a.Cluster, 70*time.Millisecond)
+		time.Sleep(50 * time.Second)
+		for time.Since(from) < 4*time.Minute { // which is longer than the finals can be put off
+			a.awaitOnTime(0)
+		}
+		if status, _ := a.Request(0, http.MethodGet, "/readyz", "", nil); status == http.StatusOK {
+			t.Error("a node is ready, though no other may be stopped")
+		}
+		setStepCost(a.Cluster, 10*time.Millisecond)
+		until := time.Now()
+		for time.Since(until) < time.Minute {
+			a.awaitOnTime(0)
+		}
+		a.AwaitReady()
+		for index := range 3 {
+			if phases := slices.Sorted(slices.Values(phasesOf(t, a.Cluster, 0, index))); phases[1] != replica.Current {
+				t.Errorf("with cores to spare again, the replicas of s%d are %v", index+1, phases)
+			}
+		}
+		a.checkNoneRefused()
+		a.checkFinals(from, until)
+	})
+}

@@ -36,6 +36,10 @@ type anchorages struct {
 func startAnchorages(t *testing.T, plan bubble.Plan, vessels ...int64) *anchorages {
 	plan.Coast = rowOf(len(vessels))
 	plan.Coast.SitesPerSector = 0
+	return startAnchoragesOn(t, plan, vessels...)
+}
+
+func startAnchoragesOn(t *testing.T, plan bubble.Plan, vessels ...int64) *anchorages {
 	a := &anchorages{Cluster: bubble.Start(t, plan), t: t, vessels: make([]atomic.Int64, len(vessels))}
 	delayLinks(a.Cluster, 2*time.Millisecond)
 	for i, site := range plan.Coast.Sites {
