@@ -76,8 +76,13 @@ func (p *Picture) putContent(b []byte, tracks iter.Seq[*Track]) []byte {
 	if p.Final {
 		b = putInteger(b, 5, 1)
 	}
+	const sample = 1000
+	count := 0
 	for track := range tracks {
 		b = track.AppendToPicture(b)
+		if count++; count == sample && len(p.Tracks) > sample { // to grow by steps would copy an ocean's picture five times over
+			b = slices.Grow(b, len(b)/sample*(len(p.Tracks)-sample)*33/32)
+		}
 	}
 	if p.Stored {
 		b = putInteger(b, 7, 1)

@@ -9,8 +9,7 @@ import (
 
 // AppendToPicture appends the track as a picture's binary form has it.
 func (t *Track) AppendToPicture(b []byte) []byte {
-	b, start := openNested(b, tracksField)
-	return closeNested(t.put(b), start)
+	return putLongNested(b, tracksField, t.put)
 }
 
 // Extended is a sealed picture with more tracks after its own, which AppendToPicture has written.

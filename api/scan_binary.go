@@ -165,12 +165,22 @@ func (r *Report) take(data []byte, names *arena) {
 
 // putVessel appends the first fields that a report and a track have in common.
 func putVessel(b []byte, s *State, existence float64, mmsi uint32, p *Particulars) []byte {
-	b = putDouble(b, 2, s.Lat)
-	b = putDouble(b, 3, s.Lon)
-	b = putDouble(b, 4, s.Ve)
-	b = putDouble(b, 5, s.Vn)
-	b = putDoubles(b, 6, s.Cov[:])
-	b = putDouble(b, 7, existence)
+	const double, packed, size = byte(protowire.Fixed64Type), byte(protowire.BytesType), 256
+	b = slices.Grow(b, size)
+	to, at := (*[size]byte)(b[len(b):len(b)+size]), byte(0)
+	for k, number := range [...]float64{s.Lat, s.Lon, s.Ve, s.Vn} {
+		to[at] = byte(2+k)<<3 | double
+		binary.LittleEndian.PutUint64(to[at+1:], math.Float64bits(number))
+		if math.Float64bits(number) != 0 {
+			at += 9
+		}
+	}
+	to[at], to[at+1] = 6<<3|packed, byte(8*len(s.Cov))
+	cov := (*[8 * len(s.Cov)]byte)(to[at+2:])
+	for k, number := range &s.Cov {
+		binary.LittleEndian.PutUint64(cov[8*k:], math.Float64bits(number))
+	}
+	b = putDouble(b[:len(b)+int(at)+2+len(cov)], 7, existence)
 	return p.put(putInteger(b, 8, mmsi))
 }
 

@@ -89,6 +89,17 @@ func closeNested(b []byte, start int) []byte {
 	return closeLong(b, start, length)
 }
 
+// putLongNested appends a field that is likely to have from 128 to 16,383 bytes, whose length takes two.
+func putLongNested(b []byte, field protowire.Number, put func([]byte) []byte) []byte {
+	b, start := openNested(b, field)
+	b = put(append(b, 0))
+	if length := len(b) - start - 1; 0x80 <= length && length < 0x4000 {
+		b[start-1], b[start] = byte(length)|0x80, byte(length>>7)
+		return b
+	}
+	return closeNested(slices.Delete(b, start, start+1), start)
+}
+
 func closeLong(b []byte, start, length int) []byte {
 	extra := protowire.SizeVarint(uint64(length)) - 1
 	b = append(b, make([]byte, extra)...)
