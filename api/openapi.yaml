@@ -1640,6 +1640,7 @@ components:
         free_bytes: {type: integer}
         total_bytes: {type: integer}
         retention_ms: {type: integer}
+        store: {type: string, description: The URL of its S3 store.}
         bytes_per_day: {type: integer, description: "What a day takes once it has been thinned. 0 until a file has closed."}
         full_at_ms: {type: integer, description: When the disk will fill; 0 if history will start to expire first.}
         sectors:
@@ -1657,6 +1658,8 @@ components:
               problem: {type: string, description: Why it is not being written.}
               repairs: {type: integer, description: Damaged or missing stretches taken from peers since the node started.}
               refilling: {type: boolean, description: It still lacks stretches that a peer may have.}
+              stored_ms: {type: integer, description: The end of the newest stretch that the node has found in the store.}
+              store_problem: {type: string, description: Why the store cannot be used.}
               scrubbed_ms: {type: integer, description: When every file had last been read.}
               lost_ms: {type: [array, "null"], items: {type: integer}, description: Stretches that no node has whole.}
     Replica:

@@ -147,6 +147,9 @@ func copyHistory(cmd *cobra.Command, run func(progress func()) (archive.Copied, 
 	copied, err := run(func() { _ = bar.Add(1) })
 	bar.Finish()
 	cmd.Printf("copied %d stretches (%.1f MB); %d were there already\n", copied.New, float64(copied.Bytes)/1e6, copied.Present)
+	if copied.OnlySeals > 0 {
+		cmd.Printf("of %d, ONLY THE SEALS are copied: their files are in the store\n", copied.OnlySeals)
+	}
 	if copied.ReachesMs > 0 {
 		cmd.Printf("the copy reaches %s\n", time.UnixMilli(copied.ReachesMs).UTC().Format(time.RFC3339))
 	}

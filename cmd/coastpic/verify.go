@@ -12,14 +12,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/bucket"
 	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/cluster/mirror"
 	"coastpic/internal/cluster/node"
-	"coastpic/internal/coast"
 )
 
 func init() {
-	var coastPath, dir, only, evidencePath string
+	var coastPath, dir, only, evidencePath, configPath string
 	var cluster clusterFlags
 	fromMs, toMs := timeFlag(0), timeFlag(math.MaxInt64)
 	cmd := &cobra.Command{
@@ -41,7 +41,11 @@ func init() {
 			if layout, _, err = archive.LayOut(archive.In(dir), layout.Coast); err != nil {
 				return err
 			}
-			err = verify(cmd, layout, dir, only, int64(fromMs), int64(toMs))
+			store, err := storeIn(configPath)
+			if err != nil {
+				return err
+			}
+			err = verify(cmd, archive.Config{Dir: archive.In(dir), Layout: layout, Store: store}, only, int64(fromMs), int64(toMs))
 			if _, noLogs := os.Stat(node.Config{DataDir: dir}.LogDir()); noLogs != nil && only == "" { // a node need not hold every sector
 				_, damage := mirror.ReadWhole(dir)
 				err = errors.Join(err, damage, checkHasEverySector(dir), checkHasLogbook(dir), archive.CheckChains(archive.In(dir)))
@@ -51,6 +55,7 @@ func init() {
 	}
 	cmd.Flags().StringVar(&coastPath, "coast", "", "the coast `file` that the cluster ran with")
 	cmd.Flags().StringVar(&dir, "dir", "", "a node's data `directory`, or a backup")
+	cmd.Flags().StringVar(&configPath, "config", "", "a node's configuration `file`, if some of the history is in the store that it names")
 	cmd.Flags().StringVar(&only, "sector", "", "the one sector to verify (default: all that are there)")
 	cmd.Flags().Var(&fromMs, "from", "the first picture, in RFC 3339 or Unix milliseconds (default: the oldest)")
 	cmd.Flags().Var(&toMs, "to", "the last picture (default: the newest)")
@@ -62,8 +67,20 @@ func init() {
 	root.AddCommand(cmd)
 }
 
-func verify(cmd *cobra.Command, layout *coast.Layout, dir, only string, fromMs, toMs int64) error {
-	history := archive.Open(archive.Config{Dir: archive.In(dir), Layout: layout})
+// storeIn returns nil without a configuration.
+func storeIn(configPath string) (bucket.Bucket, error) {
+	if configPath == "" {
+		return nil, nil
+	}
+	config, err := node.ReadConfig(configPath)
+	if err != nil {
+		return nil, err
+	}
+	return config.Archive.Open()
+}
+
+func verify(cmd *cobra.Command, config archive.Config, only string, fromMs, toMs int64) error {
+	history := archive.Open(config)
 	var stretches, foreign, problems int
 	for index, s := range history.Layout().Sectors {
 		id, a := s.ID, history.Sector(index)
@@ -95,7 +112,7 @@ func verify(cmd *cobra.Command, layout *coast.Layout, dir, only string, fromMs, 
 	}
 	switch {
 	case stretches == 0:
-		return fmt.Errorf("%s holds no closed history of that time and sector: check the flags, or wait a minute", archive.In(dir))
+		return fmt.Errorf("%s holds no closed history of that time and sector: check the flags, or wait a minute", config.Dir)
 	case problems > 0:
 		return fmt.Errorf("%d of %d stretches fail: verify another replica, and see docs/history.md", problems, stretches)
 	case foreign == stretches:

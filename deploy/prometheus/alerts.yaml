@@ -48,6 +48,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is not writing the history of {{ $labels.sector }}, so its log cannot be trimmed. Run coastpic status."
+      - alert: CoastpicStoreFailing
+        expr: coastpic_history_store_failing > 0
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the store, so older history cannot be read, and its disk fills. Run coastpic status."
       - alert: CoastpicDiskWillFill
         expr: (coastpic_history_disk_full_timestamp_seconds > 0) - time() < 2 * 86400
         for: 10m

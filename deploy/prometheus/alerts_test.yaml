@@ -28,6 +28,7 @@ tests:
       - {series: coastpic_watch_delay_seconds_count, values: 0+1000x95}
       - {series: 'coastpic_watch_delay_seconds_bucket{le="2.0"}', values: 0+1000x95}
       - {series: 'coastpic_history_lost_stretches{sector="s1"}', values: 0x95}
+      - {series: 'coastpic_history_store_failing{sector="s1"}', values: 0x30 1x3 0x60}
       - {series: 'coastpic_history_closed_timestamp_seconds{sector="s1"}', values: 0+10x95}
       - {series: coastpic_history_disk_full_timestamp_seconds, values: 0x95}
       - {series: coastpic_certificate_expiry_timestamp_seconds, values: 100000000x95}
@@ -58,6 +59,7 @@ tests:
       - {series: 'coastpic_picture_delay_seconds_bucket{revision="first", le="2"}', values: 0+100x95}
       - {series: 'coastpic_picture_delay_seconds_bucket{revision="first", le="+Inf"}', values: 0+100x95}
       - {series: 'coastpic_history_lost_stretches{sector="s1"}', values: 1x95}
+      - {series: 'coastpic_history_store_failing{sector="s1"}', values: 1x95}
       - {series: 'coastpic_history_disputed_stretches{sector="s1"}', values: 1x95}
       - {series: 'coastpic_history_closed_timestamp_seconds{sector="s1"}', values: 30x95}
       - {series: coastpic_history_disk_full_timestamp_seconds, values: 86400x95}
@@ -79,6 +81,7 @@ tests:
           - {labels: '{alertname="CoastpicHistoryLost"}', value: 1}
           - {labels: '{alertname="CoastpicHistoryDisputed"}', value: 1}
           - {labels: '{alertname="CoastpicHistoryNotWritten"}', value: 1}
+          - {labels: '{alertname="CoastpicStoreFailing"}', value: 1}
           - {labels: '{alertname="CoastpicDiskWillFill"}', value: 1}
           - {labels: '{alertname="CoastpicCertificateExpires"}', value: 1}
           - {labels: '{alertname="CoastpicTokenExpires"}', value: 1}

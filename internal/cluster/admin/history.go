@@ -16,18 +16,22 @@ const dayMs = 86_400_000
 // printHistory prints each disk's room and forecast, and then whatever is wrong with the history on it.
 func printHistory(out io.Writer, status node.Status) {
 	var rows, warnings []string
-	retentions := map[int64]bool{}
+	retentions, stores := map[int64]bool{}, map[string]bool{}
 	for _, n := range status.Nodes {
 		h := n.History
 		if len(h.Sectors) == 0 {
 			continue
 		}
-		retentions[h.RetentionMs] = true
+		retentions[h.RetentionMs], stores[h.Store] = true, true
 		fromMs, repairs := status.NowMs, 0
 		for _, r := range h.Sectors {
 			fromMs, repairs = min(fromMs, r.FromMs), repairs+r.Repairs
 			if r.Problem != "" {
 				warnings = append(warnings, fmt.Sprintf("%s is NOT ARCHIVING %s: %s", n.Name, r.ID, r.Problem))
+			}
+			if r.StoreProblem != "" {
+				warnings = append(warnings, fmt.Sprintf("%s CANNOT USE THE STORE for %s, and keeps new history on its disk meanwhile: %s",
+					n.Name, r.ID, r.StoreProblem))
 			}
 			if r.Refilling {
 				warnings = append(warnings, fmt.Sprintf("%s is STILL COPYING the history of %s, with %d stretches to go: replace no other disk until it is ready",
@@ -44,13 +48,36 @@ func printHistory(out io.Writer, status node.Status) {
 	if len(retentions) > 1 {
 		warnings = append(warnings, `the nodes' RETENTIONS DIFFER: give all of them the same "retention_days"`)
 	}
+	if len(stores) > 1 {
+		warnings = append(warnings, `the nodes' STORES DIFFER: give all of them the same "archive"`)
+	}
 	for _, u := range status.Unproven {
 		warnings = append(warnings, fmt.Sprintf("%s is UNPROVEN from %s to %s (%s), and may lack what was confirmed then: see docs/history.md",
 			cmp.Or(u.Log, "every log"), clock(u.FromMs), clock(u.ToMs), u.Why))
 	}
 	printTable(out, "NODE\tHISTORY FROM\tKEPT FOR\tREPAIRS\tFREE\tGROWS BY\tDISK FULL", rows)
+	printStores(out, status)
 	for _, warning := range append(warnings, printCopies(out, status)...) {
 		fmt.Fprintln(out, warning)
+	}
+}
+
+// printStores prints how far each node has found its history in the store, if it has one.
+func printStores(out io.Writer, status node.Status) {
+	var rows []string
+	for _, n := range status.Nodes {
+		for _, s := range n.History.Sectors {
+			stored := "nothing yet"
+			if s.StoredMs > 0 {
+				stored = minute(s.StoredMs)
+			}
+			if n.History.Store != "" && s.LogFrom != 0 {
+				rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s", n.Name, s.ID, n.History.Store, stored))
+			}
+		}
+	}
+	if len(rows) > 0 {
+		printTable(out, "NODE\tHISTORY OF\tSTORE\tSTORED UP TO", rows)
 	}
 }
 

@@ -19,8 +19,10 @@ type stage int
 const (
 	reportsExpired stage = iota
 	tracksExpired
-	thinned // it has a checkpoint only if it is the first of its minute
-	sparse  // or of its five minutes
+	thinned  // it has a checkpoint only if it is the first of its minute
+	sparse   // or of its five minutes
+	uploaded // the store has it too
+	released // and only the store has its files
 	stages
 )
 
@@ -67,6 +69,9 @@ func (c *Config) ages() (ages map[stage]time.Duration, spacing time.Duration) {
 	if c.tracksFor() < c.Retention {
 		ages[tracksExpired] = c.tracksFor()
 	}
+	if c.Store != nil {
+		ages[uploaded], ages[released] = 0, c.LocalFor
+	}
 	return ages, spacing
 }
 
@@ -77,6 +82,9 @@ func (a *Archive) moveHorizons(ctx context.Context, oldestMs int64, held bool) {
 	}
 	var l lifeCycle
 	ages, _ := a.config.ages()
+	if a.config.Store != nil && (!held || a.standsBy()) {
+		ages[uploaded], ages[released] = storeTurn, max(storeTurn, ages[released])
+	}
 	for s := range stages {
 		if age, has := ages[s]; has && oldestMs < time.Now().UnixMilli()-keptForMs(age) {
 			l.inForce[s] = max(a.olderThanMs(ctx, age, held), 0)
@@ -112,22 +120,32 @@ func (a *Archive) hasReached(startMs int64, s stage) bool {
 
 // tablesKeptOf says how many Parquet files a stretch should still have, by its age and this node's settings.
 func (a *Archive) tablesKeptOf(startMs int64) int {
-	if time.Since(time.UnixMilli(startMs)) > min(a.config.reportsFor(), a.config.tracksFor()) {
+	switch age := time.Since(time.UnixMilli(startMs)); {
+	case a.config.Store != nil && age > a.config.LocalFor:
+		return 0
+	case age > min(a.config.reportsFor(), a.config.tracksFor()):
 		return 1
 	}
 	return 2
 }
 
-// ager sheds each of a sector's own stretches on this disk when that reaches a stage. One that comes
+// ager visits each of a sector's own stretches on this disk when that reaches one of some stages. One that comes
 // to the disk later than that, or that is damaged, is left to the scrub.
 type ager struct {
 	*Archive
+	stages []stage
+	visit  func(ctx context.Context, startMs int64) error
 	done   horizons
 	outran bool // it has passed times that the repair has yet to copy, and so will begin again
 }
 
+func (a *Archive) newShedder() *ager {
+	shed := func(_ context.Context, startMs int64) error { return a.shed(startMs) }
+	return &ager{Archive: a, stages: []stage{reportsExpired, tracksExpired, thinned, sparse}, visit: shed}
+}
+
 func (a *Archive) keepAgeing(ctx context.Context) {
-	for g := (&ager{Archive: a}); sleep.About(ctx, ageEvery); {
+	for g := a.newShedder(); sleep.About(ctx, ageEvery); {
 		if err := g.pass(ctx); err != nil && ctx.Err() == nil {
 			a.logger.Warn("could not thin or expire old history, and will try again", "error", err)
 			sleep.For(ctx, expireEvery)
@@ -140,7 +158,7 @@ func (g *ager) pass(ctx context.Context) error {
 	if g.outran && status.Lacking == 0 {
 		g.done, g.outran = horizons{}, false
 	}
-	for s := range stages {
+	for _, s := range g.stages {
 		g.outran = g.outran || status.Lacking > 0 && status.LacksBeforeMs <= g.lifeCycle().inForce[s]
 		if err := g.advance(ctx, s, &left); err != nil || left == 0 {
 			return err
@@ -162,12 +180,12 @@ func (g *ager) advance(ctx context.Context, s stage, left *int) error {
 		}
 		// One visit does for all the stages that have come as far.
 		next := g.done
-		for other := range stages {
+		for _, other := range g.stages {
 			if g.done[other] == g.done[s] && g.hasReached(startMs, other) {
 				next[other] = startMs + 1
 			}
 		}
-		err := cmp.Or(g.config.Queue.GiveWay(ctx, deadline.In(deadline.Past)), g.shed(startMs))
+		err := cmp.Or(g.config.Queue.GiveWay(ctx, deadline.In(deadline.Past)), g.visit(ctx, startMs))
 		if err != nil && !errors.Is(err, shelf.ErrDamaged) && !errors.Is(err, shelf.ErrChanged) {
 			return err
 		}

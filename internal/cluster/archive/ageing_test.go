@@ -21,15 +21,22 @@ func (w *world) set(settings func(*Config)) {
 }
 
 // age lets the running replicas vote, and do all that is due.
-func (w *world) age() {
+func (w *world) age() { w.must(w.ageAndStore()) }
+
+// ageAndStore returns the store's failures.
+func (w *world) ageAndStore() (err error) {
 	w.trim()
 	w.expire()
 	for _, r := range w.replicas {
 		if r.Archive != nil {
-			w.must((&ager{Archive: r.Archive}).pass(w.Context()))
+			w.must(r.Archive.newShedder().pass(w.Context()))
+			if r.config.Store != nil {
+				err = errors.Join(err, r.newUploader().pass(w.Context()))
+			}
 			r.leftovers.dropIdle(0)
 		}
 	}
+	return err
 }
 
 // requirePictures computes each from its checkpoint, since it goes backwards.

@@ -29,6 +29,7 @@ const mostFlawsNamed = 10 // of one sector
 // Copied counts the stretches that a backup or a restore has dealt with.
 type Copied struct {
 	New, Present  int
+	OnlySeals     int   // of the new ones, whose other files are in a store
 	Bytes         int64 // of the new ones
 	ReachesMs     int64 // the copy has every sector up to then; 0 if it is empty
 	HeldReachesMs int64 // likewise, of the sectors that the sources still hold
@@ -144,7 +145,7 @@ func (b *sectorBackup) copy(ctx context.Context, progress func()) error {
 }
 
 func (b *sectorBackup) copyStretch(startMs int64, damaged bool) (problem error) {
-	if kept, err := b.to.Seal(startMs); err == nil && b.to.HasFiles(kept) && !damaged && !b.isOutvoted(kept) {
+	if kept, err := b.to.Seal(startMs); err == nil && b.to.HasFiles(kept) && !damaged && !b.isOutvoted(kept) && !b.isStale(kept) {
 		b.Present++
 		for _, source := range b.from {
 			if seal, err := source.Seal(startMs); err == nil && !seal.Entry().SameRecords(kept.Entry()) {
@@ -172,6 +173,9 @@ func (b *sectorBackup) copyStretch(startMs int64, damaged bool) (problem error) 
 		}
 		if problem == nil {
 			b.New, b.Bytes = b.New+1, b.Bytes+taken.Bytes()
+			if taken.StoredIn != "" {
+				b.OnlySeals++
+			}
 			delete(b.refused, startMs)
 			return b.afterImport(taken)
 		}
@@ -180,6 +184,22 @@ func (b *sectorBackup) copyStretch(startMs int64, damaged bool) (problem error) 
 		return fmt.Errorf("the backup's copy is %w, and there is no other", shelf.ErrDamaged)
 	}
 	return problem // nil if it has just expired
+}
+
+// isStale is for a stretch that had left the node for a store, of which the backup has only the seal. After a restore,
+// the cluster copies its objects to another folder, and the old one may then be deleted.
+func (b *sectorBackup) isStale(kept *shelf.Seal) (stale bool) {
+	if kept.StoredIn == "" {
+		return false
+	}
+	for _, source := range b.from {
+		seal, err := source.Seal(kept.StartMs)
+		if err == nil && seal.StoredIn == kept.StoredIn {
+			return false
+		}
+		stale = stale || err == nil
+	}
+	return stale
 }
 
 // isOutvoted reports whether the catalogue lists other pictures of the same records. A backup does not wait for it, and may have taken these.

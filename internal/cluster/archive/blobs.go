@@ -6,10 +6,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"maps"
-	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"coastpic/internal/catalogue"
@@ -35,12 +32,6 @@ type Key struct {
 	Hash string `json:"hash,omitempty"`
 }
 
-// String is the file's name in a store. The patterns by which DuckDB finds the files on a disk fit it too.
-func (k Key) String() string {
-	path := filepath.ToSlash(shelf.At(k.Sector).Path(k.StartMs, k.File))
-	return strings.TrimSuffix(path, filepath.Ext(path)) + "-" + k.Hash + filepath.Ext(path)
-}
-
 func (a *Archive) key(file shelf.File, startMs int64, hash string) Key {
 	return Key{a.id, file, startMs, hash}
 }
@@ -53,28 +44,6 @@ func (a *Archive) keyOf(s catalogue.Stretch, seal *shelf.Seal, file shelf.File) 
 	return a.key(file, s.StartMs, seal.Files()[file].SHA256)
 }
 
-// Files calls each for every file of the listed stretches from a time on, oldest first, once this disk has it whole.
-// A stretch's seal comes last. It is how a store is filled.
-func (a *Archive) Files(ctx context.Context, fromMs int64, each func(key Key, path string) error) error {
-	for s, err := range a.stretches(ctx, fromMs, shelf.Forward) {
-		if err != nil || s.First >= a.lastRead().Next {
-			return err
-		}
-		seal, err := a.checkWhole(ctx, s.StartMs)
-		if nobodyHas(err) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		for _, file := range append(slices.Sorted(maps.Keys(seal.Files())), shelf.SealFile) {
-			if err := each(a.keyOf(s.Stretch, seal, file), a.shelf.Path(s.StartMs, file)); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
 // errNoCopy says that every source has been heard, and that none has a file whole. Any other failure leaves that unknown.
 // With errGone, none has even a damaged one.
 var (
@@ -85,11 +54,13 @@ var (
 func nobodyHas(err error) bool { return errors.Is(err, errNoCopy) }
 
 // fromSources calls take with one source of a file after another, and the head of its file, until that succeeds.
-// It asks the other replicas first, then the other nodes, and last the store.
-func (a *Archive) fromSources(ctx context.Context, key Key, timeout time.Duration, take func(source Blobs, head []byte) error) error {
+// It asks the other replicas first, then the other nodes, and last any further sources.
+func (a *Archive) fromSources(
+	ctx context.Context, key Key, timeout time.Duration, take func(source Blobs, head []byte) error, further ...Blobs,
+) error {
 	var problems []error
 	outcome := errGone
-	for reply := range a.heads(ctx, key, timeout) {
+	for reply := range a.heads(ctx, key, timeout, further) {
 		err := reply.err
 		if err == nil {
 			err = take(reply.source, reply.data)
@@ -108,7 +79,7 @@ func (a *Archive) fromSources(ctx context.Context, key Key, timeout time.Duratio
 	return errors.Join(append([]error{errMissing, outcome}, problems...)...)
 }
 
-func (a *Archive) heads(ctx context.Context, key Key, timeout time.Duration) iter.Seq[reply] {
+func (a *Archive) heads(ctx context.Context, key Key, timeout time.Duration, further []Blobs) iter.Seq[reply] {
 	return func(yield func(reply) bool) {
 		var replicas, others []string
 		if peers := a.config.Peers(); len(peers) > 0 {
@@ -123,13 +94,15 @@ func (a *Archive) heads(ctx context.Context, key Key, timeout time.Duration) ite
 				}
 			}
 		}
-		if store := a.config.Store; store != nil {
+		for _, store := range further {
 			var head headWriter
 			err := store.Get(ctx, key, 0, &head)
 			if errors.Is(err, errEnough) {
 				err = nil
 			}
-			yield(reply{source: store, data: head, err: err})
+			if !yield(reply{source: store, data: head, err: err}) {
+				return
+			}
 		}
 	}
 }

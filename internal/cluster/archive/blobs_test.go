@@ -2,61 +2,62 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"io"
 	"os"
 	"testing"
+
+	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/bucket/buckettest"
 )
 
-// memoryStore stands for a store outside the cluster.
-type memoryStore struct {
-	files map[string][]byte
-	// If bytesAtOnce is set, it falls silent after so many.
+// haltingStore falls silent after so many bytes, if that is set.
+type haltingStore struct {
+	buckettest.Memory
 	bytesAtOnce, sent int
 }
 
-func (s *memoryStore) Get(_ context.Context, key Key, offset int64, to io.Writer) error {
-	file, kept := s.files[key.String()]
-	if !kept {
-		return ErrNoBlob
-	}
-	rest := file[offset:]
+func (s *haltingStore) Get(ctx context.Context, name string, offset, length int64, to io.Writer) error {
 	if _, onlyHead := to.(*headWriter); onlyHead || s.bytesAtOnce == 0 {
-		_, err := to.Write(rest)
-		return err
+		return s.Memory.Get(ctx, name, offset, length, to)
 	}
-	sent, err := to.Write(rest[:min(len(rest), s.bytesAtOnce)])
-	if s.sent += sent; err == nil && sent < len(rest) {
-		return errSilent
-	}
-	return err
+	return s.Memory.Get(ctx, name, offset, length, writerFunc(func(rest []byte) (int, error) {
+		sent, err := to.Write(rest[:min(len(rest), s.bytesAtOnce)])
+		s.sent += sent
+		if err == nil && sent < len(rest) {
+			return sent, errSilent
+		}
+		return sent, err
+	}))
 }
 
-// worldWithAStore has its first stretch only there, and returns the size of that.
-func worldWithAStore(t *testing.T) (r *testReplica, store *memoryStore, bytes int64) {
+// worldWithAStore has its first stretch only there, in the files that a peer would give, and returns the size of those.
+func worldWithAStore(t *testing.T) (r *testReplica, store *haltingStore, bytes int64) {
 	w := newWorld(t, 1)
-	w.run(100)
+	w.run(220)
 	w.trim()
-	r, store = w.replicas[0], &memoryStore{files: map[string][]byte{}}
-	w.must(r.Files(t.Context(), 0, func(key Key, path string) (err error) {
-		store.files[key.String()], err = os.ReadFile(path)
-		return err
-	}))
+	r, store = w.replicas[0], new(haltingStore)
 	seal, err := r.shelf.Seal(beginMs)
-	w.must(errors.Join(err, r.shelf.Remove(beginMs)))
+	w.must(err)
 	r.config.Store = store
+	folder, _ := r.storeFolder()
+	files := seal.Files()
+	files[shelf.SealFile] = shelf.Part{}
+	for file := range files {
+		content, err := os.ReadFile(r.shelf.Path(beginMs, file))
+		w.must(err)
+		w.must(r.put(t.Context(), shelf.ObjectName(folder, r.id, beginMs, file, r.keyOf(seal.Entry(), seal, file).Hash), content))
+	}
+	w.must(r.shelf.Remove(beginMs))
 	return r, store, seal.Bytes()
 }
 
 func TestWhatNoNodeHasComesFromTheStoreUnlessItIsDamagedThere(t *testing.T) {
 	r, store, _ := worldWithAStore(t)
 	r.requireExport(0, endOfTime)
-	r.requireWhole(6)
+	r.requireWhole(14)
 
 	r.world.must(r.shelf.Remove(beginMs))
-	for _, file := range store.files {
-		file[len(file)-1]++
-	}
+	damage(&store.Memory, "")
 	if _, err := r.exportedBetween(0, endOfTime); !nobodyHas(err) || r.shelf.Has(beginMs) {
 		t.Errorf("an export gives %v", err)
 	}
@@ -66,10 +67,10 @@ func TestACopyThatIsInterruptedGoesOnWhereItStopped(t *testing.T) {
 	r, store, bytes := worldWithAStore(t)
 	store.bytesAtOnce = int(bytes / 10)
 	task, passes := &repair{Archive: r.Archive}, 0
-	for ; r.whole() != nil && passes < 20; passes++ {
+	for ; !r.shelf.Has(beginMs) && passes < 20; passes++ {
 		task.pass(t.Context())
 	}
-	if r.requireWhole(6); passes < 5 || int64(store.sent) != bytes {
+	if r.requireWhole(14); passes < 5 || int64(store.sent) != bytes {
 		t.Errorf("a stretch of %d bytes took %d, in %d passes", bytes, store.sent, passes)
 	}
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,7 +80,7 @@ func (a *Archive) fromHolders(ctx context.Context, s catalogue.Stretch, accept f
 			return err
 		}
 		return take(source, seal)
-	})
+	}, a.storeFor(s)...)
 }
 
 // readWhole reads something of a stretch. If that finds damage, it repairs the stretch and reads again.
@@ -133,7 +134,8 @@ func (a *Archive) withCopy(ctx context.Context, s catalogue.Stretch, limit *rate
 		return err // another has just repaired it
 	}
 	neverHad := a.shelf.Lacks(s.StartMs) // the node is new, was away, or has yet to close it
-	if repairErr := a.fetch(ctx, s, admitting(s), limit); repairErr != nil {
+	helps := func(seal *shelf.Seal) error { return cmp.Or(admitting(s)(seal), checkHelps(seal, err)) }
+	if repairErr := a.fetch(ctx, s, helps, limit); repairErr != nil {
 		return fmt.Errorf("%w; %w", err, repairErr)
 	}
 	if !neverHad {

@@ -58,6 +58,9 @@ func (c *Config) bytesPerDay(w written) int64 {
 // bytesOf is the size of a history of some length, if all its stretches were written alike.
 func (c *Config) bytesOf(length time.Duration, w written) float64 {
 	const margin, stretch = expiryMarginMs * time.Millisecond, stretchMs * time.Millisecond
+	if c.Store != nil {
+		length = min(length, c.LocalFor+margin)
+	}
 	within := func(age time.Duration) float64 { return float64(min(length, age+margin)) }
 	ages, _ := c.ages()
 	checkpoints, every := within(c.reportsFor())/float64(stretch), stretch

@@ -133,8 +133,9 @@ type world struct {
 	witness    *sector.Sector
 	served     map[revisionOf]*sector.Cut
 	logged     []api.LoggedReport
-	eachSecond func()   // optional
-	bystanders []string // nodes that only answer
+	eachSecond func()        // optional
+	settings   func(*Config) // optional: for each start
+	bystanders []string      // nodes that only answer
 }
 
 // A replica that is stopped is known at once not to answer, so only busy cores could make a search time out.
@@ -286,6 +287,9 @@ func (r *testReplica) start() {
 			return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == r.name })
 		},
 		Replicas: func(int) []string { return names },
+	}
+	if w.settings != nil {
+		w.settings(&config)
 	}
 	history := Open(config)
 	history.answerPeers()

@@ -19,11 +19,11 @@ func (h *History) Metrics() prometheus.Collector {
 			send("closed_timestamp_seconds", "The end of the newest file.", gauge, float64(r.ClosedMs)/1000, sector)
 			send("scrubbed_timestamp_seconds", "When every file had last been read.", gauge, float64(r.ScrubbedMs)/1000, sector)
 			send("lost_stretches", "Stretches of which no node has a whole copy.", gauge, float64(len(r.LostMs)), sector)
-			refilling := 0.0
-			if r.Refilling {
-				refilling = 1
+			if status.Store != "" {
+				send("store_failing", "1 while the store cannot be used.", gauge, oneIf(r.StoreProblem != ""), sector)
+				send("stored_timestamp_seconds", "The end of the newest stretch in the store.", gauge, float64(r.StoredMs)/1000, sector)
 			}
-			send("refilling", "1 while this disk lacks stretches that a peer may have.", gauge, refilling, sector)
+			send("refilling", "1 while this disk lacks stretches that a peer may have.", gauge, oneIf(r.Refilling), sector)
 			send("lacking_stretches", "How many it lacks.", gauge, float64(r.Lacking), sector)
 			var unverifiedMs, disputed int64
 			for _, d := range r.Unverified {
@@ -36,4 +36,11 @@ func (h *History) Metrics() prometheus.Collector {
 			send("repairs_total", "Damaged or missing stretches taken from peers.", prometheus.CounterValue, float64(r.Repairs), sector)
 		}
 	})
+}
+
+func oneIf(holds bool) float64 {
+	if holds {
+		return 1
+	}
+	return 0
 }

@@ -48,7 +48,7 @@ func (b *sectorBackup) recheck() (damaged []int64, err error) {
 			seal, err := b.to.Seal(startMs)
 			if lastMs = startMs; err == nil {
 				bytes, err = bytes+max(seal.Bytes(), leastStretchBytes), b.to.Check(seal)
-				unbroken = unbroken && (startMs == oldest[0] || b.to.Has(seal.PreviousMs))
+				unbroken = unbroken && (startMs == oldest[0] || b.to.Has(seal.PreviousMs)) && !b.isStale(seal)
 			}
 			if errors.Is(err, shelf.ErrDamaged) {
 				damaged = append(damaged, startMs)

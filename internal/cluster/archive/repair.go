@@ -37,6 +37,7 @@ type repair struct {
 	lacking []catalogue.Stretch // in the order in which they will be tried
 	since   time.Time           // from when some have been
 
+	inStore   inStore
 	bytesLeft atomic.Int64 // of this pass
 }
 
@@ -49,13 +50,19 @@ func (r *repair) pass(ctx context.Context) {
 	err := r.compare(ctx)
 	compared := err == nil
 	if len(r.lacking) > 0 {
-		r.copies.wholeBefore.Store(0)
+		if r.lacksUnstored() {
+			r.copies.wholeBefore.Store(0)
+		}
 		r.since = cmp.Or(r.since, time.Now())
 		r.awaitRecovery()
 		err = cmp.Or(err, r.copySome(ctx))
+		r.lookInStore(ctx)
+	}
+	if len(r.lacking) == 0 {
+		r.inStore = inStore{}
 	}
 	r.note(err)
-	if err != nil || len(r.lacking) > 0 {
+	if !compared || r.lacksUnstored() {
 		r.copies.wholeBefore.Store(0)
 		r.copies.covered.Store(compared && time.Since(r.since) > wholeWithin && r.hasLastMinutes() && r.majorityIsWhole(ctx))
 		return

@@ -91,6 +91,9 @@ func NewestStates(dir string) (states [][]byte) {
 func newestStateOn(s *shelf.Shelf) []byte {
 	for startMs := range s.BackFrom(endOfTime) {
 		seal, err := s.Seal(startMs)
+		if err == nil && seal.StoredIn != "" { // and so are those before it
+			break
+		}
 		if err != nil || len(seal.Checkpoints) == 0 || seal.ReportsExpired {
 			continue
 		}

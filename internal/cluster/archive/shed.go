@@ -19,11 +19,11 @@ func (a *Archive) shed(startMs int64) error {
 	if err != nil {
 		return err
 	}
-	next := *seal
-	next.ReportsExpired = seal.ReportsExpired || a.hasReached(startMs, reportsExpired)
-	if a.hasReached(startMs, tracksExpired) {
-		next.Tracks, next.TrackBlocks = nil, nil
+	if seal.StoredIn != "" { // the uploader sees to the rest
+		a.noteExpired(seal)
+		return a.shelf.RemoveSurplus(startMs)
 	}
+	next := a.unexpired(seal)
 	for _, t := range thinnings {
 		if a.hasReached(startMs, t.stage) && a.hasSpareCheckpoint(seal, t.every.Milliseconds()) {
 			next.Checkpoints, next.Thinned = nil, true
@@ -50,6 +50,16 @@ func (a *Archive) shed(startMs int64) error {
 		added = append(added, checkpoint)
 	}
 	return a.shelf.Reseal(seal, next, added...)
+}
+
+// unexpired returns a seal without the reports or tracks that have expired.
+func (a *Archive) unexpired(seal *shelf.Seal) shelf.Seal {
+	next := *seal
+	next.ReportsExpired = seal.ReportsExpired || a.hasReached(seal.StartMs, reportsExpired)
+	if a.hasReached(seal.StartMs, tracksExpired) {
+		next.Tracks, next.TrackBlocks = nil, nil
+	}
+	return next
 }
 
 // copyCheckpoint may keep only the watch's memory, which is all that can be used without the reports. One that has none stays as it is.

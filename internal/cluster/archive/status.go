@@ -14,7 +14,8 @@ import (
 // Status is the state of one node's history.
 type Status struct {
 	Disk
-	RetentionMs int64 `json:"retention_ms"`
+	RetentionMs int64  `json:"retention_ms"`
+	Store       string `json:"store,omitempty"` // its URL
 	// BytesPerDay is what a day like the last hour takes, once it has been thinned. It is 0 until a stretch has closed.
 	BytesPerDay int64 `json:"bytes_per_day"`
 	// FullAtMs is when the disk will fill at that rate, or 0 if history will start to expire first.
@@ -46,6 +47,9 @@ type SectorStatus struct {
 	ReportsFromMs int64 `json:"reports_from_ms,omitempty"` // earlier reports have expired before their tracks
 	TracksFromMs  int64 `json:"tracks_from_ms,omitempty"`  // or the other way round
 
+	StoredMs     int64  `json:"stored_ms,omitempty"`     // the end of the newest stretch that this node has found in the store
+	StoreProblem string `json:"store_problem,omitempty"` // why that cannot be used
+
 	// These are the catalogue's, and empty on a node that is no replica.
 	Edition    uint64            `json:"edition"`
 	Stretches  int               `json:"stretches"`
@@ -60,6 +64,9 @@ func (h *History) Status() Status {
 	usual := h.growth.usual()
 	status := Status{RetentionMs: h.config.Retention.Milliseconds(), BytesPerDay: h.config.bytesPerDay(usual)}
 	status.Disk, _ = measureDisk(h.config.Dir)
+	if h.config.Store != nil {
+		status.Store = h.config.Store.String()
+	}
 	nowMs := time.Now().UnixMilli()
 	oldestMs := nowMs
 	for _, a := range h.archives() {

@@ -3,7 +3,6 @@ package archive
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 
@@ -117,15 +116,7 @@ func (a *Archive) readTracks(ctx context.Context, startMs int64, read func(file 
 		if seal.Tracks == nil {
 			return seal, nil
 		}
-		file, err := a.shelf.OpenTracks(seal)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		if err := read(file, seal.Tracks.Bytes); err != nil {
-			return nil, errors.Join(err, a.shelf.Check(seal)) // the library does not always pass on why
-		}
-		return seal, nil
+		return seal, a.shelf.ReadTracks(seal, read)
 	})
 	return err
 }

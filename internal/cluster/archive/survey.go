@@ -12,8 +12,9 @@ import (
 )
 
 // A log may begin after some history and have no catalogue: after an upgrade from a release that kept none, a restore,
-// a division, or the loss of the log. A survey then lists that history from the disks, newest first. Each seal names the stretch
-// before it, so it reads only their first lines and changes nothing. Nobody waits for more of it than they need.
+// a division, or the loss of the log. A survey then lists that history from the disks and the store, newest first.
+// Each seal names the stretch before it, so it reads only their first lines and changes nothing.
+// Nobody waits for more of it than they need.
 
 // listingStretches are in one listing at most.
 const listingStretches = catalogue.HourMs / stretchMs
@@ -39,10 +40,10 @@ func (a *Archive) ownListing(byMs int64) (l listing, err error) {
 	return l, nil
 }
 
-// listings returns those of all the nodes as one, as far back as each that is cut short reaches.
-func (a *Archive) listings(ctx context.Context, byMs int64) (all listing, allHeard bool) {
+// listings returns those of all the nodes, and any further, as one, as far back as each that is cut short reaches.
+func (a *Archive) listings(ctx context.Context, byMs int64, further ...listing) (all listing, allHeard bool) {
 	own, err := a.ownListing(byMs)
-	heard, reachedMs := []listing{own}, int64(0)
+	heard, reachedMs := append([]listing{own}, further...), int64(0)
 	allHeard = err == nil
 	for reply := range a.replies(ctx, a.config.Peers(), a.key(listingFile, byMs, ""), searchTimeout) {
 		var l listing
@@ -109,6 +110,16 @@ func (s *survey) step(ctx context.Context) error {
 	}
 	for sure := true; ctx.Err() == nil; {
 		all, allHeard := s.listings(ctx, byMs)
+		if s.mayGoOnInStore(all) {
+			if s.follow(all.Stretches) {
+				return nil
+			}
+			stored, err := s.storeListing(ctx, byMs)
+			if err != nil { // nothing would bring back what a survey had left out for that
+				return err
+			}
+			all, allHeard = s.listings(ctx, byMs, stored)
+		}
 		if sure = sure && allHeard; s.follow(all.Stretches) {
 			return nil
 		}
@@ -128,6 +139,11 @@ func (s *survey) step(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// mayGoOnInStore is false where history has expired, and where it is only the newest stretch that the disks lack.
+func (s *survey) mayGoOnInStore(onDisks listing) bool {
+	return s.config.Store != nil && !s.endsBefore(onDisks.FromMs) && (s.later.Known() || len(onDisks.Stretches) == 0)
 }
 
 func (s *survey) endsBefore(ms int64) bool { return s.later.Known() && s.later.PreviousMs < ms }

@@ -78,6 +78,7 @@ type trailSearch struct {
 
 	readMs int64 // the start of the last that it read
 	found  trail.Found
+	ahead  readAhead
 }
 
 func (s *trailSearch) outcome() trail.Found {
@@ -170,17 +171,29 @@ func (s *trailSearch) wants(stretch listed, places shown.Places) bool {
 	return false
 }
 
-func (s *trailSearch) read(ctx context.Context, stretch catalogue.Stretch) error {
-	if s.inTurn, s.readMs = s.inTurn-1, stretch.StartMs; s.inTurn == 0 {
+func (s *trailSearch) count(ctx context.Context, stretch catalogue.Stretch) {
+	s.inTurn, s.readMs = s.inTurn-1, stretch.StartMs
+	if s.inTurn == 0 {
 		oldest, _ := s.nearest(ctx, s.fromMs, shelf.Forward) // or else the strides are only longer
 		s.strideMs = (stretch.StartMs - max(s.fromMs, oldest.StartMs)) / stretchesInTurn
 	}
-	hasTracks := false
-	err := s.readTracks(ctx, stretch.StartMs, func(file io.ReaderAt, bytes int64) error {
-		hasTracks = true
-		return shown.SearchFile(file, bytes, s.search)
-	})
+}
+
+func (s *trailSearch) read(ctx context.Context, stretch catalogue.Stretch) error {
+	s.count(ctx, stretch)
+	if took, err := s.takeAhead(ctx, stretch); took {
+		return s.noteRead(stretch, true, err)
+	}
+	hasTracks, err := s.searchIn(ctx, stretch.StartMs, s.search)
 	return s.noteRead(stretch, hasTracks, err)
+}
+
+func (a *Archive) searchIn(ctx context.Context, startMs int64, search *trail.Search) (hasTracks bool, err error) {
+	err = a.readTracks(ctx, startMs, func(file io.ReaderAt, bytes int64) error {
+		hasTracks = true
+		return shown.SearchFile(file, bytes, search)
+	})
+	return hasTracks, err
 }
 
 // noteRead makes a gap of a stretch that is gone or has no tracks, and returns any other error.

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,7 +88,7 @@ func (a *Archive) verifyStretch(ctx context.Context, r *replay, startMs int64, v
 	if err != nil {
 		return nil, err
 	}
-	if err := a.shelf.Check(seal); err != nil {
+	if err := cmp.Or(a.shelf.Check(seal), a.shelf.CheckObjects(seal)); err != nil {
 		return nil, err
 	}
 	if seal.Rules != a.rules {

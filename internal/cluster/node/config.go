@@ -31,6 +31,7 @@ type Config struct {
 	Replicas      int       `json:"replicas,omitempty"`
 	RetentionDays float64   `json:"retention_days,omitempty"` // of history; 30 if zero
 	Retention     Retention `json:"retention,omitzero"`
+	Archive       *Archive  `json:"archive,omitempty"`
 	MoveAbove     int       `json:"move_above_bytes_per_second,omitempty"` // if negative, nothing moves unasked; otherwise unused
 	RepairRate    int       `json:"repair_bytes_per_second,omitempty"`     // at which it copies old history; archive.DefaultRepairBytesPerS if zero
 	// DiskNeverRestored lets a node vote at once after a reboot, so that a sector outlasts one while another replica is down. It is off,

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 
+	"coastpic/internal/cluster/bucket"
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/pki"
 	"coastpic/internal/cluster/signin"
@@ -21,6 +22,7 @@ type inputs struct {
 	identity    *pki.Identity    // towards the other nodes
 	public      *pki.Identity    // towards sites and consoles, which may be the same
 	provider    *signin.Provider // nil without "sign_in"
+	store       bucket.Bucket    // nil without "archive"
 }
 
 func readInputs(c Config) (*inputs, error) {
@@ -45,6 +47,12 @@ func readInputs(c Config) (*inputs, error) {
 	}
 	if c.SignIn != nil {
 		if in.provider, err = signin.New(*c.SignIn); err != nil {
+			return nil, err
+		}
+	}
+	if c.runsSectors() {
+		in.store, err = c.Archive.Open()
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -3,9 +3,11 @@ package node
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"time"
 
 	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/bucket"
 )
 
 // Retention keeps reports and tracks for different times. A zero stands for "retention_days".
@@ -14,12 +16,46 @@ type Retention struct {
 	TracksDays  float64 `json:"tracks_days,omitempty"`
 }
 
+// Archive is an S3 store for older history.
+type Archive struct {
+	bucket.Config
+	LocalDays *float64 `json:"local_days,omitempty"` // for which the disks keep their copies too
+
+	Bucket bucket.Bucket `json:"-"` // the one that Config names, if nil
+}
+
+func (a *Archive) localFor() time.Duration {
+	const defaultDays = 2
+	if a == nil || a.LocalDays == nil {
+		return ofDays(defaultDays)
+	}
+	return ofDays(*a.LocalDays)
+}
+
+// Open makes no request. It returns nil if there is no archive.
+func (a *Archive) Open() (bucket.Bucket, error) {
+	switch {
+	case a == nil:
+		return nil, nil
+	case a.Bucket != nil:
+		return a.Bucket, nil
+	}
+	return bucket.Open(a.Config)
+}
+
 func (c Config) checkRetention() error {
 	switch {
 	case c.RetentionDays < 0:
 		return errors.New(`"retention_days" is negative: leave it out for 30 days`)
 	case min(c.Retention.ReportsDays, c.Retention.TracksDays) < 0:
 		return errors.New(`"retention.reports_days" or "retention.tracks_days" is negative: leave it out for "retention_days"`)
+	case c.Archive == nil || c.Archive.Bucket != nil:
+		return nil
+	case c.Archive.localFor() < 0:
+		return errors.New(`"archive.local_days" is negative: leave it out for 2 days`)
+	}
+	if err := c.Archive.Check(); err != nil {
+		return fmt.Errorf(`"archive": %w`, err)
 	}
 	return nil
 }

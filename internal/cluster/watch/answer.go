@@ -18,6 +18,9 @@ import (
 // ErrBusy says that to answer now would delay more urgent work.
 var ErrBusy = errors.New("there are no cores to spare for this picture: ask again shortly")
 
+// ErrStoreFailed says that a past picture is kept in a store outside the cluster, which cannot be read.
+var ErrStoreFailed = errors.New("that second is kept in the store, which cannot be read just now: see coastpic status")
+
 var errPanicked = fmt.Errorf("%w: the step that was to make it panicked", ErrNotKept)
 
 var errFinalLate = errors.New("that second's final is late, after an outage or for want of a neighbour's mail: ask again shortly, or for revision 0")

@@ -10,7 +10,6 @@ import (
 	"coastpic/internal/cluster/archive/columnar"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
-	"coastpic/internal/cluster/disk"
 	"coastpic/internal/sector"
 )
 
@@ -54,7 +53,7 @@ func merge(regions []*shelf.Shelf, startMs int64, wanted func(*api.Scan) bool, e
 
 // source reads one region's stretch, a group at a time.
 type source struct {
-	file    disk.File
+	file    shelf.Opened
 	reports *table.Reader
 	marks   *columnar.File
 	group   int // the next

@@ -13,12 +13,15 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/archive/archivetest"
+	"coastpic/internal/cluster/bucket/buckettest"
 	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/trial/rig"
 )
 
 var historyDays = flag.Int64("history-days", 0, "time a cluster that has so many days of small files; 30 take about 3 GB")
+
+var historyInStore = flag.Bool("history-in-store", false, "and keep all but the last minutes of those in an S3 store")
 
 // unsynced spares the writing of half a million files their syncs.
 type (
@@ -38,7 +41,13 @@ func TestTimesWithALongHistory(t *testing.T) {
 	if *historyDays == 0 {
 		t.Skip("give -history-days")
 	}
-	c := rig.Start(t, sound, 3)
+	var server *buckettest.Server
+	var settings []string
+	if *historyInStore {
+		server = buckettest.Start(t)
+		settings = []string{"--settings", settingsFor(t, server)}
+	}
+	c := rig.Start(t, sound, 3, settings...)
 	c.Kill(0, 1, 2)
 	for n := range c.Nodes {
 		removeData(t, c, n)
@@ -75,12 +84,23 @@ func TestTimesWithALongHistory(t *testing.T) {
 	c.Restart(0, 1, 2)
 	timed("a cluster without a catalogue accepts reports", func() { rig.Await(t, "a verdict", func() error { return acceptsScanAged(c, 0, 0) }) })
 	timed("and is then ready", func() { c.AwaitReady(0, 1, 2) })
+	if *historyInStore {
+		rig.Await(t, "an upload", func() error { _, err := os.Stat(filepath.Join(server.Dir, "coast")); return err })
+	}
 	timed("and has then indexed its vessels", func() {
 		for began := time.Now(); trailOf(archivetest.VisitorMMSI, 1) != nil && time.Since(began) < 10*time.Minute; {
 			time.Sleep(5 * time.Second)
 		}
 	})
 	time.Sleep(10 * time.Second) // for the last hours' indexes
+	if *historyInStore {
+		c.Kill(0, 1, 2)
+		server.Stop()
+		moveToStore(c, server, time.Now().Add(-20*time.Minute).UnixMilli())
+		server.Restart()
+		c.Restart(0, 1, 2)
+		c.AwaitReady(0, 1, 2)
+	}
 	for range 3 {
 		timed("a trail of a brief visit", func() { must(0, trailOf(archivetest.VisitorMMSI, 1)) })
 		timed("a trail of a vessel that is always there", func() { must(0, trailOf(archivetest.ResidentMMSI, 24)) })

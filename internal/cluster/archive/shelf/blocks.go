@@ -5,8 +5,6 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
-
-	"coastpic/internal/cluster/disk"
 )
 
 // A trail reads a hundredth of each of many files, and cannot afford their SHA-256s. Parquet's own checksums leave out the
@@ -30,24 +28,31 @@ func (s blockSums) add(offset int64, b []byte) blockSums {
 	return s
 }
 
-// Tracks is an open file of tracks, which checks whatever is read from it.
-type Tracks struct {
-	file disk.File
+// checkedTracks is a file of tracks, which checks whatever is read from it.
+type checkedTracks struct {
+	file io.ReaderAt
+	name string
 	seal *Seal
 }
 
-// OpenTracks opens the tracks of a stretch that has them.
-func (s *Shelf) OpenTracks(seal *Seal) (*Tracks, error) {
-	path := s.Path(seal.StartMs, TracksFile)
-	file, err := disk.Open(path)
-	if err != nil {
-		return nil, damaged(path, err)
+// ReadTracks calls read with the tracks of a stretch that has them.
+func (s *Shelf) ReadTracks(seal *Seal, read func(file io.ReaderAt, bytes int64) error) error {
+	if seal.StoredIn != "" {
+		return s.readStoredTracks(seal, read)
 	}
-	return &Tracks{file, seal}, nil
+	file, err := s.open(seal, TracksFile)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := read(checkedTracks{file, s.Path(seal.StartMs, TracksFile), seal}, seal.Tracks.Bytes); err != nil {
+		return errors.Join(err, s.Check(seal)) // the library does not always pass on why
+	}
+	return nil
 }
 
 // ReadAt reads whole blocks, and fails with ErrDamaged if one is not what the seal says.
-func (t *Tracks) ReadAt(into []byte, offset int64) (n int, err error) {
+func (t checkedTracks) ReadAt(into []byte, offset int64) (n int, err error) {
 	end := min(offset+int64(len(into)), t.seal.Tracks.Bytes)
 	if offset >= end {
 		return 0, io.EOF
@@ -55,16 +60,13 @@ func (t *Tracks) ReadAt(into []byte, offset int64) (n int, err error) {
 	first, after := offset/blockBytes, (end+blockBytes-1)/blockBytes
 	blocks := make([]byte, min(after*blockBytes, t.seal.Tracks.Bytes)-first*blockBytes)
 	if _, err := t.file.ReadAt(blocks, first*blockBytes); err != nil {
-		return 0, damaged(t.file.Name(), errors.New(err.Error())) // an io.EOF must not pass for the end
+		return 0, damaged(t.name, errors.New(err.Error())) // an io.EOF must not pass for the end
 	}
 	if string(blockSums(nil).add(0, blocks)) != string(t.seal.TrackBlocks[first*crc32.Size:after*crc32.Size]) {
-		return 0, damaged(t.file.Name(), errors.New("a block fails its checksum"))
+		return 0, damaged(t.name, errors.New("a block fails its checksum"))
 	}
 	if n = copy(into, blocks[offset-first*blockBytes:]); n < len(into) {
 		return n, io.EOF
 	}
 	return n, nil
 }
-
-// Close closes the file.
-func (t *Tracks) Close() error { return t.file.Close() }

@@ -68,6 +68,15 @@ func (s *Shelf) CheckpointOf(timeMs int64, state []byte) (*Checkpoint, error) {
 	})
 }
 
+// Part describes the checkpoint for a seal.
+func (c *Checkpoint) Part() Part { return c.part }
+
+// File is its name among a seal's Contents.
+func (c *Checkpoint) File() File { return checkpointFile(c.part) }
+
+// Content is that file's.
+func (c *Checkpoint) Content() ([]byte, error) { return readPart(c.draft.file.Name(), 0, c.part) }
+
 // Discard deletes the checkpoint, unless it was put on the shelf. It may be nil.
 func (c *Checkpoint) Discard() {
 	if c != nil {
@@ -102,9 +111,9 @@ func (s *Shelf) ReadState(seal *Seal, part Part, read func(state io.Reader) erro
 		return s.readStateInSeal(seal, part, read)
 	}
 	path := s.Path(seal.StartMs, checkpointFile(part))
-	file, err := disk.Open(path)
+	file, err := s.open(seal, checkpointFile(part))
 	if err != nil {
-		return damaged(path, err)
+		return err
 	}
 	defer file.Close()
 	packed := io.NewSectionReader(file, 0, part.Bytes)

@@ -102,8 +102,8 @@ func (s *Shelf) listOwn(ms int64, direction Direction) iter.Seq2[int64, error] {
 			return
 		}
 		for _, hour := range hours {
-			begins, err := time.Parse(hourLayout, hour.Name())
-			if err != nil || isPassed(begins, ms, direction) {
+			hourMs, isHour := ParseHour(hour.Name())
+			if !isHour || isPassed(time.UnixMilli(hourMs), ms, direction) {
 				continue
 			}
 			files, err := entriesOf(filepath.Join(s.dir, hour.Name()), direction)

@@ -21,14 +21,16 @@ func (s *Shelf) Reseal(present *Seal, next Seal, added ...*Checkpoint) error {
 		return err
 	}
 	next.Checkpoints = slices.Clone(next.Checkpoints)
-	return s.seal(&next, digests, added, func(drafts map[File]*Draft) error {
-		s.placing.Lock()
-		defer s.placing.Unlock()
-		if now, err := s.Seal(present.StartMs); err != nil || now.sum != present.sum {
-			return ErrChanged
-		}
-		return s.rename(&next, drafts)
-	})
+	return s.seal(&next, digests, added, func(drafts map[File]*Draft) error { return s.follow(present, &next, drafts) })
+}
+
+func (s *Shelf) follow(present, next *Seal, drafts map[File]*Draft) error {
+	s.placing.Lock()
+	defer s.placing.Unlock()
+	if now, err := s.Seal(present.StartMs); err != nil || now.sum != present.sum {
+		return ErrChanged
+	}
+	return s.rename(next, drafts)
 }
 
 // RemoveSurplus deletes the files of a stretch that its seal does not name, which a crash in Reseal leaves.

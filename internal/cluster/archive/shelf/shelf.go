@@ -7,6 +7,7 @@ package shelf
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -18,6 +19,7 @@ import (
 	"sync"
 	"time"
 
+	"coastpic/internal/cluster/bucket"
 	"coastpic/internal/cluster/disk"
 )
 
@@ -53,6 +55,7 @@ type Shelf struct {
 
 	parent    *Shelf // nil unless its sector came of a division
 	ownFromMs int64
+	store     func() (context.Context, bucket.Bucket) // see ReadFrom
 }
 
 // At returns the shelf in a directory, which need not exist yet.
@@ -107,7 +110,7 @@ func (s *Shelf) Lacks(startMs int64) bool {
 	})
 }
 
-// Check verifies every byte of a stretch.
+// Check verifies every byte of a stretch that is on the disk.
 func (s *Shelf) Check(seal *Seal) error { return seal.check(s.pathsOf(seal.StartMs)) }
 
 func (s *Shelf) pathsOf(startMs int64) func(File) string {
@@ -115,7 +118,10 @@ func (s *Shelf) pathsOf(startMs int64) func(File) string {
 }
 
 // OpenTable opens a stretch's file of reports, once it has read it through and found it whole.
-func (s *Shelf) OpenTable(seal *Seal) (disk.File, error) {
+func (s *Shelf) OpenTable(seal *Seal) (Opened, error) {
+	if seal.StoredIn != "" {
+		return s.open(seal, TableFile)
+	}
 	path := s.Path(seal.StartMs, TableFile)
 	opened, err := disk.Open(path) // first, so that a repair cannot put another file in the place of the one that is checked
 	if err != nil {
