@@ -174,6 +174,10 @@ func (w *window) learnPace(sent *place) {
 	if !p.narrow && w.isTooSlow(took) {
 		p.begin(fits)
 	}
+	const largeBytes, wideBytesPerS = 1500, 16_000
+	if w.isNarrow() && sent.bytes >= largeBytes && (took-roundTrip).Seconds() < float64(sent.bytes)/wideBytesPerS { // it only lost packets
+		w.endPacing()
+	}
 	if !p.narrow && roundTrip < slowFrom && sent.bytes > 1000 && took < roundTrip+slowFrom/4 { // it was a node that stalled
 		p.slowUntil = time.Time{}
 	}

@@ -19,6 +19,7 @@ Each figure is one agent. The picture is revision 0, sampled every 2 s.
 | 0.6 s; 1,000; 2% | 100% | 100% | 2 |
 | 4 s; 256; 1% | 79% | 100% | 5 |
 | 8 s; 1,000; 1% | 56% | 97% | 9 |
+| 4 s; no cap; 3%, with 200 targets | 83 to 100% on eight links, mean 94 | 87 to 99%, mean 96 | |
 
 Without loss, 19.2 kbit/s had all 430 targets in every sample. With 2%, one or two samples of 45 lacked up to 19 of them as sources.
 At 9.6 kbit/s the first TLS handshake takes over 4 s, the client's probes then add theirs, and the link never clears. The first design reached 22% there, with a patience of 16 round trips on every long link, which cost wide ones their quick failover.
@@ -51,6 +52,7 @@ The window is the greatest rate of the last 64 answers, times a round trip and 0
 | the first scans beside the first probe | the probe waited behind them, the link passed for a long one, and 19 kbit/s gave 0%. They now wait for it |
 | a queue of 1 s, with no spacing | 57% at 19.2 kbit/s, but bursts overflowed the link, and our probes' handshakes prolonged each silence: gaps of up to 20 s. Spaced parts, 0.5 s and more patience ended that |
 | one probe to see whether the link has grown longer | a lost packet made it 2 s, which ended the pacing, and the site went dark for 22 s. A slow probe is now repeated |
+| pacing until 30 s of calm | at 1.5 s with 5% loss, a lost packet began it on a wide link: 86 and 94%, where a353c7cc had 100. A large part with a prompt answer now ends it: 100% on five links |
 | parts of 60 reports | a third of the link went on requests' heads. A part may now have 120 |
 
 The simulated link of `trial/links` showed neither of the two gaps. Only real TCP did.
