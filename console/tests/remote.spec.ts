@@ -37,6 +37,7 @@ test("a fix of six hours ago says so on the chart and on the card", async ({ pag
     } as typeof post;
   });
   await send(235000021, "FULMAR", 6 * 3_600_000, {});
+  await expect.poll(async () => JSON.stringify(await cluster.tracks())).toContain("FULMAR"); // the page asks for names seldom
   await cluster.open(page, `at=${centre.lat},${centre.lon},12`);
   await expect(page.locator("html")).toHaveAttribute("data-painted", /FULMAR · remote · 6 h \d min/);
   await expect(freshness(page)).not.toContainText("Live");

@@ -47,18 +47,14 @@ func fixOf(site string, timeMs int64, r *api.Report) fix {
 	return f
 }
 
-func compareVessels(a, b fix) int {
-	return cmp.Or(cmp.Compare(a.mmsi, b.mmsi), cmp.Compare(a.seat, b.seat))
-}
-
-// enter adds a fix to some that are in order of vessel and site. It replaces an older one of its vessel and site.
+// enter adds a fix to those of its MMSI, which are in order of seat and site. It replaces an older one of its vessel and site.
 func enter(held []fix, f fix) []fix {
-	held = slices.DeleteFunc(held, func(h fix) bool { return h.mmsi == f.mmsi && h.fixMs < f.timeMs-KeptMs })
+	held = slices.DeleteFunc(held, func(h fix) bool { return h.fixMs < f.timeMs-KeptMs })
 	seat, taken := seatFor(held, &f)
 	if f.seat = seat; taken {
-		held = slices.DeleteFunc(held, func(h fix) bool { return compareVessels(h, f) == 0 })
+		held = slices.DeleteFunc(held, func(h fix) bool { return h.seat == seat })
 	}
-	place, found := slices.BinarySearchFunc(held, f, func(a, b fix) int { return cmp.Or(compareVessels(a, b), cmp.Compare(a.site, b.site)) })
+	place, found := slices.BinarySearchFunc(held, f, func(a, b fix) int { return cmp.Or(cmp.Compare(a.seat, b.seat), cmp.Compare(a.site, b.site)) })
 	if !found {
 		return slices.Insert(held, place, f)
 	}
@@ -77,9 +73,6 @@ func seatFor(held []fix, f *fix) (seat uint8, taken bool) {
 	nearestM := math.Inf(1)
 	for i := range held {
 		h := &held[i]
-		if h.mmsi != f.mmsi {
-			continue
-		}
 		newestMs[h.seat] = max(newestMs[h.seat], h.fixMs)
 		awayM := h.distanceM(f.lat, f.lon)
 		if awayM < nearestM && awayM <= max(h.reachM(f.fixMs), f.reachM(h.fixMs)) {

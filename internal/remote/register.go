@@ -34,7 +34,7 @@ func (r *Register) with(fixes []fix) *Register {
 	})
 	rest := r.all()
 	next := make([]*block, 0, min(len(rest)+len(fixes), blockKeys))
-	var held []fix
+	var held, merged []fix
 	for len(fixes) > 0 {
 		key := keyOf(fixes[0].mmsi)
 		before, found := slices.BinarySearchFunc(rest, key, compareKey)
@@ -42,12 +42,35 @@ func (r *Register) with(fixes []fix) *Register {
 		if found {
 			held, rest = rest[0].unpack(held), rest[1:]
 		}
-		for ; len(fixes) > 0 && keyOf(fixes[0].mmsi) == key; fixes = fixes[1:] {
-			held = enter(held, fixes[0])
-		}
-		next = append(next, pack(held))
+		count := leading(fixes, func(f *fix) bool { return keyOf(f.mmsi) == key })
+		merged, fixes = merge(merged[:0], held, fixes[:count]), fixes[count:]
+		next = append(next, pack(merged))
 	}
 	return &Register{append(next, rest...)}
+}
+
+// merge appends a block's fixes with some news entered. Both lists are in order of scrambled MMSI, so a crowded block takes one pass.
+func merge(merged, held, news []fix) []fix {
+	var own []fix
+	for len(news) > 0 {
+		mmsi := news[0].mmsi
+		before := leading(held, func(f *fix) bool { return scramble(f.mmsi) < scramble(mmsi) })
+		end := before + leading(held[before:], func(f *fix) bool { return f.mmsi == mmsi })
+		merged, own, held = append(merged, held[:before]...), append(own[:0], held[before:end]...), held[end:]
+		for ; len(news) > 0 && news[0].mmsi == mmsi; news = news[1:] {
+			own = enter(own, news[0])
+		}
+		merged = append(merged, own...)
+	}
+	return append(merged, held...)
+}
+
+// leading counts the fixes at the start of a list that pass a test.
+func leading(fixes []fix, passes func(*fix) bool) (count int) {
+	for count < len(fixes) && passes(&fixes[count]) {
+		count++
+	}
+	return count
 }
 
 // sweptAt returns the register without the fixes that no turn shows from some time on.

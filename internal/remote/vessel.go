@@ -78,10 +78,7 @@ func (v View) vesselsOf(vessels []vessel, fixes []fix, turn turn) []vessel {
 	fixes = slices.DeleteFunc(fixes, func(f fix) bool { return f.fixMs+KeptMs < turn.endMs()-turnMs || v.bars(f.site) })
 	sources := make([]api.Source, len(fixes))
 	for len(fixes) > 0 {
-		count := 1
-		for count < len(fixes) && fixes[count].mmsi == fixes[0].mmsi && fixes[count].seat == fixes[0].seat {
-			count++
-		}
+		count := leading(fixes, func(f *fix) bool { return f.mmsi == fixes[0].mmsi && f.seat == fixes[0].seat })
 		vessels = append(vessels, v.vesselOf(fixes[:count], sources[:count:count], turn))
 		fixes, sources = fixes[count:], sources[count:]
 		if last := len(vessels) - 1; last > 0 && vessels[last-1].MMSI == vessels[last].MMSI {

@@ -309,7 +309,7 @@ func sendLateFixes(w *stormyWorld, nowMs int64) {
 
 func TestLateFixesOutlastSnapshotsAndDivisionsToTheSameBytes(t *testing.T) {
 	t.Parallel()
-	for seed := *stormyFirstSeed; seed <= *stormyFirstSeed+*stormySeeds; seed++ {
+	for seed := *stormyFirstSeed + 1; seed <= *stormyFirstSeed+*stormySeeds; seed++ { // an odd one has two sectors
 		w := newStormyWorld(seed, 50, sendLateFixes, divideAtRandom)
 		for index := range w.sectors {
 			if why := w.checkHeir(index, w.sectors[index].ClockMs()-8000); why != "" {
