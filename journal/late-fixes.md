@@ -75,6 +75,9 @@ On three nodes, through the agent, the first 200,000 fixes were all accepted und
 
 A past view took 0.3 to 0.9 s, a search 0.3 s, and the whole picture as JSON 0.5 s and 91 MB. A node that was killed came back to the same bytes.
 
+**A coast with none** has the same digest and the same garbage in `bench core` on `fifty`, and none of the new code shows in its profile.
+In seven pairs of runs it took 9,251 to 12,420 ns a report before, and 9,840 to 12,259 after. The first of a pair was the faster in six, whichever it was.
+
 **What stands in the way.** The contract's digest is most of the cost, and a digest of blocks' digests would end it. A console costs 0.2 core, once for all consoles, and each frame's clusters are sorted anew.
 Each checkpoint holds the whole register, 7.8 MB as stored, where few of its blocks have changed.
 
