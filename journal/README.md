@@ -102,6 +102,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [logbook](logbook.md) | Where is it kept who did what, and why can a flood not erase it? |
 | [installing](installing.md) | What is in a release, and what of it has been run? |
 | [sign-in](sign-in.md) | How does a person's sign-in outlive its node, when do tokens expire, and what stops idle strangers from shutting everyone out? |
+| [where-the-time-goes](where-the-time-goes.md) | How far is each load from the hardware's limit, and which phase and machine are to blame? |
 | [scale](scale.md) | Do ten coasts fit on 20 small machines, and how is a run of that size checked? |
 | [site-processes](site-processes.md) | How do a thousand sites run as processes, each on its own bad link? |
 | [planner](planner.md) | When does a sector move by itself, and by what measure? |
@@ -168,6 +169,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [busy-machines](busy-machines.md) | Which tests passed only on a large, quiet machine, and was it the test or the system? |
 | [newcomer](newcomer.md) | Can a stranger run it from the guides alone, and does it keep its contract when tested from outside? |
 | [bugs/](bugs) | One file for each bug found since bd2a8d3: how it showed, its cause, its fix and its test |
+| [bug-causes](bug-causes.md) | What caused them, and which rule ended each kind? |
 | [cost-of-fixes](cost-of-fixes.md) | What did those fixes cost, and which formats did they change? |
 | [bugs-found](bugs-found.md) | Which bugs could have lost data or given a wrong answer, and what guards against each now? |
 

@@ -57,3 +57,6 @@ The tree of two earlier sets of changes that CI refused is in the history as 861
 | | | `TestABayThatNoRuleWasTunedOnRaisesNoMoreNeedlessAlertsThanItDid` | 5 for 4, with rest. Ships that radars see among hulls no longer rest |
 | e1519a59 | stopped after 6 minutes, for the fix of H-963 | nothing so far | |
 | 7def9814 | alone; 25 minutes | nothing | |
+
+a353c7cc failed on another machine, after a green run here. `TestWhileTwoReplicasDifferNeitherServes…` met a real hole about once in forty runs: a recorder voted with the error in its snapshot ([recorder](recorder.md#when-two-differ)).
+It is mended, with a test that failed every time before. The 48 newest simulated tests were then run 13 times each, with no failure.
