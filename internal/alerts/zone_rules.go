@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"coastpic/api"
 )
@@ -60,9 +59,11 @@ func (s *scene) checkSpeed(z *zone, i int) {
 
 // checkStay goes on counting while a track coasts, or lies on the boundary.
 func (s *scene) checkStay(z *zone, i int) {
-	t, stay := &s.tracks[i], time.Duration(z.LongestStayS)*time.Second
+	t := &s.tracks[i]
 	if z.ring.Contains(t.Lat, t.Lon) && !s.isDoubtful(i) || s.conditions.begun(s.breach(z, i, api.RuleStay)) && z.touches(t) {
-		s.holdBreach(z, i, api.RuleStay, stay.Milliseconds(), func() string { return fmt.Sprintf("has stayed for over %v in", stay) })
+		s.holdBreach(z, i, api.RuleStay, 1000*z.LongestStayS, func() string {
+			return fmt.Sprintf("has stayed for over the %.5g minutes allowed in", float64(z.LongestStayS)/60)
+		})
 	}
 }
 
