@@ -69,3 +69,9 @@ Offline, seed 31, 120 s, revision 0, with **every** site's reports exact → rou
 | `wrong-frozen` | 0.338 → 0.328 → 0.301 | 1.19 → 1.23 → 2.27 | 0.01 → 0.01 → 0.04 |
 
 A thinned site's clutter lasts longer, since its silence says less: in `few`, false tracks rose from 5.5% to 13%.
+
+## Late fixes
+
+A fix is sent once, so it cannot be thinned, and a part of 1,000 took longer than its 10 s: its vessels were never shown. Fixes are now fitted too, and a part that comes late under a new time is halved.
+A table of 3,000 was shown whole after 66 s on a short link of 19.2 kbit/s, and after 166 and 175 s at 600 ms, where nearly all came late once. 5,000 took 54 s on 64 kbit/s with 2% loss.
+On a link that live reports keep thinned, fixes that miss their first turn wait in the spool.

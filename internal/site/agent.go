@@ -93,7 +93,7 @@ func Run(ctx context.Context, config Config) (err error) {
 
 	running, stop := context.WithCancel(ctx)
 	defer stop()
-	a.fitsLink = !a.isRecording()
+	a.fitsLink = !a.isRecording() || a.Format.remote
 	if a.fitsLink {
 		go a.client.Measure(running)
 	}

@@ -20,7 +20,7 @@ import (
 
 const (
 	// A provider sends a satellite's whole pass at once. These many a second leave room, under the default limit, for as many from the backlog.
-	lateFixesPerSecond, lateFixesInPart = 10_000, 1000
+	lateFixesPerSecond = 10_000
 	// A remote feed is not read while so many wait. Any other cannot be held up, and loses those beyond mostLateFixes.
 	enoughLateFixes, mostLateFixes = 2 * lateFixesPerSecond, 200_000
 )
@@ -100,10 +100,13 @@ func (a *agent) lateReports(timeMs int64) (reports []api.Report) {
 // scanLate stores the late fixes that are due, in parts of their own, and reports whether there were any.
 func (a *agent) scanLate(timeMs int64) bool {
 	reports := a.lateReports(timeMs)
-	for part := range slices.Chunk(reports, lateFixesInPart) {
-		a.store(&api.Scan{TimeMs: timeMs, Tracks: part})
+	if len(reports) == 0 {
+		return false
 	}
-	return len(reports) > 0
+	for _, part := range a.fit(&api.Scan{TimeMs: timeMs, Tracks: reports}) {
+		a.store(part)
+	}
+	return true
 }
 
 // storeLate stores all that still wait as the agent stops, each lot under a time of its own.
@@ -117,7 +120,6 @@ func isOfLateFixes(scan *api.Scan) bool { return len(scan.Tracks) > 0 && scan.Tr
 
 // postLate gives a scan of late fixes a new time if an outage has made it too old to count. Its fixes keep theirs, so none counts twice.
 func (a *agent) postLate(ctx context.Context, scan *api.Scan, until time.Time) error {
-	const tries = 3 // a clock that is slow makes every scan late
 	if a.vocabulary.Load() < api.LateFixesVocabulary {
 		question := &api.Scan{Site: scan.Site, TimeMs: time.Now().UnixMilli() - 2*sector.LateAfterMs} // too old to say that the waters are empty
 		_, err := a.postCounted(ctx, question, until)
@@ -128,8 +130,14 @@ func (a *agent) postLate(ctx context.Context, scan *api.Scan, until time.Time) e
 	if a.vocabulary.Load() < api.LateFixesVocabulary {
 		return errors.New("the cluster would take late fixes for new ones: upgrade it")
 	}
-	for try := range tries {
-		if try > 0 || time.Now().UnixMilli()-scan.TimeMs > sector.LateAfterMs/2 {
+	return a.postInTime(ctx, scan, until, time.Now().UnixMilli()-scan.TimeMs > sector.LateAfterMs/2)
+}
+
+// postInTime halves a scan that has come late even under a new time, since a thin link may not carry it in 10 s.
+func (a *agent) postInTime(ctx context.Context, scan *api.Scan, until time.Time, stale bool) error {
+	const tries, fewFixes = 3, 100 // a clock that is slow makes every scan late
+	for range tries {
+		if stale {
 			sleep.For(ctx, a.pace.reserve(len(scan.Tracks)))
 			scan.TimeMs = a.pace.stamp()
 		}
@@ -137,6 +145,15 @@ func (a *agent) postLate(ctx context.Context, scan *api.Scan, until time.Time) e
 		if err != nil || ack.Counts.Late == 0 {
 			return err
 		}
+		if stale && len(scan.Tracks) > fewFixes {
+			first, second := *scan, *scan
+			first.Tracks, second.Tracks = scan.Tracks[:len(scan.Tracks)/2], scan.Tracks[len(scan.Tracks)/2:]
+			if err := a.postInTime(ctx, &first, until, true); err != nil {
+				return err
+			}
+			return a.postInTime(ctx, &second, until, true)
+		}
+		stale = true
 	}
 	return nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"coastpic/api"
+	"coastpic/api/compact"
 	"coastpic/client"
 	"coastpic/internal/coast"
 	"coastpic/internal/formats/fix"
@@ -111,6 +112,56 @@ func TestLateFixesThatMissTheirTimeAreSentAgainUnderAnother(t *testing.T) {
 	defer mutex.Unlock()
 	if len(scans) != 2 || scans[1].TimeMs <= scans[0].TimeMs || scans[1].Tracks[0].FixMs != nowMs-7_200_000 {
 		t.Errorf("it has sent %+v", scans)
+	}
+}
+
+// The link is so thin that a scan of over 150 fixes comes late, whatever its time.
+func TestLateFixesCrossALinkThatCannotCarryThemAllInTime(t *testing.T) {
+	t.Parallel()
+	const vessels = 500
+	var mutex sync.Mutex
+	var bases compact.Bases
+	accepted := map[uint32]int64{}
+	unpacker, _ := zstd.NewReader(nil)
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		var scan api.Scan
+		packed, _ := io.ReadAll(r.Body)
+		if r.Header.Get("Content-Encoding") == compact.PartEncoding {
+			_, _ = bases.Decode(packed, &scan) // or the fixes are missed
+		} else if plain, err := unpacker.DecodeAll(packed, nil); err == nil {
+			_ = scan.UnmarshalBinary(plain)
+		}
+		ack := api.Acknowledgement{Vocabulary: api.Vocabulary}
+		for _, fix := range scan.Tracks {
+			if len(scan.Tracks) > 150 {
+				ack.Add(fix.Label, api.Late, "")
+			} else {
+				ack.Add(fix.Label, api.Accepted, "")
+				accepted[fix.MMSI] = fix.FixMs
+			}
+		}
+		_ = ack.WriteBinary(w)
+	}))
+	defer node.Close()
+	table, nowMs, rows := filepath.Join(t.TempDir(), "vms.csv"), time.Now().Unix()*1000, []string{}
+	for k := range vessels {
+		rows = append(rows, fmt.Sprintf("120 %d,50.5,-1.2,10,90,0,", 235_000_001+k))
+	}
+	if err := os.WriteFile(table, []byte(strings.Join(rowsOf(nowMs, rows...), "\n")), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	config := Config{Site: "vms", From: table, Format: Remote(true), Dir: t.TempDir(), LimitBytes: 1 << 20}
+	config.Cluster = client.Config{URLs: []string{node.URL}, Patience: time.Minute}
+	config.Logger, config.Metrics = slog.New(slog.DiscardHandler), prometheus.NewRegistry()
+	if err := Run(t.Context(), config); err != nil {
+		t.Fatal(err)
+	}
+	mutex.Lock()
+	defer mutex.Unlock()
+	if len(accepted) != vessels || accepted[235_000_001] != nowMs-7_200_000 {
+		t.Errorf("the fixes of %d vessels were accepted, the first as of %d", len(accepted), accepted[235_000_001])
 	}
 }
 
