@@ -60,12 +60,12 @@ func (s *stitcher) mayTakeLightly(t *strand, h *heard) bool {
 	return r.claimedM2() > t.report.claimedM2() && h.batch.TimeMs-t.updatedMs < slowTurnMs
 }
 
-// isPlain reports whether a strand's history has nothing pending. One that slides, or lies off its vessel, may be being pulled away,
+// isPlain reports whether a strand's history has nothing pending. An echo that slides, or lies off its vessel, may be being pulled away,
 // and only its slip will say that it is the one at fault.
-func (h *history) isPlain() bool {
+func (t *strand) isPlain() bool {
 	const sigmas = 2
-	withinM := sigmas * float64(h.slip.startM)
-	if max(length2(h.slip.smoothM), length2(h.offset)) > withinM*withinM {
+	h, withinM := t.history, sigmas*float64(t.slip.startM)
+	if t.report.MMSI == 0 && max(length2(h.slip.smoothM), length2(h.offset)) > withinM*withinM {
 		return false
 	}
 	return h.slip.stuckMs == 0 && h.idleness.forMs == 0 && h.leap == leap{} && h.creep.plainly == 0 && h.creep.firstM == [2]float32{}
