@@ -15,7 +15,10 @@ The core took 7.2 cores, or 36 µs a ship each second. The target is a tenth of 
   It keeps its place in the memory, so every other reason to wake finds it by id, label, MMSI or place, as before.
 - The audit's sample leaves sleepers out. They have no witness, and so nothing to tell it.
 - One that lies still and has one source is drawn every 16 s, into a **portrait**. The pictures between carry that on by the same process noise. Its bound grows by the most that it can, which is 3% more than it needs.
-  A portrait is dropped at once if its site comes to be widened, or hulls grow likelier. The memory stores it, since it rests on what was known when it was drawn.
+  The memory stores it, since it rests on what was known when it was drawn. Each step draws a sixteenth of them anew, and at least one of each site's. If those have come out wider, so are all of that site's.
+  A list of what could outdate a portrait came first, and the twin test soon found something that it lacked.
+- A new vessel sleeps from its first report, and wakes once when it comes of age. That took the first 40 s of 30,000 anchored ships from 76 to 42 µs a report.
+- A site that is in doubt wakes its sleepers only if it has hung. Otherwise each return of a feed woke the whole ocean for 20 s.
 - No step sorts all ids any more, or makes a listing of each vessel.
 
 | option | why not |

@@ -80,7 +80,7 @@ func (w *waking) addWatersOf(number int) {
 	scale := geo.ScaleAt(max(-south, north))
 	lat, lon := marginM/scale.NorthM, marginM/scale.EastM
 	for g := int32(0); south <= north && int(g) < len(w.outlines); g++ {
-		if o := &w.outlines[g]; south-lat < o.Lat && o.Lat < north+lat && west-lon < o.Lon && o.Lon < east+lon {
+		if o := &w.outlines[g]; !w.asleep[g] && south-lat < o.Lat && o.Lat < north+lat && west-lon < o.Lon && o.Lon < east+lon {
 			w.raise(g, passive)
 		}
 	}

@@ -53,6 +53,9 @@ func outlinesOf(vessels []vessel, s *scene.Scene, sites siteList, now *moment) [
 			if was := e.before.vessels[g]; v.isQuiet(now.TimeMs) && v.id == was.id && v.ambiguous == was.ambiguous {
 				o.dueMs = last.dueMs
 			}
+			if last.sleepsAt(now.TimeMs) && v.staysAsleep(e.before.vessels[g]) {
+				o.dueMs = last.dueMs
+			}
 			o.rested, o.entangled = true, last.entangled
 		}
 		place := group.Cov.Position().Plus(1, group.Spread)

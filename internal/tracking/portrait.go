@@ -1,10 +1,12 @@
 package tracking
 
 import (
+	"maps"
 	"math"
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/coast"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
 	"coastpic/internal/tracking/integrity"
@@ -19,7 +21,6 @@ import (
 type portrait struct {
 	timeMs int64
 	site   int32
-	hulls  [2]float32            // see hullsOf
 	noise  gaussian.Acceleration // by which its covariance grows
 	// boundMps is the most that its bound grows in a second.
 	boundMps float64
@@ -29,19 +30,77 @@ type portrait struct {
 // A portrait is drawn anew this often.
 const portraitForS = restForS
 
-// portray gives the step's memory the portraits that are due.
+// portray gives the step's memory the portraits that are due. If a site's have come out wider than they were carried on to, something
+// has been learned against it, and so all of its are drawn anew.
 func (s *Step) portray(elapsedS int64) {
+	all := s.memory.byID
+	var due []int32
+	for k := range all {
+		if int64(all[k].keepsS) > elapsedS {
+			all[k].keepsS -= uint8(elapsedS)
+		} else {
+			due = append(due, int32(k))
+		}
+	}
+	due = s.withOneOfEachSite(due)
+	former := make([]*portrait, len(due))
+	for k, at := range due {
+		former[k] = all[at].portrait
+	}
+	s.portrayAnew(due)
+	outdated := map[int32]int{} // by site: how many of its portraits were, less a third of those that were not
+	for k, at := range due {
+		if was, now := former[k], all[at].portrait; was != nil && now != nil && was.isNarrowerThan(now) {
+			outdated[was.site] += 3
+		} else if was != nil {
+			outdated[was.site]--
+		}
+	}
+	if maps.DeleteFunc(outdated, func(_ int32, count int) bool { return count <= 0 }); len(outdated) == 0 {
+		return
+	}
+	due = due[:0]
+	for k := range all {
+		if p := all[k].portrait; p != nil && p.timeMs < s.now.TimeMs && outdated[p.site] > 0 {
+			due = append(due, int32(k))
+		}
+	}
+	s.portrayAnew(due)
+}
+
+// withOneOfEachSite adds to some places among the ids, which are in order, that of each site's first strand with a portrait.
+func (s *Step) withOneOfEachSite(places []int32) []int32 {
+	m, ordered := s.memory, len(places)
+	for number := range m.sites {
+		strands := m.sites[number].strands
+		for k := 0; k < len(strands) && s.now.Sites[number].Kind == coast.AIS && s.traits[number].plain; k++ {
+			if !strands[k].asleep || !m.outlines[strands[k].vessel].sleepsStill(m.timeMs) {
+				continue
+			}
+			if at, found := findPlacing(m.byID, m.outlines[strands[k].vessel].id); found && m.byID[at].portrait != nil {
+				if _, listed := slices.BinarySearch(places[:ordered], int32(at)); !listed {
+					places = append(places, int32(at))
+				}
+				break
+			}
+		}
+	}
+	return places
+}
+
+func (o *outline) sleepsStill(timeMs int64) bool {
+	return o.sleepsAt(timeMs) && o.Speed2() < stillBelowMps*stillBelowMps
+}
+
+// portrayAnew replaces the portraits at some places among the ids.
+func (s *Step) portrayAnew(places []int32) {
 	m := s.memory
 	var due []int32
-	for k := range m.byID {
-		p := &m.byID[k]
-		if int64(p.keepsS) > elapsedS {
-			p.keepsS -= uint8(elapsedS)
-			continue
-		}
+	for _, at := range places {
+		p := &m.byID[at]
 		o, forS := &m.outlines[p.place], portraitForS-(int64(p.id)+m.timeMs/secondMs)%portraitForS
-		if p.portrait, p.keepsS = nil, uint8(forS); o.sleepsAt(m.timeMs) && o.Speed2() < stillBelowMps*stillBelowMps {
-			p.keepsS, due = uint8(min(forS, (o.sleepsUntilMs-m.timeMs+secondMs-1)/secondMs)), append(due, int32(k))
+		if p.portrait, p.keepsS = nil, uint8(forS); o.sleepsStill(m.timeMs) {
+			p.keepsS, due = uint8(min(forS, (o.sleepsUntilMs-m.timeMs+secondMs-1)/secondMs)), append(due, at)
 		}
 	}
 	if len(due) == 0 {
@@ -61,6 +120,15 @@ func (s *Step) portray(elapsedS int64) {
 	})
 }
 
+// isNarrowerThan reports whether a portrait, carried on, claims more than a later one.
+func (p *portrait) isNarrowerThan(later *portrait) bool {
+	const slack = 1.005
+	var track api.Track
+	p.carryTo(&track, later.timeMs)
+	own, theirs := (*gaussian.Matrix)(&track.Cov), (*gaussian.Matrix)(&later.track.Cov)
+	return theirs.SigmaM() > slack*own.SigmaM() || later.track.BoundM > slack*track.BoundM+1 || later.track.Flags&^track.Flags != 0
+}
+
 // portray draws a portrait, and reports whether the vessel's later tracks would be no more than that, carried on.
 func (p *painter) portray(to *portrait, l *listing) bool {
 	if len(l.members) != 1 || !p.traits[l.members[0].site].plain {
@@ -70,23 +138,13 @@ func (p *painter) portray(to *portrait, l *listing) bool {
 		return false
 	}
 	in := &p.inputs[0]
-	to.timeMs, to.site, to.hulls = p.timeMs, in.site, hullsOf(p.now.hulls)
+	to.timeMs, to.site = p.timeMs, in.site
 	noise := gaussian.Plane(in.report.livelier(manoeuvres(in.report, true)))
 	to.noise = gaussian.Acceleration(noise.Plus(p.now.marginForTails(l.vessel), noise))
 	last := gaussian.Matrix(to.track.Cov)
 	last.Predict(portraitForS, to.noise)
 	to.boundMps = integrity.Radius(0, 0, last.Speed())
 	return in.report.isStill()
-}
-
-// hullsOf returns the allowances for hulls that widen a lone broadcast.
-func hullsOf(a allowances) [2]float32 { return [2]float32{float32(a.share), float32(a.assumed)} }
-
-// holds reports whether nothing has since been learned that would widen a portrait.
-func (p *portrait) holds(s *Step) bool {
-	const slack = 0.02
-	now := hullsOf(s.now.hulls)
-	return s.traits[p.site].plain && now[0] <= p.hulls[0]+slack && now[1] <= p.hulls[1]+slack
 }
 
 // carryTo sets a track to the portrait's at some later time.
@@ -109,7 +167,7 @@ func (s *Step) carryPortraits(tracks []api.Track) []int32 {
 	parallel.Ranges(len(tracks), grain, func(first, end int) {
 		for k := first; k < end; k++ {
 			prefetch.Value(s.shown[min(k+ahead, end-1)].portrait)
-			if p := s.shown[k].portrait; p != nil && !s.shown[k].joined && p.holds(s) {
+			if p := s.shown[k].portrait; p != nil && !s.shown[k].joined && s.traits[p.site].plain {
 				p.carryTo(&tracks[k], s.now.TimeMs)
 			} else {
 				others[first/grain] = append(others[first/grain], int32(k))
@@ -142,7 +200,6 @@ func (p *portrait) code(c *codec, nowMs int64) {
 	t := &p.track
 	c.times(nowMs, &p.timeMs, &t.SeenMs)
 	integers(c, &p.site)
-	c.smallFloats(&p.hulls[0], &p.hulls[1])
 	c.floats(&p.noise.EE, &p.noise.EN, &p.noise.NN, &p.boundMps)
 	c.text(&t.ID)
 	c.floats(&t.Lat, &t.Lon, &t.Ve, &t.Vn, &t.Existence, &t.HeadingDeg.Value, &t.Extent[0], &t.Extent[1], &t.Extent[2], &t.BoundM)

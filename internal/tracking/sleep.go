@@ -28,12 +28,15 @@ func (v *vessel) fallAsleep(r *rest, g *scene.Group, s *scene.Scene, sites siteL
 			voices++
 		}
 	}
-	fades := v.was != [3]ID{} || v.maybeWas != nil || v.reacquired || v.weaving().EE > 0
-	if fades || !v.isQuiet(now.TimeMs) || now.isCovered(&g.Point) {
+	if !v.isPlainSender() || now.isCovered(&g.Point) {
 		return
 	}
+	dueMs := untilMs + restForS*secondMs
+	if v.provisional || !v.holdsID(now.TimeMs) { // the rules then have only its age to attend to
+		dueMs = min(untilMs, now.TimeMs+youngMs)
+	}
 	*r = rest{
-		steppedMs: now.TimeMs, sleepsUntilMs: untilMs, dueMs: untilMs + restForS*secondMs,
+		steppedMs: now.TimeMs, sleepsUntilMs: min(untilMs, dueMs), dueMs: dueMs,
 		heardMs: v.fix.timeMs, course: [2]float32{float32(g.Ve), float32(g.Vn)}, voices: voices,
 	}
 	for _, i := range g.Members {
@@ -42,14 +45,28 @@ func (v *vessel) fallAsleep(r *rest, g *scene.Group, s *scene.Scene, sites siteL
 	}
 }
 
+// isPlainSender reports whether a vessel is a broadcast of which nothing is in doubt, and nothing fades with time.
+func (v *vessel) isPlainSender() bool {
+	isOwn := func(mmsi uint32) bool { return mmsi == 0 || mmsi == v.mmsi }
+	named := v.id != 0 && isOwn(v.bondMMSI) && isOwn(v.restedMMSI) && !v.conflict && v.took == nil && v.disownedS == 0
+	fades := v.was != [3]ID{} || v.maybeWas != nil || v.reacquired || v.weaving().EE > 0
+	return v.shown && v.existence >= sureFrom && named && !fades && v.standsAlone() && v.isUndoubted()
+}
+
+// staysAsleep reports whether the rules have left a sleeper, which was only a neighbour in their excerpt, as it was.
+func (v *vessel) staysAsleep(was *vessel) bool {
+	return v.isPlainSender() && v.id == was.id && v.ambiguous == was.ambiguous
+}
+
 // sleepsUntilMs returns the first time at which a strand's standing may change with no report, or 0 if it may not sleep.
 func (t *strand) sleepsUntilMs(v *vessel, source *scene.Source, now *moment) int64 {
 	const slowMs = restForS * secondMs // or its reports would wake it more often than reviews do
-	slow := t.gapMs > slowMs || now.TimeMs-t.timeMs >= slowMs
+	slow := t.gapMs > slowMs || now.TimeMs-t.timeMs >= slowMs || t.timeMs == t.sinceMs
 	if !slow || !source.Broadcast || t.isSteady() || source.Standing == scene.Ended || t.report.MMSI != v.mmsi || t.home != v.id {
 		return 0
 	}
-	if !t.plain || t.report.Existence < sureFrom || !t.isSettledIn(v, source) {
+	isFounder := t.timeMs == t.sinceMs && v.foundedMs-t.sinceMs <= secondMs && v.feeds <= 1 && !source.InCrowd // with no past to doubt
+	if !t.plain || t.astray || t.report.Existence < sureFrom || !isFounder && !t.isSettledIn(v, source) {
 		return 0
 	}
 	gapMs := t.report.broadcastGapMs()
@@ -95,6 +112,11 @@ func (g *glance) hasManyAsleep() bool {
 		}
 	}
 	return oneIn*count > len(g.asleep)
+}
+
+// sleepsSince reports whether a vessel sleeps, and began after some time.
+func (w *waking) sleepsSince(g int32, timeMs int64) bool {
+	return w.asleep[g] && w.before.strand(w.before.membersOf(g)[0]).sinceMs > timeMs && len(w.before.membersOf(g)) == 1
 }
 
 // lookAsleep sets the glimpse of a strand whose vessel sleeps, and reports whether there is no more to see.

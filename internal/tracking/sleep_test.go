@@ -22,7 +22,6 @@ type ocean struct {
 
 const oceanShips = 90
 
-// newOcean returns one whose first ship is about to report.
 func newOcean(t *testing.T, restless bool) *ocean {
 	o := &ocean{waters: newWaters(t, 7)}
 	o.restless = restless
@@ -43,7 +42,6 @@ func newOcean(t *testing.T, restless bool) *ocean {
 	})
 	radar := newSensor()
 	o.site(coast.Radar, 0, 0, func() []api.Report { return o.look(radar, o.seen) })
-	o.sail(360)
 	return o
 }
 
@@ -54,7 +52,7 @@ func (o *ocean) has(holds func(t *api.Track) bool) func() bool {
 func TestAnOceanSleepsAndIsDrawnAsIfItWereAwake(t *testing.T) {
 	t.Parallel()
 	asleep, awake := newOcean(t, false), newOcean(t, true)
-	const seconds = 200
+	const seconds = 560
 	share := 0.0
 	for range seconds {
 		asleep.sail(1)
@@ -63,14 +61,14 @@ func TestAnOceanSleepsAndIsDrawnAsIfItWereAwake(t *testing.T) {
 		wantAlike(t, asleep.tracks, awake.tracks)
 		wantAlike(t, asleep.finals[asleep.nowS-1-finalLagS], awake.finals[awake.nowS-1-finalLagS])
 	}
-	if share > 0.1 {
-		t.Errorf("%.2f of the strands are awake, with their neighbours", share)
+	if share > 0.1 || len(asleep.tracks) != oceanShips {
+		t.Errorf("of %d ships, %.2f are awake, with their neighbours", len(asleep.tracks), share)
 	}
 }
 
 func wantAlike(t *testing.T, tracks, awake []api.Track) {
 	t.Helper()
-	if len(tracks) != oceanShips || len(awake) != oceanShips {
+	if len(tracks) != len(awake) {
 		t.Fatalf("there are %d tracks, and %d with no sleep", len(tracks), len(awake))
 	}
 	for k, want := range awake {
@@ -133,6 +131,7 @@ func TestSleepDelaysNoEventOnAnOcean(t *testing.T) {
 			t.Parallel()
 			secondsTo := func(restless bool) (seconds int) {
 				o := newOcean(t, restless)
+				o.sail(360) // so that the first ship is about to report
 				for shows := eventsOnAnOcean[name](o, o.boats[0]); seconds < longestS && !shows(); seconds++ {
 					o.sail(1)
 				}
@@ -148,6 +147,7 @@ func TestSleepDelaysNoEventOnAnOcean(t *testing.T) {
 func TestAnOceanGoesOnAlikeFromItsBytes(t *testing.T) {
 	t.Parallel()
 	o := newOcean(t, false)
+	o.sail(160)
 	for second := range 40 {
 		live, read := o.live, new(tracking.Memory)
 		saved := must(live.MarshalBinary())
@@ -162,4 +162,24 @@ func TestAnOceanGoesOnAlikeFromItsBytes(t *testing.T) {
 			t.Fatalf("second %d differs after its memory has been read back", second)
 		}
 	}
+}
+
+func TestAnOceanSleepsFromItsFirstReportsAndThroughItsFeedsSilence(t *testing.T) {
+	t.Parallel()
+	o := newOcean(t, false)
+	wantAsleep := func(when string) {
+		share := 0.0
+		for range 10 {
+			o.sail(1)
+			share += o.step.AwakeShare() / 10
+		}
+		if share > 0.15 {
+			t.Errorf("%s, %.2f of the strands are awake", when, share)
+		}
+	}
+	o.sail(60)
+	wantAsleep("while a quarter of the ships are new")
+	o.sail(300)
+	o.run(140, nil)
+	wantAsleep("as the feed returns")
 }

@@ -118,7 +118,9 @@ func (w *waking) wakeForSites() {
 			continue
 		}
 		for k := range w.glimpses[number] {
-			w.wake(w.glimpses[number][k].vessel)
+			if seen := &w.glimpses[number][k]; !seen.asleep || s.motion.frozen { // a sleeper has no witness, and is widened as it is drawn
+				w.wake(seen.vessel)
+			}
 		}
 		if w.now.TimeMs-max(s.jumpedMs, s.resumedMs) < latelyMs || w.now.known.site(number, &w.now.Sites[number]).record.MayBeAstray() {
 			w.addWatersOf(number)

@@ -47,7 +47,9 @@ func (w *waking) wakeNamed(final *Memory) {
 		for len(theirs) > 0 && theirs[0].id < own.id {
 			theirs = theirs[1:]
 		}
-		if w.roles[own.place] != awake && (len(theirs) == 0 || theirs[0].id != own.id || w.hasLapsed(&w.outlines[own.place])) {
+		o := &w.outlines[own.place]
+		unconfirmed := (len(theirs) == 0 || theirs[0].id != own.id) && !w.sleepsSince(own.place, final.timeMs)
+		if w.roles[own.place] != awake && (unconfirmed || w.hasLapsed(o)) {
 			w.wake(own.place)
 		}
 	}
