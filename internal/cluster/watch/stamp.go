@@ -23,6 +23,10 @@ func (s stamp) final() bool { return s.revision() == sector.FinalRevision }
 // eager reports whether every replica computes this version, read or not.
 func (s stamp) eager() bool { return s.revision() == 0 || s.final() }
 
+// nearsFinal reports whether a revision outlasts the next step only to be replaced by the final, 1.4 s later. On a large coast
+// nearly every step has one, which would pin two more of the tracker's memories. So its readers then get the final.
+func (s stamp) nearsFinal() bool { return s.revision() == sector.FinalRevision-2 }
+
 // mayFollow reports whether a later version can be the next. Each second's cuts end with a final, unless the finals are behind.
 func (s stamp) mayFollow(before stamp, outOfOrder bool) bool {
 	return s.dueMs() == before.dueMs() || s.dueMs() == before.dueMs()+1000 && (before.final() || outOfOrder)

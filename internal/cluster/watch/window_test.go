@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"coastpic/api"
 	"coastpic/internal/cluster/spill"
@@ -85,4 +87,52 @@ func TestOldPicturesWaitOutsideTheHeap(t *testing.T) {
 			t.Errorf("second %d came back changed, or with %v", second, err)
 		}
 	}
+}
+
+func TestALargeWindowPinsOnlyTheNewestStepThoughScansAreEightSecondsLate(t *testing.T) {
+	for bytes, wantPinned := range map[int]bool{windowBudgetBytes / 10: false, 1000: true} {
+		w, picture := newWindow(), make([]byte, bytes)
+		w.setCurrent(true)
+		for second := 20; second <= 30; second++ {
+			for _, revision := range []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 10} {
+				w.add([]Cut{{Version: versionOf(second-revision, revision), Binary: func() []byte { return picture }}})
+			}
+			w.shrink()
+		}
+		newest, _ := w.find(stamp(versionOf(22, 8)), 0)
+		before, absent := w.find(stamp(versionOf(21, 8)), 0)
+		if newest == nil || absent || (before != nil) != wantPinned {
+			t.Errorf("with pictures of %d bytes it holds %v of the newest step and %v of the one before, which it denies: %v", bytes, newest, before, absent)
+		}
+	}
+}
+
+func TestAReaderOfTheNewestRevisionWaitsForTheFinalOnlyIfThatMayHaveGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWindow()
+		add := func(second, revision int) { w.add([]Cut{{Version: versionOf(second, revision)}}) }
+		newestOf := func(second int64) int {
+			known, _ := w.cuts()
+			return awaitNearFinal(t.Context(), w.cuts, known, firstMs+1000*second).newestOf(firstMs + 1000*second).revision()
+		}
+		add(1, 7)
+		add(0, 8)
+		go func() {
+			time.Sleep(400 * time.Millisecond)
+			add(-2, 10)
+			time.Sleep(600 * time.Millisecond)
+			add(9, 0)
+			time.Sleep(400 * time.Millisecond)
+			add(-1, 10)
+			time.Sleep(600 * time.Millisecond)
+			add(10, 0)
+			time.Sleep(400 * time.Millisecond)
+			add(0, 10)
+		}()
+		fresh := newestOf(0)
+		time.Sleep(1100 * time.Millisecond)
+		if other, aged := newestOf(1), newestOf(0); fresh != 8 || other != 7 || aged != 10 {
+			t.Errorf("they get revisions %d, %d and %d", fresh, other, aged)
+		}
+	})
 }
