@@ -42,6 +42,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [random-rings](random-rings.md) | Which multiplying loops were still overconfident, and what did catching them cost? |
 | [circulation](circulation.md) | What gives away a loop whose gain seems whole? |
 | [headline-loops](headline-loops.md) | Why did honest radars that keep an acceleration pass for loops? |
+| [heap-room](heap-room.md) | How much room does the collector get, and what pins the heap? |
 | [honest-relays](honest-relays.md) | How is an honest relay told from a loop that multiplies? |
 | [false-witnesses](false-witnesses.md) | When are two sources only one witness? |
 | [fleets](fleets.md) | Why did the audit move and melt a fleet? |

@@ -84,5 +84,5 @@ On two cores, two replicas each began again at a bookmark four times, about 11 s
 
 - Rest among hulls. It needs the wander of echoes to be averaged in the glance.
 - A vessel with no news is still drawn and saved each second, which the ocean cannot afford.
-- State in flat arrays without pointers. A node's heap budget is still 1,700 MiB.
+- State in flat arrays without pointers.
 - The full coast between two centres on a quiet machine.
