@@ -122,7 +122,7 @@ func (s *Step) portrayAnew(places []int32) {
 
 // isNarrowerThan reports whether a portrait, carried on, claims more than a later one.
 func (p *portrait) isNarrowerThan(later *portrait) bool {
-	const slack = 1.005
+	const slack = 1.02 // what is allowed for hulls may creep up by half a percent every few seconds
 	var track api.Track
 	p.carryTo(&track, later.timeMs)
 	own, theirs := (*gaussian.Matrix)(&track.Cov), (*gaussian.Matrix)(&later.track.Cov)
