@@ -55,8 +55,9 @@ func TestAfterAnOutageThePresentIsBackInTenSecondsAndEverySecondGetsItsFinal(t *
 		t.Run(length.String(), func(t *testing.T) {
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) {
-				a := startBusy(t, 0.4)
-				sleepIntoStretch(8000)
+				a := startBusy(t, 0.7)
+				time.Sleep(15 * time.Second)
+				sleepIntoStretch(14_000)
 				from := time.Now().Add(-15 * time.Second)
 				a.stopAllFor(length)
 				t.Log("on time after", a.awaitOnTime(10*time.Second))
