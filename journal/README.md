@@ -86,7 +86,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [handover](handover.md) | How does a sector get past a step that panics, and what does it keep when its rules change? |
 | [one-snapshot](one-snapshot.md) | What replaced the handover, and who finishes the old rules' records? |
 | [waiting-for-mail](waiting-for-mail.md) | How long does a final wait for its neighbours? |
-| [present-first](present-first.md) | How do live pictures overtake late finals? |
+| [present-first](present-first.md) | How do live pictures overtake late finals, and what gives way when cores are short? |
 | [catalogue](catalogue.md) | What replaced history's gossip, and who encodes it? |
 | [object-store](object-store.md) | Where does old history go, if not on every disk? |
 | [directory](directory.md) | Where are the facts about the whole coast kept? |

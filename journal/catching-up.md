@@ -4,7 +4,7 @@
 and, if every replica is behind, has the log leave out four live steps in five. On three cores a node under the hard load, pictures are back 2 to 9 s after an outage, where they took 16.
 **Memory misses its limit** (2.9 to 3.1 GiB in outages, against 2.5), and so does the worst return (limit 8 s).
 
-*Leaps have since been [deleted](recorder.md), and bookmarks are saved only when needed.*
+*Leaps have since been [deleted](recorder.md), and so has [the hurry](present-first.md#short-of-cores). Bookmarks are saved only when needed.*
 
 ## The problem
 

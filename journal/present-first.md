@@ -1,7 +1,8 @@
 # The present comes first
 
 **Outcome.** Live steps overtake finals that wait for mail, or that an outage has left behind. The work before the first picture no longer grows with the outage.
-**The target of pictures on time 10 s after the nodes start is missed:** the sites' repeats now take most of the cores.
+They also overtake when a sector is [short of cores](#short-of-cores), which replaced the hurry.
+**The target of pictures on time 10 s after the nodes start is not shown for the full coast on two cores:** see [what stands in the way](#what-stands-in-the-way).
 
 ## The problem
 
@@ -59,7 +60,7 @@ Meanwhile the live steps learn nothing new about the sites, so it lasts three mi
 The machine was quieter for the last row, so do not take all of that for a gain. Late finals cost a third more memory.
 The sites sent each report a hundred times. In a profile of the first ten seconds, the steps had under a third of a node's time. So the next gain must come from the gateway.
 
-**The hurry and resting stay.** Even the lighter runs still hurried. Under a steady overload, overtaking only puts work off, while a hurry saves a fifth of it ([P-3](bugs/P-3-shed-seconds.md)). Without resting, the overloaded run was the worst.
+**The hurry and resting stayed, at first.** Even the lighter runs still hurried. Under a steady overload, overtaking only puts work off, while a hurry saves a fifth of it ([P-3](bugs/P-3-shed-seconds.md)). Without resting, the overloaded run was the worst.
 
 ## Wrong guesses
 
@@ -81,3 +82,63 @@ The sites sent each report a hundred times. In a profile of the first ten second
 | the largest node's peak, MiB | 3,672, 3,652, 3,415 | **6,931, 5,146, 6,427** |
 
 The third run had four more late seconds. **Memory rose by three quarters, and not by the third that the small runs showed.** That breaks D59's limit of 4 GiB, and has not been profiled.
+
+## Short of cores
+
+Four things went wrong together. They were seen in `make outages` on two cores a node, and on separate machines under five and ten coasts.
+
+| what | why |
+| --- | --- |
+| Replicas began again at a bookmark every 11 s | A bookmark is as old as its finals. The replica ahead had a backlog too, so each new run began as far behind |
+| Pictures came back, and were late again in bursts | Overtaken finals gave way only once pictures were 2.5 s late, and only until 30 had queued. After five times their backlog, the live steps waited for them |
+| Overload fed itself | A late peer recalled the recorder, on a node that was as short. Each lane had as many steps under way as cores, and each step holds 100 MB |
+| Verdicts stopped | With a minute of steps queued, a replica reads its log only as fast as it computes. All three did so at once |
+
+### What we built
+
+- **A sector that is behind overtakes,** whatever the cause. The tick that said *hurry* now says *behind*. That takes the finals, about half of the work, out of the pictures' way. The hurry saved a fifth, and left out four pictures in five.
+- **Steps have ranks** (`deadline/rank.go`): on time, late, overtaken. Each takes the time that the better ones leave, and a sixth if they leave none, so that bookmarks and history still advance. The sixth was not tuned.
+- **A replica that is behind drops its steps.** It begins again at once only beside one that keeps up. Otherwise it *gives up*: it records, and tries again when its node has room, with a wait that doubles.
+- **Duplicates go first.** Every node works out one *keeper* for each sector. A node that gains nothing for 8 s gives up its other replicas, one at a time. That halves a cluster's steps, at the price of the check of digests and of a failover without a gap.
+- **One replica always records** once the queues are nearly full, and gives the verdicts. The full queue is what bounds the others' memory.
+- **Bookmarks are saved all the time** where a sector's steps take over half of a node's time.
+
+### The figures
+
+These are of the simulation (`trial/bubble/behind_test.go`), where a node has one core and only steps take time. *Load* is the share of it that a sector needs.
+
+| | before | now |
+| --- | --- | --- |
+| loads of 1.6, 4 and 4, after an outage: new beginnings in four minutes | 14 | 2 at most |
+| a load of 1.3 | still late after 45 s | on time 32 to 37 s after it began, with every second |
+| a load of 6 | scans refused after 2 min 15 s | none in four minutes, also with a node down |
+| a sector of 0.6 beside one of 4 | late after 1 min 43 s | on time throughout |
+| three sectors of 0.7 on three nodes | still late after 50 s, with all else here built | on time within 35 s |
+
+The last late picture after an outage of 35 s, in seconds from the nodes' start. One run each:
+
+| load | the outage began | with the hurry | without | and with bookmarks |
+| --- | --- | --- | --- | --- |
+| 0.4 | 3 s into a stretch; 14 s | 1; 8 | 1; 8 | 1; 8 |
+| 0.6 | the same | 3; 15, with seconds left out | 3; 13 | 3; 5 |
+| 0.8 | the same | 6; 19, with seconds left out | 6; 21 | 6; 6 |
+
+So for one outage, it is the steps since the last snapshot that count, and nothing else that we built helps.
+
+On real nodes, `fifty` from plain sites on two cores each was late for 4 s after an outage of 35 s, and its finals had caught up after 13 s. One run, on a busy machine.
+
+With `fifty`, a second of overtaken finals keeps 0.6 MB in the heap, and a second of queued live steps 0.4 MB. To pack the live memory for their snapshots adds a ninth to the live steps.
+
+### Wrong guesses
+
+- **That an old reserve would keep a cold start's steps dear.** With the reserve fixed at second 12, 20 or 45 of `fifty`, 39 to 40% of the vessels were awake at second 120, as without. So we did not build a reserve that moves on, which needs a third final memory in each snapshot.
+- **That a keeper could give up like any other.** Two runs in six then ended with one sector computed twice, and two on one node.
+- **That a recorder could always try.** While the others' queues are full, its recovery stops the verdicts.
+
+### What stands in the way
+
+- **The full coast needs more than two cores of a Xeon with no fault at all.** At a353c7cc both nodes that computed were at 195%, and fell behind by 0.4 s a second. No order of work mends that.
+- **The steps since the snapshot cannot be left out.** The live memory could begin at the snapshot, but the alerts that those seconds raised would be lost.
+- **After three minutes the live steps wait for the finals,** since they learn about the sites only from those. A sector that is still short then stands still for its whole backlog.
+- **A sector with one replica up** gives no verdicts once it is a minute late. That needs a second sector, which only judges, beside the one that computes.
+- **Late reports bring no revision** while the live steps overtake ([K-35](bugs/K-35-open.md)).

@@ -78,7 +78,7 @@ The last is noticed only when the rules see the vessel. A vague track that is fi
 | 7def9814 | 4 | 17 s throughout, and in bursts until 83 s | 5 s | 3,745 MiB |
 | 7def9814 | 2 | all the 100 s, and from 9 s before the first outage | 46 s | 4,241 MiB |
 
-On two cores, two replicas each began again at a bookmark four times, about 11 s apart, since they were far behind another. One's log shows that it replayed from the first outage each time, so that work is wasted. On four cores none did so. Not mended.
+On two cores, two replicas each began again at a bookmark four times, about 11 s apart, since they were far behind another. One's log shows that it replayed from the first outage each time, so that work is wasted. On four cores none did so. [That has been mended](present-first.md#short-of-cores).
 
 ## Not done
 

@@ -311,12 +311,14 @@ func TestAReplicaThatStaysFarBehindBeginsAgainAtABookmark(t *testing.T) {
 			}
 		}})
 		keepPosting(t, c)
-		time.Sleep(40 * time.Second)
+		time.Sleep(30 * time.Second)
+		sleepIntoStretch(9500) // so it begins again late in one. Early in one, the checkpoint is newer than any bookmark
 		slow.Store(true)
 		for began := time.Now(); time.Since(began) < time.Minute && !strings.Contains(c.Trace(), "begins again at a bookmark"); {
 			time.Sleep(100 * time.Millisecond)
 		}
 		slow.Store(false)
+		t.Log("it begins again", time.Now().UnixMilli()%sector.StretchMs, "ms into a stretch")
 		time.Sleep(4 * time.Second)
 		if trace := c.Trace(); strings.Count(trace, "begins again at a bookmark") != 1 || !strings.Contains(trace, `"took a bookmark" node=n1`) {
 			t.Error("it has not begun again at a bookmark, once")
