@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"sync/atomic"
 
 	"coastpic/internal/cluster/archive/shelf"
@@ -42,7 +43,19 @@ type commissioned struct {
 
 type commissionedFile struct {
 	startMs int64
-	content []byte
+	bytes   int64
+	pieces  net.Buffers // none if it is too large
+}
+
+func (f *commissionedFile) Write(b []byte) (int, error) {
+	const mostBytes = 128 << 20
+	f.bytes += int64(len(b))
+	if f.bytes > mostBytes {
+		f.pieces = nil
+	} else {
+		f.pieces = append(f.pieces, bytes.Clone(b))
+	}
+	return len(b), nil
 }
 
 // recorder returns the node that is to encode the open stretch's reports, if there is one.
@@ -85,10 +98,10 @@ func (h *History) serveCommission(ctx context.Context, question []byte) (io.Read
 	}
 	answer, feed := io.Pipe()
 	go func() {
-		var whole bytes.Buffer
-		err := a.encodeCommission(ctx, c, io.MultiWriter(feed, &whole))
+		file := &commissionedFile{startMs: c.StartMs}
+		err := a.encodeCommission(ctx, c, io.MultiWriter(feed, file))
 		if err == nil {
-			a.commissioned.last.Store(&commissionedFile{c.StartMs, whole.Bytes()})
+			a.commissioned.last.Store(file)
 		}
 		feed.CloseWithError(err)
 	}()
@@ -134,13 +147,13 @@ func (a *Archive) eachLogged(ctx context.Context, first, last uint64, each func(
 
 // take returns the bytes of a seal's file of reports, if they seem to be the ones that were encoded here. It does so only once,
 // in case they then fail their checksum.
-func (c *commissioned) take(seal *shelf.Seal) []byte {
+func (c *commissioned) take(seal *shelf.Seal) net.Buffers {
 	file := c.last.Load()
 	if file == nil || file.startMs > seal.StartMs || !c.last.CompareAndSwap(file, nil) {
 		return nil
 	}
-	if file.startMs < seal.StartMs || int64(len(file.content)) != seal.Table.Bytes {
+	if file.startMs < seal.StartMs || file.bytes != seal.Table.Bytes {
 		return nil
 	}
-	return file.content
+	return file.pieces
 }

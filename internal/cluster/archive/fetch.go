@@ -173,8 +173,8 @@ func (a *Archive) fetch(ctx context.Context, s catalogue.Stretch, accept func(*s
 func (a *Archive) fetcher(ctx context.Context, source Blobs, s catalogue.Stretch, limit *rate.Limiter) shelf.Fetch {
 	return func(seal *shelf.Seal, file shelf.File, offset int64, to io.Writer) error {
 		if file == shelf.TableFile && offset == 0 {
-			if content := a.commissioned.take(seal); content != nil {
-				_, err := to.Write(content)
+			if pieces := a.commissioned.take(seal); pieces != nil {
+				_, err := pieces.WriteTo(to)
 				return err
 			}
 		}
