@@ -3,12 +3,14 @@ package bubble_test
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/replica"
 	"coastpic/internal/trial/bubble"
 )
 
@@ -87,6 +89,42 @@ func TestASectorThatFillsDividesUnaidedAndIsSoonOnTimeAgain(t *testing.T) {
 		a.checkNoneRefused()
 		a.checkAllKept()
 	})
+}
+
+// Each cut of power comes soon after the planner has acted, and strikes any node.
+func TestThePlannersWorkOutlastsCutsOfPower(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*divisionRuns; seed++ {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			t.Parallel()
+			bubble.Test(t, func(t *testing.T) {
+				random := rand.New(rand.NewPCG(seed, 0))
+				a := startCostly(t, bubble.Plan{Nodes: 4 + int(seed%3)}, 6, 6)
+				for range 2 {
+					for before, began := a.unaskedMoves(), time.Now(); a.unaskedMoves() == before && time.Since(began) < time.Minute; {
+						time.Sleep(250 * time.Millisecond)
+					}
+					time.Sleep(time.Duration(random.ExpFloat64() * float64(10*time.Second)))
+					struck := a.Machines[random.IntN(len(a.Machines))]
+					struck.CutPower()
+					time.Sleep(time.Duration(2+random.IntN(15)) * time.Second)
+					struck.Start()
+				}
+				time.Sleep(100 * time.Second)
+				a.awaitOnTime(0)
+				status := a.status()
+				for _, s := range status.Sectors {
+					computing := slices.DeleteFunc(s.Heard, func(r replica.Status) bool { return r.Phase != replica.Current })
+					if len(computing) < 2 || s.Parting {
+						t.Errorf("%s has not settled: %+v", s.ID, s)
+					}
+				}
+				if t.Log(a.unaskedMoves(), "changes leave", a.placement()); len(status.Sectors) != 2 {
+					t.Errorf("there are %d sectors", len(status.Sectors))
+				}
+				a.checkAllKept()
+			})
+		})
+	}
 }
 
 func TestNothingMovesForAStallAndStatusSaysWhatAShortSectorNeeds(t *testing.T) {
