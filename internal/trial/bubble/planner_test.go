@@ -91,6 +91,24 @@ func TestASectorThatFillsDividesUnaidedAndIsSoonOnTimeAgain(t *testing.T) {
 	})
 }
 
+// Its finals have then been put off, and both its load and its seams are weighed by old ones.
+func TestASectorThatHasLongBeenOverloadedDividesOnceThereAreSpareNodes(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		a := startAnchorages(t, bubble.Plan{Nodes: 5}, 11, 11)
+		a.Machines[4].Kill() // so the planner waits
+		setStepCost(a.Cluster, 30*time.Millisecond)
+		time.Sleep(20 * time.Second)
+		a.Machines[4].Start()
+		time.Sleep(80 * time.Second)
+		if sectors := len(a.status().Sectors); sectors != 2 {
+			t.Fatalf("there are %d sectors", sectors)
+		}
+		a.awaitOnTime(time.Minute)
+		a.checkAllKept()
+	})
+}
+
 // Each cut of power comes soon after the planner has acted, and strikes any node.
 func TestThePlannersWorkOutlastsCutsOfPower(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*divisionRuns; seed++ {
