@@ -68,6 +68,7 @@ If the recorder's own node has room, nothing moves at all. In 200 random cluster
 **A new cluster** dealt its sectors out in turn. Of five coasts on six nodes, one node then computed the two largest, with 396 sites and the strait. Now the largest choose first, and the most is 244.
 
 **Dividing** needs the sector alone to be busy on every node that computes it, and no backlog from the sites. It also needs the node to have used more of its machine than other programs have.
+On separate machines a live step took 600 to 1,000 ms for the first 30 s of the coast, and 200 afterwards. So a sector whose log leaps to three times its recent rate stays whole for 45 s.
 
 In the simulation a sector filled from 0.4 of a machine to 1.4 in 30 s, beside three spare nodes. No scan was refused. By where the half minute fell, it was on time 0 to 27 s after it had filled.
 

@@ -37,7 +37,8 @@ func (n *node) sample(returns []censusReturn) planner.Sample {
 	sample := planner.Sample{TimeMs: time.Since(n.startedAt).Milliseconds(), Cluster: planner.Cluster{Centres: centres}}
 	for index, s := range n.layout().Sectors {
 		measured := planner.Sector{ID: s.ID, Replicas: n.replicasOf(index), Loads: map[string]float64{}, Divisible: len(s.Regions) > 1}
-		measured.Witnesses = n.log.State(s.ID).Witnesses
+		state := n.log.State(s.ID)
+		measured.Witnesses, measured.BytesPerS = state.Witnesses, float64(state.BytesPerS)
 		for _, status := range n.replicas.Statuses(index) {
 			measured.Loads[status.Node] = status.Load
 			if status.Yields {

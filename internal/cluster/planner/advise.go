@@ -51,6 +51,7 @@ type Sector struct {
 	// Recorders are those of its replicas that leave the steps to the others while those are well. Their loads do not count.
 	Recorders []string
 	Divisible bool
+	BytesPerS float64 // that it logs
 }
 
 // Action is one change. The zero one is none.

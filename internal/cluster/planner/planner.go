@@ -1,9 +1,6 @@
 package planner
 
-import (
-	"maps"
-	"slices"
-)
+import "slices"
 
 const (
 	// Nothing is done for calmMs after any trouble, nor for a node that has been busy for less than lastsMs.
@@ -30,14 +27,14 @@ type Planner struct {
 	reports, late      int
 	// busyMs has, by node, its time over Busy less its time under that, up to lastsMs. The map is only ever replaced.
 	busyMs map[string]int64
-	// dividedMs says when each sector was last told to divide. If that came to nothing, others have their turn. Likewise.
-	dividedMs map[string]int64
+	pasts  map[string]past // by sector. Likewise
 }
 
 // Next returns the change to make after a sample, or the zero one. The caller takes the next once that is done.
 func (p Planner) Next(s Sample) (Planner, Action) {
 	next := p
 	next.timeMs, next.reports, next.late, next.busyMs = s.TimeMs, s.Reports, s.Late, map[string]int64{}
+	next.pasts = p.follow(s)
 	if s.Troubled || p.troubledMs == 0 {
 		next.troubledMs = s.TimeMs
 	}
@@ -61,16 +58,40 @@ func (p Planner) Next(s Sample) (Planner, Action) {
 	}
 	s.Sectors = slices.Clone(s.Sectors)
 	for i, sector := range s.Sectors {
-		s.Sectors[i].Divisible = sector.Divisible && s.TimeMs > p.dividedMs[sector.ID]+2*lastsMs
+		s.Sectors[i].Divisible = sector.Divisible && s.TimeMs > next.pasts[sector.ID].wholeUntilMs
 	}
 	action, _ := s.Advise()
-	if action.Divide {
-		next.dividedMs = map[string]int64{}
-		maps.Copy(next.dividedMs, p.dividedMs)
-		next.dividedMs[action.Sector] = s.TimeMs
+	if action.Divide { // if that comes to nothing, others have their turn
+		next.pasts[action.Sector] = past{next.pasts[action.Sector].bytesPerS, s.TimeMs + 2*lastsMs}
 	}
 	if action != (Action{}) {
 		clear(next.busyMs) // steps are slow while a new replica catches up, and the roles may change
 	}
 	return next, action
+}
+
+// past is what is remembered of one sector.
+type past struct {
+	bytesPerS    float64 // of late
+	wholeUntilMs int64   // it is not to divide before then
+}
+
+// follow notices sites that begin at once. Every vessel is then new, and the steps cost several times what they will.
+func (p Planner) follow(s Sample) map[string]past {
+	const coldForMs, averagedMs, leap = 45_000, 10_000, 3
+	pasts, weight := map[string]past{}, min(1, float64(s.TimeMs-p.timeMs)/averagedMs)
+	for _, sector := range s.Sectors {
+		own, known := p.pasts[sector.ID]
+		if !known { // a new half's log leaps too, but its vessels are not new
+			for _, other := range p.pasts {
+				own.bytesPerS = max(own.bytesPerS, other.bytesPerS)
+			}
+		}
+		if sector.BytesPerS > leap*own.bytesPerS {
+			own.wholeUntilMs = s.TimeMs + coldForMs
+		}
+		own.bytesPerS += weight * (sector.BytesPerS - own.bytesPerS)
+		pasts[sector.ID] = own
+	}
+	return pasts
 }

@@ -161,6 +161,27 @@ func TestOnlyALoadThatLastsInACalmClusterIsActedOn(t *testing.T) {
 	}
 }
 
+func TestASectorDividesAsItFillsButNotAsItsSitesBegin(t *testing.T) {
+	for name, c := range map[string]struct {
+		bytesPerS func(second int) float64
+		want      int
+	}{
+		"it fills":        {func(second int) float64 { return 6e6 + 3e5*float64(min(max(second-100, 0), 30)) }, 107},
+		"its sites begin": {func(second int) float64 { return 1e4 + 8e6*float64(min(max(second-99, 0), 1)) }, 149},
+	} {
+		got := firstAction(func(second int, s *Sample) {
+			s.Cluster = overloaded()
+			if second < 100 {
+				s.Cluster = strait(0.3, apart, 4, 4, 4, 4)
+			}
+			s.Sectors[0].BytesPerS = c.bytesPerS(second)
+		})
+		if got != c.want {
+			t.Errorf("%s: it divides at %d s, want %d", name, got, c.want)
+		}
+	}
+}
+
 func TestASectorThatCannotBeCutLeavesAnotherItsTurn(t *testing.T) {
 	c := strait(1.2, apart, 4, 4, 4, 4, 4, 4, 4).with(sectorOn("s2", 0.9, "n4", "n5", "n6"))
 	c.Sectors[1].Divisible = true

@@ -127,7 +127,7 @@ func TestThePlannersWorkOutlastsCutsOfPower(t *testing.T) {
 					time.Sleep(time.Duration(2+random.IntN(15)) * time.Second)
 					struck.Start()
 				}
-				time.Sleep(100 * time.Second)
+				time.Sleep(130 * time.Second)
 				a.awaitOnTime(0)
 				status := a.status()
 				for _, s := range status.Sectors {
