@@ -105,6 +105,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [sign-in](sign-in.md) | How does a person's sign-in outlive its node, when do tokens expire, and what stops idle strangers from shutting everyone out? |
 | [where-the-time-goes](where-the-time-goes.md) | How far is each load from the hardware's limit, and which phase and machine are to blame? |
 | [scale](scale.md) | Do ten coasts fit on 20 small machines, and how is a run of that size checked? |
+| [cost-of-sectors](cost-of-sectors.md) | What do more sectors add to the cost of a report? |
 | [site-processes](site-processes.md) | How do a thousand sites run as processes, each on its own bad link? |
 | [planner](planner.md) | When does a sector move by itself, and by what measure? |
 | [growth](growth.md) | Who moves logs between nodes, and how does their history follow? |

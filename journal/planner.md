@@ -77,5 +77,6 @@ In the simulation a sector filled from 0.4 of a machine to 1.4 in 30 s, beside t
 
 ## What is left
 
+- It has divided only in the simulation. The one machine that we had was too busy with other programs, and the planner then rightly does not.
 - A division waits for the next half minute, where history's files end. That is most of the time for which a strait is late.
 - It does not clear a large node of a quiet sector to make room for a crowd. `rebalance` and `divide` still choose nodes by bytes logged.
