@@ -70,14 +70,12 @@ func (f *fleet) matchBatch(first, end int, before []*vessel, sensors *sensors) (
 	for len(before) > 0 {
 		loseFirst()
 	}
-	copies := make([]vessel, len(m.awake))
-	for k, i := range m.awake {
+	for _, i := range m.awake { // each is allocated apart, or one that dozes would keep its whole batch alive
 		if f.vessels[i] != nil {
-			copies[k] = *f.vessels[i]
+			f.vessels[i] = new(*f.vessels[i])
 		} else {
-			copies[k].ID, copies[k].BornMs, m.born = f.tracks[i].ID, f.timeMs, append(m.born, i)
+			f.vessels[i], m.born = &vessel{ID: f.tracks[i].ID, BornMs: f.timeMs}, append(m.born, i)
 		}
-		f.vessels[i] = &copies[k]
 	}
 	return m
 }
