@@ -26,6 +26,8 @@ type radarRun struct {
 	targets, fromS int
 	// each is called at every second, with the lock held.
 	each func(r *radarRun, second int)
+	// refusal, if set, is the status for differences, as from a proxy.
+	refusal int
 
 	mu       sync.Mutex
 	bases    map[string]*compact.Bases
@@ -62,6 +64,9 @@ func (r *radarRun) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		plain, _ := unpacker.DecodeAll(body, nil)
 		err = got.UnmarshalBinary(plain)
 		r.exact += len(got.Tracks)
+	} else if r.refusal != 0 {
+		w.WriteHeader(r.refusal)
+		return
 	} else {
 		_, err = r.bases[request.Host].Decode(body, &got)
 	}
@@ -221,5 +226,14 @@ func TestALongLinkThatLosesPacketsCarriesAsMuchAsWithExactReports(t *testing.T) 
 	r := (&radarRun{link: &network{roundTrip: 4 * sec, loss: 0.03}, targets: 500, fromS: 30}).run(t)
 	if r.percent() < 60 { // as in TestALinkThatCouldCarryTheScansDoes
 		t.Error(r)
+	}
+}
+
+func TestWhatRefusesDifferencesIsSentWholeScans(t *testing.T) {
+	for _, status := range []int{http.StatusUnsupportedMediaType, http.StatusBadRequest} {
+		r := (&radarRun{link: &network{roundTrip: 600 * ms}, targets: 430, refusal: status}).run(t)
+		if r.percent() < 100 {
+			t.Errorf("with %d: %v", status, r)
+		}
 	}
 }
