@@ -91,7 +91,7 @@ Four things went wrong together. They were seen in `make outages` on two cores a
 | --- | --- |
 | Replicas began again at a bookmark every 11 s | A bookmark is as old as its finals. The replica ahead had a backlog too, so each new run began as far behind |
 | Pictures came back, and were late again in bursts | Overtaken finals gave way only once pictures were 2.5 s late, and only until 30 had queued. After five times their backlog, the live steps waited for them |
-| Overload fed itself | A late peer recalled the recorder, on a node that was as short. Each lane had as many steps under way as cores, and each step holds 100 MB |
+| Overload fed itself | A late peer recalled the recorder, on a node that was as short. Each lane had as many steps under way as cores, and each step holds 200 MB |
 | Verdicts stopped | With a minute of steps queued, a replica reads its log only as fast as it computes. All three did so at once |
 
 ### What we built
@@ -126,6 +126,10 @@ The last late picture after an outage of 35 s, in seconds from the nodes' start.
 So for one outage, it is the steps since the last snapshot that count, and nothing else that we built helps.
 
 On real nodes, `fifty` from plain sites on two cores each was late for 4 s after an outage of 35 s, and its finals had caught up after 13 s. One run, on a busy machine.
+
+`make outages` ran once on four cores a node, on a machine so busy that each got about one. It failed on every count, and is no measure of speed. One replica computed and two recorded, and none began again.
+But that one reached 4,491 MiB. Of 3.5 GB alive, 2 GB were the trackers' memories, which steps hold while they wait between their stages. So a lane with a backlog now has two steps under way, or three on over four cores.
+Overtaken finals have one while the live steps are behind.
 
 With `fifty`, a second of overtaken finals keeps 0.6 MB in the heap, and a second of queued live steps 0.4 MB. To pack the live memory for their snapshots adds a ninth to the live steps.
 

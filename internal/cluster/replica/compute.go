@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -73,14 +74,24 @@ func (l *lane) leave() {
 	}
 }
 
-// mostUnderWay keep the cores full, since each step spreads over them. Each holds 100 MB of a coast, and takes threads from admission.
-func mostUnderWay() int { return min(max(2, parallel.Cores), 3) }
+// mostUnderWay is how many steps a lane may have when it lets in a cut's. Each spreads over the cores, so a few keep those full.
+// More would take threads from admission, and each holds 200 MB of a coast.
+func (r *replica) mostUnderWay(next *sector.Cut) int64 {
+	switch behind := r.stepsBehind(); {
+	case isOvertaken(next) && behind: // it would only wait between its stages
+		return 1
+	case !isOvertaken(next) && !behind:
+		return math.MaxInt64
+	case parallel.Cores > 4:
+		return 3
+	}
+	return 2
+}
 
 // letIn keeps a backlog from filling every stage.
 func (r *replica) letIn(ctx context.Context, l *lane, steps <-chan step, begun chan<- step) {
-	most := int64(mostUnderWay())
 	for s := take(ctx, steps); s != nil; s = take(ctx, steps) {
-		for l.underWay.Load() >= most && (isOvertaken(s[0]) || r.stepsBehind()) && ctx.Err() == nil {
+		for l.underWay.Load() >= r.mostUnderWay(s[0]) && ctx.Err() == nil {
 			take(ctx, l.left)
 		}
 		l.underWay.Add(1)

@@ -23,7 +23,7 @@ func TestABacklogHasNoMoreStepsUnderWayThanCores(t *testing.T) {
 			in <- s
 		}
 		go r.letIn(t.Context(), new(lane), in, begun)
-		if time.Sleep(time.Second); len(begun) != mostUnderWay() || len(begun) > max(2, parallel.Cores) {
+		if time.Sleep(time.Second); len(begun) < 2 || len(begun) > min(3, max(2, parallel.Cores)) {
 			t.Errorf("%d have begun", len(begun))
 		}
 	})
