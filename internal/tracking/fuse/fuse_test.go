@@ -124,23 +124,59 @@ func TestFusionComesNearTheLeastAreaAndStaysAboveTheFloor(t *testing.T) {
 	}
 }
 
-// The truth is at the origin. The worst correlation is that all the errors are one error, each seen through its own covariance.
+// errAlike puts the truth at the origin. The worst correlation is that all the errors are one error, each seen through its own covariance.
+func errAlike(estimates []fuse.Estimate, common gaussian.Vector) {
+	for i := range estimates {
+		var root mat.Cholesky
+		var lower mat.TriDense
+		var e mat.VecDense
+		root.Factorize(mat.NewSymDense(4, twin.Inverse(twin.Dense(*estimates[i].Info)).RawMatrix().Data))
+		root.LTo(&lower)
+		e.MulVec(&lower, twin.Column(common))
+		estimates[i].Mean = gaussian.Vector{E: e.AtVec(0), N: e.AtVec(1), U: e.AtVec(2), V: e.AtVec(3)}
+	}
+}
+
+// ofOneShape returns estimates whose ellipses differ only in size. Their intersection has no slack.
+func ofOneShape(random *rand.Rand) []fuse.Estimate {
+	estimates := agreeing(random)
+	for i := range estimates[1:] {
+		*estimates[1+i].Info = *estimates[0].Info
+		estimates[1+i].Info.Scale(0.05 + random.Float64())
+	}
+	return estimates
+}
+
+func TestAveragingIsHonestUnderPerfectCorrelation(t *testing.T) {
+	for _, draw := range []func(*rand.Rand) []fuse.Estimate{agreeing, ofOneShape} {
+		for _, share := range []float64{0, 0.35, 0.7, 1} {
+			random := rand.New(rand.NewPCG(4, 4))
+			var fuser fuse.Fuser
+			policy := averaging(share)
+			policy.Alike = true
+			for range 200 {
+				estimates := draw(random)
+				_, stated, _ := fuser.Fuse(estimates, policy)
+				for _, common := range []gaussian.Vector{{E: 1}, {N: 1}, {U: 1}, {V: 1}} {
+					errAlike(estimates, common)
+					miss, _, _ := fuser.Fuse(estimates, policy)
+					stated.AddOuter(-1, &miss)
+				}
+				if !stated.PositiveDefinite() {
+					t.Fatalf("at %v of the way, the stated covariance less the true one is %v", share, stated)
+				}
+			}
+		}
+	}
+}
+
 func TestAveragingAddsAtMostOneToTheSquaredDistanceUnderPerfectCorrelation(t *testing.T) {
 	random := rand.New(rand.NewPCG(4, 4))
 	var fuser fuse.Fuser
 	var distances []float64
 	for range 4000 {
 		estimates := agreeing(random)
-		common := gaussian.Vector{E: random.NormFloat64(), N: random.NormFloat64(), U: random.NormFloat64(), V: random.NormFloat64()}
-		for i := range estimates {
-			var root mat.Cholesky
-			var lower mat.TriDense
-			var e mat.VecDense
-			root.Factorize(mat.NewSymDense(4, twin.Inverse(twin.Dense(*estimates[i].Info)).RawMatrix().Data))
-			root.LTo(&lower)
-			e.MulVec(&lower, twin.Column(common))
-			estimates[i].Mean = gaussian.Vector{E: e.AtVec(0), N: e.AtVec(1), U: e.AtVec(2), V: e.AtVec(3)}
-		}
+		errAlike(estimates, gaussian.Vector{E: random.NormFloat64(), N: random.NormFloat64(), U: random.NormFloat64(), V: random.NormFloat64()})
 		miss, stated, weights := fuser.Fuse(estimates, averaging(0.8))
 		plainMiss, plain := fuse.Intersect(estimates, weights)
 		got, most := stated.Position().Distance(miss.E, miss.N), plain.Position().Distance(plainMiss.E, plainMiss.N)+1

@@ -12,13 +12,15 @@ import (
 // is the intersection's, C, plus δδ'. If e is the intersection's error, then in every sample and under any correlation
 //
 //	(e + δ)' (C + δδ')⁻¹ (e + δ) ≤ e' C⁻¹ e + 1.
+//
+// That is not enough if vague reports err with a sharp one. Where they may, the covariance also covers that: see common.go.
 
 // Policy says how one vessel's estimates are fused.
 type Policy struct {
 	// Averaging is the share of the way to the average that the mean goes. More is more accurate if the errors differ, and costs area.
 	Averaging float64
-	// Caution is how many more times δδ' is added. Vague sources that err with a sharp one draw the mean away from the truth, and once does not pay for that.
-	Caution float64
+	// Alike is whether the estimates may all have one error. The covariance then holds under that, for about 7% more area.
+	Alike bool
 	// The search for the least area takes so many long steps, and then so many short ones. Fewer leave the weights more spread.
 	LongSteps, ShortSteps int
 	// Anchors is whether the estimates could be of different vessels. See anchor.
@@ -36,6 +38,7 @@ type Fuser struct {
 func (f *Fuser) Fuse(estimates []Estimate, policy Policy) (mean gaussian.Vector, cov gaussian.Matrix, weights []float64) {
 	// Honest estimates seldom disagree by more than this. The other factor leaves room above the floor for rounding.
 	const honest, rounding = 8, 1.0002
+	const slackPerMoved = 0.02 // for the share of the weight that averaging moves
 	n := len(estimates)
 	f.estimates, f.weights, f.gains = estimates, slices.Grow(f.weights[:0], n)[:n], slices.Grow(f.gains[:0], n)[:n]
 	if n == 1 {
@@ -55,14 +58,23 @@ func (f *Fuser) Fuse(estimates []Estimate, policy Policy) (mean gaussian.Vector,
 	}
 	roundWeights(f.weights)
 	mean, f.cov = Intersect(estimates, f.weights)
-	average, _ := Intersect(estimates, f.gains)
+	average, averageCov := Intersect(estimates, f.gains)
 	way := gaussian.Vector{}.Plus(policy.Averaging, average.Plus(-1, mean))
 	mean, cov = mean.Plus(1, way), f.cov
+	var common gaussian.Matrix
+	if policy.Alike {
+		f.setCommonError(&common, &averageCov, policy.Averaging)
+	}
+	moved := 0.0
 	for i, weight := range f.weights {
-		f.gains[i] = weight + float64(policy.Averaging*(f.gains[i]-weight))
+		move := float64(policy.Averaging * (f.gains[i] - weight))
+		f.gains[i], moved = weight+move, moved+max(0, move)
 	}
 	cov.Scale(max(rounding, Disagreement(estimates, f.gains, &mean)/honest))
-	cov.AddOuter(1+policy.Caution, &way)
+	cov.AddOuter(1, &way)
+	if policy.Alike {
+		cov.Cover(&common, float64(slackPerMoved*moved)+(rounding-1)/2)
+	}
 	return mean, cov, f.weights
 }
 
