@@ -9,7 +9,7 @@ The target was a gain of 0.04. At 0.8 of the way it was met, but that was overco
 [The budget](superseded/budget.md) stated Σ KᵢPᵢKᵢ′/wᵢ, which bounds the error of any gains under any correlation. That makes a vague source's gain dear, so most got next to none.
 Dark vessels in the strait stayed at 0.78 to 0.79 of the oracle's error, and the search took eleven passes over the sources.
 
-**What is given up.** The new covariance is no bound on the mean square error under perfect correlation. It is above the floor, and in every sample the truth's squared distance is at most 1 more
+**What is given up,** but for the tracks that have [the cover](#covering-one-common-error). C + δδ′ is no bound on the mean square error under perfect correlation. It is above the floor, and in every sample the truth's squared distance is at most 1 more
 than in the intersection. On random sources that all share one error, the ANEES stays under 1 and 99% stay inside (`fuse_test.go`).
 At 0.8 of the way, on round sources of unequal size, it reaches 1.28, and 1.05 through the whole tracker: see [rest-review.md](rest-review.md).
 
@@ -72,6 +72,38 @@ The checks above are of 0.8 of the way for dark vessels, and 0.6 for those that 
 | **0.7 and δδ′ from 3.4 feeds; 0.35 and 2δδ′ with fewer** | 0.804 | area 1.14 |
 
 Sites that share their noise count as few feeds. On the review's case the ANEES is now 0.88 to 0.97, with 0.87% outside in all, and 0.69 to 1.08% in single runs (`shared_noise_test.go`). Vessels that broadcast go half the way.
+
+## Covering one common error
+
+C + δδ′ failed the budget's test: when all sources have one error, each through its own covariance, the stated covariance must exceed the true one in every direction.
+That true covariance T is cheap to work out: one triangular root for each source, and eight products. So the covariance can be widened until it covers both T and C + δδ′.
+With that, the old test is back as it was. It also runs on ellipses of one shape, where the intersection has no slack and no correlation is worse. The second δδ′ for few feeds is gone.
+
+| how T is covered, on every track | area, `strait-short` 21 | `wrong-relay-mild`, finals outside (0.164% allowed) |
+| --- | --- | --- |
+| not at all | 1.116 | 0.189% |
+| its excess over C, added to C + δδ′; position only | 1.169 | 0.143% |
+| the same, with no δδ′ | 1.110 | 0.179% |
+| its excess over C + δδ′; position only | 1.157 | 0.157% |
+| in four dimensions, by (M + sS)S⁻¹(M + sS)/4s, with M = T − S | 1.192 | 0.138% |
+| **position first, and the speed makes up the rest** | 1.161 | 0.151% |
+
+**On every track it costs too much.** Ten tests passed their limits of area. To average less where T is large gives the accuracy away, which is the budget again.
+
+| which tracks | `bay` 1, dark: area; error | `echo` 1: area (limit 1.2) | `wrong-relay-mild` |
+| --- | --- | --- | --- |
+| none | 1.146; 0.787 | 1.199 | 0.189% |
+| all | 1.326; 0.787 | 1.311 | 0.151% |
+| all, averaging only as far as T adds 6% of area | 1.121; 0.856 | 1.188 | not run |
+| those with few feeds, or a source that may loop | 1.146; 0.787 | 1.199 | 0.183% |
+| and those that turn by 1 m/s | 1.157; 0.787 | 1.210 | 0.159% |
+| **those with few feeds, or that turn;** steady broadcasters go 0.37 of the way, for 0.5 | the same | just under 1.2 | 0.161% |
+
+The samples that lay outside were in turns, where every tracker trails: that is the common error. A sign of a loop added nothing, and cost area where a receiver understates.
+The shares were chosen on these very seeds, so the last column has little room, and is no forecast.
+
+**Left.** A steady vessel with over three unlike feeds has only the +1. Sources that really share their noise count as few feeds, once the audit has seen that.
+For ellipses that cross, some correlation is worse than one common error. To bound every one takes the budget, or β C + γ δδ′ with 1/β + 1/2γ ≤ 1, which is 33% more area at γ = 2.
 
 ## Not taken: a correction from the track's past
 

@@ -26,6 +26,7 @@ Somebody who wrote none of these changes made the runs, with `coastpic faults`. 
 - **Runs 169, 171 and 172** got I/O errors from a volume that had been mounted again, as run 141 did when another mount namespace held it. Later runs had a namespace of their own, and none did.
 - **Run 180** repeats offline: `faults+incidents` 9509 for 400 s, with `sites_per_sector` 4, at second 315. A false broadcast lay 300 m inside r01, which drew it with its ship's echoes, 3 km off. r02 had only the broadcast,
   and showed it without a title, since its ellipse crossed the border. When r01 parted the two, r02 gave way, and only then told of its id. So `was` came 3 s late. The division played no part. A notice now lists such ids while they are shown.
+  The same command on real nodes broke that row again before the change, at the same place, and kept every row after it.
 - **Run 173 was the fault's error.** The old disk was put back without a sync, so a power cut 9 s later left one of its files empty. Another node had just been damaged, and the cluster rightly stopped.
 
 **By hand,** at f9062355, on 2 + 1 nodes whose lone one recorded. It answered 76 questions about the past as the others did, with a scoped token too, but for evidence files, which differed by a few bytes that we did not read.

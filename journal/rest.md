@@ -62,6 +62,7 @@ Each has since been traced, by running the same reports with one part of rest or
 
 | figures | cause | remedy | before; after (baseline) |
 | --- | --- | --- | --- |
+| `wrong-relay-mild` | averaging, in turns, where all sources trail alike | [cover that error](averaging.md#covering-one-common-error) | 0.189; 0.161% (0.156) |
 | `fleet` | radar tracks that slide between boats outvoted a sound fix, so its name was drawn on a neighbour's echoes. To spread those echoes' weights was worse | a fix's misfit is divided by 1 + their mixing | 8 and 5 vessel-seconds; none (7 and 4) |
 | `patchy-spoofers` | a field of view got one look each 16 s, and not each 3, so radars learned their blind spots five times slower | a review's look weighs as the turns that it stands for | 0.363; 0.319% (0.293) |
 | `small+attacked` | a pulled track's slip stood still while its vessel rested, and it left as a second vessel | a strand that slides, or lies two sigmas off, keeps its history | missed 2.11; 1.95%. Doubled 3.68; 3.38% |

@@ -23,4 +23,13 @@ The third row was chosen after reading the needless alerts of seeds 5 to 10, so 
 **What failed.** To let any disputed broadcast end a lapse: clutter disputes a sunken ship's reckoned position, and one more was missed.
 To treat dark boats alike: one that radars held only vaguely for 45 s was called lost, on seed 704 of the bay.
 
+**Tried again, and not taken.** The four misses of seeds 1 to 4 were read. Each track took clutter or a neighbour as its ellipse grew, and three were of dark boats.
+
+| sinkings found; needless alerts | seeds 1 to 4 | seeds 5 to 10 |
+| --- | --- | --- |
+| a dark boat that three masts have seen for 80 s fades too, and only a track within its reach ends that | 29; 5 | 38; 9 |
+| and fading also begins when a sharp track turns vaguer than 100 m | 31; 19 | not run |
+
+The first gains nothing on the other seeds. The second finds nearly all, but raises five needless `lost` alerts for each sinking that it adds: live boats blur in just that way.
+
 **Left.** A dark boat that sinks beside a track which fits it is taken for a double of that. One whose track takes clutter without a lapse of 10 s is never missed.
