@@ -117,7 +117,6 @@ func (v *vessel) standsAlone() bool {
 func (v *vessel) isEstablished(nowMs int64) bool {
 	ageMs := nowMs - v.foundedMs
 	old := ageMs >= lastedMs || ageMs >= 2*youngMs && v.mostFeeds >= corroborated
-	old = old || ageMs >= youngMs && !v.dark && v.sightings == 0 && v.mostSilence == 0 // a broadcast with no echo to come of age with
 	return old && v.existence >= sureFrom && !v.onClutter && nowMs-v.metMs >= justMetMs
 }
 
