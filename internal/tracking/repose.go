@@ -33,7 +33,7 @@ func lotOf(seed ID) uint8 { return uint8(bits.LeadingZeros64(uint64(seed) * 0x9e
 // sampleLevel returns the level of the sample that a site's pools go by, which has at least half of enoughToPool. One that shows any sign
 // of a loop, or of claiming too much, is not sampled. One that blends tracks may be in a faint loop, which takes many to measure.
 func (s *site) sampleLevel(described *coast.Site) uint8 {
-	const timesForBlends = 4
+	const timesForBlends = 8
 	switch {
 	case s.surprise.factor != 0 || s.slippage.distrust != 0 || s.usualLag() != 0:
 		return 0
