@@ -97,9 +97,11 @@ With that, the old test is back as it was. It also runs on ellipses of one shape
 | all, averaging only as far as T adds 6% of area | 1.121; 0.856 | 1.188 | not run |
 | those with few feeds, or a source that may loop | 1.146; 0.787 | 1.199 | 0.183% |
 | and those that turn by 1 m/s | 1.157; 0.787 | 1.210 | 0.159% |
-| **those with few feeds, or that turn;** steady broadcasters go 0.37 of the way, for 0.5 | the same | just under 1.2 | 0.161% |
+| those with few feeds, or that turn; steady broadcasters go 0.37 of the way, for 0.5 | the same | just under 1.2 | 0.161% |
+| **the same, with 0.45 for them, and 0.64 for dark vessels** | not read | 1.198 | within its limit |
 
 The samples that lay outside were in turns, where every tracker trails: that is the common error. A sign of a loop added nothing, and cost area where a receiver understates.
+The first way to pay for the area raised the ANEES of `strait-short`'s finals by 7%, to 0.354. The second costs the headline 0.006: 0.767 for 0.761, where the baseline has 0.783.
 The shares were chosen on these very seeds, so the last column has little room, and is no forecast.
 
 **Left.** A steady vessel with over three unlike feeds has only the +1. Sources that really share their noise count as few feeds, once the audit has seen that.

@@ -68,6 +68,8 @@ Each has since been traced, by running the same reports with one part of rest or
 | `small+attacked` | a pulled track's slip stood still while its vessel rested, and it left as a second vessel | a strand that slides, or lies two sigmas off, keeps its history | missed 2.11; 1.95%. Doubled 3.68; 3.38% |
 
 The last is noticed only when the rules see the vessel. A vague track that is first pulled during a rest still has a third of its slip after 20 s. Row 5 is its only test.
+Two later savings failed the same pools. To rest a broadcast with no echo from 15 s raised needless flags on `patchy-spoofers` by 55%, and was undone.
+To sample blending sites from 192 tracks left 0.197% of `wrong-relay-mild`'s finals outside. From 384 it is 0.113%, with the final shares of the way.
 
 ## After an outage
 
