@@ -25,6 +25,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [never hidden](never-hidden.md) | What is shown, if a double, a lie and a second vessel give the same reports? |
 | [close neighbours](close-neighbours.md) | What hides or doubles a vessel beside another, and which limits of the trial does that miss? |
 | [averaging](averaging.md) | Any weights are honest, so which mean is the most accurate, and what ellipse goes with it? |
+| [speed-state](speed-state.md) | Where does the tracker's garbage come from, and why is its state not in place? |
 | [sleep](sleep.md) | What does an ocean of slow broadcasts cost? |
 | [late fixes](late-fixes.md) | Where is a vessel an hour after its fix, and what do 200,000 such vessels cost? |
 | [rest](rest.md) | Which vessels can the rules pass over, and what does the whole coast cost then? |

@@ -86,6 +86,6 @@ On two cores, two replicas each began again at a bookmark four times, about 11 s
 ## Not done
 
 - Rest among hulls. It needs the wander of echoes to be averaged in the glance.
-- A vessel with no news is still drawn and saved each second, which the ocean cannot afford.
+- A vessel with no news is still drawn each second, and saved: see [sleep](sleep.md).
 - State in flat arrays without pointers.
 - The full coast between two centres on a quiet machine.
