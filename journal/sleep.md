@@ -40,7 +40,7 @@ The mean now makes up for the seconds of a rest, and a vessel that seems to weav
 | --- | --- | --- | --- | --- |
 | 4f62cb78 | 100.7 | 1,526 | 1,486 | all |
 | with sleep and portraits | 21.6 | 583 | 1,528 | 14% |
-| and pictures that are sized at once, and sleep from the first report | 20.1 | 310 | 1,139 | 12% |
+| and pictures that are sized at once, sleep from the first report, and less memory in the alerts | 20.1 | 310 | 1,139 | 12% |
 
 That is **0.20 of the old cost, and the target of 0.10 is missed.** The last run had the busiest machine. The strait costs the same at any size, so the full scenario should give about 0.17.
 

@@ -114,7 +114,7 @@ func (g *glance) look(number int, s *site, now *moment) {
 			continue
 		}
 		o := &g.outlines[t.vessel]
-		seen.stirs = seen.stirs || g.asleep[t.vessel]
+		seen.stirs = seen.stirs || o.sleepsAt(now.TimeMs) // but this strand does not
 		if seen.strange = t.report.MMSI != 0 && t.report.MMSI != o.mmsi; o.isSettled() {
 			g.slidings[number].note(t.crowding)
 		}

@@ -15,7 +15,7 @@ import (
 
 // fallAsleep gives a vessel that may sleep a rest that says so, and tells its strands.
 func (v *vessel) fallAsleep(r *rest, g *scene.Group, s *scene.Scene, sites siteList, now *moment) {
-	if v.dark || v.sightings > 0 || g.Side != 0 || g.MayBeCalling() || len(g.Members) == 0 {
+	if now.Halved || v.dark || v.sightings > 0 || g.Side != 0 || g.MayBeCalling() || len(g.Members) == 0 {
 		return
 	}
 	untilMs, voices := int64(math.MaxInt64), int32(0)

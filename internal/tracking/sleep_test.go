@@ -183,3 +183,17 @@ func TestAnOceanSleepsFromItsFirstReportsAndThroughItsFeedsSilence(t *testing.T)
 	o.run(140, nil)
 	wantAsleep("as the feed returns")
 }
+
+func TestASleepersReportIsShownAsItsSectorDivides(t *testing.T) {
+	t.Parallel()
+	o := newOcean(t, false)
+	o.sail(360)
+	o.heard[0], o.heard[40] = o.heard[40], o.heard[0] // so that it reports early, in the depth of its sleep
+	o.scans[0]()
+	second := o.second(o.nowS)
+	second.Halved, second.Reaches = true, func(*api.State) bool { return true }
+	o.tracks = tracking.Advance(o.live, o.final, second).Tracks()
+	if got := o.tracksOf(o.heard[0])[0].Sources[0].TimeMs; got != second.TimeMs {
+		t.Errorf("its track rests on a report of %d ms before", second.TimeMs-got)
+	}
+}
