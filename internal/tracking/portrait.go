@@ -126,7 +126,7 @@ func (p *portrait) isNarrowerThan(later *portrait) bool {
 	var track api.Track
 	p.carryTo(&track, later.timeMs)
 	own, theirs := (*gaussian.Matrix)(&track.Cov), (*gaussian.Matrix)(&later.track.Cov)
-	return theirs.SigmaM() > slack*own.SigmaM() || later.track.BoundM > slack*track.BoundM+1 || later.track.Flags&^track.Flags != 0
+	return theirs.SigmaM() > slack*own.SigmaM() || later.track.BoundM > float64(slack*track.BoundM)+1 || later.track.Flags&^track.Flags != 0
 }
 
 // portray draws a portrait, and reports whether the vessel's later tracks would be no more than that, carried on.
