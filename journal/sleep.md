@@ -31,6 +31,8 @@ The core took 7.2 cores, or 36 µs a ship each second. The target is a tenth of 
 **A wrong guess.** The first sleepers were far too wide. A vessel's mean velocity moved only when the rules saw it, so one fix with some noise looked like weaving for minutes.
 The mean now makes up for the seconds of a rest, and a vessel that seems to weave does not sleep.
 
+To let every young broadcast with no echo rest, which sleep at first relied on, raised needless flags by half on `patchy-spoofers`. It was taken back.
+
 **What it costs.** A radar that is added to the coast counts against a sleeper that it does not see only after the sleeper's next report.
 
 ## Figures
@@ -42,7 +44,7 @@ The mean now makes up for the seconds of a rest, and a vessel that seems to weav
 | with sleep and portraits | 21.6 | 583 | 1,528 | 14% |
 | and pictures that are sized at once, sleep from the first report, and less memory in the alerts | 20.1 | 310 | 1,139 | 12% |
 
-That is **0.20 of the old cost, and the target of 0.10 is missed.** The last run had the busiest machine. The strait costs the same at any size, so the full scenario should give about 0.17.
+A second pair of runs, of 4f62cb78 and 1ddb3398, took 82.5 and 14.9 s. That is **0.18 to 0.20 of the old cost, and the target of 0.10 is missed.** The strait costs the same at any size, so the full scenario should do a little better.
 
 | of those 20.1 s | | |
 | --- | --- | --- |

@@ -23,6 +23,7 @@ All figures are from a very busy Xeon, on which times of under 10% are noise. So
 | Copy a track once into its region, or not at all; size a large picture from its first thousand tracks | 1.9 s of 21.6 on 100,000 anchored ships, for the last | yes |
 
 ## What failed
+- **Four times the usual sample was too few** for `wrong-relay-mild`, whose sites are smaller: a fifth more samples fell outside their ellipses. It is now eight times. The figures above are of four, so some of that gain has gone.
 - **Histories in blocks of 256,** for the strands that each step will copy again. One that lasts after all has to be copied out, or it keeps its block alive. On `fifty` the allocator's time was the same (0.55 s against 0.58), and garbage rose by 1%. Dropped.
 - **Prefetching and plainer loops in the codec** showed no gain on `fifty` (0.54 s against 0.55), whose memory fits the cache. They were not measured on the coast. Coding is 40% of a snapshot's cost there, and compression 30%.
 
