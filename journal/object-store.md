@@ -62,3 +62,7 @@ The tests build versitygw from its Go module, and hold their bucket in memory to
 | of a vessel that is in every stretch | 2.8, 2.2, 2.5 | |
 
 The last reads about 4,300 objects, 64 at a time. The full coast's files need several requests each.
+
+## Under faults
+
+Three simulated clusters with `local_days: 0` took 100 drawn faults each, while their store refused writes for one minute in three. No promise was broken (`go test ./internal/trial/bubble -run WithAStore -store-runs 3`).

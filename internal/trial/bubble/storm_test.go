@@ -89,7 +89,13 @@ func strikePlan(t *testing.T, plan bubble.Plan, shape shape, o faults.Options, o
 		t.Fatal(err)
 	}
 	plan.Coast, plan.Nodes, plan.Edition, plan.Seed = simulator.Coast(), shape.nodes, "-first", seed
-	plan.Configure = func(c *node.Config) { c.Replicas = shape.replicas }
+	configure := plan.Configure
+	plan.Configure = func(c *node.Config) {
+		c.Replicas = shape.replicas
+		if configure != nil {
+			configure(c)
+		}
+	}
 	if *traceDir != "" {
 		plan.TraceFile = filepath.Join(*traceDir, fmt.Sprint("seed-", seed, ".log"))
 	}
