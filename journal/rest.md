@@ -70,6 +70,7 @@ Each has since been traced, by running the same reports with one part of rest or
 The last is noticed only when the rules see the vessel. A vague track that is first pulled during a rest still has a third of its slip after 20 s. Row 5 is its only test.
 Two later savings failed the same pools. To rest a broadcast with no echo from 15 s raised needless flags on `patchy-spoofers` by 55%, and was undone.
 To sample blending sites from 192 tracks left 0.197% of `wrong-relay-mild`'s finals outside. From 384 it is 0.113%, with the final shares of the way.
+With all of these, at 3c4bda8d, **the whole scoreboard passes** against the same baseline.
 
 ## After an outage
 
