@@ -56,7 +56,7 @@ func TestRememberedCostsGiveTheMovesThatFreshOnesDo(t *testing.T) {
 			for k := range plain.turns {
 				plain.turns[k].moves = 0
 			}
-			plain.splitAt = 0
+			plain.splitAt, plain.mergedAt = 0, 0
 			if plain.make(made%moves) && made >= moves {
 				laterMoves++
 			}

@@ -35,12 +35,12 @@ func Distinct(a, b *scene.Group) bool {
 
 // apart returns the log odds that two settled groups are different vessels.
 func apart(s *scene.Scene, a, b *scene.Group) float64 {
-	if Distinct(a, b) || isTooVague(a, b) || isTooVague(b, a) || fitsOnlyByAge(&s.Sources[a.Members[0]], b, s) || fitsOnlyByAge(&s.Sources[b.Members[0]], a, s) {
+	distance, _ := fit(a, b, a.Spread.Plus(1, b.Spread))
+	if distance > gate || Distinct(a, b) || isTooVague(a, b) || isTooVague(b, a) {
 		return math.Inf(1)
 	}
-	distance, _ := fit(a, b, a.Spread.Plus(1, b.Spread))
-	if distance > gate {
-		return distance
+	if fitsOnlyByAge(&s.Sources[a.Members[0]], b, s) || fitsOnlyByAge(&s.Sources[b.Members[0]], a, s) {
+		return math.Inf(1)
 	}
 	odds := Poll(s, a, b, 0)
 	if distance < identicalDistance && a.From(&b.Point, a.Scale).LengthM2() < identicalM*identicalM {
@@ -255,8 +255,19 @@ func areNear(a, b *scene.Group) bool {
 	return a.From(&b.Point, a.Scale).LengthM2() <= gate*(reach(a)+reach(b))
 }
 
+// mayBeOne is a quick test that passes every two groups whose odds of being apart are below some. Even if all their sources
+// saw one vessel, the way between them would have to be short.
+func mayBeOne(a, b *scene.Group, odds float64) bool {
+	const rounding = 1.01
+	votes := min(priorStill, priorUnderWay) + float64(seesOne*float64(len(a.Members)+len(b.Members)))
+	within := rounding * min(gate, neutralDistance+float64((odds-votes)/perDistance))
+	return a.MayMeet(&b.Consensus, a.Spread.Plus(1, b.Spread), max(within, rounding*identicalDistance))
+}
+
 // merge merges the groups that are one vessel, and reports whether there were any.
 func (c *cluster) merge() (merged bool) {
+	since := c.mergedAt // two that have not changed since then have been left apart
+	c.mergedAt = c.moves
 	for g := range c.groups {
 		group := &c.groups[g]
 		best, least, compared := none, mergeBelow, 0
@@ -268,7 +279,9 @@ func (c *cluster) merge() (merged bool) {
 			if !areNear(group, other) {
 				continue
 			}
-			compared++
+			if compared++; !c.hasChanged(int32(g), since) && !c.hasChanged(h, since) || !mayBeOne(group, other, least) {
+				continue
+			}
 			if odds := apart(c.Scene, group, other); odds < least && c.mayMerge(group, other) {
 				best, least = int(h), odds
 			}
