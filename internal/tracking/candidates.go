@@ -137,7 +137,7 @@ func (l *gapList) listCandidates(vessels []vessel, s *scene.Scene, sites siteLis
 	if missing != nil {
 		doubtNewcomers(newcomers, vessels, sites, now.TimeMs)
 	}
-	x, found := indexReturners(newcomers), make([][]candidate, len(newcomers))
+	x, found := indexReturners(newcomers, open), make([][]candidate, len(newcomers))
 	add := func(among []gone, matches []match, overlapMs int64) {
 		for _, m := range matches {
 			if g := &among[m.gone]; vessels[newcomers[m.returner].group].namedMs > g.timeMs-overlapMs {

@@ -17,10 +17,10 @@ func TestTheWorkOfKnowingVesselsAgainIsBoundedInAHeap(t *testing.T) {
 		returners = append(returners, returner{group: k, point: &gaussian.Point{Lat: 50}, fix: &fix{timeMs: nowMs, lat: 50}})
 	}
 	now := &moment{Second: Second{TimeMs: nowMs, Sites: []coast.Site{{Lat: 50}}}}
-	if got := len(indexReturners(returners).matches(forgotten, now)); got == 0 || got > 16*len(forgotten) {
+	if got := len(indexReturners(returners, forgotten).matches(forgotten, now)); got == 0 || got > 16*len(forgotten) {
 		t.Errorf("%d vessels have %d matches", len(forgotten), got)
 	}
-	if got := indexReturners(returners).matchesOf(&forgotten[0], 0, 5, now); len(got) != 5 {
+	if got := indexReturners(returners, forgotten).matchesOf(&forgotten[0], 0, 5, now); len(got) != 5 {
 		t.Errorf("five tries have found %d matches", len(got))
 	}
 }
