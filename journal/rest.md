@@ -86,7 +86,7 @@ On two cores, two replicas each began again at a bookmark four times, about 11 s
 
 ## Not done
 
-- Rest among hulls. It needs the wander of echoes to be averaged in the glance.
+- Rest among hulls. [It was tried](rounds.md#hulls), and saved nothing.
 - A vessel with no news is still drawn each second, and saved: see [sleep](sleep.md).
 - State in flat arrays without pointers.
 - The full coast between two centres on a quiet machine.

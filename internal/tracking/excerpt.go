@@ -63,9 +63,11 @@ func excerptOf(whole *Memory, sites siteList, roles []role, glance *glance, now 
 }
 
 func (e *excerpt) chooseStrands() {
-	e.ats = make([][]int32, len(e.sites))
+	e.glance.ats = append(e.glance.ats, make([][]int32, max(0, len(e.sites)-len(e.glance.ats)))...)
+	e.ats = e.glance.ats[:len(e.sites)]
 	parallel.Each(len(e.sites), 1, func(number int) {
 		s, glimpses := &e.sites[number], e.glance.glimpses[number]
+		e.ats[number] = emptied(e.ats[number], len(glimpses))
 		for k := range glimpses {
 			g := glimpses[k].vessel
 			if g == none || e.roles[g] != resting {
@@ -84,22 +86,36 @@ func (e *excerpt) chooseStrands() {
 	})
 }
 
+// hasAllOf reports whether the excerpt has all of a site's strands. The rules then work on those in place.
+func (e *excerpt) hasAllOf(number int) bool {
+	return len(e.ats[number]) == len(e.glance.glimpses[number])
+}
+
 func (e *excerpt) copyStrands(sites siteList, within []int32) {
 	const ahead = 4
-	count := 0
+	count, copied, firsts := 0, 0, make([]int, len(sites))
 	for number := range sites {
-		e.sites[number].first, count = int32(count), count+len(e.ats[number])
+		e.sites[number].first, firsts[number], count = int32(count), copied, count+len(e.ats[number])
+		if !e.hasAllOf(number) {
+			copied += len(e.ats[number])
+		}
 	}
 	e.strands = excerptStrands.borrow()
-	*e.strands = emptied(*e.strands, count)[:count]
+	*e.strands = emptied(*e.strands, copied)[:copied]
 	parallel.Each(len(sites), 1, func(number int) {
 		all, ats, own := sites[number].strands, e.ats[number], &e.sites[number]
-		own.strands = (*e.strands)[own.first:][:len(ats)]
+		inPlace := e.hasAllOf(number)
+		if !inPlace {
+			own.strands = (*e.strands)[firsts[number]:][:len(ats)]
+		}
 		for k, at := range ats {
 			prefetch.Value(&all[ats[min(k+2*ahead, len(ats)-1)]])
 			prefetch.Value(all[ats[min(k+ahead, len(ats)-1)]].history)
 			t := &own.strands[k]
-			if *t = all[at]; t.vessel == none || e.roles[t.vessel] == awake {
+			if !inPlace {
+				*t = all[at]
+			}
+			if t.vessel == none || e.roles[t.vessel] == awake {
 				t.own()
 			}
 			if t.vessel != none && e.glance.rests && e.glance.outlines[t.vessel].isSettled() {

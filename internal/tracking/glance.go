@@ -19,7 +19,7 @@ type glimpse struct {
 	vessel   int32
 	standing scene.Standing
 	stirs    bool
-	sure     bool // its site is, that it exists
+	sure     bool // its site is, that it exists, and has lately measured it
 	sharp    bool // as in repose
 	strange  bool // it has an MMSI that is not its vessel's
 	ageMs    int32
@@ -57,10 +57,12 @@ type glance struct {
 	samples    bool         // the sites' pools may go by samples, as they do in a review too
 	outlines   []outline    // the last memory's, brought up to the step's time. They become the next one's
 	glimpses   [][]glimpse  // by site, and beside its strands
+	ats        [][]int32    // room for the excerpt's
 	slidings   []sliding    // by site: of this second
 	gatherings []gathering  // beside the outlines
 	quarrels   []bool       // by site: its strands fit their vessels worse than honest ones do
 	index      nearby.Index // of the outlines
+	senders    nearby.Index // of those that rest, and may send another's broadcast
 }
 
 var glances scratch[glance]
@@ -109,12 +111,14 @@ func (g *glance) look(number int, s *site, now *moment) {
 			prefetch.Value(&g.outlines[next.vessel])
 		}
 		seen.standing, seen.ageMs, seen.say = s.standing(t, described, heardMs), span(t.timeMs, now.TimeMs), t.say
-		seen.stirs = t.stirred || t.ended != (seen.standing == scene.Ended) || !t.ended && t.overdue != t.isOverdue(now.TimeMs)
-		if t.vessel == none {
+		if seen.stirs = t.stirred || t.ended != (seen.standing == scene.Ended); t.vessel == none {
 			continue
 		}
-		o := &g.outlines[t.vessel]
+		o, overdue := &g.outlines[t.vessel], !t.ended && t.isOverdue(now.TimeMs)
 		seen.stirs = seen.stirs || o.sleepsAt(now.TimeMs) // but this strand does not
+		// One of many radars may lose a vessel for a while, and that says nothing while another is sure of it.
+		seen.stirs = seen.stirs || !t.ended && overdue != t.overdue && (!o.wellSeen || t.report.sender() != 0)
+		seen.sure = !overdue && t.report.Existence >= sureFrom
 		if seen.strange = t.report.MMSI != 0 && t.report.MMSI != o.mmsi; o.isSettled() {
 			g.slidings[number].note(t.crowding)
 		}
@@ -130,8 +134,7 @@ func (g *glimpse) measure(t *strand, from *outline, now *moment) {
 	scale := now.setPoint(&point, t.report, t.timeMs, now.TimeMs)
 	way, cov := point.From(&from.Point, scale), t.roughly(now.TimeMs)
 	g.way = [4]float32{float32(way.E) + t.shiftM[0], float32(way.N) + t.shiftM[1], float32(way.U), float32(way.V)}
-	g.cov, g.sure = [3]float32{float32(cov.EE) + t.extraM2, float32(cov.EN), float32(cov.NN) + t.extraM2}, t.report.Existence >= sureFrom
-	g.sharp = t.sharp
+	g.cov, g.sharp = [3]float32{float32(cov.EE) + t.extraM2, float32(cov.EN), float32(cov.NN) + t.extraM2}, t.sharp
 	drift := float64(driftM2PerS3 * float64(1+g.ageMs/secondMs))
 	g.speedVariance = float32(float64((t.report.Cov[gaussian.UU]+t.report.Cov[gaussian.VV])/2) + drift)
 }

@@ -103,7 +103,9 @@ func (e *excerpt) tie(number int, s *site, places []int32, now *moment) {
 	for k, at := range ats {
 		prefetch.Value(&s.strands[ats[min(k+ahead, len(ats)-1)]])
 		t, seen := &s.strands[at], &e.glance.glimpses[number][at]
-		*t = e.sites[number].strands[k]
+		if own := &e.sites[number].strands[k]; own != t {
+			*t = *own
+		}
 		t.vessel, t.heldOn = places[t.vessel+1], places[t.heldOn+1]
 		seen.vessel, seen.share = t.vessel, t.share
 		if second.note(t.crowding); t.dragged {

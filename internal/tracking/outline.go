@@ -16,6 +16,7 @@ type outline struct {
 	vacant         bool       // the place holds no vessel
 	entangled      bool       // some of its strands have their homes, or are held, on other vessels
 	listsIDs       bool       // it has had others lately
+	silent         bool       // it is seen, and no receiver hears it
 	inCrowd        bool       // it is under way among several that move alike
 	spread         [3]float32 // see place
 	speedVariance  float32    // of its consensus
@@ -33,14 +34,12 @@ func outlinesOf(vessels []vessel, s *scene.Scene, sites siteList, now *moment) [
 	s.EachWithStrands(func(source *scene.Source) { prefetch.Value(sites.strandOf(source)) }, func(g int) {
 		for _, i := range s.Groups[g].Members {
 			t := sites.strandOf(&s.Sources[i])
-			t.lieAs(&s.Sources[i], &s.Groups[g], now)
+			t.lieAs(&s.Sources[i], &s.Groups[g])
 			outlines[g].inCrowd = outlines[g].inCrowd || t.inCrowd && !t.report.isStill()
 			outlines[g].entangled = outlines[g].entangled || vessels[g].hasMigrants || t.heldOn != none && t.heldOn != int32(g)
 		}
-		if !now.Restless && vessels[g].isSettled(&s.Groups[g], s, sites, now) {
-			outlines[g].rest = vessels[g].restOf(&s.Groups[g], now.excerpt.turnOf(g), s, now)
-		}
 		if !now.Restless {
+			outlines[g].rest = vessels[g].restOf(&s.Groups[g], now.excerpt.turnOf(g), s, sites, now)
 			vessels[g].fallAsleep(&outlines[g].rest, &s.Groups[g], s, sites, now)
 		}
 	})
@@ -50,8 +49,11 @@ func outlinesOf(vessels []vessel, s *scene.Scene, sites siteList, now *moment) [
 			last := &e.glance.outlines[e.places[g]]
 			o.rest = last.rest
 			o.dueMs = 0
-			if was := e.before.vessels[g]; v.isQuiet(now.TimeMs) && v.id == was.id && v.ambiguous == was.ambiguous {
+			if was, pace := e.before.vessels[g], v.ownPace(group, now); pace > everySecond && v.id == was.id && v.ambiguous == was.ambiguous {
 				o.dueMs = last.dueMs
+				if pace == inRounds {
+					o.dueMs = min(o.dueMs, now.nextReviewMs(&group.Point, pace))
+				}
 			}
 			if last.sleepsAt(now.TimeMs) && v.staysAsleep(e.before.vessels[g]) {
 				o.dueMs = last.dueMs
@@ -76,7 +78,7 @@ func outlinesOf(vessels []vessel, s *scene.Scene, sites siteList, now *moment) [
 // outline fills in what the vessel at some place says of itself.
 func (v *vessel) outline(o *outline, place int32) {
 	o.id, o.mmsi, o.piece, o.under = v.id, max(v.mmsi, v.bondMMSI, v.restedMMSI), v.piece, v.host
-	o.listsIDs = v.was != [3]ID{}
+	o.listsIDs, o.silent = v.was != [3]ID{}, v.sightings > 0 && (v.dark || v.heardUntilMs == 0)
 	if v.shown {
 		o.under = place
 	}
@@ -87,7 +89,7 @@ func (o *outline) code(c *codec) {
 	c.smallFloats(&o.spread[0], &o.spread[1], &o.spread[2], &o.speedVariance, &o.course[0], &o.course[1])
 	integers(c, &o.steppedMs, &o.dueMs, &o.heardMs, &o.sleepsUntilMs)
 	integers(c, &o.voices)
-	c.flags(&o.wellSeen, &o.rested, &o.vacant, &o.entangled, &o.inCrowd)
+	c.flags(&o.wellSeen, &o.light, &o.inRounds, &o.rested, &o.vacant, &o.entangled, &o.inCrowd)
 }
 
 // restore makes again what a memory does not store.

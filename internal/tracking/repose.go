@@ -45,7 +45,7 @@ func (s *site) sampleLevel(described *coast.Site) uint8 {
 
 // mayTakeLightly reports whether a strand's history can pass over its next report, which has its label and lies on its course.
 func (s *stitcher) mayTakeLightly(t *strand, h *heard) bool {
-	if t.lot >= s.level || !t.plain || t.astray || !s.outlines[t.vessel].wellSeen {
+	if t.lot >= s.level || !t.plain || t.astray || !s.outlines[t.vessel].light {
 		return false
 	}
 	r := h.report
@@ -109,15 +109,18 @@ func (t *strand) isOverdue(nowMs int64) bool {
 	return t.coastedMs() > slowTurnMs
 }
 
+// noteEstimate notes how the rules take a strand's report. It is done as that is predicted, while it is in the cache.
+func (t *strand) noteEstimate(e *estimate, standing scene.Standing, nowMs int64) {
+	cov := t.roughly(nowMs)
+	t.ended, t.overdue, t.shiftM = standing == scene.Ended, t.isOverdue(nowMs), [2]float32{float32(e.shiftM[0]), float32(e.shiftM[1])}
+	t.extraM2 = float32(max(0, (e.cov[gaussian.EE]+e.cov[gaussian.NN]-cov.EE-cov.NN)/2))
+}
+
 // lieAs notes what the rules have made of a strand.
-func (t *strand) lieAs(source *scene.Source, g *scene.Group, now *moment) {
-	sent := now.asSent(t)
-	shift, cov := source.From(&sent, source.Scale), t.roughly(now.TimeMs)
-	t.asleep, t.stirred, t.ended, t.overdue = false, false, source.Standing == scene.Ended, t.isOverdue(now.TimeMs)
-	t.plain, t.dragged = t.isPlain(), source.Standing == scene.Current && t.isDraggedFar()
+func (t *strand) lieAs(source *scene.Source, g *scene.Group) {
+	t.asleep, t.stirred, t.say, t.dragged = false, false, source.Say, source.Standing == scene.Current && t.isDraggedFar()
 	t.sharp = !source.Hearsay && 2*source.Area*source.Area < g.Cov.PositionDet()
-	t.say, t.shiftM = source.Say, [2]float32{float32(shift.E), float32(shift.N)}
-	t.extraM2 = float32(max(0, (source.Cov[gaussian.EE]+source.Cov[gaussian.NN]-cov.EE-cov.NN)/2))
+	t.plain = t.isPlain()
 }
 
 // roughly returns about the covariance of a strand's place at a time.

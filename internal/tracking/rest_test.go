@@ -221,3 +221,23 @@ func TestAStepLeavesEarlierMemoriesAloneAndGoesOnAlikeFromTheirBytes(t *testing.
 		}
 	}
 }
+
+func TestBoatsInCompanyRestBetweenRounds(t *testing.T) {
+	t.Parallel()
+	q := newQuietCoast(t, 1, false)
+	for _, leader := range q.boats[:40] {
+		for k := range 3 {
+			q.seen = append(q.seen, q.launch(leader.E+140*float64((k+1)%2), leader.N+140*float64(min(k, 1)), leader.U, 0))
+		}
+	}
+	q.sail(70)
+	const seconds = 16
+	awake := 0.0
+	for range seconds {
+		q.want("one track", 1, 0, q.seen, func(b *boat) bool { return len(q.tracksOf(b)) == 1 })
+		awake += q.step.AwakeShare() / seconds
+	}
+	if awake > 0.3 {
+		t.Errorf("%.2f of the strands are awake, where over half are of boats in company", awake)
+	}
+}

@@ -39,7 +39,7 @@ func (q *inquiry) setAsideSeduced(g int32, sites siteList) {
 		if t.heldOn == whole {
 			t.borneOutS = 0
 		} else if borneOut {
-			t.borneOutS++
+			t.borneOutS += q.now.stepS(int(g))
 		}
 		slides := source.InCrowd && source.Mixing > 0 // an honest tracker then passes from boat to boat
 		if t.borneOutS >= anotherS || borneOut && (slides || t.borneOutS >= firstS && t.heldOn == none) {

@@ -66,7 +66,8 @@ func (t *strand) sleepsUntilMs(v *vessel, source *scene.Source, now *moment) int
 		return 0
 	}
 	isFounder := t.timeMs == t.sinceMs && v.foundedMs-t.sinceMs <= secondMs && v.feeds <= 1 && !source.InCrowd // with no past to doubt
-	if !t.plain || t.astray || t.report.Existence < sureFrom || !isFounder && !t.isSettledIn(v, source) {
+	isSettled := t.paceIn(source, now) == atReviews && !t.mayBeCopyIn(v, source)
+	if !t.plain || t.astray || t.report.Existence < sureFrom || !isFounder && !isSettled {
 		return 0
 	}
 	gapMs := t.report.broadcastGapMs()

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"coastpic/internal/tracking/audit"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
 	"coastpic/internal/tracking/parallel"
@@ -76,19 +77,21 @@ func (w *waking) wakeAll(final *Memory) {
 
 func (m *moment) reviewsAll() bool { return m.learns && m.TimeMs/secondMs%restForS == 0 }
 
-// isMostlySettled reports whether enough of the last second's vessels are settled for rest to save more than it costs.
+// isMostlySettled reports whether enough of the last second's vessels are settled for rest to save more than it costs:
+// a third, or two thirds if they only rest between rounds.
 func (m *moment) isMostlySettled(before *Memory) bool {
-	const oneIn = 3
 	if m.TimeMs-before.timeMs > secondMs {
 		return false
 	}
-	settled := 0
+	saved := 0.0
 	for g := range int32(len(before.outlines)) {
-		if before.outlines[g].isSettled() {
-			settled += len(before.membersOf(g))
+		if o := &before.outlines[g]; o.inRounds && o.isSettled() {
+			saved += float64(len(before.membersOf(g))) / 2
+		} else if o.isSettled() {
+			saved += float64(len(before.membersOf(g)))
 		}
 	}
-	return settled > 0 && oneIn*settled >= len(before.members)
+	return saved > 0 && 3*saved >= float64(len(before.members))
 }
 
 func (w *waking) wake(g int32) { w.raise(g, awake) }
@@ -105,16 +108,24 @@ const latelyMs = 20_000
 
 // isCalm reports whether nothing is held against a site, by the audit or by its own past.
 func (s *site) isCalm(number int, now *moment) bool {
+	return s.isSteady(number, now) && now.known.site(number, &now.Sites[number]).record.IsCalm()
+}
+
+// isSteady is isCalm, but for a site that the audit only finds somewhat far from the others.
+func (s *site) isSteady(number int, now *moment) bool {
 	changed := now.TimeMs-max(s.jumpedMs, s.resumedMs) < latelyMs || s.drags(now.TimeMs)
 	hangs := s.hasHung() || s.motion.darkStuck || s.motion.idleMs > 0 || s.passesOnHung
-	return !changed && !hangs && s.slippage.floorM2 == 0 && s.lagging() == 0 && now.known.site(number, &now.Sites[number]).record.IsCalm()
+	return !changed && !hangs && s.slippage.floorM2 == 0 && s.lagging() == 0 && now.known.site(number, &now.Sites[number]).record.IsSteady()
 }
 
 // wakeForSites wakes the vessels of each site that is in doubt, so that the audit can look at it in every second.
+// For one that is steady, it is enough to look in each round.
 func (w *waking) wakeForSites() {
+	isRound := w.now.learns && w.now.TimeMs/secondMs%audit.RoundS == 0
 	for number := range w.sites {
 		s := &w.sites[number]
-		if s.isCalm(number, w.now) && !w.quarrels[number] && w.now.floors[number] == 0 && !s.mayHaveJolted(number, w.now) {
+		calm := s.isCalm(number, w.now) || !isRound && s.isSteady(number, w.now)
+		if calm && !w.quarrels[number] && w.now.floors[number] == 0 && !s.mayHaveJolted(number, w.now) {
 			continue
 		}
 		for k := range w.glimpses[number] {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/tracking/parallel"
 )
 
 // Some rules look vessels up by id, label or MMSI, wherever they are. So those must be in the excerpt.
@@ -25,12 +26,7 @@ func (w *waking) wakeNamed(final *Memory) {
 			}
 		}
 	}
-	mayReturn := func(id ID) bool { return missing[id] || before.placeOf(id) != none }
-	for g := range int32(len(w.outlines)) {
-		if w.outlines[g].listsIDs && w.roles[g] != awake && slices.ContainsFunc(before.vessels[g].was[:], mayReturn) {
-			w.wake(g)
-		}
-	}
+	w.wakeListers(missing)
 	for _, r := range now.Renamings {
 		byID(parseID(r.ID))
 	}
@@ -51,6 +47,23 @@ func (w *waking) wakeNamed(final *Memory) {
 		unconfirmed := (len(theirs) == 0 || theirs[0].id != own.id) && !w.sleepsSince(own.place, final.timeMs)
 		if w.roles[own.place] != awake && (unconfirmed || w.hasLapsed(o)) {
 			w.wake(own.place)
+		}
+	}
+}
+
+// wakeListers wakes the vessels that list the id of a missing or a hidden one. It brings in those that list the id of one that is awake.
+func (w *waking) wakeListers(missing map[ID]bool) {
+	for g := range int32(len(w.outlines)) {
+		if !w.outlines[g].listsIDs || w.roles[g] == awake {
+			continue
+		}
+		for _, id := range w.before.vessels[g].was {
+			switch holder := w.before.placeOf(id); {
+			case missing[id], holder != none && w.outlines[holder].under != holder:
+				w.wake(g)
+			case holder != none && w.roles[holder] == awake:
+				w.raise(g, passive)
+			}
 		}
 	}
 }
@@ -98,16 +111,12 @@ func (w *waking) wakeRuled() {
 func (w *waking) wakeNamesakes() {
 	named := w.missingOrDoubted()
 	recall := func(id ID) { w.raise(w.before.placeOf(id), passive) }
-	for number := range w.sites {
-		for k := range w.glimpses[number] {
-			seen, t := &w.glimpses[number][k], &w.sites[number].strands[k]
-			if seen.vessel == none || seen.strange && w.roles[seen.vessel] == awake {
-				named[t.report.MMSI] = true
-			}
-			if seen.vessel != none && w.roles[seen.vessel] == awake && w.outlines[seen.vessel].entangled {
-				recall(t.home)
-				w.raise(t.heldOn, passive)
-			}
+	for _, found := range w.findTies() {
+		for _, mmsi := range found.mmsis {
+			named[mmsi] = true
+		}
+		for _, g := range found.places {
+			w.raise(g, passive)
 		}
 	}
 	for g := range w.outlines {
@@ -129,6 +138,36 @@ func (w *waking) wakeNamesakes() {
 			w.wake(g)
 		}
 	}
+}
+
+// ties are the MMSIs, and the places of other vessels, that some of a site's strands have.
+type ties struct {
+	mmsis  []uint32
+	places []int32
+}
+
+// findTies returns, by site, those of the strands that are new, or whose vessels are awake.
+func (w *waking) findTies() []ties {
+	bySite := make([]ties, len(w.sites))
+	parallel.Each(len(w.sites), 1, func(number int) {
+		found := &bySite[number]
+		for k := range w.glimpses[number] {
+			seen, t := &w.glimpses[number][k], &w.sites[number].strands[k]
+			if seen.vessel == none || seen.strange && w.roles[seen.vessel] == awake {
+				found.mmsis = append(found.mmsis, t.report.MMSI)
+			}
+			if seen.vessel == none || w.roles[seen.vessel] != awake || !w.outlines[seen.vessel].entangled {
+				continue
+			}
+			if t.heldOn != seen.vessel && t.heldOn != none {
+				found.places = append(found.places, t.heldOn)
+			}
+			if t.home != w.outlines[seen.vessel].id {
+				found.places = append(found.places, w.before.placeOf(t.home))
+			}
+		}
+	})
+	return bySite
 }
 
 func (w *waking) missingOrDoubted() map[uint32]bool {

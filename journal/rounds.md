@@ -1,0 +1,58 @@
+# Rounds, and cheaper rules for what cannot rest
+
+**Outcome.** On a coast of boats, the rules see half as many strands as they did with [rest](rest.md) alone. **Hulls and fleets still do not rest:** that was built, saved nothing, and
+made the scoreboard worse. They gain only from cheaper rules. Times are of a busy machine, where a difference under 5% is noise. Shares are of the strands.
+
+## Why a vessel was awake
+Every reason was counted, on `fifty` from second 48 to 80. The excerpt held 45%.
+
+| reason | share | now |
+| --- | --- | --- |
+| unsettled: a track had just joined; it sailed in company; a track had been another's; a new one might be a copy | 12 to 17% | a **round** each 4 s. 3% are left |
+| a site was only somewhat far from the others | 7% | woken for the audit's rounds, and only in the memory that learns |
+| a site had been silent lately | up to 24%, for 20 s. A site with 2% of the strands shares vessels with so many | the same |
+| the review each 16 s | 6% | the same |
+| passive neighbours | 12% | 10%: a doubted broadcast brings in only the vessels that could be its sender |
+| one of many radars lost the vessel, or found it again | 6% among hulls | no reason, while another is sure of it |
+
+So a vessel has one of three paces (`pace.go`). Rounds keep in step with the audit's, and with the reviews of their tile. The glance still holds every report against its vessel in every second.
+A vessel in rounds keeps its strands' histories going while one may be a copy. `TestTheCoreKeepsItsGains` holds the share awake and the garbage.
+
+A first try marked those vessels as not well seen, which also narrows the glance's gate. Then 22% were stirred in each second, so the two are separate flags.
+
+## Hulls
+With the ban on their resting lifted, 63% of `fifty+hulls` were still unsettled, for a dozen reasons. So they got rounds too, with the gain of each slow mean scaled to the step.
+
+| in the live memory | share |
+| --- | --- |
+| a part, a guest, the whole of one, or a hull that may be two boats | 18% |
+| others that are doubted, young or newly named; and those that such vessels refer to | 14% |
+| due for a round | 17% |
+| stirred, or woken for a site, an id or an MMSI | 21% |
+| passive | 18% |
+| **in the excerpt** | **89%** |
+
+The core took 18,190 ns a report, and 18,300 with `--restless`. The glance costs what the rules save, since the vessels that rest are the cheap ones: association solves only the troubled.
+Ten figures of the scoreboard failed that had not, and `harbour-drill` raised 11 needless alerts for 5. So the ban stays.
+
+**What stands in the way** is that a third of the vessels rest on one or two feeds, or are parts, and the rules look 300 m around each for a hull. In a strait that is nearly everything.
+Those would have to rest too, with their wholes, and every pinned scene of parts is about their seconds. No stage takes over a seventh of the rules' time there.
+
+On `bay+hulls` and `fifty+hulls` an honest radar is sometimes taken to drag tracks, for two minutes. Its tracks then have no weight, and half the sea is unsettled. Not mended.
+
+## The first half minute
+After a start nothing rests, and a step of `fifty` takes 200 ms for 12 s, 150 until second 30, and 65 afterwards.
+- Every vessel then has a new id, so all their labels went into a map, twice in each step. That was 1.3 of the 4.2 serial seconds in the first 20 of `coast`. Now only the labels that are sought go in.
+- A relay's alignment tried all its tracks for one that repeats no witness: 4% of the time. It now gives up after 96.
+- **Not kept:** rounds for the well seen vessels that were there when their sites began. Seconds 12 to 30 fell to 105 ms. But four figures of `small+attacked` failed, on its two seeds.
+  Over twelve seeds it was no worse: ANEES 0.269 for 0.271, missed 1.66 for 1.63%, doubled 4.39 for 4.41%. Three narrower forms failed one to four figures.
+
+## Association
+In `fleet` a source is weighed against 19 groups, in each of three rounds. The first round makes 17,000 moves, the second 2,500 and the third 1,300.
+
+| change | gain on `fleet` | groups |
+| --- | --- | --- |
+| a later turn keeps the costs of unchanged groups; a closer gate from the determinant; pooled solvers; overlaps without logarithms | 10% | the same |
+| in place of that, search only among the changed groups | 19% | they differ where a crowd cuts a search short. Three figures of the scoreboard failed. **Not kept** |
+| merges pass over unchanged pairs, and those that no vote could join | none; 15% of `siege --attack collisions` | the same, but in a heap |
+
