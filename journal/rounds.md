@@ -16,9 +16,13 @@ Every reason was counted, on `fifty` from second 48 to 80. The excerpt held 45%.
 | one of many radars lost the vessel, or found it again | 6% among hulls | no reason, while another is sure of it |
 
 So a vessel has one of three paces (`pace.go`). Rounds keep in step with the audit's, and with the reviews of their tile. The glance still holds every report against its vessel in every second.
-A vessel in rounds keeps its strands' histories going while one may be a copy. `TestTheCoreKeepsItsGains` holds the share awake and the garbage.
+A vessel in rounds keeps its strands' histories going. `TestTheCoreKeepsItsGains` holds the share awake and the garbage.
 
-A first try marked those vessels as not well seen, which also narrows the glance's gate. Then 22% were stirred in each second, so the two are separate flags.
+A first try marked those vessels as not well seen, which also narrows the glance's gate. Then 22% were stirred in each second, so that was undone.
+A second let their histories stand still, unless a copy was possible. An honest receiver then seemed to slip, on three seeds of four: the steps that are left out would have cancelled the errors
+at the two ends of the gap, and that shows once all of a site's tracks are pooled again. So histories go on in rounds.
+**The flaw remains after a longer rest,** and rounds make such rests commoner: with seed 4, `TestBoatsInCompanyRestBetweenRounds` has its receiver widened for over a minute, and half its strands awake.
+It only widens. Two cures worked there: to begin each slip afresh, and to pool no fix's for 20 s. With either, `small+attacked` missed 2.1 to 2.2% for 1.95%, so neither is kept.
 
 ## Hulls
 With the ban on their resting lifted, 63% of `fifty+hulls` were still unsettled, for a dozen reasons. So they got rounds too, with the gain of each slow mean scaled to the step.

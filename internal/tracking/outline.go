@@ -89,7 +89,7 @@ func (o *outline) code(c *codec) {
 	c.smallFloats(&o.spread[0], &o.spread[1], &o.spread[2], &o.speedVariance, &o.course[0], &o.course[1])
 	integers(c, &o.steppedMs, &o.dueMs, &o.heardMs, &o.sleepsUntilMs)
 	integers(c, &o.voices)
-	c.flags(&o.wellSeen, &o.light, &o.inRounds, &o.rested, &o.vacant, &o.entangled, &o.inCrowd)
+	c.flags(&o.wellSeen, &o.inRounds, &o.rested, &o.vacant, &o.entangled, &o.inCrowd)
 }
 
 // restore makes again what a memory does not store.

@@ -19,23 +19,22 @@ const (
 )
 
 // paceOf returns how soon the rules may say anything new of a vessel, for as long as its tracks agree.
-// It also reports whether its strands' histories must go on meanwhile, to show any copy.
-func (v *vessel) paceOf(g *scene.Group, s *scene.Scene, sites siteList, now *moment) (p pace, needsHistory bool) {
+func (v *vessel) paceOf(g *scene.Group, s *scene.Scene, sites siteList, now *moment) pace {
 	if g.Standing != scene.Current || g.Side != 0 || g.MayBeCalling() {
-		return everySecond, true
+		return everySecond
 	}
 	const mixedAbove = 0.1
 	if echo := s.SharpestEcho(g); echo != nil && echo.InCrowd && echo.Mixing > mixedAbove { // its tracks slide from boat to boat
-		return everySecond, true
+		return everySecond
 	}
-	p = v.ownPace(g, now)
+	p := v.ownPace(g, now)
 	measured, migrants := false, int32(0)
 	for source := range s.Voices(g) {
 		if p == everySecond {
 			break
 		}
 		t := sites.strandOf(source)
-		p, needsHistory = min(p, t.paceIn(source, now)), needsHistory || t.mayBeCopyIn(v, source)
+		p = min(p, t.paceIn(v, source, now))
 		measured = measured || !t.overdue && t.report.Existence >= sureFrom
 		if t.home != v.id {
 			migrants++
@@ -43,11 +42,11 @@ func (v *vessel) paceOf(g *scene.Group, s *scene.Scene, sites siteList, now *mom
 	}
 	switch {
 	case !measured:
-		return everySecond, true
-	case needsHistory, 3*migrants >= g.Voices:
-		return min(p, inRounds), needsHistory
+		return everySecond
+	case 3*migrants >= g.Voices:
+		return min(p, inRounds)
 	}
-	return p, false
+	return p
 }
 
 // ownPace is paceOf, as far as a vessel's own record says.
@@ -93,12 +92,12 @@ func (v *vessel) isUndoubted() bool {
 }
 
 // paceIn is paceOf, as far as one of the vessel's strands says.
-func (t *strand) paceIn(source *scene.Source, now *moment) pace {
+func (t *strand) paceIn(v *vessel, source *scene.Source, now *moment) pace {
 	fits := !t.astray && t.strain == 0 && !t.leap.isPlain() && t.visitedM == [2]float32{} && !t.leftByEcho && t.creep.plainly == 0
 	switch {
 	case !fits, t.backM != [2]float32{}, now.learns && t.newcomerS > 0:
 		return everySecond
-	case source.TenureS*secondMs <= settledMs, source.InCrowd, t.heldOn != source.Group && t.heldOn != none:
+	case source.TenureS*secondMs <= settledMs, source.InCrowd, t.heldOn != source.Group && t.heldOn != none, t.mayBeCopyIn(v, source):
 		return inRounds
 	}
 	return atReviews

@@ -45,7 +45,7 @@ func (s *site) sampleLevel(described *coast.Site) uint8 {
 
 // mayTakeLightly reports whether a strand's history can pass over its next report, which has its label and lies on its course.
 func (s *stitcher) mayTakeLightly(t *strand, h *heard) bool {
-	if t.lot >= s.level || !t.plain || t.astray || !s.outlines[t.vessel].light {
+	if t.lot >= s.level || !t.plain || t.astray || !s.outlines[t.vessel].isLight() {
 		return false
 	}
 	r := h.report

@@ -27,23 +27,24 @@ type rest struct {
 	heardMs       int64      // the time of its newest report
 	course        [2]float32 // its velocity when the rules last saw it
 	voices        int32      // its current strands then
-	// wellSeen means that so many feeds see it that no one track decides much, and light that its strands' histories can stand still too.
-	wellSeen, light bool
-	inRounds        bool // that is its pace
-	rested          bool // the rules passed it over in the last step
+	wellSeen      bool       // so many feeds see it that no one track decides much
+	inRounds      bool       // that is its pace
+	rested        bool       // the rules passed it over in the last step
 }
 
 func (r *rest) isSettled() bool { return r.dueMs != 0 }
 
+// isLight reports whether the histories of a vessel's strands can stand still. In rounds they go on, to show a copy or a slip.
+func (r *rest) isLight() bool { return r.wellSeen && !r.inRounds }
+
 // restOf returns what a vessel is held to, which is nothing unless it is settled. It takes its turns by some number.
 func (v *vessel) restOf(g *scene.Group, turn int64, s *scene.Scene, sites siteList, now *moment) rest {
-	pace, needsHistory := v.paceOf(g, s, sites, now)
+	pace := v.paceOf(g, s, sites, now)
 	if pace == everySecond {
 		return rest{}
 	}
 	r := rest{steppedMs: now.TimeMs, heardMs: v.fix.timeMs, course: [2]float32{float32(g.Ve), float32(g.Vn)}}
 	r.wellSeen, r.inRounds = v.feeds >= wellSeenFrom, pace == inRounds
-	r.light = r.wellSeen && !needsHistory
 	echoes, scarce := false, !r.wellSeen
 	for _, i := range g.Members {
 		if source := &s.Sources[i]; source.Standing == scene.Current {

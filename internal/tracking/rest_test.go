@@ -226,12 +226,12 @@ func TestBoatsInCompanyRestBetweenRounds(t *testing.T) {
 	t.Parallel()
 	q := newQuietCoast(t, 1, false)
 	for _, leader := range q.boats[:40] {
-		for k := range 3 {
-			q.seen = append(q.seen, q.launch(leader.E+140*float64((k+1)%2), leader.N+140*float64(min(k, 1)), leader.U, 0))
+		for _, way := range [][2]float64{{140, 0}, {0, 140}, {140, 140}} {
+			q.seen = append(q.seen, q.launch(leader.E+way[0], leader.N+way[1], leader.U, 0))
 		}
 	}
 	q.sail(70)
-	const seconds = 16
+	const seconds = 32
 	awake := 0.0
 	for range seconds {
 		q.want("one track", 1, 0, q.seen, func(b *boat) bool { return len(q.tracksOf(b)) == 1 })

@@ -66,8 +66,7 @@ func (t *strand) sleepsUntilMs(v *vessel, source *scene.Source, now *moment) int
 		return 0
 	}
 	isFounder := t.timeMs == t.sinceMs && v.foundedMs-t.sinceMs <= secondMs && v.feeds <= 1 && !source.InCrowd // with no past to doubt
-	isSettled := t.paceIn(source, now) == atReviews && !t.mayBeCopyIn(v, source)
-	if !t.plain || t.astray || t.report.Existence < sureFrom || !isFounder && !isSettled {
+	if !t.plain || t.astray || t.report.Existence < sureFrom || !isFounder && t.paceIn(v, source, now) < atReviews {
 		return 0
 	}
 	gapMs := t.report.broadcastGapMs()
