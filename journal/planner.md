@@ -75,8 +75,13 @@ In the simulation a sector filled from 0.4 of a machine to 1.4 in 30 s, beside t
 - **The first try failed 7 runs of 20.** It weighed the seams by the newest final, which is 11 s old, and the fork came 18 s later still. One half then had 89% of the work.
   The seams are now weighed by the live step too, and the growth between the two is carried on for 30 s.
 
+**Ten coasts on sixteen machines** showed two more faults. The planner divided a sector of 25,600 vessels, and its new half took 69 s to leave the first node. Neither remedy has been run there.
+
+- The move waited for every replica to be current, even the overloaded one that was to leave. Now it waits only for those that stay.
+- Two of the three largest sectors shared two nodes, each of which computed one and recorded the other, while three nodes only recorded. Placing now counts a recorder as a fifth.
+
 ## What is left
 
-- It has divided only in the simulation. The one machine that we had was too busy with other programs, and the planner then rightly does not.
+- `filling-strait` has not been run on real nodes with this build. On a machine that is busy with other programs, the planner does not divide.
 - A division waits for the next half minute, where history's files end. That is most of the time for which a strait is late.
 - It does not clear a large node of a quiet sector to make room for a crowd. `rebalance` and `divide` still choose nodes by bytes logged.

@@ -209,6 +209,26 @@ func TestBothHalvesGoOnWhileNoHistoryCanBeWritten(t *testing.T) {
 	})
 }
 
+func TestANewHalfLeavesANodeThatCannotWriteItsHistory(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(time.Now().Truncate(time.Hour).Add(59*time.Minute + 30*time.Second)))
+		nextHour := time.Now().Truncate(time.Hour).Add(time.Hour)
+		a := startAnchorages(t, bubble.Plan{Nodes: 4}, 2, 2)
+		if err := disk.WriteFile(filepath.Join(a.DataDir(0), "history", "s1", nextHour.UTC().Format("2006-01-02T15")), nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Until(nextHour.Add(5 * time.Second)))
+		a.divide()
+		time.Sleep(45 * time.Second)
+		if nodes := a.placement(); fmt.Sprint(nodes) != "[[n1 n2 n3] [n2 n3 n4]]" {
+			t.Errorf("the halves are on %v", nodes)
+		}
+		a.checkNoneRefused()
+		a.checkAllKept()
+	})
+}
+
 var divisionRuns = flag.Uint64("division-runs", 1, "how many clusters divide under faults")
 
 func TestFaultsAtAnyStageOfADivisionBreakNoPromise(t *testing.T) {

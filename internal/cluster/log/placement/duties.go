@@ -101,15 +101,15 @@ func (r Roles) pack(sectors []Log, nodes []string, replicas int) []Log {
 	return sectors
 }
 
-// mostWork is the load of the sectors that the busiest node would compute.
+// mostWork is the load of the busiest node, with what it would only record.
 func (r Roles) mostWork(sectors []Log) float64 {
 	duties := make([]Duty, len(sectors))
 	for i, s := range sectors {
 		duties[i] = Duty{Log{s.ID, s.Load, except(s.Replicas, r.Witnesses)}, len(s.Replicas)/2 + 1}
 	}
-	recorders, computed := Assign(duties, nil), make([]Log, len(duties))
-	for i, d := range duties {
-		computed[i] = Log{d.ID, d.Load, except(d.Replicas, recorders[d.ID])}
+	recorders, work := Assign(duties, nil), []Log{}
+	for _, d := range duties {
+		work = append(work, Log{d.ID, d.Load, except(d.Replicas, recorders[d.ID])}, Log{d.ID, recordingShare * d.Load, recorders[d.ID]})
 	}
-	return slices.Max(append(slices.Collect(maps.Values(loads(computed))), 0))
+	return slices.Max(append(slices.Collect(maps.Values(loads(work))), 0))
 }

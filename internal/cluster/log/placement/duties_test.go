@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -62,10 +63,11 @@ func TestANewClustersHeaviestSectorsDoNotShareANode(t *testing.T) {
 		centres     bool
 		mostOfANode float64
 	}{
-		{[]float64{230, 120, 166, 124}, 6, false, 244},
-		{[]float64{230, 120, 166, 124}, 6, true, 244},
+		{[]float64{230, 120, 166, 124}, 6, false, 263},
+		{[]float64{230, 120, 166, 124}, 6, true, 263},
 		{[]float64{230, 120, 121, 212, 110, 207}, 8, false, 317},
 		{[]float64{230, 120, 121, 212, 110, 207}, 12, false, 230},
+		{[]float64{230, 120, 121, 212, 110, 207}, 16, false, 230},
 		{[]float64{100, 200, 100}, 9, false, 200},
 	} {
 		r, nodes, sectors := Roles{Centres: Centres{}}, []string{}, []Log{}
@@ -85,8 +87,8 @@ func TestANewClustersHeaviestSectorsDoNotShareANode(t *testing.T) {
 				t.Errorf("%+v: a sector is on %v", c, placed[s.ID])
 			}
 		}
-		if most := r.mostWork(sectors); most != c.mostOfANode {
-			t.Errorf("%+v: a node computes for %v sites, with %v", c, most, placed)
+		if most := r.mostWork(sectors); math.Round(most) != c.mostOfANode {
+			t.Errorf("%+v: a node works for %v sites, with %v", c, most, placed)
 		}
 	}
 }
