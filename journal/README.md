@@ -59,6 +59,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [scans and pictures](speed-scans.md) | In what form does a report wait, and what does it cost to publish a picture? |
 | [reacquired](reacquired.md) | What can be said of an id that crossed a gap? |
 | [versions](versions.md) | How can a final have the same bytes under any order of arrival, on any processor? |
+| [node-stages](node-stages.md) | What does each stage of a node cost, beside its floor? |
 | [offline](offline.md) | Which of a recording's seconds are written, so that delays change no final? |
 
 ## The cluster

@@ -1,0 +1,38 @@
+# A node's cost, stage by stage
+
+The full coast on three nodes with four threads' work each, seed 7, over loopback. Thousandths of a core, from Go's profile of 30 s, one run each, on a shared Xeon whose load was 25 to 50.
+The first column is a353c7cc. The others also have that day's changes to the tracker. Stages that nobody changed fell by about a fifth between the runs, so only larger falls mean anything.
+
+| stage | the busiest, before | the busiest, after | the recorder, after | floor |
+| --- | --- | --- | --- | --- |
+| steps, drawing and alerts | 1,078 | 695 | 0 | |
+| the collector | 242 | 164 | 35 | 0 |
+| checkpoints | 79 | 51 | 0 | 2 |
+| [Parquet](history-writer.md), with the rounding of tracks | 252 | 33 | 70 | 20 |
+| history's copies and checks, and rounding for frames | 25 | 17 | 16 | 5 |
+| gateway and HTTP | 62 | 43 | 46 | 20 |
+| unpacking and admission | 64 | 39 | 37 | 7 |
+| digests and consoles | 82 | 50 | 21 | 20 |
+| raft and the transport | 48 | 36 | 53 | 21 |
+| the log's store | 34 | 27 | 25 | 8 |
+| [the scheduler](heap-room.md), and all else | 73 | 31 | 30 | 0 |
+| **all** | **2,039** | **1,187** | **334** | |
+
+By the system's count the three took 2.83 cores and the busiest 1.24, for 4.44 and 2.12. The targets of 2.6 and 1.07 are missed.
+
+## What stands in the way
+
+- **The collector runs each second.** A node makes 320 MB of garbage a second and keeps 730 alive, so two seconds do not fit [the budget](heap-room.md). A budget of 1,400 MiB should save 0.08 of a core on each node that computes, and miss the target for memory.
+  Marking is nearly all the tracker's strands, which have four pointers each.
+- **Checkpoints** are the tracker's codec, and a quarter S2. If the two that compute made one in turn, each would save half, and a restart of all nodes would replay up to 15 s more. Not built: recovery is the scarcer.
+- **The rest is a dozen stages of 10 to 35,** with no function over 10. Segment files for the log would save about 15 on each node, for a migration of the only copy of the newest reports. Not built.
+
+## Evidence
+
+| 4 threads, beside live traffic unless it says otherwise | reports in the box | seconds | core-seconds |
+| --- | --- | --- | --- |
+| the full coast, 3 minutes of a box with 860 passages, the sites stopped, before | about 1.3 million | 18, and it had first failed after 79 | 17, and 27 for replays |
+| `fifty`, 15 minutes of a box with 180 vessels, after | 2.3 million | 9.7 | 27, with the node's own work |
+
+The failure was a wait of 30 s for the alerts of the export's start, which were being fused again on a starved node. The export now asks again, compresses on two more cores, and reads the next stretch meanwhile.
+A box's own cost goes by its reports, since other pages are skipped. On the full coast each replay, of which there are two or three, adds about 9 core-seconds. **Fifteen minutes of the full coast were not run,** for want of disk.
