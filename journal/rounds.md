@@ -1,7 +1,20 @@
 # Rounds, and cheaper rules for what cannot rest
 
-**Outcome.** On a coast of boats, the rules see half as many strands as they did with [rest](rest.md) alone. **Hulls and fleets still do not rest:** that was built, saved nothing, and
+**Outcome.** On a coast of boats, the rules see 15 to 37% of the strands, where with [rest](rest.md) alone they saw 28 to 45%. **Hulls and fleets still do not rest:** that was built, saved nothing, and
 made the scoreboard worse. They gain only from cheaper rules. Times are of a busy machine, where a difference under 5% is noise. Shares are of the strands.
+
+## Beside 4f62cb78
+`bench core` at b96dd2c9, on one thread, in ns a report. Each pair ran at the same time, at a load of about 80 on 32 cores. The new figures have every other gain of the core too. **Every target is missed.**
+
+| | seconds | 4f62cb78 | now | ratio | target | awake |
+| --- | --- | --- | --- | --- | --- | --- |
+| `coast` | 48 to 64 | 14,677 | 6,327 | 0.43 | 0.30 | 32% |
+| `fifty` | 48 to 64 | 12,142; 13,807 | 6,129; 6,721 | 0.50 | | 37% |
+| `fifty+hulls`, for `coast+hulls` | 48 to 64 | 25,418; 22,957 | 17,722; 17,221 | 0.70; 0.75 | 0.45 | all |
+| `fleet` | 30 to 90 | 38,540; 42,773; 41,600 | 29,389; 35,675; 30,656 | 0.74 to 0.83 | 0.55 | all |
+
+**The crowd,** from second 36 to 43, takes 2.3 core-seconds a second, with 83% awake. About 115 ms of each step are serial, in some twenty passes and maps over the fleet. It was not run on nodes.
+**One hostile site:** `siege --attack time` adds 0.47 core, and 0.9 s in its worst second; `collisions` adds 1.2 cores, and 2.0 s. At 4f62cb78 each was 5 to 14% more. Association is two fifths of that, and has no budget.
 
 ## Why a vessel was awake
 Every reason was counted, on `fifty` from second 48 to 80. The excerpt held 45%.
@@ -59,4 +72,3 @@ In `fleet` a source is weighed against 19 groups, in each of three rounds. The f
 | a later turn keeps the costs of unchanged groups; a closer gate from the determinant; pooled solvers; overlaps without logarithms | 10% | the same |
 | in place of that, search only among the changed groups | 19% | they differ where a crowd cuts a search short. Three figures of the scoreboard failed. **Not kept** |
 | merges pass over unchanged pairs, and those that no vote could join | none; 15% of `siege --attack collisions` | the same, but in a heap |
-
