@@ -137,6 +137,7 @@ With `fifty`, a second of overtaken finals keeps 0.6 MB in the heap, and a secon
 
 - **That an old reserve would keep a cold start's steps dear.** With the reserve fixed at second 12, 20 or 45 of `fifty`, 39 to 40% of the vessels were awake at second 120, as without. So we did not build a reserve that moves on, which needs a third final memory in each snapshot.
 - **That a keeper could give up like any other.** Two runs in six then ended with one sector computed twice, and two on one node.
+- **That a replica which gains nothing is short of cores.** One that had been cut off gave up as its link returned. Only the time in which it has steps to run counts now.
 - **That a recorder could always try.** While the others' queues are full, its recovery stops the verdicts.
 
 ### What stands in the way

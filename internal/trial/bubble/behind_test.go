@@ -208,3 +208,24 @@ func TestNodesThatAreShortOfCoresComputeEachSectorOnceAndStayOnTime(t *testing.T
 		a.checkFinals(from, until)
 	})
 }
+
+func TestNoReplicaGivesUpForTheTimeThatItWasCutOff(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		a := startAnchoragesOn(t, bubble.Plan{Coast: rowOf(2), Configure: movingNothingUnasked}, 5, 5)
+		setStepCost(a.Cluster, 20*time.Millisecond)
+		for _, cutOff := range a.Machines {
+			for _, link := range []virtual.Link{{Cut: true}, {}} {
+				for _, other := range slices.DeleteFunc(slices.Clone(a.Machines), func(m *virtual.Machine) bool { return m == cutOff }) {
+					a.Network.SetLink(cutOff, other, link)
+					a.Network.SetLink(other, cutOff, link)
+				}
+				time.Sleep(13 * time.Second)
+			}
+			a.AwaitReady()
+		}
+		if strings.Contains(a.Trace(), "short of cores") {
+			t.Error("one has")
+		}
+	})
+}
