@@ -97,7 +97,7 @@ Four things went wrong together. They were seen in `make outages` on two cores a
 ### What we built
 
 - **A sector that is behind overtakes,** whatever the cause. The tick that said *hurry* now says *behind*. That takes the finals, about half of the work, out of the pictures' way. The hurry saved a fifth, and left out four pictures in five.
-- **Steps have ranks** (`deadline/rank.go`): on time, late, overtaken. Each takes the time that the better ones leave, and a sixth if they leave none, so that bookmarks and history still advance. The sixth was not tuned.
+- **Steps have ranks** (`deadline/rank.go`): on time, late, repeated, overtaken. A step is *repeated* if another node keeps its sector, while one that this node keeps is slipping. Each takes the time that the better ones leave, and a sixth if they leave none, so that bookmarks and history still advance. The sixth was not tuned.
 - **A replica that is behind drops its steps.** It begins again at once only beside one that keeps up. Otherwise it *gives up*: it records, and tries again when its node has room, with a wait that doubles.
 - **Duplicates go first.** Every node works out one *keeper* for each sector. A node that gains nothing for 8 s gives up its other replicas, one at a time. That halves a cluster's steps, at the price of the check of digests and of a failover without a gap.
 - **One replica always records** once the queues are nearly full, and gives the verdicts. The full queue is what bounds the others' memory.
@@ -137,6 +137,7 @@ With `fifty`, a second of overtaken finals keeps 0.6 MB in the heap, and a secon
 
 - **That an old reserve would keep a cold start's steps dear.** With the reserve fixed at second 12, 20 or 45 of `fifty`, 39 to 40% of the vessels were awake at second 120, as without. So we did not build a reserve that moves on, which needs a third final memory in each snapshot.
 - **That a keeper could give up like any other.** Two runs in six then ended with one sector computed twice, and two on one node.
+- **That it was enough to choose which replica gives up.** In some runs the keepers were the ones to fall behind, and the same came of it. So they have the better rank.
 - **That a replica which gains nothing is short of cores.** One that had been cut off gave up as its link returned. Only the time in which it has steps to run counts now.
 - **That a recorder could always try.** While the others' queues are full, its recovery stops the verdicts.
 

@@ -18,6 +18,7 @@ type Rank int
 const (
 	OnTime    Rank = iota
 	Late           // the step's picture is late whatever is done
+	Repeated       // another node runs the step too, and this one is short of cores
 	Overtaken      // a final for which no picture waits
 )
 
