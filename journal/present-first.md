@@ -113,7 +113,7 @@ These are of the simulation (`trial/bubble/behind_test.go`), where a node has on
 | a load of 1.3 | still late after 45 s | on time 32 to 37 s after it began, with every second |
 | a load of 6 | scans refused after 2 min 15 s | none in four minutes, also with a node down |
 | a sector of 0.6 beside one of 4 | late after 1 min 43 s | on time throughout |
-| three sectors of 0.7 on three nodes | still late after 50 s, with all else here built | on time within 35 s |
+| three sectors of 0.7 on three nodes | still late after 50 s, with all else here built | on time within 20 s, in 60 runs |
 
 The last late picture after an outage of 35 s, in seconds from the nodes' start. One run each:
 

@@ -67,7 +67,8 @@ func (o *role) review(own Status, all []Status, givesUp bool) error {
 		return errNeeded
 	case o.company == lacking && lasted > unwellFor, o.Disputed(o.index):
 		return errNeeded
-	case o.company == shortOfIt && lasted > unwellFor && o.shifts.claim(o.index, measuredWithin):
+	// What is spare is a mean of ten seconds, and so is still high when an overload begins.
+	case o.company == shortOfIt && lasted > unwellFor && o.Queue.Lateness() == 0 && o.shifts.claim(o.index, measuredWithin):
 		return errNeeded
 	case o.company == well:
 		o.gaveUp.Store(false)
