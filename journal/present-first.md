@@ -113,7 +113,7 @@ These are of the simulation (`trial/bubble/behind_test.go`), where a node has on
 | a load of 1.3 | still late after 45 s | on time 32 to 37 s after it began, with every second |
 | a load of 6 | scans refused after 2 min 15 s | none in four minutes, also with a node down |
 | a sector of 0.6 beside one of 4 | late after 1 min 43 s | on time throughout |
-| three sectors of 0.7 on three nodes | still late after 50 s, with all else here built | on time within 20 s, in 60 runs |
+| three sectors of 0.7 on three nodes | still late after 50 s, with all else here built | on time within 25 s, in 60 runs |
 
 The last late picture after an outage of 35 s, in seconds from the nodes' start. One run each:
 
@@ -137,7 +137,7 @@ With `fifty`, a second of overtaken finals keeps 0.6 MB in the heap, and a secon
 
 - **That an old reserve would keep a cold start's steps dear.** With the reserve fixed at second 12, 20 or 45 of `fifty`, 39 to 40% of the vessels were awake at second 120, as without. So we did not build a reserve that moves on, which needs a third final memory in each snapshot.
 - **That a keeper could give up like any other.** Two runs in six then ended with one sector computed twice, and two on one node.
-- **That it was enough to choose which replica gives up.** In some runs the keepers were the ones to fall behind, and the same came of it. So they have the better rank.
+- **That it was enough to choose which replica gives up.** In some runs the keepers were the ones to fall behind, and the same came of it. So they have the better rank, after 4 s: at once, it made a healthy sector late in 7 runs of 20.
 - **That a replica which gains nothing is short of cores.** One that had been cut off gave up as its link returned. Only the time in which it has steps to run counts now.
 - **That a recorder could always try.** While the others' queues are full, its recovery stops the verdicts.
 
