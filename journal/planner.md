@@ -75,6 +75,9 @@ In the simulation a sector filled from 0.4 of a machine to 1.4 in 30 s, beside t
 - **The first try failed 7 runs of 20.** It weighed the seams by the newest final, which is 11 s old, and the fork came 18 s later still. One half then had 89% of the work.
   The seams are now weighed by the live step too, and the growth between the two is carried on for 30 s.
 
+**`filling-strait` on real nodes** ran once, for 140 s, on three nodes of four cores with three spare. None of 42,000 pictures was missed, the worst took 1,184 ms, and none of 18,391,950 timely reports was refused.
+That was without a division. At loads of 0.54 to 0.84 the planner asked for one four times, and each time found no border that left each half under 80% of the work.
+
 **Ten coasts on sixteen machines** showed two more faults. The planner divided a sector of 25,600 vessels, and its new half took 69 s to leave the first node. Neither remedy has been run there.
 
 - The move waited for every replica to be current, even the overloaded one that was to leave. Now it waits only for those that stay.
@@ -82,6 +85,6 @@ In the simulation a sector filled from 0.4 of a machine to 1.4 in 30 s, beside t
 
 ## What is left
 
-- `filling-strait` has not been run on real nodes with this build. On a machine that is busy with other programs, the planner does not divide.
+- A crowd in the middle of a sector needs a border on each side, and neither alone may spare it a fifth. The planner weighs only one division at a time.
 - A division waits for the next half minute, where history's files end. That is most of the time for which a strait is late.
 - It does not clear a large node of a quiet sector to make room for a crowd. `rebalance` and `divide` still choose nodes by bytes logged.
