@@ -20,6 +20,7 @@ const MostPartReports = 1000
 // While answers come promptly, the reports are as they were given. While they are slow, the reports are rounded, which widens their
 // covariances by about 3%, and they then go as differences, in a fifth of the bytes. If that is still too much, the parts are small
 // and take turns, so that each vessel is sent less often. Those that miss their turn wait, until the time given to [Client.PostUntil].
+// Reports that ask for help have parts of their own then, which go before the others.
 func (c *Client) Fit(scan *api.Scan) (parts []*api.Scan) {
 	const fewReports = 8 // which take no more than a request's head
 	link := c.window.judgeLink()
@@ -31,17 +32,23 @@ func (c *Client) Fit(scan *api.Scan) (parts []*api.Scan) {
 	if len(scan.Calls) > 0 || len(scan.Tracks) == 0 {
 		add(nil, scan.Calls)
 	}
-	var rounded, exact []api.Report
+	var callers, rounded, exact []api.Report
 	for _, report := range scan.Tracks {
 		fits := link.slow && len(scan.Tracks) > fewReports
 		if fits {
 			report, fits = compact.RoundReport(&report, scan.TimeMs)
 		}
-		if fits {
+		switch {
+		case link.slow && asksForHelp(report):
+			callers = append(callers, report)
+		case fits:
 			rounded = append(rounded, report)
-		} else {
+		default:
 			exact = append(exact, report)
 		}
+	}
+	for reports := range slices.Chunk(callers, partReports(len(callers), link.windowBytes)) {
+		add(reports, nil)
 	}
 	if link.windowBytes > 0 {
 		c.turns.order(rounded, scan.TimeMs)
@@ -54,6 +61,8 @@ func (c *Client) Fit(scan *api.Scan) (parts []*api.Scan) {
 	}
 	return parts
 }
+
+func asksForHelp(r api.Report) bool { return api.AsksForHelp(r.MMSI, r.Status) }
 
 // partReports gives parts of like size, of which about three fill the window.
 func partReports(reports, windowBytes int) int {
@@ -97,9 +106,14 @@ func (t *turns) order(reports []api.Report, timeMs int64) {
 }
 
 // rankOf puts calls first, then the newest scans, and of those the part whose vessels have waited longest.
+// A part of reports that all ask for help passes for newer than any other, for as long as it can count.
 func (t *turns) rankOf(scan *api.Scan) int64 {
 	if len(scan.Calls) > 0 {
 		return urgent
+	}
+	timeMs := scan.TimeMs
+	if len(scan.Tracks) > 0 && !slices.ContainsFunc(scan.Tracks, func(r api.Report) bool { return !asksForHelp(r) }) {
+		timeMs += tooSlow.Milliseconds()
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -109,7 +123,7 @@ func (t *turns) rankOf(scan *api.Scan) int64 {
 			waitedMs, count = waitedMs+min(max(0, scan.TimeMs-sentMs), longestWaitMs), count+1
 		}
 	}
-	return min(scan.TimeMs, urgent>>turnBits-1)<<turnBits + waitedMs/max(1, count)
+	return min(timeMs, urgent>>turnBits-1)<<turnBits + waitedMs/max(1, count)
 }
 
 func (t *turns) noteSettingOut(scan *api.Scan) {

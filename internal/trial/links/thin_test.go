@@ -18,7 +18,7 @@ import (
 	"coastpic/client"
 )
 
-const radarSeconds = 180
+const radarSeconds, beaconEveryS = 180, 5
 
 // radarRun is a radar that fits its scans to the link, as the agent does, and what the nodes saw of it from some second on.
 type radarRun struct {
@@ -28,6 +28,8 @@ type radarRun struct {
 	each func(r *radarRun, second int)
 	// refusal, if set, is the status for differences, as from a proxy.
 	refusal int
+	// beacons has a new one heard every few seconds, each only once.
+	beacons bool
 
 	mu       sync.Mutex
 	bases    map[string]*compact.Bases
@@ -118,6 +120,11 @@ func (r *radarRun) run(t *testing.T) *radarRun {
 			if second == radarSeconds-30 {
 				scan.Calls = []api.Call{{Kind: api.DSCCall}}
 			}
+			if r.beacons && second%beaconEveryS == 0 {
+				beacon := scan.Tracks[0]
+				beacon.Label, beacon.MMSI = fmt.Sprint("beacon-", second), uint32(970_000_000+second)
+				scan.Tracks = append(scan.Tracks, beacon)
+			}
 			for _, part := range c.Fit(scan) {
 				go func() { _, _ = c.PostUntil(ctx, part, time.Now().Add(10*sec)) }()
 			}
@@ -203,6 +210,16 @@ func TestALinkWithoutRoomIsThinnedAndLosesNoVessel(t *testing.T) {
 		t.Logf("%s: %v", name, r.run(t))
 		if r.oldest > 10*sec || r.thinnedS < radarSeconds-r.fromS-5 || r.percent() < 40 || r.callTook > 5*sec {
 			t.Errorf("%s: want it thinned, with no vessel over 10 s old", name)
+		}
+	}
+}
+
+func TestABeaconWaitsForNoTurnOnAThinnedLink(t *testing.T) {
+	r := (&radarRun{link: &network{roundTrip: 600 * ms, kbit: 19}, targets: 1500, fromS: 60, beacons: true}).run(t)
+	t.Log(r)
+	for second := r.fromS; second < radarSeconds; second += beaconEveryS {
+		if r.newestMs[fmt.Sprint("beacon-", second)] == 0 {
+			t.Errorf("the beacon of second %d did not come in time", second)
 		}
 	}
 }
