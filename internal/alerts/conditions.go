@@ -129,8 +129,9 @@ func (s subject) renamed(ids map[string]string) subject {
 func (c *conditions) add(one condition) {
 	c.places[one.Subject] = len(c.all)
 	c.all = append(c.all, one)
-	if c.shares[share{one.Subject.Kind, one.Site}]++; one.Site != "" {
-		c.lone[one.Subject.Kind]++
+	pool := one.Subject.pool()
+	if c.shares[share{pool, one.Site}]++; one.Site != "" {
+		c.lone[pool]++
 	}
 	if one.Subject.Kind == api.AlertZone {
 		c.byZone[one.Subject.Place]++
@@ -138,7 +139,7 @@ func (c *conditions) add(one condition) {
 }
 
 func (c *conditions) hasRoom(about subject, site string) bool {
-	s := share{about.Kind, site}
+	s := share{about.pool(), site}
 	switch {
 	case about.Kind == api.AlertZone && c.byZone[about.Place] < reservedEntries:
 		return true

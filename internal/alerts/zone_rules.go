@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"coastpic/api"
 )
@@ -32,6 +33,14 @@ func (s *scene) checkRules(z *zone, i int) {
 // breach is apart from the vessel's entry, since no zone's id has a zero byte.
 func (s *scene) breach(z *zone, i int, rule api.ZoneRule) subject {
 	return subject{Kind: api.AlertZone, Tracks: [2]string{s.tracks[i].ID}, Place: z.ID + "\x00" + string(rule)}
+}
+
+// pool is the kind whose room a condition takes. Stays have their own, since every vessel inside has one, and long after it has left.
+func (s subject) pool() api.AlertKind {
+	if s.Kind == api.AlertZone && strings.HasSuffix(s.Place, "\x00"+string(api.RuleStay)) {
+		return api.AlertZone + " " + api.AlertKind(api.RuleStay)
+	}
+	return s.Kind
 }
 
 func (s *scene) holdBreach(z *zone, i int, rule api.ZoneRule, proofMs int64, what func() string) {

@@ -1,6 +1,8 @@
 package alerts
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"coastpic/api"
@@ -89,5 +91,23 @@ func TestAnEntryHidesNoBreachOfARule(t *testing.T) {
 	all := s.expect("zone [A]", "zone [A]", "zone [A]")
 	if all[0].Rule != "" || all[1].Rule != api.RuleSpeed || all[2].Rule != api.RuleStay {
 		t.Errorf("they are %+v", all)
+	}
+}
+
+func TestStaysThatAreBeingCountedHideNoEntry(t *testing.T) {
+	const entering = reservedEntries + 1
+	roads := square("roads", 100_000)
+	roads.Entry, roads.LongestStayS = api.EntryNone, 86_400
+	s := newStage(t, roads, square("range", 4000))
+	for k := range mostConditions - 1 {
+		s.add(fmt.Sprint("A", k), uint32(235_000_000+k), vector{float64(k%200-100) * 400, float64(k/200+10) * 400}, vector{})
+	}
+	s.run(1)
+	for k := range entering {
+		s.add(fmt.Sprint("B", k), uint32(236_000_000+k), vector{float64(k%9-4) * 400, float64(k/9-4) * 400}, vector{})
+	}
+	s.run(1)
+	if got := len(slices.DeleteFunc(s.memory.Alerts(Now), func(a api.Alert) bool { return a.Zone != "range" })); got != entering {
+		t.Errorf("%d vessels have entered, and raised %d alerts", entering, got)
 	}
 }
