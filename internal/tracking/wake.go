@@ -86,7 +86,7 @@ func (m *moment) isMostlySettled(before *Memory) bool {
 	saved := 0.0
 	for g := range int32(len(before.outlines)) {
 		if o := &before.outlines[g]; o.inRounds && o.isSettled() {
-			saved += float64(len(before.membersOf(g))) / 2
+			saved += float64(float64(len(before.membersOf(g))) / 2)
 		} else if o.isSettled() {
 			saved += float64(len(before.membersOf(g)))
 		}
