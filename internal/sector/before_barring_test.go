@@ -72,12 +72,12 @@ func TestLateWordOfAGuestsBarringTakesNoOtherSiteFromTheSecondsBefore(t *testing
 }
 
 func TestCheckpointsServeAmongBarringsAndBacklogsAtRandom(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(5) {
 		random, layout := rand.New(rand.NewPCG(seed, 0)), halvedCoast()
 		var entries []logEntry
 		for k, entry := range barringLog() {
 			kind, site := []api.ActKind{api.Quarantine, api.Release}[random.IntN(2)], []string{"a", "b", "added"}[random.IntN(3)]
-			records := []sector.Record{actOn(fmt.Sprint(k), kind, site), {Behind: seed%2 == 0}, {}, {}, {}}
+			records := []sector.Record{actOn(fmt.Sprint(k), kind, site), {Behind: seed%2 == 0}, {CaughtUp: seed == 4}, {}, {}}
 			entries = append(entries, entry, logEntry{entry.stampMs, records[random.IntN(len(records))]})
 		}
 		checkResumes(t, layout, entries, replay(sector.New(layout, 0), entries, 0))

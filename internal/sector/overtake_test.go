@@ -64,6 +64,9 @@ func checkResumesOvertaken(t *testing.T, layout *coast.Layout, entries []logEntr
 	want := describe(cuts)
 	for i, cut := range cuts {
 		if !cut.Resumable() {
+			if cut.Final && cut.TimeMs%5000 == 4000 {
+				t.Errorf("the final of %d ends a round, and has no checkpoint", cut.TimeMs)
+			}
 			continue
 		}
 		resumed := must(sector.Open(layout, 0, cut.Snapshot()))

@@ -12,7 +12,7 @@ import (
 )
 
 // restlessLog has labels that go round a few close vessels, scans that come late and out of order, and outages,
-// after which it may be behind.
+// after which it may be behind and then catch up.
 func restlessLog(random *rand.Rand, behind bool) (entries []logEntry) {
 	const outageEveryS = 30
 	labels, missedOneIn := random.Perm(9), 2+random.IntN(5)
@@ -33,8 +33,9 @@ func restlessLog(random *rand.Rand, behind bool) (entries []logEntry) {
 				arrivalS += leftS + random.IntN(3)
 			}
 			entries = append(entries, logEntry{milliseconds(float64(arrivalS) + random.Float64()), sector.Record{Scan: scan}})
-			if behind && arrivalS%outageEveryS < 12 {
-				entries = append(entries, logEntry{entries[len(entries)-1].stampMs, sector.Record{Behind: true}})
+			if behind {
+				late := arrivalS%outageEveryS < 12
+				entries = append(entries, logEntry{entries[len(entries)-1].stampMs, sector.Record{Behind: late, CaughtUp: !late}})
 			}
 		}
 	}

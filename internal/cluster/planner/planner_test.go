@@ -215,7 +215,7 @@ func TestRandomClustersSettleAndOnlyTheRolesChangeThatWereMeantTo(t *testing.T) 
 			c.Sectors = append(c.Sectors, sectorOn(fmt.Sprint(i), 0, c.Centres.Initial(i, names[:max(3, len(names)/2)], 3)...))
 			works[fmt.Sprint(i)] = 0.1 + random.ExpFloat64()/2
 		}
-		serial, undone := random.Float64()/4, Action{}
+		serial, undone, left := random.Float64()/4, Action{}, map[[2]string]bool{}
 		computing := c.assign(nil)
 		for turn := range 60 {
 			for _, s := range c.Sectors {
@@ -241,7 +241,10 @@ func TestRandomClustersSettleAndOnlyTheRolesChangeThatWereMeantTo(t *testing.T) 
 			if a.Sector == undone.Sector && a.To == undone.From && a.From == undone.To || turn >= 50 {
 				t.Errorf("seed %d: %+v comes in turn %d, after %+v", seed, a, turn, undone)
 			}
-			changes, undone = changes+1, a
+			if left[[2]string{a.Sector, a.To}] {
+				t.Errorf("seed %d: in turn %d, %+v takes a replica back", seed, turn, a)
+			}
+			changes, undone, left[[2]string{a.Sector, a.Leaves}] = changes+1, a, true
 		}
 	}
 	if t.Log(changes, "changes"); changes < 200 {
