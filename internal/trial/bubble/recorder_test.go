@@ -298,35 +298,49 @@ func checkNoGhost(t *testing.T, c *bubble.Cluster, fromMs int64) {
 func TestAReplicaThatStaysFarBehindBeginsAgainAtABookmark(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
-		var slow atomic.Bool
-		c := bubble.Start(t, bubble.Plan{Coast: bay, Configure: func(config *node.Config) {
-			if config.Name != "n1" {
-				return
-			}
-			config.Misread = func(record sector.Record) sector.Record {
-				if slow.Load() {
-					time.Sleep(time.Second)
-				}
-				return record
-			}
-		}})
-		keepPosting(t, c)
-		time.Sleep(30 * time.Second)
-		sleepIntoStretch(9500) // so it begins again late in one. Early in one, the checkpoint is newer than any bookmark
-		slow.Store(true)
-		for began := time.Now(); time.Since(began) < time.Minute && !strings.Contains(c.Trace(), "begins again at a bookmark"); {
-			time.Sleep(100 * time.Millisecond)
-		}
-		slow.Store(false)
-		t.Log("it begins again", time.Now().UnixMilli()%sector.StretchMs, "ms into a stretch")
-		time.Sleep(4 * time.Second)
-		if trace := c.Trace(); strings.Count(trace, "begins again at a bookmark") != 1 || !strings.Contains(trace, `"took a bookmark" node=n1`) {
-			t.Error("it has not begun again at a bookmark, once")
-		}
-		if phase := phasesOf(t, c, 0, 0)[0]; phase != replica.Current {
-			t.Errorf("it is %s", phase)
+		if c := fallFarBehind(t, 9500); !strings.Contains(c.Trace(), `"took a bookmark" node=n1`) { // it begins again late in a stretch
+			t.Error("it has taken no bookmark")
 		}
 	})
+}
+
+// The checkpoint can then be newer than any bookmark.
+func TestAReplicaThatStaysFarBehindBeginsAgainEarlyInAStretchToo(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) { fallFarBehind(t, 2000) })
+}
+
+// fallFarBehind slows n1 from some way into a stretch until it begins again, which must soon make it current.
+func fallFarBehind(t *testing.T, intoStretchMs int64) *bubble.Cluster {
+	var slow atomic.Bool
+	c := bubble.Start(t, bubble.Plan{Coast: bay, Configure: func(config *node.Config) {
+		if config.Name != "n1" {
+			return
+		}
+		config.Misread = func(record sector.Record) sector.Record {
+			if slow.Load() {
+				time.Sleep(time.Second)
+			}
+			return record
+		}
+	}})
+	keepPosting(t, c)
+	time.Sleep(30 * time.Second)
+	sleepIntoStretch(intoStretchMs)
+	slow.Store(true)
+	for began := time.Now(); time.Since(began) < time.Minute && !strings.Contains(c.Trace(), "begins again at a bookmark"); {
+		time.Sleep(100 * time.Millisecond)
+	}
+	slow.Store(false)
+	t.Log("it begins again", time.Now().UnixMilli()%sector.StretchMs, "ms into a stretch")
+	time.Sleep(4 * time.Second)
+	if count := strings.Count(c.Trace(), "begins again at a bookmark"); count != 1 {
+		t.Errorf("it has begun again %d times", count)
+	}
+	if phase := phasesOf(t, c, 0, 0)[0]; phase != replica.Current {
+		t.Errorf("it is %s", phase)
+	}
+	return c
 }
 
 func TestADisputeHidesNoVesselForLongIfTheRecorderIsHeardAndCannotDecide(t *testing.T) {
