@@ -249,3 +249,26 @@ A reader who wrote none of them read the deleted tests and the changes to fault 
 | K-26's and P-202's tests lost their marks | They keep their limits |
 | K-60's test is of `--reader-ca`, and A-25's asks that streams wait, and not that they skip | Both were marked. Each now tests what its fix gives, which is less than it asked |
 | an old disk of a real node is synced once it is put back | Changed by this reader. A second reader finds it as strict: the same old state comes back, and no limit moved. It only stops a later power cut from also damaging synced files, which `cutFile` and `flipBit` do on purpose. The simulation's always was synced. See run 173 |
+
+## Since a353c7cc
+
+A reader who wrote none of them read every change to a test that lost a line, up to 761ad815.
+
+| change | verdict |
+| --- | --- |
+| a hurry costs no final and no alert; every second has its revision 0 (P-3) | Stricter: no second is excused, and the mark is gone |
+| the steps that a hurry leaves out | Sound. Its replacement keeps the resumes and the equal finals, and pins when the overtaking begins and ends |
+| **`Hurry` ticks became `Behind` ticks** in the stormy log, the restless log, the barrings and the watch's stage | **Weaker.** A hurry ended by itself, but overtaking lasts until a tick says `CaughtUp`, and these sent none. So they said little about its end, and about the revisions in between. Each now sends that tick. The stormy restore had 226 points and 272 such revisions, and has 488 and 1,360. It passes. The other tests on that log still never catch up. The desk's storm had the tick already |
+| resuming among hurries went from `checkResumes` to `checkResumesOvertaken` | **Weaker:** that did not ask that each round's last final has a checkpoint. Now it does, and passes |
+| the checker excuses a missing revision 0 for 20 s after an outage, and not 90; its test of a hurry's end is deleted | Stricter. The new test pins the limit to the second |
+| a shed revision 0 "was never published", on real nodes | Only renamed. With no hurry it may never meet such a second, but the simulation now asks every node for one after an outage |
+| random clusters settle with no replica going back | **Weaker:** it forbade only undoing the last change. The old assertion is back beside the new ones, and holds in 200 clusters |
+| nothing moves for a stall | As strict. Its crowd cannot be cut, but the planner logs a division before it tries one, and the test wants no such line |
+| **a replica that stays far behind starts at a fixed point of a stretch** | It failed about one run in five, when the checkpoint was rightly newer than any bookmark. So the test was wrong, but that case was then left out. It has its own test now, with the other assertions |
+| which replicas record | Moved to `placement`, with more cases. One answer differs, by the new rule |
+| a stretch from the store: damaged, or interrupted | As strict, on the real store's code. The loop ends on another condition, and the history must still be whole afterwards |
+| a backlog has no more steps under way than cores | As strict: the old bound stands beside the new |
+| sixty nodes become ready | Stricter: 20 s for 45, and unmarked. CI does not run it |
+| the heap's budget, and collections in lulls; mock nodes that ignore a `GET`; K-61's marked test | No fault tests. The lulls keep their limits. K-61 still stands for a moving radar, and has no marked test now |
+
+This reader's own changes, in the rows that say *weaker* and for the replica that is far behind, have not been read by another.
