@@ -10,6 +10,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/spill"
+	"coastpic/internal/sector"
 )
 
 func TestAWindowLetsGoOfCutsAndThenOfPictures(t *testing.T) {
@@ -135,4 +136,27 @@ func TestAReaderOfTheNewestRevisionWaitsForTheFinalOnlyIfThatMayHaveGone(t *test
 			t.Errorf("they get revisions %d, %d and %d", fresh, other, aged)
 		}
 	})
+}
+
+// Overtaken finals have a lane of their own, and so can be done before the live steps that were cut first.
+func TestAFinalThatRunsAheadOfTheLiveStepsHidesNoRevision0(t *testing.T) {
+	for ahead := 1; ahead <= 3; ahead++ {
+		w := newWindow()
+		add := func(second, revision int) { w.add([]Cut{{Version: versionOf(second, revision), OutOfOrder: true}}) }
+		add(20, 0)
+		for second := 10; second <= 10+ahead; second++ {
+			add(second, sector.FinalRevision)
+		}
+		for second := 21; second <= 24; second++ {
+			add(second, 0)
+			first := stamp(versionOf(second, 0))
+			announced, _ := w.cuts()
+			if found, denied := w.find(first, 0); found == nil || denied || announced.newest() != first || !announced.has(stamp(versionOf(20, 0))) {
+				t.Errorf("with finals %d s ahead, it holds %v of second %d, denies it: %v, and announces %v", ahead, found, second, denied, announced)
+			}
+		}
+		if final, _ := w.find(stamp(versionOf(10+ahead, sector.FinalRevision)), 0); final == nil {
+			t.Errorf("the final that was %d s ahead is gone", ahead)
+		}
+	}
 }
