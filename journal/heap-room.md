@@ -10,7 +10,8 @@ The figures are from a shared Xeon whose load was 20 to 200, one run each.
 | a collection in a lull is begun by one allocation, and not by `runtime.GC` | that sweeps in the foreground, and yields to the scheduler for each span | 245 ms to 77 for a test heap of 1 GB. On the coast the scheduler went from 57 thousandths of a core to 27 |
 | a large sector lets revision 8 go after a second | weak pointers showed five of the tracker's memories alive in a lull, where three are needed | on `fifty`, forced on: 225 MiB alive to 172. On the coast it was not measured apart |
 
-The budget is 1,150 MiB. With five memories the coast kept 990 MB alive and the process took 1,700 MiB; with three it should keep about 760, and take under 1,420. That is an estimate: the machine was never quiet enough again.
+The budget is 1,150 MiB. With five memories the coast kept 990 MB alive, and the process took 1,700 MiB. With three it kept 730, but a third of the collections began before the newest final's digest, and found 950: the process took 1,542 MiB.
+A lull now begins at 800 ms in place of 600. The process then took 1,401 MiB in one run, and 2,094 in another, in which other work made its finals late.
 
 The ceiling does not follow what is alive, but for 45% above that: a backlog would raise it just when a node must stay within its machine.
 

@@ -18,7 +18,7 @@ The first column is a353c7cc. The others also have that day's changes to the tra
 | [the scheduler](heap-room.md), and all else | 73 | 31 | 30 | 0 |
 | **all** | **2,039** | **1,187** | **334** | |
 
-By the system's count the three took 2.83 cores and the busiest 1.24, for 4.44 and 2.12. The targets of 2.6 and 1.07 are missed.
+By the system's count the three took 2.83 cores and the busiest 1.24, for 4.44 and 2.12. Two later runs, which differ only in when a lull begins, took 3.23 and 3.37, and 1.44 and 1.48. The targets of 2.6 and 1.07 are missed.
 
 ## What stands in the way
 
