@@ -229,3 +229,23 @@ func TestNoReplicaGivesUpForTheTimeThatItWasCutOff(t *testing.T) {
 		}
 	})
 }
+
+// While a log stands still its replicas fall behind the present, though they have nothing to do.
+func TestNoReplicaTakesAnOutageForALackOfCores(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		a := startAnchoragesOn(t, bubble.Plan{Coast: rowOf(3), Configure: movingNothingUnasked}, 2, 2, 2)
+		setStepCost(a.Cluster, 20*time.Millisecond)
+		for survivor := range a.Nodes {
+			time.Sleep(10 * time.Second)
+			others := []int{(survivor + 1) % 3, (survivor + 2) % 3}
+			each(a.Cluster, (*virtual.Machine).Pause, others...)
+			time.Sleep(20 * time.Second)
+			each(a.Cluster, (*virtual.Machine).Resume, others...)
+			a.awaitOnTime(10 * time.Second)
+		}
+		if count := strings.Count(a.Trace(), "its node is short of cores"); count > 0 {
+			t.Errorf("replicas gave up %d times", count)
+		}
+	})
+}
