@@ -131,6 +131,9 @@ On real nodes, `fifty` from plain sites on two cores each was late for 4 s after
 But that one reached 4,491 MiB. Of 3.5 GB alive, 2 GB were the trackers' memories, which steps hold while they wait between their stages. So a lane with a backlog now has two steps under way, or three on over four cores.
 Overtaken finals have one while the live steps are behind.
 
+After that, the full coast had one outage of 35 s on four cores a node, of which other work left each two or three. Pictures were late for 33 s, and acknowledgements for 19 s.
+The largest node reached 4,044 MiB. The finals gained nothing until the load ended. **`make outages` and `make outages-ten` have not been seen to pass.**
+
 With `fifty`, a second of overtaken finals keeps 0.6 MB in the heap, and a second of queued live steps 0.4 MB. To pack the live memory for their snapshots adds a ninth to the live steps.
 
 ### Wrong guesses
