@@ -20,7 +20,8 @@ const MostPartReports = 1000
 // While answers come promptly, the reports are as they were given. While they are slow, the reports are rounded, which widens their
 // covariances by about 3%, and they then go as differences, in a fifth of the bytes. If that is still too much, the parts are small
 // and take turns, so that each vessel is sent less often. Those that miss their turn wait, until the time given to [Client.PostUntil].
-// Reports that ask for help have parts of their own then, which go before the others.
+// Give SeenMs with a track that is only predicted, since rounding can hide the signs of that.
+// Reports that ask for help have parts of their own on a slow link, which go before the others.
 func (c *Client) Fit(scan *api.Scan) (parts []*api.Scan) {
 	const fewReports = 8 // which take no more than a request's head
 	link := c.window.judgeLink()

@@ -92,6 +92,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [present-first](present-first.md) | How do live pictures overtake late finals, and what gives way when cores are short? |
 | [catalogue](catalogue.md) | What replaced history's gossip, and who encodes it? |
 | [object-store](object-store.md) | Where does old history go, if not on every disk? |
+| [reach-review](reach-review.md) | What did a second reading of the store, thin links, late fixes and zones find? |
 | [directory](directory.md) | Where are the facts about the whole coast kept? |
 | [far-sectors](far-sectors.md) | Whose mail need a sector not wait for? |
 | [saying-what-is-missing](saying-what-is-missing.md) | Where did trails, `admit` and `divide` claim too much? |

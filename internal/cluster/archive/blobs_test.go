@@ -70,6 +70,7 @@ func TestACopyThatIsInterruptedGoesOnWhereItStopped(t *testing.T) {
 	for ; !r.shelf.Has(beginMs) && passes < 20; passes++ {
 		task.pass(t.Context())
 	}
+	r.world.must(r.whole())
 	if r.requireWhole(14); passes < 5 || int64(store.sent) != bytes {
 		t.Errorf("a stretch of %d bytes took %d, in %d passes", bytes, store.sent, passes)
 	}
