@@ -2,6 +2,38 @@
 
 Each run records what clients sent and got while real nodes failed, and holds that to [the promises](../docs/promise-list.md). Every run is here, the bad ones too. The newest come first.
 
+## From run 182: overtaking in place of the hurry, the planner's divisions, and late fixes
+
+Somebody who wrote none of these changes made the runs, with `coastpic faults`. *Load* and `borders` are as in the next section. Each ran once. The full coast was not run.
+**No row of safety broke on real nodes. One did in one simulated run of 168, and is mended.**
+
+| run | code | case | load | acknowledged reports | what was broken |
+| --- | --- | --- | --- | --- | --- |
+| 182 | 767c4488 | seed 9601, `--outages` on `borders`, 30 ms | 148 to 256 | 468,815 | **failed:** 157 seconds' finals said `unheard`. Deadlines were missed, once just before a fault. **Five times a replica gave up "for want of cores"** just after an outage |
+| 183 | 767c4488 | 9602, `--divide --nodes 5` on `borders`, 20 ms | 140 to 256 | 583,732 | **failed:** 138 seconds' finals said `unheard`. Deadlines were missed, with no fault too |
+| 184 | 767c4488 | 9603, `--recorders --nodes 4` on `borders`, 40 ms | 127 to 148 | 416,909 | only deadlines, with two nodes failed |
+| 185 | 761ad815 | 9604, as 183 | 46 to 95 | 428,892 | only deadlines, when all were killed |
+| 186 | 761ad815 | 9605, `--recorders` on `fifty`, 30 ms | 46 to 67 | 3,953,177 | **failed:** the finals dropped one vessel for a while, in the load's first 7 s. The recomputation agrees, so we take it for K-12. Deadlines were missed only with two nodes cut off |
+| 187 | 2b040827, with H-964's fix | 9606, as 182 | 36 to 126 | 447,913 | only deadlines, in the outages |
+| 188 | 7fe57d74 | 9607, the mix on `offshore`, with satellites, 20 ms | 89 to 114 | 10,834 | only deadlines, under overlapping faults. It lasted under a minute |
+
+- **Runs 182 and 183** ran side by side, and shared only the machine. In both, several logs lost their leaders and stood still in the same four seconds, with no fault under way.
+  The first `unheard` of each follows that stall, or a second one 8 s later. So we take it for the machine's disk or cores, though we measured neither. Runs 185 and 187 had no such stall, and kept the row.
+- **The replicas that gave up** had counted the time in which their log stood still as time without gain. Their author had just found the same for a node that is cut off, and 7fb30bd1 mends both.
+  `TestNoReplicaTakesAnOutageForALackOfCores` failed three times of three before that, and passed 20 of 20 after.
+- Only counted: in run 182, 6 of 12 crossings were not shown once throughout the finals, all with a flag, and one changed its id.
+
+| simulated seeds from | code | case | runs | failed |
+| --- | --- | --- | --- | --- |
+| 880000 | 767c4488 | drawn faults | 20 | none |
+| 880020 | 761ad815 | drawn faults | 80 | **880044: a node denied a revision 0 that another had served** ([H-964](bugs/H-964-a-final-passed-a-revision-0.md)). 880067 said `unheard` in the load's first four finals, under a restart, which is only shown |
+| 880100 | as run 187 | drawn faults, with `-step-cost 6ms` | 20 | none |
+| 880120 | 7fe57d74 | drawn faults, with readers that ask twenty times as often, about the last 3 to 10 s | 20 | none |
+| 880140 | 30dcf91f | while a replica records; divisions | 10; 10 | none |
+| 880160 | 30dcf91f | far sectors; with a store that freezes | 6; 2 | none |
+
+**Not struck on real nodes:** thin links, the S3 store, a division that the planner chose, sleeping vessels and zones' rules. The checker has no row of its own for any of D122 to D130, which rest on their authors' tests.
+
 ## From run 169: the transport, recorders, centres and dividing in place
 
 Somebody who wrote none of these changes made the runs, with `coastpic faults`. *Load* is the whole machine's, of 32 cores. `borders` is `borders+incidents`, with 120 in the strait. The full coast was not run.
