@@ -40,7 +40,7 @@ func (l *lulls) setPercent(percent int) {
 // beginCollection leaves no room for one allocation. runtime.GC would then sweep the heap itself, with a turn of the scheduler for
 // each span, which takes twice as long as the whole collection.
 func (l *lulls) beginCollection() {
-	const largeBytes = 64 << 10 // Go looks at its room for each of these
+	const largeBytes = 2 << 20 // Go leaves 1 MiB of room all the same, until it has swept after the last collection
 	l.setting.Lock()
 	defer l.setting.Unlock()
 	defer debug.SetGCPercent(debug.SetGCPercent(0))
