@@ -60,3 +60,8 @@ The tree of two earlier sets of changes that CI refused is in the history as 861
 
 a353c7cc failed on another machine, after a green run here. `TestWhileTwoReplicasDifferNeitherServes…` met a real hole about once in forty runs: a recorder voted with the error in its snapshot ([recorder](recorder.md#when-two-differ)).
 It is mended, with a test that failed every time before. The 48 newest simulated tests were then run 13 times each, with no failure.
+
+| commit | load | what failed | cause |
+| --- | --- | --- | --- |
+| 6f10ffb5 | up to 256; stopped in the floods | `TestAnOceanSleepsAndIsDrawnAsIfItWereAwake` | two changes of the tracker met. Mended by c76b7f01 |
+| f109ccfe | busy | `TestACollectionComesInTheLastLull…` | a real bug, in [how a collection begins](heap-room.md#a-collection-that-did-not-begin). Mended |

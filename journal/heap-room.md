@@ -33,3 +33,8 @@ One scan that is 3 to 7 s late, on a large coast where no later one is, still pi
 
 They hold about 200 MiB, where the target was 90: 75 of the log's bytes, 25 of keys, and 20 for each memory's newest readings.
 To park the log's bytes would move them to the system's cache and save only their room, for a write and a read of each. Not built.
+
+## A collection that did not begin
+
+The allocation that begins a collection was of 64 KiB. Until Go has swept after the last collection it leaves 1 MiB of room whatever it is told, so on a busy machine the lull passed unused.
+The test showed that in 21 runs of 120, on crowded cores. With 2 MiB it passed 120 of 120.

@@ -60,3 +60,71 @@ Later a machine spent 60% of its time in programs, 27% in the kernel, 8% idle, a
 2. **Overload fed itself.** Within 7 s the recorders were recalled, which added half as much work again. Steps queued for 100 s, each with its memory. Verdicts timed out, so 57% of sends were repeats, and one share's consoles changed nodes 65,000 times.
 3. **The heap's budget was one number for any node.** With 3 to 7 GB alive, the collector took 30 to 37% of the cores.
 4. **Sectors were cut by the count of sites,** and had from 12,000 to 33,000 vessels.
+
+## Second table: after a day's work on those causes
+
+### The coast beside 4f62cb78
+
+`bench --scenario coast --seed 6733 --seconds 108 --warm-up 60 --cores-per-node 4 --score`, on an idle EPYC, three times each and in turn.
+
+| | 4f62cb78 | f109ccfe | ratio of medians | target |
+| --- | --- | --- | --- | --- |
+| cores, all three nodes | 7.99; 9.98; 8.45 | 3.37; 3.61; 3.17 | 0.40 | 0.30, missed |
+| cores, the busiest | 2.75; 3.45; 2.87 | 1.47; 1.61; 1.40 | 0.51 | 0.36, missed |
+| the most memory, MiB | 3,692; 3,688; 3,519 | 1,552; 1,609; 1,543 | 0.42 | 0.40, missed |
+| the picture's p99, ms | missed; 1,122; 679 | 310; 350; 294 | 0.28; 0.46 of the old one's best | 0.40, met |
+| a dark vessel's error in the strait, over the oracle's | 0.811; 0.809; 0.811 | 0.803; 0.803; 0.800 | 0.008 less | 0.04 less, missed |
+
+The first run of 4f62cb78 missed 79% of its pictures, while the host was short of processors. The new runs missed none, and refused no timely report. They had an ANEES of 0.33, with 99.99% inside, and missed 0.06 to 0.07% of the vessels, as the old did.
+**The dark error's gain was 0.032 on [an earlier seed](rest.md#the-whole-system).** [The cover](averaging.md) has cost 0.006 since. Whether the rest is the seed's or a loss was not measured.
+
+One more run, of df1d16ba on an idle Xeon with seed 6734, gave the phases. At the consoles the picture took **220 ms, and 245 ms for the slowest 1%:** 1.9 and 2.1 times the limit. The nodes took 1.27, 1.22 and 0.37 cores, ten times theirs.
+
+| ms after the second, until | half | 90% | the last | the last, slowest 1% | cores busy meanwhile |
+| --- | --- | --- | --- | --- | --- |
+| the cut is stamped | 101 | 101 | 101 | 102 | |
+| it is committed and applied | 103 | 103 | 103 | 107 | |
+| the live step ends | 183 | 188 | 188 | 209 | 70% |
+| the picture is drawn | 212 | 219 | 219 | 246 | 86% |
+| its alerts are out | 244 | 250 | 250 | 283 | 76% |
+
+There is no tail: each replica was last as often as the other. Beyond the wait for reports, the time is computing, at 14 times its limit. [A node's stages](node-stages.md) has where its cores go.
+
+### On separate machines
+
+767c4488 and one small change, seed 72, seconds 60 to 110, one run each. Ten coasts had twice the machines of their target, since these are slower, and some lacked AVX-512. **All four larger loads miss their targets.**
+
+| load | nodes | picture: median; p99 | missed | timely reports refused | cores in all | most memory |
+| --- | --- | --- | --- | --- | --- | --- |
+| the coast | three of 4 cores | 339; 879 ms | none | none | 7.8, as the recorder was recalled | 3.5 GiB |
+| the crowd | three of 8 | 861; 2,600 ms | 0.1%, and every final was over 15 s | none | 11.4 | 6.4 GiB |
+| five coasts | six of 4 | 17 s | 30% | none | 21.9 | 8.0 GiB |
+| ten coasts, 1,000 site processes, 4,000 consoles | sixteen of 8 | 20 s | 14%, and every final | 0.08% | 54 | 11.5 GiB |
+| the ocean | three of 4 | | all | its load never ended | 3.9 on the node that was looked at | 6.7 GiB there |
+
+| ms until the picture is drawn | limit, as above | half | 90% | the last | cores busy in the step | who was last, and why |
+| --- | --- | --- | --- | --- | --- | --- |
+| the crowd | 115 | 589 | 685 | 685 | 60% | either. Much of its step is serial |
+| five coasts | 120 | 3,971 | 42,220 | 42,220 | 91% | the strait's sector, with 19,700 vessels: a step took 0.3 s, and had waited 26 to 40 s |
+| ten coasts | 115 | 539 | 25,520 | 30,701 | 55% | a sector of 33,000 vessels, which had waited 29 s; and replicas that were replaying |
+
+Verdicts now go on, and no load but the ocean collapses. For ten coasts the trouble is the tail: **half of the replicas drew within 0.54 s, while the rest worked off the backlog of their start.**
+A machine there spent 32% of its time in programs, 20% in the kernel, which includes the tunnels, 1.4% waiting for its disk, and 40% idle. It sent 30 to 140 MB/s, and wrote 15 to 86.
+Moves off a node that is behind, and the ranks of steps, were changed after these runs, and have not run on separate machines.
+
+**A cut of all power.** In another run of ten coasts, with seed 73, all sixteen nodes lost their unsynced writes at second 40.7, and were started 3 s later.
+Of the reports of seconds 37 to 41, **all 3,765,723 that were acknowledged were there, once and unchanged.** The other seconds were not tallied: their export would have taken a quarter of an hour, and two disks of 8 GB were full.
+The cluster did not recover while the load lasted: 34% of the timely reports of seconds 20 to 75 were refused, and most pictures were missed.
+
+## What stands in the way
+
+| | the measurement | what would move it |
+| --- | --- | --- |
+| the start | for 30 s a step costs two to three times what it later does, and a large sector never works that off | [rounds for new vessels](rounds.md#the-first-half-minute) took a third off, and failed four figures of the scoreboard |
+| large sectors | 12,000 to 33,000 vessels each, with 40% of the cores idle | to cut a new coast by its load at once. The planner waits until the sites have been learned |
+| hulls and crowds | 83 to 100% of their vessels are awake, and 115 ms of a crowd's step are serial | [parts and their wholes must rest too](rounds.md#hulls) |
+| garbage | 320 MB a second, for 730 alive | [state in place](speed-state.md) |
+| the ocean | a sixth of it takes 2.5 to 3 cores, since ships in harbours stay awake | [sleep](sleep.md) reaches only those beyond the radars |
+| consoles, when pictures are late | 47,000 changes of node in 50 s | a stream that stays open, and says that it is late |
+
+Branches that are not merged: `hulls-young`, `hulls-slip`, `hulls-rounds`, `hulls-changed-rows` and `hulls-assoc` ([rounds](rounds.md)), `state-blocks`, `right-cover` ([averaging](averaging.md)), and `standing-status`, which ranks a status that never changed below a new call, and breaks the folding of calls.
