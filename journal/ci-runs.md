@@ -65,3 +65,4 @@ It is mended, with a test that failed every time before. The 48 newest simulated
 | --- | --- | --- | --- |
 | 6f10ffb5 | up to 256; stopped in the floods | `TestAnOceanSleepsAndIsDrawnAsIfItWereAwake` | two changes of the tracker met. Mended by c76b7f01 |
 | f109ccfe | busy | `TestACollectionComesInTheLastLull…` | a real bug, in [how a collection begins](heap-room.md#a-collection-that-did-not-begin). Mended |
+| 5f4a11e7 | beside 300 simulated runs, the scoreboard and an outage of the coast | nothing | |

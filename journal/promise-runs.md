@@ -542,3 +542,10 @@ The independent checker of clients' records ran again on the last change of the 
 | a pair's vessel has its note | 254 | 5 (W-810) |
 
 The other rows held.
+
+## 300 simulated runs at 5f4a11e7
+
+Seeds 910000 to 910299, with 20 faults each: 299 pass. In **910127,** two nodes gave one revision 0 as `stored`, without its sources. One repeat of 130 did so again.
+There the second was a new half's first after its division, and was asked for 4 s later, amid faults. The replay began at the whole's checkpoint, never met the division, and took itself to be under other rules.
+Probably it passed over a stretch of the whole that the half had yet to inherit. The answer says that it is `stored`, and its tracks were right, but it should have been a 503. **Not mended.**
+A first guess was a replay that ends while an earlier final waits for mail. A test made for that passed without any change.

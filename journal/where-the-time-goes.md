@@ -90,6 +90,22 @@ One more run, of df1d16ba on an idle Xeon with seed 6734, gave the phases. At th
 
 There is no tail: each replica was last as often as the other. Beyond the wait for reports, the time is computing, at 14 times its limit. [A node's stages](node-stages.md) has where its cores go.
 
+### With hulls
+
+`coast+hulls` with seed 6741, seconds 55 to 90, and 8 cores a node, likewise. No picture was missed. Both programs miss the limits on error and on doubled ships, the new one by a little less on the first and a little more on the second.
+
+| | 4f62cb78 | 5f4a11e7 | ratio of medians | target |
+| --- | --- | --- | --- | --- |
+| cores, all three nodes | 10.47; 12.89; 12.58 | 6.12; 6.45; 6.18 | 0.49 | 0.42, missed |
+| cores, the busiest | 3.54; 4.32; 4.24 | 2.89; 3.07; 2.93 | 0.69 | 0.50, missed |
+| the most memory, MiB | 3,634; 2,784; 2,786 | 2,070; 2,121; 2,082 | 0.75 | 0.50, missed |
+| the picture's p99, ms | 642; 627; 570 | 428; 441; 461 | 0.70 | 0.50, missed |
+
+### After outages
+
+`make/outages` at 5f4a11e7, with 4 cores a node where it asks for 2, once. After the last outage pictures were late for 33 s, where [it had been 83](rest.md#after-an-outage), and acknowledgements for 10 s, where it had been 5.
+**It still fails:** the largest node took 4,425 MiB, for 3,745 before, and 4,096 are allowed. Every final was over 15 s late. The target is 10 s, on 2 cores.
+
 ### On separate machines
 
 767c4488 and one small change, seed 72, seconds 60 to 110, one run each. Ten coasts had twice the machines of their target, since these are slower, and some lacked AVX-512. **All four larger loads miss their targets.**
