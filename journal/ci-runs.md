@@ -66,3 +66,8 @@ It is mended, with a test that failed every time before. The 48 newest simulated
 | 6f10ffb5 | up to 256; stopped in the floods | `TestAnOceanSleepsAndIsDrawnAsIfItWereAwake` | two changes of the tracker met. Mended by c76b7f01 |
 | f109ccfe | busy | `TestACollectionComesInTheLastLull…` | a real bug, in [how a collection begins](heap-room.md#a-collection-that-did-not-begin). Mended |
 | 5f4a11e7 | beside 300 simulated runs, the scoreboard and an outage of the coast | nothing | |
+| 1c41a23a | beside the repeats below | nothing | |
+
+At 1c41a23a, the newest simulated tests passed 25 times each, and all 197 were run six times. **`TestAnOverloadedSectorDividesAndRefusesNothing` fails about once in 25 runs** (1 of 6, and then 4 of about 100). It is not mended, and is unchanged.
+The new half is on time at once, but has moved only one of its three replicas when the test looks. In the trace that was read, the move waited 50 s for a node whose "history of s2 ends before the log begins".
+That node was short of cores, and the whole's finals had been put off. Probably the move now waits for history that the present has overtaken.
