@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"coastpic/internal/cluster/admin"
-	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 )
 
 func init() {
@@ -28,7 +28,7 @@ func init() {
 			"--take-over on any one node of the other. All logs then go on there, and lose nothing. Never do so in both centres.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			config, err := node.ReadConfig(configFile)
+			config, err := settings.Read(configFile)
 			if err != nil {
 				return err
 			}

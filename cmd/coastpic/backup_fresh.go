@@ -13,7 +13,7 @@ import (
 
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/log"
-	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
 )
@@ -49,7 +49,7 @@ func backUpHistory(ctx context.Context, dirs []string, to string, stopped bool, 
 func checkFresh(copied archive.Copied, dirs []string, began time.Time, stopped bool) (running bool, _ error) {
 	var ranMs int64 // by the log's clock
 	for _, dir := range dirs {
-		logs := node.Config{DataDir: dir}.LogDir()
+		logs := settings.Node{DataDir: dir}.LogDir()
 		if ranAt := lastRan(logs); !ranAt.IsZero() {
 			running = running || time.Since(ranAt) < 3*time.Second
 			untilMs := began.UnixMilli()

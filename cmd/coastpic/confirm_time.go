@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"coastpic/internal/cluster/log"
-	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 )
 
 func init() {
@@ -19,7 +19,7 @@ func init() {
 			"It cannot be undone: if the clocks are ahead, every report is late until that time has come.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			config, err := node.ReadConfig(configFile)
+			config, err := settings.Read(configFile)
 			if err != nil {
 				return err
 			}

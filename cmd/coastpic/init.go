@@ -11,7 +11,7 @@ import (
 
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/launch"
-	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/cluster/setup"
 )
 
@@ -71,7 +71,7 @@ func init() {
 }
 
 // adviseOnCentres says what an administrator of two centres will have to do.
-func adviseOnCentres(out io.Writer, members []node.Member) {
+func adviseOnCentres(out io.Writer, members []settings.Member) {
 	sizes := map[string]int{}
 	for _, m := range members {
 		if m.Witness {

@@ -9,6 +9,7 @@ import (
 	"coastpic/internal/cluster/launch"
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/cluster/process"
+	"coastpic/internal/cluster/settings"
 )
 
 func init() {
@@ -20,7 +21,7 @@ func init() {
 		Long:  "Run one node of a cluster, until it is interrupted. It logs JSON to standard error.\n`coastpic init` writes the configuration.",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			config, err := node.ReadConfig(configFile)
+			config, err := settings.Read(configFile)
 			if err != nil {
 				return err
 			}

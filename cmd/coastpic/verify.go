@@ -15,7 +15,7 @@ import (
 	"coastpic/internal/cluster/bucket"
 	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/cluster/mirror"
-	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 )
 
 func init() {
@@ -46,7 +46,7 @@ func init() {
 				return err
 			}
 			err = verify(cmd, archive.Config{Dir: archive.In(dir), Layout: layout, Store: store}, only, int64(fromMs), int64(toMs))
-			if _, noLogs := os.Stat(node.Config{DataDir: dir}.LogDir()); noLogs != nil && only == "" { // a node need not hold every sector
+			if _, noLogs := os.Stat(settings.Node{DataDir: dir}.LogDir()); noLogs != nil && only == "" { // a node need not hold every sector
 				_, damage := mirror.ReadWhole(dir)
 				err = errors.Join(err, damage, checkHasEverySector(dir), checkHasLogbook(dir), archive.CheckChains(archive.In(dir)))
 			}
@@ -72,7 +72,7 @@ func storeIn(configPath string) (bucket.Bucket, error) {
 	if configPath == "" {
 		return nil, nil
 	}
-	config, err := node.ReadConfig(configPath)
+	config, err := settings.Read(configPath)
 	if err != nil {
 		return nil, err
 	}

@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"net/url"
 
-	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/cluster/setup"
 )
 
 // Add writes the folder of one more node in a cluster's folder, and lists the node in its manifest.
 // It returns the path of the node's configuration.
-func Add(dir string, member node.Member) (string, error) {
+func Add(dir string, member settings.Member) (string, error) {
 	m, err := ReadManifest(dir)
 	if err != nil {
 		return "", err

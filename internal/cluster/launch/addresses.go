@@ -9,13 +9,13 @@ import (
 	"slices"
 	"strconv"
 
-	"coastpic/internal/cluster/node"
 	"coastpic/internal/cluster/ports"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/cluster/setup"
 )
 
 // address gives each node its ports: those that it had before, if the folder has held a cluster.
-func address(dir string, o Options) ([]node.Member, error) {
+func address(dir string, o Options) ([]settings.Member, error) {
 	members, err := formerMembers(dir, o)
 	if err != nil {
 		return nil, err
@@ -24,7 +24,7 @@ func address(dir string, o Options) ([]node.Member, error) {
 		ports.Claim(o.Port + i) // so that it is not drawn as well; whether it is free is checked below
 	}
 	for i := len(members); i < o.Nodes+o.GatewayNodes; i++ {
-		m := node.Member{Name: nextName(dir, members), URL: "http://" + ports.ReserveAddress(), Bus: ports.ReserveAddress()}
+		m := settings.Member{Name: nextName(dir, members), URL: "http://" + ports.ReserveAddress(), Bus: ports.ReserveAddress()}
 		if i < o.Nodes {
 			m.Log = ports.ReserveAddress()
 		}
@@ -41,25 +41,25 @@ func address(dir string, o Options) ([]node.Member, error) {
 	return members, nil
 }
 
-func nextName(dir string, members []node.Member) string {
+func nextName(dir string, members []settings.Member) string {
 	for i := 1; ; i++ {
 		name := "n" + strconv.Itoa(i)
-		if !IsDrained(dir, name) && !slices.ContainsFunc(members, func(m node.Member) bool { return m.Name == name }) {
+		if !IsDrained(dir, name) && !slices.ContainsFunc(members, func(m settings.Member) bool { return m.Name == name }) {
 			return name
 		}
 	}
 }
 
 // listedMembers goes by a node that holds logs and is not drained, since the others' files may be old.
-func listedMembers(dir string) ([]node.Member, error) {
+func listedMembers(dir string) ([]settings.Member, error) {
 	folders, _ := os.ReadDir(dir) // there are none the first time
 	for _, folder := range folders {
-		config, err := node.ReadConfig(setup.ConfigFile(dir, folder.Name()))
+		config, err := settings.Read(setup.ConfigFile(dir, folder.Name()))
 		if err != nil && folder.IsDir() && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
 			return nil, err
 		}
-		members := slices.DeleteFunc(config.Nodes, func(m node.Member) bool { return IsDrained(dir, m.Name) })
-		if slices.ContainsFunc(members, func(m node.Member) bool { return m.Name == folder.Name() && m.Log != "" }) {
+		members := slices.DeleteFunc(config.Nodes, func(m settings.Member) bool { return IsDrained(dir, m.Name) })
+		if slices.ContainsFunc(members, func(m settings.Member) bool { return m.Name == folder.Name() && m.Log != "" }) {
 			return members, nil
 		}
 	}
@@ -67,12 +67,12 @@ func listedMembers(dir string) ([]node.Member, error) {
 }
 
 // formerMembers puts those that hold logs first.
-func formerMembers(dir string, o Options) ([]node.Member, error) {
+func formerMembers(dir string, o Options) ([]settings.Member, error) {
 	members, err := listedMembers(dir)
 	if members == nil {
 		return nil, err
 	}
-	var holders, gateways []node.Member
+	var holders, gateways []settings.Member
 	for _, m := range members {
 		if m.Log != "" {
 			holders = append(holders, m)

@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/cluster/setup"
 )
 
@@ -89,9 +89,9 @@ type process struct {
 	logFile string
 }
 
-func start(o Options, dir string, m node.Member) (*process, error) {
+func start(o Options, dir string, m settings.Member) (*process, error) {
 	path := setup.ConfigFile(dir, m.Name)
-	config, err := node.ReadConfig(path)
+	config, err := settings.Read(path)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/cluster/desk"
+	"coastpic/internal/cluster/limits"
 	"coastpic/internal/directory"
 	"coastpic/internal/passage"
 	"coastpic/internal/sector"
@@ -15,7 +16,7 @@ import (
 )
 
 func (n *node) openDesk() {
-	seen := deskNode{n, new(turns)}
+	seen := deskNode{n, new(limits.Turns)}
 	n.desk = desk.New(seen, n.layout)
 	n.desk.AskNode, n.desk.SyncDirectory, n.desk.SearchPassages = n.askDesk, n.directory.Sync, seen.passages
 	n.log.Transport().Answer(deskCall, n.desk.AnswerNode)
@@ -34,7 +35,7 @@ func (n *node) deskRoutes(g *guard, routes map[string]http.HandlerFunc) {
 // deskNode is the node as its desk sees it.
 type deskNode struct {
 	*node
-	searches *turns
+	searches *limits.Turns
 }
 
 func (n deskNode) Watched(ctx context.Context, index int, sure bool) (*sector.Cut, error) {
@@ -60,7 +61,7 @@ func (n deskNode) Past(ctx context.Context, index int, timeMs int64) (*sector.Cu
 const pictureDueAfterMs = 1000
 
 func (n deskNode) Sightings(ctx context.Context, index int, q trail.Question) (trail.Found, error) {
-	done, err := n.searches.take(ctx)
+	done, err := n.searches.Take(ctx)
 	if err != nil {
 		return trail.Found{}, err
 	}
@@ -72,7 +73,7 @@ func (n deskNode) Sightings(ctx context.Context, index int, q trail.Question) (t
 }
 
 func (n deskNode) passages(ctx context.Context, index int, q passage.Question) (passage.Found, error) {
-	done, err := n.searches.take(ctx)
+	done, err := n.searches.Take(ctx)
 	if err != nil {
 		return passage.Found{}, err
 	}

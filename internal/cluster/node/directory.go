@@ -25,7 +25,7 @@ func (n *node) openDirectory(ctx context.Context) (restored bool) {
 	}
 	table := credential.NewTable(n.credentials)
 	n.directory = mirror.New(mirror.Config{
-		Node: n.config.Name, Dir: n.config.DataDir, Identity: n.identity, Vouchers: min(n.config.replicas(), 2),
+		Node: n.config.Name, Dir: n.config.DataDir, Identity: n.identity, Vouchers: min(n.config.ReplicasOfEach(), 2),
 		CheckPeer: table.CheckPeer, Sectors: n.sectorStates, Copied: n.copiedEverywhere, Logger: n.logger,
 		Learn:      func(facts []*directory.Fact) { n.siteList.Learn(facts); table.Learn(facts) },
 		Founder:    func() bool { return n.log.BeganCluster() || n.restored && n.foundsFromBackup() },

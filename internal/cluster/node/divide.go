@@ -13,6 +13,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/answer"
+	"coastpic/internal/cluster/census"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/planner"
 	"coastpic/internal/cluster/replica"
@@ -67,7 +68,7 @@ func (n *node) weighSeams(ctx context.Context, index int) []sector.Seam {
 		if s.Node == n.config.Name {
 			seams = n.replicas.Seams(index)
 		} else {
-			asking, cancel := context.WithTimeout(ctx, mostCensusWait)
+			asking, cancel := context.WithTimeout(ctx, census.LongestWait)
 			text, _ := n.log.Transport().Ask(asking, s.Node, seamsCall, []byte(id)) // or the next is asked
 			_ = json.Unmarshal(text, &seams)
 			cancel()

@@ -11,6 +11,7 @@ import (
 
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/limits"
 	"coastpic/internal/coast"
 	"coastpic/internal/evidence"
 	"coastpic/internal/sleep"
@@ -21,7 +22,7 @@ const (
 	evidenceSettlesMs = 3000
 	// An end so near is the present by the caller's clock, and is waited for.
 	evidenceAheadMs = 3000
-	evidenceAtOnce  = 2 * exportsPerHolder
+	evidenceAtOnce  = 2 * limits.ExportsPerHolder
 )
 
 func (n *node) exportEvidence() http.HandlerFunc {
@@ -42,7 +43,7 @@ func (n *node) exportEvidence() http.HandlerFunc {
 		w.Header().Set("Content-Type", "application/zip")
 		w.Header().Set("Content-Disposition", fmt.Sprintf(`attachment; filename="evidence-%s.zip"`, time.UnixMilli(request.FromMs).UTC().Format("20060102T150405Z")))
 		own := func(ctx context.Context, path string) (*http.Response, error) {
-			return n.getAs(ctx, r, n.config.url().String()+path)
+			return n.getAs(ctx, r, n.config.URL().String()+path)
 		}
 		if err := evidence.Write(r.Context(), w, own, request); err != nil {
 			n.logger.Warn("an export of evidence failed", "error", err)

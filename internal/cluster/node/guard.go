@@ -17,6 +17,7 @@ import (
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/desk"
+	"coastpic/internal/cluster/limits"
 	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/cluster/mirror"
 	"coastpic/internal/cluster/share"
@@ -44,7 +45,7 @@ type guard struct {
 	reads  *share.Rations
 	scoped func(http.HandlerFunc) http.HandlerFunc
 
-	spent, polled, streamed budgets
+	effort limits.Effort
 
 	mu   sync.Mutex
 	open map[string]*requests // by holder; none is empty
@@ -57,22 +58,12 @@ type requests struct {
 }
 
 func (n *node) guard() *guard {
-	limits := n.config.Limits
-	perSecond := cmp.Or(limits.ReadsPerSecond, defaultReadsPerSecond)
+	set := n.config.Limits
+	perSecond := cmp.Or(set.ReadsPerSecond, defaultReadsPerSecond)
 	return &guard{
-		ledger: n.ledger, scoped: n.withSight, nowMs: n.log.NowMs, atOnce: cmp.Or(limits.ReadsAtOnce, defaultReadsAtOnce),
+		ledger: n.ledger, scoped: n.withSight, nowMs: n.log.NowMs, atOnce: cmp.Or(set.ReadsAtOnce, defaultReadsAtOnce),
 		reads: share.NewRations(rate.Limit(perSecond), readBurstSeconds*perSecond), open: map[string]*requests{},
 	}
-}
-
-type validKey struct{}
-
-// validOf returns a context that ends when an admitted request's token is revoked.
-func validOf(request context.Context) context.Context {
-	if valid, admitted := request.Value(validKey{}).(context.Context); admitted {
-		return valid
-	}
-	return context.Background()
 }
 
 func bearerToken(r *http.Request) (token string, given bool) {
@@ -85,9 +76,9 @@ func bearerToken(r *http.Request) (token string, given bool) {
 func (g *guard) identify(r *http.Request, token string) (*http.Request, credential.Credential, error) {
 	c, valid, err := g.ledger.Identify(token, g.nowMs())
 	if err == nil && credential.Caller(r.Context()).ID == "" {
-		r = r.WithContext(context.WithValue(credential.WithCaller(r.Context(), c), validKey{}, valid))
-		vouchFor(r)
-		chargeToCaller(r)
+		r = r.WithContext(limits.WithRevocation(credential.WithCaller(r.Context(), c), valid))
+		limits.VouchFor(r)
+		limits.ChargeToCaller(r)
 	}
 	return r, c, err
 }
@@ -153,8 +144,8 @@ func refuseCaller(w http.ResponseWriter, err error) {
 func (g *guard) site(next func(w http.ResponseWriter, r *http.Request, site string)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if r, ok := g.admit(w, r, credential.Site); ok {
-			noteServed(r)
-			refundHandshake(r)
+			limits.NoteServed(r)
+			limits.RefundHandshake(r)
 			r.Body = guardedBody{r.Body, func() error { return g.stillGood(r.Context()) }}
 			next(w, r, credential.Caller(r.Context()).Site)
 		}
@@ -176,7 +167,7 @@ func (b guardedBody) Read(into []byte) (int, error) {
 }
 
 func (g *guard) stillGood(admitted context.Context) error {
-	if validOf(admitted).Err() != nil {
+	if limits.UntilRevoked(admitted).Err() != nil {
 		return credential.ErrRevoked
 	}
 	if credential.Caller(admitted).Expired(g.nowMs()) {
@@ -218,7 +209,7 @@ func (g *guard) console(next http.HandlerFunc) http.HandlerFunc {
 
 // only lets some roles through. A request, such as a stream, ends when its credential is revoked, or expires.
 func (g *guard) only(next http.HandlerFunc, roles ...credential.Role) http.HandlerFunc {
-	next = g.scoped(g.budgeted(madeInTurn(next)))
+	next = g.scoped(g.effort.Budgeted(limits.MadeInTurn(next)))
 	return func(w http.ResponseWriter, r *http.Request) {
 		r, ok := g.admit(w, r, roles...)
 		if !ok {
@@ -231,10 +222,10 @@ func (g *guard) only(next http.HandlerFunc, roles ...credential.Role) http.Handl
 			answer.Errorf(w, http.StatusTooManyRequests, "this credential has too many requests at this node: slow down, or use another node")
 			return
 		}
-		noteServed(r)
-		ctx, cancel := context.WithCancel(share.WithCores(withRoom(r.Context()), open.cores))
+		limits.NoteServed(r)
+		ctx, cancel := context.WithCancel(share.WithCores(limits.WithRoom(r.Context()), open.cores))
 		defer cancel()
-		defer context.AfterFunc(validOf(ctx), cancel)()
+		defer context.AfterFunc(limits.UntilRevoked(ctx), cancel)()
 		if c.ExpiresMs != 0 {
 			defer time.AfterFunc(time.UnixMilli(c.ExpiresMs).Sub(time.UnixMilli(g.nowMs())), cancel).Stop()
 		}
@@ -242,19 +233,17 @@ func (g *guard) only(next http.HandlerFunc, roles ...credential.Role) http.Handl
 	}
 }
 
-func isRead(r *http.Request) bool { return r.Method == http.MethodGet || r.Method == http.MethodHead }
-
 // confirmed judges a write again once its body has come, and by what the other nodes know.
 func (g *guard) confirmed(next http.HandlerFunc, confirm func(context.Context, credential.Credential) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if isRead(r) {
+		if limits.IsRead(r) {
 			next(w, r)
 			return
 		}
 		if r.ContentLength < 0 {
-			chargeMore(r, bodyGrowth*writeBytes)
+			limits.ChargeMore(r, bodyGrowth*writeBytes)
 		} else {
-			chargeMore(r, bodyGrowth*int(min(r.ContentLength, writeBytes)))
+			limits.ChargeMore(r, bodyGrowth*int(min(r.ContentLength, writeBytes)))
 		}
 		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, writeBytes))
 		if err != nil {

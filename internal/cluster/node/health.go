@@ -7,10 +7,11 @@ import (
 	"net/http"
 	"net/http/pprof"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"coastpic/internal/cluster/census"
 	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/cluster/mirror"
-
-	"github.com/prometheus/client_golang/prometheus"
 )
 
 func healthz(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }
@@ -99,7 +100,7 @@ func (n *node) expiryGauge() prometheus.Collector {
 func (n *node) suspectGauges() prometheus.Collector {
 	gauge := prometheus.NewDesc("coastpic_site_suspect", "1 while the sectors on this node find a site's reports wrong or overconfident.", []string{"site"}, nil)
 	return prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
-		for _, site := range describeSites(n.replicas.Coast(), nil, []censusReturn{{Audits: n.replicas.Audits()}}, 0).Sites {
+		for _, site := range describeSites(n.replicas.Coast(), nil, []census.Return{{Audits: n.replicas.Audits()}}, 0).Sites {
 			suspect := 0.0
 			if site.Suspect {
 				suspect = 1

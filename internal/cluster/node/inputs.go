@@ -8,6 +8,7 @@ import (
 	"coastpic/internal/cluster/bucket"
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/pki"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/cluster/signin"
 	"coastpic/internal/coast"
 )
@@ -25,7 +26,7 @@ type inputs struct {
 	store       bucket.Bucket    // nil without "archive"
 }
 
-func readInputs(c Config) (*inputs, error) {
+func readInputs(c settings.Node) (*inputs, error) {
 	in := &inputs{land: []byte(`{"type":"FeatureCollection","features":[]}`)}
 	text, err := os.ReadFile(c.Coast)
 	if err != nil {
@@ -50,7 +51,7 @@ func readInputs(c Config) (*inputs, error) {
 			return nil, err
 		}
 	}
-	if c.runsSectors() {
+	if c.RunsSectors() {
 		in.store, err = c.Archive.Open()
 		if err != nil {
 			return nil, err
@@ -62,7 +63,7 @@ func readInputs(c Config) (*inputs, error) {
 	return in, in.readCertificates(c.TLS)
 }
 
-func (in *inputs) readCertificates(files TLS) error {
+func (in *inputs) readCertificates(files settings.TLS) error {
 	trust, err := pki.Trusting(files.Authority)
 	if err != nil {
 		return err

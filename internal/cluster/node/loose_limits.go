@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"coastpic/internal/cluster/census"
 	"coastpic/internal/sector"
 )
 
@@ -20,7 +21,7 @@ const (
 )
 
 // warnOfLooseLimits names the sites whose limits are far above what they send.
-func warnOfLooseLimits(terms map[string]sector.Terms, returns []censusReturn) (warnings []string) {
+func warnOfLooseLimits(terms map[string]sector.Terms, returns []census.Return) (warnings []string) {
 	perSecond := map[string]float64{}
 	for _, r := range returns {
 		if r.Up < trafficKnownAfter {

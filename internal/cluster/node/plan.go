@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"coastpic/internal/cluster/census"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/log/placement"
 	"coastpic/internal/cluster/planner"
@@ -32,7 +33,7 @@ func (n *node) measureCores(ctx context.Context) {
 }
 
 // sample has the sectors' loads, and the rest only from those nodes of which there are returns.
-func (n *node) sample(returns []censusReturn) planner.Sample {
+func (n *node) sample(returns []census.Return) planner.Sample {
 	ready, centres := n.log.Targets()
 	sample := planner.Sample{TimeMs: time.Since(n.startedAt).Milliseconds(), Cluster: planner.Cluster{Centres: centres}}
 	for index, s := range n.layout().Sectors {
@@ -90,7 +91,7 @@ func (n *node) plan(ctx context.Context) {
 		_, upgrading := n.replicas.OtherRules()
 		sample := n.sample(nil)
 		if slices.ContainsFunc(ready, func(node string) bool { return sample.Load(node) > planner.Busy }) && mover.MayMoveUnasked() {
-			sample = n.sample(n.census.take(ctx))
+			sample = n.sample(n.census.Take(ctx))
 			sample.Changing = slices.ContainsFunc(n.layout().Sectors, n.isChanging)
 		}
 		sample.Troubled, wereReady = upgrading || !slices.Equal(ready, wereReady), ready

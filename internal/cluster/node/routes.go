@@ -12,6 +12,7 @@ import (
 	"coastpic/api"
 	"coastpic/console"
 	"coastpic/internal/cluster/answer"
+	"coastpic/internal/cluster/limits"
 )
 
 // routes returns the whole HTTP interface, by pattern. api/openapi.yaml describes each route.
@@ -29,12 +30,12 @@ func (n *node) routes() map[string]http.HandlerFunc {
 		"GET /v1/land":    g.console(n.serveLand),
 		"GET /v1/chart":   g.console(n.serveChart),
 
-		"GET /v1/regions/{region}/reports":  g.console(withMarkedEnd(n.atReplica(inTurn(n.history.ServeReports)))),
-		"GET /v1/regions/{region}/pictures": g.console(withMarkedEnd(n.atReplica(inTurn(n.history.ServeStored)))),
-		"GET /v1/regions/{region}/mail":     g.console(withMarkedEnd(n.atReplica(inTurn(n.history.ServeMail)))),
+		"GET /v1/regions/{region}/reports":  g.console(withMarkedEnd(n.atReplica(limits.InTurn(n.history.ServeReports)))),
+		"GET /v1/regions/{region}/pictures": g.console(withMarkedEnd(n.atReplica(limits.InTurn(n.history.ServeStored)))),
+		"GET /v1/regions/{region}/mail":     g.console(withMarkedEnd(n.atReplica(limits.InTurn(n.history.ServeMail)))),
 		"GET /v1/regions/{region}/changes":  g.console(n.atReplica(n.changes)),
 
-		"GET /v1/evidence": g.console(withMarkedEnd(inTurn(n.exportEvidence()))),
+		"GET /v1/evidence": g.console(withMarkedEnd(limits.InTurn(n.exportEvidence()))),
 
 		"GET /v1/sign-in":             n.withProvider(n.beginSignIn),
 		"POST /v1/sign-in":            n.withProvider(n.finishSignIn()),
@@ -65,14 +66,14 @@ func (n *node) routes() map[string]http.HandlerFunc {
 		"GET /readyz":  n.readyz,
 		"GET /metrics": promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}).ServeHTTP,
 	}
-	if n.config.secure() {
-		routes["GET /metrics"] = g.console(timed(routes["GET /metrics"])) // they name the sites, and say which are silent
+	if n.config.Secure() {
+		routes["GET /metrics"] = g.console(limits.Timed(routes["GET /metrics"])) // they name the sites, and say which are silent
 	}
 	n.deskRoutes(g, routes)
 	for pattern, handler := range n.hub.Routes() {
 		handler = n.withAgreement(handler)
-		if slices.Contains(streamed, pattern) {
-			handler = seated(handler)
+		if slices.Contains(limits.Streamed, pattern) {
+			handler = limits.Seated(handler)
 		}
 		routes[pattern] = g.console(handler)
 	}

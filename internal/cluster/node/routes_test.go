@@ -13,12 +13,13 @@ import (
 	"sigs.k8s.io/yaml"
 
 	"coastpic/internal/cluster/logbook"
+	"coastpic/internal/cluster/settings"
 )
 
 // bare is enough of a node to list its routes, and to refuse requests without a token.
 func bare() *node {
 	book := logbook.New("n1", "", stoppedLog{}, slog.Default())
-	return &node{registry: prometheus.NewRegistry(), book: book, config: Config{Name: "n1", Nodes: []Member{{Name: "n1", URL: "https://n1:8401"}}}}
+	return &node{registry: prometheus.NewRegistry(), book: book, config: settings.Node{Name: "n1", Nodes: []settings.Member{{Name: "n1", URL: "https://n1:8401"}}}}
 }
 
 type stoppedLog struct{ logbook.Appender }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"coastpic/internal/cluster/limits"
 	"coastpic/internal/cluster/throttle"
 )
 
@@ -16,33 +17,32 @@ const (
 	headersWithin = 15 * time.Second
 	bodyWithin    = 20 * time.Second
 	idleFor       = 2 * time.Minute
-	headerBytes   = 64 << 10
 	frameBytes    = 16 << 10 // a connection keeps a buffer for the largest that it has been sent
 	drainWithin   = 2 * time.Second
 )
 
-func (n *node) serveHTTP(ctx context.Context, listener net.Listener, connections *connections) error {
+func (n *node) serveHTTP(ctx context.Context, listener net.Listener, connections *limits.Connections) error {
 	server := &http.Server{
-		Handler:           chargeExchanges(n.guard().recognise(n.handler())),
-		TLSConfig:         rationHandshakes(n.public.Serving(n.identity, n.config.url().Hostname()), n.handshakeCost),
+		Handler:           limits.ChargeExchanges(n.guard().recognise(n.handler())),
+		TLSConfig:         limits.RationHandshakes(n.public.Serving(n.identity, n.config.URL().Hostname()), n.handshakeCost),
 		ReadHeaderTimeout: headersWithin,
 		IdleTimeout:       idleFor,
-		MaxHeaderBytes:    headerBytes,
-		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: frameBytes, WriteByteTimeout: pieceWithin},
+		MaxHeaderBytes:    limits.HeaderBytes,
+		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: frameBytes, WriteByteTimeout: limits.PieceWithin},
 		BaseContext:       func(net.Listener) context.Context { return ctx }, // which ends the streams
 		ErrorLog:          slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
 	}
-	if connections.fitOpenFiles() {
-		n.logger.Warn("the limit on connections is lowered, since the process may open few files: raise `ulimit -n`", "connections", connections.limits.Connections)
+	if most, lowered := connections.FitOpenFiles(); lowered {
+		n.logger.Warn("the limit on connections is lowered, since the process may open few files: raise `ulimit -n`", "connections", most)
 	}
-	connections.attach(server)
-	throttle.InstallPaced(server, connections.chargeUnhandled)
+	connections.Attach(server)
+	throttle.InstallPaced(server, connections.ChargeUnhandled)
 	failed := make(chan error, 1)
 	go func() {
-		if n.config.secure() {
-			failed <- server.ServeTLS(gatherRecords{listener}, "", "")
+		if n.config.Secure() {
+			failed <- server.ServeTLS(limits.GatherRecords{Listener: listener}, "", "")
 		} else {
-			failed <- server.Serve(meterPlain{listener})
+			failed <- server.Serve(limits.MeterPlain{Listener: listener})
 		}
 	}()
 	select {
@@ -57,4 +57,12 @@ func (n *node) serveHTTP(ctx context.Context, listener net.Listener, connections
 		return server.Close()
 	}
 	return nil
+}
+
+// handshakeCost charges everybody while the node cannot check tokens, and so cannot tell whose the repeats are.
+func (n *node) handshakeCost(host string) int {
+	if n.ledger.Ready() != nil {
+		return 1
+	}
+	return n.gateway.HandshakeCost(host)
 }

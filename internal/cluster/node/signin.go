@@ -11,6 +11,7 @@ import (
 
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/limits"
 	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/cluster/share"
 	"coastpic/internal/cluster/signin"
@@ -92,10 +93,10 @@ func (n *node) refuseSignIn(w http.ResponseWriter, r *http.Request, err error) {
 // signOut revokes the caller's sign-in. A token that an administrator issued may be shared, and is left alone.
 // A person's requests take turns, or each of a thousand at once would be a record, and push the logbook's out.
 func (n *node) signOut() http.HandlerFunc {
-	oneByOne := turns{atOnce: 1}
+	oneByOne := limits.Turns{AtOnce: 1}
 	return func(w http.ResponseWriter, r *http.Request) {
-		oneByOne.run(w, r, func(endTurn func()) {
-			defer context.AfterFunc(validOf(r.Context()), endTurn)() // the next need not wait until the revocation has spread
+		oneByOne.Run(w, r, func(endTurn func()) {
+			defer context.AfterFunc(limits.UntilRevoked(r.Context()), endTurn)() // the next need not wait until the revocation has spread
 			switch c := credential.Caller(r.Context()); {
 			case !c.IsSignIn():
 				answer.Errorf(w, http.StatusConflict, "this token is not a sign-in: only an administrator can revoke it")

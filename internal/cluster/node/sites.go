@@ -12,6 +12,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/cluster/answer"
+	"coastpic/internal/cluster/census"
 	"coastpic/internal/cluster/desk"
 	"coastpic/internal/cluster/gateway"
 	"coastpic/internal/coast"
@@ -58,8 +59,8 @@ func (n *node) sites(w http.ResponseWriter, r *http.Request) {
 		n.pastSites(w, r, text)
 		return
 	}
-	returns := n.census.take(r.Context())
-	returns = append(slices.Clip(returns), censusReturn{Traffic: n.census.traffic.besides(returns)})
+	returns := n.census.Take(r.Context())
+	returns = append(slices.Clip(returns), census.Return{Traffic: n.census.TrafficBesides(returns)})
 	describe := func() Sites { return describeSites(n.replicas.Coast(), n.replicas.Terms(), returns, n.log.NowMs()) }
 	described := describe()
 	if slices.ContainsFunc(described.Sites, func(s Site) bool { return s.State == "silent" }) {
@@ -72,20 +73,20 @@ func (n *node) sites(w http.ResponseWriter, r *http.Request) {
 }
 
 // doubtSilences calls no site silent whose sector has not answered, since another node may be taking its scans.
-func (s Sites) doubtSilences(answered censusReturn) {
+func (s Sites) doubtSilences(answered census.Return) {
 	for i := range s.Sites {
 		site := &s.Sites[i]
-		if _, known := answered.logged[site.ID]; !known && site.State == "silent" {
+		if _, known := answered.Logged[site.ID]; !known && site.State == "silent" {
 			site.State, site.Reason = "unknown", "its sector has not told this node when it was last heard"
 		}
 	}
 }
 
 // loggedTraffic gives when the logs last heard each site, since the gateway that took its last scan may have died.
-func (n *node) loggedTraffic(r *http.Request) censusReturn {
-	ctx, cancel := context.WithTimeout(r.Context(), n.census.patience())
+func (n *node) loggedTraffic(r *http.Request) census.Return {
+	ctx, cancel := context.WithTimeout(r.Context(), n.census.Patience())
 	defer cancel()
-	return censusReturn{logged: n.desk.Contacts(r.WithContext(ctx), alerts.Now)}
+	return census.Return{Logged: n.desk.Contacts(r.WithContext(ctx), alerts.Now)}
 }
 
 // pastSites answers with the sites as they were at a time. History keeps no counts, and of an audit only the verdict is given.
@@ -135,11 +136,11 @@ func asContacted(c coast.Coast, contacts map[string]desk.Contact) coast.Coast {
 	return c
 }
 
-func describeSites(c coast.Coast, terms map[string]sector.Terms, returns []censusReturn, nowMs int64) Sites {
+func describeSites(c coast.Coast, terms map[string]sector.Terms, returns []census.Return, nowMs int64) Sites {
 	traffic, audits, shares := map[string]gateway.Traffic{}, map[string]api.SiteAudit{}, map[string][]string{}
 	for _, r := range returns {
-		addTraffic(traffic, r.Traffic)
-		for id, contact := range r.logged {
+		census.AddTraffic(traffic, r.Traffic)
+		for id, contact := range r.Logged {
 			sum := traffic[id]
 			sum.LastHeardMs = max(sum.LastHeardMs, contact.HeardMs)
 			traffic[id] = sum

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/census"
 	"coastpic/internal/cluster/gateway"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
@@ -16,7 +17,7 @@ func TestSitesAreDescribedFromEveryNodesReturn(t *testing.T) {
 	heard := func(ms int64) gateway.Traffic {
 		return gateway.Traffic{LastHeardMs: ms, Counts: api.Counts{Accepted: 1}}
 	}
-	described := describeSites(c, nil, []censusReturn{{
+	described := describeSites(c, nil, []census.Return{{
 		Traffic: map[string]gateway.Traffic{"a": heard(1), "b": heard(nowMs), "c": heard(nowMs - 11_000)},
 		Audits:  []api.SiteAudit{{Site: "a", Suspect: true, Evidence: 2}, {Site: "b", Evidence: 2, SharesWith: []string{"a"}}},
 	}, {

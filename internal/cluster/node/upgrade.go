@@ -40,7 +40,7 @@ func (n *node) earlier() migrate.Folder {
 
 // keepProgram readies the node for its next upgrade.
 func (n *node) keepProgram(ctx context.Context) {
-	for ok := n.config.runsSectors(); ok; ok = sleep.For(ctx, time.Minute) {
+	for ok := n.config.RunsSectors(); ok; ok = sleep.For(ctx, time.Minute) {
 		err := n.programs().Keep(n.rules(), n.founding)
 		if err == nil {
 			return
@@ -51,7 +51,7 @@ func (n *node) keepProgram(ctx context.Context) {
 
 // clearAfterUpgrade does not wait for the node's own copy, which may need the room.
 func (n *node) clearAfterUpgrade(ctx context.Context) {
-	if !n.config.runsSectors() {
+	if !n.config.RunsSectors() {
 		return
 	}
 	for since := time.Now(); time.Since(since) < settledAfter; {

@@ -22,6 +22,7 @@ import (
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/cluster/pki"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/coast"
 	"coastpic/internal/strict"
 )
@@ -32,7 +33,7 @@ type Plan struct {
 	CoastFile    string
 	LandFile     string // optional
 	SettingsFile string // optional: YAML that is laid over each node's configuration
-	Nodes        []node.Member
+	Nodes        []settings.Member
 	Replicas     int           // 0 for the default
 	Retention    time.Duration // of history; 0 for the default
 
@@ -103,15 +104,15 @@ func (plan Plan) credentialsFile(c coast.Coast) (Tokens, []byte, error) {
 
 // hasCoast reports whether a node in the folder already runs with this very coast file.
 func (plan Plan) hasCoast(text []byte) bool {
-	return slices.ContainsFunc(plan.Nodes, func(m node.Member) bool {
+	return slices.ContainsFunc(plan.Nodes, func(m settings.Member) bool {
 		stored, err := os.ReadFile(filepath.Join(plan.Dir, m.Name, "coast.json"))
 		return err == nil && slices.Equal(stored, text)
 	})
 }
 
 // configs returns each node's configuration, checked, so that a wrong plan writes nothing.
-func (plan Plan) configs() ([]node.Config, error) {
-	var configs []node.Config
+func (plan Plan) configs() ([]settings.Node, error) {
+	var configs []settings.Node
 	for _, m := range plan.Nodes {
 		c, err := plan.earlierConfig(m.Name)
 		if err != nil {
@@ -139,10 +140,10 @@ func (plan Plan) configs() ([]node.Config, error) {
 }
 
 // earlierConfig returns the settings that a node starts from, with their paths as they are written.
-func (plan Plan) earlierConfig(name string) (node.Config, error) {
-	fresh := node.Config{
+func (plan Plan) earlierConfig(name string) (settings.Node, error) {
+	fresh := settings.Node{
 		Name: name, DataDir: "data", Coast: "coast.json", Credentials: "credentials.json",
-		TLS: node.TLS{Authority: "ca.pem", Certificate: "node.pem", Key: "node.key"},
+		TLS: settings.TLS{Authority: "ca.pem", Certificate: "node.pem", Key: "node.key"},
 	}
 	model := plan.modelFor(name)
 	c, path := fresh, ConfigFile(plan.Dir, model)
@@ -180,7 +181,7 @@ func (plan Plan) modelFor(name string) string {
 	return name
 }
 
-func (plan Plan) applySettings(c *node.Config) error {
+func (plan Plan) applySettings(c *settings.Node) error {
 	if plan.SettingsFile == "" {
 		return nil
 	}
@@ -194,7 +195,7 @@ func (plan Plan) applySettings(c *node.Config) error {
 	return nil
 }
 
-func (plan Plan) writeNode(config node.Config, m node.Member, authority pki.Pair, shared files) error {
+func (plan Plan) writeNode(config settings.Node, m settings.Member, authority pki.Pair, shared files) error {
 	text, err := yaml.Marshal(config)
 	if err != nil {
 		return err
@@ -211,7 +212,7 @@ func (plan Plan) writeNode(config node.Config, m node.Member, authority pki.Pair
 }
 
 // hosts returns the names by which a valid member is reached.
-func hosts(m node.Member) []string {
+func hosts(m settings.Member) []string {
 	public, _ := url.Parse(m.URL)
 	names := []string{public.Hostname()}
 	for _, address := range []string{m.Bus, m.Log} {

@@ -14,6 +14,7 @@ import (
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/coast"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/virtual"
@@ -59,7 +60,7 @@ func TestAdmitOnALoneSurvivorSaysWhyNotAndGoesOnBesideAnEmptyNode(t *testing.T) 
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, bubble.Plan{Coast: bay})
-		dir := node.Config{DataDir: c.DataDir(0)}.LogDir()
+		dir := settings.Node{DataDir: c.DataDir(0)}.LogDir()
 		admit := func(acceptLoss, succeeds bool, phrases ...string) {
 			t.Helper()
 			var said strings.Builder
@@ -89,7 +90,7 @@ func TestAdmitOnALoneSurvivorSaysWhyNotAndGoesOnBesideAnEmptyNode(t *testing.T) 
 			t.Errorf("the survivor's last report is answered with %+v", again)
 		}
 		c.Machines[0].Kill()
-		dir = node.Config{DataDir: c.DataDir(0)}.LogDir()
+		dir = settings.Node{DataDir: c.DataDir(0)}.LogDir()
 		admit(true, false, "not running")
 	})
 }
@@ -97,7 +98,7 @@ func TestAdmitOnALoneSurvivorSaysWhyNotAndGoesOnBesideAnEmptyNode(t *testing.T) 
 func TestStatusAndPicturesSayHowManyReplicasAgree(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
-		c := bubble.Start(t, bubble.Plan{Coast: bay, Configure: func(config *node.Config) { config.AlwaysComputes = true }})
+		c := bubble.Start(t, bubble.Plan{Coast: bay, Configure: func(config *settings.Node) { config.AlwaysComputes = true }})
 		for _, running := range []int{3, 2} {
 			time.Sleep(10 * time.Second)
 			status, _ := get[node.Status](c, 0, "/v1/status")

@@ -14,6 +14,7 @@ import (
 	"coastpic/client"
 	"coastpic/internal/cluster/launch"
 	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/cluster/setup"
 	"coastpic/internal/coast"
 	"coastpic/internal/trial/faults"
@@ -24,13 +25,13 @@ import (
 // Plan describes a cluster.
 type Plan struct {
 	Coast     coast.Coast
-	Nodes     int                // three if zero
-	Centres   []string           // of the first nodes
-	Witnesses int                // how many of the last nodes
-	Edition   string             // of the first program
-	Seed      uint64             // of what power cuts drop
-	Configure func(*node.Config) // optional: called before each start of a node
-	TraceFile string             // where a failed test leaves its trace; without one it shows the trace's end
+	Nodes     int                  // three if zero
+	Centres   []string             // of the first nodes
+	Witnesses int                  // how many of the last nodes
+	Edition   string               // of the first program
+	Seed      uint64               // of what power cuts drop
+	Configure func(*settings.Node) // optional: called before each start of a node
+	TraceFile string               // where a failed test leaves its trace; without one it shows the trace's end
 }
 
 // Cluster is a running cluster. Its nodes are numbered from 0. Machines and Network make the faults.
@@ -71,7 +72,7 @@ func Install(t *testing.T, plan Plan) *Cluster {
 	c.must(os.WriteFile(mounts, nil, 0o600))
 	for i := range cmp.Or(plan.Nodes, 3) {
 		name, ip := fmt.Sprint("n", i+1), net.IPv4(127, 0, 1, byte(i+1)) // clients may speak plain HTTP only on loopback
-		c.Members = append(c.Members, node.Member{Name: name, URL: fmt.Sprintf("http://%s:1", ip), Bus: fmt.Sprint(ip, ":2"), Log: fmt.Sprint(ip, ":3")})
+		c.Members = append(c.Members, settings.Member{Name: name, URL: fmt.Sprintf("http://%s:1", ip), Bus: fmt.Sprint(ip, ":2"), Log: fmt.Sprint(ip, ":3")})
 		c.Members[i].Witness = i >= cmp.Or(plan.Nodes, 3)-plan.Witnesses
 		if i < len(plan.Centres) {
 			c.Members[i].Centre = plan.Centres[i]
@@ -90,7 +91,7 @@ func Install(t *testing.T, plan Plan) *Cluster {
 
 func (c *Cluster) program(name string) virtual.Program {
 	return func(ctx context.Context, p virtual.Process) error {
-		config, err := node.ReadConfig(setup.ConfigFile(c.Dir, name))
+		config, err := settings.Read(setup.ConfigFile(c.Dir, name))
 		if err != nil {
 			return err
 		}

@@ -15,7 +15,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/log"
-	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/sleep"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/rig"
@@ -130,7 +130,7 @@ func strikeDirectory(t *testing.T, seed uint64) {
 func admitOnAll(t *testing.T, c *bubble.Cluster) {
 	time.Sleep(5 * time.Second)
 	for n := range c.Nodes {
-		if err := log.Admit(node.Config{DataDir: c.DataDir(n)}.LogDir()); err != nil {
+		if err := log.Admit(settings.Node{DataDir: c.DataDir(n)}.LogDir()); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/coast"
 	"coastpic/internal/sleep"
 	"coastpic/internal/trial/bubble"
@@ -149,7 +150,7 @@ func setStepCost(c *bubble.Cluster, perVessel time.Duration) {
 	}
 }
 
-func movingNothingUnasked(c *node.Config) { c.MoveAbove = -1 }
+func movingNothingUnasked(c *settings.Node) { c.MoveAbove = -1 }
 
 func TestAnOverloadedSectorDividesAndRefusesNothing(t *testing.T) {
 	t.Parallel()

@@ -8,6 +8,7 @@ import (
 	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/mirror"
 	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/virtual"
 )
@@ -72,7 +73,7 @@ func TestTheTimeIsNamedThatEveryNodeHasLostWithItsLogs(t *testing.T) {
 				safeMs, lostMs := postIntoOpenStretch(t, c)
 				for n, m := range c.Machines {
 					m.Kill()
-					if err := disk.RemoveAll(node.Config{DataDir: c.DataDir(n)}.LogDir()); err != nil {
+					if err := disk.RemoveAll(settings.Node{DataDir: c.DataDir(n)}.LogDir()); err != nil {
 						t.Fatal(err)
 					}
 					if err := node.PermitFounding(c.DataDir(n)); err != nil {

@@ -15,6 +15,7 @@ import (
 	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/launch"
 	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/virtual"
 )
@@ -23,7 +24,7 @@ func TestEmptiedNodesServeButAreNotReadyUntilOldHistoryHasFollowed(t *testing.T)
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		const stretches = 500
-		c := bubble.Install(t, bubble.Plan{Coast: bay, Configure: func(c *node.Config) { c.RepairRate = 40_000 }})
+		c := bubble.Install(t, bubble.Plan{Coast: bay, Configure: func(c *settings.Node) { c.RepairRate = 40_000 }})
 		var fromMs int64
 		for n, m := range c.Machines {
 			var err error
@@ -81,7 +82,7 @@ func TestOneFullNodesRetentionExpiresNothingThoughItHearsNoOtherNode(t *testing.
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		var shortened atomic.Bool
-		c := bubble.Start(t, bubble.Plan{Coast: bay, Nodes: 5, Configure: func(c *node.Config) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay, Nodes: 5, Configure: func(c *settings.Node) {
 			if shortened.Load() && c.Name == "n1" {
 				c.RetentionDays, c.Nodes = 0.0001, c.Nodes[:3]
 			}
@@ -110,7 +111,7 @@ func TestOneFullNodesRetentionExpiresNothingThoughItHearsNoOtherNode(t *testing.
 // shortenRetentionOnFullDisks first drains all but three of the nodes.
 func shortenRetentionOnFullDisks(t *testing.T, nodes int) {
 	var shortened sync.Map
-	c := bubble.Start(t, bubble.Plan{Coast: bay, Nodes: nodes, Configure: func(c *node.Config) {
+	c := bubble.Start(t, bubble.Plan{Coast: bay, Nodes: nodes, Configure: func(c *settings.Node) {
 		if _, is := shortened.Load(c.Name); is {
 			c.RetentionDays = 0.0001
 		}

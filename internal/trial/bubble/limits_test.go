@@ -9,7 +9,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/launch"
-	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/known"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/virtual"
@@ -106,7 +106,7 @@ func TestScansThatASlowLinkBringsAfterAStandstillAreLate(t *testing.T) {
 func TestAnEmptiedNodeIsReadyOnlyWithItsHistory(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
-		c := bubble.Start(t, bubble.Plan{Coast: bay, Configure: func(c *node.Config) { c.RepairRate = 1000 }})
+		c := bubble.Start(t, bubble.Plan{Coast: bay, Configure: func(c *settings.Node) { c.RepairRate = 1000 }})
 		reportFor(t, c, 1800)
 		c.Machines[2].ReplaceDisk(virtual.NewDisk())
 		c.Machines[2].Start()

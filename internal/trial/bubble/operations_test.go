@@ -14,6 +14,7 @@ import (
 	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/mirror"
 	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/coast"
 	"coastpic/internal/directory"
 	"coastpic/internal/trial/bubble"
@@ -79,7 +80,7 @@ func TestAGatewayOutlastsTheLossOfACentreWithHalfOfTheVoters(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, bubble.Plan{
-			Coast: sound, Nodes: 5, Centres: strings.Fields("north south west north south"), Configure: func(c *node.Config) { c.Nodes[4].Log = "" },
+			Coast: sound, Nodes: 5, Centres: strings.Fields("north south west north south"), Configure: func(c *settings.Node) { c.Nodes[4].Log = "" },
 		})
 		if said := ask[node.Status](t, c, 1, "GET /v1/status", "", http.StatusOK).Warnings; len(said) > 0 {
 			t.Errorf("status says %q", said)

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/admin"
-	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/sector"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/promises"
@@ -27,7 +27,7 @@ func TestTheCheckerTellsADisputeThatIsDecidedFromOneThatIsServed(t *testing.T) {
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) {
 				var armed atomic.Bool
-				plan := bubble.Plan{Configure: func(config *node.Config) {
+				plan := bubble.Plan{Configure: func(config *settings.Node) {
 					if config.Name == "n1" {
 						config.Misread = func(record sector.Record) sector.Record { return misplaceWhile(&armed, record) }
 					}
@@ -91,7 +91,7 @@ func loseTheNorth(t *testing.T, c *bubble.Cluster, southIsWhole bool) promises.F
 		south.ReplaceDisk(image)
 	}
 	south.Start()
-	if err := admin.TakeOver(t.Context(), node.Config{DataDir: c.DataDir(1)}.LogDir(), t.Output()); err != nil {
+	if err := admin.TakeOver(t.Context(), settings.Node{DataDir: c.DataDir(1)}.LogDir(), t.Output()); err != nil {
 		t.Error(err)
 	}
 	fault.UntilMs = time.Now().UnixMilli()

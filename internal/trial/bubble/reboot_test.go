@@ -4,14 +4,14 @@ import (
 	"testing"
 	"time"
 
-	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/virtual"
 )
 
 func startNeverRestored(t *testing.T, centres string) *bubble.Cluster {
 	plan := inCentres(centres)
-	plan.Configure = func(c *node.Config) { c.DiskNeverRestored = true }
+	plan.Configure = func(c *settings.Node) { c.DiskNeverRestored = true }
 	return bubble.Start(t, plan)
 }
 

@@ -16,6 +16,7 @@ import (
 	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/cluster/replica"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/sector"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/rig"
@@ -220,7 +221,7 @@ func TestARecorderThatBeganWithTheErrorInItsSnapshotDoesNotVoteForIt(t *testing.
 // startWithGlitch returns some way into a stretch, when the odd node is about to misread a record, and n3 records.
 func startWithGlitch(t *testing.T, odd int, misread glitch, intoStretchMs int64) (c *bubble.Cluster, fromMs int64) {
 	var armed atomic.Bool
-	c = bubble.Start(t, bubble.Plan{Coast: bay, Configure: func(config *node.Config) {
+	c = bubble.Start(t, bubble.Plan{Coast: bay, Configure: func(config *settings.Node) {
 		if config.Name != fmt.Sprint("n", odd+1) {
 			return
 		}
@@ -313,7 +314,7 @@ func TestAReplicaThatStaysFarBehindBeginsAgainEarlyInAStretchToo(t *testing.T) {
 // fallFarBehind slows n1 from some way into a stretch until it begins again, which must soon make it current.
 func fallFarBehind(t *testing.T, intoStretchMs int64) *bubble.Cluster {
 	var slow atomic.Bool
-	c := bubble.Start(t, bubble.Plan{Coast: bay, Configure: func(config *node.Config) {
+	c := bubble.Start(t, bubble.Plan{Coast: bay, Configure: func(config *settings.Node) {
 		if config.Name != "n1" {
 			return
 		}
@@ -347,7 +348,7 @@ func TestADisputeHidesNoVesselForLongIfTheRecorderIsHeardAndCannotDecide(t *test
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		var armed atomic.Bool
-		c := bubble.Start(t, bubble.Plan{Coast: bay, Configure: func(config *node.Config) {
+		c := bubble.Start(t, bubble.Plan{Coast: bay, Configure: func(config *settings.Node) {
 			if config.Name == "n1" {
 				config.Misread = func(record sector.Record) sector.Record { return misplaceWhile(&armed, record) }
 			}

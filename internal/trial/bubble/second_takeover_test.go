@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/admin"
-	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/known"
 	"coastpic/internal/sleep"
 	"coastpic/internal/trial/bubble"
@@ -51,7 +51,7 @@ func loseDuringReturn(t *testing.T, centres, lost string, after time.Duration) {
 
 	left := in[map[string]string{"north": "south", "south": "north"}[lost]]
 	each(c, (*virtual.Machine).Kill, in[lost]...)
-	refusal := admin.TakeOver(t.Context(), node.Config{DataDir: c.DataDir(left[0])}.LogDir(), t.Output())
+	refusal := admin.TakeOver(t.Context(), settings.Node{DataDir: c.DataDir(left[0])}.LogDir(), t.Output())
 	if refusal != nil && lost == "north" {
 		t.Fatalf("the centre that has had everything cannot go on: %v", refusal)
 	}

@@ -18,6 +18,7 @@ import (
 	"coastpic/internal/cluster/bucket"
 	"coastpic/internal/cluster/bucket/buckettest"
 	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/sleep"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/faults"
@@ -29,8 +30,10 @@ import (
 var storeRuns = flag.Uint64("store-runs", 0, "how many clusters with a store are struck, each for ten minutes or more")
 
 // storingIn keeps only the last minutes on the disks.
-func storingIn(store bucket.Bucket) func(*node.Config) {
-	return func(c *node.Config) { c.MoveAbove, c.Archive = -1, &node.Archive{Bucket: store, LocalDays: new(0.0)} }
+func storingIn(store bucket.Bucket) func(*settings.Node) {
+	return func(c *settings.Node) {
+		c.MoveAbove, c.Archive = -1, &settings.Archive{Bucket: store, LocalDays: new(0.0)}
+	}
 }
 
 // frozen takes as long to fail as a real one does.

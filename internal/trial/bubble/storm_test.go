@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/faults"
 	"coastpic/internal/trial/promises"
@@ -90,7 +90,7 @@ func strikePlan(t *testing.T, plan bubble.Plan, shape shape, o faults.Options, o
 	}
 	plan.Coast, plan.Nodes, plan.Edition, plan.Seed = simulator.Coast(), shape.nodes, "-first", seed
 	configure := plan.Configure
-	plan.Configure = func(c *node.Config) {
+	plan.Configure = func(c *settings.Node) {
 		c.Replicas = shape.replicas
 		if configure != nil {
 			configure(c)

@@ -10,7 +10,7 @@ import (
 
 	"coastpic/internal/cluster/admin"
 	"coastpic/internal/cluster/disk"
-	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/virtual"
 )
@@ -18,7 +18,7 @@ import (
 func takeOver(t *testing.T, c *bubble.Cluster, at int, succeeds bool, phrase string) {
 	t.Helper()
 	var said strings.Builder
-	err := admin.TakeOver(t.Context(), node.Config{DataDir: c.DataDir(at)}.LogDir(), &said)
+	err := admin.TakeOver(t.Context(), settings.Node{DataDir: c.DataDir(at)}.LogDir(), &said)
 	if fmt.Fprint(&said, err); (err == nil) != succeeds || !strings.Contains(said.String(), phrase) {
 		t.Fatalf("a takeover at n%d should say %q, and says: %s", at+1, phrase, &said)
 	}
@@ -81,7 +81,7 @@ func TestTwoCentresOfTwoSpareAnyNodeAndTakeOverOnlyWithAllTheirDisks(t *testing.
 		c.Machines[2].ReplaceDisk(virtual.NewDisk())
 		c.Machines[2].Start()
 		takeOver(t, c, 3, false, "--accept-loss")
-		if err := admin.Admit(t.Context(), node.Config{DataDir: c.DataDir(3)}.LogDir(), true, t.Output()); err != nil {
+		if err := admin.Admit(t.Context(), settings.Node{DataDir: c.DataDir(3)}.LogDir(), true, t.Output()); err != nil {
 			t.Fatal(err)
 		}
 		postFor(t, c, 3*time.Second)
@@ -94,7 +94,7 @@ func TestACentreTakesOverOnlyWithTheHistoryThatWasTrimmedFromTheLog(t *testing.T
 		c := bubble.Start(t, inCentres("north south"))
 		postFor(t, c, time.Minute)
 		each(c, (*virtual.Machine).CutPower, 0, 1)
-		if err := disk.RemoveAll(filepath.Join(node.Config{DataDir: c.DataDir(1)}.HistoryDir(), "s1")); err != nil {
+		if err := disk.RemoveAll(filepath.Join(settings.Node{DataDir: c.DataDir(1)}.HistoryDir(), "s1")); err != nil {
 			t.Fatal(err)
 		}
 		c.Machines[1].Start()

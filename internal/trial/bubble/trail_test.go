@@ -10,6 +10,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/sleep"
 	"coastpic/internal/trial/bubble"
 )
@@ -103,7 +104,7 @@ func TestATrailHasGapsThroughOutagesAndNoneBefore(t *testing.T) {
 func TestHistoryListsNoExpiredTimeAndATrailSaysWhereItBegins(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
-		c := bubble.Start(t, bubble.Plan{Coast: bay, Configure: func(c *node.Config) { c.RetentionDays = 1.0 / 24 / 60 }})
+		c := bubble.Start(t, bubble.Plan{Coast: bay, Configure: func(c *settings.Node) { c.RetentionDays = 1.0 / 24 / 60 }})
 		moor(t, c)
 		time.Sleep(40 * time.Second)
 		firstMs := time.Now().Unix()*1000 - 20_000

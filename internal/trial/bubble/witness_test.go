@@ -13,6 +13,7 @@ import (
 	"coastpic/internal/cluster/admin"
 	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/trial/bubble"
 	"coastpic/internal/trial/rig"
 	"coastpic/internal/trial/virtual"
@@ -115,7 +116,7 @@ func TestAWitnessAnswersLikeAnyNodeAndKeepsNoHistory(t *testing.T) {
 			if len(sectors) != 2 || fmt.Sprint(s.Replicas, s.Witnesses) != "[n1 n2] [n3]" || s.Leader == "n3" || len(s.Heard) != 2 {
 				t.Errorf("of %d sectors, one is %+v", len(sectors), s)
 			}
-			if files, _ := disk.ReadDir(filepath.Join(node.Config{DataDir: c.DataDir(2)}.HistoryDir(), s.ID)); len(files) > 0 {
+			if files, _ := disk.ReadDir(filepath.Join(settings.Node{DataDir: c.DataDir(2)}.HistoryDir(), s.ID)); len(files) > 0 {
 				t.Errorf("the witness keeps %v of %s", files, s.ID)
 			}
 		}
@@ -190,7 +191,7 @@ func TestAWitnessThatJoinsTwoCentresGetsEveryLogAndCanBeDrained(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		plan := inCentres("north north south south third third")
-		plan.Configure = func(config *node.Config) {
+		plan.Configure = func(config *settings.Node) {
 			if config.Name < "n5" {
 				config.Nodes = config.Nodes[:4]
 			}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/admin"
-	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/trial/promises"
 )
 
@@ -88,7 +88,7 @@ func loseOneOfTwoCentres(k kind, centre string) episode {
 		undecided.FromMs = time.Now().UnixMilli()
 		d.wait(0.5, 15)
 		undecided.StruckMs, undecided.UntilMs = undecided.FromMs+settleMs, time.Now().UnixMilli()
-		at := node.Config{DataDir: d.machines[pick(d, survivors...)].dataDir()}
+		at := settings.Node{DataDir: d.machines[pick(d, survivors...)].dataDir()}
 		d.stuck = cmp.Or(d.stuck, admin.TakeOver(d.ctx, at.LogDir(), io.Discard))
 		d.wait(30, 60)
 		if end(); !d.over() {

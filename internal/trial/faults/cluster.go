@@ -11,7 +11,7 @@ import (
 
 	"coastpic/client"
 	"coastpic/internal/cluster/launch"
-	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/trial/promises"
 )
 
@@ -27,7 +27,7 @@ type cluster struct {
 
 // machine is one node's process, disk and clock, real or simulated.
 type machine interface {
-	member() node.Member
+	member() settings.Member
 	dataDir() string
 	// remark adds a line to the node's own log, so that it reads as one story.
 	remark(text string)

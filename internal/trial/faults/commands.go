@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/log"
-	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/trial/promises"
 )
 
@@ -72,7 +72,7 @@ func (d *director) admit(nodes ...int) {
 	for _, index := range nodes {
 		if m := d.machines[index]; !d.over() {
 			m.remark("admit")
-			d.err = log.Admit(node.Config{DataDir: m.dataDir()}.LogDir())
+			d.err = log.Admit(settings.Node{DataDir: m.dataDir()}.LogDir())
 		}
 	}
 }

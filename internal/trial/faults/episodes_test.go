@@ -5,17 +5,17 @@ import (
 	"testing/synctest"
 	"time"
 
-	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 )
 
 // idleMachine takes 2 s to stop, as a node does that has lost its majority.
 type idleMachine struct{ machine }
 
-func (idleMachine) member() node.Member { return node.Member{} }
-func (idleMachine) remark(string)       {}
-func (idleMachine) crashed() error      { return nil }
-func (idleMachine) start() error        { return nil }
-func (idleMachine) stop()               { time.Sleep(2 * time.Second) }
+func (idleMachine) member() settings.Member { return settings.Member{} }
+func (idleMachine) remark(string)           {}
+func (idleMachine) crashed() error          { return nil }
+func (idleMachine) start() error            { return nil }
+func (idleMachine) stop()                   { time.Sleep(2 * time.Second) }
 
 func (m idleMachine) stepClock(time.Duration) (mend, error) { return m.start, nil }
 

@@ -13,6 +13,7 @@ import (
 	"coastpic/internal/cluster/launch"
 	"coastpic/internal/cluster/node"
 	"coastpic/internal/cluster/ports"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/cluster/setup"
 	"coastpic/internal/coast"
 )
@@ -25,7 +26,7 @@ type processes struct {
 
 // process is one real node, with its disk and clock.
 type process struct {
-	node.Member
+	settings.Member
 	program, dir string
 	volume       *volume // nil without the right to mount one
 
@@ -38,7 +39,7 @@ func (c *processes) start(o Options, described coast.Coast) error {
 	c.network = &network{callers: callers{pids: c.pids}, links: map[[2]int]condition{}}
 	plan := setup.Plan{Dir: o.Dir, CoastFile: filepath.Join(o.Dir, "coast.json"), Replicas: o.replicas()}
 	for i := range o.Nodes {
-		m := &process{Member: node.Member{Name: fmt.Sprintf("n%d", i+1), URL: "http://" + ports.ReserveAddress()}, program: o.Program}
+		m := &process{Member: settings.Member{Name: fmt.Sprintf("n%d", i+1), URL: "http://" + ports.ReserveAddress()}, program: o.Program}
 		m.Witness = i >= o.Nodes-o.Witnesses
 		if i < len(o.CentreOf) {
 			m.Centre = o.CentreOf[i]
@@ -62,7 +63,7 @@ func (c *processes) start(o Options, described coast.Coast) error {
 
 // install gives a node its disk, and the settings that put it behind the network's proxies.
 func (c *processes) install(index int, o Options) (err error) {
-	m, listen := c.machines[index], node.Listen{Bus: ports.ReserveAddress(), Log: ports.ReserveAddress()}
+	m, listen := c.machines[index], settings.Listen{Bus: ports.ReserveAddress(), Log: ports.ReserveAddress()}
 	if m.Bus, err = c.network.proxy(index, listen.Bus); err != nil {
 		return err
 	}
@@ -173,8 +174,8 @@ func (m *process) remark(text string) {
 	}
 }
 
-func (m *process) member() node.Member { return m.Member }
-func (m *process) stop()               { m.running().Stop() }
+func (m *process) member() settings.Member { return m.Member }
+func (m *process) stop()                   { m.running().Stop() }
 
 func (m *process) freeze() (mend, error) {
 	child := m.running()

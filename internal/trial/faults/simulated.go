@@ -12,7 +12,7 @@ import (
 
 	"coastpic/client"
 	"coastpic/internal/cluster/disk"
-	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/cluster/wholefile"
 	"coastpic/internal/trial/promises"
 	"coastpic/internal/trial/virtual"
@@ -22,7 +22,7 @@ import (
 type Simulated struct {
 	client.Cluster
 	AdminToken string
-	Members    []node.Member
+	Members    []settings.Member
 	Machines   []*virtual.Machine // in the same order
 	Network    *virtual.Network
 	Logger     *slog.Logger // of the trace, in which the nodes log too
@@ -47,17 +47,17 @@ func (s *Simulated) Strike(ctx context.Context, o Options) (*promises.Result, er
 
 type simulatedMachine struct {
 	*virtual.Machine
-	listed node.Member
+	listed settings.Member
 	logger *slog.Logger
 }
 
-func (m simulatedMachine) member() node.Member { return m.listed }
-func (m simulatedMachine) dataDir() string     { return DataDirOn(m.Dir()) }
-func (m simulatedMachine) remark(text string)  { m.logger.Info("=== "+text, "node", m.listed.Name) }
-func (m simulatedMachine) start() error        { m.Start(); return nil }
-func (m simulatedMachine) stop()               { m.Stop() }
-func (m simulatedMachine) kill()               { m.Kill() }
-func (m simulatedMachine) losePower() error    { m.CutPower(); return nil }
+func (m simulatedMachine) member() settings.Member { return m.listed }
+func (m simulatedMachine) dataDir() string         { return DataDirOn(m.Dir()) }
+func (m simulatedMachine) remark(text string)      { m.logger.Info("=== "+text, "node", m.listed.Name) }
+func (m simulatedMachine) start() error            { m.Start(); return nil }
+func (m simulatedMachine) stop()                   { m.Stop() }
+func (m simulatedMachine) kill()                   { m.Kill() }
+func (m simulatedMachine) losePower() error        { m.CutPower(); return nil }
 
 func (m simulatedMachine) crashed() error {
 	if err := m.Failure(); err != nil {

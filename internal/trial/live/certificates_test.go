@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/credential"
-	"coastpic/internal/cluster/node"
 	"coastpic/internal/cluster/pki"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/cluster/setup"
 	"coastpic/internal/trial/rig"
 )
@@ -123,12 +123,12 @@ func idOf(t *testing.T, key pki.Pair) string {
 // awaitJoining waits until n2 lets a key in at both its bus and its logs, or refuses it at both.
 func awaitJoining(t *testing.T, c *rig.Cluster, key pki.Pair, wanted bool) {
 	t.Helper()
-	config, err := node.ReadConfig(setup.ConfigFile(c.Dir, "n2"))
+	config, err := settings.Read(setup.ConfigFile(c.Dir, "n2"))
 	pair, pairErr := tls.X509KeyPair(key.Certificate, key.Key)
 	if err := errors.Join(err, pairErr); err != nil {
 		t.Fatal(err)
 	}
-	member := config.Nodes[slices.IndexFunc(config.Nodes, func(m node.Member) bool { return m.Name == "n2" })]
+	member := config.Nodes[slices.IndexFunc(config.Nodes, func(m settings.Member) bool { return m.Name == "n2" })]
 	for _, address := range []string{member.Bus, member.Log} {
 		rig.Await(t, fmt.Sprintf("joining at %s to be %v", address, wanted), func() error {
 			conn, err := tls.Dial("tcp", address, &tls.Config{Certificates: []tls.Certificate{pair}, InsecureSkipVerify: true})

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/sleep"
 	"coastpic/internal/trial/rig"
 )
@@ -83,7 +83,7 @@ func TestARevocationIsNotConfirmedWhileASectorCanGoOnWithoutHearingOfIt(t *testi
 	takesLong(t)
 	t.Parallel()
 	s := prepareSecured(t, 5, 0, "")
-	links := []*logLinks{s.linkBuses(3, 0, 1, 2), s.link(func(m *node.Member) *string { return &m.Bus }, 4, 0, 1, 2), s.linkLogs(3, 0, 1, 2), s.linkLogs(4, 0, 1, 2)}
+	links := []*logLinks{s.linkBuses(3, 0, 1, 2), s.link(func(m *settings.Member) *string { return &m.Bus }, 4, 0, 1, 2), s.linkLogs(3, 0, 1, 2), s.linkLogs(4, 0, 1, 2)}
 	cut := func(cut bool) {
 		for _, l := range links {
 			l.set(cut)

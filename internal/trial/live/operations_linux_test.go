@@ -19,7 +19,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/cluster/setup"
 	"coastpic/internal/trial/rig"
 )
@@ -377,7 +377,7 @@ func (o *ordeal) restore(backup string) {
 // initAgain names the nodes that are in service now, as `coastpic init` would.
 func (o *ordeal) initAgain() {
 	plan := setup.Plan{Dir: o.Dir, CoastFile: o.CoastFile}
-	for _, member := range must(node.ReadConfig(setup.ConfigFile(o.Dir, o.Nodes[slices.Max(o.nodes)].Name))).Nodes {
+	for _, member := range must(settings.Read(setup.ConfigFile(o.Dir, o.Nodes[slices.Max(o.nodes)].Name))).Nodes {
 		if slices.ContainsFunc(o.nodes, func(i int) bool { return o.Nodes[i].Name == member.Name }) {
 			plan.Nodes = append(plan.Nodes, member)
 		}

@@ -13,8 +13,8 @@ import (
 
 	"coastpic/client"
 	"coastpic/internal/cluster/launch"
-	"coastpic/internal/cluster/node"
 	"coastpic/internal/cluster/ports"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/cluster/setup"
 	"coastpic/internal/trial/rig"
 )
@@ -125,7 +125,7 @@ func startGrown(t *testing.T) *rig.Cluster {
 	path := filepath.Join(c.Dir, "n1", "node.yaml")
 	first := must(os.ReadFile(path))
 	// add would refuse, as earlier programs did not.
-	existing := must(node.ReadConfig(path))
+	existing := must(settings.Read(path))
 	third := must(setup.ParseMembers([]string{fmt.Sprint("n3=127.0.0.1:", ports.Reserve(3))}, nil))[0]
 	third.URL = strings.Replace(third.URL, "https", "http", 1)
 	must(setup.Write(setup.Plan{Dir: c.Dir, CoastFile: existing.Coast, Nodes: append(existing.Nodes, third)}))

@@ -19,13 +19,14 @@ import (
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/bucket/buckettest"
 	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/trial/rig"
 )
 
 // settingsFor returns a file for `up --settings` that keeps only the last minutes on the disks.
 func settingsFor(t *testing.T, server *buckettest.Server) string {
 	path := filepath.Join(t.TempDir(), "settings.yaml")
-	must(0, os.WriteFile(path, must(yaml.Marshal(map[string]node.Archive{"archive": {Config: server.Config, LocalDays: new(0.0)}})), 0o600))
+	must(0, os.WriteFile(path, must(yaml.Marshal(map[string]settings.Archive{"archive": {Config: server.Config, LocalDays: new(0.0)}})), 0o600))
 	return path
 }
 

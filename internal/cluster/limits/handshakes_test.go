@@ -1,4 +1,4 @@
-package node
+package limits
 
 import (
 	"crypto/tls"
@@ -11,7 +11,7 @@ import (
 func TestHandshakesAreRationedOnlyWhileBusy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cost := 0
-		config := rationHandshakes(&tls.Config{}, func(string) int { return cost })
+		config := RationHandshakes(&tls.Config{}, func(string) int { return cost })
 		turnedAway := func() bool {
 			near, far := net.Pipe()
 			defer near.Close()

@@ -1,4 +1,4 @@
-package node
+package limits
 
 import (
 	"bufio"
@@ -7,12 +7,14 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+
+	"coastpic/internal/cluster/settings"
 )
 
 // limited serves within limits, and takes every request for one with a good token.
-func limited(t *testing.T, limits Limits) (dial func() net.Conn) {
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { vouchFor(r) }))
-	newConnections(limits).attach(server.Config)
+func limited(t *testing.T, limits settings.Limits) (dial func() net.Conn) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { VouchFor(r) }))
+	NewConnections(limits).Attach(server.Config)
 	server.Start()
 	t.Cleanup(server.Close)
 	return func() net.Conn {
@@ -35,7 +37,7 @@ func served(conn net.Conn) bool {
 }
 
 func TestIdleStrangersShutNobodyOut(t *testing.T) {
-	for _, limits := range []Limits{{Connections: 5}, {ConnectionsPerAddress: 5}} {
+	for _, limits := range []settings.Limits{{Connections: 5}, {ConnectionsPerAddress: 5}} {
 		dial := limited(t, limits)
 		earlier := dial()
 		served(earlier)
@@ -56,7 +58,7 @@ func TestIdleStrangersShutNobodyOut(t *testing.T) {
 }
 
 func TestAnAddressGetsOnlyItsShareOfConnections(t *testing.T) {
-	dial := limited(t, Limits{ConnectionsPerAddress: 1})
+	dial := limited(t, settings.Limits{ConnectionsPerAddress: 1})
 	if !served(dial()) {
 		t.Error("the first connection was not served")
 	}
@@ -68,7 +70,7 @@ func TestAnAddressGetsOnlyItsShareOfConnections(t *testing.T) {
 // Each of the crowd calls again as soon as it is closed, and needs longer for its handshake than all of the strangers take to turn over.
 func TestSomeOfACrowdThatKeepsCallingGetThrough(t *testing.T) {
 	const handshakeLastsCalls = 2 * mostStrangers
-	c := newConnections(Limits{})
+	c := NewConnections(settings.Limits{})
 	var calls []net.Conn
 	through := 0
 	for call := range 4 * handshakeLastsCalls {

@@ -1,4 +1,4 @@
-package node
+package settings
 
 import (
 	"cmp"
@@ -24,7 +24,7 @@ type Archive struct {
 	Bucket bucket.Bucket `json:"-"` // the one that Config names, if nil
 }
 
-func (a *Archive) localFor() time.Duration {
+func (a *Archive) LocalFor() time.Duration {
 	const defaultDays = 2
 	if a == nil || a.LocalDays == nil {
 		return ofDays(defaultDays)
@@ -43,7 +43,7 @@ func (a *Archive) Open() (bucket.Bucket, error) {
 	return bucket.Open(a.Config)
 }
 
-func (c Config) checkRetention() error {
+func (c Node) checkRetention() error {
 	switch {
 	case c.RetentionDays < 0:
 		return errors.New(`"retention_days" is negative: leave it out for 30 days`)
@@ -51,7 +51,7 @@ func (c Config) checkRetention() error {
 		return errors.New(`"retention.reports_days" or "retention.tracks_days" is negative: leave it out for "retention_days"`)
 	case c.Archive == nil || c.Archive.Bucket != nil:
 		return nil
-	case c.Archive.localFor() < 0:
+	case c.Archive.LocalFor() < 0:
 		return errors.New(`"archive.local_days" is negative: leave it out for 2 days`)
 	}
 	if err := c.Archive.Check(); err != nil {
@@ -60,7 +60,7 @@ func (c Config) checkRetention() error {
 	return nil
 }
 
-func (c Config) retentions() (reports, tracks time.Duration) {
+func (c Node) Retentions() (reports, tracks time.Duration) {
 	both := cmp.Or(ofDays(c.RetentionDays), archive.DefaultRetention)
 	return cmp.Or(ofDays(c.Retention.ReportsDays), both), cmp.Or(ofDays(c.Retention.TracksDays), both)
 }

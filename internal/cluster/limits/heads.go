@@ -1,4 +1,4 @@
-package node
+package limits
 
 import (
 	"crypto/tls"
@@ -51,10 +51,10 @@ func (conn *connection) meterHeads() {
 	}
 }
 
-// meterPlain is a listener for a server without TLS.
-type meterPlain struct{ net.Listener }
+// MeterPlain is a listener for a server without TLS.
+type MeterPlain struct{ net.Listener }
 
-func (l meterPlain) Accept() (net.Conn, error) {
+func (l MeterPlain) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		return &plainConn{TCPConn: tcp}, nil
@@ -117,3 +117,6 @@ func speaksHTTP2(conn net.Conn) bool {
 	secure, ok := conn.(*tls.Conn)
 	return ok && secure.ConnectionState().NegotiatedProtocol == "h2"
 }
+
+// HeaderBytes bounds the head of a request.
+const HeaderBytes = 64 << 10

@@ -1,4 +1,4 @@
-package node
+package limits
 
 import (
 	"io"
@@ -15,7 +15,7 @@ import (
 func TestOneHolderHasOnlySoManyAnswersInTheMaking(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var begun atomic.Int64
-		route := madeInTurn(func(_ http.ResponseWriter, r *http.Request) { begun.Add(1); <-r.Context().Done() })
+		route := MadeInTurn(func(_ http.ResponseWriter, r *http.Request) { begun.Add(1); <-r.Context().Done() })
 		expect := func(holder string, requests int, after time.Duration, want int64) {
 			ctx := credential.WithCaller(t.Context(), credential.Credential{ID: holder})
 			for range requests {
@@ -40,7 +40,7 @@ func (answeringPeer) RoundTrip(*http.Request) (*http.Response, error) {
 
 func TestOneHolderHasOnlySoManyConnectionsToAnotherNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		peers := &peersInTurn{next: answeringPeer{}}
+		peers := &PeersInTurn{Next: answeringPeer{}}
 		get := func(holder, node string) (body io.Closer) {
 			ctx := credential.WithCaller(t.Context(), credential.Credential{ID: holder})
 			if response, err := peers.RoundTrip(httptest.NewRequestWithContext(ctx, http.MethodGet, "https://"+node, nil)); err == nil {

@@ -1,4 +1,5 @@
-package node
+// Package settings reads and checks the configuration file of a node.
+package settings
 
 import (
 	"cmp"
@@ -20,8 +21,8 @@ import (
 	"coastpic/internal/strict"
 )
 
-// Config is the content of a node's configuration file. Paths in the file are relative to it.
-type Config struct {
+// Node is the content of a node's configuration file. Paths in the file are relative to it.
+type Node struct {
 	Name          string    `json:"name"`
 	DataDir       string    `json:"data_dir"`
 	Coast         string    `json:"coast"`
@@ -94,9 +95,9 @@ type Limits struct {
 	HolderBytes           int            `json:"holder_bytes,omitempty"` // of the connections, requests and unread answers of one credential, or of all strangers
 }
 
-// ReadConfig reads a configuration file, in YAML or JSON, and checks it.
-func ReadConfig(path string) (Config, error) {
-	var c Config
+// Read reads a configuration file, in YAML or JSON, and checks it.
+func Read(path string) (Node, error) {
+	var c Node
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return c, fmt.Errorf("reading the configuration (`coastpic init` writes one): %w", err)
@@ -122,14 +123,14 @@ func ReadConfig(path string) (Config, error) {
 	return c, nil
 }
 
-// replicas is how many each log has, once all the configured nodes have joined.
-func (c Config) replicas() int {
+// ReplicasOfEach is how many each log has, once all the configured nodes have joined.
+func (c Node) ReplicasOfEach() int {
 	holders := slices.DeleteFunc(slices.Clone(c.Nodes), func(m Member) bool { return m.Log == "" })
 	return min(len(holders), cmp.Or(c.Replicas, log.DefaultReplicas))
 }
 
 // Check says what is wrong with the configuration, if anything.
-func (c Config) Check() error {
+func (c Node) Check() error {
 	for _, needed := range []struct{ value, name, purpose string }{
 		{c.Name, "name", `this node's name under "nodes"`},
 		{c.DataDir, "data_dir", "a folder on this node's own disk"},
@@ -160,7 +161,7 @@ func (c Config) Check() error {
 	return cmp.Or(c.checkNodes(), c.checkWitnesses(), c.checkListen(), c.Limits.check())
 }
 
-func (c Config) checkNodes() error {
+func (c Node) checkNodes() error {
 	names, logs, byCentred := map[string]bool{}, 0, map[bool]string{}
 	for i, m := range c.Nodes {
 		if err := m.check(); err != nil {
@@ -190,7 +191,7 @@ func (c Config) checkNodes() error {
 	return nil
 }
 
-func (c Config) checkWitnesses() error {
+func (c Node) checkWitnesses() error {
 	full := slices.DeleteFunc(slices.Clone(c.Nodes), func(m Member) bool { return m.Log == "" || m.Witness })
 	for _, m := range c.Nodes {
 		switch needed := max(2, c.Replicas-1); {
@@ -230,12 +231,12 @@ func (m Member) check() error {
 	return cmp.Or(checkAddress("bus", m.Bus), checkAddress("log", m.Log))
 }
 
-func (c Config) checkListen() error {
+func (c Node) checkListen() error {
 	l := c.Listen
 	if err := cmp.Or(checkAddress("listen.http", l.HTTP), checkAddress("listen.bus", l.Bus), checkAddress("listen.log", l.Log)); err != nil {
 		return err
 	}
-	if host, _, _ := net.SplitHostPort(l.HTTP); l.HTTP != "" && !c.secure() && !IsLoopback(host) {
+	if host, _, _ := net.SplitHostPort(l.HTTP); l.HTTP != "" && !c.Secure() && !IsLoopback(host) {
 		return fmt.Errorf(`"listen.http" is %s, which is beyond loopback: make this node's "url" https`, l.HTTP)
 	}
 	return nil
@@ -260,30 +261,30 @@ func (l Limits) check() error {
 func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
 // LogDir is where the node keeps its logs.
-func (c Config) LogDir() string { return filepath.Join(c.DataDir, "log") }
+func (c Node) LogDir() string { return filepath.Join(c.DataDir, "log") }
 
 // HistoryDir is where the node keeps its archives.
-func (c Config) HistoryDir() string { return archive.In(c.DataDir) }
+func (c Node) HistoryDir() string { return archive.In(c.DataDir) }
 
-// runsSectors is false on a gateway and on a witness.
-func (c Config) runsSectors() bool {
-	return (c.own().Log != "" || len(c.Nodes) <= 1) && !c.own().Witness
+// RunsSectors is false on a gateway and on a witness.
+func (c Node) RunsSectors() bool {
+	return (c.Own().Log != "" || len(c.Nodes) <= 1) && !c.Own().Witness
 }
 
-// own is this node's entry, or an empty one if the configuration is wrong.
-func (c Config) own() Member {
+// Own is this node's entry, or an empty one if the configuration is wrong.
+func (c Node) Own() Member {
 	if i := slices.IndexFunc(c.Nodes, func(m Member) bool { return m.Name == c.Name }); i >= 0 {
 		return c.Nodes[i]
 	}
 	return Member{}
 }
 
-// url is this node's own, or an empty one if the configuration is wrong.
-func (c Config) url() *url.URL {
-	if u, err := url.Parse(c.own().URL); err == nil {
+// URL is this node's own, or an empty one if the configuration is wrong.
+func (c Node) URL() *url.URL {
+	if u, err := url.Parse(c.Own().URL); err == nil {
 		return u
 	}
 	return &url.URL{}
 }
 
-func (c Config) secure() bool { return c.url().Scheme == "https" }
+func (c Node) Secure() bool { return c.URL().Scheme == "https" }

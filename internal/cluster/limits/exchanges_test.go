@@ -1,4 +1,4 @@
-package node
+package limits
 
 import (
 	"bufio"
@@ -11,6 +11,8 @@ import (
 	"net/http/httptest"
 	"slices"
 	"testing"
+
+	"coastpic/internal/cluster/settings"
 )
 
 func TestWhoeverLeavesMostUnreadIsCutOff(t *testing.T) {
@@ -23,8 +25,8 @@ func TestWhoeverLeavesMostUnreadIsCutOff(t *testing.T) {
 			_, _ = w.Write(slices.Clone(picture))
 		}
 	})
-	server := httptest.NewUnstartedServer(chargeExchanges(serve))
-	newConnections(Limits{HolderBytes: answerBytes * 7 / 2}).attach(server.Config)
+	server := httptest.NewUnstartedServer(ChargeExchanges(serve))
+	NewConnections(settings.Limits{HolderBytes: answerBytes * 7 / 2}).Attach(server.Config)
 	server.Start()
 	t.Cleanup(server.Close)
 	begin := func(from, path string) (readRest func() error) {
@@ -63,8 +65,8 @@ func TestAStrangersBodyIsNotKeptWhileItsAnswerWaits(t *testing.T) {
 	request := httptest.NewRequest(http.MethodGet, "/page", body)
 	request.ProtoMajor = 2
 	socket, _ := net.Pipe()
-	request = request.WithContext(context.WithValue(t.Context(), connectionKey{}, newConnections(Limits{}).add(socket)))
-	chargeExchanges(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	request = request.WithContext(context.WithValue(t.Context(), connectionKey{}, NewConnections(settings.Limits{}).add(socket)))
+	ChargeExchanges(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		_, _ = w.Write([]byte("the start of a long answer"))
 		sender.Close()
 		if _, err := body.Read(nil); !errors.Is(err, io.ErrClosedPipe) {

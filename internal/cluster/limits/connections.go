@@ -1,4 +1,4 @@
-package node
+package limits
 
 import (
 	"cmp"
@@ -16,6 +16,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/deadline"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/cluster/share"
 	"coastpic/internal/cluster/throttle"
 )
@@ -32,11 +34,11 @@ const (
 	plainConnectionBytes, secureConnectionBytes = 16 << 10, 56 << 10
 )
 
-// connections keeps the server's connections within the limits. Each is charged to the holder of the last good token
+// Connections keeps the server's connections within the limits. Each is charged to the holder of the last good token
 // that it has shown. Until then, and once that is revoked, it is a stranger's, and is charged to its address.
-type connections struct {
+type Connections struct {
 	floods *rate.Limiter // of the bytes that paced holders' requests make
-	limits Limits
+	limits settings.Limits
 	logger *slog.Logger
 
 	pressed, behind func() bool
@@ -57,7 +59,7 @@ type pool struct{ strangers, known share.Account[*connection] }
 
 type connection struct {
 	net.Conn
-	owner   *connections
+	owner   *Connections
 	address string
 	noise   *share.Budget
 	polls   *share.Budget
@@ -78,13 +80,13 @@ type connection struct {
 
 type connectionKey struct{}
 
-func newConnections(limits Limits) *connections {
+func NewConnections(limits settings.Limits) *Connections {
 	limits.Connections = cmp.Or(limits.Connections, defaultConnections)
 	limits.ConnectionsPerAddress = cmp.Or(limits.ConnectionsPerAddress, defaultConnectionsPerAddress)
 	limits.HolderBytes = cmp.Or(limits.HolderBytes, defaultHolderBytes)
 	limits.Streams = cmp.Or(limits.Streams, defaultStreams)
 	never := func() bool { return false }
-	return &connections{
+	return &Connections{
 		floods: rate.NewLimiter(floodBytesPerSecond, floodBytesPerSecond),
 		limits: limits, open: map[net.Conn]*connection{}, byAddress: map[string]*pool{}, memory: memory{readers: map[sharedBuffer]map[*charge]bool{}},
 		seating: seating{taken: map[string]int{}}, logger: slog.New(slog.DiscardHandler),
@@ -93,21 +95,27 @@ func newConnections(limits Limits) *connections {
 	}
 }
 
-// fitOpenFiles lowers the limit to what this process can afford, and reports whether it had to.
-func (c *connections) fitOpenFiles() (lowered bool) {
+// YieldTo makes clients give way to a node's steps when those lack cores.
+func (c *Connections) YieldTo(cores *deadline.Queue, logger *slog.Logger) {
+	c.pressed = func() bool { return cores.WasStarvedWithin(pressedFor) }
+	c.behind, c.stepping, c.logger = cores.IsFarBehind, cores.Stepping, logger
+}
+
+// FitOpenFiles lowers the limit to what this process can afford, and reports whether it had to.
+func (c *Connections) FitOpenFiles() (most int, lowered bool) {
 	var limit syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
-		return false
+		return c.limits.Connections, false
 	}
 	files := int(min(limit.Cur, math.MaxInt32))
 	affordable := max(files-spareFiles, files/2)
 	lowered = affordable < c.limits.Connections
 	c.limits.Connections = min(c.limits.Connections, affordable)
-	return lowered
+	return c.limits.Connections, lowered
 }
 
-// attach makes a server's connections count.
-func (c *connections) attach(server *http.Server) {
+// Attach makes a server's connections count.
+func (c *Connections) Attach(server *http.Server) {
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		added := c.add(conn)
 		return throttle.WithChatter(context.WithValue(ctx, connectionKey{}, added), added.awaitChatter)
@@ -116,7 +124,7 @@ func (c *connections) attach(server *http.Server) {
 	server.DisableGeneralOptionsHandler = true // nothing would charge its requests
 }
 
-func (c *connections) add(conn net.Conn) *connection {
+func (c *Connections) add(conn net.Conn) *connection {
 	added := &connection{Conn: conn, owner: c, address: share.Address(conn.RemoteAddr().String()), charges: map[*charge]bool{}}
 	added.noise, added.polls = newNoiseBudget(), newPollBudget()
 	added.lasting, added.end = context.WithCancel(context.Background())
@@ -125,7 +133,7 @@ func (c *connections) add(conn net.Conn) *connection {
 	return added
 }
 
-func (c *connections) enter(added *connection) {
+func (c *Connections) enter(added *connection) {
 	own := cmp.Or(c.byAddress[added.address], &pool{})
 	c.open[added.Conn], c.byAddress[added.address] = added, own
 	added.own = added.newCharge(0)
@@ -152,8 +160,8 @@ func (conn *connection) holdUnhandled(bytes int) {
 	}
 }
 
-// chargeUnhandled is holdUnhandled for a server's connection.
-func (c *connections) chargeUnhandled(conn net.Conn, bytes int) {
+// ChargeUnhandled is holdUnhandled for a server's connection.
+func (c *Connections) ChargeUnhandled(conn net.Conn, bytes int) {
 	c.update(func() {
 		if held := c.open[conn]; held != nil {
 			held.holdUnhandled(bytes)
@@ -188,7 +196,7 @@ func (p *pool) unluckyStranger() *connection {
 	}
 }
 
-func (c *connections) noteState(conn net.Conn, state http.ConnState) {
+func (c *Connections) noteState(conn net.Conn, state http.ConnState) {
 	http2 := state != http.StateNew && state != http.StateClosed && speaksHTTP2(conn)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -217,8 +225,8 @@ func (c *connections) noteState(conn net.Conn, state http.ConnState) {
 	}
 }
 
-// vouchFor charges a request's connection to the holder of the good token that it bears.
-func vouchFor(r *http.Request) {
+// VouchFor charges a request's connection to the holder of the good token that it bears.
+func VouchFor(r *http.Request) {
 	conn, counted := r.Context().Value(connectionKey{}).(*connection)
 	if !counted {
 		return
@@ -232,12 +240,12 @@ func vouchFor(r *http.Request) {
 	c.update(func() {
 		if c.open[conn.Conn] != nil && conn.holder != holder {
 			c.charge(conn, holder)
-			conn.unwatch = context.AfterFunc(validOf(r.Context()), func() { c.update(disown) })
+			conn.unwatch = context.AfterFunc(UntilRevoked(r.Context()), func() { c.update(disown) })
 		}
 	})
 }
 
-func (c *connections) charge(conn *connection, name string) {
+func (c *Connections) charge(conn *connection, name string) {
 	conn.release()
 	conn.holder = name
 	conn.own.moveTo(holder{cmp.Or(name, conn.address), name != ""})
@@ -260,7 +268,7 @@ func (conn *connection) release() {
 	conn.claims, conn.unwatch = nil, nil
 }
 
-func (c *connections) forget(conn *connection) {
+func (c *Connections) forget(conn *connection) {
 	conn.end()
 	conn.release()
 	for ch := range conn.charges {
@@ -273,7 +281,7 @@ func (c *connections) forget(conn *connection) {
 	}
 }
 
-func (c *connections) close(conn *connection) {
+func (c *Connections) close(conn *connection) {
 	c.forget(conn)
 	socket := conn.Conn
 	if secure, ok := socket.(*tls.Conn); ok {
@@ -289,4 +297,19 @@ func (conn *connection) hangUp() {
 	if conn.owner.open[conn.Conn] != nil {
 		conn.owner.close(conn)
 	}
+}
+
+type validKey struct{}
+
+// UntilRevoked returns a context that ends when an admitted request's token is revoked.
+func UntilRevoked(request context.Context) context.Context {
+	if valid, admitted := request.Value(validKey{}).(context.Context); admitted {
+		return valid
+	}
+	return context.Background()
+}
+
+// WithRevocation gives a request the context that validOf returns.
+func WithRevocation(request, valid context.Context) context.Context {
+	return context.WithValue(request, validKey{}, valid)
 }

@@ -1,4 +1,4 @@
-package node
+package limits
 
 import (
 	"crypto/tls"
@@ -24,16 +24,8 @@ const (
 
 var errTurnedAway = errors.New("this node is too busy for more connections")
 
-// handshakeCost charges everybody while the node cannot check tokens, and so cannot tell whose the repeats are.
-func (n *node) handshakeCost(host string) int {
-	if n.ledger.Ready() != nil {
-		return 1
-	}
-	return n.gateway.HandshakeCost(host)
-}
-
-// rationHandshakes returns a configuration that answers only so many handshakes a second from the hosts that keep the node busy.
-func rationHandshakes(config *tls.Config, costOf func(host string) int) *tls.Config {
+// RationHandshakes returns a configuration that answers only so many handshakes a second from the hosts that keep the node busy.
+func RationHandshakes(config *tls.Config, costOf func(host string) int) *tls.Config {
 	rationed, ration := config.Clone(), rate.NewLimiter(handshakesPerSecond, handshakesAtOnce)
 	var lately addresses
 	rationed.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {

@@ -1,4 +1,4 @@
-package node
+package settings
 
 import (
 	"os"
@@ -19,11 +19,11 @@ nodes:
 
 func TestAWrongConfigurationSaysWhatToFix(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "node.yaml")
-	read := func(old, replacement string) (Config, error) {
+	read := func(old, replacement string) (Node, error) {
 		if err := os.WriteFile(path, []byte(strings.Replace(goodConfig, old, replacement, 1)), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		return ReadConfig(path)
+		return Read(path)
 	}
 	if c, err := read("", ""); err != nil || c.DataDir != filepath.Join(filepath.Dir(path), "data") {
 		t.Fatalf("got %+v, %v", c, err)

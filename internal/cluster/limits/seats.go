@@ -1,4 +1,4 @@
-package node
+package limits
 
 import (
 	"fmt"
@@ -70,8 +70,8 @@ func (ch *charge) coveredBytes() int {
 	return 0
 }
 
-// seated refuses a stream whose holder has no seat left. Any other takes one when its client has read something.
-func seated(next http.HandlerFunc) http.HandlerFunc {
+// Seated refuses a stream whose holder has no seat left. Any other takes one when its client has read something.
+func Seated(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		x, charged := r.Context().Value(exchangeKey{}).(*exchange)
 		if charged && !x.conn.owner.admitStream(x.caller) {
@@ -86,7 +86,7 @@ func seated(next http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
-func (c *connections) admitStream(holder string) bool {
+func (c *Connections) admitStream(holder string) bool {
 	c.mu.Lock()
 	s := &c.seating
 	full := s.taken[holder] >= c.limits.Streams
@@ -104,8 +104,8 @@ func (c *connections) admitStream(holder string) bool {
 	return !full
 }
 
-// warnings says whether a node has lately refused a stream.
-func (c *connections) warnings(node string) []string {
+// Warnings says whether a node has lately refused a stream.
+func (c *Connections) Warnings(node string) []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if time.Since(c.seating.refusedAt) > refusalToldFor {

@@ -1,4 +1,4 @@
-package node
+package limits
 
 import (
 	"cmp"
@@ -17,7 +17,7 @@ import (
 
 const (
 	// A node has more places than this for exports and searches of each kind. So those of one holder delay nobody else's.
-	exportsPerHolder = 2
+	ExportsPerHolder = 2
 	turnWithin       = 20 * time.Second
 
 	// An answer takes cores and memory while it is being made, and can be charged only once it is. So one holder has only a few
@@ -29,15 +29,15 @@ const (
 	peerRequestsAtOnce = 64
 )
 
-// turns lets only a few of each holder's requests of one kind through at once.
-type turns struct {
-	atOnce   int      // 0 for exportsPerHolder
+// Turns lets only a few of each holder's requests of one kind through at once.
+type Turns struct {
+	AtOnce   int      // 0 for exportsPerHolder
 	byHolder sync.Map // of chan struct{}
 }
 
-// take waits for a turn. It is safe to call done again.
-func (t *turns) take(request context.Context) (done func(), err error) {
-	found, _ := t.byHolder.LoadOrStore(credential.Caller(request).Holder(), make(chan struct{}, cmp.Or(t.atOnce, exportsPerHolder)))
+// Take waits for a turn. It is safe to call done again.
+func (t *Turns) Take(request context.Context) (done func(), err error) {
+	found, _ := t.byHolder.LoadOrStore(credential.Caller(request).Holder(), make(chan struct{}, cmp.Or(t.AtOnce, ExportsPerHolder)))
 	own := found.(chan struct{})
 	select {
 	case own <- struct{}{}:
@@ -49,9 +49,9 @@ func (t *turns) take(request context.Context) (done func(), err error) {
 	}
 }
 
-// run has a request take a turn, which it may end early.
-func (t *turns) run(w http.ResponseWriter, r *http.Request, next func(endTurn func())) {
-	done, err := t.take(r.Context())
+// Run has a request take a turn, which it may end early.
+func (t *Turns) Run(w http.ResponseWriter, r *http.Request, next func(endTurn func())) {
+	done, err := t.Take(r.Context())
 	if err != nil {
 		answer.Errorf(w, http.StatusServiceUnavailable, "%v", err)
 		return
@@ -60,26 +60,26 @@ func (t *turns) run(w http.ResponseWriter, r *http.Request, next func(endTurn fu
 	next(done)
 }
 
-// inTurn is for an export, which keeps its turn until it has been read.
-func inTurn(next http.HandlerFunc) http.HandlerFunc {
-	var t turns
+// InTurn is for an export, which keeps its turn until it has been read.
+func InTurn(next http.HandlerFunc) http.HandlerFunc {
+	var t Turns
 	return func(w http.ResponseWriter, r *http.Request) {
-		t.run(w, r, func(func()) { next(w, r) })
+		t.Run(w, r, func(func()) { next(w, r) })
 	}
 }
 
-// madeInTurn is for any read, which keeps its turn until its answer begins. A write mostly waits for the log, and its answer is short.
-func madeInTurn(next http.HandlerFunc) http.HandlerFunc {
+// MadeInTurn is for any read, which keeps its turn until its answer begins. A write mostly waits for the log, and its answer is short.
+func MadeInTurn(next http.HandlerFunc) http.HandlerFunc {
 	var turns readTurns
-	turns.making.atOnce, turns.quick.atOnce, turns.overdrawn.atOnce = makingAtOnce, quickAtOnce, 1
+	turns.making.AtOnce, turns.quick.AtOnce, turns.overdrawn.AtOnce = makingAtOnce, quickAtOnce, 1
 	return func(w http.ResponseWriter, r *http.Request) {
-		if !isRead(r) {
+		if !IsRead(r) {
 			next(w, r)
 			return
 		}
 		// The budgets are looked at in turn, or all of a flood would be let in before any had been charged.
 		if made := turns.makeIf(w, r, func() bool { return share.Overdrawn(r.Context()) == 0 }, func() {}, next); !made {
-			turns.overdrawn.run(w, r, func(endTurn func()) {
+			turns.overdrawn.Run(w, r, func(endTurn func()) {
 				sleep.For(r.Context(), share.Overdrawn(r.Context())) // what follows sees that it has ended
 				turns.makeIf(w, r, func() bool { return true }, endTurn, next)
 			})
@@ -88,13 +88,13 @@ func madeInTurn(next http.HandlerFunc) http.HandlerFunc {
 }
 
 // readTurns are one route's. Reads that have had to wait for their budgets go one by one, so that each pays before the next begins.
-type readTurns struct{ making, quick, overdrawn turns }
+type readTurns struct{ making, quick, overdrawn Turns }
 
 // makeIf reports whether the request was answered. It calls makeWay when the answer begins, or proves slow.
 func (t *readTurns) makeIf(w http.ResponseWriter, r *http.Request, allowed func() bool, makeWay func(), next http.HandlerFunc) (answered bool) {
 	answered = true
-	t.making.run(w, r, func(endMaking func()) {
-		t.quick.run(w, r, func(endQuick func()) {
+	t.making.Run(w, r, func(endMaking func()) {
+		t.quick.Run(w, r, func(endQuick func()) {
 			if answered = allowed(); !answered {
 				return
 			}
@@ -111,19 +111,19 @@ func (t *readTurns) makeIf(w http.ResponseWriter, r *http.Request, allowed func(
 	return answered
 }
 
-// peersInTurn lets each holder have only so many requests under way to each other node.
-type peersInTurn struct {
-	next   http.RoundTripper
+// PeersInTurn lets each holder have only so many requests under way to each other node.
+type PeersInTurn struct {
+	Next   http.RoundTripper
 	byHost sync.Map // of *turns
 }
 
-func (p *peersInTurn) RoundTrip(r *http.Request) (*http.Response, error) {
-	host, _ := p.byHost.LoadOrStore(r.URL.Host, &turns{atOnce: peerRequestsAtOnce})
-	done, err := host.(*turns).take(r.Context())
+func (p *PeersInTurn) RoundTrip(r *http.Request) (*http.Response, error) {
+	host, _ := p.byHost.LoadOrStore(r.URL.Host, &Turns{AtOnce: peerRequestsAtOnce})
+	done, err := host.(*Turns).Take(r.Context())
 	if err != nil {
 		return nil, err
 	}
-	response, err := p.next.RoundTrip(r)
+	response, err := p.Next.RoundTrip(r)
 	if err != nil {
 		done()
 		return nil, err
@@ -141,3 +141,6 @@ func (b bodyInTurn) Close() error {
 	defer b.done()
 	return b.ReadCloser.Close()
 }
+
+// IsRead reports whether a request changes nothing.
+func IsRead(r *http.Request) bool { return r.Method == http.MethodGet || r.Method == http.MethodHead }

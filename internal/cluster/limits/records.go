@@ -1,4 +1,4 @@
-package node
+package limits
 
 import (
 	"encoding/binary"
@@ -30,10 +30,10 @@ func mayGather() bool {
 
 var gatherings = sync.Pool{New: func() any { return new([gatheredBytes]byte) }}
 
-// gatherRecords is a listener to put under TLS, and under nothing else: it is TLS's closing alert that sends the last records.
-type gatherRecords struct{ net.Listener }
+// GatherRecords is a listener to put under TLS, and under nothing else: it is TLS's closing alert that sends the last records.
+type GatherRecords struct{ net.Listener }
 
-func (l gatherRecords) Accept() (net.Conn, error) {
+func (l GatherRecords) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err

@@ -1,4 +1,4 @@
-package node
+package limits
 
 import (
 	"context"
@@ -18,7 +18,7 @@ const (
 	bufferedBytes   = 4 << 10
 	headerLineBytes = 128
 	// trailersBytes is the most that can follow a body whose head announces trailers.
-	trailersBytes = 4 * headerBytes
+	trailersBytes = 4 * HeaderBytes
 
 	// The console's page has fewer than pageRequests open on a connection. Beyond those, all who are paced may together make so much garbage.
 	// What is made during a collection outlives it, so without a bound a slow collection lets in far more than any of them holds.
@@ -26,7 +26,7 @@ const (
 
 	// A link of 20 kbit/s takes a piece in time.
 	pieceBytes  = 128 << 10
-	pieceWithin = time.Minute
+	PieceWithin = time.Minute
 	// A piece that is shorter than lanedBytes costs too little to wait in its holder's lane.
 	lanedBytes = 32 << 10
 	// lastWordWithin is for the answer to a request that has revoked its own token.
@@ -50,9 +50,9 @@ type exchange struct {
 
 type exchangeKey struct{}
 
-// chargeExchanges charges a handler's requests and answers, and bounds the time for which those wait to be read.
+// ChargeExchanges charges a handler's requests and answers, and bounds the time for which those wait to be read.
 // The connections must be attached to its server.
-func chargeExchanges(next http.Handler) http.HandlerFunc {
+func ChargeExchanges(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		headBytes, pacedBytes := bytesOfHead(r), 0
 		r.Header.Del("Cookie") // nothing here reads any, and the server has joined what may be one, sent once and named many times
@@ -90,7 +90,7 @@ func chargeExchanges(next http.Handler) http.HandlerFunc {
 			return
 		}
 		// To flush here would cost each short answer its Content-Length. There is one at a time, so a deadline will do.
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(pieceWithin)) // every real connection can
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(PieceWithin)) // every real connection can
 		x.conn.owner.update(func() { x.conn.holdUnhandled(bytes - exchangeBytes) })
 	}
 }
@@ -108,23 +108,23 @@ func bytesOfHead(r *http.Request) int {
 	return bytes
 }
 
-// chargeToCaller moves a request from its address to the holder of its token.
-func chargeToCaller(r *http.Request) {
+// ChargeToCaller moves a request from its address to the holder of its token.
+func ChargeToCaller(r *http.Request) {
 	if x, charged := r.Context().Value(exchangeKey{}).(*exchange); charged {
-		x.valid, x.body, x.caller = validOf(r.Context()), nil, credential.Caller(r.Context()).Holder()
+		x.valid, x.body, x.caller = UntilRevoked(r.Context()), nil, credential.Caller(r.Context()).Holder()
 		x.conn.owner.update(func() { x.charge.moveTo(holder{x.caller, true}) })
 	}
 }
 
-// chargeMore charges a request for some more bytes, until it ends.
-func chargeMore(r *http.Request, bytes int) {
+// ChargeMore charges a request for some more bytes, until it ends.
+func ChargeMore(r *http.Request, bytes int) {
 	if x, charged := r.Context().Value(exchangeKey{}).(*exchange); charged {
 		x.conn.owner.update(func() { x.charge.resize(x.charge.bytes + bytes) })
 	}
 }
 
-// withRoom lets a request's handler ask whether its holder has room for a long answer.
-func withRoom(request context.Context) context.Context {
+// WithRoom lets a request's handler ask whether its holder has room for a long answer.
+func WithRoom(request context.Context) context.Context {
 	if x, charged := request.Value(exchangeKey{}).(*exchange); charged {
 		return share.WithRoom(request, x.charge.hasRoom)
 	}
@@ -160,7 +160,7 @@ func (x *exchange) Write(answer []byte) (written int, err error) {
 		if written += n; err != nil || written == len(answer) {
 			return written, err
 		}
-		stalled.Reset(pieceWithin)
+		stalled.Reset(PieceWithin)
 		x.charge.noteMove()
 	}
 }
@@ -216,7 +216,7 @@ func (x *exchange) await(bytes int) (stalled *time.Timer, done func()) {
 			x.conn.hangUp()
 		}
 	}
-	stalled = time.AfterFunc(pieceWithin, giveUp)
+	stalled = time.AfterFunc(PieceWithin, giveUp)
 	unwatch := context.AfterFunc(x.valid, func() { time.AfterFunc(lastWordWithin, giveUp) })
 	return stalled, func() {
 		stop()

@@ -1,4 +1,4 @@
-package node
+package limits
 
 import (
 	"bytes"
@@ -45,7 +45,7 @@ func BenchmarkPictureOverTLS(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(picture) }))
 			if server.EnableHTTP2 = true; name == "gathered" {
-				server.Listener = gatherRecords{server.Listener}
+				server.Listener = GatherRecords{server.Listener}
 			}
 			server.StartTLS()
 			defer server.Close()

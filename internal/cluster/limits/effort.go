@@ -1,4 +1,4 @@
-package node
+package limits
 
 import (
 	"net/http"
@@ -54,7 +54,7 @@ func holderBudget(cores float64) func() *share.Budget {
 }
 
 // newLane has room for a coast's compact streams, even if steps never pause.
-func (c *connections) newLane() *share.Lane {
+func (c *Connections) newLane() *share.Lane {
 	return &share.Lane{Budget: newHolderBudget(leastCores, 200*time.Millisecond), Stepping: c.stepping}
 }
 
@@ -102,8 +102,8 @@ func workOf(r *http.Request) time.Duration {
 	return requestWork + time.Duration(bytesOfHead(r))*headByteWork
 }
 
-// noteServed says that a request is no noise.
-func noteServed(r *http.Request) {
+// NoteServed says that a request is no noise.
+func NoteServed(r *http.Request) {
 	if x, charged := r.Context().Value(exchangeKey{}).(*exchange); charged {
 		x.served = true
 	}
@@ -117,8 +117,8 @@ func (conn *connection) awaitHandshake() {
 	}
 }
 
-// refundHandshake is for a site, which may open a connection for each scan. The gateway says when those are too many.
-func refundHandshake(r *http.Request) {
+// RefundHandshake is for a site, which may open a connection for each scan. The gateway says when those are too many.
+func RefundHandshake(r *http.Request) {
 	if conn, counted := r.Context().Value(connectionKey{}).(*connection); counted && conn.handshakeCharged.Swap(false) {
 		conn.owner.handshakes.Spend(-handshakeWork)
 	}
@@ -131,11 +131,14 @@ var polled = []string{
 	"GET /v1/sectors/{sector}/watch",
 }
 
-var streamed = []string{"GET /v1/watch", "GET /v1/view"}
+var Streamed = []string{"GET /v1/watch", "GET /v1/view"}
 
-// budgeted charges a route's requests to their holder, whose polls, streams and other reads have a budget each. It has a smaller one at
+// Effort holds each holder's budgets of processor time.
+type Effort struct{ spent, polled, streamed budgets }
+
+// Budgeted charges a route's requests to their holder, whose polls, streams and other reads have a budget each. It has a smaller one at
 // this route alone, so that consoles which share a token can still search while one of them asks for much of the past.
-func (g *guard) budgeted(next http.HandlerFunc) http.HandlerFunc {
+func (e *Effort) Budgeted(next http.HandlerFunc) http.HandlerFunc {
 	var route budgets
 	var streams byHolder[atomic.Int64]
 	var lanes byHolder[share.Lane]
@@ -150,28 +153,25 @@ func (g *guard) budgeted(next http.HandlerFunc) http.HandlerFunc {
 		all, inForce := share.Budgets{route.of(holder, func() *share.Budget { return share.NewBudget(0.1, 500*time.Millisecond) })}, c.pressed
 		switch {
 		case slices.Contains(polled, r.Pattern):
-			all = append(all, g.polled.of(holder, holderBudget(pollCores)), conn.polls)
-		case slices.Contains(streamed, r.Pattern):
+			all = append(all, e.polled.of(holder, holderBudget(pollCores)), conn.polls)
+		case slices.Contains(Streamed, r.Pattern):
 			open := streams.of(holder, func() *atomic.Int64 { return new(atomic.Int64) })
 			open.Add(1)
 			defer open.Add(-1)
 			// A coast's consoles that read JSON take 2.5 cores. They lose pictures only once those are too late anyway.
 			inForce = func() bool { return c.pressed() && (open.Load() > crowdOfStreams || c.behind()) }
-			all = append(all, g.streamed.of(holder, holderBudget(leastCores)))
+			all = append(all, e.streamed.of(holder, holderBudget(leastCores)))
 		default:
-			all = append(all, g.spent.of(holder, holderBudget(readCores)))
+			all = append(all, e.spent.of(holder, holderBudget(readCores)))
 		}
 		next(w, r.WithContext(share.WithBudgets(r.Context(), all, inForce)))
 	}
 }
 
-// timed is for a route whose handler waits for nothing before it answers, and has much to do.
-func timed(next http.HandlerFunc) http.HandlerFunc {
+// Timed is for a route whose handler waits for nothing before it answers, and has much to do.
+func Timed(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		defer share.ChargeSince(r.Context(), time.Now())
 		next(w, r)
 	}
 }
-
-// pressed reports whether the node has lately had no cores to spare.
-func (n *node) pressed() bool { return n.cores.WasStarvedWithin(pressedFor) }

@@ -1,4 +1,4 @@
-package node
+package limits
 
 import (
 	"bufio"
@@ -9,25 +9,26 @@ import (
 	"testing"
 
 	"coastpic/internal/cluster/credential"
+	"coastpic/internal/cluster/settings"
 )
 
 func TestStreamsThatAreReadAreKeptAndTheNewcomerIsRefusedAloud(t *testing.T) {
 	const streams = 40 // which would take four times the holder's bytes
-	c, again := newConnections(Limits{Streams: streams, HolderBytes: 10 * (plainConnectionBytes + exchangeBytes)}), make(chan struct{})
-	stream := seated(func(w http.ResponseWriter, r *http.Request) {
+	c, again := NewConnections(settings.Limits{Streams: streams, HolderBytes: 10 * (plainConnectionBytes + exchangeBytes)}), make(chan struct{})
+	stream := Seated(func(w http.ResponseWriter, r *http.Request) {
 		for _, wait := range []<-chan struct{}{again, r.Context().Done()} {
 			_, _ = io.WriteString(w, "a picture\n")
 			_ = http.NewResponseController(w).Flush()
 			<-wait
 		}
 	})
-	server := httptest.NewUnstartedServer(chargeExchanges(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := httptest.NewUnstartedServer(ChargeExchanges(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r = r.WithContext(credential.WithCaller(r.Context(), credential.Credential{ID: r.URL.Path}))
-		vouchFor(r)
-		chargeToCaller(r)
+		VouchFor(r)
+		ChargeToCaller(r)
 		stream(w, r)
 	})))
-	c.attach(server.Config)
+	c.Attach(server.Config)
 	server.Start()
 	t.Cleanup(server.Close)
 	open := func(token string) (status int, lines *bufio.Scanner) {
@@ -48,7 +49,7 @@ func TestStreamsThatAreReadAreKeptAndTheNewcomerIsRefusedAloud(t *testing.T) {
 	if len(consoles) < streams || status != http.StatusTooManyRequests || !strings.Contains(lines.Text(), "limits.streams") {
 		t.Errorf("after %d consoles, the next got %d: %s", len(consoles), status, lines.Text())
 	}
-	if warnings := c.warnings("n1"); len(warnings) != 1 || !strings.Contains(warnings[0], "n1 has refused consoles") {
+	if warnings := c.Warnings("n1"); len(warnings) != 1 || !strings.Contains(warnings[0], "n1 has refused consoles") {
 		t.Errorf("the warnings are %q", warnings)
 	}
 	if status, _ := open("/other"); status != http.StatusOK {
@@ -63,7 +64,7 @@ func TestStreamsThatAreReadAreKeptAndTheNewcomerIsRefusedAloud(t *testing.T) {
 }
 
 func TestASeatCoversNoUnreadAnswerAndIsFreedWithItsStream(t *testing.T) {
-	c := newConnections(Limits{Streams: 2})
+	c := NewConnections(settings.Limits{Streams: 2})
 	reading, stalled := consoleOf(c, "watch"), consoleOf(c, "watch")
 	c.update(func() { reading.seat(); stalled.seat() })
 	if c.admitStream("watch") {

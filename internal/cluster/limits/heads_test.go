@@ -1,4 +1,4 @@
-package node
+package limits
 
 import (
 	"bufio"
@@ -11,19 +11,21 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"coastpic/internal/cluster/settings"
 )
 
 // headsBytes is as much of heads as all strangers may have sent.
 const headsBytes = defaultHolderBytes / headGrowth
 
 func serveMetered(t *testing.T, http2 bool) *httptest.Server {
-	return serveWithin(t, http2, newConnections(Limits{}))
+	return serveWithin(t, http2, NewConnections(settings.Limits{}))
 }
 
-func serveWithin(t *testing.T, http2 bool, connections *connections) *httptest.Server {
-	server := httptest.NewUnstartedServer(chargeExchanges(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) })))
-	server.Listener, server.EnableHTTP2 = gatherRecords{server.Listener}, http2
-	connections.attach(server.Config)
+func serveWithin(t *testing.T, http2 bool, connections *Connections) *httptest.Server {
+	server := httptest.NewUnstartedServer(ChargeExchanges(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) })))
+	server.Listener, server.EnableHTTP2 = GatherRecords{server.Listener}, http2
+	connections.Attach(server.Config)
 	server.StartTLS()
 	t.Cleanup(server.Close)
 	return server
@@ -38,8 +40,8 @@ func TestHeadsThatNeverEndAreCutOff(t *testing.T) {
 
 func TestHeadsThatNeverEndAreCutOffWithoutTLS(t *testing.T) {
 	server := httptest.NewUnstartedServer(nil)
-	server.Listener = meterPlain{server.Listener}
-	newConnections(Limits{}).attach(server.Config)
+	server.Listener = MeterPlain{server.Listener}
+	NewConnections(settings.Limits{}).Attach(server.Config)
 	server.Start()
 	defer server.Close()
 	checkHeadsAreCutOff(t, func() (net.Conn, error) { return net.Dial("tcp", server.Listener.Addr().String()) })
@@ -128,7 +130,7 @@ func TestNoBodyIsTakenForAHeadWhileTheirRecordArrives(t *testing.T) {
 
 func TestNoBodyOfUnstatedLengthIsTakenForTheNextHead(t *testing.T) {
 	const holderBytes = 4 * secureConnectionBytes
-	connections := newConnections(Limits{HolderBytes: holderBytes})
+	connections := NewConnections(settings.Limits{HolderBytes: holderBytes})
 	server := serveWithin(t, false, connections)
 	conn, err := tls.Dial("tcp", server.Listener.Addr().String(), server.Client().Transport.(*http.Transport).TLSClientConfig)
 	if err != nil {

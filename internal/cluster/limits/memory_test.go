@@ -1,4 +1,4 @@
-package node
+package limits
 
 import (
 	"crypto/tls"
@@ -8,11 +8,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/cluster/share"
 )
 
 // consoleOf opens a connection of some holder, with one stream.
-func consoleOf(c *connections, name string) (stream *charge) {
+func consoleOf(c *Connections, name string) (stream *charge) {
 	socket, _ := net.Pipe()
 	conn := c.add(tls.Server(socket, nil))
 	c.update(func() {
@@ -26,7 +27,7 @@ func consoleOf(c *connections, name string) (stream *charge) {
 func (ch *charge) isCut() bool { return ch.claim == nil }
 
 func TestAWholeWatchThatStallsOnOneTokenIsNotCutOff(t *testing.T) {
-	c, picture := newConnections(Limits{}), make([]byte, 12<<20)
+	c, picture := NewConnections(settings.Limits{}), make([]byte, 12<<20)
 	var streams []*charge
 	for i := range 400 {
 		stream, unread := consoleOf(c, "watch"), make([]byte, 64<<10) // a piece of its view
@@ -44,7 +45,7 @@ func TestAWholeWatchThatStallsOnOneTokenIsNotCutOff(t *testing.T) {
 }
 
 func TestAHolderLosesFirstWhatHasGotNowhereForLongest(t *testing.T) {
-	c := newConnections(Limits{})
+	c := NewConnections(settings.Limits{})
 	other, reading, stalled, newest := consoleOf(c, "other"), consoleOf(c, "watch"), consoleOf(c, "watch"), consoleOf(c, "watch")
 	c.update(reading.noteProgress)
 	for _, stream := range []*charge{stalled, newest} {
@@ -56,22 +57,22 @@ func TestAHolderLosesFirstWhatHasGotNowhereForLongest(t *testing.T) {
 }
 
 func TestASharedBufferIsChargedUntilItsLastReaderHasIt(t *testing.T) {
-	c, picture := newConnections(Limits{}), make([]byte, 1<<20)
+	c, picture := NewConnections(settings.Limits{}), make([]byte, 1<<20)
 	first, second := consoleOf(c, "watch"), consoleOf(c, "watch")
-	idle := c.hoardedBytes()
+	idle := c.HoardedBytes()
 	c.update(func() { first.holdBuffer(picture); second.holdBuffer(picture) })
 	first.conn.hangUp()
-	if held := c.hoardedBytes(); held != idle/2+len(picture) {
+	if held := c.HoardedBytes(); held != idle/2+len(picture) {
 		t.Errorf("with one reader left, %d bytes are charged", held)
 	}
-	if second.conn.hangUp(); c.hoardedBytes() != 0 || len(c.memory.readers) != 0 {
-		t.Errorf("with none, %d are", c.hoardedBytes())
+	if second.conn.hangUp(); c.HoardedBytes() != 0 || len(c.memory.readers) != 0 {
+		t.Errorf("with none, %d are", c.HoardedBytes())
 	}
 }
 
 func TestSlowReadersWaitForRoomAndNobodyWaitsForTheStalled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, picture := newConnections(Limits{}), func() []byte { return make([]byte, 20<<20) }
+		c, picture := NewConnections(settings.Limits{}), func() []byte { return make([]byte, 20<<20) }
 		reading := func(picture []byte) *charge {
 			stream := consoleOf(c, "watch")
 			c.update(func() { stream.holdBuffer(picture) })
@@ -101,7 +102,7 @@ func TestSlowReadersWaitForRoomAndNobodyWaitsForTheStalled(t *testing.T) {
 
 func TestASlowReaderThatHasJustHadAPictureWaitsBehindOneThatHasNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, picture := newConnections(Limits{}), func() []byte { return make([]byte, 20<<20) }
+		c, picture := NewConnections(settings.Limits{}), func() []byte { return make([]byte, 20<<20) }
 		first, second, waiting := consoleOf(c, "watch"), consoleOf(c, "watch"), consoleOf(c, "watch")
 		c.update(func() { first.holdBuffer(picture()); second.holdBuffer(picture()) })
 		if waiting.hasRoom(picture(), share.Slow) {
@@ -119,7 +120,7 @@ func TestASlowReaderThatHasJustHadAPictureWaitsBehindOneThatHasNot(t *testing.T)
 }
 
 func TestABrowserLosesAnIdleConnectionBeforeOneThatBringsAFile(t *testing.T) {
-	c := newConnections(Limits{HolderBytes: 2 * plainConnectionBytes})
+	c := NewConnections(settings.Limits{HolderBytes: 2 * plainConnectionBytes})
 	open := func() *connection {
 		socket, _ := net.Pipe()
 		return c.add(socket)

@@ -1,4 +1,4 @@
-package node
+package limits
 
 import (
 	"maps"
@@ -245,7 +245,7 @@ func (ch *charge) release() {
 }
 
 // update makes some changes to charges, and then closes connections until all are within their bounds.
-func (c *connections) update(change func()) {
+func (c *Connections) update(change func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	change()
@@ -266,8 +266,8 @@ func (m *memory) overdrawn(holderBytes int) *charge {
 	return nil
 }
 
-// hoardedBytes is what the strangers and the greatest other holder have.
-func (c *connections) hoardedBytes() int {
+// HoardedBytes is what the strangers and the greatest other holder have.
+func (c *Connections) HoardedBytes() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	_, held := c.memory.known.Greatest()

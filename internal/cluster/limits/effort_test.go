@@ -1,4 +1,4 @@
-package node
+package limits
 
 import (
 	"context"
@@ -17,6 +17,7 @@ import (
 
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/deadline"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/cluster/share"
 	"coastpic/internal/cluster/throttle"
 )
@@ -29,7 +30,7 @@ func newSmallBudget() *share.Budget { return share.NewBudget(smallShare, 0) }
 // caller has one connection to a node, and a token unless its name is empty.
 type caller struct{ ctx context.Context }
 
-func newCaller(t *testing.T, c *connections, name string) caller {
+func newCaller(t *testing.T, c *Connections, name string) caller {
 	socket, _ := net.Pipe()
 	ctx := context.WithValue(t.Context(), connectionKey{}, c.add(socket))
 	return caller{credential.WithCaller(ctx, credential.Credential{ID: name})}
@@ -38,7 +39,7 @@ func newCaller(t *testing.T, c *connections, name string) caller {
 func (c caller) get(route http.HandlerFunc, pattern string) (took time.Duration) {
 	r, began := httptest.NewRequestWithContext(c.ctx, http.MethodGet, "/", nil), time.Now()
 	r.Pattern = pattern
-	chargeExchanges(route)(&httptest.ResponseRecorder{}, r)
+	ChargeExchanges(route)(&httptest.ResponseRecorder{}, r)
 	return time.Since(began)
 }
 
@@ -60,10 +61,10 @@ func flood(atOnce int, request, meanwhile func()) {
 }
 
 // readRoute is a route as the guard serves it, at which the holder "greedy" has the small share.
-func readRoute(g *guard, answer http.HandlerFunc) http.HandlerFunc {
+func readRoute(g *Effort, answer http.HandlerFunc) http.HandlerFunc {
 	g.spent.of(credential.Credential{ID: "greedy"}.Holder(), newSmallBudget)
-	route := g.budgeted(madeInTurn(answer))
-	return func(w http.ResponseWriter, r *http.Request) { noteServed(r); route(w, r) }
+	route := g.Budgeted(MadeInTurn(answer))
+	return func(w http.ResponseWriter, r *http.Request) { NoteServed(r); route(w, r) }
 }
 
 func TestAFloodOfReadsGivesWayOnlyWhileStepsAreLate(t *testing.T) {
@@ -80,7 +81,7 @@ func TestAFloodOfReadsGivesWayOnlyWhileStepsAreLate(t *testing.T) {
 	} {
 		for _, pressed := range []bool{false, true} {
 			synctest.Test(t, func(t *testing.T) {
-				c, g, began := newConnections(Limits{}), new(guard), time.Now()
+				c, g, began := NewConnections(settings.Limits{}), new(Effort), time.Now()
 				c.pressed = func() bool { return pressed }
 				var worked atomic.Int64
 				dear := readRoute(g, func(_ http.ResponseWriter, r *http.Request) {
@@ -106,9 +107,9 @@ func TestAFloodOfReadsGivesWayOnlyWhileStepsAreLate(t *testing.T) {
 func TestConsolesThatShareATokenNeverWaitForTheirAlerts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const work = 5 * time.Millisecond
-		c := newConnections(Limits{})
+		c := NewConnections(settings.Limits{})
 		c.pressed = func() bool { return true }
-		alerts := readRoute(new(guard), func(_ http.ResponseWriter, r *http.Request) { share.Compute(r.Context(), func() { time.Sleep(work) }) })
+		alerts := readRoute(new(Effort), func(_ http.ResponseWriter, r *http.Request) { share.Compute(r.Context(), func() { time.Sleep(work) }) })
 		var consoles sync.WaitGroup
 		for range 400 {
 			console := newCaller(t, c, "greedy")
@@ -128,7 +129,7 @@ func TestConsolesThatShareATokenNeverWaitForTheirAlerts(t *testing.T) {
 
 func TestRequestsWithoutATokenAreBoundedButNoMonitorWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, began := newConnections(Limits{}), time.Now()
+		c, began := NewConnections(settings.Limits{}), time.Now()
 		c.pressed = func() bool { return true }
 		c.unserved.of("", newSmallBudget)
 		var answered atomic.Int64
@@ -150,12 +151,12 @@ func TestRequestsWithoutATokenAreBoundedButNoMonitorWaits(t *testing.T) {
 func TestHandshakesGiveWayWhileStepsAreLateUnlessTheyAreSites(t *testing.T) {
 	for _, c := range []struct{ pressed, sites, slowed bool }{{false, false, false}, {true, false, true}, {true, true, false}} {
 		synctest.Test(t, func(t *testing.T) {
-			all, began := newConnections(Limits{}), time.Now()
+			all, began := NewConnections(settings.Limits{}), time.Now()
 			all.pressed = func() bool { return c.pressed }
 			for range 2 * handshakesAtOnce {
 				r := httptest.NewRequestWithContext(newCaller(t, all, "").ctx, http.MethodPost, "/", nil)
 				if r.Context().Value(connectionKey{}).(*connection).awaitHandshake(); c.sites {
-					refundHandshake(r)
+					RefundHandshake(r)
 				}
 			}
 			if took := time.Since(began); (took > 0) != c.slowed {
@@ -167,10 +168,10 @@ func TestHandshakesGiveWayWhileStepsAreLateUnlessTheyAreSites(t *testing.T) {
 
 func TestAFloodOfPingsIsReadOnlyAsFastAsItsBudgetAllows(t *testing.T) {
 	const pings, preface = 5000, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00"
-	c, web := newConnections(Limits{}), httptest.NewUnstartedServer(http.NotFoundHandler())
+	c, web := NewConnections(settings.Limits{}), httptest.NewUnstartedServer(http.NotFoundHandler())
 	c.noise.of("", newSmallBudget)
-	c.attach(web.Config)
-	throttle.InstallPaced(web.Config, c.chargeUnhandled)
+	c.Attach(web.Config)
+	throttle.InstallPaced(web.Config, c.ChargeUnhandled)
 	web.EnableHTTP2 = true
 	web.StartTLS()
 	defer web.Close()
@@ -210,10 +211,10 @@ func TestHundredsOfStreamsGiveWayBeforePicturesAreLate(t *testing.T) {
 		"compact ones":                   {400, 64 << 10, deadline.LiveStep, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			c, cores, picture := newConnections(Limits{}), deadline.NewQueue(4), make([]byte, want.pictureBytes)
+			c, cores, picture := NewConnections(settings.Limits{}), deadline.NewQueue(4), make([]byte, want.pictureBytes)
 			c.stepping = cores.Stepping
 			var pieces atomic.Int64
-			watch := chargeExchanges(readRoute(new(guard), func(w http.ResponseWriter, _ *http.Request) {
+			watch := ChargeExchanges(readRoute(new(Effort), func(w http.ResponseWriter, _ *http.Request) {
 				_ = http.NewResponseController(w).Flush()
 				time.Sleep(time.Second)
 				_, _ = w.Write(picture)
@@ -251,9 +252,9 @@ func (c *countedWrites) Write(piece []byte) (int, error) {
 func TestOtherWorkDoesNotQueueBehindEachOfATokensStreams(t *testing.T) {
 	const streams, piecesEach = 900, 10
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	c, picture, published := newConnections(Limits{}), make([]byte, piecesEach*pieceBytes), make(chan struct{})
+	c, picture, published := NewConnections(settings.Limits{}), make([]byte, piecesEach*pieceBytes), make(chan struct{})
 	var open, all sync.WaitGroup
-	watch := chargeExchanges(readRoute(new(guard), func(w http.ResponseWriter, _ *http.Request) {
+	watch := ChargeExchanges(readRoute(new(Effort), func(w http.ResponseWriter, _ *http.Request) {
 		_ = http.NewResponseController(w).Flush()
 		open.Done()
 		<-published
@@ -288,7 +289,7 @@ type streamsCase struct {
 func checkStreams(t *testing.T, want streamsCase) {
 	synctest.Test(t, func(t *testing.T) {
 		const seconds = 20
-		c, g, picture, began := newConnections(Limits{}), new(guard), make([]byte, 5<<20), time.Now()
+		c, g, picture, began := NewConnections(settings.Limits{}), new(Effort), make([]byte, 5<<20), time.Now()
 		c.pressed, c.behind = func() bool { return true }, func() bool { return want.behind }
 		g.streamed.of(credential.Credential{ID: "greedy"}.Holder(), newSmallBudget)
 		var begun, sent atomic.Int64
@@ -331,7 +332,7 @@ func TestAWatchThatSharesATokenMeetsNoBudget(t *testing.T) {
 		"a view that is opened again":       {ownPolls, {"GET /v1/view", 0, time.Second / 2}},
 	} {
 		watch := func(t *testing.T) {
-			c, g, until := newConnections(Limits{}), new(guard), time.Now().Add(pressedFor)
+			c, g, until := NewConnections(settings.Limits{}), new(Effort), time.Now().Add(pressedFor)
 			c.pressed = func() bool { return true }
 			var all sync.WaitGroup
 			var slow atomic.Int64
@@ -361,7 +362,7 @@ func TestAWatchThatSharesATokenMeetsNoBudget(t *testing.T) {
 func TestAWholeWatchLoadsThePageAndSignsInWithoutWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const consoles, requests = 400, 24 // the page's files twice, the sign-in, and a browser's preflights
-		c, began := newConnections(Limits{}), time.Now()
+		c, began := NewConnections(settings.Limits{}), time.Now()
 		c.pressed = func() bool { return true }
 		var all sync.WaitGroup
 		for range consoles {
@@ -380,9 +381,9 @@ func TestAWholeWatchLoadsThePageAndSignsInWithoutWaiting(t *testing.T) {
 
 func TestWhatWasReadWhileCoresWereToSpareIsNoDebt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, pressed := newConnections(Limits{}), false
+		c, pressed := NewConnections(settings.Limits{}), false
 		c.pressed = func() bool { return pressed }
-		reader, route := newCaller(t, c, "checker"), readRoute(new(guard), func(_ http.ResponseWriter, r *http.Request) { share.Charge(r.Context(), time.Minute) })
+		reader, route := newCaller(t, c, "checker"), readRoute(new(Effort), func(_ http.ResponseWriter, r *http.Request) { share.Charge(r.Context(), time.Minute) })
 		reader.get(route, "")
 		pressed = true
 		if took := reader.get(route, ""); took > 0 {
