@@ -1,10 +1,10 @@
 # Every promise, and how it is checked
 
-This lists what the brief (B), the rules on robustness (U), [the contract](integration.md) (C) and the other guides (D) promise.
+This lists what the brief (B), the rules on robustness (U), [the contract](../docs/integration.md) (C) and the other guides (D) promise.
 A broken promise is a bug, even where a guide admits it. No row may be weakened or removed to make it pass.
 
-Names in *italics* are rows of [the checker's](promises.md#the-checker) report. [The journal](../journal/promise-runs.md) has every run and its results,
-and [the limits](limits.md) are the cases that are still broken.
+Names in *italics* are rows of [the checker's](../docs/promises.md#the-checker) report. [The journal](promise-runs.md) has every run and its results,
+and [the limits](../docs/limits.md) are the cases that are still broken.
 
 ## Broken today
 
@@ -88,7 +88,7 @@ No one row covers H-16, K-30, K-41, K-60, K-61 or L-3.
 | C6a | They show every vessel once, whatever they say. | the counted rows on crossings |
 | C7 | A vessel keeps its id. That changes only in its first 15 s, or by a merge or split, and `was` then has the former. | *an id stays, or is listed in was*, also across outages |
 | C8 | `sources` has each label's newest report, with weights that sum to 1. | B9's first two rows, and B12's |
-| C9 | A track is `disputed` if its sources disagree, or if radars that should see it do not. A radar counts only [where it has reported vessels](fusion.md#what-cannot-be-detected). | stage each case offline |
+| C9 | A track is `disputed` if its sources disagree, or if radars that should see it do not. A radar counts only [where it has reported vessels](../docs/fusion.md#what-cannot-be-detected). | stage each case offline |
 | C9a | It is `disputed` even if those radars have reported no vessel there. | the same |
 | C10 | All that was acknowledged before t is taken into revision 0 of t. | B9's first row, and *the log's clock is not ahead of most nodes'* |
 | C11 | What is accepted later is in a newer revision within 2 s. | *worst revision* |
@@ -166,7 +166,7 @@ No one row covers H-16, K-30, K-41, K-60, K-61 or L-3.
 | D37 | A retried write with the same `Idempotency-Key` takes effect once. | retry at another node |
 | D38 | Nodes admit only peers with a valid certificate, take up a renewed one unrestarted, and serve plain HTTP only on loopback. | `TestCertificatesAreRenewedAndRevokedAndARestoreKeepsThat`; bind another address |
 | D39 | Revoking a credential ends its open streams, a token expires, and those signed in carry on while the provider is down. | do each with a stream open |
-| D40 | Each kind of alert is raised when [alerts.md](alerts.md) says, outlasts restarts, and replays. | `coastpic drill` |
+| D40 | Each kind of alert is raised when [alerts.md](../docs/alerts.md) says, outlasts restarts, and replays. | `coastpic drill` |
 | D41 | A new alert sounds once, an emergency every 10 s until acknowledged, and no display setting hides distress or a disputed vessel. | the console's tests in a browser |
 | D42 | The console moves to another node when one fails, and its address never holds a token. | the same |
 | D43 | A feed invents no MMSI, names a missing region, and keeps a track's number through a change of id or node. | `make check-outputs`; stop a node |
@@ -175,7 +175,7 @@ No one row covers H-16, K-30, K-41, K-60, K-61 or L-3.
 | D46 | `fuse` writes the same bytes for any number of workers, and fails on a file that it cannot read to the end. | fuse with 1 and 6 workers; cut a file |
 | D47 | Crossing from the first version carries every report with its verdict. | `coastpic cross`, restore and export |
 | D48 | `admit` loses nothing if the disks are untouched, and a missing node may return afterwards. | lose a node, reboot the rest, admit, and bring it back |
-| D49 | Every scenario meets [the limits](scoring.md#limits) that bind its kind of run, and no error rate grows past [the scoreboard's](scoring.md#the-scoreboard) limit. | `make trial`, `make scoreboard` |
+| D49 | Every scenario meets [the limits](../docs/scoring.md#limits) that bind its kind of run, and no error rate grows past [the scoreboard's](../docs/scoring.md#the-scoreboard) limit. | `make trial`, `make scoreboard` |
 | D50 | A broadcast that leaps, is unseen or leaves its echo is `disputed`, and its ellipse reaches the vessel. A call for help is never doubted. | `coastpic score` with `+attacked` |
 | D51 | What is held against a site outlasts a restart, a division, a skip and an upgrade. | do each on `bay+mixed`, and read `/v1/sites` |
 | D52 | An earlier release's disks and backups open whole, after one stop of every node. What cannot be carried is named. A restore keeps sites, zones, notes and alerts. | `internal/trial/released`; kill a loaded cluster before and during the step |
@@ -192,10 +192,10 @@ No one row covers H-16, K-30, K-41, K-60, K-61 or L-3.
 | D62 | A picture that is 5 s overdue shows in `status`, `/readyz` and the metrics, and the Prometheus rules fire for it. | stall a sector; `make check-outputs` |
 | D63 | When its reports stop, an established track coasts for 10 s, and a broadcast until it is twice overdue. A vessel gets its own id back if its sites return within 30 minutes. | C7 and C34, in outages |
 | D64 | A small craft that one radar goes on holding is shown within about a minute. | stage one offline |
-| D65 | No alert is raised in the cases that [alerts.md](alerts.md) excepts, and needless ones stay within their allowance. | `coastpic drill`, on simulations and recordings |
+| D65 | No alert is raised in the cases that [alerts.md](../docs/alerts.md) excepts, and needless ones stay within their allowance. | `coastpic drill`, on simulations and recordings |
 | D66 | A node that is cut off takes no write, and answers 503 to a token that it does not know. | B1; issue a token meanwhile |
-| D67 | The cluster follows a leap of most clocks only as [the guide](administration.md#clocks) allows, and serves on meanwhile. | `make operations`; step them across a power cut |
-| D68 | A node keeps to [its limits](administration.md#limits) of memory and connections, which honest use does not meet. | `coastpic siege` |
+| D67 | The cluster follows a leap of most clocks only as [the guide](../docs/administration.md#clocks) allows, and serves on meanwhile. | `make operations`; step them across a power cut |
+| D68 | A node keeps to [its limits](../docs/administration.md#limits) of memory and connections, which honest use does not meet. | `coastpic siege` |
 | D69 | The site agent syncs a scan before it sends it, sends what it stored after a kill, never sends a damaged one, and counts those that it drops. | kill it with the link down; damage and fill its spool |
 | D70 | Each feed is off until it is given an address, stops when its token is revoked, and is slowed by no reader. | revoke the token; stall one of two readers |
 | D71 | A replay has the alerts, zones and notes of its moment, and a lost vessel can still be found. An operator's write that fails stays on the console until it is sent again or dismissed. | ask with `?at_ms=`, and `/v1/lost`; the console's tests |
@@ -220,13 +220,13 @@ No one row covers H-16, K-30, K-41, K-60, K-61 or L-3.
 | D90 | A repeat's verdict is the same whichever node accepted the first, and however often nodes have restarted. No values can be crafted to pass for a duplicate. | C2 and C3, at over 20,000 reports a second; `TestAForgedReportIsAConflictAndARepeatADuplicateUnderAnyMixOfSecrets` |
 | D91 | A version has one compact form, on every node, live or from history. | compare frames through restarts and pauses; `TestAVersionHasOneCompactFormLiveAndFromHistory` |
 | D92 | An explanation has each source's report as it was sent, unless that is no longer kept. A busy cluster answers 503. | ask each node at 1 to 90 s; `TestAnExplanationLacksAnInputOnlyIfItsReportIsNotKept` |
-| D93 | A time in which confirmed records may have been lost is [unproven](history.md#unproven-times), within the limits of promise 1. | `TestWhatKillsUpgradesRestoresAndBadDisksLoseIsNamedOrTheClusterRefuses` |
+| D93 | A time in which confirmed records may have been lost is [unproven](../docs/history.md#unproven-times), within the limits of promise 1. | `TestWhatKillsUpgradesRestoresAndBadDisksLoseIsNamedOrTheClusterRefuses` |
 | D94 | `verify` calls no evidence forged whose time the cluster may lack. | `TestEvidenceOfATimeThatARestoreHasLostIsNotCalledAForgery` |
 | D95 | A replay of notes is what was answered live, or says that it is incomplete. | `TestEachReplayOfNotesIsWhatWasAnsweredLiveOrSaysThatItIsIncomplete` |
 | D96 | Restored and empty nodes found no cluster together. | `TestRestoredNodesFoundNoClusterWithEmptyOnes` |
 | D97 | A cancellation silences no call. It raises the alert anew, and so does the next call. | `TestEachCancellationAndEachCallAfterItSoundsOnceWhateverItsSitesClockSays`, `TestTwoSectorsHideNoneOfTheRandomCallsAndCancellationsThatOneLists` |
 | D98 | "Aground" or "not under command" with no position raises an alert. A call's old position says its age. | `TestAStatusWithNoPositionRaisesOneAlertThatStandsForTenMinutes`, `TestACallWithAnOldPositionLiesAtItsShipAndGivesTheAge` |
-| D99 | [No guess hides](fusion.md#which-tracks-are-shown) a lasting track that its site is sure of, and that lies 80 m clear. | `TestWhatASiteIsSureOfLiesWithinTheBoundOfAShownTrack` |
+| D99 | [No guess hides](../docs/fusion.md#which-tracks-are-shown) a lasting track that its site is sure of, and that lies 80 m clear. | `TestWhatASiteIsSureOfLiesWithinTheBoundOfAShownTrack` |
 | D100 | `seen_ms` moves only on proof of a measurement. A vessel in doubt is both shown and `lost`. | `TestAVesselThatMayBeAfloatIsShownAndOneThatMayHaveSunkIsLost` |
 | D101 | A pass that a radar or camera follows, and that is predicted too close, alerts however wide its tracks. A hung radar raises `blind`. | `TestAPassThatIsPredictedTooCloseAlertsHoweverWideItsTracksAre`, `TestAHungRadarRaisesBlindWhateverFixesItPassesOn` |
 | D102 | A zone that is crossed in a gap, and a broadcast's leap, are noticed across a border. | `TestAZoneThatIsCrossedInAGapAlertsOnTwoSectorsWheneverItDoesOnOne`, `TestALeapToAnotherReceiverIsDoubtedAlikeOnOneSectorAndOnTwo` |

@@ -1,6 +1,6 @@
 # The runs that checked the promises
 
-Each run records what clients sent and got while real nodes failed, and holds that to [the promises](../docs/promise-list.md). Every run is here, the bad ones too. The newest come first.
+Each run records what clients sent and got while real nodes failed, and holds that to [the promises](promise-list.md). Every run is here, the bad ones too. The newest come first.
 
 ## From run 182: overtaking in place of the hurry, the planner's divisions, and late fixes
 
@@ -322,7 +322,7 @@ Runs 65 to 68 repeat the four that failed at aabb038.
 
 ### Each promise after run 135
 
-The ids are those of [the list](../docs/promise-list.md). A dash means that no run tried it. Bugs are called open as they were then, so see [bugs](bugs) for today's state.
+The ids are those of [the list](promise-list.md). A dash means that no run tried it. Bugs are called open as they were then, so see [bugs](bugs) for today's state.
 
 | id | seen | commit | bugs |
 | --- | --- | --- | --- |

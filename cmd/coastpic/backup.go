@@ -15,6 +15,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/archive/backups"
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/cluster/mirror"
@@ -43,7 +45,7 @@ func init() {
 			if err := mirror.Deposit(dirs, to); err != nil {
 				return err
 			}
-			err := copyHistory(cmd, func(progress func()) (archive.Copied, error) {
+			err := copyHistory(cmd, func(progress func()) (backups.Copied, error) {
 				return backUpHistory(cmd.Context(), dirs, to, stopped, progress)
 			})
 			if absent := absentSectors(to); len(absent) > 0 {
@@ -105,15 +107,15 @@ func clusterOf(dir string) (id string, found bool) {
 	if kept, _ := mirror.ReadWhole(dir); kept.Cluster != "" { // its damage is told when it is copied
 		return kept.Cluster, true
 	}
-	return archive.ClusterOf(archive.In(dir))
+	return folder.ClusterOf(archive.In(dir))
 }
 
 // checkSameCluster refuses a data directory whose cluster is not that of some other folders, nor was restored from them.
 func checkSameCluster(dir string, others ...string) error {
 	own, found := clusterOf(dir)
 	for _, other := range others {
-		newest, begun := archive.ClusterOf(archive.In(other)) // another node of a restored cluster may be part of the way through
-		if theirs, taken := clusterOf(other); found && taken && own != theirs && (!begun || own != newest) && !archive.GoesOnFrom(archive.In(dir), archive.In(other)) {
+		newest, begun := folder.ClusterOf(archive.In(other)) // another node of a restored cluster may be part of the way through
+		if theirs, taken := clusterOf(other); found && taken && own != theirs && (!begun || own != newest) && !folder.GoesOnFrom(archive.In(dir), archive.In(other)) {
 			return fmt.Errorf("nothing was copied: %s is of another cluster, and does not continue the history in %s: back it up into a new directory", dir, other)
 		}
 	}
@@ -122,7 +124,7 @@ func checkSameCluster(dir string, others ...string) error {
 
 func absentSectors(backup string) []string {
 	kept, _ := mirror.ReadEither(backup) // its damage is told when it is copied
-	return archive.AbsentSectors(archive.In(backup), cmp.Or(kept.Fact(directory.Shape, ""), new(directory.Fact)).Value)
+	return folder.AbsentSectors(archive.In(backup), cmp.Or(kept.Fact(directory.Shape, ""), new(directory.Fact)).Value)
 }
 
 // checkHasEverySector fails a backup that lacks a whole sector, or cannot say which there are.
@@ -139,10 +141,10 @@ func checkHasEverySector(backup string) error {
 }
 
 func checkHasLogbook(backup string) error {
-	return logbook.CheckReaches(filepath.Join(backup, logbook.CopyDir), archive.DueMs(archive.In(backup)))
+	return logbook.CheckReaches(filepath.Join(backup, logbook.CopyDir), folder.DueMs(archive.In(backup)))
 }
 
-func copyHistory(cmd *cobra.Command, run func(progress func()) (archive.Copied, error)) error {
+func copyHistory(cmd *cobra.Command, run func(progress func()) (backups.Copied, error)) error {
 	bar := newProgressBar("copying", 0)
 	copied, err := run(func() { _ = bar.Add(1) })
 	bar.Finish()

@@ -12,6 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/archive/backups"
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/settings"
 	"coastpic/internal/sector"
@@ -26,15 +28,15 @@ const (
 )
 
 // backUpHistory copies history until the copy is fresh, or that is no longer worth waiting for.
-func backUpHistory(ctx context.Context, dirs []string, to string, stopped bool, progress func()) (all archive.Copied, _ error) {
+func backUpHistory(ctx context.Context, dirs []string, to string, stopped bool, progress func()) (all backups.Copied, _ error) {
 	var sources []string
 	for _, dir := range dirs {
 		sources = append(sources, archive.In(dir))
 	}
 	var waitsUntil time.Time
 	for began := time.Now(); ; {
-		copied, err := archive.Backup(ctx, sources, archive.In(to), progress)
-		all = archive.Copied{New: all.New + copied.New, Present: max(0, copied.Present-all.New), Bytes: all.Bytes + copied.Bytes, ReachesMs: copied.ReachesMs}
+		copied, err := backups.Take(ctx, sources, archive.In(to), progress)
+		all = backups.Copied{New: all.New + copied.New, Present: max(0, copied.Present-all.New), Bytes: all.Bytes + copied.Bytes, ReachesMs: copied.ReachesMs}
 		running, stale := checkFresh(copied, dirs, began, stopped)
 		waitsUntil = cmp.Or(waitsUntil, time.Now().Add(backupPatience))
 		if err != nil || stale == nil || !running || time.Now().After(waitsUntil) || !sleep.For(ctx, time.Second) {
@@ -46,7 +48,7 @@ func backUpHistory(ctx context.Context, dirs []string, to string, stopped bool, 
 // checkFresh fails a copy that lacks more than the open stretch of the time until the backup began. A node that hung and was killed
 // cannot be told from one that stopped with its cluster, so only if the administrator says so does the time end at the stop.
 // A sector that has moved away is left to its new nodes' timers.
-func checkFresh(copied archive.Copied, dirs []string, began time.Time, stopped bool) (running bool, _ error) {
+func checkFresh(copied backups.Copied, dirs []string, began time.Time, stopped bool) (running bool, _ error) {
 	var ranMs int64 // by the log's clock
 	for _, dir := range dirs {
 		logs := settings.Node{DataDir: dir}.LogDir()
@@ -64,7 +66,7 @@ func checkFresh(copied archive.Copied, dirs []string, began time.Time, stopped b
 	if !running {
 		allowedMs += unsealedMs // it may have stopped as it sealed one
 	}
-	if !lacks(copied.HeldReachesMs, allowedMs) && !lacks(copied.ReachesMs, archive.MostBehind.Milliseconds()) {
+	if !lacks(copied.HeldReachesMs, allowedMs) && !lacks(copied.ReachesMs, folder.MostBehind.Milliseconds()) {
 		return running, nil
 	}
 	if !running && !stopped {

@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/archive/backups"
 	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/host"
 	"coastpic/internal/cluster/log/clock"
@@ -23,10 +23,10 @@ func TestABackupThatEndsLongBeforeItsNodeLastRanFails(t *testing.T) {
 	}
 	for age, fails := range map[time.Duration]bool{time.Second: false, 16 * time.Second: true, time.Minute: true, time.Hour: true} {
 		endMs := began.Add(-age).UnixMilli()
-		if _, err := checkFresh(archive.Copied{ReachesMs: endMs}, []string{dir}, began, false); (err != nil) != (age == time.Hour) {
+		if _, err := checkFresh(backups.Copied{ReachesMs: endMs}, []string{dir}, began, false); (err != nil) != (age == time.Hour) {
 			t.Errorf("one of a sector that has moved, and is %s old, gives %v", age, err)
 		}
-		if _, err := checkFresh(archive.Copied{ReachesMs: endMs, HeldReachesMs: endMs}, []string{dir}, began, false); (err != nil) != fails {
+		if _, err := checkFresh(backups.Copied{ReachesMs: endMs, HeldReachesMs: endMs}, []string{dir}, began, false); (err != nil) != fails {
 			t.Errorf("a backup that is %s old gives %v", age, err)
 		}
 	}
@@ -40,7 +40,7 @@ func TestABackupOfANodeThatHasRunWithoutLoggingFails(t *testing.T) {
 		t.Fatal(err)
 	}
 	check := func(which string, runs, fails bool) {
-		running, err := checkFresh(archive.Copied{ReachesMs: loggedAt.UnixMilli(), HeldReachesMs: loggedAt.UnixMilli()}, []string{dir}, began, true)
+		running, err := checkFresh(backups.Copied{ReachesMs: loggedAt.UnixMilli(), HeldReachesMs: loggedAt.UnixMilli()}, []string{dir}, began, true)
 		if running != runs || (err != nil) != fails {
 			t.Errorf("a node that %s gives %v and %v", which, running, err)
 		}
@@ -69,7 +69,7 @@ func TestAnOldCopyOfANodeThatIsNotRunningPassesOnlyIfItIsSaidToHaveStopped(t *te
 			t.Fatal(err)
 		}
 		for _, stopped := range []bool{false, true} {
-			_, err := checkFresh(archive.Copied{ReachesMs: endedAt.UnixMilli(), HeldReachesMs: endedAt.UnixMilli()}, []string{dir}, began, stopped)
+			_, err := checkFresh(backups.Copied{ReachesMs: endedAt.UnixMilli(), HeldReachesMs: endedAt.UnixMilli()}, []string{dir}, began, stopped)
 			if (err != nil) != (stale && !stopped) {
 				t.Errorf("a copy that is %s old, with --stopped=%t, gives %v", age, stopped, err)
 			}
@@ -104,7 +104,7 @@ func TestABackupGoesByTheLogsClockAndNotItsMachines(t *testing.T) {
 		}
 		for age, fails := range map[time.Duration]bool{time.Second: false, time.Minute: true} {
 			endMs := began.Add(-ahead - age).UnixMilli()
-			if _, err := checkFresh(archive.Copied{ReachesMs: endMs, HeldReachesMs: endMs}, []string{dir}, began, false); (err != nil) != fails {
+			if _, err := checkFresh(backups.Copied{ReachesMs: endMs, HeldReachesMs: endMs}, []string{dir}, began, false); (err != nil) != fails {
 				t.Errorf("with a clock that is %s ahead, a backup that is %s old gives %v", ahead, age, err)
 			}
 		}

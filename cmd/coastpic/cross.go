@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/migrate/crossing"
 )
 
@@ -42,7 +43,7 @@ func init() {
 			if err != nil {
 				return err
 			}
-			return archive.WriteShape(archive.In(to), layout.Shape())
+			return folder.WriteShape(archive.In(to), layout.Shape())
 		},
 	}
 	cmd.Flags().StringVar(&coastPath, "coast", "", "the coast `file` that the new cluster will run with")

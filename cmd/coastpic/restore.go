@@ -10,6 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/archive/backups"
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/cluster/mirror"
 	"coastpic/internal/cluster/node"
@@ -47,7 +49,7 @@ func init() {
 
 // restore permits the node to found a cluster last of all, and only if it has the directory and every sector.
 func restore(cmd *cobra.Command, from, dir string, witness bool) error {
-	if _, found := archive.ClusterOf(archive.In(from)); !found {
+	if _, found := folder.ClusterOf(archive.In(from)); !found {
 		return fmt.Errorf("%s holds no history: give the directory that coastpic backup wrote", from)
 	}
 	if checkSameCluster(from, dir) != nil {
@@ -75,10 +77,10 @@ func restore(cmd *cobra.Command, from, dir string, witness bool) error {
 	if witness { // the full nodes' restores decide whether the cluster may be founded
 		return errors.Join(lacks, lostEntries)
 	}
-	flaws := copyHistory(cmd, func(progress func()) (archive.Copied, error) {
-		return archive.Restore(cmd.Context(), archive.In(from), archive.In(dir), progress)
+	flaws := copyHistory(cmd, func(progress func()) (backups.Copied, error) {
+		return backups.Restore(cmd.Context(), archive.In(from), archive.In(dir), progress)
 	})
-	if _, found := archive.ClusterOf(archive.In(dir)); !found || flaws != nil && !errors.Is(flaws, archive.ErrIncomplete) {
+	if _, found := folder.ClusterOf(archive.In(dir)); !found || flaws != nil && !errors.Is(flaws, backups.ErrIncomplete) {
 		return errors.Join(lacks, flaws)
 	}
 	flaws = errors.Join(flaws, lostEntries)

@@ -12,6 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/archive/backups"
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/bucket"
 	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/cluster/mirror"
@@ -38,7 +40,7 @@ func init() {
 			if err != nil {
 				return err
 			}
-			if layout, _, err = archive.LayOut(archive.In(dir), layout.Coast); err != nil {
+			if layout, _, err = folder.LayOut(archive.In(dir), layout.Coast); err != nil {
 				return err
 			}
 			store, err := storeIn(configPath)
@@ -48,7 +50,7 @@ func init() {
 			err = verify(cmd, archive.Config{Dir: archive.In(dir), Layout: layout, Store: store}, only, int64(fromMs), int64(toMs))
 			if _, noLogs := os.Stat(settings.Node{DataDir: dir}.LogDir()); noLogs != nil && only == "" { // a node need not hold every sector
 				_, damage := mirror.ReadWhole(dir)
-				err = errors.Join(err, damage, checkHasEverySector(dir), checkHasLogbook(dir), archive.CheckChains(archive.In(dir)))
+				err = errors.Join(err, damage, checkHasEverySector(dir), checkHasLogbook(dir), backups.CheckChains(archive.In(dir)))
 			}
 			return errors.Join(err, logbook.Check(filepath.Join(dir, logbook.CopyDir)))
 		},

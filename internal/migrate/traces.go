@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/coast"
@@ -34,7 +34,7 @@ func (f Folder) TracesInHandovers() (t Traces) {
 
 // TracesInHistory returns those in the newest checkpoint of each sector. A history that has been restored has no others.
 func (f Folder) TracesInHistory() (t Traces) {
-	for _, checkpoint := range archive.NewestStates(f.HistoryDir) {
+	for _, checkpoint := range folder.NewestStates(f.HistoryDir) {
 		saved, err := readCheckpoint(checkpoint)
 		if snapshot, notOne := sector.ParseSnapshot(checkpoint); notOne == nil { // its shape may have been lost
 			saved, err = snapshot.Read()

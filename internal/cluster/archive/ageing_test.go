@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"coastpic/internal/cluster/archive/backups"
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/sector"
 	"coastpic/internal/trail"
@@ -256,14 +258,14 @@ func TestABackupIsNotMendedAtThePriceOfReportsThatOnlyItHas(t *testing.T) {
 	w.set(func(c *Config) { c.ReportsFor = time.Second })
 	w.run(240)
 	r, backup := w.replicas[0], filepath.Join(t.TempDir(), "history")
-	_, err := Backup(t.Context(), []string{r.dir}, backup, func() {})
+	_, err := backups.Take(t.Context(), []string{r.dir}, backup, func() {})
 	w.must(err)
 	w.age()
 	kept := shelf.At(filepath.Join(backup, r.id))
 	w.flipBit(kept.Path(beginMs, shelf.TracksFile), 0.5)
-	_, err = Backup(t.Context(), []string{r.dir}, backup, func() {})
+	_, err = backups.Take(t.Context(), []string{r.dir}, backup, func() {})
 	_, lost := os.Stat(kept.Path(beginMs, shelf.TableFile))
-	if !errors.Is(err, ErrIncomplete) || lost != nil || r.hasFile(beginMs, shelf.TableFile) {
+	if !errors.Is(err, backups.ErrIncomplete) || lost != nil || r.hasFile(beginMs, shelf.TableFile) {
 		t.Errorf("the backup says %v, and of its reports: %v", err, lost)
 	}
 }
@@ -280,7 +282,7 @@ func TestTheForecastAllowsForExpiryAndThinning(t *testing.T) {
 		"reports stop growing":            {Config{Retention: 365 * day, ReportsFor: 5 * day}, written{reports: 10 * gigabyteADay, tracks: gigabyteADay}, 100, 0, 50},
 		"the first day is hardly thinned": {Config{Retention: 30 * day}, written{checkpoints: 100 * gigabyteADay}, 98, 0, 15},
 	} {
-		fullAtMs := c.forecast(Disk{FreeBytes: c.freeGB*1e9 + minFreeBytes, TotalBytes: 1e12}, c.written, 100*dayMs, (100-c.keptDays)*dayMs)
+		fullAtMs := c.forecast(Disk{FreeBytes: c.freeGB*1e9 + folder.MinFreeBytes, TotalBytes: 1e12}, c.written, 100*dayMs, (100-c.keptDays)*dayMs)
 		if days := max(fullAtMs-100*dayMs+dayMs/2, 0) / dayMs; days != c.wantDays {
 			t.Errorf("%s: it is full in %d days", name, days)
 		}

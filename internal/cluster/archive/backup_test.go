@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/archive/archivetest"
+	"coastpic/internal/cluster/archive/backups"
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/disk"
 )
@@ -17,12 +19,12 @@ func TestABackupWithOneDamagedStretchStillRestoresTheRest(t *testing.T) {
 	w := newWorld(t, 1)
 	w.run(400)
 	backup, target, progress := t.TempDir(), t.TempDir(), func() {}
-	_, err := Backup(t.Context(), []string{w.replicas[0].dir}, backup, progress)
+	_, err := backups.Take(t.Context(), []string{w.replicas[0].dir}, backup, progress)
 	w.must(err)
 	w.flipBit(shelf.At(filepath.Join(backup, "s1")).Path(beginMs, shelf.TableFile), 0.5)
 
-	_, said := Restore(t.Context(), backup, target, progress)
-	firsts, err := FirstSequences(target)
+	_, said := backups.Restore(t.Context(), backup, target, progress)
+	firsts, err := backups.FirstSequences(target)
 	if w.must(err); firsts["s1"] != w.replicas[0].ownNewest().LastSequence+1 {
 		t.Errorf("the nodes will begin the log at record 1, and so never start: %v", said)
 	}
@@ -38,7 +40,7 @@ func TestABackupOfANodeThatLacksHistorySaysSo(t *testing.T) {
 	w.must(os.RemoveAll(r.dir))
 	r.start() // and has yet to copy the older stretches
 	backup := t.TempDir()
-	copied, err := Backup(t.Context(), []string{r.dir}, backup, func() {})
+	copied, err := backups.Take(t.Context(), []string{r.dir}, backup, func() {})
 	if err == nil && copied.New < w.replicas[0].count(0, endOfTime) {
 		t.Errorf("the backup succeeds with %d of %d stretches", copied.New, w.replicas[0].count(0, endOfTime))
 	}
@@ -51,10 +53,10 @@ func TestWhatHasExpiredIsNoGapInABackup(t *testing.T) {
 	for _, seconds := range []int{50, 400} { // the second comes too late for some stretches
 		w.run(seconds)
 		w.expire()
-		_, err := Backup(t.Context(), []string{r.dir}, backup, func() {})
+		_, err := backups.Take(t.Context(), []string{r.dir}, backup, func() {})
 		w.must(err)
 	}
-	_, err := Restore(t.Context(), backup, t.TempDir(), func() {})
+	_, err := backups.Restore(t.Context(), backup, t.TempDir(), func() {})
 	w.must(err)
 }
 
@@ -62,10 +64,10 @@ func TestDamageInABackupIsMended(t *testing.T) {
 	w := newWorld(t, 1)
 	w.run(50)
 	sources, backup := []string{w.replicas[0].dir}, t.TempDir()
-	_, err := Backup(t.Context(), sources, backup, func() {})
+	_, err := backups.Take(t.Context(), sources, backup, func() {})
 	w.must(err)
 	w.flipBit(shelf.At(filepath.Join(backup, "s1")).Path(beginMs, shelf.TableFile), 0.5)
-	if copied, err := Backup(t.Context(), sources, backup, func() {}); err != nil || copied.New != 1 {
+	if copied, err := backups.Take(t.Context(), sources, backup, func() {}); err != nil || copied.New != 1 {
 		t.Errorf("the next backup gives %+v, %v", copied, err)
 	}
 }
@@ -76,7 +78,7 @@ func TestAFolderThatCannotBeListedIsNotEmpty(t *testing.T) {
 	r, peer := w.replicas[0], w.replicas[1]
 	hour := filepath.Dir(r.shelf.Path(beginMs, shelf.SealFile))
 	w.must(errors.Join(os.RemoveAll(hour), os.WriteFile(hour, nil, 0o600), peer.shelf.Remove(beginMs)))
-	if _, err := Backup(t.Context(), []string{r.dir}, t.TempDir(), func() {}); err == nil {
+	if _, err := backups.Take(t.Context(), []string{r.dir}, t.TempDir(), func() {}); err == nil {
 		t.Error("its backup succeeds")
 	}
 	if peer.repair(); peer.whole() == nil {
@@ -87,13 +89,13 @@ func TestAFolderThatCannotBeListedIsNotEmpty(t *testing.T) {
 func TestABackupOfAFaultyReplicaEndsUpWithWhatTheCatalogueLists(t *testing.T) {
 	w, away, sound := disputedWorld(t)
 	backup := t.TempDir()
-	_, err := Backup(t.Context(), []string{w.replicas[0].dir}, backup, func() {})
+	_, err := backups.Take(t.Context(), []string{w.replicas[0].dir}, backup, func() {})
 	w.must(err)
 	away.start()
 	w.replicas = w.replicas[1:]
 	w.run(6)
 	w.run(6) // and the catalogue is saved
-	_, err = Backup(t.Context(), []string{sound.dir}, backup, func() {})
+	_, err = backups.Take(t.Context(), []string{sound.dir}, backup, func() {})
 	w.must(err)
 	a := Open(Config{Dir: backup, Layout: testLayout}).Sector(0)
 	if v := a.Verify(t.Context(), a.Stretches(0, endOfTime), func() {}); len(v.Problems) > 0 || v.Pictures == 0 {
@@ -112,7 +114,7 @@ func TestABackupComparesOnlyItsLastHourUnlessItFindsAFlaw(t *testing.T) {
 		if run == 2 {
 			err = shelf.At(filepath.Join(backup, "s1")).Remove(stretchOf(fromMs) + 2*stretchMs)
 		}
-		copied, failure := Backup(t.Context(), []string{source}, backup, func() {})
+		copied, failure := backups.Take(t.Context(), []string{source}, backup, func() {})
 		if err := errors.Join(err, failure); err != nil || [2]int{copied.New, copied.Present} != want {
 			t.Errorf("run %d gives %+v, %v", run, copied, err)
 		}
@@ -133,21 +135,21 @@ func TestTheNewestOfABackupThatHasOutgrownTheDiskIsRestored(t *testing.T) {
 	w := newWorld(t, 1)
 	w.run(600)
 	backup, target := t.TempDir(), t.TempDir()
-	whole, err := Backup(t.Context(), []string{w.replicas[0].dir}, backup, func() {})
+	whole, err := backups.Take(t.Context(), []string{w.replicas[0].dir}, backup, func() {})
 	w.must(err)
-	enlarge := disk.Mount(target, smallDisk{disk.At(target), minFreeBytes + whole.Bytes/2})
-	copied, said := Restore(t.Context(), backup, target, func() {})
+	enlarge := disk.Mount(target, smallDisk{disk.At(target), folder.MinFreeBytes + whole.Bytes/2})
+	copied, said := backups.Restore(t.Context(), backup, target, func() {})
 	enlarge()
-	firsts, err := FirstSequences(target)
+	firsts, err := backups.FirstSequences(target)
 	w.must(err)
-	if !errors.Is(said, ErrIncomplete) || copied.Bytes > whole.Bytes/2 || copied.Bytes < whole.Bytes/3 || firsts["s1"] != w.replicas[0].ownNewest().LastSequence+1 {
+	if !errors.Is(said, backups.ErrIncomplete) || copied.Bytes > whole.Bytes/2 || copied.Bytes < whole.Bytes/3 || firsts["s1"] != w.replicas[0].ownNewest().LastSequence+1 {
 		t.Errorf("of %+v, it restores %+v up to %v, and says: %v", whole, copied, firsts, said)
 	}
 	if beginsMs, _ := shelf.At(filepath.Join(target, "s1")).Beginning(); beginsMs != 0 {
 		t.Errorf("it takes what it left out before %d for expired", beginsMs)
 	}
-	rest, err := Restore(t.Context(), backup, target, func() {})
-	if w.must(errors.Join(err, CheckChains(target))); copied.New+rest.New != whole.New {
+	rest, err := backups.Restore(t.Context(), backup, target, func() {})
+	if w.must(errors.Join(err, backups.CheckChains(target))); copied.New+rest.New != whole.New {
 		t.Errorf("with room, it adds %+v", rest)
 	}
 }
@@ -167,7 +169,7 @@ func TestABackupKnowsWhetherItsNodeStillHoldsASector(t *testing.T) {
 	for _, moved := range []bool{false, true, false} {
 		a.config.Log = logHeldIf{w.log, !moved}
 		a.expire(t.Context())
-		copied, err := Backup(t.Context(), []string{w.replicas[0].dir}, t.TempDir(), func() {})
+		copied, err := backups.Take(t.Context(), []string{w.replicas[0].dir}, t.TempDir(), func() {})
 		if w.must(err); copied.ReachesMs == 0 || (copied.HeldReachesMs == copied.ReachesMs) == moved {
 			t.Errorf("moved is %t, and the backup gives %+v", moved, copied)
 		}
@@ -178,7 +180,7 @@ func TestAStretchThatVanishesFromABackupIsNotTakenForExpired(t *testing.T) {
 	w := newWorld(t, 1)
 	r, backup := w.replicas[0], t.TempDir()
 	backUp := func() error {
-		_, err := Backup(t.Context(), []string{r.dir}, backup, func() {})
+		_, err := backups.Take(t.Context(), []string{r.dir}, backup, func() {})
 		return err
 	}
 	r.config.Retention = time.Second
@@ -191,10 +193,10 @@ func TestAStretchThatVanishesFromABackupIsNotTakenForExpired(t *testing.T) {
 	starts, err := kept.ListFrom(0)
 	w.must(errors.Join(err, kept.Remove(starts[1])))
 	for range 2 {
-		if err := backUp(); !errors.Is(err, ErrIncomplete) || !errors.Is(CheckChains(backup), ErrIncomplete) {
-			t.Fatalf("the backup gives %v, and its check %v", err, CheckChains(backup))
+		if err := backUp(); !errors.Is(err, backups.ErrIncomplete) || !errors.Is(backups.CheckChains(backup), backups.ErrIncomplete) {
+			t.Fatalf("the backup gives %v, and its check %v", err, backups.CheckChains(backup))
 		}
 	}
 	w.must(kept.Remove(starts[0])) // to delete the oldest is to make room
-	w.must(errors.Join(backUp(), CheckChains(backup)))
+	w.must(errors.Join(backUp(), backups.CheckChains(backup)))
 }

@@ -3,19 +3,13 @@ package archive
 import (
 	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"hash/crc32"
-	"io/fs"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
-	"coastpic/internal/cluster/disk"
-	"coastpic/internal/cluster/wholefile"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
 	"coastpic/internal/sleep"
@@ -25,9 +19,6 @@ import (
 // whole is the beginning of both halves' histories, and the new one recovers, replays and exports like any other.
 
 const _ uint = -(sector.DivisionEveryMs % stretchMs)
-
-// forksFile lists the divisions, so that a node knows all the sectors even while the others are down.
-const forksFile = "divisions.json"
 
 // atlas is a node's sectors.
 type atlas struct {
@@ -91,7 +82,7 @@ func (h *History) keepForks(forks []sector.Fork, givenUp []coast.Division) error
 	if h.config.Log == nil || h.config.Gateway {
 		return nil
 	}
-	return writeForks(h.config.Dir, forks, givenUp)
+	return folder.WriteForks(h.config.Dir, forks, givenUp)
 }
 
 func (h *History) after(fork sector.Fork) (next *edition, divided bool) {
@@ -112,7 +103,7 @@ func (h *History) recallForks() {
 	if h.config.Gateway {
 		return
 	}
-	list, err := readForkList(h.config.Dir)
+	list, err := folder.ReadForkList(h.config.Dir)
 	if err != nil {
 		h.config.Logger.Warn("the list of divisions cannot be read, and will be learned again", "error", err)
 	}
@@ -124,76 +115,6 @@ func (h *History) recallForks() {
 	if err := h.dropGivenUp(list.Forks); err != nil {
 		h.config.Logger.Error("could not set aside the history of a division that was given up", "error", err)
 	}
-}
-
-func readForks(dir string) ([]sector.Fork, error) {
-	list, err := readForkList(dir)
-	return list.Forks, err
-}
-
-func readForkList(dir string) (list forkList, err error) {
-	text, err := disk.ReadFile(filepath.Join(dir, forksFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return list, nil
-	}
-	if err != nil {
-		return list, err
-	}
-	if json.Unmarshal(text, &list) != nil || list.Sum != sumOf(list.Forks) {
-		return forkList{}, fmt.Errorf("%s in %s is damaged", forksFile, dir)
-	}
-	return list, nil
-}
-
-type forkList struct {
-	Forks   []sector.Fork    `json:"divisions"`
-	Sum     uint32           `json:"crc32"`
-	GivenUp []coast.Division `json:"given_up,omitempty"`
-}
-
-func sumOf(forks []sector.Fork) uint32 { return crc32.ChecksumIEEE(fmt.Append(nil, forks)) }
-
-func writeForks(dir string, forks []sector.Fork, givenUp []coast.Division) error {
-	text, _ := json.Marshal(forkList{forks, sumOf(forks), givenUp}) // it cannot fail
-	return wholefile.Write(filepath.Join(dir, forksFile), text)
-}
-
-// copyForks gives a backup, or a restored history, the longest list that any of its sources has.
-func copyForks(sources []string, target string) error {
-	var lists []forkList
-	var givenUp []coast.Division
-	for _, dir := range append(slices.Clip(sources), target) {
-		list, _ := readForkList(dir)
-		news := slices.DeleteFunc(list.GivenUp, func(d coast.Division) bool { return slices.Contains(givenUp, d) })
-		lists, givenUp = append(lists, list), append(givenUp, news...)
-	}
-	var longest []sector.Fork
-	for _, list := range lists {
-		if forks := slices.DeleteFunc(list.Forks, func(f sector.Fork) bool { return slices.Contains(givenUp, f.Division) }); len(forks) > len(longest) {
-			longest = forks
-		}
-	}
-	// A sector whose history stops short of a fork will reach it again, at another record, or the fork is of another history.
-	for i, fork := range longest {
-		if !reaches(target, fork) {
-			longest = longest[:i]
-			break
-		}
-	}
-	if len(longest)+len(givenUp) == 0 {
-		return nil
-	}
-	return writeForks(target, longest, givenUp)
-}
-
-func reaches(dir string, fork sector.Fork) bool {
-	newest := newestOn(shelf.At(filepath.Join(dir, fork.From)))
-	next := lastSequenceOf(newest) + 1
-	if newest != nil && newest.StartMs < fork.AtMs {
-		return next == fork.FirstSequence
-	}
-	// An old half that lost every disk has begun anew, and then only the new half's history bears the fork out.
-	return next >= fork.FirstSequence || newestOn(shelf.At(filepath.Join(dir, fork.To))) != nil
 }
 
 // learnForks takes note of the divisions that a recovered sector has been through, which a node with a new disk may not know of.
@@ -228,7 +149,7 @@ func (a *Archive) noteFork(state *sector.Sector, entry table.Entry) error {
 
 // checkInherited returns an error if the newest stretch of a new sector is not yet the last of the whole, or a later one.
 func (a *Archive) checkInherited(newest *shelf.Seal) error {
-	if lastSequenceOf(newest)+1 < a.origin.FirstSequence && !a.disinherited.Load() {
+	if folder.LastSequenceOf(newest)+1 < a.origin.FirstSequence && !a.disinherited.Load() {
 		return fmt.Errorf("no node that answers has closed the last of the history that %s shares with %s", a.id, a.origin.From)
 	}
 	return nil
@@ -321,5 +242,3 @@ func (a *Archive) authorOf(startMs int64) string {
 	whole, _ := a.Layout().SectorIndex(a.origin.From)
 	return a.Sector(whole).authorOf(startMs)
 }
-
-func lastSequenceOf(seal *shelf.Seal) uint64 { return cmp.Or(seal, new(shelf.Seal)).LastSequence }

@@ -11,6 +11,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/catalogue"
+	"coastpic/internal/cluster/archive/backups"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/trail"
@@ -256,7 +257,7 @@ func TestAStretchThatIsLostEverywhereIsNamedAsAGapUntilItIsPutBack(t *testing.T)
 			w.append(w.nowMs, tick)
 			w.run(0)
 			w.trim()
-			_, err := Backup(t.Context(), []string{r.dir}, whole, func() {})
+			_, err := backups.Take(t.Context(), []string{r.dir}, whole, func() {})
 			w.must(errors.Join(err, r.shelf.Remove(lostMs)))
 			if restored { // which leaves no catalogue
 				next := r.ownNewest().LastSequence + 1

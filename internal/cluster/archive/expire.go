@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"coastpic/internal/catalogue"
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/sleep"
 )
 
@@ -15,8 +16,6 @@ import (
 
 const (
 	expireEvery = 10 * time.Second
-	// expiryMarginMs is kept beyond the retention, to recompute its oldest second and to restart. Thinning adds to that: see marginMs.
-	expiryMarginMs = 180_000
 )
 
 func (a *Archive) keepExpiring(ctx context.Context) {
@@ -26,7 +25,7 @@ func (a *Archive) keepExpiring(ctx context.Context) {
 }
 
 func (a *Archive) expire(ctx context.Context) {
-	oldest := firstOf(a.shelf.From(0))
+	oldest := folder.FirstOf(a.shelf.From(0))
 	if len(oldest) == 0 {
 		return
 	}
@@ -111,7 +110,7 @@ func (a *Archive) vote(ctx context.Context, beforeMs int64) {
 // marginMs is wider where checkpoints have been thinned, since the oldest second must have one before it.
 func (h *History) marginMs() int64 {
 	_, spacing := h.config.ages()
-	return expiryMarginMs + spacing.Milliseconds()
+	return folder.ExpiryMarginMs + spacing.Milliseconds()
 }
 
 // wholeAge is that at which a stretch expires as a whole.
@@ -120,7 +119,7 @@ func (h *History) wholeAge() time.Duration {
 	return h.config.Retention + spacing
 }
 
-func keptForMs(age time.Duration) int64 { return max(age.Milliseconds(), 0) + expiryMarginMs }
+func keptForMs(age time.Duration) int64 { return max(age.Milliseconds(), 0) + folder.ExpiryMarginMs }
 
 // olderThanMs returns the time before which stretches have passed an age. A node that does not hold the log has only its clock to go by.
 func (a *Archive) olderThanMs(ctx context.Context, age time.Duration, held bool) int64 {

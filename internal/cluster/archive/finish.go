@@ -9,6 +9,7 @@ import (
 	"io"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/table"
 	"coastpic/internal/cluster/log"
@@ -40,7 +41,7 @@ type tailRecord struct {
 }
 
 func (a *Archive) runKept(ctx context.Context, r reign) error {
-	j := job{Dir: a.config.Dir, Sector: a.id, Node: a.config.Node, First: lastSequenceOf(r.previous) + 1, Last: r.end.Sequence}
+	j := job{Dir: a.config.Dir, Sector: a.id, Node: a.config.Node, First: folder.LastSequenceOf(r.previous) + 1, Last: r.end.Sequence}
 	if j.Cluster, _ = a.config.Cluster(); r.previous != nil {
 		j.PreviousMs = r.previous.StartMs
 	}
@@ -179,7 +180,7 @@ func (w *writer) leaveRemains(ctx context.Context, announcement table.Entry, las
 		return err
 	}
 	remains.Snapshot = w.withEdition(remains.Snapshot, w.rules)
-	b := beginning{Position: Position{announcement.Sequence, announcement.StampMs}, Remains: remains, RestAccepted: true}
+	b := beginning{Position: folder.Position{Sequence: announcement.Sequence, StampMs: announcement.StampMs}, Remains: remains, RestAccepted: true}
 	b.ClockMs = max(w.open.seal.ClockMs, announcement.StampMs)
 	b.ServedMs = w.open.seal.ClockMs
 	return w.putBeginning(b, announcement.Record, w.open.seal.BeginMs)

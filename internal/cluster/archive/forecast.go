@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/archive/shelf"
 )
 
@@ -57,7 +58,7 @@ func (c *Config) bytesPerDay(w written) int64 {
 
 // bytesOf is the size of a history of some length, if all its stretches were written alike.
 func (c *Config) bytesOf(length time.Duration, w written) float64 {
-	const margin, stretch = expiryMarginMs * time.Millisecond, stretchMs * time.Millisecond
+	const margin, stretch = folder.ExpiryMarginMs * time.Millisecond, stretchMs * time.Millisecond
 	if c.Store != nil {
 		length = min(length, c.LocalFor+margin)
 	}
@@ -80,8 +81,8 @@ func (c *Config) forecast(d Disk, w written, nowMs, oldestMs int64) (fullAtMs in
 		return 0
 	}
 	length := time.Duration(nowMs-oldestMs) * time.Millisecond
-	room := c.bytesOf(length, w) + float64(max(0, d.FreeBytes-minFreeBytes))
-	growsForS := int(max(c.Retention-length, 0)/time.Second) + expiryMarginMs/1000
+	room := c.bytesOf(length, w) + float64(max(0, d.FreeBytes-folder.MinFreeBytes))
+	growsForS := int(max(c.Retention-length, 0)/time.Second) + folder.ExpiryMarginMs/1000
 	lastsS := sort.Search(growsForS, func(s int) bool { return c.bytesOf(length+time.Duration(s)*time.Second, w) >= room })
 	if lastsS == growsForS {
 		return 0

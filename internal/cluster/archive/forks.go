@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/disk"
 	"coastpic/internal/coast"
@@ -20,7 +21,7 @@ import (
 // checkForks holds this sector's divisions against its chain, which must be whole.
 func (a *Archive) checkForks() {
 	a.correctForks(a.id, func(fork sector.Fork) sector.Fork {
-		first := nearestSeal(a.shelf, slices.Values(firstOf(a.shelf.From(fork.AtMs))))
+		first := folder.NearestSeal(a.shelf, slices.Values(folder.FirstOf(a.shelf.From(fork.AtMs))))
 		if first != nil && isFirstAfter(first, fork.Division) {
 			fork.FirstSequence = first.FirstSequence
 		}

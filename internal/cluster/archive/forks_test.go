@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/coast"
 	"coastpic/internal/sector"
@@ -76,15 +77,15 @@ func TestADivisionThatWasGivenUpIsTakenBackForGood(t *testing.T) {
 		return Open(Config{Dir: dir, Layout: layout, Log: new(memoryLog), StartAgain: func(string) { startsAgain = true }})
 	}
 	givenUp := sector.Fork{Division: coast.Division{From: "s1", To: layout.Heir("s1"), AtMs: beginMs}, FirstSequence: 1}
-	err := errors.Join(open().Divide(givenUp), os.Mkdir(filepath.Join(dir, givenUp.To), 0o750), copyForks([]string{dir}, backup), open().GiveUp(givenUp.Division))
+	err := errors.Join(open().Divide(givenUp), os.Mkdir(filepath.Join(dir, givenUp.To), 0o750), folder.CopyForks([]string{dir}, backup), open().GiveUp(givenUp.Division))
 	if err != nil || !startsAgain {
 		t.Fatalf("the node does not start again: %v", err)
 	}
 	h := open()
-	if err := errors.Join(h.Divide(givenUp), copyForks([]string{dir}, backup)); err != nil || len(h.Forks()) > 0 {
+	if err := errors.Join(h.Divide(givenUp), folder.CopyForks([]string{dir}, backup)); err != nil || len(h.Forks()) > 0 {
 		t.Fatalf("it has learned the division again: %v", err)
 	}
-	if forks, _ := readForks(backup); len(forks) > 0 {
+	if forks, _ := folder.ReadForks(backup); len(forks) > 0 {
 		t.Error("its backup keeps the division")
 	}
 	if kept, _ := os.ReadDir(filepath.Join(dir, "..", givenUpDir)); len(kept) != 1 {
@@ -103,8 +104,8 @@ func TestABackupTakesNoDivisionOfAnotherHistory(t *testing.T) {
 	w.run(50)
 	backup, anew := w.replicas[0].dir, t.TempDir()
 	fork := sector.Fork{Division: coast.Division{From: "s1", To: "s2", AtMs: beginMs + 3_600_000}, FirstSequence: 20}
-	w.must(errors.Join(writeForks(anew, []sector.Fork{fork}, nil), copyForks([]string{anew}, backup)))
-	if forks, _ := readForks(backup); len(forks) > 0 {
+	w.must(errors.Join(folder.WriteForks(anew, []sector.Fork{fork}, nil), folder.CopyForks([]string{anew}, backup)))
+	if forks, _ := folder.ReadForks(backup); len(forks) > 0 {
 		t.Errorf("a restore would divide the sector at %+v", forks)
 	}
 }
@@ -134,8 +135,8 @@ func TestABackupKeepsADivisionWhoseOldHalfBeganAnew(t *testing.T) {
 	fork := sector.Fork{Division: coast.Division{From: "s1", To: "s2", AtMs: beginMs - 3_600_000}, FirstSequence: 1_000_000}
 	backup := t.TempDir()
 	w.must(errors.Join(os.CopyFS(filepath.Join(dir, "s2"), os.DirFS(filepath.Join(dir, "s1"))), os.CopyFS(backup, os.DirFS(dir))))
-	w.must(errors.Join(writeForks(dir, []sector.Fork{fork}, nil), copyForks([]string{dir}, backup)))
-	if forks, _ := readForks(backup); len(forks) == 0 {
+	w.must(errors.Join(folder.WriteForks(dir, []sector.Fork{fork}, nil), folder.CopyForks([]string{dir}, backup)))
+	if forks, _ := folder.ReadForks(backup); len(forks) == 0 {
 		t.Error("a restore would leave the new half out")
 	}
 }
@@ -179,7 +180,7 @@ func TestSeveralBackupsListTheDivisionsAtOnce(t *testing.T) {
 	for range 4 {
 		backups.Go(func() {
 			for range 10 {
-				if err := writeForks(dir, forks, nil); err != nil {
+				if err := folder.WriteForks(dir, forks, nil); err != nil {
 					t.Error(err)
 				}
 			}

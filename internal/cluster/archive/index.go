@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"coastpic/internal/catalogue"
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/deadline"
@@ -24,7 +25,7 @@ import (
 const (
 	indexEvery = time.Second
 	// An hour stays among the recent stretches for as long as a restart may read it.
-	foldAfterMs = expiryMarginMs + 2*stretchMs
+	foldAfterMs = folder.ExpiryMarginMs + 2*stretchMs
 	// So many hours get their vessels in one record.
 	hoursAtOnce = 24
 	// surveyAgainAfter spaces the surveys that a flaw in the list calls for.

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -11,8 +10,8 @@ import (
 	"time"
 
 	"coastpic/internal/catalogue"
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/archive/shelf"
-	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/sleep"
 )
@@ -29,26 +28,8 @@ var errOvertaken = errors.New("another replica has just changed the catalogue")
 type loggedCatalogue struct {
 	reading sleep.Mutex
 	savedMs int64
-	newest  atomic.Pointer[readCatalogue] // nil until the log has been read
-	mayAdd  atomic.Bool                   // the rules in force are not those of a release that could not read the records
-}
-
-// readCatalogue is the catalogue at some record. It is also the CatalogueFile, in gob.
-type readCatalogue struct {
-	*catalogue.Catalogue
-	At Position
-	// Compared is the newest stretch up to which every seal on this disk has been held against the list.
-	Compared catalogue.Stretch
-}
-
-// savedOn returns an empty catalogue if the file cannot be read.
-func savedOn(s *shelf.Shelf) readCatalogue {
-	var saved readCatalogue
-	file, _ := disk.ReadFile(s.Path(0, shelf.CatalogueFile)) // then it has no checksum
-	if content, err := shelf.CutSum(file); err != nil || gob.NewDecoder(bytes.NewReader(content)).Decode(&saved) != nil || saved.Catalogue == nil {
-		return readCatalogue{Catalogue: new(catalogue.Catalogue)}
-	}
-	return saved
+	newest  atomic.Pointer[folder.Catalogue] // nil until the log has been read
+	mayAdd  atomic.Bool                      // the rules in force are not those of a release that could not read the records
 }
 
 // lastRead returns the catalogue without waiting. It must not be changed.
@@ -65,7 +46,7 @@ func (a *Archive) current(ctx context.Context) (_ *catalogue.Catalogue, first ui
 	defer a.logged.reading.Unlock()
 	read := a.logged.newest.Load()
 	if read == nil {
-		read = new(savedOn(a.shelf))
+		read = new(folder.SavedOn(a.shelf))
 		a.compared.CompareAndSwap(nil, &read.Compared)
 	}
 	for {
@@ -84,13 +65,13 @@ func (a *Archive) current(ctx context.Context) (_ *catalogue.Catalogue, first ui
 		if !errors.Is(err, log.ErrTrimmed) && !errors.Is(err, errStray) {
 			return nil, 0, err
 		}
-		read = &readCatalogue{Catalogue: new(catalogue.Catalogue)} // the log always has enough to begin from
+		read = &folder.Catalogue{Catalogue: new(catalogue.Catalogue)} // the log always has enough to begin from
 		a.past.Store(nil)
 	}
 }
 
 // readOn begins with the record that was last read, whose stamp shows whether this is still the same log.
-func (a *Archive) readOn(ctx context.Context, read readCatalogue, first, last uint64) (readCatalogue, error) {
+func (a *Archive) readOn(ctx context.Context, read folder.Catalogue, first, last uint64) (folder.Catalogue, error) {
 	if read.At.Sequence != 0 && (read.At.Sequence < first || read.At.Sequence > last) {
 		return read, errStray
 	}
@@ -109,7 +90,7 @@ func (a *Archive) readOn(ctx context.Context, read readCatalogue, first, last ui
 			}
 			read.Catalogue = read.Apply(entry.Sequence, record)
 		}
-		if read.At = (Position{entry.Sequence, entry.StampMs}); entry.Sequence == last {
+		if read.At = (folder.Position{Sequence: entry.Sequence, StampMs: entry.StampMs}); entry.Sequence == last {
 			return errEnough
 		}
 		return nil

@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 
 	"coastpic/internal/catalogue"
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/disk"
 )
@@ -129,7 +129,7 @@ func (a *Archive) dropMiscomputed(ctx context.Context) error {
 func (a *Archive) copyUnoffered(ctx context.Context, newest *shelf.Seal) *shelf.Seal {
 	for {
 		var copied *shelf.Seal
-		next := lastSequenceOf(newest) + 1
+		next := folder.LastSequenceOf(newest) + 1
 		s := catalogue.Stretch{StartMs: a.startOf(ctx, next)}
 		follows := func(seal *shelf.Seal) error {
 			if copied = seal; seal.FirstSequence != next || seal.Rules == a.rules || a.standingOf(ctx, seal) != confirmed || a.lastRead().Contested(seal.Entry()) {
@@ -146,28 +146,9 @@ func (a *Archive) copyUnoffered(ctx context.Context, newest *shelf.Seal) *shelf.
 }
 
 // ownNewest returns the newest stretch on this disk whose seal can be read, or nil.
-func (a *Archive) ownNewest() *shelf.Seal { return newestOn(a.shelf) }
-
-func newestOn(s *shelf.Shelf) *shelf.Seal { return nearestSeal(s, s.BackFrom(endOfTime)) }
-
-// nearestSeal returns the first of some stretches' seals that can be read, or nil.
-func nearestSeal(s *shelf.Shelf, starts iter.Seq[int64]) *shelf.Seal {
-	for startMs := range starts {
-		if seal, err := s.Seal(startMs); err == nil {
-			return seal
-		}
-	}
-	return nil
-}
-
-func firstOf(starts iter.Seq[int64]) []int64 {
-	for startMs := range starts {
-		return []int64{startMs}
-	}
-	return nil
-}
+func (a *Archive) ownNewest() *shelf.Seal { return folder.NewestOn(a.shelf) }
 
 // ownAtOrBefore returns the start of the newest stretch on this disk that starts by a time, or 0.
 func (a *Archive) ownAtOrBefore(ms int64) int64 {
-	return slices.Max(append(firstOf(a.shelf.BackFrom(ms)), 0))
+	return slices.Max(append(folder.FirstOf(a.shelf.BackFrom(ms)), 0))
 }

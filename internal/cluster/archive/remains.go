@@ -10,6 +10,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/catalogue"
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/archive/table"
@@ -32,19 +33,13 @@ type Remains struct {
 	Verdicts map[uint64][]api.Verdict // by sequence
 }
 
-// Position names a record. The stamp tells it from one that an admit has given up.
-type Position struct {
-	Sequence uint64
-	StampMs  int64
-}
-
 // beginning is the file. A kept program writes it for a later one, in gob, so it only ever gains fields.
 type beginning struct {
-	Rules        string        // that begin
-	Position                   // of their announcement
-	ClockMs      int64         // the log's, there
-	ServedMs     int64         // the old rules may have served the cuts up to then
-	LostPictures catalogue.Gap // of those, the ones that no node had stored
+	Rules           string        // that begin
+	folder.Position               // of their announcement
+	ClockMs         int64         // the log's, there
+	ServedMs        int64         // the old rules may have served the cuts up to then
+	LostPictures    catalogue.Gap // of those, the ones that no node had stored
 	Remains
 	RestAccepted bool // so Verdicts lists only the records with some other verdict. Otherwise those that it lacks are judged again
 }
@@ -75,7 +70,7 @@ func (a *Archive) putBeginning(b beginning, announcement sector.Record, firstMs 
 func (a *Archive) remainsAfter(ctx context.Context, newest *shelf.Seal) (b beginning) {
 	file, _ := disk.ReadFile(a.shelf.Path(0, shelf.RemainsFile)) // then it has no checksum
 	content, err := shelf.CutSum(file)
-	if err != nil || a.config.Log == nil || gob.NewDecoder(bytes.NewReader(content)).Decode(&b) != nil || b.Sequence <= lastSequenceOf(newest) {
+	if err != nil || a.config.Log == nil || gob.NewDecoder(bytes.NewReader(content)).Decode(&b) != nil || b.Sequence <= folder.LastSequenceOf(newest) {
 		return beginning{}
 	}
 	if _, streamed := a.config.Log.(*streamedLog); streamed { // the node has checked it
@@ -107,7 +102,7 @@ func (a *Archive) replayRemains(ctx context.Context, b *beginning, seal *shelf.S
 	if r.entries, err = a.entriesFrom(ctx, fromMs); err != nil {
 		return nil, err
 	}
-	if err = r.finish(ctx, lastSequenceOf(seal)); err == nil && noLedgers == nil {
+	if err = r.finish(ctx, folder.LastSequenceOf(seal)); err == nil && noLedgers == nil {
 		err = state.Recall(ledgers)
 	}
 	return r, err

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"coastpic/internal/catalogue"
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/archive/shelf"
 )
 
@@ -204,7 +205,9 @@ func (r *repair) newestLackingMs() (ms int64) {
 	return ms
 }
 
-func (r *repair) hasLastMinutes() bool { return r.newestLackingMs() < r.through.StartMs-expiryMarginMs }
+func (r *repair) hasLastMinutes() bool {
+	return r.newestLackingMs() < r.through.StartMs-folder.ExpiryMarginMs
+}
 
 func (r *repair) note(obstacle error) {
 	newestMs := r.newestLackingMs()

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"coastpic/internal/catalogue"
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/sector"
 )
@@ -119,7 +120,7 @@ func (a *Archive) noteExpired(seal *shelf.Seal) {
 // recallExpired finds that again after a start.
 func (a *Archive) recallExpired(oldestMs int64) {
 	isWhole := func(count int) bool {
-		seal := nearestSeal(a.shelf, a.shelf.From(oldestMs+int64(count)*stretchMs))
+		seal := folder.NearestSeal(a.shelf, a.shelf.From(oldestMs+int64(count)*stretchMs))
 		if seal == nil {
 			return true
 		}

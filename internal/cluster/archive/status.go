@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"coastpic/internal/catalogue"
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/disk"
 )
 
@@ -91,7 +92,7 @@ func (a *Archive) status() SectorStatus {
 	if c := a.lastRead(); status.LogFrom != 0 {
 		status.Edition, status.Stretches, status.Gaps, status.Unverified = c.Edition, c.Count(), slices.Concat(c.Gaps, c.LostPictures), c.Doubts
 	}
-	for _, startMs := range firstOf(a.shelf.BackFrom(endOfTime)) {
+	for _, startMs := range folder.FirstOf(a.shelf.BackFrom(endOfTime)) {
 		status.ClosedMs = startMs + stretchMs
 	}
 	return status

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 
 	"coastpic/internal/catalogue"
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/bucket"
 )
@@ -80,7 +81,7 @@ func (a *Archive) checkStored(seal *shelf.Seal) error {
 // mayBeStored is false for the last minutes. So a restart, which reads those, never waits for the store.
 func (a *Archive) mayBeStored(s catalogue.Stretch) bool {
 	newestMs := a.lastRead().Newest().StartMs
-	return a.config.Store != nil && s.Known() && !a.inLog(s) && (newestMs == 0 || s.StartMs < newestMs-expiryMarginMs)
+	return a.config.Store != nil && s.Known() && !a.inLog(s) && (newestMs == 0 || s.StartMs < newestMs-folder.ExpiryMarginMs)
 }
 
 // storeFor returns the store as a source of a stretch's seal, if it can have that.

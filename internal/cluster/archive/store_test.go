@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"coastpic/internal/catalogue"
+	"coastpic/internal/cluster/archive/backups"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/bucket/buckettest"
 	"coastpic/internal/trail"
@@ -192,12 +193,12 @@ func TestARestoredClusterCopiesAnothersObjectsAndNeverDeletesThem(t *testing.T) 
 	w.age()
 	r, theirs, backup := w.replicas[0], store.Names(""), t.TempDir()
 	r.stop()
-	copied, err := Backup(t.Context(), []string{r.dir}, backup, func() {})
+	copied, err := backups.Take(t.Context(), []string{r.dir}, backup, func() {})
 	if copied.OnlySeals != 5 {
 		t.Errorf("the backup says that it has only the seals of %d stretches", copied.OnlySeals)
 	}
 	w.must(errors.Join(err, os.RemoveAll(r.dir)))
-	_, err = Restore(t.Context(), backup, r.dir, func() {})
+	_, err = backups.Restore(t.Context(), backup, r.dir, func() {})
 	w.must(err)
 	w.settings = func(c *Config) { c.Store, c.Cluster = store, func() (string, bool) { return "restored", true } }
 	r.restart()
@@ -212,9 +213,9 @@ func TestARestoredClusterCopiesAnothersObjectsAndNeverDeletesThem(t *testing.T) 
 	})
 	r.requireThePast()
 	r.stop()
-	_, err = Backup(t.Context(), []string{r.dir}, backup, func() {}) // and nor does the backup need it now
+	_, err = backups.Take(t.Context(), []string{r.dir}, backup, func() {}) // and nor does the backup need it now
 	w.must(errors.Join(err, os.RemoveAll(r.dir)))
-	_, err = Restore(t.Context(), backup, r.dir, func() {})
+	_, err = backups.Restore(t.Context(), backup, r.dir, func() {})
 	w.must(err)
 	r.restart()
 	r.requireExport(0, endOfTime)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/sector"
@@ -66,7 +67,7 @@ func (a *Archive) closingAt(ctx context.Context, clockMs int64) (*shelf.Seal, er
 // storingAt returns the stretch that has the tracks of the cuts of some time, or nil if that is still open.
 func (a *Archive) storingAt(ctx context.Context, clockMs int64) (*shelf.Seal, error) {
 	seal, err := a.closingAt(ctx, clockMs)
-	if seal != nil && seal.PreviousMs >= stretchOf(clockMs) && seal.PreviousMs >= a.wantedFromMs()+expiryMarginMs {
+	if seal != nil && seal.PreviousMs >= stretchOf(clockMs) && seal.PreviousMs >= a.wantedFromMs()+folder.ExpiryMarginMs {
 		if _, err := a.seal(ctx, seal.PreviousMs); err != nil {
 			return nil, fmt.Errorf("%w: %w", errMissing, err)
 		}

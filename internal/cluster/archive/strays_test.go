@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"coastpic/internal/cluster/archive/backups"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/packed"
 	"coastpic/internal/sector"
@@ -116,11 +117,11 @@ func TestANodeOfAnotherClusterIsNotAnswered(t *testing.T) {
 func TestABackupRefusesAHistoryThatHasForked(t *testing.T) {
 	w := newWorld(t, 3)
 	absent, backup := w.strand(), t.TempDir()
-	before, err := Backup(t.Context(), []string{absent.dir}, backup, func() {})
+	before, err := backups.Take(t.Context(), []string{absent.dir}, backup, func() {})
 	w.must(err)
 	w.run(120) // until its sequences are beyond the backup's
-	after, err := Backup(t.Context(), []string{w.replicas[0].dir}, backup, func() {})
-	if !errors.Is(err, errOtherHistory) || after.New > 0 || after.ReachesMs != before.ReachesMs {
+	after, err := backups.Take(t.Context(), []string{w.replicas[0].dir}, backup, func() {})
+	if !errors.Is(err, backups.ErrOtherHistory) || after.New > 0 || after.ReachesMs != before.ReachesMs {
 		t.Errorf("the backup gives %+v, %v", after, err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/sector"
@@ -28,7 +29,7 @@ func (a *Archive) Resumed() (inForce string, _ sector.Succession) {
 // End closes the last stretch of this program's rules, once the replica has added all its records. It takes the record after those.
 func (a *Archive) End(ctx context.Context, sequence uint64, stampMs int64) error {
 	a.endedAt.Store(sequence)
-	for lastSequenceOf(a.ownNewest())+1 < sequence {
+	for folder.LastSequenceOf(a.ownNewest())+1 < sequence {
 		if len(a.queue.items) == 0 { // a writer that fails drops its queue, so it is told again
 			a.queue.items <- &queued{sequence: sequence, stampMs: stampMs, run: a.run.Load(), ends: true}
 		}
@@ -50,7 +51,7 @@ func (a *Archive) CanFollow(ctx context.Context, inForce string, running bool) (
 	if err := cmp.Or(err, spanErr); err != nil {
 		return false, err
 	}
-	next := lastSequenceOf(newest) + 1
+	next := folder.LastSequenceOf(newest) + 1
 	switch {
 	case running:
 		stampMs, logged := a.stampOf(ctx, next, searchTimeout)
@@ -89,11 +90,11 @@ func (a *Archive) Follow(ctx context.Context, sequence uint64, othersRun func() 
 		if err != nil {
 			return err
 		}
-		if lastSequenceOf(newest)+1 < sequence {
+		if folder.LastSequenceOf(newest)+1 < sequence {
 			newest = a.copyUnoffered(ctx, newest)
 		}
 		switch {
-		case lastSequenceOf(newest) >= sequence, lastSequenceOf(newest)+1 == sequence && newest != nil && newest.RulesAfter() == a.rules, a.remainsAfter(ctx, newest).Sequence == sequence:
+		case folder.LastSequenceOf(newest) >= sequence, folder.LastSequenceOf(newest)+1 == sequence && newest != nil && newest.RulesAfter() == a.rules, a.remainsAfter(ctx, newest).Sequence == sequence:
 			return nil
 		case othersRun() && time.Since(began) < othersFinishWithin:
 		default:
@@ -112,7 +113,7 @@ type reign struct {
 	previous     *shelf.Seal // the stretch before them, or nil
 	rules        string
 	announcement sector.Record
-	end          Position // the first record after them
+	end          folder.Position // the first record after them
 }
 
 func (a *Archive) finishAfter(ctx context.Context, newest *shelf.Seal, bySequence uint64) error {
@@ -140,14 +141,14 @@ func (a *Archive) reignAfter(ctx context.Context, previous *shelf.Seal, bySequen
 	}
 	var succession sector.Succession
 	finished := a.remainsAfter(ctx, previous).Sequence
-	err = a.config.Log.Follow(ctx, a.id, max(first, lastSequenceOf(previous)+1), func(entry log.Entry) error {
+	err = a.config.Log.Follow(ctx, a.id, max(first, folder.LastSequenceOf(previous)+1), func(entry log.Entry) error {
 		var record sector.Record
 		if sector.HoldsRules(entry.Data) {
 			record, _ = sector.DecodeRecord(entry.Data) // the replica has read it
 		}
 		switch announcement, changed := succession.Read(entry.StampMs, record); {
 		case changed && entry.Sequence > finished:
-			r.announcement, r.end = announcement, Position{entry.Sequence, entry.StampMs}
+			r.announcement, r.end = announcement, folder.Position{Sequence: entry.Sequence, StampMs: entry.StampMs}
 			return errEnough
 		case changed:
 			r.rules = announcement.Announced()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/sector"
@@ -67,7 +68,7 @@ func (a *Archive) recomputableFromMs() int64 {
 		case err != nil:
 			return startMs
 		case seal.PreviousMs > 0:
-			return a.pastThinnedMs(startMs + expiryMarginMs)
+			return a.pastThinnedMs(startMs + folder.ExpiryMarginMs)
 		default:
 			return seal.BeginMs
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/cluster/archive/backups"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/archive/table"
@@ -106,13 +107,13 @@ func TestARestoredBackupGoesOnWhereItEnded(t *testing.T) {
 	sources := []string{w.replicas[0].dir, w.replicas[1].dir}
 	w.run(65)
 	w.flipBit(w.replicas[0].shelf.Path(beginMs, shelf.TableFile), 0.5)
-	if _, err := Backup(t.Context(), sources[:1], backup, progress); err == nil {
+	if _, err := backups.Take(t.Context(), sources[:1], backup, progress); err == nil {
 		t.Fatal("a damaged stretch was backed up without a word")
 	}
 	w.run(25)
 	w.append(w.nowMs, tick) // closes the sixth stretch, and is all that the backup lacks
 	w.run(0)
-	copied, err := Backup(t.Context(), sources, backup, progress)
+	copied, err := backups.Take(t.Context(), sources, backup, progress)
 	if err != nil || copied.New != 3 || copied.Present != 3 {
 		t.Fatalf("the second backup gives %+v, %v", copied, err)
 	}
@@ -129,10 +130,10 @@ func (w *world) restore(backup string) {
 	for _, r := range w.replicas {
 		r.stop()
 		w.must(os.RemoveAll(r.dir))
-		_, err := Restore(w.Context(), backup, r.dir, func() {})
+		_, err := backups.Restore(w.Context(), backup, r.dir, func() {})
 		w.must(err)
 	}
-	firsts, err := FirstSequences(w.replicas[0].dir)
+	firsts, err := backups.FirstSequences(w.replicas[0].dir)
 	w.must(err)
 	w.newLog(firsts[w.layout.Sectors[0].ID])
 	for _, r := range w.replicas {

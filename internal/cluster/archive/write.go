@@ -7,13 +7,12 @@ import (
 	"sync"
 	"time"
 
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/sleep"
 )
 
 const (
-	// minFreeBytes is the room that is left to the log, without which nothing can be acknowledged.
-	minFreeBytes = 64 << 20
 
 	// writeLag keeps the writer behind the replica, so that its bursts of work miss revision 0.
 	writeLag = 700 * time.Millisecond
@@ -182,7 +181,7 @@ func (w *writer) addReplayed(ctx context.Context, item *applied) error {
 }
 
 func (a *Archive) checkRoom() error {
-	if disk, err := measureDisk(a.config.Dir); err == nil && disk.FreeBytes < minFreeBytes {
+	if disk, err := measureDisk(a.config.Dir); err == nil && disk.FreeBytes < folder.MinFreeBytes {
 		return fmt.Errorf("the disk of %s is full: make room, or shorten the retention", a.config.Dir)
 	}
 	return nil

@@ -19,7 +19,9 @@ import (
 
 const (
 	// A Census waits for the least, and for as many round trips as a new connection takes.
-	leastCensusWait, LongestWait, censusRoundTrips = 400 * time.Millisecond, 3 * time.Second, 3
+	leastCensusWait, censusRoundTrips = 400 * time.Millisecond, 3
+	// LongestWait bounds that.
+	LongestWait = 3 * time.Second
 	// However many consoles ask, the nodes are asked no more often than this.
 	censusFreshFor = 250 * time.Millisecond
 )
@@ -84,6 +86,7 @@ func (c *Census) Take(ctx context.Context) []Return {
 	return c.returns
 }
 
+// Patience is how long a census waits for the other nodes.
 func (c *Census) Patience() time.Duration {
 	return min(leastCensusWait+censusRoundTrips*c.roundTrip(), LongestWait)
 }

@@ -41,6 +41,7 @@ func (m *trafficMemory) besides(returns []Return) map[string]gateway.Traffic {
 	return sum
 }
 
+// AddTraffic adds each site's counts to a sum.
 func AddTraffic(to, from map[string]gateway.Traffic) {
 	for id, t := range from {
 		sum := to[id]

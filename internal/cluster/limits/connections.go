@@ -80,6 +80,7 @@ type connection struct {
 
 type connectionKey struct{}
 
+// NewConnections takes the default for each limit that is zero.
 func NewConnections(limits settings.Limits) *Connections {
 	limits.Connections = cmp.Or(limits.Connections, defaultConnections)
 	limits.ConnectionsPerAddress = cmp.Or(limits.ConnectionsPerAddress, defaultConnectionsPerAddress)

@@ -131,6 +131,7 @@ var polled = []string{
 	"GET /v1/sectors/{sector}/watch",
 }
 
+// Streamed are the routes that stay open, and send pictures.
 var Streamed = []string{"GET /v1/watch", "GET /v1/view"}
 
 // Effort holds each holder's budgets of processor time.

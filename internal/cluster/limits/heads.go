@@ -54,6 +54,7 @@ func (conn *connection) meterHeads() {
 // MeterPlain is a listener for a server without TLS.
 type MeterPlain struct{ net.Listener }
 
+// Accept wraps the next connection.
 func (l MeterPlain) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if tcp, ok := conn.(*net.TCPConn); ok {

@@ -33,6 +33,7 @@ var gatherings = sync.Pool{New: func() any { return new([gatheredBytes]byte) }}
 // GatherRecords is a listener to put under TLS, and under nothing else: it is TLS's closing alert that sends the last records.
 type GatherRecords struct{ net.Listener }
 
+// Accept wraps the next connection.
 func (l GatherRecords) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {

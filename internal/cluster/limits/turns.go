@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// A node has more places than this for exports and searches of each kind. So those of one holder delay nobody else's.
+	// ExportsPerHolder is fewer than a node's places for exports and searches of each kind. So those of one holder delay nobody else's.
 	ExportsPerHolder = 2
 	turnWithin       = 20 * time.Second
 
@@ -117,6 +117,7 @@ type PeersInTurn struct {
 	byHost sync.Map // of *turns
 }
 
+// RoundTrip keeps its turn until the answer has been closed.
 func (p *PeersInTurn) RoundTrip(r *http.Request) (*http.Response, error) {
 	host, _ := p.byHost.LoadOrStore(r.URL.Host, &Turns{AtOnce: peerRequestsAtOnce})
 	done, err := host.(*Turns).Take(r.Context())

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/wholefile"
 	"coastpic/internal/directory"
@@ -82,7 +82,7 @@ func (n *node) forgetOldHistory() {
 
 // historyEndMs is when the first of the sectors' histories ends, or zero if the disk has none.
 func historyEndMs(historyDir string) int64 {
-	ends := archive.Ends(historyDir)
+	ends := folder.Ends(historyDir)
 	if len(ends) == 0 {
 		return 0
 	}

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 
-	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/log"
 	"coastpic/internal/migrate"
 	"coastpic/internal/sector"
@@ -21,12 +21,12 @@ func (n *node) traces(ctx context.Context) (migrate.Traces, error) {
 		past := n.shape.inHistory()
 		t.First, t.Added = past.First, past.Added
 	}
-	t.Layout = cmp.Or(sector.LayoutOf(n.replicas.InForce(0)), t.Layout, sector.LayoutOf(archive.NewestRules(n.config.HistoryDir())))
+	t.Layout = cmp.Or(sector.LayoutOf(n.replicas.InForce(0)), t.Layout, sector.LayoutOf(folder.NewestRules(n.config.HistoryDir())))
 	if t.Layout != "" {
 		return t, nil
 	}
 	first, last, err := n.log.Span(firstSector)
-	crossed := archive.CrossedEnds(n.config.HistoryDir())
+	crossed := folder.CrossedEnds(n.config.HistoryDir())
 	if err != nil || first != crossed[firstSector]+1 {
 		return t, errNoShape
 	}

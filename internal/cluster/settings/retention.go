@@ -24,6 +24,7 @@ type Archive struct {
 	Bucket bucket.Bucket `json:"-"` // the one that Config names, if nil
 }
 
+// LocalFor is how long the disks keep their copies of what is in the store.
 func (a *Archive) LocalFor() time.Duration {
 	const defaultDays = 2
 	if a == nil || a.LocalDays == nil {
@@ -60,6 +61,7 @@ func (c Node) checkRetention() error {
 	return nil
 }
 
+// Retentions returns how long reports and tracks are kept.
 func (c Node) Retentions() (reports, tracks time.Duration) {
 	both := cmp.Or(ofDays(c.RetentionDays), archive.DefaultRetention)
 	return cmp.Or(ofDays(c.Retention.ReportsDays), both), cmp.Or(ofDays(c.Retention.TracksDays), both)

@@ -287,4 +287,5 @@ func (c Node) URL() *url.URL {
 	return &url.URL{}
 }
 
+// Secure reports whether the node serves its clients over TLS.
 func (c Node) Secure() bool { return c.URL().Scheme == "https" }

@@ -13,6 +13,8 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/archive/backups"
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/credential"
 	"coastpic/internal/cluster/disk"
@@ -29,7 +31,7 @@ import (
 )
 
 func copyNode(t *testing.T, from, to, book string) error {
-	_, historyErr := archive.Restore(t.Context(), archive.In(from), archive.In(to), func() {})
+	_, historyErr := backups.Restore(t.Context(), archive.In(from), archive.In(to), func() {})
 	_, err := mirror.Backup([]string{from}, to, directory.State{})
 	return errors.Join(historyErr, err, logbook.Join(filepath.Join(from, logbook.CopyDir), filepath.Join(to, book)))
 }
@@ -38,7 +40,7 @@ func copyNode(t *testing.T, from, to, book string) error {
 func restoreAll(t *testing.T, c *bubble.Cluster) (backup string) {
 	backup = t.TempDir()
 	for n, m := range c.Machines {
-		if m.Kill(); archive.NewestRules(archive.In(c.DataDir(n))) == "" {
+		if m.Kill(); folder.NewestRules(archive.In(c.DataDir(n))) == "" {
 			continue
 		}
 		if err := copyNode(t, c.DataDir(n), backup, logbook.CopyDir); err != nil {
@@ -368,7 +370,7 @@ func TestANodeFromWhichTheLogbookHasMovedDoesNotPassForOneThatHoldsIt(t *testing
 			if err := logbook.Join(filepath.Join(c.DataDir(n), logbook.CopyDir), filepath.Join(into, logbook.CopyDir)); err != nil {
 				t.Fatal(err)
 			}
-			return logbook.CheckReaches(filepath.Join(into, logbook.CopyDir), time.Now().Add(-archive.MostBehind).UnixMilli()) == nil
+			return logbook.CheckReaches(filepath.Join(into, logbook.CopyDir), time.Now().Add(-folder.MostBehind).UnixMilli()) == nil
 		}
 		time.Sleep(10 * time.Second)
 		var from, to int
@@ -392,7 +394,7 @@ func TestANodeFromWhichTheLogbookHasMovedDoesNotPassForOneThatHoldsIt(t *testing
 		if !passes(backup, to) || !passes(backup, from) {
 			t.Error("a backup of the new holder too fails")
 		}
-		time.Sleep(archive.MostBehind + 10*time.Second)
+		time.Sleep(folder.MostBehind + 10*time.Second)
 		if passes(backup, from) {
 			t.Error("a backup passes long after that of the new holder has stopped")
 		}

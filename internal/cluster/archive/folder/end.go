@@ -1,4 +1,4 @@
-package archive
+package folder
 
 import (
 	"path/filepath"
@@ -9,8 +9,8 @@ import (
 
 // Ends returns how far each sector's history on a disk reaches, in the sequences of that sector's own log.
 func Ends(dir string) map[string]log.End {
-	sectors, _ := sectorsIn([]string{dir}) // an empty disk has none
-	forks, _ := readForks(dir)             // without them no divided sector is known, and its log is not made
+	sectors, _ := SectorsIn([]string{dir}) // an empty disk has none
+	forks, _ := ReadForks(dir)             // without them no divided sector is known, and its log is not made
 	shared := map[string]uint64{}
 	for _, fork := range forks {
 		shared[fork.To] = fork.FirstSequence - 1
@@ -18,7 +18,7 @@ func Ends(dir string) map[string]log.End {
 	ends := map[string]log.End{}
 	for _, id := range sectors {
 		own := shelf.At(filepath.Join(dir, id))
-		if seal := newestOn(own); seal != nil && seal.LastSequence > shared[id] {
+		if seal := NewestOn(own); seal != nil && seal.LastSequence > shared[id] {
 			ends[id] = log.End{Next: seal.LastSequence + 1 - shared[id], ClockMs: seal.ClockMs, Whole: wholeThrough(own, shared[id]) - shared[id]}
 		}
 	}
@@ -28,7 +28,7 @@ func Ends(dir string) map[string]log.End {
 // wholeThrough returns a sequence, no less than a given one, up to which a shelf lacks nothing. It goes by what the repair last saved, and the few stretches since.
 func wholeThrough(s *shelf.Shelf, last uint64) uint64 {
 	const mostRead = 32
-	compared, read := savedOn(s).Compared, 0
+	compared, read := SavedOn(s).Compared, 0
 	last = max(last, compared.Last)
 	for startMs := range s.From(compared.StartMs + 1) {
 		seal, err := s.Seal(startMs)

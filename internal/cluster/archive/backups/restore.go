@@ -1,4 +1,4 @@
-package archive
+package backups
 
 import (
 	"cmp"
@@ -8,13 +8,16 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/wholefile"
+	"coastpic/internal/sector"
 )
 
 // restoredFile, in a restored history, says at which sequence each sector's new log must begin.
@@ -39,14 +42,14 @@ func Restore(ctx context.Context, backup, target string, progress func()) (Copie
 	if copied.New+copied.Present == 0 {
 		return copied, errors.Join(fmt.Errorf("%s holds no history: give the directory that coastpic backup wrote", backup), flaws)
 	}
-	sectors, err := sectorsIn([]string{target})
+	sectors, err := folder.SectorsIn([]string{target})
 	if err != nil {
 		return copied, err
 	}
 	firsts := map[string]uint64{}
 	for _, id := range sectors {
 		restored := shelf.At(filepath.Join(target, id))
-		for _, startMs := range firstOf(restored.BackFrom(endOfTime)) {
+		for _, startMs := range folder.FirstOf(restored.BackFrom(math.MaxInt64)) {
 			seal, err := restored.Seal(startMs)
 			if err != nil {
 				return copied, err
@@ -64,7 +67,7 @@ func Restore(ctx context.Context, backup, target string, progress func()) (Copie
 // fitsFromMs returns 0 if a disk has room for a whole backup, which never deletes, and so outgrows any. Otherwise it returns
 // the time from which history fits. A tenth of the room is left for the node to run in.
 func fitsFromMs(backup, target string) (int64, error) {
-	sectors, err := sectorsIn([]string{backup})
+	sectors, err := folder.SectorsIn([]string{backup})
 	if err = cmp.Or(err, disk.MkdirAll(target, 0o700)); err != nil {
 		return 0, err
 	}
@@ -80,11 +83,11 @@ func fitsFromMs(backup, target string) (int64, error) {
 			}
 		}
 	}
-	room = (room - minFreeBytes) / 10 * 9
+	room = (room - folder.MinFreeBytes) / 10 * 9
 	starts := slices.Sorted(maps.Keys(bytesAt))
 	for _, startMs := range slices.Backward(starts) {
-		if room -= bytesAt[startMs]; room < 0 && startMs < starts[len(starts)-1]-expiryMarginMs {
-			return startMs + stretchMs, err
+		if room -= bytesAt[startMs]; room < 0 && startMs < starts[len(starts)-1]-folder.ExpiryMarginMs {
+			return startMs + sector.StretchMs, err
 		}
 	}
 	return 0, err

@@ -1,8 +1,9 @@
-package archive
+package folder
 
 import (
 	"encoding/json"
 	"hash/crc32"
+	"math"
 	"path/filepath"
 	"slices"
 
@@ -49,8 +50,8 @@ func LayOut(dir string, c coast.Coast) (_ *coast.Layout, shaped bool, err error)
 	return layout, true, err
 }
 
-// copyShape gives a backup, or a restored history, the newest shape that its sources have. Shapes only ever gain regions.
-func copyShape(sources []string, target string) error {
+// CopyShape gives a backup, or a restored history, the newest shape that its sources have. Shapes only ever gain regions.
+func CopyShape(sources []string, target string) error {
 	var newest *coast.Shape
 	for _, dir := range slices.Concat([]string{target}, sources) {
 		if shape, found := ReadShape(dir); found && (newest == nil || shape.Regions() > newest.Regions()) {
@@ -70,9 +71,9 @@ func NewestRules(dir string) string { return newestOfAll(dir).Rules }
 // version. No others name no layout. The sector's own log is founded just after it.
 func CrossedEnds(dir string) map[string]uint64 {
 	ends := map[string]uint64{}
-	sectors, _ := sectorsIn([]string{dir}) // there may be no history yet
+	sectors, _ := SectorsIn([]string{dir}) // there may be no history yet
 	for _, id := range sectors {
-		if seal := newestOn(shelf.At(filepath.Join(dir, id))); seal != nil && sector.LayoutOf(seal.Rules) == "" {
+		if seal := NewestOn(shelf.At(filepath.Join(dir, id))); seal != nil && sector.LayoutOf(seal.Rules) == "" {
 			ends[id] = seal.LastSequence
 		}
 	}
@@ -81,7 +82,7 @@ func CrossedEnds(dir string) map[string]uint64 {
 
 // NewestStates returns the newest snapshot or checkpoint that can be read of each of a history's sectors.
 func NewestStates(dir string) (states [][]byte) {
-	sectors, _ := sectorsIn([]string{dir}) // there may be no history yet
+	sectors, _ := SectorsIn([]string{dir}) // there may be no history yet
 	for _, id := range sectors {
 		states = append(states, newestStateOn(shelf.At(filepath.Join(dir, id))))
 	}
@@ -89,7 +90,7 @@ func NewestStates(dir string) (states [][]byte) {
 }
 
 func newestStateOn(s *shelf.Shelf) []byte {
-	for startMs := range s.BackFrom(endOfTime) {
+	for startMs := range s.BackFrom(math.MaxInt64) {
 		seal, err := s.Seal(startMs)
 		if err == nil && seal.StoredIn != "" { // and so are those before it
 			break

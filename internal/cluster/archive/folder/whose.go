@@ -1,4 +1,4 @@
-package archive
+package folder
 
 import (
 	"maps"
@@ -13,9 +13,9 @@ import (
 // newestOfEach returns the last stretch of each of a history's sectors that has any.
 func newestOfEach(dir string) map[string]*shelf.Seal {
 	newest := map[string]*shelf.Seal{}
-	sectors, _ := sectorsIn([]string{dir}) // there may be no history yet
+	sectors, _ := SectorsIn([]string{dir}) // there may be no history yet
 	for _, id := range sectors {
-		if seal := newestOn(shelf.At(filepath.Join(dir, id))); seal != nil {
+		if seal := NewestOn(shelf.At(filepath.Join(dir, id))); seal != nil {
 			newest[id] = seal
 		}
 	}
@@ -72,7 +72,7 @@ func AbsentSectors(dir string, loggedShape []byte) []string {
 			wantedMs[id] = latestMs
 		}
 	}
-	forks, _ := readForks(dir) // a copy fails on their damage
+	forks, _ := ReadForks(dir) // a copy fails on their damage
 	for _, fork := range forks {
 		passed := func(id string) bool { return newest[id] != nil && newest[id].StartMs > fork.AtMs }
 		if passed(fork.From) || passed(fork.To) { // or else the other half may have closed none yet

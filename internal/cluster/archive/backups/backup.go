@@ -1,17 +1,20 @@
-package archive
+// Package backups copies history out of a node's folder, checks the copy, and restores it.
+package backups
 
 import (
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"coastpic/internal/catalogue"
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/archive/shelf"
-	"coastpic/internal/cluster/disk"
+	"coastpic/internal/sector"
 )
 
 // A backup is a history directory like any node's. A stretch only ever loses files, so it can be taken
@@ -21,7 +24,8 @@ import (
 // ErrIncomplete says that all was copied that could be, and that the copy is not whole.
 var ErrIncomplete = errors.New("the copy is not whole")
 
-var errOtherHistory = errors.New("it does not continue the history that is there, as after an admit, a new beginning or a restore " +
+// ErrOtherHistory marks a stretch of another cluster, or of this one before it lost records.
+var ErrOtherHistory = errors.New("it does not continue the history that is there, as after an admit, a new beginning or a restore " +
 	"from elsewhere: back this cluster up into a new directory")
 
 const mostFlawsNamed = 10 // of one sector
@@ -35,22 +39,22 @@ type Copied struct {
 	HeldReachesMs int64 // likewise, of the sectors that the sources still hold
 }
 
-// Backup copies each stretch that the target lacks from the first source that has it whole. It goes on past
+// Take copies each stretch that the target lacks from the first source that has it whole. It goes on past
 // one that is damaged, missing or of another history, and then fails with ErrIncomplete.
-func Backup(ctx context.Context, sources []string, target string, progress func()) (Copied, error) {
+func Take(ctx context.Context, sources []string, target string, progress func()) (Copied, error) {
 	return backupFrom(ctx, sources, target, 0, progress)
 }
 
 func backupFrom(ctx context.Context, sources []string, target string, fromMs int64, progress func()) (copied Copied, err error) {
-	sectors, err := sectorsIn(sources)
+	sectors, err := folder.SectorsIn(sources)
 	if err != nil {
 		return copied, err
 	}
 	// A run may be cut short, so the target names a new sector as soon as it has the history up to its division.
-	describe := func() error { return errors.Join(copyShape(sources, target), copyForks(sources, target)) }
+	describe := func() error { return errors.Join(folder.CopyShape(sources, target), folder.CopyForks(sources, target)) }
 	divisionsMs := map[int64]bool{}
 	for _, source := range sources {
-		forks, _ := readForks(source) // as copyForks does
+		forks, _ := folder.ReadForks(source) // as copyForks does
 		for _, fork := range forks {
 			divisionsMs[fork.AtMs] = true
 		}
@@ -88,7 +92,7 @@ func backupFrom(ctx context.Context, sources []string, target string, fromMs int
 
 // CheckChains fails with ErrIncomplete if a backup lacks a stretch that has not expired. It only reads.
 func CheckChains(backup string) error {
-	sectors, err := sectorsIn([]string{backup})
+	sectors, err := folder.SectorsIn([]string{backup})
 	var backups []*sectorBackup
 	for _, id := range sectors {
 		dir := filepath.Join(backup, id)
@@ -128,13 +132,13 @@ func (b *sectorBackup) copy(ctx context.Context, progress func()) error {
 			return err
 		}
 		starts = append(starts, listed...)
-		for _, s := range savedOn(source).Recent {
+		for _, s := range folder.SavedOn(source).Recent {
 			b.listed[s.StartMs] = s
 		}
 	}
 	for _, startMs := range slices.Compact(slices.Sorted(slices.Values(append(starts, damaged...)))) {
 		err := cmp.Or(ctx.Err(), b.copyStretch(startMs, slices.Contains(damaged, startMs)))
-		if errors.Is(err, shelf.ErrDamaged) || errors.Is(err, errOtherHistory) {
+		if errors.Is(err, shelf.ErrDamaged) || errors.Is(err, ErrOtherHistory) {
 			b.flaws = append(b.flaws, fmt.Errorf("stretch %d of %s was not copied: %w", startMs, b.id, err))
 		} else if err != nil {
 			return err
@@ -150,7 +154,7 @@ func (b *sectorBackup) copyStretch(startMs int64, damaged bool) (problem error) 
 		for _, source := range b.from {
 			if seal, err := source.Seal(startMs); err == nil && !seal.Entry().SameRecords(kept.Entry()) {
 				b.refused[startMs] = true
-				return errOtherHistory
+				return ErrOtherHistory
 			}
 		}
 		return nil
@@ -214,17 +218,17 @@ func (b *sectorBackup) checkContinues(source *shelf.Shelf, seal *shelf.Seal) err
 	if same, err := b.to.Seal(seal.StartMs); err == nil {
 		fits = fits && same.Entry().SameRecords(seal.Entry())
 	}
-	if before := nearestSeal(b.to, b.to.BackFrom(seal.StartMs-1)); before != nil {
+	if before := folder.NearestSeal(b.to, b.to.BackFrom(seal.StartMs-1)); before != nil {
 		// Where neither has the stretches between, sequences can fit by chance. A restore gives a new id, but leaves no such gap.
-		apart := seal.PreviousMs > before.StartMs && firstOf(source.BackFrom(seal.StartMs-1)) == nil
+		apart := seal.PreviousMs > before.StartMs && folder.FirstOf(source.BackFrom(seal.StartMs-1)) == nil
 		fits = fits && seal.Entry().CanFollow(before.Entry()) && (!apart || seal.Cluster == before.Cluster)
 	}
-	if after := nearestSeal(b.to, b.to.From(seal.StartMs+1)); after != nil {
+	if after := folder.NearestSeal(b.to, b.to.From(seal.StartMs+1)); after != nil {
 		fits = fits && after.Entry().CanFollow(seal.Entry())
 	}
 	if !fits {
 		b.refused[seal.StartMs] = true
-		return errOtherHistory
+		return ErrOtherHistory
 	}
 	return nil
 }
@@ -235,7 +239,7 @@ func checkChains(backups []*sectorBackup, target string) error {
 	for _, b := range backups {
 		shelves[b.id] = b.to
 	}
-	forks, _ := readForks(target) // without them, the gap shows
+	forks, _ := folder.ReadForks(target) // without them, the gap shows
 	for _, fork := range forks {
 		if shelves[fork.To] != nil {
 			shelves[fork.To].Inherit(cmp.Or(shelves[fork.From], shelf.At(filepath.Join(target, fork.From))), fork.AtMs)
@@ -285,9 +289,9 @@ func (b *sectorBackup) findGaps() error {
 		b.flaws = append(b.flaws, fmt.Errorf("%s lacks the history just before %s: a node that is still copying it, or has lost it, says so in coastpic status",
 			b.id, time.UnixMilli(startMs).UTC().Format(time.RFC3339)))
 	}
-	b.endMs = starts[len(starts)-1] + stretchMs
+	b.endMs = starts[len(starts)-1] + sector.StretchMs
 	b.ReachesMs = min(cmp.Or(b.ReachesMs, b.endMs), b.endMs)
-	if slices.ContainsFunc(b.from, func(s *shelf.Shelf) bool { return firstOf(s.From(0)) != nil && !s.HasMoved() }) {
+	if slices.ContainsFunc(b.from, func(s *shelf.Shelf) bool { return folder.FirstOf(s.From(0)) != nil && !s.HasMoved() }) {
 		b.HeldReachesMs = min(cmp.Or(b.HeldReachesMs, b.endMs), b.endMs)
 	}
 	return nil
@@ -300,26 +304,10 @@ func (b *sectorBackup) wantedFromMs() int64 {
 		if ms, noted := source.Beginning(); noted {
 			notedMs = append(notedMs, ms)
 		}
-		oldestMs = append(oldestMs, firstOf(source.From(0))...)
+		oldestMs = append(oldestMs, folder.FirstOf(source.From(0))...)
 	}
 	if len(notedMs) > 0 {
 		return slices.Max(notedMs)
 	}
-	return slices.Min(append(oldestMs, endOfTime))
-}
-
-func sectorsIn(dirs []string) (sectors []string, err error) {
-	for _, dir := range dirs {
-		entries, err := disk.ReadDir(dir)
-		if err != nil {
-			return nil, fmt.Errorf("there is no history to copy: %w", err)
-		}
-		for _, entry := range entries {
-			if entry.IsDir() {
-				sectors = append(sectors, entry.Name())
-			}
-		}
-	}
-	slices.Sort(sectors)
-	return slices.Compact(sectors), nil
+	return slices.Min(append(oldestMs, math.MaxInt64))
 }

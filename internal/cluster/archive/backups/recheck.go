@@ -1,11 +1,13 @@
-package archive
+package backups
 
 import (
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 
 	"coastpic/internal/catalogue"
+	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/disk"
 )
@@ -33,12 +35,12 @@ func (b *sectorBackup) writeMark(file string, ms int64) error {
 
 // recheck returns the stretches that it finds damaged in the backup itself, while a node may still have them. It sets wholeMs.
 func (b *sectorBackup) recheck() (damaged []int64, err error) {
-	oldest := firstOf(b.to.From(0))
+	oldest := folder.FirstOf(b.to.From(0))
 	if oldest == nil {
 		return nil, nil
 	}
 	stoppedMs, lastMs, bytes, unbroken := b.readMark(recheckedFile), int64(0), int64(0), true
-	for _, span := range [][2]int64{{stoppedMs + 1, endOfTime}, {0, stoppedMs}} {
+	for _, span := range [][2]int64{{stoppedMs + 1, math.MaxInt64}, {0, stoppedMs}} {
 		for startMs, err := range b.to.Starts(span[0], shelf.Forward) {
 			if err != nil {
 				return nil, err
@@ -56,7 +58,7 @@ func (b *sectorBackup) recheck() (damaged []int64, err error) {
 		}
 	}
 	for _, source := range b.from {
-		unbroken = unbroken && firstOf(source.BackFrom(oldest[0]-1)) == nil
+		unbroken = unbroken && folder.FirstOf(source.BackFrom(oldest[0]-1)) == nil
 	}
 	if wholeMs := b.readMark(wholeFile); unbroken && damaged == nil && b.to.Has(wholeMs) {
 		b.wholeMs = wholeMs
@@ -67,7 +69,7 @@ func (b *sectorBackup) recheck() (damaged []int64, err error) {
 // noteWhole comes last. While the copy has a flaw, every run looks at all of it, and so says so again.
 func (b *sectorBackup) noteWhole() error {
 	var wholeMs int64
-	if before := firstOf(b.to.BackFrom(b.endMs - catalogue.HourMs)); before != nil && b.flaws == nil {
+	if before := folder.FirstOf(b.to.BackFrom(b.endMs - catalogue.HourMs)); before != nil && b.flaws == nil {
 		wholeMs = before[0]
 	}
 	if wholeMs == b.readMark(wholeFile) {
