@@ -76,6 +76,7 @@ type Client struct {
 	window   *window
 	callers  callers
 	turns    turns
+	coasting coasting
 	current  atomic.Int64 // the node in use, modulo their number
 	step     int64        // to the next
 	// wait is how long a node may take to begin an answer, beyond the round trip. Were it fixed, a cluster that fell that far behind

@@ -20,7 +20,7 @@ const MostPartReports = 1000
 // While answers come promptly, the reports are as they were given. While they are slow, the reports are rounded, which widens their
 // covariances by about 3%, and they then go as differences, in a fifth of the bytes. If that is still too much, the parts are small
 // and take turns, so that each vessel is sent less often. Those that miss their turn wait, until the time given to [Client.PostUntil].
-// Give SeenMs with a track that is only predicted, since rounding can hide the signs of that.
+// A track that seems only predicted stays exact, since rounding would hide the signs of that. Give it SeenMs to save those bytes.
 // Reports that ask for help have parts of their own on a slow link, which go before the others.
 func (c *Client) Fit(scan *api.Scan) (parts []*api.Scan) {
 	const fewReports = 8 // which take no more than a request's head
@@ -34,8 +34,9 @@ func (c *Client) Fit(scan *api.Scan) (parts []*api.Scan) {
 		add(nil, scan.Calls)
 	}
 	var callers, rounded, exact []api.Report
-	for _, report := range scan.Tracks {
-		fits := link.slow && len(scan.Tracks) > fewReports
+	coasts := c.coasting.note(scan)
+	for k, report := range scan.Tracks {
+		fits := link.slow && len(scan.Tracks) > fewReports && !coasts[k]
 		if fits {
 			report, fits = compact.RoundReport(&report, scan.TimeMs)
 		}
@@ -48,16 +49,21 @@ func (c *Client) Fit(scan *api.Scan) (parts []*api.Scan) {
 			exact = append(exact, report)
 		}
 	}
-	for reports := range slices.Chunk(callers, partReports(len(callers), link.windowBytes)) {
+	for reports := range slices.Chunk(callers, partReports(len(callers), roundedBytes, link.windowBytes)) {
 		add(reports, nil)
 	}
 	if link.windowBytes > 0 {
 		c.turns.order(rounded, scan.TimeMs)
+		c.turns.order(exact, scan.TimeMs)
 	}
-	for reports := range slices.Chunk(rounded, partReports(len(rounded), link.windowBytes)) {
+	for reports := range slices.Chunk(rounded, partReports(len(rounded), roundedBytes, link.windowBytes)) {
 		add(reports, nil)
 	}
-	for reports := range slices.Chunk(exact, MostPartReports) {
+	exactReports := MostPartReports
+	if link.slow {
+		exactReports = partReports(len(exact), exactBytes, link.windowBytes)
+	}
+	for reports := range slices.Chunk(exact, exactReports) {
 		add(reports, nil)
 	}
 	return parts
@@ -65,12 +71,31 @@ func (c *Client) Fit(scan *api.Scan) (parts []*api.Scan) {
 
 func asksForHelp(r api.Report) bool { return api.AsksForHelp(r.MMSI, r.Status) }
 
+// coasting tells which tracks may be only predicted.
+type coasting struct {
+	mu     sync.Mutex
+	labels compact.Coasting
+}
+
+func (c *coasting) note(scan *api.Scan) []bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	coasts := make([]bool, len(scan.Tracks))
+	for k := range scan.Tracks {
+		coasts[k] = c.labels.MayCoast(&scan.Tracks[k], scan.TimeMs)
+	}
+	return coasts
+}
+
+// A report takes about this much of the link.
+const roundedBytes, exactBytes = 10, 50
+
 // partReports gives parts of like size, of which about three fill the window.
-func partReports(reports, windowBytes int) int {
-	const reportBytes, inWindow, least, mostParts = 10, 3, 120, 16
+func partReports(reports, reportBytes, windowBytes int) int {
+	const inWindow, leastBytes, mostParts = 3, 1200, 16
 	most := MostPartReports
 	if windowBytes > 0 {
-		most = min(most, max(windowBytes/inWindow/reportBytes, least, reports/mostParts))
+		most = min(most, max(max(windowBytes/inWindow, leastBytes)/reportBytes, reports/mostParts))
 	}
 	parts := 1 + (reports-1)/most
 	return max(1, (reports+parts-1)/parts)

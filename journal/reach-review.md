@@ -13,7 +13,7 @@ Each was read by somebody who had not written it, for what plain use or an ordin
 
 - **Rounding hides that a site only predicts a track.** The tracker tells that from an ellipse which grows by a fraction of a percent, and rounding moves it in steps of 3%.
   With `compact.RoundReport` laid over every report in the tracker's tests, eight fail. In six a sunk craft stays shown, at a site that gives no `seen_ms`. One loses a witness for 2% of the time on one seed, and one weighs other sources.
-  A finer step would cost a thin link bytes, and a looser rule could drop real vessels. Either needs the scoreboard.
+  A finer step would cost a thin link bytes, and a looser rule could drop real vessels. Either needs the scoreboard. It was later [fixed at the sender](thin-links.md#tracks-that-may-be-coasting).
 - A line, a speed limit and an entry still share one room. Clutter in a harbour with a limit of days can fill that of the stays: an alert then says so.
 - A part of up to 100 late fixes that comes late three times is given up. It is in history, but not in the picture.
 - A cluster that is started from copies of the disks shares its original's folder in the store, and expires it by its own retention. The guide now says so.

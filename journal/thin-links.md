@@ -75,3 +75,26 @@ A thinned site's clutter lasts longer, since its silence says less: in `few`, fa
 A fix is sent once, so it cannot be thinned, and a part of 1,000 took longer than its 10 s: its vessels were never shown. Fixes are now fitted too, and a part that comes late under a new time is halved.
 A table of 3,000 was shown whole after 66 s on a short link of 19.2 kbit/s, and after 166 and 175 s at 600 ms, where nearly all came late once. 5,000 took 54 s on 64 kbit/s with 2% loss.
 On a link that live reports keep thinned, fixes that miss their first turn wait in the spool.
+
+## Tracks that may be coasting
+
+Rounding hid that a site only predicts a track ([T-970](bugs/T-970-rounding-hid-a-sinking.md)). Now a report without `seen_ms` goes exact once its label has had no plain sign of an echo for 4 s (`compact.Coasting`).
+
+| option | why not |
+| --- | --- |
+| the sender fills in `seen_ms` | That is believed. A steady ship that leaves a radar which rounds its speeds looks the same, and would be hidden |
+| the rounded ellipse grows by a step whenever the exact one grows | The same ship would then seem to coast |
+| finer steps | Every report pays, and a growth of 0.05% a second needs six more bits |
+
+With rounding laid over the tracker's tests of coasting and hanging, eight failed. With the rule one does: its `seen_ms` is 6 s after the sinking, where the test allows 5, since the change from rounded to exact looks like one more echo.
+For that reason labels are followed on a good link too. A link that is slow by fits would otherwise give an echo at each change.
+
+**The cost** is 47 bytes in place of 9 for those reports. These shares are of 90 s of seed 3, by site, for `small`, `bay+makes`, `bay+real`, `few`, `foreign-few` and `foreign-trackers`.
+
+| site | exact |
+| --- | --- |
+| most radars and cameras | 0 to 3% |
+| radars that coast long, or round their speeds | 4 to 19% |
+| a receiver that reckons its fixes on, and gives no `seen_ms`. The agent does not reckon | up to 62% |
+
+Exact reports now take turns too, in parts that fit the window. The table at the top was not measured again.

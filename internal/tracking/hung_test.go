@@ -25,8 +25,10 @@ func TestASlowlyCoastingTrackIsDroppedThoughItsPlacesAreRounded(t *testing.T) {
 	coastSlowly(t, format{degrees: 1e-5, seenMs: 1})
 }
 
-func coastSlowly(t *testing.T, f format) {
-	onSeeds(t, func(w *waters) {
+func coastSlowly(t *testing.T, f format) { onSeeds(t, coastsSlowly(f)) }
+
+func coastsSlowly(f format) func(*waters) {
+	return func(w *waters) {
 		sunk, radar, growth := w.launch(0, 3000, w.between(4, 8), w.between(-6, 6)), newSensor(), w.between(1.0005, 1.0015)
 		radar.everyS = 1
 		w.site(coast.Radar, 0, -3000, func() []api.Report {
@@ -41,7 +43,7 @@ func coastSlowly(t *testing.T, f format) {
 		})
 		w.sail(100)
 		w.want("no track", 30, 0, w.boats, w.hasNoTrack)
-	})
+	}
 }
 
 func TestAReceiverThatRepeatsItsTwoVesselsInTurnHasHung(t *testing.T) {

@@ -19,6 +19,8 @@ type waters struct {
 	random *rand.Rand
 	boats  []*boat
 	scans  []func()
+	// thinLinks has the sites round their reports, as a client does on a slow link.
+	thinLinks bool
 }
 
 // boat is the truth. Its label is the same at every site.
@@ -64,8 +66,12 @@ func (b *boat) sending(mmsi uint32, lengthM float64) *boat {
 func (w *waters) site(kind coast.Kind, e, n float64, scan func() []api.Report) {
 	number, at := len(w.sites), filter{mean: gaussian.Vector{E: e, N: n}}.report("")
 	w.sites = append(w.sites, coast.Site{ID: "s" + strconv.Itoa(number), Kind: kind, Lat: at.Lat, Lon: at.Lon, RangeM: 40_000})
+	var link thinLink
 	w.scans = append(w.scans, func() {
 		if reports := scan(); reports != nil {
+			if w.thinLinks {
+				reports = link.carry(reports, msAt(w.nowS))
+			}
 			w.batches = append(w.batches, batchOf(number, msAt(w.nowS), reports, &w.directory))
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -253,4 +254,29 @@ func TestWhatRefusesDifferencesIsSentWholeScans(t *testing.T) {
 			t.Errorf("with %d: %v", status, r)
 		}
 	}
+}
+
+func TestOnASlowLinkOnlyATrackThatIsCarriedOnStaysExact(t *testing.T) {
+	const targets, lostS = 20, 20
+	random, link := rand.New(rand.NewPCG(3, 4)), &network{roundTrip: 600 * ms, kbit: 64}
+	link.simulate(t, client.Config{Patience: 2 * sec}, func(http.ResponseWriter, *http.Request) {}, func(ctx context.Context, c *client.Client) {
+		go c.Measure(ctx)
+		var lost api.Report
+		for second := range lostS + 20 {
+			time.Sleep(sec)
+			scan := radarScan(random, targets, second)
+			if second > lostS {
+				lost.Lat, lost.Cov[0] = lost.Lat+lost.Vn/111_200, lost.Cov[0]*1.001
+				scan.Tracks[0] = lost
+			}
+			lost = scan.Tracks[0]
+			var exact []api.Report
+			for _, part := range c.Fit(scan) {
+				exact = append(exact, slices.DeleteFunc(part.Tracks, func(r api.Report) bool { return compact.IsRounded(&r, scan.TimeMs) })...)
+			}
+			if second >= lostS+5 && (!slices.Contains(exact, lost) || len(exact) > targets/4) {
+				t.Fatalf("in second %d these are exact: %+v", second, exact)
+			}
+		}
+	})
 }
