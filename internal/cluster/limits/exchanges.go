@@ -25,7 +25,7 @@ const (
 	pageRequests, floodBytesPerSecond = 16, 16 << 20
 
 	// A link of 20 kbit/s takes a piece in time.
-	pieceBytes  = 128 << 10
+	pieceBytes = 128 << 10
 	// PieceWithin is how long a client may take to read one piece of an answer.
 	PieceWithin = time.Minute
 	// A piece that is shorter than lanedBytes costs too little to wait in its holder's lane.
