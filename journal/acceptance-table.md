@@ -15,7 +15,7 @@ The honest rows have little room. These are means over the seeds, in revision 0,
 | `echo` | 0.820 | 0.825 | 1.177 | 1.193 |
 | `patchy` | 0.981 | 0.988 | 1.1669 | 1.167 |
 
-The rows for faults set no limit on area, and many are far wider than [the scorer's own limit](../docs/scoring.md#limits) of 1.3. `wrong-strait` is over it on 13 seeds of 32, and at worst reads 1.72 ([T-36](bugs/T-36-honest-fixes-widened.md)).
+The rows for faults set no limit on area, and many are far wider than [the scorer's own limit](../internal/trial/score/README.md#limits) of 1.3. `wrong-strait` is over it on 13 seeds of 32, and at worst reads 1.72 ([T-36](bugs/T-36-honest-fixes-widened.md)).
 On seed 1 of `echo`, dark vessels in the strait have an area of 1.2004, where the scorer's limit is 1.2. A budget of 1.165 in place of 1.17 for dark vessels met it, but adds 0.0015 to an error that has no room, so it was not taken.
 
 Earlier runs of parts of the table found three misses, which were mended: `patchy`'s area ([T-25](bugs/T-25-loop-with-slow-links.md)), seed 7102 of `hull-spoofers` ([T-6](bugs/T-6-broadcast-that-was-always-false.md)) and seed 18 of `attack-pair` ([T-35](bugs/T-35-first-seconds-of-a-pull.md)).
@@ -27,7 +27,7 @@ All 38 rows were run again at c2bebd6, after the last fix, and are met.
 
 ## The scorer's own limits
 
-`make trial` holds scenarios to [stricter limits](../docs/scoring.md#limits) than that table. 68 rows were run at 13008c41 on **seed 8001 alone,** and those with a star again at 2519d766.
+`make trial` holds scenarios to [stricter limits](../internal/trial/score/README.md#limits) than that table. 68 rows were run at 13008c41 on **seed 8001 alone,** and those with a star again at 2519d766.
 All keep promise 5: the worst ANEES is 0.67, the least share inside 98.8%, and there is no gross error. **40 miss some other limit,** as nearly all that were compared did at c1e47aeb.
 Not run: `coast`, `wrong-strait`, `strait+labels+makes`, `bay+labels+makes+long` and `harbour+long`.
 

@@ -6,7 +6,7 @@
 
 These are the runs of `make trial` on commit ac3f3de, with seeds from 8001. Nothing was tuned on them, and no rule changed after they were seen.
 [An earlier table](superseded/accuracy-at-14851ed.md) is of other seeds. Each cell is revision 0 on the worst seed, with commit 901194a's in brackets. Bold misses a limit; not every scenario is held to every limit.
-[The guide to scoring](../docs/scoring.md) defines the measures. *Area* and *dark error* (dark vessels in the strait) are ratios to the oracle's. *Ids* are changes a vessel-hour, and *late ids* those after a track's first 15 s.
+[The guide to scoring](../internal/trial/score/README.md) defines the measures. *Area* and *dark error* (dark vessels in the strait) are ratios to the oracle's. *Ids* are changes a vessel-hour, and *late ids* those after a track's first 15 s.
 
 | scenario | seeds | ANEES | inside | gross | area | dark error | missed | doubled | false | wrong MMSI | ids | late ids | ANEES, final | other limits missed in revision 0 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -13,7 +13,7 @@ make bench-coast CORES_PER_NODE=4
 
 That is three nodes, each pinned to four cores, under the `coast` scenario with seed 1: 240 sites sending Protocol
 Buffers, and 400 consoles on the compact stream (10 on everything, 100 on the strait, 290 on about 500 vessels).
-A minute is measured after 15 s of warm-up. [docs/load.md](../docs/load.md) defines each figure.
+A minute is measured after 15 s of warm-up. [the page on load](../internal/trial/README.md) defines each figure.
 
 The machine was a virtual one with 32 Xeon cores and 128 GiB. The three nodes shared one ext4 disk and spoke over
 loopback, so the figures hold no network delay. Other work was running, on any core (load average about 10).

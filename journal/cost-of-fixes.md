@@ -109,7 +109,7 @@ The drill of alerts, on seeds 1 to 3 of `harbour+real+incidents` and `bay+real+i
 | An agent that starts on a pipe or port with messages waiting refuses those without a time for its first second, but for calls for help | E-23 |
 
 ## Formats and protocols
-The rules are now number 93, so a cluster of bd2a8d3 goes through [an upgrade](../docs/administration.md#upgrading-and-changing-the-coast-file). Its disks and backups are still read.
+The rules are now number 93, so a cluster of bd2a8d3 goes through [an upgrade](../docs/upgrading.md). Its disks and backups are still read.
 
 | where | what changed |
 | --- | --- |

@@ -1,7 +1,7 @@
 # Crossing from the first version
 
 **An existing cluster crosses by backup, `coastpic cross` and restore. Every report crosses, with its verdict and the time at which it was logged. Pictures, track ids,
-and credentials that were issued after set-up do not.** Revocations do ([credentials](credentials.md)). The steps are in [the guide](../docs/administration.md#crossing-from-the-first-version).
+and credentials that were issued after set-up do not.** Revocations do ([credentials](credentials.md)). The steps are in [the guide](../docs/upgrading.md#crossing-from-the-first-version).
 
 ## The problem
 Two things changed at once: the log's engine ([raft](raft.md)), and a log for each region became one for each sector ([sectors](sectors.md)). The plan was plain backup and restore.

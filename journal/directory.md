@@ -1,7 +1,7 @@
 # One directory
 
 **Outcome.** Credentials, sites, the coast's shape, zones, notes, merges and splits are one pure state machine on one log. Every node follows it, and every sector copies its acts.
-Divisions, guests' standings and the list of nodes are not in it. [docs/log.md](../docs/log.md#the-directory) describes it.
+Divisions, guests' standings and the list of nodes are not in it. [the page on the log](../internal/cluster/log/README.md#the-directory) describes it.
 
 ## The problem
 

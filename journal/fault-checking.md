@@ -4,12 +4,12 @@
 One row is broken: after ten minutes of the hard load no node can list all the alerts.** Three machines of 4 cores do far better under that load than `901194a`, which collapses when one fails.
 But they miss its deadlines even with no fault, and one run of three collapsed at its eighth outage.
 
-The checker and the faults were written from the contract and the public interface, by people who wrote none of the service. [docs/promises.md](../docs/promises.md) says what is checked, and [docs/load.md](../docs/load.md) how to run it.
+The checker and the faults were written from the contract and the public interface, by people who wrote none of the service. [docs/promises.md](../docs/promises.md) says what is checked, and [the page on load](../internal/trial/README.md) how to run it.
 The first version's runs, the checker's early mistakes and the reviews of its tests are in [an entry of their own](superseded/fault-checking.md). **A clean run is weak evidence:** there, nearly every bug came after one.
 
 ## The last check
 
-`86ead06` ran under [the hard load](../docs/load.md) on three virtual machines of 4 cores, 15 ms apart, with the load on a fourth. Each figure is the worst of three runs, and delays are the 99th percentile.
+`86ead06` ran under [the hard load](../internal/trial/README.md) on three virtual machines of 4 cores, 15 ms apart, with the load on a fourth. Each figure is the worst of three runs, and delays are the 99th percentile.
 The machines' network takes about 0.75 of a core of each. `901194a` ran earlier that day on others of the same kind, whose speeds can differ by two times.
 
 | | limit | `86ead06` | `901194a` |

@@ -3,7 +3,7 @@
 This lists what the brief (B), the rules on robustness (U), [the contract](../docs/integration.md) (C) and the other guides (D) promise.
 A broken promise is a bug, even where a guide admits it. No row may be weakened or removed to make it pass.
 
-Names in *italics* are rows of [the checker's](../docs/promises.md#the-checker) report. [The journal](promise-runs.md) has every run and its results,
+Names in *italics* are rows of [the checker's](../internal/trial/README.md#the-checker) report. [The journal](promise-runs.md) has every run and its results,
 and [the limits](../docs/limits.md) are the cases that are still broken.
 
 ## Broken today
@@ -175,7 +175,7 @@ No one row covers H-16, K-30, K-41, K-60, K-61 or L-3.
 | D46 | `fuse` writes the same bytes for any number of workers, and fails on a file that it cannot read to the end. | fuse with 1 and 6 workers; cut a file |
 | D47 | Crossing from the first version carries every report with its verdict. | `coastpic cross`, restore and export |
 | D48 | `admit` loses nothing if the disks are untouched, and a missing node may return afterwards. | lose a node, reboot the rest, admit, and bring it back |
-| D49 | Every scenario meets [the limits](../docs/scoring.md#limits) that bind its kind of run, and no error rate grows past [the scoreboard's](../docs/scoring.md#the-scoreboard) limit. | `make trial`, `make scoreboard` |
+| D49 | Every scenario meets [the limits](../internal/trial/score/README.md#limits) that bind its kind of run, and no error rate grows past [the scoreboard's](../internal/trial/score/README.md#the-scoreboard) limit. | `make trial`, `make scoreboard` |
 | D50 | A broadcast that leaps, is unseen or leaves its echo is `disputed`, and its ellipse reaches the vessel. A call for help is never doubted. | `coastpic score` with `+attacked` |
 | D51 | What is held against a site outlasts a restart, a division, a skip and an upgrade. | do each on `bay+mixed`, and read `/v1/sites` |
 | D52 | An earlier release's disks and backups open whole, after one stop of every node. What cannot be carried is named. A restore keeps sites, zones, notes and alerts. | `internal/trial/released`; kill a loaded cluster before and during the step |

@@ -1,7 +1,7 @@
 # A Raft that we can simulate
 
 **The log now runs on etcd's Raft and Pebble, with three rules for bad disks, in a core that a seed can replay. JetStream and all 19 `go:linkname`s are gone; their last commit is b2cc901.**
-[docs/log.md](../docs/log.md) has the rules. This entry has the reasons, and what went wrong on the way.
+[the page on the log](../internal/cluster/log/README.md) has the rules. This entry has the reasons, and what went wrong on the way.
 
 ## The problem
 JetStream lost acknowledged records when a disk was empty, old or damaged ([old-disks](superseded/old-disks.md)). It offers no way to filter a vote, no learners and no new member ids,

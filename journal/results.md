@@ -3,7 +3,7 @@
 *These figures are of [the first version](README.md#the-first-version). [The README](../README.md#results) has the present ones.*
 
 Commit `887e09f`, seeds 4001 to 4005, by `coastpic score --scenario NAME --seeds …` (`make trial` runs most of them).
-**Each cell is the worst of the five seeds.** Bold is a miss, with the number of seeds that missed. [docs/scoring.md](../docs/scoring.md) defines each measure.
+**Each cell is the worst of the five seeds.** Bold is a miss, with the number of seeds that missed. [the page on scoring](../internal/trial/score/README.md) defines each measure.
 
 These seeds have been run twice, first at `4f1c449`. The changes since, to seams, silences and doubted broadcasts, moved five cells of these tables, each by 0.01, and no miss came or went.
 Three got worse: `foreign-few`'s area in both revisions, and the final's coverage in `wrong-all`. No run showed an id twice, or a track below the floor. Seven of the scenarios were run a third time at `5c0c82f`, after the settlement of finals and the new rules for courses and false broadcasts: `echo`, `strait`, `coast`, `bay`, `antimeridian`, `wrong-identity` and `wrong-all`.

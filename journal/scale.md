@@ -62,7 +62,7 @@ So this version has not been tried with that many separate sites over bad links.
 
 To check that no acknowledged report is lost, we first copied every site's answers to the checker. They were too large to copy: [with 240 sites](#240-sites-as-processes-of-their-own-over-bad-links), only half arrived in time.
 Now each process of the load keeps a count and a checksum for each site and second, and other processes sum up the cluster's exports in the same way. For 82 million reports the sites' sums take 3 MB.
-Reading the exports took 70 s in 36 processes. [docs/load.md](../docs/load.md#on-many-machines) has the commands.
+Reading the exports took 70 s in 36 processes. [the page on load](../internal/trial/README.md#on-many-machines) has the commands.
 
 The tally checks promises 1 and 2. Where a site never had a verdict, it can check only the count of that second. It does not compare the replicas' pictures, or recompute them, as the whole checker does.
 

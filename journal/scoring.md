@@ -3,7 +3,7 @@
 **Outcome.** Tracks are paired with vessels by the simulator's record, and never by distance. Honesty counts every track, doubles too. The oracle has the least process noise at which it is itself honest.
 
 Every claim of accuracy is a ratio to an oracle, and every claim of honesty rests on pairing tracks with vessels. Both
-leave choices that could flatter us without anybody noticing. [docs/scoring.md](../docs/scoring.md) has the definitions; this is
+leave choices that could flatter us without anybody noticing. [the page on scoring](../internal/trial/score/README.md) has the definitions; this is
 how they were chosen, and [what-averages-hid](what-averages-hid.md) what was added later. Figures are from the first, untuned versions of the service and the simulator, on seeds 1 and 2.
 
 ## The oracle's process noise

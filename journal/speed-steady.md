@@ -31,7 +31,7 @@ One longer run of the hard load, 135 s of 1a13a1e on our own shared machine with
 Pictures took 294 ms and the latest revision 1,615. It was scored, and met the limits on honesty. Its dark vessels' error (0.84) and late changes of id (0.53) missed theirs.
 
 ## The problem
-Under [the hard load](../docs/load.md), three virtual machines of 4 cores missed every limit, with no fault ([scheduler](scheduler.md#the-figures)). Only a third of the revisions reached their readers.
+Under [the hard load](../internal/trial/README.md), three virtual machines of 4 cores missed every limit, with no fault ([scheduler](scheduler.md#the-figures)). Only a third of the revisions reached their readers.
 Those machines are about 1.3 times slower than ours, and their network takes three quarters of a core, mostly for the bytes that consoles read. So we aimed at half the processor time.
 
 ## Where a node's cores go

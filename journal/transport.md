@@ -2,7 +2,7 @@
 
 **Outcome.** NATS is gone. Six lanes of TLS connections carry frames and HTTP/2, ask for BBR, and are striped without it. Beats go to those who share a log, and to the rest in turn.
 With BBR, the full coast's pictures are on time under 1% of loss, and sixty nodes start. **Without BBR some pictures were late, and an idle node takes 0.04 to 0.10 cores, where we aimed at 0.03.**
-[docs/log.md](../docs/log.md#the-transport) describes it.
+[the page on the log](../internal/cluster/log/README.md#the-transport) describes it.
 
 The figures are from network namespaces of one busy virtual machine, with delay and loss on real packets, each way. Each is one run, unless it says otherwise.
 

@@ -4,7 +4,7 @@
 misses 13% of honest coasts. Each of our misses was answered with a margin. At c3c00e42 no honest coast missed, the ellipses had nine times the oracle's area, and 2.5% of the vessels were missing.
 No scenario had a crowd that moves alike, so nobody saw the audit melt one.
 
-**The decision.** `coastpic score sweep` pools coasts by kind, and limits width, misses and doubles as well as overconfidence. [The guide](../docs/scoring.md#the-sweep) has the limits.
+**The decision.** `coastpic score sweep` pools coasts by kind, and limits width, misses and doubles as well as overconfidence. [The guide](../internal/trial/score/README.md#the-sweep) has the limits.
 Every limit of the named scenarios stays as it was, and they gain limits on the ellipse without its extent.
 
 ## What it shows of c3c00e42

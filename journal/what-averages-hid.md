@@ -2,7 +2,7 @@
 
 **Outcome.** The scorer now counts rare and large mistakes, scores each kind of vessel apart, reads real recordings, and can
 score any build. By this yardstick commit `901194a`, which met nearly all of our earlier limits, fails on every kind of traffic
-that its own simulator did not make. [docs/scoring.md](../docs/scoring.md) has the definitions, and [scoring](scoring.md) the earlier choices.
+that its own simulator did not make. [the page on scoring](../internal/trial/score/README.md) has the definitions, and [scoring](scoring.md) the earlier choices.
 
 ## The problem
 On other people's data the picture had tracks kilometres off, ellipses of kilometres on honest ships, and large ships shown twice.

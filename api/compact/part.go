@@ -11,7 +11,7 @@ import (
 	"coastpic/api"
 )
 
-// PartEncoding is the Content-Encoding of a scan that is sent as differences from earlier ones. docs/compact-stream.md has the format.
+// PartEncoding is the Content-Encoding of a scan that is sent as differences from earlier ones. api/compact/README.md has the format.
 const PartEncoding = "coastpic-differences"
 
 // The limits of such a scan.

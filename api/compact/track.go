@@ -1,6 +1,6 @@
 // Package compact is the form in which consoles receive pictures: about 40 bytes a track, against
 // some 500 in the whole picture. It leaves out sources and the uncertainty of speed, and rounds the
-// rest, but never in a way that claims more than the picture did. docs/compact-stream.md gives the layout.
+// rest, but never in a way that claims more than the picture did. api/compact/README.md gives the layout.
 package compact
 
 import (

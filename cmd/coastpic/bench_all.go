@@ -16,7 +16,7 @@ func benchAllCommand() *cobra.Command {
 		Use:   "all --out DIR",
 		Short: "Measure offline speed, the cost of a crowded strait, the live coast and accuracy, in turn",
 		Long: `Run every benchmark that fits on one machine, each on several seeds, and print a table that ends
-with the headline figures. DIR gets the table and the plots. docs/load.md says how each is measured.`,
+with the headline figures. DIR gets the table and the plots. internal/trial/README.md says how each is measured.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if o.Program, err = os.Executable(); err != nil {

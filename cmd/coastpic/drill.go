@@ -29,7 +29,7 @@ func init() {
 		Use:   "drill (--scenario SCENARIO | --recording NAME)",
 		Short: "Hold the alerts against a simulation's truth, or count those of a real recording",
 		Long: "Measure how many emergencies raise an alert in time, and how many alerts are needless.\n" +
-			"The variant +incidents stages emergencies in any invented scenario. docs/alerts.md defines the measures.\n" +
+			"The variant +incidents stages emergencies in any invented scenario. internal/alerts/README.md defines the measures.\n" +
 			"Real recordings are read from the folder that " + realdata.Setting + " names.",
 		Example: "  coastpic drill --scenario bay+hulls+incidents --seeds 1,2,3\n  coastpic drill --recording solent-ais --list",
 		Args:    cobra.NoArgs,

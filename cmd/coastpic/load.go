@@ -138,7 +138,7 @@ func init() {
 		Short: "Drive a running cluster with simulated sites and consoles, and measure it",
 		Long: `Drive a running cluster with a scenario's sites and with consoles, and measure what they get.
 The cluster must have been started on the coast.json that coastpic simulate writes for that scenario.
-docs/load.md defines each figure.`,
+internal/trial/README.md defines each figure.`,
 		Example: `  coastpic load --cluster dir/cluster.json --scenario coast --seconds 75 --score
   coastpic load --cluster cluster.json --share 3 --shares 8 --start-ms 1798761600000 --out 3.json
   coastpic load merge ?.json`,

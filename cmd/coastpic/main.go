@@ -15,8 +15,8 @@ import (
 	"coastpic/internal/coast"
 )
 
-// version is set by make/release.
-var version = "unreleased"
+// version is that of the newest release in CHANGELOG.md. make/release reads it here.
+const version = "0.9.0"
 
 // root is the program. Each command adds itself from its own file.
 var root = &cobra.Command{

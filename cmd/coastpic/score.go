@@ -75,7 +75,7 @@ func init() {
 		Use:   "score (--scenario SCENARIO | --dir DIR --pictures PICTURES --verdicts VERDICTS)",
 		Short: "Hold pictures against a simulation's truth",
 		Long: `Measure how honest, sharp and complete revision 0 and the final are, beside an oracle that is told
-the true association, and mark each of the project's limits met or missed. docs/scoring.md defines the measures.
+the true association, and mark each of the project's limits met or missed. internal/trial/score/README.md defines the measures.
 
 With --scenario it simulates, fuses and scores in one step. With --dir it scores what "fuse" made of
 what "simulate" wrote there.`,

@@ -31,7 +31,7 @@ func newScoreBoardCommand() *cobra.Command {
 		Long: `Score the scoreboard's seven rows, and print the figures that differ from the baseline. It fails if a safety figure is
 worse by over 5%, or a cost by over 10%, or any track breaks the contract. A count of scenes may always grow by one.
 
-Run it in the root of the source that it was built from: rows 2, 6 and 7 run "go test". docs/scoring.md defines the rows.`,
+Run it in the root of the source that it was built from: rows 2, 6 and 7 run "go test". internal/trial/score/README.md defines the rows.`,
 		Example: `  coastpic score board --rows 1,5
   coastpic score board --renew
   coastpic score board --fresh

@@ -23,7 +23,7 @@ func newScoreRecordedCommand() *cobra.Command {
 		Use:   "recorded [NAME...]",
 		Short: "Fuse and score real recordings: " + strings.Join(recorded.Names, ", "),
 		Long: "Fuse and score real recordings, by default all of " + strings.Join(recorded.Names, ", ") + ".\n" +
-			"They are read from the folder that " + realdata.Setting + " names. docs/scoring.md defines the measures.",
+			"They are read from the folder that " + realdata.Setting + " names. internal/trial/score/README.md defines the measures.",
 		RunE: func(cmd *cobra.Command, names []string) error {
 			self, err := os.Executable()
 			if err != nil {

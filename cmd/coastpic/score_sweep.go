@@ -28,7 +28,7 @@ func newScoreSweepCommand() *cobra.Command {
 		Short: "Score many random coasts, pooled by kind, for overconfidence, width and missed vessels",
 		Long: `Score many random coasts and a few named scenarios, and hold each kind of coast to limits from both sides.
 It first lists the runs that miss by themselves or have gross errors. In the tables a miss has a star,
-and then its limit. docs/scoring.md defines the measures.`,
+and then its limit. internal/trial/score/README.md defines the measures.`,
 		Example: `  coastpic score sweep --quick
   coastpic score sweep --quick --program ./older-coastpic --out older.jsonl
   coastpic score sweep --quick --baseline older.jsonl --check

@@ -25,7 +25,7 @@ func init() {
 		Short: "Invent a coast's reports, with the truth behind them",
 		Long: "Invent a coast's reports, with the truth behind them.\n\n" +
 			"DIR gets coast.json, recording.FORM, truth.jsonl.gz and land.geojson.\n" +
-			"The same scenario and seed give the same files. docs/simulation.md says what is modelled.",
+			"The same scenario and seed give the same files. scenarios/README.md says what is modelled.",
 		Example: "  coastpic simulate --scenario echo --out run\n" +
 			"  coastpic simulate --scenario strait+dark+late --strait-vessels 1000 --seed 7 --form jsonl.gz --out run",
 		Args: cobra.NoArgs,

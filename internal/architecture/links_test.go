@@ -14,7 +14,7 @@ var (
 	localLink      = regexp.MustCompile(`\]\(([^):#\s]*)(?:#([^)\s]+))?\)`)
 	heading        = regexp.MustCompile(`(?m)^#+ (.*)$`)
 	notInAnAnchor  = regexp.MustCompile(`[^\pL\pN_ -]`)
-	documentPlaces = []string{"*.md", "docs/*.md", "journal/*.md", "journal/*/*.md", "deploy/*.md"}
+	documentPlaces = []string{"*.md", "*/*.md", "api/*/*.md", "journal/*/*.md", "internal/*/*.md", "internal/*/*/*.md"}
 )
 
 func TestEveryLinkInTheDocumentsLeadsSomewhere(t *testing.T) {

@@ -5,7 +5,7 @@
 **Cause.** Runs with attacks, with spoofers among hulls or on a quiet coast had no limit on ANEES, on the share inside or on gross errors. No fault was put in a loop,
 no site had two, and none came twice. Revisions in between were never scored, and what was excused was not shown.
 
-**Fix.** [scoring.md](../../docs/scoring.md) and [simulation.md](../../docs/simulation.md) say what is now done.
+**Fix.** [the page on scoring](../../internal/trial/score/README.md) and [the page on simulation](../../scenarios/README.md) say what is now done.
 - Every revision of every run is held to promise 5. The limits of 1.1 for wrong sites and 1.2 for hulls are gone.
 - Faults take `in_loop`, `on_wrong` and `every_s`. One that comes again is not excused again.
 - What is excused has strata of its own, beside the figures with nothing excused.

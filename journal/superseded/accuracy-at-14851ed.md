@@ -3,7 +3,7 @@
 **Superseded** by [later figures](../accuracy.md). The rebuilt tracker was then consistent with honest sites, but believed broadcasts that were false from their first second.
 
 These are the runs of `make trial` on commit 14851ed, with seeds from 7001. Most wrong-site scenarios had 5 seeds and not its 32.
-Each cell is revision 0 on the worst seed, with commit 901194a's in brackets. Bold misses a limit. [The guide to scoring](../../docs/scoring.md) defines the measures.
+Each cell is revision 0 on the worst seed, with commit 901194a's in brackets. Bold misses a limit. [The guide to scoring](../../internal/trial/score/README.md) defines the measures.
 *Area* and *dark error* (dark vessels in the strait) are ratios to the oracle's. *Ids* are changes a vessel-hour, and *late ids* those after a track's first 15 s.
 
 The seeds are not quite unseen. Their results pointed us to four changes. Three were then worked out on other seeds, and one (fd59e0a) on these. Use new ones next time.

@@ -75,7 +75,7 @@ They had 541 faults and 16 million acknowledged reports, of which none was lost.
 - **Seed 178 was a deadlock at the gate.** n4 lost its disk and passed its barrier, and n1 lost power before n4 had any entry of the logs that they share. n1 then had the most suspect disk, and waited for a barrier.
   That needed the empty vote of n4, which was doubted. Three regions stood still until we used `admit` on n1. A small test of the same steps stuck in 3 runs of 3, as it did on `55aa94b`.
 - **`admit` did not revive a cluster whose list of nodes had changed.** An empty disk takes the voters from its configuration. It did nothing in 4 runs of 4 in which a joining node had died too early, and in 4 of 4 after nodes were added or replaced.
-  With that list brought up to date, eight such runs came back whole ([docs/log.md](../../docs/log.md#what-is-not-covered)).
+  With that list brought up to date, eight such runs came back whole ([the page on the log](../../internal/cluster/log/README.md#what-is-not-covered)).
 - **Only counted,** at worst in one run of the real build: revision 0 doubled a vessel for 3 track-seconds, and left one out at a seam for 3. After long outages, ids changed without `was` 125 times in revision 0, and 7 times in finals.
 - **Deadlines.** One killed leader cost a picture 2.4 s and a final 12.4 s (seed 163). Revisions took up to 6.5 s while one machine alone failed.
 - **Starved runs.** We first started twelve runs with six clusters on the cores of one, by mistake, and began again with the same seeds. Pictures there came minutes late, and many clusters never started. One had a gap of 4 s at a seam.

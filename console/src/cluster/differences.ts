@@ -1,4 +1,4 @@
-// Frames that say how they differ from their region's last. Their layout is in docs/compact-stream.md.
+// Frames that say how they differ from their region's last. Their layout is in api/compact/README.md.
 import { type Frame, trackBytes } from "./frames";
 
 export const differencesType = "application/vnd.coastpic.compact-differences";

@@ -1,4 +1,4 @@
-// The compact stream with its doubts, whose layout is in docs/compact-stream.md.
+// The compact stream with its doubts, whose layout is in api/compact/README.md.
 import type { FlagName, Motion } from "./messages";
 
 export const flagBits: Record<FlagName, number> = {

@@ -12,7 +12,7 @@ import (
 	"coastpic/internal/trial/rig"
 )
 
-// The steps of "Crossing from the first version", in docs/administration.md. Earlier versions of cross wrote no shape.
+// The steps of "Crossing from the first version", in docs/upgrading.md. Earlier versions of cross wrote no shape.
 func TestAClusterStartsFromACrossedBackup(t *testing.T) {
 	t.Parallel()
 	for _, shaped := range []bool{true, false} {

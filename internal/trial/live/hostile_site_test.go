@@ -145,7 +145,7 @@ func TestAFloodOfTinyNumbersStopsNoOtherSiteAndNoPicture(t *testing.T) {
 	}
 }
 
-// One site may grow a node by 256 MiB (journal/limits.md), and deploy/README.md says to buy 4 GiB for ten sites. Here the site is in
+// One site may grow a node by 256 MiB (journal/limits.md), and docs/sizing.md says to buy 4 GiB for ten sites. Here the site is in
 // quarantine, and none of its reports counts. To spare the machine there is one replica, and the test ends at 1.5 GiB.
 func TestRefusedReportsCannotTakeAReplicasMemory(t *testing.T) {
 	floods(t)

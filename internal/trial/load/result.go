@@ -13,7 +13,7 @@ import (
 	"coastpic/internal/trial/score/report"
 )
 
-// Result is what one share of a run measured, or several shares together. docs/load.md defines each figure.
+// Result is what one share of a run measured, or several shares together. internal/trial/README.md defines each figure.
 type Result struct {
 	Scenario string `json:"scenario"`
 	Seed     uint64 `json:"seed"`

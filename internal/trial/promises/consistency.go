@@ -10,7 +10,7 @@ import (
 	"coastpic/internal/trial/truth"
 )
 
-// The limits of docs/scoring.md for honest sites.
+// The limits of internal/trial/score/README.md for honest sites.
 const highestANEES, lowestCoverage = 1.0, 0.985
 
 // grader holds the pictures against the truth as they come, so that they need not be kept. It works

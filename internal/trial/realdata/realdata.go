@@ -1,5 +1,5 @@
 // Package realdata finds the real recordings. They are other people's, so the project does not hold them:
-// docs/scoring.md says where each comes from.
+// internal/trial/score/README.md says where each comes from.
 package realdata
 
 import (

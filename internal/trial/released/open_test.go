@@ -69,7 +69,7 @@ func TestEveryReleasesBackupsOpenWhole(t *testing.T) {
 func eachFixture(t *testing.T, test func(t *testing.T, dir string, story *told)) {
 	t.Parallel()
 	archives, _ := filepath.Glob("testdata/*.tar.gz")
-	if len(archives) < 21 {
+	if len(archives) < 24 {
 		t.Fatalf("there are only the fixtures %q", archives)
 	}
 	for _, archive := range archives {

@@ -66,7 +66,7 @@ func (s *Scenario) overlay(name string, depth int) error {
 	}
 	var alone Scenario
 	if err := yaml.UnmarshalStrict(text, &alone); err != nil {
-		return fmt.Errorf("scenario %s (docs/simulation.md lists the fields): %w", name, err)
+		return fmt.Errorf("scenario %s (scenarios/README.md lists the fields): %w", name, err)
 	}
 	for _, base := range strings.FieldsFunc(alone.Extends, func(r rune) bool { return r == '+' }) {
 		if err := s.overlay(base, depth+1); err != nil {

@@ -1,4 +1,4 @@
-// Package score holds pictures against the truth of a simulated run. docs/scoring.md defines each measure.
+// Package score holds pictures against the truth of a simulated run. internal/trial/score/README.md defines each measure.
 //
 // A track is matched to the vessel that fed its sources, by the simulator's record. Matching by
 // distance would hide the very errors that matter: it pairs an overconfident track with whichever

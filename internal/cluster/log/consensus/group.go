@@ -1,5 +1,5 @@
 // Package consensus is one node's part in one replicated log: etcd's Raft, and the rules that keep it safe on
-// disks that may be empty, old or damaged. docs/log.md explains those rules.
+// disks that may be empty, old or damaged. internal/cluster/log/README.md explains those rules.
 //
 // It has no I/O, clock or goroutine. Its caller hands it ticks, messages and finished writes, and carries out its
 // Output. So the simulation in its tests runs this very code, and a seed replays any run.

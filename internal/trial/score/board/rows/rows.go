@@ -1,4 +1,4 @@
-// Package rows measures the scoreboard's seven rows. docs/scoring.md says what each is for.
+// Package rows measures the scoreboard's seven rows. internal/trial/score/README.md says what each is for.
 package rows
 
 import (
