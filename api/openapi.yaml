@@ -188,7 +188,9 @@ paths:
       tags: [consoles]
       operationId: watch
       summary: Whole pictures, as they are cut
-      description: A slow reader skips to the newest. `bbox` chooses regions, and does not cut their pictures down.
+      description: >-
+        A slow reader skips to the newest. `bbox` chooses regions, and does not cut their pictures down.
+        With `application/vnd.coastpic.late` in `Accept`, the comment `: late` comes twice a second while no node has the next picture.
       parameters:
         - $ref: "#/components/parameters/Regions"
         - $ref: "#/components/parameters/Box"
@@ -208,6 +210,7 @@ paths:
       tags: [consoles]
       operationId: view
       summary: The tracks in a view, each second, in the compact form
+      description: With `application/vnd.coastpic.late` in `Accept`, a frame of length 0 comes twice a second while no node has the next picture.
       parameters:
         - $ref: "#/components/parameters/Regions"
         - $ref: "#/components/parameters/Box"

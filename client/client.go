@@ -275,6 +275,9 @@ func (c *Client) header(r request) http.Header {
 	if r.form != "" {
 		header.Set("Accept", r.form)
 	}
+	if r.overdue != nil {
+		header.Set("Accept", cmp.Or(r.form, "*/*")+", "+api.LateNoticeType)
+	}
 	if r.body != nil {
 		header.Set("Content-Type", r.form)
 	}

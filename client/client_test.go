@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -393,5 +394,34 @@ func TestAFailedNodesClientsGoToBothOthers(t *testing.T) {
 	}
 	if taken[0].Load() != 1 || taken[1].Load() != 1 {
 		t.Errorf("the others got %d and %d", taken[0].Load(), taken[1].Load())
+	}
+}
+
+func TestAStreamThatSaysItIsLateIsKept(t *testing.T) {
+	var opened atomic.Int64
+	node := func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/v1/view" {
+			return
+		}
+		opened.Add(1)
+		for began := time.Now(); time.Since(began) < 3*patience; time.Sleep(patience / 50) {
+			if strings.Contains(r.Header.Get("Accept"), api.LateNoticeType) {
+				_, _ = w.Write(make([]byte, 4))
+			}
+			w.(http.Flusher).Flush()
+		}
+		_, _ = w.Write(compact.AppendHeader(nil, compact.Header{Region: "r01", Version: 7}, 0))
+		w.(http.Flusher).Flush()
+		<-r.Context().Done()
+	}
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	var got []int64
+	_ = connect(t, false, node, node).View(ctx, client.Selection{}, func(h compact.Header, _ []byte) {
+		got = append(got, h.Version)
+		stop()
+	})
+	if !slices.Equal(got, []int64{7}) || opened.Load() != 1 {
+		t.Errorf("it got versions %v, from %d streams", got, opened.Load())
 	}
 }

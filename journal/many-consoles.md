@@ -33,3 +33,17 @@ The floods of `TestNoClientGrowsANodeByMoreThanTheAim` still pass.
 ## What is left
 
 For 30 s after a step has lacked cores, a token with over 1,000 streams gets only a share of the processor, and its consoles skip pictures.
+
+## When the pictures are late
+
+A reader leaves a stream after 1.5 s of silence, since a dead machine sends no reset. When the replicas were late every stream was silent, and consoles changed node [47,000 times in 50 s](where-the-time-goes.md), each time with a handshake on a node that was short of cores.
+A stream now says twice a second that the pictures are late (`watch/late.go`), and both clients stay.
+
+| choice | why |
+| --- | --- |
+| only once **every** replica has said, 1.1 s or more after the last second, that it has no newer one | a replica that this node cannot hear may be serving the others. With a majority as the rule, a console would stay on the wrong side of a broken link. The price is that consoles still move while a replica is dead and the others are late |
+| not while the node itself has a picture to draw or fetch | another node may be quicker at that |
+| asked for in `Accept` | a frame of no length would break a reader that does not expect it. An earlier node refuses an unknown query parameter, and a browser may send no other header to it, so either would have stopped consoles in a rolling upgrade |
+| the replicas' heartbeats wake the streams | a timer for each stream costs 0.01 of a core when all is well |
+
+After 8 s without any version a sector still counts as out of reach, and its streams end.

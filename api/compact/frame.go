@@ -95,10 +95,13 @@ func Tracks(b []byte) (tracks []Track, err error) {
 // NextUndecoded is Next for those who need no tracks. The bytes are good until the next call.
 func (r *Reader) NextUndecoded() (h Header, tracks []byte, err error) {
 	r.frame = slices.Grow(r.frame[:0], lengthBytes)[:lengthBytes]
-	if _, err := io.ReadFull(r.body, r.frame); err != nil {
-		return Header{}, nil, err
+	length := 0
+	for length == 0 { // that only says that the pictures are late
+		if _, err := io.ReadFull(r.body, r.frame); err != nil {
+			return Header{}, nil, err
+		}
+		length = int(binary.LittleEndian.Uint32(r.frame))
 	}
-	length := int(binary.LittleEndian.Uint32(r.frame))
 	if length > mostFrameBytes {
 		return Header{}, nil, fmt.Errorf("a frame claims %d bytes: this is not a compact stream", length)
 	}

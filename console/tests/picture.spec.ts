@@ -53,6 +53,28 @@ test("a version never goes back, even if a node sends an old one", async () => {
   expect(asked).toEqual(["r01:0", "r01:5", "r01:6"]);
 });
 
+test("a node that says that the pictures are late is not left", async () => {
+  const accepted: string[] = [];
+  const link = {
+    ...oneNode,
+    async open(_: string, __: unknown, { headers, signal }: { headers: { Accept: string }; signal: AbortSignal }) {
+      accepted.push(headers.Accept);
+      const pieces = [...Array(40).fill([0, 0, 0, 0]), emptyFrame(5)];
+      const pull = async (stream: ReadableStreamDefaultController) => {
+        await new Promise((resolve) => setTimeout(resolve, 50));
+        if (signal.aborted || pieces.length === 0) return stream.close();
+        stream.enqueue(Uint8Array.from(pieces.shift()));
+      };
+      if (accepted.length > 1) live.stop();
+      return new Response(new ReadableStream({ pull }));
+    },
+  };
+  const live: Live = new Live(link as unknown as Link, () => live.stop());
+  const box = { west: 0, south: 0, east: 1, north: 1 };
+  await live.follow({ box, regions: [{ id: "r01", bounds: box }] });
+  expect(accepted).toEqual(["*/*, application/vnd.coastpic.late"]);
+});
+
 test("the closest approach of two vessels that cross", () => {
   const { eastM, northM } = degreeM(0);
   const eastbound = { lat: 0, lon: 180 - 1000 / eastM, ve: 10, vn: 0 };

@@ -63,10 +63,17 @@ const doubtBytes = 11;
 const none16 = 0xffff;
 const none8 = 0xff;
 
-/** Yields each frame of a body as it completes. `waited` hears how long each piece of one took, after its first. */
+/** In `Accept`, this asks a stream for a frame of no length while no node has the next picture. */
+export const lateNoticeType = "application/vnd.coastpic.late";
+
+/**
+ * Yields each frame of a body as it completes. `waited` hears how long each piece of one took, after its first.
+ * `late` hears each notice that the pictures are late.
+ */
 export async function* readFrames(
   body: ReadableStream<Uint8Array>,
   waited?: (ms: number) => void,
+  late?: () => void,
 ): AsyncGenerator<Frame> {
   const reader = body.getReader();
   let unread: Uint8Array = new Uint8Array(0);
@@ -80,7 +87,8 @@ export async function* readFrames(
       const bytes = new DataView(unread.buffer, unread.byteOffset, unread.length);
       const size = lengthBytes + bytes.getUint32(0, true);
       if (unread.length < size) break;
-      yield parseFrame(bytes, size);
+      if (size === lengthBytes) late?.();
+      else yield parseFrame(bytes, size);
       unread = unread.subarray(size);
     }
   }

@@ -2,7 +2,7 @@ import { type Area, boxText } from "../picture/area";
 import { repeat } from "./beat";
 import { pause } from "./clock";
 import { Differences, differencesType } from "./differences";
-import { type Frame, readFrames } from "./frames";
+import { type Frame, lateNoticeType, readFrames } from "./frames";
 import type { Link } from "./link";
 import type { NodeAddress } from "./messages";
 
@@ -76,6 +76,10 @@ export class Live {
       this.thin = true;
       hangUp();
     };
+    // No other node has a newer picture of the regions that this one reaches.
+    const late = () => {
+      for (const [region, atMs] of heardMs) if (atMs > -Infinity) heardMs.set(region, performance.now());
+    };
     const checkSilence = () => {
       if (performance.now() - Math.max(...heardMs.values()) > silentNodeMs) return hangUp();
       const regions = area.regions.filter(({ id }) => performance.now() - (heardMs.get(id) ?? 0) > silentRegionMs);
@@ -95,10 +99,11 @@ export class Live {
         doubts: "all",
         frames: this.thin ? "differences" : undefined,
       };
-      const { body, headers } = await this.link.open("/v1/view", query, { node, signal: connection.signal });
+      const request = { node, signal: connection.signal, headers: { Accept: `*/*, ${lateNoticeType}` } };
+      const { body, headers } = await this.link.open("/v1/view", query, request);
       for (const id of headers.get("Missing-Regions")?.split(/,\s*/) ?? []) heardMs.set(id, -Infinity);
       const differences = headers.get("Content-Type") === differencesType ? new Differences() : undefined;
-      for await (const sent of body ? readFrames(body, waited) : []) {
+      for await (const sent of body ? readFrames(body, waited, late) : []) {
         const frame = differences?.restore(sent) ?? sent;
         const shown = this.versions.get(frame.region) ?? 0;
         if (stopped.aborted || frame.version < shown) continue;
