@@ -128,12 +128,14 @@ func (e *entries) groupEntries() ([]table.Entry, error) {
 }
 
 func (e *entries) openStretch(ctx context.Context) error {
+	// The last stretch that a new half inherits may be closed during the search, which then says nothing of it.
+	awaited := e.next < e.origin.FirstSequence && e.checkInherited(e.ownNewest()) != nil
 	found, _, err := e.findFrom(ctx, e.stretchMs+stretchMs)
 	if err != nil {
 		return err
 	}
 	seal := found.seal
-	if seal == nil && e.acceptLoss() {
+	if seal == nil && !awaited && e.acceptLoss() {
 		return nil
 	}
 	if seal != nil && seal.FirstSequence > e.next && seal.AfterLoss && seal.PreviousMs == e.stretchMs && e.only == nil {
@@ -184,9 +186,6 @@ func (e *entries) findFrom(ctx context.Context, ms int64) (found finding, lostMs
 // before that. Only then: they have been deleted everywhere, and waiting would stop the sector for good.
 func (e *entries) acceptLoss() bool {
 	if e.config.Log == nil || e.only != nil { // an export says what it lacks
-		return false
-	}
-	if e.checkInherited(e.ownNewest()) != nil { // it is yet to be closed
 		return false
 	}
 	first, _, err := e.config.Log.Span(e.id)
