@@ -78,7 +78,7 @@ func (l *lane) leave() {
 // More would take threads from admission, and each holds 200 MB of a coast.
 func (r *replica) mostUnderWay(next *sector.Cut) int64 {
 	switch behind := r.stepsBehind(); {
-	case isOvertaken(next) && behind: // it would only wait between its stages
+	case r.givesWay(next) && behind: // it would only wait between its stages
 		return 1
 	case !isOvertaken(next) && !behind:
 		return math.MaxInt64
@@ -100,30 +100,39 @@ func (r *replica) letIn(ctx context.Context, l *lane, steps <-chan step, begun c
 }
 
 func (r *replica) deal(ctx context.Context, records <-chan []step, inOrder chan<- step, overtaken chan<- []step) {
+	var beforeMs int64 // when the last step was due
 	for wasOvertaken := false; ctx.Err() == nil; {
 		var late []step
 		steps := take(ctx, records)
 		for i := range steps {
-			if cut := steps[i][0]; cut.Final {
-				if isOvertaken(cut) != wasOvertaken {
-					r.awaitBacklog(ctx)
-				}
+			cut := steps[i][0]
+			if cut.Final && isOvertaken(cut) != wasOvertaken || wasOvertaken && r.dividesBetween(beforeMs, cut.DueMs()) {
+				late = handOver(ctx, overtaken, late)
+				r.awaitBacklog(ctx)
+			}
+			if beforeMs = cut.DueMs(); cut.Final {
 				wasOvertaken = isOvertaken(cut)
 				r.backlog.Add(1)
 			} else {
 				r.liveSteps.Add(1)
 			}
-			if isOvertaken(steps[i][0]) { // and so are all the record's finals
+			if isOvertaken(cut) {
 				late = append(late, steps[i])
 			} else {
 				_ = give(ctx, inOrder, steps[i])
 			}
 			steps[i] = nil // each pins its results
 		}
-		if late != nil {
-			_ = give(ctx, overtaken, late)
-		}
+		handOver(ctx, overtaken, late)
 	}
+}
+
+// handOver gives the overtaken finals of one record to their lane, and returns none.
+func handOver(ctx context.Context, overtaken chan<- []step, late []step) []step {
+	if late != nil {
+		_ = give(ctx, overtaken, late)
+	}
+	return nil
 }
 
 // relay is one stage. A step goes no further if its work fails.

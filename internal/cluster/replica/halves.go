@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"coastpic/internal/coast"
@@ -10,22 +11,37 @@ import (
 )
 
 // awaitSharedSteps holds a new half's steps back while the other half's replica has yet to run those of the whole.
-// The first would run them all unseen, and its picture would be out before theirs.
+// The first would run them all unseen, and its picture would be out before theirs. Nor can either half move until they have run.
 func (r *replica) awaitSharedSteps(ctx context.Context) {
 	d, divided := r.Layout().Origin(r.id)
 	index, _ := r.Layout().SectorIndex(d.From)
 	for ok := divided; ok; ok = sleep.For(ctx, 10*time.Millisecond) {
 		whole := r.local(index)
-		if whole == nil || sector.NextCutMs(whole.doneMs.Load()) > d.AtMs {
+		if whole == nil || whole.hasRunThrough(d.AtMs) {
 			return
 		}
 		if phase := whole.status().Phase; phase != Current && phase != CatchingUp || whole.backlog.Load()+whole.liveSteps.Load() == 0 {
 			return // it runs none
 		}
+		r.steppedMs.Store(whole.steppedMs.Load()) // so it is not taken for stuck
 		if whole.current() && r.behind(r.caughtUpMs()) == nil {
 			r.move(CatchingUp, Current, "") // its pictures are no later than the whole's, and consoles must go on getting them
 		}
 	}
+}
+
+// hasRunThrough reports whether the replica has run all the steps that were due by a time, and the overtaken finals too.
+func (r *replica) hasRunThrough(clockMs int64) bool {
+	final := r.final.Load()
+	hasFinals := r.backlog.Load() == 0 || final != nil && sector.CutMs(final.TimeMs+1000, sector.FinalRevision) > clockMs
+	return hasFinals && sector.NextCutMs(r.doneMs.Load()) > clockMs
+}
+
+// dividesBetween reports whether the sector divides after a step of one time, and before that of another.
+func (r *replica) dividesBetween(earlierMs, laterMs int64) bool {
+	return slices.ContainsFunc(r.Layout().Divisions, func(d coast.Division) bool {
+		return d.From == r.id && earlierMs <= d.AtMs && d.AtMs < laterMs
+	})
 }
 
 // Dividing returns a division that a sector has agreed to, and that some replica has yet to reach. It takes the id of either half.

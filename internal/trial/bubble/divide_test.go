@@ -172,6 +172,22 @@ func TestAnOverloadedSectorDividesAndRefusesNothing(t *testing.T) {
 	})
 }
 
+// The live steps are behind at the fork too, so the old half overtakes its finals again at once. Those of the whole must still go first.
+func TestTheHalvesOfASectorThatOvertakesAtItsForkSoonPart(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		a := startAnchorages(t, bubble.Plan{Nodes: 6, Configure: movingNothingUnasked}, 5, 5)
+		setStepCost(a.Cluster, 90*time.Millisecond) // 1.8 s in each second
+		time.Sleep(25 * time.Second)
+		a.divide()
+		time.Sleep(45 * time.Second) // the whole owes about 25 s of steps
+		if nodes := a.placement(); slices.Equal(nodes[0], nodes[1]) {
+			t.Errorf("the halves are both on %v", nodes[0])
+		}
+		a.checkNoneRefused()
+	})
+}
+
 func TestBothHalvesGoOnWhileNoHistoryCanBeWritten(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
