@@ -111,6 +111,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [scale](scale.md) | Do ten coasts fit on 20 small machines, and how is a run of that size checked? |
 | [cost-of-sectors](cost-of-sectors.md) | What do more sectors add to the cost of a report? |
 | [site-processes](site-processes.md) | How do a thousand sites run as processes, each on its own bad link? |
+| [even-sectors](even-sectors.md) | How does a new coast get sectors with even work, before any report? |
 | [planner](planner.md) | When does a sector move by itself, and by what measure? |
 | [growth](growth.md) | Who moves logs between nodes, and how does their history follow? |
 

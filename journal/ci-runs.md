@@ -71,3 +71,5 @@ It is mended, with a test that failed every time before. The 48 newest simulated
 At 1c41a23a, the newest simulated tests passed 25 times each, and all 197 were run six times. **`TestAnOverloadedSectorDividesAndRefusesNothing` fails about once in 25 runs** (1 of 6, and then 4 of about 100). It is not mended, and is unchanged.
 The new half is on time at once, but has moved only one of its three replicas when the test looks. In the trace that was read, the move waited 50 s for a node whose "history of s2 ends before the log begins".
 That node was short of cores, and the whole's finals had been put off. Probably the move now waits for history that the present has overtaken.
+
+**It is mended now, and still unchanged.** It failed 1 run of 60 before, and none of 100 after. The node that gave up had nothing to do with it: [the whole's finals had the lowest rank](dividing-in-place.md#the-finals-that-the-whole-had-put-off).

@@ -85,6 +85,22 @@ A row of regions from south to north has a wider margin in longitude than its pa
 - On real nodes, `fifty` with 2,500 vessels in its strait was late on three nodes of one core, of a busy machine. It divided, and the new half had left for three spare nodes 32 s after the fork.
   None of 5,925,477 timely reports was refused, and the slowest acknowledgement took 733 ms. The strait's half alone was still too much for one shared core, and 12% of all pictures were missed.
 
+## The finals that the whole had put off
+
+An overloaded sector overtakes its finals, and a fork ends that. Usually the old half's next final then waited for all the overtaken ones, and its live steps behind that.
+But a tick that says *behind* could come in the half second before that final. The lanes then never changed, and the whole's finals kept the lowest rank, beside three other kinds of step.
+They got a sixth of the node, so the whole's last stretch stayed open, and neither half could move. With a load of 1.4 that happened in one run of 25 to 60. With 1.8 it always did.
+
+Now no step of either half begins until the whole's have all run. And finals for which the next step waits have that step's rank, and two under way, whatever made it wait.
+
+| simulated | before | now |
+| --- | --- | --- |
+| a load of 1.8: the first replica moves after | 56 to 57 s, in 6 runs | 31 s, in 4 |
+| a load of 1.4: pictures are on time after | 49 s, in 59 runs of 60 | 44 s, in 5 |
+| a load of 1.6 for 160 s before the fork: likewise | not run | 169 s, in 3, with no scan refused |
+
+So the "5 to 7 s" above went with the hurry. **A sector that has put off its finals pays for all of them at its fork.** To keep overtaking through a fork, the reserve would need titles for the new border.
+
 ## What is left
 
 The old nodes must still run the steps from before the fork, and write that history, before either half can move.

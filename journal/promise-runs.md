@@ -547,5 +547,8 @@ The other rows held.
 
 Seeds 910000 to 910299, with 20 faults each: 299 pass. In **910127,** two nodes gave one revision 0 as `stored`, without its sources. One repeat of 130 did so again.
 There the second was a new half's first after its division, and was asked for 4 s later, amid faults. The replay began at the whole's checkpoint, never met the division, and took itself to be under other rules.
-Probably it passed over a stretch of the whole that the half had yet to inherit. The answer says that it is `stored`, and its tracks were right, but it should have been a 503. **Not mended.**
+Probably it passed over a stretch of the whole that the half had yet to inherit. The answer says that it is `stored`, and its tracks were right, but it should have been a 503.
 A first guess was a replay that ends while an earlier final waits for mail. A test made for that passed without any change.
+
+**Mended since.** A replay searched for the whole's last stretch, found none, and only then asked whether that was still to be closed. If it had closed in between, the replay took it for lost. It now asks first.
+`TestAReplayOfANewHalfNeverTakesTheLastStretchOfTheWholeForLost` closes the stretch at each question of the search in turn, and failed every time before. That this was the cause in 910127 is inferred from its trace's account above: the seed was not repeated.

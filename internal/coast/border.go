@@ -1,7 +1,6 @@
 package coast
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -50,7 +49,7 @@ func (c Coast) checkBorders() error {
 func (l *Layout) cutAlong(borders []Border, b Bounds, sites []Site) *tile {
 	first := slices.IndexFunc(borders, func(border Border) bool { return b.Contains(border.Lat, border.Lon) })
 	if first < 0 {
-		return l.divide(b, sites, cmp.Or(l.Coast.SitesPerSector, defaultSitesPerSector), l.addSector)
+		return l.addSectors(b, sites)
 	}
 	border := borders[first]
 	byLat := border.Runs == EastWest

@@ -24,6 +24,8 @@ type Coast struct {
 	SitesPerSector int `json:"sites_per_sector,omitempty"`
 	// Borders are drawn in order, before any sector that still has too many sites is cut. They are optional.
 	Borders []Border `json:"borders,omitempty"`
+	// Traffic says where the vessels are, so that sectors get even work. It is optional.
+	Traffic []Traffic `json:"traffic,omitempty"`
 }
 
 // Kind is a site's kind of sensor.
@@ -75,7 +77,7 @@ func (c Coast) check() error {
 		}
 		seen[site.ID] = true
 	}
-	return cmp.Or(checkZones(c.Zones), c.checkBorders())
+	return cmp.Or(checkZones(c.Zones), c.checkTraffic(), c.checkBorders())
 }
 
 // PlaceOf returns where a call for help lies that a site has heard without a position. A remote site's could be anywhere.

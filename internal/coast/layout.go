@@ -50,10 +50,14 @@ type tile struct {
 	heir        string // the sector that over becomes, if one divides at this seam
 }
 
-// NewLayout cuts a valid coast in two, again and again, until no tile holds too many sites.
+// NewLayout cuts a valid coast along its borders, or else by its traffic, and then in two again and again, until no tile holds too many sites.
 func NewLayout(c Coast) *Layout {
 	l := blankLayout(c)
-	l.root = l.cutAlong(c.Borders, c.Bounds, l.Coast.masts())
+	if len(c.Borders) > 0 {
+		l.root = l.cutAlong(c.Borders, c.Bounds, l.Coast.masts())
+	} else {
+		l.root = l.cutByTraffic(c.Bounds, l.Coast.masts(), l.addSectors)
+	}
 	l.nameHeirs(len(l.Sectors))
 	return l
 }
@@ -157,6 +161,10 @@ func (l *Layout) cut(b Bounds, sites []Site, line seam, half func(Bounds, []Site
 	t.below = half(below, slices.DeleteFunc(slices.Clone(sites), func(s Site) bool { return !isBelow(s) }))
 	t.over = half(over, slices.DeleteFunc(slices.Clone(sites), isBelow))
 	return t
+}
+
+func (l *Layout) addSectors(b Bounds, sites []Site) *tile {
+	return l.divide(b, sites, cmp.Or(l.Coast.SitesPerSector, defaultSitesPerSector), l.addSector)
 }
 
 func (l *Layout) addSector(b Bounds, sites []Site) *tile {

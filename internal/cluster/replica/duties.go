@@ -9,14 +9,15 @@ import (
 	"coastpic/internal/coast"
 )
 
-// Estimates gives each sector a load by the sites that stand in it. That is rough, but is known before any report, and to every node.
+// Estimates gives each sector a load by the weights of the sites that stand in it. That is rough, but is known before any report, and to every node.
 func Estimates(layout *coast.Layout) []placement.Log {
 	sectors := make([]placement.Log, len(layout.Sectors))
 	for index, s := range layout.Sectors {
 		sectors[index] = placement.Log{ID: s.ID, Load: 1}
 	}
+	weights := layout.Coast.Weights()
 	for _, site := range layout.Coast.Sites {
-		sectors[layout.SectorAt(site.Lat, site.Lon)].Load++
+		sectors[layout.SectorAt(site.Lat, site.Lon)].Load += weights[site.ID]
 	}
 	return sectors
 }
