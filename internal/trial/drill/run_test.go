@@ -68,6 +68,13 @@ func TestAHarboursNeedlessAlertsStayWithinTheirAllowance(t *testing.T) {
 	}
 }
 
+func TestEachSinkingInAHarbourRaisesAnAlert(t *testing.T) {
+	known.Bug(t, "T-971")
+	if r := drilled(t, "harbour-drill", 7); r.Met[Sinkings] < r.Owed[Sinkings] {
+		t.Errorf("%d of %d sinkings raised an alert within three minutes", r.Met[Sinkings], r.Owed[Sinkings])
+	}
+}
+
 func drilled(t *testing.T, name string, seed uint64) Result {
 	return drilledFor(t, name, seed, math.MaxInt)
 }
