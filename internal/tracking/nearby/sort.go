@@ -73,7 +73,7 @@ func cellsOf(entries []entry) cells {
 	return c
 }
 
-// of returns an entry's cell. A longitude that is no number lies in the first of its strip.
+// of returns an entry's cell.
 func (c *cells) of(e *entry) uint64 {
 	cell := uint64(uint32(e.strip-c.firstStrip)) << c.lonBits
 	switch along, last := (e.lon-c.west)*c.perDegree, uint64(1)<<c.lonBits-1; {
