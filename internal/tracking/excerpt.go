@@ -15,6 +15,7 @@ type excerpt struct {
 	sites    siteList
 	places   []int32   // beside its vessels: where each is in the whole memory
 	turns    []int64   // beside those: how many of its vessels come before
+	stepsS   []uint8   // beside those: see stepS
 	vessels  int64     // how many it has
 	ats      [][]int32 // by site: where each of its strands is among the site's
 	complete bool      // every vessel is awake, or else sleeps
@@ -45,9 +46,12 @@ func excerptOf(whole *Memory, sites siteList, roles []role, glance *glance, now 
 		}
 		e.vessels, e.complete = e.vessels+1, e.complete && (r == awake || glance.asleep[g])
 	}
-	e.before.vessels = make([]*vessel, len(e.places))
+	e.before.vessels, e.stepsS = make([]*vessel, len(e.places)), make([]uint8, len(e.places))
 	parallel.Each(len(e.places), 256, func(k int) {
 		v, o := whole.vessels[e.places[k]], &whole.outlines[e.places[k]]
+		if e.stepsS[k] = 1; o.rested {
+			e.stepsS[k] = uint8(min((now.TimeMs-o.steppedMs)/secondMs, 2*restForS))
+		}
 		roused := o.rested && !e.isPassive(k)
 		if roused || !o.isSettled() && v.refers() {
 			v = new(*v)
@@ -173,12 +177,8 @@ func (e *excerpt) turnOf(g int) int64 {
 
 // stepS returns the seconds that this step stands for to a group: more than one if it has rested.
 func (m *moment) stepS(g int) uint8 {
-	e := m.excerpt
-	if g >= len(e.places) {
-		return 1
-	}
-	if o := &e.whole.outlines[e.places[g]]; o.rested {
-		return uint8(min((m.TimeMs-o.steppedMs)/secondMs, 2*restForS))
+	if g < len(m.excerpt.stepsS) {
+		return m.excerpt.stepsS[g]
 	}
 	return 1
 }

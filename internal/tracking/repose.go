@@ -5,6 +5,7 @@ import (
 
 	"coastpic/internal/coast"
 	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/prefetch"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -71,6 +72,15 @@ func (t *strand) isPlain() bool {
 	return h.slip.stuckMs == 0 && h.idleness.forMs == 0 && h.leap == leap{} && h.creep.plainly == 0 && h.creep.firstM == [2]float32{}
 }
 
+// prefetchPending asks memory for what isPlain reads.
+func (t *strand) prefetchPending() {
+	t.prefetchTies()
+	prefetch.Value(&t.slip)
+	prefetch.Value(&t.idleness.forMs)
+	prefetch.Value(&t.creep)
+	prefetch.Value(&t.report.MMSI)
+}
+
 // catchUp mends a history that has stood still. Its velocities would have a gap, so they start afresh.
 func (t *strand) catchUp() {
 	t.claims.noteClaim(t.report, float64(t.timeMs-t.throughMs)/1000, t.timeMs-t.sinceMs)
@@ -118,9 +128,8 @@ func (t *strand) noteEstimate(e *estimate, standing scene.Standing, nowMs int64)
 
 // lieAs notes what the rules have made of a strand.
 func (t *strand) lieAs(source *scene.Source, g *scene.Group) {
-	t.asleep, t.stirred, t.say, t.dragged = false, false, source.Say, source.Standing == scene.Current && t.isDraggedFar()
+	t.asleep, t.stirred, t.say = false, false, source.Say
 	t.sharp = !source.Hearsay && 2*source.Area*source.Area < g.Cov.PositionDet()
-	t.plain = t.isPlain()
 }
 
 // roughly returns about the covariance of a strand's place at a time.

@@ -107,6 +107,11 @@ func (l siteList) strandOf(source *scene.Source) *strand {
 	return &site.strands[source.Strand-site.first]
 }
 
+// eachGroup is Scene.Each for work that reads the sources' strands. It calls prepare for each of those, once it has come.
+func (l siteList) eachGroup(s *scene.Scene, prepare func(*strand), work func(g int)) {
+	s.EachThrough(func(source *scene.Source) { prefetch.Value(l.strandOf(source)) }, func(source *scene.Source) { prepare(l.strandOf(source)) }, work)
+}
+
 // keyAt returns the key that the strand had at a time, as far as is remembered.
 func (t *strand) keyAt(timeMs int64) Key {
 	if timeMs < t.relabelledMs {
