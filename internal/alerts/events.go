@@ -136,7 +136,7 @@ func (f *fleet) heirByMMSI(l *lost) (heir int, found bool) {
 	fits := func(i int) bool {
 		return (l.LostMs == f.timeMs || !f.vessels[i].wasThereAt(mmsi, l.Vessel.SeenMs)) && l.couldHaveReached(&f.tracks[i], f.timeMs)
 	}
-	if heir, found = f.byMMSI.get(mmsi); !found || fits(heir) {
+	if heir, found = f.byMMSI.Get(mmsi); !found || fits(heir) {
 		return heir, found
 	}
 	if k := slices.IndexFunc(f.namesakes[mmsi], fits); k >= 0 {

@@ -54,7 +54,7 @@ func (e *entry) attach(f *fleet) {
 // ownMMSI returns the MMSI that a vessel has or has had, unless it has lost that to another track: it was then only its neighbour's.
 func (f *fleet) ownMMSI(place int) uint32 {
 	mmsi := f.vessels[place].MMSI
-	if _, borne := f.byMMSI.get(mmsi); borne && f.tracks[place].MMSI != mmsi {
+	if _, borne := f.byMMSI.Get(mmsi); borne && f.tracks[place].MMSI != mmsi {
 		return 0
 	}
 	return mmsi
@@ -217,7 +217,7 @@ func (f *fleet) holderOf(note *entry) (holder string, byMMSI bool) {
 
 // returned finds a note's ship by its MMSI. One that was already there when that ship was last seen is only a namesake.
 func (f *fleet) returned(note *entry) (place int, back bool) {
-	i, shown := f.byMMSI.get(note.MMSI)
+	i, shown := f.byMMSI.Get(note.MMSI)
 	if !shown || f.tracks[i].Flags&api.MMSIConflict != 0 || f.tracks[i].ID == note.holderAt(Now) {
 		return 0, false
 	}

@@ -70,7 +70,7 @@ func (f *fleet) takeWakes(kept, told []Wake) (unused []Wake) {
 	for _, w := range kept[max(0, len(kept)-mostWakes):] {
 		i, back := f.place(f.register.Present(w.ID))
 		if !back {
-			i, back = f.byMMSI.get(w.MMSI)
+			i, back = f.byMMSI.Get(w.MMSI)
 		}
 		switch {
 		case f.timeMs-w.TimeMs > unseenCourseMs, back && f.vessels[i].ToldWakeMs >= w.TimeMs:

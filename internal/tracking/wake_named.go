@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"coastpic/api"
+	"coastpic/internal/tracking/lookup"
 	"coastpic/internal/tracking/parallel"
 )
 
@@ -113,7 +114,7 @@ func (w *waking) wakeNamesakes() {
 	recall := func(id ID) { w.raise(w.before.placeOf(id), passive) }
 	for _, found := range w.findTies() {
 		for _, mmsi := range found.mmsis {
-			named[mmsi] = true
+			named.Add(mmsi)
 		}
 		for _, g := range found.places {
 			w.raise(g, passive)
@@ -126,7 +127,7 @@ func (w *waking) wakeNamesakes() {
 		if !w.outlines[g].isSettled() || w.outlines[g].listsIDs {
 			v := w.before.vessels[g]
 			for _, mmsi := range [...]uint32{v.mmsi, v.bondMMSI, v.restedMMSI, v.told.mmsi} {
-				named[mmsi] = true
+				named.Add(mmsi)
 			}
 			for _, id := range v.was {
 				recall(id)
@@ -134,7 +135,7 @@ func (w *waking) wakeNamesakes() {
 		}
 	}
 	for g := range int32(len(w.outlines)) {
-		if mmsi := w.outlines[g].mmsi; w.roles[g] != awake && mmsi != 0 && named[mmsi] {
+		if mmsi := w.outlines[g].mmsi; w.roles[g] != awake && mmsi != 0 && named.Has(mmsi) {
 			w.wake(g)
 		}
 	}
@@ -170,16 +171,16 @@ func (w *waking) findTies() []ties {
 	return bySite
 }
 
-func (w *waking) missingOrDoubted() map[uint32]bool {
-	named := map[uint32]bool{}
+func (w *waking) missingOrDoubted() *lookup.Table[uint32] {
+	named := lookup.New[uint32](len(w.outlines))
 	for k := range w.before.gone {
-		named[w.before.gone[k].mmsi] = true
+		named.Add(w.before.gone[k].mmsi)
 	}
 	for _, d := range slices.Concat(w.before.distrusted, w.now.Leaps) {
-		named[d.MMSI] = true
+		named.Add(d.MMSI)
 	}
 	for _, s := range w.now.Silences {
-		named[s.MMSI] = true
+		named.Add(s.MMSI)
 	}
 	return named
 }
