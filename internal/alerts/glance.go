@@ -66,17 +66,10 @@ const batch, fetchedAhead = 256, 8
 
 // inBatches returns what some work makes of each batch of [0, n), in order. The batches are the same on any number of cores.
 func inBatches[T any](n int, work func(first, end int) T) []T {
-	made := make([]T, (n+batch-1)/batch)
-	parallel.Ranges(n, batch, func(first, end int) { made[first/batch] = work(first, end) })
-	return made
+	return parallel.Batches(n, batch, work)
 }
 
 // gather joins what some work appends for each of [0, n), in order.
 func gather[T any](n int, work func(found []T, k int) []T) []T {
-	return slices.Concat(inBatches(n, func(first, end int) (found []T) {
-		for k := first; k < end; k++ {
-			found = work(found, k)
-		}
-		return found
-	})...)
+	return parallel.Gather(n, batch, work)
 }

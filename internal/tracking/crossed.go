@@ -38,9 +38,9 @@ func (v *vessel) mayBeCrossed(g int32, shown []bool, s *scene.Scene, sites siteL
 // If one is a boat, no other track would stand for it.
 func showUnexplained(vessels []vessel, s *scene.Scene) {
 	const leastExistence, gate = 0.05, 12 // the second is a squared distance
-	for g := range vessels {
+	for _, g := range where(vessels, func(v *vessel, _ int32) bool { return !v.shown && v.host == none }) {
 		v, group := &vessels[g], &s.Groups[g]
-		if v.shown || v.host != none || v.existence < leastExistence || group.Voices < 2 {
+		if v.existence < leastExistence || group.Voices < 2 {
 			continue
 		}
 		echo := s.SharpestEcho(group)

@@ -18,20 +18,23 @@ const justMetMs = 30_000
 
 // flagHiders marks the vessels that may be hiding another.
 func flagHiders(vessels []vessel, s *scene.Scene, now *moment) {
-	for g := range vessels {
-		v := &vessels[g]
-		if v.host != none && v.mayBeAVessel(&s.Groups[g], &vessels[v.host], now) {
-			vessels[v.host].ambiguous = true
-		}
+	for _, g := range where(vessels, func(v *vessel, g int32) bool {
+		return v.host != none && v.mayBeAVessel(&s.Groups[g], &vessels[v.host], now)
+	}) {
+		vessels[vessels[g].host].ambiguous = true
+	}
+	eachOf(vessels, func(v *vessel, g int32) {
 		if v.dwarfsItsBroadcast() || v.mayBeTwoBoats(&s.Groups[g], s) || v.dark && now.TimeMs-v.metMs < justMetMs {
 			v.ambiguous = true
 		}
 		if v.mayBeAShiftedDouble(&s.Groups[g], s, now) {
 			v.ambiguous = true
 		}
-		if v.shown && v.dark && v.feeds < corroborated && isUnderWay(&s.Groups[g]) {
-			flagAlongside(int32(g), vessels, s)
-		}
+	})
+	for _, g := range where(vessels, func(v *vessel, g int32) bool {
+		return v.shown && v.dark && v.feeds < corroborated && isUnderWay(&s.Groups[g])
+	}) {
+		flagAlongside(g, vessels, s)
 	}
 }
 
@@ -51,9 +54,9 @@ func (v *vessel) mayBeAShiftedDouble(g *scene.Group, s *scene.Scene, now *moment
 
 // flagForLeftovers marks the vessel nearest to each group that is hidden as a second track, though a site goes on getting echoes of it.
 func flagForLeftovers(vessels []vessel, s *scene.Scene, now *moment) {
-	for g := range int32(len(vessels)) {
+	for _, g := range where(vessels, func(v *vessel, _ int32) bool { return !v.shown && v.host == none }) {
 		v, group := &vessels[g], &s.Groups[g]
-		if v.shown || v.host != none || v.leftOver <= likelyLeftOver || group.Standing == scene.Ended || group.Voices == 0 {
+		if v.leftOver <= likelyLeftOver || group.Standing == scene.Ended || group.Voices == 0 {
 			continue
 		}
 		if e := evidenceOf(v, group, s, now); e.isFollowed(group.Standing) {
@@ -67,16 +70,16 @@ func flagForLeftovers(vessels []vessel, s *scene.Scene, now *moment) {
 // flagAbsorbers marks the vessels that list the id of a hidden one which is still reported.
 func flagAbsorbers(vessels []vessel, s *scene.Scene) {
 	hidden := map[ID]bool{}
-	for g := range vessels {
-		if v := &vessels[g]; v.isHidden() && v.everShown && s.Groups[g].Standing == scene.Current {
-			hidden[v.id] = true
-		}
+	for _, g := range where(vessels, func(v *vessel, g int32) bool {
+		return v.isHidden() && v.everShown && s.Groups[g].Standing == scene.Current
+	}) {
+		hidden[vessels[g].id] = true
 	}
-	for g := range vessels {
-		if v := &vessels[g]; slices.ContainsFunc(v.was[:], func(id ID) bool { return id != 0 && hidden[id] }) {
+	eachOf(vessels, func(v *vessel, _ int32) {
+		if slices.ContainsFunc(v.was[:], func(id ID) bool { return id != 0 && hidden[id] }) {
 			v.ambiguous = true
 		}
-	}
+	})
 }
 
 // flagAlongside marks a craft that one feed alone sees, and the vessels within a boat's length that it may yet be a part of.

@@ -42,8 +42,8 @@ func outlinesOf(vessels []vessel, s *scene.Scene, sites siteList, now *moment) [
 			vessels[g].fallAsleep(&outlines[g].rest, &s.Groups[g], s, sites, now)
 		}
 	})
-	for g := range int32(len(vessels)) {
-		v, group, o := &vessels[g], &s.Groups[g], &outlines[g]
+	eachOf(vessels, func(v *vessel, g int32) {
+		group, o := &s.Groups[g], &outlines[g]
 		if e := now.excerpt; group.Passive {
 			last := &e.glance.outlines[e.places[g]]
 			o.rest = last.rest
@@ -63,8 +63,8 @@ func outlinesOf(vessels []vessel, s *scene.Scene, sites siteList, now *moment) [
 		o.Point, o.spread = group.Point, [3]float32{float32(place.EE), float32(place.EN), float32(place.NN)}
 		o.speedVariance = float32((group.Cov[gaussian.UU] + group.Cov[gaussian.VV]) / 2)
 		v.outline(o, g)
-	}
-	for g := range vessels { // a vessel that another refers to stays awake
+	})
+	for _, g := range where(vessels, func(v *vessel, _ int32) bool { return v.refers() }) { // a vessel that another refers to stays awake
 		for _, other := range vessels[g].others() {
 			if *other != none {
 				outlines[*other].dueMs = 0

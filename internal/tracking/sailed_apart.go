@@ -89,8 +89,8 @@ func (o *opening) hasWidenedAsStated(d gaussian.Vector, noise gaussian.Plane) bo
 
 // showSailedApart gives those echoes a track of their own. Each of the two is ambiguous, and its ellipse reaches the other.
 func showSailedApart(parts []listedPart, vessels []vessel, s *scene.Scene, sites siteList, now *moment) ([]listedPart, []vessel) {
-	for g := range int32(len(vessels)) {
-		if !vessels[g].opening.holdsTwo || !vessels[g].shown || vessels[g].id == 0 || s.Groups[g].Side != 0 {
+	for _, g := range where(vessels, func(v *vessel, _ int32) bool { return v.opening.holdsTwo }) {
+		if !vessels[g].shown || vessels[g].id == 0 || s.Groups[g].Side != 0 {
 			continue
 		}
 		members := echoesThatLeft(&s.Groups[g], s, sites, now)

@@ -30,20 +30,15 @@ func (l *gapList) doubtLeavers(vessels []vessel, nowMs int64) {
 	hasMet := func(v *vessel) bool { return v.metMs != 0 && nowMs-v.metMs <= doubtListedMs }
 	hasLeft := func(v *vessel) bool { return v.renamedMs == nowMs || v.unsureMs < v.renamedMs && l.of(v.id) != nil }
 	leavers := map[ID][]*vessel{}
-	for g := range vessels {
-		if v := &vessels[g]; hasLeft(v) && mayBeEither(v) {
-			for _, origin := range v.was {
-				if origin != 0 {
-					leavers[origin] = append(leavers[origin], v)
-				}
+	for _, g := range where(vessels, func(v *vessel, _ int32) bool { return hasLeft(v) && mayBeEither(v) }) {
+		for _, origin := range vessels[g].was {
+			if origin != 0 {
+				leavers[origin] = append(leavers[origin], &vessels[g])
 			}
 		}
 	}
-	for g := 0; g < len(vessels) && len(leavers) > 0; g++ {
+	for _, g := range where(vessels, func(v *vessel, _ int32) bool { return len(leavers) > 0 && mayBeEither(v) && leavers[v.id] != nil }) {
 		left := &vessels[g]
-		if !mayBeEither(left) {
-			continue
-		}
 		for _, v := range leavers[left.id] {
 			if v != left && (hasMet(left) || hasMet(v)) {
 				v.mayBe(left, nowMs)

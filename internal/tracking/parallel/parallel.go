@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -67,4 +68,21 @@ func Each(n, grain int, work func(i int)) {
 			work(i)
 		}
 	})
+}
+
+// Batches returns what some work makes of each range of [0, n), in order. The ranges are the same on any number of cores.
+func Batches[T any](n, grain int, work func(first, end int) T) []T {
+	made := make([]T, (n+grain-1)/grain)
+	Ranges(n, grain, func(first, end int) { made[first/grain] = work(first, end) })
+	return made
+}
+
+// Gather joins what some work appends for each of [0, n), in order.
+func Gather[T any](n, grain int, work func(found []T, i int) []T) []T {
+	return slices.Concat(Batches(n, grain, func(first, end int) (found []T) {
+		for i := first; i < end; i++ {
+			found = work(found, i)
+		}
+		return found
+	})...)
 }
