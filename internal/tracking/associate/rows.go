@@ -22,7 +22,7 @@ type turn struct {
 func (c *cluster) listRows(t *turn) {
 	c.rows, c.options = c.rows[:0], c.options[:0]
 	for k, i := range t.sources {
-		o, costs, first := c.openRow(i), &c.costsOf[t.first+k], len(c.costs)
+		o, costs, first := c.openRow(i, c.termsOf[t.first+k]), &c.costsOf[t.first+k], len(c.costs)
 		if o.sinceMoves = t.moves; !c.hasChanged(o.Group, t.moves) {
 			o.former = c.costs[costs[0]:costs[1]]
 		}
@@ -54,10 +54,17 @@ type openRow struct {
 	alone, revives bool
 }
 
-func (c *cluster) openRow(i int32) openRow {
+// terms are the parts of a source's costs that no move changes.
+type terms struct{ vagueness, doubling float64 }
+
+func (c *cluster) terms(source *scene.Source) terms {
+	return terms{portable.Log(16 * source.Cov.Det()), float64(2 * againstDouble(source, c.Sites[source.Site].Doubling))}
+}
+
+func (c *cluster) openRow(i int32, t terms) openRow {
 	const rounding = 0.01
 	source := &c.Sources[i]
-	own, vagueness := source.Group, portable.Log(16*source.Cov.Det())
+	own, vagueness := source.Group, t.vagueness
 	peers := c.othersIn(own)
 	o := openRow{Source: source, alone: peers.Voices == 0 || peers.Standing == scene.Ended}
 	o.row = row{source: i, first: int32(len(c.options)), fallback: max(aloneCost, vagueness+leastGate), fallbackGroup: none}
@@ -67,7 +74,7 @@ func (c *cluster) openRow(i int32) openRow {
 	if o.alone && source.TenureS > 0 {
 		o.fallback -= float64(loneLoyalty * clarity(source))
 	}
-	o.limit, o.doubling = o.fallback, float64(2*againstDouble(source, c.Sites[source.Site].Doubling))
+	o.limit, o.doubling = o.fallback, t.doubling
 	// The determinant of a sum is no less than that of either covariance.
 	if o.gate = o.limit - vagueness + ln16 + rounding; source.MMSI != 0 {
 		o.gate += sameBroadcast
