@@ -134,7 +134,7 @@ func (a audit) run(ctx context.Context, g *grader) *Result {
 	}
 	for _, check := range []func(*findings){
 		a.checkReports, a.checkSources, a.checkContents, a.checkDisputes, a.checkStored, a.checkDrawings, a.checkOrder, a.checkRevisions,
-		a.checkDistress, a.checkFreshExports, a.checkTrails, a.checkDenials,
+		a.checkDistress, a.checkFreshExports, a.checkTrails, a.checkDenials, a.checkFixes, a.checkZoneRules,
 	} {
 		tasks.Go(func() { check(a.findings) })
 	}

@@ -49,11 +49,13 @@ const (
 	BordersFlagged  Promise = "border and unheard are said where they are due"
 	FinalsHearAll   Promise = "a final says unheard only after an outage"
 	RevokedForGood  Promise = "a revoked token stays refused"
+	FixesShown      Promise = "a late fix's vessel is shown once, with its true age"
+	BreachesAlerted Promise = "a breach of a zone's rule raises one alert"
 )
 
 var owed = []Promise{
 	EverySecond, NoLabelLeftOut, BroadcastsShown, VesselsShown, NoneDropped, WholeTrails, IDsLast, DistressAlerted, WholeExports,
-	RevokedForGood, BordersFlagged, FinalsHearAll,
+	RevokedForGood, BordersFlagged, FinalsHearAll, FixesShown, BreachesAlerted,
 }
 
 // owedAtAnyPace leaves out IDsLast, since a slow machine makes outages, and in those a vessel can change its course or its labels.
@@ -62,6 +64,7 @@ var owedAtAnyPace = []Promise{NoLabelLeftOut, BroadcastsShown, WholeExports, Rev
 // occasional are the promises about a fault, a console, a vessel or an administrator that a run need not have.
 var occasional = []Promise{
 	NoneWithoutQuorum, DisputesUnserved, TakeoversKeepAll, NoLabelLeftOut, BroadcastsShown, WholeTrails, DistressAlerted, RevokedForGood,
+	FixesShown, BreachesAlerted,
 }
 
 // What is counted, and fails no run.

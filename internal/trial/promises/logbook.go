@@ -20,6 +20,8 @@ type logbook struct {
 	alerts       map[telling]string   // each with the node that first told it so
 	forgotten    []string             // acknowledgements that a later list lacked
 	distress     map[string]api.Alert // by id
+	breaches     map[string]api.Alert // of zones' rules, by id
+	zones        []api.Zone           // as they stand in the end
 }
 
 // telling is an alert as some list had it.
@@ -32,7 +34,9 @@ type telling struct {
 }
 
 func newLogbook() *logbook {
-	return &logbook{acknowledged: map[string]bool{}, alerts: map[telling]string{}, distress: map[string]api.Alert{}}
+	return &logbook{
+		acknowledged: map[string]bool{}, alerts: map[telling]string{}, distress: map[string]api.Alert{}, breaches: map[string]api.Alert{},
+	}
 }
 
 func tellingOf(alert api.Alert) telling {
@@ -63,6 +67,9 @@ func (l *logbook) listed(node string, alerts []api.Alert) {
 		if alert.Kind == api.AlertDistress {
 			l.distress[alert.ID] = alert
 		}
+		if alert.Rule != "" {
+			l.breaches[alert.ID] = alert
+		}
 		if l.acknowledged[alert.ID] && alert.Acknowledged == nil {
 			l.forgotten = append(l.forgotten, fmt.Sprintf("%s listed alert %s as unacknowledged, after that was confirmed", node, alert.ID))
 		}
@@ -74,6 +81,7 @@ func (a audit) checkBooks(ctx context.Context) {
 	books := a.readBooks(ctx)
 	for name, b := range books {
 		a.logbook.listed(name, b.Alerts)
+		a.logbook.zones = b.Zones
 		if a.findings.examined(WholeLists, 1); b.CompleteFromMs != 0 {
 			a.findings.broken(WholeLists, "%s lists %d alerts, and may lack those before %d", name, len(b.Alerts), b.CompleteFromMs)
 		}

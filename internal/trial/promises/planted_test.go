@@ -171,7 +171,7 @@ var breaks = []planted{
 
 func TestEachPlantedBreakIsCaught(t *testing.T) {
 	for _, promise := range allPromises {
-		if !slices.ContainsFunc(slices.Concat(breaks, owedBreaks), func(b planted) bool { return b.promise == promise }) {
+		if !slices.ContainsFunc(slices.Concat(breaks, owedBreaks, fixBreaks, zoneBreaks), func(b planted) bool { return b.promise == promise }) {
 			t.Errorf("plant a break of %q", promise)
 		}
 	}

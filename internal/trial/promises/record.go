@@ -38,7 +38,8 @@ type record struct {
 	pictures map[pictureName][]*picture
 	stored   []*picture // those that came without their sources
 	drawings []drawing
-	calls    map[uint32]call // by MMSI
+	calls    map[uint32]call      // by MMSI
+	fixes    map[uint32][]lateFix // by MMSI, with an entry for each of which one was sent
 	exports  []freshExport
 	denials  []denial
 	trails   []trail
@@ -123,6 +124,7 @@ type picture struct {
 	tracks          []track
 	renamings       []renaming
 	unheard         []string
+	fixed           []fixedTrack
 }
 
 type source struct {
@@ -135,7 +137,7 @@ func newRecord(layout *coast.Layout, startMs int64, shelf *shelf) *record {
 	r := &record{
 		layout: layout, startMs: startMs, logbook: newLogbook(), shelf: shelf, revoked: &revocations{refused: map[attempt]bool{}},
 		streams: map[int]*stream{}, pictures: map[pictureName][]*picture{},
-		calls: map[uint32]call{}, doubtsMs: map[int64]int64{}, aheadMs: map[int64]int64{},
+		calls: map[uint32]call{}, fixes: map[uint32][]lateFix{}, doubtsMs: map[int64]int64{}, aheadMs: map[int64]int64{},
 		retries: map[retry]int{}, revisionsDue: map[pictureName]int64{},
 	}
 	for range layout.Coast.Sites {
@@ -196,6 +198,9 @@ func (r *record) sending(sent *api.Scan, atMs int64) {
 		track := &sent.Tracks[i]
 		if s.find(track) != nil {
 			continue
+		}
+		if r.isLateFix(sent.Site, track) {
+			r.expectFix(track.MMSI)
 		}
 		one := identify(track)
 		one.sentMs, one.savedMs, one.refusedMs = int32(atMs-s.timeMs), never, never
@@ -268,7 +273,7 @@ func (r *record) served(got *api.Picture, from string, atMs int64) bool {
 			return false
 		}
 	}
-	r.pictures[name] = append(r.pictures[name], p)
+	r.pictures[name], p.fixed = append(r.pictures[name], p), r.fixedTracksOf(got)
 	r.mutex.Unlock()
 	p.sources = r.shelf.put(r.sourcesOf(got))
 	p.tracks, p.renamings = tracksOf(got)

@@ -46,6 +46,7 @@ func (r *record) enter(regionIndex int, lines *run, f *findings) {
 			one.accepted, savedMs = one.accepted+1, min(savedMs, one.savedMs)
 			one.loggedMs = int32(lines.LoggedMs - s.timeMs)
 			r.noteCall(lines, &lines.reports[i])
+			r.noteFix(lines, &lines.reports[i])
 			one.home = uint16(then.RegionAt(then.Regions[regionIndex].Sector, lines.reports[i].Lat, lines.reports[i].Lon))
 			if int(one.home) != regionIndex {
 				f.broken(TrueVerdicts, "%s lists label %s of %v, which lies in %s", id, label, s, r.layout.Regions[one.home].ID)

@@ -32,6 +32,7 @@ type story struct {
 	faults          []Fault
 	secondBook      func(*book) // changes what the second node lists
 	alerts          []api.Alert // beside the one that every story has
+	zones           []api.Zone  // of the coast file
 	freshSkips      int         // as secondNodeSkips, for an export of the present
 	admissions      []bool      // of a revoked token by one node, during the run
 	admitsInTheEnd  bool
@@ -193,6 +194,7 @@ func (s *story) book() book {
 	return book{
 		Acts:   []api.Act{seen, note},
 		Alerts: append([]api.Alert{{ID: "A1", Kind: api.AlertZone, RaisedMs: s.run.StartMs + 3000, EndedMs: s.run.StartMs + 9000, Acknowledged: new(seen.Signature())}}, s.alerts...),
+		Zones:  s.zones,
 		Notes:  []api.Note{{Track: "T1", Text: note.Text, Signature: note.Signature()}},
 	}
 }

@@ -16,10 +16,11 @@ type trackID = unique.Handle[string]
 
 // track is what is kept of one in a picture: enough to find it in another region's or second's, and to say where.
 type track struct {
-	id       trackID
-	lat, lon float32
-	sources  int32 // how many of its picture's are its own, after those of the tracks before it
-	border   bool
+	id        trackID
+	lat, lon  float32
+	sources   int32 // how many of its picture's are its own, after those of the tracks before it
+	border    bool
+	plainShip bool
 }
 
 func (t track) String() string { return fmt.Sprintf("%s (%.5f, %.5f)", t.id.Value(), t.lat, t.lon) }
@@ -34,7 +35,7 @@ func tracksOf(got *api.Picture) (tracks []track, renamings []renaming) {
 	tracks = make([]track, len(got.Tracks))
 	for i := range got.Tracks {
 		t := &got.Tracks[i]
-		tracks[i] = track{unique.Make(t.ID), float32(t.Lat), float32(t.Lon), int32(len(t.Sources)), t.Flags&api.Border != 0}
+		tracks[i] = track{unique.Make(t.ID), float32(t.Lat), float32(t.Lon), int32(len(t.Sources)), t.Flags&api.Border != 0, isPlainShip(t)}
 		for k, was := range slices.Concat(t.Was, t.MaybeWas) {
 			renamings = append(renamings, renaming{unique.Make(was), tracks[i].id, k >= len(t.Was)})
 		}

@@ -1,0 +1,41 @@
+package promises
+
+import (
+	"slices"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/sector"
+)
+
+var fixBreaks = []planted{
+	{"a remote vessel is left out", FixesShown, alterRemote(func(p *api.Picture, at int) { p.Tracks = slices.Delete(p.Tracks, at, at+1) })},
+	{"a remote vessel seems newer than its fix", FixesShown, alterRemote(func(p *api.Picture, at int) { p.Tracks[at].SeenMs = p.TimeMs })},
+	{"a remote vessel lacks its newest fix", FixesShown, alterRemote(func(p *api.Picture, at int) { p.Tracks[at].SeenMs -= 1000 })},
+	{"a remote vessel is shown twice", FixesShown, alterRemote(func(p *api.Picture, at int) {
+		p.Tracks = append(p.Tracks, p.Tracks[at])
+		otherID(&p.Tracks[at])
+	})},
+}
+
+// alterRemote changes the last final that has a remote vessel.
+func alterRemote(change func(p *api.Picture, at int)) func(*story) {
+	return func(s *story) {
+		for i, p := range slices.Backward(s.pictures) {
+			at := slices.IndexFunc(p.Tracks, func(t api.Track) bool { return t.Flags&api.Remote != 0 })
+			if at >= 0 && p.Revision == sector.FinalRevision {
+				s.pictures[i] = altered(p, func(p *api.Picture) { change(p, at) })
+				return
+			}
+		}
+		panic("the story has no remote vessel")
+	}
+}
+
+func TestEachPlantedBreakOfALateFixIsCaught(t *testing.T) {
+	perfect := storyIn(t, "offshore", 40)
+	if row := perfect.clone().check(t).finding(FixesShown); row.Broken > 0 || row.Examined == 0 {
+		t.Fatalf("a perfect cluster has %+v", row)
+	}
+	plantEach(t, perfect, fixBreaks)
+}
