@@ -95,6 +95,8 @@ type Site struct {
 	// Independent means that it has a sensor of its own, and passes on no other site's tracks.
 	Independent bool      `json:"independent,omitempty"`
 	Tolerance   Tolerance `json:"tolerance,omitzero"`
+	// Moving means that it is carried by a boat or an aircraft. Lat and Lon are then its base.
+	Moving bool `json:"moving,omitempty"`
 }
 
 // Tolerance is the most by which a site may be out of line. A track's BoundM holds within it. A zero stands for the default.

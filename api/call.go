@@ -1,13 +1,10 @@
 package api
 
 import (
-	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"math"
 	"strings"
-
-	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // Call is a call for help, of any age. No flaw makes a decoder refuse one: a field that cannot be true is dropped, and the call stands.
@@ -118,8 +115,7 @@ func (c *Call) put(b []byte) []byte {
 	b, start := openNested(b, callsField)
 	b = putInteger(putInteger(putString(b, 1, c.Kind), 2, c.MMSI), 3, c.HeardMs)
 	if c.Located() {
-		b = binary.LittleEndian.AppendUint64(putTag(b, 4, protowire.Fixed64Type), math.Float64bits(c.Lat.Value))
-		b = binary.LittleEndian.AppendUint64(putTag(b, 5, protowire.Fixed64Type), math.Float64bits(c.Lon.Value))
+		b = putGiven(putGiven(b, 4, c.Lat), 5, c.Lon)
 	}
 	return closeNested(putInteger(putString(b, 6, c.Text), 7, c.PositionAgeMs), start)
 }

@@ -14,6 +14,10 @@ func FuzzArrival(f *testing.F) {
 	fuzzBothForms[api.Arrival](f, `{"received_ms":1798761600500,"scan":`+scanText+`}`)
 }
 
+func FuzzOrigin(f *testing.F) {
+	fuzzBothForms[api.Scan](f, `{"site":"a","time_ms":1,"tracks":[],"origin":{"lat":0,"lon":-1.5,"sigma_m":0,"heading_sigma_deg":0.4}}`)
+}
+
 func FuzzPicture(f *testing.F) { fuzzBothForms[api.Picture](f, pictureText) }
 
 func FuzzAcknowledgement(f *testing.F) {

@@ -1209,8 +1209,20 @@ components:
         time_ms: {type: integer}
         tracks: {type: array, items: {$ref: "#/components/schemas/Report"}}
         calls: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Call"}}
+        origin: {$ref: "#/components/schemas/Origin"}
         thinned: {type: boolean, description: "The site sends each vessel less often, to fit its link. It is not logged."}
         untimed: {type: boolean, description: "The sensor states no times, so its positions may be older than they seem. It is not logged."}
+    Origin:
+      description: >-
+        Where a sensor that moves was. Its errors are added to the covariance of each report of a radar or a camera, before that is logged.
+        One that cannot be true makes those reports invalid. A call with no position lies here.
+      type: object
+      required: [lat, lon]
+      properties:
+        lat: {type: number}
+        lon: {type: number}
+        sigma_m: {type: number, default: 15, minimum: 0, maximum: 10000}
+        heading_sigma_deg: {type: number, default: 0.5, minimum: 0, maximum: 20}
     Call:
       description: A call for help, of any age. A field that cannot be true is dropped, and the call stands.
       type: object
@@ -1550,6 +1562,7 @@ components:
         range_m: {type: number}
         min_sigma_m: {type: number}
         independent: {type: boolean, description: "It has a sensor of its own, and passes on no other site's tracks."}
+        moving: {type: boolean, description: "A boat or an aircraft carries it, and `lat` and `lon` are its base. Its silence is no evidence."}
         tolerance: {description: How far out of line it may be., properties: {bearing_deg: {type: number}, range_m: {type: number}, position_m: {type: number}, clock_s: {type: number}}}
     Limits:
       description: >-
@@ -1573,6 +1586,7 @@ components:
             delay_ms: {type: integer, description: How old its scans are when they first arrive.}
             counts: {$ref: "#/components/schemas/Counts"}
             unusable_scans: {type: integer}
+            origin: {$ref: "#/components/schemas/Origin", description: As its newest scan says.}
             thinned: {type: boolean, description: As its newest scan says.}
             untimed: {type: boolean, description: As its newest scan says.}
             last_refusal: {type: string}

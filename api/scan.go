@@ -21,6 +21,8 @@ type Scan struct {
 	TimeMs int64    `json:"time_ms"`
 	Tracks []Report `json:"tracks"`
 	Calls  []Call   `json:"calls,omitempty"`
+	// Origin is for a sensor that moves. It is logged with calls, and reports are logged with its errors added to theirs.
+	Origin *Origin `json:"origin,omitempty"`
 	// Untimed says that the site's sensor states no times, so that its positions may be older than they seem. It is not logged.
 	Untimed bool `json:"untimed,omitempty"`
 	// Thinned says that the site's link is too thin for all its reports, so that it sends each vessel less often. It is not logged.

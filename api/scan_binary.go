@@ -67,6 +67,9 @@ func (s *Scan) put(b []byte) []byte {
 	if s.Thinned {
 		b = putInteger(b, 6, 1)
 	}
+	if s.Origin != nil {
+		b = s.Origin.put(b)
+	}
 	return b
 }
 
@@ -98,6 +101,8 @@ func (s *Scan) take(data []byte, mostTracks int) error {
 			s.Untimed = w.integer() != 0
 		case 6:
 			s.Thinned = w.integer() != 0
+		case originField:
+			s.Origin = takeOrigin(w.bytes())
 		}
 	}
 	if w.err != nil {

@@ -54,6 +54,9 @@ func (s *Scan) AppendJSON(b []byte) []byte {
 	if len(s.Calls) > 0 {
 		b = writeList(b, `,"calls":`, s.Calls, (*Call).write)
 	}
+	if s.Origin != nil {
+		b = s.Origin.write(b)
+	}
 	if s.Thinned {
 		b = append(b, `,"thinned":true`...)
 	}
@@ -92,6 +95,8 @@ func (s *Scan) read(j *jsonReader, mostTracks int) {
 			s.Tracks, seen = readTracks(j, s.emptied().Tracks, mostTracks, (*Report).read), seen|4
 		case "calls":
 			s.readCalls(j)
+		case "origin":
+			s.Origin = readOrigin(j)
 		case "thinned":
 			s.Thinned = !j.null() && j.boolean("thinned")
 		case "untimed":

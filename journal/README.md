@@ -27,6 +27,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [averaging](averaging.md) | Any weights are honest, so which mean is the most accurate, and what ellipse goes with it? |
 | [speed-state](speed-state.md) | Where does the tracker's garbage come from, and why is its state not in place? |
 | [sleep](sleep.md) | What does an ocean of slow broadcasts cost? |
+| [moving sensors](moving-sensors.md) | How does a patrol boat's radar enter the picture, when its own place and heading are in doubt? |
 | [late fixes](late-fixes.md) | Where is a vessel an hour after its fix, and what do 200,000 such vessels cost? |
 | [rest](rest.md) | Which vessels can the rules pass over, and what does the whole coast cost then? |
 | [rounds](rounds.md) | Why is a vessel awake, why do hulls not rest, and what makes the rules cheaper for those that cannot? |

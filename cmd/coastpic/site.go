@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"coastpic/api"
 	"coastpic/internal/cluster/launch"
 	"coastpic/internal/formats/asterix"
 	"coastpic/internal/formats/radar"
@@ -118,6 +119,11 @@ func (s *sensorFlags) addTo(flags *pflag.FlagSet) {
 	// of the kind remote (journal/late-fixes.md).
 	flags.BoolVar(&s.remote, "remote", false, "ais, csv: the feed is of satellites, LRIT or VMS; a file is then read at once, and keeps its times")
 	flags.Float64SliceVar(&s.antenna, "antenna", nil, "radar, asterix 010 and 048: its LAT,LON")
+	// It shows a patrol boat's targets, which are otherwise refused. Off, since a spoofed receiver beside a shore radar would then move all its
+	// targets. Turn it on for a site that is "moving" (journal/moving-sensors.md).
+	flags.BoolVar(&s.radar.Moving, "moving", false, "radar: it is on a ship, whose GLL, GGA, GNS or RMC on the same feed take the place of --antenna")
+	flags.Float64Var(&s.radar.PlaceSigmaM, "place-sigma", radar.Typical.PlaceSigmaM, "with --moving: the error of the ship's position, in metres")
+	flags.Float64Var(&s.radar.HeadingSigmaDegrees, "heading-sigma", radar.Typical.HeadingSigmaDegrees, "with --moving: the error of its compass, in degrees")
 	flags.StringVar(&s.radar.Source, "source", "", "radar: its tag s, such as RA0001, if other radars share the feed")
 	flags.Float64Var(&s.radar.Heading, "heading", radar.Typical.Heading, "radar: the true bearing from which relative ones count")
 	flags.Float64Var(&s.radar.RangeSigmaM, "range-sigma", radar.Typical.RangeSigmaM, "radar, asterix 010 and 048: its error in range, in metres")
@@ -129,14 +135,17 @@ func (s *sensorFlags) addTo(flags *pflag.FlagSet) {
 
 func (s *sensorFlags) format() (site.Format, error) {
 	s.radar.SpeedSigma, s.asterix.SpeedSigma = cmp.Or(s.speedSigma, radar.Typical.SpeedSigma), cmp.Or(s.speedSigma, asterix.Typical.SpeedSigma)
-	if !(min(s.radar.RangeSigmaM, s.radar.BearingSigmaDegrees, s.radar.SpeedSigma, s.asterix.PositionSigmaM) > 0) {
+	if !(min(s.radar.RangeSigmaM, s.radar.BearingSigmaDegrees, s.radar.SpeedSigma, s.radar.PlaceSigmaM, s.radar.HeadingSigmaDegrees, s.asterix.PositionSigmaM) > 0) {
 		return site.Format{}, errors.New("no sensor is exact: each sigma must be above zero")
+	}
+	if s.radar.Moving && (s.name != "radar" || s.radar.PlaceSigmaM > api.MostOriginSigmaM || s.radar.HeadingSigmaDegrees > api.MostHeadingSigmaDeg) {
+		return site.Format{}, fmt.Errorf("--moving needs --format radar, a --place-sigma up to %d and a --heading-sigma up to %d", api.MostOriginSigmaM, api.MostHeadingSigmaDeg)
 	}
 	s.radar.Lat, s.radar.Lon = radar.Typical.Lat, radar.Typical.Lon
 	if len(s.antenna) == 2 && math.Abs(s.antenna[0]) <= 90 && math.Abs(s.antenna[1]) <= 180 {
 		s.radar.Lat, s.radar.Lon = s.antenna[0], s.antenna[1]
-	} else if len(s.antenna) > 0 || s.name == "radar" {
-		return site.Format{}, errors.New("a radar's targets are measured from its antenna: give --antenna LAT,LON")
+	} else if len(s.antenna) > 0 || s.name == "radar" && !s.radar.Moving {
+		return site.Format{}, errors.New("a radar's targets are measured from its antenna: give --antenna LAT,LON, or --moving")
 	}
 	if s.remote && s.name != "ais" && s.name != "csv" {
 		return site.Format{}, errors.New("--remote is for a vessel's own reports: give --format ais or csv")

@@ -51,6 +51,8 @@ type Site struct {
 	// Independent means that it has a sensor of its own, and passes on no other site's tracks. It is optional, as Tolerance is.
 	Independent bool          `json:"independent,omitempty"`
 	Tolerance   api.Tolerance `json:"tolerance,omitzero"`
+	// Moving means that it is carried by a boat or an aircraft. Lat and Lon are then its base, and only choose its sector. It is optional.
+	Moving bool `json:"moving,omitempty"`
 	// Ignored means that it has been removed or quarantined, and so has no part in the picture. No coast file says so.
 	Ignored bool `json:"-"`
 	// MostTracks bounds the tracks that are kept of it, if its limits call for another bound than the usual. No coast file gives it.
@@ -88,6 +90,9 @@ func (c Coast) PlaceOf(s Site) (lat, lon float64) {
 	return (c.Bounds.South + c.Bounds.North) / 2, math.Remainder(c.Bounds.West+float64(c.Bounds.WidthDeg()/2), 360)
 }
 
+// HasMast reports whether the site stays at its place, so that what it does not report around that place is evidence.
+func (s *Site) HasMast() bool { return s.Kind != Remote && !s.Moving }
+
 // masts returns the sites that stand somewhere.
 func (c Coast) masts() []Site {
 	return slices.DeleteFunc(slices.Clone(c.Sites), func(s Site) bool { return s.Kind == Remote })
@@ -105,6 +110,8 @@ func (s Site) Check() error {
 		return fmt.Errorf(`"kind" is %q: use radar, camera, ais or remote`, s.Kind)
 	case !onEarth(s.Lat, s.Lon):
 		return errors.New(`"lat" must be within ±90 and "lon" within ±180`)
+	case s.Moving && s.Kind == Remote:
+		return errors.New(`a remote site has no place to move from: leave out "moving"`)
 	case s.RangeM < 0 || s.MinSigmaM < 0:
 		return errors.New(`"range_m" and "min_sigma_m" must not be negative`)
 	}
@@ -129,7 +136,7 @@ func (s Site) checkTolerance() error {
 func SiteFrom(s api.Site) Site {
 	return Site{
 		ID: s.ID, Kind: Kind(s.Kind), Lat: s.Lat, Lon: s.Lon, RangeM: s.RangeM,
-		MinSigmaM: s.MinSigmaM, Independent: s.Independent, Tolerance: s.Tolerance,
+		MinSigmaM: s.MinSigmaM, Independent: s.Independent, Tolerance: s.Tolerance, Moving: s.Moving,
 	}
 }
 
@@ -137,6 +144,6 @@ func SiteFrom(s api.Site) Site {
 func (s Site) Public() api.Site {
 	return api.Site{
 		ID: s.ID, Kind: string(s.Kind), Lat: s.Lat, Lon: s.Lon, RangeM: s.RangeM,
-		MinSigmaM: s.MinSigmaM, Independent: s.Independent, Tolerance: s.Tolerance,
+		MinSigmaM: s.MinSigmaM, Independent: s.Independent, Tolerance: s.Tolerance, Moving: s.Moving,
 	}
 }

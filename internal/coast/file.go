@@ -82,7 +82,7 @@ func ParseSite(text []byte) (site Site, err error) {
 	}
 	err = cmp.Or(strict.JSON(text, &site), json.Unmarshal(text, &place))
 	if err != nil && !strict.IsSlip(err) {
-		return site, fmt.Errorf(`%w: a site has "id", "kind", "lat", "lon" and "range_m", and may have "min_sigma_m", "independent" and "tolerance"`, err)
+		return site, fmt.Errorf(`%w: a site has "id", "kind", "lat", "lon" and "range_m", and may have "min_sigma_m", "independent", "moving" and "tolerance"`, err)
 	}
 	if place.Lat == nil || place.Lon == nil {
 		return site, errNoPlace

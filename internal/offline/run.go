@@ -12,6 +12,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
+	"coastpic/internal/pose"
 	"coastpic/internal/sector"
 )
 
@@ -57,6 +58,7 @@ type Run struct {
 	sectors   []*sector.Sector
 	post      []*post        // beside the sectors
 	homes     map[string]int // of the sites
+	kinds     map[string]coast.Kind
 	exports   []*export
 	pipeline  *pipeline
 	between   func(*sector.Cut) bool
@@ -79,6 +81,7 @@ func New(layout *coast.Layout, options Options) *Run {
 		layout:      layout,
 		pipeline:    &pipeline{workers: make(chan struct{}, cmp.Or(options.Workers, runtime.GOMAXPROCS(0)))},
 		homes:       map[string]int{},
+		kinds:       map[string]coast.Kind{},
 		between:     options.Between,
 		onPicture:   options.OnPicture,
 		onAlert:     options.OnAlert,
@@ -91,7 +94,7 @@ func New(layout *coast.Layout, options Options) *Run {
 		r.sectors, r.post = append(r.sectors, sector.New(layout, i)), append(r.post, new(post))
 		r.sectors[i].Restless = options.Restless
 		for _, site := range layout.SitesOf(i) {
-			r.homes[site.ID] = i
+			r.homes[site.ID], r.kinds[site.ID] = i, site.Kind
 		}
 	}
 	return r
@@ -108,7 +111,7 @@ func (r *Run) Feed(arrival *api.Arrival) (*api.Acknowledgement, error) {
 		return r.feedAct(arrival.Act, arrival.ReceivedMs)
 	}
 	ack := new(api.Acknowledgement)
-	sound, unusable := sector.Screen(r.layout.Coast.Bounds, scan, ack)
+	sound, unusable := sector.Screen(r.layout.Coast.Bounds, pose.Allow(scan, r.kinds[scan.Site]), ack)
 	if _, known := r.homes[scan.Site]; !known {
 		unusable = fmt.Errorf("the site %q is not in the coast file", scan.Site)
 	}
@@ -157,7 +160,7 @@ func (r *Run) feedAct(act *api.Act, receivedMs int64) (*api.Acknowledgement, err
 func (r *Run) act(index int, act *api.Act) *sector.Receipt {
 	receipt := r.apply(index, sector.Record{Act: act}).Receipt
 	if receipt.Verdict == api.Accepted && act.Kind == api.PutSite {
-		r.homes[act.Site.ID] = index
+		r.homes[act.Site.ID], r.kinds[act.Site.ID] = index, coast.Kind(act.Site.Kind)
 	}
 	r.deliver(index, r.sectors[index].Roll().Standings())
 	return receipt

@@ -215,7 +215,7 @@ func (a *agent) hasNews() bool { return len(a.distress.waiting)+len(a.late) > 0 
 
 // store does not wait for the disk, since the sensor would not wait for it.
 func (a *agent) store(scan *api.Scan) {
-	scan.Site, scan.Untimed = a.Site, a.plot.isUntimed()
+	scan.Site, scan.Untimed, scan.Origin = a.Site, a.plot.isUntimed(), a.Format.origin()
 	a.storing.Go(func() {
 		if err := a.spool.Put(scan); err != nil {
 			a.tally.diskFailures.note("a scan cannot be stored, and is lost unless it is sent in time", "error", err)

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 
+	"coastpic/api"
 	"coastpic/internal/formats/ais"
 	"coastpic/internal/formats/asterix"
 	"coastpic/internal/formats/fix"
@@ -50,6 +51,14 @@ func Remote(withAids bool) Format {
 	format, reader := AIS(withAids), ais.NewReader(withAids)
 	format.reader, format.remote, reader.Unordered = reader, true, true
 	return format
+}
+
+// origin returns where a sensor that moves is, or nil.
+func (f *Format) origin() *api.Origin {
+	if reader, mayMove := f.reader.(*radar.Reader); mayMove {
+		return reader.Origin()
+	}
+	return nil
 }
 
 // Radar reads TTM, TTD and TLL sentences.

@@ -33,7 +33,7 @@ func Scans(ctx context.Context, site string, format Format, recording io.Reader,
 	a := &agent{Config: Config{Format: format}, plot: newPlot(format), tally: newTally(slog.New(slog.DiscardHandler))}
 	err = a.play(ctx, io.NopCloser(recording), startMs, func(timeMs int64) {
 		reports := append(a.plot.reports(timeMs), a.lateReports(timeMs)...)
-		scans = append(scans, api.Scan{Site: site, TimeMs: timeMs, Tracks: reports, Calls: a.distress.take(timeMs)})
+		scans = append(scans, api.Scan{Site: site, TimeMs: timeMs, Tracks: reports, Calls: a.distress.take(timeMs), Origin: format.origin()})
 	})
 	return scans, err
 }

@@ -76,6 +76,25 @@ func (p *painter) findSpares(v *vessel) {
 	}
 }
 
+// spareMoving marks the echoes of sensors that move, where a mast has a sharper one. All of such a sensor's errors are alike,
+// so in the average they would only draw every track one way, and widen it for that (journal/moving-sensors.md).
+func (p *painter) spareMoving() {
+	if !p.now.anyMoving {
+		return
+	}
+	sharpestM2 := math.Inf(1)
+	for k := range p.inputs {
+		if in := &p.inputs[k]; !in.guest && !in.astray && !in.spare && !in.broadcast && in.standing == scene.Current && !p.now.Sites[in.site].Moving {
+			sharpestM2 = min(sharpestM2, p.roughAreaM2(in, &p.traits[in.site]))
+		}
+	}
+	for k := range p.inputs {
+		if in := &p.inputs[k]; p.now.Sites[in.site].Moving && !in.guest && !in.astray && !in.broadcast {
+			in.spare = in.spare || p.roughAreaM2(in, &p.traits[in.site]) > sharpestM2
+		}
+	}
+}
+
 // roughAreaM2 returns about the area of an input's estimate, from its report and its site alone.
 func (p *painter) roughAreaM2(in *input, site *traits) float64 {
 	const spreadsMps = 1

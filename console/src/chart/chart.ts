@@ -6,7 +6,7 @@ import type { Desk } from "../desk";
 import { describeGap } from "../paint/gaps";
 import painterAddress from "../paint/painter?worker&url";
 import { packFleet, type Scene } from "../paint/scene";
-import { hasMast } from "../picture/cover";
+import { placed } from "../picture/cover";
 import { passes } from "../picture/filters";
 import type { Vessel } from "../picture/fleet";
 import { Ruler } from "../tools/ruler";
@@ -80,7 +80,7 @@ export class Chart {
   click(xPx: number, yPx: number, withinPx = pickWithinPx) {
     const { desk } = this;
     const vessel = this.nearest(this.shown(desk.picture.inView), xPx, yPx, withinPx);
-    const site = this.nearest(desk.sites.sites.filter(hasMast), xPx, yPx, withinPx);
+    const site = this.nearest(placed(desk.sites.sites), xPx, yPx, withinPx);
     if (desk.tool?.point) desk.tool.point({ ...desk.camera.positionAt(xPx, yPx), id: vessel?.id });
     else if (site && !vessel) desk.selectSite(site.id);
     else desk.select(vessel?.id);
@@ -120,7 +120,7 @@ export class Chart {
     this.note("layers", [layers], () => layers);
     const detailed = tab === "sites";
     this.note("sites", [sites, detailed, selectedSite], () => ({
-      all: sites.sites.filter(hasMast),
+      all: placed(sites.sites),
       detailed,
       selected: selectedSite,
     }));

@@ -68,6 +68,9 @@ export interface Site extends Position {
   id: string;
   kind: "radar" | "camera" | "ais" | "remote";
   range_m: number;
+  /** A boat or an aircraft carries it. Its own place is then its base, and `origin` is where it last was. */
+  moving?: boolean;
+  origin?: Position;
   state: "ok" | "silent" | "suspect" | "quarantined" | "unknown";
   /** Its scans come, but bring no news. */
   hung?: boolean;

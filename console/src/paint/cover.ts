@@ -1,5 +1,5 @@
 import type { Bounds, Site } from "../cluster/messages";
-import { lossesOf, placesOf } from "../picture/cover";
+import { hasMast, lossesOf, placesOf } from "../picture/cover";
 import { hatch } from "./gaps";
 import { fill, type Pen, plate, traceCircle } from "./pen";
 
@@ -10,13 +10,14 @@ export function traceRange({ context, projection }: Pen, site: Pick<Site, "lat" 
 /** Shades what is out of every site's range. It needs an empty sheet. */
 export function drawOutOfRange(pen: Pen, sites: Site[]) {
   const { context, projection, colours } = pen;
-  if (sites.length === 0) return;
+  const masts = sites.filter(hasMast);
+  if (masts.length === 0) return;
   context.beginPath();
   context.rect(0, 0, projection.widthPx, projection.heightPx);
   fill(context, colours.faint, 0.12);
   context.globalCompositeOperation = "destination-out";
   context.beginPath();
-  for (const site of sites) traceRange(pen, site);
+  for (const site of masts) traceRange(pen, site);
   fill(context, "black");
   context.globalCompositeOperation = "source-over";
 }

@@ -19,7 +19,7 @@ export function drawSites(pen: Pen, { all: sites, detailed, selected }: Scene["s
     }
   }
   stroke(context, colours.site, { widthPx: 1.5, opacity: 0.8, dashes: [1, 4] });
-  const rank = ({ id, state }: Site) => (id === selected ? 2 : state !== "ok" ? 1 : 0);
+  const rank = ({ id, state, moving }: Site) => (id === selected ? 2 : state !== "ok" || moving ? 1 : 0);
   const ranked = sites.toSorted((a, b) => rank(a) - rank(b));
   const close = projection.zoom >= 10;
   for (const site of ranked)

@@ -1,11 +1,12 @@
 import type { Site } from "../cluster/messages";
 import type { Desk } from "../desk";
-import { hasMast, isOut } from "../picture/cover";
+import { isOut, placed } from "../picture/cover";
 import * as words from "../picture/words";
 import { Fact, IconButton, SiteGlyph } from "./controls";
 import { SiteLinks } from "./site-list";
 
 export function SiteCard({ desk, site }: { desk: Desk; site: Site }) {
+  const [place] = placed([site]);
   return (
     <section class="card" aria-label="Selected site">
       <header>
@@ -14,12 +15,11 @@ export function SiteCard({ desk, site }: { desk: Desk; site: Site }) {
           {site.id}
           <small>
             {words.siteKinds[site.kind]}
+            {site.moving && " · moving"}
             {desk.picture.replay && " · as it was then"}
           </small>
         </h2>
-        {hasMast(site) && (
-          <IconButton icon="centre" label="Centre the chart on it" onClick={() => desk.camera.lookAt(site)} />
-        )}
+        {place && <IconButton icon="centre" label="Centre the chart on it" onClick={() => desk.camera.lookAt(place)} />}
         <IconButton icon="close" label="Close (Esc)" onClick={() => desk.select()} />
       </header>
       {site.reason && (
@@ -45,12 +45,12 @@ export function SiteCard({ desk, site }: { desk: Desk; site: Site }) {
         </p>
       )}
       <dl>
-        {hasMast(site) && (
-          <Fact name="Position" wide>
-            {words.position(site)}
+        {place && (
+          <Fact name={site.moving ? "Last position" : "Position"} wide>
+            {words.position(place)}
           </Fact>
         )}
-        {hasMast(site) && <Fact name="Nominal range">{words.miles(site.range_m)}</Fact>}
+        {place && <Fact name="Nominal range">{words.miles(site.range_m)}</Fact>}
         <Fact name="Last heard">
           {site.last_heard_ms
             ? words.when(site.last_heard_ms, desk.picture.nowMs)
@@ -67,7 +67,7 @@ export function SiteCard({ desk, site }: { desk: Desk; site: Site }) {
 /** History keeps none of these. */
 function Figures({ desk, site }: { desk: Desk; site: Site }) {
   const { counts } = site;
-  const ifChecked = (figure: string) => (site.evidence >= 1 && !isOut(site) ? figure : "not checked");
+  const ifChecked = (figure: string) => (site.evidence >= 1 && !isOut(site) && !site.moving ? figure : "not checked");
   return (
     <>
       <dl>

@@ -5,8 +5,12 @@ import { deadReckon, distanceM } from "./navigation";
 
 export const isOut = ({ state, hung }: Site) => state === "silent" || state === "quarantined" || !!hung;
 
-/** A remote site stands nowhere, and watches no water. */
-export const hasMast = ({ kind }: Site) => kind !== "remote";
+/** A remote site stands nowhere, and one that moves is soon elsewhere. So neither watches any water. */
+export const hasMast = ({ kind, moving }: Site) => kind !== "remote" && !moving;
+
+/** The sites that have a place to be drawn at. One that moves is where it last was. */
+export const placed = (sites: Site[]): Site[] =>
+  sites.flatMap((site) => (hasMast(site) ? site : site.moving && site.origin ? { ...site, ...site.origin } : []));
 
 /** Water that is in the range of a site that is out, and of no working site like it. */
 export interface Loss {

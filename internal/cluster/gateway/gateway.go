@@ -19,6 +19,7 @@ import (
 	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/cluster/throttle"
 	"coastpic/internal/coast"
+	"coastpic/internal/pose"
 	"coastpic/internal/sector"
 )
 
@@ -56,6 +57,8 @@ type Gateway struct {
 	Spared func(home int) bool
 	// LimitsOf, if set, gives what administrators have allowed a site.
 	LimitsOf func(site string) api.Limits
+	// KindOf, if set, gives a site's kind. Without it, every scan with an origin is taken for a radar's.
+	KindOf func(site string) coast.Kind
 	// ClockDoubtMs, if set, says how far the log's clock may be behind.
 	ClockDoubtMs func() int64
 	// Vocabulary, if set, gives that of the acknowledgements.
@@ -284,7 +287,11 @@ func (g *Gateway) read(scan *api.Scan, skim api.Skim, reports int, siteID string
 	if refusal := decode(scan, skim, reports, siteID); refusal != nil {
 		return nil, refusal
 	}
-	sound, err := sector.Screen(g.bounds, scan, ack)
+	var kind coast.Kind
+	if scan.Origin != nil && g.KindOf != nil {
+		kind = g.KindOf(siteID)
+	}
+	sound, err := sector.Screen(g.bounds, pose.Allow(scan, kind), ack)
 	if err != nil {
 		return nil, &unusable{http.StatusBadRequest, err}
 	}

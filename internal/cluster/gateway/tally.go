@@ -20,6 +20,8 @@ type Traffic struct {
 	Untimed bool `json:"untimed"`
 	// Thinned says that it sends each vessel less often, to fit its link.
 	Thinned bool `json:"thinned"`
+	// Origin is where its newest scan said that it was, if it did.
+	Origin *api.Origin `json:"origin,omitempty"`
 }
 
 // Add takes in another gateway's traffic from the same site.
@@ -27,7 +29,7 @@ func (t *Traffic) Add(other Traffic) {
 	t.Counts.Add(other.Counts)
 	t.UnusableScans += other.UnusableScans
 	if max(other.LastHeardMs, other.LastRefusalMs) > max(t.LastHeardMs, t.LastRefusalMs) {
-		t.DelayMs, t.Untimed, t.Thinned = other.DelayMs, other.Untimed, other.Thinned
+		t.DelayMs, t.Untimed, t.Thinned, t.Origin = other.DelayMs, other.Untimed, other.Thinned, other.Origin
 	}
 	t.LastHeardMs = max(t.LastHeardMs, other.LastHeardMs)
 	if other.LastRefusalMs > t.LastRefusalMs {
@@ -80,6 +82,9 @@ func (t *tally) noteTiming(scan *api.Scan, nowMs int64) {
 	defer t.mu.Unlock()
 	if timeMs := min(scan.TimeMs, nowMs); timeMs >= t.newestMs {
 		t.newestMs, t.traffic.Untimed, t.traffic.Thinned = timeMs, scan.Untimed, scan.Thinned
+		if t.traffic.Origin = nil; scan.Origin.IsSound() {
+			t.traffic.Origin = scan.Origin
+		}
 	}
 }
 

@@ -159,10 +159,20 @@ func describeSites(c coast.Coast, terms map[string]sector.Terms, returns []censu
 		site := Site{Site: s, Limits: terms[s.ID].Limits, Traffic: traffic[s.ID], SiteAudit: audits[s.ID]}
 		site.SiteAudit.Site, site.Inflation = s.ID, max(1, site.Inflation)
 		site.SharesWith = append([]string{}, slices.Compact(slices.Sorted(slices.Values(shares[s.ID])))...)
+		site.doubtPlace()
 		site.judge(terms[s.ID].Standing, nowMs)
 		described.Sites = append(described.Sites, site)
 	}
 	return described
+}
+
+// doubtPlace is for a site that is taken to stand at its mast, and says that it is somewhere else.
+func (s *Site) doubtPlace() {
+	const apartM = 1000
+	mast := coast.Bounds{West: s.Lon, South: s.Lat, East: s.Lon, North: s.Lat}.Widened(apartM)
+	if s.HasMast() && s.Origin != nil && !mast.Contains(s.Origin.Lat, s.Origin.Lon) {
+		s.Suspect, s.Reason = true, `its scans come from over 1 km from its place: correct its "lat" and "lon", or give it "moving": true`
+	}
 }
 
 func (s *Site) judge(standing sector.Standing, nowMs int64) {

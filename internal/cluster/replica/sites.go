@@ -54,6 +54,9 @@ func (s *Set) Home(site string) (index int, known bool) {
 // LimitsOf returns a site's limits, or zeros if this node has not heard of any.
 func (s *Set) LimitsOf(site string) api.Limits { return s.sites()[site].Limits }
 
+// KindOf returns a site's kind, or "" if this node has not heard of it.
+func (s *Set) KindOf(site string) coast.Kind { return s.sites()[site].Kind }
+
 // Terms returns each site's standing and limits, as far as this node has heard.
 func (s *Set) Terms() map[string]sector.Terms {
 	all := map[string]sector.Terms{}

@@ -75,7 +75,11 @@ func (r *Reader) unpack(f *fix.Fix, field func(start, width int) uint32) (given 
 	}
 	f.Lat, f.Lon = r.sensor.Locate(float64(distance)*rangeStepM, float64(bearing)/10)
 	r.sensor.AddPositionError(f, rangeStepM, 0.1)
-	t.SetMotion(&r.sensor, f, tenths(field(24, 12), noSpeed)*nmea.MetresPerSecondPerKnot, tenths(field(36, 12), fullCircle))
+	knots := tenths(field(24, 12), noSpeed)
+	if r.sensor.Moving && field(78, 2) != 0 { // it is relative to the ship, or to the water
+		knots = math.NaN()
+	}
+	t.SetMotion(&r.sensor, f, knots*nmea.MetresPerSecondPerKnot, tenths(field(36, 12), fullCircle))
 	if f.AddTimeError(fix.ArrivalSigmaS); broadcast {
 		f.Label = api.ViaAIS + f.Label
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 	"strings"
 
 	"coastpic/api"
@@ -12,7 +13,7 @@ import (
 )
 
 // ErrMoving refuses a radar whose targets would be measured from a place where it is not.
-var ErrMoving = errors.New("the radar says that it is moving, or is not at --antenna: only a radar that stands there is supported")
+var ErrMoving = errors.New("the radar says that it is moving, or is not at --antenna: if it is on a ship, give --moving")
 
 // A satellite receiver at rest wanders by less than the first two. It may stand some way from the radar, but not the third.
 const leastKnots, wanderM, apartM = 2, 100, 1000
@@ -77,16 +78,32 @@ func (p *platform) loseFix() {
 	p.underWay.failed, p.displaced.failed, p.placed = true, true, false
 }
 
-// Where each sentence has its latitude and speed, or -1, and its statuses.
-var ownShipLayouts = map[string]struct {
+// ownShipLayout is where a sentence has its latitude and speed, or -1, and its statuses.
+type ownShipLayout struct {
 	position, speed int
 	statuses        []int
-}{
+}
+
+var ownShipLayouts = map[string]ownShipLayout{
 	"GLL": {0, -1, []int{5, 6}}, "GGA": {1, -1, []int{5}}, "GNS": {1, -1, []int{5}}, "RMC": {2, 6, []int{1, 11}}, "VTG": {-1, 4, []int{8}}, "OSD": {-1, 4, nil},
 }
 
 // saysNoFix is for a status that is void. An estimate still shows motion. GNS has a letter for each system of satellites.
-func saysNoFix(status string) bool { return status != "" && strings.Trim(status, "VN0") == "" }
+func (l ownShipLayout) saysNoFix(s *nmea.Sentence) bool {
+	return slices.ContainsFunc(l.statuses, func(place int) bool { return s.Field(place) != "" && strings.Trim(s.Field(place), "VN0") == "" })
+}
+
+// placeIn returns the position that a sentence states, or nil.
+func (l ownShipLayout) placeIn(in *fields) *api.State {
+	if l.position < 0 {
+		return nil
+	}
+	at := &api.State{Lat: in.angle(l.position, 90, "N", "S"), Lon: in.angle(l.position+2, 180, "E", "W")}
+	if in.err != nil || at.Lat == 0 && at.Lon == 0 {
+		return nil
+	}
+	return at
+}
 
 // hear takes a sentence, if it is of the radar's own ship, and returns ErrMoving while that moves.
 func (p *platform) hear(s *nmea.Sentence, antenna *api.State, nowMs int64) error {
@@ -94,19 +111,14 @@ func (p *platform) hear(s *nmea.Sentence, antenna *api.State, nowMs int64) error
 	if !ownShip {
 		return nil
 	}
-	for _, place := range layout.statuses {
-		if saysNoFix(s.Field(place)) {
-			p.loseFix()
-			return p.refusal(nowMs)
-		}
+	if layout.saysNoFix(s) {
+		p.loseFix()
+		return p.refusal(nowMs)
 	}
 	in := &fields{Sentence: s}
-	if layout.position >= 0 {
-		at := &api.State{Lat: in.angle(layout.position, 90, "N", "S"), Lon: in.angle(layout.position+2, 180, "E", "W")}
-		if in.err == nil && (at.Lat != 0 || at.Lon != 0) {
-			p.placed = true
-			p.displaced.note(p.isAway(at, antenna, s.Type), s.Type, nowMs)
-		}
+	if at := layout.placeIn(in); at != nil {
+		p.placed = true
+		p.displaced.note(p.isAway(at, antenna, s.Type), s.Type, nowMs)
 	}
 	if layout.speed >= 0 && s.Field(layout.speed) != "" {
 		p.underWay.note(in.required(layout.speed, "the speed", math.MaxFloat64) > leastKnots, s.Type, nowMs) // or km/h, in some OSDs

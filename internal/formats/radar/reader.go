@@ -13,13 +13,15 @@ import (
 	"coastpic/internal/formats/accuracy"
 	"coastpic/internal/formats/fix"
 	"coastpic/internal/formats/nmea"
+	"coastpic/internal/tracking/geo"
 )
 
-// Reader reads the feed of one radar that does not move.
+// Reader reads the feed of one radar.
 type Reader struct {
 	fix.Omissions
 	sensor     Sensor
-	platform   platform
+	platform   platform // of a radar that stands still
+	ship       ownShip  // of one that moves
 	sources    sources
 	calendar   fix.Calendar
 	targets    map[string]*target // by number, so at most 100,000
@@ -42,7 +44,10 @@ type target struct {
 func NewReader(sensor Sensor) *Reader { return &Reader{sensor: sensor, targets: map[string]*target{}} }
 
 // ForgetTimes drops the places that velocities are measured from.
-func (r *Reader) ForgetTimes() { clear(r.targets) }
+func (r *Reader) ForgetTimes() {
+	clear(r.targets)
+	r.ship.earlier, r.ship.measured, r.ship.lost = timedPlace{}, false, true
+}
 
 // Where the fields that both sentences have are.
 var layouts = map[string]struct{ status, time int }{"TTM": {11, 13}, "TLL": {7, 6}}
@@ -60,20 +65,40 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 		return nil, r.accuracies.Hear(&s)
 	}
 	_, wanted := layouts[s.Type]
+	nowMs := cmp.Or(arrivedMs, receivedMs)
 	if !wanted && s.Type != "TTD" {
-		return nil, cmp.Or(err, r.platform.hear(&s, &api.State{Lat: r.sensor.Lat, Lon: r.sensor.Lon}, cmp.Or(arrivedMs, receivedMs)))
+		return nil, cmp.Or(err, r.hearOwnShip(&s, nowMs))
 	}
 	if r.sensor.IsAnothers(&s) {
 		return nil, nil
 	}
-	nowMs := cmp.Or(arrivedMs, receivedMs)
-	if err := cmp.Or(r.platform.refusal(nowMs), r.sources.checkAntenna(&s, nowMs)); err != nil {
+	if err := cmp.Or(r.placeSensor(nowMs), r.sources.checkAntenna(&s, nowMs)); err != nil {
 		return nil, err
 	}
+	read := r.readTarget
 	if s.Type == "TTD" {
-		return r.readPacked(&s, receivedMs, arrivedMs)
+		read = r.readPacked
 	}
-	return r.readTarget(&s, receivedMs, arrivedMs)
+	fixes, err := read(&s, receivedMs, arrivedMs)
+	for i := 0; i < len(fixes) && r.sensor.Moving; i++ {
+		r.ship.allowForWay(&fixes[i], nowMs)
+	}
+	return fixes, err
+}
+
+func (r *Reader) hearOwnShip(s *nmea.Sentence, nowMs int64) error {
+	if r.sensor.Moving {
+		return r.ship.hear(s, nowMs)
+	}
+	return r.platform.hear(s, &api.State{Lat: r.sensor.Lat, Lon: r.sensor.Lon}, nowMs)
+}
+
+// placeSensor says why targets cannot be measured from the sensor's place now, if they cannot.
+func (r *Reader) placeSensor(nowMs int64) error {
+	if r.sensor.Moving {
+		return r.ship.carry(&r.sensor, nowMs)
+	}
+	return r.platform.refusal(nowMs)
 }
 
 // readTarget reads a TTM or a TLL.
@@ -167,7 +192,9 @@ func (r *Reader) readTracked(in *fields, t *target, f *fix.Fix, acquiring bool) 
 	rangeM, bearing := in.required(1, "the distance", farthest)*unitM, in.required(2, "the bearing", 360)
 	speed, course := in.optional(4, "the speed", fastest)*unitM/3600, in.optional(5, "the course", 360)
 	if in.Field(3) == "R" {
-		if bearing += r.sensor.Heading; math.IsNaN(r.sensor.Heading) {
+		if bearing += r.sensor.Heading; math.IsNaN(r.sensor.Heading) && r.sensor.Moving {
+			in.fail(errNoHeading)
+		} else if math.IsNaN(r.sensor.Heading) {
 			in.fail(errors.New("the bearing is relative: say where the radar's zero points"))
 		}
 	}
@@ -177,11 +204,18 @@ func (r *Reader) readTracked(in *fields, t *target, f *fix.Fix, acquiring bool) 
 	if acquiring {
 		speed = math.NaN() // the tracker has not settled, and many send zero meanwhile
 	}
+	if in.Field(6) == "R" && r.sensor.Moving {
+		speed = math.NaN() // it includes the ship's own
+	}
 	if in.err != nil {
 		return
 	}
 	f.Lat, f.Lon = r.sensor.Locate(rangeM, bearing)
 	r.sensor.AddPositionError(f, in.step(1)*unitM, in.step(2))
+	if in.Field(3) == "R" && r.sensor.Moving {
+		const yawDegrees = 3 // between the heading's time and the bearing's
+		f.AddPositionError(bearing, 0, rangeM*yawDegrees*geo.RadiansPerDegree)
+	}
 	t.SetMotion(&r.sensor, f, speed, course)
 }
 

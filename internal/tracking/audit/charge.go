@@ -19,13 +19,13 @@ type charge struct {
 }
 
 func shapesOf(site *Site) []shape {
-	switch site.Kind {
-	case coast.Radar:
-		return radarShapes[:]
-	case coast.Camera:
+	switch {
+	case !site.rotates():
+		return receiverShapes
+	case site.Kind == coast.Camera:
 		return cameraShapes
 	}
-	return receiverShapes
+	return radarShapes[:]
 }
 
 func (e *examination) chargeByPeers(all comparisons) charge {

@@ -52,7 +52,7 @@ func (e *examination) sharpestIndependent(own *scene.Source) int32 {
 	members := e.Scene.Groups[e.Host(own.Group)].Members
 	for _, i := range members[:min(len(members), 4*maxWitnesses)] {
 		w := &e.Scene.Sources[i]
-		related := own.Hearsay && w.Hearsay || e.Sites[w.Site].Smooth || e.areKin(e.place, w.Site)
+		related := own.Hearsay && w.Hearsay || e.Sites[w.Site].Smooth || e.Sites[w.Site].Moving || e.areKin(e.place, w.Site)
 		if w.Area < least && w.Standing == scene.Current && !w.Stuck && !related && !e.Sites[w.Site].corrects() {
 			best, least = i, w.Area
 		}

@@ -138,7 +138,7 @@ func (e *examination) compareTrack(all comparisons, s *sample) comparisons {
 	if !s.isUnderWay() {
 		chance = chanceAtRest
 	}
-	others, says := e.lookalikes(s, func(site int32) bool { return !e.areKin(e.place, site) }), 0.0
+	others, says := e.lookalikes(s, func(site int32) bool { return !e.areKin(e.place, site) && !e.Sites[site].Moving }), 0.0
 	if len(others) > 0 { // in a lane the site has neighbours of its own, which the peer may be seeing
 		chance += float64(float64(len(e.lookalikes(s, e.isItself))) / 2)
 	}

@@ -22,7 +22,9 @@ func (r *Record) corrects() bool {
 func (e *examination) needsMending() bool {
 	const amongHulls = 1.5
 	least := float64(suspectInflation)
-	if !e.site.Restless {
+	if e.site.Moving { // all its errors are one, so they are often twice its claim for half a minute
+		least = discreditedFrom
+	} else if !e.site.Restless {
 		least += float64(amongHulls * e.Hulls)
 	}
 	return e.next.Inflation >= least || e.next.corrects() && len(e.next.faults()) > 0

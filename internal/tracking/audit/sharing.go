@@ -31,7 +31,7 @@ func (e *examination) findSharing() {
 	e.sharing = make([]bool, len(e.Sites))
 	for place := range e.sharing {
 		kin := e.Scene.Likeness.Relate(e.place, int32(place)) || e.Sites[place].Mast == e.site.Mast
-		e.sharing[place] = e.Scene.Likeness.Share(e.place, int32(place)) || passedOn && kin
+		e.sharing[place] = e.Scene.Likeness.Share(e.place, int32(place)) || passedOn && kin || e.Sites[place].Moving
 	}
 }
 

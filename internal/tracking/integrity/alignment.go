@@ -22,6 +22,9 @@ func toleranceOf(site *coast.Site) offsets {
 	if site.Kind == coast.AIS {
 		most[0] = cmp.Or(t.PositionM, defaultPositionM)
 		most[1] = most[0]
+	} else if site.Moving { // the same, by as much as a wrong bearing makes at its full range
+		most[0] = most[1] + float64(most[0]*math.Pi/180*site.RangeM)
+		most[1] = most[0]
 	}
 	for k, x := range most {
 		most[k] = x * x / 9
@@ -125,7 +128,7 @@ func (a Alignment) estimate(prior offsets) (mean offsets, cov [3]offsets) {
 
 // effectsOn returns how far one unit of each of a site's offsets moves a sighting.
 func (s *Site) effectsOn(seen *Sighting) (east, north offsets) {
-	if s.receiver {
+	if s.shifts {
 		return offsets{1, 0, -seen.Place.Ve}, offsets{0, 1, -seen.Place.Vn}
 	}
 	const radians = math.Pi / 180

@@ -58,7 +58,9 @@ func (s Scenario) checkSites() error {
 	switch {
 	case s.Satellites.Providers < 0 || s.Satellites.Providers > 0 && (s.Satellites.EveryS[0] < 1 || s.Satellites.DelayS[0] < 0):
 		return errors.New(`"satellites" need "providers", an "every_s" from 1 up, and a "delay_s" from 0 up`)
-	case count == 0 && s.Satellites.Providers == 0:
+	case s.Patrols.Count < 0 || s.Patrols.Count > 0 && !(min(s.Patrols.BeatM, s.Patrols.RangeM, s.Patrols.DriftS) > 0):
+		return errors.New(`"patrols" need a "count", and a "beat_m", "range_m" and "drift_s" above 0`)
+	case count+s.Patrols.Count == 0 && s.Satellites.Providers == 0:
 		return errors.New(`it has no sites: give "radars", "cameras" or "receivers" a "count"`)
 	case s.Relays.LoopSites < 2 || s.Relays.Loops < 0 || s.Relays.Loops*s.Relays.LoopSites > count:
 		return fmt.Errorf("relay loops need 2 or more sites each, and there are %d sites with sensors", count)

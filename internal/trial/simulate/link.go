@@ -67,7 +67,7 @@ func (l *link) send(scan api.Scan, sentMs int64) {
 		return
 	}
 	for part := range slices.Chunk(scan.Tracks, l.partTracks) {
-		l.carry(api.Scan{Site: scan.Site, TimeMs: scan.TimeMs, Tracks: part}, sentMs)
+		l.carry(api.Scan{Site: scan.Site, TimeMs: scan.TimeMs, Tracks: part, Origin: scan.Origin}, sentMs)
 	}
 }
 

@@ -23,6 +23,7 @@ type plan struct {
 	loop       []int   // the sites of its relay loop, in order
 	joinsMs    int64   // it sends nothing before this
 	slowness   float64 // its link's rank among all the links, from 0 to 1
+	onBeat     float64 // the share of the way round its beat at which a patrol begins
 }
 
 // planNetwork plans each site: first one for each mast, then those that only take a feed.
@@ -61,7 +62,7 @@ func planNetwork(s scenario.Scenario, w *world.World, seed uint64) ([]plan, erro
 	joinLoops(plans[:masts], s.Relays, random)
 	noteSharing(plans)
 	err := assignFaults(plans, s, chance.New(seed, "faults", 0))
-	return planProviders(plans, s), err
+	return planProviders(planPatrols(plans, s, w), s), err
 }
 
 // HasWrongSite reports whether any site takes one of a scenario's faults, without the cost of a warm-up. A random one must have been drawn.
@@ -140,6 +141,6 @@ func (p *plan) listing(chart plane.Chart) coast.Site {
 	lat, lon, scale := chart.Place(p.mast.at)
 	return coast.Site{
 		ID: p.ID, Kind: p.mast.kind, Lat: decimals(lat, 1e6), Lon: decimals(lon, 1e6),
-		RangeM: math.Round(p.mast.rangeM * scale),
+		RangeM: math.Round(p.mast.rangeM * scale), Moving: p.mast.moving,
 	}
 }

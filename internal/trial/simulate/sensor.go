@@ -22,6 +22,7 @@ type mast struct {
 	rangeM     float64
 	lookMs     int64 // between its looks
 	phaseMs    int64
+	moving     bool
 	aggregator scenario.Aggregator // zero for a sensor on the shore
 }
 

@@ -20,6 +20,7 @@ type site struct {
 	tracker    *tracker.Tracker  // for a radar or camera
 	receiver   *tracker.Receiver // or for broadcasts
 	provider   *provider         // or for satellites
+	patrol     *patrol           // nil unless it moves
 	relay      *tracker.Relay    // nil outside loops
 	from       *site             // whose tracks it relays
 	labels     *labeller
@@ -52,6 +53,9 @@ func newSite(p plan, r *run) *site {
 	if p.mast.kind == coast.Remote {
 		s.provider = newProvider(p, r)
 		return s
+	}
+	if p.mast.moving {
+		s.patrol = newPatrol(p, r)
 	}
 	processNoise := cmp.Or(p.habit.ProcessNoise, 1)
 	if p.mast.kind == coast.AIS {
@@ -100,9 +104,12 @@ func (s *site) untilNextScanMs() int64 {
 }
 
 func (s *site) look(w *world.World, timeMs int64) {
-	if s.receiver != nil {
+	switch {
+	case s.receiver != nil:
 		s.sensor.listen(w, s.lastLookMs, timeMs, s.receiver)
-	} else {
+	case s.patrol != nil:
+		s.tracker.Look(timeMs, s.patrol.look(s.sensor, w, timeMs, s.onBeat))
+	default:
 		s.tracker.Look(timeMs, s.sensor.look(w, timeMs))
 	}
 }
@@ -132,6 +139,9 @@ func (s *site) scan(w *world.World, timeMs int64) {
 		if s.habit.SaysSeen && t.SeenMs < timeMs {
 			scan.Tracks[i].SeenMs = stampMs - (timeMs - t.SeenMs)
 		}
+	}
+	if s.patrol != nil {
+		scan.Origin = s.patrol.origin(w.Chart, timeMs, s.onBeat)
 	}
 	if s.correlator != nil {
 		s.correlator.pin(scan.Tracks, s.latest, w, s.mast)

@@ -38,8 +38,17 @@ func during(spell scenario.Spell, timeMs int64) bool {
 }
 
 // displacement is how far a fix taken at some place and time is moved.
-func (t *transponder) displacement(at plane.Vector, timeMs int64) (sum plane.Vector) {
-	for _, s := range t.spoofs {
+func (t *transponder) displacement(at plane.Vector, timeMs int64) plane.Vector {
+	return displacementBy(t.spoofs, at, timeMs)
+}
+
+// AreaSpoofAt is the same for a satellite receiver that is no vessel's.
+func (w *World) AreaSpoofAt(at plane.Vector, timeMs int64) plane.Vector {
+	return displacementBy(w.areaSpoofs, at, timeMs)
+}
+
+func displacementBy(spoofs []spoof, at plane.Vector, timeMs int64) (sum plane.Vector) {
+	for _, s := range spoofs {
 		sum = sum.Plus(s.displacement(at, timeMs))
 	}
 	return sum
@@ -86,6 +95,7 @@ func (w *World) spoofArea(s spoof, radiusM float64, random chance.Stream) {
 	b := w.Strait
 	s.centre = w.Chart.Point(b.South+(b.North-b.South)*random.Between(0.3, 0.7), b.West+b.WidthDeg()*random.Between(0.2, 0.8))
 	s.radiusM = radiusM
+	w.areaSpoofs = append(w.areaSpoofs, s)
 	for i := range w.vessels {
 		if t := w.vessels[i].transponder; t != nil {
 			t.spoofs = append(t.spoofs, s)

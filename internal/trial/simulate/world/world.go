@@ -30,6 +30,7 @@ type World struct {
 	sizelessShare float64
 	vessels       []Vessel
 	strips        map[int][]*Vessel // those that exist, by their distance east
+	areaSpoofs    []spoof
 }
 
 const stripM = 2000
