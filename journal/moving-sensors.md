@@ -1,7 +1,7 @@
 # Sensors that move
 
 **Outcome.** A patrol's radar is a site like another, with its platform's errors added to each report at the gateway. The log and history have no new format.
-At 25 knots through shore cover, 99.99% are inside, at most 0.2% are doubled, and no site is suspect. **One target is met only on average:** the mean ellipse is no wider, but about one in twenty is over 5% wider.
+At 25 knots through shore cover, 99.99% are inside, at most 0.2% are doubled, and no site is suspect. **One target is met only on average:** the mean ellipse is no wider, but one in a hundred is wider by 5 to 21% or more.
 
 ## The problem
 
