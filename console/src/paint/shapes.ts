@@ -50,9 +50,17 @@ export function readShapes(bytes: ArrayBuffer): Shapes {
 
 const labelFromZoom = 13;
 
-export function drawShapes(pen: Pen, shapes: Shapes, leftPx: number, topPx: number, sizePx: number) {
+export type Label = { text: string; x: number; y: number };
+
+/** Labels are written after every tile, whose edges would cut them. */
+export function writeLabels(pen: Pen, labels: Label[]) {
+  pen.context.font = font(10);
+  for (const { text, x, y } of labels) write(pen, text, x + 6, y, pen.colours.faint);
+}
+
+export function drawShapes(pen: Pen, shapes: Shapes, leftPx: number, topPx: number, sizePx: number): Label[] {
   const { context, projection, colours } = pen;
-  context.font = font(10);
+  const labels: Label[] = [];
   for (const { style, kind, parts, label } of shapes) {
     context.beginPath();
     for (const part of parts) {
@@ -61,10 +69,11 @@ export function drawShapes(pen: Pen, shapes: Shapes, leftPx: number, topPx: numb
         if (kind === "point") traceCircle(context, x, y, 2);
         else if (i === 0) context.moveTo(x, y);
         else context.lineTo(x, y);
-        if (kind === "point" && projection.zoom >= labelFromZoom) write(pen, label, x + 6, y, colours.faint);
+        if (kind === "point" && label && projection.zoom >= labelFromZoom) labels.push({ text: label, x, y });
       }
     }
     if (style.fill && kind === "area") fill(context, colours[style.fill]);
     if (style.line) stroke(context, colours[style.line], { dashes: style.dashes, opacity: style.dashes ? 0.5 : 1 });
   }
+  return labels;
 }

@@ -1,7 +1,7 @@
 // The authority's own chart: one PMTiles file, of which the node serves whatever ranges are asked for.
 import { FetchSource, PMTiles, TileType } from "pmtiles";
 import type { Pen } from "./pen";
-import { drawShapes, readShapes, type Shapes } from "./shapes";
+import { drawShapes, type Label, readShapes, type Shapes, writeLabels } from "./shapes";
 
 const mostKept = 400;
 const retryMs = 3000;
@@ -47,6 +47,7 @@ export class Tiles {
     const leftPx = (projection.lon + 180) * projection.pxPerDeg - projection.widthPx / 2;
     const topPx = (180 - projection.northing) * projection.pxPerDeg - projection.heightPx / 2;
     const lastRow = Math.min(across - 1, Math.floor((topPx + projection.heightPx) / sizePx));
+    const labels: Label[] = [];
     for (let row = Math.max(0, Math.floor(topPx / sizePx)); row <= lastRow; row++) {
       for (let column = Math.floor(leftPx / sizePx); column * sizePx < leftPx + projection.widthPx; column++) {
         const [x, y] = [Math.round(column * sizePx - leftPx), Math.round(row * sizePx - topPx)];
@@ -59,24 +60,32 @@ export class Tiles {
           Math.round((row + 1) * sizePx - topPx) - y,
         );
         pen.context.clip();
-        this.drawTile(pen, [zoom, ((column % across) + across) % across, row], x, y, sizePx, true);
+        const found = this.drawTile(pen, [zoom, ((column % across) + across) % across, row], x, y, sizePx, true);
+        labels.push(...found.filter((at) => at.x >= x && at.x < x + sizePx && at.y >= y && at.y < y + sizePx));
         pen.context.restore();
       }
     }
+    writeLabels(pen, labels);
   }
 
-  private drawTile(pen: Pen, [zoom, column, row]: number[], x: number, y: number, sizePx: number, wanted: boolean) {
-    if (zoom < (this.header?.minZoom ?? 0)) return;
+  private drawTile(
+    pen: Pen,
+    [zoom, column, row]: number[],
+    x: number,
+    y: number,
+    sizePx: number,
+    wanted: boolean,
+  ): Label[] {
+    if (zoom < (this.header?.minZoom ?? 0)) return [];
     const content = this.content(zoom, column, row, wanted);
     if (content instanceof ImageBitmap) {
       pen.context.globalAlpha = Number(pen.colours["tile-opacity"]);
       pen.context.drawImage(content, x, y, sizePx + 1, sizePx + 1);
-    } else if (content) {
-      drawShapes(pen, content, x, y, sizePx);
-    } else {
-      const [left, top] = [x - (column % 2) * sizePx, y - (row % 2) * sizePx];
-      this.drawTile(pen, [zoom - 1, column >> 1, row >> 1], left, top, 2 * sizePx, content === null);
+      return [];
     }
+    if (content) return drawShapes(pen, content, x, y, sizePx);
+    const [left, top] = [x - (column % 2) * sizePx, y - (row % 2) * sizePx];
+    return this.drawTile(pen, [zoom - 1, column >> 1, row >> 1], left, top, 2 * sizePx, content === null);
   }
 
   private content(zoom: number, column: number, row: number, wanted: boolean): Tile["content"] {
