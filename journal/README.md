@@ -157,6 +157,8 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [scoped tokens](scoped-tokens.md) | How is a guest kept from a hidden vessel, by every route? |
 | [passages](passages.md) | Who passed here, and what does a long search cost? |
 | [webhook](webhook.md) | How does an alert reach a pager at least once, and soon? |
+| [ivef](ivef.md) | How do two coasts exchange named tracks, and neither hear its own echo? |
+| [harbour-chart](harbour-chart.md) | How does a user get quays and buoys onto the console? |
 | [feeds](feeds.md) | How is the picture rounded into other formats without looking surer than it is? |
 
 ## Evidence

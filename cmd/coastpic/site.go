@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -9,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,6 +21,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/launch"
 	"coastpic/internal/formats/asterix"
+	"coastpic/internal/formats/ivef"
 	"coastpic/internal/formats/radar"
 	"coastpic/internal/site"
 )
@@ -29,6 +32,7 @@ type siteFlags struct {
 	sensor         sensorFlags
 	spoolMiB       int64
 	metricsAddress string
+	feedCA         string
 	patience       time.Duration
 }
 
@@ -36,7 +40,7 @@ func init() {
 	var f siteFlags
 	command := &cobra.Command{
 		Use:   "site --site ID --format FORMAT --from FEED --dir DIR",
-		Short: "Send a sensor's AIS, radar targets or ASTERIX to a cluster",
+		Short: "Send a sensor's AIS, radar targets, ASTERIX or IVEF to a cluster",
 		Long: "Read a sensor's feed, make a scan of it every second, and keep each scan on disk until it has its verdicts.\n" +
 			"A file is replayed at its own pace, with its times shifted to now. docs/site-agent.md says more.",
 		Example: "  coastpic site --site ais-003 --format ais --from tcp://10.0.0.7:10110 --dir spool --cluster cluster.json\n" +
@@ -47,7 +51,8 @@ func init() {
 	}
 	flags := command.Flags()
 	flags.StringVar(&f.Site, "site", "", "the site's id in the coast file")
-	flags.StringVar(&f.From, "from", "", "tcp://HOST:PORT, udp://[ADDRESS]:PORT, a serial device, - for standard input, or a recording")
+	flags.StringVar(&f.From, "from", "", "tcp://HOST:PORT, tls://HOST:PORT, udp://[ADDRESS]:PORT, a serial device, - for standard input, or a recording")
+	flags.StringVar(&f.feedCA, "feed-ca", "", "the PEM `file` of the authority that signs a tls:// feed's certificate (default the machine's)")
 	flags.StringVar(&f.Interface, "interface", "", "the network interface on which to join a multicast group (default the one that the routes give)")
 	flags.StringVar(&f.Dir, "dir", "", "the folder in which scans wait for their verdicts")
 	flags.Int64Var(&f.spoolMiB, "spool-mib", 1024, "the most that they may take; beyond it the oldest are dropped")
@@ -79,6 +84,9 @@ func (f *siteFlags) run(cmd *cobra.Command, _ []string) (err error) {
 	if f.sensor.remote && (f.OwnClock || !f.Start.IsZero()) {
 		return errors.New("a remote feed's times are taken as they are: leave out --own-clock, --clock-behind and --start")
 	}
+	if err := f.readFeedCredentials(); err != nil {
+		return err
+	}
 	if f.Format, err = f.sensor.format(); err != nil {
 		return err
 	}
@@ -101,6 +109,24 @@ func (f *siteFlags) run(cmd *cobra.Command, _ []string) (err error) {
 	return site.Run(cmd.Context(), f.Config)
 }
 
+func (f *siteFlags) readFeedCredentials() (err error) {
+	secure := strings.HasPrefix(f.From, "tls://")
+	if f.sensor.name == "ivef" && (secure || strings.HasPrefix(f.From, "tcp://")) {
+		f.sensor.login, err = ivefLogin()
+	}
+	if err != nil || f.feedCA == "" {
+		return err
+	}
+	if !secure {
+		return errors.New("--feed-ca is for a feed over TLS: give --from tls://HOST:PORT")
+	}
+	text, err := os.ReadFile(f.feedCA)
+	if f.FeedAuthorities = x509.NewCertPool(); err != nil || !f.FeedAuthorities.AppendCertsFromPEM(text) {
+		return fmt.Errorf("--feed-ca: %w", cmp.Or(err, errors.New("the file has no certificate in PEM")))
+	}
+	return nil
+}
+
 // sensorFlags say what a feed's own format does not.
 type sensorFlags struct {
 	name       string
@@ -110,10 +136,11 @@ type sensorFlags struct {
 	radar      radar.Sensor
 	asterix    asterix.Sensor
 	speedSigma float64
+	login      ivef.Login
 }
 
 func (s *sensorFlags) addTo(flags *pflag.FlagSet) {
-	flags.StringVar(&s.name, "format", "", "ais, csv (a table of AIS), radar (TTM, TTD and TLL) or asterix (categories 010, 048 and 062)")
+	flags.StringVar(&s.name, "format", "", "ais, csv (a table of AIS), radar (TTM, TTD and TLL), asterix (categories 010, 048 and 062) or ivef")
 	flags.BoolVar(&s.aids, "aids", true, "ais: report buoys and other real aids to navigation, so that their echoes are not taken for dark vessels")
 	// It sends each fix once, and not every 5 s for minutes. Off, since no fix then moves a live track. Turn it on for a site
 	// of the kind remote (journal/late-fixes.md).
@@ -128,7 +155,7 @@ func (s *sensorFlags) addTo(flags *pflag.FlagSet) {
 	flags.Float64Var(&s.radar.Heading, "heading", radar.Typical.Heading, "radar: the true bearing from which relative ones count")
 	flags.Float64Var(&s.radar.RangeSigmaM, "range-sigma", radar.Typical.RangeSigmaM, "radar, asterix 010 and 048: its error in range, in metres")
 	flags.Float64Var(&s.radar.BearingSigmaDegrees, "bearing-sigma", radar.Typical.BearingSigmaDegrees, "radar, asterix 010 and 048: its error in bearing, in degrees")
-	flags.Float64Var(&s.asterix.PositionSigmaM, "position-sigma", asterix.Typical.PositionSigmaM, "asterix: the error of a track that states none, in metres")
+	flags.Float64Var(&s.asterix.PositionSigmaM, "position-sigma", asterix.Typical.PositionSigmaM, "asterix, ivef: the error of a track that states none, in metres")
 	flags.Float64Var(&s.speedSigma, "speed-sigma", 0,
 		fmt.Sprintf("the error in speed, in m/s (default %g for radar, %g for asterix)", radar.Typical.SpeedSigma, asterix.Typical.SpeedSigma))
 }
@@ -158,8 +185,10 @@ func (s *sensorFlags) format() (site.Format, error) {
 		return site.AIS(s.aids), nil
 	case "asterix":
 		return site.ASTERIX(s.asterix), nil
+	case "ivef":
+		return site.IVEF(s.login, s.asterix.PositionSigmaM, s.asterix.SpeedSigma), nil
 	case "radar":
 		return site.Radar(s.radar), nil
 	}
-	return site.Format{}, fmt.Errorf("the format is %q: use ais, csv, radar or asterix", s.name)
+	return site.Format{}, fmt.Errorf("the format is %q: use ais, csv, radar, asterix or ivef", s.name)
 }

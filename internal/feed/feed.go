@@ -34,6 +34,7 @@ type Config struct {
 	CoTTo     []string // UDP receivers
 	Multicast Multicast
 
+	IVEF    IVEF
 	Webhook webhook.Config
 	Readers Readers
 
@@ -53,8 +54,10 @@ func (c Config) Check() error {
 }
 
 func (c Config) sendsPicture() bool {
-	return len(c.CAT062To)+len(c.CoTTo) > 0 || cmp.Or(c.NMEAAt, c.CoTAt, c.GeoJSONAt) != ""
+	return len(c.CAT062To)+len(c.CoTTo) > 0 || c.IVEF.At != "" || c.listensWithoutLogin()
 }
+
+func (c Config) listensWithoutLogin() bool { return cmp.Or(c.NMEAAt, c.CoTAt, c.GeoJSONAt) != "" }
 
 type feed struct {
 	Config
@@ -74,7 +77,7 @@ func Run(ctx context.Context, console *client.Client, config Config, logger *slo
 	if err := config.Check(); err != nil {
 		return err
 	}
-	secured, err := config.Readers.load()
+	secured, err := config.Readers.load(config.IVEF.At != "" && !config.listensWithoutLogin())
 	if err != nil {
 		return err
 	}
@@ -111,6 +114,9 @@ func (f *feed) watch(ctx context.Context, console *client.Client) error {
 	f.scoped = scope != nil
 	regions, err := f.regions(ctx, console)
 	if err != nil {
+		return err
+	}
+	if err := f.checkNeighbour(); err != nil {
 		return err
 	}
 	f.logger.Info("watching", "regions", regions.all())

@@ -25,8 +25,9 @@ func (f *feed) startOutputs(ctx context.Context) error {
 	return cmp.Or(
 		f.sendTo(ctx, "CAT062", f.CAT062To, cat062, systemTracks(f.Identity, cat062)),
 		f.sendTo(ctx, "Cursor-on-Target", f.CoTTo, events, cotEvents),
-		f.streamAt(ctx, "NMEA", f.NMEAAt, nmea, newPlotter(nmea).sentences),
-		f.streamAt(ctx, "Cursor-on-Target", f.CoTAt, events, func(s *scene) batch { return batch{bytes: slices.Concat(cotEvents(s)...)} }),
+		f.streamAt(ctx, "NMEA", f.NMEAAt, nmea, anybody, newPlotter(nmea).sentences),
+		f.streamAt(ctx, "Cursor-on-Target", f.CoTAt, events, anybody, func(s *scene) batch { return batch{bytes: slices.Concat(cotEvents(s)...)} }),
+		f.streamAt(ctx, "IVEF", f.IVEF.At, f.metrics.meter("ivef"), f.logIn, newExchange(f.IVEF.Site).messages),
 		f.serveAt(ctx, "GeoJSON", f.GeoJSONAt, &mapLayer{scenes: f.scenes, meter: f.metrics.meter("geojson")}),
 		f.serveAt(ctx, "metrics", f.MetricsAt, metricsPage),
 	)
@@ -88,10 +89,10 @@ func (f *feed) sendTo(ctx context.Context, format string, receivers []string, m 
 	return nil
 }
 
-func (f *feed) streamAt(ctx context.Context, format, address string, m meter, encode func(*scene) batch) error {
+func (f *feed) streamAt(ctx context.Context, format, address string, m meter, greet greeting, encode func(*scene) batch) error {
 	return f.listenAt(format, address, func(listener net.Listener) {
 		batches := newLatest[batch]()
-		f.tasks.Go(func() { serveStreams(ctx, listener, batches, m) })
+		f.tasks.Go(func() { serveStreams(ctx, listener, greet, batches, m) })
 		for scene := range f.scenes.follow(ctx) {
 			batches.set(encode(scene))
 		}
@@ -118,7 +119,7 @@ func (f *feed) listenAt(format, address string, serve func(net.Listener)) error 
 	if f.tls != nil {
 		listener = tls.NewListener(listener, f.tls)
 	} else if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
-		f.logger.Warn("this output asks for no credentials: anybody who can reach its port can read it, unless you give --reader-ca", "format", format)
+		f.logger.Warn("this output is not encrypted, and anybody who can reach its port can read it unless it is IVEF: give --tls-cert, --tls-key and --reader-ca", "format", format)
 	}
 	f.tasks.Go(func() { serve(listener) })
 	return nil

@@ -15,17 +15,20 @@ type Readers struct {
 	Authority        string // that signs the readers' certificates
 }
 
-// load returns nil if the outputs are open to all.
-func (r Readers) load() (*tls.Config, error) {
+// load returns nil if the outputs are open to all. If every reader must log in, no authority is needed.
+func (r Readers) load(allLogIn bool) (*tls.Config, error) {
 	if r == (Readers{}) {
 		return nil, nil
 	}
-	if r.Certificate == "" || r.Key == "" || r.Authority == "" {
+	if r.Certificate == "" || r.Key == "" || r.Authority == "" && !allLogIn {
 		return nil, errors.New("give --tls-cert, --tls-key and --reader-ca together")
 	}
 	own, err := tls.LoadX509KeyPair(r.Certificate, r.Key)
 	if err != nil {
 		return nil, fmt.Errorf("the feed's certificate: %w", err)
+	}
+	if r.Authority == "" {
+		return &tls.Config{Certificates: []tls.Certificate{own}}, nil
 	}
 	text, err := os.ReadFile(r.Authority)
 	if err != nil {

@@ -39,7 +39,7 @@ func TestAReaderWithoutCredentialsGetsNoFeed(t *testing.T) {
 		}
 		return path
 	}
-	secured, err := Readers{Certificate: file(own.Certificate), Key: file(own.Key), Authority: file(authority)}.load()
+	secured, err := Readers{Certificate: file(own.Certificate), Key: file(own.Key), Authority: file(authority)}.load(false)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -49,7 +49,7 @@ func TestAReaderWithoutCredentialsGetsNoFeed(t *testing.T) {
 	defer stop()
 	if err := f.listenAt("test", "127.0.0.1:0", func(listener net.Listener) {
 		at <- listener.Addr().String()
-		serveStreams(ctx, listener, batches, f.metrics.meter(""))
+		serveStreams(ctx, listener, anybody, batches, f.metrics.meter(""))
 	}); err != nil {
 		t.Fatal(err)
 	}
@@ -84,7 +84,7 @@ func TestAReaderWithoutCredentialsGetsNoFeed(t *testing.T) {
 }
 
 func TestHalfOfTheReadersSettingsOpensNothing(t *testing.T) {
-	if _, err := (Readers{Certificate: "feed.pem", Key: "feed.key"}).load(); err == nil || !strings.Contains(err.Error(), "--reader-ca") {
+	if _, err := (Readers{Certificate: "feed.pem", Key: "feed.key"}).load(false); err == nil || !strings.Contains(err.Error(), "--reader-ca") {
 		t.Errorf("the error is %v", err)
 	}
 }

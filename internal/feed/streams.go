@@ -19,8 +19,16 @@ const (
 	sendBufferBytes = 64 << 10
 )
 
+// A greeting lets a reader in, or fails. It returns what then listens to the reader, until its connection ends.
+type greeting func(reader net.Conn) (listen func(), err error)
+
+// anybody is for formats without a login. Plotters and TAK clients send their own positions, and would stall if nobody took them.
+func anybody(reader net.Conn) (func(), error) {
+	return func() { _, _ = io.Copy(io.Discard, reader) }, nil
+}
+
 // serveStreams sends the newest batch to each reader that connects, until its context ends.
-func serveStreams(ctx context.Context, listener net.Listener, batches *latest[batch], m meter) {
+func serveStreams(ctx context.Context, listener net.Listener, greet greeting, batches *latest[batch], m meter) {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	var readers sync.WaitGroup
 	defer readers.Wait()
@@ -34,7 +42,7 @@ func serveStreams(ctx context.Context, listener net.Listener, batches *latest[ba
 		select {
 		case places <- struct{}{}:
 			readers.Go(func() {
-				stream(ctx, conn, batches, m)
+				stream(ctx, conn, greet, batches, m)
 				<-places
 			})
 		default:
@@ -55,7 +63,7 @@ func admit(ctx context.Context, reader net.Conn) (*net.TCPConn, error) {
 	return secured.NetConn().(*net.TCPConn), secured.HandshakeContext(ctx)
 }
 
-func stream(ctx context.Context, reader net.Conn, batches *latest[batch], m meter) {
+func stream(ctx context.Context, reader net.Conn, greet greeting, batches *latest[batch], m meter) {
 	conn, err := admit(ctx, reader)
 	if err != nil {
 		m.failures.Inc()
@@ -64,12 +72,16 @@ func stream(ctx context.Context, reader net.Conn, batches *latest[batch], m mete
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	listen, err := greet(reader)
+	if err != nil {
+		m.failures.Inc()
+		return
+	}
 	coming := batches.follow(ctx)
 	m.readers.Inc()
 	defer m.readers.Dec()
 	_ = conn.SetWriteBuffer(sendBufferBytes) // if the connection is broken, the write says so
-	// Plotters and TAK clients send their own positions, and would stall if nobody took them.
-	go func() { _, _ = io.Copy(io.Discard, reader) }()
+	go listen()
 	// A reader tells of room in its buffer only when it is asked.
 	_ = conn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 30})
 	room := readersRoom{offeredBytes: func() int { return offeredBytes(conn) }}

@@ -22,7 +22,7 @@ func TestAStalledReaderSlowsNobodyAndSkipsToTheNewest(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	batches, m := newLatest[batch](), newMetrics().meter("")
 	var server sync.WaitGroup
-	server.Go(func() { serveStreams(ctx, listener, batches, m) })
+	server.Go(func() { serveStreams(ctx, listener, anybody, batches, m) })
 	defer server.Wait()
 	defer stop()
 	connect := func() func() int {

@@ -26,7 +26,7 @@ func checkPile(t *testing.T, most float64) {
 	batches, m := newLatest[batch](), newMetrics().meter("")
 	var server sync.WaitGroup
 	t.Cleanup(server.Wait)
-	server.Go(func() { serveStreams(t.Context(), listener, batches, m) })
+	server.Go(func() { serveStreams(t.Context(), listener, anybody, batches, m) })
 	conn, err := net.Dial("tcp", listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)

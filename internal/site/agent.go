@@ -8,6 +8,7 @@ package site
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -29,9 +30,11 @@ import (
 // Config says what an agent reads, and where its scans go.
 type Config struct {
 	Site string
-	// From is tcp://HOST:PORT, udp://[ADDRESS]:PORT, a device or pipe, "-", or a file, which is replayed.
+	// From is tcp://HOST:PORT, tls://HOST:PORT, udp://[ADDRESS]:PORT, a device or pipe, "-", or a file, which is replayed.
 	From   string
 	Format Format
+	// FeedAuthorities may sign the certificate of a feed over TLS. If it is nil, the machine's may.
+	FeedAuthorities *x509.CertPool
 	// Interface names the network interface on which to join a multicast group.
 	Interface string
 	// OwnClock times a live feed by when it arrives, unless it is AIS that may be as old as it says.

@@ -3,7 +3,9 @@ package site
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +19,7 @@ import (
 
 const (
 	redialPause = time.Second
+	sayWithin   = 10 * time.Second
 	// The longest ASTERIX block, and the longest datagram.
 	mostFrameBytes = 1 << 16
 )
@@ -34,11 +37,13 @@ func (a *agent) openFeed() (feed, error) {
 		return a.device, nil
 	case scheme == "udp":
 		return a.listen(address)
-	case scheme == "tcp":
+	case scheme == "tcp" || scheme == "tls":
 		_, _, err := net.SplitHostPort(address)
-		return func(ctx context.Context, deliver func([]byte)) error { return a.dial(ctx, address, deliver) }, err
+		return func(ctx context.Context, deliver func([]byte)) error {
+			return a.dial(ctx, scheme == "tls", address, deliver)
+		}, err
 	}
-	return nil, errors.New("give tcp://HOST:PORT, udp://[ADDRESS]:PORT, or a path")
+	return nil, errors.New("give tcp://HOST:PORT, tls://HOST:PORT, udp://[ADDRESS]:PORT, or a path")
 }
 
 // readFile reads a remote feed's, whose times are true ones.
@@ -51,15 +56,19 @@ func (a *agent) readFile(ctx context.Context, deliver func([]byte)) error {
 }
 
 // dial connects to a sensor, and again whenever it hangs up. Keep-alives find out one that vanishes.
-func (a *agent) dial(ctx context.Context, address string, deliver func([]byte)) error {
+func (a *agent) dial(ctx context.Context, secure bool, address string, deliver func([]byte)) error {
 	const interval = 5 * time.Second
 	dialer := net.Dialer{Timeout: interval, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: interval, Interval: interval, Count: 3}}
+	connect := dialer.DialContext
+	if secure {
+		connect = (&tls.Dialer{NetDialer: &dialer, Config: &tls.Config{RootCAs: a.FeedAuthorities}}).DialContext
+	}
 	for heard := time.Now().Add(-longestWait); ctx.Err() == nil; {
 		dialled := time.Now()
-		connection, err := dialer.DialContext(ctx, "tcp", address)
+		connection, err := connect(ctx, "tcp", address)
 		if err == nil { // a server may have kept what came meanwhile, and then sends it a round trip from now
 			a.backlog.Store(&backlog{since: heard, beginsBy: time.Now().Add(catchUp + 2*time.Since(dialled))})
-			err = a.readAll(ctx, connection, func(frame []byte) {
+			err = a.converse(ctx, connection, func(frame []byte) {
 				deliver(frame)
 				heard = time.Now()
 			})
@@ -70,6 +79,30 @@ func (a *agent) dial(ctx context.Context, address string, deliver func([]byte)) 
 		sleep.For(ctx, redialPause)
 	}
 	return nil
+}
+
+// converse reads a connection, and says to the server what its format asks.
+func (a *agent) converse(ctx context.Context, connection net.Conn, deliver func([]byte)) error {
+	if a.Format.greeting == nil {
+		return a.readAll(ctx, connection, deliver)
+	}
+	var ended error
+	say := func(text []byte, err error) {
+		if err == nil && text != nil {
+			_ = connection.SetWriteDeadline(time.Now().Add(sayWithin)) // if the connection is broken, the write says so
+			_, err = connection.Write(text)
+		}
+		if err != nil {
+			ended = cmp.Or(ended, err)
+			connection.Close()
+		}
+	}
+	say(a.Format.greeting(), nil)
+	err := a.readAll(ctx, connection, func(frame []byte) {
+		say(a.Format.answer(frame))
+		deliver(frame)
+	})
+	return cmp.Or(ended, err)
 }
 
 // listen takes datagrams, and joins the group if the address is one of multicast.

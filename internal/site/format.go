@@ -10,6 +10,7 @@ import (
 	"coastpic/internal/formats/ais"
 	"coastpic/internal/formats/asterix"
 	"coastpic/internal/formats/fix"
+	"coastpic/internal/formats/ivef"
 	"coastpic/internal/formats/nmea"
 	"coastpic/internal/formats/radar"
 )
@@ -32,6 +33,9 @@ type Format struct {
 	leastGapMs, repeatMs int64
 	// numbered is true if the sensor gives a lost target's name to a new one.
 	numbered bool
+	// greeting is sent to a server on connecting. answer returns what is owed for a frame, and fails if the connection must end.
+	greeting func() []byte
+	answer   func(frame []byte) ([]byte, error)
 	// remote is true if every fix is sent as a late one.
 	remote bool
 }
@@ -79,6 +83,21 @@ func ASTERIX(sensor asterix.Sensor) Format {
 	return Format{
 		reader: asterix.NewReader(sensor), split: asterix.ScanBlocks, foreign: asterix.Foreign, unusable: unusableBlock,
 		own:         func(block []byte) bool { return !asterix.Foreign(block) },
+		delaySigmaS: fix.ArrivalSigmaS, repeatMs: 1000, numbered: true,
+	}
+}
+
+// IVEF reads another system's picture. The errors, in m and m/s, are for tracks that state none.
+func IVEF(login ivef.Login, positionSigmaM, speedSigma float64) Format {
+	unusable := func(frame []byte) sign {
+		if ivef.HasObject(frame) {
+			return missed
+		}
+		return refused
+	}
+	return Format{
+		reader: ivef.NewReader(positionSigmaM, speedSigma), split: ivef.ScanFrames, unusable: unusable,
+		foreign: func([]byte) bool { return false }, own: ivef.ShowsLife, greeting: login.Request, answer: ivef.Answer,
 		delaySigmaS: fix.ArrivalSigmaS, repeatMs: 1000, numbered: true,
 	}
 }

@@ -1,0 +1,38 @@
+package ivef
+
+import (
+	"maps"
+	"slices"
+
+	"coastpic/api"
+)
+
+// The neighbour drops what is marked as returned, and then has no part in the track. Were the mark to lapse at once, it would flap.
+const returnedForMs = 10 * 60_000
+
+// Neighbour is a reader whose own picture may come in, as a site.
+type Neighbour struct {
+	Site     string        // empty if it sends nothing
+	sharedMs map[int]int64 // by number: when that site was last among a track's sources
+}
+
+// HoldsAlone reports whether a track is only what the neighbour has sent, and so must not go back.
+func (n *Neighbour) HoldsAlone(t *api.Track) bool {
+	return len(t.Sources) > 0 && !slices.ContainsFunc(t.Sources, func(s api.Source) bool { return s.Site != n.Site })
+}
+
+// Mark sets Returned on each of a second's updates that the neighbour has lately had a part in.
+func (n *Neighbour) Mark(updates []Update, nowMs int64) {
+	if n.sharedMs == nil {
+		n.sharedMs = map[int]int64{}
+	}
+	maps.DeleteFunc(n.sharedMs, func(_ int, ms int64) bool { return nowMs-ms > returnedForMs })
+	for i := range updates {
+		u := &updates[i]
+		untold := n.Site != "" && len(u.Sources) == 0 // as a scoped token may be
+		if untold || slices.ContainsFunc(u.Sources, func(s api.Source) bool { return s.Site == n.Site }) {
+			n.sharedMs[u.Number] = nowMs
+		}
+		_, u.Returned = n.sharedMs[u.Number]
+	}
+}
