@@ -24,9 +24,13 @@ func Log(x float64) float64 {
 
 // Exp returns e to the power x, to about 1e-12 of its value.
 func Exp(x float64) float64 {
-	x = max(-700, min(700, x))
+	const most, mantissaBits, bias = 700, 52, 1023
+	if math.Abs(x) > most {
+		x = math.Copysign(most, x)
+	}
 	exponent := math.Round(float64(x * math.Log2E))
-	return math.Ldexp(series(x-float64(exponent*math.Ln2), expSeries[:]), int(exponent))
+	// The result is always a normal number, so this product is exact.
+	return float64(series(x-float64(exponent*math.Ln2), expSeries[:]) * math.Float64frombits(uint64(int64(exponent)+bias)<<mantissaBits))
 }
 
 // SinCos returns the sine and cosine of an angle within ±π/2, to about 1e-12.
