@@ -5,6 +5,7 @@ import (
 
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/integrity"
+	"coastpic/internal/tracking/lookup"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -79,14 +80,16 @@ func (q *inquiry) originalsOf(g int32) (spread gaussian.Plane) {
 	const chance, reachM, leastShare = 0.4, 1000, 0.25
 	group := &q.Groups[g]
 	young, sparse := q.auditOf(group)
-	if !q.vessels[g].shown || !young && !sparse {
+	if !q.vessels[g].shown || !young && !sparse || group.MMSI != 0 && !q.namesakes().Has(group.MMSI) {
 		return spread
 	}
 	for h := range q.Around(&group.Point, group.Scale, reachM, reachM) {
 		other, v := &q.Groups[h], &q.vessels[h]
-		accountedFor := v.host != none && (v.host != g || v.parent != none) // two radars that are out alike take a sound one's track for a part of theirs
 		d := other.From(&group.Point, group.Scale)
-		if h == g || !young && accountedFor || group.MMSI != 0 && group.MMSI != other.MMSI || !moveAlike(d, &group.Cov, &other.Cov) {
+		if h == g || group.MMSI != 0 && group.MMSI != other.MMSI || !moveAlike(d, &group.Cov, &other.Cov) {
+			continue
+		}
+		if !young && v.host != none && (v.host != g || v.parent != none) { // two radars that are out alike take a sound one's track for a part of theirs
 			continue
 		}
 		share := q.shareLacking(group, other)
@@ -98,6 +101,19 @@ func (q *inquiry) originalsOf(g int32) (spread gaussian.Plane) {
 		}
 	}
 	return spread
+}
+
+// namesakesIn returns the MMSIs that several groups have.
+func namesakesIn(s *scene.Scene) *lookup.Table[uint32] {
+	all, several := lookup.New[uint32](len(s.Groups)), lookup.New[uint32](0)
+	for g := range s.Groups {
+		if mmsi := s.Groups[g].MMSI; all.Has(mmsi) {
+			several.Add(mmsi)
+		} else {
+			all.Add(mmsi)
+		}
+	}
+	return several
 }
 
 // misses reports whether no site of a current group reports another, though some radar among them has it well within range.
