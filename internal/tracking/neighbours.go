@@ -6,6 +6,7 @@ import (
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/geo"
 	"coastpic/internal/tracking/parallel"
+	"coastpic/internal/tracking/prefetch"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -15,6 +16,10 @@ func (w *waking) addNeighbours() {
 	found := make([][]int32, (len(w.outlines)+grain-1)/grain+len(w.sites))
 	parallel.Ranges(len(w.outlines), grain, func(first, end int) {
 		for g := first; g < end; g++ {
+			const ahead = 4
+			if next := min(g+ahead, end-1); w.roles[next] == awake {
+				w.before.vessels[next].prefetchHorizon()
+			}
 			if w.roles[g] == awake && w.gatherings[g].youngMs != math.MaxInt32 {
 				found[first/grain] = w.appendNeighbours(found[first/grain], g)
 			}
@@ -97,6 +102,14 @@ func (v *vessel) horizonM(o *outline, now *moment) float64 {
 		return closeM
 	}
 	return 0
+}
+
+func (v *vessel) prefetchHorizon() {
+	prefetch.Value(&v.mmsi)
+	prefetch.Value(&v.verdict)
+	prefetch.Value(&v.told)
+	prefetch.Value(&v.hull)
+	prefetch.Head(&v.sightings)
 }
 
 // addWatersOf brings in all the vessels around a site's tracks, which may be displaced from theirs.

@@ -162,7 +162,7 @@ func (w *waking) wakeMeetings() {
 			place, scale := o.place(), geo.ScaleAt(o.Lat)
 			for h := range w.index.Within(&o.Point, scale, math.Sqrt(2*gate*place.EE), math.Sqrt(2*gate*place.NN)) {
 				other := &w.outlines[h]
-				if h == g || other.under != h || w.roles[g] == awake && w.roles[h] == awake {
+				if w.roles[g] == awake && w.roles[h] == awake || h == g || other.under != h {
 					continue
 				}
 				if o.isSettled() && other.isSettled() && max(o.Speed2(), other.Speed2()) < stillMps*stillMps {

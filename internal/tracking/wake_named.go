@@ -111,27 +111,12 @@ func (w *waking) wakeRuled() {
 // It brings in those whose ids such a strand or vessel has lately had.
 func (w *waking) wakeNamesakes() {
 	named := w.missingOrDoubted()
-	recall := func(id ID) { w.raise(w.before.placeOf(id), passive) }
-	for _, found := range w.findTies() {
+	for _, found := range slices.Concat(w.findTies(), parallel.Batches(len(w.outlines), grain, w.findOwnTies)) {
 		for _, mmsi := range found.mmsis {
 			named.Add(mmsi)
 		}
 		for _, g := range found.places {
 			w.raise(g, passive)
-		}
-	}
-	for g := range w.outlines {
-		if w.roles[g] != awake {
-			continue
-		}
-		if !w.outlines[g].isSettled() || w.outlines[g].listsIDs {
-			v := w.before.vessels[g]
-			for _, mmsi := range [...]uint32{v.mmsi, v.bondMMSI, v.restedMMSI, v.told.mmsi} {
-				named.Add(mmsi)
-			}
-			for _, id := range v.was {
-				recall(id)
-			}
 		}
 	}
 	for g := range int32(len(w.outlines)) {
@@ -141,7 +126,7 @@ func (w *waking) wakeNamesakes() {
 	}
 }
 
-// ties are the MMSIs, and the places of other vessels, that some of a site's strands have.
+// ties are the MMSIs, and the places of other vessels, that some strands or vessels have.
 type ties struct {
 	mmsis  []uint32
 	places []int32
@@ -169,6 +154,27 @@ func (w *waking) findTies() []ties {
 		}
 	})
 	return bySite
+}
+
+// findOwnTies returns those of the vessels in some places that are awake, and are unsettled or have had other ids.
+func (w *waking) findOwnTies(first, end int) (found ties) {
+	for g := first; g < end; g++ {
+		if w.roles[g] != awake || w.outlines[g].isSettled() && !w.outlines[g].listsIDs {
+			continue
+		}
+		v, last := w.before.vessels[g], uint32(0)
+		for _, mmsi := range [...]uint32{v.mmsi, v.bondMMSI, v.restedMMSI, v.told.mmsi} {
+			if mmsi != 0 && mmsi != last {
+				found.mmsis, last = append(found.mmsis, mmsi), mmsi
+			}
+		}
+		for _, id := range v.was {
+			if id != 0 {
+				found.places = append(found.places, w.before.placeOf(id))
+			}
+		}
+	}
+	return found
 }
 
 func (w *waking) missingOrDoubted() *lookup.Table[uint32] {
