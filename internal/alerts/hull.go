@@ -47,10 +47,21 @@ func hullOf(t *api.Track) hull {
 // reachM is how far it extends from its centre along a unit vector.
 func (h hull) reachM(u vector) float64 { return math.Abs(h.half.dot(u)) + h.radiusM }
 
-// offLineM is how far a place, given from the centre, lies from the line.
-func (h hull) offLineM(place vector) float64 {
-	share := place.dot(h.half) / max(h.half.dot(h.half), 1e-9)
-	return place.minus(h.half.times(max(-1, min(1, share)))).length()
+// offLineM2 is the square of how far a place, given from the centre, lies from the line.
+func (h hull) offLineM2(place vector) float64 {
+	along, squared := place.dot(h.half), h.half.dot(h.half)
+	if squared < 1e-9 {
+		squared = 1e-9
+	}
+	switch {
+	case along >= squared:
+		place = place.minus(h.half)
+	case along <= -squared:
+		place = place.plus(h.half)
+	default:
+		place = place.minus(h.half.times(along / squared))
+	}
+	return place.dot(place)
 }
 
 // gapBetween is the water between two hulls whose centres are some way apart. It is negative if they overlap.
@@ -59,8 +70,8 @@ func gapBetween(a, b hull, way vector) float64 {
 	if cross := math.Abs(way.dot(a.half.right())) < area && math.Abs(way.dot(b.half.right())) < area; cross {
 		return -a.radiusM - b.radiusM
 	}
-	linesM := min(a.offLineM(way.plus(b.half)), a.offLineM(way.minus(b.half)), b.offLineM(way.plus(a.half)), b.offLineM(way.minus(a.half)))
-	return linesM - a.radiusM - b.radiusM
+	linesM2 := min(a.offLineM2(way.plus(b.half)), a.offLineM2(way.minus(b.half)), b.offLineM2(way.plus(a.half)), b.offLineM2(way.minus(a.half)))
+	return math.Sqrt(linesM2) - a.radiusM - b.radiusM
 }
 
 // offHullM is how far a point lies from the line between a hull's ends, whichever way that may lie.
