@@ -22,3 +22,21 @@ func TestCallersAtOnceEachCoverTheirItemsAndGiveTheCoresBack(t *testing.T) {
 		t.Errorf("%d cores still count as busy", left)
 	}
 }
+
+func TestWhatIsGatheredKeepsItsOrder(t *testing.T) {
+	for _, n := range []int{0, 1, 8, 1001} {
+		var want []int
+		for i := 0; i < n; i += 3 {
+			want = append(want, i)
+		}
+		got := Gather(n, 8, func(found []int, i int) []int {
+			if i%3 == 0 {
+				return append(found, i)
+			}
+			return found
+		})
+		if !slices.Equal(got, want) {
+			t.Errorf("of %d items, gathered %v", n, got)
+		}
+	}
+}
