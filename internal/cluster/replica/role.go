@@ -40,6 +40,8 @@ type role struct {
 	*follower
 	company company
 	since   time.Time // when that changed
+
+	nearSince time.Time // see awaitsNearOnes
 }
 
 // review returns errNeeded if a replica that records must compute again.
@@ -79,8 +81,7 @@ func (o *role) review(own Status, all []Status, givesUp bool) error {
 func (o *role) survey(own Status, all []Status, givesUp bool) company {
 	placed := o.placement(o.index)
 	computing, gaveUp := othersAtWork(own, all, placed)
-	isSlow := func(s Status) bool { return s.WorksOff }
-	oneKeepsUp := slices.ContainsFunc(computing, Status.keepsUp)
+	oneKeepsUp, awaits := slices.ContainsFunc(computing, Status.keepsUp), o.awaitsNearOnes(computing)
 	switch {
 	case len(computing) == 0:
 		return lacking
@@ -94,10 +95,25 @@ func (o *role) survey(own Status, all []Status, givesUp bool) company {
 		return short
 	case !own.Yields, len(computing)+gaveUp <= len(placed.Members)/2, gaveUp == 0 && !slices.ContainsFunc(computing, isSlow):
 		return lacking
-	case !oneKeepsUp && time.Since(o.lateSince) < triesAfter, own.Phase == Recording && !hasRoom(own, computing):
+	case !oneKeepsUp && time.Since(o.lateSince) < triesAfter, own.Phase == Recording && (awaits && gaveUp == 0 || !hasRoom(own, computing)):
 		return short
 	}
 	return shortOfIt
+}
+
+func isSlow(s Status) bool { return s.WorksOff }
+
+// awaitsNearOnes reports whether some replicas keep up, and the rest are as near to the present as a recovery would begin.
+// That is how every cold start and outage ends, so they are given some time. To recall the recorder would repeat their dearest
+// steps, and hand history's encoding back to them.
+func (o *role) awaitsNearOnes(computing []Status) bool {
+	isFar := func(s Status) bool { return s.SentMs-s.PictureMs > outrunByMs }
+	if !slices.ContainsFunc(computing, Status.keepsUp) || !slices.ContainsFunc(computing, isSlow) {
+		o.nearSince = time.Time{}
+		return false
+	}
+	o.nearSince = cmp.Or(o.nearSince, time.Now())
+	return !slices.ContainsFunc(computing, isFar) && time.Since(o.nearSince) < triesAfter
 }
 
 // shifts lets a node's replicas give up, or try again, only one at a time. Or all would do so for the same reason.
