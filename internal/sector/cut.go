@@ -101,6 +101,7 @@ func (s *Sector) finalCut() *Cut {
 	}
 	c.tile(s.layout, s.index, c.sortedInto(s.layout, s.index))
 	s.addRemote(c, &c.input.fixes, overlay)
+	s.final.step = nil // it pins the memory before
 	return c
 }
 

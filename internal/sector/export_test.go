@@ -29,3 +29,6 @@ func PanicAt(t *testing.T, label string, final, live bool) {
 
 // Belief returns the existence of a track before the cap on a newcomer's.
 func (c *Cut) Belief(id string) float64 { return c.step().Belief(id) }
+
+// Memory returns the memory that the cut's step leaves.
+func (c *Cut) Memory() *tracking.Memory { return c.step().Memory() }

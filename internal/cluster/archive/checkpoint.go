@@ -15,14 +15,13 @@ import (
 // A checkpoint of the coast is 130 MB, and a second of a core. So it is never whole in memory, and the replica does not wait for it:
 // it goes straight through the compressor to its file, in slices that give way to the steps. journal/history-budget.md has the figures.
 
-// patientFor bounds how long it gives way, since it pins its cut meanwhile, and its stretch cannot close.
+// patientFor bounds how long it gives way, since it pins the tracker's memories meanwhile, and its stretch cannot close.
 const patientFor = 3 * time.Second
 
 // checkpoint is one that is being made, or that waits for its seal.
 type checkpoint struct {
-	cutMs int64
-	cut   *sector.Cut // until it is made
-	last  bool        // its rules end with its stretch
+	cutMs, timeMs int64
+	write         func(io.Writer) error // until it is made
 
 	done chan struct{} // the rest may be read once this is closed
 	file *shelf.Checkpoint
@@ -37,9 +36,15 @@ type checkpoints struct {
 	made  []*checkpoint
 }
 
-// beginCheckpoint makes it at once if others are waiting already, as when the replica is catching up.
+// beginCheckpoint makes it at once if others are waiting already, as when the replica is catching up. The last is of rules that end with its stretch.
 func (a *Archive) beginCheckpoint(cut *sector.Cut, last, mayWait bool) *checkpoint {
-	c := &checkpoint{cutMs: cut.DueMs(), cut: cut, last: last, done: make(chan struct{})}
+	c := &checkpoint{cutMs: cut.DueMs(), timeMs: cut.TimeMs, write: cut.SnapshotWriter(), done: make(chan struct{})}
+	if last {
+		c.write = func(to io.Writer) error {
+			_, err := to.Write(cut.LastSnapshot().Bytes())
+			return err
+		}
+	}
 	if mayWait {
 		select {
 		case a.checkpoints.due <- c:
@@ -65,16 +70,11 @@ func (a *Archive) keepCheckpoints(ctx context.Context) {
 func (a *Archive) makeCheckpoint(c *checkpoint, paced func(io.Writer) io.Writer) {
 	defer close(c.done)
 	defer a.packing.await()()
-	cut := c.cut
-	c.cut, c.err = nil, a.checkRoom()
-	switch {
-	case c.err != nil:
+	write := c.write
+	if c.write, c.err = nil, a.checkRoom(); c.err != nil {
 		return
-	case c.last:
-		c.file, c.err = a.shelf.CheckpointOf(cut.TimeMs, cut.LastSnapshot().Bytes())
-	default:
-		c.file, c.err = a.shelf.NewCheckpoint(cut.TimeMs, func(to io.Writer) error { return cut.WriteSnapshot(paced(to)) })
 	}
+	c.file, c.err = a.shelf.NewCheckpoint(c.timeMs, func(to io.Writer) error { return write(paced(to)) })
 	a.checkpoints.mutex.Lock()
 	defer a.checkpoints.mutex.Unlock()
 	a.checkpoints.made = append(a.checkpoints.made, c)

@@ -105,6 +105,13 @@ func (q *Queue) GiveWay(ctx context.Context, due time.Time) error {
 	return ctx.Err()
 }
 
+// IsIdle reports whether no work is running or waiting.
+func (q *Queue) IsIdle() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.turns) == 0 && !q.IsStepping()
+}
+
 // Lateness is how far a step has lately overrun its deadline, or 0.
 func (q *Queue) Lateness() time.Duration {
 	q.mu.Lock()

@@ -233,7 +233,7 @@ func (r *replica) keep(ctx context.Context, s step) error {
 		if cut.Final {
 			r.digests.add(Digest{TimeMs: cut.DueMs(), Digest: cut.Digest()})
 			r.outbox.post(cut)
-			r.final.Store(cut)
+			r.final.Store(cut.Remnant())
 			r.waiting.forgetThrough(cut.DueMs())
 		} else if cut.Watched() && cut.Err() == nil {
 			r.digests.add(Digest{TimeMs: cut.DueMs(), Digest: cut.LiveDigest()})
