@@ -83,6 +83,19 @@ That was without a division. At loads of 0.54 to 0.84 the planner asked for one 
 - The move waited for every replica to be current, even the overloaded one that was to leave. Now it waits only for those that stay.
 - Two of the three largest sectors shared two nodes, each of which computed one and recorded the other, while three nodes only recorded. Placing now counts a recorder as a fifth.
 
+## Dividing while cold
+
+A sector whose sites had just begun stayed whole for 45 s, however large it was. Now it may divide at once if its load is over 2, which is busy even at a quarter of the cost.
+
+In the simulation, a sector cost 2.5 times its load for 35 s, beside three spare nodes, and was marked cold by hand. The three runs began 0, 10 and 20 s into a half minute.
+
+| warm load | the last late picture, s: whole for 45 s | dividing from a load of 1.5 |
+| --- | --- | --- |
+| 1.0 | 81, 103, 92 | 51, 72, 62 |
+| 0.7 | 40, 40, 40 | 40, 54, 47 |
+
+The second row is why the limit is 2. We did not shorten the 30 s of calm after founding: it would gain about 10 s, and only where sites begin as the nodes do.
+
 ## What is left
 
 - A crowd in the middle of a sector needs a border on each side, and neither alone may spare it a fifth. The planner weighs only one division at a time.

@@ -58,11 +58,13 @@ func (p Planner) Next(s Sample) (Planner, Action) {
 	}
 	s.Sectors = slices.Clone(s.Sectors)
 	for i, sector := range s.Sectors {
-		s.Sectors[i].Divisible = sector.Divisible && s.TimeMs > next.pasts[sector.ID].wholeUntilMs
+		s.Sectors[i].Divisible = sector.Divisible && next.pasts[sector.ID].allowsDividing(sector, s.TimeMs)
 	}
 	action, _ := s.Advise()
 	if action.Divide { // if that comes to nothing, others have their turn
-		next.pasts[action.Sector] = past{next.pasts[action.Sector].bytesPerS, s.TimeMs + 2*lastsMs}
+		own := next.pasts[action.Sector]
+		own.wholeUntilMs = s.TimeMs + 2*lastsMs
+		next.pasts[action.Sector] = own
 	}
 	if action != (Action{}) {
 		clear(next.busyMs) // steps are slow while a new replica catches up, and the roles may change
@@ -74,6 +76,15 @@ func (p Planner) Next(s Sample) (Planner, Action) {
 type past struct {
 	bytesPerS    float64 // of late
 	wholeUntilMs int64   // it is not to divide before then
+	coldUntilMs  int64   // its vessels are new until then
+}
+
+// allowsDividing lets a cold sector divide only if it will be busy once it is warm too. Each second that it waits adds to the
+// finals that it must run at its fork.
+func (p past) allowsDividing(s Sector, nowMs int64) bool {
+	const coldCostsTimes = 4 // at most
+	mayCalmDown := slices.ContainsFunc(s.computing(), func(node string) bool { return s.Loads[node] <= coldCostsTimes*Busy })
+	return nowMs > p.wholeUntilMs && (nowMs > p.coldUntilMs || !mayCalmDown)
 }
 
 // follow notices sites that begin at once. Every vessel is then new, and the steps cost several times what they will.
@@ -88,7 +99,7 @@ func (p Planner) follow(s Sample) map[string]past {
 			}
 		}
 		if sector.BytesPerS > leap*own.bytesPerS {
-			own.wholeUntilMs = s.TimeMs + coldForMs
+			own.coldUntilMs = s.TimeMs + coldForMs
 		}
 		own.bytesPerS += weight * (sector.BytesPerS - own.bytesPerS)
 		pasts[sector.ID] = own

@@ -182,6 +182,19 @@ func TestASectorDividesAsItFillsButNotAsItsSitesBegin(t *testing.T) {
 	}
 }
 
+func TestASectorWhoseSitesBeginDividesAtOnceIfItWillBeBusyWhenWarmToo(t *testing.T) {
+	got := firstAction(func(second int, s *Sample) {
+		s.Cluster = strait(0.01, apart, 4, 4, 4, 4, 4, 4)
+		if s.Sectors[0].BytesPerS = 1e4; second >= 100 {
+			s.Cluster = strait(2.5, apart, 4, 4, 4, 4, 4, 4)
+			s.Sectors[0].BytesPerS = 2e7
+		}
+	})
+	if got != 107 {
+		t.Errorf("it divides at %d s, want 107", got)
+	}
+}
+
 func TestASectorThatCannotBeCutLeavesAnotherItsTurn(t *testing.T) {
 	c := strait(1.2, apart, 4, 4, 4, 4, 4, 4, 4).with(sectorOn("s2", 0.9, "n4", "n5", "n6"))
 	c.Sectors[1].Divisible = true
