@@ -104,3 +104,6 @@ So the "5 to 7 s" above went with the hurry. **A sector that has put off its fin
 ## What is left
 
 The old nodes must still run the steps from before the fork, and write that history, before either half can move.
+
+A recorder is recalled when a division is agreed. If the newest bookmark is far behind, it gives up before its replay reaches the act, and is recalled again: about 30 times in the last row above.
+That costs its node a recovery every 1.6 s, and no verdict or picture. To refuse to record while a division is agreed changed nothing. A recorder should instead leave its new half a state that only gives verdicts.
