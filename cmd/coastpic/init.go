@@ -98,10 +98,13 @@ func proposeSectors(out io.Writer, coastFile string) error {
 	if err != nil || len(layout.Sectors) == 1 {
 		return err
 	}
-	fmt.Fprintf(out, "\nThe coast has %d sectors. Allow three nodes for each.\n", len(layout.Sectors))
+	fmt.Fprintf(out, "\nThe coast has %d sectors. docs/sectors.md says how many nodes they need.\n", len(layout.Sectors))
 	for index, s := range layout.Sectors {
 		b := s.Bounds()
 		fmt.Fprintf(out, "  %s: %d sites, from %.3f to %.3f east and %.3f to %.3f north\n", s.ID, len(layout.SitesOf(index)), b.West, b.East, b.South, b.North)
+	}
+	if len(layout.Coast.Traffic)+len(layout.Coast.Borders) == 0 {
+		fmt.Fprintln(out, `They are cut by the count of sites. For even work, say under "traffic" in the coast file about how many vessels are where.`)
 	}
 	borders, err := json.Marshal(layout.Borders())
 	fmt.Fprintf(out, "Borders are best in quiet water. To move them, put this in the coast file, edit it, and run init again before the first start:\n"+
