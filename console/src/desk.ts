@@ -234,7 +234,7 @@ export class Desk {
     if (this.tool?.point) this.tool.point(target);
     else if (target.id === undefined) this.pin = target;
     else this.select(target.id);
-    this.camera.reveal(target);
+    this.camera.reveal(target, !!(this.tool ?? this.selection));
     this.set();
   }
 

@@ -82,6 +82,7 @@ test("the closest approach of two vessels that cross", () => {
   const approach = closestApproach(eastbound, northbound);
   expect(approach?.inS).toBeCloseTo(150, 1);
   expect(approach?.rangeM).toBeCloseTo(500 * Math.SQRT2, 1);
+  expect(closestApproach({ ...eastbound, ve: 0.2 }, { ...northbound, vn: 0.1 })).toBeUndefined();
   expect(closestApproach(eastbound, { ...northbound, vn: -10 })).toBeUndefined();
   expect(closestApproach(eastbound, { ...northbound, ve: 10, vn: 0 })).toBeUndefined();
   const ahead = { ...eastbound, lon: eastbound.lon + 248 / degreeM(eastbound.lat).eastM, ve: 3 };

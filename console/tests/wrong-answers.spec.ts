@@ -37,7 +37,7 @@ test("a merge measures between its tracks as they are when the second is chosen"
 });
 
 test("a call that is no emergency has a notice outside the watched waters", async ({ page }) => {
-  await cluster.open(page, here);
+  await cluster.open(page, here, cluster.manifest.operator_token);
   await press(page, "Waters in view");
   await cluster.request("/v1/scans", cluster.manifest.site_tokens["ais-1"], "POST", {
     site: "ais-1",
@@ -46,6 +46,17 @@ test("a call that is no emergency has a notice outside the watched waters", asyn
     calls: [{ kind: "not_under_command", heard_ms: Date.now(), mmsi: 235000020, lat: 50.4, lon: -1.6 }],
   });
   await expect(notices(page)).toContainText(/Outside your waters.*235000020/);
+  await press(page, "Acknowledge it");
+  await expect(notices(page)).not.toContainText("235000020");
+});
+
+test("a typed position goes to the centre, and a mistyped one gets the form", async ({ page }) => {
+  await cluster.open(page, here);
+  await page.keyboard.press("/");
+  await page.keyboard.type("56 61 N 14 10 W");
+  await expect(page.getByText("Write a position as")).toBeVisible();
+  await find(page, "50.4 -1.6");
+  await expect(page).toHaveURL(/at=50\.40000,-1\.60000/);
 });
 
 test("the table of revisions leaves out the hull's extent, as the card does", async ({ page }) => {

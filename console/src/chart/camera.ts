@@ -44,12 +44,13 @@ export class Camera extends Projection {
   }
 
   /** Moves only if the position is out of view, under the cards at the right, or lost in a wide view. */
-  reveal(position: Position) {
+  reveal(position: Position, besideCard = true) {
+    const coveredPx = besideCard ? this.coveredPx : 0;
     const [x, y] = this.point(position);
-    const clear = x > 40 && x < this.widthPx - this.coveredPx - 40 && y > 40 && y < this.heightPx - 80;
+    const clear = x > 40 && x < this.widthPx - coveredPx - 40 && y > 40 && y < this.heightPx - 80;
     if (clear && this.zoom >= closeZoom - 1) return;
     this.lookAt(position, Math.max(this.zoom, closeZoom));
-    this.pan(-this.coveredPx / 2, 0);
+    this.pan(-coveredPx / 2, 0);
   }
 
   pan(rightPx: number, downPx: number) {

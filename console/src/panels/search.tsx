@@ -68,7 +68,9 @@ async function search({ link, picture }: Desk, typed: string): Promise<Found> {
   if (matches.unsearched.length > 0) return { results, caveat: `Could not search ${matches.unsearched.join(", ")}.` };
   if (describeGaps(gone)) return { results, caveat: `Could not search all the lost: ${describeGaps(gone)}.` };
   if (matches.more || gone.vessels.length === limit) return { results, caveat: "There are more. Keep typing." };
-  return { results, caveat: results.length === 0 ? "No such vessel is in the picture, or lately lost." : undefined };
+  if (results.length > 0) return { results };
+  const hint = /\d\D+\d/.test(typed) ? " Write a position as 50 45.07 N 1 13.22 W, or 50.7512, -1.2203." : "";
+  return { results, caveat: `No such vessel is in the picture, or lately lost.${hint}` };
 }
 
 function useSearch(desk: Desk, text: string): Found | undefined {

@@ -40,8 +40,12 @@ export function deadReckon(vessel: Motion, seconds: number): Position {
   return { lat: vessel.lat + (vessel.vn * seconds) / northM, lon: vessel.lon + (vessel.ve * seconds) / eastM };
 }
 
-/** The closest point of approach, unless the two are not closing. */
+/** Below this, in m/s, a velocity may be only noise. */
+const stoppedSpeed = 0.4;
+
+/** The closest point of approach, unless the two are not closing, or both lie still. */
 export function closestApproach(a: Motion, b: Motion): { inS: number; rangeM: number } | undefined {
+  if ([a, b].every(({ ve, vn }) => Math.hypot(ve, vn) < stoppedSpeed)) return undefined;
   const { eastM, northM } = offset(a, b);
   const [ve, vn] = [b.ve - a.ve, b.vn - a.vn];
   const inS = -(eastM * ve + northM * vn) / (ve * ve + vn * vn);

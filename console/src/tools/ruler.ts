@@ -38,6 +38,7 @@ export class Ruler implements Tool {
   }
 
   point({ id, lat, lon }: Target) {
+    if (id !== undefined && this.ends.length === 1 && this.ends[0].id === id) return; // it still wants another
     const end = { id, lat, lon, vessel: id === undefined ? undefined : this.follow(id) };
     this.ends = this.ends.length === 1 ? [this.ends[0], end] : [end];
   }
