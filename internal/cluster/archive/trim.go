@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"coastpic/internal/catalogue"
@@ -70,8 +69,7 @@ func (a *Archive) majorityReadsBack(ctx context.Context, s catalogue.Stretch) bo
 	needed := len(replicas)/2 + 1 - (len(replicas) - len(others))
 	for reply := range a.replies(ctx, others, a.key(readBackFile, s.StartMs, ""), workTimeout) {
 		var theirs catalogue.Stretch
-		cannotSay := reply.err != nil && strings.HasSuffix(reply.err.Error(), noSuchFile(readBackFile).Error()) // not upgraded yet, so its offer stands
-		if cannotSay || reply.decode(&theirs) == nil && theirs.SameRecords(s) {
+		if reply.decode(&theirs) == nil && theirs.SameRecords(s) {
 			needed--
 		}
 		if needed <= 0 {
