@@ -157,6 +157,9 @@ func (c *Correction) Carries(mast Mast) bool {
 	return c.Carried.holds() && c.Carried.Mast == mast || c.IsMixed() && c.Mixture.Mast == mast
 }
 
+// CarriesAny reports whether there is any such mast.
+func (c *Correction) CarriesAny() bool { return c.Carried.holds() || c.IsMixed() }
+
 // mayBeDistorted reports whether the search is worth its time. It is not for a site that agrees with several feeds on many vessels.
 func (e *examination) mayBeDistorted() bool {
 	return e.next.Sparse || e.next.Quarrels || e.lostMany || e.site.Unproven || e.site.corrects() || e.site.isInDoubt()
