@@ -62,7 +62,7 @@ func excerptOf(whole *Memory, sites siteList, roles []role, glance *glance, now 
 		}
 	})
 	e.chooseStrands()
-	e.copyStrands(sites, within)
+	e.copyStrands(sites, within, now.TimeMs)
 	return e
 }
 
@@ -95,7 +95,7 @@ func (e *excerpt) hasAllOf(number int) bool {
 	return len(e.ats[number]) == len(e.glance.glimpses[number])
 }
 
-func (e *excerpt) copyStrands(sites siteList, within []int32) {
+func (e *excerpt) copyStrands(sites siteList, within []int32, nowMs int64) {
 	const ahead = 4
 	count, copied, firsts := 0, 0, make([]int, len(sites))
 	for number := range sites {
@@ -108,7 +108,7 @@ func (e *excerpt) copyStrands(sites siteList, within []int32) {
 	*e.strands = emptied(*e.strands, copied)[:copied]
 	parallel.Each(len(sites), 1, func(number int) {
 		all, ats, own := sites[number].strands, e.ats[number], &e.sites[number]
-		inPlace := e.hasAllOf(number)
+		inPlace, reviewed := e.hasAllOf(number), e.blockForReview(number, nowMs)
 		if !inPlace {
 			own.strands = (*e.strands)[firsts[number]:][:len(ats)]
 		}
@@ -119,7 +119,9 @@ func (e *excerpt) copyStrands(sites siteList, within []int32) {
 			if !inPlace {
 				*t = all[at]
 			}
-			if t.vessel == none || e.roles[t.vessel] == awake {
+			if e.isReviewed(&e.glance.glimpses[number][at], nowMs) {
+				reviewed.own(t)
+			} else if t.vessel == none || e.roles[t.vessel] == awake {
 				t.own()
 			}
 			if t.vessel != none && e.glance.rests && e.glance.outlines[t.vessel].isSettled() {

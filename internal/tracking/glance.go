@@ -22,18 +22,23 @@ type glimpse struct {
 	sure     bool // its site is, that it exists, and has lately measured it
 	sharp    bool // as in repose
 	strange  bool // it has an MMSI that is not its vessel's
-	ageMs    int32
+	owned    bool // as in repose
 	asleep   bool // as its strand is. It then has only its vessel and its share
 	share    share
-	say      float32
-	// way is from where its vessel was heading: east, north, and the same of velocity. A strand with no vessel has none.
+}
+
+// lie is how a strand that has not ended lies to its vessel. Only the consensus needs it, so it lies apart from the glimpse.
+type lie struct {
+	ageMs int32
+	say   float32
+	// way is from where its vessel was heading: east, north, and the same of velocity.
 	way           [4]float32
 	cov           [3]float32 // of its place
 	speedVariance float32
 }
 
-func (g *glimpse) place() gaussian.Plane {
-	return gaussian.Plane{EE: float64(g.cov[0]), EN: float64(g.cov[1]), NN: float64(g.cov[2])}
+func (l *lie) place() gaussian.Plane {
+	return gaussian.Plane{EE: float64(l.cov[0]), EN: float64(l.cov[1]), NN: float64(l.cov[2])}
 }
 
 // gathering sums up the glimpses of one vessel.
@@ -57,6 +62,7 @@ type glance struct {
 	samples    bool         // the sites' pools may go by samples, as they do in a review too
 	outlines   []outline    // the last memory's, brought up to the step's time. They become the next one's
 	glimpses   [][]glimpse  // by site, and beside its strands
+	lies       [][]lie      // beside the glimpses, if the step rests
 	ats        [][]int32    // room for the excerpt's
 	slidings   []sliding    // by site: of this second
 	gatherings []gathering  // beside the outlines
@@ -74,6 +80,7 @@ func newGlance(before *Memory, now *moment) *glance {
 	g.reviews, g.asleep = !g.samples || now.reviewsAll(), emptied(g.asleep, count)[:count]
 	g.outlines = make([]outline, count, count+count/newVesselsIn)
 	g.glimpses = append(g.glimpses, make([][]glimpse, max(0, len(now.Sites)-len(g.glimpses)))...)[:len(now.Sites)]
+	g.lies = append(g.lies, make([][]lie, max(0, len(now.Sites)-len(g.lies)))...)[:len(now.Sites)]
 	g.slidings, g.quarrels = make([]sliding, len(now.Sites)), make([]bool, len(now.Sites))
 	g.gatherings = emptied(g.gatherings, count)[:count]
 	maySleep := now.mayLeaveAsleep(before)
@@ -98,19 +105,22 @@ func (g *glance) look(number int, s *site, now *moment) {
 	const ahead = 6
 	described, heardMs := &now.Sites[number], now.heardMs(s.newestMs)
 	g.glimpses[number], g.slidings[number] = emptied(g.glimpses[number], len(s.strands))[:len(s.strands)], sliding{}
+	if g.rests {
+		g.lies[number] = emptied(g.lies[number], len(s.strands))[:len(s.strands)]
+	}
 	for k := range s.strands {
 		t, seen := &s.strands[k], &g.glimpses[number][k]
 		if g.lookAsleep(t, seen) {
 			g.slidings[number].note(t.crowding)
 			continue
 		}
-		if seen.vessel, seen.share, seen.asleep = t.vessel, t.share, false; !g.rests {
+		if seen.vessel, seen.share, seen.owned, seen.asleep = t.vessel, t.share, t.owned, false; !g.rests {
 			continue
 		}
 		if next := &s.strands[min(k+ahead, len(s.strands)-1)]; next.vessel != none {
 			prefetch.Value(&g.outlines[next.vessel])
 		}
-		seen.standing, seen.ageMs, seen.say = s.standing(t, described, heardMs), span(t.timeMs, now.TimeMs), t.say
+		seen.standing = s.standing(t, described, heardMs)
 		if seen.stirs = t.stirred || t.ended != (seen.standing == scene.Ended); t.vessel == none {
 			continue
 		}
@@ -123,28 +133,30 @@ func (g *glance) look(number int, s *site, now *moment) {
 			g.slidings[number].note(t.crowding)
 		}
 		if seen.standing != scene.Ended {
-			seen.measure(t, o, now)
+			seen.sharp = t.sharp
+			g.lies[number][k].measure(t, o, now)
 		}
 	}
 }
 
-func (g *glimpse) measure(t *strand, from *outline, now *moment) {
+func (l *lie) measure(t *strand, from *outline, now *moment) {
 	const driftM2PerS3 = 0.025
 	var point gaussian.Point
 	scale := now.setPoint(&point, t.report, t.timeMs, now.TimeMs)
 	way, cov := point.From(&from.Point, scale), t.roughly(now.TimeMs)
-	g.way = [4]float32{float32(way.E) + t.shiftM[0], float32(way.N) + t.shiftM[1], float32(way.U), float32(way.V)}
-	g.cov, g.sharp = [3]float32{float32(cov.EE) + t.extraM2, float32(cov.EN), float32(cov.NN) + t.extraM2}, t.sharp
-	drift := float64(driftM2PerS3 * float64(1+g.ageMs/secondMs))
-	g.speedVariance = float32(float64((t.report.Cov[gaussian.UU]+t.report.Cov[gaussian.VV])/2) + drift)
+	l.way = [4]float32{float32(way.E) + t.shiftM[0], float32(way.N) + t.shiftM[1], float32(way.U), float32(way.V)}
+	l.cov = [3]float32{float32(cov.EE) + t.extraM2, float32(cov.EN), float32(cov.NN) + t.extraM2}
+	l.ageMs, l.say = span(t.timeMs, now.TimeMs), t.say
+	drift := float64(driftM2PerS3 * float64(1+l.ageMs/secondMs))
+	l.speedVariance = float32(float64((t.report.Cov[gaussian.UU]+t.report.Cov[gaussian.VV])/2) + drift)
 }
 
 // gather takes the consensus of each vessel, and holds its strands against that.
 func (g *glance) gather(sites siteList, now *moment) {
-	for _, glimpses := range g.glimpses {
+	for number, glimpses := range g.glimpses {
 		for k := range glimpses {
 			if seen := &glimpses[k]; seen.vessel != none && !seen.asleep {
-				g.gatherings[seen.vessel].add(seen)
+				g.gatherings[seen.vessel].add(seen, &g.lies[number][k])
 			}
 		}
 	}
@@ -155,21 +167,21 @@ func (g *glance) gather(sites siteList, now *moment) {
 			a.conclude(&g.outlines[k], now)
 		}
 	})
-	parallel.Each(len(sites), 1, func(number int) { g.quarrels[number] = g.check(g.glimpses[number]) })
+	parallel.Each(len(sites), 1, func(number int) { g.quarrels[number] = g.check(g.glimpses[number], g.lies[number]) })
 }
 
-func (a *gathering) add(seen *glimpse) {
+func (a *gathering) add(seen *glimpse, l *lie) {
 	if a.stirred = a.stirred || seen.stirs; seen.standing == scene.Ended {
 		return
 	}
-	if a.youngMs = min(a.youngMs, seen.ageMs); seen.standing == scene.Current {
+	if a.youngMs = min(a.youngMs, l.ageMs); seen.standing == scene.Current {
 		a.voices, a.sure = a.voices+1, a.sure || seen.sure
 	}
-	a.vaguestM2 = [2]float32{max(a.vaguestM2[0], seen.cov[0]), max(a.vaguestM2[1], seen.cov[2])}
-	info, speedInfo := gaussian.Plane{}.Plus(float64(seen.say), seen.place().Inverse()), float64(seen.say/seen.speedVariance)
-	east, north := info.Times(float64(seen.way[0]), float64(seen.way[1]))
+	a.vaguestM2 = [2]float32{max(a.vaguestM2[0], l.cov[0]), max(a.vaguestM2[1], l.cov[2])}
+	info, speedInfo := gaussian.Plane{}.Plus(float64(l.say), l.place().Inverse()), float64(l.say/l.speedVariance)
+	east, north := info.Times(float64(l.way[0]), float64(l.way[1]))
 	a.info, a.speedInfo = a.info.Plus(1, info), a.speedInfo+speedInfo
-	a.way = a.way.Plus(1, gaussian.Vector{E: east, N: north}).Plus(speedInfo, gaussian.Vector{U: float64(seen.way[2]), V: float64(seen.way[3])})
+	a.way = a.way.Plus(1, gaussian.Vector{E: east, N: north}).Plus(speedInfo, gaussian.Vector{U: float64(l.way[2]), V: float64(l.way[3])})
 }
 
 // conclude moves an outline to its consensus. That stirs it, if it has jumped or turned, or has lost or gained many voices.
@@ -189,13 +201,13 @@ func (a *gathering) conclude(o *outline, now *moment) {
 }
 
 // check stirs those of a site's strands that fit their vessels badly, and reports whether too many fit poorly.
-func (g *glance) check(glimpses []glimpse) bool {
+func (g *glance) check(glimpses []glimpse, lies []lie) bool {
 	// These are squared distances. The third is for a strand that would draw the track far with it.
 	const gate, speedGate, fewGate, honestMean = 9, 12, 3, 2
 	const fewest, sigmas = 3, 2
 	sum, count := 0.0, 0.0
 	for k := range glimpses {
-		seen := &glimpses[k]
+		seen, l := &glimpses[k], &lies[k]
 		if seen.vessel == none || seen.standing != scene.Current {
 			continue
 		}
@@ -203,9 +215,9 @@ func (g *glance) check(glimpses []glimpse) bool {
 		if a.voices < 2 {
 			continue
 		}
-		d := gaussian.Vector{E: float64(seen.way[0]), N: float64(seen.way[1]), U: float64(seen.way[2]), V: float64(seen.way[3])}.Plus(-1, a.way)
-		misfit := seen.place().Plus(1, o.place()).Distance(d.E, d.N)
-		turned := gaussian.Vector{E: d.U, N: d.V}.LengthM2() > speedGate*float64(seen.speedVariance+o.speedVariance)
+		d := gaussian.Vector{E: float64(l.way[0]), N: float64(l.way[1]), U: float64(l.way[2]), V: float64(l.way[3])}.Plus(-1, a.way)
+		misfit := l.place().Plus(1, o.place()).Distance(d.E, d.N)
+		turned := gaussian.Vector{E: d.U, N: d.V}.LengthM2() > speedGate*float64(l.speedVariance+o.speedVariance)
 		if turned || !(misfit < gate) {
 			seen.stirs, misfit = true, gate
 		} else if misfit > fewGate && (seen.sharp || !o.wellSeen) {

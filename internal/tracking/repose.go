@@ -17,6 +17,8 @@ type repose struct {
 	lot   uint8 // it is in each sample up to this level
 	owned bool  // no earlier memory shares its history
 	plain bool  // its history has nothing pending, and may stand still
+	// inSampleBlock means that its history lies in the block that its site's last scan filled. See block.go.
+	inSampleBlock bool
 	// stirred means that it has said something new of its vessel, which the rules have yet to see.
 	stirred bool
 	// The rest is as when the rules last saw it.

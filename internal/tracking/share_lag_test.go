@@ -16,7 +16,7 @@ func lagSharedWith(other site, likeness float64) float64 {
 	now.known.likeness.Raise(0, 1, 1)
 	now.known.likeness.Raise(0, 2, likeness)
 	now.known.likeness.Raise(1, 2, 0)
-	p := painter{instant: &instant{Step: &Step{memory: &Memory{sites: sites}, now: now}}, inputs: make([]input, len(sites))}
+	p := painter{instant: &instant{Step: &Step{memory: &Memory{sites: sites}, now: now}}, draft: draft{inputs: make([]input, len(sites))}}
 	var cov gaussian.Matrix
 	cov.AddRound(100, 1)
 	for k, lagM2 := range []float64{10_000, 10_000, 0} {

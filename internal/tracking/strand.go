@@ -51,7 +51,7 @@ type share struct{ worth, discount float32 }
 
 // history is the part of a strand that stands still while its vessel rests. Memories share it, so call own before changing it.
 type history struct {
-	// What the stages read and write vessel by vessel comes first.
+	// A history fills seven lines of the cache. The first has its ties to its vessel, and drawing needs none of the last two.
 	home     ID         // the id that it has long been listed under, or 0
 	offset   [2]float32 // its slow mean distance from its vessel's consensus, east and north
 	leap     leap
@@ -61,19 +61,21 @@ type history struct {
 	awayS      uint8 // for how long it has not been listed under its home
 	leftByEcho bool  // it is a fix from which an echo has sailed away. See sailed_apart.go
 
-	formerKey Key
-	throughMs int64 // the time of the last report that it has caught up with
+	slip     slip
+	idleness idleness
+	creep    creep
+	claims   claims
 	// Up to blendedUntilMs its reports may be partly made of a hung track, which had been stuck for blendedForMs.
 	blendedUntilMs int64
 	blendedForMs   int32
 	tellingLooks   int32 // in a row that have changed its velocity or jolted it, up to alwaysTelling
-	seed           ID    // the id that it would give a vessel that it founded
-	slip           slip
-	claims         claims
 	response       response
-	idleness       idleness
 	copying        copying
-	creep          creep
+
+	formerKey Key
+	throughMs int64 // the time of the last report that it has caught up with
+	seed      ID    // the id that it would give a vessel that it founded
+	_         [16]byte
 }
 
 func newStrand(key Key, sinceMs int64, seed ID, idle idleness) strand {
@@ -88,18 +90,27 @@ func (t *strand) carryOver() { t.owned, t.tenureS = false, min(t.tenureS+1, math
 
 // own gives a strand a history that this step may change.
 func (t *strand) own() {
-	if t.owned {
-		return
+	if !t.owned {
+		t.ownAs(new(*t.history))
 	}
-	t.history, t.owned = new(*t.history), true
+}
+
+// ownAs is own, given a copy of the history.
+func (t *strand) ownAs(copied *history) {
+	t.history, t.owned, t.inSampleBlock = copied, true, false
 	if t.throughMs < t.timeMs {
 		t.catchUp()
 	}
 }
 
-// prefetchTies asks memory for the first part of a strand's history.
+// prefetchTies asks memory for those of a strand's history.
 func (t *strand) prefetchTies() {
-	prefetch.Value((*[unsafe.Offsetof(history{}.formerKey)]byte)(unsafe.Pointer(t.history)))
+	prefetch.Part(t.history, 0, unsafe.Offsetof(t.history.slip))
+}
+
+// prefetchFindings asks memory for the part of a strand's history that its estimate rests on.
+func (t *strand) prefetchFindings() {
+	prefetch.Part(t.history, 0, unsafe.Offsetof(t.history.copying)+unsafe.Offsetof(t.copying.recent))
 }
 
 func (l siteList) strandOf(source *scene.Source) *strand {

@@ -13,6 +13,10 @@ func Value[T any](p *T) {
 	}
 }
 
+// Part is Value for the bytes between two offsets. To take a field's address instead would wait for the value, since Go checks a
+// pointer for nil by reading through it.
+func Part[T any](p *T, first, end uintptr) { lines(unsafe.Add(unsafe.Pointer(p), first), end-first) }
+
 // Head is Value for as much of the start of a value as one line of the cache holds.
 func Head[T any](p *T) { lines(unsafe.Pointer(p), 64) }
 

@@ -1,0 +1,71 @@
+package tracking
+
+// Histories are most of the objects that the allocator makes, and that the collector marks and sweeps. Those that will be replaced
+// at the same time can be one object, which also lies in the order in which it is read. There are two such sets for each site:
+// its sample, which every scan replaces, and the strands of a review, which the next review does. See journal/speed-core.md.
+
+// block is room for some histories.
+type block []history
+
+// own is strand.own, into the block while that has room. It reports whether it had.
+func (b *block) own(t *strand) bool {
+	if len(*b) == 0 || t.owned {
+		t.own()
+		return false
+	}
+	(*b)[0] = *t.history
+	t.ownAs(&(*b)[0])
+	*b = (*b)[1:]
+	return true
+}
+
+// blockForSample returns room for the strands of the site's sample that go on. A scan that has only some of them gets none.
+func (s *stitcher) blockForSample() block {
+	if 4*len(s.heard) < 3*len(s.site.strands) {
+		return nil
+	}
+	count := 0
+	for _, k := range s.continues {
+		if k != none && s.site.strands[k].lot >= s.level {
+			count++
+		}
+	}
+	return make(block, count)
+}
+
+// own is strand.own, for one that has a new report.
+func (s *stitcher) own(t *strand) {
+	if t.lot >= s.level {
+		t.inSampleBlock = s.block.own(t)
+	} else {
+		t.own()
+	}
+}
+
+// leaveSampleBlock moves a history that a scan has not replaced out of the last one's block, which it would keep alive.
+func (t *strand) leaveSampleBlock() {
+	if t.inSampleBlock {
+		t.history, t.inSampleBlock = new(*t.history), false
+	}
+}
+
+// isReviewed reports whether a strand's history is about to be copied for a review, and will most likely stand still until the next.
+// One that is replaced sooner wastes its room for that long, so a memory's blocks never hold more than twice its histories.
+func (e *excerpt) isReviewed(seen *glimpse, nowMs int64) bool {
+	if seen.owned || seen.vessel == none || e.roles[seen.vessel] != awake {
+		return false
+	}
+	o := &e.glance.outlines[seen.vessel]
+	return o.isLight() && o.dueMs == nowMs && o.steppedMs < nowMs-reviewEveryS*secondMs
+}
+
+// blockForReview returns room for those of a site's strands that are reviewed.
+func (e *excerpt) blockForReview(number int, nowMs int64) block {
+	count := 0
+	for _, at := range e.ats[number] {
+		if e.isReviewed(&e.glance.glimpses[number][at], nowMs) {
+			count++
+		}
+	}
+	return make(block, count)
+}
