@@ -4,6 +4,15 @@ package tracking
 // at the same time can be one object, which also lies in the order in which it is read. There are two such sets for each site:
 // its sample, which every scan replaces, and the strands of a review, which the next review does. See journal/speed-core.md.
 
+// storage says where a strand's history lies. It changes no result, and is not saved.
+type storage uint8
+
+const (
+	lasting       storage = iota // by itself, or in a review's block
+	inSampleBlock                // the newest of its site
+	justMoved                    // out of that in this step, so that no other memory has it
+)
+
 // block is room for some histories.
 type block []history
 
@@ -19,9 +28,9 @@ func (b *block) own(t *strand) bool {
 	return true
 }
 
-// blockForSample returns room for the strands of the site's sample that go on. A scan that has only some of them gets none.
+// blockForSample returns room for the strands of the site's sample that go on. A scan that has only some of them gets nil.
 func (s *stitcher) blockForSample() block {
-	if 4*len(s.heard) < 3*len(s.site.strands) {
+	if 4*len(s.heard) <= 3*len(s.site.strands) {
 		return nil
 	}
 	count := 0
@@ -35,17 +44,17 @@ func (s *stitcher) blockForSample() block {
 
 // own is strand.own, for one that has a new report.
 func (s *stitcher) own(t *strand) {
-	if t.lot >= s.level {
-		t.inSampleBlock = s.block.own(t)
-	} else {
+	if t.lot < s.level {
 		t.own()
+	} else if s.block.own(t) {
+		t.storage = inSampleBlock
 	}
 }
 
-// leaveSampleBlock moves a history that a scan has not replaced out of the last one's block, which it would keep alive.
-func (t *strand) leaveSampleBlock() {
-	if t.inSampleBlock {
-		t.history, t.inSampleBlock = new(*t.history), false
+// leaveSampleBlock moves a history that stands still out of a block that the scan replaces, since it would keep that alive.
+func (s *stitcher) leaveSampleBlock(t *strand) {
+	if t.storage == inSampleBlock && s.block != nil {
+		t.history, t.storage = new(*t.history), justMoved
 	}
 }
 

@@ -2,6 +2,7 @@ package tracking
 
 import (
 	"math/bits"
+	"unsafe"
 
 	"coastpic/internal/coast"
 	"coastpic/internal/tracking/gaussian"
@@ -14,11 +15,10 @@ import (
 
 // repose is what a strand needs while its vessel rests.
 type repose struct {
-	lot   uint8 // it is in each sample up to this level
-	owned bool  // no earlier memory shares its history
-	plain bool  // its history has nothing pending, and may stand still
-	// inSampleBlock means that its history lies in the block that its site's last scan filled. See block.go.
-	inSampleBlock bool
+	lot     uint8   // it is in each sample up to this level
+	owned   bool    // no earlier memory shares its history
+	plain   bool    // its history has nothing pending, and may stand still
+	storage storage // of its history
 	// stirred means that it has said something new of its vessel, which the rules have yet to see.
 	stirred bool
 	// The rest is as when the rules last saw it.
@@ -76,11 +76,9 @@ func (t *strand) isPlain() bool {
 
 // prefetchPending asks memory for what isPlain reads.
 func (t *strand) prefetchPending() {
-	t.prefetchTies()
-	prefetch.Value(&t.slip)
-	prefetch.Value(&t.idleness.forMs)
-	prefetch.Value(&t.creep)
-	prefetch.Value(&t.report.MMSI)
+	const mmsiAt = unsafe.Offsetof(Reading{}.MMSI)
+	prefetch.Part(t.history, 0, unsafe.Offsetof(history{}.claims))
+	prefetch.Part(t.report, mmsiAt, mmsiAt+unsafe.Sizeof(t.report.MMSI))
 }
 
 // catchUp mends a history that has stood still. Its velocities would have a gap, so they start afresh.

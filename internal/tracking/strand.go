@@ -86,18 +86,26 @@ func newStrand(key Key, sinceMs int64, seed ID, idle idleness) strand {
 }
 
 // carryOver makes a copy of the last memory's strand this step's.
-func (t *strand) carryOver() { t.owned, t.tenureS = false, min(t.tenureS+1, math.MaxInt8) }
+func (t *strand) carryOver() {
+	if t.owned, t.tenureS = false, min(t.tenureS+1, math.MaxInt8); t.storage == justMoved {
+		t.storage = lasting
+	}
+}
 
 // own gives a strand a history that this step may change.
 func (t *strand) own() {
-	if !t.owned {
+	switch {
+	case t.owned:
+	case t.storage == justMoved:
+		t.ownAs(t.history)
+	default:
 		t.ownAs(new(*t.history))
 	}
 }
 
 // ownAs is own, given a copy of the history.
 func (t *strand) ownAs(copied *history) {
-	t.history, t.owned, t.inSampleBlock = copied, true, false
+	t.history, t.owned, t.storage = copied, true, lasting
 	if t.throughMs < t.timeMs {
 		t.catchUp()
 	}
@@ -105,12 +113,16 @@ func (t *strand) ownAs(copied *history) {
 
 // prefetchTies asks memory for those of a strand's history.
 func (t *strand) prefetchTies() {
-	prefetch.Part(t.history, 0, unsafe.Offsetof(t.history.slip))
+	prefetch.Part(t.history, 0, unsafe.Offsetof(history{}.slip))
 }
 
 // prefetchFindings asks memory for the part of a strand's history that its estimate rests on.
 func (t *strand) prefetchFindings() {
-	prefetch.Part(t.history, 0, unsafe.Offsetof(t.history.copying)+unsafe.Offsetof(t.copying.recent))
+	if t.hasOutlastedShadows() {
+		prefetch.Part(t.history, 0, unsafe.Offsetof(history{}.copying)+unsafe.Offsetof(copying{}.recent))
+	} else {
+		prefetch.Value(t.history)
+	}
 }
 
 func (l siteList) strandOf(source *scene.Source) *strand {
