@@ -24,18 +24,19 @@ type Scale struct{ EastM, NorthM float64 }
 func ScaleAt(lat float64) Scale {
 	place := float64(math.Abs(lat) * rowsPerDegree)
 	if !(place < 90*rowsPerDegree) {
-		return scales[90*rowsPerDegree]
+		place = 90 * rowsPerDegree
 	}
-	row := int(place)
-	below, above, share := &scales[row], &scales[row+1], place-float64(row)
-	return Scale{below.EastM + float64(share*(above.EastM-below.EastM)), below.NorthM + float64(share*(above.NorthM-below.NorthM))}
+	row, share := &scales[int(place)], place-float64(int(place))
+	return Scale{row.eastM + float64(share*row.moreEastM), row.northM + float64(share*row.moreNorthM)}
 }
 
 const rowsPerDegree = 16
 
-var scales = func() (table [90*rowsPerDegree + 1]Scale) {
-	for row := range table {
-		table[row] = exactScaleAt(float64(row) / rowsPerDegree)
+// scales has the step from each row to the next too, which leaves ScaleAt short enough to be inlined.
+var scales = func() (table [90*rowsPerDegree + 1]struct{ eastM, northM, moreEastM, moreNorthM float64 }) {
+	for k := range table {
+		row, at, next := &table[k], exactScaleAt(float64(k)/rowsPerDegree), exactScaleAt(float64(min(k+1, len(table)-1))/rowsPerDegree)
+		row.eastM, row.northM, row.moreEastM, row.moreNorthM = at.EastM, at.NorthM, next.EastM-at.EastM, next.NorthM-at.NorthM
 	}
 	return table
 }()
