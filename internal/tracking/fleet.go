@@ -223,7 +223,7 @@ func (t heldStrand) compareWorth(other heldStrand) int {
 
 func (t heldStrand) export(id ID) LocalTrack {
 	track := LocalTrack{
-		Site: t.site.ID, Label: t.key.label(t.longLabel), SinceMs: t.sinceMs, TimeMs: t.timeMs, GapMs: t.gapMs, TenureS: min(t.tenureS+1, math.MaxInt8),
+		Site: t.site.ID, Label: t.key.label(t.longLabel), SinceMs: t.sinceMs, TimeMs: t.timeMs, GapMs: t.gapMs, TenureS: min(int32(t.tenureS)+1, math.MaxInt8),
 		Last: new(t.report.report("", t.particulars)),
 	}
 	if t.home != id && t.home != 0 {

@@ -15,10 +15,9 @@ import (
 
 // repose is what a strand needs while its vessel rests.
 type repose struct {
-	lot     uint8   // it is in each sample up to this level
-	owned   bool    // no earlier memory shares its history
-	plain   bool    // its history has nothing pending, and may stand still
-	storage storage // of its history
+	lot   uint8 // it is in each sample up to this level
+	owned bool  // no earlier memory shares its history
+	plain bool  // its history has nothing pending, and may stand still
 	// stirred means that it has said something new of its vessel, which the rules have yet to see.
 	stirred bool
 	// The rest is as when the rules last saw it.

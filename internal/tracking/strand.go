@@ -10,13 +10,14 @@ import (
 )
 
 // strand is one of a site's tracks, followed through changes of its label. Each step copies it, so it holds only what every
-// report changes, or every step reads.
+// report changes, or every step reads. That fills three lines of the cache, with no byte to spare.
 type strand struct {
 	// The ties to its vessel come first, in one line of the cache.
 	*history
-	vessel  int32 // its place in the memory's vessels, or none
-	heldOn  int32 // the place of the vessel that other feeds bore it out on, or none. See seduction.go
-	tenureS int32 // for how long it has been with its vessel
+	vessel  int32   // its place in the memory's vessels, or none
+	heldOn  int32   // the place of the vessel that other feeds bore it out on, or none. See seduction.go
+	tenureS int16   // for how long it has been with its vessel
+	storage storage // of its history
 	share   share
 	crowding
 	astray     bool  // its offset is more than its covariance allows
