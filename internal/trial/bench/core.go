@@ -38,15 +38,16 @@ type CoreOptions struct {
 type CoreCost struct {
 	Digest           string
 	Reports          int64
-	NsPerReport      int64 // of processor time, with decoding and the collector
-	BytesPerReport   int64 // allocated
+	NsPerReport      int64   // of processor time, with decoding and the collector
+	BytesPerReport   int64   // allocated
+	ObjectsPerReport float64 // likewise
 	AliveAfterwardsB int64
 	AwakeShare       float64 // of the local tracks, over the timed seconds' steps
 }
 
 func (c CoreCost) String() string {
-	return fmt.Sprintf("%d reports, %d ns and %d bytes each; %d MiB alive; %.0f%% awake; digest %s",
-		c.Reports, c.NsPerReport, c.BytesPerReport, c.AliveAfterwardsB>>20, 100*c.AwakeShare, c.Digest)
+	return fmt.Sprintf("%d reports, %d ns and %d bytes in %.2f objects each; %d MiB alive; %.0f%% awake; digest %s",
+		c.Reports, c.NsPerReport, c.BytesPerReport, c.ObjectsPerReport, c.AliveAfterwardsB>>20, 100*c.AwakeShare, c.Digest)
 }
 
 // MeasureCore fuses a recording. It counts the whole process, so nothing else may run meanwhile.
@@ -86,6 +87,7 @@ func MeasureCore(o CoreOptions) (cost CoreCost, err error) {
 	return CoreCost{
 		Digest: fmt.Sprintf("%.6x", sum.Sum(nil)), Reports: reports, AliveAfterwardsB: alive, AwakeShare: stat.Mean(awake, nil),
 		NsPerReport: int64(ended.processor-began.processor) / reports, BytesPerReport: (ended.allocatedB - began.allocatedB) / reports,
+		ObjectsPerReport: float64(ended.objects-began.objects) / float64(reports),
 	}, nil
 }
 
@@ -150,8 +152,8 @@ func digesting(sum hash.Hash, everything bool) offline.Options {
 }
 
 type spent struct {
-	processor         time.Duration
-	allocatedB, heapB int64
+	processor                  time.Duration
+	allocatedB, heapB, objects int64
 }
 
 func spentSoFar() spent {
@@ -159,5 +161,5 @@ func spentSoFar() spent {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for a wrong argument
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
-	return spent{time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), int64(memory.TotalAlloc), int64(memory.HeapAlloc)}
+	return spent{time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), int64(memory.TotalAlloc), int64(memory.HeapAlloc), int64(memory.Mallocs)}
 }

@@ -25,11 +25,12 @@ func TestTheCoreKeepsItsGains(t *testing.T) {
 		name, scenario string
 		fromS, toS     int64
 		mostAwake      float64
-		mostBytes      int64 // for each report
+		mostBytes      int64   // for each report
+		mostObjects    float64 // likewise
 	}{
-		{"a settled coast", "bay", 48, 64, 0.2, 2100},
-		{"ships with hulls", "bay+hulls", 20, 28, 1, 5100},
-		{"a fishing fleet", "fleet", 20, 36, 1, 5600},
+		{"a settled coast", "bay", 48, 64, 0.2, 2100, 1.5},
+		{"ships with hulls", "bay+hulls", 20, 28, 1, 5100, 7},
+		{"a fishing fleet", "fleet", 20, 36, 1, 5600, 6},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			cost, err := MeasureCore(CoreOptions{Dir: record(t, c.scenario, c.toS), FromS: c.fromS, ToS: c.toS})
@@ -37,8 +38,8 @@ func TestTheCoreKeepsItsGains(t *testing.T) {
 				t.Fatal(err)
 			}
 			t.Log(cost)
-			if cost.AwakeShare > c.mostAwake || cost.BytesPerReport > c.mostBytes {
-				t.Errorf("the limits are %d bytes for each report, and %.0f%% awake", c.mostBytes, 100*c.mostAwake)
+			if cost.AwakeShare > c.mostAwake || cost.BytesPerReport > c.mostBytes || cost.ObjectsPerReport > c.mostObjects {
+				t.Errorf("the limits are %d bytes and %g objects for each report, and %.0f%% awake", c.mostBytes, c.mostObjects, 100*c.mostAwake)
 			}
 		})
 	}
