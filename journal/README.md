@@ -26,6 +26,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [close neighbours](close-neighbours.md) | What hides or doubles a vessel beside another, and which limits of the trial does that miss? |
 | [averaging](averaging.md) | Any weights are honest, so which mean is the most accurate, and what ellipse goes with it? |
 | [speed-state](speed-state.md) | Where does the tracker's garbage come from, and why is its state not in place? |
+| [speed-core](speed-core.md) | What does each stage of the core cost on the coast, and why is that not a third less? |
 | [sleep](sleep.md) | What does an ocean of slow broadcasts cost? |
 | [moving sensors](moving-sensors.md) | How does a patrol boat's radar enter the picture, when its own place and heading are in doubt? |
 | [late fixes](late-fixes.md) | Where is a vessel an hour after its fix, and what do 200,000 such vessels cost? |
