@@ -42,7 +42,7 @@ With 12,000 to a sector, five coasts would have ten computing replicas on six no
 In the simulation, six sectors on six nodes cost 2.5 times as much for their first 35 s. With a steady load of 0.5, 0.7 and 0.9 a node, no picture was over 8 s old, and all were on time after 15, 15 and 45 s.
 One run each. So the [ranks and keepers](present-first.md#short-of-cores) suffice where sectors are even, and nothing was added to them.
 
-On real processes, `coast` was cut into six sectors on six nodes of one thread each: five coasts to a fifth of the scale, with a quarter of the cores. The machine was very busy.
+On real processes, `coast` was cut into six sectors on six nodes with `GOMAXPROCS=1`: five coasts to a fifth of the scale. The machine was very busy, but the nodes were not pinned, and a node adds threads, so it could take over a core.
 In seconds 45 to 80 no picture was missed, the median took 379 ms and the slowest 1% 1,102, and no timely report was refused. The nodes took 0.58 to 0.88 cores. No sector overtook its finals. One run.
 
 ## The question for separate machines
