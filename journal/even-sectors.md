@@ -45,6 +45,8 @@ One run each. So the [ranks and keepers](present-first.md#short-of-cores) suffic
 On real processes, `coast` was cut into six sectors on six nodes with `GOMAXPROCS=1`: five coasts to a fifth of the scale. The machine was very busy, but the nodes were not pinned, and a node adds threads, so it could take over a core.
 In seconds 45 to 80 no picture was missed, the median took 379 ms and the slowest 1% 1,102, and no timely report was refused. The nodes took 0.58 to 0.88 cores. No sector overtook its finals. One run.
 
+The same on three nodes, each pinned to two cores that other work shared, is 2,000 vessels a core, where five coasts have 2,500. In seconds 60 to 110 none was missed: 354 ms, and 1,235. The nodes took 1.3 to 1.7 cores. One run.
+
 ## The question for separate machines
 
 A machine of 32 cores that others share cannot hold five coasts. With even sectors, and the ranks that the last runs lacked: do five and ten coasts get back to the present after their start, and on how many cores?
