@@ -18,6 +18,15 @@ func FuzzOrigin(f *testing.F) {
 	fuzzBothForms[api.Scan](f, `{"site":"a","time_ms":1,"tracks":[],"origin":{"lat":0,"lon":-1.5,"sigma_m":0,"heading_sigma_deg":0.4}}`)
 }
 
+func FuzzBearings(f *testing.F) {
+	fuzzBothForms[api.Scan](f, `{"site":"a","time_ms":1,"bearings":[{"label":"3","bearing_deg":0,"sigma_deg":2},{"label":"4","bearing_deg":"x"}]}`)
+}
+
+func FuzzBearingLines(f *testing.F) {
+	fuzzBothForms[api.Picture](f, `{"region":"r","time_ms":1,"tracks":[],"bearings":[{"site":"a","label":"3","time_ms":1,"lat":50,"lon":1,"bearing_deg":9,
+"sigma_deg":2,"range_m":100,"tracks":["A"],"track":"A","crossings":[{"site":"b","label":"4","lat":50.1,"lon":1,"cov":[4,1,4],"tracks":[]}]}]}`)
+}
+
 func FuzzPicture(f *testing.F) { fuzzBothForms[api.Picture](f, pictureText) }
 
 func FuzzAcknowledgement(f *testing.F) {

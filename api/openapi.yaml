@@ -178,7 +178,7 @@ paths:
         - {name: to_ms, in: query, description: The latest `logged_ms`., schema: {type: integer}}
       responses:
         "200":
-          description: JSON Lines, each with `logged_ms` and either `mail` or `act`.
+          description: JSON Lines, each with `logged_ms` and one of `mail`, `act` and `scan`. The last has bearings of one of its own sites.
           content:
             application/x-ndjson: {}
         default: {$ref: "#/components/responses/Problem"}
@@ -265,6 +265,27 @@ paths:
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ManualTrack"}}}}
       responses:
         "200": {description: The track with its id., content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/ManualTrack"}, {properties: {entered: {$ref: "#/components/schemas/Signature"}}}]}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/bearings:
+    get:
+      tags: [consoles]
+      operationId: listBearings
+      summary: The pictures' bearings, each line once
+      parameters:
+        - {name: time_ms, in: query, description: The newest second if left out., schema: {type: integer}}
+        - $ref: "#/components/parameters/Revision"
+        - $ref: "#/components/parameters/Regions"
+        - $ref: "#/components/parameters/Box"
+      responses:
+        "200":
+          description: The lines that touch the regions.
+          content:
+            application/json:
+              schema:
+                properties:
+                  bearings: {type: array, items: {$ref: "#/components/schemas/BearingLine"}}
+                  unsearched: {type: array, items: {type: string}, description: The regions that did not answer.}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/alerts:
@@ -1210,8 +1231,17 @@ components:
         tracks: {type: array, items: {$ref: "#/components/schemas/Report"}}
         calls: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Call"}}
         origin: {$ref: "#/components/schemas/Origin"}
+        bearings: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Bearing"}}
         thinned: {type: boolean, description: "The site sends each vessel less often, to fit its link. It is not logged."}
         untimed: {type: boolean, description: "The sensor states no times, so its positions may be older than they seem. It is not logged."}
+    Bearing:
+      description: A true bearing from the site, or from the scan's origin. It is identified, counted and refused as a report is.
+      type: object
+      required: [label, bearing_deg, sigma_deg]
+      properties:
+        label: {type: string}
+        bearing_deg: {type: number, minimum: 0, maximum: 360}
+        sigma_deg: {type: number, minimum: 0.001, maximum: 15}
     Origin:
       description: >-
         Where a sensor that moves was. Its errors are added to the covariance of each report of a radar or a camera, before that is logged.
@@ -1320,8 +1350,36 @@ components:
             stored: {type: boolean, description: "It is from history's stored tracks, as when older rules made it. Its tracks are rounded and lack their sources, so its digest is not the one first served."}
             unheard: {type: array, items: {type: string}, description: The neighbouring sectors whose mail it lacks.}
             missed_ms: {type: integer, format: int64, description: "In a final, the newest second for which mail was missed that the sector's state may rest on, however long ago."}
+            bearings: {type: array, items: {$ref: "#/components/schemas/BearingLine"}, description: "The lines that touch the region. A stored picture has none, and nor has one for a token with a scope."}
             digest: {type: string, description: "SHA-256, in hex, of the binary form with the digest empty."}
             tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
+    Candidates:
+      properties:
+        tracks: {type: array, items: {type: string}, description: "The ids of the sector's tracks that were within three sigmas when the bearing was taken."}
+        track: {type: string, description: "The only one, if no other was within four."}
+    BearingLine:
+      description: A site's newest bearing of one label, for a minute. It makes no vessel.
+      allOf:
+        - $ref: "#/components/schemas/Bearing"
+        - $ref: "#/components/schemas/Candidates"
+        - properties:
+            site: {type: string}
+            time_ms: {type: integer}
+            lat: {type: number, description: Where it begins.}
+            lon: {type: number}
+            range_m: {type: number, description: How far it runs.}
+            crossings:
+              type: array
+              items:
+                description: Where the caller was, if this line and another site's are of one caller.
+                allOf:
+                  - $ref: "#/components/schemas/Candidates"
+                  - properties:
+                      site: {type: string, description: Of the other line.}
+                      label: {type: string}
+                      lat: {type: number}
+                      lon: {type: number}
+                      cov: {type: array, items: {type: number}, minItems: 3, maxItems: 3, description: "[ee, en, nn]"}
     Gaps:
       type: object
       properties:
@@ -1556,7 +1614,7 @@ components:
       type: object
       properties:
         id: {type: string}
-        kind: {enum: [radar, camera, ais, remote], description: A remote site needs no place or range.}
+        kind: {enum: [radar, camera, ais, df, remote], description: A df site sends only bearings. A remote site needs no place or range.}
         lat: {type: number}
         lon: {type: number}
         range_m: {type: number}
@@ -1587,6 +1645,7 @@ components:
             counts: {$ref: "#/components/schemas/Counts"}
             unusable_scans: {type: integer}
             origin: {$ref: "#/components/schemas/Origin", description: As its newest scan says.}
+            last_bearing_ms: {type: integer, description: When it last sent a bearing.}
             thinned: {type: boolean, description: As its newest scan says.}
             untimed: {type: boolean, description: As its newest scan says.}
             last_refusal: {type: string}

@@ -87,7 +87,11 @@ func (p *Picture) putContent(b []byte, tracks iter.Seq[*Track]) []byte {
 	if p.Stored {
 		b = putInteger(b, 7, 1)
 	}
-	return putInteger(putStrings(b, 8, p.Unheard), 9, p.MissedMs)
+	b = putInteger(putStrings(b, 8, p.Unheard), 9, p.MissedMs)
+	for i := range p.Bearings {
+		b = putLongNested(b, linesField, p.Bearings[i].put)
+	}
+	return b
 }
 
 // UnmarshalBinary reads a picture's Protocol Buffers form. It does not check the digest.
@@ -115,6 +119,19 @@ func (p *Picture) UnmarshalBinary(data []byte) error {
 	return nil
 }
 
+// headerOf reads all of a picture's binary form but its tracks.
+func headerOf(encoded []byte) (header Picture, err error) {
+	var parts arena
+	w := wireReader{rest: encoded}
+	for w.next() {
+		header.takeHeader(&w, &parts)
+	}
+	if w.err != nil {
+		return Picture{}, fmt.Errorf("the picture: %w", w.err)
+	}
+	return header, nil
+}
+
 // takeHeader reads the current field, unless it is a track.
 func (p *Picture) takeHeader(w *wireReader, parts *arena) {
 	switch w.field {
@@ -134,6 +151,8 @@ func (p *Picture) takeHeader(w *wireReader, parts *arena) {
 		p.Unheard = append(p.Unheard, w.text(parts, "unheard"))
 	case 9:
 		p.MissedMs = w.integer()
+	case linesField:
+		p.Bearings = append(p.Bearings, takeLine(w, parts))
 	case digestField:
 		p.Digest = w.text(parts, "digest")
 	}

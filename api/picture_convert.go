@@ -10,14 +10,14 @@ import (
 // AppendPictureJSON turns a picture's binary form into what [Picture.AppendJSON] writes. It holds one track at a time,
 // where a decoded picture would be megabytes of pointers.
 func AppendPictureJSON(b, encoded []byte) ([]byte, error) {
-	var header Picture
+	header, err := headerOf(encoded)
+	if err != nil {
+		return nil, err
+	}
 	var parts arena
 	w := wireReader{rest: encoded}
-	for w.next() {
-		header.takeHeader(&w, &parts)
-	}
 	b = append(header.writeHeader(b), `,"tracks":[`...)
-	for w.rest = encoded; w.next(); {
+	for w.next() {
 		if w.field == tracksField {
 			b = append(appendTrackJSON(b, &w, &parts), ',')
 		}

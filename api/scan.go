@@ -21,7 +21,9 @@ type Scan struct {
 	TimeMs int64    `json:"time_ms"`
 	Tracks []Report `json:"tracks"`
 	Calls  []Call   `json:"calls,omitempty"`
-	// Origin is for a sensor that moves. It is logged with calls, and reports are logged with its errors added to theirs.
+	// Bearings are from the site, or from its Origin.
+	Bearings []Bearing `json:"bearings,omitempty"`
+	// Origin is for a sensor that moves. It is logged with calls and bearings, and reports are logged with its errors added to theirs.
 	Origin *Origin `json:"origin,omitempty"`
 	// Untimed says that the site's sensor states no times, so that its positions may be older than they seem. It is not logged.
 	Untimed bool `json:"untimed,omitempty"`

@@ -70,6 +70,9 @@ func (s *Scan) put(b []byte) []byte {
 	if s.Origin != nil {
 		b = s.Origin.put(b)
 	}
+	for i := range s.Bearings {
+		b = s.Bearings[i].put(b)
+	}
 	return b
 }
 
@@ -101,6 +104,8 @@ func (s *Scan) take(data []byte, mostTracks int) error {
 			s.Untimed = w.integer() != 0
 		case 6:
 			s.Thinned = w.integer() != 0
+		case bearingsField:
+			s.takeBearing(&w, &names)
 		case originField:
 			s.Origin = takeOrigin(w.bytes())
 		}

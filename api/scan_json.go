@@ -54,6 +54,9 @@ func (s *Scan) AppendJSON(b []byte) []byte {
 	if len(s.Calls) > 0 {
 		b = writeList(b, `,"calls":`, s.Calls, (*Call).write)
 	}
+	if len(s.Bearings) > 0 {
+		b = writeList(b, `,"bearings":`, s.Bearings, (*Bearing).write)
+	}
 	if s.Origin != nil {
 		b = s.Origin.write(b)
 	}
@@ -95,6 +98,8 @@ func (s *Scan) read(j *jsonReader, mostTracks int) {
 			s.Tracks, seen = readTracks(j, s.emptied().Tracks, mostTracks, (*Report).read), seen|4
 		case "calls":
 			s.readCalls(j)
+		case "bearings":
+			s.readBearings(j)
 		case "origin":
 			s.Origin = readOrigin(j)
 		case "thinned":
@@ -105,7 +110,7 @@ func (s *Scan) read(j *jsonReader, mostTracks int) {
 			j.skip()
 		}
 	}
-	if len(s.Calls) > 0 {
+	if len(s.Calls)+len(s.Bearings) > 0 {
 		seen |= 4 // a radio has no tracks to list
 	}
 	j.require(seen, "site", "time_ms", "tracks")

@@ -27,11 +27,12 @@ func (c *Client) Fit(scan *api.Scan) (parts []*api.Scan) {
 	link := c.window.judgeLink()
 	add := func(reports []api.Report, calls []api.Call) {
 		part := *scan
-		part.Tracks, part.Calls, part.Thinned = reports, calls, link.thinned
+		part.Tracks, part.Calls, part.Bearings, part.Thinned = reports, calls, nil, link.thinned
 		parts = append(parts, &part)
 	}
-	if len(scan.Calls) > 0 || len(scan.Tracks) == 0 {
+	if len(scan.Calls)+len(scan.Bearings) > 0 || len(scan.Tracks) == 0 {
 		add(nil, scan.Calls)
+		parts[0].Bearings = scan.Bearings
 	}
 	var callers, rounded, exact []api.Report
 	coasts := c.coasting.note(scan)

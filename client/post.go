@@ -33,7 +33,7 @@ func (c *Client) PostUntil(ctx context.Context, scan *api.Scan, until time.Time)
 	r := request{path: "/v1/scans", form: c.form(), urgent: len(scan.Calls) > 0}
 	whole := sync.OnceValue(func() []byte { return c.wholeBody(scan) })
 	releaseWay := func() {}
-	if len(scan.Tracks) == 0 && c.callers.hasNews(scan.Calls) { // a copy would turn the verdicts of reports into duplicates
+	if len(scan.Tracks)+len(scan.Bearings) == 0 && c.callers.hasNews(scan.Calls) { // a copy would turn the verdicts of reports into duplicates
 		r.body, r.encoding = whole(), c.encoding()
 		r.reserved, releaseWay = c.keepWayClear(ctx, r)
 		defer releaseWay()
@@ -110,8 +110,8 @@ func readVerdicts(body io.Reader, form string, scan *api.Scan, ack *api.Acknowle
 	if !statesCounts(answer.Bytes(), form) {
 		return errors.New("the answer has no counts of verdicts, so it is not a node's")
 	}
-	if verdicts := ack.Counts.Total() - ack.Counts.Retry; verdicts < len(scan.Tracks) {
-		return fmt.Errorf("the answer has verdicts on %d of %d reports, so it is probably not a node's", verdicts, len(scan.Tracks))
+	if verdicts := ack.Counts.Total() - ack.Counts.Retry; verdicts < len(scan.Tracks)+len(scan.Bearings) {
+		return fmt.Errorf("the answer has verdicts on %d of %d reports, so it is probably not a node's", verdicts, len(scan.Tracks)+len(scan.Bearings))
 	}
 	return nil
 }

@@ -29,6 +29,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [speed-core](speed-core.md) | What does each stage of the core cost on the coast, and why is that not a third less? |
 | [sleep](sleep.md) | What does an ocean of slow broadcasts cost? |
 | [moving sensors](moving-sensors.md) | How does a patrol boat's radar enter the picture, when its own place and heading are in doubt? |
+| [bearings](bearings.md) | What can a direction finder's line say of a caller, without a guess? |
 | [late fixes](late-fixes.md) | Where is a vessel an hour after its fix, and what do 200,000 such vessels cost? |
 | [rest](rest.md) | Which vessels can the rules pass over, and what does the whole coast cost then? |
 | [rounds](rounds.md) | Why is a vessel awake, why do hulls not rest, and what makes the rules cheaper for those that cannot? |

@@ -113,7 +113,7 @@ func EncodePart(scan *api.Scan, bases []*Part) ([]byte, *Part) {
 
 // partOf returns nil unless a part can hold the scan exactly.
 func partOf(scan *api.Scan) *Part {
-	if len(scan.Calls) > 0 || len(scan.Tracks) == 0 || len(scan.Tracks) > MostPartReports {
+	if len(scan.Calls)+len(scan.Bearings) > 0 || len(scan.Tracks) == 0 || len(scan.Tracks) > MostPartReports {
 		return nil
 	}
 	p := &Part{TimeMs: scan.TimeMs}
@@ -146,7 +146,7 @@ func DecodePart(data []byte, scan *api.Scan, find func(PartID) *Part) (*Part, er
 	for k := range bases {
 		bases[k] = find(PartID(rest.Next(len(PartID{}))))
 	}
-	if h.HeadBytes > mostNameBytes || scan.UnmarshalBinary(rest.Next(int(h.HeadBytes))) != nil || len(scan.Tracks)+len(scan.Calls) > 0 {
+	if h.HeadBytes > mostNameBytes || scan.UnmarshalBinary(rest.Next(int(h.HeadBytes))) != nil || len(scan.Tracks)+len(scan.Calls)+len(scan.Bearings) > 0 {
 		return nil, errPart
 	}
 	if slices.Contains(bases, nil) {

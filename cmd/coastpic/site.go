@@ -21,6 +21,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/cluster/launch"
 	"coastpic/internal/formats/asterix"
+	"coastpic/internal/formats/finder"
 	"coastpic/internal/formats/ivef"
 	"coastpic/internal/formats/radar"
 	"coastpic/internal/site"
@@ -129,18 +130,19 @@ func (f *siteFlags) readFeedCredentials() (err error) {
 
 // sensorFlags say what a feed's own format does not.
 type sensorFlags struct {
-	name       string
-	aids       bool
-	remote     bool
-	antenna    []float64
-	radar      radar.Sensor
-	asterix    asterix.Sensor
-	speedSigma float64
-	login      ivef.Login
+	name        string
+	aids        bool
+	remote      bool
+	antenna     []float64
+	radar       radar.Sensor
+	asterix     asterix.Sensor
+	speedSigma  float64
+	finderSigma float64
+	login       ivef.Login
 }
 
 func (s *sensorFlags) addTo(flags *pflag.FlagSet) {
-	flags.StringVar(&s.name, "format", "", "ais, csv (a table of AIS), radar (TTM, TTD and TLL), asterix (categories 010, 048 and 062) or ivef")
+	flags.StringVar(&s.name, "format", "", "ais, csv (a table of AIS), radar (TTM, TTD and TLL), asterix (categories 010, 048 and 062), ivef or df (bearings)")
 	flags.BoolVar(&s.aids, "aids", true, "ais: report buoys and other real aids to navigation, so that their echoes are not taken for dark vessels")
 	// It sends each fix once, and not every 5 s for minutes. Off, since no fix then moves a live track. Turn it on for a site
 	// of the kind remote (journal/late-fixes.md).
@@ -156,6 +158,7 @@ func (s *sensorFlags) addTo(flags *pflag.FlagSet) {
 	flags.Float64Var(&s.radar.RangeSigmaM, "range-sigma", radar.Typical.RangeSigmaM, "radar, asterix 010 and 048: its error in range, in metres")
 	flags.Float64Var(&s.radar.BearingSigmaDegrees, "bearing-sigma", radar.Typical.BearingSigmaDegrees, "radar, asterix 010 and 048: its error in bearing, in degrees")
 	flags.Float64Var(&s.asterix.PositionSigmaM, "position-sigma", asterix.Typical.PositionSigmaM, "asterix, ivef: the error of a track that states none, in metres")
+	flags.Float64Var(&s.finderSigma, "df-sigma", finder.TypicalSigmaDeg, "df: the error of a bearing that states none, in degrees")
 	flags.Float64Var(&s.speedSigma, "speed-sigma", 0,
 		fmt.Sprintf("the error in speed, in m/s (default %g for radar, %g for asterix)", radar.Typical.SpeedSigma, asterix.Typical.SpeedSigma))
 }
@@ -189,6 +192,11 @@ func (s *sensorFlags) format() (site.Format, error) {
 		return site.IVEF(s.login, s.asterix.PositionSigmaM, s.asterix.SpeedSigma), nil
 	case "radar":
 		return site.Radar(s.radar), nil
+	case "df":
+		if !(s.finderSigma >= api.LeastBearingSigmaDeg && s.finderSigma <= api.MostBearingSigmaDeg) {
+			return site.Format{}, fmt.Errorf("--df-sigma must be from %g to %d", api.LeastBearingSigmaDeg, api.MostBearingSigmaDeg)
+		}
+		return site.Bearings(s.finderSigma), nil
 	}
-	return site.Format{}, fmt.Errorf("the format is %q: use ais, csv, radar, asterix or ivef", s.name)
+	return site.Format{}, fmt.Errorf("the format is %q: use ais, csv, radar, asterix, ivef or df", s.name)
 }

@@ -1,16 +1,17 @@
 import { type Address, readAddress, writeAddress } from "./address";
+import { lineLastsMs } from "./chart/bearings";
 import { Camera } from "./chart/camera";
 import { beat, repeat } from "./cluster/beat";
 import type { Link } from "./cluster/link";
 import { Logbook } from "./cluster/logbook";
-import type { Bounds, Coast, Credential, Position, Region, Settings, Sites } from "./cluster/messages";
-import { Poll } from "./cluster/poll";
+import type { BearingLine, Bounds, Coast, Credential, Position, Region, Settings, Sites } from "./cluster/messages";
+import { Poll, type Question } from "./cluster/poll";
 import { type Alert, type AlertKind, latestOf } from "./cluster/records";
 import type { Hindsight } from "./cluster/replay";
 import { Locker } from "./locker";
 import { overlaps } from "./picture/area";
 import { Bell, Speaker } from "./picture/bell";
-import { Cover, hasMast, isWeakened, rangeBox, reaches } from "./picture/cover";
+import { Cover, isWeakened, placed, rangeBox, reaches, watchesWater } from "./picture/cover";
 import { usualFilters, usualLayers } from "./picture/filters";
 import { type Freshness, judge } from "./picture/freshness";
 import { Picture } from "./picture/picture";
@@ -51,6 +52,7 @@ export class Desk {
 
   private readonly survey: Poll<Sites>;
   private readonly pastSurvey: Poll<Sites>;
+  readonly bearings: Poll<{ bearings: BearingLine[] }>;
   private readonly cover = new Cover();
   /** A zone's draft waits beneath it. */
   private inHand?: Tool;
@@ -98,6 +100,7 @@ export class Desk {
     this.pastSurvey = new Poll(link, 5 * surveyEveryMs, ({ replay } = this.picture) =>
       me.scope ? undefined : replay && ["/v1/sites", { at_ms: replay.timeMs }],
     );
+    this.bearings = new Poll(link, 1000, () => this.questionOfBearings());
     this.keepUp();
     this.goTo(readAddress());
   }
@@ -140,6 +143,15 @@ export class Desk {
     return (this.picture.replay ? this.pastSurvey : this.survey).answer ?? noSites;
   }
 
+  /** Nothing is asked while no site has sent one. History does not say when one has, so a replay goes by the kinds of site. */
+  private questionOfBearings(): Question {
+    const { replay, nowMs } = this.picture;
+    const { sites } = this.survey.answer ?? noSites;
+    if (replay)
+      return sites.some(({ kind }) => kind === "df") ? ["/v1/bearings", { time_ms: replay.timeMs }] : undefined;
+    return sites.some((site) => nowMs - (site.last_bearing_ms ?? 0) < lineLastsMs) ? ["/v1/bearings"] : undefined;
+  }
+
   /** A viewer cannot act, and nobody can act on the past. */
   get mayAct(): boolean {
     return this.me.role !== "console" && !this.picture.replay;
@@ -167,7 +179,7 @@ export class Desk {
       weakened: isWeakened(this.sites.sites, this.camera.bounds()),
       sites: replay || this.sitesAreKnown ? this.sites.sites : [],
       onCoast,
-      inRange: this.sites.sites.filter((site) => hasMast(site) && reaches(site, this.camera.bounds())),
+      inRange: this.sites.sites.filter((site) => watchesWater(site) && reaches(site, this.camera.bounds())),
     });
   }
 
@@ -193,7 +205,7 @@ export class Desk {
   /** Goes to a past second, or without one back to live. */
   travel(to?: { timeMs: number; hindsight: Hindsight }) {
     this.picture.restart(to);
-    for (const poll of [...this.logbook.polls, this.pastSurvey]) poll.forget();
+    for (const poll of [...this.logbook.polls, this.pastSurvey, this.bearings]) poll.forget();
     if (!(this.inHand instanceof EvidenceExport)) this.tool = undefined;
     if (this.selection) this.select(this.selection.id);
     this.set();
@@ -242,7 +254,7 @@ export class Desk {
   showAlert(alert: Alert) {
     const { lat, lon, located } = latestOf(alert);
     const [track] = this.logbook.tracksOf(alert);
-    const hearer = located === false && this.sites.sites.filter(hasMast).find(({ id }) => id === alert.witness);
+    const hearer = located === false && placed(this.sites.sites).find(({ id }) => id === alert.witness);
     this.select(track);
     if (hearer) return this.camera.showBounds(rangeBox(hearer), 0.8);
     const vessel = this.picture.fleet.find(track);
@@ -278,7 +290,7 @@ export class Desk {
     const { link, closing, logbook } = this;
     const { signal } = closing;
     const bell = new Bell();
-    for (const poll of [...logbook.polls, logbook.calls, this.survey, this.pastSurvey])
+    for (const poll of [...logbook.polls, logbook.calls, this.survey, this.pastSurvey, this.bearings])
       poll.run(() => (this.drawn = ""), signal);
     const ring = () => {
       const { sounding } = logbook;

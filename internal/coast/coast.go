@@ -36,6 +36,7 @@ const (
 	Radar  Kind = "radar"
 	Camera Kind = "camera"
 	AIS    Kind = "ais"
+	Finder Kind = "df"     // a radio direction finder. It sends bearings, and no tracks
 	Remote Kind = "remote" // satellite AIS, LRIT or VMS. It needs no place or range, and its silence is no evidence
 )
 
@@ -90,8 +91,11 @@ func (c Coast) PlaceOf(s Site) (lat, lon float64) {
 	return (c.Bounds.South + c.Bounds.North) / 2, math.Remainder(c.Bounds.West+float64(c.Bounds.WidthDeg()/2), 360)
 }
 
-// HasMast reports whether the site stays at its place, so that what it does not report around that place is evidence.
+// HasMast reports whether the site stays at its place.
 func (s *Site) HasMast() bool { return s.Kind != Remote && !s.Moving }
+
+// Watches reports whether what the site does not report around its place is evidence.
+func (s *Site) Watches() bool { return s.HasMast() && s.Kind != Finder }
 
 // masts returns the sites that stand somewhere.
 func (c Coast) masts() []Site {
@@ -106,8 +110,8 @@ func (s Site) Check() error {
 	switch {
 	case s.ID == "":
 		return errors.New(`give it an "id"`)
-	case s.Kind != Radar && s.Kind != Camera && s.Kind != AIS && s.Kind != Remote:
-		return fmt.Errorf(`"kind" is %q: use radar, camera, ais or remote`, s.Kind)
+	case s.Kind != Radar && s.Kind != Camera && s.Kind != AIS && s.Kind != Finder && s.Kind != Remote:
+		return fmt.Errorf(`"kind" is %q: use radar, camera, ais, df or remote`, s.Kind)
 	case !onEarth(s.Lat, s.Lon):
 		return errors.New(`"lat" must be within ±90 and "lon" within ±180`)
 	case s.Moving && s.Kind == Remote:

@@ -58,7 +58,7 @@ func TestAWrongCoastFileSaysWhatToFix(t *testing.T) {
 		"[":                                      "neither JSON nor YAML",
 		"sites: []":                              "south must be less than north",
 		bounds:                                   "no sites",
-		bounds + "sites: [{id: a, kind: sonar}]": "use radar, camera, ais or remote",
+		bounds + "sites: [{id: a, kind: sonar}]": "use radar, camera, ais, df or remote",
 		bounds + "sites: [{id: a, kind: ais}, {id: a, kind: radar}]": "its own id",
 		bounds + "sites: [{id: a, kind: ais, lat: 91}]":              "within ±90",
 	} {

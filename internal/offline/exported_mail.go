@@ -43,7 +43,7 @@ func (r *Run) advance(toMs int64) error {
 		if e.next.Act != nil {
 			r.act(r.sectorOf(e), e.next.Act)
 		} else {
-			r.apply(r.sectorOf(e), sector.Record{Mail: e.next.Mail})
+			r.apply(r.sectorOf(e), sector.Record{Mail: e.next.Mail, Scan: e.next.Scan})
 		}
 		e.next = nil
 	}

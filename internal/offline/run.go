@@ -130,10 +130,16 @@ func (r *Run) Feed(arrival *api.Arrival) (*api.Acknowledgement, error) {
 		ack.CallsRefused = r.sectors[r.homes[scan.Site]].JudgeCalls(scan.Site).Reason()
 		r.lastScanMs = max(r.lastScanMs, r.clockMs) // or a late one at the end would have no step to read it
 	}
+	home := r.homes[scan.Site]
+	if bearings := sector.BearingsOf(scan, ack); bearings != nil {
+		for i, judgement := range r.apply(home, sector.Record{Scan: bearings}).Judgements {
+			ack.Add(bearings.Bearings[i].Label, judgement.Verdict(), judgement.Reason())
+		}
+		r.deliver(home, nil)
+	}
 	if sound == nil {
 		return ack, nil
 	}
-	home := r.homes[scan.Site]
 	for i, judgement := range r.apply(home, sector.Record{Scan: sound}).Judgements {
 		ack.Add(sound.Tracks[i].Label, judgement.Verdict(), judgement.Reason())
 	}
@@ -273,7 +279,7 @@ func (r *Run) collect(cutByMs int64) error {
 				continue
 			}
 			made := Result{Region: tile.Region, Cut: cut}
-			if made.Picture, made.Binary = tile.Picture(); len(made.Picture.Tracks) > 0 {
+			if made.Picture, made.Binary = tile.Picture(); len(made.Picture.Tracks)+len(made.Picture.Bearings) > 0 {
 				r.busyMs = r.clockMs
 			}
 			if err := r.onPicture(made); err != nil {

@@ -5,7 +5,7 @@ import (
 )
 
 // selection passes on, in the order of their cuts, the pictures that `coastpic fuse` writes: those
-// of every second from the first scan to the last, for each region once it has had a track.
+// of every second from the first scan to the last, for each region once it has had a track or a bearing.
 //
 // A stream cannot always tell at once, and then a picture waits, with all behind it. An empty
 // revision 0 may wait for its final, since late reports can still give it tracks. A second beyond the
@@ -19,7 +19,7 @@ type selection struct {
 
 func (s *selection) add(r Result) error {
 	p := sealed(r)
-	if len(r.Picture.Tracks) > 0 {
+	if len(r.Picture.Tracks)+len(r.Picture.Bearings) > 0 {
 		s.hasTracks[p.region] = true
 	}
 	if len(s.waiting) == 0 && s.wanted(p) {

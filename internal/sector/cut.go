@@ -10,6 +10,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
+	"coastpic/internal/bearing"
 	"coastpic/internal/coast"
 	"coastpic/internal/marks"
 	"coastpic/internal/remote"
@@ -45,6 +46,9 @@ type Cut struct {
 	overlay func() *marks.Overlay // of a live cut; nil if there are no marks
 
 	sheet func() *remote.Sheet // nil if there can be no remote vessels
+
+	drawLines func() error // nil if there can be no bearings
+	lines     bearing.Sheet
 
 	outOfOrder bool
 
@@ -100,6 +104,7 @@ func (s *Sector) finalCut() *Cut {
 		s.post.keepNotice(c)
 	}
 	c.tile(s.layout, s.index, c.sortedInto(s.layout, s.index))
+	s.addBearings(c, &c.input.bearings)
 	s.addRemote(c, &c.input.fixes, overlay)
 	s.final.step = nil // it pins the memory before
 	return c
@@ -116,6 +121,7 @@ func (s *Sector) liveCut(timeMs int64, revision int) *Cut {
 		c.overlay = s.overlayAt(timeMs, c.step, c.tracks, c.border)
 		c.redraw(s.layout, s.index, s.batches)
 	}
+	s.addBearings(c, new(s.bearings))
 	s.addRemote(c, new(s.fixes.At(timeMs)), c.overlay)
 	return c
 }
@@ -274,7 +280,7 @@ func readAhead(tracks []api.Track) iter.Seq[*api.Track] {
 func (c *Cut) header(layout *coast.Layout, region int) *api.Picture {
 	return &api.Picture{
 		Region: layout.Regions[region].ID, TimeMs: c.TimeMs, Version: c.Version, Revision: c.Revision, Final: c.Final,
-		Unheard: c.Unheard(), MissedMs: c.MissedMs(),
+		Unheard: c.Unheard(), MissedMs: c.MissedMs(), Bearings: c.linesIn(region),
 	}
 }
 

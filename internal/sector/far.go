@@ -49,16 +49,16 @@ func (w written) newestIn(regions []int) (secondMs int64) {
 	return secondMs
 }
 
-// bearing is what an outbox needs to tell which sectors are far.
-type bearing struct {
+// outlook is what an outbox needs to tell which sectors are far.
+type outlook struct {
 	side    *border.Side // nil before the first record
 	sites   Sites
 	written written
 	forked  bool // lately, so that any sector may keep reports which were not far from the whole
 }
 
-func (s *Sector) bearing() bearing {
-	return bearing{s.side, s.sites, s.post.Written, s.isNewlyForked(s.now.ClockMs - outboxMs)}
+func (s *Sector) outlook() outlook {
+	return outlook{s.side, s.sites, s.post.Written, s.isNewlyForked(s.now.ClockMs - outboxMs)}
 }
 
 // rangeCheck remembers whether any of a sector's sites has another in range, which changes only with the sites or a division.
@@ -91,7 +91,7 @@ func (m Mail) fromAfar() Mail {
 	far := Mail{Standings: m.Standings}
 	for _, letter := range m.Letters {
 		letter.Moves = nil
-		if !letter.empty() || len(letter.Scan.Calls) > 0 {
+		if !letter.empty() || len(letter.Scan.Calls)+len(letter.Scan.Bearings) > 0 {
 			far.Letters = append(far.Letters, letter)
 		}
 	}

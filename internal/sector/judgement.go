@@ -25,6 +25,9 @@ const (
 	overVessels
 	overLateVessels
 	namelessFix
+	overBearings
+	placelessBearing
+	ofFinder
 )
 
 const seeLimits = "; GET /v1/sites gives its limits, and an administrator can raise them"
@@ -48,6 +51,9 @@ var meanings = [...]struct {
 	overVessels:       {api.Invalid, "vessels", "its site is over its limit of different vessels in six minutes" + seeLimits},
 	overLateVessels:   {api.Invalid, "vessels", "its site is over its limit of different vessels with late fixes in six hours" + seeLimits},
 	namelessFix:       {verdict: api.Invalid, reason: "a late fix, as every report of a remote site is, needs its vessel's mmsi"},
+	overBearings:      {api.Invalid, "bearings", "its site may send 64 bearings a second, under 64 labels in a minute: keep a label for each channel or target"},
+	placelessBearing:  {verdict: api.Invalid, reason: `its site has no fixed place: give the scan an "origin"`},
+	ofFinder:          {verdict: api.Invalid, reason: `a direction finder has no tracks: send "bearings"`},
 }
 
 // Verdict is what the site is told.

@@ -95,13 +95,16 @@ func (s *Sector) enterFixes(fixes *api.Scan) {
 
 // remoteView leaves out the sites that are barred at a second.
 func (s *Sector) remoteView(timeMs int64) remote.View {
-	var barred []string
+	return remote.ViewOf(s.layout, s.index, s.barredAt(timeMs))
+}
+
+func (s *Sector) barredAt(timeMs int64) (barred []string) {
 	for _, set := range s.sites.list.Standings {
 		if set.Value != Admitted && s.sites.list.Standings.of(set.Site, timeMs, endOfLog) != Admitted {
 			barred = append(barred, set.Site)
 		}
 	}
-	return remote.ViewOf(s.layout, s.index, barred)
+	return barred
 }
 
 // mayHaveFixes is false for a coast that then pays nothing for them. Mail may yet bring a waiting final the first.

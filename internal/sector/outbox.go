@@ -16,7 +16,7 @@ type Outbox struct {
 	notices  []border.Notice
 	complete Watermark
 	skipped  Span // seconds that have no final, and so no notice
-	bearing
+	outlook
 }
 
 // Follow takes the letters of a sector that has applied another record. A replay gives back those of the seconds after its checkpoint.
@@ -28,7 +28,7 @@ func (o *Outbox) Follow(s *Sector) {
 	if o.complete.Letters.AfterMs, o.complete.RestsOnMs = s.post.droppedMs, 0; s.Overtakes() {
 		o.complete.RestsOnMs = s.overtaking.reserve.TimeMs
 	}
-	o.complete.ReleasedMs, o.bearing = s.post.ReleasedMs, s.bearing()
+	o.complete.ReleasedMs, o.outlook = s.post.ReleasedMs, s.outlook()
 	o.Promise(s.now.ClockMs)
 	if o.complete.Notices.empty() && o.skipped.AfterMs == 0 {
 		o.complete.Notices = o.skipped

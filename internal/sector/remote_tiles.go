@@ -113,14 +113,17 @@ func (c *Cut) extended(near *Tile, timeline remote.Timeline) *Tile {
 		return &picture, t.Binary()
 	})
 	if near.Since != nil {
-		t.Since = func(revision int) News { return max(near.Since(revision), c.newsOfFixes(timeline, revision)) }
+		t.Since = func(revision int) News {
+			return max(near.Since(revision), c.newsOf(timeline.AcceptedSince(CutMs(c.TimeMs, revision))))
+		}
 	}
 	return t
 }
 
-func (c *Cut) newsOfFixes(timeline remote.Timeline, revision int) (news News) {
-	for secondMs := range timeline.AcceptedSince(CutMs(c.TimeMs, revision)) {
-		if secondMs == c.TimeMs {
+// newsOf takes the times of some scans that went round the tracker.
+func (c *Cut) newsOf(times iter.Seq[int64]) (news News) {
+	for timeMs := range times {
+		if secondMs := secondOf(timeMs); secondMs == c.TimeMs {
 			return OwnScans
 		} else if secondMs < c.TimeMs {
 			news = OlderScans

@@ -70,8 +70,8 @@ func (l Letter) pieces() (pieces []piece) {
 	inParts(l.Moves, letterBytes, func(m *Move) int { return plainBytes + escapedBytes*len(m.Label) }, func(moves []Move, bytes int) {
 		add(Letter{Number: l.Number, Site: l.Site, Scan: scanWith(l.Scan, nil), Moves: moves}, bytes)
 	})
-	if len(pieces) == 0 { // a sign of life, or calls
-		add(l, len(l.Scan.Calls)*(plainBytes+2*api.MaxTextBytes))
+	if len(pieces) == 0 { // a sign of life, calls or bearings
+		add(l, (len(l.Scan.Calls)+len(l.Scan.Bearings))*(plainBytes+2*api.MaxTextBytes))
 	}
 	return pieces
 }

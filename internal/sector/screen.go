@@ -14,17 +14,17 @@ import (
 
 // Screen returns what must be logged of a scan's reports: the scan itself, if all its reports are sound. The others need
 // no log to be refused, and go into the acknowledgement. An error means that the whole scan is unusable.
-// If it has only calls, or reports of which none is sound, the result is nil,
+// If it has only calls or bearings, or reports of which none is sound, the result is nil,
 // since an empty scan would say that the site's waters are empty.
 func Screen(bounds coast.Bounds, scan *api.Scan, ack *api.Acknowledgement) (*api.Scan, error) {
 	if scan.TimeMs <= 0 || scan.TimeMs >= maxTimeMs {
 		return nil, fmt.Errorf("time_ms is %d: give Unix milliseconds", scan.TimeMs)
 	}
-	if len(scan.Calls) > 0 {
+	if len(scan.Calls)+len(scan.Bearings) > 0 {
 		if len(scan.Tracks) == 0 {
 			return nil, nil
 		}
-		scan = scanWith(scan, scan.Tracks) // see CallsOf
+		scan = scanWith(scan, scan.Tracks) // see CallsOf and BearingsOf
 	}
 	sound := scan
 	for i := range scan.Tracks {

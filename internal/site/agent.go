@@ -140,6 +140,9 @@ func (a *agent) isRecording() bool {
 // take makes scans of the feed.
 func (a *agent) take(ctx context.Context) error {
 	defer a.storing.Wait()
+	if a.isRecording() && a.Format.bearings != nil {
+		return errors.New("bearings are timed as they come: give a live feed, or - for standard input")
+	}
 	if a.isRecording() && !a.Format.remote {
 		recording, err := os.Open(a.From)
 		if err != nil {
@@ -214,7 +217,11 @@ func (a *agent) refuse(why error) {
 	}
 }
 
-func (a *agent) hasNews() bool { return len(a.distress.waiting)+len(a.late) > 0 || a.plot.hasNews() }
+func (a *agent) hasNews() bool {
+	return len(a.distress.waiting)+len(a.late) > 0 || a.plot.hasNews() || a.hasBearings()
+}
+
+func (a *agent) hasBearings() bool { return a.Format.bearings != nil && a.Format.bearings.HasNews() }
 
 // store does not wait for the disk, since the sensor would not wait for it.
 func (a *agent) store(scan *api.Scan) {
@@ -239,7 +246,9 @@ func (a *agent) scan(timeMs int64, watching bool) {
 		}
 	})
 	a.scanCalls(timeMs)
-	if len(reports) > 0 || watching {
+	if a.hasBearings() {
+		a.store(&api.Scan{TimeMs: timeMs, Bearings: a.Format.bearings.Take()})
+	} else if len(reports) > 0 || watching {
 		for _, part := range a.fit(&api.Scan{TimeMs: timeMs, Tracks: reports}) {
 			a.store(part)
 		}

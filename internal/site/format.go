@@ -9,6 +9,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/formats/ais"
 	"coastpic/internal/formats/asterix"
+	"coastpic/internal/formats/finder"
 	"coastpic/internal/formats/fix"
 	"coastpic/internal/formats/ivef"
 	"coastpic/internal/formats/nmea"
@@ -38,6 +39,8 @@ type Format struct {
 	answer   func(frame []byte) ([]byte, error)
 	// remote is true if every fix is sent as a late one.
 	remote bool
+	// bearings is the reader, if it gives those and no fixes.
+	bearings *finder.Reader
 }
 
 // AIS reads AIS sentences, or a table of them. Reports are two seconds apart at least, since the cluster expects a
@@ -75,6 +78,15 @@ func Radar(sensor radar.Sensor) Format {
 	return Format{
 		reader: radar.NewReader(sensor), split: scanLines, text: true, foreign: sentenceOf("VDM", "VDO"), unusable: unusableOf("TTM", "TLL", "TTD"),
 		own: own, delaySigmaS: fix.ArrivalSigmaS, repeatMs: 1000, numbered: true,
+	}
+}
+
+// Bearings reads those of a direction finder or a camera, from a live feed.
+func Bearings(sigmaDeg float64) Format {
+	reader := finder.NewReader(sigmaDeg)
+	return Format{
+		reader: reader, bearings: reader, split: scanLines, text: true, foreign: sentenceOf("VDM", "VDO"),
+		own: func([]byte) bool { return true }, unusable: func([]byte) sign { return refused },
 	}
 }
 

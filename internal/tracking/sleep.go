@@ -87,7 +87,7 @@ func (m *moment) isCovered(p *gaussian.Point) bool {
 
 func coversOf(now *moment) (covers []watcher) {
 	for number := range now.Sites {
-		if site, mast := &now.Sites[number], now.mastOf(number); site.Kind != coast.AIS && !site.Moving {
+		if site, mast := &now.Sites[number], now.mastOf(number); site.Kind != coast.AIS && site.Kind != coast.Finder && !site.Moving {
 			at := gaussian.Point{Lat: mast.Lat, Lon: mast.Lon}
 			covers = append(covers, watcher{Point: at, scale: geo.ScaleAt(site.Lat), rangeM: site.RangeM})
 		}

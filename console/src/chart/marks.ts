@@ -8,6 +8,7 @@ import { clockTime } from "../picture/words";
 import { Ruler } from "../tools/ruler";
 import { Merge } from "../tools/ruling";
 import { ZoneDraft } from "../tools/zone-draft";
+import { bearingMarksOf } from "./bearings";
 
 const placeOf = ({ lat, lon }: Position): Position => ({ lat, lon });
 
@@ -40,6 +41,7 @@ export function marksOf(desk: Desk): Scene["marks"] {
     gaps,
     unheard: picture.unheard,
     waters,
+    bearings: bearingMarksOf(desk),
     alerts,
     noted: placesOf(logbook.notes.answer?.notes.map(({ track }) => track) ?? []),
     evidence: selection?.absent ? undefined : selection?.explanation,

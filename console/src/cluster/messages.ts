@@ -66,11 +66,12 @@ export interface Credential {
 
 export interface Site extends Position {
   id: string;
-  kind: "radar" | "camera" | "ais" | "remote";
+  kind: "radar" | "camera" | "ais" | "df" | "remote";
   range_m: number;
   /** A boat or an aircraft carries it. Its own place is then its base, and `origin` is where it last was. */
   moving?: boolean;
   origin?: Position;
+  last_bearing_ms?: number;
   state: "ok" | "silent" | "suspect" | "quarantined" | "unknown";
   /** Its scans come, but bring no news. */
   hung?: boolean;
@@ -93,6 +94,28 @@ export interface Site extends Position {
 export interface Sites {
   sites: Site[];
   groups: string[][];
+}
+
+/** The tracks that fit a line or a crossing. One is named only if it alone does. */
+export interface Candidates {
+  tracks: string[];
+  track?: string;
+}
+
+/** Where a line meets that of another site. */
+export interface Crossing extends Position, Candidates {
+  site: string;
+  cov: [ee: number, en: number, nn: number];
+}
+
+export interface BearingLine extends Position, Candidates {
+  site: string;
+  label: string;
+  time_ms: number;
+  bearing_deg: number;
+  sigma_deg: number;
+  range_m: number;
+  crossings?: Crossing[];
 }
 
 export interface Particulars {

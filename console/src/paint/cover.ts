@@ -1,5 +1,5 @@
 import type { Bounds, Site } from "../cluster/messages";
-import { hasMast, lossesOf, placesOf } from "../picture/cover";
+import { lossesOf, placesOf, watchesWater } from "../picture/cover";
 import { hatch } from "./gaps";
 import { fill, type Pen, plate, traceCircle } from "./pen";
 
@@ -10,7 +10,7 @@ export function traceRange({ context, projection }: Pen, site: Pick<Site, "lat" 
 /** Shades what is out of every site's range. It needs an empty sheet. */
 export function drawOutOfRange(pen: Pen, sites: Site[]) {
   const { context, projection, colours } = pen;
-  const masts = sites.filter(hasMast);
+  const masts = sites.filter(watchesWater);
   if (masts.length === 0) return;
   context.beginPath();
   context.rect(0, 0, projection.widthPx, projection.heightPx);

@@ -4,6 +4,7 @@ import fontAddress from "@fontsource-variable/inter/files/inter-latin-wght-norma
 import { Projection } from "../chart/projection";
 import { pause } from "../cluster/clock";
 import { drawAlerts, drawNoted } from "./alerts";
+import { drawBearings } from "./bearings";
 import { drawOutOfRange, drawUnwatched } from "./cover";
 import { drawGaps, drawLimit, drawUnheard } from "./gaps";
 import { drawGraticule } from "./graticule";
@@ -62,6 +63,7 @@ function drawFleet(pen: Pen) {
 function drawMarks(pen: Pen) {
   const { gaps, waters, alerts, noted, evidence, selected, lost, trail, pin, reading, draft } = scene.marks;
   if (waters) drawWaters(pen, waters);
+  drawBearings(pen, scene.marks.bearings);
   drawAlerts(pen, alerts);
   drawNoted(pen, noted);
   drawUnheard(pen, scene.marks.unheard);

@@ -11,6 +11,7 @@ import type { Gap, Unheard } from "../picture/freshness";
 import { duration } from "../picture/words";
 import type { Reading } from "../tools/ruler";
 import type { AlertMark } from "./alerts";
+import type { BearingMarks } from "./bearings";
 import type { ChartSource } from "./tiles";
 
 export interface Scene {
@@ -28,6 +29,7 @@ export interface Scene {
     gaps: Gap[];
     unheard: Unheard[];
     waters?: Bounds;
+    bearings: BearingMarks;
     alerts: AlertMark[];
     noted: Position[];
     evidence?: Explanation;

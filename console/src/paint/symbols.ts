@@ -85,7 +85,7 @@ export function drawWarnings(context: Context, colours: Palette, flags: number, 
   stroke(context, colours.alarm, { widthPx: 1.5 });
 }
 
-const siteLetters: Record<Site["kind"], string> = { radar: "R", camera: "C", ais: "A", remote: "S" };
+const siteLetters: Record<Site["kind"], string> = { radar: "R", camera: "C", ais: "A", df: "D", remote: "S" };
 
 /** A hexagon with its kind's letter. A silent site is hollow and struck through, and a suspect one has a mark. */
 export function drawSite(

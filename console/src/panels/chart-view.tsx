@@ -1,4 +1,5 @@
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import { bearingMarksOf } from "../chart/bearings";
 import type { Camera } from "../chart/camera";
 import { Chart } from "../chart/chart";
 import { isPiece } from "../cluster/frames";
@@ -20,9 +21,13 @@ export function ChartView({ desk }: { desk: Desk }) {
     return () => chart.current?.close();
   }, [desk]);
   const { camera } = desk;
-  const label = ["Chart", ...desk.picture.gaps.map(describeGap), ...desk.picture.unheard.map(describeUnheard)].join(
-    ", ",
-  );
+  const { lines, crossings } = bearingMarksOf(desk);
+  const label = [
+    "Chart",
+    ...desk.picture.gaps.map(describeGap),
+    ...desk.picture.unheard.map(describeUnheard),
+    ...[...lines, ...crossings].map(({ words }) => words),
+  ].join(", ");
   const pointed = pointer?.vessel && desk.picture.fleet.find(pointer.vessel.id);
   return (
     <>

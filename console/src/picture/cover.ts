@@ -5,12 +5,14 @@ import { deadReckon, distanceM } from "./navigation";
 
 export const isOut = ({ state, hung }: Site) => state === "silent" || state === "quarantined" || !!hung;
 
-/** A remote site stands nowhere, and one that moves is soon elsewhere. So neither watches any water. */
-export const hasMast = ({ kind, moving }: Site) => kind !== "remote" && !moving;
+/** A remote site stands nowhere, one that moves is soon elsewhere, and a direction finder only listens. So none watches any water. */
+export const watchesWater = ({ kind, moving }: Site) => kind !== "remote" && kind !== "df" && !moving;
 
 /** The sites that have a place to be drawn at. One that moves is where it last was. */
 export const placed = (sites: Site[]): Site[] =>
-  sites.flatMap((site) => (hasMast(site) ? site : site.moving && site.origin ? { ...site, ...site.origin } : []));
+  sites.flatMap((site) =>
+    site.kind === "remote" ? [] : !site.moving ? site : site.origin ? { ...site, ...site.origin } : [],
+  );
 
 /** Water that is in the range of a site that is out, and of no working site like it. */
 export interface Loss {
@@ -22,7 +24,7 @@ export interface Loss {
 /** A receiver cannot stand in for a radar, which alone sees a dark vessel. */
 export function lossesOf(sites: Site[]): Loss[] {
   return (["radar or camera", "AIS"] as const).flatMap((sensor) => {
-    const alike = sites.filter(hasMast).filter(({ kind }) => (kind === "ais") === (sensor === "AIS"));
+    const alike = sites.filter(watchesWater).filter(({ kind }) => (kind === "ais") === (sensor === "AIS"));
     const out = alike.filter(isOut);
     const working = alike.filter(
       (site) => !isOut(site) && out.some((other) => distanceM(site, other) < site.range_m + other.range_m),
@@ -59,7 +61,7 @@ export function reaches(site: Site, view: Bounds): boolean {
 
 /** Whether a view is in the range of a site that has worked, and is out. It may have been the only one to see behind a headland. */
 export const isWeakened = (sites: Site[], view: Bounds) =>
-  sites.some((site) => hasMast(site) && isOut(site) && site.last_heard_ms > 0 && overlaps(rangeBox(site), view));
+  sites.some((site) => watchesWater(site) && isOut(site) && site.last_heard_ms > 0 && overlaps(rangeBox(site), view));
 
 /** Remembers its last answer, since the badge asks many times a second. */
 export class Cover {

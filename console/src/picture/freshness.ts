@@ -1,5 +1,5 @@
 import type { Region, Site } from "../cluster/messages";
-import { hasMast, isOut } from "./cover";
+import { isOut, watchesWater } from "./cover";
 import { clockTime, duration } from "./words";
 
 /** A picture is usually between 0.2 and 1.2 s old. At this age it is marked, with time in hand to do so by 3 s. */
@@ -63,7 +63,7 @@ export function judge({
   return ["Live", describeAge(ageMs)];
 }
 
-export const isBlind = (sites: Site[]) => sites.some(hasMast) && sites.filter(hasMast).every(isOut);
+export const isBlind = (sites: Site[]) => sites.some(watchesWater) && sites.filter(watchesWater).every(isOut);
 
 /** A healthy picture's age runs from 0.2 to 1.2 s every second. Figures that flicker like that would only draw the eye. */
 function describeAge(ageMs?: number): string {

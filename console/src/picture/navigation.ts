@@ -40,6 +40,18 @@ export function deadReckon(vessel: Motion, seconds: number): Position {
   return { lat: vessel.lat + (vessel.vn * seconds) / northM, lon: vessel.lon + (vessel.ve * seconds) / eastM };
 }
 
+/** Follows a true bearing over the ellipsoid, as a radio wave does, by Gauss's mid-latitude formulas. */
+export function alongBearing(from: Position, degrees: number, rangeM: number): Position {
+  let [northward, eastward] = [0, 0];
+  for (let pass = 0; pass < 3; pass++) {
+    const middle = from.lat + northward / 2;
+    const radians = (degrees + (eastward / 2) * Math.sin(middle * radiansPerDegree)) * radiansPerDegree;
+    const { eastM, northM } = degreeM(middle);
+    [northward, eastward] = [(rangeM * Math.cos(radians)) / northM, (rangeM * Math.sin(radians)) / eastM];
+  }
+  return { lat: from.lat + northward, lon: from.lon + eastward };
+}
+
 /** Below this, in m/s, a velocity may be only noise. */
 const stoppedSpeed = 0.4;
 

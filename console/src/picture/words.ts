@@ -153,6 +153,7 @@ export const siteKinds: Record<Site["kind"], string> = {
   radar: "Radar",
   camera: "Camera",
   ais: "AIS receiver",
+  df: "Direction finder",
   remote: "Satellite AIS, LRIT or VMS",
 };
 

@@ -44,8 +44,8 @@ func (a *Archive) mail(ctx context.Context, fromMs, toMs int64, each func(sector
 		if e.clockMs > toMs {
 			break
 		}
-		if record := entry.Record; err == nil && (record.Mail != nil || record.Act != nil) {
-			err = each(sector.Logged{LoggedMs: e.clockMs, Mail: record.Mail, Act: record.Act})
+		if line, listed := sector.LoggedOf(e.clockMs, entry.Record); err == nil && listed {
+			err = each(line)
 		}
 		if err != nil {
 			return err

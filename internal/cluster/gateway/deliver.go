@@ -50,6 +50,11 @@ func (g *Gateway) deliver(from *site, ration textRation, home int, scan *api.Sca
 			ration.settle(&reports[i], judgement.Verdict())
 		}
 	}
+	return whyUncounted(ack, untimely)
+}
+
+// whyUncounted takes the verdicts on a scan, and what is wrong with its time.
+func whyUncounted(ack *api.Acknowledgement, untimely error) error {
 	switch {
 	case ack.Counts.Accepted > 0:
 		return nil
@@ -92,6 +97,28 @@ func (g *Gateway) deliverCalls(from *lane, home int, scan *api.Scan, ack *api.Ac
 		ack.CallsRefused = judgement.Reason()
 	}
 	return nil
+}
+
+// deliverBearings logs a scan's bearings, and adds every one's verdict to ack.
+func (g *Gateway) deliverBearings(from *site, home int, scan *api.Scan, ack *api.Acknowledgement) {
+	sound := sector.BearingsOf(scan, ack)
+	if sound == nil {
+		return
+	}
+	from.noteBearings(g.logs.NowMs())
+	judgements, err := []sector.Judgement(nil), errManyBearings
+	if from.bearings.AllowN(time.Now(), len(sound.Bearings)) { // the log and history hold those that the sector refuses, too
+		logging, stopLogging := context.WithTimeout(g.logs.Reach(), answerWithin)
+		defer stopLogging()
+		judgements, err = g.judge(logging, home, sound)
+	}
+	for i, b := range sound.Bearings {
+		if err != nil {
+			ack.Add(b.Label, api.Retry, "send it again, to another node if you can: "+err.Error())
+		} else {
+			ack.Add(b.Label, judgements[i].Verdict(), judgements[i].Reason())
+		}
+	}
 }
 
 var (

@@ -239,7 +239,13 @@ func (g *Gateway) takeInTurn(ctx context.Context, s *site, home int, body *buffe
 			return refusal
 		}
 	}
-	if sound == nil && len(room.scan.Tracks) == 0 { // it has only calls, which say nothing of the site's waters or delay
+	g.deliverBearings(s, home, &room.scan, ack)
+	if sound == nil && len(room.scan.Tracks) == 0 { // it has only calls or bearings, which say nothing of the site's waters
+		if len(room.scan.Bearings) > 0 {
+			s.noteTiming(&room.scan, g.logs.NowMs())
+			s.hear(whyUncounted(ack, checkTimely(delayMs)), g.logs.NowMs())
+			s.count(delayMs, ack)
+		}
 		return refusal
 	}
 	s.noteTiming(&room.scan, g.logs.NowMs())

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"coastpic/internal/bearing"
 )
 
 // Limits bound what one site may ask of one node. A zero stands for the default.
@@ -42,14 +44,17 @@ const (
 	promptRefusals = 2
 	// No limit on reports may cost a call for help, so calls have their own. It is far more than a radio channel carries.
 	callsPerSecond = 1000
+	// Twice what a sector accepts, so that a backlog can go too.
+	bearingsPerSecond = 2 * bearing.MostLabels
 )
 
 var (
-	errLaneFull  = errors.New("this site has too many scans under way at this node: wait for their answers, then send this one again")
-	errTooDear   = errors.New("this site's scans take too long to read: write its numbers plainly, or send them in binary")
-	errTooWordy  = errors.New("this site is sending more text a second than its limit")
-	errManyCalls = errors.New("this site is sending more calls a second than any radio hears: send the scan again")
-	errTooFast   = errors.New("this site is sending more reports a second than its limit")
+	errLaneFull     = errors.New("this site has too many scans under way at this node: wait for their answers, then send this one again")
+	errTooDear      = errors.New("this site's scans take too long to read: write its numbers plainly, or send them in binary")
+	errTooWordy     = errors.New("this site is sending more text a second than its limit")
+	errManyCalls    = errors.New("this site is sending more calls a second than any radio hears: send the scan again")
+	errManyBearings = errors.New("this site is sending more bearings a second than its limit")
+	errTooFast      = errors.New("this site is sending more reports a second than its limit")
 )
 
 // lane is one site's share of a gateway. A site that floods only ever waits behind itself.
@@ -59,6 +64,7 @@ type lane struct {
 	memory    *allowance
 	budget    *rate.Limiter
 	calls     *rate.Limiter
+	bearings  *rate.Limiter
 	refusals  *rate.Limiter // that are answered at once
 	stormPart *rate.Limiter // of its refusals, those that count towards a storm
 
@@ -75,6 +81,7 @@ func newLane(limits Limits) *lane {
 		stormPart: rate.NewLimiter(rate.Limit(limits.ScansAtOnce), limits.ScansAtOnce*stormPartSeconds),
 		budget:    rate.NewLimiter(rate.Limit(limits.ReportsPerSecond), limits.ReportsPerSecond*burstSeconds),
 		calls:     rate.NewLimiter(callsPerSecond, callsPerSecond*burstSeconds),
+		bearings:  rate.NewLimiter(bearingsPerSecond, bearingsPerSecond*burstSeconds),
 		refusals:  rate.NewLimiter(promptRefusals, 2*promptRefusals),
 	}
 }

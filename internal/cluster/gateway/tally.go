@@ -22,6 +22,8 @@ type Traffic struct {
 	Thinned bool `json:"thinned"`
 	// Origin is where its newest scan said that it was, if it did.
 	Origin *api.Origin `json:"origin,omitempty"`
+	// LastBearingMs is when it last sent one, so that consoles need not ask for bearings while there are none.
+	LastBearingMs int64 `json:"last_bearing_ms,omitempty"`
 }
 
 // Add takes in another gateway's traffic from the same site.
@@ -31,7 +33,7 @@ func (t *Traffic) Add(other Traffic) {
 	if max(other.LastHeardMs, other.LastRefusalMs) > max(t.LastHeardMs, t.LastRefusalMs) {
 		t.DelayMs, t.Untimed, t.Thinned, t.Origin = other.DelayMs, other.Untimed, other.Thinned, other.Origin
 	}
-	t.LastHeardMs = max(t.LastHeardMs, other.LastHeardMs)
+	t.LastHeardMs, t.LastBearingMs = max(t.LastHeardMs, other.LastHeardMs), max(t.LastBearingMs, other.LastBearingMs)
 	if other.LastRefusalMs > t.LastRefusalMs {
 		t.LastRefusalMs, t.LastRefusal = other.LastRefusalMs, other.LastRefusal
 	}
@@ -74,6 +76,12 @@ func (t *tally) hear(uncounted error, nowMs int64) {
 	} else {
 		t.traffic.LastRefusal, t.traffic.LastRefusalMs = uncounted.Error(), nowMs
 	}
+}
+
+func (t *tally) noteBearings(nowMs int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.traffic.LastBearingMs = nowMs
 }
 
 // noteTiming goes by the newest scan, so that a backlog changes nothing.

@@ -128,7 +128,7 @@ func RefundHandshake(r *http.Request) {
 // A console leaves a node whose alerts are slow to come.
 var polled = []string{
 	"GET /v1/alerts", "GET /v1/zones", "GET /v1/notes", "GET /v1/acts", "GET /v1/lost", "GET /v1/sites", "GET /v1/nodes", "GET /v1/regions",
-	"GET /v1/sectors/{sector}/watch",
+	"GET /v1/bearings", "GET /v1/sectors/{sector}/watch",
 }
 
 // Streamed are the routes that stay open, and send pictures.

@@ -2,7 +2,7 @@
 //
 // On its way to three disks a record is copied a dozen times, encrypted, hashed and cached, so its size
 // is much of a node's work and memory. Scans are therefore packed in columns, to about a third of their Protocol
-// Buffers form, without losing a bit. Other records, and calls for help, are few, and are as the sector writes them.
+// Buffers form, without losing a bit. Other records, and calls for help and bearings, are few, and are as the sector writes them.
 package packed
 
 import (
@@ -24,7 +24,7 @@ var errDamaged = errors.New("the packed scan is damaged")
 // Append appends a record's bytes in the log. A scan must have come through sector.Screen.
 func Append(b []byte, record sector.Record) []byte {
 	scan := record.Scan
-	if scan == nil || len(scan.Calls) > 0 {
+	if scan == nil || len(scan.Calls)+len(scan.Bearings) > 0 {
 		return record.Append(b)
 	}
 	kind := byte(scanRecord)

@@ -41,6 +41,8 @@ func (h *Hub) answer(ctx context.Context, q question) (answer []byte, err error)
 		return h.revise(ctx, t, t.since(q.Streamed))
 	case q.Kind == wholePicture:
 		return inTurn(ctx, h, t, t.sealed)
+	case q.Kind == bearingLines:
+		return inTurn(ctx, h, t, t.bearings)
 	case q.Kind == compactPicture:
 		return h.frame(ctx, q.Region, t)
 	}

@@ -65,7 +65,7 @@ func (s *Spool) Put(scan *api.Scan) error {
 	stored, held := &Entry{TimeMs: scan.TimeMs, calls: calls}, &Entry{TimeMs: scan.TimeMs, calls: calls, memory: scan}
 	stored.says, held.says = callsIn(scan), callsIn(scan)
 	stored.routine = isRoutine(scan)
-	if len(scan.Tracks) == 0 && !calls {
+	if len(scan.Tracks)+len(scan.Bearings) == 0 && !calls {
 		return s.add(held)
 	}
 	added := make(chan struct{})

@@ -87,6 +87,9 @@ func (p *port) keepReporting(site coast.Site, left *atomic.Bool) {
 				scan.Tracks = append(scan.Tracks, report)
 			}
 		}
+		if site.ID == "secret-radar" { // its line runs through PATROL
+			scan.Bearings = []api.Bearing{{Label: "secret-channel", BearingDeg: 140, SigmaDeg: 5}}
+		}
 		go func() { _, _ = sender.Post(p.t.Context(), scan) }() // the pictures show what counted
 	}
 }

@@ -108,7 +108,7 @@ func (c *recomputation) addMail(region int, mail []sector.Logged) {
 		if logged.Act != nil && slices.Contains(admitting, logged.Act.Kind) {
 			continue
 		}
-		c.waiting = append(c.waiting, entry{region, logged.LoggedMs, sector.Record{Mail: logged.Mail, Act: logged.Act}})
+		c.waiting = append(c.waiting, entry{region, logged.LoggedMs, sector.Record{Mail: logged.Mail, Act: logged.Act, Scan: logged.Scan}})
 	}
 }
 

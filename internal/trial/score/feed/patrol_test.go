@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -86,6 +87,10 @@ func firstPictures(s scenario.Scenario, seed uint64) map[int64][]api.Track {
 	return pictures
 }
 
+func heaviestOf(sources []api.Source) api.Source {
+	return slices.MaxFunc(sources, func(a, b api.Source) int { return cmp.Compare(a.Weight, b.Weight) })
+}
+
 // widenings returns, in order, the logarithm of each ellipse's area with a scenario's patrols over its area without.
 // A track is followed by its heaviest source.
 func widenings(s scenario.Scenario, seed uint64) (logs []float64) {
@@ -100,7 +105,7 @@ func widenings(s scenario.Scenario, seed uint64) (logs []float64) {
 			}
 		}
 		for i := range tracks {
-			heaviest := slices.MaxFunc(tracks[i].Sources, func(a, b api.Source) int { return int(math.Copysign(1, a.Weight-b.Weight)) })
+			heaviest := heaviestOf(tracks[i].Sources)
 			if same := bySource[[2]string{heaviest.Site, heaviest.Label}]; same != nil {
 				logs = append(logs, logArea(same)-logArea(&tracks[i]))
 			}
