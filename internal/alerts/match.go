@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"sort"
 
+	"coastpic/api"
 	"coastpic/internal/tracking/prefetch"
 )
 
@@ -46,8 +47,11 @@ func (f *fleet) matchBatch(first, end int, before []*vessel, sensors *sensors) (
 	m.awake = make([]int, 0, end-first)
 	for i := first; i < end; i++ {
 		if len(before) > fetchedAhead {
-			prefetch.Head(before[fetchedAhead])
+			prefetch.Value(before[fetchedAhead])
+			prefetch.Text(before[fetchedAhead/2].ID)
 		}
+		prefetch.Value(&f.tracks[min(i+2*fetchedAhead, end-1)])
+		prefetchParts(&f.tracks[min(i+fetchedAhead, end-1)])
 		t := &f.tracks[i]
 		site, known := sensors.numberOf(onlySite(t))
 		if !known {
@@ -78,4 +82,11 @@ func (f *fleet) matchBatch(first, end int, before []*vessel, sensors *sensors) (
 		}
 	}
 	return m
+}
+
+// prefetchParts asks memory for what a track points at.
+func prefetchParts(t *api.Track) {
+	prefetch.Text(t.ID)
+	prefetch.Value(t.Particulars)
+	prefetch.Slice(t.Sources)
 }

@@ -34,7 +34,8 @@ func (s *scene) screen() {
 	}
 	awake := s.awake()
 	for _, found := range inBatches(len(awake), func(first, end int) (found [concerns][]int) {
-		for _, i := range awake[first:end] {
+		for k := first; k < end; k++ {
+			i := s.prefetchAfter(awake[k:end])
 			s.glances[i].doubtful = s.mayBeNoVessel(i)
 			s.settle(i)
 			for c, passes := range screens {
