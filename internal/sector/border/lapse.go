@@ -2,6 +2,7 @@ package border
 
 import (
 	"slices"
+	"sync"
 
 	"coastpic/api"
 	"coastpic/internal/tracking"
@@ -23,7 +24,11 @@ func (r Register) Lapses(side *Side, timeMs int64, word Word) func(id string, la
 	if len(side.layout.Sectors) == 1 {
 		return nil
 	}
+	foreign := sync.OnceValue(func() map[string]bool { return r.foreignTitles(side, timeMs) })
 	return func(id string, lat, lon float64) string {
+		if !word.NewHalf && !foreign()[id] {
+			return ""
+		}
 		entry, titled := r.Titles[id]
 		switch {
 		case !titled && word.NewHalf && side.offing.Contains(lat, lon) && !side.inland.Contains(lat, lon):
@@ -40,6 +45,17 @@ func (r Register) Lapses(side *Side, timeMs int64, word Word) func(id string, la
 		}
 		return ""
 	}
+}
+
+// foreignTitles returns the ids whose titles neighbours hold. A step asks of every id, and these few stay in the cache.
+func (r Register) foreignTitles(side *Side, timeMs int64) map[string]bool {
+	ids := map[string]bool{}
+	for id, entry := range r.Titles {
+		if !side.has(entry.regionAt(timeMs)) {
+			ids[id] = true
+		}
+	}
+	return ids
 }
 
 // isUnclaimed reports whether a neighbour's newest notice lacks a title that it could have claimed. While its mail is lacking,
