@@ -76,6 +76,7 @@ type conditions struct {
 	sector  string
 	all     []condition
 	places  map[subject]int
+	likely  int // a place that placeOf tries first. Any will do
 	shares  map[share]int
 	lone    map[api.AlertKind]int // the sum of the sites' shares
 	byZone  map[string]int
@@ -138,6 +139,15 @@ func (c *conditions) add(one condition) {
 	}
 }
 
+// placeOf finds a subject's condition. A close pass asks five times, and to hash its subject takes longer than all the rest.
+func (c *conditions) placeOf(s subject) (place int, found bool) {
+	if c.likely < len(c.all) && c.all[c.likely].Subject == s {
+		return c.likely, true
+	}
+	place, found = c.places[s]
+	return place, found
+}
+
 func (c *conditions) hasRoom(about subject, site string) bool {
 	s := share{about.pool(), site}
 	switch {
@@ -155,7 +165,7 @@ func (c *conditions) raised(s subject) bool { return c.open(s) != nil }
 
 // open returns the condition of an alert that is raised, or nil.
 func (c *conditions) open(s subject) *condition {
-	if place, ok := c.places[s]; ok && c.all[place].Alert != nil {
+	if place, ok := c.placeOf(s); ok && c.all[place].Alert != nil {
 		return &c.all[place]
 	}
 	return nil
@@ -163,7 +173,7 @@ func (c *conditions) open(s subject) *condition {
 
 // begun reports whether a condition is followed, whether or not it has raised its alert.
 func (c *conditions) begun(s subject) bool {
-	_, ok := c.places[s]
+	_, ok := c.placeOf(s)
 	return ok
 }
 
@@ -178,7 +188,7 @@ func (c *conditions) lastedMs(s subject) int64 {
 // hold notes that a condition holds in this second, on the word of one site or else of several. Once it has held for proofMs,
 // describe gives its alert's tracks, position, rank and reason, and is asked again in each later second.
 func (c *conditions) hold(s subject, site string, proofMs int64, describe func() api.Alert) {
-	place, begun := c.places[s]
+	place, begun := c.placeOf(s)
 	if !begun {
 		place = len(c.all)
 		if !c.begin(s, site, func() point { return latestPlace(new(describe())) }) {

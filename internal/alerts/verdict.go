@@ -14,6 +14,7 @@ type verdict struct {
 	carried  [2]bool // each moves with a crowd
 	proofMs  int64
 	pair     subject
+	place    int // of the pair's condition, if it has one
 	// These are of its alert, if it will surely be asked for that.
 	reason string
 	shown  []string
@@ -40,7 +41,7 @@ func (s *scene) judge(v *verdict, i, j int, l limits) bool {
 		return false
 	}
 	*v = verdict{encounter: e, alarming: alarming, carried: [2]bool{s.isCarried(i), s.isCarried(j)}, proofMs: s.proofMs(&e, l), pair: pair}
-	if alerted {
+	if v.place, _ = s.conditions.placeOf(pair); alerted {
 		alert := s.describe(e)
 		v.reason, v.shown = alert.Reason, alert.Tracks
 	}
@@ -50,6 +51,7 @@ func (s *scene) judge(v *verdict, i, j int, l limits) bool {
 // checkPass reports whether a pass has a condition of its own.
 func (s *scene) checkPass(v *verdict, l limits) bool {
 	about := v.pair
+	s.conditions.likely = v.place
 	switch raised := s.conditions.raised(about); {
 	case !v.alarming && !raised:
 		return false
