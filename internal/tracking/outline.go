@@ -2,6 +2,7 @@ package tracking
 
 import (
 	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/prefetch"
 	"coastpic/internal/tracking/scene"
 )
 
@@ -30,7 +31,10 @@ func (o *outline) place() gaussian.Plane {
 // outlinesOf returns an outline of each of a step's vessels, and tells the strands how they lie in those.
 func outlinesOf(vessels []vessel, s *scene.Scene, sites siteList, now *moment) []outline {
 	outlines := make([]outline, len(vessels))
-	sites.eachGroup(s, (*strand).prefetchTies, func(g int) {
+	sites.eachGroup(s, func(t *strand) {
+		t.prefetchTies()
+		prefetch.Value(t.report)
+	}, func(g int) {
 		for _, i := range s.Groups[g].Members {
 			t := sites.strandOf(&s.Sources[i])
 			t.lieAs(&s.Sources[i], &s.Groups[g])

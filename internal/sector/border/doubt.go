@@ -9,6 +9,7 @@ import (
 	"coastpic/internal/coast"
 	"coastpic/internal/tracking"
 	"coastpic/internal/tracking/geo"
+	"coastpic/internal/tracking/prefetch"
 )
 
 // Exactly one sector shows a vessel only once its title is known on both sides. Until then it is better shown twice than
@@ -113,7 +114,7 @@ func (r Register) Shown(side *Side, doubt Doubt, timeMs int64, tracks []api.Trac
 	}
 	all := tracks[:0]
 	for i := range tracks {
-		if !r.Shows(side, doubt, timeMs, &tracks[i]) {
+		if prefetchID(tracks, i); !r.Shows(side, doubt, timeMs, &tracks[i]) {
 			continue
 		}
 		if all = all[:len(all)+1]; len(all) <= i {
@@ -127,4 +128,11 @@ func (r Register) Shown(side *Side, doubt Doubt, timeMs int64, tracks []api.Trac
 		}
 	}
 	return all
+}
+
+// prefetchID asks memory for the id of a track that comes a little after one, since each is looked up among the titles.
+func prefetchID(tracks []api.Track, i int) {
+	const ahead = 8
+	prefetch.Head(&tracks[min(i+2*ahead, len(tracks)-1)])
+	prefetch.Text(tracks[min(i+ahead, len(tracks)-1)].ID)
 }

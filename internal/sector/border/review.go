@@ -51,8 +51,8 @@ func (r Register) Review(side *Side, doubt Doubt, timeMs int64, tracks []api.Tra
 	var claims []Claim
 	var followed []string
 	for i := range tracks {
-		track := &tracks[i]
-		theirs := matched[i]
+		prefetchID(tracks, i)
+		track, theirs := &tracks[i], matched[i]
 		if theirs != nil && theirs.ID == track.ID {
 			followed = append(followed, track.ID)
 		}

@@ -6,8 +6,8 @@ import "math"
 
 const (
 	bearings, rings = 32, 6
-	// The rings reach this far beyond the nominal range, so that the last lies just outside it.
-	reach = 1.2
+	// Reach is how far the rings go, in nominal ranges, so that the last lies just outside that.
+	Reach = 1.2
 	// A cell remembers about this many looks.
 	remembered = 60
 )
@@ -24,7 +24,7 @@ type Cell struct{ bearing, ring int }
 
 // CellAt returns the cell that lies so far from a site of some nominal range, and whether there is one.
 func CellAt(eastM, northM, rangeM float64) (Cell, bool) {
-	squared, limitM := float64(eastM*eastM)+float64(northM*northM), reach*rangeM
+	squared, limitM := float64(eastM*eastM)+float64(northM*northM), Reach*rangeM
 	if !(squared < limitM*limitM) {
 		return Cell{}, false
 	}
