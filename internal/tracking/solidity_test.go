@@ -18,3 +18,16 @@ func TestManyVesselsThatAreAllSeenPoorlyDoNotRuleHullsOut(t *testing.T) {
 		}
 	}
 }
+
+// The first case is a twentieth of the ocean, whose ships are points, 16 s after some mixed-up neighbours had proven hulls.
+func TestOnlyManyShipsOverturnAProofOfHulls(t *testing.T) {
+	for _, c := range []struct {
+		excess, ships float64
+		stands        bool
+	}{{-45, 290, false}, {-9, 30, true}, {20, 290, true}} {
+		s := solidity{excess: c.excess, ships: c.ships, pastProof: 0.95}
+		if s.pastProof = s.proofNow(); (s.share() > 0.9) != c.stands || !c.stands && s.share() != 0 {
+			t.Errorf("with an excess of %g from %g looks, hulls have a share of %.2f", c.excess, c.ships, s.share())
+		}
+	}
+}
