@@ -139,7 +139,7 @@ func TestDrawnFaultsBreakNoPromiseWithAStore(t *testing.T) {
 					return nil
 				})
 				plan, shape := bubble.Plan{Configure: storingIn(store)}, shapes[seed%uint64(len(shapes))]
-				strikePlan(t, plan, shape, faults.Options{Seed: seed, Faults: 100})
+				strikePlan(t, plan, shape, faults.Options{Seed: seed, Faults: 150})
 				if len(store.Names(".seal")) == 0 {
 					t.Error("nothing went to the store")
 				}
