@@ -7,10 +7,11 @@ import (
 
 	"coastpic/api"
 	"coastpic/client"
+	"coastpic/internal/sector"
 )
 
-// stretchMs of one region is what a share reads at a time.
-const stretchMs = 5000
+// stretchMs of one region is what a share reads at a time. A node reads whole stretches of its history for each, so these are cut alike.
+const stretchMs = sector.StretchMs
 
 // Exported sums up the accepted reports that a cluster holds between two times. Each of several shares takes its own stretches.
 func Exported(ctx context.Context, cluster *client.Client, fromMs, toMs int64, share, shares int) (Tally, error) {
@@ -19,18 +20,18 @@ func Exported(ctx context.Context, cluster *client.Client, fromMs, toMs int64, s
 		return nil, err
 	}
 	t, stretch := Tally{}, 0
-	for ; fromMs <= toMs; fromMs += stretchMs {
+	for beginMs := fromMs - fromMs%stretchMs; beginMs <= toMs; beginMs += stretchMs {
 		for _, region := range regions {
 			if stretch++; stretch%shares != share {
 				continue
 			}
 			var part Tally
-			err := cluster.Export(ctx, region.ID, fromMs, min(toMs, fromMs+stretchMs-1), func(body io.Reader) error {
+			err := cluster.Export(ctx, region.ID, max(fromMs, beginMs), min(toMs, beginMs+stretchMs-1), func(body io.Reader) error {
 				part = Tally{} // a node that fails halfway leaves nothing behind
 				return ReadRuns(body, part.addAccepted)
 			})
 			if err != nil {
-				return nil, fmt.Errorf("the reports of %s from %d: %w", region.ID, fromMs, err)
+				return nil, fmt.Errorf("the reports of %s from %d: %w", region.ID, beginMs, err)
 			}
 			for second, sum := range part {
 				t.add(second, sum)
