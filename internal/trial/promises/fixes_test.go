@@ -39,3 +39,13 @@ func TestEachPlantedBreakOfALateFixIsCaught(t *testing.T) {
 	}
 	plantEach(t, perfect, fixBreaks)
 }
+
+func TestARemoteVesselsTrailIsOwedNoPointBetweenItsFixes(t *testing.T) {
+	s := storyIn(t, "offshore", 40)
+	alterRemote(func(p *api.Picture, at int) {
+		s.trails = []trail{{id: p.Tracks[at].ID, span: span{p.TimeMs, p.TimeMs}}}
+	})(s)
+	if row := s.check(t).finding(WholeTrails); row.Broken > 0 {
+		t.Errorf("%q", row.Examples)
+	}
+}

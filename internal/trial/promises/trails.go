@@ -53,7 +53,7 @@ func (o *observer) readTrails() {
 }
 
 // checkTrails wants a point, or a word of its lack, for each second whose final shows the id. The trail may have been
-// made from revision 0, so a second does not count if that was seen without it.
+// made from revision 0, so a second does not count if that was seen without it. A remote vessel has points only for its fixes.
 func (r *record) checkTrails(f *findings) {
 	for _, t := range r.trails {
 		for timeMs := max(t.FromMs, (t.CompleteFromMs+999)/1000*1000); timeMs <= t.ToMs && len(t.MissingSectors) == 0; timeMs += 1000 {
@@ -75,7 +75,7 @@ func (r *record) checkTrails(f *findings) {
 func (r *record) regionShowing(id string, timeMs int64, revision int) (region string, shown bool) {
 	for _, tile := range r.layout.Regions {
 		for _, p := range r.pictures[pictureName{tile.ID, timeMs, revision}] {
-			if slices.ContainsFunc(p.tracks, func(t track) bool { return t.id.Value() == id }) {
+			if slices.ContainsFunc(p.tracks, func(t track) bool { return t.id.Value() == id && !t.remote }) {
 				return tile.ID, true
 			}
 		}

@@ -20,6 +20,7 @@ type track struct {
 	lat, lon  float32
 	sources   int32 // how many of its picture's are its own, after those of the tracks before it
 	border    bool
+	remote    bool
 	plainShip bool
 }
 
@@ -35,7 +36,7 @@ func tracksOf(got *api.Picture) (tracks []track, renamings []renaming) {
 	tracks = make([]track, len(got.Tracks))
 	for i := range got.Tracks {
 		t := &got.Tracks[i]
-		tracks[i] = track{unique.Make(t.ID), float32(t.Lat), float32(t.Lon), int32(len(t.Sources)), t.Flags&api.Border != 0, isPlainShip(t)}
+		tracks[i] = track{unique.Make(t.ID), float32(t.Lat), float32(t.Lon), int32(len(t.Sources)), t.Flags&api.Border != 0, t.Flags&api.Remote != 0, isPlainShip(t)}
 		for k, was := range slices.Concat(t.Was, t.MaybeWas) {
 			renamings = append(renamings, renaming{unique.Make(was), tracks[i].id, k >= len(t.Was)})
 		}
