@@ -2,13 +2,33 @@
 
 **Problem.** The core took 0.43 of 4f62cb78's time on `coast`, and the target is 0.30. So three tenths of it had to go.
 
-**Outcome.** The changes below take about 7% off the steps, drawing and the collector, with the same digests, and halve the objects that are allocated. **The target is missed.**
+**Outcome.** The changes below take **3% off the whole core,** with the same digests, and halve the objects that are allocated. The bytes allocated and alive are as they were. **The target is missed.**
 No stage has a part over 5% of the whole that could go, but for copying the state.
 
-## How it was measured
+## The whole core
+
+One thread, with huge pages and a collection each 3 s, in ns a report, with decoding. The same small program fed each version, on the busy Xeon that is described below. No idle machine was free.
+
+| | 4f62cb78 | a0219bc3 | 516fe4f3 | ratio of medians | target |
+| --- | --- | --- | --- | --- | --- |
+| `coast`, seconds 56 to 72, side by side | 18,556; 18,786; 17,944 | 9,116; 8,771; 9,190 | 9,125; 7,141; 9,170 | 0.49 | 0.30 |
+| `fifty+hulls`, 48 to 64 | 21,491; 24,760; 28,002 | | 18,721; 17,672; 22,153 | 0.76 | 0.45 |
+| `fleet`, 30 to 90 | 20,450; 18,267; 21,117 | | 12,261; 11,008; 14,957 | 0.60 | 0.55 |
+
+So this method gives a0219bc3 0.49 too, where [`bench core` gave 0.43](rounds.md) on another seed. Such runs cannot show a few percent. These were pinned to one core:
+
+| | a0219bc3 | 96ed99e0, just before these changes | 516fe4f3 |
+| --- | --- | --- | --- |
+| `coast`, 56 to 88, the timed seconds begun together | 8,339 | 8,338 | 8,089 |
+| `coast`, 56 to 72, three pairs that were not kept in step | 7,500; 8,066; 7,515 | | 7,517; 7,858; 7,567 |
+| `fifty+hulls`, 48 to 64, likewise | 19,708; 18,556; 20,548 | | 18,824; 17,901; 19,075 |
+
+In the first row the steps gained 4.3%, and drawing 2.4%. The gains below add up to about 7%, which is more: they leave out the stages that nothing changed, collect three times as often, and each is within its noise.
+
+## How each change was measured
 
 Both memories were saved 72 s into `coast` (seed 8101), and stepped and drawn for 16 s on one thread, with huge pages and one collection each second, as on a node. That leaves out admission, alerts and sealing.
-The machine was a Xeon with a load of 60 to 120 on 32 cores, and no counters of instructions. Two builds on different cores differed by 5% when they were the same in all that mattered.
+The machine was a Xeon with a load of 60 to 120 on 32 cores, and no counters of instructions. Two builds on different cores differed by 5% or more.
 **Two builds pinned to one core share its noise,** and their untouched parts then agree to about 2%. So each figure is one such pair, and those under 1% are known only from the samples of the functions that changed.
 
 ## Each stage beside its floor
@@ -28,7 +48,7 @@ The 183 MB that these allocate each second would take 190 ns a report just to cl
 
 ## Each change
 
-| change | its own gain, of the whole | what moved |
+| change | its own gain, of those stages | what moved |
 | --- | --- | --- |
 | the histories of a site's sample lie in one block | 0.5% | the stitch by 3%, and sweeping by 20%. Drawing lost 3%, until a history was padded to whole lines |
 | so do those of a review | 0.6% | marking by 7% |
