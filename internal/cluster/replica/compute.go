@@ -35,6 +35,7 @@ func (r *replica) compute(ctx context.Context, records <-chan []step) {
 	inOrder, late, overtaken := make(chan step), make(chan step), make(chan []step, overtakenQueued)
 	r.backlog.Store(0)
 	r.liveSteps.Store(0)
+	r.dealtMs.Store(0)
 	var lanes sync.WaitGroup
 	lanes.Go(func() { r.deal(ctx, records, inOrder, overtaken) })
 	lanes.Go(func() { dealOvertaken(ctx, overtaken, late) })
@@ -100,17 +101,16 @@ func (r *replica) letIn(ctx context.Context, l *lane, steps <-chan step, begun c
 }
 
 func (r *replica) deal(ctx context.Context, records <-chan []step, inOrder chan<- step, overtaken chan<- []step) {
-	var beforeMs int64 // when the last step was due
 	for wasOvertaken := false; ctx.Err() == nil; {
 		var late []step
 		steps := take(ctx, records)
 		for i := range steps {
 			cut := steps[i][0]
-			if cut.Final && isOvertaken(cut) != wasOvertaken || wasOvertaken && r.dividesBetween(beforeMs, cut.DueMs()) {
+			if cut.Final && isOvertaken(cut) != wasOvertaken || wasOvertaken && r.dividesBetween(r.dealtMs.Load(), cut.DueMs()) {
 				late = handOver(ctx, overtaken, late)
 				r.awaitBacklog(ctx)
 			}
-			if beforeMs = cut.DueMs(); cut.Final {
+			if r.dealtMs.Store(cut.DueMs()); cut.Final {
 				wasOvertaken = isOvertaken(cut)
 				r.backlog.Add(1)
 			} else {

@@ -30,11 +30,9 @@ func (r *replica) awaitSharedSteps(ctx context.Context) {
 	}
 }
 
-// hasRunThrough reports whether the replica has run all the steps that were due by a time, and the overtaken finals too.
-func (r *replica) hasRunThrough(clockMs int64) bool {
-	final := r.final.Load()
-	hasFinals := r.backlog.Load() == 0 || final != nil && sector.CutMs(final.TimeMs+1000, sector.FinalRevision) > clockMs
-	return hasFinals && sector.NextCutMs(r.doneMs.Load()) > clockMs
+// hasRunThrough reports whether the replica has run all the steps from before a division. It deals no later one until the overtaken finals have run.
+func (r *replica) hasRunThrough(divisionMs int64) bool {
+	return r.dealtMs.Load() > divisionMs && sector.NextCutMs(r.doneMs.Load()) > divisionMs
 }
 
 // dividesBetween reports whether the sector divides after a step of one time, and before that of another.
