@@ -31,7 +31,8 @@ The gate includes the track's own error, so a vague track can be listed while it
 The crossing is the covariance intersection of two lines, which is twice their product's covariance. At random places, angles and ranges up to 50 km, it held 99.9% with independent errors, and 99.7% and 99.3% with errors that were equal or opposite.
 About 11% of those pairs were too near to parallel to cross. The ellipse does not grow with age: it is of the call's time, and otherwise a repeat would shrink it.
 
-A sheet of 20 lines against 12,000 tracks in reach takes 17 ms of a busy Xeon's core (`BenchmarkSheet`), once for each revision that is drawn. A coast with none draws no sheet.
+A sheet of 20 lines against 12,000 tracks in reach takes 18 ms of a busy Xeon's core (`BenchmarkSheet`), once for each revision that is drawn. A coast with none draws no sheet.
+With 50 cameras of 20 lines each along a coast (`BenchmarkCameras`) it took 615 ms, since each line tried every track of its latitude. One box for all the lines from a place made that 75 ms.
 
 ## The other decisions
 

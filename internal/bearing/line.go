@@ -64,10 +64,6 @@ func (l *line) acrossM2(alongM float64) float64 { return square(l.sigma*alongM) 
 // try notes a track of some second, if it lay near the line when the bearing was taken.
 func (l *line) try(t *api.Track, timeMs int64) {
 	const manoeuvreMps2 = 0.05 // a boat at 12 knots that turns by 30° in a minute
-	const slackM = 5000        // for the way that it has made since, and its own error
-	if math.Abs(t.Lat-l.Lat)*leastDegreeM > l.RangeM+slackM {
-		return
-	}
 	seconds, then := float64(timeMs-l.TimeMs)/1000, gaussian.Point{Lat: t.Lat, Lon: t.Lon, Ve: t.Ve, Vn: t.Vn}
 	then.Advance(-seconds, geo.ScaleAt(t.Lat))
 	alongM, acrossM := l.offset(then.Lat, then.Lon)
@@ -81,7 +77,43 @@ func (l *line) try(t *api.Track, timeMs int64) {
 	}
 }
 
-const leastDegreeM = 110_500 // of latitude
+// fan is some lines from one place. Most tracks, and most other lines, are out of reach of them all.
+type fan struct {
+	lines []line
+	reach coast.Bounds
+}
+
+// fansOf takes lines in order of site.
+func fansOf(lines []line) (fans []fan) {
+	const slackM = 5000 // for the way that a track has made since
+	for len(lines) > 0 {
+		first, count := &lines[0], 1
+		for count < len(lines) && lines[count].Lat == first.Lat && lines[count].Lon == first.Lon && lines[count].RangeM == first.RangeM {
+			count++
+		}
+		fans, lines = append(fans, fan{lines[:count], boxAround(first.Lat, first.Lon, first.RangeM+slackM)}), lines[count:]
+	}
+	return fans
+}
+
+// try has each line try a track, if that is within reach.
+func (f *fan) try(t *api.Track, timeMs int64) {
+	if f.reach.Contains(t.Lat, t.Lon) {
+		for i := range f.lines {
+			f.lines[i].try(t, timeMs)
+		}
+	}
+}
+
+// linesNear returns the fan's own, and those of other fans that they could cross.
+func (f *fan) linesNear(fans []fan) (near []*line) {
+	for k := range fans {
+		for i := 0; i < len(fans[k].lines) && fans[k].reach.Overlaps(f.reach); i++ {
+			near = append(near, &fans[k].lines[i])
+		}
+	}
+	return near
+}
 
 // candidatesAmong lists the fits that are good enough. If they are all the tracks that could fit, it may name one.
 func candidatesAmong(fits []fit, complete bool) (c api.Candidates) {

@@ -27,21 +27,25 @@ func (b Book) SheetAt(timeMs int64, view View, tracks iter.Seq[*api.Track]) Shee
 	if len(lines) == 0 {
 		return nil
 	}
+	fans := fansOf(lines)
 	for t := range tracks {
-		for i := range lines {
-			lines[i].try(t, timeMs)
+		for k := range fans {
+			fans[k].try(t, timeMs)
 		}
 	}
 	for i := range lines {
 		slices.SortFunc(lines[i].fits, func(a, b fit) int { return strings.Compare(a.id, b.id) })
 	}
 	sheet := Sheet{}
-	for i := range lines {
-		l, boxes := &lines[i], lines[i].boxes()
-		regions, complete := view.touchedBy(boxes...)
-		l.Candidates, l.Crossings = candidatesAmong(l.fits, complete), view.crossingsOf(l, lines)
-		for _, region := range regions {
-			sheet[region] = append(sheet[region], l.BearingLine)
+	for _, f := range fans {
+		near := f.linesNear(fans)
+		for i := range f.lines {
+			l := &f.lines[i]
+			regions, complete := view.touchedBy(l.boxes()...)
+			l.Candidates, l.Crossings = candidatesAmong(l.fits, complete), view.crossingsOf(l, near)
+			for _, region := range regions {
+				sheet[region] = append(sheet[region], l.BearingLine)
+			}
 		}
 	}
 	return sheet
@@ -64,10 +68,9 @@ func (v View) touchedBy(boxes ...coast.Bounds) (own []int, complete bool) {
 
 // crossingsOf returns a line's crossings with the others. Nothing says which lines are of one caller, so if either site has
 // another of the same time, the crossing may be a ghost, and names no track.
-func (v View) crossingsOf(l *line, lines []line) (crossings []api.Crossing) {
-	for i := range lines {
-		other := &lines[i]
-		if !l.isWith(other) || math.Abs(l.Lat-other.Lat)*leastDegreeM > l.RangeM+other.RangeM {
+func (v View) crossingsOf(l *line, near []*line) (crossings []api.Crossing) {
+	for _, other := range near {
+		if !l.isWith(other) {
 			continue
 		}
 		first, second := l, other // in one order, so that both lines give the same crossing
@@ -81,7 +84,7 @@ func (v View) crossingsOf(l *line, lines []line) (crossings []api.Crossing) {
 		if len(crossings) == mostCrossings {
 			return nil
 		}
-		rivalled := slices.ContainsFunc(lines, func(third line) bool {
+		rivalled := slices.ContainsFunc(near, func(third *line) bool {
 			return third.Site == l.Site && third.Label != l.Label && third.isWith(other) || third.Site == other.Site && third.Label != other.Label && third.isWith(l)
 		})
 		spread := gaussian.Plane{EE: c.Cov[0], EN: c.Cov[1], NN: c.Cov[2]}

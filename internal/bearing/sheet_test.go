@@ -174,3 +174,23 @@ func BenchmarkSheet(b *testing.B) {
 		linesOf(book, tracks...)
 	}
 }
+
+// BenchmarkCameras is a coast of 700 km with 12,000 tracks, whose 50 cameras each send 20 bearings.
+func BenchmarkCameras(b *testing.B) {
+	random, tracks := rand.New(rand.NewPCG(5, 6)), make([]api.Track, 12_000)
+	for i := range tracks {
+		tracks[i] = api.Track{ID: string(rune('一' + i)), State: caller}
+		tracks[i].Lat, tracks[i].Lon = 50-0.2*random.Float64(), 10*random.Float64()
+	}
+	var book bearing.Book
+	for site := range 50 {
+		e := taken(api.State{Lat: 50, Lon: float64(site) / 5}, 0)
+		for e.From.ReachM = 15_000; len(e.Bearings) < 20; {
+			e.Bearings = append(e.Bearings, api.Bearing{Label: string(rune('a' + len(e.Bearings))), BearingDeg: 90 + 180*random.Float64(), SigmaDeg: 0.2})
+		}
+		book = book.With(string(rune('A'+site)), e)
+	}
+	for b.Loop() {
+		linesOf(book, tracks...)
+	}
+}

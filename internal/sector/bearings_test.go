@@ -59,8 +59,12 @@ func TestBearingsGetVerdictsAsReportsDoAlsoInAReplayFromASnapshot(t *testing.T) 
 	}
 	first := bore("west", 5, "16", 45)
 	log := []judged{
-		{first, api.Accepted}, {first.delayed(1), api.Duplicate}, {bore("west", 5, "16", 46).delayed(2), api.Conflict},
-		{bore("cutter", 8, "16", 45), api.Invalid}, {sent("west", 9, shipAt(235000001, 0, 0)), api.Invalid}, {bore("west", 13, "16", 45).delayed(-3), api.Invalid},
+		{first, api.Accepted},
+		{first.delayed(1), api.Duplicate},
+		{bore("west", 5, "16", 46).delayed(2), api.Conflict},
+		{bore("cutter", 8, "16", 45), api.Invalid},
+		{sent("west", 9, shipAt(235000001, 0, 0)), api.Invalid},
+		{bore("west", 13, "16", 45).delayed(-3), api.Invalid},
 	}
 	for k := range 64 {
 		log = append(log, judged{bore("east", 12+float64(k)/10, fmt.Sprint(k), 315), api.Accepted})

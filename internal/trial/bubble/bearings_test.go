@@ -22,7 +22,9 @@ func TestBearingsOfTwoSectorsCrossAndOutlastAnOutageAndAnUpgrade(t *testing.T) {
 			coast.Site{ID: "west", Kind: coast.Finder, Lat: 50.05, Lon: middle - 0.02, RangeM: 20_000},
 			coast.Site{ID: "east", Kind: coast.Finder, Lat: 50.05, Lon: middle + 0.135, RangeM: 20_000})
 		c := bubble.Start(t, bubble.Plan{Coast: row, Edition: "-old"})
-		post := func(scan api.Scan) api.Counts { return sure(c.Client(c.SiteTokens[scan.Site]).Post(t.Context(), &scan)).Counts }
+		post := func(scan api.Scan) api.Counts {
+			return sure(c.Client(c.SiteTokens[scan.Site]).Post(t.Context(), &scan)).Counts
+		}
 		calledMs := time.Now().UnixMilli()
 		scans := []api.Scan{
 			{Site: "west", TimeMs: calledMs, Bearings: []api.Bearing{{Label: "16", BearingDeg: 45, SigmaDeg: 2}, {Label: "bad", BearingDeg: 400, SigmaDeg: 2}}},

@@ -89,8 +89,8 @@ func (h *hearing) grade(p *api.Picture, c call, finders map[string]coast.Site, o
 	}
 	for _, l := range p.Bearings {
 		for _, id := range l.Tracks {
-			v, real := c.vessels[vesselOf[id]]
-			if h.candidates++; real && math.Abs(math.Remainder(bearingOf(finders[l.Site], v)-l.BearingDeg, 360)) > 4*finderSigmaDeg {
+			v, isVessel := c.vessels[vesselOf[id]]
+			if h.candidates++; isVessel && math.Abs(math.Remainder(bearingOf(finders[l.Site], v)-l.BearingDeg, 360)) > 4*finderSigmaDeg {
 				h.farOff++
 			}
 		}
