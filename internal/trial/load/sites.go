@@ -69,7 +69,7 @@ func (r *run) connectSite(token string, first int) (sender, error) {
 	config.OnUnanswered = func(scan *api.Scan) { r.countAttempt(scan, len(scan.Tracks)) }
 	config.OnRetry = func(scan *api.Scan, ack *api.Acknowledgement) {
 		r.countAttempt(scan, ack.Counts.Retry)
-		r.Witness.Answered(scan, ack)
+		r.Witness.Answered(asLogged(scan), ack)
 	}
 	if r.PlainTimeout > 0 {
 		return r.newPlainSite(config, first)
@@ -125,7 +125,7 @@ func (r *run) post(ctx context.Context, site site, arrival *api.Arrival) {
 	scan, dueMs, sentMs := &arrival.Scan, arrival.ReceivedMs, nowMs()
 	trying, cancel := context.WithDeadline(ctx, time.UnixMilli(r.giveUpAtMs(dueMs)))
 	defer cancel()
-	r.Witness.Sending(scan)
+	r.Witness.Sending(asLogged(scan))
 	var followed *followedScan
 	if r.measured(scan.TimeMs) {
 		followed = r.late.follow(scan)
@@ -136,7 +136,7 @@ func (r *run) post(ctx context.Context, site site, arrival *api.Arrival) {
 	case err == nil:
 		r.countAttempt(scan, ack.Counts.Retry)
 		r.late.answered(followed, ack, answeredMs)
-		r.Witness.Answered(scan, ack)
+		r.Witness.Answered(asLogged(scan), ack)
 		r.judge.arrival(&api.Arrival{ReceivedMs: answeredMs, Scan: *scan}, ack)
 	case ctx.Err() != nil:
 		return
