@@ -272,3 +272,18 @@ A reader who wrote none of them read every change to a test that lost a line, up
 | the heap's budget, and collections in lulls; mock nodes that ignore a `GET`; K-61's marked test | No fault tests. The lulls keep their limits. K-61 still stands for a moving radar, and has no marked test now |
 
 This reader's own changes, in the rows that say *weaker* and for the replica that is far behind, have not been read by another.
+
+## Since 761ad815
+
+A reader who wrote none of them read every changed test up to a0219bc3, with the restorations above. After that, a script passed over the lines in which only names changed, and the rest were read.
+
+| change | verdict |
+| --- | --- |
+| the restorations: `CaughtUp` ticks in four logs, each round's checkpoint, no replica going back, a resumed copy | As strict, or stricter. The four logs' older forms, which never catch up, still build, and we ran the random ones: they pass. The barrings keep their four seeds, and gain a fifth |
+| a replica that stays far behind | Sound. Both points of a stretch keep every assertion, but the bookmark is asked only of the late one |
+| **the storms with a store fell from 150 faults to 100** | **Weaker,** in the change that first gave them their store. Seeds 1 and 2 pass with 150, which is back. CI does not run them |
+| the busiest node of a new cluster works for 263 sites, and not 244 | The measure now counts recorders, and is still pinned exactly. No fault test. What it computes alone is no longer pinned |
+| a stalled replica's peers go on beyond the longest window | Only the set-up changed: they must have forgotten the second. The assertions are the same |
+| Autoferry's test excuses the count of changed ids | It failed for that at 4f62cb78 too, by its author's account. The whole assertion stands in a marked test (T-977) |
+| the core's cost | Stricter: it also limits objects |
+| the checker asks no point of a remote vessel's trail, and expects a moving radar's reports widened | Changed by this reader, after runs 201 and 205. Each is what a guide promises, and leaves other tracks and reports as they were. The widening is the node's own code, so only its own tests check that. **Not read by another** |

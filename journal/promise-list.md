@@ -255,6 +255,6 @@ No one row covers H-16, K-30, K-41, K-60, K-61 or L-3.
 | D125 | Rounding for a slow link only widens a report, and differences count once. A site that is `thinned` says so, and loses no vessel. A good link carries reports exactly. | `TestRoundingAReportOnlyWidensItAndNotByMuch`, `TestDifferencesCountOnceHoweverTheyAreSentAgain`, `TestALinkWithoutRoomIsThinnedAndLosesNoVessel`, `TestAGoodLinkCarriesReportsExactly` |
 | D126 | No stretch leaves a disk until the store has given it back. While the store is down the picture goes on, and old history gets 503. | `TestNoCopyLeavesADiskUntilTheStoreHasGivenItBack`, `TestHistoryOutlastsAFrozenStoreADivisionAndTheEmptyingOfEveryNode`, `TestDrawnFaultsBreakNoPromiseWithAStore` |
 | D127 | A node calls only the store's endpoint, and a cluster deletes only its own objects. | `TestNoRequestGoesToAnotherHostThanTheEndpoint`, `TestARestoredClusterCopiesAnothersObjectsAndNeverDeletesThem` |
-| D128 | A late fix counts once, changes no earlier picture and moves no live track. Its vessel is shown for 18 hours, with its true age, and its call raises an alert. | `TestRemoteVesselsAreShownOnceAcrossBordersAnUpgradeADivisionAndAnOutage`, `TestALateFixNeverMovesALiveTrackAndIsAmongItsSources`, `TestALateCallForHelpRaisesAnAlertAndASilentSatelliteNone`; `coastpic score --scenario offshore` |
+| D128 | A late fix counts once, changes no earlier picture and moves no live track. Its vessel is shown for 18 hours, with its true age, and its call raises an alert. | *a late fix's vessel is shown once, with its true age*; `TestRemoteVesselsAreShownOnceAcrossBordersAnUpgradeADivisionAndAnOutage`, `TestALateFixNeverMovesALiveTrackAndIsAmongItsSources`, `TestALateCallForHelpRaisesAnAlertAndASilentSatelliteNone`; `coastpic score --scenario offshore` |
 | D129 | A vessel that sleeps is drawn as if it were awake, and no event of it is delayed. | `TestAnOceanSleepsAndIsDrawnAsIfItWereAwake`, `TestSleepDelaysNoEventOnAnOcean` |
-| D130 | Each breach of a zone's speed limit, longest stay or line raises one alert, and an entry hides none. | `TestAVesselOverASpeedLimitRaisesOneAlert`, `TestAVesselThatOverstaysRaisesOneAlert`, `TestEachCrossingOfALineRaisesOneAlert`, `TestAnEntryHidesNoBreachOfARule` |
+| D130 | Each breach of a zone's speed limit, longest stay or line raises one alert, and an entry hides none. | *a breach of a zone's rule raises one alert*; `TestAVesselOverASpeedLimitRaisesOneAlert`, `TestAVesselThatOverstaysRaisesOneAlert`, `TestEachCrossingOfALineRaisesOneAlert`, `TestAnEntryHidesNoBreachOfARule` |

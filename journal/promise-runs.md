@@ -2,6 +2,55 @@
 
 Each run records what clients sent and got while real nodes failed, and holds that to [the promises](promise-list.md). Every run is here, the bad ones too. The newest come first.
 
+## From run 189: centres in network namespaces, upgrades, and the newest features
+
+Somebody who wrote none of the product's changes made the runs. Secured nodes ran in namespaces of their own, 40 to 60 ms apart, with packets of 1,500 bytes. Each had an ext4 volume, from which a power cut dropped what was not synced.
+From run 201 the volumes were in memory. `coastpic check` drove them, with 40 consoles. *Load* is the whole machine's, of 32 cores, which other work shared. `fifty`, of 25,000 reports a second, was the most that it carried.
+**No acknowledged report was lost or counted twice.** Run 205 says otherwise, through the checker's error. **No run shows that the full coast meets its deadlines across centres.**
+
+| run | code | case | load | acknowledged reports | what was broken |
+| --- | --- | --- | --- | --- | --- |
+| 189 | a0219bc3 | `fifty` in three centres: three power cuts and two cuts of a centre's links | 42 to 91 | 4,775,703 | K-12, for 1 s. Every deadline was met: the worst picture took 1.8 s |
+| 190 | a0219bc3 | as 191 | 66 | - | **void:** the script ran `admit` where it could not see the node's disk |
+| 191 | a0219bc3 | `bay` on 2 + 2 nodes: one centre loses power, and later the other is cut off. Each time the other takes over, and the loser runs apart for 19 s | 42 to 91 | 1,538,774 | only deadlines. `admit --take-over` took 2 s. The losers acknowledged nothing, were not ready, and rejoined unaided |
+| 192 | a0219bc3 | the probe, on `borders` | 52 to 165 | 2,974,673 | nothing that it checks |
+| 193 | a0219bc3 | as 189, with a witness as the third | 72 to 165 | 4,808,849 | K-12, for 1 s. **No picture for 18 s:** a centre was cut off while the other still replayed its log, 20 s after its own return. A power cut cost 2.2 s |
+| 194 | 4f62cb78, then a0219bc3 | `bay`; all are killed, and started with the new program | 72 to 165 | 869,134 | all were ready in 26 s. **39 of 40 finals differed from the recomputation,** since the new program's checker recomputed the old rules' finals. Run 200 used the old one's |
+| 195 | a0219bc3 | `fifty` with BBR: 1% loss, 0.1%, none, and a leap to 300 ms, 30 s each | 52 to 77 | 3,610,753 | K-12, for 2 s. **One picture took 2.03 s at 1%.** No timely report was refused |
+| 196 | a0219bc3 | as 193, but each fault waits until all are ready | 58 to 151 | 5,020,133 | K-12: one vessel, for 12 s. **One picture took 2.03 s** as the leader lost power |
+| 197 | a0219bc3 | `fifty` with CUBIC: 0.1% loss for 60 s, and a leap to 300 ms | 58 to 102 | 3,490,688 | nothing. The worst picture under loss took 0.6 s |
+| 198 | a0219bc3, then b9a5353d | a rolling upgrade on `borders`, with the same rules | 79 to 151 | 1,065,716 | nothing. The worst picture of the upgrade took 0.5 s |
+| 199 | b9a5353d | **the full coast** in three centres, with 400 consoles: the leader loses power, a disk is emptied, and all lose power | 52 to 151 | 12,447,114 | **failed three rows of safety, for want of cores:** see below |
+| 200 | 4f62cb78, then b9a5353d | as 194, on `borders`, with 4f62cb78's checker | 98 to 128 | 1,008,581 | all were ready in 24 s. Finals then said `unheard`, as the guide warns. No id, alert or act was lost |
+| 201 | 96ed99e0 | as 196, on `offshore` | 51 to 77 | 60,000 | **455 seconds of trails,** by the checker's error: it asked remote vessels for points between their fixes. Every deadline was met |
+| 202 | 96ed99e0 | as 191, on `borders` | 51 to 77 | 1,534,738 | only deadlines, until each takeover |
+| 203 | 96ed99e0 | the probe, on `faults` | 51 to 93 | 405,308 | nothing that it checks |
+| 204 | 96ed99e0 | as 205 | 55 to 71 | - | **void:** the script's reboot kept the node's marker in `/dev/shm`, so the node rightly doubted its disk |
+| 205 | 96ed99e0 | `bay+patrolled+hulls+incidents` beside a witness, with `disk_never_restored`: while a centre is lost, each other one loses power. Then a disk is emptied | 77 to 133 | 926,665 | **42,424 reports of the patrol "lost", and two more rows,** by the checker's error: a node widens a moving radar's reports before it logs them. Also K-12, and one id changed without `was`, which we did not trace |
+| 206 | 4077d73f | the full coast, with a plain load | 158 to 253 | - | **void:** we stopped it after 90 s. Pictures were late from the start |
+| 207 | 4077d73f | as 205, with the checker mended | 191 to 303 | 942,822 | K-12, in 62 of 115,186 vessel-seconds. What was left served again within 3 s of each reboot. Deadlines were missed, once with no fault |
+
+**Run 199** was behind from its first second, and no node was current from second 65 to about 240. All its reports were in the exports once, as they were sent, and the 80 finals that were served equalled the recomputation.
+But four questions about the past had no answer in 90 s, two lists of alerts said that they might be incomplete, and the operator had no act confirmed. No answer was wrong.
+
+**The probe** is a script beside `coastpic load --tally`, with an S3 server and `local_days: 0`, and is not kept. In 400 s the leader twice lost power and was twice cut off, and all nodes twice lost power.
+A node was emptied while the store was down, and again with it up. The pager failed for 15 s, and the feed was killed for 10.
+
+| promise | what was examined in runs 192 and 203 together | broken |
+| --- | --- | --- |
+| D128 | 740 vessels' late fixes, out of order and repeated: each is shown once by each node, with its newest fix's time | 0 |
+| D128, D116 | 148 late calls for help raise one alert each, and reach the pager: within 2.0 s, but for the pager's and the feed's own outages | 0 |
+| D116 | 518 events come, each under one key | 0 |
+| D130 | 228 boats that speed, overstay, cross a line or keep the rule raise one alert or none | 0 |
+| D118 | 18,444 tracks, live and past, that a scoped token got: none is outside its zone, or was classed as hidden before. It was given no alert, so those were not examined | 0 |
+| D125 | 320,678 accepted reports of a radar of 430 targets on 64 kbit/s, 600 ms and 1% loss count once. They were 92 and 95% of all, and history has the rest as `late`. In run 203 each lay within its 99% ellipse | 0 |
+| D126 | an old picture is 503 while the store is down, and has its first digest afterwards | 0 |
+
+An emptied node was ready in 21 to 22 s in run 192, with the store up or down. `TestTimesWithALongHistory`, with a month in the store, ran once at b9a5353d: a node started in 1.0 to 2.1 s, and an emptied one was ready in 13.
+
+**The checker's new rows** are for late fixes (D128) and zones' rules (D130). The first examined 26,949 vessel-seconds in run 201. The second examined 131 to 178 breaches in each of runs 193, 196 and 202, with three zones in the coast file. Neither broke.
+D122 and D123 are about what nodes choose to do, which no client sees. D124 and D126 fall under the rows on exports. D125 needs an agent, D127 the store's own record, and D129 a tracker that does not sleep.
+
 ## From run 182: overtaking in place of the hurry, the planner's divisions, and late fixes
 
 Somebody who wrote none of these changes made the runs, with `coastpic faults`. *Load* and `borders` are as in the next section. Each ran once. The full coast was not run.
