@@ -33,6 +33,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [late fixes](late-fixes.md) | Where is a vessel an hour after its fix, and what do 200,000 such vessels cost? |
 | [rest](rest.md) | Which vessels can the rules pass over, and what does the whole coast cost then? |
 | [rounds](rounds.md) | Why is a vessel awake, why do hulls not rest, and what makes the rules cheaper for those that cannot? |
+| [hulls, the ocean and the crowd](speed-hulls.md) | What is left to gain on the three worst loads, and why do harbours stay awake? |
 | [a review of rest](rest-review.md) | What came late or wrong with rest, and can averaging be overconfident? |
 | [drawing](drawing.md) | Which sources can a track do without, and what else makes drawing cheaper? |
 | [association](association.md) | Which sites' tracks are one vessel, when labels cannot be trusted? |
