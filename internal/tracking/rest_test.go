@@ -224,7 +224,18 @@ func TestAStepLeavesEarlierMemoriesAloneAndGoesOnAlikeFromTheirBytes(t *testing.
 
 func TestBoatsInCompanyRestBetweenRounds(t *testing.T) {
 	t.Parallel()
-	q := newQuietCoast(t, 1, false)
+	restInCompany(newQuietCoast(t, 1, false))
+}
+
+// On these seeds it was widened, and half of its strands stayed awake.
+func TestAnHonestReceiverDoesNotSeemToSlipAfterItsVesselsHaveRested(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{4, 8, 9} {
+		restInCompany(newQuietCoast(t, seed, false))
+	}
+}
+
+func restInCompany(q *quietCoast) {
 	for _, leader := range q.boats[:40] {
 		for _, way := range [][2]float64{{140, 0}, {0, 140}, {140, 140}} {
 			q.seen = append(q.seen, q.launch(leader.E+way[0], leader.N+way[1], leader.U, 0))
@@ -238,6 +249,6 @@ func TestBoatsInCompanyRestBetweenRounds(t *testing.T) {
 		awake += q.step.AwakeShare() / seconds
 	}
 	if awake > 0.3 {
-		t.Errorf("%.2f of the strands are awake, where over half are of boats in company", awake)
+		q.Errorf("%.2f of the strands are awake, where over half are of boats in company", awake)
 	}
 }
