@@ -68,7 +68,7 @@ func (f *fleet) joinMissing(missing []*lost, born []int, second Second) []*lost 
 	heirs := f.heirsOf(second.Events, born)
 	missing = slices.DeleteFunc(missing, func(l *lost) bool {
 		h, found := heirs[l.Vessel.ID]
-		if found = found && (h.sure || !f.ranTogetherUnseen(h.place, l)); found {
+		if found = found && (h.sure || !f.ranTogetherUnseen(h.place, l) && !f.driftedInto(h.place, l)); found {
 			f.join(h.place, l)
 		}
 		return found
@@ -127,6 +127,14 @@ func (f *fleet) ranTogetherUnseen(heir int, l *lost) bool {
 		return true
 	}
 	return wereTwo && f.timeMs-l.Vessel.SeenMs >= unseenMs && (f.timeMs-seenMsOf(t) >= unseenMs || t.Flags&api.Reacquired != 0)
+}
+
+// driftedInto reports whether a vessel that was long followed has ended in an older track only after its measurements had lapsed,
+// and could not have sailed there. Its sites' dying tracks then took that neighbour's echoes, so it counts as lost.
+func (f *fleet) driftedInto(heir int, l *lost) bool {
+	v := l.Vessel.asLastSure()
+	lapsed := v.SeenMs-v.BornMs >= followedMs && f.timeMs-v.SeenMs >= lapseMs
+	return lapsed && f.timeMs-f.vessels[heir].BornMs > oldestMs && !v.fits(&f.tracks[heir].State, f.timeMs)
 }
 
 // heirByMMSI finds a track with a missing vessel's MMSI, within its reach. One that was shown beside it must have been so from the

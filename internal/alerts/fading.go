@@ -6,9 +6,11 @@ import "coastpic/api"
 // ellipse grows until any clutter or neighbour falls inside and passes for a measurement of it. So a loss is judged on the vessel as it
 // was when its measurements lapsed, and only one that pins it down again counts as its return. journal/sinkings.md has the numbers.
 
+// A vessel's measurements have lapsed once it has had none for this long.
+const lapseMs = 10_000
+
 // followFading keeps a ship that was heard and sighted as it is when its measurements lapse, until it is surely measured again.
 func (v *vessel) followFading(t *api.Track, timeMs int64) {
-	const lapseMs = 10_000
 	unseenMs := timeMs - v.SeenMs
 	switch {
 	case v.Faded == nil:

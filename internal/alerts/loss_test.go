@@ -153,6 +153,40 @@ func TestAShipThatFadesIntoAnotherOfAnotherNameIsLost(t *testing.T) {
 	s.expect("lost [A]")
 }
 
+func TestADarkBoatThatFadesIntoANeighbourIsLostUnlessItSailedThere(t *testing.T) {
+	for name, c := range map[string]struct {
+		at, velocity vector
+		want         []string
+	}{
+		"a moored one, off its course": {vector{360, 200}, vector{}, []string{"lost [A]"}},
+		"one on its course":            {vector{0, 10}, vector{3, 0}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			s.add("A", 0, vector{}, vector{3, 0})
+			other := s.add("B", 0, c.at, c.velocity)
+			s.run(100)
+			fade(s, 20, func(int, *api.Track) {})
+			delete(s.tracks, "A")
+			other.Was = []string{"A"}
+			s.run(30)
+			s.expect(c.want...)
+		})
+	}
+}
+
+func TestAVagueTrackOfClutterStandsInForNoMissingBoat(t *testing.T) {
+	s := newStage(t)
+	s.add("A", 0, vector{}, vector{3, 0})
+	s.run(100)
+	delete(s.tracks, "A")
+	s.run(35)
+	clutter := s.add("B", 0, vector{405, 150}, vector{0, 5})
+	clutter.Existence, clutter.Cov = 0.2, [10]float64{0: 40_000, 4: 40_000, 7: 25, 9: 25}
+	s.run(20)
+	s.expect("lost [A]")
+}
+
 func countOf(s *stage, kind api.AlertKind) int {
 	return len(slices.DeleteFunc(s.memory.Alerts(Now), func(a api.Alert) bool { return a.Kind != kind }))
 }
