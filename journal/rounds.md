@@ -35,7 +35,7 @@ A first try marked those vessels as not well seen, which also narrows the glance
 A second let their histories stand still, unless a copy was possible. An honest receiver then seemed to slip, on three seeds of four: the steps that are left out would have cancelled the errors
 at the two ends of the gap, and that shows once all of a site's tracks are pooled again. So histories go on in rounds.
 **The flaw remains after a longer rest,** and rounds make such rests commoner: with seed 4, `TestBoatsInCompanyRestBetweenRounds` has its receiver widened for over a minute, and half its strands awake.
-It only widens. Two cures worked there: to begin each slip afresh, and to pool no fix's for 20 s. With either, `small+attacked` missed 2.1 to 2.2% for 1.95%, so neither is kept.
+It only widens. Two cures worked there: to begin each slip afresh, and to pool no fix's for 20 s. With either, `small+attacked` missed 2.1 to 2.2% for 1.95%, so neither is kept. A third [was](bugs/T-972-slips-after-a-rest.md).
 
 ## Hulls
 With the ban on their resting lifted, 63% of `fifty+hulls` were still unsettled, for a dozen reasons. So they got rounds too, with the gain of each slow mean scaled to the step.
@@ -55,7 +55,7 @@ Ten figures of the scoreboard failed that had not, and `harbour-drill` raised 11
 **What stands in the way** is that a third of the vessels rest on one or two feeds, or are parts, and the rules look 300 m around each for a hull. In a strait that is nearly everything.
 Those would have to rest too, with their wholes, and every pinned scene of parts is about their seconds. No stage takes over a seventh of the rules' time there.
 
-On `bay+hulls` and `fifty+hulls` an honest radar is sometimes taken to drag tracks, for two minutes. Its tracks then have no weight, and half the sea is unsettled. Not mended.
+On `bay+hulls` and `fifty+hulls` an honest radar is sometimes taken to drag tracks, for two minutes. Its tracks then have no weight, and half the sea is unsettled. Not mended: [T-973](bugs/T-973-honest-site-taken-to-drag.md).
 
 ## The first half minute
 After a start nothing rests, and a step of `fifty` takes 200 ms for 12 s, 150 until second 30, and 65 afterwards.

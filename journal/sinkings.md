@@ -32,4 +32,15 @@ To treat dark boats alike: one that radars held only vaguely for 45 s was called
 
 The first gains nothing on the other seeds. The second finds nearly all, but raises five needless `lost` alerts for each sinking that it adds: live boats blur in just that way.
 
-**Left.** A dark boat that sinks beside a track which fits it is taken for a double of that. One whose track takes clutter without a lapse of 10 s is never missed.
+**A third reading,** of the 14 misses on seeds 1 to 10. Two rules were kept:
+- A vessel that was followed for 80 s, and then unmeasured for 10, is lost if its id ends in an older track that it does not fit (`driftedInto`).
+- A track that is under 50% real is no stand-in.
+
+| sinkings found; needless alerts | seeds 1 to 3, 5 to 8 and 10, which were read | seeds 11 to 18, fresh |
+| --- | --- | --- |
+| before | 50 of 64; 13 | 50 of 64; 13 |
+| **both rules** | **54; 15** | **52; 14** |
+| the first, and a dark boat fades when its sharp track turns vaguer than 60 m, which counts only once that has ended | 54; 18 | not run |
+
+**Left** ([T-971](bugs/T-971-sinkings-without-an-alert.md)). One sinking in six still raises nothing. In five of the ten that were read, the sites' own trackers go on to clutter or a neighbour with no lapse, and the vessel's track with them.
+A dark boat that sinks beside a track which fits it is taken for a double of that. One that only three of nine masts held is taken for a false echo.
