@@ -11,13 +11,28 @@ import "coastpic/internal/tracking/gaussian"
 // and δδ′ is added to its covariance, in case it has really begun to turn. A gap of over a sigma is taken for a turn, and the share
 // then fades, so that the track never moves by over 0.4 sigma. Association never sees it. See journal/averaging.md.
 
+// leg is a vessel's mean velocity since it last turned. It goes by time and not by steps, so that a rest does not change it.
+type leg struct{ ve, vn, spanS float32 }
+
+func (l *leg) follow(p *gaussian.Point, seconds uint8) {
+	const longestS, plainTurnMps = 120, 1.5
+	gap := gaussian.Vector{E: p.Ve - float64(l.ve), N: p.Vn - float64(l.vn)}
+	if l.spanS == 0 || !(gap.LengthM2() < plainTurnMps*plainTurnMps) {
+		*l = leg{float32(p.Ve), float32(p.Vn), 1}
+		return
+	}
+	l.spanS = min(l.spanS+float32(seconds), longestS)
+	gain := min(1, float64(seconds)/float64(l.spanS))
+	l.ve, l.vn = float32(float64(l.ve)+float64(gain*gap.E)), float32(float64(l.vn)+float64(gain*gap.N))
+}
+
 // steady draws a fused estimate, which is from some origin, back towards its vessel's course.
 func (p *painter) steady(mean *gaussian.Vector, cov *gaussian.Matrix, origin *gaussian.Point, v *vessel) {
 	const most, turnMps = 0.7, 1.2
-	if !v.dark || v.ambiguous || v.precision == 0 || !p.isAnyClearOfLoops() {
+	if !v.dark || v.ambiguous || v.leg.spanS == 0 || !p.isAnyClearOfLoops() {
 		return
 	}
-	gap := gaussian.Vector{E: origin.Ve + mean.U - v.meanVe, N: origin.Vn + mean.V - v.meanVn}
+	gap := gaussian.Vector{E: origin.Ve + mean.U - float64(v.leg.ve), N: origin.Vn + mean.V - float64(v.leg.vn)}
 	east, north := cov.Speed().Inverse().Times(gap.E, gap.N)
 	turning := max(gap.LengthM2()/(turnMps*turnMps), float64(east*gap.E)+float64(north*gap.N))
 	// An echo that wanders along a hull passes for speed.
