@@ -3,6 +3,7 @@
 **Outcome.** A track's mean goes most of the way from the least-area intersection to the one in which each source counts by its worth.
 Its covariance is the first one's, plus δδ′ for that way δ. [As it stands](#how-far-to-go), a dark vessel's error on `strait-short` went from 0.825 of the oracle's to 0.804, and its area from 1.20 to 1.14.
 The target was a gain of 0.04. At 0.8 of the way it was met, but that was overconfident on some honest sites.
+On eight whole straits it was 0.020, and [a correction from the track's past](#eight-fresh-seeds-and-the-correction-after-all) makes up the rest.
 
 ## The problem
 
@@ -107,8 +108,41 @@ The shares were chosen on these very seeds, so the last column has little room, 
 **Left.** A steady vessel with over three unlike feeds has only the +1. Sources that really share their noise count as few feeds, once the audit has seen that.
 For ellipses that cross, some correlation is worse than one common error. To bound every one takes the budget, or β C + γ δδ′ with 1/β + 1/2γ ≤ 1, which is 33% more area at γ = 2.
 
-## Not taken: a correction from the track's past
+## Not taken at first: a correction from the track's past
 
 A steady vessel's error of position goes with the gap between its velocity and its mean velocity. Regressed on that gap, in bands of its size, the squared error of dark vessels fell by 12% on `strait` and 8% on `foreign-trackers`.
 That is about 0.04 of the oracle's. But the sign turns over in a turn, and on `lively-late` it is the opposite in every band. It also needs a mean that is brought up to date each second, which a resting vessel lacks.
 To assume that a slow vessel lies still needs no past, and took off 3 to 6%. It was not built.
+
+## Eight fresh seeds, and the correction after all
+
+`coastpic score --scenario strait --seeds SEED --program PROGRAM --json`, for seeds 61701 to 61708. The figures are of dark vessels in the strait, in revision 0, over the oracle's. The pool is of squared errors.
+
+TABLE
+
+**Averaging alone gained 0.020, and missed the target of 0.04.** More of it would not do. On three straits of 500 vessels, all the way in place of 0.64 gave 0.750 for 0.765, with 7% more area. To send vessels with few feeds as far as the rest gave 0.754.
+
+So the correction from the past was built (`steady.go`), with nothing fitted but its share and its gates. The fused covariance already says which error of position goes with an error of velocity: δ = −Pxv Pvv⁻¹ (v − v̄).
+On two straits, regression gave 4 to 5.5 s times the gap while that is under 0.6 m/s, and nothing from 1.5 m/s or one sigma. A site that states no covariance of position with velocity gets no correction.
+
+| three straits of 500 vessels for 100 s, seeds 31 to 33 | error | area |
+| --- | --- | --- |
+| before | 0.765 | 1.128 |
+| 3 s times the gap, with five feeds or so only | 0.738 | 1.149 |
+| 0.7 δ | 0.719 | 1.146 |
+| 0.7 δ, and averaging 0.55 of the way | 0.726 | 1.129 |
+| **0.7 δ, 0.54 of the way, and v̄ kept by time** | 0.728 | 1.127 |
+| 0.55 δ, and 0.57 of the way | 0.733 | 1.126 |
+
+With δ inside the fuser, shares of 0.7, 1 and 1.3 gave 0.720, 0.714 and 0.716, at areas of 1.16, 1.18 and 1.21.
+
+**What failed.** The vessel's `course` served as v̄ at first. It fades by steps, so it spanned longer at rest, and squared errors were 3 to 4% less with rest than without. `TestAQuietCoastRestsAndIsDrawnAsWell` caught that.
+The `leg` goes by time, and starts afresh after a turn: the two now differ by under 1%.
+
+**It is not free.** A turn's first seconds look like error, and the lesser averaging costs something too. A gate on how much the vessel has lately swayed gave back only 0.003, and a share of 0.55 only 0.004.
+
+| dark error, one or two seeds | before | after |
+| --- | --- | --- |
+OTHERS
+
+**While hulls are assumed, the correction is off, and averaging is as it was.** So a coast of real hulls gains nothing, and `autoferry` has the same figures. The correction was not tried there.
