@@ -26,6 +26,13 @@ func (l *leg) follow(p *gaussian.Point, seconds uint8) {
 	l.ve, l.vn = float32(float64(l.ve)+float64(gain*gap.E)), float32(float64(l.vn)+float64(gain*gap.N))
 }
 
+// steadiness is how far, from 0 to 1, a vessel's leg is believed. One that weaves never has a long leg, and an echo that wanders
+// along a hull passes for speed.
+func (p *painter) steadiness(v *vessel) float64 {
+	const heldS = 40
+	return float64((1 - p.now.hulls.assumed) * ramp(float64(v.leg.spanS), 0, heldS))
+}
+
 // steady draws a fused estimate, which is from some origin, back towards its vessel's course.
 func (p *painter) steady(mean *gaussian.Vector, cov *gaussian.Matrix, origin *gaussian.Point, v *vessel) {
 	const most, turnMps = 0.7, 1.2
@@ -35,8 +42,7 @@ func (p *painter) steady(mean *gaussian.Vector, cov *gaussian.Matrix, origin *ga
 	gap := gaussian.Vector{E: origin.Ve + mean.U - float64(v.leg.ve), N: origin.Vn + mean.V - float64(v.leg.vn)}
 	east, north := cov.Speed().Inverse().Times(gap.E, gap.N)
 	turning := max(gap.LengthM2()/(turnMps*turnMps), float64(east*gap.E)+float64(north*gap.N))
-	// An echo that wanders along a hull passes for speed.
-	share := most * (1 - p.now.hulls.assumed) / (1 + float64(turning*turning))
+	share := most * p.steadiness(v) / (1 + float64(turning*turning))
 	way := gaussian.Vector{}.
 		Plus(-share*east, gaussian.Vector{E: cov[gaussian.EU], N: cov[gaussian.NU]}).
 		Plus(-share*north, gaussian.Vector{E: cov[gaussian.EV], N: cov[gaussian.NV]})
