@@ -118,7 +118,17 @@ To assume that a slow vessel lies still needs no past, and took off 3 to 6%. It 
 
 `coastpic score --scenario strait --seeds SEED --program PROGRAM --json`, for seeds 61701 to 61708. The figures are of dark vessels in the strait, in revision 0, over the oracle's. The pool is of squared errors.
 
-TABLE
+| seed | 4f62cb78 | a0219bc3 |
+| --- | --- | --- |
+| 61701 | 0.801 | 0.770 |
+| 61702 | 0.789 | 0.764 |
+| 61703 | 0.751 | 0.758 |
+| 61704 | 0.803 | 0.789 |
+| 61705 | 0.814 | 0.801 |
+| 61706 | 0.831 | 0.805 |
+| 61707 | 0.871 | 0.871 |
+| 61708 | 0.797 | 0.748 |
+| **pooled error; area** | 0.806; 1.20 | 0.786; 1.15 |
 
 **Averaging alone gained 0.020, and missed the target of 0.04.** More of it would not do. On three straits of 500 vessels, all the way in place of 0.64 gave 0.750 for 0.765, with 7% more area. To send vessels with few feeds as far as the rest gave 0.754.
 
@@ -131,18 +141,24 @@ On two straits, regression gave 4 to 5.5 s times the gap while that is under 0.6
 | 3 s times the gap, with five feeds or so only | 0.738 | 1.149 |
 | 0.7 δ | 0.719 | 1.146 |
 | 0.7 δ, and averaging 0.55 of the way | 0.726 | 1.129 |
-| **0.7 δ, 0.54 of the way, and v̄ kept by time** | 0.728 | 1.127 |
+| 0.7 δ, 0.54 of the way, and v̄ kept by time | 0.728 | 1.127 |
 | 0.55 δ, and 0.57 of the way | 0.733 | 1.126 |
+| **0.7 δ and 0.54, both reached only after 40 s on one course** | 0.729 | 1.127 |
 
 With δ inside the fuser, shares of 0.7, 1 and 1.3 gave 0.720, 0.714 and 0.716, at areas of 1.16, 1.18 and 1.21.
 
 **What failed.** The vessel's `course` served as v̄ at first. It fades by steps, so it spanned longer at rest, and squared errors were 3 to 4% less with rest than without. `TestAQuietCoastRestsAndIsDrawnAsWell` caught that.
 The `leg` goes by time, and starts afresh after a turn: the two now differ by under 1%.
 
-**It is not free.** A turn's first seconds look like error, and the lesser averaging costs something too. A gate on how much the vessel has lately swayed gave back only 0.003, and a share of 0.55 only 0.004.
+**Vessels that weave** were at first placed worse: `foreign-motion` went from 0.957 to 0.981. A gate on how much the vessel had lately swayed gave back 0.003, and a share of 0.55 gave 0.006.
+To go by the length of the leg gave back nearly all.
 
-| dark error, one or two seeds | before | after |
+| dark vessels' error | before | after |
 | --- | --- | --- |
-OTHERS
+| `foreign-motion` 31 and 32, 90 s | 0.957 | 0.961 |
+| `lively-late` 31, 90 s | 0.919 | 0.922 |
+| `foreign-trackers` 31, 90 s | 0.918 | 0.912 |
+| `solent` 31, 300 s: real motion | 0.868 | 0.854 |
+| `echo` 1 | 0.751 | 0.733 |
 
 **While hulls are assumed, the correction is off, and averaging is as it was.** So a coast of real hulls gains nothing, and `autoferry` has the same figures. The correction was not tried there.
