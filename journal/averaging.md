@@ -118,17 +118,19 @@ To assume that a slow vessel lies still needs no past, and took off 3 to 6%. It 
 
 `coastpic score --scenario strait --seeds SEED --program PROGRAM --json`, for seeds 61701 to 61708. The figures are of dark vessels in the strait, in revision 0, over the oracle's. The pool is of squared errors.
 
-| seed | 4f62cb78 | a0219bc3 |
-| --- | --- | --- |
-| 61701 | 0.801 | 0.770 |
-| 61702 | 0.789 | 0.764 |
-| 61703 | 0.751 | 0.758 |
-| 61704 | 0.803 | 0.789 |
-| 61705 | 0.814 | 0.801 |
-| 61706 | 0.831 | 0.805 |
-| 61707 | 0.871 | 0.871 |
-| 61708 | 0.797 | 0.748 |
-| **pooled error; area** | 0.806; 1.20 | 0.786; 1.15 |
+| seed | 4f62cb78 | a0219bc3 | with the correction |
+| --- | --- | --- | --- |
+| 61701 | 0.801 | 0.770 | 0.740 |
+| 61702 | 0.789 | 0.764 | 0.735 |
+| 61703 | 0.751 | 0.758 | 0.728 |
+| 61704 | 0.803 | 0.789 | 0.758 |
+| 61705 | 0.814 | 0.801 | 0.765 |
+| 61706 | 0.831 | 0.805 | 0.770 |
+| 61707 | 0.871 | 0.871 | 0.835 |
+| 61708 | 0.797 | 0.748 | 0.720 |
+| **pooled error; area** | 0.806; 1.20 | 0.786; 1.15 | **0.755; 1.15** |
+
+The last column gains 0.052. Nothing was chosen on these seeds, though an earlier form of the correction was scored on them too, at 0.757.
 
 **Averaging alone gained 0.020, and missed the target of 0.04.** More of it would not do. On three straits of 500 vessels, all the way in place of 0.64 gave 0.750 for 0.765, with 7% more area. To send vessels with few feeds as far as the rest gave 0.754.
 
