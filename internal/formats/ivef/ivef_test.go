@@ -3,6 +3,7 @@ package ivef
 import (
 	"bufio"
 	"bytes"
+	"fmt"
 	"math"
 	"regexp"
 	"slices"
@@ -65,6 +66,58 @@ func TestAnotherSystemsPictureIsReadAroundABadTrack(t *testing.T) {
 	}
 	if !last.Ends || last.TimeMs != nowMs+2000 {
 		t.Errorf("the last is %+v", last)
+	}
+}
+
+// readForeign reads one track of another system's.
+func readForeign(t *testing.T, motion, status, name string) fix.Fix {
+	t.Helper()
+	const form = `<ObjectData><TrackData %s Id="7" UpdateTime="2027-01-01T00:00:00Z" TrackStatus="1"><Pos Lat="50.75" Long="-1.22"/>%s</TrackData>` +
+		`<VesselData SourceType="1"><Identifier %s/></VesselData></ObjectData>`
+	return fixtest.One(t, NewReader(100, 1.5), fmt.Appendf(nil, form, motion, status, name), nowMs)
+}
+
+func TestAShipThatIsTimedByItsBroadcastsIsHeldUntilTheNext(t *testing.T) {
+	for motion, intervalMs := range map[string]int64{`SOG="0.1" COG="10"`: 180_000, `SOG="4" COG="10"`: 30_000, ``: 180_000} {
+		if f := readForeign(t, motion, "", `MMSI="235000001"`); !f.IsCurrent(nowMs + intervalMs) {
+			t.Errorf("with %q it is held for %d ms", motion, f.HoldMs)
+		}
+	}
+	if f := readForeign(t, `SOG="0" COG="0"`, "", ""); f.IsCurrent(nowMs + 30_000) {
+		t.Errorf("an echo is held for %d ms", f.HoldMs)
+	}
+}
+
+func TestABadNameCostsNoVessel(t *testing.T) {
+	for _, name := range []string{`IMO="IMO 9074729"`, `IMO="-1"`, `Name="R & R"`} {
+		if f := readForeign(t, "", "", `MMSI="235000001" `+name); f.MMSI != 235000001 || name == `IMO="IMO 9074729"` && f.Particulars.IMO != 9074729 {
+			t.Errorf("with %s, read %+v", name, f)
+		}
+	}
+}
+
+func TestAnEmptySpeedIsUnknown(t *testing.T) {
+	f := readForeign(t, `SOG="" COG="" Heading="" Length=""`, "", "")
+	if f.Cov[gaussian.UU] < fix.UnknownSpeed*fix.UnknownSpeed || f.HeadingDeg.Given || f.Particulars != nil {
+		t.Errorf("read %+v", f)
+	}
+}
+
+func TestNoSpeedHidesACallForHelp(t *testing.T) {
+	for status, name := range map[string]string{`<NavStatus Value="13"/>`: `MMSI="235000001"`, "": `MMSI="972000001"`} {
+		if f := readForeign(t, `SOG="102.3" COG="360"`, status, name); f.Vn != 0 || f.Cov[gaussian.VV] < fix.UnknownSpeed*fix.UnknownSpeed {
+			t.Errorf("read %+v", f)
+		}
+	}
+}
+
+func TestATrackThatHasCoastedIsNotTakenForTheNeighbours(t *testing.T) {
+	n := Neighbour{Site: "south"}
+	for second, sources := range [][]api.Source{{{Site: "ours"}}, nil, {{Site: "ours"}}} {
+		updates := []Update{{Track: &api.Track{Sources: sources}, Number: 3}}
+		if n.Mark(updates, nowMs+1000*int64(second)); updates[0].Returned != (sources == nil) {
+			t.Errorf("at %d s, the mark is %v", second, updates[0].Returned)
+		}
 	}
 }
 

@@ -107,8 +107,10 @@ func decodeFrom(start *regexp.Regexp, frame []byte, into any) (found bool, err e
 	if at == nil {
 		return false, nil
 	}
-	// A name in another encoding must not cost its vessel.
-	if err := xml.Unmarshal(bytes.ToValidUTF8(frame[at[0]:], []byte("?")), into); err != nil {
+	// A name in another encoding, or with a bare ampersand, must not cost its vessel.
+	decoder := xml.NewDecoder(bytes.NewReader(bytes.ToValidUTF8(frame[at[0]:], []byte("?"))))
+	decoder.Strict = false
+	if err := decoder.Decode(into); err != nil {
 		return true, fmt.Errorf("it is not sound IVEF: %w", err)
 	}
 	return true, nil

@@ -29,10 +29,11 @@ func (n *Neighbour) Mark(updates []Update, nowMs int64) {
 	maps.DeleteFunc(n.sharedMs, func(_ int, ms int64) bool { return nowMs-ms > returnedForMs })
 	for i := range updates {
 		u := &updates[i]
-		untold := n.Site != "" && len(u.Sources) == 0 // as a scoped token may be
-		if untold || slices.ContainsFunc(u.Sources, func(s api.Source) bool { return s.Site == n.Site }) {
+		if slices.ContainsFunc(u.Sources, func(s api.Source) bool { return s.Site == n.Site }) {
 			n.sharedMs[u.Number] = nowMs
 		}
-		_, u.Returned = n.sharedMs[u.Number]
+		_, shared := n.sharedMs[u.Number]
+		// A track has no sources while it coasts, and a scoped token may never be told them. That is no reason to mark it later.
+		u.Returned = shared || n.Site != "" && len(u.Sources) == 0
 	}
 }

@@ -1,9 +1,11 @@
 package ivef
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 type object struct {
@@ -58,7 +60,7 @@ type vesselData struct {
 
 type identifier struct {
 	Callsign string `xml:",attr,omitempty"`
-	IMO      uint32 `xml:",attr,omitempty"`
+	IMO      serial `xml:",attr,omitempty"`
 	Name     string `xml:",attr,omitempty"`
 	MMSI     uint32 `xml:",attr,omitempty"`
 }
@@ -90,6 +92,23 @@ type decimal float64
 
 func (d decimal) MarshalText() ([]byte, error) {
 	return strconv.AppendFloat(nil, float64(d), 'f', -1, 64), nil
+}
+
+// UnmarshalText takes an empty value for unknown, which is not zero.
+func (d *decimal) UnmarshalText(text []byte) error {
+	x, err := strconv.ParseFloat(cmp.Or(strings.TrimSpace(string(text)), "NaN"), 64)
+	*d = decimal(x)
+	return err
+}
+
+// serial is a number that a crew has typed in. A bad one is left out, and its vessel is not.
+type serial uint32
+
+func (s *serial) UnmarshalText(text []byte) error {
+	if n, err := strconv.ParseUint(strings.TrimSpace(strings.TrimPrefix(string(text), "IMO")), 10, 32); err == nil {
+		*s = serial(n)
+	}
+	return nil
 }
 
 func (d *decimal) orNaN() float64 {

@@ -18,6 +18,9 @@ import (
 
 const (
 	holdMs = 15_000
+	// Another system may time a ship by its last broadcast. Those come every 30 s under way, and every three minutes when it is slow.
+	underWayHoldMs, slowHoldMs = 60_000, 200_000
+	slowVessel                 = 1.6 // m/s
 	// A track that nothing has measured for this long is held by a broadcast, or by nothing. A moored ship may be heard every ten minutes.
 	longestUnseenMs, longestUnheardMs = 30_000, 600_000
 	fastestVessel                     = 60 // m/s
@@ -193,9 +196,19 @@ func (r *Reader) judge(f fix.Fix, o *object) (fixes []fix.Fix) {
 	if flagged(returnedFlag) { // or two coasts would keep up a call that has ended
 		f.Status = api.Optional[uint8]{}
 	}
-	if math.Hypot(f.Ve, f.Vn) > fastestVessel {
-		r.Omit(fix.Aircraft)
-		return nil
+	speed := math.Hypot(f.Ve, f.Vn)
+	if speed > fastestVessel {
+		if !ais.CallsForHelp(f.Status) && !api.IsBeacon(f.MMSI) {
+			r.Omit(fix.Aircraft)
+			return nil
+		}
+		f.Ve, f.Vn = 0, 0 // it may be AIS's "not available"
+		f.AddVelocityError(0, speed, speed)
+	}
+	if f.MMSI != 0 && o.tagged(seenKey) == "" {
+		if f.HoldMs = underWayHoldMs; speed < slowVessel {
+			f.HoldMs = slowHoldMs
+		}
 	}
 	// Each coast would otherwise coast on what the other has coasted.
 	unmeasured := f.UnseenMs > longestUnheardMs || f.UnseenMs > longestUnseenMs && f.MMSI == 0 || flagged(returnedFlag) && flagged("coasting")
@@ -238,7 +251,7 @@ func describe(f *fix.Fix, t *trackData, name identifier) {
 		}
 		return 0
 	}
-	p := api.Particulars{IMO: name.IMO, LengthM: metres(t.Length), BeamM: metres(t.Width)}
+	p := api.Particulars{IMO: uint32(name.IMO), LengthM: metres(t.Length), BeamM: metres(t.Width)}
 	p.Name, p.CallSign = fmt.Sprintf("%.*s", longestText, name.Name), fmt.Sprintf("%.*s", longestText, name.Callsign)
 	if f.MMSI = name.MMSI; p != (api.Particulars{}) {
 		f.Particulars = &p

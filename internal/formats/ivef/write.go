@@ -94,7 +94,7 @@ func (u Update) identifier() identifier {
 	const longestName, longestCallSign = 42, 9
 	name := identifier{MMSI: u.MMSI}
 	if p := u.Particulars; p != nil {
-		name.Name, name.Callsign, name.IMO = fmt.Sprintf("%.*s", longestName, p.Name), fmt.Sprintf("%.*s", longestCallSign, p.CallSign), p.IMO
+		name.Name, name.Callsign, name.IMO = fmt.Sprintf("%.*s", longestName, p.Name), fmt.Sprintf("%.*s", longestCallSign, p.CallSign), serial(p.IMO)
 	}
 	return name
 }
