@@ -49,7 +49,7 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 	}
 	b := api.Bearing{Label: strings.TrimSpace(fields[0]), SigmaDeg: r.sigmaDeg}
 	b.BearingDeg, err = strconv.ParseFloat(strings.TrimSpace(fields[1]), 64)
-	if len(fields) > 2 && err == nil {
+	if len(fields) > 2 && strings.TrimSpace(fields[2]) != "" && err == nil {
 		b.SigmaDeg, err = strconv.ParseFloat(strings.TrimSpace(fields[2]), 64)
 	}
 	if err != nil {
@@ -68,7 +68,8 @@ func fieldsOf(line []byte) ([]string, error) {
 		return nil, nil
 	}
 	if !bytes.ContainsAny(line, "$!") {
-		if fields := strings.Split(string(line), ","); len(fields) == 2 || len(fields) == 3 {
+		// Where fields are parted otherwise, a comma is a decimal one, and the tenths would pass for the bearing.
+		if fields := strings.Split(string(line), ","); (len(fields) == 2 || len(fields) == 3) && !strings.ContainsAny(fields[0], ";\t") {
 			return fields, nil
 		}
 		return nil, errors.New("the line is not LABEL,DEGREES or LABEL,DEGREES,SIGMA")

@@ -15,7 +15,7 @@ func ttm(bearing, reference, status string) string {
 
 func TestEachLabelsNewestBearingIsTakenOnce(t *testing.T) {
 	reader := NewReader(2)
-	for _, line := range []string{"ch16,10", "# alive", "ch16, 11.5", "ch67,359,4", ttm("123.4", "T", "T"), ttm("9", "T", "L")} {
+	for _, line := range []string{"ch16,10", "# alive", "ch16, 11.5", "ch67,1,", "ch67,359,4", ttm("123.4", "T", "T"), ttm("9", "T", "L")} {
 		if _, err := reader.Read([]byte(line), 1); err != nil {
 			t.Errorf("%s: %v", line, err)
 		}
@@ -27,7 +27,7 @@ func TestEachLabelsNewestBearingIsTakenOnce(t *testing.T) {
 }
 
 func TestWhatIsNoTrueBearingIsRefused(t *testing.T) {
-	for _, line := range []string{"16", "16,", "16,361", "16,NaN", "16,10,0", "16,10,2,1", ",10", "\xff,10", ttm("10", "R", "T"), ttm("", "T", "T")} {
+	for _, line := range []string{"16", "16,", "16,361", "16;44,5", "16,NaN", "16,10,0", "16,10,2,1", ",10", "\xff,10", ttm("10", "R", "T"), ttm("", "T", "T")} {
 		if reader := NewReader(2); func() error { _, err := reader.Read([]byte(line), 1); return err }() == nil || reader.HasNews() {
 			t.Errorf("%q is taken", line)
 		}
