@@ -25,7 +25,7 @@ func AppendPictureJSON(b, encoded []byte) ([]byte, error) {
 	if w.err != nil {
 		return nil, fmt.Errorf("the picture: %w", w.err)
 	}
-	return append(bytes.TrimSuffix(b, []byte(",")), "]}"...), nil
+	return header.writeTrailer(append(bytes.TrimSuffix(b, []byte(",")), ']')), nil
 }
 
 // appendTrackJSON writes the track that is a reader's current field. Its sources are most of a picture,

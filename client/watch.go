@@ -121,7 +121,7 @@ func wholeLines() bufio.SplitFunc {
 	}
 }
 
-// readHeader decodes what comes before the tracks, which is where nodes write all the rest.
+// readHeader decodes what comes before the tracks, which is where nodes write all but the bearings.
 func readHeader(data []byte) (compact.Header, error) {
 	var p api.Picture
 	front, _, _ := bytes.Cut(data, []byte(`"tracks":`))
