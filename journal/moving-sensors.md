@@ -27,6 +27,8 @@ A fixed site that sends a far origin is called suspect and not refused, since a 
 | --- | --- | --- | --- | --- |
 | `small` | 99.99 to 100% | 0.01 to 0.11% | 4.02 to 4.22 | 0 |
 | `small+patrolled` | 99.99 to 100% | 0.01 to 0.20% | 3.91 to 4.17 | 0 |
+| `borders`, of three sectors | 99.99 to 100% | 0.02 to 0.05% | 4.19 to 4.50 | 0 |
+| `borders+patrolled` | 99.99 to 100% | 0.02 to 0.05% | 4.15 to 4.44 | 0 |
 | `small+hulls` | 99.89 to 99.97% | 0.64 to 1.43% | 23 to 31 | 0 |
 | `small+hulls+patrolled`¹ | 99.91 to 99.98% | 0.54 to 1.23% | 25 to 33 | 0 |
 | `slow-area-spoof` | 99.66 to 99.94% | 0.31 to 0.92% | 10 to 12 | the spoofed receivers, and once a camera |
