@@ -181,6 +181,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [changed-tests](changed-tests.md) | Which changed tests are as strict as before, and what did the others hide? |
 | [busy-machines](busy-machines.md) | Which tests passed only on a large, quiet machine, and was it the test or the system? |
 | [newcomer](newcomer.md) | Can a stranger run it from the guides alone, and does it keep its contract when tested from outside? |
+| [second-newcomer](second-newcomer.md) | Does the halved manual still work, and what do IVEF, patrols and bearings lose in plain use? |
 | [manual](manual.md) | How do the guides lose half their words, and no fact? |
 | [changes](changes.md), [promise-list](promise-list.md) | What has changed for users, in full? What does each guide promise, and what checks that? |
 | [bugs/](bugs) | One file for each bug found since bd2a8d3: how it showed, its cause, its fix and its test |
