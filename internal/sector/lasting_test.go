@@ -36,7 +36,7 @@ func addFields(kinds map[string]string, path string, of reflect.Type, within ...
 }
 
 // Gob passes over a field that it does not know, so to rename one would silently lose what users have stored in it.
-// At a release, add the new fields to the list: this test logs them. Take a line out only with the feature that it was for.
+// A new field must be added to the list, since merely to export one stores it for good. Take a line out only with the feature that it was for.
 func TestEveryFieldThatAReleaseStoredIsStillRead(t *testing.T) {
 	kinds := map[string]string{}
 	addFields(kinds, "", reflect.TypeFor[sector.Lasting]())
@@ -48,6 +48,6 @@ func TestEveryFieldThatAReleaseStoredIsStillRead(t *testing.T) {
 		delete(kinds, path)
 	}
 	for _, path := range slices.Sorted(maps.Keys(kinds)) {
-		t.Log("new:", path, kinds[path])
+		t.Errorf("snapshots would now hold a new field. If that is meant, add to testdata/lasting.fields: %s %s", path, kinds[path])
 	}
 }
