@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -25,6 +26,26 @@ var rules = []rule{
 	{why: "offline fusion needs no cluster", from: `coastpic/internal/(offline|recording)`, to: `coastpic/internal/cluster|net`},
 }
 
+// flows has the packages that each large part is made of, in order: its data, and then its stages.
+var flows = map[string][]string{
+	`coastpic/internal/tracking`: {
+		"codec", "trackid", "scan", "local", "state",
+		"rest", "stitch", "predict", "follow", "extent", "tether", "judge", "doubt", "learn", "show", "naming", "draw",
+	},
+}
+
+// flowRules lets each of those import only the ones before it, and nothing else but their parent import any.
+func flowRules() (all []rule) {
+	for parent, flow := range flows {
+		anyOf := func(names []string) string { return parent + `/(` + strings.Join(names, "|") + `)` }
+		all = append(all, rule{why: "only " + parent + " runs its stages", from: `coastpic`, except: parent + `$|` + anyOf(flow), to: anyOf(flow)})
+		for k, name := range flow[:len(flow)-1] {
+			all = append(all, rule{why: "a stage knows nothing of later ones", from: parent + `/` + name, to: anyOf(flow[k+1:])})
+		}
+	}
+	return all
+}
+
 // under reports whether a package is, or lies below, one that matches the pattern.
 func under(pattern, path string) bool {
 	return regexp.MustCompile(`^(` + pattern + `)(/|$)`).MatchString(path)
@@ -32,9 +53,10 @@ func under(pattern, path string) bool {
 
 // breaches takes lines that each name a package and then its imports.
 func breaches(listing string) (found []string) {
+	all := slices.Concat(rules, flowRules())
 	for line := range strings.Lines(listing) {
 		paths := strings.Fields(line)
-		for _, r := range rules {
+		for _, r := range all {
 			if !under(r.from, paths[0]) || under(r.except, paths[0]) {
 				continue
 			}
@@ -58,6 +80,21 @@ func TestAWrongImportIsFound(t *testing.T) {
 	listing := "coastpic/internal/tracking/fuse math net/http\ncoastpic/internal/cluster/node coastpic/internal/trial/load\n"
 	if found := breaches(listing); len(found) != 2 {
 		t.Errorf("found %q, want two", found)
+	}
+}
+
+func TestAnImportAgainstTheTrackersFlowIsFound(t *testing.T) {
+	for imports, wrong := range map[string]bool{
+		"tracking tracking/draw":        false,
+		"tracking/doubt tracking/judge": false,
+		"tracking/judge tracking/doubt": true,
+		"tracking/fuse tracking/state":  true,
+		"sector tracking/state":         true,
+	} {
+		listing := "coastpic/internal/" + strings.Replace(imports, " ", " coastpic/internal/", 1)
+		if found := breaches(listing); (len(found) > 0) != wrong {
+			t.Errorf("%s: found %q", imports, found)
+		}
 	}
 }
 

@@ -112,7 +112,7 @@ func TestALeapOverABorderInAShortSilenceIsDoubted(t *testing.T) {
 		switch {
 		case second < 30:
 			return "e=-3000"
-		case second < 135: // its receiver is silent too, so its strand lasts 90 s
+		case second < 135: // its receiver is silent too, so its local track lasts 90 s
 			return ""
 		}
 		return "e=4000"
@@ -120,7 +120,7 @@ func TestALeapOverABorderInAShortSilenceIsDoubted(t *testing.T) {
 	wantDisputed(t, p.cuts[1], 180, true)
 }
 
-// Its receiver goes on reporting another ship, so its own strand soon ends.
+// Its receiver goes on reporting another ship, so its own local track soon ends.
 func TestALeapOverABorderIsDoubtedThoughItsStrandHasEnded(t *testing.T) {
 	for _, silentS := range []int{15, 60} {
 		p := heardAtABorder(130, func(second int) string {

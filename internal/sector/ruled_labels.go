@@ -11,7 +11,7 @@ import (
 	"coastpic/internal/tracking/geo"
 )
 
-// A ruling holds while the sites keep its labels. The fusion cannot tell that alone, since it forgets its strands at an upgrade, a skip
+// A ruling holds while the sites keep its labels. The fusion cannot tell that alone, since it forgets its local tracks at an upgrade, a skip
 // or a long silence, and has none for a vessel that is yet to cross the border. Nor will the label alone do: a site may give it to
 // another vessel. So the sector follows each ruled label's reports, for as long as they go on from one another.
 

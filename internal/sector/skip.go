@@ -47,7 +47,7 @@ func (s *Sector) skip() (effectMs int64) {
 	}
 	sites, clockMs := s.sites, s.now.ClockMs
 	fleetOf := func(sound func() *tracking.Memory) func() *tracking.Fleet {
-		return sync.OnceValue(func() *tracking.Fleet { return sound().Export(sites.At(maxTimeMs), tracking.EveryTrack) })
+		return sync.OnceValue(func() *tracking.Fleet { return tracking.Export(sound(), sites.At(maxTimeMs), tracking.EveryTrack) })
 	}
 	fleet, live := fleetOf(s.final.sound), s.live.memory
 	s.importFleets(fleet, nil)

@@ -29,7 +29,7 @@ func (s *Sector) passCuts() {
 }
 
 func (s *Sector) dropSteps() {
-	s.batches, s.departures, s.directory, s.packed = nil, nil, tracking.Directory{}, packedMemory{}
+	s.batches, s.departures, s.directory, s.packed = nil, nil, tracking.ParticularsPool{}, packedMemory{}
 	s.final = finalStep{timeMs: s.final.timeMs, memory: remembered(nil), sound: remembered(nil), border: reviewedAs(border.Register{})}
 	s.live, s.overtaking, s.silence = liveStep{memory: remembered(nil)}, overtaking{}, nil
 	s.watch, s.post = newWatch(orders{}, new(alerts.Memory)), post{brought: new(ledger), whereabouts: whereabouts{}}

@@ -22,7 +22,7 @@ func BenchmarkCoast(b *testing.B) {
 		numbers[site.ID] = number
 	}
 	var arrived []*tracking.Batch
-	var directory tracking.Directory
+	var directory tracking.ParticularsPool
 	second := func(afterS, atS int64) tracking.Second {
 		open := func(b *tracking.Batch) bool { return b.TimeMs <= startMs+1000*afterS || b.TimeMs > startMs+1000*atS }
 		return tracking.Second{TimeMs: startMs + 1000*atS, Sites: sites, Batches: slices.DeleteFunc(slices.Clone(arrived), open)}

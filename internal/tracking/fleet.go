@@ -1,13 +1,11 @@
 package tracking
 
 import (
-	"cmp"
-	"math"
 	"slices"
 
 	"coastpic/api"
-	"coastpic/internal/coast"
 	"coastpic/internal/tracking/gaussian"
+	"coastpic/internal/tracking/state"
 	"coastpic/internal/tracking/view"
 )
 
@@ -47,17 +45,6 @@ type Habit struct {
 type PeerHabit struct {
 	Site              string
 	Difference, Count float64
-}
-
-func (k *siteKnowledge) export(number int, sites []coast.Site) Habit {
-	h := Habit{Site: sites[number].ID, Doubling: k.doubling, Clutter: k.clutter}
-	for bearing := range k.field {
-		h.Coverage = append(h.Coverage, k.field[bearing][:]...)
-	}
-	for _, peer := range k.record.Peers {
-		h.Peers = append(h.Peers, PeerHabit{sites[peer.Number].ID, peer.Difference, peer.Count})
-	}
-	return h
 }
 
 // HullEvidence says how far long ships show their length to this coast's sites. See solidity.
@@ -130,153 +117,8 @@ type Fix struct {
 	VarianceM2, SpeedVariance float64
 }
 
-func (f *fix) export() Fix {
-	return Fix{f.timeMs, f.lat, f.lon, f.ve, f.vn, f.varianceM2, f.speedVariance}
-}
-
-func (p *Fix) fix() fix {
-	return fix{p.TimeMs, p.Lat, p.Lon, p.Ve, p.Vn, p.VarianceM2, p.SpeedVariance}
-}
-
-// EveryTrack asks Export for all of each vessel's.
-const EveryTrack = 1 << 30
-
-// Export returns a memory's fleet, with up to some number of tracks for each vessel. A nil memory has none.
-func (m *Memory) Export(sites []coast.Site, mostTracks int) *Fleet {
-	if m == nil {
-		return nil
-	}
-	fleet := &Fleet{TimeMs: m.timeMs, Vessels: make([]Vessel, 0, len(m.vessels)+len(m.gone)), Lessons: m.Lessons(sites)}
-	for number := range m.known.sites {
-		fleet.Habits = append(fleet.Habits, m.known.sites[number].export(number, sites))
-	}
-	fleet.IgnoredMs = map[string]int64{}
-	for number := range m.sites {
-		if ignoredMs := m.sites[number].ignoredMs; ignoredMs != 0 {
-			fleet.IgnoredMs[sites[number].ID] = ignoredMs
-		}
-	}
-	s := &m.known.solidity
-	fleet.Hulls = HullEvidence{s.excess, s.ships, s.pastProof, s.unstated, s.long, s.lengthwise, s.watched, s.inLine}
-	now := &moment{Second: Second{Sites: sites}}
-	counted, count := make([]int32, len(m.vessels)+1), int32(0) // each place's number in the fleet, after one for none
-	for i := range m.outlines {
-		if !m.outlines[i].vacant {
-			count++
-			counted[i+1] = count
-		}
-	}
-	for i, held := range m.strandsByVessel(sites) {
-		if m.outlines[i].vacant {
-			continue
-		}
-		roused := *m.vessels[i]
-		if m.outlines[i].rested {
-			roused.rouse(&m.outlines[i], m.timeMs, now)
-		}
-		v := roused.export()
-		v.Host = counted[m.vessels[i].host+1]
-		slices.SortStableFunc(held, heldStrand.compareWorth)
-		for _, t := range held[:min(len(held), mostTracks)] {
-			v.Tracks = append(v.Tracks, t.export(m.vessels[i].id))
-		}
-		fleet.Vessels = append(fleet.Vessels, v)
-	}
-	for i := range m.gone {
-		fleet.Vessels = append(fleet.Vessels, m.gone[i].export(sites))
-	}
-	for _, g := range m.gaps {
-		if !g.proven {
-			fleet.Gaps = append(fleet.Gaps, Gap{g.id.String(), cmp.Or(g.mmsi, g.darkMMSI), g.fix.export(), g.backMs, g.absorbed})
-		}
-	}
-	return fleet
-}
-
-type heldStrand struct {
-	*strand
-	site *coast.Site
-}
-
-func (m *Memory) strandsByVessel(sites []coast.Site) [][]heldStrand {
-	held := make([][]heldStrand, len(m.vessels))
-	for number := range m.sites {
-		for k := range m.sites[number].strands {
-			if t := &m.sites[number].strands[k]; !t.superseded {
-				held[t.vessel] = append(held[t.vessel], heldStrand{t, &sites[number]})
-			}
-		}
-	}
-	return held
-}
-
-// compareWorth puts broadcasts first, since a moored ship's next may be minutes away, and then the newest.
-func (t heldStrand) compareWorth(other heldStrand) int {
-	switch broadcast := t.report.isBroadcast(t.site); {
-	case broadcast == other.report.isBroadcast(other.site):
-		return cmp.Compare(other.timeMs, t.timeMs)
-	case broadcast:
-		return -1
-	}
-	return 1
-}
-
-func (t heldStrand) export(id ID) LocalTrack {
-	track := LocalTrack{
-		Site: t.site.ID, Label: t.key.label(t.longLabel), SinceMs: t.sinceMs, TimeMs: t.timeMs, GapMs: t.gapMs, TenureS: min(int32(t.tenureS)+1, math.MaxInt8),
-		Last: new(t.report.report("", t.particulars)),
-	}
-	if t.home != id && t.home != 0 {
-		track.Home = t.home.String()
-	}
-	if t.relabelledMs != 0 && !t.formerKey.hashed() {
-		track.FormerLabel, track.RelabelledMs = t.formerKey.label(""), t.relabelledMs
-	}
-	return track
-}
-
-func (v *vessel) export() Vessel {
-	out := Vessel{
-		NamedMs: v.namedMs, RenamedMs: v.renamedMs, Provisional: v.provisional, CutOff: v.backMs == notBack,
-		FoundedMs: v.foundedMs, Existence: v.existence, Feeds: v.feeds, MostFeeds: v.mostFeeds, Shown: v.shown, EverShown: v.everShown,
-		Piece: v.piece, SpreadM2: v.excessM2, Falseness: v.falseness, Elsewhere: v.elsewhere, Last: v.fix.export(),
-		Detached: v.detached, LacksEchoes: v.lacksEchoes, ForeignOdds: v.foreignOdds,
-		MMSI: v.mmsi, Particulars: v.particulars, HeardFromMs: v.heardFromMs, HeardUntilMs: v.heardUntilMs, Dark: v.dark,
-	}
-	if !out.CutOff {
-		out.BackMs = v.backMs
-	}
-	if v.id != 0 {
-		out.ID = v.id.String()
-	}
-	if v.wholeID != 0 {
-		out.PartOf = v.wholeID.String()
-	}
-	if v.shownAs != 0 {
-		out.ShownAs = v.shownAs.String()
-	}
-	for _, c := range v.maybeWas {
-		out.MaybeWas, out.Odds = append(out.MaybeWas, c.id.String()), append(out.Odds, c.odds)
-	}
-	out.Was, out.GuessedMs, out.UnsureMs, out.SplitOff = spell(v.was[:]), v.guessedMs, v.unsureMs, v.splitOff
-	return out
-}
-
-func spell(ids []ID) (texts []string) {
-	for _, id := range ids {
-		if id != 0 {
-			texts = append(texts, id.String())
-		}
-	}
-	return texts
-}
-
-func (g *gone) export(sites []coast.Site) Vessel {
-	v := Vessel{ID: g.id.String(), Missing: true, Absorbed: g.absorbed, MMSI: cmp.Or(g.mmsi, g.darkMMSI), Particulars: g.particulars, Dark: g.mmsi == 0, Last: g.fix.export()}
-	for _, label := range g.marks {
-		v.Tracks = append(v.Tracks, LocalTrack{Site: sites[label.site].ID, Label: label.key.label("")})
-	}
-	return v
+func (p *Fix) fix() state.Fix {
+	return state.Fix{TimeMs: p.TimeMs, Lat: p.Lat, Lon: p.Lon, Ve: p.Ve, Vn: p.Vn, VarianceM2: p.VarianceM2, SpeedVariance: p.SpeedVariance}
 }
 
 // WithoutReports returns a fleet in which every vessel is missing, so that nothing that a site has sent is read again.

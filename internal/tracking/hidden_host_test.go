@@ -17,7 +17,7 @@ func closedSeconds(name string, seed uint64, seconds int64) (closed []tracking.S
 	for second := range seconds + 1 {
 		closed = append(closed, tracking.Second{TimeMs: startMs + 1000*second, Sites: layout.Coast.Sites})
 	}
-	var directory tracking.Directory
+	var directory tracking.ParticularsPool
 	seen := map[[2]int64]bool{}
 	for range seconds + 10 {
 		step, _ := sim.Next()
@@ -41,7 +41,7 @@ func TestAGroupThatIsBelievedInIsNeverHiddenWithItsHost(t *testing.T) {
 			isReported := func(v tracking.Vessel) bool {
 				return v.Feeds >= 1.7 && slices.ContainsFunc(v.Tracks, func(l tracking.LocalTrack) bool { return l.TimeMs > second.TimeMs-1000 })
 			}
-			vessels := memory.Export(second.Sites, 1<<20).Vessels
+			vessels := tracking.Export(memory, second.Sites, 1<<20).Vessels
 			for _, guest := range vessels {
 				if guest.Host == 0 || guest.Existence < 0.5 || !isReported(guest) || !isReported(vessels[guest.Host-1]) {
 					continue

@@ -11,8 +11,8 @@ import (
 
 // dropCaches leaves both memories only what their fleets have.
 func (s *sea) dropCaches() {
-	s.live = tracking.Import(s.live.Export(s.sites, tracking.EveryTrack), s.sites)
-	s.final = tracking.Import(s.final.Export(s.sites, tracking.EveryTrack), s.sites)
+	s.live = tracking.Import(tracking.Export(s.live, s.sites, tracking.EveryTrack), s.sites)
+	s.final = tracking.Import(tracking.Export(s.final, s.sites, tracking.EveryTrack), s.sites)
 }
 
 func TestAnUndoneMergeLeavesThePictureAsIfItHadNeverBeenMade(t *testing.T) {

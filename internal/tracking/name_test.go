@@ -128,7 +128,7 @@ func TestAnIDGoesWithItsBroadcastBetweenNeighbours(t *testing.T) {
 }
 
 // Every site's tracks pass from each vessel to the other, one site after another. A young vessel has no patience to shield it.
-func TestStrandsThatHaveMovedDoNotBringTheirIDs(t *testing.T) {
+func TestTracksThatHaveMovedDoNotBringTheirIDs(t *testing.T) {
 	for _, ageS := range []int{7, 30} {
 		s, one, other := newSea(t), ship{}, ship{e: 90}
 		s.run(ageS, func() { s.report(radars, one.called("1"), other.called("2")) })
@@ -174,7 +174,7 @@ func TestANewGroupYieldsToTheIDOfAnOlderOneThatJoinsIt(t *testing.T) {
 	s.wantID(v, id)
 }
 
-// For 11 s the final still has both under one id, and more of its strands are now with the other vessel.
+// For 11 s the final still has both under one id, and more of its local tracks are now with the other vessel.
 func TestAVesselKeepsItsIDUntilTheFinalHasSeenASplit(t *testing.T) {
 	s, v := newSea(t), ship{}
 	s.steadily(30, radars, v)
@@ -303,7 +303,7 @@ func TestAnIDThatIsGivenTwiceGoesToTheVesselWithMoreOfItsLabels(t *testing.T) {
 	s.wantID(other, id)
 }
 
-// The strands of a vessel that is new to the live memory have all only just come to it, and must still be heard.
+// The local tracks of a vessel that is new to the live memory have all only just come to it, and must still be heard.
 func TestAProvisionalIDGivesWayToTheFinalsInASecond(t *testing.T) {
 	s, v := newSea(t), ship{ve: 5}
 	s.steadily(30, radars, v)
@@ -314,7 +314,7 @@ func TestAProvisionalIDGivesWayToTheFinalsInASecond(t *testing.T) {
 }
 
 // The final has taken the tracks of a and b for another vessel's, and those have ended since.
-func TestEndedStrandsDoNotBringTheirID(t *testing.T) {
+func TestEndedTracksDoNotBringTheirID(t *testing.T) {
 	s, other, v := newSea(t), newSea(t), ship{}
 	ending, lasting := []string{"a", "b"}, []string{"c", "copy"}
 	scans := func(s *sea, ended ship) func() {
@@ -346,7 +346,7 @@ func TestAReusedLabelDoesNotBringItsFormerVesselsID(t *testing.T) {
 	}
 }
 
-// Site b falls silent first, so its strand is the first to be forgotten.
+// Site b falls silent first, so its local track is the first to be forgotten.
 func TestAVesselGetsItsIDBackFromWhicheverSiteEndsALongOutage(t *testing.T) {
 	for _, first := range [][]string{radarA, radarB} {
 		s, v := newSea(t), ship{ve: 5}

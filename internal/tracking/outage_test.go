@@ -54,7 +54,7 @@ func TestAVesselGetsItsIDBackThoughTheFirstSiteToReturnKnowsItByANewLabel(t *tes
 	s.wantID(v, id)
 }
 
-// Its strands are still kept, and are too far off to be continued.
+// Its local tracks are still kept, and are too far off to be continued.
 func TestAVesselThatTurnsInAnOutageGetsItsIDBackByItsLabels(t *testing.T) {
 	for _, outageS := range []int{50, 70, 120} {
 		s, v := newSea(t), ship{ve: 10}

@@ -108,7 +108,7 @@ func TestVesselsKeepTheirIDsThoughAllTheirLabelsChangeInALongOutage(t *testing.T
 	s.wantID(one, id)
 }
 
-// Every radar has exchanged the labels of each two neighbours. After the shorter outages their strands are still kept.
+// Every radar has exchanged the labels of each two neighbours. After the shorter outages their local tracks are still kept.
 func TestNeighboursWhoseLabelsAreExchangedInAnOutageKeepTheirIDs(t *testing.T) {
 	for _, outageS := range []int{40, 70, 120} {
 		s, ships := newSea(t), shipsAbreast(4, 0)

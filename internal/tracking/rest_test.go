@@ -14,7 +14,7 @@ import (
 	"coastpic/internal/tracking/gaussian"
 )
 
-// quietCoast is so many boats, seen by so many feeds, that most rest and their strands' histories stand still.
+// quietCoast is so many boats, seen by so many feeds, that most rest and their local tracks' histories stand still.
 type quietCoast struct {
 	*waters
 	radars []*sensor
@@ -178,7 +178,7 @@ func TestAQuietCoastRestsAndIsDrawnAsWell(t *testing.T) {
 		awake += rested.step.AwakeShare() / seconds
 	}
 	if awake > 0.4 || restless.step.AwakeShare() != 1 {
-		t.Errorf("%.2f of the strands are awake with rest, and %.2f without", awake, restless.step.AwakeShare())
+		t.Errorf("%.2f of the local tracks are awake with rest, and %.2f without", awake, restless.step.AwakeShare())
 	}
 	if math.Abs(squaresM2[0]/squaresM2[1]-1) > 0.03 || math.Abs(areas[0]/areas[1]-1) > 0.03 {
 		t.Errorf("with rest and without, the squared errors are %.0f, and the areas %.0f", squaresM2, areas)
@@ -191,7 +191,7 @@ func TestABoundDoesNotWidenBetweenReviews(t *testing.T) {
 	q.want("a bound of under 100 m", 48, 0, q.boats, q.hasTrack(func(_ *boat, track *api.Track) bool { return track.BoundM < 100 }))
 }
 
-// Memories share the vessels that rest, and their strands' histories.
+// Memories share the vessels that rest, and their local tracks' histories.
 func TestAStepLeavesEarlierMemoriesAloneAndGoesOnAlikeFromTheirBytes(t *testing.T) {
 	t.Parallel()
 	q := newQuietCoast(t, 2, false)
@@ -227,7 +227,7 @@ func TestBoatsInCompanyRestBetweenRounds(t *testing.T) {
 	restInCompany(newQuietCoast(t, 1, false))
 }
 
-// On these seeds it was widened, and half of its strands stayed awake.
+// On these seeds it was widened, and half of its local tracks stayed awake.
 func TestAnHonestReceiverDoesNotSeemToSlipAfterItsVesselsHaveRested(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{4, 8, 9} {
@@ -249,6 +249,6 @@ func restInCompany(q *quietCoast) {
 		awake += q.step.AwakeShare() / seconds
 	}
 	if awake > 0.3 {
-		q.Errorf("%.2f of the strands are awake, where over half are of boats in company", awake)
+		q.Errorf("%.2f of the local tracks are awake, where over half are of boats in company", awake)
 	}
 }

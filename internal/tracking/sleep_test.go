@@ -174,7 +174,7 @@ func TestAnOceanSleepsFromItsFirstReportsAndThroughItsFeedsSilence(t *testing.T)
 			share += o.step.AwakeShare() / 10
 		}
 		if share > 0.15 {
-			t.Errorf("%s, %.2f of the strands are awake", when, share)
+			t.Errorf("%s, %.2f of the local tracks are awake", when, share)
 		}
 	}
 	o.sail(60)

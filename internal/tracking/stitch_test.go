@@ -16,7 +16,7 @@ func TestIDsStayWithVesselsWhoseLabelsSwap(t *testing.T) {
 	s.wantSources(s.trackOf(one), "a:2")
 }
 
-func TestAChangedLabelContinuesItsStrand(t *testing.T) {
+func TestAChangedLabelContinuesItsTrack(t *testing.T) {
 	s, v := newSea(t), ship{ve: 5}
 	s.steadily(20, radarA, v)
 	id := s.trackOf(v).ID
@@ -158,7 +158,7 @@ func TestAVesselDoesNotCoastOnASiteThatLeftItLongAgo(t *testing.T) {
 	s, v, other := newSea(t), ship{ve: 5}, ship{label: "2", n: 5000}
 	s.steadily(20, radars, v)
 	s.steadily(40, radarA, v)
-	if labels := s.live.Export(s.sites, tracking.EveryTrack).Vessels[0].Tracks; len(labels) != 1 {
+	if labels := tracking.Export(s.live, s.sites, tracking.EveryTrack).Vessels[0].Tracks; len(labels) != 1 {
 		t.Errorf("its labels are still %v", labels)
 	}
 	s.steadily(6, radarA, other)

@@ -19,7 +19,7 @@ func muddledFleet(boats int, seed uint64) (s *scene.Scene, groups []int32) {
 		s.Sites = append(s.Sites, scene.Site{Doubling: InitialDoubling})
 		for boat := range boats {
 			i := int32(len(s.Sources))
-			source := scene.Source{Strand: i, Site: site, Origin: site, Group: int32(boat), Existence: 1, Area: sigmaM * sigmaM, Scale: geo.ScaleAt(0)}
+			source := scene.Source{Track: i, Site: site, Origin: site, Group: int32(boat), Existence: 1, Area: sigmaM * sigmaM, Scale: geo.ScaleAt(0)}
 			place := gaussian.Vector{E: apartM * float64(boat%columns), N: apartM * float64(boat/columns)}
 			source.Move(place.Plus(sigmaM, gaussian.Vector{E: random.NormFloat64(), N: random.NormFloat64()}), source.Scale)
 			source.Cov.AddRound(sigmaM*sigmaM, 1)

@@ -23,7 +23,7 @@ var putBack = flag.Bool("old-bugs", false, "put old bugs back, one at a time, an
 var oldBugs = []struct{ id, file, fixed, broken, test, says string }{
 	{"L-3", "cluster/log/clock/clock.go", "return ahead <= longestStep && !disputed", "return !disputed", "Drawn", breach(promises.TrueVerdicts)},
 	{"L-4", "cluster/log/store/seal.go", ", e.superseded, e.unwitnessed && hasHadWitness:", ":", "RestoredVolume", "the report was forgotten"},
-	{"S-14", "tracking/gone.go", "goneKeptMs = 30 * 60_000", "goneKeptMs = 0", "KnownAgain", "the id was lost"},
+	{"S-14", "tracking/state/gone.go", "GoneKeptMs = 30 * 60_000", "GoneKeptMs = 0", "KnownAgain", "the id was lost"},
 	{"S-24", "sector/before_barring.go", "needed := set.Value", "needed := false && set.Value", "Drawn", breach(promises.NoLabelLeftOut)},
 	{"S-35", "cluster/archive/cursor.go", "skipped != nil {", "skipped != nil && false {", "EmptySector", "the second has no final"},
 }

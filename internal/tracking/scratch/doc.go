@@ -1,0 +1,2 @@
+// Package scratch keeps the large working space of a step from being garbage every second.
+package scratch

@@ -1,0 +1,2 @@
+// Package trackid is the id that a fused track is shown under.
+package trackid
