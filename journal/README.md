@@ -17,6 +17,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | --- | --- |
 | [accuracy](accuracy.md) | Which limits does the second version meet, beside the first? |
 | [tracker](tracker.md) | Why was the tracker rebuilt, how do its two memories agree on ids, and what does it reach? |
+| [packages](packages.md) | How were the tracker and the alerts split into their stages, with the same bytes? |
 | [the price of doubt](price-of-doubt.md) | Which rules against liars cost honest traffic, and could that be had back? |
 | [turns and crowds](turns-and-crowds.md) | What doubles a vessel or changes its id, on sites that are not our own? |
 | [existence](existence.md) | Which tracks are real, and what does a site's silence say? |

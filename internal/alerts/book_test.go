@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/alerts/book"
+	"coastpic/internal/alerts/plane"
 )
 
 func (s *stage) write(id, text string) string {
@@ -22,7 +24,7 @@ func (s *stage) expectNote(id string, atMs int64, track, text string) {
 
 func TestANoteFollowsItsVessel(t *testing.T) {
 	s := newStage(t)
-	s.add("A", 235_000_001, vector{}, vector{4, 0})
+	s.add("A", 235_000_001, plane.Vector{}, plane.Vector{East: 4, North: 0})
 	s.run(20)
 	s.write("A", "boarded")
 	writtenMs := s.nowMs
@@ -34,15 +36,15 @@ func TestANoteFollowsItsVessel(t *testing.T) {
 	delete(s.tracks, "B")
 	s.run(5)
 	s.expectNote("A", Now, "B", "boarded")
-	s.add("C", 235_000_001, vector{90_000, 0}, vector{})
+	s.add("C", 235_000_001, plane.Vector{East: 90_000, North: 0}, plane.Vector{})
 	s.run(1)
 	s.expectNote("C", Now, "C", "boarded")
 }
 
 func TestANoteGoesByTheReportsThatTheOperatorSaw(t *testing.T) {
 	s := newStage(t)
-	s.add("A", 0, vector{}, vector{})
-	s.add("B", 0, vector{900, 0}, vector{})
+	s.add("A", 0, plane.Vector{}, plane.Vector{})
+	s.add("B", 0, plane.Vector{East: 900, North: 0}, plane.Vector{})
 	s.do(api.PutNote, api.Operation{Text: "this one", Tracks: []api.Sighting{{ID: "A", Reports: []api.ReportID{{Site: "radar-1", Label: "B"}}}}})
 	s.expectNote("B", Now, "B", "this one")
 	s.expectNote("A", Now, "", "")
@@ -50,8 +52,8 @@ func TestANoteGoesByTheReportsThatTheOperatorSaw(t *testing.T) {
 
 func TestAMergeKeepsBothNotesUntilOneIsWrittenOverThem(t *testing.T) {
 	s := newStage(t)
-	s.add("A", 0, vector{}, vector{})
-	s.add("B", 0, vector{20, 0}, vector{})
+	s.add("A", 0, plane.Vector{}, plane.Vector{})
+	s.add("B", 0, plane.Vector{East: 20, North: 0}, plane.Vector{})
 	s.write("A", "draft")
 	s.write("A", "one")
 	s.write("B", "two")
@@ -67,8 +69,8 @@ func TestAMergeKeepsBothNotesUntilOneIsWrittenOverThem(t *testing.T) {
 func TestANoteThatIsWrittenAsTwoTracksJoinLeavesTheOthersNote(t *testing.T) {
 	for noted, edited := range map[string]string{"A": "B", "B": "A"} {
 		s := newStage(t)
-		s.add("A", 0, vector{}, vector{})
-		s.add("B", 0, vector{20, 0}, vector{})
+		s.add("A", 0, plane.Vector{}, plane.Vector{})
+		s.add("B", 0, plane.Vector{East: 20, North: 0}, plane.Vector{})
 		s.write(noted, "armed")
 		draft := s.write(edited, "draft")
 		seen := api.Sighting{ID: edited, SeenMs: s.nowMs}
@@ -82,7 +84,7 @@ func TestANoteThatIsWrittenAsTwoTracksJoinLeavesTheOthersNote(t *testing.T) {
 
 func TestTheBookSaysHowThingsStood(t *testing.T) {
 	s := newStage(t, square("old", 10))
-	s.add("A", 235_000_001, vector{100, 0}, vector{})
+	s.add("A", 235_000_001, plane.Vector{East: 100, North: 0}, plane.Vector{})
 	standing := map[int64]string{}
 	mark := func(want string) { standing[s.nowMs] = want }
 	s.run(1)
@@ -115,30 +117,30 @@ func TestTheBookSaysHowThingsStood(t *testing.T) {
 
 func TestTheBookDropsOnlyWhatNothingRestsOn(t *testing.T) {
 	s := newStage(t)
-	s.add("A", 970_000_001, vector{}, vector{})
+	s.add("A", 970_000_001, plane.Vector{}, plane.Vector{})
 	s.write("A", "kept")
 	s.do(api.PutZone, api.Operation{Zone: new(square("kept", 10))})
 	s.do(api.Acknowledge, api.Operation{Alert: s.memory.Raised[0].ID})
-	for i := range mostSpent + 10 {
+	for i := range book.MostSpent + 10 {
 		s.acts = append(s.acts, api.Act{ID: fmt.Sprint(i), Kind: api.Undo, EffectMs: s.nowMs, Operation: api.Operation{Undoes: "none"}})
 	}
 	s.run(1)
 	s.expectNote("A", Now, "A", "kept")
 	m := s.memory
-	if len(m.Entries) != mostSpent+3 || len(m.Zones(Now)) != 1 || m.Alerts(Now)[0].Acknowledged == nil || m.DroppedMs == 0 {
+	if len(m.Entries) != book.MostSpent+3 || len(m.Zones(Now)) != 1 || m.Alerts(Now)[0].Acknowledged == nil || m.DroppedMs == 0 {
 		t.Errorf("%d acts, zones %v, alerts %v, dropped to %d", len(m.Entries), m.Zones(Now), m.Alerts(Now), m.DroppedMs)
 	}
 
-	flood := make([]api.Alert, mostEnded+10)
+	flood := make([]api.Alert, book.MostEnded+10)
 	for i := range flood {
 		flood[i] = api.Alert{ID: fmt.Sprint(i), Kind: api.AlertCollision}
 	}
-	book := m.withAlerts(flood)
+	b := m.WithAlerts(flood)
 	for i := range flood {
 		flood[i].EndedMs = s.nowMs + int64(i)
 	}
-	if book = book.withAlerts(flood); len(book.Raised) != len(m.Raised)+mostEnded || book.DroppedMs != s.nowMs+9 {
-		t.Errorf("%d alerts, dropped to %d", len(book.Raised), book.DroppedMs-s.nowMs)
+	if b = b.WithAlerts(flood); len(b.Raised) != len(m.Raised)+book.MostEnded || b.DroppedMs != s.nowMs+9 {
+		t.Errorf("%d alerts, dropped to %d", len(b.Raised), b.DroppedMs-s.nowMs)
 	}
 }
 
@@ -146,7 +148,7 @@ func TestTheBookDropsOnlyWhatNothingRestsOn(t *testing.T) {
 func TestALateNoteFindsItsShipThoughAnotherHasTakenItsID(t *testing.T) {
 	for _, lateS := range []int{30, 300} {
 		s := newStage(t)
-		ship, other := s.add("A", 235_000_001, vector{}, vector{4, 0}), s.add("B", 235_000_002, vector{0, 300}, vector{4, 0})
+		ship, other := s.add("A", 235_000_001, plane.Vector{}, plane.Vector{East: 4, North: 0}), s.add("B", 235_000_002, plane.Vector{East: 0, North: 300}, plane.Vector{East: 4, North: 0})
 		s.run(20)
 		seen := api.Sighting{ID: "A", MMSI: ship.MMSI, SeenMs: s.nowMs, Reports: []api.ReportID{{Site: "ais", Label: "A", TimeMs: s.nowMs}}}
 		s.run(5)

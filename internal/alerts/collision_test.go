@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/alerts/calls"
+	"coastpic/internal/alerts/plane"
 )
 
 func TestAPassOnTheLimitIsRaisedInTimeButNotForAMomentAtTheHorizon(t *testing.T) {
@@ -40,7 +42,7 @@ func TestACourseThatSweepsAcrossANeighbourRaisesNoSecondAlert(t *testing.T) {
 
 func TestAnOldWarningDoesNotHideANewCollisionCourse(t *testing.T) {
 	s := newStage(t)
-	a, b := s.add("A", 235_000_001, vector{}, vector{5, 0}), s.add("B", 235_000_002, vector{0, 200}, vector{5, -4})
+	a, b := s.add("A", 235_000_001, plane.Vector{}, plane.Vector{East: 5, North: 0}), s.add("B", 235_000_002, plane.Vector{East: 0, North: 200}, plane.Vector{East: 5, North: -4})
 	s.run(25)
 	b.Vn = a.Vn // it escorts, 100 m abeam
 	s.do(api.Acknowledge, api.Operation{Alert: s.expect("collision [A B]")[0].ID})
@@ -57,7 +59,7 @@ func TestOneSiteCannotInventAHarbourAroundACollision(t *testing.T) {
 			a, b := headOn(s, 0)
 			a.Sources, b.Sources = a.Sources[firstSource:], b.Sources[firstSource:]
 			for id, eastM := range map[string]float64{"C": 0, "D": 50} {
-				boat := s.add(id, 0, vector{eastM, 200}, vector{})
+				boat := s.add(id, 0, plane.Vector{East: eastM, North: 200}, plane.Vector{})
 				boat.Sources = boat.Sources[:1]
 			}
 			s.run(90)
@@ -70,20 +72,20 @@ func TestLargeShipsAreAlertedBeforeTheirHullsTouch(t *testing.T) {
 	const touchS = 70
 	for name, c := range map[string]struct {
 		lengthM      uint32
-		first, other vector
-		touchingAt   vector // the other's centre, from the first's
+		first, other plane.Vector
+		touchingAt   plane.Vector // the other's centre, from the first's
 	}{
-		"overtaking":         {300, vector{8.2, 0}, vector{5.1, 0}, vector{300, 10}},
-		"small, overtaking":  {40, vector{8.2, 0}, vector{5.1, 0}, vector{40, 0}},
-		"slowly overtaking":  {300, vector{6.2, 0}, vector{5.1, 0}, vector{300, 10}},
-		"one lies at anchor": {300, vector{4.1, 0}, vector{}, vector{300, 10}},
-		"head on":            {300, vector{6.2, 0}, vector{-6.2, 0}, vector{300, 10}},
-		"into the side":      {300, vector{6, 0}, vector{0, 6}, vector{175, 0}},
+		"overtaking":         {300, plane.Vector{East: 8.2, North: 0}, plane.Vector{East: 5.1, North: 0}, plane.Vector{East: 300, North: 10}},
+		"small, overtaking":  {40, plane.Vector{East: 8.2, North: 0}, plane.Vector{East: 5.1, North: 0}, plane.Vector{East: 40, North: 0}},
+		"slowly overtaking":  {300, plane.Vector{East: 6.2, North: 0}, plane.Vector{East: 5.1, North: 0}, plane.Vector{East: 300, North: 10}},
+		"one lies at anchor": {300, plane.Vector{East: 4.1, North: 0}, plane.Vector{}, plane.Vector{East: 300, North: 10}},
+		"head on":            {300, plane.Vector{East: 6.2, North: 0}, plane.Vector{East: -6.2, North: 0}, plane.Vector{East: 300, North: 10}},
+		"into the side":      {300, plane.Vector{East: 6, North: 0}, plane.Vector{East: 0, North: 6}, plane.Vector{East: 175, North: 0}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t)
-			s.add("A", 235_000_001, c.first.times(-touchS), c.first)
-			s.add("B", 235_000_002, c.touchingAt.minus(c.other.times(touchS)), c.other)
+			s.add("A", 235_000_001, c.first.Times(-touchS), c.first)
+			s.add("B", 235_000_002, c.touchingAt.Minus(c.other.Times(touchS)), c.other)
 			for _, ship := range s.tracks {
 				ship.HeadingDeg, ship.Particulars = api.Some(90.0), &api.Particulars{LengthM: c.lengthM}
 			}
@@ -106,7 +108,7 @@ func TestACollisionAlertsWordsAndPlaceFollowIt(t *testing.T) {
 	}{{63, "collide in 36 s"}, {20, "collide in 16 s"}, {17, "hull to hull"}, {10, "108 m apart"}} {
 		s.run(step.seconds)
 		alert := s.memory.LatestAlerts()[0]
-		if !strings.Contains(alert.Latest.Reason, step.words) || latestPlace(&alert).distanceM(positionOf(&a.State)) > 25 {
+		if !strings.Contains(alert.Latest.Reason, step.words) || calls.LatestPlace(&alert).DistanceM(plane.PositionOf(&a.State)) > 25 {
 			t.Errorf("it stands as %+v, want %q", alert.Latest, step.words)
 		}
 	}
@@ -118,8 +120,8 @@ func TestACollisionAlertsWordsAndPlaceFollowIt(t *testing.T) {
 
 func TestVesselsInCompanyThatYawAreNotColliding(t *testing.T) {
 	s := newStage(t)
-	s.add("A", 0, vector{}, vector{5, 0})
-	consort := s.add("B", 0, vector{0, 60}, vector{5, 0})
+	s.add("A", 0, plane.Vector{}, plane.Vector{East: 5, North: 0})
+	consort := s.add("B", 0, plane.Vector{East: 0, North: 60}, plane.Vector{East: 5, North: 0})
 	for _, vn := range []float64{0, 0, 0, 0, -2, 2, 0, -2, 2} {
 		consort.Vn = vn
 		s.run(5)
@@ -145,7 +147,7 @@ func jostle(s *stage, sources, seconds int) {
 		for k := range 40 {
 			id := fmt.Sprint("boat", k)
 			if s.tracks[id] == nil {
-				boat := s.add(id, 0, vector{float64(k%8*70 - 250), float64(k / 8 * -70)}, vector{})
+				boat := s.add(id, 0, plane.Vector{East: float64(k%8*70 - 250), North: float64(k / 8 * -70)}, plane.Vector{})
 				boat.Sources = boat.Sources[:sources]
 			}
 			s.tracks[id].Ve, s.tracks[id].Vn = random.NormFloat64(), 4+random.NormFloat64()/2
@@ -158,7 +160,7 @@ func TestACrowdHasOneAlertAndEachVesselThatRunsIntoItAnother(t *testing.T) {
 	for name, lengthM := range map[string]uint32{"a ship": 200, "a launch": 10} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t)
-			s.add("A", 235_000_001, vector{-900, 150}, vector{8, 0}).Particulars = &api.Particulars{LengthM: lengthM}
+			s.add("A", 235_000_001, plane.Vector{East: -900, North: 150}, plane.Vector{East: 8, North: 0}).Particulars = &api.Particulars{LengthM: lengthM}
 			jostle(s, 2, 15)
 			if why := s.expect("collision []")[0].Reason; !strings.Contains(why, "A crowd of 4") {
 				t.Errorf("the reason is %q", why)
@@ -175,7 +177,7 @@ func TestACrowdHasOneAlertAndEachVesselThatRunsIntoItAnother(t *testing.T) {
 func TestOnlyADarkCraftThatIsSurelyThereRunsIntoACrowd(t *testing.T) {
 	for existence, want := range map[float64]bool{0.99: true, 0.8: false} {
 		s := newStage(t)
-		s.add("A", 0, vector{-150, 150}, vector{12, 0}).Existence = existence
+		s.add("A", 0, plane.Vector{East: -150, North: 150}, plane.Vector{East: 12, North: 0}).Existence = existence
 		jostle(s, 2, 1)
 		for i := range s.memory.Vessels { // as if it had long been among them
 			s.memory.Vessels[i].BornMs -= 60_000
@@ -190,8 +192,8 @@ func TestOnlyADarkCraftThatIsSurelyThereRunsIntoACrowd(t *testing.T) {
 
 func TestOneSiteCannotInventACrowdAroundACollision(t *testing.T) {
 	s := newStage(t)
-	s.add("A", 235_000_001, vector{-120, 400}, vector{2, 4})
-	s.add("B", 235_000_002, vector{120, 400}, vector{-2, 4})
+	s.add("A", 235_000_001, plane.Vector{East: -120, North: 400}, plane.Vector{East: 2, North: 4})
+	s.add("B", 235_000_002, plane.Vector{East: 120, North: 400}, plane.Vector{East: -2, North: 4})
 	jostle(s, 1, 30)
 	s.expect("collision []", "collision [A B]")
 }

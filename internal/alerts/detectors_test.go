@@ -6,13 +6,16 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/alerts/calls"
+	"coastpic/internal/alerts/conditions"
+	"coastpic/internal/alerts/plane"
 )
 
 func TestDistressIsRaisedAtOnceButNotForATest(t *testing.T) {
 	s := newStage(t)
-	s.add("SART", 970_010_001, vector{}, vector{}).Status = api.Some[uint8](statusBeaconActive)
-	s.add("TEST", 972_010_001, vector{3000, 0}, vector{}).Status = api.Some[uint8](statusBeaconTest)
-	s.add("SHIP", 235_000_001, vector{-3000, 0}, vector{}).Status = api.Some[uint8](statusAground)
+	s.add("SART", 970_010_001, plane.Vector{}, plane.Vector{}).Status = api.Some[uint8](plane.StatusBeaconActive)
+	s.add("TEST", 972_010_001, plane.Vector{East: 3000, North: 0}, plane.Vector{}).Status = api.Some[uint8](plane.StatusBeaconTest)
+	s.add("SHIP", 235_000_001, plane.Vector{East: -3000, North: 0}, plane.Vector{}).Status = api.Some[uint8](plane.StatusAground)
 	s.run(1)
 	s.expect("distress [SART]", "distress [SHIP]")
 	s.tracks["SHIP"].Status = api.Some[uint8](0)
@@ -22,7 +25,7 @@ func TestDistressIsRaisedAtOnceButNotForATest(t *testing.T) {
 
 // headOn stages two vessels that will pass some way apart after 100 s.
 func headOn(s *stage, apartM float64) (a, b *api.Track) {
-	return s.add("A", 235_000_001, vector{-600, 0}, vector{6, 0}), s.add("B", 235_000_002, vector{600, apartM}, vector{-6, 0})
+	return s.add("A", 235_000_001, plane.Vector{East: -600, North: 0}, plane.Vector{East: 6, North: 0}), s.add("B", 235_000_002, plane.Vector{East: 600, North: apartM}, plane.Vector{East: -6, North: 0})
 }
 
 func TestACollisionIsRaisedOnceAndEndsAfterThePass(t *testing.T) {
@@ -96,10 +99,10 @@ func lieAcross(t *api.Track) {
 
 func TestAShipThatWasAlreadyAdriftIsNoNews(t *testing.T) {
 	s := newStage(t)
-	s.add("OLD", 235_000_001, vector{}, vector{}).Status = api.Some[uint8](statusNotUnderCommand)
-	s.add("NEW", 235_000_002, vector{3000, 0}, vector{}).Status = api.Some[uint8](0)
+	s.add("OLD", 235_000_001, plane.Vector{}, plane.Vector{}).Status = api.Some[uint8](plane.StatusNotUnderCommand)
+	s.add("NEW", 235_000_002, plane.Vector{East: 3000, North: 0}, plane.Vector{}).Status = api.Some[uint8](0)
 	s.run(5)
-	s.tracks["NEW"].Status = api.Some[uint8](statusNotUnderCommand)
+	s.tracks["NEW"].Status = api.Some[uint8](plane.StatusNotUnderCommand)
 	s.run(1)
 	s.expect("distress [NEW]")
 }
@@ -107,15 +110,15 @@ func TestAShipThatWasAlreadyAdriftIsNoNews(t *testing.T) {
 func TestAPassAmongBerthedVesselsIsRoutine(t *testing.T) {
 	s := newStage(t)
 	headOn(s, 20)
-	s.add("C", 0, vector{0, 200}, vector{})
-	s.add("D", 0, vector{50, 200}, vector{})
+	s.add("C", 0, plane.Vector{East: 0, North: 200}, plane.Vector{})
+	s.add("D", 0, plane.Vector{East: 50, North: 200}, plane.Vector{})
 	s.run(100)
 	s.expect()
 }
 
 func TestAVesselOnAZonesEdgeRaisesOneAlert(t *testing.T) {
 	s := newStage(t, square("range", 1000))
-	boat := s.add("A", 0, vector{-599, 0}, vector{5, 0})
+	boat := s.add("A", 0, plane.Vector{East: -599, North: 0}, plane.Vector{East: 5, North: 0})
 	s.run(19)
 	s.expect()
 	s.run(1)
@@ -136,7 +139,7 @@ func TestAZoneCanAdmitSomeVessels(t *testing.T) {
 	exempting, forDark := square("a", 1000), square("b", 1000)
 	exempting.ExemptMMSI, forDark.Entry = []uint32{235_000_001}, api.EntryDark
 	s := newStage(t, exempting, forDark)
-	s.add("GUARD", 235_000_001, vector{}, vector{})
+	s.add("GUARD", 235_000_001, plane.Vector{}, plane.Vector{})
 	s.run(10)
 	s.expect()
 	switchOff(s.tracks["GUARD"])
@@ -147,7 +150,7 @@ func TestAZoneCanAdmitSomeVessels(t *testing.T) {
 func TestASwitchOffIsRaisedUnlessTheReceiverFailed(t *testing.T) {
 	for _, receiverFails := range []bool{false, true} {
 		s := newStage(t)
-		ship := s.add("A", 235_000_001, vector{}, vector{4, 0})
+		ship := s.add("A", 235_000_001, plane.Vector{}, plane.Vector{East: 4, North: 0})
 		s.run(30)
 		switchOff(ship)
 		s.silent["ais"] = receiverFails
@@ -165,9 +168,9 @@ func TestASwitchOffIsRaisedThoughARelayKeepsTheMMSI(t *testing.T) {
 		s := newStage(t)
 		s.sites = append(s.sites, s.sites[2])
 		s.sites[3].ID = "relay"
-		ship := s.add("A", 235_000_001, vector{}, vector{4, 0})
+		ship := s.add("A", 235_000_001, plane.Vector{}, plane.Vector{East: 4, North: 0})
 		for i, id := range []string{"B", "C", "D", "E"} {
-			s.add(id, 0, vector{float64(1000 * i), 2000}, vector{})
+			s.add(id, 0, plane.Vector{East: float64(1000 * i), North: 2000}, plane.Vector{})
 		}
 		passOnAll := func(site string) {
 			for _, track := range s.tracks {
@@ -191,7 +194,7 @@ func TestASwitchOffIsRaisedThoughARelayKeepsTheMMSI(t *testing.T) {
 
 func TestAQuarantinedSiteIsNotCalledSilent(t *testing.T) {
 	s := newStage(t)
-	s.add("A", 235_000_001, vector{}, vector{})
+	s.add("A", 235_000_001, plane.Vector{}, plane.Vector{})
 	s.run(10)
 	s.sites[2].Excluded, s.silent["ais"] = true, true
 	s.run(40)
@@ -213,7 +216,7 @@ func TestWhatMakesASpoof(t *testing.T) {
 	twin := func(flags api.Flags) func(*stage, *api.Track) {
 		return func(s *stage, ship *api.Track) {
 			ship.Flags = api.MMSIConflict
-			s.add("B", ship.MMSI, vector{0, 150}, vector{4, 0}).Flags = flags
+			s.add("B", ship.MMSI, plane.Vector{East: 0, North: 150}, plane.Vector{East: 4, North: 0}).Flags = flags
 		}
 	}
 	for name, c := range map[string]struct {
@@ -240,7 +243,7 @@ func TestWhatMakesASpoof(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t)
 			s.sites = append(s.sites, s.sites[0], s.sites[1]) // so that enough radars are in range
-			ship := s.add("A", 235_000_001, vector{}, vector{4, 0})
+			ship := s.add("A", 235_000_001, plane.Vector{}, plane.Vector{East: 4, North: 0})
 			s.run(c.honestS)
 			c.turn(s, ship)
 			s.run(c.thenS)
@@ -251,7 +254,7 @@ func TestWhatMakesASpoof(t *testing.T) {
 
 func TestAMooredLiarIsFoundThoughItSendsOnlyEveryThreeMinutes(t *testing.T) {
 	s := newStage(t)
-	boat := s.add("A", 235_000_001, vector{}, vector{})
+	boat := s.add("A", 235_000_001, plane.Vector{}, plane.Vector{})
 	boat.Flags, s.displacedM = unseen, map[uint32]float64{boat.MMSI: 800}
 	for range 60 {
 		second := s.next()
@@ -264,7 +267,7 @@ func TestAMooredLiarIsFoundThoughItSendsOnlyEveryThreeMinutes(t *testing.T) {
 func TestAMomentOfStrongEvidenceDoesNotCompleteAWeakProof(t *testing.T) {
 	s := newStage(t)
 	s.sites = append(s.sites, s.sites[0], s.sites[1]) // so that enough radars are in range
-	ship := s.add("A", 235_000_001, vector{}, vector{4, 0})
+	ship := s.add("A", 235_000_001, plane.Vector{}, plane.Vector{East: 4, North: 0})
 	s.run(30)
 	ship.Flags = unseen
 	s.run(75) // half of what a hidden ship takes
@@ -277,7 +280,7 @@ func TestAMomentOfStrongEvidenceDoesNotCompleteAWeakProof(t *testing.T) {
 
 func TestABreakInWeakEvidenceDoesNotCountAsStrong(t *testing.T) {
 	s := newStage(t)
-	ship := s.add("A", 235_000_001, vector{}, vector{4, 0})
+	ship := s.add("A", 235_000_001, plane.Vector{}, plane.Vector{East: 4, North: 0})
 	ship.Flags = unseen
 	s.run(10)
 	ship.Flags = 0
@@ -308,7 +311,7 @@ func TestARendezvousOutlastsItsTracksErrors(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t)
-			ship, boat := s.add("A", 235_000_001, vector{-60, 0}, vector{3, 0}), s.add("B", 0, vector{-60, 55}, vector{3, 0})
+			ship, boat := s.add("A", 235_000_001, plane.Vector{East: -60, North: 0}, plane.Vector{East: 3, North: 0}), s.add("B", 0, plane.Vector{East: -60, North: 55}, plane.Vector{East: 3, North: 0})
 			boat.Cov[0], boat.Cov[4] = 15*15, 15*15
 			s.run(20)
 			ship.Ve, boat.Ve = 0, 0
@@ -323,9 +326,9 @@ func TestARendezvousOutlastsItsTracksErrors(t *testing.T) {
 func TestARendezvousIsAMeetingAwayFromOthers(t *testing.T) {
 	for _, inAnchorage := range []bool{false, true} {
 		s := newStage(t)
-		a, b := s.add("A", 235_000_001, vector{-60, 0}, vector{3, 0}), s.add("B", 0, vector{-60, 40}, vector{3, 0})
+		a, b := s.add("A", 235_000_001, plane.Vector{East: -60, North: 0}, plane.Vector{East: 3, North: 0}), s.add("B", 0, plane.Vector{East: -60, North: 40}, plane.Vector{East: 3, North: 0})
 		if inAnchorage {
-			s.add("C", 0, vector{300, 0}, vector{})
+			s.add("C", 0, plane.Vector{East: 300, North: 0}, plane.Vector{})
 		}
 		s.run(20)
 		a.Ve, b.Ve = 0, 0
@@ -340,7 +343,7 @@ func TestARendezvousIsAMeetingAwayFromOthers(t *testing.T) {
 
 func TestAReasonTellsTwoVesselsOfOneNameApart(t *testing.T) {
 	s := newStage(t)
-	a, b := s.add("A", 235_000_001, vector{-60, 0}, vector{3, 0}), s.add("B", 235_000_002, vector{-60, 40}, vector{3, 0})
+	a, b := s.add("A", 235_000_001, plane.Vector{East: -60, North: 0}, plane.Vector{East: 3, North: 0}), s.add("B", 235_000_002, plane.Vector{East: -60, North: 40}, plane.Vector{East: 3, North: 0})
 	a.Particulars, b.Particulars = &api.Particulars{Name: "Tern"}, &api.Particulars{Name: "Tern"}
 	s.run(20)
 	a.Ve, b.Ve = 0, 0
@@ -352,8 +355,8 @@ func TestAReasonTellsTwoVesselsOfOneNameApart(t *testing.T) {
 
 func TestAnAnchorDragsOnlyBeyondItsSwingAndBelowSteerageWay(t *testing.T) {
 	s := newStage(t)
-	dragging, leaving := s.add("A", 235_000_001, vector{}, vector{}), s.add("B", 235_000_002, vector{0, 2000}, vector{})
-	dragging.Status, leaving.Status = api.Some[uint8](statusAtAnchor), api.Some[uint8](statusAtAnchor)
+	dragging, leaving := s.add("A", 235_000_001, plane.Vector{}, plane.Vector{}), s.add("B", 235_000_002, plane.Vector{East: 0, North: 2000}, plane.Vector{})
+	dragging.Status, leaving.Status = api.Some[uint8](plane.StatusAtAnchor), api.Some[uint8](plane.StatusAtAnchor)
 	s.run(60)
 	dragging.Ve, leaving.Ve = 1, 4
 	s.run(150)
@@ -364,8 +367,8 @@ func TestAnAnchorDragsOnlyBeyondItsSwingAndBelowSteerageWay(t *testing.T) {
 
 func TestAWideEllipseDoesNotHideADraggingAnchor(t *testing.T) {
 	s := newStage(t)
-	ship := s.add("A", 235_000_001, vector{}, vector{})
-	ship.Status, ship.Cov[0], ship.Cov[4] = api.Some[uint8](statusAtAnchor), 100*100, 100*100
+	ship := s.add("A", 235_000_001, plane.Vector{}, plane.Vector{})
+	ship.Status, ship.Cov[0], ship.Cov[4] = api.Some[uint8](plane.StatusAtAnchor), 100*100, 100*100
 	s.run(60)
 	ship.Ve = 1
 	s.run(280)
@@ -374,26 +377,26 @@ func TestAWideEllipseDoesNotHideADraggingAnchor(t *testing.T) {
 
 func TestAVesselIsLostOnlyInsideWorkingCover(t *testing.T) {
 	s := newStage(t)
-	s.add("SUNK", 235_000_001, vector{}, vector{4, 0})
-	s.add("LEFT", 235_000_002, vector{0, -15_000}, vector{0, -4})
-	s.add("DARK", 0, vector{-3000, 0}, vector{4, 0})
-	s.add("TWIN", 0, vector{3000, 0}, vector{4, 0})
-	s.add("REAL", 0, vector{3010, 0}, vector{4, 0})
+	s.add("SUNK", 235_000_001, plane.Vector{}, plane.Vector{East: 4, North: 0})
+	s.add("LEFT", 235_000_002, plane.Vector{East: 0, North: -15_000}, plane.Vector{East: 0, North: -4})
+	s.add("DARK", 0, plane.Vector{East: -3000, North: 0}, plane.Vector{East: 4, North: 0})
+	s.add("TWIN", 0, plane.Vector{East: 3000, North: 0}, plane.Vector{East: 4, North: 0})
+	s.add("REAL", 0, plane.Vector{East: 3010, North: 0}, plane.Vector{East: 4, North: 0})
 	s.run(90)
 	for _, id := range []string{"SUNK", "LEFT", "TWIN", "DARK"} {
 		delete(s.tracks, id)
 	}
 	s.run(70)
 	s.expect("lost [SUNK]", "lost [DARK]")
-	s.add("BACK", 235_000_001, vector{400, 0}, vector{4, 0})
+	s.add("BACK", 235_000_001, plane.Vector{East: 400, North: 0}, plane.Vector{East: 4, North: 0})
 	s.run(10)
 	s.expect("lost [SUNK] ended", "lost [DARK]")
 }
 
 func TestATrackThatIsOnlyWideDoesNotStandInForALostVessel(t *testing.T) {
 	s := newStage(t)
-	s.add("DARK", 0, vector{}, vector{4, 0})
-	wide := s.add("WIDE", 0, vector{0, 200}, vector{4, 0})
+	s.add("DARK", 0, plane.Vector{}, plane.Vector{East: 4, North: 0})
+	wide := s.add("WIDE", 0, plane.Vector{East: 0, North: 200}, plane.Vector{East: 4, North: 0})
 	wide.Cov[0], wide.Cov[4] = 100*100, 100*100
 	s.run(90)
 	delete(s.tracks, "DARK")
@@ -403,7 +406,7 @@ func TestATrackThatIsOnlyWideDoesNotStandInForALostVessel(t *testing.T) {
 
 func TestWaterIsBlindOnlyIfNoOtherSiteCoversIt(t *testing.T) {
 	s := newStage(t)
-	s.add("A", 0, vector{}, vector{})
+	s.add("A", 0, plane.Vector{}, plane.Vector{})
 	s.run(10)
 	s.silent["radar-1"] = true
 	s.run(60)
@@ -421,15 +424,15 @@ func TestWaterIsBlindOnlyIfNoOtherSiteCoversIt(t *testing.T) {
 
 func TestOnlyWhatKeepsItsPlaceIsABuoy(t *testing.T) {
 	s := newStage(t, square("range", 1000))
-	s.add("BUOY", 992_350_001, vector{}, vector{})
-	s.add("SLOW", 992_350_002, vector{-600, 200}, vector{0.5, 0})
+	s.add("BUOY", 992_350_001, plane.Vector{}, plane.Vector{})
+	s.add("SLOW", 992_350_002, plane.Vector{East: -600, North: 200}, plane.Vector{East: 0.5, North: 0})
 	s.run(220)
 	s.expect("zone [SLOW]")
 }
 
 func TestAWideEllipseDoesNotMakeABuoyOfAVessel(t *testing.T) {
 	s := newStage(t, square("range", 200))
-	s.add("A", 992_350_001, vector{-400, 0}, vector{5, 0}).Cov = [10]float64{0: 400 * 400, 4: 400 * 400, 7: 9, 9: 9}
+	s.add("A", 992_350_001, plane.Vector{East: -400, North: 0}, plane.Vector{East: 5, North: 0}).Cov = [10]float64{0: 400 * 400, 4: 400 * 400, 7: 9, 9: 9}
 	s.run(90)
 	s.expect("zone [A]")
 }
@@ -437,8 +440,8 @@ func TestAWideEllipseDoesNotMakeABuoyOfAVessel(t *testing.T) {
 func TestASecondGroundingIsAnEmergencyThoughTheShipHasDriftedSinceTheFirst(t *testing.T) {
 	for adriftS, want := range map[int][]string{20: {"distress [A]"}, 90: {"distress [A] ended", "distress [A]"}} {
 		s := newStage(t)
-		ship := s.add("A", 235_000_001, vector{}, vector{})
-		for _, status := range []uint8{statusAground, statusNotUnderCommand, statusAground} {
+		ship := s.add("A", 235_000_001, plane.Vector{}, plane.Vector{})
+		for _, status := range []uint8{plane.StatusAground, plane.StatusNotUnderCommand, plane.StatusAground} {
 			ship.Status = api.Some(status)
 			s.run(adriftS)
 		}
@@ -448,14 +451,14 @@ func TestASecondGroundingIsAnEmergencyThoughTheShipHasDriftedSinceTheFirst(t *te
 
 func TestABroadcastThatACompanionMayHideIsGivenLonger(t *testing.T) {
 	for name, c := range map[string]struct {
-		at, velocity vector
+		at, velocity plane.Vector
 		flags        api.Flags
 		soon         bool
 	}{
-		"alongside": {vector{0, 70}, vector{5, 0}, 0, false},
-		"as unseen": {vector{0, 70}, vector{5, 0}, api.Unconfirmed, true},
-		"well off":  {vector{0, 200}, vector{5, 0}, 0, true},
-		"passing":   {vector{-70, 70}, vector{7, 0}, 0, true},
+		"alongside": {plane.Vector{East: 0, North: 70}, plane.Vector{East: 5, North: 0}, 0, false},
+		"as unseen": {plane.Vector{East: 0, North: 70}, plane.Vector{East: 5, North: 0}, api.Unconfirmed, true},
+		"well off":  {plane.Vector{East: 0, North: 200}, plane.Vector{East: 5, North: 0}, 0, true},
+		"passing":   {plane.Vector{East: -70, North: 70}, plane.Vector{East: 7, North: 0}, 0, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t)
@@ -463,7 +466,7 @@ func TestABroadcastThatACompanionMayHideIsGivenLonger(t *testing.T) {
 				site.ID += "-twin"
 				s.sites = append(s.sites, site)
 			}
-			s.add("A", 235_000_001, vector{}, vector{5, 0}).Flags = unseen
+			s.add("A", 235_000_001, plane.Vector{}, plane.Vector{East: 5, North: 0}).Flags = unseen
 			s.add("B", 235_000_002, c.at, c.velocity).Flags = c.flags
 			if s.run(160); !c.soon {
 				s.expect()
@@ -476,14 +479,14 @@ func TestABroadcastThatACompanionMayHideIsGivenLonger(t *testing.T) {
 
 func TestOnlyTheHullOfAVesselThatIsSeenHidesABroadcast(t *testing.T) {
 	for name, c := range map[string]struct {
-		at   vector
+		at   plane.Vector
 		make func(*api.Track)
 		soon bool
 	}{
-		"astern of a long ship":    {vector{250, 0}, func(b *api.Track) { b.Particulars = &api.Particulars{LengthM: 400} }, false},
-		"far abeam of a long ship": {vector{0, 250}, func(b *api.Track) { b.Particulars = &api.Particulars{LengthM: 400} }, true},
-		"beside a lost track":      {vector{0, 70}, func(b *api.Track) { b.Flags |= api.Coasting }, true},
-		"beside a doubtful track":  {vector{0, 70}, func(b *api.Track) { b.Existence = 0.3 }, true},
+		"astern of a long ship":    {plane.Vector{East: 250, North: 0}, func(b *api.Track) { b.Particulars = &api.Particulars{LengthM: 400} }, false},
+		"far abeam of a long ship": {plane.Vector{East: 0, North: 250}, func(b *api.Track) { b.Particulars = &api.Particulars{LengthM: 400} }, true},
+		"beside a lost track":      {plane.Vector{East: 0, North: 70}, func(b *api.Track) { b.Flags |= api.Coasting }, true},
+		"beside a doubtful track":  {plane.Vector{East: 0, North: 70}, func(b *api.Track) { b.Existence = 0.3 }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t)
@@ -491,8 +494,8 @@ func TestOnlyTheHullOfAVesselThatIsSeenHidesABroadcast(t *testing.T) {
 				site.ID += "-twin"
 				s.sites = append(s.sites, site)
 			}
-			s.add("A", 235_000_001, vector{}, vector{5, 0}).Flags = unseen
-			c.make(s.add("B", 235_000_002, c.at, vector{5, 0}))
+			s.add("A", 235_000_001, plane.Vector{}, plane.Vector{East: 5, North: 0}).Flags = unseen
+			c.make(s.add("B", 235_000_002, c.at, plane.Vector{East: 5, North: 0}))
 			if s.run(70); c.soon {
 				s.expect("spoof [A]")
 			} else {
@@ -505,23 +508,23 @@ func TestOnlyTheHullOfAVesselThatIsSeenHidesABroadcast(t *testing.T) {
 // For one second a beacon's MMSI lay on a track 3 km from it. An alert stays where it was raised.
 func TestABeaconWhoseTrackLeapsGetsAnAlertWhereItIs(t *testing.T) {
 	s := newStage(t)
-	beacon := s.add("A", 970_000_102, vector{3000, 0}, vector{})
+	beacon := s.add("A", 970_000_102, plane.Vector{East: 3000, North: 0}, plane.Vector{})
 	s.run(1)
 	beacon.Lat, beacon.Lon = origin.Lat, origin.Lon
 	s.run(5)
-	if all := s.expect("distress [A]", "distress [A]"); (point{all[1].Lat, all[1].Lon}).distanceM(origin) > 10 {
+	if all := s.expect("distress [A]", "distress [A]"); (plane.Point{Lat: all[1].Lat, Lon: all[1].Lon}).DistanceM(origin) > 10 {
 		t.Errorf("the alerts are %+v", all)
 	}
 }
 
 func TestAgroundIsOnlyACautionIfItWasAlwaysSaidUnderWay(t *testing.T) {
 	s := newStage(t)
-	ship := s.add("A", 235_000_001, vector{}, vector{4.6, 0})
+	ship := s.add("A", 235_000_001, plane.Vector{}, plane.Vector{East: 4.6, North: 0})
 	for _, step := range []struct {
 		status uint8
 		ve     float64
 		want   api.Rank
-	}{{statusAground, 4.6, api.Caution}, {statusAground, 0, api.Caution}, {0, 4.6, api.Caution}, {statusAground, 4.6, api.Emergency}} {
+	}{{plane.StatusAground, 4.6, api.Caution}, {plane.StatusAground, 0, api.Caution}, {0, 4.6, api.Caution}, {plane.StatusAground, 4.6, api.Emergency}} {
 		ship.Status, ship.Ve = api.Some(step.status), step.ve
 		if s.run(3); s.memory.Raised[len(s.memory.Raised)-1].Rank != step.want {
 			t.Fatalf("after %+v the alerts are %+v", step, s.memory.Alerts(Now))
@@ -531,20 +534,20 @@ func TestAgroundIsOnlyACautionIfItWasAlwaysSaidUnderWay(t *testing.T) {
 
 func TestADamagedMessageOrALateCopyIsNoSpoof(t *testing.T) {
 	for name, c := range map[string]struct {
-		off  vector
+		off  plane.Vector
 		once bool
 		want []string
 	}{
-		"one message, far off":      {vector{0, 9000}, true, nil},
-		"copies, three minutes old": {vector{-1080, 0}, false, nil},
-		"a second sender":           {vector{0, 9000}, false, []string{"spoof [B A]"}},
+		"one message, far off":      {plane.Vector{East: 0, North: 9000}, true, nil},
+		"copies, three minutes old": {plane.Vector{East: -1080, North: 0}, false, nil},
+		"a second sender":           {plane.Vector{East: 0, North: 9000}, false, []string{"spoof [B A]"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t)
-			ship := s.add("A", 235_000_001, vector{-180, 0}, vector{6, 0})
+			ship := s.add("A", 235_000_001, plane.Vector{East: -180, North: 0}, plane.Vector{East: 6, North: 0})
 			ship.Sources = ship.Sources[2:]
 			s.run(30)
-			other := s.add("B", ship.MMSI, c.off, vector{6, 0})
+			other := s.add("B", ship.MMSI, c.off, plane.Vector{East: 6, North: 0})
 			ship.Flags, other.Flags, other.Sources = api.MMSIConflict, api.MMSIConflict, other.Sources[2:]
 			for heardMs := s.nowMs + 1000; s.nowMs < heardMs+60_000; {
 				second := s.next()
@@ -560,11 +563,11 @@ func TestADamagedMessageOrALateCopyIsNoSpoof(t *testing.T) {
 
 func TestAFullTableOfConditionsSaysSo(t *testing.T) {
 	second := newStage(t).next()
-	for k := range mostConditions + 1 {
-		second.Calls = append(second.Calls, Call{Caller: Caller{MMSI: uint32(972_000_000 + k), Site: "ais", Lat: 50}, Kind: api.BeaconCall})
+	for k := range conditions.MostConditions + 1 {
+		second.Calls = append(second.Calls, Call{Caller: calls.Caller{MMSI: uint32(972_000_000 + k), Site: "ais", Lat: 50}, Kind: api.BeaconCall})
 	}
 	_, raised := new(Memory).Advance(second)
-	if last := raised[len(raised)-1]; len(raised) != mostConditions+2 || last.Lat != 50 || !strings.Contains(last.Reason, "distress alerts may be missing") {
+	if last := raised[len(raised)-1]; len(raised) != conditions.MostConditions+2 || last.Lat != 50 || !strings.Contains(last.Reason, "distress alerts may be missing") {
 		t.Errorf("the last of %d alerts is %+v", len(raised), last)
 	}
 }

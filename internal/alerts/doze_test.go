@@ -10,6 +10,8 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"coastpic/api"
+	"coastpic/internal/alerts/fleet"
+	"coastpic/internal/alerts/plane"
 	"coastpic/internal/coast"
 	"coastpic/internal/identity"
 )
@@ -24,8 +26,8 @@ type slowSea struct {
 func newSlowSea(seed uint64) *slowSea {
 	s := &slowSea{random: rand.New(rand.NewPCG(seed, 7)), nowMs: startMs}
 	for i := range 120 {
-		at := origin.moved(vector{12_000 * (s.random.Float64() - 0.5), 12_000 * (s.random.Float64() - 0.5)})
-		t := api.Track{ID: fmt.Sprintf("%03d", i), MMSI: 235_000_000 + uint32(i), Existence: 0.99, Status: api.Some[uint8](statusAtAnchor)}
+		at := origin.Moved(plane.Vector{East: 12_000 * (s.random.Float64() - 0.5), North: 12_000 * (s.random.Float64() - 0.5)})
+		t := api.Track{ID: fmt.Sprintf("%03d", i), MMSI: 235_000_000 + uint32(i), Existence: 0.99, Status: api.Some[uint8](plane.StatusAtAnchor)}
 		t.State = api.State{Lat: at.Lat, Lon: at.Lon, Cov: [10]float64{0: 25, 4: 25, 7: 0.01, 9: 0.01}}
 		if i%2 == 0 {
 			t.Ve, t.Vn, t.Status = 6*s.random.NormFloat64(), 6*s.random.NormFloat64(), api.Some[uint8](0)
@@ -42,7 +44,7 @@ func (s *slowSea) next() Second {
 	s.tracks = slices.Clone(s.tracks)
 	for i := range s.tracks {
 		t := &s.tracks[i]
-		at := positionOf(&t.State).moved(velocityOf(&t.State))
+		at := plane.PositionOf(&t.State).Moved(plane.VelocityOf(&t.State))
 		t.Lat, t.Lon = at.Lat, at.Lon
 		if t.SeenMs == 0 || (s.nowMs/1000+int64(i))%30 == 0 {
 			t.SeenMs, t.Sources = s.nowMs, []api.Source{{Site: feed.ID, Label: t.ID, TimeMs: s.nowMs, Weight: 1}}
@@ -60,7 +62,7 @@ func (s *slowSea) next() Second {
 func (s *slowSea) trouble(t, other *api.Track) {
 	switch s.random.IntN(120) {
 	case 0:
-		t.Status = api.Some[uint8](statusAground)
+		t.Status = api.Some[uint8](plane.StatusAground)
 	case 1: // a leap
 		t.Lat += 0.05
 	case 2: // a namesake
@@ -68,7 +70,7 @@ func (s *slowSea) trouble(t, other *api.Track) {
 	case 3, 4: // at anchor, it drags
 		t.Ve, t.Vn = 0.7, 0
 	case 5, 6: // it stops beside another
-		at := positionOf(&other.State).moved(vector{30, 0})
+		at := plane.PositionOf(&other.State).Moved(plane.Vector{East: 30, North: 0})
 		t.Lat, t.Lon, t.Ve, t.Vn = at.Lat, at.Lon, 0, 0
 	}
 }
@@ -90,7 +92,7 @@ func TestVesselsThatDozeRaiseTheAlertsThatTheyWouldAwake(t *testing.T) {
 				t.Fatalf("seed %d: a step has changed the vessels of the one before", seed)
 			}
 			for i, v := range awake.Vessels {
-				v.Doze = doze{}
+				v.Doze = fleet.Doze{}
 				if slices.Contains(before.Vessels, dozing.Vessels[i]) {
 					dozed++
 				}

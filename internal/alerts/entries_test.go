@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/alerts/book"
+	"coastpic/internal/alerts/plane"
 	"coastpic/internal/known"
 )
 
@@ -43,7 +45,7 @@ func redrawLongAgo(t *testing.T) (s *stage, old string) {
 	s = newStage(t)
 	s.do(api.PutZone, api.Operation{Zone: new(square("range", 100))})
 	old = s.do(api.PutZone, api.Operation{Zone: new(square("range", 200))})
-	for i := range mostSpent + 1 {
+	for i := range book.MostSpent + 1 {
 		s.acts = append(s.acts, api.Act{ID: fmt.Sprint(i), Kind: api.PutZone, EffectMs: s.nowMs, Operation: api.Operation{Zone: new(square("busy", 100))}})
 	}
 	s.run(1)
@@ -90,10 +92,10 @@ func TestTheFirstVersionsNotesStandAsTheyDid(t *testing.T) {
 	}
 	s := newStage(t)
 	s.memory, s.twin = h.Resume(s.nowMs), h.Resume(s.nowMs)
-	s.add("A", 0, vector{}, vector{})
+	s.add("A", 0, plane.Vector{}, plane.Vector{})
 	s.run(1)
 	s.expectNote("A", Now, "A", "one\ntwo")
-	s.add("B", 0, vector{100, 0}, vector{})
+	s.add("B", 0, plane.Vector{East: 100, North: 0}, plane.Vector{})
 	s.do(api.Undo, api.Operation{Undoes: "3"})
 	s.expectNote("A", Now, "A", "draft")
 	s.expectNote("B", Now, "B", "two")

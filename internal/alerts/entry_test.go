@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"coastpic/api"
+	"coastpic/internal/alerts/plane"
 	"coastpic/internal/coast"
 )
 
 func TestADarkCraftThatIsFirstSeenInsideAZoneRaisesAnAlertThoughItLeavesAtOnce(t *testing.T) {
 	s := newStage(t, square("berth", 40))
-	s.add("A", 0, vector{-10, 0}, vector{15, 0})
+	s.add("A", 0, plane.Vector{East: -10, North: 0}, plane.Vector{East: 15, North: 0})
 	s.run(10)
 	s.expect("zone [A]")
 }
@@ -26,7 +27,7 @@ func TestZonesThatHoldEveryVesselNeitherStopTheWatchNorHideAnEntry(t *testing.T)
 		}
 		s, quickest := newStage(t, zones...), time.Hour
 		for k := range 12_000 {
-			s.add(fmt.Sprint(k), uint32(235_000_000+k), vector{float64(k%110*300 - 15_900), float64(k/110*300 - 15_900)}, vector{})
+			s.add(fmt.Sprint(k), uint32(235_000_000+k), plane.Vector{East: float64(k%110*300 - 15_900), North: float64(k/110*300 - 15_900)}, plane.Vector{})
 		}
 		for range 3 {
 			second, began := s.next(), time.Now()
@@ -46,8 +47,8 @@ func TestZonesThatHoldEveryVesselNeitherStopTheWatchNorHideAnEntry(t *testing.T)
 // A craft in a zone is lost beside a boat that lies on its edge, and the boat's track lists its id.
 func TestAnAlertOfALostNeighbourDoesNotHideAnEntry(t *testing.T) {
 	s := newStage(t, square("range", 400))
-	s.add("A", 0, vector{190, 0}, vector{})
-	boat := s.add("B", 0, vector{210, 0}, vector{})
+	s.add("A", 0, plane.Vector{East: 190, North: 0}, plane.Vector{})
+	boat := s.add("B", 0, plane.Vector{East: 210, North: 0}, plane.Vector{})
 	s.run(30)
 	delete(s.tracks, "A")
 	boat.Was = []string{"A"}
@@ -61,7 +62,7 @@ func TestAZoneThatIsCrossedInAnOutageRaisesAnAlert(t *testing.T) {
 	for _, outageS := range []int{60, 600} {
 		for _, watchRuns := range []bool{false, true} {
 			s := newStage(t, square("range", 200))
-			ships := []*api.Track{s.add("A", 235_000_001, vector{-400, 0}, vector{10, 0}), s.add("B", 235_000_002, vector{-400, 600}, vector{10, 0})}
+			ships := []*api.Track{s.add("A", 235_000_001, plane.Vector{East: -400, North: 0}, plane.Vector{East: 10, North: 0}), s.add("B", 235_000_002, plane.Vector{East: -400, North: 600}, plane.Vector{East: 10, North: 0})}
 			s.run(20)
 			clear(s.tracks)
 			if s.silent = (map[string]bool{"radar-1": true, "radar-2": true, "ais": true}); watchRuns {
@@ -70,7 +71,7 @@ func TestAZoneThatIsCrossedInAnOutageRaisesAnAlert(t *testing.T) {
 				s.nowMs += 1000 * int64(outageS)
 			}
 			for _, ship := range ships {
-				at := positionOf(&ship.State).moved(vector{10 * float64(outageS), 0})
+				at := plane.PositionOf(&ship.State).Moved(plane.Vector{East: 10 * float64(outageS), North: 0})
 				ship.Lat, ship.Lon, s.tracks[ship.ID] = at.Lat, at.Lon, ship
 			}
 			clear(s.silent)
@@ -84,11 +85,11 @@ func TestAZoneThatIsCrossedInAnOutageRaisesAnAlert(t *testing.T) {
 func TestAZoneThatADarkBoatCrossesInAGapRaisesAnAlert(t *testing.T) {
 	for northM, want := range map[float64]int{0: 1, 600: 0} {
 		s := newStage(t, square("range", 200))
-		s.add("A", 0, vector{-800, northM}, vector{10, 0})
+		s.add("A", 0, plane.Vector{East: -800, North: northM}, plane.Vector{East: 10, North: 0})
 		s.run(60)
 		delete(s.tracks, "A")
 		s.run(45)
-		boat := s.add("B", 0, vector{250, northM}, vector{10, 0})
+		boat := s.add("B", 0, plane.Vector{East: 250, North: northM}, plane.Vector{East: 10, North: 0})
 		s.run(5)
 		boat.MaybeWas = []string{"A"}
 		if s.run(20); len(s.raised(api.AlertZone)) != want {

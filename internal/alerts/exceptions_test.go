@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/alerts/calls"
+	"coastpic/internal/alerts/plane"
 )
 
 // These hold each exception to an alert as narrow as the guide states it.
@@ -20,19 +22,19 @@ func TestAShipThatRunsDownALoneStoppedOneRaisesAnAlert(t *testing.T) {
 	for seed := range uint64(30) {
 		r, s := rand.New(rand.NewPCG(seed, 0)), newStage(t)
 		sin, cos := math.Sincos(2 * math.Pi * r.Float64())
-		velocity, status := vector{sin, cos}.times(1.6+5*r.Float64()), []uint8{0, 1, 2, 5, 7}[seed%5]
-		s.add("A", 235_000_001, vector{}, vector{}).Status = api.Some(status)
-		s.add("B", 235_000_002, velocity.times(-60), velocity)
+		velocity, status := plane.Vector{East: sin, North: cos}.Times(1.6+5*r.Float64()), []uint8{0, 1, 2, 5, 7}[seed%5]
+		s.add("A", 235_000_001, plane.Vector{}, plane.Vector{}).Status = api.Some(status)
+		s.add("B", 235_000_002, velocity.Times(-60), velocity)
 		if s.run(30); len(s.raised(api.AlertCollision)) != 1 {
-			t.Errorf("seed %d: 30 s before it hits a ship of status %d at %.1f m/s, there is no alert", seed, status, velocity.length())
+			t.Errorf("seed %d: 30 s before it hits a ship of status %d at %.1f m/s, there is no alert", seed, status, velocity.Length())
 		}
 	}
 }
 
 func TestABoatThatSlowsToComeAlongsideRaisesNothing(t *testing.T) {
 	s := newStage(t)
-	s.add("A", 235_000_001, vector{}, vector{})
-	boat := s.add("B", 235_000_002, vector{-560, 10}, vector{5, 0})
+	s.add("A", 235_000_001, plane.Vector{}, plane.Vector{})
+	boat := s.add("B", 235_000_002, plane.Vector{East: -560, North: 10}, plane.Vector{East: 5, North: 0})
 	for s.run(40); boat.Ve > 0; boat.Ve -= 0.035 {
 		s.run(1)
 	}
@@ -42,8 +44,8 @@ func TestABoatThatSlowsToComeAlongsideRaisesNothing(t *testing.T) {
 func TestAClosePassThatIsSeenLateRaisesAnAlert(t *testing.T) {
 	for _, mmsi := range []uint32{0, 235_000_002} {
 		s := newStage(t)
-		s.add("A", 235_000_001, vector{-56, 0}, vector{4, 0})
-		s.add("B", mmsi, vector{210, 38}, vector{-15, 0})
+		s.add("A", 235_000_001, plane.Vector{East: -56, North: 0}, plane.Vector{East: 4, North: 0})
+		s.add("B", mmsi, plane.Vector{East: 210, North: 38}, plane.Vector{East: -15, North: 0})
 		s.run(10)
 		s.expect("collision [A B]")
 	}
@@ -53,11 +55,11 @@ func TestAStoppedShipThatVanishesIsLostUnlessItIsBerthed(t *testing.T) {
 	for name, c := range map[string]struct {
 		status           uint8
 		neighbours, lost int
-	}{"stopped": {0, 0, 1}, "at anchor": {statusAtAnchor, 0, 1}, "moored": {statusMoored, 0, 0}, "in a harbour": {0, 2, 0}} {
+	}{"stopped": {0, 0, 1}, "at anchor": {plane.StatusAtAnchor, 0, 1}, "moored": {plane.StatusMoored, 0, 0}, "in a harbour": {0, 2, 0}} {
 		s := newStage(t)
-		s.add("A", 235_000_001, vector{}, vector{}).Status = api.Some(c.status)
+		s.add("A", 235_000_001, plane.Vector{}, plane.Vector{}).Status = api.Some(c.status)
 		for k := range c.neighbours {
-			s.add(fmt.Sprint("N", k), uint32(235_000_002+k), vector{200, 100 * float64(k)}, vector{})
+			s.add(fmt.Sprint("N", k), uint32(235_000_002+k), plane.Vector{East: 200, North: 100 * float64(k)}, plane.Vector{})
 		}
 		s.run(20)
 		delete(s.tracks, "A")
@@ -69,7 +71,7 @@ func TestAStoppedShipThatVanishesIsLostUnlessItIsBerthed(t *testing.T) {
 
 func TestAnAnchorThatNeverHoldsRaisesAnAlert(t *testing.T) {
 	s := newStage(t)
-	s.add("A", 235_000_001, vector{}, vector{1, 0}).Status = api.Some[uint8](statusAtAnchor)
+	s.add("A", 235_000_001, plane.Vector{}, plane.Vector{East: 1, North: 0}).Status = api.Some[uint8](plane.StatusAtAnchor)
 	s.run(330)
 	s.expect("anchor [A]")
 }
@@ -89,7 +91,7 @@ func TestRemovedSitesHideNoFailureOfAnother(t *testing.T) {
 
 func TestASwitchOffDuringAnOutageIsRaisedOnceTheReceiverIsBack(t *testing.T) {
 	s := newStage(t)
-	ship := s.add("A", 235_000_001, vector{}, vector{3, 0})
+	ship := s.add("A", 235_000_001, plane.Vector{}, plane.Vector{East: 3, North: 0})
 	s.run(20)
 	s.silent["ais"] = true
 	switchOff(ship)
@@ -105,13 +107,15 @@ func TestEachPartOfACrowdThatPartsHasAnAlertWhereItIs(t *testing.T) {
 	s := newStage(t)
 	for k := range 72 {
 		side := float64(k%12/6*2 - 1)
-		s.add(fmt.Sprintf("B%02d", k), uint32(236_000_000+k), vector{float64(k % 12 * 160), float64(k / 12 * -160)}, vector{16 * side, 0})
+		s.add(fmt.Sprintf("B%02d", k), uint32(236_000_000+k), plane.Vector{East: float64(k % 12 * 160), North: float64(k / 12 * -160)}, plane.Vector{East: 16 * side, North: 0})
 	}
 	s.run(80)
 	s.tracks["B00"].Vn, s.tracks["B11"].Vn = -4, -4
 	s.run(20)
 	for _, id := range []string{"B00", "B11"} {
-		isNear := func(a api.Alert) bool { return latestPlace(&a).distanceM(positionOf(&s.tracks[id].State)) < 1000 }
+		isNear := func(a api.Alert) bool {
+			return calls.LatestPlace(&a).DistanceM(plane.PositionOf(&s.tracks[id].State)) < 1000
+		}
 		if all := s.raised(api.AlertCollision); !slices.ContainsFunc(all, isNear) {
 			t.Errorf("no alert lies near %s: %+v", id, all)
 		}
@@ -122,8 +126,8 @@ func TestANamesakeThatComesBackFromAGapIsNotTakenForALostShip(t *testing.T) {
 	for _, gapS := range []int{5, 310} {
 		for _, backAs := range []string{"B", "C"} {
 			s := newStage(t)
-			s.add("A", 123_456_789, vector{}, vector{0, 3}).Flags = api.MMSIConflict
-			other := s.add("B", 123_456_789, vector{2000, 0}, vector{0, -1})
+			s.add("A", 123_456_789, plane.Vector{}, plane.Vector{East: 0, North: 3}).Flags = api.MMSIConflict
+			other := s.add("B", 123_456_789, plane.Vector{East: 2000, North: 0}, plane.Vector{East: 0, North: -1})
 			other.Flags = api.MMSIConflict
 			s.run(20)
 			s.do(api.PutNote, api.Operation{Tracks: []api.Sighting{{ID: "A", MMSI: other.MMSI, SeenMs: s.nowMs}}, Text: "smuggler"})
@@ -154,10 +158,10 @@ func TestBerthsExcuseNoCollision(t *testing.T) {
 		"one passes a dark boat clear": {0, 5, 0, 35, 0},
 	} {
 		s := newStage(t)
-		s.add("A", 235_000_001, vector{-70 * c.speedMps, 0}, vector{c.speedMps, 0})
-		s.add("B", c.mmsi, vector{-70 * c.otherMps, c.offM}, vector{c.otherMps, 0})
+		s.add("A", 235_000_001, plane.Vector{East: -70 * c.speedMps, North: 0}, plane.Vector{East: c.speedMps, North: 0})
+		s.add("B", c.mmsi, plane.Vector{East: -70 * c.otherMps, North: c.offM}, plane.Vector{East: c.otherMps, North: 0})
 		for k := range 2 {
-			s.add(fmt.Sprint("N", k), uint32(235_000_003+k), vector{100 * float64(k), -200}, vector{})
+			s.add(fmt.Sprint("N", k), uint32(235_000_003+k), plane.Vector{East: 100 * float64(k), North: -200}, plane.Vector{})
 		}
 		if s.run(40); len(s.raised(api.AlertCollision)) != c.alerts {
 			t.Errorf("%s: the alerts are %+v", name, s.raised(api.AlertCollision))

@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/alerts/calls"
+	"coastpic/internal/alerts/conditions"
+	"coastpic/internal/alerts/plane"
 )
 
 // Each second brings more callers from one site. Those that call by their status go on doing so.
@@ -17,9 +20,9 @@ func TestEachCallerOfAFloodRaisesOneAlertAndEndsNoneFromBefore(t *testing.T) {
 			second := s.next()
 			second.TimeMs += 1000 * int64(step)
 			for k := range each * (step + 1) {
-				call := Call{Caller: Caller{MMSI: uint32(235_000_000 + k), Site: "ais", Lat: 50}, TimeMs: second.TimeMs, Kind: api.DSCCall}
+				call := Call{Caller: calls.Caller{MMSI: uint32(235_000_000 + k), Site: "ais", Lat: 50}, TimeMs: second.TimeMs, Kind: api.DSCCall}
 				if byStatus {
-					call.Kind, call.Label, call.Status = "", fmt.Sprint(k), api.Some[uint8](statusBeaconActive)
+					call.Kind, call.Label, call.Status = "", fmt.Sprint(k), api.Some[uint8](plane.StatusBeaconActive)
 				}
 				if byStatus || k >= each*step {
 					second.Calls = append(second.Calls, call)
@@ -32,7 +35,7 @@ func TestEachCallerOfAFloodRaisesOneAlertAndEndsNoneFromBefore(t *testing.T) {
 				case a.Caller == nil:
 				case a.EndedMs == 0:
 					raised[a.Caller.MMSI]++
-				case a.Caller.MMSI < 235_000_000+mostConditions:
+				case a.Caller.MMSI < 235_000_000+conditions.MostConditions:
 					t.Fatalf("the flood has ended %+v", a)
 				}
 			}
@@ -42,7 +45,7 @@ func TestEachCallerOfAFloodRaisesOneAlertAndEndsNoneFromBefore(t *testing.T) {
 				t.Fatalf("by status: %v. Caller %d has had %d alerts", byStatus, k, count)
 			}
 		}
-		if len(memory.Conditions) > mostConditions+mostSurplus+1 {
+		if len(memory.Conditions) > conditions.MostConditions+conditions.MostSurplus+1 {
 			t.Errorf("by status: %v. %d conditions are followed", byStatus, len(memory.Conditions))
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/alerts/calls"
+	"coastpic/internal/alerts/conditions"
 )
 
 // floodWatch checks after each step that every call which has been raised is listed, or held by an open alert.
@@ -54,11 +56,11 @@ func (w *floodWatch) openFolds() []api.Alert {
 	})
 }
 
-func callers(site string, first, count int) (calls []Call) {
+func callers(site string, first, count int) (standing []Call) {
 	for k := first; k < first+count; k++ {
-		calls = append(calls, Call{Caller: Caller{MMSI: uint32(235_000_000 + k), Site: site, Lat: 50}, Kind: api.DSCCall, Text: fmt.Sprint(k)})
+		standing = append(standing, Call{Caller: calls.Caller{MMSI: uint32(235_000_000 + k), Site: site, Lat: 50}, Kind: api.DSCCall, Text: fmt.Sprint(k)})
 	}
-	return calls
+	return standing
 }
 
 func TestAnOpenAlertHoldsEveryCallThatAFloodEndsOrPushesOffTheList(t *testing.T) {
@@ -94,18 +96,18 @@ func TestAnAcknowledgementCoversNoCallThatIsFoldedLater(t *testing.T) {
 		id := w.openFolds()[0].ID
 		w.acts = []api.Act{{ID: id, Kind: api.Acknowledge, EffectMs: w.nowMs + 1000, Operation: api.Operation{Alert: id}}}
 	}
-	if open := len(w.memory.Conditions); open != mostQuarantined+1 {
+	if open := len(w.memory.Conditions); open != conditions.MostQuarantined+1 {
 		t.Errorf("a quarantined site has %d open alerts", open)
 	}
 }
 
 func TestACallAmidAFloodIsNotFoldedOnceAnotherSiteHasHeardIt(t *testing.T) {
 	w := floodWatch{stage: newStage(t)}
-	w.step(1000, callers("ais", 0, mostConditions+1)...)
-	w.step(1000, callers("radar-1", mostConditions, 1)...)
-	w.step(1000, callers("ais", 30_000, 2*mostSurplus)...)
+	w.step(1000, callers("ais", 0, conditions.MostConditions+1)...)
+	w.step(1000, callers("radar-1", conditions.MostConditions, 1)...)
+	w.step(1000, callers("ais", 30_000, 2*conditions.MostSurplus)...)
 	if !slices.ContainsFunc(w.memory.LatestAlerts(), func(a api.Alert) bool {
-		return a.Caller != nil && a.Caller.MMSI == 235_000_000+mostConditions && a.EndedMs == 0
+		return a.Caller != nil && a.Caller.MMSI == 235_000_000+conditions.MostConditions && a.EndedMs == 0
 	}) {
 		t.Error("the call has no open alert")
 	}
@@ -134,7 +136,7 @@ func TestAQuarantinedSitesSafetyTextsLeaveRoomForItsCalls(t *testing.T) {
 			calls[i].Kind = api.SafetyText
 		}
 	}
-	if w.step(1000, calls...); len(w.memory.Raised) > mostQuarantined || len(w.openFolds()) > 0 {
+	if w.step(1000, calls...); len(w.memory.Raised) > conditions.MostQuarantined || len(w.openFolds()) > 0 {
 		t.Errorf("there are %d alerts, with the folds %+v", len(w.memory.Raised), w.openFolds())
 	}
 }

@@ -8,14 +8,15 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"coastpic/api"
+	"coastpic/internal/alerts/plane"
 )
 
 func TestAHandoverKeepsOpenAlertsNotesAndLostVessels(t *testing.T) {
 	s := newStage(t, square("range", 400))
-	dragging := s.add("A", 235_000_001, vector{}, vector{})
-	dragging.Status = api.Some[uint8](statusAtAnchor)
-	silent := s.add("B", 235_000_002, vector{0, 2000}, vector{2, 0})
-	s.add("C", 235_000_003, vector{0, 4000}, vector{4, 0})
+	dragging := s.add("A", 235_000_001, plane.Vector{}, plane.Vector{})
+	dragging.Status = api.Some[uint8](plane.StatusAtAnchor)
+	silent := s.add("B", 235_000_002, plane.Vector{East: 0, North: 2000}, plane.Vector{East: 2, North: 0})
+	s.add("C", 235_000_003, plane.Vector{East: 0, North: 4000}, plane.Vector{East: 4, North: 0})
 	s.run(60)
 	s.write("B", "suspect")
 	switchOff(silent)
@@ -45,7 +46,7 @@ func TestAHandoverKeepsOpenAlertsNotesAndLostVessels(t *testing.T) {
 // New rules give a vessel near a border another id, and list the former one. A handover has no record of a dark vessel.
 func TestAnAlertAndANoteFollowADarkVesselThatNewRulesRename(t *testing.T) {
 	s := newStage(t, square("range", 400))
-	s.add("A", 0, vector{}, vector{})
+	s.add("A", 0, plane.Vector{}, plane.Vector{})
 	s.run(20)
 	s.write("A", "suspect")
 	handover := s.memory.Handover(func(_, _ float64) bool { return true })
@@ -60,7 +61,7 @@ func TestAnAlertAndANoteFollowADarkVesselThatNewRulesRename(t *testing.T) {
 
 func TestAHandoverKeepsTheFormerIDsOfAVesselWithoutANote(t *testing.T) {
 	s := newStage(t)
-	s.add("A", 0, vector{}, vector{})
+	s.add("A", 0, plane.Vector{}, plane.Vector{})
 	s.run(20)
 	s.rename("A", "B")
 	s.run(100)

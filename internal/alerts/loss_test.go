@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/alerts/plane"
 )
 
 func TestAFastCraftIsNotLostIfAnotherAsFastBeganBesideIt(t *testing.T) {
@@ -19,9 +20,9 @@ func TestAFastCraftIsNotLostIfAnotherAsFastBeganBesideIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t)
-			s.add("A", 0, vector{-1800, 0}, vector{18, 0})
+			s.add("A", 0, plane.Vector{East: -1800, North: 0}, plane.Vector{East: 18, North: 0})
 			s.run(100)
-			s.add("B", 0, vector{0, c.asideM}, vector{0, c.speedMps})
+			s.add("B", 0, plane.Vector{East: 0, North: c.asideM}, plane.Vector{East: 0, North: c.speedMps})
 			s.run(10)
 			delete(s.tracks, "A")
 			s.run(60)
@@ -36,7 +37,7 @@ func TestASitesBreakOnlyDelaysALoss(t *testing.T) {
 			for afterS := 9; afterS < 60; afterS += 12 {
 				t.Run(fmt.Sprint(silent, mmsi, afterS), func(t *testing.T) {
 					s := newStage(t)
-					s.add("A", mmsi, vector{}, vector{5, 0})
+					s.add("A", mmsi, plane.Vector{}, plane.Vector{East: 5, North: 0})
 					s.run(100)
 					delete(s.tracks, "A")
 					s.run(afterS)
@@ -60,7 +61,7 @@ func TestASecondReceiverTellsOfASwitchOffWhenTheNearestDies(t *testing.T) {
 	further := s.sites[2]
 	further.ID, further.RangeM = "further", 10_000
 	s.sites = append(s.sites, further)
-	ship := s.add("A", 235000001, vector{}, vector{5, 0})
+	ship := s.add("A", 235000001, plane.Vector{}, plane.Vector{East: 5, North: 0})
 	ship.Sources = append(ship.Sources, api.Source{Site: "further", Label: "A"})
 	s.run(60)
 	switchOff(ship)
@@ -77,7 +78,7 @@ func TestASiteThatOnlyPassedOnADeadOnesShipsAccusesNone(t *testing.T) {
 		relay.ID, relay.RangeM = "relay", rangeM
 		s.sites = append(s.sites, relay)
 		for i := range 8 {
-			ship := s.add(fmt.Sprint(i), 235000001+uint32(i), vector{0, float64(500 * i)}, vector{5, 0})
+			ship := s.add(fmt.Sprint(i), 235000001+uint32(i), plane.Vector{East: 0, North: float64(500 * i)}, plane.Vector{East: 5, North: 0})
 			ship.Sources = append(ship.Sources, api.Source{Site: "relay", Label: ship.ID})
 		}
 		s.run(60)
@@ -131,7 +132,7 @@ func TestASunkenVesselIsLostHoweverItsTrackFades(t *testing.T) {
 			s := newStage(t)
 			s.sites = append(s.sites, Site{Site: s.sites[0].Site})
 			s.sites[3].ID, s.sites[3].RangeM = "far", 1000
-			s.add("A", c.mmsi, vector{}, vector{3, 0})
+			s.add("A", c.mmsi, plane.Vector{}, plane.Vector{East: 3, North: 0})
 			s.run(100)
 			fade(s, 55, func(second int, t *api.Track) { c.change(s, second, t) })
 			if count := countOf(s, api.AlertLost); count != c.want {
@@ -143,8 +144,8 @@ func TestASunkenVesselIsLostHoweverItsTrackFades(t *testing.T) {
 
 func TestAShipThatFadesIntoAnotherOfAnotherNameIsLost(t *testing.T) {
 	s := newStage(t)
-	s.add("A", 235000001, vector{}, vector{3, 0})
-	other := s.add("B", 235000002, vector{0, 400}, vector{3, 0})
+	s.add("A", 235000001, plane.Vector{}, plane.Vector{East: 3, North: 0})
+	other := s.add("B", 235000002, plane.Vector{East: 0, North: 400}, plane.Vector{East: 3, North: 0})
 	s.run(100)
 	fade(s, 30, func(int, *api.Track) {})
 	delete(s.tracks, "A")
@@ -155,15 +156,15 @@ func TestAShipThatFadesIntoAnotherOfAnotherNameIsLost(t *testing.T) {
 
 func TestADarkBoatThatFadesIntoANeighbourIsLostUnlessItSailedThere(t *testing.T) {
 	for name, c := range map[string]struct {
-		at, velocity vector
+		at, velocity plane.Vector
 		want         []string
 	}{
-		"a moored one, off its course": {vector{360, 200}, vector{}, []string{"lost [A]"}},
-		"one on its course":            {vector{0, 10}, vector{3, 0}, nil},
+		"a moored one, off its course": {plane.Vector{East: 360, North: 200}, plane.Vector{}, []string{"lost [A]"}},
+		"one on its course":            {plane.Vector{East: 0, North: 10}, plane.Vector{East: 3, North: 0}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t)
-			s.add("A", 0, vector{}, vector{3, 0})
+			s.add("A", 0, plane.Vector{}, plane.Vector{East: 3, North: 0})
 			other := s.add("B", 0, c.at, c.velocity)
 			s.run(100)
 			fade(s, 20, func(int, *api.Track) {})
@@ -177,11 +178,11 @@ func TestADarkBoatThatFadesIntoANeighbourIsLostUnlessItSailedThere(t *testing.T)
 
 func TestAVagueTrackOfClutterStandsInForNoMissingBoat(t *testing.T) {
 	s := newStage(t)
-	s.add("A", 0, vector{}, vector{3, 0})
+	s.add("A", 0, plane.Vector{}, plane.Vector{East: 3, North: 0})
 	s.run(100)
 	delete(s.tracks, "A")
 	s.run(35)
-	clutter := s.add("B", 0, vector{405, 150}, vector{0, 5})
+	clutter := s.add("B", 0, plane.Vector{East: 405, North: 150}, plane.Vector{East: 0, North: 5})
 	clutter.Existence, clutter.Cov = 0.2, [10]float64{0: 40_000, 4: 40_000, 7: 25, 9: 25}
 	s.run(20)
 	s.expect("lost [A]")

@@ -5,14 +5,15 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/alerts/plane"
 	"coastpic/internal/identity"
 )
 
 func TestALostVesselStaysFindable(t *testing.T) {
 	s := newStage(t)
-	ship := s.add("A", 235_000_001, vector{}, vector{4, 0})
+	ship := s.add("A", 235_000_001, plane.Vector{}, plane.Vector{East: 4, North: 0})
 	ship.Particulars = &api.Particulars{Name: "Grey Heron"}
-	s.add("SPRAY", 0, vector{5000, 0}, vector{})
+	s.add("SPRAY", 0, plane.Vector{East: 5000, North: 0}, plane.Vector{})
 	s.run(5)
 	s.rename("A", "B")
 	s.run(5)
@@ -36,8 +37,8 @@ func TestALostVesselStaysFindable(t *testing.T) {
 func TestAVesselWhoseTrackRunsIntoAnothersUnmeasuredIsLost(t *testing.T) {
 	for _, byHand := range []bool{false, true} {
 		s := newStage(t)
-		s.add("A", 0, vector{}, vector{})
-		s.add("B", 0, vector{30, 0}, vector{})
+		s.add("A", 0, plane.Vector{}, plane.Vector{})
+		s.add("B", 0, plane.Vector{East: 30, North: 0}, plane.Vector{})
 		s.run(30)
 		second := s.next()
 		second.TimeMs, second.Tracks = second.TimeMs+8000, second.Tracks[:1]
@@ -51,7 +52,7 @@ func TestAVesselWhoseTrackRunsIntoAnothersUnmeasuredIsLost(t *testing.T) {
 
 func TestAVesselThatIsKnownAgainOnlyByItsMotionIsUnconfirmed(t *testing.T) {
 	s := newStage(t)
-	s.add("A", 0, vector{}, vector{5, 0})
+	s.add("A", 0, plane.Vector{}, plane.Vector{East: 5, North: 0})
 	s.run(29)
 	s.do(api.PutNote, api.Operation{Text: "no lights", Tracks: []api.Sighting{{ID: "A"}}})
 	if found, _ := s.twin.Identify("A"); found.Unconfirmed {
@@ -59,7 +60,7 @@ func TestAVesselThatIsKnownAgainOnlyByItsMotionIsUnconfirmed(t *testing.T) {
 	}
 	clear(s.tracks)
 	s.run(60)
-	s.add("B", 0, vector{450, 0}, vector{5, 0}).MaybeWas = []string{"A"}
+	s.add("B", 0, plane.Vector{East: 450, North: 0}, plane.Vector{East: 5, North: 0}).MaybeWas = []string{"A"}
 	s.run(20)
 	found, _ := s.twin.Identify("A")
 	if note, _ := s.twin.NoteOn("B", Now); found.ID != "B" || !found.Unconfirmed || !note.Unconfirmed {
@@ -69,15 +70,15 @@ func TestAVesselThatIsKnownAgainOnlyByItsMotionIsUnconfirmed(t *testing.T) {
 
 func TestANoteThatIsConfirmedLaterWasStillUnconfirmedBefore(t *testing.T) {
 	s := newStage(t)
-	s.add("A", 235000001, vector{}, vector{5, 0})
+	s.add("A", 235000001, plane.Vector{}, plane.Vector{East: 5, North: 0})
 	s.run(29)
 	s.do(api.PutNote, api.Operation{Text: "boarded", Tracks: []api.Sighting{{ID: "A"}}})
 	clear(s.tracks)
 	s.run(60)
-	s.add("B", 0, vector{450, 0}, vector{5, 0}).MaybeWas = []string{"A"}
+	s.add("B", 0, plane.Vector{East: 450, North: 0}, plane.Vector{East: 5, North: 0}).MaybeWas = []string{"A"}
 	s.run(20)
 	darkMs := s.twin.TimeMs
-	s.add("B", 235000001, vector{550, 0}, vector{5, 0})
+	s.add("B", 235000001, plane.Vector{East: 550, North: 0}, plane.Vector{East: 5, North: 0})
 	s.run(5)
 	for atMs, unconfirmed := range map[int64]bool{darkMs - 40_000: false, darkMs: true, Now: false} {
 		if notes := s.twin.Notes(atMs); len(notes) != 1 || notes[0].Unconfirmed != unconfirmed {
@@ -98,7 +99,7 @@ func TestAWholeCoastThatIsLostIsRememberedOrAnAlertSaysThatItIsNot(t *testing.T)
 	for _, count := range []int{12_000, 42_000} {
 		s := newStage(t)
 		for k := range count {
-			s.add(fmt.Sprint("V", k), 235_000_001+uint32(k), vector{float64(k % 200 * 900), float64(k / 200 * 900)}, vector{})
+			s.add(fmt.Sprint("V", k), 235_000_001+uint32(k), plane.Vector{East: float64(k % 200 * 900), North: float64(k / 200 * 900)}, plane.Vector{})
 		}
 		for range 2 {
 			s.memory, _ = s.memory.Advance(s.next())

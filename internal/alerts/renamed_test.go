@@ -3,17 +3,19 @@ package alerts
 import (
 	"maps"
 	"testing"
+
+	"coastpic/internal/alerts/plane"
 )
 
 func TestAFormerIdLeadsToThePresentOneUnlessItIsInUse(t *testing.T) {
 	s := newStage(t)
-	s.add("A", 235_000_001, vector{}, vector{4, 0})
+	s.add("A", 235_000_001, plane.Vector{}, plane.Vector{East: 4, North: 0})
 	s.run(5)
 	for _, ids := range [][2]string{{"A", "B"}, {"B", "C"}} {
 		s.rename(ids[0], ids[1])
 		s.run(1)
 	}
-	s.add("B", 235_000_002, vector{5000, 0}, vector{4, 0})
+	s.add("B", 235_000_002, plane.Vector{East: 5000, North: 0}, plane.Vector{East: 4, North: 0})
 	s.run(1)
 	if got := s.memory.Renamed(Now); !maps.Equal(got, map[string]string{"A": "C"}) {
 		t.Errorf("got %v", got)
@@ -22,8 +24,8 @@ func TestAFormerIdLeadsToThePresentOneUnlessItIsInUse(t *testing.T) {
 
 func TestAReplayDoesNotMarkTheNeighbourThatAVesselLaterMergedInto(t *testing.T) {
 	s := newStage(t)
-	s.add("A", 0, vector{}, vector{4, 0})
-	neighbour := s.add("B", 0, vector{0, 60}, vector{4, 0})
+	s.add("A", 0, plane.Vector{}, plane.Vector{East: 4, North: 0})
+	neighbour := s.add("B", 0, plane.Vector{East: 0, North: 60}, plane.Vector{East: 4, North: 0})
 	s.run(30)
 	apartMs := s.memory.TimeMs
 	delete(s.tracks, "A")
@@ -40,7 +42,7 @@ func TestAReplayDoesNotMarkTheNeighbourThatAVesselLaterMergedInto(t *testing.T) 
 // The ship has switched off, and is then hidden for some seconds, in which a dark boat beside it lists its id.
 func TestAVesselThatIsShownAgainTakesItsPastBackFromTheNeighbourThatListedIt(t *testing.T) {
 	s := newStage(t)
-	ship, boat := s.add("A", 235_000_001, vector{}, vector{4, 0}), s.add("B", 0, vector{0, 15}, vector{4, 0})
+	ship, boat := s.add("A", 235_000_001, plane.Vector{}, plane.Vector{East: 4, North: 0}), s.add("B", 0, plane.Vector{East: 0, North: 15}, plane.Vector{East: 4, North: 0})
 	s.run(30)
 	s.write("A", "boarded")
 	switchOff(ship)
@@ -57,15 +59,15 @@ func TestAVesselThatIsShownAgainTakesItsPastBackFromTheNeighbourThatListedIt(t *
 
 func TestANoteGoesWithACraftThatComesOutOfAShipsTrackUnderANewID(t *testing.T) {
 	s := newStage(t)
-	s.add("A", 0, vector{0, 30}, vector{4, 0})
-	ship := s.add("B", 235_000_001, vector{}, vector{4, 0})
+	s.add("A", 0, plane.Vector{East: 0, North: 30}, plane.Vector{East: 4, North: 0})
+	ship := s.add("B", 235_000_001, plane.Vector{}, plane.Vector{East: 4, North: 0})
 	s.run(30)
 	s.write("A", "no lights")
 	delete(s.tracks, "A")
 	ship.Was = []string{"A"}
 	s.run(6)
 	s.expectNote("A", Now, "B", "no lights")
-	ship.Was, s.add("C", 0, vector{150, 60}, vector{4, 1}).Was = nil, ship.Was
+	ship.Was, s.add("C", 0, plane.Vector{East: 150, North: 60}, plane.Vector{East: 4, North: 1}).Was = nil, ship.Was
 	s.run(1)
 	s.expectNote("A", Now, "C", "no lights")
 	s.expectNote("B", Now, "", "")
@@ -73,7 +75,7 @@ func TestANoteGoesWithACraftThatComesOutOfAShipsTrackUnderANewID(t *testing.T) {
 
 func TestAnIDThatIsShownAgainForASecondStillLeadsToItsHeir(t *testing.T) {
 	s := newStage(t)
-	ghost, heir := s.add("A", 0, vector{}, vector{4, 0}), s.add("B", 0, vector{0, 30}, vector{4, 0})
+	ghost, heir := s.add("A", 0, plane.Vector{}, plane.Vector{East: 4, North: 0}), s.add("B", 0, plane.Vector{East: 0, North: 30}, plane.Vector{East: 4, North: 0})
 	s.run(30)
 	delete(s.tracks, "A")
 	heir.Was = []string{"A"}

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/alerts/detect"
+	"coastpic/internal/alerts/plane"
 	"coastpic/internal/coast"
 )
 
@@ -17,7 +19,7 @@ func newAnchoredFleet(ships int) *anchoredFleet {
 	f := &anchoredFleet{Second{TimeMs: startMs, Sites: []Site{{Site: feed}}}}
 	for i, place := range random.Perm(ships) {
 		f.second.Tracks = append(f.second.Tracks, api.Track{
-			ID: fmt.Sprintf("%08d", i), MMSI: 235_000_000 + uint32(place), Existence: 0.99, Status: api.Some[uint8](statusAtAnchor),
+			ID: fmt.Sprintf("%08d", i), MMSI: 235_000_000 + uint32(place), Existence: 0.99, Status: api.Some[uint8](plane.StatusAtAnchor),
 			State:       api.State{Lat: 30 + float64(place%100)/50, Lon: float64(place/100) / 50, Cov: [10]float64{0: 25, 4: 25, 7: 0.01, 9: 0.01}},
 			Particulars: &api.Particulars{LengthM: 100}, SeenMs: startMs, Sources: []api.Source{{Site: feed.ID, TimeMs: startMs, Weight: 1}},
 		})
@@ -40,10 +42,10 @@ func (f *anchoredFleet) next() Second {
 func TestAQuietShipIsCopiedOnlyInItsTurnOrOnItsNews(t *testing.T) {
 	const ships = 3000
 	f, memory, copied := newAnchoredFleet(ships), new(Memory), 0
-	for second := range 3 * dozeS {
+	for second := range 3 * detect.DozeS {
 		before := memory
 		memory, _ = memory.Advance(f.next())
-		for i := 0; i < ships && second >= 2*dozeS; i++ {
+		for i := 0; i < ships && second >= 2*detect.DozeS; i++ {
 			if memory.Vessels[i] != before.Vessels[i] {
 				copied++
 			}
@@ -57,7 +59,7 @@ func TestAQuietShipIsCopiedOnlyInItsTurnOrOnItsNews(t *testing.T) {
 func BenchmarkAnAnchoredFleet(b *testing.B) {
 	const ships = 200_000
 	f, memory := newAnchoredFleet(ships), new(Memory)
-	for range 2 * dozeS {
+	for range 2 * detect.DozeS {
 		memory, _ = memory.Advance(f.next())
 	}
 	b.ReportAllocs()

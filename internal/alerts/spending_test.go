@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/alerts/plane"
 )
 
 func TestOneSitesFalseCollisionsHideNoRealOne(t *testing.T) {
@@ -13,7 +14,7 @@ func TestOneSitesFalseCollisionsHideNoRealOne(t *testing.T) {
 	headOn(s, 20)
 	for i := range 800 {
 		side := float64(2*(i%2) - 1)
-		ghost := s.add(fmt.Sprint("0-", i), uint32(211_000_000+i), vector{500 * side, 5000 + float64(i%40)}, vector{-5 * side, 0})
+		ghost := s.add(fmt.Sprint("0-", i), uint32(211_000_000+i), plane.Vector{East: 500 * side, North: 5000 + float64(i%40)}, plane.Vector{East: -5 * side, North: 0})
 		ghost.Sources = []api.Source{{Site: "hostile", Label: ghost.ID, Weight: 1}}
 	}
 	s.run(70)
@@ -30,13 +31,13 @@ func TestOneSiteCannotSpendAnothersBudget(t *testing.T) {
 			alone := func(track *api.Track, site string) {
 				track.Sources = []api.Source{{Site: site, Label: track.ID, Weight: 1}}
 			}
-			alone(s.add("A", 235_000_001, vector{-150, 0}, vector{6, 0}), "ais")
-			alone(s.add("B", 235_000_002, vector{150, 20}, vector{-6, 0}), "ais")
+			alone(s.add("A", 235_000_001, plane.Vector{East: -150, North: 0}, plane.Vector{East: 6, North: 0}), "ais")
+			alone(s.add("B", 235_000_002, plane.Vector{East: 150, North: 20}, plane.Vector{East: -6, North: 0}), "ais")
 			for i := range 420 {
-				alone(s.add(fmt.Sprint("0-", i), uint32(212_000_000+i), vector{0, 5000 + float64(i%40)}, vector{8, 0}), "ais")
+				alone(s.add(fmt.Sprint("0-", i), uint32(212_000_000+i), plane.Vector{East: 0, North: 5000 + float64(i%40)}, plane.Vector{East: 8, North: 0}), "ais")
 			}
 			for i := range 1000 {
-				alone(s.add(fmt.Sprint("1-", i), uint32(211_000_000+i), vector{300, 5000 + float64(i%40)}, vector{ghostMps, 0}), "hostile")
+				alone(s.add(fmt.Sprint("1-", i), uint32(211_000_000+i), plane.Vector{East: 300, North: 5000 + float64(i%40)}, plane.Vector{East: ghostMps, North: 0}), "hostile")
 			}
 			s.run(4)
 			if !slices.ContainsFunc(s.memory.Raised, func(a *api.Alert) bool { return slices.Equal(a.Tracks, []string{"A", "B"}) }) {

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/alerts/conditions"
+	"coastpic/internal/alerts/plane"
 )
 
 func harbour(change func(*api.Zone)) api.Zone {
@@ -26,11 +28,11 @@ func expectRule(t *testing.T, alerts []api.Alert, rule api.ZoneRule) {
 
 func TestAVesselOverASpeedLimitRaisesOneAlert(t *testing.T) {
 	s := newStage(t, harbour(func(z *api.Zone) { z.MostKnots = 10 }))
-	fast := s.add("A", 0, vector{-1900, 0}, vector{8, 0})
-	s.add("B", 0, vector{-1900, 1000}, vector{5, 0})
-	s.add("C", 235000009, vector{-1900, -1000}, vector{8, 0})
-	s.add("D", 0, vector{-1900, 2500}, vector{8, 0})
-	glitch := s.add("E", 0, vector{-1900, -1700}, vector{2, 0})
+	fast := s.add("A", 0, plane.Vector{East: -1900, North: 0}, plane.Vector{East: 8, North: 0})
+	s.add("B", 0, plane.Vector{East: -1900, North: 1000}, plane.Vector{East: 5, North: 0})
+	s.add("C", 235000009, plane.Vector{East: -1900, North: -1000}, plane.Vector{East: 8, North: 0})
+	s.add("D", 0, plane.Vector{East: -1900, North: 2500}, plane.Vector{East: 8, North: 0})
+	glitch := s.add("E", 0, plane.Vector{East: -1900, North: -1700}, plane.Vector{East: 2, North: 0})
 	s.run(10)
 	glitch.Ve = 8
 	s.run(3)
@@ -47,8 +49,8 @@ func TestAVesselOverASpeedLimitRaisesOneAlert(t *testing.T) {
 
 func TestAVesselThatOverstaysRaisesOneAlert(t *testing.T) {
 	s := newStage(t, harbour(func(z *api.Zone) { z.LongestStayS = 120 }))
-	stayer := s.add("A", 235000001, vector{1900, 0}, vector{})
-	s.add("B", 0, vector{1500, 1000}, vector{8, 0})
+	stayer := s.add("A", 235000001, plane.Vector{East: 1900, North: 0}, plane.Vector{})
+	s.add("B", 0, plane.Vector{East: 1500, North: 1000}, plane.Vector{East: 8, North: 0})
 	s.run(40)
 	stayer.Flags |= api.Coasting
 	s.run(40)
@@ -64,19 +66,19 @@ func TestAVesselThatOverstaysRaisesOneAlert(t *testing.T) {
 
 func TestEachCrossingOfALineRaisesOneAlert(t *testing.T) {
 	s := newStage(t, harbour(func(z *api.Zone) {
-		for _, at := range []vector{{0, -1500}, {0, 0}, {300, 500}} {
-			p := origin.moved(at)
+		for _, at := range []plane.Vector{{East: 0, North: -1500}, {East: 0, North: 0}, {East: 300, North: 500}} {
+			p := origin.Moved(at)
 			z.Line = append(z.Line, [2]float64{p.Lon, p.Lat})
 		}
 	}))
-	ferry := s.add("A", 235000001, vector{-103, -500}, vector{5, 0})
-	s.add("B", 0, vector{-100, 1000}, vector{5, 0}) // round its end
+	ferry := s.add("A", 235000001, plane.Vector{East: -103, North: -500}, plane.Vector{East: 5, North: 0})
+	s.add("B", 0, plane.Vector{East: -100, North: 1000}, plane.Vector{East: 5, North: 0}) // round its end
 	s.run(60)
 	s.expect("zone [A] ended")
 	ferry.Ve = -5
 	s.run(60)
 	s.expect("zone [A] ended", "zone [A] ended")
-	swinging := s.add("C", 235000002, vector{-3.1, -1200}, vector{0.2, 0})
+	swinging := s.add("C", 235000002, plane.Vector{East: -3.1, North: -1200}, plane.Vector{East: 0.2, North: 0})
 	for range 4 {
 		s.run(30)
 		swinging.Ve = -swinging.Ve
@@ -86,7 +88,7 @@ func TestEachCrossingOfALineRaisesOneAlert(t *testing.T) {
 
 func TestAnEntryHidesNoBreachOfARule(t *testing.T) {
 	s := newStage(t, harbour(func(z *api.Zone) { z.Entry, z.MostKnots, z.LongestStayS = api.EntryAny, 10, 30 }))
-	s.add("A", 235000001, vector{}, vector{8, 0})
+	s.add("A", 235000001, plane.Vector{}, plane.Vector{East: 8, North: 0})
 	s.run(40)
 	all := s.expect("zone [A]", "zone [A]", "zone [A]")
 	if all[0].Rule != "" || all[1].Rule != api.RuleSpeed || all[2].Rule != api.RuleStay {
@@ -95,16 +97,16 @@ func TestAnEntryHidesNoBreachOfARule(t *testing.T) {
 }
 
 func TestStaysThatAreBeingCountedHideNoEntry(t *testing.T) {
-	const entering = reservedEntries + 1
+	const entering = conditions.ReservedEntries + 1
 	roads := square("roads", 100_000)
 	roads.Entry, roads.LongestStayS = api.EntryNone, 86_400
 	s := newStage(t, roads, square("range", 4000))
-	for k := range mostConditions - 1 {
-		s.add(fmt.Sprint("A", k), uint32(235_000_000+k), vector{float64(k%200-100) * 400, float64(k/200+10) * 400}, vector{})
+	for k := range conditions.MostConditions - 1 {
+		s.add(fmt.Sprint("A", k), uint32(235_000_000+k), plane.Vector{East: float64(k%200-100) * 400, North: float64(k/200+10) * 400}, plane.Vector{})
 	}
 	s.run(1)
 	for k := range entering {
-		s.add(fmt.Sprint("B", k), uint32(236_000_000+k), vector{float64(k%9-4) * 400, float64(k/9-4) * 400}, vector{})
+		s.add(fmt.Sprint("B", k), uint32(236_000_000+k), plane.Vector{East: float64(k%9-4) * 400, North: float64(k/9-4) * 400}, plane.Vector{})
 	}
 	s.run(1)
 	if got := len(slices.DeleteFunc(s.memory.Alerts(Now), func(a api.Alert) bool { return a.Zone != "range" })); got != entering {

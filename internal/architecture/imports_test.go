@@ -32,6 +32,7 @@ var flows = map[string][]string{
 		"codec", "trackid", "scan", "local", "state",
 		"rest", "stitch", "predict", "follow", "extent", "tether", "judge", "doubt", "learn", "show", "naming", "draw",
 	},
+	`coastpic/internal/alerts`: {"plane", "calls", "fleet", "book", "conditions", "detect"},
 }
 
 // flowRules lets each of those import only the ones before it, and nothing else but their parent import any.

@@ -102,7 +102,7 @@ func TestANodeWhoseAlertsDifferDoesNotServeThem(t *testing.T) {
 	takesLong(t)
 	t.Parallel()
 	deaf := rig.BuildWith(t, map[string][]byte{
-		must(filepath.Abs("../../alerts/deaf.go")): []byte("package alerts\n\nfunc init() { detectors = nil }\n"),
+		must(filepath.Abs("../../alerts/detect/deaf.go")): []byte("package detect\n\nfunc init() { detectors = nil }\n"),
 	})
 	c := rig.Start(t, sound, 3)
 	traffic := startTraffic(t, c)
