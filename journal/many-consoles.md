@@ -47,3 +47,6 @@ A stream now says twice a second that the pictures are late (`watch/late.go`), a
 | the replicas' heartbeats wake the streams | a timer for each stream costs 0.01 of a core when all is well |
 
 After 8 s without any version a sector still counts as out of reach, and its streams end.
+
+`fifty+hulls` on three nodes with one crowded core each, a0219bc3 and the new program side by side on the same cores, once. Pictures took 1.1 to 1.2 s, and up to 4.3 s. In 75 s, 400 consoles changed node **4,408 times before, and 1,762 after.** We did not find which rule left those.
+In `make/outages` they still do so 56,000 times, since most nodes are dead for 70 s of it.

@@ -36,3 +36,23 @@ By the system's count the three took 2.83 cores and the busiest 1.24, for 4.44 a
 
 The failure was a wait of 30 s for the alerts of the export's start, which were being fused again on a starved node. The export now asks again, compresses on two more cores, and reads the next stretch meanwhile.
 A box's own cost goes by its reports, since other pages are skipped. On the full coast each replay, of which there are two or three, adds about 9 core-seconds. **Fifteen minutes of the full coast were not run,** for want of disk.
+
+## The past, on the full coast
+
+7f4778e0 with seed 6807, on three nodes of four cores of an EPYC, beside the live load and its 400 consoles. One run, in which the host was at times short of processors.
+
+| | measured | target |
+| --- | --- | --- |
+| history a day on a replica, by `status` after two minutes | 399.6 GB | 400 |
+| a past second's view of the whole coast, at each node | 0.10; 0.20; 0.30 s | 0.5 |
+| one region's picture, as stored | 0.07; 0.09; 0.39 s | 0.5 |
+| a search in a past second | 0.31; 0.51; 0.56 s | 0.5, missed |
+| evidence of **105 s,** for 7 km by 7 of the strait: 771,000 reports | 26.5 s | 30 s for 15 minutes |
+| the same for 11 km by 11 of open coast: 79,000 reports | 8.6 s | |
+
+So 15 minutes of the strait's box miss their target, by several times. The node that exported reached 3,502 MiB, and the worst picture took 960 ms.
+
+## What else the profile shows
+
+On `fifty`, the stages outside the tracker were each 12 to 24 thousandths of a core on a node that computes, but for the collector's 51 and the steps' 246. No function of ours among them had over 6.
+What is not the tracker's is about a quarter of the garbage, in a dozen places. The largest that could go is the replica's copy of each record, at 2%. It stays: without it a report's bytes would rest on Raft never sharing a buffer.

@@ -29,6 +29,14 @@ Each replica now tells when its first step was due. If that is under 15 s before
 
 A request that was passed on to a replica just as it began to record got a 503. One that yields is now asked last.
 
+## The end of a cold start
+
+One replica always works off a cold start or an outage before the other. A recorder with room was then recalled within a second, though the slower one was nearer to the present than a recovery begins.
+It repeated the dearest steps, and handed history's encoding back to the two. In the simulation, after 30 s at a load of 1.4, it computed for 47 s.
+
+It now waits while one replica keeps up and the other's pictures are within 8 s of the present, for 45 s at most. In the same simulation it is not recalled, in 20 runs. One that loses ground, stops or differs still recalls it.
+The price: if the replica that keeps up dies in that time, pictures are up to 8 s late until the other has caught up. The gain was not measured on real nodes.
+
 ## The figures
 
 `fifty` (24,700 reports a second, 400 consoles) on three real nodes, on a machine that other work kept at two to three times its cores. One run, seed 6201.
