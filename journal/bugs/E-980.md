@@ -9,3 +9,5 @@ It stays if the radar sends every 2 or 3 s, or if its speed has noise. With 6 m 
 
 **A fix.** In `onlyRecedes`, let a moving site's `perS` be `mostPerS`. The boat is then shown for all 180 s, and the logged reports of the trial keep their track throughout. Fixed sites are not affected.
 It has not been held against the scoreboard. Its cost would be that a patrol's truly lost track, if its ellipse grows by under 2% a second, is noticed later.
+
+**Test.** `TestAStoppedBoatStaysShownWhileAPatrolDrawsAway`, which is marked as expected to fail.
