@@ -11,13 +11,11 @@ import (
 	"coastpic/internal/coast"
 	"coastpic/internal/formats/nmea"
 	"coastpic/internal/formats/radar"
-	"coastpic/internal/known"
 	"coastpic/internal/offline"
 )
 
 // The boat's ellipse grows with its range, and its speed is always 0.0. A track that its radar only carries on looks the same.
 func TestAStoppedBoatStaysShownWhileAPatrolDrawsAway(t *testing.T) {
-	known.Bug(t, "E-980")
 	const forS, milesPerS = 180, 20.0 / 3600
 	chance := rand.New(rand.NewPCG(1, 2))
 	var recording []byte

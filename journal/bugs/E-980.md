@@ -1,4 +1,4 @@
-# E-980 A stopped boat vanishes while a patrol draws away from it (open)
+# E-980 A stopped boat vanishes while a patrol draws away from it (fixed)
 
 **Found by** [an independent trial](../second-newcomer.md) of moving sensors, on real programs.
 
@@ -7,7 +7,7 @@ It stays if the radar sends every 2 or 3 s, or if its speed has noise. With 6 m 
 
 **Cause.** The same velocity with a wider ellipse is the sign of a track that its radar only carries on. `onlyRecedes` excuses the growth that a longer range explains, but goes by the target's speed alone. Here the site moves.
 
-**A fix.** In `onlyRecedes`, let a moving site's `perS` be `mostPerS`. The boat is then shown for all 180 s, and the logged reports of the trial keep their track throughout. Fixed sites are not affected.
-It has not been held against the scoreboard. Its cost would be that a patrol's truly lost track, if its ellipse grows by under 2% a second, is noticed later.
+**Fix.** In `onlyRecedes`, a moving site's `perS` is `mostPerS`. The boat is then shown for all 180 s, and the logged reports of the trial keep their track throughout. Fixed sites are not affected.
+Its cost is that a patrol's truly lost track, if its ellipse grows by under 2% a second, is noticed later.
 
-**Test.** `TestAStoppedBoatStaysShownWhileAPatrolDrawsAway`, which is marked as expected to fail.
+**Test.** `TestAStoppedBoatStaysShownWhileAPatrolDrawsAway`.

@@ -41,6 +41,9 @@ func onlyRecedes(r *scan.Reading, before *scan.Reading, growth float64, gapMs in
 	const mostPerS, rounding = 0.02, 1e-4
 	const power = 2.5 // a variance grows as the square of the range, and this leaves some room
 	perS := min(mostPerS, power*math.Sqrt(r.Speed2())/rangeM(r, site))
+	if site.Moving { // the range grows though the target lies still
+		perS = mostPerS
+	}
 	return r.MMSI == 0 && growth-1 < perS*float64(gapMs)/1000 && r.Correlation() < before.Correlation()+rounding
 }
 

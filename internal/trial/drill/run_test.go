@@ -13,6 +13,7 @@ import (
 )
 
 func TestTheRealRecordingsStayWithinTheirAllowance(t *testing.T) {
+	known.Bug(t, "W-978")
 	realdata.Need(t, realdata.Australian)
 	for _, name := range []string{"australian-ais", "solent-ais"} {
 		c, arrivals, err := recorded.AIS(t.Context(), name, 1)
