@@ -51,6 +51,8 @@ The same on three nodes, each pinned to two cores that other work shared, is 2,0
 
 A machine of 32 cores that others share cannot hold five coasts. With even sectors, and the ranks that the last runs lacked: do five and ten coasts get back to the present after their start, and on how many cores?
 
+They do, on six nodes of 4 cores and twelve of 8, with a median of under 0.5 s. Their slowest 1% take about 2 s, and miss the target: see [the third table](where-the-time-goes.md#third-table-1f6c508f-with-even-sectors).
+
 ## What is left
 
 - The count of sectors does not know the count of nodes.

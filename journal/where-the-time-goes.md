@@ -132,12 +132,47 @@ Moves off a node that is behind, and the ranks of steps, were changed after thes
 Of the reports of seconds 37 to 41, **all 3,765,723 that were acknowledged were there, once and unchanged.** The other seconds were not tallied: their export would have taken a quarter of an hour, and two disks of 8 GB were full.
 The cluster did not recover while the load lasted: 34% of the timely reports of seconds 20 to 75 were refused, and most pictures were missed.
 
+## Third table: 1f6c508f, with even sectors
+
+[The question](even-sectors.md#the-question-for-separate-machines) took sixteen virtual EPYCs of 8 cores for 17 minutes, with TLS. Seed 81, seconds 60 to 110, from empty disks, one run each. No picture was scored, and no report tallied.
+A node of 4 or 6 cores was pinned to so many of the 8, so **its tunnels had other cores, as they had not in the last table.** The tracker is also quicker than it was. So the gain is not that of even sectors alone.
+The coast files of five and ten coasts give their `traffic`. The host took up to 16% of a machine's time.
+
+| load | nodes | picture: median; p99, ms | never came | finals over 15 s | timely reports refused | cores in all | most memory, GiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the coast | three of 4 cores | 304; 611 | none | none | none | 4.2 | 1.8 |
+| the crowd | three of 8 | 442; 1,092 | none | none | none | 10.2 | 6.7 |
+| five coasts | six of 4 | 441; 2,044 | 2 of 100,000 | 4.9% | none | 19.2 | 3.6 |
+| five coasts | six of 6 | 405; 2,540 | none | 0.5% | none | 23.5 | 5.3 |
+| ten coasts, 1,000 site processes, 4,000 consoles | twelve of 8 | 487; 1,729 | 7 of 200,000 | none | 7.8%¹ | 53.4 | 6.8 |
+| the same | eight of 8 | 794; 8,582 | 128 of 200,000 | 19% | 4.8%¹ | 41.8 | 6.9 |
+| the ocean | three of 4 | | **all** | all | **99.4%** | not measured | 9.0 |
+| the ocean | twelve of 8 | 447; 1,622 | none | none | none | 56.5 | 6.4 |
+
+¹ In each run one of the four machines that made the load fell up to 12 or 13 s behind its schedule, and had 31% and 19% refused. The other three had 0 to 0.09%. We did not find why it fell behind, and it also eased the nodes' load.
+
+**Only the crowd meets its target.** Five and ten coasts are now back at the present within a minute, where their median was 17 and 20 s, but their p99 is 3.5 to 17 times the 0.5 s that is asked.
+The ocean needs several times its three nodes. On those it loses its verdicts too, from about second 45, which no overload should cause. That was not profiled.
+
+| ms until the picture is drawn | the cut is applied: half | the step ends: half | drawn: half | 90% | the last | cores busy in the step | who was last, and why |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the coast | 108 | 210 | 239 | 283 | 283 | 71% | either |
+| the crowd | 106 | 326 | 369 | 502 | 502 | 61% | the same machine in 50 seconds of 51. Its alerts were out after 910 ms |
+| five coasts, on 4 cores | 114 | 340 | 426 | 20,682 | 21,800 | 91% | replicas that had given up, and were replaying |
+| ten coasts, on twelve | 111 | 306 | 338 | 1,040 | 5,173 | 67% | a replica of the strait's sector, whose steps had waited 5 s |
+| ten coasts, on eight | 122 | 507 | 575 | 8,002 | 13,971 | 68% | replicas that were replaying |
+| the ocean, on twelve | 113 | 381 | 431 | 5,929 | 25,026 | 66% | likewise |
+
+Consoles take the quicker replica's picture, so they do not wait for those. But on five coasts every sector had lost a replica to the cold start by second 26, and replicas were recalled 16 times in all.
+Each replays 10 to 30 s of steps beside the sector that its node keeps. That is the likeliest cause of the tail, and is not shown.
+
 ## What stands in the way
 
 | | the measurement | what would move it |
 | --- | --- | --- |
-| the start | for 30 s a step costs two to three times what it later does, and a large sector never works that off | [rounds for new vessels](rounds.md#the-first-half-minute) took a third off, and failed four figures of the scoreboard |
-| large sectors | 12,000 to 33,000 vessels each, with 40% of the cores idle | to cut a new coast by its load at once. The planner waits until the sites have been learned |
+| the start | for 30 s a step costs two to three times what it later does | [rounds for new vessels](rounds.md#the-first-half-minute) took a third off, and failed four figures of the scoreboard |
+| replicas that try again | after a cold start they replay for a minute, on nodes that are 65 to 90% busy | to begin at a bookmark of the live memory, and to let only the keeper compute while every vessel is new |
+| large sectors | without `traffic` in the coast file, 12,000 to 33,000 vessels each | [even sectors](even-sectors.md) need that hint |
 | hulls and crowds | 83 to 100% of their vessels are awake, and 115 ms of a crowd's step are serial | [parts and their wholes must rest too](rounds.md#hulls) |
 | garbage | 320 MB a second, for 730 alive | [state in place](speed-state.md) |
 | the ocean | a sixth of it takes 2.5 to 3 cores, since ships in harbours stay awake | [sleep](sleep.md) reaches only those beyond the radars |
