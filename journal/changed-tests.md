@@ -285,5 +285,7 @@ A reader who wrote none of them read every changed test up to a0219bc3, with the
 | the busiest node of a new cluster works for 263 sites, and not 244 | The measure now counts recorders, and is still pinned exactly. No fault test. What it computes alone is no longer pinned |
 | a stalled replica's peers go on beyond the longest window | Only the set-up changed: they must have forgotten the second. The assertions are the same |
 | Autoferry's test excuses the count of changed ids | It failed for that at 4f62cb78 too, by its author's account. The whole assertion stands in a marked test (T-977) |
+| the split of the tracker and the alerts | Compared by script, and read only in part. Each of their 693 tests is still there, eight under new names. The others have the same numbers, marks and count of assertions |
+| the real recordings' allowance of alerts is marked (W-978) | It failed at 4f62cb78 too, by its author's account, and keeps its limit. **It stops at the Australian recording, so nothing now holds the Solent's** |
 | the core's cost | Stricter: it also limits objects |
 | the checker asks no point of a remote vessel's trail, and expects a moving radar's reports widened | Changed by this reader, after runs 201 and 205. Each is what a guide promises, and leaves other tracks and reports as they were. The widening is the node's own code, so only its own tests check that. **Not read by another** |

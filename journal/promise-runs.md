@@ -5,8 +5,8 @@ Each run records what clients sent and got while real nodes failed, and holds th
 ## From run 189: centres in network namespaces, upgrades, and the newest features
 
 Somebody who wrote none of the product's changes made the runs. Secured nodes ran in namespaces of their own, 40 to 60 ms apart, with packets of 1,500 bytes. Each had an ext4 volume, from which a power cut dropped what was not synced.
-From run 201 the volumes were in memory. `coastpic check` drove them, with 40 consoles. *Load* is the whole machine's, of 32 cores, which other work shared. `fifty`, of 25,000 reports a second, was the most that it carried.
-**No acknowledged report was lost or counted twice.** Run 205 says otherwise, through the checker's error. **No run shows that the full coast meets its deadlines across centres.**
+From run 201 the volumes were in memory. `coastpic check` drove them, with 40 consoles. *Load* is the whole machine's, of 32 cores, which other work shared. Until run 215, `fifty`, of 25,000 reports a second, was the most that it carried.
+**No acknowledged report was lost or counted twice.** Run 205 says otherwise, through the checker's error. **The full coast outlasts the loss of a centre on time (run 215), but not a sudden delay of 300 ms.**
 
 | run | code | case | load | acknowledged reports | what was broken |
 | --- | --- | --- | --- | --- | --- |
@@ -29,6 +29,17 @@ From run 201 the volumes were in memory. `coastpic check` drove them, with 40 co
 | 205 | 96ed99e0 | `bay+patrolled+hulls+incidents` beside a witness, with `disk_never_restored`: while a centre is lost, each other one loses power. Then a disk is emptied | 77 to 133 | 926,665 | **42,424 reports of the patrol "lost", and two more rows,** by the checker's error: a node widens a moving radar's reports before it logs them. Also K-12, and one id changed without `was`, which we did not trace |
 | 206 | 4077d73f | the full coast, with a plain load | 158 to 253 | - | **void:** we stopped it after 90 s. Pictures were late from the start |
 | 207 | 4077d73f | as 205, with the checker mended | 191 to 303 | 942,822 | K-12, in 62 of 115,186 vessel-seconds. What was left served again within 3 s of each reboot. Deadlines were missed, once with no fault |
+| 208 | 1f6c508f | the probe on `borders`, with two direction finders too | 93 to 232 | 3,062,359 | nothing that it checks. Each of 252 bearings was in its final, and 24 such finals came the same from history. Calls took up to 2.9 s to the pager, and the thin link had 87% accepted |
+| 209 | 1f6c508f | `coastpic faults --divide --nodes 5` on `borders+incidents+patrolled`, 40 ms, seed 9809 | 93 to 232 | 736,305 | only deadlines, with no fault too |
+| 210 | 35b66e65 | as 199, on `fifty` | 73 to 123 | 2,777,143 | only deadlines, while all were off |
+| 211 | 35b66e65 | as 202 | 45 to 123 | 1,586,405 | only deadlines, until each takeover |
+| 212 | 35b66e65 | as 201, with the checker mended | 45 to 123 | 63,145 | no row, and no picture was late |
+| 213 | 35b66e65 | as 207, without hulls | 69 to 123 | 1,250,898 | only deadlines, with no majority |
+| 214 | 4f62cb78, then 35b66e65 | as 200, on `bay` | 76 to 123 | 1,046,460 | only deadlines: pictures stopped for 6 s |
+| 215 | 35b66e65 | **the full coast** in three centres, with a plain load and 400 consoles: 1% loss, a leap to 300 ms, the leader cut off, and the next one's power cut | 13 to 19 under the faults | 19,957,903, each there once and unchanged | **the leap to 300 ms refused 225,304 timely reports** ([P-990](bugs/P-990-a-leap-of-delay-refuses-reports.md)). No picture was late under the other three faults |
+| 216 | a0219bc3, then a2083c7f with its rules numbered 113 | a rolling upgrade on `borders+incidents`, checked by a0219bc3 | 25 to 76 | 1,179,957 | one picture took 2.4 s |
+| 217 | as 216's new program | as 215, with a witness and larger TCP buffers | 26 to 76 | 19,698,166, each there once and unchanged | **P-990: 442,290 refused.** Pictures were still late as the leader was cut off, and one was at the power cut |
+| 218 | the same | the full coast with CUBIC, and only the leap | 28 to 76 | not tallied | **P-990:** none refused, but pictures fell behind |
 
 **Run 199** was behind from its first second, and no node was current from second 65 to about 240. All its reports were in the exports once, as they were sent, and the 80 finals that were served equalled the recomputation.
 But four questions about the past had no answer in 90 s, two lists of alerts said that they might be incomplete, and the operator had no act confirmed. No answer was wrong.
