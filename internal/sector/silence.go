@@ -14,6 +14,15 @@ func (s *Sector) beginSilence(seconds Span) {
 	s.post.silences = append(slices.Clip(s.post.silences), s.silence)
 }
 
+// isLackEnding reports whether the next final says unheard for a lack of mail that is over, and so for only a few seconds more.
+// All the seconds of a silence say the same, so none may begin until then.
+func (s *Sector) isLackEnding() bool {
+	return slices.ContainsFunc(s.post.Neighbours, func(n neighbour) bool {
+		lackedMs, goesOn := max(n.LackedMs, n.UnsureMs), !n.Far && n.LackedMs == s.settledMs()
+		return lackedMs != 0 && !goesOn && s.final.timeMs < lackedMs+titlesMendWithinMs
+	})
+}
+
 // takeSilence returns the one that ends just before a final which is settling, or nil.
 func (p *post) takeSilence(finalMs int64) (ended *silence) {
 	for len(p.silences) > 0 && p.silences[0].ThroughMs < finalMs {

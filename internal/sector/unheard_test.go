@@ -145,3 +145,27 @@ func TestAResumedSectorKnowsWhichSecondsItPassedOver(t *testing.T) {
 	}
 	checkResumesOvertaken(t, layout, entries, cuts)
 }
+
+// One of a few finals went without mail that proves to be empty, so the next eight say unheard. An outage begins among those.
+func TestTheFinalsOfAnOutageDoNotKeepALackThatEndsWithinIt(t *testing.T) {
+	var entries []logEntry
+	post := func(second, throughS float64) {
+		complete := sector.Span{AfterMs: 1000, ThroughMs: milliseconds(throughS)}
+		mail := sector.Mail{Watermark: &sector.Watermark{From: "s2", Letters: complete, Notices: complete}}
+		entries = append(entries, logEntry{milliseconds(second + 0.2), sector.Record{Mail: &mail}})
+	}
+	entries = append(entries, logEntry{milliseconds(0.2), sector.Record{}})
+	for second := 2; second < 6; second++ {
+		post(float64(second), float64(second-10))
+	}
+	post(140, 130)
+	post(141, 131)
+	s := sector.New(borderedCoast(), 0)
+	cuts := replay(s, entries, 0)
+	if lacking := cutAt(cuts, -6, sector.FinalRevision); lacking.Unheard() == nil {
+		t.Fatal("no final before the outage lacks mail, so this has tested nothing")
+	}
+	if passed := s.SkippedFinal(milliseconds(40)); passed == nil || passed.Unheard() != nil {
+		t.Errorf("a second of the outage is not passed over, or lacks mail: %v", passed != nil)
+	}
+}
