@@ -40,6 +40,9 @@ From run 201 the volumes were in memory. `coastpic check` drove them, with 40 co
 | 216 | a0219bc3, then a2083c7f with its rules numbered 113 | a rolling upgrade on `borders+incidents`, checked by a0219bc3 | 25 to 76 | 1,179,957 | one picture took 2.4 s |
 | 217 | as 216's new program | as 215, with a witness and larger TCP buffers | 26 to 76 | 19,698,166, each there once and unchanged | **P-990: 442,290 refused.** Pictures were still late as the leader was cut off, and one was at the power cut |
 | 218 | the same | the full coast with CUBIC, and only the leap | 28 to 76 | not tallied | **P-990:** none refused, but pictures fell behind |
+| 219 | 5f8c6f54 | as 210 | 33 to 51 | 2,990,502 | only deadlines, while all were off |
+| 220 | 5f8c6f54 | as 213 | 33 to 51 | 1,261,620 | only deadlines, with no majority |
+| 221 | 4f62cb78, then 5f8c6f54 | as 214 | 33 to 50 | 1,044,756 | only deadlines: pictures stopped for 7 s |
 
 **Run 199** was behind from its first second, and no node was current from second 65 to about 240. All its reports were in the exports once, as they were sent, and the 80 finals that were served equalled the recomputation.
 But four questions about the past had no answer in 90 s, two lists of alerts said that they might be incomplete, and the operator had no act confirmed. No answer was wrong.
