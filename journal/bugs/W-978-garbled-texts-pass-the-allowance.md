@@ -6,4 +6,4 @@
 
 **Why it stays.** A text with no known word may be a call for help in another language, and a guess may not silence an alert.
 
-**Test.** `TestTheRealRecordingsStayWithinTheirAllowance` fails when `COASTPIC_RECORDINGS` is set.
+**Test.** `TestTheAustralianRecordingStaysWithinItsAllowance` is marked, and needs `COASTPIC_RECORDINGS`.

@@ -12,17 +12,24 @@ import (
 	"coastpic/internal/trial/simulate"
 )
 
-func TestTheRealRecordingsStayWithinTheirAllowance(t *testing.T) {
+func TestTheSolentRecordingStaysWithinItsAllowance(t *testing.T) {
+	realdata.Need(t, realdata.Solent)
+	wantWithinAllowance(t, "solent-ais")
+}
+
+func TestTheAustralianRecordingStaysWithinItsAllowance(t *testing.T) {
 	known.Bug(t, "W-978")
 	realdata.Need(t, realdata.Australian)
-	for _, name := range []string{"australian-ais", "solent-ais"} {
-		c, arrivals, err := recorded.AIS(t.Context(), name, 1)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if tally, err := Recorded(c, arrivals); err != nil || float64(len(tally.Alerts)) > tally.Allowed() {
-			t.Fatalf("%s raises %d alerts where %.1f are allowed; the error is %v", name, len(tally.Alerts), tally.Allowed(), err)
-		}
+	wantWithinAllowance(t, "australian-ais")
+}
+
+func wantWithinAllowance(t *testing.T, name string) {
+	c, arrivals, err := recorded.AIS(t.Context(), name, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if tally, err := Recorded(c, arrivals); err != nil || float64(len(tally.Alerts)) > tally.Allowed() {
+		t.Fatalf("%s raises %d alerts where %.1f are allowed; the error is %v", name, len(tally.Alerts), tally.Allowed(), err)
 	}
 }
 
