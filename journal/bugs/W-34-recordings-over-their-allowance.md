@@ -14,6 +14,6 @@ The Solent now raises 8, and Australia 2. Seeds 1 to 3 of `bay+real+incidents` a
 
 **Tried, and dropped.** Asking 60% of two broadcasts until 36 s ahead lost seven close passes, and saved no more.
 
-**Tests.** `TestACourseThatSweepsAcrossANeighbourRaisesNoSecondAlert`, `TestAPassOnTheLimitIsRaisedInTimeButNotForAMomentAtTheHorizon`, and `TestTheRealRecordingsStayWithinTheirAllowance`, which needs `COASTPIC_RECORDINGS`.
+**Tests.** `TestACourseThatSweepsAcrossANeighbourRaisesNoSecondAlert`, `TestAPassOnTheLimitIsRaisedInTimeButNotForAMomentAtTheHorizon`, and `TestTheSolentRecordingStaysWithinItsAllowance`, which needs `COASTPIC_RECORDINGS`.
 
 **Attacked.** Boats with noisy tracks turned at each other half a minute before a pass, and got no warning: see [W-2](W-2-mild-alert-hides-grave.md). With that mended, the Solent still raises 8, and Australia 2.
