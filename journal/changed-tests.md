@@ -288,4 +288,23 @@ A reader who wrote none of them read every changed test up to a0219bc3, with the
 | the split of the tracker and the alerts | Compared by script, and read only in part. Each of their 693 tests is still there, eight under new names. The others have the same numbers, marks and count of assertions |
 | the real recordings' allowance of alerts is marked (W-978) | It failed at 4f62cb78 too, by its author's account, and keeps its limit. **It stops at the Australian recording, so nothing now holds the Solent's** |
 | the core's cost | Stricter: it also limits objects |
-| the checker asks no point of a remote vessel's trail, and expects a moving radar's reports widened | Changed by this reader, after runs 201 and 205. Each is what a guide promises, and leaves other tracks and reports as they were. The widening is the node's own code, so only its own tests check that. **Not read by another** |
+| the checker asks no point of a remote vessel's trail, and expects a moving radar's reports widened | Changed by this reader, after runs 201 and 205. Each is what a guide promises, and leaves other tracks and reports as they were. The widening is the node's own code, so only its own tests check that. Another has read both: see below |
+
+## A second reading, at f4414eb1
+
+This reader wrote none of these, and did not run the tests that need recordings.
+
+| change | verdict |
+| --- | --- |
+| the checker asks no point of a remote vessel's trail (4077d73f) | The old rule was wrong, and other tracks are held as before. **But it asks less than the guide promises:** not even a point for each fix |
+| the checker expects a moving radar's reports widened (0f339986) | Right. It still compares each report, and a scan with no origin is untouched. It would share an error of `pose.Allow` |
+| Autoferry's test is split (7ab95465) | The two together are as strict, and no other limit's name contains the excused one. No unmarked test now bounds the changes of id there, so they could rise above 10 unseen |
+| a stalled replica's peers go beyond the longest window (7f4778e0) | As strict. The old set-up held only until the window was first sized, which now follows each publication |
+| the recordings' allowance is split (f4414eb1) | Stricter: the limit is the same, and the Solent's is held again, unmarked |
+| three fallbacks are deleted (96ed99e0) | Right. Only protocol 2 is a peer, and since its first commit a node answers `read-back`, and its beats give `Next` and `Saved` |
+| no silence begins while a lack is ending (01ded920) | It always ends, since each turn cuts a second, and it reads only what the log and a snapshot hold. **It leaves two gaps,** below |
+
+We swept the log of that fix's own test, and compared it with the same log with every tick, and with a resume from each snapshot.
+
+- **One case of S-981 remains.** If a near sector's watermark comes just after the last final that lacked it, and the outage begins before the next, the lack is taken to go on. With only the first of the test's four early watermarks, 100 finals say `unheard` needlessly. The other seven places of the outage are mended. No final lacked an `unheard` that was due.
+- **A resumed sector can pass over seconds that the others cut.** It asks `skipSilence` at its snapshot's own final, 0.6 s sooner than they do. So it needs a snapshot of the lack's last final, and a gap that ends 60 to 60.6 s after that cut. With the test's late watermarks from second 69.5, it made 36 cuts where the others made 66. Before the fix they agreed on that log. Every final's digest was equal. From the code, a verification could then find finals with no recorded digest. Adding `s.nextCutMs > s.resumedMs` to the condition, as `overtakeBacklog` has it, passed that case. It is not in the product, and had no wider test.

@@ -43,6 +43,17 @@ From run 201 the volumes were in memory. `coastpic check` drove them, with 40 co
 | 219 | 5f8c6f54 | as 210 | 33 to 51 | 2,990,502 | only deadlines, while all were off |
 | 220 | 5f8c6f54 | as 213 | 33 to 51 | 1,261,620 | only deadlines, with no majority |
 | 221 | 4f62cb78, then 5f8c6f54 | as 214 | 33 to 50 | 1,044,756 | only deadlines: pictures stopped for 7 s |
+| 222 | f4414eb1 | as 210, seed 13738 | 142 to 426 | 2,735,681 | K-12, in 39 of 307,846 vessel-seconds. **No picture for 71 s:** see below |
+| 223 | f4414eb1 | as 202, seed 13739 | 162 to 426 | 1,580,933 | only deadlines: up to 10.7 s until a takeover, and 2.7 s with no fault. Revision 0 did not show one crossing of 31 just once, nor flag it |
+| 224 | f4414eb1 | as 212, seed 13740 | 171 to 426 | 62,146 | no row, and no picture was late |
+| 225 | f4414eb1 | as 213, seed 13741 | 171 to 426 | 1,249,939 | only deadlines: 12.8 s with no majority, 7.5 s as a disk was emptied, and a final of 12.3 s as the centre was lost |
+| 226 | a0219bc3, then f4414eb1 | as 216, on `borders`, seed 13742 | 171 to 426 | 1,055,235 | only deadlines: **one picture took 26 s,** and 1,462 timely reports were not accepted |
+| 227 | 4f62cb78, then f4414eb1 | as 214, seed 13743 | 171 to 426 | 915,620 | only deadlines: pictures stopped for 36 s |
+| 228 | f4414eb1 | the probe on `faults`, with bearings, seed 13744 | as 222, and about 100 at its end | 401,133 | nothing that it checks |
+
+**Runs 222 to 228** were made side by side, once, after the last fix, by a second person who wrote none of the product. Every row of safety held. The machine was starved, so they say little about deadlines.
+In run 222 pictures were late before any fault, and a node got about 0.4 of a core. The disk of one computing replica was emptied while the other said that it was short of cores, and none was current again before all lost power.
+In run 226 the nodes got as little. We take that for the cause of its pause, since run 216 had 2.4 s, but did not prove it. Runs 226 and 227 use the old program's checker, which cannot recompute the new rules' finals.
 
 **Run 199** was behind from its first second, and no node was current from second 65 to about 240. All its reports were in the exports once, as they were sent, and the 80 finals that were served equalled the recomputation.
 But four questions about the past had no answer in 90 s, two lists of alerts said that they might be incomplete, and the operator had no act confirmed. No answer was wrong.
