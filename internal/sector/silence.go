@@ -18,7 +18,7 @@ func (s *Sector) beginSilence(seconds Span) {
 // All the seconds of a silence say the same, so none may begin until then.
 func (s *Sector) isLackEnding() bool {
 	return slices.ContainsFunc(s.post.Neighbours, func(n neighbour) bool {
-		lackedMs, goesOn := max(n.LackedMs, n.UnsureMs), !n.Far && n.LackedMs == s.settledMs()
+		lackedMs, goesOn := max(n.LackedMs, n.UnsureMs), !n.Far && !n.Awaited && n.LackedMs == s.settledMs()
 		return lackedMs != 0 && !goesOn && s.final.timeMs < lackedMs+titlesMendWithinMs
 	})
 }

@@ -1,6 +1,7 @@
 package sector_test
 
 import (
+	"slices"
 	"testing"
 
 	"coastpic/api"
@@ -146,26 +147,50 @@ func TestAResumedSectorKnowsWhichSecondsItPassedOver(t *testing.T) {
 	checkResumesOvertaken(t, layout, entries, cuts)
 }
 
-// One of a few finals went without mail that proves to be empty, so the next eight say unheard. An outage begins among those.
-func TestTheFinalsOfAnOutageDoNotKeepALackThatEndsWithinIt(t *testing.T) {
-	var entries []logEntry
-	post := func(second, throughS float64) {
-		complete := sector.Span{AfterMs: 1000, ThroughMs: milliseconds(throughS)}
+// lackThenOutage is the log of an empty sector whose first finals go without mail, so that the next eight say unheard.
+// Its neighbour is heard until one second, and after an outage from another.
+func lackThenOutage(untilS int, backS float64) []logEntry {
+	entries := []logEntry{{milliseconds(0.2), sector.Record{}}}
+	post := func(second float64) {
+		complete := sector.Span{AfterMs: 1000, ThroughMs: milliseconds(float64(int(second) - 10))}
 		mail := sector.Mail{Watermark: &sector.Watermark{From: "s2", Letters: complete, Notices: complete}}
 		entries = append(entries, logEntry{milliseconds(second + 0.2), sector.Record{Mail: &mail}})
 	}
-	entries = append(entries, logEntry{milliseconds(0.2), sector.Record{}})
-	for second := 2; second < 6; second++ {
-		post(float64(second), float64(second-10))
+	for second := 2; second <= untilS; second++ {
+		post(float64(second))
 	}
-	post(140, 130)
-	post(141, 131)
-	s := sector.New(borderedCoast(), 0)
-	cuts := replay(s, entries, 0)
-	if lacking := cutAt(cuts, -6, sector.FinalRevision); lacking.Unheard() == nil {
-		t.Fatal("no final before the outage lacks mail, so this has tested nothing")
+	for k := range 3 {
+		post(backS + float64(k))
 	}
-	if passed := s.SkippedFinal(milliseconds(40)); passed == nil || passed.Unheard() != nil {
-		t.Errorf("a second of the outage is not passed over, or lacks mail: %v", passed != nil)
+	return entries
+}
+
+func TestTheFinalsOfAnOutageDoNotKeepALackThatEndsWithinIt(t *testing.T) {
+	for untilS := 2; untilS < 14; untilS++ {
+		s := sector.New(borderedCoast(), 0)
+		cuts := replay(s, lackThenOutage(untilS, 140), 0)
+		if lacking := cutAt(cuts, -6, sector.FinalRevision); lacking.Unheard() == nil {
+			t.Fatal("no final before the outage lacks mail, so this has tested nothing")
+		}
+		if passed := s.SkippedFinal(milliseconds(40)); passed == nil || passed.Unheard() != nil {
+			t.Errorf("if the outage begins at %d s, a second of it is not passed over, or lacks mail", untilS)
+		}
+	}
+}
+
+func TestASectorThatResumesAsALackEndsPassesOverTheSameSeconds(t *testing.T) {
+	for backS := 64.0; backS < 73; backS += 0.5 {
+		entries := lackThenOutage(5, backS)
+		cuts := inOrderOfVersion(replay(sector.New(borderedCoast(), 0), entries, 0))
+		for i, c := range cuts[:min(len(cuts), 40)] {
+			if !c.Resumable() {
+				continue
+			}
+			resumed := must(sector.Open(borderedCoast(), 0, c.Snapshot()))
+			fromMs, _ := resumed.ReplayFromMs()
+			if got := inOrderOfVersion(replay(resumed, entries, fromMs)); !slices.Equal(describe(got), describe(cuts[i+1:])) {
+				t.Errorf("back at %g s, and opened at %d, it makes %d cuts for %d", backS, c.TimeMs, len(got), len(cuts)-i-1)
+			}
+		}
 	}
 }

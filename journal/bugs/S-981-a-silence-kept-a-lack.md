@@ -7,6 +7,9 @@ The sector had no reports, and passed over the outage. All the seconds of such a
 
 **Fix.** No silence begins until such a lack has ended, which takes at most eight finals.
 
+A second reader found two holes in the first form of that. It took a lack for ongoing if the watermark that ended it was the last record before the outage.
+And a sector that was opened at the lack's last final could pass over seconds that the others had cut. Both are mended and tested. The CI's test then passed 300 times running, before those two changes.
+
 **What is left.** The 451 s for which missed mail is told can still end within a silence, whose later finals then say `unheard` needlessly.
 
 **Test.** `TestTheFinalsOfAnOutageDoNotKeepALackThatEndsWithinIt`, which failed every time before.
