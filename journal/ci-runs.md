@@ -73,3 +73,12 @@ The new half is on time at once, but has moved only one of its three replicas wh
 That node was short of cores, and the whole's finals had been put off. Probably the move now waits for history that the present has overtaken.
 
 **It is mended now, and still unchanged.** It failed 1 run of 60 before, and none of 100 after. The node that gave up had nothing to do with it: [the whole's finals had the lowest rank](dividing-in-place.md#the-finals-that-the-whole-had-put-off).
+
+| commit | load | what failed | cause |
+| --- | --- | --- | --- |
+| ee400199 | 100 to 200; stopped in the floods | the linter, four times | new code for bearings. Mended |
+| | | `TestEveryReleasesFoldersOpenWhole`, for format 8 | it expects a change of rules, and `algorithm` had not been raised yet |
+| | | `TestEveryFinalOfABlackoutIsGivenAmongFarSectors` | a real bug, [S-981](bugs/S-981-a-silence-kept-a-lack.md), about once in a hundred runs. Mended |
+| f4414eb1 | up to 426, beside the last check, the scoreboard and 600 simulated runs; 29 minutes | nothing | |
+
+Plain `make test` had been failing in its browser tests, which CI did not show since it runs them all: Playwright took the names of the chosen files for more projects. It is mended.

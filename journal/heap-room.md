@@ -44,7 +44,7 @@ The p99 was 20 to 35 ms worse in both quiet runs, with the same median. It is of
 
 ### Not taken: a collection every other second
 
-With 615 MiB alive and 330 of garbage a second, two seconds fit 1,300 MiB, which a checkpoint reaches anyway. The branch `node-two-seconds` has that budget, and foresees a checkpoint's garbage from the second 15 before. Seed 6802, likewise:
+With 615 MiB alive and 330 of garbage a second, two seconds fit 1,300 MiB, which a checkpoint reaches anyway. The [its patch](attempts/node-two-seconds.patch) has that budget, and foresees a checkpoint's garbage from the second 15 before. Seed 6802, likewise:
 
 | | 24c23555 | with it |
 | --- | --- | --- |

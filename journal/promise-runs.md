@@ -76,6 +76,15 @@ An emptied node was ready in 21 to 22 s in run 192, with the store up or down. `
 **The checker's new rows** are for late fixes (D128) and zones' rules (D130). The first examined 26,949 vessel-seconds in run 201. The second examined 131 to 178 breaches in each of runs 193, 196 and 202, with three zones in the coast file. Neither broke.
 D122 and D123 are about what nodes choose to do, which no client sees. D124 and D126 fall under the rows on exports. D125 needs an agent, D127 the store's own record, and D129 a tracker that does not sleep.
 
+**Simulated runs at e7866159,** from seed 930000 (`make simulate-faults SIMULATED_RUNS=300`). Three failed, and none is mended:
+
+| seed | what was broken | at a0219bc3 |
+| --- | --- | --- |
+| 930223, of 300 clusters | 96.6% of a dozen vessels' positions were inside their ellipses, with an ANEES of 0.57. The worst is a broadcast that the oracle misses as well | the same |
+| 930027 and 930060, of 75 directories | a good token got 401, just after an `admit`. In the trace that was read, all five replicas of the directory had lost their disks, and only a node without one had the token. Whether the 401 passes was not looked into | the first fails 6 repeats of 8, against 4 now; the second none, against 2 |
+
+The last check on real nodes, at f4414eb1, came before one more change of the core: [the second part of S-981's fix](bugs/S-981-a-silence-kept-a-lack.md).
+
 ## From run 182: overtaking in place of the hurry, the planner's divisions, and late fixes
 
 Somebody who wrote none of these changes made the runs, with `coastpic faults`. *Load* and `borders` are as in the next section. Each ran once. The full coast was not run.

@@ -65,7 +65,7 @@ One byte more in a strand made it 200 long, and so four lines of the cache in pl
 
 ## What failed
 
-- **A queue that spreads drawing's prefetches over its work** (branch `core-queue`). The guess was that 170 lines in a row fill the core's buffers. Each request cost the same when they came two at a time, and the queue added 3% to drawing.
+- **A queue that spreads drawing's prefetches over its work** ([its patch](attempts/core-queue.patch)). The guess was that 170 lines in a row fill the core's buffers. Each request cost the same when they came two at a time, and the queue added 3% to drawing.
 - **A strand's pointers in its first line,** so that the collector reads one of three. No gain. In a test of 244,000 such records, marking took 18 ms so, 15 with a pointer in each line, and 13 with no other fields at all.
 - **The history's cold part in its first line.** Every method of an embedded field reads that line for its check of nil.
 - **No checks of bounds** (`-gcflags=-B`): nothing that stood out from the noise.

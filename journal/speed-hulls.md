@@ -57,7 +57,7 @@ Shares of the strands of the twentieth, in the live memory, from second 64 to 95
 
 The wrong guess was that the ban keeps them awake. With it they are 79% too. Ships that only broadcast are an eighth of the strands, and come of age in the first two minutes.
 
-**Not kept: rounds for moored hulls,** whatever their ends, gaps and feeds (branch `hulls-moored`). The excerpt stayed at 79%, and the profile showed 2% less. It was not worth a scoreboard.
+**Not kept: rounds for moored hulls,** whatever their ends, gaps and feeds ([its patch](attempts/hulls-moored.patch)). The excerpt stayed at 79%, and the profile showed 2% less. It was not worth a scoreboard.
 Each vessel under way brings in all that lie within 200 or 300 m, and a passive vessel is still predicted, settled and copied.
 
 By the profile, about 45% of the ocean's cost is outside the rules, and no rest would touch it. So the ocean needs both that halved, and rules whose cost follows the reports: a harbour's vessel has news in about one second of three.

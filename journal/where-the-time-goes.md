@@ -166,6 +166,38 @@ The ocean needs several times its three nodes. On those it loses its verdicts to
 Consoles take the quicker replica's picture, so they do not wait for those. But on five coasts every sector had lost a replica to the cold start by second 26, and replicas were recalled 16 times in all.
 Each replays 10 to 30 s of steps beside the sector that its node keeps. That is the likeliest cause of the tail, and is not shown.
 
+## Fourth table: release 0.9.0 on one coast
+
+a783aa48, which differs from the release only in how an empty sector passes over an outage. The command is that of the second table, on an idle EPYC, three times each and in turn. No run was repeated.
+
+| seed 7151 | 4f62cb78 | a783aa48 | ratio of medians | target |
+| --- | --- | --- | --- | --- |
+| cores, all three nodes | 8.11; 8.20; 8.21 | 3.12; 3.33; 3.16 | 0.39 | 0.30, missed |
+| cores, the busiest | 2.77; 2.82; 2.87 | 1.35; 1.44; 1.39 | 0.49 | 0.36, missed |
+| the most memory, MiB | 3,629; 3,442; 3,519 | 1,484; 1,578; 1,579 | 0.45 | 0.40, missed |
+| the picture's p99, ms | 1,083; 639; 609 | 300; 309; 301 | 0.47 | 0.40, missed |
+| its median, ms | 421; 417; 415 | 254; 263; 255 | 0.61 | |
+| a dark vessel's error in the strait, over the oracle's | 0.813 each | 0.741; 0.741; 0.738 | 0.072 less | 0.04 less, met |
+
+No picture was missed, and no timely report refused. The new runs had an ANEES of 0.31, with 99.99% inside, and missed 0.04% of the vessels, as the old did.
+**The p99 met its ratio in the second table only because 4f62cb78 then had a bad run.** Ours is the same 0.3 s. The median picture takes 2.2 times the limit, and a node that computes eleven times its cores.
+Since the second table the cores have fallen by about 6%, on another seed: [the core](speed-core.md) gave at most 3%, and [the collector](heap-room.md) 4%.
+
+Beside the first version, likewise. The host was short of processors in the first two runs of 45b7fcf and the first of ours, which flatters the ratios: the quiet third pair gives 0.76 for the cores and 0.63 for the p99.
+
+| seed 7152 | 45b7fcf | a783aa48 | ratio of medians |
+| --- | --- | --- | --- |
+| cores, all three nodes | 5.57; 5.81; 5.01 | 4.10; 4.01; 3.79 | 0.72 |
+| cores, the busiest | 1.88; 1.98; 1.70 | 1.77; 1.75; 1.63 | 0.93 |
+| the most memory, MiB | 4,264; 4,222; 4,177 | 1,397; 1,599; 1,485 | 0.35 |
+| the picture's p99, ms | 1,049; 726; 540 | 354; 363; 339 | 0.49 |
+| its median, ms | 195; 216; 187 | 304; 297; 284 | **1.52** |
+| a dark vessel's error in the strait | 0.815; 0.828; 0.827 | 0.784; 0.797; 0.781 | |
+| false tracks; doubled | 2.11%; 0.22% | 0.00%; 0.06% | |
+
+**The typical picture is half as slow again as the first version's.** The same program took a fifth more cores here than in the table above, on another seed and machine, so compare only within a table.
+`coast+hulls` and `--hard` were not run again.
+
 ## What stands in the way
 
 | | the measurement | what would move it |
@@ -173,9 +205,10 @@ Each replays 10 to 30 s of steps beside the sector that its node keeps. That is 
 | the start | for 30 s a step costs two to three times what it later does | [rounds for new vessels](rounds.md#the-first-half-minute) took a third off, and failed four figures of the scoreboard |
 | replicas that try again | after a cold start they replay for a minute, on nodes that are 65 to 90% busy | to begin at a bookmark of the live memory, and to let only the keeper compute while every vessel is new |
 | large sectors | without `traffic` in the coast file, 12,000 to 33,000 vessels each | [even sectors](even-sectors.md) need that hint |
-| hulls and crowds | 83 to 100% of their vessels are awake, and 115 ms of a crowd's step are serial | [parts and their wholes must rest too](rounds.md#hulls) |
+| hulls and crowds | 83 to 100% of their vessels are awake, and 84 to 160 ms of a crowd's step are serial on a busy machine | [parts and their wholes must rest too](rounds.md#hulls) |
 | garbage | 320 MB a second, for 730 alive | [state in place](speed-state.md) |
 | the ocean | a sixth of it takes 2.5 to 3 cores, since ships in harbours stay awake | [sleep](sleep.md) reaches only those beyond the radars |
-| consoles, when pictures are late | 47,000 changes of node in 50 s | a stream that stays open, and says that it is late |
+| consoles, while a replica is down and the rest are late | 56,000 changes of node in `make outages` | [streams that say they are late](many-consoles.md) help only while every replica is up |
+| the core itself | no part but the copying of state is over 5% of it, and that is a sixth | [a new form of the rules](speed-core.md), in vectors and in place |
 
-Branches that are not merged: `hulls-young`, `hulls-slip`, `hulls-rounds`, `hulls-changed-rows` and `hulls-assoc` ([rounds](rounds.md)), `state-blocks`, `right-cover` ([averaging](averaging.md)), and `standing-status`, which ranks a status that never changed below a new call, and breaks the folding of calls.
+The last attempts that were dropped are kept as [patches](attempts). Earlier ones were branches, whose code is lost: `hulls-young`, `hulls-slip`, `hulls-rounds`, `hulls-changed-rows` and `hulls-assoc` ([rounds](rounds.md)), `state-blocks`, `right-cover` ([averaging](averaging.md)), and `standing-status`, which ranks a status that never changed below a new call, and breaks the folding of calls.
