@@ -17,7 +17,9 @@ type Packed struct {
 	Key      uint16
 	Count    int
 	OldestMs int64
-	Columns  []byte
+	// Seniority says that the columns end with those of codeSeniority. Release 0.9.0 wrote none.
+	Seniority bool
+	Columns   []byte
 }
 
 type block struct {
@@ -38,21 +40,42 @@ func code(c *columns.Coder, fixes []fix) {
 	columns.Texts(c, fixes, &f.site, &f.label, &p.Name, &p.CallSign, &p.Destination)
 }
 
+func codeSeniority(c *columns.Coder, fixes []fix) {
+	columns.Integers(c, fixes, &fixes[0].sinceMs)
+	columns.Flags(c, fixes, &fixes[0].superseded)
+}
+
+func (p *Packed) code(fixes []fix) func(*columns.Coder) {
+	return func(c *columns.Coder) {
+		if code(c, fixes); p.Seniority {
+			codeSeniority(c, fixes)
+		}
+	}
+}
+
 func pack(fixes []fix) *block {
-	b := &block{Packed: Packed{Key: keyOf(fixes[0].mmsi), Count: len(fixes), OldestMs: fixes[0].fixMs}}
+	b := &block{Packed: Packed{Key: keyOf(fixes[0].mmsi), Count: len(fixes), OldestMs: fixes[0].fixMs, Seniority: true}}
 	for i := range fixes {
 		b.OldestMs = min(b.OldestMs, fixes[i].fixMs)
 	}
-	b.Columns = exactly(func(room []byte) []byte { return columns.Append(room, func(c *columns.Coder) { code(c, fixes) }) })
+	b.Columns = exactly(func(room []byte) []byte { return columns.Append(room, b.code(fixes)) })
 	return b
 }
 
 // unpack returns the fixes in order of vessel and site, in the room that it is given.
 func (b *block) unpack(room []fix) []fix {
-	fixes := slices.Grow(room[:0], b.Count)[:b.Count]
-	_, err := columns.Read(b.Columns, func(c *columns.Coder) { code(c, fixes) })
+	fixes, err := b.read(room)
 	if err != nil {
 		panic(err) // pack wrote it, and a snapshot has its checksum
 	}
 	return fixes
+}
+
+func (p *Packed) read(room []fix) ([]fix, error) {
+	fixes := slices.Grow(room[:0], p.Count)[:p.Count]
+	_, err := columns.Read(p.Columns, p.code(fixes))
+	for i := 0; i < len(fixes) && !p.Seniority; i++ {
+		fixes[i].sinceMs, fixes[i].superseded = 1, false // before any that comes now
+	}
+	return fixes, err
 }

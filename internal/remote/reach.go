@@ -43,6 +43,17 @@ func (f *fix) reachM(timeMs int64) float64 {
 	return slackM + float64(4*f.sigmaM) + float64(max(fastestMps, float64(2*f.speed()))*seconds)
 }
 
+// fits reports whether one vessel could have made both fixes.
+func (f *fix) fits(other *fix) bool {
+	return f.distanceM(other.lat, other.lon) <= max(f.reachM(other.fixMs), other.reachM(f.fixMs))
+}
+
+// expects reports whether a later fix lies within the ellipse that this one has by then.
+func (f *fix) expects(later *fix) bool {
+	s, _ := f.reckon(turnAt(keyOf(f.mmsi), later.fixMs))
+	return square(offset(s.Lat, s.Lon, later.lat, later.lon).length()) <= chiSquare99*(s.Cov[gaussian.EE]+s.Cov[gaussian.NN])
+}
+
 func (f *fix) distanceM(lat, lon float64) float64 { return offset(f.lat, f.lon, lat, lon).length() }
 
 type way struct{ eastM, northM float64 }

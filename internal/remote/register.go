@@ -108,6 +108,15 @@ func (r *Register) find(mmsi uint32) (place int, found bool) {
 	return slices.BinarySearchFunc(r.all(), keyOf(mmsi), compareKey)
 }
 
+// vesselsAt returns those of an MMSI at some second, in any waters. They must not be changed.
+func (r *Register) vesselsAt(mmsi uint32, timeMs int64, view View) []vessel {
+	place, found := r.find(mmsi)
+	if !found || mmsi == 0 {
+		return nil
+	}
+	return r.blocks[place].drawnAt(timeMs, view).vesselsOf(mmsi)
+}
+
 func compareKey(b *block, key uint16) int { return int(b.Key) - int(key) }
 
 // Save returns the register for a snapshot. It encodes nothing.

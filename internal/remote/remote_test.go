@@ -17,7 +17,7 @@ const startMs = 1_800_000_000_000
 
 var (
 	world = ViewOf(coast.NewLayout(coast.Coast{Bounds: coast.Bounds{West: -180, South: -90, East: 180, North: 90}}), 0, nil)
-	alone = Company{Live: slices.Values([]*api.Track{}), Abroad: slices.Values([]uint32{}), Marked: slices.Values([]uint32{})}
+	alone = Company{Live: slices.Values([]*api.Track{}), Marked: slices.Values([]uint32{})}
 )
 
 func reportOf(mmsi uint32, ve float64, fixMs int64) api.Report {

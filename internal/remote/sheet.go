@@ -3,7 +3,6 @@ package remote
 import (
 	"cmp"
 	"iter"
-	"maps"
 	"slices"
 
 	"coastpic/api"
@@ -14,9 +13,9 @@ import (
 type Company struct {
 	// Live are the tracker's tracks, those that a neighbour shows too.
 	Live iter.Seq[*api.Track]
-	// Abroad are the MMSIs that other sectors have live.
-	Abroad iter.Seq[uint32]
-	// Marked are those whose tracks Mark may change.
+	// LiveFixes are those of the final, or of the one that a live step has read.
+	LiveFixes LiveFixes
+	// Marked are the MMSIs whose tracks Mark may change.
 	Marked iter.Seq[uint32]
 	Mark   func(*api.Track)
 }
@@ -31,14 +30,8 @@ type Sheet struct {
 	// apart has the MMSIs whose tracks are not as their blocks have them, and parted is true at the places of those blocks.
 	apart  map[uint32]*namesakes
 	parted []bool
-	extra  []vessel // their tracks, in order of id
-}
-
-// namesakes are the vessels of one MMSI, and how the company bears on each.
-type namesakes struct {
-	vessels        []vessel
-	hidden, idUsed uint16 // by place
-	conflicting    bool
+	extra  []vessel          // their tracks, in order of id
+	inUse  map[string]uint32 // the live tracks' MMSIs, by id
 }
 
 // SheetAt returns the tracks of the second that the register is of, or nil if there are none.
@@ -47,131 +40,102 @@ func (r *Register) SheetAt(timeMs int64, view View, company Company) *Sheet {
 	if len(blocks) == 0 {
 		return nil
 	}
-	s := &Sheet{register: r, timeMs: timeMs, view: view, apart: map[uint32]*namesakes{}}
+	s := &Sheet{register: r, timeMs: timeMs, view: view, apart: map[uint32]*namesakes{}, inUse: map[string]uint32{}}
 	s.drawings, s.parted = make([]*drawing, len(blocks)), make([]bool, len(blocks))
 	parallel.Each(len(blocks), 256, func(i int) { s.drawings[i] = blocks[i].drawnAt(timeMs, view) })
+	here, wanted := map[uint32]LiveFixes{}, slices.Collect(company.Marked)
 	for live := range company.Live {
-		s.meet(live)
-	}
-	for mmsi := range company.Abroad {
-		n := s.setApart(mmsi)
-		for i := range n.all() {
-			if v := &n.vessels[i]; view.isLeft(&v.State, v.BoundM, v.BoundM) {
-				n.hidden |= 1 << i
-			}
+		if s.inUse[live.ID], wanted = live.MMSI, append(wanted, MMSIOf(live.ID)); len(s.lateVessels(live.MMSI)) > 0 {
+			here[live.MMSI], wanted = append(here[live.MMSI], liveFixOf(live, timeMs)), append(wanted, live.MMSI)
 		}
 	}
-	for mmsi := range company.Marked {
-		s.setApart(mmsi)
+	for _, l := range company.LiveFixes {
+		wanted = append(wanted, l.MMSI)
 	}
-	for n := range maps.Values(s.apart) {
-		s.extra = n.appendShown(s.extra, view, company.Mark)
+	for _, mmsi := range wanted {
+		if late := s.lateVessels(mmsi); len(late) > 0 && s.apart[mmsi] == nil {
+			s.setApart(mmsi, sortOut(late, company.LiveFixes.of(mmsi), here[mmsi], view), company.Mark)
+		}
 	}
 	slices.SortFunc(s.extra, func(a, b vessel) int { return cmp.Compare(a.ID, b.ID) })
 	return s
 }
 
-// setApart returns nil if no vessel has the MMSI.
-func (s *Sheet) setApart(mmsi uint32) *namesakes {
-	if mmsi == 0 {
-		return nil
+// lateVessels returns those of an MMSI's late fixes, in any waters. They must not be changed.
+func (s *Sheet) lateVessels(mmsi uint32) []vessel {
+	if place, found := s.register.find(mmsi); found && mmsi != 0 {
+		return s.drawings[place].vesselsOf(mmsi)
 	}
-	n := s.apart[mmsi]
-	if n != nil {
-		return n
-	}
-	place, found := s.register.find(mmsi)
-	if !found {
-		return nil
-	}
-	if vessels := s.drawings[place].vesselsOf(mmsi); len(vessels) > 0 {
-		n = &namesakes{vessels: vessels}
-		s.apart[mmsi], s.parted[place] = n, true
-	}
-	return n
+	return nil
 }
 
-func (n *namesakes) all() []vessel {
-	if n == nil {
-		return nil
-	}
-	return n.vessels
-}
-
-// meet notes what a live track means for the remote ones: it may be one of them, or have its MMSI or its id.
-func (s *Sheet) meet(live *api.Track) {
-	n, hosts := s.setApart(live.MMSI), false
-	for i := range n.all() {
-		if n.vessels[i].isIn(live, s.timeMs) {
-			n.hidden, hosts = n.hidden|1<<i, true
-		}
-	}
-	if n != nil && !hosts && live.Flags&api.Dark == 0 {
-		n.conflicting = true
-	}
-	n = s.setApart(MMSIOf(live.ID))
-	for i := range n.all() {
-		if n.vessels[i].ID == live.ID {
-			n.idUsed |= 1 << i
-		}
-	}
-}
-
-func (n *namesakes) appendShown(shown []vessel, view View, mark func(*api.Track)) []vessel {
-	for i, v := range n.vessels {
-		if n.hidden>>i&1 == 1 || !view.holds(v.Lat, v.Lon) {
+func (s *Sheet) setApart(mmsi uint32, n *namesakes, mark func(*api.Track)) {
+	place, _ := s.register.find(mmsi)
+	s.apart[mmsi], s.parted[place] = n, true
+	n.name(mmsi, s.timeMs, s.inUse)
+	for i := range n.vessels {
+		if n.vessels[i].here {
 			continue
 		}
-		if n.idUsed>>i&1 == 1 {
-			v.ID = idOf(v.MMSI, mostSeats+v.lead.seat)
+		if v := n.drawn(&n.vessels[i], s.timeMs); s.view.holds(v.Lat, v.Lon) {
+			s.identify(&v.Track, n, i)
+			mark(&v.Track)
+			s.extra = append(s.extra, v)
 		}
-		if n.conflicting {
-			v.Flags |= api.MMSIConflict
-		}
-		mark(&v.Track)
-		shown = append(shown, v)
 	}
-	return shown
 }
 
-// Join gives a live track the late fixes of its vessel as sources without weight, and the id that it has while it is remote.
-// It changes nothing that the track points to.
+// identify says on a track which of some namesakes it is.
+func (s *Sheet) identify(t *api.Track, n *namesakes, vessel int) {
+	if t.ID, t.Was = n.vessels[vessel].id, n.formerIDs(vessel, t.MMSI, s.timeMs, s.inUse); n.conflicts(s.timeMs) {
+		t.Flags |= api.MMSIConflict
+	}
+}
+
+// Join gives a live track the late fixes of its vessel as sources without weight, the ids that it had while it was remote, and the flag
+// if it has a remote namesake. It changes nothing that the track points to.
 func (s *Sheet) Join(live *api.Track) {
-	if s == nil || live.MMSI == 0 {
+	if s == nil || s.apart[live.MMSI] == nil {
 		return
 	}
 	n := s.apart[live.MMSI]
-	for i := range n.all() {
-		v := &n.vessels[i]
-		if !v.isIn(live, s.timeMs) {
-			continue
-		}
-		for _, source := range v.Sources {
-			isSame := func(other api.Source) bool { return other.Site == source.Site && other.Label == source.Label }
-			if source.Weight = 0; !slices.ContainsFunc(live.Sources, isSame) {
-				live.Sources = append(slices.Clip(live.Sources), source)
-			}
-		}
-		if n.idUsed>>i&1 == 0 && live.ID != v.ID && !slices.Contains(live.Was, v.ID) {
-			live.Was = append(slices.Clip(live.Was), v.ID)
+	// At a border it may be shown under another id than the tracker's, which it then lists.
+	k := slices.IndexFunc(n.tracks, func(t dealt) bool { return t.here && (t.ID == live.ID || slices.Contains(live.Was, t.ID)) })
+	if k < 0 {
+		return
+	}
+	own := n.tracks[k].vessel
+	if (own < 0 || len(n.vessels) > 1) && live.Flags&api.Dark == 0 {
+		live.Flags |= api.MMSIConflict
+	}
+	if own < 0 {
+		return
+	}
+	live.Sources = n.vessels[own].withLateSources(live.Sources)
+	for _, id := range n.formerIDs(own, live.MMSI, s.timeMs, s.inUse) {
+		if id != live.ID && !slices.Contains(live.Was, id) {
+			live.Was = append(slices.Clip(live.Was), id)
 		}
 	}
 }
 
-// IDFor returns the id of the vessel that the sector shows, and that a live track at some second is of, or "".
+// IDFor returns the id of the vessel that the sector shows, and that a new live track at some second is of, or "".
 // If no vessel has its MMSI, it says so, and returns the id that the first would get.
-func (r *Register) IDFor(live *api.Track, timeMs int64, view View) (id string, unheardOf bool) {
-	var vessels []vessel
-	if place, found := r.find(live.MMSI); found {
-		vessels = r.blocks[place].drawnAt(timeMs, view).vesselsOf(live.MMSI)
+func (r *Register) IDFor(live *api.Track, timeMs int64, view View, known LiveFixes) (id string, unheardOf bool) {
+	late := r.vesselsAt(live.MMSI, timeMs, view)
+	if len(late) == 0 {
+		if live.MMSI == 0 {
+			return "", false
+		}
+		return idOf(live.MMSI, 0), true
 	}
-	for i := range vessels {
-		if v := &vessels[i]; v.isIn(live, timeMs) && view.holds(v.Lat, v.Lon) {
-			return v.ID, false
+	n := sortOut(late, known.of(live.MMSI), nil, view)
+	n.name(live.MMSI, timeMs, nil)
+	before, track := slices.Clone(n.vessels), dealt{&LiveFix{Lat: live.Lat, Lon: live.Lon, StateMs: timeMs, SeenMs: timeMs}, true, -1}
+	if n.deal(&track, len(late)); track.vessel >= 0 {
+		if v := n.drawn(&before[track.vessel], timeMs); view.holds(v.Lat, v.Lon) {
+			return before[track.vessel].id, false
 		}
 	}
-	if len(vessels) > 0 || live.MMSI == 0 {
-		return "", false
-	}
-	return idOf(live.MMSI, 0), true
+	return "", false
 }

@@ -14,6 +14,7 @@ type Timeline struct {
 	closedMs int64
 	closed   Lazy     // nil until there has been a fix
 	open     []second // those that have fixes, in order
+	closing  []second // those that the last final has closed
 }
 
 // Lazy returns a register, on any goroutine. A nil one stands for none.
@@ -48,6 +49,7 @@ type second struct {
 type Scan struct {
 	SecondMs   int64 // the first whose pictures have them
 	AcceptedMs int64
+	Own        bool // the sector has given their verdicts
 	fixes      []fix
 }
 
@@ -57,7 +59,7 @@ func ScanOf(scan *api.Scan, acceptedMs int64) Scan {
 	for i := range fixes {
 		fixes[i] = fixOf(scan.Site, scan.TimeMs, &scan.Tracks[i])
 	}
-	return Scan{(scan.TimeMs + 999) / 1000 * 1000, acceptedMs, fixes}
+	return Scan{SecondMs: (scan.TimeMs + 999) / 1000 * 1000, AcceptedMs: acceptedMs, fixes: fixes}
 }
 
 // Resume returns the timeline of a final's saved register.
@@ -104,14 +106,26 @@ func (t Timeline) At(timeMs int64) Lazy {
 // Close makes a second final.
 func (t Timeline) Close(timeMs int64) Timeline {
 	const sweptEveryMs = 60_000 // while no fixes come
-	t.closedMs, t.closed = timeMs, t.At(timeMs)
+	t.closedMs, t.closed, t.closing = timeMs, t.At(timeMs), nil
 	for len(t.open) > 0 && t.open[0].timeMs <= timeMs {
-		t.open = t.open[1:]
+		t.closing, t.open = append(t.closing, second{scans: t.open[0].scans}), t.open[1:]
 	}
 	if before := t.closed; before != nil && len(t.open) == 0 && timeMs%sweptEveryMs == 0 {
 		t.closed = sync.OnceValue(func() *Register { return before().sweptAt(timeMs) })
 	}
 	return t
+}
+
+// OwnScans returns those that the last final, or an open second, is the first to have.
+func (t Timeline) OwnScans(timeMs int64) (own []Scan) {
+	seconds := t.closing
+	if timeMs > t.closedMs {
+		seconds = slices.DeleteFunc(slices.Clone(t.open), func(s second) bool { return s.timeMs != timeMs })
+	}
+	for _, s := range seconds {
+		own = append(own, s.scans...)
+	}
+	return slices.DeleteFunc(own, func(s Scan) bool { return !s.Own })
 }
 
 // Settle makes a final's register, so that the chain holds no earlier one, and lets go of the drawings that only earlier seconds need.

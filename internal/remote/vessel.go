@@ -66,16 +66,17 @@ func (v View) isLeft(s *api.State, eastM, northM float64) bool {
 	return false
 }
 
-// vessel is a track, and the fix that it rests on.
+// vessel is a track, and its fixes, and the one that it rests on.
 type vessel struct {
 	api.Track
+	fixes  []fix
 	lead   *fix
 	region int
 }
 
 // vesselsOf appends those of some fixes, which are in order of vessel. It keeps the list, and changes it.
 func (v View) vesselsOf(vessels []vessel, fixes []fix, turn turn) []vessel {
-	fixes = slices.DeleteFunc(fixes, func(f fix) bool { return f.fixMs+KeptMs < turn.endMs()-turnMs || v.bars(f.site) })
+	fixes = slices.DeleteFunc(fixes, func(f fix) bool { return f.superseded || f.fixMs+KeptMs < turn.endMs()-turnMs || v.bars(f.site) })
 	sources := make([]api.Source, len(fixes))
 	for len(fixes) > 0 {
 		count := leading(fixes, func(f *fix) bool { return f.mmsi == fixes[0].mmsi && f.seat == fixes[0].seat })
@@ -117,18 +118,7 @@ func (v View) vesselOf(fixes []fix, sources []api.Source, turn turn) vessel {
 	if v.isLeft(&t.State, math.Sqrt(chiSquare99*t.Cov[gaussian.EE]), math.Sqrt(chiSquare99*t.Cov[gaussian.NN])) {
 		t.Flags |= api.Border
 	}
-	return vessel{t, lead, v.layout.Locate(t.Lat, t.Lon)}
-}
-
-// isIn reports whether a live track of some time is of the vessel. One that no longer broadcasts only remembers its MMSI, so it must lie closer.
-func (v *vessel) isIn(live *api.Track, timeMs int64) bool {
-	if live.MMSI != v.MMSI {
-		return false
-	}
-	if live.Flags&api.Dark == 0 {
-		return v.lead.distanceM(live.Lat, live.Lon) <= v.lead.reachM(timeMs)
-	}
-	return square(offset(v.Lat, v.Lon, live.Lat, live.Lon).length()) <= chiSquare99*(v.Cov[gaussian.EE]+v.Cov[gaussian.NN])
+	return vessel{t, fixes, lead, v.layout.Locate(t.Lat, t.Lon)}
 }
 
 // timeMs is when its newest fix came.

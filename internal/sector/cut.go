@@ -45,7 +45,8 @@ type Cut struct {
 
 	overlay func() *marks.Overlay // of a live cut; nil if there are no marks
 
-	sheet func() *remote.Sheet // nil if there can be no remote vessels
+	sheet    func() *remote.Sheet // nil if there can be no remote vessels
+	arrivals func() []api.Track   // nil if it has accepted no late fixes for the second
 
 	drawLines func() error // nil if there can be no bearings
 	lines     bearing.Sheet

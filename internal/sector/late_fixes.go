@@ -2,8 +2,8 @@ package sector
 
 import (
 	"cmp"
-	"iter"
 	"slices"
+	"sync"
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
@@ -15,6 +15,7 @@ import (
 
 // Late fixes go round the tracker, to package remote. A vessel's next may lie in any sector, so every sector is mailed them all, and
 // shows the vessels that are drawn in its own waters. So nothing is handed over at a border, or in a division.
+// Those whose mail it has missed are sent again: see missed_fixes.go.
 
 // hasFixes reports whether any of a site's reports is a late fix, as all of a remote site's are.
 func hasFixes(kind coast.Kind, scan *api.Scan) bool {
@@ -60,7 +61,7 @@ func (s *Sector) takeFixes(site coast.Site, scan *api.Scan, judgements []Judgeme
 	for calls := range slices.Chunk(callsAmong(fixes), api.MaxCalls) {
 		s.takeHeardCalls(&api.Scan{Site: site.ID, TimeMs: scan.TimeMs, Calls: calls})
 	}
-	if s.enterFixes(fixes); len(s.layout.Sectors) > 1 {
+	if s.enterFixes(fixes, true); len(s.layout.Sectors) > 1 {
 		s.post.letters = append(s.post.letters, Letter{Number: s.now.number(), Site: site, Scan: fixes})
 	}
 	return rest, ofRest
@@ -80,11 +81,12 @@ func callsAmong(fixes *api.Scan) (calls []api.Call) {
 func (l Letter) isOfFixes() bool { return len(l.Scan.Tracks) > 0 && l.Scan.Tracks[0].FixMs != 0 }
 
 // enterFixes takes mail however late it is, since the vessel's next fix may be hours away. A final that still waits learns of it too.
-func (s *Sector) enterFixes(fixes *api.Scan) {
+func (s *Sector) enterFixes(fixes *api.Scan, own bool) {
 	if fixes.TimeMs <= s.final.timeMs && s.now.ClockMs < s.resumedMs { // the snapshot has them
 		return
 	}
 	scan := remote.ScanOf(fixes, s.now.ClockMs)
+	scan.Own = own
 	s.fixes = s.fixes.With(scan)
 	for _, input := range s.post.waiting {
 		if scan.SecondMs <= input.TimeMs {
@@ -116,14 +118,14 @@ func (s *Sector) mayHaveFixes(timeMs int64) bool {
 // Only one sector may make an id. So among several, it is the one that shows the remote vessel, and not at a border or for an id with a title.
 func (s *Sector) knownIDs(second *tracking.Second, fixes *remote.Lazy, titles func() reviewed) {
 	timeMs, side, alone := second.TimeMs, s.side, len(s.layout.Sectors) == 1
-	expected := alone && slices.ContainsFunc(second.Sites, func(site coast.Site) bool { return site.Kind == coast.Remote })
+	expected := alone && hasRemoteSite(second.Sites)
 	if !expected && !s.mayHaveFixes(timeMs) {
 		return
 	}
 	view := s.remoteView(timeMs)
 	second.Known = func(mmsi uint32, lat, lon float64, nameless bool) string {
 		live := &api.Track{MMSI: mmsi, State: api.State{Lat: lat, Lon: lon}}
-		id, unheardOf := fixes.Get().IDFor(live, timeMs, view)
+		id, unheardOf := fixes.Get().IDFor(live, timeMs, view, titles().LiveFixes)
 		if unheardOf && (!expected || !nameless) {
 			return ""
 		}
@@ -134,33 +136,51 @@ func (s *Sector) knownIDs(second *tracking.Second, fixes *remote.Lazy, titles fu
 	}
 }
 
-// followShipsAbroad has the newest final keep its neighbours' lists of ships, while there are remote vessels that those may be.
-func (s *Sector) followShipsAbroad(before func() reviewed, input *finalInput) {
-	if len(s.layout.Sectors) == 1 {
-		return
-	}
-	titles := s.final.border
-	s.final.border = orElse(func() reviewed {
-		next := titles()
-		if next.Abroad = nil; !input.fixes.Get().IsEmpty() {
-			next.Abroad = before().Abroad.After(input.TimeMs, input.notices)
-		}
-		return next
-	}, titles)
+func hasRemoteSite(sites []coast.Site) bool {
+	return slices.ContainsFunc(sites, func(site coast.Site) bool { return site.Kind == coast.Remote })
 }
 
-// mmsisAbroad yields those that other sectors have live. A vessel that has just been given away is in no list yet, but its id may tell.
-func mmsisAbroad(register border.Register, side *border.Side, timeMs int64) iter.Seq[uint32] {
-	return func(yield func(uint32) bool) {
-		for mmsi := range register.Abroad.MMSIs {
-			if !yield(mmsi) {
-				return
+// followShipsAbroad has the newest final keep what is known of the live ships of the whole coast, and tell the other sectors of its own.
+// While that panics, the live fixes stay as they were.
+func (s *Sector) followShipsAbroad(before func() reviewed, input *finalInput) {
+	titles, tracks, side, sites, timeMs := s.final.border, s.final.tracks, s.side, s.sites, input.TimeMs
+	view, requests, alone := s.remoteView(timeMs), s.post.Neighbours.fixRequests(), len(s.layout.Sectors) == 1
+	s.final.border = sync.OnceValue(func() reviewed {
+		next, expects := titles(), hasRemoteSite(input.Sites)
+		next.Abroad, next.LiveFixes, next.ExpectsFixesUntilMs = before().Abroad.After(timeMs, input.notices), before().LiveFixes, before().ExpectsFixesUntilMs
+		var listings []remote.Listing
+		for _, notice := range input.notices {
+			if listings = append(listings, notice.LiveFixes...); notice.ExpectsFixes {
+				next.ExpectsFixesUntilMs = timeMs + remote.KeptMs
 			}
 		}
-		for id := range register.LatelyAbroad(side, timeMs) {
-			if !yield(remote.MMSIOf(id)) {
-				return
+		_ = try(func() { // the sheet meets the same panic, and the cut tells of it
+			register, shown := input.fixes.Get(), &api.Picture{}
+			if expects || timeMs < next.ExpectsFixesUntilMs || !register.IsEmpty() {
+				shown.Tracks = next.Own(side, timeMs, tracks())
 			}
+			next.LiveFixes = next.LiveFixes.After(timeMs, register, view, shown.EachTrack, listings)
+		})
+		if !alone && next.notice.From != "" {
+			_ = try(func() {
+				next.notice.FixPages = answerFixRequests(next.notice.From, input.notices, input.fixes.Get(), sites)
+			})
+			tellOfFixes(&next.notice, next.LiveFixes, requests, expects)
+		}
+		return next
+	})
+}
+
+// tellOfFixes fills in every fifth notice. One that begins to answer a request lists the live fixes that were missed too.
+func tellOfFixes(notice *border.Notice, live remote.LiveFixes, requests []border.FixRequest, expects bool) {
+	afterMs := notice.TimeMs
+	if notice.TimeMs%border.ListedEveryMs == 0 {
+		notice.FixRequests, notice.ExpectsFixes, afterMs = requests, expects, afterMs-border.ListedEveryMs
+	}
+	for _, page := range notice.FixPages {
+		if page.Request.From == 0 {
+			afterMs = min(afterMs, page.Request.AfterMs-border.ListedEveryMs)
 		}
 	}
+	notice.LiveFixes = live.ListAfter(afterMs)
 }

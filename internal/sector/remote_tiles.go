@@ -24,6 +24,9 @@ func (s *Sector) addRemote(c *Cut, fixes *remote.Lazy, overlay func() *marks.Ove
 		}
 		return fixes.Get().SheetAt(c.TimeMs, view, c.company(live, overlay))
 	})
+	if scans := timeline.OwnScans(c.TimeMs); len(scans) > 0 {
+		c.arrivals = func() []api.Track { return c.sheet().Arrivals(scans, c.company(live, overlay).Mark) }
+	}
 	for i, near := range c.Tiles {
 		c.Tiles[i] = c.extended(near, timeline)
 	}
@@ -47,13 +50,38 @@ func (c *Cut) company(live iter.Seq[*api.Track], overlay func() *marks.Overlay) 
 	}
 	identities := o.IdentitiesByMMSI()
 	return remote.Company{
-		Live: live, Abroad: mmsisAbroad(c.border().Register, c.side, c.TimeMs),
+		Live: live, LiveFixes: c.border().LiveFixes,
 		Marked: slices.Values(slices.AppendSeq(marked, maps.Keys(identities))),
 		Mark: func(t *api.Track) {
-			t.Identity = identities[t.MMSI]
+			if t.Identity = identities[t.MMSI]; t.Flags&api.MMSIConflict != 0 {
+				t.Identity = identityOfNamesake(o, t)
+			}
 			c.callers.mark(t, nil, c.TimeMs)
 		},
 	}
+}
+
+// identityOfNamesake is for a remote vessel whose MMSI does not say which it is. A class goes by its ids, as on a live track.
+func identityOfNamesake(o *marks.Overlay, t *api.Track) api.Class {
+	identityOf := func(id string, mmsi uint32) api.Class {
+		probe := api.Track{ID: id, MMSI: mmsi}
+		o.Mark(&probe)
+		return probe.Identity
+	}
+	for _, id := range append([]string{t.ID}, t.Was...) {
+		if class := identityOf(id, 0); class != "" {
+			return class
+		}
+	}
+	return identityOf(t.ID, t.MMSI)
+}
+
+// Arrivals returns the late fixes that the sector has accepted for the second of a cut that HasPictures, each at its own place and time.
+func (c *Cut) Arrivals() []api.Track {
+	if c.arrivals == nil {
+		return nil
+	}
+	return c.arrivals()
 }
 
 func (c *Cut) hasRemote() bool { return c.sheet != nil && c.sheet() != nil }

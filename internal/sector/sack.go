@@ -8,6 +8,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/identity"
+	"coastpic/internal/remote"
 	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
 )
@@ -136,6 +137,11 @@ func partsOf(notice border.Notice) (parts []border.Notice) {
 	parts = withList(parts, &notice, func(n *border.Notice) *[]tracking.Distrust { return &n.Leaps })
 	parts = withList(parts, &notice, func(n *border.Notice) *[]tracking.Silence { return &n.Silences })
 	parts = withList(parts, &notice, func(n *border.Notice) *[]alerts.Wake { return &n.Wakes })
+	parts = withList(parts, &notice, func(n *border.Notice) *[]remote.Listing { return &n.LiveFixes })
+	parts = withList(parts, &notice, func(n *border.Notice) *[]border.FixPage { return &n.FixPages })
+	if len(notice.FixRequests) > 0 || notice.ExpectsFixes {
+		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), FixRequests: notice.FixRequests, ExpectsFixes: notice.ExpectsFixes})
+	}
 	if len(notice.Reminders)+len(notice.Acknowledged) > 0 {
 		parts = append(parts, border.Notice{From: notice.From, TimeMs: notice.TimeMs, Part: len(parts), Reminders: notice.Reminders, Acknowledged: notice.Acknowledged})
 	}

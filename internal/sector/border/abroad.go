@@ -1,11 +1,8 @@
 package border
 
-import (
-	"iter"
-	"slices"
-)
+import "slices"
 
-// A remote vessel may have come into another sector's cover since its last fix. That sector's list of its ships says so.
+// A mark follows an MMSI only while no other sector shows a ship with it. Their lists of ships say so.
 
 // Listings are the other sectors' recent lists. It is never changed in place.
 type Listings []Listing
@@ -18,7 +15,7 @@ type Listing struct {
 
 // After returns the lists that hold at a final, which has read some notices.
 func (all Listings) After(timeMs int64, notices []Notice) Listings {
-	next := slices.DeleteFunc(slices.Clone(all), func(l Listing) bool { return timeMs >= l.TimeMs+NoticeDueAfterMs+listedEveryMs })
+	next := slices.DeleteFunc(slices.Clone(all), func(l Listing) bool { return timeMs >= l.TimeMs+NoticeDueAfterMs+ListedEveryMs })
 	for _, notice := range notices {
 		if len(notice.MMSIs) > 0 {
 			next = append(next, Listing{notice.TimeMs, notice.MMSIs})
@@ -27,24 +24,14 @@ func (all Listings) After(timeMs int64, notices []Notice) Listings {
 	return next
 }
 
-// MMSIs yields all that they have.
-func (all Listings) MMSIs(yield func(uint32) bool) {
+// Has reports whether any lists an MMSI.
+func (all Listings) Has(mmsi uint32) bool {
 	for _, listing := range all {
-		for mmsi := range listing.MMSIs.all {
-			if !yield(mmsi) {
-				return
+		for listed := range listing.MMSIs.all {
+			if listed == mmsi {
+				return true
 			}
 		}
 	}
-}
-
-// LatelyAbroad yields the ids that other sectors hold, and that were seen too lately for their lists to tell.
-func (r Register) LatelyAbroad(side *Side, timeMs int64) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		for id, entry := range r.Titles {
-			if r.TimeMs-entry.SeenMs <= 2*listedEveryMs+NoticeDueAfterMs && !side.has(entry.regionAt(timeMs)) && !yield(id) {
-				return
-			}
-		}
-	}
+	return false
 }

@@ -13,6 +13,7 @@ import (
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
 	"coastpic/internal/identity"
+	"coastpic/internal/remote"
 	"coastpic/internal/tracking"
 )
 
@@ -136,6 +137,12 @@ type Notice struct {
 	// Ships are the sender's own, in only some notices. Each neighbour is sent the MMSIs of those beyond its reach.
 	Ships []Ship `json:"-"`
 	MMSIs MMSIs  `json:"mmsis,omitempty"`
+	// LiveFixes are the sender's own since its last listing, and ExpectsFixes says that it has a remote site. Both are for every sector.
+	LiveFixes    []remote.Listing `json:"live_fixes,omitempty"`
+	ExpectsFixes bool             `json:"expects_fixes,omitempty"`
+	// FixRequests and FixPages are each for the sector that it names.
+	FixRequests []FixRequest `json:"fix_requests,omitempty"`
+	FixPages    []FixPage    `json:"fix_pages,omitempty"`
 	// Acknowledged are some of the sender's alerts of calls for help, for every sector.
 	Acknowledged []api.Alert `json:"acknowledged,omitempty"`
 	// Reminders are for every sector too.
@@ -151,7 +158,7 @@ type Reminder struct {
 // Empty reports whether the notice has nothing to tell.
 func (n *Notice) Empty() bool {
 	return !n.ChangesFinals() && len(n.Wakes)+len(n.Kept)+len(n.Matches)+len(n.Shown)+len(n.NotedShips)+len(n.Ships)+len(n.MMSIs)+len(n.Reminders)+len(n.Acknowledged) == 0 &&
-		n.LackedMs+n.MissedMs+n.UpstreamMs == 0
+		len(n.LiveFixes)+len(n.FixRequests)+len(n.FixPages) == 0 && !n.ExpectsFixes && n.LackedMs+n.MissedMs+n.UpstreamMs == 0
 }
 
 // ChangesFinals reports whether the notice has anything that can change a track for good.
@@ -231,8 +238,12 @@ type Register struct {
 	Pledges []pledge `json:"-"`
 	// Namesakes has the MMSIs that other sectors show too, each with the second of the newest word.
 	Namesakes map[uint32]int64 `json:"-"`
-	// Abroad are the neighbours' lists themselves, which only a sector with remote vessels keeps.
+	// Abroad are the neighbours' lists themselves.
 	Abroad Listings `json:"-"`
+	// LiveFixes are those of the whole coast, and a sector without borders keeps them too. It notes its own while it has late fixes,
+	// and until ExpectsFixesUntilMs.
+	LiveFixes           remote.LiveFixes `json:"-"`
+	ExpectsFixesUntilMs int64            `json:"-"`
 	// Lapsed has the new ids of the final's own tracks whose titles have just lapsed.
 	Lapsed map[string]string `json:"-"`
 

@@ -12,7 +12,8 @@ import (
 // The flag is only put on what is shown, and soon expires. So a list that is missed changes only the next few finals.
 
 const (
-	listedEveryMs = 5000
+	// ListedEveryMs is how often.
+	ListedEveryMs = 5000
 	// So many fit in a parcel.
 	mostListed = 200_000
 )
@@ -52,7 +53,7 @@ func broadcasts(track *api.Track) bool { return track.MMSI != 0 && track.Flags&a
 // shipsToList returns them in order of MMSI. It leaves out any that rests on one message, which may have had wrong bits.
 func (v *review) shipsToList() (ships []Ship) {
 	const copiesMs = 5000
-	if v.timeMs%listedEveryMs != 0 || len(v.layout.Sectors) == 1 {
+	if v.timeMs%ListedEveryMs != 0 || len(v.layout.Sectors) == 1 {
 		return nil
 	}
 	for i := range v.tracks {
@@ -68,7 +69,7 @@ func (v *review) shipsToList() (ships []Ship) {
 // noteNamesakes keeps those of the listed MMSIs that the sector has too, until the next list is due.
 func (v *review) noteNamesakes(before map[uint32]int64, notices []Notice) {
 	note := func(mmsi uint32, listedMs int64) {
-		if v.timeMs < listedMs+NoticeDueAfterMs+listedEveryMs {
+		if v.timeMs < listedMs+NoticeDueAfterMs+ListedEveryMs {
 			if v.Namesakes == nil {
 				v.Namesakes = map[uint32]int64{}
 			}
@@ -97,5 +98,5 @@ func (v *review) noteNamesakes(before map[uint32]int64, notices []Notice) {
 // HasNamesake reports whether another sector shows a track's MMSI. The list must be too recent for its ship to have come here since.
 func (r Register) HasNamesake(side *Side, timeMs int64, track *api.Track) bool {
 	listedMs, listed := r.Namesakes[track.MMSI]
-	return listed && timeMs-listedMs < NoticeDueAfterMs+listedEveryMs+GivenAfterMs && broadcasts(track) && side.offing.Contains(track.Lat, track.Lon)
+	return listed && timeMs-listedMs < NoticeDueAfterMs+ListedEveryMs+GivenAfterMs && broadcasts(track) && side.offing.Contains(track.Lat, track.Lon)
 }
