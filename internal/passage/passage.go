@@ -52,7 +52,7 @@ func (q Question) Area() *Area {
 		northDeg, eastDeg := q.WithinM/scale.NorthM, q.WithinM/scale.EastM
 		around.South, around.North = min(around.South, p.Lat-northDeg), max(around.North, p.Lat+northDeg)
 		around.West, around.East = min(around.West, p.Lon-eastDeg), max(around.East, p.Lon+eastDeg)
-		a.course[p.TimeMs] = append(a.course[p.TimeMs], p)
+		a.course[p.TimeMs/1000] = append(a.course[p.TimeMs/1000], p)
 	}
 	a.Around = *cmp.Or(a.Box, &around)
 	if q.Sight != nil {
@@ -68,7 +68,7 @@ func (a *Area) MayHold(lat, lon float64) bool {
 
 // Holds reports whether a point that it MayHold is in it at one time.
 func (a *Area) Holds(timeMs int64, lat, lon float64) bool {
-	return a.FromMs <= timeMs && timeMs <= a.ToMs && (a.Box != nil || slices.ContainsFunc(a.course[timeMs], func(ship api.TrailPoint) bool {
+	return a.FromMs <= timeMs && timeMs <= a.ToMs && (a.Box != nil || slices.ContainsFunc(a.course[timeMs/1000], func(ship api.TrailPoint) bool {
 		const shortestDegreeM = 110_000
 		if math.Abs(lat-ship.Lat)*shortestDegreeM > a.WithinM {
 			return false

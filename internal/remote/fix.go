@@ -52,3 +52,9 @@ func fixOf(site string, timeMs int64, r *api.Report) fix {
 	}
 	return f
 }
+
+// key tells a fix from the others of its MMSI.
+func (f *fix) key() uint64 {
+	const mixer = 0x9e3779b97f4a7c15
+	return (math.Float64bits(f.lat)*mixer^math.Float64bits(f.lon))*mixer ^ uint64(f.fixMs)
+}

@@ -20,16 +20,16 @@ type LiveFix struct {
 	// Its weightiest source.
 	Site, Label string
 	ReportMs    int64
-	// The state is of StateMs, and was measured at SeenMs. ShownMs is the last final that is known to have had the track.
-	StateMs, SeenMs, ShownMs int64
+	// The state is of StateMs, and was measured at SeenMs. The finals from FirstMs to ShownMs are known to have had the track.
+	StateMs, SeenMs, FirstMs, ShownMs int64
 
 	Lat, Lon, Ve, Vn, SigmaM, SigmaMps, Existence float64
 	HeadingDeg                                    api.Optional[float64]
 	Status                                        api.Optional[uint8]
 	// Dark means that it only remembers its MMSI. Stood means that it stood for a remote vessel, and Own that this sector showed it.
 	Dark, Stood, Own bool
-	// NotOf has the times of the newest fixes of the namesakes that it could not have been. Reach grows with time, and that fact stays.
-	NotOf []int64
+	// NotOf has the keys of the newest fixes of the namesakes that it could not have been. Reach grows with time, and that fact stays.
+	NotOf []uint64
 }
 
 // LiveFixes are in order of MMSI and id. The list is only ever replaced.
@@ -38,7 +38,8 @@ type LiveFixes []*LiveFix
 func liveFixOf(t *api.Track, timeMs int64) *LiveFix {
 	f := stateOf(&t.State, t.Existence, t.HeadingDeg)
 	l := &LiveFix{
-		ID: t.ID, MMSI: t.MMSI, StateMs: timeMs, SeenMs: min(t.SeenMs, timeMs), ShownMs: timeMs, Status: t.Status, Dark: t.Flags&api.Dark != 0, Own: true,
+		ID: t.ID, MMSI: t.MMSI, StateMs: timeMs, SeenMs: min(t.SeenMs, timeMs), FirstMs: timeMs, ShownMs: timeMs, ReportMs: timeMs,
+		Status: t.Status, Dark: t.Flags&api.Dark != 0, Own: true,
 		Lat: f.lat, Lon: f.lon, Ve: f.ve, Vn: f.vn, SigmaM: f.sigmaM, SigmaMps: f.sigmaMps, Existence: f.existence, HeadingDeg: f.headingDeg,
 	}
 	if len(t.Sources) > 0 {
@@ -131,10 +132,11 @@ func (all LiveFixes) with(news LiveFixes) (merged, fresh LiveFixes) {
 // follow takes over what lasts of the track's fix before. A track that only coasts stays where it was measured.
 func (l *LiveFix) follow(before *LiveFix) {
 	shownMs, own, stood := l.ShownMs, l.Own, l.Stood || l.Own && before.Stood
-	if l.SeenMs <= before.SeenMs {
+	firstMs := min(l.FirstMs, cmp.Or(before.FirstMs, l.FirstMs))
+	if l.SeenMs <= before.SeenMs && before.ID != "" {
 		*l = *before
 	}
-	l.ShownMs, l.Own, l.Stood, l.NotOf = shownMs, own, stood, before.NotOf
+	l.FirstMs, l.ShownMs, l.Own, l.Stood, l.NotOf = firstMs, shownMs, own, stood, before.NotOf
 	keep := func(text, had string) string { // it may share the memory of a whole scan or listing
 		if text == had {
 			return had
@@ -168,7 +170,7 @@ func codeLive(all []LiveFix) func(*columns.Coder) {
 		l := &all[0]
 		columns.Integers(c, all, &l.MMSI)
 		columns.Integers(c, all, &l.Status.Value)
-		columns.Integers(c, all, &l.ReportMs, &l.StateMs, &l.SeenMs, &l.ShownMs)
+		columns.Integers(c, all, &l.ReportMs, &l.StateMs, &l.SeenMs, &l.FirstMs, &l.ShownMs)
 		columns.Flags(c, all, &l.Status.Given, &l.HeadingDeg.Given, &l.Dark, &l.Stood)
 		columns.Numbers(c, all, &l.Lat, &l.Lon, &l.Ve, &l.Vn, &l.SigmaM, &l.SigmaMps, &l.Existence, &l.HeadingDeg.Value)
 		columns.Texts(c, all, &l.ID, &l.Site, &l.Label)

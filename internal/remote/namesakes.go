@@ -49,7 +49,7 @@ func sortOut(late []vessel, known, here LiveFixes, view View) *namesakes {
 	}
 	for _, l := range known {
 		if i := slices.IndexFunc(here, func(h *LiveFix) bool { return h.ID == l.ID }); i >= 0 {
-			here[i].Stood, here[i].NotOf = l.Stood, l.NotOf
+			here[i].FirstMs, here[i].Stood, here[i].NotOf = l.FirstMs, l.Stood, l.NotOf
 		} else if !view.bars(l.Site) {
 			n.tracks = append(n.tracks, dealt{l, false, -1})
 		}
@@ -100,13 +100,13 @@ func (v *namesake) newest() fix {
 // couldBe is stricter with a track that no longer broadcasts, since that only remembers its MMSI.
 func (v *namesake) couldBe(l *LiveFix) bool {
 	newest, f := v.newest(), l.fix()
-	if slices.Contains(l.NotOf, newest.fixMs) || !newest.fits(&f) {
+	if slices.Contains(l.NotOf, newest.key()) || !newest.fits(&f) {
 		return false
 	}
-	if v.late != nil && (slices.Contains(l.NotOf, v.late.lead.fixMs) || !v.late.lead.fits(&f)) {
+	if v.late != nil && (slices.Contains(l.NotOf, v.late.lead.key()) || !v.late.lead.fits(&f)) {
 		return false
 	}
-	if v.isLedLive() && slices.Contains(v.live.NotOf, l.StateMs) {
+	if v.isLedLive() && slices.Contains(v.live.NotOf, f.key()) {
 		return false
 	}
 	return !l.Dark || l.SeenMs <= newest.seenMs || newest.expects(&f)
@@ -114,11 +114,12 @@ func (v *namesake) couldBe(l *LiveFix) bool {
 
 // noteIn has some of the live fixes, which no list has yet, remember how they were dealt.
 func (n *namesakes) noteIn(fresh LiveFixes) {
-	notOf := make([][]int64, len(n.tracks))
+	notOf := make([][]uint64, len(n.tracks))
 	for k, t := range n.tracks {
 		for i := 0; i < len(n.vessels) && !t.Dark; i++ {
-			if v := &n.vessels[i]; i != t.vessel && !v.couldBe(t.LiveFix) && !n.isAsNewAsOwn(t, v) {
-				notOf[k] = append(notOf[k], v.newest().fixMs)
+			if v := &n.vessels[i]; i != t.vessel && !v.couldBe(t.LiveFix) {
+				newest := v.newest()
+				notOf[k] = append(notOf[k], newest.key())
 			}
 		}
 	}
@@ -129,15 +130,6 @@ func (n *namesakes) noteIn(fresh LiveFixes) {
 			}
 		}
 	}
-}
-
-// isAsNewAsOwn reports whether the time of another vessel's newest fix would not tell it from a track's own vessel.
-func (n *namesakes) isAsNewAsOwn(t dealt, other *namesake) bool {
-	if t.vessel < 0 {
-		return false
-	}
-	own, timeMs := &n.vessels[t.vessel], other.newest().fixMs
-	return timeMs == own.newest().fixMs || own.late != nil && timeMs == own.late.lead.fixMs
 }
 
 // isTaken reports whether an id is that of a live track which is not of some vessel. The tracker's are given by id, with their MMSIs.
@@ -206,7 +198,7 @@ func (n *namesakes) conflicts(timeMs int64) bool {
 	})
 }
 
-// formerIDs returns those that a vessel has had, or would have had, while it was remote.
+// formerIDs returns those of a vessel's earlier live tracks, and the one that it had if it was remote before its newest.
 func (n *namesakes) formerIDs(vessel int, mmsi uint32, timeMs int64, inUse map[string]uint32) (ids []string) {
 	const mostFormer = 4
 	v := &n.vessels[vessel]
@@ -216,7 +208,7 @@ func (n *namesakes) formerIDs(vessel int, mmsi uint32, timeMs int64, inUse map[s
 			ids = append(ids, id)
 		}
 	}
-	if v.late != nil {
+	if v.late != nil && v.live != nil && v.live.FirstMs >= v.late.lead.sinceMs {
 		add(v.late.ID)
 	}
 	for _, t := range n.tracks {

@@ -95,20 +95,21 @@ func lowestFreeSeat(held []fix, byMs int64) uint8 {
 	return uint8(slices.Index(taken[:], false))
 }
 
-// takeSeat returns the seat of a vessel that wants one. Of two that want the same, the junior gets the lowest that is free.
+// takeSeat returns the seat of a vessel that wants one. Of two that want the same, the junior takes the lowest that no senior has.
 func takeSeat(held []fix, wanted uint8, sinceMs int64) uint8 {
-	for other := range bySeat(held) {
-		if other[0].seat != wanted {
-			continue
-		}
-		free := lowestFreeSeat(held, math.MaxInt64)
-		if other[0].sinceMs <= sinceMs {
-			return free
-		}
-		reseat(other, free, other[0].sinceMs)
-		break
+	seat := wanted
+	if slices.ContainsFunc(held, func(h fix) bool { return h.seat == wanted && h.sinceMs <= sinceMs }) {
+		seat = lowestFreeSeat(held, sinceMs)
 	}
-	return wanted
+	for junior := range bySeat(held) {
+		if junior[0].seat == seat {
+			juniorMs := junior[0].sinceMs
+			reseat(junior, seat, sinceMs) // so that it holds the seat for the senior while it seeks another
+			reseat(junior, takeSeat(held, seat, juniorMs), juniorMs)
+			break
+		}
+	}
+	return seat
 }
 
 func reseat(own []fix, seat uint8, sinceMs int64) {

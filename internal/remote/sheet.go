@@ -120,22 +120,20 @@ func (s *Sheet) Join(live *api.Track) {
 }
 
 // IDFor returns the id of the vessel that the sector shows, and that a new live track at some second is of, or "".
-// If no vessel has its MMSI, it says so, and returns the id that the first would get.
-func (r *Register) IDFor(live *api.Track, timeMs int64, view View, known LiveFixes) (id string, unheardOf bool) {
+// It leaves out the live fixes of the newest tracks, since that one may be among them in a final and not in a live step.
+func (r *Register) IDFor(live *api.Track, timeMs int64, view View, known LiveFixes) string {
 	late := r.vesselsAt(live.MMSI, timeMs, view)
 	if len(late) == 0 {
-		if live.MMSI == 0 {
-			return "", false
-		}
-		return idOf(live.MMSI, 0), true
+		return ""
 	}
-	n := sortOut(late, known.of(live.MMSI), nil, view)
+	known = slices.DeleteFunc(slices.Clone(known.of(live.MMSI)), func(l *LiveFix) bool { return timeMs-l.FirstMs <= listedWithinMs })
+	n := sortOut(late, known, nil, view)
 	n.name(live.MMSI, timeMs, nil)
 	before, track := slices.Clone(n.vessels), dealt{&LiveFix{Lat: live.Lat, Lon: live.Lon, StateMs: timeMs, SeenMs: timeMs}, true, -1}
 	if n.deal(&track, len(late)); track.vessel >= 0 {
 		if v := n.drawn(&before[track.vessel], timeMs); view.holds(v.Lat, v.Lon) {
-			return before[track.vessel].id, false
+			return before[track.vessel].id
 		}
 	}
-	return "", false
+	return ""
 }

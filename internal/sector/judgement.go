@@ -68,6 +68,12 @@ func (j Judgement) Moved() bool { return j == ofMovedSite }
 // OverLimit names the limit that a report was over, if any.
 func (j Judgement) OverLimit() string { return meanings[j].limit }
 
+// IsForItsSecond reports whether a report was refused only for the time of its scan, so that a late fix may be sent under another.
+func IsForItsSecond(refusal api.Refusal) bool {
+	overLimit := slices.Contains([]string{overReports.Reason(), overCrowd.Reason(), overTextBytes.Reason()}, refusal.Reason)
+	return overLimit || refusal.Verdict == api.Late || refusal.Verdict == api.Conflict
+}
+
 // allAccepted is shared by the outcomes of nearly all scans.
 var allAccepted = slices.Repeat([]api.Verdict{api.Accepted}, 2048)
 

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"coastpic/api"
-	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
 	"coastpic/internal/remote"
 	"coastpic/internal/sector/border"
@@ -58,23 +57,13 @@ func (s *Sector) takeFixes(site coast.Site, scan *api.Scan, judgements []Judgeme
 	if len(fixes.Tracks) == 0 {
 		return rest, ofRest
 	}
-	for calls := range slices.Chunk(callsAmong(fixes), api.MaxCalls) {
+	for calls := range slices.Chunk(s.callsAmong(fixes), api.MaxCalls) {
 		s.takeHeardCalls(&api.Scan{Site: site.ID, TimeMs: scan.TimeMs, Calls: calls})
 	}
 	if s.enterFixes(fixes, true); len(s.layout.Sectors) > 1 {
 		s.post.letters = append(s.post.letters, Letter{Number: s.now.number(), Site: site, Scan: fixes})
 	}
 	return rest, ofRest
-}
-
-// callsAmong returns a call for each fix that asks for help. Unlike a report, a call can say how old its position is.
-func callsAmong(fixes *api.Scan) (calls []api.Call) {
-	for i := range fixes.Tracks {
-		if fix := &fixes.Tracks[i]; alerts.IsCall(fix) {
-			calls = append(calls, alerts.CallOfFix(fix, fixes.TimeMs))
-		}
-	}
-	return calls
 }
 
 // isOfFixes tells a letter that takeFixes has written.
@@ -114,30 +103,22 @@ func (s *Sector) mayHaveFixes(timeMs int64) bool {
 	return s.fixes.At(timeMs) != nil || len(s.layout.Sectors) > 1
 }
 
-// knownIDs gives a step's new tracks the ids that their vessels have while they are remote, so that they keep them into cover and out of it.
+// knownIDs gives a step's new tracks the ids that their vessels have while they are remote, so that they keep them into cover.
 // Only one sector may make an id. So among several, it is the one that shows the remote vessel, and not at a border or for an id with a title.
 func (s *Sector) knownIDs(second *tracking.Second, fixes *remote.Lazy, titles func() reviewed) {
 	timeMs, side, alone := second.TimeMs, s.side, len(s.layout.Sectors) == 1
-	expected := alone && hasRemoteSite(second.Sites)
-	if !expected && !s.mayHaveFixes(timeMs) {
+	if !s.mayHaveFixes(timeMs) {
 		return
 	}
 	view := s.remoteView(timeMs)
-	second.Known = func(mmsi uint32, lat, lon float64, nameless bool) string {
+	second.Known = func(mmsi uint32, lat, lon float64) string {
 		live := &api.Track{MMSI: mmsi, State: api.State{Lat: lat, Lon: lon}}
-		id, unheardOf := fixes.Get().IDFor(live, timeMs, view, titles().LiveFixes)
-		if unheardOf && (!expected || !nameless) {
-			return ""
-		}
+		id := fixes.Get().IDFor(live, timeMs, view, titles().LiveFixes)
 		if _, titled := titles().Titles[id]; !alone && (titled || !side.Holds(lat, lon) || side.Shares(&live.State)) {
 			return ""
 		}
 		return id
 	}
-}
-
-func hasRemoteSite(sites []coast.Site) bool {
-	return slices.ContainsFunc(sites, func(site coast.Site) bool { return site.Kind == coast.Remote })
 }
 
 // followShipsAbroad has the newest final keep what is known of the live ships of the whole coast, and tell the other sectors of its own.
@@ -146,7 +127,7 @@ func (s *Sector) followShipsAbroad(before func() reviewed, input *finalInput) {
 	titles, tracks, side, sites, timeMs := s.final.border, s.final.tracks, s.side, s.sites, input.TimeMs
 	view, requests, alone := s.remoteView(timeMs), s.post.Neighbours.fixRequests(), len(s.layout.Sectors) == 1
 	s.final.border = sync.OnceValue(func() reviewed {
-		next, expects := titles(), hasRemoteSite(input.Sites)
+		next, expects := titles(), slices.ContainsFunc(input.Sites, func(site coast.Site) bool { return site.Kind == coast.Remote })
 		next.Abroad, next.LiveFixes, next.ExpectsFixesUntilMs = before().Abroad.After(timeMs, input.notices), before().LiveFixes, before().ExpectsFixesUntilMs
 		var listings []remote.Listing
 		for _, notice := range input.notices {

@@ -178,20 +178,22 @@ func (q quota) take(report *api.Report) Judgement {
 		return overReports
 	case q.textBytes+textBytes > q.limits.TextBytes:
 		return overTextBytes
-	case q.isFull(place):
-		return overCrowd
-	case late:
+	case late: // no crowd limits them: they go round the tracker, and one scan may have hours of a boat at its berth
 		if !q.late.senders.admit(report.MMSI, mostSenders(report, q.late.vessels), q.replayed) {
 			return overLateVessels
 		}
+	case q.isFull(place):
+		return overCrowd
 	case q.senders != nil && report.MMSI != 0 && !q.senders.admit(report.MMSI, mostSenders(report, q.limits.Vessels), q.replayed):
 		return overVessels
 	}
 	q.reports++
 	q.textBytes += textBytes
-	if q.crowds != nil {
+	switch {
+	case late:
+	case q.crowds != nil:
 		q.crowds[place]++
-	} else {
+	default:
 		q.cells = append(q.cells, place)
 		q.rough[place>>26]++
 	}

@@ -133,27 +133,51 @@ func (a *agent) postLate(ctx context.Context, scan *api.Scan, until time.Time) e
 	return a.postInTime(ctx, scan, until, time.Now().UnixMilli()-scan.TimeMs > sector.LateAfterMs/2)
 }
 
-// postInTime halves a scan that has come late even under a new time, since a thin link may not carry it in 10 s.
+// postInTime sends again, under a new time, each fix that is refused only for its scan's. It halves a scan that has come late even so,
+// since a thin link may not carry it in 10 s. If that gets none further, it fails, and the spool keeps the scan.
 func (a *agent) postInTime(ctx context.Context, scan *api.Scan, until time.Time, stale bool) error {
 	const tries, fewFixes = 3, 100 // a clock that is slow makes every scan late
-	for range tries {
+	for failed := 0; ; stale = true {
 		if stale {
 			sleep.For(ctx, a.pace.reserve(len(scan.Tracks)))
 			scan.TimeMs = a.pace.stamp()
 		}
 		ack, err := a.postCounted(ctx, scan, until)
-		if err != nil || ack.Counts.Late == 0 {
+		if err != nil {
 			return err
 		}
-		if stale && len(scan.Tracks) > fewFixes {
-			first, second := *scan, *scan
-			first.Tracks, second.Tracks = scan.Tracks[:len(scan.Tracks)/2], scan.Tracks[len(scan.Tracks)/2:]
-			if err := a.postInTime(ctx, &first, until, true); err != nil {
+		rest, why := refusedForTheirSecond(scan, ack)
+		switch {
+		case len(rest.Tracks) == 0:
+			return nil
+		case stale && ack.Counts.Late > 0 && len(rest.Tracks) > fewFixes:
+			second := *rest
+			rest.Tracks, second.Tracks = rest.Tracks[:len(rest.Tracks)/2], rest.Tracks[len(rest.Tracks)/2:]
+			if err := a.postInTime(ctx, rest, until, true); err != nil {
 				return err
 			}
 			return a.postInTime(ctx, &second, until, true)
+		case len(rest.Tracks) < len(scan.Tracks):
+			failed = 0
+		default:
+			if failed++; failed == tries {
+				return fmt.Errorf("%d late fixes are refused under each new time: %s", len(rest.Tracks), why)
+			}
 		}
-		stale = true
+		if scan = rest; ack.Counts.Invalid > 0 { // its second is full
+			sleep.For(ctx, time.Duration(1001-time.Now().UnixMilli()%1000)*time.Millisecond)
+		}
 	}
-	return nil
+}
+
+// refusedForTheirSecond returns a scan of those fixes, and one's reason.
+func refusedForTheirSecond(scan *api.Scan, ack *api.Acknowledgement) (_ *api.Scan, why string) {
+	refused, rest := map[string]bool{}, *scan
+	for _, refusal := range ack.Refused {
+		if sector.IsForItsSecond(refusal) {
+			refused[refusal.Label], why = true, refusal.Reason
+		}
+	}
+	rest.Tracks = slices.DeleteFunc(slices.Clone(scan.Tracks), func(r api.Report) bool { return !refused[r.Label] })
+	return &rest, why
 }

@@ -30,7 +30,7 @@ func OfNumber(number int) string { return "T" + strconv.Itoa(number) }
 // Append appends the sentence for a track of the picture for timeMs, as it was when last measured. Each figure is rounded to the safe side.
 func Append(b []byte, target string, t *api.Track, timeMs int64) []byte {
 	const stepMps = 0.01
-	then := display.Before(t, timeMs-display.SeenMs(t, timeMs)/1000*1000)
+	then := display.Before(t, timeMs-display.DatedMs(t, timeMs)/1000*1000)
 	ve, vn := display.Nearest(then.Ve, stepMps), display.Nearest(then.Vn, stepMps)
 	sigmaMps, _, _ := display.VelocitySpread(&then, ve, vn).Axes()
 	text := func(x float64, places int) string { return strconv.FormatFloat(x, 'f', places, 64) }

@@ -53,7 +53,7 @@ func (w *Writer) AppendPosition(b []byte, t *api.Track, timeMs int64) []byte {
 		fastestDeciknots          = 1022
 	)
 	state, second := t.State, byDeadReckoning
-	if seenMs := display.SeenMs(t, timeMs) / 1000 * 1000; t.SeenMs == 0 || w.isNews(t.MMSI, seenMs, timeMs) {
+	if seenMs := display.SeenMs(t, timeMs) / 1000 * 1000; t.SeenMs == 0 || t.Flags&api.Remote == 0 && w.isNews(t.MMSI, seenMs, timeMs) {
 		state, second = display.Before(t, timeMs/1000*1000-seenMs), int(seenMs/1000%60)
 	}
 	lat, lon := math.Round(state.Lat*stepsPerDegree), math.Round(state.Lon*stepsPerDegree)

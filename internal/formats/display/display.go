@@ -59,6 +59,15 @@ func Motion(s *api.State) (speed, courseDeg float64) {
 // SeenMs is when a track of the picture for timeMs was last measured.
 func SeenMs(t *api.Track, timeMs int64) int64 { return min(cmp.Or(t.SeenMs, timeMs), timeMs) }
 
+// DatedMs is the time that a format with only one gives a track: that of its measurement. But a remote vessel is not carried along a
+// straight line, so its fix cannot be reckoned back to. It is given as the picture has it, with the picture's time.
+func DatedMs(t *api.Track, timeMs int64) int64 {
+	if t.Flags&api.Remote != 0 {
+		return timeMs
+	}
+	return SeenMs(t, timeMs)
+}
+
 // Before reckons a track back by some time, for a format whose only time is that of the measurement.
 func Before(t *api.Track, byMs int64) api.State {
 	if byMs == 0 {

@@ -18,7 +18,7 @@ const TargetNumbers = 999
 // It states where the vessel was when it was last measured, and that time.
 func AppendTarget(b []byte, number int, t *api.Track, timeMs int64, lost bool) []byte {
 	const doubtfulAfterMs = 8000
-	status, seenMs := "T", display.SeenMs(t, timeMs)
+	status, seenMs := "T", display.DatedMs(t, timeMs)
 	if lost {
 		status, seenMs = "L", timeMs
 	} else if t.Flags&(api.Coasting|api.Ambiguous|api.Manual|api.Remote) != 0 || timeMs-seenMs > doubtfulAfterMs {

@@ -27,7 +27,7 @@ func claimKnown(claims []claim, vessels []state.Vessel, s *scene.Scene, now *sta
 			continue
 		}
 		lat, lon := now.Place(&s.Groups[g].Point)
-		id := trackid.Parse(now.Known(v.MMSI, lat, lon, v.ID == 0 && claims[g].id == 0))
+		id := trackid.Parse(now.Known(v.MMSI, lat, lon))
 		if id != 0 && (id == v.ID || !held()[id] && placeAsleep(now.Excerpt, id) == scene.None) {
 			claims[g], held()[id] = claim{id, now.TimeMs - state.YoungMs, byName}, true
 		}

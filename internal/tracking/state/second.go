@@ -32,8 +32,7 @@ type Second struct {
 	// Spent, unless it is nil, tells the missing ids whose vessels another fusion has found. None is given back.
 	Spent func(id string, goneMs int64, dark bool) bool
 	// Known, unless it is nil, returns the id that a vessel which has just been heard at some place has as a remote one, or "".
-	// One that has no id yet may be given that which it would have.
-	Known func(mmsi uint32, lat, lon float64, nameless bool) string
+	Known func(mmsi uint32, lat, lon float64) string
 	// Lessons are those of the memories that went before. Only a new memory reads them.
 	Lessons []Lesson
 	// Mint is mixed into new ids. Two fusions that share reports, and have different mints, never make the same one.

@@ -49,3 +49,27 @@ func TestARemoteVesselsTrailIsOwedNoPointBetweenItsFixes(t *testing.T) {
 		t.Errorf("%q", row.Examples)
 	}
 }
+
+// E-1003: the checker had stopped asking for these.
+func TestARemoteVesselsTrailIsOwedAPointForEachFix(t *testing.T) {
+	const mmsi, cameMs = 235000001, 1_800_000_000_000
+	r := &record{startMs: cameMs, fixes: map[uint32][]lateFix{mmsi: {{cameMs - 1200_000, cameMs}, {cameMs - 600_000, cameMs}}}}
+	both := []api.TrailPoint{{TimeMs: cameMs - 1200_000}, {TimeMs: cameMs - 600_000}}
+	for name, c := range map[string]struct {
+		trail
+		broken int
+	}{
+		"both":                    {trail{Points: both}, 0},
+		"only the newest":         {trail{Points: both[1:]}, 1},
+		"one when they came":      {trail{Points: []api.TrailPoint{{TimeMs: cameMs}}}, 2},
+		"none, and says why":      {trail{Gaps: []api.TrailGap{{FromMs: cameMs, ToMs: cameMs, Why: api.NotKept}}}, 0},
+		"none, for the wrong gap": {trail{Gaps: []api.TrailGap{{ToMs: cameMs - 1000, Why: api.NotKept}}}, 2},
+	} {
+		f := newFindings()
+		c.mmsi, c.span = mmsi, span{cameMs - fixShownForMs, cameMs + 20_000}
+		r.checkFixesIn(&c.trail, f)
+		if row := f.all[slices.Index(allPromises, WholeTrails)]; row.Broken != c.broken {
+			t.Errorf("%s: %+v", name, row)
+		}
+	}
+}

@@ -35,7 +35,9 @@ func Write(to io.Writer, pictures []*Picture, beforeStep func()) error {
 		t := &p.tracks[order[i].track]
 		t.fill(row)
 		row.Integers[timeColumn], row.Integers[finalColumn] = p.TimeMs, bit(p.Final)
-		vessels.add(i, t.vessel)
+		if vessels.add(i, t.vessel); *t.at(flagsColumn)&lateFixRow != 0 {
+			vessels.terms = append(append(vessels.terms, hourTerm(t.seenMs)), asFixTerms(t.terms())...)
+		}
 	})
 	if err != nil {
 		return err

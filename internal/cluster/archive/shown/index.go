@@ -55,6 +55,8 @@ func (x *indexer) finish(row int) []byte {
 // span is the rows of one id.
 type span struct{ first, end int }
 
+func hasTerm(index []byte, term string) bool { return bytes.Contains(index, []byte(" "+term+" ")) }
+
 func lookUp(index []byte, term string) (spans []span, err error) {
 	for sought := []byte(" " + term + " "); ; {
 		_, rest, found := bytes.Cut(index, sought)

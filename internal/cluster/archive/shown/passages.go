@@ -12,8 +12,9 @@ import (
 func (p *Picture) FindPassages(search *passage.Search) {
 	for i := 0; p.Final && i < len(p.tracks); i++ {
 		t := &p.tracks[i]
-		if lat, lon := t.position(); search.MayHold(lat, lon) && search.Holds(p.TimeMs, lat, lon) {
-			search.Add(t.fix(p.TimeMs, lat, lon, *t.at(flagsColumn)))
+		timeMs, placed := placedMs(p.TimeMs, t.seenMs, *t.at(flagsColumn))
+		if lat, lon := t.position(); placed && search.MayHold(lat, lon) && search.Holds(timeMs, lat, lon) {
+			search.Add(t.fix(timeMs, lat, lon, *t.at(flagsColumn)))
 		}
 	}
 }
@@ -37,14 +38,19 @@ func FindPassages(content io.ReaderAt, bytes int64, search *passage.Search) erro
 	defer rows.Close()
 	for i := range rows.Near(&search.Around, latColumn, lonColumn, func() {}) {
 		lat, lon := float64(rows.Integer(latColumn, i))/unit, float64(rows.Integer(lonColumn, i))/unit
-		if !search.MayHold(lat, lon) || rows.Integer(finalColumn, i) == 0 || !search.Holds(rows.Integer(timeColumn, i), lat, lon) {
+		if !search.MayHold(lat, lon) || rows.Integer(finalColumn, i) == 0 {
+			continue
+		}
+		flags := int32(rows.Integer(flagsColumn, i))
+		timeMs, placed := placedMs(rows.Integer(timeColumn, i), rows.Integer(seenColumn, i), flags)
+		if !placed || !search.Holds(timeMs, lat, lon) {
 			continue
 		}
 		w := who{id: rows.Text(idColumn, i), mmsi: uint32(rows.Integer(mmsiColumn, i)), particulars: rows.Text(particularsColumn, i)}
 		if search.Sight != nil {
 			w.was, w.partOf, w.maybeWas = rows.Text(wasColumn, i), rows.Text(partOfColumn, i), rows.Text(maybeWasColumn, i)
 		}
-		if fix := w.fix(rows.Integer(timeColumn, i), lat, lon, int32(rows.Integer(flagsColumn, i))); rows.Err() == nil {
+		if fix := w.fix(timeMs, lat, lon, flags); rows.Err() == nil {
 			search.Add(fix)
 		}
 	}

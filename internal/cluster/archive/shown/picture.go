@@ -53,7 +53,7 @@ func (p *Picture) At(m Moment) *Picture {
 // Tracks returns those in some waters, in order of id.
 func (p *Picture) Tracks(within func(lat, lon float64) bool) (tracks []api.Track) {
 	for i := range p.tracks {
-		if within(p.tracks[i].position()) {
+		if *p.tracks[i].at(flagsColumn)&lateFixRow == 0 && within(p.tracks[i].position()) {
 			tracks = append(tracks, p.tracks[i].public())
 		}
 	}

@@ -67,9 +67,11 @@ func (r Roller) Roll() (roll Roll) {
 }
 
 // Find returns the places between which a search may find anything, by what it knows so far.
-func (r Roll) Find(search *trail.Search) Places {
+func (r Roll) Find(search *trail.Search) Places { return r.find(termsOf(search)) }
+
+func (r Roll) find(terms []string) Places {
 	places := nowhere
-	for _, term := range termsOf(search) {
+	for _, term := range terms {
 		hash := binary.BigEndian.AppendUint64(nil, hashOf([]byte(term)))
 		at, found := sort.Find(len(r)/rollLineBytes, func(i int) int { return bytes.Compare(hash, r[i*rollLineBytes:][:hashBytes]) })
 		if found {

@@ -23,7 +23,11 @@ func (p *Picture) Search(search *trail.Search) {
 }
 
 func (t *track) sight(m Moment, search *trail.Search) {
-	point := api.TrailPoint{TimeMs: m.TimeMs, SeenMs: t.seenMs, ID: t.id}
+	timeMs, placed := placedMs(m.TimeMs, t.seenMs, *t.at(flagsColumn))
+	if !placed {
+		return
+	}
+	point := api.TrailPoint{TimeMs: timeMs, SeenMs: t.seenMs, ID: t.id}
 	point.Lat, point.Lon = t.position()
 	sighting := trail.Sighting{TrailPoint: point, Final: m.Final, Was: strings.Fields(t.was), MMSI: t.mmsi}
 	_, sighting.Class = unpackFlags(*t.at(flagsColumn))

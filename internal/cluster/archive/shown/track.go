@@ -82,7 +82,7 @@ func unpackFlags(packed int32) (flags api.Flags, class api.Class) {
 	if place := int(packed >> classShift); 0 < place && place <= len(api.Classes) {
 		class = api.Classes[place-1]
 	}
-	return api.Flags(packed & (1<<classShift - 1)), class
+	return api.Flags(packed & (reckonedRow - 1)), class
 }
 
 // roundDown keeps an extent that is nowhere larger than the shown one, so that cov less extent is never the smaller.
