@@ -10,14 +10,13 @@ import (
 
 // Arrivals returns the fixes of some of the second's scans, for history. Each is a track at the fix's own place, with the fix's time as
 // SeenMs, and its vessel's id. It leaves out a copy of one that the register held already.
-func (s *Sheet) Arrivals(scans []Scan, mark func(*api.Track)) (tracks []api.Track) {
+func (s *Sheet) Arrivals(scans []Scan, mark Mark) (tracks []api.Track) {
 	if s == nil {
 		return nil
 	}
 	for _, scan := range scans {
 		for i := range scan.fixes {
-			if t, news := s.arrival(&scan.fixes[i]); news {
-				mark(&t)
+			if t, news := s.arrival(&scan.fixes[i], mark); news {
 				tracks = append(tracks, t)
 			}
 		}
@@ -29,7 +28,7 @@ func (s *Sheet) Arrivals(scans []Scan, mark func(*api.Track)) (tracks []api.Trac
 	return slices.CompactFunc(tracks, func(a, b api.Track) bool { return a.ID == b.ID && a.SeenMs == b.SeenMs })
 }
 
-func (s *Sheet) arrival(f *fix) (t api.Track, news bool) {
+func (s *Sheet) arrival(f *fix, mark Mark) (t api.Track, news bool) {
 	late := s.lateVessels(f.mmsi)
 	if len(late) == 0 || s.view.bars(f.site) {
 		return t, false
@@ -50,8 +49,10 @@ func (s *Sheet) arrival(f *fix) (t api.Track, news bool) {
 		HeadingDeg: f.headingDeg, Status: f.status, Particulars: v.detached().Particulars, Flags: v.Flags &^ api.Border, Witnesses: 1,
 	}
 	t.Cov[gaussian.EE], t.Cov[gaussian.NN], t.Cov[gaussian.UU], t.Cov[gaussian.VV] = square(f.sigmaM), square(f.sigmaM), square(f.sigmaMps), square(f.sigmaMps)
+	var namesakes []string
 	if n := s.apart[f.mmsi]; n != nil {
-		s.identify(&t, n, place)
+		namesakes = s.identify(&t, n, place)
 	}
+	mark(&t, namesakes)
 	return t, true
 }

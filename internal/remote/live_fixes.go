@@ -146,6 +146,25 @@ func (l *LiveFix) follow(before *LiveFix) {
 	l.ID, l.Site, l.Label = keep(l.ID, before.ID), keep(l.Site, before.Site), keep(l.Label, before.Label)
 }
 
+// AreApart reports whether a track of some second began where a vessel with its MMSI, that has had some ids, could not have been.
+func (all LiveFixes) AreApart(ids []string, t *api.Track, timeMs int64) bool {
+	var vessel *LiveFix
+	for _, l := range all.of(t.MMSI) {
+		if l.ID == t.ID {
+			timeMs = l.FirstMs
+		} else if slices.Contains(ids, l.ID) && (vessel == nil || l.ShownMs > vessel.ShownMs) {
+			vessel = l
+		}
+	}
+	if vessel == nil {
+		return false
+	}
+	last, began := vessel.fix(), stateOf(&t.State, 0, api.Optional[float64]{})
+	began.fixMs = max(timeMs, vessel.ShownMs)
+	began.seenMs = began.fixMs
+	return !last.fits(&began)
+}
+
 func compareTruth(a, b bool) int {
 	switch {
 	case a == b:

@@ -140,27 +140,33 @@ func (n *namesakes) isTaken(id string, vessel int, mmsi uint32, inUse map[string
 	return slices.ContainsFunc(n.tracks, func(t dealt) bool { return t.ID == id && t.vessel != vessel })
 }
 
-// name gives each vessel the id of its newest live track. But only the sector that showed the track knows at once if that comes
-// back, so any other lists it as a former id. So does that one in the live fix's last hour.
-func (n *namesakes) name(mmsi uint32, timeMs int64, inUse map[string]uint32) {
+// Titles says whether an id is the sector's own to show, if it knows of a title to it. Nil knows of none.
+type Titles func(id string) (own, titled bool)
+
+func (titles Titles) of(id string) (own, titled bool) {
+	if titles == nil {
+		return false, false
+	}
+	return titles(id)
+}
+
+// name gives each vessel the id of its newest live track. But that may come back at any moment in the sector that has its title, so any
+// other lists it as a former id. So does that one in the live fix's last hour.
+func (n *namesakes) name(mmsi uint32, timeMs int64, inUse map[string]uint32, titles Titles) {
 	const lastHourMs = 3600_000
 	for i := range n.vessels {
 		v := &n.vessels[i]
-		if l := v.live; l != nil && timeMs < l.ShownMs+KeptMs-lastHourMs && !n.isTaken(l.ID, i, mmsi, inUse) && (v.here || n.staysInItsSector(v, timeMs)) {
-			v.id = l.ID
-		} else if v.id = idOf(mmsi, v.seat); n.isTaken(v.id, i, mmsi, inUse) {
+		if l := v.live; l != nil && timeMs < l.ShownMs+KeptMs-lastHourMs && !n.isTaken(l.ID, i, mmsi, inUse) {
+			if own, titled := titles.of(l.ID); v.here || own || l.Own && !titled {
+				v.id = l.ID
+				continue
+			}
+		}
+		v.id = idOf(mmsi, v.seat)
+		if own, titled := titles.of(v.id); titled && !own || n.isTaken(v.id, i, mmsi, inUse) {
 			v.id = spareIDOf(mmsi, v.seat)
 		}
 	}
-}
-
-func (n *namesakes) staysInItsSector(v *namesake, timeMs int64) bool {
-	layout := n.view.layout
-	if len(layout.Sectors) == 1 {
-		return true
-	}
-	drawn := n.drawn(v, timeMs)
-	return layout.SectorAt(drawn.Lat, drawn.Lon) == layout.SectorAt(v.live.Lat, v.live.Lon)
 }
 
 // drawn returns a vessel's track from its newest fix, with no regard for its namesakes.
@@ -210,6 +216,9 @@ func (n *namesakes) formerIDs(vessel int, mmsi uint32, timeMs int64, inUse map[s
 	}
 	if v.late != nil && v.live != nil && v.live.FirstMs >= v.late.lead.sinceMs {
 		add(v.late.ID)
+	}
+	if v.live != nil && !v.live.Own && v.id == v.live.ID && v.id == idOf(mmsi, v.seat) { // it had this while the title was known
+		add(spareIDOf(mmsi, v.seat))
 	}
 	for _, t := range n.tracks {
 		if t.vessel == vessel && (t.LiveFix == v.live || timeMs-t.ShownMs > listedWithinMs) {

@@ -100,7 +100,7 @@ func TestReachDoesNotMakeOneVesselOfAShipInPortAndHerNamesake(t *testing.T) {
 	for timeMs := int64(startMs); timeMs < startMs+6*3600_000; timeMs += 60_000 {
 		live := slices.Values([]*api.Track{{ID: "INPORT00", MMSI: 235000001, State: reportOf(0, 0, 0).State, SeenMs: timeMs}})
 		known = known.After(timeMs, r, world, live, nil)
-		company := Company{Live: live, LiveFixes: known, Marked: alone.Marked, Mark: func(*api.Track) {}}
+		company := Company{Live: live, LiveFixes: known, Marked: alone.Marked, Mark: func(*api.Track, []string) {}}
 		if tracks := slices.Collect(r.SheetAt(timeMs, world, company).In(0).Tracks()); len(tracks) != 1 || tracks[0].Flags&api.MMSIConflict == 0 {
 			t.Fatalf("after %d minutes it shows %+v", (timeMs-startMs)/60_000, tracks)
 		}
@@ -110,7 +110,7 @@ func TestReachDoesNotMakeOneVesselOfAShipInPortAndHerNamesake(t *testing.T) {
 func TestANamesakesFixDoesNotReplaceAShipThatWasLastMeasuredInCover(t *testing.T) {
 	old := heard{"orbit", 0, 300}
 	live := &api.Track{ID: "SUNK0000", MMSI: 235000001, State: reportOf(0, 0, 0).State, SeenMs: startMs}
-	company := Company{Live: alone.Live, Marked: alone.Marked, Mark: func(*api.Track) {}}
+	company := Company{Live: alone.Live, Marked: alone.Marked, Mark: func(*api.Track, []string) {}}
 	company.LiveFixes = LiveFixes(nil).After(startMs, inTurn(old).Get(), world, slices.Values([]*api.Track{live}), nil)
 	tracks := slices.Collect(inTurn(old, heard{"orbit", 155, 0}).Get().SheetAt(startMs+60_000, world, company).In(0).Tracks())
 	if len(tracks) != 2 || !slices.ContainsFunc(tracks, func(t api.Track) bool { return t.ID == live.ID && t.Lat == live.Lat }) {

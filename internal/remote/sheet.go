@@ -15,10 +15,16 @@ type Company struct {
 	Live iter.Seq[*api.Track]
 	// LiveFixes are those of the final, or of the one that a live step has read.
 	LiveFixes LiveFixes
+	// ListedMs is the newest second whose live fixes the other sectors have read by that final.
+	ListedMs int64
+	Titles   Titles
 	// Marked are the MMSIs whose tracks Mark may change.
 	Marked iter.Seq[uint32]
-	Mark   func(*api.Track)
+	Mark   Mark
 }
+
+// Mark changes a remote track. It is given the ids of the live tracks, shown or ended, that have its MMSI and are not of its vessel.
+type Mark func(t *api.Track, namesakes []string)
 
 // Sheet is a sector's remote tracks at one second. Its methods are safe on any goroutine. A nil one has none.
 type Sheet struct {
@@ -54,7 +60,7 @@ func (r *Register) SheetAt(timeMs int64, view View, company Company) *Sheet {
 	}
 	for _, mmsi := range wanted {
 		if late := s.lateVessels(mmsi); len(late) > 0 && s.apart[mmsi] == nil {
-			s.setApart(mmsi, sortOut(late, company.LiveFixes.of(mmsi), here[mmsi], view), company.Mark)
+			s.setApart(mmsi, sortOut(late, company.LiveFixes.of(mmsi), here[mmsi], view), &company)
 		}
 	}
 	slices.SortFunc(s.extra, func(a, b vessel) int { return cmp.Compare(a.ID, b.ID) })
@@ -69,27 +75,38 @@ func (s *Sheet) lateVessels(mmsi uint32) []vessel {
 	return nil
 }
 
-func (s *Sheet) setApart(mmsi uint32, n *namesakes, mark func(*api.Track)) {
+func (s *Sheet) setApart(mmsi uint32, n *namesakes, company *Company) {
 	place, _ := s.register.find(mmsi)
 	s.apart[mmsi], s.parted[place] = n, true
-	n.name(mmsi, s.timeMs, s.inUse)
+	n.name(mmsi, s.timeMs, s.inUse, company.Titles)
 	for i := range n.vessels {
 		if n.vessels[i].here {
 			continue
 		}
-		if v := n.drawn(&n.vessels[i], s.timeMs); s.view.holds(v.Lat, v.Lon) {
-			s.identify(&v.Track, n, i)
-			mark(&v.Track)
-			s.extra = append(s.extra, v)
+		v := n.drawn(&n.vessels[i], s.timeMs)
+		if !s.view.holds(v.Lat, v.Lon) {
+			// Until the sector that it is drawn in has its live fix, that one may still be drawing it here.
+			if l := n.vessels[i].live; !n.vessels[i].isLedLive() || !l.Own || l.StateMs <= company.ListedMs {
+				continue
+			}
+			v.region, v.Flags = s.view.layout.RegionAt(s.view.sector, v.Lat, v.Lon), v.Flags|api.Border
 		}
+		company.Mark(&v.Track, s.identify(&v.Track, n, i))
+		s.extra = append(s.extra, v)
 	}
 }
 
-// identify says on a track which of some namesakes it is.
-func (s *Sheet) identify(t *api.Track, n *namesakes, vessel int) {
+// identify says on a track which of some namesakes it is, and returns the ids of the others' live tracks.
+func (s *Sheet) identify(t *api.Track, n *namesakes, vessel int) (others []string) {
 	if t.ID, t.Was = n.vessels[vessel].id, n.formerIDs(vessel, t.MMSI, s.timeMs, s.inUse); n.conflicts(s.timeMs) {
 		t.Flags |= api.MMSIConflict
 	}
+	for _, track := range n.tracks {
+		if track.vessel != vessel {
+			others = append(others, track.ID)
+		}
+	}
+	return others
 }
 
 // Join gives a live track the late fixes of its vessel as sources without weight, the ids that it had while it was remote, and the flag
@@ -128,7 +145,7 @@ func (r *Register) IDFor(live *api.Track, timeMs int64, view View, known LiveFix
 	}
 	known = slices.DeleteFunc(slices.Clone(known.of(live.MMSI)), func(l *LiveFix) bool { return timeMs-l.FirstMs <= listedWithinMs })
 	n := sortOut(late, known, nil, view)
-	n.name(live.MMSI, timeMs, nil)
+	n.name(live.MMSI, timeMs, nil, nil)
 	before, track := slices.Clone(n.vessels), dealt{&LiveFix{Lat: live.Lat, Lon: live.Lon, StateMs: timeMs, SeenMs: timeMs}, true, -1}
 	if n.deal(&track, len(late)); track.vessel >= 0 {
 		if v := n.drawn(&before[track.vessel], timeMs); view.holds(v.Lat, v.Lon) {

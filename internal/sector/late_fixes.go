@@ -3,12 +3,10 @@ package sector
 import (
 	"cmp"
 	"slices"
-	"sync"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/remote"
-	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
 )
 
@@ -119,49 +117,4 @@ func (s *Sector) knownIDs(second *tracking.Second, fixes *remote.Lazy, titles fu
 		}
 		return id
 	}
-}
-
-// followShipsAbroad has the newest final keep what is known of the live ships of the whole coast, and tell the other sectors of its own.
-// While that panics, the live fixes stay as they were.
-func (s *Sector) followShipsAbroad(before func() reviewed, input *finalInput) {
-	titles, tracks, side, sites, timeMs := s.final.border, s.final.tracks, s.side, s.sites, input.TimeMs
-	view, requests, alone := s.remoteView(timeMs), s.post.Neighbours.fixRequests(), len(s.layout.Sectors) == 1
-	s.final.border = sync.OnceValue(func() reviewed {
-		next, expects := titles(), slices.ContainsFunc(input.Sites, func(site coast.Site) bool { return site.Kind == coast.Remote })
-		next.Abroad, next.LiveFixes, next.ExpectsFixesUntilMs = before().Abroad.After(timeMs, input.notices), before().LiveFixes, before().ExpectsFixesUntilMs
-		var listings []remote.Listing
-		for _, notice := range input.notices {
-			if listings = append(listings, notice.LiveFixes...); notice.ExpectsFixes {
-				next.ExpectsFixesUntilMs = timeMs + remote.KeptMs
-			}
-		}
-		_ = try(func() { // the sheet meets the same panic, and the cut tells of it
-			register, shown := input.fixes.Get(), &api.Picture{}
-			if expects || timeMs < next.ExpectsFixesUntilMs || !register.IsEmpty() {
-				shown.Tracks = next.Own(side, timeMs, tracks())
-			}
-			next.LiveFixes = next.LiveFixes.After(timeMs, register, view, shown.EachTrack, listings)
-		})
-		if !alone && next.notice.From != "" {
-			_ = try(func() {
-				next.notice.FixPages = answerFixRequests(next.notice.From, input.notices, input.fixes.Get(), sites)
-			})
-			tellOfFixes(&next.notice, next.LiveFixes, requests, expects)
-		}
-		return next
-	})
-}
-
-// tellOfFixes fills in every fifth notice. One that begins to answer a request lists the live fixes that were missed too.
-func tellOfFixes(notice *border.Notice, live remote.LiveFixes, requests []border.FixRequest, expects bool) {
-	afterMs := notice.TimeMs
-	if notice.TimeMs%border.ListedEveryMs == 0 {
-		notice.FixRequests, notice.ExpectsFixes, afterMs = requests, expects, afterMs-border.ListedEveryMs
-	}
-	for _, page := range notice.FixPages {
-		if page.Request.From == 0 {
-			afterMs = min(afterMs, page.Request.AfterMs-border.ListedEveryMs)
-		}
-	}
-	notice.LiveFixes = live.ListAfter(afterMs)
 }

@@ -3,11 +3,13 @@ package sector_test
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/sector"
 	"coastpic/internal/tracking/geo"
 )
@@ -34,7 +36,7 @@ func (v voyager) fix(second float64) api.Report {
 
 // among returns its tracks. Namesakes sail in lanes that lie far apart.
 func (v voyager) among(tracks []api.Track) []api.Track {
-	return slices.DeleteFunc(slices.Clone(tracks), func(t api.Track) bool { return t.MMSI != v.mmsi || math.Abs(t.Lat-v.at(0).Lat) > 0.1 })
+	return slices.DeleteFunc(slices.Clone(tracks), func(t api.Track) bool { return t.MMSI != v.mmsi || math.Abs(t.Lat-v.at(0).Lat) > 0.05 })
 }
 
 // offing is a scene that can be played on one sector, or on two with a border through the origin. Sector 0 is the western one.
@@ -116,7 +118,7 @@ func (p *pair) tracksAt(t *testing.T, second, revision int) (tracks []api.Track)
 	}
 	for i := range tracks {
 		if slices.ContainsFunc(tracks[:i], func(other api.Track) bool { return other.ID == tracks[i].ID }) {
-			t.Errorf("revision %d of second %d shows %s twice", revision, second, tracks[i].ID)
+			t.Errorf("revision %d of second %d shows %s twice: %s", revision, second, tracks[i].ID, asJSON(voyager{mmsi: tracks[i].MMSI, northM: (tracks[i].Lat - originLat) * geo.ScaleAt(originLat).NorthM}.among(tracks)))
 		}
 	}
 	return tracks
@@ -247,6 +249,58 @@ func TestAFixThatComesAgainIsNoNewsAndNoCall(t *testing.T) {
 	for i, want := range told(once) {
 		if got := told(again)[i]; got != want {
 			t.Fatalf("with the copies: %s\nwithout: %s", got, want)
+		}
+	}
+}
+
+// Ships cross the border while they go into cover and out of it, and late fixes of them come all the while.
+func TestAVesselThatHasALateFixIsShownOnceAsItCrossesABorderInAndOutOfCover(t *testing.T) {
+	t.Parallel()
+	for seed := *stormyFirstSeed; seed < *stormyFirstSeed+*stormySeeds; seed++ {
+		random := rand.New(rand.NewPCG(seed, 77))
+		var scene offing
+		var ships []voyager
+		for k := range uint32(20) {
+			ship := voyager{mmsi: 235000001 + k, northM: 3000 * float64(k), eastM: -float64(random.IntN(3000)), speed: float64(4 + random.IntN(12))}
+			ships, scene.deliveries = append(ships, ship), append(scene.deliveries, sent("orbit", 1, ship.fix(-float64(random.IntN(3000)))))
+			for ship.fromS = random.IntN(100); ship.fromS < 300; ship.fromS = ship.untilS + 5 + random.IntN(100) {
+				ship.untilS = ship.fromS + sector.LateAfterMs/1000 + random.IntN(60) // see E-2180 for a shorter stay
+				cameS := float64(ship.untilS + random.IntN(60))
+				scene.ships = append(scene.ships, ship)
+				scene.deliveries = append(scene.deliveries, sent("rival", cameS, ship.fix(cameS-float64(random.IntN(200)))))
+			}
+		}
+		p := scene.play(t, true, 320)
+		for _, revision := range []int{0, sector.FinalRevision} {
+			twiceS, before := map[uint32]int{}, map[uint32]api.Track{}
+			for second := 3; second < 305; second++ {
+				shown := p.tracksAt(t, second, revision)
+				for _, ship := range ships {
+					tracks := ship.among(shown)
+					if twiceS[ship.mmsi]++; len(tracks) == 1 {
+						twiceS[ship.mmsi] = 0
+						if was, shown := before[ship.mmsi]; shown && tracks[0].SeenMs < was.SeenMs-sector.LateAfterMs {
+							t.Errorf("seed %d, revision %d of second %d: %s follows %s", seed, revision, second, asJSON(tracks), asJSON(was))
+						}
+						before[ship.mmsi] = tracks[0]
+					}
+					if len(tracks) == 0 || twiceS[ship.mmsi] > 20 {
+						t.Errorf("seed %d, revision %d of second %d shows %+v as %s", seed, revision, second, ship, asJSON(tracks))
+					}
+				}
+			}
+		}
+	}
+}
+
+// E-2180: a live step knows the tracks that have ended only from its final, which is 11 s behind.
+func TestAShipThatIsInCoverForOnlySecondsDoesNotGoBackToItsOldFixInRevision0(t *testing.T) {
+	known.Bug(t, "E-2180")
+	ship := voyager{mmsi: 235000001, eastM: -20_000, speed: 8, fromS: 20, untilS: 25}
+	p := offing{ships: []voyager{ship, {mmsi: 235000002, eastM: -30_000, untilS: 50}}, deliveries: []logEntry{sent("orbit", 1, ship.fix(-3600))}}.play(t, false, 50)
+	for second := 25; second < 45; second++ {
+		if got := p.only(t, ship, second, 0); got.SeenMs < milliseconds(20) {
+			t.Errorf("second %d shows %s", second, asJSON(got))
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package sector
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -48,32 +49,31 @@ func (c *Cut) company(live iter.Seq[*api.Track], overlay func() *marks.Overlay) 
 	if overlay != nil {
 		o = overlay()
 	}
-	identities := o.IdentitiesByMMSI()
+	identities, final := o.IdentitiesByMMSI(), c.border()
 	return remote.Company{
-		Live: live, LiveFixes: c.border().LiveFixes,
+		Live: live, LiveFixes: final.LiveFixes, ListedMs: final.ListedMs(),
+		Titles: func(id string) (own, titled bool) { return final.HasTitle(c.side, c.TimeMs, id) },
 		Marked: slices.Values(slices.AppendSeq(marked, maps.Keys(identities))),
-		Mark: func(t *api.Track) {
-			if t.Identity = identities[t.MMSI]; t.Flags&api.MMSIConflict != 0 {
-				t.Identity = identityOfNamesake(o, t)
+		Mark: func(t *api.Track, namesakes []string) {
+			if t.Identity = identities[t.MMSI]; t.Flags&api.MMSIConflict != 0 || classOf(o, namesakes...) != "" {
+				t.Identity = cmp.Or(classOf(o, t.ID), classOf(o, t.Was...), markedAs(o, api.Track{MMSI: t.MMSI}))
 			}
 			c.callers.mark(t, nil, c.TimeMs)
 		},
 	}
 }
 
-// identityOfNamesake is for a remote vessel whose MMSI does not say which it is. A class goes by its ids, as on a live track.
-func identityOfNamesake(o *marks.Overlay, t *api.Track) api.Class {
-	identityOf := func(id string, mmsi uint32) api.Class {
-		probe := api.Track{ID: id, MMSI: mmsi}
-		o.Mark(&probe)
-		return probe.Identity
+// classOf goes by ids alone, for a remote vessel whose MMSI does not say which it is.
+func classOf(o *marks.Overlay, ids ...string) (class api.Class) {
+	for _, id := range ids {
+		class = cmp.Or(class, markedAs(o, api.Track{ID: id}))
 	}
-	for _, id := range append([]string{t.ID}, t.Was...) {
-		if class := identityOf(id, 0); class != "" {
-			return class
-		}
-	}
-	return identityOf(t.ID, t.MMSI)
+	return class
+}
+
+func markedAs(o *marks.Overlay, t api.Track) api.Class {
+	o.Mark(&t)
+	return t.Identity
 }
 
 // Arrivals returns the late fixes that the sector has accepted for the second of a cut that HasPictures, each at its own place and time.

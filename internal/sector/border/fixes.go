@@ -17,3 +17,14 @@ type FixPage struct {
 	Request FixRequest  `json:"request"`
 	Page    remote.Page `json:"page"`
 }
+
+// HasTitle reports whether the register has a title to an id, and whether that is a sector's own at some second.
+func (r Register) HasTitle(side *Side, timeMs int64, id string) (own, titled bool) {
+	entry, titled := r.Titles[id]
+	return titled && side.has(entry.regionAt(timeMs)), titled
+}
+
+// ListedMs is the second of the newest listings that are due by the register's final.
+func (r Register) ListedMs() int64 {
+	return (r.TimeMs - NoticeDueAfterMs) / ListedEveryMs * ListedEveryMs
+}

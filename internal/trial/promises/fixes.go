@@ -133,6 +133,8 @@ func (r *record) checkFixesAt(timeMs int64, shown map[uint32][]fixedTrack, live 
 			f.broken(FixesShown, "no final of %d shows %d, whose fix of %d was accepted", timeMs, mmsi, newestMs)
 		case slices.ContainsFunc(tracks, func(t fixedTrack) bool { return t.flags&api.Remote == 0 || t.flags&api.MMSIConflict != 0 }):
 			// A live track stands for it, and has an age of its own.
+		case len(tracks) == 2 && (tracks[0].flags|tracks[1].flags)&api.Border != 0 && timeMs <= last[1]+listedWithinMs:
+			// It has just left cover at a border, where a live track too may be shown twice.
 		case len(tracks) > 1:
 			f.broken(FixesShown, "the finals of %d show the remote vessel %d %d times", timeMs, mmsi, len(tracks))
 		case tracks[0].seenMs < last[0] && timeMs > last[1]+listedWithinMs:
