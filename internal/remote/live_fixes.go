@@ -88,6 +88,16 @@ func (all LiveFixes) After(timeMs int64, r *Register, view View, shown iter.Seq[
 	for _, listing := range listings {
 		news = append(news, listing.read()...)
 	}
+	next := all.merge(news, func(merged, fresh LiveFixes) {
+		if late := r.vesselsAt(merged[0].MMSI, timeMs, view); len(late) > 0 {
+			sortOut(late, merged, nil, view).noteIn(fresh)
+		}
+	})
+	return slices.DeleteFunc(next, func(l *LiveFix) bool { return max(l.SeenMs+KeptMs, l.ShownMs+1000) < timeMs })
+}
+
+// merge returns a new list with some news, which it changes. It passes each MMSI that has any to a function, as with returns it.
+func (all LiveFixes) merge(news LiveFixes, each func(merged, fresh LiveFixes)) LiveFixes {
 	slices.SortStableFunc(news, func(a, b *LiveFix) int { return cmp.Or(compareLive(a, b), cmp.Compare(b.ShownMs, a.ShownMs)) })
 	news = slices.CompactFunc(news, func(a, b *LiveFix) bool { return compareLive(a, b) == 0 })
 	next := slices.Grow(LiveFixes(nil), max(len(all), len(news)))
@@ -98,12 +108,10 @@ func (all LiveFixes) After(timeMs int64, r *Register, view View, shown iter.Seq[
 		held, own := all.leading(news[0].MMSI), news.leading(news[0].MMSI)
 		all, news = all[len(held):], news[len(own):]
 		merged, fresh := held.with(own)
-		if late := r.vesselsAt(merged[0].MMSI, timeMs, view); len(late) > 0 {
-			sortOut(late, merged, nil, view).noteIn(fresh)
-		}
+		each(merged, fresh)
 		next = append(next, merged...)
 	}
-	return slices.DeleteFunc(append(next, all...), func(l *LiveFix) bool { return max(l.SeenMs+KeptMs, l.ShownMs+1000) < timeMs })
+	return append(next, all...)
 }
 
 // with returns one MMSI's after some news, which it changes, and those of the news that it has taken.

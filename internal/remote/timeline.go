@@ -15,6 +15,9 @@ type Timeline struct {
 	closed   Lazy     // nil until there has been a fix
 	open     []second // those that have fixes, in order
 	closing  []second // those that the last final has closed
+
+	// Ahead has the newest live step's live fixes: see AheadOf.
+	Ahead LazyFixes
 }
 
 // Lazy returns a register, on any goroutine. A nil one stands for none.
@@ -37,6 +40,17 @@ func (l Lazy) With(scans ...Scan) Lazy {
 		}
 		return l.Get().with(fixes).sweptAt(scans[0].SecondMs)
 	})
+}
+
+// LazyFixes is as Lazy.
+type LazyFixes func() LiveFixes
+
+// Get allows for nil.
+func (l LazyFixes) Get() LiveFixes {
+	if l == nil {
+		return nil
+	}
+	return l()
 }
 
 type second struct {
@@ -63,15 +77,17 @@ func ScanOf(scan *api.Scan, acceptedMs int64) Scan {
 }
 
 // Resume returns the timeline of a final's saved register.
-func Resume(finalMs int64, saved []Packed) Timeline {
+func Resume(finalMs int64, saved []Packed, ahead ...*LiveFix) Timeline {
+	t := Timeline{closedMs: finalMs, Ahead: func() LiveFixes { return ahead }}
 	if len(saved) == 0 {
-		return Timeline{closedMs: finalMs}
+		return t
 	}
 	r := &Register{make([]*block, len(saved))}
 	for i := range saved {
 		r.blocks[i] = &block{Packed: saved[i]}
 	}
-	return Timeline{closedMs: finalMs, closed: func() *Register { return r }}
+	t.closed = func() *Register { return r }
+	return t
 }
 
 // With adds a scan. If its second has closed, the later ones still get its fixes.

@@ -46,6 +46,7 @@ type Cut struct {
 	overlay func() *marks.Overlay // of a live cut; nil if there are no marks
 
 	sheet    func() *remote.Sheet // nil if there can be no remote vessels
+	ahead    remote.LazyFixes     // nil for a final
 	arrivals func() []api.Track   // nil if it has accepted no late fixes for the second
 
 	drawLines func() error // nil if there can be no bearings
@@ -320,6 +321,7 @@ func (c *Cut) Prepare() {
 		c.border()
 	case c.Watched():
 		c.watch()
+		c.ahead.Get()
 	default:
 		c.RunStep()
 	}

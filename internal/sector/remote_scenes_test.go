@@ -9,7 +9,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/coast"
-	"coastpic/internal/known"
 	"coastpic/internal/sector"
 	"coastpic/internal/tracking/geo"
 )
@@ -264,7 +263,7 @@ func TestAVesselThatHasALateFixIsShownOnceAsItCrossesABorderInAndOutOfCover(t *t
 			ship := voyager{mmsi: 235000001 + k, northM: 3000 * float64(k), eastM: -float64(random.IntN(3000)), speed: float64(4 + random.IntN(12))}
 			ships, scene.deliveries = append(ships, ship), append(scene.deliveries, sent("orbit", 1, ship.fix(-float64(random.IntN(3000)))))
 			for ship.fromS = random.IntN(100); ship.fromS < 300; ship.fromS = ship.untilS + 5 + random.IntN(100) {
-				ship.untilS = ship.fromS + sector.LateAfterMs/1000 + random.IntN(60) // see E-2180 for a shorter stay
+				ship.untilS = ship.fromS + 5 + random.IntN(60)
 				cameS := float64(ship.untilS + random.IntN(60))
 				scene.ships = append(scene.ships, ship)
 				scene.deliveries = append(scene.deliveries, sent("rival", cameS, ship.fix(cameS-float64(random.IntN(200)))))
@@ -293,9 +292,8 @@ func TestAVesselThatHasALateFixIsShownOnceAsItCrossesABorderInAndOutOfCover(t *t
 	}
 }
 
-// E-2180: a live step knows the tracks that have ended only from its final, which is 11 s behind.
+// E-2180: a live step knew the tracks that had ended only from its final, which is 11 s behind.
 func TestAShipThatIsInCoverForOnlySecondsDoesNotGoBackToItsOldFixInRevision0(t *testing.T) {
-	known.Bug(t, "E-2180")
 	ship := voyager{mmsi: 235000001, eastM: -20_000, speed: 8, fromS: 20, untilS: 25}
 	p := offing{ships: []voyager{ship, {mmsi: 235000002, eastM: -30_000, untilS: 50}}, deliveries: []logEntry{sent("orbit", 1, ship.fix(-3600))}}.play(t, false, 50)
 	for second := 25; second < 45; second++ {

@@ -18,12 +18,23 @@ func (s *Sector) addRemote(c *Cut, fixes *remote.Lazy, overlay func() *marks.Ove
 	if !s.mayHaveFixes(c.TimeMs) {
 		return
 	}
-	view, timeline, live := s.remoteView(c.TimeMs), s.fixes, c.liveTracks(!c.Final && !c.Watched())
+	view, live := s.remoteView(c.TimeMs), c.liveTracks(!c.Final && !c.Watched())
+	if c.Watched() {
+		s.fixes.Ahead = c.liveFixesAfter(s.fixes.Ahead, *fixes, view)
+	}
+	timeline := s.fixes
+	if c.Final {
+		timeline.Ahead = nil
+	}
+	c.ahead = timeline.Ahead
 	c.sheet = link(func() *remote.Sheet {
+		ahead := c.ahead.Get()
 		if fixes.Get().IsEmpty() {
 			return nil
 		}
-		return fixes.Get().SheetAt(c.TimeMs, view, c.company(live, overlay))
+		company := c.company(live, overlay)
+		company.LiveFixes = company.LiveFixes.With(ahead, c.TimeMs)
+		return fixes.Get().SheetAt(c.TimeMs, view, company)
 	})
 	if scans := timeline.OwnScans(c.TimeMs); len(scans) > 0 {
 		c.arrivals = func() []api.Track { return c.sheet().Arrivals(scans, c.company(live, overlay).Mark) }
@@ -31,6 +42,15 @@ func (s *Sector) addRemote(c *Cut, fixes *remote.Lazy, overlay func() *marks.Ove
 	for i, near := range c.Tiles {
 		c.Tiles[i] = c.extended(near, timeline)
 	}
+}
+
+// liveFixesAfter is a link of the live steps' own chain of them. While it panics, they stay as they were.
+func (c *Cut) liveFixesAfter(before remote.LazyFixes, fixes remote.Lazy, view remote.View) remote.LazyFixes {
+	titles, tracks, side, timeMs := c.border, c.tracks, c.side, c.TimeMs
+	return orElse(func() remote.LiveFixes {
+		final := titles()
+		return before.Get().AheadOf(final.LiveFixes, timeMs, fixes.Get(), view, final.shipsToNote(side, timeMs, tracks, true))
+	}, before.Get)
 }
 
 // liveTracks yields the tracker's at the cut's own second, which may be earlier than its step's.

@@ -1,6 +1,6 @@
 import { flagBits, warningBits } from "../cluster/frames";
 import type { Vessel } from "./fleet";
-import { underWayMps } from "./navigation";
+import { mayBeUnderWay, underWayMps } from "./navigation";
 
 /** Which vessels the chart draws. */
 export const usualFilters = { broadcasting: true, dark: true, stopped: true, coasting: true, remote: true };
@@ -14,10 +14,11 @@ export type Layers = typeof usualLayers;
 const [notUnderCommand, aground] = [2, 6];
 
 /** No filter hides a warning. */
-export function passes({ flags, status, ve, vn }: Vessel, filters: Filters): boolean {
+export function passes(vessel: Vessel, filters: Filters): boolean {
+  const { flags, status, ve, vn } = vessel;
   if (flags & warningBits || status === notUnderCommand || status === aground) return true;
   if (!(flags & flagBits.dark ? filters.dark : filters.broadcasting)) return false;
   if (flags & flagBits.coasting && !filters.coasting) return false;
   if (flags & flagBits.remote && !filters.remote) return false;
-  return filters.stopped || Math.hypot(ve, vn) >= underWayMps;
+  return filters.stopped || Math.hypot(ve, vn) >= underWayMps || mayBeUnderWay(vessel, (flags & flagBits.remote) !== 0);
 }

@@ -10,6 +10,13 @@ export const sigmas95 = 2.4478;
 /** Below half a knot, a course is noise. */
 export const underWayMps = 0.26;
 
+/** The AIS statuses of a vessel that says that it is not going anywhere: at anchor, moored and aground. */
+const madeFast = [1, 5, 6];
+
+/** A late fix that states no speed, or no course, has a velocity of zero. Only its status tells that from a vessel that has stopped. */
+export const mayBeUnderWay = ({ ve, vn, status }: Motion & { status?: number | undefined }, remote: boolean) =>
+  remote && ve === 0 && vn === 0 && !madeFast.includes(status ?? 0);
+
 /** The length of a degree on the WGS84 ellipsoid. */
 export function degreeM(lat: number): { eastM: number; northM: number } {
   const eccentricity2 = 6.69437999014e-3;

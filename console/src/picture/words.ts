@@ -1,9 +1,9 @@
 // Quantities as a watch officer writes them.
-import type { Ellipse } from "../cluster/frames";
+import { type Ellipse, flagBits } from "../cluster/frames";
 import type { Class, Credential, FlagName, Motion, Particulars, Position, Site, Track } from "../cluster/messages";
 import type { AlertKind, Rank } from "../cluster/records";
 import { wrapLon } from "./area";
-import { bearingDeg, sigmas95, underWayMps } from "./navigation";
+import { bearingDeg, mayBeUnderWay, sigmas95, underWayMps } from "./navigation";
 
 export const nauticalMileM = 1852;
 
@@ -28,7 +28,11 @@ export const longitude = (lon: number, decimals = 3) => degreesAndMinutes(wrapLo
 export const position = ({ lat, lon }: Position) => `${latitude(lat)}  ${longitude(lon)}`;
 
 export const bearing = (deg: number) => `${String(Math.round(deg) % 360).padStart(3, "0")}°`;
-export const speed = ({ ve, vn }: Motion) => `${((Math.hypot(ve, vn) * 3600) / nauticalMileM).toFixed(1)} kn`;
+export function speed(vessel: Motion & { flags?: number | FlagName[]; status?: number | undefined }): string {
+  const { ve, vn, flags = 0 } = vessel;
+  const remote = typeof flags === "number" ? (flags & flagBits.remote) !== 0 : flags.includes("remote");
+  return mayBeUnderWay(vessel, remote) ? "— kn" : `${((Math.hypot(ve, vn) * 3600) / nauticalMileM).toFixed(1)} kn`;
+}
 export const course = ({ ve, vn }: Motion) => (Math.hypot(ve, vn) < underWayMps ? "—" : bearing(bearingDeg(ve, vn)));
 
 export function miles(metres: number): string {
