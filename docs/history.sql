@@ -55,4 +55,5 @@ CREATE MACRO tracks(files) AS TABLE
             UNION ALL BY NAME -- older files lack these columns, which are then null
             SELECT 0 AS extent_ee, 0 AS extent_en, 0 AS extent_nn, 0 AS witnesses, 0 AS bound_m, '' AS part_of, '' AS maybe_was WHERE false
         )
-    );
+    )
+    WHERE (flags >> 23) & 1 = 0; -- the other rows are late fixes, which trails read: `reports` has them with their fix_ms

@@ -206,14 +206,19 @@ func codeLive(all []LiveFix) func(*columns.Coder) {
 
 // ListAfter lists the sector's own that it has shown after some time.
 func (all LiveFixes) ListAfter(timeMs int64) (listings []Listing) {
-	var own []LiveFix
+	var own LiveFixes
 	for _, l := range all {
 		if l.Own && l.ShownMs > timeMs {
-			own = append(own, *l)
+			own = append(own, l)
 		}
 	}
+	var rows []LiveFix
 	for part := range slices.Chunk(own, mostListed) {
-		listings = append(listings, Listing{len(part), columns.Append(nil, codeLive(part))})
+		rows = rows[:0]
+		for _, l := range part {
+			rows = append(rows, *l)
+		}
+		listings = append(listings, Listing{len(rows), columns.Append(nil, codeLive(rows))})
 	}
 	return listings
 }

@@ -114,7 +114,7 @@ func (v *namesake) couldBe(l *LiveFix) bool {
 
 // noteIn has some of the live fixes, which no list has yet, remember how they were dealt.
 func (n *namesakes) noteIn(fresh LiveFixes) {
-	notOf := make([][]uint64, len(n.tracks))
+	notOf := make([][]uint64, len(n.tracks)) // all first, since each depends on the others' as they were
 	for k, t := range n.tracks {
 		for i := 0; i < len(n.vessels) && !t.Dark; i++ {
 			if v := &n.vessels[i]; i != t.vessel && !v.couldBe(t.LiveFix) {

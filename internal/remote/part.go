@@ -46,8 +46,8 @@ func (p *Part) takes(place int, e *entry) bool {
 
 // extra yields the rest.
 func (p *Part) extra(yield func(*vessel) bool) {
-	for i := range p.sheet.extra {
-		if v := &p.sheet.extra[i]; v.region == p.region && !yield(v) {
+	for _, v := range p.sheet.extra {
+		if v.region == p.region && !yield(v) {
 			return
 		}
 	}

@@ -4,8 +4,8 @@
 // Here they lie in small blocks that never change, and each block keeps its tracks as they are encoded. A second pays only for
 // the blocks that have news or are due to be drawn again. See journal/late-fixes.md.
 //
-//	Timeline ─► Register ─► Sheet ─► Part
-//	open seconds   one second   beside the live tracks   one region
+//	Timeline   ─►   Register ─►  Sheet                                     ─►  Part
+//	open seconds   one second   beside the live tracks and their live fixes   one region
 package remote
 
 import (
@@ -105,7 +105,11 @@ func (r *Register) IsEmpty() bool { return len(r.all()) == 0 }
 
 // find returns the place of the block that would have an MMSI.
 func (r *Register) find(mmsi uint32) (place int, found bool) {
-	return slices.BinarySearchFunc(r.all(), keyOf(mmsi), compareKey)
+	// No two blocks have one key, so the fuller the register is, the fewer places a key can have.
+	blocks, key := r.all(), keyOf(mmsi)
+	first := max(0, int(key)-(blockKeys-len(blocks)))
+	place, found = slices.BinarySearchFunc(blocks[first:min(int(key)+1, len(blocks))], key, compareKey)
+	return first + place, found
 }
 
 // vesselsAt returns those of an MMSI at some second, in any waters. They must not be changed.

@@ -36,7 +36,7 @@ type Sheet struct {
 	// apart has the MMSIs whose tracks are not as their blocks have them, and parted is true at the places of those blocks.
 	apart  map[uint32]*namesakes
 	parted []bool
-	extra  []vessel          // their tracks, in order of id
+	extra  []*vessel         // their tracks, in order of id
 	inUse  map[string]uint32 // the live tracks' MMSIs, by id
 }
 
@@ -46,24 +46,34 @@ func (r *Register) SheetAt(timeMs int64, view View, company Company) *Sheet {
 	if len(blocks) == 0 {
 		return nil
 	}
-	s := &Sheet{register: r, timeMs: timeMs, view: view, apart: map[uint32]*namesakes{}, inUse: map[string]uint32{}}
+	s := &Sheet{register: r, timeMs: timeMs, view: view, inUse: map[string]uint32{}}
 	s.drawings, s.parted = make([]*drawing, len(blocks)), make([]bool, len(blocks))
 	parallel.Each(len(blocks), 256, func(i int) { s.drawings[i] = blocks[i].drawnAt(timeMs, view) })
 	here, wanted := map[uint32]LiveFixes{}, slices.Collect(company.Marked)
 	for live := range company.Live {
-		if s.inUse[live.ID], wanted = live.MMSI, append(wanted, MMSIOf(live.ID)); len(s.lateVessels(live.MMSI)) > 0 {
-			here[live.MMSI], wanted = append(here[live.MMSI], liveFixOf(live, timeMs)), append(wanted, live.MMSI)
+		if s.inUse[live.ID], wanted = live.MMSI, append(wanted, MMSIOf(live.ID), live.MMSI); live.MMSI != 0 {
+			here[live.MMSI] = append(here[live.MMSI], liveFixOf(live, timeMs))
 		}
 	}
 	for _, l := range company.LiveFixes {
 		wanted = append(wanted, l.MMSI)
 	}
-	for _, mmsi := range wanted {
-		if late := s.lateVessels(mmsi); len(late) > 0 && s.apart[mmsi] == nil {
-			s.setApart(mmsi, sortOut(late, company.LiveFixes.of(mmsi), here[mmsi], view), &company)
+	slices.Sort(wanted)
+	wanted = slices.Compact(wanted)
+	sorted := make([]*namesakes, len(wanted))
+	parallel.Each(len(wanted), 256, func(i int) {
+		if late := s.lateVessels(wanted[i]); len(late) > 0 {
+			sorted[i] = sortOut(late, company.LiveFixes.of(wanted[i]), here[wanted[i]], view)
+			sorted[i].name(wanted[i], timeMs, s.inUse, company.Titles)
+		}
+	})
+	s.apart = make(map[uint32]*namesakes, len(company.LiveFixes))
+	for i, n := range sorted {
+		if n != nil {
+			s.setApart(wanted[i], n, &company)
 		}
 	}
-	slices.SortFunc(s.extra, func(a, b vessel) int { return cmp.Compare(a.ID, b.ID) })
+	slices.SortFunc(s.extra, func(a, b *vessel) int { return cmp.Compare(a.ID, b.ID) })
 	return s
 }
 
@@ -78,7 +88,6 @@ func (s *Sheet) lateVessels(mmsi uint32) []vessel {
 func (s *Sheet) setApart(mmsi uint32, n *namesakes, company *Company) {
 	place, _ := s.register.find(mmsi)
 	s.apart[mmsi], s.parted[place] = n, true
-	n.name(mmsi, s.timeMs, s.inUse, company.Titles)
 	for i := range n.vessels {
 		if n.vessels[i].here {
 			continue
@@ -92,7 +101,7 @@ func (s *Sheet) setApart(mmsi uint32, n *namesakes, company *Company) {
 			v.region, v.Flags = s.view.layout.RegionAt(s.view.sector, v.Lat, v.Lon), v.Flags|api.Border
 		}
 		company.Mark(&v.Track, s.identify(&v.Track, n, i))
-		s.extra = append(s.extra, v)
+		s.extra = append(s.extra, new(v))
 	}
 }
 

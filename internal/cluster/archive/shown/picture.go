@@ -27,7 +27,7 @@ type Picture struct {
 	Unheard  []string `json:"unheard,omitempty"`   // set before the picture is shared
 	MissedMs int64    `json:"missed_ms,omitempty"` // likewise
 	Silence  *Silence `json:"silence,omitempty"`   // likewise. Earlier releases stored none
-	// LacksRemote means that there were remote vessels. Each is stored only for the seconds in which its fixes came.
+	// LacksRemote means that there were remote vessels. Each is stored only for the seconds in which its fixes came, as those are.
 	LacksRemote bool    `json:"lacks_remote,omitempty"`
 	tracks      []track // in order of id
 }
