@@ -29,4 +29,4 @@ So acts are weighed, only the newest 1,024 units can be undone, and a version th
 **Found on the way.**
 - An explanation wrote `"sources": null` for a track without any, and the console's card lost its buttons. Only the browser test saw it.
 - Two manual tracks in distress at one place passed for copies of one nameless call, and one acknowledgement covered both. A manual call now joins no other.
-- A manual track in distress that is merged into a track over 1 km away raises a second alert, as any caller that leaps does. The first ends a minute later.
+- A merged manual track ended with its host, and a merge over 1 km raised a second alert. See [the fix](bugs/A-1001-P-1100-H-1005-C-1000-R-1004-manual-distress-ends.md).

@@ -23,6 +23,7 @@ type Holder struct {
 	MMSI    uint32
 	Labels  []api.ReportID
 	ShownMs int64
+	Last    Place // is kept only for a merge
 }
 
 // ID returns that of the track which has the mark.
@@ -45,10 +46,12 @@ func (all Holders) After(standing Standing, step Step) (next Holders) {
 	for _, m := range slices.Concat(standing.Of(api.MergeTrack), standing.Of(api.PutClass)) {
 		h, followed := before[m.ID]
 		if seen := m.Tracks[0]; !followed {
-			h = Holder{m.ID, []string{seen.ID}, seen.MMSI, seen.Reports, cmp.Or(m.Order, m.EffectMs)}
+			h = Holder{Act: m.ID, IDs: []string{seen.ID}, MMSI: seen.MMSI, Labels: seen.Reports, ShownMs: cmp.Or(m.Order, m.EffectMs)}
 		}
 		if t := finder.find(h); t != nil {
-			h = h.on(t, step.TimeMs)
+			if h = h.on(t, step.TimeMs); m.Kind == api.MergeTrack {
+				h.Last = placeOf(t, step.TimeMs)
+			}
 		}
 		if next = append(next, h); m.Kind == api.MergeTrack {
 			finder.merged[m.Manual.ID] = h.ID()
@@ -121,9 +124,9 @@ func (f *finder) find(h Holder) *api.Track {
 	return nil
 }
 
-func (f *finder) track(id string) *api.Track {
-	if i, shown := slices.BinarySearchFunc(f.Tracks, id, func(t api.Track, id string) int { return strings.Compare(t.ID, id) }); shown {
-		return &f.Tracks[i]
+func (s *Step) track(id string) *api.Track {
+	if i, shown := slices.BinarySearchFunc(s.Tracks, id, func(t api.Track, id string) int { return strings.Compare(t.ID, id) }); shown {
+		return &s.Tracks[i]
 	}
 	return nil
 }

@@ -17,6 +17,9 @@ const manualPrefix, idLetters = "U", 8
 
 const furthestLat = 89
 
+// leastSigmaMps allows for drift.
+const leastSigmaMps = 1
+
 var idDigits = base32.NewEncoding("0123456789ABCDEFGHJKMNPQRSTVWXYZ")
 
 // TrackID returns the id of the manual track that an act enters.
@@ -31,11 +34,19 @@ func IsManual(id string) bool { return len(id) == idLetters && strings.HasPrefix
 // HasManual reports whether a track is a manual one, or has had one merged into it.
 func HasManual(t *api.Track) bool { return IsManual(t.ID) || slices.ContainsFunc(t.Was, IsManual) }
 
+// ManualIn returns the ids of the manual tracks that a track is, or has had merged into it.
+func ManualIn(t *api.Track) []string {
+	if !HasManual(t) {
+		return nil
+	}
+	return slices.DeleteFunc(append([]string{t.ID}, t.Was...), func(id string) bool { return !IsManual(id) })
+}
+
 // reckon carries a manual track to a time by dead reckoning: P = F P₀ Fᵀ, with P₀ = diag(σ², σ², σᵥ², σᵥ²).
 func reckon(m *api.ManualTrack, timeMs int64) api.Track {
 	const existence, sigmasInBound = 0.99, 4
 	seconds, scale := float64(timeMs-m.TimeMs)/1000, geo.ScaleAt(m.Lat)
-	sigmaMps := cmp.Or(m.SigmaMps, max(1, math.Sqrt(float64(m.Ve*m.Ve)+float64(m.Vn*m.Vn))/4))
+	sigmaMps := cmp.Or(m.SigmaMps, max(leastSigmaMps, math.Sqrt(float64(m.Ve*m.Ve)+float64(m.Vn*m.Vn))/4))
 	ofSpeed := float64(sigmaMps * sigmaMps)
 	shared := float64(ofSpeed * seconds)
 	ofPlace := float64(m.SigmaM*m.SigmaM) + float64(shared*seconds)

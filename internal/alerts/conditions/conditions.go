@@ -38,6 +38,8 @@ type Condition struct {
 	CeasedMs  ceasings
 	AfterMs   int64 // as in its next alert
 	HeardNear bool  `json:",omitzero"` // a repeat has borne out its track, though the set may have kept another's site
+	// Entered are the manual tracks that its caller's track last stood for.
+	Entered []string `json:",omitzero"`
 	// Cancellations include those that do not stand.
 	Cancellations cancellations `json:",omitzero"`
 	// An earlier release kept only the last of scans' calls, and when it came. See AdoptCalls.
@@ -148,6 +150,16 @@ func (c *Conditions) Add(one Condition) {
 	}
 	if one.Subject.Kind == api.AlertZone {
 		c.byZone[one.Subject.Place]++
+	}
+}
+
+// Move makes a condition on one track that of another, unless that has its like.
+func (c *Conditions) Move(place int, track string) {
+	from := c.All[place].Subject
+	to := from
+	if to.Tracks[0] = track; !c.Begun(to) {
+		delete(c.Places, from)
+		c.All[place].Subject, c.Places[to] = to, place
 	}
 }
 

@@ -52,7 +52,7 @@ const harbourMps = 7
 func detectCollisions(s *scene) {
 	s.findAlertedPairs()
 	spent, further := spending{}, []lookout(nil)
-	for _, o := range s.sift(len(s.Glances), s.usualLookout) {
+	for _, o := range s.sift(s.Grid.Len(), s.usualLookout) {
 		s.meetAll(o, spent)
 		if o.reach != o.l {
 			further = append(further, lookout{track: o.track, reach: o.l, l: o.l})

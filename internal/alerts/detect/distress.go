@@ -76,6 +76,7 @@ type distress struct {
 	byVoice  map[calls.Caller]int
 	byTrack  map[string][]int
 	byNumber map[uint32][]int
+	byManual map[string]int
 	heard    map[int]hearing // the callers that this step has heard
 	surplus  map[uint64]bool // what it adds to the flood
 	// labelled gives the track that has each calling label.
@@ -94,7 +95,7 @@ type siteLabel struct{ site, label string }
 
 func newDistress(s *scene) *distress {
 	d := &distress{scene: s, byVoice: map[calls.Caller]int{}, byTrack: map[string][]int{}, byNumber: map[uint32][]int{}, heard: map[int]hearing{}}
-	d.surplus = map[uint64]bool{}
+	d.byManual, d.surplus = map[string]int{}, map[uint64]bool{}
 	for place := range s.conditions.All {
 		if c := &s.conditions.All[place]; c.IsCallers() {
 			c.AdoptCalls(s.TimeMs)
@@ -124,6 +125,9 @@ func (d *distress) index(place int) {
 	d.byVoice[c.Caller.Voice()] = place
 	d.byTrack[c.Subject.Tracks[0]] = append(d.byTrack[c.Subject.Tracks[0]], place)
 	d.byNumber[c.Caller.MMSI] = append(d.byNumber[c.Caller.MMSI], place)
+	for _, id := range c.Entered {
+		d.byManual[id] = place
+	}
 }
 
 func (s *scene) callingTracks() map[siteLabel]int {
@@ -323,6 +327,7 @@ func (d *distress) heed(call calls.Call, track int, site string) {
 	if !call.Quarantined || c.Calls.AreQuarantined() { // a quarantined site moves no caller that a sound one has heard
 		c.Locate(fix)
 	}
+	d.followManual(place, track)
 	c.HeardNear = c.HeardNear || track != noTrack && d.bearsOut(call, d.position(track))
 	c.HeldMs, d.heard[place] = d.TimeMs, hearing{track, site}
 	wasCancelled := c.Calls.AreCancelled()
@@ -395,7 +400,7 @@ func (d *distress) isNewsAt(rank api.Rank, track int) func(calls.StandingCall) b
 	return func(s calls.StandingCall) bool { return s.IsNew() && d.rankOf(s.Call, track) <= rank }
 }
 
-// find returns the place of a caller's condition: by its label, by its track, or by its MMSI and position.
+// find returns the place of a caller's condition: by its label, by its track, by its MMSI and position, or by an operator's word.
 func (d *distress) find(heard calls.Call, i int) (place int, open bool) {
 	call, track := d.placed(heard, i), d.idOf(i)
 	if place, open = d.byVoice[call.Voice()]; open && call.Label != "" {
@@ -407,7 +412,10 @@ func (d *distress) find(heard calls.Call, i int) (place int, open bool) {
 	if place, open = d.findInReach(call); open {
 		return place, true
 	}
-	return d.findByNumber(track, call, heard)
+	if place, open = d.findByNumber(track, call, heard); open {
+		return place, true
+	}
+	return d.findByManual(i)
 }
 
 // findOnTrack gives a message without a position first to a caller that its site has heard, as findInReach does.

@@ -10,6 +10,7 @@ import (
 	"coastpic/internal/alerts/fleet"
 	"coastpic/internal/alerts/plane"
 	"coastpic/internal/coast"
+	"coastpic/internal/marks"
 )
 
 // chanceMs after a loss is due, the place where the vessel vanished says little.
@@ -130,7 +131,7 @@ func (s *scene) hasTurnedAway(v *fleet.Vessel) bool {
 	for _, i := range s.Awake() { // a dark vessel never dozes
 		other := s.Vessels[i]
 		meanwhile := v.SeenMs-carriedOnMs <= other.BornMs && other.BornMs <= v.SeenMs
-		if meanwhile && other.Dark && plane.SpeedOf(&other.Fix) >= fastMps && other.Origin.DistanceM(v.Expected(other.BornMs)) <= besideM {
+		if meanwhile && other.Dark && !marks.IsManual(other.ID) && plane.SpeedOf(&other.Fix) >= fastMps && other.Origin.DistanceM(v.Expected(other.BornMs)) <= besideM {
 			return true
 		}
 	}

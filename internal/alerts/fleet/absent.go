@@ -48,7 +48,7 @@ func (f *Fleet) seekAbsent(u *Unmerged) {
 	for i := range f.Vessels {
 		v := f.Vessels[i]
 		gapMs := v.BornMs - gone.SeenMs
-		if gapMs <= 0 || gapMs > LongestShadowMs || v.MMSI != 0 || v.Foreign {
+		if gapMs <= 0 || gapMs > LongestShadowMs || v.MMSI != 0 || v.Foreign || f.Glances[i].manual {
 			continue
 		}
 		if v.Origin.DistanceM(gone.Expected(v.BornMs)) <= nearM+float64(driftMps*plane.SecondsOf(gapMs)) {

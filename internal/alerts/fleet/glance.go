@@ -22,6 +22,7 @@ type Glance struct {
 	MMSI           uint32
 	Site           int32 // is 0 unless one site alone holds it. Only equal sites have equal numbers
 	Heard          bool  // it broadcasts
+	manual         bool  // it is an operator's word, and so no evidence about any other vessel
 	awake          bool  // its vessel is this step's own, and not shared with the last. See doze.go
 	Doubtful       bool  // is set with the scene
 	Alerted        bool  // it is one of a pair with an open alert of collision. The sieve sets it
@@ -30,7 +31,7 @@ type Glance struct {
 func glanceAt(t *api.Track, site int32) Glance {
 	g := Glance{
 		Point: plane.PositionOf(&t.State), Velocity: plane.VelocityOf(&t.State), Speed: plane.SpeedOf(&t.State), LengthM: plane.LengthM(t),
-		MMSI: t.MMSI, Site: site, Heard: plane.Broadcasts(t),
+		MMSI: t.MMSI, Site: site, Heard: plane.Broadcasts(t), manual: t.Flags&api.Manual != 0,
 	}
 	if g.Speed >= plane.UnderWayMps {
 		g.hull = plane.HullOf(t)

@@ -28,7 +28,7 @@ const (
 	mostNeighbours, mostHeaped = 4096, 1024
 )
 
-// grid finds the tracks near a point.
+// grid finds the tracks near a point. It has no manual ones, so that none stands in for a vessel, or makes a place look like a harbour.
 type grid struct {
 	meridian       float64 // longitudes are measured from here, so that the antimeridian parts no neighbours
 	spread, heaped rows
@@ -79,11 +79,19 @@ func newGrid(glances []Glance) *grid {
 			}
 		}
 	})
+	if all = slices.DeleteFunc(all, func(p placed) bool { return glances[p.Track()].manual }); len(all) == 0 {
+		return g
+	}
 	g.spread = inRows(all)
 	if places := g.spread.heaps(glances); len(places) > 0 {
-		heaped, apart := make([]placed, len(places)), make([]bool, len(all))
-		for k, i := range places {
-			heaped[k], apart[i] = all[i], true
+		heaped, apart := make([]placed, 0, len(places)), make([]bool, len(glances))
+		for _, i := range places {
+			apart[i] = true
+		}
+		for _, p := range all {
+			if apart[p.Track()] {
+				heaped = append(heaped, p)
+			}
 		}
 		g.spread, g.heaped = inRows(slices.DeleteFunc(all, func(p placed) bool { return apart[p.Track()] })), inRows(heaped)
 	}
@@ -146,7 +154,10 @@ func (r *rows) heaps(glances []Glance) (heaped []int) {
 	return heaped
 }
 
-// At returns each track's cell for one k below their number.
+// Len returns the number of cells.
+func (g *grid) Len() int { return len(g.spread.cells) + len(g.heaped.cells) }
+
+// At returns each cell for one k below Len.
 func (g *grid) At(k int) Cell {
 	if k < len(g.spread.cells) {
 		return g.spread.cells[k]

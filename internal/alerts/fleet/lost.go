@@ -8,6 +8,7 @@ import (
 	"coastpic/internal/alerts/calls"
 	"coastpic/internal/alerts/plane"
 	"coastpic/internal/identity"
+	"coastpic/internal/marks"
 )
 
 // EstablishedMs is how long a dark track must be followed to be worth remembering. Most that
@@ -33,7 +34,7 @@ func (l *Lost) couldHaveReached(t *api.Track, timeMs int64) bool {
 	return plane.PositionOf(&l.Vessel.Fix).DistanceM(plane.PositionOf(&t.State)) <= reachM
 }
 
-// trimLost forgets neighbours' vessels, fleeting tracks, and the oldest vessels beyond the bounds.
+// trimLost forgets neighbours' vessels, manual and fleeting tracks, and the oldest vessels beyond the bounds.
 func (f *Fleet) trimLost(established func(id string) bool) {
 	isFleeting := func(l *Lost) bool {
 		id := l.Vessel.ID
@@ -43,7 +44,7 @@ func (f *Fleet) trimLost(established func(id string) bool) {
 	slices.Reverse(f.Lost)
 	f.Lost = ForgetLost(f.Lost, &f.Register, func(l *Lost) bool {
 		named := l.Vessel.MMSI != 0
-		if l.Vessel.wasSeenAbroad() || !named && isFleeting(l) {
+		if l.Vessel.wasSeenAbroad() || marks.IsManual(l.Vessel.ID) || !named && isFleeting(l) {
 			return true
 		}
 		if room[named]--; f.TimeMs-l.LostMs > SearchMs {

@@ -1,0 +1,148 @@
+package sector_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"coastpic/api"
+	"coastpic/internal/alerts"
+	"coastpic/internal/marks"
+	"coastpic/internal/tracking/geo"
+)
+
+// enter enters a manual track some metres from the origin, and returns its id.
+func (c *channel) enter(eastM, northM float64, m api.ManualTrack) string {
+	at, act := parseReport(fmt.Sprintf("x,e=%f,n=%f", eastM, northM), 0), fmt.Sprint("enter-", c.second, "-", eastM)
+	m.Lat, m.Lon, m.SigmaM = at.Lat, at.Lon, 500
+	c.act(api.Act{ID: act, Kind: api.PutTrack, Operation: api.Operation{Manual: &m}})
+	return marks.TrackID(act)
+}
+
+func (c *channel) mergeManual(id string, host api.Sighting) {
+	c.act(api.Act{ID: fmt.Sprintf("merge-%03d", c.second), Kind: api.MergeTrack, Operation: api.Operation{Manual: &api.ManualTrack{ID: id}, Tracks: []api.Sighting{host}}})
+}
+
+// listed returns the alerts of a kind, as a desk folds them.
+func (c *channel) listed(kind api.AlertKind) (all []api.Alert) {
+	for _, cut := range c.newestWatched() {
+		memory, _ := cut.Watch()
+		all = append(all, memory.LatestAlerts()...)
+	}
+	return slices.DeleteFunc(alerts.Folded(all), func(a api.Alert) bool { return a.Kind != kind })
+}
+
+func (c *channel) openCalls() []api.Alert {
+	return slices.DeleteFunc(c.listed(api.AlertDistress), func(a api.Alert) bool { return a.EndedMs != 0 })
+}
+
+// inDistress returns such tracks of the newest live pictures, but for the remote ones.
+func (c *channel) inDistress() (tracks []api.Track) {
+	for _, cut := range c.newestWatched() {
+		tracks = append(tracks, shownIn(cut)...)
+	}
+	return slices.DeleteFunc(tracks, func(t api.Track) bool { return t.Flags&api.Distress == 0 })
+}
+
+// A-1001, P-1100, H-1005, C-1000 and R-1004.
+func TestOnlyAnOperatorEndsAManualDistress(t *testing.T) {
+	for name, tc := range map[string]struct {
+		boat     boat
+		manualM  float64 // north of the boat
+		bordered bool
+	}{
+		"a dark boat":           {boat: boat{eastM: -9000, ve: 2}},
+		"a ship":                {boat: boat{eastM: -9000, ve: 6, mmsi: 235_000_001}},
+		"entered far from it":   {boat: boat{eastM: -9000, ve: 2}, manualM: 4000},
+		"beside a border":       {boat: boat{eastM: -700, ve: 1}, bordered: true},
+		"that crosses a border": {boat: boat{eastM: -1200, ve: 20, mmsi: 235_000_001}, bordered: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, b := newChannel(tc.bordered), &tc.boat
+			b.label, b.sites, c.boats = "casualty", channelSites, []*boat{b}
+			c.runUntil(20)
+			id := c.enter(b.eastM, tc.manualM, api.ManualTrack{Name: "Puffin", Distress: true})
+			c.act(api.Act{ID: "class", Kind: api.PutClass, Operation: api.Operation{Identity: api.Own, Tracks: c.sightings(b)[:1]}})
+			c.runUntil(25)
+			c.mergeManual(id, c.sightings(b)[0])
+			c.runUntil(240)
+			before := c.openCalls()
+			if shown := c.inDistress(); len(before) != 1 || len(shown) != 1 || shown[0].ID == id {
+				t.Fatalf("after the merge the calls are %s, and in distress are %s", asJSON(before), asJSON(shown))
+			}
+			if all := c.listed(api.AlertDistress); !tc.bordered && len(all) != 1 {
+				t.Fatalf("the merge raised another alert: %s", asJSON(all))
+			}
+			b.unseen = true
+			for c.second < 400 {
+				c.runUntil(c.second + 1)
+				if open, shown := c.openCalls(), c.inDistress(); len(open) != 1 || open[0].ID != before[0].ID || len(shown) != 1 {
+					t.Fatalf("at second %d the calls are %s, and in distress are %s", c.second, asJSON(open), asJSON(shown))
+				}
+			}
+			left, sank := c.inDistress()[0], parseReport(fmt.Sprintf("x,e=%f,ve=%f", b.eastM, b.ve), 240)
+			offM := (left.Lon - sank.Lon) * geo.ScaleAt(originLat).EastM
+			if left.ID != id || left.Identity != api.Own || offM < -50 || offM > 50+20*b.ve || left.Cov[0] < 160*160*b.ve*b.ve {
+				t.Errorf("%.0f m from where it sank is %s", offM, asJSON(left))
+			}
+			if len(c.listed(api.AlertLost)) != 1 {
+				t.Errorf("its losses are %s", asJSON(c.listed(api.AlertLost)))
+			}
+			c.act(api.Act{ID: "delete", Kind: api.RemoveTrack, Operation: api.Operation{Manual: &api.ManualTrack{ID: id}}})
+			if c.runUntil(470); len(c.openCalls())+len(c.inDistress()) > 0 {
+				t.Errorf("after its deletion the calls are %s", asJSON(c.openCalls()))
+			}
+		})
+	}
+}
+
+// A-1001: a host that comes back takes its manual track again, and one that the tracker has never shown leaves it standing.
+func TestAManualDistressStandsWhateverItsHostIs(t *testing.T) {
+	c, b := newChannel(false), &boat{eastM: -9000, ve: 3, mmsi: 235_000_001, label: "casualty", sites: channelSites}
+	c.boats = []*boat{b}
+	c.runUntil(20)
+	id := c.enter(b.eastM, 0, api.ManualTrack{Distress: true})
+	want := func(second int, on string) {
+		t.Helper()
+		c.runUntil(second)
+		if all, shown := c.listed(api.AlertDistress), c.inDistress(); len(all) != 1 || all[0].EndedMs != 0 || len(shown) != 1 || shown[0].ID != on {
+			t.Fatalf("at second %d the calls are %s, and in distress are %s", second, asJSON(all), asJSON(shown))
+		}
+	}
+	want(25, id)
+	c.mergeManual(id, api.Sighting{ID: "R0000000", MMSI: 235_000_002, Lat: originLat + 0.5, Lon: originLon})
+	want(120, id)
+	c.mergeManual(id, c.sightings(b)[0])
+	want(230, c.sightings(b)[0].ID)
+	b.unseen = true
+	want(330, id)
+	b.unseen, b.label = false, "again"
+	c.runUntil(360)
+	want(420, c.sightings(b)[0].ID)
+}
+
+// A-1009.
+func TestAManualTrackStandsInForNoVessel(t *testing.T) {
+	c, b := newChannel(false), &boat{eastM: -3000, label: "boat", sites: channelRadars}
+	c.boats = []*boat{b, {eastM: 3000, ve: 2, label: "other", sites: channelRadars}}
+	c.runUntil(105)
+	b.unseen = true
+	c.runUntil(125)
+	c.enter(b.eastM, 0, api.ManualTrack{Name: "last seen here"})
+	if c.runUntil(160); len(c.listed(api.AlertLost)) != 1 {
+		t.Errorf("the losses are %s", asJSON(c.listed(api.AlertLost)))
+	}
+}
+
+// A-1012.
+func TestAManualTrackThatDriftsOverABorderIsNotLost(t *testing.T) {
+	c := newChannel(true)
+	c.runUntil(2)
+	id := c.enter(-120, 0, api.ManualTrack{Ve: 4, Distress: true})
+	c.runUntil(5)
+	c.act(api.Act{ID: "note", Kind: api.PutNote, Operation: api.Operation{Text: "two aboard", Tracks: []api.Sighting{{ID: id}}}})
+	c.runUntil(120)
+	if found, note := c.identify(id); len(c.lostInTheEnd()) > 0 || found.Lost != nil || note != "two aboard" || len(c.openCalls()) != 1 {
+		t.Errorf("the lost are %s, its note is %q, and the calls are %s", asJSON(c.lostInTheEnd()), note, asJSON(c.openCalls()))
+	}
+}
