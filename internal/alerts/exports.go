@@ -78,7 +78,7 @@ func IsAdrift(r *api.Report) bool { return calls.IsAdrift(r) }
 // ReportedCall is the call of a report that IsCall.
 func ReportedCall(scan *api.Scan, r *api.Report) Call { return calls.ReportedCall(scan, r) }
 
-// CallOfFix is that of a late fix that IsCall, which its site got at some time.
+// CallOfFix is that of a report that IsCall, as one of the calls of a scan of some time.
 func CallOfFix(r *api.Report, timeMs int64) api.Call { return calls.CallOfFix(r, timeMs) }
 
 // HeardCall is one of the calls of a scan from a site at some place.
@@ -94,3 +94,6 @@ func Folded(all []api.Alert) []api.Alert { return calls.Folded(all) }
 
 // CopiesOf gives, for each of some alerts among others, the ids of the rest that its acknowledgement covers. It sorts the list.
 func CopiesOf(ids []string, all []api.Alert) map[string][]string { return calls.CopiesOf(ids, all) }
+
+// RefusedCall is that of a report that IsCall, and that no picture has.
+func RefusedCall(scan *api.Scan, r *api.Report) Call { return calls.RefusedCall(scan, r) }

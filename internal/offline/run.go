@@ -125,7 +125,7 @@ func (r *Run) Feed(arrival *api.Arrival) (*api.Acknowledgement, error) {
 	if unusable != nil {
 		return refuse(scan, unusable), nil
 	}
-	if calls := sector.CallsOf(scan); calls != nil {
+	if calls := sector.CallsOf(scan, sector.CallsOfUnsound(r.layout.Coast.Bounds, scan)...); calls != nil {
 		r.apply(r.homes[scan.Site], sector.Record{Scan: calls})
 		ack.CallsRefused = r.sectors[r.homes[scan.Site]].JudgeCalls(scan.Site).Reason()
 		r.lastScanMs = max(r.lastScanMs, r.clockMs) // or a late one at the end would have no step to read it

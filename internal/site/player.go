@@ -102,7 +102,9 @@ func (p *player) playNext(ctx context.Context) {
 		f.Shift(p.shiftMs)
 		p.scanUntil(ctx, f.SentMs, frame.before)
 		p.clockMs = max(p.clockMs, f.SentMs)
-		if err := p.takeFix(f, p.clockMs); err != nil {
+		if call, found := f.Call(p.clockMs); found && f.OnlyCalls {
+			p.noteCall(call)
+		} else if err := p.takeFix(f, p.clockMs); err != nil {
 			p.refuse(err)
 		}
 	}

@@ -73,11 +73,16 @@ func ReportedCall(scan *api.Scan, r *api.Report) Call {
 	return Call{Caller: caller, TimeMs: scan.TimeMs, Status: r.Status, UnderWay: plane.IsUnderWay(&r.State)}
 }
 
-// CallOfFix is that of a late fix that IsCall, which its site got at some time.
+// CallOfFix is that of a report that IsCall, as one of the calls of a scan of some time. A late fix says how old its position is.
 func CallOfFix(r *api.Report, timeMs int64) api.Call {
-	call := api.Call{Kind: api.BeaconCall, MMSI: r.MMSI, Lat: api.Some(r.Lat), Lon: api.Some(r.Lon), PositionAgeMs: timeMs - r.FixMs}
-	if r.Status == api.Some[uint8](plane.StatusAground) && !isBeacon(r.MMSI) {
-		call.Kind = api.AgroundCall
+	return r.AsCall(timeMs - cmp.Or(r.FixMs, timeMs))
+}
+
+// RefusedCall is that of a report that IsCall, and that no picture has. A caller without an MMSI is known by its label, as in its other reports.
+func RefusedCall(scan *api.Scan, r *api.Report) Call {
+	call := HeardCall(scan, new(CallOfFix(r, scan.TimeMs)), r.Lat, r.Lon)
+	if r.MMSI == 0 {
+		call.Label = strings.Clone(r.Label)
 	}
 	return call
 }

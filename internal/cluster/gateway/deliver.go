@@ -79,7 +79,7 @@ func (g *Gateway) judge(ctx context.Context, home int, scan *api.Scan) ([]sector
 
 // deliverCalls logs a scan's calls for help. They have no verdicts, so after an error the whole scan must be sent again.
 func (g *Gateway) deliverCalls(from *lane, home int, scan *api.Scan, ack *api.Acknowledgement) error {
-	calls := sector.CallsOf(scan)
+	calls := sector.CallsOf(scan, sector.CallsOfUnsound(g.bounds, scan)...)
 	if calls == nil {
 		return nil
 	}

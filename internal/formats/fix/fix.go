@@ -47,6 +47,8 @@ type Fix struct {
 	Coasting bool
 	// Begins and Ends say that the sensor has given the label to a new target, or has given it up.
 	Begins, Ends bool
+	// OnlyCalls says that it asks for help, and is too old, or too much of a guess, to be reported.
+	OnlyCalls bool
 }
 
 // AheadMs is how far ahead a tracker may state a track. Further than this, a clock is wrong.
@@ -55,6 +57,16 @@ const AheadMs = 5000
 // IsCurrent reports whether a fix's time is neither ahead nor overdue.
 func (f *Fix) IsCurrent(nowMs int64) bool {
 	return f.TimeMs <= nowMs+AheadMs && f.TimeMs >= nowMs-f.HoldMs
+}
+
+// Call returns the call for help of a fix that cannot be reported, for what it is or for its time.
+func (f *Fix) Call(nowMs int64) (call api.Call, found bool) {
+	if f.Ends || !api.AsksForHelp(f.MMSI, f.Status) || f.IsCurrent(nowMs) && !f.OnlyCalls {
+		return call, false
+	}
+	call = f.AsCall(nowMs - f.TimeMs + f.UnseenMs)
+	call.HeardMs = nowMs
+	return call, true
 }
 
 // Shift moves a fix to another clock.

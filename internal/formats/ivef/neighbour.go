@@ -10,6 +10,9 @@ import (
 // The neighbour drops what is marked as returned, and then has no part in the track. Were the mark to lapse at once, it would flap.
 const returnedForMs = 10 * 60_000
 
+// This long after the neighbour's last report, the status of a ship that still broadcasts is from a receiver of our own.
+const ownStatusAfterMs = 15_000
+
 // Neighbour is a reader whose own picture may come in, as a site.
 type Neighbour struct {
 	Site     string        // empty if it sends nothing
@@ -21,7 +24,8 @@ func (n *Neighbour) HoldsAlone(t *api.Track) bool {
 	return len(t.Sources) > 0 && !slices.ContainsFunc(t.Sources, func(s api.Source) bool { return s.Site != n.Site })
 }
 
-// Mark sets Returned on each of a second's updates that the neighbour has lately had a part in.
+// Mark sets Returned on each of a second's updates that the neighbour has lately had a part in, and OwnCall on those of them whose call
+// for help it cannot have given us.
 func (n *Neighbour) Mark(updates []Update, nowMs int64) {
 	if n.sharedMs == nil {
 		n.sharedMs = map[int]int64{}
@@ -32,8 +36,10 @@ func (n *Neighbour) Mark(updates []Update, nowMs int64) {
 		if slices.ContainsFunc(u.Sources, func(s api.Source) bool { return s.Site == n.Site }) {
 			n.sharedMs[u.Number] = nowMs
 		}
-		_, shared := n.sharedMs[u.Number]
+		sharedMs, shared := n.sharedMs[u.Number]
 		// A track has no sources while it coasts, and a scoped token may never be told them. That is no reason to mark it later.
 		u.Returned = shared || n.Site != "" && len(u.Sources) == 0
+		heardHere := len(u.Sources) > 0 && u.Flags&api.Dark == 0 && nowMs-sharedMs > ownStatusAfterMs
+		u.OwnCall = u.Returned && (u.hasCalled() || heardHere && api.AsksForHelp(u.MMSI, u.Status))
 	}
 }

@@ -18,10 +18,11 @@ type object struct {
 const (
 	updated, coasted, dropped = 1, 2, 3
 	unknownType, transponder  = 0, 1
+	fused                     = 4
 )
 
-// Two values of NavStatus. The lower ones are those of AIS.
-const inDistress, activeBeacon = 13, 14
+// The highest values of NavStatus. The lower ones are those of AIS. A beacon under test gives the last.
+const inDistress, activeBeacon, undefined = 13, 14, 15
 
 type trackData struct {
 	COG         *decimal `xml:",attr,omitempty"`
@@ -51,18 +52,24 @@ type navStatus struct {
 }
 
 type vesselData struct {
-	ID         string `xml:"Id,attr"`
-	SourceName string `xml:",attr"`
-	SourceType int    `xml:",attr"`
-	UpdateTime string `xml:",attr"`
-	Identifier *identifier
+	ID           string `xml:"Id,attr"`
+	SourceName   string `xml:",attr"`
+	SourceType   int    `xml:",attr"`
+	UpdateTime   string `xml:",attr"`
+	Construction *construction
+	Identifier   *identifier
+}
+
+type construction struct {
+	Length decimal `xml:",attr"`
+	Width  decimal `xml:",attr"`
 }
 
 type identifier struct {
 	Callsign string `xml:",attr,omitempty"`
 	IMO      serial `xml:",attr,omitempty"`
 	Name     string `xml:",attr,omitempty"`
-	MMSI     uint32 `xml:",attr,omitempty"`
+	MMSI     serial `xml:",attr,omitempty"`
 }
 
 type taggedItem struct {
@@ -78,6 +85,8 @@ const (
 	flagsKey = "coastpic.flags"
 	// returnedFlag is among the flags of a track that may hold its reader's own reports.
 	returnedFlag = "returned"
+	// ownCallFlag says that such a track's call for help did not come from its reader.
+	ownCallFlag = "own-call"
 )
 
 func (o *object) tagged(key string) string {

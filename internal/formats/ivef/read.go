@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"coastpic/api"
-	"coastpic/internal/formats/ais"
 	"coastpic/internal/formats/fix"
 	"coastpic/internal/tracking/gaussian"
 )
@@ -46,7 +45,7 @@ type Reader struct {
 
 // track is what is remembered of one. A sender may name a vessel only when that changes.
 type track struct {
-	name   identifier
+	who    identity
 	sentAs string // the label of its last fix, if it gave one
 	readAt int
 }
@@ -191,14 +190,16 @@ func (r *Reader) judge(f fix.Fix, o *object) (fixes []fix.Fix) {
 		return slices.ContainsFunc(flags, func(flag string) bool { return slices.Contains(names, flag) })
 	}
 	before := r.tracks[f.Label]
-	now := track{name: nameOf(o, before.name)}
-	describe(&f, o.TrackData, now.name)
-	if flagged(returnedFlag) { // or two coasts would keep up a call that has ended
+	now := track{who: before.who.after(o)}
+	describe(&f, o.TrackData, now.who)
+	mayBeOurs := flagged(returnedFlag) && !flagged(ownCallFlag)
+	if mayBeOurs && (!api.IsBeacon(f.MMSI) || api.AsksForHelp(f.MMSI, f.Status)) { // or two coasts would keep up a call that has ended
 		f.Status = api.Optional[uint8]{}
 	}
+	calls := api.AsksForHelp(f.MMSI, f.Status) && !mayBeOurs
 	speed := math.Hypot(f.Ve, f.Vn)
 	if speed > fastestVessel {
-		if !ais.CallsForHelp(f.Status) && !api.IsBeacon(f.MMSI) {
+		if !calls && !api.IsBeacon(f.MMSI) {
 			r.Omit(fix.Aircraft)
 			return nil
 		}
@@ -212,15 +213,19 @@ func (r *Reader) judge(f fix.Fix, o *object) (fixes []fix.Fix) {
 	}
 	// Each coast would otherwise coast on what the other has coasted.
 	unmeasured := f.UnseenMs > longestUnheardMs || f.UnseenMs > longestUnseenMs && f.MMSI == 0 || flagged(returnedFlag) && flagged("coasting")
-	if !unmeasured {
+	f.OnlyCalls = calls && (unmeasured || flagged("manual")) // an operator's word is no evidence there either
+	if !unmeasured && !f.OnlyCalls {
 		now.sentAs = f.Label
-		if !ais.CallsForHelp(f.Status) && (f.UnseenMs > longestUnseenMs || flagged(returnedFlag, "unconfirmed", "manual", "remote")) {
+		if !calls && (f.UnseenMs > longestUnseenMs || flagged(returnedFlag, "unconfirmed", "manual", "remote")) {
 			now.sentAs = api.ViaAIS + f.Label
 		}
 	}
 	r.remember(f.Label, now)
 	if before.sentAs != "" && before.sentAs != now.sentAs { // just before, since the end of a label also ends any hearsay of it
 		fixes = append(fixes, fix.Fix{Report: api.Report{Label: before.sentAs}, TimeMs: f.TimeMs - 1, SentMs: f.SentMs, HoldMs: holdMs, Ends: true})
+	}
+	if f.OnlyCalls {
+		return append(fixes, f)
 	}
 	if unmeasured {
 		r.Omit(fix.Unmeasured)
@@ -230,20 +235,7 @@ func (r *Reader) judge(f fix.Fix, o *object) (fixes []fix.Fix) {
 	return append(fixes, f)
 }
 
-// nameOf takes only a transponder's word, since a track with an MMSI counts as broadcasting.
-func nameOf(o *object, before identifier) identifier {
-	for _, vessel := range o.VesselData {
-		if vessel.SourceType == transponder && vessel.Identifier != nil {
-			return *vessel.Identifier
-		}
-	}
-	if o.VesselData != nil || o.tagged(idKey) != "" { // we name a vessel each time
-		return identifier{}
-	}
-	return before
-}
-
-func describe(f *fix.Fix, t *trackData, name identifier) {
+func describe(f *fix.Fix, t *trackData, who identity) {
 	const longestM, longestText = 1000, 42
 	metres := func(d decimal) uint32 {
 		if d > 0 && d <= longestM {
@@ -251,16 +243,19 @@ func describe(f *fix.Fix, t *trackData, name identifier) {
 		}
 		return 0
 	}
-	p := api.Particulars{IMO: uint32(name.IMO), LengthM: metres(t.Length), BeamM: metres(t.Width)}
+	name := who.name()
+	p := api.Particulars{IMO: uint32(name.IMO), LengthM: cmp.Or(metres(t.Length), metres(who.built.Length)), BeamM: cmp.Or(metres(t.Width), metres(who.built.Width))}
 	p.Name, p.CallSign = fmt.Sprintf("%.*s", longestText, name.Name), fmt.Sprintf("%.*s", longestText, name.Callsign)
-	if f.MMSI = name.MMSI; p != (api.Particulars{}) {
+	if f.MMSI = uint32(name.MMSI); p != (api.Particulars{}) {
 		f.Particulars = &p
 	}
 	if heading := t.Heading.orNaN(); heading >= 0 && heading <= 360 {
 		f.HeadingDeg = api.Some(math.Mod(heading, 360))
 	}
 	for _, status := range t.NavStatus {
-		if status.Value <= activeBeacon && !ais.CallsForHelp(f.Status) {
+		// Many senders say "undefined" of every echo, and a track with a status counts as broadcasting.
+		known := status.Value < undefined || status.Value == undefined && api.IsBeacon(f.MMSI)
+		if known && !(f.Status.Given && api.AsksForHelp(f.MMSI, f.Status)) {
 			f.Status = api.Some(asAIS(status.Value))
 		}
 	}

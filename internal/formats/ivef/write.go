@@ -28,6 +28,8 @@ type Update struct {
 	Last   bool
 	// Returned says that the reader's own reports have lately gone into it.
 	Returned bool
+	// OwnCall says that, even so, its call for help is not the reader's.
+	OwnCall bool
 }
 
 // AppendUpdate appends one message, on one line.
@@ -74,10 +76,18 @@ func (u Update) trackData() *trackData {
 	if u.HeadingDeg.Given {
 		t.Heading = new(rounded(u.HeadingDeg.Value, 1))
 	}
-	if u.Status.Given && u.Status.Value <= activeBeacon && u.Status.Value != inDistress { // AIS gives that number no meaning
+	if u.Status.Given && u.Status.Value <= undefined && u.Status.Value != inDistress { // AIS gives that number no meaning
 		t.NavStatus = append(t.NavStatus, navStatus{u.Status.Value})
 	}
+	if u.hasCalled() {
+		t.NavStatus = append(t.NavStatus, navStatus{inDistress})
+	}
 	return t
+}
+
+// hasCalled reports whether a track is in distress by a message or an operator's word, which its broadcast does not show.
+func (u Update) hasCalled() bool {
+	return u.Flags&api.Distress != 0 && !api.AsksForHelp(u.MMSI, u.Status)
 }
 
 func (u Update) status() int {
@@ -92,7 +102,7 @@ func (u Update) status() int {
 
 func (u Update) identifier() identifier {
 	const longestName, longestCallSign = 42, 9
-	name := identifier{MMSI: u.MMSI}
+	name := identifier{MMSI: serial(u.MMSI)}
 	if p := u.Particulars; p != nil {
 		name.Name, name.Callsign, name.IMO = fmt.Sprintf("%.*s", longestName, p.Name), fmt.Sprintf("%.*s", longestCallSign, p.CallSign), serial(p.IMO)
 	}
@@ -103,6 +113,9 @@ func (u Update) taggedItems() []taggedItem {
 	flags := u.Flags.Names()
 	if u.Returned {
 		flags = append(flags, returnedFlag)
+	}
+	if u.OwnCall {
+		flags = append(flags, ownCallFlag)
 	}
 	state := fmt.Sprint(append([]float64{u.Lat, u.Lon, u.Ve, u.Vn}, u.Cov[:]...))
 	return []taggedItem{

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"coastpic/api"
@@ -14,13 +15,13 @@ import (
 	"coastpic/internal/tracking/tether"
 )
 
-// heedCalls takes a call for help from whichever site has it first, receiver or not.
+// heedCalls takes a call for help from whichever site has it first, receiver or not, and from a transponder that sends no MMSI.
 func heedCalls(i *state.Identity, g *scene.Group, s *scene.Scene, sites local.Sites) {
 	if !g.MayBeCalling() {
 		return
 	}
 	for _, k := range g.Members {
-		if source := &s.Sources[k]; source.Calling && source.MMSI == i.MMSI && source.Standing == scene.Current {
+		if source := &s.Sources[k]; source.Calling && source.MMSI == cmp.Or(i.MMSI, scan.Nameless) && source.Standing == scene.Current {
 			i.Status = sites.TrackOf(source).Report.Status
 		}
 	}
@@ -88,8 +89,7 @@ func Identify(vessels []state.Vessel, s *scene.Scene, sites local.Sites, now *st
 		case group.Standing != scene.Ended:
 			v.Dark, v.Heading = true, api.Optional[float64]{}
 		}
-		if v.MMSI != 0 {
-			heedCalls(&v.Identity, group, s, sites)
+		if heedCalls(&v.Identity, group, s, sites); v.MMSI != 0 {
 			noteStatusSite(&v.Identity, group, s, sites)
 			borrowParticulars(&v.Identity, group, s, sites)
 		}
