@@ -95,6 +95,11 @@ func (a *Alert) LiesIn(contains func(lat, lon float64) bool) bool {
 		slices.ContainsFunc(latest.Calls, func(c HeardCall) bool { return c.Lat.Given && contains(c.Lat.Value, c.Lon.Value) })
 }
 
+// IsUnplaced reports whether a caller may be anywhere that its site can hear. A track with its MMSI may be a namesake's.
+func (s Situation) IsUnplaced() bool {
+	return !s.Located || s.Distant || len(s.Calls) > 0 && !slices.ContainsFunc(s.Calls, func(c HeardCall) bool { return c.Lat.Given })
+}
+
 // Answer is true unless it says no. In JSON it is a boolean.
 type Answer struct{ No bool }
 

@@ -75,6 +75,7 @@ type Client struct {
 	nodes    []*node
 	window   *window
 	callers  callers
+	listers  listers
 	turns    turns
 	coasting coasting
 	current  atomic.Int64 // the node in use, modulo their number

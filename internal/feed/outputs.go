@@ -44,6 +44,8 @@ func (f *feed) startWebhook(ctx context.Context, cluster webhook.Cluster) error 
 	}
 	options := prometheus.GaugeOpts{Name: "coastpic_feed_undelivered_alerts", Help: "Alerts with an event that the webhook has not taken."}
 	f.metrics.registry.MustRegister(prometheus.NewGaugeFunc(options, func() float64 { return float64(hook.Undelivered()) }))
+	options = prometheus.GaugeOpts{Name: "coastpic_feed_unlisted_sectors", Help: "Sectors whose alerts no node has listed for the webhook."}
+	f.metrics.registry.MustRegister(prometheus.NewGaugeFunc(options, func() float64 { return float64(hook.Unlisted()) }))
 	f.logger.Info("sending alerts to the webhook", "state", hook.StateDir)
 	f.tasks.Go(func() { hook.Run(ctx, cluster) })
 	return nil

@@ -2,30 +2,39 @@ package webhook
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"coastpic/api"
+	"coastpic/client"
 	"coastpic/internal/sleep"
 )
 
 const (
 	// A call may take 1.2 s to raise its alert, and is to be at the pager in 2.
 	pollDistressEvery = 200 * time.Millisecond
-	deliverEvery      = 50 * time.Millisecond
 	// An alert may be listed this long after it was raised, as after an outage. It also allows for a wrong clock.
 	overlapMs = 5 * 60_000
 	// Only an alert that is raised, acknowledged and ended between two polls needs a search.
 	searchEveryMs = 10_000
+	warnEvery     = 10 * time.Second
 )
 
 // lane follows the alerts of one kind. So a call for help never waits for thousands of collisions to be listed, recorded or posted.
 type lane struct {
-	kind   api.AlertKind
-	state  *state
-	post   func(context.Context, event) error
-	logger *slog.Logger
+	kind    api.AlertKind
+	state   *state
+	courier *courier
+	logger  *slog.Logger
+
+	mu       sync.Mutex
+	missing  []string      // the sectors that the node in use lacks
+	far      client.Alerts // what other nodes have said of those
+	warnedAt time.Time
 }
 
 // run returns when its context ends. Neither the cluster nor the pager waits for the other.
@@ -45,10 +54,12 @@ func (l *lane) run(ctx context.Context, cluster Cluster) {
 		pollEvery = pollDistressEvery
 	}
 	repeat(pollEvery, "the alerts cannot be listed", func() error { return l.poll(ctx, cluster) })
+	repeat(pollEvery, "some sectors' alerts are not reaching the webhook", func() error { return l.pollFar(ctx, cluster) })
 	repeat(time.Second, "past alerts cannot be listed", func() error { return l.search(ctx, cluster) })
 	repeat(time.Second, "deliveries cannot be recorded, so a restart will repeat them", l.state.save)
-	repeat(deliverEvery, "the webhook has not taken an event, which will be sent again", func() error { return l.deliver(ctx) })
+	repeat(deliverEvery, "the webhook has not taken an event, which will be sent again", func() error { return l.courier.deliver(ctx) })
 	running.Wait()
+	l.courier.posting.Wait()
 	_ = l.state.save() // at worst, the last second's events come twice
 }
 
@@ -57,9 +68,42 @@ func (l *lane) poll(ctx context.Context, cluster Cluster) error {
 	if err != nil {
 		return err
 	}
+	l.mu.Lock()
+	if l.missing = list.MissingSectors; len(l.missing) == 0 {
+		l.far = client.Alerts{}
+	}
+	far := l.far.Alerts
+	l.mu.Unlock()
 	l.state.hear(list.Alerts, true)
-	l.state.noteOutstanding(list.Alerts)
+	if l.state.noteOutstanding(slices.Concat(list.Alerts, far)); len(list.MissingSectors) == 0 {
+		l.state.noteUndoings(list.Alerts)
+	}
 	return nil
+}
+
+// pollFar lists the sectors that the node in use lacks. It may wait for dead nodes, so the other sectors' alerts do not wait for it.
+func (l *lane) pollFar(ctx context.Context, cluster Cluster) error {
+	l.mu.Lock()
+	missing := l.missing
+	l.mu.Unlock()
+	if len(missing) == 0 {
+		return nil
+	}
+	far := cluster.OutstandingAlertsOf(ctx, l.kind, missing)
+	l.state.hear(far.Alerts, true)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.far = far; len(far.MissingSectors) == 0 || time.Since(l.warnedAt) < warnEvery {
+		return nil
+	}
+	l.warnedAt = time.Now()
+	return fmt.Errorf("no node that was asked can reach %s", strings.Join(far.MissingSectors, ", "))
+}
+
+func (l *lane) unlistedCount() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return min(len(l.missing), len(l.far.MissingSectors))
 }
 
 // search finds what has become of the alerts that are not outstanding. It may read history, so a new alert does not wait for it.
@@ -78,24 +122,4 @@ func (l *lane) search(ctx context.Context, cluster Cluster) error {
 		l.state.noteSearch(nowMs, departed, list.Alerts)
 	}
 	return nil
-}
-
-// deliver posts what is due, and returns the last failure. It soon stops, so that a new emergency waits for no long list.
-func (l *lane) deliver(ctx context.Context) (failure error) {
-	const longest = 500 * time.Millisecond
-	began := time.Now()
-	for _, e := range l.state.pending() {
-		if time.Since(began) > longest || ctx.Err() != nil {
-			break
-		}
-		if time.Now().Before(e.dueAt) {
-			continue
-		}
-		err := l.post(ctx, e)
-		l.state.noteAttempt(e, err == nil)
-		if err != nil {
-			failure = err
-		}
-	}
-	return failure
 }

@@ -22,6 +22,8 @@ type state struct {
 	Alerts     map[string]*followed `json:"alerts"`
 
 	path    string
+	write   func(path string, text []byte) error
+	kind    api.AlertKind
 	box     *coast.Bounds
 	mu      sync.Mutex
 	unsaved bool
@@ -31,10 +33,13 @@ type followed struct {
 	Alert     api.Alert `json:"alert"`
 	Delivered []string  `json:"delivered"`
 	Folded    bool      `json:"folded,omitzero"` // the pager knows its call by another id
+	Undone    string    `json:"undone,omitzero"` // the last acknowledgement that was taken back
 
-	departed bool // from the outstanding list
-	pause    time.Duration
-	dueAt    time.Time
+	departed  bool // from the outstanding list
+	pause     time.Duration
+	dueAt     time.Time
+	underWay  bool
+	bareSince time.Time // since when the lists have lacked its acknowledgement
 }
 
 func (f *followed) isOver() bool {
@@ -45,18 +50,20 @@ func (f *followed) isOver() bool {
 func (f *followed) next() string {
 	switch {
 	case f.Folded:
-	case !slices.Contains(f.Delivered, "raised"):
-		return "raised"
-	case f.Alert.Acknowledged != nil && !slices.Contains(f.Delivered, "acknowledged"):
-		return "acknowledged"
-	case f.Alert.EndedMs != 0 && !slices.Contains(f.Delivered, "ended"):
-		return "ended"
+	case !slices.Contains(f.Delivered, raised):
+		return raised
+	case f.Alert.Acknowledged != nil && !slices.Contains(f.Delivered, acknowledged):
+		return acknowledged
+	case f.Alert.Acknowledged == nil && slices.Contains(f.Delivered, acknowledged):
+		return unacknowledged
+	case f.Alert.EndedMs != 0 && !slices.Contains(f.Delivered, ended):
+		return ended
 	}
 	return ""
 }
 
-func openState(path string, box *coast.Bounds) (*state, error) {
-	s := &state{SearchedMs: time.Now().UnixMilli(), Alerts: map[string]*followed{}, path: path, box: box, unsaved: true}
+func openState(path string, kind api.AlertKind, box *coast.Bounds) (*state, error) {
+	s := &state{SearchedMs: time.Now().UnixMilli(), Alerts: map[string]*followed{}, path: path, write: wholefile.Write, kind: kind, box: box, unsaved: true}
 	text, err := os.ReadFile(path)
 	if err == nil && (json.Unmarshal(text, s) != nil || s.Alerts == nil || slices.Contains(slices.Collect(maps.Values(s.Alerts)), nil)) {
 		err = errors.New("it is damaged: delete it, and the outstanding alerts are sent again")
@@ -67,22 +74,29 @@ func openState(path string, box *coast.Bounds) (*state, error) {
 	return s, s.save()
 }
 
-// save is for one goroutine.
+// save is for one goroutine. It writes without the lock, so that a slow disk holds up no alert.
 func (s *state) save() error {
+	text, err := s.takeUnsaved()
+	if text != nil {
+		err = s.write(s.path, text)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.unsaved {
-		return nil
-	}
-	text, err := json.Marshal(s)
-	if err == nil {
-		err = wholefile.Write(s.path, text)
-	}
-	s.unsaved = err != nil
+	s.unsaved = s.unsaved || err != nil
 	return err
 }
 
-// hear takes in a list. One node's may be older than another's was, so nothing is taken back.
+func (s *state) takeUnsaved() ([]byte, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.unsaved {
+		return nil, nil
+	}
+	s.unsaved = false
+	return json.Marshal(s)
+}
+
+// hear takes in a list. One node's may be older than another's was, so nothing is taken back here: see noteUndoings.
 //
 // A call that several sectors have raised is listed under any of its ids, and the pager hears of it under those that it knows.
 // A search can have one of them alone, since its range parts them. Only the outstanding list shows that one stands by itself.
@@ -114,9 +128,30 @@ func (s *state) hear(alerts []api.Alert, outstanding bool) {
 	}
 }
 
+// noteUndoings takes a list of all sectors. An acknowledgement has been undone if those lack it for longer than a node lags.
+func (s *state) noteUndoings(outstanding []api.Alert) {
+	const lagsWithin = 2 * time.Second
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range outstanding {
+		listed := &outstanding[i]
+		for _, id := range append([]string{listed.ID}, listed.Folded...) {
+			switch f := s.Alerts[id]; {
+			case f == nil:
+			case listed.Acknowledged != nil || f.Alert.Acknowledged == nil:
+				f.bareSince = time.Time{}
+			case f.bareSince.IsZero():
+				f.bareSince = time.Now()
+			case time.Since(f.bareSince) >= lagsWithin:
+				f.Undone, f.Alert.Acknowledged, f.bareSince, s.unsaved = f.Alert.Acknowledged.Act, nil, time.Time{}, true
+			}
+		}
+	}
+}
+
 // concerns reports whether an alert may be about the box. One that lies at a site's mast may be about any water.
 func (s *state) concerns(a *api.Alert) bool {
-	return s.box == nil || a.LiesIn(s.box.Contains) || !a.AtLatest().Located || len(a.Sites) > 0
+	return s.box == nil || a.LiesIn(s.box.Contains) || a.AtLatest().IsUnplaced() || len(a.Sites) > 0
 }
 
 func (s *state) noteOutstanding(alerts []api.Alert) {
@@ -171,11 +206,17 @@ func (s *state) pending() (events []event) {
 	defer s.mu.Unlock()
 	var others []event
 	for _, f := range s.Alerts {
-		next := f.next()
-		if next == "raised" && f.Alert.Rank == api.Emergency {
-			events = append(events, event{next, f.Alert, f.dueAt})
-		} else if next != "" {
-			others = append(others, event{next, f.Alert, f.dueAt})
+		e := event{Event: f.next(), Alert: f.Alert, dueAt: f.dueAt, underWay: f.underWay}
+		switch e.Event {
+		case acknowledged:
+			e.act = f.Alert.Acknowledged.Act
+		case unacknowledged:
+			e.act = f.Undone
+		}
+		if e.Event == raised && f.Alert.Rank == api.Emergency {
+			events = append(events, e)
+		} else if e.Event != "" {
+			others = append(others, e)
 		}
 	}
 	for _, list := range [][]event{events, others} {
@@ -186,14 +227,31 @@ func (s *state) pending() (events []event) {
 	return append(events, others...)
 }
 
-func (s *state) noteAttempt(e event, delivered bool) {
-	const longestPause = 10 * time.Second
+func (s *state) noteUnderWay(e event) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if f := s.Alerts[e.Alert.ID]; delivered {
+	if f := s.Alerts[e.Alert.ID]; f != nil {
+		f.underWay = true
+	}
+}
+
+// noteAttempt takes the outcome of a post. An event that met a pause of the whole pager needs none of its own.
+func (s *state) noteAttempt(e event, began time.Time, delivered, paused bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := s.Alerts[e.Alert.ID]
+	if f == nil {
+		return
+	}
+	switch f.underWay = false; {
+	case delivered && e.Event == unacknowledged:
+		f.Delivered, f.pause, s.unsaved = slices.DeleteFunc(f.Delivered, func(event string) bool { return event == acknowledged }), 0, true
+	case delivered:
 		f.Delivered, f.pause, s.unsaved = append(f.Delivered, e.Event), 0, true
-	} else {
+	case paused:
+		f.dueAt = began
+	default:
 		f.pause = min(max(2*f.pause, time.Second), longestPause)
-		f.dueAt = time.Now().Add(f.pause)
+		f.dueAt = began.Add(f.pause)
 	}
 }

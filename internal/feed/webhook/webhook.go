@@ -5,13 +5,10 @@
 package webhook
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
 	"net/url"
@@ -39,6 +36,7 @@ type Config struct {
 // Cluster is what a webhook needs of a client.
 type Cluster interface {
 	OutstandingAlerts(ctx context.Context, kind api.AlertKind) (client.Alerts, error)
+	OutstandingAlertsOf(ctx context.Context, kind api.AlertKind, sectors []string) client.Alerts
 	AlertsRaised(ctx context.Context, kind api.AlertKind, fromMs, toMs int64) (client.Alerts, error)
 }
 
@@ -46,6 +44,7 @@ type Cluster interface {
 type Webhook struct {
 	Config
 	http  http.Client
+	pace  pace
 	lanes []*lane
 }
 
@@ -75,11 +74,12 @@ func Open(config Config, logger *slog.Logger) (*Webhook, error) {
 			continue
 		}
 		path := filepath.Join(config.StateDir, string(kind)+".json")
-		s, err := openState(path, config.Box)
+		s, err := openState(path, kind, config.Box)
 		if err != nil {
 			return nil, fmt.Errorf("the webhook's record of deliveries, %s: %w", path, err)
 		}
-		w.lanes = append(w.lanes, &lane{kind: kind, state: s, post: w.post, logger: logger.With("kind", kind)})
+		c := &courier{state: s, pace: &w.pace, post: w.post, answered: make(chan struct{}, 1)}
+		w.lanes = append(w.lanes, &lane{kind: kind, state: s, courier: c, logger: logger.With("kind", kind)})
 	}
 	return w, nil
 }
@@ -92,6 +92,14 @@ func (w *Webhook) Undelivered() (count int) {
 	return count
 }
 
+// Unlisted is how many sectors no node has listed the alerts of, for the kind that lacks most.
+func (w *Webhook) Unlisted() (count int) {
+	for _, l := range w.lanes {
+		count = max(count, l.unlistedCount())
+	}
+	return count
+}
+
 // Run returns when its context ends.
 func (w *Webhook) Run(ctx context.Context, cluster Cluster) {
 	var running sync.WaitGroup
@@ -99,34 +107,4 @@ func (w *Webhook) Run(ctx context.Context, cluster Cluster) {
 		running.Go(func() { l.run(ctx, cluster) })
 	}
 	running.Wait()
-}
-
-// event is the body of a request.
-type event struct {
-	Event string    `json:"event"`
-	Alert api.Alert `json:"alert"`
-	dueAt time.Time
-}
-
-func (w *Webhook) post(ctx context.Context, e event) error {
-	body, err := json.Marshal(e)
-	if err != nil {
-		return err
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, w.URL, bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Content-Type", "application/json")
-	request.Header.Set("Idempotency-Key", fmt.Sprintf("%s-%d-%s", e.Alert.ID, e.Alert.RaisedMs, e.Event))
-	answer, err := w.http.Do(request)
-	if err != nil {
-		return errors.Unwrap(err) // without the URL, which is often a secret
-	}
-	defer answer.Body.Close()
-	_, _ = io.CopyN(io.Discard, answer.Body, 64<<10) // so that its connection can be used again
-	if answer.StatusCode/100 != 2 {
-		return fmt.Errorf("it answered %d", answer.StatusCode)
-	}
-	return nil
 }

@@ -44,6 +44,10 @@ func (w *world) OutstandingAlerts(_ context.Context, kind api.AlertKind) (client
 	return w.list(kind, func(a api.Alert) bool { return a.EndedMs == 0 || a.Acknowledged == nil && !w.dropped })
 }
 
+func (w *world) OutstandingAlertsOf(_ context.Context, _ api.AlertKind, sectors []string) client.Alerts {
+	return client.Alerts{MissingSectors: sectors}
+}
+
 func (w *world) AlertsRaised(_ context.Context, kind api.AlertKind, fromMs, toMs int64) (client.Alerts, error) {
 	return w.list(kind, func(a api.Alert) bool { return fromMs <= a.RaisedMs && a.RaisedMs <= toMs })
 }

@@ -234,3 +234,23 @@ func BenchmarkReadATrack(b *testing.B) {
 		}
 	}
 }
+
+// E-1100.
+func TestEachSourcesRecordOfAVesselIsKept(t *testing.T) {
+	const form = `<ObjectData><TrackData Id="7" UpdateTime="2027-01-01T00:00:00Z" TrackStatus="1"><Pos Lat="50.75" Long="-1.22"/></TrackData>%s</ObjectData>`
+	r := NewReader(100, 1.5)
+	for _, c := range []struct {
+		record string
+		mmsi   uint32
+		want   api.Particulars
+	}{
+		{`<VesselData SourceType="2"><Identifier MMSI="235000009" Name="HERON"/></VesselData>`, 0, api.Particulars{Name: "HERON"}},
+		{`<VesselData SourceType="1"><Identifier MMSI="-1" Name="GREY HERON"/></VesselData>`, 0, api.Particulars{Name: "GREY HERON"}},
+		{`<VesselData SourceType="4"><Identifier MMSI="235000001" Name="GREY HERON"/></VesselData>`, 235000001, api.Particulars{Name: "GREY HERON"}},
+		{`<VesselData SourceType="3"><Construction Length="80" Width="12"/></VesselData>`, 235000001, api.Particulars{Name: "GREY HERON", LengthM: 80, BeamM: 12}},
+	} {
+		if f := fixtest.One(t, r, fmt.Appendf(nil, form, c.record), nowMs); f.MMSI != c.mmsi || f.Particulars == nil || *f.Particulars != c.want {
+			t.Errorf("after %s it is %d, %+v", c.record, f.MMSI, f.Particulars)
+		}
+	}
+}
