@@ -3,7 +3,7 @@
 // Each archive in testdata has a coast.json, a cluster's folder, its backup, and told.json: what the release told its clients.
 // Their keys and tokens belong to no cluster but these. Never rewrite one. At a release that changes a format, add its own:
 //
-//	go test ./internal/trial/released -run TestWrite -args -program /path/to/coastpic -format 8
+//	go test ./internal/trial/released -run TestWrite -args -program /path/to/coastpic -format 9
 package released_test
 
 import (
@@ -25,13 +25,16 @@ const nodes = 3
 type told struct {
 	Format         int
 	Killed         bool
+	Witness        bool // the last node is one
 	BeganMs, EndMs int64
 	Accepted, Late []*api.Scan
 	Pictures       []api.Picture // revision 0 and the final of each region and second, oldest first
 	Alerts         []api.Alert
 	Notes          []api.Note
-	Issued         string // a console's token
-	Revoked        string // another
+	Marks          marked
+	Fixes          []*api.Scan // accepted, with late fixes
+	Issued         string      // a console's token
+	Revoked        string      // another
 }
 
 const coastFile = `{"name": "row", "bounds": {"west": 0, "south": 50, "east": 1.6, "north": 50.4}, "sites_per_region": 2, "sites": [

@@ -53,7 +53,7 @@ func TestEveryReleasesBackupsOpenWhole(t *testing.T) {
 		for node := 1; node <= nodes; node++ {
 			data := filepath.Join(dir, "cluster", fmt.Sprint("n", node), "data")
 			check(t, os.RemoveAll(data))
-			run(t, rig.Program, "restore", "--from", backup, "--dir", data)
+			run(t, rig.Program, "restore", "--from", backup, "--dir", data, fmt.Sprint("--witness=", story.Witness && node == nodes))
 		}
 		c, nowMs := reopen(t, dir, story)
 		story.checkPresent(t, c, nowMs, false)
@@ -69,7 +69,7 @@ func TestEveryReleasesBackupsOpenWhole(t *testing.T) {
 func eachFixture(t *testing.T, test func(t *testing.T, dir string, story *told)) {
 	t.Parallel()
 	archives, _ := filepath.Glob("testdata/*.tar.gz")
-	if len(archives) < 24 {
+	if len(archives) < 28 {
 		t.Fatalf("there are only the fixtures %q", archives)
 	}
 	for _, archive := range archives {

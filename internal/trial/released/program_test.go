@@ -14,7 +14,7 @@ import (
 )
 
 // From format 4 a node keeps a copy of its program, which is too large for a fixture. So it is built again, from these commits.
-var commitOfFormat = map[int]string{4: "18c5b366", 5: "20d1e383", 6: "f74c4fe4", 7: "4f62cb78", 8: "a0219bc3"}
+var commitOfFormat = map[int]string{4: "18c5b366", 5: "20d1e383", 6: "f74c4fe4", 7: "4f62cb78", 8: "a0219bc3", 9: "ce7b650d"}
 
 var building sync.Mutex
 

@@ -37,11 +37,16 @@ func (s *told) checkPresent(t *testing.T, c *rig.Cluster, nowMs func() int64, wi
 				tracks = append(tracks, picture.Tracks...)
 			}
 		}
-		if len(tracks) != vessels {
-			return fmt.Errorf("it has %d", len(tracks))
+		if held := without(tracks, api.Manual|api.Remote); len(held) != vessels {
+			return fmt.Errorf("it has %d", len(held))
 		}
 		return nil
 	})
+	if s.Format >= firstWithMarks {
+		s.checkMarks(t, c, tracks)
+	} else if len(tracks) != vessels {
+		t.Errorf("the final has %+v", tracks)
+	}
 	for _, track := range tracks {
 		noted := slices.IndexFunc(s.Notes, func(n api.Note) bool { return n.Text == noteAt(track.Lon) })
 		if noted < 0 {
@@ -57,7 +62,7 @@ func (s *told) checkPresent(t *testing.T, c *rig.Cluster, nowMs func() int64, wi
 
 func (s *told) checkReports(t *testing.T, c *rig.Cluster, untilMs int64) {
 	name := func(site string, timeMs int64, r api.Report) string {
-		return fmt.Sprint(site, timeMs, r.Label, r.State, r.MMSI, r.Particulars)
+		return fmt.Sprint(site, timeMs, r.Label, r.State, r.MMSI, r.Particulars, r.FixMs)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), rig.Patience)
 	defer cancel()
@@ -70,7 +75,7 @@ func (s *told) checkReports(t *testing.T, c *rig.Cluster, untilMs int64) {
 			exported[key] = append(exported[key], r.Verdict)
 		}
 	}
-	for verdict, scans := range map[api.Verdict][]*api.Scan{api.Accepted: s.Accepted, api.Late: s.Late} {
+	for verdict, scans := range map[api.Verdict][]*api.Scan{api.Accepted: slices.Concat(s.Accepted, s.Fixes), api.Late: s.Late} {
 		for _, scan := range scans {
 			for _, r := range scan.Tracks {
 				if got := exported[name(scan.Site, scan.TimeMs, r)]; scan.TimeMs < untilMs && !slices.Equal(got, []api.Verdict{verdict}) {
@@ -88,7 +93,9 @@ func (s *told) checkPictures(t *testing.T, c *rig.Cluster, untilMs int64) {
 		if madeMs > untilMs {
 			continue
 		}
-		stored := ask[api.Picture](t, c, "GET", path, "").Tracks
+		// A stored picture has a remote track only as its fixes come.
+		stored := without(ask[api.Picture](t, c, "GET", path, "").Tracks, api.Remote)
+		shown.Tracks = without(shown.Tracks, api.Remote)
 		for _, want := range shown.Tracks {
 			if len(stored) != len(shown.Tracks) || !slices.ContainsFunc(stored, func(got api.Track) bool {
 				return got.ID == want.ID && got.MMSI == want.MMSI && got.Flags == want.Flags && math.Abs(got.Lat-want.Lat)+math.Abs(got.Lon-want.Lon) < 1e-6

@@ -24,11 +24,18 @@ func TestWrite(t *testing.T) {
 	if *program == "" {
 		t.Skip("give -program and -format")
 	}
-	for _, ending := range []string{"stopped", "killed", "divided"} {
+	endings := []string{"stopped", "killed", "divided"}
+	if *format >= firstWithMarks {
+		endings = append(endings, "witnessed")
+	}
+	for _, ending := range endings {
 		t.Run(ending, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
 			check(t, os.WriteFile(filepath.Join(dir, "coast.json"), []byte(coastFile), 0o600))
+			if ending == "witnessed" {
+				makeLastAWitness(t, dir)
+			}
 			c := rig.StartIn(t, dir, nodes, *program)
 			text, err := json.Marshal(live(t, c, ending))
 			check(t, err)
@@ -43,7 +50,7 @@ func TestWrite(t *testing.T) {
 // live uses a cluster for 100 s, and ends it under traffic.
 func live(t *testing.T, c *rig.Cluster, ending string) *told {
 	nowMs := func() int64 { return time.Now().UnixMilli() }
-	story := &told{Format: *format, Killed: ending == "killed", BeganMs: nowMs() / 1000 * 1000}
+	story := &told{Format: *format, Killed: ending == "killed", Witness: ending == "witnessed", BeganMs: nowMs() / 1000 * 1000}
 	sleepUntil := func(second int64) { time.Sleep(time.Until(time.UnixMilli(story.BeganMs + second*1000))) }
 	stop := startTraffic(t, c, story.BeganMs, nowMs)
 
@@ -55,6 +62,9 @@ func live(t *testing.T, c *rig.Cluster, ending string) *told {
 	story.issueTokens(t, c)
 	if story.Format > 1 {
 		story.standWatch(t, c)
+	}
+	if story.Format >= firstWithMarks {
+		story.mark(t, c)
 	}
 	if ending == "divided" && story.Format == 1 {
 		run(t, *program, "split", "--cluster", c.Dir, "r01")
