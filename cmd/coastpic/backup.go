@@ -2,17 +2,14 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/archive/backups"
@@ -22,7 +19,6 @@ import (
 	"coastpic/internal/cluster/mirror"
 	"coastpic/internal/directory"
 	"coastpic/internal/migrate"
-	"coastpic/internal/sleep"
 )
 
 func init() {
@@ -54,21 +50,7 @@ func init() {
 			if err == nil && !slices.ContainsFunc(dirs, hasHistory) {
 				cmd.PrintErrln("WARNING: this node has no history, as a witness or a gateway never does: back up the nodes that hold the sectors")
 			}
-			turn, failed := awaitTurn(cmd.Context(), to)
-			if failed != nil {
-				return errors.Join(err, failed)
-			}
-			defer turn.Close()
-			for _, dir := range dirs {
-				err = errors.Join(err, logbook.Join(filepath.Join(dir, logbook.CopyDir), filepath.Join(to, logbook.CopyDir)))
-			}
-			if lacks := checkHasLogbook(to); lacks != nil { // another node's run may bring it
-				cmd.Println(lacks)
-			}
-			if failed := copyDirectory(cmd, dirs, to); failed != nil {
-				return errors.Join(err, failed)
-			}
-			return errors.Join(err, mirror.KeepSpare(to))
+			return errors.Join(err, backups.InTurn(cmd.Context(), to, func() error { return copyLogbookAndDirectory(cmd, dirs, to) }))
 		},
 	}
 	cmd.Flags().StringArrayVar(&dirs, "dir", nil, "a node's data `directory`; repeat it for more nodes")
@@ -84,22 +66,17 @@ func hasHistory(dataDir string) bool {
 	return slices.ContainsFunc(entries, os.DirEntry.IsDir)
 }
 
-// awaitTurn keeps other backups from the files that each reads, adds to and replaces, until the result is closed.
-func awaitTurn(ctx context.Context, backup string) (io.Closer, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, backupPatience, errors.New("one keeps its turn, so the logbook was not copied: end it if it hangs"))
-	defer cancel()
-	lock, err := os.OpenFile(filepath.Join(backup, "lock"), os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, err
+func copyLogbookAndDirectory(cmd *cobra.Command, dirs []string, to string) (err error) {
+	for _, dir := range dirs {
+		err = errors.Join(err, logbook.Join(filepath.Join(dir, logbook.CopyDir), filepath.Join(to, logbook.CopyDir)))
 	}
-	for {
-		if err = unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
-			return lock, nil
-		}
-		if !errors.Is(err, unix.EWOULDBLOCK) || !sleep.For(ctx, 50*time.Millisecond) {
-			return nil, errors.Join(fmt.Errorf("waiting for other backups at %s: %w", lock.Name(), cmp.Or(context.Cause(ctx), err)), lock.Close())
-		}
+	if lacks := checkHasLogbook(to); lacks != nil { // another node's run may bring it
+		cmd.Println(lacks)
 	}
+	if failed := copyDirectory(cmd, dirs, to); failed != nil {
+		return errors.Join(err, failed)
+	}
+	return errors.Join(err, mirror.KeepSpare(to))
 }
 
 // clusterOf returns the cluster of a data directory or a backup, unless that is empty. The earliest releases' have no id.

@@ -20,12 +20,8 @@ import (
 	"coastpic/internal/sleep"
 )
 
-const (
-	// backupPatience bounds each of a backup's two waits, so that both fit between runs that are a minute apart.
-	backupPatience = 20 * time.Second
-	// unsealedMs is the open stretch, which no backup has.
-	unsealedMs = sector.StretchMs
-)
+// unsealedMs is the open stretch, which no backup has.
+const unsealedMs = sector.StretchMs
 
 // backUpHistory copies history until the copy is fresh, or that is no longer worth waiting for.
 func backUpHistory(ctx context.Context, dirs []string, to string, stopped bool, progress func()) (all backups.Copied, _ error) {
@@ -36,9 +32,9 @@ func backUpHistory(ctx context.Context, dirs []string, to string, stopped bool, 
 	var waitsUntil time.Time
 	for began := time.Now(); ; {
 		copied, err := backups.Take(ctx, sources, archive.In(to), progress)
-		all = backups.Copied{New: all.New + copied.New, Present: max(0, copied.Present-all.New), Bytes: all.Bytes + copied.Bytes, ReachesMs: copied.ReachesMs}
+		all = all.Then(copied)
 		running, stale := checkFresh(copied, dirs, began, stopped)
-		waitsUntil = cmp.Or(waitsUntil, time.Now().Add(backupPatience))
+		waitsUntil = cmp.Or(waitsUntil, time.Now().Add(backups.Patience))
 		if err != nil || stale == nil || !running || time.Now().After(waitsUntil) || !sleep.For(ctx, time.Second) {
 			return all, cmp.Or(err, stale)
 		}

@@ -5,10 +5,13 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/archive/archivetest"
 	"coastpic/internal/cluster/archive/backups"
 	"coastpic/internal/cluster/disk"
 	"coastpic/internal/cluster/host"
@@ -80,15 +83,16 @@ func TestAnOldCopyOfANodeThatIsNotRunningPassesOnlyIfItIsSaidToHaveStopped(t *te
 func TestABackupDoesNotWaitForEverForOneThatHangs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dir := t.TempDir()
-		hung, err := awaitTurn(t.Context(), dir)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer hung.Close()
 		untilTheNext, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		if _, err := awaitTurn(untilTheNext, dir); err == nil || untilTheNext.Err() != nil {
-			t.Error(err)
+		err := backups.InTurn(t.Context(), dir, func() error { // it hangs meanwhile
+			if err := backups.InTurn(untilTheNext, dir, func() error { return nil }); err == nil || untilTheNext.Err() != nil {
+				t.Error(err)
+			}
+			return nil
+		})
+		if err != nil {
+			t.Fatal(err)
 		}
 	})
 }
@@ -108,5 +112,43 @@ func TestABackupGoesByTheLogsClockAndNotItsMachines(t *testing.T) {
 				t.Errorf("with a clock that is %s ahead, a backup that is %s old gives %v", ahead, age, err)
 			}
 		}
+	}
+}
+
+// H-1004
+func TestTheSumOfABackupsRunsSaysWhatHasOnlySeals(t *testing.T) {
+	got := backups.Copied{}.Then(backups.Copied{New: 5, OnlySeals: 3, Present: 1, Bytes: 10}).Then(backups.Copied{New: 1, Present: 6, Bytes: 2, ReachesMs: 9})
+	if want := (backups.Copied{New: 6, OnlySeals: 3, Present: 1, Bytes: 12, ReachesMs: 9}); got != want {
+		t.Errorf("it is %+v", got)
+	}
+}
+
+// G-1007
+func TestWhatRootRestoresBelongsToTheOwnerOfTheFolder(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("it needs root")
+	}
+	const user = 4321
+	backup, home := t.TempDir(), t.TempDir()
+	_, err := archivetest.Write(filepath.Join(archive.In(backup), "s1"), 3, time.Now().UnixMilli())
+	if err = errors.Join(err, os.Chown(home, user, user), os.MkdirAll(filepath.Join(home, "mounted", "lost+found"), 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	for _, dir := range []string{filepath.Join(home, "absent"), filepath.Join(home, "mounted")} {
+		command, _, _ := root.Find([]string{"restore"})
+		command.SetContext(t.Context())
+		if err := command.ParseFlags([]string{"--from", backup, "--dir", dir}); err != nil {
+			t.Fatal(err)
+		}
+		said := command.RunE(command, nil) // it fails, since the backup has no directory, and restores the rest
+		if firsts, err := backups.FirstSequences(archive.In(dir)); err != nil || firsts["s1"] == 0 {
+			t.Fatalf("nothing was restored: %v", errors.Join(err, said))
+		}
+		_ = filepath.Walk(dir, func(path string, info os.FileInfo, err error) error {
+			if err != nil || info.Sys().(*syscall.Stat_t).Uid != user {
+				t.Errorf("%s is not the user's: %v", path, err)
+			}
+			return nil
+		})
 	}
 }

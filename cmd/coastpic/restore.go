@@ -15,11 +15,12 @@ import (
 	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/cluster/mirror"
 	"coastpic/internal/cluster/node"
+	"coastpic/internal/cluster/settings"
 	"coastpic/internal/cluster/wholefile"
 )
 
 func init() {
-	var from, dir string
+	var from, dir, config string
 	var witness bool
 	cmd := &cobra.Command{
 		Use:   "restore --from BACKUP --dir DATA",
@@ -32,23 +33,47 @@ func init() {
 			present, _ := os.ReadDir(dir) // it need not exist
 			for _, entry := range present {
 				is := func(name string) bool { return entry.Name() == name || wholefile.IsDraftOf(entry.Name(), name) }
-				if !slices.ContainsFunc([]string{archive.In(""), mirror.CopyFile, logbook.RestoredDir, node.FoundingPermitFile}, is) { // which an interrupted restore has left
+				if !slices.ContainsFunc([]string{archive.In(""), mirror.CopyFile, logbook.RestoredDir, node.FoundingPermitFile, "lost+found"}, is) { // of an interrupted restore, or a new disk
 					return fmt.Errorf("%s holds %s: restore into an empty directory", dir, entry.Name())
 				}
 			}
-			return restore(cmd, from, dir, witness)
+			store, err := storeOf(config, from)
+			if err != nil {
+				return err
+			}
+			owner := intendedOwner(dir)
+			err = restore(cmd, from, dir, store, witness)
+			if _, absent := os.Stat(dir); absent != nil || os.Geteuid() != 0 || owner.user == 0 {
+				return err
+			}
+			return errors.Join(err, owner.give(dir))
 		},
 	}
 	cmd.Flags().StringVar(&from, "from", "", "the backup's `directory`")
 	cmd.Flags().StringVar(&dir, "dir", "", "the node's data `directory`")
+	cmd.Flags().StringVar(&config, "config", "", "the node's configuration `file`, so that history which finds no room is left in its store")
 	// It spares a small disk the history. Off, since every other node needs that. Give it on a witness (journal/two-centres.md).
 	cmd.Flags().BoolVar(&witness, "witness", false, "the node is a witness, and takes no history")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("from"), cmd.MarkFlagRequired("dir")))
 	root.AddCommand(cmd)
 }
 
+// storeOf returns nil unless a node's configuration is given, and names a store.
+func storeOf(configFile, backup string) (backups.Store, error) {
+	if configFile == "" {
+		return nil, nil //nolint:nilnil // most clusters have none
+	}
+	config, err := settings.Read(configFile)
+	if err != nil || config.Archive == nil {
+		return nil, err
+	}
+	store, err := config.Archive.Open()
+	cluster, _ := folder.ClusterOf(archive.In(backup))
+	return archive.StoredSeals(store, cluster), err
+}
+
 // restore permits the node to found a cluster last of all, and only if it has the directory and every sector.
-func restore(cmd *cobra.Command, from, dir string, witness bool) error {
+func restore(cmd *cobra.Command, from, dir string, store backups.Store, witness bool) error {
 	if _, found := folder.ClusterOf(archive.In(from)); !found {
 		return fmt.Errorf("%s holds no history: give the directory that coastpic backup wrote", from)
 	}
@@ -78,7 +103,7 @@ func restore(cmd *cobra.Command, from, dir string, witness bool) error {
 		return errors.Join(lacks, lostEntries)
 	}
 	flaws := copyHistory(cmd, func(progress func()) (backups.Copied, error) {
-		return backups.Restore(cmd.Context(), archive.In(from), archive.In(dir), progress)
+		return backups.Restore(cmd.Context(), archive.In(from), archive.In(dir), store, progress)
 	})
 	if _, found := folder.ClusterOf(archive.In(dir)); !found || flaws != nil && !errors.Is(flaws, backups.ErrIncomplete) {
 		return errors.Join(lacks, flaws)

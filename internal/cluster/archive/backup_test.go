@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,7 +25,7 @@ func TestABackupWithOneDamagedStretchStillRestoresTheRest(t *testing.T) {
 	w.must(err)
 	w.flipBit(shelf.At(filepath.Join(backup, "s1")).Path(beginMs, shelf.TableFile), 0.5)
 
-	_, said := backups.Restore(t.Context(), backup, target, progress)
+	_, said := backups.Restore(t.Context(), backup, target, nil, progress)
 	firsts, err := backups.FirstSequences(target)
 	if w.must(err); firsts["s1"] != w.replicas[0].ownNewest().LastSequence+1 {
 		t.Errorf("the nodes will begin the log at record 1, and so never start: %v", said)
@@ -56,7 +58,7 @@ func TestWhatHasExpiredIsNoGapInABackup(t *testing.T) {
 		_, err := backups.Take(t.Context(), []string{r.dir}, backup, func() {})
 		w.must(err)
 	}
-	_, err := backups.Restore(t.Context(), backup, t.TempDir(), func() {})
+	_, err := backups.Restore(t.Context(), backup, t.TempDir(), nil, func() {})
 	w.must(err)
 }
 
@@ -138,7 +140,7 @@ func TestTheNewestOfABackupThatHasOutgrownTheDiskIsRestored(t *testing.T) {
 	whole, err := backups.Take(t.Context(), []string{w.replicas[0].dir}, backup, func() {})
 	w.must(err)
 	enlarge := disk.Mount(target, smallDisk{disk.At(target), folder.MinFreeBytes + whole.Bytes/2})
-	copied, said := backups.Restore(t.Context(), backup, target, func() {})
+	copied, said := backups.Restore(t.Context(), backup, target, nil, func() {})
 	enlarge()
 	firsts, err := backups.FirstSequences(target)
 	w.must(err)
@@ -148,7 +150,7 @@ func TestTheNewestOfABackupThatHasOutgrownTheDiskIsRestored(t *testing.T) {
 	if beginsMs, _ := shelf.At(filepath.Join(target, "s1")).Beginning(); beginsMs != 0 {
 		t.Errorf("it takes what it left out before %d for expired", beginsMs)
 	}
-	rest, err := backups.Restore(t.Context(), backup, target, func() {})
+	rest, err := backups.Restore(t.Context(), backup, target, nil, func() {})
 	if w.must(errors.Join(err, backups.CheckChains(target))); copied.New+rest.New != whole.New {
 		t.Errorf("with room, it adds %+v", rest)
 	}
@@ -199,4 +201,94 @@ func TestAStretchThatVanishesFromABackupIsNotTakenForExpired(t *testing.T) {
 	}
 	w.must(kept.Remove(starts[0])) // to delete the oldest is to make room
 	w.must(errors.Join(backUp(), backups.CheckChains(backup)))
+}
+
+// pausedPlacing holds up the first backup that is about to put a seal in its place.
+type pausedPlacing struct {
+	disk.FileSystem
+	paused *atomic.Bool
+	during func()
+}
+
+func (d pausedPlacing) Rename(from, to string) error {
+	if strings.HasSuffix(to, string(shelf.SealFile)) && d.paused.CompareAndSwap(false, true) {
+		d.during()
+	}
+	return d.FileSystem.Rename(from, to)
+}
+
+// H-1001: each deleted the other's checkpoint.
+func TestBackupsThatRunTogetherLeaveAWholeCopy(t *testing.T) {
+	w := newWorld(t, 2)
+	w.run(50)
+	other := w.replicas[1].shelf
+	seal, err := other.Seal(beginMs)
+	w.must(err)
+	checkpoint, err := other.CheckpointOf(seal.Checkpoints[0].TimeMs, []byte("replicas' checkpoints may differ"))
+	w.must(err)
+	next := *seal
+	next.Checkpoints = nil
+	w.must(other.Reseal(seal, next, checkpoint))
+
+	backup, second := t.TempDir(), make(chan error, 1)
+	take := func(r *testReplica) error {
+		_, err := backups.Take(t.Context(), []string{r.dir}, backup, func() {})
+		return err
+	}
+	defer disk.Mount(backup, pausedPlacing{disk.At(backup), new(atomic.Bool), func() {
+		go func() { second <- take(w.replicas[1]) }()
+		select { // it ends only if nothing keeps it out
+		case err := <-second:
+			second <- err
+		case <-time.After(time.Second):
+		}
+	}})()
+	w.must(errors.Join(take(w.replicas[0]), <-second))
+	_, err = backups.Restore(t.Context(), backup, t.TempDir(), nil, func() {})
+	w.must(err)
+}
+
+// H-1001: earlier releases have left such backups.
+func TestARestoreKeepsTheReportsOfAStretchThatLacksItsCheckpoint(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(80)
+	r, backup := w.replicas[0], t.TempDir()
+	_, err := backups.Take(t.Context(), []string{r.dir}, backup, func() {})
+	w.must(err)
+	copied := shelf.At(filepath.Join(backup, "s1"))
+	for _, startMs := range []int64{beginMs + stretchMs, r.ownNewest().StartMs} {
+		seal, err := copied.Seal(startMs)
+		w.must(err)
+		w.must(os.Remove(copied.Path(startMs, shelf.CheckpointFile(seal.Checkpoints[0]))))
+	}
+	w.trim()
+	r.stop()
+	w.must(os.RemoveAll(r.dir))
+	if _, said := backups.Restore(t.Context(), backup, r.dir, nil, func() {}); !errors.Is(said, backups.ErrIncomplete) {
+		t.Errorf("the restore says %v", said)
+	}
+	r.start()
+	w.run(20)
+	r.requireExport(0, endOfTime)
+	r.requirePictures(beginMs, beginMs+60_000)
+}
+
+// R-1001
+func TestARestoreLeavesToTheStoreWhatFindsNoRoom(t *testing.T) {
+	w, store := storingWorld(t, 1)
+	r, backup := w.replicas[0], t.TempDir()
+	whole, err := backups.Take(t.Context(), []string{r.dir}, backup, func() {})
+	w.must(err)
+	w.age()
+	r.stop()
+	w.must(os.RemoveAll(r.dir))
+	enlarge := disk.Mount(r.dir, smallDisk{disk.At(r.dir), folder.MinFreeBytes + whole.Bytes})
+	copied, err := backups.Restore(t.Context(), backup, r.dir, StoredSeals(store, ""), func() {})
+	enlarge()
+	if err != nil || copied.New != whole.New || copied.OnlySeals == 0 {
+		t.Fatalf("of %+v, it restores %+v, and says: %v", whole, copied, err)
+	}
+	r.start()
+	w.run(2)
+	r.requireThePast()
 }

@@ -281,7 +281,7 @@ func TestAStretchThatIsLostEverywhereIsNamedAsAGapUntilItIsPutBack(t *testing.T)
 				t.Errorf("a trail lacks %+v: %v", lacks, err)
 			}
 
-			w.must(r.shelf.Import(shelf.At(filepath.Join(whole, r.id)), r.id, lostMs, func(*shelf.Seal) error { return nil }))
+			w.must(r.shelf.NewTransfer(r.id, lostMs).Run(func(*shelf.Seal) error { return nil }, shelf.At(filepath.Join(whole, r.id)).Fetch(lostMs)))
 			if got := gaps(); len(got) > 0 {
 				t.Errorf("once it is back, the gaps are %+v", got)
 			}

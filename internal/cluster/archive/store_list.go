@@ -82,7 +82,7 @@ func (a *Archive) storeListing(ctx context.Context, byMs int64) (l listing, _ er
 	stretches := make([]catalogue.Stretch, len(seals))
 	for i, object := range seals {
 		reading.Go(func() error {
-			stored, err := a.readStoredSeal(ctx, object.name, object.startMs)
+			stored, err := readStoredSeal(ctx, a.config.Store, object.name, object.startMs)
 			stretches[i].StartMs = object.startMs
 			if err == nil {
 				stretches[i] = stored.Entry().Uncomputed()

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
+	"strings"
 
 	"coastpic/internal/catalogue"
 	"coastpic/internal/cluster/archive/folder"
@@ -19,13 +21,54 @@ import (
 
 // storeFolder is this cluster's.
 func (h *History) storeFolder() (string, error) {
-	switch id, known := h.config.Cluster(); {
-	case !known:
+	id, known := h.config.Cluster()
+	if !known {
 		return "", errors.New("this node does not yet know its cluster")
-	case id == "" || id == "0": // it was founded before there were ids
-		return "authority-" + h.config.Authority, nil
-	default:
-		return "cluster-" + id, nil
+	}
+	return cmp.Or(folderOf(id), authorityPrefix+h.config.Authority), nil
+}
+
+// authorityPrefix begins the folder of a cluster that was founded before there were ids.
+const authorityPrefix = "authority-"
+
+// folderOf is empty for such a cluster.
+func folderOf(cluster string) string {
+	if cluster == "" || cluster == "0" {
+		return ""
+	}
+	return "cluster-" + cluster
+}
+
+// StoredSeals finds the stretches of a cluster's backup in its store. Those from before an earlier restore may be in the earlier cluster's folder.
+func StoredSeals(store bucket.Bucket, cluster string) func(context.Context, *shelf.Seal) (shelf.WholeSeal, error) {
+	var withoutIDs []string
+	return func(ctx context.Context, own *shelf.Seal) (shelf.WholeSeal, error) {
+		if folderOf(own.Cluster) == "" && withoutIDs == nil {
+			entries, err := store.List(ctx, "")
+			if err != nil {
+				return shelf.WholeSeal{}, err
+			}
+			withoutIDs = []string{}
+			for _, e := range entries {
+				if strings.HasPrefix(e.Name, authorityPrefix) {
+					withoutIDs = append(withoutIDs, e.Name)
+				}
+			}
+		}
+		objects := shelf.At("").ReadFrom(func() (context.Context, bucket.Bucket) { return ctx, store })
+		for _, folder := range slices.Compact(append([]string{folderOf(cluster), folderOf(own.Cluster)}, withoutIDs...)) {
+			if folder == "" {
+				continue
+			}
+			stored, err := storedSealOf(ctx, store, folder, own)
+			if err == nil {
+				err = objects.CheckObjectSizes(stored.Seal)
+			}
+			if !errors.Is(err, shelf.ErrDamaged) {
+				return stored, err
+			}
+		}
+		return shelf.WholeSeal{}, shelf.ErrDamaged
 	}
 }
 
@@ -39,17 +82,17 @@ func sealObject(folder, sector string, s catalogue.Stretch) string {
 }
 
 // storedSealOf returns a folder's seal of a stretch. One that is absent, or has other pictures, is damaged.
-func (a *Archive) storedSealOf(ctx context.Context, folder string, own *shelf.Seal) (shelf.WholeSeal, error) {
+func storedSealOf(ctx context.Context, store bucket.Bucket, folder string, own *shelf.Seal) (shelf.WholeSeal, error) {
 	name := sealObject(folder, own.Sector, own.Entry())
-	stored, err := a.readStoredSeal(ctx, name, own.StartMs)
+	stored, err := readStoredSeal(ctx, store, name, own.StartMs)
 	if err == nil && (!own.Entry().Admits(stored.Entry()) || stored.StoredIn != folder) {
 		return shelf.WholeSeal{}, shelf.DamagedObject(name)
 	}
 	return stored, err
 }
 
-func (a *Archive) readStoredSeal(ctx context.Context, name string, startMs int64) (shelf.WholeSeal, error) {
-	file, err := bucket.Read(ctx, a.config.Store, name)
+func readStoredSeal(ctx context.Context, store bucket.Bucket, name string, startMs int64) (shelf.WholeSeal, error) {
+	file, err := bucket.Read(ctx, store, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = shelf.DamagedObject(name)
 	}

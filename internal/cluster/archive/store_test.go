@@ -198,7 +198,7 @@ func TestARestoredClusterCopiesAnothersObjectsAndNeverDeletesThem(t *testing.T) 
 		t.Errorf("the backup says that it has only the seals of %d stretches", copied.OnlySeals)
 	}
 	w.must(errors.Join(err, os.RemoveAll(r.dir)))
-	_, err = backups.Restore(t.Context(), backup, r.dir, func() {})
+	_, err = backups.Restore(t.Context(), backup, r.dir, nil, func() {})
 	w.must(err)
 	w.settings = func(c *Config) { c.Store, c.Cluster = store, func() (string, bool) { return "restored", true } }
 	r.restart()
@@ -215,7 +215,7 @@ func TestARestoredClusterCopiesAnothersObjectsAndNeverDeletesThem(t *testing.T) 
 	r.stop()
 	_, err = backups.Take(t.Context(), []string{r.dir}, backup, func() {}) // and nor does the backup need it now
 	w.must(errors.Join(err, os.RemoveAll(r.dir)))
-	_, err = backups.Restore(t.Context(), backup, r.dir, func() {})
+	_, err = backups.Restore(t.Context(), backup, r.dir, nil, func() {})
 	w.must(err)
 	r.restart()
 	r.requireExport(0, endOfTime)

@@ -98,7 +98,7 @@ func (a *Archive) hasExpiredParts(seal *shelf.Seal) bool {
 
 func (a *Archive) send(ctx context.Context, own shelf.WholeSeal, folder string) error {
 	leaves := own.StoredIn != "" || a.hasReached(own.StartMs, released)
-	found, err := a.storedSealOf(ctx, folder, own.Seal)
+	found, err := storedSealOf(ctx, a.config.Store, folder, own.Seal)
 	if err == nil && own.StoredIn == "" && new(a.unexpired(own.Seal)).Outlasts(found.Seal) {
 		return nil // most replicas have let go what this one still keeps
 	}
@@ -129,7 +129,7 @@ func (a *Archive) newestOf(ctx context.Context, own shelf.WholeSeal, folder stri
 	if own.StoredIn == "" || own.StoredIn == folder {
 		return own
 	}
-	newest, err := a.storedSealOf(ctx, own.StoredIn, own.Seal)
+	newest, err := storedSealOf(ctx, a.config.Store, own.StoredIn, own.Seal)
 	if err != nil {
 		return own
 	}
@@ -172,7 +172,7 @@ func (a *Archive) upload(ctx context.Context, source shelf.WholeSeal, folder str
 		err = a.put(ctx, sealObject(folder, next.Sector, next.Entry()), stored.File)
 	}
 	if err == nil {
-		_, err = a.storedSealOf(ctx, folder, stored.Seal)
+		_, err = storedSealOf(ctx, a.config.Store, folder, stored.Seal)
 	}
 	if errors.Is(err, shelf.ErrDamaged) {
 		return stored, fmt.Errorf("it does not give back what it has just been given: %s", err.Error()) // which no repair would mend

@@ -130,7 +130,7 @@ func (w *world) restore(backup string) {
 	for _, r := range w.replicas {
 		r.stop()
 		w.must(os.RemoveAll(r.dir))
-		_, err := backups.Restore(w.Context(), backup, r.dir, func() {})
+		_, err := backups.Restore(w.Context(), backup, r.dir, nil, func() {})
 		w.must(err)
 	}
 	firsts, err := backups.FirstSequences(w.replicas[0].dir)

@@ -31,7 +31,7 @@ import (
 )
 
 func copyNode(t *testing.T, from, to, book string) error {
-	_, historyErr := backups.Restore(t.Context(), archive.In(from), archive.In(to), func() {})
+	_, historyErr := backups.Restore(t.Context(), archive.In(from), archive.In(to), nil, func() {})
 	_, err := mirror.Backup([]string{from}, to, directory.State{})
 	return errors.Join(historyErr, err, logbook.Join(filepath.Join(from, logbook.CopyDir), filepath.Join(to, book)))
 }

@@ -39,19 +39,52 @@ type Copied struct {
 	HeldReachesMs int64 // likewise, of the sectors that the sources still hold
 }
 
+// Then returns the sum with a later run into the same place, which finds there what this one has copied.
+func (c Copied) Then(later Copied) Copied {
+	later.Present = max(0, later.Present-c.New)
+	later.New, later.OnlySeals, later.Bytes = later.New+c.New, later.OnlySeals+c.OnlySeals, later.Bytes+c.Bytes
+	return later
+}
+
+// run is one backup or restore.
+type run struct {
+	Copied
+	sources []string
+	target  string
+
+	// These are for a restore.
+	restores  bool
+	fromMs    int64 // what is older finds no room
+	store     Store // optional
+	leftOutMs int64 // the start of the newest stretch that was left out for that
+}
+
+// inTurn need not wait in a restore, whose folder is its own.
+func (r *run) inTurn(ctx context.Context, work func() error) error {
+	if r.restores {
+		return work()
+	}
+	return InTurn(ctx, r.target, work)
+}
+
 // Take copies each stretch that the target lacks from the first source that has it whole. It goes on past
 // one that is damaged, missing or of another history, and then fails with ErrIncomplete.
 func Take(ctx context.Context, sources []string, target string, progress func()) (Copied, error) {
-	return backupFrom(ctx, sources, target, 0, progress)
+	r := &run{sources: sources, target: target}
+	err := r.copyAll(ctx, progress)
+	return r.Copied, err
 }
 
-func backupFrom(ctx context.Context, sources []string, target string, fromMs int64, progress func()) (copied Copied, err error) {
+func (r *run) copyAll(ctx context.Context, progress func()) error {
+	sources, target := r.sources, r.target
 	sectors, err := folder.SectorsIn(sources)
 	if err != nil {
-		return copied, err
+		return err
 	}
 	// A run may be cut short, so the target names a new sector as soon as it has the history up to its division.
-	describe := func() error { return errors.Join(folder.CopyShape(sources, target), folder.CopyForks(sources, target)) }
+	describe := func() error {
+		return r.inTurn(ctx, func() error { return errors.Join(folder.CopyShape(sources, target), folder.CopyForks(sources, target)) })
+	}
 	divisionsMs := map[int64]bool{}
 	for _, source := range sources {
 		forks, _ := folder.ReadForks(source) // as copyForks does
@@ -69,25 +102,25 @@ func backupFrom(ctx context.Context, sources []string, target string, fromMs int
 	}
 	var backups []*sectorBackup
 	for _, id := range sectors {
-		b := &sectorBackup{Copied: &copied, id: id, dir: filepath.Join(target, id), refused: map[int64]bool{}, listed: map[int64]catalogue.Stretch{}}
-		b.to, b.fromMs, b.afterImport, backups = shelf.At(b.dir), fromMs, afterImport, append(backups, b)
+		b := &sectorBackup{run: r, id: id, dir: filepath.Join(target, id), refused: map[int64]bool{}, listed: map[int64]catalogue.Stretch{}}
+		b.to, b.afterImport, backups = shelf.At(b.dir), afterImport, append(backups, b)
 		for _, source := range sources {
 			b.from = append(b.from, shelf.At(filepath.Join(source, id)))
 		}
 		if err := b.copy(ctx, progress); err != nil {
-			return copied, fmt.Errorf("copying the history of %s: %w", id, err)
+			return fmt.Errorf("copying the history of %s: %w", id, err)
 		}
 	}
 	if err := describe(); err != nil {
-		return copied, err
+		return err
 	}
 	flaws := checkChains(backups, target)
 	for _, b := range backups {
 		if b.endMs != 0 {
-			err = errors.Join(err, b.to.Begin(b.beginsMs), b.noteWhole(), b.noteUnbroken())
+			err = cmp.Or(err, r.inTurn(ctx, func() error { return errors.Join(b.to.Begin(b.beginsMs), b.noteWhole(), b.noteUnbroken()) }))
 		}
 	}
-	return copied, cmp.Or(err, flaws)
+	return cmp.Or(err, flaws)
 }
 
 // CheckChains fails with ErrIncomplete if a backup lacks a stretch that has not expired. It only reads.
@@ -96,18 +129,17 @@ func CheckChains(backup string) error {
 	var backups []*sectorBackup
 	for _, id := range sectors {
 		dir := filepath.Join(backup, id)
-		backups = append(backups, &sectorBackup{Copied: new(Copied), id: id, dir: dir, from: []*shelf.Shelf{shelf.At(dir)}, to: shelf.At(dir)})
+		backups = append(backups, &sectorBackup{run: new(run), id: id, dir: dir, from: []*shelf.Shelf{shelf.At(dir)}, to: shelf.At(dir)})
 	}
 	return cmp.Or(err, checkChains(backups, backup))
 }
 
 // sectorBackup is one run's work on one sector.
 type sectorBackup struct {
-	*Copied
+	*run
 	id, dir string
 	from    []*shelf.Shelf
 	to      *shelf.Shelf
-	fromMs  int64 // what is older is left out
 	wholeMs int64 // an earlier run has found no flaw before this stretch
 
 	beginsMs, endMs int64 // of the copy's chain, once findGaps has followed it
@@ -127,7 +159,7 @@ func (b *sectorBackup) copy(ctx context.Context, progress func()) error {
 	}
 	var starts []int64
 	for _, source := range b.from {
-		listed, err := source.ListFrom(max(b.wholeMs, b.fromMs))
+		listed, err := source.ListFrom(b.wholeMs)
 		if err != nil {
 			return err
 		}
@@ -136,8 +168,12 @@ func (b *sectorBackup) copy(ctx context.Context, progress func()) error {
 			b.listed[s.StartMs] = s
 		}
 	}
+	copyOne := b.copyStretch
+	if b.restores {
+		copyOne = b.restoreStretch
+	}
 	for _, startMs := range slices.Compact(slices.Sorted(slices.Values(append(starts, damaged...)))) {
-		err := cmp.Or(ctx.Err(), b.copyStretch(startMs, slices.Contains(damaged, startMs)))
+		err := cmp.Or(ctx.Err(), copyOne(ctx, startMs, slices.Contains(damaged, startMs)))
 		if errors.Is(err, shelf.ErrDamaged) || errors.Is(err, ErrOtherHistory) {
 			b.flaws = append(b.flaws, fmt.Errorf("stretch %d of %s was not copied: %w", startMs, b.id, err))
 		} else if err != nil {
@@ -148,8 +184,8 @@ func (b *sectorBackup) copy(ctx context.Context, progress func()) error {
 	return nil
 }
 
-func (b *sectorBackup) copyStretch(startMs int64, damaged bool) (problem error) {
-	if kept, err := b.to.Seal(startMs); err == nil && b.to.HasFiles(kept) && !damaged && !b.isOutvoted(kept) && !b.isStale(kept) {
+func (b *sectorBackup) copyStretch(ctx context.Context, startMs int64, damaged bool) (problem error) {
+	if kept, err := b.to.Seal(startMs); err == nil && !damaged && b.serves(kept) {
 		b.Present++
 		for _, source := range b.from {
 			if seal, err := source.Seal(startMs); err == nil && !seal.Entry().SameRecords(kept.Entry()) {
@@ -163,31 +199,59 @@ func (b *sectorBackup) copyStretch(startMs int64, damaged bool) (problem error) 
 		if seal, err := source.Seal(startMs); source.Lacks(startMs) || err == nil && b.isOutvoted(seal) {
 			continue
 		}
-		var taken *shelf.Seal
-		accept := func(seal *shelf.Seal) error {
-			taken = seal
-			if b.to.Outlasts(seal) {
-				return fmt.Errorf("the backup's copy is %w, and the node's has lost reports or tracks that it has", shelf.ErrDamaged)
-			}
-			return b.checkContinues(source, seal)
-		}
-		problem = b.to.Import(source, b.id, startMs, accept)
-		if now, err := source.Seal(startMs); problem != nil && taken != nil && err == nil && now.Sum() != taken.Sum() { // it has just aged
-			problem = b.to.Import(source, b.id, startMs, accept)
+		var tried *shelf.Seal
+		tried, problem = b.take(ctx, source, startMs, source.Fetch(startMs))
+		if now, err := source.Seal(startMs); problem != nil && tried != nil && err == nil && now.Sum() != tried.Sum() { // it has just aged
+			_, problem = b.take(ctx, source, startMs, source.Fetch(startMs))
 		}
 		if problem == nil {
-			b.New, b.Bytes = b.New+1, b.Bytes+taken.Bytes()
-			if taken.StoredIn != "" {
-				b.OnlySeals++
-			}
-			delete(b.refused, startMs)
-			return b.afterImport(taken)
+			return nil
 		}
 	}
 	if problem == nil && damaged {
 		return fmt.Errorf("the backup's copy is %w, and there is no other", shelf.ErrDamaged)
 	}
 	return problem // nil if it has just expired
+}
+
+// serves reports whether the backup's copy of a stretch need not be replaced, unless its bytes are damaged.
+func (b *sectorBackup) serves(kept *shelf.Seal) bool {
+	return b.to.HasFiles(kept) && !b.isOutvoted(kept) && !b.isStale(kept)
+}
+
+// take copies a stretch from one source, and returns its seal if it has come that far.
+func (b *sectorBackup) take(ctx context.Context, source *shelf.Shelf, startMs int64, fetch shelf.Fetch) (taken *shelf.Seal, err error) {
+	accept := func(seal *shelf.Seal) error {
+		taken = seal
+		if b.to.Outlasts(seal) {
+			return fmt.Errorf("the backup's copy is %w, and the node's has lost reports or tracks that it has", shelf.ErrDamaged)
+		}
+		return b.checkContinues(source, seal)
+	}
+	before, _ := b.to.Seal(startMs) // most often there is none
+	transfer := b.to.NewTransfer(b.id, startMs)
+	defer transfer.Discard()
+	transfer.Around = func(place func() error) error {
+		return b.inTurn(ctx, func() error {
+			// Another run may have put its copy there meanwhile. To replace that would leave it damaged if this run were cut short.
+			if now, err := b.to.Seal(startMs); err == nil && (before == nil || now.Sum() != before.Sum()) && b.serves(now) {
+				b.Present++
+				return b.checkContinues(source, taken)
+			}
+			if err := accept(taken); err != nil {
+				return err
+			}
+			if b.New, b.Bytes = b.New+1, b.Bytes+taken.Bytes(); taken.StoredIn != "" {
+				b.OnlySeals++
+			}
+			return place()
+		})
+	}
+	if err := transfer.Run(accept, fetch); err != nil {
+		return taken, err
+	}
+	delete(b.refused, startMs)
+	return taken, b.afterImport(taken)
 }
 
 // isStale is for a stretch that had left the node for a store, of which the backup has only the seal. After a restore,

@@ -27,7 +27,8 @@ const (
 	checkpointBlockBytes            = 256 << 10
 )
 
-func checkpointFile(part Part) File { return File(checkpointPrefix + part.XXH64) }
+// CheckpointFile names the file of a checkpoint that has its own.
+func CheckpointFile(part Part) File { return File(checkpointPrefix + part.XXH64) }
 
 // IsCheckpoint reports whether a name is well formed as that of a checkpoint's file.
 func (f File) IsCheckpoint() bool {
@@ -72,7 +73,7 @@ func (s *Shelf) CheckpointOf(timeMs int64, state []byte) (*Checkpoint, error) {
 func (c *Checkpoint) Part() Part { return c.part }
 
 // File is its name among a seal's Contents.
-func (c *Checkpoint) File() File { return checkpointFile(c.part) }
+func (c *Checkpoint) File() File { return CheckpointFile(c.part) }
 
 // Content is that file's.
 func (c *Checkpoint) Content() ([]byte, error) { return readPart(c.draft.file.Name(), 0, c.part) }
@@ -110,8 +111,8 @@ func (s *Shelf) ReadState(seal *Seal, part Part, read func(state io.Reader) erro
 	if !part.OwnFile {
 		return s.readStateInSeal(seal, part, read)
 	}
-	path := s.Path(seal.StartMs, checkpointFile(part))
-	file, err := s.open(seal, checkpointFile(part))
+	path := s.Path(seal.StartMs, CheckpointFile(part))
+	file, err := s.open(seal, CheckpointFile(part))
 	if err != nil {
 		return err
 	}

@@ -145,7 +145,7 @@ func (s *Shelf) Put(seal *Seal, table, tracks *Draft, digests []Digest, checkpoi
 func (s *Shelf) seal(seal *Seal, packedDigests []byte, checkpoints []*Checkpoint, place func(map[File]*Draft) error) error {
 	drafts := map[File]*Draft{}
 	for _, c := range checkpoints {
-		seal.Checkpoints, drafts[checkpointFile(c.part)] = append(seal.Checkpoints, c.part), c.draft
+		seal.Checkpoints, drafts[CheckpointFile(c.part)] = append(seal.Checkpoints, c.part), c.draft
 	}
 	slices.SortStableFunc(seal.Checkpoints, inOrderOfTime)
 	content, err := seal.encode(packedDigests)

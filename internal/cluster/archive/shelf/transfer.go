@@ -13,6 +13,9 @@ import (
 
 // Transfer is a stretch on its way from one source. Always Discard it in the end.
 type Transfer struct {
+	// Around is optional. It is given the step that puts the verified copy on the shelf, and may leave that out.
+	Around func(place func() error) error
+
 	shelf   *Shelf
 	sector  string
 	startMs int64
@@ -24,7 +27,7 @@ type Fetch func(seal *Seal, file File, offset int64, to io.Writer) error
 
 // NewTransfer begins to take a stretch of a sector's log.
 func (s *Shelf) NewTransfer(sector string, startMs int64) *Transfer {
-	return &Transfer{s, sector, startMs, map[File]*Draft{}}
+	return &Transfer{shelf: s, sector: sector, startMs: startMs, drafts: map[File]*Draft{}}
 }
 
 // Run replaces the shelf's own stretch only once the copy has been accepted and has proved whole.
@@ -65,7 +68,11 @@ func (t *Transfer) Run(accept func(*Seal) error, fetch Fetch) (err error) {
 			return err
 		}
 	}
-	return t.shelf.place(seal, t.drafts)
+	place := func() error { return t.shelf.place(seal, t.drafts) }
+	if t.Around != nil {
+		return t.Around(place)
+	}
+	return place()
 }
 
 // Discard deletes what has not been put on the shelf.
@@ -75,12 +82,10 @@ func (t *Transfer) Discard() {
 	}
 }
 
-// Import takes a stretch from another shelf.
-func (s *Shelf) Import(source *Shelf, sector string, startMs int64, accept func(*Seal) error) error {
-	t := s.NewTransfer(sector, startMs)
-	defer t.Discard()
-	return t.Run(accept, func(_ *Seal, file File, _ int64, to io.Writer) error {
-		path := source.Path(startMs, file)
+// Fetch returns what gives one of this shelf's stretches to another's Transfer, in one Run.
+func (s *Shelf) Fetch(startMs int64) Fetch {
+	return func(_ *Seal, file File, _ int64, to io.Writer) error {
+		path := s.Path(startMs, file)
 		original, err := disk.Open(path)
 		if err != nil {
 			return damaged(path, err)
@@ -91,7 +96,7 @@ func (s *Shelf) Import(source *Shelf, sector string, startMs int64, accept func(
 			return damaged(path, err)
 		}
 		return err
-	})
+	}
 }
 
 // CopyTables takes just the two Parquet files of another's stretch, verified, and describes them in a seal that is to be Put.
