@@ -76,21 +76,21 @@ func (c *Config) ages() (ages map[stage]time.Duration, spacing time.Duration) {
 }
 
 // moveHorizons has the safeguards of expire. The votes need no log, since every list is the same whatever a stretch has left.
-func (a *Archive) moveHorizons(ctx context.Context, oldestMs int64, held bool) {
+func (a *Archive) moveHorizons(ctx context.Context, oldestMs int64, t tenure) {
 	if a.life.Load() == nil {
 		a.recallExpired(oldestMs)
 	}
 	var l lifeCycle
 	ages, _ := a.config.ages()
-	if a.config.Store != nil && (!held || a.standsBy()) {
+	if a.config.Store != nil && (t != holdsLog || a.standsBy()) {
 		ages[uploaded], ages[released] = storeTurn, max(storeTurn, ages[released])
 	}
 	for s := range stages {
 		if age, has := ages[s]; has && oldestMs < time.Now().UnixMilli()-keptForMs(age) {
-			l.inForce[s] = max(a.olderThanMs(ctx, age, held), 0)
+			l.inForce[s] = max(a.olderThanMs(ctx, age, t), 0)
 		}
 	}
-	if held {
+	if t == holdsLog {
 		l.vote = l.inForce
 	}
 	if due := &l.inForce; max(due[reportsExpired], due[tracksExpired]) > 0 {
@@ -98,8 +98,11 @@ func (a *Archive) moveHorizons(ctx context.Context, oldestMs int64, held bool) {
 		for _, h := range a.holdings(ctx, a.config.Replicas(a.index), searchTimeout) {
 			reportsMs, tracksMs = append(reportsMs, h.ReportsMs), append(tracksMs, h.TracksMs)
 		}
-		due[reportsExpired] = min(due[reportsExpired], ofMajority(reportsMs))
-		due[tracksExpired] = min(due[tracksExpired], ofMajority(tracksMs))
+		for s, votesMs := range map[stage][]int64{reportsExpired: reportsMs, tracksExpired: tracksMs} {
+			if due[s] > 0 {
+				due[s] = min(due[s], max(ofMajority(votesMs), a.unwantedByAllMs(ctx, stageQuestions[s])))
+			}
+		}
 	}
 	a.life.Store(&l)
 }
@@ -153,21 +156,23 @@ func (a *Archive) keepAgeing(ctx context.Context) {
 	}
 }
 
-func (g *ager) pass(ctx context.Context) error {
+func (g *ager) pass(ctx context.Context) (noRoom error) {
 	left, status := mostAgedInPass, g.health.read()
 	if g.outran && status.Lacking == 0 {
 		g.done, g.outran = horizons{}, false
 	}
 	for _, s := range g.stages {
 		g.outran = g.outran || status.Lacking > 0 && status.LacksBeforeMs <= g.lifeCycle().inForce[s]
-		if err := g.advance(ctx, s, &left); err != nil || left == 0 {
+		if err := g.advance(ctx, s, &left); isFull(err) {
+			noRoom = err
+		} else if err != nil || left == 0 {
 			return err
 		}
 	}
-	return nil
+	return noRoom
 }
 
-func (g *ager) advance(ctx context.Context, s stage, left *int) error {
+func (g *ager) advance(ctx context.Context, s stage, left *int) (noRoom error) {
 	untilMs := g.lifeCycle().inForce[s]
 	if g.done[s] >= untilMs {
 		return nil
@@ -176,7 +181,7 @@ func (g *ager) advance(ctx context.Context, s stage, left *int) error {
 		if startMs >= untilMs {
 			break
 		} else if *left == 0 || !g.hasReached(startMs, s) {
-			return nil
+			return noRoom
 		}
 		// One visit does for all the stages that have come as far.
 		next := g.done
@@ -186,12 +191,17 @@ func (g *ager) advance(ctx context.Context, s stage, left *int) error {
 			}
 		}
 		err := cmp.Or(g.config.Queue.GiveWay(ctx, deadline.In(deadline.Past)), g.visit(ctx, startMs))
-		if err != nil && !errors.Is(err, shelf.ErrDamaged) && !errors.Is(err, shelf.ErrChanged) {
+		if isFull(err) { // the next stretch may free the room, and the next pass comes back to this one
+			noRoom = err
+		} else if err != nil && !errors.Is(err, shelf.ErrDamaged) && !errors.Is(err, shelf.ErrChanged) {
 			return err
 		}
-		g.done = next
-		*left--
+		if *left--; noRoom == nil {
+			g.done = next
+		}
 	}
-	g.done[s] = untilMs
-	return nil
+	if noRoom == nil {
+		g.done[s] = untilMs
+	}
+	return noRoom
 }

@@ -168,8 +168,20 @@ func TestABackupKnowsWhetherItsNodeStillHoldsASector(t *testing.T) {
 	w.run(50)
 	a := w.replicas[0].Archive
 	w.replicas[0].stop()
-	for _, moved := range []bool{false, true, false} {
-		a.config.Log = logHeldIf{w.log, !moved}
+	for _, step := range []struct {
+		held     bool
+		replicas []string
+		moved    bool
+	}{
+		{true, []string{"n0"}, false},
+		{false, nil, false}, // H-1008: it has restarted, and is cut off
+		{false, []string{"n0"}, false},
+		{false, []string{"n1"}, true},
+		{false, nil, true},
+		{true, []string{"n0"}, false},
+	} {
+		moved := step.moved
+		a.config.Log, a.config.Replicas = logHeldIf{w.log, step.held}, func(int) []string { return step.replicas }
 		a.expire(t.Context())
 		copied, err := backups.Take(t.Context(), []string{w.replicas[0].dir}, t.TempDir(), func() {})
 		if w.must(err); copied.ReachesMs == 0 || (copied.HeldReachesMs == copied.ReachesMs) == moved {

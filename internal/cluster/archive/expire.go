@@ -29,11 +29,10 @@ func (a *Archive) expire(ctx context.Context) {
 	if len(oldest) == 0 {
 		return
 	}
-	held := a.config.Log.Holds(a.id)
-	a.moveHorizons(ctx, oldest[0], held)
-	agreedMs, ownMs := int64(0), a.olderThanMs(ctx, a.wholeAge(), held)
-	_ = a.shelf.NoteMoved(!held) // for backups; the next pass tries again
-	if held {
+	t := a.noteTenure()
+	a.moveHorizons(ctx, oldest[0], t)
+	agreedMs, ownMs := int64(0), a.olderThanMs(ctx, a.wholeAge(), t)
+	if t == holdsLog {
 		a.vote(ctx, ownMs)
 		agreedMs = a.lastRead().FromMs
 	} else { // its stretches have stopped coming, and say nothing of how long the sector has run
@@ -41,10 +40,8 @@ func (a *Archive) expire(ctx context.Context) {
 			agreedMs = max(agreedMs, h.FromMs)
 		}
 	}
-	if a.checkRoom() != nil {
-		unwantedMs := a.unwantedByAllMs(ctx)
-		agreedMs, ownMs = max(agreedMs, unwantedMs), max(ownMs, unwantedMs)
-	}
+	unwantedMs := a.unwantedByAllMs(ctx, keptForFile)
+	agreedMs, ownMs = max(agreedMs, unwantedMs), max(ownMs, unwantedMs)
 	if agreedMs > 0 && a.shelf.Begin(agreedMs) != nil { // a full disk must still be given room
 		defer func() { _ = a.shelf.Begin(agreedMs) }() // or else the next pass tries again
 	}
@@ -60,42 +57,26 @@ func (a *Archive) expire(ctx context.Context) {
 	}
 }
 
-// unwantedByAllMs is for a full disk, whose log may have no room for votes, nor say who the replicas are. So every node
-// must answer, the longest retention counts, and its stretches are counted on this disk. It returns 0 if none can go.
-func (a *Archive) unwantedByAllMs(ctx context.Context) int64 {
-	longest, known := a.LongestRetention(ctx)
-	if !known {
-		return 0
-	}
-	longestMs := longest.Milliseconds()
-	var followingMs int64 // up to the newest snapshot
-	for startMs := range a.shelf.BackFrom(endOfTime) {
-		if followingMs >= longestMs {
-			return min(startMs, stretchOf(time.Now().UnixMilli()-longestMs))
-		}
-		if followingMs > 0 || a.hasOwnSnapshot(startMs) {
-			followingMs += stretchMs
-		}
-	}
-	return 0
-}
+// tenure is what a node has to do with a sector.
+type tenure int
 
-// LongestRetention is that of any node that may keep history, with the margin. It is known only if all of them answer.
-func (h *History) LongestRetention(ctx context.Context) (_ time.Duration, known bool) {
-	longestMs := keptForMs(h.wholeAge())
-	for reply := range h.replies(ctx, h.config.Keepers(), Key{File: keptForFile}, searchTimeout) {
-		var otherMs int64
-		if reply.decode(&otherMs) != nil {
-			return 0, false
-		}
-		longestMs = max(longestMs, otherMs)
-	}
-	return time.Duration(longestMs) * time.Millisecond, true
-}
+const (
+	holdsLog  tenure = iota
+	awaitsLog        // it has yet to open that, or to hear who holds it
+	movedAway
+)
 
-func (a *Archive) hasOwnSnapshot(startMs int64) bool {
-	seal, err := a.shelf.Seal(startMs)
-	return err == nil && len(seal.Checkpoints) > 0
+// noteTenure also tells backups, and the next start, whether the sector has moved.
+func (a *Archive) noteTenure() tenure {
+	held, replicas := a.config.Log.Holds(a.id), a.config.Replicas(a.index)
+	moved := !held && !slices.Contains(replicas, a.config.Node) && (len(replicas) > 0 || a.shelf.HasMoved())
+	switch _ = a.shelf.NoteMoved(moved); { // or else the next pass tries again
+	case held:
+		return holdsLog
+	case moved:
+		return movedAway
+	}
+	return awaitsLog
 }
 
 // vote also takes back an earlier one, if the retention has been made longer since.
@@ -121,11 +102,14 @@ func (h *History) wholeAge() time.Duration {
 
 func keptForMs(age time.Duration) int64 { return max(age.Milliseconds(), 0) + folder.ExpiryMarginMs }
 
-// olderThanMs returns the time before which stretches have passed an age. A node that does not hold the log has only its clock to go by.
-func (a *Archive) olderThanMs(ctx context.Context, age time.Duration, held bool) int64 {
+// olderThanMs returns the time before which stretches have passed an age. Only of a sector that has moved away does the clock alone decide.
+func (a *Archive) olderThanMs(ctx context.Context, age time.Duration, t tenure) int64 {
 	byClockMs := stretchOf(time.Now().UnixMilli() - keptForMs(age))
-	if !held {
+	switch t {
+	case movedAway:
 		return byClockMs
+	case awaitsLog:
+		return min(byClockMs, a.outlivedOnDiskMs(keptForMs(age)))
 	}
 	return min(byClockMs, a.outlivedMs(ctx, age))
 }

@@ -34,6 +34,11 @@ func (a *Archive) shed(startMs int64) error {
 	if next.ReportsExpired == seal.ReportsExpired && next.Tracks == seal.Tracks && next.Thinned == seal.Thinned {
 		return a.shelf.RemoveSurplus(startMs)
 	}
+	return a.reseal(seal, &next, func() error { return a.resealAs(seal, next) })
+}
+
+// resealAs gives each checkpoint that the next seal keeps a file of its own, and reduces it if the reports have just expired.
+func (a *Archive) resealAs(seal *shelf.Seal, next shelf.Seal) error {
 	var added []*shelf.Checkpoint
 	kept := next.Checkpoints
 	next.Checkpoints = nil

@@ -53,6 +53,8 @@ func (u *uploader) pass(ctx context.Context) (err error) {
 func (u *uploader) note(err error) {
 	problem := ""
 	switch failed := u.health.read().StoreProblem != ""; {
+	case isFull(err): // which is no fault of the store
+		err = nil
 	case err != nil && !failed:
 		u.logger.Error("cannot use the store, so history stays on this disk", "error", err)
 	case err == nil && failed:
@@ -119,7 +121,7 @@ func (a *Archive) send(ctx context.Context, own shelf.WholeSeal, folder string) 
 	undeleted := cmp.Or(a.deleteExpired(ctx, own.Seal, stored.Seal), a.deleteExpired(ctx, found.Seal, stored.Seal))
 	if leaves {
 		a.noteExpired(stored.Seal)
-		err = a.shelf.Adopt(own.Seal, stored)
+		err = a.reseal(own.Seal, stored.Seal, func() error { return a.shelf.Adopt(own.Seal, stored) })
 	}
 	return cmp.Or(err, undeleted)
 }

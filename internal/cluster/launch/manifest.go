@@ -50,6 +50,11 @@ func Prepare(plan setup.Plan) error {
 	if err != nil {
 		return err
 	}
+	for _, member := range plan.Nodes {
+		if IsDrained(plan.Dir, member.Name) {
+			return fmt.Errorf("%s has been drained, and the cluster and its backups refuse that name: give its machine a new one", member.Name)
+		}
+	}
 	m := Manifest{CAFile: &authority}
 	if m.Tokens, err = setup.Write(plan); err != nil {
 		return err

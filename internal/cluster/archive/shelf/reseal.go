@@ -33,6 +33,17 @@ func (s *Shelf) follow(present, next *Seal, drafts map[File]*Draft) error {
 	return s.rename(next, drafts)
 }
 
+// Strip deletes the files that a stretch's next seal will not name, to make room for that.
+func (s *Shelf) Strip(present, next *Seal) error {
+	s = s.keeper(present.StartMs)
+	s.placing.Lock()
+	defer s.placing.Unlock()
+	if now, err := s.Seal(present.StartMs); err != nil || now.sum != present.sum {
+		return ErrChanged
+	}
+	return removeAll(s.surplus(next))
+}
+
 // RemoveSurplus deletes the files of a stretch that its seal does not name, which a crash in Reseal leaves.
 func (s *Shelf) RemoveSurplus(startMs int64) error {
 	s = s.keeper(startMs)
