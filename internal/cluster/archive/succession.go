@@ -62,10 +62,29 @@ func (a *Archive) CanFollow(ctx context.Context, inForce string, running bool) (
 	case next < first, a.hasNoProgram(inForce):
 		return true, nil
 	}
-	if err = a.config.Kept.Check(inForce); err != nil && next == first && a.onlyTicksFrom(ctx, first) { // as after a restore
+	switch err = a.config.Kept.Check(inForce); {
+	case err == nil:
+	case next == first && a.onlyTicksFrom(ctx, first): // as after a restore
 		return true, nil
+	case a.onlyTicksUnder(ctx, next, inForce): // they will be passed over
+		return false, nil
 	}
 	return false, err
+}
+
+// onlyTicksUnder reports whether some rules have been announced at once from a sequence on, and nothing has been logged under them.
+func (a *Archive) onlyTicksUnder(ctx context.Context, sequence uint64, rules string) bool {
+	tail, idle := &entries{Archive: a, next: sequence, stretchMs: endOfTime - stretchMs}, false
+	for _, tail.logged, _ = a.config.Log.Span(a.id); ; {
+		switch entry, err := tail.read(ctx); {
+		case err != nil:
+			return idle && errors.Is(err, errEnd)
+		case entry.Record.Change.AtOnce && entry.Record.Announced() == rules:
+			idle = true
+		case entry.Record.Scan != nil || entry.Record.Act != nil:
+			idle = false
+		}
+	}
 }
 
 // hasNoProgram reports whether no node can have kept a program that finishes some rules.
@@ -121,13 +140,16 @@ func (a *Archive) finishAfter(ctx context.Context, newest *shelf.Seal, bySequenc
 	if err != nil {
 		return err
 	}
-	if r.announcement.Change.StandIn {
+	if r.announcement.Change.StandIn || r.rules == "" { // every node has lost the history that named them
 		return a.standIn(ctx, r)
 	}
-	if err := a.runKept(ctx, r); err != nil {
-		return fmt.Errorf("the last records under %s cannot be finished: %w", r.rules, err)
+	if err = a.runKept(ctx, r); err == nil {
+		return nil
 	}
-	return nil
+	if untried := a.remainsAfter(ctx, newest); untried.Sequence != 0 && untried.Rules == r.rules && ctx.Err() == nil && a.hasLongFailed(r) {
+		return a.passOver(ctx, r, untried)
+	}
+	return fmt.Errorf("the last records under %s cannot be finished: %w", r.rules, err)
 }
 
 // reignAfter reads the log from the end of a stretch to the first change of the rules that is unfinished.

@@ -1,6 +1,9 @@
 package archive
 
 import (
+	"context"
+	"errors"
+	"io"
 	"maps"
 	"testing"
 
@@ -213,5 +216,53 @@ func TestTheNewRulesFirstPicturesAreRecomputedBeforeTheirStretchHasClosed(t *tes
 		cut, err := r.Cut(t.Context(), timeMs, revision)
 		w.must(err)
 		w.requireServed(cut)
+	}
+}
+
+// unable is the kept programs, of which one cannot read its records.
+type unable struct {
+	Kept
+	rules string
+}
+
+func (u unable) Run(ctx context.Context, rules string, input io.Reader) error {
+	if rules == u.rules {
+		return errors.New("the record is of an unknown kind")
+	}
+	return u.Kept.Run(ctx, rules, input)
+}
+
+func init() { passOverAfter = 0 }
+
+// H-1000: an older release announced its rules, could not begin, and was then awaited for ever.
+func TestRulesWhoseProgramCannotBeginArePassedOver(t *testing.T) {
+	for name, kept := range map[string]bool{"it fails": true, "it was never kept": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1)
+			r, older := w.replicas[0], "an older release"
+			w.run(57)
+			r.stop()
+			announce := func(rules string) uint64 {
+				w.log.append(w.nowMs, sector.Record{})
+				w.log.append(w.nowMs, sector.Announce(rules, sector.Change{StretchMs: stretchOf(w.nowMs), AtOnce: true}))
+				_, last, _ := w.log.Span("")
+				return last
+			}
+			announce(older)
+			if w.nowMs += 20_000; kept {
+				w.kept.Store(older, w.layout)
+			}
+			w.settings = func(c *Config) { c.Kept = unable{c.Kept, older} }
+			r.start()
+			if standIn, err := r.CanFollow(t.Context(), older, false); standIn || err != nil {
+				t.Fatalf("the rules cannot be announced again: %t, %v", standIn, err)
+			}
+			w.begin(announce(sector.Rules(w.layout)), r)
+			w.run(40)
+			r.awaitVerdicts()
+			r.requireExport(0, endOfTime)
+			r.requireStored(beginMs, beginMs+46_000) // the finals of the outage were served to nobody
+			r.requireStored(w.nowMs-30_000, w.nowMs)
+		})
 	}
 }

@@ -7,11 +7,14 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
 	"coastpic/internal/cluster/archive"
+	"coastpic/internal/cluster/archive/backups"
 	"coastpic/internal/cluster/kept"
+	"coastpic/internal/cluster/replica"
 	"coastpic/internal/coast"
 	"coastpic/internal/migrate"
 	"coastpic/internal/sector"
@@ -46,6 +49,27 @@ func (n *node) keepProgram(ctx context.Context) {
 			return
 		}
 		n.logger.Error("could not keep a copy of this program, so an upgrade needs a node that still runs it", "error", err)
+	}
+}
+
+// markFormat waits until this program's rules are in force. Until then it has written nothing that the release before cannot read.
+func (n *node) markFormat(ctx context.Context) {
+	rules := n.rules()
+	inForce := func(s replica.Status) bool { return s.InForce == rules }
+	for n.config.RunsSectors() && sleep.For(ctx, 100*time.Millisecond) {
+		begun := false
+		for index := range n.layout().Sectors {
+			begun = begun || slices.ContainsFunc(n.replicas.Statuses(index), inForce)
+		}
+		if !begun {
+			continue
+		}
+		err := backups.MarkFormat(n.config.HistoryDir())
+		if err == nil {
+			return
+		}
+		n.logger.Warn("could not mark the format of the data directory, and will try again", "error", err)
+		sleep.For(ctx, 10*time.Second)
 	}
 }
 

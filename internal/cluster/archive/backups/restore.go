@@ -3,10 +3,8 @@ package backups
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"math"
 	"path/filepath"
@@ -16,12 +14,8 @@ import (
 	"coastpic/internal/cluster/archive/folder"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/cluster/disk"
-	"coastpic/internal/cluster/wholefile"
 	"coastpic/internal/sector"
 )
-
-// restoredFile, in a restored history, says at which sequence each sector's new log must begin.
-const restoredFile = "restored.json"
 
 // Restore copies a backup into the history of a node that has no log yet, and notes where each
 // sector's log must go on. Every node of the new cluster must be restored from the same backup.
@@ -64,11 +58,7 @@ func Restore(ctx context.Context, backup, target string, store Store, progress f
 			firsts[id] = seal.LastSequence + 1
 		}
 	}
-	text, err := json.Marshal(firsts)
-	if err != nil {
-		return copied, err
-	}
-	return copied, cmp.Or(wholefile.Write(filepath.Join(target, restoredFile), text), flaws)
+	return copied, cmp.Or(writeMarker(target, firsts), flaws)
 }
 
 // fitsFromMs returns 0 if a disk has room for a whole backup, which never deletes, and so outgrows any. Otherwise it returns
@@ -109,22 +99,4 @@ func bytesOf(s *shelf.Shelf, startMs int64) int64 {
 		return 0
 	}
 	return seal.Bytes()
-}
-
-// FirstSequences returns, for a restored history, where each sector's log begins if it is new.
-func FirstSequences(dir string) (firsts map[string]uint64, err error) {
-	text, err := disk.ReadFile(filepath.Join(dir, restoredFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	if errors.Is(err, fs.ErrPermission) {
-		return nil, fmt.Errorf("%w: another user has restored it: give the data directory to the node's user, with chown -R", err)
-	}
-	if err == nil {
-		err = json.Unmarshal(text, &firsts)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s in %s: %w: run coastpic restore again", restoredFile, dir, err)
-	}
-	return firsts, nil
 }
