@@ -162,6 +162,8 @@ paths:
       responses:
         "200":
           description: JSON Lines, one report to a line.
+          headers:
+            Coastpic-Gaps: {schema: {type: string}, description: "If some of the range is `not_kept` or `unproven`, a JSON list of `from_ms`, `to_ms` and `why`. The mail and the stored pictures have it too."}
           content:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/LoggedReport"}}
         default: {$ref: "#/components/responses/Problem"}
@@ -568,7 +570,7 @@ paths:
                   gaps:
                     type: array
                     description: Runs of seconds without a point, both ends included. After the first two causes, ask again.
-                    items: {properties: {from_ms: {type: integer}, to_ms: {type: integer}, why: {enum: [awaiting_final, sector_unavailable, not_kept, not_shown]}}}
+                    items: {properties: {from_ms: {type: integer}, to_ms: {type: integer}, why: {enum: [awaiting_final, sector_unavailable, not_kept, unproven, not_shown]}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/passages:
@@ -605,8 +607,8 @@ paths:
                   complete: {type: boolean}
                   gaps:
                     type: array
-                    description: Unless it is complete, the seconds that were not searched. After any cause but `not_kept`, ask again for those.
-                    items: {properties: {from_ms: {type: integer}, to_ms: {type: integer}, why: {enum: [awaiting_final, sector_unavailable, not_kept, not_searched]}}}
+                    description: Unless it is complete, the seconds that were not searched. Ask again for those, unless they are `not_kept`, `unproven`, or `not_shown` in an outage.
+                    items: {properties: {from_ms: {type: integer}, to_ms: {type: integer}, why: {enum: [awaiting_final, sector_unavailable, not_kept, unproven, not_shown, not_searched]}}}
             text/csv: {schema: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -1385,6 +1387,7 @@ components:
       properties:
         missing_sectors: {type: array, items: {type: string}, description: "Sectors that did not answer, so that the list lacks theirs."}
         complete_from_ms: {type: integer, description: The list may lack what is older than this.}
+        unproven: {type: array, items: {properties: {from_ms: {type: integer}, to_ms: {type: integer}, why: {enum: [unproven]}}}, description: "The times of a range of which something that was confirmed may have been lost, as after a restore."}
         as_raised: {type: boolean, description: "With complete_from_ms: no alert is lacking, but those that were open are as they were raised, without the latest of that time. They may then lie outside the bbox."}
     Signature:
       type: object

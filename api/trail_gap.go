@@ -16,4 +16,8 @@ const (
 	SectorUnavailable GapCause = "sector_unavailable" // some sector did not answer
 	NotKept           GapCause = "not_kept"           // its tracks have expired, were lost, or were never stored
 	NotShown          GapCause = "not_shown"          // its final lacks the vessel, as outside the cover or in an outage
+	Unproven          GapCause = "unproven"           // a log may have lost what it had confirmed of that time, as after a restore
 )
+
+// GapsHeader is on an answer in JSON Lines that lacks something of its range, or may. It has a JSON list of TrailGap, in milliseconds.
+const GapsHeader = "Coastpic-Gaps"

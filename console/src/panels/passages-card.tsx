@@ -12,6 +12,8 @@ const causes: Record<string, string> = {
   awaiting_final: "is not final yet",
   sector_unavailable: "lacks a sector that does not answer",
   not_kept: "is not kept",
+  unproven: "may lack what was lost, as in a restore",
+  not_shown: "was an outage",
   not_searched: "was too much for one search",
 };
 

@@ -205,17 +205,29 @@ func (e *entries) mayPassGap(fromMs int64, after finding) bool {
 	if !after.seal.AfterLoss && after.seal.PreviousMs < e.wantedFromMs() {
 		return true // they have expired
 	}
-	counting := shelf.Times{MinMs: fromMs - sector.LateAfterMs, MaxMs: after.StartMs + sector.FutureMs}
-	return (after.Known() || after.seal.AfterLoss) && (e.only == nil || !e.only.Meets(counting))
+	return (after.Known() || after.seal.AfterLoss) && (e.only == nil || !e.only.Meets(countingIn(fromMs, after.StartMs)))
 }
 
 // lastUnwanted returns the last stretch of a stretch's hour if none from it to there is wanted.
 func (e *entries) lastUnwanted(ctx context.Context, seal *shelf.Seal) *shelf.Seal {
 	last, _ := e.atOrBefore(ctx, shelf.EndOfHour(seal.StartMs))
-	if last != nil && last.StartMs > seal.StartMs && (last.ReportsExpired && seal.ReportsExpired || e.only != nil && !last.HourMayHold(*e.only)) {
+	if last != nil && last.StartMs > seal.StartMs && (last.ReportsExpired && seal.ReportsExpired || e.only != nil && !last.HourMayHold(*e.only) && !e.mayBeLostBetween(seal, last)) {
 		return last
 	}
 	return seal
+}
+
+// mayBeLostBetween reports whether wanted reports may have been lost between two stretches. No seal says what those were.
+func (e *entries) mayBeLostBetween(first, last *shelf.Seal) bool {
+	c := e.lastRead()
+	isBetween := func(gap catalogue.Gap) bool { return gap.FromMs <= last.ClockMs && first.StartMs <= gap.ToMs }
+	unbroken := c.Surveys > 0 && last.LastSequence < c.Next && !slices.ContainsFunc(c.Gaps, isBetween)
+	return !unbroken && e.only.Meets(countingIn(first.StartMs, last.ClockMs))
+}
+
+// countingIn returns the times of the reports that can be accepted between two times of the log's clock.
+func countingIn(fromMs, toMs int64) shelf.Times {
+	return shelf.Times{MinMs: fromMs - sector.LateAfterMs, MaxMs: toMs + sector.FutureMs}
 }
 
 // openTable leaves the file to be closed by the collector, since a cursor may be dropped at any time.

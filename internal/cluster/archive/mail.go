@@ -12,7 +12,7 @@ import (
 
 // ServeMail answers GET /v1/regions/{region}/mail with what the region's sector has logged besides its own sites' reports.
 func (h *History) ServeMail(w http.ResponseWriter, r *http.Request) {
-	h.serveLines(w, r, h.Layout(), func(a *Archive, _ int, fromMs, toMs int64, lines *bufio.Writer) error {
+	h.serveLines(w, r, h.Layout(), OfReports, func(a *Archive, _ int, fromMs, toMs int64, lines *bufio.Writer) error {
 		encoder := json.NewEncoder(lines)
 		return a.mail(r.Context(), fromMs, toMs, func(logged sector.Logged) error { return encoder.Encode(logged) })
 	})

@@ -23,6 +23,7 @@ func (a *Archive) Passages(ctx context.Context, q passage.Question) (found passa
 	s := &trailSearch{Archive: a, search: trail.NewSearch(trail.Question{FromMs: q.FromMs, ToMs: q.ToMs}), everyVessel: true}
 	search := q.Area().Search()
 	pictures, restMs := a.recent.list()
+	s.found.Unread = a.Gaps(ctx, OfTracks, q.FromMs, q.ToMs)
 	s.noteAwaited(pictures, restMs)
 	for _, p := range pictures {
 		if p.Final && q.FromMs <= p.TimeMs && p.TimeMs <= q.ToMs && err == nil {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bufio"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -28,7 +29,7 @@ func (h *History) ServeReports(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	layout := h.Layout()
-	h.serveLines(w, r, layout, func(a *Archive, region int, fromMs, toMs int64, lines *bufio.Writer) error {
+	h.serveLines(w, r, layout, OfReports, func(a *Archive, region int, fromMs, toMs int64, lines *bufio.Writer) error {
 		if keptMs, _ := a.unexpiredFromMs(); a.lastRead().OldestMs() <= toMs && toMs < keptMs {
 			return errReportsExpired
 		}
@@ -53,8 +54,8 @@ func (h *History) ServeReports(w http.ResponseWriter, r *http.Request) {
 	})
 }
 
-// serveLines answers with JSON Lines from the archive of the request's region.
-func (h *History) serveLines(w http.ResponseWriter, r *http.Request, layout *coast.Layout, write func(a *Archive, region int, fromMs, toMs int64, lines *bufio.Writer) error) {
+// serveLines answers with JSON Lines from the archive of the request's region, and says what the range lacks.
+func (h *History) serveLines(w http.ResponseWriter, r *http.Request, layout *coast.Layout, of Contents, write func(a *Archive, region int, fromMs, toMs int64, lines *bufio.Writer) error) {
 	region, _ := layout.RegionIndex(r.PathValue("region")) // the node has found its replica
 	fromMs, fromErr := timeParameter(r, "from_ms", math.MinInt64)
 	toMs, toErr := timeParameter(r, "to_ms", math.MaxInt64)
@@ -65,7 +66,16 @@ func (h *History) serveLines(w http.ResponseWriter, r *http.Request, layout *coa
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	client := &exportClient{ResponseWriter: w}
 	lines := bufio.NewWriterSize(client, 256<<10)
-	switch err := write(h.Sector(layout.Regions[region].Sector), region, fromMs, toMs, lines); {
+	a := h.Sector(layout.Regions[region].Sector)
+	gaps := a.Gaps(r.Context(), of, fromMs, toMs)
+	if len(gaps) > 0 {
+		list, _ := json.Marshal(gaps) // it has only strings and numbers
+		w.Header().Set(api.GapsHeader, string(list))
+	}
+	allGone := slices.Contains(gaps, api.TrailGap{FromMs: max(fromMs, 0), ToMs: toMs, Why: api.NotKept})
+	switch err := write(a, region, fromMs, toMs, lines); {
+	case err == nil && of == OfReports && allGone && !client.begun && lines.Buffered() == 0:
+		answer.Errorf(w, http.StatusNotFound, "the reports of that time are not kept: see GET /v1/history")
 	case err == nil:
 		_ = lines.Flush() // fails only if the client has gone
 	case client.begun:

@@ -43,7 +43,7 @@ func (h *History) ServeStored(w http.ResponseWriter, r *http.Request) {
 		within = box.Contains
 	}
 	layout := h.Layout()
-	h.serveLines(w, r, layout, func(a *Archive, region int, _, _ int64, lines *bufio.Writer) error {
+	h.serveLines(w, r, layout, OfTracks, func(a *Archive, region int, _, _ int64, lines *bufio.Writer) error {
 		return a.storedBetween(r.Context(), fromMs, toMs, revision == "", box, func(stored *shown.Picture) error {
 			picture := PictureOf(stored, layout, region, within)
 			picture.Seal()

@@ -27,6 +27,7 @@ func (a *Archive) Sightings(ctx context.Context, q trail.Question) (trail.Found,
 	s := &trailSearch{Archive: a, search: search, inTurn: stretchesInTurn}
 	// In this order, a stretch that closes meanwhile is read twice and not missed.
 	pictures, restMs := a.recent.list()
+	s.found.Unread = a.Gaps(ctx, OfTracks, q.FromMs, q.ToMs)
 	s.noteAwaited(pictures, restMs)
 	for _, p := range slices.Backward(pictures) {
 		if p.TimeMs < q.FromMs {
@@ -129,6 +130,8 @@ func (s *trailSearch) eachWanted(ctx context.Context, startMs int64, read func(c
 		}
 		if later.StartMs != 0 && stretch.Last+1 != later.First {
 			s.lack(stretch.StartMs, max(later.BeginMs, later.StartMs))
+		} else if gap, found := outageBetween(stretch.ClockMs, later.BeginMs); found {
+			s.found.Lack(gap.FromMs, gap.ToMs, api.NotShown)
 		}
 		if later = stretch.Stretch; stretch.StartMs < s.fromMs {
 			return nil

@@ -62,6 +62,10 @@ type Desk struct {
 	SyncDirectory func(ctx context.Context) error
 	// SearchPassages searches the finals that a sector has shown.
 	SearchPassages func(ctx context.Context, index int, q passage.Question) (passage.Found, error)
+	// StoredAlerts is as archive.Archive's AlertsBetween. Without it, only the books are read.
+	StoredAlerts func(ctx context.Context, index int, fromMs, toMs int64, wanted func(*api.Alert) bool) (alerts.Book, error)
+	// Unproven lists the times of a range of which alerts and acts may have been lost. It is optional.
+	Unproven func(ctx context.Context, fromMs, toMs int64) []api.TrailGap
 
 	node         Node
 	layout       func() *coast.Layout
@@ -182,6 +186,8 @@ type gaps struct {
 	CompleteFromMs int64 `json:"complete_from_ms,omitempty"`
 	// AsRaised means that it lacks no alert for all that, but only how the open ones then stood.
 	AsRaised bool `json:"as_raised,omitempty"`
+	// Unproven are the times of its range of which a log may have lost something.
+	Unproven []api.TrailGap `json:"unproven,omitempty"`
 }
 
 // askEach puts a question to some sectors at once.
@@ -230,6 +236,9 @@ func (d *Desk) surveyAsAsked(r *http.Request, q question) (s survey) {
 				s.MissingSectors, s.problem = append(s.MissingSectors, id), errUnheardOf(id)
 			}
 		}
+	}
+	if q.isRange() && d.Unproven != nil {
+		s.Unproven = d.Unproven(r.Context(), q.FromMs, q.ToMs)
 	}
 	s.AsRaised = s.CompleteFromMs != 0 && !slices.ContainsFunc(s.bySector, func(f findings) bool { return f.CompleteFromMs != 0 && !f.AsRaised })
 	return s

@@ -67,6 +67,9 @@ func (o *outcomes) between(ctx context.Context, dropped []api.Alert, fromMs int6
 	if len(dropped) == 0 {
 		return nil
 	}
+	if found, err := o.fromStored(ctx, dropped, fromMs, later); found || err != nil {
+		return err
+	}
 	if later.TimeMs-fromMs <= 1000 { // a flood pushed them out in the second in which they ended
 		for i := range dropped {
 			dropped[i].EndedMs = cmp.Or(dropped[i].EndedMs, later.TimeMs)
@@ -85,6 +88,32 @@ func (o *outcomes) between(ctx context.Context, dropped []api.Alert, fromMs int6
 	kept, droppedEarlier := sortOut(dropped, middle)
 	o.book = o.book.WithOutcomes(kept, middle.Book)
 	return errors.Join(o.between(ctx, droppedEarlier, fromMs, middle), o.between(ctx, kept, middle.TimeMs, later))
+}
+
+// fromStored reports whether the stored alerts have told all that happened to some between a time and a later memory.
+// It reads them only once the halving has come down to what lies between two thinned checkpoints.
+func (o *outcomes) fromStored(ctx context.Context, dropped []api.Alert, fromMs int64, later *alerts.Memory) (bool, error) {
+	toMs := min(later.TimeMs, later.DroppedMs) // whatever happened after that is still in its book
+	if o.StoredAlerts == nil || toMs-fromMs > settledMs {
+		return false, nil
+	}
+	sought := map[string]bool{}
+	for i := range dropped {
+		sought[dropped[i].ID] = true
+	}
+	stored, err := o.StoredAlerts(ctx, o.index, fromMs, toMs, func(a *api.Alert) bool { return sought[a.ID] && a.EndedMs != 0 })
+	if ctx.Err() != nil {
+		return false, nil //nolint:nilerr // the search then says from when it is complete
+	}
+	if err != nil || stored.DroppedMs >= fromMs {
+		return false, err
+	}
+	ended := make([]api.Alert, len(stored.Raised))
+	for i, alert := range stored.Raised {
+		ended[i] = *alert
+	}
+	o.book = o.book.WithOutcomes(ended, later.Book).WithOutcomes(nil, stored)
+	return true, nil
 }
 
 // memoryBetween returns a memory from after one time and before another, or nil. A checkpoint takes no fusion, so it comes first.

@@ -7,6 +7,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
+	"coastpic/internal/cluster/archive"
 	"coastpic/internal/cluster/desk"
 	"coastpic/internal/cluster/limits"
 	"coastpic/internal/directory"
@@ -19,6 +20,7 @@ func (n *node) openDesk() {
 	seen := deskNode{n, new(limits.Turns)}
 	n.desk = desk.New(seen, n.layout)
 	n.desk.AskNode, n.desk.SyncDirectory, n.desk.SearchPassages = n.askDesk, n.directory.Sync, seen.passages
+	n.desk.StoredAlerts, n.desk.Unproven = seen.storedAlerts, seen.unproven
 	n.log.Transport().Answer(deskCall, n.desk.AnswerNode)
 	n.registry.MustRegister(n.desk.Metrics())
 }
@@ -51,6 +53,15 @@ func (n deskNode) Restoring(index int) error {
 
 func (n deskNode) WatchAfter(ctx context.Context, index int, timeMs int64) (*alerts.Memory, error) {
 	return n.history.Sector(index).WatchAfter(ctx, timeMs)
+}
+
+func (n deskNode) storedAlerts(ctx context.Context, index int, fromMs, toMs int64, wanted func(*api.Alert) bool) (alerts.Book, error) {
+	return n.history.Sector(index).AlertsBetween(ctx, fromMs, toMs, wanted)
+}
+
+// unproven is the same for every sector.
+func (n deskNode) unproven(ctx context.Context, fromMs, toMs int64) []api.TrailGap {
+	return n.history.Sector(0).Gaps(ctx, archive.OfAlerts, fromMs, toMs)
 }
 
 func (n deskNode) Past(ctx context.Context, index int, timeMs int64) (*sector.Cut, error) {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"coastpic/internal/catalogue"
+	"coastpic/internal/cluster/log"
 	"coastpic/internal/cluster/logbook"
 	"coastpic/internal/directory"
 	"coastpic/internal/sector"
@@ -17,6 +19,9 @@ import (
 
 // unprovenMarginMs allows for reports that were logged late, and for stamps that are not in order.
 const unprovenMarginMs = sector.StretchMs
+
+// logbookName is what an unproven time calls that log.
+const logbookName = "logbook"
 
 func (n *node) followUnproven(ctx context.Context) {
 	for sleep.For(ctx, time.Second) {
@@ -32,8 +37,8 @@ func (n *node) noteUnproven() {
 		return
 	}
 	var facts []*directory.Fact
-	add := func(key, log, why string, afterMs int64) {
-		unproven := directory.UnprovenTime{Log: log, FromMs: max(0, afterMs-unprovenMarginMs), ToMs: n.log.LatestMs(), Why: why}
+	add := func(key, name, why string, afterMs int64) {
+		unproven := directory.UnprovenTime{Log: name, FromMs: max(0, afterMs-unprovenMarginMs), ToMs: n.log.LatestMs(), Why: why}
 		facts = append(facts, unproven.Fact(cluster+"/"+key))
 	}
 	if old := n.oldHistory.Load(); old != nil {
@@ -42,7 +47,7 @@ func (n *node) noteUnproven() {
 	for _, u := range n.log.Unproven() {
 		name, why := u.Log, directory.AfterBadDisks
 		if name == logbook.LogName {
-			name = "logbook"
+			name = logbookName
 		}
 		if u.Admitted {
 			why = directory.AfterAdmit
@@ -58,4 +63,17 @@ func (n *node) noteUnproven() {
 func (n *node) unprovenTimes(expiredMs int64) []directory.UnprovenTime {
 	n.noteUnproven()
 	return slices.DeleteFunc(n.directory.Known().UnprovenTimes(), func(u directory.UnprovenTime) bool { return u.ToMs < expiredMs })
+}
+
+// unprovenInSectors lists those of any sector's log, since pictures also rest on the neighbours' mail.
+func (n *node) unprovenInSectors() (gaps []catalogue.Gap) {
+	for _, u := range n.unprovenTimes(0) {
+		if u.Log != logbookName && u.Log != log.Directory {
+			gaps = append(gaps, catalogue.Gap{FromMs: u.FromMs, ToMs: u.ToMs})
+		}
+	}
+	if old := n.oldHistory.Load(); old != nil && n.directory.Ready() != nil { // so its end is not known yet
+		gaps = append(gaps, catalogue.Gap{FromMs: old.EndMs - unprovenMarginMs, ToMs: n.log.LatestMs()})
+	}
+	return gaps
 }

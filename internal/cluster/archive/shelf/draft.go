@@ -134,8 +134,9 @@ func (s *Shelf) Put(seal *Seal, table, tracks *Draft, digests []Digest, checkpoi
 		seal.Tracks, seal.TrackBlocks = new(tracks.part()), tracks.blocks
 	}
 	list, _ := json.Marshal(digests) // it has only strings and numbers
-	seal.Checkpoints = nil
-	return s.seal(seal, packer.EncodeAll(list, nil), checkpoints, func(drafts map[File]*Draft) error {
+	packed := packer.EncodeAll(list, seal.alertsFrame)
+	seal.Checkpoints, seal.alertsFrame = nil, nil
+	return s.seal(seal, packed, checkpoints, func(drafts map[File]*Draft) error {
 		drafts[TableFile], drafts[TracksFile] = table, tracks
 		return s.place(seal, drafts)
 	})
