@@ -134,8 +134,9 @@ func (s *Shelf) Put(seal *Seal, table, tracks *Draft, digests []Digest, checkpoi
 		seal.Tracks, seal.TrackBlocks = new(tracks.part()), tracks.blocks
 	}
 	list, _ := json.Marshal(digests) // it has only strings and numbers
-	seal.Checkpoints = nil
-	return s.seal(seal, packer.EncodeAll(list, nil), checkpoints, func(drafts map[File]*Draft) error {
+	packed := packer.EncodeAll(list, seal.alertsFrame)
+	seal.Checkpoints, seal.alertsFrame = nil, nil
+	return s.seal(seal, packed, checkpoints, func(drafts map[File]*Draft) error {
 		drafts[TableFile], drafts[TracksFile] = table, tracks
 		return s.place(seal, drafts)
 	})
@@ -145,7 +146,7 @@ func (s *Shelf) Put(seal *Seal, table, tracks *Draft, digests []Digest, checkpoi
 func (s *Shelf) seal(seal *Seal, packedDigests []byte, checkpoints []*Checkpoint, place func(map[File]*Draft) error) error {
 	drafts := map[File]*Draft{}
 	for _, c := range checkpoints {
-		seal.Checkpoints, drafts[checkpointFile(c.part)] = append(seal.Checkpoints, c.part), c.draft
+		seal.Checkpoints, drafts[CheckpointFile(c.part)] = append(seal.Checkpoints, c.part), c.draft
 	}
 	slices.SortStableFunc(seal.Checkpoints, inOrderOfTime)
 	content, err := seal.encode(packedDigests)
