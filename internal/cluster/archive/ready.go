@@ -101,23 +101,25 @@ func (a *Archive) holdings(ctx context.Context, nodes []string, timeout time.Dur
 	}
 }
 
+// majorityIsWhole asks for a majority that spans two centres, if the log must.
 func (a *Archive) majorityIsWhole(ctx context.Context) bool {
-	return a.enoughSay(ctx, len(a.config.Replicas(a.index))/2+1, func(h holding) bool { return h.NotWhole == "" })
+	return a.enoughSay(ctx, a.isSavedOn, func(h holding) bool { return h.NotWhole == "" })
 }
 
 // MostHaveRoom reports whether at least half of the sector's replicas say that they can write history.
 // Beside a witness, one of two may be all that runs.
 func (a *Archive) MostHaveRoom(ctx context.Context) bool {
-	return a.enoughSay(ctx, (len(a.config.Replicas(a.index))+1)/2, func(h holding) bool { return h.HasRoom })
+	areHalf := func(nodes []string) bool { return 2*len(nodes) >= len(a.config.Replicas(a.index)) }
+	return a.enoughSay(ctx, areHalf, func(h holding) bool { return h.HasRoom })
 }
 
-func (a *Archive) enoughSay(ctx context.Context, needed int, says func(holding) bool) bool {
-	replicas, count := a.config.Replicas(a.index), 0
-	for _, h := range a.holdings(ctx, replicas, workTimeout) {
+func (a *Archive) enoughSay(ctx context.Context, areEnough func(nodes []string) bool, says func(holding) bool) bool {
+	var nodes []string
+	for node, h := range a.holdings(ctx, a.config.Replicas(a.index), workTimeout) {
 		if says(h) {
-			count++
+			nodes = append(nodes, node)
 		}
-		if count >= needed {
+		if areEnough(nodes) {
 			return true
 		}
 	}

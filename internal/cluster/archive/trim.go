@@ -37,7 +37,7 @@ func (a *Archive) trim(ctx context.Context) {
 }
 
 // trimmable returns the sequence before which the log is no longer needed, or 0. It stops at a stretch that this disk and
-// a majority cannot read back now, since those that stored it may have lost theirs.
+// enough others cannot read back now, since those that stored it may have lost theirs.
 func (a *Archive) trimmable(ctx context.Context) (before uint64) {
 	c, first, err := a.current(ctx)
 	if err != nil || c.Next <= first || !a.mayLog() {
@@ -54,7 +54,7 @@ func (a *Archive) trimmable(ctx context.Context) (before uint64) {
 		if err != nil || s.First >= c.Next || s.StartMs+stretchMs+keptMs > a.clockMs.Load() || !a.has(s.Stretch) {
 			break
 		}
-		if a.withCopy(ctx, s.Stretch, nil, a.shelf.Check) != nil || !a.majorityReadsBack(ctx, s.Stretch) {
+		if a.withCopy(ctx, s.Stretch, nil, a.shelf.Check) != nil || !a.enoughReadBack(ctx, s.Stretch) {
 			break
 		}
 		before = s.Last + 1
@@ -62,21 +62,20 @@ func (a *Archive) trimmable(ctx context.Context) (before uint64) {
 	return before
 }
 
-// majorityReadsBack asks the other replicas about a stretch that this one has just read.
-func (a *Archive) majorityReadsBack(ctx context.Context, s catalogue.Stretch) bool {
-	replicas := a.config.Replicas(a.index)
-	others := slices.DeleteFunc(slices.Clone(replicas), func(node string) bool { return node == a.config.Node })
-	needed := len(replicas)/2 + 1 - (len(replicas) - len(others))
+// enoughReadBack asks the other replicas about a stretch that this one has just read.
+func (a *Archive) enoughReadBack(ctx context.Context, s catalogue.Stretch) bool {
+	holders := []string{a.config.Node}
+	others := slices.DeleteFunc(slices.Clone(a.config.Replicas(a.index)), func(node string) bool { return node == a.config.Node })
 	for reply := range a.replies(ctx, others, a.key(readBackFile, s.StartMs, ""), workTimeout) {
 		var theirs catalogue.Stretch
 		if reply.decode(&theirs) == nil && theirs.SameRecords(s) {
-			needed--
+			holders = append(holders, reply.node)
 		}
-		if needed <= 0 {
+		if a.isSavedOn(holders) {
 			break
 		}
 	}
-	return needed <= 0
+	return a.isSavedOn(holders)
 }
 
 func (a *Archive) readBack(startMs int64) (catalogue.Stretch, error) {

@@ -117,5 +117,5 @@ func (b beat) hasNews(before beat) bool {
 	same := func(now, then logBeat) bool {
 		return now.Roster == then.Roster && now.Leads == then.Leads && now.Current == then.Current && (now.Sequence == 0) == (then.Sequence == 0) && (!now.Leads || now.Term == then.Term)
 	}
-	return flags(b) != flags(before) || b.Voters != before.Voters || !reflect.DeepEqual(b.Testimony, before.Testimony) || !maps.Equal(b.Ends, before.Ends) || !maps.EqualFunc(b.Logs, before.Logs, same)
+	return flags(b) != flags(before) || b.Voters != before.Voters || len(b.Draining) != len(before.Draining) || !reflect.DeepEqual(b.Testimony, before.Testimony) || !maps.Equal(b.Ends, before.Ends) || !maps.EqualFunc(b.Logs, before.Logs, same)
 }

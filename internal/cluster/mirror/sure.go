@@ -12,11 +12,12 @@ import (
 	"coastpic/internal/sleep"
 )
 
-// A write is confirmed only once most of the directory's replicas show it. So a node that has asked most of them, and has read
-// as far as any of those, lacks nothing that was confirmed before it asked. That takes no record, and no trust in a clock.
+// A write is confirmed only once enough of the directory's replicas show it to save a record: most, and in two centres some in each. So a node
+// that has asked as many, and has read as far as any of those, lacks nothing that was confirmed before it asked, even after a takeover.
+// That takes no record, and no trust in a clock.
 //
 // A revocation is confirmed only once most replicas of every sector have saved it too. So while the directory is silent, a
-// node that has asked most replicas of any one sector lacks no revocation.
+// node that has asked enough replicas of any one sector lacks no revocation.
 
 const (
 	// settlesWithin is long enough to find the other nodes again, if they are there.
@@ -45,11 +46,6 @@ func (m *Mirror) Advancing() error {
 	return nil
 }
 
-// mostVoters reports whether a majority of a log's voters pass a test.
-func mostVoters(s log.State, test func(node string) bool) bool {
-	return len(s.Voters) > 0 && 2*count(s.Voters[0], test) > len(s.Voters[0])
-}
-
 // Sync returns once Logged has every write that was confirmed before the call.
 func (m *Mirror) Sync(ctx context.Context) error { return m.askUntil(ctx, replicas, m.syncTest()) }
 
@@ -58,7 +54,7 @@ func (m *Mirror) syncTest() func(first int) bool {
 	return func(first int) bool {
 		if end.Lineage != m.Lineage {
 			furthest := position{Lineage: m.Lineage}
-			if mostVoters(m.log.State(log.Directory), func(node string) bool {
+			if m.log.State(log.Directory).IsSavedOn(func(node string) bool {
 				r := m.reports[node]
 				if r == nil || r.Number < first || r.Span.Lineage != m.Lineage {
 					return false
@@ -89,7 +85,7 @@ func (m *Mirror) SyncRevocations(ctx context.Context) error {
 // heardSector counts only replicas that have caught up with their sector's log, since the others' disks may be old.
 func (m *Mirror) heardSector(first int) bool {
 	return slices.ContainsFunc(m.Sectors(), func(s log.State) bool {
-		return mostVoters(s, func(node string) bool {
+		return s.IsSavedOn(func(node string) bool {
 			_, current := s.Lag[node]
 			return current && m.compared[node] >= first
 		})

@@ -24,7 +24,7 @@ func (m *Mirror) Write(ctx context.Context, record directory.Record) (directory.
 	err = m.askUntil(ctx, replicas, func(int) bool {
 		shows := func(node string) bool { return m.reports[node] != nil && m.reports[node].Span.reaches(written) }
 		after = m.machine.State
-		return m.applied.reaches(written) && m.whole && mostVoters(m.log.State(log.Directory), shows)
+		return m.applied.reaches(written) && m.whole && m.log.State(log.Directory).IsSavedOn(shows)
 	})
 	if err == nil {
 		_ = m.save() // for a backup that is taken at once. If it fails, keepSaved says so

@@ -15,30 +15,33 @@ func (r *Roster) centresOf(nodes []string) (centres []string) {
 	return centres
 }
 
-// spannedBy reports whether each of the log's centres has one of some nodes.
-func (r *Roster) spannedBy(nodes []string) bool {
-	return r.Centres == nil || len(r.centresOf(nodes)) >= len(r.centresOf(r.Nodes()))
+// SpannedBy reports whether each of the log's centres has one of some nodes. That is so of any roster without Centres, and of nil.
+func (r *Roster) SpannedBy(nodes []string) bool {
+	return r == nil || r.Centres == nil || len(r.centresOf(nodes)) >= len(r.centresOf(r.Nodes()))
 }
 
-// isLopsided reports whether Raft could commit within one centre. With as many voters in each, every majority spans both.
+// isLopsided reports whether Raft could commit without one of the two centres. With as many voters in each, every majority spans both.
 func (r *Roster) isLopsided() bool {
-	if r.Centres == nil {
-		return false
-	}
-	balance := 0
-	for _, m := range r.Members {
-		if !m.Learner {
-			balance += 2*count(r.Centres[m.Node] == r.Centres[r.Members[0].Node]) - 1
+	for _, centre := range r.Centres {
+		balance := 0
+		for _, m := range r.Members {
+			if !m.Learner {
+				balance += 2*count(r.Centres[m.Node] != centre) - 1
+			}
+		}
+		if balance > 0 {
+			return true
 		}
 	}
-	return balance != 0
+	return false
 }
+
+// isElsewhere reports whether a node is in neither of two centres, as one is that the log is moving to. It has no part in a takeover.
+func (r *Roster) isElsewhere(node string) bool { return r.Centres != nil && r.Centres[node] == "" }
 
 // hearsBothCentres is true of any log that has no Centres.
 func (g *Group) hearsBothCentres() bool {
-	return g.obeyed.Centres == nil || g.obeyed.spannedBy(slices.DeleteFunc(g.obeyed.Nodes(), func(node string) bool {
-		return node != g.config.Node && !g.present(node)
-	}))
+	return g.obeyed.Centres == nil || g.obeyed.SpannedBy(slices.DeleteFunc(g.obeyed.Nodes(), func(node string) bool { return !g.hears(node) }))
 }
 
 // spans reports whether both centres have an entry. As in Raft's own rule, only an entry of the leader's term counts:
@@ -53,16 +56,16 @@ func (g *Group) spans(index uint64) bool {
 			holders = append(holders, m.Node)
 		}
 	}
-	return g.obeyed.spannedBy(holders) && g.state.TermAt(index) == g.state.Term
+	return g.obeyed.SpannedBy(holders) && g.state.TermAt(index) == g.state.Term
 }
 
 // IsTakeover reports whether an admit among these nodes would leave the log in one of its two centres.
-func (r *Roster) IsTakeover(present []string) bool { return len(present) > 0 && !r.spannedBy(present) }
+func (r *Roster) IsTakeover(present []string) bool { return len(present) > 0 && !r.SpannedBy(present) }
 
 // isWholeCentre reports whether some nodes are all that the log has in one of its two centres. The rest can then save nothing.
 func (r *Roster) isWholeCentre(nodes []string) bool {
 	others := slices.DeleteFunc(r.Nodes(), func(node string) bool { return slices.Contains(nodes, node) })
-	return r.IsTakeover(nodes) && !r.spannedBy(others)
+	return r.IsTakeover(nodes) && !r.SpannedBy(others)
 }
 
 // KeepsAll reports whether the nodes that sent these beats can take over with every saved record, unless their disks have gone back in time.
@@ -70,6 +73,9 @@ func (r *Roster) KeepsAll(beats map[string]Beat) bool {
 	var present []string
 	caughtUp := false // with what was saved before this roster
 	for node, b := range beats {
+		if r.isElsewhere(node) {
+			continue
+		}
 		if m := r.on(node); m.ID != 0 && m.ID != b.ID {
 			return false
 		}

@@ -40,7 +40,7 @@ func (g *Group) stand() {
 			g.open() // the members that could tell it of that commit may be gone
 		}
 		g.timer = g.soon()
-		if g.state.Last.Index > 0 {
+		if g.state.Last.Index > 0 && !g.rests() {
 			g.preVotes++
 			_ = g.raft.Campaign() // Raft lets only voters
 		}
@@ -95,7 +95,7 @@ func (g *Group) noteVote(vote uint64) {
 func (g *Group) changeRole(soft *raft.SoftState) {
 	switch leads := soft.RaftState == raft.StateLeader; {
 	case leads && g.leading == nil:
-		g.leading, g.preVotes, g.votes = &leadership{changedAt: g.state.Last.Index + 1}, 0, 0
+		g.leading, g.preVotes, g.votes = &leadership{changedAt: g.state.Last.Index + 1, yield: yield{savedAt: g.now, goalAt: g.now}}, 0, 0
 	case !leads && g.leading != nil:
 		g.resign()
 		if soft.Lead == raft.None {

@@ -28,8 +28,12 @@ func (w *world) play(script string) {
 		case "apart":
 			a, b := w.node(names), w.node(names[1:])
 			w.cut[[2]*node{a, b}], w.cut[[2]*node{b, a}] = true, true
+		case "narrow":
+			a, b := w.node(names), w.node(names[1:])
+			w.narrow[[2]*node{a, b}], w.narrow[[2]*node{b, a}] = true, true
 		case "heal":
 			clear(w.cut)
+			clear(w.narrow)
 		case "want":
 			w.wanted = strings.Split(names, "")
 		case "storm":
@@ -84,6 +88,12 @@ func (w *world) strike(verb string, n *node) {
 		return
 	case "cut", "deaf", "unheard", "link":
 		w.cutLinks(verb, n)
+	case "clog": // as by a wrong MTU
+		for _, other := range w.nodes {
+			if other != n {
+				w.play("narrow:" + n.name + other.name)
+			}
+		}
 	case "freeze":
 		n.frozen = true
 	case "full":
@@ -168,7 +178,7 @@ func (w *world) mayLose(victim *node) bool {
 		n.bad = n.bad && !n.recovered()
 		bad += count(n.bad || n == victim)
 	}
-	return bad <= w.replicas/2
+	return 2*bad < w.replicas
 }
 
 func (n *node) recovered() bool {

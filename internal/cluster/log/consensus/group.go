@@ -64,6 +64,7 @@ type Group struct {
 	hearing
 	doubt
 	election
+	barrenness
 	// settled is the commit index of one to two settleTicks ago, and settling the next.
 	settled, settling uint64
 }
@@ -85,6 +86,9 @@ func New(config Config, saved State, recent []Logged) *Group {
 func (g *Group) Tick(patience int) {
 	g.now++
 	g.patience = patience
+	if len(g.pending) == 0 {
+		g.syncedAt = g.now
+	}
 	g.tend()
 	if g.raft == nil {
 		return

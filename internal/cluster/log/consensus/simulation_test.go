@@ -3,6 +3,7 @@ package consensus
 import (
 	"flag"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -40,6 +41,28 @@ func TestStorms(t *testing.T) {
 	}
 	workers.Wait()
 	t.Logf("%d storms, %d faults, %d bad disks, %d admissions, %d records", storms.Load(), faults.Load(), badDisks.Load(), admissions.Load(), records.Load())
+}
+
+// These storms add links that drop large packets, and logs in two centres. They move nothing, as the caller would have to name the new node's centre.
+func TestStormsInEachLayout(t *testing.T) {
+	verbs := strings.Fields("cut link link clog clog deaf unheard image on on on on on kill crash off reboot freeze full hand empty restore")
+	for _, layout := range layouts {
+		t.Run(layout, func(t *testing.T) {
+			t.Parallel()
+			for seed := *stormSeed; seed < *stormSeed+uint64(*stormFaults/1000); seed++ {
+				w := worldIn(seed, layout, 0)
+				failed := w.try(func() {
+					for range 40 {
+						w.strike(verbs[w.IntN(len(verbs))], w.named("LLFG" + strings.Join(w.wanted, ""))[w.IntN(4+w.replicas)])
+						w.play([]string{",", ",", ". . .", "heal on:* , , , , , ,"}[w.IntN(4)])
+					}
+				})
+				if failed != nil {
+					t.Fatalf("with seed %d, %s: %s", seed, failed.harm, failed.what)
+				}
+			}
+		})
+	}
 }
 
 func TestALoneReplicaSurvivesAllButItsDisk(t *testing.T) {

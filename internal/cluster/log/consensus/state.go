@@ -51,7 +51,7 @@ func (g *Group) save(entries ...*pb.Entry) {
 // Written says that the oldest writes under way are synced.
 func (g *Group) Written(writes int) {
 	done := g.pending[:writes]
-	g.pending = g.pending[writes:]
+	g.pending, g.syncedAt = g.pending[writes:], g.now
 	for _, p := range done {
 		g.durable = p.state
 		g.deliver(p.held...)
