@@ -32,10 +32,9 @@ func (r *Remnant) Seams(layout *coast.Layout, id string) []Seam { return r.cut.S
 
 // SnapshotWriter returns a function that writes SnapshotBytes, once. It pins only the memories that it has yet to write.
 func (c *Cut) SnapshotWriter() func(io.Writer) error {
-	unwritten := &Cut{TimeMs: c.TimeMs, sites: c.sites, side: c.side, border: c.border, after: c.after}
+	write := c.DigestingSnapshotWriter()
 	return func(to io.Writer) error {
-		cut := unwritten
-		unwritten = nil
-		return cut.writeSnapshot(to)
+		_, err := write(to)
+		return err
 	}
 }

@@ -21,7 +21,8 @@ const patientFor = 3 * time.Second
 // checkpoint is one that is being made, or that waits for its seal.
 type checkpoint struct {
 	cutMs, timeMs int64
-	write         func(io.Writer) error // until it is made
+	run           uint64                                   // of the replica whose cut it is; 0 if it is a replay's
+	write         func(io.Writer) (digest string, _ error) // until it is made
 
 	done chan struct{} // the rest may be read once this is closed
 	file *shelf.Checkpoint
@@ -30,7 +31,8 @@ type checkpoint struct {
 
 // checkpoints are a sector's that are in no seal yet.
 type checkpoints struct {
-	due chan *checkpoint
+	due     chan *checkpoint
+	digests snapshotDigests
 
 	mutex sync.Mutex
 	made  []*checkpoint
@@ -38,14 +40,15 @@ type checkpoints struct {
 
 // beginCheckpoint makes it at once if others are waiting already, as when the replica is catching up. The last is of rules that end with its stretch.
 func (a *Archive) beginCheckpoint(cut *sector.Cut, last, mayWait bool) *checkpoint {
-	c := &checkpoint{cutMs: cut.DueMs(), timeMs: cut.TimeMs, write: cut.SnapshotWriter(), done: make(chan struct{})}
+	c := &checkpoint{cutMs: cut.DueMs(), timeMs: cut.TimeMs, write: cut.DigestingSnapshotWriter(), done: make(chan struct{})}
 	if last {
-		c.write = func(to io.Writer) error {
+		c.write = func(to io.Writer) (string, error) {
 			_, err := to.Write(cut.LastSnapshot().Bytes())
-			return err
+			return "", err
 		}
 	}
 	if mayWait {
+		c.run = a.run.Load()
 		select {
 		case a.checkpoints.due <- c:
 			return c
@@ -74,7 +77,13 @@ func (a *Archive) makeCheckpoint(c *checkpoint, paced func(io.Writer) io.Writer)
 	if c.write, c.err = nil, a.checkRoom(); c.err != nil {
 		return
 	}
-	c.file, c.err = a.shelf.NewCheckpoint(c.timeMs, func(to io.Writer) error { return write(paced(to)) })
+	c.file, c.err = a.shelf.NewCheckpoint(c.timeMs, func(to io.Writer) error {
+		digest, err := write(paced(to))
+		if err == nil && digest != "" && c.run == a.run.Load() {
+			a.checkpoints.digests.note(c.run, c.cutMs, digest)
+		}
+		return err
+	})
 	a.checkpoints.mutex.Lock()
 	defer a.checkpoints.mutex.Unlock()
 	a.checkpoints.made = append(a.checkpoints.made, c)

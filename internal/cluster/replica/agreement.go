@@ -53,7 +53,7 @@ func agreementOf(node string, statuses []Status) (best Agreement) {
 
 func compareNewest(one, other Status) (timeMs int64, same bool) {
 	for _, own := range slices.Backward(one.Digests) {
-		if i := slices.IndexFunc(other.Digests, func(d Digest) bool { return d.TimeMs == own.TimeMs }); i >= 0 {
+		if i := slices.IndexFunc(other.Digests, func(d Digest) bool { return d.TimeMs == own.TimeMs }); i >= 0 && !own.isOfSnapshot() {
 			return own.TimeMs, one.Rules == other.Rules && other.Digests[i] == own
 		}
 	}

@@ -15,7 +15,7 @@ const digestsTold, digestsKept = 8, 600
 
 var errDissent = errors.New("its pictures or alerts differ from those of a majority of the replicas")
 
-// Digest is the digest of a final, or of a revision 0 and its alerts.
+// Digest is the digest of a final, of a revision 0 and its alerts, or of a snapshot.
 type Digest struct {
 	TimeMs int64  `json:"time_ms"` // when the step was due, which tells the two apart
 	Digest string `json:"digest"`
@@ -84,10 +84,18 @@ func (w *digestWindow) count(timeMs int64) bool {
 
 // compareDigests stands the replica down if a majority agree on another step than its own.
 func (r *replica) compareDigests() {
-	others, replicas := withoutHastyVotes(r.Statuses(r.index)), len(r.placement(r.index).Replicas)
-	for _, own := range r.toldDigests(others) {
+	all, replicas := r.Statuses(r.index), len(r.placement(r.index).Replicas)
+	told := r.toldDigests(all)
+	for i := range all {
+		if all[i].Node == r.Node {
+			all[i].Digests = told
+		}
+	}
+	r.compareSnapshots(all)
+	others := withoutHastyVotes(all)
+	for _, own := range told {
 		against := opposition(own, r.rules, others)
-		if against > 0 && r.digests.count(own.TimeMs) {
+		if against > 0 && !own.isOfSnapshot() && r.digests.count(own.TimeMs) {
 			r.metrics.mismatches.WithLabelValues(r.id).Inc()
 			r.logger.Error("replicas differ about a picture or its alerts", "time_ms", own.TimeMs, "digest", own.Digest)
 		}
@@ -95,7 +103,7 @@ func (r *replica) compareDigests() {
 			r.dissent(own.TimeMs)
 			return
 		}
-		if against > 0 {
+		if against > 0 && !own.isOfSnapshot() {
 			r.noteDifference(own, others, replicas)
 		}
 	}

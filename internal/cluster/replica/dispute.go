@@ -16,7 +16,7 @@ const arbiterWithin = 10 * time.Second
 // decisionWithin is how long they wait for one that is heard. Its disk may be full, or it may have much to copy first.
 const decisionWithin = time.Minute
 
-// latentForMs is how long an error may lie in a snapshot before a digest shows it, and still be outvoted.
+// latentForMs is how long an error may lie in a snapshot before a digest shows it: that of the next snapshot does.
 const latentForMs = 15_000
 
 // isHasty reports whether a replica began with a snapshot that may have the error which others dispute, since it had not heard of that.
@@ -27,27 +27,38 @@ func isHasty(s Status, all []Status) bool {
 	})
 }
 
-// withoutHastyVotes shows such replicas as they are about to be.
+// mayEcho reports whether a replica sides with an older one against a third, so soon after it began that it may have the older one's error.
+// The third may have been silent meanwhile, and so have disputed nothing.
+func mayEcho(s Status, all []Status) bool {
+	return s.Phase != Disputed && slices.ContainsFunc(s.Digests, func(d Digest) bool {
+		isSource := func(other Status) bool { return other.BeganMs < s.BeganMs && slices.Contains(other.Digests, d) }
+		return s.BeganMs > d.TimeMs-latentForMs && opposition(d, s.Rules, all) > 0 && slices.ContainsFunc(all, isSource)
+	})
+}
+
+// withoutHastyVotes shows both kinds of replica as they are about to be.
 func withoutHastyVotes(all []Status) []Status {
+	counted := slices.Clone(all)
 	for i, s := range all {
-		if isHasty(s, all) {
-			all[i].Phase, all[i].Digests = Recovering, nil
+		if isHasty(s, all) || mayEcho(s, all) {
+			counted[i].Phase, counted[i].Digests = Recovering, nil
 		}
 	}
-	return all
+	return counted
 }
 
 // dispute is a run of steps about which the replica differs from another. It belongs to gossip.
 type dispute struct {
 	began, lasted time.Time // when the first and the newest difference were seen
 	arbiterHeard  time.Time // zero until the replica has withdrawn for it, which it does once
+	snapshots     snapshotDoubt
 }
 
 // noteDifference withdraws the replica, if its step lacks a majority that a recorder can give or deny.
 func (r *replica) noteDifference(own Digest, all []Status, replicas int) {
 	d, now := &r.dispute, time.Now()
 	if now.Sub(d.lasted) > arbiterWithin && r.status().Phase != Disputed {
-		*d = dispute{began: now}
+		d.began, d.arbiterHeard = now, time.Time{}
 	}
 	d.lasted = now
 	if !d.arbiterHeard.IsZero() || now.Sub(d.began) > arbiterWithin || r.isUpheld(own, all, replicas) || !r.hasArbiter(own, all) {
@@ -96,7 +107,7 @@ func (r *replica) hasArbiter(own Digest, all []Status) bool {
 	})
 }
 
-// toldDigests are the replica's newest, after its own of the steps that are disputed.
+// toldDigests are the replica's newest, after its own of its last snapshots, and of the steps that are disputed.
 func (r *replica) toldDigests(all []Status) (told []Digest) {
 	newest := r.digests.list()
 	for _, s := range all {
@@ -105,10 +116,13 @@ func (r *replica) toldDigests(all []Status) (told []Digest) {
 			told = append(told, own)
 		}
 	}
-	return append(told, newest...)
+	return slices.Concat(r.snapshotDigests(), told, newest)
 }
 
-// Disputed reports whether some replica of a sector waits for another to decide.
+// Disputed reports whether some replica of a sector waits for another to decide, or this node's must decide about a snapshot.
 func (s *Set) Disputed(index int) bool {
+	if r := s.local(index); r != nil && r.owesSnapshot() {
+		return true
+	}
 	return slices.ContainsFunc(s.Statuses(index), func(status Status) bool { return status.Phase == Disputed })
 }

@@ -189,6 +189,9 @@ func TestWhileTwoReplicasDifferNeitherServesAndTheRecorderOutvotesTheOddOne(t *t
 	t.Parallel()
 	for name, misread := range map[string]glitch{"vessel": ghostVessel, "zone": ghostZone} {
 		for k, atMs := range []int64{3200, 8900, 13_200, 13_200} {
+			if name == "zone" && k >= 2 {
+				continue // a snapshot shows those first: see TestAnErrorThatASnapshotShowsFirstNeverReachesAnAnswer
+			}
 			t.Run(fmt.Sprint(name, "-", atMs, "-n", k%2+1), func(t *testing.T) {
 				t.Parallel()
 				bubble.Test(t, func(t *testing.T) { miscompute(t, k%2, misread, atMs) })
