@@ -160,3 +160,26 @@ func TestAFinalThatRunsAheadOfTheLiveStepsHidesNoRevision0(t *testing.T) {
 		}
 	}
 }
+
+// P-1005. No revision replaces a revision 0 while the live steps overtake the finals, or if no scan is late.
+func TestAReplicaThatCatchesUpPinsOnlyItsNewestStep(t *testing.T) {
+	for _, overtakes := range []bool{true, false} {
+		w, picture := newWindow(), make([]byte, windowBudgetBytes/10)
+		for second := 20; second <= 40; second++ {
+			w.add([]Cut{{Version: versionOf(second, 0), OutOfOrder: overtakes}})
+			if !overtakes {
+				w.add([]Cut{{Version: versionOf(second-10, sector.FinalRevision), Binary: func() []byte { return picture }}})
+			}
+			w.shrink()
+		}
+		pinned := 0
+		for s := range w.held {
+			if s.revision() == 0 {
+				pinned++
+			}
+		}
+		if pinned != 1 || w.newestFirst(0) == nil {
+			t.Errorf("overtaking: %v. It pins %d live steps, and the newest is %v", overtakes, pinned, w.newestFirst(0))
+		}
+	}
+}
