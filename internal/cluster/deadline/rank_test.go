@@ -20,13 +20,13 @@ func shareOf(t *testing.T, rank deadline.Rank, onTimeTakes time.Duration) (share
 		tasks.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(time.Second - onTimeTakes) {
 				began := time.Now()
-				_ = q.InRank(ctx, deadline.OnTime, func() error { time.Sleep(onTimeTakes); return nil })
+				_ = q.InRank(ctx, deadline.OnTime, new(deadline.Stages), func() error { time.Sleep(onTimeTakes); return nil })
 				if time.Since(began) > onTimeTakes {
 					t.Error("a step that is on time has waited")
 				}
 			}
 		})
-		for q.InRank(ctx, rank, func() error { time.Sleep(stage); return nil }) == nil {
+		for q.InRank(ctx, rank, new(deadline.Stages), func() error { time.Sleep(stage); return nil }) == nil {
 			share += stage.Minutes()
 		}
 		tasks.Wait()

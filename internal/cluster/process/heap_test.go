@@ -58,3 +58,25 @@ func TestTheCeilingFollowsTheCoresAsFarAsTheMemoryAllows(t *testing.T) {
 		}
 	}
 }
+
+// P-1000. The heap grows as it did on the ocean, and Go's overheads are a fifth of it.
+func TestTheCollectorKeepsItsRoomUntilTheMachineHasNoMore(t *testing.T) {
+	const mib = 1 << 20
+	for _, machineMiB := range []int64{0, 6000, 64_000} {
+		p, began := pacer{ceilingBytes: 3600 * mib, machineBytes: machineMiB * mib}, time.Now()
+		for second := range int64(80) {
+			liveMiB := 40 * (second + 1)
+			limitMiB := p.limit(began.Add(time.Duration(second)*time.Second), liveMiB*mib, liveMiB*mib/5) / mib
+			isCramped, isFull := limitMiB-liveMiB-liveMiB/5 < liveMiB*45/100, limitMiB == machineMiB*85/100
+			if isCramped && !isFull || machineMiB != 0 && limitMiB > machineMiB*85/100 {
+				t.Fatalf("on a machine of %d MiB, with %d alive, the limit is %d", machineMiB, liveMiB, limitMiB)
+			}
+		}
+	}
+}
+
+func TestGoReportsItsOverheads(t *testing.T) {
+	if got := overheadBytes(); got <= 0 {
+		t.Errorf("they are %d bytes", got)
+	}
+}

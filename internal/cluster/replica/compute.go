@@ -247,7 +247,7 @@ func (r *replica) keep(ctx context.Context, s step) error {
 
 // inTurn runs one stage of a cut's step. A final that has been overtaken is late already, and has only its rank.
 func (r *replica) inTurn(ctx context.Context, cut *sector.Cut, run turnTaker, within time.Duration, work func()) error {
-	return r.Queue.InRank(ctx, r.rankOf(cut), func() error {
+	return r.Queue.InRank(ctx, r.rankOf(cut), &r.stages, func() error {
 		if isOvertaken(cut) {
 			r.Queue.WithoutDeadline(work)
 			return nil
