@@ -60,7 +60,7 @@ func shareLate(t *testing.T, port string, bytesPerS int) float64 {
 			TLS: &tls.Config{Certificates: certified.TLS.Certificates, InsecureSkipVerify: true},
 			gauge: func(conn net.Conn) gauge {
 				raw, _ := conn.(*net.TCPConn).SyscallConn()
-				return gaugeOf(raw)
+				return gaugeOf(raw, false)
 			},
 		})
 		t.Cleanup(node.Close)
