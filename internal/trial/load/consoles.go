@@ -19,6 +19,7 @@ type console struct {
 	view
 	run      *run
 	number   int
+	isServed bool             // it has had a picture since its last failure
 	regions  int              // that its view touches
 	versions map[string]int64 // by region: the last received
 	newestMs map[string]int64 // by region: the newest second received
@@ -40,11 +41,11 @@ func newConsole(r *run, v view) *console {
 func (r *run) startConsoles(ctx context.Context, vessels []truth.Vessel) error {
 	described, shares := r.simulator.Coast(), r.simulator.Shares
 	for i := r.simulator.Share; i < r.Consoles.total(); i += shares {
-		connection, err := r.connectConsole(i)
+		c := newConsole(r, r.Consoles.view(i, described, r.simulator.Strait(), vessels))
+		connection, err := r.connectReader(i, func() { c.fail(nowMs()) })
 		if err != nil {
 			return err
 		}
-		c := newConsole(r, r.Consoles.view(i, described, r.simulator.Strait(), vessels))
 		c.number, r.consoles = i, append(r.consoles, c)
 		if c.revisions {
 			r.late.view, r.late.consoles = c.box, append(r.late.consoles, i)
@@ -80,8 +81,19 @@ func (c *console) watch(ctx context.Context, connection *client.Client) error {
 	})
 }
 
+// fail counts one change of node for a stream that breaks, however many attempts it then takes to open another.
+func (c *console) fail(atMs int64) {
+	c.run.record(func(result *Result) {
+		if c.isServed && c.run.measured(atMs) {
+			result.Reconnects++
+		}
+		c.isServed = false
+	})
+}
+
 func (c *console) receive(h compact.Header, bytes int, atMs int64) {
 	c.run.record(func(result *Result) {
+		c.isServed = true
 		if c.run.measured(atMs) {
 			result.ConsoleBytes += int64(bytes)
 		}

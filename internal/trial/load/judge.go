@@ -27,7 +27,7 @@ func (r *run) startJudge(ctx context.Context) error {
 	if !r.Score {
 		return nil
 	}
-	connection, err := r.connectConsole(0)
+	connection, err := r.connectReader(0, nil)
 	if err != nil {
 		return err
 	}

@@ -218,9 +218,13 @@ func (r *run) record(change func(*Result)) {
 	change(&r.result)
 }
 
-func (r *run) connectConsole(first int) (*client.Client, error) {
-	config := r.config(r.Cluster.ConsoleToken, first, &r.result.Reconnects)
+// connectReader returns a client with the consoles' token. It tells failed, which may be nil, of each attempt that fails.
+func (r *run) connectReader(first int, failed func()) (*client.Client, error) {
+	config := r.config(r.Cluster.ConsoleToken, first, new(int))
 	config.JSON = r.JSONFinals
+	if note := config.OnFailure; failed != nil {
+		config.OnFailure = func(err error) { note(err); failed() }
+	}
 	return client.New(config)
 }
 
