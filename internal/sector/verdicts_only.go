@@ -10,15 +10,27 @@ import (
 // A verdict depends on the ledger, the limits and the sites, and on no step. So a sector can let go of all that the steps read.
 
 // StopCutting leaves the sector able only to judge scans and acts, which it does as before. There is no way back but from a snapshot.
-// It refuses while a division is agreed, and the caller must give the sector up when one is: its time depends on the mail.
+// It still divides at the same record, and its Heir judges too. It refuses until it has replayed what came before its snapshot.
 func (s *Sector) StopCutting() bool {
-	if _, agreed := s.NextDivision(); agreed || s.nextCutMs == 0 || s.now.ClockMs < s.resumedMs {
+	if !s.hasBegun() {
 		return false
 	}
 	s.verdictsOnly = true
 	s.dropSteps()
 	return true
 }
+
+// VerdictsOnly returns a copy that has stopped cutting, for another goroutine, or nil if StopCutting would refuse.
+func (s *Sector) VerdictsOnly() *Sector {
+	if !s.hasBegun() {
+		return nil
+	}
+	twin := s.Clone()
+	twin.StopCutting()
+	return twin
+}
+
+func (s *Sector) hasBegun() bool { return s.nextCutMs != 0 && s.now.ClockMs >= s.resumedMs }
 
 // passCuts is cutDue for a sector that makes none.
 func (s *Sector) passCuts() {
@@ -32,11 +44,12 @@ func (s *Sector) dropSteps() {
 	s.batches, s.departures, s.directory, s.packed = nil, nil, tracking.ParticularsPool{}, packedMemory{}
 	s.final = finalStep{timeMs: s.final.timeMs, memory: remembered(nil), sound: remembered(nil), border: reviewedAs(border.Register{})}
 	s.live, s.overtaking, s.silence = liveStep{memory: remembered(nil)}, overtaking{}, nil
-	s.watch, s.post = newWatch(orders{}, new(alerts.Memory)), post{brought: new(ledger), whereabouts: whereabouts{}}
+	kept := inbox{Neighbours: s.post.Neighbours, Tries: s.post.Tries} // the time of a division depends on these
+	s.watch, s.post = newWatch(orders{}, new(alerts.Memory)), post{brought: new(ledger), whereabouts: whereabouts{}, inbox: kept}
 	s.veterans, s.fixes = func() Veterans { return Veterans{} }, remote.Timeline{}
 }
 
-// skim is receive for such a sector. It takes only what the mail says of the guests.
+// skim is receive for such a sector. It takes only what the mail says of the guests, and how far it is complete.
 func (s *Sector) skim(mail *Mail) {
 	for _, letter := range mail.Letters {
 		if len(letter.Scan.Calls) == 0 && len(letter.Scan.Tracks) > 0 && !letter.isOfFixes() && s.isOpen(letter.Scan.TimeMs) {
@@ -45,6 +58,12 @@ func (s *Sector) skim(mail *Mail) {
 	}
 	for _, word := range mail.Standings {
 		s.hearStandings(word)
+	}
+	if mail.Watermark != nil {
+		s.readWatermark(mail.Watermark)
+	}
+	for _, timeout := range mail.Timeouts {
+		s.readTimeout(timeout)
 	}
 }
 

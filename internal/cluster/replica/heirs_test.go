@@ -25,11 +25,11 @@ func TestALogDoesNotPassADivisionThatItLacksWhileTheNewHalfHasHistory(t *testing
 	set := &Set{Config: Config{Atlas: forked{undivided{layout}, sector.Fork{Division: d, FirstSequence: 100}}}}
 	f := newFollower(&replica{Set: set, id: "s1"}, sector.New(layout, 0), 1)
 	f.state.Apply(20_000, sector.Record{})
-	if err := f.checkNotOutlived(90_000); err != nil {
+	if err := f.checkNotOutlived(f.state, 90_000); err != nil {
 		t.Errorf("nobody has the new half's history, and yet: %v", err)
 	}
 	set.heirs.note(heirNews{Node: "n4", Storing: []coast.Division{d}})
-	if before, after := f.checkNotOutlived(59_000), f.checkNotOutlived(90_000); before != nil || !errors.Is(after, errOutlived) {
+	if before, after := f.checkNotOutlived(f.state, 59_000), f.checkNotOutlived(f.state, 90_000); before != nil || !errors.Is(after, errOutlived) {
 		t.Errorf("a record before the division gets %v, and one after it %v", before, after)
 	}
 }
