@@ -187,7 +187,7 @@ func TestNodesThatAreShortOfCoresComputeEachSectorOnceAndStayOnTime(t *testing.T
 		from := time.Now()
 		setStepCost(a.Cluster, 70*time.Millisecond)
 		time.Sleep(50 * time.Second)
-		for time.Since(from) < 4*time.Minute { // which is longer than the finals can be put off
+		for time.Since(from) < 8*time.Minute { // in which finals that were put off would fill their queue
 			a.awaitOnTime(0)
 		}
 		if status, _ := a.Request(0, http.MethodGet, "/readyz", "", nil); status == http.StatusOK {
