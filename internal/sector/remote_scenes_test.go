@@ -50,7 +50,8 @@ func offingCoast(bordered bool) *coast.Layout {
 	c := coast.Coast{Bounds: coast.Bounds{West: -3, South: 49, East: 1, North: 51}, SitesPerRegion: 1, Sites: []coast.Site{
 		{ID: "west", Kind: coast.AIS, Lat: originLat, Lon: originLon - 0.3, RangeM: 120_000},
 		{ID: "east", Kind: coast.AIS, Lat: originLat, Lon: originLon + 0.3, RangeM: 120_000},
-		{ID: "orbit", Kind: coast.Remote}, {ID: "rival", Kind: coast.Remote},
+		{ID: "orbit", Kind: coast.Remote},
+		{ID: "rival", Kind: coast.Remote},
 	}}
 	if bordered {
 		c.Borders = []coast.Border{{Lat: originLat, Lon: originLon, Runs: coast.NorthSouth}}
@@ -67,7 +68,7 @@ func (p *pair) homeOf(site string) int {
 func (o offing) play(t *testing.T, bordered bool, untilS int) *pair {
 	p, halves := newPair(offingCoast(bordered), promptly), newPair(offingCoast(true), promptly)
 	if bordered {
-		p.outages = o.outages
+		p.outages, p.stalls = o.outages, o.outages // its mail stays with the sender, which gives it up
 	}
 	post := func(entry logEntry) {
 		if site := entry.record.Scan.Site; !isStalled(o.outages, halves.homeOf(site), entry.stampMs) {
