@@ -146,3 +146,21 @@ func TestAManualTrackThatDriftsOverABorderIsNotLost(t *testing.T) {
 		t.Errorf("the lost are %s, its note is %q, and the calls are %s", asJSON(c.lostInTheEnd()), note, asJSON(c.openCalls()))
 	}
 }
+
+// P-1104.
+func TestAManualTracksNoteGoesToAHostBeyondABorder(t *testing.T) {
+	for _, eastM := range []float64{400, 9000} {
+		c, b := newChannel(true), &boat{eastM: eastM, ve: 1, label: "boat", sites: channelRadars}
+		c.boats = []*boat{b}
+		c.runUntil(20)
+		id := c.enter(-200, 0, api.ManualTrack{})
+		c.runUntil(24)
+		c.act(api.Act{ID: "note", Kind: api.PutNote, Operation: api.Operation{Text: "three aboard", Tracks: []api.Sighting{{ID: id}}}})
+		c.runUntil(30)
+		c.mergeManual(id, c.sightings(b)[0])
+		c.runUntil(65)
+		if found, note := c.identify(id); found.ID != c.sightings(b)[0].ID || note != "three aboard" {
+			t.Errorf("%.0f m beyond, its id leads to %+v, whose note is %q", eastM, found, note)
+		}
+	}
+}

@@ -1,7 +1,9 @@
 package site
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -232,17 +234,25 @@ func TestAnOperatorsDistressReachesTheNeighbourAsACallAndNoTrack(t *testing.T) {
 
 // E-1010. Two coasts must also let a call end, though each returns the other's tracks.
 func TestAShipThatHasLeftTheNeighboursCoverCallsItUntilSheRefloats(t *testing.T) {
-	for name, theyHearUntilS := range map[string]int64{"she has left its cover": 10, "both hear her": 1000} {
+	for name, theyHearUntilS := range map[string]int64{"she has left its cover": 0, "both hear her": 1000} {
 		ours, theirs := newWatchkeeper(readAIS()), newWatchkeeper(readAIS())
 		const endS, heldS = 450, 190 // a receiver's last word of a ship at rest stands for three minutes
 		for second := range int64(endS) {
-			nowMs, status := placesBeganMs+1000*second, uint8(1)
+			nowMs, status := placesBeganMs+1000*second, uint8(0)
 			if 60 <= second && second < 150 {
 				status = 6
 			}
+			ship := placeAt(4*float64(second), 0, 4, 0)
+			if second < 10 && theyHearUntilS == 0 {
+				heard := api.Report{Label: "1", State: ship, Existence: 0.99, MMSI: 235_000_001, Status: api.Some(status)}
+				ours.feed(t, api.Arrival{ReceivedMs: nowMs + 10, Scan: api.Scan{Site: "neighbour", TimeMs: nowMs - 1, Tracks: []api.Report{heard}}})
+			}
+			if 60 <= second { // she stops as she strikes
+				ship = placeAt(240, 0, 0, 0)
+			}
 			for _, w := range []*watchkeeper{ours, theirs} {
 				if w == ours || second < theyHearUntilS {
-					w.own.hearLive(broadcastOf(235_000_001, placeAt(0, 0, 0, 0), status, nowMs, nowMs), nowMs, true)
+					w.own.hearLive(broadcastOf(235_000_001, ship, status, nowMs, nowMs), nowMs, true)
 				}
 				w.feed(t, api.Arrival{ReceivedMs: nowMs + 20, Scan: scanOf(w.own, "own", nowMs)})
 			}
@@ -257,5 +267,15 @@ func TestAShipThatHasLeftTheNeighboursCoverCallsItUntilSheRefloats(t *testing.T)
 				}
 			}
 		}
+	}
+}
+
+// G-1006.
+func TestARecordingWithNoTimesIsRefusedBeforeItsCallsAreSent(t *testing.T) {
+	recording := slices.Concat(broadcastOf(235_000_001, placeAt(0, 0, 0, 0), 5, placesBeganMs, 0), broadcastOf(970_010_001, placeAt(0, 0, 0, 0), 14, placesBeganMs, 0))
+	p := &player{agent: agentOf(readAIS()), startMs: placesBeganMs}
+	p.scan = func(timeMs int64, _ bool) { t.Errorf("it sends %+v", p.distress.take(timeMs)) }
+	if p.run(t.Context(), io.NopCloser(bytes.NewReader(recording))) == nil {
+		t.Error("it ends well")
 	}
 }

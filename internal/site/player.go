@@ -40,6 +40,7 @@ type timedFrame struct {
 // interlude counts the frames that gave no fix, and so have no time.
 type interlude struct {
 	beats, refusals int
+	missed          bool       // one of those told of a target
 	calls           []api.Call // in those, and in the frame that ends it
 }
 
@@ -61,13 +62,13 @@ func (p *player) run(ctx context.Context, recording io.ReadCloser) error {
 	for len(p.waiting) > 0 {
 		p.playNext(ctx)
 	}
-	called := len(p.untimed.calls) > 0
+	// Calls alone may be played. Among positions with no times they are as old as those, and would be raised as new.
+	if p.clockMs == 0 && (len(p.untimed.calls) == 0 || p.untimed.missed) {
+		return cmp.Or(err, errors.New("the recording holds no position with a time: check --format, and see the warnings above"))
+	}
 	p.playCalls(ctx, p.untimed, p.clockMs+longestLoneGapMs)
 	for ; p.hasNews() && ctx.Err() == nil; p.nextMs += 1000 {
 		p.scan(p.nextMs, p.clockMs != 0)
-	}
-	if err == nil && p.clockMs == 0 && !called {
-		return errors.New("the recording holds no position with a time: check --format, and see the warnings above")
 	}
 	return err
 }
@@ -84,6 +85,7 @@ func (p *player) take(frame []byte, arrivedMs int64) {
 		p.untimed.beats++
 	case shown.isRefusal():
 		p.untimed.refusals++
+		p.untimed.missed = p.untimed.missed || shown == missed
 	}
 }
 

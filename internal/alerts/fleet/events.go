@@ -7,6 +7,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/alerts/plane"
 	"coastpic/internal/identity"
+	"coastpic/internal/marks"
 )
 
 // The tracker says what has become of ids. The watch enters that in its register, and moves what it remembers of each vessel to match.
@@ -91,6 +92,8 @@ func (f *Fleet) joinMissing(missing []*Lost, born []int, second Second) []*Lost 
 		case !found || shown && host == h.place:
 		case shown && f.TimeMs-f.Vessels[h.place].BornMs <= oldestMs:
 			f.part(e.ID, host, h.place)
+		case present == e.ID && marks.IsManual(e.ID): // it lay in another sector, and its note must find its host
+			f.rename(identity.Joined, e.ID, h.place)
 		case present == e.ID && second.Inherited != nil && second.Inherited(e.ID): // a handover has no record of most vessels
 			f.rename(identity.Renamed, e.ID, h.place)
 		}
