@@ -2,19 +2,17 @@ package sector
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 
 	"coastpic/api"
-	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
 	"coastpic/internal/remote"
-	"coastpic/internal/sector/border"
 	"coastpic/internal/tracking"
 )
 
 // Late fixes go round the tracker, to package remote. A vessel's next may lie in any sector, so every sector is mailed them all, and
 // shows the vessels that are drawn in its own waters. So nothing is handed over at a border, or in a division.
+// Those whose mail it has missed are sent again: see missed_fixes.go.
 
 // hasFixes reports whether any of a site's reports is a late fix, as all of a remote site's are.
 func hasFixes(kind coast.Kind, scan *api.Scan) bool {
@@ -57,34 +55,25 @@ func (s *Sector) takeFixes(site coast.Site, scan *api.Scan, judgements []Judgeme
 	if len(fixes.Tracks) == 0 {
 		return rest, ofRest
 	}
-	for calls := range slices.Chunk(callsAmong(fixes), api.MaxCalls) {
+	for calls := range slices.Chunk(s.callsAmong(fixes), api.MaxCalls) {
 		s.takeHeardCalls(&api.Scan{Site: site.ID, TimeMs: scan.TimeMs, Calls: calls})
 	}
-	if s.enterFixes(fixes); len(s.layout.Sectors) > 1 {
+	if s.enterFixes(fixes, true); len(s.layout.Sectors) > 1 {
 		s.post.letters = append(s.post.letters, Letter{Number: s.now.number(), Site: site, Scan: fixes})
 	}
 	return rest, ofRest
-}
-
-// callsAmong returns a call for each fix that asks for help. Unlike a report, a call can say how old its position is.
-func callsAmong(fixes *api.Scan) (calls []api.Call) {
-	for i := range fixes.Tracks {
-		if fix := &fixes.Tracks[i]; alerts.IsCall(fix) {
-			calls = append(calls, alerts.CallOfFix(fix, fixes.TimeMs))
-		}
-	}
-	return calls
 }
 
 // isOfFixes tells a letter that takeFixes has written.
 func (l Letter) isOfFixes() bool { return len(l.Scan.Tracks) > 0 && l.Scan.Tracks[0].FixMs != 0 }
 
 // enterFixes takes mail however late it is, since the vessel's next fix may be hours away. A final that still waits learns of it too.
-func (s *Sector) enterFixes(fixes *api.Scan) {
+func (s *Sector) enterFixes(fixes *api.Scan, own bool) {
 	if fixes.TimeMs <= s.final.timeMs && s.now.ClockMs < s.resumedMs { // the snapshot has them
 		return
 	}
 	scan := remote.ScanOf(fixes, s.now.ClockMs)
+	scan.Own = own
 	s.fixes = s.fixes.With(scan)
 	for _, input := range s.post.waiting {
 		if scan.SecondMs <= input.TimeMs {
@@ -112,55 +101,20 @@ func (s *Sector) mayHaveFixes(timeMs int64) bool {
 	return s.fixes.At(timeMs) != nil || len(s.layout.Sectors) > 1
 }
 
-// knownIDs gives a step's new tracks the ids that their vessels have while they are remote, so that they keep them into cover and out of it.
+// knownIDs gives a step's new tracks the ids that their vessels have while they are remote, so that they keep them into cover.
 // Only one sector may make an id. So among several, it is the one that shows the remote vessel, and not at a border or for an id with a title.
 func (s *Sector) knownIDs(second *tracking.Second, fixes *remote.Lazy, titles func() reviewed) {
 	timeMs, side, alone := second.TimeMs, s.side, len(s.layout.Sectors) == 1
-	expected := alone && slices.ContainsFunc(second.Sites, func(site coast.Site) bool { return site.Kind == coast.Remote })
-	if !expected && !s.mayHaveFixes(timeMs) {
+	if !s.mayHaveFixes(timeMs) {
 		return
 	}
 	view := s.remoteView(timeMs)
-	second.Known = func(mmsi uint32, lat, lon float64, nameless bool) string {
+	second.Known = func(mmsi uint32, lat, lon float64) string {
 		live := &api.Track{MMSI: mmsi, State: api.State{Lat: lat, Lon: lon}}
-		id, unheardOf := fixes.Get().IDFor(live, timeMs, view)
-		if unheardOf && (!expected || !nameless) {
-			return ""
-		}
+		id := fixes.Get().IDFor(live, timeMs, view, titles().LiveFixes)
 		if _, titled := titles().Titles[id]; !alone && (titled || !side.Holds(lat, lon) || side.Shares(&live.State)) {
 			return ""
 		}
 		return id
-	}
-}
-
-// followShipsAbroad has the newest final keep its neighbours' lists of ships, while there are remote vessels that those may be.
-func (s *Sector) followShipsAbroad(before func() reviewed, input *finalInput) {
-	if len(s.layout.Sectors) == 1 {
-		return
-	}
-	titles := s.final.border
-	s.final.border = orElse(func() reviewed {
-		next := titles()
-		if next.Abroad = nil; !input.fixes.Get().IsEmpty() {
-			next.Abroad = before().Abroad.After(input.TimeMs, input.notices)
-		}
-		return next
-	}, titles)
-}
-
-// mmsisAbroad yields those that other sectors have live. A vessel that has just been given away is in no list yet, but its id may tell.
-func mmsisAbroad(register border.Register, side *border.Side, timeMs int64) iter.Seq[uint32] {
-	return func(yield func(uint32) bool) {
-		for mmsi := range register.Abroad.MMSIs {
-			if !yield(mmsi) {
-				return
-			}
-		}
-		for id := range register.LatelyAbroad(side, timeMs) {
-			if !yield(remote.MMSIOf(id)) {
-				return
-			}
-		}
 	}
 }
