@@ -7,6 +7,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
+	"coastpic/internal/coast"
 	"coastpic/internal/marks"
 	"coastpic/internal/tracking/geo"
 )
@@ -119,6 +120,39 @@ func TestAManualDistressStandsWhateverItsHostIs(t *testing.T) {
 	b.unseen, b.label = false, "again"
 	c.runUntil(360)
 	want(420, c.sightings(b)[0].ID)
+}
+
+// A-1001, with E-1009: a ship that satellites have had is still shown after she sinks, as remote.
+func TestAManualDistressStandsWhileItsHostIsRemote(t *testing.T) {
+	for _, bordered := range []bool{false, true} {
+		c, b := newChannel(bordered), &boat{eastM: -9000, ve: 1, mmsi: 235_000_001, label: "casualty", sites: channelSites}
+		waters := c.layout.Coast
+		waters.Sites = append(slices.Clip(waters.Sites), coast.Site{ID: "orbit", Kind: coast.Remote})
+		c.pair, c.boats = newPair(coast.NewLayout(waters), promptly), []*boat{b}
+		c.runUntil(20)
+		for index := range c.sectors { // one of them is its home
+			c.apply(index, milliseconds(20), sent("orbit", 20, fixAt(b.mmsi, b.eastM-900, 1, -900)).record)
+		}
+		id := c.enter(b.eastM, 0, api.ManualTrack{Distress: true})
+		c.runUntil(25)
+		c.mergeManual(id, c.sightings(b)[0])
+		c.runUntil(100)
+		b.unseen = true
+		c.runUntil(400)
+		var remote []api.Track
+		for _, cut := range c.newestWatched() {
+			for _, tile := range cut.Tiles {
+				picture, _ := tile.Picture()
+				remote = append(remote, picture.Tracks[len(tile.Tracks()):]...)
+			}
+		}
+		if len(remote) != 1 || remote[0].MMSI != b.mmsi {
+			t.Fatalf("the remote tracks are %s", asJSON(remote))
+		}
+		if all, shown := c.listed(api.AlertDistress), c.inDistress(); len(all) != 1 || all[0].EndedMs != 0 || len(shown) != 1 || shown[0].ID != id {
+			t.Errorf("the calls are %s, and in distress are %s", asJSON(all), asJSON(shown))
+		}
+	}
 }
 
 // A-1009.

@@ -145,14 +145,14 @@ func TestAPagerIsToldInWordsThatAnAcknowledgementWasUndone(t *testing.T) {
 		p.follow(t, w, Config{})
 		for _, step := range []struct {
 			act     string
-			lasting time.Duration
+			seconds int
 		}{{"", 5}, {"first", 5}, {"", 1}, {"first", 5}, {"", 5}, {"second", 5}} { // one list lags
 			w.mu.Lock()
 			if w.alerts[0].Acknowledged = nil; step.act != "" {
 				w.alerts[0].Acknowledged = &api.Signature{Act: step.act}
 			}
 			w.mu.Unlock()
-			time.Sleep(step.lasting * time.Second)
+			time.Sleep(time.Duration(step.seconds) * time.Second)
 		}
 		_, taken, _ := p.read()
 		var told []string

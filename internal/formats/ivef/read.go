@@ -255,7 +255,7 @@ func describe(f *fix.Fix, t *trackData, who identity) {
 	for _, status := range t.NavStatus {
 		// Many senders say "undefined" of every echo, and a track with a status counts as broadcasting.
 		known := status.Value < undefined || status.Value == undefined && api.IsBeacon(f.MMSI)
-		if known && !(f.Status.Given && api.AsksForHelp(f.MMSI, f.Status)) {
+		if known && (!f.Status.Given || !api.AsksForHelp(f.MMSI, f.Status)) {
 			f.Status = api.Some(asAIS(status.Value))
 		}
 	}
