@@ -56,6 +56,7 @@ func TestOnlyAnOperatorEndsAManualDistress(t *testing.T) {
 		"a ship":                {boat: boat{eastM: -9000, ve: 6, mmsi: 235_000_001}},
 		"entered far from it":   {boat: boat{eastM: -9000, ve: 2}, manualM: 4000},
 		"beside a border":       {boat: boat{eastM: -700, ve: 1}, bordered: true},
+		"dark, across a border": {boat: boat{eastM: -1200, ve: 20}, bordered: true},
 		"that crosses a border": {boat: boat{eastM: -1200, ve: 20, mmsi: 235_000_001}, bordered: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -64,6 +65,8 @@ func TestOnlyAnOperatorEndsAManualDistress(t *testing.T) {
 			c.runUntil(20)
 			id := c.enter(b.eastM, tc.manualM, api.ManualTrack{Name: "Puffin", Distress: true})
 			c.act(api.Act{ID: "class", Kind: api.PutClass, Operation: api.Operation{Identity: api.Own, Tracks: c.sightings(b)[:1]}})
+			c.runUntil(22)
+			c.act(api.Act{ID: "note", Kind: api.PutNote, Operation: api.Operation{Text: "two aboard", Tracks: []api.Sighting{{ID: id}}}})
 			c.runUntil(25)
 			c.mergeManual(id, c.sightings(b)[0])
 			c.runUntil(240)
@@ -71,7 +74,8 @@ func TestOnlyAnOperatorEndsAManualDistress(t *testing.T) {
 			if shown := c.inDistress(); len(before) != 1 || len(shown) != 1 || shown[0].ID == id {
 				t.Fatalf("after the merge the calls are %s, and in distress are %s", asJSON(before), asJSON(shown))
 			}
-			if all := c.listed(api.AlertDistress); !tc.bordered && len(all) != 1 {
+			alertsBefore := len(c.listed(api.AlertDistress))
+			if all := c.listed(api.AlertDistress); len(all) != 1 && (!tc.bordered || b.mmsi == 0) { // the next sector raises a ship's anew, with her MMSI
 				t.Fatalf("the merge raised another alert: %s", asJSON(all))
 			}
 			b.unseen = true
@@ -85,6 +89,9 @@ func TestOnlyAnOperatorEndsAManualDistress(t *testing.T) {
 			offM := (left.Lon - sank.Lon) * geo.ScaleAt(originLat).EastM
 			if left.ID != id || left.Identity != api.Own || offM < -50 || offM > 50+20*b.ve || left.Cov[0] < 160*160*b.ve*b.ve {
 				t.Errorf("%.0f m from where it sank is %s", offM, asJSON(left))
+			}
+			if _, note := c.identify(id); note != "two aboard" || len(c.listed(api.AlertDistress)) != alertsBefore {
+				t.Errorf("its note is %q, and the calls are %s", note, asJSON(c.listed(api.AlertDistress)))
 			}
 			if len(c.listed(api.AlertLost)) != 1 {
 				t.Errorf("its losses are %s", asJSON(c.listed(api.AlertLost)))

@@ -158,11 +158,11 @@ func (c copies) covers(a *api.Alert) bool {
 		!slices.ContainsFunc(c, func(one api.Alert) bool { return EndOf(&one) > a.RaisedMs && !liesWith(&one, a) }) && !isOverruled(first, a.Calls)
 }
 
-// areEnteredApart reports whether one of two alerts is of a call that an operator entered, and they are on different tracks.
+// areEnteredApart reports whether one of two alerts is of a call that an operator entered, and they have had no track in common.
 // Those are two callers however near, as a boat and its raft are.
 func areEnteredApart(a, b *api.Alert) bool {
 	manual := a.Caller.Kind == api.ManualCall || b.Caller.Kind == api.ManualCall
-	return manual && !slices.Equal(a.Tracks, b.Tracks) && !slices.Equal(a.AtLatest().Tracks, b.AtLatest().Tracks)
+	return manual && !slices.ContainsFunc(tracksOf(a), func(id string) bool { return slices.Contains(tracksOf(b), id) })
 }
 
 // takeOver ends another call's copy, if these alerts have all that it still showed. Its sector would have, had it heard what raised them.
