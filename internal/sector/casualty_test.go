@@ -7,6 +7,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
+	"coastpic/internal/coast"
 	"coastpic/internal/marks"
 	"coastpic/internal/tracking/geo"
 )
@@ -55,6 +56,7 @@ func TestOnlyAnOperatorEndsAManualDistress(t *testing.T) {
 		"a ship":                {boat: boat{eastM: -9000, ve: 6, mmsi: 235_000_001}},
 		"entered far from it":   {boat: boat{eastM: -9000, ve: 2}, manualM: 4000},
 		"beside a border":       {boat: boat{eastM: -700, ve: 1}, bordered: true},
+		"dark, across a border": {boat: boat{eastM: -1200, ve: 20}, bordered: true},
 		"that crosses a border": {boat: boat{eastM: -1200, ve: 20, mmsi: 235_000_001}, bordered: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -63,6 +65,8 @@ func TestOnlyAnOperatorEndsAManualDistress(t *testing.T) {
 			c.runUntil(20)
 			id := c.enter(b.eastM, tc.manualM, api.ManualTrack{Name: "Puffin", Distress: true})
 			c.act(api.Act{ID: "class", Kind: api.PutClass, Operation: api.Operation{Identity: api.Own, Tracks: c.sightings(b)[:1]}})
+			c.runUntil(22)
+			c.act(api.Act{ID: "note", Kind: api.PutNote, Operation: api.Operation{Text: "two aboard", Tracks: []api.Sighting{{ID: id}}}})
 			c.runUntil(25)
 			c.mergeManual(id, c.sightings(b)[0])
 			c.runUntil(240)
@@ -70,7 +74,8 @@ func TestOnlyAnOperatorEndsAManualDistress(t *testing.T) {
 			if shown := c.inDistress(); len(before) != 1 || len(shown) != 1 || shown[0].ID == id {
 				t.Fatalf("after the merge the calls are %s, and in distress are %s", asJSON(before), asJSON(shown))
 			}
-			if all := c.listed(api.AlertDistress); !tc.bordered && len(all) != 1 {
+			alertsBefore := len(c.listed(api.AlertDistress))
+			if all := c.listed(api.AlertDistress); len(all) != 1 && (!tc.bordered || b.mmsi == 0) { // the next sector raises a ship's anew, with her MMSI
 				t.Fatalf("the merge raised another alert: %s", asJSON(all))
 			}
 			b.unseen = true
@@ -84,6 +89,9 @@ func TestOnlyAnOperatorEndsAManualDistress(t *testing.T) {
 			offM := (left.Lon - sank.Lon) * geo.ScaleAt(originLat).EastM
 			if left.ID != id || left.Identity != api.Own || offM < -50 || offM > 50+20*b.ve || left.Cov[0] < 160*160*b.ve*b.ve {
 				t.Errorf("%.0f m from where it sank is %s", offM, asJSON(left))
+			}
+			if _, note := c.identify(id); note != "two aboard" || len(c.listed(api.AlertDistress)) != alertsBefore {
+				t.Errorf("its note is %q, and the calls are %s", note, asJSON(c.listed(api.AlertDistress)))
 			}
 			if len(c.listed(api.AlertLost)) != 1 {
 				t.Errorf("its losses are %s", asJSON(c.listed(api.AlertLost)))
@@ -121,6 +129,39 @@ func TestAManualDistressStandsWhateverItsHostIs(t *testing.T) {
 	want(420, c.sightings(b)[0].ID)
 }
 
+// A-1001, with E-1009: a ship that satellites have had is still shown after she sinks, as remote.
+func TestAManualDistressStandsWhileItsHostIsRemote(t *testing.T) {
+	for _, bordered := range []bool{false, true} {
+		c, b := newChannel(bordered), &boat{eastM: -9000, ve: 1, mmsi: 235_000_001, label: "casualty", sites: channelSites}
+		waters := c.layout.Coast
+		waters.Sites = append(slices.Clip(waters.Sites), coast.Site{ID: "orbit", Kind: coast.Remote})
+		c.pair, c.boats = newPair(coast.NewLayout(waters), promptly), []*boat{b}
+		c.runUntil(20)
+		for index := range c.sectors { // one of them is its home
+			c.apply(index, milliseconds(20), sent("orbit", 20, fixAt(b.mmsi, b.eastM-900, 1, -900)).record)
+		}
+		id := c.enter(b.eastM, 0, api.ManualTrack{Distress: true})
+		c.runUntil(25)
+		c.mergeManual(id, c.sightings(b)[0])
+		c.runUntil(100)
+		b.unseen = true
+		c.runUntil(400)
+		var remote []api.Track
+		for _, cut := range c.newestWatched() {
+			for _, tile := range cut.Tiles {
+				picture, _ := tile.Picture()
+				remote = append(remote, picture.Tracks[len(tile.Tracks()):]...)
+			}
+		}
+		if len(remote) != 1 || remote[0].MMSI != b.mmsi {
+			t.Fatalf("the remote tracks are %s", asJSON(remote))
+		}
+		if all, shown := c.listed(api.AlertDistress), c.inDistress(); len(all) != 1 || all[0].EndedMs != 0 || len(shown) != 1 || shown[0].ID != id {
+			t.Errorf("the calls are %s, and in distress are %s", asJSON(all), asJSON(shown))
+		}
+	}
+}
+
 // A-1009.
 func TestAManualTrackStandsInForNoVessel(t *testing.T) {
 	c, b := newChannel(false), &boat{eastM: -3000, label: "boat", sites: channelRadars}
@@ -144,5 +185,23 @@ func TestAManualTrackThatDriftsOverABorderIsNotLost(t *testing.T) {
 	c.runUntil(120)
 	if found, note := c.identify(id); len(c.lostInTheEnd()) > 0 || found.Lost != nil || note != "two aboard" || len(c.openCalls()) != 1 {
 		t.Errorf("the lost are %s, its note is %q, and the calls are %s", asJSON(c.lostInTheEnd()), note, asJSON(c.openCalls()))
+	}
+}
+
+// P-1104.
+func TestAManualTracksNoteGoesToAHostBeyondABorder(t *testing.T) {
+	for _, eastM := range []float64{400, 9000} {
+		c, b := newChannel(true), &boat{eastM: eastM, ve: 1, label: "boat", sites: channelRadars}
+		c.boats = []*boat{b}
+		c.runUntil(20)
+		id := c.enter(-200, 0, api.ManualTrack{})
+		c.runUntil(24)
+		c.act(api.Act{ID: "note", Kind: api.PutNote, Operation: api.Operation{Text: "three aboard", Tracks: []api.Sighting{{ID: id}}}})
+		c.runUntil(30)
+		c.mergeManual(id, c.sightings(b)[0])
+		c.runUntil(65)
+		if found, note := c.identify(id); found.ID != c.sightings(b)[0].ID || note != "three aboard" {
+			t.Errorf("%.0f m beyond, its id leads to %+v, whose note is %q", eastM, found, note)
+		}
 	}
 }
