@@ -570,7 +570,7 @@ paths:
                   gaps:
                     type: array
                     description: Runs of seconds without a point, both ends included. After the first two causes, ask again.
-                    items: {properties: {from_ms: {type: integer}, to_ms: {type: integer}, why: {enum: [awaiting_final, sector_unavailable, not_kept, unproven, not_shown]}}}
+                    items: {properties: {from_ms: {type: integer}, to_ms: {type: integer}, why: {enum: [awaiting_final, sector_unavailable, not_kept, unproven, not_shown, not_searched]}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/passages:

@@ -92,13 +92,17 @@ func (v Verified) compare(ctx context.Context, e *export) error {
 	if e.Stored && len(differing) > 0 && !slices.ContainsFunc(differing, lasting) {
 		e.claimed.older = e.isOfOlderRules(ctx)
 	}
+	unchecked := "the tracks' sources"
+	if e.claimed.remote {
+		unchecked = "its remote tracks, the other tracks' sources"
+	}
 	switch upgraded := e.claimed.stored > 0 || e.claimed.older && len(differing) > 0; {
 	case len(genuine) != len(v.sums), slices.ContainsFunc(differing, lasting), !upgraded && len(differing) > 0:
 		return fmt.Errorf("it is not what the cluster has: %v differ, or a file was added", differing)
 	case upgraded && len(differing) > 0:
-		return fmt.Errorf("%w. Its reports and rounded tracks are the cluster's, but the tracks' sources and %v can no longer be checked", ErrUpgraded, differing)
+		return fmt.Errorf("%w. Its reports and rounded tracks are the cluster's, but %s and %v can no longer be checked", ErrUpgraded, unchecked, differing)
 	case upgraded:
-		return fmt.Errorf("%w. Its reports, lists and rounded tracks are the cluster's, but the tracks' sources can no longer be checked", ErrUpgraded)
+		return fmt.Errorf("%w. Its reports, lists and rounded tracks are the cluster's, but %s can no longer be checked", ErrUpgraded, unchecked)
 	}
 	return nil
 }
@@ -108,6 +112,7 @@ type claimed struct {
 	lines  *bufio.Reader
 	stored int  // of them, those that are whole on one side and rounded on the other
 	older  bool // some are of other rules than the cluster runs now
+	remote bool // some of the stored ones have remote tracks, which were not compared
 }
 
 // standIn returns the export's next picture in the place of the cluster's, if either rounds to the other. The tracks and the reports
@@ -124,10 +129,20 @@ func (c *claimed) standIn(genuine *api.Picture) (_ *api.Picture, line []byte) {
 		return genuine, genuineLine
 	}
 	c.stored++
+	c.remote = c.remote || slices.ContainsFunc(own.Tracks, isRemote) || slices.ContainsFunc(genuine.Tracks, isRemote)
 	return &own, line
 }
 
+func isRemote(track api.Track) bool { return track.Flags&api.Remote != 0 }
+
+// roundsTo leaves out the remote tracks, since a stored picture has one only as its fixes come.
 func roundsTo(whole api.Picture, stored *api.Picture) bool {
+	if slices.ContainsFunc(stored.Tracks, isRemote) {
+		stored = new(*stored)
+		stored.Tracks = slices.DeleteFunc(slices.Clone(stored.Tracks), isRemote)
+		stored.Seal()
+	}
+	whole.Tracks = slices.DeleteFunc(slices.Clone(whole.Tracks), isRemote)
 	// History rounds a track at a seam into its region, so each may be rounded either way.
 	places := map[[2]float64]bool{}
 	for _, track := range stored.Tracks {

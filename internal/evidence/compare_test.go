@@ -220,3 +220,27 @@ func TestAnExportOfStoredPicturesIsGenuineWhateverRulesTheClusterRunsLater(t *te
 		}
 	}
 }
+
+// H-1003
+func TestAfterAnUpgradeEvidenceWithARemoteVesselIsStillGenuine(t *testing.T) {
+	withRemote := func(tracks []api.Track) []api.Track {
+		far := tracks[0]
+		far.ID, far.Lon, far.Flags = "REMOTE", 0.9, api.Remote
+		return append(tracks, far)
+	}
+	same := func(tracks []api.Track) []api.Track { return tracks }
+	moved := func(tracks []api.Track) []api.Track { tracks[0].Lat += 1e-5; return tracks }
+	request := Request{Box: coast.Bounds{West: 0, South: 50, East: 1, North: 51}, FromMs: 1000, ToMs: 3000, AsOfMs: 9000}
+	v, err := Verify(exportedFrom(t, twoVessels(false, withRemote, 1, 0), request))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, stored := range []func([]api.Track) []api.Track{same, withRemote} {
+		if err := v.Compare(t.Context(), twoVessels(true, stored, 1, 0)); !errors.Is(err, ErrUpgraded) || !strings.Contains(err.Error(), "remote tracks") {
+			t.Error(err)
+		}
+	}
+	if err := v.Compare(t.Context(), twoVessels(true, moved, 1, 0)); err == nil || errors.Is(err, ErrUpgraded) {
+		t.Errorf("with another track moved: %v", err)
+	}
+}

@@ -149,6 +149,9 @@ func (e *export) describeLack() string {
 	if e.ReportsFromMs > e.FromMs {
 		lacks = append(lacks, fmt.Sprintf("it lacks reports before %s, which have expired", time.UnixMilli(e.ReportsFromMs).UTC().Format(time.RFC3339)))
 	}
+	for _, gap := range e.unproven {
+		lacks = append(lacks, fmt.Sprintf("the time from %s to %s UTC is unproven: what was confirmed then may have been lost", when(gap.FromMs), when(gap.ToMs)))
+	}
 	return strings.Join(lacks, "; ")
 }
 

@@ -160,3 +160,24 @@ func TestAFileOfManyBlocksComesBackAndOneThatFailsLeavesNoGoroutine(t *testing.T
 		}
 	})
 }
+
+// K-1009
+func TestEvidenceSaysThatItsTimeIsUnproven(t *testing.T) {
+	restored := func(ctx context.Context, path string) (*http.Response, error) {
+		if !strings.HasPrefix(path, "/v1/alerts") {
+			return oneVessel(ctx, path)
+		}
+		answer := httptest.NewRecorder()
+		fmt.Fprint(answer, `{"unproven": [{"from_ms": 2000, "to_ms": 3000, "why": "unproven"}]}`)
+		return answer.Result(), nil
+	}
+	var packed bytes.Buffer
+	err := Write(t.Context(), &packed, restored, Request{Box: coast.Bounds{West: 0, South: 50, East: 1, North: 51}, FromMs: 1000, ToMs: 3000, AsOfMs: 9000})
+	archive, unreadable := zip.NewReader(bytes.NewReader(packed.Bytes()), int64(packed.Len()))
+	if err = errors.Join(err, unreadable); err != nil {
+		t.Fatal(err)
+	}
+	if !strings.Contains(archive.Comment, "00:00:02 to 00:00:03 UTC is unproven") {
+		t.Errorf("it says %q", archive.Comment)
+	}
+}

@@ -6,7 +6,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
-	"coastpic/internal/alerts/book"
 	"coastpic/internal/cluster/archive/shelf"
 	"coastpic/internal/sector"
 )
@@ -17,7 +16,7 @@ import (
 // alertNews is what some steps have added to the book. Of several entries for one alert or act, the last stands.
 type alertNews struct {
 	Alerts           []api.Alert  `json:"alerts,omitempty"`
-	Acknowledgements []book.Entry `json:"acknowledgements,omitempty"`
+	Acknowledgements []alerts.Entry `json:"acknowledgements,omitempty"`
 }
 
 // newsOf is empty for a cut without a step of the watch.
@@ -59,7 +58,7 @@ func (o *openAlerts) close(seal *shelf.Seal) error {
 }
 
 func idOfAlert(a api.Alert) string  { return a.ID }
-func idOfEntry(e book.Entry) string { return e.ID }
+func idOfEntry(e alerts.Entry) string { return e.ID }
 
 // lastOfEach keeps each id in its first place.
 func lastOfEach[T any](all []T, idOf func(T) string) (kept []T) {

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -202,8 +201,7 @@ func (a *Archive) uploadContents(ctx context.Context, source, next *shelf.Seal, 
 }
 
 func (a *Archive) put(ctx context.Context, name string, content []byte) error {
-	paced := io.TeeReader(bytes.NewReader(content), limited(ctx, io.Discard, a.repairLimit))
-	return a.config.Store.Put(ctx, name, paced, int64(len(content)))
+	return a.config.Store.Put(ctx, name, content, limited(ctx, io.Discard, a.repairLimit))
 }
 
 // checkGivenBack verifies every byte of a seal's objects, but for some that have been.

@@ -19,7 +19,8 @@ type Bucket interface {
 	// Get writes a range of an object, or as much of that as there is. It stops at the writer's first error, and returns that.
 	// Only fs.ErrNotExist says that there is no such object. Any other failure leaves that unknown.
 	Get(ctx context.Context, name string, offset, length int64, to io.Writer) error
-	Put(ctx context.Context, name string, content io.Reader, length int64) error
+	// Put also writes to pace what it has just sent, so that may hold it back.
+	Put(ctx context.Context, name string, content []byte, pace io.Writer) error
 	// List returns what lies directly in a folder, in order of name.
 	List(ctx context.Context, folder string) ([]Entry, error)
 	// Delete succeeds if there is no such object.

@@ -27,7 +27,7 @@ func open(t *testing.T, c bucket.Config) bucket.Bucket {
 
 func put(t *testing.T, b bucket.Bucket, name, content string) {
 	t.Helper()
-	if err := b.Put(t.Context(), name, strings.NewReader(content), int64(len(content))); err != nil {
+	if err := b.Put(t.Context(), name, []byte(content), io.Discard); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -76,7 +76,7 @@ func TestNoFailureOfTheServerPassesForAMissingObject(t *testing.T) {
 		b := open(t, c)
 		_, getErr := bucket.Read(t.Context(), b, "a")
 		_, listErr := b.List(t.Context(), "")
-		for _, err := range []error{getErr, listErr, b.Delete(t.Context(), "a"), b.Put(t.Context(), "a", strings.NewReader(""), 0)} {
+		for _, err := range []error{getErr, listErr, b.Delete(t.Context(), "a"), b.Put(t.Context(), "a", nil, io.Discard)} {
 			if err == nil || errors.Is(err, fs.ErrNotExist) || !strings.Contains(err.Error(), says) ||
 				strings.Contains(err.Error(), c.SecretAccessKey) {
 				t.Errorf("it should say %q, and says %v", says, err)

@@ -1,8 +1,10 @@
 package bucket
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -74,7 +76,26 @@ func (o onlyTo) RoundTrip(r *http.Request) (*http.Response, error) {
 	if !strings.EqualFold(r.URL.Hostname(), o.server.Hostname()) {
 		return nil, fmt.Errorf(`it would call %s, and the endpoint is %s: make "endpoint" and "region" agree`, r.URL.Host, o.server.Host)
 	}
-	return o.RoundTripper.RoundTrip(r)
+	answer, err := o.RoundTripper.RoundTrip(r)
+	if err != nil || answer.StatusCode != http.StatusNotFound {
+		return answer, err
+	}
+	if err := checkIsS3s(answer); err != nil {
+		return nil, err
+	}
+	return answer, nil
+}
+
+// checkIsS3s fails a 404 that is not the store's own, such as a proxy's. The library would take it to mean that an object is gone.
+func checkIsS3s(notFound *http.Response) error {
+	defer notFound.Body.Close()
+	said, err := io.ReadAll(io.LimitReader(notFound.Body, 64<<10))
+	var own struct{ Code string }
+	if err != nil || xml.Unmarshal(said, &own) != nil || own.Code == "" {
+		return errors.New("it answers 404, and not as an S3 server does")
+	}
+	notFound.Body = io.NopCloser(bytes.NewReader(said))
+	return nil
 }
 
 func (s *s3) String() string { return s.url }
@@ -125,10 +146,16 @@ func (s *s3) Get(ctx context.Context, name string, offset, length int64, to io.W
 	})
 }
 
-func (s *s3) Put(ctx context.Context, name string, content io.Reader, length int64) error {
+// progress is how the library tells what it has sent: by a read of those bytes.
+type progress struct{ io.Writer }
+
+func (p progress) Read(sent []byte) (int, error) { return p.Write(sent) }
+
+// Put gives the library a reader that can seek, or it would not try again. A bucket with a default retention needs the checksum.
+func (s *s3) Put(ctx context.Context, name string, content []byte, pace io.Writer) error {
 	return s.request(ctx, func(ctx context.Context, w watchdog) error {
-		whole := minio.PutObjectOptions{DisableMultipart: true}
-		_, err := s.client.Client.PutObject(ctx, s.bucket, path.Join(s.folder, name), io.TeeReader(content, w), length, whole)
+		whole := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, Progress: progress{io.MultiWriter(pace, w)}}
+		_, err := s.client.Client.PutObject(ctx, s.bucket, path.Join(s.folder, name), bytes.NewReader(content), int64(len(content)), whole)
 		return err
 	})
 }

@@ -2,10 +2,10 @@ package bucket
 
 import (
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"net/url"
-	"strings"
 	"testing"
 	"time"
 )
@@ -24,7 +24,7 @@ func TestARequestToAFrozenServerEnds(t *testing.T) {
 	}
 	_, getErr := Read(t.Context(), b, "a")
 	_, listErr := b.List(t.Context(), "")
-	for _, err := range []error{getErr, listErr, b.Put(t.Context(), "a", strings.NewReader(""), 0)} {
+	for _, err := range []error{getErr, listErr, b.Put(t.Context(), "a", nil, io.Discard)} {
 		if !errors.Is(err, errSilent) {
 			t.Errorf("it gives %v", err)
 		}

@@ -7,7 +7,6 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
-	"coastpic/internal/alerts/book"
 	"coastpic/internal/cluster/archive"
 	"coastpic/internal/sector"
 )
@@ -35,8 +34,8 @@ func thinnedMemory(timeMs int64) *alerts.Memory {
 	return memory
 }
 
-func acknowledgementOf(raisedMs int64) book.Entry {
-	return book.Entry{Act: api.Act{ID: fmt.Sprint("act", raisedMs), Kind: api.Acknowledge, Operation: api.Operation{Alert: fmt.Sprint(raisedMs)}, EffectMs: raisedMs + 20_000}}
+func acknowledgementOf(raisedMs int64) alerts.Entry {
+	return alerts.Entry{Act: api.Act{ID: fmt.Sprint("act", raisedMs), Kind: api.Acknowledge, Operation: api.Operation{Alert: fmt.Sprint(raisedMs)}, EffectMs: raisedMs + 20_000}}
 }
 
 func (thinned) WatchAfter(_ context.Context, _ int, timeMs int64) (*alerts.Memory, error) {

@@ -3,6 +3,7 @@ package desk
 import (
 	"math"
 	"net/http"
+	"slices"
 
 	"coastpic/api"
 	"coastpic/internal/cluster/answer"
@@ -23,13 +24,7 @@ func (d *Desk) getTrail(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	answer.Long(w, r, func() any {
-		var found trail.Found
-		if len(s.MissingSectors) > 0 {
-			found.Lack(q.FromMs, q.ToMs, api.SectorUnavailable)
-		}
-		for _, one := range s.bySector {
-			found.Add(one.Trail)
-		}
+		found := d.followHeirs(r, s, &q)
 		points, holes := found.Trail(q.Trail)
 		return struct {
 			Points []api.TrailPoint `json:"points"`
@@ -37,6 +32,32 @@ func (d *Desk) getTrail(w http.ResponseWriter, r *http.Request) {
 			gaps
 		}{points, holes, s.gaps}
 	})
+}
+
+// followHeirs puts the sectors' findings together. A search goes backwards, and so learns that an id has joined another only once it
+// has passed the later times. If the watch no longer knows of that either, those are searched again under the heir's id.
+func (d *Desk) followHeirs(r *http.Request, s survey, q *question) (found trail.Found) {
+	const mostHeirs = 16
+	asked := *q
+	for heirs := 0; ; heirs++ {
+		if len(s.MissingSectors) > 0 {
+			found.Lack(asked.Trail.FromMs, q.ToMs, api.SectorUnavailable)
+		}
+		for _, one := range s.bySector {
+			found.Add(one.Trail)
+		}
+		heir, isNew := found.Heir(q.Trail)
+		if !isNew {
+			return found
+		}
+		if heirs == mostHeirs {
+			found.Lack(heir.TimeMs, q.ToMs, api.NotSearched)
+			return found
+		}
+		q.Trail.IDs = append(slices.Clip(q.Trail.IDs), heir.ID)
+		asked.Trail.IDs, asked.Trail.FromMs = []string{heir.ID}, heir.TimeMs
+		s = d.survey(r, asked)
+	}
 }
 
 // nameVessel reads which vessel a request is about, or answers it. The watch knows the other ids of an id's vessel.

@@ -86,12 +86,11 @@ func (m *Memory) Get(ctx context.Context, name string, offset, length int64, to 
 }
 
 // Put implements bucket.Bucket.
-func (m *Memory) Put(ctx context.Context, name string, content io.Reader, _ int64) error {
-	all, err := io.ReadAll(content)
-	if err != nil {
+func (m *Memory) Put(ctx context.Context, name string, content []byte, pace io.Writer) error {
+	if _, err := pace.Write(content); err != nil {
 		return err
 	}
-	return m.request(ctx, "PUT", name, func(objects map[string][]byte) { objects[name] = all })
+	return m.request(ctx, "PUT", name, func(objects map[string][]byte) { objects[name] = slices.Clone(content) })
 }
 
 // List implements bucket.Bucket.
