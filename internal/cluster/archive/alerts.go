@@ -15,7 +15,7 @@ import (
 
 // alertNews is what some steps have added to the book. Of several entries for one alert or act, the last stands.
 type alertNews struct {
-	Alerts           []api.Alert  `json:"alerts,omitempty"`
+	Alerts           []api.Alert    `json:"alerts,omitempty"`
 	Acknowledgements []alerts.Entry `json:"acknowledgements,omitempty"`
 }
 
@@ -57,7 +57,7 @@ func (o *openAlerts) close(seal *shelf.Seal) error {
 	return seal.SetAlerts(alertNews{lastOfEach(o.Alerts, idOfAlert), lastOfEach(o.Acknowledgements, idOfEntry)})
 }
 
-func idOfAlert(a api.Alert) string  { return a.ID }
+func idOfAlert(a api.Alert) string    { return a.ID }
 func idOfEntry(e alerts.Entry) string { return e.ID }
 
 // lastOfEach keeps each id in its first place.

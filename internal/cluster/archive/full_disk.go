@@ -27,6 +27,23 @@ func (a *Archive) reseal(present, next *shelf.Seal, step func() error) error {
 	return step()
 }
 
+// clusterOfFullLog is for a log that has no room to open, and so cannot name its cluster. The spares lie beside it, and are of the
+// same. The seals will not do: after a restore they name the cluster before.
+func (h *History) clusterOfFullLog() (id string, known bool) {
+	for _, a := range h.archives() {
+		if h.spareCluster.Load() != nil || a.checkRoom() == nil {
+			break
+		}
+		if s, found := a.readSpare(); found {
+			h.spareCluster.Store(new(s.Cluster))
+		}
+	}
+	if id := h.spareCluster.Load(); id != nil {
+		return *id, true
+	}
+	return "", false
+}
+
 // keptFor answers a peer that asks for how many milliseconds this node keeps something, with the margin.
 func (h *History) keptFor(question shelf.File) (ms int64, known bool) {
 	ages, _ := h.config.ages()

@@ -41,17 +41,29 @@ func (r *testReplica) restartWithoutLog() {
 	r.config.Log, r.config.Replicas = logHeldIf{r.world.log, false}, func(int) []string { return nil }
 }
 
-func (r *testReplica) fill() {
+func (r *testReplica) fill() (giveRoom func()) {
 	owed := new(atomic.Int64)
 	owed.Store(3)
-	r.world.Cleanup(disk.Mount(r.dir, fullDisk{disk.At(r.dir), owed}))
+	return disk.Mount(r.dir, fullDisk{disk.At(r.dir), owed})
 }
 
 // H-1007
 func TestAFullDiskLetsGoWhatTheStoreHas(t *testing.T) {
+	t.Run("while it runs", func(t *testing.T) { testFullDiskWithStore(t, false) })
+	t.Run("after a restart", func(t *testing.T) { testFullDiskWithStore(t, true) })
+}
+
+func testFullDiskWithStore(t *testing.T, restarted bool) {
 	w, _ := storingWorld(t, 1)
 	r := w.replicas[0]
-	r.fill()
+	if restarted {
+		w.run(75) // without its log, a node waits a minute longer
+		r.config.SpareDir = t.TempDir()
+		w.must(r.saveSpare(t.Context(), r.ownNewest()))
+		r.restartWithoutLog()
+		r.config.Cluster = func() (string, bool) { return "", false }
+	}
+	giveRoom := r.fill()
 	r.expire(t.Context())
 	uploader := r.newUploader()
 	_ = uploader.pass(t.Context()) // the first stretch finds no room even then
@@ -61,6 +73,10 @@ func TestAFullDiskLetsGoWhatTheStoreHas(t *testing.T) {
 			t.Fatalf("stretch %d has not left the disk: %v", startMs, err)
 		}
 	}
+	giveRoom()
+	r.stop()
+	r.start()
+	w.run(2)
 	r.requireThePast()
 }
 
@@ -69,7 +85,7 @@ func TestFullDisksLetReportsGoThatNoNodeWants(t *testing.T) {
 	w := newWorld(t, 2)
 	w.run(300)
 	r := w.replicas[0]
-	r.fill()
+	defer r.fill()()
 	for i, one := range w.replicas {
 		one.config.ReportsFor = time.Second
 		one.restartWithoutLog()

@@ -23,6 +23,9 @@ import (
 func (h *History) storeFolder() (string, error) {
 	id, known := h.config.Cluster()
 	if !known {
+		id, known = h.clusterOfFullLog()
+	}
+	if !known {
 		return "", errors.New("this node does not yet know its cluster")
 	}
 	return cmp.Or(folderOf(id), authorityPrefix+h.config.Authority), nil

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"maps"
+	"os"
 	"testing"
 
 	"coastpic/api"
@@ -264,5 +266,24 @@ func TestRulesWhoseProgramCannotBeginArePassedOver(t *testing.T) {
 			r.requireStored(beginMs, beginMs+46_000) // the finals of the outage were served to nobody
 			r.requireStored(w.nowMs-30_000, w.nowMs)
 		})
+	}
+}
+
+// H-1012: the log has the announcement, and nothing that names the rules before it.
+func TestHistoryThatIsLostJustAfterAnUpgradeDoesNotStopTheSector(t *testing.T) {
+	w := newWorld(t, 1)
+	r := w.replicas[0]
+	w.run(80)
+	if w.trim() == 1 {
+		t.Fatal("the log still names its first rules")
+	}
+	w.upgradeAtOnce(r)
+	_, announced, _ := w.log.Span("")
+	r.stop()
+	w.must(os.RemoveAll(r.dir))
+	r.Archive = Open(Config{Dir: r.dir, Kept: &w.kept, Layout: w.layout, Log: w.log, Logger: slog.New(slog.DiscardHandler)}).Sector(0)
+	w.must(r.finishAfter(t.Context(), nil, announced))
+	if b := r.remainsAfter(t.Context(), nil); b.Rules != r.rules {
+		t.Errorf("the rules that begin are %q", b.Rules)
 	}
 }
