@@ -59,7 +59,7 @@ groups:
         for: 10m
         labels: {severity: warn}
         annotations:
-          summary: "The disk of {{ $labels.instance }} will fill within two days. Add room, or lower retention_days."
+          summary: "The disk of {{ $labels.instance }} will fill within two days. Add room, or shorten the retention."
       - alert: CoastpicCertificateExpires
         expr: coastpic_certificate_expiry_timestamp_seconds - time() < 60 * 86400
         labels: {severity: warn}
