@@ -79,7 +79,7 @@ func (l *Ledger) AwaitNews(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, newsWithin)
 	defer cancel()
-	return l.Directory.Sync(ctx)
+	return l.Directory.SyncAll(ctx)
 }
 
 // Honour says why a credential that the table has may not read or report. A node that cannot hear the directory goes on

@@ -102,14 +102,7 @@ func (m *Mirror) startWithout(ctx context.Context) {
 // becomeReady first waits for every node to log what it knows, if an admit may have given up tokens or revocations that only those still have.
 func (m *Mirror) becomeReady(ctx context.Context) {
 	if m.change(func() { m.informed = true }); m.log.Admits(log.Directory) > 0 && !m.ready.Load() {
-		ctx, cancel := context.WithTimeout(ctx, settlesWithin)
-		defer cancel()
-		_ = m.askUntil(ctx, everyNode, func(first int) bool { // one that does not answer logs its own when it can
-			return !slices.ContainsFunc(m.nodes(reachable), func(node string) bool {
-				r := m.reports[node]
-				return r == nil || r.Number < first || r.AllIn != m.Lineage
-			})
-		})
+		m.awaitAllLogged(ctx, settlesWithin)
 	}
 	for !m.log.HasTime() { // by which tokens expire, and scans are judged
 		if !sleep.For(ctx, questionsApart) {
