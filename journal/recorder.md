@@ -26,6 +26,7 @@ The arbiter now takes no bookmark and goes one stretch further back, and the two
 
 That had a hole, which its test met once in forty runs. A recorder that lost touch just before the two differed began to compute with the newest snapshot, as after any failure, and later voted with the error in it.
 Each replica now tells when its first step was due. If that is under 15 s before a disputed step, its vote is not counted, and it begins again, further back.
+That was not whole either. Replicas now [compare their snapshots](snapshot-digests.md), which also finds the errors that lie unseen for longer.
 
 A request that was passed on to a replica just as it began to record got a 503. One that yields is now asked last.
 
