@@ -1,6 +1,7 @@
 package sector
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -17,16 +18,39 @@ func (s *Sector) addRemote(c *Cut, fixes *remote.Lazy, overlay func() *marks.Ove
 	if !s.mayHaveFixes(c.TimeMs) {
 		return
 	}
-	view, timeline, live := s.remoteView(c.TimeMs), s.fixes, c.liveTracks(!c.Final && !c.Watched())
+	view, live := s.remoteView(c.TimeMs), c.liveTracks(!c.Final && !c.Watched())
+	if c.Watched() {
+		s.fixes.Ahead = c.liveFixesAfter(s.fixes.Ahead, *fixes, view)
+	}
+	timeline := s.fixes
+	if c.Final {
+		timeline.Ahead = nil
+	}
+	c.ahead = timeline.Ahead
 	c.sheet = link(func() *remote.Sheet {
+		ahead := c.ahead.Get()
 		if fixes.Get().IsEmpty() {
 			return nil
 		}
-		return fixes.Get().SheetAt(c.TimeMs, view, c.company(live, overlay))
+		company := c.company(live, overlay)
+		company.LiveFixes = company.LiveFixes.With(ahead, c.TimeMs)
+		return fixes.Get().SheetAt(c.TimeMs, view, company)
 	})
+	if scans := timeline.OwnScans(c.TimeMs); len(scans) > 0 {
+		c.arrivals = func() []api.Track { return c.sheet().Arrivals(scans, c.company(live, overlay).Mark) }
+	}
 	for i, near := range c.Tiles {
 		c.Tiles[i] = c.extended(near, timeline)
 	}
+}
+
+// liveFixesAfter is a link of the live steps' own chain of them. While it panics, they stay as they were.
+func (c *Cut) liveFixesAfter(before remote.LazyFixes, fixes remote.Lazy, view remote.View) remote.LazyFixes {
+	titles, tracks, side, timeMs := c.border, c.tracks, c.side, c.TimeMs
+	return orElse(func() remote.LiveFixes {
+		final := titles()
+		return before.Get().AheadOf(final.LiveFixes, timeMs, fixes.Get(), view, final.shipsToNote(side, timeMs, tracks, true))
+	}, before.Get)
 }
 
 // liveTracks yields the tracker's at the cut's own second, which may be earlier than its step's.
@@ -45,15 +69,39 @@ func (c *Cut) company(live iter.Seq[*api.Track], overlay func() *marks.Overlay) 
 	if overlay != nil {
 		o = overlay()
 	}
-	identities := o.IdentitiesByMMSI()
+	identities, final := o.IdentitiesByMMSI(), c.border()
 	return remote.Company{
-		Live: live, Abroad: mmsisAbroad(c.border().Register, c.side, c.TimeMs),
+		Live: live, LiveFixes: final.LiveFixes, ListedMs: final.ListedMs(),
+		Titles: func(id string) (own, titled bool) { return final.HasTitle(c.side, c.TimeMs, id) },
 		Marked: slices.Values(slices.AppendSeq(marked, maps.Keys(identities))),
-		Mark: func(t *api.Track) {
-			t.Identity = identities[t.MMSI]
+		Mark: func(t *api.Track, namesakes []string) {
+			if t.Identity = identities[t.MMSI]; t.Flags&api.MMSIConflict != 0 || classOf(o, namesakes...) != "" {
+				t.Identity = cmp.Or(classOf(o, t.ID), classOf(o, t.Was...), markedAs(o, api.Track{MMSI: t.MMSI}))
+			}
 			c.callers.mark(t, nil, c.TimeMs)
 		},
 	}
+}
+
+// classOf goes by ids alone, for a remote vessel whose MMSI does not say which it is.
+func classOf(o *marks.Overlay, ids ...string) (class api.Class) {
+	for _, id := range ids {
+		class = cmp.Or(class, markedAs(o, api.Track{ID: id}))
+	}
+	return class
+}
+
+func markedAs(o *marks.Overlay, t api.Track) api.Class {
+	o.Mark(&t)
+	return t.Identity
+}
+
+// Arrivals returns the late fixes that the sector has accepted for the second of a cut that HasPictures, each at its own place and time.
+func (c *Cut) Arrivals() []api.Track {
+	if c.arrivals == nil {
+		return nil
+	}
+	return c.arrivals()
 }
 
 func (c *Cut) hasRemote() bool { return c.sheet != nil && c.sheet() != nil }

@@ -53,6 +53,8 @@ func (u *uploader) pass(ctx context.Context) (err error) {
 func (u *uploader) note(err error) {
 	problem := ""
 	switch failed := u.health.read().StoreProblem != ""; {
+	case isFull(err): // which is no fault of the store
+		err = nil
 	case err != nil && !failed:
 		u.logger.Error("cannot use the store, so history stays on this disk", "error", err)
 	case err == nil && failed:
@@ -98,7 +100,7 @@ func (a *Archive) hasExpiredParts(seal *shelf.Seal) bool {
 
 func (a *Archive) send(ctx context.Context, own shelf.WholeSeal, folder string) error {
 	leaves := own.StoredIn != "" || a.hasReached(own.StartMs, released)
-	found, err := a.storedSealOf(ctx, folder, own.Seal)
+	found, err := storedSealOf(ctx, a.config.Store, folder, own.Seal)
 	if err == nil && own.StoredIn == "" && new(a.unexpired(own.Seal)).Outlasts(found.Seal) {
 		return nil // most replicas have let go what this one still keeps
 	}
@@ -119,7 +121,7 @@ func (a *Archive) send(ctx context.Context, own shelf.WholeSeal, folder string) 
 	undeleted := cmp.Or(a.deleteExpired(ctx, own.Seal, stored.Seal), a.deleteExpired(ctx, found.Seal, stored.Seal))
 	if leaves {
 		a.noteExpired(stored.Seal)
-		err = a.shelf.Adopt(own.Seal, stored)
+		err = a.reseal(own.Seal, stored.Seal, func() error { return a.shelf.Adopt(own.Seal, stored) })
 	}
 	return cmp.Or(err, undeleted)
 }
@@ -129,7 +131,7 @@ func (a *Archive) newestOf(ctx context.Context, own shelf.WholeSeal, folder stri
 	if own.StoredIn == "" || own.StoredIn == folder {
 		return own
 	}
-	newest, err := a.storedSealOf(ctx, own.StoredIn, own.Seal)
+	newest, err := storedSealOf(ctx, a.config.Store, own.StoredIn, own.Seal)
 	if err != nil {
 		return own
 	}
@@ -172,7 +174,7 @@ func (a *Archive) upload(ctx context.Context, source shelf.WholeSeal, folder str
 		err = a.put(ctx, sealObject(folder, next.Sector, next.Entry()), stored.File)
 	}
 	if err == nil {
-		_, err = a.storedSealOf(ctx, folder, stored.Seal)
+		_, err = storedSealOf(ctx, a.config.Store, folder, stored.Seal)
 	}
 	if errors.Is(err, shelf.ErrDamaged) {
 		return stored, fmt.Errorf("it does not give back what it has just been given: %s", err.Error()) // which no repair would mend
