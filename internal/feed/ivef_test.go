@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -73,5 +74,20 @@ func TestOnlyAReaderWhoLogsInGetsIVEF(t *testing.T) {
 		if conn.Close(); (line == "a vessel\n") != (who == "known") || errors.Is(err, io.EOF) == (who == "known") {
 			t.Errorf("the %s reader gets %q: %v", who, line, err)
 		}
+	}
+}
+
+// E-2030.
+func TestCallsForHelpBeginEachSecondAndRemoteVesselsEndIt(t *testing.T) {
+	s, nowMs := newStage([]string{"r"}, nil), time.Now().UnixMilli()
+	s.newest["r"] = &api.Picture{TimeMs: nowMs, Tracks: []api.Track{
+		{ID: "A", Flags: api.Remote}, {ID: "B"}, {ID: "C", Flags: api.Remote | api.Distress}, {ID: "D", Status: api.Some[uint8](6)},
+	}}
+	order := ""
+	for _, id := range regexp.MustCompile(`coastpic.id" Value="(.)`).FindAllSubmatch(newExchange("").messages(s.scene(nowMs)).bytes, -1) {
+		order += string(id[1])
+	}
+	if order != "CDBA" {
+		t.Errorf("the tracks are sent as %s", order)
 	}
 }

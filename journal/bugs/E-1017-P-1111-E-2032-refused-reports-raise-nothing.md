@@ -2,7 +2,7 @@
 
 **Found by** a scripted outage of a site's link on the real programs (E-1017), and a checked record of requests (P-1111).
 
-**How it showed.** A ship said "aground" while her receiver's link was down. Her reports were logged as `late`, and raised nothing. So did a beacon's fix of 19 hours ago, which is `invalid`.
+**How it showed.** A ship said "aground" while her receiver's link was down. Her reports were logged as `late`, and raised nothing. So did a beacon's fix of 19 hours ago, and every report of an agent whose clock was 3 s fast (E-2032). Those are `invalid`.
 
 **Cause.** The sector read calls only in accepted reports, and the agent made a call only of some statuses in some formats.
 
