@@ -151,19 +151,16 @@ type input struct {
 // policyFor returns how a vessel's sources are fused. journal/averaging.md has the figures.
 func (f *fuser) policyFor(v *state.Vessel) fuse.Policy {
 	// A fix is worth more than an echo of the same sigma, and the echoes of a hull share much of their error.
-	const dark, darkWithFew, broadcasting, broadcastingAlike, offForHulls = 0.64, 0.3, 0.45, 0.5, 0.25
+	const dark, darkWithFew, broadcasting, offForHulls = 0.64, 0.3, 0.5, 0.25
 	// From so many feeds, no bearing has most of the weight, and to cap them together would only cost area.
 	const anchoredFeeds = 5
 	const forSteadying = 0.1 // which gains more for the same area
-	policy := fuse.Policy{Averaging: broadcasting, LongSteps: 2, ShortSteps: 1}
-	policy.Alike, policy.Anchors = sourcesMayErrAlike(v), v.Feeds < anchoredFeeds
+	policy := fuse.Policy{Averaging: broadcasting, LongSteps: 2, ShortSteps: 1, Anchors: v.Feeds < anchoredFeeds}
 	switch {
 	case v.Dark && v.Feeds >= state.JudgedFromFeeds:
 		policy.Averaging = dark - float64(forSteadying*f.steadiness(v))
 	case v.Dark: // its echoes are few, or err much alike
 		policy.Averaging = darkWithFew
-	case policy.Alike: // the sharpest may trail most
-		policy.Averaging = broadcastingAlike
 	}
 	policy.Averaging *= 1 - float64(offForHulls*f.now.Hulls.Assumed)
 	// The sharpest source may be of a neighbour, or be the member of a loop that happens to be doubted least. It must not then decide alone.
@@ -190,13 +187,6 @@ func (f *fuser) listAll(all []state.Placing, places []int32) (members int) {
 		members += len(f.listings[k].members)
 	}
 	return members
-}
-
-// sourcesMayErrAlike reports whether they may all have one error. Those that share their noise count as few feeds,
-// and in a turn all of them trail.
-func sourcesMayErrAlike(v *state.Vessel) bool {
-	const turnedMps = 1
-	return v.Feeds < state.JudgedFromFeeds || v.Swing().LengthM2() > turnedMps*turnedMps
 }
 
 // each yields each of the listings, with the draft set to its own. Meanwhile the later ones' data are on their way from memory,

@@ -153,7 +153,6 @@ func TestAveragingIsHonestUnderPerfectCorrelation(t *testing.T) {
 			random := rand.New(rand.NewPCG(4, 4))
 			var fuser fuse.Fuser
 			policy := averaging(share)
-			policy.Alike = true
 			for range 200 {
 				estimates := draw(random)
 				_, stated, _ := fuser.Fuse(estimates, policy)

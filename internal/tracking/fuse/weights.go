@@ -13,14 +13,12 @@ import (
 //
 //	(e + δ)' (C + δδ')⁻¹ (e + δ) ≤ e' C⁻¹ e + 1.
 //
-// That is not enough if vague reports err with a sharp one. Where they may, the covariance also covers that: see common.go.
+// That is not enough if vague reports err with a sharp one. Nothing can rule that out, so the covariance also covers it: see common.go.
 
 // Policy says how one vessel's estimates are fused.
 type Policy struct {
 	// Averaging is the share of the way to the average that the mean goes. More is more accurate if the errors differ, and costs area.
 	Averaging float64
-	// Alike is whether the estimates may all have one error. The covariance then holds under that, for about 7% more area.
-	Alike bool
 	// The search for the least area takes so many long steps, and then so many short ones. Fewer leave the weights more spread.
 	LongSteps, ShortSteps int
 	// Anchors is whether the estimates could be of different vessels. See anchor.
@@ -62,9 +60,7 @@ func (f *Fuser) Fuse(estimates []Estimate, policy Policy) (mean gaussian.Vector,
 	way := gaussian.Vector{}.Plus(policy.Averaging, average.Plus(-1, mean))
 	mean, cov = mean.Plus(1, way), f.cov
 	var common gaussian.Matrix
-	if policy.Alike {
-		f.setCommonError(&common, &averageCov, policy.Averaging)
-	}
+	f.setCommonError(&common, &averageCov, policy.Averaging)
 	moved := 0.0
 	for i, weight := range f.weights {
 		move := float64(policy.Averaging * (f.gains[i] - weight))
@@ -72,9 +68,7 @@ func (f *Fuser) Fuse(estimates []Estimate, policy Policy) (mean gaussian.Vector,
 	}
 	cov.Scale(max(rounding, Disagreement(estimates, f.gains, &mean)/honest))
 	cov.AddOuter(1, &way)
-	if policy.Alike {
-		cov.Cover(&common, float64(slackPerMoved*moved)+(rounding-1)/2)
-	}
+	cov.Cover(&common, float64(slackPerMoved*moved)+(rounding-1)/2)
 	return mean, cov, f.weights
 }
 
