@@ -30,8 +30,8 @@ func TestATrackThatAScanLeavesOutKeepsNoOldBlockAlive(t *testing.T) {
 		memory = Close(memory, second((1+number)*scan.SecondMs, tracks)).Memory()
 	}
 	left := memory.Sites[0].Tracks[tracks-1]
-	if left.Storage != local.InSampleBlock {
-		t.Fatal("the site's sample is in no block")
+	if left.Storage != local.InBlock {
+		t.Fatal("the scan's histories are in no block")
 	}
 	oldBlock, before := weak.Make(left.History), *left.History
 

@@ -1,8 +1,6 @@
 package follow
 
 import (
-	"slices"
-
 	"coastpic/internal/tracking/local"
 	"coastpic/internal/tracking/scan"
 	"coastpic/internal/tracking/scene"
@@ -11,18 +9,17 @@ import (
 
 // findCopies brings the Origin of each of a group's sources up to date.
 func findCopies(g int, s *scene.Scene, sites local.Sites, now *state.Moment) {
-	const mostTried, mostMatches = 32, 8 * local.ExactMatch
+	const mostMatches = 8 * local.ExactMatch
 	members := s.Groups[g].Members
-	members = members[:min(len(members), mostTried)]
-	// Velocities that a rest has left out can clear nobody.
-	const forgottenMs = 40_000
-	clears := !slices.ContainsFunc(members, func(i int32) bool {
-		return now.TimeMs-sites.TrackOf(&s.Sources[i]).Copying.RestartedMs < forgottenMs
-	})
+	members = members[:min(len(members), local.MostCompared)]
 	if len(members) > 1 && now.IsTurnOfGroup(g) {
-		findShadows(members, clears, s, sites, now)
+		// They take turns, since each is held against all the others. A vessel that has rested makes up for those that it has missed.
+		turn, turns := now.TimeMs/scan.SecondMs/state.ReviewEveryS, (int(now.StepS(g))+state.ReviewEveryS-1)/state.ReviewEveryS
+		for k := range int64(min(turns, len(members))) {
+			findShadow(&s.Sources[members[(turn+k)%int64(len(members))]], members, s, sites, now)
+		}
 	}
-	var store [mostTried]local.Velocities
+	var store [local.MostCompared]local.Velocities
 	pasts := store[:0]
 	for _, i := range members {
 		source := &s.Sources[i]
@@ -41,21 +38,20 @@ func findCopies(g int, s *scene.Scene, sites local.Sites, now *state.Moment) {
 			c.Of, c.Matches = exactly, min(c.Matches+local.ExactMatch, mostMatches)
 		} else if coarsely != scene.None && (c.Matches == 0 || coarsely == c.Of) {
 			c.Of, c.Matches = coarsely, min(c.Matches+1, mostMatches)
-		} else if clears {
+		} else {
 			c.Matches -= min(c.Matches, local.ExactMatch)
 		}
 		c.IsNew, source.Origin = false, state.Origin(t, source.Site, now)
 	}
 }
 
-// findShadows looks for the original of one of a group's members. They take turns, since each is held against all the others.
+// findShadow looks for the original of one of a group's members.
 // A relay may add an MMSI or drop one. Two tracks that both have one are one witness anyway.
 //
 // Each look shares most of its velocities with the last, so a copy can go for a minute with no plain one. A faint one
 // keeps a doubt that stands: of a shadow, or of a track that is too new to have been cleared.
-func findShadows(members []int32, clears bool, s *scene.Scene, sites local.Sites, now *state.Moment) {
+func findShadow(source *scene.Source, members []int32, s *scene.Scene, sites local.Sites, now *state.Moment) {
 	const found, most = 2, 8
-	source := &s.Sources[members[now.TimeMs/scan.SecondMs/state.ReviewEveryS%int64(len(members))]]
 	if source.Standing == scene.Ended || now.Sites[source.Site].Independent {
 		return
 	}
@@ -92,7 +88,7 @@ func findShadows(members []int32, clears bool, s *scene.Scene, sites local.Sites
 	}
 	if doubted != scene.None {
 		c.Shadowed, c.Shadowing = doubted, max(c.Shadowing, found)
-	} else if clears {
+	} else {
 		c.Shadowing -= min(c.Shadowing, cleared)
 	}
 }

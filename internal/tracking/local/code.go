@@ -43,7 +43,7 @@ func (t *Track) code(c *codec.Codec, newestMs int64) {
 		t.Report, t.History, t.Detached = new(scan.Reading), new(History), true
 	}
 	c.Times(newestMs, &t.TimeMs, &t.SinceMs, &t.ResumedMs, &t.UpdatedMs, &t.perhapsMeasuredMs, &t.provenMs, &t.echoMs, &t.RelabelledMs, &t.StaleUntilMs, &t.BlendedUntilMs)
-	c.Times(t.TimeMs, &t.Report.SeenMs, &t.throughMs)
+	c.Times(t.TimeMs, &t.Report.SeenMs)
 	CodeKey(c, &t.Key)
 	CodeKey(c, &t.FormerKey)
 	codec.Integers(c, &t.Seed, &t.Home)
@@ -57,7 +57,6 @@ func (t *Track) code(c *codec.Codec, newestMs int64) {
 	c.SmallFloats(&t.Claims.SharpestM2, &t.Claims.lastMps[0], &t.Claims.lastMps[1], &t.Claims.lastS, &t.Claims.gain, &t.Claims.StiffM2, &t.Claims.Steering)
 	codec.Integers(c, &t.Slip.StuckMs, &t.Slip.steadyMs, &t.Claims.unchangedMs, &t.Idleness.Corrections, &t.Idleness.forMs)
 	c.SmallFloats(&t.Creep.WayM[0], &t.Creep.WayM[1], &t.Creep.FirstM[0], &t.Creep.FirstM[1], &t.Creep.Plainly)
-	codec.Set(c, &t.Lot, lotOf(t.Seed))
 	t.repose.code(c)
 	t.Leap.Code(c)
 	t.response.code(c)
@@ -101,8 +100,7 @@ func (c *copying) code(to *codec.Codec) {
 	to.Shorts(c.tenths[:])
 	codec.Integers(to, &c.Of, &c.Shadowed)
 	codec.Integers(to, &c.Matches, &c.Shadowing)
-	to.Flags(&c.IsNew, &c.late, &c.wandered)
-	codec.Integers(to, &c.RestartedMs)
+	to.Flags(&c.IsNew, &c.late)
 }
 
 func (r *repose) code(c *codec.Codec) {

@@ -22,9 +22,6 @@ type copying struct {
 	// shadowed is the site whose track it wanders after, while shadowing is over 0. See shadow.go.
 	Shadowing uint8
 	Shadowed  int32
-	// RestartedMs is when the velocities last began afresh, after a rest. If it had wandered by then, it still has.
-	wandered    bool
-	RestartedMs int64
 
 	Recent [recentMarks]VelocityMark // that differ, the newest first
 	tenths [recentMarks]int16        // the times at which it first had them
@@ -45,6 +42,9 @@ func (m VelocityMark) matches(other VelocityMark, within int16) bool {
 // ExactMatch is what a match counts for, and what goes for each new velocity that has none. One that is only as near as coarse
 // rounding would leave it counts for 1, since that happens by chance.
 const ExactMatch = 2
+
+// IsProven reports whether there have been more matches than chance gives.
+func (c *copying) IsProven() bool { return c.Matches >= 2*ExactMatch }
 
 // No rounding moves a velocity by more marks than this. See nearAges before raising it.
 const mostRounding = 15
@@ -84,11 +84,17 @@ type Velocities struct {
 	recent *[recentMarks]VelocityMark
 }
 
+// MostCompared is how many of a vessel's local tracks are held against each other.
+const MostCompared = 32
+
+// Velocities returns those of a local track of some site.
+func (t *Track) Velocities(site int32) Velocities { return Velocities{site, &t.Copying.Recent} }
+
 // AppendPasts appends the recent velocities of each of a group's members.
 func AppendPasts(pasts []Velocities, members []int32, s *scene.Scene, sites Sites) []Velocities {
 	for _, i := range members {
 		source := &s.Sources[i]
-		pasts = append(pasts, Velocities{source.Site, &sites.TrackOf(source).Copying.Recent})
+		pasts = append(pasts, sites.TrackOf(source).Velocities(source.Site))
 	}
 	return pasts
 }

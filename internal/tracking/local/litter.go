@@ -85,9 +85,6 @@ const (
 	// Beyond that, it continues a current local track that moves alike within this range: a site's error has jumped.
 	JumpM = 2000.0
 
-	// Within this distance it says nothing new of its local track.
-	OnCourseWithin = 9
-
 	FirstJitter = 0.5
 	LeastJitter = 0.1
 	MostJitter  = 100.0

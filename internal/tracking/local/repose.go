@@ -1,25 +1,21 @@
 package local
 
 import (
-	"math/bits"
 	"unsafe"
 
-	"coastpic/internal/coast"
 	"coastpic/internal/tracking/gaussian"
 	"coastpic/internal/tracking/prefetch"
 	"coastpic/internal/tracking/scan"
 	"coastpic/internal/tracking/scene"
-	"coastpic/internal/tracking/trackid"
 )
 
-// A local track's history is its own witness, which a vessel that several feeds bear out has no need of. And a site's pools need only
-// some dozens of its tracks. So the other local tracks of such vessels take their reports lightly: only their clocks go on.
+// Rest spares a vessel the rules, and never its local tracks their checks: every report goes into its history, and into its site's pools.
+// A copy or a slip shows only in an unbroken history, and may be in any few of a site's tracks. See journal/rest.md.
 
 // repose is what a local track needs while its vessel rests.
 type repose struct {
-	Lot   uint8 // it is in each sample up to this level
-	Owned bool  // no earlier memory shares its history
-	Plain bool  // its history has nothing pending, and may stand still
+	Owned bool // no earlier memory shares its history
+	Plain bool // its history has nothing pending
 	// Stirred means that it has said something new of its vessel, which the rules have yet to see.
 	Stirred bool
 	// The rest is as when the rules last saw it.
@@ -29,24 +25,6 @@ type repose struct {
 	Say            float32    // in its vessel's consensus
 	ExtraM2        float32    // that they added to its variance of position
 	ShiftM         [2]float32 // by which they moved it, east and north
-}
-
-// lotOf draws a local track's lot. Each level has half the local tracks of the one below.
-func lotOf(seed trackid.ID) uint8 {
-	return uint8(bits.LeadingZeros64(uint64(seed) * 0x9e3779b97f4a7c15))
-}
-
-// SampleLevel returns the level of the sample that a site's pools go by, which has at least half of EnoughToPool. One that shows any sign
-// of a loop, or of claiming too much, is not sampled. One that blends tracks may be in a faint loop, which takes many to measure.
-func (s *Site) SampleLevel(described *coast.Site) uint8 {
-	const timesForBlends = 8
-	switch {
-	case s.Surprise.Factor != 0 || s.Slippage.Distrust != 0 || s.UsualLag() != 0:
-		return 0
-	case described.Kind != coast.AIS && s.MayBlend() >= 0.5:
-		return uint8(bits.Len(uint(len(s.Tracks) / (timesForBlends * EnoughToPool))))
-	}
-	return uint8(bits.Len(uint(len(s.Tracks) / EnoughToPool)))
 }
 
 // IsPlain reports whether a local track's history has nothing pending. An echo that slides, or lies off its vessel, may be being pulled away,
@@ -65,14 +43,6 @@ func (t *Track) PrefetchPending() {
 	const mmsiAt = unsafe.Offsetof(scan.Reading{}.MMSI)
 	prefetch.Part(t.History, 0, unsafe.Offsetof(History{}.Claims))
 	prefetch.Part(t.Report, mmsiAt, mmsiAt+unsafe.Sizeof(t.Report.MMSI))
-}
-
-// catchUp mends a history that has stood still. Its velocities would have a gap, so they start afresh.
-func (t *Track) catchUp() {
-	t.Claims.noteClaim(t.Report, float64(t.TimeMs-t.throughMs)/1000, t.TimeMs-t.SinceMs)
-	c := &t.Copying
-	c.wandered = t.HasWandered()
-	c.Recent, c.IsNew, c.RestartedMs, t.throughMs = [recentMarks]VelocityMark{}, false, t.TimeMs, t.TimeMs
 }
 
 // Stir wakes a local track's vessel, and lets this step change its history.

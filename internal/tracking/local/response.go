@@ -155,16 +155,13 @@ type responses struct {
 }
 
 // PoolResponses takes in the looks that a site has just reported.
-func (s *Site) PoolResponses(level uint8) {
+func (s *Site) PoolResponses() {
 	const pooledMs, faintly, nearlyAll, offTheScale = 40_000, 0.1, 0.9, 5
 	var now responses
 	logStated := 0.0
-	stride := 1
-	if level == 0 {
-		stride += len(s.Tracks) / EnoughToPool
-	}
+	stride := len(s.Tracks)/EnoughToPool + 1
 	for k := 0; k < len(s.Tracks); k += stride {
-		if t := &s.Tracks[k]; t.Lot >= level && s.isCheckable(t) && t.hasResponded() && t.response.waitedS == 0 {
+		if t := &s.Tracks[k]; s.isCheckable(t) && t.hasResponded() && t.response.waitedS == 0 {
 			drift, residual := t.drift()
 			now.tracks, now.drift, now.residual = now.tracks+1, now.drift+drift, now.residual+residual
 			now.logSensor, logStated = now.logSensor+portable.Log(t.sensorM2S()), logStated+portable.Log(statedSensorM2S(t.Report))

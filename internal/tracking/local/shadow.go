@@ -158,7 +158,7 @@ func (s *Site) MostlyShadows() int {
 
 // HasWandered reports whether a local track has lasted long enough for a shadow to show. A vessel at rest may never give so many velocities.
 func (t *Track) HasWandered() bool {
-	return t.HasOutlastedShadows() || t.Copying.wandered || t.Copying.Recent[recentMarks-1] != VelocityMark{}
+	return t.HasOutlastedShadows() || t.Copying.Recent[recentMarks-1] != VelocityMark{}
 }
 
 // HasOutlastedShadows is HasWandered, by a local track's age alone.

@@ -138,36 +138,18 @@ func (s *Site) isCheckable(t *Track) bool {
 	return !stuck && !moored
 }
 
-// slipHasGaps reports whether a local track's slip still lacks the steps of a rest. Those would have cancelled the errors at its two ends,
-// unless the steps are a filter's corrections.
-func (t *Track) slipHasGaps() bool {
-	const fadedMs = 25_000
-	return t.throughMs < t.TimeMs || t.TimeMs-t.Copying.RestartedMs < fadedMs
-}
-
 // CheckSlips brings a site's slippage up to date with the tracks that it has just reported.
-func (s *Site) CheckSlips(level uint8) {
-	var now, unbroken slipsOfScan
+func (s *Site) CheckSlips() {
+	var now slipsOfScan
 	var claimed claimsOfScan
 	var idle idleTracks
 	var sluggish Sluggishness
 	stride, filtering := len(s.Tracks)/EnoughToPool+1, s.Surprise.Filtering()
-	pooled := 0 // the next local track whose sluggishness is
 	for k := range s.Tracks {
-		if s.Tracks[k].Lot < level {
-			continue
-		}
-		pools := k == pooled || level > 0
-		if pools {
-			pooled += stride
-		}
 		if t := &s.Tracks[k]; s.isCheckable(t) {
-			one := slipOfTrack(t, filtering)
-			if now.add(one); filtering > 0.5 || !t.slipHasGaps() {
-				unbroken.add(one)
-			}
+			now.add(slipOfTrack(t, filtering))
 			claimed.add(t, s.Origin.Scripted)
-			if idle.add(t); pools {
+			if idle.add(t); k%stride == 0 {
 				sluggish.addTrack(t)
 			}
 		}
@@ -175,9 +157,6 @@ func (s *Site) CheckSlips(level uint8) {
 	s.Sluggishness.add(sluggish)
 	if claimed.tracks > 0 {
 		s.Motion.IdleMs = idle.forMs(claimed.tracks)
-	}
-	if unbroken.ratio < unbroken.weight { // a site's sample never rests, and answers for the others unless it slips too
-		now = unbroken
 	}
 	if claimed.speaksForSite() && now.squares > 0 {
 		samples := now.weight * now.weight / now.squares

@@ -17,7 +17,6 @@ type Heard struct {
 	// FirstMs is the time of the oldest of them, and PreviousMs that of the last but one, or 0.
 	FirstMs, PreviousMs int64
 	Overtaken           bool
-	OnCourse            bool // it lies about where the local track of its label was heading
 }
 
 // firstAfter returns the time of the oldest of those reports that is known to be after a time. The newest is.
@@ -57,7 +56,7 @@ func SeedOf(site *coast.Site, h *Heard) trackid.ID {
 // FirstSecond returns the number of the first whole second at or after a time.
 func FirstSecond(timeMs int64) int64 { return (timeMs + scan.SecondMs - 1) / scan.SecondMs }
 
-// Take moves a local track on to a report. Its history goes on too, if it owns that.
+// Take moves a local track on to a report. It must own its history.
 func (t *Track) Take(h *Heard, site *coast.Site, isDeaf bool) {
 	if previousMs := max(t.TimeMs, h.PreviousMs); previousMs != 0 {
 		t.GapMs = UsualGap(t.GapMs, h.Batch.TimeMs-previousMs)
@@ -68,12 +67,10 @@ func (t *Track) Take(h *Heard, site *coast.Site, isDeaf bool) {
 	measuredMs, jolts, reckoned := int64(0), false, false
 	if t.Report != nil {
 		measuredMs = t.MeasuredMs()
-		if t.Owned {
-			leapt := t.Leap
-			jolts = t.noteSigns(h.Report, h.Batch.TimeMs, site)
-			t.slipTo(h.Report, h.Batch.TimeMs)
-			t.Stirred = t.Stirred || t.Leap != leapt
-		}
+		leapt := t.Leap
+		jolts = t.noteSigns(h.Report, h.Batch.TimeMs, site)
+		t.slipTo(h.Report, h.Batch.TimeMs)
+		t.Stirred = t.Stirred || t.Leap != leapt
 		if nextMs := h.firstAfter(t.TimeMs); nextMs-t.TimeMs > scan.SteadyGapMs {
 			t.ResumedMs = nextMs
 		}
@@ -83,11 +80,7 @@ func (t *Track) Take(h *Heard, site *coast.Site, isDeaf bool) {
 	t.noteProof(h.Report, h.Batch.TimeMs, site, reckoned)
 	t.Report, t.Particulars, t.LongLabel = h.Report, h.Batch.ParticularsOf(h.Report), h.Batch.LongLabel(h.At)
 	t.TimeMs, t.Superseded, t.Detached = h.Batch.TimeMs, false, false
-	if !t.Owned {
-		return
-	}
 	t.Copying.note(h.Report, t.TimeMs)
-	t.throughMs = t.TimeMs
 	if ageMs := t.MeasuredMs() - measuredMs; ageMs > 0 {
 		t.endCreep(ageMs)
 	}

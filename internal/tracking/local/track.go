@@ -52,7 +52,7 @@ type Track struct {
 // Share is a local track's Worth and Discount, as in scene.Source.
 type Share struct{ Worth, Discount float32 }
 
-// History is the part of a local track that stands still while its vessel rests. Memories share it, so call own before changing it.
+// History is the part of a local track that stands still between its reports. Memories share it, so call Own before changing it.
 type History struct {
 	// A history fills seven lines of the cache. The first has its ties to its vessel, and drawing needs none of the last two.
 	Home     trackid.ID // the id that it has long been listed under, or 0
@@ -76,15 +76,14 @@ type History struct {
 	Copying        copying
 
 	FormerKey scan.Key
-	throughMs int64      // the time of the last report that it has caught up with
 	Seed      trackid.ID // the id that it would give a vessel that it founded
-	_         [16]byte
+	_         [32]byte
 }
 
 // NewTrack returns a local track with no report yet, and no vessel.
 func NewTrack(key scan.Key, sinceMs int64, seed trackid.ID, idle Idleness) Track {
 	return Track{
-		History: &History{Seed: seed, Idleness: idle}, repose: repose{Owned: true, Lot: lotOf(seed)},
+		History: &History{Seed: seed, Idleness: idle}, repose: repose{Owned: true},
 		Key: key, SinceMs: sinceMs, Vessel: scene.None, HeldOn: scene.None,
 	}
 }
@@ -110,9 +109,6 @@ func (t *Track) Own() {
 // ownAs is own, given a copy of the history.
 func (t *Track) ownAs(copied *History) {
 	t.History, t.Owned, t.Storage = copied, true, lasting
-	if t.throughMs < t.TimeMs {
-		t.catchUp()
-	}
 }
 
 // PrefetchTies asks memory for those of a local track's history.

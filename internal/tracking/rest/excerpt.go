@@ -48,7 +48,7 @@ func ExcerptOf(whole *state.Memory, sites local.Sites, roles []state.Role, glanc
 		}
 	})
 	chooseTracks(e)
-	copyTracks(e, sites, within, now.TimeMs)
+	copyTracks(e, sites, within)
 	return e
 }
 
@@ -81,7 +81,7 @@ func hasAllOf(e *state.Excerpt, number int) bool {
 	return len(e.Ats[number]) == len(e.Glance.Glimpses[number])
 }
 
-func copyTracks(e *state.Excerpt, sites local.Sites, within []int32, nowMs int64) {
+func copyTracks(e *state.Excerpt, sites local.Sites, within []int32) {
 	const ahead = 4
 	count, copied, firsts := 0, 0, make([]int, len(sites))
 	for number := range sites {
@@ -94,7 +94,7 @@ func copyTracks(e *state.Excerpt, sites local.Sites, within []int32, nowMs int64
 	*e.Tracks = scratch.Emptied(*e.Tracks, copied)[:copied]
 	parallel.Each(len(sites), 1, func(number int) {
 		all, ats, own := sites[number].Tracks, e.Ats[number], &e.Sites[number]
-		inPlace, reviewed := hasAllOf(e, number), blockForReview(e, number, nowMs)
+		inPlace := hasAllOf(e, number)
 		if !inPlace {
 			own.Tracks = (*e.Tracks)[firsts[number]:][:len(ats)]
 		}
@@ -105,9 +105,7 @@ func copyTracks(e *state.Excerpt, sites local.Sites, within []int32, nowMs int64
 			if !inPlace {
 				*t = all[at]
 			}
-			if isReviewed(e, &e.Glance.Glimpses[number][at], nowMs) {
-				reviewed.Own(t)
-			} else if t.Vessel == scene.None || e.Roles[t.Vessel] == state.Awake {
+			if t.Vessel == scene.None || e.Roles[t.Vessel] == state.Awake {
 				t.Own()
 			}
 			if t.Vessel != scene.None && e.Glance.Rests && e.Glance.Outlines[t.Vessel].IsSettled() {
@@ -116,27 +114,6 @@ func copyTracks(e *state.Excerpt, sites local.Sites, within []int32, nowMs int64
 			t.Vessel, t.HeldOn = within[t.Vessel+1], within[t.HeldOn+1]
 		}
 	})
-}
-
-// blockForReview returns room for those of a site's local tracks that are reviewed.
-func blockForReview(e *state.Excerpt, number int, nowMs int64) local.Block {
-	count := 0
-	for _, at := range e.Ats[number] {
-		if isReviewed(e, &e.Glance.Glimpses[number][at], nowMs) {
-			count++
-		}
-	}
-	return make(local.Block, count)
-}
-
-// isReviewed reports whether a local track's history is about to be copied for a review, and will most likely stand still until the next.
-// One that is replaced sooner wastes its room for that long, so a memory's blocks never hold more than twice its histories.
-func isReviewed(e *state.Excerpt, seen *state.Glimpse, nowMs int64) bool {
-	if seen.Owned || seen.Vessel == scene.None || e.Roles[seen.Vessel] != state.Awake {
-		return false
-	}
-	o := &e.Glance.Outlines[seen.Vessel]
-	return o.IsLight() && o.DueMs == nowMs && o.SteppedMs < nowMs-state.ReviewEveryS*scan.SecondMs
 }
 
 // OwnActive lets the rules change the local tracks of the groups that have stopped being passive.

@@ -29,8 +29,7 @@ var glances scratch.Space[state.Glance]
 func NewGlance(before *state.Memory, now *state.Moment) *state.Glance {
 	const newVesselsIn = 64
 	g, count, seconds := glances.Borrow(), len(before.Outlines), float64(now.TimeMs-before.TimeMs)/1000
-	g.Samples = isMostlySettled(now, before)
-	g.Reviews, g.Asleep = !g.Samples || reviewsAll(now), scratch.Emptied(g.Asleep, count)[:count]
+	g.Reviews, g.Asleep = !isMostlySettled(now, before) || reviewsAll(now), scratch.Emptied(g.Asleep, count)[:count]
 	g.Outlines = make([]state.Outline, count, count+count/newVesselsIn)
 	g.Glimpses = append(g.Glimpses, make([][]state.Glimpse, max(0, len(now.Sites)-len(g.Glimpses)))...)[:len(now.Sites)]
 	g.Lies = append(g.Lies, make([][]state.Lie, max(0, len(now.Sites)-len(g.Lies)))...)[:len(now.Sites)]
@@ -68,7 +67,7 @@ func Look(g *state.Glance, number int, s *local.Site, now *state.Moment) {
 			g.Slidings[number].Note(t.Crowding)
 			continue
 		}
-		if seen.Vessel, seen.Share, seen.Owned, seen.Asleep = t.Vessel, t.Share, t.Owned, false; !g.Rests {
+		if seen.Vessel, seen.Share, seen.Asleep = t.Vessel, t.Share, false; !g.Rests {
 			continue
 		}
 		if next := &s.Tracks[min(k+ahead, len(s.Tracks)-1)]; next.Vessel != scene.None {

@@ -62,6 +62,7 @@ func (w *waking) wakeAll(final *state.Memory) {
 	}
 	w.wakeForSites()
 	w.wakeForIgnored()
+	w.wakeCopies()
 	w.wakeMeetings()
 	w.wakeNamed(final)
 	w.wakeRuled()
@@ -102,12 +103,12 @@ func (w *waking) raise(g int32, least state.Role) {
 // A site is in doubt for this long after a jump or a silence.
 const latelyMs = 20_000
 
-// IsCalm reports whether nothing is held against a site, by the audit or by its own past.
-func IsCalm(s *local.Site, number int, now *state.Moment) bool {
+// isCalm reports whether nothing is held against a site, by the audit or by its own past.
+func isCalm(s *local.Site, number int, now *state.Moment) bool {
 	return isSteady(s, number, now) && now.Knowledge.Site(number, &now.Sites[number]).Record.IsCalm()
 }
 
-// isSteady is IsCalm, but for a site that the audit only finds somewhat far from the others.
+// isSteady is isCalm, but for a site that the audit only finds somewhat far from the others.
 func isSteady(s *local.Site, number int, now *state.Moment) bool {
 	changed := now.TimeMs-max(s.JumpedMs, s.ResumedMs) < latelyMs || s.Drags(now.TimeMs)
 	hangs := s.HasHung() || s.Motion.DarkStuck || s.Motion.IdleMs > 0 || s.PassesOnHung
@@ -120,7 +121,7 @@ func (w *waking) wakeForSites() {
 	isRound := w.now.Learns && w.now.TimeMs/scan.SecondMs%audit.RoundS == 0
 	for number := range w.sites {
 		s := &w.sites[number]
-		calm := IsCalm(s, number, w.now) || !isRound && isSteady(s, number, w.now)
+		calm := isCalm(s, number, w.now) || !isRound && isSteady(s, number, w.now)
 		if calm && !w.Quarrels[number] && w.now.Floors[number] == 0 && !mayHaveJolted(s, number, w.now) {
 			continue
 		}

@@ -32,7 +32,7 @@ type Moment struct {
 // Origin returns the site whose track a local track of some site repeats, or else that site. One match may be chance, but a new local track
 // has shown nothing else.
 func Origin(t *local.Track, site int32, now *Moment) int32 {
-	if c := &t.Copying; (c.Matches >= 2*local.ExactMatch || c.Matches >= local.ExactMatch && t.TimeMs-t.SinceMs < local.SettledMs) && uint(c.Of) < uint(len(now.Sites)) {
+	if c := &t.Copying; (c.IsProven() || c.Matches >= local.ExactMatch && t.TimeMs-t.SinceMs < local.SettledMs) && uint(c.Of) < uint(len(now.Sites)) {
 		return c.Of
 	}
 	if c := &t.Copying; c.Shadowing > 0 && uint(c.Shadowed) < uint(len(now.Sites)) {

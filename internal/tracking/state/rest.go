@@ -24,9 +24,6 @@ type Rest struct {
 // IsSettled reports whether the vessel may be passed over until a review.
 func (r *Rest) IsSettled() bool { return r.DueMs != 0 }
 
-// IsLight reports whether the histories of a vessel's local tracks can stand still. In rounds they go on, to show a copy or a slip.
-func (r *Rest) IsLight() bool { return r.WellSeen && !r.InRounds }
-
 // SleepsAt reports whether the vessel is still asleep at a time.
 func (r *Rest) SleepsAt(timeMs int64) bool { return timeMs < min(r.SleepsUntilMs, r.DueMs) }
 
@@ -89,7 +86,6 @@ type Glimpse struct {
 	Sure     bool // its site is, that it exists, and has lately measured it
 	Sharp    bool // as in repose
 	Strange  bool // it has an MMSI that is not its vessel's
-	Owned    bool // as in repose
 	Asleep   bool // as its local track is. It then has only its vessel and its share
 	Share    local.Share
 }
@@ -122,7 +118,6 @@ type Glance struct {
 	Rests      bool
 	Reviews    bool            // every vessel is woken, unless it sleeps
 	Asleep     []bool          // beside the outlines
-	Samples    bool            // the sites' pools may go by samples, as they do in a review too
 	Outlines   []Outline       // the last memory's, brought up to the step's time. They become the next one's
 	Glimpses   [][]Glimpse     // by site, and beside its local tracks
 	Lies       [][]Lie         // beside the glimpses, if the step rests

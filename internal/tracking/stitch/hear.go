@@ -42,7 +42,7 @@ func hear(list []local.Heard, batches []*scan.Batch, order *[]radix.Item) []loca
 			list = list[:len(list)+1]
 			h := &list[len(list)-1]
 			h.Key, h.Batch, h.Report, h.At, h.FirstMs, h.PreviousMs = key, batch, &readings[at], at, batch.TimeMs, 0
-			h.Overtaken, h.OnCourse = false, false
+			h.Overtaken = false
 		}
 		return list
 	}

@@ -31,12 +31,9 @@ func Reports(before local.Sites, last, final *state.Memory, g *state.Glance, now
 	parallel.Ranges(len(sites), 1, func(first, end int) {
 		s := stitchers.Get().(*stitcher)
 		defer s.putAway()
-		s.now, s.vessels, s.outlines = now, last.Vessels, last.Outlines
+		s.now, s.vessels = now, last.Vessels
 		for number := first; number < end; number++ {
-			s.site, s.described, s.level = &sites[number], &now.Sites[number], 0
-			if g.Samples && rest.IsCalm(s.site, number, now) {
-				s.level = s.site.SampleLevel(s.described)
-			}
+			s.site, s.described = &sites[number], &now.Sites[number]
 			s.stitch(batches[number], func(h local.Heard) bool { return h.Report.ViaAIS && others().explain(&h, number, now) })
 			departSite(s.site, departures[number], now)
 			if now.ClosedMs < now.TimeMs && number < len(final.Sites) && s.described.Kind == coast.AIS {
@@ -77,8 +74,6 @@ func takeUpGaps(s *local.Site, closed *local.Site, now *state.Moment) {
 type stitcher struct {
 	now       *state.Moment
 	vessels   []*state.Vessel
-	outlines  []state.Outline
-	level     uint8 // of the sample that its pools go by
 	site      *local.Site
 	described *coast.Site
 
@@ -100,7 +95,7 @@ var stitchers = sync.Pool{New: func() any { return new(stitcher) }}
 func (s *stitcher) putAway() {
 	clear(s.heard[:s.everHeard])
 	s.block = nil
-	s.now, s.vessels, s.outlines, s.site, s.described, s.leftMs, s.everHeard = nil, nil, nil, nil, nil, nil, 0
+	s.now, s.vessels, s.site, s.described, s.leftMs, s.everHeard = nil, nil, nil, nil, nil, 0
 	stitchers.Put(s)
 }
 
@@ -136,8 +131,8 @@ func (s *stitcher) stitch(batches []*scan.Batch, needless func(local.Heard) bool
 	}
 	if s.site.Tracks = s.weave(); len(s.heard) > 0 {
 		s.judgeEchoes()
-		s.site.CheckSlips(s.level)
-		s.site.PoolResponses(s.level)
+		s.site.CheckSlips()
+		s.site.PoolResponses()
 		s.site.Surprise.Judge()
 		s.site.Probation.Note(s.site.Tracks, s.site.IsInDoubt())
 	}
@@ -191,10 +186,7 @@ func (s *stitcher) followLabels() float64 {
 			continue
 		}
 		distance, d := moved(&old[k], h)
-		if old[k].Lot >= s.level {
-			s.site.Surprise.Add(old[k].Report, h.Report, d, float64(h.Batch.TimeMs-old[k].TimeMs)/1000)
-		}
-		news[at].OnCourse = distance < local.OnCourseWithin
+		s.site.Surprise.Add(old[k].Report, h.Report, d, float64(h.Batch.TimeMs-old[k].TimeMs)/1000)
 		sum, count = sum+min(distance, outlier*jitter), count+1
 		// A report that is only repeated is never a neighbour's, however far its vessel should have gone. Or a hung tracker would seem to move.
 		if jitter+distance <= local.LabelPrior*jitter || h.Report.IsStuckAt(old[k].Report) {
@@ -377,7 +369,7 @@ func (s *stitcher) weave() []local.Track {
 	}
 	left -= s.dropUncounted(len(s.heard) + left - local.MostTracksOf(s.described))
 	tracks := make([]local.Track, 0, len(s.heard)+left)
-	s.block = s.blockForSample()
+	s.block = s.blockForScan()
 	k, isDeaf := 0, s.site.IsDeaf()
 	keepUntil := func(key scan.Key, all bool) {
 		for ; k < len(old) && (all || old[k].Key < key); k++ {
@@ -399,14 +391,14 @@ func (s *stitcher) weave() []local.Track {
 	return tracks
 }
 
-// blockForSample returns room for the local tracks of the site's sample that go on. A scan that has only some of them gets nil.
-func (s *stitcher) blockForSample() local.Block {
+// blockForScan returns room for the histories of the local tracks that go on. A scan that has only some of them gets nil.
+func (s *stitcher) blockForScan() local.Block {
 	if 4*len(s.heard) <= 3*len(s.site.Tracks) {
 		return nil
 	}
 	count := 0
 	for _, k := range s.continues {
-		if k != scene.None && s.site.Tracks[k].Lot >= s.level {
+		if k != scene.None {
 			count++
 		}
 	}
@@ -438,15 +430,11 @@ func (s *stitcher) moveOn(t *local.Track, h *local.Heard, from int32, isDeaf boo
 		t.Asleep = false
 		noteMove(&t.Vitality, !h.Report.LiesAt(t.Report), &s.site.Motion, s.now)
 		t.Stirred = t.Stirred || saysMore(t, h, s.vessels[t.Vessel])
-		if !h.OnCourse || h.Key != t.Key || !s.mayTakeLightly(t, h) {
-			s.own(t)
-			t.Plain = false
-		} else {
-			s.leaveSampleBlock(t)
-		}
+		s.block.Own(t)
+		t.Plain = false
 	}
 	t.Take(h, s.described, isDeaf)
-	if t.Owned && s.site.Origin.Tracker && s.site.Motion.HasMoved && t.HasGoneStale() {
+	if s.site.Origin.Tracker && s.site.Motion.HasMoved && t.HasGoneStale() {
 		t.StaleUntilMs = t.TimeMs
 	}
 	if t.Vessel == scene.None && t.Report.IsBroadcast(s.described) {
@@ -456,32 +444,17 @@ func (s *stitcher) moveOn(t *local.Track, h *local.Heard, from int32, isDeaf boo
 	}
 }
 
-// own is local track.own, for one that has a new report.
-func (s *stitcher) own(t *local.Track) {
-	if t.Lot < s.level {
-		t.Own()
-	} else if s.block.Own(t) {
-		t.Storage = local.InSampleBlock
-	}
-}
-
-// leaveSampleBlock moves a history that stands still out of a block that the scan replaces, since it would keep that alive.
-func (s *stitcher) leaveSampleBlock(t *local.Track) {
-	if t.Storage == local.InSampleBlock && s.block != nil {
+// leaveBlock moves a history that stands still out of a block that the scan replaces, since it would keep that alive.
+func (s *stitcher) leaveBlock(t *local.Track) {
+	if t.Storage == local.InBlock && s.block != nil {
 		t.History, t.Storage = new(*t.History), local.JustMoved
 	}
 }
 
 // prefetchAfter asks memory for the history that a report a little after one will go into.
 func (s *stitcher) prefetchAfter(at int) {
-	if further := at + 10; further < len(s.heard) && s.continues[further] != scene.None {
-		prefetch.Head(&s.outlines[s.site.Tracks[s.continues[further]].Vessel].WellSeen)
-	}
 	if ahead := at + 4; ahead < len(s.heard) && s.continues[ahead] != scene.None {
-		t := &s.site.Tracks[s.continues[ahead]]
-		if t.Lot >= s.level || !s.outlines[t.Vessel].IsLight() {
-			prefetch.Value(t.History)
-		}
+		prefetch.Value(s.site.Tracks[s.continues[ahead]].History)
 	}
 }
 
@@ -491,7 +464,7 @@ func (s *stitcher) keep(tracks []local.Track) {
 	last := len(tracks) - 1
 	t := &tracks[last]
 	t.CarryOver()
-	s.leaveSampleBlock(t)
+	s.leaveBlock(t)
 	t.Superseded = t.Superseded || last > 0 && tracks[last-1].Key == t.Key
 	if !t.Detached && t.TimeMs < max(s.now.OverMs(), s.now.TimeMs-usualGapMs)-usualGapMs {
 		t.Report, t.Detached, t.LongLabel = new(*t.Report), true, strings.Clone(t.LongLabel)
