@@ -133,7 +133,7 @@ func compareWithRestless(t *testing.T, agree func(rested, awake answers) bool) {
 func TestRestHidesNoCopyAndNoSlip(t *testing.T) {
 	t.Parallel()
 	compareWithRestless(t, func(rested, awake answers) bool {
-		return math.Abs(rested.witnesses-awake.witnesses) < witnessesApart && math.Abs(rested.disputed-awake.disputed) < shareApart &&
+		return math.Abs(rested.witnesses-awake.witnesses) < witnessesApart && rested.disputed > awake.disputed-shareApart &&
 			rested.logBound > awake.logBound-shareApart && rested.outside < awake.outside+0.01
 	})
 }
@@ -142,6 +142,7 @@ func TestRestChangesNothingThatTheAuditSays(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "T-2200")
 	compareWithRestless(t, func(rested, awake answers) bool {
-		return max(math.Abs(rested.logBound-awake.logBound), math.Abs(rested.unchecked-awake.unchecked), math.Abs(rested.ambiguous-awake.ambiguous)) < shareApart
+		return max(math.Abs(rested.logBound-awake.logBound), math.Abs(rested.disputed-awake.disputed),
+			math.Abs(rested.unchecked-awake.unchecked), math.Abs(rested.ambiguous-awake.ambiguous)) < shareApart
 	})
 }

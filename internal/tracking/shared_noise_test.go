@@ -88,7 +88,6 @@ func TestRadarsAroundABayThatShareNoiseMakeNoTrackOverconfident(t *testing.T) {
 			return true
 		}))
 	}
-	t.Log(sum / count)
 	if count == 0 || sum > count {
 		t.Errorf("the ANEES is %.2f", sum/count)
 	}
