@@ -21,6 +21,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/client"
+	"coastpic/internal/formats/ais"
 	"coastpic/internal/formats/fix"
 	"coastpic/internal/sector"
 	"coastpic/internal/site/spool"
@@ -87,6 +88,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer func() { err = errors.Join(err, a.spool.Close()) }()
 
+	if reader, readsTables := a.Format.reader.(*ais.Reader); readsTables {
+		reader.OnHeader = func(used, unused []string) {
+			a.Logger.Info("a table begins", "columns_read", fmt.Sprintf("%.40q", used), "columns_not_read", fmt.Sprintf("%.40q", unused))
+		}
+	}
 	figures := a.tally.figures(a.spool, a.Format.reader.Omitted())
 	for _, f := range figures {
 		a.Metrics.MustRegister(f.collector(a.Site))

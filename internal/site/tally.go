@@ -79,6 +79,7 @@ func (t *tally) figures(store *spool.Spool, omitted *fix.Omissions) []figure {
 		{name: "omitted_unmeasured", help: "Positions that their sender only repeats, or has reckoned.", value: omitted[fix.Unmeasured].Load},
 		{name: "omitted_superseded", help: "Copies, and fixes that are older or coarser than the one in use.", value: omitted[fix.Superseded].Load},
 		{name: "omitted_plots", help: "Echoes that a radar has made no track of.", value: omitted[fix.Plot].Load},
+		{name: "unreadable_cells", help: "Cells of tables that were taken for unknown.", value: omitted[fix.Unreadable].Load},
 		{name: "late_fixes", help: "Fixes that were passed on with their own times, as fix_ms.", value: t.lateFixes.Load},
 		{name: "unused_fixes", help: "Fixes that were too old, or from the future.", value: t.unusedFixes.Load},
 		{name: "accepted_reports", help: "Reports that the cluster accepted.", value: t.accepted.Load},

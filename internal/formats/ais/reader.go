@@ -3,6 +3,7 @@ package ais
 
 import (
 	"cmp"
+	"slices"
 
 	"coastpic/internal/formats/accuracy"
 	"coastpic/internal/formats/fix"
@@ -14,10 +15,13 @@ type Reader struct {
 	register
 	// StampsMustFit says that the caller refuses a fix that is not current when it comes, and does not shift it to its own clock.
 	StampsMustFit bool
+	// OnHeader, unless it is nil, is told which of a table's columns are read, and which are not.
+	OnHeader func(used, unused []string)
 
 	assembler nmea.Assembler
 	withAids  bool
 	table     *table // nil until a header has come
+	refusal   error  // of that header, which then stands for each of its rows
 	nextMs    int64  // from a $PGHP, for the message that follows it
 }
 
@@ -73,15 +77,22 @@ func (r *Reader) Read(line []byte, arrivedMs int64) ([]fix.Fix, error) {
 // readTable takes a line that is no sentence, for the reason given.
 func (r *Reader) readTable(line []byte, noSentence error) ([]fix.Fix, error) {
 	if t, err := readHeader(string(line)); t != nil || err != nil {
-		r.table = t
+		if err == nil && r.OnHeader != nil && (r.table == nil || !slices.Equal(t.headings, r.table.headings)) {
+			r.OnHeader(t.usage())
+		}
+		r.table, r.refusal = t, err
 		return nil, err
 	}
-	if r.table == nil {
-		return nil, noSentence
+	if r.table == nil || r.refusal != nil {
+		return nil, cmp.Or(r.refusal, noSentence)
 	}
 	row, err := r.table.read(string(line))
 	if row == nil {
 		return nil, err
+	}
+	r.Omissions[fix.Unreadable].Add(int64(row.unreadable))
+	if row.ashore {
+		return nil, nil
 	}
 	if isAid(row.number) && !r.withAids {
 		r.Omit(fix.Unreal)

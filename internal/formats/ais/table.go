@@ -15,63 +15,12 @@ import (
 	"coastpic/internal/formats/nmea"
 )
 
-// synonyms gives our name for each column that archives call otherwise. Headings are compared by their letters alone, in lower case.
-var synonyms = map[string]string{
-	"basedatetime": "time", "datetime": "time", "timestamp": "time", "timeutc": "time", "positiontime": "time", "imonumber": "imo",
-	"latitude": "lat", "latitudedegrees": "lat", "longitude": "lon", "longitudedegrees": "lon", "long": "lon",
-	"sogknots": "sog", "cogdegrees": "cog", "trueheading": "heading", "navstatus": "status",
-	"navigationalstatus": "status", "navigationstatus": "status", "speed": "sog", "speedoverground": "sog", "course": "cog", "courseoverground": "cog",
-	"vesselname": "name", "shipname": "name", "vesseltype": "shiptype", "width": "beam", "draft": "draught", "transceiverclass": "transceiver",
-}
-
 // table reads the rows of an archive of decoded AIS, such as NOAA's.
 type table struct {
 	separator rune
-	columns   []string
+	headings  []string
+	columns   map[string]column // by our names
 	unit      speedUnit
-}
-
-// readHeader returns nil for a line that has no heading MMSI.
-func readHeader(line string) (*table, error) {
-	if line = strings.ToLower(line); !strings.Contains(line, "mmsi") {
-		return nil, nil
-	}
-	t := &table{separator: slices.MaxFunc([]rune(",;\t|"), func(a, b rune) int {
-		return strings.Count(line, string(a)) - strings.Count(line, string(b))
-	})}
-	headings, _ := t.split(line) // what cannot be split is no header
-	for _, heading := range headings {
-		name := lettersOf(heading)
-		t.columns = append(t.columns, cmp.Or(synonyms[name], name))
-	}
-	if i := slices.Index(t.columns, "sog"); i >= 0 {
-		t.unit = unitOf(headings[i])
-	}
-	if !slices.Contains(t.columns, "mmsi") || slices.ContainsFunc(headings, isMMSI) { // a vessel may have that name
-		return nil, nil
-	}
-	for _, needed := range []string{"time", "lat", "lon"} {
-		if !slices.Contains(t.columns, needed) {
-			return nil, fmt.Errorf("the table has no column %q", needed)
-		}
-	}
-	return t, nil
-}
-
-// unitOf goes by the heading of the column of speeds.
-func unitOf(heading string) speedUnit {
-	switch lettersOf(heading) {
-	case "sogknots":
-		return inKnots
-	case "speed":
-		return unstatedUnit
-	}
-	return likelyKnots
-}
-
-func isMMSI(text string) bool {
-	_, err := strconv.ParseUint(text, 10, 30)
-	return err == nil
 }
 
 func (t *table) split(line string) ([]string, error) {
@@ -85,98 +34,162 @@ type row struct {
 	number      uint32
 	timeMs      int64
 	at          position
+	placed      bool // or else it only describes its vessel
+	ashore      bool // it is a base station's
+	unreadable  int  // of the cells that are not needed
 	particulars api.Particulars
 }
 
-func (r *row) hasPosition() bool { return true }
+func (r *row) hasPosition() bool { return r.placed }
 
-func (r *row) position() (position, bool) { return r.at, r.at.known() }
+func (r *row) position() (position, bool) { return r.at, r.placed && r.at.known() }
 
-func (r *row) describe(known *api.Particulars) { *known = cmp.Or(r.particulars, *known) }
+func (r *row) describe(known *api.Particulars) {
+	own := &r.particulars
+	known.Name, known.CallSign, known.IMO = cmp.Or(own.Name, known.Name), cmp.Or(own.CallSign, known.CallSign), cmp.Or(own.IMO, known.IMO)
+	known.LengthM, known.BeamM = cmp.Or(own.LengthM, known.LengthM), cmp.Or(own.BeamM, known.BeamM)
+	known.ShipType, known.DraughtM = cmp.Or(own.ShipType, known.ShipType), cmp.Or(own.DraughtM, known.DraughtM)
+}
 
 // read returns nil for a row that is blank or wrong.
 func (t *table) read(line string) (*row, error) {
+	const baseStationsMessage = "4"
 	values, err := t.split(line)
 	if err != nil || strings.TrimSpace(strings.Join(values, "")) == "" {
 		return nil, err
 	}
-	if extra := values[min(len(values), len(t.columns)):]; strings.TrimSpace(strings.Join(extra, "")) != "" {
-		return nil, fmt.Errorf("the row has %d values, and the header %d", len(values), len(t.columns))
+	if extra := values[min(len(values), len(t.headings)):]; strings.TrimSpace(strings.Join(extra, "")) != "" {
+		return nil, fmt.Errorf("the row has %d values, and the header %d", len(values), len(t.headings))
 	}
 	c := &cells{table: t, values: values}
-	r := &row{number: uint32(c.required("mmsi", 1, 999_999_999)), timeMs: fix.ParseTimeMs(c.text("time"))}
-	if r.timeMs == 0 {
-		return nil, fmt.Errorf("the time is %q: write it with the year first, as 2027-01-31 12:00:00", c.text("time"))
-	}
+	r := &row{number: uint32(c.required("mmsi", 1, 999_999_999)), timeMs: c.timeMs(), particulars: c.particulars()}
+	r.ashore = c.text("message") == baseStationsMessage || lettersOf(c.text("sender")) == "basestation"
 	r.at = position{
-		lat: c.required("lat", -90, 91), lon: c.required("lon", -180, 181), second: uint32(r.timeMs / 1000 % 60),
+		second: uint32(r.timeMs / 1000 % 60), status: c.status(),
 		speed: c.below("sog", 102.3) * nmea.MetresPerSecondPerKnot, course: c.course(), heading: c.below("heading", 360),
 		classB: c.text("transceiver") == "B", beacon: isBeacon(r.number), aid: isAid(r.number), thinned: true,
 	}
-	if strings.ContainsAny(c.text("sog"), ".,") { // tenths are whole
+	// A row with no position is of use only for its particulars. Any other, or one that calls for help, must not go unsaid.
+	if r.placed = c.text("lat")+c.text("lon") != "" || r.particulars == (api.Particulars{}) || CallsForHelp(r.at.status); r.placed {
+		r.at.lat, r.at.lon = c.degrees("lat", "ns", 90), c.degrees("lon", "ew", 180)
+	}
+	if strings.ContainsAny(c.text("sog"), ".,") && !math.IsNaN(r.at.speed) { // tenths are whole
 		t.unit = inKnots
 	}
-	r.at.status, r.at.unit = c.status(), t.unit
-	stated := func(column string, limit float64) float64 {
-		if lettersOf(c.text(column)) != "" { // such as a ship's type in words, which is no reason to lose the ship
-			return 0
-		}
-		if value := c.below(column, limit); !math.IsNaN(value) {
-			return value
-		}
-		return 0
-	}
-	r.particulars = api.Particulars{
-		Name: c.text("name"), CallSign: c.text("callsign"), ShipType: uint32(stated("shiptype", 256)),
-		LengthM: uint32(stated("length", 1023)), BeamM: uint32(stated("beam", 127)), DraughtM: stated("draught", 25.6),
-		IMO: uint32(stated("imo", 10_000_000)),
-	}
-	if c.err != nil {
+	if r.at.unit, r.unreadable = t.unit, c.unreadable; c.err != nil {
 		return nil, c.err
 	}
 	return r, nil
 }
 
-// cells reads a row's values, and keeps the first thing that was wrong with them.
+// cells reads a row's values, and keeps the first thing that was wrong with one that is needed.
 type cells struct {
 	*table
-	values []string
-	err    error
+	values     []string
+	err        error
+	unreadable int
 }
 
-func (c *cells) text(column string) string {
-	if i := slices.Index(c.columns, column); i >= 0 && i < len(c.values) {
-		return strings.ToValidUTF8(strings.TrimSpace(c.values[i]), "?")
+// blanks are what databases and spreadsheets write in a cell that has no value.
+var blanks = []string{"None", "NULL", "null", "NaN", "nan", "NA", "N/A", "n/a", "#N/A", `\N`, "-"}
+
+func (c *cells) text(name string) string {
+	column, found := c.columns[name]
+	if !found || column.place >= len(c.values) {
+		return ""
 	}
-	return ""
+	text := strings.ToValidUTF8(strings.TrimSpace(c.values[column.place]), "?")
+	if slices.Contains(blanks, text) {
+		return ""
+	}
+	return text
 }
 
-// number is NaN for an empty cell.
-func (c *cells) number(column string) float64 {
-	text := cmp.Or(c.text(column), "NaN")
-	value, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
+// number is as written, and NaN for a cell that is empty or cannot be read.
+func (c *cells) number(name string) float64 {
+	value, err := strconv.ParseFloat(strings.Replace(cmp.Or(c.text(name), "NaN"), ",", ".", 1), 64)
 	if err != nil {
-		c.err = cmp.Or(c.err, fmt.Errorf("%s is %q, not a number", column, text))
+		c.unreadable++
+		return math.NaN()
 	}
 	return value
 }
 
-func (c *cells) required(column string, least, most float64) float64 {
-	value := c.number(column)
+func (c *cells) refuse(format string, details ...any) {
+	c.err = cmp.Or(c.err, fmt.Errorf(format, details...))
+}
+
+func (c *cells) required(name string, least, most float64) float64 {
+	value := c.number(name)
 	if !(value >= least && value <= most) {
-		c.err = cmp.Or(c.err, fmt.Errorf("%s is %q, not a number from %.0f to %.0f", column, c.text(column), least, most))
+		c.refuse("%s is %q, not a number from %.0f to %.0f", name, c.text(name), least, most)
 		return 0
 	}
 	return value
 }
 
+func (c *cells) timeMs() int64 {
+	text, zone := c.text("time"), cmp.Or(c.columns["time"].zone, c.columns["date"].zone)
+	ms := fix.ParseLocalTimeMs(text, zone)
+	if date := c.text("date"); ms == 0 && date != "" {
+		text = date + " " + text
+		ms = fix.ParseLocalTimeMs(text, zone)
+	}
+	if ms == 0 {
+		c.refuse("the time is %q: write it with the year first, as 2027-01-31 12:00:00", text)
+	}
+	return ms
+}
+
+// degrees reads a latitude or a longitude. Its hemisphere may be in its sign, in its heading, or in a column of its own, which is named
+// by the positive one's letter and then the negative one's. One more than the most means "not available".
+func (c *cells) degrees(name, hemispheres string, most float64) float64 {
+	value, sign, side := c.required(name, -most, most+1), c.columns[name].factor, lettersOf(c.text(hemispheres))
+	switch {
+	case !c.has(hemispheres) || value > most:
+	case side != "" && side[0] == hemispheres[1]:
+		sign = -1
+	case side != "" && side[0] == hemispheres[0] && sign > 0 && value >= 0:
+	default:
+		c.refuse("%s is %q, which its hemisphere %q does not fit", name, c.text(name), c.text(hemispheres))
+	}
+	if value < 0 && c.columns[name].factor < 0 {
+		c.refuse("%s is %q, but its heading gives the hemisphere: leave out the sign", name, c.text(name))
+	}
+	if sign < 0 && value <= most {
+		return -math.Abs(value)
+	}
+	return value
+}
+
+func (c *cells) particulars() api.Particulars {
+	stated := func(name string, limit float64) float64 {
+		if lettersOf(c.text(name)) != "" { // such as a ship's type in words
+			return 0
+		}
+		if value := c.below(name, limit); !math.IsNaN(value) {
+			return value
+		}
+		return 0
+	}
+	return api.Particulars{
+		Name: c.text("name"), CallSign: c.text("callsign"), ShipType: uint32(stated("shiptype", 256)),
+		LengthM: uint32(stated("length", 1023)), BeamM: uint32(stated("beam", 127)), DraughtM: stated("draught", 25.6),
+		IMO: uint32(stated("imo", 10_000_000)),
+	}
+}
+
 // course allows for NOAA's older files, which read its twelve bits as a signed number.
 func (c *cells) course() float64 {
 	const wrap = 409.6
-	if course := math.Round(10*(c.number("cog")+wrap)) / 10; course >= wrap/2 && course < 360 {
+	course := c.number("cog")
+	if course < 0 && course >= -wrap/2 {
+		course = math.Round(10*(course+wrap)) / 10
+	}
+	if course >= 0 && course < 360 {
 		return course
 	}
-	return c.below("cog", 360)
+	return math.NaN()
 }
 
 // statusWords are the navigational statuses as archives spell them, by their letters alone.
@@ -200,9 +213,13 @@ func lettersOf(text string) string {
 	return strings.Join(strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return !unicode.IsLetter(r) }), "")
 }
 
+func alphanumericsOf(text string) string {
+	return strings.Join(strings.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }), "")
+}
+
 // below reads a number for which limit and above mean "not available". NOAA's older files write those as negative.
-func (c *cells) below(column string, limit float64) float64 {
-	if value := c.number(column); value >= 0 && value < limit {
+func (c *cells) below(name string, limit float64) float64 {
+	if value := c.number(name) * c.columns[name].factor; value >= 0 && value < limit {
 		return value
 	}
 	return math.NaN()

@@ -42,7 +42,7 @@ func TestAWrongRowIsRefusedWithItsCause(t *testing.T) {
 		noaaHeader + "235990020,01/02/2027 00:00:05,50.45,-1.14,10,90,A": "year first",
 		noaaHeader + "235990020,2027-01-01T00:00:05,50,45,-1,14,10,90,A": "9 values",
 		noaaHeader + "235990020,2027-01-01T00:00:05,50.45,,10,90,A":      `lon is ""`,
-		noaaHeader + "235990020,2027-01-01T00:00:05,50.45,-1.14,x,90,A":  `sog is "x"`,
+		noaaHeader + "235990020,2027-01-01T00:00:05,50.45,x,10,90,A":     `lon is "x"`,
 	} {
 		if fixes, err := lastRow(table); fixes != nil || err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%q gives %v and %v", table, fixes, err)

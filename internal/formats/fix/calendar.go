@@ -1,11 +1,6 @@
 package fix
 
-import (
-	"cmp"
-	"strconv"
-	"strings"
-	"time"
-)
+import "cmp"
 
 // DayMs is the length of a day.
 const DayMs = 86_400_000
@@ -28,27 +23,4 @@ func Nearest(phaseMs, periodMs, nearMs int64) int64 {
 		aheadMs -= periodMs
 	}
 	return nearMs + aheadMs
-}
-
-var timeLayouts = []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07", "2006/01/02T15:04:05"}
-
-// ParseTimeMs reads a Unix time in seconds or milliseconds, or a date with the year first and a time, in UTC unless it gives an offset.
-// It returns 0 for anything else, and for a time outside the years 2001 to 2286.
-func ParseTimeMs(text string) int64 {
-	if text == "" {
-		return 0
-	}
-	ms, err := strconv.ParseFloat(text, 64)
-	if ms < 1e10 {
-		ms *= 1000
-	}
-	for i := 0; err != nil && i < len(timeLayouts); i++ {
-		var at time.Time
-		at, err = time.Parse(timeLayouts[i], strings.Replace(strings.TrimSuffix(text, " UTC"), " ", "T", 1))
-		ms = float64(at.UnixMilli())
-	}
-	if ms >= 1e12 && ms < 1e13 {
-		return int64(ms)
-	}
-	return 0
 }

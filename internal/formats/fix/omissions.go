@@ -14,6 +14,7 @@ const (
 	Superseded        // a copy, or a fix that is older or coarser than the one in use
 	Plot              // an echo that the radar has made no track of
 	NoVessel          // the radar says that it is a bird, or a vehicle on land
+	Unreadable        // a table's cell that its row can do without
 	reasons
 )
 
