@@ -20,6 +20,8 @@ export const notices = (page: Page) => card(page, "Notices");
 export const tab = (page: Page, name: string) => page.getByRole("tab", { name }).click();
 export const list = (page: Page, name: string) => page.getByRole("complementary").getByRole("list", { name });
 export const press = (page: Page, name: string) => page.getByRole("button", { name, exact: true }).click();
+export const fill = (page: Page, name: string, text: string) =>
+  page.getByRole("textbox", { name, exact: true }).fill(text);
 
 export async function find(page: Page, name: string) {
   await expect(async () => {

@@ -16,7 +16,7 @@ import { Vessel } from "../src/picture/fleet";
 import { judge } from "../src/picture/freshness";
 import { closestApproach, degreeM } from "../src/picture/navigation";
 import { Picture } from "../src/picture/picture";
-import { readPosition } from "../src/picture/reading";
+import { readPosition } from "../src/picture/positions";
 import * as words from "../src/picture/words";
 import { readMmsis } from "../src/tools/zone-draft";
 
@@ -144,6 +144,12 @@ test("a position is read as it is written at sea, and anything doubtful is refus
     "50°45’00”N 1°13’30”W",
     "50 45,00 N 1 13,50 W",
     "50.75, −1.225.",
+    "50°45'.0N 001°13'.5W", // C-1002
+    "50°45′,0N 1°13′·5W",
+    "50°.75N 1°.225W",
+    "50°45'00''.0N 1°13'30\".0W",
+    "“N50°45' W1°13.5'”",
+    "50.75°, -1.225°",
   ]) {
     expect(words.position(readPosition(text) as Position), text).toBe("50°45.000′N  001°13.500′W");
   }
@@ -156,6 +162,9 @@ test("a position is read as it is written at sea, and anything doubtful is refus
     "50.22 30N 1.10 15W",
     "50.7.5N 1W",
     "N W",
+    "50 45 .5N 1 13 .5W",
+    "45'N 13'W",
+    '50°45"N 1°13"W',
     "SEA 2",
   ]) {
     expect(readPosition(text), text).toBeUndefined();

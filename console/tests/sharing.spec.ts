@@ -2,7 +2,7 @@
 import { readFileSync } from "node:fs";
 import { expect, type Page } from "@playwright/test";
 import { Cluster } from "./cluster";
-import { card, find, list, notices, press, tab, test, vesselCard } from "./fixtures";
+import { card, fill, find, list, notices, press, tab, test, vesselCard } from "./fixtures";
 import { centre, coast, Stage, ship } from "./stage";
 
 let cluster: Cluster;
@@ -25,7 +25,6 @@ test.afterAll(async () => {
 const here = `at=${centre.lat},${centre.lon},11`;
 const openAsOperator = (page: Page) => cluster.open(page, here, cluster.manifest.operator_token);
 const trackOf = async (mmsi: number) => (await cluster.tracks()).find((track) => track.mmsi === mmsi);
-const fill = (page: Page, name: string, text: string) => page.getByRole("textbox", { name, exact: true }).fill(text);
 
 test("an operator classes a vessel, and the log says so", async ({ page }) => {
   await openAsOperator(page);

@@ -58,14 +58,25 @@ export function AlertsTab({ desk }: { desk: Desk }) {
           </li>
         )}
       </ul>
-      {desk.mayAct && ended.length > 1 && (
-        <footer>
-          <DeedButton deed={() => desk.logbook.acknowledge(ended)}>
-            Acknowledge the {ended.length} that have ended
-          </DeedButton>
-        </footer>
-      )}
+      {desk.mayAct && ended.length > 1 && <Sweep desk={desk} ended={ended} />}
     </>
+  );
+}
+
+/** An alert that ends while the pointer is on the button has not been read, and is left for the next press. */
+function Sweep({ desk, ended }: { desk: Desk; ended: Alert[] }) {
+  const [aimed, aim] = useState<Set<string>>();
+  const read = ended.filter(({ id }) => aimed?.has(id) ?? true);
+  const hold = () => aim(new Set(ended.map(({ id }) => id)));
+  const release = () => aim(undefined);
+  const sweep = async () => {
+    if (read.length > 0) await desk.logbook.acknowledge(read);
+    release();
+  };
+  return (
+    <footer onPointerEnter={hold} onPointerLeave={release}>
+      <DeedButton deed={sweep}>Acknowledge the {read.length} that have ended</DeedButton>
+    </footer>
   );
 }
 

@@ -4,6 +4,7 @@ import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { Refusal } from "../cluster/link";
 import { Mistake } from "../picture/reading";
 import { sentence } from "../picture/words";
+import { useAim } from "./aim";
 
 export function describeError(error: unknown): string {
   if (error instanceof Refusal || error instanceof Mistake) return sentence(error.message);
@@ -30,19 +31,20 @@ const Complaint = ({ children }: { children: string }) => (
   </p>
 );
 
-/** What the pointer was over when it last moved or clicked. */
-let aimedAt: EventTarget | null = null;
-for (const type of ["pointermove", "click"]) addEventListener(type, ({ target }) => (aimedAt = target));
-
-export function DeedButton(props: { deed: () => Promise<unknown>; children: ComponentChildren }) {
-  const { busy, run, complaint } = useDeed(async (click) => {
-    const slid = (click as PointerEvent).pointerType === "mouse" && click.target !== aimedAt;
-    if (slid) throw new Mistake("this moved under your pointer: press it again if you mean it");
+export function DeedButton(props: {
+  deed: () => Promise<unknown>;
+  /** It names what the deed is done to, if that can change while the button stays. */
+  subject?: string;
+  children: ComponentChildren;
+}) {
+  const [button, checkAim] = useAim(props.subject);
+  const { busy, run, complaint } = useDeed(async (press) => {
+    checkAim(press);
     return props.deed();
   });
   return (
     <>
-      <button type="button" class="outlined" aria-busy={busy} onClick={run}>
+      <button type="button" class="outlined" ref={button} aria-busy={busy} onClick={run}>
         {props.children}
       </button>
       {complaint}

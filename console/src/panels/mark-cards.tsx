@@ -5,6 +5,7 @@ import { classes } from "../picture/words";
 import type { ListDraft, TrackDraft } from "../tools/marks";
 import { Switch } from "./controls";
 import { DeedButton, DeedForm, Field, Menu } from "./deed";
+import { ReadAs } from "./read-as";
 import { bind, changer, ToolForm } from "./tool-frame";
 
 function ClassField({ value, set }: { value: Class | ""; set: (identity: Class | "") => void }) {
@@ -53,6 +54,7 @@ export function TrackCard({ desk, draft }: { desk: Desk; draft: TrackDraft }) {
     <ToolForm desk={desk} name="Manual track" hint={hint} verb="Enter it" deed={deed}>
       <Field name="Name" {...bind(desk, draft, "name")} />
       <Field name="Position" hint="Click the chart, or 50 45.2N 001 13.5W" {...bind(desk, draft, "position")} />
+      <ReadAs typed={draft.position} />
       <div class="pair">
         <Field name="At, UTC" hint="now" {...bind(desk, draft, "time")} />
         <Field name="Usual error, m" {...bind(desk, draft, "sigma")} />

@@ -69,7 +69,9 @@ function ListRow({ desk, list }: { desk: Desk; list: List }) {
           <button type="button" class="outlined" onClick={() => desk.set({ tool: new ListDraft(list) })}>
             Change
           </button>
-          <DeedButton deed={() => desk.logbook.removeList(list)}>Remove</DeedButton>
+          <DeedButton subject={written?.act} deed={() => desk.logbook.removeList(list)}>
+            Remove
+          </DeedButton>
         </footer>
       )}
     </li>

@@ -57,6 +57,7 @@ export function VesselNote({ desk, selection }: { desk: Desk; selection: Selecti
           ))}
           {doubted && desk.mayAct && (
             <DeedButton
+              subject={note.text}
               deed={() =>
                 logbook.writeNote(selection.id, { name: nameOf(vessel), text: note.text, over: noteVersion(own) })
               }

@@ -5,6 +5,7 @@ import type { ZoneDraft } from "../tools/zone-draft";
 import { Choice, Switch } from "./controls";
 import { Field } from "./deed";
 import { Overtaken } from "./overtaken";
+import { ReadAs } from "./read-as";
 import { bind, ToolForm } from "./tool-frame";
 
 const mutable: AlertKind[] = ["collision", "rendezvous", "anchor", "ais_off", "spoof", "lost"];
@@ -28,6 +29,7 @@ export function ZoneCard({ desk, draft }: { desk: Desk; draft: ZoneDraft }) {
     >
       <Field name="Name" {...bind(desk, draft, "name")} />
       <Field name="Corners, one to a line" rows={5} hint="50 45.07 N 1 13.22 W" {...bind(desk, draft, "corners")} />
+      <ReadAs typed={draft.corners} />
       <div class="field">
         <span>An alert on the entry of</span>
         <Choice<ZoneDraft["entry"]>
@@ -49,6 +51,7 @@ export function ZoneCard({ desk, draft }: { desk: Desk; draft: ZoneDraft }) {
           <Field name="Longest stay, minutes" hint="none" {...bind(desk, draft, "stayMinutes")} />
         </div>
         <Field name="A line not to be crossed" rows={2} hint="two or more positions" {...bind(desk, draft, "line")} />
+        <ReadAs typed={draft.line} />
         <div class="pair">
           <Field name="Collision gap, m" hint="as elsewhere" {...bind(desk, draft, "collisionM")} />
           <Field name="Look ahead, s" hint="as elsewhere" {...bind(desk, draft, "collisionS")} />

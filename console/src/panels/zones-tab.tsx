@@ -76,7 +76,9 @@ function Row({ desk, zone, gone }: { desk: Desk; zone: Zone; gone: boolean }) {
           <button type="button" class="outlined" disabled={!!desk.drafts.zone} onClick={change}>
             Change
           </button>
-          <DeedButton deed={() => desk.logbook.removeZone(zone)}>Remove</DeedButton>
+          <DeedButton subject={drawn?.act} deed={() => desk.logbook.removeZone(zone)}>
+            Remove
+          </DeedButton>
         </footer>
       )}
     </li>

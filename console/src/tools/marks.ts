@@ -1,8 +1,11 @@
 import type { Class } from "../cluster/messages";
 import type { List, ManualTrack } from "../cluster/records";
-import { Mistake, readMembers, readPosition, readTime } from "../picture/reading";
+import { readPosition } from "../picture/positions";
+import { Mistake, readMembers, readTime } from "../picture/reading";
 import { mmsi, nauticalMileM, position } from "../picture/words";
 import type { Target, Tool } from "./tool";
+
+const clockSlackMs = 1000;
 
 function readNumber(typed: string, name: string, most: number): number {
   const number = Number(typed);
@@ -30,7 +33,9 @@ export class TrackDraft implements Tool {
     const courseRad = (readNumber(this.course, "course", 360) * Math.PI) / 180;
     const speedMps = (readNumber(this.speed, "speed", 100) * nauticalMileM) / 3600;
     if (speedMps > 0 && !this.course.trim()) throw new Mistake("a speed needs a course");
-    const timeMs = this.time.trim() ? readTime(this.time, nowMs, nowMs) : undefined;
+    const timeMs = this.time.trim() ? readTime(this.time, nowMs, Infinity) : undefined;
+    if (timeMs && timeMs > nowMs + clockSlackMs)
+      throw new Mistake(`“${this.time}” is still to come in UTC: correct it, or add its date if it was yesterday`);
     return {
       ...place,
       time_ms: timeMs,

@@ -1,7 +1,8 @@
 import type { Bounds, Position } from "../cluster/messages";
 import { type Zone, zoneVersion } from "../cluster/records";
 import { boundsOf, overlaps } from "../picture/area";
-import { Mistake, readPosition } from "../picture/reading";
+import { readPosition } from "../picture/positions";
+import { Mistake } from "../picture/reading";
 import { position } from "../picture/words";
 import type { Tool } from "./tool";
 
