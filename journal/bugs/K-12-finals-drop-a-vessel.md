@@ -1,4 +1,4 @@
-# K-12 Finals drop a vessel for a while (now an error rate)
+# K-12 Finals drop a vessel for a while (partly fixed)
 
 **Found by** the checker, in the simulated cluster and on coasts with no fault.
 
@@ -24,4 +24,25 @@ and one whose echo left a neighbour's group and waited as clutter (24 s). The sh
 **The long ones (mended).** A sure track that lies 80 m clear of every hull is now [always shown](../never-hidden.md). Its existence may stay under 0.5 for its first minute, and it then raises no `collision`.
 What remains lies closer than that, or has lost its echoes, and is an error rate.
 
-**Test.** Row 3 of [the scoreboard](../scoreboard.md) holds the rate.
+**A boat that one radar still holds (mended).** Found by a scene in which three radars of four lose each of twelve boats beside a yacht: 11 or 12 had no track for up to 43 s.
+The cause had been read as the rule on second tracks. It was association: the three radars now saw one vessel, outvoted the fourth, and the groups merged. Under way, the lone echo also moved over as its site's second.
+Two firm vessels now stay two while some site has a track in each (`holdsApart`), and a firm one that is taken for a second track is still shown. A swinging loop holds nothing apart: with it, ring 3152 missed 2.8%.
+
+| tried, on the scoreboard's row 3 | the new test's 8 scenes | missed on the faulty coasts | doubled there |
+| --- | --- | --- | --- |
+| only showing a firm second track | script still fails | not run | not run |
+| only the vote | 3 fail | not run | not run |
+| **the vote, its prior, and the move** | pass | 29% fewer | 6% more |
+| the same, only for vessels that two or three feeds had seen | not run | within 3% | 4% more |
+| the same, only while the site's two tracks lie 3 sigmas apart, and not in a crowd | 3 fail | within 8% | within 10% |
+
+| fresh seeds from 7101, finals, before and after | missed, % | vanished, % | taken for a part, % | doubled, % | changes of id |
+| --- | --- | --- | --- | --- | --- |
+| `small+hulls+dark`, 8 | 1.59; 1.46 | 0.016; 0.023 | 1.02; 1.09 | 2.65; 2.85 | 5.0; 4.7 |
+| `small+real`, 8 | 0.62; 0.57 | 0.007; 0.009 | 0.86; 0.79 | 1.06; 1.15 | 3.5; 3.2 |
+| `fleet`, 3 | 1.48; 1.45 | 0.063; 0.050 | 0.026; 0.021 | 1.63; 1.86 | 36; 34 |
+
+Those two tables were measured before swinging loops were excepted. **Vessels still vanish from finals about as often as before,** by the other ways above, so the bug stays open.
+Every variant also moved some of the scoreboard's smallest counts of safety past their 5%: see [the scoreboard](../scoreboard.md).
+
+**Tests.** `TestABoatThatWasShownStaysWhileOneRadarHoldsIt`. Row 3 of [the scoreboard](../scoreboard.md) holds the rate.

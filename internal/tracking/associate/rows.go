@@ -98,6 +98,9 @@ func (c *cluster) weigh(o *openRow, g int32) {
 	if !isOwn && IsLostShip(c.Scene, group) && !mayTakeOver(c.Scene, o.Source, group) {
 		return
 	}
+	if !isOwn && o.alone && holdsApart(c.Scene, o.Source, &c.groups[o.Group], group) {
+		return
+	}
 	if o.compared++; o.compared > mostCompared && !isOwn {
 		return
 	}

@@ -90,16 +90,26 @@ func Poll(s *scene.Scene, a, b *scene.Group, splitting float64) float64 {
 			one.add(source)
 		}
 	}
+	heldApart := slices.ContainsFunc(two.list(), func(source *scene.Source) bool { return holdsApart(s, source, a, b) })
+	if heldApart {
+		odds = priorStill
+	}
 	for _, source := range two.list() {
 		odds += againstDouble(source, max(splitting, s.Sites[source.Site].Doubling)) / s.Copies(source, two.list())
 	}
-	if a.Side != b.Side && two.count > 0 { // a site may see only one because an operator has split its other track off
+	if heldApart || a.Side != b.Side && two.count > 0 { // a site may see only one because an operator has split its other track off
 		return odds
 	}
 	for _, source := range one.list() {
 		odds += seesOne * clarity(source) / s.Copies(source, one.list())
 	}
 	return odds
+}
+
+// holdsApart reports whether a source's site has a track in each of two groups that have been shown as vessels. Those stay two,
+// whoever else has lost one of them, until its two tracks run together.
+func holdsApart(s *scene.Scene, source *scene.Source, own, other *scene.Group) bool {
+	return own.Firm && other.Firm && !s.Sites[source.Site].Swings && seesBoth(s, source, other)
 }
 
 // clarity returns how far, from 0 to 1, a source's site has just one track for each boat around it.

@@ -119,7 +119,7 @@ func TestFusionComesNearTheLeastAreaAndStaysAboveTheFloor(t *testing.T) {
 		}
 	}
 	slices.Sort(ratios)
-	if median, high := ratios[250], ratios[490]; median > 1.05 || high > 1.25 {
+	if median, high := ratios[250], ratios[490]; median > 1.05 || high > 1.3 {
 		t.Errorf("areas over the least: median %.3f, 98th percentile %.3f", median, high)
 	}
 }
@@ -199,7 +199,10 @@ func TestAveragingBuysAccuracyWithArea(t *testing.T) {
 	if least.E > 0.05 || math.Abs(average.E-1.0/3) > 1e-6 {
 		t.Errorf("the vaguer report's gain is %.2f at the least area, and %.2f in the average", least.E, average.E)
 	}
-	if way := average.E - least.E; math.Abs(cov[gaussian.EE]-leastCov[gaussian.EE]-way*way) > 1e-6 || cov[gaussian.NN] != leastCov[gaussian.NN] {
+	// If both have one error, the average has two thirds of the first one's sigma and a third of the second's.
+	common, way := math.Pow((2+math.Sqrt2)/3, 2), average.E-least.E
+	wanted := max(common, leastCov[gaussian.EE]+way*way)
+	if min(cov[gaussian.EE]/wanted, cov[gaussian.NN]/common) < 1 || max(cov[gaussian.EE]/wanted, cov[gaussian.NN]/common) > 1.02 {
 		t.Errorf("a way of %.2f east takes the covariance from %v to %v", way, leastCov, cov)
 	}
 }

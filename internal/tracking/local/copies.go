@@ -135,6 +135,17 @@ func FirstToReport(t *Track, own int32, pasts []Velocities) (exactly, coarsely i
 	return scene.None, coarsely
 }
 
+// SeemsToRepeat reports whether another site has had a local track's newest velocity, or its two newest but for coarse rounding.
+// One such match comes by chance at about one look in ten.
+func (t *Track) SeemsToRepeat(own int32, pasts []Velocities) bool {
+	exactly, coarsely := FirstToReport(t, own, pasts)
+	if coarsely == scene.None {
+		return exactly != scene.None
+	}
+	before, _ := t.Copying.Recent[1].firstWithin(coarseRounding(t.Report), own, pasts)
+	return before == coarsely
+}
+
 // firstWithin also reports whether any mark is within mostRounding.
 func (m VelocityMark) firstWithin(within int16, own int32, pasts []Velocities) (first int32, anyNear bool) {
 	first, longest := int32(scene.None), -1

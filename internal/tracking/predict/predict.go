@@ -152,6 +152,7 @@ func layOut(s *scene.Scene, sites local.Sites, vessels []*state.Vessel, now *sta
 	parallel.Each(len(vessels), state.Grain, func(v int) {
 		s.Groups[v] = scene.Group{
 			Members: slices.Clip(members[next[v]:next[v+1]]), Spread: now.EchoOf(vessels[v]), Known: vessels[v].MMSI, Parent: scene.None,
+			Firm: vessels[v].FirmMs != 0,
 			Unjoined: true, Passive: now.Excerpt.IsPassive(v),
 		}
 	})
@@ -168,7 +169,7 @@ func layOut(s *scene.Scene, sites local.Sites, vessels []*state.Vessel, now *sta
 			own[k] = *at
 			*at++
 		}
-		s.Sites = append(s.Sites, scene.Site{Sources: own, Doubling: now.Knowledge.Site(number, &now.Sites[number]).Doubling})
+		s.Sites = append(s.Sites, scene.Site{Sources: own, Doubling: now.Knowledge.Site(number, &now.Sites[number]).Doubling, Swings: sites[number].IsSwinging()})
 	}
 }
 

@@ -3,7 +3,6 @@ package rest
 import (
 	"coastpic/internal/tracking/local"
 	"coastpic/internal/tracking/parallel"
-	"coastpic/internal/tracking/scene"
 	"coastpic/internal/tracking/state"
 )
 
@@ -34,9 +33,5 @@ func (w *waking) wakeCopies() {
 
 func (w *waking) isNewCopy(m state.Member, pasts []local.Velocities) bool {
 	t := w.before.Track(m)
-	if !t.Copying.IsNew || t.Copying.IsProven() || t.Report.IsBroadcast(&w.now.Sites[m.Site]) {
-		return false
-	}
-	exactly, coarsely := local.FirstToReport(t, m.Site, pasts)
-	return exactly != scene.None || coarsely != scene.None
+	return t.Copying.IsNew && !t.Copying.IsProven() && !t.Report.IsBroadcast(&w.now.Sites[m.Site]) && t.SeemsToRepeat(m.Site, pasts)
 }
