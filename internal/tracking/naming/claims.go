@@ -449,9 +449,8 @@ func claimGiven(claims []claim, vessels []state.Vessel, links []link, s *scene.S
 		case g == scene.None || id == 0 || !name.IsNear(now.Place(&s.Groups[g].Point)):
 		case name.IfNew && vessels[g].ID != 0 && !vessels[g].Provisional:
 		case byName+votes.Most() > claims[g].strength:
-			if claims[g] = (claim{id, now.TimeMs - state.YoungMs, byName + votes.Most()}); vessels[g].ID != id {
-				remember(&vessels[g].Identity, &name, now.TimeMs)
-			}
+			claims[g] = claim{id, now.TimeMs - state.YoungMs, byName + votes.Most()}
+			remember(&vessels[g].Identity, &name, now.TimeMs)
 		}
 	}
 }
