@@ -15,6 +15,7 @@ import (
 	"coastpic/internal/cluster/answer"
 	"coastpic/internal/cluster/host"
 	"coastpic/internal/cluster/replica"
+	"coastpic/internal/sector"
 )
 
 // forwardedHeader marks a request that has been passed on once, so that it cannot go round in circles.
@@ -37,7 +38,8 @@ func (n *node) atReplica(next http.HandlerFunc) http.HandlerFunc {
 			n.afterBarrier(w, r, region, index, next)
 			return
 		}
-		target := n.currentPeer(index)
+		layout := n.layout().Fingerprint() // a node with another has other waters under the same names
+		target := n.currentAmong(slices.DeleteFunc(slices.Clone(n.replicas.Statuses(index)), func(s replica.Status) bool { return sector.LayoutOf(s.Rules) != layout }))
 		if target == nil || r.Header.Get(forwardedHeader) != "" {
 			answer.Errorf(w, http.StatusServiceUnavailable, "node %s knows no current replica of region %s: try again, or another node", n.config.Name, id)
 			return
@@ -73,9 +75,11 @@ func (n *node) afterBarrier(w http.ResponseWriter, r *http.Request, region, inde
 }
 
 // currentPeer draws another node with a current replica of a sector, or returns nil.
-// One that yields is the last resort, since it may have begun to record by the time that it is asked.
-func (n *node) currentPeer(index int) (target *url.URL) {
-	statuses, addresses := n.replicas.Statuses(index), n.addresses()
+func (n *node) currentPeer(index int) *url.URL { return n.currentAmong(n.replicas.Statuses(index)) }
+
+// currentAmong takes one that yields as the last resort, since it may have begun to record by the time that it is asked.
+func (n *node) currentAmong(statuses []replica.Status) (target *url.URL) {
+	addresses := n.addresses()
 	for _, i := range rand.Perm(len(statuses)) {
 		listed := slices.IndexFunc(addresses, func(a Address) bool { return a.Name == statuses[i].Node })
 		if listed < 0 || statuses[i].Node == n.config.Name || statuses[i].Phase != replica.Current {
