@@ -92,9 +92,14 @@ func checkRemoteHistory(t *testing.T, c *bubble.Cluster, pastMs int64) {
 		t.Errorf("the past view is %d, %+v", status, tracks)
 	}
 	var trail struct{ Points []api.TrailPoint }
-	path := fmt.Sprintf("/v1/trail?mmsi=1&from_ms=%d&to_ms=%d", pastMs-30_000, time.Now().UnixMilli())
+	path := fmt.Sprintf("/v1/trail?mmsi=1&from_ms=%d&to_ms=%d", pastMs-4*3600_000, time.Now().UnixMilli())
 	_, answer := c.Request(0, http.MethodGet, path, c.ConsoleToken, nil)
 	if json.Unmarshal(answer, &trail) != nil || len(trail.Points) != 2 || trail.Points[0].Lon != 0.1 || trail.Points[1].Lon != 1.5 {
-		t.Errorf("the trail is %s", answer)
+		t.Fatalf("the trail is %s", answer)
+	}
+	for i, ageMinutes := range []int64{180, 60} { // each lies at the time of its fix, and not of its delivery
+		if p := trail.Points[i]; p.TimeMs != p.SeenMs || (pastMs+15_000-p.TimeMs+30_000)/60_000 != ageMinutes {
+			t.Errorf("point %d is %+v", i, p)
+		}
 	}
 }
