@@ -50,7 +50,13 @@ func init() {
 			if err == nil && !slices.ContainsFunc(dirs, hasHistory) {
 				cmd.PrintErrln("WARNING: this node has no history, as a witness or a gateway never does: back up the nodes that hold the sectors")
 			}
-			return errors.Join(err, backups.InTurn(cmd.Context(), to, func() error { return copyLogbookAndDirectory(cmd, dirs, to) }))
+			if noTurn := backups.InTurn(cmd.Context(), to, func() error {
+				err = errors.Join(err, copyLogbookAndDirectory(cmd, dirs, to))
+				return nil
+			}); noTurn != nil {
+				return errors.Join(err, fmt.Errorf("the logbook was not copied: %w", noTurn))
+			}
+			return err
 		},
 	}
 	cmd.Flags().StringArrayVar(&dirs, "dir", nil, "a node's data `directory`; repeat it for more nodes")

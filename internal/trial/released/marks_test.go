@@ -44,8 +44,10 @@ func (s *told) mark(t *testing.T, c *rig.Cluster) {
 	ask[any](t, c, "POST", "/v1/tracks", `{"lat": 50.35, "lon": 1.5, "sigma_m": 500, "name": "Osprey's raft", "distress": true}`)
 
 	nowMs := time.Now().UnixMilli()
-	fix := api.Report{Label: "far", Existence: 0.99, MMSI: remoteMMSI, FixMs: nowMs - 600_000,
-		State: api.State{Lat: remoteLat, Lon: remoteLon, Cov: [10]float64{0: 225, 4: 225, 7: 1, 9: 1}}}
+	fix := api.Report{
+		Label: "far", Existence: 0.99, MMSI: remoteMMSI, FixMs: nowMs - 600_000,
+		State: api.State{Lat: remoteLat, Lon: remoteLon, Cov: [10]float64{0: 225, 4: 225, 7: 1, 9: 1}},
+	}
 	s.Fixes = []*api.Scan{{Site: "ais-w", TimeMs: nowMs, Tracks: []api.Report{fix}}}
 	if ack, err := c.Client(c.SiteTokens["ais-w"]).Post(t.Context(), s.Fixes[0]); err != nil || ack.Counts.Accepted != 1 {
 		t.Fatalf("a late fix got %+v: %v", ack, err)
