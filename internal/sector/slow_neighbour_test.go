@@ -1,6 +1,7 @@
 package sector_test
 
 import (
+	"slices"
 	"testing"
 
 	"coastpic/api"
@@ -23,6 +24,28 @@ func TestFinalsWaitForANeighbourThatIsOnlySlowAndAreTheSameForIt(t *testing.T) {
 		}
 		if s := slow.sightingAt(second, 0); s.tracks == 0 && s.unheard == 0 || s.tracks == 2 && s.flagged == 0 {
 			t.Errorf("revision 0 of second %d has %+v", second, s)
+		}
+	}
+}
+
+func TestNoRevision0ShowsAnIDTwiceOrHidesACrosserSilentlyWhileANeighbourIsSlow(t *testing.T) {
+	for slow := range 2 {
+		for _, fromS := range []float64{15, 27, 38} {
+			p := newPair(borderedCoast(), promptly)
+			p.slowFinals = []stall{{slow, fromS, 100}}
+			p.sail(0, 130)
+			for second := 15; second < 129; second++ {
+				var ids []string
+				for _, cuts := range p.cuts {
+					for _, track := range cutAt(cuts, float64(second), 0).Tiles[0].Tracks() {
+						ids = append(ids, track.ID)
+					}
+				}
+				slices.Sort(ids)
+				if len(slices.Compact(slices.Clone(ids))) < len(ids) || len(ids) < len(crossers) && p.sightingAt(second, 0).unheard == 0 {
+					t.Errorf("sector %d is slow from %v s, and second %d has %v", slow, fromS, second, ids)
+				}
+			}
 		}
 	}
 }

@@ -26,3 +26,14 @@ func TestOnlyTheLogIsStripedForAPathThatHasOutgrownItsWindow(t *testing.T) {
 		}
 	}
 }
+
+// P-990
+func TestAStripeIsGivenMoreOnlyOnceItsSocketsBufferHasGrown(t *testing.T) {
+	for bufferBytes, want := range map[int]int{0: mostStripeBytes, 100 << 10: 100 << 10, 1 << 20: 200 << 10} {
+		l := &link{lane: Records}
+		l.stripes[1].Store(&connection{gauge: func() window { return window{sizeBytes: 200 << 10, bufferBytes: bufferBytes} }})
+		if got := l.room(1); got != want+want/8 {
+			t.Errorf("with a buffer of %d bytes it has room for %d", bufferBytes, got)
+		}
+	}
+}
