@@ -153,7 +153,7 @@ func TestAManualDistressStandsWhileItsHostIsRemote(t *testing.T) {
 				remote = append(remote, picture.Tracks[len(tile.Tracks()):]...)
 			}
 		}
-		if len(remote) != 1 || remote[0].MMSI != b.mmsi {
+		if len(remote) != 1 || remote[0].MMSI != b.mmsi || remote[0].Flags&api.Distress == 0 {
 			t.Fatalf("the remote tracks are %s", asJSON(remote))
 		}
 		if all, shown := c.listed(api.AlertDistress), c.inDistress(); len(all) != 1 || all[0].EndedMs != 0 || len(shown) != 1 || shown[0].ID != id {

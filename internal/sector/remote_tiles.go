@@ -73,12 +73,14 @@ func (c *Cut) company(live iter.Seq[*api.Track], overlay func() *marks.Overlay) 
 	return remote.Company{
 		Live: live, LiveFixes: final.LiveFixes, ListedMs: final.ListedMs(),
 		Titles: func(id string) (own, titled bool) { return final.HasTitle(c.side, c.TimeMs, id) },
-		Marked: slices.Values(slices.AppendSeq(marked, maps.Keys(identities))),
+		Marked: slices.Values(slices.AppendSeq(slices.AppendSeq(marked, maps.Keys(identities)), maps.Keys(o.InDistress()))),
 		Mark: func(t *api.Track, namesakes []string) {
 			if t.Identity = identities[t.MMSI]; t.Flags&api.MMSIConflict != 0 || classOf(o, namesakes...) != "" {
 				t.Identity = cmp.Or(classOf(o, t.ID), classOf(o, t.Was...), markedAs(o, api.Track{MMSI: t.MMSI}))
 			}
-			c.callers.mark(t, nil, c.TimeMs)
+			if c.callers.mark(t, nil, c.TimeMs); o.InDistress()[t.MMSI] {
+				t.Flags |= api.Distress
+			}
 		},
 	}
 }
