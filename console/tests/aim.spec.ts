@@ -57,10 +57,9 @@ for (const [input, first] of [
     await expect(notices(page).getByRole("alert")).toContainText("has just changed");
     expect((await alertOf(other))?.acknowledged).toBeUndefined();
 
-    await expect(async () => {
-      if (await button.isVisible()) await pressIt();
-      expect((await alertOf(other))?.acknowledged).toBeDefined();
-    }).toPass();
+    await page.waitForTimeout(1100); // the time to read it
+    await pressIt();
+    await expect.poll(async () => (await alertOf(other))?.acknowledged).toBeDefined();
   });
 }
 

@@ -45,4 +45,6 @@ Two firm vessels now stay two while some site has a track in each (`holdsApart`)
 Those two tables were measured before swinging loops were excepted. **Vessels still vanish from finals about as often as before,** by the other ways above, so the bug stays open.
 Every variant also moved some of the scoreboard's smallest counts of safety past their 5%: see [the scoreboard](../scoreboard.md).
 
+**A test changed.** No pair of 1,500 close passes exchanges its ids any more, so `TestABoatThatLeavesAClosePassWithAnotherIDIsFlaggedAndNamesItsOwn` had nothing to judge. It keeps its seeds, and has two more on which no radar tells the boats apart. Drawing those found [T-2201](T-2201-an-id-changes-boats-unflagged.md).
+
 **Tests.** `TestABoatThatWasShownStaysWhileOneRadarHoldsIt`. Row 3 of [the scoreboard](../scoreboard.md) holds the rate.
