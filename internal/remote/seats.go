@@ -128,10 +128,11 @@ func keepNewest(held []fix, f fix) []fix {
 			f.particulars = cmp.Or(f.particulars, newest.particulars)
 			return append(slices.DeleteFunc(held, isOfSite), f)
 		}
-		newest.particulars = cmp.Or(newest.particulars, f.particulars)
-		if f.superseded = true; f.fixMs == newest.fixMs {
+		if f.fixMs == newest.fixMs { // it may have been sent again with a name that came after it
+			newest.particulars = cmp.Or(f.particulars, newest.particulars)
 			return held
 		}
+		newest.particulars, f.superseded = cmp.Or(newest.particulars, f.particulars), true
 	}
 	return append(slices.DeleteFunc(held, func(h fix) bool { return isOfSite(h) && h.superseded }), f)
 }

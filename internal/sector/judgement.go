@@ -71,8 +71,11 @@ func (j Judgement) OverLimit() string { return meanings[j].limit }
 // IsForItsSecond reports whether a report was refused only for the time of its scan, so that a late fix may be sent under another.
 func IsForItsSecond(refusal api.Refusal) bool {
 	overLimit := slices.Contains([]string{overReports.Reason(), overCrowd.Reason(), overTextBytes.Reason()}, refusal.Reason)
-	return overLimit || refusal.Verdict == api.Late || refusal.Verdict == api.Conflict
+	return overLimit || IsFromTheFuture(refusal) || refusal.Reason == beforeItsSite.Reason() || refusal.Verdict == api.Late || refusal.Verdict == api.Conflict
 }
+
+// IsFromTheFuture reports whether a report was refused since its scan's time has yet to come.
+func IsFromTheFuture(refusal api.Refusal) bool { return refusal.Reason == tooEarly.Reason() }
 
 // allAccepted is shared by the outcomes of nearly all scans.
 var allAccepted = slices.Repeat([]api.Verdict{api.Accepted}, 2048)

@@ -55,7 +55,7 @@ func (s *Sector) takeFixes(site coast.Site, scan *api.Scan, judgements []Judgeme
 	if len(fixes.Tracks) == 0 {
 		return rest, ofRest
 	}
-	for calls := range slices.Chunk(s.callsAmong(fixes), api.MaxCalls) {
+	for calls := range slices.Chunk(s.newsAmong(callsAmong(fixes), scan.TimeMs), api.MaxCalls) {
 		s.takeHeardCalls(&api.Scan{Site: site.ID, TimeMs: scan.TimeMs, Calls: calls})
 	}
 	if s.enterFixes(fixes, true); len(s.layout.Sectors) > 1 {

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -130,23 +131,27 @@ func (a *agent) postLate(ctx context.Context, scan *api.Scan, until time.Time) e
 	if a.vocabulary.Load() < api.LateFixesVocabulary {
 		return errors.New("the cluster would take late fixes for new ones: upgrade it")
 	}
-	return a.postInTime(ctx, scan, until, time.Now().UnixMilli()-scan.TimeMs > sector.LateAfterMs/2)
+	return a.postInTime(ctx, scan, until, time.Now().UnixMilli()-scan.TimeMs > sector.LateAfterMs/2 || a.pace.clock.offset() != 0)
 }
 
 // postInTime sends again, under a new time, each fix that is refused only for its scan's. It halves a scan that has come late even so,
 // since a thin link may not carry it in 10 s. If that gets none further, it fails, and the spool keeps the scan.
 func (a *agent) postInTime(ctx context.Context, scan *api.Scan, until time.Time, stale bool) error {
-	const tries, fewFixes = 3, 100 // a clock that is slow makes every scan late
-	for failed := 0; ; stale = true {
+	const tries, corrections, fewFixes, promptly = 3, 24, 100, 3 * time.Second
+	for failed, corrected := 0, 0; ; stale = true {
+		offsetMs, byClock := a.pace.clock.offset(), false
 		if stale {
 			sleep.For(ctx, a.pace.reserve(len(scan.Tracks)))
-			scan.TimeMs = a.pace.stamp()
+			newest, stampMs := slices.MaxFunc(scan.Tracks, func(a, b api.Report) int { return cmp.Compare(a.FixMs, b.FixMs) }), a.pace.stamp()+offsetMs
+			scan.TimeMs, byClock = max(stampMs, newest.FixMs), stampMs >= newest.FixMs // or the fix itself would be refused
 		}
+		began := time.Now()
 		ack, err := a.postCounted(ctx, scan, until)
 		if err != nil {
 			return err
 		}
 		rest, why := refusedForTheirSecond(scan, ack)
+		sign := clockError(ack)
 		switch {
 		case len(rest.Tracks) == 0:
 			return nil
@@ -159,15 +164,30 @@ func (a *agent) postInTime(ctx context.Context, scan *api.Scan, until time.Time,
 			return a.postInTime(ctx, &second, until, true)
 		case len(rest.Tracks) < len(scan.Tracks):
 			failed = 0
+		case byClock && (sign < 0 || sign > 0 && time.Since(began) < promptly) && corrected < corrections && a.pace.clock.correct(offsetMs, sign):
+			corrected++
+			a.Logger.Warn("this machine's clock is not the cluster's: set it. Late fixes are sent under a corrected time meanwhile",
+				"correction_s", a.pace.clock.offset()/1000)
 		default:
 			if failed++; failed == tries {
 				return fmt.Errorf("%d late fixes are refused under each new time: %s", len(rest.Tracks), why)
 			}
 		}
-		if scan = rest; ack.Counts.Invalid > 0 { // its second is full
+		if scan = rest; ack.Counts.Invalid > 0 && (sign == 0 || !byClock) { // its second is full, or has yet to come
 			sleep.For(ctx, time.Duration(1001-time.Now().UnixMilli()%1000)*time.Millisecond)
 		}
 	}
+}
+
+// clockError is 1 if a scan was too old, -1 if it was too new, and otherwise 0.
+func clockError(ack *api.Acknowledgement) int64 {
+	switch {
+	case ack.Counts.Late > 0:
+		return 1
+	case slices.ContainsFunc(ack.Refused, sector.IsFromTheFuture):
+		return -1
+	}
+	return 0
 }
 
 // refusedForTheirSecond returns a scan of those fixes, and one's reason.

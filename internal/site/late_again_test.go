@@ -23,7 +23,7 @@ import (
 )
 
 // sendThreeFixes returns how often each was accepted, by a node that refuses some.
-func sendThreeFixes(t *testing.T, refuse func(scans, place int) (api.Verdict, string)) (accepted map[uint32]int) {
+func sendThreeFixes(t *testing.T, refuse func(scans, place int, timeMs int64) (api.Verdict, string)) (accepted map[uint32]int) {
 	var mutex sync.Mutex
 	scans, accepted := 0, map[uint32]int{}
 	unpacker, _ := zstd.NewReader(nil)
@@ -37,7 +37,7 @@ func sendThreeFixes(t *testing.T, refuse func(scans, place int) (api.Verdict, st
 		}
 		ack := api.Acknowledgement{Vocabulary: api.Vocabulary}
 		for place, fix := range scan.Tracks {
-			verdict, reason := refuse(scans, place)
+			verdict, reason := refuse(scans, place, scan.TimeMs)
 			if ack.Add(fix.Label, verdict, reason); verdict == api.Accepted {
 				accepted[fix.MMSI]++
 			}
@@ -61,9 +61,13 @@ func sendThreeFixes(t *testing.T, refuse func(scans, place int) (api.Verdict, st
 	return accepted
 }
 
+func sectorOfVMS() *sector.Sector {
+	return sector.New(coast.NewLayout(coast.Coast{Bounds: coast.Bounds{West: -2, South: 50, East: 0, North: 51}, Sites: []coast.Site{{ID: "vms", Kind: coast.Remote}}}), 0)
+}
+
 // reasonOverReports is a sector's own.
 func reasonOverReports() string {
-	s := sector.New(coast.NewLayout(coast.Coast{Bounds: coast.Bounds{West: -2, South: 50, East: 0, North: 51}, Sites: []coast.Site{{ID: "vms", Kind: coast.Remote}}}), 0)
+	s := sectorOfVMS()
 	scan := &api.Scan{Site: "vms", TimeMs: 1_800_000_000_000}
 	for k := range sector.DefaultLimits.Reports + 1 {
 		scan.Tracks = append(scan.Tracks, api.Report{Label: fmt.Sprint(k), MMSI: 235000001})
@@ -93,7 +97,7 @@ func TestALateFixIsSentUntilItIsRefusedForItself(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			accepted := sendThreeFixes(t, func(scans, place int) (api.Verdict, string) {
+			accepted := sendThreeFixes(t, func(scans, place int, _ int64) (api.Verdict, string) {
 				if c.refuses(scans, place) {
 					return c.verdict, c.reason
 				}
@@ -103,5 +107,20 @@ func TestALateFixIsSentUntilItIsRefusedForItself(t *testing.T) {
 				t.Errorf("these were accepted: %v", accepted)
 			}
 		})
+	}
+}
+
+// E-2021: every scan was refused for its time, and the agent threw its fixes away.
+func TestLateFixesCountThoughTheAgentsClockIsWrong(t *testing.T) {
+	t.Parallel()
+	for _, fastMs := range []int64{3000, 100_000, -12_000, -500_000} {
+		accepted := sendThreeFixes(t, func(_, _ int, timeMs int64) (api.Verdict, string) {
+			scan := &api.Scan{Site: "vms", TimeMs: timeMs, Tracks: []api.Report{{MMSI: 235000001}}}
+			judgement := sectorOfVMS().Apply(time.Now().UnixMilli()-fastMs, sector.Record{Scan: scan}).Judgements[0]
+			return judgement.Verdict(), judgement.Reason()
+		})
+		if len(accepted) != 3 {
+			t.Errorf("with a clock that is %d ms fast, these were accepted: %v", fastMs, accepted)
+		}
 	}
 }

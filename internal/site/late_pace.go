@@ -10,6 +10,7 @@ type latePace struct {
 	mutex  sync.Mutex
 	free   time.Time // when the fixes that have been reserved for have gone
 	lastMs int64
+	clock  lateClock
 }
 
 // reserve returns how long so many fixes must wait.

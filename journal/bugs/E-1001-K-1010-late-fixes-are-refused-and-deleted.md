@@ -10,4 +10,4 @@
 
 **Tests.** `TestHoursOfABoatsFixesAreNoCrowd`, `TestALateFixIsSentUntilItIsRefusedForItself`.
 
-**Cost.** An agent whose clock is over 10 s slow no longer ends with its file. It warns, and tries until the fixes are too old.
+**Cost.** An agent whose scans can never be in time no longer ends with its file. It warns, and tries until the fixes are too old.

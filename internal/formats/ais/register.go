@@ -12,6 +12,8 @@ import (
 const (
 	// Particulars come every six minutes, so a vessel that is out of range for a while keeps its name.
 	rememberMs = 3_600_000
+	// A satellite may hear it again only after hours, and its fix is shown for this long.
+	rememberUnorderedMs = 18 * 3_600_000
 	// More MMSIs than the world's fleet has are a flood of forgeries. The register then starts afresh.
 	mostVessels = 500_000
 	// Transponders that were never set up share a few MMSIs, such as 111111111.
@@ -34,7 +36,13 @@ type register struct {
 type vessel struct {
 	particulars api.Particulars
 	heardMs     int64
-	holders     []holder // the transponders that use this MMSI: nearly always one
+	holders     []holder      // the transponders that use this MMSI: nearly always one
+	newest      *lonePosition // if the register is Unordered, and so keeps no holders
+}
+
+type lonePosition struct {
+	position
+	sentMs int64
 }
 
 // message is what a transponder has said, as it came by radio or as a row of a table.
@@ -54,6 +62,9 @@ func (r *register) hear(mmsi uint32, message message, sentMs int64) (fixes []fix
 	}
 	before := v.particulars
 	v.heardMs = sentMs
+	if v.newest != nil { // they come in any order
+		v.heardMs = max(sentMs, v.newest.sentMs)
+	}
 	message.describe(&v.particulars)
 	dropAbsurdSize(&v.particulars)
 	p, known := message.position()
@@ -68,6 +79,9 @@ func (r *register) hear(mmsi uint32, message message, sentMs int64) (fixes []fix
 			v.holders[i].keepOn(p.status, sentMs)
 			return v.heldFix(mmsi, i, sentMs)
 		}
+	}
+	if v.newest != nil && v.particulars != before {
+		return []fix.Fix{v.loneFix(mmsi, &v.newest.position, v.newest.sentMs)}
 	}
 	for i, h := range v.holders {
 		if v.particulars != before && !h.mistimed && sentMs-h.sentMs < h.position.holdMs() {
@@ -91,6 +105,9 @@ func (r *register) hearPosition(v *vessel, mmsi uint32, p *position, sentMs int6
 		return nil
 	}
 	if r.Unordered {
+		if v.newest == nil || sentMs >= v.newest.sentMs {
+			v.newest = &lonePosition{*p, sentMs}
+		}
 		return []fix.Fix{v.loneFix(mmsi, p, sentMs)}
 	}
 	i := slices.IndexFunc(v.holders, func(h holder) bool { return h.hasPassed(p, sentMs) })
@@ -211,8 +228,12 @@ func (r *register) prune(nowMs int64) {
 		return
 	}
 	r.prunedMs = nowMs
+	forMs := int64(rememberMs)
+	if r.Unordered {
+		forMs = rememberUnorderedMs
+	}
 	for mmsi, v := range r.vessels {
-		if nowMs-v.heardMs > rememberMs {
+		if nowMs-v.heardMs > forMs {
 			delete(r.vessels, mmsi)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"coastpic/api"
@@ -25,6 +26,8 @@ type Spool struct {
 	entries []*Entry // in order of time and name
 	calls   []*Entry // those of them with calls, as they came
 	status  Status
+
+	manyFixes atomic.Bool // as of the last Expire
 }
 
 // Entry is one scan that awaits its verdict.
@@ -183,17 +186,43 @@ func (e *Entry) take() bool {
 	return true
 }
 
-// Expire forgets the scans from before beforeMs that are only in memory, so that memory is bounded.
+// mostHeldFixes bounds the late fixes that are only in memory.
+const mostHeldFixes = 200_000
+
+// heldFixes counts its late fixes, if it is only in memory. Those count for hours, under a new time.
+func (e *Entry) heldFixes() int {
+	if e.memory == nil || len(e.memory.Tracks) == 0 || e.memory.Tracks[0].FixMs == 0 {
+		return 0
+	}
+	return len(e.memory.Tracks)
+}
+
+func (s *Spool) heldFixes() (count int) {
+	for _, e := range s.entries {
+		count += e.heldFixes()
+	}
+	return count
+}
+
+// HoldsEnoughFixes reports whether a feed that can wait should, since more late fixes might have to be dropped.
+func (s *Spool) HoldsEnoughFixes() bool { return s.manyFixes.Load() }
+
+// Expire forgets the scans from before beforeMs that are only in memory, so that memory is bounded. It keeps the newest late fixes.
 func (s *Spool) Expire(beforeMs int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	fixes := s.heldFixes()
 	s.entries = slices.DeleteFunc(s.entries, func(e *Entry) bool {
-		expired := e.memory != nil && !e.calls && !e.taken && e.TimeMs < beforeMs
+		expired := e.memory != nil && !e.calls && !e.taken && e.TimeMs < beforeMs && (e.heldFixes() == 0 || fixes > mostHeldFixes)
 		if expired && len(e.memory.Tracks) > 0 && !e.storing {
 			s.status.Dropped++
 		}
+		if expired {
+			fixes -= e.heldFixes()
+		}
 		return expired
 	})
+	s.manyFixes.Store(fixes >= mostHeldFixes/2)
 }
 
 // Return takes back a scan that got no verdict. One that was refused waits longer each time, so

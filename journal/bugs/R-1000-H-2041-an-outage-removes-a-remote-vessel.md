@@ -4,6 +4,8 @@
 
 **How it showed.** One sector was down for 55 s while the other accepted a fix in its waters. Neither showed the vessel afterwards.
 
+H-2041 was the same after a restore of sectors that were backed up 45 s apart.
+
 **Cause.** A fix lasts 18 hours, and its letter was given up after 30 s.
 
 **Fix.** A watermark already tells a sector that it has missed mail. Its notices now ask the sender for all the fixes since, page by page, until it has the last. Fixes that come out of order could give two namesakes one id, so a seat goes to the vessel that was heard of first.
