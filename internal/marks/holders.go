@@ -38,6 +38,8 @@ type Step struct {
 	Tracks []api.Track // in order of id
 	// Joins gives the changes of id that no track's `was` need list: a return from a shadow, or a neighbouring sector's word.
 	Joins func() []identity.Event
+	// IsNamesake reports whether a track with a holder's MMSI is known to be of another vessel. It may be nil.
+	IsNamesake func(Holder, *api.Track) bool
 }
 
 // After returns the holders of some marks after a step. It need not be the very next.
@@ -111,7 +113,7 @@ func (f *finder) find(h Holder) *api.Track {
 		}
 		named = cmp.Or(named, t)
 	}
-	if t := cmp.Or(f.byMMSI()[h.MMSI], named, f.track(cmp.Or(f.merged[h.ID()], f.heirs()[h.ID()]))); t != nil || f.TimeMs-h.ShownMs > labelsLastMs {
+	if t := cmp.Or(f.shipOf(h), named, f.track(cmp.Or(f.merged[h.ID()], f.heirs()[h.ID()]))); t != nil || f.TimeMs-h.ShownMs > labelsLastMs {
 		return t
 	}
 	votes := map[*api.Track]int{}
@@ -127,6 +129,14 @@ func (f *finder) find(h Holder) *api.Track {
 func (s *Step) track(id string) *api.Track {
 	if i, shown := slices.BinarySearchFunc(s.Tracks, id, func(t api.Track, id string) int { return strings.Compare(t.ID, id) }); shown {
 		return &s.Tracks[i]
+	}
+	return nil
+}
+
+// shipOf goes by the MMSI. A namesake may have no flag: not yet, or no longer.
+func (f *finder) shipOf(h Holder) *api.Track {
+	if t := f.byMMSI()[h.MMSI]; t != nil && (f.IsNamesake == nil || !f.IsNamesake(h, t)) {
+		return t
 	}
 	return nil
 }

@@ -14,7 +14,7 @@ const (
 	// A final's live fix is stale if its track has been measured this much later.
 	staleAfterMs = 12_000
 	// No live step rests on a final for longer, so by then the finals have had the track, or never will.
-	confirmedWithinMs = 200_000
+	confirmedWithinMs = 31 * 60_000
 )
 
 // AheadOf returns the live steps' list after one that shows some tracks, and has read a final's list.

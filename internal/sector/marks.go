@@ -15,8 +15,8 @@ import (
 
 // Marks follow their vessels from final to final, as titles do. A live step starts from the holders of the final that it reads.
 
-func markStep(timeMs int64, step func() *tracking.Step, tracks []api.Track, notices []border.Notice) marks.Step {
-	return marks.Step{TimeMs: timeMs, Tracks: tracks, Joins: func() (joins []identity.Event) {
+func markStep(timeMs int64, step func() *tracking.Step, tracks []api.Track, notices []border.Notice, ships border.Register) marks.Step {
+	return marks.Step{TimeMs: timeMs, Tracks: tracks, IsNamesake: namesakeTest(timeMs, ships, notices), Joins: func() (joins []identity.Event) {
 		for _, notice := range notices {
 			for _, claim := range notice.Claims {
 				for _, id := range claim.Was {
@@ -41,7 +41,7 @@ func (s *Sector) followMarks(before func() reviewed, input *finalInput) {
 		next := titles()
 		next.holders = before().holders
 		_ = try(func() {
-			next.holders = next.holders.After(all.At(timeMs), markStep(timeMs, step, tracks(), input.notices))
+			next.holders = next.holders.After(all.At(timeMs), markStep(timeMs, step, tracks(), input.notices, before().Register))
 		})
 		return next
 	})
@@ -54,7 +54,7 @@ func (s *Sector) overlayAt(timeMs int64, step func() *tracking.Step, tracks func
 		return nil
 	}
 	return link(func() *marks.Overlay {
-		return all.At(timeMs).Overlay(final().holders, markStep(timeMs, step, tracks(), nil))
+		return all.At(timeMs).Overlay(final().holders, markStep(timeMs, step, tracks(), nil, final().Register))
 	})
 }
 

@@ -120,6 +120,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	}()
 	a.send(running, finished)
 	<-finished
+	if dropped := a.spool.Status().Dropped; err == nil && ctx.Err() == nil && a.Format.remote && dropped > 0 {
+		return fmt.Errorf("%d scans of late fixes were dropped without a verdict: mend the spool's disk or raise its limit, and give the feed again", dropped)
+	}
 	return err
 }
 

@@ -13,6 +13,7 @@ import (
 	"coastpic/internal/cluster/archive/shown"
 	"coastpic/internal/cluster/deadline"
 	"coastpic/internal/passage"
+	"coastpic/internal/remote"
 	"coastpic/internal/sector"
 	"coastpic/internal/tracking/parallel"
 	"coastpic/internal/trail"
@@ -26,19 +27,26 @@ func (a *Archive) Passages(ctx context.Context, q passage.Question) (found passa
 	s.found.Unread = a.Gaps(ctx, OfTracks, q.FromMs, q.ToMs)
 	s.noteAwaited(pictures, restMs)
 	for _, p := range pictures {
-		if p.Final && q.FromMs <= p.TimeMs && p.TimeMs <= q.ToMs && err == nil {
+		if p.Final && q.FromMs <= p.TimeMs && err == nil {
 			err = a.config.Queue.Do(ctx, deadline.In(deadline.Past), func() { p.FindPassages(search) })
 		}
 	}
 	if err == nil {
 		err = s.inFiles(ctx, restMs, func(newestMs int64) error { return s.findPassages(ctx, newestMs, search) })
 	}
+	if err == nil {
+		err = s.inLaterFiles(ctx, restMs, func(file io.ReaderAt, bytes int64) error {
+			part := search.Search()
+			defer search.Take(part)
+			return shown.FindPassages(file, bytes, part)
+		})
+	}
 	found.FirstMs = a.firstMs.Load()
 	if restMs != 0 {
 		oldest, _ := a.nearest(ctx, 0, shelf.Forward) // or else no time is passed over
 		found.FirstMs = oldest.StartMs
 	}
-	found.FirstMs = max(found.FirstMs-sector.CutMs(0, sector.FinalRevision), s.found.CompleteFromMs)
+	found.FirstMs = max(found.FirstMs-sector.CutMs(0, sector.FinalRevision), s.found.CompleteFromMs) - remote.KeptMs // of a late fix
 	found.Passages, found.Unread = search.Passages(), s.found.Unread
 	return found, err
 }

@@ -38,6 +38,9 @@ func (a *Archive) Sightings(ctx context.Context, q trail.Question) (trail.Found,
 		}
 	}
 	err := s.inFiles(ctx, restMs, func(newestMs int64) error { return s.backFrom(ctx, newestMs) })
+	if err == nil {
+		err = s.inLaterFiles(ctx, restMs, func(file io.ReaderAt, bytes int64) error { return shown.SearchFile(file, bytes, search) })
+	}
 	return s.outcome(), err
 }
 
