@@ -25,6 +25,14 @@ func (p places) await() (leave func()) {
 	return func() { <-p }
 }
 
+// searchingFrom keeps apart the searches that reach into the store, so that one which hangs takes no place from the disk's.
+func (a *Archive) searchingFrom(fromMs int64) places {
+	if fromMs < a.lifeCycle().inForce[released] {
+		return a.searchingStore
+	}
+	return a.searching
+}
+
 // admit is await for a request, which also needs a core that nothing else wants, and gives up.
 func (h *History) admit(request context.Context, p places) (leave func(), err error) {
 	patience := maxWait

@@ -3,16 +3,19 @@ package archive
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"coastpic/internal/catalogue"
 	"coastpic/internal/cluster/archive/backups"
 	"coastpic/internal/cluster/archive/shelf"
+	"coastpic/internal/cluster/bucket"
 	"coastpic/internal/cluster/bucket/buckettest"
 	"coastpic/internal/trail"
 )
@@ -300,4 +303,37 @@ func TestAnEmptiedNodeIsWholeOnceItLacksOnlyWhatTheStoreHas(t *testing.T) {
 			}
 		})
 	}
+}
+
+// hanging is a store that answers no read.
+type hanging struct {
+	bucket.Bucket
+	waiting chan<- struct{}
+	ends    <-chan struct{}
+}
+
+func (h hanging) Get(context.Context, string, int64, int64, io.Writer) error {
+	select {
+	case h.waiting <- struct{}{}:
+	default:
+	}
+	<-h.ends
+	return bucket.ErrFailed
+}
+
+// H-2042
+func TestAStoreThatHangsHoldsUpNoSearchOfTheDisk(t *testing.T) {
+	w, store := storingWorld(t, 1)
+	w.age()
+	r, waiting, ends := w.replicas[0], make(chan struct{}, concurrentSearches), make(chan struct{})
+	r.config.Store = hanging{store, waiting, ends}
+	var searches sync.WaitGroup
+	defer searches.Wait()
+	defer close(ends)
+	for i := range int64(concurrentSearches) {
+		searches.Go(func() { _, _ = r.Stored(t.Context(), beginMs+5000+i*stretchMs, 0) }) // it fails in the end
+		<-waiting
+	}
+	_, err := r.Stored(t.Context(), w.nowMs-90_000, 0)
+	w.must(err)
 }

@@ -85,7 +85,7 @@ func (a *Archive) picturesAround(ctx context.Context, m shown.Moment) ([]*shown.
 	if found && (kept.only == shown.Moment{} || kept.only == m) {
 		return kept.pictures, nil
 	}
-	done, err := a.admit(ctx, a.searching)
+	done, err := a.admit(ctx, a.searchingFrom(seal.StartMs))
 	if err != nil {
 		return nil, err
 	}

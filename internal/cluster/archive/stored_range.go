@@ -75,7 +75,7 @@ func (a *Archive) storedBetween(
 	if err := a.checkBegun(); err != nil {
 		return err
 	}
-	done, err := a.admit(ctx, a.searching)
+	done, err := a.admit(ctx, a.searchingFrom(fromMs))
 	if err != nil {
 		return err
 	}

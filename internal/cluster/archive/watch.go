@@ -23,7 +23,7 @@ func (a *Archive) WatchAfter(ctx context.Context, timeMs int64) (*alerts.Memory,
 	if seal == nil {
 		return nil, err
 	}
-	defer a.searching.await()()
+	defer a.searchingFrom(seal.StartMs).await()()
 	var watch *alerts.Memory
 	timeMs = seal.Checkpoints[slices.IndexFunc(seal.Checkpoints, reaches)].TimeMs
 	_, err = a.readCheckpoint(ctx, seal, timeMs, func(present *shelf.Seal, part shelf.Part) (err error) {

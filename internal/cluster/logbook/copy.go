@@ -123,7 +123,7 @@ func (c *copier) copyThrough(ctx context.Context, last uint64) error {
 		}
 	})
 	if err == nil {
-		err = addLines(filepath.Join(c.dir, c.open), lines)
+		err = addLines(filepath.Join(c.dir, c.open), lines, false)
 	}
 	if err == nil {
 		c.next, c.ends[c.open] = last+1, last

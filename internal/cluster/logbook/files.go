@@ -79,20 +79,24 @@ func union(lines ...[]string) []string {
 
 func textOf(lines []string) []byte { return []byte(strings.Join(lines, "\n") + "\n") }
 
+func (c content) isWithin(lines []string) bool {
+	return len(lines) > 0 && len(union(c.sound, lines)) == len(union(lines))
+}
+
 // mendedBy reports whether sound lines have all that a file had. Each copy of a file begins with the same record, so a longer one does.
 func (c content) mendedBy(lines []string) bool {
-	return len(lines) > 0 && len(union(c.sound, lines)) == len(union(lines)) &&
-		len(textOf(lines)) >= len(textOf(slices.Concat(c.sound, c.damaged)))-1 // the last line ending may be what is damaged
+	return c.isWithin(lines) && len(textOf(lines)) >= len(textOf(slices.Concat(c.sound, c.damaged)))-1 // the last line ending may be what is damaged
 }
 
 // addLines gives a file those that it lacks. Damage that they do not mend stays, so that it can still be found.
-func addLines(path string, lines []string) error {
+// Whole lines are those of a sound copy that reaches as far. They mend damage of any length, such as zeros after the end.
+func addLines(path string, lines []string, whole bool) error {
 	kept, err := readContent(path)
 	if err != nil {
 		return err
 	}
 	all := union(kept.sound, lines)
-	if len(kept.damaged) > 0 && kept.mendedBy(lines) {
+	if len(kept.damaged) > 0 && (kept.mendedBy(lines) || whole && kept.isWithin(lines)) {
 		return wholefile.Write(path, textOf(all))
 	} else if slices.Equal(all, kept.sound) {
 		return nil
@@ -104,11 +108,13 @@ func addLines(path string, lines []string) error {
 func Join(from, to string) error {
 	var damage error
 	reached, _ := readReach(from) // first, since a running node's copy grows. A damaged one adds nothing
+	had, _ := readReach(to)
+	reachesAsFar := had.UntilMs != 0 && reached.UntilMs >= had.UntilMs
 	names, err := filesIn(from)
 	for _, name := range names {
 		source, target := filepath.Join(from, name), filepath.Join(to, name)
 		ours, readErr := readContent(source)
-		if err = cmp.Or(err, readErr, addLines(target, ours.sound)); len(ours.damaged) > 0 {
+		if err = cmp.Or(err, readErr, addLines(target, ours.sound, reachesAsFar && len(ours.damaged) == 0)); len(ours.damaged) > 0 {
 			if theirs, _ := readLines(target); !ours.mendedBy(theirs) { // addLines has told of any error
 				damage = errors.Join(damage, fmt.Errorf("%s: %w", source, ErrDamaged))
 			}

@@ -47,3 +47,21 @@ func TestDamageInACopyIsNamedUntilItIsMendedAndIsNeverRestored(t *testing.T) {
 		})
 	}
 }
+
+// H-2045
+func TestZerosAfterAFilesEndAreMendedByACopyThatReachesAsFar(t *testing.T) {
+	text := textOf([]string{withSum(`{"time_ms":1,"who":"admin"`)})
+	copyOf := func(text []byte, untilMs int64) string {
+		dir := t.TempDir()
+		if err := errors.Join(wholefile.Write(filepath.Join(dir, "1-1"+suffix), text), extend(dir, reach{UntilMs: untilMs})); err != nil {
+			t.Fatal(err)
+		}
+		return dir
+	}
+	backup := copyOf(slices.Concat(text, make([]byte, 300)), 5)
+	for _, untilMs := range []int64{4, 5} { // the zeros may have been an entry of time 5
+		if err := Join(copyOf(text, untilMs), backup); err != nil || (Check(backup) == nil) != (untilMs == 5) {
+			t.Errorf("a copy that reaches %d gives %v, and then a check says %v", untilMs, err, Check(backup))
+		}
+	}
+}
