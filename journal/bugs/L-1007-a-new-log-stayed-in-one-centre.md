@@ -6,8 +6,8 @@ Found by a fault test of real nodes.
 
 **Cause.** A new log was filled up from the ready nodes. Only the topping up of old logs kept the absent centre's places, and that passed over a log of three.
 
-**Fix.** Both go through `Log.extend`, which keeps each centre's places. A log that lies in one centre while the directory lies in both gets a replica in the other, which also mends those that 0.9.0 has left.
+**Fix.** A centre that has less than half of a log's places gets them, however many the other has (`log/top_up.go`). That also mends the logs that 0.9.0 has left in one centre.
 
 **Test.** `TestASectorThatDividesAfterATakeoverReturnsToBothCentres`.
 
-**Cost.** Until the other centre returns, the new half has two replicas, like the old. A log that is moved by hand into one of two centres gets a replica in the other again.
+**Cost.** A log that is moved by hand into one of two centres gets replicas in the other again.

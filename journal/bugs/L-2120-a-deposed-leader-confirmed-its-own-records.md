@@ -1,6 +1,6 @@
 # L-2120 A deposed leader confirmed records that only it had
 
-Found by the simulation of consensus, once its storms ran in two centres (`TestStormsInEachLayout`, 3 + 2, seed 66).
+Found by the simulation of consensus, once its storms ran in two centres (`TestFaultsInEachLayout`, 3 + 2, seed 66).
 
 **How it showed.** A leader confirmed a record that one disk of five had, and that the next leader had replaced. It was not tried on real nodes.
 

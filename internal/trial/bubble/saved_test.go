@@ -120,13 +120,40 @@ func TestASectorThatDividesAfterATakeoverReturnsToBothCentres(t *testing.T) {
 		each(c, (*virtual.Machine).Start, 3, 4, 5)
 		c.AwaitReady()
 		time.Sleep(20 * time.Second)
-		sectors := ask[node.Status](t, c, 0, "GET /v1/status", "", http.StatusOK).Sectors
-		for _, s := range sectors {
-			if slices.Sort(s.Replicas); len(sectors) != 2 || len(s.Replicas) != 4 || s.Replicas[1] > "n3" || s.Replicas[2] < "n4" {
-				t.Errorf("%s, of %d sectors, is on %v", s.ID, len(sectors), s.Replicas)
+		for _, inNorth := range []int{3, 2} {
+			sectors := ask[node.Status](t, c, 0, "GET /v1/status", "", http.StatusOK).Sectors
+			for _, s := range sectors {
+				if slices.Sort(s.Replicas); len(sectors) != 2 || len(s.Replicas) != inNorth+2 || s.Replicas[inNorth-1] > "n3" || s.Replicas[inNorth] < "n4" {
+					t.Errorf("%s, of %d sectors, is on %v", s.ID, len(sectors), s.Replicas)
+				}
 			}
+			directUntil(t, c, "/v1/rebalance", `"done":true`)
 		}
 	})
+}
+
+// P-2005.
+func TestACentreOfThreeThatHasTakenOverCanSpareANode(t *testing.T) {
+	t.Parallel()
+	for _, centres := range []string{"north north north south", "north north north south south south"} {
+		t.Run(centres, func(t *testing.T) {
+			t.Parallel()
+			bubble.Test(t, func(t *testing.T) {
+				c, south := twoCentres(t, centres), []int{3, 4, 5}
+				south = south[:len(c.Nodes)-3]
+				each(c, (*virtual.Machine).Kill, south...)
+				takeOver(t, c, 0, true, "s1 has been taken over")
+				time.Sleep(10 * time.Second)
+				c.Machines[0].Kill()
+				time.Sleep(3 * time.Second)
+				if status := scanAt(c, 1); status != http.StatusOK {
+					t.Errorf("without n1, a scan gets %d", status)
+				}
+				each(c, (*virtual.Machine).Start, append(south, 0)...)
+				awaitStatus(t, c, 1, "losing either centre stops the logs s1, credentials, directory")
+			})
+		})
+	}
 }
 
 // L-1006.

@@ -44,7 +44,7 @@ func TestStorms(t *testing.T) {
 }
 
 // These storms add links that drop large packets, and logs in two centres. They move nothing, as the caller would have to name the new node's centre.
-func TestStormsInEachLayout(t *testing.T) {
+func TestFaultsInEachLayout(t *testing.T) {
 	verbs := strings.Fields("cut link link clog clog deaf unheard image on on on on on kill crash off reboot freeze full hand empty restore")
 	for _, layout := range layouts {
 		t.Run(layout, func(t *testing.T) {
