@@ -1,16 +1,22 @@
-# P-990 A sudden delay between centres refuses reports of the full coast (open)
+# P-990 A leap of delay refused timely reports
 
-**How it shows.** Three nodes in three centres, 40 to 60 ms apart, carry `coast`. Every round trip leaps to 300 ms for 15 s.
-Acknowledgements take over a second throughout, and pictures are late for 6 s. 225,304 timely reports were refused or unanswered in that run. None that was acknowledged was lost.
-`fifty`, a fifth of the load, misses no deadline under the same leap.
+**Found by** a fault test of the coast in three centres, whose round trip leaps from 40 to 300 ms just after a spell of 1% loss.
 
-| [run](../promise-runs.md) | links | timely reports refused | pictures late |
-| --- | --- | --- | --- |
-| 215 | BBR | 225,304 | from 3 to 8 s after the leap |
-| 217, with a witness, on a busier machine | BBR, and TCP buffers of 32 MiB | 442,290 | from 1 to 28 s after |
-| 218, where the delay stayed | CUBIC | none in 30 s | from 11 s after, to the end |
+**How it showed.** 23% of timely reports were refused.
 
-**Cause.** Not found. Larger buffers do not cure it, and without BBR the log falls behind too, more slowly. BBR keeps its old least round trip for 10 s, which may explain the refusals.
-We did not rule out the one process that delayed the packets.
+**Cause.** BBR sizes its window by the least round trip of the last 10 s, so the window shrank as the path grew. The log had one connection, and only loss without BBR opened more.
 
-**Test.** None. It needs the full coast, and the simulation has no TCP.
+**Fix.** The log's link is striped, with BBR or without, once its writer waits and the round trip has more than doubled, or is too long for one socket. On a path of 150 ms or more each stripe follows its socket's buffer: 64 of 24 KB carry only 5.9 MB a second at 300 ms, and the log needs 5.6. Other lanes are as before.
+
+| one run each | timely reports refused |
+| --- | --- |
+| BBR, stripes of 24 KB | none; 5.6% while other programs took a third of the cores |
+| BBR, stripes that follow their buffers | none |
+| a build that asks for CUBIC, either way | 5.7% |
+| a fifth of the coast on links of 24 Mbit/s with 500 ms of queue, filled by a follower's backlog | none, and no late picture, as before. The link was striped, needlessly |
+
+**Tests.** `TestTheLogsLinkIsStripedAfterALeapOfDelayThoughNothingIsLost`, `TestOnlyTheLogIsStripedForAPathThatHasOutgrownItsWindow` and `TestAStripeIsGivenMoreOnlyOnceItsSocketsBufferHasGrown`.
+
+**Cost.** One system call for each chunk under BBR, and 64 connections for each such link.
+
+**Still open without BBR.** The loss leaves each of the 64 stripes a window of about 14 packets, which takes 10 s to grow. More connections would change the protocol. A leap without loss before it is untried there.
