@@ -20,19 +20,22 @@ import (
 func describeVessel(v *state.Vessel, track *api.Track) {
 	track.ID, track.Existence = v.ID.String(), statedExistence(v)
 	track.MMSI, track.Particulars, track.HeadingDeg, track.Status = v.MMSI, v.Particulars, v.Heading, v.Status
-	track.Flags = flagIf(api.Dark, v.Dark) | flagIf(api.Disputed, doubt.Disputed(v)) | flagIf(api.MMSIConflict, v.Conflict) | flagIf(api.Distress, v.InDistress())
+	track.Flags = flagIf(api.Dark, isDark(v)) | flagIf(api.Disputed, doubt.Disputed(v)) | flagIf(api.MMSIConflict, v.Conflict) | flagIf(api.Distress, v.InDistress())
 	track.Flags |= flagIf(api.Unconfirmed, isUnconfirmed(v))
 	if v.WholeID != 0 {
 		track.PartOf = v.WholeID.String()
 	}
 }
 
+// isDark reports whether a sensor has seen a vessel that makes no broadcast. One that is linked to an echo is seen, though its own group is not.
+func isDark(v *state.Vessel) bool { return v.Dark && (!v.Overdue || v.Sightings > 0) }
+
 // isUnconfirmed reports whether a vessel broadcasts, and no feed sees it, or fewer than should see it and do not. One feed's
 // echo that has only just joined it may be clutter, or a passing vessel's.
 func isUnconfirmed(v *state.Vessel) bool {
 	firm := v.BondMMSI == v.MMSI && int64(v.Firmness) >= min(state.FirmBond, (v.HeardUntilMs-max(v.FoundedMs, v.HeardFromMs))/scan.SecondMs)
 	glimpsed := v.HeardFromMs != 0 && v.Sightings < state.Corroborated && !firm
-	return !v.Dark && (v.Sightings == 0 || v.Sightings < v.Silence || glimpsed)
+	return !isDark(v) && (v.Sightings == 0 || v.Sightings < v.Silence || glimpsed)
 }
 
 func flagIf(flag api.Flags, holds bool) api.Flags {

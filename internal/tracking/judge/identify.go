@@ -82,12 +82,13 @@ func Identify(vessels []state.Vessel, s *scene.Scene, sites local.Sites, now *st
 		case rival != g && o.yieldsTo(&offers[rival], group.From(&s.Groups[rival].Point, group.Scale)):
 			v.Identity, v.EverShown = state.Identity{Dark: true}, false // so that it does not coast on as a dark vessel
 		case fixes[g] != nil:
-			hearFix(&v.Identity, fixes[g], now.TimeMs)
+			hearFix(&v.Identity, fixes[g], group, s, now.TimeMs)
 		case o.track != nil:
 			takeIdentity(&v.Identity, o.track)
-			v.HeardFromMs, v.HeardUntilMs, v.Dark = 0, 0, false
+			v.HeardFromMs, v.HeardUntilMs, v.Dark, v.Overdue = 0, 0, false, false
 		case group.Standing != scene.Ended:
-			v.Dark, v.Heading = true, api.Optional[float64]{}
+			missBroadcast(&v.Identity, group, s, now.TimeMs-v.HeardUntilMs+scan.MovingBroadcastMs)
+			v.Heading = api.Optional[float64]{}
 		}
 		if heedCalls(&v.Identity, group, s, sites); v.MMSI != 0 {
 			noteStatusSite(&v.Identity, group, s, sites)
@@ -179,12 +180,27 @@ func offerOf(v *state.Vessel, fix *local.Track, g *scene.Group, s *scene.Scene, 
 }
 
 // hearFix takes up a receiver's report.
-func hearFix(i *state.Identity, fix *local.Track, nowMs int64) {
+func hearFix(i *state.Identity, fix *local.Track, g *scene.Group, s *scene.Scene, nowMs int64) {
 	if fix.Report.MMSI != i.MMSI || i.HeardFromMs == 0 {
 		i.HeardFromMs = min(fix.SeenMs(), nowMs)
 	}
 	takeIdentity(i, fix)
-	i.HeardUntilMs, i.Dark = nowMs, nowMs-fix.MeasuredMs() > 2*fix.Report.BroadcastGapMs()+scan.SecondMs
+	i.HeardUntilMs = nowMs
+	gapMs := fix.Report.BroadcastGapMs()
+	if lateMs := nowMs - fix.MeasuredMs() - gapMs; lateMs > gapMs+scan.SecondMs {
+		missBroadcast(i, g, s, lateMs)
+	} else {
+		i.Dark, i.Overdue = false, false
+	}
+}
+
+// missBroadcast takes a vessel whose broadcast has been due for some time. It is known to be dark once a radar or a camera has measured it meanwhile.
+func missBroadcast(i *state.Identity, g *scene.Group, s *scene.Scene, lateMs int64) {
+	isSeen := slices.ContainsFunc(g.Members, func(k int32) bool {
+		source := &s.Sources[k]
+		return !source.Broadcast && !source.ViaAIS && source.Standing != scene.Ended && int64(source.SeenAgoMs) <= lateMs
+	})
+	i.Dark, i.Overdue = true, !isSeen && (i.Overdue || !i.Dark)
 }
 
 // borrowParticulars takes the particulars that any source with the vessel's MMSI gives, if it has none. They are sent

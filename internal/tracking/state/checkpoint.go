@@ -124,7 +124,7 @@ func (v *Vessel) Code(c *codec.Codec) {
 	c.Floats(&v.Scatter.EE, &v.Scatter.EN, &v.Scatter.NN, &v.PartOf.EE, &v.PartOf.EN, &v.PartOf.NN, &v.EndOf.EE, &v.EndOf.EN, &v.EndOf.NN)
 	c.Floats(&v.Lengthwise, &v.ScatterRatio, &v.Compared, &v.ForeignOdds, &v.ToCentre.E, &v.ToCentre.N, &v.AsPart.EE, &v.AsPart.EN, &v.AsPart.NN)
 	c.Floats(&v.EchoesM[0], &v.EchoesM[1], &v.Misplaced.EE, &v.Misplaced.EN, &v.Misplaced.NN, &v.Turned.EE, &v.Turned.EN, &v.Turned.NN)
-	c.Flags(&v.Stated, &v.Piece, &v.Crowded, &v.Gauged, &v.LacksEchoes, &v.Detached)
+	c.Flags(&v.Stated, &v.Piece, &v.Crowded, &v.Gauged, &v.LacksEchoes, &v.Detached, &v.Overdue)
 	codec.Integers(c, &v.GraceS, &v.CheckedS, &v.AsPiece.WeighedS, &v.AsEnd.WeighedS, &v.DisownedS)
 	c.Floats(&v.Latest.Ve, &v.Latest.Vn, &v.Latest.Variance)
 	c.SmallFloats(&v.Leg.Ve, &v.Leg.Vn, &v.Leg.SpanS)

@@ -12,7 +12,10 @@ type Identity struct {
 	// A receiver has given it this MMSI from the first time to the second. Both are 0 if none has.
 	HeardFromMs, HeardUntilMs int64
 	Dark                      bool
-	Conflict                  bool // another vessel broadcasts its MMSI too
+	// Overdue means that it is Dark only because its broadcast is late, and that no radar or camera has measured it since that was due.
+	// The tracker then trusts the old fix as little as a dark vessel's, but nothing shows that the transponder is off.
+	Overdue  bool
+	Conflict bool // another vessel broadcasts its MMSI too
 }
 
 // IsSteady reports whether a receiver has given the vessel its MMSI for SteadyMs.
