@@ -337,6 +337,13 @@ func (c *Conditions) Renew(held *Condition) {
 	held.Alert, held.EasedMs = nil, 0
 }
 
+// Reopen ends an open alert whose proof has been made longer than its condition has lasted. The condition goes on counting.
+func (c *Conditions) Reopen(s Subject, proofMs int64) {
+	if held := c.open(s); held != nil && 0 < held.ProofMs && held.ProofMs < proofMs && c.TimeMs-held.SinceMs < proofMs {
+		c.Renew(held)
+	}
+}
+
 // Ease notes that an open alert's condition holds, but mildly.
 func (c *Conditions) Ease(s Subject) {
 	if held := c.open(s); held != nil {

@@ -23,7 +23,7 @@ var defaultLimits = limits{gapM: 50, aheadS: 45}
 const leastClosingMps = 1.5
 
 // Two ships that will touch need only be closing steadily, at this.
-const steadyMps = 0.5
+const steadyMps = 2 * plane.CreepingMps
 
 // A pass must have this chance of being too close to raise an alert: the first if both vessels broadcast, since they
 // can then see each other's course, and often shave it fine on purpose. The third keeps an alert open.
@@ -73,7 +73,11 @@ func detectCollisions(s *scene) {
 // usualLookout takes the tracks in the grid's order, so that neighbours are looked at together.
 func (s *scene) usualLookout(k int, o *lookout) (wanted bool) {
 	i := s.Grid.At(k).Track()
-	if !s.Grid.At(k).IsUnderWay() || s.isDoubtful(i) {
+	if !s.Grid.At(k).IsMoving() || s.isDoubtful(i) {
+		return false
+	}
+	// The faster of two makes at least half of their closing speed.
+	if g := &s.Glances[i]; g.Speed < leastClosingMps/2 && g.LengthM < smallCraftM {
 		return false
 	}
 	l := s.limitsAt(s.position(i))
@@ -229,14 +233,16 @@ func (s *scene) isSurelyWide(e *encounter, l limits) bool {
 }
 
 // areClosing asks less of two ships that will touch and have been closing steadily, since each needs minutes to get clear.
+// Two vessels of which neither is under way must also close steadily, since the tracks of moored ones wander as fast.
 func (s *scene) areClosing(e *encounter) bool {
-	if e.closingMps >= leastClosingMps {
+	a, b := &s.Glances[e.i], &s.Glances[e.j]
+	switch {
+	case e.closingMps >= leastClosingMps && max(a.Speed, b.Speed) >= plane.UnderWayMps:
 		return true
-	}
-	if e.closingMps < steadyMps || e.gapM > 0 || min(plane.LengthM(&s.Tracks[e.i]), plane.LengthM(&s.Tracks[e.j])) < smallCraftM {
+	case e.closingMps < steadyMps, e.closingMps < leastClosingMps && (e.gapM > 0 || min(a.LengthM, b.LengthM) < smallCraftM):
 		return false
 	}
-	return s.Vessels[e.j].MadeGood.Minus(s.Vessels[e.i].MadeGood).Dot(e.along) >= steadyMps
+	return s.Vessels[e.j].MadeGood.Minus(s.Vessels[e.i].MadeGood).Dot(e.along) >= max(steadyMps, e.closingMps/2)
 }
 
 // proofMs is how long a pass must be alarming. A wave or a track's error puts two vessels that keep company on a
@@ -273,17 +279,22 @@ func (s *scene) isRoutine(e *encounter, l limits) bool {
 		return false
 	}
 	meeting := s.position(i).Moved(plane.VelocityOf(&a.State).Times(e.inS))
-	return s.isAmongBerths(meeting, fleet.OnlySite(a), fleet.OnlySite(b))
+	faster, _ := s.bySpeed(e) // is on its way, however slowly
+	return s.isAmongBerths(meeting, faster, fleet.OnlySite(a), fleet.OnlySite(b))
+}
+
+func (s *scene) bySpeed(e *encounter) (faster, slower int) {
+	if s.Glances[e.i].Speed < s.Glances[e.j].Speed {
+		return e.j, e.i
+	}
+	return e.i, e.j
 }
 
 // isNoBerthing reports whether a pass is a danger even among berths. Vessels lie close there, but those that are both
 // under way, or cannot hear each other, have no cause to touch, and none runs at a hull without slowing.
 func (s *scene) isNoBerthing(e *encounter) bool {
 	const rammingMps = 3
-	faster, slower := e.i, e.j
-	if s.Glances[faster].Speed < s.Glances[slower].Speed {
-		faster, slower = slower, faster
-	}
+	faster, slower := s.bySpeed(e)
 	switch {
 	case !plane.Broadcasts(&s.Tracks[e.i]) || !plane.Broadcasts(&s.Tracks[e.j]):
 		return e.gapM <= touchingM
@@ -303,11 +314,11 @@ func (s *scene) isSighted(i int) bool {
 	return s.TimeMs-s.Vessels[i].Sighted.TimeMs <= 2*fleet.CurrentMs
 }
 
-// isAmongBerths reports whether two vessels are stopped near a place. Both may rest on the same one site only if the pass does too,
+// isAmongBerths reports whether two vessels are stopped near a place, besides one. Both may rest on the same one site only if the pass does too,
 // or a site could invent a harbour around a collision that others see.
-func (s *scene) isAmongBerths(place plane.Point, witnesses ...string) bool {
+func (s *scene) isAmongBerths(place plane.Point, except int, witnesses ...string) bool {
 	const harbourM, mostAsked = 300, 64
-	stopped := s.stoppedNear(place, harbourM, mostAsked)
+	stopped := slices.DeleteFunc(s.stoppedNear(place, harbourM, mostAsked), func(i int) bool { return i == except })
 	if len(stopped) < 2 {
 		return false
 	}

@@ -40,8 +40,8 @@ func detectEntries(s *scene) {
 	}
 	awake := s.Awake()
 	parallel.Each(len(awake), 4*fleet.Batch, func(k int) {
-		if i := awake[k]; !s.isDoubtful(i) {
-			s.Vessels[i].Wake, s.Vessels[i].WakeMs = s.position(i), s.TimeMs
+		if i := awake[k]; !s.isUnplaced(i) {
+			s.Vessels[i].LeaveWake(&s.Glances[i], s.TimeMs)
 		}
 	})
 }
@@ -95,7 +95,7 @@ func (s *scene) checkEntry(z *zone, i int) {
 		if !z.ring.Contains(t.Lat, t.Lon) {
 			what = "is at the edge of"
 		}
-	case s.isDoubtful(i):
+	case s.isUnplaced(i):
 		return
 	case z.ring.Contains(t.Lat, t.Lon):
 	case s.mayHaveCrossedUnseen(z, i):
@@ -113,7 +113,8 @@ func (s *scene) checkEntry(z *zone, i int) {
 }
 
 func (s *scene) hasJustCrossed(z *zone, i int) bool {
-	return s.TimeMs-s.Vessels[i].WakeMs <= straightMs && s.hasCrossed(z, i, s.Glances[i].Speed)
+	v := s.Vessels[i]
+	return s.TimeMs-v.WakeMs <= straightMs && s.hasCrossed(z, i, max(s.Glances[i].Speed, v.Plot.SpeedMps))
 }
 
 // mayHaveCrossedUnseen is hasCrossed, after a gap such as an outage. The vessel may have stopped since.
@@ -121,28 +122,39 @@ func (s *scene) mayHaveCrossedUnseen(z *zone, i int) bool {
 	return s.isOutOfAGap(i) && s.hasCrossed(z, i, plane.FastestMps/2.0)
 }
 
+// isOutOfAGap reports whether a vessel has long gone unjudged, or has a new fix long after its last.
 func (s *scene) isOutOfAGap(i int) bool {
-	gapMs := s.TimeMs - s.Vessels[i].WakeMs
-	return straightMs < gapMs && gapMs <= fleet.UnseenCourseMs && !s.isDoubtful(i)
+	v := s.Vessels[i]
+	gapMs := s.TimeMs - v.WakeMs
+	isLong := gapMs > straightMs || len(s.zones) > 0 && v.SeenMs-v.Plot.SeenMs > fleet.FreshMs
+	return isLong && gapMs <= fleet.UnseenCourseMs && !s.isUnplaced(i)
 }
 
-// hasCrossed reports whether a vessel that is outside a zone has sailed through it from its wake, at about some speed. A track that jumps has not.
+// hasCrossed reports whether a vessel that is outside a zone has sailed through it, at about some speed. A track that jumps has not.
+// Between fixes the way is predicted, so that an alert comes in time. Each new fix is judged from the last, whatever was predicted.
 func (s *scene) hasCrossed(z *zone, i int, speedMps float64) bool {
 	const slackM = 20
 	t, v := &s.Tracks[i], s.Vessels[i]
-	to := s.position(i)
+	from, to := v.Wake, s.position(i)
+	if v.HasNewFix() {
+		from = v.Plot.At
+	}
 	// A neighbour's wake may come late, and the vessel have turned since it came out of its gap.
 	if v.WakeMs == v.ToldWakeMs && s.TimeMs-v.FirstSeenMs > straightMs && v.Jump.TimeMs == 0 {
 		to = v.Origin
 	}
-	if !z.ring.Crosses(v.Wake.Lat, v.Wake.Lon, to.Lat, to.Lon) {
+	if !z.isCrossed(from, to) || from != v.Wake && z.isCrossed(from, v.Wake) { // the prediction has raised that one
 		return false
 	}
 	if v.WakeMs > v.BornMs && z.ring.Contains(v.Wake.Lat, v.Wake.Lon) { // it was judged there, as a new track may not have been
 		return false
 	}
-	runM := float64(2 * speedMps * plane.SecondsOf(s.TimeMs-v.WakeMs))
-	return v.Wake.DistanceM(to) <= runM+slackM+float64(3*plane.SigmaM(&t.State))
+	runM := float64(2 * speedMps * plane.SecondsOf(s.TimeMs-min(v.Plot.SeenMs, v.WakeMs)))
+	return from.DistanceM(to) <= runM+slackM+float64(3*plane.SigmaM(&t.State))
+}
+
+func (z *zone) isCrossed(from, to plane.Point) bool {
+	return z.ring.Crosses(from.Lat, from.Lon, to.Lat, to.Lon)
 }
 
 // touches reports whether some of the hull may be inside.

@@ -22,7 +22,9 @@ const reckonedMs = 100_000
 // detectLosses finds vessels that are no longer measured, though sensors that held them well still work.
 func detectLosses(s *scene) {
 	for _, i := range s.concerned[mayBeLost] {
-		s.checkLoss(s.Vessels[i], calls.Now) // a receiver may reckon on for minutes
+		if v := s.Vessels[i]; (!v.Foreign || v.IsSought()) && s.checkLoss(v, calls.Now) { // a receiver may reckon on for minutes
+			s.Edit(i).Seek()
+		}
 	}
 	for _, l := range slices.Backward(s.Lost) {
 		if s.TimeMs-l.LostMs > fleet.SearchMs {
@@ -56,8 +58,8 @@ func (s *scene) reportForgotten(count int) {
 	})
 }
 
-// checkLoss takes a vessel, and when it left the picture.
-func (s *scene) checkLoss(v *fleet.Vessel, lostMs int64) {
+// checkLoss takes a vessel, and when it left the picture. It reports whether the vessel is missed.
+func (s *scene) checkLoss(v *fleet.Vessel, lostMs int64) bool {
 	loss := conditions.About(api.AlertLost, v.ID)
 	v = v.AsLastSure()
 	unseenMs, dueMs := s.TimeMs-v.SeenMs, int64(fleet.OverdueMs)
@@ -65,12 +67,12 @@ func (s *scene) checkLoss(v *fleet.Vessel, lostMs int64) {
 		dueMs = max(dueMs, min(lostMs-v.SeenMs, fleet.RestingGapMs+fleet.OverdueMs))
 	}
 	if unseenMs < dueMs || unseenMs > fleet.SearchMs || v.Piece {
-		return
+		return false
 	}
 	if !s.conditions.Raised(loss) && (v.AbroadMs > v.SeenMs || !s.isMissed(v, dueMs)) {
-		return
+		return false
 	}
-	s.hold(loss, 0, plane.PositionOf(&v.Fix), func() api.Alert {
+	s.holdHere(loss, 0, plane.PositionOf(&v.Fix), func() api.Alert {
 		if lostMs == calls.Now {
 			return reason(api.Warning, "%s was last measured %d s ago, as far as can be proved, though its track is still shown. It has sunk, has switched off or is poorly seen.",
 				v.Name(), unseenMs/1000)
@@ -81,6 +83,7 @@ func (s *scene) checkLoss(v *fleet.Vessel, lostMs int64) {
 		return reason(api.Warning, "%s was last measured %d s ago, well within the range of %s, which still works.",
 			v.Name(), unseenMs/1000, s.sensors.NameOf(v.Sighted, v.Expected(s.TimeMs)))
 	})
+	return true
 }
 
 // missedAtMs is when the silence of a witness's sites about a vessel first counts. A site whose break took that chance
@@ -103,12 +106,12 @@ func (s *scene) missedAtMs(v *fleet.Vessel, w fleet.Witness, dueMs, brokeFromMs 
 func (s *scene) isMissed(v *fleet.Vessel, dueMs int64) bool {
 	at := v.Expected(s.TimeMs)
 	isNow := func(atMs int64) bool { return atMs <= s.TimeMs && s.TimeMs-max(atMs, v.PartedMs) <= chanceMs }
-	if (v.IsNamed() || v.CameNamed) && v.SeenMs-v.BroadcastMs <= reckonedMs {
+	if (v.IsNamed() || v.CameNamed) && v.SeenMs-v.BroadcastMs <= reckonedMs && v.Heard.TimeMs != 0 {
 		if !isNow(max(s.missedAtMs(v, v.Sighted, dueMs, 0), s.missedAtMs(v, v.Heard, dueMs, 0))) {
 			return false
 		}
 		// At a berth, a vessel is out of the radar's sight and may switch off.
-		berthed := plane.SpeedOf(&v.Fix) <= plane.StoppedMps && (v.Moored || s.isAmongBerths(at))
+		berthed := plane.SpeedOf(&v.Fix) <= plane.StoppedMps && (v.Moored || s.isAmongBerths(at, -1))
 		return !berthed && v.SeenMs-v.Sighted.TimeMs <= reckonedMs
 	}
 	// A dark vessel that only went with its sites has most likely come back with them, unrecognised.

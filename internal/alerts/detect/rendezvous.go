@@ -14,9 +14,6 @@ const togetherMs = 120_000
 // A stopped vessel this near makes the place a harbour or an anchorage.
 const lonelyM = 600
 
-// One of the two must have been under way this recently, when they are first found together.
-const arrivedMs = 300_000
-
 // detectRendezvous finds two vessels that have met and stopped together, away from all others.
 func detectRendezvous(s *scene) {
 	for _, i := range s.mayLieTogether() {
@@ -90,6 +87,7 @@ func (s *scene) liesInWait(i int) bool {
 	return s.Glances[i].Speed < plane.StoppedMps && !s.isDoubtful(i) && !plane.HasStatus(t, plane.StatusMoored) && !plane.ComesAlongside(t)
 }
 
+// haveArrived reports whether one of two vessels has only just come, as it must have when they are first found together.
 func (s *scene) haveArrived(i, j int) bool {
-	return s.TimeMs-max(s.Vessels[i].UnderWayMs, s.Vessels[j].UnderWayMs) <= arrivedMs
+	return s.Vessels[i].HasJustCome(s.TimeMs) || s.Vessels[j].HasJustCome(s.TimeMs)
 }

@@ -49,7 +49,7 @@ func newScene(f *fleet.Fleet, sensors *fleet.Sensors, zones []api.Zone, belief f
 	sensors.Orphans = sync.OnceValue(s.countOrphans)
 	for _, z := range zones {
 		ring := coast.NewRing(z.Polygon)
-		one := zone{Zone: z, ring: ring, around: ring.Bounds.Widened(plane.FastestMps * straightMs / 1000)}
+		one := zone{Zone: z, ring: ring, around: ring.Bounds.Widened(plane.FastestMps * fleet.FreshMs / 1000)}
 		if len(z.Line) > 0 {
 			one.gate = &zone{ring: coast.NewLine(z.Line)}
 		}
@@ -84,9 +84,13 @@ func (s *scene) countOrphans() []int {
 
 // hold notes that a condition holds at a place, unless a zone mutes its kind there.
 func (s *scene) hold(subject conditions.Subject, proofMs int64, at plane.Point, describe func() api.Alert) {
-	if isNeighbours(s.Fleet, subject) {
-		return
+	if !isNeighbours(s.Fleet, subject) {
+		s.holdHere(subject, proofMs, at, describe)
 	}
+}
+
+// holdHere is hold, whichever sector shows the vessels.
+func (s *scene) holdHere(subject conditions.Subject, proofMs int64, at plane.Point, describe func() api.Alert) {
 	for i := range s.zones {
 		if z := &s.zones[i]; slices.Contains(z.Mute, subject.Kind) && z.ring.Contains(at.Lat, at.Lon) {
 			return
@@ -153,12 +157,19 @@ func (s *scene) mayBeNoVessel(i int) bool {
 	const youngMs = 5000
 	t := &s.Tracks[i]
 	switch {
-	case t.Flags&(api.Coasting|api.Manual) != 0, !s.isBelieved(t, fleet.LeastExistence), t.PartOf != "", s.isAid(i):
+	case t.Flags&api.Manual != 0, !s.isBelieved(t, fleet.LeastExistence), t.PartOf != "", s.isAid(i):
 		return true
+	case t.Flags&api.Coasting != 0: // a ship is no less there for one lost broadcast
+		return !plane.Broadcasts(t) || !s.Vessels[i].IsNamed()
 	case plane.Broadcasts(t):
 		return false
 	}
 	return s.ageMs(i) < youngMs && (s.inherited == nil || !s.inherited(t.ID))
+}
+
+// isUnplaced reports whether a track says too little of where a vessel is, to hold that against a zone: it is doubtful, or is only carried on.
+func (s *scene) isUnplaced(i int) bool {
+	return s.isDoubtful(i) || s.Tracks[i].Flags&api.Coasting != 0 && s.Glances[i].Speed >= plane.StoppedMps
 }
 
 // isAid reports whether a track is a buoy, which is there to be passed closely. Anybody can type a buoy's MMSI, so it must also keep its place.

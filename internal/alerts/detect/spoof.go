@@ -88,7 +88,7 @@ func (s *scene) mayBeHidden(i int) bool {
 	}
 	for j := range s.Grid.Near(s.position(i), gapM+plane.LongestM/2) {
 		// Two false broadcasts must not excuse each other.
-		if other := &s.Tracks[j]; j != i && !s.isDoubtful(j) && other.Flags&api.Unconfirmed == 0 && plane.OffHullM(other, s.position(i)) <= gapM {
+		if other := &s.Tracks[j]; j != i && !s.isDoubtful(j) && other.Flags&(api.Unconfirmed|api.Coasting) == 0 && plane.OffHullM(other, s.position(i)) <= gapM {
 			return true
 		}
 	}

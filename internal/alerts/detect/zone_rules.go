@@ -3,10 +3,12 @@ package detect
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"coastpic/api"
 	"coastpic/internal/alerts/conditions"
+	"coastpic/internal/alerts/fleet"
 	"coastpic/internal/alerts/plane"
 )
 
@@ -46,23 +48,43 @@ func (s *scene) holdBreach(z *zone, i int, rule api.ZoneRule, proofMs int64, wha
 
 // checkSpeed asks less of an open alert, so that a vessel which keeps about the limit raises only one.
 func (s *scene) checkSpeed(z *zone, i int) {
-	t, speed, limit := &s.Tracks[i], s.Glances[i].Speed, float64(z.MostKnots*knotMps)
-	slack := float64(2 * plane.SigmaMps(&t.State))
-	if speed+slack <= limit {
+	t, v, limit := &s.Tracks[i], s.Vessels[i], float64(z.MostKnots*knotMps)
+	speed := plane.SpeedOf(&v.Fix)
+	if max(speed, v.MadeGood.Length()) <= limit {
 		return
 	}
-	isSure := speed-slack > limit && !s.isDoubtful(i) && z.ring.Contains(t.Lat, t.Lon)
-	if isSure || s.conditions.Raised(s.breach(z, i, api.RuleSpeed)) && z.touches(t) {
+	slack := s.speedSlack(i)
+	isSure := speed-slack > limit && !s.isUnplaced(i) && z.ring.Contains(t.Lat, t.Lon)
+	if isSure || speed+slack > limit && s.conditions.Raised(s.breach(z, i, api.RuleSpeed)) && z.touches(t) {
 		s.holdBreach(z, i, api.RuleSpeed, speedingForMs, func() string {
+			if math.Round(speed/knotMps) <= z.MostKnots {
+				return fmt.Sprintf("now makes %.0f knots, but has been over the limit of %g in", speed/knotMps, z.MostKnots)
+			}
 			return fmt.Sprintf("makes %.0f knots, over the limit of %g in", speed/knotMps, z.MostKnots)
 		})
 	}
 }
 
+// speedSlack is how far a vessel's speed may be from what was last measured. Most of a velocity's sigma allows for a turn, which changes
+// no speed. So it counts only up to an ordinary error if the vessel states its own speed, or has kept it up for some time.
+func (s *scene) speedSlack(i int) float64 {
+	const statedMps, keptUpMps = 0.5, 0.75
+	t, v := &s.Tracks[i], s.Vessels[i]
+	slack := float64(2 * plane.SigmaMps(&v.Fix))
+	switch {
+	case plane.Broadcasts(t) && t.Flags&api.Disputed == 0:
+		return min(slack, 2*statedMps)
+	case s.ageMs(i) >= fleet.EstablishedMs:
+		return min(slack, 2*keptUpMps+max(0, plane.SpeedOf(&v.Fix)-v.MadeGood.Length()))
+	}
+	return slack
+}
+
 // checkStay goes on counting while a track coasts, or lies on the boundary.
 func (s *scene) checkStay(z *zone, i int) {
 	t := &s.Tracks[i]
-	if z.ring.Contains(t.Lat, t.Lon) && !s.isDoubtful(i) || s.conditions.Begun(s.breach(z, i, api.RuleStay)) && z.touches(t) {
+	if z.ring.Contains(t.Lat, t.Lon) && !s.isUnplaced(i) || s.conditions.Begun(s.breach(z, i, api.RuleStay)) && z.touches(t) {
+		s.conditions.Reopen(s.breach(z, i, api.RuleStay), 1000*z.LongestStayS)
 		s.holdBreach(z, i, api.RuleStay, 1000*z.LongestStayS, func() string {
 			return fmt.Sprintf("has stayed for over the %.5g minutes allowed in", float64(z.LongestStayS)/60)
 		})
@@ -74,7 +96,7 @@ func (s *scene) checkLine(z *zone, i int) {
 	t, what := &s.Tracks[i], "has crossed the line of"
 	switch {
 	case s.conditions.Raised(s.breach(z, i, api.RuleLine)) && z.gate.liesUnder(t):
-	case s.isDoubtful(i):
+	case s.isUnplaced(i):
 		return
 	case s.mayHaveCrossedUnseen(z.gate, i):
 		what = "was out of sight, and may have crossed the line of"

@@ -23,8 +23,15 @@ func (f *Fleet) markForeign(v *Vessel, t *api.Track, second *Second) {
 	if t.Flags&api.Coasting == 0 && !unsure || v.BornMs == f.TimeMs || !v.Foreign && f.TimeMs-v.SeenMs <= wordWithinMs {
 		seenAbroad = v.Foreign || second.Leaves != nil && second.Leaves(t)
 	}
-	v.Private, v.ChangesHands = v.Foreign && !f.claimed(v.ID), v.Foreign != seenAbroad
+	v.Private, v.ChangesHands = v.Foreign && !f.claimed(v.ID), v.Foreign != (seenAbroad && !v.IsSought())
 }
+
+// Seek notes that this sector has raised a vessel's loss. It then misses the vessel until that is measured again, whichever sector shows
+// its track, since a title may pass on a mere reckoning and the next sector finds the loss long overdue.
+func (v *Vessel) Seek() { v.SoughtMs, v.ChangesHands = v.lastSureMs(), v.Foreign }
+
+// IsSought reports whether a vessel is still missing since Seek.
+func (v *Vessel) IsSought() bool { return v.SoughtMs != 0 && v.SoughtMs == v.lastSureMs() }
 
 // wasSeenAbroad reports whether a vessel was a neighbour's when it was last measured, or was leaving the sector's reach. It is then not missed here.
 func (v *Vessel) wasSeenAbroad() bool { return v.Foreign != v.ChangesHands }

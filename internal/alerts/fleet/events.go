@@ -182,7 +182,7 @@ func (f *Fleet) returnAs(k, place int) {
 	f.Lost[k] = &Lost{l.Vessel, l.LostMs, v.ID}
 	f.ended = append(f.ended, f.Lost[k])
 	v.absorb(&l.Vessel, f.TimeMs)
-	v.Wake, v.WakeMs = l.Vessel.Wake, l.Vessel.WakeMs // no zone has yet been held against its way across the gap
+	v.Wake, v.WakeMs, v.Plot = l.Vessel.Wake, l.Vessel.WakeMs, l.Vessel.Plot // no zone has yet been held against its way across the gap
 	v.reacquire(f.TimeMs)
 	f.rename(identity.Joined, l.Vessel.ID, place)
 }

@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"cmp"
+
 	"coastpic/api"
 	"coastpic/internal/alerts/plane"
 )
@@ -33,6 +35,8 @@ func (v *Vessel) isBorneOutBy(t *api.Track) bool {
 	const sharpM, times = 100, 3
 	return plane.SigmaM(&t.State) <= max(sharpM, times*plane.SigmaM(&v.Fix)) || plane.Broadcasts(t) && t.Flags&api.Unconfirmed == 0
 }
+
+func (v *Vessel) lastSureMs() int64 { return cmp.Or(v.Faded, v).SeenMs }
 
 // AsLastSure returns the vessel on which its loss is judged.
 func (v *Vessel) AsLastSure() *Vessel {

@@ -53,8 +53,8 @@ func cellAt(lon float64) Cell { return Cell(float64(max(0, min(lon+180, 361))*(1
 // Track returns the place of the cell's track.
 func (c Cell) Track() int { return int(uint32(c) >> 1) }
 
-// IsUnderWay reports whether that track is.
-func (c Cell) IsUnderWay() bool { return c&1 != 0 }
+// IsMoving reports whether that track makes plane.CreepingMps.
+func (c Cell) IsMoving() bool { return c&1 != 0 }
 
 func (c Cell) column() Cell { return c >> (32 + squareBits) }
 
@@ -74,7 +74,7 @@ func newGrid(glances []Glance) *grid {
 		for i := first; i < end; i++ {
 			at := &glances[i]
 			all[i] = placed{cellAt(geo.WrapLon(at.Lon-g.meridian)) | Cell(i<<1), rowOf(max(-90, min(90, at.Lat)))}
-			if at.Speed >= plane.UnderWayMps {
+			if at.Speed >= plane.CreepingMps {
 				all[i].Cell |= 1
 			}
 		}

@@ -38,6 +38,7 @@ type Vessel struct {
 
 	Fix         api.State // as it was shown when a sensor last measured it
 	SeenMs      int64
+	SoughtMs    int64 // the SeenMs on which this sector last raised its loss
 	PartedMs    int64 // when an undo showed that it had gone
 	AbroadMs    int64 // when a neighbour's final last had it back
 	MeasuredMs  int64 // the step that first knew of SeenMs
@@ -47,6 +48,8 @@ type Vessel struct {
 	// Wake is where the last step that was sure of it showed it, at WakeMs. Until one is, it is the origin.
 	Wake   plane.Point
 	WakeMs int64
+	// Plot is the last of its wakes that had a new measurement. The way from there to the Wake was only predicted.
+	Plot Plot
 	// ToldWakeMs is the time of the last wake that it took from a neighbour, which goes on repeating that.
 	ToldWakeMs int64
 
@@ -76,6 +79,7 @@ type Vessel struct {
 	Resting         bool  // it is stopped, and of a class or a status that then broadcasts seldom
 	HadNamesake     bool  // another track has had its MMSI at the same time
 	Anchorage       anchorage
+	Berth           berth
 	MadeGood        plane.Vector // its velocity over the last minute or so
 	Membership      Membership
 	Piece           bool // it was shown as perhaps only a part of another when it was last measured
@@ -97,7 +101,8 @@ func (v *Vessel) observe(t *api.Track, said testimony, timeMs int64) {
 		v.Swallowed = nil
 	}
 	if v.WakeMs == 0 {
-		v.Origin, v.Wake, v.WakeMs = plane.PositionOf(&t.State), plane.PositionOf(&t.State), timeMs
+		v.Origin, v.Berth = plane.PositionOf(&t.State), berth{At: plane.PositionOf(&t.State), SinceMs: timeMs}
+		v.Wake, v.WakeMs, v.Plot = v.Origin, timeMs, Plot{At: v.Origin, SeenMs: seenMsOf(t), SpeedMps: plane.SpeedOf(&t.State)}
 	}
 	if seenMs := seenMsOf(t); seenMs > v.SeenMs {
 		v.Piece = t.PartOf != ""
@@ -129,6 +134,7 @@ func (v *Vessel) observe(t *api.Track, said testimony, timeMs int64) {
 	if plane.IsUnderWay(&t.State) {
 		v.UnderWayMs = timeMs
 	}
+	v.Berth.observe(t, timeMs)
 	if t.Status.Given && t.Status.Value != plane.StatusNotUnderCommand {
 		v.WasUnderCommand = true
 	}

@@ -22,6 +22,23 @@ type Wake struct {
 	Lon    float64 `json:"lon"`
 }
 
+// Plot is where a vessel was shown with a measurement of some time, and how fast it then was.
+type Plot struct {
+	At       plane.Point
+	SeenMs   int64
+	SpeedMps float64
+}
+
+// LeaveWake notes that the zones have been held against a vessel as far as the place where it is shown.
+func (v *Vessel) LeaveWake(g *Glance, timeMs int64) {
+	if v.Wake, v.WakeMs = g.Point, timeMs; v.HasNewFix() {
+		v.Plot = Plot{At: g.Point, SeenMs: v.SeenMs, SpeedMps: g.Speed}
+	}
+}
+
+// HasNewFix reports whether a vessel has been measured since its Plot.
+func (v *Vessel) HasNewFix() bool { return v.SeenMs > v.Plot.SeenMs }
+
 // Wake returns what the neighbours are told of a lost vessel's way.
 func (l *Lost) Wake() Wake {
 	v := &l.Vessel
@@ -54,6 +71,7 @@ func (f *Fleet) TakeWakes(kept, told []Wake) (unused []Wake) {
 		case back && f.Vessels[i].FirstSeenMs > w.TimeMs:
 			v := f.Edit(i)
 			v.Wake, v.WakeMs, v.ToldWakeMs = plane.Point{Lat: w.Lat, Lon: w.Lon}, w.TimeMs, w.TimeMs
+			v.Plot = Plot{At: v.Wake, SeenMs: w.TimeMs}
 		default:
 			unused = append(unused, w)
 		}

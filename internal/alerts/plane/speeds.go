@@ -11,6 +11,9 @@ const UnderWayMps = 1.5 // about 3 knots
 // StoppedMps is the speed below which a vessel has stopped.
 const StoppedMps = 0.75
 
+// CreepingMps is the least speed that counts as motion: half a knot.
+const CreepingMps = 0.25
+
 // FastestMps is the most that any vessel is taken to make.
 const FastestMps = 35
 
