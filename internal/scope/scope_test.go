@@ -42,29 +42,51 @@ func TestAPictureKeepsNoTraceOfAHiddenVessel(t *testing.T) {
 }
 
 func TestAnAlertIsShownOnlyAsFarAsItsVesselsAre(t *testing.T) {
-	places := map[string]Place{"A": {0.5, 0.5}, "B": {0.5, 0.5}, "OWN": {0.5, 0.5}, "OUT": {1.5, 0.5}}
+	places := map[string]Place{"A": {0.5, 0.5}, "B": {0.5, 0.5}, "OWN": {0.5, 0.5}, "OUT": {1.5, 0.5}, "OUT2": {1.5, 0.5}}
 	for name, c := range map[string]struct {
 		alert api.Alert
 		want  string
 	}{
-		"a pair":              {api.Alert{Kind: api.AlertCollision, Tracks: []string{"A", "B"}}, "A B"},
-		"with a hidden one":   {api.Alert{Kind: api.AlertCollision, Tracks: []string{"A", "OWN"}}, ""},
-		"with one outside":    {api.Alert{Kind: api.AlertCollision, Tracks: []string{"A", "OUT"}}, "A"},
-		"with an unnamed one": {api.Alert{Kind: api.AlertRendezvous, Tracks: []string{"A"}}, ""},
-		"a forgotten one":     {api.Alert{Kind: api.AlertLost, Tracks: []string{"GONE"}}, ""},
-		"one that has left":   {api.Alert{Kind: api.AlertAISOff, Tracks: []string{"OUT"}, Latest: &api.Situation{Tracks: []string{"OUT"}, Lat: 1.5, Lon: 0.5, Located: true}}, ""},
-		"a hidden caller":     {api.Alert{Kind: api.AlertDistress, Caller: &api.Caller{MMSI: 7}}, ""},
-		"a call at a site":    {api.Alert{Kind: api.AlertDistress, Caller: &api.Caller{MMSI: 8}, Located: api.Answer{No: true}}, ""},
-		"another zone":        {api.Alert{Kind: api.AlertZone, Tracks: []string{"A"}, Zone: "range"}, ""},
-		"a list":              {api.Alert{Kind: api.AlertListed, Tracks: []string{"A"}}, ""},
+		"a pair":               {api.Alert{Kind: api.AlertCollision, Tracks: []string{"A", "B"}}, "A B"},
+		"with a hidden one":    {api.Alert{Kind: api.AlertCollision, Tracks: []string{"A", "OWN"}}, ""},
+		"with one outside":     {api.Alert{Kind: api.AlertCollision, Tracks: []string{"A", "OUT"}}, "A"},
+		"with an unnamed one":  {api.Alert{Kind: api.AlertRendezvous, Tracks: []string{"A"}}, ""},
+		"a forgotten one":      {api.Alert{Kind: api.AlertLost, Tracks: []string{"GONE"}}, ""},
+		"one that has left":    {api.Alert{Kind: api.AlertAISOff, Tracks: []string{"OUT"}, Latest: &api.Situation{Tracks: []string{"OUT"}, Lat: 1.5, Lon: 0.5, Located: true}}, "OUT"}, // A-1003
+		"a pair that has left": {api.Alert{Kind: api.AlertCollision, Tracks: []string{"OUT", "OUT2"}, Latest: &api.Situation{Tracks: []string{"OUT", "OUT2"}, Lat: 1.5, Lon: 0.5, Located: true}}, "OUT"},
+		"a forgotten caller":   {api.Alert{Kind: api.AlertDistress, Tracks: []string{"GONE"}}, "GONE"}, // A-1004
+		"a hidden caller":      {api.Alert{Kind: api.AlertDistress, Caller: &api.Caller{MMSI: 7}}, ""},
+		"a call at a site":     {api.Alert{Kind: api.AlertDistress, Caller: &api.Caller{MMSI: 8}, Located: api.Answer{No: true}}, ""},
+		"another zone":         {api.Alert{Kind: api.AlertZone, Tracks: []string{"A"}, Zone: "range"}, ""},
+		"a list":               {api.Alert{Kind: api.AlertListed, Tracks: []string{"A"}}, ""},
 	} {
 		c.alert.Lat, c.alert.Lon, c.alert.Reason, c.alert.Witness, c.alert.Acknowledged = 0.5, 0.5, "secret", "secret", &api.Signature{By: "secret"}
 		got, shown := api.Alert{}, portSight().ShowsAlert(&c.alert, places)
 		if shown {
 			got = portSight().Alert(&c.alert, places)
 		}
-		if text, _ := json.Marshal(got); shown != (c.want != "") || strings.Join(got.Tracks, " ") != c.want || strings.Contains(string(text), "secret") {
+		if text, _ := json.Marshal(got); shown != (c.want != "") || strings.Join(got.Tracks, " ") != c.want || strings.Contains(string(text), "secret") || shown && got.Lat != 0.5 {
 			t.Errorf("%s: shown is %t, as %s", name, shown, text)
 		}
+	}
+}
+
+// R-1002: remote tracks follow the others, so a picture is in no one order.
+func TestAPieceFindsItsShipAmongRemoteTracks(t *testing.T) {
+	in := api.State{Lat: 0.5, Lon: 0.5}
+	tracks := []api.Track{{ID: "P", State: in, PartOf: "S"}, {ID: "Q", State: in, PartOf: "T"}, {ID: "S", State: in}, {ID: "T", State: in, MMSI: 7}}
+	for _, id := range strings.Split("ABCDEFGH", "") {
+		tracks = append(tracks, api.Track{ID: id})
+	}
+	if got := portSight().Picture(&api.Picture{Tracks: tracks}).Tracks; len(got) != 2 || got[0].PartOf != "S" {
+		t.Errorf("the tracks are %+v", got)
+	}
+}
+
+// A-1004
+func TestAFloodOfCallsReachesEveryScopeWithoutItsMast(t *testing.T) {
+	flood := &api.Alert{Kind: api.AlertDistress, Lat: 5, Lon: 5, Holds: api.Period{FromMs: 1, ToMs: 2}}
+	if got := portSight().Alert(flood, nil); !portSight().ShowsAlert(flood, nil) || got.Lat == 5 || !got.Located.No {
+		t.Errorf("it is shown as %+v", got)
 	}
 }

@@ -19,7 +19,7 @@ const callersAtOnce = 256
 const mostOfACaller = 64
 
 // withCopies returns a survey's outstanding alerts, and the other alerts of their callers. If a sector does not give those, a copy is listed.
-func (d *Desk) withCopies(r *http.Request, s survey, atMs int64) []api.Alert {
+func (d *Desk) withCopies(r *http.Request, s *survey, atMs int64) []api.Alert {
 	all, sectors := s.alerts(), s.having(hasAnswered)
 	q := question{Topic: callersAlerts, FromMs: alerts.Now, AtMs: atMs}
 	var callers []uint32
@@ -31,6 +31,7 @@ func (d *Desk) withCopies(r *http.Request, s survey, atMs int64) []api.Alert {
 	slices.Sort(callers)
 	for q.Callers = range slices.Chunk(slices.Compact(callers), callersAtOnce) {
 		found, problems := d.askEach(r, sectors, q)
+		s.copies = append(s.copies, found...)
 		if all = append(all, survey{bySector: found}.alerts()...); slices.ContainsFunc(problems, func(err error) bool { return err != nil }) {
 			break
 		}
@@ -49,7 +50,7 @@ func (d *Desk) gatherOutstanding(w http.ResponseWriter, r *http.Request, q quest
 			listed[a.ID] = true
 		}
 		whole := len(s.having(func(f findings) bool { return f.Total > len(f.Alerts) })) == 0
-		all = slices.DeleteFunc(alerts.Folded(s.covered(d.withCopies(r, s, q.AtMs))), func(a api.Alert) bool {
+		all = slices.DeleteFunc(alerts.Folded(s.covered(d.withCopies(r, &s, q.AtMs))), func(a api.Alert) bool {
 			isListed := listed[a.ID] || slices.ContainsFunc(a.Folded, func(id string) bool { return listed[id] })
 			if isListed && isCleared(a) {
 				cleared += 1 + len(a.Folded)

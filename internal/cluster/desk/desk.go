@@ -175,6 +175,7 @@ func (d *Desk) answerPeer(w http.ResponseWriter, r *http.Request) {
 // survey is every sector's findings. Those of a sector that did not answer are empty.
 type survey struct {
 	bySector []findings
+	copies   []findings // that withCopies has asked for
 	gaps
 	problem error
 }

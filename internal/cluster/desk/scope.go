@@ -3,6 +3,7 @@ package desk
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -14,7 +15,8 @@ import (
 	"coastpic/internal/trail"
 )
 
-// ask puts a question to one sector. A caller with a scope gets only what that shows of the findings, whatever the route.
+// ask puts a question to one sector. A caller with a scope gets only what that shows of the findings, whatever the route,
+// but for alerts: see survey.narrowed.
 func (d *Desk) ask(r *http.Request, index int, q question) (findings, error) {
 	sight := scope.Of(r.Context())
 	if sight == nil {
@@ -61,14 +63,12 @@ func (f findings) within(sight *scope.Sight, q question) (findings, error) {
 	part := findings{Heirs: f.Heirs, CompleteFromMs: f.CompleteFromMs, AsRaised: f.AsRaised}
 	switch q.Topic {
 	case outstandingAlerts, raisedAlerts, callersAlerts:
-		part.listFirst(&outstanding{memory: new(alerts.Memory), alerts: f.Alerts}, q, func(a *api.Alert) bool {
-			return sight.ShowsAlert(a, f.Places) && q.covers(a.AtLatest().Lat, a.AtLatest().Lon)
-		})
-		for i := range part.Alerts {
-			part.Alerts[i] = sight.Alert(&part.Alerts[i], f.Places)
-		}
-		if q.isRange() {
-			part.Kinds = nil
+		// They stay whole until they are folded, and a call's copies may lie in any waters. See survey.narrowed.
+		part.Places, part.Covers = f.Places, f.Covers
+		for i := range f.Alerts {
+			if a := &f.Alerts[i]; a.Caller != nil || sight.ShowsAlert(a, f.Places) {
+				part.Alerts = append(part.Alerts, *a)
+			}
 		}
 	case zones:
 		part.Zones = sight.Waters
@@ -89,6 +89,28 @@ func (f findings) within(sight *scope.Sight, q question) (findings, error) {
 		return part, fmt.Errorf("nothing of the topic %q is known to be safe for a scoped token", q.Topic)
 	}
 	return part, nil
+}
+
+// narrowed returns what a scope shows of the survey's alerts, once they are folded.
+func (s survey) narrowed(sight *scope.Sight, folded []api.Alert, q question) []api.Alert {
+	places, hidden := map[string]scope.Place{}, map[string]bool{}
+	for _, f := range slices.Concat(s.copies, s.bySector) {
+		maps.Copy(places, f.Places)
+		for i := range f.Alerts { // only one of a call's copies may name its track
+			hidden[f.Alerts[i].ID] = hidden[f.Alerts[i].ID] || sight.HidesAlert(&f.Alerts[i])
+		}
+	}
+	shown := []api.Alert{}
+	for i := range folded {
+		a := &folded[i]
+		if hidden[a.ID] || slices.ContainsFunc(a.Folded, func(id string) bool { return hidden[id] }) || !sight.ShowsAlert(a, places) {
+			continue
+		}
+		if part := sight.Alert(a, places); q.coversAlert(&part) {
+			shown = append(shown, part)
+		}
+	}
+	return shown
 }
 
 func (f findings) showsIdentity(sight *scope.Sight) bool {
