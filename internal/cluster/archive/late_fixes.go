@@ -19,7 +19,7 @@ func (s *trailSearch) inLaterFiles(ctx context.Context, restMs int64, read func(
 	if wanted.ToMs >= restMs {
 		return nil
 	}
-	done, err := s.admit(ctx, s.searching)
+	done, err := s.admit(ctx, s.searchingFrom(s.search.FromMs))
 	if err != nil {
 		return err
 	}

@@ -56,6 +56,7 @@ type openStretch struct {
 	digests       []shelf.Digest
 	checkpoints   []*checkpoint
 	pictures      []*shown.Picture
+	alerts        openAlerts
 	sums          sums
 	succession    sector.Succession
 }
@@ -153,6 +154,7 @@ func (s *openStretch) addReports(item table.Entry, verdicts verdictRuns) (err er
 
 func (w *writer) addProof(p *proof) {
 	w.open.seal.Borrowed = w.open.seal.Borrowed || p.borrowed
+	w.open.alerts.add(p.alerts)
 	if p.digest != nil {
 		w.open.digests = append(w.open.digests, *p.digest)
 	}
@@ -222,7 +224,7 @@ func (w *writer) close(ctx context.Context) error {
 	if err := w.finishFiles(ctx); err != nil {
 		return err
 	}
-	if err := open.ledger.close(w.shelf, &open.seal); err != nil {
+	if err := cmp.Or(open.alerts.close(&open.seal), open.ledger.close(w.shelf, &open.seal)); err != nil {
 		return err
 	}
 	checkpoints, err := awaitCheckpoints(ctx, open.checkpoints)

@@ -50,7 +50,7 @@ func (s *trailSearch) inFiles(ctx context.Context, restMs int64, search func(new
 	if q.FromMs >= restMs {
 		return nil
 	}
-	done, err := a.admit(ctx, a.searching)
+	done, err := a.admit(ctx, a.searchingFrom(q.FromMs))
 	if err != nil {
 		return err
 	}
