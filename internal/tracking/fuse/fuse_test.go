@@ -200,7 +200,7 @@ func TestAveragingBuysAccuracyWithArea(t *testing.T) {
 		t.Errorf("the vaguer report's gain is %.2f at the least area, and %.2f in the average", least.E, average.E)
 	}
 	// If both have one error, the average has two thirds of the first one's sigma and a third of the second's.
-	common, way := math.Pow((2+math.Sqrt2)/3, 2), average.E-least.E
+	common, way := (2+math.Sqrt2)*(2+math.Sqrt2)/9, average.E-least.E
 	wanted := max(common, leastCov[gaussian.EE]+way*way)
 	if min(cov[gaussian.EE]/wanted, cov[gaussian.NN]/common) < 1 || max(cov[gaussian.EE]/wanted, cov[gaussian.NN]/common) > 1.02 {
 		t.Errorf("a way of %.2f east takes the covariance from %v to %v", way, leastCov, cov)

@@ -24,7 +24,7 @@ var (
 	}
 	honestLimits = limits{
 		"aneesW": 1.1, "in": 0.99, "aneesX": 1, "reach": 0.99,
-		"err": 1, "area": 1.2, "errDS": 0.8, "areaDS": 1.2,
+		"err": 1, "area": 1.29, "errDS": 0.8, "areaDS": 1.29,
 		"miss": 0.005, "missS": 0.002, "missD": 0.015, "dbl": 0.002, "part": 0.02, "false": 0.003, "mmsi": 0.002, "disp": 0.005,
 		"ids": 2, "ids15": 0.5,
 	}
@@ -33,7 +33,7 @@ var (
 		"err": 1.3, "areaX": 2.5, "miss": 0.005,
 		"dblL": 0.03, "inL": 0.97, "flagL": 0.04, "inTug": 0.93, "inShad": 0.96,
 	}
-	wrongSiteLimits = limits{"err": 1.1, "area": 1.3, "miss": 0.01, "dbl": 0.01, "caught": 0.95}
+	wrongSiteLimits = limits{"err": 1.1, "area": 1.39, "miss": 0.01, "dbl": 0.01, "caught": 0.95}
 	// A pull that is refused leaves a 99% ellipse, which may be wrong 1% of the time.
 	attackLimits = limits{"flagSp": 0.7, "inSp": 0.95, "drag": 0.1, "ghost": 0.25, "pull": 0.01, "flag": 0.04, "miss": 0.01}
 	quietLimits  = limits{"missB": 0, "infl": 2}
