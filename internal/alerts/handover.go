@@ -9,6 +9,7 @@ import (
 	"coastpic/internal/alerts/conditions"
 	"coastpic/internal/alerts/fleet"
 	"coastpic/internal/identity"
+	"coastpic/internal/kin"
 )
 
 // Handover is the least that a watch needs to go on: what a skip leaves of its memory, and what earlier releases
@@ -20,13 +21,14 @@ type Handover struct {
 	Lost    []api.LostVessel     `json:"lost"`    // oldest first
 	// Register is passed on whole. A list of former ids would not say which of two merged vessels had each. No release stored it.
 	Register identity.Register `json:"-"`
+	Kin      kin.Record        `json:"-"` // likewise
 	// Linked means that the book says what each act has replaced. The first version's did not.
 	Linked bool `json:"linked,omitempty"`
 }
 
 // Handover returns the alerts and lost vessels that lie within some waters, and all the acts.
 func (m *Memory) Handover(within func(lat, lon float64) bool) Handover {
-	h := Handover{Book: m.Book, Register: m.Register, Linked: true}
+	h := Handover{Book: m.Book, Register: m.Register, Kin: m.Kin, Linked: true}
 	h.Book.Raised = slices.DeleteFunc(slices.Clone(m.Raised), func(a *api.Alert) bool { return !within(a.Lat, a.Lon) })
 	concerned := map[string]bool{} // tracks' ids, and MMSIs
 	for _, c := range m.Conditions {
@@ -71,7 +73,7 @@ func (h Handover) SwitchedOff() map[string]uint32 {
 
 // Resume returns the memory of a watch that takes over at a time.
 func (h Handover) Resume(timeMs int64) *Memory {
-	m := &Memory{TimeMs: timeMs, Book: h.Book, Register: h.Register}
+	m := &Memory{TimeMs: timeMs, Book: h.Book, Register: h.Register, Kin: h.Kin}
 	if !h.Linked {
 		m.Book = h.Book.Linked()
 	}

@@ -14,7 +14,7 @@ import (
 type rule struct{ why, from, except, to string }
 
 // pure matches the packages whose results every replica must agree on.
-const pure = `coastpic/internal/(catalogue|tracking|pose|bearing|remote|sector|coast|alerts|identity|directory)`
+const pure = `coastpic/internal/(catalogue|tracking|pose|bearing|remote|sector|coast|alerts|identity|kin|directory)`
 
 var rules = []rule{
 	{why: "the core reads no clock, network, file or chance", from: pure, to: `time|os|net|syscall|log|crypto/rand|io/fs|path/filepath`},

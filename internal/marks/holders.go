@@ -19,8 +19,10 @@ const labelsLastMs = 15_000
 type Holder struct {
 	Act string
 	// IDs are those that it has had: the one that the operator saw, and the newest. The last is the one that has the mark.
-	IDs     []string
-	MMSI    uint32
+	IDs  []string
+	MMSI uint32
+	// Own is the later id from which it may learn its MMSI, or has. That one is taken for its vessel's, and not for one that has swallowed it.
+	Own     string
 	Labels  []api.ReportID
 	ShownMs int64
 	Last    Place // is kept only for a merge
@@ -49,7 +51,7 @@ func (all Holders) After(standing Standing, step Step) (next Holders) {
 			h = Holder{Act: m.ID, IDs: []string{seen.ID}, MMSI: seen.MMSI, Labels: seen.Reports, ShownMs: cmp.Or(m.Order, m.EffectMs)}
 		}
 		if t := finder.find(h); t != nil {
-			if h = h.on(t, step.TimeMs); m.Kind == api.MergeTrack {
+			if h = h.on(t, step.TimeMs, finder.merged[h.ID()] == t.ID); m.Kind == api.MergeTrack {
 				h.Last = placeOf(t, step.TimeMs)
 			}
 		}
@@ -69,13 +71,22 @@ func (all Holders) ByAct() map[string]Holder {
 	return byAct
 }
 
-func (h Holder) on(t *api.Track, timeMs int64) Holder {
+func (h Holder) isOnItsOwn() bool { return len(h.IDs) == 1 || h.ID() == h.Own }
+
+// on moves a holder to a track, into which an operator may have merged it.
+func (h Holder) on(t *api.Track, timeMs int64, merged bool) Holder {
 	if back := slices.Index(h.IDs, t.ID); back >= 0 { // the later ones were of vessels that it had been merged with
+		if slices.Index(h.IDs, h.Own) > back && (h.MMSI == 0 || t.MMSI != h.MMSI) {
+			h.MMSI, h.Own = 0, t.ID
+		}
 		h.IDs = h.IDs[:back+1]
 	} else {
+		if h.MMSI == 0 && h.isOnItsOwn() && (merged || t.MMSI == 0) { // a track that already has an MMSI may be a ship that it lies beside
+			h.Own = t.ID
+		}
 		h.IDs = slices.Concat(h.IDs[:1], h.IDs[max(1, len(h.IDs)-identity.MostFormerIDs):], []string{t.ID})
 	}
-	if len(h.IDs) == 1 && t.Flags&(api.Dark|api.Ambiguous|api.Disputed|api.MMSIConflict) == 0 {
+	if h.isOnItsOwn() && t.Flags&(api.Dark|api.Ambiguous|api.Disputed|api.MMSIConflict) == 0 {
 		h.MMSI = cmp.Or(h.MMSI, t.MMSI)
 	}
 	h.Labels, h.ShownMs = nil, timeMs
@@ -104,9 +115,9 @@ func newFinder(step Step) *finder {
 // two tracks were confused, or after weeks at sea. Labels are for a young track, whose id may differ between the two memories.
 func (f *finder) find(h Holder) *api.Track {
 	var named *api.Track
-	for _, id := range h.IDs {
+	for i, id := range h.IDs {
 		t := f.track(id)
-		if t != nil && (h.MMSI == 0 || t.MMSI == h.MMSI) {
+		if t != nil && (h.MMSI == 0 || t.MMSI == h.MMSI || i < slices.Index(h.IDs, h.Own)) { // or it has come out of the ship whose MMSI it took
 			return t
 		}
 		named = cmp.Or(named, t)

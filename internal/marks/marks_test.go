@@ -21,13 +21,17 @@ func TestAClassFindsItsVessel(t *testing.T) {
 		steps []Step
 		want  string
 	}{
-		"after was has lapsed":   {0, []Step{stepOf(2, api.Track{ID: "B", Was: []string{"A"}}), stepOf(99, api.Track{ID: "C", Was: []string{"B"}}), stepOf(999, api.Track{ID: "C"})}, "C"},
-		"by its labels":          {0, []Step{stepOf(2, api.Track{ID: "B", Sources: label})}, "B"},
-		"not by old labels":      {0, []Step{stepOf(99, api.Track{ID: "B", Sources: label})}, "A"},
-		"after weeks at sea":     {7, []Step{stepOf(2e6, api.Track{ID: "B", MMSI: 7})}, "B"},
-		"after a swap":           {7, []Step{stepOf(2, api.Track{ID: "A", MMSI: 8}, api.Track{ID: "B", MMSI: 7})}, "B"},
-		"not on a namesake":      {7, []Step{stepOf(2, api.Track{ID: "B", MMSI: 7, Flags: api.MMSIConflict})}, "A"},
-		"by an MMSI given later": {0, []Step{stepOf(2, api.Track{ID: "A", MMSI: 7}), stepOf(999, api.Track{ID: "B", MMSI: 7})}, "B"},
+		"after was has lapsed": {0, []Step{stepOf(2, api.Track{ID: "B", Was: []string{"A"}}), stepOf(99, api.Track{ID: "C", Was: []string{"B"}}), stepOf(999, api.Track{ID: "C"})}, "C"},
+		"by its labels":        {0, []Step{stepOf(2, api.Track{ID: "B", Sources: label})}, "B"},
+		"not by old labels":    {0, []Step{stepOf(99, api.Track{ID: "B", Sources: label})}, "A"},
+		"after weeks at sea":   {7, []Step{stepOf(2e6, api.Track{ID: "B", MMSI: 7})}, "B"},
+		"after a swap":         {7, []Step{stepOf(2, api.Track{ID: "A", MMSI: 8}, api.Track{ID: "B", MMSI: 7})}, "B"},
+		"not on a namesake":    {7, []Step{stepOf(2, api.Track{ID: "B", MMSI: 7, Flags: api.MMSIConflict})}, "A"},
+		// A-1013
+		"by an MMSI given after a new id":       {0, []Step{stepOf(2, api.Track{ID: "B", Was: []string{"A"}}), stepOf(3, api.Track{ID: "B", MMSI: 7}), stepOf(999, api.Track{ID: "C", MMSI: 7})}, "C"},
+		"not by its host's MMSI":                {0, []Step{stepOf(2, api.Track{ID: "B", MMSI: 7, Was: []string{"A"}}), stepOf(3, api.Track{ID: "B", MMSI: 7}), stepOf(999, api.Track{ID: "C", MMSI: 7})}, "B"},
+		"out of a host that began to broadcast": {0, []Step{stepOf(2, api.Track{ID: "B", Was: []string{"A"}}), stepOf(3, api.Track{ID: "B", MMSI: 7}), stepOf(4, api.Track{ID: "A"}, api.Track{ID: "B", MMSI: 7}), stepOf(99, api.Track{ID: "B", MMSI: 7})}, "A"},
+		"by an MMSI given later":                {0, []Step{stepOf(2, api.Track{ID: "A", MMSI: 7}), stepOf(999, api.Track{ID: "B", MMSI: 7})}, "B"},
 	} {
 		seen := api.Sighting{ID: "A", MMSI: c.mmsi, Reports: []api.ReportID{{Site: "radar", Label: "7"}}}
 		all := Marks{}.With(api.Act{ID: "1", Kind: api.PutClass, EffectMs: 1000, Operation: api.Operation{Identity: api.Own, Tracks: []api.Sighting{seen}}}, 0)

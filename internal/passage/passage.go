@@ -109,7 +109,7 @@ func (s *Search) Add(f Fix) {
 	if s.Near != 0 && f.MMSI == s.Near {
 		return
 	}
-	if s.sight != nil && (!s.sight.Covers(f.Lat, f.Lon) || s.sight.Hides(f.Class, f.MMSI, f.ID) || s.sight.Hides("", 0, strings.Fields(f.Akin)...)) {
+	if s.sight != nil && (!s.sight.Covers(f.Lat, f.Lon) || s.sight.At(f.TimeMs).Hides(f.Class, f.MMSI, f.ID) || s.sight.HidesKin(strings.Fields(f.Akin)...)) {
 		return
 	}
 	r := run{api.Passage{ID: f.ID, MMSI: f.MMSI, Identity: f.Class, EnteredMs: f.TimeMs, LeftMs: f.TimeMs}, strings.TrimPrefix(f.Particulars, "null")}

@@ -1,6 +1,7 @@
 package scope
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -35,7 +36,11 @@ func callerOf(a *api.Alert) (mmsi uint32) {
 }
 
 // HidesAlert reports whether an alert is about a hidden vessel, wherever it lies.
+// A call that still stands is judged by the present alone, since its ship may have lain beside a hidden one when it began.
 func (s *Sight) HidesAlert(a *api.Alert) bool {
+	if s = s.During(a.RaisedMs, cmp.Or(a.EndedMs, math.MaxInt64)); a.Kind == api.AlertDistress && a.EndedMs == 0 {
+		s = s.At(math.MaxInt64)
+	}
 	return s.Hides("", callerOf(a), a.Tracks...) || s.Hides("", 0, a.AtLatest().Tracks...)
 }
 
@@ -47,6 +52,9 @@ func (s *Sight) ShowsAlert(a *api.Alert, places map[string]Place) bool {
 	}
 	if a.Kind == api.AlertDistress { // no doubt withholds a call
 		return true
+	}
+	if a.EndedMs != 0 && s.Knows(a.EndedMs) != nil {
+		return false
 	}
 	// A vessel that has no place is forgotten. It may have been put on a list since.
 	latest, forgotten := a.AtLatest(), func(id string) bool { return places[id] == Place{} }

@@ -9,11 +9,16 @@ func (s *Sight) Shows(t *api.Track) bool { return s.Covers(t.Lat, t.Lon) && !s.h
 
 // hidesTrack also hides one that was, may have been, or may be a piece of a hidden vessel.
 func (s *Sight) hidesTrack(t *api.Track) bool {
-	return s.Hides(t.Identity, t.MMSI, t.ID, t.PartOf) || s.Hides("", 0, t.Was...) || s.Hides("", 0, t.MaybeWas...)
+	return s.Hides(t.Identity, t.MMSI, t.ID) || s.isLinked(t)
+}
+
+func (s *Sight) isLinked(t *api.Track) bool {
+	return s.HidesKin(t.PartOf) || s.HidesKin(t.Was...) || s.HidesKin(t.MaybeWas...)
 }
 
 // Picture returns the part of a picture that may be seen. It has no digest yet.
 func (s *Sight) Picture(whole *api.Picture) *api.Picture {
+	s = s.At(whole.TimeMs)
 	part := &api.Picture{
 		Region: whole.Region, TimeMs: whole.TimeMs, Version: whole.Version, Revision: whole.Revision, Final: whole.Final,
 		Stored: whole.Stored, Unheard: whole.Unheard, MissedMs: whole.MissedMs,
@@ -32,7 +37,7 @@ func (s *Sight) Picture(whole *api.Picture) *api.Picture {
 	for i := range whole.Tracks {
 		t := &whole.Tracks[i]
 		ship := ships[t.PartOf]
-		if !s.Shows(t) || ship != nil && s.hidesTrack(ship) {
+		if !s.Shows(t) || ship != nil && s.Hides(ship.Identity, ship.MMSI) {
 			continue
 		}
 		shown := s.track(t)
@@ -58,5 +63,6 @@ func (s *Sight) track(t *api.Track) api.Track {
 
 // ShowsLost goes by where a vessel was last measured.
 func (s *Sight) ShowsLost(l *api.LostVessel) bool {
-	return s.Covers(l.Lat, l.Lon) && !s.hidden.Has(l.MMSI, l.ID, l.ReturnedAs) && !s.hidden.Has(0, l.Was...)
+	s = s.During(l.SeenMs, l.LostMs)
+	return s.Covers(l.Lat, l.Lon) && !s.Hides("", l.MMSI, l.ID, l.ReturnedAs) && !s.HidesKin(l.Was...)
 }

@@ -9,9 +9,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
+	"coastpic/internal/kin"
 	"coastpic/internal/marks"
 )
 
@@ -33,31 +35,6 @@ func Check(scope api.Scope, zones []api.Zone) error {
 	return nil
 }
 
-// Vessels names some vessels, by every id and MMSI that they are known to have had.
-type Vessels struct {
-	IDs  []string `json:",omitempty"`
-	MMSI []uint32 `json:",omitempty"`
-}
-
-// With returns the union, in order.
-func (v Vessels) With(more Vessels) Vessels {
-	all := Vessels{slices.Concat(v.IDs, more.IDs), slices.Concat(v.MMSI, more.MMSI)}
-	slices.Sort(all.IDs)
-	slices.Sort(all.MMSI)
-	return Vessels{slices.Compact(all.IDs), slices.Compact(all.MMSI)}
-}
-
-// Has reports whether an MMSI or any of some ids is among vessels that With has returned.
-func (v Vessels) Has(mmsi uint32, ids ...string) bool {
-	if _, found := slices.BinarySearch(v.MMSI, mmsi); found && mmsi != 0 {
-		return true
-	}
-	return slices.ContainsFunc(ids, func(id string) bool {
-		_, found := slices.BinarySearch(v.IDs, id)
-		return found
-	})
-}
-
 // Facts are what every scope is judged by, as they now stand. So the past of a vessel that is hidden now is hidden too.
 type Facts struct {
 	Zones   []api.Zone
@@ -73,11 +50,13 @@ type Sight struct {
 	rings   []coast.Ring
 	hidden  Vessels
 	sectors []string
+	later   map[string]api.Period // see Knowing
+	asked   api.Period            // see During
 }
 
 // Sight returns that of a scope.
 func (f *Facts) Sight(scope api.Scope) *Sight {
-	s := &Sight{Scope: scope, sectors: f.Sectors}
+	s := &Sight{Scope: scope, sectors: f.Sectors, asked: kin.Always}
 	for _, zone := range f.Zones {
 		if slices.Contains(scope.Zones, zone.ID) {
 			s.Waters = append(s.Waters, api.Zone{ID: zone.ID, Name: zone.Name, Polygon: zone.Polygon, Entry: zone.Entry})
@@ -130,9 +109,49 @@ func (s *Sight) Covers(lat, lon float64) bool {
 	return len(s.Zones) == 0
 }
 
-// Hides reports whether a vessel is hidden, by the class that it was shown with, or by its MMSI or any of its ids.
+// KnownFromMs is the earliest time that it Knows.
+func (s *Sight) KnownFromMs() int64 { return s.hidden.KnownFromMs }
+
+// Knows says why nothing of a time may be shown, if so.
+func (s *Sight) Knows(timeMs int64) error {
+	if timeMs < s.hidden.KnownFromMs {
+		return fmt.Errorf("what this token may see is known only from %s on, since a sector does not answer or has had to forget older ids: try again, or a later time",
+			time.UnixMilli(s.hidden.KnownFromMs).UTC().Format(time.RFC3339))
+	}
+	return nil
+}
+
+// During returns the sight for what happened in a period. Without it, an id is hidden if it ever was.
+func (s *Sight) During(fromMs, toMs int64) *Sight {
+	then := *s
+	then.asked = api.Period{FromMs: fromMs, ToMs: toMs}
+	return &then
+}
+
+// At is During, for one time.
+func (s *Sight) At(timeMs int64) *Sight { return s.During(timeMs, timeMs) }
+
+// Knowing returns the sight for findings that are newer than its facts, and have brought their own links.
+func (s *Sight) Knowing(links []kin.Link) *Sight {
+	wiser := *s
+	wiser.later = kin.Of(links, s.hidden.When)
+	return &wiser
+}
+
+// Hides reports whether a vessel is hidden, by the class that it was shown with, or by its MMSI or any of its ids. Every route asks it.
 func (s *Sight) Hides(class api.Class, mmsi uint32, ids ...string) bool {
-	return slices.Contains(s.Hide, class) || s.hidden.Has(mmsi, ids...)
+	overlaps := func(p api.Period) bool { return p.ToMs != 0 && p.FromMs <= s.asked.ToMs && s.asked.FromMs <= p.ToMs }
+	return slices.Contains(s.Hide, class) || overlaps(s.hidden.When(mmsi, "")) ||
+		slices.ContainsFunc(ids, func(id string) bool { return id != "" && (overlaps(s.hidden.When(0, id)) || overlaps(s.later[id])) })
+}
+
+// HidesKin reports whether a track is hidden for the ids in its `was`, `maybe_was` or `part_of`.
+// Those that are themselves only guesses do not count, or a crowd would be hidden with each vessel.
+func (s *Sight) HidesKin(ids ...string) bool {
+	return slices.ContainsFunc(ids, func(id string) bool {
+		_, found := slices.BinarySearch(s.hidden.IDs, id)
+		return found
+	})
 }
 
 type sightKey struct{}

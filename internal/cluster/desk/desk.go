@@ -24,6 +24,7 @@ import (
 	"coastpic/internal/coast"
 	"coastpic/internal/directory"
 	"coastpic/internal/passage"
+	"coastpic/internal/scope"
 	"coastpic/internal/sector"
 	"coastpic/internal/trail"
 )
@@ -77,7 +78,10 @@ type Desk struct {
 
 // New returns a desk.
 func New(node Node, layout func() *coast.Layout) *Desk {
-	return &Desk{node: node, layout: layout, rounds: rounds{copied: map[int]string{}}, rulingTurns: make(chan struct{}, rulingsAtOnce)}
+	return &Desk{
+		node: node, layout: layout, rulingTurns: make(chan struct{}, rulingsAtOnce),
+		rounds: rounds{copied: map[int]string{}, said: map[int]map[api.Class]scope.Vessels{}},
+	}
 }
 
 // Reads returns the routes that any viewer may use.

@@ -12,6 +12,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
+	"coastpic/internal/kin"
 	"coastpic/internal/scope"
 	"coastpic/internal/sector"
 )
@@ -34,7 +35,8 @@ type rounds struct {
 	next    *round // nil unless somebody waits for it
 	last    *round
 	running bool
-	copied  map[int]string // by sector: the id of the last entry that it is known to have. It is for the running round alone
+	copied  map[int]string                      // by sector: the id of the last entry that it is known to have. It is for the running round alone
+	said    map[int]map[api.Class]scope.Vessels // by sector: its last answer. Likewise
 }
 
 // Sight returns what a scope shows, with every act that was confirmed before the call.
@@ -114,7 +116,32 @@ func (d *Desk) gatherFacts() (scope.Facts, error) {
 			facts.Classed[class] = facts.Classed[class].With(vessels)
 		}
 	}
+	d.rounds.allowForSilence(&facts, &s, len(facts.Sectors) < len(s.bySector) || s.problem != nil)
 	return facts, nil
+}
+
+// presentMs is the age up to which a picture is served while a sector is silent. Its own sector knows its tracks' ids best.
+const presentMs = 60_000
+
+// allowForSilence is for a sector that does not answer. It alone may know that an id which was dark in another sector is a hidden
+// vessel's. So what it said last still stands, and the past is not known.
+func (all *rounds) allowForSilence(facts *scope.Facts, s *survey, silent bool) {
+	var nowMs int64
+	for index, found := range s.bySector {
+		if nowMs = max(nowMs, found.NowMs); found.answered {
+			all.said[index] = found.Classed
+		}
+	}
+	if !silent {
+		return
+	}
+	const stepMs = 10_000 // so that the facts seldom change
+	for class, vessels := range facts.Classed {
+		for _, index := range s.having(func(f findings) bool { return !f.answered }) {
+			vessels = vessels.With(all.said[index][class])
+		}
+		facts.Classed[class] = vessels.With(scope.Vessels{KnownFromMs: (nowMs - presentMs) / stepMs * stepMs})
+	}
 }
 
 // surveyAfterDirectory also tells the sectors that had every confirmed act when they answered. An act is confirmed without
@@ -143,7 +170,7 @@ func (d *Desk) surveyAfterDirectory() (s survey, copied func(index int) bool, er
 }
 
 func (f *findings) listClassed(cut *sector.Cut, memory *alerts.Memory) (err error) {
-	f.Zones, f.NewestOrder = memory.Zones(alerts.Now), newestOrder(memory, alerts.Now)
+	f.Zones, f.NewestOrder, f.NowMs = memory.Zones(alerts.Now), newestOrder(memory, alerts.Now), memory.TimeMs
 	f.Classed, err = findClassed(cut, memory)
 	return err
 }
@@ -168,17 +195,20 @@ func findClassed(cut *sector.Cut, memory *alerts.Memory) (map[api.Class]scope.Ve
 	for id, class := range cut.Identities() {
 		add(class, []string{id})
 	}
+	tracks := cut.LiveTracks()
 	for class, vessels := range all {
-		all[class] = withOtherIDs(memory, vessels.With(scope.Vessels{}))
+		vessels.KnownFromMs = memory.Kin.ForgottenMs[class]
+		all[class] = withOtherIDs(memory, vessels.With(scope.Vessels{})).WithKin(memory.Kin.Links).WithLinked(tracks)
 	}
 	return all, nil
 }
 
-// withOtherIDs adds every id that the watch knows for some vessels, the lost too.
+// withOtherIDs adds every id that the watch knows for some vessels, the lost too. The record of links has those only from the step
+// after an act on, and not from a release that kept none.
 func withOtherIDs(memory *alerts.Memory, vessels scope.Vessels) scope.Vessels {
 	ids := slices.Clone(vessels.IDs)
 	memory.EachVessel(func(id string, mmsi uint32, _ *api.State) {
-		if vessels.Has(mmsi) {
+		if vessels.When(mmsi, "") == kin.Always {
 			ids = append(ids, id)
 		}
 	})

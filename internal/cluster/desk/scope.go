@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -10,6 +11,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/internal/alerts"
+	"coastpic/internal/kin"
 	"coastpic/internal/scope"
 	"coastpic/internal/sleep"
 	"coastpic/internal/trail"
@@ -22,7 +24,7 @@ func (d *Desk) ask(r *http.Request, index int, q question) (findings, error) {
 	if sight == nil {
 		return d.askWhole(r, index, q)
 	}
-	if err := sight.Trusts(d.layout().Sectors[index].ID); err != nil {
+	if err := cmp.Or(sight.Trusts(d.layout().Sectors[index].ID), sight.Knows(q.earliestMs())); err != nil {
 		return findings{}, err
 	}
 	wider := q // or the counts and the limit would tell of what is hidden
@@ -31,7 +33,18 @@ func (d *Desk) ask(r *http.Request, index int, q question) (findings, error) {
 	if err != nil {
 		return findings{}, err
 	}
-	return found.within(sight, q)
+	return found.within(sight.Knowing(found.Kin), q)
+}
+
+// earliestMs is the first time of which a question asks for tracks. Alerts and lost vessels are judged one by one.
+func (q question) earliestMs() int64 {
+	switch q.Topic {
+	case sightings:
+		return q.Trail.FromMs
+	case passages:
+		return q.Passages.FromMs
+	}
+	return q.AtMs
 }
 
 // sharedFor is how long one sector's outstanding alerts serve all the scoped consoles, each of which asks every second.
@@ -64,7 +77,10 @@ func (f findings) within(sight *scope.Sight, q question) (findings, error) {
 	switch q.Topic {
 	case outstandingAlerts, raisedAlerts, callersAlerts:
 		// They stay whole until they are folded, and a call's copies may lie in any waters. See survey.narrowed.
-		part.Places, part.Covers = f.Places, f.Covers
+		part.Places, part.Covers, part.Kin = f.Places, f.Covers, f.Kin
+		if q.isRange() && sight.Knows(q.FromMs) != nil { // it still lists the calls
+			part.CompleteFromMs, part.AsRaised = max(f.CompleteFromMs, sight.KnownFromMs()), false
+		}
 		for i := range f.Alerts {
 			if a := &f.Alerts[i]; a.Caller != nil || sight.ShowsAlert(a, f.Places) {
 				part.Alerts = append(part.Alerts, *a)
@@ -73,7 +89,7 @@ func (f findings) within(sight *scope.Sight, q question) (findings, error) {
 	case zones:
 		part.Zones = sight.Waters
 	case lostVessels:
-		part.Lost = limited(q, slices.DeleteFunc(f.Lost, func(l api.LostVessel) bool { return !sight.ShowsLost(&l) }))
+		part.Lost = limited(q, slices.DeleteFunc(f.Lost, func(l api.LostVessel) bool { return !sight.ShowsLost(&l) || sight.Knows(l.LostMs) != nil }))
 	case oneTrack:
 		if f.showsIdentity(sight) {
 			part.Identity = f.Identity
@@ -96,6 +112,7 @@ func (s survey) narrowed(sight *scope.Sight, folded []api.Alert, q question) []a
 	places, hidden := map[string]scope.Place{}, map[string]bool{}
 	for _, f := range slices.Concat(s.copies, s.bySector) {
 		maps.Copy(places, f.Places)
+		sight := sight.Knowing(f.Kin)
 		for i := range f.Alerts { // only one of a call's copies may name its track
 			hidden[f.Alerts[i].ID] = hidden[f.Alerts[i].ID] || sight.HidesAlert(&f.Alerts[i])
 		}
@@ -118,19 +135,19 @@ func (f findings) showsIdentity(sight *scope.Sight) bool {
 	case f.Identity == nil:
 		return false
 	case f.Identity.Lost != nil:
-		return sight.ShowsLost(f.Identity.Lost)
+		return sight.ShowsLost(f.Identity.Lost) && sight.Knows(f.Identity.Lost.LostMs) == nil
 	}
-	return sight.Shows(&api.Track{ID: f.Identity.ID, Was: f.Identity.Was, MMSI: f.MMSI, State: f.State})
+	return sight.At(cmp.Or(f.NowMs, alerts.Now)).Shows(&api.Track{ID: f.Identity.ID, Was: f.Identity.Was, MMSI: f.MMSI, State: f.State})
 }
 
 // sightingsWithin hides the whole of a track that was a hidden vessel's at any time.
 func sightingsWithin(sight *scope.Sight, all []trail.Sighting) []trail.Sighting {
 	hidden := map[string]bool{}
 	for _, s := range all {
-		hidden[s.ID] = hidden[s.ID] || sight.Hides(s.Class, s.MMSI, s.ID)
+		hidden[s.ID] = hidden[s.ID] || sight.At(s.TimeMs).Hides(s.Class, s.MMSI, s.ID)
 	}
 	return slices.DeleteFunc(all, func(s trail.Sighting) bool {
-		return hidden[s.ID] || !sight.Covers(s.Lat, s.Lon) || sight.Hides("", 0, slices.Concat(s.Was, s.Akin)...)
+		return hidden[s.ID] || !sight.Covers(s.Lat, s.Lon) || sight.HidesKin(slices.Concat(s.Was, s.Akin)...)
 	})
 }
 
@@ -152,4 +169,30 @@ func (q question) placesOf(memory *alerts.Memory, listed []api.Alert) map[string
 		}
 	})
 	return places
+}
+
+// kinOf gives a scope the links of the ids in some findings. They may be of a later second than its facts, or from an older memory.
+func (q question) kinOf(memory *alerts.Memory, f *findings) (links []kin.Link) {
+	if !q.Scoped || len(memory.Kin.Links) == 0 {
+		return nil
+	}
+	var ids []string
+	for i := range f.Alerts {
+		ids = append(append(ids, f.Alerts[i].Tracks...), f.Alerts[i].AtLatest().Tracks...)
+	}
+	for i := range f.Lost {
+		ids = append(ids, f.Lost[i].ID)
+	}
+	if f.Identity != nil {
+		ids = append(ids, f.Identity.ID)
+	}
+	for told := map[string]bool{}; len(ids) > 0; ids = ids[1:] {
+		if id := ids[0]; !told[id] {
+			told[id] = true
+			for _, l := range memory.Kin.LinksOf(id) {
+				links, ids = append(links, l), append(ids, l.Of)
+			}
+		}
+	}
+	return links
 }

@@ -3,6 +3,8 @@ package desk
 import (
 	"context"
 	"encoding/json"
+	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"slices"
 	"testing"
@@ -74,5 +76,122 @@ func TestAScopeGetsANewCallAsANewAlert(t *testing.T) {
 		if len(got.Alerts) != len(want) || !slices.ContainsFunc(got.Alerts, isNew) {
 			t.Errorf("%s gives %+v, of %+v", path, got.Alerts, want)
 		}
+	}
+}
+
+const patrolMMSI = 232000001
+
+// trackOf returns the live track that has a label among its sources.
+func (n *stageNode) trackOf(index int, label string) api.Track {
+	n.Helper()
+	for _, track := range n.cuts[index][n.nowMs()].LiveTracks() {
+		if slices.ContainsFunc(track.Sources, func(s api.Source) bool { return s.Label == label }) {
+			return track
+		}
+	}
+	n.Fatalf("no track has the label %s", label)
+	return api.Track{}
+}
+
+func westernReports(reports *[]api.Report) func(string, int) []api.Report {
+	return func(site string, _ int) []api.Report {
+		if site == "west" {
+			return slices.Clone(*reports)
+		}
+		return nil
+	}
+}
+
+// A-1006
+func TestAListedVesselsIDStaysHiddenOnceTheWatchHasForgottenIt(t *testing.T) {
+	t.Parallel()
+	reports := []api.Report{stillShip("p", patrolMMSI, 50.5, -0.5)}
+	n := newStageNode(t, 2, westernReports(&reports))
+	n.run(20)
+	n.must("PUT /v1/lists/fleet", `{"mmsi": [232000001], "identity": "own"}`)
+	id := n.trackOf(0, "p").ID
+	reports = nil
+	n.run(200)
+	cut := n.cuts[0][n.nowMs()]
+	memory, _ := cut.Watch()
+	forgetful := *memory
+	forgetful.Vessels, forgetful.Lost = nil, nil
+	classed, _ := findClassed(cut, &forgetful)
+	if !(&scope.Facts{Classed: classed}).Sight(hidingOwn).Hides("", 0, id) {
+		t.Errorf("%s is not among %+v", id, classed)
+	}
+	n.must("DELETE /v1/lists/fleet", "")
+	if _, sight := n.sight(hidingOwn); sight.Hides("", 0, id) {
+		t.Errorf("%s is still hidden without the list", id)
+	}
+}
+
+// A-1010
+func TestAMergeUnhidesNoListedVessel(t *testing.T) {
+	t.Parallel()
+	reports := []api.Report{stillShip("ship", 235000001, 50.5, -0.5), stillShip("p", patrolMMSI, 50.502, -0.5)}
+	n := newStageNode(t, 2, westernReports(&reports))
+	n.run(20)
+	n.must("PUT /v1/lists/fleet", `{"mmsi": [232000001], "identity": "own"}`)
+	ship, patrol, beforeMs := n.trackOf(0, "ship").ID, n.trackOf(0, "p").ID, n.nowMs()
+	n.run(60)
+	merge := n.must("POST /v1/tracks/merge", `{"tracks": [{"id": "`+ship+`"}, {"id": "`+patrol+`"}]}`)
+	n.run(90)
+	if _, sight := n.sight(hidingOwn); !sight.Hides("", 0, patrol) || sight.At(n.nowMs()).Shows(new(n.trackOf(0, "p"))) {
+		t.Error("the merged track is shown")
+	}
+	mergedMs := n.nowMs()
+	n.must("POST /v1/acts/"+merge.ID+"/undo", "")
+	n.run(90)
+	_, sight := n.sight(hidingOwn)
+	if !sight.At(n.nowMs()).Shows(new(n.trackOf(0, "ship"))) || sight.At(beforeMs).Hides("", 0, ship) || !sight.At(mergedMs).Hides("", 0, ship) {
+		t.Error("the ship must be hidden for the time of the merge, and no other")
+	}
+}
+
+// A-1013
+func TestAClassThatWasMergedIntoAShipLearnsItsMMSI(t *testing.T) {
+	t.Parallel()
+	reports := []api.Report{stillShip("p", patrolMMSI, 50.5, -0.5)}
+	n := newStageNode(t, 2, westernReports(&reports))
+	n.run(20)
+	manual := n.must("POST /v1/tracks", `{"lat": 50.5, "lon": -0.5, "sigma_m": 500}`).ID
+	n.must("PUT /v1/tracks/"+manual+"/class", `{"identity": "own"}`)
+	n.must("POST /v1/tracks/merge", `{"tracks": [{"id": "`+manual+`"}, {"id": "`+n.trackOf(0, "p").ID+`"}]}`)
+	n.run(30)
+	if _, sight := n.sight(hidingOwn); !sight.Hides("", patrolMMSI) {
+		t.Error("its MMSI is not hidden")
+	}
+}
+
+// A-1005
+func TestWhileASectorIsSilentAScopeGetsNoPastAndKeepsWhatThatSaid(t *testing.T) {
+	t.Parallel()
+	n := newStageNode(t, 1, shipsAtBothSites(1))
+	n.run(20)
+	n.must("PUT /v1/lists/fleet", `{"mmsi": [235000001], "identity": "own"}`)
+	n.run(100)
+	past := fmt.Sprint("/v1/trail?mmsi=235000000&from_ms=", stageStartMs)
+	d, sight := n.sight(hidingOwn)
+	if status, got := readWith(d, sight, past); status != http.StatusOK {
+		t.Fatalf("with every sector up: %d %s", status, got.Error)
+	}
+	east := n.layout.SectorAt(50.5, 0.5)
+	id := n.trackOf(east, "0").ID
+	n.down = map[int]bool{east: true}
+	facts, _ := d.gatherFacts()
+	if !facts.Sight(hidingOwn).Hides("", 0, id) {
+		t.Error("what the silent sector had said is forgotten")
+	}
+	for path, want := range map[string]int{
+		past: http.StatusServiceUnavailable, fmt.Sprint("/v1/alerts?at_ms=", stageStartMs+30_000): http.StatusServiceUnavailable,
+		"/v1/alerts": http.StatusOK, "/v1/alerts?from_ms=1": http.StatusOK, fmt.Sprint("/v1/trail?mmsi=235000000&from_ms=", n.nowMs()-30_000): http.StatusOK,
+	} {
+		if status, got := n.readScoped(hidingOwn, path); status != want {
+			t.Errorf("%s: %d %s, want %d", path, status, got.Error, want)
+		}
+	}
+	if status, _ := n.readScoped(api.Scope{}, past); status != http.StatusOK {
+		t.Errorf("a scope that hides no class gets %d", status)
 	}
 }

@@ -54,6 +54,9 @@ func (h *Hub) narrow(ctx context.Context, e, whole *encoding, name encodingName,
 		if d.err != nil {
 			return nil, d.err
 		}
+		if err := name.sight.Knows(d.picture.TimeMs); err != nil {
+			return nil, err
+		}
 		return encodeAs(name.form, name.sight.Picture(&d.picture)), nil
 	})
 	if err == nil && name.form.isCompact() {

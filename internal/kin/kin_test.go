@@ -1,0 +1,67 @@
+package kin
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"coastpic/api"
+)
+
+// sea steps a record. A track's latitude is its place in metres.
+type sea struct {
+	Record
+	nowMs int64
+}
+
+func (s *sea) after(seconds int64, tracks ...api.Track) {
+	second := Second{TimeMs: s.nowMs + 1000*seconds, BeforeMs: s.nowMs, Tracks: tracks, Lost: func() []api.Track { return nil }}
+	second.DistanceM = func(a, b *api.State) float64 { return math.Abs(a.Lat - b.Lat) }
+	s.Record, s.nowMs = s.After(second), second.TimeMs
+}
+
+func (s *sea) kinOf(mmsi uint32) map[string]api.Period {
+	return Of(s.Links, func(had uint32, _ string) api.Period {
+		if had == mmsi {
+			return Always
+		}
+		return api.Period{}
+	})
+}
+
+// A-1000, A-1006
+func TestAGuessLastsUntilTheVesselIsShownElsewhere(t *testing.T) {
+	s := sea{nowMs: 1e6}
+	s.after(1, api.Track{ID: "A", MMSI: 7, Identity: api.Own, Was: []string{"DARK"}})
+	s.after(30, api.Track{ID: "B", MaybeWas: []string{"A"}})
+	guessedMs := s.nowMs
+	s.after(30*86400, api.Track{ID: "B"}, api.Track{ID: "C", MaybeWas: []string{"B"}})
+	if got := s.kinOf(7); len(got) != 3 || got["DARK"] != Always || got["B"] != Always {
+		t.Errorf("after a month, its ids are %v", got)
+	}
+	s.after(1, api.Track{ID: "B"}, api.Track{ID: "D", MMSI: 7, Identity: api.Own, State: api.State{Lat: 2000}})
+	if got, want := s.kinOf(7)["B"], (api.Period{FromMs: guessedMs - leadMs, ToMs: s.nowMs}); got != want {
+		t.Errorf("B may have been it in %v, want %v", got, want)
+	}
+}
+
+func TestPiecesTakeNoLastingRoomAndAFullRecordSaysSo(t *testing.T) {
+	s, ship := sea{nowMs: 1e6}, api.Track{ID: "A", MMSI: 7, Identity: api.Own}
+	for k := range 1000 {
+		s.after(10, ship, api.Track{ID: fmt.Sprint("P", k), PartOf: "A"})
+	}
+	if len(s.Links) > 100 || len(s.ForgottenMs) > 0 {
+		t.Errorf("pieces leave %d links, and %v", len(s.Links), s.ForgottenMs)
+	}
+	firstMs := s.nowMs + 60_000
+	for minute := range mostLinks/1000 + 2 {
+		var friends []api.Track
+		for k := range 1000 {
+			friends = append(friends, api.Track{ID: fmt.Sprintf("F%02d%03d", minute, k), Identity: api.Friend})
+		}
+		s.after(60, friends...)
+	}
+	if s.ForgottenMs[api.Friend] < firstMs || s.ForgottenMs[api.Own] != 0 || s.kinOf(7)["A"] != Always || len(s.Links) > mostLinks+100 {
+		t.Errorf("a full record has %d links, and has forgotten %v", len(s.Links), s.ForgottenMs)
+	}
+}
