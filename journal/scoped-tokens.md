@@ -16,7 +16,7 @@
 | A feed's readers (K-60) | TLS with a reader's certificate, and one scope for each feed | NMEA and Cursor-on-Target have no place for a token, and a secret line would cross the wire in the clear |
 | A trail from the files | Each sighting has its MMSI, class and kin | With only its ids, an old id of a hidden vessel that the watch had forgotten would give its trail |
 
-**What it cannot hide:** a track that nothing links to the hidden vessel, such as a dark boat's new id after a long gap, or a second track of it.
+**What it cannot hide:** a track that nothing links to the hidden vessel. These figures are from before [the lasting record of links](lasting-links.md), which has the present ones.
 With a quarter of the vessels of `bay+real` and `harbour` classed (seed 1, five minutes, judged by the truth), the rules on ids left these of their tracks visible.
 This modelled the filter without its rule on MMSIs, which would hide some of those that have one.
 

@@ -2,9 +2,9 @@ package alerts
 
 import (
 	"cmp"
-	"sync"
 
 	"coastpic/api"
+	"coastpic/internal/alerts/fleet"
 	"coastpic/internal/alerts/plane"
 	"coastpic/internal/kin"
 )
@@ -16,25 +16,36 @@ func (m *Memory) kinAfter(before *Memory, second *Second) kin.Record {
 	}
 	return before.Kin.After(kin.Second{
 		TimeMs: m.TimeMs, BeforeMs: before.TimeMs, Tracks: second.Tracks, Register: m.Register, Acted: len(second.Acts) > 0,
-		Lost:      sync.OnceValue(func() []api.Track { return m.lostWithClasses(second) }),
+		Lost:      func(sinceMs int64) []api.Track { return m.lostWithClasses(before, second, sinceMs) },
+		IsNew:     func(id string) bool { _, known := fleet.PlaceOf(before.Vessels, id); return !known },
 		DistanceM: func(a, b *api.State) float64 { return plane.PositionOf(a).DistanceM(plane.PositionOf(b)) },
 	})
 }
 
-// lostWithClasses is for a vessel that is classed or listed after it has gone, so that no picture has it with its class.
-func (m *Memory) lostWithClasses(second *Second) []api.Track {
+// lostWithClasses goes by the marks, since a vessel may be classed or listed after it has gone, and by the class that it was shown with.
+func (m *Memory) lostWithClasses(before *Memory, second *Second, sinceMs int64) (lost []api.Track) {
 	standing, classes := second.Marks.At(m.TimeMs), map[string]api.Class{}
 	for _, mark := range standing.Of(api.PutClass) {
 		classes[m.Register.Present(mark.Tracks[0].ID)] = mark.Identity
 	}
-	lists, lost := standing.Of(api.PutList), make([]api.Track, len(m.Lost))
-	for i, l := range m.Lost {
-		lost[i] = api.Track{ID: l.Vessel.ID, MMSI: l.Vessel.MMSI, Identity: classes[l.Vessel.ID]}
+	lists := standing.Of(api.PutList)
+	for _, l := range m.Lost {
+		if l.LostMs < sinceMs {
+			continue
+		}
+		v := &l.Vessel
+		t := api.Track{ID: v.ID, State: v.Fix, SeenMs: v.SeenMs, MMSI: v.MMSI, Identity: classes[v.ID]}
 		for _, list := range lists {
-			if l.Vessel.MMSI != 0 && list.Lists(l.Vessel.MMSI) {
-				lost[i].Identity = cmp.Or(lost[i].Identity, list.List.Identity)
+			if v.MMSI != 0 && list.Lists(v.MMSI) {
+				t.Identity = cmp.Or(t.Identity, list.List.Identity)
 			}
 		}
+		for _, link := range before.Kin.LinksOf(v.ID) {
+			if link.Of == "" && link.ApartMs == 0 {
+				t.Identity = cmp.Or(t.Identity, link.Class)
+			}
+		}
+		lost = append(lost, t)
 	}
 	return lost
 }

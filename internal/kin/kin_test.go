@@ -3,6 +3,7 @@ package kin
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"coastpic/api"
@@ -12,10 +13,12 @@ import (
 type sea struct {
 	Record
 	nowMs int64
+	lost  []api.Track
 }
 
 func (s *sea) after(seconds int64, tracks ...api.Track) {
-	second := Second{TimeMs: s.nowMs + 1000*seconds, BeforeMs: s.nowMs, Tracks: tracks, Lost: func() []api.Track { return nil }}
+	second := Second{TimeMs: s.nowMs + 1000*seconds, BeforeMs: s.nowMs, Tracks: tracks, Lost: func(int64) []api.Track { return slices.Clone(s.lost) }}
+	second.IsNew = func(string) bool { return true }
 	second.DistanceM = func(a, b *api.State) float64 { return math.Abs(a.Lat - b.Lat) }
 	s.Record, s.nowMs = s.After(second), second.TimeMs
 }
@@ -63,5 +66,20 @@ func TestPiecesTakeNoLastingRoomAndAFullRecordSaysSo(t *testing.T) {
 	}
 	if s.ForgottenMs[api.Friend] < firstMs || s.ForgottenMs[api.Own] != 0 || s.kinOf(7)["A"] != Always || len(s.Links) > mostLinks+100 {
 		t.Errorf("a full record has %d links, and has forgotten %v", len(s.Links), s.ForgottenMs)
+	}
+}
+
+// K-1003
+func TestANewDarkTrackWithinReachOfAClassedVesselMayBeIt(t *testing.T) {
+	at := func(id string, placeM float64) api.Track {
+		return api.Track{ID: id, State: api.State{Lat: placeM}, Sources: []api.Source{{}}}
+	}
+	s := sea{nowMs: 1e6}
+	boat := api.Track{ID: "A", MMSI: 7, Identity: api.Own, SeenMs: s.nowMs + 1000}
+	s.after(1, boat, at("BESIDE", 50), at("CLEAR", 400), api.Track{ID: "MANUAL"})
+	s.lost = []api.Track{boat}
+	s.after(100, at("FAR", 3000), at("REACHED", 900))
+	if got := s.kinOf(7); len(got) != 3 || got["BESIDE"] != Always || got["REACHED"] != Always {
+		t.Errorf("its ids are %v", got)
 	}
 }

@@ -25,10 +25,11 @@ type Second struct {
 	TimeMs, BeforeMs int64       // of this step and the last
 	Tracks           []api.Track // in order of id, with their classes
 	Register         identity.Register
-	// Lost gives the vessels that the watch remembers and does not show, with their ids, MMSIs and classes.
-	Lost func() []api.Track
+	// Lost gives the vessels that the watch has lost since a time, each with its id, last fix, MMSI and class.
+	Lost func(sinceMs int64) []api.Track
 	// Acted means that those classes may have changed.
 	Acted     bool
+	IsNew     func(id string) bool // to this step
 	DistanceM func(a, b *api.State) float64
 }
 
@@ -45,12 +46,13 @@ func (r Record) After(second Second) Record {
 	s.byMMSI = sync.OnceValue(s.indexMMSIs)
 	tidying := second.TimeMs/tidyEveryMs != second.BeforeMs/tidyEveryMs
 	if second.Acted || tidying {
-		s.noteClassed(second.Lost())
+		s.noteClassed(second.Lost(0))
 	}
 	s.noteClassed(second.Tracks)
 	s.enter(s.seen)
 	classed := len(s.seen)
 	s.noteDoubtful()
+	s.noteNear()
 	s.enter(s.seen[classed:])
 	s.enter(s.parted())
 	if tidying {
@@ -171,7 +173,7 @@ func (s *step) indexMMSIs() map[uint32]*api.Track {
 // tidy drops the pieces that the watch has forgotten. A ship sheds one every few seconds, and history has each with its `part_of`.
 func (s *step) tidy() {
 	remembered, byClass := map[string]bool{}, map[api.Class][]int64{}
-	for _, t := range s.Lost() {
+	for _, t := range s.Lost(0) {
 		remembered[t.ID] = true
 	}
 	var kept []Link

@@ -36,11 +36,11 @@ func callerOf(a *api.Alert) (mmsi uint32) {
 }
 
 // HidesAlert reports whether an alert is about a hidden vessel, wherever it lies.
-// A call that still stands is judged by the present alone, since its ship may have lain beside a hidden one when it began.
 func (s *Sight) HidesAlert(a *api.Alert) bool {
-	if s = s.During(a.RaisedMs, cmp.Or(a.EndedMs, math.MaxInt64)); a.Kind == api.AlertDistress && a.EndedMs == 0 {
-		s = s.At(math.MaxInt64)
+	if a.Kind == api.AlertDistress { // no guess withholds a call
+		return s.Hides("", callerOf(a)) || s.HidesKin(a.Tracks...) || s.HidesKin(a.AtLatest().Tracks...)
 	}
+	s = s.During(a.RaisedMs, cmp.Or(a.EndedMs, math.MaxInt64))
 	return s.Hides("", callerOf(a), a.Tracks...) || s.Hides("", 0, a.AtLatest().Tracks...)
 }
 
@@ -50,7 +50,7 @@ func (s *Sight) ShowsAlert(a *api.Alert, places map[string]Place) bool {
 	if _, within := s.placeOf(a); !within || !shared || s.HidesAlert(a) || a.Kind == api.AlertZone && !slices.Contains(s.Zones, a.Zone) {
 		return false
 	}
-	if a.Kind == api.AlertDistress { // no doubt withholds a call
+	if a.Kind == api.AlertDistress {
 		return true
 	}
 	if a.EndedMs != 0 && s.Knows(a.EndedMs) != nil {
@@ -87,6 +87,9 @@ func holdsCalls(a *api.Alert) bool { return a.Holds != api.Period{} }
 // named leaves out the one of a pair that lies outside the waters, unless the alert was raised on it within them.
 func (s *Sight) named(a *api.Alert, places map[string]Place) []string {
 	tracks := append([]string{}, a.AtLatest().Tracks...)
+	if a.Kind == api.AlertDistress { // it may be on a track that is hidden for a guess
+		return slices.DeleteFunc(tracks, func(id string) bool { return s.At(cmp.Or(a.EndedMs, math.MaxInt64)).Hides("", 0, id) })
+	}
 	if sharedAlerts[a.Kind].tracks == 1 {
 		return tracks
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"coastpic/api"
+	"coastpic/internal/kin"
 )
 
 // The port lies between 0 and 1 on both axes.
@@ -75,7 +76,7 @@ func TestAnAlertIsShownOnlyAsFarAsItsVesselsAre(t *testing.T) {
 func TestAPieceFindsItsShipAmongRemoteTracks(t *testing.T) {
 	in := api.State{Lat: 0.5, Lon: 0.5}
 	tracks := []api.Track{{ID: "P", State: in, PartOf: "S"}, {ID: "Q", State: in, PartOf: "T"}, {ID: "S", State: in}, {ID: "T", State: in, MMSI: 7}}
-	for _, id := range strings.Split("ABCDEFGH", "") {
+	for id := range strings.SplitSeq("ABCDEFGH", "") {
 		tracks = append(tracks, api.Track{ID: id})
 	}
 	if got := portSight().Picture(&api.Picture{Tracks: tracks}).Tracks; len(got) != 2 || got[0].PartOf != "S" {
@@ -88,5 +89,16 @@ func TestAFloodOfCallsReachesEveryScopeWithoutItsMast(t *testing.T) {
 	flood := &api.Alert{Kind: api.AlertDistress, Lat: 5, Lon: 5, Holds: api.Period{FromMs: 1, ToMs: 2}}
 	if got := portSight().Alert(flood, nil); !portSight().ShowsAlert(flood, nil) || got.Lat == 5 || !got.Located.No {
 		t.Errorf("it is shown as %+v", got)
+	}
+}
+
+func TestAGuessHidesATrackButNotItsCall(t *testing.T) {
+	sight := portSight().Knowing([]kin.Link{{ID: "G", Of: "OWN", Guess: true}})
+	alert, places := &api.Alert{Kind: api.AlertLost, Tracks: []string{"G"}, Lat: 0.5, Lon: 0.5}, map[string]Place{"G": {0.5, 0.5}}
+	if sight.ShowsAlert(alert, places) {
+		t.Error("its alert is shown")
+	}
+	if alert.Kind = api.AlertDistress; !sight.ShowsAlert(alert, places) || len(sight.Alert(alert, places).Tracks) > 0 {
+		t.Error("its call must be shown, without the track")
 	}
 }

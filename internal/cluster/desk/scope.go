@@ -110,9 +110,10 @@ func (f findings) within(sight *scope.Sight, q question) (findings, error) {
 // narrowed returns what a scope shows of the survey's alerts, once they are folded.
 func (s survey) narrowed(sight *scope.Sight, folded []api.Alert, q question) []api.Alert {
 	places, hidden := map[string]scope.Place{}, map[string]bool{}
-	for _, f := range slices.Concat(s.copies, s.bySector) {
+	all := survey{bySector: slices.Concat(s.copies, s.bySector)}
+	sight = sight.Knowing(joined(all, func(f findings) []kin.Link { return f.Kin }))
+	for _, f := range all.bySector {
 		maps.Copy(places, f.Places)
-		sight := sight.Knowing(f.Kin)
 		for i := range f.Alerts { // only one of a call's copies may name its track
 			hidden[f.Alerts[i].ID] = hidden[f.Alerts[i].ID] || sight.HidesAlert(&f.Alerts[i])
 		}

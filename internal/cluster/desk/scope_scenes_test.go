@@ -105,7 +105,7 @@ func (h *hidingScene) judge(cut *sector.Cut) {
 	for id, isHidden := range hidden {
 		one := findings{}
 		one.describeTrack(memory, tracks, about(oneTrack, id))
-		if isHidden && one.showsIdentity(h.sight.Knowing(q.kinOf(memory, &one))) && one.showsIdentity(fresh) && !fresh.At(cut.TimeMs).Shows(trackCalled(tracks, id)) {
+		if isHidden && one.showsIdentity(fresh) && !fresh.At(cut.TimeMs).Shows(trackCalled(tracks, id)) {
 			h.Errorf("at %d the picture hides %s, and its id is known", cut.TimeMs, id)
 		}
 	}
@@ -164,9 +164,9 @@ func TestWhatAScopesPictureHidesNoAlertOrIDGivesAway(t *testing.T) {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 				t.Parallel()
 				h := runHidingScene(t, name, seed)
-				t.Logf("%d of hidden vessels' %d tracks are shown, and %d of the %d others are hidden. In %d seconds an alert had to be", h.ownShown, h.own, h.othersHidden, h.others, h.alerts)
-				if h.own == 0 || h.othersHidden > h.others/4 {
-					t.Error("the scope must hide some vessels, and show most")
+				t.Logf("%d of hidden vessels' %d tracks are shown, and %d of the %d others are hidden. In %d seconds an alert had to be withheld", h.ownShown, h.own, h.othersHidden, h.others, h.alerts)
+				if h.own == 0 || h.alerts == 0 || h.othersHidden > h.others/4 {
+					t.Error("the scope must hide some vessels and alerts, and show most")
 				}
 			})
 		}

@@ -32,7 +32,7 @@ func (n *stageNode) sight(of api.Scope) (*Desk, *scope.Sight) {
 }
 
 func readWith(d *Desk, sight *scope.Sight, path string) (status int, got reply) {
-	recorder, request := httptest.NewRecorder(), httptest.NewRequest("GET", path, nil)
+	recorder, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, path, nil)
 	routesOf(d).ServeHTTP(recorder, request.WithContext(scope.With(request.Context(), func() *scope.Sight { return sight })))
 	_ = json.Unmarshal(recorder.Body.Bytes(), &got)
 	return recorder.Code, got
