@@ -70,7 +70,7 @@ func (d *drillCommand) judgeSimulated(cmd *cobra.Command) error {
 		all.Add(result)
 	}
 	bar.Finish()
-	d.printAlerts(cmd.OutOrStdout(), slices.Concat(all.Needless, all.WidePasses))
+	d.printAlerts(cmd.OutOrStdout(), slices.Concat(all.Needless, all.Doubtful, all.WidePasses))
 	_, err = fmt.Fprint(cmd.OutOrStdout(), &all)
 	return err
 }

@@ -55,6 +55,7 @@ func (m *Memory) Half(within func(lat, lon float64) bool) *Memory {
 	half.Raised = slices.DeleteFunc(slices.Clone(m.Raised), func(a *api.Alert) bool { return !m.isWithin(a, within) })
 	half.Conditions = slices.DeleteFunc(slices.Clone(m.Conditions), func(c conditions.Condition) bool { return c.Alert != nil && !m.isWithin(c.Alert, within) })
 	half.Lost = fleet.ForgetLost(slices.Clone(m.Lost), &half.Register, func(l *fleet.Lost) bool { return !within(l.Vessel.Fix.Lat, l.Vessel.Fix.Lon) })
+	half.Slips = slices.DeleteFunc(slices.Clone(m.Slips), func(s fleet.Slip) bool { return !within(s.Hold.At.Lat, s.Hold.At.Lon) })
 	half.Vessels, half.Wakes = slices.Clone(m.Vessels), m.wakesBeyond(within)
 	for i := range half.Vessels {
 		v := new(*half.Vessels[i])

@@ -34,6 +34,37 @@ func detectLosses(s *scene) {
 			s.checkLoss(&l.Vessel, l.LostMs)
 		}
 	}
+	kept := s.Slips[:0]
+	for _, slip := range s.Slips {
+		if s.checkSlip(&slip) {
+			kept = append(kept, slip)
+		}
+	}
+	s.Slips = kept
+}
+
+// checkSlip raises a caution for a vessel that nothing accounts for, though only a guess has kept it from being lost. It reports whether
+// the vessel is still sought.
+func (s *scene) checkSlip(slip *fleet.Slip) bool {
+	h := &slip.Hold
+	unheldMs := s.TimeMs - h.SeenMs
+	switch {
+	case s.conditions.Raised(conditions.About(api.AlertLost, slip.ID)):
+		return false
+	case unheldMs < fleet.UnaccountedMs:
+		return true
+	case !slip.Raised && h.Velocity.Length() <= plane.UnderWayMps && (slip.Moored || s.isAmongBerths(h.At, -1)):
+		return false
+	}
+	slip.Raised = true
+	// Its id is its place, since a subject's track follows the id into whatever track that ends in.
+	s.holdHere(conditions.Subject{Kind: api.AlertLost, Place: slip.ID}, 0, h.At, func() api.Alert {
+		alert := reason(api.Caution, "%s was last held firmly %d s ago, and no track has surely been it since. It has sunk, is poorly seen, or lies in a neighbour's echo.",
+			slip.Name, unheldMs/1000)
+		alert.Tracks = []string{slip.ID}
+		return alert
+	})
+	return true
 }
 
 // isOverdue leaves out a ship that no radar or camera has had, unless it has an alert: isMissed would never hold.
@@ -127,14 +158,14 @@ func (s *scene) isMissed(v *fleet.Vessel, dueMs int64) bool {
 // hasTurnedAway reports whether a fast craft's trackers have only lost it in a turn. They then carry its track straight on for
 // a while, and meanwhile begin another beside it, which is as fast.
 func (s *scene) hasTurnedAway(v *fleet.Vessel) bool {
-	const fastMps, carriedOnMs, besideM = 10, 20_000, 300
-	if plane.SpeedOf(&v.Fix) < fastMps {
+	const carriedOnMs, besideM = 20_000, 300
+	if plane.SpeedOf(&v.Fix) < fleet.FastMps {
 		return false
 	}
 	for _, i := range s.Awake() { // a dark vessel never dozes
 		other := s.Vessels[i]
 		meanwhile := v.SeenMs-carriedOnMs <= other.BornMs && other.BornMs <= v.SeenMs
-		if meanwhile && other.Dark && !marks.IsManual(other.ID) && plane.SpeedOf(&other.Fix) >= fastMps && other.Origin.DistanceM(v.Expected(other.BornMs)) <= besideM {
+		if meanwhile && other.Dark && !marks.IsManual(other.ID) && plane.SpeedOf(&other.Fix) >= fleet.FastMps && other.Origin.DistanceM(v.Expected(other.BornMs)) <= besideM {
 			return true
 		}
 	}

@@ -26,6 +26,7 @@ type Fleet struct {
 	owners         []owner // are the last step's vessels that do not doze now, and whose MMSIs are their own
 
 	Lost     []*Lost
+	Slips    []Slip
 	GoneIDs  []GoneID
 	Grid     *grid
 	allOwn   bool // none is Foreign. It is set once the vessels are settled
@@ -62,6 +63,8 @@ func Follow(before Last, second Second, sensors *Sensors) *Fleet {
 		partners: sync.OnceValue(before.Partners),
 	}
 	born, vanished := f.matchIDs(before.Vessels, sensors)
+	f.Slips = slices.Clone(before.Slips)
+	f.noteVanished(vanished, second.Events, sensors)
 	f.Grid = newGrid(f.Glances)
 	f.keepGoneIDs(before.GoneIDs, vanished)
 	f.indexMMSIs()
@@ -82,6 +85,7 @@ func Follow(before Last, second Second, sensors *Sensors) *Fleet {
 	f.LostByID = sync.OnceValue(f.indexLost)
 	f.restoreParted(before.PartingSides)
 	f.loseAbsent(second.Unmerged)
+	f.followSlips(sensors)
 	return f
 }
 
@@ -89,6 +93,7 @@ func Follow(before Last, second Second, sensors *Sensors) *Fleet {
 type Last struct {
 	Vessels  []*Vessel
 	Lost     []*Lost
+	Slips    []Slip
 	GoneIDs  []GoneID
 	Register identity.Register
 	// These are the book's methods of the same names, for this step.

@@ -83,6 +83,7 @@ type Vessel struct {
 	MadeGood        plane.Vector // its velocity over the last minute or so
 	Membership      Membership
 	Piece           bool // it was shown as perhaps only a part of another when it was last measured
+	Hold            Hold
 	// Faded is the vessel as it was when its measurements lapsed, until one bears it out. See fading.go.
 	Faded *Vessel
 }
@@ -143,6 +144,9 @@ func (v *Vessel) observe(t *api.Track, said testimony, timeMs int64) {
 	}
 	v.Anchorage.observe(t, timeMs)
 	v.followFading(t, timeMs)
+	if v.MeasuredMs == timeMs {
+		v.observeHold(t, said)
+	}
 }
 
 // followGaps follows a track's flag. One that ends within settledWithinMs was settled by the sites. Later it has only lapsed.
@@ -185,7 +189,7 @@ func (v *Vessel) absorb(other *Vessel, timeMs int64) {
 		v.Faded = cmp.Or(other.Faded, v.Faded)
 	}
 	v.ID, v.BornMs, v.Missed = id, min(v.BornMs, other.BornMs), cmp.Or(v.Missed, other.Missed)
-	v.ShownAs, v.WasShown = shownAs, wasShown
+	v.ShownAs, v.WasShown, v.Hold.HeldMs = shownAs, wasShown, max(v.Hold.HeldMs, other.Hold.HeldMs)
 }
 
 // giveBack undoes the absorbing of the vessel that it has swallowed, and returns that.

@@ -111,8 +111,11 @@ func (j *Judge) Alert(a api.Alert, tracks []api.Track) {
 	for _, id := range a.Tracks {
 		raised.vessels = append(raised.vessels, j.vesselsOf(id, tracks)...)
 	}
+	const goneM, shownM = 300, 100
 	if len(raised.vessels) == 0 {
-		raised.vessels = j.sunkNear(a)
+		raised.vessels = j.sunkNear(a, goneM)
+	} else if a.Kind == api.AlertLost { // its id may live on, on clutter or a neighbour
+		raised.vessels = append(raised.vessels, j.sunkNear(a, shownM)...)
 	}
 	j.alerts = append(j.alerts, raised)
 }
@@ -145,8 +148,7 @@ func (j *Judge) vesselsOf(id string, tracks []api.Track) (vessels []int32) {
 }
 
 // sunkNear stands in for the sources of a track that is gone.
-func (j *Judge) sunkNear(a api.Alert) (vessels []int32) {
-	const withinM = 300
+func (j *Judge) sunkNear(a api.Alert, withinM float64) (vessels []int32) {
 	for _, incident := range j.run.Incidents {
 		last := j.passes.lastKnown[incident.Vessels[0]]
 		if incident.Kind == truth.Sinking && wayBetween(last, truth.Vessel{Lat: a.Lat, Lon: a.Lon}).Length() < withinM {

@@ -43,6 +43,8 @@ type Result struct {
 	WidePasses []api.Alert
 	// Needless holds the alerts, other than for collisions and zones, that nothing true accounts for.
 	Needless []api.Alert
+	// Doubtful holds those apart that are only cautions of `lost`, which say that they may be needless.
+	Doubtful []api.Alert
 	VesselS  float64
 }
 
@@ -60,6 +62,7 @@ func (r *Result) Add(other Result) {
 	r.NearPasses += other.NearPasses
 	r.CollisionAlerts += other.CollisionAlerts
 	r.Needless = append(r.Needless, other.Needless...)
+	r.Doubtful = append(r.Doubtful, other.Doubtful...)
 	r.WidePasses = append(r.WidePasses, other.WidePasses...)
 	r.VesselS += other.VesselS
 }
@@ -89,6 +92,7 @@ func (r *Result) String() string {
 		float64(r.CollisionAlerts)/float64(max(r.NearPasses, 1)), r.CollisionAlerts, r.NearPasses)
 	fmt.Fprintf(table, "  of wider passes, in 10 minutes for 500 vessels\t%.2f\t%d\t\n", r.rateOf(r.WidePasses), len(r.WidePasses))
 	fmt.Fprintf(table, "needless, in 10 minutes for 500 vessels\t%.2f\t%s\t1\n", r.NeedlessRate(), ByKind(r.Needless))
+	fmt.Fprintf(table, "  and cautions of lost, for vessels afloat\t%.2f\t%d\t\n", r.rateOf(r.Doubtful), len(r.Doubtful))
 	fmt.Fprintf(table, "alerts in all\t%d\t\t\n", r.Alerts)
 	table.Flush()
 	return text.String()
@@ -120,12 +124,16 @@ func (j *Judge) Result() Result {
 		}
 	}
 	for _, a := range j.alerts {
-		if a.Kind == api.AlertCollision {
+		switch {
+		case a.Kind == api.AlertCollision:
 			r.CollisionAlerts++
 			if len(a.Tracks) > 1 && a.RaisedMs < j.run.EndMs-60_000 && !j.passes.bearsOut(a) {
 				r.WidePasses = append(r.WidePasses, a.Alert)
 			}
-		} else if a.Kind != api.AlertZone && !j.accountsFor(a) {
+		case a.Kind == api.AlertZone, j.accountsFor(a):
+		case a.Kind == api.AlertLost && a.Rank == api.Caution:
+			r.Doubtful = append(r.Doubtful, a.Alert)
+		default:
 			r.Needless = append(r.Needless, a.Alert)
 		}
 	}
