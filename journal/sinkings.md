@@ -42,5 +42,25 @@ The first gains nothing on the other seeds. The second finds nearly all, but rai
 | **both rules** | **54; 15** | **52; 14** |
 | the first, and a dark boat fades when its sharp track turns vaguer than 60 m, which counts only once that has ended | 54; 18 | not run |
 
-**Left** ([T-971](bugs/T-971-sinkings-without-an-alert.md)). One sinking in six still raises nothing. In five of the ten that were read, the sites' own trackers go on to clutter or a neighbour with no lapse, and the vessel's track with them.
+**What that left** ([T-971](bugs/T-971-sinkings-without-an-alert.md)). One sinking in six still raised nothing. In five of the ten that were read, the sites' own trackers go on to clutter or a neighbour with no lapse, and the vessel's track with them.
 A dark boat that sinks beside a track which fits it is taken for a double of that. One that only three of nine masts held is taken for a false echo.
+
+## A search that does not go by ids
+
+Each rule above mended one guess about an id. `fleet/holds.go` asks something else: when was the vessel last held firmly, and has any firm track since been able to be it? If none has, it raises a caution.
+
+| the rule | seeds | sinkings found | cautions for vessels afloat |
+| --- | --- | --- | --- |
+| none | 1 to 12 | 83 of 96 | 0 |
+| any firm track within reach accounts for it; 75 s | 1 to 12 | 86 | 44 |
+| and so does its MMSI, if that is still broadcast after a minute | 1 to 12 | 87 | 14 |
+| a vague track accounts for nothing; one site's break is no excuse | 1 to 18 | 135 of 144 | 50 |
+| only its broadcast accounts for a ship; many masts establish a vessel sooner | 1 to 18 | 141 | 134 |
+| a double or a namesake also does; 100 s | 1 to 18 | 140 | 41 |
+| **and a broadcast on a neighbour's echo counts only after 120 s** | 101 to 112, fresh | **94 of 96**, for 82 | **20** |
+
+The other needless alerts did not change. A run lasts 300 s, so the longer wait also hides the cautions that would have come in its last 25 s.
+The drill now credits a `lost` alert that lies within 100 m of a sinking even if its id is still shown, on something else. All rows but the first, and the 82, have that change.
+
+The needless cautions that were read are mostly of dark craft that the tracker had truly lost for over a minute, and of ships that switched off as their tracks broke.
+The bay's seed 704, a longer run with more vessels, has 15 of them among 785 alerts, and finds 7 of its 8 sinkings, for 4.

@@ -70,6 +70,7 @@ type Slip struct {
 	ID, Name string
 	MMSI     uint32
 	Heard    bool // it was broadcasting that
+	Receiver Witness
 	Moored   bool
 	Hold     Hold
 	Raised   bool // its caution is, so only its return ends the search
@@ -87,7 +88,7 @@ func (f *Fleet) noteSlip(v *Vessel, sensors *Sensors) {
 	if h.Slipped || !isEstablished || h.SigmaM > vagueM || v.wasSeenAbroad() {
 		return
 	}
-	s := Slip{ID: v.ID, Name: v.Name(), Moored: v.Moored, Hold: *h}
+	s := Slip{ID: v.ID, Name: v.Name(), Moored: v.Moored, Hold: *h, Receiver: v.Heard}
 	if v.IsNamed() {
 		s.MMSI, s.Heard = v.MMSI, v.BroadcastMs >= h.SeenMs
 	}
@@ -131,7 +132,7 @@ func (f *Fleet) followSlips(sensors *Sensors) {
 	f.Slips = slices.DeleteFunc(f.Slips, func(s Slip) bool {
 		twice := noted[sight{s.Hold.At, s.Hold.SeenMs}]
 		noted[sight{s.Hold.At, s.Hold.SeenMs}] = true
-		isExcused := !s.Raised && !sensors.stillWatch(s.Hold.Sighted, s.Expected(f.TimeMs))
+		isExcused := !s.Raised && (!sensors.stillWatch(s.Hold.Sighted, s.Expected(f.TimeMs)) || s.Heard && sensors.haveAllBroken(s.Receiver))
 		return twice || isExcused || f.TimeMs-s.Hold.SeenMs > SearchMs || f.find(&s)
 	})
 }
@@ -143,13 +144,23 @@ func (s *Sensors) stillWatch(w Witness, at plane.Point) bool {
 	for _, site := range w.Sites() {
 		switch {
 		case site < 0:
-		case s.All[site].WorkingMs == 0 || s.All[site].WorkingMs > w.TimeMs || s.Sites[site].MayHaveHung:
+		case s.hasBroken(site, w.TimeMs):
 			broken++
 		default:
 			working++
 		}
 	}
 	return (broken == 0 || working >= 2) && s.WouldStillHold(w, at)
+}
+
+func (s *Sensors) hasBroken(site int32, sinceMs int64) bool {
+	return s.All[site].WorkingMs == 0 || s.All[site].WorkingMs > sinceMs || s.Sites[site].MayHaveHung
+}
+
+// haveAllBroken reports whether there is a witness, and each of its sites has had a break since.
+func (s *Sensors) haveAllBroken(w Witness) bool {
+	sites := w.Sites()
+	return w.TimeMs != 0 && !slices.ContainsFunc(sites[:], func(site int32) bool { return site >= 0 && !s.hasBroken(site, w.TimeMs) })
 }
 
 // find reports whether some track can be a vessel that has slipped. That track is then sought in its turn, however young it is.
