@@ -10,6 +10,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/scope"
 	"coastpic/internal/sector"
 	"coastpic/internal/trial/scenario"
@@ -170,5 +171,12 @@ func TestWhatAScopesPictureHidesNoAlertOrIDGivesAway(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestAScopeShowsNoTrackOfAHiddenVessel(t *testing.T) {
+	known.Bug(t, "K-1003")
+	if h := runHidingScene(t, "small+hulls+dark+shadows+incidents", 2); h.ownShown > 0 {
+		t.Errorf("%d of hidden vessels' %d tracks are shown", h.ownShown, h.own)
 	}
 }
