@@ -9,8 +9,9 @@ import (
 )
 
 // yearFirst is a date, a time of day and perhaps a zone, whatever parts them. A month, a day or an hour has one digit only between two marks.
+// A dash comes before the seconds only if one came before the minutes. Otherwise it begins the zone.
 var yearFirst = regexp.MustCompile(`(?i)^(\d{4})(?:[-/._](\d\d?)[-/._](\d\d?)[-T_, ]+|-?(\d\d)-?(\d\d)[-T_ ]*)` +
-	`(?:(\d\d?)[:.](\d\d)(?:[-:.](\d\d))?|(\d\d)[-_]?(\d\d)(?:_?(\d\d))?|(\d\d)-(\d\d)-(\d\d))(?:[.,](\d+))?` +
+	`(?:(\d\d?)[:.](\d\d)(?:[:.](\d\d))?|(\d\d)-(\d\d)-(\d\d)|(\d\d)[-_]?(\d\d)(?:_?(\d\d))?)(?:[.,](\d+))?` +
 	` ?(Z|UTC|GMT)?(?:([-+])(\d\d?)(?::?(\d\d))?(?: UTC)?)?$`)
 
 // ParseTimeMs reads a Unix time in seconds or milliseconds, or a date with the year first and a time, in UTC unless it gives an offset.

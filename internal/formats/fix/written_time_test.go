@@ -25,3 +25,15 @@ func TestATimeWithTheYearFirstIsReadWhateverPartsIt(t *testing.T) {
 		}
 	}
 }
+
+// A-2380
+func TestADashIsOfTheSecondsOrOfTheZone(t *testing.T) {
+	for text, want := range map[string]string{
+		"2027-01-09_06-02-05": "06:02:05", "2027-01-09 06-02-45": "06:02:45", "2027-01-09T06:02-05": "11:02:00",
+		"2027-01-09 06-02-05-01": "07:02:05", "2027-01-09 06-02-05:00": "11:02:00", "20270109T0602-05": "11:02:00",
+	} {
+		if got := time.UnixMilli(fix.ParseTimeMs(text)).UTC().Format(time.TimeOnly); got != want {
+			t.Errorf("%q is read as %s, want %s", text, got, want)
+		}
+	}
+}
