@@ -28,6 +28,7 @@ function plainly(typed: string): string {
     .replaceAll(/[″“”]|''/g, '"')
     .replaceAll(/[−–]/g, "-")
     .replaceAll("·", ".")
+    .replace(/(?<=[NS])\.(?=[\s,])/, "") // as in Notices to Mariners
     .replaceAll(/(?<=\d[°'"]?),(?=\d)/g, /[NS]/i.test(typed) ? "." : ",") // hemispheres part the two, so a comma does not
     .replaceAll(/(?<=\d)([°'"])\s*(\.\d+)/g, "$2$1");
 }
