@@ -7,7 +7,7 @@
 | one replica gives up computing, so as to judge (`mustJudge`, as before) | it needs two replicas, and fails when that one is recalled: 4.4% refused |
 | only recall one at a time | none refused in one run, but a full queue still stops the verdicts |
 | a judge for life, beside the follower | not built. Every node would admit each record twice, always. Admission is most of a recorder's 0.3 to 0.4 cores |
-| **a judge whenever the follower leaves the end of the log** | none refused. It costs nothing while all is well |
+| **a judge whenever the follower leaves the end of the log** | none refused in three runs of four. It costs nothing while all is well |
 
 **How it works.** A judge is a copy of the follower's sector that has stopped cutting. The follower leaves one when its queue is full, or when its run ends so as to begin again. It relieves the judge once it has read as far, with half its queue free. A replica that is outvoted dismisses its judge.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A follower that leaves the end of the log leaves [a judge](../judges.md) there. A node that is late recalls one recorder at a time, and first waits 10 s unless a peer is gone and nobody computes. `mustJudge` and `hasQueueLeft` are deleted.
 
-**Tests.** `TestVerdictsGoOnWhileARecorderIsRecalledInAnOverload`, `TestBothHalvesGiveVerdictsAtOnceThoughNoFollowerHasReachedTheDivision`, `TestANodeThatIsLateRecallsOneRecorderAtATime`, and the stormy logs of `TestASectorThatHasStoppedCuttingJudgesAStormyLogAsOneThatGoesOn`, which now pass divisions. On the same load none was refused, and no acknowledgement took 3 s.
+**Tests.** `TestVerdictsGoOnWhileARecorderIsRecalledInAnOverload`, `TestBothHalvesGiveVerdictsAtOnceThoughNoFollowerHasReachedTheDivision`, `TestANodeThatIsLateRecallsOneRecorderAtATime`, and the stormy logs of `TestASectorThatHasStoppedCuttingJudgesAStormyLogAsOneThatGoesOn`, which now pass divisions. On the same load none was refused in three runs of four. In the other, 17% were: answers slowed after the kill, and the sites failed over 21,000 times. That looks like [P-2100](P-2100-storm-of-connections.md), and is open.
 
 **Cost.** While a judge sits, records are admitted twice, and the ledger is held twice. On a late node a second replica may return 9 s later, and 3 s more for each other recorder.
