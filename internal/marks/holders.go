@@ -19,8 +19,10 @@ const labelsLastMs = 15_000
 type Holder struct {
 	Act string
 	// IDs are those that it has had: the one that the operator saw, and the newest. The last is the one that has the mark.
-	IDs     []string
-	MMSI    uint32
+	IDs  []string
+	MMSI uint32
+	// Own is the later id from which it may learn its MMSI, or has. That one is taken for its vessel's, and not for one that has swallowed it.
+	Own     string
 	Labels  []api.ReportID
 	ShownMs int64
 	Last    Place // is kept only for a merge
@@ -38,6 +40,8 @@ type Step struct {
 	Tracks []api.Track // in order of id
 	// Joins gives the changes of id that no track's `was` need list: a return from a shadow, or a neighbouring sector's word.
 	Joins func() []identity.Event
+	// IsNamesake reports whether a track with a holder's MMSI is known to be of another vessel. It may be nil.
+	IsNamesake func(Holder, *api.Track) bool
 }
 
 // After returns the holders of some marks after a step. It need not be the very next.
@@ -49,7 +53,7 @@ func (all Holders) After(standing Standing, step Step) (next Holders) {
 			h = Holder{Act: m.ID, IDs: []string{seen.ID}, MMSI: seen.MMSI, Labels: seen.Reports, ShownMs: cmp.Or(m.Order, m.EffectMs)}
 		}
 		if t := finder.find(h); t != nil {
-			if h = h.on(t, step.TimeMs); m.Kind == api.MergeTrack {
+			if h = h.on(t, step.TimeMs, finder.merged[h.ID()] == t.ID); m.Kind == api.MergeTrack {
 				h.Last = placeOf(t, step.TimeMs)
 			}
 		}
@@ -69,13 +73,22 @@ func (all Holders) ByAct() map[string]Holder {
 	return byAct
 }
 
-func (h Holder) on(t *api.Track, timeMs int64) Holder {
+func (h Holder) isOnItsOwn() bool { return len(h.IDs) == 1 || h.ID() == h.Own }
+
+// on moves a holder to a track, into which an operator may have merged it.
+func (h Holder) on(t *api.Track, timeMs int64, merged bool) Holder {
 	if back := slices.Index(h.IDs, t.ID); back >= 0 { // the later ones were of vessels that it had been merged with
+		if slices.Index(h.IDs, h.Own) > back && (h.MMSI == 0 || t.MMSI != h.MMSI) {
+			h.MMSI, h.Own = 0, t.ID
+		}
 		h.IDs = h.IDs[:back+1]
 	} else {
+		if h.MMSI == 0 && h.isOnItsOwn() && (merged || t.MMSI == 0) { // a track that already has an MMSI may be a ship that it lies beside
+			h.Own = t.ID
+		}
 		h.IDs = slices.Concat(h.IDs[:1], h.IDs[max(1, len(h.IDs)-identity.MostFormerIDs):], []string{t.ID})
 	}
-	if len(h.IDs) == 1 && t.Flags&(api.Dark|api.Ambiguous|api.Disputed|api.MMSIConflict) == 0 {
+	if h.isOnItsOwn() && t.Flags&(api.Dark|api.Ambiguous|api.Disputed|api.MMSIConflict) == 0 {
 		h.MMSI = cmp.Or(h.MMSI, t.MMSI)
 	}
 	h.Labels, h.ShownMs = nil, timeMs
@@ -104,14 +117,14 @@ func newFinder(step Step) *finder {
 // two tracks were confused, or after weeks at sea. Labels are for a young track, whose id may differ between the two memories.
 func (f *finder) find(h Holder) *api.Track {
 	var named *api.Track
-	for _, id := range h.IDs {
+	for i, id := range h.IDs {
 		t := f.track(id)
-		if t != nil && (h.MMSI == 0 || t.MMSI == h.MMSI) {
+		if t != nil && (h.MMSI == 0 || t.MMSI == h.MMSI || i < slices.Index(h.IDs, h.Own)) { // or it has come out of the ship whose MMSI it took
 			return t
 		}
 		named = cmp.Or(named, t)
 	}
-	if t := cmp.Or(f.byMMSI()[h.MMSI], named, f.track(cmp.Or(f.merged[h.ID()], f.heirs()[h.ID()]))); t != nil || f.TimeMs-h.ShownMs > labelsLastMs {
+	if t := cmp.Or(f.shipOf(h), named, f.track(cmp.Or(f.merged[h.ID()], f.heirs()[h.ID()]))); t != nil || f.TimeMs-h.ShownMs > labelsLastMs {
 		return t
 	}
 	votes := map[*api.Track]int{}
@@ -127,6 +140,14 @@ func (f *finder) find(h Holder) *api.Track {
 func (s *Step) track(id string) *api.Track {
 	if i, shown := slices.BinarySearchFunc(s.Tracks, id, func(t api.Track, id string) int { return strings.Compare(t.ID, id) }); shown {
 		return &s.Tracks[i]
+	}
+	return nil
+}
+
+// shipOf goes by the MMSI. A namesake may have no flag: not yet, or no longer.
+func (f *finder) shipOf(h Holder) *api.Track {
+	if t := f.byMMSI()[h.MMSI]; t != nil && (f.IsNamesake == nil || !f.IsNamesake(h, t)) {
+		return t
 	}
 	return nil
 }

@@ -22,7 +22,9 @@ const reckonedMs = 100_000
 // detectLosses finds vessels that are no longer measured, though sensors that held them well still work.
 func detectLosses(s *scene) {
 	for _, i := range s.concerned[mayBeLost] {
-		s.checkLoss(s.Vessels[i], calls.Now) // a receiver may reckon on for minutes
+		if v := s.Vessels[i]; (!v.Foreign || v.IsSought()) && s.checkLoss(v, calls.Now) { // a receiver may reckon on for minutes
+			s.Edit(i).Seek()
+		}
 	}
 	for _, l := range slices.Backward(s.Lost) {
 		if s.TimeMs-l.LostMs > fleet.SearchMs {
@@ -32,6 +34,37 @@ func detectLosses(s *scene) {
 			s.checkLoss(&l.Vessel, l.LostMs)
 		}
 	}
+	kept := s.Slips[:0]
+	for _, slip := range s.Slips {
+		if s.checkSlip(&slip) {
+			kept = append(kept, slip)
+		}
+	}
+	s.Slips = kept
+}
+
+// checkSlip raises a caution for a vessel that nothing accounts for, though only a guess has kept it from being lost. It reports whether
+// the vessel is still sought.
+func (s *scene) checkSlip(slip *fleet.Slip) bool {
+	h := &slip.Hold
+	unheldMs := s.TimeMs - h.SeenMs
+	switch {
+	case s.conditions.Raised(conditions.About(api.AlertLost, slip.ID)):
+		return false
+	case unheldMs < fleet.UnaccountedMs:
+		return true
+	case !slip.Raised && h.Velocity.Length() <= plane.UnderWayMps && (slip.Moored || s.isAmongBerths(h.At, -1)):
+		return false
+	}
+	slip.Raised = true
+	// Its id is its place, since a subject's track follows the id into whatever track that ends in.
+	s.holdHere(conditions.Subject{Kind: api.AlertLost, Place: slip.ID}, 0, h.At, func() api.Alert {
+		alert := reason(api.Caution, "%s was last held firmly %d s ago, and no track has surely been it since. It has sunk, is poorly seen, or lies in a neighbour's echo.",
+			slip.Name, unheldMs/1000)
+		alert.Tracks = []string{slip.ID}
+		return alert
+	})
+	return true
 }
 
 // isOverdue leaves out a ship that no radar or camera has had, unless it has an alert: isMissed would never hold.
@@ -56,8 +89,8 @@ func (s *scene) reportForgotten(count int) {
 	})
 }
 
-// checkLoss takes a vessel, and when it left the picture.
-func (s *scene) checkLoss(v *fleet.Vessel, lostMs int64) {
+// checkLoss takes a vessel, and when it left the picture. It reports whether the vessel is missed.
+func (s *scene) checkLoss(v *fleet.Vessel, lostMs int64) bool {
 	loss := conditions.About(api.AlertLost, v.ID)
 	v = v.AsLastSure()
 	unseenMs, dueMs := s.TimeMs-v.SeenMs, int64(fleet.OverdueMs)
@@ -65,12 +98,12 @@ func (s *scene) checkLoss(v *fleet.Vessel, lostMs int64) {
 		dueMs = max(dueMs, min(lostMs-v.SeenMs, fleet.RestingGapMs+fleet.OverdueMs))
 	}
 	if unseenMs < dueMs || unseenMs > fleet.SearchMs || v.Piece {
-		return
+		return false
 	}
 	if !s.conditions.Raised(loss) && (v.AbroadMs > v.SeenMs || !s.isMissed(v, dueMs)) {
-		return
+		return false
 	}
-	s.hold(loss, 0, plane.PositionOf(&v.Fix), func() api.Alert {
+	s.holdHere(loss, 0, plane.PositionOf(&v.Fix), func() api.Alert {
 		if lostMs == calls.Now {
 			return reason(api.Warning, "%s was last measured %d s ago, as far as can be proved, though its track is still shown. It has sunk, has switched off or is poorly seen.",
 				v.Name(), unseenMs/1000)
@@ -81,6 +114,7 @@ func (s *scene) checkLoss(v *fleet.Vessel, lostMs int64) {
 		return reason(api.Warning, "%s was last measured %d s ago, well within the range of %s, which still works.",
 			v.Name(), unseenMs/1000, s.sensors.NameOf(v.Sighted, v.Expected(s.TimeMs)))
 	})
+	return true
 }
 
 // missedAtMs is when the silence of a witness's sites about a vessel first counts. A site whose break took that chance
@@ -103,12 +137,12 @@ func (s *scene) missedAtMs(v *fleet.Vessel, w fleet.Witness, dueMs, brokeFromMs 
 func (s *scene) isMissed(v *fleet.Vessel, dueMs int64) bool {
 	at := v.Expected(s.TimeMs)
 	isNow := func(atMs int64) bool { return atMs <= s.TimeMs && s.TimeMs-max(atMs, v.PartedMs) <= chanceMs }
-	if (v.IsNamed() || v.CameNamed) && v.SeenMs-v.BroadcastMs <= reckonedMs {
+	if (v.IsNamed() || v.CameNamed) && v.SeenMs-v.BroadcastMs <= reckonedMs && v.Heard.TimeMs != 0 {
 		if !isNow(max(s.missedAtMs(v, v.Sighted, dueMs, 0), s.missedAtMs(v, v.Heard, dueMs, 0))) {
 			return false
 		}
 		// At a berth, a vessel is out of the radar's sight and may switch off.
-		berthed := plane.SpeedOf(&v.Fix) <= plane.StoppedMps && (v.Moored || s.isAmongBerths(at))
+		berthed := plane.SpeedOf(&v.Fix) <= plane.StoppedMps && (v.Moored || s.isAmongBerths(at, -1))
 		return !berthed && v.SeenMs-v.Sighted.TimeMs <= reckonedMs
 	}
 	// A dark vessel that only went with its sites has most likely come back with them, unrecognised.
@@ -124,14 +158,14 @@ func (s *scene) isMissed(v *fleet.Vessel, dueMs int64) bool {
 // hasTurnedAway reports whether a fast craft's trackers have only lost it in a turn. They then carry its track straight on for
 // a while, and meanwhile begin another beside it, which is as fast.
 func (s *scene) hasTurnedAway(v *fleet.Vessel) bool {
-	const fastMps, carriedOnMs, besideM = 10, 20_000, 300
-	if plane.SpeedOf(&v.Fix) < fastMps {
+	const carriedOnMs, besideM = 20_000, 300
+	if plane.SpeedOf(&v.Fix) < fleet.FastMps {
 		return false
 	}
 	for _, i := range s.Awake() { // a dark vessel never dozes
 		other := s.Vessels[i]
 		meanwhile := v.SeenMs-carriedOnMs <= other.BornMs && other.BornMs <= v.SeenMs
-		if meanwhile && other.Dark && !marks.IsManual(other.ID) && plane.SpeedOf(&other.Fix) >= fastMps && other.Origin.DistanceM(v.Expected(other.BornMs)) <= besideM {
+		if meanwhile && other.Dark && !marks.IsManual(other.ID) && plane.SpeedOf(&other.Fix) >= fleet.FastMps && other.Origin.DistanceM(v.Expected(other.BornMs)) <= besideM {
 			return true
 		}
 	}
