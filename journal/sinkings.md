@@ -60,7 +60,7 @@ Each rule above mended one guess about an id. `fleet/holds.go` asks something el
 | **and a broadcast on a neighbour's echo counts only after 120 s** | 101 to 112, fresh | **94 of 96**, for 82 | **20** |
 
 The other needless alerts did not change. A run lasts 300 s, so the longer wait also hides the cautions that would have come in its last 25 s.
-The drill now credits a `lost` alert that lies within 100 m of a sinking even if its id is still shown, on something else. All rows but the first, and the 82, have that change.
+The drill now credits a caution of `lost` that lies within 100 m of a sinking even if its id is still shown, on something else. The rows between the first and the last credited warnings so too.
 
 The needless cautions that were read are mostly of dark craft that the tracker had truly lost for over a minute, and of ships that switched off as their tracks broke.
 The bay's seed 704, a longer run with more vessels, has 15 of them among 785 alerts, and finds 7 of its 8 sinkings, for 4.

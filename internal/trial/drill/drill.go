@@ -114,7 +114,7 @@ func (j *Judge) Alert(a api.Alert, tracks []api.Track) {
 	const goneM, shownM = 300, 100
 	if len(raised.vessels) == 0 {
 		raised.vessels = j.sunkNear(a, goneM)
-	} else if a.Kind == api.AlertLost { // its id may live on, on clutter or a neighbour
+	} else if a.Kind == api.AlertLost && a.Rank == api.Caution { // it is about a place, since its id may live on, on clutter or a neighbour
 		raised.vessels = append(raised.vessels, j.sunkNear(a, shownM)...)
 	}
 	j.alerts = append(j.alerts, raised)
