@@ -21,6 +21,7 @@ import (
 
 	"coastpic/api"
 	"coastpic/client"
+	"coastpic/internal/formats/ais"
 	"coastpic/internal/formats/fix"
 	"coastpic/internal/sector"
 	"coastpic/internal/site/spool"
@@ -87,6 +88,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer func() { err = errors.Join(err, a.spool.Close()) }()
 
+	if reader, readsTables := a.Format.reader.(*ais.Reader); readsTables {
+		reader.OnHeader = func(used, unused []string) {
+			a.Logger.Info("a table begins", "columns_read", fmt.Sprintf("%.40q", used), "columns_not_read", fmt.Sprintf("%.40q", unused))
+		}
+	}
 	figures := a.tally.figures(a.spool, a.Format.reader.Omitted())
 	for _, f := range figures {
 		a.Metrics.MustRegister(f.collector(a.Site))
@@ -114,6 +120,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	}()
 	a.send(running, finished)
 	<-finished
+	if dropped := a.spool.Status().Dropped; err == nil && ctx.Err() == nil && a.Format.remote && dropped > 0 {
+		return fmt.Errorf("%d scans of late fixes were dropped without a verdict: mend the spool's disk or raise its limit, and give the feed again", dropped)
+	}
 	return err
 }
 

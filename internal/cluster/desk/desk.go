@@ -24,6 +24,7 @@ import (
 	"coastpic/internal/coast"
 	"coastpic/internal/directory"
 	"coastpic/internal/passage"
+	"coastpic/internal/scope"
 	"coastpic/internal/sector"
 	"coastpic/internal/trail"
 )
@@ -77,7 +78,10 @@ type Desk struct {
 
 // New returns a desk.
 func New(node Node, layout func() *coast.Layout) *Desk {
-	return &Desk{node: node, layout: layout, rounds: rounds{copied: map[int]string{}}, rulingTurns: make(chan struct{}, rulingsAtOnce)}
+	return &Desk{
+		node: node, layout: layout, rulingTurns: make(chan struct{}, rulingsAtOnce),
+		rounds: rounds{copied: map[int]string{}, said: map[int]map[api.Class]scope.Vessels{}},
+	}
 }
 
 // Reads returns the routes that any viewer may use.
@@ -175,6 +179,7 @@ func (d *Desk) answerPeer(w http.ResponseWriter, r *http.Request) {
 // survey is every sector's findings. Those of a sector that did not answer are empty.
 type survey struct {
 	bySector []findings
+	copies   []findings // that withCopies has asked for
 	gaps
 	problem error
 }
