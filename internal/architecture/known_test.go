@@ -29,7 +29,8 @@ func TestTheReadmeMarksTheBugsThatTestsDo(t *testing.T) {
 		found, _ := fs.Glob(tree, strings.Repeat("*/", depth)+"*_test.go")
 		tests = append(tests, found...)
 	}
-	marked, listed := idsIn(`(?:known\.Bug\(t|test\.fail\(true), "([A-Z]-\d+)`, tests...), idsIn(`([A-Z]-\d+) †`, "README.md", "docs/limits.md")
+	marked := idsIn(`(?:known\.Bug\(t,|test\.fail\(true,|\{bug:) "([A-Z]-\d+)`, tests...)
+	listed := idsIn(`([A-Z]-\d+) †`, "README.md", "docs/limits.md")
 	if !slices.Equal(marked, listed) {
 		t.Errorf("tests are marked for %v, and the README marks %v", marked, listed)
 	}
