@@ -77,3 +77,14 @@ An independent test found C-710, C-718, E-711 to E-717, E-719 and P-710. All 61 
 Not tried: the console across midnight, UTC; partitions; mail that is lost during a quarantine; and real networks that re-encode AIS with no state of a radio.
 
 A beacon's "MAYDAY NOT A TEST DO NOT CANCEL" is shown as a cancellation, and "MOB MOB MOB OFF DOVER" only as a caution. b695ca21 dropped both.
+
+## At a5351438
+
+- **Seen, in both runs with one.** A dark boat that one radar alone holds raises no `lost`, even where no other radar exists (`loss.go:119` asks for two). The guide says only "few".
+- **Seen once.** With CAT062 both ways, a ship that radar and AIS hold has 1 witness and is `unchecked`, where she had 2.
+- **Read.** CAT062 has no heartbeat, so a neighbour with an empty box becomes `silent`, and raises `blind`.
+- **Read.** Remote vessels use up CAT062's 65,535 numbers, after which new live vessels are left out, with only a gauge to say so.
+- **Read.** On a disk that is merely slow, answered scans are still written and removed in turn. At 128 jobs, removals are refused and files leak, and a call for help is not stored for as long as the disk lags.
+- **Read.** A feed whose `--webhook-state` is on a full disk does not start, with any of its outputs.
+- **Read.** Two untagged receivers on one UDP port can have the parts of their long messages mixed.
+- **Not tried:** feeds of over 4,000 vessels, IPv6 multicast, readers' certificates, the Go client by itself, and the console with a sector down, its sound, or a trail across days.

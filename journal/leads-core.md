@@ -120,3 +120,8 @@ An independent test made 17 runs with 140 faults and about 928,000 acknowledged 
 - A replay of a second within an outage lists today's sites.
 
 Not checked: deadlines, `/v1/view`, wrong clocks, slow links, upgrades and the full load.
+
+## At a5351438
+
+- One revision 0, which said `unheard`, listed no report of a scan that had been acknowledged before its second (`checks/open/core/storm_coast.py`, seed 7, one node cut off and another's clock wrong). The site's tracks may all have lain in other sectors. Seen once.
+- Not tried: the design load, and a slewing clock.

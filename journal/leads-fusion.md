@@ -61,3 +61,10 @@ A test of the fixes of T-622, T-240, T-555, T-613 and W-469 found T-780 to T-783
 - T-220's 3 scenes of 100 may be far too few if the receiver passes on a fix only every 10 s: 179 sunk ships of 211 were then seen over 15 s after they sank, in the tracker's own tests.
 
 A test of the later fixes found T-840 and W-841. Not followed: T-745's fix adds brief doubles in 4 hangs of 900, and a hung receiver gave more `spoof` alerts in 2 scenes of 700.
+
+## At a5351438
+
+- On one sector: after a gap of 100 s, an honest ship with a dark consort 900 m abeam raised `spoof` a minute after radars had it again (3 of 30).
+- A lie of about 3 km makes its vessel flicker between one track and two, every few seconds.
+- Where a sector sees few of a receiver's ships, ellipses were two to five times wider than on one sector, and some marginal `collision` alerts were not raised.
+- Not tried: splits across a border.

@@ -45,3 +45,12 @@ An independent test found H-720, H-721, W-722 and S-723, in 27 light runs with a
 - Finals say `missed_ms` after a restore under newer rules, or from sectors that were backed up at different times.
 - Pictures and replays of a restore's first seconds lack the backup's last acts.
 - By reading: a node that hangs and is then killed passes `backup` far more than 30 s behind. A waiting entry that is logged late can lower `kept_from_ms` below a trimmed logbook's start.
+
+## At a5351438
+
+- Genuine evidence exits 1 after an upgrade and the drain of its signer (once). The guide admits "revoked keys", but that is an ordinary year's work.
+- With 32 full lists, each written twice, a stretch took 16 MB, for about 0.05 without. That would be 95 GB a day in a backup, for each sector, which `sizing.md` does not mention.
+- A restore forgets which stretches were `unverified` (once).
+- `drain` onto a node with the new program waits, saying only "not current" (100 s, once).
+- `apply-sites` brings back a removed site that the file still lists, and says only "is changed".
+- Not tried: `skip` of a real panic, many remote vessels through an upgrade, narrower `bounds`, the full coast's load, four replicas in two centres, renewal of certificates.

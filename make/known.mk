@@ -8,9 +8,10 @@ lint: lint-python
 lint-python: $(RUFF)/ready
 	$(RUFF)/bin/ruff check --quiet --no-cache checks
 
-test-known: build $(VERSITYGW) $(SCRIPTS_PYTHON)/ready ## Run the tests of open bugs, or of BUGS="K-12 E-9", and say which show
+test-known: build browser $(VERSITYGW) $(SCRIPTS_PYTHON)/ready ## Run the tests of open bugs, or of BUGS="K-12 E-9", and say which show
 	@make/install-missing ip:iproute2 nft:nftables unshare:util-linux prometheus:prometheus curl:curl jq:jq
-	PATH="$(CURDIR)/$(SCRIPTS_PYTHON)/bin:$$PATH" make/known-tests $(BUGS)
+	PATH="$(CURDIR)/$(SCRIPTS_PYTHON)/bin:$$PATH" make/known-tests $(BUGS); shown=$$?; \
+	$(if $(BUGS),,COASTPIC_KNOWN_BUG=1 npm --prefix console test -- open.spec &&) exit $$shown
 
 # Debian has the module that makes an environment in a package of its own, which brings no program to look for.
 python-venv:

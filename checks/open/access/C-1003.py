@@ -2,6 +2,10 @@
 from lib import *
 
 
+def reason(alert):
+    return (alert.get("latest") or {}).get("reason") or alert["reason"]
+
+
 def trial():
     c = Cluster()
     n, gone = c.nodes[0], set()
@@ -11,12 +15,13 @@ def trial():
     time.sleep(100)
     gone |= {"returns", "sinks"}
     need(until(lambda: len(n.alerts("?kind=lost")) == 2, 70), "they raised no alerts")
-    gone.remove("returns")
 
     def hers():
         return min(n.alerts("?kind=lost"), key=lambda a: off_m(a, 0, 0))
+    time.sleep(25)
+    gone.remove("returns")
     need(until(lambda: hers().get("ended_ms"), 120, 1), "her alert does not end")
-    return "not been found" in hers()["reason"], "the boat is back, and her alert says: " + hers()["reason"]
+    return "not been found" in reason(hers()), "the boat is back, and her alert says: " + reason(hers())
 
 
 main(trial)

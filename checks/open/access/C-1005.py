@@ -2,6 +2,10 @@
 from lib import *
 
 
+def reason(alert):
+    return (alert.get("latest") or {}).get("reason") or alert["reason"]
+
+
 def trial():
     c = Cluster()
     n, began, fast, slow = c.nodes[0], time.time() - BEGAN, 6.2, 6.2 if CONTROL else 2.6
@@ -12,8 +16,8 @@ def trial():
         return [vessel("f", fast * min(s, 40) + slow * max(s - 40, 0), 0, fast if s < 40 else slow)]
     c.report("radar-1", sail), c.report("radar-2", sail)
     need(until(lambda: n.alerts("?kind=zone"), 38), "the speeding raised no alert")
-    untrue = until(lambda: any(f" {knots} knots, over" in a["reason"] for a in n.alerts("?kind=zone") for knots in range(7)), 120, 1)
-    return untrue, str([a["reason"] for a in n.alerts("?kind=zone")])
+    untrue = until(lambda: any(f" {knots} knots, over" in reason(a) for a in n.alerts("?kind=zone") for knots in range(7)), 120, 1)
+    return untrue, str([reason(a) for a in n.alerts("?kind=zone")])
 
 
 main(trial)

@@ -73,6 +73,28 @@ func TestACentreThatWasAwayDoesNotTakeOverWithoutWhatTheOtherSavedAlone(t *testi
 	})
 }
 
+func TestPicturesAreOnTimeOverARoundTripOfASecond(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "P-202")
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, inCentres("north south west"))
+		delayLinks(c, 500*time.Millisecond)
+		keepPosting(t, c)
+		time.Sleep(30 * time.Second)
+		var oldest time.Duration
+		for range 200 {
+			for at := range c.Nodes {
+				picture := ask[api.Picture](t, c, at, "GET /v1/regions/r01/pictures/latest", "", http.StatusOK)
+				oldest = max(oldest, time.Since(time.UnixMilli(picture.TimeMs)))
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		if oldest > 3*time.Second { // the next is due a second later, and has 2 s
+			t.Errorf("the newest picture was %v old", oldest)
+		}
+	})
+}
+
 // The image is so new that n2, which lacks the report, remembers no more of n3 than the image has.
 func TestAnImageLosesNoReportThoughDisksAreSaidNeverToBeRestored(t *testing.T) {
 	t.Parallel()

@@ -15,6 +15,7 @@ import (
 func TestARollingUpgradeMissesNoMailThoughTheLastOldNodeDies(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "S-723")
+	known.Bug(t, "W-825")
 	bubble.Test(t, func(t *testing.T) {
 		c := startFerries(t, 2, 3)
 		upgrade := func(m *virtual.Machine) { m.Stop(); m.Install("-new"); m.Start() }

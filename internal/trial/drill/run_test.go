@@ -71,6 +71,7 @@ func TestMostOfAHarboursClosePassesAreForeseen(t *testing.T) {
 
 func TestAHarboursNeedlessAlertsStayWithinTheirAllowance(t *testing.T) {
 	known.Bug(t, "K-17")
+	known.Bug(t, "P-1202")
 	if r := drilled(t, "harbour+real+incidents", 701); r.NeedlessRate() > 1 {
 		t.Errorf("there are %.1f in ten minutes for 500 vessels: %s", r.NeedlessRate(), ByKind(r.Needless))
 	}
