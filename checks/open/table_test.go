@@ -34,6 +34,7 @@ var table = []row{
 	{bug: "E-2027", script: "edges/E-2027"},
 	{bug: "E-2028", script: "edges/E-2028"},
 	{bug: "E-2029", script: "edges/E-2029"},
+	{bug: "E-2030", script: "edges/E-2030"},
 	{bug: "E-2031", script: "edges/E-2031"},
 	{bug: "E-2033", script: "edges/E-2033"},
 	{bug: "E-2034", script: "edges/E-2034"},

@@ -40,3 +40,18 @@ func TestPairsOnOppositeCoursesThatKeepOneGapAreAllShown(t *testing.T) {
 	w.sail(60)
 	w.want("each boat", 30, 0.05, w.boats, w.hasTrack(isNear))
 }
+
+func TestFewHonestRingsAreFarTooWide(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "K-1050")
+	const rings = 40
+	wide := 0
+	for seed := range uint64(rings) {
+		if w := newWaters(t, seed); w.judgeRing(w.drawRing(), false).isWide() {
+			wide++
+		}
+	}
+	if wide > rings/20 {
+		t.Errorf("%d of %d honest rings have an ANEES under %v", wide, rings, leastRingANEES)
+	}
+}

@@ -33,19 +33,19 @@ func TestALossyLinkCarriesTheFullCoastsLogWithoutBBR(t *testing.T) {
 	if os.Getenv("COASTPIC_LOSSY_LINK") == "" { // it times real packets
 		t.Skip("set COASTPIC_LOSSY_LINK=1")
 	}
-	carryLogWithoutBBR(t, 0.001)
+	carryLogWithoutBBR(t, 30*time.Millisecond, 0.001)
 }
 
-func TestALinkThatLosesOnePacketInAHundredCarriesTheLogWithoutBBR(t *testing.T) {
+func TestALongLinkThatLosesOnePacketInAHundredCarriesTheLogWithoutBBR(t *testing.T) {
 	known.Bug(t, "K-27")
-	carryLogWithoutBBR(t, 0.01)
+	carryLogWithoutBBR(t, 150*time.Millisecond, 0.01)
 }
 
-func carryLogWithoutBBR(t *testing.T, lostShare float64) {
+func carryLogWithoutBBR(t *testing.T, oneWay time.Duration, lostShare float64) {
 	const setUp = "echo reno >/proc/sys/net/ipv4/tcp_congestion_control && ip tuntap add far mode tun && " +
 		"ip address add 192.0.2.1 peer 192.0.2.2 dev far && ip link set far txqueuelen 10000 up"
 	apart.Test(t, setUp, func(t *testing.T) {
-		mirrorPackets(t, "far", 30*time.Millisecond, lostShare)
+		mirrorPackets(t, "far", oneWay, lostShare)
 		const fullCoastBytesPerS = 8 << 20
 		if late := shareLate(t, "7000", fullCoastBytesPerS); late > 0 {
 			t.Errorf("%.0f%% of the log took over 2 s to reach the other centre", 100*late)
