@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	root       = "../.."
-	patience   = 18 * time.Minute
-	statusOfOK = 0
+	root        = "../.."
+	patience    = 18 * time.Minute
+	statusOfOK  = 0
 	statusOfBug = 1
 )
 
