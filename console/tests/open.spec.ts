@@ -197,10 +197,76 @@ test.describe("on a coast", () => {
     await expect(button).toBeInViewport({ ratio: 1, ...soon });
   });
 
+  test("the key explains a finder's wedge", async ({ page }) => {
+    await cluster.open(page, here);
+    await tab(page, "Display");
+    await expect(page.getByRole("complementary")).toContainText("R radar");
+    test.fail(true, "C-1039");
+    await expect(page.getByRole("complementary")).toContainText(/finder/i, soon);
+  });
+
+  test("the log names both vessels of a merge", async ({ page }) => {
+    stage.actors.set("tender", ship("TENDER", 235000003, 0.002));
+    await cluster.open(page, here, cluster.manifest.operator_token);
+    await find(page, "tender");
+    await press(page, "Merge…");
+    await find(page, "steady");
+    await card(page, "Merge").getByRole("checkbox").check();
+    await press(page, "Merge them");
+    const has = async (name: string) => JSON.stringify(await cluster.tracks()).includes(`"name":"${name}"`);
+    await expect.poll(async () => (await has("TENDER")) && (await has("STEADY"))).toBe(false);
+    await page.reload();
+    await tab(page, "Log");
+    const entry = page.getByRole("complementary").getByText(/^Merged /);
+    await expect(entry).toBeVisible();
+    test.fail(true, "C-1027");
+    await expect(entry).toContainText(/(TENDER|235000003) and (STEADY|235000001)/, soon);
+  });
+
   test("the land is sent compressed, for thin links", async () => {
     const answer = await cluster.request("/v1/land", cluster.manifest.console_token);
     expect(answer.status).toBe(200);
     test.fail(true, "C-1037");
     expect(answer.headers.get("Content-Encoding")).not.toBeNull();
+  });
+});
+
+test.describe("with a finder and a satellite", () => {
+  let cluster: Cluster;
+
+  test.beforeAll(async () => {
+    const finder = { id: "df", kind: "df", ...centre, range_m: 30000 };
+    cluster = await Cluster.up({ ...coast, sites: [...coast.sites, finder, { id: "orbit", kind: "remote" }] });
+    const state = { ...centre, ve: 6, vn: 0, cov: [400, 0, 0, 0, 400, 0, 0, 0.1, 0, 0.1], existence: 0.99 };
+    const fix = { label: "1", mmsi: 235000021, fix_ms: Date.now() - 3_600_000, particulars: { name: "FULMAR" } };
+    await expect(async () => {
+      const scan = { site: "orbit", time_ms: Date.now(), tracks: [{ ...fix, ...state }] };
+      await cluster.request("/v1/scans", cluster.manifest.site_tokens.orbit, "POST", scan);
+      expect(await cluster.tracks()).toHaveLength(1);
+    }).toPass();
+  });
+
+  test.afterAll(() => cluster.stop());
+
+  test("a search for a remote vessel leaves its ellipse on the screen", async ({ page }) => {
+    const [{ cov }] = await cluster.tracks();
+    await cluster.open(page);
+    await find(page, "FULMAR");
+    await expect(page).toHaveURL(/vessel=/);
+    await page.waitForTimeout(3000);
+    const zoom = Number(/at=[^,]+,[^,]+,([\d.]+)/.exec(decodeURIComponent(page.url()))?.[1]);
+    expect(zoom).toBeGreaterThan(0);
+    const metresPerPixel = (40_075_000 * Math.cos((centre.lat * Math.PI) / 180)) / (256 * 2 ** zoom);
+    test.fail(true, "C-1038");
+    expect((2.45 * Math.sqrt(Math.min(cov[0], cov[4]))) / metresPerPixel).toBeLessThan(900 / 2);
+  });
+
+  test("a replay as shown then asks only for the bearings of then", async ({ page }) => {
+    await cluster.open(page);
+    const asked = page.waitForRequest(/\/v1\/bearings\?.*time_ms/);
+    await press(page, "Replay");
+    const question = (await asked).url();
+    test.fail(true, "C-1034");
+    expect(question).toContain("revision=0");
   });
 });
