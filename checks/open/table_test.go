@@ -65,6 +65,7 @@ var table = []row{
 	{bug: "P-1200", script: "overload/P-1200"},
 	{bug: "K-1029", script: "overload/P-1200"},
 	{bug: "P-1201", script: "overload/P-1201"},
+	{bug: "P-2100", script: "overload/P-2100"},
 	{bug: "P-1105", script: "record/P-1105"},
 	{bug: "P-1109", script: "record/P-1109"},
 	{bug: "P-1110", script: "record/P-1110"},

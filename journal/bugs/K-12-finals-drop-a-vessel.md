@@ -48,3 +48,5 @@ Every variant also moved some of the scoreboard's smallest counts of safety past
 **A test changed.** No pair of 1,500 close passes exchanges its ids any more, so `TestABoatThatLeavesAClosePassWithAnotherIDIsFlaggedAndNamesItsOwn` had nothing to judge. It keeps its seeds, and has two more on which no radar tells the boats apart. Drawing those found [T-2201](T-2201-an-id-changes-boats-unflagged.md).
 
 **Tests.** `TestABoatThatWasShownStaysWhileOneRadarHoldsIt`. Row 3 of [the scoreboard](../scoreboard.md) holds the rate.
+
+**What is open** fails `TestNoVesselVanishesFromTheFinalsOfAnHonestCoast`, which is marked.

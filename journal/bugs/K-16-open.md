@@ -1,4 +1,4 @@
-# K-16, K-17 Close passes that raise nothing, and needless alerts (K-16 is now an error rate; K-17 is open)
+# K-16, K-17 Close passes that raise nothing, and needless alerts (open)
 
 **Found by** the work on [needless alerts](../few-alerts.md).
 
@@ -44,3 +44,5 @@ A dark pass that is predicted outside the limit now waits until it is 36 s ahead
 
 **Tests.** `TestAClosePassOnParallelCoursesRaisesAnAlertWithoutRadar`, `TestBerthsExcuseNoCollision`, `TestADarkPassThatIsPredictedWideIsNotRaisedSoonerThanItMustBe`.
 `TestMostOfAHarboursClosePassesAreForeseen` holds what is reached. Row 7 of [the scoreboard](../scoreboard.md) holds the rate. `TestAHarboursNeedlessAlertsStayWithinTheirAllowance` is marked.
+
+**What is open** fails `TestFourInFiveOfAHarboursClosePassesAreForeseen`, which is marked.

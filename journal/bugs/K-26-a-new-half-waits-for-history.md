@@ -10,4 +10,4 @@
 The cure is for the new half to give verdicts from the whole's log alone, and to take the memories later. That was not built.
 A division can now be [put off](S-332-outage-across-a-division-misses-mail.md), and could be here too. We chose not to: the sector would then stay overloaded, with all its pictures and alerts stalled, where it now recovers unaided.
 
-**Test.** `TestANewHalfGivesVerdictsThoughTheWholeFellBehindAfterAgreeing`, which is marked, and needs `-full-load`.
+**Test.** `TestANewHalfGivesVerdictsThoughTheWholeFellBehindAfterAgreeing`, which needs `-full-load`.

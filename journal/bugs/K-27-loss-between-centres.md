@@ -19,7 +19,7 @@ That is one run each. The full coast was not tried.
 
 **Cost.** None measured. BBR can take more than its share of a link that others use with CUBIC.
 
-**Still open** on a kernel without BBR. `TestALossyLinkCarriesTheFullCoastsLogWithoutBBR`, marked, shows that with sockets that keep Reno.
+**Still open** on a kernel without BBR. `TestALossyLinkCarriesTheFullCoastsLogWithoutBBR` showed that with sockets that keep Reno.
 It sends the full coast's 8 MiB a second for 10 s, through a tunnel with a round trip of 60 ms and 0.1% loss. We also shared that traffic among several connections, in one run each:
 
 | connections | frames that took over 2 s |
@@ -29,3 +29,5 @@ It sends the full coast's 8 MiB a second for 10 s, through a tunnel with a round
 | 4; 8; 16, with Reno | 59%; 16%; none |
 
 So a fix needs at least 16 connections to each peer, and a new protocol that puts their frames in order again. The bus would still have its own. That was not built.
+
+**What is open** fails `TestALongLinkThatLosesOnePacketInAHundredCarriesTheLogWithoutBBR`, which is marked.

@@ -29,5 +29,7 @@ It now allows for that half. To take a later time was rejected: a stamp that is 
 **Test.** `TestOneNodeOnVerySlowLinksBecomesReady`, with proxies that make the round trip 1.1 s.
 
 ## Third cause: the bus gives a dial 1 s (open)
-`DEFAULT_ROUTE_DIAL` is a constant of nats-server 2.15.3, and routes take no dialer. So no route is made over a round trip of 1 s or more. `TestNodesWhoseDialsTakeOverASecondBecomeReady`, marked, shows it with dials of 2 s. With dials of just 1 s the nodes were ready in 24 s.
+`DEFAULT_ROUTE_DIAL` is a constant of nats-server 2.15.3, and routes take no dialer. So no route is made over a round trip of 1 s or more. `TestNodesWhoseDialsTakeOverASecondBecomeReady` showed it with dials of 2 s. With dials of just 1 s the nodes were ready in 24 s.
 The cures are a patched server, or a relay inside the node that carries all the bus's traffic. Neither was built.
+
+**What is open** fails `TestPicturesAreOnTimeOverARoundTripOfASecond`, which is marked.

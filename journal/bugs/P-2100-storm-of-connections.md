@@ -9,4 +9,4 @@ In two more runs, other programs took about a quarter of the cores for a while, 
 
 **To try.** Give no slot to a late stage, and recall no recorder, while timely scans wait for want of cores. Bound the memory by computing fewer sectors. Steps on threads of low priority are untried too.
 
-**Test.** None. It needs real cores, since only steps take time in the simulation.
+**Test.** `checks/open/overload/P-2100.py`, marked. It needs real cores, since only steps take time in the simulation.

@@ -1,4 +1,4 @@
-# T-240 A late copy that differs a little is a second witness (now an error rate)
+# T-240 A late copy that differs a little is a second witness (open)
 
 **Found by** an independent test of the fusion's fixes.
 
@@ -51,3 +51,5 @@ The limits were chosen on those scenes. Through `fuse`, on 40 others at 5 s, it 
 **What failed.** To keep only a shadow's doubt left 13 of the 300. Without the faster clearing, honest radars lost a witness in 11 scenes, and `TestTwoRadarsThatErrApartStayTwoWitnesses` failed. So it did with a fainter limit, which left 2 of the 300.
 
 **What is left.** Those 4 scenes, all of two copied boats. `TestACopyOfTwoTracksThatSeemUnlikeAtOnceIsSoonDoubtedAgain` holds one. Row 2 of [the scoreboard](../scoreboard.md) holds the rate.
+
+**What is open** fails `TestACopyOfTwoTracksStaysNoWitnessThoughBothSeemUnlikeAtOnce`, which is marked.

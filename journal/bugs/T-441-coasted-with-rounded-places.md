@@ -1,4 +1,4 @@
-# T-441 A coasted track with rounded places stayed for good (now an error rate)
+# T-441 A coasted track with rounded places stayed for good (open)
 
 **Found by** an independent test of [T-345](T-345-rounded-velocities-hide-a-craft.md)'s fix, which caused it. No release had it.
 
@@ -19,3 +19,5 @@ Its allowance for rounding is three quarters of its ellipse, which so grows by t
 
 **A fix that was undone.** Where a site states only sigmas, the variance of speed had to grow no faster than the fourth root of the echoes' variance, as a steady Kalman filter's does. A cube root still kept the track.
 Of about 750 random formats, none hid its measured craft or kept its coasted track. But all were Kalman filters, and the rule hid a boat that a filter with fixed gains measured ([T-610](T-610-fixed-gains-seem-to-coast.md)). A hidden vessel is worse.
+
+**What is open** fails `TestACoastedTrackIsDroppedThoughItHasFourDecimalsAndOnlySigmas`, which is marked.
