@@ -1,9 +1,8 @@
-# K-1003 A scoped token sees a hidden vessel (open)
+# K-1003 A scoped token sees a few of a hidden vessel's tracks (open)
 
-**Found by** a review of the guides, the journal and earlier runs.
+**Found by** scoring a scope in simulated crowds.
 
-**How it shows.** A scoped token sees 0.8 to 1.9% of a hidden vessel's tracks, such as a patrol boat's new id. It should see none.
+**How it shows.** A hidden dark boat returns under an id that nothing links to its last. With an eighth of the vessels classed, 0.2 to 0.4% of hidden vessels' tracks show.
+It was 0.8 to 1.2% before a new dark track near a hidden one was hidden too. That also hides 13 to 15% of the other vessels' tracks, for 8 to 11%.
 
-**A fix to try.** Hide from that scope any new dark track that begins within the reach of a lost hidden one, or inside its bound (scoped-tokens.md).
-
-**Test.** `checks/open/access/K-1003.py`, marked.
+**Test.** `TestAScopeShowsNoTrackOfAHiddenVessel`, marked.
