@@ -77,10 +77,14 @@ func TestAHarboursNeedlessAlertsStayWithinTheirAllowance(t *testing.T) {
 	}
 }
 
+// T-971: a guess about what had become of an id silenced the loss. The cautions that end that must be fewer than the sinkings.
 func TestEachSinkingInAHarbourRaisesAnAlert(t *testing.T) {
-	known.Bug(t, "T-971")
-	if r := drilled(t, "harbour-drill", 7); r.Met[Sinkings] < r.Owed[Sinkings] {
+	r := drilled(t, "harbour-drill", 7)
+	if r.Met[Sinkings] < r.Owed[Sinkings] {
 		t.Errorf("%d of %d sinkings raised an alert within three minutes", r.Met[Sinkings], r.Owed[Sinkings])
+	}
+	if len(r.Doubtful) >= r.Owed[Sinkings] {
+		t.Errorf("%d vessels that are afloat raised a caution", len(r.Doubtful))
 	}
 }
 
