@@ -2,7 +2,7 @@
 import { expect, type Page } from "@playwright/test";
 import type { Alerts, Marks } from "../src/cluster/records";
 import { Cluster } from "./cluster";
-import { card, fill, notices, press, tab, test } from "./fixtures";
+import { card, fill, list, notices, press, tab, test } from "./fixtures";
 import { centre, coast, Stage, ship } from "./stage";
 
 let cluster: Cluster;
@@ -78,4 +78,29 @@ test("a manual track's position is read as charts print it, and a time to come i
   await expect
     .poll(async () => ((await cluster.json("/v1/marks")) as Marks).manual[0]?.lat)
     .toBeCloseTo(50 + 35.9 / 60, 5);
+});
+
+// A-2387.
+test("the keyboard sweeps up no alert that has ended since it came to the button", async ({ page }) => {
+  const operator = cluster.manifest.operator_token;
+  const polygon = [
+    [-1.3, 50.5],
+    [-0.8, 50.5],
+    [-0.8, 50.7],
+    [-1.3, 50.7],
+  ];
+  const ofZones = async () => ((await cluster.json("/v1/alerts?kind=zone")) as Alerts).alerts;
+  const remove = (zone: string) => cluster.request(`/v1/zones/${zone}`, operator, "DELETE");
+  await open(page);
+  for (const zone of ["one", "two", "three"]) await cluster.request(`/v1/zones/${zone}`, operator, "PUT", { polygon });
+  await expect.poll(ofZones).toHaveLength(3);
+  await remove("one");
+  await remove("two");
+  await page.keyboard.press("Tab");
+  await page.getByRole("button", { name: "Acknowledge the 2 that have ended" }).focus();
+  await remove("three");
+  await expect(list(page, "Alerts").getByRole("listitem").filter({ hasText: /ended/i })).toHaveCount(3);
+  await page.keyboard.press("Enter");
+  await expect.poll(async () => (await ofZones()).length).toBeLessThan(3);
+  expect((await ofZones()).map(({ zone }) => zone)).toEqual(["three"]);
 });

@@ -1,4 +1,4 @@
-import { useMemo, useState } from "preact/hooks";
+import { useMemo, useRef, useState } from "preact/hooks";
 import { type Alert, type AlertKind, type Alerts, emergency, latestOf } from "../cluster/records";
 import type { Desk } from "../desk";
 import * as words from "../picture/words";
@@ -63,18 +63,27 @@ export function AlertsTab({ desk }: { desk: Desk }) {
   );
 }
 
-/** An alert that ends while the pointer is on the button has not been read, and is left for the next press. */
+/** An alert that ends while the pointer or the keyboard is on the button has not been read, and is left for the next press. */
 function Sweep({ desk, ended }: { desk: Desk; ended: Alert[] }) {
   const [aimed, aim] = useState<Set<string>>();
   const read = ended.filter(({ id }) => aimed?.has(id) ?? true);
+  const footer = useRef<HTMLElement>(null);
   const hold = () => aim(new Set(ended.map(({ id }) => id)));
   const release = () => aim(undefined);
+  const holdIfAimedAt = () => (footer.current?.matches(":hover, :has(:focus-visible)") ? hold() : release());
+  const holdForKeyboard = () => aimed ?? holdIfAimedAt();
   const sweep = async () => {
     if (read.length > 0) await desk.logbook.acknowledge(read);
-    release();
+    holdIfAimedAt();
   };
   return (
-    <footer onPointerEnter={hold} onPointerLeave={release}>
+    <footer
+      ref={footer}
+      onPointerEnter={hold}
+      onPointerLeave={release}
+      onFocusIn={holdForKeyboard}
+      onFocusOut={release}
+    >
       <DeedButton deed={sweep}>Acknowledge the {read.length} that have ended</DeedButton>
     </footer>
   );
