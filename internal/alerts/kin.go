@@ -16,8 +16,14 @@ func (m *Memory) kinAfter(before *Memory, second *Second) kin.Record {
 	}
 	return before.Kin.After(kin.Second{
 		TimeMs: m.TimeMs, BeforeMs: before.TimeMs, Tracks: second.Tracks, Register: m.Register, Acted: len(second.Acts) > 0,
-		Lost:      func(sinceMs int64) []api.Track { return m.lostWithClasses(before, second, sinceMs) },
-		IsNew:     func(id string) bool { _, known := fleet.PlaceOf(before.Vessels, id); return !known },
+		Lost:  func(sinceMs int64) []api.Track { return m.lostWithClasses(before, second, sinceMs) },
+		IsNew: func(id string) bool { _, known := fleet.PlaceOf(before.Vessels, id); return !known },
+		FirstSeenMs: func(id string) int64 {
+			if i, followed := fleet.PlaceOf(m.Vessels, id); followed {
+				return m.Vessels[i].FirstSeenMs
+			}
+			return m.TimeMs
+		},
 		DistanceM: func(a, b *api.State) float64 { return plane.PositionOf(a).DistanceM(plane.PositionOf(b)) },
 	})
 }

@@ -22,6 +22,8 @@ type Link struct {
 	Class api.Class
 	// Guess means that the id came later, and had no class itself. No link starts from a guess, or they would spread through a harbour.
 	Guess bool
+	// Doubted means that the id has come out of the vessel again, and is shown beside it. The two may have changed places.
+	Doubted bool
 	// Piece means that the id was a piece of a ship, and never outlasted that.
 	Piece bool
 	// FromMs is when it was first seen, and ShownMs, to within a minute, when the id last was.
@@ -29,6 +31,9 @@ type Link struct {
 	// ApartMs is set once the two have proved to be two vessels. The link still holds for the time before.
 	ApartMs int64
 }
+
+// IsCertain tells a link that withholds even a call for help.
+func (l *Link) IsCertain() bool { return !l.Guess && !l.Doubted }
 
 // Record is one sector's. It is never changed in place, and its zero value is empty.
 type Record struct {

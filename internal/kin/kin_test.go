@@ -1,6 +1,7 @@
 package kin
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -12,13 +13,15 @@ import (
 // sea steps a record. A track's latitude is its place in metres.
 type sea struct {
 	Record
-	nowMs int64
-	lost  []api.Track
+	nowMs       int64
+	lost        []api.Track
+	firstSeenMs map[string]int64
 }
 
 func (s *sea) after(seconds int64, tracks ...api.Track) {
 	second := Second{TimeMs: s.nowMs + 1000*seconds, BeforeMs: s.nowMs, Tracks: tracks, Lost: func(int64) []api.Track { return slices.Clone(s.lost) }}
 	second.IsNew = func(string) bool { return true }
+	second.FirstSeenMs = func(id string) int64 { return cmp.Or(s.firstSeenMs[id], second.TimeMs) }
 	second.DistanceM = func(a, b *api.State) float64 { return math.Abs(a.Lat - b.Lat) }
 	s.Record, s.nowMs = s.After(second), second.TimeMs
 }
@@ -81,5 +84,23 @@ func TestANewDarkTrackWithinReachOfAClassedVesselMayBeIt(t *testing.T) {
 	s.after(100, at("FAR", 3000), at("REACHED", 900))
 	if got := s.kinOf(7); len(got) != 3 || got["BESIDE"] != Always || got["REACHED"] != Always {
 		t.Errorf("its ids are %v", got)
+	}
+}
+
+// A-2384
+func TestAGuessOutlastsAChangeOfID(t *testing.T) {
+	s := sea{nowMs: 1e6, firstSeenMs: map[string]int64{"OLDER": 1}}
+	s.after(1, api.Track{ID: "A", MMSI: 7, Identity: api.Own})
+	s.after(30, api.Track{ID: "B", MaybeWas: []string{"A"}})
+	heir := api.Track{ID: "C", Was: []string{"B"}}
+	s.after(600, heir, api.Track{ID: "OLDER", Was: []string{"B"}})
+	if got := s.kinOf(7); got["C"] != Always || got["OLDER"] == Always {
+		t.Errorf("its ids are %v", got)
+	}
+	for range 2 {
+		s.after(1, heir, api.Track{ID: "D", MMSI: 7, Identity: api.Own, State: api.State{Lat: 2000}})
+	}
+	if got := s.kinOf(7)["C"]; got.ToMs != s.nowMs-1000 {
+		t.Errorf("with the vessel shown elsewhere, C may have been it in %v", got)
 	}
 }

@@ -28,9 +28,10 @@ type Second struct {
 	// Lost gives the vessels that the watch has lost since a time, each with its id, last fix, MMSI and class.
 	Lost func(sinceMs int64) []api.Track
 	// Acted means that those classes may have changed.
-	Acted     bool
-	IsNew     func(id string) bool // to this step
-	DistanceM func(a, b *api.State) float64
+	Acted       bool
+	IsNew       func(id string) bool // to this step
+	FirstSeenMs func(id string) int64
+	DistanceM   func(a, b *api.State) float64
 }
 
 type step struct {
@@ -54,6 +55,7 @@ func (r Record) After(second Second) Record {
 	s.noteDoubtful()
 	s.noteNear()
 	s.enter(s.seen[classed:])
+	s.enter(s.inherited())
 	s.enter(s.parted())
 	if tidying {
 		s.tidy()
@@ -85,6 +87,27 @@ func (s *step) noteDoubtful() {
 	}
 }
 
+// inherited returns the guesses that dark tracks have yet to take over from their former ids. Each is taken once, so that it can end.
+// A track that is older than the guess has only swallowed it, and a vessel that is shown has no need of an heir.
+func (s *step) inherited() (links []Link) {
+	for i := 0; i < len(s.Tracks) && len(s.Links) > 0; i++ {
+		t := &s.Tracks[i]
+		if t.MMSI != 0 {
+			continue
+		}
+		for _, id := range s.formerIDs(t) {
+			for _, l := range s.LinksOf(id) {
+				l.ID = t.ID
+				_, taken := slices.BinarySearchFunc(s.Links, l, compare)
+				if !taken && l.Guess && !l.Piece && l.ApartMs == 0 && s.FirstSeenMs(t.ID) >= l.FromMs && s.track(s.Register.Present(l.Of)) == nil {
+					links = append(links, l)
+				}
+			}
+		}
+	}
+	return links
+}
+
 // guess links a track to an id, if that is known to have been a classed vessel's.
 func (s *step) guess(t *api.Track, id string) {
 	links := s.LinksOf(id)
@@ -93,21 +116,24 @@ func (s *step) guess(t *api.Track, id string) {
 	}
 }
 
-// enter adds the links that are new, and gives the others their ApartMs.
+// enter adds the links that are new, and gives the others their ApartMs and their doubt. A guess lifts no doubt.
 func (s *step) enter(links []Link) {
 	var added []Link
 	own := false
 	for _, l := range links {
 		i, known := slices.BinarySearchFunc(s.Links, l, compare)
+		if known && l.Guess {
+			l.Doubted = s.Links[i].Doubted
+		}
 		switch {
 		case !known:
 			l.FromMs, l.ShownMs = s.TimeMs, s.TimeMs
 			added = append(added, l)
-		case s.Links[i].ApartMs != l.ApartMs:
+		case s.Links[i].ApartMs != l.ApartMs || s.Links[i].Doubted != l.Doubted:
 			if !own {
 				s.Links, own = slices.Clone(s.Links), true
 			}
-			s.Links[i].ApartMs = l.ApartMs
+			s.Links[i].ApartMs, s.Links[i].Doubted = l.ApartMs, l.Doubted
 		}
 	}
 	if len(added) > 0 {
@@ -117,7 +143,7 @@ func (s *step) enter(links []Link) {
 	}
 }
 
-// parted returns the links that this second's picture no longer has, and disproves.
+// parted returns the links that this second's picture no longer has, and disproves or puts in doubt.
 func (s *step) parted() (ended []Link) {
 	slices.SortFunc(s.seen, compare)
 	for i := range s.Tracks {
@@ -126,13 +152,23 @@ func (s *step) parted() (ended []Link) {
 			if _, stands := slices.BinarySearchFunc(s.seen, l, compare); !stands && l.ApartMs == 0 && s.isAnother(t, &l) {
 				l.ApartMs = s.TimeMs
 				ended = append(ended, l)
+			} else if l.IsCertain() && l.ApartMs == 0 && s.isShownBesides(t, l.Of) {
+				l.Doubted = true
+				ended = append(ended, l)
 			}
 		}
 	}
 	return ended
 }
 
+// isShownBesides reports whether an id leads to another track of this picture.
+func (s *step) isShownBesides(t *api.Track, id string) bool {
+	other := s.track(s.Register.Present(id))
+	return other != nil && other != t
+}
+
 // isAnother reports whether a track broadcasts another MMSI than a link's vessel, or is shown far from it.
+// A manual track cannot have changed places with a sensor's, so it need only have come out of that.
 func (s *step) isAnother(t *api.Track, l *Link) bool {
 	mmsi, vessel := l.MMSI, s.track(s.Register.Present(l.Of))
 	for _, named := range s.LinksOf(l.Of) {
@@ -148,6 +184,8 @@ func (s *step) isAnother(t *api.Track, l *Link) bool {
 	case vessel == t:
 		return false
 	case t.MMSI != 0 && t.Flags&unsure == 0 && mmsi != 0 && t.MMSI != mmsi:
+		return true
+	case t.Flags&api.Manual != 0 && !l.Guess && s.isShownBesides(t, l.Of):
 		return true
 	}
 	return vessel != nil && vessel.Flags&api.Coasting == 0 && s.DistanceM(&t.State, &vessel.State) > apartM+t.BoundM+vessel.BoundM

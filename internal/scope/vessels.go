@@ -34,7 +34,7 @@ func (v Vessels) With(more Vessels) Vessels {
 // WithKin adds the ids that some links lead to. Like When, it is for vessels that With has returned.
 func (v Vessels) WithKin(links []kin.Link) Vessels {
 	more := Vessels{During: kin.Of(links, v.When)}
-	for id, period := range kin.Of(slices.DeleteFunc(slices.Clone(links), func(l kin.Link) bool { return l.Guess }), v.When) {
+	for id, period := range kin.Of(slices.DeleteFunc(slices.Clone(links), func(l kin.Link) bool { return !l.IsCertain() }), v.When) {
 		if period == kin.Always {
 			more.IDs = append(more.IDs, id)
 			delete(more.During, id)
