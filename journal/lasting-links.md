@@ -36,6 +36,6 @@ go test ./internal/cluster/desk -v -run WhatAScopes -scope-seed 100 -scope-seeds
 ## What is left
 
 - K-1003: a track that nothing links, and that begins neither near the vessel nor within 5 minutes of its loss. A stream may also show a guessed track for its first second.
-- A vessel that is listed only after the watch has forgotten it keeps its dark past in view.
-- A node that starts while a sector is silent lacks that sector's last word, so the present may show an id that only it knew.
+- [A-2385](bugs/A-2385-A-2386-what-a-scope-cannot-know.md): a vessel that is listed only after the watch has forgotten it keeps its dark past in view.
+- A-2386: a node that starts while a sector is silent lacks that sector's last word, so the present may show an id that only it knew.
 - The record is bounded by count, at 16,384 links for each class, and not by the retention, which the core does not know. The time before its oldest link is refused.

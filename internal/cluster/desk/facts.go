@@ -15,6 +15,7 @@ import (
 	"coastpic/internal/kin"
 	"coastpic/internal/scope"
 	"coastpic/internal/sector"
+	"coastpic/internal/sleep"
 )
 
 // A scoped request is judged by facts that were gathered after it came, so that a class which has been confirmed hides its vessel
@@ -57,6 +58,18 @@ func (d *Desk) Zones(ctx context.Context) ([]api.Zone, error) {
 		return nil, err
 	}
 	return r.facts.Zones, nil
+}
+
+const unaskedRoundsApart = 5 * time.Second
+
+// FollowHidden gathers the facts now and then, for as long as any token hides a class. So a node has a silent sector's last word
+// even if that token's consoles come to it only once their own node has failed.
+func (d *Desk) FollowHidden(ctx context.Context, anyHides func() bool) {
+	for running := true; running; running = sleep.For(ctx, unaskedRoundsApart) {
+		if anyHides() {
+			_, _ = d.nextRound(ctx) // a request has a round of its own, and is told if that fails
+		}
+	}
 }
 
 func (d *Desk) nextRound(ctx context.Context) (*round, error) {

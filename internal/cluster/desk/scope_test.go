@@ -8,15 +8,16 @@ import (
 	"net/http/httptest"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/scope"
 )
 
-// sight gathers the facts as a node does that has just started.
-func (n *stageNode) sight(of api.Scope) (*Desk, *scope.Sight) {
-	n.Helper()
+// newDesk is that of a node which has just started.
+func (n *stageNode) newDesk() *Desk {
 	d := New(n, func() *coast.Layout { return n.layout })
 	d.SyncDirectory = func(context.Context) error { return nil }
 	for index, s := range n.sectors {
@@ -24,6 +25,13 @@ func (n *stageNode) sight(of api.Scope) (*Desk, *scope.Sight) {
 			d.rounds.copied[index] = n.state.Entries[len(n.state.Entries)-1].Act.ID
 		}
 	}
+	return d
+}
+
+// sight gathers the facts at a new desk.
+func (n *stageNode) sight(of api.Scope) (*Desk, *scope.Sight) {
+	n.Helper()
+	d := n.newDesk()
 	facts, err := d.gatherFacts()
 	if err != nil {
 		n.Fatal(err)
@@ -194,4 +202,24 @@ func TestWhileASectorIsSilentAScopeGetsNoPastAndKeepsWhatThatSaid(t *testing.T) 
 	if status, _ := n.readScoped(api.Scope{}, past); status != http.StatusOK {
 		t.Errorf("a scope that hides no class gets %d", status)
 	}
+}
+
+// A-2388
+func TestANodeThatNoScopeHasAskedHasASilentSectorsLastWord(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := newStageNode(t, 1, shipsAtBothSites(1))
+		n.run(20)
+		n.must("PUT /v1/lists/fleet", `{"mmsi": [235000001], "identity": "own"}`)
+		n.run(20)
+		d, east := n.newDesk(), n.layout.SectorAt(50.5, 0.5)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute+time.Second)
+		defer cancel()
+		d.FollowHidden(ctx, func() bool { return true })
+		id := n.trackOf(east, "0").ID
+		n.down = map[int]bool{east: true}
+		if facts, err := d.gatherFacts(); err != nil || !facts.Sight(hidingOwn).Hides("", 0, id) {
+			t.Errorf("%s is not among %+v: %v", id, facts.Classed, err)
+		}
+	})
 }

@@ -32,6 +32,10 @@ func isOpenToScopes(pattern string) bool {
 
 func isScoped(r *http.Request) bool { return credential.Caller(r.Context()).Scope != nil }
 
+func (n *node) anyTokenHides() bool {
+	return slices.ContainsFunc(n.ledger.List(), func(c credential.Credential) bool { return !c.Revoked && c.Scope != nil && len(c.Scope.Hide) > 0 })
+}
+
 var errNoWaters = errors.New("every zone of this token's scope has been removed: ask the administrator")
 
 // withSight gives a scoped request its sight, and keeps that up to date for a stream. Without one the request ends.
