@@ -26,13 +26,15 @@ What remains lies closer than that, or has lost its echoes, and is an error rate
 
 **A boat that one radar still holds (mended).** Found by a scene in which three radars of four lose each of twelve boats beside a yacht: 11 or 12 had no track for up to 43 s.
 The cause had been read as the rule on second tracks. It was association: the three radars now saw one vessel, outvoted the fourth, and the groups merged. Under way, the lone echo also moved over as its site's second.
-Two firm vessels now stay two while some site has a track in each (`holdsApart`), and a firm one that is taken for a second track is still shown. A swinging loop holds nothing apart: with it, ring 3152 missed 2.8%.
+Two vessels that three feeds had seen apart now stay two while some site has a track in each (`holdsApart`). That is the last of the forms below, and it does not reach a crowd under way, or a coast whose hulls are proven.
+
+The first form held any two vessels that had been firm, and also showed a firm one that was taken for a second track.
 
 | tried, on the scoreboard's row 3 | the new test's 8 scenes | missed on the faulty coasts | doubled there |
 | --- | --- | --- | --- |
 | only showing a firm second track | script still fails | not run | not run |
 | only the vote | 3 fail | not run | not run |
-| **the vote, its prior, and the move** | pass | 29% fewer | 6% more |
+| the first form: the vote, its prior, and the move | pass | 29% fewer | 6% more |
 | the same, only for vessels that two or three feeds had seen | not run | within 3% | 4% more |
 | the same, only while the site's two tracks lie 3 sigmas apart, and not in a crowd | 3 fail | within 8% | within 10% |
 
@@ -42,10 +44,20 @@ Two firm vessels now stay two while some site has a track in each (`holdsApart`)
 | `small+real`, 8 | 0.62; 0.57 | 0.007; 0.009 | 0.86; 0.79 | 1.06; 1.15 | 3.5; 3.2 |
 | `fleet`, 3 | 1.48; 1.45 | 0.063; 0.050 | 0.026; 0.021 | 1.63; 1.86 | 36; 34 |
 
-Those two tables were measured before swinging loops were excepted. **Vessels still vanish from finals about as often as before,** by the other ways above, so the bug stays open.
-Every variant also moved some of the scoreboard's smallest counts of safety past their 5%: see [the scoreboard](../scoreboard.md).
+So the first form misses 2 to 9% fewer vessels on fresh seeds, and is [kept as a patch](../attempts/K-12-firm-vessels.patch). But it put 11 of the scoreboard's figures of safety past their limits, most of them counts of a few seconds, and failed seven tests:
 
-**A test changed.** No pair of 1,500 close passes exchanges its ids any more, so `TestABoatThatLeavesAClosePassWithAnotherIDIsFlaggedAndNamesItsOwn` had nothing to judge. It keeps its seeds, and has two more on which no radar tells the boats apart. Drawing those found [T-2201](T-2201-an-id-changes-boats-unflagged.md).
+| form | what failed |
+| --- | --- |
+| the first | a swinging loop's ring missed 2.8%; two tests of fleets; changes of id on `bay`; unflagged misses among hulls; a note went to another track; 8 needless alerts on `bay+real`, for 4 |
+| not in a loop or a crowd; attested by two feeds; no second tracks shown | unflagged misses among hulls |
+| and only while one of the two has a voice or two | 6 or 7 needless alerts on `bay+real`: honest ships raised `spoof` |
+| and only if both tracks are sure, or neither vessel has an MMSI | the same |
+| only where no hull is suspected, or for craft under 60 m | four of the new test's scenes |
+| **attested by three feeds, one of the two nearly lost, and hulls not proven** | nothing |
+
+**Vessels still vanish from finals about as often as before,** among hulls and by the other ways above, so the bug stays open.
+
+**A test changed.** Under the first form no pair of 1,500 close passes exchanged its ids, so `TestABoatThatLeavesAClosePassWithAnotherIDIsFlaggedAndNamesItsOwn` had nothing to judge. It keeps its seeds, and has two more on which no radar tells the boats apart. Drawing those found [T-2201](T-2201-an-id-changes-boats-unflagged.md).
 
 **Tests.** `TestABoatThatWasShownStaysWhileOneRadarHoldsIt`. Row 3 of [the scoreboard](../scoreboard.md) holds the rate.
 

@@ -106,10 +106,12 @@ func Poll(s *scene.Scene, a, b *scene.Group, splitting float64) float64 {
 	return odds
 }
 
-// holdsApart reports whether a source's site has a track in each of two groups that have been shown as vessels. Those stay two,
-// whoever else has lost one of them, until its two tracks run together.
+// holdsApart reports whether a source's site has a track in each of two attested vessels. Those stay two, whoever else has lost
+// one of them, until its two tracks run together. In a crowd under way, or in a swinging loop, its tracks may have left their boats.
 func holdsApart(s *scene.Scene, source *scene.Source, own, other *scene.Group) bool {
-	return own.Firm && other.Firm && !s.Sites[source.Site].Swings && seesBoth(s, source, other)
+	const outvoted = 2 // the voices of a vessel that most sites have lost
+	return own.Attested && other.Attested && min(own.Voices, other.Voices) <= outvoted &&
+		!source.InCrowd && !s.Sites[source.Site].Swings && seesBoth(s, source, other)
 }
 
 // clarity returns how far, from 0 to 1, a source's site has just one track for each boat around it.

@@ -87,14 +87,14 @@ func mustWait(v *state.Vessel, e *Evidence, notClutter float64) bool {
 
 // countGrace lets a track that has been sure outlast a few missed echoes, for no longer than it would coast.
 func countGrace(v *state.Vessel, nowMs int64) {
-	const mostS = scan.CoastMs / scan.SecondMs
+	const mostS, threeFeeds, nextToNoSilence = scan.CoastMs / scan.SecondMs, 2.5, 0.3
 	if v.Existence >= local.SureFrom {
 		v.GraceS = min(v.GraceS+1, mostS)
 	} else {
 		v.GraceS = max(v.GraceS-1, 0)
 	}
 	if v.GraceS == mostS && v.Shown && v.WholeID == 0 {
-		v.FirmMs = nowMs
+		v.FirmMs, v.Attested = nowMs, v.Attested || v.Feeds >= threeFeeds && v.Silence <= nextToNoSilence
 	}
 }
 

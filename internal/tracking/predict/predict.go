@@ -151,7 +151,8 @@ func layOut(s *scene.Scene, sites local.Sites, vessels []*state.Vessel, now *sta
 	s.Groups = s.Groups[:len(vessels)]
 	parallel.Each(len(vessels), state.Grain, func(v int) {
 		s.Groups[v] = scene.Group{
-			Members: slices.Clip(members[next[v]:next[v+1]]), Spread: now.EchoOf(vessels[v]), Known: vessels[v].MMSI, Parent: scene.None, Firm: vessels[v].FirmMs != 0,
+			Members: slices.Clip(members[next[v]:next[v+1]]), Spread: now.EchoOf(vessels[v]), Known: vessels[v].MMSI, Parent: scene.None,
+			Attested: vessels[v].Attested && now.Hulls.Proven < 0.5,
 			Unjoined: true, Passive: now.Excerpt.IsPassive(v),
 		}
 	})

@@ -10,8 +10,8 @@ import (
 )
 
 // A double, a dragged track, a reflection and a second vessel can give the same reports. So no guess may hide what a site is sure of
-// and still gets echoes of, if no track is shown at its place, or it has been a firm vessel. It is shown as ambiguous, with an ellipse
-// that reaches the vessel which it may only be a wrong idea of. This comes after the stages that must not build on it.
+// and still gets echoes of, if no track is shown at its place. It is shown as ambiguous, with an ellipse that reaches the vessel
+// which it may only be a wrong idea of. This comes after the stages that must not build on it.
 
 // showUncovered shows those groups, and appends them to the parts. They have no whole, since a part raises no alert.
 func showUncovered(parts []ListedPart, vessels []state.Vessel, s *scene.Scene, now *state.Moment) []ListedPart {
@@ -22,13 +22,12 @@ func showUncovered(parts []ListedPart, vessels []state.Vessel, s *scene.Scene, n
 			continue
 		}
 		e := judge.EvidenceOf(v, group, s, now)
-		past := pastOf(g, vessels, s)
+		wasShown := pastOf(g, vessels, s).EverShown
 		lasting := v.Host != scene.None && (now.TimeMs-v.FoundedMs >= state.YoungMs || v.SteersFrom(v.Host) || state.IsLeftByEcho(&s.Groups[v.Host], s))
-		if !past.EverShown && !lasting || e.Claimed < local.SureFrom || !e.IsFollowed(group.Standing) {
+		if !wasShown && !lasting || e.Claimed < local.SureFrom || !e.IsFollowed(group.Standing) {
 			continue
 		}
-		wasFirm := past.FirmMs != 0 && v.Host == scene.None
-		if near := nearestShown(g, vessels, s); near == scene.None || wasFirm || v.IsApart(&vessels[near], group.From(&s.Groups[near].Point, group.Scale)) {
+		if near := nearestShown(g, vessels, s); near == scene.None || v.IsApart(&vessels[near], group.From(&s.Groups[near].Point, group.Scale)) {
 			parts = append(parts, ListedPart{g, scene.None, v.Host})
 		}
 	}

@@ -118,7 +118,7 @@ func (v *Vessel) Code(c *codec.Codec) {
 	codec.Integers(c, &v.Status.Value)
 	codec.Integers(c, &v.StatusFrom)
 	c.Particulars(&v.Particulars)
-	c.Flags(&v.Provisional, &v.Heading.Given, &v.Status.Given, &v.Dark, &v.Conflict, &v.Shown, &v.EverShown, &v.Ambiguous)
+	c.Flags(&v.Provisional, &v.Heading.Given, &v.Status.Given, &v.Dark, &v.Conflict, &v.Shown, &v.EverShown, &v.Attested, &v.Ambiguous)
 	c.Floats(&v.Heading.Value, &v.Existence, &v.LeftOver, &v.MostFeeds, &v.Feeds, &v.Silence, &v.MostSilence, &v.Confusion.EE, &v.Confusion.EN, &v.Confusion.NN)
 	c.Floats(&v.Hull.LengthM, &v.Hull.BeamM, &v.Hull.East, &v.Hull.North, &v.Hull.Doubt, &v.ExcessM2, &v.OpenedM2, &v.AsPiece.OwnOdds, &v.AsEnd.OwnOdds)
 	c.Floats(&v.Scatter.EE, &v.Scatter.EN, &v.Scatter.NN, &v.PartOf.EE, &v.PartOf.EN, &v.PartOf.NN, &v.EndOf.EE, &v.EndOf.EN, &v.EndOf.NN)

@@ -13,6 +13,7 @@ type Verdict struct {
 	GraceS           int32   // the seconds for which it has been sure, less those for which it has not since. It is kept for so long
 	FirmMs           int64   // the last step in which it was a vessel of its own, with all the grace that there is
 	Shown, EverShown bool
+	Attested         bool       // it has been firm while several unrelated feeds saw it, and none missed it
 	WholeID          trackid.ID // of the vessel that it is listed as a part of, or 0
 	MostFeeds        float64    // that have reported it at once, fading slowly
 	Silence          float64    // the number of unrelated feeds that would be expected to see it, and do not
