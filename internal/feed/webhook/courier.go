@@ -18,6 +18,8 @@ const (
 	callsAtOnce, othersAtOnce = 64, 4
 	// After a pager has asked for a pause, it gets one post of each kind at a time for this long, and none while a call waits.
 	pacedFor = time.Minute
+	// A post that takes longer may have stood in the pager's queue.
+	promptWithin = time.Second
 )
 
 // pace is what the pager has asked of all the lanes.
@@ -25,6 +27,20 @@ type pace struct {
 	mu                 sync.Mutex
 	resumeAt, pacedEnd time.Time
 	callWaits          atomic.Bool
+	// A pager goes on working at a post that has timed out, so retries could lengthen its queue for ever.
+	// For pacedFor after one, each lane may have only window posts under way: one, and one more for each prompt answer.
+	window    int64
+	windowEnd time.Time
+}
+
+func (p *pace) noteOutcome(took time.Duration, delivered bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if prompt := took < promptWithin; prompt && delivered {
+		p.window++
+	} else if !prompt && !delivered {
+		p.window, p.windowEnd = 1, time.Now().Add(pacedFor)
+	}
 }
 
 func (p *pace) pause(length time.Duration) {
@@ -41,21 +57,25 @@ func (p *pace) pause(length time.Duration) {
 func (p *pace) room(e *event) int64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch now := time.Now(); {
+	now, most := time.Now(), int64(callsAtOnce)
+	if now.Before(p.windowEnd) {
+		most = min(most, p.window)
+	}
+	switch {
 	case e.isCall() && e.dueAt.IsZero():
 		return 2 * callsAtOnce
 	case now.Before(p.resumeAt):
 		return 0
 	case e.isCall():
-		return callsAtOnce
+		return most
 	case now.Before(p.pacedEnd) && p.callWaits.Load():
 		return 0
 	case now.Before(p.pacedEnd):
 		return 1
 	case e.Alert.Kind == api.AlertDistress:
-		return callsAtOnce
+		return most
 	}
-	return othersAtOnce
+	return min(most, othersAtOnce)
 }
 
 // courier posts one lane's events: several alerts' at once, and each alert's in order.
@@ -109,6 +129,7 @@ func (c *courier) begin(ctx context.Context, e event) {
 	c.posting.Go(func() {
 		began := time.Now()
 		err := c.post(ctx, e)
+		c.pace.noteOutcome(time.Since(began), err == nil)
 		refusal, refused := errors.AsType[*refusal](err)
 		paused := refused && refusal.pause > 0
 		if paused {

@@ -18,6 +18,7 @@ import (
 	"coastpic/api"
 	"coastpic/client"
 	"coastpic/internal/coast"
+	"coastpic/internal/sleep"
 )
 
 // posted is what a pager has read of one post.
@@ -29,7 +30,8 @@ type posted struct {
 
 // pager answers each post as it is told to, and keeps those that it takes.
 type pager struct {
-	answer func(posted) (status int, retryAfter string)
+	answer  func(posted) (status int, retryAfter string)
+	busyFor func() time.Duration // before it answers
 
 	mu      sync.Mutex
 	came    []posted
@@ -43,6 +45,9 @@ func (p *pager) RoundTrip(r *http.Request) (*http.Response, error) {
 	p.mu.Lock()
 	p.came = append(p.came, one)
 	p.mu.Unlock()
+	if p.busyFor != nil && !sleep.For(r.Context(), p.busyFor()) {
+		return nil, r.Context().Err()
+	}
 	status, retryAfter := http.StatusOK, ""
 	if p.answer != nil {
 		status, retryAfter = p.answer(one)
@@ -257,4 +262,35 @@ func TestAPagerHearsEverySectorThatAnyNodeReaches(t *testing.T) {
 			t.Errorf("with the east gone, there have been %d posts, and %d sectors are unlisted", len(came), hook.Unlisted())
 		}
 	})
+}
+
+// E-2300. It works through its queue, whether or not the sender still waits.
+func TestAPagerThatServesOnePostAtATimeIsNotBuried(t *testing.T) {
+	for name, kinds := range map[string][]api.AlertKind{
+		"calls":       {api.AlertDistress},
+		"other kinds": {api.AlertListed, api.AlertCollision, api.AlertLost, api.AlertZone},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var mu sync.Mutex
+				var freeAt time.Time
+				w, p := &world{}, &pager{busyFor: func() time.Duration {
+					mu.Lock()
+					defer mu.Unlock()
+					freeAt = time.Now().Add(max(0, time.Until(freeAt)) + 600*time.Millisecond)
+					return time.Until(freeAt)
+				}}
+				hook := p.follow(t, w, Config{})
+				for k := range 40 {
+					w.add(api.Alert{ID: fmt.Sprint(k), Kind: kinds[k%len(kinds)], Rank: api.Emergency})
+				}
+				time.Sleep(time.Minute)
+				w.add(call("later"))
+				time.Sleep(2 * time.Second)
+				if came, _, _ := p.read(); !p.hasTaken("later") || hook.Undelivered() > 0 || len(came) > 2*41 {
+					t.Errorf("after %d posts, %d alerts are undelivered", len(came), hook.Undelivered())
+				}
+			})
+		})
+	}
 }
