@@ -1,6 +1,7 @@
 package sector
 
 import (
+	"fmt"
 	"slices"
 
 	"coastpic/api"
@@ -10,11 +11,13 @@ import (
 
 // A report that asks for help is a call, whatever its verdict. One that is refused changes no picture, but the watch hears it.
 
-// CallsOfUnsound returns a call for each report that asks for help, and that Screen refuses. They are logged with the scan's own.
-func CallsOfUnsound(bounds coast.Bounds, scan *api.Scan) (calls []api.Call) {
+// CallsOfUnsound returns a call for each report that asks for help, and that Screen refuses. They are logged with the scan's own,
+// as far as there is room, so those near the coast come first.
+func CallsOfUnsound(bounds coast.Bounds, scan *api.Scan) []api.Call {
 	// A provider's feed may have the whole world, in which hundreds of ships say "aground" at any time.
 	const earshotM = 100_000
-	for i := 0; i < len(scan.Tracks) && len(calls)+len(scan.Calls) < api.MaxCalls; i++ {
+	var calls, far []api.Call
+	for i := range scan.Tracks {
 		r := &scan.Tracks[i]
 		if !alerts.IsCall(r) || defect(bounds, r) == "" && defectOfFix(r, scan.TimeMs) == "" {
 			continue
@@ -23,12 +26,16 @@ func CallsOfUnsound(bounds coast.Bounds, scan *api.Scan) (calls []api.Call) {
 		switch near := bounds.Widened(earshotM).Contains(r.Lat, r.Lon); {
 		case !call.Located(), r.Malformed != "" && !near:
 			call.Lat, call.Lon, call.PositionAgeMs = api.Optional[float64]{}, api.Optional[float64]{}, 0
-		case call.Kind == api.AgroundCall && !near:
+		case call.Kind == api.AgroundCall && (!near || !bounds.Contains(r.Lat, r.Lon) && alerts.ReportedCall(scan, r).UnderWay):
+			continue // under way, her status is set wrong: a call cannot say so, and would be an emergency
+		case !near:
+			far = append(far, call)
 			continue
 		}
 		calls = append(calls, call)
 	}
-	return calls
+	calls = append(calls, far...)
+	return calls[:min(len(calls), max(0, api.MaxCalls-len(scan.Calls)))]
 }
 
 // refusedAgainMs is how often a caller's refused reports are read. A backlog has one for every few seconds.
@@ -62,7 +69,7 @@ func (s *Sector) takeRefusedCalls(scan *api.Scan, judgements []Judgement) {
 		calls = append(calls, call)
 	}
 	s.keepNewCalls(calls, func(call alerts.Call) uint64 {
-		return identityOf(alerts.Call{Caller: call.Voice(), Kind: call.Kind, Text: call.Label, TimeMs: call.TimeMs / refusedAgainMs})
+		return identityOf(alerts.Call{Caller: call.Voice(), Kind: call.Kind, Text: fmt.Sprint(call.Label, call.UnderWay), TimeMs: call.TimeMs / refusedAgainMs})
 	})
 }
 

@@ -79,13 +79,17 @@ func CallOfFix(r *api.Report, timeMs int64) api.Call {
 }
 
 // RefusedCall is that of a report that IsCall, and that no picture has. A caller without an MMSI is known by its label, as in its other reports.
+// So is a beacon without a status, which may be under test: see IsBareBeacon.
 func RefusedCall(scan *api.Scan, r *api.Report) Call {
 	call := HeardCall(scan, new(CallOfFix(r, scan.TimeMs)), r.Lat, r.Lon)
-	if r.MMSI == 0 {
+	if call.UnderWay = plane.IsUnderWay(&r.State); r.MMSI == 0 || !r.Status.Given {
 		call.Label = strings.Clone(r.Label)
 	}
 	return call
 }
+
+// IsBareBeacon reports whether a call is of a report, accepted or not, that has a beacon's MMSI and no status.
+func (c Call) IsBareBeacon() bool { return c.Label != "" && isBeacon(c.MMSI) && !c.Status.Given }
 
 // HeardCall is one of the calls of a scan from a site at some place. A kind that is not known is taken for text.
 func HeardCall(scan *api.Scan, c *api.Call, siteLat, siteLon float64) Call {

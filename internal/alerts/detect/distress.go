@@ -184,7 +184,7 @@ func (d *distress) heedTrack(i int) {
 
 func (d *distress) heedReport(call calls.Call) {
 	i := d.trackOf(call)
-	if i != noTrack && call.Kind == "" && !call.Status.Given && plane.HasStatus(&d.Tracks[i], plane.StatusBeaconTest) {
+	if i != noTrack && call.IsBareBeacon() && plane.HasStatus(&d.Tracks[i], plane.StatusBeaconTest) {
 		return // a radar passes on the MMSI of a beacon under test, and not its status
 	}
 	if i != noTrack && !d.bearsOut(call, d.position(i)) {

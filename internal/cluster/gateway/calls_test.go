@@ -79,3 +79,33 @@ func TestTheRationOfCallsCostsNoReportAndIsNotSpentOnFailures(t *testing.T) {
 		}
 	})
 }
+
+// E-2304. A provider's feed has countless beacons from the far side of the world.
+func TestUnsoundBeaconsCostNoOtherCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const mayday, nearBeacon = 235990003, 970990001
+		logged := map[uint32]int{}
+		logs := &memoryLogs{before: func(part *api.Scan) error {
+			for _, call := range part.Calls {
+				logged[call.MMSI]++
+			}
+			return nil
+		}}
+		g, scans := New(logs, sound.Coast.Bounds, Limits{}, prometheus.NewRegistry()), 4*burstSeconds
+		for k := range scans {
+			scan := scanOf("west", append(slices.Repeat([]float64{100}, api.MaxCalls), -0.5)...)
+			for i := range scan.Tracks {
+				scan.Tracks[i].MMSI = 972000000 + uint32(i)
+			}
+			scan.Tracks[api.MaxCalls].MMSI, scan.Tracks[api.MaxCalls].Existence = nearBeacon, 2
+			scan.Calls = []api.Call{{Kind: api.DSCCall, MMSI: mayday}}
+			if status, _ := send(t, g, "west", scan.AppendJSON(nil)); status != http.StatusOK {
+				t.Fatalf("scan %d gets %d", k, status)
+			}
+			time.Sleep(300 * time.Millisecond)
+		}
+		if logged[mayday] != scans || logged[nearBeacon] != scans || logged[972000900] == scans {
+			t.Errorf("%d scans logged the MAYDAY %d times, the near beacon %d, and a far one %d", scans, logged[mayday], logged[nearBeacon], logged[972000900])
+		}
+	})
+}

@@ -79,18 +79,27 @@ func (g *Gateway) judge(ctx context.Context, home int, scan *api.Scan) ([]sector
 
 // deliverCalls logs a scan's calls for help. They have no verdicts, so after an error the whole scan must be sent again.
 func (g *Gateway) deliverCalls(from *lane, home int, scan *api.Scan, ack *api.Acknowledgement) error {
-	calls := sector.CallsOf(scan, sector.CallsOfUnsound(g.bounds, scan)...)
+	if len(scan.Calls) > 0 && !from.calls.AllowN(time.Now(), len(scan.Calls)) {
+		return errManyCalls
+	}
+	// Reports come again each second, so those beyond their own ration need not hold up the scan.
+	unsound := sector.CallsOfUnsound(g.bounds, scan)
+	for i := range unsound {
+		if !from.unsound.Allow() {
+			unsound = unsound[:i]
+			break
+		}
+	}
+	calls := sector.CallsOf(scan, unsound...)
 	if calls == nil {
 		return nil
-	}
-	if !from.calls.AllowN(time.Now(), len(calls.Calls)) {
-		return errManyCalls
 	}
 	logging, stopLogging := context.WithTimeout(g.logs.Reach(), answerWithin)
 	defer stopLogging()
 	judgements, err := g.logs.Judge(logging, home, calls)
 	if err != nil {
-		from.calls.AllowN(time.Now(), -len(calls.Calls)) // or an outage would use up the ration
+		from.calls.AllowN(time.Now(), -len(scan.Calls)) // or an outage would use up the rations
+		from.unsound.AllowN(time.Now(), -len(unsound))
 		return fmt.Errorf("the scan's calls may not be saved: send it again, to another node if you can: %w", err)
 	}
 	for _, judgement := range judgements {

@@ -64,6 +64,7 @@ type lane struct {
 	memory    *allowance
 	budget    *rate.Limiter
 	calls     *rate.Limiter
+	unsound   *rate.Limiter // the calls that are made of its unsound reports
 	bearings  *rate.Limiter
 	refusals  *rate.Limiter // that are answered at once
 	stormPart *rate.Limiter // of its refusals, those that count towards a storm
@@ -81,6 +82,7 @@ func newLane(limits Limits) *lane {
 		stormPart: rate.NewLimiter(rate.Limit(limits.ScansAtOnce), limits.ScansAtOnce*stormPartSeconds),
 		budget:    rate.NewLimiter(rate.Limit(limits.ReportsPerSecond), limits.ReportsPerSecond*burstSeconds),
 		calls:     rate.NewLimiter(callsPerSecond, callsPerSecond*burstSeconds),
+		unsound:   rate.NewLimiter(callsPerSecond, callsPerSecond*burstSeconds),
 		bearings:  rate.NewLimiter(bearingsPerSecond, bearingsPerSecond*burstSeconds),
 		refusals:  rate.NewLimiter(promptRefusals, 2*promptRefusals),
 	}
