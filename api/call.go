@@ -28,6 +28,9 @@ const (
 	SafetyText = "safety" // a safety text with none of the usual words for distress
 )
 
+// PassedOn is the text of a call that a neighbouring coast's picture shows. Such a call flags no track, since the flag would go back as a new call.
+const PassedOn = "passed on by a neighbouring coast"
+
 // MaxCalls is the most calls that one scan may have.
 const MaxCalls = 1000
 

@@ -56,7 +56,7 @@ func (c callers) with(calls []alerts.Call, fromMs, finalMs int64) callers {
 	}
 	for _, call := range calls {
 		stands, known := next[call.MMSI]
-		if call.MMSI == 0 || !call.IsMessage() || call.Kind == api.CancelCall || call.Kind == api.SafetyText || call.Quarantined {
+		if call.MMSI == 0 || !call.IsMessage() || call.Kind == api.CancelCall || call.Kind == api.SafetyText || call.Quarantined || call.Text == api.PassedOn {
 			continue
 		}
 		if !known {

@@ -11,6 +11,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/coast"
 	"coastpic/internal/formats/ivef"
+	"coastpic/internal/known"
 	"coastpic/internal/offline"
 	"coastpic/internal/sector"
 )
@@ -23,6 +24,7 @@ type watchkeeper struct {
 	*ivefCoast
 	own    *agent
 	raised []api.Alert
+	ended  int
 }
 
 func newWatchkeeper(format Format) *watchkeeper {
@@ -33,6 +35,8 @@ func newWatchkeeper(format Format) *watchkeeper {
 	w.run = offline.New(layout, offline.Options{Workers: 1, OnPicture: w.show, OnAlert: func(a api.Alert, _ *sector.Cut) error {
 		if a.Kind == api.AlertDistress && a.EndedMs == 0 {
 			w.raised = append(w.raised, a)
+		} else if a.Kind == api.AlertDistress {
+			w.ended++
 		}
 		return nil
 	}})
@@ -277,5 +281,130 @@ func TestARecordingWithNoTimesIsRefusedBeforeItsCallsAreSent(t *testing.T) {
 	p.scan = func(timeMs int64, _ bool) { t.Errorf("it sends %+v", p.distress.take(timeMs)) }
 	if p.run(t.Context(), io.NopCloser(bytes.NewReader(recording))) == nil {
 		t.Error("it ends well")
+	}
+}
+
+// E-2302. A radar passes on the MMSI of a beacon under test, and not its status.
+func TestALateReportWithNoStatusRaisesNoBeaconThatIsShownUnderTest(t *testing.T) {
+	w := newWatchkeeper(readAIS())
+	for second := range int64(30) {
+		nowMs, beacon := placesBeganMs+1000*second, api.Report{Label: "1", State: placeAt(0, 0, 0, 0), Existence: 0.99, MMSI: 970_010_001}
+		if second > 20 {
+			w.feed(t, api.Arrival{ReceivedMs: nowMs, Scan: api.Scan{Site: "neighbour", TimeMs: nowMs - 15_000, Tracks: []api.Report{beacon}}})
+		}
+		beacon.Status = api.Some[uint8](15)
+		w.feed(t, api.Arrival{ReceivedMs: nowMs + 20, Scan: api.Scan{Site: "own", TimeMs: nowMs, Tracks: []api.Report{beacon}}})
+	}
+	wantCalls(t, "the coast", w, false)
+}
+
+// E-2303.
+func TestARefusedAgroundIsNoEmergencyWhileItsShipIsUnderWay(t *testing.T) {
+	for name, tc := range map[string]struct {
+		northM float64
+		linkMs int64
+		stops  bool
+		want   []api.Rank
+	}{
+		"late":                  {linkMs: 200_000, want: []api.Rank{api.Caution}},
+		"late, and stops":       {linkMs: 200_000, stops: true, want: []api.Rank{api.Caution, api.Emergency}},
+		"beyond the bounds":     {northM: 90_000},
+		"beyond them, it stops": {northM: 90_000, stops: true, want: []api.Rank{api.Emergency}},
+	} {
+		said := 0
+		ours, _, _ := play(t, readAIS(), tc.linkMs, func(*agent, int64) []api.Report {
+			ship := api.Report{Label: "1", State: placeAt(0, tc.northM, 6, 0), Existence: 0.99, MMSI: 235_000_001, Status: api.Some[uint8](6)}
+			if said++; said > 4 {
+				return nil
+			} else if tc.stops && said == 4 {
+				ship.Ve = 0
+			}
+			return []api.Report{ship}
+		})
+		if !slices.EqualFunc(ours.raised, tc.want, func(a api.Alert, rank api.Rank) bool { return a.Rank == rank }) {
+			t.Errorf("%s: it raised %+v", name, ours.raised)
+		}
+	}
+}
+
+// E-2305.
+func TestARowThatAsksForHelpNeedsNoPosition(t *testing.T) {
+	for row, calls := range map[string]bool{
+		"235000001,,,0,0,6,": true, "235000001,91,181,0,0,6,": true, "235000001,north,-1,0,0,14,": true, "972000001,,,,,,": true,
+		"235000001,,,0,0,1,": false, "235000001,91,181,0,0,0,": false, "970000001,91,181,0,0,15,": false,
+	} {
+		ours, _, shown := play(t, readAIS(), 0, func(a *agent, nowMs int64) []api.Report {
+			for _, line := range rowsOf(nowMs, "0 "+row) {
+				a.hearLive([]byte(line), nowMs, true)
+			}
+			return nil
+		})
+		if wantCalls(t, row, ours, calls); shown || len(ours.raised) > 0 && !ours.raised[0].Located.No {
+			t.Errorf("%s is given a place", row)
+		}
+	}
+}
+
+// E-2301 and E-2306. Our radio alone hears a MAYDAY, once. It must cross, come back as no new call, and end.
+func TestAMaydayCrossesOnceWhoeverHoldsItsShip(t *testing.T) {
+	t.Parallel()
+	const mmsi, calledS, endS = 235_000_001, 30, 1500
+	always, never := func(int64) bool { return true }, func(int64) bool { return false }
+	seldom := func(second int64) bool { return second%180 < 3 }
+	for name, tc := range map[string]struct {
+		ours, theirs func(second int64) bool
+		ageMs        int64
+	}{
+		"both":               {ours: always, theirs: always},
+		"only we":            {ours: always, theirs: never},
+		"only they":          {ours: never, theirs: always},
+		"both, seldom":       {ours: seldom, theirs: seldom},
+		"both, by satellite": {ours: seldom, theirs: seldom, ageMs: 1_200_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ours, theirs := newWatchkeeper(readAIS()), newWatchkeeper(readAIS())
+			for second := range int64(endS) {
+				nowMs := placesBeganMs + 86_400_000 + 1000*second
+				for w, hears := range map[*watchkeeper]bool{ours: tc.ours(second), theirs: tc.theirs(second)} {
+					scan := api.Scan{Site: "own", TimeMs: nowMs}
+					if hears {
+						scan.Tracks = []api.Report{{Label: "1", State: placeAt(0, 0, 0, 0), Existence: 0.99, MMSI: mmsi, Status: api.Some[uint8](1)}}
+						if tc.ageMs > 0 {
+							scan.Tracks[0].FixMs = nowMs - tc.ageMs
+						}
+					}
+					if w == ours && second == calledS {
+						scan.Calls = []api.Call{{Kind: api.DSCCall, MMSI: mmsi, Lat: api.Some(50.5), Lon: api.Some(-1.0)}}
+					}
+					w.feed(t, api.Arrival{ReceivedMs: nowMs + 20, Scan: scan})
+				}
+				ours.read(t, theirs, nowMs)
+				if theirs.read(t, ours, nowMs); second == calledS+10 {
+					wantCalls(t, "within 10 s the neighbour", theirs, true)
+				}
+			}
+			for who, w := range map[string]*watchkeeper{"the coast": ours, "its neighbour": theirs} {
+				wantCalls(t, who, w, true)
+				if last := w.shown[placesBeganMs+86_400_000+1000*(endS-3)]; w.ended != len(w.raised) || slices.ContainsFunc(last, func(t api.Track) bool { return t.Flags&api.Distress != 0 }) {
+					t.Errorf("in the end %s has ended %d alerts, and shows %+v", who, w.ended, last)
+				}
+			}
+		})
+	}
+}
+
+func TestALossOfCommandDuringAnOutageIsRaised(t *testing.T) {
+	known.Bug(t, "E-2307")
+	said := 0
+	ours, _, _ := play(t, readAIS(), 200_000, func(*agent, int64) []api.Report {
+		ship := api.Report{Label: "1", State: placeAt(0, 0, 0, 0), Existence: 0.99, MMSI: 235_000_001, Status: api.Some[uint8](0)}
+		if said++; said > 20 {
+			ship.Status.Value = 2
+		}
+		return []api.Report{ship}
+	})
+	if len(ours.raised) != 1 || ours.raised[0].Rank != api.Warning {
+		t.Errorf("it raised %+v", ours.raised)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"coastpic/api"
 	"coastpic/internal/formats/accuracy"
 	"coastpic/internal/formats/fix"
 	"coastpic/internal/formats/nmea"
@@ -98,11 +99,18 @@ func (r *Reader) readTable(line []byte, noSentence error) ([]fix.Fix, error) {
 		r.Omit(fix.Unreal)
 		return nil, nil
 	}
-	fixes := r.hear(row.number, row, row.timeMs)
+	var fixes []fix.Fix
+	if err == nil {
+		fixes = r.hear(row.number, row, row.timeMs)
+	}
+	if len(fixes) == 0 && row.asksForHelp() && (err != nil || !row.at.known()) {
+		nowhere := api.State{Lat: 91, Lon: 181}
+		fixes = []fix.Fix{{Report: api.Report{State: nowhere, MMSI: row.number, Status: row.at.status}, TimeMs: row.timeMs, OnlyCalls: true}}
+	}
 	for i := range fixes {
 		fixes[i].SentMs = row.timeMs
 	}
-	return fixes, nil
+	return fixes, err
 }
 
 // ForgetTimes keeps the vessels' particulars, but gives no position again that came before now.

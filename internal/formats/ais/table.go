@@ -51,7 +51,10 @@ func (r *row) describe(known *api.Particulars) {
 	known.ShipType, known.DraughtM = cmp.Or(own.ShipType, known.ShipType), cmp.Or(own.DraughtM, known.DraughtM)
 }
 
-// read returns nil for a row that is blank or wrong.
+// asksForHelp is false for a row that only describes a beacon.
+func (r *row) asksForHelp() bool { return r.placed && api.AsksForHelp(r.number, r.at.status) }
+
+// read returns nil for a row that is blank or wrong. One that asks for help is returned even so, if only its position is wrong.
 func (t *table) read(line string) (*row, error) {
 	const baseStationsMessage = "4"
 	values, err := t.split(line)
@@ -69,6 +72,7 @@ func (t *table) read(line string) (*row, error) {
 		speed: c.below("sog", 102.3) * nmea.MetresPerSecondPerKnot, course: c.course(), heading: c.below("heading", 360),
 		classB: c.text("transceiver") == "B", beacon: isBeacon(r.number), aid: isAid(r.number), thinned: true,
 	}
+	identified := c.err == nil
 	// A row with no position is of use only for its particulars. Any other, or one that calls for help, must not go unsaid.
 	if r.placed = c.text("lat")+c.text("lon") != "" || r.particulars == (api.Particulars{}) || CallsForHelp(r.at.status); r.placed {
 		r.at.lat, r.at.lon = c.degrees("lat", "ns", 90), c.degrees("lon", "ew", 180)
@@ -76,10 +80,10 @@ func (t *table) read(line string) (*row, error) {
 	if strings.ContainsAny(c.text("sog"), ".,") && !math.IsNaN(r.at.speed) { // tenths are whole
 		t.unit = inKnots
 	}
-	if r.at.unit, r.unreadable = t.unit, c.unreadable; c.err != nil {
+	if r.at.unit, r.unreadable = t.unit, c.unreadable; c.err != nil && (!identified || !r.asksForHelp()) {
 		return nil, c.err
 	}
-	return r, nil
+	return r, c.err
 }
 
 // cells reads a row's values, and keeps the first thing that was wrong with one that is needed.

@@ -47,8 +47,10 @@ type Fix struct {
 	Coasting bool
 	// Begins and Ends say that the sensor has given the label to a new target, or has given it up.
 	Begins, Ends bool
-	// OnlyCalls says that it asks for help, and is too old, or too much of a guess, to be reported.
+	// OnlyCalls says that it asks for help, and has no position to report: none at all, or one that is too old or too much of a guess.
 	OnlyCalls bool
+	// PassedOn says that it is of a picture which ours may feed in turn.
+	PassedOn bool
 }
 
 // AheadMs is how far ahead a tracker may state a track. Further than this, a clock is wrong.
@@ -65,7 +67,12 @@ func (f *Fix) Call(nowMs int64) (call api.Call, found bool) {
 		return call, false
 	}
 	call = f.AsCall(nowMs - f.TimeMs + f.UnseenMs)
-	call.HeardMs = nowMs
+	if call.HeardMs = nowMs; !call.Located() { // it has no other way to say its age
+		call.HeardMs = min(nowMs, f.TimeMs)
+	}
+	if f.PassedOn && f.MMSI != 0 && !api.IsBeacon(f.MMSI) && !call.IsStatus() { // no other call would add a flag
+		call.Text = api.PassedOn
+	}
 	return call, true
 }
 

@@ -19,8 +19,10 @@ type Neighbour struct {
 	sharedMs map[int]int64 // by number: when that site was last among a track's sources
 }
 
-// HoldsAlone reports whether a track is only what the neighbour has sent, and so must not go back.
-func (n *Neighbour) HoldsAlone(t *api.Track) bool {
+// HoldsAlone reports whether a track is only what the neighbour has sent, and so must not go back. A call that we have heard from it is more.
+func (n *Neighbour) HoldsAlone(t *api.Track) bool { return n.isOnlySource(t) && !hasCalled(t) }
+
+func (n *Neighbour) isOnlySource(t *api.Track) bool {
 	return len(t.Sources) > 0 && !slices.ContainsFunc(t.Sources, func(s api.Source) bool { return s.Site != n.Site })
 }
 
@@ -40,6 +42,7 @@ func (n *Neighbour) Mark(updates []Update, nowMs int64) {
 		// A track has no sources while it coasts, and a scoped token may never be told them. That is no reason to mark it later.
 		u.Returned = shared || n.Site != "" && len(u.Sources) == 0
 		heardHere := len(u.Sources) > 0 && u.Flags&api.Dark == 0 && nowMs-sharedMs > ownStatusAfterMs
-		u.OwnCall = u.Returned && (u.hasCalled() || heardHere && api.AsksForHelp(u.MMSI, u.Status))
+		u.OwnCall = u.Returned && (hasCalled(u.Track) || heardHere && api.AsksForHelp(u.MMSI, u.Status))
+		u.OnlyCall = n.isOnlySource(u.Track)
 	}
 }

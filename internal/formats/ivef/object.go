@@ -87,6 +87,8 @@ const (
 	returnedFlag = "returned"
 	// ownCallFlag says that such a track's call for help did not come from its reader.
 	ownCallFlag = "own-call"
+	// onlyCallFlag says that all else about it did.
+	onlyCallFlag = "only-call"
 )
 
 func (o *object) tagged(key string) string {

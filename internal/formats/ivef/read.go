@@ -213,7 +213,8 @@ func (r *Reader) judge(f fix.Fix, o *object) (fixes []fix.Fix) {
 	}
 	// Each coast would otherwise coast on what the other has coasted.
 	unmeasured := f.UnseenMs > longestUnheardMs || f.UnseenMs > longestUnseenMs && f.MMSI == 0 || flagged(returnedFlag) && flagged("coasting")
-	f.OnlyCalls = calls && (unmeasured || flagged("manual")) // an operator's word is no evidence there either
+	f.OnlyCalls = calls && (unmeasured || flagged("manual", onlyCallFlag)) // an operator's word is no evidence there either
+	f.PassedOn = o.tagged(idKey) != ""
 	if !unmeasured && !f.OnlyCalls {
 		now.sentAs = f.Label
 		if !calls && (f.UnseenMs > longestUnseenMs || flagged(returnedFlag, "unconfirmed", "manual", "remote")) {

@@ -30,6 +30,8 @@ type Update struct {
 	Returned bool
 	// OwnCall says that, even so, its call for help is not the reader's.
 	OwnCall bool
+	// OnlyCall says that all else about it is.
+	OnlyCall bool
 }
 
 // AppendUpdate appends one message, on one line.
@@ -79,15 +81,15 @@ func (u Update) trackData() *trackData {
 	if u.Status.Given && u.Status.Value <= undefined && u.Status.Value != inDistress { // AIS gives that number no meaning
 		t.NavStatus = append(t.NavStatus, navStatus{u.Status.Value})
 	}
-	if u.hasCalled() {
+	if hasCalled(u.Track) {
 		t.NavStatus = append(t.NavStatus, navStatus{inDistress})
 	}
 	return t
 }
 
 // hasCalled reports whether a track is in distress by a message or an operator's word, which its broadcast does not show.
-func (u Update) hasCalled() bool {
-	return u.Flags&api.Distress != 0 && !api.AsksForHelp(u.MMSI, u.Status)
+func hasCalled(t *api.Track) bool {
+	return t.Flags&api.Distress != 0 && !api.AsksForHelp(t.MMSI, t.Status)
 }
 
 func (u Update) status() int {
@@ -116,6 +118,9 @@ func (u Update) taggedItems() []taggedItem {
 	}
 	if u.OwnCall {
 		flags = append(flags, ownCallFlag)
+	}
+	if u.OnlyCall {
+		flags = append(flags, onlyCallFlag)
 	}
 	state := fmt.Sprint(append([]float64{u.Lat, u.Lon, u.Ve, u.Vn}, u.Cov[:]...))
 	return []taggedItem{
