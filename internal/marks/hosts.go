@@ -3,6 +3,7 @@ package marks
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"coastpic/api"
 )
@@ -22,6 +23,17 @@ type Place struct {
 func placeOf(t *api.Track, timeMs int64) Place {
 	sigmaMps := math.Sqrt(float64(t.Ve*t.Ve) + float64(t.Vn*t.Vn) + t.Cov[7] + t.Cov[9])
 	return Place{t.Lat, t.Lon, math.Sqrt(t.Cov[0] + t.Cov[4]), sigmaMps, cmp.Or(t.SeenMs, timeMs)}
+}
+
+// HeldBack returns the holders with their earlier places, wherever no sector is known to answer for a host in its new one.
+func (all Holders) HeldBack(earlier Holders, isAnswered func(id string, lat, lon float64) bool) Holders {
+	before, next := earlier.ByAct(), slices.Clone(all)
+	for i, h := range next {
+		if last := before[h.Act].Last; h.Last != last && !isAnswered(h.ID(), h.Last.Lat, h.Last.Lon) {
+			next[i].Last = last
+		}
+	}
+	return next
 }
 
 // leftBy returns a manual track as it is once its host has gone. A sector that has never drawn the host goes by what the operator saw.

@@ -8,6 +8,7 @@ import (
 	"coastpic/api"
 	"coastpic/internal/alerts"
 	"coastpic/internal/coast"
+	"coastpic/internal/known"
 	"coastpic/internal/marks"
 	"coastpic/internal/tracking/geo"
 )
@@ -202,6 +203,52 @@ func TestAManualTracksNoteGoesToAHostBeyondABorder(t *testing.T) {
 		c.runUntil(65)
 		if found, note := c.identify(id); found.ID != c.sightings(b)[0].ID || note != "three aboard" {
 			t.Errorf("%.0f m beyond, its id leads to %+v, whose note is %q", eastM, found, note)
+		}
+	}
+}
+
+// E-2310.
+func TestAManualDistressStandsIfItsHostSinksWhereTheNeighbourNeverHadIt(t *testing.T) {
+	for _, down := range []bool{false, true} {
+		for _, mmsi := range []uint32{0, 235_000_001} {
+			t.Run(fmt.Sprint("down: ", down, ", MMSI ", mmsi), func(t *testing.T) {
+				t.Parallel()
+				c, b := newChannel(true), &boat{eastM: -1000, ve: 10, mmsi: mmsi, label: "casualty", sites: []string{"radar-w", "ais-w"}}
+				c.boats = []*boat{b}
+				c.runUntil(20)
+				id := c.enter(b.eastM, 0, api.ManualTrack{Distress: true})
+				c.runUntil(25)
+				c.mergeManual(id, c.sightings(b)[0])
+				if c.stalls = []stall{{1, 50, 250}}; down {
+					c.outages = c.stalls
+				}
+				c.runUntil(115)
+				b.unseen = true
+				c.runUntil(330)
+				open, shown := c.openCalls(), c.inDistress()
+				if len(open) != 1 || len(shown) != 1 || shown[0].ID != id {
+					t.Fatalf("the calls are %s, and in distress are %s", asJSON(open), asJSON(shown))
+				}
+				sank := parseReport(fmt.Sprintf("x,e=%f,ve=%f", b.eastM, b.ve), 115)
+				if offM := (shown[0].Lon - sank.Lon) * geo.ScaleAt(originLat).EastM; offM*offM > shown[0].Cov[0] {
+					t.Errorf("%.0f m from where it sank is %s", offM, asJSON(shown))
+				}
+			})
+		}
+	}
+}
+
+func TestAManualDistressIsRaisedOnceAtABorder(t *testing.T) {
+	known.Bug(t, "E-2309")
+	for name, b := range map[string]*boat{"its ship crosses": {eastM: -1000, ve: 10, mmsi: 235_000_001}, "it is merged across": {eastM: 3000}} {
+		c := newChannel(true)
+		b.label, b.sites, c.boats = "casualty", channelSites, []*boat{b}
+		c.runUntil(20)
+		id := c.enter(-1000, 0, api.ManualTrack{Distress: true})
+		c.runUntil(25)
+		c.mergeManual(id, c.sightings(b)[0])
+		if c.runUntil(240); len(c.listed(api.AlertDistress)) != 1 {
+			t.Errorf("when %s, the calls are %s", name, asJSON(c.listed(api.AlertDistress)))
 		}
 	}
 }

@@ -408,3 +408,27 @@ func TestALossOfCommandDuringAnOutageIsRaised(t *testing.T) {
 		t.Errorf("it raised %+v", ours.raised)
 	}
 }
+
+func TestACallWithNoTrackReachesTheNeighbour(t *testing.T) {
+	known.Bug(t, "E-2308")
+	_, theirs, _ := play(t, readAIS(), 0, func(a *agent, nowMs int64) []api.Report {
+		a.hearLive([]byte(summed("$CDDSC,12,2350000010,12,05,00,1503000100,8888,,,S,")), nowMs, true)
+		return nil
+	})
+	wantCalls(t, "the neighbour", theirs, true)
+}
+
+func TestAProvidersWrongOrDistantAgroundIsNoEmergency(t *testing.T) {
+	known.Bug(t, "E-2311")
+	for _, row := range []string{"235000001,1.2,103.8,0,0,6,", "235000001,50.5,-1,12,90,6,"} {
+		ours, _, _ := play(t, readAIS(), 0, func(a *agent, nowMs int64) []api.Report {
+			for _, line := range rowsOf(nowMs-1_200_000, "0 "+row) {
+				a.hearLive([]byte(line), nowMs, true)
+			}
+			return nil
+		})
+		if slices.ContainsFunc(ours.raised, func(a api.Alert) bool { return a.Rank == api.Emergency }) {
+			t.Errorf("%s raised %+v", row, ours.raised)
+		}
+	}
+}
