@@ -42,8 +42,11 @@ func readMarker(dir string) (marker map[string]json.RawMessage, err error) {
 	return marker, nil
 }
 
+// ErrMarkerDamaged matters only to a node that has yet to run after a restore. MarkFormat replaces such a file.
+var ErrMarkerDamaged = errors.New("it is damaged")
+
 func damagedMarker(dir string) error {
-	return fmt.Errorf("%s is damaged: if the node has never run since a restore, run coastpic restore again, and otherwise delete that file", filepath.Join(dir, markerFile))
+	return fmt.Errorf("%s: %w: run coastpic restore again", filepath.Join(dir, markerFile), ErrMarkerDamaged)
 }
 
 func writeMarker(dir string, marker any) error {
@@ -73,7 +76,10 @@ func FirstSequences(dir string) (map[string]uint64, error) {
 
 // MarkFormat makes the releases of earlier formats refuse to run a node on a history.
 func MarkFormat(dir string) error {
-	marker, err := readMarker(dir)
+	marker, err := map[string]json.RawMessage{}, error(nil)
+	if _, damage := FirstSequences(dir); !errors.Is(damage, ErrMarkerDamaged) {
+		marker, err = readMarker(dir)
+	}
 	if err != nil {
 		return err
 	}
