@@ -12,4 +12,4 @@ They are a skippable zstd frame before the digests, in the seal's file. A file o
 
 **Tests.** `TestEveryAlertOutlastsTheReportsAndTheSnapshots`, `TestAlertsBetweenTwoCheckpointsAreListedWithTheirOutcomes`.
 
-**Cost.** Seals stay on the disk even with a store, so their alerts do too; the size was not measured. A stretch that took steps from a bookmark, or in which the rules change, stores none, and is read from the books as before. Questions with `at_ms` alone still read the books.
+**Cost.** Seals stay on the disk even with a store, so their alerts do too; the size was not measured. A stretch in which the rules change stores none, and is read from the books as before. Questions with `at_ms` alone still read the books.

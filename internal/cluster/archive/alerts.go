@@ -37,7 +37,7 @@ func newsOf(cut *sector.Cut) *alertNews {
 // openAlerts are those of the open stretch.
 type openAlerts struct {
 	alertNews
-	partial bool // some step was taken from a bookmark, or was of other rules
+	partial bool // some step was of other rules
 }
 
 // add takes a step's news, which is nil if that is not known.

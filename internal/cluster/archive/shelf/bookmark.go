@@ -11,7 +11,7 @@ import (
 	"slices"
 )
 
-// A bookmark file is a line with the Bookmark in JSON, its tracks, its state, and a CRC of all that. It only makes a
+// A bookmark file is a line with the Bookmark in JSON, its tracks, its alerts, its state, and a CRC of all that. It only makes a
 // restart quick, so each replaces the last, and it is neither scrubbed nor backed up.
 
 // Bookmark is a checkpoint within the open stretch, with what history needs of the stretch's cuts up to it.
@@ -27,8 +27,10 @@ type Bookmark struct {
 	Openings []Opening `json:"openings,omitempty"`
 
 	TracksBytes int    `json:"tracks_bytes"`
+	AlertsBytes int    `json:"alerts_bytes,omitempty"`
 	StateBytes  int    `json:"state_bytes,omitempty"` // in place of that, in an earlier release's file, whose state comes first
 	Tracks      []byte `json:"-"`
+	Alerts      []byte `json:"-"`
 	State       []byte `json:"-"` // once it has been parsed. It is not compressed, which would take half as long again
 }
 
@@ -40,12 +42,12 @@ type Opening struct {
 
 // PutBookmark replaces the BookmarkFile.
 func (s *Shelf) PutBookmark(b *Bookmark, writeState func(io.Writer) error) error {
-	b.TracksBytes = len(b.Tracks)
+	b.TracksBytes, b.AlertsBytes = len(b.Tracks), len(b.Alerts)
 	line, _ := json.Marshal(b) // it cannot fail
 	return s.replace(BookmarkFile, func(file io.Writer) error {
 		sum := crc32.NewIEEE()
 		to := io.MultiWriter(file, sum)
-		_, err := to.Write(slices.Concat(line, []byte("\n"), b.Tracks))
+		_, err := to.Write(slices.Concat(line, []byte("\n"), b.Tracks, b.Alerts))
 		return cmp.Or(err, writeState(to), binary.Write(file, binary.BigEndian, sum.Sum32()))
 	})
 }
@@ -58,10 +60,12 @@ func ParseBookmark(content []byte) (*Bookmark, error) {
 	}
 	line, rest, _ := bytes.Cut(content[:end], []byte("\n"))
 	b := new(Bookmark)
-	if err := json.Unmarshal(line, b); err != nil || min(b.TracksBytes, b.StateBytes) < 0 || max(b.TracksBytes, b.StateBytes) > len(rest) {
+	if err := json.Unmarshal(line, b); err != nil || min(b.TracksBytes, b.AlertsBytes, b.StateBytes) < 0 ||
+		max(b.TracksBytes, b.StateBytes) > len(rest) || b.AlertsBytes > len(rest)-b.TracksBytes {
 		return nil, errors.New("the bookmark is of another form")
 	}
-	b.Tracks, b.State = rest[:b.TracksBytes], rest[b.TracksBytes:]
+	stateAt := b.TracksBytes + b.AlertsBytes
+	b.Tracks, b.Alerts, b.State = rest[:b.TracksBytes], rest[b.TracksBytes:stateAt], rest[stateAt:]
 	if b.TracksBytes == 0 {
 		b.State, b.Tracks = rest[:b.StateBytes], rest[b.StateBytes:]
 	}
