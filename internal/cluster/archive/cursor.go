@@ -67,6 +67,9 @@ func (c *cursor) advance(ctx context.Context, want wanted) (found *sector.Cut, c
 		}
 		item, err := c.step(ctx)
 		if errors.Is(err, errEnd) {
+			if cut, madeMs := c.overtaking(want); cut != nil {
+				return cut, madeMs, nil
+			}
 			break
 		}
 		if err != nil {
@@ -87,4 +90,19 @@ func (c *cursor) advance(ctx context.Context, want wanted) (found *sector.Cut, c
 		}
 	}
 	return found, clockMs, nil
+}
+
+// overtaking returns the newest wanted cut that has been handed out ahead of a final which still waits for mail, or nil.
+// The cursor cannot pass that final, but the replicas have served the cut.
+func (c *cursor) overtaking(want wanted) (found *sector.Cut, clockMs int64) {
+	reachedMs := c.reachedMs
+	for _, item := range c.ahead {
+		reachedMs = max(reachedMs, item.StampMs)
+		for _, cut := range item.cuts {
+			if !c.state.Holds(cut) && want.matches(cut) {
+				found, clockMs = cut, reachedMs
+			}
+		}
+	}
+	return found, clockMs
 }

@@ -34,8 +34,11 @@ func (a *Archive) Cut(ctx context.Context, timeMs int64, revision int) (*sector.
 			want.first = sector.FinalRevision
 		}
 	}
-	if timeMs <= 0 || timeMs%1000 != 0 || timeMs > a.clockMs.Load() || want.first < 0 || want.last > sector.FinalRevision {
+	if timeMs <= 0 || timeMs%1000 != 0 || want.first < 0 || want.last > sector.FinalRevision {
 		return nil, ErrNotKept
+	}
+	if timeMs > a.clockMs.Load() {
+		return nil, ErrNotReached
 	}
 	if revision == 0 && a.sealedWithoutFirst(ctx, timeMs) {
 		return nil, a.whyNoFirst(ctx, timeMs)
@@ -115,8 +118,12 @@ func (a *Archive) recompute(ctx context.Context, want wanted) (*sector.Cut, erro
 		return nil, err
 	}
 	defer a.leftovers.cursors.put(c)
-	if cut == nil && want.last == 0 && !c.foreign && !c.diverged && c.reachedMs >= sector.CutMs(want.timeMs, 0) {
-		return nil, a.whyNoFirst(ctx, want.timeMs)
+	if cut == nil && !c.foreign && !c.diverged {
+		if c.reachedMs < sector.CutMs(want.timeMs, want.first) {
+			return nil, ErrNotReached
+		} else if want.last == 0 {
+			return nil, a.whyNoFirst(ctx, want.timeMs)
+		}
 	}
 	if cut == nil || cut.Eager() && !cut.HasPictures() {
 		return nil, ErrNotKept

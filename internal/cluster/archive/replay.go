@@ -18,6 +18,9 @@ var ErrNotKept = errors.New("it is not kept")
 // ErrNeverPublished is ErrNotKept for a revision 0 that an outage passed over.
 var ErrNeverPublished = fmt.Errorf("%w, and was never published", ErrNotKept)
 
+// ErrNotReached is ErrNotKept for a cut that this node had yet to make. It may have done so since.
+var ErrNotReached = fmt.Errorf("%w yet", ErrNotKept)
+
 // errMissing says that records which should be kept cannot be had just now.
 var errMissing = errors.New("no node that answers has that part of the history: try again, and see coastpic status")
 
