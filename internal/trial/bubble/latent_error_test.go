@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"coastpic/internal/cluster/replica"
-	"coastpic/internal/sector"
 	"coastpic/internal/trial/bubble"
 )
 
@@ -24,13 +23,7 @@ func TestAnErrorOfOneReplicaNeverWinsTheVote(t *testing.T) {
 			t.Run(fmt.Sprint(scene.name, "-n", odd+1), func(t *testing.T) {
 				t.Parallel()
 				bubble.Test(t, func(t *testing.T) {
-					c, _ := startWithGlitch(t, odd, func(record sector.Record) (sector.Record, bool) {
-						wrong, fits := ghostZone(record)
-						if fits {
-							wrong.Act.EffectMs = time.Now().UnixMilli() + scene.showsMs
-						}
-						return wrong, fits
-					}, 13_200)
+					c, _ := startWithGlitch(t, odd, ghostZoneAfter(scene.showsMs), 13_200)
 					if time.Sleep(3500 * time.Millisecond); scene.freezes {
 						c.Machines[1-odd].Pause()
 						time.Sleep(4 * time.Second)

@@ -184,17 +184,29 @@ func ghostZone(record sector.Record) (sector.Record, bool) {
 	return sector.Record{Act: &act}, true
 }
 
+// ghostZoneAfter is ghostZone, with another time until it takes effect.
+func ghostZoneAfter(showsMs int64) glitch {
+	return func(record sector.Record) (sector.Record, bool) {
+		wrong, fits := ghostZone(record)
+		if fits {
+			wrong.Act.EffectMs = time.Now().UnixMilli() + showsMs
+		}
+		return wrong, fits
+	}
+}
+
 // The glitches come at every stage of a stretch, since the recorder must not begin with a snapshot that has one.
 func TestWhileTwoReplicasDifferNeitherServesAndTheRecorderOutvotesTheOddOne(t *testing.T) {
 	t.Parallel()
 	for name, misread := range map[string]glitch{"vessel": ghostVessel, "zone": ghostZone} {
 		for k, atMs := range []int64{3200, 8900, 13_200, 13_200} {
-			if name == "zone" && k >= 2 {
-				continue // a snapshot shows those first: see TestAnErrorThatASnapshotShowsFirstNeverReachesAnAnswer
+			misread, inSnapshot := misread, name == "zone" && k >= 2
+			if inSnapshot { // the recorder is paused before that snapshot is compared, and must still count as heard when the alerts differ
+				misread = ghostZoneAfter(1000)
 			}
 			t.Run(fmt.Sprint(name, "-", atMs, "-n", k%2+1), func(t *testing.T) {
 				t.Parallel()
-				bubble.Test(t, func(t *testing.T) { miscompute(t, k%2, misread, atMs) })
+				bubble.Test(t, func(t *testing.T) { miscompute(t, k%2, misread, atMs, inSnapshot) })
 			})
 		}
 	}
@@ -242,8 +254,12 @@ func startWithGlitch(t *testing.T, odd int, misread glitch, intoStretchMs int64)
 	return c, time.Now().Unix() * 1000
 }
 
-func miscompute(t *testing.T, odd int, misread glitch, intoStretchMs int64) {
+func miscompute(t *testing.T, odd int, misread glitch, intoStretchMs int64, inSnapshot bool) {
 	c, fromMs := startWithGlitch(t, odd, misread, intoStretchMs)
+	if inSnapshot {
+		time.Sleep(1200 * time.Millisecond)
+		c.Machines[2].Pause()
+	}
 	for began := time.Now(); !strings.Contains(c.Trace(), "replicas differ"); time.Sleep(20 * time.Millisecond) {
 		if time.Since(began) > 7*time.Second {
 			t.Fatal("no replica has noticed")
