@@ -56,9 +56,17 @@ func holes(points []api.TrailPoint, fromMs, toMs int64) (all []api.TrailGap) {
 }
 
 // explain gives each second of the holes the first cause that covers it, and leaves out a second that has none.
+// NotShown comes last, since it speaks of finals that were read. Those of an outage may yet show a vessel as it coasts.
 func explain(holes, causes []api.TrailGap) []api.TrailGap {
-	var parts []api.TrailGap
+	var lacking, notShown, parts []api.TrailGap
 	for _, cause := range causes {
+		if cause.Why == api.NotShown {
+			notShown = append(notShown, cause)
+		} else {
+			lacking = append(lacking, cause)
+		}
+	}
+	for _, cause := range append(lacking, notShown...) {
 		var rest []api.TrailGap
 		for _, hole := range holes {
 			parts = appendSeconds(parts, max(hole.FromMs, cause.FromMs), min(hole.ToMs, cause.ToMs), cause.Why)
