@@ -59,12 +59,33 @@ func sortOut(late []vessel, known, here LiveFixes, view View) *namesakes {
 		return cmp.Or(compareTruth(b.Stood, a.Stood), cmp.Compare(b.SeenMs, a.SeenMs), cmp.Compare(a.ID, b.ID))
 	})
 	for i := range n.tracks {
-		n.deal(&n.tracks[i], len(late))
+		n.deal(&n.tracks[i], len(late), n.tracks[i].Stood)
+	}
+	for i := range n.tracks {
+		if t := &n.tracks[i]; t.vessel < 0 {
+			n.deal(t, len(late), slices.ContainsFunc(n.vessels, t.isRivalFor))
+		}
 	}
 	return n
 }
 
-func (n *namesakes) deal(t *dealt, lateVessels int) {
+// isRivalFor reports whether a vessel's late fixes may as well be this track's as the one's that has them. That one may have been
+// the stray, if this was measured later or for longer. A track that rests on one message is no rival.
+func (l *LiveFix) isRivalFor(v namesake) bool {
+	const copiesMs = 5000
+	if v.late == nil || !v.isLedLive() || l.SeenMs-l.FirstMs < copiesMs || !v.late.mayHaveMade(l) {
+		return false
+	}
+	return l.SeenMs > v.live.SeenMs || l.SeenMs-l.FirstMs > v.live.SeenMs-v.live.FirstMs
+}
+
+// mayHaveMade goes by the newest late fix alone.
+func (v *vessel) mayHaveMade(l *LiveFix) bool {
+	return !slices.Contains(l.NotOf, v.lead.key()) && v.lead.fits(new(l.fix()))
+}
+
+// deal gives a track to the nearest vessel that could be it. Failing that, one that stands is a vessel by itself.
+func (n *namesakes) deal(t *dealt, lateVessels int, stands bool) {
 	nearestM := math.Inf(1)
 	for i := range n.vessels {
 		newest := n.vessels[i].newest()
@@ -74,7 +95,7 @@ func (n *namesakes) deal(t *dealt, lateVessels int) {
 	}
 	if t.vessel < 0 {
 		seat := mostSeats + len(n.vessels) - lateVessels
-		if !t.Stood || t.Dark || seat >= seatsInIDs {
+		if !stands || t.Dark || seat >= seatsInIDs {
 			return
 		}
 		t.vessel, n.vessels = len(n.vessels), append(n.vessels, namesake{seat: uint8(seat)})
@@ -103,7 +124,7 @@ func (v *namesake) couldBe(l *LiveFix) bool {
 	if slices.Contains(l.NotOf, newest.key()) || !newest.fits(&f) {
 		return false
 	}
-	if v.late != nil && (slices.Contains(l.NotOf, v.late.lead.key()) || !v.late.lead.fits(&f)) {
+	if v.late != nil && !v.late.mayHaveMade(l) {
 		return false
 	}
 	if v.isLedLive() && slices.Contains(v.live.NotOf, f.key()) {
@@ -221,7 +242,7 @@ func (n *namesakes) formerIDs(vessel int, mmsi uint32, timeMs int64, inUse map[s
 		add(spareIDOf(mmsi, v.seat))
 	}
 	for _, t := range n.tracks {
-		if t.vessel == vessel && (t.LiveFix == v.live || timeMs-t.ShownMs > listedWithinMs) {
+		if t.vessel == vessel && (t.LiveFix == v.live || t.Own || timeMs-t.ShownMs > listedWithinMs) {
 			add(t.ID)
 		}
 	}

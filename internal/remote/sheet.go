@@ -156,7 +156,7 @@ func (r *Register) IDFor(live *api.Track, timeMs int64, view View, known LiveFix
 	n := sortOut(late, known, nil, view)
 	n.name(live.MMSI, timeMs, nil, nil)
 	before, track := slices.Clone(n.vessels), dealt{&LiveFix{Lat: live.Lat, Lon: live.Lon, StateMs: timeMs, SeenMs: timeMs}, true, -1}
-	if n.deal(&track, len(late)); track.vessel >= 0 {
+	if n.deal(&track, len(late), false); track.vessel >= 0 {
 		if v := n.drawn(&before[track.vessel], timeMs); view.holds(v.Lat, v.Lon) {
 			return before[track.vessel].id
 		}

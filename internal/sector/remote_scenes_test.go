@@ -43,6 +43,7 @@ type offing struct {
 	ships      []voyager
 	deliveries []logEntry // of late fixes, at whole seconds
 	outages    []stall    // which one sector does not have, though it loses the same scans
+	cutOff     []stall    // of only the mail
 	divides    bool       // the one sector, at second 30
 }
 
@@ -68,7 +69,7 @@ func (p *pair) homeOf(site string) int {
 func (o offing) play(t *testing.T, bordered bool, untilS int) *pair {
 	p, halves := newPair(offingCoast(bordered), promptly), newPair(offingCoast(true), promptly)
 	if bordered {
-		p.outages, p.stalls = o.outages, o.outages // its mail stays with the sender, which gives it up
+		p.outages, p.stalls = o.outages, slices.Concat(o.outages, o.cutOff) // its mail stays with the sender, which gives it up
 	}
 	post := func(entry logEntry) {
 		if site := entry.record.Scan.Site; !isStalled(o.outages, halves.homeOf(site), entry.stampMs) {
