@@ -36,6 +36,14 @@ func (r *record) expectFix(mmsi uint32) {
 	}
 }
 
+func (r *record) noteLive(mmsis []uint32) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, mmsi := range mmsis {
+		r.reportedLive[mmsi] = true
+	}
+}
+
 func (r *record) noteFix(lines *run, accepted *api.Report) {
 	if !r.isLateFix(lines.Site, accepted) {
 		return
@@ -128,6 +136,7 @@ func (r *record) checkFixesAt(timeMs int64, shown map[uint32][]fixedTrack, live 
 			continue
 		}
 		f.examined(FixesShown, 1)
+		mayHaveBeenMissed := r.reportedLive[mmsi] && live.unsureMs >= r.startMs
 		switch tracks, last := shown[mmsi], live.lastSeen[mmsi]; {
 		case len(tracks) == 0:
 			f.broken(FixesShown, "no final of %d shows %d, whose fix of %d was accepted", timeMs, mmsi, newestMs)
@@ -139,7 +148,7 @@ func (r *record) checkFixesAt(timeMs int64, shown map[uint32][]fixedTrack, live 
 			f.broken(FixesShown, "the finals of %d show the remote vessel %d %d times", timeMs, mmsi, len(tracks))
 		case tracks[0].seenMs < last[0] && timeMs > last[1]+listedWithinMs:
 			f.broken(FixesShown, "the final of %d says that %d was seen at %d, and a live track had it at %d", timeMs, mmsi, tracks[0].seenMs, last[0])
-		case tracks[0].seenMs > newestMs && (tracks[0].seenMs <= live.unsureMs && live.unsureMs >= r.startMs || live.seen[fixedTrack{mmsi: mmsi, seenMs: tracks[0].seenMs}]):
+		case tracks[0].seenMs > newestMs && (mayHaveBeenMissed && tracks[0].seenMs <= live.unsureMs || live.seen[fixedTrack{mmsi: mmsi, seenMs: tracks[0].seenMs}]):
 			// It was last measured in cover.
 		case tracks[0].seenMs != newestMs:
 			f.broken(FixesShown, "the final of %d says that %d was seen at %d, and its newest fix is of %d", timeMs, mmsi, tracks[0].seenMs, newestMs)

@@ -73,3 +73,16 @@ func TestARemoteVesselsTrailIsOwedAPointForEachFix(t *testing.T) {
 		}
 	}
 }
+
+// E-2363: once a final had been missed, any seen_ms up to that second passed as a live track's.
+func TestOnlyAVesselThatWasReportedLiveMayBeNewerThanItsFix(t *testing.T) {
+	const mmsi, cameMs = 235000001, 1_800_000_000_000
+	for broken, wasLive := range []bool{true, false} {
+		r := &record{startMs: cameMs, fixes: map[uint32][]lateFix{mmsi: {{cameMs - 600_000, cameMs}}}, reportedLive: map[uint32]bool{mmsi: wasLive}}
+		f, shown := newFindings(), map[uint32][]fixedTrack{mmsi: {{mmsi, cameMs, api.Remote}}}
+		r.checkFixesAt(cameMs+20_000, shown, &cover{unsureMs: cameMs + 10_000}, f)
+		if row := f.all[slices.Index(allPromises, FixesShown)]; row.Broken != broken {
+			t.Errorf("reported live: %v: %+v", wasLive, row)
+		}
+	}
+}

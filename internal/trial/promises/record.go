@@ -43,6 +43,8 @@ type record struct {
 	exports  []freshExport
 	denials  []denial
 	trails   []trail
+
+	reportedLive map[uint32]bool // the MMSIs of the reports that were no late fixes
 	// doubtsMs has, by second, how far the answers in it said that the log's clock may be behind.
 	doubtsMs map[int64]int64
 	aheadMs  map[int64]int64 // as in Result
@@ -138,7 +140,7 @@ func newRecord(layout *coast.Layout, startMs int64, shelf *shelf) *record {
 		layout: layout, startMs: startMs, logbook: newLogbook(), shelf: shelf, revoked: &revocations{refused: map[attempt]bool{}},
 		streams: map[int]*stream{}, pictures: map[pictureName][]*picture{},
 		calls: map[uint32]call{}, fixes: map[uint32][]lateFix{}, doubtsMs: map[int64]int64{}, aheadMs: map[int64]int64{},
-		retries: map[retry]int{}, revisionsDue: map[pictureName]int64{},
+		retries: map[retry]int{}, revisionsDue: map[pictureName]int64{}, reportedLive: map[uint32]bool{},
 	}
 	for range layout.Coast.Sites {
 		r.scans = append(r.scans, map[int64]*scan{})
@@ -193,6 +195,7 @@ func (r *record) sending(sent *api.Scan, atMs int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var fresh []report
+	var live []uint32
 	site, _ := r.layout.SiteIndex(sent.Site)
 	for i := range sent.Tracks {
 		track := &sent.Tracks[i]
@@ -201,6 +204,8 @@ func (r *record) sending(sent *api.Scan, atMs int64) {
 		}
 		if r.isLateFix(sent.Site, track) {
 			r.expectFix(track.MMSI)
+		} else if track.MMSI != 0 {
+			live = append(live, track.MMSI)
 		}
 		one := identify(track)
 		one.sentMs, one.savedMs, one.refusedMs = int32(atMs-s.timeMs), never, never
@@ -211,6 +216,7 @@ func (r *record) sending(sent *api.Scan, atMs int64) {
 		}
 		fresh = append(fresh, one)
 	}
+	r.noteLive(live)
 	s.reports = slices.Concat(s.reports, fresh)
 	slices.SortFunc(s.reports, inOrder)
 }
