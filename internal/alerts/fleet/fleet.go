@@ -85,6 +85,7 @@ func Follow(before Last, second Second, sensors *Sensors) *Fleet {
 	f.LostByID = sync.OnceValue(f.indexLost)
 	f.restoreParted(before.PartingSides)
 	f.loseAbsent(second.Unmerged)
+	f.LostByID = sync.OnceValue(f.indexLost) // more may have been lost since
 	f.followSlips(sensors)
 	return f
 }

@@ -85,7 +85,8 @@ func (s *Slip) Expected(timeMs int64) plane.Point {
 func (f *Fleet) noteSlip(v *Vessel, sensors *Sensors) {
 	h := &v.Hold
 	isEstablished := h.HeldMs*int64(max(1, h.Masts-2)) >= heldForMs // no false echo is seen from many masts for long
-	if h.Slipped || !isEstablished || h.SigmaM > vagueM || v.wasSeenAbroad() {
+	wasWatching := f.TimeMs-h.SeenMs <= OverdueMs // a slip is noted sooner, unless the sector itself was down
+	if h.Slipped || !isEstablished || !wasWatching || h.SigmaM > vagueM || v.wasSeenAbroad() {
 		return
 	}
 	s := Slip{ID: v.ID, Name: v.Name(), Moored: v.Moored, Hold: *h, Receiver: v.Heard}
@@ -133,8 +134,19 @@ func (f *Fleet) followSlips(sensors *Sensors) {
 		twice := noted[sight{s.Hold.At, s.Hold.SeenMs}]
 		noted[sight{s.Hold.At, s.Hold.SeenMs}] = true
 		isExcused := !s.Raised && (!sensors.stillWatch(s.Hold.Sighted, s.Expected(f.TimeMs)) || s.Heard && sensors.haveAllBroken(s.Receiver))
-		return twice || isExcused || f.TimeMs-s.Hold.SeenMs > SearchMs || f.find(&s)
+		wasAway := !s.Raised && f.TimeMs-s.Hold.SeenMs > UnaccountedMs+slipMs // the sector was, or the caution would have been raised
+		return twice || isExcused || wasAway || f.isBackAbroad(&s) || f.TimeMs-s.Hold.SeenMs > SearchMs || f.find(&s)
 	})
+}
+
+// isBackAbroad reports whether a neighbouring sector has had a vessel since it slipped.
+func (f *Fleet) isBackAbroad(s *Slip) bool {
+	l := f.LostByID()[f.Register.Present(s.ID)]
+	if l == nil {
+		return false
+	}
+	_, isHere := f.Place(f.Register.Present(l.ReturnedAs))
+	return l.Vessel.AbroadMs > l.Vessel.SeenMs || l.ReturnedAs != "" && !isHere
 }
 
 // stillWatch reports whether the sites of a witness could hold a vessel at a place as firmly as they did: all, or at least two, have worked
