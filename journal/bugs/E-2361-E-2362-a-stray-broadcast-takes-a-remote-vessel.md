@@ -1,6 +1,6 @@
 # E-2361, E-2362 A stray broadcast takes a remote vessel from its ship, and an id is missing from `was`
 
-**Found by** scenes with leaps of GPS and with partitions, in a test of the fixes of E-1009 and E-1005. Both came with those.
+**Found by** scenes with leaps of GPS and with partitions, in a test of the fixes of E-1009 and E-1005. Three real nodes showed E-2361, which came with those fixes: release 0.9.0 went back to the late fix.
 
 **How they showed.** E-2361: a ship had a late fix of an hour ago. One message with her MMSI lay 30 km off, and then she was followed for two minutes. Once she had left cover she was shown only at the stray place, with a small ellipse, and after 20 s with no flag. A stray at the end of her cover did the same, if the late fix came afterwards.
 E-2362: after a partition, a ship that left cover on the border changed her id, and for 20 s `was` lacked the one that she had just had.
