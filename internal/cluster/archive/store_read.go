@@ -34,33 +34,37 @@ func (h *History) storeFolder() (string, error) {
 // authorityPrefix begins the folder of a cluster that was founded before there were ids.
 const authorityPrefix = "authority-"
 
+const clusterPrefix = "cluster-"
+
 // folderOf is empty for such a cluster.
 func folderOf(cluster string) string {
 	if cluster == "" || cluster == "0" {
 		return ""
 	}
-	return "cluster-" + cluster
+	return clusterPrefix + cluster
 }
 
-// StoredSeals finds the stretches of a cluster's backup in its store. Those from before an earlier restore may be in the earlier cluster's folder.
+// StoredSeals finds the stretches of a cluster's backup in its store. One from before an earlier restore may be in the folder of any
+// cluster since then. Its seal is named by its records, so no other history can pass for it.
 func StoredSeals(store bucket.Bucket, cluster string) func(context.Context, *shelf.Seal) (shelf.WholeSeal, error) {
-	var withoutIDs []string
+	var all []string
 	return func(ctx context.Context, own *shelf.Seal) (shelf.WholeSeal, error) {
-		if folderOf(own.Cluster) == "" && withoutIDs == nil {
+		if all == nil {
 			entries, err := store.List(ctx, "")
 			if err != nil {
 				return shelf.WholeSeal{}, err
 			}
-			withoutIDs = []string{}
+			all = []string{}
 			for _, e := range entries {
-				if strings.HasPrefix(e.Name, authorityPrefix) {
-					withoutIDs = append(withoutIDs, e.Name)
+				if strings.HasPrefix(e.Name, authorityPrefix) || strings.HasPrefix(e.Name, clusterPrefix) {
+					all = append(all, e.Name)
 				}
 			}
 		}
 		objects := shelf.At("").ReadFrom(func() (context.Context, bucket.Bucket) { return ctx, store })
-		for _, folder := range slices.Compact(append([]string{folderOf(cluster), folderOf(own.Cluster)}, withoutIDs...)) {
-			if folder == "" {
+		folders := append([]string{folderOf(cluster), own.StoredIn, folderOf(own.Cluster)}, all...)
+		for i, folder := range folders {
+			if folder == "" || slices.Contains(folders[:i], folder) {
 				continue
 			}
 			stored, err := storedSealOf(ctx, store, folder, own)
