@@ -44,7 +44,8 @@ func (s *told) checkPresent(t *testing.T, c *rig.Cluster, nowMs func() int64, wi
 	})
 	if s.Format >= firstWithMarks {
 		s.checkMarks(t, c, tracks)
-	} else if len(tracks) != vessels {
+	}
+	if len(tracks) != vessels+len(s.Marks.Manual)+len(s.Fixes) {
 		t.Errorf("the final has %+v", tracks)
 	}
 	for _, track := range tracks {
@@ -93,11 +94,16 @@ func (s *told) checkPictures(t *testing.T, c *rig.Cluster, untilMs int64) {
 		if madeMs > untilMs {
 			continue
 		}
-		// A stored picture has a remote track only as its fixes come.
-		stored := without(ask[api.Picture](t, c, "GET", path, "").Tracks, api.Remote)
-		shown.Tracks = without(shown.Tracks, api.Remote)
+		// A stored picture has a remote track only as its fixes come, and never one that was not shown.
+		stored := ask[api.Picture](t, c, "GET", path, "").Tracks
+		shown.Tracks = slices.DeleteFunc(slices.Clone(shown.Tracks), func(k api.Track) bool {
+			return k.Flags&api.Remote != 0 && !slices.ContainsFunc(stored, func(got api.Track) bool { return got.ID == k.ID })
+		})
+		if len(stored) != len(shown.Tracks) {
+			t.Fatalf("%s had %+v, and now has %+v", path, shown.Tracks, stored)
+		}
 		for _, want := range shown.Tracks {
-			if len(stored) != len(shown.Tracks) || !slices.ContainsFunc(stored, func(got api.Track) bool {
+			if !slices.ContainsFunc(stored, func(got api.Track) bool {
 				return got.ID == want.ID && got.MMSI == want.MMSI && got.Flags == want.Flags && math.Abs(got.Lat-want.Lat)+math.Abs(got.Lon-want.Lon) < 1e-6
 			}) {
 				t.Fatalf("%s, made %d ms before the end, had %+v among %d tracks, and now has %+v", path, s.EndMs-madeMs, want, len(shown.Tracks), stored)
