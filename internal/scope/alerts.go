@@ -1,6 +1,7 @@
 package scope
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -36,6 +37,10 @@ func callerOf(a *api.Alert) (mmsi uint32) {
 
 // HidesAlert reports whether an alert is about a hidden vessel, wherever it lies.
 func (s *Sight) HidesAlert(a *api.Alert) bool {
+	if a.Kind == api.AlertDistress { // no guess withholds a call
+		return s.Hides("", callerOf(a)) || s.HidesKin(a.Tracks...) || s.HidesKin(a.AtLatest().Tracks...)
+	}
+	s = s.During(a.RaisedMs, cmp.Or(a.EndedMs, math.MaxInt64))
 	return s.Hides("", callerOf(a), a.Tracks...) || s.Hides("", 0, a.AtLatest().Tracks...)
 }
 
@@ -45,8 +50,11 @@ func (s *Sight) ShowsAlert(a *api.Alert, places map[string]Place) bool {
 	if _, within := s.placeOf(a); !within || !shared || s.HidesAlert(a) || a.Kind == api.AlertZone && !slices.Contains(s.Zones, a.Zone) {
 		return false
 	}
-	if a.Kind == api.AlertDistress { // no doubt withholds a call
+	if a.Kind == api.AlertDistress {
 		return true
+	}
+	if a.EndedMs != 0 && s.Knows(a.EndedMs) != nil {
+		return false
 	}
 	// A vessel that has no place is forgotten. It may have been put on a list since.
 	latest, forgotten := a.AtLatest(), func(id string) bool { return places[id] == Place{} }
@@ -79,6 +87,9 @@ func holdsCalls(a *api.Alert) bool { return a.Holds != api.Period{} }
 // named leaves out the one of a pair that lies outside the waters, unless the alert was raised on it within them.
 func (s *Sight) named(a *api.Alert, places map[string]Place) []string {
 	tracks := append([]string{}, a.AtLatest().Tracks...)
+	if a.Kind == api.AlertDistress { // it may be on a track that is hidden for a guess
+		return slices.DeleteFunc(tracks, func(id string) bool { return s.At(cmp.Or(a.EndedMs, math.MaxInt64)).Hides("", 0, id) })
+	}
 	if sharedAlerts[a.Kind].tracks == 1 {
 		return tracks
 	}
