@@ -66,6 +66,9 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [versions](versions.md) | How can a final have the same bytes under any order of arrival, on any processor? |
 | [node-stages](node-stages.md) | What does each stage of a node cost, beside its floor? |
 | [offline](offline.md) | Which of a recording's seconds are written, so that delays change no final? |
+| [measured rules](measured-rules.md) | What do rules for slow, fast and seldom heard vessels cost the watch? |
+| [remote vessels as state](remote-vessels-as-state.md) | How are remote vessels made one mechanism with live ones? |
+| [stale reserve](stale-reserve.md) | For how long may live steps rest on one final? |
 
 ## The cluster
 
@@ -119,6 +122,10 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [even-sectors](even-sectors.md) | How does a new coast get sectors with even work, before any report? |
 | [planner](planner.md) | When does a sector move by itself, and by what measure? |
 | [growth](growth.md) | Who moves logs between nodes, and how does their history follow? |
+| [judges](judges.md) | How do verdicts go on while a replica computes nothing? |
+| [barren leaders](barren-leaders.md) | When must a leader resign, though its beats are heard? |
+| [snapshot digests](snapshot-digests.md) | How is an error outvoted that no picture shows? |
+| [lasting links](lasting-links.md) | Which ids must a scope hide, long after their vessel has gone? |
 
 ## History
 
@@ -132,6 +139,7 @@ An entry whose figures are from that time says so at its top. Where it says "a r
 | [history-writer](history-writer.md) | What does Parquet cost, who encodes it, and how is a box found in it? |
 | [refilling-history](refilling-history.md) | How soon does an emptied disk have its history again? |
 | [restart](restart.md) | How does a replica know two minutes of repeats, without replaying two minutes? |
+| [full disks](full-disks.md) | How does a full disk free itself? |
 
 ## Sensors and displays
 

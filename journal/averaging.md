@@ -5,6 +5,8 @@ Its covariance is the first one's, plus δδ′ for that way δ. [As it stands](
 The target was a gain of 0.04. At 0.8 of the way it was met, but that was overconfident on some honest sites.
 On eight whole straits it was 0.020, and [a correction from the track's past](#eight-fresh-seeds-and-the-correction-after-all) makes up the rest.
 
+Every track now has the cover of one common error: see [K-1002](bugs/K-1002-averaging-was-overconfident.md).
+
 ## The problem
 
 [The budget](superseded/budget.md) stated Σ KᵢPᵢKᵢ′/wᵢ, which bounds the error of any gains under any correlation. That makes a vague source's gain dear, so most got next to none.

@@ -4,6 +4,8 @@
 On `strait-300` the core took 8,755 ns and 2,293 bytes of garbage a report, and 14,300 ns and 3,247 bytes with `--restless` (one pair of runs, on a busy machine).
 **Ships with hulls gain nothing:** 91 to 97% of `fifty+hulls` and `fleet` stay awake. [A review](rest-review.md) by somebody else found five faults.
 
+Histories no longer stand still, and sites are no longer sampled: see [T-1008](bugs/T-1008-T-1009-rest-hid-copies-and-slips.md).
+
 ## The problem
 
 The core took about 14,000 ns a report, and most of that said again what it had said a second before.
