@@ -16,4 +16,8 @@
 That passed the scripts, but a track still stated 1.4 to 1.9 witnesses on average over 48 s, for 1.1 without rest: copies were sought only at reviews, and it takes two matches.
 So `wakeCopies` seeks them at each vessel's turn, a vessel with an unproven match stays awake, and a review makes up the looks for shadows that it has missed. The two runs now differ by under 0.04.
 
+Waking at every match left 28% of `bay` awake, since its relays match now and then for good. Only a match with a site that still counts as another witness wakes a vessel: 17%.
+
+**A test changed.** Each report now copies its history, so `TestTheCoreKeepsItsGains` measures 2,246 bytes of garbage a report on a settled coast. Its limit went from 2,100 to 2,600. Its limit on the share awake is as it was.
+
 **Test.** `TestRestHidesNoCopyAndNoSlip`, on eight drawn coasts. What it leaves out is [T-2200](T-2200-the-audit-learns-slower-at-rest.md).

@@ -135,15 +135,17 @@ func FirstToReport(t *Track, own int32, pasts []Velocities) (exactly, coarsely i
 	return scene.None, coarsely
 }
 
-// SeemsToRepeat reports whether another site has had a local track's newest velocity, or its two newest but for coarse rounding.
+// SeemsToRepeat returns another site that has had a local track's newest velocity, or its two newest but for coarse rounding; or none.
 // One such match comes by chance at about one look in ten.
-func (t *Track) SeemsToRepeat(own int32, pasts []Velocities) bool {
+func (t *Track) SeemsToRepeat(own int32, pasts []Velocities) int32 {
 	exactly, coarsely := FirstToReport(t, own, pasts)
 	if coarsely == scene.None {
-		return exactly != scene.None
+		return exactly
 	}
-	before, _ := t.Copying.Recent[1].firstWithin(coarseRounding(t.Report), own, pasts)
-	return before == coarsely
+	if before, _ := t.Copying.Recent[1].firstWithin(coarseRounding(t.Report), own, pasts); before != coarsely {
+		return scene.None
+	}
+	return coarsely
 }
 
 // firstWithin also reports whether any mark is within mostRounding.

@@ -98,7 +98,9 @@ func isUndoubted(v *state.Vessel) bool {
 func paceIn(t *local.Track, v *state.Vessel, source *scene.Source, now *state.Moment) pace {
 	fits := !t.Astray && t.Strain == 0 && !t.Leap.IsPlain() && t.VisitedM == [2]float32{} && !t.LeftByEcho && t.Creep.Plainly == 0
 	switch {
-	case !fits, t.BackM != [2]float32{}, now.Learns && t.NewcomerS > 0, t.Copying.Matches >= local.ExactMatch && !t.Copying.IsProven():
+	case !fits, t.BackM != [2]float32{}, now.Learns && t.NewcomerS > 0:
+		return everySecond
+	case t.Copying.Matches >= local.ExactMatch && passesForWitness(t, source.Site, t.Copying.Of, now): // the next match decides
 		return everySecond
 	case source.TenureS*scan.SecondMs <= local.SettledMs, source.InCrowd, t.HeldOn != source.Group && t.HeldOn != scene.None, mayBeCopyIn(t, v, source):
 		return inRounds

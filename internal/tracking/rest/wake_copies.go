@@ -33,5 +33,11 @@ func (w *waking) wakeCopies() {
 
 func (w *waking) isNewCopy(m state.Member, pasts []local.Velocities) bool {
 	t := w.before.Track(m)
-	return t.Copying.IsNew && !t.Copying.IsProven() && !t.Report.IsBroadcast(&w.now.Sites[m.Site]) && t.SeemsToRepeat(m.Site, pasts)
+	return t.Copying.IsNew && !t.Copying.IsProven() && !t.Report.IsBroadcast(&w.now.Sites[m.Site]) &&
+		passesForWitness(t, m.Site, t.SeemsToRepeat(m.Site, pasts), w.now)
+}
+
+// passesForWitness reports whether a local track still counts apart from a site that it may repeat, which may be none.
+func passesForWitness(t *local.Track, site, original int32, now *state.Moment) bool {
+	return uint(original) < uint(len(now.Sites)) && now.Monitor.ChainsApart(site, state.Origin(t, site, now), original, original)
 }

@@ -28,7 +28,7 @@ func TestTheCoreKeepsItsGains(t *testing.T) {
 		mostBytes      int64   // for each report
 		mostObjects    float64 // likewise
 	}{
-		{"a settled coast", "bay", 48, 64, 0.2, 2100, 1.5},
+		{"a settled coast", "bay", 48, 64, 0.2, 2600, 1.5},
 		{"ships with hulls", "bay+hulls", 20, 28, 1, 5100, 7},
 		{"a fishing fleet", "fleet", 20, 36, 1, 5600, 6},
 	} {
