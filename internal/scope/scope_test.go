@@ -102,3 +102,12 @@ func TestAGuessHidesATrackButNotItsCall(t *testing.T) {
 		t.Error("its call must be shown, without the track")
 	}
 }
+
+func TestAnAlertThatWasNeverInTheWatersIsNotShown(t *testing.T) {
+	for kind := range sharedAlerts {
+		alert := api.Alert{Kind: kind, Tracks: []string{"A", "B"}[:sharedAlerts[kind].tracks], Zone: "port", Lat: 1.5, Lon: 0.5}
+		if portSight().ShowsAlert(&alert, map[string]Place{"A": {0.5, 0.5}, "B": {0.5, 0.5}}) {
+			t.Errorf("an alert of %s is shown", kind)
+		}
+	}
+}
