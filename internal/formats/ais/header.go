@@ -20,8 +20,9 @@ var spellings = map[string][]string{
 	"mmsi": {"mmsi"},
 	"time": {"positiontime", "positiontimestamp", "fixtime", "basedatetime", "datetime", "timestamp", "time"},
 	"date": {"positiondate", "date"},
-	"lat":  {"lat", "latitude"}, "ns": {"ns", "lathemisphere", "latitudehemisphere", "latdir", "latitudedirection"},
-	"lon": {"lon", "longitude", "long"}, "ew": {"ew", "lonhemisphere", "longitudehemisphere", "londir", "longitudedirection"},
+	"zone": {"timezone", "tz", "offset"}, // "UTC offset" too, since a heading's zone is cut out first
+	"lat":  {"lat", "latitude"}, "ns": {"ns", "nsindicator", "lathemisphere", "latitudehemisphere", "latdir", "latitudedirection"},
+	"lon": {"lon", "longitude", "long"}, "ew": {"ew", "ewindicator", "lonhemisphere", "longitudehemisphere", "londir", "longitudedirection"},
 	"sog": {"sog", "speedoverground", "speed"}, "cog": {"cog", "courseoverground", "course"}, "heading": {"trueheading", "heading"},
 	"status": {"navigationalstatus", "navigationstatus", "navstatus", "status"},
 	"name":   {"vesselname", "shipname", "name"}, "callsign": {"callsign"}, "imo": {"imo", "imonumber"}, "shiptype": {"shiptype", "vesseltype"},
@@ -67,6 +68,7 @@ type column struct {
 	rank      int // of its heading among the spellings
 	factor    float64
 	zone      time.Duration // ahead of UTC
+	namesZone bool
 	namesUnit bool
 }
 
@@ -86,11 +88,11 @@ func columnOf(heading string) (string, column) {
 	for name, known := range spellings {
 		for rank, spelling := range known {
 			unit, begins := strings.CutPrefix(text, spelling)
-			if !begins || zone != nil && name != "time" && name != "date" {
+			if !begins || zone != nil && !slices.Contains([]string{"time", "date", "zone"}, name) {
 				continue
 			}
 			if factor, found := factorOf(name, unit); found {
-				c.rank, c.factor, c.namesUnit = rank, factor, unit != ""
+				c.rank, c.factor, c.namesUnit, c.namesZone = rank, factor, unit != "", zone != nil
 				return name, c
 			}
 		}
@@ -128,6 +130,9 @@ func readHeader(line string) (*table, error) {
 	}
 	if !t.has("mmsi") && (!t.has("lat") || !t.has("lon")) {
 		return nil, nil
+	}
+	if zone := t.columns["zone"]; t.columns["time"].namesZone || t.columns["date"].namesZone || spellings["zone"][zone.rank] == "offset" && !zone.namesZone {
+		delete(t.columns, "zone")
 	}
 	if !t.has("time") && t.has("date") { // which then has the time of day too
 		t.columns["time"] = t.columns["date"]
@@ -173,14 +178,20 @@ var headingAdvice = map[string]string{
 	"lon":  `. Write it as "Longitude", in decimal degrees`,
 }
 
+// reads reports whether the column at a place is one of ours.
+func (t *table) reads(place int) bool {
+	for _, c := range t.columns {
+		if c.place == place {
+			return true
+		}
+	}
+	return false
+}
+
 // usage returns the headings of the columns that are read, and of those that are not.
 func (t *table) usage() (used, unused []string) {
-	places := map[int]bool{}
-	for _, c := range t.columns {
-		places[c.place] = true
-	}
 	for place, heading := range t.headings {
-		if places[place] {
+		if t.reads(place) {
 			used = append(used, heading)
 		} else if heading != "" {
 			unused = append(unused, heading)

@@ -19,6 +19,12 @@ func TestAHeadingsUnitAndZoneAreHeeded(t *testing.T) {
 		"MMSI,Time (+01:00),Latitude,N/S,Longitude,E/W,SPEED (KNOTSx10),COURSE": "2027-01-01 01:00:05,50.5,S,0.6,West,80,90",
 		"MMSI,Timestamp,Position Time,Lat,Lon,Speed,SOG_knots,COG":              "2027-01-01 00:40:00,2027-01-01 00:00:05,-50.5,-0.6,99,8,90",
 		"MMSI,Date (yyyy-mm-dd),Time (UTC),Lat,Lon,SOG (kts),COG":               "2027-01-01,00:00:05,-50.5,-0.6,8,90",
+		// A-2381
+		"MMSI,Time,Time zone,Lat,N/S Indicator,Lon,E/W Indicator,SOG (kn),COG": "2027-01-01 02:00:05,UTC+2,50.5,S,0.6,W,8,90",
+		"MMSI,Time,UTC offset,Lat,Lon,SOG (kn),COG":                            "2027-01-01 01:00:05,1,-50.5,-0.6,8,90",
+		"MMSI,Time,Offset,Lat,,Lon,,SOG (kn),COG":                              "2027-01-01 00:00:05,1,-50.5,S,-0.6,W,8,90",
+		"MMSI,Time (UTC),Time zone,Lat,Lon,SOG (kn),COG":                       "2027-01-01 00:00:05,CET,-50.5,-0.6,8,90",
+		"MMSI,Time,TZ,Lat,Lon,SOG (kn),COG":                                    "2027-01-01 00:00:05Z,CET,-50.5,-0.6,8,90",
 	} {
 		r := NewReader(false)
 		r.Unordered = true
@@ -43,6 +49,10 @@ func TestWhatAHeadingLeavesInDoubtIsRefusedByName(t *testing.T) {
 		"MMSI,Time,Lat,Lon,E/W" + at + "50,-1,E":          "hemisphere",
 		"MMSI,Time,Lat,Lon,E/W" + at + "50,1,":            "hemisphere",
 		"MMSI,Time,Lat,Lon,Status,Name" + at + ",,6,TERN": `lat is ""`,
+		// A-2381
+		"MMSI,Time,Lat,,Lon," + at + "50,N,1,W":        `head the column "E/W"`,
+		"MMSI,Time,Hem,Lat,Lon" + at + "South,50,1":    `head the column "N/S"`,
+		"MMSI,Time,Timezone,Lat,Lon" + at + "CET,50,1": `zone is "CET"`,
 	} {
 		fixes, err := lastRow(table)
 		onlyCalls := len(fixes) == 1 && fixes[0].OnlyCalls && strings.Contains(table, ",,6,") // E-2305: aground, with no position

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 
 	"coastpic/api"
@@ -141,8 +142,25 @@ func (c *cells) timeMs() int64 {
 	}
 	if ms == 0 {
 		c.refuse("the time is %q: write it with the year first, as 2027-01-31 12:00:00", text)
+	} else if stated := c.text("zone"); stated != "" && ms != fix.ParseLocalTimeMs(text, zone+time.Hour) { // the text has none of its own
+		if unicode.IsDigit(rune(stated[0])) {
+			stated = "+" + stated
+		}
+		if ms = fix.ParseTimeMs(text + " " + stated); ms == 0 {
+			c.refuse("the time zone is %q: write it as UTC, or as an offset such as +01:00", c.text("zone"))
+		}
 	}
 	return ms
+}
+
+// checkBeside refuses a number that has the negative hemisphere beside it, under a heading which is not understood.
+func (c *cells) checkBeside(name, hemispheres string) {
+	negative := map[string][]string{"ns": {"s", "south"}, "ew": {"w", "west"}}[hemispheres]
+	for _, place := range []int{c.columns[name].place - 1, c.columns[name].place + 1} {
+		if place >= 0 && place < len(c.values) && slices.Contains(negative, strings.ToLower(strings.TrimSpace(c.values[place]))) && !c.reads(place) {
+			c.refuse("%s has %q beside it: if that is its hemisphere, head the column %q", name, c.values[place], strings.ToUpper(hemispheres[:1]+"/"+hemispheres[1:]))
+		}
+	}
 }
 
 // degrees reads a latitude or a longitude. Its hemisphere may be in its sign, in its heading, or in a column of its own, which is named
@@ -150,7 +168,11 @@ func (c *cells) timeMs() int64 {
 func (c *cells) degrees(name, hemispheres string, most float64) float64 {
 	value, sign, side := c.required(name, -most, most+1), c.columns[name].factor, lettersOf(c.text(hemispheres))
 	switch {
-	case !c.has(hemispheres) || value > most:
+	case value > most:
+	case !c.has(hemispheres):
+		if sign*value > 0 {
+			c.checkBeside(name, hemispheres)
+		}
 	case side != "" && side[0] == hemispheres[1]:
 		sign = -1
 	case side != "" && side[0] == hemispheres[0] && sign > 0 && value >= 0:
