@@ -31,7 +31,10 @@ func (w *world) play(script string) {
 		case "narrow":
 			a, b := w.node(names), w.node(names[1:])
 			w.narrow[[2]*node{a, b}], w.narrow[[2]*node{b, a}] = true, true
+		case "jam":
+			w.jammed[[2]*node{w.node(names), w.node(names[1:])}] = true
 		case "heal":
+			clear(w.jammed)
 			clear(w.cut)
 			clear(w.narrow)
 		case "want":
