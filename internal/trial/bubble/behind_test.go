@@ -190,6 +190,12 @@ func TestNodesThatAreShortOfCoresComputeEachSectorOnceAndStayOnTime(t *testing.T
 		for time.Since(from) < 8*time.Minute { // in which finals that were put off would fill their queue
 			a.awaitOnTime(0)
 		}
+		for region := 1; region <= 3; region++ { // the pictures would not show that the finals lose ground slowly
+			path := fmt.Sprintf("GET /v1/regions/r%02d/pictures/%d", region, (time.Now().Unix()-15)*1000)
+			if !ask[api.Picture](t, a.Cluster, 0, path, "", http.StatusOK).Final {
+				t.Errorf("the finals of region %d are behind", region)
+			}
+		}
 		if status, _ := a.Request(0, http.MethodGet, "/readyz", "", nil); status == http.StatusOK {
 			t.Error("a node is ready, though no other may be stopped")
 		}
