@@ -114,7 +114,16 @@ func (f *Fleet) noteVanished(vanished []*Lost, events []identity.Event, sensors 
 		if !merged[l.Vessel.ID] {
 			f.noteSlip(&l.Vessel, sensors)
 		}
+		if v := &l.Vessel; v.wasSeenAbroad() {
+			f.Slips = slices.DeleteFunc(f.Slips, func(s Slip) bool { return f.hasLeftAs(&s, v) })
+		}
 	}
+}
+
+// hasLeftAs reports whether a vessel that has slipped was held firmly again as one that has now left the sector's sight. This sector can
+// never gather the rest of the proof that it is back, and the neighbour watches it from here on.
+func (f *Fleet) hasLeftAs(s *Slip, v *Vessel) bool {
+	return v.Hold.SinceMs > s.Hold.SeenMs && (f.Register.Present(s.ID) == v.ID || s.MMSI != 0 && v.MMSI == s.MMSI)
 }
 
 // followSlips notes the vessels that have slipped while they are shown, and forgets those that are found or have an everyday cause.
