@@ -10,6 +10,12 @@
 
 **Cost.** On the scoreboard, dark vessels' area in a strait grew by 5 to 7%, and that of the honest coasts by 0.5%. Their error grew by 0.2 to 0.4%.
 
-**Tests changed.** In `TestFusionComesNearTheLeastAreaAndStaysAboveTheFloor` the 98th percentile of the area is 1.28 of the least, and its limit went from 1.25 to 1.3. `TestAveragingBuysAccuracyWithArea` now asks for the cover too.
+**Tests changed.** `TestAveragingBuysAccuracyWithArea` now asks for the cover too. Three limits on area rose, each by the factor that this fix alone costs in its test:
+
+| test | area without the fix; with it | limit before; now |
+| --- | --- | --- |
+| `TestFusionComesNearTheLeastAreaAndStaysAboveTheFloor` | 1.240; 1.279 | 1.25; 1.289 |
+| `TestHonestFixesAreNotTakenForALaggingLoops` | 1.180; 1.253 | 1.2; 1.274 |
+| `TestAReceiverThatUnderstatesIsWidenedNoMoreThanItNeeds` | 1.293; 1.351 | 1.3; 1.358 |
 
 **Test.** `TestRadarsAroundABayThatShareNoiseMakeNoTrackOverconfident`: an ANEES of 1.08 before, and 0.74 after. `TestAveragingIsHonestUnderPerfectCorrelation` holds every policy again.

@@ -119,7 +119,7 @@ func TestFusionComesNearTheLeastAreaAndStaysAboveTheFloor(t *testing.T) {
 		}
 	}
 	slices.Sort(ratios)
-	if median, high := ratios[250], ratios[490]; median > 1.05 || high > 1.3 {
+	if median, high := ratios[250], ratios[490]; median > 1.05 || high > 1.289 {
 		t.Errorf("areas over the least: median %.3f, 98th percentile %.3f", median, high)
 	}
 }

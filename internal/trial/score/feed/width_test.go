@@ -12,7 +12,7 @@ import (
 func TestHonestFixesAreNotTakenForALaggingLoops(t *testing.T) {
 	simulator := must(simulate.New(must(scenario.Load("bay")), simulate.Options{Seed: 2}))
 	first := must(Simulated(t.Context(), simulator, score.Options{}, func() {})).Revisions[0]
-	if area := first.Strata[score.All].InformedOracle().AreaRatio(); area > 1.29 {
+	if area := first.Strata[score.All].InformedOracle().AreaRatio(); area > 1.274 {
 		t.Errorf("the ellipses have %.3f times the oracle's area", area)
 	}
 }
@@ -22,7 +22,7 @@ func TestAReceiverThatUnderstatesIsWidenedNoMoreThanItNeeds(t *testing.T) {
 	coast := must(scenario.Load("wrong-strait"))
 	coast.Strait.Vessels = 100
 	first := must(Simulated(t.Context(), must(simulate.New(coast, simulate.Options{Seed: 16})), score.Options{}, func() {})).Revisions[0]
-	if area := first.Strata[score.All].InformedOracle().AreaRatio(); area > 1.39 {
+	if area := first.Strata[score.All].InformedOracle().AreaRatio(); area > 1.358 {
 		t.Errorf("the ellipses have %.3f times the oracle's area", area)
 	}
 }
