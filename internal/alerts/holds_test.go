@@ -14,6 +14,15 @@ func TestAVesselThatNoFirmTrackAccountsForRaisesACaution(t *testing.T) {
 		delete(s.tracks, "A")
 		s.tracks["B"].Was = []string{"A"}
 	}
+	switchOff := func(offCourseM float64) func(*stage, *api.Track) {
+		return func(s *stage, t *api.Track) {
+			t.Flags, t.Sources = api.Dark, t.Sources[:2]
+			sharp := *t
+			blur(t)
+			s.run(20)
+			t.Cov, t.Sources, t.Lat = sharp.Cov, sharp.Sources, plane.PositionOf(&t.State).Moved(plane.Vector{North: offCourseM}).Lat
+		}
+	}
 	for name, c := range map[string]struct {
 		mmsi   uint32
 		northM float64 // of its neighbour
@@ -33,6 +42,8 @@ func TestAVesselThatNoFirmTrackAccountsForRaisesACaution(t *testing.T) {
 			s.run(50)
 			t.Cov, t.Sources = sharp.Cov, sharp.Sources
 		}, 0},
+		"it is held again, switched off": {235000001, 900, switchOff(0), 0}, // T-2422
+		"its name goes to a new echo":    {235000001, 900, switchOff(400), 1},
 		"its better radar has died": {0, 900, func(s *stage, t *api.Track) {
 			blur(t)
 			s.silent["radar-2"] = true

@@ -126,6 +126,26 @@ func TestAFastCraftBreachesASpeedLimitThoughItMayTurn(t *testing.T) {
 	s.expect("zone [A]", "zone [B]")
 }
 
+// T-2421: a fix that stood for 30 s proved itself.
+func TestOneBroadcastOfAWrongSpeedBreachesNoLimit(t *testing.T) {
+	for broadcasts, want := range []int{0, 0, 1} {
+		s := newStage(t, harbour(func(z *api.Zone) { z.MostKnots = 10 }))
+		ship := s.addHeard("A", 235000001, plane.Vector{East: -1900}, plane.Vector{East: 3})
+		for k := range 6 {
+			if ship.Ve = 3; 2 <= k && k < 2+broadcasts {
+				ship.Ve = 9
+			}
+			ship.Cov[7], ship.Cov[9] = 0.04, 0.04
+			s.run(1)
+			ship.Cov[7], ship.Cov[9] = 16, 16 // it may have turned since
+			s.reckon(29, unedited)
+		}
+		if got := countOf(s, api.AlertZone); got != want {
+			t.Errorf("%d broadcasts over the limit raise %d alerts", broadcasts, got)
+		}
+	}
+}
+
 // C-1005: it "made 5 knots, over the limit of 6", for good.
 func TestASpeedAlertEndsOnceItsVesselHasSlowed(t *testing.T) {
 	s := newStage(t, harbour(func(z *api.Zone) { z.MostKnots = 6 }))

@@ -8,4 +8,4 @@
 | C-1005 | "makes 5 knots, over the limit of 6", for good | the same margin kept the alert open | it ends once the speed made good is within the limit too, and until then says that the vessel has been over it | `TestASpeedAlertEndsOnceItsVesselHasSlowed` |
 | C-1006 | "has stayed for over the 120 minutes", after 13 | an open alert was never held to a new limit | it ends if the limit is raised beyond the stay, and the count goes on | `TestAStayIsJudgedByItsZonesPresentLimit` |
 
-**Cost.** One broadcast of a wrong speed raises an alert, if the next is over 10 s later.
+**Cost.** A broadcast speed counts so only once it is repeated: see [T-2421](T-2421-one-wrong-speed-breached-a-limit.md).

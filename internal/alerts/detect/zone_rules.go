@@ -66,16 +66,19 @@ func (s *scene) checkSpeed(z *zone, i int) {
 }
 
 // speedSlack is how far a vessel's speed may be from what was last measured. Most of a velocity's sigma allows for a turn, which changes
-// no speed. So it counts only up to an ordinary error if the vessel states its own speed, or has kept it up for some time.
+// no speed. So it counts only up to an ordinary error if the vessel has stated that speed twice, or has kept it up for some time.
 func (s *scene) speedSlack(i int) float64 {
 	const statedMps, keptUpMps = 0.5, 0.75
 	t, v := &s.Tracks[i], s.Vessels[i]
-	slack := float64(2 * plane.SigmaMps(&v.Fix))
+	speed, slack := plane.SpeedOf(&v.Fix), float64(2*plane.SigmaMps(&v.Fix))
 	switch {
 	case plane.Broadcasts(t) && t.Flags&api.Disputed == 0:
-		return min(slack, 2*statedMps)
+		slack = min(slack, 2*statedMps)
 	case s.ageMs(i) >= fleet.EstablishedMs:
-		return min(slack, 2*keptUpMps+max(0, plane.SpeedOf(&v.Fix)-v.MadeGood.Length()))
+		slack = min(slack, 2*keptUpMps+max(0, speed-v.MadeGood.Length()))
+	}
+	if plane.Broadcasts(t) { // one broadcast can be wrong, and stand for longer than the proof
+		return min(float64(2*plane.SigmaMps(&t.State)), slack+max(0, speed-v.Stated.EarlierMps))
 	}
 	return slack
 }

@@ -85,7 +85,7 @@ func (s *Slip) Expected(timeMs int64) plane.Point {
 func (f *Fleet) noteSlip(v *Vessel, sensors *Sensors) {
 	h := &v.Hold
 	isEstablished := h.HeldMs*int64(max(1, h.Masts-2)) >= heldForMs // no false echo is seen from many masts for long
-	wasWatching := f.TimeMs-h.SeenMs <= OverdueMs // a slip is noted sooner, unless the sector itself was down
+	wasWatching := f.TimeMs-h.SeenMs <= OverdueMs                   // a slip is noted sooner, unless the sector itself was down
 	if h.Slipped || !isEstablished || !wasWatching || h.SigmaM > vagueM || v.wasSeenAbroad() {
 		return
 	}
@@ -233,13 +233,16 @@ func (f *Fleet) canBe(s *Slip, i int, isHeir bool) bool {
 		return false
 	case isHeld && is.SinceMs <= was.SeenMs && s.isJustAt(t, f.TimeMs):
 		return true
-	case s.Heard:
-		// Only its broadcast shows that it is afloat. Its last fix can pass for news for the first time, and for the second on another's echo.
+	case s.Heard && (plane.Broadcasts(t) || !isNamesake || is.SinceMs <= was.SeenMs || is.SeenMs-is.SinceMs < heldForMs):
+		// Unless it has long been held again, switched off, only its broadcast shows that it is afloat. Its last fix can pass for news for
+		// the first time, and for the second on another's echo.
 		const carriedOnMs, borrowedMs = 60_000, 120_000
 		heardAfterMs := f.Vessels[i].SeenMs - was.SeenMs
 		return plane.Broadcasts(t) && (heardAfterMs >= borrowedMs || heardAfterMs >= carriedOnMs && !isOlder)
 	case !isHeld:
 		return false
+	case s.Heard: // its name may have gone to another's echo, so it must have been found on its course
+		isHeir = false
 	case isNamesake, t.ID == s.ID && is.SinceMs < was.SeenMs:
 		return true
 	case isOlder, !isHeir && !areFast && is.SigmaM > max(2*sharpM, 2*was.SigmaM): // so vague a track would fit anything

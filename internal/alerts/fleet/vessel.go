@@ -81,11 +81,26 @@ type Vessel struct {
 	Anchorage       anchorage
 	Berth           berth
 	MadeGood        plane.Vector // its velocity over the last minute or so
+	Stated          Stated
 	Membership      Membership
 	Piece           bool // it was shown as perhaps only a part of another when it was last measured
 	Hold            Hold
 	// Faded is the vessel as it was when its measurements lapsed, until one bears it out. See fading.go.
 	Faded *Vessel
+}
+
+// Stated is a vessel's speed at its last broadcast, and at the one before.
+type Stated struct {
+	TimeMs          int64
+	Mps, EarlierMps float64
+}
+
+// observe takes a vessel's speed, and the time of its last broadcast.
+func (s *Stated) observe(speedMps float64, timeMs int64) {
+	const apartMs = 1500 // less than that is one broadcast, through two receivers
+	if timeMs-s.TimeMs > apartMs {
+		*s = Stated{TimeMs: timeMs, Mps: speedMps, EarlierMps: s.Mps}
+	}
 }
 
 // Membership names the crowd that a vessel was last in.
@@ -121,6 +136,7 @@ func (v *Vessel) observe(t *api.Track, said testimony, timeMs int64) {
 		v.Moored, v.HadNamesake = plane.HasStatus(t, plane.StatusMoored), v.HadNamesake || t.Flags&api.MMSIConflict != 0
 		v.Resting = plane.SpeedOf(&v.Fix) <= plane.StoppedMps && (v.Moored || plane.HasStatus(t, plane.StatusAtAnchor) || !t.Status.Given)
 		v.Heard, v.Direct = v.Heard.after(said.heard), v.Direct.after(said.direct)
+		v.Stated.observe(plane.SpeedOf(&v.Fix), min(said.heard.TimeMs, v.SeenMs))
 	}
 	// A transponder without an MMSI may still have a name, and an operator may give one.
 	if t.MMSI == 0 && v.MMSI == 0 && (t.Flags&api.Dark == 0 || marks.HasManual(t)) {

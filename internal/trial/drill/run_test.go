@@ -34,16 +34,21 @@ func wantWithinAllowance(t *testing.T, name string) {
 }
 
 func TestACrowdedHarbourRaisesNoMoreNeedlessAlertsThanItDid(t *testing.T) {
-	wantNoMoreNeedless(t, "harbour+real+incidents", 2, 4)
+	wantNoMoreNeedless(t, "harbour+real+incidents", 2, 4, 3)
 }
 
 func TestABayThatNoRuleWasTunedOnRaisesNoMoreNeedlessAlertsThanItDid(t *testing.T) {
-	wantNoMoreNeedless(t, "bay+real+incidents", 704, 4)
+	wantNoMoreNeedless(t, "bay+real+incidents", 704, 4, 11)
 }
 
-// wantNoMoreNeedless holds a run to the count of bd2a8d3.
-func wantNoMoreNeedless(t *testing.T, name string, seed uint64, before int) {
-	if result := drilled(t, name, seed); len(result.Needless) > before {
+// wantNoMoreNeedless holds a run to the count of bd2a8d3. The cautions of `lost` for vessels afloat came later, and are needless too.
+// They are held to their own count, which is far above the allowance (K-17).
+func wantNoMoreNeedless(t *testing.T, name string, seed uint64, before, cautions int) {
+	result := drilled(t, name, seed)
+	if len(result.Doubtful) > cautions {
+		t.Errorf("%d vessels that are afloat raised a caution of lost, want at most %d", len(result.Doubtful), cautions)
+	}
+	if len(result.Needless) > before {
 		t.Errorf("the needless alerts are %s, want at most %d", ByKind(result.Needless), before)
 	}
 }
@@ -51,7 +56,7 @@ func wantNoMoreNeedless(t *testing.T, name string, seed uint64, before int) {
 func TestTenMinutesOfTheDemoBringFewAlertsAndEachThatIsStaged(t *testing.T) {
 	result := drilled(t, "demo", 1)
 	missed := slices.ContainsFunc([]Row{Distress, MovingPasses, SwitchOffs, Spoofers, Sinkings, Draggings, Meetings}, func(row Row) bool { return result.Met[row] == 0 })
-	if missed || result.Alerts > 20 || result.NeedlessRate()+result.rateOf(result.WidePasses) > 2 {
+	if missed || result.Alerts > 20 || result.rateOf(slices.Concat(result.Needless, result.Doubtful, result.WidePasses)) > 2 {
 		t.Error(&result)
 	}
 }
@@ -72,18 +77,19 @@ func TestMostOfAHarboursClosePassesAreForeseen(t *testing.T) {
 func TestAHarboursNeedlessAlertsStayWithinTheirAllowance(t *testing.T) {
 	known.Bug(t, "K-17")
 	known.Bug(t, "P-1202")
-	if r := drilled(t, "harbour+real+incidents", 701); r.NeedlessRate() > 1 {
-		t.Errorf("there are %.1f in ten minutes for 500 vessels: %s", r.NeedlessRate(), ByKind(r.Needless))
+	r := drilled(t, "harbour+real+incidents", 701)
+	if all := slices.Concat(r.Needless, r.Doubtful); r.rateOf(all) > 1 {
+		t.Errorf("there are %.1f in ten minutes for 500 vessels: %s", r.rateOf(all), ByKind(all))
 	}
 }
 
-// T-971: a guess about what had become of an id silenced the loss. The cautions that end that must be fewer than the sinkings.
+// T-971: a guess about what had become of an id silenced the loss. The cautions that end that must stay few.
 func TestEachSinkingInAHarbourRaisesAnAlert(t *testing.T) {
 	r := drilled(t, "harbour-drill", 7)
 	if r.Met[Sinkings] < r.Owed[Sinkings] {
 		t.Errorf("%d of %d sinkings raised an alert within three minutes", r.Met[Sinkings], r.Owed[Sinkings])
 	}
-	if len(r.Doubtful) >= r.Owed[Sinkings] {
+	if len(r.Doubtful) > 1 {
 		t.Errorf("%d vessels that are afloat raised a caution", len(r.Doubtful))
 	}
 }
