@@ -6,8 +6,8 @@
 
 **Cause.** A node kept a sector's last word only from the rounds that scoped requests had started.
 
-**Fix.** While any token hides a class, every node makes a round each 5 s unasked.
+**Fix.** While any token hides a class, every node asks the sectors each 5 s, outside the rounds. A whole round was tried first, and a request that waited behind it took twice as long to get its 503.
 
 **Test.** `TestANodeThatNoScopeHasAskedHasASilentSectorsLastWord`.
 
-**Cost.** From each node of such a cluster, a write to the directory and a question to each sector every 5 s. An open stream already takes that each second. [A-2386](A-2385-A-2386-what-a-scope-cannot-know.md) is what is left.
+**Cost.** From each node of such a cluster, a question to each sector every 5 s. An open stream already takes that each second. [A-2386](A-2385-A-2386-what-a-scope-cannot-know.md) is what is left.

@@ -37,7 +37,7 @@ type rounds struct {
 	last    *round
 	running bool
 	copied  map[int]string                      // by sector: the id of the last entry that it is known to have. It is for the running round alone
-	said    map[int]map[api.Class]scope.Vessels // by sector: its last answer. Likewise
+	said    map[int]map[api.Class]scope.Vessels // by sector: its last answer
 }
 
 // Sight returns what a scope shows, with every act that was confirmed before the call.
@@ -60,14 +60,14 @@ func (d *Desk) Zones(ctx context.Context) ([]api.Zone, error) {
 	return r.facts.Zones, nil
 }
 
-const unaskedRoundsApart = 5 * time.Second
+const unaskedSurveysApart = 5 * time.Second
 
-// FollowHidden gathers the facts now and then, for as long as any token hides a class. So a node has a silent sector's last word
-// even if that token's consoles come to it only once their own node has failed.
+// FollowHidden asks the sectors now and then, for as long as any token hides a class. So a node has a silent sector's last word
+// even if that token's consoles come to it only once their own node has failed. It takes no round, or requests would wait behind it.
 func (d *Desk) FollowHidden(ctx context.Context, anyHides func() bool) {
-	for running := true; running; running = sleep.For(ctx, unaskedRoundsApart) {
+	for running := true; running; running = sleep.For(ctx, unaskedSurveysApart) {
 		if anyHides() {
-			_, _ = d.nextRound(ctx) // a request has a round of its own, and is told if that fails
+			d.rounds.noteSaid(d.survey(new(http.Request).WithContext(ctx), about(classed, "")))
 		}
 	}
 }
@@ -133,6 +133,14 @@ func (d *Desk) gatherFacts() (scope.Facts, error) {
 	return facts, nil
 }
 
+func (all *rounds) noteSaid(s survey) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, index := range s.having(hasAnswered) {
+		all.said[index] = s.bySector[index].Classed
+	}
+}
+
 // presentMs is the age up to which a picture is served while a sector is silent. Its own sector knows its tracks' ids best.
 const presentMs = 60_000
 
@@ -140,14 +148,14 @@ const presentMs = 60_000
 // vessel's. So what it said last still stands, and the past is not known.
 func (all *rounds) allowForSilence(facts *scope.Facts, s *survey, silent bool) {
 	var nowMs int64
-	for index, found := range s.bySector {
-		if nowMs = max(nowMs, found.NowMs); found.answered {
-			all.said[index] = found.Classed
-		}
+	for _, found := range s.bySector {
+		nowMs = max(nowMs, found.NowMs)
 	}
-	if !silent {
+	if all.noteSaid(*s); !silent {
 		return
 	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
 	const stepMs = 10_000 // so that the facts seldom change
 	for class, vessels := range facts.Classed {
 		for _, index := range s.having(func(f findings) bool { return !f.answered }) {
