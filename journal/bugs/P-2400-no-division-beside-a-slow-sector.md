@@ -13,3 +13,5 @@
 **Test.** `TestSectorsDivideThoughTheirFinalsWaitForAnOverloadedOne` fails without either half.
 
 **Cost.** The finals that were waiting say `unheard`, as they did in 0.9.0.
+
+**On real nodes.** A third of the ocean had not divided in 115 s, and now divided in 32 s. With other work on its cores, so that three quarters of the reports were refused, `coast` divided in one run of two. In the other the replicas read their logs 6 to 20 s late, and such a one cannot log a timeout.
