@@ -85,7 +85,8 @@ func (s *Slip) Expected(timeMs int64) plane.Point {
 func (f *Fleet) noteSlip(v *Vessel, sensors *Sensors) {
 	h := &v.Hold
 	isEstablished := h.HeldMs*int64(max(1, h.Masts-2)) >= heldForMs // no false echo is seen from many masts for long
-	if h.Slipped || !isEstablished || h.SigmaM > vagueM || v.wasSeenAbroad() {
+	wasWatching := f.TimeMs-h.SeenMs <= OverdueMs                   // a slip is noted sooner, unless the sector itself was down
+	if h.Slipped || !isEstablished || !wasWatching || h.SigmaM > vagueM || v.wasSeenAbroad() {
 		return
 	}
 	s := Slip{ID: v.ID, Name: v.Name(), Moored: v.Moored, Hold: *h, Receiver: v.Heard}
@@ -113,7 +114,16 @@ func (f *Fleet) noteVanished(vanished []*Lost, events []identity.Event, sensors 
 		if !merged[l.Vessel.ID] {
 			f.noteSlip(&l.Vessel, sensors)
 		}
+		if v := &l.Vessel; v.wasSeenAbroad() {
+			f.Slips = slices.DeleteFunc(f.Slips, func(s Slip) bool { return f.hasLeftAs(&s, v) })
+		}
 	}
+}
+
+// hasLeftAs reports whether a vessel that has slipped was held firmly again as one that has now left the sector's sight. This sector can
+// never gather the rest of the proof that it is back, and the neighbour watches it from here on.
+func (f *Fleet) hasLeftAs(s *Slip, v *Vessel) bool {
+	return v.Hold.SinceMs > s.Hold.SeenMs && (f.Register.Present(s.ID) == v.ID || s.MMSI != 0 && v.MMSI == s.MMSI)
 }
 
 // followSlips notes the vessels that have slipped while they are shown, and forgets those that are found or have an everyday cause.
@@ -133,8 +143,19 @@ func (f *Fleet) followSlips(sensors *Sensors) {
 		twice := noted[sight{s.Hold.At, s.Hold.SeenMs}]
 		noted[sight{s.Hold.At, s.Hold.SeenMs}] = true
 		isExcused := !s.Raised && (!sensors.stillWatch(s.Hold.Sighted, s.Expected(f.TimeMs)) || s.Heard && sensors.haveAllBroken(s.Receiver))
-		return twice || isExcused || f.TimeMs-s.Hold.SeenMs > SearchMs || f.find(&s)
+		wasAway := !s.Raised && f.TimeMs-s.Hold.SeenMs > UnaccountedMs+slipMs // the sector was, or the caution would have been raised
+		return twice || isExcused || wasAway || f.isBackAbroad(&s) || f.TimeMs-s.Hold.SeenMs > SearchMs || f.find(&s)
 	})
+}
+
+// isBackAbroad reports whether a neighbouring sector has had a vessel since it slipped.
+func (f *Fleet) isBackAbroad(s *Slip) bool {
+	l := f.LostByID()[f.Register.Present(s.ID)]
+	if l == nil {
+		return false
+	}
+	_, isHere := f.Place(f.Register.Present(l.ReturnedAs))
+	return l.Vessel.AbroadMs > l.Vessel.SeenMs || l.ReturnedAs != "" && !isHere
 }
 
 // stillWatch reports whether the sites of a witness could hold a vessel at a place as firmly as they did: all, or at least two, have worked
@@ -212,13 +233,16 @@ func (f *Fleet) canBe(s *Slip, i int, isHeir bool) bool {
 		return false
 	case isHeld && is.SinceMs <= was.SeenMs && s.isJustAt(t, f.TimeMs):
 		return true
-	case s.Heard:
-		// Only its broadcast shows that it is afloat. Its last fix can pass for news for the first time, and for the second on another's echo.
+	case s.Heard && (plane.Broadcasts(t) || !isNamesake || is.SinceMs <= was.SeenMs || is.SeenMs-is.SinceMs < heldForMs):
+		// Unless it has long been held again, switched off, only its broadcast shows that it is afloat. Its last fix can pass for news for
+		// the first time, and for the second on another's echo.
 		const carriedOnMs, borrowedMs = 60_000, 120_000
 		heardAfterMs := f.Vessels[i].SeenMs - was.SeenMs
 		return plane.Broadcasts(t) && (heardAfterMs >= borrowedMs || heardAfterMs >= carriedOnMs && !isOlder)
 	case !isHeld:
 		return false
+	case s.Heard: // its name may have gone to another's echo, so it must have been found on its course
+		isHeir = false
 	case isNamesake, t.ID == s.ID && is.SinceMs < was.SeenMs:
 		return true
 	case isOlder, !isHeir && !areFast && is.SigmaM > max(2*sharpM, 2*was.SigmaM): // so vague a track would fit anything
