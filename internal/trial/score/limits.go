@@ -33,7 +33,7 @@ var (
 		"err": 1.3, "areaX": 2.5, "miss": 0.005,
 		"dblL": 0.03, "inL": 0.97, "flagL": 0.04, "inTug": 0.93, "inShad": 0.96,
 	}
-	wrongSiteLimits = limits{"err": 1.1, "area": 1.39, "miss": 0.01, "dbl": 0.01, "caught": 0.95}
+	wrongSiteLimits = limits{"err": 1.1, "area": 1.36, "miss": 0.01, "dbl": 0.01, "caught": 0.95}
 	// A pull that is refused leaves a 99% ellipse, which may be wrong 1% of the time.
 	attackLimits = limits{"flagSp": 0.7, "inSp": 0.95, "drag": 0.1, "ghost": 0.25, "pull": 0.01, "flag": 0.04, "miss": 0.01}
 	quietLimits  = limits{"missB": 0, "infl": 2}
