@@ -6,7 +6,7 @@
 
 **Cause.** BBR sizes its window by the least round trip of the last 10 s, so the window shrank as the path grew. The log had one connection, and only loss without BBR opened more.
 
-**Fix.** The log's link is striped, with BBR or without, once its writer waits and the round trip has more than doubled, or is too long for one socket. On a path of 150 ms or more each stripe follows its socket's buffer: 64 of 24 KB carry only 5.9 MB a second at 300 ms, and the log needs 5.6. Other lanes are as before.
+**Fix.** The log's link is striped, with BBR or without, once its writer waits and the round trip has more than doubled, or is too long for one socket. On a path of 150 ms or more each stripe follows its socket's buffer: 64 of 24 KB carry only 5.9 MB a second at 300 ms, and the log needs 5.6. Other lanes are as before, and so is [a window of under 32 packets](L-2341-a-full-link-between-the-centres.md).
 
 | one run each | timely reports refused |
 | --- | --- |

@@ -1,12 +1,13 @@
 package transport
 
 import (
+	"math"
 	"testing"
 
 	"golang.org/x/sys/unix"
 )
 
-// P-990
+// P-990, L-2341
 func TestOnlyTheLogIsStripedForAPathThatHasOutgrownItsWindow(t *testing.T) {
 	for name, c := range map[string]struct {
 		leastMs, nowMs, packets uint32
@@ -15,6 +16,8 @@ func TestOnlyTheLogIsStripedForAPathThatHasOutgrownItsWindow(t *testing.T) {
 		"a calm path":                  {40, 42, 1263, false},
 		"a queue of BBR's own":         {40, 100, 1263, false},
 		"a leap":                       {38, 300, 188, true},
+		"a thin link that is full":     {1, 300, 6, false},
+		"a leap under a small log":     {38, 300, 50, true},
 		"a long path, with room":       {300, 305, 1000, false},
 		"a long path, beyond a socket": {300, 305, 3000, true},
 	} {
@@ -34,6 +37,17 @@ func TestAStripeIsGivenMoreOnlyOnceItsSocketsBufferHasGrown(t *testing.T) {
 		l.stripes[1].Store(&connection{gauge: func() window { return window{sizeBytes: 200 << 10, bufferBytes: bufferBytes} }})
 		if got := l.room(1); got != want+want/8 {
 			t.Errorf("with a buffer of %d bytes it has room for %d", bufferBytes, got)
+		}
+	}
+}
+
+// L-2341
+func TestAThinWindowIsLeftToBBRUntilItsLinkIsStriped(t *testing.T) {
+	for wanted, want := range map[int]int{0: math.MaxInt, mostStripes: 9000} {
+		l := &link{lane: Records, striping: striping{wanted: wanted}}
+		l.stripes[0].Store(&connection{gauge: func() window { return window{sizeBytes: 8000, outgrown: true, thin: true, bbr: true} }})
+		if got := l.room(0); got != want {
+			t.Errorf("with %d stripes wanted it has room for %d bytes", wanted, got)
 		}
 	}
 }
