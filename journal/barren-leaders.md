@@ -24,4 +24,4 @@ If every link is thin, each leader fails in turn. So each resignation doubles th
 | real nodes, large packets dropped at the leader | nothing saved for 100 s, in 6 strikes of 9 | went on in 4 of 4 |
 | the simulation, 200 seeds of four faults in each of five layouts | stalls in every layout | no stall |
 
-A link that is full for every leader is [an open bug](bugs/L-2341-a-full-link-between-the-centres.md).
+A link between two centres may be full for every leader, so [one that still carries beats earns a longer allowance](bugs/L-2341-a-full-link-between-the-centres.md).

@@ -15,6 +15,9 @@ const (
 	barrenPatiences, slowerBy = 5, 3
 	// Each resignation doubles that, up to so many times, since the next leader may fare no better. They are forgotten after a minute without one.
 	mostLeniencies, forgottenAfterTicks = 3, 1200
+	// A link between two centres is crowded if an entry has waited for so many patiences, and beats still come. All of a centre share
+	// that link, and each new leader would send its backlog again. So for crowdedPatiences afterwards, a leader is allowed that long.
+	crowdedAfterPatiences, crowdedPatiences = 2, 40
 	// stalledTicks is how long a disk may sync nothing, and count as sound.
 	stalledTicks = 20
 )
@@ -32,6 +35,8 @@ type yield struct {
 	savedAt    int    // when that last rose, or nothing kept it from rising
 	goal       uint64 // the log's end at some time, until that is saved
 	goalAt     int
+
+	crowdedUntil int
 }
 
 func (g *Group) noteYield() {
@@ -42,10 +47,21 @@ func (g *Group) noteYield() {
 	if saved >= y.goal {
 		y.goal, y.goalAt = g.state.Last.Index, g.now
 	}
+	if g.obeyed.Centres != nil && g.now-y.goalAt > crowdedAfterPatiences*g.patience && g.obeyed.IsSavedOn(g.hasJustHeard) {
+		y.crowdedUntil = g.now + crowdedPatiences*g.patience
+	}
+}
+
+// hasJustHeard is true of this node too.
+func (g *Group) hasJustHeard(node string) bool {
+	return node == g.config.Node || g.present(node) && g.now-g.heard[node].at < g.patience
 }
 
 func (g *Group) isBarren() bool {
 	allowed := barrenPatiences * g.patience << min(g.lateResignations(), mostLeniencies)
+	if g.now < g.leading.crowdedUntil {
+		allowed = crowdedPatiences * g.patience
+	}
 	overdue := g.now-g.leading.savedAt > allowed || g.now-g.leading.goalAt > slowerBy*allowed
 	return overdue && g.keeps(resignWhenBarren)
 }

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"coastpic/internal/known"
 )
 
 // layouts name each centre's nodes. One word is a log without the rule of two centres.
@@ -102,12 +100,20 @@ func TestALeaderStaysWhileNoOtherCouldSave(t *testing.T) {
 
 // L-2341. Every leader would have the same link, and each election fills it further.
 func TestALeaderStaysWhileTheLinkBetweenTheCentresIsOnlyFull(t *testing.T) {
-	known.Bug(t, "L-2341")
 	w := worldIn(1, "ab c", 0)
 	w.play(ledByA)
 	before := len(w.leaders)
 	if w.play("jam:ac jam:bc . . . . . . . . heal . ."); len(w.leaders) > before {
 		t.Errorf("there were %d elections", len(w.leaders)-before)
+	}
+}
+
+// L-2341. The limit is in simulated time: 16 s of patience with the leader, and an election.
+func TestALeaderWhoseOwnLinkToTheOtherCentreIsFullIsStillReplaced(t *testing.T) {
+	w := worldIn(1, "ab c", 0)
+	w.play(ledByA + "jam:ac" + strings.Repeat(" .", 18))
+	if gap := w.longestGap(); gap > stepsPerSecond {
+		t.Errorf("nothing is confirmed for %d0 ms more", gap)
 	}
 }
 
