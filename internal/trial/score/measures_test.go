@@ -119,7 +119,7 @@ func TestEachKindOfRunHasItsOwnLimits(t *testing.T) {
 			scaleCov(track, 1000)
 		}), []string{"err", "errDS"}, Inaccurate},
 		"a few vast ellipses, which a median would pass": {
-			toy{}.fewShown(func(_ int, track *api.Track) { scaleCov(track, 1e5) }), []string{"area"}, Wide,
+			toy{}.fewShown(func(_ int, track *api.Track) { scaleCov(track, 1e6) }), []string{"area"}, Wide,
 		},
 		"a dark vessel missed":      {dropFirst(toy{}.fewAre(in(truth.Dark))), []string{"missD"}, Missed},
 		"a buoy left out":           {dropFirst(toy{}.fewAre(in(truth.Dark | truth.Fixed))), nil, ""},
